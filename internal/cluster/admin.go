@@ -1,0 +1,78 @@
+package cluster
+
+import (
+	"context"
+	"time"
+
+	"shoal/internal/keys"
+	"shoal/internal/topology"
+)
+
+// Admin shows and changes where data lives. A change returns once it is done.
+type Admin interface {
+	Ranges(ctx context.Context) ([]RangeStatus, error)
+	Nodes(ctx context.Context) ([]NodeStatus, error)
+	Events(ctx context.Context) ([]Event, error)
+	// Split makes at the start of a range, and returns that range.
+	Split(ctx context.Context, at keys.Key) (topology.RangeID, error)
+	// Merge joins a range and its right neighbour.
+	Merge(ctx context.Context, left topology.RangeID) error
+	Move(ctx context.Context, id topology.RangeID, from, to topology.NodeID) error
+	// Drain moves everything off a node and removes it from the cluster.
+	Drain(ctx context.Context, node topology.NodeID) error
+}
+
+// RangeStatus is a row of shoal.ranges. Its rates cover all the replicas.
+type RangeStatus struct {
+	Range *topology.Range
+	// Leader is 0 if none is known.
+	Leader             topology.NodeID
+	QueriesPerSecond   float64
+	WritesPerSecond    float64
+	CPUMillisPerSecond float64
+	Bytes              int64
+}
+
+// NodeState is the text of shoal.nodes.state.
+type NodeState string
+
+// The states of a node.
+const (
+	NodeLive     NodeState = "live"
+	NodeSuspect  NodeState = "suspect"
+	NodeDead     NodeState = "dead"
+	NodeDraining NodeState = "draining"
+	NodeRemoved  NodeState = "removed"
+)
+
+// NodeStatus is a row of shoal.nodes.
+type NodeStatus struct {
+	topology.Node
+	State  NodeState
+	Keeper bool
+	NodeLoad
+}
+
+// NodeLoad is what a node reports of itself.
+type NodeLoad struct {
+	Cores int
+	// CPUMillisPerSecond is the whole process's.
+	CPUMillisPerSecond float64
+	QueriesPerSecond   float64
+	WritesPerSecond    float64
+	MemoryBytes        int64
+	DiskBytes          int64
+	Sensors            int64
+	Replicas           int
+	Leaders            int
+}
+
+// Event is a row of shoal.events.
+type Event struct {
+	At     time.Time
+	Kind   string
+	Range  topology.RangeID
+	Span   keys.Span
+	Node   topology.NodeID
+	Reason string
+}

@@ -1,0 +1,148 @@
+// Package cluster is the contract between the client-facing layers and the
+// cluster beneath them. Any goroutine may call its interfaces. Their errors
+// carry a sqlstate code.
+package cluster
+
+import (
+	"context"
+
+	"shoal/internal/catalog"
+	"shoal/internal/keys"
+	"shoal/internal/topology"
+	"shoal/internal/types"
+)
+
+// Snapshot is everything that fixes a statement's answer.
+type Snapshot struct {
+	// Stamp is at or above that of every write acknowledged before the snapshot
+	// was asked for.
+	Stamp topology.Stamp
+	// Now is cluster wall time, in Unix microseconds.
+	Now int64
+	// Cutoff is the time below which readings have expired. Views hide them.
+	Cutoff int64
+	// Catalog holds every change acknowledged before the snapshot was asked for.
+	Catalog *catalog.Catalog
+}
+
+// Reader runs queries.
+type Reader interface {
+	Snapshot(ctx context.Context) (Snapshot, error)
+	// Read runs a fragment at replicas, and hands each partial result to consume on
+	// the calling goroutine. If it returns nil, the results covered every key of
+	// the spans exactly once. An error from consume ends the read and is returned.
+	// The result is valid only during that call.
+	Read(ctx context.Context, read *Read, consume func(result []byte) error) (ReadStats, error)
+}
+
+// Read is a fragment to run over some spans.
+type Read struct {
+	Snapshot Snapshot
+	// Spans are disjoint and in key order.
+	Spans []keys.Span
+	// Fragment and Args go to scan.Executor. Fragment is the same for every run of
+	// a plan.
+	Fragment, Args []byte
+	// Ordered asks for results in key order, with few in flight, so that a large
+	// answer streams.
+	Ordered bool
+	// Heavy puts the work in the lane that cannot starve small queries.
+	Heavy bool
+}
+
+// ReadStats says what a Read asked.
+type ReadStats struct {
+	Ranges, Nodes int
+}
+
+// Writer saves data. A call that returns no error has made its data durable on
+// majorities, and visible to every later snapshot.
+type Writer interface {
+	// WriteReadings may reorder readings, and keeps none of their strings. After an
+	// error it is safe to send them all again.
+	WriteReadings(ctx context.Context, readings []Reading) ([]Rejection, error)
+	// StreamReadings starts a bulk load, which waits out the lead only at its end.
+	StreamReadings() ReadingStream
+	// Commit applies all the mutations or none. It returns a *ConflictError if a row
+	// is not as its mutation expects.
+	Commit(ctx context.Context, mutations []Mutation) error
+	// AwaitVisible returns once every later snapshot is at or above stamp.
+	AwaitVisible(ctx context.Context, stamp topology.Stamp) error
+}
+
+// ReadingStream saves batches in order. It belongs to one goroutine.
+type ReadingStream interface {
+	// Write is Writer.WriteReadings, except that the readings may not be visible yet.
+	Write(ctx context.Context, readings []Reading) ([]Rejection, error)
+	// Finish returns once everything written is visible.
+	Finish(ctx context.Context) error
+}
+
+// Reading is one value of one sensor.
+type Reading struct {
+	Device keys.Key
+	Sensor string
+	// Time is in Unix microseconds.
+	Time  int64
+	Value float64
+	Table catalog.TableID
+	// Line is the caller's own number for the reading, for use in messages.
+	Line int32
+}
+
+// Rejection is a reading that was kept in its table's rejected readings instead.
+type Rejection struct {
+	Line   int32
+	Reason RejectReason
+}
+
+// RejectReason is the text of rejected_readings.reason.
+type RejectReason string
+
+// The reasons why a reading cannot join its sensor's others.
+const (
+	RejectedLate     RejectReason = "late"
+	RejectedConflict RejectReason = "conflict"
+	RejectedFuture   RejectReason = "future"
+)
+
+// Mutation changes one row. A Commit has at most one for each row.
+type Mutation struct {
+	Table  catalog.TableID
+	Device keys.Key
+	// RowKey is the rest of the primary key, in an encoding that keeps its order.
+	RowKey string
+	// Old is what the row's newest version must be, visible or not, or nil if there
+	// must be none. Only the columns that the stored row has are compared.
+	Old []types.Value
+	// New holds all the table's columns, or is nil to delete the row.
+	New []types.Value
+}
+
+// ConflictError lists the mutations that found another row than they expected.
+// Nothing was written. The caller may work out its changes again from the newest
+// rows and commit at once. Before it reports anything that it learned from those
+// rows without a later commit, it must await Stamp.
+type ConflictError struct {
+	Conflicts []Conflict
+	Stamp     topology.Stamp
+}
+
+// Conflict is the newest version of one mutation's row, or nil if there is none.
+type Conflict struct {
+	Mutation int
+	Newest   []types.Value
+}
+
+func (*ConflictError) Error() string { return "a row was changed by another transaction" }
+
+// Schema holds the catalog and cluster time.
+type Schema interface {
+	// Catalog returns the newest catalog that this node has, without waiting.
+	Catalog() *catalog.Catalog
+	// ChangeCatalog lets edit change a deep copy of the newest catalog, and stores
+	// it as the next version. edit may run more than once.
+	ChangeCatalog(ctx context.Context, edit func(*catalog.Catalog) error) error
+	// Now returns cluster wall time in Unix microseconds, without waiting.
+	Now() int64
+}

@@ -1,0 +1,115 @@
+// Package topology names the nodes and ranges of a cluster. Its values are
+// plain data, and are never changed once they have been shared.
+package topology
+
+import (
+	"slices"
+
+	"shoal/internal/keys"
+	"shoal/internal/wire"
+)
+
+// NodeID names one data folder for life. It starts at 1 and is never reused.
+type NodeID uint32
+
+// RangeID names one Raft group. It is never reused.
+type RangeID uint64
+
+// ReplicaID is a member's id in its Raft group. A range never reuses one.
+type ReplicaID uint64
+
+// Stamp is a value of the cluster clock. It orders writes and reads, and has no
+// relation to wall time.
+type Stamp uint64
+
+// The ranges of a new cluster.
+const (
+	// MetaRange holds nodes, the directory and the catalog. Its span is empty.
+	MetaRange RangeID = 1
+	// GlobalRange holds the tables that have no device key.
+	GlobalRange RangeID = 2
+	// FirstDeviceRange holds every device until the first split.
+	FirstDeviceRange RangeID = 3
+)
+
+// Node says where a node is and what fails together with it.
+type Node struct {
+	ID          NodeID
+	PeerAddress string
+	SQLAddress  string
+	HTTPAddress string
+	Machine     string
+	Zone        string
+}
+
+// Role is what a replica does for its range.
+type Role uint8
+
+const (
+	// Voter counts toward the majority, and holds the range's whole history.
+	Voter Role = iota
+	// Learner is catching up in order to vote, or has been demoted and is leaving.
+	Learner
+	// ReadReplica answers reads and does not vote.
+	ReadReplica
+	// IncomingVoter votes only in the new half of a joint configuration.
+	IncomingVoter
+	// OutgoingVoter votes only in the old half of a joint configuration.
+	OutgoingVoter
+)
+
+// Votes reports whether the role counts toward some majority.
+func (r Role) Votes() bool { return r == Voter || r == IncomingVoter || r == OutgoingVoter }
+
+// Replica is one member of a range. A node holds at most one for each range.
+type Replica struct {
+	ID   ReplicaID
+	Node NodeID
+	Role Role
+}
+
+// Range describes a range's span and members.
+type Range struct {
+	ID   RangeID
+	Span keys.Span
+	// Generation rises with every split, merge and change of members. Of two
+	// descriptions whose spans overlap, the higher generation is the newer.
+	Generation uint64
+	Replicas   []Replica
+}
+
+// ReplicaOn returns the member on the given node.
+func (r *Range) ReplicaOn(node NodeID) (Replica, bool) {
+	i := slices.IndexFunc(r.Replicas, func(m Replica) bool { return m.Node == node })
+	if i < 0 {
+		return Replica{}, false
+	}
+	return r.Replicas[i], true
+}
+
+// Append appends the encoding of r to dst.
+func (r *Range) Append(dst []byte) []byte {
+	dst = wire.AppendUint(dst, r.ID)
+	dst = wire.AppendBytes(dst, r.Span.Start)
+	dst = wire.AppendBytes(dst, r.Span.End)
+	dst = wire.AppendUint(dst, r.Generation)
+	dst = wire.AppendUint(dst, len(r.Replicas))
+	for _, m := range r.Replicas {
+		dst = append(wire.AppendUint(wire.AppendUint(dst, m.ID), m.Node), byte(m.Role))
+	}
+	return dst
+}
+
+// ReadRange reads what Range.Append wrote.
+func ReadRange(in *wire.Reader) *Range {
+	r := &Range{
+		ID:         RangeID(in.Uint()),
+		Span:       keys.Span{Start: keys.Key(in.Text()), End: keys.Key(in.Text())},
+		Generation: in.Uint(),
+		Replicas:   make([]Replica, in.Count()),
+	}
+	for i := range r.Replicas {
+		r.Replicas[i] = Replica{ID: ReplicaID(in.Uint()), Node: NodeID(in.Uint()), Role: Role(in.Byte())}
+	}
+	return r
+}
