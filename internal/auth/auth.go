@@ -1,0 +1,82 @@
+// Package auth makes and checks the secrets of users and tokens. The catalog
+// holds only SCRAM verifiers and token hashes, never a secret. Any goroutine may
+// use anything here.
+package auth
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/xdg-go/scram"
+)
+
+// scramIterations is PostgreSQL's default. Clients pay it at every connection.
+const scramIterations = 4096
+
+var errBadVerifier = errors.New("not a SCRAM-SHA-256 verifier")
+
+// NewSecret returns a random password or token that needs no quoting in a URL.
+func NewSecret() string { return strings.ToLower(rand.Text()) }
+
+// NewToken returns a new token, and the hash under which the catalog keeps it.
+func NewToken() (secret, hash string) {
+	secret = NewSecret()
+	return secret, HashToken(secret)
+}
+
+// HashToken returns the hash under which the catalog keeps a token.
+func HashToken(secret string) string {
+	sum := sha256.Sum256([]byte(secret))
+	return hex.EncodeToString(sum[:])
+}
+
+// NewVerifier returns a password's SCRAM-SHA-256 verifier in PostgreSQL's text form.
+func NewVerifier(password string) string {
+	stored := derive(password, scram.KeyFactors{Salt: rand.Text()[:16], Iters: scramIterations})
+	encode := base64.StdEncoding.EncodeToString
+	return fmt.Sprintf("SCRAM-SHA-256$%d:%s$%s:%s",
+		stored.Iters, encode([]byte(stored.Salt)), encode(stored.StoredKey), encode(stored.ServerKey))
+}
+
+// ParseVerifier reads what NewVerifier, or a client such as psql, wrote.
+func ParseVerifier(verifier string) (scram.StoredCredentials, error) {
+	fields := strings.FieldsFunc(verifier, func(r rune) bool { return r == '$' || r == ':' })
+	if len(fields) != 5 || fields[0] != "SCRAM-SHA-256" {
+		return scram.StoredCredentials{}, errBadVerifier
+	}
+	iterations, countErr := strconv.Atoi(fields[1])
+	salt, saltErr := base64.StdEncoding.DecodeString(fields[2])
+	storedKey, storedErr := base64.StdEncoding.DecodeString(fields[3])
+	serverKey, serverErr := base64.StdEncoding.DecodeString(fields[4])
+	if errors.Join(countErr, saltErr, storedErr, serverErr) != nil || iterations < 1 {
+		return scram.StoredCredentials{}, errBadVerifier
+	}
+	return scram.StoredCredentials{
+		KeyFactors: scram.KeyFactors{Salt: string(salt), Iters: iterations},
+		StoredKey:  storedKey,
+		ServerKey:  serverKey,
+	}, nil
+}
+
+// verifies reports whether password is the one that verifier was made from.
+func verifies(verifier, password string) bool {
+	stored, err := ParseVerifier(verifier)
+	return err == nil && hmac.Equal(derive(password, stored.KeyFactors).StoredKey, stored.StoredKey)
+}
+
+func derive(password string, factors scram.KeyFactors) scram.StoredCredentials {
+	client, err := scram.SHA256.NewClient("", password, "")
+	if err != nil {
+		// As in PostgreSQL, a password that SASLprep forbids is used as it is.
+		client, _ = scram.SHA256.NewClientUnprepped("", password, "")
+	}
+	stored, _ := client.GetStoredCredentialsWithError(factors) // Fails only in FIPS mode.
+	return stored
+}
