@@ -1,0 +1,168 @@
+// Package parse turns SQL text into shapes and syntax trees.
+//
+// Statement.Scan is the fast path that every statement takes. It cuts text into
+// statements and separates each one's literals from its shape. Two statements
+// with one shape differ only in their comments and in the values of their
+// literals, so a plan can be looked up by shape.
+//
+// Statement.Parse runs PostgreSQL's own grammar, which costs a hundred times
+// more. That C code recurses without checking its stack, so Parse first refuses
+// any statement whose tree could be too deep.
+//
+// A Statement belongs to one goroutine. Trees are never changed once parsed.
+package parse
+
+import (
+	"errors"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"github.com/pganalyze/pg_query_go/v6/parser"
+
+	"shoal/internal/sqlstate"
+)
+
+const (
+	// MaxShapeBytes bounds a statement's size, with each literal counted as two
+	// bytes, and so the memory that its tree takes.
+	MaxShapeBytes = 1 << 20
+	// MaxChainTokens bounds the tokens that can lie along one path from the root of
+	// a tree to a leaf. The parser overflows an 8 MB stack near 50,000.
+	MaxChainTokens = 8000
+)
+
+// Parse returns the statement's syntax tree. Locations in it are byte offsets
+// into s.Text.
+func (s *Statement) Parse() (*pg.Node, error) {
+	if err := s.checkSize(); err != nil {
+		return nil, err
+	}
+	result, err := pg.Parse(s.Text)
+	if err != nil {
+		return nil, translate(err)
+	}
+	if len(result.Stmts) != 1 {
+		return nil, sqlstate.Errorf(pgerrcode.SyntaxError, "syntax error: expected one statement")
+	}
+	return result.Stmts[0].Stmt, nil
+}
+
+// One returns the tree of a text that holds exactly one statement, such as a
+// stored view.
+func One(text string) (*pg.Node, error) {
+	s := Statement{Text: text, Shape: []byte(text)}
+	return s.Parse()
+}
+
+// Position converts a byte offset into text to the position that errors report.
+// It returns 0 for the negative offset that marks an unknown location.
+func Position(text string, offset int) int {
+	if offset < 0 || offset > len(text) {
+		return 0
+	}
+	return utf8.RuneCountInString(text[:offset]) + 1
+}
+
+// CheckEncoding refuses text that PostgreSQL could not store.
+func CheckEncoding(text string) error {
+	if !utf8.ValidString(text) || strings.IndexByte(text, 0) >= 0 {
+		return sqlstate.Errorf(pgerrcode.CharacterNotInRepertoire, `invalid byte sequence for encoding "UTF8"`)
+	}
+	return nil
+}
+
+func (s *Statement) checkSize() error {
+	if len(s.Shape) > MaxShapeBytes {
+		err := sqlstate.Errorf(sqlstate.PastLimit, "statement is longer than %d bytes, not counting its literals", MaxShapeBytes)
+		err.Hint = "Use COPY for bulk loads."
+		return err
+	}
+	if len(s.Text) <= MaxChainTokens {
+		return nil
+	}
+	scanned, err := pg.Scan(s.Text)
+	if err != nil {
+		return translate(err)
+	}
+	if longestChain(scanned.Tokens) > MaxChainTokens {
+		return errTooDeep()
+	}
+	return nil
+}
+
+// bracket measures the tokens between one pair of brackets.
+type bracket struct {
+	// setOperations chain queries together across commas.
+	setOperations int
+	// own and nested describe the current list item: its tokens outside of brackets,
+	// and the longest chain inside any.
+	own, nested int
+	// longest covers the finished items.
+	longest int
+}
+
+func (b *bracket) endItem() {
+	b.longest = max(b.longest, b.own+b.nested)
+	b.own, b.nested = 0, 0
+}
+
+// longestChain bounds the depth of the tokens' tree. The items of a list are
+// siblings, so only the deepest one counts.
+func longestChain(tokens []*pg.ScanToken) int {
+	open := []bracket{{}}
+	closeBracket := func() int {
+		inner := open[len(open)-1]
+		inner.endItem()
+		open = open[:len(open)-1]
+		chain := inner.longest + inner.setOperations
+		if len(open) > 0 {
+			outer := &open[len(open)-1]
+			outer.nested = max(outer.nested, chain)
+		}
+		return chain
+	}
+	for _, token := range tokens {
+		current := &open[len(open)-1]
+		switch token.Token {
+		case '(', '[':
+			current.own += 2
+			open = append(open, bracket{})
+		case ')', ']':
+			if len(open) > 1 {
+				closeBracket()
+			}
+		case ',':
+			current.endItem()
+		case pg.Token_UNION, pg.Token_INTERSECT, pg.Token_EXCEPT:
+			current.setOperations++
+			current.endItem()
+		default:
+			current.own++
+		}
+	}
+	chain := 0
+	for len(open) > 0 {
+		chain = closeBracket()
+	}
+	return chain
+}
+
+func errTooDeep() error {
+	return sqlstate.Errorf(sqlstate.PastLimit, "statement is too deeply nested: an expression may chain at most %d tokens", MaxChainTokens)
+}
+
+// translate gives a parser's error the code that the library drops.
+func translate(err error) error {
+	cause, ok := errors.AsType[*parser.Error](err)
+	// The only other failure is the tree decoder's own depth limit.
+	if !ok || strings.HasPrefix(cause.Message, "memory exhausted") {
+		return errTooDeep()
+	}
+	code := pgerrcode.SyntaxError
+	if strings.Contains(cause.Message, "not implemented") || strings.Contains(cause.Message, "not supported") {
+		code = sqlstate.Unsupported
+	}
+	return &sqlstate.Error{Code: code, Message: cause.Message, Position: cause.Cursorpos}
+}

@@ -1,0 +1,46 @@
+package sql
+
+import (
+	"io"
+
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+// Column describes one column of a result.
+type Column struct {
+	Name string
+	Type types.Type
+}
+
+// Sink receives what statements produce, on the goroutine that runs them. An
+// error from a Sink ends the statement and is returned to its caller.
+type Sink interface {
+	// Columns starts a result. Session.Run calls it for each statement that has
+	// one. Session.Execute does not, as its caller has Prepared.Columns.
+	Columns(columns []Column) error
+	// Rows adds rows to the result. They are valid only during the call. It may
+	// suspend a portal: other statements may run in the session before it returns.
+	Rows(rows [][]types.Value) error
+	// Complete ends a statement that succeeded. The tag is empty if the text held
+	// no statement.
+	Complete(tag string) error
+	// Notice passes on a message. The severity is NOTICE or WARNING.
+	Notice(severity string, notice *sqlstate.Error)
+	// CopyIn starts COPY FROM STDIN. The reader returns io.EOF when the client is
+	// done. After a failure the rest of the input is left unread.
+	CopyIn(binary bool, columns int) (io.Reader, error)
+	// CopyOut starts COPY TO STDOUT. Each write is one whole row, or a header or
+	// trailer. Close is called only after success.
+	CopyOut(binary bool, columns int) (io.WriteCloser, error)
+}
+
+// TransactionStatus is the status byte of PostgreSQL's ReadyForQuery.
+type TransactionStatus byte
+
+// The states that a session can be in between statements.
+const (
+	Idle              TransactionStatus = 'I'
+	InTransaction     TransactionStatus = 'T'
+	FailedTransaction TransactionStatus = 'E'
+)
