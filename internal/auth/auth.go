@@ -17,8 +17,11 @@ import (
 	"github.com/xdg-go/scram"
 )
 
-// scramIterations is PostgreSQL's default. Clients pay it at every connection.
-const scramIterations = 4096
+// These are PostgreSQL's defaults. Clients pay the iterations at every connection.
+const (
+	scramIterations = 4096
+	saltBytes       = 16
+)
 
 var errBadVerifier = errors.New("not a SCRAM-SHA-256 verifier")
 
@@ -39,7 +42,9 @@ func HashToken(secret string) string {
 
 // NewVerifier returns a password's SCRAM-SHA-256 verifier in PostgreSQL's text form.
 func NewVerifier(password string) string {
-	stored := derive(password, scram.KeyFactors{Salt: rand.Text()[:16], Iters: scramIterations})
+	salt := make([]byte, saltBytes)
+	rand.Read(salt)
+	stored := derive(password, scram.KeyFactors{Salt: string(salt), Iters: scramIterations})
 	encode := base64.StdEncoding.EncodeToString
 	return fmt.Sprintf("SCRAM-SHA-256$%d:%s$%s:%s",
 		stored.Iters, encode([]byte(stored.Salt)), encode(stored.StoredKey), encode(stored.ServerKey))
@@ -79,4 +84,11 @@ func derive(password string, factors scram.KeyFactors) scram.StoredCredentials {
 	}
 	stored, _ := client.GetStoredCredentialsWithError(factors) // Fails only in FIPS mode.
 	return stored
+}
+
+// Decoy returns credentials that no password matches, so that a login as a missing
+// user looks like one with a wrong password. They are the same for each secret and name.
+func Decoy(secret, name string) scram.StoredCredentials {
+	salt := sha256.Sum256([]byte(secret + name))
+	return scram.StoredCredentials{KeyFactors: scram.KeyFactors{Salt: string(salt[:saltBytes]), Iters: scramIterations}}
 }

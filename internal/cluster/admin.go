@@ -56,15 +56,18 @@ type NodeStatus struct {
 // NodeLoad is what a node reports of itself.
 type NodeLoad struct {
 	Cores int
-	// CPUMillisPerSecond is the whole process's.
+	// CPUMillisPerSecond and CPUSeconds are the whole process's.
 	CPUMillisPerSecond float64
-	QueriesPerSecond   float64
-	WritesPerSecond    float64
-	MemoryBytes        int64
-	DiskBytes          int64
-	Sensors            int64
-	Replicas           int
-	Leaders            int
+	CPUSeconds         float64
+	// These count what the node's own clients send.
+	QueriesPerSecond float64
+	WritesPerSecond  float64
+	QueryP99Millis   float64
+	MemoryBytes      int64
+	DiskBytes        int64
+	Sensors          int64
+	Replicas         int
+	Leaders          int
 }
 
 // Event is a row of shoal.events.

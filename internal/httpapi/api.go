@@ -1,0 +1,167 @@
+// Package httpapi serves a node's HTTP port: line protocol, health, metrics,
+// profiles and the console.
+//
+// Only the health checks and the console's static files are served without
+// credentials. Status codes and wording are chosen for Telegraf, which drops a
+// batch on 4xx and sends it again on 503.
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"shoal/internal/auth"
+	"shoal/internal/catalog"
+	"shoal/internal/cluster"
+	"shoal/internal/monitor"
+)
+
+// Config is what the API needs.
+type Config struct {
+	Reader  cluster.Reader
+	Writer  cluster.Writer
+	Schema  cluster.Schema
+	Monitor *monitor.Monitor
+	// Ready returns why the node should not be sent work, or nil.
+	Ready func(ctx context.Context) error
+	Log   *slog.Logger
+}
+
+type api struct {
+	Config
+	passwords auth.PasswordChecker
+	// bodyBytes bounds the line protocol that the node holds at once.
+	bodyBytes *semaphore.Weighted
+	buffers   sync.Pool
+}
+
+// caller is an authorised request's sender, and the catalog that vouched for it.
+type caller struct {
+	auth.Identity
+	catalog *catalog.Catalog
+}
+
+// NewServer returns the server of a node's HTTP port. The caller gives it a listener.
+func NewServer(config Config) *http.Server {
+	a := &api{Config: config, bodyBytes: semaphore.NewWeighted(maxHeldBytes)}
+	a.buffers.New = func() any { return new(writeBuffers) }
+
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /ping", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
+	mux.HandleFunc("GET /health", func(w http.ResponseWriter, _ *http.Request) {
+		writeJSON(w, http.StatusOK, map[string]string{"name": "shoal", "status": "pass"})
+	})
+	mux.HandleFunc("GET /ready", a.serveReady)
+	mux.Handle("POST /api/v2/write", a.require(catalog.WriteRole, a.serveWrite))
+	mux.Handle("POST /write", a.require(catalog.WriteRole, a.serveWrite))
+	mux.Handle("/query", a.require(catalog.ReadRole, serveInfluxQuery))
+	mux.Handle("GET /metrics", a.guard(catalog.ReadRole, config.Monitor.Metrics().ServeHTTP))
+	mux.Handle("GET /debug/pprof/", a.guard(catalog.AdminRole, pprof.Index))
+	mux.Handle("GET /debug/pprof/profile", a.guard(catalog.AdminRole, pprof.Profile))
+	mux.Handle("GET /debug/pprof/trace", a.guard(catalog.AdminRole, pprof.Trace))
+
+	return &http.Server{
+		Handler:           mux,
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       5 * time.Minute,
+		MaxHeaderBytes:    64 << 10,
+		ErrorLog:          slog.NewLogLogger(config.Log.Handler(), slog.LevelWarn),
+	}
+}
+
+// require runs serve only for a caller who has the role.
+func (a *api) require(role catalog.Role, serve func(http.ResponseWriter, *http.Request, caller)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		current := auth.CurrentCatalog(r.Context(), a.Reader, a.Schema)
+		identity, known := a.identify(r, current)
+		switch {
+		case !known:
+			w.Header().Set("WWW-Authenticate", `Token realm="shoal"`)
+			writeError(w, http.StatusUnauthorized, "credentials are missing or wrong; send \"Authorization: Token ...\", or a user and password with Basic")
+		case identity.Role < role:
+			writeError(w, http.StatusForbidden, "these credentials lack the role that this request needs")
+		default:
+			serve(w, r, caller{identity, current})
+		}
+	})
+}
+
+func (a *api) guard(role catalog.Role, serve http.HandlerFunc) http.Handler {
+	return a.require(role, func(w http.ResponseWriter, r *http.Request, _ caller) { serve(w, r) })
+}
+
+func (a *api) identify(r *http.Request, current *catalog.Catalog) (auth.Identity, bool) {
+	if name, password, basic := r.BasicAuth(); basic {
+		// InfluxDB 1 clients have only a password field to put a token in.
+		if identity, ok := auth.CheckToken(current, password); ok {
+			return identity, true
+		}
+		return a.passwords.Check(current, name, password)
+	}
+	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Token") && !strings.EqualFold(scheme, "Bearer") {
+		return auth.Identity{}, false
+	}
+	return auth.CheckToken(current, strings.TrimSpace(secret))
+}
+
+func (a *api) serveReady(w http.ResponseWriter, r *http.Request) {
+	if err := a.Ready(r.Context()); err != nil {
+		writeError(w, http.StatusServiceUnavailable, err.Error())
+		return
+	}
+	writeJSON(w, http.StatusOK, map[string]string{"status": "ready"})
+}
+
+// serveInfluxQuery accepts the CREATE DATABASE that InfluxDB 1 clients start with.
+// A cluster is one database, so there is nothing to make.
+func serveInfluxQuery(w http.ResponseWriter, r *http.Request, _ caller) {
+	words := strings.Fields(strings.ToUpper(r.FormValue("q")))
+	if len(words) < 3 || words[0] != "CREATE" || words[1] != "DATABASE" {
+		writeError(w, http.StatusBadRequest, "InfluxQL is not supported; query with SQL on the PostgreSQL port")
+		return
+	}
+	writeJSON(w, http.StatusOK, json.RawMessage(`{"results":[{"statement_id":0}]}`))
+}
+
+// failure is an error's body. InfluxDB 1 clients read Error, and later ones Code
+// and Message.
+type failure struct {
+	Code    string `json:"code"`
+	Message string `json:"message"`
+	Error   string `json:"error"`
+}
+
+func newFailure(status int, message string) failure {
+	code := map[int]string{
+		http.StatusBadRequest:            "invalid",
+		http.StatusUnauthorized:          "unauthorized",
+		http.StatusForbidden:             "forbidden",
+		http.StatusRequestEntityTooLarge: "request too large",
+		http.StatusUnsupportedMediaType:  "unsupported media type",
+		http.StatusServiceUnavailable:    "unavailable",
+	}[status]
+	return failure{Code: code, Message: message, Error: message}
+}
+
+func writeError(w http.ResponseWriter, status int, message string) {
+	writeJSON(w, status, newFailure(status, message))
+}
+
+func writeJSON(w http.ResponseWriter, status int, body any) {
+	if status == http.StatusServiceUnavailable {
+		w.Header().Set("Retry-After", "1")
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(body) // Fails only if the client has gone.
+}

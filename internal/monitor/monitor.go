@@ -1,0 +1,194 @@
+// Package monitor counts what a node's clients ask of it: Prometheus metrics,
+// recent rates and latency, the costliest statements, and the slow-query log.
+// Any goroutine may use a Monitor. It keeps statements only by shape, so it never
+// holds a literal or a secret.
+package monitor
+
+import (
+	"cmp"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"shoal/internal/sqlstate"
+)
+
+const (
+	// SlowStatement is how long a statement must take to be logged.
+	SlowStatement = 500 * time.Millisecond
+	// maxSlowLogs bounds the slow statements logged in one window, so that an outage
+	// does not also fill the disk.
+	maxSlowLogs = 20
+	// window is the period that recent figures cover.
+	window = 2 * time.Second
+	// maxShapes bounds the statement shapes counted in one window.
+	maxShapes = 500
+	// maxLatencies bounds the latencies kept in one window. Newer ones replace older.
+	maxLatencies = 4096
+)
+
+// Monitor gathers one node's figures.
+type Monitor struct {
+	log             *slog.Logger
+	registry        *prometheus.Registry
+	statements      prometheus.Histogram
+	statementErrors *prometheus.CounterVec
+	writes          prometheus.Histogram
+	writeReplies    *prometheus.CounterVec
+	readings        prometheus.Counter
+
+	mu      sync.Mutex
+	current tally
+	recent  Recent
+}
+
+// tally is the window in progress.
+type tally struct {
+	started    time.Time
+	statements int
+	readings   int
+	slowLogs   int
+	latencies  []time.Duration
+	shapes     map[string]*Shape
+}
+
+// Recent describes the last whole window.
+type Recent struct {
+	StatementsPerSecond float64
+	ReadingsPerSecond   float64
+	P50, P99            time.Duration
+	// Shapes lists the statements that took the most time in all, costliest first.
+	Shapes []Shape
+}
+
+// Shape is the runs of one statement, whatever its literals.
+type Shape struct {
+	Text  string
+	Runs  int
+	Total time.Duration
+}
+
+// New returns a Monitor that logs slow statements to log.
+func New(log *slog.Logger) *Monitor {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	factory := promauto.With(registry)
+	buckets := []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 10}
+	return &Monitor{
+		log:      log,
+		registry: registry,
+		current:  tally{started: time.Now(), shapes: map[string]*Shape{}},
+		statements: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "shoal_statement_duration_seconds", Help: "Time to run an SQL statement.", Buckets: buckets}),
+		statementErrors: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "shoal_statement_errors_total", Help: "SQL statements that failed."}, []string{"sqlstate"}),
+		writes: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "shoal_write_duration_seconds", Help: "Time to answer a line protocol request.", Buckets: buckets}),
+		writeReplies: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "shoal_write_requests_total", Help: "Line protocol requests answered."}, []string{"status"}),
+		readings: factory.NewCounter(prometheus.CounterOpts{
+			Name: "shoal_readings_saved_total", Help: "Readings acknowledged over line protocol."}),
+	}
+}
+
+// Gauge adds a metric whose value is read at each scrape.
+func (m *Monitor) Gauge(name, help string, read func() float64) {
+	promauto.With(m.registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read)
+}
+
+// Metrics serves the metrics in Prometheus's format.
+func (m *Monitor) Metrics() http.Handler {
+	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{})
+}
+
+// ObserveStatement counts one SQL statement.
+func (m *Monitor) ObserveStatement(shape, user string, elapsed time.Duration, err error) {
+	m.statements.Observe(elapsed.Seconds())
+	if err != nil {
+		m.statementErrors.WithLabelValues(sqlstate.From(err).Code).Inc()
+	}
+	if m.countStatement(shape, elapsed) {
+		m.log.Warn("slow statement", "statement", shape, "user", user, "duration", elapsed, "failed", err != nil)
+	}
+}
+
+func (m *Monitor) countStatement(text string, elapsed time.Duration) (logAsSlow bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	t := &m.current
+	if len(t.latencies) < maxLatencies {
+		t.latencies = append(t.latencies, elapsed)
+	} else {
+		t.latencies[t.statements%maxLatencies] = elapsed
+	}
+	t.statements++
+	shape := t.shapes[text]
+	if shape == nil && len(t.shapes) < maxShapes {
+		shape = &Shape{Text: text}
+		t.shapes[text] = shape
+	}
+	if shape != nil {
+		shape.Runs++
+		shape.Total += elapsed
+	}
+	if elapsed < SlowStatement {
+		return false
+	}
+	t.slowLogs++
+	return t.slowLogs <= maxSlowLogs
+}
+
+// ObserveWrite counts one line protocol request.
+func (m *Monitor) ObserveWrite(status, saved int, elapsed time.Duration) {
+	m.writes.Observe(elapsed.Seconds())
+	m.writeReplies.WithLabelValues(strconv.Itoa(status)).Inc()
+	m.readings.Add(float64(saved))
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.current.readings += saved
+}
+
+// Recent returns the figures of the last whole window. Calling it is what ends
+// windows, so the node calls it about once a second.
+func (m *Monitor) Recent() Recent {
+	m.mu.Lock()
+	ended, recent := m.current, m.recent
+	elapsed := time.Since(ended.started)
+	if elapsed >= window {
+		m.current = tally{started: time.Now(), shapes: map[string]*Shape{}}
+	}
+	m.mu.Unlock()
+	if elapsed < window {
+		return recent
+	}
+
+	recent = ended.summarize(elapsed)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.recent = recent
+	return recent
+}
+
+func (t *tally) summarize(elapsed time.Duration) Recent {
+	recent := Recent{
+		StatementsPerSecond: float64(t.statements) / elapsed.Seconds(),
+		ReadingsPerSecond:   float64(t.readings) / elapsed.Seconds(),
+	}
+	if n := len(t.latencies); n > 0 {
+		slices.Sort(t.latencies)
+		recent.P50, recent.P99 = t.latencies[n/2], t.latencies[n*99/100]
+	}
+	for _, shape := range t.shapes {
+		recent.Shapes = append(recent.Shapes, *shape)
+	}
+	slices.SortFunc(recent.Shapes, func(a, b Shape) int { return cmp.Compare(b.Total, a.Total) })
+	return recent
+}
