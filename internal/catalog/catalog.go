@@ -5,8 +5,10 @@
 package catalog
 
 import (
+	"slices"
 	"time"
 
+	"shoal/internal/keys"
 	"shoal/internal/types"
 )
 
@@ -31,7 +33,7 @@ const (
 	// RowTable has a primary key that starts with plant, line and device.
 	RowTable TableKind = iota
 	// SeriesTable has exactly the columns plant, line, device, a sensor, a
-	// timestamp and a value, and only appends.
+	// timestamp and a value, in that order, and only appends.
 	SeriesTable
 	// GlobalTable has no device key. Its rows lie under keys.Global.
 	GlobalTable
@@ -51,11 +53,53 @@ type Table struct {
 	Rejected TableID
 }
 
+// The positions of a series table's columns.
+const (
+	PlantColumn = iota
+	LineColumn
+	DeviceColumn
+	SensorColumn
+	TimeColumn
+	ValueColumn
+)
+
+// DeviceKeyLength is the number of columns in a device key.
+const DeviceKeyLength = 3
+
+// Key returns where a row lies: its device, and the rest of its primary key in an
+// encoding that keeps its order. No column of the key may be NULL.
+func (t *Table) Key(row []types.Value) (device keys.Key, rowKey string) {
+	device, rest := keys.Global, t.PrimaryKey
+	if t.Kind != GlobalTable {
+		device = keys.Device(row[rest[0]].Text(), row[rest[1]].Text(), row[rest[2]].Text())
+		rest = rest[DeviceKeyLength:]
+	}
+	encoded := make([]byte, 0, 64)
+	for _, position := range rest {
+		encoded = types.AppendKey(encoded, row[position])
+	}
+	return device, string(encoded)
+}
+
+// Widen returns a stored row with the columns that were added after it was stored.
+func (t *Table) Widen(row []types.Value) []types.Value {
+	row = slices.Clip(row)
+	for len(row) < len(t.Columns) {
+		row = append(row, t.Columns[len(row)].Missing)
+	}
+	return row
+}
+
 // Column is a column's definition.
 type Column struct {
-	Name    string
-	Type    types.Type
-	NotNull bool
+	Name string
+	Type types.Type
+	// Modifiers are the numbers in a type such as numeric(10, 2).
+	Modifiers []int64
+	NotNull   bool
+	// Hidden marks the generated key of a table that was created without one.
+	// Users cannot see or name it.
+	Hidden bool
 	// Default is the text of an SQL expression, or empty.
 	Default string
 	// Missing is the value in rows that were stored before the column was added.
@@ -64,9 +108,14 @@ type Column struct {
 
 // View is a named query.
 type View struct {
+	// ID comes from the same counter as the tables'.
+	ID      TableID
 	Name    string
 	Query   string
-	Columns []string
+	Columns []Column
+	// Uses names the tables and views that Query reads. Each has the number of
+	// columns that it had when the view was made, which is all that the view sees.
+	Uses map[string]int
 }
 
 // Role is what a user or token may do. Each role includes those before it.
@@ -78,6 +127,16 @@ const (
 	WriteRole
 	AdminRole
 )
+
+var roleNames = [...]string{ReadRole: "read", WriteRole: "write", AdminRole: "admin"}
+
+func (r Role) String() string { return roleNames[r] }
+
+// ParseRole returns the role with the given name.
+func ParseRole(name string) (Role, bool) {
+	position := slices.Index(roleNames[:], name)
+	return Role(max(position, 0)), position > 0
+}
 
 // User can log in over SQL, and over HTTP with Basic.
 type User struct {
@@ -102,6 +161,28 @@ type Settings struct {
 	// Retention is 0 while nothing expires.
 	Retention time.Duration
 	MaxFuture time.Duration
+}
+
+// New returns a catalog with no tables or users, and the default settings.
+func New() *Catalog {
+	return &Catalog{
+		NextTableID: 1,
+		Tables:      map[string]*Table{},
+		Views:       map[string]*View{},
+		Users:       map[string]*User{},
+		Tokens:      map[string]*Token{},
+		Settings:    DefaultSettings(),
+	}
+}
+
+// TableByID returns the table with the given id, or nil if it has been dropped.
+func (c *Catalog) TableByID(id TableID) *Table {
+	for _, table := range c.Tables {
+		if table.ID == id {
+			return table
+		}
+	}
+	return nil
 }
 
 // DefaultSettings returns the settings of a new cluster.

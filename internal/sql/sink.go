@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"errors"
 	"io"
 
 	"shoal/internal/sqlstate"
@@ -12,6 +13,10 @@ type Column struct {
 	Name string
 	Type types.Type
 }
+
+// ErrAbandoned is what Sink.Rows returns when the client wants no more rows. The
+// statement ends with that error, but its changes and its transaction stand.
+var ErrAbandoned = errors.New("the client abandoned the result")
 
 // Sink receives what statements produce, on the goroutine that runs them. An
 // error from a Sink ends the statement and is returned to its caller.
