@@ -35,19 +35,29 @@ type View interface {
 	Batches(visit func(Batch) error) error
 }
 
+// MaxBatchDevices is the most devices that a Batch has.
+const MaxBatchDevices = 128
+
 // Batch is a run of neighbouring devices of one line, numbered from 0. A device
-// in it may have no visible data.
+// in it may have no visible data. The tables with no device key lie in a batch of
+// one device whose names are empty.
 type Batch interface {
 	// Line returns the names that all the devices share.
 	Line() (plant, line string)
 	// Devices returns the devices' own names, in order.
 	Devices() []string
-	// Rows returns a row table's rows, in primary key order.
+	// Rows returns a row table's rows, in primary key order. It fails with
+	// sqlstate.PastLimit if they are too many to hold at once.
 	Rows(table catalog.TableID) (Rows, error)
+	// ScanRows visits the same rows in pieces of bounded size, however many they
+	// are, until visit returns false. A piece is valid only during its visit, and
+	// may end inside a device.
+	ScanRows(table catalog.TableID, visit func(Rows) bool) error
 	// Sensors returns the sensor names of a series table, in order. A sensor's
 	// number is its position here. A device need not have every sensor.
 	Sensors(table catalog.TableID) []string
 	// Summarize sets out[i] to the summary of devices[i]'s readings in the window.
+	// No device may be listed twice.
 	Summarize(table catalog.TableID, sensor int, devices []int32, window Window, need Need, out []Summary) error
 	// SummarizeBuckets visits, oldest first, the summary of each bucket of one
 	// device's sensor that has readings in the window. Buckets start at

@@ -1,0 +1,65 @@
+package command
+
+import (
+	"shoal/internal/catalog"
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+	"shoal/internal/wire"
+)
+
+// Change is any command but an Append. Sending one twice is harmless.
+type Change struct {
+	Kind Kind
+	// Request is for every kind but Insert and DropTable. Commit, Decide and Release
+	// go to the range that holds its anchor.
+	Request Request
+	// Mutations is for Commit, Insert and Prepare.
+	Mutations []cluster.Mutation
+	// Decision is for Resolve. Decide takes only its Outcome.
+	Decision Decision
+	// Span is for Resolve, which is OutOfSpan unless the range covers it.
+	Span keys.Span
+	// Table is for DropTable.
+	Table catalog.TableID
+}
+
+// Encode appends the encoding of c to dst.
+func (c *Change) Encode(dst []byte) []byte {
+	dst = append(dst, formatVersion, byte(c.Kind))
+	dst = c.Decision.Append(c.Request.Append(dst))
+	dst = wire.AppendBytes(wire.AppendBytes(dst, c.Span.Start), c.Span.End)
+	dst = wire.AppendUint(wire.AppendUint(dst, c.Table), len(c.Mutations))
+	for i := range c.Mutations {
+		m := &c.Mutations[i]
+		dst = wire.AppendBytes(wire.AppendBytes(wire.AppendUint(dst, m.Table), m.Device), m.RowKey)
+		dst = appendRow(appendRow(dst, m.Old), m.New)
+	}
+	return dst
+}
+
+// DecodeChange reads what Change.Encode wrote. The result shares no memory with it.
+func DecodeChange(command []byte) (*Change, error) {
+	kind, err := KindOf(command)
+	if err != nil {
+		return nil, err
+	}
+	in := wire.NewReader(command[2:])
+	c := &Change{
+		Kind:     kind,
+		Request:  ReadRequest(&in),
+		Decision: ReadDecision(&in),
+		Span:     keys.Span{Start: keys.Key(in.Text()), End: keys.Key(in.Text())},
+		Table:    catalog.TableID(in.Uint()),
+	}
+	c.Mutations = make([]cluster.Mutation, in.Count())
+	for i := range c.Mutations {
+		c.Mutations[i] = cluster.Mutation{
+			Table:  catalog.TableID(in.Uint()),
+			Device: keys.Key(in.Text()),
+			RowKey: in.Text(),
+			Old:    readRow(&in),
+			New:    readRow(&in),
+		}
+	}
+	return c, in.Err()
+}

@@ -1,0 +1,222 @@
+// Package command defines what the log of a data range carries, and what applying
+// it answers.
+//
+// A command is either an append of readings or a Change to rows. The encodings are
+// stored in Raft logs, and docs/formats/commands.md specifies them. The package
+// holds no state, and any goroutine may call it.
+package command
+
+import (
+	"fmt"
+
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+	"shoal/internal/topology"
+	"shoal/internal/types"
+	"shoal/internal/wire"
+)
+
+// formatVersion is the first byte of every command.
+const formatVersion = 1
+
+// Kind says what a command does. The numbers are part of the stored format.
+type Kind uint8
+
+// The kinds of command. All but Append are a Change.
+const (
+	// Append adds each reading that is newer than its sensor's newest.
+	Append Kind = iota + 1
+	// Commit applies Mutations, all or none, and records the request as committed.
+	Commit
+	// Insert adds the rows of Mutations that do not exist, and skips the others.
+	Insert
+	// Prepare checks Mutations as Commit does, and leaves them as intents.
+	Prepare
+	// Decide records that a request is committed, at the entry's own stamp, or
+	// aborted. The first decision stands. It resolves the range's own intents.
+	Decide
+	// Resolve applies a Decision to a request's intents in Span.
+	Resolve
+	// Release drops the record of a request that Decide committed. Its stamp must be
+	// at or above those of the Resolves that removed all the request's intents.
+	Release
+	// DropTable deletes the range's data of Table, and ignores later writes to it.
+	DropTable
+)
+
+// KindOf returns the kind of an encoded command.
+func KindOf(command []byte) (Kind, error) {
+	if len(command) < 2 {
+		return 0, wire.ErrMalformed
+	}
+	if command[0] != formatVersion {
+		return 0, fmt.Errorf("storage command has format %d, and this program knows only %d", command[0], formatVersion)
+	}
+	kind := Kind(command[1])
+	if kind < Append || kind > DropTable {
+		return 0, fmt.Errorf("storage command of unknown kind %d", kind)
+	}
+	return kind, nil
+}
+
+// Status is how a command ended.
+type Status uint8
+
+// The statuses. Only Done changes anything.
+const (
+	// Done means that the command took effect, now or at an earlier attempt.
+	Done Status = iota
+	// OutOfSpan means that the command touches a key that the range does not hold.
+	OutOfSpan
+	// Conflicted means that rows were not as their mutations expected.
+	Conflicted
+	// Blocked means that another request has an intent on one of the rows.
+	Blocked
+	// Decided answers a Commit or Prepare whose request has a record in this range
+	// already. A repeated Commit that succeeded is Done instead.
+	Decided
+	// Expired means that the request's deadline has passed and it has no record. Its
+	// intents will never commit. Whether an earlier Commit took effect is unknown.
+	Expired
+	// Failed means that this replica's storage is damaged, so it does not know the
+	// outcome that other replicas reached.
+	Failed
+)
+
+// Result is what applying a command answers.
+type Result struct {
+	Status Status
+	// Skipped holds the positions of the readings that an Append did not add, or of
+	// the rows that an Insert did not, in rising order.
+	Skipped []int
+	// Conflicts goes with Conflicted.
+	Conflicts []cluster.Conflict
+	// Blocker goes with Blocked.
+	Blocker Request
+	// Decision is the request's record, after a Commit or Decide and with Decided.
+	Decision Decision
+}
+
+// Encode returns the encoding of r.
+func (r *Result) Encode() []byte {
+	out := []byte{byte(r.Status)}
+	switch r.Status {
+	case Done, Decided:
+		if len(r.Skipped) == 0 && r.Decision.Outcome == Undecided {
+			break
+		}
+		out = wire.AppendUint(r.Decision.Append(out), len(r.Skipped))
+		for _, position := range r.Skipped {
+			out = wire.AppendUint(out, position)
+		}
+	case Conflicted:
+		out = wire.AppendUint(out, len(r.Conflicts))
+		for _, conflict := range r.Conflicts {
+			out = appendRow(wire.AppendUint(out, conflict.Mutation), conflict.Newest)
+		}
+	case Blocked:
+		out = r.Blocker.Append(out)
+	}
+	return out
+}
+
+// DecodeResult reads what Result.Encode wrote.
+func DecodeResult(data []byte) (Result, error) {
+	in := wire.NewReader(data)
+	r := Result{Status: Status(in.Byte())}
+	switch r.Status {
+	case Done, Decided:
+		if in.Len() == 0 {
+			break
+		}
+		r.Decision = ReadDecision(&in)
+		for range in.Count() {
+			r.Skipped = append(r.Skipped, int(in.Uint()))
+		}
+	case Conflicted:
+		for range in.Count() {
+			r.Conflicts = append(r.Conflicts, cluster.Conflict{Mutation: int(in.Uint()), Newest: readRow(&in)})
+		}
+	case Blocked:
+		r.Blocker = ReadRequest(&in)
+	case OutOfSpan, Expired, Failed:
+	default:
+		in.Fail()
+	}
+	return r, in.Err()
+}
+
+// RequestID names one attempt to change rows. It is never reused.
+type RequestID [16]byte
+
+// Request says who changes rows, and where the outcome is recorded.
+type Request struct {
+	ID RequestID
+	// Anchor is the device whose range keeps the request's record.
+	Anchor keys.Key
+	// Deadline is the last stamp at which the request can commit. Its record is kept
+	// at least that long, and until Release if Decide committed it.
+	Deadline topology.Stamp
+}
+
+// Append appends the encoding of r to dst.
+func (r Request) Append(dst []byte) []byte {
+	return wire.AppendUint(wire.AppendBytes(append(dst, r.ID[:]...), r.Anchor), r.Deadline)
+}
+
+// ReadRequest reads what Request.Append wrote.
+func ReadRequest(in *wire.Reader) Request {
+	var r Request
+	copy(r.ID[:], in.Take(len(r.ID)))
+	r.Anchor, r.Deadline = keys.Key(in.Text()), topology.Stamp(in.Uint())
+	return r
+}
+
+// Outcome is the fate of a request.
+type Outcome uint8
+
+// The outcomes.
+const (
+	Undecided Outcome = iota
+	Committed
+	Aborted
+)
+
+// Decision is the record of a request.
+type Decision struct {
+	Outcome Outcome
+	// Stamp is when a committed request's changes become visible.
+	Stamp topology.Stamp
+}
+
+// Append appends the encoding of d to dst.
+func (d Decision) Append(dst []byte) []byte {
+	return wire.AppendUint(append(dst, byte(d.Outcome)), d.Stamp)
+}
+
+// ReadDecision reads what Decision.Append wrote.
+func ReadDecision(in *wire.Reader) Decision {
+	return Decision{Outcome: Outcome(in.Byte()), Stamp: topology.Stamp(in.Uint())}
+}
+
+// IntentError means that a read met intents, stamped at or below its own stamp, of
+// requests whose decisions it was not given.
+type IntentError struct {
+	Requests []Request
+}
+
+func (*IntentError) Error() string { return "a row has an unresolved change" }
+
+func appendRow(dst []byte, row []types.Value) []byte {
+	if row == nil {
+		return wire.AppendBool(dst, false)
+	}
+	return types.AppendRow(wire.AppendBool(dst, true), row)
+}
+
+func readRow(in *wire.Reader) []types.Value {
+	if !in.Bool() {
+		return nil
+	}
+	return types.ReadRow(in, []types.Value{})
+}
