@@ -1,0 +1,168 @@
+package plan
+
+import (
+	"slices"
+
+	"shoal/internal/types"
+)
+
+// AggregateFunc names an aggregate function.
+type AggregateFunc uint8
+
+// The aggregate functions. Count with no arguments is count(*).
+const (
+	Count AggregateFunc = iota + 1
+	Sum
+	Avg
+	Min
+	Max
+	BoolAnd
+	BoolOr
+	VarSamp
+	VarPop
+	StddevSamp
+	StddevPop
+	First
+	Last
+	AnyValue
+	ArrayAgg
+	StringAgg
+	PercentileCont
+	PercentileDisc
+	Mode
+
+	// SumCounts adds bigints into a bigint, and is 0 for no rows. Like those that
+	// follow, only the optimizer uses it.
+	SumCounts
+	// Spread is the sum of squared distances from the mean.
+	Spread
+	// MergeSpreads is the Spread of a whole, given each part's count, sum and Spread.
+	MergeSpreads
+)
+
+var aggregateNames = [...]string{
+	Count: "count", Sum: "sum", Avg: "avg", Min: "min", Max: "max", BoolAnd: "bool_and", BoolOr: "bool_or",
+	VarSamp: "var_samp", VarPop: "var_pop", StddevSamp: "stddev_samp", StddevPop: "stddev_pop",
+	First: "first", Last: "last", AnyValue: "any_value", ArrayAgg: "array_agg", StringAgg: "string_agg",
+	PercentileCont: "percentile_cont", PercentileDisc: "percentile_disc", Mode: "mode",
+	SumCounts: "sum_counts", Spread: "spread", MergeSpreads: "merge_spreads",
+}
+
+func (f AggregateFunc) String() string { return aggregateNames[f] }
+
+// AggregateCall is one aggregate of a query.
+type AggregateCall struct {
+	Result Column
+	Func   AggregateFunc
+	// Args of an ordered-set aggregate are its direct arguments, which are the same
+	// for all rows of a group. Its WITHIN GROUP item is Order[0].
+	Args     []Expr
+	Distinct bool
+	// Filter may be nil.
+	Filter Expr
+	Order  []SortKey
+}
+
+// LookupAggregate returns the aggregate function with the given name.
+func LookupAggregate(name string) (AggregateFunc, bool) {
+	switch name {
+	case "every":
+		return BoolAnd, true
+	case "variance":
+		return VarSamp, true
+	case "stddev":
+		return StddevSamp, true
+	}
+	position := slices.Index(aggregateNames[:SumCounts], name)
+	return AggregateFunc(max(position, 0)), position > 0
+}
+
+// OrderedSet reports whether f is called with WITHIN GROUP.
+func (f AggregateFunc) OrderedSet() bool { return f >= PercentileCont && f <= Mode }
+
+// Signature is the types to which a call's arguments must be cast, and its result's.
+type Signature struct {
+	Args   []types.Type
+	Result types.Type
+}
+
+// Resolve returns the form of f that takes the given arguments, if there is one. The
+// WITHIN GROUP item of an ordered-set aggregate counts as its last argument.
+func (f AggregateFunc) Resolve(args []types.Type) (Signature, bool) {
+	known := Map(args, textIfUnknown)
+	switch {
+	case f == Count:
+		return Signature{known, types.Int8}, len(args) <= 1
+	case len(args) == 1:
+		return f.resolveUnary(args[0])
+	case len(args) != 2:
+		return Signature{}, false
+	case f == First || f == Last:
+		return Signature{known, known[0]}, true
+	case f == StringAgg:
+		both := known[0].Category() == types.StringCategory && known[1].Category() == types.StringCategory
+		return Signature{[]types.Type{types.Text, types.Text}, types.Text}, both
+	case f == PercentileCont && args[1] != types.Interval:
+		if !isNumber(args[1]) {
+			return Signature{}, false
+		}
+		return resolvePercentile(args[0], types.Float8)
+	case f == PercentileCont || f == PercentileDisc:
+		return resolvePercentile(args[0], known[1])
+	}
+	return Signature{}, false
+}
+
+func (f AggregateFunc) resolveUnary(arg types.Type) (Signature, bool) {
+	known := textIfUnknown(arg)
+	takes := func(arg, result types.Type) Signature { return Signature{[]types.Type{arg}, result} }
+	switch f {
+	case Sum:
+		switch arg {
+		case types.Int2, types.Int4:
+			return takes(arg, types.Int8), true
+		case types.Int8:
+			return takes(arg, types.Numeric), true
+		}
+		return takes(arg, arg), isNumber(arg) || arg == types.Interval
+	case Avg, VarSamp, VarPop, StddevSamp, StddevPop:
+		switch {
+		case arg.Kind() == types.KindFloat:
+			return takes(types.Float8, types.Float8), true
+		case arg == types.Interval:
+			return takes(arg, arg), f == Avg
+		}
+		return takes(arg, types.Numeric), isNumber(arg)
+	case Min, Max:
+		if known == types.Varchar || known == types.Name {
+			known = types.Text
+		}
+		return takes(known, known), known != types.Bool
+	case BoolAnd, BoolOr:
+		return takes(types.Bool, types.Bool), arg == types.Bool || arg == types.Unknown
+	case AnyValue, Mode:
+		return takes(known, known), true
+	case ArrayAgg:
+		return takes(known, known.Array()), known.Array() != 0
+	default:
+		return Signature{}, false
+	}
+}
+
+func resolvePercentile(fraction, item types.Type) (Signature, bool) {
+	if fraction.Elem() != 0 {
+		return Signature{[]types.Type{types.Float8Array, item}, item.Array()}, isNumber(fraction.Elem()) && item.Array() != 0
+	}
+	return Signature{[]types.Type{types.Float8, item}, item}, isNumber(fraction) || fraction == types.Unknown
+}
+
+func isNumber(t types.Type) bool {
+	return slices.Contains([]types.Type{types.Int2, types.Int4, types.Int8, types.Float4, types.Float8, types.Numeric}, t)
+}
+
+func textIfUnknown(t types.Type) types.Type {
+	if t == types.Unknown {
+		return types.Text
+	}
+	return t
+}

@@ -1,0 +1,201 @@
+package plan
+
+import (
+	"shoal/internal/catalog"
+	"shoal/internal/types"
+)
+
+// Changed is the rows of a table that the statement's own transaction has added,
+// or the stored rows that it has replaced or deleted.
+type Changed struct {
+	Table   catalog.TableID
+	Removed bool
+	Columns []Column
+}
+
+// Gather runs a fragment at the replicas, and returns the rows of all its results.
+type Gather struct {
+	Fragment Fragment
+	// Args are the fragment's parameters, and Tables the rows of its Shipped nodes.
+	// Both are computed at the receiving node.
+	Args   []Expr
+	Tables []Node
+	// Spans is true of every device that matters, or nil if all do. It is made of And,
+	// Or, Compare, In and Quantified, with a KeyColumn on the left of each test.
+	Spans Expr
+	// Since holds lower bounds on the times that are read, from which the work is judged.
+	Since []Expr
+	// Ordered returns the results in key order.
+	Ordered bool
+}
+
+// Fragment is the part of a plan that replicas run.
+type Fragment struct {
+	Root Node
+	// Single says that the spans hold one key. Root then has no EachBatch, and runs
+	// exactly once, whether or not there is such a device.
+	Single bool
+}
+
+// Shipped is, in a fragment, the rows of its Gather's Tables[Index].
+type Shipped struct {
+	Index   int
+	Columns []Column
+}
+
+// EachBatch runs Input for one batch of devices after another. Within it a device is
+// known by its number in the batch. It may stop early, between devices, and have
+// the rest asked for again, so all that is above it in a fragment must be partial.
+type EachBatch struct {
+	Input Node
+}
+
+// The parts of a device's key.
+const (
+	PlantPart = iota
+	LinePart
+	DevicePart
+	KeyParts
+)
+
+// KeyColumn stands for a part of the device key in Gather.Spans. No other column has
+// a negative id.
+func KeyColumn(part int) Column { return Column{ColumnID(-1 - part), types.Text} }
+
+// KeyPart is the inverse of KeyColumn.
+func (e Column) KeyPart() int { return int(-1 - e.ID) }
+
+// DeviceSet is the devices of the current batch that a scan reads.
+type DeviceSet struct {
+	Key    [KeyParts]Column
+	Number Column
+	// Where may use Key. Only is the number of the one device to read. Both may be nil.
+	Where, Only Expr
+}
+
+// RowScan is the current batch's rows of a row table, or of a global table.
+type RowScan struct {
+	Devices DeviceSet
+	Table   catalog.TableID
+	// Fields are the columns that are not part of the device key.
+	Fields []Field
+}
+
+// Field is a stored column.
+type Field struct {
+	Column   Column
+	Position int
+	// Missing is the value in rows that are older than the column.
+	Missing types.Value
+}
+
+// Series is the readings of a series table that a scan covers.
+type Series struct {
+	Devices      DeviceSet
+	Table        catalog.TableID
+	Sensor, Time Column
+	// Sensors may use Sensor. Times is an And of Compares, each with Time on its left
+	// and no column of the scan on its right. Both may be nil.
+	Sensors, Times Expr
+}
+
+// ReadingScan is the current batch's readings, in primary key order.
+type ReadingScan struct {
+	Series
+	Value Column
+	// Where may be nil. Limit, if not nil, lets the scan leave a sensor once that many
+	// of its readings have passed Where. Backward reads each sensor newest first.
+	Where, Limit Expr
+	Backward     bool
+}
+
+// SummaryScan has one row for each sensor of each device that has readings, or one
+// for each bucket of them. It does not return Time.
+type SummaryScan struct {
+	Series
+	// Bucket's Expr is nil, or is a function of Time that cannot change within the
+	// buckets that Grid describes.
+	Bucket Projection
+	Grid   Grid
+	Stats  []Stat
+}
+
+// Grid says how time is cut into buckets. Either Rounding is a call such as
+// time_bucket, or Seconds is the width of buckets that start at the epoch.
+type Grid struct {
+	Rounding, Seconds Expr
+}
+
+// Stat is a column that comes from a summary.
+type Stat struct {
+	Column Column
+	Kind   StatKind
+}
+
+// StatKind names a field of a summary.
+type StatKind uint8
+
+// The fields of a summary.
+const (
+	CountStat StatKind = iota
+	SumStat
+	SpreadStat
+	MinStat
+	MaxStat
+	FirstTimeStat
+	LastTimeStat
+	FirstStat
+	LastStat
+)
+
+func (k StatKind) String() string {
+	return [...]string{"count", "sum", "spread", "min", "max", "first time", "last time", "first", "last"}[k]
+}
+
+// DeviceJoin makes a Join pair only rows of the same device. The side that runs
+// second reads only the devices that the first returned, where that is enough.
+type DeviceJoin struct {
+	// Left and Right hold the sides' device numbers.
+	Left, Right Column
+	// LeftFirst runs the left side first, and holds its rows, because it is the cheaper.
+	LeftFirst bool
+}
+
+// Output implements Node.
+func (n *Changed) Output() []Column { return n.Columns }
+
+// Output implements Node.
+func (n *Gather) Output() []Column { return n.Fragment.Root.Output() }
+
+// Output implements Node.
+func (n *Shipped) Output() []Column { return n.Columns }
+
+// Output implements Node.
+func (n *EachBatch) Output() []Column { return n.Input.Output() }
+
+// Columns returns the key's columns and the device number. A global table has no key.
+func (s DeviceSet) Columns() []Column {
+	if s.Key[PlantPart].ID == 0 {
+		return nil
+	}
+	return append(s.Key[:], s.Number)
+}
+
+// Output implements Node.
+func (n *RowScan) Output() []Column {
+	return append(n.Devices.Columns(), Map(n.Fields, func(f Field) Column { return f.Column })...)
+}
+
+// Output implements Node.
+func (n *ReadingScan) Output() []Column {
+	return append(n.Devices.Columns(), n.Sensor, n.Time, n.Value)
+}
+
+// Output implements Node.
+func (n *SummaryScan) Output() []Column {
+	columns := append(n.Devices.Columns(), n.Sensor)
+	if n.Bucket.Expr != nil {
+		columns = append(columns, n.Bucket.Column())
+	}
+	return append(columns, Map(n.Stats, func(s Stat) Column { return s.Column })...)
+}
