@@ -75,7 +75,10 @@ type Range struct {
 	// Generation rises with every split, merge and change of members. Of two
 	// descriptions whose spans overlap, the higher generation is the newer.
 	Generation uint64
-	Replicas   []Replica
+	// ManualStart says that the cut at Span.Start was made by hand, so that no
+	// automatic merge removes it.
+	ManualStart bool
+	Replicas    []Replica
 }
 
 // ReplicaOn returns the member on the given node.
@@ -93,6 +96,7 @@ func (r *Range) Append(dst []byte) []byte {
 	dst = wire.AppendBytes(dst, r.Span.Start)
 	dst = wire.AppendBytes(dst, r.Span.End)
 	dst = wire.AppendUint(dst, r.Generation)
+	dst = wire.AppendBool(dst, r.ManualStart)
 	dst = wire.AppendUint(dst, len(r.Replicas))
 	for _, m := range r.Replicas {
 		dst = append(wire.AppendUint(wire.AppendUint(dst, m.ID), m.Node), byte(m.Role))
@@ -103,10 +107,11 @@ func (r *Range) Append(dst []byte) []byte {
 // ReadRange reads what Range.Append wrote.
 func ReadRange(in *wire.Reader) *Range {
 	r := &Range{
-		ID:         RangeID(in.Uint()),
-		Span:       keys.Span{Start: keys.Key(in.Text()), End: keys.Key(in.Text())},
-		Generation: in.Uint(),
-		Replicas:   make([]Replica, in.Count()),
+		ID:          RangeID(in.Uint()),
+		Span:        keys.Span{Start: keys.Key(in.Text()), End: keys.Key(in.Text())},
+		Generation:  in.Uint(),
+		ManualStart: in.Bool(),
+		Replicas:    make([]Replica, in.Count()),
 	}
 	for i := range r.Replicas {
 		r.Replicas[i] = Replica{ID: ReplicaID(in.Uint()), Node: NodeID(in.Uint()), Role: Role(in.Byte())}

@@ -1,0 +1,145 @@
+// Package pki makes and reads a cluster's keys folder, and derives the TLS
+// configurations of its ports.
+//
+// A process belongs to the cluster if it holds a certificate that the folder's
+// authority has signed for use as a client. Keys are immutable once loaded.
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// The files of a keys folder. Nodes need only the first three.
+const (
+	authorityFile    = "ca.crt"
+	nodeCertFile     = "node.crt"
+	nodeKeyFile      = "node.key"
+	authorityKeyFile = "ca.key"
+	// serverCertFile and serverKeyFile, if present, serve the SQL and HTTP ports.
+	serverCertFile = "server.crt"
+	serverKeyFile  = "server.key"
+	adminFile      = "admin.json"
+)
+
+// Credentials are the first administrator's.
+type Credentials struct {
+	User     string `json:"user"`
+	Password string `json:"password"`
+	Token    string `json:"token"`
+}
+
+// Keys are the contents of a keys folder.
+type Keys struct {
+	// Admin is zero if the folder has no admin.json. Only the node that founds a
+	// cluster needs it.
+	Admin Credentials
+
+	authority *x509.CertPool
+	node      tls.Certificate
+	server    tls.Certificate
+}
+
+// Load reads a keys folder.
+func Load(dir string) (*Keys, error) {
+	authority, err := os.ReadFile(filepath.Join(dir, authorityFile))
+	if err != nil {
+		return nil, fmt.Errorf("cannot read the cluster's keys: %w; make them with `shoal init`, or copy the folder from another node", err)
+	}
+	k := &Keys{authority: x509.NewCertPool()}
+	if !k.authority.AppendCertsFromPEM(authority) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", filepath.Join(dir, authorityFile))
+	}
+	if k.node, err = loadPair(dir, nodeCertFile, nodeKeyFile); err != nil {
+		return nil, err
+	}
+	if err := k.checkNodeCertificate(); err != nil {
+		return nil, fmt.Errorf("%s cannot prove membership of the cluster: %w", filepath.Join(dir, nodeCertFile), err)
+	}
+	k.server = k.node
+	if exists(filepath.Join(dir, serverCertFile)) {
+		if k.server, err = loadPair(dir, serverCertFile, serverKeyFile); err != nil {
+			return nil, err
+		}
+	}
+	admin, err := os.ReadFile(filepath.Join(dir, adminFile))
+	if err == nil {
+		err = json.Unmarshal(admin, &k.Admin)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("cannot read %s: %w", filepath.Join(dir, adminFile), err)
+	}
+	return k, nil
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+func loadPair(dir, certFile, keyFile string) (tls.Certificate, error) {
+	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, certFile), filepath.Join(dir, keyFile))
+	if err != nil {
+		return pair, fmt.Errorf("cannot load %s and %s from %s: %w", certFile, keyFile, dir, err)
+	}
+	return pair, nil
+}
+
+func (k *Keys) checkNodeCertificate() error {
+	var chain []*x509.Certificate
+	for _, encoded := range k.node.Certificate {
+		certificate, err := x509.ParseCertificate(encoded)
+		if err != nil {
+			return err
+		}
+		chain = append(chain, certificate)
+	}
+	return k.verify(chain, x509.ExtKeyUsageClientAuth)
+}
+
+// verify checks who signed a chain. It ignores host names: every node has the same
+// rights, and says which one it is after the handshake.
+func (k *Keys) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage) error {
+	if len(chain) == 0 {
+		return errors.New("the peer sent no certificate")
+	}
+	options := x509.VerifyOptions{Roots: k.authority, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+	for _, intermediate := range chain[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	_, err := chain[0].Verify(options)
+	return err
+}
+
+// PeerTLS returns the configuration for both ends of a connection between nodes.
+func (k *Keys) PeerTLS() *tls.Config {
+	config := k.trusting(x509.ExtKeyUsageClientAuth)
+	config.Certificates = []tls.Certificate{k.node}
+	config.ClientAuth = tls.RequireAnyClientCert
+	config.SessionTicketsDisabled = true
+	config.DynamicRecordSizingDisabled = true
+	return config
+}
+
+// ServerTLS returns the configuration of the SQL and HTTP ports.
+func (k *Keys) ServerTLS() *tls.Config {
+	return &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{k.server}}
+}
+
+// ClientTLS returns a configuration for clients of the SQL and HTTP ports. It
+// accepts any server that the cluster's authority has signed, whatever its name.
+func (k *Keys) ClientTLS() *tls.Config { return k.trusting(x509.ExtKeyUsageServerAuth) }
+
+func (k *Keys) trusting(usage x509.ExtKeyUsage) *tls.Config {
+	return &tls.Config{
+		MinVersion:         tls.VersionTLS13,
+		InsecureSkipVerify: true, //nolint:gosec // VerifyConnection checks the chain.
+		VerifyConnection:   func(state tls.ConnectionState) error { return k.verify(state.PeerCertificates, usage) },
+	}
+}

@@ -1,0 +1,239 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// maxInlineBytes is the most that a sender encrypts and writes by itself.
+const maxInlineBytes = 128 << 10
+
+// link is one connection's queue and unanswered requests.
+type link struct {
+	peer *peer
+	lane lane
+	// used is set by every frame, and cleared by the check for idleness.
+	used atomic.Bool
+	// retired is set once either side has found the link idle.
+	retired atomic.Bool
+
+	mu     sync.Mutex
+	queue  []byte
+	closed bool
+	// writing says that some goroutine owns the connection's writing side and will
+	// look at the queue again. It is set until the connection exists.
+	writing bool
+	lastID  uint64
+	waiting map[uint64]func([]byte, error)
+
+	// These belong to the owner of the writing side.
+	connection *connection
+	spare      []byte
+}
+
+func newLink(p *peer, lane lane) *link {
+	l := &link{peer: p, lane: lane, writing: true, waiting: map[uint64]func([]byte, error){}}
+	l.used.Store(true)
+	return l
+}
+
+// request sends a request, or a one-way message if done is nil.
+func (l *link) request(kind Kind, payload []byte, done func([]byte, error)) (Pending, error) {
+	pending, err := l.enqueue(frame{form: requestFrame, kind: kind, payload: payload}, done)
+	if err != nil || done == nil {
+		return Pending{}, err
+	}
+	return pending, nil
+}
+
+func (l *link) answer(form frameForm, id uint64, payload []byte) error {
+	if len(payload) > MaxPayload {
+		return errTooLarge
+	}
+	_, err := l.enqueue(frame{form: form, id: id, payload: payload}, nil)
+	return err
+}
+
+func (l *link) enqueue(f frame, done func([]byte, error)) (Pending, error) {
+	l.used.Store(true)
+	l.mu.Lock()
+	if err := l.refusalLocked(f); err != nil {
+		l.mu.Unlock()
+		return Pending{}, err
+	}
+	if done != nil {
+		l.lastID++
+		f.id = l.lastID
+		l.waiting[f.id] = done
+	}
+	l.mu.Unlock()
+	if faults := l.peer.transport.config.Faults; faults == nil || !l.damage(faults, f) {
+		l.push(f)
+	}
+	return Pending{l, f.id}, nil
+}
+
+func (l *link) refusalLocked(f frame) error {
+	switch {
+	case l.closed:
+		return errClosed
+	case len(l.queue) > maxQueuedBytes && f.form != failureFrame:
+		return errQueueFull
+	}
+	return nil
+}
+
+// damage reports whether it dropped or postponed the frame.
+func (l *link) damage(faults Faults, f frame) bool {
+	if faults.DropsTo(l.peer.id) {
+		return true
+	}
+	delay := faults.SendDelay()
+	if delay > 0 {
+		f.payload = bytes.Clone(f.payload)
+		time.AfterFunc(delay, func() { l.push(f) })
+	}
+	return delay > 0
+}
+
+func (l *link) push(f frame) {
+	l.mu.Lock()
+	l.queue = appendFrame(l.queue, f)
+	wasIdle := !l.writing
+	l.writing = true
+	l.mu.Unlock()
+	if !wasIdle {
+		return
+	}
+	// The caller writes one small batch. Anything more is left to a goroutine, so
+	// that no caller waits for the peer or works for other callers for long.
+	if len(f.payload) > maxInlineBytes || l.writeBatch() {
+		go l.writeAll()
+	}
+}
+
+// writeBatch hands the queue to the socket without blocking. It returns true if
+// there is more to do, in which case the caller still owns the writing side.
+func (l *link) writeBatch() bool {
+	l.mu.Lock()
+	batch := l.queue
+	l.queue, l.spare = l.spare[:0], nil
+	l.mu.Unlock()
+	if _, err := l.connection.secure.Write(batch); err != nil {
+		l.connection.close()
+		return false
+	}
+	if cap(batch) <= keptBufferBytes {
+		l.spare = batch
+	}
+	if !l.connection.socket.flush() {
+		return true
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.writing = len(l.queue) > 0
+	return l.writing
+}
+
+func (l *link) writeAll() {
+	for more := true; more; more = l.writeBatch() {
+		if err := l.connection.socket.drain(); err != nil {
+			l.connection.close()
+			return
+		}
+	}
+}
+
+// run sends what has been queued, and reads until the connection ends.
+func (l *link) run(c *connection) {
+	t := l.peer.transport
+	defer context.AfterFunc(t.lifetime, c.close)()
+	l.connection = c
+	go l.writeAll()
+	for {
+		f, err := c.readFrame()
+		if err != nil {
+			c.close()
+			l.fail(fmt.Errorf("%w to node %d: %w", ErrLost, l.peer.id, err))
+			return
+		}
+		if t.config.Faults == nil || !t.config.Faults.DropsFrom(l.peer.id) {
+			l.receive(f)
+		}
+	}
+}
+
+func (l *link) receive(f frame) {
+	l.used.Store(true)
+	switch f.form {
+	case requestFrame:
+		l.peer.transport.dispatch(f.kind, Message{From: l.peer.id, Payload: f.payload, link: l, id: f.id})
+	case replyFrame:
+		if done := l.take(f.id); done != nil {
+			done(f.payload, nil)
+		}
+	case failureFrame:
+		if done := l.take(f.id); done != nil {
+			done(nil, decodeFailure(f.payload))
+		}
+	case idleFrame:
+		l.retire()
+		// Requests that raced with the retirement get time to finish.
+		time.AfterFunc(idleTimeout, l.connection.close)
+	default:
+		l.connection.close()
+	}
+}
+
+// take removes a request's callback, and returns it unless that was done before.
+func (l *link) take(id uint64) func([]byte, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	done := l.waiting[id]
+	delete(l.waiting, id)
+	return done
+}
+
+func (l *link) busy() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.waiting) > 0 || l.writing
+}
+
+// retireIfIdle starts to close a link that has carried nothing since the last
+// call. The peer does the closing, once it too has stopped using the link.
+func (l *link) retireIfIdle() {
+	if !l.used.Swap(false) && !l.busy() {
+		l.retire()
+	}
+}
+
+// retire makes later messages take a new link, and tells the peer.
+func (l *link) retire() {
+	l.peer.replace(l.lane, l, nil)
+	if !l.retired.Swap(true) {
+		l.push(frame{form: idleFrame})
+	}
+}
+
+func (l *link) fail(err error) {
+	t := l.peer.transport
+	current := l.peer.replace(l.lane, l, nil)
+	l.mu.Lock()
+	l.closed = true
+	waiting := l.waiting
+	l.waiting, l.queue = nil, nil
+	l.mu.Unlock()
+	for _, done := range waiting {
+		done(nil, err)
+	}
+	if current && l.lane == quickLane && t.lifetime.Err() == nil {
+		for _, hook := range t.onDisconnect {
+			hook(l.peer.id)
+		}
+	}
+}
