@@ -63,6 +63,10 @@ type NodeLoad struct {
 	QueriesPerSecond float64
 	WritesPerSecond  float64
 	QueryP99Millis   float64
+	// WorkMillisPerSecond is the part of the CPU time that moves with replicas.
+	WorkMillisPerSecond float64
+	// Weight measures the data of the node's voters, in the balancer's unit.
+	Weight int64
 	MemoryBytes      int64
 	DiskBytes        int64
 	Sensors          int64
