@@ -12,7 +12,7 @@ import "strconv"
 // Type is a data type, numbered by its PostgreSQL OID.
 type Type uint32
 
-// The scalar types.
+// The scalar types. A value of a Reg type is the name of the object it refers to.
 const (
 	Bool         Type = 16
 	Bytea        Type = 17
@@ -114,7 +114,7 @@ var scalars = [...]description{
 	{Int8, "int8", "bigint", KindInt, 8, NumberCategory, Int8Array, 0},
 	{Int2, "int2", "smallint", KindInt, 2, NumberCategory, Int2Array, 0},
 	{Int4, "int4", "integer", KindInt, 4, NumberCategory, Int4Array, 0},
-	{Regproc, "regproc", "regproc", KindInt, 4, NumberCategory, RegprocArray, 0},
+	{Regproc, "regproc", "regproc", KindText, 4, NumberCategory, RegprocArray, 0},
 	{Text, "text", "text", KindText, variableSize, StringCategory, TextArray, 0},
 	{OID, "oid", "oid", KindInt, 4, NumberCategory, OIDArray, 0},
 	{Float4, "float4", "real", KindFloat, 4, NumberCategory, Float4Array, 0},
@@ -128,14 +128,14 @@ var scalars = [...]description{
 	{Timestamptz, "timestamptz", "timestamp with time zone", KindTimestamp, 8, DateTimeCategory, TimestamptzArray, 0},
 	{Interval, "interval", "interval", KindInterval, 16, TimespanCategory, IntervalArray, 0},
 	{Numeric, "numeric", "numeric", KindNumeric, variableSize, NumberCategory, NumericArray, 0},
-	{Regclass, "regclass", "regclass", KindInt, 4, NumberCategory, RegclassArray, 0},
-	{Regtype, "regtype", "regtype", KindInt, 4, NumberCategory, RegtypeArray, 0},
+	{Regclass, "regclass", "regclass", KindText, 4, NumberCategory, RegclassArray, 0},
+	{Regtype, "regtype", "regtype", KindText, 4, NumberCategory, RegtypeArray, 0},
 	{Any, "any", `"any"`, KindNull, 4, PseudoCategory, 0, 0},
 	{AnyArray, "anyarray", "anyarray", KindArray, variableSize, PseudoCategory, 0, 0},
 	{Void, "void", "void", KindText, 4, PseudoCategory, 0, 0},
 	{AnyElement, "anyelement", "anyelement", KindNull, 4, PseudoCategory, 0, 0},
 	{AnyNonArray, "anynonarray", "anynonarray", KindNull, 4, PseudoCategory, 0, 0},
-	{Regnamespace, "regnamespace", "regnamespace", KindInt, 4, NumberCategory, RegnamespaceArray, 0},
+	{Regnamespace, "regnamespace", "regnamespace", KindText, 4, NumberCategory, RegnamespaceArray, 0},
 }
 
 // descriptions starts with the zero description, which stands for every OID that
