@@ -12,14 +12,17 @@ import (
 // maxInlineBytes is the most that a sender encrypts and writes by itself.
 const maxInlineBytes = 128 << 10
 
+// retireGrace lets a message that raced with a link's retirement get through.
+const retireGrace = time.Second
+
 // link is one connection's queue and unanswered requests.
 type link struct {
 	peer *peer
 	lane lane
 	// used is set by every frame, and cleared by the check for idleness.
 	used atomic.Bool
-	// retired is set once either side has found the link idle.
-	retired atomic.Bool
+
+	saidIdle, heardIdle atomic.Bool
 
 	mu     sync.Mutex
 	queue  []byte
@@ -181,9 +184,8 @@ func (l *link) receive(f frame) {
 			done(nil, decodeFailure(f.payload))
 		}
 	case idleFrame:
+		l.heardIdle.Store(true)
 		l.retire()
-		// Requests that raced with the retirement get time to finish.
-		time.AfterFunc(idleTimeout, l.connection.close)
 	default:
 		l.connection.close()
 	}
@@ -201,22 +203,29 @@ func (l *link) take(id uint64) func([]byte, error) {
 func (l *link) busy() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return len(l.waiting) > 0 || l.writing
+	return !l.closed && (len(l.waiting) > 0 || l.writing)
 }
 
-// retireIfIdle starts to close a link that has carried nothing since the last
-// call. The peer does the closing, once it too has stopped using the link.
+// retireIfIdle retires a link that has carried nothing since the last call.
 func (l *link) retireIfIdle() {
 	if !l.used.Swap(false) && !l.busy() {
 		l.retire()
 	}
 }
 
-// retire makes later messages take a new link, and tells the peer.
+// retire makes later messages take a new link. Once this side awaits nothing it
+// says so, and once both sides have, the connection closes.
 func (l *link) retire() {
 	l.peer.replace(l.lane, l, nil)
-	if !l.retired.Swap(true) {
+	if l.busy() {
+		time.AfterFunc(retireGrace, l.retire)
+		return
+	}
+	if !l.saidIdle.Swap(true) {
 		l.push(frame{form: idleFrame})
+	}
+	if l.heardIdle.Load() {
+		time.AfterFunc(retireGrace, l.connection.close)
 	}
 }
 

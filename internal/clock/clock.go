@@ -1,0 +1,259 @@
+// Package clock is the cluster clock: a counter that orders all writes and reads
+// without trusting any wall clock.
+//
+// A few keepers each advance a copy from their own timer. A read returns a value
+// that a majority of them hold, and that is at least the highest value of some
+// majority asked after the read began. So a read never returns less than one that
+// finished before it began, whatever the timers do. The catalog's version travels
+// with the counter under the same rule.
+//
+// A Clock is one node's part: always a reader, a keeper while the set names the
+// node, and a relay for whoever asks. It starts no goroutine, and takes time,
+// network and disk from an Env, so a single-threaded Env makes it repeatable. Any
+// goroutine may call it. Callbacks run with no lock held, and must not block.
+package clock
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"shoal/internal/topology"
+)
+
+// Tick is about how long the clock takes to advance by one.
+const Tick = 5 * time.Millisecond
+
+// never is a deadline that does not come.
+const never = time.Duration(1<<63 - 1)
+
+// Ticks returns how far the clock advances in d, rounded up.
+func Ticks(d time.Duration) topology.Stamp { return topology.Stamp((d + Tick - 1) / Tick) }
+
+// Reading is the result of reading the clock.
+type Reading struct {
+	Stamp topology.Stamp
+	// Version is at least that of every catalog change acknowledged before the read.
+	Version uint64
+	// Wall is the median of the keepers' wall clocks, in Unix microseconds.
+	Wall int64
+	// SafeWall is a time that the wall clocks of a majority of keepers have reached.
+	SafeWall int64
+}
+
+// Env is the world around a Clock. Its methods must not block or call the Clock.
+type Env interface {
+	// Now returns monotonic time since some fixed moment.
+	Now() time.Duration
+	// Wall returns this machine's wall time in Unix microseconds.
+	Wall() int64
+	// WakeAfter asks for a call to Wake, in place of any asked for before.
+	WakeAfter(delay time.Duration)
+	// Send passes a copy of message to the peer's Receive, or loses it.
+	Send(to topology.NodeID, message []byte)
+	// Save replaces the node's record, and calls Saved once it is durable. Only one
+	// save is under way at a time.
+	Save(record []byte)
+}
+
+// Config is what a Clock starts from.
+type Config struct {
+	Self topology.NodeID
+	// Keepers is the newest set that the node knows.
+	Keepers Set
+	// Record is what was last saved, or nil.
+	Record []byte
+	// Seed must differ at every start. It tells this run's answers from older ones.
+	Seed uint64
+}
+
+// Clock is one node's part of the cluster clock.
+type Clock struct {
+	env Env
+	// reached mirrors reader.reached.stamp.
+	reached atomic.Uint64
+	wall    wallClock
+
+	mu sync.Mutex
+	// now is the time at which mu was last taken.
+	now      time.Duration
+	self     topology.NodeID
+	seed     uint64
+	set      Set
+	keeper   keeper
+	reader   reader
+	waiters  waiters
+	surveys  uint64
+	recovery survey
+	sealing  survey
+	onSealed func(Handoff, error)
+	wakeAt   time.Duration
+	outgoing []byte
+}
+
+// New returns a Clock. As a keeper it answers nothing until Vouch is called.
+func New(config Config, env Env) (*Clock, error) {
+	c := &Clock{env: env, self: config.Self, seed: config.Seed, wakeAt: never}
+	saved, err := decodeRecord(config.Record)
+	if err != nil {
+		return nil, err
+	}
+	c.lock()
+	defer c.unlock()
+	c.wall.start(env.Wall(), c.now)
+	c.reader.sentAt, c.reader.estimatedAt = c.now-pace, c.now-pace
+	c.keeper.restart(saved, c.now)
+	c.set = saved.set
+	c.adopt(config.Keepers)
+	return c, nil
+}
+
+func (c *Clock) lock() {
+	c.mu.Lock()
+	c.now = c.env.Now()
+}
+
+// unlock first does whatever has become due, and then runs finished callbacks.
+func (c *Clock) unlock() {
+	deadline := min(c.tendSurveys(), c.tendReader(), c.tendKeeper())
+	if deadline < c.wakeAt {
+		c.wakeAt = deadline
+		c.env.WakeAfter(deadline - c.now)
+	}
+	finished := c.waiters.takeFinished()
+	c.mu.Unlock()
+	finished.run()
+}
+
+// Wake is called by the Env.
+func (c *Clock) Wake() {
+	c.lock()
+	defer c.unlock()
+	c.wakeAt = never
+}
+
+// Receive takes a message from a peer's Clock, and does not keep it.
+func (c *Clock) Receive(from topology.NodeID, encoded []byte) {
+	m, err := decodeMessage(encoded)
+	if err != nil {
+		return
+	}
+	c.lock()
+	defer c.unlock()
+	c.adopt(m.set)
+	c.handle(from, m)
+}
+
+func (c *Clock) handle(from topology.NodeID, m message) {
+	switch m.kind {
+	case askKeeper:
+		c.answerReader(from, m)
+	case askRelay:
+		c.relay(from, m)
+	case askReport, askSeal:
+		c.report(from, m)
+	case keeperAnswer:
+		c.onKeeperAnswer(from, m)
+	case relayAnswer:
+		c.onRelayAnswer(from, m)
+	case keeperReport:
+		c.onReport(from, m)
+	case newerSet:
+	}
+}
+
+func (c *Clock) send(to topology.NodeID, m message) {
+	m.set = c.set
+	if to == c.self {
+		c.handle(to, m)
+		return
+	}
+	c.outgoing = m.append(c.outgoing[:0])
+	c.env.Send(to, c.outgoing)
+}
+
+// Adopt tells the Clock of a set that the meta range has committed.
+func (c *Clock) Adopt(set Set) {
+	c.lock()
+	defer c.unlock()
+	c.adopt(set)
+}
+
+func (c *Clock) adopt(set Set) {
+	if set.Epoch <= c.set.Epoch {
+		return
+	}
+	c.wall.keep(c.set, set)
+	c.set = set
+	c.keeper.begin(set, c.now)
+	c.reader.forgetKeepers()
+	c.recovery = survey{}
+	c.endSealing(Handoff{}, errSuperseded)
+}
+
+// ReadFunc reads the clock. done runs once, possibly before ReadFunc returns. Its
+// error has code 58000, and comes within 1.5 s.
+func (c *Clock) ReadFunc(done func(Reading, error)) {
+	c.lock()
+	defer c.unlock()
+	c.read(done)
+}
+
+// AwaitFunc is the commit wait: done runs once some read has returned at least
+// stamp, or with code 58000 once the clock has had no majority for 1.5 s.
+func (c *Clock) AwaitFunc(stamp topology.Stamp, done func(error)) {
+	if c.Reached() >= stamp {
+		done(nil)
+		return
+	}
+	c.lock()
+	defer c.unlock()
+	c.waiters.await(stamp, c.now, done)
+}
+
+// Read is ReadFunc for callers that block.
+func (c *Clock) Read(ctx context.Context) (Reading, error) { return wait(ctx, c.ReadFunc) }
+
+// Await is AwaitFunc for callers that block.
+func (c *Clock) Await(ctx context.Context, stamp topology.Stamp) error {
+	_, err := wait(ctx, func(done func(struct{}, error)) {
+		c.AwaitFunc(stamp, func(err error) { done(struct{}{}, err) })
+	})
+	return err
+}
+
+// Announce returns once every later read carries at least the given version.
+func (c *Clock) Announce(ctx context.Context, version uint64) error {
+	c.Raise(0, version)
+	for {
+		reading, err := c.Read(ctx)
+		if err != nil || reading.Version >= version {
+			return err
+		}
+	}
+}
+
+// Raise makes this node's later reads push the keepers to at least these values.
+func (c *Clock) Raise(stamp topology.Stamp, version uint64) {
+	c.lock()
+	defer c.unlock()
+	c.reader.highest.raise(value{stamp, version})
+}
+
+// Reached returns the highest stamp that this node has read.
+func (c *Clock) Reached() topology.Stamp { return topology.Stamp(c.reached.Load()) }
+
+// Estimate guesses the clock without waiting. It is 0 before the first read, and
+// never more than a second past Reached. Calling it keeps the guess fresh.
+func (c *Clock) Estimate() topology.Stamp {
+	c.lock()
+	defer c.unlock()
+	return c.reader.estimate(c.now)
+}
+
+// Wall returns cluster wall time in Unix microseconds, without waiting.
+func (c *Clock) Wall() int64 { return c.wall.median(c.env.Now()) }
+
+// SafeWall returns Reading.SafeWall without waiting, or 0 before the first read.
+func (c *Clock) SafeWall() int64 { return c.wall.safe(c.env.Now()) }

@@ -1,0 +1,177 @@
+package clock
+
+import (
+	"fmt"
+	"time"
+
+	"shoal/internal/topology"
+	"shoal/internal/wire"
+)
+
+const (
+	// ceilingAhead is how far ahead of its counter a keeper saves its ceiling.
+	ceilingAhead = 1500 * time.Millisecond
+	// renewWithin is the margin at which it saves the next, and so the longest sync
+	// that readers do not notice.
+	renewWithin = time.Second
+)
+
+// record is what a keeper keeps on disk.
+type record struct {
+	set Set
+	// ceiling is at or above everything that the keeper has answered in this set.
+	ceiling value
+	sealed  bool
+	// diskEpoch is from the last call to Vouch.
+	diskEpoch uint64
+	// forgetful says that the ceiling and the seal may be out of date.
+	forgetful bool
+}
+
+func (r record) encode() []byte {
+	dst := wire.AppendUint(wire.AppendUint(r.set.append(nil), r.ceiling.stamp), r.ceiling.version)
+	return wire.AppendBool(wire.AppendUint(wire.AppendBool(dst, r.sealed), r.diskEpoch), r.forgetful)
+}
+
+func decodeRecord(encoded []byte) (record, error) {
+	if encoded == nil {
+		return record{}, nil
+	}
+	in := wire.NewReader(encoded)
+	r := record{readSet(&in), value{topology.Stamp(in.Uint()), in.Uint()}, in.Bool(), in.Uint(), in.Bool()}
+	if err := in.Err(); err != nil {
+		return r, fmt.Errorf("the clock keeper's record: %w", err)
+	}
+	return r, nil
+}
+
+// keeper is this node's copy of the clock.
+type keeper struct {
+	// wanted becomes saving, and then durable.
+	wanted, saving, durable record
+	isSaving                bool
+	vouched, stopped        bool
+	// The counter is base at baseAt. Before then the keeper is waiting for the rest
+	// of the cluster to get there, since a jump would use up every range's lead.
+	base   topology.Stamp
+	baseAt time.Duration
+}
+
+func (k *keeper) restart(saved record, now time.Duration) {
+	k.wanted, k.durable = saved, saved
+	k.base, k.baseAt = saved.ceiling.stamp, now
+	if saved.set.size() > 1 {
+		k.baseAt += ceilingAhead
+	}
+}
+
+func (k *keeper) begin(set Set, now time.Duration) {
+	k.wanted.set, k.wanted.sealed = set, false
+	k.wanted.ceiling = value{set.Start.Stamp, set.Start.Version}
+	k.base, k.baseAt = set.Start.Stamp, now
+}
+
+func (k *keeper) counter(now time.Duration) topology.Stamp {
+	return k.base + topology.Stamp(max(now-k.baseAt, 0)/Tick)
+}
+
+// bound is at or above everything that the keeper has answered.
+func (k *keeper) bound(now time.Duration) value {
+	return value{min(k.counter(now), k.wanted.ceiling.stamp), k.wanted.ceiling.version}
+}
+
+// running reports whether the node is a keeper that may go on counting.
+func (c *Clock) running() bool {
+	k := &c.keeper
+	return k.vouched && !k.stopped && !k.wanted.sealed && !k.wanted.forgetful && c.set.Contains(c.self)
+}
+
+// push raises the keeper, and returns what it may answer.
+func (c *Clock) push(to value) (value, bool) {
+	k := &c.keeper
+	if !c.running() {
+		return value{}, false
+	}
+	// Restarting the tick keeps each keeper's ticks from advancing all the others.
+	if counter := k.counter(c.now); to.stamp > counter || to.stamp == counter && c.now < k.baseAt {
+		k.base, k.baseAt = to.stamp, c.now
+	}
+	k.wanted.ceiling.version = max(k.wanted.ceiling.version, to.version)
+	answer := value{min(k.counter(c.now), k.durable.ceiling.stamp), k.durable.ceiling.version}
+	return answer, c.answering()
+}
+
+func (c *Clock) answering() bool {
+	k := &c.keeper
+	return c.running() && k.durable.set.Epoch == c.set.Epoch && !k.durable.forgetful && c.now >= k.baseAt
+}
+
+func (c *Clock) answerReader(from topology.NodeID, ask message) {
+	if ask.set.Epoch < c.set.Epoch {
+		c.send(from, message{kind: newerSet})
+	} else if answer, ok := c.push(ask.value); ok {
+		c.send(from, message{kind: keeperAnswer, question: ask.question, value: answer, wall: c.env.Wall()})
+	}
+}
+
+// tendKeeper renews the ceiling and saves changes. It returns when to call it next.
+func (c *Clock) tendKeeper() time.Duration {
+	k := &c.keeper
+	deadline := never
+	if c.running() {
+		// A keeper that is waiting has answered nothing, so repeated crashes do not
+		// raise its ceiling again and again.
+		deadline = k.baseAt
+		if c.now >= k.baseAt {
+			if counter := k.counter(c.now); k.wanted.ceiling.stamp <= counter+Ticks(renewWithin) {
+				k.wanted.ceiling.stamp = counter + Ticks(ceilingAhead)
+			}
+			deadline += time.Duration(k.wanted.ceiling.stamp-k.base)*Tick - renewWithin
+		}
+	}
+	if k.vouched && !k.isSaving && k.wanted != k.durable {
+		k.saving, k.isSaving = k.wanted, true
+		c.env.Save(k.saving.encode())
+	}
+	return deadline
+}
+
+// Saved is called by the Env.
+func (c *Clock) Saved() {
+	c.lock()
+	defer c.unlock()
+	c.keeper.durable, c.keeper.isSaving = c.keeper.saving, false
+}
+
+// Vouch gives the verdict on the node's disk: a number that starts at 0, and
+// changes whenever the disk is found to have forgotten something. A keeper whose
+// record was saved under another number first catches up from the other keepers.
+func (c *Clock) Vouch(diskEpoch uint64) {
+	c.lock()
+	defer c.unlock()
+	k := &c.keeper
+	k.vouched = true
+	if k.wanted.diskEpoch != diskEpoch {
+		k.wanted.diskEpoch, k.wanted.forgetful = diskEpoch, true
+		c.recovery = survey{}
+	}
+}
+
+// Ready reports whether the node is doing its share: it is not a keeper, or it is
+// one that answers.
+func (c *Clock) Ready() bool {
+	c.lock()
+	defer c.unlock()
+	return !c.set.Contains(c.self) || c.answering()
+}
+
+// Stop ends the keeper's answers, and saves its exact counter so that it need not
+// wait after a restart. Reads go on through the other keepers.
+func (c *Clock) Stop() {
+	c.lock()
+	defer c.unlock()
+	if k := &c.keeper; c.running() {
+		k.wanted.ceiling = k.bound(c.now)
+	}
+	c.keeper.stopped = true
+}

@@ -1,0 +1,80 @@
+package clock
+
+import (
+	"time"
+
+	"shoal/internal/topology"
+	"shoal/internal/wire"
+)
+
+// value is the pair of counters that keepers hold. Neither ever falls.
+type value struct {
+	stamp   topology.Stamp
+	version uint64
+}
+
+func (v *value) raise(to value) {
+	v.stamp, v.version = max(v.stamp, to.stamp), max(v.version, to.version)
+}
+
+func (v value) covers(other value) bool { return v.stamp >= other.stamp && v.version >= other.version }
+
+type messageKind uint8
+
+const (
+	// askKeeper raises a keeper to the value sent, and asks for its own.
+	askKeeper messageKind = iota
+	keeperAnswer
+	// askRelay asks any node to read the clock after this message arrives.
+	askRelay
+	relayAnswer
+	// askReport asks a keeper for a bound on all that it has answered. askSeal also
+	// tells it to answer no more.
+	askReport
+	askSeal
+	keeperReport
+	// newerSet replies to a node whose set is out of date.
+	newerSet
+)
+
+// question says which question a message asks or answers.
+type question struct {
+	seed   uint64
+	round  uint64
+	sentAt time.Duration
+}
+
+// message is everything that Clocks send. Each carries its sender's set, which is
+// how new keepers start and how readers find them.
+type message struct {
+	kind messageKind
+	set  Set
+	question
+	value
+	wall, safeWall int64
+	// sealed and forgetful describe the sender of a keeperReport.
+	sealed, forgetful bool
+}
+
+func (m *message) append(dst []byte) []byte {
+	dst = m.set.append(append(dst, byte(m.kind)))
+	dst = wire.AppendInt(wire.AppendUint(wire.AppendFixed(dst, m.seed), m.round), int64(m.sentAt))
+	dst = wire.AppendUint(wire.AppendUint(dst, m.stamp), m.version)
+	dst = wire.AppendInt(wire.AppendInt(dst, m.wall), m.safeWall)
+	return wire.AppendBool(wire.AppendBool(dst, m.sealed), m.forgetful)
+}
+
+func decodeMessage(encoded []byte) (message, error) {
+	in := wire.NewReader(encoded)
+	m := message{
+		kind:      messageKind(in.Byte()),
+		set:       readSet(&in),
+		question:  question{in.Fixed(), in.Uint(), time.Duration(in.Int())},
+		value:     value{topology.Stamp(in.Uint()), in.Uint()},
+		wall:      in.Int(),
+		safeWall:  in.Int(),
+		sealed:    in.Bool(),
+		forgetful: in.Bool(),
+	}
+	return m, in.Err()
+}

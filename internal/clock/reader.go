@@ -1,0 +1,255 @@
+package clock
+
+import (
+	"slices"
+	"time"
+
+	"shoal/internal/topology"
+)
+
+const (
+	// pace is the shortest time between two of a node's rounds. All the reads that
+	// arrive meanwhile share the next one.
+	pace = 2 * time.Millisecond
+	// hedgeAfter is how long a round may take before the next one asks every keeper.
+	hedgeAfter = 2 * time.Millisecond
+	// maxRetryPause bounds the pause between rounds while there is no majority.
+	maxRetryPause = 50 * time.Millisecond
+	// wideInterval is how often a round asks every keeper anyway, to find the
+	// quickest and to sample their wall clocks.
+	wideInterval = 100 * time.Millisecond
+	// busyInterval and quietInterval are the longest that a node goes without a
+	// round, while its estimate is in use and while it is not.
+	busyInterval  = 200 * time.Millisecond
+	quietInterval = 4 * time.Second
+	// maxGuess bounds how far an estimate runs ahead of what has been read.
+	maxGuess = time.Second
+)
+
+// answer is the newest that one keeper has told this reader.
+type answer struct {
+	round uint64
+	value
+}
+
+// reader batches this node's reads into numbered rounds. An answer to a round
+// serves every earlier round too, so the reader keeps no state for each round.
+//
+// served <= needed <= sent+1.
+type reader struct {
+	sent, needed, served uint64
+	sentAt, wideAt       time.Duration
+	// waitingSince is when the reader last made progress toward needed.
+	waitingSince time.Duration
+	// lastWasWide says whether round sent went to every source.
+	lastWasWide bool
+
+	answers [MaxKeepers]answer
+	// quickest are the keepers that made the last majority. Most rounds ask only them.
+	quickest [MaxKeepers]bool
+	// Round pushing can be served once a majority holds target.
+	pushing uint64
+	target  value
+	// pushNow sends a round without regard to pace.
+	pushNow bool
+
+	// relays, if any, are asked instead of the keepers, relays[relay] by preference.
+	relays []topology.NodeID
+	relay  int
+
+	// highest is the most that any keeper has shown, and reached the most that a
+	// majority is known to hold.
+	highest, reached value
+	// The clock is thought to have come to anchor at anchorAt.
+	anchor      topology.Stamp
+	anchorAt    time.Duration
+	estimatedAt time.Duration
+}
+
+func (r *reader) forgetKeepers() {
+	r.answers, r.quickest, r.pushing = [MaxKeepers]answer{}, [MaxKeepers]bool{}, 0
+	r.pushNow = r.served < r.needed
+}
+
+func (r *reader) projected(now time.Duration) topology.Stamp {
+	return r.anchor + topology.Stamp((now-r.anchorAt)/Tick)
+}
+
+func (r *reader) estimate(now time.Duration) topology.Stamp {
+	r.estimatedAt = now
+	if r.anchor == 0 {
+		return 0
+	}
+	return min(r.projected(now), r.reached.stamp+Ticks(maxGuess))
+}
+
+// need asks for a round that has not been sent yet, and returns its number.
+func (r *reader) need(now time.Duration) uint64 {
+	if r.served >= r.needed {
+		r.waitingSince = now
+	}
+	r.needed = r.sent + 1
+	return r.needed
+}
+
+func (c *Clock) read(done func(Reading, error)) {
+	c.waiters.reads = append(c.waiters.reads, readWaiter{c.reader.need(c.now), c.now, done})
+}
+
+// tendReader sends the rounds that are due. It returns when to call it next.
+func (c *Clock) tendReader() time.Duration {
+	r := &c.reader
+	c.waiters.serveStamps(r.reached.stamp)
+	if r.served < r.needed && c.now-r.waitingSince >= patience {
+		c.waiters.expire(c.now - patience)
+		if len(c.waiters.reads)+len(c.waiters.stamps) == 0 {
+			r.needed = r.served
+		}
+	}
+	if c.nextRoundAt() <= c.now {
+		if r.served >= r.needed {
+			r.need(c.now)
+		}
+		c.sendRound()
+	}
+	return max(c.nextRoundAt(), c.now)
+}
+
+func (c *Clock) nextRoundAt() time.Duration {
+	r := &c.reader
+	switch {
+	case r.pushNow:
+		return c.now
+	case r.needed > r.sent:
+		return r.sentAt + pace
+	case r.served < r.needed && !r.lastWasWide:
+		return r.sentAt + c.hedgeDelay()
+	case r.served < r.needed:
+		return r.sentAt + min(max((r.sentAt-r.waitingSince)/2, c.hedgeDelay()), maxRetryPause)
+	}
+	next := r.sentAt + quietInterval
+	if r.estimatedAt > r.sentAt {
+		next = r.sentAt + busyInterval
+	}
+	if len(c.waiters.stamps) > 0 {
+		ahead := min(c.waiters.stamps[0].stamp-r.anchor, Ticks(quietInterval))
+		next = min(max(r.anchorAt+time.Duration(ahead)*Tick, r.sentAt+pace), r.sentAt+busyInterval)
+	}
+	return next
+}
+
+func (c *Clock) hedgeDelay() time.Duration {
+	if len(c.reader.relays) > 0 {
+		return relayHedgeAfter
+	}
+	return hedgeAfter
+}
+
+func (c *Clock) sendRound() {
+	r := &c.reader
+	waited := time.Duration(0)
+	if r.served < r.sent {
+		waited = c.now - r.waitingSince
+	}
+	r.sent++
+	r.sentAt, r.pushNow, r.lastWasWide = c.now, false, waited >= c.hedgeDelay()
+	ask := message{question: question{c.seed, r.sent, c.now}}
+	if len(r.relays) > 0 {
+		c.askRelays(ask)
+		if waited < relayPatience {
+			return
+		}
+	}
+	if count(r.quickest) < c.set.majority() || c.now-r.wideAt >= wideInterval {
+		r.lastWasWide = true
+	}
+	if r.lastWasWide {
+		r.wideAt = c.now
+	}
+	// This node's own keeper goes first, so that the others are pushed to its value.
+	ask.kind = askKeeper
+	if c.set.Contains(c.self) {
+		ask.value = r.highest
+		c.send(c.self, ask)
+	}
+	ask.value = r.highest
+	for i, node := range c.set.Keepers[:c.set.size()] {
+		if node != c.self && (r.lastWasWide || r.quickest[i]) {
+			c.send(node, ask)
+		}
+	}
+}
+
+func (c *Clock) onKeeperAnswer(from topology.NodeID, m message) {
+	r := &c.reader
+	i := c.set.index(from)
+	if i < 0 || m.seed != c.seed || m.set.Epoch != c.set.Epoch {
+		return
+	}
+	r.answers[i].round = max(r.answers[i].round, m.round)
+	r.answers[i].raise(m.value)
+	r.highest.raise(m.value)
+	c.wall.sampleKeeper(c.set, i, m.wall, m.sentAt, c.now)
+	// Pushing our own keeper is free, and often saves a second round.
+	if own, ok := c.push(r.highest); ok {
+		r.answers[c.set.index(c.self)].raise(own)
+	}
+	c.settle()
+}
+
+// settle serves the rounds that the keepers' answers allow.
+func (c *Clock) settle() {
+	r := &c.reader
+	answers, majority := r.answers[:c.set.size()], c.set.majority()
+	held := value{
+		topology.Stamp(nthHighest(answers, majority, func(a answer) uint64 { return uint64(a.stamp) })),
+		nthHighest(answers, majority, func(a answer) uint64 { return a.version }),
+	}
+	if r.pushing != 0 && held.covers(r.target) {
+		c.serve(r.pushing, held)
+		r.pushing = 0
+	}
+	round := nthHighest(answers, majority, func(a answer) uint64 { return a.round })
+	if round <= r.served {
+		return
+	}
+	var target value
+	for i, a := range answers {
+		if r.quickest[i] = a.round >= round; r.quickest[i] {
+			target.raise(a.value)
+		}
+	}
+	if held.covers(target) {
+		c.serve(round, held)
+		r.pushing = 0
+	} else if r.pushing == 0 {
+		r.pushing, r.target, r.pushNow = round, target, round == r.sent
+	}
+}
+
+// nthHighest returns the n-th highest key, counting from 1.
+func nthHighest(answers []answer, n int, key func(answer) uint64) uint64 {
+	var keys [MaxKeepers]uint64
+	for i, a := range answers {
+		keys[i] = key(a)
+	}
+	slices.Sort(keys[:])
+	return keys[MaxKeepers-n]
+}
+
+// serve ends every round up to the given one with a value that a majority holds.
+func (c *Clock) serve(round uint64, held value) {
+	r := &c.reader
+	if round <= r.served {
+		return
+	}
+	r.served, r.waitingSince, r.pushNow = round, c.now, false
+	r.reached.raise(held)
+	c.reached.Store(uint64(r.reached.stamp))
+	// The anchor stays at the earliest moment that fits, which is nearest the tick.
+	if projected := r.projected(c.now); projected < r.reached.stamp || projected > r.reached.stamp+1 || r.anchor == 0 {
+		r.anchor, r.anchorAt = r.reached.stamp, c.now
+	}
+	c.waiters.serveReads(round, Reading{r.reached.stamp, r.reached.version, c.wall.median(c.now), c.wall.safe(c.now)})
+	c.waiters.serveStamps(r.reached.stamp)
+}

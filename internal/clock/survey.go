@@ -1,0 +1,155 @@
+package clock
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"shoal/internal/topology"
+)
+
+var errSuperseded = errors.New("the clock keepers have changed")
+
+// The pause before a survey asks again grows between these bounds.
+const (
+	minSurveyPause = 2 * time.Millisecond
+	maxSurveyPause = 100 * time.Millisecond
+)
+
+// survey finds a bound on everything ever read from a set. It seals the set, or
+// brings a forgetful keeper up to date.
+type survey struct {
+	// round is 0 unless the survey is under way.
+	round            uint64
+	startedAt, askAt time.Duration
+	heard, reliable  [MaxKeepers]bool
+	highest          value
+	sawSeal          bool
+}
+
+// add counts a report, and says whether there are enough. Every value read is held
+// by a majority, so a majority of keepers that forgot nothing will do. If fewer are
+// left, all the keepers together know as much as can be known.
+func (s *survey) add(set Set, from topology.NodeID, report message) bool {
+	i := set.index(from)
+	if i < 0 {
+		return false
+	}
+	s.heard[i], s.reliable[i] = true, s.reliable[i] || !report.forgetful
+	s.highest.raise(report.value)
+	s.sawSeal = s.sawSeal || report.sealed
+	return count(s.reliable) >= set.majority() || count(s.heard) == set.size()
+}
+
+func count(flags [MaxKeepers]bool) int {
+	n := 0
+	for _, flag := range flags {
+		if flag {
+			n++
+		}
+	}
+	return n
+}
+
+func (c *Clock) newSurvey() survey {
+	c.surveys++
+	return survey{round: c.surveys, startedAt: c.now, askAt: c.now}
+}
+
+// tendSurveys returns when to call it next.
+func (c *Clock) tendSurveys() time.Duration {
+	k := &c.keeper
+	if k.vouched && k.wanted.forgetful && c.recovery.round == 0 && c.set.Contains(c.self) {
+		c.recovery = c.newSurvey()
+	}
+	if c.sealing.round != 0 && c.now >= c.sealing.startedAt+patience {
+		c.endSealing(Handoff{}, errNoMajority)
+	}
+	return min(c.pursue(&c.recovery, askReport), c.pursue(&c.sealing, askSeal))
+}
+
+func (c *Clock) pursue(s *survey, kind messageKind) time.Duration {
+	if s.round == 0 {
+		return never
+	}
+	if c.now < s.askAt {
+		return s.askAt
+	}
+	askAt := c.now + min(max((c.now-s.startedAt)/4, minSurveyPause), maxSurveyPause)
+	s.askAt = askAt
+	ask := message{kind: kind, question: question{seed: c.seed, round: s.round}}
+	for _, node := range c.set.Nodes() {
+		c.send(node, ask)
+	}
+	return askAt
+}
+
+// report answers a survey. A seal is reported only once it is durable.
+func (c *Clock) report(from topology.NodeID, ask message) {
+	k := &c.keeper
+	if ask.set.Epoch < c.set.Epoch {
+		c.send(from, message{kind: newerSet})
+		return
+	}
+	if !k.vouched || !c.set.Contains(c.self) {
+		return
+	}
+	if ask.kind == askSeal {
+		k.wanted.ceiling, k.wanted.sealed = k.bound(c.now), true
+		if k.durable.set.Epoch != c.set.Epoch || !k.durable.sealed {
+			return
+		}
+	}
+	c.send(from, message{kind: keeperReport, question: ask.question, value: k.bound(c.now), sealed: k.wanted.sealed, forgetful: k.wanted.forgetful})
+}
+
+func (c *Clock) onReport(from topology.NodeID, report message) {
+	if report.seed != c.seed || report.set.Epoch != c.set.Epoch {
+		return
+	}
+	switch report.round {
+	case c.sealing.round:
+		if c.sealing.add(c.set, from, report) {
+			c.endSealing(Handoff{c.sealing.highest.stamp, c.sealing.highest.version}, nil)
+		}
+	case c.recovery.round:
+		if c.recovery.add(c.set, from, report) {
+			c.keeper.recover(c.recovery, c.now)
+			c.recovery = survey{}
+		}
+	}
+}
+
+// recover starts well above what the others hold. A forgotten answer may have
+// counted toward a read whose push had not reached them yet.
+func (k *keeper) recover(s survey, now time.Duration) {
+	k.base, k.baseAt = s.highest.stamp+Ticks(ceilingAhead), now+ceilingAhead
+	k.wanted.ceiling.raise(value{k.base, s.highest.version})
+	k.wanted.sealed = k.wanted.sealed || s.sawSeal
+	k.wanted.forgetful = false
+}
+
+// SealFunc stops a set for good. The clock has no majority from then until the next
+// set is adopted, so the intent to replace it must be recorded first.
+func (c *Clock) SealFunc(set Set, done func(Handoff, error)) {
+	c.lock()
+	defer c.unlock()
+	c.adopt(set)
+	c.endSealing(Handoff{}, errSuperseded)
+	c.sealing, c.onSealed = c.newSurvey(), done
+	if set.Epoch != c.set.Epoch {
+		c.endSealing(Handoff{}, errSuperseded)
+	}
+}
+
+func (c *Clock) endSealing(handoff Handoff, err error) {
+	if done := c.onSealed; done != nil {
+		c.waiters.finish(func() { done(handoff, err) })
+	}
+	c.sealing, c.onSealed = survey{}, nil
+}
+
+// Seal is SealFunc for callers that block.
+func (c *Clock) Seal(ctx context.Context, set Set) (Handoff, error) {
+	return wait(ctx, func(done func(Handoff, error)) { c.SealFunc(set, done) })
+}

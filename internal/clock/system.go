@@ -1,0 +1,119 @@
+package clock
+
+import (
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/durable"
+	"shoal/internal/topology"
+	"shoal/internal/transport"
+)
+
+const recordVersion = 1
+
+// unknownDiskEpoch marks a record that stands in for a damaged one.
+const unknownDiskEpoch = 1<<64 - 1
+
+// SystemConfig describes the Clock of a real node.
+type SystemConfig struct {
+	Transport *transport.Transport
+	Keepers   Set
+	// FS and Path say where the keeper's record is kept.
+	FS   vfs.FS
+	Path string
+	Wall func() time.Time
+	// Failed reports a record that could not be saved. The keeper then stays below
+	// its last ceiling.
+	Failed func(error)
+}
+
+// System is a Clock that runs on real time, sockets and files.
+type System struct {
+	*Clock
+	env *systemEnv
+}
+
+// Open starts a node's Clock.
+func Open(config SystemConfig) (*System, error) {
+	env := &systemEnv{
+		config:  config,
+		file:    durable.File{FS: config.FS, Path: config.Path, Version: recordVersion},
+		started: time.Now(),
+		opened:  make(chan struct{}),
+	}
+	saved, err := env.file.Read()
+	if errors.Is(err, durable.ErrDamaged) {
+		saved = record{diskEpoch: unknownDiskEpoch}.encode()
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	env.timer = time.AfterFunc(never, func() { env.call((*Clock).Wake) })
+	defer close(env.opened)
+	env.clock, err = New(Config{Self: config.Transport.Self(), Keepers: config.Keepers, Record: saved, Seed: rand.Uint64()}, env)
+	if err != nil {
+		return nil, err
+	}
+	config.Transport.Handle(transport.ClockKinds, func(m transport.Message) { env.clock.Receive(m.From, m.Payload) })
+	return &System{env.clock, env}, nil
+}
+
+// Close stops the keeper, waits for its last save, and ends the Clock's timer.
+func (s *System) Close() {
+	s.Stop()
+	s.mu.Lock()
+	s.env.closed = true
+	s.env.timer.Stop()
+	s.mu.Unlock()
+	s.env.saves.Wait()
+}
+
+type systemEnv struct {
+	config  SystemConfig
+	file    durable.File
+	started time.Time
+	timer   *time.Timer
+	saves   sync.WaitGroup
+	// closed is guarded by Clock.mu.
+	closed bool
+	// opened is closed once clock is set.
+	opened chan struct{}
+	clock  *Clock
+}
+
+func (e *systemEnv) call(method func(*Clock)) {
+	<-e.opened
+	method(e.clock)
+}
+
+func (e *systemEnv) Now() time.Duration { return time.Since(e.started) }
+
+func (e *systemEnv) Wall() int64 { return e.config.Wall().UnixMicro() }
+
+func (e *systemEnv) WakeAfter(delay time.Duration) {
+	if !e.closed {
+		e.timer.Reset(delay)
+	}
+}
+
+func (e *systemEnv) Send(to topology.NodeID, message []byte) {
+	// A round that goes unanswered is sent again, whatever the cause.
+	_ = e.config.Transport.Send(to, transport.ClockKinds, message)
+}
+
+func (e *systemEnv) Save(record []byte) {
+	if e.closed {
+		return
+	}
+	e.saves.Go(func() {
+		if err := e.file.Write(record); err != nil {
+			e.config.Failed(err)
+			return
+		}
+		e.call((*Clock).Saved)
+	})
+}

@@ -1,0 +1,119 @@
+package clock
+
+import (
+	"context"
+	"slices"
+	"sort"
+	"time"
+
+	"shoal/internal/sqlstate"
+	"shoal/internal/topology"
+)
+
+// patience is how long a caller waits for a majority.
+const patience = 1500 * time.Millisecond
+
+var errNoMajority = &sqlstate.Error{
+	Code:    sqlstate.Unavailable,
+	Message: "the cluster clock has no majority, so no span from /Min to /Max can be read or written",
+	Hint:    "Start or reconnect the nodes that shoal.nodes lists as keepers.",
+}
+
+type readWaiter struct {
+	// round is the first that was sent after the read began.
+	round uint64
+	since time.Duration
+	done  func(Reading, error)
+}
+
+type stampWaiter struct {
+	stamp topology.Stamp
+	since time.Duration
+	done  func(error)
+}
+
+// waiters are the callers that have not been answered yet.
+type waiters struct {
+	// reads are in order of arrival, and stamps in order of stamp.
+	reads    []readWaiter
+	stamps   []stampWaiter
+	finished finished
+}
+
+// finished holds callbacks until the lock is released.
+type finished struct {
+	reads   []readWaiter
+	reading Reading
+	others  []func()
+}
+
+func (f finished) run() {
+	for _, w := range f.reads {
+		w.done(f.reading, nil)
+	}
+	for _, callback := range f.others {
+		callback()
+	}
+}
+
+func (w *waiters) finish(callback func()) { w.finished.others = append(w.finished.others, callback) }
+
+func (w *waiters) takeFinished() finished {
+	taken := w.finished
+	w.finished = finished{}
+	return taken
+}
+
+func (w *waiters) await(stamp topology.Stamp, now time.Duration, done func(error)) {
+	i := sort.Search(len(w.stamps), func(i int) bool { return w.stamps[i].stamp > stamp })
+	w.stamps = slices.Insert(w.stamps, i, stampWaiter{stamp, now, done})
+}
+
+// serveReads answers the reads that began before the given round was sent.
+func (w *waiters) serveReads(round uint64, reading Reading) {
+	n := sort.Search(len(w.reads), func(i int) bool { return w.reads[i].round > round })
+	w.finished.reads, w.finished.reading = append(w.finished.reads, w.reads[:n]...), reading
+	w.reads = slices.Delete(w.reads, 0, n)
+}
+
+func (w *waiters) serveStamps(reached topology.Stamp) {
+	n := 0
+	for ; n < len(w.stamps) && w.stamps[n].stamp <= reached; n++ {
+		done := w.stamps[n].done
+		w.finish(func() { done(nil) })
+	}
+	w.stamps = slices.Delete(w.stamps, 0, n)
+}
+
+// expire fails those who have waited since before the given time.
+func (w *waiters) expire(before time.Duration) {
+	n := 0
+	for ; n < len(w.reads) && w.reads[n].since <= before; n++ {
+		done := w.reads[n].done
+		w.finish(func() { done(Reading{}, errNoMajority) })
+	}
+	w.reads = slices.Delete(w.reads, 0, n)
+	w.stamps = slices.DeleteFunc(w.stamps, func(waiter stampWaiter) bool {
+		if waiter.since <= before {
+			w.finish(func() { waiter.done(errNoMajority) })
+		}
+		return waiter.since <= before
+	})
+}
+
+// wait turns a call that takes a callback into one that blocks.
+func wait[T any](ctx context.Context, start func(done func(T, error))) (T, error) {
+	type outcome struct {
+		result T
+		err    error
+	}
+	finished := make(chan outcome, 1)
+	start(func(result T, err error) { finished <- outcome{result, err} })
+	select {
+	case o := <-finished:
+		return o.result, o.err
+	case <-ctx.Done():
+		var none T
+		return none, ctx.Err()
+	}
+}
