@@ -1,0 +1,264 @@
+package builtin
+
+import (
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+// Context is where a cast is wanted. Each allows the casts of those before it.
+type Context uint8
+
+const (
+	// Implicit is for the arguments of functions and operators.
+	Implicit Context = iota
+	// Assignment is for a value that is stored in a column.
+	Assignment
+	// Explicit is CAST or ::.
+	Explicit
+	never
+)
+
+// numberTypes is in the order in which numbers are cast implicitly.
+var numberTypes = []types.Type{types.Int2, types.Int4, types.Int8, types.Numeric, types.Float4, types.Float8}
+
+type typePair struct{ from, to types.Type }
+
+// specialCasts holds the casts that follow from no general rule.
+var specialCasts = map[typePair]Context{
+	{types.Bool, types.Int4}: Explicit, {types.Int4, types.Bool}: Explicit,
+	{types.Char, types.Text}: Implicit, {types.Name, types.Varchar}: Assignment, {types.Name, types.Bpchar}: Assignment,
+	{types.Text, types.Char}: Assignment, {types.Varchar, types.Char}: Assignment, {types.Bpchar, types.Char}: Assignment,
+	{types.Text, types.Regclass}: Implicit, {types.Varchar, types.Regclass}: Implicit,
+	{types.Date, types.Timestamp}: Implicit, {types.Date, types.Timestamptz}: Implicit, {types.Timestamp, types.Timestamptz}: Implicit,
+	{types.Timestamp, types.Date}: Assignment, {types.Timestamptz, types.Date}: Assignment, {types.Timestamptz, types.Timestamp}: Assignment,
+	{types.Timestamp, types.Time}: Assignment, {types.Timestamptz, types.Time}: Assignment,
+	{types.Time, types.Interval}: Implicit, {types.Interval, types.Time}: Assignment,
+}
+
+// CanCast reports whether Cast would succeed.
+func CanCast(from, to types.Type, context Context) bool { return castContext(from, to) <= context }
+
+func isString(t types.Type) bool { return t.Category() == types.StringCategory }
+
+// isReference reports whether t's values are the names of objects that have OIDs.
+func isReference(t types.Type) bool {
+	return t.Category() == types.NumberCategory && t.Kind() == types.KindText
+}
+
+func isIdentifier(t types.Type) bool { return t == types.OID || isReference(t) }
+
+func castContext(from, to types.Type) Context {
+	if context, ok := specialCasts[typePair{from, to}]; ok {
+		return context
+	}
+	fromRank, toRank := slices.Index(numberTypes, from), slices.Index(numberTypes, to)
+	switch {
+	case !from.Valid() || !to.Valid():
+		return never
+	case from == to, from == types.Unknown, fromRank >= 0 && fromRank < toRank, isString(from) && isString(to),
+		from.Kind() == types.KindInt && isIdentifier(to), isReference(from) && to == types.OID:
+		return Implicit
+	case fromRank >= 0 && toRank >= 0, isString(to), isIdentifier(from) && (to == types.Int4 || to == types.Int8):
+		return Assignment
+	case isString(from):
+		return Explicit
+	case from.Elem() != 0 && to.Elem() != 0:
+		return castContext(from.Elem(), to.Elem())
+	}
+	return never
+}
+
+// Cast returns the function that converts between two types in a context. A cast
+// from types.Unknown reads a literal.
+func Cast(from, to types.Type, context Context) (*Function, error) {
+	if !CanCast(from, to, context) {
+		return nil, sqlstate.Errorf(pgerrcode.CannotCoerce, "cannot cast type %s to %s", from, to)
+	}
+	f := &Function{
+		ID: formatID(CastName, []types.Type{from, to}, nil), Name: CastName,
+		Args: []types.Type{from}, Result: to, Strict: true,
+	}
+	switch {
+	case from == to:
+		identity(f)
+	case from.Elem() != 0 && to.Elem() != 0:
+		return f, castElements(f)
+	case from.Kind() == types.KindText || to.Kind() == types.KindText:
+		castThroughText(f)
+	case to.Category() == types.DateTimeCategory || to == types.Interval:
+		castDateTime(f)
+	default:
+		castNumber(f)
+	}
+	return f, nil
+}
+
+func identity(f *Function) {
+	f.Identity = true
+	lift1(f, func(_ *Env, v types.Value) (types.Value, error) { return v, nil })
+}
+
+func castElements(f *Function) error {
+	element, err := Cast(f.Args[0].Elem(), f.Result.Elem(), Explicit)
+	if err != nil {
+		return err
+	}
+	f.Volatility, f.NeedsSession, f.Identity = element.Volatility, element.NeedsSession, element.Identity
+	f.row = eachElement(element)
+	return nil
+}
+
+// eachElement applies f to each element of an array that stands in for its first argument.
+func eachElement(f *Function) rowFunc {
+	return func(env *Env, args []types.Value) (_ types.Value, err error) {
+		elems, args := args[0].Elements(), slices.Clone(args)
+		for i := 0; i < len(elems) && err == nil; i++ {
+			args[0] = elems[i]
+			elems[i], err = f.Call(env, args)
+		}
+		return types.NewArray(elems), err
+	}
+}
+
+func castThroughText(f *Function) {
+	from, to := f.Args[0], f.Result
+	if (from == types.Text || from == types.Varchar || from == types.Name || from == types.Unknown) &&
+		(to == types.Text || to == types.Varchar || to == types.Bpchar) {
+		identity(f)
+		return
+	}
+	if from == types.Timestamptz || from == types.TimestamptzArray ||
+		to.Category() == types.DateTimeCategory || to.Elem().Category() == types.DateTimeCategory {
+		f.Volatility = Stable
+	}
+	lift1(f, func(env *Env, v types.Value) (types.Value, error) {
+		text := env.castToText(from, v)
+		if to.Category() == types.DateTimeCategory {
+			text = env.resolveRelativeDate(text)
+		}
+		return types.ParseText(to, text, env.Zone)
+	})
+}
+
+func (e *Env) castToText(from types.Type, v types.Value) string {
+	switch from {
+	case types.Bool:
+		return strconv.FormatBool(v.Bool())
+	case types.Bpchar:
+		return unpadded(v.Text())
+	default:
+		return types.Format(from, v, e.Zone)
+	}
+}
+
+// resolveRelativeDate spells out a leading now, today, yesterday or tomorrow.
+func (e *Env) resolveRelativeDate(text string) string {
+	word, rest, _ := strings.Cut(strings.TrimSpace(text), " ")
+	if strings.EqualFold(word, "now") && rest == "" {
+		return types.Format(types.Timestamptz, types.NewTimestamp(e.Now), e.Zone)
+	}
+	for i, name := range [...]string{"yesterday", "today", "tomorrow"} {
+		if strings.EqualFold(word, name) {
+			return types.Format(types.Date, types.NewDate(e.today()+int64(i)-1), nil) + " " + rest
+		}
+	}
+	return text
+}
+
+func (e *Env) today() int64 { return dateOf(e.Zone.ToLocal(e.Now)) }
+
+func dateOf(local int64) int64 {
+	if !types.IsFinite(local) {
+		return local
+	}
+	days, _ := types.FloorDivide(local, types.Day)
+	return days
+}
+
+func timeOf(local int64) int64 {
+	_, timeOfDay := types.FloorDivide(local, types.Day)
+	return timeOfDay
+}
+
+func midnightOf(date int64) int64 {
+	if !types.IsFinite(date) {
+		return date
+	}
+	return date * types.Day
+}
+
+func castDateTime(f *Function) {
+	from, to := f.Args[0], f.Result
+	if from == types.Timestamptz || to == types.Timestamptz {
+		f.Volatility = Stable
+	}
+	switch {
+	case to == types.Interval:
+		lift1(f, func(_ *Env, micros int64) (types.Duration, error) { return types.Duration{Micros: micros}, nil })
+	case from == types.Interval:
+		lift1(f, func(_ *Env, d types.Duration) (int64, error) { return timeOf(d.Micros), nil })
+	case to == types.Time:
+		lift1(f, func(env *Env, micros int64) (types.Value, error) {
+			if !types.IsFinite(micros) {
+				return types.Null(), nil
+			}
+			return types.NewTime(timeOf(env.zoneOf(from).ToLocal(micros))), nil
+		})
+	case to == types.Date:
+		lift1(f, func(env *Env, micros int64) (int64, error) { return dateOf(env.zoneOf(from).ToLocal(micros)), nil })
+	case from == types.Date:
+		lift1(f, func(env *Env, date int64) (int64, error) { return env.zoneOf(to).FromLocal(midnightOf(date)) })
+	default:
+		lift1(f, func(env *Env, micros int64) (int64, error) {
+			return env.zoneOf(to).FromLocal(env.zoneOf(from).ToLocal(micros))
+		})
+	}
+}
+
+func castNumber(f *Function) {
+	from, to := f.Args[0], f.Result
+	switch [2]types.Kind{from.Kind(), to.Kind()} {
+	case [2]types.Kind{types.KindInt, types.KindBool}:
+		lift1(f, func(_ *Env, n int64) (bool, error) { return n != 0, nil })
+	case [2]types.Kind{types.KindInt, types.KindFloat}:
+		lift1(f, func(_ *Env, n int64) (float64, error) {
+			if to == types.Float4 {
+				return float64(float32(n)), nil
+			}
+			return float64(n), nil
+		})
+	case [2]types.Kind{types.KindInt, types.KindNumeric}:
+		lift1(f, func(_ *Env, n int64) (types.Decimal, error) { return types.NewDecimal(n, 0), nil })
+	case [2]types.Kind{types.KindFloat, types.KindInt}:
+		lift1(f, func(_ *Env, x float64) (int64, error) { return floatToInt(to, x) })
+	case [2]types.Kind{types.KindFloat, types.KindFloat}:
+		f.Identity = to == types.Float8
+		lift1(f, func(_ *Env, x float64) (float64, error) { return checkedFloat(to, x, x, x, x == 0) })
+	case [2]types.Kind{types.KindFloat, types.KindNumeric}:
+		lift1(f, func(_ *Env, x float64) (types.Decimal, error) { return types.DecimalFromFloat(x, from), nil })
+	case [2]types.Kind{types.KindNumeric, types.KindInt}:
+		lift1(f, func(_ *Env, d types.Decimal) (int64, error) { return d.Int(to) })
+	case [2]types.Kind{types.KindNumeric, types.KindFloat}:
+		lift1(f, func(_ *Env, d types.Decimal) (float64, error) {
+			if !d.IsFinite() {
+				return d.Float(), nil
+			}
+			return checkedFloat(to, d.Float(), 0, 0, d.Sign() == 0)
+		})
+	default:
+		f.Identity = from.Kind() == types.KindInt && to != types.OID && from.Size() < to.Size()
+		lift1(f, func(_ *Env, n int64) (int64, error) { return types.CheckInt(to, n) })
+	}
+}
+
+func floatToInt(t types.Type, x float64) (int64, error) {
+	x = math.RoundToEven(x)
+	return checkedInt(t, int64(x), x >= math.MinInt64 && x < math.MaxInt64)
+}

@@ -1,0 +1,74 @@
+package builtin
+
+import (
+	"strings"
+
+	"shoal/internal/types"
+)
+
+var comparisonSymbols = map[string]Comparison{
+	"=": Equal, "<>": NotEqual, "<": Less, "<=": LessOrEqual, ">": Greater, ">=": GreaterOrEqual,
+}
+
+var (
+	integerTypes   = []types.Type{types.Int2, types.Int4, types.Int8}
+	floatTypes     = []types.Type{types.Float4, types.Float8}
+	timestampTypes = []types.Type{types.Timestamp, types.Timestamptz}
+)
+
+func comparisons() []*definition {
+	// Any two types of a family compare with no cast.
+	families := [][]types.Type{
+		integerTypes, floatTypes, {types.Numeric}, {types.Bool}, {types.Text, types.Name}, {types.Char}, {types.Bytea}, {types.OID},
+		{types.Date}, {types.Time}, {types.Timestamp}, {types.Timestamptz}, {types.Interval}, {types.AnyArray},
+	}
+	all := []*definition{
+		rowwise("greatest(anyelement...) anyelement", extreme(Greater)).takingNulls(),
+		rowwise("least(anyelement...) anyelement", extreme(Less)).takingNulls(),
+		rowwise("num_nulls(any...) int4", countNulls(true)).takingNulls(),
+		rowwise("num_nonnulls(any...) int4", countNulls(false)).takingNulls(),
+	}
+	for symbol, comparison := range comparisonSymbols {
+		for _, family := range families {
+			for _, left := range family {
+				for _, right := range family {
+					d := pure2(symbol+typed("(%s, %s) bool", left, right), func(a, b types.Value) bool {
+						return comparison.Holds(types.Compare(a, b))
+					})
+					d.Comparison = comparison
+					all = append(all, d)
+				}
+			}
+		}
+		all = append(all, pure2(symbol+"(bpchar, bpchar) bool", func(a, b string) bool {
+			return comparison.Holds(strings.Compare(unpadded(a), unpadded(b)))
+		}))
+	}
+	return all
+}
+
+// unpadded drops the trailing spaces that mean nothing in a character(n).
+func unpadded(s string) string { return strings.TrimRight(s, " ") }
+
+func extreme(better Comparison) rowFunc {
+	return func(_ *Env, args []types.Value) (best types.Value, _ error) {
+		for _, arg := range args {
+			if !arg.IsNull() && (best.IsNull() || better.Holds(types.Compare(arg, best))) {
+				best = arg
+			}
+		}
+		return best, nil
+	}
+}
+
+func countNulls(null bool) rowFunc {
+	return func(_ *Env, args []types.Value) (types.Value, error) {
+		var count int64
+		for _, arg := range args {
+			if arg.IsNull() == null {
+				count++
+			}
+		}
+		return types.NewInt(count), nil
+	}
+}

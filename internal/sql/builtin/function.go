@@ -1,0 +1,177 @@
+// Package builtin holds SQL's scalar functions, operators, casts and set-returning
+// functions, and chooses among overloads as PostgreSQL does.
+//
+// Each is written once, for one row. Function.Call runs it on values and
+// Function.Apply on vectors. Functions are immutable, and any goroutine may use
+// them. An Env belongs to one goroutine.
+package builtin
+
+import (
+	"slices"
+
+	"shoal/internal/types"
+)
+
+// Volatility says when a function's result may be reused.
+type Volatility uint8
+
+const (
+	// Immutable functions depend only on their arguments.
+	Immutable Volatility = iota
+	// Stable functions also depend on the Env, so they are fixed for one statement.
+	Stable
+	// Volatile functions must run for every row.
+	Volatile
+)
+
+// Comparison is the set of results of types.Compare for which an operator is true.
+type Comparison uint8
+
+// The comparisons.
+const (
+	Less Comparison = 1 << iota
+	Equal
+	Greater
+	LessOrEqual    = Less | Equal
+	GreaterOrEqual = Greater | Equal
+	NotEqual       = Less | Greater
+)
+
+// Holds reports whether c is true of a result of types.Compare.
+func (c Comparison) Holds(order int) bool { return c>>(order+1)&1 != 0 }
+
+// Mirror returns the comparison that holds with the operands swapped.
+func (c Comparison) Mirror() Comparison { return c&Equal | c&Less<<2 | c&Greater>>2 }
+
+// Function is a function, operator or cast, for arguments of particular types.
+type Function struct {
+	// ID names the function to Lookup, on any node. Compare IDs, not pointers.
+	ID string
+	// Name is a function's name, an operator's symbol, or CastName.
+	Name string
+	// Args holds the type to which each argument must be cast before a call.
+	Args   []types.Type
+	Result types.Type
+	// Strict functions return NULL, or no rows, if any argument is NULL.
+	Strict     bool
+	Volatility Volatility
+	// NeedsSession functions use Env.Session, so they cannot run at replicas.
+	NeedsSession bool
+	// Comparison is not 0 for an operator that is just types.Compare of its operands.
+	Comparison Comparison
+	// Identity marks a cast that returns its argument unchanged.
+	Identity bool
+
+	row     rowFunc
+	vector  vectorFunc
+	set     setFunc
+	buckets bucketsFunc
+}
+
+type (
+	rowFunc func(env *Env, args []types.Value) (types.Value, error)
+	// vectorFunc fills the rows of out that are not NULL. out has its final length,
+	// and every argument is of its declared kind. It may decline.
+	vectorFunc  func(env *Env, args []*types.Vector, out *types.Vector) (done bool, err error)
+	setFunc     func(env *Env, args []types.Value, emit func(types.Value) error) error
+	bucketsFunc func(env *Env, args []types.Value) (origin, width int64, ok bool)
+)
+
+// NewSessionFunction returns a strict, volatile function that runs where the session
+// is. Resolve and Lookup do not know it.
+func NewSessionFunction(name string, args []types.Type, result types.Type, run func(*Env, []types.Value) (types.Value, error)) *Function {
+	return &Function{
+		ID: formatID(name, args, nil), Name: name, Args: args, Result: result,
+		Strict: true, Volatility: Volatile, NeedsSession: true, row: run,
+	}
+}
+
+// ReturnsSet reports whether f is run with Expand instead of Call and Apply.
+func (f *Function) ReturnsSet() bool { return f.set != nil }
+
+// Call runs f for one row. It does not keep args.
+func (f *Function) Call(env *Env, args []types.Value) (types.Value, error) {
+	if f.skips(args) {
+		return types.Null(), nil
+	}
+	return f.row(env, args)
+}
+
+func (f *Function) skips(args []types.Value) bool {
+	return f.Strict && slices.ContainsFunc(args, types.Value.IsNull)
+}
+
+// Expand runs a set-returning function, and stops at emit's first error.
+func (f *Function) Expand(env *Env, args []types.Value, emit func(types.Value) error) error {
+	if f.skips(args) {
+		return nil
+	}
+	return f.set(env, args, emit)
+}
+
+// Apply runs f for n rows, reusing the memory of out, which must not be among
+// args. Each argument has n rows, or one row that stands for all of them. It may
+// be of types.KindNull. The result is always of f.Result's kind.
+func (f *Function) Apply(env *Env, args []*types.Vector, n int, out *types.Vector) error {
+	out.Resize(f.Result.Kind(), n)
+	if f.vector == nil {
+		return f.applyByRow(env, args, n, out)
+	}
+	typed := true
+	for _, arg := range args {
+		typed = typed && arg.Kind != types.KindNull
+		if len(arg.Nulls) == 0 {
+			continue
+		}
+		for i, mask := 0, rowMask(len(arg.Nulls)); i < n; i++ {
+			if arg.Nulls[i&mask] {
+				out.SetNull(i)
+			}
+		}
+	}
+	if !typed {
+		return nil
+	}
+	if done, err := f.vector(env, args, out); done {
+		return err
+	}
+	return f.applyByRow(env, args, n, out)
+}
+
+// rowMask turns a row's number into its position in an argument of the given length.
+func rowMask(length int) int {
+	if length == 1 {
+		return 0
+	}
+	return -1
+}
+
+func (f *Function) applyByRow(env *Env, args []*types.Vector, n int, out *types.Vector) error {
+	row := slices.Grow(env.row[:0], len(args))[:len(args)]
+	env.row = row
+	for i := range n {
+		for position, arg := range args {
+			row[position] = arg.Get(i & rowMask(arg.Len()))
+		}
+		result, err := f.Call(env, row)
+		if err != nil {
+			return err
+		}
+		out.Set(i, result)
+	}
+	return nil
+}
+
+// Buckets reports whether f, given its other arguments, rounds the timestamp in
+// args[1] down to origin + n*width. args[1] itself is ignored.
+func (f *Function) Buckets(env *Env, args []types.Value) (origin, width int64, ok bool) {
+	if f.buckets == nil {
+		return 0, 0, false
+	}
+	for i, arg := range args {
+		if i != 1 && arg.IsNull() {
+			return 0, 0, false
+		}
+	}
+	return f.buckets(env, args)
+}

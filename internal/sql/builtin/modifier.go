@@ -1,0 +1,150 @@
+package builtin
+
+import (
+	"math"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+const (
+	// constrainName is the function behind Constrain. It takes the value and two
+	// numbers, whose meaning depends on the type.
+	constrainName = "constrain"
+
+	maxNumericPrecision = 1000
+	maxStringModifier   = 10 << 20
+	maxTimePrecision    = 6
+)
+
+// intervalFields holds the bit that PostgreSQL's grammar sets for each field of a
+// type such as INTERVAL DAY TO MINUTE, finest field first.
+var intervalFields = []struct {
+	bit  int64
+	unit types.Unit
+}{{1 << 12, types.Seconds}, {1 << 11, types.Minutes}, {1 << 10, types.Hours}, {1 << 3, types.Days}, {1 << 1, types.Months}, {1 << 2, types.Years}}
+
+// FinestField returns the last unit that an interval's first modifier names. A bare
+// number in a literal such as INTERVAL '5' MINUTE counts that unit.
+func FinestField(modifier int64) types.Unit {
+	for _, field := range intervalFields {
+		if modifier&field.bit != 0 {
+			return field.unit
+		}
+	}
+	return types.Seconds
+}
+
+// Constrain returns the function that fits a value to a type with modifiers, such
+// as numeric(8,2) or varchar(20). It takes the value, and then the constants in
+// extra. Only an explicit cast may cut a string short.
+func Constrain(t types.Type, modifiers []int64, explicit bool) (f *Function, extra []types.Value, err error) {
+	scalar := t
+	if t.Elem() != 0 {
+		scalar = t.Elem()
+	}
+	if len(modifiers) == 0 || constraints[scalar] == nil {
+		return nil, nil, sqlstate.Errorf(pgerrcode.SyntaxError, `type modifier is not allowed for type "%s"`, t)
+	}
+	first, second := modifiers[0], int64(0)
+	valid := len(modifiers) == 1 && first >= 0
+	switch scalar {
+	case types.Numeric:
+		if len(modifiers) > 1 {
+			second = modifiers[1]
+		}
+		valid = len(modifiers) <= 2 && first >= 1 && max(first, second, -second) <= maxNumericPrecision
+	case types.Varchar, types.Bpchar:
+		valid, second = valid && first >= 1 && first <= maxStringModifier, types.NewBool(explicit).Int()
+	case types.Interval:
+		first, second = maxTimePrecision, first
+		if len(modifiers) > 1 {
+			first = modifiers[1]
+		}
+		valid = len(modifiers) <= 2 && first >= 0
+	default:
+	}
+	if !valid {
+		return nil, nil, sqlstate.Errorf(pgerrcode.InvalidParameterValue, "invalid type modifier for type %s", t)
+	}
+	f, err = Resolve(constrainName, []types.Type{t, types.Int4, types.Int4})
+	return f, []types.Value{types.NewInt(first), types.NewInt(second)}, err
+}
+
+var constraints = map[types.Type]func(t types.Type, v types.Value, first, second int64) (types.Value, error){
+	types.Numeric: fitNumeric, types.Varchar: fitString, types.Bpchar: fitString, types.Interval: fitInterval,
+	types.Time: fitTime, types.Timestamp: fitTime, types.Timestamptz: fitTime,
+}
+
+func modifierFunctions() (all []*definition) {
+	for t, fit := range constraints {
+		const declaration = constrainName + "(%s, int4, int4) %[1]s"
+		d := try3(typed(declaration, t), func(v types.Value, first, second int64) (types.Value, error) { return fit(t, v, first, second) })
+		all = append(all, d, rowwise(typed(declaration, t.Array()), eachElement(&d.Function)))
+	}
+	return all
+}
+
+func fitNumeric(_ types.Type, v types.Value, precision, scale int64) (types.Value, error) {
+	d, err := v.Numeric().Round(int(scale), types.HalfAwayFromZero)
+	if err != nil || d.IsNaN() {
+		return v, err
+	}
+	if leading, err := d.Round(int(scale-precision), types.TowardsZero); err != nil || leading.Sign() != 0 {
+		overflow := sqlstate.Errorf(pgerrcode.NumericValueOutOfRange, "numeric field overflow")
+		overflow.Detail = "The value has more digits before the point than the type's precision and scale allow."
+		return v, overflow
+	}
+	return types.NewNumeric(d), nil
+}
+
+func fitString(t types.Type, v types.Value, length, explicit int64) (types.Value, error) {
+	kept, excess := cutAtCharacter(v.Text(), length)
+	if explicit == 0 && unpadded(excess) != "" {
+		return v, sqlstate.Errorf(pgerrcode.StringDataRightTruncationDataException, "value too long for type %s(%d)", t, length)
+	}
+	if t == types.Bpchar {
+		kept += strings.Repeat(" ", max(int(min(length, maxStringModifier))-utf8.RuneCountInString(kept), 0))
+	}
+	return types.NewText(kept), nil
+}
+
+// cutAtCharacter splits s after count characters.
+func cutAtCharacter(s string, count int64) (before, after string) {
+	for i := range s {
+		if count <= 0 {
+			return s[:i], s[i:]
+		}
+		count--
+	}
+	return s, ""
+}
+
+// roundMicros keeps the given number of a second's decimals.
+func roundMicros(micros, decimals int64) int64 {
+	unit := int64(math.Pow10(maxTimePrecision - int(min(max(decimals, 0), maxTimePrecision))))
+	if micros < 0 {
+		return (micros - unit/2) / unit * unit
+	}
+	return (micros + unit/2) / unit * unit
+}
+
+func fitTime(t types.Type, v types.Value, decimals, _ int64) (types.Value, error) {
+	if !types.IsFinite(v.Int()) {
+		return v, nil
+	}
+	return types.NewInteger(t.Kind(), roundMicros(v.Int(), decimals)), nil
+}
+
+func fitInterval(_ types.Type, v types.Value, decimals, fields int64) (types.Value, error) {
+	d := v.Interval()
+	if unit := FinestField(fields); unit != types.Seconds {
+		d = truncateInterval(unit, d)
+	}
+	d.Micros = roundMicros(d.Micros, decimals)
+	return types.NewInterval(d), nil
+}

@@ -1,0 +1,174 @@
+package builtin
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+// The names under which Resolve finds what SQL writes with syntax of its own.
+// GREATEST and LEAST are "greatest" and "least". CURRENT_DATE, CURRENT_USER and
+// their kin are functions of those names with no arguments.
+const (
+	// ArrayName is ARRAY[a, b, ...], with at least one element.
+	ArrayName = "array"
+	// SubscriptName is array[index].
+	SubscriptName = "subscript"
+	// SliceName is array[from:to].
+	SliceName = "slice"
+	// CastName is the Name of every cast.
+	CastName = "::"
+)
+
+// Resolve returns the function that a call means. The name has no schema. If the
+// call has named arguments, names holds the names of the last len(names) of them.
+// The result takes its arguments in the order of the call.
+func Resolve(name string, args []types.Type, names ...string) (*Function, error) {
+	return resolve(name, args, names, "function", func() string { return describeCall(name, args) })
+}
+
+// ResolveOperator returns the prefix or infix operator with the given symbol.
+func ResolveOperator(symbol string, args ...types.Type) (*Function, error) {
+	if len(args) == 2 && (args[0] == types.Unknown) != (args[1] == types.Unknown) {
+		known := args[1-slices.Index(args, types.Unknown)]
+		both := []types.Type{known, known}
+		if slices.ContainsFunc(registry()[symbol], func(d *definition) bool { return slices.Equal(d.Args, both) }) {
+			args = both
+		}
+	}
+	return resolve(symbol, args, nil, "operator", func() string {
+		if len(args) == 1 {
+			return fmt.Sprint(symbol, " ", args[0])
+		}
+		return fmt.Sprint(args[0], " ", symbol, " ", args[1])
+	})
+}
+
+// Exists reports whether any function has the given name.
+func Exists(name string) bool { return registry()[name] != nil }
+
+func resolve(name string, args []types.Type, names []string, noun string, describe func() string) (*Function, error) {
+	var definitions []*definition
+	var overloads []Signature
+	for _, d := range registry()[name] {
+		if declared, ok := d.arrange(len(args), names); ok {
+			definitions = append(definitions, d)
+			overloads = append(overloads, Signature{Args: declared, Result: d.Result})
+		}
+	}
+	chosen, signature, err := choose(overloads, args, describe, noun)
+	if err != nil {
+		return nil, err
+	}
+	return definitions[chosen].instantiate(signature, names), nil
+}
+
+// formatID writes an ID, such as "round(numeric,int4)" or "make_interval(int4)mins".
+func formatID(name string, args []types.Type, names []string) string {
+	typeNames := make([]string, len(args))
+	for i, arg := range args {
+		typeNames[i] = arg.CatalogName()
+	}
+	return name + "(" + strings.Join(typeNames, ",") + ")" + strings.Join(names, ",")
+}
+
+// Lookup returns the function with the given ID.
+func Lookup(id string) (*Function, error) {
+	name, rest, _ := strings.Cut(id, "(")
+	typeNames, names, _ := strings.Cut(rest, ")")
+	var args []types.Type
+	for _, typeName := range splitList(typeNames) {
+		arg, _ := types.Named(typeName)
+		args = append(args, arg)
+	}
+	if name == CastName && len(args) == 2 {
+		return Cast(args[0], args[1], Explicit)
+	}
+	return Resolve(name, args, splitList(names)...)
+}
+
+func splitList(list string) []string {
+	return strings.FieldsFunc(list, func(r rune) bool { return r == ',' })
+}
+
+// MarshalText lets encoding/json and gob carry a function, as its ID.
+func (f *Function) MarshalText() ([]byte, error) { return []byte(f.ID), nil }
+
+// UnmarshalText reads what MarshalText wrote.
+func (f *Function) UnmarshalText(id []byte) error {
+	found, err := Lookup(string(id))
+	if err == nil {
+		*f = *found
+	}
+	return err
+}
+
+func describeCall(name string, args []types.Type) string {
+	typeNames := make([]string, len(args))
+	for i, arg := range args {
+		typeNames[i] = arg.String()
+	}
+	return name + "(" + strings.Join(typeNames, ", ") + ")"
+}
+
+func undefined(noun, call string) error {
+	err := sqlstate.Errorf(pgerrcode.UndefinedFunction, "function %s does not exist", call)
+	if noun == "operator" {
+		err.Message = "operator does not exist: " + call
+	}
+	err.Hint = "No " + noun + " matches the given name and argument types. You might need to add explicit type casts."
+	return err
+}
+
+func ambiguous(noun, call string) error {
+	err := sqlstate.Errorf(pgerrcode.AmbiguousFunction, "function %s is not unique", call)
+	if noun == "operator" {
+		err.Message = "operator is not unique: " + call
+	}
+	err.Hint = "Could not choose a best candidate " + noun + ". You might need to add explicit type casts."
+	return err
+}
+
+// KnownType returns t, or text if t is unknown.
+func KnownType(t types.Type) types.Type {
+	if t == types.Unknown {
+		return types.Text
+	}
+	return t
+}
+
+// CommonType returns the type to which the branches of a construct such as UNION,
+// CASE or COALESCE are cast. The construct's name is for the error message.
+func CommonType(construct string, branches []types.Type) (types.Type, error) {
+	common, clash, ok := commonType(branches)
+	if !ok {
+		return 0, sqlstate.Errorf(pgerrcode.DatatypeMismatch, "%s types %s and %s cannot be matched", construct, common, clash)
+	}
+	for _, branch := range branches {
+		if !CanCast(branch, common, Implicit) {
+			return 0, sqlstate.Errorf(pgerrcode.CannotCoerce, "%s could not convert type %s to %s", construct, branch, common)
+		}
+	}
+	return common, nil
+}
+
+func commonType(branches []types.Type) (common, clash types.Type, ok bool) {
+	common = types.Unknown
+	for _, t := range branches {
+		switch {
+		case t == types.Unknown || t == common:
+		case common == types.Unknown:
+			common = t
+		case t.Category() != common.Category():
+			return common, t, false
+		case !common.Preferred() && CanCast(common, t, Implicit) && !CanCast(t, common, Implicit):
+			common = t
+		}
+	}
+	return KnownType(common), 0, true
+}
