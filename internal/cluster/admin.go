@@ -83,3 +83,32 @@ type Event struct {
 	Node   topology.NodeID
 	Reason string
 }
+
+// Observer shows where load has been.
+type Observer interface {
+	// Activity gathers what the nodes that answer remember from since on.
+	Activity(ctx context.Context, since time.Time) Activity
+}
+
+// HeatStep is the time between a range's heat cells.
+const HeatStep = 2 * time.Second
+
+// Activity is recent load over the key space.
+type Activity struct {
+	Heat []HeatCell
+	// Devices lists those whose own queries cost the most, hottest first.
+	Devices []HotDevice
+}
+
+// HeatCell is a range's load at one time.
+type HeatCell struct {
+	At                 time.Time
+	Span               keys.Span
+	CPUMillisPerSecond float64
+}
+
+// HotDevice is an estimate, from samples, of the load that names one device.
+type HotDevice struct {
+	Device             keys.Key
+	CPUMillisPerSecond float64
+}

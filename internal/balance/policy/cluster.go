@@ -1,0 +1,155 @@
+package policy
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"shoal/internal/cluster"
+	"shoal/internal/topology"
+)
+
+const (
+	// leastFairShare keeps a quiet cluster still. It is several times the cost of
+	// keeping one more replica up to date.
+	leastFairShare = 8.0
+	// LeastSampledLoad is the load below which no rule looks at a range's samples.
+	LeastSampledLoad = leastFairShare / 2
+	// maxCandidates bounds the nodes weighed for one placement, so that leaders in a
+	// large cluster do not all pick the same one.
+	maxCandidates = 16
+)
+
+// Cluster is the nodes as one of them sees them. It is immutable.
+type Cluster struct {
+	Balancing bool
+	nodes     map[topology.NodeID]*cluster.NodeStatus
+	live      []*cluster.NodeStatus
+	machines  int
+	zones     int
+	// These are means over the live nodes.
+	cpu, work, weight, sensors float64
+}
+
+// NewCluster summarises the nodes, which it keeps.
+func NewCluster(nodes []cluster.NodeStatus, balancing bool) *Cluster {
+	c := &Cluster{Balancing: balancing, nodes: make(map[topology.NodeID]*cluster.NodeStatus, len(nodes))}
+	machines, zones := map[string]bool{}, map[string]bool{}
+	for i := range nodes {
+		node := &nodes[i]
+		c.nodes[node.ID] = node
+		if !isLeaving(node) {
+			machines[node.Machine], zones[node.Zone] = true, true
+		}
+		if node.State == cluster.NodeLive {
+			c.live = append(c.live, node)
+		}
+	}
+	c.machines, c.zones = len(machines), len(zones)
+	for _, node := range c.live {
+		count := float64(len(c.live))
+		c.cpu += node.CPUMillisPerSecond / count
+		c.work += node.WorkMillisPerSecond / count
+		c.weight += float64(node.Weight) / count
+		c.sensors += float64(node.Sensors) / count
+	}
+	return c
+}
+
+func isLeaving(node *cluster.NodeStatus) bool {
+	return node.State != cluster.NodeLive && node.State != cluster.NodeSuspect
+}
+
+// node returns a node's status. One that is not known yet is taken as suspect.
+func (c *Cluster) node(id topology.NodeID) *cluster.NodeStatus {
+	if node := c.nodes[id]; node != nil {
+		return node
+	}
+	return &cluster.NodeStatus{Node: topology.Node{ID: id}, State: cluster.NodeSuspect}
+}
+
+// fairShare is the most load that one replica should put on its node. Moves can
+// even out pieces of that size, and cannot even out larger ones.
+func (c *Cluster) fairShare() float64 { return max(leastFairShare, c.work/2) }
+
+// workTolerance is how far above the mean a node's work may be.
+func (c *Cluster) workTolerance() float64 { return max(2*leastFairShare, 0.15*c.cpu) }
+
+// WantedVoters is how many voters a range should have. The meta range has five in a
+// cluster with the machines for it, since every change of the cluster needs it.
+func (c *Cluster) WantedVoters(id topology.RangeID) int {
+	if id == topology.MetaRange && c.machines >= 5 {
+		return 5
+	}
+	return 3
+}
+
+// inZone counts the nodes among ids that are in a zone.
+func (c *Cluster) inZone(zone string, ids []topology.NodeID) int {
+	count := 0
+	for _, id := range ids {
+		if c.node(id).Zone == zone {
+			count++
+		}
+	}
+	return count
+}
+
+// SharesMachine reports whether a node is on the machine of any of the others.
+func (c *Cluster) SharesMachine(id topology.NodeID, others []topology.NodeID) bool {
+	return slices.ContainsFunc(others, func(other topology.NodeID) bool {
+		return c.node(other).Machine == c.node(id).Machine
+	})
+}
+
+// placeVoter picks a node for a voter that replaces the one on from, or is an extra
+// one if from is 0. It keeps machines apart, then zones, then takes the lowest cost.
+func (c *Cluster) placeVoter(r *Range, from topology.NodeID, random *rand.Rand, cost func(*cluster.NodeStatus) float64) *cluster.NodeStatus {
+	staying := slices.DeleteFunc(voters(r.Range), func(id topology.NodeID) bool { return id == from })
+	var candidates []*cluster.NodeStatus
+	fewestInZone := len(staying)
+	if from != 0 && !isLeaving(c.node(from)) {
+		fewestInZone = c.inZone(c.node(from).Zone, staying)
+	}
+	for _, node := range c.live {
+		if node.ID == from || c.SharesMachine(node.ID, staying) {
+			continue
+		}
+		inZone := c.inZone(node.Zone, staying)
+		if inZone < fewestInZone {
+			candidates, fewestInZone = candidates[:0], inZone
+		}
+		if inZone == fewestInZone {
+			candidates = append(candidates, node)
+		}
+	}
+	return cheapest(candidates, random, cost)
+}
+
+// cheapest returns a cheap one of the candidates, or nil if there is none. Costs are
+// blurred a little, so that near-equals are picked about equally often.
+func cheapest(candidates []*cluster.NodeStatus, random *rand.Rand, cost func(*cluster.NodeStatus) float64) *cluster.NodeStatus {
+	random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	var best *cluster.NodeStatus
+	var bestCost float64
+	for _, node := range candidates[:min(len(candidates), maxCandidates)] {
+		if blurred := cost(node) * (1 + 0.1*random.Float64()); best == nil || blurred < bestCost {
+			best, bestCost = node, blurred
+		}
+	}
+	return best
+}
+
+// costliest returns the one of some nodes with the highest cost. There must be one.
+func (c *Cluster) costliest(ids []topology.NodeID, cost func(*cluster.NodeStatus) float64) *cluster.NodeStatus {
+	worst := c.node(ids[0])
+	for _, id := range ids[1:] {
+		if node := c.node(id); cost(node) > cost(worst) {
+			worst = node
+		}
+	}
+	return worst
+}
+
+func byWork(node *cluster.NodeStatus) float64    { return node.WorkMillisPerSecond }
+func byWeight(node *cluster.NodeStatus) float64  { return float64(node.Weight) }
+func byLeaders(node *cluster.NodeStatus) float64 { return float64(node.Leaders) }

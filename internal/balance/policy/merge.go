@@ -1,0 +1,82 @@
+package policy
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"shoal/internal/keys"
+	"shoal/internal/topology"
+)
+
+// maxAlignBytes is the most history that is moved only so that two ranges can merge.
+const maxAlignBytes = 1 << 30
+
+// Offer is a cool range's description of itself, for deciding on a merge.
+type Offer struct {
+	Range          *topology.Range
+	Sensors, Bytes int64
+	Share          float64
+}
+
+// Offer returns the range's offer, if it has been cool for long enough to merge.
+func (p *Planner) Offer(now time.Duration, r *Range, c *Cluster) (Offer, bool) {
+	ready := c.Balancing && r.Settled && now-p.coolSince >= CoolAfter &&
+		r.Span.Start >= keys.FirstDevice && len(readReplicas(r.Range)) == 0
+	return Offer{Range: r.Range, Sensors: r.Sensors, Bytes: r.Bytes, Share: r.share()}, ready
+}
+
+// PlanMerge returns the next step toward merging two neighbours, if they should be
+// one. A cut that was made by hand stays.
+func (c *Cluster) PlanMerge(left, right Offer) (Step, bool) {
+	sensors := left.Sensors + right.Sensors
+	if left.Range.Span.End != right.Range.Span.Start || right.Range.ManualStart ||
+		left.Share+right.Share > c.fairShare()/2 || left.Bytes+right.Bytes > maxBytes*3/4 {
+		return Step{}, false
+	}
+	// A line's queries gain from any merge of its pieces, up to half the size at which
+	// it would be cut again.
+	cut := right.Range.Span.Start
+	inLine := cut != lineOf(cut).Start
+	if limit := c.maxSensors() * 9 / 10; sensors > limit && (!inLine || sensors > mostMaxSensors) {
+		return Step{}, false
+	}
+	small, large := left, right
+	if Weight(left.Sensors, left.Bytes) > Weight(right.Sensors, right.Bytes) {
+		small, large = right, left
+	}
+	reason := fmt.Sprintf("cooled: ranges %d and %d take %.0f ms/s and hold %d sensors",
+		left.Range.ID, right.Range.ID, left.Share+right.Share, sensors)
+	if step, ok := c.Align(small.Range, large.Range); ok {
+		step.Reason = reason
+		return step, inLine || small.Bytes <= maxAlignBytes && small.Sensors <= c.maxSensors()/4
+	}
+	return Step{Kind: Merge, Range: left.Range.ID, Reason: reason}, true
+}
+
+// Align returns the next step that gives a range the same voters as the model and no
+// read replicas, as a merge requires. It returns false when it has them.
+func (c *Cluster) Align(r, model *topology.Range) (Step, bool) {
+	for _, side := range []*topology.Range{r, model} {
+		if readers := readReplicas(side); len(readers) > 0 {
+			return Step{Kind: DropReadReplica, Range: side.ID, From: readers[0]}, true
+		}
+	}
+	missing := without(voters(model), voters(r))
+	extra := without(voters(r), voters(model))
+	switch {
+	case len(missing) > 0 && len(extra) > 0:
+		// Moving within a machine first keeps two voters from ever sharing one.
+		from := extra[max(0, slices.IndexFunc(extra, func(id topology.NodeID) bool { return c.SharesMachine(id, missing[:1]) }))]
+		return Step{Kind: Move, Range: r.ID, From: from, To: missing[0]}, true
+	case len(missing) > 0:
+		return Step{Kind: AddVoter, Range: r.ID, To: missing[0]}, true
+	case len(extra) > 0:
+		return Step{Kind: AddVoter, Range: model.ID, To: extra[0]}, true
+	}
+	return Step{}, false
+}
+
+func without(ids, unwanted []topology.NodeID) []topology.NodeID {
+	return slices.DeleteFunc(ids, func(id topology.NodeID) bool { return slices.Contains(unwanted, id) })
+}

@@ -1,0 +1,169 @@
+// Package policy decides when a range splits, moves, merges, is repaired, or gains
+// and loses read replicas.
+//
+// Decisions depend only on their arguments, so they can be tested and simulated
+// without a cluster. A range's leader keeps one Planner for it. Every node keeps
+// one Ledger, through which it may decline its part in a move, because many leaders
+// act at once on the same, slightly old, loads. Neither is safe for concurrent use.
+//
+// Loads are milliseconds of CPU a second. Whatever a rule does at some level of
+// load, the rule that undoes it waits for half that level, and for CoolAfter.
+package policy
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"shoal/internal/keys"
+	"shoal/internal/load"
+	"shoal/internal/topology"
+)
+
+const (
+	// HotAfter is how long a range must be hot before anything is done about it.
+	HotAfter = 500 * time.Millisecond
+	// CoolAfter is how long a range must be cool before its spreading is undone.
+	CoolAfter = 30 * time.Second
+	// Tries is how many steps a leader may propose for a range in one tick, while nodes
+	// decline them.
+	Tries = 4
+	// HoldAfterOrder is how long a range stays where it was told to go.
+	HoldAfterOrder = time.Minute
+)
+
+// Kind is what a Step does. It is the text of shoal.events.kind.
+type Kind string
+
+// The kinds of step.
+const (
+	Split           Kind = "split"
+	Merge           Kind = "merge"
+	Move            Kind = "move"
+	AddVoter        Kind = "add_voter"
+	DropVoter       Kind = "drop_voter"
+	AddReadReplica  Kind = "add_read_replica"
+	DropReadReplica Kind = "drop_read_replica"
+	TransferLeader  Kind = "transfer_leader"
+)
+
+// Step is one change to one range.
+type Step struct {
+	Kind  Kind
+	Range topology.RangeID
+	// From loses a replica or the leadership, and To gains it.
+	From, To topology.NodeID
+	// Cuts are a split's new boundaries, in order.
+	Cuts []keys.Key
+	// Claim is what From and To must admit first, if anything.
+	Claim  *Claim
+	Reason string
+}
+
+// Range is what a leader knows of its range.
+type Range struct {
+	*topology.Range
+	Leader topology.NodeID
+	// Settled says that every member is live, caught up and staying.
+	Settled        bool
+	Sensors, Bytes int64
+	// ReadLoad is the sum over the replicas. WriteLoad is what each of them pays.
+	ReadLoad, WriteLoad float64
+	Reads, Writes       []load.Sample
+	// Outline lists the range's data in key order. It may be slow.
+	Outline func() []Run
+}
+
+// Run is some neighbouring devices of one line.
+type Run struct {
+	Start   keys.Key
+	Sensors int64
+}
+
+// Weight measures a replica's data, in sensors. History counts a sensor for each
+// MiB, which is about a month of one, and an empty range still costs its upkeep.
+func Weight(sensors, bytes int64) int64 { return 500 + sensors + bytes>>20 }
+
+// share is the load on one replica.
+func (r *Range) share() float64 { return r.shareAmong(len(r.Replicas)) }
+
+func (r *Range) shareAmong(replicas int) float64 {
+	return r.ReadLoad/float64(replicas) + r.WriteLoad
+}
+
+// nodes lists the nodes of the range's read replicas, or else of its other members.
+func nodes(r *topology.Range, readReplicas bool) []topology.NodeID {
+	var ids []topology.NodeID
+	for _, member := range r.Replicas {
+		if (member.Role == topology.ReadReplica) == readReplicas {
+			ids = append(ids, member.Node)
+		}
+	}
+	return ids
+}
+
+func voters(r *topology.Range) []topology.NodeID       { return nodes(r, false) }
+func readReplicas(r *topology.Range) []topology.NodeID { return nodes(r, true) }
+
+// Planner decides for one range, and remembers for how long things have been so.
+type Planner struct {
+	random *rand.Rand
+	// Each is the last time at which its condition was false.
+	hotSince, coolSince, surplusSince, crowdedSince time.Duration
+	holdUntil                                       time.Duration
+}
+
+// NewPlanner starts to plan for a range. Times count from any fixed moment.
+func NewPlanner(now time.Duration, random *rand.Rand) *Planner {
+	return &Planner{random: random, hotSince: now, coolSince: now, surplusSince: now, crowdedSince: now}
+}
+
+// Piece returns the planner of a piece of the range. It remembers for how long the
+// nodes have been crowded, so that it can move at once.
+func (p *Planner) Piece(now time.Duration) *Planner {
+	piece := NewPlanner(now, p.random)
+	piece.crowdedSince = p.crowdedSince
+	return piece
+}
+
+// Hold keeps the range where an operator, or a neighbour that will merge with it,
+// is putting it.
+func (p *Planner) Hold(now time.Duration) { p.holdUntil = now + HoldAfterOrder }
+
+// Held reports whether the range is being kept in place. It then starts no merge, or
+// its two neighbours could pull it back and forth.
+func (p *Planner) Held(now time.Duration) bool { return now < p.holdUntil }
+
+// Observe takes in the range's load. It is called at every tick.
+func (p *Planner) Observe(now time.Duration, r *Range, c *Cluster) {
+	if r.share() <= c.fairShare() {
+		p.hotSince = now
+	}
+	if r.shareAmong(len(voters(r.Range))) > c.fairShare()/2 {
+		p.coolSince = now
+	}
+	if len(readReplicas(r.Range)) == 0 || r.shareAmong(len(r.Replicas)-1) > c.fairShare()/2 {
+		p.surplusSince = now
+	}
+	if len(c.crowdedVoters(r)) == 0 {
+		p.crowdedSince = now
+	}
+}
+
+// Next returns the range's most urgent step, if it needs one. It is called while no
+// other change to the range is under way.
+func (p *Planner) Next(now time.Duration, r *Range, c *Cluster) (Step, bool) {
+	rules := []func(time.Duration, *Range, *Cluster) (Step, bool){p.repair}
+	if c.Balancing {
+		rules = append(rules, p.splitForSize, p.splitForLoad, p.addReadReplica, p.dropReadReplica)
+	}
+	if c.Balancing && r.Settled && !p.Held(now) {
+		rules = append(rules, p.moveForZones, p.moveForLoad, p.moveForWeight, p.moveLeader)
+	}
+	for _, rule := range rules {
+		if step, ok := rule(now, r, c); ok {
+			step.Range = r.ID
+			return step, true
+		}
+	}
+	return Step{}, false
+}

@@ -1,0 +1,189 @@
+package policy
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"shoal/internal/keys"
+	"shoal/internal/load"
+)
+
+const (
+	// A range's limit on sensors grows with the nodes' holdings, between these two.
+	// Fewer ranges mean fewer Raft entries, and smaller ones even out better.
+	fewestMaxSensors = 4_000
+	mostMaxSensors   = 60_000
+	// maxBytes is above a large line's month of history.
+	maxBytes = 32 << 30
+	// maxWays bounds the pieces of one split.
+	maxWays = 64
+	// fewestSamples is how many it takes to tell where load falls.
+	fewestSamples = 24
+	// These bound the share of the reads' cost that a cut may cross. A line's edge is
+	// allowed more, as the queries that cross it are wide already.
+	mostCrossingBetweenLines = 0.5
+	mostCrossingInLine       = 0.15
+)
+
+// maxSensors is the size at which a range is split between its lines.
+func (c *Cluster) maxSensors() int64 {
+	return min(max(int64(c.sensors/6), fewestMaxSensors), mostMaxSensors)
+}
+
+// lineOf returns the span of the line that a key is in.
+func lineOf(key keys.Key) keys.Span {
+	plant, line, _ := key.Names()
+	return keys.Prefix(plant, line)
+}
+
+// splitForSize cuts a large range into pieces of about two thirds of the limit. It
+// cuts inside a line only if that line alone is twice the highest limit.
+func (p *Planner) splitForSize(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
+	if r.Sensors <= c.maxSensors() && r.Bytes <= maxBytes || r.Span.Start < keys.FirstDevice {
+		return Step{}, false
+	}
+	runs := r.Outline()
+	var total int64
+	lineSensors := map[keys.Span]int64{}
+	for _, run := range runs {
+		total += run.Sensors
+		lineSensors[lineOf(run.Start)] += run.Sensors
+	}
+	ways := min(maxWays, math.Ceil(1.5*max(float64(r.Sensors)/float64(c.maxSensors()), float64(r.Bytes)/maxBytes)))
+	piece := float64(total) / ways
+
+	var cuts []keys.Key
+	var gathered int64
+	for i, run := range runs {
+		line := lineOf(run.Start)
+		sensors := lineSensors[line]
+		switch {
+		case i > 0 && !line.Contains(runs[i-1].Start) && float64(gathered+sensors/2) >= piece:
+			cuts, gathered = append(cuts, line.Start), 0
+		case float64(gathered) >= max(piece, mostMaxSensors) && sensors > 2*mostMaxSensors,
+			float64(gathered) >= piece && float64(r.Bytes)*float64(sensors)/float64(total) > 2*maxBytes:
+			cuts, gathered = append(cuts, run.Start), 0
+		}
+		gathered += run.Sensors
+	}
+	return splitAt(r, cuts, fmt.Sprintf("size: %d sensors and %d MiB", r.Sensors, r.Bytes>>20))
+}
+
+// splitForLoad first parts a hot range's hot lines from the rest, so that only they
+// need copying. It cuts further only where few queries cross.
+func (p *Planner) splitForLoad(now time.Duration, r *Range, c *Cluster) (Step, bool) {
+	if now-p.hotSince < HotAfter || r.Span.Start < keys.FirstDevice || len(r.Reads)+len(r.Writes) < fewestSamples {
+		return Step{}, false
+	}
+	heat := newHeat(r)
+	reason := fmt.Sprintf("load: %.0f ms/s on each replica, where %.0f is a fair share", r.share(), c.fairShare())
+	if step, ok := splitAt(r, heat.aroundHotLines(r.Outline()), reason); ok {
+		return step, true
+	}
+	// Pieces help only once they have moved. Readers are quicker where there is much
+	// history to move, and enough where some are spreading the range already.
+	slowToMove := r.Bytes > maxQuickMoveBytes || len(readReplicas(r.Range)) > 0
+	if slowToMove && r.WriteLoad <= c.fairShare()/2 && len(r.Replicas) < maxReplicas {
+		return Step{}, false
+	}
+	ways := min(math.Ceil(1.5*r.share()/c.fairShare()), maxWays)
+	return splitAt(r, heat.evenCuts(int(ways)), reason)
+}
+
+func splitAt(r *Range, cuts []keys.Key, reason string) (Step, bool) {
+	cuts = slices.DeleteFunc(cuts, func(cut keys.Key) bool { return cut <= r.Span.Start || cut >= r.Span.End })
+	slices.Sort(cuts)
+	cuts = slices.Compact(cuts)
+	return Step{Kind: Split, Cuts: cuts[:min(len(cuts), maxWays-1)], Reason: reason}, len(cuts) > 0
+}
+
+// heat is where a range's load falls. Its spots are in key order, and their shares
+// add up to 1.
+type heat struct {
+	spots []spot
+	reads []load.Sample
+	// readShare is the part of the load that is reads.
+	readShare float64
+}
+
+type spot struct {
+	span  keys.Span
+	share float64
+}
+
+func newHeat(r *Range) *heat {
+	h := &heat{reads: r.Reads, readShare: 1 - r.WriteLoad/r.share()}
+	for _, sample := range r.Reads {
+		h.spots = append(h.spots, spot{sample.Served, h.readShare / float64(len(r.Reads))})
+	}
+	for _, sample := range r.Writes {
+		h.spots = append(h.spots, spot{sample.Served, (1 - h.readShare) / float64(len(r.Writes))})
+	}
+	slices.SortFunc(h.spots, func(a, b spot) int { return cmp.Compare(a.span.Start, b.span.Start) })
+	return h
+}
+
+// crossing returns the share of the load that is queries on both sides of a cut.
+func (h *heat) crossing(cut keys.Key) float64 {
+	crossed := 0.0
+	for _, sample := range h.reads {
+		if sample.Whole.Start < cut && cut < sample.Whole.End {
+			crossed += h.readShare / float64(len(h.reads))
+		}
+	}
+	return crossed
+}
+
+// aroundHotLines returns the cuts that set apart each line with a quarter of the load.
+func (h *heat) aroundHotLines(runs []Run) []keys.Key {
+	shares := map[keys.Span]float64{}
+	for _, s := range h.spots {
+		if line := lineOf(s.span.Start); line.Covers(s.span) {
+			shares[line] += s.share
+		}
+	}
+	var cuts []keys.Key
+	for i := 1; i < len(runs); i++ {
+		before, line := lineOf(runs[i-1].Start), lineOf(runs[i].Start)
+		if before != line && max(shares[before], shares[line]) >= 0.25 && h.crossing(line.Start) <= mostCrossingBetweenLines {
+			cuts = append(cuts, line.Start)
+		}
+	}
+	return cuts
+}
+
+// evenCuts returns up to ways-1 cuts that divide the load about evenly. Near each
+// even point it takes the edge of a line if it can, or else the least crossed device.
+func (h *heat) evenCuts(ways int) []keys.Key {
+	piece := 1 / float64(ways)
+	type choice struct {
+		cut  keys.Key
+		cost float64
+	}
+	best := make([]choice, ways)
+	below := 0.0
+	for i, s := range h.spots {
+		nth := int(math.Round(below / piece))
+		if i > 0 && s.span.Start != h.spots[i-1].span.Start && nth > 0 && nth < ways {
+			cut, limit, cost := s.span.Start, mostCrossingInLine, math.Abs(below/piece-float64(nth))
+			if line := lineOf(cut); !line.Contains(h.spots[i-1].span.Start) {
+				cut, limit, cost = line.Start, mostCrossingBetweenLines, cost-0.25
+			}
+			crossing := h.crossing(cut)
+			if cost += 2 * crossing; crossing <= limit && (best[nth].cut == "" || cost < best[nth].cost) {
+				best[nth] = choice{cut, cost}
+			}
+		}
+		below += s.share
+	}
+	var cuts []keys.Key
+	for _, choice := range best {
+		if choice.cut != "" {
+			cuts = append(cuts, choice.cut)
+		}
+	}
+	return cuts
+}

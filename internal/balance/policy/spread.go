@@ -1,0 +1,135 @@
+package policy
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"shoal/internal/cluster"
+	"shoal/internal/topology"
+)
+
+const (
+	// maxReplicas bounds the members that one leader feeds.
+	maxReplicas = 64
+	// maxQuickMoveBytes is the most history that can move within a second or two.
+	maxQuickMoveBytes = 64 << 20
+	// crowdedAfter is how long a node must be over its tolerance before it sheds
+	// ranges that are not hot themselves.
+	crowdedAfter = time.Second
+	// leaderTolerance is the difference in led ranges that is left alone.
+	leaderTolerance = 3
+)
+
+// addReadReplica thins out the reads of a hot range that cannot be cut.
+func (p *Planner) addReadReplica(now time.Duration, r *Range, c *Cluster) (Step, bool) {
+	if now-p.hotSince < HotAfter {
+		return Step{}, false
+	}
+	return p.oneMoreReader(r, c, fmt.Sprintf("load: reads take %.0f ms/s on each of %d replicas, and no cut would part them",
+		r.ReadLoad/float64(len(r.Replicas)), len(r.Replicas)))
+}
+
+func (p *Planner) oneMoreReader(r *Range, c *Cluster, reason string) (Step, bool) {
+	// A new replica pays for every write, so it must take on more than that in reads.
+	if len(r.Replicas) >= maxReplicas || r.ReadLoad/float64(len(r.Replicas)+1) < 2*r.WriteLoad {
+		return Step{}, false
+	}
+	candidates := slices.DeleteFunc(slices.Clone(c.live), func(node *cluster.NodeStatus) bool {
+		_, member := r.ReplicaOn(node.ID)
+		return member
+	})
+	to := cheapest(candidates, p.random, byWork)
+	if to == nil {
+		return Step{}, false
+	}
+	return Step{Kind: AddReadReplica, To: to.ID, Reason: reason}, true
+}
+
+func (p *Planner) dropReadReplica(now time.Duration, r *Range, c *Cluster) (Step, bool) {
+	readers := readReplicas(r.Range)
+	if len(readers) == 0 || now-p.surplusSince < CoolAfter {
+		return Step{}, false
+	}
+	return Step{
+		Kind: DropReadReplica, From: c.costliest(readers, byWork).ID,
+		Reason: fmt.Sprintf("cooled: reads have fallen to %.0f ms/s", r.ReadLoad),
+	}, true
+}
+
+// crowdedVoters returns the range's voters that are over their tolerance, where this
+// range is a real part of the cause.
+func (c *Cluster) crowdedVoters(r *Range) []topology.NodeID {
+	return slices.DeleteFunc(voters(r.Range), func(id topology.NodeID) bool {
+		excess := c.node(id).WorkMillisPerSecond - c.work
+		return excess <= c.workTolerance() || r.share() <= min(excess/8, c.fairShare()/3)
+	})
+}
+
+// moveForLoad takes a range's load off a crowded node: by moving the voter if that
+// is quick or the load is writes, and otherwise by adding a reader elsewhere.
+func (p *Planner) moveForLoad(now time.Duration, r *Range, c *Cluster) (Step, bool) {
+	crowded := c.crowdedVoters(r)
+	if len(crowded) == 0 || now-p.crowdedSince < crowdedAfter {
+		return Step{}, false
+	}
+	from := c.node(crowded[p.random.IntN(len(crowded))])
+	reason := fmt.Sprintf("load: node %d works %.0f ms/s against a mean of %.0f, %.0f of it on this range",
+		from.ID, from.WorkMillisPerSecond, c.work, r.share())
+	if r.Bytes > maxQuickMoveBytes && r.share() > c.fairShare()/2 {
+		if step, ok := p.oneMoreReader(r, c, reason); ok {
+			return step, true
+		}
+	}
+	// Every node with room counts as equally good, or the pieces of a split would all
+	// make for the same one.
+	to := c.placeVoter(r, from.ID, p.random, func(node *cluster.NodeStatus) float64 {
+		return max(node.WorkMillisPerSecond, c.work-r.share())
+	})
+	if to == nil || to.WorkMillisPerSecond+1.5*r.share() > from.WorkMillisPerSecond {
+		return Step{}, false
+	}
+	if _, reader := r.ReplicaOn(to.ID); reader {
+		return Step{}, false
+	}
+	claim := &Claim{Range: r.ID, Purpose: ForLoad, Work: r.share(), Weight: Weight(r.Sensors, r.Bytes)}
+	return Step{Kind: Move, From: from.ID, To: to.ID, Claim: claim, Reason: reason}, true
+}
+
+// moveForWeight evens out data. It leaves alone a range with much load, whose move
+// would undo moveForLoad.
+func (p *Planner) moveForWeight(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
+	from := c.costliest(voters(r.Range), byWeight)
+	if float64(from.Weight) <= c.weight || len(readReplicas(r.Range)) > 0 {
+		return Step{}, false
+	}
+	to := c.placeVoter(r, from.ID, p.random, byWeight)
+	weight := Weight(r.Sensors, r.Bytes)
+	if to == nil || float64(from.Weight-to.Weight) <= max(1.5*float64(weight), 0.15*c.weight) ||
+		to.WorkMillisPerSecond+r.share() > c.work+c.workTolerance() {
+		return Step{}, false
+	}
+	return Step{
+		Kind: Move, From: from.ID, To: to.ID,
+		Claim:  &Claim{Range: r.ID, Purpose: ForWeight, Work: r.share(), Weight: weight},
+		Reason: fmt.Sprintf("size: node %d holds %d sensors and node %d holds %d", from.ID, from.Sensors, to.ID, to.Sensors),
+	}, true
+}
+
+// moveLeader evens out leadership, among ranges that nobody is waiting on.
+func (p *Planner) moveLeader(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
+	var followers []*cluster.NodeStatus
+	for _, id := range voters(r.Range) {
+		if node := c.node(id); id != r.Leader && node.State == cluster.NodeLive {
+			followers = append(followers, node)
+		}
+	}
+	from, to := c.node(r.Leader), cheapest(followers, p.random, byLeaders)
+	if to == nil || from.Leaders-to.Leaders <= leaderTolerance || r.ID == topology.MetaRange || r.share() > c.fairShare()/2 {
+		return Step{}, false
+	}
+	return Step{
+		Kind: TransferLeader, From: from.ID, To: to.ID, Claim: &Claim{Range: r.ID, Purpose: ForLeaders},
+		Reason: fmt.Sprintf("leaders: node %d leads %d ranges and node %d leads %d", from.ID, from.Leaders, to.ID, to.Leaders),
+	}, true
+}

@@ -1,0 +1,252 @@
+// Package simulator runs the balancer's policy against a model of a cluster, so that
+// a change of policy can be tried on many shapes of traffic in seconds.
+//
+// The model keeps what makes balancing hard: leaders decide alone, from sampled
+// spans and from node loads that are a second old, and steps take time. It leaves
+// out Raft, queueing and faults other than a node's death. A run is a function of
+// its Config, and uses one goroutine.
+package simulator
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"shoal/internal/balance/policy"
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+	"shoal/internal/topology"
+)
+
+const (
+	// Tick is the model's step of time.
+	Tick = 250 * time.Millisecond
+	// gossipTicks is how old the node loads are that leaders see.
+	gossipTicks = 4
+	// mergeTicks is how often a cool range looks at its neighbour.
+	mergeTicks = 20
+	// recentBytesPerSensor is what a new replica needs before it serves.
+	recentBytesPerSensor = 500
+	copyBytesPerSecond   = 48 << 20
+)
+
+// Config describes a cluster and its fleet.
+type Config struct {
+	Seed         uint64
+	Nodes, Zones int
+	Fleet        Fleet
+	// Trace, if set, is told of each step as it starts.
+	Trace func(time.Duration, policy.Step)
+}
+
+// Simulator is a modelled cluster.
+type Simulator struct {
+	Now time.Duration
+	// Steps counts the steps taken, and BytesCopied the data that they sent.
+	Steps       map[policy.Kind]int
+	BytesCopied int64
+
+	config  Config
+	random  *rand.Rand
+	nodes   []cluster.NodeStatus
+	ledgers []policy.Ledger
+	// views holds the nodes' recent loads, oldest first.
+	views  []*policy.Cluster
+	ranges []*modelRange
+	lastID topology.RangeID
+}
+
+type modelRange struct {
+	policy.Range
+	planner *policy.Planner
+	// step is under way until finishes.
+	step     *policy.Step
+	finishes time.Duration
+	// merging is set while the range is lining up with its right neighbour.
+	merging bool
+}
+
+// New returns a cluster whose first node holds the whole fleet in one range.
+func New(config Config) *Simulator {
+	s := &Simulator{
+		Steps: map[policy.Kind]int{}, config: config, random: rand.New(rand.NewPCG(config.Seed, 0)),
+		ledgers: make([]policy.Ledger, config.Nodes), lastID: topology.FirstDeviceRange,
+	}
+	for i := range config.Nodes {
+		node := topology.Node{ID: topology.NodeID(i + 1), Machine: fmt.Sprint(i), Zone: fmt.Sprint(i % max(1, config.Zones))}
+		s.nodes = append(s.nodes, cluster.NodeStatus{Node: node, State: cluster.NodeLive})
+	}
+	first := &topology.Range{ID: topology.FirstDeviceRange, Span: keys.Prefix(), Replicas: []topology.Replica{{Node: 1}}}
+	s.ranges = []*modelRange{s.newRange(first, 1)}
+	return s
+}
+
+func (s *Simulator) newRange(described *topology.Range, leader topology.NodeID) *modelRange {
+	runs := s.config.Fleet.outline(described.Span)
+	r := &modelRange{planner: policy.NewPlanner(s.Now, s.random)}
+	r.Range = policy.Range{Range: described, Leader: leader, Settled: true, Outline: func() []policy.Run { return runs }}
+	for _, run := range runs {
+		r.Sensors += run.Sensors
+	}
+	r.Bytes = r.Sensors * s.config.Fleet.BytesPerSensor
+	return r
+}
+
+// Run lets the cluster work under steady traffic for a while.
+func (s *Simulator) Run(duration time.Duration, traffic Traffic) {
+	for end := s.Now + duration; s.Now < end; s.Now += Tick {
+		for _, r := range slices.Clone(s.ranges) {
+			if r.step != nil && r.finishes <= s.Now {
+				s.finish(r)
+			}
+		}
+		s.measure(traffic)
+		s.views = append(s.views[max(0, len(s.views)-gossipTicks):], policy.NewCluster(slices.Clone(s.nodes), true))
+		for _, i := range s.random.Perm(len(s.ranges)) {
+			s.decide(i, s.views[0])
+		}
+	}
+}
+
+// Kill marks a node dead, and gives the ranges that it led to other voters.
+func (s *Simulator) Kill(id topology.NodeID) {
+	s.nodes[id-1].State = cluster.NodeDead
+	for _, r := range s.ranges {
+		if r.Leader == id {
+			r.Leader = r.Replicas[slices.IndexFunc(r.Replicas, func(m topology.Replica) bool { return m.Node != id })].Node
+		}
+	}
+}
+
+// Ranges returns the ranges in key order.
+func (s *Simulator) Ranges() []*topology.Range {
+	var ranges []*topology.Range
+	for _, r := range s.ranges {
+		ranges = append(ranges, r.Range.Range)
+	}
+	return ranges
+}
+
+// Nodes returns the nodes and their present loads.
+func (s *Simulator) Nodes() []cluster.NodeStatus { return s.nodes }
+
+// Imbalance returns the busiest live node's CPU over the mean.
+func (s *Simulator) Imbalance() float64 {
+	var busiest, total, live float64
+	for _, node := range s.nodes {
+		if node.State == cluster.NodeLive {
+			busiest, total, live = max(busiest, node.CPUMillisPerSecond), total+node.CPUMillisPerSecond, live+1
+		}
+	}
+	return busiest / (total / live)
+}
+
+func (s *Simulator) decide(i int, view *policy.Cluster) {
+	r := s.ranges[i]
+	r.planner.Observe(s.Now, &r.Range, view)
+	if r.step != nil {
+		return
+	}
+	for try := 0; try < policy.Tries && !r.merging; try++ {
+		step, ok := r.planner.Next(s.Now, &r.Range, view)
+		if !ok {
+			break
+		}
+		if s.start(r, step, view); r.step != nil {
+			return
+		}
+	}
+	if i+1 == len(s.ranges) || s.ranges[i+1].step != nil || r.planner.Held(s.Now) || !r.merging && s.random.IntN(mergeTicks) != 0 {
+		return
+	}
+	next := s.ranges[i+1]
+	left, leftReady := r.planner.Offer(s.Now, &r.Range, view)
+	right, rightReady := next.planner.Offer(s.Now, &next.Range, view)
+	step, ok := view.PlanMerge(left, right)
+	if r.merging = ok && leftReady && rightReady; r.merging {
+		next.planner.Hold(s.Now)
+		if step.Range == next.ID {
+			r = next
+		} else if step.Kind == policy.Merge {
+			next.step, next.finishes = &step, s.Now+time.Hour // Frozen until the merge removes it.
+		}
+		s.start(r, step, view)
+	}
+}
+
+func (s *Simulator) start(r *modelRange, step policy.Step, view *policy.Cluster) {
+	if step.Claim != nil {
+		admits := func(id topology.NodeID, arriving bool) bool {
+			return s.ledgers[id-1].Admit(s.Now, *step.Claim, arriving, s.nodes[id-1].NodeLoad, view)
+		}
+		if !admits(step.To, true) || step.Claim.Purpose != policy.ForRepair && !admits(step.From, false) {
+			s.ledgers[step.To-1].Release(s.Now, r.ID, false)
+			return
+		}
+	}
+	var copied int64
+	switch step.Kind {
+	case policy.Move, policy.AddVoter:
+		copied = r.Sensors*recentBytesPerSensor + r.Bytes
+	case policy.AddReadReplica:
+		copied = r.Sensors * recentBytesPerSensor
+	default:
+	}
+	s.Steps[step.Kind]++
+	if s.config.Trace != nil {
+		s.config.Trace(s.Now, step)
+	}
+	s.BytesCopied += copied
+	r.step, r.finishes = &step, s.Now+time.Duration(copied)*time.Second/copyBytesPerSecond
+}
+
+func (s *Simulator) finish(r *modelRange) {
+	step := r.step
+	r.step = nil
+	for _, id := range []topology.NodeID{step.From, step.To} {
+		if id != 0 && step.Claim != nil {
+			s.ledgers[id-1].Release(s.Now, r.ID, true)
+		}
+	}
+	i := slices.Index(s.ranges, r)
+	changed := *r.Range.Range
+	switch step.Kind {
+	case policy.Split:
+		var pieces []*modelRange
+		for _, end := range append(step.Cuts, r.Span.End) {
+			piece := changed
+			piece.Span.End = end
+			pieces = append(pieces, s.newRange(&piece, r.Leader))
+			pieces[len(pieces)-1].planner = r.planner.Piece(s.Now)
+			s.lastID++
+			changed.ID, changed.Span.Start = s.lastID, end
+		}
+		s.ranges = slices.Replace(s.ranges, i, i+1, pieces...)
+	case policy.Merge:
+		changed.Span.End = s.ranges[i+1].Span.End
+		s.ranges = slices.Replace(s.ranges, i, i+2, s.newRange(&changed, r.Leader))
+	case policy.TransferLeader:
+		r.Leader = step.To
+	default:
+		changed.Replicas = slices.DeleteFunc(slices.Clone(changed.Replicas), func(m topology.Replica) bool {
+			return m.Node == step.From || m.Node == step.To
+		})
+		if step.Kind == policy.AddReadReplica {
+			changed.Replicas = append(changed.Replicas, topology.Replica{Node: step.To, Role: topology.ReadReplica})
+		} else if step.To != 0 {
+			changed.Replicas = append(changed.Replicas, topology.Replica{Node: step.To})
+		}
+		if r.Range.Range = &changed; r.Leader == step.From {
+			r.Leader = changed.Replicas[0].Node
+		}
+	}
+}
+
+// Age adds history to every sensor.
+func (s *Simulator) Age(bytesPerSensor int64) {
+	s.config.Fleet.BytesPerSensor += bytesPerSensor
+	for _, r := range s.ranges {
+		r.Bytes += r.Sensors * bytesPerSensor
+	}
+}

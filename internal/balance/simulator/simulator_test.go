@@ -1,0 +1,167 @@
+package simulator
+
+import (
+	"cmp"
+	"flag"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"shoal/internal/balance/policy"
+	"shoal/internal/topology"
+)
+
+var fleet = Fleet{Lines: 160, DevicesPerLine: 1500, SensorsPerDevice: 5, BytesPerSensor: 400}
+
+// background is a fifth of the reads, Zipf over the lines, and even writes.
+func background() Traffic {
+	traffic := Traffic{Overhead: 120}
+	for rank, line := range rand.New(rand.NewPCG(1, 1)).Perm(fleet.Lines) {
+		traffic.Reads = append(traffic.Reads, Flow{fleet.Line(line), 150 / float64(rank+1)})
+		traffic.Writes = append(traffic.Writes, Flow{fleet.Line(line), 1})
+	}
+	return traffic
+}
+
+// hotSpot adds the other four fifths: wide of them over the whole line, and the rest
+// Zipf over some of its devices.
+func hotSpot(line int, wide float64, devices int) Traffic {
+	const hotLoad = 3400
+	traffic := background()
+	traffic.Reads = append(traffic.Reads, Flow{fleet.Line(line), hotLoad * wide})
+	harmonic := 0.0
+	for rank := range devices {
+		harmonic += 1 / float64(rank+1)
+	}
+	for rank := range devices {
+		traffic.Reads = append(traffic.Reads, Flow{fleet.Device(line, rank*331%1000), hotLoad * (1 - wide) / harmonic / float64(rank+1)})
+	}
+	slices.SortFunc(traffic.Reads, func(a, b Flow) int { return cmp.Compare(a.Span.Start, b.Span.Start) })
+	return traffic
+}
+
+func hotWrites(line int) Traffic {
+	traffic := background()
+	for device := 0; device < 1000; device += 10 {
+		traffic.Writes = append(traffic.Writes, Flow{fleet.Device(line, device), 6})
+	}
+	return traffic
+}
+
+var trace = flag.Bool("steps", false, "log every step")
+
+func tracer(t *testing.T) func(time.Duration, policy.Step) {
+	if !*trace {
+		return nil
+	}
+	return func(now time.Duration, step policy.Step) {
+		t.Log(now, step.Kind, "range", step.Range, "from", step.From, "to", step.To, step.Cuts, step.Reason)
+	}
+}
+
+func warmedUp(config Config, traffic Traffic) *Simulator {
+	s := New(config)
+	s.Run(4*time.Minute, traffic)
+	clear(s.Steps)
+	s.BytesCopied = 0
+	return s
+}
+
+func TestHotSpotIsSpreadWithinFiveSeconds(t *testing.T) {
+	for name, shape := range map[string]struct {
+		traffic func(line int) Traffic
+		history int64
+	}{
+		"line queries":       {func(line int) Traffic { return hotSpot(line, 1, 0) }, 0},
+		"dashboards":         {func(line int) Traffic { return hotSpot(line, 0.7, 1000) }, 0},
+		"device queries":     {func(line int) Traffic { return hotSpot(line, 0, 1000) }, 0},
+		"one device":         {func(line int) Traffic { return hotSpot(line, 0, 1) }, 0},
+		"writes":             {hotWrites, 0},
+		"old line":           {func(line int) Traffic { return hotSpot(line, 0.7, 1000) }, 300_000},
+		"old line's devices": {func(line int) Traffic { return hotSpot(line, 0, 1000) }, 300_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := warmedUp(Config{Seed: 1, Nodes: 12, Fleet: fleet, Trace: tracer(t)}, shape.traffic(3))
+			s.Age(shape.history)
+			worst := 0.0
+			for jump := range 5 {
+				traffic := shape.traffic(20 + 27*jump)
+				s.Run(5*time.Second, traffic)
+				worst = max(worst, s.Imbalance())
+				s.Run(55*time.Second, traffic)
+			}
+			t.Logf("imbalance %.2f, %d MiB copied, %d ranges, steps %v", worst, s.BytesCopied>>20, len(s.Ranges()), s.Steps)
+			if worst > 1.3 {
+				t.Errorf("5 s after a jump the busiest node had %.2f times the mean", worst)
+			}
+		})
+	}
+}
+
+func TestRangesDoNotPileUp(t *testing.T) {
+	for _, wide := range []float64{0, 0.7} {
+		s := warmedUp(Config{Seed: 2, Nodes: 12, Fleet: fleet}, background())
+		early := 0
+		for jump := range 50 {
+			s.Run(time.Minute, hotSpot(jump*37%fleet.Lines, wide, 100))
+			if jump == 2 {
+				early = len(s.Ranges())
+			}
+		}
+		t.Logf("wide %.1f: %d ranges after 3 jumps and %d after 50, steps %v", wide, early, len(s.Ranges()), s.Steps)
+		if len(s.Ranges()) > early*3/2 {
+			t.Errorf("%d ranges became %d", early, len(s.Ranges()))
+		}
+	}
+}
+
+func TestSteadyAndFlappingTrafficMoveNothing(t *testing.T) {
+	here, there := hotSpot(3, 0.7, 100), hotSpot(90, 0.7, 100)
+	steady := warmedUp(Config{Seed: 3, Nodes: 12, Fleet: fleet}, here)
+	steady.Run(10*time.Minute, here)
+	if steady.BytesCopied > 0 {
+		t.Errorf("steady traffic took steps %v", steady.Steps)
+	}
+
+	flapping := warmedUp(Config{Seed: 3, Nodes: 12, Fleet: fleet}, here)
+	var afterFirstFlaps int64
+	for flap := range 50 {
+		flapping.Run(3*time.Second, there)
+		flapping.Run(3*time.Second, here)
+		if flap == 4 {
+			afterFirstFlaps = flapping.BytesCopied
+		}
+	}
+	if flapping.BytesCopied > afterFirstFlaps {
+		t.Errorf("flapping went on copying: %d bytes, then %d", afterFirstFlaps, flapping.BytesCopied)
+	}
+}
+
+func TestNewClusterSpreadsAndRepairsAcrossZones(t *testing.T) {
+	s := New(Config{Seed: 4, Nodes: 30, Zones: 3, Fleet: fleet})
+	s.Run(time.Minute, background())
+	mean := int64(3 * fleet.Lines * fleet.DevicesPerLine * fleet.SensorsPerDevice / 30)
+	for _, node := range s.Nodes() {
+		if node.Sensors < mean*2/3 || node.Sensors > mean*4/3 {
+			t.Errorf("node %d holds %d sensors, and the mean is %d", node.ID, node.Sensors, mean)
+		}
+	}
+	s.Kill(1)
+	s.Run(time.Minute, background())
+	for _, r := range s.Ranges() {
+		zones := map[string]bool{}
+		for _, member := range r.Replicas {
+			if member.Role == topology.Voter && member.Node != 1 {
+				zones[s.Nodes()[member.Node-1].Zone] = true
+			}
+		}
+		if len(zones) != 3 {
+			t.Errorf("range %d has live voters in zones %v", r.ID, zones)
+		}
+	}
+	if s.Steps[policy.DropVoter] > 0 {
+		t.Errorf("voters were dropped: %v", s.Steps)
+	}
+}
