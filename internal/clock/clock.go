@@ -180,6 +180,16 @@ func (c *Clock) Adopt(set Set) {
 	c.adopt(set)
 }
 
+// Spread tells the present keepers, and those of an old set, of the present set.
+// Readers then learn of it from their next round.
+func (c *Clock) Spread(old Set) {
+	c.lock()
+	defer c.unlock()
+	for _, node := range append(c.set.Nodes(), old.Nodes()...) {
+		c.send(node, message{kind: newerSet})
+	}
+}
+
 func (c *Clock) adopt(set Set) {
 	if set.Epoch <= c.set.Epoch {
 		return

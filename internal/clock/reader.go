@@ -50,6 +50,8 @@ type reader struct {
 	// Round pushing can be served once a majority holds target.
 	pushing uint64
 	target  value
+	// pushed is the value that round sent carried.
+	pushed value
 	// pushNow sends a round without regard to pace.
 	pushNow bool
 
@@ -172,7 +174,7 @@ func (c *Clock) sendRound() {
 		ask.value = r.highest
 		c.send(c.self, ask)
 	}
-	ask.value = r.highest
+	ask.value, r.pushed, r.pushNow = r.highest, r.highest, false
 	for i, node := range c.set.Keepers[:c.set.size()] {
 		if node != c.self && (r.lastWasWide || r.quickest[i]) {
 			c.send(node, ask)
@@ -222,9 +224,12 @@ func (c *Clock) settle() {
 	if held.covers(target) {
 		c.serve(round, held)
 		r.pushing = 0
-	} else if r.pushing == 0 {
-		r.pushing, r.target, r.pushNow = round, target, round == r.sent
+		return
 	}
+	if r.pushing == 0 {
+		r.pushing, r.target = round, target
+	}
+	r.pushNow = !r.pushed.covers(r.target)
 }
 
 // nthHighest returns the n-th highest key, counting from 1.

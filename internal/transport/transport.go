@@ -121,6 +121,9 @@ func New(config Config) *Transport {
 // Self returns this node's id.
 func (t *Transport) Self() topology.NodeID { return t.config.Node }
 
+// Cluster returns the id of this node's cluster.
+func (t *Transport) Cluster() string { return t.config.Cluster }
+
 // Handle registers the handler of a kind.
 func (t *Transport) Handle(kind Kind, handler func(Message)) {
 	if t.handlers[kind] != nil {

@@ -1,0 +1,296 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/clock"
+	"shoal/internal/cluster"
+	"shoal/internal/durable"
+	"shoal/internal/keys"
+	"shoal/internal/topology"
+	"shoal/internal/transport"
+)
+
+// savePausePerNode keeps a burst of changes from rewriting a large View for each one.
+const savePausePerNode = 5 * time.Millisecond
+
+// Config is what a Client needs.
+type Config struct {
+	Transport *transport.Transport
+	Clock     *clock.Clock
+	// FS and Path say where the View is kept, so that a node that restarts can find
+	// its peers before the meta range has a majority.
+	FS     vfs.FS
+	Path   string
+	Logger *slog.Logger
+}
+
+// Client is a node's access to the meta range. It implements cluster.Schema.
+type Client struct {
+	transport *transport.Transport
+	clock     *clock.Clock
+	file      durable.File
+	logger    *slog.Logger
+	view      atomic.Pointer[View]
+	// leader is the node to ask first, or 0.
+	leader atomic.Uint32
+
+	// sources holds the node to sync from next, or 0 for the meta range.
+	sources chan topology.NodeID
+	// pending is signalled when there is something to publish.
+	pending chan struct{}
+	// flushing is the lock of batch, which is sent under one id until it is taken.
+	flushing chan struct{}
+	batch    *command
+
+	mu sync.Mutex
+	// changed is closed and replaced with the View.
+	changed     chan struct{}
+	unpublished map[topology.RangeID]*topology.Range
+	unrecorded  []cluster.Event
+}
+
+func viewFile(fs vfs.FS, path string) durable.File {
+	return durable.File{FS: fs, Path: path, Version: formatVersion}
+}
+
+// NewClient returns a Client with the View that was last saved, if there is one.
+func NewClient(config Config) (*Client, error) {
+	c := &Client{
+		transport: config.Transport, clock: config.Clock, file: viewFile(config.FS, config.Path), logger: config.Logger,
+		sources: make(chan topology.NodeID, 1), pending: make(chan struct{}, 1), flushing: make(chan struct{}, 1),
+		changed: make(chan struct{}), unpublished: map[topology.RangeID]*topology.Range{},
+	}
+	c.view.Store(emptyView())
+	encoded, err := c.file.Read()
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, durable.ErrDamaged) {
+		// The first peer to gossip with this node supplies another.
+		return c, nil
+	} else if err != nil {
+		return nil, err
+	}
+	saved, err := decode[delta](encoded)
+	if err == nil {
+		err = c.absorb(&saved)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", config.Path, err)
+	}
+	return c, nil
+}
+
+// Run syncs, publishes and saves in the background until ctx ends.
+func (c *Client) Run(ctx context.Context) {
+	var workers sync.WaitGroup
+	workers.Go(func() { c.syncViews(ctx) })
+	workers.Go(func() { c.publishPending(ctx) })
+	c.saveViews(ctx)
+	workers.Wait()
+}
+
+// View returns the newest View that this node has.
+func (c *Client) View() *View { return c.view.Load() }
+
+// Watch returns the newest View, and a channel that is closed once there is a newer.
+func (c *Client) Watch() (*View, <-chan struct{}) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.View(), c.changed
+}
+
+func (c *Client) absorb(d *delta) error {
+	next, err := c.View().with(d)
+	if err == nil {
+		c.offer(next)
+	}
+	return err
+}
+
+// offer adopts a View if it is newer than the node's own.
+func (c *Client) offer(next *View) {
+	c.mu.Lock()
+	if next.Revision <= c.View().Revision {
+		c.mu.Unlock()
+		return
+	}
+	c.view.Store(next)
+	close(c.changed)
+	c.changed = make(chan struct{})
+	c.mu.Unlock()
+	c.clock.Adopt(next.Keepers)
+	// Whoever made the change may have died before announcing it.
+	c.clock.Raise(0, next.Catalog.Version)
+}
+
+// Heard tells the Client of a peer's revision, so that it can catch up from that peer.
+func (c *Client) Heard(peer topology.NodeID, revision uint64) {
+	if revision > c.View().Revision {
+		c.syncFrom(peer)
+	}
+}
+
+func (c *Client) syncFrom(source topology.NodeID) {
+	select {
+	case c.sources <- source:
+	default:
+	}
+}
+
+func (c *Client) syncViews(ctx context.Context) {
+	for {
+		var err error
+		select {
+		case <-ctx.Done():
+			return
+		case source := <-c.sources:
+			if source == 0 {
+				_, err = c.ask(ctx, request{})
+			} else {
+				brief, cancel := context.WithTimeout(ctx, 2*writeHedgeAfter)
+				_, err = c.call(brief, source, kindSync, request{})
+				cancel()
+			}
+		}
+		if err != nil {
+			c.logger.Debug("cannot update the view of the cluster", "error", err)
+		}
+	}
+}
+
+func (c *Client) saveViews(ctx context.Context) {
+	for saved := uint64(0); ; {
+		stopping := ctx.Err() != nil
+		view, changed := c.Watch()
+		if view.Revision > saved {
+			if err := c.file.Write(encode(view.since(0))); err != nil {
+				c.logger.Warn("cannot save the view of the cluster", "error", err)
+			}
+			saved = view.Revision
+			sleep(ctx, time.Duration(len(view.Nodes))*savePausePerNode)
+		}
+		if stopping {
+			return
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		}
+	}
+}
+
+func sleep(ctx context.Context, pause time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(pause):
+	}
+}
+
+// Ranges returns, in key order, up to limit ranges that overlap span. They are a
+// hint, and may overlap each other, in which case the higher generation is newer.
+func (c *Client) Ranges(ctx context.Context, span keys.Span, limit int) ([]*topology.Range, error) {
+	answer, err := c.ask(ctx, request{Span: span, Limit: limit})
+	return answer.Ranges, err
+}
+
+// Events returns the newest events, oldest first.
+func (c *Client) Events(ctx context.Context) ([]cluster.Event, error) {
+	answer, err := c.ask(ctx, request{Events: true})
+	return answer.Events, err
+}
+
+// AllocateRangeIDs reserves n consecutive range ids, and returns the first.
+func (c *Client) AllocateRangeIDs(ctx context.Context, n int) (topology.RangeID, error) {
+	result, err := c.run(ctx, command{AllocateRanges: n})
+	return result.FirstRange, err
+}
+
+// Publish puts ranges in the directory, in the background.
+func (c *Client) Publish(ranges ...*topology.Range) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, described := range ranges {
+		if queued := c.unpublished[described.ID]; queued == nil || queued.Generation < described.Generation {
+			c.unpublished[described.ID] = described
+		}
+	}
+	c.signalPending()
+}
+
+// Record adds events to the log, in the background. One without a time gets Now.
+func (c *Client) Record(events ...cluster.Event) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, event := range events {
+		if event.At.IsZero() {
+			event.At = c.now()
+		}
+		c.unrecorded = keepLast(append(c.unrecorded, event), MaxEvents)
+	}
+	c.signalPending()
+}
+
+func (c *Client) now() time.Time { return time.UnixMicro(c.Now()).UTC() }
+
+func (c *Client) signalPending() {
+	select {
+	case c.pending <- struct{}{}:
+	default:
+	}
+}
+
+// Flush returns once what Publish and Record were given is in the meta range.
+func (c *Client) Flush(ctx context.Context) error {
+	select {
+	case c.flushing <- struct{}{}:
+		defer func() { <-c.flushing }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for c.batch != nil || c.takeBatch() {
+		if _, err := c.run(ctx, *c.batch); err != nil {
+			return err
+		}
+		c.batch = nil
+	}
+	return nil
+}
+
+// takeBatch reports whether there was anything to take.
+func (c *Client) takeBatch() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.unpublished)+len(c.unrecorded) == 0 {
+		return false
+	}
+	c.batch = &command{ID: rand.Uint64(), Ranges: slices.Collect(maps.Values(c.unpublished)), Events: c.unrecorded}
+	clear(c.unpublished)
+	c.unrecorded = nil
+	return true
+}
+
+func (c *Client) publishPending(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.pending:
+		}
+		if err := c.Flush(ctx); err != nil {
+			c.logger.Debug("cannot publish to the meta range", "error", err)
+			sleep(ctx, retryPause)
+			c.signalPending()
+		}
+	}
+}
