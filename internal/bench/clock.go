@@ -1,0 +1,61 @@
+package bench
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"shoal/internal/bench/fleet"
+)
+
+// clock is the wall time at its creation plus monotonic time, so it never steps.
+type clock struct{ base time.Time }
+
+func newClock() clock { return clock{time.Now()} }
+
+func (c clock) now() fleet.Time {
+	return fleet.Time(c.base.UnixMicro()) + fleet.Length(time.Since(c.base))
+}
+
+// deadline converts t for use with timers.
+func (c clock) deadline(t fleet.Time) time.Time {
+	return c.base.Add((t - fleet.Time(c.base.UnixMicro())).Duration())
+}
+
+func (c clock) sleepUntil(ctx context.Context, t fleet.Time) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(time.Until(c.deadline(t))):
+	}
+	return ctx.Err()
+}
+
+// poisson is the times of random arrivals. It keeps fractions of a microsecond,
+// which matter to the rate when arrivals are close together.
+type poisson struct {
+	random            *rand.Rand
+	first             fleet.Time
+	elapsed, perMicro float64
+}
+
+func newPoisson(random *rand.Rand, first fleet.Time, perSecond float64) *poisson {
+	return &poisson{random: random, first: first, perMicro: perSecond / float64(fleet.Second)}
+}
+
+// next returns the next arrival. At a rate of zero that is later than any run.
+func (p *poisson) next() fleet.Time {
+	p.elapsed += p.random.ExpFloat64() / p.perMicro
+	return p.first + fleet.Time(min(p.elapsed, float64(fleet.Never/2)))
+}
+
+// The streams of random numbers that each client derives from the seed.
+const (
+	streamQueries = iota
+	streamExplained
+	streamOrders
+	streamGateways
+)
+
+func (r *run) newRandom(stream uint64) *rand.Rand {
+	return rand.New(rand.NewPCG(r.Seed, uint64(r.Team.Index+1)<<32|stream))
+}
