@@ -88,14 +88,16 @@ type Window struct {
 // Need names the fields of a Summary that the caller will read.
 type Need uint8
 
-// The fields that can be asked for. Count is always set, except that with
-// NeedEnds alone it need only be zero or not.
+// The fields that can be asked for. Count is always set, except that with only
+// NeedEnds or NeedLast it need only be zero or not.
 const (
 	NeedCount Need = 1 << iota
 	NeedSum
 	NeedSpread
 	NeedExtremes
 	NeedEnds
+	// NeedLast is the half of NeedEnds that seldom has to read the disk.
+	NeedLast
 )
 
 // Summary aggregates readings of one sensor. Floats order as in PostgreSQL.

@@ -1,0 +1,290 @@
+package storage
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"shoal/internal/catalog"
+	"shoal/internal/keys"
+	"shoal/internal/storage/block"
+	"shoal/internal/storage/command"
+	"shoal/internal/storage/series"
+	"shoal/internal/topology"
+	"shoal/internal/wire"
+)
+
+// appender moves through a range's groups as a command names devices, and adds the
+// devices, columns and readings that are new. It belongs to the applier, and reuses its
+// memory from command to command.
+type appender struct {
+	runs     command.Runs
+	writer   series.Writer
+	archiver archiver
+
+	r *Range
+	// The current device is at position device in r.groups[position], which is group.
+	group    *group
+	position int
+	device   int
+	// open holds the group's columns that the command has used, by its own numbers for
+	// sensors, and used lists those numbers.
+	open []openColumn
+	used []int
+	// newSensors counts those that group.sensors lacks so far.
+	newSensors int64
+}
+
+type openColumn struct {
+	*series.Column
+	table  catalog.TableID
+	sensor string
+	// bytes is the column's size when it was opened.
+	bytes int
+}
+
+func (a *appender) apply(r *Range, stamp topology.Stamp, encoded []byte) (result command.Result, err error) {
+	runs := &a.runs
+	if runs.Reset(encoded); string(runs.FirstDevice) < string(r.span.Start) || string(runs.LastDevice) >= string(r.span.End) {
+		return command.Result{Status: command.OutOfSpan}, runs.Err()
+	}
+	a.begin(r)
+	defer a.end()
+	r.appends++
+	r.memoryChange = r.store.nextChange()
+	for position := 0; runs.Next(); position += len(runs.Times) {
+		column, slot, err := a.find()
+		if err != nil {
+			return result, err
+		}
+		if column == nil {
+			continue
+		}
+		sensors := column.Sensors()
+		for i, time := range runs.Times {
+			if !column.Append(slot, time, runs.Values[i], stamp) {
+				result.Skipped = append(result.Skipped, position+i)
+			}
+		}
+		a.newSensors += int64(column.Sensors() - sensors)
+	}
+	return result, runs.Err()
+}
+
+func (a *appender) begin(r *Range) { a.r, a.archiver.store = r, r.store }
+
+// end publishes what the command added.
+func (a *appender) end() {
+	a.leaveGroup()
+	a.archiver.flush()
+	if r := a.r; !r.groupsShared || len(r.tables) != len(r.published.Load().tables) {
+		r.publish()
+	}
+	a.r.publishedAppends.Store(a.r.appends)
+	a.r = nil
+}
+
+// find returns where the current run's readings go, or nil if its table was dropped.
+func (a *appender) find() (*series.Column, series.Slot, error) {
+	number := a.runs.Sensor
+	for number >= len(a.open) {
+		a.open = append(a.open, openColumn{})
+	}
+	for {
+		if err := a.seek(a.runs.Device); err != nil {
+			return nil, 0, err
+		}
+		if a.open[number].Column == nil {
+			if !a.r.noteTable(a.runs.Sensors[number].Table) {
+				return nil, 0, nil
+			}
+			if !a.openColumn(number) {
+				a.splitGroup()
+				continue
+			}
+		}
+		return a.open[number].Column, a.group.current().slots[a.device], nil
+	}
+}
+
+// openColumn finds or adds a column. It reports false if the group must be split first.
+func (a *appender) openColumn(number int) bool {
+	g, sensor := a.group, a.runs.Sensors[number]
+	open := openColumn{table: sensor.Table}
+	if t := g.current().table(sensor.Table); t != nil {
+		if i, found := search(t.sensors, sensor.Name); found {
+			open.Column, open.sensor = t.columns[i], t.sensors[i]
+		}
+	}
+	if open.Column == nil {
+		if a.sparse() {
+			return false
+		}
+		open.sensor = string(sensor.Name)
+		open.Column = series.NewColumn(g.line.phase(open.sensor))
+		g.addColumn(open.table, open.sensor, open.Column)
+	}
+	open.bytes = open.Bytes()
+	a.open[number], a.used = open, append(a.used, number)
+	return true
+}
+
+func (a *appender) sparse() bool {
+	a.group.sensors.Add(a.newSensors)
+	a.newSensors = 0
+	return a.group.sparse()
+}
+
+// seek makes a device the current one, and adds it if it is new.
+func (a *appender) seek(device []byte) error {
+	if g := a.group; g != nil {
+		if name, ok := nameIn(g.line, device); ok {
+			// Commands mostly name a line's devices one after another.
+			names := g.current().names
+			for next := a.device; next < min(a.device+4, len(names)); next++ {
+				if names[next] == string(name) {
+					a.device = next
+					return nil
+				}
+			}
+		}
+	}
+	for {
+		if err := a.enterGroup(device); err != nil {
+			return err
+		}
+		name, _ := nameIn(a.group.line, device)
+		names := a.group.current().names
+		var found bool
+		switch a.device, found = search(names, name); {
+		case found:
+			return nil
+		case !a.group.full() && !a.sparse():
+			return a.addDevice(keys.Key(device))
+		case a.device == len(names):
+			// A fleet that registers in order leaves full groups behind it.
+			a.insertGroup(a.position+1, a.group.line.device(names[len(names)-1]).Next(), a.group.line)
+		default:
+			a.splitGroup()
+		}
+	}
+}
+
+// enterGroup makes current the group that a device belongs in, which may be new.
+func (a *appender) enterGroup(device []byte) error {
+	groups := a.r.groups
+	position := a.position
+	if a.group == nil || string(device) < string(groups[position].start) ||
+		position+1 < len(groups) && string(device) >= string(groups[position+1].start) {
+		position = locate(groups, device)
+	}
+	if position >= 0 {
+		if _, ok := nameIn(groups[position].line, device); ok {
+			if groups[position].group != a.group {
+				a.leaveGroup()
+			}
+			a.group, a.position = groups[position].group, position
+			return nil
+		}
+	}
+	l, _ := lineOf(keys.Key(device))
+	if l == nil {
+		return wire.ErrMalformed
+	}
+	a.insertGroup(position+1, max(keys.Key(l.prefix), a.r.span.Start), l)
+	return nil
+}
+
+func (a *appender) addDevice(device keys.Key) error {
+	l, name := lineOf(device)
+	if l == nil || !a.r.span.Contains(device) {
+		return wire.ErrMalformed
+	}
+	a.group.addDevice(a.device, name)
+	a.r.memoryChange = a.r.store.nextChange()
+	return nil
+}
+
+// editGroups returns the range's index, which the caller may change.
+func (a *appender) editGroups() index {
+	if r := a.r; r.groupsShared {
+		r.groups, r.groupsShared = append(make(index, 0, len(r.groups)+4), r.groups...), false
+	}
+	return a.r.groups
+}
+
+// insertGroup adds an empty group and makes it current.
+func (a *appender) insertGroup(position int, start keys.Key, l *line) {
+	a.leaveGroup()
+	a.group, a.position = newGroup(l, a.r.shelves[0]), position
+	a.r.groups = slices.Insert(a.editGroups(), position, indexEntry{start, a.group})
+}
+
+// splitGroup replaces the current group with its halves.
+func (a *appender) splitGroup() {
+	g := a.group
+	a.leaveGroup()
+	names := g.current().names
+	half, groups := len(names)/2, a.editGroups()
+	groups[a.position].group = g.part(0, half, &a.writer)
+	a.r.groups = slices.Insert(groups, a.position+1, indexEntry{g.line.device(names[half]), g.part(half, len(names), &a.writer)})
+}
+
+// leaveGroup publishes what was added to the current group.
+func (a *appender) leaveGroup() {
+	g := a.group
+	if g == nil {
+		return
+	}
+	g.publish()
+	growth := 0
+	for _, number := range a.used {
+		open := &a.open[number]
+		a.archiver.aim(g, open.table, open.sensor)
+		if a.writer.Publish(open.Column, a.r.horizon, &a.archiver) {
+			a.r.store.swollen[open.Column] = struct{}{}
+		}
+		growth += open.Bytes() - open.bytes
+		*open = openColumn{}
+	}
+	g.bytes.Add(int64(growth))
+	g.sensors.Add(a.newSensors)
+	a.group, a.used, a.newSensors = nil, a.used[:0], 0
+}
+
+// archiver is the series.Archive of one column at a time. It gathers blocks for the
+// writer.
+type archiver struct {
+	store  *Store
+	group  *group
+	table  catalog.TableID
+	sensor string
+
+	job        *job
+	key, value []byte
+}
+
+func (a *archiver) aim(g *group, table catalog.TableID, sensor string) {
+	a.group, a.table, a.sensor = g, table, sensor
+}
+
+// Add implements series.Archive.
+func (a *archiver) Add(slot series.Slot, b block.Block) *atomic.Bool {
+	if a.job == nil {
+		a.job = &job{batch: new(pebble.Batch), written: new(atomic.Bool)}
+	}
+	name := a.group.layout.Load().nameOf(slot)
+	a.key = appendTime(appendSeriesKey(a.key[:0], a.table, partitionOf(b.Last), a.group.line, name, a.sensor), b.Last)
+	a.value = b.Append(a.value[:0])
+	set(a.job.batch, a.key, a.value)
+	return a.job.written
+}
+
+// flush hands the gathered blocks to the writer. It waits if the disk is far behind.
+func (a *archiver) flush() {
+	if a.job != nil {
+		a.store.writer.add(a.job)
+	}
+	a.job, a.group = nil, nil
+}

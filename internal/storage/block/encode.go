@@ -1,0 +1,155 @@
+package block
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"shoal/internal/scan"
+	"shoal/internal/wire"
+)
+
+// maxScaled bounds a scaled integer so that it converts exactly, and so that a
+// block's total fits in 64 bits.
+const maxScaled = 1 << 51
+
+// Encoder makes blocks. The zero Encoder is ready.
+type Encoder struct {
+	integers []int64
+}
+
+// Encode appends the payload of a block to dst. There must be from 1 to MaxCount
+// readings, and their times must rise.
+func (e *Encoder) Encode(dst []byte, times []int64, values []float64) (Header, []byte) {
+	start := len(dst)
+	h := Header{First: times[0], Last: times[len(times)-1], Count: uint16(len(times))}
+	e.integers = slices.Grow(e.integers[:0], len(times))[:len(times)]
+	dst = e.encodeTimes(dst, &h, times)
+	if e.scale(&h, values) {
+		dst = e.encodeScaled(dst, &h)
+	} else {
+		dst = e.encodeRaw(dst, &h, values)
+	}
+	h.Size = uint16(len(dst) - start)
+	return h, dst
+}
+
+func (e *Encoder) encodeTimes(dst []byte, h *Header, times []int64) []byte {
+	ticks := e.integers
+	switch {
+	case toTicks(ticks, times, 1e6):
+		h.unit = 2
+	case toTicks(ticks, times, 1e4):
+		h.unit = 3
+	case toTicks(ticks, times, 1e3):
+		h.unit = 1
+	default:
+		toTicks(ticks, times, 1)
+	}
+	if gaps := uint64(len(ticks) - 1); gaps > 0 {
+		if period := (uint64(ticks[gaps]) + gaps/2) / gaps; period <= math.MaxUint32 {
+			h.period = uint32(period)
+		}
+	}
+	low, high := bounds(ticks, int64(h.period))
+	h.timeWidth = widthFor(uint64(high - low))
+	return pack(dst, ticks, low, int64(h.period), h.timeWidth)
+}
+
+// toTicks counts units from the first time, and reports whether all counts are whole.
+// It is small enough to inline, which turns the division into a multiplication.
+func toTicks(ticks, times []int64, unit uint64) bool {
+	for i, t := range times {
+		elapsed := uint64(t - times[0])
+		if elapsed%unit != 0 {
+			return false
+		}
+		ticks[i] = int64(elapsed / unit)
+	}
+	return true
+}
+
+// bounds returns the extremes of the numbers' distances from the line i*step.
+func bounds(numbers []int64, step int64) (low, high int64) {
+	low, high = numbers[0], numbers[0]
+	var line int64
+	for _, number := range numbers {
+		low, high = min(low, number-line), max(high, number-line)
+		line += step
+	}
+	return low, high
+}
+
+// scale finds the fewest decimal places at which every value is an integer that
+// gives back the same bits.
+func (e *Encoder) scale(h *Header, values []float64) bool {
+	integers := e.integers[:len(values)]
+	for decimals := 0; decimals <= maxDecimals; decimals++ {
+		power, exact := powersOfTen[decimals], true
+		for i, value := range values {
+			scaled := math.RoundToEven(value * power)
+			if !(math.Abs(scaled) < maxScaled) {
+				return false
+			}
+			integers[i] = int64(scaled)
+			if math.Float64bits(float64(integers[i])/power) != math.Float64bits(value) {
+				exact = false
+				break
+			}
+		}
+		if exact {
+			h.scale = uint8(decimals)
+			return true
+		}
+	}
+	return false
+}
+
+func (e *Encoder) encodeScaled(dst []byte, h *Header) []byte {
+	integers := e.integers
+	least, most := bounds(integers, 0)
+	h.base, h.valueWidth = least, widthFor(uint64(most-least))
+	if gaps := int64(len(integers) - 1); gaps > 0 {
+		if step := (integers[gaps] - integers[0]) / gaps; step != 0 && step == int64(int32(step)) {
+			low, high := bounds(integers, step)
+			if width := widthFor(uint64(high - low)); width < h.valueWidth {
+				h.base, h.step, h.valueWidth = low, int32(step), width
+			}
+		}
+	}
+	var sum int64
+	var squares float64
+	for _, integer := range integers {
+		distance := integer - integers[0]
+		sum += distance
+		squares += float64(distance) * float64(distance)
+	}
+	h.total = sum + integers[0]*int64(len(integers))
+	dst = pack(dst, integers, h.base, int64(h.step), h.valueWidth)
+	return appendTrailer(dst, h, h.spread(len(integers), sum, squares), least, most)
+}
+
+func (e *Encoder) encodeRaw(dst []byte, h *Header, values []float64) []byte {
+	var used uint64
+	for _, value := range values {
+		used |= math.Float64bits(value)
+	}
+	shift := uint8(bits.TrailingZeros64(used) & 63)
+	integer := func(value float64) int64 { return int64(math.Float64bits(value) >> shift) }
+	for i, value := range values {
+		e.integers[i] = integer(value)
+	}
+	var all scan.Summary
+	AddValues(&all, values, scan.NeedSum|scan.NeedSpread|scan.NeedExtremes)
+	low, high := bounds(e.integers, 0)
+	h.scale, h.base, h.valueWidth = rawScale+shift, low, widthFor(uint64(high-low))
+	h.total = int64(math.Float64bits(all.Sum))
+	dst = pack(dst, e.integers, low, 0, h.valueWidth)
+	return appendTrailer(dst, h, all.Spread, integer(all.Min), integer(all.Max))
+}
+
+// appendTrailer ends a payload with the rest of its summary. The spread's eight
+// bytes are also the room that a load needs after the packed bits.
+func appendTrailer(dst []byte, h *Header, spread float64, least, most int64) []byte {
+	return wire.AppendInt(wire.AppendInt(wire.AppendFloat(dst, spread), least-h.base), most-least)
+}

@@ -1,0 +1,190 @@
+package block
+
+import (
+	"math"
+
+	"shoal/internal/scan"
+	"shoal/internal/wire"
+)
+
+// needEnds is either way of asking for the readings at the ends.
+const needEnds = scan.NeedEnds | scan.NeedLast
+
+// SumRange returns the sum of the values from position i up to j.
+func (b Block) SumRange(i, j int) (sum float64) {
+	count, width, packed := int(b.Count), b.valueWidth, b.valueBits()
+	if !b.scaled() {
+		for ; i < j; i++ {
+			sum += b.value(b.base + int64(unpack(packed, width, i)))
+		}
+		return sum
+	}
+	// Integers subtract exactly, so it is enough to add up the shorter side.
+	if 2*(j-i) <= count {
+		return b.value(b.lineSum(i, j) + int64(sumPacked(packed, width, i, j)))
+	}
+	outside := b.lineSum(0, count) - b.lineSum(i, j)
+	if i > 0 {
+		outside += int64(sumPacked(packed, width, 0, i))
+	}
+	if j < count {
+		outside += int64(sumPacked(packed, width, j, count))
+	}
+	return b.value(b.total - outside)
+}
+
+func (h *Header) lineSum(i, j int) int64 {
+	return int64(j-i)*h.base + int64(h.step)*int64((j-i)*(i+j-1)/2)
+}
+
+// spread takes the sum and the sum of squares of the distances from one of the
+// integers. Those are exact and small, so little cancels.
+func (h *Header) spread(count int, sum int64, squares float64) float64 {
+	power := powersOfTen[h.scale&maxDecimals]
+	return max(0, squares-float64(sum)*float64(sum)/float64(count)) / (power * power)
+}
+
+// AddTo adds the readings from position i up to j to s, whose own are all older.
+func (b Block) AddTo(s *scan.Summary, i, j int, need scan.Need) {
+	if i >= j {
+		return
+	}
+	part := scan.Summary{Count: int64(j - i)}
+	detailed := need&(scan.NeedSpread|scan.NeedExtremes) != 0
+	switch whole := j-i == int(b.Count); {
+	case whole && detailed:
+		in := wire.NewReader(b.trailer())
+		part.Sum, part.Spread = b.Sum(), in.Float()
+		least := b.base + in.Int()
+		part.Min, part.Max = b.value(least), b.value(least+in.Int())
+	case whole:
+		part.Sum = b.Sum()
+	case detailed && b.scaled():
+		b.summarizeScaled(&part, i, j)
+	case detailed:
+		part = b.summarizeRaw(i, j, need)
+	case need&scan.NeedSum != 0:
+		part.Sum = b.SumRange(i, j)
+	}
+	if need&needEnds != 0 {
+		part.FirstTime, part.First, part.LastTime, part.Last = b.Time(i), b.Value(i), b.Time(j-1), b.Value(j-1)
+	}
+	merge(s, &part, need)
+}
+
+func (b Block) summarizeScaled(s *scan.Summary, i, j int) {
+	width, packed, step := b.valueWidth, b.valueBits(), int64(b.step)
+	firstResidual := int64(unpack(packed, width, i))
+	var sum, least, most int64
+	var squares float64
+	for k, line := i, -firstResidual; k < j; k, line = k+1, line+step {
+		distance := line + int64(unpack(packed, width, k))
+		sum += distance
+		squares += float64(distance) * float64(distance)
+		least, most = min(least, distance), max(most, distance)
+	}
+	first := b.base + int64(i)*step + firstResidual
+	s.Sum, s.Spread = b.value(sum+first*int64(j-i)), b.spread(j-i, sum, squares)
+	s.Min, s.Max = b.value(first+least), b.value(first+most)
+}
+
+func (b Block) summarizeRaw(i, j int, need scan.Need) (s scan.Summary) {
+	var values [128]float64
+	for ; i < j; i += len(values) {
+		piece := values[:min(j-i, len(values))]
+		b.DecodeValues(i, piece)
+		AddValues(&s, piece, need)
+	}
+	return s
+}
+
+// AddReading adds a reading to s, whose own are all older.
+func AddReading(s *scan.Summary, time int64, value float64, need scan.Need) {
+	if s.Count == 0 {
+		s.Min, s.Max, s.FirstTime, s.First = value, value, time, value
+		s.Spread = math.Abs(value * 0) // NaN unless the value is finite
+	} else if need&scan.NeedSpread != 0 {
+		count := float64(s.Count)
+		gap := value*count - s.Sum
+		s.Spread += gap * gap / (count * (count + 1))
+	}
+	s.Count++
+	s.Sum += value
+	s.Min, s.Max, s.LastTime, s.Last = lesser(s.Min, value), greater(s.Max, value), time, value
+}
+
+// AddReadings adds readings to s, whose own are all older. There must be some.
+func AddReadings(s *scan.Summary, times []int64, values []float64, need scan.Need) {
+	if s.Count == 0 {
+		s.FirstTime, s.First = times[0], values[0]
+	}
+	s.LastTime, s.Last = times[len(times)-1], values[len(values)-1]
+	AddValues(s, values, need&^needEnds)
+}
+
+// AddValues is AddReadings for a summary whose ends do not matter.
+func AddValues(s *scan.Summary, values []float64, need scan.Need) {
+	part := scan.Summary{Count: int64(len(values)), Min: values[0], Max: values[0]}
+	for _, value := range values {
+		part.Sum += value
+	}
+	if need&scan.NeedExtremes != 0 {
+		for _, value := range values[1:] {
+			part.Min, part.Max = lesser(part.Min, value), greater(part.Max, value)
+		}
+	}
+	if need&scan.NeedSpread != 0 {
+		var sum, squares float64
+		for _, value := range values {
+			distance := value - values[0]
+			sum += distance
+			squares += distance * distance
+		}
+		part.Spread = max(0, squares-sum*(sum/float64(len(values))))
+	}
+	merge(s, &part, need)
+}
+
+// merge adds later readings to s.
+func merge(s, later *scan.Summary, need scan.Need) {
+	if s.Count == 0 {
+		s.Count, s.Sum, s.Spread, s.Min, s.Max = later.Count, later.Sum, later.Spread, later.Min, later.Max
+		if need&needEnds != 0 {
+			s.FirstTime, s.First, s.LastTime, s.Last = later.FirstTime, later.First, later.LastTime, later.Last
+		}
+		return
+	}
+	if need&scan.NeedSpread != 0 {
+		s.Spread += later.Spread + spreadBetween(s, later)
+	}
+	if need&scan.NeedExtremes != 0 {
+		s.Min, s.Max = lesser(s.Min, later.Min), greater(s.Max, later.Max)
+	}
+	if need&needEnds != 0 {
+		s.LastTime, s.Last = later.LastTime, later.Last
+	}
+	s.Count += later.Count
+	s.Sum += later.Sum
+}
+
+// spreadBetween returns the spread that comes from the gap between two means.
+func spreadBetween(a, b *scan.Summary) float64 {
+	countA, countB := float64(a.Count), float64(b.Count)
+	gap := b.Sum/countB - a.Sum/countA
+	return gap * gap * (countA * countB / (countA + countB))
+}
+
+// lesser and greater order NaN above every number, as PostgreSQL does.
+func lesser(a, b float64) float64 {
+	if b < a || a != a {
+		return b
+	}
+	return a
+}
+
+func greater(a, b float64) float64 {
+	if b > a || b != b {
+		return b
+	}
+	return a
+}

@@ -1,0 +1,274 @@
+package storage
+
+import (
+	"slices"
+
+	"shoal/internal/cluster"
+	"shoal/internal/storage/command"
+	"shoal/internal/storage/rows"
+	"shoal/internal/topology"
+	"shoal/internal/types"
+	"shoal/internal/wire"
+)
+
+// changer applies one command.Change.
+type changer struct {
+	*command.Change
+	r      *Range
+	stamp  topology.Stamp
+	number uint64
+	// err is the first failure. Once it is set, what the changer does no longer matters.
+	err error
+}
+
+func (r *Range) applyChange(stamp topology.Stamp, change *command.Change) (command.Result, error) {
+	c := changer{Change: change, r: r, stamp: stamp, number: r.store.nextChange()}
+	r.store.appender.begin(r)
+	result := c.apply()
+	r.store.appender.end()
+	r.publish()
+	return result, c.err
+}
+
+func status(s command.Status) command.Result { return command.Result{Status: s} }
+
+func (c *changer) apply() command.Result {
+	switch c.Kind {
+	case command.Insert:
+		return c.insert()
+	case command.Prepare:
+		return c.prepare()
+	case command.Resolve:
+		if !c.r.span.Covers(c.Span) {
+			return status(command.OutOfSpan)
+		}
+		c.resolve(c.Decision)
+		return status(command.Done)
+	case command.DropTable:
+		c.r.dropTable(c.Table)
+		return status(command.Done)
+	}
+	if !c.r.span.Contains(c.Request.Anchor) {
+		return status(command.OutOfSpan)
+	}
+	switch recorded := c.recorded(); c.Kind {
+	case command.Commit:
+		return c.commit(recorded)
+	case command.Decide:
+		return c.decide(recorded)
+	default:
+		if recorded.Outcome == command.Committed {
+			c.record(recorded, max(c.Request.Deadline, c.stamp))
+		}
+		return status(command.Done)
+	}
+}
+
+func (c *changer) commit(recorded command.Decision) command.Result {
+	switch recorded.Outcome {
+	case command.Committed:
+		return command.Result{Decision: recorded}
+	case command.Aborted:
+		return command.Result{Status: command.Decided, Decision: recorded}
+	}
+	chains, result := c.check()
+	if result.Status != command.Done {
+		return result
+	}
+	for i := range c.Mutations {
+		m := &c.Mutations[i]
+		chains[i].Add(c.version(m))
+		c.put(idOf(m), &chains[i], c.stamp)
+	}
+	result.Decision = command.Decision{Outcome: command.Committed, Stamp: c.stamp}
+	c.record(result.Decision, c.Request.Deadline)
+	return result
+}
+
+func (c *changer) insert() (result command.Result) {
+	if !c.inSpan() {
+		return status(command.OutOfSpan)
+	}
+	chains := make([]rows.Chain, len(c.Mutations))
+	for i := range c.Mutations {
+		if chains[i] = c.get(idOf(&c.Mutations[i])); chains[i].Locked {
+			return command.Result{Status: command.Blocked, Blocker: chains[i].Request}
+		}
+	}
+	added := map[rowID]bool{}
+	for i := range c.Mutations {
+		m := &c.Mutations[i]
+		if chains[i].At(c.stamp) != nil || added[idOf(m)] {
+			result.Skipped = append(result.Skipped, i)
+			continue
+		}
+		added[idOf(m)] = true
+		chains[i].Add(c.version(m))
+		c.put(idOf(m), &chains[i], c.stamp)
+	}
+	return result
+}
+
+func (c *changer) prepare() command.Result {
+	if c.r.span.Contains(c.Request.Anchor) {
+		if recorded := c.recorded(); recorded.Outcome != command.Undecided {
+			return command.Result{Status: command.Decided, Decision: recorded}
+		}
+	}
+	chains, result := c.check()
+	if result.Status != command.Done {
+		return result
+	}
+	for i := range c.Mutations {
+		m, chain := &c.Mutations[i], &chains[i]
+		if chain.Locked {
+			continue
+		}
+		chain.Locked, chain.Request, chain.Intent = true, c.Request, c.version(m)
+		if c.put(idOf(m), chain, c.stamp) {
+			c.r.intents.add(c.Request, c.stamp, idOf(m))
+		}
+	}
+	return result
+}
+
+func (c *changer) decide(recorded command.Decision) (result command.Result) {
+	switch {
+	case recorded.Outcome != command.Undecided:
+		result.Decision = recorded
+	case c.stamp > c.Request.Deadline:
+		result.Status = command.Expired
+	case c.Decision.Outcome == command.Committed:
+		result.Decision = command.Decision{Outcome: command.Committed, Stamp: c.stamp}
+		c.record(result.Decision, 0)
+	default:
+		result.Decision = command.Decision{Outcome: command.Aborted}
+		c.record(result.Decision, c.Request.Deadline)
+	}
+	c.resolve(result.Decision)
+	return result
+}
+
+// resolve ends all of the request's intents in the range.
+func (c *changer) resolve(decision command.Decision) {
+	for _, id := range c.r.intents.take(c.Request.ID) {
+		chain := c.get(id)
+		chain.Resolve(decision)
+		c.put(id, &chain, chain.Intent.Stamp)
+	}
+}
+
+// check loads the mutations' rows, and says whether the request may change them.
+func (c *changer) check() ([]rows.Chain, command.Result) {
+	if c.stamp > c.Request.Deadline {
+		return nil, status(command.Expired)
+	}
+	if !c.inSpan() {
+		return nil, status(command.OutOfSpan)
+	}
+	var result command.Result
+	chains := make([]rows.Chain, len(c.Mutations))
+	for i := range c.Mutations {
+		m, chain := &c.Mutations[i], &chains[i]
+		if slices.Contains(c.r.dropped, m.Table) {
+			continue
+		}
+		if *chain = c.get(idOf(m)); chain.Locked {
+			if c.Kind == command.Prepare && chain.Request.ID == c.Request.ID {
+				continue
+			}
+			return nil, command.Result{Status: command.Blocked, Blocker: chain.Request}
+		}
+		newest := c.decodeRow(chain.At(c.stamp))
+		if (newest == nil) != (m.Old == nil) || len(m.Old) < len(newest) || !slices.Equal(newest, m.Old[:len(newest)]) {
+			result.Status = command.Conflicted
+			result.Conflicts = append(result.Conflicts, cluster.Conflict{Mutation: i, Newest: newest})
+		}
+	}
+	return chains, result
+}
+
+func (c *changer) inSpan() bool {
+	return !slices.ContainsFunc(c.Mutations, func(m cluster.Mutation) bool { return !c.r.span.Contains(m.Device) })
+}
+
+func idOf(m *cluster.Mutation) rowID { return rowID{m.Table, m.Device, m.RowKey} }
+
+func (c *changer) version(m *cluster.Mutation) rows.Version {
+	v := rows.Version{Stamp: c.stamp}
+	if m.New != nil {
+		v.Row = types.AppendRow(nil, m.New)
+	}
+	return v
+}
+
+func (c *changer) decodeRow(encoded []byte) []types.Value {
+	if encoded == nil {
+		return nil
+	}
+	in := wire.NewReader(encoded)
+	row := types.ReadRow(&in, []types.Value{})
+	c.note(in.Err())
+	return row
+}
+
+func recordID(request command.Request) rowID {
+	return rowID{requestTable, request.Anchor, string(request.ID[:])}
+}
+
+func decodeRecord(row []byte) command.Decision {
+	in := wire.NewReader(row)
+	return command.ReadDecision(&in)
+}
+
+// recorded returns the request's record.
+func (c *changer) recorded() command.Decision {
+	chain := c.get(recordID(c.Request))
+	return decodeRecord(chain.At(c.stamp))
+}
+
+func (c *changer) record(decision command.Decision, expires topology.Stamp) {
+	id := recordID(c.Request)
+	chain := c.get(id)
+	chain.Add(rows.Version{Stamp: c.stamp, Expires: expires, Row: decision.Append(nil)})
+	c.put(id, &chain, c.stamp)
+}
+
+func (c *changer) note(err error) {
+	if c.err == nil {
+		c.err = err
+	}
+}
+
+// get returns a row's newest chain.
+func (c *changer) get(id rowID) (chain rows.Chain) {
+	g := c.r.groups.holding(id.device)
+	if g == nil || !slices.Contains(c.r.tables, id.table) {
+		return chain
+	}
+	key := id.diskKey(g.shelf)
+	encoded, ok := c.r.rows.Get(string(key))
+	if !ok {
+		var err error
+		encoded, err = c.r.store.get(key)
+		c.note(err)
+	}
+	c.note(chain.Decode(encoded))
+	return chain
+}
+
+// put replaces a row's chain, which differs from the old one at stamps from changed on.
+// It reports false if the row's table was dropped.
+func (c *changer) put(id rowID, chain *rows.Chain, changed topology.Stamp) bool {
+	a := &c.r.store.appender
+	if !c.r.noteTable(id.table) {
+		return false
+	}
+	if c.note(a.seek([]byte(id.device))); c.err != nil {
+		return false
+	}
+	chain.Prune(c.r.horizon)
+	a.group.rows.Changed(id.table, changed, c.number)
+	c.r.rows.Set(string(id.diskKey(a.group.shelf)), chain.Append(nil))
+	return true
+}

@@ -1,0 +1,139 @@
+package storage
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"shoal/internal/catalog"
+	"shoal/internal/keys"
+	"shoal/internal/scan"
+	"shoal/internal/storage/series"
+	"shoal/internal/wire"
+)
+
+// Checkpoint files, snapshots and pieces of history are all made of chunks. A chunk is a
+// checksum, a length, the format's version and then its body.
+const (
+	chunkHeaderLength = 4 + 4 + 1
+	// chunkBytes is the size after which a chunk takes no more records.
+	chunkBytes = 1 << 20
+)
+
+// The first byte of each record in a checkpoint or a snapshot.
+const (
+	recordHeader = iota + 1
+	recordGroup
+	recordColumn
+	recordRow
+	recordEnd
+)
+
+func checksum(data []byte) uint32 { return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)) }
+
+// startChunk starts a chunk in the memory of buffer.
+func startChunk(buffer []byte) []byte {
+	return append(buffer[:0], 0, 0, 0, 0, 0, 0, 0, 0, formatVersion)
+}
+
+func finishChunk(chunk []byte) []byte {
+	binary.LittleEndian.PutUint32(chunk[4:], uint32(len(chunk)))
+	binary.LittleEndian.PutUint32(chunk, checksum(chunk[4:]))
+	return chunk
+}
+
+// chunkLength returns the whole length of the chunk that has the given header.
+func chunkLength(header []byte) int { return int(binary.LittleEndian.Uint32(header[4:])) }
+
+// openChunk checks a chunk, and returns a reader of its body.
+func openChunk(chunk []byte) (wire.Reader, error) {
+	if len(chunk) < chunkHeaderLength || binary.LittleEndian.Uint32(chunk) != checksum(chunk[4:]) {
+		return wire.Reader{}, fmt.Errorf("%w: a chunk fails its checksum", ErrDamaged)
+	}
+	return wire.NewReader(chunk[chunkHeaderLength:]), checkFormat("a chunk of range data", chunk[chunkHeaderLength-1])
+}
+
+// imageEncoder writes an image's groups, each followed by its columns.
+type imageEncoder struct {
+	image *image
+	// The next record is that of the group, unless started is set. Then it is that of one
+	// of its table's sensors, which is image.columns[column].
+	group, table, sensor, column int
+	started                      bool
+}
+
+// appendRecords fills a chunk, and reports whether records remain.
+func (e *imageEncoder) appendRecords(chunk []byte) (_ []byte, more bool) {
+	for e.group < len(e.image.groups) && len(chunk) < chunkBytes {
+		switch g := &e.image.groups[e.group]; {
+		case !e.started:
+			chunk, e.started = appendGroup(append(chunk, recordGroup), g), true
+		case e.table == len(g.layout.tables):
+			e.group, e.table, e.started = e.group+1, 0, false
+		case e.sensor == len(g.layout.tables[e.table].sensors):
+			e.table, e.sensor = e.table+1, 0
+		default:
+			t := &g.layout.tables[e.table]
+			chunk = wire.AppendBytes(wire.AppendUint(append(chunk, recordColumn), t.id), t.sensors[e.sensor])
+			chunk = e.image.columns[e.column].Append(chunk, e.image.oldest)
+			e.sensor, e.column = e.sensor+1, e.column+1
+		}
+	}
+	return chunk, e.group < len(e.image.groups)
+}
+
+func appendGroup(dst []byte, g *groupImage) []byte {
+	dst = wire.AppendBytes(wire.AppendBytes(dst, g.start), g.line.device(g.layout.names[0]))
+	dst = wire.AppendBytes(wire.AppendUint(dst, g.shelf), g.layout.slots)
+	for _, name := range g.layout.names {
+		dst = wire.AppendBytes(dst, name)
+	}
+	return dst
+}
+
+// imageDecoder rebuilds groups from what imageEncoder wrote.
+type imageDecoder struct {
+	groups index
+	writer series.Writer
+	// hasArchive says that some sensor has archived blocks.
+	hasArchive bool
+}
+
+// readRecord reads the body of a group's or a column's record.
+func (d *imageDecoder) readRecord(kind byte, in *wire.Reader) {
+	switch {
+	case kind == recordGroup:
+		d.readGroup(in)
+	case kind == recordColumn && len(d.groups) > 0:
+		g, table, sensor := d.groups[len(d.groups)-1], catalog.TableID(in.Uint()), in.Text()
+		if column := d.writer.Read(in, g.line.phase(sensor)); column != nil {
+			g.addColumn(table, sensor, column)
+			d.hasArchive = d.hasArchive || column.Snapshot().HasArchive()
+		}
+	default:
+		in.Fail()
+	}
+}
+
+func (d *imageDecoder) readGroup(in *wire.Reader) {
+	start := keys.Key(in.Text())
+	l, _ := lineOf(keys.Key(in.Text()))
+	g := newGroup(l, shelf(in.Uint()))
+	g.draft.slots = slices.Clone(in.Bytes())
+	for range g.draft.slots {
+		g.draft.names = append(g.draft.names, in.Text())
+	}
+	if count := len(g.draft.slots); l == nil || count == 0 || count > scan.MaxBatchDevices {
+		in.Fail()
+		return
+	}
+	d.groups = append(d.groups, indexEntry{start, g})
+}
+
+func (d *imageDecoder) finish() index {
+	for _, e := range d.groups {
+		e.publish()
+	}
+	return d.groups
+}

@@ -1,0 +1,170 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"shoal/internal/wire"
+)
+
+// formatVersion covers the keys and values in Pebble, checkpoint files, and what
+// replicas send each other.
+const formatVersion = 1
+
+func checkFormat(what string, version byte) error {
+	if version != formatVersion {
+		return fmt.Errorf("%s has format %d, and this program knows only %d", what, version, formatVersion)
+	}
+	return nil
+}
+
+func (s *Store) openDisk() error {
+	fs := s.options.FS
+	if err := fs.MkdirAll(s.checkpointDir(), 0o700); err != nil {
+		return err
+	}
+	db, err := pebble.Open(fs.PathJoin(s.options.Dir, "pebble"), s.pebbleOptions())
+	if err != nil {
+		return err
+	}
+	s.db = db
+	if err := errors.Join(s.syncDir(s.options.Dir), s.syncDir(fs.PathDir(s.options.Dir)), s.loadSettings()); err != nil {
+		return errors.Join(err, db.Close())
+	}
+	return nil
+}
+
+func (s *Store) pebbleOptions() *pebble.Options {
+	options := &pebble.Options{
+		FS:                          s.options.FS,
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		CacheSize:                   64 << 20,
+		MemTableSize:                8 << 20,
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       64,
+		FlushDelayDeleteRange:       10 * time.Second,
+		Logger:                      pebbleLogger{s.options.Logger},
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { _ = s.fail(err) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = s.fail(info.Details) },
+		},
+	}
+	for level := range options.Levels {
+		options.Levels[level] = pebble.LevelOptions{
+			BlockSize:      16 << 10,
+			IndexBlockSize: 64 << 10,
+			FilterPolicy:   bloom.FilterPolicy(10),
+			// Nearly all the bytes are blocks of readings, which are compressed already.
+			Compression: func() *sstable.CompressionProfile { return sstable.NoCompression },
+		}
+	}
+	return options
+}
+
+// loadSettings reads the store's own record, and writes it if the store is new.
+func (s *Store) loadSettings() error {
+	s.expired.Store(math.MinInt64)
+	record, err := s.get([]byte{kindStore})
+	if err != nil {
+		return err
+	}
+	if record == nil {
+		batch := s.db.NewBatch()
+		s.setSettings(batch)
+		return commit(batch, pebble.Sync)
+	}
+	in := wire.NewReader(record)
+	if err := checkFormat("the data folder", in.Byte()); err != nil {
+		return err
+	}
+	s.expired.Store(in.Int())
+	return in.Err()
+}
+
+// get returns a copy of a key's value, or nil if there is none.
+func (s *Store) get(key []byte) ([]byte, error) {
+	value, closer, err := s.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer closer.Close()
+	return bytes.Clone(value), nil
+}
+
+// iterate runs use with an iterator over the keys from from up to end.
+func (s *Store) iterate(from, end []byte, use func(*pebble.Iterator) error) error {
+	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: end})
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(iterator), iterator.Close())
+}
+
+// each visits the keys from from up to end, and stops at the first error.
+func (s *Store) each(from, end []byte, visit func(key, value []byte) error) error {
+	return s.iterate(from, end, func(iterator *pebble.Iterator) error {
+		for valid := iterator.First(); valid; valid = iterator.Next() {
+			value, err := iterator.ValueAndErr()
+			if err == nil {
+				err = visit(iterator.Key(), value)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (s *Store) syncDir(path string) error {
+	dir, err := s.options.FS.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// set and remove add to a batch. That can fail only for batches with an index, and
+// the store makes none.
+func set(batch *pebble.Batch, key, value []byte) { _ = batch.Set(key, value, nil) }
+
+func remove(batch *pebble.Batch, key []byte) { _ = batch.Delete(key, nil) }
+
+// commit commits and releases a batch.
+func commit(batch *pebble.Batch, durability *pebble.WriteOptions) (err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case fatalError:
+			err = cause
+		default:
+			panic(cause)
+		}
+	}()
+	return errors.Join(batch.Commit(durability), batch.Close())
+}
+
+// fatalError is how Pebble reports that it cannot write its log or manifest. It must
+// not go on after that, so its logger panics, and only commit recovers.
+type fatalError string
+
+func (e fatalError) Error() string { return string(e) }
+
+type pebbleLogger struct{ *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, args ...any)  { l.Debug(fmt.Sprintf(format, args...)) }
+func (l pebbleLogger) Errorf(format string, args ...any) { l.Error(fmt.Sprintf(format, args...)) }
+func (pebbleLogger) Fatalf(format string, args ...any) {
+	panic(fatalError(fmt.Sprintf(format, args...)))
+}

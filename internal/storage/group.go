@@ -1,0 +1,276 @@
+package storage
+
+import (
+	"cmp"
+	"hash/crc32"
+	"slices"
+	"sort"
+	"strings"
+	"sync/atomic"
+
+	"shoal/internal/catalog"
+	"shoal/internal/keys"
+	"shoal/internal/scan"
+	"shoal/internal/storage/rows"
+	"shoal/internal/storage/series"
+)
+
+// line is what the keys of a group's devices share. keys.Global is a line of its own,
+// with one device whose name is empty.
+type line struct {
+	prefix      string
+	plant, name string
+}
+
+// lineOf splits a device's key. It returns nil if the key is not a device's.
+func lineOf(device keys.Key) (*line, string) {
+	if device == keys.Global {
+		return &line{prefix: string(device)}, ""
+	}
+	if !strings.HasPrefix(string(device), string(keys.FirstDevice)) || deviceLength(string(device)) != len(device) {
+		return nil, ""
+	}
+	plant, name, own := device.Names()
+	return &line{string(device[:len(device)-len(own)-1]), plant, name}, own
+}
+
+func (l *line) global() bool { return l.prefix == string(keys.Global) }
+
+func (l *line) appendDevice(dst []byte, name string) []byte {
+	if dst = append(dst, l.prefix...); l.global() {
+		return dst
+	}
+	return append(append(dst, name...), 0)
+}
+
+func (l *line) device(name string) keys.Key { return keys.Key(l.appendDevice(nil, name)) }
+
+// nameIn returns the own name in a device's key, if the device is in line l.
+func nameIn[Key keys.Key | []byte](l *line, device Key) (name Key, ok bool) {
+	n := len(l.prefix)
+	if len(device) < n || string(device[:n]) != l.prefix {
+		return name, false
+	}
+	return device[n:max(n, len(device)-1)], true
+}
+
+// phase staggers the line's sensor against others, in the same way on every replica.
+func (l *line) phase(sensor string) uint8 {
+	return uint8(crc32.ChecksumIEEE([]byte(l.prefix + sensor)))
+}
+
+// group is up to scan.MaxBatchDevices neighbouring devices of one line. Devices are
+// only ever added. A group that is split is replaced, and stays as it was for the
+// readers that hold it.
+type group struct {
+	line   *line
+	shelf  shelf
+	layout atomic.Pointer[layout]
+	rows   rows.Cache
+	// sensors counts the pairs of device and column that have readings, and bytes
+	// measures the columns.
+	sensors, bytes atomic.Int64
+
+	// draft is the next layout, while a command changes it. It belongs to the applier.
+	draft *layout
+}
+
+// layout lists a group's devices and columns. It is immutable once published.
+type layout struct {
+	// names are in order, and slots gives each device's slot in the columns.
+	names  []string
+	slots  []series.Slot
+	tables []seriesTable
+}
+
+// seriesTable holds a table's columns, in the order of their sensors.
+type seriesTable struct {
+	id      catalog.TableID
+	sensors []string
+	columns []*series.Column
+}
+
+func newGroup(l *line, s shelf) *group { return &group{line: l, shelf: s, draft: &layout{}} }
+
+// current returns the layout as the applier sees it.
+func (g *group) current() *layout { return cmp.Or(g.draft, g.layout.Load()) }
+
+// edit returns a layout that the applier may change until publish.
+func (g *group) edit() *layout {
+	if g.draft == nil {
+		old := g.layout.Load()
+		g.draft = &layout{slices.Clone(old.names), slices.Clone(old.slots), slices.Clone(old.tables)}
+		for i := range g.draft.tables {
+			t := &g.draft.tables[i]
+			t.sensors, t.columns = slices.Clone(t.sensors), slices.Clone(t.columns)
+		}
+	}
+	return g.draft
+}
+
+func (g *group) publish() {
+	if g.draft == nil {
+		return
+	}
+	// One string behind all the names keeps them in a few cache lines.
+	packed := strings.Join(g.draft.names, "")
+	for i, name := range g.draft.names {
+		g.draft.names[i], packed = packed[:len(name)], packed[len(name):]
+	}
+	g.layout.Store(g.draft)
+	g.draft = nil
+}
+
+func (g *group) addDevice(position int, name string) {
+	l := g.edit()
+	l.slots = slices.Insert(l.slots, position, series.Slot(len(l.names)))
+	l.names = slices.Insert(l.names, position, name)
+}
+
+func (g *group) addColumn(table catalog.TableID, sensor string, column *series.Column) {
+	l := g.edit()
+	if l.table(table) == nil {
+		l.tables = append(l.tables, seriesTable{id: table})
+	}
+	t := l.table(table)
+	i, _ := slices.BinarySearch(t.sensors, sensor)
+	t.sensors, t.columns = slices.Insert(t.sensors, i, sensor), slices.Insert(t.columns, i, column)
+	g.sensors.Add(int64(column.Sensors()))
+	g.bytes.Add(int64(column.Bytes()))
+}
+
+func (g *group) dropTable(table catalog.TableID) {
+	t := g.current().table(table)
+	if t == nil {
+		return
+	}
+	for _, column := range t.columns {
+		g.sensors.Add(-int64(column.Sensors()))
+		g.bytes.Add(-int64(column.Bytes()))
+	}
+	l := g.edit()
+	l.tables = slices.DeleteFunc(l.tables, func(t seriesTable) bool { return t.id == table })
+	g.publish()
+}
+
+// sparse reports whether too few of the group's devices share sensors. Both memory and
+// scans cost devices times columns, so such a group is better split.
+func (g *group) sparse() bool {
+	const cellsPerSensor, slack = 8, 4096
+	l, columns := g.current(), 0
+	for i := range l.tables {
+		columns += len(l.tables[i].columns)
+	}
+	return len(l.names) > 1 && int64(columns*len(l.names)) > cellsPerSensor*g.sensors.Load()+slack
+}
+
+func (g *group) full() bool { return len(g.current().names) == scan.MaxBatchDevices }
+
+// part returns a new group with the devices from position first up to end. g must have
+// nothing unpublished.
+func (g *group) part(first, end int, w *series.Writer) *group {
+	l, part := g.current(), newGroup(g.line, g.shelf)
+	for i, name := range l.names[first:end] {
+		part.addDevice(i, name)
+	}
+	for _, t := range l.tables {
+		for i, column := range t.columns {
+			if selected := w.Select(column, l.slots[first:end]); selected != nil {
+				part.addColumn(t.id, t.sensors[i], selected)
+			}
+		}
+	}
+	part.publish()
+	return part
+}
+
+// table returns a series table's columns, or nil.
+func (l *layout) table(id catalog.TableID) *seriesTable {
+	for i := range l.tables {
+		if l.tables[i].id == id {
+			return &l.tables[i]
+		}
+	}
+	return nil
+}
+
+func (l *layout) nameOf(slot series.Slot) string { return l.names[slices.Index(l.slots, slot)] }
+
+// below returns how many of the devices have keys below a bound.
+func (l *layout) below(in *line, bound keys.Key) int {
+	rest, inLine := strings.CutPrefix(string(bound), in.prefix)
+	if !inLine {
+		if string(bound) < in.prefix {
+			return 0
+		}
+		return len(l.names)
+	}
+	name, tail, _ := strings.Cut(rest, "\x00")
+	position, found := slices.BinarySearch(l.names, name)
+	if found && (tail != "" || in.global() && rest != "") {
+		position++
+	}
+	return position
+}
+
+// search returns where a name is or would be in a sorted list, without copying it.
+func search(names []string, name []byte) (position int, found bool) {
+	position = sort.Search(len(names), func(i int) bool { return names[i] >= string(name) })
+	return position, position < len(names) && names[position] == string(name)
+}
+
+// index is a range's groups in key order. It is immutable once published.
+type index []indexEntry
+
+// indexEntry gives a group the devices of its line from start up to the next entry's.
+type indexEntry struct {
+	start keys.Key
+	*group
+}
+
+// locate returns the position of the last entry that starts at or below key, or -1.
+func locate[Key keys.Key | []byte](groups index, key Key) int {
+	return sort.Search(len(groups), func(i int) bool { return string(groups[i].start) > string(key) }) - 1
+}
+
+// overlapping returns the groups that may have devices in a span.
+func (x index) overlapping(span keys.Span) index {
+	first := max(0, locate(x, span.Start))
+	end := first
+	for end < len(x) && x[end].start < span.End {
+		end++
+	}
+	return x[first:end]
+}
+
+// cut divides the groups at a key. They must have nothing unpublished.
+func (x index) cut(at keys.Key, w *series.Writer) (left, right index) {
+	i := locate(x, at)
+	if i < 0 {
+		return nil, x
+	}
+	e := x[i]
+	left, right = slices.Clone(x[:i+1]), slices.Clone(x[i:])
+	right[0].start = at
+	switch below, all := e.current().below(e.line, at), len(e.current().names); below {
+	case all:
+		right = right[1:]
+	case 0:
+		left = left[:i]
+	default:
+		left[i].group, right[0].group = e.part(0, below, w), e.part(below, all, w)
+	}
+	return left, right
+}
+
+// holding returns the group that has a device, or nil. It is for the applier.
+func (x index) holding(device keys.Key) *group {
+	if i := locate(x, device); i >= 0 {
+		if name, ok := nameIn(x[i].line, device); ok {
+			if _, found := slices.BinarySearch(x[i].current().names, string(name)); found {
+				return x[i].group
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,270 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+
+	"shoal/internal/keys"
+	"shoal/internal/machine"
+	"shoal/internal/scan"
+	"shoal/internal/storage/series"
+	"shoal/internal/wire"
+)
+
+// maxListed bounds the blocks that one want says its range has.
+const maxListed = 16384
+
+// gap is a span whose archived blocks a range may lack.
+type gap struct {
+	span keys.Span
+	// appends is that of the snapshot that left the gap. A peer needs as many.
+	appends uint64
+	// from is the key of the next block to ask for. After a restart it is nil again.
+	from []byte
+}
+
+// history is a range's machine.History. Replicas archive the same blocks under the same
+// keys, so a range asks for a run of keys and names those in it that it has.
+type history struct {
+	owner    *Range
+	complete atomic.Bool
+	// flushed is a count of appends whose old blocks have all gone to the archive.
+	flushed atomic.Uint64
+
+	// mu is held while a change to gaps is queued for the writer.
+	mu    sync.Mutex
+	gaps  []gap
+	ended bool
+}
+
+// History implements machine.Range.
+func (r *Range) History() machine.History { return &r.history }
+
+// begin gives a new range its share of some gaps, and has j save them. If wasComplete is
+// false, the blocks that closed earlier gaps may not be durable before j is.
+func (h *history) begin(j *job, gaps []gap, wasComplete bool) {
+	for _, g := range gaps {
+		if g.span = g.span.Intersect(h.owner.span); !g.span.Empty() {
+			h.gaps = append(h.gaps, g)
+		}
+	}
+	h.complete.Store(wasComplete)
+	h.save(j)
+}
+
+// end stops the range from taking more history, and returns its gaps.
+func (h *history) end(j *job) []gap {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.ended = true
+	remove(j.batch, rangeKey(kindMissing, h.owner.id))
+	return h.gaps
+}
+
+func (h *history) save(j *job) {
+	key := rangeKey(kindMissing, h.owner.id)
+	if len(h.gaps) == 0 {
+		remove(j.batch, key)
+		j.after = append(j.after, func() error {
+			h.complete.Store(true)
+			return nil
+		})
+		return
+	}
+	var record []byte
+	for _, g := range h.gaps {
+		record = wire.AppendUint(appendSpan(record, g.span), g.appends)
+	}
+	set(j.batch, key, record)
+}
+
+func (h *history) load() error {
+	record, err := h.owner.store.get(rangeKey(kindMissing, h.owner.id))
+	in := wire.NewReader(record)
+	for in.Len() > 0 {
+		h.gaps = append(h.gaps, gap{span: readSpan(&in), appends: in.Uint()})
+	}
+	h.complete.Store(len(h.gaps) == 0)
+	return errors.Join(err, in.Err())
+}
+
+func (h *history) Complete() bool { return h.complete.Load() }
+
+// A want is a gap, the key before which to stop (or none), and hashes of the keys to skip.
+func (h *history) Want() []byte {
+	h.mu.Lock()
+	gaps := h.gaps
+	h.mu.Unlock()
+	if len(gaps) == 0 {
+		return nil
+	}
+	g, s := gaps[0], h.owner.store
+	var stop, listed []byte
+	err := h.eachBlock(g, func(key []byte, _ *pebble.Iterator) (bool, error) {
+		if len(listed) == 8*maxListed {
+			stop = bytes.Clone(key)
+			return false, nil
+		}
+		listed = wire.AppendFixed(listed, xxhash.Sum64(key))
+		return true, nil
+	})
+	if err != nil {
+		// Asking for everything is still right, and Fill will report a lasting failure.
+		s.options.Logger.Debug("cannot list a range's history", "range", h.owner.id, "error", err)
+		stop, listed = nil, nil
+	}
+	return finishChunk(append(wire.AppendBytes(g.append(startChunk(nil)), stop), listed...))
+}
+
+func (g gap) append(dst []byte) []byte {
+	return wire.AppendBytes(wire.AppendUint(appendSpan(dst, g.span), g.appends), g.from)
+}
+
+func readGap(in *wire.Reader) gap { return gap{readSpan(in), in.Uint(), in.Bytes()} }
+
+// eachBlock visits the keys of a gap's blocks while visit returns true.
+func (h *history) eachBlock(g gap, visit func(key []byte, at *pebble.Iterator) (bool, error)) error {
+	s, p := h.owner.store, diskPin(g.span)
+	if err := s.pins.add(p, h.owner); err != nil {
+		return err
+	}
+	defer s.pins.remove(p)
+	from := g.from
+	if len(from) == 0 {
+		from = []byte{kindBlock}
+	}
+	err := s.iterate(from, []byte{kindBlock + 1}, func(iterator *pebble.Iterator) error {
+		if p.revoked.Load() {
+			return ErrRetired
+		}
+		for valid := iterator.First(); valid; {
+			prefix := bytes.Clone(iterator.Key()[:blockPrefixLength])
+			start, end := bounds(prefix, g.span)
+			for valid = iterator.SeekGE(start); valid && bytes.Compare(iterator.Key(), end) < 0; valid = iterator.Next() {
+				if more, err := visit(iterator.Key(), iterator); !more {
+					return err
+				}
+			}
+			valid = valid && iterator.SeekGE(prefixEnd(prefix))
+		}
+		return nil
+	})
+	if err != nil {
+		return s.readFailed(err)
+	}
+	return nil
+}
+
+// A piece is the gap that was asked for, the key at which to go on (or none), the time
+// below which the peer's blocks have expired, and then keys and blocks.
+func (h *history) Serve(want []byte) ([]byte, error) {
+	in, err := openChunk(want)
+	if err != nil {
+		return nil, err
+	}
+	g, stop := readGap(&in), in.Bytes()
+	skip := make(map[uint64]bool, in.Len()/8)
+	for in.Len() > 0 {
+		skip[in.Fixed()] = true
+	}
+	if err := errors.Join(in.Err(), h.prepare(g)); err != nil {
+		return nil, err
+	}
+	var next, blocks []byte
+	err = h.eachBlock(g, func(key []byte, at *pebble.Iterator) (bool, error) {
+		if len(blocks) >= chunkBytes || len(stop) > 0 && bytes.Compare(key, stop) >= 0 {
+			next = bytes.Clone(key)
+			return false, nil
+		}
+		value, err := at.ValueAndErr()
+		if !skip[xxhash.Sum64(key)] {
+			blocks = wire.AppendBytes(wire.AppendBytes(blocks, key), value)
+		}
+		return err == nil, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	piece := wire.AppendInt(wire.AppendBytes(g.append(startChunk(nil)), next), h.owner.store.expired.Load())
+	return finishChunk(append(piece, blocks...)), nil
+}
+
+// prepare makes sure that the disk has every block that a gap needs. Replicas fold at
+// different moments, so some that the peer has archived may still be in memory here.
+func (h *history) prepare(g gap) error {
+	r := h.owner
+	appends := r.publishedAppends.Load()
+	if !h.Complete() || appends < g.appends || !r.span.Covers(g.span) {
+		return scan.ErrHistoryMissing
+	}
+	if h.flushed.Load() >= g.appends {
+		return r.store.Err()
+	}
+	var w series.Writer
+	archive := archiver{store: r.store}
+	for _, e := range r.published.Load().groups {
+		for _, t := range e.layout.Load().tables {
+			for i, column := range t.columns {
+				archive.aim(e.group, t.id, t.sensors[i])
+				w.Flush(column, &archive)
+			}
+		}
+		archive.flush()
+	}
+	if err := r.store.writer.submit(newJob(nil))(); err != nil {
+		return err
+	}
+	h.flushed.Store(appends)
+	return nil
+}
+
+func (h *history) Fill(piece []byte) error {
+	in, err := openChunk(piece)
+	if err != nil {
+		return err
+	}
+	j := newJob(nil)
+	asked, next, expired := readGap(&in), bytes.Clone(in.Bytes()), in.Int()
+	for in.Len() > 0 {
+		key, value := in.Bytes(), in.Bytes()
+		if len(key) < blockPrefixLength+timeLength || key[0] != kindBlock {
+			in.Fail()
+		}
+		set(j.batch, key, value)
+	}
+	if err := in.Err(); err != nil {
+		return err
+	}
+	h.owner.store.raiseExpired(j, expired)
+	wait, err := h.advance(j, asked, next)
+	if err != nil {
+		return err
+	}
+	return wait()
+}
+
+// advance queues j, and moves the first gap on to next, or closes it if that is empty.
+func (h *history) advance(j *job, asked gap, next []byte) (wait func() error, err error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.ended {
+		return nil, ErrRetired
+	}
+	if len(h.gaps) == 0 || !bytes.Equal(h.gaps[0].append(nil), asked.append(nil)) {
+		return nil, errors.New("the piece of history is not the one that is wanted now")
+	}
+	if j.durable = len(next) == 0; j.durable {
+		h.gaps = h.gaps[1:]
+		h.save(j)
+	} else {
+		h.gaps = slices.Clone(h.gaps)
+		h.gaps[0].from = next
+	}
+	return h.owner.store.writer.submit(j), nil
+}

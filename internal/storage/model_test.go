@@ -1,0 +1,160 @@
+package storage
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"testing"
+
+	"shoal/internal/catalog"
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+	"shoal/internal/scan"
+	"shoal/internal/topology"
+	"shoal/internal/types"
+)
+
+// model is the naive store that the real one is compared with. It forgets nothing.
+type model struct {
+	readings map[sensorID][]stampedReading
+	rows     map[rowID][]stampedRow
+}
+
+type sensorID struct {
+	table  catalog.TableID
+	device keys.Key
+	sensor string
+}
+
+type stampedReading struct {
+	time  int64
+	value float64
+	stamp topology.Stamp
+}
+
+type stampedRow struct {
+	row   []types.Value
+	stamp topology.Stamp
+}
+
+func newModel() *model {
+	return &model{readings: map[sensorID][]stampedReading{}, rows: map[rowID][]stampedRow{}}
+}
+
+func (m *model) append(stamp topology.Stamp, readings []cluster.Reading) (skipped []int) {
+	for i, r := range readings {
+		id := sensorID{r.Table, r.Device, r.Sensor}
+		if all := m.readings[id]; len(all) > 0 && r.Time <= all[len(all)-1].time {
+			skipped = append(skipped, i)
+		} else {
+			m.readings[id] = append(all, stampedReading{r.Time, r.Value, stamp})
+		}
+	}
+	return skipped
+}
+
+func (m *model) commit(stamp topology.Stamp, mutations []cluster.Mutation) {
+	for i := range mutations {
+		id := idOf(&mutations[i])
+		m.rows[id] = append(m.rows[id], stampedRow{mutations[i].New, stamp})
+	}
+}
+
+func (m *model) row(id rowID, stamp topology.Stamp) (row []types.Value) {
+	for _, version := range m.rows[id] {
+		if version.stamp <= stamp {
+			row = version.row
+		}
+	}
+	return row
+}
+
+func (m *model) window(id sensorID, stamp topology.Stamp, window scan.Window) (times []int64, values []float64) {
+	for _, r := range m.readings[id] {
+		if r.stamp <= stamp && r.time >= window.From && r.time <= window.To {
+			times, values = append(times, r.time), append(values, r.value)
+		}
+	}
+	return times, values
+}
+
+// deviceRow is a row as a view shows it.
+type deviceRow struct {
+	device keys.Key
+	row    []types.Value
+}
+
+func (m *model) table(table catalog.TableID, span keys.Span, stamp topology.Stamp) (all []deviceRow) {
+	ids := slices.SortedFunc(maps.Keys(m.rows), func(a, b rowID) int {
+		return cmp.Or(cmp.Compare(a.device, b.device), cmp.Compare(a.key, b.key))
+	})
+	for _, id := range ids {
+		if row := m.row(id, stamp); row != nil && id.table == table && span.Contains(id.device) {
+			all = append(all, deviceRow{id.device, row})
+		}
+	}
+	return all
+}
+
+func deviceOf(b scan.Batch, device int32) keys.Key {
+	plant, line := b.Line()
+	if name := b.Devices()[device]; plant+line+name != "" {
+		return keys.Device(plant, line, name)
+	}
+	return keys.Global
+}
+
+func readTable(view scan.View, table catalog.TableID) (all []deviceRow, err error) {
+	err = view.Batches(func(b scan.Batch) error {
+		return b.ScanRows(table, func(rows scan.Rows) bool {
+			for i, device := range rows.Device {
+				row := make([]types.Value, len(rows.Columns))
+				for c := range row {
+					row[c] = rows.Columns[c].Get(i)
+				}
+				if rows.Width != nil {
+					row = row[:rows.Width[i]]
+				}
+				all = append(all, deviceRow{deviceOf(b, device), row})
+			}
+			return true
+		})
+	})
+	return all, err
+}
+
+func sameRows(a, b []deviceRow) bool {
+	return slices.EqualFunc(a, b, func(a, b deviceRow) bool { return a.device == b.device && slices.Equal(a.row, b.row) })
+}
+
+func sameBits(a, b []float64) bool {
+	return slices.EqualFunc(a, b, func(a, b float64) bool { return math.Float64bits(a) == math.Float64bits(b) })
+}
+
+// checkSummary compares the needed fields of a summary with the readings.
+func checkSummary(t testing.TB, got scan.Summary, times []int64, values []float64, need scan.Need) {
+	t.Helper()
+	n := len(values)
+	if need&^(scan.NeedEnds|scan.NeedLast) != 0 && got.Count != int64(n) || (got.Count == 0) != (n == 0) {
+		t.Fatalf("count is %d, want %d (need %b)", got.Count, n, need)
+	}
+	if n == 0 {
+		return
+	}
+	var sum, magnitude, spread float64
+	for _, value := range values {
+		sum, magnitude = sum+value, magnitude+math.Abs(value)
+	}
+	for _, value := range values {
+		spread += (value - sum/float64(n)) * (value - sum/float64(n))
+	}
+	wrong := need&scan.NeedSum != 0 && math.Abs(got.Sum-sum) > 1e-12*magnitude ||
+		need&scan.NeedSpread != 0 && math.Abs(got.Spread-spread) > 1e-9*spread+1e-18*magnitude ||
+		need&scan.NeedExtremes != 0 && (got.Min != slices.Min(values) || got.Max != slices.Max(values)) ||
+		need&scan.NeedEnds != 0 && (got.FirstTime != times[0] || got.First != values[0]) ||
+		need&(scan.NeedEnds|scan.NeedLast) != 0 && (got.LastTime != times[n-1] || got.Last != values[n-1])
+	if wrong {
+		t.Fatalf("summary is %+v (need %b), want sum %v and spread %v of %v", got, need, sum, spread, values)
+	}
+}

@@ -1,0 +1,101 @@
+package storage
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"shoal/internal/keys"
+	"shoal/internal/topology"
+)
+
+// pin is one use of the store from outside the applier. It keeps the disk open, and
+// keeps the span readable at a stamp and from a cutoff on.
+type pin struct {
+	span   keys.Span
+	stamp  topology.Stamp
+	cutoff int64
+	// revoked is set before the span's data is deleted. An iterator that was opened
+	// while it was clear sees all of that data.
+	revoked  atomic.Bool
+	position int
+}
+
+// diskPin returns a pin that needs no stamps and holds back no retention.
+func diskPin(span keys.Span) *pin { return &pin{span: span, stamp: noStamp, cutoff: math.MaxInt64} }
+
+// pins is the set of open pins. Pins go by span, so they outlast splits and merges.
+type pins struct {
+	mu     sync.Mutex
+	open   []*pin
+	closed bool
+	inUse  sync.WaitGroup
+}
+
+// add opens a pin on a range, or on the store alone if r is nil.
+func (x *pins) add(p *pin, r *Range) error {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.closed || r != nil && (r.retired || !r.span.Covers(p.span)) {
+		return ErrRetired
+	}
+	if r != nil && p.stamp < r.floor {
+		return ErrTooOld
+	}
+	p.revoked.Store(false)
+	p.position, x.open = len(x.open), append(x.open, p)
+	x.inUse.Add(1)
+	return nil
+}
+
+func (x *pins) remove(p *pin) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	last := x.open[len(x.open)-1]
+	x.open[p.position], last.position = last, p.position
+	x.open = x.open[:len(x.open)-1]
+	x.inUse.Done()
+}
+
+// raiseFloor refuses new pins on a range below a stamp.
+func (x *pins) raiseFloor(r *Range, floor topology.Stamp) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	r.floor = floor
+}
+
+// retire refuses all new pins on a range.
+func (x *pins) retire(r *Range) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	r.retired = true
+}
+
+func (x *pins) each(span keys.Span, visit func(*pin)) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for _, p := range x.open {
+		if p.span.Overlaps(span) {
+			visit(p)
+		}
+	}
+}
+
+func (x *pins) lowestStamp(span keys.Span) topology.Stamp {
+	lowest := noStamp
+	x.each(span, func(p *pin) { lowest = min(lowest, p.stamp) })
+	return lowest
+}
+
+func (x *pins) revoke(span keys.Span) { x.each(span, func(p *pin) { p.revoked.Store(true) }) }
+
+// close refuses new pins, and waits for the open ones.
+func (x *pins) close() {
+	x.mu.Lock()
+	x.closed = true
+	x.mu.Unlock()
+	x.revoke(everything)
+	x.inUse.Wait()
+}
+
+var everything = keys.Span{Start: keys.Min, End: keys.Max}

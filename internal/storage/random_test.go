@@ -1,0 +1,445 @@
+package storage
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+	"shoal/internal/machine"
+	"shoal/internal/scan"
+	"shoal/internal/storage/command"
+	"shoal/internal/topology"
+	"shoal/internal/types"
+)
+
+var seeds = flag.Int("seeds", 8, "how many random histories to compare with the model")
+
+// TestRandomHistories demands that answers never depend on folds, saves, splits, merges,
+// crashes or snapshots. Two replicas run one log, and each saves, forgets, crashes and
+// takes snapshots from the other at moments of its own.
+func TestRandomHistories(t *testing.T) {
+	for seed := range uint64(*seeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, seed)
+			defer w.close()
+			for range 300 {
+				w.step()
+			}
+			for _, n := range w.nodes {
+				w.crash(n)
+				for _, r := range n.ranges {
+					w.verify(openAt(r, w.stamp))
+				}
+			}
+		})
+	}
+}
+
+// entry is one step of the log: a command for the range that holds a key, or new parts
+// in place of the ranges that they overlap.
+type entry struct {
+	stamp   topology.Stamp
+	key     keys.Key
+	command []byte
+	parts   []machine.Part
+}
+
+type node struct {
+	fs     *vfs.MemFS
+	store  *Store
+	ranges []*Range
+	// held are views that stay open while the log goes on.
+	held []*View
+}
+
+type world struct {
+	t       *testing.T
+	random  *rand.Rand
+	model   *model
+	nodes   []*node
+	log     []entry
+	stamp   topology.Stamp
+	lastID  topology.RangeID
+	devices []keys.Key
+}
+
+func newWorld(t *testing.T, seed uint64) *world {
+	w := &world{t: t, random: rand.New(rand.NewPCG(seed, 0)), model: newModel(), stamp: 1, lastID: 1}
+	for line, count := range []int{1, 3, 5 + int(seed%2)*300} {
+		for device := range count {
+			w.devices = append(w.devices, keys.Device("p", fmt.Sprint("l", line), fmt.Sprint("d", device)))
+		}
+	}
+	for range 2 {
+		n := &node{fs: vfs.NewCrashableMem()}
+		n.store = must(openOn(n.fs, "data"))
+		check(t, await(func(done func(error)) {
+			n.ranges = []*Range{n.store.Create(machine.Part{ID: 1, Span: everything, State: w.state()}, done).(*Range)}
+		}))
+		w.nodes = append(w.nodes, n)
+	}
+	return w
+}
+
+func (w *world) close() {
+	for _, n := range w.nodes {
+		n.close()
+	}
+}
+
+func (n *node) close() {
+	for _, view := range n.held {
+		view.Close()
+	}
+	_ = n.store.Close()
+	n.held = nil
+}
+
+// state is the number of entries applied, as a replica would save it.
+func (w *world) state() []byte { return binary.AppendUvarint(nil, uint64(len(w.log))) }
+
+func pick[T any](w *world, items []T) T { return items[w.random.IntN(len(items))] }
+
+func (w *world) step() {
+	n := pick(w, w.nodes)
+	r := pick(w, n.ranges)
+	switch roll := w.random.IntN(100); {
+	case roll < 40:
+		w.appendSome(r.span)
+	case roll < 58:
+		w.commitSome(r.span)
+	case roll < 64:
+		r.Save(w.state(), ignore)
+	case roll < 72:
+		r.Forget(w.stamp - min(w.stamp, topology.Stamp(w.random.IntN(30))))
+	case roll < 76:
+		w.split(r.span)
+	case roll < 80:
+		w.merge()
+	case roll < 82:
+		w.crash(n)
+	case roll < 85:
+		w.snapshot(n, r)
+	case roll < 89:
+		n.held = append(n.held, w.openSome(r))
+	case roll < 93 && len(n.held) > 0:
+		view := n.held[0]
+		n.held = n.held[1:]
+		w.verify(view)
+	default:
+		w.verify(w.openSome(r))
+	}
+}
+
+// propose applies an entry on both nodes, and returns the result on which they agree.
+func (w *world) propose(e entry) command.Result {
+	w.log = append(w.log, e)
+	first, second := w.nodes[0].apply(e, w.state()), w.nodes[1].apply(e, w.state())
+	if !slices.Equal(first, second) {
+		w.t.Fatalf("the replicas answered %v and %v", first, second)
+	}
+	if e.parts != nil {
+		return command.Result{}
+	}
+	return must(command.DecodeResult(first))
+}
+
+func (n *node) find(key keys.Key) int {
+	return slices.IndexFunc(n.ranges, func(r *Range) bool { return r.span.Contains(key) })
+}
+
+func (n *node) apply(e entry, state []byte) []byte {
+	i := n.find(e.key)
+	parts := slices.Clone(e.parts)
+	for k := range parts {
+		parts[k].State = state
+	}
+	switch len(parts) {
+	case 0:
+		return n.ranges[i].Apply(e.stamp, e.command)
+	case 1:
+		n.ranges = slices.Replace(n.ranges, i, i+2, n.ranges[i].Merge(n.ranges[i+1], parts[0], ignore).(*Range))
+	default:
+		var children []*Range
+		for _, child := range n.ranges[i].Split(parts, ignore) {
+			children = append(children, child.(*Range))
+		}
+		n.ranges = slices.Replace(n.ranges, i, i+1, children...)
+	}
+	return nil
+}
+
+func (w *world) someDevices(span keys.Span, most int) (devices []keys.Key) {
+	for range 1 + w.random.IntN(most) {
+		if device := pick(w, w.devices); span.Contains(device) {
+			devices = append(devices, device)
+		}
+	}
+	slices.Sort(devices)
+	return slices.Compact(devices)
+}
+
+func (w *world) appendSome(span keys.Span) {
+	var readings []cluster.Reading
+	for _, device := range w.someDevices(span, len(w.devices)/4+3) {
+		for range 1 + w.random.IntN(2) {
+			readings = w.appendRun(readings, sensorID{readingsTable, device, pick(w, []string{"a", "bb", "c"})})
+		}
+	}
+	if len(readings) == 0 {
+		return
+	}
+	w.stamp += topology.Stamp(w.random.IntN(2))
+	got := w.propose(entry{stamp: w.stamp + 1, key: span.Start, command: command.EncodeReadings(nil, readings)})
+	if want := w.model.append(w.stamp+1, readings); got.Status != command.Done || !slices.Equal(got.Skipped, want) {
+		w.t.Fatalf("append answered %+v, want skipped %v", got, want)
+	}
+}
+
+// appendRun makes readings of a steady sensor, a fast one, or one with long gaps.
+func (w *world) appendRun(readings []cluster.Reading, id sensorID) []cluster.Reading {
+	time, count := epoch, 1+w.random.IntN(3)
+	if all := w.model.readings[id]; len(all) > 0 {
+		time = all[len(all)-1].time - int64(w.random.IntN(8)/7)*5*second
+	}
+	if w.random.IntN(len(w.devices)/4+3) == 0 {
+		count = w.random.IntN(700)
+	}
+	for range count {
+		value := float64(w.random.IntN(2000)-500) / 1000
+		switch id.sensor {
+		case "a":
+			time += 4780000 + w.random.Int64N(40)*1000
+		case "bb":
+			time += 1 + w.random.Int64N(20000)
+			value = w.random.NormFloat64()
+		default:
+			time += second << w.random.IntN(14)
+		}
+		readings = append(readings, cluster.Reading{Table: id.table, Device: id.device, Sensor: id.sensor, Time: time, Value: value})
+	}
+	return readings
+}
+
+func (w *world) commitSome(span keys.Span) {
+	devices := w.someDevices(span, 8)
+	if span.Contains(keys.Global) && w.random.IntN(3) == 0 {
+		devices = append(devices, keys.Global)
+	}
+	if len(devices) == 0 {
+		return
+	}
+	w.stamp += topology.Stamp(w.random.IntN(2))
+	stamp := w.stamp + 1
+	change := command.Change{Kind: command.Commit, Request: command.Request{Anchor: devices[0], Deadline: stamp + 20}}
+	binary.BigEndian.PutUint64(change.Request.ID[:], uint64(len(w.log)))
+	want := command.Done
+	for _, device := range devices {
+		m := cluster.Mutation{Table: ordersTable, Device: device, RowKey: pick(w, []string{"", "\x00", "k", "\xff"})}
+		m.Old = w.model.row(idOf(&m), stamp)
+		if w.random.IntN(4) > 0 {
+			m.New = []types.Value{types.NewInt(int64(len(w.log))), pick(w, []types.Value{{}, types.NewText("open")}), types.NewFloat(1)}
+			m.New = m.New[:2+w.random.IntN(2)]
+		}
+		if w.random.IntN(30) == 0 {
+			m.Old, want = []types.Value{types.NewInt(-1), {}, {}}, command.Conflicted
+		}
+		change.Mutations = append(change.Mutations, m)
+	}
+	for range 1 + w.random.IntN(2) {
+		if got := w.propose(entry{stamp: stamp, key: span.Start, command: change.Encode(nil)}); got.Status != want {
+			w.t.Fatalf("commit answered %+v, want status %d", got, want)
+		}
+	}
+	if want == command.Done {
+		w.model.commit(stamp, change.Mutations)
+	}
+}
+
+func (w *world) someBound() keys.Key {
+	device := pick(w, w.devices)
+	plant, line, name := device.Names()
+	return pick(w, []keys.Key{
+		device, device.Next(), keys.Prefix(plant, line).Start, keys.Prefix(plant, line).End,
+		keys.Prefix(plant, line, name).End, keys.Global, keys.Global.Next(), keys.FirstDevice,
+	})
+}
+
+func (w *world) split(span keys.Span) {
+	cuts := []keys.Key{span.Start, span.End}
+	for range 3 {
+		if cut := w.someBound(); span.Contains(cut) {
+			cuts = append(cuts, cut)
+		}
+	}
+	slices.Sort(cuts)
+	if cuts = slices.Compact(cuts); len(cuts) == 2 || len(w.nodes[0].ranges) > 4 {
+		return
+	}
+	parts := make([]machine.Part, len(cuts)-1)
+	for i := range parts {
+		w.lastID++
+		parts[i] = machine.Part{ID: w.lastID, Span: keys.Span{Start: cuts[i], End: cuts[i+1]}}
+	}
+	parts[0].ID = w.nodes[0].ranges[w.nodes[0].find(span.Start)].id
+	w.propose(entry{key: span.Start, parts: parts})
+}
+
+func (w *world) merge() {
+	if ranges := w.nodes[0].ranges; len(ranges) > 1 {
+		i := w.random.IntN(len(ranges) - 1)
+		span := keys.Span{Start: ranges[i].span.Start, End: ranges[i+1].span.End}
+		w.propose(entry{key: span.Start, parts: []machine.Part{{ID: ranges[i].id, Span: span}}})
+	}
+}
+
+// crash cuts a node's power, and replays the log from each range's saved state.
+func (w *world) crash(n *node) {
+	crashed := n.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: w.random.IntN(2) * 50, RNG: rand.New(rand.NewPCG(w.random.Uint64(), 0))})
+	n.close()
+	n.fs, n.store, n.ranges = crashed, must(openOn(crashed, "data")), nil
+	applied := map[*Range]uint64{}
+	for _, recovered := range must(n.store.Recover()) {
+		n.ranges = append(n.ranges, recovered.Data.(*Range))
+		applied[recovered.Data.(*Range)], _ = binary.Uvarint(recovered.State)
+	}
+	for i, e := range w.log {
+		if applied[n.ranges[n.find(e.key)]] <= uint64(i) {
+			n.apply(e, binary.AppendUvarint(nil, uint64(i+1)))
+		}
+	}
+}
+
+// snapshot replaces a node's range with the other node's.
+func (w *world) snapshot(n *node, r *Range) {
+	i := n.find(r.span.Start)
+	peer := w.nodes[1-slices.Index(w.nodes, n)].ranges[i]
+	staged := stage(w.t, peer.Export(), n.store, r.id, r.span)
+	if w.random.IntN(5) == 0 {
+		staged.Abort()
+		return
+	}
+	replaces := []machine.Range{r}
+	if w.random.IntN(2) == 0 {
+		r.Drop(ignore)
+		replaces = nil
+	}
+	check(w.t, await(func(done func(error)) { n.ranges[i] = staged.Install(w.state(), replaces, done).(*Range) }))
+	pull(w.t, n.ranges[i], peer)
+	if !n.ranges[i].History().Complete() {
+		w.t.Fatal("history is incomplete, and nothing is wanted")
+	}
+}
+
+// openSome opens a part of a range at a stamp that is closed and not forgotten.
+func (w *world) openSome(r *Range) *View {
+	span := r.span
+	if w.random.IntN(2) == 0 {
+		a, b := w.someBound(), w.someBound()
+		if part := span.Intersect(keys.Span{Start: min(a, b), End: max(a, b)}); !part.Empty() {
+			span = part
+		}
+	}
+	stamp := max(r.oldest, w.stamp-min(w.stamp, topology.Stamp(w.random.IntN(2)*w.random.IntN(40))))
+	return must(r.Open(Read{Span: span, Stamp: stamp, Cutoff: math.MinInt64}))
+}
+
+// verify compares a view with the model, and closes it.
+func (w *world) verify(view *View) {
+	defer view.Close()
+	rows, err := readTable(view, ordersTable)
+	if want := w.model.table(ordersTable, view.span, view.stamp); err == nil && !sameRows(rows, want) {
+		w.t.Fatalf("rows of %v at %d are %v, want %v", view.span, view.stamp, rows, want)
+	}
+	count, countErr := countReadings(view)
+	err = cmp.Or(err, countErr, view.Batches(func(b scan.Batch) (err error) {
+		for sensor := range b.Sensors(readingsTable) {
+			err = cmp.Or(err, w.verifySensor(b, sensor, view.stamp))
+		}
+		return err
+	}))
+	if errors.Is(err, ErrRetired) && view.revoked.Load() {
+		return
+	}
+	check(w.t, err)
+	for id := range w.model.readings {
+		if view.span.Contains(id.device) {
+			times, _ := w.model.window(id, view.stamp, allTime)
+			count -= int64(len(times))
+		}
+	}
+	if count != 0 {
+		w.t.Fatalf("%v at %d shows %d readings too many", view.span, view.stamp, count)
+	}
+}
+
+func (w *world) someWindow(id sensorID) scan.Window {
+	all := w.model.readings[id]
+	if len(all) == 0 || w.random.IntN(4) == 0 {
+		return allTime
+	}
+	a, b := pick(w, all).time+w.random.Int64N(3)-1, pick(w, all).time+w.random.Int64N(3)-1
+	return scan.Window{From: min(a, b), To: pick(w, []int64{max(a, b), math.MaxInt64})}
+}
+
+func (w *world) verifySensor(b scan.Batch, sensor int, stamp topology.Stamp) error {
+	idOf := func(device int32) sensorID {
+		return sensorID{readingsTable, deviceOf(b, device), b.Sensors(readingsTable)[sensor]}
+	}
+	devices := allDevices(b)
+	w.random.Shuffle(len(devices), func(i, j int) { devices[i], devices[j] = devices[j], devices[i] })
+	devices = devices[:1+w.random.IntN(len(devices))]
+	window := w.someWindow(idOf(devices[0]))
+	need := pick(w, []scan.Need{scan.NeedSum, scan.NeedEnds, scan.NeedLast, scan.NeedSpread, scan.Need(1 + w.random.IntN(63))})
+	out := make([]scan.Summary, len(devices))
+	if err := b.Summarize(readingsTable, sensor, devices, window, need, out); err != nil {
+		return err
+	}
+	for i, device := range devices {
+		times, values := w.model.window(idOf(device), stamp, window)
+		checkSummary(w.t, out[i], times, values, need)
+	}
+	times, values := w.model.window(idOf(devices[0]), stamp, window)
+	for _, backward := range []bool{false, true} {
+		var gotTimes []int64
+		var gotValues []float64
+		err := b.Readings(readingsTable, sensor, devices[0], window, backward, func(times []int64, values []float64) bool {
+			at := len(gotTimes)
+			if backward {
+				at = 0
+			}
+			gotTimes, gotValues = slices.Insert(gotTimes, at, times...), slices.Insert(gotValues, at, values...)
+			return true
+		})
+		if err != nil {
+			return err
+		}
+		if !slices.Equal(gotTimes, times) || !sameBits(gotValues, values) {
+			w.t.Fatalf("%v in %v (backward %v) has times %v, want %v", idOf(devices[0]), window, backward, gotTimes, times)
+		}
+	}
+	origin, width := w.random.Int64N(2*epoch), pick(w, []int64{1, 15 * second, 3600 * second, 1e5 * second})
+	err := b.SummarizeBuckets(readingsTable, sensor, devices[0], window, origin, width, need, func(start int64, s *scan.Summary) {
+		count, _ := slices.BinarySearch(times, start+width)
+		if count == 0 || times[0] < start || (start-origin)%width != 0 {
+			w.t.Fatalf("bucket %d of width %d from %d does not fit times %v", start, width, origin, times)
+		}
+		checkSummary(w.t, *s, times[:count], values[:count], need)
+		times, values = times[count:], values[count:]
+	})
+	if err == nil && len(times) > 0 {
+		w.t.Fatalf("no bucket has times %v", times)
+	}
+	return err
+}

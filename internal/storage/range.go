@@ -1,0 +1,324 @@
+package storage
+
+import (
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"shoal/internal/catalog"
+	"shoal/internal/keys"
+	"shoal/internal/machine"
+	"shoal/internal/storage/command"
+	"shoal/internal/storage/rows"
+	"shoal/internal/topology"
+)
+
+// Range is one replica's data. Beside the methods of machine.Range, it has some for
+// readers, which any goroutine may call.
+type Range struct {
+	store     *Store
+	id        topology.RangeID
+	span      keys.Span
+	published atomic.Pointer[contents]
+	history   history
+	// floor is header.oldest for readers. It and retired are guarded by the lock of
+	// the store's pins.
+	floor   topology.Stamp
+	retired bool
+
+	// publishedAppends is header.appends for readers.
+	publishedAppends atomic.Uint64
+	applyNanos       atomic.Int64
+	// pebbleBytes estimates the range's rows and archived blocks, as of its last save.
+	pebbleBytes atomic.Int64
+
+	// The rest belongs to the applier.
+
+	header
+	groups index
+	// groupsShared says that readers hold groups, so that it must be copied to change.
+	groupsShared bool
+	rows         rows.Changes
+	intents      intents
+	// horizon is at or below oldest, and the stamps of all open views.
+	horizon topology.Stamp
+	// memoryChange is the number of the last change to what a checkpoint holds.
+	memoryChange uint64
+	// unswept says that the disk may hold data of dropped tables.
+	unswept bool
+}
+
+var _ machine.Range = (*Range)(nil)
+
+// header is the small part of a range's state. Its lists are replaced, not changed.
+type header struct {
+	// appends rises with every Append in the range and in those that it came from. Of
+	// two replicas that hold a span, the one with more has all of the other's readings.
+	appends uint64
+	// oldest is the lowest stamp that can be read.
+	oldest topology.Stamp
+	// shelves lists those that the groups use. New groups take the first.
+	shelves []shelf
+	// tables lists those that were written, and dropped those that were dropped since.
+	tables, dropped []catalog.TableID
+}
+
+// contents is what readers see of a range. It is immutable.
+type contents struct {
+	groups          index
+	rows            rows.Overlay
+	intents         []Intent
+	tables, dropped []catalog.TableID
+	// change is the number of the last change that it includes.
+	change uint64
+}
+
+func (s *Store) newRange(id topology.RangeID, span keys.Span, h header, groups index) *Range {
+	r := &Range{
+		store: s, id: id, span: span, header: h, groups: groups, floor: h.oldest,
+		horizon: min(h.oldest, s.pins.lowestStamp(span)), memoryChange: s.nextChange(),
+	}
+	r.history.owner = r
+	r.publishedAppends.Store(h.appends)
+	r.publish()
+	return r
+}
+
+// publish shows readers the range as the applier has it.
+func (r *Range) publish() {
+	r.groupsShared = true
+	r.published.Store(&contents{
+		groups: r.groups, rows: r.rows.Overlay(), intents: r.intents.list(),
+		tables: r.tables, dropped: r.dropped, change: r.store.change,
+	})
+}
+
+// Apply implements machine.Range.
+func (r *Range) Apply(stamp topology.Stamp, encoded []byte) []byte {
+	start := time.Now()
+	result, err := r.apply(stamp, encoded)
+	if err != nil {
+		// This replica can no longer follow the others.
+		_ = r.store.fail(err)
+		result = command.Result{Status: command.Failed}
+	}
+	r.applyNanos.Add(int64(time.Since(start)))
+	return result.Encode()
+}
+
+func (r *Range) apply(stamp topology.Stamp, encoded []byte) (command.Result, error) {
+	kind, err := command.KindOf(encoded)
+	if err == nil {
+		err = r.store.Err()
+	}
+	if err != nil {
+		return command.Result{}, err
+	}
+	if kind == command.Append {
+		return r.store.appender.apply(r, stamp, encoded)
+	}
+	change, err := command.DecodeChange(encoded)
+	if err != nil {
+		return command.Result{}, err
+	}
+	return r.applyChange(stamp, change)
+}
+
+// noteTable records that a table is being written, and reports whether it may be.
+func (r *Range) noteTable(table catalog.TableID) bool {
+	if slices.Contains(r.dropped, table) {
+		return false
+	}
+	r.tables = union(r.tables, table)
+	return true
+}
+
+// union returns list with the items that it lacks. It leaves list's memory as it is.
+func union[T comparable](list []T, items ...T) []T {
+	for _, item := range items {
+		if !slices.Contains(list, item) {
+			list = append(slices.Clip(list), item)
+		}
+	}
+	return list
+}
+
+// Forget implements machine.Range. It is also the range's moment to let go of memory
+// that has reached the disk.
+func (r *Range) Forget(oldest topology.Stamp) {
+	r.oldest = max(r.oldest, oldest)
+	r.store.pins.raiseFloor(r, r.oldest)
+	r.horizon = min(r.oldest, r.store.pins.lowestStamp(r.span))
+	if r.rows.Trim() {
+		r.publish()
+	}
+	r.store.shed()
+}
+
+// shed lets a few swollen columns drop the blocks that are on disk by now.
+func (s *Store) shed() {
+	budget := 64
+	for column := range s.swollen {
+		if s.appender.writer.Shed(column) {
+			delete(s.swollen, column)
+		}
+		if budget--; budget == 0 {
+			return
+		}
+	}
+}
+
+// Save implements machine.Range.
+func (r *Range) Save(state []byte, done func(error)) {
+	j := newJob(done)
+	r.sealRows(j)
+	r.capture(j, state)
+	r.store.writer.add(j)
+}
+
+// Split implements machine.Range.
+func (r *Range) Split(parts []machine.Part, done func(error)) []machine.Range {
+	s, j := r.store, newJob(done)
+	missing := r.retire(j)
+	ranges, rest := make([]machine.Range, len(parts)), r.groups
+	for i, part := range parts {
+		var groups index
+		groups, rest = rest.cut(part.Span.End, &s.appender.writer)
+		child := s.newRange(part.ID, part.Span, r.header, groups)
+		child.inherit(r)
+		child.pebbleBytes.Store(r.pebbleBytes.Load() * int64(len(groups)) / int64(max(1, len(r.groups))))
+		child.history.begin(j, missing, r.history.Complete())
+		child.capture(j, part.State)
+		ranges[i] = child
+	}
+	s.writer.add(j)
+	return ranges
+}
+
+// Merge implements machine.Range.
+func (r *Range) Merge(neighbour machine.Range, part machine.Part, done func(error)) machine.Range {
+	s, j, right := r.store, newJob(done), neighbour.(*Range)
+	missing := slices.Concat(r.retire(j), right.retire(j))
+	merged := s.newRange(part.ID, part.Span, header{
+		appends: max(r.appends, right.appends),
+		oldest:  max(r.oldest, right.oldest),
+		shelves: union(r.shelves, right.shelves...),
+		tables:  union(r.tables, right.tables...),
+	}, slices.Concat(r.groups, right.groups))
+	merged.inherit(r)
+	merged.inherit(right)
+	merged.dropped = r.dropped
+	for _, table := range union(r.dropped, right.dropped...) {
+		if slices.Contains(merged.tables, table) {
+			merged.dropTable(table)
+		}
+		merged.dropped = union(merged.dropped, table)
+	}
+	merged.publish()
+	merged.pebbleBytes.Store(r.pebbleBytes.Load() + right.pebbleBytes.Load())
+	merged.history.begin(j, missing, r.history.Complete() && right.history.Complete())
+	merged.capture(j, part.State)
+	s.writer.add(j)
+	return merged
+}
+
+// Drop implements machine.Range.
+func (r *Range) Drop(done func(error)) {
+	j := newJob(done)
+	r.discard(j)
+	j.sweep(func() error { return r.store.deleteRuns([]byte{kindBlock}, blockPrefixLength, r.span) })
+	r.store.writer.add(j)
+}
+
+// retire ends the range's life, and has j remove its record. It returns the history
+// that the range lacks.
+func (r *Range) retire(j *job) []gap {
+	r.store.pins.retire(r)
+	r.sealRows(j)
+	j.removed = append(j.removed, r.id)
+	return r.history.end(j)
+}
+
+// discard retires the range, and has j delete its rows.
+func (r *Range) discard(j *job) {
+	r.rows = rows.Changes{}
+	r.retire(j)
+	r.store.pins.revoke(r.span)
+	for _, s := range r.shelves {
+		j.sweep(func() error { return r.store.deleteRows(s, r.span) })
+	}
+}
+
+// inherit takes from a retired range what the disk may not have yet.
+func (r *Range) inherit(from *Range) {
+	r.rows.Inherit(&from.rows)
+	r.intents.inherit(&from.intents, r.span)
+	r.unswept = r.unswept || from.unswept
+	used := r.shelves[:1]
+	for _, e := range r.groups {
+		used = union(used, e.shelf)
+	}
+	r.shelves = used
+	r.publish()
+}
+
+// dropTable forgets a table. The next save deletes it from the disk.
+func (r *Range) dropTable(table catalog.TableID) {
+	r.dropped = union(r.dropped, table)
+	r.tables = slices.DeleteFunc(slices.Clone(r.tables), func(other catalog.TableID) bool { return other == table })
+	r.intents.dropTable(table)
+	r.unswept, r.memoryChange = true, r.store.nextChange()
+	r.publish()
+	r.store.pins.revoke(r.span)
+	for _, e := range r.groups {
+		e.dropTable(table)
+	}
+}
+
+// Tables lists the tables that the range may hold data of.
+func (r *Range) Tables() []catalog.TableID {
+	return slices.DeleteFunc(slices.Clone(r.published.Load().tables), func(t catalog.TableID) bool { return t == requestTable })
+}
+
+// Size is how large and how busy a range is.
+type Size struct {
+	Sensors int64
+	// Bytes estimates the range's share of the disk.
+	Bytes int64
+	// ApplyTime is the time spent in Apply since the range began on this node.
+	ApplyTime time.Duration
+}
+
+// Size measures the range, in a few nanoseconds for every hundred devices.
+func (r *Range) Size() Size {
+	size := Size{Bytes: r.pebbleBytes.Load(), ApplyTime: time.Duration(r.applyNanos.Load())}
+	for _, e := range r.published.Load().groups {
+		size.Sensors += e.sensors.Load()
+		size.Bytes += e.bytes.Load()
+	}
+	return size
+}
+
+// Run is some neighbouring devices of one line.
+type Run struct {
+	// Start is the first device.
+	Start   keys.Key
+	Devices int
+	// Sensors is at least Devices, so that devices with only rows have some weight.
+	Sensors int64
+}
+
+// Outline returns the range's devices as runs, in key order.
+func (r *Range) Outline() []Run {
+	groups := r.published.Load().groups
+	runs := make([]Run, len(groups))
+	for i, e := range groups {
+		names := e.layout.Load().names
+		runs[i] = Run{e.line.device(names[0]), len(names), max(e.sensors.Load(), int64(len(names)))}
+	}
+	return runs
+}
+
+// noStamp is above every stamp.
+const noStamp = topology.Stamp(math.MaxUint64)

@@ -1,0 +1,188 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"runtime"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+
+	"shoal/internal/keys"
+	"shoal/internal/machine"
+	"shoal/internal/storage/rows"
+	"shoal/internal/topology"
+	"shoal/internal/wire"
+)
+
+// savedRange is a range's record, with its checkpoint once that is loaded.
+type savedRange struct {
+	machine.Part
+	file uint64
+	header
+	groups index
+}
+
+// Recover implements machine.Store.
+func (s *Store) Recover() ([]machine.Recovered, error) {
+	recovered, err := s.recover()
+	if err != nil {
+		return nil, fmt.Errorf("recover storage in %s: %w", s.options.Dir, classify(err))
+	}
+	return recovered, nil
+}
+
+func (s *Store) recover() ([]machine.Recovered, error) {
+	saved, err := s.readRecords()
+	if err != nil {
+		return nil, err
+	}
+	var loading errgroup.Group
+	loading.SetLimit(runtime.GOMAXPROCS(0))
+	for _, record := range saved {
+		loading.Go(func() (err error) {
+			if record.file != 0 {
+				record.groups, err = s.readCheckpoint(s.checkpointPath(record.file))
+			}
+			return err
+		})
+	}
+	if err := errors.Join(loading.Wait(), s.deleteOrphans(saved)); err != nil {
+		return nil, err
+	}
+	recovered := make([]machine.Recovered, len(saved))
+	for i, record := range saved {
+		r, err := s.revive(record)
+		if err != nil {
+			return nil, err
+		}
+		recovered[i] = machine.Recovered{Part: record.Part, Data: r}
+	}
+	return recovered, nil
+}
+
+// readRecords returns the ranges' records, in the order of their spans.
+func (s *Store) readRecords() (saved []*savedRange, err error) {
+	err = s.each([]byte{kindRange}, []byte{kindRange + 1}, func(key, value []byte) error {
+		in := wire.NewReader(value)
+		id := topology.RangeID(binary.BigEndian.Uint64(key[1:]))
+		record := &savedRange{Part: machine.Part{ID: id, Span: readSpan(&in), State: slices.Clone(in.Bytes())}}
+		if record.file, record.header = in.Uint(), readHeader(&in); len(record.shelves) == 0 {
+			return wire.ErrMalformed
+		}
+		s.lastID.Store(max(s.lastID.Load(), record.file, uint64(slices.Max(record.shelves))))
+		saved = append(saved, record)
+		return in.Err()
+	})
+	slices.SortFunc(saved, func(a, b *savedRange) int { return strings.Compare(string(a.Span.Start), string(b.Span.Start)) })
+	return saved, err
+}
+
+func (s *Store) readCheckpoint(path string) (index, error) {
+	groups, err := s.decodeCheckpoint(path)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w: it is missing or cut short", ErrDamaged)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("checkpoint %s: %w", path, err)
+	}
+	return groups, nil
+}
+
+func (s *Store) decodeCheckpoint(path string) (index, error) {
+	file, err := s.options.FS.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	var decoder imageDecoder
+	for chunk := make([]byte, chunkHeaderLength); ; {
+		if _, err := io.ReadFull(file, chunk[:chunkHeaderLength]); err != nil {
+			return nil, err
+		}
+		length := chunkLength(chunk)
+		if length < chunkHeaderLength || int64(length) > info.Size() {
+			return nil, wire.ErrMalformed
+		}
+		chunk = slices.Grow(chunk[:chunkHeaderLength], length)[:length]
+		if _, err := io.ReadFull(file, chunk[chunkHeaderLength:]); err != nil {
+			return nil, err
+		}
+		in, err := openChunk(chunk)
+		for err == nil && in.Len() > 0 {
+			kind := in.Byte()
+			if kind == recordEnd {
+				return decoder.finish(), nil
+			}
+			decoder.readRecord(kind, &in)
+		}
+		if err = errors.Join(err, in.Err()); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// revive makes a range from its record.
+func (s *Store) revive(record *savedRange) (*Range, error) {
+	r := s.newRange(record.ID, record.Span, record.header, record.groups)
+	s.writer.checkpoints[r.id] = checkpoint{record.file, r.memoryChange}
+	if err := errors.Join(s.deleteTables(r.header, r.span), r.history.load(), r.measure(r.shelves)); err != nil {
+		return nil, err
+	}
+	err := s.eachUnsettled(r.shelves, r.span, func(key, encoded []byte) error {
+		var chain rows.Chain
+		err := chain.Decode(encoded)
+		if chain.Locked {
+			r.intents.add(chain.Request, chain.Intent.Stamp, parseRowKey(key))
+		}
+		return err
+	})
+	r.publish()
+	return r, err
+}
+
+// deleteOrphans deletes the files, rows and blocks that belong to no range: those of
+// unfinished saves and snapshots, and those that a crash kept from being swept.
+func (s *Store) deleteOrphans(saved []*savedRange) error {
+	files := s.options.FS
+	names, err := files.List(s.checkpointDir())
+	for _, name := range names {
+		path := files.PathJoin(s.checkpointDir(), name)
+		if !slices.ContainsFunc(saved, func(r *savedRange) bool { return path == s.checkpointPath(r.file) }) {
+			err = errors.Join(err, files.Remove(path))
+		}
+	}
+	for _, span := range uncovered(saved, func(*savedRange) bool { return true }) {
+		err = errors.Join(err, s.deleteRuns([]byte{kindBlock}, blockPrefixLength, span))
+	}
+	for _, kind := range []byte{kindRow, kindUnsettled} {
+		err = errors.Join(err, s.eachPrefix([]byte{kind}, shelfPrefixLength, func(_ *pebble.Iterator, prefix []byte) (err error) {
+			found := shelf(binary.BigEndian.Uint64(prefix[1:]))
+			for _, span := range uncovered(saved, func(r *savedRange) bool { return slices.Contains(r.shelves, found) }) {
+				err = errors.Join(err, s.deleteRuns(prefix, rowPrefixLength, span))
+			}
+			return err
+		}))
+	}
+	return err
+}
+
+// uncovered returns the spans that lie outside all the ranges that count.
+func uncovered(saved []*savedRange, counts func(*savedRange) bool) (spans []keys.Span) {
+	start := keys.Min
+	for _, r := range saved {
+		if counts(r) {
+			spans, start = append(spans, keys.Span{Start: start, End: r.Span.Start}), r.Span.End
+		}
+	}
+	return slices.DeleteFunc(append(spans, keys.Span{Start: start, End: keys.Max}), keys.Span.Empty)
+}

@@ -1,0 +1,131 @@
+package rows
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"shoal/internal/catalog"
+	"shoal/internal/topology"
+)
+
+// Cache keeps the newest Table of each row table for one group of devices. Readers
+// fill it, and the writer tells it of changes. Any goroutine may call it. The zero
+// Cache is empty.
+type Cache struct {
+	tables atomic.Pointer[[]*Table]
+	used   atomic.Bool
+
+	// mu is taken after Budget.mu.
+	mu sync.Mutex
+	// change is the number of the group's latest change.
+	change uint64
+	// large lists the tables that were found too large to keep.
+	large []catalog.TableID
+
+	// charged is what the Budget counts for the cache. Budget.mu guards it.
+	charged int
+}
+
+func (c *Cache) all() []*Table {
+	if tables := c.tables.Load(); tables != nil {
+		return *tables
+	}
+	return nil
+}
+
+// Get returns the table as it is at a stamp while the group has that many devices,
+// or nil.
+func (c *Cache) Get(id catalog.TableID, stamp topology.Stamp, devices int) *Table {
+	for _, t := range c.all() {
+		if t.id == id && t.from <= stamp && uint64(stamp) < t.until.Load() && len(t.starts) == devices+1 {
+			if !c.used.Load() {
+				c.used.Store(true)
+			}
+			return t
+		}
+	}
+	return nil
+}
+
+// Changed notes that a table is different from a stamp on. Change numbers rise. It
+// must be called before readers can see the change.
+func (c *Cache) Changed(id catalog.TableID, stamp topology.Stamp, change uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.change = change
+	for _, t := range c.all() {
+		if t.id == id {
+			t.endAt(stamp)
+		}
+	}
+}
+
+// Large reports what SetLarge last noted.
+func (c *Cache) Large(id catalog.TableID) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Contains(c.large, id)
+}
+
+// SetLarge notes whether a table is too large to keep.
+func (c *Cache) SetLarge(id catalog.TableID, large bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.large = slices.DeleteFunc(c.large, func(other catalog.TableID) bool { return other == id }); large {
+		c.large = append(c.large, id)
+	}
+}
+
+// put keeps t, unless the group changed after it was read or a newer one is kept. It
+// returns the size of all that is kept.
+func (c *Cache) put(t *Table, change uint64) (bytes int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	tables := c.all()
+	newer := func(kept *Table) bool { return kept.id == t.id && kept.until.Load() > t.until.Load() }
+	if c.change <= change && !slices.ContainsFunc(tables, newer) {
+		tables = append(slices.DeleteFunc(slices.Clone(tables), func(kept *Table) bool { return kept.id == t.id }), t)
+		c.tables.Store(&tables)
+	}
+	for _, kept := range tables {
+		bytes += kept.bytes
+	}
+	return bytes
+}
+
+// Budget bounds the memory of many caches. Any goroutine may call it.
+type Budget struct {
+	// LimitBytes must not change once the budget is in use.
+	LimitBytes int
+
+	mu        sync.Mutex
+	usedBytes int
+	// queue holds the caches that are charged. They are emptied from its front, but
+	// one that was used since its last turn goes to the back.
+	queue []*Cache
+}
+
+// Put offers c a table that was built from the changes up to the given number.
+func (b *Budget) Put(c *Cache, t *Table, change uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	bytes := c.put(t, change)
+	if c.charged == 0 && bytes > 0 {
+		b.queue = append(b.queue, c)
+	}
+	b.usedBytes += bytes - c.charged
+	c.charged = bytes
+	for spared := 0; b.usedBytes > b.LimitBytes; {
+		oldest := b.queue[0]
+		b.queue[0], b.queue = nil, b.queue[1:]
+		if oldest.used.Swap(false) && spared < len(b.queue) {
+			b.queue = append(b.queue, oldest)
+			spared++
+			continue
+		}
+		oldest.tables.Store(nil)
+		b.usedBytes -= oldest.charged
+		oldest.charged = 0
+	}
+}

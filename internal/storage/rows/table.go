@@ -1,0 +1,165 @@
+package rows
+
+import (
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"shoal/internal/catalog"
+	"shoal/internal/scan"
+	"shoal/internal/storage/command"
+	"shoal/internal/topology"
+	"shoal/internal/types"
+	"shoal/internal/wire"
+)
+
+// Table is the rows of some devices at one stamp, in columns. Once built, any
+// goroutine may read it.
+type Table struct {
+	scan.Rows
+	// Intents lists those stamped at or below the table's stamp that it leaves out.
+	Intents []Intent
+
+	id catalog.TableID
+	// starts[d] is the position of the first row of device d or later.
+	starts []int32
+	bytes  int
+	// The same rows show at every stamp from from up to, and not including, until.
+	from  topology.Stamp
+	until atomic.Uint64
+}
+
+// Intent is an undecided change to one of a device's rows.
+type Intent struct {
+	Device  int32
+	Request command.Request
+}
+
+// Slice returns the rows of the devices from first up to end, numbered from first. It
+// reuses the lists in scratch.
+func (t *Table) Slice(first, end int, scratch *scan.Rows) scan.Rows {
+	from, to := int(t.starts[first]), int(t.starts[end])
+	if first == 0 && to == len(t.Device) {
+		return t.Rows
+	}
+	scratch.Device, scratch.Columns, scratch.Width = scratch.Device[:0], scratch.Columns[:0], nil
+	for _, device := range t.Device[from:to] {
+		scratch.Device = append(scratch.Device, device-int32(first))
+	}
+	for i := range t.Columns {
+		scratch.Columns = append(scratch.Columns, t.Columns[i].Slice(from, to))
+	}
+	if t.Width != nil {
+		scratch.Width = t.Width[from:to]
+	}
+	return *scratch
+}
+
+// Builder makes one Table from chains in key order. It belongs to one goroutine.
+type Builder struct {
+	table   *Table
+	stamp   topology.Stamp
+	known   map[command.RequestID]command.Decision
+	chain   Chain
+	row     []types.Value
+	strings map[string]string
+}
+
+// NewBuilder starts a table at a stamp. Intents of the known requests count as
+// decided. A table that is to be cached must have none known.
+func NewBuilder(id catalog.TableID, stamp topology.Stamp, known map[command.RequestID]command.Decision) *Builder {
+	b := &Builder{table: &Table{id: id}, stamp: stamp, known: known, strings: map[string]string{}}
+	b.table.until.Store(math.MaxUint64)
+	return b
+}
+
+// Bytes returns about how much memory the table holds so far.
+func (b *Builder) Bytes() int { return b.table.bytes }
+
+// Add adds the row that a chain shows, if any.
+func (b *Builder) Add(device int32, chain []byte) error {
+	c := &b.chain
+	if err := c.Decode(chain); err != nil {
+		return err
+	}
+	if c.Locked {
+		b.noteChange(c.Intent.Stamp)
+		if decision, ok := b.known[c.Request.ID]; ok {
+			c.Resolve(decision)
+		} else if c.Intent.Stamp <= b.stamp {
+			b.table.Intents = append(b.table.Intents, Intent{device, c.Request})
+		}
+	}
+	for _, v := range c.Versions {
+		b.noteChange(v.Stamp)
+	}
+	encoded := c.At(b.stamp)
+	if encoded == nil {
+		return nil
+	}
+	in := wire.NewReader(encoded)
+	b.row = types.ReadRow(&in, b.row[:0])
+	b.addRow(device)
+	return in.Err()
+}
+
+func (b *Builder) noteChange(stamp topology.Stamp) {
+	if stamp <= b.stamp {
+		b.table.from = max(b.table.from, stamp)
+	} else {
+		b.table.endAt(stamp)
+	}
+}
+
+func (t *Table) endAt(stamp topology.Stamp) { t.until.Store(min(t.until.Load(), uint64(stamp))) }
+
+func (b *Builder) addRow(device int32) {
+	const cellBytes = 16
+	t := b.table
+	for len(t.Columns) < len(b.row) {
+		var added types.Vector
+		added.Resize(types.KindNull, len(t.Device))
+		t.Columns = append(t.Columns, added)
+	}
+	for i := range t.Columns {
+		var value types.Value
+		if i < len(b.row) {
+			value = b.intern(b.row[i])
+		}
+		t.Columns[i].Append(value)
+	}
+	t.Device, t.Width = append(t.Device, device), append(t.Width, uint16(len(b.row)))
+	t.bytes += cellBytes * len(t.Columns)
+}
+
+// intern makes equal strings share memory, so that they also compare quickly.
+func (b *Builder) intern(value types.Value) types.Value {
+	if value.Kind() == types.KindText {
+		if shared, ok := b.strings[value.Text()]; ok {
+			return types.NewText(shared)
+		}
+		b.strings[value.Text()] = value.Text()
+	}
+	if value.Kind() >= types.KindText {
+		b.table.bytes += value.Footprint()
+	}
+	return value
+}
+
+// Finish returns the table of a run of that many devices.
+func (b *Builder) Finish(devices int) *Table {
+	const overheadBytes = 512
+	t := b.table
+	if !slices.ContainsFunc(t.Width, func(width uint16) bool { return int(width) != len(t.Columns) }) {
+		t.Width = nil
+	}
+	t.starts = make([]int32, devices+1)
+	for _, device := range t.Device {
+		t.starts[device+1]++
+	}
+	for device := range devices {
+		t.starts[device+1] += t.starts[device]
+	}
+	t.bytes += overheadBytes + 4*devices
+	return t
+}

@@ -1,0 +1,248 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/catalog"
+	"shoal/internal/keys"
+	"shoal/internal/storage/rows"
+	"shoal/internal/storage/series"
+	"shoal/internal/topology"
+	"shoal/internal/wire"
+)
+
+// image is a range's memory at one moment. It shares everything with the range, and
+// any goroutine may read it.
+type image struct {
+	id    topology.RangeID
+	span  keys.Span
+	state []byte
+	header
+	// change is the same for images of a range whose checkpoints would be.
+	change uint64
+	groups []groupImage
+	// columns holds those of each group in turn, in the order of its layout.
+	columns []series.Snapshot
+}
+
+type groupImage struct {
+	indexEntry
+	layout *layout
+}
+
+// checkpoint is a range's checkpoint file, or 0 if it has no devices.
+type checkpoint struct {
+	file   uint64
+	change uint64
+}
+
+func (r *Range) image(state []byte) *image {
+	m := &image{id: r.id, span: r.span, state: bytes.Clone(state), header: r.header, change: r.memoryChange}
+	m.groups = make([]groupImage, len(r.groups))
+	for i, e := range r.groups {
+		l := e.current()
+		m.groups[i] = groupImage{e, l}
+		for _, t := range l.tables {
+			for _, column := range t.columns {
+				m.columns = append(m.columns, column.Snapshot())
+			}
+		}
+	}
+	return m
+}
+
+// sealRows has j write the rows that changed since the last save.
+func (r *Range) sealRows(j *job) {
+	layer, horizon := r.rows.Seal(j.written), r.horizon
+	j.fills = append(j.fills, func(batch *pebble.Batch) error {
+		return layer.Each(func(key string, chain []byte) error {
+			_, err := storeChain(batch, []byte(key), chain, horizon)
+			return err
+		})
+	})
+	r.rows.Trim()
+	r.publish()
+}
+
+// capture has j save the range as it is now, and then tidy up after it.
+func (r *Range) capture(j *job, state []byte) {
+	s, m, horizon := r.store, r.image(state), r.horizon
+	j.saved = append(j.saved, m)
+	if r.unswept {
+		r.unswept = false
+		j.sweep(func() error { return s.deleteTables(m.header, m.span) })
+	}
+	span, shelves := m.span, m.shelves
+	j.after = append(j.after, func() error { return errors.Join(s.pruneRows(shelves, span, horizon), r.measure(shelves)) })
+}
+
+// storeChain adds a pruned chain to a batch. A chain that will need pruning or resolving
+// later gets a marker, so that it is found without a scan of all rows.
+func storeChain(batch *pebble.Batch, key, encoded []byte, horizon topology.Stamp) (*rows.Chain, error) {
+	var chain rows.Chain
+	if err := chain.Decode(encoded); err != nil {
+		return nil, err
+	}
+	if chain.Prune(horizon); chain.Empty() {
+		remove(batch, key)
+	} else {
+		set(batch, key, chain.Append(nil))
+	}
+	if !chain.Settled() {
+		set(batch, withKind(kindUnsettled, key), nil)
+	}
+	return &chain, nil
+}
+
+// eachUnsettled visits the rows of a span that have a marker. A row's chain may be empty.
+func (s *Store) eachUnsettled(shelves []shelf, span keys.Span, visit func(key, chain []byte) error) error {
+	for _, shelf := range shelves {
+		err := s.eachRun(shelfPrefix(kindUnsettled, shelf), rowPrefixLength, span, func(_ *pebble.Iterator, from, end []byte) error {
+			return s.each(from, end, func(marker, _ []byte) error {
+				key := withKind(kindRow, marker)
+				chain, err := s.get(key)
+				if err != nil {
+					return err
+				}
+				return visit(key, chain)
+			})
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// pruneRows drops the versions on disk that no reader at or above horizon can see.
+func (s *Store) pruneRows(shelves []shelf, span keys.Span, horizon topology.Stamp) error {
+	batch := s.db.NewBatch()
+	err := s.eachUnsettled(shelves, span, func(key, encoded []byte) error {
+		chain, err := storeChain(batch, key, encoded, horizon)
+		if err == nil && chain.Settled() {
+			remove(batch, withKind(kindUnsettled, key))
+		}
+		if err == nil && batch.Len() > chunkBytes {
+			err, batch = commit(batch, pebble.NoSync), s.db.NewBatch()
+		}
+		return err
+	})
+	return errors.Join(err, commit(batch, pebble.NoSync))
+}
+
+// measure estimates the range's share of Pebble.
+func (r *Range) measure(shelves []shelf) error {
+	s, total := r.store, uint64(0)
+	add := func(_ *pebble.Iterator, from, end []byte) error {
+		size, err := s.db.EstimateDiskUsage(from, end)
+		total += size
+		return err
+	}
+	err := s.eachRun([]byte{kindBlock}, blockPrefixLength, r.span, add)
+	for _, shelf := range shelves {
+		err = errors.Join(err, s.eachRun(shelfPrefix(kindRow, shelf), rowPrefixLength, r.span, add))
+	}
+	r.pebbleBytes.Store(int64(total))
+	return err
+}
+
+// deleteRuns deletes a span's keys under the prefixes of one length that start with stem.
+func (s *Store) deleteRuns(stem []byte, length int, span keys.Span) error {
+	batch := s.db.NewBatch()
+	err := s.eachRun(stem, length, span, func(_ *pebble.Iterator, from, end []byte) error {
+		return batch.DeleteRange(from, end, nil)
+	})
+	return errors.Join(err, commit(batch, pebble.NoSync))
+}
+
+func (s *Store) deleteRows(from shelf, span keys.Span) error {
+	return errors.Join(
+		s.deleteRuns(shelfPrefix(kindRow, from), rowPrefixLength, span),
+		s.deleteRuns(shelfPrefix(kindUnsettled, from), rowPrefixLength, span))
+}
+
+// deleteTables deletes a range's data of its dropped tables.
+func (s *Store) deleteTables(h header, span keys.Span) (err error) {
+	for _, table := range h.dropped {
+		err = errors.Join(err, s.deleteRuns(appendTablePrefix(nil, table), blockPrefixLength, span))
+		for _, shelf := range h.shelves {
+			prefix := rowPrefix(shelf, table)
+			err = errors.Join(err,
+				s.deleteRuns(prefix, rowPrefixLength, span),
+				s.deleteRuns(withKind(kindUnsettled, prefix), rowPrefixLength, span))
+		}
+	}
+	return err
+}
+
+func (s *Store) checkpointDir() string { return s.options.FS.PathJoin(s.options.Dir, "recent") }
+
+func (s *Store) checkpointPath(file uint64) string {
+	return s.options.FS.PathJoin(s.checkpointDir(), fmt.Sprintf("%016x", file))
+}
+
+// writeCheckpoint writes an image's groups to a new file, and syncs it.
+func (w *writer) writeCheckpoint(m *image) (checkpoint, error) {
+	if len(m.groups) == 0 {
+		return checkpoint{change: m.change}, nil
+	}
+	number := w.store.lastID.Add(1)
+	file, err := w.store.options.FS.Create(w.store.checkpointPath(number), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return checkpoint{}, err
+	}
+	// Writing back as it goes keeps the last sync short, and with it those of the Raft log.
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: chunkBytes})
+	for encoder, more := (imageEncoder{image: m}), true; more && err == nil; {
+		if w.buffer, more = encoder.appendRecords(startChunk(w.buffer)); !more {
+			w.buffer = append(w.buffer, recordEnd)
+		}
+		_, err = file.Write(finishChunk(w.buffer))
+	}
+	return checkpoint{number, m.change}, errors.Join(err, file.Sync(), file.Close())
+}
+
+func (m *image) appendRecord(dst []byte, file uint64) []byte {
+	return m.header.append(wire.AppendUint(wire.AppendBytes(appendSpan(dst, m.span), m.state), file))
+}
+
+func (h *header) append(dst []byte) []byte {
+	dst = wire.AppendUint(wire.AppendUint(dst, h.appends), h.oldest)
+	return appendList(appendList(appendList(dst, h.shelves), h.tables), h.dropped)
+}
+
+func readHeader(in *wire.Reader) header {
+	return header{
+		appends: in.Uint(), oldest: topology.Stamp(in.Uint()),
+		shelves: readList[shelf](in), tables: readList[catalog.TableID](in), dropped: readList[catalog.TableID](in),
+	}
+}
+
+func appendList[T ~uint32 | ~uint64](dst []byte, list []T) []byte {
+	dst = wire.AppendUint(dst, len(list))
+	for _, item := range list {
+		dst = wire.AppendUint(dst, item)
+	}
+	return dst
+}
+
+func readList[T ~uint32 | ~uint64](in *wire.Reader) []T {
+	list := make([]T, in.Count())
+	for i := range list {
+		list[i] = T(in.Uint())
+	}
+	return list
+}
+
+func appendSpan(dst []byte, span keys.Span) []byte {
+	return wire.AppendBytes(wire.AppendBytes(dst, span.Start), span.End)
+}
+
+func readSpan(in *wire.Reader) keys.Span {
+	return keys.Span{Start: keys.Key(in.Text()), End: keys.Key(in.Text())}
+}

@@ -1,0 +1,206 @@
+// Package series keeps the recent readings of one sensor name for a group of
+// neighbouring devices.
+//
+// A Column is a short log, in stamp order, in front of an immutable tile of
+// compressed blocks. When the log fills, the writer folds both into a new tile, and
+// hands the blocks that have grown old to an Archive. Where a sensor's blocks end
+// depends only on its readings, never on when folds happen, so all replicas archive
+// the same blocks and replaying the Raft log archives them again harmlessly.
+//
+// One goroutine writes to a Column. Any number read it without locks: they load one
+// pointer and one length, and all that those cover never changes.
+package series
+
+import (
+	"math"
+	"sync/atomic"
+
+	"shoal/internal/scan"
+	"shoal/internal/storage/block"
+	"shoal/internal/topology"
+)
+
+// Slot numbers a device within a column. It is below scan.MaxBatchDevices.
+type Slot = uint8
+
+const (
+	slots = scan.MaxBatchDevices
+	// never is below the time of every reading.
+	never = math.MinInt64
+)
+
+// Column is the recent readings of one sensor name. Its methods are for the writer,
+// except Snapshot.
+type Column struct {
+	shared atomic.Pointer[version]
+	// log extends the shared version's. It may have outgrown that one's memory.
+	log log
+	// newest holds the time of each slot's newest reading.
+	newest  []int64
+	sensors int
+	// phase staggers block ends and folds between columns.
+	phase uint8
+}
+
+// version is a tile with the log that follows it.
+type version struct {
+	tile
+	// log has its full capacity, of which length entries are filled.
+	log    log
+	length atomic.Int32
+}
+
+// tile holds every slot's blocks, side by side.
+type tile struct {
+	// blocks[starts[s]:starts[s+1]] are slot s's, oldest first. Only the last of them
+	// can still grow.
+	starts   []uint32
+	blocks   []block.Header
+	payloads []byte
+	// archived holds, for each slot, the newest time that went to the archive.
+	archived []int64
+	// leaving is set once the archive has written the blocks at or below archived.
+	// The tile keeps those until then. It is nil if there are none.
+	leaving *atomic.Bool
+	// marks say which of the tile's readings are too new for some reader.
+	marks []marks
+}
+
+type point struct {
+	time  int64
+	value float64
+}
+
+// log is readings in the order of their stamps.
+type log struct {
+	slots  []Slot
+	points []point
+	stamps []topology.Stamp
+}
+
+func (l log) prefix(n int) log { return log{l.slots[:n], l.points[:n], l.stamps[:n]} }
+
+func (l *log) add(slot Slot, p point, stamp topology.Stamp) {
+	l.slots, l.points, l.stamps = append(l.slots, slot), append(l.points, p), append(l.stamps, stamp)
+}
+
+func (t *tile) blocksOf(slot Slot) []block.Header {
+	if int(slot) >= len(t.archived) {
+		return nil
+	}
+	return t.blocks[t.starts[slot]:t.starts[slot+1]]
+}
+
+func (t *tile) archivedOf(slot Slot) int64 {
+	if int(slot) >= len(t.archived) {
+		return never
+	}
+	return t.archived[slot]
+}
+
+func (t *tile) block(h *block.Header) block.Block {
+	return block.Block{Header: h, Payload: t.payloads[h.Offset : h.Offset+uint32(h.Size)]}
+}
+
+// NewColumn returns an empty column. Its phase must be the same on every replica.
+func NewColumn(phase uint8) *Column {
+	c := &Column{phase: phase}
+	c.shared.Store(&version{})
+	return c
+}
+
+// restore makes a column from a tile and the log that follows it.
+func restore(phase uint8, t tile, tail log) *Column {
+	c := &Column{phase: phase}
+	for slot := range Slot(len(t.archived)) {
+		if blocks := t.blocksOf(slot); len(blocks) > 0 {
+			c.advance(slot, blocks[len(blocks)-1].Last)
+		}
+	}
+	for i, slot := range tail.slots {
+		c.advance(slot, tail.points[i].time)
+	}
+	c.install(t, tail)
+	return c
+}
+
+// advance makes time the slot's newest, and reports whether it was newer.
+func (c *Column) advance(slot Slot, time int64) bool {
+	for int(slot) >= len(c.newest) {
+		c.newest = append(c.newest, never)
+	}
+	newest := c.newest[slot]
+	if time <= newest {
+		return false
+	}
+	if newest == never {
+		c.sensors++
+	}
+	c.newest[slot] = time
+	return true
+}
+
+// Append adds a reading if it is newer than the slot's newest, and reports whether it
+// did. Readers do not see it before Writer.Publish.
+func (c *Column) Append(slot Slot, time int64, value float64, stamp topology.Stamp) bool {
+	if !c.advance(slot, time) {
+		return false
+	}
+	c.log.add(slot, point{time, value}, stamp)
+	return true
+}
+
+// Sensors returns how many slots have readings.
+func (c *Column) Sensors() int { return c.sensors }
+
+// install shares a tile, with a new log that starts with tail.
+func (c *Column) install(t tile, tail log) {
+	// A longer log makes folds rarer and reads slower.
+	const perSensor, tileShare = 7, 32
+	held := 0
+	for slot := range Slot(len(t.archived)) {
+		for _, h := range t.blocksOf(slot) {
+			if h.Last > t.archived[slot] {
+				held += int(h.Count)
+			}
+		}
+	}
+	capacity := max(perSensor*c.sensors, held/tileShare)
+	capacity = max(capacity*(192+int(c.phase)/2)/256, len(tail.slots))
+	v := &version{tile: t, log: log{make([]Slot, capacity), make([]point, capacity), make([]topology.Stamp, capacity)}}
+	copy(v.log.slots, tail.slots)
+	copy(v.log.points, tail.points)
+	copy(v.log.stamps, tail.stamps)
+	v.length.Store(int32(len(tail.slots)))
+	c.log = v.log.prefix(len(tail.slots))
+	c.shared.Store(v)
+}
+
+// Snapshot is a column's published readings at one moment.
+type Snapshot struct {
+	*version
+	filled int
+}
+
+// Snapshot returns what has been published. Any goroutine may call it.
+func (c *Column) Snapshot() Snapshot {
+	v := c.shared.Load()
+	return Snapshot{v, int(v.length.Load())}
+}
+
+// Bytes returns about how much of the disk a snapshot of the column takes.
+func (c *Column) Bytes() int {
+	const headerBytes, entryBytes = 24, 13
+	v := c.shared.Load()
+	return len(v.payloads) + len(v.blocks)*headerBytes + len(c.log.slots)*entryBytes
+}
+
+// HasArchive reports whether any of the column's readings went to the archive.
+func (s Snapshot) HasArchive() bool {
+	for _, time := range s.archived {
+		if time != never {
+			return true
+		}
+	}
+	return false
+}

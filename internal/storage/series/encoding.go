@@ -1,0 +1,83 @@
+package series
+
+import (
+	"bytes"
+
+	"shoal/internal/storage/block"
+	"shoal/internal/topology"
+	"shoal/internal/wire"
+)
+
+// Append appends the snapshot's stored form, for readers at or above oldest. It
+// leaves out the blocks that went to the archive.
+func (s Snapshot) Append(dst []byte, oldest topology.Stamp) []byte {
+	var time int64
+	appendTime := func(next int64) {
+		dst, time = wire.AppendInt(dst, next-time), next
+	}
+	dst = wire.AppendUint(dst, len(s.archived))
+	for slot := range Slot(len(s.archived)) {
+		blocks := s.staying(slot)
+		if dst = wire.AppendBool(dst, s.archived[slot] != never); s.archived[slot] != never {
+			appendTime(s.archived[slot])
+		}
+		dst = wire.AppendUint(dst, len(blocks))
+		for i := range blocks {
+			appendTime(blocks[i].Last)
+			dst = s.block(&blocks[i]).Append(dst)
+		}
+	}
+	needed := after(s.marks, oldest)
+	dst = wire.AppendUint(dst, len(needed))
+	for _, fold := range needed {
+		dst = wire.AppendBytes(wire.AppendUint(dst, fold.newest), fold.encoded)
+	}
+	dst = wire.AppendUint(dst, s.filled)
+	var stamp topology.Stamp
+	for i, p := range s.log.points[:s.filled] {
+		appendTime(p.time)
+		dst = wire.AppendUint(append(wire.AppendFloat(dst, p.value), s.log.slots[i]), s.log.stamps[i]-stamp)
+		stamp = s.log.stamps[i]
+	}
+	return dst
+}
+
+// Read makes a column from what Snapshot.Append wrote. It returns nil if in fails.
+func (w *Writer) Read(in *wire.Reader, phase uint8) *Column {
+	var time int64
+	readTime := func() int64 {
+		time += in.Int()
+		return time
+	}
+	w.next.reset()
+	var h block.Header
+	for range in.Count() {
+		archived := int64(never)
+		if in.Bool() {
+			archived = readTime()
+		}
+		for range in.Count() {
+			w.next.add(block.Read(in, readTime(), &h))
+		}
+		w.next.endSlot(archived)
+	}
+	var stamps []marks
+	for range in.Count() {
+		stamps = append(stamps, marks{topology.Stamp(in.Uint()), bytes.Clone(in.Bytes())})
+	}
+	count := in.Count()
+	tail := log{make([]Slot, 0, count), make([]point, 0, count), make([]topology.Stamp, 0, count)}
+	var stamp topology.Stamp
+	for range count {
+		p, slot := point{readTime(), in.Float()}, in.Byte()
+		stamp += topology.Stamp(in.Uint())
+		tail.add(slot%slots, p, stamp)
+	}
+	if len(w.next.archived) > slots {
+		in.Fail()
+	}
+	if in.Err() != nil {
+		return nil
+	}
+	return restore(phase, w.next.finish(nil, stamps), tail)
+}

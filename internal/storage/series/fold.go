@@ -1,0 +1,255 @@
+package series
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"shoal/internal/storage/block"
+	"shoal/internal/topology"
+)
+
+// The rules for where a block ends and when it is archived. They are part of the
+// stored format, because replicas must agree on them.
+const (
+	// A block ends once it has minCount readings and spans minSpan, or is full.
+	minCount = 128
+	minSpan  = uint64(5 * time.Minute / time.Microsecond)
+	// A block is archived once its sensor has a reading recentSpan newer, or has
+	// recentBlocks newer blocks. The span covers a dashboard's last 15 minutes.
+	recentSpan   = uint64((15*time.Minute + 30*time.Second) / time.Microsecond)
+	recentBlocks = 16
+)
+
+// Archive takes the blocks that leave memory.
+type Archive interface {
+	// Add starts to store a block, which is valid only during the call. The flag is
+	// set once History yields this block and all that were added before it.
+	Add(slot Slot, b block.Block) *atomic.Bool
+}
+
+// Writer publishes and reshapes columns. It holds only scratch memory, so one can
+// serve many columns. The zero Writer is ready.
+type Writer struct {
+	next    tileBuilder
+	marks   marksBuilder
+	encoder block.Encoder
+	grouped []point
+	times   []int64
+	values  []float64
+}
+
+// Publish shows readers what was appended to c. No reader will be below oldest.
+// It reports whether a burst left c with enough archived blocks to be worth a Shed.
+func (w *Writer) Publish(c *Column, oldest topology.Stamp, archive Archive) (swollen bool) {
+	v := c.shared.Load()
+	if len(c.log.slots) <= len(v.log.slots) {
+		v.length.Store(int32(len(c.log.slots)))
+		return false
+	}
+	t := w.fold(&v.tile, c.log, c.phase, oldest, archive)
+	swollen = t.leaving != nil && len(c.log.slots) > 2*len(v.log.slots)
+	c.install(t, log{})
+	return swollen
+}
+
+// Shed drops the blocks that the archive has written. It returns false if it is too
+// early. The column must have nothing unpublished.
+func (w *Writer) Shed(c *Column) bool {
+	v := c.shared.Load()
+	if v.leaving == nil {
+		return true
+	}
+	if !v.leaving.Load() {
+		return false
+	}
+	w.next.reset()
+	for slot := range Slot(len(v.archived)) {
+		w.next.copyBlocks(&v.tile, v.staying(slot))
+		w.next.endSlot(v.archived[slot])
+	}
+	shed := &version{tile: w.next.finish(nil, v.marks), log: v.log}
+	shed.length.Store(v.length.Load())
+	c.shared.Store(shed)
+	return true
+}
+
+// Flush archives the blocks that a fold would, and leaves the column as it is.
+// Any goroutine may call it, with a Writer of its own.
+func (w *Writer) Flush(c *Column, archive Archive) {
+	s := c.Snapshot()
+	w.fold(&s.tile, s.log.prefix(s.filled), c.phase, ^topology.Stamp(0), archive)
+}
+
+// Select returns a new column whose slot i holds what c's slot from[i] does, or nil
+// if that is nothing. c must have nothing unpublished.
+func (w *Writer) Select(c *Column, from []Slot) *Column {
+	const absent = slots
+	v := c.shared.Load()
+	to := [slots]Slot{}
+	for slot := range to {
+		to[slot] = absent
+	}
+	w.next.reset()
+	for i, slot := range from {
+		to[slot] = Slot(i)
+		w.next.copyBlocks(&v.tile, v.blocksOf(slot))
+		w.next.endSlot(v.archivedOf(slot))
+	}
+	var kept []marks
+	for _, fold := range v.marks {
+		for m := range fold.all() {
+			if m.slot = to[m.slot]; m.slot != absent {
+				w.marks.add(m)
+			}
+		}
+		kept = w.marks.finish(kept)
+	}
+	var tail log
+	for i, slot := range c.log.slots {
+		if to[slot] != absent {
+			tail.add(to[slot], c.log.points[i], c.log.stamps[i])
+		}
+	}
+	if len(w.next.blocks) == 0 && len(tail.slots) == 0 {
+		return nil
+	}
+	return restore(c.phase, w.next.finish(v.leaving, kept), tail)
+}
+
+// staying returns a slot's blocks that have not gone to the archive.
+func (t *tile) staying(slot Slot) []block.Header {
+	blocks := t.blocksOf(slot)
+	for len(blocks) > 0 && blocks[0].Last <= t.archived[slot] {
+		blocks = blocks[1:]
+	}
+	return blocks
+}
+
+// fold returns a tile that holds the readings of both old and tail.
+func (w *Writer) fold(old *tile, tail log, phase uint8, oldest topology.Stamp, archive Archive) tile {
+	starts, used := w.groupBySlot(tail)
+	leaving := old.leaving
+	if leaving != nil && leaving.Load() {
+		leaving = nil
+	}
+	written := leaving == nil
+	w.next.reset()
+	for slot := range Slot(max(used, len(old.archived))) {
+		blocks, archived, first := old.blocksOf(slot), old.archivedOf(slot), len(w.next.blocks)
+		if written {
+			blocks = old.staying(slot)
+		}
+		if fresh := w.grouped[starts[slot]:starts[slot+1]]; len(fresh) == 0 {
+			w.next.copyBlocks(old, blocks)
+		} else {
+			least := minCount
+			if len(blocks) <= 1 && archived == never {
+				least = minCount/2 + int(phase)%minCount
+			}
+			w.extend(old, blocks, fresh, least)
+		}
+		for all := w.next.blocks[first:]; len(all) > 1; all = all[1:] {
+			h := &all[0]
+			if len(all) <= recentBlocks && uint64(all[len(all)-1].Last-h.Last) <= recentSpan {
+				break
+			}
+			if h.Last > archived {
+				archived, leaving = h.Last, archive.Add(slot, w.next.block(h))
+			}
+		}
+		w.next.endSlot(archived)
+	}
+	for i, stamp := range tail.stamps {
+		if stamp > oldest {
+			w.marks.add(mark{stamp, tail.slots[i], tail.points[i].time})
+		}
+	}
+	return w.next.finish(leaving, w.marks.finish(slices.Clone(after(old.marks, oldest))))
+}
+
+// groupBySlot puts slot s's points, in order, at grouped[starts[s]:starts[s+1]].
+// No slot from used on has any.
+func (w *Writer) groupBySlot(tail log) (starts [slots + 2]int32, used int) {
+	for _, slot := range tail.slots {
+		starts[int(slot)+2]++
+		used = max(used, int(slot)+1)
+	}
+	for slot := 2; slot < len(starts); slot++ {
+		starts[slot] += starts[slot-1]
+	}
+	w.grouped = slices.Grow(w.grouped[:0], len(tail.slots))[:len(tail.slots)]
+	for i, slot := range tail.slots {
+		w.grouped[starts[slot+1]] = tail.points[i]
+		starts[slot+1]++
+	}
+	return starts, used
+}
+
+// extend adds a slot's blocks to the next tile, with fresh points after them. The
+// last block, which is cut again from its start, ends with least readings or more.
+func (w *Writer) extend(old *tile, blocks []block.Header, fresh []point, least int) {
+	held := 0
+	if len(blocks) > 0 {
+		held = int(blocks[len(blocks)-1].Count)
+	}
+	total := held + len(fresh)
+	w.times, w.values = slices.Grow(w.times[:0], total), slices.Grow(w.values[:0], total)
+	times, values := w.times[:total], w.values[:total]
+	if held > 0 {
+		w.next.copyBlocks(old, blocks[:len(blocks)-1])
+		open := old.block(&blocks[len(blocks)-1])
+		open.DecodeTimes(0, times[:held])
+		open.DecodeValues(0, values[:held])
+	}
+	for i, p := range fresh {
+		times[held+i], values[held+i] = p.time, p.value
+	}
+	for ; len(times) > 0; least = minCount {
+		count := min(least, len(times))
+		for count < min(len(times), block.MaxCount) && uint64(times[count-1]-times[0]) < minSpan {
+			count++
+		}
+		w.next.encode(&w.encoder, times[:count], values[:count])
+		times, values = times[count:], values[count:]
+	}
+}
+
+// tileBuilder assembles a tile, slot by slot, in memory that it reuses.
+type tileBuilder struct {
+	tile
+}
+
+func (b *tileBuilder) reset() {
+	b.starts, b.blocks, b.payloads, b.archived = append(b.starts[:0], 0), b.blocks[:0], b.payloads[:0], b.archived[:0]
+}
+
+func (b *tileBuilder) add(from block.Block) {
+	b.blocks = append(b.blocks, *from.Header)
+	b.blocks[len(b.blocks)-1].Offset = uint32(len(b.payloads))
+	b.payloads = append(b.payloads, from.Payload...)
+}
+
+func (b *tileBuilder) copyBlocks(from *tile, blocks []block.Header) {
+	for i := range blocks {
+		b.add(from.block(&blocks[i]))
+	}
+}
+
+func (b *tileBuilder) encode(encoder *block.Encoder, times []int64, values []float64) {
+	h, payloads := encoder.Encode(b.payloads, times, values)
+	h.Offset = uint32(len(b.payloads))
+	b.blocks, b.payloads = append(b.blocks, h), payloads
+}
+
+func (b *tileBuilder) endSlot(archived int64) {
+	b.starts, b.archived = append(b.starts, uint32(len(b.blocks))), append(b.archived, archived)
+}
+
+func (b *tileBuilder) finish(leaving *atomic.Bool, stamps []marks) tile {
+	return tile{
+		starts: slices.Clone(b.starts), blocks: slices.Clone(b.blocks), payloads: bytes.Clone(b.payloads),
+		archived: slices.Clone(b.archived), leaving: leaving, marks: stamps,
+	}
+}

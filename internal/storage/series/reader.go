@@ -1,0 +1,169 @@
+package series
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"shoal/internal/scan"
+	"shoal/internal/storage/block"
+	"shoal/internal/topology"
+)
+
+// History is a cursor over the archived blocks of the column that is being read.
+type History interface {
+	// Seek starts on a slot's blocks that overlap the window. None that ends after
+	// newest is needed.
+	Seek(slot Slot, window scan.Window, newest int64, backward bool) error
+	// Next returns the next block, which is valid until the next call. After the last,
+	// it returns one whose Header is nil.
+	Next() (block.Block, error)
+}
+
+// Reader reads one column as of one stamp. It belongs to one goroutine, and must not
+// be used from inside its own visits.
+type Reader struct {
+	history History
+	tile    *tile
+	// log is the visible part of the column's log.
+	log log
+	// limited says that the tile has readings above the stamp. Then limits holds each
+	// slot's newest visible time.
+	limited bool
+	limits  [slots]int64
+
+	// positions maps a slot to 1 + its place in the call's list, or to 0.
+	positions [slots]uint8
+	buckets   bucketer
+	times     []int64
+	values    []float64
+}
+
+// Reset points the reader at a column.
+func (r *Reader) Reset(c *Column, stamp topology.Stamp, history History) {
+	s := c.Snapshot()
+	visible := s.filled
+	if visible > 0 && s.log.stamps[visible-1] > stamp {
+		visible, _ = slices.BinarySearch(s.log.stamps[:visible], stamp+1)
+	}
+	r.history, r.tile, r.log = history, &s.tile, s.log.prefix(visible)
+	newer := after(s.marks, stamp)
+	if r.limited = len(newer) > 0; !r.limited {
+		return
+	}
+	for slot := range r.limits {
+		r.limits[slot] = math.MaxInt64
+	}
+	for _, fold := range newer {
+		for m := range fold.all() {
+			if m.stamp > stamp {
+				r.limits[m.slot] = min(r.limits[m.slot], m.time-1)
+			}
+		}
+	}
+}
+
+// Release lets go of the column's memory.
+func (r *Reader) Release() { r.history, r.tile, r.log = nil, nil, log{} }
+
+// visible narrows a window to what the reader may see of a slot's blocks.
+func (r *Reader) visible(slot Slot, window scan.Window) scan.Window {
+	if r.limited {
+		window.To = min(window.To, r.limits[slot])
+	}
+	return window
+}
+
+// older returns the part of a window that only History holds, if there is one.
+func (r *Reader) older(slot Slot, window scan.Window) (scan.Window, bool) {
+	archived := r.tile.archivedOf(slot)
+	if window.From > archived || archived == never {
+		return window, false
+	}
+	window.To = min(window.To, archived, r.tile.blocksOf(slot)[0].First-1)
+	return window, window.From <= window.To
+}
+
+// blocks visits the positions from i up to j that lie in the window, in each of a
+// slot's blocks that has some. It reports whether visit never returned false.
+func (r *Reader) blocks(slot Slot, window scan.Window, backward bool, visit func(b block.Block, i, j int) bool) (bool, error) {
+	window = r.visible(slot, window)
+	older, hasOlder := r.older(slot, window)
+	if hasOlder && !backward {
+		if more, err := r.archivedBlocks(slot, older, backward, visit); !more {
+			return false, err
+		}
+	}
+	recent := r.tile.blocksOf(slot)
+	for k := range recent {
+		if backward {
+			k = len(recent) - 1 - k
+		}
+		if h := &recent[k]; h.Last >= window.From && h.First <= window.To {
+			b := r.tile.block(h)
+			if i, j := b.Locate(window.From, window.To); i < j && !visit(b, i, j) {
+				return false, nil
+			}
+		}
+	}
+	if hasOlder && backward {
+		return r.archivedBlocks(slot, older, backward, visit)
+	}
+	return true, nil
+}
+
+func (r *Reader) archivedBlocks(slot Slot, window scan.Window, backward bool, visit func(b block.Block, i, j int) bool) (bool, error) {
+	if err := r.history.Seek(slot, window, r.tile.archived[slot], backward); err != nil {
+		return false, err
+	}
+	for {
+		b, err := r.history.Next()
+		if err != nil || b.Header == nil {
+			return err == nil, err
+		}
+		if i, j := b.Locate(window.From, window.To); i < j && !visit(b, i, j) {
+			return false, nil
+		}
+	}
+}
+
+// decode returns a block's readings from position i up to j, in the reader's memory.
+func (r *Reader) decode(b block.Block, i, j int) ([]int64, []float64) {
+	r.times, r.values = slices.Grow(r.times[:0], j-i)[:j-i], slices.Grow(r.values[:0], j-i)[:j-i]
+	b.DecodeTimes(i, r.times)
+	b.DecodeValues(i, r.values)
+	return r.times, r.values
+}
+
+// logged returns a slot's readings in the log and the window, in the reader's memory.
+func (r *Reader) logged(slot Slot, window scan.Window) ([]int64, []float64) {
+	r.times, r.values = r.times[:0], r.values[:0]
+	for i := 0; ; i++ {
+		skipped := bytes.IndexByte(r.log.slots[i:], slot)
+		if skipped < 0 {
+			return r.times, r.values
+		}
+		i += skipped
+		if p := r.log.points[i]; p.time >= window.From && p.time <= window.To {
+			r.times, r.values = append(r.times, p.time), append(r.values, p.value)
+		}
+	}
+}
+
+// Readings is scan.Batch.Readings for one slot.
+func (r *Reader) Readings(slot Slot, window scan.Window, backward bool, visit func([]int64, []float64) bool) error {
+	visitLog := func() bool {
+		times, values := r.logged(slot, window)
+		return len(times) == 0 || visit(times, values)
+	}
+	if backward && !visitLog() {
+		return nil
+	}
+	more, err := r.blocks(slot, window, backward, func(b block.Block, i, j int) bool {
+		return visit(r.decode(b, i, j))
+	})
+	if more && !backward {
+		visitLog()
+	}
+	return err
+}

@@ -1,0 +1,190 @@
+package series
+
+import (
+	"math"
+
+	"shoal/internal/scan"
+	"shoal/internal/storage/block"
+)
+
+const (
+	needTotals = scan.NeedCount | scan.NeedSum
+	needEnds   = scan.NeedEnds | scan.NeedLast
+	// fewSlots is how many slots are quicker to look for in the log one by one.
+	fewSlots = 4
+)
+
+// Summarize sets out[i] to the summary of the readings of wanted[i] in the window.
+// No slot may be wanted twice.
+func (r *Reader) Summarize(wanted []Slot, window scan.Window, need scan.Need, out []scan.Summary) error {
+	out = out[:len(wanted)]
+	clear(out)
+	for i, slot := range wanted {
+		var err error
+		switch {
+		case need&^needTotals == 0:
+			err = r.addTotals(slot, window, need, &out[i])
+		case need&^needEnds == 0:
+			err = r.findEnds(slot, window, need, &out[i])
+		default:
+			err = r.addBlocks(slot, window, need, &out[i])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if len(wanted) > fewSlots {
+		r.addLog(wanted, window, need, out)
+		return nil
+	}
+	for i, slot := range wanted {
+		if times, values := r.logged(slot, window); len(times) > 0 {
+			block.AddReadings(&out[i], times, values, need)
+		}
+	}
+	return nil
+}
+
+func (r *Reader) addBlocks(slot Slot, window scan.Window, need scan.Need, s *scan.Summary) error {
+	_, err := r.blocks(slot, window, false, func(b block.Block, i, j int) bool {
+		b.AddTo(s, i, j, need)
+		return true
+	})
+	return err
+}
+
+// addTotals is addBlocks for a count and a sum, which most dashboards ask for.
+func (r *Reader) addTotals(slot Slot, window scan.Window, need scan.Need, s *scan.Summary) error {
+	window = r.visible(slot, window)
+	if _, hasOlder := r.older(slot, window); hasOlder {
+		return r.addBlocks(slot, window, need, s)
+	}
+	recent := r.tile.blocksOf(slot)
+	for k := range recent {
+		switch h := &recent[k]; {
+		case h.Last < window.From || h.First > window.To:
+		case h.First >= window.From && h.Last <= window.To:
+			s.Count += int64(h.Count)
+			s.Sum += h.Sum()
+		default:
+			b := r.tile.block(h)
+			i, j := b.Locate(window.From, window.To)
+			s.Count += int64(j - i)
+			if need&scan.NeedSum != 0 {
+				s.Sum += b.SumRange(i, j)
+			}
+		}
+	}
+	return nil
+}
+
+// findEnds reads only the blocks at the ends of the window.
+func (r *Reader) findEnds(slot Slot, window scan.Window, need scan.Need, s *scan.Summary) error {
+	_, err := r.blocks(slot, window, true, func(b block.Block, _, j int) bool {
+		s.Count, s.LastTime, s.Last = 1, b.Time(j-1), b.Value(j-1)
+		return false
+	})
+	if err != nil || s.Count == 0 || need&scan.NeedEnds == 0 {
+		return err
+	}
+	_, err = r.blocks(slot, window, false, func(b block.Block, i, _ int) bool {
+		s.FirstTime, s.First = b.Time(i), b.Value(i)
+		return false
+	})
+	return err
+}
+
+// addLog adds the log's readings to the summaries of many slots at once.
+func (r *Reader) addLog(wanted []Slot, window scan.Window, need scan.Need, out []scan.Summary) {
+	clear(r.positions[:])
+	for i, slot := range wanted {
+		r.positions[slot] = uint8(i + 1)
+	}
+	points := r.log.points[:len(r.log.slots)]
+	for k, slot := range r.log.slots {
+		position := r.positions[slot%slots]
+		if position == 0 {
+			continue
+		}
+		p, s := points[k], &out[position-1]
+		switch {
+		case p.time < window.From || p.time > window.To:
+		case need&^needTotals == 0:
+			s.Count++
+			s.Sum += p.value
+		default:
+			block.AddReading(s, p.time, p.value, need)
+		}
+	}
+}
+
+// Buckets is scan.Batch.SummarizeBuckets for one slot.
+func (r *Reader) Buckets(slot Slot, window scan.Window, origin, width int64, need scan.Need, visit func(int64, *scan.Summary)) error {
+	buckets := &r.buckets
+	*buckets = bucketer{origin: origin, width: width, need: need}
+	_, err := r.blocks(slot, window, false, func(b block.Block, i, j int) bool {
+		if buckets.enter(b.Time(i), visit); b.Last <= buckets.last {
+			b.AddTo(&buckets.summary, i, j, need)
+		} else {
+			times, values := r.decode(b, i, j)
+			buckets.add(times, values, visit)
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	times, values := r.logged(slot, window)
+	buckets.add(times, values, visit)
+	if buckets.summary.Count > 0 {
+		visit(buckets.start, &buckets.summary)
+	}
+	return nil
+}
+
+// bucketer gathers readings, oldest first, into one bucket at a time.
+type bucketer struct {
+	origin, width int64
+	need          scan.Need
+	// The current bucket is the times from start to last, if summary has readings.
+	start, last int64
+	summary     scan.Summary
+}
+
+// enter makes the bucket of a time the current one, and visits the one it leaves.
+func (b *bucketer) enter(time int64, visit func(int64, *scan.Summary)) {
+	if b.summary.Count > 0 {
+		if time <= b.last {
+			return
+		}
+		visit(b.start, &b.summary)
+		b.summary = scan.Summary{}
+		if uint64(time-b.last) <= uint64(b.width) {
+			b.moveTo(b.last + 1)
+			return
+		}
+	}
+	into := (time%b.width - b.origin%b.width) % b.width
+	if into < 0 {
+		into += b.width
+	}
+	b.moveTo(time - into)
+}
+
+func (b *bucketer) moveTo(start int64) {
+	if b.start, b.last = start, start+b.width-1; b.last < start {
+		b.last = math.MaxInt64
+	}
+}
+
+func (b *bucketer) add(times []int64, values []float64, visit func(int64, *scan.Summary)) {
+	for len(times) > 0 {
+		b.enter(times[0], visit)
+		count := 1
+		for count < len(times) && times[count] <= b.last {
+			count++
+		}
+		block.AddReadings(&b.summary, times[:count], values[:count], b.need)
+		times, values = times[count:], values[count:]
+	}
+}

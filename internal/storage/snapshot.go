@@ -1,0 +1,203 @@
+package storage
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"shoal/internal/keys"
+	"shoal/internal/machine"
+	"shoal/internal/storage/rows"
+	"shoal/internal/topology"
+	"shoal/internal/wire"
+)
+
+// export sends a range's header, its groups and then its rows.
+type export struct {
+	store   *Store
+	pin     *pin
+	encoder imageEncoder
+	overlay rows.Overlay
+	disk    *pebble.Iterator
+	// runs are the runs of rows that remain.
+	runs    []keyRun
+	started bool
+	// err is what Next returns from now on.
+	err error
+}
+
+type keyRun struct{ from, end []byte }
+
+// Export implements machine.Range.
+func (r *Range) Export() machine.Export {
+	s := r.store
+	e := &export{store: s, pin: diskPin(r.span), encoder: imageEncoder{image: r.image(nil)}, overlay: r.rows.Overlay()}
+	for _, shelf := range r.shelves {
+		for _, table := range r.tables {
+			from, end := bounds(rowPrefix(shelf, table), r.span)
+			e.runs = append(e.runs, keyRun{from, end})
+		}
+	}
+	if e.err = s.Err(); e.err == nil {
+		e.err = s.pins.add(e.pin, r)
+	}
+	if e.err == nil {
+		if e.disk, e.err = s.db.NewIter(nil); e.err != nil {
+			s.pins.remove(e.pin)
+		}
+	}
+	return e
+}
+
+func (e *export) Next() ([]byte, error) {
+	if e.err != nil {
+		return nil, e.err
+	}
+	chunk := startChunk(nil)
+	if m := e.encoder.image; !e.started {
+		chunk, e.started = m.header.append(appendSpan(append(chunk, recordHeader), m.span)), true
+	}
+	chunk, more := e.encoder.appendRecords(chunk)
+	for !more && len(e.runs) > 0 {
+		run := &e.runs[0]
+		err := e.overlay.Scan(e.disk, run.from, run.end, func(key, chain []byte) bool {
+			if more = len(chunk) >= chunkBytes; more {
+				run.from = slices.Clone(key)
+			} else {
+				chunk = wire.AppendBytes(wire.AppendBytes(append(chunk, recordRow), key[shelfPrefixLength:]), chain)
+			}
+			return !more
+		})
+		if err != nil {
+			e.err = e.store.readFailed(err)
+			return nil, e.err
+		}
+		if !more {
+			e.runs = e.runs[1:]
+		}
+	}
+	if !more {
+		chunk, e.err = append(chunk, recordEnd), io.EOF
+	}
+	return finishChunk(chunk), nil
+}
+
+func (e *export) Close() {
+	if e.disk != nil {
+		// Next has reported any error already.
+		_ = e.disk.Close()
+		e.store.pins.remove(e.pin)
+	}
+	*e = export{err: ErrRetired}
+}
+
+// snapshotImport builds a range's groups in memory, and puts its rows on a new shelf.
+type snapshotImport struct {
+	store *Store
+	id    topology.RangeID
+	span  keys.Span
+	shelf shelf
+
+	mu      sync.Mutex
+	header  header
+	decoder imageDecoder
+	intents intents
+	// whole says that the last record has come, and ended that no more may.
+	whole, ended bool
+}
+
+// Import implements machine.Store.
+func (s *Store) Import(id topology.RangeID, span keys.Span) machine.Import {
+	return &snapshotImport{store: s, id: id, span: span, shelf: s.newShelf()}
+}
+
+func (m *snapshotImport) Add(chunk []byte) error {
+	wait, err := m.stage(chunk)
+	if err != nil {
+		return err
+	}
+	return wait()
+}
+
+func (m *snapshotImport) stage(chunk []byte) (wait func() error, err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.ended {
+		return nil, ErrRetired
+	}
+	j := newJob(nil)
+	j.durable = false
+	in, err := openChunk(chunk)
+	for err == nil && in.Len() > 0 {
+		switch kind := in.Byte(); kind {
+		case recordHeader:
+			if span := readSpan(&in); span != m.span {
+				in.Fail()
+			}
+			m.header = readHeader(&in)
+		case recordRow:
+			err = m.stageRow(j.batch, append(shelfPrefix(kindRow, m.shelf), in.Bytes()...), in.Bytes())
+		case recordEnd:
+			m.whole = true
+		default:
+			m.decoder.readRecord(kind, &in)
+		}
+	}
+	if err = errors.Join(err, in.Err()); err != nil {
+		m.whole, m.ended = false, true
+		return nil, err
+	}
+	if j.batch.Empty() {
+		return func() error { return nil }, nil
+	}
+	return m.store.writer.submit(j), nil
+}
+
+func (m *snapshotImport) stageRow(batch *pebble.Batch, key, encoded []byte) error {
+	chain, err := storeChain(batch, key, encoded, m.header.oldest)
+	if err == nil && chain.Locked {
+		m.intents.add(chain.Request, chain.Intent.Stamp, parseRowKey(key))
+	}
+	return err
+}
+
+func (m *snapshotImport) Install(state []byte, replaces []machine.Range, done func(error)) machine.Range {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s, j := m.store, newJob(done)
+	if m.ended = true; !m.whole {
+		_ = s.fail(errors.New("an unfinished snapshot was installed"))
+	}
+	for _, replaced := range replaces {
+		replaced.(*Range).discard(j)
+	}
+	groups := m.decoder.finish()
+	for _, e := range groups {
+		e.shelf = m.shelf
+	}
+	m.header.shelves = []shelf{m.shelf}
+	r := s.newRange(m.id, m.span, m.header, groups)
+	r.intents, r.unswept = m.intents, len(r.dropped) > 0
+	r.publish()
+	var missing []gap
+	if m.decoder.hasArchive {
+		missing = []gap{{span: m.span, appends: r.appends}}
+	}
+	r.history.begin(j, missing, missing == nil)
+	r.capture(j, state)
+	s.writer.add(j)
+	return r
+}
+
+func (m *snapshotImport) Abort() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.ended, m.decoder = true, imageDecoder{}
+	j := newJob(func(error) {})
+	j.durable = false
+	j.sweep(func() error { return m.store.deleteRows(m.shelf, m.span) })
+	m.store.writer.add(j)
+}

@@ -1,0 +1,99 @@
+// Package storagetest gives tests a real store on an in-memory disk, with no Raft above
+// it. A Store belongs to one goroutine, but its views may be handed to others.
+package storagetest
+
+import (
+	"cmp"
+	"encoding/binary"
+	"log/slog"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+	"shoal/internal/machine"
+	"shoal/internal/scan"
+	"shoal/internal/storage"
+	"shoal/internal/storage/command"
+	"shoal/internal/topology"
+)
+
+// Store is one range that holds every key. Each write gets the next stamp.
+type Store struct {
+	t     testing.TB
+	data  *storage.Range
+	stamp topology.Stamp
+}
+
+// New returns an empty store, which is closed when the test ends.
+func New(t testing.TB) *Store {
+	store, err := storage.Open(storage.Options{FS: vfs.NewMem(), Dir: "data", Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := store.Close(); err != nil {
+			t.Error(err)
+		}
+	})
+	whole := machine.Part{ID: topology.FirstDeviceRange, Span: keys.Span{Start: keys.Min, End: keys.Max}}
+	return &Store{t: t, data: store.Create(whole, func(error) {}).(*storage.Range)}
+}
+
+// Stamp returns that of the last write.
+func (s *Store) Stamp() topology.Stamp { return s.stamp }
+
+// Append sorts readings and adds them. It returns those that were not newer than their
+// sensor's newest.
+func (s *Store) Append(readings []cluster.Reading) (skipped []cluster.Reading) {
+	if len(readings) == 0 {
+		return nil
+	}
+	slices.SortStableFunc(readings, func(a, b cluster.Reading) int {
+		return cmp.Or(cmp.Compare(a.Device, b.Device), cmp.Compare(a.Table, b.Table), cmp.Compare(a.Sensor, b.Sensor), cmp.Compare(a.Time, b.Time))
+	})
+	for _, position := range s.apply(command.EncodeReadings(nil, readings)).Skipped {
+		skipped = append(skipped, readings[position])
+	}
+	return skipped
+}
+
+// Commit is cluster.Writer.Commit.
+func (s *Store) Commit(mutations []cluster.Mutation) error {
+	if len(mutations) == 0 {
+		return nil
+	}
+	request := command.Request{Anchor: mutations[0].Device, Deadline: s.stamp + 1}
+	binary.BigEndian.PutUint64(request.ID[:], uint64(s.stamp))
+	change := command.Change{Kind: command.Commit, Request: request, Mutations: mutations}
+	if result := s.apply(change.Encode(nil)); result.Status == command.Conflicted {
+		return &cluster.ConflictError{Conflicts: result.Conflicts, Stamp: s.stamp}
+	}
+	return nil
+}
+
+func (s *Store) apply(encoded []byte) command.Result {
+	s.stamp++
+	result, err := command.DecodeResult(s.data.Apply(s.stamp, encoded))
+	if err != nil || result.Status != command.Done && result.Status != command.Conflicted {
+		s.t.Fatalf("apply: status %d, error %v", result.Status, err)
+	}
+	return result
+}
+
+// Read runs use with a view of each span at a stamp.
+func (s *Store) Read(stamp topology.Stamp, spans []keys.Span, use func([]scan.View) error) error {
+	views := make([]scan.View, len(spans))
+	for i, span := range spans {
+		view, err := s.data.Open(storage.Read{Span: span, Stamp: stamp, Cutoff: math.MinInt64})
+		if err != nil {
+			return err
+		}
+		defer view.Close()
+		views[i] = view
+	}
+	return use(views)
+}

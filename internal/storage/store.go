@@ -1,0 +1,154 @@
+// Package storage holds the data of a node's ranges. It implements machine.Store for
+// the replicas that write it, and scan.View for the queries that read it.
+//
+// A range is a sorted list of groups, each of up to 128 neighbouring devices of one
+// line. A group keeps its recent readings in memory, in one series.Column for each
+// sensor name. Older readings are blocks in Pebble, keyed by device, so that no
+// split touches them. Rows are chains of versions in Pebble, with their latest
+// changes in memory. A save writes a range's memory to a checkpoint file, and then
+// commits the file's number, the changed rows and the replica's state in one batch.
+//
+// Three kinds of goroutine take part:
+//
+//   - The applier is whichever calls the methods of package machine. It alone changes
+//     memory, and it never changes what it has published: it replaces it.
+//   - Readers load what was published, without locks. They take one short lock to
+//     open and close a View, whose pin keeps its stamp readable.
+//   - One writer changes the disk, in the order in which it was asked to.
+//
+// Archived blocks hold only committed readings and are the same on every replica, so
+// they may reach the disk ahead of a save, twice, or from a peer.
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/machine"
+	"shoal/internal/storage/rows"
+	"shoal/internal/storage/series"
+	"shoal/internal/wire"
+)
+
+var (
+	// ErrRetired means that a range was split, merged, replaced or dropped, or that the
+	// store was closed. The replica knows what holds the span now.
+	ErrRetired = errors.New("the range has been split, merged or moved")
+	// ErrTooOld means that a range no longer keeps the stamps that a read needs.
+	ErrTooOld = errors.New("the snapshot is older than the replica keeps")
+	// ErrDamaged means that stored data failed its checksum or makes no sense.
+	ErrDamaged = errors.New("stored data is damaged")
+)
+
+// Options configure a Store.
+type Options struct {
+	FS     vfs.FS
+	Dir    string
+	Logger *slog.Logger
+	// Failed, if set, is called once, on any goroutine, when the store finds damage or
+	// cannot write. From then on, saves and new reads fail. It must not block.
+	Failed func(error)
+}
+
+// rowCacheBytes bounds the rows that a node keeps ready for queries.
+const rowCacheBytes = 256 << 20
+
+// Store is a node's machine.Store.
+type Store struct {
+	options  Options
+	db       *pebble.DB
+	writer   writer
+	pins     pins
+	rowCache rows.Budget
+	failure  atomic.Pointer[error]
+	// lastID is the highest number that a shelf or checkpoint file has.
+	lastID atomic.Uint64
+	// expired is the time below which archived readings may have been deleted.
+	expired atomic.Int64
+
+	// The rest belongs to the applier.
+
+	// change numbers the changes to memory, across all ranges.
+	change   uint64
+	appender appender
+	// swollen holds the columns that keep blocks of a burst, until those are on disk.
+	swollen map[*series.Column]struct{}
+}
+
+var _ machine.Store = (*Store)(nil)
+
+// Open opens the store in a folder, and makes it if there is none.
+func Open(options Options) (*Store, error) {
+	s := &Store{options: options, swollen: map[*series.Column]struct{}{}}
+	s.rowCache.LimitBytes = rowCacheBytes
+	if err := s.openDisk(); err != nil {
+		return nil, fmt.Errorf("open storage in %s: %w", options.Dir, classify(err))
+	}
+	s.writer.start(s)
+	return s, nil
+}
+
+// Close finishes the writes that were asked for, and waits for open views and exports
+// to be closed. It saves nothing by itself.
+func (s *Store) Close() error {
+	s.pins.close()
+	s.writer.stop()
+	return s.db.Close()
+}
+
+// Create implements machine.Store.
+func (s *Store) Create(part machine.Part, done func(error)) machine.Range {
+	r := s.newRange(part.ID, part.Span, header{shelves: []shelf{s.newShelf()}}, nil)
+	r.history.complete.Store(true)
+	r.Save(part.State, done)
+	return r
+}
+
+func (s *Store) newShelf() shelf { return shelf(s.lastID.Add(1)) }
+
+func (s *Store) nextChange() uint64 {
+	s.change++
+	return s.change
+}
+
+// Err returns the failure that stopped the store, if any.
+func (s *Store) Err() error {
+	if err := s.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// fail stops the store, and returns the error to report.
+func (s *Store) fail(cause error) error {
+	err := fmt.Errorf("storage in %s has failed: %w", s.options.Dir, classify(cause))
+	if s.failure.CompareAndSwap(nil, &err) {
+		s.options.Logger.Error("storage has failed", "error", err)
+		if s.options.Failed != nil {
+			s.options.Failed(err)
+		}
+	}
+	return err
+}
+
+// readFailed returns the error for a failed read of the disk. Only damage stops the
+// store: other causes, such as too many open files, may pass.
+func (s *Store) readFailed(cause error) error {
+	if errors.Is(classify(cause), ErrDamaged) {
+		return s.fail(cause)
+	}
+	return cause
+}
+
+// classify marks the errors that mean damage as ErrDamaged.
+func classify(err error) error {
+	if !errors.Is(err, ErrDamaged) && (pebble.IsCorruptionError(err) || errors.Is(err, wire.ErrMalformed)) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return err
+}

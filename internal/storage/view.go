@@ -1,0 +1,231 @@
+package storage
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/catalog"
+	"shoal/internal/keys"
+	"shoal/internal/scan"
+	"shoal/internal/sqlstate"
+	"shoal/internal/storage/command"
+	"shoal/internal/storage/rows"
+	"shoal/internal/storage/series"
+	"shoal/internal/topology"
+)
+
+// Read says what a View shows.
+type Read struct {
+	// Span must lie within the range's.
+	Span keys.Span
+	// Stamp must be closed: the range has applied every write at or below it.
+	Stamp topology.Stamp
+	// Cutoff hides the readings before that time. math.MinInt64 hides none.
+	Cutoff int64
+	// Known holds the decisions of requests, as of Stamp. Reading rows fails with a
+	// *command.IntentError if they have an intent of any other request.
+	Known map[command.RequestID]command.Decision
+}
+
+// View is a scan.View of one range. It stays right while the range is written, saved,
+// split or merged. If the range is dropped, it stays right or fails with ErrRetired.
+type View struct {
+	pin
+	store    *Store
+	contents *contents
+	known    map[command.RequestID]command.Decision
+	// hasHistory says that the range holds all its archived blocks.
+	hasHistory bool
+
+	reader series.Reader
+	blocks blockCursor
+	wanted []series.Slot
+	// spareBatches and spareRows are scratch memory. Visits nest, so there may be
+	// several in use.
+	spareBatches []*batch
+	spareRows    []*scan.Rows
+}
+
+var _ scan.View = (*View)(nil)
+
+var views = sync.Pool{New: func() any { return new(View) }}
+
+// Open returns a view, which the caller must close. It fails with ErrRetired or
+// ErrTooOld. Any goroutine may call it.
+func (r *Range) Open(read Read) (*View, error) {
+	s, v := r.store, views.Get().(*View)
+	v.span, v.stamp, v.cutoff = read.Span, read.Stamp, read.Cutoff
+	if err := s.pins.add(&v.pin, r); err != nil {
+		return nil, err
+	}
+	v.store, v.known, v.hasHistory, v.blocks.view = s, read.Known, r.history.Complete(), v
+	v.contents, v.blocks.expired = r.published.Load(), s.expired.Load()
+	if err := s.Err(); err != nil {
+		v.Close()
+		return nil, err
+	}
+	return v, nil
+}
+
+// Close ends the view. It must be called once, and nothing may be used after it.
+func (v *View) Close() {
+	v.reader.Release()
+	v.blocks.release()
+	v.store.pins.remove(&v.pin)
+	v.store, v.contents, v.known = nil, nil, nil
+	views.Put(v)
+}
+
+// Span implements scan.View.
+func (v *View) Span() keys.Span { return v.span }
+
+// Batches implements scan.View.
+func (v *View) Batches(visit func(scan.Batch) error) error {
+	b := take(&v.spareBatches)
+	defer func() {
+		*b = batch{}
+		v.spareBatches = append(v.spareBatches, b)
+	}()
+	groups := v.contents.groups.overlapping(v.span)
+	for i, e := range groups {
+		l := e.layout.Load()
+		*b = batch{view: v, group: e.group, layout: l, end: len(l.names)}
+		if i == 0 {
+			b.first = l.below(e.line, v.span.Start)
+		}
+		if i == len(groups)-1 {
+			b.end = l.below(e.line, v.span.End)
+		}
+		if b.first >= b.end {
+			continue
+		}
+		if err := visit(b); err != nil {
+			return err
+		}
+	}
+	// Dropping a table also takes its columns from under the view.
+	if v.revoked.Load() {
+		return ErrRetired
+	}
+	return nil
+}
+
+// take returns a spare item, or a new one.
+func take[T any](spare *[]*T) *T {
+	n := len(*spare)
+	if n == 0 {
+		return new(T)
+	}
+	item := (*spare)[n-1]
+	*spare = (*spare)[:n-1]
+	return item
+}
+
+// Decision returns a request's record as of the view's stamp. The view's span must hold
+// the request's anchor.
+func (v *View) Decision(request command.Request) (command.Decision, error) {
+	if !v.span.Contains(request.Anchor) {
+		return command.Decision{}, ErrRetired
+	}
+	i := locate(v.contents.groups, request.Anchor)
+	if i < 0 {
+		return command.Decision{}, nil
+	}
+	var decision command.Decision
+	key := recordID(request).diskKey(v.contents.groups[i].shelf)
+	err := v.scanChains(key, append(slices.Clip(key), 0), func(_, encoded []byte) (bool, error) {
+		var chain rows.Chain
+		err := chain.Decode(encoded)
+		decision = decodeRecord(chain.At(v.stamp))
+		return false, err
+	})
+	return decision, err
+}
+
+// newIterator returns an iterator that sees all of the view's data on disk.
+func (v *View) newIterator(options *pebble.IterOptions) (*pebble.Iterator, error) {
+	iterator, err := v.store.db.NewIter(options)
+	if err == nil && v.revoked.Load() {
+		return nil, errors.Join(ErrRetired, iterator.Close())
+	}
+	return iterator, err
+}
+
+// scanChains visits the rows' chains from key from up to end, while visit returns true.
+func (v *View) scanChains(from, end []byte, visit func(key, chain []byte) (bool, error)) error {
+	iterator, err := v.newIterator(nil)
+	if err != nil {
+		return err
+	}
+	var visitErr error
+	err = v.contents.rows.Scan(iterator, from, end, func(key, chain []byte) (more bool) {
+		more, visitErr = visit(key, chain)
+		return more && visitErr == nil
+	})
+	if err = errors.Join(err, visitErr, iterator.Close()); err != nil {
+		return v.store.readFailed(err)
+	}
+	return nil
+}
+
+func (v *View) checkTable(table catalog.TableID) error {
+	if slices.Contains(v.contents.dropped, table) {
+		return sqlstate.Errorf(pgerrcode.UndefinedTable, "a table was dropped after the statement's snapshot was taken")
+	}
+	return nil
+}
+
+// batch is the devices of one group, from position first up to end.
+type batch struct {
+	view       *View
+	group      *group
+	layout     *layout
+	first, end int
+}
+
+func (b *batch) Line() (plant, line string) { return b.group.line.plant, b.group.line.name }
+
+func (b *batch) Devices() []string { return b.layout.names[b.first:b.end:b.end] }
+
+func (b *batch) Sensors(table catalog.TableID) []string {
+	if t := b.layout.table(table); t != nil {
+		return t.sensors
+	}
+	return nil
+}
+
+func (b *batch) slot(device int32) series.Slot { return b.layout.slots[b.first:b.end][device] }
+
+// read points the view's reader at a column, and narrows the window to what has not
+// expired.
+func (b *batch) read(table catalog.TableID, sensor int, window *scan.Window) *series.Reader {
+	v, t := b.view, b.layout.table(table)
+	window.From = max(window.From, v.cutoff, v.blocks.expired)
+	v.blocks.aim(b.group.line, b.layout, table, t.sensors[sensor])
+	v.reader.Reset(t.columns[sensor], v.stamp, &v.blocks)
+	return &v.reader
+}
+
+func (b *batch) Summarize(table catalog.TableID, sensor int, devices []int32, window scan.Window, need scan.Need, out []scan.Summary) error {
+	v := b.view
+	v.wanted = v.wanted[:0]
+	for _, device := range devices {
+		v.wanted = append(v.wanted, b.slot(device))
+	}
+	reader := b.read(table, sensor, &window)
+	return reader.Summarize(v.wanted, window, need, out)
+}
+
+func (b *batch) SummarizeBuckets(table catalog.TableID, sensor int, device int32, window scan.Window, origin, width int64, need scan.Need, visit func(int64, *scan.Summary)) error {
+	reader := b.read(table, sensor, &window)
+	return reader.Buckets(b.slot(device), window, origin, width, need, visit)
+}
+
+func (b *batch) Readings(table catalog.TableID, sensor int, device int32, window scan.Window, backward bool, visit func([]int64, []float64) bool) error {
+	reader := b.read(table, sensor, &window)
+	return reader.Readings(b.slot(device), window, backward, visit)
+}

@@ -1,0 +1,185 @@
+package storage
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"shoal/internal/catalog"
+	"shoal/internal/scan"
+	"shoal/internal/storage/block"
+	"shoal/internal/storage/series"
+	"shoal/internal/wire"
+)
+
+// blockCursor is a view's series.History. A block's key ends with the time of its last
+// reading, and the block lies in that time's partition.
+type blockCursor struct {
+	view *View
+	// expired is the store's when the view was opened.
+	expired  int64
+	iterator *pebble.Iterator
+	// commits is how many commits the iterator is sure to see.
+	commits uint64
+
+	line   *line
+	layout *layout
+	table  catalog.TableID
+	sensor string
+
+	name          string
+	window        scan.Window
+	lastPartition uint32
+	state         cursorState
+	// key starts with what the sensor's keys in the current partition share.
+	key    []byte
+	shared int
+	header block.Header
+}
+
+type cursorState uint8
+
+const (
+	finished cursorState = iota
+	startForward
+	forward
+	// startBackward looks ahead for a block that straddles the end of the window, and
+	// turnBackward goes back from that end.
+	startBackward
+	turnBackward
+	backward
+)
+
+func (c *blockCursor) aim(in *line, l *layout, table catalog.TableID, sensor string) {
+	c.line, c.layout, c.table, c.sensor = in, l, table, sensor
+}
+
+func (c *blockCursor) release() {
+	if c.iterator != nil {
+		// Next has reported any error already.
+		_ = c.iterator.Close()
+	}
+	c.iterator, c.layout = nil, nil
+}
+
+// Seek implements series.History.
+func (c *blockCursor) Seek(slot series.Slot, window scan.Window, newest int64, backward bool) error {
+	if !c.view.hasHistory {
+		return scan.ErrHistoryMissing
+	}
+	// The column may have dropped blocks that an older iterator does not see.
+	if commits := c.view.store.writer.commits.Load(); c.iterator == nil || commits != c.commits {
+		l := c.layout
+		c.release()
+		iterator, err := c.view.newIterator(&pebble.IterOptions{LowerBound: []byte{kindBlock}})
+		if err != nil {
+			return err
+		}
+		c.iterator, c.commits, c.layout = iterator, commits, l
+	}
+	c.name, c.window, c.lastPartition, c.state = c.layout.nameOf(slot), window, partitionOf(newest), startForward
+	if backward {
+		c.state = startBackward
+	}
+	return nil
+}
+
+// Next implements series.History.
+func (c *blockCursor) Next() (block.Block, error) {
+	for c.state != finished {
+		state, found := c.state, c.step()
+		if err := c.iterator.Error(); err != nil {
+			return block.Block{}, c.view.store.readFailed(err)
+		}
+		var b block.Block
+		if found {
+			var err error
+			if b, err = c.decode(); err != nil {
+				return block.Block{}, c.view.store.readFailed(err)
+			}
+		}
+		found = found && b.First <= c.window.To && b.Last >= c.window.From
+		switch {
+		case found && state == startBackward && b.First <= c.window.From:
+			c.state = finished
+		case state == startBackward:
+		case !found, c.state == forward && b.Last >= c.window.To, c.state == backward && b.First <= c.window.From:
+			c.state = finished
+		}
+		if found {
+			return b, nil
+		}
+	}
+	return block.Block{}, nil
+}
+
+// step moves the iterator, and reports whether it is on one of the sensor's blocks.
+func (c *blockCursor) step() bool {
+	switch c.state {
+	case startForward:
+		c.state = forward
+		return c.settleForward(c.iterator.SeekGE(c.keyAt(partitionOf(c.window.From), c.window.From)))
+	case forward:
+		return c.settleForward(c.iterator.Next())
+	case startBackward:
+		c.state = turnBackward
+		return c.settleForward(c.iterator.SeekGE(c.keyAt(partitionOf(c.window.To), c.window.To)))
+	case turnBackward:
+		c.state = backward
+		return c.settleBackward(c.iterator.SeekLT(c.keyAt(partitionOf(c.window.To), c.window.To)))
+	default:
+		return c.settleBackward(c.iterator.Prev())
+	}
+}
+
+// keyAt makes a partition the current one, and returns the sensor's key at a time in it.
+func (c *blockCursor) keyAt(partition uint32, time int64) []byte {
+	c.key = appendSeriesKey(c.key[:0], c.table, partition, c.line, c.name, c.sensor)
+	c.shared = len(c.key)
+	c.key = appendTime(c.key, time)
+	return c.key
+}
+
+func (c *blockCursor) inTable(valid bool) bool {
+	return valid && bytes.HasPrefix(c.iterator.Key(), c.key[:tablePrefixLength])
+}
+
+// settleForward moves on to later partitions until the iterator is on the sensor. It
+// skips those that hold nothing at all.
+func (c *blockCursor) settleForward(valid bool) bool {
+	for c.inTable(valid) {
+		if bytes.HasPrefix(c.iterator.Key(), c.key[:c.shared]) {
+			return true
+		}
+		next := max(blockPartition(c.key)+1, blockPartition(c.iterator.Key()))
+		if next > c.lastPartition {
+			break
+		}
+		valid = c.iterator.SeekGE(c.keyAt(next, c.window.From))
+	}
+	return false
+}
+
+// settleBackward is settleForward toward earlier partitions.
+func (c *blockCursor) settleBackward(valid bool) bool {
+	for c.inTable(valid) {
+		if bytes.HasPrefix(c.iterator.Key(), c.key[:c.shared]) {
+			return true
+		}
+		if blockPartition(c.key) <= partitionOf(c.window.From) {
+			break
+		}
+		valid = c.iterator.SeekLT(c.keyAt(min(blockPartition(c.key)-1, blockPartition(c.iterator.Key())), c.window.To))
+	}
+	return false
+}
+
+func (c *blockCursor) decode() (block.Block, error) {
+	value, err := c.iterator.ValueAndErr()
+	if err != nil {
+		return block.Block{}, err
+	}
+	in := wire.NewReader(value)
+	b := block.Read(&in, blockTime(c.iterator.Key()), &c.header)
+	return b, in.Err()
+}

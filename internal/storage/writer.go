@@ -1,0 +1,223 @@
+package storage
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"shoal/internal/topology"
+)
+
+// maxBacklogBytes bounds the batches that wait for the writer. Past it, adding another
+// waits.
+const maxBacklogBytes = 256 << 20
+
+// job is one atomic change to the disk.
+type job struct {
+	batch *pebble.Batch
+	// fills add to the batch on the writer's goroutine.
+	fills []func(*pebble.Batch) error
+	// removed lists the ranges whose records go, and saved those whose records are then
+	// written.
+	removed []topology.RangeID
+	saved   []*image
+	// after runs once the change is on disk. What it does must be safe to lose in a crash.
+	after []func() error
+	// barrier keeps later jobs from starting until after has run.
+	barrier bool
+	// durable asks for a sync.
+	durable bool
+	// written is set once readers of the disk see the change.
+	written *atomic.Bool
+	done    func(error)
+}
+
+func newJob(done func(error)) *job {
+	return &job{batch: new(pebble.Batch), durable: true, written: new(atomic.Bool), done: done}
+}
+
+// sweep has the job delete data that its change leaves unreachable.
+func (j *job) sweep(deletion func() error) { j.after, j.barrier = append(j.after, deletion), true }
+
+// writer runs jobs in order. Jobs that have queued up are committed together, so that
+// of several saves of a range only the last writes a checkpoint.
+type writer struct {
+	store *Store
+	// commits counts the commits. It rises before their jobs are marked as written.
+	commits atomic.Uint64
+	running sync.WaitGroup
+
+	mu           sync.Mutex
+	changed      sync.Cond
+	queue        []*job
+	backlogBytes int
+	stopped      bool
+
+	// checkpoints holds the file that each range's record names. It belongs to the
+	// writer's goroutine, once Recover has filled it.
+	checkpoints map[topology.RangeID]checkpoint
+	buffer      []byte
+}
+
+func (w *writer) start(s *Store) {
+	w.store, w.changed.L, w.checkpoints = s, &w.mu, map[topology.RangeID]checkpoint{}
+	w.running.Go(w.run)
+}
+
+// stop waits for the jobs so far. Later ones fail.
+func (w *writer) stop() {
+	w.mu.Lock()
+	w.stopped = true
+	w.mu.Unlock()
+	w.changed.Broadcast()
+	w.running.Wait()
+}
+
+// add queues a job. Only archived blocks come fast enough to need holding back.
+func (w *writer) add(j *job) {
+	w.mu.Lock()
+	for j.done == nil && w.backlogBytes > maxBacklogBytes {
+		w.changed.Wait()
+	}
+	stopped := w.stopped
+	if !stopped {
+		w.queue, w.backlogBytes = append(w.queue, j), w.backlogBytes+j.batch.Len()
+	}
+	w.mu.Unlock()
+	w.changed.Broadcast()
+	if stopped && j.done != nil {
+		j.done(ErrRetired)
+	}
+}
+
+// submit queues a job, and returns a function that waits for it.
+func (w *writer) submit(j *job) (wait func() error) {
+	result := make(chan error, 1)
+	j.done = func(err error) { result <- err }
+	w.add(j)
+	return func() error { return <-result }
+}
+
+// Backlog returns how far the disk is behind, from 0 to about 1. At 1, applying
+// readings waits for it. Any goroutine may call it.
+func (s *Store) Backlog() float64 {
+	s.writer.mu.Lock()
+	defer s.writer.mu.Unlock()
+	return float64(s.writer.backlogBytes) / maxBacklogBytes
+}
+
+func (w *writer) run() {
+	for jobs, bytes := w.next(0); len(jobs) > 0; jobs, bytes = w.next(bytes) {
+		err := w.store.Err()
+		if err == nil {
+			if err = w.write(jobs); err != nil {
+				err = w.store.fail(err)
+			}
+		}
+		for _, j := range jobs {
+			if j.done != nil {
+				j.done(err)
+			}
+		}
+	}
+}
+
+// next notes that some bytes were written, and waits for the jobs to run next. It returns
+// none once the writer has stopped.
+func (w *writer) next(writtenBytes int) (jobs []*job, bytes int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.backlogBytes -= writtenBytes
+	w.changed.Broadcast()
+	for len(w.queue) == 0 && !w.stopped {
+		w.changed.Wait()
+	}
+	count := len(w.queue)
+	if i := slices.IndexFunc(w.queue, func(j *job) bool { return j.barrier }); i >= 0 {
+		count = i + 1
+	}
+	jobs, w.queue = w.queue[:count], slices.Clone(w.queue[count:])
+	for _, j := range jobs {
+		bytes += j.batch.Len()
+	}
+	return jobs, bytes
+}
+
+// write commits jobs as one batch.
+func (w *writer) write(jobs []*job) error {
+	batch, durability := w.store.db.NewBatch(), pebble.NoSync
+	// final holds each range's last image, or nil if its record goes.
+	final := map[topology.RangeID]*image{}
+	for _, j := range jobs {
+		err := batch.Apply(j.batch, nil)
+		for _, fill := range j.fills {
+			err = errors.Join(err, fill(batch))
+		}
+		if err != nil {
+			return err
+		}
+		for _, id := range j.removed {
+			final[id] = nil
+		}
+		for _, saved := range j.saved {
+			final[saved.id] = saved
+		}
+		if j.durable {
+			durability = pebble.Sync
+		}
+	}
+	obsolete, err := w.writeRecords(batch, final)
+	if err == nil {
+		err = commit(batch, durability)
+	}
+	if err != nil {
+		return err
+	}
+	w.commits.Add(1)
+	for _, j := range jobs {
+		j.written.Store(true)
+	}
+	for _, file := range obsolete {
+		err = errors.Join(err, w.store.options.FS.Remove(w.store.checkpointPath(file)))
+	}
+	for _, j := range jobs {
+		for _, after := range j.after {
+			if err == nil {
+				err = after()
+			}
+		}
+	}
+	return err
+}
+
+// writeRecords writes the images' checkpoints, and adds their records to the batch. It
+// returns the files that the batch makes obsolete.
+func (w *writer) writeRecords(batch *pebble.Batch, final map[topology.RangeID]*image) (obsolete []uint64, err error) {
+	created := false
+	for _, id := range slices.Sorted(maps.Keys(final)) {
+		saved, old := final[id], w.checkpoints[id]
+		if saved == nil {
+			remove(batch, rangeKey(kindRange, id))
+			delete(w.checkpoints, id)
+		} else {
+			if saved.change != old.change {
+				if w.checkpoints[id], err = w.writeCheckpoint(saved); err != nil {
+					return nil, err
+				}
+				created = created || w.checkpoints[id].file != 0
+			}
+			set(batch, rangeKey(kindRange, id), saved.appendRecord(nil, w.checkpoints[id].file))
+		}
+		if old.file != 0 && old.file != w.checkpoints[id].file {
+			obsolete = append(obsolete, old.file)
+		}
+	}
+	if created {
+		err = w.store.syncDir(w.store.checkpointDir())
+	}
+	return obsolete, err
+}
