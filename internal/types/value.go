@@ -94,6 +94,15 @@ func NewArray(elems []Value) Value {
 	return Value{text: string(encoded), word: int64(len(elems)), tag: int32(KindArray)}
 }
 
+// NewTextArray returns an array of strings.
+func NewTextArray(texts []string) Value {
+	elems := make([]Value, len(texts))
+	for i, text := range texts {
+		elems[i] = NewText(text)
+	}
+	return NewArray(elems)
+}
+
 // Kind returns how v is represented.
 func (v Value) Kind() Kind { return Kind(v.tag) }
 

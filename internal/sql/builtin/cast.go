@@ -90,6 +90,8 @@ func Cast(from, to types.Type, context Context) (*Function, error) {
 		identity(f)
 	case from.Elem() != 0 && to.Elem() != 0:
 		return f, castElements(f)
+	case isReference(to) || isReference(from) && to.Kind() == types.KindInt:
+		castReference(f)
 	case from.Kind() == types.KindText || to.Kind() == types.KindText:
 		castThroughText(f)
 	case to.Category() == types.DateTimeCategory || to == types.Interval:

@@ -27,6 +27,8 @@ var registry = sync.OnceValue(func() map[string][]*definition {
 	byName := map[string][]*definition{}
 	for _, d := range slices.Concat(
 		comparisons(), arithmetic(), modifierFunctions(), dateArithmetic(), dateFunctions(), dateFields(), bucketFunctions(),
+		mathsFunctions(), textFunctions(), quotingFunctions(), likeFunctions(), regexpFunctions(), arrayFunctions(), seriesFunctions(),
+		sessionFunctions(), catalogFunctions(),
 	) {
 		byName[d.Name] = append(byName[d.Name], d)
 	}

@@ -23,6 +23,7 @@ type Env struct {
 	// These hold what functions made of their arguments lately.
 	patterns memo[patternKey, *regexp.Regexp]
 	zones    memo[string, *types.Zone]
+	objects  *pgcatalog.Objects
 }
 
 type patternKey struct{ pattern, flags string }

@@ -1,0 +1,120 @@
+package builtin
+
+import (
+	"slices"
+	"strings"
+
+	"shoal/internal/types"
+)
+
+func arrayFunctions() []*definition {
+	length := func(array types.Value) int64 { return int64(array.Len()) }
+	concatenation := try2("array_cat(anyarray, anyarray) anyarray", func(a, b types.Value) (types.Value, error) {
+		if a.IsNull() && b.IsNull() {
+			return a, nil
+		}
+		return newArray(append(a.Elements(), b.Elements()...))
+	}).takingNulls()
+	appending := try2("array_append(anyarray, anyelement) anyarray", func(array, last types.Value) (types.Value, error) {
+		return newArray(append(array.Elements(), last))
+	}).takingNulls()
+	prepending := try2("array_prepend(anyelement, anyarray) anyarray", func(first, array types.Value) (types.Value, error) {
+		return newArray(slices.Insert(array.Elements(), 0, first))
+	}).takingNulls()
+	containment := pure2("@>(anyarray, anyarray) bool", func(a, b types.Value) bool { return countShared(a, b) == b.Len() })
+	splitting := rowwise("string_to_array(text, text, text=null) _text", stringToArray).strictIn(0)
+	return []*definition{
+		rowwise(ArrayName+"(anyelement...) anyarray", func(_ *Env, args []types.Value) (types.Value, error) { return newArray(args) }).takingNulls(),
+		pure2(SubscriptName+"(anyarray, int4) anyelement", func(array types.Value, index int64) types.Value {
+			if index < 1 || index > length(array) {
+				return types.Null()
+			}
+			return array.Elements()[index-1]
+		}),
+		try3(SliceName+"(anyarray, int4, int4) anyarray", func(array types.Value, from, to int64) (types.Value, error) {
+			to = max(min(to, length(array)), 0)
+			return newArray(array.Elements()[min(max(from-1, 0), to):to])
+		}),
+		pure1("cardinality(anyarray) int4", length),
+		pure1("array_ndims(anyarray) int4", func(array types.Value) types.Value { return optional(types.NewInt(1), array.Len() > 0) }),
+		ofDimension("array_length", length), ofDimension("array_upper", length),
+		ofDimension("array_lower", func(types.Value) int64 { return 1 }),
+		concatenation, concatenation.alias("||"), appending, appending.alias("||"), prepending, prepending.alias("||"),
+		containment, containment.commuted().alias("<@"),
+		pure2("&&(anyarray, anyarray) bool", func(a, b types.Value) bool { return countShared(a, b) > 0 }),
+		pure2("array_position(anyarray, anyelement) int4", func(array, wanted types.Value) types.Value {
+			index := slices.IndexFunc(array.Elements(), equalTo(wanted))
+			return optional(types.NewInt(int64(index)+1), index >= 0)
+		}).takingNulls(),
+		try2("array_remove(anyarray, anyelement) anyarray", func(array, unwanted types.Value) (types.Value, error) {
+			return newArray(slices.DeleteFunc(array.Elements(), equalTo(unwanted)))
+		}).strictIn(0),
+		try3("array_replace(anyarray, anyelement, anyelement) anyarray", func(array, from, to types.Value) (types.Value, error) {
+			return newArray(replaced(array.Elements(), from, to))
+		}).strictIn(0),
+		typeAware("array_to_string(anyarray, text, text=null) text", func(env *Env, argTypes []types.Type, args []types.Value) (string, error) {
+			return env.join([]types.Type{argTypes[0].Elem()}, replaced(args[0].Elements(), types.Null(), args[2]), args[1].Text())
+		}).strictIn(0, 1),
+		splitting,
+		unnested("string_to_table(text, text, text=null) text", splitting.row).takingNulls(),
+	}
+}
+
+func newArray(elems []types.Value) (types.Value, error) {
+	var size int64
+	for _, elem := range elems {
+		size += int64(elem.Footprint())
+	}
+	if err := checkSize(size); err != nil {
+		return types.Null(), err
+	}
+	return types.NewArray(elems), nil
+}
+
+// ofDimension defines a property of the one dimension that an array has, unless it is empty.
+func ofDimension(name string, property func(array types.Value) int64) *definition {
+	return pure2(name+"(anyarray, int4) int4", func(array types.Value, dimension int64) types.Value {
+		return optional(types.NewInt(property(array)), dimension == 1 && array.Len() > 0)
+	})
+}
+
+func equalTo(wanted types.Value) func(types.Value) bool {
+	return func(v types.Value) bool { return types.Equal(v, wanted) }
+}
+
+func replaced(elems []types.Value, from, to types.Value) []types.Value {
+	for i, elem := range elems {
+		if types.Equal(elem, from) {
+			elems[i] = to
+		}
+	}
+	return elems
+}
+
+// countShared counts the elements of b that are in a. NULL is in nothing.
+func countShared(a, b types.Value) (count int) {
+	sorted := a.Elements()
+	slices.SortFunc(sorted, types.Compare)
+	for _, elem := range b.Elements() {
+		if _, found := slices.BinarySearchFunc(sorted, elem, types.Compare); found && !elem.IsNull() {
+			count++
+		}
+	}
+	return count
+}
+
+// stringToArray splits into characters if the delimiter is NULL, and not at all if it is empty.
+func stringToArray(_ *Env, args []types.Value) (types.Value, error) {
+	s, delimiter := args[0].Text(), args[1]
+	if delimiter == types.NewText("") {
+		delimiter = types.NewText("\x00")
+	}
+	if err := checkSize(int64(strings.Count(s, delimiter.Text()) * delimiter.Footprint())); err != nil || s == "" {
+		return types.NewArray(nil), err
+	}
+	var parts []types.Value
+	for part := range strings.SplitSeq(s, delimiter.Text()) {
+		parts = append(parts, types.NewText(part))
+	}
+	return newArray(replaced(parts, args[2], types.Null()))
+}

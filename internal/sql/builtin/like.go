@@ -1,0 +1,113 @@
+package builtin
+
+import (
+	"strings"
+	"unicode/utf8"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/sqlstate"
+)
+
+func likeFunctions() []*definition {
+	all := []*definition{
+		try2("like_escape(text, text) text", likeEscape),
+		try2(`similar_to_escape(text, text=\) text`, similarToRegexp),
+	}
+	for symbol, fold := range map[string]func(string) string{"~~": same[string], "~~*": lower} {
+		for prefix, wanted := range map[string]bool{"": true, "!": false} {
+			all = append(all, try2(prefix+symbol+"(text, text) bool", func(s, pattern string) (bool, error) {
+				matched, err := like(fold(s), fold(pattern))
+				return matched == wanted, err
+			}))
+		}
+	}
+	return all
+}
+
+func characterSize(s string) int {
+	_, size := utf8.DecodeRuneInString(s)
+	return size
+}
+
+// like matches a pattern whose escape is a backslash. After a mismatch it lets the
+// latest % take one more character, which is all the backtracking that is needed.
+func like(s, pattern string) (bool, error) {
+	var retryText, retryPattern string
+	for s != "" {
+		switch {
+		case pattern == `\`:
+			return false, sqlstate.Errorf(pgerrcode.InvalidEscapeSequence, "LIKE pattern must not end with escape character")
+		case pattern == "%":
+			return true, nil
+		case strings.HasPrefix(pattern, "%"):
+			pattern = pattern[1:]
+			retryText, retryPattern = s, pattern
+		case strings.HasPrefix(pattern, "_"):
+			s, pattern = s[characterSize(s):], pattern[1:]
+		case pattern != "" && strings.TrimPrefix(pattern, `\`)[0] == s[0]:
+			s, pattern = s[1:], strings.TrimPrefix(pattern, `\`)[1:]
+		case retryText == "":
+			return false, nil
+		default:
+			retryText = retryText[characterSize(retryText):]
+			s, pattern = retryText, retryPattern
+		}
+	}
+	return strings.TrimLeft(pattern, "%") == "", nil
+}
+
+// rewritePattern visits each character of a pattern but the escapes, and says
+// whether one came before it.
+func rewritePattern(pattern, escape string, rewrite func(character string, escaped bool) string) (string, error) {
+	if characters(escape) > 1 {
+		return "", sqlstate.Errorf(pgerrcode.InvalidEscapeSequence, "invalid escape string")
+	}
+	var result strings.Builder
+	escaped := false
+	for character := range strings.SplitSeq(pattern, "") {
+		if !escaped && character == escape {
+			escaped = true
+			continue
+		}
+		result.WriteString(rewrite(character, escaped))
+		escaped = false
+	}
+	if escaped {
+		result.WriteString(`\`)
+	}
+	return result.String(), nil
+}
+
+// likeEscape rewrites a pattern so that its escape is a backslash.
+func likeEscape(pattern, escape string) (string, error) {
+	return rewritePattern(pattern, escape, func(character string, escaped bool) string {
+		if escaped || character == `\` {
+			return `\` + character
+		}
+		return character
+	})
+}
+
+// similarToRegexp rewrites a pattern of SIMILAR TO as a regular expression.
+func similarToRegexp(pattern, escape string) (string, error) {
+	inBrackets := false
+	body, err := rewritePattern(pattern, escape, func(character string, escaped bool) string {
+		switch {
+		case escaped || character == `\`:
+			return `\` + character
+		case inBrackets || character == "[":
+			inBrackets = character != "]"
+		case character == "%":
+			return ".*"
+		case character == "_":
+			return "."
+		case character == "(":
+			return "(?:"
+		case strings.Contains(".^$", character):
+			return `\` + character
+		}
+		return character
+	})
+	return "^(?:" + body + ")$", err
+}

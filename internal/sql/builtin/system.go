@@ -1,0 +1,191 @@
+package builtin
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/catalog"
+	"shoal/internal/sql/pgcatalog"
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+// needingSession marks d as using Env.Session.
+func (d *definition) needingSession(volatility Volatility) *definition {
+	d.NeedsSession, d.Volatility = true, volatility
+	return d
+}
+
+// constant defines a function that always has one result, unless it is given NULL.
+func constant(declaration string, result types.Value) *definition {
+	return rowwise(declaration, func(*Env, []types.Value) (types.Value, error) { return result, nil })
+}
+
+func sessionFunctions() []*definition {
+	user := env0("current_user() name", func(env *Env) string { return env.Session.User() }).needingSession(Stable)
+	database := constant("current_database() name", types.NewText(pgcatalog.Database))
+	return []*definition{
+		user, user.alias("session_user"), user.alias("current_role"), user.alias("user"), database, database.alias("current_catalog"),
+		constant("current_schema() name", types.NewText(pgcatalog.PublicSchema)),
+		pure1("current_schemas(bool) _name", func(withImplicit bool) types.Value {
+			if withImplicit {
+				return types.NewTextArray([]string{pgcatalog.SystemSchema, pgcatalog.PublicSchema})
+			}
+			return types.NewTextArray([]string{pgcatalog.PublicSchema})
+		}),
+		env0("version() text", func(env *Env) string {
+			version, _ := env.Session.Setting("server_version")
+			return fmt.Sprintf("PostgreSQL %s, served by Shoal on %s-%s", version, runtime.GOARCH, runtime.GOOS)
+		}).needingSession(Stable),
+		env2("current_setting(text, bool=f) text", func(env *Env, name string, missingOK bool) (types.Value, error) {
+			value, ok := env.Session.Setting(lower(name))
+			if !ok && !missingOK {
+				return types.Null(), sqlstate.Errorf(pgerrcode.UndefinedObject, `unrecognized configuration parameter "%s"`, name)
+			}
+			return optional(types.NewText(value), ok), nil
+		}).needingSession(Stable),
+		env3("set_config(text, text, bool) text", func(env *Env, name, value string, local bool) (string, error) {
+			err := env.Session.SetSetting(lower(name), value, local)
+			value, _ = env.Session.Setting(lower(name))
+			return value, err
+		}).needingSession(Volatile),
+		env0("pg_backend_pid() int4", func(env *Env) int64 { return int64(int32(env.Session.ProcessID())) }).needingSession(Stable),
+		env0("clock_timestamp() timestamptz", func(env *Env) int64 { return env.Session.Clock() }).needingSession(Volatile),
+		env1("pg_sleep(float8) void", func(env *Env, seconds float64) (string, error) {
+			const longest = 1e9
+			return "", env.Session.Sleep(time.Duration(max(min(seconds, longest), 0) * float64(time.Second)))
+		}).needingSession(Volatile),
+		constant("pg_is_in_recovery() bool", types.NewBool(false)),
+		constant("pg_my_temp_schema() oid", types.NewInt(0)),
+		constant("pg_client_encoding() name", types.NewText("UTF8")),
+		pure1("pg_encoding_to_char(int4) name", func(encoding int64) string { return map[int64]string{0: "SQL_ASCII", 6: "UTF8"}[encoding] }),
+		pure1("pg_size_pretty(int8) text", prettySize),
+	}
+}
+
+func prettySize(size int64) string {
+	const limit = 10 << 10
+	if -limit < size && size < limit {
+		return fmt.Sprintf("%d bytes", size)
+	}
+	// The size is kept in halves of the unit, to round it at the end.
+	halves, units := size/512, []string{"kB", "MB", "GB", "TB", "PB"}
+	for max(halves, -halves) >= 2*limit-1 && len(units) > 1 {
+		halves, units = halves/1024, units[1:]
+	}
+	return fmt.Sprintf("%d %s", halves/2+halves%2, units[0])
+}
+
+// catalogObjects returns the objects of the session's catalog.
+func (e *Env) catalogObjects() *pgcatalog.Objects {
+	if current := e.Session.Catalog(); !e.objects.Describes(current) {
+		e.objects = pgcatalog.NewObjects(current)
+	}
+	return e.objects
+}
+
+// describing defines a function that describes the object whose OID comes first.
+func describing(declaration string, describe func(*pgcatalog.Objects, int64) types.Value) *definition {
+	return rowwise(declaration, func(env *Env, args []types.Value) (types.Value, error) {
+		return describe(env.catalogObjects(), args[0].Int()), nil
+	}).needingSession(Stable)
+}
+
+func catalogFunctions() []*definition {
+	all := []*definition{
+		describing("pg_table_is_visible(oid) bool", (*pgcatalog.Objects).IsVisible),
+		describing("pg_get_userbyid(oid) name", (*pgcatalog.Objects).UserName),
+		describing("pg_get_viewdef(oid, bool=f) text", (*pgcatalog.Objects).ViewDefinition),
+		describing("pg_get_constraintdef(oid, bool=f) text", (*pgcatalog.Objects).ConstraintDefinition),
+		env2("pg_get_indexdef(oid, int4=0, bool=f) text", func(env *Env, oid, column int64) (types.Value, error) {
+			return env.catalogObjects().IndexDefinition(oid, column), nil
+		}).needingSession(Stable),
+		env1("pg_get_viewdef(text, bool=f) text", func(env *Env, name string) (types.Value, error) {
+			oid, err := env.catalogObjects().ID(types.Regclass, name)
+			return env.catalogObjects().ViewDefinition(oid), err
+		}).needingSession(Stable),
+		// The catalog holds expressions as SQL already.
+		pure1("pg_get_expr(text, oid, bool=f) text", same[types.Value]),
+		pure2("format_type(oid, int4) text", func(oid int64, modifier types.Value) string {
+			if modifier.IsNull() {
+				modifier = types.NewInt(pgcatalog.NoModifier)
+			}
+			return pgcatalog.FormatType(types.Type(oid), modifier.Int())
+		}).strictIn(0),
+		pure1("pg_type_is_visible(oid) bool", func(oid int64) types.Value { return optional(types.NewBool(true), types.Type(oid).Valid()) }),
+		constant("pg_relation_is_publishable(regclass) bool", types.NewBool(false)),
+		constant("pg_is_other_temp_schema(oid) bool", types.NewBool(false)),
+	}
+	// These describe things that Shoal does not have, or sizes that only shoal.ranges knows.
+	for _, declaration := range []string{
+		"obj_description(oid, name=) text", "col_description(oid, int4) text", "shobj_description(oid, name) text",
+		"pg_function_is_visible(oid) bool", "pg_get_function_result(oid) text", "pg_get_function_arguments(oid) text",
+		"pg_get_ruledef(oid, bool=f) text", "pg_get_triggerdef(oid, bool=f) text", "pg_get_statisticsobjdef_columns(oid) text",
+		"pg_get_partkeydef(oid) text", "pg_get_serial_sequence(text, text) text",
+		"pg_table_size(regclass) int8", "pg_relation_size(regclass) int8", "pg_total_relation_size(regclass) int8", "pg_database_size(name) int8",
+	} {
+		all = append(all, constant(declaration, types.Null()))
+	}
+	for _, reference := range []types.Type{types.Regclass, types.Regtype, types.Regnamespace} {
+		all = append(all, env1(typed("to_%s(text) %[1]s", reference), func(env *Env, name string) (types.Value, error) {
+			oid, err := env.catalogObjects().ID(reference, name)
+			return optional(types.NewText(env.catalogObjects().Name(reference, oid)), err == nil), nil
+		}).needingSession(Stable))
+	}
+	for _, name := range []string{"has_table_privilege", "has_schema_privilege", "has_database_privilege"} {
+		for _, object := range []string{"text", "oid"} {
+			all = append(all, env2(name+"("+object+", text) bool", hasPrivilege).needingSession(Stable))
+		}
+	}
+	return all
+}
+
+// hasPrivilege ignores the object, because a role applies to all of them.
+func hasPrivilege(env *Env, _ types.Value, privileges string) (bool, error) {
+	user := env.Session.Catalog().Users[env.Session.User()]
+	for _, privilege := range splitList(upper(privileges)) {
+		needed := catalog.AdminRole
+		switch strings.TrimSpace(privilege) {
+		case "SELECT", "USAGE", "CONNECT":
+			needed = catalog.ReadRole
+		case "INSERT", "UPDATE", "DELETE":
+			needed = catalog.WriteRole
+		}
+		if user != nil && user.Role >= needed {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// castReference converts to or from a type such as regclass.
+func castReference(f *Function) {
+	from, to := f.Args[0], f.Result
+	usesCatalog := from == types.Regclass || to == types.Regclass
+	if usesCatalog {
+		f.Volatility, f.NeedsSession = Stable, true
+	}
+	objects := func(env *Env) *pgcatalog.Objects {
+		if usesCatalog {
+			return env.catalogObjects()
+		}
+		return new(pgcatalog.Objects)
+	}
+	lift1(f, func(env *Env, v types.Value) (types.Value, error) {
+		switch {
+		case from.Kind() == types.KindInt:
+			return types.NewText(objects(env).Name(to, v.Int())), nil
+		case to.Kind() == types.KindInt:
+			oid, err := objects(env).ID(from, v.Text())
+			return types.NewInt(oid), err
+		case to == types.Regproc:
+			return types.NewText(strings.TrimPrefix(v.Text(), pgcatalog.SystemSchema+".")), nil
+		}
+		oid, err := objects(env).ID(to, v.Text())
+		return types.NewText(objects(env).Name(to, oid)), err
+	})
+}

@@ -1,0 +1,41 @@
+package pgcatalog
+
+import (
+	"regexp"
+	"strings"
+
+	pgquery "github.com/pganalyze/pg_query_go/v6"
+)
+
+var (
+	plainIdentifier = regexp.MustCompile(`^[a-z_][a-z0-9_]*$`)
+	// identifierPart matches a quoted or a bare name, and the dot or the end after it.
+	identifierPart = regexp.MustCompile(`^\s*(?:"((?:[^"]|"")+)"|([A-Za-z_[:^ascii:]][\w$[:^ascii:]]*))\s*(\.|$)`)
+	capitals       = regexp.MustCompile(`[A-Z]+`)
+)
+
+// QuoteIdentifier returns a name as SQL must write it, in quotes only if it needs them.
+func QuoteIdentifier(name string) string {
+	if plainIdentifier.MatchString(name) {
+		scanned, err := pgquery.Scan(name)
+		if err == nil && scanned.GetTokens()[0].GetKeywordKind() <= pgquery.KeywordKind_UNRESERVED_KEYWORD {
+			return name
+		}
+	}
+	return `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
+}
+
+// SplitIdentifier returns the names in a dotted name such as public."My table".
+func SplitIdentifier(qualified string) (names []string, ok bool) {
+	for {
+		part := identifierPart.FindStringSubmatch(qualified)
+		if part == nil {
+			return nil, false
+		}
+		names = append(names, strings.ReplaceAll(part[1], `""`, `"`)+capitals.ReplaceAllStringFunc(part[2], strings.ToLower))
+		if part[3] == "" {
+			return names, true
+		}
+		qualified = qualified[len(part[0]):]
+	}
+}

@@ -1,0 +1,104 @@
+package pgcatalog
+
+import (
+	"shoal/internal/catalog"
+	"shoal/internal/types"
+)
+
+const (
+	tableNameColumns      = "table_catalog name=" + Database + ", table_schema name, table_name name, "
+	constraintNameColumns = "constraint_catalog name=" + Database + ", constraint_schema name, constraint_name name, "
+)
+
+func informationTables() []*Table {
+	return []*Table{
+		define(InformationSchema, "schemata", "catalog_name name="+Database+", schema_name name, schema_owner name="+Owner,
+			eachSchema(func(name string) row { return row{"schema_name": name} })),
+		define(InformationSchema, "tables", tableNameColumns+"table_type varchar, is_insertable_into varchar, is_typed varchar=NO", tableRows),
+		define(InformationSchema, "views", tableNameColumns+"view_definition varchar, check_option varchar=NONE, is_updatable varchar=NO",
+			eachRelation(viewKind, func(o *Objects, r *relation) row {
+				return row{"table_schema": r.schema, "table_name": r.name, "view_definition": o.ViewDefinition(r.oid)}
+			})),
+		define(InformationSchema, "columns", tableNameColumns+`column_name name, ordinal_position int4, column_default varchar,
+			is_nullable varchar, data_type varchar, character_maximum_length int4, numeric_precision int4, numeric_precision_radix int4,
+			numeric_scale int4, datetime_precision int4, collation_name name, domain_name name, udt_catalog name=`+Database+`,
+			udt_schema name=pg_catalog, udt_name name, is_identity varchar=NO, is_generated varchar=NEVER`, columnRows),
+		define(InformationSchema, "table_constraints", constraintNameColumns+tableNameColumns+
+			"constraint_type varchar=PRIMARY KEY, is_deferrable varchar=NO, initially_deferred varchar=NO",
+			eachRelation(indexKind, func(_ *Objects, index *relation) row { return constraintRow(index) })),
+		define(InformationSchema, "key_column_usage", constraintNameColumns+tableNameColumns+
+			"column_name name, ordinal_position int4, position_in_unique_constraint int4", keyColumnRows),
+		define(InformationSchema, "constraint_column_usage", tableNameColumns+constraintNameColumns+"column_name name", keyColumnRows),
+		define(InformationSchema, "referential_constraints", constraintNameColumns+
+			"unique_constraint_schema name, unique_constraint_name name, update_rule varchar, delete_rule varchar", nil),
+	}
+}
+
+func yesOrNo(yes bool) string {
+	if yes {
+		return "YES"
+	}
+	return "NO"
+}
+
+func tableRows(o *Objects, _ Session, add func(row)) {
+	tableTypes := map[relationKind]string{tableKind: "BASE TABLE", viewKind: "VIEW"}
+	for _, r := range o.relations {
+		if r.kind != indexKind {
+			add(row{"table_schema": r.schema, "table_name": r.name, "table_type": tableTypes[r.kind], "is_insertable_into": yesOrNo(r.kind == tableKind)})
+		}
+	}
+}
+
+func columnRows(o *Objects, _ Session, add func(row)) {
+	o.eachColumn(func(r *relation, number int, c catalog.Column) {
+		if r.kind == indexKind {
+			return
+		}
+		fields := row{
+			"table_schema": r.schema, "table_name": r.name, "column_name": c.Name, "ordinal_position": number,
+			"is_nullable": yesOrNo(!c.NotNull), "data_type": c.Type.String(), "udt_name": c.Type.CatalogName(),
+		}
+		if c.Default != "" {
+			fields["column_default"] = c.Default
+		}
+		describeType(fields, c)
+		add(fields)
+	})
+}
+
+func describeType(fields row, c catalog.Column) {
+	modified := len(c.Modifiers) > 0
+	switch t := c.Type; {
+	case t.Elem() != 0:
+		fields["data_type"] = "ARRAY"
+	case t.Category() == types.StringCategory && modified:
+		fields["character_maximum_length"] = c.Modifiers[0]
+	case t.Kind() == types.KindInt && t != types.OID:
+		fields["numeric_precision"], fields["numeric_precision_radix"], fields["numeric_scale"] = 8*int(t.Size()), 2, 0
+	case t.Kind() == types.KindFloat:
+		fields["numeric_precision"], fields["numeric_precision_radix"] = map[types.Type]int{types.Float4: 24, types.Float8: 53}[t], 2
+	case t == types.Numeric:
+		if fields["numeric_precision_radix"] = 10; modified {
+			fields["numeric_precision"], fields["numeric_scale"] = c.Modifiers[0], (modifierOf(c)-lengthHeader)&lowHalf
+		}
+	case t == types.Date:
+		fields["datetime_precision"] = 0
+	case t.Category() == types.DateTimeCategory || t == types.Interval:
+		fields["datetime_precision"] = min(modifierOf(c)&lowHalf, 6)
+	}
+}
+
+func constraintRow(index *relation) row {
+	return row{"constraint_schema": index.schema, "constraint_name": index.name, "table_schema": index.schema, "table_name": index.table.name}
+}
+
+func keyColumnRows(o *Objects, _ Session, add func(row)) {
+	o.eachColumn(func(r *relation, number int, c catalog.Column) {
+		if r.kind == indexKind {
+			fields := constraintRow(r)
+			fields["column_name"], fields["ordinal_position"] = c.Name, number
+			add(fields)
+		}
+	})
+}

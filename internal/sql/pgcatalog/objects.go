@@ -1,0 +1,233 @@
+package pgcatalog
+
+import (
+	"cmp"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/catalog"
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+const (
+	// Owner is the name under which every object is listed. Shoal's rights come
+	// from roles, so no user owns anything.
+	Owner    = "admin"
+	ownerOID = 10
+
+	databaseOID         = 5
+	heapOID             = 2
+	btreeOID            = 403
+	defaultCollationOID = 100
+	firstSystemOID      = 12000
+	// Each table or view takes oidsPerTable OIDs from here: for itself, its primary
+	// key's index, and that key as a constraint.
+	firstUserOID = 16384
+	oidsPerTable = 3
+)
+
+var schemaOIDs = map[string]int64{SystemSchema: 11, PublicSchema: 2200, InformationSchema: 11000}
+
+// relationKind is pg_class.relkind.
+type relationKind = string
+
+const (
+	tableKind relationKind = "r"
+	viewKind  relationKind = "v"
+	indexKind relationKind = "i"
+)
+
+// relation is a table, a view or the index of a primary key.
+type relation struct {
+	oid          int64
+	schema, name string
+	kind         relationKind
+	columns      []catalog.Column
+	// query defines a view.
+	query string
+	// index is a table's primary key, and table is what an index belongs to.
+	index, table *relation
+	// key holds the numbers of an index's columns in its table, counting from 1.
+	key []types.Value
+}
+
+// Objects is the things in one catalog that have OIDs.
+type Objects struct {
+	catalog *catalog.Catalog
+	// relations is in the order of their OIDs.
+	relations []*relation
+}
+
+// NewObjects numbers the objects of a catalog.
+func NewObjects(c *catalog.Catalog) *Objects {
+	o := &Objects{catalog: c}
+	for i, table := range systemTables() {
+		o.relations = append(o.relations, &relation{oid: firstSystemOID + int64(i), schema: table.Schema, name: table.Name, kind: viewKind, columns: table.Columns})
+	}
+	for _, table := range c.Tables {
+		o.addTable(table)
+	}
+	for _, view := range c.Views {
+		o.relations = append(o.relations, &relation{oid: userOID(view.ID), schema: PublicSchema, name: view.Name, kind: viewKind, columns: view.Columns, query: view.Query})
+	}
+	slices.SortFunc(o.relations, func(a, b *relation) int { return cmp.Compare(a.oid, b.oid) })
+	return o
+}
+
+func userOID(id catalog.TableID) int64 { return firstUserOID + int64(id)*oidsPerTable }
+
+func (o *Objects) addTable(definition *catalog.Table) {
+	table := &relation{oid: userOID(definition.ID), schema: PublicSchema, name: definition.Name, kind: tableKind}
+	table.columns = slices.DeleteFunc(slices.Clone(definition.Columns), func(c catalog.Column) bool { return c.Hidden })
+	o.relations = append(o.relations, table)
+	index := &relation{oid: table.oid + 1, schema: PublicSchema, name: table.name + "_pkey", kind: indexKind, table: table}
+	for _, position := range definition.PrimaryKey {
+		column := definition.Columns[position]
+		if column.Hidden {
+			return
+		}
+		number := slices.IndexFunc(table.columns, func(c catalog.Column) bool { return c.Name == column.Name }) + 1
+		index.key = append(index.key, types.NewInt(int64(number)))
+		index.columns = append(index.columns, catalog.Column{Name: column.Name, Type: column.Type, Modifiers: column.Modifiers})
+	}
+	table.index = index
+	o.relations = append(o.relations, index)
+}
+
+// Describes reports whether o was made from c.
+func (o *Objects) Describes(c *catalog.Catalog) bool { return o != nil && o.catalog == c }
+
+func (o *Objects) relation(oid int64) *relation {
+	i, found := slices.BinarySearchFunc(o.relations, oid, func(r *relation, oid int64) int { return cmp.Compare(r.oid, oid) })
+	if !found {
+		return nil
+	}
+	return o.relations[i]
+}
+
+func (r *relation) constraintOID() int64 { return r.oid + 1 }
+
+func (r *relation) columnList() string {
+	names := make([]string, len(r.columns))
+	for i, column := range r.columns {
+		names[i] = QuoteIdentifier(column.Name)
+	}
+	return strings.Join(names, ", ")
+}
+
+// hashedOID numbers the things that are known only by name. It is above other OIDs.
+func hashedOID(name string) int64 { return int64(crc32.ChecksumIEEE([]byte(name)) | 1<<31) }
+
+func roleOID(name string) int64 {
+	if name == Owner {
+		return ownerOID
+	}
+	return hashedOID(name)
+}
+
+// Name returns the value of a type such as regclass that refers to an OID.
+func (o *Objects) Name(reference types.Type, oid int64) string {
+	switch r := o.relation(oid); {
+	case oid == 0:
+		return "-"
+	case reference == types.Regtype && types.Type(oid).Valid():
+		return types.Type(oid).String()
+	case reference == types.Regclass && r != nil && r.schema == InformationSchema:
+		return r.schema + "." + r.name
+	case reference == types.Regclass && r != nil:
+		return QuoteIdentifier(r.name)
+	}
+	for schema, schemaOID := range schemaOIDs {
+		if reference == types.Regnamespace && oid == schemaOID {
+			return schema
+		}
+	}
+	return strconv.FormatInt(oid, 10)
+}
+
+// ID returns the OID that a name means to a type such as regclass.
+func (o *Objects) ID(reference types.Type, name string) (int64, error) {
+	if oid, err := strconv.ParseUint(name, 10, 32); err == nil || name == "-" {
+		return int64(oid), nil
+	}
+	if reference == types.Regtype {
+		return typeID(name)
+	}
+	names, ok := SplitIdentifier(name)
+	if !ok {
+		return 0, sqlstate.Errorf(pgerrcode.InvalidName, "invalid name syntax")
+	}
+	last := names[len(names)-1]
+	switch {
+	case reference == types.Regproc:
+		return hashedOID(last), nil
+	case reference == types.Regnamespace && schemaOIDs[last] != 0:
+		return schemaOIDs[last], nil
+	case reference == types.Regnamespace:
+		return 0, sqlstate.Errorf(pgerrcode.InvalidSchemaName, `schema "%s" does not exist`, last)
+	}
+	for _, r := range o.relations {
+		if r.name == last && (len(names) == 1 && r.schema != InformationSchema || len(names) > 1 && r.schema == names[len(names)-2]) {
+			return r.oid, nil
+		}
+	}
+	return 0, sqlstate.Errorf(pgerrcode.UndefinedTable, `relation "%s" does not exist`, strings.Join(names, "."))
+}
+
+// IsVisible is pg_table_is_visible.
+func (o *Objects) IsVisible(oid int64) types.Value {
+	if r := o.relation(oid); r != nil {
+		return types.NewBool(r.schema != InformationSchema)
+	}
+	return types.Null()
+}
+
+// UserName is pg_get_userbyid.
+func (o *Objects) UserName(oid int64) types.Value {
+	if oid == ownerOID {
+		return types.NewText(Owner)
+	}
+	for name := range o.catalog.Users {
+		if roleOID(name) == oid {
+			return types.NewText(name)
+		}
+	}
+	return types.NewText(fmt.Sprintf("unknown (OID=%d)", oid))
+}
+
+// ViewDefinition is pg_get_viewdef.
+func (o *Objects) ViewDefinition(oid int64) types.Value {
+	if r := o.relation(oid); r != nil && r.query != "" {
+		return types.NewText(" " + r.query + ";")
+	}
+	return types.Null()
+}
+
+// ConstraintDefinition is pg_get_constraintdef.
+func (o *Objects) ConstraintDefinition(oid int64) types.Value {
+	if index := o.relation(oid - 1); index != nil && index.kind == indexKind {
+		return types.NewText("PRIMARY KEY (" + index.columnList() + ")")
+	}
+	return types.Null()
+}
+
+// IndexDefinition is pg_get_indexdef. Column 0 means the whole index.
+func (o *Objects) IndexDefinition(oid, column int64) types.Value {
+	index := o.relation(oid)
+	switch {
+	case index == nil || index.kind != indexKind:
+		return types.Null()
+	case column < 0 || column > int64(len(index.columns)):
+		return types.NewText("")
+	case column > 0:
+		return types.NewText(QuoteIdentifier(index.columns[column-1].Name))
+	}
+	return types.NewText(fmt.Sprintf("CREATE UNIQUE INDEX %s ON %s.%s USING btree (%s)",
+		QuoteIdentifier(index.name), index.schema, QuoteIdentifier(index.table.name), index.columnList()))
+}
