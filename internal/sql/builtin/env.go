@@ -21,9 +21,11 @@ type Env struct {
 	// row is scratch space for Function.Apply.
 	row []types.Value
 	// These hold what functions made of their arguments lately.
-	patterns memo[patternKey, *regexp.Regexp]
-	zones    memo[string, *types.Zone]
-	objects  *pgcatalog.Objects
+	patterns        memo[patternKey, *regexp.Regexp]
+	zones           memo[string, *types.Zone]
+	templates       memo[string, []templatePiece]
+	numberTemplates memo[string, numberTemplate]
+	objects         *pgcatalog.Objects
 }
 
 type patternKey struct{ pattern, flags string }
