@@ -22,10 +22,12 @@ import (
 	"shoal/internal/catalog"
 	"shoal/internal/cluster"
 	"shoal/internal/monitor"
+	"shoal/internal/topology"
 )
 
 // Config is what the API needs.
 type Config struct {
+	Node    topology.NodeID
 	Reader  cluster.Reader
 	Writer  cluster.Writer
 	Schema  cluster.Schema
@@ -118,7 +120,7 @@ func (a *api) serveReady(w http.ResponseWriter, r *http.Request) {
 		writeError(w, http.StatusServiceUnavailable, err.Error())
 		return
 	}
-	writeJSON(w, http.StatusOK, map[string]string{"status": "ready"})
+	writeJSON(w, http.StatusOK, map[string]any{"status": "ready", "node_id": a.Node})
 }
 
 // serveInfluxQuery accepts the CREATE DATABASE that InfluxDB 1 clients start with.
