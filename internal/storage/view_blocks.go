@@ -87,7 +87,8 @@ func (c *blockCursor) Seek(slot series.Slot, window scan.Window, newest int64, b
 // Next implements series.History.
 func (c *blockCursor) Next() (block.Block, error) {
 	for c.state != finished {
-		state, found := c.state, c.step()
+		state := c.state
+		found := c.step()
 		if err := c.iterator.Error(); err != nil {
 			return block.Block{}, c.view.store.readFailed(err)
 		}
