@@ -1,0 +1,65 @@
+package local
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// ManifestName is the file in a local cluster's folder that says how to reach it.
+const ManifestName = "cluster.json"
+
+// Manifest is the content of cluster.json.
+type Manifest struct {
+	Token string `json:"token"`
+	Nodes []Node `json:"nodes"`
+}
+
+// Node is one process of a local cluster.
+type Node struct {
+	ID  int    `json:"id"`
+	PID int    `json:"pid"`
+	Dir string `json:"dir"`
+	// Argv restarts the node, or starts a new one in its place if Dir was emptied.
+	Argv    []string `json:"argv"`
+	SQLURL  string   `json:"sql_url"`
+	HTTPURL string   `json:"http_url"`
+	// Log is the file that receives the output of the processes that Cluster starts.
+	Log string `json:"log"`
+}
+
+// ReadManifest reads the manifest of the local cluster in dir.
+func ReadManifest(dir string) (*Manifest, error) {
+	path := filepath.Join(dir, ManifestName)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s does not exist; start a cluster with `shoal local --dir %s` and wait for its \"ready\" line", path, dir)
+	}
+	if err != nil {
+		return nil, err
+	}
+	manifest := new(Manifest)
+	if err := json.Unmarshal(text, manifest); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if len(manifest.Nodes) == 0 {
+		return nil, fmt.Errorf("%s lists no nodes", path)
+	}
+	return manifest, nil
+}
+
+// write replaces the manifest in one step, so that a reader never sees half of it.
+func (m *Manifest) write(dir string) error {
+	text, err := json.MarshalIndent(m, "", "  ")
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(dir, ManifestName)
+	if err := os.WriteFile(path+".new", append(text, '\n'), 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
