@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -41,6 +42,14 @@ type Settings struct {
 	Connections int
 	// ClockSlack is how far the store's now() may be from a client's clock.
 	ClockSlack time.Duration
+}
+
+// DefaultSettings suits a store on the same machine. Its seed is new.
+func DefaultSettings() Settings {
+	return Settings{
+		Scale: 1, Seed: rand.Uint64N(1_000_000_000), WarmUp: 10 * time.Second, Duration: 5 * time.Minute,
+		Timeout: 5 * time.Second, ClockSlack: 10 * time.Millisecond,
+	}
 }
 
 // Config describes one client's part in a run.

@@ -2,7 +2,10 @@
 // as text, JSON or a plot. Its types are not safe for concurrent use.
 package report
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // Report is the result of one run.
 type Report struct {
@@ -148,6 +151,14 @@ func New(run Run, kindNames []string, recording *Recording, usage []Usage, store
 	seconds := recording.Seconds[:run.Seconds]
 	r.Worst1s, r.Worst10s = worstWindow(seconds, 1), worstWindow(seconds, min(10, len(seconds)))
 	return r
+}
+
+// Err returns an error if a wrong answer voids the run.
+func (r *Report) Err() error {
+	if r.WrongAnswers > 0 {
+		return fmt.Errorf("%d wrong answers", r.WrongAnswers)
+	}
+	return nil
 }
 
 func (r *Report) addKinds(names []string, kinds []KindRecording) {

@@ -1,0 +1,212 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"shoal/internal/bench"
+	"shoal/internal/bench/client"
+	"shoal/internal/bench/report"
+	"shoal/internal/bench/team"
+	"shoal/internal/bench/workload"
+	"shoal/internal/local"
+)
+
+// remoteClockSlack is the default of --clock-slack for a store on other machines.
+const remoteClockSlack = 100 * time.Millisecond
+
+type benchOptions struct {
+	bench.Settings
+	workload  string
+	overrides []string
+	queryRate float64
+	show      bool
+
+	cluster, postgres, token, caFile string
+	sqlURLs, httpURLs                []string
+
+	clients      int
+	listen, join string
+
+	json   bool
+	plot   string
+	events bool
+}
+
+func newBenchCommand() *cobra.Command {
+	o := benchOptions{Settings: bench.DefaultSettings()}
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Run simulated plants and dashboards against a cluster, and check every answer",
+		Long: "Loads a simulated fleet, sends its readings and dashboard queries on a fixed schedule,\n" +
+			"checks every answer, and reports latency and what the store used.\nIt exits non-zero on any wrong answer.",
+		Example: `  shoal bench --cluster data --scale 0.1 --duration 2m
+  shoal bench --cluster data --workload line-storm --query-rate 5000 --json
+  shoal bench --workload veltra --show > mine.toml
+  shoal bench --sql postgres://admin:secret@db1:7400/shoal --token TOKEN --ca ca.pem
+  shoal bench --postgres postgres://localhost/scratch --scale 0.025`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return o.run(command) },
+	}
+	flags := command.Flags()
+	flags.StringVar(&o.cluster, "cluster", "", "the `folder` of a cluster started by shoal local")
+	flags.StringSliceVar(&o.sqlURLs, "sql", nil, "the nodes' postgres:// `URLs`; without --http, one is enough and the others are looked up")
+	flags.StringSliceVar(&o.httpURLs, "http", nil, "the nodes' HTTP `URLs`, in the order of --sql")
+	flags.StringVar(&o.token, "token", "", "a `token` that may write")
+	flags.StringVar(&o.caFile, "ca", "", "a `file` with the certificate that signed the nodes' own")
+	flags.StringVar(&o.postgres, "postgres", "", "run against the PostgreSQL database at this `URL` instead")
+
+	flags.StringVar(&o.workload, "workload", "veltra", "a `file`, or one of "+strings.Join(workload.Names(), ", "))
+	flags.BoolVar(&o.show, "show", false, "print the workload's file and exit")
+	flags.StringArrayVar(&o.overrides, "set", nil, "change a `key=value` of the workload, such as writes.speed=6")
+	flags.Float64Var(&o.Scale, "scale", o.Scale, "multiply the plants and all rates")
+	flags.Float64Var(&o.queryRate, "query-rate", 0, "queries a second, whatever the scale")
+	flags.Uint64Var(&o.Seed, "seed", 0, "the seed of the fleet and its traffic (default: a new one)")
+	flags.DurationVar(&o.Duration, "duration", o.Duration, "how long to measure")
+	flags.DurationVar(&o.WarmUp, "warm-up", o.WarmUp, "how long to run before measuring")
+	flags.DurationVar(&o.Timeout, "timeout", o.Timeout, "when a query counts as failed")
+	flags.BoolVar(&o.Faults, "faults", false, "expect faults: resend a query to another node after an error or 30ms of silence")
+	flags.IntVar(&o.Connections, "connections", 0, "query connections of each client (default: by the rate)")
+	flags.DurationVar(&o.ClockSlack, "clock-slack", 0, "how far now() may be from this machine's clock (default 10ms with --cluster, else 100ms)")
+
+	flags.IntVar(&o.clients, "clients", 1, "share the run among this many processes; the others use --join")
+	flags.StringVar(&o.listen, "listen", ":7399", "the `address` at which to wait for the other clients")
+	flags.StringVar(&o.join, "join", "", "take part in the run of the client at this `address`, with its settings")
+
+	flags.BoolVar(&o.json, "json", false, "print the report as JSON, with a timeline")
+	flags.StringVar(&o.plot, "plot", "", "also draw the latencies in this SVG `file`")
+	flags.BoolVar(&o.events, "events", false, "show each split, move and merge as it happens")
+	command.MarkFlagsMutuallyExclusive("cluster", "sql", "postgres")
+	command.MarkFlagsMutuallyExclusive("clients", "join")
+	return command
+}
+
+func (o *benchOptions) run(command *cobra.Command) error {
+	if o.show {
+		text, err := workload.Source(o.workload)
+		fmt.Fprintf(command.OutOrStdout(), "%s", text)
+		return err
+	}
+	ctx := command.Context()
+	config := bench.Config{Progress: command.ErrOrStderr(), ShowEvents: o.events}
+	var err error
+	if config.Settings, err = o.settings(command); err != nil {
+		return err
+	}
+	if config.Target, config.Processes, err = o.target(ctx); err != nil {
+		return err
+	}
+	if config.Team, err = o.team(command, config.Target.Token); err != nil {
+		return err
+	}
+	defer config.Team.Close()
+
+	// The generator's heap is small and busy, and every collection delays its schedule.
+	debug.SetGCPercent(800)
+	result, err := bench.Run(ctx, config)
+	if result == nil {
+		return err
+	}
+	return errors.Join(err, o.print(command, result), result.Err())
+}
+
+func (o *benchOptions) settings(command *cobra.Command) (bench.Settings, error) {
+	settings, defaults := o.Settings, bench.DefaultSettings()
+	if !command.Flags().Changed("seed") {
+		settings.Seed = defaults.Seed
+	}
+	if !command.Flags().Changed("clock-slack") {
+		settings.ClockSlack = remoteClockSlack
+		if o.cluster != "" {
+			settings.ClockSlack = defaults.ClockSlack
+		}
+	}
+	overrides := o.overrides
+	if command.Flags().Changed("query-rate") {
+		overrides = append(overrides, fmt.Sprintf("dashboards.queries_per_second = %f", o.queryRate/o.Scale))
+	}
+	var err error
+	settings.Workload, err = workload.Load(o.workload, overrides...)
+	return settings, err
+}
+
+func (o *benchOptions) target(ctx context.Context) (client.Target, []bench.Process, error) {
+	target := client.Target{Token: o.token, CAFile: o.caFile}
+	switch {
+	case o.cluster != "":
+		manifest, err := local.ReadManifest(o.cluster)
+		if err != nil {
+			return target, nil, err
+		}
+		target, processes := bench.TargetOf(manifest)
+		return target, processes, nil
+	case o.postgres != "":
+		target.Nodes, target.Postgres = []client.Node{{SQLURL: o.postgres}}, true
+		return target, nil, nil
+	case len(o.sqlURLs) == 0:
+		return target, nil, errors.New("name the store with --cluster, --sql or --postgres")
+	case o.token == "":
+		return target, nil, errors.New("--sql needs --token, with which the gateways write")
+	case len(o.httpURLs) == 0:
+		target.Nodes = []client.Node{{SQLURL: o.sqlURLs[0]}}
+		var err error
+		target.Nodes, err = client.Discover(ctx, target)
+		return target, nil, err
+	case len(o.httpURLs) != len(o.sqlURLs):
+		return target, nil, errors.New("give one --http address for each --sql address, or none")
+	}
+	for i, url := range o.sqlURLs {
+		target.Nodes = append(target.Nodes, client.Node{SQLURL: url, HTTPURL: strings.TrimSuffix(o.httpURLs[i], "/")})
+	}
+	return target, nil, nil
+}
+
+func (o *benchOptions) team(command *cobra.Command, token string) (*team.Team, error) {
+	if o.join != "" {
+		return team.Join(command.Context(), o.join, token)
+	}
+	if o.clients <= 1 {
+		return team.Solo(), nil
+	}
+	listener, err := new(net.ListenConfig).Listen(command.Context(), "tcp", o.listen)
+	if err != nil {
+		return nil, err
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "waiting at %s for %d more clients\n", listener.Addr(), o.clients-1)
+	return team.Host(command.Context(), listener, o.clients, token)
+}
+
+func (o *benchOptions) print(command *cobra.Command, result *report.Report) error {
+	if o.json {
+		encoder := json.NewEncoder(command.OutOrStdout())
+		encoder.SetIndent("", "  ")
+		if err := encoder.Encode(result); err != nil {
+			return err
+		}
+	} else {
+		fmt.Fprint(command.OutOrStdout(), "\n", result)
+	}
+	if o.plot == "" {
+		return nil
+	}
+	var svg bytes.Buffer
+	if err := result.Plot(&svg); err != nil {
+		return err
+	}
+	return os.WriteFile(o.plot, svg.Bytes(), 0o644) //nolint:gosec // A plot is made to be shown.
+}
+
+// benchCommands are the commands that use a cluster from outside and check it.
+func benchCommands() []*cobra.Command {
+	return []*cobra.Command{newDemoCommand(), newBenchCommand()}
+}

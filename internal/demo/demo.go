@@ -1,0 +1,93 @@
+// Package demo starts a throw-away local cluster and shows it at work under a
+// small, checked benchmark. Run blocks until the demo has ended and been cleaned up.
+package demo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"time"
+
+	"shoal/internal/bench"
+	"shoal/internal/bench/team"
+	"shoal/internal/bench/workload"
+	"shoal/internal/local"
+)
+
+// Config describes a demo.
+type Config struct {
+	// Program is the path of the shoal program.
+	Program string
+	// BasePort is the first of the cluster's ports; 0 picks free ones.
+	BasePort int
+	Duration time.Duration
+	Output   io.Writer
+}
+
+// Run runs the demo until its time is up or ctx ends. A wrong answer is an error.
+func Run(ctx context.Context, config Config) error {
+	nodes, settings, err := sizeFor(runtime.GOMAXPROCS(0))
+	if err != nil {
+		return err
+	}
+	settings.Duration = config.Duration
+	dir, err := os.MkdirTemp("", "shoal-demo-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+
+	fmt.Fprintf(config.Output, "starting %d nodes in %s\n", nodes, dir)
+	cluster, err := local.Start(ctx, local.Config{Program: config.Program, Dir: dir, Nodes: nodes, BasePort: config.BasePort})
+	if err != nil {
+		return err
+	}
+	defer cluster.Stop()
+	manifest := cluster.Manifest()
+	target, processes := bench.TargetOf(&manifest)
+	result, err := bench.Run(ctx, bench.Config{
+		Settings: settings, Target: target, Processes: processes, Team: team.Solo(),
+		Progress: config.Output, ShowEvents: true,
+		Measuring: func() { printDirections(config.Output, &manifest) },
+	})
+	if ctx.Err() != nil {
+		err = nil // An interrupt is the usual way to end a demo.
+	}
+	if result == nil {
+		return err
+	}
+	fmt.Fprint(config.Output, "\n", result)
+	return errors.Join(err, result.Err())
+}
+
+// sizeFor keeps the fleet small, so that its history loads in seconds, and the
+// load at a level that leaves the machine usable. A range can move only if
+// there are more nodes than replicas.
+func sizeFor(cores int) (nodes int, settings bench.Settings, err error) {
+	cores = min(cores, 12)
+	settings = bench.DefaultSettings()
+	settings.Scale, settings.WarmUp = 0.004*float64(max(cores, 3)), time.Second
+	// People try things on a demo, such as killing a node.
+	settings.Faults, settings.ClockSlack = true, 100*time.Millisecond
+	settings.Workload, err = workload.Load("veltra", "hot_spot.ramp = '3s'", "hot_spot.jump_every = '20s'",
+		fmt.Sprintf("dashboards.queries_per_second = %f", 500*float64(cores)/settings.Scale))
+	return min(max(cores/2, 4), 6), settings, err
+}
+
+func printDirections(w io.Writer, manifest *local.Manifest) {
+	node := manifest.Nodes[0]
+	fmt.Fprintf(w, `
+Console  %s  (log in with the user and password below)
+SQL      psql '%s'
+         SELECT * FROM shoal.ranges ORDER BY queries_per_s DESC LIMIT 10;
+Write    curl -H 'Authorization: Token %s' %s/api/v2/write \
+           --data-binary 'readings,plant=mine,line=l1,device=d1 vibration=0.42'
+Fault    kill -9 %d   (node %d)
+
+Every answer below is checked. Ctrl-C ends the demo and deletes its data.
+
+`, node.HTTPURL, node.SQLURL, manifest.Token, node.HTTPURL, manifest.Nodes[1].PID, manifest.Nodes[1].ID)
+}
