@@ -51,6 +51,7 @@ Every flag can also be set in the environment: --base-port is SHOAL_BASE_PORT.`,
 		newInitCommand(),
 		newVersionCommand(),
 	)
+	root.AddCommand(benchCommands()...)
 	return root
 }
 
