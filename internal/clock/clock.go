@@ -62,7 +62,7 @@ type Config struct {
 	Self topology.NodeID
 	// Keepers is the newest set that the node knows.
 	Keepers Set
-	// Record is what was last saved, or nil.
+	// Record is what was last saved. It is nil only if the node has never saved one.
 	Record []byte
 	// Seed must differ at every start. It tells this run's answers from older ones.
 	Seed uint64

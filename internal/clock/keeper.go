@@ -22,7 +22,7 @@ type record struct {
 	// ceiling is at or above everything that the keeper has answered in this set.
 	ceiling value
 	sealed  bool
-	// diskEpoch is from the last call to Vouch.
+	// diskEpoch is from the last call to Vouch, or 0 on a new node.
 	diskEpoch uint64
 	// forgetful says that the ceiling and the seal may be out of date.
 	forgetful bool
@@ -143,18 +143,18 @@ func (c *Clock) Saved() {
 	c.keeper.durable, c.keeper.isSaving = c.keeper.saving, false
 }
 
-// Vouch gives the verdict on the node's disk: a number that starts at 0, and
-// changes whenever the disk is found to have forgotten something. A keeper whose
-// record was saved under another number first catches up from the other keepers.
+// Vouch gives the verdict on the node's disk: a number, other than 0, that changes
+// whenever the disk is found to have forgotten something. A keeper whose record was
+// saved under another number first catches up from the other keepers.
 func (c *Clock) Vouch(diskEpoch uint64) {
 	c.lock()
 	defer c.unlock()
 	k := &c.keeper
 	k.vouched = true
-	if k.wanted.diskEpoch != diskEpoch {
-		k.wanted.diskEpoch, k.wanted.forgetful = diskEpoch, true
-		c.recovery = survey{}
+	if k.wanted.diskEpoch != 0 && k.wanted.diskEpoch != diskEpoch {
+		k.wanted.forgetful, c.recovery = true, survey{}
 	}
+	k.wanted.diskEpoch = diskEpoch
 }
 
 // Ready reports whether the node is doing its share: it is not a keeper, or it is

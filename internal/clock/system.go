@@ -16,17 +16,18 @@ import (
 
 const recordVersion = 1
 
-// unknownDiskEpoch marks a record that stands in for a damaged one.
+// unknownDiskEpoch marks a record that stands in for a lost one.
 const unknownDiskEpoch = 1<<64 - 1
 
 // SystemConfig describes the Clock of a real node.
 type SystemConfig struct {
 	Transport *transport.Transport
-	Keepers   Set
 	// FS and Path say where the keeper's record is kept.
 	FS   vfs.FS
 	Path string
-	Wall func() time.Time
+	// NewNode says that the node has never run, so that a missing record is no loss.
+	NewNode bool
+	Wall    func() time.Time
 	// Failed reports a record that could not be saved. The keeper then stays below
 	// its last ceiling.
 	Failed func(error)
@@ -47,14 +48,14 @@ func Open(config SystemConfig) (*System, error) {
 		opened:  make(chan struct{}),
 	}
 	saved, err := env.file.Read()
-	if errors.Is(err, durable.ErrDamaged) {
+	if errors.Is(err, durable.ErrDamaged) || errors.Is(err, fs.ErrNotExist) && !config.NewNode {
 		saved = record{diskEpoch: unknownDiskEpoch}.encode()
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	env.timer = time.AfterFunc(never, func() { env.call((*Clock).Wake) })
 	defer close(env.opened)
-	env.clock, err = New(Config{Self: config.Transport.Self(), Keepers: config.Keepers, Record: saved, Seed: rand.Uint64()}, env)
+	env.clock, err = New(Config{Self: config.Transport.Self(), Record: saved, Seed: rand.Uint64()}, env)
 	if err != nil {
 		return nil, err
 	}

@@ -22,11 +22,13 @@ import (
 // DefaultDeadAfter outlasts a restart, so that one moves no data.
 const DefaultDeadAfter = 20 * time.Second
 
+// Unheard is the LoadAge of a node from which no load has arrived.
+const Unheard = time.Duration(1<<63 - 1)
+
 // Member is what is known of a node.
 type Member struct {
 	cluster.NodeStatus
-	// LoadAge is how long ago the node reported its load. It is very large if no report
-	// has arrived.
+	// LoadAge is how long ago the node reported its load, or Unheard.
 	LoadAge time.Duration
 	// DownFor is how long the node has been suspect, or 0.
 	DownFor time.Duration
@@ -130,7 +132,7 @@ func (g *Gossip) memberLocked(now time.Duration, view *meta.View, node meta.Node
 	member := Member{NodeStatus: cluster.NodeStatus{Node: node.Node, State: cluster.NodeLive, Keeper: view.Keepers.Contains(node.ID), NodeLoad: known.load}}
 	member.LoadAge = now - known.beatAt
 	if known.load.Cores == 0 {
-		member.LoadAge = unknownAge
+		member.LoadAge = Unheard
 	}
 	if known.down {
 		member.DownFor = max(now-known.downAt, 1)

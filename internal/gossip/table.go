@@ -25,7 +25,6 @@ const (
 	// maxStrangers bounds the nodes, other than neighbours, that a round answers.
 	maxStrangers = 8
 
-	unknownAge = 24 * time.Hour
 	// maxNodeID bounds the table against a damaged message.
 	maxNodeID = 1 << 20
 )

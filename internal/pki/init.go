@@ -50,6 +50,21 @@ func Init(dir string, hosts []string) (*Keys, error) {
 	return Load(dir)
 }
 
+// ClaimFounding records that a cluster is being founded with these keys, and refuses
+// a second. Otherwise a first node that lost its disk would come back as an empty
+// cluster of its own, which clients could not tell from the real one.
+func (k *Keys) ClaimFounding(cluster string) error {
+	path := filepath.Join(k.dir, foundedFile)
+	if exists(path) {
+		return fmt.Errorf("the data folder is empty, and a cluster has already been founded with the keys in %s; "+
+			"pass --join to add this node to it, or delete %s to found another", k.dir, path)
+	}
+	if err := writeSecret(path, []byte(cluster+"\n")); err != nil {
+		return fmt.Errorf("the keys folder must be writable when a cluster is founded: %w", err)
+	}
+	return nil
+}
+
 func makeCertificates(dir string, hosts []string) error {
 	authority := template("Shoal cluster " + rand.Text())
 	authority.IsCA, authority.KeyUsage = true, x509.KeyUsageCertSign

@@ -26,6 +26,8 @@ const (
 	serverCertFile = "server.crt"
 	serverKeyFile  = "server.key"
 	adminFile      = "admin.json"
+	// foundedFile names the cluster that was founded from this copy of the folder.
+	foundedFile = "founded"
 )
 
 // Credentials are the first administrator's.
@@ -41,6 +43,7 @@ type Keys struct {
 	// cluster needs it.
 	Admin Credentials
 
+	dir       string
 	authority *x509.CertPool
 	node      tls.Certificate
 	server    tls.Certificate
@@ -52,7 +55,7 @@ func Load(dir string) (*Keys, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot read the cluster's keys: %w; make them with `shoal init`, or copy the folder from another node", err)
 	}
-	k := &Keys{authority: x509.NewCertPool()}
+	k := &Keys{dir: dir, authority: x509.NewCertPool()}
 	if !k.authority.AppendCertsFromPEM(authority) {
 		return nil, fmt.Errorf("%s holds no PEM certificate", filepath.Join(dir, authorityFile))
 	}

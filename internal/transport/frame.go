@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"io"
 
+	"shoal/internal/topology"
 	"shoal/internal/wire"
 )
 
@@ -46,6 +47,8 @@ func appendFrame(dst []byte, f frame) []byte {
 type connection struct {
 	socket *socket
 	secure *tls.Conn
+	// peer is the node that was dialled.
+	peer topology.NodeID
 	// buffer[start:end] has been received and not yet returned.
 	buffer     []byte
 	start, end int

@@ -14,9 +14,13 @@ import (
 // protocolVersion covers frames and every message inside them.
 const protocolVersion = 1
 
-// ErrRefused means that the other end is not the node that was wanted: it is of
-// another cluster, has another id, or speaks another version.
-var ErrRefused = errors.New("handshake refused")
+var (
+	// ErrRefused means that the other end has another id than was wanted, or speaks
+	// another version.
+	ErrRefused = errors.New("handshake refused")
+	// ErrWrongCluster means that it has the same keys, but was founded apart.
+	ErrWrongCluster = errors.New("wrong cluster")
+)
 
 // greeting is the first frame from the dialler.
 type greeting struct {
@@ -29,6 +33,7 @@ type greeting struct {
 
 // verdict is the first frame from the listener.
 type verdict struct {
+	Identity
 	Refusal string
 }
 
@@ -48,9 +53,13 @@ func (t *Transport) connect(ctx context.Context, address string, wanted topology
 		if err := c.readJSON(&answer); err != nil {
 			return err
 		}
+		if t.config.Cluster != "" && answer.Cluster != t.config.Cluster {
+			return fmt.Errorf("%w: the node at %s belongs to cluster %s, not %s", ErrWrongCluster, address, answer.Cluster, t.config.Cluster)
+		}
 		if answer.Refusal != "" {
 			return fmt.Errorf("%w: %s", ErrRefused, answer.Refusal)
 		}
+		c.peer = answer.Node
 		return nil
 	})
 }
@@ -62,7 +71,7 @@ func (t *Transport) welcome(raw net.Conn) (*connection, greeting, error) {
 			return err
 		}
 		refusal := t.refusal(hello)
-		if err := c.writeJSON(verdict{refusal}); err != nil || refusal == "" {
+		if err := c.writeJSON(verdict{t.config.Identity, refusal}); err != nil || refusal == "" {
 			return err
 		}
 		return fmt.Errorf("%w: %s", ErrRefused, refusal)
@@ -76,7 +85,7 @@ func (t *Transport) refusal(hello greeting) string {
 	case hello.Version != protocolVersion:
 		return fmt.Sprintf("node %d speaks peer protocol version %d, not %d", t.Self(), protocolVersion, hello.Version)
 	case !joining && hello.Cluster != t.config.Cluster:
-		return fmt.Sprintf("wrong cluster: the node at %s belongs to cluster %s, not %s", t.config.Address, t.config.Cluster, hello.Cluster)
+		return "the dialler belongs to cluster " + hello.Cluster
 	case hello.Wanted != 0 && hello.Wanted != t.Self():
 		return fmt.Sprintf("the node at %s is node %d, not node %d", t.config.Address, t.Self(), hello.Wanted)
 	case hello.Lane >= laneCount:

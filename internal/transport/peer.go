@@ -90,6 +90,10 @@ func (p *peer) link(lane lane) (*link, error) {
 
 func (p *peer) dial(l *link, address string) {
 	t := p.transport
+	select {
+	case <-t.listening:
+	case <-t.lifetime.Done():
+	}
 	if address == "" {
 		address = t.config.Resolve(p.id)
 	}
@@ -136,6 +140,18 @@ func (t *Transport) accept(socket net.Conn) {
 	l := newLink(p, greeting.Lane)
 	p.replace(l.lane, nil, l)
 	l.run(c)
+}
+
+// Introduce tells whichever node is at address where this one is, and learns the same
+// of it. It is how nodes find each other when all their addresses have changed.
+func (t *Transport) Introduce(ctx context.Context, address string) error {
+	c, err := t.connect(ctx, address, 0, bulkLane)
+	if err != nil {
+		return err
+	}
+	c.close()
+	t.peer(c.peer).reached(address)
+	return nil
 }
 
 // CallAddress sends one request to whichever node is at address, over a

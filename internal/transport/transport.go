@@ -103,6 +103,7 @@ type Transport struct {
 	handlers     [Bulk]func(Message)
 	onDisconnect []func(topology.NodeID)
 	peers        sync.Map // topology.NodeID to *peer
+	listening    chan struct{}
 	lifetime     context.Context
 	stop         context.CancelFunc
 
@@ -111,9 +112,9 @@ type Transport struct {
 	workers sync.WaitGroup
 }
 
-// New returns a Transport that can send, and that receives once Listen is called.
+// New returns a Transport that holds its messages until Listen is called.
 func New(config Config) *Transport {
-	t := &Transport{config: config}
+	t := &Transport{config: config, listening: make(chan struct{})}
 	t.lifetime, t.stop = context.WithCancel(context.Background())
 	return t
 }
@@ -141,6 +142,7 @@ func (t *Transport) OnDisconnect(hook func(topology.NodeID)) {
 // Listen accepts peers in the background, and closes listener with t.
 func (t *Transport) Listen(listener net.Listener) {
 	context.AfterFunc(t.lifetime, func() { _ = listener.Close() })
+	close(t.listening)
 	t.spawn(t.closeIdleLinks)
 	t.spawn(func() {
 		for t.lifetime.Err() == nil {
