@@ -243,7 +243,7 @@ func (a *appender) leaveGroup() {
 		open := &a.open[number]
 		a.archiver.aim(g, open.table, open.sensor)
 		if a.writer.Publish(open.Column, a.r.horizon, &a.archiver) {
-			a.r.store.swollen[open.Column] = struct{}{}
+			a.r.store.swollen[open.Column] = columnOwner{g, open.table}
 		}
 		growth += open.Bytes() - open.bytes
 		*open = openColumn{}

@@ -109,11 +109,11 @@ func (n *node) close() {
 // state is the number of entries applied, as a replica would save it.
 func (w *world) state() []byte { return binary.AppendUvarint(nil, uint64(len(w.log))) }
 
-func pick[T any](w *world, items []T) T { return items[w.random.IntN(len(items))] }
+func pick[T any](random *rand.Rand, items []T) T { return items[random.IntN(len(items))] }
 
 func (w *world) step() {
-	n := pick(w, w.nodes)
-	r := pick(w, n.ranges)
+	n := pick(w.random, w.nodes)
+	r := pick(w.random, n.ranges)
 	switch roll := w.random.IntN(100); {
 	case roll < 40:
 		w.appendSome(r.span)
@@ -182,7 +182,7 @@ func (n *node) apply(e entry, state []byte) []byte {
 
 func (w *world) someDevices(span keys.Span, most int) (devices []keys.Key) {
 	for range 1 + w.random.IntN(most) {
-		if device := pick(w, w.devices); span.Contains(device) {
+		if device := pick(w.random, w.devices); span.Contains(device) {
 			devices = append(devices, device)
 		}
 	}
@@ -194,7 +194,7 @@ func (w *world) appendSome(span keys.Span) {
 	var readings []cluster.Reading
 	for _, device := range w.someDevices(span, len(w.devices)/4+3) {
 		for range 1 + w.random.IntN(2) {
-			readings = w.appendRun(readings, sensorID{readingsTable, device, pick(w, []string{"a", "bb", "c"})})
+			readings = w.appendRun(readings, sensorID{readingsTable, device, pick(w.random, []string{"a", "bb", "c"})})
 		}
 	}
 	if len(readings) == 0 {
@@ -246,10 +246,10 @@ func (w *world) commitSome(span keys.Span) {
 	binary.BigEndian.PutUint64(change.Request.ID[:], uint64(len(w.log)))
 	want := command.Done
 	for _, device := range devices {
-		m := cluster.Mutation{Table: ordersTable, Device: device, RowKey: pick(w, []string{"", "\x00", "k", "\xff"})}
+		m := cluster.Mutation{Table: ordersTable, Device: device, RowKey: pick(w.random, []string{"", "\x00", "k", "\xff"})}
 		m.Old = w.model.row(idOf(&m), stamp)
 		if w.random.IntN(4) > 0 {
-			m.New = []types.Value{types.NewInt(int64(len(w.log))), pick(w, []types.Value{{}, types.NewText("open")}), types.NewFloat(1)}
+			m.New = []types.Value{types.NewInt(int64(len(w.log))), pick(w.random, []types.Value{{}, types.NewText("open")}), types.NewFloat(1)}
 			m.New = m.New[:2+w.random.IntN(2)]
 		}
 		if w.random.IntN(30) == 0 {
@@ -268,9 +268,9 @@ func (w *world) commitSome(span keys.Span) {
 }
 
 func (w *world) someBound() keys.Key {
-	device := pick(w, w.devices)
+	device := pick(w.random, w.devices)
 	plant, line, name := device.Names()
-	return pick(w, []keys.Key{
+	return pick(w.random, []keys.Key{
 		device, device.Next(), keys.Prefix(plant, line).Start, keys.Prefix(plant, line).End,
 		keys.Prefix(plant, line, name).End, keys.Global, keys.Global.Next(), keys.FirstDevice,
 	})
@@ -389,8 +389,8 @@ func (w *world) someWindow(id sensorID) scan.Window {
 	if len(all) == 0 || w.random.IntN(4) == 0 {
 		return allTime
 	}
-	a, b := pick(w, all).time+w.random.Int64N(3)-1, pick(w, all).time+w.random.Int64N(3)-1
-	return scan.Window{From: min(a, b), To: pick(w, []int64{max(a, b), math.MaxInt64})}
+	a, b := pick(w.random, all).time+w.random.Int64N(3)-1, pick(w.random, all).time+w.random.Int64N(3)-1
+	return scan.Window{From: min(a, b), To: pick(w.random, []int64{max(a, b), math.MaxInt64})}
 }
 
 func (w *world) verifySensor(b scan.Batch, sensor int, stamp topology.Stamp) error {
@@ -401,7 +401,7 @@ func (w *world) verifySensor(b scan.Batch, sensor int, stamp topology.Stamp) err
 	w.random.Shuffle(len(devices), func(i, j int) { devices[i], devices[j] = devices[j], devices[i] })
 	devices = devices[:1+w.random.IntN(len(devices))]
 	window := w.someWindow(idOf(devices[0]))
-	need := pick(w, []scan.Need{scan.NeedSum, scan.NeedEnds, scan.NeedLast, scan.NeedSpread, scan.Need(1 + w.random.IntN(63))})
+	need := pick(w.random, []scan.Need{scan.NeedSum, scan.NeedEnds, scan.NeedLast, scan.NeedSpread, scan.Need(1 + w.random.IntN(63))})
 	out := make([]scan.Summary, len(devices))
 	if err := b.Summarize(readingsTable, sensor, devices, window, need, out); err != nil {
 		return err
@@ -429,7 +429,7 @@ func (w *world) verifySensor(b scan.Batch, sensor int, stamp topology.Stamp) err
 			w.t.Fatalf("%v in %v (backward %v) has times %v, want %v", idOf(devices[0]), window, backward, gotTimes, times)
 		}
 	}
-	origin, width := w.random.Int64N(2*epoch), pick(w, []int64{1, 15 * second, 3600 * second, 1e5 * second})
+	origin, width := w.random.Int64N(2*epoch), pick(w.random, []int64{1, 15 * second, 3600 * second, 1e5 * second})
 	err := b.SummarizeBuckets(readingsTable, sensor, devices[0], window, origin, width, need, func(start int64, s *scan.Summary) {
 		count, _ := slices.BinarySearch(times, start+width)
 		if count == 0 || times[0] < start || (start-origin)%width != 0 {

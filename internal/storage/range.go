@@ -156,11 +156,19 @@ func (r *Range) Forget(oldest topology.Stamp) {
 	r.store.shed()
 }
 
+// columnOwner is the group and table of a column.
+type columnOwner struct {
+	*group
+	id catalog.TableID
+}
+
 // shed lets a few swollen columns drop the blocks that are on disk by now.
 func (s *Store) shed() {
 	budget := 64
-	for column := range s.swollen {
-		if s.appender.writer.Shed(column) {
+	for column, owner := range s.swollen {
+		before := column.Bytes()
+		if owner.current().table(owner.id) == nil || s.appender.writer.Shed(column) {
+			owner.bytes.Add(int64(column.Bytes() - before))
 			delete(s.swollen, column)
 		}
 		if budget--; budget == 0 {

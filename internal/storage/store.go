@@ -77,14 +77,14 @@ type Store struct {
 	change   uint64
 	appender appender
 	// swollen holds the columns that keep blocks of a burst, until those are on disk.
-	swollen map[*series.Column]struct{}
+	swollen map[*series.Column]columnOwner
 }
 
 var _ machine.Store = (*Store)(nil)
 
 // Open opens the store in a folder, and makes it if there is none.
 func Open(options Options) (*Store, error) {
-	s := &Store{options: options, swollen: map[*series.Column]struct{}{}}
+	s := &Store{options: options, swollen: map[*series.Column]columnOwner{}}
 	s.rowCache.LimitBytes = rowCacheBytes
 	if err := s.openDisk(); err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", options.Dir, classify(err))

@@ -96,8 +96,6 @@ type Runs struct {
 
 	// Device is the key of the current run's device.
 	Device []byte
-	// Shared is how many leading bytes Device shares with the previous run's.
-	Shared int
 	// Sensor is a position in Sensors.
 	Sensor int
 	Times  []int64
@@ -128,7 +126,7 @@ func (r *Runs) Next() bool {
 		in.Fail()
 		return false
 	}
-	r.Device, r.Shared, r.Sensor = append(r.Device[:shared], suffix...), int(shared), int(sensor)
+	r.Device, r.Sensor = append(r.Device[:shared], suffix...), int(sensor)
 	r.Times, r.Values = r.Times[:0], r.Values[:0]
 	for range in.Count() {
 		r.time += in.Int()

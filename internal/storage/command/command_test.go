@@ -1,0 +1,64 @@
+package command
+
+import (
+	"fmt"
+	"math"
+	"reflect"
+	"slices"
+	"testing"
+
+	"shoal/internal/catalog"
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+	"shoal/internal/types"
+)
+
+func decodeReadings(command []byte) (readings []cluster.Reading, err error) {
+	var runs Runs
+	for runs.Reset(command); runs.Next(); {
+		sensor := runs.Sensors[runs.Sensor]
+		for i, time := range runs.Times {
+			readings = append(readings, cluster.Reading{
+				Device: keys.Key(runs.Device), Table: sensor.Table, Sensor: string(sensor.Name), Time: time, Value: runs.Values[i],
+			})
+		}
+	}
+	return readings, runs.Err()
+}
+
+func TestReadingsComeBackInOrder(t *testing.T) {
+	var readings []cluster.Reading
+	for i := range 600 {
+		readings = append(readings, cluster.Reading{
+			Device: keys.Device("p", fmt.Sprint(i/200), fmt.Sprintf("%03d", i/50)), Table: catalog.TableID(i / 2 % 2),
+			Sensor: fmt.Sprint(i / 2 % 23), Time: []int64{math.MinInt64, math.MaxInt64, int64(i)}[i%3], Value: float64(i) / 7,
+		})
+	}
+	command := EncodeReadings(nil, readings)
+	if got, err := decodeReadings(command); err != nil || !slices.Equal(got, readings) {
+		t.Fatalf("got %v with error %v", got, err)
+	}
+	if _, err := decodeReadings(command[:len(command)-1]); err == nil {
+		t.Fatal("a command that was cut short was accepted")
+	}
+}
+
+func TestChangesAndResultsComeBack(t *testing.T) {
+	request := Request{ID: RequestID{1, 2}, Anchor: keys.Global, Deadline: 9}
+	row := []types.Value{types.NewText("open"), {}}
+	change := &Change{
+		Kind: Prepare, Request: request, Decision: Decision{Committed, 7}, Span: keys.Prefix("p"), Table: 3,
+		Mutations: []cluster.Mutation{{Table: 4, Device: keys.Global, RowKey: "k", New: row}, {Old: []types.Value{}}},
+	}
+	if got, err := DecodeChange(change.Encode(nil)); err != nil || !reflect.DeepEqual(got, change) {
+		t.Fatalf("got %+v with error %v", got, err)
+	}
+	for _, result := range []Result{
+		{}, {Skipped: []int{0, 300}}, {Status: Decided, Decision: Decision{Outcome: Aborted}}, {Status: Blocked, Blocker: request},
+		{Status: Conflicted, Conflicts: []cluster.Conflict{{Mutation: 1}, {Mutation: 2, Newest: row}}}, {Status: OutOfSpan},
+	} {
+		if got, err := DecodeResult(result.Encode()); err != nil || !reflect.DeepEqual(got, result) {
+			t.Errorf("%+v came back as %+v with error %v", result, got, err)
+		}
+	}
+}

@@ -1,0 +1,56 @@
+package rows
+
+import (
+	"testing"
+
+	"shoal/internal/topology"
+	"shoal/internal/types"
+)
+
+// tableAt builds a table of one row that changed at stamps 10 and 20.
+func tableAt(t *testing.T, stamp topology.Stamp) *Table {
+	row := types.AppendRow(nil, []types.Value{types.NewInt(1)})
+	chain := Chain{Versions: []Version{{Stamp: 10, Row: row}, {Stamp: 20, Row: row}}}
+	b := NewBuilder(1, stamp, nil)
+	if err := b.Add(0, chain.Append(nil)); err != nil {
+		t.Fatal(err)
+	}
+	return b.Finish(1)
+}
+
+func TestCachedTableServesOnlyItsStamps(t *testing.T) {
+	budget, cache := Budget{LimitBytes: 1 << 20}, new(Cache)
+	expect := func(first, end topology.Stamp) {
+		t.Helper()
+		for stamp := range topology.Stamp(40) {
+			if got, want := cache.Get(1, stamp, 1) != nil, stamp >= first && stamp < end; got != want || cache.Get(1, stamp, 2) != nil {
+				t.Fatalf("a hit at stamp %d is %v, want %v", stamp, got, want)
+			}
+		}
+	}
+	budget.Put(cache, tableAt(t, 15), 0)
+	expect(10, 20)
+	budget.Put(cache, tableAt(t, 25), 0)
+	budget.Put(cache, tableAt(t, 15), 0)
+	expect(20, 40)
+	cache.Changed(1, 30, 1)
+	budget.Put(cache, tableAt(t, 25), 0)
+	expect(20, 30)
+}
+
+func TestBudgetKeepsWhatIsInUse(t *testing.T) {
+	budget, caches := Budget{LimitBytes: 4 * tableAt(t, 25).bytes}, make([]Cache, 50)
+	for i := range caches {
+		budget.Put(&caches[i], tableAt(t, 25), 0)
+		if caches[0].Get(1, 25, 1) == nil {
+			t.Fatalf("the busy table was dropped at step %d", i)
+		}
+	}
+	kept := 0
+	for i := range caches {
+		kept += len(caches[i].all())
+	}
+	if kept != 4 {
+		t.Fatalf("%d tables are kept, want 4", kept)
+	}
+}

@@ -1,0 +1,320 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+	"shoal/internal/machine"
+	"shoal/internal/scan"
+	"shoal/internal/storage/command"
+	"shoal/internal/topology"
+)
+
+// steady returns readings that are 5 s apart, from a time on.
+func steady(device keys.Key, from int64, count int) []cluster.Reading {
+	readings := make([]cluster.Reading, count)
+	for i := range readings {
+		readings[i] = cluster.Reading{Table: readingsTable, Device: device, Sensor: "s", Time: from + int64(i)*5*second, Value: float64(i * 7919 % 100003)}
+	}
+	return readings
+}
+
+func countFrom(r *Range, stamp topology.Stamp, cutoff int64) (int64, error) {
+	view, err := r.Open(Read{Span: r.span, Stamp: stamp, Cutoff: cutoff})
+	if err != nil {
+		return 0, err
+	}
+	defer view.Close()
+	return countReadings(view)
+}
+
+func expectCount(t *testing.T, r *Range, stamp topology.Stamp, cutoff, want int64) {
+	t.Helper()
+	if got, err := countFrom(r, stamp, cutoff); err != nil || got != want {
+		t.Fatalf("%d readings with error %v, want %d", got, err, want)
+	}
+}
+
+func TestNewReplicaServesRecentWindowsFirst(t *testing.T) {
+	const count = 500_000
+	source, fs := newWhole(t, vfs.NewMem()), vfs.NewCrashableMem()
+	appendReadings(source, 1, steady(deviceA, epoch, count))
+	old := newWhole(t, fs)
+	r := stage(t, source.Export(), old.store, 1, everything).Install(nil, []machine.Range{old}, ignore).(*Range)
+	check(t, r.History().Fill(must(source.History().Serve(r.History().Want()))))
+
+	r = reopen(t, fs, r)[0]
+	expectCount(t, r, 1, epoch+(count-180)*5*second, 180)
+	if _, err := countFrom(r, 1, math.MinInt64); !errors.Is(err, scan.ErrHistoryMissing) || r.History().Complete() {
+		t.Fatalf("reading missing history gave %v", err)
+	}
+	if _, err := r.History().Serve(r.History().Want()); err == nil {
+		t.Fatal("a replica served history that it lacks")
+	}
+	if _, err := newWhole(t, vfs.NewMem()).History().Serve(r.History().Want()); err == nil {
+		t.Fatal("a replica that is behind served history")
+	}
+	left, right := splitAt(r, deviceB)
+	pull(t, left, source)
+	pull(t, right, source)
+	expectCount(t, left, 1, math.MinInt64, count)
+
+	// A replica that fell behind fetches little more than what it missed.
+	r = left.Merge(right, machine.Part{ID: 1, Span: everything}, ignore).(*Range)
+	appendReadings(source, 2, steady(deviceA, epoch+count*5*second, 1000))
+	r = stage(t, source.Export(), r.store, 1, everything).Install(nil, []machine.Range{r}, ignore).(*Range)
+	if bytes := pull(t, r, source); bytes > 5000 {
+		t.Fatalf("catching up on 1,000 readings took %d bytes", bytes)
+	}
+	expectCount(t, r, 2, math.MinInt64, count+1000)
+}
+
+func TestExpiryFreesTheDiskAcrossASplit(t *testing.T) {
+	const count, kept = 100_000, 5_000
+	fs := vfs.NewCrashableMem()
+	r := newWhole(t, fs)
+	appendReadings(r, 1, append(steady(deviceA, epoch, count), steady(deviceB, epoch, count)...))
+	check(t, save(r))
+	check(t, r.store.db.Flush())
+	s, before, cutoff := r.store, r.store.db.Metrics().Total().TablesSize, epoch+(count-kept)*5*second
+
+	running := must(r.Open(Read{Span: everything, Stamp: 1, Cutoff: epoch}))
+	left, right := splitAt(r, deviceB)
+	check(t, s.Expire(t.Context(), cutoff, time.Hour))
+	if got := must(countReadings(running)); got != 2*count {
+		t.Fatalf("a running scan saw %d readings", got)
+	}
+	running.Close()
+
+	check(t, s.Expire(t.Context(), cutoff, time.Hour))
+	if after := s.db.Metrics().Total().TablesSize; after > before/10 {
+		t.Fatalf("the disk went from %d to %d bytes", before, after)
+	}
+	for _, r := range reopen(t, fs, left, right) {
+		expectCount(t, r, 1, cutoff, kept)
+		// Expiry stays a minute behind the cutoff, and shows nothing ragged before that.
+		expectCount(t, r, 1, math.MinInt64, kept+12)
+	}
+}
+
+func TestMemoryDoesNotGrowWithHistory(t *testing.T) {
+	r := newWhole(t, vfs.NewMem())
+	appendReadings(r, 1, steady(deviceA, epoch, 200_000))
+	check(t, save(r))
+	r.Forget(1)
+	if bytes := r.groups[0].layout.Load().tables[0].columns[0].Bytes(); bytes > 1500 {
+		t.Fatalf("one sensor keeps %d bytes", bytes)
+	}
+	if size := r.Size(); size.Sensors != 1 || size.Bytes-r.pebbleBytes.Load() > 1500 {
+		t.Fatalf("the range's size is %+v", size)
+	}
+	expectCount(t, r, 1, math.MinInt64, 200_000)
+}
+
+func TestGroupsFitUnevenFleets(t *testing.T) {
+	for name, fleet := range map[string]struct {
+		devices, sensors        int
+		unique, descending      bool
+		mostGroups, mostInGroup int
+	}{
+		"in order":     {devices: 1280, sensors: 2, mostGroups: 10, mostInGroup: 128},
+		"in reverse":   {devices: 1280, sensors: 2, descending: true, mostGroups: 20, mostInGroup: 128},
+		"unique names": {devices: 500, sensors: 20, unique: true, mostGroups: 64, mostInGroup: 20},
+		"many sensors": {devices: 3, sensors: 10_000, mostGroups: 1, mostInGroup: 3},
+	} {
+		r := newWhole(t, vfs.NewMem())
+		for device := range fleet.devices {
+			if fleet.descending {
+				device = fleet.devices - device
+			}
+			readings := make([]cluster.Reading, fleet.sensors)
+			for i := range readings {
+				readings[i] = cluster.Reading{Table: readingsTable, Device: keys.Device("p", "l", fmt.Sprintf("%04d", device)), Sensor: fmt.Sprint(i)}
+				if fleet.unique {
+					readings[i].Sensor += fmt.Sprint("/", device)
+				}
+			}
+			appendReadings(r, 1, readings)
+		}
+		expectCount(t, r, 1, math.MinInt64, int64(fleet.devices*fleet.sensors))
+		runs := r.Outline()
+		for _, run := range runs {
+			if len(runs) > fleet.mostGroups || run.Devices > fleet.mostInGroup || run.Sensors != int64(run.Devices*fleet.sensors) {
+				t.Fatalf("%s: one of %d groups is %+v", name, len(runs), run)
+			}
+		}
+	}
+}
+
+func TestOldAndRetiredRangesRefuseViews(t *testing.T) {
+	r := newWhole(t, vfs.NewMem())
+	appendReadings(r, 5, steady(deviceA, epoch, 1000))
+	r.Forget(5)
+	if _, err := countFrom(r, 4, 0); !errors.Is(err, ErrTooOld) {
+		t.Fatalf("reading a forgotten stamp gave %v", err)
+	}
+	view := openAt(r, 5)
+	defer view.Close()
+	left, _ := splitAt(r, deviceB)
+	if _, err := countFrom(r, 5, 0); !errors.Is(err, ErrRetired) {
+		t.Fatalf("reading a range that was split gave %v", err)
+	}
+	check(t, await(left.Drop))
+	if _, err := countReadings(view); !errors.Is(err, ErrRetired) || keysOnDisk(r.store, kindBlock) != 0 {
+		t.Fatalf("reading a dropped range gave %v", err)
+	}
+}
+
+// TestReadersRaceTheApplier has each stamp add a known number of readings and set every
+// row to the stamp, so that a reader can tell by itself what it must see.
+func TestReadersRaceTheApplier(t *testing.T) {
+	const devices, perStamp, stamps = 40, 30, 400
+	var current atomic.Pointer[Range]
+	var closed atomic.Uint64
+	var readers sync.WaitGroup
+	r := newWhole(t, vfs.NewMem())
+	current.Store(r)
+	for range 3 {
+		readers.Go(func() {
+			for stamp := uint64(0); stamp < stamps && !t.Failed(); {
+				stamp = closed.Load()
+				view, err := current.Load().Open(Read{Span: everything, Stamp: topology.Stamp(stamp), Cutoff: math.MinInt64})
+				if err != nil {
+					continue
+				}
+				count, countErr := countReadings(view)
+				rows, rowsErr := readTable(view, ordersTable)
+				view.Close()
+				if err := errors.Join(countErr, rowsErr); err != nil || count != int64(stamp*devices*perStamp) || len(rows) != int(min(stamp, 1))*devices {
+					t.Errorf("stamp %d shows %d readings and %d rows, with error %v", stamp, count, len(rows), err)
+				}
+				for _, row := range rows {
+					if row.row[0].Int() != int64(stamp) {
+						t.Errorf("stamp %d shows row %v", stamp, row)
+					}
+				}
+			}
+		})
+	}
+	for stamp := topology.Stamp(1); stamp <= stamps; stamp++ {
+		commit := command.Change{Kind: command.Commit, Request: command.Request{ID: command.RequestID{byte(stamp), byte(stamp >> 8)}, Anchor: deviceA, Deadline: stamp}}
+		for i := range devices {
+			device := keys.Device("p", "l", fmt.Sprint(i))
+			appendReadings(r, stamp, steady(device, epoch+int64(stamp)*perStamp*5*second, perStamp))
+			commit.Mutations = append(commit.Mutations, mutation(device, int64(stamp-1), int64(stamp)))
+		}
+		// A device of its own at every stamp keeps changing the groups.
+		apply(r, stamp, (&command.Change{Kind: command.Insert, Mutations: []cluster.Mutation{{Table: 9, Device: keys.Device("p", "l", fmt.Sprint(stamp%40, "-", stamp))}}}).Encode(nil))
+		apply(r, stamp, commit.Encode(nil))
+		closed.Store(uint64(stamp))
+		switch r.Forget(stamp - 1); {
+		case stamp%23 == 0:
+			left, right := splitAt(r, keys.Device("p", "l", fmt.Sprint(stamp%devices)))
+			r = left.Merge(right, machine.Part{ID: 1, Span: everything}, ignore).(*Range)
+			current.Store(r)
+		case stamp%5 == 0:
+			r.Save(nil, ignore)
+		}
+	}
+	readers.Wait()
+}
+
+// flip changes a byte in the middle of each file of a folder whose name has a suffix.
+func flip(t *testing.T, fs vfs.FS, dir, suffix string) {
+	for _, name := range must(fs.List(dir)) {
+		if strings.HasSuffix(name, suffix) {
+			file := must(fs.OpenReadWrite(fs.PathJoin(dir, name), vfs.WriteCategoryUnspecified))
+			data := must(io.ReadAll(file))
+			must(file.WriteAt([]byte{^data[len(data)/2]}, int64(len(data)/2)))
+			check(t, file.Close())
+		}
+	}
+}
+
+func TestDamageIsReportedAndNeverServed(t *testing.T) {
+	for _, files := range [][2]string{{"data/recent", ""}, {"data/pebble", ".sst"}} {
+		fs := vfs.NewMem()
+		s := must(openOn(fs, "data"))
+		r := s.Create(machine.Part{ID: 1, Span: everything}, ignore).(*Range)
+		appendReadings(r, 1, steady(deviceA, epoch, 100_000))
+		check(t, save(r))
+		check(t, errors.Join(s.db.Flush(), s.Close()))
+		flip(t, fs, files[0], files[1])
+
+		s, err := openOn(fs, "data")
+		if err == nil {
+			var recovered []machine.Recovered
+			if recovered, err = s.Recover(); err == nil {
+				_, err = countFrom(recovered[0].Data.(*Range), 1, math.MinInt64)
+			}
+			_ = s.Close()
+		}
+		if !errors.Is(err, ErrDamaged) {
+			t.Errorf("damage in %s gave %v", files[0], err)
+		}
+	}
+}
+
+func TestDamagedSnapshotIsRefused(t *testing.T) {
+	r := newWhole(t, vfs.NewMem())
+	appendReadings(r, 1, steady(deviceA, epoch, 100))
+	export := r.Export()
+	defer export.Close()
+	chunk := must(export.Next())
+	chunk[len(chunk)/2]++
+	if err := r.store.Import(2, everything).Add(chunk); !errors.Is(err, ErrDamaged) || r.store.Err() != nil {
+		t.Fatalf("a damaged chunk gave %v, and the store has error %v", err, r.store.Err())
+	}
+}
+
+func TestFailingDiskSavesNothing(t *testing.T) {
+	for _, path := range []string{"recent", ".log"} {
+		var failing atomic.Bool
+		var reports atomic.Int32
+		fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if failing.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.Contains(op.Path, path) {
+				return errorfs.ErrInjected
+			}
+			return nil
+		}))
+		s := must(Open(Options{FS: fs, Dir: "data", Logger: slog.New(slog.DiscardHandler), Failed: func(error) { reports.Add(1) }}))
+		r := s.Create(machine.Part{ID: 1, Span: everything}, ignore).(*Range)
+		check(t, save(r))
+		failing.Store(true)
+		appendReadings(r, 1, steady(deviceA, epoch, 10))
+		if save(r) == nil || save(r) == nil || reports.Load() != 1 {
+			t.Fatalf("failing writes to %s were reported %d times", path, reports.Load())
+		}
+		if _, err := countFrom(r, 1, 0); err == nil || appendReadings(r, 2, steady(deviceB, epoch, 1)).Status != command.Failed {
+			t.Fatal("a failed store went on working")
+		}
+		_ = s.Close()
+	}
+}
+
+func TestNewerFormatsAreRefused(t *testing.T) {
+	fs := vfs.NewMem()
+	s := must(openOn(fs, "data"))
+	check(t, errors.Join(s.db.Set([]byte{kindStore}, []byte{formatVersion + 1}, pebble.Sync), s.Close()))
+	if _, err := openOn(fs, "data"); err == nil || !strings.Contains(err.Error(), "format 2") || errors.Is(err, ErrDamaged) {
+		t.Fatalf("opening a newer folder gave %v", err)
+	}
+	r := newWhole(t, vfs.NewMem())
+	if got := apply(r, 1, []byte{2, byte(command.Append)}); got.Status != command.Failed || !strings.Contains(r.store.Err().Error(), "format 2") {
+		t.Fatalf("a newer command answered %+v", got)
+	}
+}
