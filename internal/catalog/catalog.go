@@ -5,6 +5,7 @@
 package catalog
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -81,6 +82,12 @@ func (t *Table) Key(row []types.Value) (device keys.Key, rowKey string) {
 	return device, string(encoded)
 }
 
+// KeyName returns the name of the primary key's constraint.
+func (t *Table) KeyName() string { return t.Name + "_pkey" }
+
+// HasHiddenKey reports whether the table was created without a primary key.
+func (t *Table) HasHiddenKey() bool { return t.Columns[t.PrimaryKey[0]].Hidden }
+
 // Widen returns a stored row with the columns that were added after it was stored.
 func (t *Table) Widen(row []types.Value) []types.Value {
 	row = slices.Clip(row)
@@ -140,6 +147,8 @@ func ParseRole(name string) (Role, bool) {
 
 // User can log in over SQL, and over HTTP with Basic.
 type User struct {
+	// ID tells the user from an earlier one of the same name.
+	ID   TableID
 	Name string
 	Role Role
 	// Verifier is a SCRAM-SHA-256 verifier in PostgreSQL's text form.
@@ -161,6 +170,18 @@ type Settings struct {
 	// Retention is 0 while nothing expires.
 	Retention time.Duration
 	MaxFuture time.Duration
+	// Expired is the cutoff that earlier retentions reached, in Unix microseconds.
+	// Readings below it may be gone, so a longer retention does not bring them back.
+	Expired int64
+}
+
+// Cutoff returns the time below which readings have expired at the given time, or
+// math.MinInt64. Both are in Unix microseconds.
+func (s Settings) Cutoff(now int64) int64 {
+	if s.Retention == 0 {
+		return s.Expired
+	}
+	return max(s.Expired, now-s.Retention.Microseconds())
 }
 
 // New returns a catalog with no tables or users, and the default settings.
@@ -175,6 +196,31 @@ func New() *Catalog {
 	}
 }
 
+// NewID returns an id that no table, view or user has had.
+func (c *Catalog) NewID() TableID {
+	c.NextTableID++
+	return c.NextTableID - 1
+}
+
+// Clone returns a copy that can be edited.
+func (c *Catalog) Clone() *Catalog {
+	clone := *c
+	clone.Tables, clone.Views = cloneEntries(c.Tables), cloneEntries(c.Views)
+	clone.Users, clone.Tokens = cloneEntries(c.Users), cloneEntries(c.Tokens)
+	for _, table := range clone.Tables {
+		table.Columns = slices.Clone(table.Columns)
+	}
+	return &clone
+}
+
+func cloneEntries[T any](entries map[string]*T) map[string]*T {
+	clone := make(map[string]*T, len(entries))
+	for name, entry := range entries {
+		clone[name] = new(*entry)
+	}
+	return clone
+}
+
 // TableByID returns the table with the given id, or nil if it has been dropped.
 func (c *Catalog) TableByID(id TableID) *Table {
 	for _, table := range c.Tables {
@@ -187,5 +233,5 @@ func (c *Catalog) TableByID(id TableID) *Table {
 
 // DefaultSettings returns the settings of a new cluster.
 func DefaultSettings() Settings {
-	return Settings{Balancing: true, Lead: 75 * time.Millisecond, MaxFuture: 5 * time.Minute}
+	return Settings{Balancing: true, Lead: 75 * time.Millisecond, MaxFuture: 5 * time.Minute, Expired: math.MinInt64}
 }

@@ -1,62 +1,135 @@
-// Package sql runs statements for sessions.
+// Package sql runs statements for clients' sessions, over the interfaces of
+// package cluster.
+//
+// A statement is scanned, its plan is found by its shape, and it reads the cluster
+// clock once. A transaction's changes stay in its session until it commits, so
+// nothing in the cluster has to be undone when a session goes away. A statement
+// that is a transaction by itself writes directly, and works its changes out again
+// if another writer came first.
+//
+// An Engine is shared by all of a node's sessions. A Session belongs to one goroutine.
 package sql
 
 import (
-	"context"
+	"maps"
+	"slices"
+	"strings"
 	"time"
+
+	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/catalog"
 	"shoal/internal/cluster"
+	"shoal/internal/sql/define"
+	"shoal/internal/sql/settings"
 	"shoal/internal/sqlstate"
-	"shoal/internal/types"
 )
 
 // Config is what an Engine runs on.
 type Config struct {
-	Reader  cluster.Reader
-	Writer  cluster.Writer
-	Schema  cluster.Schema
-	Admin   cluster.Admin
+	Reader cluster.Reader
+	Writer cluster.Writer
+	Schema cluster.Schema
+	Admin  cluster.Admin
+	// Observe, if set, is called after each statement, on the goroutine that ran it.
 	Observe func(Observation)
 }
 
 // Observation describes a finished statement.
 type Observation struct {
+	// Shape is the start of the statement's text, without its literals or any password.
 	Shape    string
 	User     string
 	Duration time.Duration
-	Rows     int64
-	Err      error
+	// Rows counts the rows returned or changed.
+	Rows int64
+	Err  error
 }
 
 // Engine is what a node's sessions share.
-type Engine struct{}
-
-// Session is one client's connection.
-type Session struct{}
-
-// Prepared is a prepared statement.
-type Prepared struct {
-	Parameters []types.Type
-	Columns    []Column
+type Engine struct {
+	config Config
+	cache  planCache
 }
 
-var errPending = sqlstate.NotSupported("SQL")
+// NewEngine returns an engine with an empty plan cache.
+func NewEngine(config Config) *Engine { return &Engine{config: config} }
 
-func NewEngine(Config) *Engine                                         { return &Engine{} }
-func NewCatalog() (*catalog.Catalog, error)                            { return catalog.New(), nil }
-func (*Engine) NewSession(string, map[string]string) (*Session, error) { return &Session{}, nil }
-func (*Engine) NewTokenSession(string) (*Session, error)               { return &Session{}, nil }
-func (*Session) Run(context.Context, string, Sink) error               { return errPending }
-func (*Session) Prepare(context.Context, string, string, []types.Type) (*Prepared, error) {
-	return nil, errPending
+// NewCatalog returns the catalog of a new cluster: its tables, and no users yet.
+func NewCatalog() (*catalog.Catalog, error) { return define.NewCatalog() }
+
+// roleFunc returns the role that a catalog gives a session, or 0 if it has been revoked.
+type roleFunc func(*catalog.Catalog) catalog.Role
+
+// NewSession starts a session for a user who has logged in. The parameters are those
+// of PostgreSQL's start-up message.
+func (e *Engine) NewSession(user string, parameters map[string]string) (*Session, error) {
+	first := e.config.Schema.Catalog().Users[user]
+	s, err := e.newSession(user, func(c *catalog.Catalog) catalog.Role {
+		if now := c.Users[user]; first != nil && now != nil && now.ID == first.ID {
+			return now.Role
+		}
+		return 0
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, setting := range startupSettings(parameters) {
+		name, value, _ := strings.Cut(setting, "=")
+		if s.startup, err = s.startup.With(strings.ToLower(name), value); err != nil {
+			return nil, err
+		}
+	}
+	s.settings = sessionSettings{s.startup, s.startup}
+	return s, nil
 }
-func (*Session) Statement(string) (*Prepared, error)                           { return nil, errPending }
-func (*Session) CloseStatement(string)                                         {}
-func (*Session) Execute(context.Context, *Prepared, []types.Value, Sink) error { return errPending }
-func (*Session) Sync(context.Context) error                                    { return nil }
-func (*Session) Fail()                                                         {}
-func (*Session) Status() TransactionStatus                                     { return Idle }
-func (*Session) SetProcessID(uint32)                                           {}
-func (*Session) ReportParameters(func(name, value string))                     {}
-func (*Session) Received()                                                     {}
+
+// NewTokenSession starts a session for the holder of the token with the given name.
+func (e *Engine) NewTokenSession(token string) (*Session, error) {
+	first := e.config.Schema.Catalog().Tokens[token]
+	s, err := e.newSession(token, func(c *catalog.Catalog) catalog.Role {
+		if now := c.Tokens[token]; first != nil && now != nil && now.Hash == first.Hash {
+			return now.Role
+		}
+		return 0
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.isToken = true
+	return s, nil
+}
+
+func (e *Engine) newSession(user string, role roleFunc) (*Session, error) {
+	initial := role(e.config.Schema.Catalog())
+	if initial == 0 {
+		return nil, errRevoked(user)
+	}
+	defaults := settings.Defaults(user, initial == catalog.AdminRole)
+	return &Session{
+		engine: e, user: user, role: role,
+		startup: defaults, settings: sessionSettings{defaults, defaults},
+		statements: map[string]*Prepared{},
+	}, nil
+}
+
+func errRevoked(user string) error {
+	return sqlstate.Errorf(pgerrcode.InvalidAuthorizationSpecification, "the credentials of %q have been revoked", user)
+}
+
+// startupSettings returns the settings in a start-up message, as name=value.
+func startupSettings(parameters map[string]string) (list []string) {
+	const escapedSpace = "\x00"
+	for word := range strings.FieldsSeq(strings.ReplaceAll(parameters["options"], `\ `, escapedSpace)) {
+		if word = strings.TrimPrefix(strings.TrimPrefix(word, "--"), "-c"); word != "" {
+			name, value, _ := strings.Cut(strings.ReplaceAll(word, escapedSpace, " "), "=")
+			list = append(list, strings.ReplaceAll(name, "-", "_")+"="+value)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(parameters)) {
+		if name != "user" && name != "database" && name != "options" && !strings.HasPrefix(name, "_pq_.") {
+			list = append(list, name+"="+parameters[name])
+		}
+	}
+	return list
+}

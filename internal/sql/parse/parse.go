@@ -20,6 +20,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"github.com/pganalyze/pg_query_go/v6/parser"
+	"google.golang.org/protobuf/proto"
 
 	"shoal/internal/sqlstate"
 )
@@ -29,8 +30,10 @@ const (
 	// bytes, and so the memory that its tree takes.
 	MaxShapeBytes = 1 << 20
 	// MaxChainTokens bounds the tokens that can lie along one path from the root of
-	// a tree to a leaf. The parser overflows an 8 MB stack near 50,000.
+	// a tree to a leaf. A chain of 50,000 overflows an 8 MB stack.
 	MaxChainTokens = 8000
+
+	maxDeparseDepth = 500
 )
 
 // Parse returns the statement's syntax tree. Locations in it are byte offsets
@@ -54,6 +57,20 @@ func (s *Statement) Parse() (*pg.Node, error) {
 func One(text string) (*pg.Node, error) {
 	s := Statement{Text: text, Shape: []byte(text)}
 	return s.Parse()
+}
+
+// Deparse returns the text of a statement's tree.
+func Deparse(tree *pg.Node) (string, error) {
+	result := &pg.ParseResult{Stmts: []*pg.RawStmt{{Stmt: tree}}}
+	encoded, err := proto.Marshal(result)
+	if err != nil {
+		return "", err
+	}
+	// The deparser recurses in C too, with larger frames than the parser's.
+	if (proto.UnmarshalOptions{RecursionLimit: maxDeparseDepth}).Unmarshal(encoded, &pg.ParseResult{}) != nil {
+		return "", sqlstate.Errorf(sqlstate.PastLimit, "definition is too deeply nested")
+	}
+	return parser.DeparseFromProtobuf(encoded)
 }
 
 // Position converts a byte offset into text to the position that errors report.

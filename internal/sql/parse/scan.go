@@ -3,6 +3,7 @@ package parse
 import (
 	"bytes"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -16,6 +17,8 @@ type Statement struct {
 	// place of each literal.
 	Shape    []byte
 	Literals []Literal
+	// Parameters is the highest n of any $n.
+	Parameters int
 }
 
 // Literal is a constant as it is written.
@@ -41,7 +44,13 @@ const (
 	Opaque LiteralKind = 'o'
 )
 
-const literalMark = 0
+const (
+	literalMark = 0
+
+	typicalLiterals = 8
+	maxKeptLiterals = 128
+	maxKeptShape    = 16 << 10
+)
 
 // Value returns the text that a literal which is not Opaque stands for.
 func (l Literal) Value() string {
@@ -53,6 +62,19 @@ func (l Literal) Value() string {
 		return inner
 	}
 	return strings.ReplaceAll(inner, "''", "'")
+}
+
+// Grow makes room for scanning a text of the given length.
+func (s *Statement) Grow(length int) {
+	s.Shape, s.Literals = slices.Grow(s.Shape, length), slices.Grow(s.Literals, typicalLiterals)
+}
+
+// Release lets go of the scanned text, and of slices that grew unusually large.
+func (s *Statement) Release() {
+	clear(s.Literals[:cap(s.Literals)])
+	if s.Text = ""; cap(s.Shape) > maxKeptShape || cap(s.Literals) > maxKeptLiterals {
+		*s = Statement{}
+	}
 }
 
 // Redacted returns the statement with a question mark for each literal.
@@ -75,7 +97,7 @@ func (s *Statement) Redacted() string {
 // must have passed CheckEncoding. Malformed text is left for Parse to refuse.
 func (s *Statement) Scan(text string, from int) (next int, found bool) {
 	s.Offset = SkipEmpty(text, from)
-	s.Shape, s.Literals = s.Shape[:0], s.Literals[:0]
+	s.Shape, s.Literals, s.Parameters = s.Shape[:0], s.Literals[:0], 0
 	text = text[s.Offset:]
 	copied, i := 0, 0
 	for i < len(text) && text[i] != ';' {
@@ -91,6 +113,11 @@ func (s *Statement) Scan(text string, from int) (next int, found bool) {
 		i = end
 		switch kind {
 		case verbatim:
+			continue
+		case parameter:
+			// A number that is out of range comes back as the highest int.
+			number, _ := strconv.Atoi(text[start+1 : end])
+			s.Parameters = max(s.Parameters, number)
 			continue
 		case comment:
 			s.Shape = append(append(s.Shape, text[copied:start]...), emptied(text[start:end])...)
@@ -128,6 +155,7 @@ func SkipEmpty(text string, from int) int {
 const (
 	verbatim LiteralKind = iota
 	comment
+	parameter
 )
 
 // mayStartToken marks the bytes that the scanner has to look at.
@@ -245,7 +273,7 @@ func emptied(comment string) string {
 // skipDollar skips a parameter or a dollar-quoted string.
 func skipDollar(text string, start int) (end int, kind LiteralKind) {
 	if end = skipDigits(text, start+1); end > start+1 {
-		return end, verbatim
+		return end, parameter
 	}
 	for end < len(text) && text[end] != '$' && isNamePart(text[end]) {
 		end++

@@ -1,0 +1,195 @@
+// Package bind turns syntax trees into typed plans. It resolves names against a
+// catalog, chooses functions, inserts casts and infers the types of parameters,
+// all by PostgreSQL's rules and with its errors.
+//
+// Where a literal's value cannot matter to the plan, the binder lifts it into a
+// parameter. Every other literal is pinned. A Statement is right for any text of
+// the same shape that Literals.Fit accepts, and for no other.
+//
+// Binding depends on nothing but the text, the declared parameter types and the
+// catalog. Its results are immutable, and any goroutine may use them.
+package bind
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"shoal/internal/catalog"
+	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/parse"
+	"shoal/internal/sql/plan"
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+const (
+	maxParameters = 65535
+	maxColumns    = 1600
+	// maxSteps bounds a plan's size, which views and CTEs can make exponential in
+	// that of its text.
+	maxSteps = 1_000_000
+	// maxRelations bounds the tables, subqueries and functions that a plan reads.
+	maxRelations = 2000
+)
+
+// Statement is a bound query, INSERT, UPDATE or DELETE.
+type Statement struct {
+	// Parameters are the types of $1, $2 and so on. In the plan, the lifted literals
+	// follow them.
+	Parameters []types.Type
+	Literals   Literals
+	// Query gives the result, unless there is a Change, which then says what it gives.
+	Query  plan.Node
+	Change *Change
+	// Result is nil if the statement returns no rows.
+	Result []catalog.Column
+	// Role is the weakest that may run the statement.
+	Role catalog.Role
+	// NeedsSnapshot is false if the statement depends on neither data nor catalog.
+	NeedsSnapshot bool
+	// Size counts the plan's expressions and columns.
+	Size int
+}
+
+// Bind binds a tree that is, or is part of, the given statement. Of the declared
+// parameter types, those that are types.Unknown are inferred.
+func Bind(c *catalog.Catalog, source *parse.Statement, tree *pg.Node, declared []types.Type) (_ *Statement, err error) {
+	defer catch(&err)
+	b := newBinder(c, source)
+	if source.Parameters > maxParameters {
+		b.fail(nowhere, sqlstate.PastLimit, "a statement can have at most %d parameters", maxParameters)
+	}
+	b.statement.Parameters = slices.Clone(declared)
+	for len(b.statement.Parameters) < source.Parameters {
+		b.statement.Parameters = append(b.statement.Parameters, types.Unknown)
+	}
+	switch node := tree.Node.(type) {
+	case *pg.Node_SelectStmt:
+		result := b.finish(b.query(node.SelectStmt, nil))
+		b.statement.Query, b.statement.Result = result.node, describe(result.columns)
+	case *pg.Node_InsertStmt:
+		b.insert(node.InsertStmt)
+	case *pg.Node_UpdateStmt:
+		b.update(node.UpdateStmt)
+	case *pg.Node_DeleteStmt:
+		b.delete(node.DeleteStmt)
+	default:
+		b.refuse(nowhere, "%s", parse.Describe(tree))
+	}
+	if i := slices.Index(b.statement.Parameters, types.Unknown); i >= 0 {
+		b.fail(nowhere, pgerrcode.IndeterminateDatatype, "could not determine data type of parameter $%d", i+1)
+	}
+	b.statement.Literals = b.literals.finish()
+	return b.statement, nil
+}
+
+// binder holds the state of one binding. Its methods report errors by panicking
+// with a failure, which each exported function catches.
+type binder struct {
+	catalog   *catalog.Catalog
+	source    *parse.Statement
+	statement *Statement
+	literals  literalTracker
+
+	// stored is set within a view or a default, whose locations are not in source.
+	stored bool
+	// widths limits the columns of the relations that the enclosing view reads.
+	widths map[string]int
+	// views are the views being expanded, outermost first.
+	views []string
+	// uses collects the relations that source itself names, for View.Uses.
+	uses map[string]int
+
+	// columns is indexed by plan.ColumnID.
+	columns []columnInfo
+	// references lists every use of a column so far, in order.
+	references []plan.ColumnID
+	// volatile counts the calls of volatile functions so far.
+	volatile int
+	// functions holds one pointer for each function, so that equal calls compare equal.
+	functions        map[string]*builtin.Function
+	relations, withs int
+}
+
+func newBinder(c *catalog.Catalog, source *parse.Statement) *binder {
+	return &binder{
+		catalog:   c,
+		source:    source,
+		statement: &Statement{Role: catalog.ReadRole},
+		literals:  newLiteralTracker(source.Literals),
+		uses:      map[string]int{},
+		columns:   make([]columnInfo, 1),
+		functions: map[string]*builtin.Function{},
+	}
+}
+
+func (b *binder) require(role catalog.Role) {
+	b.statement.Role = max(b.statement.Role, role)
+	b.statement.NeedsSnapshot = true
+}
+
+// step counts one unit of the plan's size.
+func (b *binder) step() {
+	if b.statement.Size++; b.statement.Size > maxSteps {
+		b.fail(nowhere, sqlstate.PastLimit, "statement is too complex: it expands to more than %d expressions", maxSteps)
+	}
+}
+
+// inStored runs bind on a tree that came from the catalog.
+func (b *binder) inStored(text string, widths map[string]int, bind func(tree *pg.Node)) {
+	tree, err := parse.One(text)
+	b.check(nowhere, err)
+	outerStored, outerWidths := b.stored, b.widths
+	b.stored, b.widths = true, widths
+	bind(tree)
+	b.stored, b.widths = outerStored, outerWidths
+}
+
+// nowhere is the location of something that has none.
+const nowhere int32 = -1
+
+type failure struct{ err *sqlstate.Error }
+
+func catch(err *error) {
+	switch caught := recover().(type) {
+	case nil:
+	case failure:
+		*err = caught.err
+	default:
+		panic(caught)
+	}
+}
+
+func (b *binder) check(at int32, err error) {
+	if err == nil {
+		return
+	}
+	located := *sqlstate.From(err)
+	if !b.stored {
+		located.Position = parse.Position(b.source.Text, int(at))
+	}
+	panic(failure{&located})
+}
+
+func (b *binder) fail(at int32, code sqlstate.Code, format string, args ...any) {
+	b.check(at, sqlstate.Errorf(code, format, args...))
+}
+
+func (b *binder) failWithHint(at int32, code sqlstate.Code, hint, format string, args ...any) {
+	b.check(at, &sqlstate.Error{Code: code, Message: fmt.Sprintf(format, args...), Hint: hint})
+}
+
+func (b *binder) refuse(at int32, format string, args ...any) {
+	b.check(at, sqlstate.NotSupported(format, args...))
+}
+
+func describe(columns []column) []catalog.Column {
+	described := make([]catalog.Column, len(columns))
+	for i, c := range columns {
+		described[i] = catalog.Column{Name: c.name, Type: c.expr.ResultType()}
+	}
+	return described
+}

@@ -1,0 +1,398 @@
+package bind
+
+import (
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"shoal/internal/catalog"
+	"shoal/internal/sql/parse"
+	"shoal/internal/sql/pgcatalog"
+	"shoal/internal/sql/plan"
+	"shoal/internal/sql/system"
+	"shoal/internal/types"
+)
+
+// ChangeKind is the first word of a statement that changes rows.
+type ChangeKind string
+
+// The statements that change rows.
+const (
+	Insert ChangeKind = "INSERT"
+	Update ChangeKind = "UPDATE"
+	Delete ChangeKind = "DELETE"
+)
+
+// ConflictAction is what INSERT does with a row whose key is taken.
+type ConflictAction uint8
+
+// The actions of ON CONFLICT, and its absence.
+const (
+	ConflictFails ConflictAction = iota
+	DoNothing
+	DoUpdate
+)
+
+// InputTable names the plan.Virtual whose rows the caller supplies.
+const InputTable = "input"
+
+// Change says how a statement changes a table. Each row of its query holds a whole
+// old row (except in an INSERT), a whole new row (except in a DELETE), and then the
+// values of RETURNING. A hidden key is NULL in an inserted row.
+type Change struct {
+	Kind       ChangeKind
+	Table      *catalog.Table
+	OnConflict ConflictAction
+	// Revision works out changes from the rows of InputTable. In an UPDATE or DELETE it
+	// is the query, with those rows in the place of the table's. With DoUpdate, each
+	// input row is a stored row followed by the proposed one, and the output is an UPDATE's.
+	Revision plan.Node
+}
+
+const defaultClause = "DEFAULT expressions"
+
+// target returns the table that a statement changes.
+func (b *binder) target(node *pg.RangeVar) *catalog.Table {
+	b.require(catalog.WriteRole)
+	public := node.Schemaname == "" || node.Schemaname == publicSchema
+	switch {
+	case pgcatalog.Lookup(node.Schemaname, node.Relname) != nil, node.Schemaname == system.Schema && system.LookupView(node.Relname) != nil:
+		b.refuse(node.Location, "changing the system table %q", node.Relname)
+	case public && b.catalog.Views[node.Relname] != nil:
+		b.refuse(node.Location, "changing the view %q", node.Relname)
+	case !public || b.catalog.Tables[node.Relname] == nil:
+		b.failUndefinedTable(node)
+	}
+	return b.catalog.Tables[node.Relname]
+}
+
+func (b *binder) columnPosition(at int32, table *catalog.Table, name string) int {
+	position := slices.IndexFunc(table.Columns, func(c catalog.Column) bool { return c.Name == name && !c.Hidden })
+	if position < 0 {
+		b.fail(at, pgerrcode.UndefinedColumn, "column %q of relation %q does not exist", name, table.Name)
+	}
+	return position
+}
+
+// targetPositions returns the positions of a list of columns, or of all if it is empty.
+func (b *binder) targetPositions(table *catalog.Table, nodes []*pg.Node) (positions []int) {
+	for _, node := range nodes {
+		name, at := node.GetString_().GetSval(), nowhere
+		if target := node.GetResTarget(); target != nil {
+			if name, at = target.Name, target.Location; len(target.Indirection) > 0 {
+				b.refuse(at, "assigning to a part of a column")
+			}
+		}
+		position := b.columnPosition(at, table, name)
+		if slices.Contains(positions, position) {
+			b.fail(at, pgerrcode.DuplicateColumn, "column %q specified more than once", name)
+		}
+		positions = append(positions, position)
+	}
+	for position, c := range table.Columns {
+		if len(nodes) == 0 && !c.Hidden {
+			positions = append(positions, position)
+		}
+	}
+	return positions
+}
+
+func (b *binder) defaultValue(c catalog.Column) (e plan.Expr) {
+	if c.Default == "" {
+		return plan.Const{Type: c.Type}
+	}
+	b.inStored("SELECT "+c.Default, nil, func(tree *pg.Node) {
+		value := tree.GetSelectStmt().TargetList[0].GetResTarget().Val
+		e = b.assign(nowhere, b.expr(value, newScope(nil, namespace{}, clause{name: defaultClause})), c)
+	})
+	return e
+}
+
+// storedValue binds an expression, or DEFAULT, that is to be stored in a column.
+func (b *binder) storedValue(node *pg.Node, c catalog.Column, s *scope) plan.Expr {
+	if node.GetSetToDefault() != nil {
+		return b.defaultValue(c)
+	}
+	return b.assign(parse.Location(node), b.expr(node, s), c)
+}
+
+func (b *binder) insert(node *pg.InsertStmt) {
+	table := b.target(node.Relation)
+	change := &Change{Kind: Insert, Table: table}
+	outer := b.with(node.WithClause, &scope{})
+	positions := b.targetPositions(table, node.Cols)
+	checkWidth := func(width int) {
+		if width > len(positions) {
+			b.fail(nowhere, pgerrcode.SyntaxError, "INSERT has more expressions than target columns")
+		} else if width < len(node.Cols) {
+			b.fail(parse.Location(node.Cols[width]), pgerrcode.SyntaxError, "INSERT has more target columns than expressions")
+		}
+	}
+	input, given := oneRow(), []plan.Expr(nil)
+	switch query := node.SelectStmt.GetSelectStmt(); {
+	case query == nil:
+	case len(query.ValuesLists) > 0 && len(query.SortClause) == 0 && query.LimitCount == nil && query.LimitOffset == nil && query.WithClause == nil:
+		rows := b.valueRows(query.ValuesLists)
+		checkWidth(len(rows[0]))
+		input, given = b.insertedValues(rows, table, positions, outer)
+	default:
+		r := b.query(query, outer)
+		checkWidth(len(r.columns))
+		input, given = r.node, r.exprs()
+		for i, e := range given {
+			given[i] = b.assign(nowhere, e, table.Columns[positions[i]])
+		}
+	}
+	rows := b.completeRows(input, table, positions, given)
+	returning := b.returning(node.ReturningList, node.Relation, table, rows.Output(), namespace{}, outer)
+	b.statement.Query, b.statement.Change = outer.materialize(b.withReturning(rows, rows.Output(), returning)), change
+	if node.OnConflictClause != nil {
+		b.onConflict(node, outer)
+	}
+}
+
+func (b *binder) insertedValues(rows [][]*pg.Node, table *catalog.Table, positions []int, outer *scope) (plan.Node, []plan.Expr) {
+	s, values := newScope(outer, namespace{}, dataClause("VALUES")), &plan.Values{}
+	for _, row := range rows {
+		exprs := make([]plan.Expr, len(row))
+		for i, item := range row {
+			exprs[i] = b.storedValue(item, table.Columns[positions[i]], s)
+		}
+		values.Rows = append(values.Rows, exprs)
+	}
+	values.Columns = plan.Map(typesOf(values.Rows[0]), b.newColumn)
+	return values, asExprs(values.Columns)
+}
+
+func asExprs(columns []plan.Column) []plan.Expr {
+	return plan.Map(columns, func(c plan.Column) plan.Expr { return c })
+}
+
+// completeRows returns whole rows, with defaults in the columns that are not given.
+func (b *binder) completeRows(input plan.Node, table *catalog.Table, positions []int, given []plan.Expr) plan.Node {
+	row := make([]plan.Expr, len(table.Columns))
+	for i, e := range given {
+		row[positions[i]] = e
+	}
+	for i, c := range table.Columns {
+		if row[i] == nil {
+			row[i] = b.defaultValue(c)
+		}
+	}
+	return b.withExprs(relation{input, make([]column, len(row))}, row).node
+}
+
+// rowNames makes a row of a statement's target visible.
+func rowNames(name string, table *catalog.Table, row []plan.Column) namespace {
+	columns := visibleColumns(table.Columns, row)
+	return namespace{[]item{{name, columns}}, columns}
+}
+
+func targetAlias(node *pg.RangeVar) string {
+	if node.Alias != nil {
+		return node.Alias.Aliasname
+	}
+	return node.Relname
+}
+
+// returning binds RETURNING for the given row, and sets the statement's result.
+func (b *binder) returning(nodes []*pg.Node, target *pg.RangeVar, table *catalog.Table, row []plan.Column, others namespace, outer *scope) []plan.Expr {
+	if len(nodes) == 0 {
+		return nil
+	}
+	targets, _ := b.targetList(nodes, newScope(outer, rowNames(targetAlias(target), table, row).join(others), clause{name: "RETURNING"}))
+	for i := range targets {
+		targets[i].expr = b.known(targets[i].expr)
+	}
+	b.statement.Result = describe(targets)
+	return relation{columns: targets}.exprs()
+}
+
+func (b *binder) withReturning(input plan.Node, rows []plan.Column, returning []plan.Expr) plan.Node {
+	exprs := append(asExprs(rows), returning...)
+	return b.withExprs(relation{input, make([]column, len(exprs))}, exprs).node
+}
+
+func (b *binder) onConflict(node *pg.InsertStmt, outer *scope) {
+	conflict, change := node.OnConflictClause, b.statement.Change
+	table, updates := change.Table, conflict.Action == pg.OnConflictAction_ONCONFLICT_UPDATE
+	switch {
+	case conflict.Infer != nil:
+		b.checkArbiter(conflict.Infer, table)
+	case updates:
+		b.failWithHint(conflict.Location, pgerrcode.SyntaxError, "For example, ON CONFLICT (column_name).",
+			"ON CONFLICT DO UPDATE requires inference specification or constraint name")
+	}
+	if table.Kind == catalog.SeriesTable && (updates || len(node.ReturningList) > 0) {
+		b.refuse(conflict.Location, "ON CONFLICT with DO UPDATE or RETURNING on a table of readings")
+	}
+	if change.OnConflict = DoNothing; !updates {
+		return
+	}
+	stored, proposed := b.newColumns(table.Columns), b.newColumns(table.Columns)
+	input := &plan.Virtual{Name: InputTable, Columns: slices.Concat(stored, proposed)}
+	s := newScope(outer, rowNames(targetAlias(node.Relation), table, stored).join(rowNames("excluded", table, proposed)), clause{})
+	where := b.condition(conflict.WhereClause, s.in(conditionClause("WHERE")))
+	updated, row := b.assignments(filter(input, where), conflict.TargetList, table, stored, s)
+	returning := b.returning(node.ReturningList, node.Relation, table, row, namespace{}, outer)
+	change.OnConflict, change.Revision = DoUpdate, outer.materialize(b.withReturning(updated, slices.Concat(stored, row), returning))
+}
+
+// checkArbiter checks that ON CONFLICT names the primary key.
+func (b *binder) checkArbiter(node *pg.InferClause, table *catalog.Table) {
+	if node.WhereClause != nil {
+		b.refuse(node.Location, "WHERE in a conflict target")
+	}
+	if node.Conname != "" {
+		if node.Conname != table.KeyName() || table.HasHiddenKey() {
+			b.fail(nowhere, pgerrcode.UndefinedObject, "constraint %q for table %q does not exist", node.Conname, table.Name)
+		}
+		return
+	}
+	positions := plan.Map(node.IndexElems, func(element *pg.Node) int {
+		if element.GetIndexElem().Name == "" {
+			return -1
+		}
+		return b.columnPosition(node.Location, table, element.GetIndexElem().Name)
+	})
+	if !slices.Equal(slices.Compact(slices.Sorted(slices.Values(positions))), slices.Sorted(slices.Values(table.PrimaryKey))) {
+		b.fail(nowhere, pgerrcode.InvalidColumnReference, "there is no unique or exclusion constraint matching the ON CONFLICT specification")
+	}
+}
+
+// assignments adds to input the row that SET makes of old.
+func (b *binder) assignments(input plan.Node, nodes []*pg.Node, table *catalog.Table, old []plan.Column, s *scope) (plan.Node, []plan.Column) {
+	s.in(dataClause("UPDATE"))
+	row, assigned := asExprs(old), make([]bool, len(old))
+	for _, node := range nodes {
+		target, position := node.GetResTarget(), b.targetPositions(table, []*pg.Node{node})[0]
+		if assigned[position] {
+			b.fail(nowhere, pgerrcode.SyntaxError, "multiple assignments to same column %q", target.Name)
+		}
+		value := target.Val
+		if multiple := value.GetMultiAssignRef(); multiple != nil {
+			fields := multiple.Source.GetRowExpr().GetArgs()
+			if fields == nil {
+				b.refuse(parse.Location(multiple.Source), "assigning several columns from a subquery")
+			} else if len(fields) != int(multiple.Ncolumns) {
+				b.fail(parse.Location(multiple.Source), pgerrcode.SyntaxError, "number of columns does not match number of values")
+			}
+			value = fields[multiple.Colno-1]
+		}
+		row[position], assigned[position] = b.storedValue(value, table.Columns[position], s), true
+	}
+	projections := plan.Map(row, b.project)
+	return &plan.Project{Input: input, Columns: append(passThrough(input.Output()), projections...)}, plan.Map(projections, plan.Projection.Column)
+}
+
+// matches is the rows that an UPDATE or DELETE is to change.
+type matches struct {
+	node  plan.Node
+	scan  *plan.Scan
+	scope *scope
+	// others names the columns of FROM or USING.
+	others namespace
+}
+
+func (b *binder) match(kind ChangeKind, target *pg.RangeVar, with *pg.WithClause, from []*pg.Node, where *pg.Node) matches {
+	table := b.target(target)
+	if table.Kind == catalog.SeriesTable {
+		b.failWithHint(target.Location, pgerrcode.FeatureNotSupported, "Readings only append. They expire after shoal.retention.",
+			"%s on the table of readings %q is not supported", kind, table.Name)
+	}
+	s, r := newScope(b.with(with, &scope{}), namespace{}, clause{}), b.scan(table)
+	own := b.newSource(r, target.Relname, target.Alias, s.level)
+	all := b.fromClause(from, &own, s)
+	s.namespace = all.namespace
+	b.statement.Change = &Change{Kind: kind, Table: table}
+	return matches{
+		node: filter(all.node, b.condition(where, s.in(conditionClause("WHERE")))), scan: r.node.(*plan.Scan), scope: s,
+		others: namespace{all.items[1:], all.columns[len(own.columns):]},
+	}
+}
+
+func (b *binder) update(node *pg.UpdateStmt) {
+	m := b.match(Update, node.Relation, node.WithClause, node.FromClause, node.WhereClause)
+	updated, row := b.assignments(m.node, node.TargetList, m.scan.Table, m.scan.Columns, m.scope)
+	returning := b.returning(node.ReturningList, node.Relation, m.scan.Table, row, m.others, m.scope.parent)
+	b.finishChange(m, b.withReturning(updated, slices.Concat(m.scan.Columns, row), returning))
+}
+
+func (b *binder) delete(node *pg.DeleteStmt) {
+	m := b.match(Delete, node.Relation, node.WithClause, node.UsingClause, node.WhereClause)
+	returning := b.returning(node.ReturningList, node.Relation, m.scan.Table, m.scan.Columns, m.others, m.scope.parent)
+	b.finishChange(m, b.withReturning(m.node, m.scan.Columns, returning))
+}
+
+func (b *binder) finishChange(m matches, query plan.Node) {
+	var substitute plan.Rewriter
+	substitute.Node = func(n plan.Node) plan.Node {
+		if n == plan.Node(m.scan) {
+			return &plan.Virtual{Name: InputTable, Columns: m.scan.Columns}
+		}
+		return substitute.InNode(n)
+	}
+	b.statement.Query = m.scope.parent.materialize(query)
+	b.statement.Change.Revision = substitute.Node(b.statement.Query)
+}
+
+// Load is a bound COPY FROM.
+type Load struct {
+	// Statement inserts the rows of InputTable.
+	*Statement
+	// Positions are those of the columns that the input has.
+	Positions []int
+	// Direct is set if there are no defaults or modifiers to apply, so that putting
+	// the values in their positions makes whole rows.
+	Direct bool
+}
+
+// CopyFrom binds COPY FROM.
+func CopyFrom(c *catalog.Catalog, source *parse.Statement, node *pg.CopyStmt) (_ *Load, err error) {
+	defer catch(&err)
+	b := newBinder(c, source)
+	table := b.target(node.Relation)
+	load := &Load{Statement: b.statement, Positions: b.targetPositions(table, node.Attlist), Direct: true}
+	input := &plan.Virtual{Name: InputTable}
+	var given []plan.Expr
+	for _, position := range load.Positions {
+		value := b.newColumn(table.Columns[position].Type)
+		input.Columns, given = append(input.Columns, value), append(given, b.assign(nowhere, value, table.Columns[position]))
+	}
+	for position, c := range table.Columns {
+		load.Direct = load.Direct && len(c.Modifiers) == 0 && (c.Default == "" || slices.Contains(load.Positions, position))
+	}
+	load.Query, load.Change = b.completeRows(input, table, load.Positions, given), &Change{Kind: Insert, Table: table}
+	return load, nil
+}
+
+// Lookup returns a query for whole rows of a table. Its parameters follow the primary
+// key. The first fixed of them are single values, and the rest are arrays of candidates.
+func Lookup(table *catalog.Table, fixed int) plan.Node {
+	scan := newBinder(nil, &parse.Statement{}).scan(table).node.(*plan.Scan)
+	var where plan.Expr
+	for i, position := range table.PrimaryKey {
+		switch c := scan.Columns[position]; {
+		case i < fixed:
+			where = plan.Conjoin(where, &plan.Compare{Op: plan.Equal, Left: c, Right: plan.Param{Index: i, Type: c.Type}})
+		case c.Type.Array() != 0:
+			where = plan.Conjoin(where, &plan.Quantified{Op: plan.Equal, Arg: c, Array: plan.Param{Index: i, Type: c.Type.Array()}})
+		}
+	}
+	return filter(scan, where)
+}
+
+// Arguments returns a query for one row: the arguments of EXECUTE, in the given types.
+func Arguments(c *catalog.Catalog, source *parse.Statement, nodes []*pg.Node, wanted []types.Type) (_ *Statement, err error) {
+	defer catch(&err)
+	b := newBinder(c, source)
+	s := newScope(nil, namespace{}, clause{name: "EXECUTE parameters"})
+	row := make([]plan.Expr, len(nodes))
+	for i, node := range nodes {
+		row[i] = b.argument("EXECUTE", node, s, wanted[i])
+	}
+	b.statement.Query = &plan.Values{Columns: plan.Map(wanted, b.newColumn), Rows: [][]plan.Expr{row}}
+	b.statement.Literals = b.literals.finish()
+	return b.statement, nil
+}

@@ -1,0 +1,288 @@
+package bind
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"shoal/internal/catalog"
+	"shoal/internal/sql/parse"
+	"shoal/internal/sql/pgcatalog"
+	"shoal/internal/sql/plan"
+	"shoal/internal/sql/system"
+	"shoal/internal/types"
+)
+
+// source is FROM, or a part of it.
+type source struct {
+	namespace
+	node plan.Node
+}
+
+// fromClause joins a list of items to first, which may be nil. Here and below, s is
+// the query's scope with the names that a lateral item could use.
+func (b *binder) fromClause(nodes []*pg.Node, first *source, s *scope) source {
+	if first == nil && len(nodes) == 0 {
+		return source{node: oneRow()}
+	}
+	if first == nil {
+		item := b.fromItem(nodes[0], s)
+		first, nodes = &item, nodes[1:]
+	}
+	left := *first
+	for _, node := range nodes {
+		right, lateral := b.rightSide(node, left, s)
+		left = source{left.join(right.namespace), &plan.Join{Left: left.node, Right: right.node, Lateral: lateral}}
+	}
+	return left
+}
+
+func oneRow() plan.Node { return &plan.Values{Rows: [][]plan.Expr{{}}} }
+
+// rightSide binds the right side of a join, and reports whether it uses the left.
+func (b *binder) rightSide(node *pg.Node, left source, s *scope) (right source, lateral bool) {
+	mark := len(b.references)
+	right = b.fromItem(node, &scope{namespace: s.join(left.namespace), parent: s.parent, level: s.level})
+	for _, it := range right.items {
+		if it.name != "" && slices.ContainsFunc(left.items, func(other item) bool { return other.name == it.name }) {
+			b.fail(nowhere, pgerrcode.DuplicateAlias, "table name %q specified more than once", it.name)
+		}
+	}
+	return right, len(b.references) > mark && b.usedSince(mark, left.node.Output())
+}
+
+func (b *binder) fromItem(node *pg.Node, s *scope) source {
+	if b.relations++; b.relations > maxRelations {
+		b.failTooManyRelations()
+	}
+	switch n := node.Node.(type) {
+	case *pg.Node_RangeVar:
+		return b.newSource(b.namedRelation(n.RangeVar, s), n.RangeVar.Relname, n.RangeVar.Alias, s.level)
+	case *pg.Node_RangeSubselect:
+		visible := s.parent
+		if n.RangeSubselect.Lateral {
+			visible = s.in(clause{name: "FROM clause of their own query level"})
+		}
+		return b.newSource(b.finish(b.query(n.RangeSubselect.Subquery.GetSelectStmt(), visible)), "", n.RangeSubselect.Alias, s.level)
+	case *pg.Node_RangeFunction:
+		r, name := b.functionInFrom(n.RangeFunction, s.in(dataClause("functions in FROM")))
+		return b.newSource(r, name, n.RangeFunction.Alias, s.level)
+	case *pg.Node_JoinExpr:
+		return b.joinExpr(n.JoinExpr, s)
+	default:
+		b.refuse(parse.Location(node), "%s", parse.Describe(node))
+		return source{}
+	}
+}
+
+// newSource makes a relation's columns visible in a level.
+func (b *binder) newSource(r relation, name string, alias *pg.Alias, l *level) source {
+	name = cmp.Or(alias.GetAliasname(), name)
+	columns := b.rename(nowhere, "table", name, r.columns, alias.GetColnames())
+	for _, output := range r.node.Output() {
+		b.columns[output.ID].level = l
+	}
+	for _, c := range columns {
+		if own, ok := c.expr.(plan.Column); ok {
+			b.columns[own.ID].name = cmp.Or(name, "unnamed_subquery") + "." + c.name
+		}
+	}
+	return source{namespace{[]item{{name, columns}}, columns}, r.node}
+}
+
+func (b *binder) namedRelation(node *pg.RangeVar, s *scope) relation {
+	schema, name := node.Schemaname, node.Relname
+	if c := s.cte(name); c != nil && schema == "" {
+		return b.useCTE(c)
+	}
+	if view := system.LookupView(name); view != nil && schema == system.Schema {
+		if view.Role > catalog.ReadRole {
+			b.require(view.Role)
+		}
+		return b.virtual(system.Schema, name, view.Columns)
+	}
+	b.require(catalog.ReadRole)
+	if table := pgcatalog.Lookup(schema, name); table != nil {
+		return b.virtual(table.Schema, table.Name, table.Columns)
+	}
+	var r relation
+	switch table, view := b.catalog.Tables[name], b.catalog.Views[name]; {
+	case schema != "" && schema != publicSchema || table == nil && view == nil:
+		b.failUndefinedTable(node)
+	case table != nil:
+		r = b.scan(table)
+	default:
+		r = b.expandView(view)
+	}
+	if b.stored {
+		r.columns = r.columns[:min(len(r.columns), b.widths[name])]
+	} else {
+		b.uses[name] = len(r.columns)
+	}
+	return r
+}
+
+func (b *binder) failUndefinedTable(node *pg.RangeVar) {
+	name := node.Relname
+	if node.Schemaname != "" {
+		name = node.Schemaname + "." + name
+	}
+	b.fail(node.Location, pgerrcode.UndefinedTable, "relation %q does not exist", name)
+}
+
+func (b *binder) newColumns(definitions []catalog.Column) []plan.Column {
+	return plan.Map(definitions, func(c catalog.Column) plan.Column { return b.newColumn(c.Type) })
+}
+
+// visibleColumns names the columns that hold a table's rows.
+func visibleColumns(definitions []catalog.Column, columns []plan.Column) (visible []column) {
+	for i, definition := range definitions {
+		if !definition.Hidden {
+			visible = append(visible, column{definition.Name, columns[i]})
+		}
+	}
+	return visible
+}
+
+func (b *binder) virtual(schema, name string, definitions []catalog.Column) relation {
+	node := &plan.Virtual{Name: schema + "." + name, Columns: b.newColumns(definitions)}
+	return relation{node, visibleColumns(definitions, node.Columns)}
+}
+
+func (b *binder) scan(table *catalog.Table) relation {
+	node := &plan.Scan{Table: table, Columns: b.newColumns(table.Columns)}
+	key := plan.Map(table.PrimaryKey, func(position int) plan.Column { return node.Columns[position] })
+	for _, c := range node.Columns {
+		b.columns[c.ID].key = key
+	}
+	return relation{node, visibleColumns(table.Columns, node.Columns)}
+}
+
+func (b *binder) expandView(view *catalog.View) (r relation) {
+	if slices.Contains(b.views, view.Name) {
+		b.fail(nowhere, pgerrcode.InvalidObjectDefinition, "infinite recursion detected in rules for relation %q", view.Name)
+	}
+	b.views = append(b.views, view.Name)
+	b.inStored(view.Query, view.Uses, func(tree *pg.Node) { r = b.finish(b.query(tree.GetSelectStmt(), nil)) })
+	b.views = b.views[:len(b.views)-1]
+	return named(r.node, plan.Map(view.Columns, func(c catalog.Column) string { return c.Name }))
+}
+
+// functionInFrom also returns the name that the item has without an alias.
+func (b *binder) functionInFrom(node *pg.RangeFunction, s *scope) (r relation, name string) {
+	expr := node.Functions[0].GetList().Items[0]
+	at, call := parse.Location(expr), expr.GetFuncCall()
+	if node.IsRowsfrom || len(node.Coldeflist) > 0 {
+		b.refuse(at, "ROWS FROM or a column definition list")
+	}
+	name, _ = columnName(expr)
+	var scans []*plan.FunctionScan
+	var scalar plan.Expr
+	if name == "unnest" && len(call.GetArgs()) > 1 {
+		scans = plan.Map(call.Args, func(array *pg.Node) *plan.FunctionScan {
+			f, args := b.resolveCall(&pg.FuncCall{Funcname: call.Funcname, Args: []*pg.Node{array}, Location: at}, s)
+			return b.functionScan(at, f, args)
+		})
+	} else {
+		s.level.clause.sets = true
+		scalar = b.known(b.expr(expr, s))
+		scans, s.level.sets = s.level.sets, nil
+		if len(scans) > 1 || len(scans) == 1 && scalar != plan.Expr(scans[0].Columns[0]) {
+			b.fail(at, pgerrcode.FeatureNotSupported, "set-returning functions must appear at top level of FROM")
+		}
+	}
+	var number plan.Expr
+	switch {
+	case len(scans) == 0:
+		number = plan.Const{Value: types.NewInt(1), Type: types.Int8}
+		r = relation{oneRow(), []column{{name, scalar}}}
+	case len(scans) == 1 && !node.Ordinality:
+		r.node = scans[0]
+	default:
+		r.node, number = b.zip(scans)
+	}
+	for _, scan := range scans {
+		r.columns = append(r.columns, column{name, scan.Columns[0]})
+	}
+	if len(r.columns) == 1 && node.Alias != nil {
+		r.columns[0].name = node.Alias.Aliasname
+	}
+	if node.Ordinality {
+		r.columns = append(r.columns, column{"ordinality", number})
+	}
+	return b.finish(r), name
+}
+
+func (b *binder) joinExpr(node *pg.JoinExpr, s *scope) source {
+	left := b.fromItem(node.Larg, s)
+	right, lateral := b.rightSide(node.Rarg, left, s)
+	join := &plan.Join{Left: left.node, Right: right.node, Lateral: lateral}
+	switch node.Jointype {
+	case pg.JoinType_JOIN_LEFT:
+		join.Kind = plan.LeftJoin
+	case pg.JoinType_JOIN_RIGHT:
+		join.Kind, join.Left, join.Right = plan.LeftJoin, right.node, left.node
+	case pg.JoinType_JOIN_FULL:
+		join.Kind = plan.FullJoin
+	default:
+	}
+	if lateral && (node.Jointype == pg.JoinType_JOIN_RIGHT || node.Jointype == pg.JoinType_JOIN_FULL) {
+		b.fail(nowhere, pgerrcode.InvalidColumnReference, "the combining JOIN type must be INNER or LEFT for a LATERAL reference")
+	}
+	joined := source{left.join(right.namespace), join}
+	if using := usingNames(node, left, right); len(using) > 0 {
+		joined.columns, join.On = b.joinUsing(node.Jointype, using, left.columns, right.columns)
+		if alias := node.JoinUsingAlias; alias != nil {
+			joined.items = append(joined.items, item{alias.Aliasname, joined.columns[:len(using)]})
+		}
+	} else if node.Quals != nil {
+		on := &scope{namespace: joined.namespace, parent: s.parent, level: s.level}
+		join.On = b.argument("JOIN/ON", node.Quals, on.in(conditionClause("JOIN conditions")), types.Bool)
+	}
+	if node.Alias != nil {
+		return b.newSource(relation{join, joined.columns}, "", node.Alias, s.level)
+	}
+	return joined
+}
+
+func usingNames(node *pg.JoinExpr, left, right source) []string {
+	names := parse.Names(node.UsingClause)
+	if node.IsNatural {
+		for _, c := range left.columns {
+			if slices.ContainsFunc(right.columns, func(other column) bool { return other.name == c.name }) {
+				names = append(names, c.name)
+			}
+		}
+	}
+	return names
+}
+
+// joinUsing returns the columns and the condition of a join on equally named columns.
+func (b *binder) joinUsing(kind pg.JoinType, names []string, left, right []column) (columns []column, on plan.Expr) {
+	for i, name := range names {
+		if slices.Contains(names[:i], name) {
+			b.fail(nowhere, pgerrcode.DuplicateColumn, "column name %q appears more than once in USING clause", name)
+		}
+		find := func(side string, columns []column) plan.Expr {
+			c, found := b.findColumn(nowhere, columns, name)
+			if !found {
+				b.fail(nowhere, pgerrcode.UndefinedColumn, "column %q specified in USING clause does not exist in %s table", name, side)
+			}
+			return c.expr
+		}
+		pair := []plan.Expr{find("left", left), find("right", right)}
+		unified := b.unify(nowhere, "JOIN/USING", pair)
+		on = plan.Conjoin(on, b.operator(nowhere, "=", pair...))
+		merged := unified[0]
+		if kind == pg.JoinType_JOIN_RIGHT {
+			merged = unified[1]
+		} else if kind == pg.JoinType_JOIN_FULL {
+			merged = &plan.Coalesce{Args: unified}
+		}
+		columns = append(columns, column{name, merged})
+	}
+	others := slices.DeleteFunc(slices.Concat(left, right), func(c column) bool { return slices.Contains(names, c.name) })
+	return append(columns, others...), on
+}

@@ -1,0 +1,255 @@
+package bind
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/parse"
+	"shoal/internal/sql/plan"
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+// Literals says what a plan assumes of its statement's literals, and how the
+// lifted ones become its parameters.
+type Literals struct {
+	pins  []pin
+	twins []twin
+	slots []slot
+}
+
+// pin requires a literal to be written as it was when the plan was made.
+type pin struct {
+	literal int
+	source  string
+}
+
+// twin requires two literals to be equal, because they share a parameter.
+type twin struct{ first, second int }
+
+// slot is a lifted literal.
+type slot struct {
+	literal int
+	input   *builtin.Function
+}
+
+// PinAll returns the Literals that fit only the given ones.
+func PinAll(literals []parse.Literal) Literals {
+	tracker := newLiteralTracker(literals)
+	return tracker.finish()
+}
+
+// Fit reports whether the plan is right for a statement that has its shape and
+// the given literals.
+func (l *Literals) Fit(literals []parse.Literal) bool {
+	for _, p := range l.pins {
+		if literals[p.literal].Source != p.source {
+			return false
+		}
+	}
+	for _, t := range l.twins {
+		if literals[t.first].Source != literals[t.second].Source {
+			return false
+		}
+	}
+	return true
+}
+
+// PinnedBytes returns the size of the literals that the plan holds.
+func (l *Literals) PinnedBytes() (size int) {
+	for _, p := range l.pins {
+		size += len(p.source)
+	}
+	return size
+}
+
+// Append appends the values of the lifted literals of a statement that fits.
+func (l *Literals) Append(args []types.Value, env *builtin.Env, source *parse.Statement) ([]types.Value, error) {
+	for _, s := range l.slots {
+		literal := source.Literals[s.literal]
+		args = append(args, types.NewText(literal.Value()))
+		if s.input.Result == types.Text {
+			continue
+		}
+		last := args[len(args)-1:]
+		value, err := s.input.Call(env, last)
+		if err != nil {
+			located := *sqlstate.From(err)
+			located.Position = parse.Position(source.Text, literal.Start)
+			return nil, &located
+		}
+		// A number is a numeric first, and those have no negative zero.
+		if literal.Kind != parse.String && value.Kind() == types.KindFloat && value.Float() == 0 {
+			value = types.NewFloat(0)
+		}
+		last[0] = value
+	}
+	return args, nil
+}
+
+// literalTracker records what binding does with each literal. One that it never
+// lifts, or also reads, is pinned.
+type literalTracker struct {
+	source       []parse.Literal
+	lifted, read []bool
+	shared       map[sharedLiteral]int
+	result       Literals
+}
+
+type sharedLiteral struct {
+	source string
+	as     types.Type
+}
+
+func newLiteralTracker(source []parse.Literal) literalTracker {
+	return literalTracker{
+		source: source,
+		lifted: make([]bool, len(source)),
+		read:   make([]bool, len(source)),
+		shared: map[sharedLiteral]int{},
+	}
+}
+
+// find returns the literal that the parser read as the given constant, or -1.
+func (t *literalTracker) find(at int32, text string, quoted bool) int {
+	i, found := slices.BinarySearchFunc(t.source, int(at), func(l parse.Literal, at int) int { return cmp.Compare(l.Start, at) })
+	if !found || t.source[i].Kind == parse.Opaque || (t.source[i].Kind == parse.String) != quoted || t.source[i].Value() != text {
+		return -1
+	}
+	return i
+}
+
+// lift returns the number of the literal's slot. If share is set, an equal literal
+// may already have one.
+func (t *literalTracker) lift(literal int, input *builtin.Function, share bool) int {
+	t.lifted[literal] = true
+	key := sharedLiteral{t.source[literal].Source, input.Result}
+	if number, ok := t.shared[key]; ok && share {
+		t.result.twins = append(t.result.twins, twin{t.result.slots[number].literal, literal})
+		return number
+	}
+	t.result.slots = append(t.result.slots, slot{literal, input})
+	if share {
+		t.shared[key] = len(t.result.slots) - 1
+	}
+	return len(t.result.slots) - 1
+}
+
+func (t *literalTracker) finish() Literals {
+	for i, literal := range t.source {
+		if t.read[i] || !t.lifted[i] {
+			t.result.pins = append(t.result.pins, pin{i, strings.Clone(literal.Source)})
+		}
+	}
+	return t.result
+}
+
+// pending is a literal or parameter whose use has yet to decide its type. It must
+// go through coerce before it becomes part of a plan.
+type pending struct {
+	// Const holds the literal's text, or NULL. Its type is the literal's own.
+	plan.Const
+	at     int32
+	clause clause
+	// literal is a position in the statement's literals, or -1.
+	literal int
+	// parameter counts from 1, and is 0 for a literal.
+	parameter int
+}
+
+func (b *binder) constant(node *pg.A_Const, s *scope) plan.Expr {
+	p := &pending{Const: plan.Const{Type: types.Unknown}, at: node.Location, clause: s.level.clause, literal: -1}
+	var text string
+	switch value := node.Val.(type) {
+	case nil:
+		return p
+	case *pg.A_Const_Boolval:
+		return boolean(value.Boolval.Boolval)
+	case *pg.A_Const_Sval:
+		text = value.Sval.Sval
+	case *pg.A_Const_Ival:
+		text, p.Type = strconv.Itoa(int(value.Ival.Ival)), types.Int4
+	case *pg.A_Const_Fval:
+		text, p.Type = value.Fval.Fval, types.Numeric
+		if strings.ContainsAny(text, "xXoObB_") {
+			if whole, err := strconv.ParseInt(text, 0, 64); err == nil {
+				text = strconv.FormatInt(whole, 10)
+			}
+		}
+		switch parse.NumberKind(text) {
+		case parse.Int4:
+			p.Type = types.Int4
+		case parse.Int8:
+			p.Type = types.Int8
+		default:
+		}
+	default:
+		b.refuse(node.Location, "a bit string")
+	}
+	p.Value = types.NewText(text)
+	if !b.stored {
+		p.literal = b.literals.find(node.Location, text, p.Type == types.Unknown)
+	}
+	return p
+}
+
+func (b *binder) parameter(node *pg.ParamRef) plan.Expr {
+	number := int(node.Number)
+	if number < 1 || number > len(b.statement.Parameters) {
+		b.fail(node.Location, pgerrcode.UndefinedParameter, "there is no parameter $%d", number)
+	}
+	if known := b.statement.Parameters[number-1]; known != types.Unknown {
+		return plan.Param{Index: number - 1, Type: known}
+	}
+	return &pending{Const: plan.Const{Type: types.Unknown}, at: node.Location, parameter: number}
+}
+
+// settle gives a pending value the wanted type, if it can be read as that type, and
+// otherwise its own.
+func (b *binder) settle(p *pending, wanted types.Type) plan.Expr {
+	if p.parameter > 0 {
+		inferred := &b.statement.Parameters[p.parameter-1]
+		if *inferred == types.Unknown {
+			*inferred = wanted
+		}
+		return plan.Param{Index: p.parameter - 1, Type: *inferred}
+	}
+	if p.Value.IsNull() {
+		return plan.Const{Type: wanted}
+	}
+	quoted := p.Type == types.Unknown
+	widens := wanted == types.Numeric || wanted == types.Float8 || wanted == types.Int8 && p.Type == types.Int4
+	if !quoted && !widens {
+		wanted = p.Type
+	}
+	input := b.castFunction(p.at, types.Unknown, wanted, builtin.Explicit)
+	// Times differ from one run of a query to the next wherever they are written.
+	if p.literal >= 0 && (p.clause.lifts || wanted.Category() == types.DateTimeCategory) {
+		number := b.literals.lift(p.literal, input, quoted && !p.clause.holdsData)
+		return plan.Param{Index: len(b.statement.Parameters) + number, Type: wanted}
+	}
+	if p.literal >= 0 {
+		b.literals.read[p.literal] = true
+	}
+	if !quoted && wanted == types.Float8 {
+		return b.settle(p, types.Numeric)
+	}
+	if input.Volatility != builtin.Immutable && wanted != types.Interval {
+		return &plan.Call{Func: input, Args: []plan.Expr{p.Const}, Type: wanted}
+	}
+	value, err := input.Call(&builtin.Env{}, []types.Value{p.Value})
+	b.check(p.at, err)
+	return plan.Const{Value: value, Type: wanted}
+}
+
+func boolean(value bool) plan.Const { return plan.Const{Value: types.NewBool(value), Type: types.Bool} }
+
+func integer(value int64) plan.Const { return plan.Const{Value: types.NewInt(value), Type: types.Int4} }
+
+func text(value string) plan.Const { return plan.Const{Value: types.NewText(value), Type: types.Text} }

@@ -1,0 +1,210 @@
+package bind
+
+import (
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/plan"
+	"shoal/internal/types"
+)
+
+func (b *binder) operation(node *pg.A_Expr, s *scope) plan.Expr {
+	at, symbol := node.Location, lastName(node.Name)
+	switch node.Kind {
+	case pg.A_Expr_Kind_AEXPR_OP_ANY, pg.A_Expr_Kind_AEXPR_OP_ALL:
+		return b.quantified(node, s)
+	case pg.A_Expr_Kind_AEXPR_DISTINCT, pg.A_Expr_Kind_AEXPR_NOT_DISTINCT:
+		return b.distinctFrom(node, s)
+	case pg.A_Expr_Kind_AEXPR_NULLIF:
+		return b.nullIf(node, s)
+	case pg.A_Expr_Kind_AEXPR_IN:
+		return negateIf(symbol == "<>", b.inList(node, s))
+	case pg.A_Expr_Kind_AEXPR_BETWEEN, pg.A_Expr_Kind_AEXPR_NOT_BETWEEN,
+		pg.A_Expr_Kind_AEXPR_BETWEEN_SYM, pg.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM:
+		return b.between(node, s)
+	default:
+	}
+	switch {
+	case node.Lexpr == nil:
+		return b.operator(at, symbol, b.expr(node.Rexpr, s))
+	case node.Lexpr.GetRowExpr() != nil && node.Rexpr.GetRowExpr() != nil:
+		return b.compareRows(at, symbol, b.exprs(b.fields(node.Lexpr), s), b.exprs(b.fields(node.Rexpr), s))
+	}
+	return b.operator(at, symbol, b.expr(node.Lexpr, s), b.expr(node.Rexpr, s))
+}
+
+func (b *binder) resolveOperator(at int32, symbol string, operands ...types.Type) *builtin.Function {
+	f, err := builtin.ResolveOperator(symbol, operands...)
+	b.check(at, err)
+	return f
+}
+
+// operator applies a prefix or infix operator.
+func (b *binder) operator(at int32, symbol string, operands ...plan.Expr) plan.Expr {
+	f := b.resolveOperator(at, symbol, typesOf(operands)...)
+	if f.Comparison == 0 {
+		return b.apply(at, f, operands)
+	}
+	operands = b.coerceAll(at, operands, f.Args)
+	return &plan.Compare{Op: compareOp(f.Comparison), Left: unlabeled(operands[0]), Right: unlabeled(operands[1])}
+}
+
+// unlabeled drops a cast that makes no difference to a comparison.
+func unlabeled(e plan.Expr) plan.Expr {
+	if relabel, ok := e.(*plan.Relabel); ok {
+		return relabel.Arg
+	}
+	return e
+}
+
+func compareOp(c builtin.Comparison) plan.CompareOp {
+	return [...]plan.CompareOp{
+		builtin.Equal: plan.Equal, builtin.NotEqual: plan.NotEqual,
+		builtin.Less: plan.Less, builtin.LessOrEqual: plan.LessOrEqual,
+		builtin.Greater: plan.Greater, builtin.GreaterOrEqual: plan.GreaterOrEqual,
+	}[c]
+}
+
+// equality returns left = right as a plain comparison.
+func (b *binder) equality(at int32, left, right plan.Expr) *plan.Compare {
+	f := b.resolveOperator(at, "=", left.ResultType(), right.ResultType())
+	operands := b.coerceAll(at, []plan.Expr{left, right}, f.Args)
+	if f.Comparison == 0 {
+		operands = b.unify(at, "comparison", operands)
+	}
+	return &plan.Compare{Op: plan.Equal, Left: operands[0], Right: operands[1]}
+}
+
+func (b *binder) checkSameLength(at int32, left, right []plan.Expr) {
+	if len(left) != len(right) {
+		b.fail(at, pgerrcode.SyntaxError, "unequal number of entries in row expressions")
+	}
+}
+
+// compareRows compares two rows field by field, or two single values.
+func (b *binder) compareRows(at int32, symbol string, left, right []plan.Expr) plan.Expr {
+	b.checkSameLength(at, left, right)
+	compare := func(symbol string, i int) plan.Expr {
+		e := b.operator(at, symbol, left[i], right[i])
+		if e.ResultType() != types.Bool {
+			b.fail(at, pgerrcode.DatatypeMismatch, "row comparison operator must yield type boolean, not type %s", e.ResultType())
+		}
+		return e
+	}
+	result := compare(symbol, len(left)-1)
+	for i := len(left) - 2; i >= 0; i-- {
+		switch symbol {
+		case "=":
+			result = plan.Conjoin(compare("=", i), result)
+		case "<>":
+			result = &plan.Or{Args: []plan.Expr{compare("<>", i), result}}
+		case "<", "<=", ">", ">=":
+			b.countCopies(left[i], right[i])
+			result = &plan.Or{Args: []plan.Expr{compare(symbol[:1], i), plan.Conjoin(compare("=", i), result)}}
+		default:
+			b.refuse(at, "comparing rows with %s", symbol)
+		}
+	}
+	return result
+}
+
+// countCopies counts the size of expressions that the plan is to hold once more.
+func (b *binder) countCopies(exprs ...plan.Expr) {
+	var counter plan.Rewriter
+	counter.Node = func(n plan.Node) plan.Node { return counter.InNode(n) }
+	counter.Expr = func(e plan.Expr) plan.Expr {
+		b.step()
+		return counter.InExpr(e)
+	}
+	plan.Map(exprs, counter.Expr)
+}
+
+func (b *binder) distinctFrom(node *pg.A_Expr, s *scope) plan.Expr {
+	left, right := b.exprs(b.fields(node.Lexpr), s), b.exprs(b.fields(node.Rexpr), s)
+	b.checkSameLength(node.Location, left, right)
+	distinct := node.Kind == pg.A_Expr_Kind_AEXPR_DISTINCT
+	tests := make([]plan.Expr, len(left))
+	for i := range left {
+		test := b.equality(node.Location, left[i], right[i])
+		if test.Op = plan.NotDistinct; distinct {
+			test.Op = plan.Distinct
+		}
+		tests[i] = test
+	}
+	if distinct {
+		return anyOf(tests)
+	}
+	return plan.Conjoin(tests...)
+}
+
+func (b *binder) nullIf(node *pg.A_Expr, s *scope) plan.Expr {
+	test := b.equality(node.Location, b.repeated("NULLIF", node.Lexpr, s), b.expr(node.Rexpr, s))
+	result := b.coerce(node.Location, b.expr(node.Lexpr, s), test.Left.ResultType(), builtin.Implicit)
+	return &plan.Case{Whens: []plan.When{{Condition: test, Result: plan.Const{Type: result.ResultType()}}}, Else: result}
+}
+
+func (b *binder) between(node *pg.A_Expr, s *scope) plan.Expr {
+	bounds := node.Rexpr.GetList().Items
+	outside := node.Kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN || node.Kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM
+	symmetric := node.Kind == pg.A_Expr_Kind_AEXPR_BETWEEN_SYM || node.Kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM
+	compare := func(symbol string, bound *pg.Node) plan.Expr {
+		subject := plan.Map(b.fields(node.Lexpr), func(field *pg.Node) plan.Expr { return b.repeated("BETWEEN", field, s) })
+		return b.compareRows(node.Location, symbol, subject, b.exprs(b.fields(bound), s))
+	}
+	within := plan.Conjoin(compare(">=", bounds[0]), compare("<=", bounds[1]))
+	if symmetric {
+		within = &plan.Or{Args: []plan.Expr{within, plan.Conjoin(compare(">=", bounds[1]), compare("<=", bounds[0]))}}
+	}
+	return negateIf(outside, within)
+}
+
+func (b *binder) inList(node *pg.A_Expr, s *scope) plan.Expr {
+	at, items := node.Location, node.Rexpr.GetList().Items
+	if node.Lexpr.GetRowExpr() != nil {
+		return anyOf(plan.Map(items, func(row *pg.Node) plan.Expr {
+			subject := plan.Map(b.fields(node.Lexpr), func(field *pg.Node) plan.Expr { return b.repeated("IN", field, s) })
+			return b.compareRows(at, "=", subject, b.exprs(b.fields(row), s))
+		}))
+	}
+	subject, list := b.expr(node.Lexpr, s), b.exprs(items, s)
+	if len(list) == 1 {
+		return b.operator(at, "=", subject, list[0])
+	}
+	if common, err := builtin.CommonType("IN", append([]types.Type{subject.ResultType()}, typesOf(list)...)); err == nil {
+		if f := b.resolveOperator(at, "=", subject.ResultType(), common); f.Comparison != 0 {
+			list = b.coerceAll(at, list, slices.Repeat([]types.Type{common}, len(list)))
+			list = b.coerceAll(at, list, slices.Repeat(f.Args[1:], len(list)))
+			return &plan.In{Arg: unlabeled(b.coerce(at, subject, f.Args[0], builtin.Implicit)), List: list}
+		}
+	}
+	return anyOf(plan.Map(list, func(e plan.Expr) plan.Expr { return b.operator(at, "=", b.repeated("IN", node.Lexpr, s), e) }))
+}
+
+func (b *binder) quantified(node *pg.A_Expr, s *scope) plan.Expr {
+	at := node.Location
+	subject, array := b.expr(node.Lexpr, s), b.expr(node.Rexpr, s)
+	element := types.Unknown
+	if array.ResultType() != types.Unknown {
+		if element = array.ResultType().Elem(); element == 0 {
+			b.fail(at, pgerrcode.WrongObjectType, "op ANY/ALL (array) requires array on right side")
+		}
+	}
+	f := b.resolveOperator(at, lastName(node.Name), subject.ResultType(), element)
+	if f.Result != types.Bool {
+		b.fail(at, pgerrcode.WrongObjectType, "op ANY/ALL (array) requires operator to yield boolean")
+	}
+	result := &plan.Quantified{
+		All:   node.Kind == pg.A_Expr_Kind_AEXPR_OP_ALL,
+		Arg:   b.coerce(at, subject, f.Args[0], builtin.Implicit),
+		Array: b.coerce(at, array, b.arrayOf(at, f.Args[1]), builtin.Implicit),
+	}
+	if f.Comparison == 0 {
+		result.Func = b.intern(f)
+	} else {
+		result.Op, result.Arg = compareOp(f.Comparison), unlabeled(result.Arg)
+	}
+	return result
+}

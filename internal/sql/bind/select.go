@@ -1,0 +1,280 @@
+package bind
+
+import (
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"shoal/internal/sql/parse"
+	"shoal/internal/sql/plan"
+)
+
+// selection is a SELECT whose clauses are being bound.
+type selection struct {
+	node  *pg.SelectStmt
+	scope *scope
+	// targets is the select list, followed by what only ORDER BY and DISTINCT ON need.
+	targets []column
+	visible int
+	// sources holds each visible target's syntax, or nil if it came from a star.
+	sources []*pg.Node
+}
+
+func (b *binder) selectQuery(node *pg.SelectStmt, outer *scope) relation {
+	s := newScope(outer, namespace{}, clause{})
+	s.level.windowDefinitions = b.windowClause(node.WindowClause)
+	from := b.fromClause(node.FromClause, nil, s)
+	s.namespace = from.namespace
+	q := &selection{node: node, scope: s}
+	q.targets, q.sources = b.targetList(node.TargetList, s.in(listClause("SELECT")))
+	q.visible = len(q.targets)
+	where := b.condition(node.WhereClause, s.in(conditionClause("WHERE")))
+	having := b.condition(node.HavingClause, s.in(clause{name: "HAVING", aggregates: true}))
+
+	// Until the targets are projected, a Param stands for the target at its index.
+	target := func(key *pg.Node) plan.Expr { return plan.Param{Index: b.findTarget(key, q)} }
+	s.in(listClause("ORDER BY"))
+	order := b.sortKeys(node.SortClause, target)
+	groups := b.groupClause(q)
+	distinct := len(node.DistinctClause) == 1 && node.DistinctClause[0].Node == nil
+	var distinctOn []plan.Expr
+	if distinct {
+		if len(q.targets) > q.visible {
+			b.fail(parse.Location(node.SortClause[0].GetSortBy().Node), pgerrcode.InvalidColumnReference,
+				"for SELECT DISTINCT, ORDER BY expressions must appear in select list")
+		}
+		for i := range q.targets {
+			q.targets[i].expr = b.known(q.targets[i].expr)
+		}
+	} else {
+		s.in(listClause("DISTINCT ON"))
+		distinctOn = plan.Map(b.flatten(node.DistinctClause), target)
+	}
+
+	input := b.projectTargets(b.aboveWhere(filter(from.node, where), q, groups, where, having), q)
+	if distinct {
+		input = b.distinct(input, q)
+	}
+	resolve := func(e plan.Expr) plan.Expr { return q.targets[e.(plan.Param).Index].expr }
+	for i := range order {
+		order[i].Expr = resolve(order[i].Expr)
+	}
+	if len(distinctOn) > 0 {
+		input = b.distinctOn(input, node, plan.Map(distinctOn, resolve), order)
+	}
+	if len(order) > 0 {
+		input = &plan.Sort{Input: input, Keys: order}
+	}
+	return relation{input, q.targets[:q.visible]}
+}
+
+func filter(input plan.Node, where plan.Expr) plan.Node {
+	if where == nil {
+		return input
+	}
+	return &plan.Filter{Input: input, Where: where}
+}
+
+func (b *binder) windowClause(nodes []*pg.Node) []*pg.WindowDef {
+	definitions := plan.Map(nodes, (*pg.Node).GetWindowDef)
+	for i, d := range definitions {
+		if slices.ContainsFunc(definitions[:i], func(earlier *pg.WindowDef) bool { return earlier.Name == d.Name }) {
+			b.fail(d.Location, pgerrcode.WindowingError, "window %q is already defined", d.Name)
+		}
+	}
+	return definitions
+}
+
+// targetList binds a select list or RETURNING. It also returns each target's syntax.
+func (b *binder) targetList(nodes []*pg.Node, s *scope) (targets []column, sources []*pg.Node) {
+	for _, node := range nodes {
+		target := node.GetResTarget()
+		if star := target.Val.GetColumnRef(); star != nil && lastName(star.Fields) == "" {
+			columns := s.columns
+			if len(star.Fields) > 1 {
+				columns = b.findItem(star, s).columns
+			} else if len(s.items) == 0 {
+				b.fail(star.Location, pgerrcode.SyntaxError, "SELECT * with no tables specified is not valid")
+			}
+			for _, c := range columns {
+				targets, sources = append(targets, column{c.name, b.use(star.Location, c.expr)}), append(sources, nil)
+			}
+		} else {
+			targets, sources = append(targets, column{targetName(target), b.expr(target.Val, s)}), append(sources, target.Val)
+		}
+		if len(targets) > maxColumns {
+			b.failTooManyColumns(target.Location)
+		}
+	}
+	return targets, sources
+}
+
+// findOutput returns the position of the output column that a bare name or number means.
+func (b *binder) findOutput(construct string, node *pg.Node, outputs []column) (position int, found bool) {
+	if constant := node.GetAConst(); constant != nil {
+		if constant.GetIval() == nil {
+			b.fail(constant.Location, pgerrcode.SyntaxError, "non-integer constant in %s", construct)
+		}
+		number := int(constant.GetIval().Ival)
+		if number < 1 || number > len(outputs) {
+			b.fail(constant.Location, pgerrcode.InvalidColumnReference, "%s position %d is not in select list", construct, number)
+		}
+		return number - 1, true
+	}
+	name := bareName(node)
+	for i, output := range outputs {
+		switch {
+		case output.name != name:
+		case !found:
+			position, found = i, true
+		case !same(outputs[position].expr, output.expr):
+			b.fail(parse.Location(node), pgerrcode.AmbiguousColumn, "%s %q is ambiguous", construct, name)
+		}
+	}
+	return position, found
+}
+
+// bareName returns the name of an unqualified column reference, or "".
+func bareName(node *pg.Node) string {
+	if fields := node.GetColumnRef().GetFields(); len(fields) == 1 {
+		return lastName(fields)
+	}
+	return ""
+}
+
+// findTarget returns the position of the target that an item of ORDER BY or DISTINCT
+// ON means, and adds one if need be.
+func (b *binder) findTarget(node *pg.Node, q *selection) int {
+	if i, found := b.findOutput(q.scope.level.clause.name, node, q.targets[:q.visible]); found {
+		q.targets[i].expr = b.known(q.targets[i].expr)
+		return i
+	}
+	e := b.known(b.expr(node, q.scope))
+	if i := slices.IndexFunc(q.targets, func(target column) bool { return same(target.expr, e) }); i >= 0 {
+		return i
+	}
+	if len(q.targets) == maxColumns {
+		b.failTooManyColumns(parse.Location(node))
+	}
+	q.targets = append(q.targets, column{expr: e})
+	return len(q.targets) - 1
+}
+
+// flatten replaces the row constructors in a list by their fields.
+func (b *binder) flatten(nodes []*pg.Node) []*pg.Node {
+	return slices.Concat(plan.Map(nodes, b.fields)...)
+}
+
+func (b *binder) groupClause(q *selection) []plan.Expr {
+	s, nodes := q.scope.in(clause{name: "GROUP BY"}), b.flatten(q.node.GroupClause)
+	if len(nodes) > maxColumns {
+		b.failTooManyColumns(nowhere)
+	}
+	return plan.Map(nodes, func(node *pg.Node) plan.Expr {
+		at := parse.Location(node)
+		if node.GetGroupingSet() != nil {
+			b.refuse(at, "GROUPING SETS, ROLLUP or CUBE")
+		}
+		// An input column hides an output column of the same name.
+		if _, isInput := b.findColumn(at, s.columns, bareName(node)); isInput {
+			return b.expr(node, s)
+		}
+		i, found := b.findOutput("GROUP BY", node, q.targets[:q.visible])
+		if !found {
+			return b.known(b.expr(node, s))
+		}
+		q.targets[i].expr = b.known(q.targets[i].expr)
+		if q.sources[i] != nil {
+			// This finds the aggregates, windows and the like that cannot be grouped by.
+			b.expr(q.sources[i], s)
+		}
+		return q.targets[i].expr
+	})
+}
+
+// aboveWhere adds all that lies between WHERE and the select list: grouping, HAVING,
+// gap filling, windows and set-returning functions.
+func (b *binder) aboveWhere(input plan.Node, q *selection, groups []plan.Expr, where, having plan.Expr) plan.Node {
+	l := q.scope.level
+	if l.gapFill == nil && len(l.fills) > 0 {
+		b.refuse(l.fills[0].at, "locf or interpolate without %s", gapFillName)
+	}
+	if len(groups) > 0 || len(l.aggregates) > 0 || having != nil || l.gapFill != nil {
+		g := b.newGrouping(l, groups)
+		if having != nil {
+			having = g.Expr(having)
+		}
+		g.rewriteLevel(q.targets)
+		input = filter(&plan.Aggregate{Input: input, Groups: g.groups, Calls: l.aggregates}, having)
+		if l.gapFill != nil {
+			input = b.fillGaps(input, l, g, where)
+		}
+	}
+	for _, window := range l.windows {
+		window.Input, input = input, window
+	}
+	switch len(l.sets) {
+	case 0:
+		return input
+	case 1:
+		return &plan.Join{Left: input, Right: l.sets[0], Lateral: true}
+	}
+	zipped, _ := b.zip(l.sets)
+	return &plan.Join{Left: input, Right: zipped, Lateral: true}
+}
+
+// rewriteLevel rewrites the targets, and what the level computes for them after grouping.
+func (g *grouping) rewriteLevel(targets []column) {
+	for i := range targets {
+		targets[i].expr = g.Expr(targets[i].expr)
+	}
+	exprsOnly, l := plan.Rewriter{Expr: g.Expr}, g.level
+	for i, window := range l.windows {
+		l.windows[i] = exprsOnly.InNode(window).(*plan.Window)
+	}
+	for _, set := range l.sets {
+		set.Args = plan.Map(set.Args, g.Expr)
+	}
+	for i, f := range l.fills {
+		if l.fills[i].value = g.Expr(f.value); f.Previous != nil {
+			l.fills[i].Previous = g.Expr(f.Previous)
+		}
+	}
+}
+
+// projectTargets computes the targets that are not pending, and makes them columns.
+func (b *binder) projectTargets(input plan.Node, q *selection) plan.Node {
+	project := &plan.Project{Input: input}
+	for i, target := range q.targets {
+		if _, isPending := target.expr.(*pending); !isPending {
+			projection := b.project(target.expr)
+			project.Columns, q.targets[i].expr = append(project.Columns, projection), projection.Column()
+		}
+	}
+	return project
+}
+
+func (b *binder) distinct(input plan.Node, q *selection) plan.Node {
+	aggregate := &plan.Aggregate{Input: input}
+	for i, target := range q.targets {
+		group := b.project(target.expr)
+		aggregate.Groups, q.targets[i].expr = append(aggregate.Groups, group), group.Column()
+	}
+	return aggregate
+}
+
+func (b *binder) distinctOn(input plan.Node, node *pg.SelectStmt, keys []plan.Expr, order []plan.SortKey) plan.Node {
+	isKey := func(key plan.SortKey) bool { return slices.Contains(keys, key.Expr) }
+	leading := 0
+	for leading < len(order) && isKey(order[leading]) {
+		leading++
+	}
+	for _, key := range keys {
+		if leading < len(order) && !slices.ContainsFunc(order[:leading], func(k plan.SortKey) bool { return k.Expr == key }) {
+			b.fail(parse.Location(node.DistinctClause[0]), pgerrcode.InvalidColumnReference,
+				"SELECT DISTINCT ON expressions must match initial ORDER BY expressions")
+		}
+	}
+	return &plan.DistinctOn{Input: input, Keys: keys, Order: slices.DeleteFunc(slices.Clone(order), isKey)}
+}

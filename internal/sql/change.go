@@ -1,0 +1,400 @@
+package sql
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/catalog"
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+	"shoal/internal/sql/bind"
+	"shoal/internal/sql/plan"
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+const (
+	// maxAttempts bounds how often a statement is worked out again after conflicts.
+	maxAttempts = 1000
+	maxKeyBytes = 8 << 10
+	maxRowBytes = 1 << 20
+)
+
+// change is the plan of an INSERT, UPDATE or DELETE.
+type change struct {
+	*bind.Change
+	query, revision *program
+	// lookup finds rows by their keys.
+	lookup  *program
+	returns bool
+}
+
+func newChange(bound *bind.Change, query *program, returns bool) *change {
+	c := &change{Change: bound, query: query, returns: returns}
+	if bound.Table.Kind != catalog.SeriesTable {
+		c.lookup = newProgram(bind.Lookup(bound.Table, fixedKeyParts(bound.Table)))
+	}
+	if bound.Revision != nil {
+		c.revision = newProgram(bound.Revision)
+	}
+	return c
+}
+
+// fixedKeyParts is how many leading columns of the key are the same in one lookup.
+func fixedKeyParts(table *catalog.Table) int {
+	if table.Kind == catalog.GlobalTable {
+		return 0
+	}
+	return catalog.DeviceKeyLength - 1
+}
+
+// rowChange is what a statement does to one row. Either old or new may be nil.
+type rowChange struct {
+	old, new     []types.Value
+	oldID, newID rowID
+	returning    []types.Value
+}
+
+// moves reports whether the change needs a key that was not the row's before.
+func (r *rowChange) moves() bool { return r.new != nil && r.newID != r.oldID }
+
+// storedRows holds what is known to lie under some keys. A nil row means nothing does.
+type storedRows map[rowID][]types.Value
+
+func (c *change) run(x *execution) (tag string, err error) {
+	if err := x.checkWritable(string(c.Kind)); err != nil {
+		return "", err
+	}
+	if c.Table.Kind == catalog.SeriesTable {
+		err = c.insertReadings(x)
+	} else {
+		err = c.changeRows(x)
+	}
+	if c.Kind == bind.Insert {
+		return countTag("INSERT 0", x.rows), err
+	}
+	return countTag(string(c.Kind), x.rows), err
+}
+
+func (c *change) changeRows(x *execution) error {
+	batch := c.newBatch(x, c.Kind)
+	if err := x.query(c.query, batch.add); err != nil {
+		return err
+	}
+	changes, err := c.write(x, batch.changes)
+	if x.rows += int64(len(changes)); err != nil || !c.returns {
+		return err
+	}
+	return x.sink.Rows(plan.Map(changes, func(r rowChange) []types.Value { return r.returning }))
+}
+
+// changeBatch collects the output of a query in the form that bind.Change describes.
+type changeBatch struct {
+	table   *catalog.Table
+	kind    bind.ChangeKind
+	changes []rowChange
+	// seen holds the old rows so far. A join may return one several times.
+	seen  map[rowID]bool
+	bytes int
+	// keyPrefix starts the hidden keys of the rows that the batch inserts.
+	keyPrefix []byte
+}
+
+func (c *change) newBatch(x *execution, kind bind.ChangeKind) *changeBatch {
+	b := &changeBatch{table: c.Table, kind: kind, seen: map[rowID]bool{}}
+	if c.Table.HasHiddenKey() {
+		// Keys that rise with time keep the rows roughly in the order of their insertion.
+		b.keyPrefix = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(x.Clock())), rand.Uint64())
+	}
+	return b
+}
+
+func (b *changeBatch) add(rows [][]types.Value) error {
+	width := len(b.table.Columns)
+	for _, row := range rows {
+		if b.bytes += rowBytes + footprint(row); b.bytes > maxWriteBytes {
+			return errTooManyWrites()
+		}
+		r := rowChange{returning: slices.Clone(row)}
+		if b.kind != bind.Insert {
+			r.old, r.returning = r.returning[:width:width], r.returning[width:]
+			if r.oldID = identify(b.table, r.old); b.seen[r.oldID] {
+				continue
+			}
+			b.seen[r.oldID] = true
+		}
+		if b.kind != bind.Delete {
+			r.new, r.returning = r.returning[:width:width], r.returning[width:]
+			if b.kind == bind.Insert && b.keyPrefix != nil {
+				r.new[b.table.PrimaryKey[0]] = types.NewText(string(binary.BigEndian.AppendUint32(b.keyPrefix, uint32(len(b.changes)))))
+			}
+			if err := checkRow(b.table, r.new); err != nil {
+				return err
+			}
+			if r.newID = identify(b.table, r.new); len(r.newID.key) > maxKeyBytes || footprint(r.new) > maxRowBytes {
+				return sqlstate.Errorf(sqlstate.PastLimit, "a row can take at most %d bytes, and its primary key %d", maxRowBytes, maxKeyBytes)
+			}
+		}
+		b.changes = append(b.changes, r)
+	}
+	return nil
+}
+
+func checkRow(table *catalog.Table, row []types.Value) error {
+	for i := range table.Columns {
+		if c := &table.Columns[i]; c.NotNull && row[i].IsNull() {
+			return sqlstate.Errorf(pgerrcode.NotNullViolation, "null value in column %q of relation %q violates not-null constraint", c.Name, table.Name)
+		}
+	}
+	if key := table.PrimaryKey; table.Kind != catalog.GlobalTable {
+		return keys.CheckNames(row[key[0]].Text(), row[key[1]].Text(), row[key[2]].Text())
+	}
+	return nil
+}
+
+// write saves changes, or adds them to the transaction. It returns those that were made.
+func (c *change) write(x *execution, proposed []rowChange) ([]rowChange, error) {
+	if x.alone() {
+		return c.commit(x, proposed)
+	}
+	stored, err := c.findTaken(x, proposed)
+	if err != nil {
+		return nil, err
+	}
+	changes, err := c.revise(x, proposed, stored)
+	if err != nil {
+		return nil, err
+	}
+	return changes, c.addTo(x, &x.session.transaction.writes, changes)
+}
+
+// commit saves the changes of a statement that is a whole transaction. It assumes
+// that new keys are free and that old rows are still the newest, and learns from
+// each conflict where that was wrong.
+func (c *change) commit(x *execution, proposed []rowChange) (changes []rowChange, err error) {
+	writer, stored := x.config().Writer, storedRows{}
+	x.session.recent = cluster.Snapshot{}
+	var learned *cluster.ConflictError
+	for attempt := 1; ; attempt++ {
+		var conflict *cluster.ConflictError
+		if changes, conflict, err = c.attempt(x, proposed, stored); conflict == nil {
+			break
+		}
+		if learned == nil || conflict.Stamp > learned.Stamp {
+			learned = conflict
+		}
+		if err != nil || attempt == maxAttempts {
+			err = cmp.Or(err, errConflict())
+			break
+		}
+	}
+	if learned == nil || sqlstate.Is(err, sqlstate.OutcomeUnknown) {
+		return changes, err
+	}
+	// The answer may rest on rows that are not visible yet.
+	if late := writer.AwaitVisible(x.ctx, learned.Stamp); late != nil {
+		if err == nil && len(changes) > 0 {
+			return nil, partly("the statement's rows were saved", late)
+		}
+		return nil, late
+	}
+	return changes, err
+}
+
+// attempt tries to commit. If that meets a conflict, it adds the newest rows to stored.
+func (c *change) attempt(x *execution, proposed []rowChange, stored storedRows) ([]rowChange, *cluster.ConflictError, error) {
+	changes, err := c.revise(x, proposed, stored)
+	if err != nil || len(changes) == 0 {
+		return nil, nil, err
+	}
+	var writes writeSet
+	if err := c.addTo(x, &writes, changes); err != nil {
+		return nil, nil, err
+	}
+	mutations := writes.mutations()
+	ids := plan.Map(mutations, func(m cluster.Mutation) rowID { return mutationID(&m) })
+	err = x.config().Writer.Commit(x.ctx, mutations)
+	conflict, ok := errors.AsType[*cluster.ConflictError](err)
+	if !ok {
+		return changes, nil, err
+	}
+	for _, found := range conflict.Conflicts {
+		if len(found.Newest) > len(c.Table.Columns) {
+			// A column has been added since the statement was planned.
+			return nil, conflict, errConflict()
+		}
+		if stored[ids[found.Mutation]] = nil; found.Newest != nil {
+			stored[ids[found.Mutation]] = c.Table.Widen(found.Newest)
+		}
+	}
+	return nil, conflict, nil
+}
+
+// addTo frees the old keys before it takes the new, so rows can swap keys.
+func (c *change) addTo(x *execution, writes *writeSet, changes []rowChange) error {
+	for _, r := range changes {
+		if r.old == nil {
+			continue
+		}
+		if r.moves() {
+			r.new = nil
+		}
+		if err := writes.setRow(r.oldID, r.old, r.new); err != nil {
+			return err
+		}
+	}
+	for _, r := range changes {
+		if !r.moves() {
+			continue
+		}
+		if taken, _ := writes.row(r.newID); taken != nil {
+			return c.errDuplicate(x, r.new)
+		}
+		if err := writes.setRow(r.newID, nil, r.new); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *change) errDuplicate(x *execution, row []types.Value) error {
+	var names, values []string
+	for _, position := range c.Table.PrimaryKey {
+		column := c.Table.Columns[position]
+		names, values = append(names, column.Name), append(values, types.Format(column.Type, row[position], x.env.Zone))
+	}
+	err := sqlstate.Errorf(pgerrcode.UniqueViolation, "duplicate key value violates unique constraint %q", c.Table.KeyName())
+	err.Detail = "Key (" + strings.Join(names, ", ") + ")=(" + strings.Join(values, ", ") + ") already exists."
+	return err
+}
+
+// revise returns what the statement does, given what is known to be stored.
+func (c *change) revise(x *execution, proposed []rowChange, stored storedRows) ([]rowChange, error) {
+	if c.Kind == bind.Insert {
+		return c.reviseInsert(x, proposed, stored)
+	}
+	if len(stored) == 0 {
+		return proposed, nil
+	}
+	var changes []rowChange
+	var newest [][]types.Value
+	for _, r := range proposed {
+		if row, known := stored[r.oldID]; !known || slices.Equal(row, r.old) {
+			changes = append(changes, r)
+		} else if row != nil {
+			newest = append(newest, row)
+		}
+	}
+	changes, err := c.withRevisions(x, changes, c.Kind, newest)
+	freed := make(map[rowID]bool, len(changes))
+	for _, r := range changes {
+		freed[r.oldID] = true
+	}
+	for _, r := range changes {
+		if r.moves() && stored[r.newID] != nil && !freed[r.newID] {
+			return nil, c.errDuplicate(x, r.new)
+		}
+	}
+	return changes, err
+}
+
+func (c *change) reviseInsert(x *execution, proposed []rowChange, stored storedRows) ([]rowChange, error) {
+	if len(stored) == 0 && c.OnConflict == bind.ConflictFails {
+		return proposed, nil
+	}
+	var changes []rowChange
+	var pairs [][]types.Value
+	seen := make(map[rowID]bool, len(proposed))
+	for _, r := range proposed {
+		switch taken := stored[r.newID]; {
+		case taken == nil && !seen[r.newID]:
+			changes = append(changes, r)
+		case c.OnConflict == bind.ConflictFails:
+			return nil, c.errDuplicate(x, r.new)
+		case c.OnConflict == bind.DoUpdate && seen[r.newID]:
+			return nil, sqlstate.Errorf(pgerrcode.CardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time")
+		case c.OnConflict == bind.DoUpdate:
+			pairs = append(pairs, slices.Concat(taken, r.new))
+		}
+		seen[r.newID] = true
+	}
+	inserted := len(changes)
+	changes, err := c.withRevisions(x, changes, bind.Update, pairs)
+	if slices.ContainsFunc(changes[inserted:], func(r rowChange) bool { return r.moves() }) {
+		return nil, sqlstate.NotSupported("changing the primary key in ON CONFLICT DO UPDATE")
+	}
+	return changes, err
+}
+
+// withRevisions appends to changes those that the revision makes of its input.
+func (c *change) withRevisions(x *execution, changes []rowChange, kind bind.ChangeKind, input [][]types.Value) ([]rowChange, error) {
+	if len(input) == 0 {
+		return changes, nil
+	}
+	batch := c.newBatch(x, kind)
+	x.input, batch.changes = input, changes
+	err := x.query(c.revision, batch.add)
+	return batch.changes, err
+}
+
+// findTaken returns the rows that the transaction sees under the changes' new keys.
+// It leaves out the keys of the changes' own old rows.
+func (c *change) findTaken(x *execution, changes []rowChange) (storedRows, error) {
+	stored := storedRows{}
+	if c.Table.HasHiddenKey() {
+		return stored, nil
+	}
+	key, fixed := c.Table.PrimaryKey, fixedKeyParts(c.Table)
+	wanted := map[rowID]bool{}
+	lines := map[[catalog.DeviceKeyLength - 1]types.Value][][]types.Value{}
+	for _, r := range changes {
+		if !r.moves() {
+			continue
+		}
+		if row, changed := x.session.transaction.writes.row(r.newID); changed {
+			if row != nil {
+				stored[r.newID] = c.Table.Widen(row)
+			}
+			continue
+		}
+		var line [catalog.DeviceKeyLength - 1]types.Value
+		for i := range fixed {
+			line[i] = r.new[key[i]]
+		}
+		wanted[r.newID], lines[line] = true, append(lines[line], r.new)
+	}
+	for line, rows := range lines {
+		args := slices.Clone(line[:fixed])
+		for _, position := range key[fixed:] {
+			args = append(args, candidates(rows, position))
+		}
+		err := x.queryStored(c.lookup, args, func(found [][]types.Value) error {
+			for _, row := range found {
+				if id := identify(c.Table, row); wanted[id] {
+					stored[id] = slices.Clone(row)
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return stored, nil
+}
+
+// candidates returns an array of the distinct values in one column of rows.
+func candidates(rows [][]types.Value, position int) types.Value {
+	values := plan.Map(rows, func(row []types.Value) types.Value { return row[position] })
+	if values[0].Kind() == types.KindArray {
+		return types.Null()
+	}
+	slices.SortFunc(values, types.Compare)
+	return types.NewArray(slices.CompactFunc(values, types.Equal))
+}

@@ -1,0 +1,199 @@
+package sql
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"shoal/internal/catalog"
+	"shoal/internal/sql/bind"
+	"shoal/internal/sql/define"
+	"shoal/internal/sql/parse"
+	"shoal/internal/sql/plan"
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+const maxEdits = 1000
+
+// define changes the catalog, at once or when the transaction commits.
+func (x *execution) define(tree *pg.Node) (tag string, err error) {
+	// The edit may outlive the session's scanner, and needs only the text.
+	s := &define.Statement{Source: &parse.Statement{Text: x.source.Text}, Tree: tree, Now: x.Clock, Evaluate: x.evaluate}
+	if !x.session.isToken {
+		s.User = x.session.user
+	}
+	tag = define.Tag(tree)
+	if err := cmp.Or(x.authorize(s.Role()), x.checkWritable(tag)); err != nil {
+		return "", err
+	}
+	var notices []string
+	edit := func(c *catalog.Catalog) (err error) {
+		notices, err = s.Apply(c)
+		return err
+	}
+	if x.alone() {
+		err = x.ChangeCatalog(edit)
+	} else {
+		err = x.editPrivately(edit)
+	}
+	for _, notice := range notices {
+		x.notice("%s", notice)
+	}
+	return tag, err
+}
+
+func (x *execution) editPrivately(edit func(*catalog.Catalog) error) error {
+	t, private := &x.session.transaction, x.catalog.Clone()
+	if len(t.edits) == maxEdits {
+		return sqlstate.Errorf(sqlstate.PastLimit, "a transaction can change the catalog at most %d times", maxEdits)
+	}
+	private.Version, private.NextTableID = privateVersion, max(private.NextTableID, firstPrivateID)
+	if err := edit(private); err != nil {
+		return err
+	}
+	t.catalog, t.edits = private, append(t.edits, edit)
+	return nil
+}
+
+// evaluate returns the one value of a query that reads no table. It may be called
+// again at the commit, when the statement's own context has ended.
+func (x *execution) evaluate(query plan.Node) (types.Value, error) {
+	detached := *x
+	detached.ctx = context.WithoutCancel(x.ctx)
+	row, err := detached.queryRow(query)
+	if err != nil {
+		return types.Null(), err
+	}
+	return row[0], nil
+}
+
+func (x *execution) queryRow(query plan.Node) (row []types.Value, err error) {
+	err = x.query(newProgram(query), func(rows [][]types.Value) error {
+		for _, found := range rows {
+			row = slices.Clone(found)
+		}
+		return nil
+	})
+	return row, err
+}
+
+// planTruncate plans a DELETE for each table.
+func (p *planner) planTruncate(node *pg.TruncateStmt) error {
+	var deletes []func(*execution) (string, error)
+	for _, table := range node.Relations {
+		if _, err := p.planQuery(&pg.Node{Node: &pg.Node_DeleteStmt{DeleteStmt: &pg.DeleteStmt{Relation: table.GetRangeVar()}}}); err != nil {
+			return err
+		}
+		deletes = append(deletes, p.run)
+	}
+	p.run = func(x *execution) (string, error) {
+		last := x.last
+		defer func() { x.last = last }()
+		// Several tables are emptied together, when the transaction commits.
+		x.last = last && len(deletes) == 1
+		for _, run := range deletes {
+			if _, err := run(x); err != nil {
+				return "", err
+			}
+		}
+		return "TRUNCATE TABLE", nil
+	}
+	return nil
+}
+
+func (p *planner) planPrepare(node *pg.PrepareStmt) error {
+	var declared []types.Type
+	for _, name := range node.Argtypes {
+		named, err := bind.TypeName(p.source, name.GetTypeName())
+		if err != nil {
+			return err
+		}
+		declared = append(declared, named)
+	}
+	text, err := parse.Deparse(node.Query)
+	p.run = func(x *execution) (string, error) {
+		_, err := x.session.prepare(x.ctx, node.Name, text, declared)
+		return "PREPARE", withoutPosition(err)
+	}
+	return err
+}
+
+// withoutPosition is for errors in a text that the client has not seen.
+func withoutPosition(err error) error {
+	coded, ok := errors.AsType[*sqlstate.Error](err)
+	if !ok {
+		return err
+	}
+	unlocated := *coded
+	unlocated.Position = 0
+	return &unlocated
+}
+
+func (x *execution) executePrepared(node *pg.ExecuteStmt) (tag string, err error) {
+	p, err := x.session.Statement(node.Name)
+	switch {
+	case err != nil:
+		return "", err
+	case p.source == nil || p.statement.executes != "":
+		return "", sqlstate.NotSupported("EXECUTE of an empty statement or of another EXECUTE")
+	case len(node.Params) != len(p.Parameters):
+		return "", sqlstate.Errorf(pgerrcode.SyntaxError, "wrong number of parameters for prepared statement %q", node.Name)
+	}
+	arguments, err := bind.Arguments(x.catalog, x.source, node.Params, p.Parameters)
+	if err != nil {
+		return "", err
+	}
+	if x.args, err = arguments.Literals.Append(nil, &x.env, x.source); err != nil {
+		return "", err
+	}
+	if err := x.authorize(arguments.Role); err != nil {
+		return "", err
+	}
+	args, err := x.queryRow(arguments.Query)
+	if err != nil {
+		return "", err
+	}
+	if err := x.plan(p); err != nil {
+		return "", withoutPosition(err)
+	}
+	x.source = p.source
+	tag, err = x.run(p.statement, args)
+	return tag, withoutPosition(err)
+}
+
+func (x *execution) deallocate(node *pg.DeallocateStmt) (tag string, err error) {
+	if node.Isall {
+		x.session.closeNamedStatements()
+		return "DEALLOCATE ALL", nil
+	}
+	_, err = x.session.Statement(node.Name)
+	x.session.CloseStatement(node.Name)
+	return "DEALLOCATE", err
+}
+
+func (s *Session) closeNamedStatements() {
+	for name := range s.statements {
+		if name != "" {
+			s.CloseStatement(name)
+		}
+	}
+}
+
+// discard has work to do only for DISCARD ALL. Plans are never stale, and there are no
+// temporary tables or sequences.
+func (x *execution) discard(node *pg.DiscardStmt) (tag string, err error) {
+	if s := x.session; node.Target == pg.DiscardMode_DISCARD_ALL {
+		if s.transaction.explicit {
+			return "", sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "DISCARD ALL cannot run inside a transaction block")
+		}
+		s.closeNamedStatements()
+		s.settings = sessionSettings{s.startup, s.startup}
+	}
+	return strings.ReplaceAll(node.Target.String(), "_", " "), nil
+}

@@ -1,0 +1,212 @@
+package sql
+
+import (
+	"errors"
+	"io"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"shoal/internal/catalog"
+	"shoal/internal/sql/bind"
+	"shoal/internal/sql/copyformat"
+	"shoal/internal/sql/plan"
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+// copyRows is how many rows are decoded before they get their defaults together.
+const copyRows = 1024
+
+func (p *planner) planCopy(node *pg.CopyStmt) error {
+	if !node.IsFrom {
+		return p.planCopyOut(node)
+	}
+	load, err := bind.CopyFrom(p.catalog, p.source, node)
+	if err != nil {
+		return err
+	}
+	table := load.Change.Table
+	layout, err := copyformat.NewLayout(node, plan.Map(load.Positions, func(position int) catalog.Column { return table.Columns[position] }))
+	in := &copyIn{change: newChange(load.Change, newProgram(load.Query), false), load: load, layout: layout}
+	p.role, p.needsSnapshot, p.run = load.Role, true, in.run
+	return err
+}
+
+func (p *planner) planCopyOut(node *pg.CopyStmt) error {
+	tree := node.Query
+	if tree == nil {
+		tree = selectColumns(node.Relation, node.Attlist)
+	}
+	if _, err := p.planQuery(tree); err != nil {
+		return err
+	}
+	if p.columns == nil {
+		return sqlstate.Errorf(sqlstate.Unsupported, "COPY query must have a RETURNING clause")
+	}
+	layout, err := copyformat.NewLayout(node, plan.Map(p.columns, func(c Column) catalog.Column { return catalog.Column{Name: c.Name, Type: c.Type} }))
+	query := p.run
+	p.columns, p.run = nil, func(x *execution) (string, error) {
+		output, err := x.sink.CopyOut(layout.Format == copyformat.Binary, len(layout.Columns))
+		if err != nil {
+			return "", err
+		}
+		encoder, err := copyformat.NewEncoder(output, layout, x.env.Zone)
+		if err != nil {
+			return "", err
+		}
+		if err := x.divert(query, func(row []types.Value) error { return encoder.Write(row) }); err != nil {
+			return "", err
+		}
+		if err := encoder.Finish(); err != nil {
+			return "", err
+		}
+		return countTag("COPY", x.rows), output.Close()
+	}
+	return err
+}
+
+// selectColumns returns the tree of a query for some of a table's columns, or for all.
+func selectColumns(table *pg.RangeVar, names []*pg.Node) *pg.Node {
+	if len(names) == 0 {
+		names = []*pg.Node{pg.MakeAStarNode()}
+	}
+	return &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: &pg.SelectStmt{
+		Op:         pg.SetOperation_SETOP_NONE,
+		FromClause: []*pg.Node{{Node: &pg.Node_RangeVar{RangeVar: table}}},
+		TargetList: plan.Map(names, func(name *pg.Node) *pg.Node {
+			return pg.MakeResTargetNodeWithVal(pg.MakeColumnRefNode([]*pg.Node{name}, -1), -1)
+		}),
+	}}}
+}
+
+// divertedSink passes a result's rows to a function instead of to the client.
+type divertedSink struct {
+	Sink
+	take func(row []types.Value) error
+}
+
+func (d divertedSink) Rows(rows [][]types.Value) error {
+	for _, row := range rows {
+		if err := d.take(row); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// divert runs a statement that is part of another.
+func (x *execution) divert(run func(*execution) (string, error), take func(row []types.Value) error) error {
+	client := x.sink
+	defer func() { x.sink = client }()
+	x.sink = divertedSink{client, take}
+	_, err := run(x)
+	return err
+}
+
+// copyIn is the plan of a COPY FROM.
+type copyIn struct {
+	*change
+	load   *bind.Load
+	layout *copyformat.Layout
+}
+
+func (c *copyIn) run(x *execution) (tag string, err error) {
+	if err := x.checkWritable("COPY FROM"); err != nil {
+		return "", err
+	}
+	input, err := x.sink.CopyIn(c.layout.Format == copyformat.Binary, len(c.layout.Columns))
+	if err != nil {
+		return "", err
+	}
+	decoder, err := copyformat.NewDecoder(input, c.layout, x.env.Zone)
+	if err != nil {
+		return "", err
+	}
+	if c.Table.Kind == catalog.SeriesTable {
+		err = c.copyReadings(x, decoder)
+	} else {
+		err = c.copyRows(x, decoder)
+	}
+	return countTag("COPY", x.rows), err
+}
+
+func (c *copyIn) copyRows(x *execution, decoder *copyformat.Decoder) error {
+	batch, one := c.newBatch(x, bind.Insert), make([][]types.Value, 1)
+	err := c.decode(x, decoder, func(malformed *copyformat.LineError) error { return malformed }, func(row []types.Value, line int) error {
+		one[0] = row
+		if err := batch.add(one); err != nil {
+			return &copyformat.LineError{Line: line, Cause: sqlstate.From(err)}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	changes, err := c.write(x, batch.changes)
+	x.rows = int64(len(changes))
+	return err
+}
+
+// copyReadings saves the good readings among malformed lines, unless an error would
+// roll them back anyway.
+func (c *copyIn) copyReadings(x *execution, decoder *copyformat.Decoder) error {
+	l := newLoader(x, c.Table)
+	skip := func(malformed *copyformat.LineError) error {
+		if !l.alone {
+			return malformed
+		}
+		l.outcome.addMalformed(malformed.Line, malformed.Cause)
+		return nil
+	}
+	return l.finish(c.decode(x, decoder, skip, func(row []types.Value, line int) error {
+		reading, err := l.reading(row, line)
+		if err != nil {
+			return skip(&copyformat.LineError{Line: line, Cause: sqlstate.From(err)})
+		}
+		return l.add(reading)
+	}), "line")
+}
+
+// decode passes each line of the input, as a whole row of the table, to take.
+func (c *copyIn) decode(x *execution, decoder *copyformat.Decoder, skip func(*copyformat.LineError) error, take func(row []types.Value, line int) error) error {
+	fields, row := make([]types.Value, len(c.load.Positions)), make([]types.Value, len(c.Table.Columns))
+	var lines []int
+	for count := 1; ; count++ {
+		err := decoder.Next(fields)
+		switch {
+		case err == nil && c.load.Direct:
+			for i, position := range c.load.Positions {
+				row[position] = fields[i]
+			}
+			err = take(row, decoder.Line())
+		case err == nil:
+			x.input, lines = append(x.input, slices.Clone(fields)), append(lines, decoder.Line())
+		case errors.Is(err, io.EOF):
+			return c.complete(x, lines, take)
+		default:
+			if malformed, ok := errors.AsType[*copyformat.LineError](err); ok {
+				err = skip(malformed)
+			}
+		}
+		if err == nil && count%copyRows == 0 {
+			err, lines = c.complete(x, lines, take), lines[:0]
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// complete gives the rows in x.input, which came from the given lines, their defaults.
+func (c *copyIn) complete(x *execution, lines []int, take func(row []types.Value, line int) error) error {
+	if len(lines) == 0 {
+		return x.ctx.Err()
+	}
+	defer func() { x.input = x.input[:0] }()
+	return x.query(c.query, divertedSink{take: func(row []types.Value) error {
+		line := lines[0]
+		lines = lines[1:]
+		return take(row, line)
+	}}.Rows)
+}

@@ -1,0 +1,175 @@
+package copyformat
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/catalog"
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+const (
+	// MaxRecordBytes bounds one row of input.
+	MaxRecordBytes = 16 << 20
+
+	chunkBytes    = 64 << 10
+	endMarker     = `\.`
+	byteOrderMark = "\uFEFF"
+)
+
+// LineError is what is wrong with one row. The rows after it can still be read.
+type LineError struct {
+	Line int
+	// Column is empty if the row as a whole is wrong.
+	Column string
+	Cause  *sqlstate.Error
+}
+
+func (e *LineError) Error() string {
+	if e.Column == "" {
+		return fmt.Sprintf("line %d: %s", e.Line, e.Cause.Message)
+	}
+	return fmt.Sprintf("line %d, column %s: %s", e.Line, e.Column, e.Cause.Message)
+}
+
+// Unwrap returns the error as the client sees it.
+func (e *LineError) Unwrap() error {
+	located := *e.Cause
+	located.Message = "COPY " + e.Error()
+	return &located
+}
+
+// Decoder reads rows.
+type Decoder struct {
+	*Layout
+	input io.Reader
+	zone  *types.Zone
+
+	// rest is the input that has been read and not decoded. It is a string, so that
+	// values can share its memory.
+	rest  string
+	chunk []byte
+	ended bool
+	// line is where the last record began, and nextLine where the next will.
+	line, nextLine int
+	fields         []field
+	scratch        []byte
+}
+
+type field struct {
+	text string
+	null bool
+}
+
+// NewDecoder returns a Decoder that has read the header, if there is one.
+func NewDecoder(input io.Reader, layout *Layout, zone *types.Zone) (*Decoder, error) {
+	d := &Decoder{Layout: layout, input: input, zone: zone, nextLine: 1}
+	if err := d.fill(); err != nil {
+		return nil, err
+	}
+	if d.Format == Binary {
+		return d, d.readBinaryHeader()
+	}
+	if d.rest = strings.TrimPrefix(d.rest, byteOrderMark); !d.header {
+		return d, nil
+	}
+	err := d.readFields()
+	if errors.Is(err, io.EOF) {
+		return d, nil
+	}
+	if err == nil && d.matchHeader && !slices.EqualFunc(d.fields, d.Columns, func(f field, c catalog.Column) bool { return f.text == c.Name }) {
+		err = malformed("the header line does not match the columns")
+	}
+	return d, err
+}
+
+// Line returns the line on which the last row began. In the binary format, it counts rows.
+func (d *Decoder) Line() int { return d.line }
+
+// Next reads a value for each column into row. It returns io.EOF once the input has
+// ended, and a *LineError for a row that is malformed.
+func (d *Decoder) Next(row []types.Value) error {
+	if err := d.readFields(); err != nil {
+		return err
+	}
+	if len(d.fields) > len(d.Columns) {
+		return &LineError{Line: d.line, Cause: malformed("extra data after last expected column")}
+	}
+	if len(d.fields) < len(d.Columns) {
+		return &LineError{Line: d.line, Cause: malformed("missing data for column %q", d.Columns[len(d.fields)].Name)}
+	}
+	for i, f := range d.fields {
+		var err error
+		switch t := d.Columns[i].Type; {
+		case f.null:
+			row[i] = types.Null()
+		case d.Format == Binary && t != types.Text:
+			d.scratch = append(d.scratch[:0], f.text...)
+			row[i], err = types.ParseBinary(t, d.scratch)
+		default:
+			row[i], err = types.ParseText(t, f.text, d.zone)
+		}
+		if err != nil {
+			return &LineError{Line: d.line, Column: d.Columns[i].Name, Cause: sqlstate.From(err)}
+		}
+	}
+	return nil
+}
+
+func malformed(format string, args ...any) *sqlstate.Error {
+	return sqlstate.Errorf(pgerrcode.BadCopyFileFormat, format, args...)
+}
+
+func (d *Decoder) readFields() error {
+	d.fields, d.line = d.fields[:0], d.nextLine
+	if d.Format == Binary {
+		return d.readBinaryFields()
+	}
+	record, plain, err := d.readRecord()
+	switch {
+	case err != nil:
+		return err
+	case record == endMarker:
+		return d.discardRest()
+	case plain:
+		d.splitPlain(record)
+	case d.Format == CSV:
+		d.splitQuoted(record)
+	default:
+		d.splitEscaped(record)
+	}
+	return nil
+}
+
+// discardRest reads past whatever follows the end marker, and returns io.EOF.
+func (d *Decoder) discardRest() error {
+	for d.rest = ""; !d.ended; d.rest = "" {
+		if err := d.fill(); err != nil {
+			return err
+		}
+	}
+	return io.EOF
+}
+
+// fill reads more input, at least doubling what is at hand unless the input ends.
+func (d *Decoder) fill() error {
+	if len(d.rest) > MaxRecordBytes {
+		return sqlstate.Errorf(sqlstate.PastLimit, "COPY line %d is longer than %d bytes", d.line, MaxRecordBytes)
+	}
+	size := max(chunkBytes, len(d.rest))
+	d.chunk = slices.Grow(d.chunk[:0], size)
+	for len(d.chunk) < size && !d.ended {
+		n, err := d.input.Read(d.chunk[len(d.chunk):size])
+		if d.chunk, d.ended = d.chunk[:len(d.chunk)+n], errors.Is(err, io.EOF); err != nil && !d.ended {
+			return err
+		}
+	}
+	d.rest += string(d.chunk)
+	return nil
+}

@@ -1,0 +1,127 @@
+package copyformat
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"math"
+	"strings"
+
+	"shoal/internal/types"
+)
+
+// The characters that the text format writes as a backslash and a letter, and those letters.
+const (
+	controls       = "\b\f\n\r\t\v"
+	controlLetters = "bfnrtv"
+)
+
+// Encoder writes rows, each with one call of its writer.
+type Encoder struct {
+	*Layout
+	output        io.Writer
+	zone          *types.Zone
+	record, field []byte
+}
+
+// NewEncoder returns an Encoder whose output starts with the header, if there is one.
+func NewEncoder(output io.Writer, layout *Layout, zone *types.Zone) (*Encoder, error) {
+	e := &Encoder{Layout: layout, output: output, zone: zone}
+	switch {
+	case e.Format == Binary:
+		// The flags and the length of the header's extension are both zero.
+		e.record = append([]byte(binarySignature), make([]byte, 8)...)
+	case e.header:
+		for i, c := range e.Columns {
+			e.separate(i)
+			e.appendField([]byte(c.Name), false)
+		}
+		e.record = append(e.record, '\n')
+		return e, e.flush()
+	}
+	return e, nil
+}
+
+// Write writes one row.
+func (e *Encoder) Write(row []types.Value) error {
+	if e.Format == Binary {
+		e.appendBinary(row)
+		return e.flush()
+	}
+	for i, value := range row {
+		e.separate(i)
+		if value.IsNull() {
+			e.record = append(e.record, e.null...)
+			continue
+		}
+		e.field = types.AppendText(e.field[:0], e.Columns[i].Type, value, e.zone)
+		e.appendField(e.field, e.forceQuote[i])
+	}
+	e.record = append(e.record, '\n')
+	return e.flush()
+}
+
+// Finish writes the trailer, if there is one.
+func (e *Encoder) Finish() error {
+	if e.Format != Binary {
+		return nil
+	}
+	e.record = binary.BigEndian.AppendUint16(e.record, math.MaxUint16)
+	return e.flush()
+}
+
+func (e *Encoder) flush() error {
+	_, err := e.output.Write(e.record)
+	e.record = e.record[:0]
+	return err
+}
+
+func (e *Encoder) separate(column int) {
+	if column > 0 {
+		e.record = append(e.record, e.delimiter)
+	}
+}
+
+func (e *Encoder) appendBinary(row []types.Value) {
+	e.record = binary.BigEndian.AppendUint16(e.record, uint16(len(row)))
+	for i, value := range row {
+		e.record = binary.BigEndian.AppendUint32(e.record, math.MaxUint32)
+		if start := len(e.record); !value.IsNull() {
+			e.record = types.AppendBinary(e.record, e.Columns[i].Type, value)
+			binary.BigEndian.PutUint32(e.record[start-4:], uint32(len(e.record)-start))
+		}
+	}
+}
+
+func (e *Encoder) appendField(field []byte, forceQuote bool) {
+	if e.Format == Text {
+		e.appendEscaped(field)
+		return
+	}
+	special := bytes.ContainsAny(field, "\r\n") || bytes.IndexByte(field, e.delimiter) >= 0 || bytes.IndexByte(field, e.quote) >= 0
+	if !forceQuote && !special && string(field) != e.null && string(field) != endMarker {
+		e.record = append(e.record, field...)
+		return
+	}
+	e.record = append(e.record, e.quote)
+	for _, b := range field {
+		if b == e.quote || b == e.escape {
+			e.record = append(e.record, e.escape)
+		}
+		e.record = append(e.record, b)
+	}
+	e.record = append(e.record, e.quote)
+}
+
+func (e *Encoder) appendEscaped(field []byte) {
+	for _, b := range field {
+		switch {
+		case '\b' <= b && b <= '\r':
+			e.record = append(e.record, '\\', controlLetters[strings.IndexByte(controls, b)])
+		case b == '\\' || b == e.delimiter:
+			e.record = append(e.record, '\\', b)
+		default:
+			e.record = append(e.record, b)
+		}
+	}
+}

@@ -1,0 +1,171 @@
+// Package define carries out the statements that change the catalog: those on
+// tables, views, users and cluster settings.
+//
+// A Statement does nothing but edit the catalog that it is given, so it can be
+// tried on a transaction's private copy, and applied again when that commits.
+package define
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"shoal/internal/catalog"
+	"shoal/internal/sql/parse"
+	"shoal/internal/sql/plan"
+	"shoal/internal/sql/settings"
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+// maxEntries bounds the tables, views and users together. Every node holds them all.
+const maxEntries = 10_000
+
+// Statement is a change to the catalog.
+type Statement struct {
+	Source *parse.Statement
+	Tree   *pg.Node
+	// User is who runs the statement.
+	User string
+	// Now returns cluster time in Unix microseconds.
+	Now func() int64
+	// Evaluate returns the one value of a query that reads no table.
+	Evaluate func(plan.Node) (types.Value, error)
+}
+
+// Tag returns the command tag of a tree that changes the catalog, or else "".
+func Tag(tree *pg.Node) string {
+	switch node := tree.Node.(type) {
+	case *pg.Node_CreateStmt:
+		return "CREATE TABLE"
+	case *pg.Node_AlterTableStmt:
+		return "ALTER TABLE"
+	case *pg.Node_ViewStmt:
+		return "CREATE VIEW"
+	case *pg.Node_DropStmt:
+		return "DROP " + words(node.DropStmt.RemoveType, "OBJECT_")
+	case *pg.Node_CreateRoleStmt:
+		return "CREATE ROLE"
+	case *pg.Node_AlterRoleStmt:
+		return "ALTER ROLE"
+	case *pg.Node_DropRoleStmt:
+		return "DROP ROLE"
+	case *pg.Node_GrantRoleStmt:
+		if node.GrantRoleStmt.IsGrant {
+			return "GRANT ROLE"
+		}
+		return "REVOKE ROLE"
+	case *pg.Node_AlterSystemStmt:
+		return "ALTER SYSTEM"
+	}
+	return ""
+}
+
+// Role returns the weakest role that may run the statement. Users may change their
+// own passwords.
+func (s *Statement) Role() catalog.Role {
+	if alter := s.Tree.GetAlterRoleStmt(); alter != nil && s.userName(alter.Role) == s.User {
+		return catalog.ReadRole
+	}
+	return catalog.AdminRole
+}
+
+// Apply edits c, and returns the notices for the client. After an error c must be discarded.
+func (s *Statement) Apply(c *catalog.Catalog) (notices []string, err error) {
+	e := &editor{Statement: s, catalog: c}
+	switch node := s.Tree.Node.(type) {
+	case *pg.Node_CreateStmt:
+		err = e.createTable(node.CreateStmt)
+	case *pg.Node_AlterTableStmt:
+		err = e.alterTable(node.AlterTableStmt)
+	case *pg.Node_ViewStmt:
+		err = e.createView(node.ViewStmt)
+	case *pg.Node_DropStmt:
+		err = e.drop(node.DropStmt)
+	case *pg.Node_CreateRoleStmt:
+		err = e.createUser(node.CreateRoleStmt)
+	case *pg.Node_AlterRoleStmt:
+		err = e.alterUser(node.AlterRoleStmt)
+	case *pg.Node_DropRoleStmt:
+		err = e.dropUsers(node.DropRoleStmt)
+	case *pg.Node_GrantRoleStmt:
+		err = e.grant(node.GrantRoleStmt)
+	case *pg.Node_AlterSystemStmt:
+		err = settings.AlterSystem(&c.Settings, node.AlterSystemStmt.Setstmt, s.Now())
+	default:
+		err = sqlstate.NotSupported("%s", parse.Describe(s.Tree))
+	}
+	if err == nil && len(c.Tables)+len(c.Views)+len(c.Users) > maxEntries {
+		err = sqlstate.Errorf(sqlstate.PastLimit, "a cluster can have at most %d tables, views and users", maxEntries)
+	}
+	return e.notices, err
+}
+
+// editor is one application of a Statement.
+type editor struct {
+	*Statement
+	catalog *catalog.Catalog
+	notices []string
+}
+
+// skipIf turns err into a notice, for IF EXISTS and IF NOT EXISTS.
+func (e *editor) skipIf(skip bool, err *sqlstate.Error) error {
+	if !skip {
+		return err
+	}
+	e.notices = append(e.notices, err.Message+", skipping")
+	return nil
+}
+
+// words turns the name of one of the grammar's constants into words for a message.
+func words(constant fmt.Stringer, prefix string) string {
+	return strings.ReplaceAll(strings.TrimPrefix(constant.String(), prefix), "_", " ")
+}
+
+func (e *editor) exists(name string) bool {
+	return e.catalog.Tables[name] != nil || e.catalog.Views[name] != nil
+}
+
+func errExists(name string) *sqlstate.Error {
+	return sqlstate.Errorf(pgerrcode.DuplicateTable, "relation %q already exists", name)
+}
+
+const publicSchema = "public"
+
+// checkNewRelation refuses a table or view that is not permanent and public.
+func checkNewRelation(node *pg.RangeVar) error {
+	switch {
+	case node.Relpersistence != "p":
+		return sqlstate.NotSupported("a temporary or unlogged relation")
+	case node.Schemaname != "" && node.Schemaname != publicSchema:
+		return sqlstate.NotSupported("a relation outside the schema public")
+	}
+	return nil
+}
+
+// builtInTables are those of a new cluster. Creating readings also creates rejected_readings.
+var builtInTables = [...]string{
+	`CREATE TABLE equipment (plant text, line text, device text, model text, vendor text, installed_at timestamptz,
+		PRIMARY KEY (plant, line, device))`,
+	`CREATE TABLE work_orders (plant text, line text, device text, id bigint, status text, priority bigint,
+		opened_at timestamptz, summary text, PRIMARY KEY (plant, line, device, id))`,
+	`CREATE TABLE readings (plant text, line text, device text, sensor text, ts timestamptz, value double precision,
+		PRIMARY KEY (plant, line, device, sensor, ts))`,
+}
+
+// NewCatalog returns the catalog of a new cluster. It has no users yet.
+func NewCatalog() (*catalog.Catalog, error) {
+	c := catalog.New()
+	for _, text := range builtInTables {
+		tree, err := parse.One(text)
+		if err != nil {
+			return nil, err
+		}
+		if _, err := (&Statement{Source: &parse.Statement{Text: text}, Tree: tree}).Apply(c); err != nil {
+			return nil, err
+		}
+	}
+	return c, nil
+}

@@ -1,0 +1,301 @@
+package define
+
+import (
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"shoal/internal/catalog"
+	"shoal/internal/sql/bind"
+	"shoal/internal/sql/parse"
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+const (
+	maxColumns     = 1000
+	maxNameBytes   = 63
+	rejectedPrefix = "rejected_"
+
+	// The bits of TableLikeClause.Options that matter here.
+	likeDefaults = 1 << 3
+	likeIndexes  = 1 << 6
+)
+
+// draft is a table whose definition is being read.
+type draft struct {
+	*catalog.Table
+	key []string
+}
+
+func (e *editor) createTable(node *pg.CreateStmt) error {
+	if err := checkNewRelation(node.Relation); err != nil {
+		return err
+	}
+	if len(node.InhRelations) > 0 || node.Partspec != nil || node.OfTypename != nil || node.Tablespacename != "" || node.AccessMethod != "" {
+		return sqlstate.NotSupported("INHERITS, PARTITION, OF, TABLESPACE or USING in CREATE TABLE")
+	}
+	if name := node.Relation.Relname; e.exists(name) {
+		return e.skipIf(node.IfNotExists, errExists(name))
+	}
+	d := &draft{Table: &catalog.Table{ID: e.catalog.NewID(), Name: node.Relation.Relname}}
+	for _, element := range node.TableElts {
+		if err := e.addElement(d, element); err != nil {
+			return err
+		}
+	}
+	if err := d.finishKey(); err != nil {
+		return err
+	}
+	if err := d.chooseKind(node.Options); err != nil {
+		return err
+	}
+	e.catalog.Tables[d.Name] = d.Table
+	if d.Kind == catalog.SeriesTable {
+		return e.createRejected(d.Table)
+	}
+	return nil
+}
+
+func (e *editor) addElement(d *draft, element *pg.Node) error {
+	switch node := element.Node.(type) {
+	case *pg.Node_ColumnDef:
+		c, isKey, err := e.column(node.ColumnDef)
+		if err == nil && isKey {
+			err = d.setKey([]string{c.Name})
+		}
+		if err != nil {
+			return err
+		}
+		return addColumn(d.Table, c)
+	case *pg.Node_Constraint:
+		if node.Constraint.Contype != pg.ConstrType_CONSTR_PRIMARY {
+			return errConstraint(node.Constraint)
+		}
+		if node.Constraint.Deferrable || len(node.Constraint.Including) > 0 || len(node.Constraint.Keys) == 0 {
+			return sqlstate.NotSupported("DEFERRABLE, INCLUDE or USING INDEX in a primary key")
+		}
+		return d.setKey(parse.Names(node.Constraint.Keys))
+	default:
+		return e.like(d, element.GetTableLikeClause())
+	}
+}
+
+func errConstraint(node *pg.Constraint) error {
+	return sqlstate.NotSupported("the constraint %s", words(node.Contype, "CONSTR_"))
+}
+
+func (e *editor) column(node *pg.ColumnDef) (c catalog.Column, isKey bool, err error) {
+	if names := parse.Names(node.CollClause.GetCollname()); len(names) > 0 && names[len(names)-1] != "C" {
+		return c, false, sqlstate.NotSupported("collation %q", names[len(names)-1])
+	}
+	var value *pg.Node
+	notNull := false
+	for _, item := range node.Constraints {
+		switch constraint := item.GetConstraint(); constraint.Contype {
+		case pg.ConstrType_CONSTR_NULL:
+		case pg.ConstrType_CONSTR_NOTNULL:
+			notNull = true
+		case pg.ConstrType_CONSTR_DEFAULT:
+			value = constraint.RawExpr
+		case pg.ConstrType_CONSTR_PRIMARY:
+			isKey = true
+		default:
+			return c, false, errConstraint(constraint)
+		}
+	}
+	c, err = bind.Column(e.Source, node.Colname, node.TypeName, value)
+	c.NotNull = notNull
+	return c, isKey, err
+}
+
+func position(table *catalog.Table, name string) int {
+	return slices.IndexFunc(table.Columns, func(c catalog.Column) bool { return c.Name == name && !c.Hidden })
+}
+
+func addColumn(table *catalog.Table, c catalog.Column) error {
+	switch {
+	case position(table, c.Name) >= 0:
+		return sqlstate.Errorf(pgerrcode.DuplicateColumn, "column %q specified more than once", c.Name)
+	case len(table.Columns) >= maxColumns:
+		return sqlstate.Errorf(pgerrcode.TooManyColumns, "tables can have at most %d columns", maxColumns)
+	}
+	table.Columns = append(table.Columns, c)
+	return nil
+}
+
+func (e *editor) like(d *draft, node *pg.TableLikeClause) error {
+	model := e.table(node.Relation)
+	if model == nil {
+		return errNoRelation(node.Relation.Relname)
+	}
+	for _, c := range model.Columns {
+		if c.Hidden {
+			continue
+		}
+		if c.Missing = types.Null(); node.Options&likeDefaults == 0 {
+			c.Default = ""
+		}
+		if err := addColumn(d.Table, c); err != nil {
+			return err
+		}
+	}
+	if node.Options&likeIndexes == 0 || model.HasHiddenKey() {
+		return nil
+	}
+	var key []string
+	for _, part := range model.PrimaryKey {
+		key = append(key, model.Columns[part].Name)
+	}
+	return d.setKey(key)
+}
+
+func (e *editor) table(node *pg.RangeVar) *catalog.Table {
+	if node.Schemaname != "" && node.Schemaname != publicSchema {
+		return nil
+	}
+	return e.catalog.Tables[node.Relname]
+}
+
+func errNoRelation(name string) *sqlstate.Error {
+	return sqlstate.Errorf(pgerrcode.UndefinedTable, "relation %q does not exist", name)
+}
+
+func (d *draft) setKey(names []string) error {
+	if d.key != nil {
+		return sqlstate.Errorf(pgerrcode.InvalidTableDefinition, "multiple primary keys for table %q are not allowed", d.Name)
+	}
+	d.key = names
+	return nil
+}
+
+func (d *draft) finishKey() error {
+	if d.key == nil {
+		d.PrimaryKey = []int{len(d.Columns)}
+		d.Columns = append(d.Columns, catalog.Column{Name: "row_id", Type: types.Bytea, NotNull: true, Hidden: true})
+	}
+	for _, name := range d.key {
+		part := position(d.Table, name)
+		if part < 0 {
+			return sqlstate.Errorf(pgerrcode.UndefinedColumn, "column %q named in key does not exist", name)
+		}
+		if slices.Contains(d.PrimaryKey, part) {
+			return sqlstate.Errorf(pgerrcode.DuplicateColumn, "column %q appears twice in primary key constraint", name)
+		}
+		d.PrimaryKey, d.Columns[part].NotNull = append(d.PrimaryKey, part), true
+	}
+	return nil
+}
+
+func isText(c catalog.Column) bool { return c.Type == types.Text || c.Type == types.Varchar }
+
+func (d *draft) hasDeviceKey() bool {
+	const n = catalog.DeviceKeyLength
+	return len(d.key) >= n && slices.Equal(d.key[:n], []string{"plant", "line", "device"}) &&
+		!slices.ContainsFunc(d.PrimaryKey[:n], func(part int) bool { return !isText(d.Columns[part]) })
+}
+
+func (d *draft) looksLikeReadings() bool {
+	return d.hasDeviceKey() && len(d.Columns) == catalog.ValueColumn+1 && slices.Equal(d.PrimaryKey, []int{0, 1, 2, 3, 4}) &&
+		isText(d.Columns[catalog.SensorColumn]) && d.Columns[catalog.TimeColumn].Type == types.Timestamptz &&
+		d.Columns[catalog.ValueColumn].Type == types.Float8
+}
+
+func (d *draft) chooseKind(options []*pg.Node) (err error) {
+	appendOnly := d.looksLikeReadings()
+	for _, item := range options {
+		option := item.GetDefElem()
+		if option.Defname != "append_only" {
+			return sqlstate.NotSupported("the storage parameter %s", option.Defname)
+		}
+		if appendOnly, err = parse.Flag(option); err != nil {
+			return err
+		}
+	}
+	switch {
+	case appendOnly && !d.looksLikeReadings():
+		return sqlstate.Errorf(pgerrcode.InvalidTableDefinition, "an append_only table must have the column types and primary key of readings")
+	case appendOnly:
+		d.Kind, d.Columns[catalog.ValueColumn].NotNull = catalog.SeriesTable, true
+	case d.hasDeviceKey():
+		d.Kind = catalog.RowTable
+	default:
+		d.Kind = catalog.GlobalTable
+	}
+	return nil
+}
+
+// createRejected creates the table for the readings that a series table turns away.
+func (e *editor) createRejected(series *catalog.Table) error {
+	rejected := &catalog.Table{ID: e.catalog.NewID(), Name: rejectedPrefix + series.Name, PrimaryKey: []int{0, 1, 2, 3, 4, 5}}
+	if len(rejected.Name) > maxNameBytes {
+		return sqlstate.Errorf(pgerrcode.NameTooLong, "the name of a table of readings can have at most %d bytes", maxNameBytes-len(rejectedPrefix))
+	}
+	if e.exists(rejected.Name) {
+		return errExists(rejected.Name)
+	}
+	extra := []catalog.Column{{Name: "reason", Type: types.Text}, {Name: "received_at", Type: types.Timestamptz}}
+	for _, c := range slices.Concat(series.Columns, extra) {
+		if err := addColumn(rejected, catalog.Column{Name: c.Name, Type: c.Type, NotNull: c.NotNull}); err != nil {
+			return err
+		}
+	}
+	series.Rejected, e.catalog.Tables[rejected.Name] = rejected.ID, rejected
+	return nil
+}
+
+// seriesOf returns the series table whose rejected readings a table keeps, or nil.
+func (e *editor) seriesOf(table *catalog.Table) *catalog.Table {
+	for _, other := range e.catalog.Tables {
+		if other.Rejected == table.ID {
+			return other
+		}
+	}
+	return nil
+}
+
+func (e *editor) alterTable(node *pg.AlterTableStmt) error {
+	if node.Objtype != pg.ObjectType_OBJECT_TABLE {
+		return sqlstate.NotSupported("ALTER %s", words(node.Objtype, "OBJECT_"))
+	}
+	table := e.table(node.Relation)
+	if table == nil {
+		return e.skipIf(node.MissingOk, errNoRelation(node.Relation.Relname))
+	}
+	for _, item := range node.Cmds {
+		command := item.GetAlterTableCmd()
+		if command.Subtype != pg.AlterTableType_AT_AddColumn {
+			return sqlstate.NotSupported("ALTER TABLE other than ADD COLUMN (%s)", words(command.Subtype, "AT_"))
+		}
+		if err := e.addLateColumn(table, command); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *editor) addLateColumn(table *catalog.Table, command *pg.AlterTableCmd) error {
+	c, isKey, err := e.column(command.Def.GetColumnDef())
+	switch {
+	case err != nil:
+		return err
+	case table.Kind == catalog.SeriesTable || e.seriesOf(table) != nil:
+		return sqlstate.NotSupported("adding a column to a table of readings")
+	case isKey:
+		return sqlstate.NotSupported("adding a primary key")
+	case position(table, c.Name) >= 0:
+		return e.skipIf(command.MissingOk, sqlstate.Errorf(pgerrcode.DuplicateColumn, "column %q of relation %q already exists", c.Name, table.Name))
+	}
+	missing, err := bind.Missing(c)
+	if err != nil {
+		return err
+	}
+	if c.Missing, err = e.Evaluate(missing); err != nil {
+		return err
+	}
+	if c.NotNull && c.Missing.IsNull() {
+		return sqlstate.NotSupported("adding a NOT NULL column without a default")
+	}
+	return addColumn(table, c)
+}

@@ -1,0 +1,162 @@
+package define
+
+import (
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"shoal/internal/auth"
+	"shoal/internal/catalog"
+	"shoal/internal/sql/parse"
+	"shoal/internal/sqlstate"
+)
+
+func (s *Statement) userName(node *pg.RoleSpec) string {
+	switch node.Roletype {
+	case pg.RoleSpecType_ROLESPEC_CSTRING:
+		return node.Rolename
+	case pg.RoleSpecType_ROLESPEC_PUBLIC:
+		return "public"
+	default:
+		return s.User
+	}
+}
+
+func (e *editor) user(node *pg.RoleSpec) (*catalog.User, *sqlstate.Error) {
+	user := e.catalog.Users[e.userName(node)]
+	if user == nil {
+		return nil, sqlstate.Errorf(pgerrcode.UndefinedObject, "role %q does not exist", e.userName(node))
+	}
+	return user, nil
+}
+
+func parseRole(name string) (catalog.Role, error) {
+	role, ok := catalog.ParseRole(name)
+	if !ok {
+		err := sqlstate.Errorf(pgerrcode.UndefinedObject, "role %q does not exist", name)
+		err.Hint = "The roles are read, write and admin."
+		return 0, err
+	}
+	return role, nil
+}
+
+func (e *editor) createUser(node *pg.CreateRoleStmt) error {
+	if e.catalog.Users[node.Role] != nil {
+		return sqlstate.Errorf(pgerrcode.DuplicateObject, "role %q already exists", node.Role)
+	}
+	user := &catalog.User{ID: e.catalog.NewID(), Name: node.Role, Role: catalog.ReadRole}
+	canLogIn := node.StmtType == pg.RoleStmtType_ROLESTMT_USER
+	for _, item := range node.Options {
+		var err error
+		switch option := item.GetDefElem(); option.Defname {
+		case "canlogin":
+			canLogIn, err = parse.Flag(option)
+		case "addroleto":
+			for _, name := range option.Arg.GetList().Items {
+				role, err := parseRole(name.GetRoleSpec().Rolename)
+				if err != nil {
+					return err
+				}
+				user.Role = max(user.Role, role)
+			}
+		default:
+			err = setPassword(user, option)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if !canLogIn || user.Verifier == "" {
+		return sqlstate.NotSupported("a role without LOGIN and PASSWORD")
+	}
+	e.catalog.Users[user.Name] = user
+	return nil
+}
+
+// setPassword refuses every option but PASSWORD.
+func setPassword(user *catalog.User, option *pg.DefElem) error {
+	if option.Defname != "password" {
+		err := sqlstate.NotSupported("the role option %s", strings.ToUpper(option.Defname))
+		err.Hint = "Give a user the role read, write or admin, with IN ROLE or GRANT."
+		return err
+	}
+	password := parse.Word(option.Arg)
+	if password == "" {
+		return sqlstate.Errorf(pgerrcode.InvalidParameterValue, "a password must not be empty")
+	}
+	// psql's \password sends a verifier, so that the password never leaves the client.
+	if _, err := auth.ParseVerifier(password); err == nil {
+		user.Verifier = password
+	} else {
+		user.Verifier = auth.NewVerifier(password)
+	}
+	return nil
+}
+
+func (e *editor) alterUser(node *pg.AlterRoleStmt) error {
+	user, missing := e.user(node.Role)
+	if missing != nil {
+		return missing
+	}
+	for _, item := range node.Options {
+		if err := setPassword(user, item.GetDefElem()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *editor) dropUsers(node *pg.DropRoleStmt) error {
+	for _, item := range node.Roles {
+		user, missing := e.user(item.GetRoleSpec())
+		switch {
+		case missing != nil:
+			if err := e.skipIf(node.MissingOk, missing); err != nil {
+				return err
+			}
+		case user.Name == e.User:
+			return sqlstate.Errorf(pgerrcode.ObjectInUse, "current user cannot be dropped")
+		default:
+			delete(e.catalog.Users, user.Name)
+		}
+	}
+	return e.checkAdminRemains()
+}
+
+// grant raises users to a role, or lowers them to the one below it.
+func (e *editor) grant(node *pg.GrantRoleStmt) error {
+	if len(node.Opt) > 0 || node.Grantor != nil {
+		return sqlstate.NotSupported("an option of GRANT or REVOKE")
+	}
+	for _, granted := range node.GrantedRoles {
+		role, err := parseRole(granted.GetAccessPriv().PrivName)
+		if err != nil {
+			return err
+		}
+		if !node.IsGrant && role == catalog.ReadRole {
+			return sqlstate.Errorf(pgerrcode.InvalidGrantOperation, "every user can read; drop the user instead")
+		}
+		for _, grantee := range node.GranteeRoles {
+			user, missing := e.user(grantee.GetRoleSpec())
+			switch {
+			case missing != nil:
+				return missing
+			case node.IsGrant:
+				user.Role = max(user.Role, role)
+			default:
+				user.Role = min(user.Role, role-1)
+			}
+		}
+	}
+	return e.checkAdminRemains()
+}
+
+func (e *editor) checkAdminRemains() error {
+	for _, user := range e.catalog.Users {
+		if user.Role == catalog.AdminRole {
+			return nil
+		}
+	}
+	return sqlstate.Errorf(pgerrcode.ObjectInUse, "the cluster must keep at least one user with the role admin")
+}

@@ -1,0 +1,100 @@
+package define
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"shoal/internal/catalog"
+	"shoal/internal/sql/bind"
+	"shoal/internal/sql/parse"
+	"shoal/internal/sqlstate"
+)
+
+func (e *editor) createView(node *pg.ViewStmt) error {
+	if err := checkNewRelation(node.View); err != nil {
+		return err
+	}
+	if len(node.Options) > 0 || node.WithCheckOption != pg.ViewCheckOption_NO_CHECK_OPTION {
+		return sqlstate.NotSupported("an option of a view")
+	}
+	name := node.View.Relname
+	replaced := e.catalog.Views[name]
+	if e.exists(name) && (replaced == nil || !node.Replace) {
+		return errExists(name)
+	}
+	view, err := bind.View(e.catalog, e.Source, node)
+	if err != nil {
+		return err
+	}
+	unique := &catalog.Table{}
+	for _, c := range view.Columns {
+		if err := addColumn(unique, c); err != nil {
+			return err
+		}
+	}
+	if replaced == nil {
+		view.ID, e.catalog.Views[name] = e.catalog.NewID(), view
+		return nil
+	}
+	alike := func(a, b catalog.Column) bool { return a.Name == b.Name && a.Type == b.Type }
+	if !slices.EqualFunc(replaced.Columns, view.Columns[:min(len(view.Columns), len(replaced.Columns))], alike) {
+		return sqlstate.Errorf(pgerrcode.InvalidTableDefinition, "cannot drop, rename or change the type of a column of view %q", name)
+	}
+	view.ID, e.catalog.Views[name] = replaced.ID, view
+	return nil
+}
+
+func (e *editor) drop(node *pg.DropStmt) error {
+	noun := strings.ToLower(words(node.RemoveType, "OBJECT_"))
+	if noun != "table" && noun != "view" {
+		return sqlstate.NotSupported("%s", Tag(e.Tree))
+	}
+	var dropped []string
+	for _, object := range node.Objects {
+		names := parse.Names(object.GetList().Items)
+		name := names[len(names)-1]
+		switch {
+		case !e.exists(name) || len(names) > 1 && names[len(names)-2] != publicSchema:
+			if err := e.skipIf(node.MissingOk, sqlstate.Errorf(pgerrcode.UndefinedTable, "%s %q does not exist", noun, name)); err != nil {
+				return err
+			}
+		case (noun == "view") != (e.catalog.Views[name] != nil):
+			return sqlstate.Errorf(pgerrcode.WrongObjectType, "%q is not a %s", name, noun)
+		default:
+			dropped = append(dropped, name)
+		}
+	}
+	return e.dropWithDependents(dropped, node.Behavior == pg.DropBehavior_DROP_CASCADE)
+}
+
+func (e *editor) dropWithDependents(dropped []string, cascade bool) error {
+	for i := 0; i < len(dropped); i++ {
+		name := dropped[i]
+		if table := e.catalog.Tables[name]; table != nil {
+			if series := e.seriesOf(table); series != nil && !slices.Contains(dropped, series.Name) {
+				return sqlstate.Errorf(pgerrcode.DependentObjectsStillExist, "cannot drop table %s because table %s requires it", name, series.Name)
+			}
+			if rejected := e.catalog.TableByID(table.Rejected); rejected != nil {
+				dropped = append(dropped, rejected.Name)
+			}
+		}
+		for _, view := range slices.Sorted(maps.Keys(e.catalog.Views)) {
+			if _, uses := e.catalog.Views[view].Uses[name]; !uses || slices.Contains(dropped, view) {
+				continue
+			}
+			if !cascade {
+				err := sqlstate.Errorf(pgerrcode.DependentObjectsStillExist, "cannot drop %s because view %s depends on it", name, view)
+				err.Hint = "Use DROP ... CASCADE to drop the dependent objects too."
+				return err
+			}
+			dropped, e.notices = append(dropped, view), append(e.notices, "drop cascades to view "+view)
+		}
+		delete(e.catalog.Tables, name)
+		delete(e.catalog.Views, name)
+	}
+	return nil
+}

@@ -1,0 +1,288 @@
+package sql
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/catalog"
+	"shoal/internal/cluster"
+	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/parse"
+	"shoal/internal/sql/settings"
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+// execution is one run of one statement. It is the builtin.Session, the
+// system.Session and the exec.Tables of the statement's queries.
+type execution struct {
+	session *Session
+	ctx     context.Context
+	source  *parse.Statement
+	sink    Sink
+	started time.Time
+	// last is set if an implicit transaction ends with this statement.
+	last bool
+	// describes is set if the sink is to be told the result's columns.
+	describes bool
+
+	snapshot cluster.Snapshot
+	// catalog includes the transaction's own changes.
+	catalog *catalog.Catalog
+	env     builtin.Env
+	// args holds the parameters and then the lifted literals.
+	args []types.Value
+	// input is the rows of bind.InputTable.
+	input [][]types.Value
+
+	rows  int64
+	stats cluster.ReadStats
+}
+
+func (s *Session) newExecution(ctx context.Context, source *parse.Statement, sink Sink) *execution {
+	return &execution{session: s, ctx: ctx, source: source, sink: sink, started: time.Now()}
+}
+
+func (x *execution) config() *Config { return &x.session.engine.config }
+
+// describe plans a statement that is being prepared.
+func (x *execution) describe(p *Prepared) (err error) {
+	defer contain(&err)
+	if err := x.plan(p); err != nil {
+		x.observe(p, err)
+		return err
+	}
+	p.Parameters, p.Columns, p.described = p.statement.parameters, x.columns(p.statement), true
+	return nil
+}
+
+func (x *execution) columns(s *statement) []Column {
+	if executed := x.session.statements[s.executes]; s.executes != "" && executed != nil {
+		return executed.Columns
+	}
+	return s.columns
+}
+
+// contain turns a bug in one statement into its error, so that the node lives on.
+func contain(err *error) {
+	if cause := recover(); cause != nil {
+		internal := sqlstate.Errorf(sqlstate.Internal, "internal error: %v", cause)
+		internal.Detail = string(debug.Stack())
+		*err = internal
+	}
+}
+
+// execute runs a statement, and tells the sink if it succeeds.
+func (x *execution) execute(p *Prepared, args []types.Value) error {
+	if timeout := x.session.settings.current.StatementTimeout; timeout > 0 {
+		var cancel context.CancelFunc
+		x.ctx, cancel = context.WithTimeoutCause(x.ctx, timeout, sqlstate.Errorf(sqlstate.Canceled, "canceling statement due to statement timeout"))
+		defer cancel()
+	}
+	tag, err := x.planAndRun(p, args)
+	if x.last && (err == nil || errors.Is(err, ErrAbandoned)) {
+		err = cmp.Or(x.session.Sync(x.ctx), err)
+	}
+	if sqlstate.Is(err, sqlstate.Canceled) {
+		if cause, ok := errors.AsType[*sqlstate.Error](context.Cause(x.ctx)); ok {
+			err = cause
+		}
+	}
+	if x.observe(p, err); err != nil {
+		return err
+	}
+	return x.sink.Complete(tag)
+}
+
+func (x *execution) planAndRun(p *Prepared, args []types.Value) (tag string, err error) {
+	defer contain(&err)
+	if err := x.plan(p); err != nil {
+		return "", err
+	}
+	if columns := x.columns(p.statement); x.describes && columns != nil {
+		if err := x.sink.Columns(columns); err != nil {
+			return "", err
+		}
+	}
+	return x.run(p.statement, args)
+}
+
+// plan brings p's plan up to date, and takes a snapshot if it needs one.
+func (x *execution) plan(p *Prepared) error {
+	t := &x.session.transaction
+	x.catalog = cmp.Or(t.catalog, x.config().Schema.Catalog())
+	err := x.replan(p)
+	switch {
+	case t.failed && (err != nil || !p.statement.endsTransaction):
+		return sqlstate.Errorf(pgerrcode.InFailedSQLTransaction, "current transaction is aborted, commands ignored until end of transaction block")
+	case sqlstate.Is(err, sqlstate.PastLimit):
+		return err
+	case err == nil && !p.statement.needsSnapshot:
+		x.snapshot.Now = x.config().Schema.Now()
+		return nil
+	}
+	// Even an error may be due to a catalog that is out of date.
+	if x.snapshot.Catalog == nil {
+		var failure error
+		if x.snapshot, failure = x.session.snapshot(x.ctx, x.started); failure != nil {
+			return cmp.Or(err, failure)
+		}
+	}
+	if t.catalog != nil || x.snapshot.Catalog.Version == x.catalog.Version {
+		return err
+	}
+	x.catalog = x.snapshot.Catalog
+	return x.replan(p)
+}
+
+func (x *execution) replan(p *Prepared) error {
+	old, version := p.statement, x.catalog.Version
+	if old != nil && old.version == version && version != privateVersion {
+		return nil
+	}
+	declared := p.declared
+	if p.described {
+		declared = p.Parameters
+	}
+	s, err := x.session.engine.statement(x.catalog, p.source, declared)
+	if err != nil {
+		return err
+	}
+	if p.described && !slices.Equal(x.columns(s), p.Columns) {
+		return sqlstate.Errorf(pgerrcode.FeatureNotSupported, "cached plan must not change result type")
+	}
+	p.statement = s
+	return nil
+}
+
+func (x *execution) run(s *statement, args []types.Value) (tag string, err error) {
+	if len(args) != len(s.parameters) {
+		return "", sqlstate.Errorf(pgerrcode.UndefinedParameter, "the statement has %d parameters, and %d were given", len(s.parameters), len(args))
+	}
+	if err := x.authorize(s.role); err != nil {
+		return "", err
+	}
+	x.session.join(x.snapshot)
+	x.env.Now, x.env.StatementStart = x.session.transaction.started, x.snapshot.Now
+	x.env.Zone, x.env.Session = x.session.Zone(), x
+	x.args = append(make([]types.Value, 0, len(args)+len(x.source.Literals)), args...)
+	if x.args, err = s.literals.Append(x.args, &x.env, x.source); err != nil {
+		return "", err
+	}
+	return s.run(x)
+}
+
+// authorize checks the session's role in the newest catalog at hand.
+func (x *execution) authorize(needed catalog.Role) error {
+	newest := x.config().Schema.Catalog()
+	if c := x.snapshot.Catalog; c != nil && c.Version > newest.Version {
+		newest = c
+	}
+	switch role := x.session.role(newest); {
+	case role == 0:
+		return errRevoked(x.session.user)
+	case role < needed:
+		return sqlstate.Errorf(pgerrcode.InsufficientPrivilege, "permission denied: this needs the role %s, and %q has the role %s", needed, x.session.user, role)
+	}
+	return nil
+}
+
+func (x *execution) observe(p *Prepared, err error) {
+	observe := x.config().Observe
+	if observe == nil {
+		return
+	}
+	o := Observation{User: x.session.user, Duration: time.Since(x.started), Rows: x.rows}
+	if p.statement != nil {
+		o.Shape = p.statement.shape
+	} else {
+		o.Shape = observedShape(p.source)
+	}
+	if err != nil && !errors.Is(err, ErrAbandoned) {
+		if o.Err = err; strings.HasSuffix(o.Shape, passwordWord) {
+			o.Err = sqlstate.Errorf(sqlstate.From(err).Code, "the message is withheld, as it may quote a password")
+		}
+	}
+	observe(o)
+}
+
+// emit sends rows of the result.
+func (x *execution) emit(rows [][]types.Value) error {
+	x.rows += int64(len(rows))
+	return x.sink.Rows(rows)
+}
+
+func (x *execution) notice(format string, args ...any) {
+	if !x.session.settings.current.HidesNotices {
+		x.sink.Notice("NOTICE", sqlstate.Errorf(pgerrcode.SuccessfulCompletion, format, args...))
+	}
+}
+
+func (x *execution) warn(code sqlstate.Code, message string) {
+	if !x.session.settings.current.HidesWarnings {
+		x.sink.Notice("WARNING", &sqlstate.Error{Code: code, Message: message})
+	}
+}
+
+// Context implements system.Session.
+func (x *execution) Context() context.Context { return x.ctx }
+
+// Admin implements system.Session.
+func (x *execution) Admin() cluster.Admin { return x.config().Admin }
+
+// ChangeCatalog implements system.Session.
+func (x *execution) ChangeCatalog(edit func(*catalog.Catalog) error) error {
+	x.session.recent = cluster.Snapshot{}
+	return x.config().Schema.ChangeCatalog(x.ctx, edit)
+}
+
+// Catalog implements builtin.Session.
+func (x *execution) Catalog() *catalog.Catalog { return x.catalog }
+
+// User implements builtin.Session.
+func (x *execution) User() string { return x.session.user }
+
+// ProcessID implements builtin.Session.
+func (x *execution) ProcessID() uint32 { return x.session.processID }
+
+// Clock implements builtin.Session.
+func (x *execution) Clock() int64 { return x.config().Schema.Now() }
+
+// Sleep implements builtin.Session.
+func (x *execution) Sleep(d time.Duration) error {
+	x.session.recent = cluster.Snapshot{}
+	select {
+	case <-time.After(d):
+		return nil
+	case <-x.ctx.Done():
+		return x.ctx.Err()
+	}
+}
+
+// Settings implements builtin.Session.
+func (x *execution) Settings() iter.Seq2[string, string] {
+	return func(yield func(name, value string) bool) {
+		for name, value := range x.session.settings.current.All() {
+			if !yield(name, value) {
+				return
+			}
+		}
+		settings.Cluster(x.catalog.Settings)(yield)
+	}
+}
+
+// Setting implements builtin.Session.
+func (x *execution) Setting(name string) (value string, ok bool) {
+	if strings.HasPrefix(name, settings.ClusterPrefix) {
+		return settings.GetCluster(x.catalog.Settings, name)
+	}
+	return x.session.settings.current.Get(name)
+}

@@ -1,0 +1,221 @@
+package sql
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/catalog"
+	"shoal/internal/cluster"
+	"shoal/internal/ingest"
+	"shoal/internal/keys"
+	"shoal/internal/sql/bind"
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+// readingsBatch is how many of a statement's readings are sorted and saved together.
+const readingsBatch = 250_000
+
+// readingsOutcome counts what became of some readings.
+type readingsOutcome struct {
+	saved, rejected, malformed int
+	// problems holds the first few of each kind.
+	problems []problem
+	// code is that of the first malformed line.
+	code sqlstate.Code
+}
+
+type problem struct {
+	line   int
+	reason string
+}
+
+// add counts readings that have been written, some of them as rejected.
+func (o *readingsOutcome) add(written int, rejections []cluster.Rejection) {
+	slices.SortFunc(rejections, func(a, b cluster.Rejection) int { return cmp.Compare(a.Line, b.Line) })
+	for _, r := range rejections[:min(len(rejections), max(ingest.MaxListedLines-o.rejected, 0))] {
+		o.problems = append(o.problems, problem{int(r.Line), ingest.ExplainRejection(r.Reason)})
+	}
+	o.saved, o.rejected = o.saved+written-len(rejections), o.rejected+len(rejections)
+}
+
+func (o *readingsOutcome) addMalformed(line int, cause *sqlstate.Error) {
+	if o.malformed++; o.malformed <= ingest.MaxListedLines {
+		o.problems, o.code = append(o.problems, problem{line, cause.Message}), cmp.Or(o.code, cause.Code)
+	}
+}
+
+// err returns nil if all was saved. The noun says what the problems' numbers count.
+func (o *readingsOutcome) err(noun string) error {
+	if len(o.problems) == 0 {
+		return nil
+	}
+	slices.SortFunc(o.problems, func(a, b problem) int { return cmp.Compare(a.line, b.line) })
+	var lines []string
+	for _, p := range o.problems[:min(len(o.problems), ingest.MaxListedLines)] {
+		lines = append(lines, fmt.Sprintf("%s %d: %s", noun, p.line, p.reason))
+	}
+	err := sqlstate.Errorf(cmp.Or(o.code, pgerrcode.IntegrityConstraintViolation),
+		"%d readings were saved, %d rejected and %d malformed; %s", o.saved, o.rejected, o.malformed, lines[0])
+	if err.Detail = strings.Join(lines[1:], "\n"); o.rejected > 0 {
+		err.Hint = "Rejected readings are kept in rejected_readings, or in the table of that kind that belongs to yours."
+	}
+	return err
+}
+
+// loader takes a statement's readings. If the statement is a whole transaction, it saves
+// one batch while the next is being made. Otherwise it adds them to the transaction.
+type loader struct {
+	x     *execution
+	table *catalog.Table
+	alone bool
+	// repeatsAllowed is set by ON CONFLICT DO NOTHING.
+	repeatsAllowed bool
+	outcome        readingsOutcome
+	skipped        int
+
+	// device is the key that belongs to names.
+	names  [catalog.DeviceKeyLength]types.Value
+	device keys.Key
+
+	batch  []cluster.Reading
+	stream cluster.ReadingStream
+	// saving is the batch that is being saved. Its result arrives on done, unless that is nil.
+	saving []cluster.Reading
+	done   chan batchResult
+}
+
+type batchResult struct {
+	rejections []cluster.Rejection
+	err        error
+}
+
+func newLoader(x *execution, table *catalog.Table) *loader {
+	return &loader{x: x, table: table, alone: x.alone()}
+}
+
+// reading checks a row and converts it.
+func (l *loader) reading(row []types.Value, line int) (cluster.Reading, error) {
+	if err := cmp.Or(checkRow(l.table, row), keys.CheckNames(row[catalog.SensorColumn].Text())); err != nil {
+		return cluster.Reading{}, err
+	}
+	if !types.IsFinite(row[catalog.TimeColumn].Int()) {
+		return cluster.Reading{}, sqlstate.Errorf(pgerrcode.DatetimeFieldOverflow, "a reading's time must be finite")
+	}
+	if names := [catalog.DeviceKeyLength]types.Value(row); names != l.names {
+		l.names, l.device = names, keys.Device(names[0].Text(), names[1].Text(), names[2].Text())
+	}
+	return cluster.Reading{
+		Table: l.table.ID, Line: int32(line), Device: l.device,
+		Sensor: row[catalog.SensorColumn].Text(), Time: row[catalog.TimeColumn].Int(), Value: row[catalog.ValueColumn].Float(),
+	}, nil
+}
+
+func (l *loader) add(reading cluster.Reading) error {
+	l.x.rows++
+	if !l.alone {
+		return l.x.session.transaction.writes.addReading(reading)
+	}
+	if len(l.batch) == readingsBatch {
+		if err := l.startSaving(); err != nil {
+			return err
+		}
+	}
+	l.batch = append(l.batch, reading)
+	return nil
+}
+
+func (l *loader) startSaving() error {
+	if err := l.awaitSaved(); err != nil {
+		return err
+	}
+	if l.stream == nil {
+		l.stream = l.x.config().Writer.StreamReadings()
+	}
+	l.saving, l.batch, l.done = l.batch, slices.Grow(l.saving[:0], readingsBatch), make(chan batchResult, 1)
+	go func(batch []cluster.Reading, done chan<- batchResult) {
+		rejections, err := l.stream.Write(l.x.ctx, batch)
+		done <- batchResult{rejections, err}
+	}(l.saving, l.done)
+	return nil
+}
+
+func (l *loader) awaitSaved() error {
+	if l.done == nil {
+		return nil
+	}
+	result := <-l.done
+	l.done = nil
+	return l.count(len(l.saving), result)
+}
+
+func (l *loader) count(written int, result batchResult) error {
+	if result.err != nil {
+		return result.err
+	}
+	if all := len(result.rejections); l.repeatsAllowed {
+		result.rejections = slices.DeleteFunc(result.rejections, func(r cluster.Rejection) bool { return r.Reason == cluster.RejectedConflict })
+		skipped := all - len(result.rejections)
+		written, l.skipped = written-skipped, l.skipped+skipped
+	}
+	l.outcome.add(written, result.rejections)
+	return nil
+}
+
+// finish saves the last batch, unless the statement has failed, and returns its error.
+func (l *loader) finish(failure error, noun string) error {
+	if !l.alone {
+		return failure
+	}
+	l.x.session.recent = cluster.Snapshot{}
+	switch {
+	case l.stream != nil:
+		if failure == nil {
+			failure = l.startSaving()
+		}
+		failure = cmp.Or(l.awaitSaved(), failure)
+		failure = cmp.Or(failure, l.stream.Finish(l.x.ctx))
+	case failure == nil && len(l.batch) > 0:
+		var result batchResult
+		result.rejections, result.err = l.x.config().Writer.WriteReadings(l.x.ctx, l.batch)
+		failure = l.count(len(l.batch), result)
+	}
+	if written := l.outcome.saved + l.outcome.rejected + l.skipped; failure != nil && written > 0 {
+		return partly(fmt.Sprintf("at least the first %d readings were written", written), failure)
+	}
+	if l.x.rows -= int64(l.skipped); l.skipped > 0 {
+		l.x.notice("%d readings had the time of another with a different value, and were kept as rejected", l.skipped)
+	}
+	return cmp.Or(failure, l.outcome.err(noun))
+}
+
+func (c *change) insertReadings(x *execution) error {
+	l := newLoader(x, c.Table)
+	l.repeatsAllowed = c.OnConflict == bind.DoNothing
+	var returning [][]types.Value
+	err := x.query(c.query, func(rows [][]types.Value) error {
+		for _, row := range rows {
+			reading, err := l.reading(row, int(x.rows)+1)
+			if err == nil && c.returns {
+				if returning = append(returning, slices.Clone(row[len(c.Table.Columns):])); len(returning) > readingsBatch {
+					err = sqlstate.Errorf(sqlstate.PastLimit, "RETURNING can list at most %d readings", readingsBatch)
+				}
+			}
+			if err == nil {
+				err = l.add(reading)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err = l.finish(err, "row"); err != nil || !c.returns {
+		return err
+	}
+	return x.sink.Rows(returning)
+}

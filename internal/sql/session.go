@@ -1,0 +1,270 @@
+package sql
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/cluster"
+	"shoal/internal/sql/parse"
+	"shoal/internal/sql/settings"
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+const (
+	maxPreparedStatements = 10_000
+	maxPreparedWeight     = 16 << 20
+)
+
+// Session is one client's connection. It needs no closing. A statement is canceled
+// through its context, and a cause that is a *sqlstate.Error is what the client gets.
+// Every error that its methods return has already failed the transaction.
+type Session struct {
+	engine    *Engine
+	user      string
+	isToken   bool
+	role      roleFunc
+	processID uint32
+
+	// startup is what RESET returns to, and reported what the client was last told.
+	startup, reported *settings.Values
+	settings          sessionSettings
+	transaction       transaction
+
+	statements     map[string]*Prepared
+	preparedWeight int
+	scanned        parse.Statement
+
+	// pipelined is set once the caller reports what it receives. Then recent is a
+	// snapshot that was asked for, at recentAt, after the last input arrived and after
+	// the session's last commit, or its Catalog is nil.
+	pipelined bool
+	recent    cluster.Snapshot
+	recentAt  time.Time
+}
+
+// Prepared is a prepared statement. It belongs to its session.
+type Prepared struct {
+	Parameters []types.Type
+	// Columns is nil if the statement returns no rows.
+	Columns []Column
+
+	// source is nil if the text held no statement.
+	source   *parse.Statement
+	declared []types.Type
+	// statement is the newest plan.
+	statement *statement
+	// described is set once the client may know Parameters and Columns.
+	described bool
+	weight    int
+}
+
+// Run runs the statements of a simple-protocol query, up to the first that fails.
+// Unless they say otherwise, they are one transaction.
+func (s *Session) Run(ctx context.Context, text string, sink Sink) error {
+	s.CloseStatement("")
+	if err := parse.CheckEncoding(text); err != nil {
+		return s.failed(err)
+	}
+	source := &s.scanned
+	defer source.Release()
+	next, found := source.Scan(text, 0)
+	if !found {
+		return s.runEmpty(ctx, sink, true)
+	}
+	if err := s.checkSyntax(text, next); err != nil {
+		return s.failed(err)
+	}
+	for ; found; next, found = source.Scan(text, next) {
+		x := s.newExecution(ctx, source, sink)
+		x.last, x.describes = parse.SkipEmpty(text, next) == len(text), true
+		if err := x.execute(&Prepared{source: source}, nil); err != nil {
+			return s.failed(locate(err, text[:source.Offset]))
+		}
+	}
+	return nil
+}
+
+// checkSyntax parses the later statements of a text, so that none runs if one is malformed.
+func (s *Session) checkSyntax(text string, from int) error {
+	var source parse.Statement
+	for from, found := source.Scan(text, from); found; from, found = source.Scan(text, from) {
+		if s.engine.cache.knows(source.Shape) {
+			continue
+		}
+		if _, err := source.Parse(); err != nil {
+			return locate(err, text[:source.Offset])
+		}
+	}
+	return nil
+}
+
+// locate makes an error's position count the text before its statement too.
+func locate(err error, before string) error {
+	coded, ok := errors.AsType[*sqlstate.Error](err)
+	if !ok || coded.Position == 0 {
+		return err
+	}
+	located := *coded
+	located.Position += parse.Position(before, len(before)) - 1
+	return &located
+}
+
+func (s *Session) runEmpty(ctx context.Context, sink Sink, last bool) error {
+	if last {
+		if err := s.Sync(ctx); err != nil {
+			return err
+		}
+	}
+	return sink.Complete("")
+}
+
+// Prepare plans a statement and keeps it under a name. The empty name can be used again
+// without closing it. Parameter types that are missing or types.Unknown are inferred.
+func (s *Session) Prepare(ctx context.Context, name, text string, parameterTypes []types.Type) (*Prepared, error) {
+	prepared, err := s.prepare(ctx, name, text, parameterTypes)
+	return prepared, s.failed(err)
+}
+
+func (s *Session) prepare(ctx context.Context, name, text string, parameterTypes []types.Type) (*Prepared, error) {
+	if name == "" {
+		s.CloseStatement(name)
+	} else if s.statements[name] != nil {
+		return nil, sqlstate.Errorf(pgerrcode.DuplicatePreparedStatement, "prepared statement %q already exists", name)
+	}
+	if err := parse.CheckEncoding(text); err != nil {
+		return nil, err
+	}
+	p, source := &Prepared{weight: len(name) + len(text), declared: slices.Clone(parameterTypes)}, &parse.Statement{}
+	if len(s.statements) >= maxPreparedStatements || name != "" && s.preparedWeight+p.weight > maxPreparedWeight {
+		return nil, sqlstate.Errorf(sqlstate.PastLimit, "a session can have %d prepared statements, of %d bytes in all", maxPreparedStatements, maxPreparedWeight)
+	}
+	source.Grow(len(text))
+	if next, found := source.Scan(text, 0); found {
+		if parse.SkipEmpty(text, next) < len(text) {
+			return nil, sqlstate.Errorf(pgerrcode.SyntaxError, "cannot insert multiple commands into a prepared statement")
+		}
+		p.source = source
+		if err := s.newExecution(ctx, source, nil).describe(p); err != nil {
+			return nil, locate(err, text[:source.Offset])
+		}
+	}
+	s.statements[strings.Clone(name)], s.preparedWeight = p, s.preparedWeight+p.weight
+	return p, nil
+}
+
+// Statement returns the prepared statement with the given name.
+func (s *Session) Statement(name string) (*Prepared, error) {
+	if p := s.statements[name]; p != nil {
+		return p, nil
+	}
+	return nil, s.failed(sqlstate.Errorf(pgerrcode.InvalidSQLStatementName, "prepared statement %q does not exist", name))
+}
+
+// CloseStatement forgets a prepared statement, if there is one with the given name.
+func (s *Session) CloseStatement(name string) {
+	if p := s.statements[name]; p != nil {
+		s.preparedWeight -= p.weight
+		delete(s.statements, name)
+	}
+}
+
+// Execute runs a prepared statement with a value for each of its parameters. It may
+// keep their strings. Outside a transaction block, its changes wait for Sync.
+func (s *Session) Execute(ctx context.Context, p *Prepared, args []types.Value, sink Sink) error {
+	return s.execute(ctx, p, args, sink, false)
+}
+
+// ExecuteAndSync is Execute followed by Sync. It lets a statement that is a whole
+// transaction stream its writes, and be worked out again if it meets a conflict.
+func (s *Session) ExecuteAndSync(ctx context.Context, p *Prepared, args []types.Value, sink Sink) error {
+	return s.execute(ctx, p, args, sink, true)
+}
+
+func (s *Session) execute(ctx context.Context, p *Prepared, args []types.Value, sink Sink, last bool) error {
+	if p.source == nil {
+		return s.runEmpty(ctx, sink, last)
+	}
+	x := s.newExecution(ctx, p.source, sink)
+	x.last = last
+	return s.failed(x.execute(p, args))
+}
+
+// Sync commits what has run since the last Sync, unless a transaction block is open.
+func (s *Session) Sync(ctx context.Context) error {
+	if s.transaction.explicit {
+		return nil
+	}
+	return s.commit(ctx)
+}
+
+// Fail fails the transaction, after an error that the caller raised itself.
+func (s *Session) Fail() {
+	if s.transaction.explicit {
+		s.transaction.failed = true
+	} else {
+		s.rollback()
+	}
+}
+
+// failed fails the transaction if err says so, and returns err.
+func (s *Session) failed(err error) error {
+	if err != nil && !errors.Is(err, ErrAbandoned) {
+		s.Fail()
+	}
+	return err
+}
+
+// Status returns the state of the session's transaction.
+func (s *Session) Status() TransactionStatus {
+	switch {
+	case s.transaction.failed:
+		return FailedTransaction
+	case s.transaction.explicit:
+		return InTransaction
+	}
+	return Idle
+}
+
+// Zone returns the time zone in which the client reads and writes timestamps.
+func (s *Session) Zone() *types.Zone { return s.settings.current.Zone }
+
+// SetProcessID sets the value of pg_backend_pid.
+func (s *Session) SetProcessID(id uint32) { s.processID = id }
+
+// ReportParameters passes on the parameters that clients track: all of them the first
+// time, and then those that have changed.
+func (s *Session) ReportParameters(report func(name, value string)) {
+	if current := s.settings.current; current != s.reported {
+		current.Report(s.reported, report)
+		s.reported = current
+	}
+}
+
+// Received tells the session that more input has arrived. A caller that calls it once
+// must do so after every read from the client. Statements that had all arrived before
+// a snapshot was asked for can then share it.
+func (s *Session) Received() { s.pipelined, s.recent = true, cluster.Snapshot{} }
+
+// maxSharedAge keeps a statement's snapshot fresh when it waited behind a slow one.
+const maxSharedAge = 20 * time.Millisecond
+
+// snapshot returns the snapshot for a statement that started at the given time.
+func (s *Session) snapshot(ctx context.Context, started time.Time) (cluster.Snapshot, error) {
+	if s.transaction.snapshot.Catalog != nil {
+		return s.transaction.snapshot, nil
+	}
+	if s.recent.Catalog != nil && started.Sub(s.recentAt) < maxSharedAge {
+		return s.recent, nil
+	}
+	snapshot, err := s.engine.config.Reader.Snapshot(ctx)
+	if err == nil && s.pipelined {
+		s.recent, s.recentAt = snapshot, started
+	}
+	return snapshot, err
+}

@@ -1,0 +1,114 @@
+package sql
+
+import (
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"shoal/internal/sql/parse"
+	"shoal/internal/sql/settings"
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+// sessionSettings are a session's parameters. Those that last lack what SET LOCAL did.
+type sessionSettings struct {
+	current, lasting *settings.Values
+}
+
+func (x *execution) set(node *pg.VariableSetStmt) (tag string, err error) {
+	s, name := x.session, strings.ToLower(node.Name)
+	switch node.Kind {
+	case pg.VariableSetKind_VAR_SET_VALUE:
+		return "SET", x.SetSetting(name, settings.Text(node), node.IsLocal)
+	case pg.VariableSetKind_VAR_SET_DEFAULT:
+		return "SET", x.reset(name, node.IsLocal)
+	case pg.VariableSetKind_VAR_RESET:
+		return "RESET", x.reset(name, false)
+	case pg.VariableSetKind_VAR_RESET_ALL:
+		current := *s.startup
+		current.Isolation, current.ReadOnly = s.settings.current.Isolation, s.settings.current.ReadOnly
+		s.settings = sessionSettings{&current, s.startup}
+		return "RESET", nil
+	default:
+	}
+	switch name {
+	case "transaction":
+		return "SET", x.setCharacteristics("", node.Args)
+	case "session characteristics":
+		return "SET", x.setCharacteristics("default_", node.Args)
+	}
+	return "", sqlstate.NotSupported("SET TRANSACTION SNAPSHOT or SET FROM CURRENT")
+}
+
+func (x *execution) reset(name string, local bool) error {
+	if name == "session_authorization" || name == "role" {
+		return nil
+	}
+	value, _ := x.session.startup.Get(name)
+	return x.SetSetting(name, value, local)
+}
+
+// setCharacteristics applies the modes of a transaction, such as READ ONLY.
+func (x *execution) setCharacteristics(prefix string, options []*pg.Node) error {
+	for _, item := range options {
+		option := item.GetDefElem()
+		if err := x.SetSetting(prefix+option.Defname, parse.Word(option.Arg), false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SetSetting implements builtin.Session.
+func (x *execution) SetSetting(name, value string, local bool) error {
+	s := &x.session.settings
+	if name = strings.ToLower(name); name == "role" || name == "session_authorization" {
+		return sqlstate.NotSupported("SET ROLE or SET SESSION AUTHORIZATION")
+	}
+	current, err := s.current.With(name, value)
+	if err != nil {
+		return err
+	}
+	if strings.HasPrefix(name, "default_transaction_") {
+		// These are for later transactions.
+		current.Isolation, current.ReadOnly = s.current.Isolation, s.current.ReadOnly
+	}
+	if x.session.transaction.queried && current.Isolation != s.current.Isolation {
+		return sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "SET TRANSACTION ISOLATION LEVEL must be called before any query")
+	}
+	if !local && !strings.HasPrefix(name, "transaction_") {
+		lasting, err := s.lasting.With(name, value)
+		if err != nil {
+			return err
+		}
+		s.lasting = lasting
+	}
+	s.current = current
+	return nil
+}
+
+func (p *planner) planShow(node *pg.VariableShowStmt) {
+	name := strings.ToLower(node.Name)
+	p.needsSnapshot = name == "all" || strings.HasPrefix(name, settings.ClusterPrefix)
+	if name == "all" {
+		p.columns = []Column{{"name", types.Text}, {"setting", types.Text}, {"description", types.Text}}
+		p.run = func(x *execution) (string, error) {
+			var rows [][]types.Value
+			for name, value := range x.Settings() {
+				rows = append(rows, []types.Value{types.NewText(name), types.NewText(value), types.NewText("")})
+			}
+			return "SHOW", x.emit(rows)
+		}
+		return
+	}
+	p.columns = []Column{{settings.Spelling(name), types.Text}}
+	p.run = func(x *execution) (string, error) {
+		value, ok := x.Setting(name)
+		if !ok {
+			return "", settings.ErrUnknown(name)
+		}
+		return "SHOW", x.emit([][]types.Value{{types.NewText(value)}})
+	}
+}

@@ -1,0 +1,148 @@
+package sql
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"shoal/internal/catalog"
+	"shoal/internal/sql/bind"
+	"shoal/internal/sql/define"
+	"shoal/internal/sql/parse"
+	"shoal/internal/sql/plan"
+	"shoal/internal/types"
+)
+
+// statement is what is known of a text before it runs. It is immutable once built.
+type statement struct {
+	// The statement is right for texts of its shape whose literals fit, with these
+	// declared parameter types, under this version of the catalog.
+	literals bind.Literals
+	declared []types.Type
+	version  uint64
+
+	parameters []types.Type
+	// columns is nil if there is no result.
+	columns       []Column
+	role          catalog.Role
+	needsSnapshot bool
+	// endsTransaction is set if the statement may run in a failed transaction.
+	endsTransaction bool
+	// executes names the prepared statement that an EXECUTE runs.
+	executes string
+	// run returns the command tag.
+	run func(x *execution) (tag string, err error)
+
+	shape string
+	// size is the plan's number of parts, and weight its share of the cache.
+	size, weight int
+}
+
+// statement returns the plan of a text.
+func (e *Engine) statement(c *catalog.Catalog, source *parse.Statement, declared []types.Type) (*statement, error) {
+	if s := e.cache.find(c.Version, source, declared); s != nil {
+		return s, nil
+	}
+	tree, err := source.Parse()
+	if err != nil {
+		return nil, err
+	}
+	p := &planner{catalog: c, source: source, statement: &statement{
+		literals: bind.PinAll(source.Literals), declared: slices.Clone(declared), parameters: slices.Clone(declared),
+		version: c.Version, role: catalog.ReadRole, shape: observedShape(source),
+	}}
+	if err := p.plan(tree); err != nil {
+		return nil, err
+	}
+	if !p.mayHoldSecret {
+		e.cache.add(source, p.statement)
+	}
+	return p.statement, nil
+}
+
+const maxObservedShape = 2000
+
+// observedShape cuts a statement short at PASSWORD, because a mistyped one is no literal.
+func observedShape(source *parse.Statement) string {
+	shape := source.Redacted()
+	shape = strings.ToValidUTF8(shape[:min(len(shape), maxObservedShape)], "")
+	for i := range len(shape) - len(passwordWord) {
+		if strings.EqualFold(shape[i:i+len(passwordWord)], passwordWord) {
+			return shape[:i] + passwordWord
+		}
+	}
+	return strings.Clone(shape)
+}
+
+const passwordWord = "PASSWORD"
+
+// planner builds a statement.
+type planner struct {
+	*statement
+	catalog *catalog.Catalog
+	source  *parse.Statement
+	// mayHoldSecret keeps the statement out of the cache.
+	mayHoldSecret bool
+}
+
+func (p *planner) plan(tree *pg.Node) error {
+	switch node := tree.Node.(type) {
+	case *pg.Node_TransactionStmt:
+		p.planTransaction(node.TransactionStmt)
+	case *pg.Node_VariableSetStmt:
+		p.run = func(x *execution) (string, error) { return x.set(node.VariableSetStmt) }
+	case *pg.Node_VariableShowStmt:
+		p.planShow(node.VariableShowStmt)
+	case *pg.Node_DiscardStmt:
+		p.run = func(x *execution) (string, error) { return x.discard(node.DiscardStmt) }
+	case *pg.Node_PrepareStmt:
+		return p.planPrepare(node.PrepareStmt)
+	case *pg.Node_ExecuteStmt:
+		p.executes, p.needsSnapshot = node.ExecuteStmt.Name, true
+		p.run = func(x *execution) (string, error) { return x.executePrepared(node.ExecuteStmt) }
+	case *pg.Node_DeallocateStmt:
+		p.run = func(x *execution) (string, error) { return x.deallocate(node.DeallocateStmt) }
+	case *pg.Node_ExplainStmt:
+		return p.planExplain(node.ExplainStmt)
+	case *pg.Node_CopyStmt:
+		return p.planCopy(node.CopyStmt)
+	case *pg.Node_TruncateStmt:
+		return p.planTruncate(node.TruncateStmt)
+	default:
+		if define.Tag(tree) == "" {
+			_, err := p.planQuery(tree)
+			return err
+		}
+		p.needsSnapshot, p.mayHoldSecret = true, true
+		p.run = func(x *execution) (string, error) { return x.define(tree) }
+	}
+	return nil
+}
+
+// planQuery plans a query, INSERT, UPDATE or DELETE.
+func (p *planner) planQuery(tree *pg.Node) (*program, error) {
+	bound, err := bind.Bind(p.catalog, p.source, tree, p.declared)
+	if err != nil {
+		return nil, err
+	}
+	p.literals, p.parameters, p.role, p.needsSnapshot = bound.Literals, bound.Parameters, bound.Role, bound.NeedsSnapshot
+	p.size += bound.Size
+	p.columns = plan.Map(bound.Result, func(c catalog.Column) Column { return Column{c.Name, c.Type} })
+	query := newProgram(bound.Query)
+	if bound.Change == nil {
+		p.run = func(x *execution) (string, error) {
+			err := x.query(query, x.emit)
+			return countTag("SELECT", x.rows), err
+		}
+	} else {
+		p.run = newChange(bound.Change, query, bound.Result != nil).run
+	}
+	_, err = query.compile(nil)
+	return query, err
+}
+
+func countTag(verb string, rows int64) string {
+	return verb + " " + strconv.FormatInt(rows, 10)
+}

@@ -1,0 +1,122 @@
+package system
+
+import (
+	"math"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/auth"
+	"shoal/internal/catalog"
+	"shoal/internal/keys"
+	"shoal/internal/sql/builtin"
+	"shoal/internal/sqlstate"
+	"shoal/internal/topology"
+	"shoal/internal/types"
+)
+
+// ResolveFunction returns the function that a call means. Only an admin may run it.
+func ResolveFunction(name string, args []types.Type, argNames []string) (*builtin.Function, error) {
+	if len(argNames) > 0 {
+		return nil, sqlstate.NotSupported("a named argument of %s.%s", Schema, name)
+	}
+	const text, id = types.Text, types.Int8
+	var overloads []builtin.Signature
+	var run func(Session, []types.Value) (types.Value, error)
+	overload := func(result types.Type, args ...types.Type) {
+		overloads = append(overloads, builtin.Signature{Args: args, Result: result})
+	}
+	switch name {
+	case "split":
+		run = split
+		overload(id, text)
+		overload(id, text, text)
+		overload(id, text, text, text)
+	case "merge":
+		run = merge
+		overload(types.Bool, id)
+	case "move":
+		run = move
+		overload(types.Bool, id, id, id)
+	case "drain":
+		run = drain
+		overload(types.Bool, id)
+	case "create_token":
+		run = createToken
+		overload(text, text, text)
+	case "drop_token":
+		run = dropToken
+		overload(types.Bool, text)
+	}
+	name = Schema + "." + name
+	_, chosen, err := builtin.Choose(name, overloads, args)
+	if err != nil {
+		return nil, err
+	}
+	return builtin.NewSessionFunction(name, chosen.Args, chosen.Result, func(env *builtin.Env, args []types.Value) (types.Value, error) {
+		return run(env.Session.(Session), args)
+	}), nil
+}
+
+func split(s Session, args []types.Value) (types.Value, error) {
+	var names []string
+	for _, arg := range args {
+		names = append(names, arg.Text())
+	}
+	if err := keys.CheckNames(names...); err != nil {
+		return types.Null(), err
+	}
+	id, err := s.Admin().Split(s.Context(), keys.Prefix(names...).Start)
+	return types.NewInt(int64(id)), err
+}
+
+func merge(s Session, args []types.Value) (types.Value, error) {
+	return types.NewBool(true), s.Admin().Merge(s.Context(), topology.RangeID(args[0].Int()))
+}
+
+func move(s Session, args []types.Value) (types.Value, error) {
+	return types.NewBool(true), s.Admin().Move(s.Context(), topology.RangeID(args[0].Int()), nodeID(args[1]), nodeID(args[2]))
+}
+
+func drain(s Session, args []types.Value) (types.Value, error) {
+	return types.NewBool(true), s.Admin().Drain(s.Context(), nodeID(args[0]))
+}
+
+// nodeID returns 0, which is no node's id, for a number that is out of range.
+func nodeID(v types.Value) topology.NodeID {
+	if v.Int() < 0 || v.Int() > math.MaxUint32 {
+		return 0
+	}
+	return topology.NodeID(v.Int())
+}
+
+const maxTokenName = 63
+
+func createToken(s Session, args []types.Value) (types.Value, error) {
+	name := args[0].Text()
+	role, ok := catalog.ParseRole(args[1].Text())
+	if !ok {
+		return types.Null(), sqlstate.Errorf(pgerrcode.InvalidParameterValue, "a token's role must be read, write or admin")
+	}
+	if name == "" || len(name) > maxTokenName {
+		return types.Null(), sqlstate.Errorf(pgerrcode.InvalidParameterValue, "a token's name must have 1 to %d bytes", maxTokenName)
+	}
+	secret, hash := auth.NewToken()
+	return types.NewText(secret), s.ChangeCatalog(func(c *catalog.Catalog) error {
+		if existing := c.Tokens[name]; existing != nil && existing.Hash != hash {
+			return sqlstate.Errorf(pgerrcode.DuplicateObject, "token %q already exists", name)
+		}
+		c.Tokens[name] = &catalog.Token{Name: name, Role: role, Hash: hash}
+		return nil
+	})
+}
+
+func dropToken(s Session, args []types.Value) (types.Value, error) {
+	name := args[0].Text()
+	return types.NewBool(true), s.ChangeCatalog(func(c *catalog.Catalog) error {
+		if c.Tokens[name] == nil {
+			return sqlstate.Errorf(pgerrcode.UndefinedObject, "token %q does not exist", name)
+		}
+		delete(c.Tokens, name)
+		return nil
+	})
+}

@@ -1,0 +1,182 @@
+// Package system defines the views and functions of the schema shoal, through
+// which operators see and change the cluster.
+//
+// It holds no state. What its functions do takes effect at once, whatever becomes
+// of the transaction that calls them.
+package system
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"shoal/internal/catalog"
+	"shoal/internal/cluster"
+	"shoal/internal/topology"
+	"shoal/internal/types"
+)
+
+// Schema is the name of the schema.
+const Schema = "shoal"
+
+// Session is the statement that uses a view or function. The builtin.Session of a
+// statement that calls a function must implement it.
+type Session interface {
+	Context() context.Context
+	Catalog() *catalog.Catalog
+	Admin() cluster.Admin
+	// ChangeCatalog commits a change by itself.
+	ChangeCatalog(edit func(*catalog.Catalog) error) error
+}
+
+// View is a table whose rows are computed.
+type View struct {
+	Columns []catalog.Column
+	// Role is the weakest that may read the view.
+	Role catalog.Role
+	Rows func(Session) ([][]types.Value, error)
+}
+
+// LookupView returns the view with the given name, or nil.
+func LookupView(name string) *View {
+	switch name {
+	case "ranges":
+		return ranges()
+	case "nodes":
+		return nodes()
+	case "events":
+		return events()
+	case "users":
+		return accounts(func(c *catalog.Catalog) map[string]*catalog.User { return c.Users }, func(u *catalog.User) catalog.Role { return u.Role })
+	case "tokens":
+		return accounts(func(c *catalog.Catalog) map[string]*catalog.Token { return c.Tokens }, func(t *catalog.Token) catalog.Role { return t.Role })
+	}
+	return nil
+}
+
+// field is a column, and how to get its value from one of a view's records.
+type field[Record any] struct {
+	name     string
+	dataType types.Type
+	value    func(Record) types.Value
+}
+
+func text[Record any](name string, get func(Record) string) field[Record] {
+	return field[Record]{name, types.Text, func(r Record) types.Value { return types.NewText(get(r)) }}
+}
+
+func count[Record any](name string, get func(Record) int64) field[Record] {
+	return field[Record]{name, types.Int8, func(r Record) types.Value { return types.NewInt(get(r)) }}
+}
+
+// id is a column that is NULL where get returns 0.
+func id[Record any, ID topology.NodeID | topology.RangeID](name string, get func(Record) ID) field[Record] {
+	return field[Record]{name, types.Int8, func(r Record) types.Value {
+		if get(r) == 0 {
+			return types.Null()
+		}
+		return types.NewInt(int64(get(r)))
+	}}
+}
+
+func rate[Record any](name string, get func(Record) float64) field[Record] {
+	return field[Record]{name, types.Float8, func(r Record) types.Value { return types.NewFloat(get(r)) }}
+}
+
+func members(name string, has func(topology.Role) bool) field[cluster.RangeStatus] {
+	return field[cluster.RangeStatus]{name, types.Int8Array, func(r cluster.RangeStatus) types.Value {
+		var ids []types.Value
+		for _, replica := range r.Range.Replicas {
+			if has(replica.Role) {
+				ids = append(ids, types.NewInt(int64(replica.Node)))
+			}
+		}
+		slices.SortFunc(ids, types.Compare)
+		return types.NewArray(ids)
+	}}
+}
+
+func newView[Record any](role catalog.Role, list func(Session) ([]Record, error), fields ...field[Record]) *View {
+	view := &View{Role: role, Rows: func(s Session) ([][]types.Value, error) {
+		records, err := list(s)
+		rows := make([][]types.Value, len(records))
+		for i, record := range records {
+			for _, f := range fields {
+				rows[i] = append(rows[i], f.value(record))
+			}
+		}
+		return rows, err
+	}}
+	for _, f := range fields {
+		view.Columns = append(view.Columns, catalog.Column{Name: f.name, Type: f.dataType})
+	}
+	return view
+}
+
+func ranges() *View {
+	type status = cluster.RangeStatus
+	return newView(catalog.ReadRole, func(s Session) ([]status, error) { return s.Admin().Ranges(s.Context()) },
+		id("range_id", func(r status) topology.RangeID { return r.Range.ID }),
+		text("start_key", func(r status) string { return r.Range.Span.Start.String() }),
+		text("end_key", func(r status) string { return r.Range.Span.End.String() }),
+		id("leader", func(r status) topology.NodeID { return r.Leader }),
+		members("voters", topology.Role.Votes),
+		members("read_replicas", func(role topology.Role) bool { return role == topology.ReadReplica }),
+		rate("queries_per_s", func(r status) float64 { return r.QueriesPerSecond }),
+		rate("writes_per_s", func(r status) float64 { return r.WritesPerSecond }),
+		rate("cpu_ms_per_s", func(r status) float64 { return r.CPUMillisPerSecond }),
+		count("bytes", func(r status) int64 { return r.Bytes }),
+		members("learners", func(role topology.Role) bool { return role == topology.Learner }),
+	)
+}
+
+func nodes() *View {
+	type status = cluster.NodeStatus
+	return newView(catalog.ReadRole, func(s Session) ([]status, error) { return s.Admin().Nodes(s.Context()) },
+		id("node_id", func(n status) topology.NodeID { return n.ID }),
+		text("machine", func(n status) string { return n.Machine }),
+		text("zone", func(n status) string { return n.Zone }),
+		text("state", func(n status) string { return string(n.State) }),
+		field[status]{"keeper", types.Bool, func(n status) types.Value { return types.NewBool(n.Keeper) }},
+		count("replicas", func(n status) int64 { return int64(n.Replicas) }),
+		count("leaders", func(n status) int64 { return int64(n.Leaders) }),
+		count("cores", func(n status) int64 { return int64(n.Cores) }),
+		rate("queries_per_s", func(n status) float64 { return n.QueriesPerSecond }),
+		rate("writes_per_s", func(n status) float64 { return n.WritesPerSecond }),
+		rate("cpu_ms_per_s", func(n status) float64 { return n.CPUMillisPerSecond }),
+		count("memory_bytes", func(n status) int64 { return n.MemoryBytes }),
+		count("disk_bytes", func(n status) int64 { return n.DiskBytes }),
+		count("sensors", func(n status) int64 { return n.Sensors }),
+		text("sql_address", func(n status) string { return n.SQLAddress }),
+		text("http_address", func(n status) string { return n.HTTPAddress }),
+		text("peer_address", func(n status) string { return n.PeerAddress }),
+	)
+}
+
+func events() *View {
+	type event = cluster.Event
+	return newView(catalog.ReadRole, func(s Session) ([]event, error) { return s.Admin().Events(s.Context()) },
+		field[event]{"at", types.Timestamptz, func(e event) types.Value { return types.NewTimestamp(e.At.UnixMicro()) }},
+		text("kind", func(e event) string { return e.Kind }),
+		id("range_id", func(e event) topology.RangeID { return e.Range }),
+		text("reason", func(e event) string { return e.Reason }),
+		id("node_id", func(e event) topology.NodeID { return e.Node }),
+		text("start_key", func(e event) string { return e.Span.Start.String() }),
+		text("end_key", func(e event) string { return e.Span.End.String() }),
+	)
+}
+
+// accounts lists users or tokens, without their secrets.
+func accounts[Account any](all func(*catalog.Catalog) map[string]Account, role func(Account) catalog.Role) *View {
+	return &View{
+		Columns: []catalog.Column{{Name: "name", Type: types.Text}, {Name: "role", Type: types.Text}},
+		Role:    catalog.AdminRole,
+		Rows: func(s Session) (rows [][]types.Value, _ error) {
+			byName := all(s.Catalog())
+			for _, name := range slices.Sorted(maps.Keys(byName)) {
+				rows = append(rows, []types.Value{types.NewText(name), types.NewText(role(byName[name]).String())})
+			}
+			return rows, nil
+		},
+	}
+}

@@ -1,0 +1,162 @@
+package sql
+
+import (
+	"slices"
+
+	"shoal/internal/catalog"
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+const (
+	// maxWriteBytes bounds the memory that a transaction's or a statement's changes take.
+	maxWriteBytes = 512 << 20
+	// readingBytes and rowBytes are what a reading and a changed row cost, besides values.
+	readingBytes = 100
+	rowBytes     = 200
+)
+
+func errTooManyWrites() error {
+	err := sqlstate.Errorf(sqlstate.PastLimit, "a transaction's changes can take at most %d MiB of memory", maxWriteBytes>>20)
+	err.Hint = "Commit in smaller parts. Outside a transaction block, a load of readings can be of any size."
+	return err
+}
+
+func footprint(row []types.Value) (size int) {
+	for _, value := range row {
+		size += value.Footprint()
+	}
+	return size
+}
+
+// rowID names a row.
+type rowID struct {
+	table  catalog.TableID
+	device keys.Key
+	key    string
+}
+
+func identify(table *catalog.Table, row []types.Value) rowID {
+	device, key := table.Key(row)
+	return rowID{table.ID, device, key}
+}
+
+func mutationID(m *cluster.Mutation) rowID { return rowID{m.Table, m.Device, m.RowKey} }
+
+// writeSet is changes that have not been saved. It only appends, so that it can be
+// cut back to a savepoint. The zero value is empty.
+type writeSet struct {
+	// log holds every change to a row. Each has the Old of the row's first.
+	log []cluster.Mutation
+	// newest holds the position in log of each row's last change.
+	newest   map[rowID]int
+	readings []cluster.Reading
+	// tables lists the tables that are written to.
+	tables []catalog.TableID
+	bytes  int
+}
+
+// writeMark is a writeSet's size at one time.
+type writeMark struct{ log, readings, tables, bytes int }
+
+func (w *writeSet) empty() bool { return len(w.tables) == 0 }
+
+func (w *writeSet) mark() writeMark {
+	return writeMark{len(w.log), len(w.readings), len(w.tables), w.bytes}
+}
+
+func (w *writeSet) undo(to writeMark) {
+	w.log, w.readings, w.tables, w.bytes = w.log[:to.log], w.readings[:to.readings], w.tables[:to.tables], to.bytes
+	clear(w.newest)
+	for i := range w.log {
+		w.newest[mutationID(&w.log[i])] = i
+	}
+}
+
+// row returns what the changes make of a row, if they touch it. That is nil if they delete it.
+func (w *writeSet) row(id rowID) (row []types.Value, changed bool) {
+	if i, ok := w.newest[id]; ok {
+		return w.log[i].New, true
+	}
+	return nil, false
+}
+
+// setRow replaces the row old with row. Either is nil if there is none.
+func (w *writeSet) setRow(id rowID, old, row []types.Value) error {
+	if i, ok := w.newest[id]; ok {
+		old = w.log[i].Old
+	} else if w.newest == nil {
+		w.newest = map[rowID]int{}
+	}
+	w.newest[id] = len(w.log)
+	w.log = append(w.log, cluster.Mutation{Table: id.table, Device: id.device, RowKey: id.key, Old: old, New: row})
+	return w.grow(id.table, rowBytes+footprint(old)+footprint(row))
+}
+
+func (w *writeSet) addReading(reading cluster.Reading) error {
+	reading.Line = int32(len(w.readings) + 1)
+	w.readings = append(w.readings, reading)
+	return w.grow(reading.Table, readingBytes)
+}
+
+func (w *writeSet) grow(table catalog.TableID, bytes int) error {
+	if !slices.Contains(w.tables, table) {
+		w.tables = append(w.tables, table)
+	}
+	if w.bytes += bytes; w.bytes > maxWriteBytes {
+		return errTooManyWrites()
+	}
+	return nil
+}
+
+// mutations returns the net change of each row.
+func (w *writeSet) mutations() []cluster.Mutation {
+	net := make([]cluster.Mutation, 0, len(w.newest))
+	for i, m := range w.log {
+		if (m.Old != nil || m.New != nil) && (len(w.log) == len(w.newest) || w.newest[mutationID(&m)] == i) {
+			net = append(net, m)
+		}
+	}
+	return net
+}
+
+// renumber changes the tables' ids, and drops the changes to tables that get none.
+func (w *writeSet) renumber(ids map[catalog.TableID]catalog.TableID) {
+	w.log = slices.DeleteFunc(w.mutations(), func(m cluster.Mutation) bool { return ids[m.Table] == 0 })
+	for i := range w.log {
+		w.log[i].Table = ids[w.log[i].Table]
+	}
+	w.readings = slices.DeleteFunc(w.readings, func(r cluster.Reading) bool { return ids[r.Table] == 0 })
+	for i := range w.readings {
+		w.readings[i].Table = ids[w.readings[i].Table]
+	}
+	w.undo(w.mark())
+}
+
+// rows returns a table's rows as the changes leave them or, if removed is set, the
+// stored rows that those take the place of. A reading takes the place of its own repeat.
+func (w *writeSet) rows(table *catalog.Table, removed bool) (rows [][]types.Value) {
+	for _, m := range w.mutations() {
+		row := m.New
+		if removed {
+			row = m.Old
+		}
+		if m.Table == table.ID && row != nil {
+			rows = append(rows, table.Widen(row))
+		}
+	}
+	seen := map[cluster.Reading]bool{}
+	for _, r := range w.readings {
+		if key := (cluster.Reading{Device: r.Device, Sensor: r.Sensor, Time: r.Time}); r.Table == table.ID && !seen[key] {
+			seen[key] = true
+			plant, line, device := r.Device.Names()
+			rows = append(rows, []types.Value{
+				types.NewText(plant), types.NewText(line), types.NewText(device),
+				types.NewText(r.Sensor), types.NewTimestamp(r.Time), types.NewFloat(r.Value),
+			})
+		}
+	}
+	return rows
+}
