@@ -1,0 +1,138 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"shoal/internal/topology"
+)
+
+const (
+	// readLinger is how long a range goes on closing after its last read.
+	readLinger = 3 * time.Second
+	// remindInterval is how often a follower tells its leader of readers, and
+	// askInterval how often it repeats a request that readers wait for.
+	remindInterval = 500 * time.Millisecond
+	askInterval    = 2 * tickInterval
+	// parkTimeout bounds AwaitClosed.
+	parkTimeout = time.Second
+	// maxClosingAhead is how many entries may be unapplied before a leader stops
+	// making entries that only close.
+	maxClosingAhead = 64
+)
+
+type waiter struct {
+	stamp    topology.Stamp
+	deadline time.Duration
+	done     func()
+}
+
+type clockSample struct {
+	at    time.Duration
+	stamp topology.Stamp
+}
+
+// AwaitClosed asks a range's leader to close a stamp. It calls done once the
+// local replica has closed it, or has changed, or after a second. The caller
+// then looks the replica up again.
+func (h *Host) AwaitClosed(id topology.RangeID, stamp topology.Stamp, done func()) {
+	h.postAlways(func() {
+		r := h.replicas[id]
+		if r == nil || r.local == nil || r.local.Closed() >= stamp {
+			done()
+			return
+		}
+		r.waiters = append(r.waiters, waiter{stamp: stamp, deadline: h.now + parkTimeout, done: done})
+		isNews := stamp > r.asked
+		h.noteReader(r, stamp)
+		if isNews {
+			h.askToClose(r)
+		}
+	})
+}
+
+func (r *replica) releaseWaiters(ready func(waiter) bool) {
+	r.waiters = slices.DeleteFunc(r.waiters, func(w waiter) bool {
+		if !ready(w) {
+			return false
+		}
+		w.done()
+		return true
+	})
+}
+
+func (h *Host) noteReader(r *replica, stamp topology.Stamp) {
+	r.asked, r.readUntil = max(r.asked, stamp), h.now+readLinger
+	h.activate(r)
+}
+
+func (h *Host) askToClose(r *replica) {
+	switch {
+	case r.leading != nil && r.asked > r.leading.closing:
+		h.proposeSoon(r)
+	case r.leading == nil && r.leader != 0:
+		r.askedAt = h.now
+		h.tell(r, r.leader, message{kind: kindClose, number: uint64(r.asked)})
+	}
+}
+
+func (h *Host) handleClose(r *replica, m *message) {
+	if r.leading == nil {
+		h.send(m.node, m.reply(kindNotLeader))
+		return
+	}
+	h.noteReader(r, topology.Stamp(m.number))
+	h.askToClose(r)
+}
+
+func (h *Host) tickReaders(r *replica) {
+	if len(r.waiters) > 0 {
+		r.releaseWaiters(func(w waiter) bool { return h.now >= w.deadline })
+	}
+	switch {
+	case len(r.waiters) > 0:
+		h.noteReader(r, 0)
+		if h.now >= r.askedAt+askInterval {
+			h.askToClose(r)
+		}
+	case r.local.read.Load() && (r.leading != nil || h.now >= r.askedAt+remindInterval):
+		r.local.read.Store(false)
+		h.noteReader(r, 0)
+		h.askToClose(r)
+	}
+}
+
+// stampToClose returns what the leader's next entry closes, or 0. A range that
+// nobody reads closes nothing, so its writes are not pushed into the future.
+func (h *Host) stampToClose(r *replica) topology.Stamp {
+	if h.now >= r.readUntil || r.state.frozen || r.log.lastIndex()-r.state.index >= maxClosingAhead {
+		return 0
+	}
+	return max(h.config.Clock(), r.asked) + topology.Stamp(h.settings.Lead/h.config.ClockTick)
+}
+
+// horizon returns a stamp that the clock had reached KeepStamps ago. It is taken
+// from the past, not counted back from the present, because the clock may run fast.
+func (h *Host) horizon() topology.Stamp {
+	h.pastClock = append(h.pastClock, clockSample{at: h.now, stamp: h.config.Clock()})
+	oldEnough := func(sample clockSample) bool { return h.now-sample.at >= h.settings.KeepStamps+reviewInterval }
+	for len(h.pastClock) > 1 && oldEnough(h.pastClock[1]) {
+		h.pastClock = h.pastClock[1:]
+	}
+	if !oldEnough(h.pastClock[0]) {
+		return 0
+	}
+	return h.pastClock[0].stamp
+}
+
+// forget raises oldest, unless a reader is in the way.
+func (h *Host) forget(r *replica, horizon topology.Stamp) {
+	oldest := min(horizon, r.state.last)
+	if oldest <= r.state.oldest || r.local == nil || !r.local.pins.TryLock() {
+		return
+	}
+	defer r.local.pins.Unlock()
+	r.state.oldest = oldest
+	r.local.oldest.Store(uint64(oldest))
+	r.data.Forget(oldest)
+}

@@ -1,0 +1,177 @@
+package replica
+
+import (
+	"time"
+
+	"shoal/internal/topology"
+)
+
+const (
+	// turnInterval separates the voters' first attempts, and is the first retry delay.
+	turnInterval = 2 * tickInterval
+	// electionTime is how long an election, or word from a leader, is given to arrive.
+	electionTime     = 120 * time.Millisecond
+	maxCampaignDelay = 1500 * time.Millisecond
+	// probeInterval paces the questions to a leader that may not be one.
+	probeInterval = 100 * time.Millisecond
+)
+
+// setLeader follows the Raft group's view of who leads.
+func (h *Host) setLeader(r *replica, leader topology.NodeID) {
+	if r.leading != nil && (leader != h.node || r.leading.term != r.log.term) {
+		refusal := &Refusal{Reason: NotLeader, Range: r.state.desc, Leader: leader}
+		if leader == 0 {
+			refusal.Leader = r.leading.successor
+		}
+		r.leading, r.leader = nil, h.node
+		h.failQueued(r, refusal)
+	} else if leader == r.leader {
+		return
+	}
+	hadLiveLeader := r.leader != 0 && h.live(r.leader)
+	r.leader = leader
+	switch {
+	case leader == h.node:
+		h.becomeLeader(r)
+	case leader == 0 && hadLiveLeader:
+		h.awaitLeader(r)
+	case leader != 0:
+		r.auditAt = h.now + auditInterval
+		if len(r.waiters) > 0 {
+			h.askToClose(r)
+		}
+	}
+	h.announce(r)
+}
+
+// turn returns how long this voter leaves it to others to campaign. All voters
+// work out the same order, which differs from range to range, so that a failed
+// node's leadership spreads.
+func (h *Host) turn(r *replica) time.Duration {
+	count := uint64(len(r.state.members))
+	self := r.state.members.withID(r.self)
+	var ahead time.Duration
+	passed := false
+	for i := range count {
+		m := &r.state.members[(i+uint64(r.id))%count]
+		switch {
+		case m == self:
+			passed = true
+		case !m.Role.Votes() || !h.live(m.Node) || h.unfitToLead(m):
+		case !passed || !r.complete || h.unfitToLead(self):
+			ahead += turnInterval
+		}
+	}
+	return ahead
+}
+
+// awaitLeader starts the wait of a replica that knows no leader, though there
+// may well be one.
+func (h *Host) awaitLeader(r *replica) {
+	r.campaigns, r.campaignAt = 0, h.now
+	if r.state.members.majority(func(m *member) bool { return m.ID == r.self }) {
+		h.rouse()
+		return
+	}
+	r.campaignAt += electionTime + 2*h.lag.current + h.turn(r)
+}
+
+// dropLeader gives up on a follower's leader, and campaigns if it is first in turn.
+func (h *Host) dropLeader(r *replica) {
+	if r.leading != nil {
+		return
+	}
+	// ForgetLeader cannot fail on a follower.
+	_ = r.raft.ForgetLeader()
+	h.markDirty(r)
+	r.leader = 0
+	h.announce(r)
+	h.rouse()
+	if r.campaigns, r.campaignAt = 0, h.now+h.turn(r); r.campaignAt == h.now {
+		h.campaign(r)
+	}
+}
+
+// yieldToElection lets an election that is under way finish.
+func (h *Host) yieldToElection(r *replica) {
+	r.campaignAt = max(r.campaignAt, h.now+electionTime/2+2*h.lag.current+h.jitter(turnInterval))
+}
+
+func (h *Host) jitter(limit time.Duration) time.Duration {
+	return time.Duration(h.random.Int64N(int64(limit)))
+}
+
+func (h *Host) campaign(r *replica) {
+	delay := min(turnInterval<<min(r.campaigns, 8), maxCampaignDelay)
+	r.campaignAt = h.now + delay/2 + h.jitter(delay)
+	r.campaigns++
+	if r.role().Votes() {
+		// Campaign cannot fail: Raft ignores it if the time is wrong.
+		_ = r.raft.Campaign()
+		h.markDirty(r)
+	}
+	if r.campaigns > 1 || !r.role().Votes() {
+		h.probeAll(r)
+	}
+}
+
+// admitPreVote reports whether a pre-vote may reach Raft. A replica with a leader
+// that it has just heard from grants none, so one node's trouble deposes nobody.
+func (h *Host) admitPreVote(r *replica, m *message) bool {
+	if r.leading != nil {
+		h.heartbeat(r)
+		return false
+	}
+	if r.leader != 0 && r.leader != m.node {
+		// The candidate may be up to a tick ahead in running out of patience.
+		p := h.peer(r.leader)
+		doubted := h.now < p.watchUntil && h.now-max(p.reached, p.watchFrom) > p.patience-tickInterval
+		if !p.suspect && !doubted {
+			h.activate(r)
+			h.checkLeader(r)
+			return false
+		}
+	}
+	last := r.log.lastIndex()
+	term := r.log.termAt(last)
+	behind := m.raft.GetLogTerm() < term || m.raft.GetLogTerm() == term && m.raft.GetIndex() < last
+	if behind && (r.leader != 0 || r.campaigns == 0) {
+		// The candidate cannot have this vote, so waiting for it would be in vain.
+		h.campaign(r)
+	}
+	return true
+}
+
+// checkLeader asks the supposed leader to show that it still is one.
+func (h *Host) checkLeader(r *replica) {
+	if h.now >= r.probedAt+probeInterval {
+		h.probe(r, r.leader)
+	}
+}
+
+func (h *Host) tickFollower(r *replica) {
+	active := h.now < r.activeUntil
+	if r.leader != 0 {
+		if active {
+			h.watch(r.leader)
+		}
+		if h.live(r.leader) {
+			if h.now >= r.auditAt {
+				r.auditAt = h.now + auditInterval
+				h.probeAll(r)
+			}
+			return
+		}
+	} else if active {
+		h.watchMembers(r)
+	}
+	if h.now >= r.campaignAt {
+		h.campaign(r)
+	}
+}
+
+func (h *Host) watchMembers(r *replica) {
+	for _, m := range r.state.members {
+		h.watch(m.Node)
+	}
+}

@@ -1,0 +1,66 @@
+package replica
+
+import "time"
+
+const (
+	lagWindow = 400 * time.Millisecond
+	// A node is slow if its lag is above slowLag, and slowFactor times another's.
+	slowLag    = 20 * time.Millisecond
+	slowFactor = 3
+)
+
+// lagMeter measures how slow this node is: its quickest round trip to any peer
+// plus its quickest sync, over a window. Taking the quickest ignores spikes, and
+// peers that are slow themselves.
+type lagMeter struct {
+	current time.Duration
+	// roundTrip and sync are the lowest of the window that ends at ends, or 0.
+	roundTrip, sync time.Duration
+	ends            time.Duration
+}
+
+func lowest(known, sample time.Duration) time.Duration {
+	if sample = max(sample, 1); known == 0 || sample < known {
+		return sample
+	}
+	return known
+}
+
+func (m *lagMeter) noteRoundTrip(took time.Duration) { m.roundTrip = lowest(m.roundTrip, took) }
+
+func (m *lagMeter) noteSync(took time.Duration) { m.sync = lowest(m.sync, took) }
+
+func (h *Host) tickLag() {
+	m := &h.lag
+	if h.now < m.ends {
+		return
+	}
+	if m.sync == 0 && h.disk.writing {
+		m.sync = h.now - h.disk.started
+	}
+	*m = lagMeter{current: m.roundTrip + m.sync, ends: h.now + lagWindow}
+}
+
+func slowerThan(lag, other time.Duration) bool { return lag > slowLag && lag > slowFactor*other }
+
+// slow reports whether this node is much slower than some live peer.
+func (h *Host) slow() bool {
+	if h.lag.current <= slowLag {
+		return false
+	}
+	for _, p := range h.peers {
+		if !p.suspect && p.lag != 0 && slowerThan(h.lag.current, p.lag) {
+			return true
+		}
+	}
+	return false
+}
+
+// unfitToLead reports whether a node should lead only if no other can.
+func (h *Host) unfitToLead(m *member) bool {
+	if m.Node == h.node {
+		return h.draining || h.slow()
+	}
+	p := h.peer(m.Node)
+	return p.draining || slowerThan(p.lag, h.lag.current)
+}

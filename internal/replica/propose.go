@@ -1,0 +1,280 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"shoal/internal/keys"
+	"shoal/internal/topology"
+)
+
+// MaxCommandBytes is the size of the longest command.
+const MaxCommandBytes = 8 << 20
+
+const (
+	// proposalTimeout bounds the wait for a proposal's outcome.
+	proposalTimeout = 1500 * time.Millisecond
+	// maxProposedBytes bounds a node's unanswered proposals, each of which counts
+	// for proposalOverheadBytes more than its command.
+	maxProposedBytes      = 64 << 20
+	proposalOverheadBytes = 1 << 10
+	// Writes do not wait for the tick once promptBytes have gathered.
+	promptBytes = 32 << 10
+	// maxEntryBytes bounds an entry of more than one write.
+	maxEntryBytes = 256 << 10
+	// maxUnapplied bounds the entries that a leader runs ahead of its majority.
+	maxUnapplied = 512
+)
+
+// Proposal is a write to one range.
+type Proposal struct {
+	Range topology.RangeID
+	// Floor is a clock value that was read after the write arrived.
+	Floor topology.Stamp
+	// Command must not change until the proposal is answered.
+	Command []byte
+	// Span, unless it is empty, must lie within the range when the proposal arrives.
+	Span keys.Span
+	// Urgent sends the write at once. Otherwise, if the range is being read, it
+	// leaves at the next tick, which gives it the same stamp.
+	Urgent bool
+}
+
+type proposal struct {
+	write
+	deadline time.Duration
+	done     func(topology.Stamp, []byte, error)
+}
+
+// pendingEntry is an entry that this node proposed. Only the leader of a term
+// makes entries in it, so term and sequence name the entry.
+type pendingEntry struct {
+	term, sequence uint64
+	deadline       time.Duration
+	// An entry holds either proposals or one administrative command.
+	proposals []proposal
+	applied   func(tookEffect bool)
+}
+
+func (w write) cost() int64 { return int64(len(w.command)) + proposalOverheadBytes }
+
+// Propose replicates a write, and calls done with its stamp and result once it is
+// durable on a majority and applied here. The caller still owes the commit wait.
+// A *Refusal means that nothing was or will be written, and may come before
+// Propose returns. After any other error the outcome is unknown.
+func (h *Host) Propose(p Proposal, done func(stamp topology.Stamp, result []byte, err error)) {
+	w := write{floor: p.Floor, command: p.Command}
+	switch {
+	case len(p.Command) > MaxCommandBytes:
+		done(0, nil, &Refusal{Reason: TooLarge})
+	case h.refusing.Load():
+		done(0, nil, h.stoppedRefusal())
+	case h.proposedBytes.Add(w.cost()) > maxProposedBytes:
+		h.answer(&proposal{write: w, done: done}, 0, nil, &Refusal{Reason: Overloaded})
+	default:
+		h.postAlways(func() { h.enqueue(&p, proposal{write: w, deadline: h.now + proposalTimeout, done: done}) })
+	}
+}
+
+// Write is Propose for a caller that can wait.
+func (h *Host) Write(ctx context.Context, p Proposal) (topology.Stamp, []byte, error) {
+	type outcome struct {
+		stamp  topology.Stamp
+		result []byte
+		err    error
+	}
+	o, err := await(ctx, func(done func(outcome)) {
+		h.Propose(p, func(stamp topology.Stamp, result []byte, err error) { done(outcome{stamp, result, err}) })
+	})
+	if err != nil {
+		return 0, nil, err
+	}
+	return o.stamp, o.result, o.err
+}
+
+func (h *Host) answer(p *proposal, stamp topology.Stamp, result []byte, err error) {
+	h.proposedBytes.Add(-p.cost())
+	p.done(stamp, result, err)
+}
+
+func (h *Host) failAll(proposals []proposal, err error) {
+	for i := range proposals {
+		h.answer(&proposals[i], 0, nil, err)
+	}
+}
+
+func (h *Host) enqueue(request *Proposal, p proposal) {
+	r, refusal := h.ledReplica(request.Range)
+	switch {
+	case r != nil && !request.Span.Empty() && !r.state.desc.Span.Covers(request.Span):
+		refusal = r.refuse(WrongSpan)
+	case refusal != nil:
+	case r.state.frozen:
+		refusal = r.refuse(Frozen)
+	case h.disk.backlogged():
+		refusal = r.refusef(Overloaded, "its disk is behind")
+	}
+	if refusal != nil {
+		h.answer(&p, 0, nil, refusal)
+		return
+	}
+	r.queued = append(r.queued, p)
+	r.queuedBytes += len(p.command)
+	waitsForTick := h.now < r.readUntil && h.settings.Lead >= 2*tickInterval
+	if request.Urgent || !waitsForTick || r.queuedBytes >= promptBytes {
+		h.proposeSoon(r)
+	}
+}
+
+// ledReplica returns a range's usable replica, if any, and a refusal unless that
+// replica leads a live majority.
+func (h *Host) ledReplica(id topology.RangeID) (*replica, *Refusal) {
+	r := h.replicas[id]
+	switch {
+	case h.stopped:
+		return nil, h.stoppedRefusal()
+	case r == nil || !h.usable(r):
+		return nil, &Refusal{Reason: NoReplica}
+	}
+	h.activate(r)
+	switch {
+	case r.leading == nil && r.leader != 0:
+		h.checkLeader(r)
+		return r, r.refuse(NotLeader)
+	case !h.hasMajority(r):
+		return r, r.refuse(NoMajority)
+	case r.leading == nil:
+		return r, r.refuse(NotLeader)
+	}
+	return r, nil
+}
+
+func (h *Host) proposeSoon(r *replica) {
+	r.urgent = true
+	h.markDirty(r)
+}
+
+func (h *Host) canPropose(r *replica) bool {
+	return r.leading != nil && r.leading.successor == 0 && r.log.lastIndex()-r.state.index < maxUnapplied
+}
+
+// proposeDue makes one entry of the queued writes and the stamp to close.
+func (h *Host) proposeDue(r *replica) {
+	if !r.urgent || !h.canPropose(r) {
+		return
+	}
+	count, size := 0, 0
+	for count < len(r.queued) && (count == 0 || size+len(r.queued[count].command) <= maxEntryBytes) {
+		size += len(r.queued[count].command)
+		count++
+	}
+	proposals := r.queued[:count:count]
+	r.queued, r.queuedBytes = r.queued[count:], r.queuedBytes-size
+	if r.urgent = len(r.queued) > 0; !r.urgent {
+		r.queued = nil
+	}
+	c := command{kind: commandWrites, close: h.stampToClose(r), writes: make([]write, count)}
+	if count == 0 && c.close <= r.leading.closing {
+		return
+	}
+	for i := range proposals {
+		c.writes[i] = proposals[i].write
+	}
+	if !h.proposeEntry(r, &c, pendingEntry{proposals: proposals}) {
+		h.failAll(proposals, &Refusal{Reason: NotLeader, Range: r.state.desc})
+		return
+	}
+	r.leading.closing = max(r.leading.closing, c.close)
+}
+
+// proposeEntry reports whether Raft took the command.
+func (h *Host) proposeEntry(r *replica, c *command, pending pendingEntry) bool {
+	r.sequence++
+	c.sequence = r.sequence
+	// Raft copies the entry.
+	h.scratch = c.append(h.scratch[:0])
+	var err error
+	if c.kind == commandMembers {
+		err = r.raft.ProposeConfChange(&raftpb.ConfChangeV2{Context: h.scratch})
+	} else {
+		err = r.raft.Propose(h.scratch)
+	}
+	if err != nil {
+		return false
+	}
+	if len(pending.proposals) > 0 || pending.applied != nil {
+		pending.term, pending.sequence, pending.deadline = r.leading.term, c.sequence, h.now+proposalTimeout
+		if len(pending.proposals) > 0 {
+			pending.deadline = pending.proposals[0].deadline
+		}
+		r.pending = append(r.pending, pending)
+	}
+	h.markDirty(r)
+	return true
+}
+
+// canAdminister reports whether the leader may propose a change to the range
+// itself: it has applied all earlier ones, its predecessors' included.
+func (r *replica) canAdminister() bool {
+	l := r.leading
+	return l != nil && l.term == r.state.term && !l.administering && l.successor == 0
+}
+
+// administer needs canAdminister. applied may be nil.
+func (h *Host) administer(r *replica, c *command, applied func(tookEffect bool)) bool {
+	h.activate(r)
+	r.leading.administering = h.proposeEntry(r, c, pendingEntry{applied: applied})
+	return r.leading.administering
+}
+
+// takePending returns what waits for the entry that is being applied.
+func (r *replica) takePending(sequence uint64) pendingEntry {
+	if len(r.pending) == 0 || r.pending[0].term != r.state.term || r.pending[0].sequence != sequence {
+		return pendingEntry{}
+	}
+	return r.popPending()
+}
+
+func (r *replica) popPending() pendingEntry {
+	first := r.pending[0]
+	r.pending = slices.Delete(r.pending, 0, 1)
+	return first
+}
+
+// refuseOvertaken answers the entries of terms before the one being applied. Had
+// they been committed, they would have come first.
+func (h *Host) refuseOvertaken(r *replica) {
+	for len(r.pending) > 0 && r.pending[0].term < r.state.term {
+		lost := r.popPending()
+		h.failAll(lost.proposals, r.refuse(NotLeader))
+		if lost.applied != nil {
+			lost.applied(false)
+		}
+	}
+}
+
+func (h *Host) expireProposals(r *replica) {
+	for len(r.pending) > 0 && h.now >= r.pending[0].deadline {
+		h.failAll(r.popPending().proposals, r.outcomeUnknown("no majority answered in time"))
+	}
+	if len(r.queued) > 0 && h.now >= r.queued[0].deadline {
+		h.failQueued(r, r.refuse(Overloaded))
+	}
+}
+
+func (h *Host) failQueued(r *replica, refusal *Refusal) {
+	h.failAll(r.queued, refusal)
+	r.queued, r.queuedBytes, r.urgent = nil, 0, false
+}
+
+// failProposals refuses what was never proposed, and gives the rest the other error.
+func (h *Host) failProposals(r *replica, refusal *Refusal, other error) {
+	h.failQueued(r, refusal)
+	for _, entry := range r.pending {
+		h.failAll(entry.proposals, other)
+	}
+	r.pending = nil
+}

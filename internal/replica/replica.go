@@ -1,0 +1,405 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"log"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"shoal/internal/machine"
+	"shoal/internal/topology"
+)
+
+// condition is where a replica is in its life.
+type condition uint8
+
+const (
+	// installing waits for the store to save the replica's first state. Until then
+	// its log is left as it was, so that a crash finds log and store in step.
+	installing condition = iota
+	// running has a Raft group. It takes part only if it is also of this epoch.
+	running
+	// broken keeps its data until the range replaces or removes it.
+	broken
+	// dropping waits for its tombstone to be durable.
+	dropping
+	gone
+)
+
+// replica is one range on this node.
+type replica struct {
+	id        topology.RangeID
+	self      topology.ReplicaID
+	epoch     Epoch
+	condition condition
+	state     state
+	data      machine.Range
+	log       *rangeLog
+	// raft is set while the replica is running, and local while it is usable.
+	raft  *raft.RawNode
+	local *Local
+	dirty bool
+
+	// leader is 0 if none is known. leading is set on the leader.
+	leader  topology.NodeID
+	leading *leadership
+	// strangers says where to answer replicas that the description does not list yet.
+	strangers map[topology.ReplicaID]topology.NodeID
+	// settled is the entry that every member holds.
+	settled uint64
+	// changedAt is the last entry that changed the description.
+	changedAt uint64
+	// The leader and its followers watch each other until activeUntil.
+	activeUntil time.Duration
+	// auditAt is when a follower that hears nothing asks whether it still belongs.
+	auditAt, probedAt time.Duration
+	campaignAt        time.Duration
+	campaigns         int
+
+	// queued waits to be proposed, and pending to be applied, in order.
+	queued      []proposal
+	queuedBytes int
+	urgent      bool
+	pending     []pendingEntry
+	sequence    uint64
+	changes     []*pendingChange
+
+	waiters []waiter
+	// readUntil is when the range stops counting as being read.
+	readUntil time.Duration
+	// asked is the highest stamp that readers need closed, and askedAt is when the
+	// leader was last told of readers.
+	asked   topology.Stamp
+	askedAt time.Duration
+
+	saving bool
+	// savedFrozen is the generation at which a frozen state was saved.
+	savedFrozen uint64
+	complete    bool
+	// offerAt and pullAt delay a retry of a snapshot and of a history request.
+	offerAt, pullAt time.Duration
+	pullSource      int
+}
+
+func byRangeID(a, b *replica) int { return cmp.Compare(a.id, b.id) }
+
+// newReplica needs s to have a member on this node.
+func (h *Host) newReplica(s state, data machine.Range) *replica {
+	self := s.members.on(h.node)
+	return &replica{id: s.desc.ID, self: self.ID, epoch: self.epoch, state: s, data: data, changedAt: s.index}
+}
+
+// usable reports whether a replica may vote, acknowledge and answer.
+func (h *Host) usable(r *replica) bool {
+	return r.condition == running && r.epoch == h.identity.epoch && h.verified && !h.stopped
+}
+
+func (r *replica) role() topology.Role { return r.state.members.withID(r.self).Role }
+
+// attachLog makes the range's log continue from the replica's state. Entries
+// are kept if they do. Otherwise they are all either within that state or in
+// conflict with it, and so were never committed.
+func (h *Host) attachLog(r *replica) {
+	l := h.logs[r.id]
+	if l == nil || l.replica != r.self {
+		l = &rangeLog{id: r.id, replica: r.self}
+		h.logs[r.id] = l
+	}
+	if !l.matches(r.state.index, r.state.term) {
+		l.restartAt(r.state.index, r.state.term)
+	}
+	if l.term < r.state.term {
+		l.term, l.vote = r.state.term, 0
+	}
+	l.commit = min(max(l.commit, r.state.index), l.lastIndex())
+	l.idle, l.needed, l.sinceSave = false, mark{}, mark{}
+	r.log = l
+}
+
+// launch starts a replica from a state that the store has been given.
+func (h *Host) launch(r *replica) {
+	h.attachLog(r)
+	h.record(r.log, r.state.index)
+	h.restartRaft(r)
+}
+
+// finishInstall runs once the store has saved a replica's first state.
+func (h *Host) finishInstall(r *replica) {
+	if r.condition != installing {
+		return
+	}
+	if h.identity.moved != 0 {
+		h.identity.moved = 0
+		h.recordIdentity()
+	}
+	h.launch(r)
+	h.republish(func() {})
+}
+
+// restartRaft gives a replica a new Raft group, as a follower with no leader. As
+// after a crash, whatever the old group had not yet handed over is lost.
+func (h *Host) restartRaft(r *replica) {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: uint64(r.self), Storage: raftStorage{r.log, r.state.members}, Applied: r.state.index,
+		// Only leaders are ticked, once for each round of heartbeats.
+		HeartbeatTick: 1, ElectionTick: 1 << 30,
+		MaxSizePerMsg: 1 << 20, MaxCommittedSizePerReady: applyBytesPerStep / 2,
+		MaxInflightMsgs: 512, MaxInflightBytes: 32 << 20,
+		AsyncStorageWrites: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		// canAdminister allows one change at a time, and applying it checks it.
+		DisableConfChangeValidation: true,
+		Logger:                      &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+	})
+	if err != nil {
+		panic(fmt.Sprintf("BUG: range %d: %v", r.id, err))
+	}
+	r.raft, r.condition, r.complete = node, running, r.data.History().Complete()
+	h.setLeader(r, 0)
+	h.awaitLeader(r)
+	h.markDirty(r)
+}
+
+func (h *Host) markDirty(r *replica) {
+	if !r.dirty {
+		r.dirty = true
+		h.dirty = append(h.dirty, r)
+		h.flushSoon()
+	}
+}
+
+// advanceDirty serves the dirty replicas in turn, until they have no work or
+// have applied enough for one step.
+func (h *Host) advanceDirty() {
+	next := 0
+	for budget := int64(applyBytesPerStep); next < len(h.dirty) && budget > 0 && !h.stopped; next++ {
+		r := h.dirty[next]
+		if r.condition == running {
+			h.proposeDue(r)
+			budget -= h.advance(r)
+		}
+		if r.dirty = false; r.condition == running && (r.raft.HasReady() || r.urgent && h.canPropose(r)) {
+			h.markDirty(r)
+		}
+	}
+	rest := copy(h.dirty, h.dirty[next:])
+	clear(h.dirty[rest:])
+	h.dirty = h.dirty[:rest]
+}
+
+// advance does one round of a Raft group's work, and returns the bytes applied.
+//
+// Entries count as stored as soon as they are in memory. Only votes and
+// acknowledgements wait for the sync, the leader's own included. So a replica
+// with a slow disk still applies, and serves, what the others have committed.
+func (h *Host) advance(r *replica) (applied int64) {
+	node := r.raft
+	if !node.HasReady() {
+		return 0
+	}
+	ready := node.Ready()
+	h.store(r, &ready)
+	if ready.SoftState != nil {
+		h.setLeader(r, r.nodeOf(topology.ReplicaID(ready.Lead)))
+	}
+	var promises []*raftpb.Message
+	var committed *raftpb.Message
+	for _, m := range ready.Messages {
+		switch m.GetType() {
+		case raftpb.MsgStorageAppend:
+			promises = append(promises, m.GetResponses()...)
+		case raftpb.MsgStorageApply:
+			committed = m
+		case raftpb.MsgVote:
+			promises = append(promises, m)
+		default:
+			h.deliver(r, m)
+		}
+	}
+	if committed != nil {
+		if h.applyEntries(r, committed.GetEntries()); r.raft != node {
+			return 0
+		}
+		applied = entriesBytes(committed.GetEntries())
+		for _, m := range committed.GetResponses() {
+			h.deliver(r, m)
+		}
+	}
+	h.deliverPromises(r, promises)
+	r.log.trim(min(r.settled, r.state.index))
+	return applied
+}
+
+// store takes a group's new entries and vote into the log. A commit index alone
+// is not worth a write: it goes with the next one.
+func (h *Host) store(r *replica, ready *raft.Ready) {
+	l := r.log
+	if hard := ready.HardState; !raft.IsEmptyHardState(hard) {
+		l.term, l.vote, l.commit = hard.GetTerm(), hard.GetVote(), hard.GetCommit()
+	}
+	after := l.lastIndex()
+	if len(ready.Entries) > 0 {
+		after = ready.Entries[0].GetIndex() - 1
+		l.replaceAfter(after, ready.Entries)
+	}
+	if ready.MustSync {
+		h.record(l, after)
+	}
+}
+
+func (h *Host) deliverPromises(r *replica, promises []*raftpb.Message) {
+	held := promises[:0]
+	for _, m := range promises {
+		kind := m.GetType()
+		if kind == raftpb.MsgVote || (kind == raftpb.MsgPreVoteResp || kind == raftpb.MsgVoteResp) && !m.GetReject() && m.GetTo() != uint64(r.self) {
+			h.yieldToElection(r)
+		}
+		if kind == raftpb.MsgStorageAppendResp || kind == raftpb.MsgPreVoteResp {
+			h.deliver(r, m)
+		} else {
+			held = append(held, m)
+		}
+	}
+	if len(held) == 0 {
+		return
+	}
+	node := r.raft
+	h.afterSync(func() {
+		if r.raft == node {
+			for _, m := range held {
+				h.deliver(r, m)
+			}
+		}
+	})
+}
+
+// deliver hands one of a group's messages to its addressee, which may be itself.
+func (h *Host) deliver(r *replica, m *raftpb.Message) {
+	to := topology.ReplicaID(m.GetTo())
+	if to == r.self {
+		h.stepRaft(r, m)
+		return
+	}
+	node := r.nodeOf(to)
+	if node == 0 || !h.usable(r) {
+		return
+	}
+	out := message{kind: kindRaft, rangeID: r.id, from: r.self, to: to, index: r.state.index, flag: r.complete, raft: m}
+	if fromLeader(m) {
+		out.index = r.settled
+	}
+	h.send(node, out)
+}
+
+func fromLeader(m *raftpb.Message) bool {
+	return m.GetType() == raftpb.MsgApp || m.GetType() == raftpb.MsgHeartbeat
+}
+
+func (h *Host) stepRaft(r *replica, m *raftpb.Message) {
+	// The only errors are for replies from a replica that is no longer a member.
+	_ = r.raft.Step(m)
+	h.markDirty(r)
+}
+
+func (r *replica) nodeOf(id topology.ReplicaID) topology.NodeID {
+	if m := r.state.members.withID(id); m != nil {
+		return m.Node
+	}
+	return r.strangers[id]
+}
+
+// tell sends a message to the member on the given node, if there is one.
+func (h *Host) tell(r *replica, node topology.NodeID, m message) {
+	if to := r.state.members.on(node); to != nil {
+		m.rangeID, m.from, m.to = r.id, r.self, to.ID
+		h.send(node, m)
+	}
+}
+
+func (h *Host) handleRaft(r *replica, m *message) {
+	if r.state.members.withID(m.from) == nil {
+		if r.strangers == nil {
+			r.strangers = map[topology.ReplicaID]topology.NodeID{}
+		}
+		r.strangers[m.from] = m.node
+	}
+	switch kind := m.raft.GetType(); {
+	case kind == raftpb.MsgPreVote && !h.admitPreVote(r, m):
+		return
+	case kind == raftpb.MsgHeartbeat && m.raft.GetTerm() >= r.log.term && m.raft.GetCommit() > r.log.lastIndex():
+		h.disown("a leader knows of entries that this node acknowledged and no longer has")
+		return
+	case kind == raftpb.MsgApp && len(m.raft.GetEntries()) > 0:
+		if h.disk.backlogged() {
+			return
+		}
+		h.activate(r)
+	case kind == raftpb.MsgAppResp || kind == raftpb.MsgHeartbeatResp:
+		r.noteFollower(m)
+	}
+	if fromLeader(m.raft) && m.raft.GetTerm() >= r.log.term {
+		r.settled, r.auditAt = m.index, h.now+auditInterval
+	}
+	h.stepRaft(r, m.raft)
+}
+
+// activate makes a range's leader and followers watch each other for a while.
+func (h *Host) activate(r *replica) {
+	r.activeUntil = h.now + rouseFor
+	h.rouse()
+}
+
+func (h *Host) tickReplica(r *replica) {
+	h.tickChanges(r)
+	if !h.usable(r) {
+		if h.verified && (r.condition == running || r.condition == broken) && h.now >= r.probedAt+idleInterval {
+			h.probeAll(r)
+		}
+		return
+	}
+	h.expireProposals(r)
+	h.tickReaders(r)
+	if r.leading != nil {
+		h.tickLeader(r)
+	} else {
+		h.tickFollower(r)
+	}
+}
+
+// abandonWork answers everyone who waits on a replica that will not go on.
+func (h *Host) abandonWork(r *replica, why string) {
+	h.failProposals(r, r.refusef(NoReplica, "%s", why), r.outcomeUnknown(why))
+	for _, c := range r.changes {
+		c.abandon(r, why)
+	}
+	r.changes = nil
+}
+
+// halt stops a replica's Raft group, and hides it from readers.
+func (h *Host) halt(r *replica, next condition, why string) {
+	h.republish(func() { r.condition, r.raft, r.leading, r.leader = next, nil, nil, 0 }, r)
+	h.abandonWork(r, why)
+}
+
+// breakReplica stops a replica that cannot go on. Its log stays, since its votes
+// still bind it if it runs again after a restart.
+func (h *Host) breakReplica(r *replica, why string) {
+	h.logger.Warn("a replica stopped, and will be rebuilt from peers", "range", r.id, "reason", why)
+	h.halt(r, broken, why)
+	if r.log != nil {
+		r.log.idle = true
+	}
+}
+
+// Damaged reports that a range's data on this node cannot be trusted. The replica
+// stops answering, and the range's leader replaces it.
+func (h *Host) Damaged(id topology.RangeID) {
+	h.post(func() {
+		if r := h.replicas[id]; r != nil && r.condition == running {
+			h.breakReplica(r, "its data is damaged")
+		}
+	})
+}

@@ -1,0 +1,198 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"shoal/internal/machine"
+	"shoal/internal/topology"
+)
+
+// incomingSnapshot is the receiving end of an outgoingSnapshot.
+//
+// A snapshot is applied state, so it is committed whoever sends it. Raft never
+// sees one: the replica gets a new Raft group, just as at a restart.
+type incomingSnapshot struct {
+	// offer says who sends it, and under which number.
+	offer message
+	// next is the chunk to pull. state and staged are set by chunk 0.
+	next   uint64
+	state  state
+	staged machine.Import
+	// busy is set while the store adds a chunk or saves the result.
+	busy              bool
+	heardAt, pulledAt time.Duration
+}
+
+func (h *Host) handleOffer(m *message) {
+	i := slices.IndexFunc(h.receiving, func(s *incomingSnapshot) bool { return s.offer.rangeID == m.rangeID })
+	if i >= 0 && h.receiving[i].offer.number == m.number {
+		return
+	}
+	if i >= 0 && !h.receiving[i].busy && h.now >= h.receiving[i].heardAt+2*repeatAfter {
+		// Its sender has gone quiet, and another has taken over.
+		h.endReceiving(h.receiving[i])
+		i = -1
+	}
+	offered, err := decodeState(m.payload)
+	if err != nil || i >= 0 || len(h.receiving) >= maxSnapshots {
+		h.send(m.node, m.reply(kindDecline))
+		return
+	}
+	if _, wanted := h.admit(m, &offered); wanted {
+		s := &incomingSnapshot{offer: *m, heardAt: h.now}
+		h.receiving = append(slices.Clip(h.receiving), s)
+		h.pull(s)
+		h.rouse()
+	}
+}
+
+// admit reports whether a snapshot should be installed, and in place of which
+// replicas. If it should not, admit answers the sender.
+func (h *Host) admit(offer *message, s *state) (replaces []*replica, wanted bool) {
+	self, r, l := s.members.on(h.node), h.replicas[s.desc.ID], h.logs[s.desc.ID]
+	answer := func(kinds ...messageKind) ([]*replica, bool) {
+		for _, kind := range kinds {
+			h.send(offer.node, offer.reply(kind))
+		}
+		return nil, false
+	}
+	if self == nil || self.ID != offer.to || l.bars(self.ID) || r != nil && (r.self > self.ID || r.condition == installing) {
+		return answer(kindDecline)
+	}
+	if self.epoch != h.identity.epoch || r != nil && r.self == self.ID && r.condition == broken {
+		return answer(kindDecline, kindLost)
+	}
+	if r != nil && r.self == self.ID && (s.index <= r.log.commit || r.log.matches(s.index, s.term)) {
+		h.confirmInstalled(offer, s.index)
+		return nil, false
+	}
+	if l != nil && l.replica == self.ID && l.baseIndex > s.index {
+		// Entries that this node acknowledged would be lost. A newer snapshot will do.
+		return answer(kindDecline)
+	}
+	for _, other := range h.ordered {
+		if other != r && !other.state.desc.Span.Overlaps(s.desc.Span) {
+			continue
+		}
+		if other.condition != running && other.condition != broken || other != r && !h.supersedes(s.desc, other) {
+			return answer(kindDecline)
+		}
+		replaces = append(replaces, other)
+	}
+	slices.SortFunc(replaces, byStartKey)
+	return replaces, true
+}
+
+// supersedes reports whether a snapshot may replace a replica of another range.
+// One that merely overlaps it has a split still to apply, which will make the
+// very replica that the snapshot is for.
+func (h *Host) supersedes(desc *topology.Range, other *replica) bool {
+	if other.mergedInto(desc) {
+		return desc.Span.Start < other.state.desc.Span.Start || !h.awaitedByLeft(other, desc)
+	}
+	if h.now >= other.probedAt+idleInterval {
+		h.probeAll(other)
+	}
+	return false
+}
+
+func (h *Host) confirmInstalled(offer *message, index uint64) {
+	node, installed := offer.node, offer.reply(kindInstalled)
+	installed.index = index
+	h.afterSync(func() { h.send(node, installed) })
+}
+
+// pull also tells the sender that a busy receiver is still there.
+func (h *Host) pull(s *incomingSnapshot) {
+	s.pulledAt = h.now
+	request := s.offer.reply(kindPull)
+	if request.index = s.next; s.busy {
+		request.index = ^uint64(0)
+	}
+	h.send(s.offer.node, request)
+}
+
+func (h *Host) handleChunk(m *message) {
+	i := slices.IndexFunc(h.receiving, func(s *incomingSnapshot) bool { return s.offer.number == m.number })
+	if i < 0 || h.receiving[i].busy || h.receiving[i].next != m.index {
+		return
+	}
+	s := h.receiving[i]
+	s.heardAt = h.now
+	s.next++
+	switch {
+	case m.index == 0:
+		var err error
+		if s.state, err = decodeState(m.payload); err != nil {
+			h.failReceiving(s, err)
+			return
+		}
+		s.staged = h.config.Store.Import(s.state.desc.ID, s.state.desc.Span)
+		h.pull(s)
+	case m.flag:
+		h.install(s)
+	default:
+		var err error
+		chunk := m.payload
+		s.busy = true
+		h.background(func() { err = s.staged.Add(chunk) }, func() { h.finishAdd(s, err) })
+	}
+}
+
+func (h *Host) finishAdd(s *incomingSnapshot, err error) {
+	s.busy, s.heardAt = false, h.now
+	switch {
+	case !slices.Contains(h.receiving, s):
+		s.staged.Abort()
+	case err != nil:
+		h.failReceiving(s, err)
+	default:
+		h.pull(s)
+	}
+}
+
+func (h *Host) failReceiving(s *incomingSnapshot, err error) {
+	h.logger.Warn("could not take a snapshot", "range", s.offer.rangeID, "from", s.offer.node, "error", err)
+	h.send(s.offer.node, s.offer.reply(kindDecline))
+	h.endReceiving(s)
+}
+
+func (h *Host) endReceiving(s *incomingSnapshot) {
+	h.receiving = slices.DeleteFunc(slices.Clone(h.receiving), func(other *incomingSnapshot) bool { return other == s })
+	if s.staged != nil && !s.busy {
+		s.staged.Abort()
+	}
+}
+
+func (h *Host) install(s *incomingSnapshot) {
+	replaces, wanted := h.admit(&s.offer, &s.state)
+	if !wanted {
+		h.endReceiving(s)
+		return
+	}
+	r := h.newReplica(s.state, nil)
+	stored := h.whenStored(func() {
+		for _, old := range replaces {
+			if old.id != r.id {
+				h.recordTombstone(old.id, mergedAway)
+			}
+		}
+		h.finishInstall(r)
+		h.confirmInstalled(&s.offer, s.state.index)
+		h.endReceiving(s)
+	})
+	h.republish(func() {
+		data := make([]machine.Range, len(replaces))
+		for i, old := range replaces {
+			data[i] = old.data
+			h.remove(old)
+		}
+		r.data = s.staged.Install(s.state.encode(), data, stored)
+		h.add(r)
+	}, replaces...)
+	s.staged, s.busy = nil, true
+	for _, old := range replaces {
+		h.abandonWork(old, "its replica on this node fell behind")
+	}
+}

@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"fmt"
+
+	"shoal/internal/keys"
+	"shoal/internal/machine"
+	"shoal/internal/topology"
+	"shoal/internal/wal"
+)
+
+// readStore returns the replicas as they were last saved.
+func (h *Host) readStore() ([]*replica, error) {
+	recovered, err := h.config.Store.Recover()
+	if err != nil {
+		return nil, err
+	}
+	saved := make([]*replica, len(recovered))
+	for i, part := range recovered {
+		s, err := decodeState(part.State)
+		if err != nil {
+			return nil, fmt.Errorf("range %d: %w", part.ID, err)
+		}
+		if s.members.on(h.node) == nil {
+			return nil, fmt.Errorf("range %d: the stored replica does not belong to node %d", part.ID, h.node)
+		}
+		saved[i] = h.newReplica(s, part.Data)
+	}
+	return saved, nil
+}
+
+func (h *Host) start(findings wal.Findings, saved []*replica) {
+	h.startedAt = h.now
+	h.startRun(findings)
+	for _, r := range saved {
+		h.add(r)
+	}
+	for _, r := range h.ordered {
+		h.resume(r)
+	}
+	h.reviewPeers()
+	h.recordSummary()
+	h.muteUntilSynced()
+	h.scheduleTick(h.now + tickInterval)
+	h.rouse()
+}
+
+// resume joins a saved replica to its log.
+func (h *Host) resume(r *replica) {
+	l := h.logs[r.id]
+	switch {
+	case l.bars(r.self):
+		h.dropData(r)
+	case l != nil && l.replica == r.self && l.baseIndex > r.state.index:
+		r.log = l
+		h.breakReplica(r, "its saved data is older than its log")
+	default:
+		h.attachLog(r)
+		if r.log.lastIndex() > r.state.index {
+			// The entries may be anywhere in the files. The next checkpoint frees them.
+			r.log.needed = mark{position: 1, time: h.now - h.tuning.CheckpointAge/2}
+		}
+		h.restartRaft(r)
+	}
+}
+
+// bootstrap creates the ranges of a new cluster.
+func (h *Host) bootstrap() {
+	for _, desc := range []*topology.Range{
+		{ID: topology.MetaRange},
+		{ID: topology.GlobalRange, Span: keys.Span{Start: keys.Min, End: keys.FirstDevice}},
+		{ID: topology.FirstDeviceRange, Span: keys.Span{Start: keys.FirstDevice, End: keys.Max}},
+	} {
+		if h.logs[desc.ID] != nil || h.replicas[desc.ID] != nil {
+			continue
+		}
+		s := state{desc: desc, index: initialIndex, term: initialTerm}
+		s.setMembers(members{{Replica: topology.Replica{ID: 1, Node: h.node}, epoch: h.identity.epoch}})
+		r := h.newReplica(s, nil)
+		r.data = h.config.Store.Create(s.part(), h.whenStored(func() { h.finishInstall(r) }))
+		h.add(r)
+	}
+}
+
+func (s *state) part() machine.Part {
+	return machine.Part{ID: s.desc.ID, Span: s.desc.Span, State: s.encode()}
+}
