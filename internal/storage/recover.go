@@ -63,6 +63,7 @@ func (s *Store) recover() ([]machine.Recovered, error) {
 		}
 		recovered[i] = machine.Recovered{Part: record.Part, Data: r}
 	}
+	s.writer.measure()
 	return recovered, nil
 }
 
@@ -134,7 +135,7 @@ func (s *Store) decodeCheckpoint(path string) (index, error) {
 // revive makes a range from its record.
 func (s *Store) revive(record *savedRange) (*Range, error) {
 	r := s.newRange(record.ID, record.Span, record.header, record.groups)
-	s.writer.checkpoints[r.id] = checkpoint{record.file, r.memoryChange}
+	s.writer.checkpoints[r.id] = checkpoint{record.file, r.memoryChange, r.Size().Bytes}
 	if err := errors.Join(s.deleteTables(r.header, r.span), r.history.load(), r.measure(r.shelves)); err != nil {
 		return nil, err
 	}

@@ -39,6 +39,7 @@ type groupImage struct {
 type checkpoint struct {
 	file   uint64
 	change uint64
+	bytes  int64
 }
 
 func (r *Range) image(state []byte) *image {
@@ -191,8 +192,8 @@ func (w *writer) writeCheckpoint(m *image) (checkpoint, error) {
 	if len(m.groups) == 0 {
 		return checkpoint{change: m.change}, nil
 	}
-	number := w.store.lastID.Add(1)
-	file, err := w.store.options.FS.Create(w.store.checkpointPath(number), vfs.WriteCategoryUnspecified)
+	c := checkpoint{file: w.store.lastID.Add(1), change: m.change}
+	file, err := w.store.options.FS.Create(w.store.checkpointPath(c.file), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return checkpoint{}, err
 	}
@@ -203,15 +204,16 @@ func (w *writer) writeCheckpoint(m *image) (checkpoint, error) {
 			w.buffer = append(w.buffer, recordEnd)
 		}
 		_, err = file.Write(finishChunk(w.buffer))
+		c.bytes += int64(len(w.buffer))
 	}
-	return checkpoint{number, m.change}, errors.Join(err, file.Sync(), file.Close())
+	return c, errors.Join(err, file.Sync(), file.Close())
 }
 
 func (m *image) appendRecord(dst []byte, file uint64) []byte {
-	return m.header.append(wire.AppendUint(wire.AppendBytes(appendSpan(dst, m.span), m.state), file))
+	return m.appendHeader(wire.AppendUint(wire.AppendBytes(appendSpan(dst, m.span), m.state), file))
 }
 
-func (h *header) append(dst []byte) []byte {
+func (h *header) appendHeader(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendUint(dst, h.appends), h.oldest)
 	return appendList(appendList(appendList(dst, h.shelves), h.tables), h.dropped)
 }

@@ -58,7 +58,7 @@ func (e *export) Next() ([]byte, error) {
 	}
 	chunk := startChunk(nil)
 	if m := e.encoder.image; !e.started {
-		chunk, e.started = m.header.append(appendSpan(append(chunk, recordHeader), m.span)), true
+		chunk, e.started = m.appendHeader(appendSpan(append(chunk, recordHeader), m.span)), true
 	}
 	chunk, more := e.encoder.appendRecords(chunk)
 	for !more && len(e.runs) > 0 {

@@ -116,6 +116,9 @@ func (s *Store) nextChange() uint64 {
 	return s.change
 }
 
+// DiskBytes returns the size of the store's files as of its last save. It never waits.
+func (s *Store) DiskBytes() int64 { return s.writer.diskBytes.Load() }
+
 // Err returns the failure that stopped the store, if any.
 func (s *Store) Err() error {
 	if err := s.failure.Load(); err != nil {

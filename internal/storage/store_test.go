@@ -296,7 +296,7 @@ func TestFailingDiskSavesNothing(t *testing.T) {
 		check(t, save(r))
 		failing.Store(true)
 		appendReadings(r, 1, steady(deviceA, epoch, 10))
-		if save(r) == nil || save(r) == nil || reports.Load() != 1 {
+		if first, second := save(r), save(r); first == nil || second == nil || reports.Load() != 1 {
 			t.Fatalf("failing writes to %s were reported %d times", path, reports.Load())
 		}
 		if _, err := countFrom(r, 1, 0); err == nil || appendReadings(r, 2, steady(deviceB, epoch, 1)).Status != command.Failed {

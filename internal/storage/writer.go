@@ -48,8 +48,9 @@ func (j *job) sweep(deletion func() error) { j.after, j.barrier = append(j.after
 type writer struct {
 	store *Store
 	// commits counts the commits. It rises before their jobs are marked as written.
-	commits atomic.Uint64
-	running sync.WaitGroup
+	commits   atomic.Uint64
+	diskBytes atomic.Int64
+	running   sync.WaitGroup
 
 	mu           sync.Mutex
 	changed      sync.Cond
@@ -184,6 +185,9 @@ func (w *writer) write(jobs []*job) error {
 	for _, file := range obsolete {
 		err = errors.Join(err, w.store.options.FS.Remove(w.store.checkpointPath(file)))
 	}
+	if len(final) > 0 {
+		w.measure()
+	}
 	for _, j := range jobs {
 		for _, after := range j.after {
 			if err == nil {
@@ -192,6 +196,14 @@ func (w *writer) write(jobs []*job) error {
 		}
 	}
 	return err
+}
+
+func (w *writer) measure() {
+	total := int64(w.store.db.Metrics().DiskSpaceUsage())
+	for _, c := range w.checkpoints {
+		total += c.bytes
+	}
+	w.diskBytes.Store(total)
 }
 
 // writeRecords writes the images' checkpoints, and adds their records to the batch. It
