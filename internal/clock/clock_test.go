@@ -1,0 +1,298 @@
+package clock
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"shoal/internal/sqlstate"
+	"shoal/internal/topology"
+)
+
+// schedule is a random run in which every read is checked against those that finished
+// before it began.
+type schedule struct {
+	*world
+	finished value
+	reads    int
+	// forgetting is the one node whose disk is rolled back, and copied its old record.
+	forgetting *testNode
+	copied     []byte
+}
+
+func (s *schedule) startRead(n *testNode) {
+	floor := s.finished
+	n.clock.ReadFunc(func(reading Reading, err error) {
+		if err != nil {
+			return
+		}
+		got := value{reading.Stamp, reading.Version}
+		if !got.covers(floor) {
+			s.t.Fatalf("at %v node %d read %v, after an earlier read had returned %v", s.now, n.id, got, floor)
+		}
+		s.finished.raise(got)
+		s.reads++
+	})
+}
+
+func (s *schedule) replaceKeepers(n *testNode) {
+	old := s.set
+	n.clock.SealFunc(old, func(handoff Handoff, err error) {
+		if err != nil || s.set != old {
+			return
+		}
+		var next []topology.NodeID
+		for _, i := range s.random.Perm(len(s.nodes))[:3+2*s.random.IntN(2)] {
+			next = append(next, s.nodes[i].id)
+		}
+		s.set = old.Next(handoff, next)
+		n.clock.Adopt(s.set)
+		n.clock.Spread(old)
+	})
+}
+
+func (s *schedule) step() {
+	n := s.nodes[s.random.IntN(len(s.nodes))]
+	switch dice := s.random.IntN(1000); {
+	case n.clock == nil:
+		if dice < 100 {
+			n.start()
+		}
+	case dice < 3:
+		n.crash()
+	case dice < 4:
+		n.clock.Stop()
+		s.run(n.syncTime + time.Microsecond)
+		n.crash()
+	case dice < 6:
+		s.copied = s.forgetting.record
+	case dice < 7 && s.copied != nil:
+		s.forgetting.crash()
+		s.forgetting.record = s.copied
+		s.forgetting.diskEpoch++
+	case dice < 9:
+		s.replaceKeepers(n)
+	case dice < 30:
+		n.cutOff = dice < 13
+	case dice < 35:
+		n.clock.Raise(0, s.finished.version+1)
+	case dice < 40 && n.id > 2:
+		n.clock.UseRelays([]topology.NodeID{n.id - 1, n.id - 2}[:s.random.IntN(3)])
+	case dice < 45:
+		n.clock.Adopt(s.set)
+	default:
+		s.startRead(n)
+	}
+	s.run(s.upTo(6 * time.Millisecond))
+}
+
+func TestReadsNeverGoBack(t *testing.T) {
+	for seed := range uint64(100) {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			s := &schedule{world: newWorld(t, seed, 6, 1, 2, 3)}
+			s.loss, s.maxDelay, s.forgetting = s.random.Float64()/4, s.upTo(20*time.Millisecond)+1, s.nodes[seed%3]
+			for _, n := range s.nodes {
+				n.speed, n.syncTime = 0.3+2.7*s.random.Float64(), s.upTo(40*time.Millisecond)
+			}
+			for range 3000 {
+				s.step()
+			}
+			// Once the faults end, so must any sealing that was begun.
+			s.loss = 0
+			for _, n := range s.nodes {
+				if n.cutOff = false; n.clock == nil {
+					n.start()
+				}
+			}
+			s.replaceKeepers(s.nodes[0])
+			s.run(10 * time.Second)
+			before := s.reads
+			s.startRead(s.nodes[0])
+			if s.run(time.Second); s.reads == before {
+				t.Fatal("the clock did not come back")
+			}
+		})
+	}
+}
+
+// readSteadily has every node read about once a millisecond.
+func (w *world) readSteadily(length time.Duration) (slowest time.Duration) {
+	for end := w.now + length; w.now < end; w.run(w.upTo(2 * time.Millisecond)) {
+		for _, n := range w.nodes {
+			if began := w.now; n.clock != nil && !n.cutOff {
+				n.clock.ReadFunc(func(Reading, error) { slowest = max(slowest, w.now-began) })
+			}
+		}
+	}
+	return slowest
+}
+
+func TestClockKeepsRealSpeedUnderLoad(t *testing.T) {
+	w := newWorld(t, 1, 6, 1, 2, 3, 4, 5)
+	first := w.mustRead(6)
+	w.readSteadily(5 * time.Second)
+	if advanced := w.mustRead(6).Stamp - first.Stamp; advanced < 995 || advanced > 1005 {
+		t.Errorf("the clock advanced by %d in 1000 ticks", advanced)
+	}
+	rounds := 6 * int(5*time.Second/pace)
+	t.Logf("%.2f messages a round", float64(w.sent)/float64(rounds))
+	if w.sent > 6*rounds {
+		t.Errorf("%d messages for %d rounds: most should ask only a majority", w.sent, rounds)
+	}
+}
+
+func TestSilentKeepersCostOneHedge(t *testing.T) {
+	w := newWorld(t, 2, 6, 1, 2, 3, 4, 5)
+	w.readSteadily(100 * time.Millisecond)
+	for _, id := range []topology.NodeID{1, 2} {
+		w.run(10 * time.Millisecond)
+		w.node(id).cutOff = true
+		if slowest := w.readSteadily(200 * time.Millisecond); slowest > 2*pace+hedgeAfter+time.Millisecond {
+			t.Errorf("a read took %v after keeper %d fell silent", slowest, id)
+		}
+	}
+}
+
+func TestSlowDiskDoesNotStallTheClock(t *testing.T) {
+	w := newWorld(t, 3, 3, 1, 2, 3)
+	w.readSteadily(100 * time.Millisecond)
+	w.node(1).syncTime = time.Hour
+	first := w.mustRead(1)
+	if slowest := w.readSteadily(5 * time.Second); slowest > 10*time.Millisecond {
+		t.Errorf("a read took %v", slowest)
+	}
+	if advanced := w.mustRead(1).Stamp - first.Stamp; advanced < 995 {
+		t.Errorf("the clock advanced by only %d", advanced)
+	}
+}
+
+func TestNoMajorityIsAnErrorWithinTwoSeconds(t *testing.T) {
+	w := newWorld(t, 4, 3, 1, 2, 3)
+	stamp := w.mustRead(1).Stamp
+	w.node(2).crash()
+	w.node(3).crash()
+	var awaitErr error
+	w.node(1).clock.AwaitFunc(stamp+10, func(err error) { awaitErr = err })
+	if _, took, err := w.read(1); !sqlstate.Is(err, sqlstate.Unavailable) || took > 2*time.Second {
+		t.Errorf("read gave %v after %v", err, took)
+	}
+	if w.run(200 * time.Millisecond); !sqlstate.Is(awaitErr, sqlstate.Unavailable) {
+		t.Errorf("the commit wait gave %v", awaitErr)
+	}
+}
+
+func TestCommitWaitEndsSoonAfterItsStamp(t *testing.T) {
+	w := newWorld(t, 5, 4, 1, 2, 3)
+	target := w.mustRead(4).Stamp + 15
+	began, sent := w.now, w.sent
+	var took time.Duration
+	w.node(4).clock.AwaitFunc(target, func(error) { took = w.now - began })
+	for took == 0 {
+		w.run(time.Millisecond)
+	}
+	if took > 16*Tick || w.sent-sent > 20 {
+		t.Errorf("waiting for 15 ticks took %v and %d messages", took, w.sent-sent)
+	}
+	if got := w.mustRead(1).Stamp; got < target {
+		t.Errorf("read %d after waiting for %d", got, target)
+	}
+}
+
+func TestRestartedKeeperDoesNotMakeTheClockJump(t *testing.T) {
+	w := newWorld(t, 6, 3, 1, 2, 3)
+	last := w.mustRead(2).Stamp
+	for range 3 {
+		w.run(700 * time.Millisecond)
+		w.node(1).crash()
+		w.node(1).start()
+	}
+	w.readSteadily(2900 * time.Millisecond)
+	if advanced := w.mustRead(2).Stamp - last; advanced > 1005 || !w.node(1).clock.Ready() {
+		t.Errorf("the clock advanced by %d in 1000 ticks; ready: %v", advanced, w.node(1).clock.Ready())
+	}
+}
+
+func TestForgetfulKeeperIsAbsentUntilItCanCatchUp(t *testing.T) {
+	w := newWorld(t, 7, 3, 1, 2, 3)
+	a, b, c := w.node(1), w.node(2), w.node(3)
+	w.mustRead(1)
+	old := b.record
+	c.crash()
+	w.run(time.Minute)
+	newest := w.mustRead(1).Stamp
+	a.crash()
+	b.crash()
+	b.record, b.diskEpoch = old, 2
+	b.start()
+	c.start()
+	w.run(5 * time.Second)
+	if reading, _, err := w.read(3); err == nil {
+		t.Fatalf("read %d from keepers that never saw %d", reading.Stamp, newest)
+	}
+	a.start()
+	w.run(5 * time.Second)
+	a.crash()
+	if got := w.mustRead(3).Stamp; got < newest {
+		t.Errorf("read %d after %d", got, newest)
+	}
+}
+
+func TestOneWrongWallClockChangesNothing(t *testing.T) {
+	for _, step := range []time.Duration{24 * time.Hour, -24 * time.Hour} {
+		w := newWorld(t, 8, 5, 1, 2, 3)
+		w.node(5).clock.UseRelays([]topology.NodeID{4})
+		w.readSteadily(200 * time.Millisecond)
+		for _, wrong := range w.nodes {
+			wrong.wallError = step
+			w.readSteadily(300 * time.Millisecond)
+			for _, n := range w.nodes {
+				reading, truth := w.mustRead(n.id), epochMicros+w.now.Microseconds()
+				if max(reading.Wall, reading.SafeWall) > truth+1000 || min(reading.Wall, reading.SafeWall) < truth-1000 {
+					t.Errorf("node %d is off by %v: node %d has %+v at %d", wrong.id, step, n.id, reading, truth)
+				}
+			}
+			wrong.wallError = 0
+			w.readSteadily(300 * time.Millisecond)
+		}
+	}
+}
+
+func TestRelaysBoundEveryNodesLoad(t *testing.T) {
+	keepers := FirstSet(1, 5, 9, 13, 17)
+	for _, size := range []int{directLimit, 100, 2000, 5000} {
+		var live []topology.NodeID
+		for id := range size {
+			live = append(live, topology.NodeID(id+1))
+		}
+		askers := map[topology.NodeID]int{}
+		for _, id := range live {
+			relays := Relays(id, live, keepers)
+			if len(relays) == 0 {
+				askers[0]++
+				continue
+			}
+			if relays[0] >= id || relays[1] >= id || relays[0] == relays[1] {
+				t.Fatalf("node %d of %d has relays %v", id, size, relays)
+			}
+			askers[relays[0]]++
+		}
+		for id, count := range askers {
+			if count > directLimit || id != 0 && count > fanIn {
+				t.Errorf("of %d nodes, %d ask node %d", size, count, id)
+			}
+		}
+	}
+}
+
+func TestReadsOutliveTheirRelays(t *testing.T) {
+	w := newWorld(t, 9, 6, 1, 2, 3)
+	w.node(6).clock.UseRelays([]topology.NodeID{4, 5})
+	w.readSteadily(100 * time.Millisecond)
+	for id, limit := range []time.Duration{relayHedgeAfter + 3*pace, relayPatience + 3*pace} {
+		w.run(10 * time.Millisecond)
+		w.node(topology.NodeID(4 + id)).cutOff = true
+		if slowest := w.readSteadily(200 * time.Millisecond); slowest > limit {
+			t.Errorf("a read took %v with %d relays cut off", slowest, id+1)
+		}
+	}
+}
