@@ -59,11 +59,23 @@ func New(source Source) *Directory {
 
 // Lookup returns the cached entry that holds key.
 func (d *Directory) Lookup(key keys.Key) (Entry, bool) {
-	entries := from(*d.entries.Load(), key)
-	if len(entries) == 0 || !entries[0].Span.Contains(key) {
-		return Entry{}, false
+	if entry := d.Nearest(key); entry.Span.Contains(key) {
+		return entry, true
 	}
-	return entries[0], true
+	return Entry{}, false
+}
+
+// Nearest returns the cached entry that holds key, or else the next one, or else
+// the last. It returns the zero Entry if the cache is empty.
+func (d *Directory) Nearest(key keys.Key) Entry {
+	entries := *d.entries.Load()
+	if later := from(entries, key); len(later) > 0 {
+		return later[0]
+	}
+	if len(entries) == 0 {
+		return Entry{}
+	}
+	return entries[len(entries)-1]
 }
 
 // Overlapping yields, in key order, the cached entries that overlap span. There
@@ -83,10 +95,15 @@ func from(entries []Entry, key keys.Key) []Entry {
 	return entries[sort.Search(len(entries), func(i int) bool { return entries[i].Span.End > key }):]
 }
 
-// Refresh asks the Source about span, and caches the answer.
+// Refresh asks the Source about span, and caches the answer. Where the cache
+// had nothing, it reads ahead.
 func (d *Directory) Refresh(ctx context.Context, span keys.Span) error {
 	for !span.Empty() {
-		ranges, err := d.source.Ranges(ctx, span, fetchLimit)
+		asked := span
+		if _, cached := d.Lookup(span.Start); !cached {
+			asked.End = keys.Max
+		}
+		ranges, err := d.source.Ranges(ctx, asked, fetchLimit)
 		if err != nil {
 			return err
 		}

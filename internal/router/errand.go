@@ -1,0 +1,349 @@
+package router
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"shoal/internal/keys"
+	"shoal/internal/topology"
+)
+
+const (
+	// A call that has been quiet for probeInterval is probed. It has stalled if no
+	// answer comes for stallAfter, which stretches for a node that is known to be slow.
+	probeInterval = 30 * time.Millisecond
+	stallAfter    = 30 * time.Millisecond
+	// maxStallDoublings bounds how far an errand's own false alarms stretch stallAfter.
+	maxStallDoublings = 3
+	// maxHedges is how many of an errand's calls may be hedged.
+	maxHedges = 4
+
+	// The pause between rounds grows with the trouble's age, within these bounds.
+	minPause, maxPause = 2 * time.Millisecond, 50 * time.Millisecond
+	// giveUpAfter is how long some keys may go unserved. It leaves room to answer
+	// the client within two seconds.
+	giveUpAfter = 1600 * time.Millisecond
+)
+
+// job is what makes an errand a read or a write.
+type job interface {
+	// ask sends calls for keys that no call is expected to cover.
+	ask(ctx context.Context, unasked spanSet) error
+	// answer takes the reply to a call.
+	answer(answered *call, reply []byte) error
+	// overdue returns the error that ends the errand, if the time has come. It is
+	// called only while there is trouble.
+	overdue(now time.Duration) error
+}
+
+// errand gets each key of some spans served exactly once, by whichever node can.
+//
+// It works in rounds. A round asks each replica of a range at most once. When
+// some keys have no replica left, the errand is stuck, and starts another round
+// after a pause. An errand belongs to one task.
+type errand struct {
+	router *Router
+	tiling tiling
+	calls  []*call
+	// box is nil until the first call.
+	box *inbox
+	// passed holds the keys that each node has been asked for in this round.
+	passed []passedKeys
+	// nextRound is when the next round starts, or 0 if the errand is not stuck.
+	nextRound time.Duration
+	// trouble is the oldest missing span that some node failed to serve, and is
+	// empty if there is none.
+	trouble      keys.Span
+	troubleSince time.Duration
+	// again means that the job has made progress without a call, and has more to ask.
+	again          bool
+	stalls, hedges int
+	unasked        spanSet
+}
+
+type passedKeys struct {
+	node topology.NodeID
+	keys spanSet
+}
+
+// call is one request to one node.
+type call struct {
+	id    uint64
+	node  topology.NodeID
+	spans []keys.Span
+	// timed calls are light reads. They may be hedged, and measure the node's speed.
+	timed bool
+	// cancelable calls are worth a message to stop them.
+	cancelable, relayed bool
+
+	sent, heard time.Duration
+	// unanswered is when the first probe since heard was sent, or 0.
+	unanswered, nextProbe time.Duration
+	// hedgeAt is 0 once the call can no longer be hedged.
+	hedgeAt time.Duration
+	// Others are asked for the keys of a hedged or stalled call. Its reply still counts.
+	hedged, stalled bool
+}
+
+// reset prepares the errand, and keeps the memory of its slices.
+func (e *errand) reset(router *Router, spans []keys.Span, ordered bool) {
+	*e = errand{router: router, tiling: tiling{e.tiling.missing[:0], ordered}, unasked: e.unasked[:0]}
+	for _, span := range spans {
+		e.tiling.missing.add(span)
+	}
+}
+
+// run returns nil once the tiling is complete.
+func (e *errand) run(ctx context.Context, work job) error {
+	defer e.abandonCalls()
+	for {
+		if err := e.receive(work); err != nil || e.tiling.complete() {
+			return err
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		now := e.router.now()
+		e.watchCalls(now)
+		if e.nextRound != 0 && now >= e.nextRound {
+			e.startRound()
+		}
+		e.again = false
+		if err := work.ask(ctx, e.findUnasked()); err != nil || e.tiling.complete() {
+			return err
+		}
+		if e.inTrouble() {
+			if err := work.overdue(now); err != nil {
+				return err
+			}
+		}
+		if !e.again {
+			e.inbox().signal.Wait(ctx, e.wakeAt(now)-e.router.now())
+		}
+	}
+}
+
+func (e *errand) inbox() *inbox {
+	if e.box == nil {
+		e.box = &inbox{signal: e.router.config.Scheduler.NewSignal()}
+	}
+	return e.box
+}
+
+func (e *errand) receive(work job) error {
+	if len(e.calls) == 0 {
+		return nil
+	}
+	for _, word := range e.router.calls.collect(e.box) {
+		i := slices.IndexFunc(e.calls, func(c *call) bool { return c.id == word.id })
+		if i < 0 {
+			continue
+		}
+		answered := e.calls[i]
+		if word.reply == nil {
+			answered.heard, answered.unanswered, answered.stalled = e.router.now(), 0, false
+			continue
+		}
+		e.calls = slices.Delete(e.calls, i, i+1)
+		e.router.calls.close(answered.id)
+		if err := work.answer(answered, word.reply); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// send makes a call whose message is a header and what appendBody adds.
+func (e *errand) send(c *call, kind messageKind, appendBody func([]byte) []byte) {
+	r, now := e.router, e.router.now()
+	c.id, c.sent, c.heard, c.nextProbe = r.calls.open(e.inbox()), now, now, now+probeInterval
+	e.pass(c.node, c.spans...)
+	buffer := r.takeBuffer()
+	defer r.returnBuffer(buffer)
+	*buffer = appendBody(appendHeader(*buffer, kind, c.id))
+	if !r.send(c.node, *buffer) {
+		r.calls.close(c.id)
+		e.again = true
+		return
+	}
+	if c.timed {
+		c.hedgeAt = now + r.peers.asked(c.node, now)
+	}
+	e.calls = append(e.calls, c)
+}
+
+// watchCalls probes quiet calls, and stops counting on late ones.
+func (e *errand) watchCalls(now time.Duration) {
+	r := e.router
+	for _, c := range e.calls {
+		if c.stalled {
+			continue
+		}
+		if r.peers.isSuspect(c.node) || (c.unanswered != 0 && now >= e.stallsAt(c, now)) {
+			c.stalled = true
+			e.stalls++
+			r.counters.stalls.Add(1)
+			r.peers.suspect(c.node, c.heard)
+			e.noteTrouble(c.spans[0], c.heard)
+			continue
+		}
+		if now >= c.nextProbe {
+			if c.unanswered == 0 {
+				c.unanswered = now
+			}
+			c.nextProbe = now + probeInterval
+			r.probe(c.node, c.id, now)
+		}
+		if c.hedgeAt != 0 && now >= c.hedgeAt {
+			c.hedgeAt = 0
+			if c.hedged = e.hedges < maxHedges && r.peers.spendHedge(); c.hedged {
+				e.hedges++
+				r.counters.hedges.Add(1)
+			}
+		}
+	}
+}
+
+// stallsAt counts from a probe, not from the call, so that a node which was itself
+// paused blames nobody.
+func (e *errand) stallsAt(c *call, now time.Duration) time.Duration {
+	return c.unanswered + stallAfter<<min(e.stalls, maxStallDoublings) + 2*e.router.peers.delay(c.node, now)
+}
+
+func (e *errand) wakeAt(now time.Duration) time.Duration {
+	wake := now + maxPause
+	if e.nextRound != 0 {
+		wake = min(wake, e.nextRound)
+	}
+	for _, c := range e.calls {
+		if c.stalled {
+			continue
+		}
+		wake = min(wake, c.nextProbe)
+		if c.hedgeAt != 0 {
+			wake = min(wake, c.hedgeAt)
+		}
+		if c.unanswered != 0 {
+			wake = min(wake, e.stallsAt(c, now))
+		}
+	}
+	return wake
+}
+
+func (e *errand) findUnasked() spanSet {
+	e.unasked = append(e.unasked[:0], e.tiling.missing...)
+	for _, c := range e.calls {
+		if c.hedged || c.stalled {
+			continue
+		}
+		for _, span := range c.spans {
+			e.unasked.remove(span)
+		}
+	}
+	return e.unasked
+}
+
+// isWorkingOn reports whether a node that shows signs of life has a call for key.
+func (e *errand) isWorkingOn(key keys.Key) bool {
+	return slices.ContainsFunc(e.calls, func(c *call) bool { return !c.stalled && spanSet(c.spans).contains(key) })
+}
+
+// passedTo returns nil if node has not been asked in this round.
+func (e *errand) passedTo(node topology.NodeID) *spanSet {
+	for i := range e.passed {
+		if e.passed[i].node == node {
+			return &e.passed[i].keys
+		}
+	}
+	return nil
+}
+
+// pass keeps node from being asked for spans again in this round.
+func (e *errand) pass(node topology.NodeID, spans ...keys.Span) {
+	if e.passedTo(node) == nil {
+		e.passed = append(e.passed, passedKeys{node: node})
+	}
+	passed := e.passedTo(node)
+	for _, span := range spans {
+		passed.add(span)
+	}
+}
+
+// unpass undoes pass.
+func (e *errand) unpass(node topology.NodeID, spans ...keys.Span) {
+	if passed := e.passedTo(node); passed != nil {
+		for _, span := range spans {
+			passed.remove(span)
+		}
+	}
+}
+
+// mayAsk reports whether node is still worth asking for key in this round. A
+// suspect is not: it is probed instead, and cleared as soon as it answers.
+func (e *errand) mayAsk(node topology.NodeID, key keys.Key, now time.Duration) bool {
+	if passed := e.passedTo(node); passed != nil && passed.contains(key) {
+		return false
+	}
+	if node == e.router.config.Node {
+		return true
+	}
+	suspected, probeDue := e.router.peers.checkSuspect(node, now)
+	if probeDue {
+		e.router.probe(node, 0, now)
+	}
+	return !suspected
+}
+
+// stuck records that no node is left to ask for span in this round.
+func (e *errand) stuck(span keys.Span, now time.Duration) {
+	e.noteTrouble(span, now)
+	if e.nextRound == 0 {
+		e.nextRound = now + min(max((now-e.troubleSince)/8, minPause), maxPause)
+		e.router.refresh(span)
+	}
+}
+
+func (e *errand) startRound() {
+	e.nextRound, e.passed = 0, e.passed[:0]
+	for _, c := range e.calls {
+		if !c.stalled {
+			e.pass(c.node, c.spans...)
+		}
+	}
+}
+
+func (e *errand) noteTrouble(span keys.Span, since time.Duration) {
+	if !e.inTrouble() {
+		e.trouble, e.troubleSince = span, since
+	}
+}
+
+func (e *errand) inTrouble() bool {
+	if !e.tiling.missing.contains(e.trouble.Start) {
+		e.trouble = keys.Span{}
+	}
+	return !e.trouble.Empty()
+}
+
+// troubledRange returns the span of the range that the trouble is believed to be in.
+func (e *errand) troubledRange() keys.Span {
+	if entry, found := e.router.config.Directory.Lookup(e.trouble.Start); found {
+		return entry.Span
+	}
+	return e.trouble
+}
+
+func (e *errand) abandonCalls() {
+	r := e.router
+	for _, c := range e.calls {
+		r.calls.close(c.id)
+		if c.timed {
+			now := r.now()
+			r.peers.abandoned(c.node, now, now-c.sent)
+		}
+		if c.cancelable {
+			r.notify(c.node, appendHeader(nil, kindCancel, c.id))
+		}
+	}
+}

@@ -1,0 +1,182 @@
+package router
+
+import (
+	"sync"
+	"time"
+
+	"shoal/internal/topology"
+)
+
+const (
+	// baseCost keeps differences of a few microseconds from deciding a choice.
+	baseCost = time.Millisecond
+	// costPerRequest is charged for each request that a node has not answered yet.
+	costPerRequest = 200 * time.Microsecond
+	// delayHalfLife fades what is known of a node, so that a slow one is tried again.
+	delayHalfLife = 500 * time.Millisecond
+
+	// maxEcho caps what one probe can teach, since it may have sat out a long pause.
+	maxEcho = 250 * time.Millisecond
+	// suspectProbeInterval is the least time between probes of a suspect.
+	suspectProbeInterval = 20 * time.Millisecond
+
+	// A read is hedged after hedgeMultiple times the usual round trip.
+	hedgeMultiple = 3
+	minHedgeDelay = 4 * time.Millisecond
+	// Hedges may add one request in requestsPerHedge, and hedgeBurst at once.
+	requestsPerHedge = 20
+	hedgeBurst       = 100
+)
+
+// peers is what this node has seen of the others' speed. Any goroutine may use it.
+type peers struct {
+	mutex sync.Mutex
+	nodes map[topology.NodeID]*peer
+	// roundTrip is a moving average over the answered light reads.
+	roundTrip time.Duration
+	// hedgeDebt is the number of requests that must be sent to pay for past hedges.
+	hedgeDebt int
+}
+
+type peer struct {
+	// delay is a moving average, as of sampled, of the part of a round trip that
+	// was not the work itself: the network, queues, and waiting for a stamp to close.
+	delay, sampled time.Duration
+	inFlight       int
+	// quietSince is when the node last answered, or got a request while it had none.
+	quietSince time.Duration
+	// heard is when any message last came from the node.
+	heard time.Duration
+	// suspected holds until the node is heard from again.
+	suspected bool
+	nextProbe time.Duration
+}
+
+func (p *peer) delayAt(now time.Duration) time.Duration {
+	return p.delay >> (max(now-p.sampled, 0) / delayHalfLife)
+}
+
+func (p *peers) peerLocked(node topology.NodeID) *peer {
+	found := p.nodes[node]
+	if found == nil {
+		found = &peer{}
+		p.nodes[node] = found
+	}
+	return found
+}
+
+// cost estimates what a request to node would lose to waiting. A node that has
+// just stalled gets dearer by the moment, long before anyone suspects it.
+func (p *peers) cost(node topology.NodeID, now time.Duration) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	seen := p.peerLocked(node)
+	delay := seen.delayAt(now)
+	if seen.inFlight > 0 {
+		delay = max(delay, now-seen.quietSince)
+	}
+	return baseCost + delay + time.Duration(seen.inFlight)*costPerRequest
+}
+
+func (p *peers) delay(node topology.NodeID, now time.Duration) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.peerLocked(node).delayAt(now)
+}
+
+func (p *peers) heard(node topology.NodeID, now time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	seen := p.peerLocked(node)
+	seen.heard, seen.suspected = now, false
+}
+
+// suspect puts node under suspicion, unless it has been heard from after since.
+func (p *peers) suspect(node topology.NodeID, since time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if seen := p.peerLocked(node); seen.heard <= since {
+		seen.suspected = true
+	}
+}
+
+func (p *peers) isSuspect(node topology.NodeID) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.peerLocked(node).suspected
+}
+
+// checkSuspect is isSuspect for a caller that will send a probe if one is due.
+func (p *peers) checkSuspect(node topology.NodeID, now time.Duration) (suspected, probeDue bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	seen := p.peerLocked(node)
+	if probeDue = seen.suspected && now >= seen.nextProbe; probeDue {
+		seen.nextProbe = now + suspectProbeInterval
+	}
+	return seen.suspected, probeDue
+}
+
+// echoed records the round trip of a probe.
+func (p *peers) echoed(node topology.NodeID, now, roundTrip time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.peerLocked(node).sample(now, min(max(roundTrip, 0), maxEcho))
+}
+
+// asked records that a light read was sent to node, and returns how long it may
+// take before it counts as late. Either answered or abandoned follows.
+func (p *peers) asked(node topology.NodeID, now time.Duration) (hedgeDelay time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	seen := p.peerLocked(node)
+	if seen.inFlight == 0 {
+		seen.quietSince = now
+	}
+	seen.inFlight++
+	p.hedgeDebt = max(p.hedgeDebt-1, 0)
+	return p.hedgeDelayLocked()
+}
+
+// answered records a reply that took roundTrip, of which work was the read itself.
+func (p *peers) answered(node topology.NodeID, now, roundTrip, work time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	seen := p.peerLocked(node)
+	seen.inFlight--
+	seen.quietSince = now
+	seen.sample(now, max(roundTrip-work, 0))
+	// One stall must not put off the hedges that would hide the next.
+	p.roundTrip += (min(roundTrip, 2*p.hedgeDelayLocked()) - p.roundTrip) / 32
+}
+
+// abandoned records that node had not replied after waited.
+func (p *peers) abandoned(node topology.NodeID, now, waited time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	seen := p.peerLocked(node)
+	seen.inFlight--
+	if waited > seen.delayAt(now) {
+		seen.sample(now, waited)
+	}
+}
+
+func (p *peer) sample(now, delay time.Duration) {
+	known := p.delayAt(now)
+	p.delay, p.sampled = known+(delay-known)/4, now
+}
+
+func (p *peers) hedgeDelayLocked() time.Duration {
+	return max(minHedgeDelay, hedgeMultiple*p.roundTrip)
+}
+
+// spendHedge reports whether the budget allows one more hedge.
+func (p *peers) spendHedge() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.hedgeDebt >= hedgeBurst*requestsPerHedge {
+		return false
+	}
+	p.hedgeDebt += requestsPerHedge
+	return true
+}

@@ -1,0 +1,166 @@
+package router
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"shoal/internal/directory"
+	"shoal/internal/keys"
+	"shoal/internal/topology"
+)
+
+const (
+	// sharingDiscount divides the cost of a node that a light read asks anyway.
+	sharingDiscount = 4
+	// maxRelayDepth bounds the height of the tree of relays.
+	maxRelayDepth = 3
+)
+
+// plan says which node is asked for which keys.
+type plan struct {
+	shares []share
+	// ranges is the number of ranges that the keys seem to lie in.
+	ranges int
+}
+
+// share is what one request asks for.
+type share struct {
+	node   topology.NodeID
+	pieces []piece
+	// mayWait means that a replica is not known to have closed the read's stamp.
+	mayWait bool
+	relay   bool
+}
+
+// shareOf returns nil if the plan has nothing for node.
+func (p *plan) shareOf(node topology.NodeID) *share {
+	for i := range p.shares {
+		if p.shares[i].node == node {
+			return &p.shares[i]
+		}
+	}
+	return nil
+}
+
+// addShare reuses the memory of earlier plans.
+func (p *plan) addShare(node topology.NodeID) *share {
+	p.shares = slices.Grow(p.shares, 1)[:len(p.shares)+1]
+	added := &p.shares[len(p.shares)-1]
+	*added = share{node: node, pieces: added.pieces[:0]}
+	return added
+}
+
+// assign plans requests for spans. An ordered read gets one, for leading keys.
+func (j *readJob) assign(spans spanSet) {
+	j.plan.shares, j.plan.ranges = j.plan.shares[:0], 0
+	now := j.router.now()
+	var previous *topology.Range
+	full := false
+	for _, span := range spans {
+		for !span.Empty() {
+			next, entry := j.router.locate(span)
+			span.Start = next.span.End
+			if entry.Range != previous {
+				previous = entry.Range
+				j.plan.ranges++
+			}
+			if full && j.ranges > 0 {
+				return
+			}
+			full = full || (!j.place(next, entry, now) && j.query.ordered)
+		}
+	}
+}
+
+// place reports whether it added a piece to the plan.
+func (j *readJob) place(next piece, entry directory.Entry, now time.Duration) bool {
+	node, ready := j.choose(next.span.Start, entry, now)
+	assigned := j.plan.shareOf(node)
+	switch {
+	case assigned == nil && j.query.ordered && len(j.plan.shares) > 0:
+		return false
+	case node == 0:
+		j.stuck(next.span, now)
+		return false
+	case assigned == nil:
+		assigned = j.plan.addShare(node)
+	}
+	assigned.pieces = append(assigned.pieces, next)
+	assigned.mayWait = assigned.mayWait || !ready
+	return true
+}
+
+// choose returns the node to ask for key, or 0 if none is left, and whether it is
+// known to be ready. A light read takes the local replica, or else few and quick
+// nodes. A heavy one spreads over all the replicas.
+func (j *readJob) choose(key keys.Key, entry directory.Entry, now time.Duration) (best topology.NodeID, ready bool) {
+	r, self := j.router, j.router.config.Node
+	localReady := j.mayAsk(self, key, now) && r.isReady(key, j.query.stamp)
+	spread := j.query.heavy && !j.query.ordered
+	if localReady && (!spread || entry.Range == nil) {
+		return self, true
+	}
+	if entry.Range == nil {
+		return 0, false
+	}
+	lowest := time.Duration(math.MaxInt64)
+	for _, member := range entry.Range.Replicas {
+		if !j.mayAsk(member.Node, key, now) {
+			continue
+		}
+		// Chance spreads a hot range's reads over the nodes that are about as quick.
+		cost := r.peers.cost(member.Node, now)
+		cost += time.Duration(r.config.Scheduler.Random() % uint64(cost))
+		if assigned := j.plan.shareOf(member.Node); assigned != nil && spread {
+			cost *= time.Duration(1 + len(assigned.pieces))
+		} else if assigned != nil {
+			cost /= sharingDiscount
+		}
+		if cost < lowest {
+			best, lowest = member.Node, cost
+		}
+	}
+	return best, best == self && localReady
+}
+
+// isReady reports whether a local replica holds key and has closed stamp.
+func (r *Router) isReady(key keys.Key, stamp topology.Stamp) bool {
+	local := r.config.Host.Lookup(key)
+	if local == nil {
+		return false
+	}
+	local.MarkRead()
+	return local.Closed() >= stamp
+}
+
+func (j *readJob) needsRelays() bool {
+	return len(j.plan.shares) > j.router.config.FanOut && j.query.task == taskQuery &&
+		j.query.depth < maxRelayDepth && !j.direct && j.stalls == 0
+}
+
+// assignRelays regroups the plan into FanOut runs of neighbouring pieces. Each goes
+// to the node that was chosen for its first piece.
+func (j *readJob) assignRelays() {
+	type placed struct {
+		piece
+		node topology.NodeID
+	}
+	var all []placed
+	for _, assigned := range j.plan.shares {
+		for _, next := range assigned.pieces {
+			all = append(all, placed{next, assigned.node})
+		}
+	}
+	slices.SortFunc(all, func(a, b placed) int { return cmp.Compare(a.span.Start, b.span.Start) })
+	j.plan.shares = j.plan.shares[:0]
+	fanOut := j.router.config.FanOut
+	for run := range slices.Chunk(all, (len(all)+fanOut-1)/fanOut) {
+		assigned := j.plan.addShare(run[0].node)
+		assigned.relay = true
+		for _, next := range run {
+			assigned.pieces = append(assigned.pieces, next.piece)
+		}
+	}
+}

@@ -1,0 +1,190 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+	"shoal/internal/sqlstate"
+	"shoal/internal/topology"
+)
+
+// noCutoff is the Cutoff of a snapshot in which nothing has expired.
+const noCutoff = math.MinInt64
+
+// maxAsking bounds the reads and writes that a node has under way for its clients.
+const maxAsking = 8192
+
+// Read runs a fragment at replicas, as cluster.Reader describes.
+func (r *Router) Read(ctx context.Context, read *cluster.Read, consume func(result []byte) error) (cluster.ReadStats, error) {
+	if len(read.Spans) == 0 {
+		return cluster.ReadStats{}, nil
+	}
+	if err := r.admit(); err != nil {
+		return cluster.ReadStats{}, err
+	}
+	defer r.asking.Add(-1)
+	stats, err := r.gather(ctx, &query{
+		task: taskQuery, ordered: read.Ordered, heavy: read.Heavy,
+		stamp: read.Snapshot.Stamp, cutoff: read.Snapshot.Cutoff,
+		extent:   keys.Span{Start: read.Spans[0].Start, End: read.Spans[len(read.Spans)-1].End},
+		fragment: read.Fragment, args: read.Args,
+	}, read.Spans, func(served part) error { return consume(served.result) })
+	r.counters.reads.Add(1)
+	r.counters.nodes.Add(uint64(stats.Nodes))
+	return stats, err
+}
+
+// admit counts one more read or write in asking, unless there are too many.
+func (r *Router) admit() error {
+	if r.asking.Add(1) > maxAsking {
+		r.asking.Add(-1)
+		return r.shed()
+	}
+	return nil
+}
+
+func (r *Router) shed() *sqlstate.Error {
+	r.counters.shed.Add(1)
+	return sqlstate.Errorf(sqlstate.Overloaded, "node %d is overloaded; try again", r.config.Node)
+}
+
+// gather has a query run over spans, and hands consume parts that tile them.
+func (r *Router) gather(ctx context.Context, asked *query, spans []keys.Span, consume func(part) error) (cluster.ReadStats, error) {
+	j, _ := r.readJobs.Get().(*readJob)
+	j.reset(r, spans, asked.ordered)
+	j.query, j.consume = *asked, consume
+	err := j.run(ctx, j)
+	stats := cluster.ReadStats{Ranges: j.ranges, Nodes: len(j.nodes) + j.relayed}
+	*j = readJob{errand: j.errand, plan: j.plan, nodes: j.nodes[:0]}
+	r.readJobs.Put(j)
+	return stats, err
+}
+
+// readJob is the asking side of one read.
+type readJob struct {
+	errand
+	query   query
+	consume func(part) error
+	plan    plan
+	// direct means that a relay has failed, so no more are used.
+	direct bool
+	// verdict is the last lasting refusal. hopeful means that some refusal was not lasting.
+	verdict *sqlstate.Error
+	hopeful bool
+
+	ranges, relayed int
+	nodes           []topology.NodeID
+}
+
+func (j *readJob) ask(ctx context.Context, unasked spanSet) error {
+	if j.query.ordered && (len(unasked) == 0 || unasked[0].Start != j.tiling.missing[0].Start) {
+		return nil
+	}
+	j.assign(unasked)
+	if j.ranges == 0 {
+		j.ranges = j.plan.ranges
+	}
+	if j.needsRelays() {
+		j.assignRelays()
+	}
+	var inline *share
+	for i := range j.plan.shares {
+		assigned := &j.plan.shares[i]
+		if !slices.Contains(j.nodes, assigned.node) {
+			j.nodes = append(j.nodes, assigned.node)
+		}
+		if j.runsInline(assigned) {
+			inline = assigned
+		} else {
+			j.sendShare(assigned)
+		}
+	}
+	if inline == nil {
+		return nil
+	}
+	j.again = true
+	return j.router.serveInline(ctx, &j.query, inline.pieces, func(reply *readReply) error {
+		return j.absorb(inline.node, j.router.now(), reply)
+	})
+}
+
+// runsInline reports whether a share is best served on the caller's goroutine.
+func (j *readJob) runsInline(assigned *share) bool {
+	return assigned.node == j.router.config.Node && !assigned.mayWait && !assigned.relay &&
+		(!j.query.heavy || len(j.plan.shares) == 1)
+}
+
+func (j *readJob) sendShare(assigned *share) {
+	light := !j.query.heavy && !assigned.relay
+	c := &call{node: assigned.node, timed: light, cancelable: true, relayed: assigned.relay}
+	c.spans = make([]keys.Span, len(assigned.pieces))
+	for i, asked := range assigned.pieces {
+		c.spans[i] = asked.span
+	}
+	request := readRequest{query: j.query, relay: assigned.relay, pieces: assigned.pieces}
+	j.send(c, kindRead, request.append)
+}
+
+func (j *readJob) answer(answered *call, body []byte) error {
+	var reply readReply
+	err := reply.decode(body)
+	if answered.timed {
+		now := j.router.now()
+		j.router.peers.answered(answered.node, now, now-answered.sent, reply.work)
+	}
+	if err != nil {
+		return err
+	}
+	j.unpass(answered.node, answered.spans...)
+	j.relayed += reply.relayed
+	j.direct = j.direct || (answered.relayed && len(reply.refusals) > 0)
+	return j.absorb(answered.node, answered.sent, &reply)
+}
+
+// absorb takes what a node made of a request that was sent at the given time.
+func (j *readJob) absorb(node topology.NodeID, sent time.Duration, reply *readReply) error {
+	if reply.failure != nil {
+		return reply.failure
+	}
+	j.router.learn(reply.hints)
+	for _, served := range reply.parts {
+		if !j.tiling.accept(served.spans) {
+			continue
+		}
+		if err := j.consume(served); err != nil {
+			return err
+		}
+	}
+	for _, refused := range reply.refusals {
+		j.pass(node, refused.span)
+		j.noteTrouble(refused.span, sent)
+		j.verdict = cmp.Or(refused.lasting, j.verdict)
+		j.hopeful = j.hopeful || refused.lasting == nil
+	}
+	return nil
+}
+
+func (j *readJob) overdue(now time.Duration) error {
+	if j.nextRound == 0 || j.isWorkingOn(j.trouble.Start) {
+		return nil
+	}
+	// A replica that stalled may yet be the one that can answer. Waiting for it
+	// would only deepen an overload, though.
+	settled := j.verdict != nil && !j.hopeful && (j.stalls == 0 || j.verdict.Code == sqlstate.Overloaded)
+	if !settled && now-j.troubleSince < giveUpAfter {
+		return nil
+	}
+	if j.verdict != nil {
+		return j.verdict
+	}
+	return unavailable(j.troubledRange())
+}
+
+func unavailable(span keys.Span) *sqlstate.Error {
+	return sqlstate.Errorf(sqlstate.Unavailable, "the range %s has no majority that this node can reach", span)
+}

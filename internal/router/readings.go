@@ -1,0 +1,214 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sort"
+
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+	"shoal/internal/storage/command"
+	"shoal/internal/topology"
+)
+
+const (
+	// chunkReadings and chunkBytes bound a chunk: the readings of one device and one
+	// request that become visible together. Each reading counts as readingBytes, and
+	// each sensor as its name.
+	chunkReadings = 100_000
+	chunkBytes    = 4 << 20
+	readingBytes  = 24
+	// commandBytes is the size from which a command takes no more devices. It keeps
+	// applying one to about a millisecond.
+	commandBytes = 256 << 10
+)
+
+// WriteReadings saves readings, as cluster.Writer describes.
+func (r *Router) WriteReadings(ctx context.Context, readings []cluster.Reading) ([]cluster.Rejection, error) {
+	stream := readingStream{router: r}
+	rejections, err := stream.Write(ctx, readings)
+	if err != nil {
+		return nil, err
+	}
+	if err := stream.Finish(ctx); err != nil {
+		return nil, err
+	}
+	return rejections, nil
+}
+
+// StreamReadings starts a bulk load, as cluster.Writer describes.
+func (r *Router) StreamReadings() cluster.ReadingStream {
+	return &readingStream{router: r, bulk: true}
+}
+
+// readingStream saves batches of readings one after another.
+type readingStream struct {
+	router *Router
+	bulk   bool
+	// highest is the highest stamp that any batch got.
+	highest topology.Stamp
+	// doubtful means that something may have been saved without a stamp to show for it.
+	doubtful bool
+}
+
+func (s *readingStream) Write(ctx context.Context, readings []cluster.Reading) ([]cluster.Rejection, error) {
+	if len(readings) == 0 {
+		return nil, nil
+	}
+	rejections, err := s.write(ctx, readings)
+	if err != nil && (s.highest != 0 || s.doubtful) {
+		return nil, unknown("only some of the readings are known to be saved", err)
+	}
+	return rejections, err
+}
+
+func (s *readingStream) Finish(ctx context.Context) error {
+	if s.highest == 0 {
+		return nil
+	}
+	if err := s.router.AwaitVisible(ctx, s.highest); err != nil {
+		return unknown("the readings are saved, but are not known to be visible", err)
+	}
+	return nil
+}
+
+func (s *readingStream) write(ctx context.Context, readings []cluster.Reading) ([]cluster.Rejection, error) {
+	r := s.router
+	if err := r.admit(); err != nil {
+		return nil, err
+	}
+	defer r.asking.Add(-1)
+	snapshot, err := r.Snapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	readings, rejected := setAsideFuture(readings, snapshot.Now+snapshot.Catalog.Settings.MaxFuture.Microseconds())
+	slices.SortFunc(readings, compareForAppend)
+	var skipped []cluster.Reading
+	for len(readings) > 0 {
+		wave := appends{}
+		wave.readings, readings = firstChunks(readings)
+		if err := s.log(ctx, &wave, snapshot.Stamp, spanOf(wave.readings)); err != nil {
+			return nil, err
+		}
+		skipped = append(skipped, wave.skipped...)
+	}
+	if len(skipped) > 0 {
+		if rejected, err = r.settle(ctx, skipped, s.highest, rejected); err != nil {
+			return nil, err
+		}
+	}
+	return s.keepRejected(ctx, snapshot, rejected)
+}
+
+// log gets commands logged, and keeps track of what they may have saved.
+func (s *readingStream) log(ctx context.Context, work commands, floor topology.Stamp, span keys.Span) error {
+	j := writeJob{commands: work, floor: floor, urgent: s.bulk, patient: s.bulk}
+	err := j.write(ctx, s.router, span)
+	s.highest, s.doubtful = max(s.highest, j.highest), s.doubtful || j.doubtful
+	return err
+}
+
+// setAsideFuture moves the readings after limit out of readings.
+func setAsideFuture(readings []cluster.Reading, limit int64) (timely []cluster.Reading, future []rejectedReading) {
+	count := 0
+	for i := range readings {
+		if readings[i].Time > limit {
+			future = append(future, rejectedReading{readings[i], cluster.RejectedFuture})
+			continue
+		}
+		if count != i {
+			readings[count], readings[i] = readings[i], readings[count]
+		}
+		count++
+	}
+	return readings[:count], future
+}
+
+// compareForAppend orders readings by sensor and time. Of two with the same time
+// the one on the earlier line comes first, and so is the one that is saved.
+func compareForAppend(a, b cluster.Reading) int {
+	if a.Device != b.Device {
+		return cmp.Compare(a.Device, b.Device)
+	}
+	if a.Table != b.Table || a.Sensor != b.Sensor {
+		return cmp.Or(cmp.Compare(a.Table, b.Table), cmp.Compare(a.Sensor, b.Sensor))
+	}
+	return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Line, b.Line))
+}
+
+func spanOf(sorted []cluster.Reading) keys.Span {
+	return keys.Span{Start: sorted[0].Device, End: sorted[len(sorted)-1].Device.Next()}
+}
+
+// measureChunk returns the length and size of the first chunk of the first device.
+func measureChunk(sorted []cluster.Reading) (length, size int) {
+	size = len(sorted[0].Device)
+	for length < min(len(sorted), chunkReadings) && size < chunkBytes && sorted[length].Device == sorted[0].Device {
+		if size += readingBytes; length == 0 || sorted[length].Sensor != sorted[length-1].Sensor {
+			size += len(sorted[length].Sensor)
+		}
+		length++
+	}
+	return length, size
+}
+
+// firstChunks returns the first chunk of each device, and the rest. A device has
+// one chunk in flight at a time, so that no retry can reorder its readings.
+func firstChunks(sorted []cluster.Reading) (first, rest []cluster.Reading) {
+	for start := 0; start < len(sorted); {
+		length, _ := measureChunk(sorted[start:])
+		cut, end := start+length, start+length
+		for end < len(sorted) && sorted[end].Device == sorted[start].Device {
+			end++
+		}
+		if rest != nil {
+			first = append(first, sorted[start:cut]...)
+		} else if cut < end {
+			first = slices.Clone(sorted[:cut])
+		}
+		rest = append(rest, sorted[cut:end]...)
+		start = end
+	}
+	if rest == nil {
+		return sorted, nil
+	}
+	return first, rest
+}
+
+// appends is the commands that add one chunk for each of some devices.
+type appends struct {
+	readings []cluster.Reading
+	// skipped holds the readings that were not newer than their sensor's newest.
+	skipped []cluster.Reading
+}
+
+func readingsFrom(sorted []cluster.Reading, key keys.Key) []cluster.Reading {
+	return sorted[sort.Search(len(sorted), func(i int) bool { return sorted[i].Device >= key }):]
+}
+
+func (a *appends) first(from keys.Key) keys.Key {
+	if rest := readingsFrom(a.readings, from); len(rest) > 0 {
+		return rest[0].Device
+	}
+	return keys.Max
+}
+
+func (a *appends) encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) {
+	rest := readingsFrom(a.readings, within.Start)
+	count := 0
+	for total := 0; count < len(rest) && rest[count].Device < within.End && total < commandBytes; {
+		length, size := measureChunk(rest[count:])
+		count, total = count+length, total+size
+	}
+	return command.EncodeReadings(dst, rest[:count]), spanOf(rest[:count]), count
+}
+
+func (a *appends) applied(covered keys.Span, result *command.Result, _ topology.Stamp) error {
+	sent := readingsFrom(a.readings, covered.Start)
+	for _, position := range result.Skipped {
+		a.skipped = append(a.skipped, sent[position])
+	}
+	return nil
+}

@@ -1,0 +1,211 @@
+// Package router takes reads and writes to the ranges that they concern, and
+// serves those that other nodes bring.
+//
+// Invariants:
+//   - A read is answered only by replicas that have closed its stamp, and the
+//     results that it yields cover each asked key exactly once.
+//   - A write takes its floor from a clock read that began after the write arrived,
+//     and is answered only once the clock has reached its stamp.
+//   - Every command is safe to repeat, so any doubt is settled by asking again.
+//   - The directory, suspicions and timings only choose whom to ask.
+//
+// Any goroutine may call a Router. Each read or write runs on its caller's
+// goroutine, waits only through the Scheduler and the Clock, and holds no lock
+// while it waits. So a simulation can run the same code one task at a time.
+package router
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"shoal/internal/catalog"
+	"shoal/internal/clock"
+	"shoal/internal/cluster"
+	"shoal/internal/directory"
+	"shoal/internal/keys"
+	"shoal/internal/replica"
+	"shoal/internal/scan"
+	"shoal/internal/storage/command"
+	"shoal/internal/topology"
+)
+
+// Config is what a Router needs from the node around it.
+type Config struct {
+	Node topology.NodeID
+	// Cores is how many cores the node may use.
+	Cores int
+	// Host holds the node's replicas, and Open opens views of their data.
+	Host *replica.Host
+	Open OpenFunc
+	// Directory must be told of every change that Host reports.
+	Directory *directory.Directory
+	Clock     Clock
+	Catalogs  Catalogs
+	Executor  Executor
+	Meter     Meter
+	Network   Network
+	Scheduler Scheduler
+	// FanOut is the most nodes that a read asks directly. A wider read goes through
+	// a tree of relays. It is DefaultFanOut if it is zero.
+	FanOut int
+}
+
+// DefaultFanOut is the FanOut of a real node.
+const DefaultFanOut = 32
+
+// Clock is the cluster clock.
+type Clock interface {
+	Read(ctx context.Context) (clock.Reading, error)
+	// Await returns once some read of the clock has returned at least stamp.
+	Await(ctx context.Context, stamp topology.Stamp) error
+}
+
+// Catalogs supplies the catalog.
+type Catalogs interface {
+	// CatalogAt returns a catalog of at least the given version.
+	CatalogAt(ctx context.Context, version uint64) (*catalog.Catalog, error)
+}
+
+// Executor runs query fragments, and merges their results at relays.
+type Executor interface {
+	scan.Executor
+	// Combine appends to out one partial result that stands for all the given ones.
+	Combine(ctx context.Context, fragment, args []byte, results [][]byte, out []byte) ([]byte, error)
+}
+
+// Meter is told what each range costs this node.
+type Meter interface {
+	RecordRead(id topology.RangeID, whole, served keys.Span, elapsed time.Duration)
+	RecordWrite(id topology.RangeID, span keys.Span, readings int)
+}
+
+// Network carries messages to the Receive of other Routers. It may lose, delay
+// and reorder them, but never repeats one. Its methods must not block, nor keep
+// the message. An error means that the message certainly will not arrive.
+type Network interface {
+	Send(to topology.NodeID, message []byte) error
+	// SendBulk is for large messages, which must not delay the others.
+	SendBulk(to topology.NodeID, message []byte) error
+}
+
+// Router implements cluster.Reader and cluster.Writer.
+type Router struct {
+	config Config
+
+	peers     peers
+	calls     callTable
+	serving   servingTable
+	heavy     heavyLane
+	refresher refresher
+	finishing requestSet
+	// asking counts the reads and writes that this node's clients have under way.
+	asking atomic.Int64
+	// servingLight and servingHeavy count the reads that this node is serving.
+	servingLight, servingHeavy atomic.Int64
+	counters                   counters
+
+	readJobs, servings, buffers sync.Pool
+
+	// background ends when the Router is closed.
+	background context.Context //nolint:containedctx // It bounds work that outlives any caller.
+	stop       context.CancelFunc
+}
+
+// New returns a Router that is ready for Receive.
+func New(config Config) *Router {
+	if config.FanOut == 0 {
+		config.FanOut = DefaultFanOut
+	}
+	r := &Router{config: config}
+	r.peers.nodes = map[topology.NodeID]*peer{}
+	// Replies to an earlier run of this node must not match this run's calls.
+	r.calls = callTable{last: config.Scheduler.Random() >> 1, waiting: map[uint64]*inbox{}}
+	r.serving.requests = map[servedRequest]context.CancelFunc{}
+	r.heavy.slots = min(max(config.Cores/2, 1), maxHeavySlots)
+	r.readJobs.New = func() any { return new(readJob) }
+	r.servings.New = func() any { return new(serving) }
+	r.finishing.ids = map[command.RequestID]struct{}{}
+	r.buffers.New = func() any { return new([]byte) }
+	r.background, r.stop = context.WithCancel(context.Background())
+	return r
+}
+
+// Close cancels the work that the Router does for other nodes and in the background.
+func (r *Router) Close() {
+	r.stop()
+	r.serving.cancelAll()
+}
+
+// Snapshot fixes what a statement that has already arrived will see.
+func (r *Router) Snapshot(ctx context.Context) (cluster.Snapshot, error) {
+	reading, err := r.config.Clock.Read(ctx)
+	if err != nil {
+		return cluster.Snapshot{}, err
+	}
+	current, err := r.config.Catalogs.CatalogAt(ctx, reading.Version)
+	if err != nil {
+		return cluster.Snapshot{}, err
+	}
+	snapshot := cluster.Snapshot{Stamp: reading.Stamp, Now: reading.Wall, Cutoff: noCutoff, Catalog: current}
+	if retention := current.Settings.Retention; retention > 0 {
+		snapshot.Cutoff = reading.SafeWall - retention.Microseconds()
+	}
+	return snapshot, nil
+}
+
+// AwaitVisible returns once every later snapshot is at or above stamp.
+func (r *Router) AwaitVisible(ctx context.Context, stamp topology.Stamp) error {
+	return r.config.Clock.Await(ctx, stamp)
+}
+
+// Stats counts what a Router has done since it started.
+type Stats struct {
+	// Reads asked Nodes nodes in all.
+	Reads, Nodes uint64
+	// Hedges counts the late requests that were also sent to another replica.
+	Hedges uint64
+	// Stalls counts the requests that a node left without any sign of life.
+	Stalls uint64
+	// Shed counts the requests that this node refused because it was overloaded.
+	Shed uint64
+	// Unfinished counts the times that intents were left for a later reader or writer.
+	Unfinished uint64
+}
+
+type counters struct {
+	reads, nodes, hedges, stalls, shed, unfinished atomic.Uint64
+}
+
+// Stats returns the Router's counters.
+func (r *Router) Stats() Stats {
+	c := &r.counters
+	return Stats{
+		Reads: c.reads.Load(), Nodes: c.nodes.Load(), Hedges: c.hedges.Load(),
+		Stalls: c.stalls.Load(), Shed: c.shed.Load(), Unfinished: c.unfinished.Load(),
+	}
+}
+
+func (r *Router) now() time.Duration { return r.config.Scheduler.Now() }
+
+// sleep returns after about the given time, or with ctx's error.
+func (r *Router) sleep(ctx context.Context, length time.Duration) error {
+	r.config.Scheduler.NewSignal().Wait(ctx, length)
+	return ctx.Err()
+}
+
+// maxPooledBuffer keeps one huge message from pinning its memory.
+const maxPooledBuffer = 4 << 20
+
+func (r *Router) takeBuffer() *[]byte {
+	buffer, _ := r.buffers.Get().(*[]byte)
+	*buffer = (*buffer)[:0]
+	return buffer
+}
+
+func (r *Router) returnBuffer(buffer *[]byte) {
+	if cap(*buffer) <= maxPooledBuffer {
+		r.buffers.Put(buffer)
+	}
+}

@@ -1,0 +1,258 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"shoal/internal/keys"
+	"shoal/internal/replica"
+	"shoal/internal/sqlstate"
+)
+
+const (
+	// parkLimit is how long a request waits for a replica to close its stamp before
+	// the asker is told to try another.
+	parkLimit = 12 * time.Millisecond
+	// maxServingPerCore bounds the light reads, and maxServingHeavy the heavy ones,
+	// that a node has taken and not answered.
+	maxServingPerCore = 256
+	maxServingHeavy   = 64
+	// relayBytes is how much a relay gathers before it answers for what it has.
+	relayBytes = 4 << 20
+)
+
+// held is a span, and the local replica that holds it.
+type held struct {
+	span  keys.Span
+	local *replica.Local
+}
+
+// occupy counts one more read in its lane, or returns nil if the lane is full.
+func (r *Router) occupy(heavy bool) *atomic.Int64 {
+	count, limit := &r.servingLight, maxServingPerCore*r.config.Cores
+	if heavy {
+		count, limit = &r.servingHeavy, maxServingHeavy
+	}
+	if count.Add(1) > int64(limit) {
+		count.Add(-1)
+		return nil
+	}
+	return count
+}
+
+func refuseAll(reply *readReply, pieces []piece, lasting *sqlstate.Error) {
+	for _, asked := range pieces {
+		reply.refusals = append(reply.refusals, refusal{asked.span, lasting})
+	}
+}
+
+// startRead takes a request from the network.
+func (r *Router) startRead(id servedRequest, body []byte) {
+	var request readRequest
+	if request.decode(body) != nil {
+		return
+	}
+	lane := r.occupy(request.heavy)
+	if lane == nil {
+		var reply readReply
+		refuseAll(&reply, request.pieces, r.shed())
+		r.reply(id, reply.append)
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	r.serving.add(id, cancel)
+	r.config.Scheduler.Go(func() {
+		defer cancel()
+		defer lane.Add(-1)
+		s := r.takeServing(&request.query)
+		defer r.returnServing(s)
+		if request.relay {
+			s.relay(ctx, request.pieces)
+		} else {
+			s.park(ctx, request.pieces)
+			s.serve(ctx, request.pieces)
+		}
+		if ctx.Err() != nil {
+			r.serving.remove(id)
+			return
+		}
+		r.reply(id, s.reply.append)
+	})
+}
+
+// serveInline serves pieces on the caller's goroutine. The reply is valid only during use.
+func (r *Router) serveInline(ctx context.Context, asked *query, pieces []piece, use func(*readReply) error) error {
+	s := r.takeServing(asked)
+	defer r.returnServing(s)
+	if lane := r.occupy(asked.heavy); lane == nil {
+		refuseAll(&s.reply, pieces, r.shed())
+	} else {
+		s.serve(ctx, pieces)
+		lane.Add(-1)
+	}
+	return use(&s.reply)
+}
+
+// serving is the serving side of one read. Its memory is reused.
+type serving struct {
+	router *Router
+	query  *query
+	reply  readReply
+	found  []held
+	locals []*replica.Local
+	// scans has one scan for each task that works on the read.
+	scans []*scanner
+}
+
+func (r *Router) takeServing(asked *query) *serving {
+	s, _ := r.servings.Get().(*serving)
+	s.router, s.query = r, asked
+	return s
+}
+
+func (r *Router) returnServing(s *serving) {
+	// Stale pointers would keep the data of dropped replicas alive.
+	clear(s.found)
+	clear(s.locals)
+	s.query, s.reply = nil, readReply{parts: s.reply.parts[:0]}
+	s.scans = s.scans[:min(len(s.scans), 1)]
+	if len(s.scans) == 0 || cap(s.scans[0].result) <= maxPooledBuffer {
+		r.servings.Put(s)
+	}
+}
+
+// park waits a little for the local replicas that have not closed the stamp.
+func (s *serving) park(ctx context.Context, pieces []piece) {
+	r := s.router
+	var behind []*replica.Local
+	for _, asked := range pieces {
+		s.locals = r.config.Host.Overlapping(asked.span, s.locals[:0])
+		for _, local := range s.locals {
+			if local.Closed() < s.query.stamp && (len(behind) == 0 || behind[len(behind)-1] != local) {
+				local.MarkRead()
+				behind = append(behind, local)
+			}
+		}
+	}
+	if len(behind) == 0 {
+		return
+	}
+	closed := r.newLatch(len(behind))
+	for _, local := range behind {
+		r.config.Host.AwaitClosed(local.Range.ID, s.query.stamp, closed.countDown)
+	}
+	closed.signal.Wait(ctx, parkLimit)
+}
+
+// serve fills the reply from the local replicas, as they are now.
+func (s *serving) serve(ctx context.Context, pieces []piece) {
+	began := s.router.now()
+	s.found = s.found[:0]
+	for _, asked := range pieces {
+		s.find(asked)
+	}
+	if s.query.heavy && !s.query.ordered && s.router.heavy.slots > 1 {
+		s.scanInParallel(ctx)
+	} else {
+		only := s.scanner(0)
+		only.run(ctx, s.found)
+		only.report(&s.reply)
+	}
+	s.reply.work = s.router.now() - began
+}
+
+// find adds the local replicas of a piece to found, and refuses the rest of it.
+func (s *serving) find(asked piece) {
+	rest := asked.span
+	s.locals = s.router.config.Host.Overlapping(rest, s.locals[:0])
+	for _, local := range s.locals {
+		span := rest.Intersect(local.Range.Span)
+		if span.Empty() {
+			continue
+		}
+		s.refuseAbsent(keys.Span{Start: rest.Start, End: span.Start})
+		rest.Start = span.End
+		s.found = append(s.found, held{span, local})
+		if local.Range.Generation > asked.generation {
+			s.reply.hints = append(s.reply.hints, hint{local.Range, local.Leader()})
+		}
+	}
+	s.refuseAbsent(rest)
+}
+
+func (s *serving) refuseAbsent(span keys.Span) {
+	if !span.Empty() {
+		s.reply.refusals = append(s.reply.refusals, refusal{span: span})
+		s.reply.hints = s.router.appendCachedHints(s.reply.hints, span)
+	}
+}
+
+func (s *serving) scanner(position int) *scanner {
+	if position == len(s.scans) {
+		s.scans = append(s.scans, new(scanner))
+	}
+	s.scans[position].reset(s.router, s.query)
+	return s.scans[position]
+}
+
+var errRelayFull = errors.New("the relay has gathered enough for one reply")
+
+// relay has the pieces read wherever they are, and answers with one combined result.
+func (s *serving) relay(ctx context.Context, pieces []piece) {
+	var asked, covered spanSet
+	for _, next := range pieces {
+		asked.add(next.span)
+	}
+	var results [][]byte
+	size := 0
+	onward := *s.query
+	onward.depth++
+	stats, err := s.router.gather(ctx, &onward, asked, func(served part) error {
+		for _, span := range served.spans {
+			covered.add(span)
+		}
+		results = append(results, append([]byte(nil), served.result...))
+		if size += len(served.result); size >= relayBytes {
+			return errRelayFull
+		}
+		return nil
+	})
+	s.reply.relayed = max(stats.Nodes-1, 0)
+	var combined []byte
+	if err == nil || errors.Is(err, errRelayFull) {
+		combined, err = s.router.config.Executor.Combine(ctx, onward.fragment, onward.args, results, nil)
+	}
+	if err != nil {
+		// The fault may be this node's alone. The asker finds out by asking directly.
+		refuseAll(&s.reply, pieces, nil)
+		return
+	}
+	s.reply.parts = append(s.reply.parts, part{spans: covered, result: combined})
+}
+
+// latch notifies its signal once it has been counted down to zero.
+type latch struct {
+	left   atomic.Int64
+	signal Signal
+}
+
+func (r *Router) newLatch(count int) *latch {
+	l := &latch{signal: r.config.Scheduler.NewSignal()}
+	l.left.Store(int64(count))
+	return l
+}
+
+func (l *latch) countDown() {
+	if l.left.Add(-1) == 0 {
+		l.signal.Notify()
+	}
+}
+
+// wait returns once the count is zero.
+func (l *latch) wait() {
+	for l.left.Load() > 0 {
+		l.signal.Wait(context.Background(), time.Minute)
+	}
+}
