@@ -13,17 +13,22 @@ import (
 	"shoal/internal/types"
 )
 
-// changeBytes is the size from which a command takes no more rows.
-const changeBytes = 1 << 20
+const (
+	// changeBytes is the size from which a command takes no more rows. Each row counts
+	// rowBytes more than its own, so a command has at most about a thousand, and
+	// applying it takes a few milliseconds.
+	changeBytes = 128 << 10
+	rowBytes    = 64
+)
 
 func compareMutations(a, b cluster.Mutation) int {
 	return cmp.Or(cmp.Compare(a.Device, b.Device), cmp.Compare(a.Table, b.Table), cmp.Compare(a.RowKey, b.RowKey))
 }
 
-// mutationBytes returns about the size of a mutation in a command.
+// mutationBytes returns what a mutation counts toward changeBytes.
 func mutationBytes(m *cluster.Mutation) int {
 	var scratch [256]byte
-	return len(m.Device) + len(m.RowKey) + len(types.AppendRow(types.AppendRow(scratch[:0], m.Old), m.New))
+	return rowBytes + len(m.Device) + len(m.RowKey) + len(types.AppendRow(types.AppendRow(scratch[:0], m.Old), m.New))
 }
 
 // mutationWaves cuts sorted rows into runs in which no device has much more than

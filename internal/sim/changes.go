@@ -1,0 +1,191 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"shoal/internal/clock"
+	"shoal/internal/directory"
+	"shoal/internal/keys"
+	"shoal/internal/replica"
+	"shoal/internal/topology"
+)
+
+// voterCount is how many voters each range has once the cluster is set up.
+const voterCount = 3
+
+// publish records what a range's leader says of it, as the meta range would.
+func (c *simulation) publish(from *node, update replica.Update) {
+	c.logf("node %d has %s, leader %d, term %d", from.id, describe(update.Range), update.Leader, update.Term)
+	if update.Leader == from.id {
+		c.published.Learn(update.Range, from.id)
+	}
+}
+
+func (c *simulation) ranges() []directory.Entry {
+	return slices.Collect(c.published.Overlapping(everything()))
+}
+
+// change asks a range's leader for a change, and blocks the calling client until
+// that ends or limit has passed. It reports whether the change was made.
+func (c *simulation) change(entry directory.Entry, change replica.Change, limit time.Duration) (made bool) {
+	if entry.Leader() == 0 || c.node(entry.Leader()).server == nil {
+		return false
+	}
+	c.logf("asking node %d for %T%+v of %s", entry.Leader(), change, change, describe(entry.Range))
+	c.clients.await(func(done func()) {
+		c.after(limit, done)
+		c.node(entry.Leader()).server.host.StartChange(entry.Range.ID, change, func(err error) {
+			c.logf("%T of range %d: %v", change, entry.Range.ID, err)
+			made = err == nil
+			done()
+		})
+	})
+	return made
+}
+
+func (c *simulation) cutsAt(at ...keys.Key) (split replica.Split) {
+	for _, key := range at {
+		c.lastRange++
+		split.Cuts = append(split.Cuts, replica.Cut{Key: key, ID: c.lastRange})
+	}
+	return split
+}
+
+func nodesOf(described *topology.Range, voters bool) (nodes []topology.NodeID) {
+	for _, member := range described.Replicas {
+		if member.Role.Votes() == voters {
+			nodes = append(nodes, member.Node)
+		}
+	}
+	return nodes
+}
+
+// outsiders returns the nodes that could become voters of a range.
+func (c *simulation) outsiders(described *topology.Range) (nodes []topology.NodeID) {
+	for _, n := range c.nodes {
+		if !n.retired && !slices.Contains(nodesOf(described, true), n.id) {
+			nodes = append(nodes, n.id)
+		}
+	}
+	return nodes
+}
+
+// reshape makes one change to some range. It plays a balancer that has no sense, and
+// often aims a fault at the middle of the change.
+func (c *simulation) reshape() {
+	entries := c.ranges()
+	position := c.random.IntN(len(entries))
+	entry := entries[position]
+	var change replica.Change
+	var made *int
+	switch kind := c.random.IntN(10); {
+	case kind < 3:
+		change, made = c.randomSplit(entry.Range.Span), &c.report.Splits
+	case kind < 6 && position > 0 && position+1 < len(entries):
+		if !c.align(entry, entries[position+1]) {
+			return
+		}
+		change, made = replica.Merge{}, &c.report.Merges
+		entry, _ = c.published.Lookup(entry.Span.Start)
+	default:
+		change, made = c.randomMembership(entry.Range)
+	}
+	if change == nil {
+		return
+	}
+	if c.chance(c.setup.aimedFaults) {
+		victim := c.node(pick(c.world, entry.Range.Replicas...).Node)
+		c.after(c.between(0, pick(c.world, 3*time.Millisecond, 30*time.Millisecond)), func() { c.strike(victim) })
+	}
+	if c.change(entry, change, c.between(0, time.Second)) {
+		*made++
+	}
+}
+
+func (c *simulation) randomSplit(span keys.Span) replica.Change {
+	var at []keys.Key
+	for _, device := range devicesIn(span) {
+		if key := deviceKey(device); device > 1 && key > span.Start && c.chance(0.3) {
+			at = append(at, key)
+		}
+	}
+	if len(at) == 0 {
+		return nil
+	}
+	return c.cutsAt(at...)
+}
+
+func (c *simulation) randomMembership(described *topology.Range) (replica.Change, *int) {
+	voter, others, outsiders := pick(c.world, nodesOf(described, true)...), nodesOf(described, false), c.outsiders(described)
+	switch kind := c.random.IntN(6); {
+	case kind == 0 && len(others) > 0:
+		return replica.Remove{Node: pick(c.world, others...)}, new(int)
+	case kind == 1 && len(outsiders) > 0:
+		return replica.AddReadReplica{Node: pick(c.world, outsiders...)}, &c.report.ReadReplicas
+	case kind > 2 && len(outsiders) > 0:
+		return replica.Move{From: voter, To: pick(c.world, outsiders...)}, &c.report.Moves
+	default:
+		return replica.TransferLeader{To: voter}, new(int)
+	}
+}
+
+// align tries to put a range's right neighbour on the same nodes, as a merge needs.
+func (c *simulation) align(left, right directory.Entry) bool {
+	const limit = 500 * time.Millisecond
+	for _, entry := range []directory.Entry{left, right} {
+		for _, member := range entry.Range.Replicas {
+			if member.Role == topology.ReadReplica && !c.change(entry, replica.Remove{Node: member.Node}, limit) {
+				return false
+			}
+		}
+	}
+	wanted, held := nodesOf(left.Range, true), nodesOf(right.Range, true)
+	surplus := slices.DeleteFunc(slices.Clone(held), func(id topology.NodeID) bool { return slices.Contains(wanted, id) })
+	for _, id := range wanted {
+		if slices.Contains(held, id) || len(surplus) == 0 {
+			continue
+		}
+		right, _ = c.published.Lookup(right.Span.Start)
+		if !c.change(right, replica.Move{From: surplus[0], To: id}, limit) {
+			return false
+		}
+		surplus = surplus[1:]
+		c.report.Moves++
+	}
+	return true
+}
+
+// replaceKeepers seals the clock's keepers and starts another set. The clock has no
+// majority in between, so it keeps trying until it is done.
+func (c *simulation) replaceKeepers() {
+	old := c.keepers
+	for sealed := false; !sealed; c.clients.sleep(20 * time.Millisecond) {
+		s := c.anyServer()
+		c.logf("node %d seals the keepers %v", s.node.id, old.Nodes())
+		c.clients.await(func(done func()) {
+			s.callers = append(s.callers, done)
+			s.Post(func() {
+				s.clock.SealFunc(old, func(handoff clock.Handoff, err error) {
+					if sealed = err == nil; sealed {
+						c.keepers = old.Next(handoff, c.chooseKeepers())
+						c.logf("the keepers are now %v", c.keepers.Nodes())
+						s.clock.Adopt(c.keepers)
+						s.clock.Spread(old)
+					}
+					done()
+				})
+			})
+		})
+	}
+}
+
+func (c *simulation) chooseKeepers() (keepers []topology.NodeID) {
+	for _, i := range c.random.Perm(len(c.nodes)) {
+		if !c.nodes[i].retired && len(keepers) < c.setup.keepers {
+			keepers = append(keepers, c.nodes[i].id)
+		}
+	}
+	slices.Sort(keepers)
+	return keepers
+}
