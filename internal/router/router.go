@@ -148,11 +148,7 @@ func (r *Router) Snapshot(ctx context.Context) (cluster.Snapshot, error) {
 	if err != nil {
 		return cluster.Snapshot{}, err
 	}
-	snapshot := cluster.Snapshot{Stamp: reading.Stamp, Now: reading.Wall, Cutoff: noCutoff, Catalog: current}
-	if retention := current.Settings.Retention; retention > 0 {
-		snapshot.Cutoff = reading.SafeWall - retention.Microseconds()
-	}
-	return snapshot, nil
+	return cluster.Snapshot{Stamp: reading.Stamp, Now: reading.Wall, Cutoff: current.Settings.Cutoff(reading.SafeWall), Catalog: current}, nil
 }
 
 // AwaitVisible returns once every later snapshot is at or above stamp.
