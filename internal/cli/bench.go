@@ -208,5 +208,5 @@ func (o *benchOptions) print(command *cobra.Command, result *report.Report) erro
 
 // benchCommands are the commands that use a cluster from outside and check it.
 func benchCommands() []*cobra.Command {
-	return []*cobra.Command{newDemoCommand(), newBenchCommand()}
+	return []*cobra.Command{newDemoCommand(), newBenchCommand(), newTortureCommand()}
 }

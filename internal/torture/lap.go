@@ -1,0 +1,171 @@
+package torture
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"shoal/internal/torture/history"
+)
+
+// device is one of the few that the recorded clients use. Each has a list for
+// each of its sensors, and in every lap a row of marks, which is a list too.
+type device int
+
+const (
+	devicesPerLine  = 4
+	devicesPerPlant = 2 * devicesPerLine
+	devices         = 3 * devicesPerPlant
+
+	allDevices = "plant BETWEEN 't1' AND 't3'"
+)
+
+func (d device) plant() string { return fmt.Sprint("t", int(d)/devicesPerPlant+1) }
+func (d device) line() string  { return fmt.Sprint("l", int(d)%devicesPerPlant/devicesPerLine+1) }
+func (d device) name() string  { return fmt.Sprint("d", int(d)%devicesPerLine+1) }
+
+// key is the device's key as SQL values.
+func (d device) key() string { return fmt.Sprintf("'%s', '%s', '%s'", d.plant(), d.line(), d.name()) }
+
+func (d device) where() string {
+	return fmt.Sprintf("plant = '%s' AND line = '%s' AND device = '%s'", d.plant(), d.line(), d.name())
+}
+
+func (d device) list(name string) string {
+	return listName([]string{d.plant(), d.line(), d.name(), name})
+}
+
+// listName names the list of a row that starts with a device's key and the list's own name.
+func listName(row []string) string { return "/" + strings.Join(row[:4], "/") }
+
+// lap is one stretch of recorded load. Its lists start empty.
+type lap struct {
+	*arena
+	number int
+	// since is an SQL literal no later than any of the lap's readings.
+	since string
+	// ending is cancelled to make clients stop after their present operation.
+	ending context.Context //nolint:containedctx // It is a signal, and limits no request.
+
+	recordMutex sync.Mutex
+	record      history.Record
+	// late holds the values of the readings that must be in rejected_readings.
+	late []int64
+}
+
+// The clients of a lap, besides one gateway for each device.
+const (
+	markWriters = 6
+	readers     = 10
+)
+
+func (a *arena) createTables(ctx context.Context) error {
+	for _, sql := range []string{
+		`CREATE TABLE marks (plant text, line text, device text, lap bigint, slot bigint, n bigint, total bigint, trail text,
+			PRIMARY KEY (plant, line, device, lap))`,
+		`CREATE TABLE probes (plant text, line text, device text, sensor text, ts timestamptz, value double precision,
+			PRIMARY KEY (plant, line, device, sensor, ts))`,
+		// A node whose clock is a day ahead would expire everything.
+		"ALTER SYSTEM SET shoal.retention = '12 hours'",
+	} {
+		if _, err := a.nodes[0].query(ctx, sql); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runLap runs a script under recorded load, heals the cluster, and checks the record.
+func (a *arena) runLap(ctx context.Context, script func(*lap, context.Context) error) error {
+	a.past.laps++
+	ending, end := context.WithCancel(ctx)
+	defer end()
+	l := &lap{arena: a, number: a.past.laps, since: timestamp(time.Now()), ending: ending}
+	if err := l.insertMarks(ctx); err != nil {
+		return errors.Join(a.verdict(), err)
+	}
+
+	clientCtx, abandon := context.WithCancel(ctx)
+	defer abandon()
+	var clients sync.WaitGroup
+	for d := range device(devices) {
+		g := &gateway{lap: l, device: d}
+		clients.Go(func() { l.repeat(clientCtx, 100*time.Millisecond, g.write) })
+	}
+	for range markWriters {
+		clients.Go(func() { l.repeat(clientCtx, 50*time.Millisecond, l.writeMarks) })
+	}
+	for range readers {
+		clients.Go(func() { l.repeat(clientCtx, 40*time.Millisecond, l.readSomewhere) })
+	}
+	clients.Go(func() { l.repeat(clientCtx, 50*time.Millisecond, l.readClock) })
+
+	err := script(l, ctx)
+	if err == nil {
+		err = a.heal(ctx)
+	}
+	if err != nil {
+		abandon()
+	}
+	end()
+	clients.Wait()
+	if err == nil {
+		err = l.check(ctx)
+	}
+	if err = errors.Join(a.verdict(), err); err != nil {
+		return errors.Join(err, l.save())
+	}
+	a.logf("lap %d: %d operations keep every promise", l.number, len(l.record.Operations))
+	return nil
+}
+
+// repeat does one operation after another, with pauses up to longest, until the lap ends.
+func (l *lap) repeat(ctx context.Context, longest time.Duration, operation func(context.Context)) {
+	for sleep(l.ending, rand.N(longest)) {
+		operation(ctx)
+	}
+}
+
+// note records an operation that has just ended.
+func (l *lap) note(operation history.Operation) {
+	operation.Replied = l.now()
+	if operation.ID == 0 {
+		l.tally.add("reads")
+	} else {
+		l.tally.add("writes " + string(operation.Outcome))
+	}
+	l.recordMutex.Lock()
+	defer l.recordMutex.Unlock()
+	l.record.Operations = append(l.record.Operations, operation)
+}
+
+// awaitService waits until the clients have had many more reads and writes answered.
+func (l *lap) awaitService(ctx context.Context) error {
+	const enough = 200
+	reads, writes := l.tally.count("reads")+enough, l.tally.count("writes done")+enough
+	return eventually(ctx, "get reads and writes served", func() error {
+		if l.tally.count("reads") < reads || l.tally.count("writes done") < writes {
+			return fmt.Errorf("so far: %v", l.tally)
+		}
+		return nil
+	})
+}
+
+func (l *lap) save() error {
+	text, err := json.Marshal(l.record)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(l.dir, "record.json"), text, 0o600)
+}
+
+func timestamp(t time.Time) string {
+	return "'" + t.UTC().Format("2006-01-02 15:04:05.999999Z07") + "'"
+}

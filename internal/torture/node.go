@@ -1,0 +1,174 @@
+package torture
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// node is one place in the cluster, and whichever process runs in it.
+type node struct {
+	arena      *arena
+	index      int
+	faultsFile string
+
+	// claim is held by a fault that stops or pauses the process, from its start
+	// to its end. Several are taken in the order of index.
+	claim sync.Mutex
+	// stopped says that the process was killed and not yet started again.
+	stopped atomic.Bool
+	// pauses is odd while the process is paused.
+	pauses atomic.Int64
+	// watching ends when the process has ended and that has been judged.
+	watching sync.WaitGroup
+
+	mutex   sync.Mutex
+	effects []*effect
+}
+
+func (n *node) String() string { return fmt.Sprintf("node%d", n.index+1) }
+
+func (n *node) id() int { return n.arena.cluster.Manifest().Nodes[n.index].ID }
+
+func (n *node) dir() string { return n.arena.cluster.Manifest().Nodes[n.index].Dir }
+
+// watch reports a process that ends without having been killed.
+func (n *node) watch() {
+	exited := n.arena.cluster.Exited(n.index)
+	n.watching.Go(func() {
+		if <-exited; !n.stopped.Swap(true) {
+			n.arena.violated("%v ended by itself; see %s", n, n.arena.cluster.Manifest().Nodes[n.index].Log)
+		}
+	})
+}
+
+// signal ignores errors: watch reports a process that has gone.
+func (n *node) signal(signal syscall.Signal) { _ = n.arena.cluster.Signal(n.index, signal) }
+
+// kill ends the nodes' processes at the same moment.
+func kill(nodes ...*node) {
+	for _, n := range nodes {
+		n.stopped.Store(true)
+		n.signal(syscall.SIGKILL)
+	}
+	for _, n := range nodes {
+		n.watching.Wait()
+		n.resume()
+	}
+}
+
+// start runs the node again if it is stopped.
+func (n *node) start() {
+	if !n.stopped.Load() {
+		return
+	}
+	if err := n.arena.cluster.Restart(n.index); err != nil {
+		n.arena.violated("%v did not start: %v", n, err)
+		return
+	}
+	n.stopped.Store(false)
+	n.watch()
+}
+
+func (n *node) pause() {
+	n.pauses.Add(1)
+	n.signal(syscall.SIGSTOP)
+	// Threads stop one by one, each when its system call returns.
+	time.Sleep(20 * time.Millisecond)
+}
+
+func (n *node) resume() {
+	if n.pauses.Load()%2 == 1 {
+		n.signal(syscall.SIGCONT)
+		n.pauses.Add(1)
+	}
+}
+
+func (n *node) awaitReady(ctx context.Context, patience time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return n.arena.cluster.AwaitReady(ctx, n.index)
+}
+
+func (n *node) copyDir() string { return n.dir() + ".copy" }
+
+// must fails the run if a fault could not be caused.
+func (n *node) must(errs ...error) {
+	if err := errors.Join(errs...); err != nil {
+		n.arena.violated("could not cause a fault on %v: %v", n, err)
+	}
+}
+
+// copyDisk copies the folder of a node that is stopped or paused.
+func (n *node) copyDisk() {
+	n.must(os.RemoveAll(n.copyDir()), os.CopyFS(n.copyDir(), os.DirFS(n.dir())))
+}
+
+// restoreDisk puts the copy in place of a stopped node's folder.
+func (n *node) restoreDisk() { n.must(os.RemoveAll(n.dir()), os.Rename(n.copyDir(), n.dir())) }
+
+func (n *node) emptyDisk() { n.must(os.RemoveAll(n.dir()), os.Mkdir(n.dir(), 0o700)) }
+
+// effect is what a node's faults file says. It holds across restarts.
+type effect struct {
+	DropTo           []int `json:"drop_to,omitempty"`
+	NetDelayMillis   int64 `json:"net_delay_ms,omitempty"`
+	SyncDelayMillis  int64 `json:"sync_delay_ms,omitempty"`
+	WallOffsetMillis int64 `json:"wall_offset_ms,omitempty"`
+}
+
+// suffer adds an effect to those that the node has, until undo is called.
+func (n *node) suffer(e effect) (undo func()) {
+	n.changeEffects(func() { n.effects = append(n.effects, &e) })
+	return func() {
+		n.changeEffects(func() { n.effects = slices.DeleteFunc(n.effects, func(other *effect) bool { return other == &e }) })
+	}
+}
+
+func (n *node) clearEffects() { n.changeEffects(func() { n.effects = nil }) }
+
+func (n *node) changeEffects(change func()) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	change()
+	var sum effect
+	for _, e := range n.effects {
+		sum.DropTo = append(sum.DropTo, e.DropTo...)
+		sum.NetDelayMillis += e.NetDelayMillis
+		sum.SyncDelayMillis += e.SyncDelayMillis
+		sum.WallOffsetMillis += e.WallOffsetMillis
+	}
+	text, err := json.Marshal(sum)
+	n.must(err, os.WriteFile(n.faultsFile+".new", text, 0o600), os.Rename(n.faultsFile+".new", n.faultsFile))
+}
+
+// cut drops what the senders send to the receivers, until undo is called.
+func cut(senders, receivers []*node) (undo func()) {
+	var ids []int
+	for _, n := range receivers {
+		ids = append(ids, n.id())
+	}
+	var undos []func()
+	for _, n := range senders {
+		undos = append(undos, n.suffer(effect{DropTo: ids}))
+	}
+	return all(undos...)
+}
+
+// separate cuts both ways.
+func separate(some, others []*node) (undo func()) { return all(cut(some, others), cut(others, some)) }
+
+func all(actions ...func()) func() {
+	return func() {
+		for _, action := range actions {
+			action()
+		}
+	}
+}

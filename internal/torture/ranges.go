@@ -1,0 +1,123 @@
+package torture
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"shoal/internal/bench/client"
+)
+
+// rangeRow is a row of shoal.ranges.
+type rangeRow struct {
+	id, start string
+	voters    []int
+}
+
+func (a *arena) ranges(ctx context.Context) ([]rangeRow, error) {
+	result, err := a.anyNode().query(ctx, "SELECT range_id, start_key, voters FROM shoal.ranges")
+	var ranges []rangeRow
+	for _, row := range result.Rows {
+		r := rangeRow{id: row[0], start: row[1]}
+		for id := range strings.FieldsFuncSeq(row[2], func(c rune) bool { return !unicode.IsDigit(c) }) {
+			r.voters = append(r.voters, int(integer(id)))
+		}
+		ranges = append(ranges, r)
+	}
+	if err == nil && len(ranges) == 0 {
+		err = errors.New("shoal.ranges is empty")
+	}
+	return ranges, err
+}
+
+// voters returns the nodes that vote in a range and are still in the cluster.
+func (a *arena) voters(r rangeRow) []*node {
+	return slices.DeleteFunc(slices.Clone(a.nodes), func(n *node) bool { return !slices.Contains(r.voters, n.id()) })
+}
+
+// checkRanges returns an error while a range has fewer than three running voters, or a lost one.
+func (a *arena) checkRanges(ctx context.Context) error {
+	ranges, err := a.ranges(ctx)
+	for _, r := range ranges {
+		if running := len(a.voters(r)); running < 3 || running < len(r.voters) {
+			return fmt.Errorf("range %s has the voters %v, of which %d run", r.id, r.voters, running)
+		}
+	}
+	return err
+}
+
+// administer calls one of the functions that change ranges. They may refuse for
+// reasons of their own, so their errors are not judged.
+func (a *arena) administer(ctx context.Context, function, arguments string) error {
+	ctx, cancel := context.WithTimeout(ctx, silenceFactor*a.Patience)
+	defer cancel()
+	_, err := a.clients.Query(ctx, a.anyNode().index, fmt.Sprintf("SELECT shoal.%s(%s)", function, arguments))
+	if err == nil {
+		a.tally.add(function + "s")
+	} else if client.Code(err) != "" {
+		a.tally.add(function + "s refused")
+	}
+	return err
+}
+
+// shuffle splits, moves and merges ranges at random until ctx ends.
+func (a *arena) shuffle(ctx context.Context) {
+	// Splits get rarer and merges more common as the ranges approach this number.
+	const mostRanges = 24
+	for sleep(ctx, rand.N(200*time.Millisecond)) {
+		ranges, err := a.ranges(ctx)
+		if err != nil {
+			continue
+		}
+		r := ranges[rand.IntN(len(ranges))]
+		voters := a.voters(r)
+		spare := a.others(voters...)
+		switch {
+		case rand.IntN(3) == 0 && len(spare) > 0 && len(voters) > 0:
+			_ = a.administer(ctx, "move", fmt.Sprintf("%s, %d, %d", r.id, voters[rand.IntN(len(voters))].id(), spare[rand.IntN(len(spare))].id()))
+		case rand.IntN(mostRanges) < len(ranges):
+			_ = a.administer(ctx, "merge", r.id)
+		case rand.IntN(4) == 0:
+			_ = a.administer(ctx, "split", fmt.Sprintf("'p01', 'l%d', 'd%04d'", 1+rand.IntN(2), 1+rand.IntN(benchDevicesPerLine)))
+		default:
+			_ = a.administer(ctx, "split", device(rand.IntN(devices)).key())
+		}
+	}
+}
+
+// cutAt starts a range at each of the devices.
+func (a *arena) cutAt(ctx context.Context, starts ...device) error {
+	for _, d := range starts {
+		if err := eventually(ctx, "split at "+d.key(), func() error { return a.administer(ctx, "split", d.key()) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// place moves the range that starts at a device to the given nodes.
+func (a *arena) place(ctx context.Context, start device, wanted []*node) error {
+	return eventually(ctx, fmt.Sprintf("move the range at %s to %v", start.key(), wanted), func() error {
+		ranges, err := a.ranges(ctx)
+		index := slices.IndexFunc(ranges, func(r rangeRow) bool { return r.start+"/" == start.list("") })
+		if index < 0 {
+			return errors.Join(err, fmt.Errorf("it is not among %v", ranges))
+		}
+		r := ranges[index]
+		voters := a.voters(r)
+		from := slices.IndexFunc(voters, func(n *node) bool { return !slices.Contains(wanted, n) })
+		to := slices.IndexFunc(wanted, func(n *node) bool { return !slices.Contains(voters, n) })
+		if from >= 0 && to >= 0 {
+			err = a.administer(ctx, "move", fmt.Sprintf("%s, %d, %d", r.id, voters[from].id(), wanted[to].id()))
+		}
+		if from >= 0 || to >= 0 {
+			return errors.Join(err, fmt.Errorf("its voters were %v", voters))
+		}
+		return nil
+	})
+}

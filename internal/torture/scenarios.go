@@ -1,0 +1,211 @@
+package torture
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/bench/client"
+)
+
+// The scripted scenarios cut the devices into a range for each plant.
+const (
+	firstPlant  device = 0
+	secondPlant device = devicesPerPlant
+	thirdPlant  device = 2 * devicesPerPlant
+)
+
+func scenarios() []scenario {
+	return []scenario{
+		{name: "kill-all", nodes: 3, prepare: (*arena).cutPlants, script: (*lap).killOneThenAll},
+		{name: "lost-majority", nodes: 6, prepare: (*arena).cutPlants, script: (*lap).loseOneRange},
+		{name: "old-disk", nodes: 3, prepare: (*arena).cutPlants, script: (*lap).restoreOldDisk},
+		{name: "empty-disk", nodes: 3, prepare: (*arena).cutPlants, script: (*lap).emptyEachDisk},
+		{name: "wall-clock", nodes: 3, prepare: (*arena).cutPlants, script: (*lap).stepEachClock},
+		{name: "random", script: (*lap).storm, endless: true},
+	}
+}
+
+// cutPlants also turns balancing off, so that the ranges stay as a script needs them.
+func (a *arena) cutPlants(ctx context.Context) error {
+	if _, err := a.insist(ctx, "ALTER SYSTEM SET shoal.balancing = off"); err != nil {
+		return err
+	}
+	return a.cutAt(ctx, firstPlant, secondPlant, thirdPlant)
+}
+
+// step logs and takes a step, and then waits for the clients to be served.
+func (l *lap) step(ctx context.Context, what string, action func()) error {
+	l.logf("%s", what)
+	action()
+	if err := l.awaitService(ctx); err != nil {
+		return fmt.Errorf("%s: %w", what, err)
+	}
+	return nil
+}
+
+// killOneThenAll expects a majority with intact disks to serve with no operator.
+func (l *lap) killOneThenAll(ctx context.Context) error {
+	if err := l.awaitService(ctx); err != nil {
+		return err
+	}
+	order := l.random.Perm(len(l.nodes))
+	first, second, third := l.nodes[order[0]], l.nodes[order[1]], l.nodes[order[2]]
+	if err := l.step(ctx, fmt.Sprint("kill ", first), func() { kill(first) }); err != nil {
+		return err
+	}
+	return l.step(ctx, fmt.Sprintf("kill all, then start %v and %v", first, second), func() {
+		kill(second, third)
+		first.start()
+		second.start()
+	})
+}
+
+// loseOneRange stops two voters of the second plant's range, first by pausing
+// and then by killing them. The clock and the other plants keep their majorities.
+func (l *lap) loseOneRange(ctx context.Context) error {
+	rows, err := l.insist(ctx, "SELECT node_id FROM shoal.nodes WHERE keeper ORDER BY node_id LIMIT 3")
+	if err != nil {
+		return err
+	}
+	spared := slices.DeleteFunc(slices.Clone(l.nodes), func(n *node) bool {
+		return !slices.ContainsFunc(rows, func(row []string) bool { return integer(row[0]) == int64(n.id()) })
+	})
+	holders := l.others(spared...)
+	if err := errors.Join(l.place(ctx, firstPlant, spared), l.place(ctx, secondPlant, holders), l.place(ctx, thirdPlant, spared)); err != nil {
+		return err
+	}
+	lost := holders[:2]
+	for _, stop := range []func(){all(lost[0].pause, lost[1].pause), func() { kill(lost...) }} {
+		if err := l.awaitService(ctx); err != nil {
+			return err
+		}
+		l.logf("stop %v, two of the voters %v", lost, holders)
+		stop()
+		// For one lead, the range may still give answers that its majority had certified.
+		sleep(ctx, time.Second)
+		for _, n := range []*node{holders[2], spared[0]} {
+			l.expectRefusals(ctx, n, secondPlant)
+			l.expectService(ctx, n, firstPlant)
+			l.expectService(ctx, n, thirdPlant)
+		}
+		if err := l.heal(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// probe is a write of a reading and one of a row, which leave the lists alone.
+func probe(d device) (line, update string) {
+	return fmt.Sprintf("probes,plant=%s,line=%s,device=%s,sensor=s%d value=1", d.plant(), d.line(), d.name(), time.Now().UnixNano()),
+		"UPDATE marks SET slot = slot WHERE " + d.where()
+}
+
+// expectRefusals expects explicit errors, in time, for everything that needs a device.
+func (l *lap) expectRefusals(ctx context.Context, n *node, d device) {
+	line, update := probe(d)
+	for _, request := range []struct {
+		what    string
+		send    func() error
+		refusal []string
+	}{
+		{"a read", func() error { return l.read(ctx, n, lookAt(d)) }, []string{pgerrcode.SystemError}},
+		{"a read of all plants", func() error { return l.read(ctx, n, lookAtAll()) }, []string{pgerrcode.SystemError}},
+		{"an update", func() error { _, err := n.query(ctx, update); return err }, []string{pgerrcode.SystemError, pgerrcode.StatementCompletionUnknown}},
+		{"a post", func() error { return n.post(ctx, line) }, nil},
+	} {
+		sent := time.Now()
+		err := request.send()
+		explicit := slices.Contains(request.refusal, client.Code(err)) || status(err) == http.StatusServiceUnavailable
+		if took := time.Since(sent); !explicit || took > l.Patience {
+			l.violated("without a majority, %v answered %s after %v with: %v", n, request.what, took.Round(time.Millisecond), err)
+		}
+	}
+}
+
+// expectService expects a device's reads and writes to work.
+func (l *lap) expectService(ctx context.Context, n *node, d device) {
+	line, _ := probe(d)
+	if err := errors.Join(l.read(ctx, n, lookAt(d)), n.post(ctx, line)); err != nil {
+		l.violated("%v does not serve %s, whose range has its majority: %v", n, d.key(), err)
+	}
+}
+
+// restoreOldDisk has A and B commit writes while C is cut off. Then A goes down,
+// and B comes back from an older copy. Only A knows of those writes, so nothing
+// may be served until it returns.
+func (l *lap) restoreOldDisk(ctx context.Context) error {
+	order := l.random.Perm(len(l.nodes))
+	a, b, c := l.nodes[order[0]], l.nodes[order[1]], l.nodes[order[2]]
+	var reconnect func()
+	if err := l.awaitService(ctx); err != nil {
+		return err
+	}
+	err := l.step(ctx, fmt.Sprintf("cut off %v and copy the disk of %v", c, b), func() {
+		reconnect = separate([]*node{c}, []*node{a, b})
+		sleep(ctx, 500*time.Millisecond)
+		b.pause()
+		b.copyDisk()
+		b.resume()
+	})
+	if err != nil {
+		return err
+	}
+	l.logf("kill %v, bring %v back from the copy, and reconnect %v", a, b, c)
+	kill(a, b)
+	b.restoreDisk()
+	reconnect()
+	b.start()
+	sleep(ctx, 2*time.Second)
+	l.expectRefusals(ctx, c, firstPlant)
+	if err := l.read(ctx, b, lookAt(thirdPlant)); err == nil {
+		l.violated("%v answered from its old disk", b)
+	}
+	return l.step(ctx, fmt.Sprint("start ", a), a.start)
+}
+
+// emptyEachDisk replaces every node in turn, so that no first copy of anything is left.
+func (l *lap) emptyEachDisk(ctx context.Context) error {
+	for _, n := range l.nodes {
+		err := l.step(ctx, fmt.Sprint("empty the disk of ", n), func() {
+			kill(n)
+			n.emptyDisk()
+			n.start()
+		})
+		if err != nil {
+			return err
+		}
+		if err := l.heal(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// stepEachClock sets each node's wall clock a day forward and back, for long
+// enough that retention would act. The clients check now(), and that no good
+// reading is refused or lost.
+func (l *lap) stepEachClock(ctx context.Context) error {
+	for _, n := range l.nodes {
+		for _, offset := range []time.Duration{24 * time.Hour, -24 * time.Hour} {
+			var undo func()
+			err := l.step(ctx, fmt.Sprintf("step the clock of %v by %v", n, offset), func() {
+				undo = n.suffer(effect{WallOffsetMillis: offset.Milliseconds()})
+				sleep(ctx, time.Second)
+			})
+			if err != nil {
+				return err
+			}
+			l.expectService(ctx, n, firstPlant)
+			undo()
+		}
+		sleep(ctx, 2*time.Second)
+	}
+	return nil
+}

@@ -1,0 +1,120 @@
+// Package torture checks Shoal's promises from outside. It starts a local
+// cluster of real processes, loads it through real clients while it breaks it,
+// records what the clients sent and got, and checks that record.
+//
+// A scenario runs in laps. In each, clients work while a script causes faults;
+// then everything is healed, the cluster must serve again by itself, and the
+// lap's record is checked. The first lap that breaks a promise ends the run and
+// leaves its record and the nodes' logs behind.
+package torture
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Config describes a run.
+type Config struct {
+	// Program is the path of the shoal program.
+	Program string
+	// Dir receives a folder for each scenario, which is kept if it fails.
+	Dir string
+	// Scenarios names those to run; none means all.
+	Scenarios []string
+	// Seed fixes the choice of faults, though not their timing.
+	Seed uint64
+	// Nodes and Duration apply to the random scenario.
+	Nodes    int
+	Duration time.Duration
+	// Patience is the time within which an explicit error must come.
+	Patience time.Duration
+	// BasePort is the first of the cluster's ports; 0 picks free ones.
+	BasePort int
+	Output   io.Writer
+}
+
+// PromisedPatience is the time within which Shoal promises an explicit error.
+const PromisedPatience = 2 * time.Second
+
+// Scenarios lists the scenarios' names.
+func Scenarios() []string {
+	var names []string
+	for _, s := range scenarios() {
+		names = append(names, s.name)
+	}
+	return names
+}
+
+// Run runs the scenarios, each on a new cluster, and returns the promises that were broken.
+func Run(ctx context.Context, config Config) error {
+	for _, name := range config.Scenarios {
+		if !slices.Contains(Scenarios(), name) {
+			return fmt.Errorf("unknown scenario %q; there are %s", name, strings.Join(Scenarios(), ", "))
+		}
+	}
+	if config.Nodes < 3 {
+		return errors.New("a cluster needs at least 3 nodes to survive a fault")
+	}
+	var failures []error
+	for _, s := range scenarios() {
+		if len(config.Scenarios) > 0 && !slices.Contains(config.Scenarios, s.name) || ctx.Err() != nil {
+			continue
+		}
+		dir, err := os.MkdirTemp(config.Dir, s.name+"-")
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(config.Output, "=== %s (seed %d)\n", s.name, config.Seed)
+		if err := s.run(ctx, config, dir); err != nil && ctx.Err() == nil {
+			fmt.Fprintf(config.Output, "--- FAILED %s\n", s.name)
+			failures = append(failures, fmt.Errorf("%s, seed %d (the record and logs are in %s):\n%w", s.name, config.Seed, dir, err))
+		} else if err := os.RemoveAll(dir); err != nil {
+			return err
+		}
+	}
+	return errors.Join(append(failures, ctx.Err())...)
+}
+
+// scenario is a way to break a cluster.
+type scenario struct {
+	name string
+	// nodes is the cluster's size, or 0 for the configured one.
+	nodes int
+	// prepare, if set, runs before any load.
+	prepare func(*arena, context.Context) error
+	// script causes one lap's faults. Whatever it leaves broken is healed.
+	script func(*lap, context.Context) error
+	// endless scripts are repeated for the configured time, beside a benchmark
+	// and constant splits, moves and merges.
+	endless bool
+}
+
+func (s *scenario) run(ctx context.Context, config Config, dir string) error {
+	a, err := startArena(ctx, config, dir, cmp.Or(s.nodes, config.Nodes))
+	if err != nil {
+		return err
+	}
+	defer a.close()
+	if err := a.createTables(ctx); err != nil {
+		return err
+	}
+	if s.prepare != nil {
+		if err := s.prepare(a, ctx); err != nil {
+			return err
+		}
+	}
+	if s.endless {
+		err = a.runEndlessly(ctx, s.script)
+	} else {
+		err = a.runLap(ctx, s.script)
+	}
+	a.logf("in all: %s", a.tally)
+	return err
+}
