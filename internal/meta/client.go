@@ -62,14 +62,14 @@ type Client struct {
 	unrecorded  []cluster.Event
 }
 
-func viewFile(fs vfs.FS, path string) durable.File {
+func versionedFile(fs vfs.FS, path string) durable.File {
 	return durable.File{FS: fs, Path: path, Version: formatVersion}
 }
 
 // NewClient returns a Client with the View that was last saved, if there is one.
 func NewClient(config Config) (*Client, error) {
 	c := &Client{
-		transport: config.Transport, clock: config.Clock, file: viewFile(config.FS, config.Path), logger: config.Logger,
+		transport: config.Transport, clock: config.Clock, file: versionedFile(config.FS, config.Path), logger: config.Logger,
 		sources: make(chan topology.NodeID, 1), pending: make(chan struct{}, 1), flushing: make(chan struct{}, 1),
 		changed: make(chan struct{}), unpublished: map[topology.RangeID]*topology.Range{},
 	}

@@ -35,7 +35,7 @@ func Join(ctx context.Context, t *transport.Transport, address string, self Node
 	if err != nil {
 		return Admission{}, err
 	}
-	return answer.Admission, viewFile(fs, path).Write(encode(answer.View))
+	return answer.Admission, versionedFile(fs, path).Write(encode(answer.View))
 }
 
 func (c *Client) admit(ctx context.Context, node Node) (welcome, error) {

@@ -46,7 +46,11 @@ type savedRange struct {
 
 // NewStore wraps ranges. The meta range is kept at path, and feeds client's View.
 func NewStore(ranges machine.Store, fs vfs.FS, path string, client *Client) *Store {
-	s := &Store{Store: ranges, file: durable.File{FS: fs, Path: path, Version: formatVersion}, changed: client.offer, written: make(chan struct{})}
+	return newStore(ranges, versionedFile(fs, path), client.offer)
+}
+
+func newStore(ranges machine.Store, file durable.File, changed func(*View)) *Store {
+	s := &Store{Store: ranges, file: file, changed: changed, written: make(chan struct{})}
 	close(s.written)
 	return s
 }

@@ -1,0 +1,74 @@
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func mustInit(t *testing.T, dir string, hosts ...string) *Keys {
+	t.Helper()
+	keys, err := Init(dir, hosts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return keys
+}
+
+func copyFile(t *testing.T, from, to string) {
+	t.Helper()
+	data, err := os.ReadFile(from)
+	if err == nil {
+		err = os.WriteFile(to, data, 0o600)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestInitMakesPrivateKeysOnce(t *testing.T) {
+	dir := t.TempDir()
+	keys := mustInit(t, dir, "db1.example", "192.0.2.7")
+	for _, host := range []string{"localhost", "127.0.0.1", "db1.example", "192.0.2.7"} {
+		if _, err := keys.server.Leaf.Verify(x509.VerifyOptions{Roots: keys.authority, DNSName: host}); err != nil {
+			t.Error(err)
+		}
+	}
+	for _, name := range []string{nodeKeyFile, authorityKeyFile, adminFile} {
+		if info, err := os.Stat(filepath.Join(dir, name)); err != nil || info.Mode().Perm() != 0o600 {
+			t.Errorf("%s: %v, %v", name, info, err)
+		}
+	}
+	if _, err := Init(dir, nil); !errors.Is(err, ErrExists) {
+		t.Errorf("a second Init gave %v", err)
+	}
+	if first, second := keys.ClaimFounding("a"), keys.ClaimFounding("b"); first != nil || second == nil {
+		t.Errorf("founding twice gave %v and %v", first, second)
+	}
+}
+
+func TestOperatorsBringTheirOwnCertificates(t *testing.T) {
+	issuer, public, dir := t.TempDir(), t.TempDir(), t.TempDir()
+	issued, publicKeys := mustInit(t, issuer), mustInit(t, public)
+	for _, name := range []string{authorityFile, nodeCertFile, nodeKeyFile} {
+		copyFile(t, filepath.Join(issuer, name), filepath.Join(dir, name))
+	}
+	copyFile(t, filepath.Join(public, nodeCertFile), filepath.Join(dir, serverCertFile))
+	copyFile(t, filepath.Join(public, nodeKeyFile), filepath.Join(dir, serverKeyFile))
+	keys := mustInit(t, dir)
+	if !keys.node.Leaf.Equal(issued.node.Leaf) || !keys.ServerTLS().Certificates[0].Leaf.Equal(publicKeys.node.Leaf) || keys.Admin.Password == "" {
+		t.Error("Init did not keep the certificates and add credentials")
+	}
+	if err := keys.PeerTLS().VerifyConnection(tls.ConnectionState{PeerCertificates: []*x509.Certificate{publicKeys.node.Leaf}}); err == nil {
+		t.Error("a certificate of another authority proves membership")
+	}
+
+	copyFile(t, filepath.Join(public, authorityFile), filepath.Join(dir, authorityFile))
+	if _, err := Load(dir); err == nil || !strings.Contains(err.Error(), nodeCertFile) {
+		t.Errorf("keys that do not belong together gave %v", err)
+	}
+}
