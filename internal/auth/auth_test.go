@@ -38,7 +38,7 @@ func TestChangedPasswordStopsWorking(t *testing.T) {
 func TestTokenIsCheckedByItsHash(t *testing.T) {
 	secret, hash := NewToken()
 	c := &catalog.Catalog{Tokens: map[string]*catalog.Token{"gw": {Name: "gw", Role: catalog.WriteRole, Hash: hash}}}
-	if who, ok := CheckToken(c, secret); !ok || who != (Identity{"gw", catalog.WriteRole}) {
+	if who, ok := CheckToken(c, secret); !ok || who != (Identity{"gw", catalog.WriteRole, true}) {
 		t.Errorf("the secret gave %v, %v", who, ok)
 	}
 	if _, ok := CheckToken(c, hash); ok {

@@ -11,6 +11,8 @@ import (
 type Identity struct {
 	Name string
 	Role catalog.Role
+	// Token says that Name is a token's, not a user's.
+	Token bool
 }
 
 // CheckToken returns the identity of a token, if the catalog has it.
@@ -18,7 +20,7 @@ func CheckToken(c *catalog.Catalog, secret string) (Identity, bool) {
 	hash := []byte(HashToken(secret))
 	for _, token := range c.Tokens {
 		if subtle.ConstantTimeCompare(hash, []byte(token.Hash)) == 1 {
-			return Identity{Name: token.Name, Role: token.Role}, true
+			return Identity{Name: token.Name, Role: token.Role, Token: true}, true
 		}
 	}
 	return Identity{}, false

@@ -49,6 +49,11 @@ Every flag can also be set in the environment: --base-port is SHOAL_BASE_PORT.`,
 	root.AddCommand(
 		newLocalCommand(),
 		newInitCommand(),
+		newStatusCommand(),
+		newImportCommand(),
+		newDrainCommand(),
+		newBackupCommand(),
+		newRestoreCommand(),
 		newVersionCommand(),
 	)
 	root.AddCommand(benchCommands()...)

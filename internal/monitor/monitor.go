@@ -27,8 +27,8 @@ const (
 	// maxSlowLogs bounds the slow statements logged in one window, so that an outage
 	// does not also fill the disk.
 	maxSlowLogs = 20
-	// window is the period that recent figures cover.
-	window = 2 * time.Second
+	// Window is the period that recent figures cover.
+	Window = 2 * time.Second
 	// maxShapes bounds the statement shapes counted in one window.
 	maxShapes = 500
 	// maxLatencies bounds the latencies kept in one window. Newer ones replace older.
@@ -162,11 +162,11 @@ func (m *Monitor) Recent() Recent {
 	m.mu.Lock()
 	ended, recent := m.current, m.recent
 	elapsed := time.Since(ended.started)
-	if elapsed >= window {
+	if elapsed >= Window {
 		m.current = tally{started: time.Now(), shapes: map[string]*Shape{}}
 	}
 	m.mu.Unlock()
-	if elapsed < window {
+	if elapsed < Window {
 		return recent
 	}
 

@@ -22,7 +22,7 @@ func TestWindowRanksShapesAndLimitsTheSlowLog(t *testing.T) {
 		for range 30 {
 			m.ObserveStatement("SELECT slow(?)", "ops", time.Second, sqlstate.Errorf(sqlstate.Unavailable, "down"))
 		}
-		time.Sleep(window)
+		time.Sleep(Window)
 
 		recent := m.Recent()
 		if recent.StatementsPerSecond != 500 || recent.P50 != time.Millisecond || recent.P99 != time.Second {

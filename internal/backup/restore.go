@@ -1,0 +1,130 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+
+	"shoal/internal/client"
+)
+
+// pointsPerCopy is how many readings a restore sends in one statement.
+const pointsPerCopy = 500_000
+
+// Restore loads a backup into a cluster that holds no data. It writes nothing unless the
+// whole backup is intact.
+func Restore(ctx context.Context, target client.Target, dir string, options Options) (*Manifest, error) {
+	manifest, err := Verify(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := target.With(ctx, 0, func(connection *pgx.Conn) error { return replaceSchema(ctx, connection, manifest) }); err != nil {
+		return nil, err
+	}
+	err = options.each(ctx, len(manifest.Parts), func(ctx context.Context, i int) error {
+		part := manifest.Parts[i]
+		if part.Series {
+			return restoreSeries(ctx, target, i, dir, part)
+		}
+		return part.eachRecord(dir, func(record []byte) error { return restoreRows(ctx, target, i, part.Table, record) })
+	})
+	if err != nil {
+		return nil, fmt.Errorf("the restore stopped part way; start again with a new cluster: %w", err)
+	}
+	// Settings come last, so that a retention cannot turn readings away.
+	return manifest, target.With(ctx, 0, func(connection *pgx.Conn) error { return define(ctx, connection, manifest, client.Setting) })
+}
+
+// replaceSchema gives an empty cluster the backup's tables and views in place of its own.
+func replaceSchema(ctx context.Context, connection *pgx.Conn, manifest *Manifest) error {
+	existing, err := client.Definitions(ctx, connection)
+	if err != nil {
+		return err
+	}
+	var drops []string
+	for _, definition := range slices.Backward(existing) {
+		name := client.Quote(definition.Name)
+		switch definition.Kind {
+		case client.Setting:
+			continue
+		case client.View:
+			return fmt.Errorf("the cluster has the view %s; restore into a new cluster", name)
+		case client.SeriesTable, client.RowTable:
+			drops = append(drops, "DROP TABLE "+name)
+		}
+		var holdsData bool
+		if err := connection.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+name+")").Scan(&holdsData); err != nil {
+			return err
+		}
+		if holdsData {
+			return fmt.Errorf("the cluster's table %s holds data; restore into a new cluster", name)
+		}
+	}
+	for _, drop := range drops {
+		if _, err := connection.Exec(ctx, drop); err != nil {
+			return err
+		}
+	}
+	return define(ctx, connection, manifest, client.SeriesTable, client.RowTable, client.View)
+}
+
+func define(ctx context.Context, connection *pgx.Conn, manifest *Manifest, kinds ...string) error {
+	for _, definition := range manifest.Definitions {
+		if slices.Contains(kinds, definition.Kind) {
+			if _, err := connection.Exec(ctx, definition.Statement); err != nil {
+				return fmt.Errorf("%s: %w", definition.Name, err)
+			}
+		}
+	}
+	return nil
+}
+
+func restoreRows(ctx context.Context, target client.Target, nth int, table string, record []byte) error {
+	repeated := false
+	return target.Retry(ctx, nth, func(connection *pgx.Conn) error {
+		rows := io.MultiReader(strings.NewReader(client.CopyHeader), bytes.NewReader(record), strings.NewReader(client.CopyTrailer))
+		_, err := connection.PgConn().CopyFrom(ctx, rows, "COPY "+client.Quote(table)+" FROM STDIN (FORMAT binary)")
+		if repeated && client.Code(err) == pgerrcode.UniqueViolation {
+			// A statement is atomic, so the try whose outcome was unknown wrote them all.
+			return nil
+		}
+		repeated = true
+		return err
+	})
+}
+
+func restoreSeries(ctx context.Context, target client.Target, nth int, dir string, part Part) error {
+	var batch []client.Series
+	points := 0
+	send := func() error {
+		defer func() { batch, points = nil, 0 }()
+		return target.Retry(ctx, nth, func(connection *pgx.Conn) error {
+			rejected, err := client.CopySeries(ctx, connection, part.Table, batch)
+			if rejected > 0 {
+				return fmt.Errorf("%d readings were rejected: something else writes to the cluster, or its clocks are behind the backup's", rejected)
+			}
+			return err
+		})
+	}
+	err := part.eachRecord(dir, func(record []byte) error {
+		series, err := readSeries(record)
+		if err != nil {
+			return err
+		}
+		batch = append(batch, series)
+		if points += len(series.Points); points >= pointsPerCopy {
+			return send()
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return send()
+}

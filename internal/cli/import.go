@@ -1,0 +1,130 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/htmlindex"
+
+	"shoal/internal/client"
+	"shoal/internal/importer"
+	"shoal/internal/ingest"
+	"shoal/internal/types"
+)
+
+type importFlags struct {
+	importer.Options
+	names                                         map[string]*string
+	zone, dateOrder, decimal, precision, encoding string
+}
+
+func newImportCommand() *cobra.Command {
+	f := importFlags{names: map[string]*string{}}
+	command := &cobra.Command{
+		Use:   "import FILE...",
+		Short: "Load CSV and line protocol files",
+		Long: `Loads CSV and line protocol files, gzipped or not. The file - is standard input.
+
+A CSV file of readings is either long, with a sensor and a value column, or has one
+column for each sensor. It exits with 1 if anything was not saved.`,
+		Example: `  shoal import --cluster ./cluster readings.lp.gz
+  shoal import --cluster ./cluster --plant p01 --line l3 --device pump --time-zone UTC pump.csv
+  shoal import --cluster ./cluster --table equipment --plant p01 --line l3 --column device=machineID machines.csv`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	command.RunE = addTargetFlags(command).run(f.run)
+	flags := command.Flags()
+	flags.StringVar(&f.Table, "table", "readings", "table that CSV files go to")
+	for _, name := range []string{"plant", "line", "device", "sensor"} {
+		f.names[name] = flags.String(name, "", "the "+name+" of every row, if the file has no such column")
+	}
+	flags.StringToStringVar(&f.Constants, "set", map[string]string{}, "COLUMN=VALUE for another column that the file lacks")
+	flags.StringToStringVar(&f.Columns, "column", nil, "COLUMN=HEADING, where the file has another name for a column")
+	flags.StringVar(&f.RowNumber, "row-number", "", "column that gets each row's number, such as an id")
+	flags.StringVar(&f.zone, "time-zone", "", "zone of times that name none, such as UTC or Europe/Berlin")
+	flags.StringVar(&f.dateOrder, "date-order", "", "dmy or mdy, for dates such as 01/02/2024")
+	flags.StringVar(&f.decimal, "decimal", "", "point or comma, for numbers such as 1,234")
+	flags.StringVar(&f.precision, "precision", "ns", "unit of line protocol's timestamps: ns, us, ms or s")
+	flags.StringVar(&f.encoding, "encoding", "", "encoding of a file that is not UTF-8, such as windows-1252")
+	flags.IntVar(&f.Streams, "streams", 6, "connections that send readings")
+	return command
+}
+
+func (f *importFlags) parse() (err error) {
+	for name, value := range f.names {
+		if *value != "" {
+			f.Constants[name] = *value
+		}
+	}
+	var known bool
+	if f.DateOrder, known = map[string]importer.DateOrder{"": importer.UnknownOrder, "dmy": importer.DayFirst, "mdy": importer.MonthFirst}[f.dateOrder]; !known {
+		return fmt.Errorf("--date-order is dmy or mdy, not %q", f.dateOrder)
+	}
+	if f.Decimal, known = map[string]byte{"": 0, "point": '.', "comma": ','}[f.decimal]; !known {
+		return fmt.Errorf("--decimal is point or comma, not %q", f.decimal)
+	}
+	if f.zone != "" {
+		if f.Zone, err = types.LoadZone(f.zone); err != nil {
+			return err
+		}
+		f.Zone = cmp.Or(f.Zone, types.FixedZone(0))
+	}
+	if f.encoding != "" {
+		if f.Encoding, err = htmlindex.Get(f.encoding); err != nil {
+			return fmt.Errorf("the encoding %q is not known", f.encoding)
+		}
+	}
+	f.Precision, err = ingest.ParsePrecision(f.precision)
+	return err
+}
+
+func (f *importFlags) run(command *cobra.Command, target client.Target, paths []string) error {
+	if err := f.parse(); err != nil {
+		return err
+	}
+	ctx, started := command.Context(), time.Now()
+	loader, err := importer.New(ctx, target, f.Options)
+	if err != nil {
+		return err
+	}
+	for i := 0; i < len(paths) && err == nil; i++ {
+		err = importFile(ctx, loader, paths[i])
+	}
+	report, finishErr := loader.Finish(ctx)
+
+	for _, line := range append(report.Notes, report.Problems...) {
+		command.PrintErrln(line)
+	}
+	command.PrintErrf("took %v\n", time.Since(started).Round(time.Millisecond))
+	fmt.Fprintf(command.OutOrStdout(), "%d saved, %d rejected, %d malformed\n", report.Saved, report.Rejected, report.Malformed)
+	switch err = cmp.Or(err, finishErr); {
+	case err == nil && report.Rejected > 0:
+		return errors.New("some readings were late, in conflict or in the future; rejected_readings has them, with the reasons")
+	case err == nil && report.Malformed > 0:
+		return errors.New("some of the input could not be read; the rest was saved")
+	}
+	return err
+}
+
+func importFile(ctx context.Context, loader *importer.Importer, path string) error {
+	file, size := os.Stdin, int64(-1)
+	if path != "-" {
+		var err error
+		if file, err = os.Open(path); err != nil {
+			return err
+		}
+		defer file.Close()
+	}
+	if info, err := file.Stat(); err == nil && info.Size() > 0 {
+		size = info.Size()
+	}
+	bar := newProgressBar(path, size, true)
+	defer bar.Close()
+	return loader.Load(ctx, path, io.TeeReader(file, bar))
+}

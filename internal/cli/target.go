@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"shoal/internal/client"
+	"shoal/internal/local"
+)
+
+// targetFlags names the cluster that a command works on.
+type targetFlags struct {
+	dir  string
+	urls []string
+}
+
+func addTargetFlags(command *cobra.Command) *targetFlags {
+	t := new(targetFlags)
+	command.Flags().StringVar(&t.dir, "cluster", "", "folder of a cluster that shoal local runs")
+	command.Flags().StringArrayVar(&t.urls, "url", nil, "a node's address, as postgres://USER:PASSWORD@HOST:7400/shoal; may be repeated")
+	return t
+}
+
+func (t *targetFlags) target() (client.Target, error) {
+	if t.dir == "" && len(t.urls) == 0 {
+		return nil, errors.New("name the cluster with --cluster DIR or --url postgres://USER:PASSWORD@HOST:7400/shoal")
+	}
+	if t.dir == "" {
+		return t.urls, nil
+	}
+	manifest, err := local.ReadManifest(t.dir)
+	if err != nil {
+		return nil, err
+	}
+	var target client.Target
+	for _, node := range manifest.Nodes {
+		target = append(target, node.SQLURL)
+	}
+	return target, nil
+}
+
+// run makes a command's RunE from work that needs the cluster.
+func (t *targetFlags) run(work func(*cobra.Command, client.Target, []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, args []string) error {
+		target, err := t.target()
+		if err != nil {
+			return err
+		}
+		return work(command, target, args)
+	}
+}

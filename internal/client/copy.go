@@ -1,0 +1,139 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// These frame the rows of COPY's binary format.
+const (
+	CopyHeader  = "PGCOPY\n\xff\r\n\x00\x00\x00\x00\x00\x00\x00\x00\x00"
+	CopyTrailer = "\xff\xff"
+)
+
+// postgresEpoch is 2000-01-01 in Unix microseconds.
+const postgresEpoch = 946_684_800_000_000
+
+// Sensor is the plant, line, device and sensor of some readings.
+type Sensor [4]string
+
+// Point is one reading of a known sensor. Its time is in Unix microseconds.
+type Point struct {
+	Time  int64
+	Value float64
+}
+
+// Compare orders points by time.
+func (p Point) Compare(other Point) int { return cmp.Compare(p.Time, other.Time) }
+
+// Series is readings of one sensor, oldest first.
+type Series struct {
+	Sensor Sensor
+	Points []Point
+}
+
+// CopySeries saves readings with one COPY, and returns how many of them the table turned
+// away into its rejected readings.
+func CopySeries(ctx context.Context, connection *pgx.Conn, table string, series []Series) (rejected int, err error) {
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	go func() { writer.CloseWithError(writeSeries(writer, series)) }()
+	_, err = connection.PgConn().CopyFrom(ctx, reader, fmt.Sprintf("COPY %s FROM STDIN (FORMAT binary)", Quote(table)))
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && !isPassing(err) {
+		var saved int
+		if _, other := fmt.Sscanf(failure.Message, "%d readings were saved, %d rejected and 0 malformed", &saved, &rejected); other == nil {
+			return rejected, nil
+		}
+	}
+	return 0, err
+}
+
+func writeSeries(to io.Writer, series []Series) error {
+	const fields, numberBytes = 6, 8
+	out := bufio.NewWriterSize(to, 64<<10)
+	out.WriteString(CopyHeader)
+	var row []byte
+	for _, s := range series {
+		row = binary.BigEndian.AppendUint16(row[:0], fields)
+		for _, name := range s.Sensor {
+			row = append(binary.BigEndian.AppendUint32(row, uint32(len(name))), name...)
+		}
+		names := len(row)
+		for _, point := range s.Points {
+			row = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(row[:names], numberBytes), uint64(point.Time-postgresEpoch))
+			row = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(row, numberBytes), math.Float64bits(point.Value))
+			out.Write(row) // A failure sticks until Flush.
+		}
+	}
+	out.WriteString(CopyTrailer)
+	return out.Flush()
+}
+
+// CopyOut runs a query as a binary COPY, and visits each row's fields, which are nil for
+// NULL. The fields are valid only during the visit.
+func CopyOut(ctx context.Context, connection *pgx.Conn, query string, visit func(fields [][]byte) error) error {
+	_, err := connection.PgConn().CopyTo(ctx, &rowSplitter{visit: visit}, fmt.Sprintf("COPY (%s) TO STDOUT (FORMAT binary)", query))
+	return err
+}
+
+// rowSplitter takes COPY's messages, each of which holds whole rows.
+type rowSplitter struct {
+	visit   func([][]byte) error
+	started bool
+	fields  [][]byte
+}
+
+func (s *rowSplitter) Write(message []byte) (int, error) {
+	rest := message
+	if !s.started {
+		rest, s.started = bytes.TrimPrefix(rest, []byte(CopyHeader)), true
+	}
+	for len(rest) >= 2 && string(rest) != CopyTrailer {
+		count := binary.BigEndian.Uint16(rest)
+		rest, s.fields = rest[2:], s.fields[:0]
+		for range count {
+			if len(rest) < 4 || int(int32(binary.BigEndian.Uint32(rest))) > len(rest)-4 {
+				return 0, errors.New("the server cut a COPY row short")
+			}
+			length := int32(binary.BigEndian.Uint32(rest))
+			if rest = rest[4:]; length < 0 {
+				s.fields = append(s.fields, nil)
+			} else {
+				s.fields, rest = append(s.fields, rest[:length]), rest[length:]
+			}
+		}
+		if err := s.visit(s.fields); err != nil {
+			return 0, err
+		}
+	}
+	return len(message), nil
+}
+
+// AppendCopyRow appends fields as a row of COPY's binary format.
+func AppendCopyRow(dst []byte, fields [][]byte) []byte {
+	dst = binary.BigEndian.AppendUint16(dst, uint16(len(fields)))
+	for _, field := range fields {
+		if field == nil {
+			dst = binary.BigEndian.AppendUint32(dst, math.MaxUint32)
+		} else {
+			dst = append(binary.BigEndian.AppendUint32(dst, uint32(len(field))), field...)
+		}
+	}
+	return dst
+}
+
+// FieldTime reads a timestamp field as Unix microseconds.
+func FieldTime(field []byte) int64 { return int64(binary.BigEndian.Uint64(field)) + postgresEpoch }
+
+// FieldFloat reads a double precision field.
+func FieldFloat(field []byte) float64 { return math.Float64frombits(binary.BigEndian.Uint64(field)) }

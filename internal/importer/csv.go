@@ -1,0 +1,229 @@
+package importer
+
+import (
+	"bytes"
+	"context"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"shoal/internal/client"
+)
+
+// maxTitleRows is how far down a file its header may be.
+const maxTitleRows = 50
+
+// sheet is a CSV file whose header has been found.
+type sheet struct {
+	delimiter  rune
+	headerLine int
+	headings   []string
+	// sample holds the first rows under the header.
+	sample [][]string
+}
+
+// rowLoader takes a sheet's rows, each as long as its header.
+type rowLoader interface {
+	take(ctx context.Context, line int, cells []string) error
+	finish(ctx context.Context) error
+}
+
+func newCSVReader(text io.Reader, delimiter rune) *csv.Reader {
+	reader := csv.NewReader(text)
+	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
+	return reader
+}
+
+func (im *Importer) loadCSV(ctx context.Context, table client.Definition, sample []byte, text io.Reader) error {
+	if !utf8.Valid(sample) {
+		return errors.New("the file is not UTF-8; name its encoding, such as --encoding windows-1252")
+	}
+	var columns []pgconn.FieldDescription
+	err := im.target.With(ctx, 0, func(connection *pgx.Conn) (err error) {
+		columns, err = client.Columns(ctx, connection, table.Name)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	wanted, err := im.options.headingsOf(columns, table.Kind == client.SeriesTable)
+	if err != nil {
+		return err
+	}
+	s := findSheet(sample, wanted)
+	if s == nil {
+		return fmt.Errorf("no row near the top names a column of %s; add a header, or name the file's columns with --column, as in --column %s=Heading",
+			table.Name, columns[min(timeColumn, len(columns)-1)].Name)
+	}
+	var loader rowLoader
+	if table.Kind == client.SeriesTable {
+		loader, err = im.newReadingsLoader(s, columns, wanted)
+	} else {
+		loader, err = im.newRowsLoader(s, columns, wanted)
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(im.readRows(ctx, s, text, loader), loader.finish(ctx))
+}
+
+func (im *Importer) readRows(ctx context.Context, s *sheet, text io.Reader, loader rowLoader) error {
+	reader := newCSVReader(text, s.delimiter)
+	reader.ReuseRecord = true
+	for {
+		cells, err := reader.Read()
+		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
+			if bad.StartLine > s.headerLine {
+				im.malformed(bad.StartLine, fmt.Sprintf("%v, up to line %d", bad.Err, bad.Line))
+			}
+			continue
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return fmt.Errorf("the file cannot be read to its end: %w", err)
+		}
+		line, _ := reader.FieldPos(0)
+		switch cells = tidy(cells); {
+		case line <= s.headerLine || len(cells) == 0 || slices.Equal(cells, s.headings):
+		case len(cells) > len(s.headings):
+			im.malformed(line, fmt.Sprintf("the row has %d cells, and the header has %d", len(cells), len(s.headings)))
+		default:
+			if err := loader.take(ctx, line, s.padded(cells)); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// tidy trims each cell, and drops the empty ones at the end.
+func tidy(cells []string) []string {
+	for i := range cells {
+		cells[i] = strings.TrimSpace(cells[i])
+	}
+	for len(cells) > 0 && cells[len(cells)-1] == "" {
+		cells = cells[:len(cells)-1]
+	}
+	return cells
+}
+
+func (s *sheet) padded(cells []string) []string {
+	for len(cells) < len(s.headings) {
+		cells = append(cells, "")
+	}
+	return cells
+}
+
+// findSheet takes as the header the row, under any delimiter, that names the most of the
+// wanted columns, and of those the widest. It returns nil if no row names any.
+func findSheet(sample []byte, wanted []headings) *sheet {
+	var best *sheet
+	bestNamed := 0
+	for _, delimiter := range ",;\t|" {
+		reader := newCSVReader(bytes.NewReader(sample), delimiter)
+		for row := 0; ; row++ {
+			cells, err := reader.Read()
+			if errors.Is(err, io.EOF) || row >= maxTitleRows && (best == nil || best.delimiter != delimiter) {
+				break
+			}
+			if cells = tidy(cells); err != nil || len(cells) == 0 {
+				continue
+			}
+			named := 0
+			for i := 0; i < len(wanted) && row < maxTitleRows; i++ {
+				if wanted[i].find(cells) >= 0 {
+					named++
+				}
+			}
+			if named > bestNamed || named > 0 && named == bestNamed && len(cells) > len(best.headings) {
+				line, _ := reader.FieldPos(0)
+				best, bestNamed = &sheet{delimiter: delimiter, headerLine: line, headings: cells}, named
+			} else if best != nil && best.delimiter == delimiter && len(cells) <= len(best.headings) && !slices.Equal(cells, best.headings) {
+				best.sample = append(best.sample, best.padded(cells))
+			}
+		}
+	}
+	return best
+}
+
+// cells returns the sample's cells in some columns, leaving out those that are empty.
+func (s *sheet) cells(columns ...int) []string {
+	var cells []string
+	for _, row := range s.sample {
+		for _, column := range columns {
+			if !isMissing(row[column]) {
+				cells = append(cells, row[column])
+			}
+		}
+	}
+	return cells
+}
+
+// headings is the names that a file may give to one column, best first.
+type headings []string
+
+// find returns the position of the column in a header, or -1.
+func (h headings) find(header []string) int {
+	for _, name := range h {
+		if i := slices.IndexFunc(header, func(cell string) bool { return plain(cell) == plain(name) }); i >= 0 {
+			return i
+		}
+	}
+	return -1
+}
+
+// plain drops a heading's case, spaces and punctuation.
+func plain(heading string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsLetter(r) || unicode.IsDigit(r) {
+			return unicode.ToLower(r)
+		}
+		return -1
+	}, heading)
+}
+
+// headingsOf returns the headings to look for, for each of a table's columns.
+func (o *Options) headingsOf(columns []pgconn.FieldDescription, series bool) ([]headings, error) {
+	named := slices.Concat(slices.Collect(maps.Keys(o.Columns)), slices.Collect(maps.Keys(o.Constants)))
+	if o.RowNumber != "" {
+		named = append(named, o.RowNumber)
+	}
+	for _, name := range named {
+		if !slices.ContainsFunc(columns, func(column pgconn.FieldDescription) bool { return column.Name == name }) {
+			return nil, fmt.Errorf("a flag names the column %q, which the table %s does not have", name, o.Table)
+		}
+	}
+	wanted := make([]headings, len(columns))
+	for i, column := range columns {
+		if heading, given := o.Columns[column.Name]; given {
+			wanted[i] = headings{heading}
+		} else if wanted[i] = (headings{column.Name}); series {
+			wanted[i] = append(wanted[i], usualHeadings(i)...)
+		}
+	}
+	return wanted, nil
+}
+
+// locate returns where a table's column is in the sheet, or -1. It is an error for the
+// user to name a heading that is not there, or to give a value for a column that is.
+func (o *Options) locate(s *sheet, column string, wanted headings) (int, error) {
+	position := wanted.find(s.headings)
+	_, constant := o.Constants[column]
+	if heading, given := o.Columns[column]; given && position < 0 {
+		return 0, fmt.Errorf("no column is headed %q; the header is %q", heading, s.headings)
+	}
+	if constant && position >= 0 {
+		return 0, fmt.Errorf("the file has its own %s, in the column %q; leave out the flag that sets it", column, s.headings[position])
+	}
+	return position, nil
+}

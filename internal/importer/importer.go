@@ -1,0 +1,143 @@
+// Package importer loads CSV and line protocol files into a cluster, as an SQL client.
+//
+// It works out a file's dialect from its start, and stops before saving anything of a
+// file that could be read in two ways. A bad row costs only itself. Loading the same
+// readings again changes nothing. An Importer belongs to one goroutine.
+package importer
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/klauspost/compress/gzip"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"shoal/internal/client"
+	"shoal/internal/ingest"
+	"shoal/internal/types"
+)
+
+// sampleBytes is how much of a file's start decides its dialect.
+const sampleBytes = 1 << 20
+
+// Options settles what a file does not say itself.
+type Options struct {
+	// Table is where CSV goes. Line protocol names its own tables.
+	Table string
+	// Constants gives values to columns that the file lacks.
+	Constants map[string]string
+	// Columns maps a table's column to the file's heading for it.
+	Columns map[string]string
+	// RowNumber names a column that gets each row's number.
+	RowNumber string
+	// Zone is that of times that name none. It is nil if the user gave none.
+	Zone      *types.Zone
+	DateOrder DateOrder
+	// Decimal is the decimal mark, or 0 to work it out.
+	Decimal   byte
+	Precision ingest.Precision
+	// Encoding is that of a file with no byte-order mark. It is nil for UTF-8.
+	Encoding encoding.Encoding
+	// Streams is how many connections send readings.
+	Streams int
+}
+
+// Report counts what became of the input.
+type Report struct {
+	Saved int64
+	// Rejected counts the readings that went to their table's rejected readings.
+	Rejected int64
+	// Malformed counts the rows and cells that could not be read. Problems names the first.
+	Malformed int64
+	Problems  []string
+	// Notes says what was left out on purpose.
+	Notes []string
+}
+
+// Importer loads files.
+type Importer struct {
+	target      client.Target
+	options     Options
+	definitions []client.Definition
+	sender      *sender
+	report      Report
+	file        string
+}
+
+// New connects to a cluster.
+func New(ctx context.Context, target client.Target, options Options) (*Importer, error) {
+	im := &Importer{target: target, options: options, sender: newSender(target, max(1, options.Streams))}
+	return im, target.With(ctx, 0, func(connection *pgx.Conn) (err error) {
+		im.definitions, err = client.Definitions(ctx, connection)
+		return err
+	})
+}
+
+// lineProtocolStart matches a measurement with tags and a field, after any comments.
+var lineProtocolStart = regexp.MustCompile(`\A(\s*#.*\n)*\s*[^,\s]+,([^=,\s]|\\ )+=(\S|\\ )+ +\S+=`)
+
+// Load reads one file, which may be gzipped. Its last readings are saved by Finish.
+func (im *Importer) Load(ctx context.Context, name string, file io.Reader) error {
+	im.file = name
+	if err := im.load(ctx, file); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
+}
+
+func (im *Importer) load(ctx context.Context, file io.Reader) error {
+	raw := bufio.NewReader(file)
+	var unzipped io.Reader = raw
+	if magic, _ := raw.Peek(2); string(magic) == "\x1f\x8b" {
+		var err error
+		if unzipped, err = gzip.NewReader(raw); err != nil {
+			return err
+		}
+	}
+	fallback := encoding.Nop
+	if im.options.Encoding != nil {
+		fallback = im.options.Encoding
+	}
+	text := bufio.NewReaderSize(transform.NewReader(unzipped, unicode.BOMOverride(fallback.NewDecoder())), sampleBytes)
+	sample, err := text.Peek(sampleBytes)
+	switch {
+	case err == nil:
+		sample = sample[:bytes.LastIndexByte(sample, '\n')+1]
+	case err != io.EOF: //nolint:errorlint // A stream that was cut short wraps another error.
+		return fmt.Errorf("the file cannot be read: %w", err)
+	}
+	if lineProtocolStart.Match(sample) {
+		return im.loadLineProtocol(ctx, text)
+	}
+	i := slices.IndexFunc(im.definitions, func(d client.Definition) bool { return d.Name == im.options.Table })
+	if i < 0 {
+		return fmt.Errorf("the cluster has no table named %q", im.options.Table)
+	}
+	return im.loadCSV(ctx, im.definitions[i], sample, text)
+}
+
+// Finish saves what is still held. The report is true even after an error.
+func (im *Importer) Finish(ctx context.Context) (Report, error) {
+	err := im.sender.finish(ctx)
+	im.report.Saved += im.sender.saved.Load()
+	im.report.Rejected += im.sender.rejected.Load()
+	return im.report, err
+}
+
+func (im *Importer) malformed(line int, cause any) {
+	if im.report.Malformed++; len(im.report.Problems) < ingest.MaxListedLines {
+		im.report.Problems = append(im.report.Problems, fmt.Sprintf("%s, line %d: %v", im.file, line, cause))
+	}
+}
+
+func (im *Importer) note(format string, args ...any) {
+	im.report.Notes = append(im.report.Notes, im.file+": "+fmt.Sprintf(format, args...))
+}
