@@ -21,6 +21,7 @@ import (
 	"shoal/internal/auth"
 	"shoal/internal/catalog"
 	"shoal/internal/cluster"
+	"shoal/internal/console"
 	"shoal/internal/monitor"
 	"shoal/internal/topology"
 )
@@ -32,6 +33,7 @@ type Config struct {
 	Writer  cluster.Writer
 	Schema  cluster.Schema
 	Monitor *monitor.Monitor
+	Console *console.Console
 	// Ready returns why the node should not be sent work, or nil.
 	Ready func(ctx context.Context) error
 	Log   *slog.Logger
@@ -69,9 +71,14 @@ func NewServer(config Config) *http.Server {
 	mux.Handle("GET /debug/pprof/", a.guard(catalog.AdminRole, pprof.Index))
 	mux.Handle("GET /debug/pprof/profile", a.guard(catalog.AdminRole, pprof.Profile))
 	mux.Handle("GET /debug/pprof/trace", a.guard(catalog.AdminRole, pprof.Trace))
+	mux.Handle("GET /console/overview", a.guard(catalog.ReadRole, a.serveOverview))
+	mux.Handle("POST /console/sql", a.require(catalog.ReadRole, a.serveConsoleSQL))
+	mux.Handle("GET /console/", http.StripPrefix("/console", console.Page()))
+	mux.Handle("GET /{$}", http.RedirectHandler("console/", http.StatusFound))
 
 	return &http.Server{
-		Handler:           mux,
+		// A browser may remember Basic credentials, so other sites' requests are refused.
+		Handler:           http.NewCrossOriginProtection().Handler(mux),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       5 * time.Minute,
 		MaxHeaderBytes:    64 << 10,

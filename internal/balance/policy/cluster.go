@@ -80,7 +80,7 @@ func (c *Cluster) WantedVoters(id topology.RangeID) int {
 	if id == topology.MetaRange && c.machines >= 5 {
 		return 5
 	}
-	return 3
+	return cluster.WantedVoters
 }
 
 // inZone counts the nodes among ids that are in a zone.

@@ -1,0 +1,245 @@
+// Package balance keeps ranges replicated and their load even, and carries out
+// operators' orders. What to do is decided in package policy.
+//
+// Every node runs a Balancer. It measures its own replicas and reports them to their
+// leaders, and plans for the ranges that it leads. Nothing here is needed for a right
+// answer: a lost report or a failed step is simply tried again. Any goroutine may
+// call a Balancer.
+package balance
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"shoal/internal/balance/policy"
+	"shoal/internal/cluster"
+	"shoal/internal/directory"
+	"shoal/internal/gossip"
+	"shoal/internal/load"
+	"shoal/internal/meta"
+	"shoal/internal/monitor"
+	"shoal/internal/replica"
+	"shoal/internal/storage"
+	"shoal/internal/topology"
+	"shoal/internal/transport"
+)
+
+const (
+	// tick is how often a working node measures and plans, and idleTick an idle one.
+	tick     = 250 * time.Millisecond
+	idleTick = time.Second
+	// retryAfter is the pause after a step has failed.
+	retryAfter = time.Second
+	// maxQueuedReports bounds the reports that wait for the next tick.
+	maxQueuedReports = 1024
+)
+
+const (
+	kindReport = transport.BalanceKinds + iota
+	kindClaim
+	kindOrder
+	kindOffer
+	kindSurvey
+	kindActivity
+)
+
+// Config is what a Balancer needs.
+type Config struct {
+	Host      *replica.Host
+	Transport *transport.Transport
+	Meta      *meta.Client
+	Directory *directory.Directory
+	// Members returns the nodes as gossip has them.
+	Members func() []gossip.Member
+	Meter   *load.Meter
+	Monitor *monitor.Monitor
+	// DiskBytes returns the size of the node's data, without waiting.
+	DiskBytes func() int64
+	Log       *slog.Logger
+}
+
+// Balancer is one node's part in balancing. It implements cluster.Admin.
+type Balancer struct {
+	Config
+	self    topology.NodeID
+	started time.Time
+	jobs    sync.WaitGroup
+	inbox   chan receivedReports
+
+	mu     sync.Mutex
+	random *rand.Rand
+	// view is the cluster at the last tick, and own this node's load.
+	view    *policy.Cluster
+	own     cluster.NodeLoad
+	process processMeter
+	ledger  policy.Ledger
+	held    map[topology.RangeID]*replicaUsage
+	led     map[topology.RangeID]*ledRange
+	history heatHistory
+}
+
+// ledRange is a range that this node leads.
+type ledRange struct {
+	planner *policy.Planner
+	state   policy.Range
+	usage   rangeUsage
+	// working is set while a job of this node is changing the range.
+	working bool
+	// The range takes no step before nextStep, and looks at no merge before nextMerge.
+	nextStep, nextMerge time.Duration
+}
+
+// New returns a Balancer that answers its peers. Run makes it act.
+func New(config Config) *Balancer {
+	b := &Balancer{
+		Config: config, self: config.Transport.Self(), started: time.Now(),
+		inbox:  make(chan receivedReports, maxQueuedReports),
+		random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		view:   policy.NewCluster(nil, false),
+		held:   map[topology.RangeID]*replicaUsage{},
+		led:    map[topology.RangeID]*ledRange{},
+	}
+	b.Transport.Handle(kindReport, b.receiveReports)
+	serve(b, kindClaim, b.serveClaim)
+	serve(b, kindOrder, b.serveOrder)
+	serve(b, kindOffer, b.serveOffer)
+	serve(b, kindSurvey, b.serveSurvey)
+	serve(b, kindActivity, b.serveActivity)
+	return b
+}
+
+func (b *Balancer) now() time.Duration { return time.Since(b.started) }
+
+// Load returns this node's load at the last tick.
+func (b *Balancer) Load() cluster.NodeLoad {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.own
+}
+
+// Run measures and plans until ctx ends.
+func (b *Balancer) Run(ctx context.Context) {
+	defer b.jobs.Wait()
+	for pause := tick; sleep(ctx, pause) == nil; {
+		status, err := b.Host.Status(ctx)
+		if err != nil {
+			continue
+		}
+		b.mu.Lock()
+		reports := b.measureLocked(status.Ranges)
+		busy := b.planLocked(ctx, status.Ranges)
+		b.mu.Unlock()
+		for leader, report := range reports {
+			_ = b.Transport.Send(leader, kindReport, report) // The next tick sends another.
+		}
+		if pause = idleTick; busy || len(reports)+len(b.inbox) > 0 {
+			pause = tick
+		}
+	}
+}
+
+// planLocked starts a job for each led range that needs one, and reports whether any
+// has a job.
+func (b *Balancer) planLocked(ctx context.Context, ranges []replica.RangeStatus) (busy bool) {
+	now := b.now()
+	b.readReportsLocked(now)
+	b.view = policy.NewCluster(b.nodesLocked(), b.Meta.Catalog().Settings.Balancing)
+	leading := map[topology.RangeID]bool{}
+	for _, status := range ranges {
+		if status.Leader != b.self {
+			continue
+		}
+		leading[status.Range.ID] = true
+		r := b.ledLocked(status.Range.ID)
+		r.refresh(now, status, b.held[status.Range.ID])
+		r.planner.Observe(now, &r.state, b.view)
+		if !r.working && !status.Busy && now >= r.nextStep {
+			b.startJobLocked(ctx, now, r)
+		}
+		busy = busy || r.working
+	}
+	maps.DeleteFunc(b.led, func(id topology.RangeID, r *ledRange) bool {
+		return !leading[id] && !r.working && now >= r.nextStep
+	})
+	b.history.record(time.UnixMicro(b.Meta.Now()), b.led)
+	return busy
+}
+
+func (b *Balancer) ledLocked(id topology.RangeID) *ledRange {
+	if b.led[id] == nil {
+		b.led[id] = &ledRange{planner: policy.NewPlanner(b.now(), b.random)}
+	}
+	return b.led[id]
+}
+
+// nodesLocked returns every node, with this one's load fresher than gossip has it.
+func (b *Balancer) nodesLocked() []cluster.NodeStatus {
+	members := b.Members()
+	nodes := make([]cluster.NodeStatus, len(members))
+	for i, member := range members {
+		if nodes[i] = member.NodeStatus; member.ID == b.self {
+			nodes[i].NodeLoad = b.own
+		}
+	}
+	return nodes
+}
+
+func (b *Balancer) startJobLocked(ctx context.Context, now time.Duration, r *ledRange) {
+	var job func() error
+	if step, ok := r.planner.Next(now, &r.state, b.view); ok {
+		job = func() error { return b.takeStep(ctx, r, step) }
+	} else if offer, ok := r.planner.Offer(now, &r.state, b.view); ok && !r.planner.Held(now) && now >= r.nextMerge {
+		r.nextMerge = now + mergeInterval/2 + time.Duration(b.random.Int64N(int64(mergeInterval)))
+		job = func() error { return b.mergeIfCool(ctx, offer) }
+	} else {
+		return
+	}
+	r.working = true
+	id := r.state.ID
+	b.jobs.Go(func() {
+		err := job()
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		r.working = false
+		if err != nil && ctx.Err() == nil {
+			b.Log.Info("a balancing step failed", "range", id, "error", err)
+			r.nextStep = b.now() + retryAfter
+		}
+	})
+}
+
+// refresh brings what the policy sees up to date.
+func (r *ledRange) refresh(now time.Duration, status replica.RangeStatus, local *replicaUsage) {
+	r.state = policy.Range{
+		Range: status.Range, Leader: status.Leader, Settled: !status.Busy,
+		Sensors: local.size.Sensors, Bytes: local.size.Bytes, WriteLoad: local.write.value,
+		Outline: func() []policy.Run { return outline(status) },
+	}
+	for _, member := range status.Members {
+		r.state.Settled = r.state.Settled && member.Live && member.Ready && !member.Leaving
+	}
+	r.usage.fill(now, &r.state)
+}
+
+func outline(status replica.RangeStatus) []policy.Run {
+	var runs []policy.Run
+	if data, ok := status.Data.(*storage.Range); ok {
+		for _, run := range data.Outline() {
+			runs = append(runs, policy.Run{Start: run.Start, Sensors: run.Sensors})
+		}
+	}
+	return runs
+}
+
+func sleep(ctx context.Context, pause time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(pause):
+		return nil
+	}
+}

@@ -1,0 +1,148 @@
+package balance
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"shoal/internal/balance/policy"
+	"shoal/internal/cluster"
+	"shoal/internal/replica"
+	"shoal/internal/topology"
+)
+
+// claimCall asks a node to admit its part in a step, or ends that part.
+type claimCall struct {
+	Claim    policy.Claim
+	Arriving bool
+	Release  bool
+	Taken    bool
+}
+
+// takeStep carries out a step that the range's planner chose. While nodes decline, it
+// lets the planner choose again.
+func (b *Balancer) takeStep(ctx context.Context, r *ledRange, step policy.Step) error {
+	for try := 1; step.Claim != nil && !b.claim(ctx, step); try++ {
+		b.mu.Lock()
+		next, ok := r.planner.Next(b.now(), &r.state, b.view)
+		if ok = ok && try < policy.Tries; !ok && step.Claim.Purpose != policy.ForLoad {
+			r.nextStep = b.now() + retryAfter
+		}
+		b.mu.Unlock()
+		if !ok {
+			return nil
+		}
+		step = next
+	}
+	err := b.execute(ctx, step, false)
+	if step.Claim != nil {
+		b.release(ctx, step, err == nil)
+	}
+	return err
+}
+
+// claim reports whether both ends of a step admit it. Repair does not ask the node
+// that is being replaced.
+func (b *Balancer) claim(ctx context.Context, step policy.Step) bool {
+	admits := func(node topology.NodeID, arriving bool) bool {
+		admitted, err := callQuickly[bool](ctx, b, node, kindClaim, claimCall{Claim: *step.Claim, Arriving: arriving})
+		return err == nil && admitted
+	}
+	if !admits(step.To, true) {
+		return false
+	}
+	if step.Claim.Purpose != policy.ForRepair && !admits(step.From, false) {
+		b.release(ctx, step, false)
+		return false
+	}
+	return true
+}
+
+func (b *Balancer) release(ctx context.Context, step policy.Step, taken bool) {
+	ends := []topology.NodeID{step.To}
+	if step.Claim.Purpose != policy.ForRepair {
+		ends = append(ends, step.From)
+	}
+	for _, node := range ends {
+		// A claim that is not released expires.
+		_, _ = callQuickly[bool](ctx, b, node, kindClaim, claimCall{Claim: *step.Claim, Release: true, Taken: taken})
+	}
+}
+
+func (b *Balancer) serveClaim(_ context.Context, request claimCall) (bool, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if request.Release {
+		b.ledger.Release(b.now(), request.Claim.Range, request.Taken)
+		return true, nil
+	}
+	return b.ledger.Admit(b.now(), request.Claim, request.Arriving, b.own, b.view), nil
+}
+
+// execute makes a change to a range that this node leads, and records it.
+func (b *Balancer) execute(ctx context.Context, step policy.Step, byHand bool) error {
+	before := b.Host.LookupID(step.Range)
+	if before == nil {
+		return &replica.Refusal{Reason: replica.NoReplica}
+	}
+	change, effect, err := b.change(ctx, step, byHand)
+	if err != nil {
+		return err
+	}
+	if err := b.Host.Change(ctx, step.Range, change); err != nil {
+		return err
+	}
+	if split, ok := change.(replica.Split); ok {
+		b.adoptPieces(step.Range, split.Cuts)
+	}
+	event := cluster.Event{
+		At: time.UnixMicro(b.Meta.Now()), Kind: string(step.Kind), Range: step.Range, Span: before.Range.Span,
+		Node: b.self, Reason: step.Reason + "; " + effect,
+	}
+	b.Meta.Record(event)
+	b.Log.Info("range changed", "kind", event.Kind, "range", event.Range, "reason", event.Reason)
+	return nil
+}
+
+// change returns a step as the replicas take it, and its effect in words.
+func (b *Balancer) change(ctx context.Context, step policy.Step, byHand bool) (replica.Change, string, error) {
+	fromTo := fmt.Sprintf("from node %d to node %d", step.From, step.To)
+	switch step.Kind {
+	case policy.Split:
+		first, err := b.Meta.AllocateRangeIDs(ctx, len(step.Cuts))
+		split := replica.Split{Manual: byHand}
+		var pieces []string
+		for i, key := range step.Cuts {
+			split.Cuts = append(split.Cuts, replica.Cut{Key: key, ID: first + topology.RangeID(i)})
+			pieces = append(pieces, fmt.Sprintf("%d at %s", split.Cuts[i].ID, key))
+		}
+		return split, "new range " + strings.Join(pieces, ", "), err
+	case policy.Merge:
+		return replica.Merge{}, "took in its right neighbour", nil
+	case policy.Move:
+		return replica.Move{From: step.From, To: step.To}, fromTo, nil
+	case policy.AddVoter:
+		return replica.AddVoter{Node: step.To}, fmt.Sprintf("on node %d", step.To), nil
+	case policy.AddReadReplica:
+		return replica.AddReadReplica{Node: step.To}, fmt.Sprintf("on node %d", step.To), nil
+	case policy.DropVoter, policy.DropReadReplica:
+		return replica.Remove{Node: step.From}, fmt.Sprintf("from node %d", step.From), nil
+	case policy.TransferLeader:
+		return replica.TransferLeader{To: step.To}, fromTo, nil
+	}
+	return nil, "", fmt.Errorf("this node does not know the step %q", step.Kind)
+}
+
+// adoptPieces passes what a range's planner knows on to the pieces of its split, which
+// this node is about to lead.
+func (b *Balancer) adoptPieces(parent topology.RangeID, cuts []replica.Cut) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	now, r := b.now(), b.ledLocked(parent)
+	for _, cut := range cuts {
+		piece := b.ledLocked(cut.ID)
+		piece.planner, piece.nextStep = r.planner.Piece(now), now+tick
+	}
+	r.planner = r.planner.Piece(now)
+}

@@ -1,0 +1,96 @@
+// The heat map: time runs across, and the key space runs down.
+
+import { formatNumber, formatTime } from "./widgets.js";
+
+const LONGEST_SECONDS = 15 * 60;
+const SHORTEST_SECONDS = 60;
+const LEFT = 130, BOTTOM = 18, LABEL_HEIGHT = 16;
+const FIRST_DEVICE = "02";
+const MARKS = { split: "▼", move: "●", add_read_replica: "+", merge: "▲" };
+
+export class HeatMap {
+  cells = new Map();
+  events = new Map();
+
+  constructor(canvas, detail) {
+    this.canvas = canvas;
+    canvas.addEventListener("mousemove", (move) => { detail.textContent = this.describe(move.offsetX, move.offsetY); });
+  }
+
+  update(overview) {
+    const { spans, now } = overview;
+    for (const [at, i, load] of overview.heat ?? []) this.cells.set(`${at} ${spans[i].start}`, { at, span: spans[i], load });
+    for (const event of overview.events ?? []) {
+      this.events.set(`${event.at} ${event.range} ${event.reason}`, { ...event, span: spans[event.span] });
+    }
+    for (const kept of [this.cells, this.events]) {
+      for (const [key, { at }] of kept) if (at < now - LONGEST_SECONDS) kept.delete(key);
+    }
+    this.step = overview.heatStep;
+    this.layOut(now, (overview.ranges ?? []).map((i) => spans[i]));
+    this.draw();
+  }
+
+  // Every boundary that is or was a range's gets the same height.
+  layOut(now, ranges) {
+    this.shown = [...this.cells.values()].filter(({ span }) => span.start >= FIRST_DEVICE);
+    this.labels = new Map();
+    for (const span of [...ranges, ...this.shown.map((cell) => cell.span)]) {
+      if (span.start >= FIRST_DEVICE) this.labels.set(span.start, span.startLabel).set(span.end, span.endLabel);
+    }
+    this.boundaries = [...this.labels.keys()].sort();
+    const height = this.canvas.clientHeight - BOTTOM, width = this.canvas.clientWidth - LEFT;
+    const rows = new Map(this.boundaries.map((key, i) => [key, (height * i) / (this.boundaries.length - 1)]));
+    this.y = (key) => rows.get(key) ?? rows.get(this.boundaries.find((boundary) => boundary >= key)) ?? height;
+    this.from = this.shown.reduce((earliest, { at }) => Math.min(earliest, at), now - SHORTEST_SECONDS);
+    this.to = now;
+    this.x = (at) => LEFT + (width * (at - this.from)) / (this.to - this.from);
+    this.marks = [...this.events.values()]
+      .filter(({ kind, at, span }) => MARKS[kind] && at >= this.from && span.start >= FIRST_DEVICE)
+      .map((event) => ({ event, x: this.x(event.at), y: (this.y(event.span.start) + this.y(event.span.end)) / 2 }));
+  }
+
+  draw() {
+    const { canvas } = this, { clientWidth: width, clientHeight: height } = canvas;
+    Object.assign(canvas, { width: width * devicePixelRatio, height: height * devicePixelRatio });
+    const pen = canvas.getContext("2d");
+    pen.scale(devicePixelRatio, devicePixelRatio);
+    pen.fillStyle = colour(0);
+    pen.fillRect(LEFT, 0, width - LEFT, height - BOTTOM);
+
+    const hottest = this.shown.reduce((most, { load }) => Math.max(most, load), 10);
+    for (const { at, span, load } of this.shown.sort((a, b) => a.load - b.load)) {
+      pen.fillStyle = colour(Math.sqrt(load / hottest));
+      const x = Math.floor(this.x(at)), y = Math.floor(this.y(span.start));
+      pen.fillRect(x, y, Math.ceil(this.x(at + this.step)) - x, Math.max(2, Math.ceil(this.y(span.end)) - y));
+    }
+
+    Object.assign(pen, { font: "11px system-ui, sans-serif", textAlign: "center", textBaseline: "middle", fillStyle: "white" });
+    for (const { event, x, y } of this.marks) pen.fillText(MARKS[event.kind], x, y);
+
+    pen.fillStyle = "#66707e";
+    for (let tenth = 1; tenth < 10; tenth += 2) {
+      const at = this.from + ((this.to - this.from) * tenth) / 10;
+      pen.fillText(formatTime(at), this.x(at), height - BOTTOM / 2 + 2);
+    }
+    Object.assign(pen, { textAlign: "right", textBaseline: "top" });
+    let free = 0;
+    for (const key of this.boundaries.slice(0, -1)) {
+      if (this.y(key) < free) continue;
+      pen.fillText(this.labels.get(key).slice(0, 32), LEFT - 6, this.y(key), LEFT - 6);
+      free = this.y(key) + LABEL_HEIGHT;
+    }
+  }
+
+  describe(x, y) {
+    const mark = this.marks?.find((each) => Math.hypot(each.x - x, each.y - y) < 6);
+    if (mark) return `${formatTime(mark.event.at)} ${mark.event.kind} of range ${mark.event.range}: ${mark.event.reason}`;
+    const cell = this.shown?.findLast(({ at, span }) =>
+      x >= this.x(at) && x < this.x(at + this.step) && y >= this.y(span.start) && y < this.y(span.end));
+    if (!cell) return "No load here.";
+    return `${formatTime(cell.at)} ${cell.span.startLabel} to ${cell.span.endLabel}: ${formatNumber(cell.load)} ms of CPU a second`;
+  }
+}
+
+// colour runs from dark blue through red to amber, and brightens all the way.
+const colour = (heat) => `hsl(${225 + 175 * heat} ${45 + 50 * heat}% ${14 + 42 * heat}%)`;

@@ -1,0 +1,45 @@
+// Tables and line charts. Everything that they are given goes on the page as text.
+
+const COLOURS = ["#0b6e99", "#d9730d", "#4d8b31", "#ad1a72", "#6940a5", "#937264", "#0f7b6c", "#e03e3e"];
+const MAX_TABLE_ROWS = 200;
+
+export function element(tag, text, className = "") {
+  return Object.assign(document.createElement(tag), { textContent: text, className });
+}
+
+export const formatNumber = (n) => n.toLocaleString("en", { maximumFractionDigits: Math.abs(n) < 10 ? 1 : 0 });
+export const formatTime = (seconds) => new Date(seconds * 1000).toLocaleTimeString("en-GB");
+
+export function showTable(parent, headings, rows, whenEmpty = "None.") {
+  if (!rows.length) return parent.replaceChildren(element("p", whenEmpty, "empty"));
+  const alignment = (value) => (typeof value === "number" ? "number" : "");
+  const table = document.createElement("table");
+  table.insertRow().append(...headings.map((heading, i) => element("th", heading, alignment(rows[0][i]))));
+  for (const row of rows.slice(0, MAX_TABLE_ROWS)) {
+    table.insertRow().append(...row.map((value) => {
+      const cell = element("td", typeof value === "number" ? formatNumber(value) : (value ?? "NULL"), alignment(value));
+      cell.title = cell.textContent;
+      return cell;
+    }));
+  }
+  const hidden = rows.length - MAX_TABLE_ROWS;
+  parent.replaceChildren(table, ...(hidden > 0 ? [element("p", `${formatNumber(hidden)} more rows are not shown.`, "empty")] : []));
+}
+
+// lineChart draws series against time. With twoScales, the second has its own axis.
+export function lineChart(parent, labels, { twoScales = false, fromZero = true } = {}) {
+  const scaleOf = (i) => (twoScales && i === 1 ? "right" : "y");
+  const scale = fromZero ? { range: (_chart, _min, max) => [0, (max || 1) * 1.1] } : {};
+  const axis = (i) => ({ scale: scaleOf(i), size: 70, ...(twoScales && { stroke: COLOURS[i] }) });
+  const size = () => ({ width: parent.clientWidth, height: 170 });
+  const chart = new uPlot({
+    ...size(),
+    series: [{}, ...labels.map((label, i) => ({ label, stroke: COLOURS[i % COLOURS.length], scale: scaleOf(i), spanGaps: true }))],
+    scales: { y: scale, right: scale },
+    axes: [{}, axis(0), ...(twoScales ? [{ ...axis(1), side: 1, grid: { show: false } }] : [])],
+  }, [[], ...labels.map(() => [])], parent);
+  const resizing = new ResizeObserver(() => chart.setSize(size()));
+  resizing.observe(parent);
+  chart.hooks.destroy = [() => resizing.disconnect()];
+  return chart;
+}
