@@ -203,7 +203,7 @@ func (o *benchOptions) print(command *cobra.Command, result *report.Report) erro
 	if err := result.Plot(&svg); err != nil {
 		return err
 	}
-	return os.WriteFile(o.plot, svg.Bytes(), 0o644) //nolint:gosec // A plot is made to be shown.
+	return os.WriteFile(o.plot, svg.Bytes(), 0o644) // A plot is made to be shown.
 }
 
 // benchCommands are the commands that use a cluster from outside and check it.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -10,7 +11,7 @@ import (
 )
 
 func newDemoCommand() *cobra.Command {
-	var config demo.Config
+	config := demo.Config{Cores: runtime.GOMAXPROCS(0)}
 	command := &cobra.Command{
 		Use:   "demo",
 		Short: "Watch a local cluster follow a moving hot spot",

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"runtime"
 	"time"
 
 	"shoal/internal/bench"
@@ -23,13 +22,15 @@ type Config struct {
 	Program string
 	// BasePort is the first of the cluster's ports; 0 picks free ones.
 	BasePort int
+	// Cores is how many the machine has.
+	Cores    int
 	Duration time.Duration
 	Output   io.Writer
 }
 
 // Run runs the demo until its time is up or ctx ends. A wrong answer is an error.
 func Run(ctx context.Context, config Config) error {
-	nodes, settings, err := sizeFor(runtime.GOMAXPROCS(0))
+	nodes, settings, err := sizeFor(config.Cores)
 	if err != nil {
 		return err
 	}

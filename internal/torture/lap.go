@@ -52,7 +52,7 @@ type lap struct {
 	// since is an SQL literal no later than any of the lap's readings.
 	since string
 	// ending is cancelled to make clients stop after their present operation.
-	ending context.Context //nolint:containedctx // It is a signal, and limits no request.
+	ending context.Context // It is a signal, and limits no request.
 
 	recordMutex sync.Mutex
 	record      history.Record

@@ -121,6 +121,7 @@ type effect struct {
 	DropTo           []int `json:"drop_to,omitempty"`
 	NetDelayMillis   int64 `json:"net_delay_ms,omitempty"`
 	SyncDelayMillis  int64 `json:"sync_delay_ms,omitempty"`
+	DiskFull         bool  `json:"disk_full,omitempty"`
 	WallOffsetMillis int64 `json:"wall_offset_ms,omitempty"`
 }
 
@@ -143,6 +144,7 @@ func (n *node) changeEffects(change func()) {
 		sum.DropTo = append(sum.DropTo, e.DropTo...)
 		sum.NetDelayMillis += e.NetDelayMillis
 		sum.SyncDelayMillis += e.SyncDelayMillis
+		sum.DiskFull = sum.DiskFull || e.DiskFull
 		sum.WallOffsetMillis += e.WallOffsetMillis
 	}
 	text, err := json.Marshal(sum)

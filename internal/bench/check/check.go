@@ -105,7 +105,7 @@ func (c *Checker) Values(q *Question, answer *Answer) error {
 	if err != nil {
 		return err
 	}
-	return newSearch(c.ledger, t).run()
+	return c.checkValues(t)
 }
 
 // Audit checks a line's totals at a time when no write is on its way. It

@@ -7,8 +7,12 @@ import (
 	"shoal/internal/bench/fleet"
 )
 
-// searchBudget is the number of steps after which a search gives up.
-const searchBudget = 200_000
+const (
+	// searchBudget is the number of steps after which a search gives up.
+	searchBudget = 200_000
+	// maxOverlapping is the number of devices with a write on its way at which it is not begun.
+	maxOverlapping = 10_000
+)
 
 // search looks for a state of the store that explains an answer. A state is one
 // edge of the window for all devices, and a cut and a number of open orders for
@@ -37,25 +41,30 @@ type looseReading struct {
 	offset int
 }
 
-func newSearch(ledger *Ledger, t *table) *search {
+func (c *Checker) checkValues(t *table) error {
 	s := &search{
 		table: t, sums: make([]summary, t.count()), undecided: make([][]undecidedDevice, t.blocks()),
 		edges: []fleet.Time{t.q.EarliestEdge}, budget: searchBudget, expected: make([]float64, len(t.columns)),
 	}
 	// The states are copied first, so that writers do not wait for the arithmetic.
 	var states []deviceState
-	ledger.eachDevice(t.q, func(state *deviceState) {
+	overlapping := 0
+	c.ledger.eachDevice(t.q, func(state *deviceState) {
+		overlapping += min(len(state.cuts)-1, 1)
 		if state.mostOpen > 0 || !t.q.Kind.OnlyOpenOrders {
 			states = append(states, *state)
 			states[len(states)-1].cuts = slices.Clone(state.cuts)
 		}
 	})
+	if overlapping > maxOverlapping {
+		return ErrUndecided
+	}
 	for _, state := range states {
 		s.addDevice(state)
 	}
 	slices.Sort(s.edges)
 	s.edges = slices.Compact(s.edges)
-	return s
+	return s.run()
 }
 
 func (s *search) addDevice(state deviceState) {

@@ -76,7 +76,7 @@ func Open(target Target) (*Cluster, error) {
 
 func readRoots(path string) (*x509.CertPool, error) {
 	if path == "" {
-		return nil, nil //nolint:nilnil // To crypto/tls, no pool means the system's.
+		return nil, nil // To crypto/tls, no pool means the system's.
 	}
 	pem, err := os.ReadFile(path)
 	if err != nil {

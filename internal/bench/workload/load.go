@@ -92,10 +92,12 @@ func (w *Workload) apply(text string) error {
 	if own.Sensors != nil {
 		w.Sensors = nil
 	}
-	if own.Queries != nil {
-		w.Queries = nil
-	}
+	inherited := w.Queries
+	w.Queries = nil
 	_, err = toml.Decode(text, w)
+	if own.Queries == nil || own.KeepQueries {
+		w.Queries = append(inherited, w.Queries...)
+	}
 	return err
 }
 

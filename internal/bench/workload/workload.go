@@ -16,6 +16,8 @@ type Workload struct {
 	Name string `toml:"-"`
 	// Extends names the built-in workload that supplies every key left out.
 	Extends string `toml:"extends"`
+	// KeepQueries adds a file's queries to those that it extends, which they otherwise replace.
+	KeepQueries bool `toml:"keep_queries"`
 
 	Fleet      Fleet      `toml:"fleet"`
 	Sensors    []Sensor   `toml:"sensor"`
