@@ -241,7 +241,7 @@ func (a *appender) leaveGroup() {
 	growth := 0
 	for _, number := range a.used {
 		open := &a.open[number]
-		a.archiver.aim(g, open.table, open.sensor)
+		a.archiver.target = target{g.line, g.current(), open.table, open.sensor}
 		if a.writer.Publish(open.Column, a.r.horizon, &a.archiver) {
 			a.r.store.swollen[open.Column] = columnOwner{g, open.table}
 		}
@@ -256,17 +256,11 @@ func (a *appender) leaveGroup() {
 // archiver is the series.Archive of one column at a time. It gathers blocks for the
 // writer.
 type archiver struct {
-	store  *Store
-	group  *group
-	table  catalog.TableID
-	sensor string
+	store *Store
+	target
 
 	job        *job
 	key, value []byte
-}
-
-func (a *archiver) aim(g *group, table catalog.TableID, sensor string) {
-	a.group, a.table, a.sensor = g, table, sensor
 }
 
 // Add implements series.Archive.
@@ -274,8 +268,7 @@ func (a *archiver) Add(slot series.Slot, b block.Block) *atomic.Bool {
 	if a.job == nil {
 		a.job = &job{batch: new(pebble.Batch), written: new(atomic.Bool)}
 	}
-	name := a.group.layout.Load().nameOf(slot)
-	a.key = appendTime(appendSeriesKey(a.key[:0], a.table, partitionOf(b.Last), a.group.line, name, a.sensor), b.Last)
+	a.key = appendTime(a.appendSeriesKey(a.key[:0], partitionOf(b.Last), a.layout.nameOf(slot)), b.Last)
 	a.value = b.Append(a.value[:0])
 	set(a.job.batch, a.key, a.value)
 	return a.job.written
@@ -286,5 +279,5 @@ func (a *archiver) flush() {
 	if a.job != nil {
 		a.store.writer.add(a.job)
 	}
-	a.job, a.group = nil, nil
+	a.job, a.target = nil, target{}
 }

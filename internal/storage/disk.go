@@ -57,6 +57,9 @@ func (s *Store) pebbleOptions() *pebble.Options {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = s.fail(info.Details) },
 		},
 	}
+	// One compaction runs at a time, so the scheduler has no limit to poll for, and an
+	// idle node is spared ten wake-ups a second.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	for level := range options.Levels {
 		options.Levels[level] = pebble.LevelOptions{
 			BlockSize:      16 << 10,

@@ -211,8 +211,10 @@ func (h *history) prepare(g gap) error {
 	for _, e := range r.published.Load().groups {
 		for _, t := range e.layout.Load().tables {
 			for i, column := range t.columns {
-				archive.aim(e.group, t.id, t.sensors[i])
-				w.Flush(column, &archive)
+				// The layout is loaded after the snapshot, so that it names all of its slots.
+				snapshot := column.Snapshot()
+				archive.target = target{e.line, e.layout.Load(), t.id, t.sensors[i]}
+				w.Flush(snapshot, e.line.phase(t.sensors[i]), &archive)
 			}
 		}
 		archive.flush()

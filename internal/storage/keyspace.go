@@ -92,10 +92,18 @@ func orderedTime(time int64) uint64 { return uint64(time) ^ 1<<63 }
 
 func partitionOf(time int64) uint32 { return uint32(orderedTime(time) >> partitionShift) }
 
-// appendSeriesKey appends what the keys of one sensor's blocks in a partition share.
-func appendSeriesKey(dst []byte, table catalog.TableID, partition uint32, l *line, name, sensor string) []byte {
-	dst = binary.BigEndian.AppendUint32(appendTablePrefix(dst, table), partition)
-	return wire.AppendBytes(l.appendDevice(dst, name), sensor)
+// target is a column, as the keys of its archived blocks name it.
+type target struct {
+	line   *line
+	layout *layout
+	table  catalog.TableID
+	sensor string
+}
+
+// appendSeriesKey appends what the keys of one device's blocks in a partition share.
+func (t *target) appendSeriesKey(dst []byte, partition uint32, name string) []byte {
+	dst = binary.BigEndian.AppendUint32(appendTablePrefix(dst, t.table), partition)
+	return wire.AppendBytes(t.line.appendDevice(dst, name), t.sensor)
 }
 
 func appendTime(dst []byte, time int64) []byte {

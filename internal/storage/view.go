@@ -1,12 +1,15 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/jackc/pgerrcode"
+	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/catalog"
 	"shoal/internal/keys"
@@ -40,6 +43,8 @@ type View struct {
 	known    map[command.RequestID]command.Decision
 	// hasHistory says that the range holds all its archived blocks.
 	hasHistory bool
+	// expired is the store's when the view was opened.
+	expired int64
 
 	reader series.Reader
 	blocks blockCursor
@@ -63,7 +68,7 @@ func (r *Range) Open(read Read) (*View, error) {
 		return nil, err
 	}
 	v.store, v.known, v.hasHistory, v.blocks.view = s, read.Known, r.history.Complete(), v
-	v.contents, v.blocks.expired = r.published.Load(), s.expired.Load()
+	v.contents, v.expired = r.published.Load(), s.expired.Load()
 	if err := s.Err(); err != nil {
 		v.Close()
 		return nil, err
@@ -76,7 +81,7 @@ func (v *View) Close() {
 	v.reader.Release()
 	v.blocks.release()
 	v.store.pins.remove(&v.pin)
-	v.store, v.contents, v.known = nil, nil, nil
+	v.store, v.contents, v.known, v.blocks.target = nil, nil, nil, target{}
 	views.Put(v)
 }
 
@@ -204,8 +209,8 @@ func (b *batch) slot(device int32) series.Slot { return b.layout.slots[b.first:b
 // expired.
 func (b *batch) read(table catalog.TableID, sensor int, window *scan.Window) *series.Reader {
 	v, t := b.view, b.layout.table(table)
-	window.From = max(window.From, v.cutoff, v.blocks.expired)
-	v.blocks.aim(b.group.line, b.layout, table, t.sensors[sensor])
+	window.From = max(window.From, v.cutoff, v.expired)
+	v.blocks.target = target{b.group.line, b.layout, table, t.sensors[sensor]}
 	v.reader.Reset(t.columns[sensor], v.stamp, &v.blocks)
 	return &v.reader
 }
@@ -217,7 +222,41 @@ func (b *batch) Summarize(table catalog.TableID, sensor int, devices []int32, wi
 		v.wanted = append(v.wanted, b.slot(device))
 	}
 	reader := b.read(table, sensor, &window)
+	if len(devices) >= 2*leastShare && reader.Archived(v.wanted[0], window) > longWindow {
+		return b.summarizeInParallel(b.layout.table(table).columns[sensor], window, need, out)
+	}
 	return reader.Summarize(v.wanted, window, need, out)
+}
+
+// A summary of many devices' archived readings is mostly the loading of disk blocks, and
+// is worth sharing out among a few cores.
+const (
+	longWindow = uint64(2 * time.Hour / time.Microsecond)
+	leastShare = 16
+	mostShares = 4
+)
+
+// summarizeInParallel finishes Summarize with the store's idle helpers, if it has any.
+func (b *batch) summarizeInParallel(column *series.Column, window scan.Window, need scan.Need, out []scan.Summary) error {
+	v, wanted := b.view, b.view.wanted
+	shares := 1
+	for shares < min(mostShares, len(wanted)/leastShare) && v.store.helpers.TryAcquire(1) {
+		shares++
+	}
+	defer v.store.helpers.Release(int64(shares - 1))
+	var helpers errgroup.Group
+	for share := 1; share < shares; share++ {
+		from, to := len(wanted)*share/shares, len(wanted)*(share+1)/shares
+		blocks := &blockCursor{view: v, target: v.blocks.target}
+		helpers.Go(func() error {
+			defer blocks.release()
+			reader := new(series.Reader)
+			reader.Reset(column, v.stamp, blocks)
+			return reader.Summarize(wanted[from:to], window, need, out[from:to])
+		})
+	}
+	err := v.reader.Summarize(wanted[:len(wanted)/shares], window, need, out)
+	return cmp.Or(helpers.Wait(), err)
 }
 
 func (b *batch) SummarizeBuckets(table catalog.TableID, sensor int, device int32, window scan.Window, origin, width int64, need scan.Need, visit func(int64, *scan.Summary)) error {

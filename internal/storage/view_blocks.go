@@ -5,7 +5,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"shoal/internal/catalog"
 	"shoal/internal/scan"
 	"shoal/internal/storage/block"
 	"shoal/internal/storage/series"
@@ -16,16 +15,10 @@ import (
 // reading, and the block lies in that time's partition.
 type blockCursor struct {
 	view *View
-	// expired is the store's when the view was opened.
-	expired  int64
+	target
 	iterator *pebble.Iterator
 	// commits is how many commits the iterator is sure to see.
 	commits uint64
-
-	line   *line
-	layout *layout
-	table  catalog.TableID
-	sensor string
 
 	name          string
 	window        scan.Window
@@ -50,16 +43,12 @@ const (
 	backward
 )
 
-func (c *blockCursor) aim(in *line, l *layout, table catalog.TableID, sensor string) {
-	c.line, c.layout, c.table, c.sensor = in, l, table, sensor
-}
-
 func (c *blockCursor) release() {
 	if c.iterator != nil {
 		// Next has reported any error already.
 		_ = c.iterator.Close()
 	}
-	c.iterator, c.layout = nil, nil
+	c.iterator = nil
 }
 
 // Seek implements series.History.
@@ -69,13 +58,12 @@ func (c *blockCursor) Seek(slot series.Slot, window scan.Window, newest int64, b
 	}
 	// The column may have dropped blocks that an older iterator does not see.
 	if commits := c.view.store.writer.commits.Load(); c.iterator == nil || commits != c.commits {
-		l := c.layout
 		c.release()
 		iterator, err := c.view.newIterator(&pebble.IterOptions{LowerBound: []byte{kindBlock}})
 		if err != nil {
 			return err
 		}
-		c.iterator, c.commits, c.layout = iterator, commits, l
+		c.iterator, c.commits = iterator, commits
 	}
 	c.name, c.window, c.lastPartition, c.state = c.layout.nameOf(slot), window, partitionOf(newest), startForward
 	if backward {
@@ -135,7 +123,7 @@ func (c *blockCursor) step() bool {
 
 // keyAt makes a partition the current one, and returns the sensor's key at a time in it.
 func (c *blockCursor) keyAt(partition uint32, time int64) []byte {
-	c.key = appendSeriesKey(c.key[:0], c.table, partition, c.line, c.name, c.sensor)
+	c.key = c.appendSeriesKey(c.key[:0], partition, c.name)
 	c.shared = len(c.key)
 	c.key = appendTime(c.key, time)
 	return c.key

@@ -75,11 +75,10 @@ func (w *Writer) Shed(c *Column) bool {
 	return true
 }
 
-// Flush archives the blocks that a fold would, and leaves the column as it is.
-// Any goroutine may call it, with a Writer of its own.
-func (w *Writer) Flush(c *Column, archive Archive) {
-	s := c.Snapshot()
-	w.fold(&s.tile, s.log.prefix(s.filled), c.phase, ^topology.Stamp(0), archive)
+// Flush archives the blocks that a fold of a column with that phase would. Any goroutine
+// may call it, with a Writer of its own.
+func (w *Writer) Flush(s Snapshot, phase uint8, archive Archive) {
+	w.fold(&s.tile, s.log.prefix(s.filled), phase, ^topology.Stamp(0), archive)
 }
 
 // Select returns a new column whose slot i holds what c's slot from[i] does, or nil

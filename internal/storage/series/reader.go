@@ -112,6 +112,14 @@ func (r *Reader) blocks(slot Slot, window scan.Window, backward bool, visit func
 	return true, nil
 }
 
+// Archived returns for how long a stretch of a window the slot's readings lie in History.
+func (r *Reader) Archived(slot Slot, window scan.Window) (micros uint64) {
+	if older, hasOlder := r.older(slot, window); hasOlder {
+		return uint64(older.To - older.From)
+	}
+	return 0
+}
+
 func (r *Reader) archivedBlocks(slot Slot, window scan.Window, backward bool, visit func(b block.Block, i, j int) bool) (bool, error) {
 	if err := r.history.Seek(slot, window, r.tile.archived[slot], backward); err != nil {
 		return false, err
