@@ -32,8 +32,9 @@ type benchOptions struct {
 	queryRate float64
 	show      bool
 
-	cluster, postgres, token, caFile string
-	sqlURLs, httpURLs                []string
+	store                   *targetFlags
+	postgres, token, caFile string
+	httpURLs                []string
 
 	clients      int
 	listen, join string
@@ -53,15 +54,14 @@ func newBenchCommand() *cobra.Command {
 		Example: `  shoal bench --cluster data --scale 0.1 --duration 2m
   shoal bench --cluster data --workload line-storm --query-rate 5000 --json
   shoal bench --workload veltra --show > mine.toml
-  shoal bench --sql postgres://admin:secret@db1:7400/shoal --token TOKEN --ca ca.pem
+  shoal bench --url postgres://admin:secret@db1:7400/shoal --token TOKEN --ca ca.pem
   shoal bench --postgres postgres://localhost/scratch --scale 0.025`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return o.run(command) },
 	}
 	flags := command.Flags()
-	flags.StringVar(&o.cluster, "cluster", "", "the `folder` of a cluster started by shoal local")
-	flags.StringSliceVar(&o.sqlURLs, "sql", nil, "the nodes' postgres:// `URLs`; without --http, one is enough and the others are looked up")
-	flags.StringSliceVar(&o.httpURLs, "http", nil, "the nodes' HTTP `URLs`, in the order of --sql")
+	o.store = addTargetFlags(command)
+	flags.StringArrayVar(&o.httpURLs, "http-url", nil, "the HTTP `URL` of each --url; without any, all nodes are looked up")
 	flags.StringVar(&o.token, "token", "", "a `token` that may write")
 	flags.StringVar(&o.caFile, "ca", "", "a `file` with the certificate that signed the nodes' own")
 	flags.StringVar(&o.postgres, "postgres", "", "run against the PostgreSQL database at this `URL` instead")
@@ -86,7 +86,7 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&o.json, "json", false, "print the report as JSON, with a timeline")
 	flags.StringVar(&o.plot, "plot", "", "also draw the latencies in this SVG `file`")
 	flags.BoolVar(&o.events, "events", false, "show each split, move and merge as it happens")
-	command.MarkFlagsMutuallyExclusive("cluster", "sql", "postgres")
+	command.MarkFlagsMutuallyExclusive("cluster", "url", "postgres")
 	command.MarkFlagsMutuallyExclusive("clients", "join")
 	return command
 }
@@ -127,7 +127,7 @@ func (o *benchOptions) settings(command *cobra.Command) (bench.Settings, error) 
 	}
 	if !command.Flags().Changed("clock-slack") {
 		settings.ClockSlack = remoteClockSlack
-		if o.cluster != "" {
+		if o.store.dir != "" {
 			settings.ClockSlack = defaults.ClockSlack
 		}
 	}
@@ -143,8 +143,8 @@ func (o *benchOptions) settings(command *cobra.Command) (bench.Settings, error) 
 func (o *benchOptions) target(ctx context.Context) (client.Target, []bench.Process, error) {
 	target := client.Target{Token: o.token, CAFile: o.caFile}
 	switch {
-	case o.cluster != "":
-		manifest, err := local.ReadManifest(o.cluster)
+	case o.store.dir != "":
+		manifest, err := local.ReadManifest(o.store.dir)
 		if err != nil {
 			return target, nil, err
 		}
@@ -153,19 +153,19 @@ func (o *benchOptions) target(ctx context.Context) (client.Target, []bench.Proce
 	case o.postgres != "":
 		target.Nodes, target.Postgres = []client.Node{{SQLURL: o.postgres}}, true
 		return target, nil, nil
-	case len(o.sqlURLs) == 0:
-		return target, nil, errors.New("name the store with --cluster, --sql or --postgres")
+	case len(o.store.urls) == 0:
+		return target, nil, errors.New("name the store with --cluster, --url or --postgres")
 	case o.token == "":
-		return target, nil, errors.New("--sql needs --token, with which the gateways write")
+		return target, nil, errors.New("--url needs --token, with which the gateways write")
 	case len(o.httpURLs) == 0:
-		target.Nodes = []client.Node{{SQLURL: o.sqlURLs[0]}}
+		target.Nodes = []client.Node{{SQLURL: o.store.urls[0]}}
 		var err error
 		target.Nodes, err = client.Discover(ctx, target)
 		return target, nil, err
-	case len(o.httpURLs) != len(o.sqlURLs):
-		return target, nil, errors.New("give one --http address for each --sql address, or none")
+	case len(o.httpURLs) != len(o.store.urls):
+		return target, nil, errors.New("give one --http-url for each --url, or none")
 	}
-	for i, url := range o.sqlURLs {
+	for i, url := range o.store.urls {
 		target.Nodes = append(target.Nodes, client.Node{SQLURL: url, HTTPURL: strings.TrimSuffix(o.httpURLs[i], "/")})
 	}
 	return target, nil, nil
