@@ -8,6 +8,7 @@ import (
 
 	"shoal/internal/catalog"
 	"shoal/internal/keys"
+	"shoal/internal/scan"
 	"shoal/internal/storage/block"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/series"
@@ -265,13 +266,23 @@ type archiver struct {
 
 // Add implements series.Archive.
 func (a *archiver) Add(slot series.Slot, b block.Block) *atomic.Bool {
+	a.value = b.Append(a.value[:0])
+	a.set(a.target, slot, b.Last)
+	return a.job.written
+}
+
+// AddRollup implements series.Archive.
+func (a *archiver) AddRollup(slot series.Slot, s scan.Summary) {
+	a.value = block.AppendSummary(a.value[:0], &s)
+	a.set(a.rollups(), slot, s.LastTime)
+}
+
+func (a *archiver) set(t target, slot series.Slot, last int64) {
 	if a.job == nil {
 		a.job = &job{batch: new(pebble.Batch), written: new(atomic.Bool)}
 	}
-	a.key = appendTime(a.appendSeriesKey(a.key[:0], partitionOf(b.Last), a.layout.nameOf(slot)), b.Last)
-	a.value = b.Append(a.value[:0])
+	a.key = appendTime(t.appendSeriesKey(a.key[:0], partitionOf(last), t.layout.nameOf(slot)), last)
 	set(a.job.batch, a.key, a.value)
-	return a.job.written
 }
 
 // flush hands the gathered blocks to the writer. It waits if the disk is far behind.

@@ -212,7 +212,9 @@ func (p *plant) scanOrders(b *testing.B) {
 	visit := func(batch scan.Batch) error { return batch.ScanRows(ordersTable, func(scan.Rows) bool { return true }) }
 	b.ReportAllocs()
 	for b.Loop() {
-		put(p.devices[p.random.IntN(lineDevices)], -1)
+		p.store.change++
+		pick(p.random, p.groups.overlapping(p.lineSpan(0))).rows.Changed(ordersTable, p.stamp, p.store.change)
+		p.publish()
 		p.read(b, p.lineSpan(0), visit)
 	}
 }
@@ -233,4 +235,5 @@ func BenchmarkMonth(b *testing.B) {
 	p.run(30*24*time.Hour, time.Hour)
 	check(b, save(p.Range))
 	b.Run("hourly", func(b *testing.B) { p.buckets(b, 30*24*time.Hour, time.Hour) })
+	b.Run("daily", func(b *testing.B) { p.buckets(b, 30*24*time.Hour, 24*time.Hour) })
 }

@@ -245,9 +245,10 @@ func keysOnDisk(s *Store, kind byte) (count int) {
 func TestDroppedTablesLeaveTheDisk(t *testing.T) {
 	r := newWhole(t, vfs.NewMem())
 	for _, device := range []keys.Key{deviceA, deviceB} {
-		appendReadings(r, 1, steady(device, epoch, 2000))
+		appendReadings(r, 1, steady(device, epoch, 5000))
 		expect(t, r, 1, change(command.Insert, command.Request{}, mutation(device, 0, 1)), command.Done)
 	}
+	expect(t, r, 1, change(command.Prepare, request(1, deviceA), mutation(deviceB, 1, 2)), command.Done)
 	left, right := splitAt(r, deviceB)
 	for _, table := range left.Tables() {
 		expect(t, left, 2, command.Change{Kind: command.DropTable, Table: table}, command.Done)
@@ -256,7 +257,7 @@ func TestDroppedTablesLeaveTheDisk(t *testing.T) {
 	appendReadings(r, 3, steady(deviceA, 2*epoch, 2000))
 	expect(t, r, 3, change(command.Insert, command.Request{}, mutation(deviceA, 0, 1)), command.Done)
 	check(t, save(r))
-	if size, keys := r.Size(), keysOnDisk(r.store, kindRow)+keysOnDisk(r.store, kindBlock); size.Sensors != 0 || keys != 0 || len(r.Tables()) != 0 {
+	if size, keys := r.Size(), keysOnDisk(r.store, kindRow)+keysOnDisk(r.store, kindBlock); size.Sensors != 0 || keys != 0 || len(r.Tables())+len(r.Intents()) != 0 {
 		t.Fatalf("%+v, %d keys and tables %v remain", size, keys, r.Tables())
 	}
 	if _, err := numbers(r, 1, nil); !sqlstate.Is(err, pgerrcode.UndefinedTable) {
@@ -278,6 +279,9 @@ func TestLargeTableStreamsAndStaysOutOfMemory(t *testing.T) {
 	view := openAt(r, 1)
 	next, pieces := int64(0), 0
 	check(t, view.Batches(func(b scan.Batch) error {
+		if whole := must(b.Rows(ordersTable)); len(whole.Device) != count || whole.Device[count-1] != 1 {
+			t.Fatalf("%d rows came at once", len(whole.Device))
+		}
 		return b.ScanRows(ordersTable, func(rows scan.Rows) bool {
 			for _, n := range rows.Columns[0].Ints {
 				if next++; n != next-1 {

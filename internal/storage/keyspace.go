@@ -43,6 +43,10 @@ const partitionShift = 36
 // requestTable is the row table that holds the records of requests.
 const requestTable catalog.TableID = math.MaxUint32
 
+// rollupTable returns the number under which a series table's rollups are kept. To all
+// but their reader and writer, they are the blocks of another table.
+func rollupTable(table catalog.TableID) catalog.TableID { return table | 1<<31 }
+
 // shelf sets apart one copy of some devices' rows. A snapshot is received onto a new
 // shelf, so that installing it moves no rows.
 type shelf uint64
@@ -101,9 +105,15 @@ type target struct {
 }
 
 // appendSeriesKey appends what the keys of one device's blocks in a partition share.
-func (t *target) appendSeriesKey(dst []byte, partition uint32, name string) []byte {
+func (t target) appendSeriesKey(dst []byte, partition uint32, name string) []byte {
 	dst = binary.BigEndian.AppendUint32(appendTablePrefix(dst, t.table), partition)
 	return wire.AppendBytes(t.line.appendDevice(dst, name), t.sensor)
+}
+
+// rollups returns the target that names the column's rollups.
+func (t target) rollups() target {
+	t.table = rollupTable(t.table)
+	return t
 }
 
 func appendTime(dst []byte, time int64) []byte {

@@ -214,7 +214,7 @@ func (w *world) appendRun(readings []cluster.Reading, id sensorID) []cluster.Rea
 		time = all[len(all)-1].time - int64(w.random.IntN(8)/7)*5*second
 	}
 	if w.random.IntN(len(w.devices)/4+3) == 0 {
-		count = w.random.IntN(700)
+		count = w.random.IntN(1500)
 	}
 	for range count {
 		value := float64(w.random.IntN(2000)-500) / 1000
@@ -429,7 +429,7 @@ func (w *world) verifySensor(b scan.Batch, sensor int, stamp topology.Stamp) err
 			w.t.Fatalf("%v in %v (backward %v) has times %v, want %v", idOf(devices[0]), window, backward, gotTimes, times)
 		}
 	}
-	origin, width := w.random.Int64N(2*epoch), pick(w.random, []int64{1, 15 * second, 3600 * second, 1e5 * second})
+	origin, width := w.random.Int64N(2*epoch), pick(w.random, []int64{1, 15 * second, 3600 * second, 2e4 * second, 1e7 * second})
 	err := b.SummarizeBuckets(readingsTable, sensor, devices[0], window, origin, width, need, func(start int64, s *scan.Summary) {
 		count, _ := slices.BinarySearch(times, start+width)
 		if count == 0 || times[0] < start || (start-origin)%width != 0 {

@@ -170,7 +170,9 @@ func (s *Store) deleteRows(from shelf, span keys.Span) error {
 // deleteTables deletes a range's data of its dropped tables.
 func (s *Store) deleteTables(h header, span keys.Span) (err error) {
 	for _, table := range h.dropped {
-		err = errors.Join(err, s.deleteRuns(appendTablePrefix(nil, table), blockPrefixLength, span))
+		err = errors.Join(err,
+			s.deleteRuns(appendTablePrefix(nil, table), blockPrefixLength, span),
+			s.deleteRuns(appendTablePrefix(nil, rollupTable(table)), blockPrefixLength, span))
 		for _, shelf := range h.shelves {
 			prefix := rowPrefix(shelf, table)
 			err = errors.Join(err,

@@ -24,12 +24,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/semaphore"
 
 	"shoal/internal/machine"
 	"shoal/internal/storage/rows"
@@ -67,9 +65,7 @@ type Store struct {
 	writer   writer
 	pins     pins
 	rowCache rows.Budget
-	// helpers bounds the goroutines that long scans borrow.
-	helpers *semaphore.Weighted
-	failure atomic.Pointer[error]
+	failure  atomic.Pointer[error]
 	// lastID is the highest number that a shelf or checkpoint file has.
 	lastID atomic.Uint64
 	// expired is the time below which archived readings may have been deleted.
@@ -90,7 +86,6 @@ var _ machine.Store = (*Store)(nil)
 func Open(options Options) (*Store, error) {
 	s := &Store{options: options, swollen: map[*series.Column]columnOwner{}}
 	s.rowCache.LimitBytes = rowCacheBytes
-	s.helpers = semaphore.NewWeighted(int64(min(runtime.GOMAXPROCS(0)/2, mostShares-1)))
 	if err := s.openDisk(); err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", options.Dir, classify(err))
 	}

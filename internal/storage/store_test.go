@@ -259,7 +259,11 @@ func TestDamageIsReportedAndNeverServed(t *testing.T) {
 		if err == nil {
 			var recovered []machine.Recovered
 			if recovered, err = s.Recover(); err == nil {
-				_, err = countFrom(recovered[0].Data.(*Range), 1, math.MinInt64)
+				view := openAt(recovered[0].Data.(*Range), 1)
+				err = view.Batches(func(b scan.Batch) error {
+					return b.Readings(readingsTable, 0, 0, allTime, false, func([]int64, []float64) bool { return true })
+				})
+				view.Close()
 			}
 			_ = s.Close()
 		}

@@ -1,15 +1,12 @@
 package storage
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/jackc/pgerrcode"
-	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/catalog"
 	"shoal/internal/keys"
@@ -222,41 +219,7 @@ func (b *batch) Summarize(table catalog.TableID, sensor int, devices []int32, wi
 		v.wanted = append(v.wanted, b.slot(device))
 	}
 	reader := b.read(table, sensor, &window)
-	if len(devices) >= 2*leastShare && reader.Archived(v.wanted[0], window) > longWindow {
-		return b.summarizeInParallel(b.layout.table(table).columns[sensor], window, need, out)
-	}
 	return reader.Summarize(v.wanted, window, need, out)
-}
-
-// A summary of many devices' archived readings is mostly the loading of disk blocks, and
-// is worth sharing out among a few cores.
-const (
-	longWindow = uint64(2 * time.Hour / time.Microsecond)
-	leastShare = 16
-	mostShares = 4
-)
-
-// summarizeInParallel finishes Summarize with the store's idle helpers, if it has any.
-func (b *batch) summarizeInParallel(column *series.Column, window scan.Window, need scan.Need, out []scan.Summary) error {
-	v, wanted := b.view, b.view.wanted
-	shares := 1
-	for shares < min(mostShares, len(wanted)/leastShare) && v.store.helpers.TryAcquire(1) {
-		shares++
-	}
-	defer v.store.helpers.Release(int64(shares - 1))
-	var helpers errgroup.Group
-	for share := 1; share < shares; share++ {
-		from, to := len(wanted)*share/shares, len(wanted)*(share+1)/shares
-		blocks := &blockCursor{view: v, target: v.blocks.target}
-		helpers.Go(func() error {
-			defer blocks.release()
-			reader := new(series.Reader)
-			reader.Reset(column, v.stamp, blocks)
-			return reader.Summarize(wanted[from:to], window, need, out[from:to])
-		})
-	}
-	err := v.reader.Summarize(wanted[:len(wanted)/shares], window, need, out)
-	return cmp.Or(helpers.Wait(), err)
 }
 
 func (b *batch) SummarizeBuckets(table catalog.TableID, sensor int, device int32, window scan.Window, origin, width int64, need scan.Need, visit func(int64, *scan.Summary)) error {

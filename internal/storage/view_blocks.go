@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -100,6 +101,31 @@ func (c *blockCursor) Next() (block.Block, error) {
 		}
 	}
 	return block.Block{}, nil
+}
+
+// Rollups implements series.History.
+func (c *blockCursor) Rollups(slot series.Slot, window scan.Window, dst []scan.Summary) ([]scan.Summary, error) {
+	if err := c.Seek(slot, window, window.To, false); err != nil {
+		return nil, err
+	}
+	blocks := c.target
+	c.target = c.rollups()
+	defer func() { c.target = blocks }()
+	for c.step() && blockTime(c.iterator.Key()) <= window.To {
+		value, err := c.iterator.ValueAndErr()
+		in := wire.NewReader(value)
+		rollup := block.ReadSummary(&in, blockTime(c.iterator.Key()))
+		if err := cmp.Or(err, in.Err()); err != nil {
+			return nil, c.view.store.readFailed(err)
+		}
+		if rollup.FirstTime >= window.From {
+			dst = append(dst, rollup)
+		}
+	}
+	if err := c.iterator.Error(); err != nil {
+		return nil, c.view.store.readFailed(err)
+	}
+	return dst, nil
 }
 
 // step moves the iterator, and reports whether it is on one of the sensor's blocks.

@@ -69,7 +69,7 @@ func (b Block) AddTo(s *scan.Summary, i, j int, need scan.Need) {
 	if need&needEnds != 0 {
 		part.FirstTime, part.First, part.LastTime, part.Last = b.Time(i), b.Value(i), b.Time(j-1), b.Value(j-1)
 	}
-	merge(s, &part, need)
+	Merge(s, &part, need)
 }
 
 func (b Block) summarizeScaled(s *scan.Summary, i, j int) {
@@ -142,11 +142,11 @@ func AddValues(s *scan.Summary, values []float64, need scan.Need) {
 		}
 		part.Spread = max(0, squares-sum*(sum/float64(len(values))))
 	}
-	merge(s, &part, need)
+	Merge(s, &part, need)
 }
 
-// merge adds later readings to s.
-func merge(s, later *scan.Summary, need scan.Need) {
+// Merge adds later readings to s.
+func Merge(s, later *scan.Summary, need scan.Need) {
 	if s.Count == 0 {
 		s.Count, s.Sum, s.Spread, s.Min, s.Max = later.Count, later.Sum, later.Spread, later.Min, later.Max
 		if need&needEnds != 0 {
@@ -187,4 +187,27 @@ func greater(a, b float64) float64 {
 		return b
 	}
 	return a
+}
+
+// AppendSummary appends the stored form of s, which leaves out LastTime.
+func AppendSummary(dst []byte, s *scan.Summary) []byte {
+	if dst = wire.AppendInt(dst, s.Count); s.Count == 0 {
+		return dst
+	}
+	for _, value := range [...]float64{s.Sum, s.Spread, s.Min, s.Max, s.First, s.Last} {
+		dst = wire.AppendFloat(dst, value)
+	}
+	return wire.AppendInt(dst, s.LastTime-s.FirstTime)
+}
+
+// ReadSummary reads what AppendSummary wrote.
+func ReadSummary(in *wire.Reader, lastTime int64) scan.Summary {
+	count := in.Int()
+	if count == 0 {
+		return scan.Summary{}
+	}
+	return scan.Summary{
+		Count: count, Sum: in.Float(), Spread: in.Float(), Min: in.Float(), Max: in.Float(), First: in.Float(), Last: in.Float(),
+		FirstTime: lastTime - in.Int(), LastTime: lastTime,
+	}
 }

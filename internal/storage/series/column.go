@@ -3,9 +3,10 @@
 //
 // A Column is a short log, in stamp order, in front of an immutable tile of
 // compressed blocks. When the log fills, the writer folds both into a new tile, and
-// hands the blocks that have grown old to an Archive. Where a sensor's blocks end
-// depends only on its readings, never on when folds happen, so all replicas archive
-// the same blocks and replaying the Raft log archives them again harmlessly.
+// hands the blocks that have grown old to an Archive, with now and then a rollup: the
+// summary of the last few hours of them. Where a sensor's blocks and rollups end depends
+// only on its readings, never on when folds happen, so all replicas archive the same
+// ones and replaying the Raft log archives them again harmlessly.
 //
 // One goroutine writes to a Column. Any number read it without locks: they load one
 // pointer and one length, and all that those cover never changes.
@@ -59,6 +60,9 @@ type tile struct {
 	payloads []byte
 	// archived holds, for each slot, the newest time that went to the archive.
 	archived []int64
+	// rollups holds, for each slot, the summary of the archived readings that no rollup
+	// in the archive covers yet. It ends after the last slot that has some.
+	rollups []scan.Summary
 	// leaving is set once the archive has written the blocks at or below archived.
 	// The tile keeps those until then. It is nil if there are none.
 	leaving *atomic.Bool
@@ -96,6 +100,13 @@ func (t *tile) archivedOf(slot Slot) int64 {
 		return never
 	}
 	return t.archived[slot]
+}
+
+func (t *tile) rollupOf(slot Slot) scan.Summary {
+	if int(slot) >= len(t.rollups) {
+		return scan.Summary{}
+	}
+	return t.rollups[slot]
 }
 
 func (t *tile) block(h *block.Header) block.Block {
@@ -190,9 +201,9 @@ func (c *Column) Snapshot() Snapshot {
 
 // Bytes returns about how much of the disk a snapshot of the column takes.
 func (c *Column) Bytes() int {
-	const headerBytes, entryBytes = 24, 13
+	const headerBytes, rollupBytes, entryBytes = 24, 56, 13
 	v := c.shared.Load()
-	return len(v.payloads) + len(v.blocks)*headerBytes + len(c.log.slots)*entryBytes
+	return len(v.payloads) + len(v.blocks)*headerBytes + len(v.rollups)*rollupBytes + len(c.log.slots)*entryBytes
 }
 
 // HasArchive reports whether any of the column's readings went to the archive.

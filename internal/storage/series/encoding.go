@@ -3,6 +3,7 @@ package series
 import (
 	"bytes"
 
+	"shoal/internal/scan"
 	"shoal/internal/storage/block"
 	"shoal/internal/topology"
 	"shoal/internal/wire"
@@ -19,7 +20,9 @@ func (s Snapshot) Append(dst []byte, oldest topology.Stamp) []byte {
 	for slot := range Slot(len(s.archived)) {
 		blocks := s.staying(slot)
 		if dst = wire.AppendBool(dst, s.archived[slot] != never); s.archived[slot] != never {
+			rollup := s.rollupOf(slot)
 			appendTime(s.archived[slot])
+			dst = block.AppendSummary(dst, &rollup)
 		}
 		dst = wire.AppendUint(dst, len(blocks))
 		for i := range blocks {
@@ -52,14 +55,15 @@ func (w *Writer) Read(in *wire.Reader, phase uint8) *Column {
 	w.next.reset()
 	var h block.Header
 	for range in.Count() {
-		archived := int64(never)
+		archived, rollup := int64(never), scan.Summary{}
 		if in.Bool() {
 			archived = readTime()
+			rollup = block.ReadSummary(in, archived)
 		}
 		for range in.Count() {
 			w.next.add(block.Read(in, readTime(), &h))
 		}
-		w.next.endSlot(archived)
+		w.next.endSlot(archived, rollup)
 	}
 	var stamps []marks
 	for range in.Count() {

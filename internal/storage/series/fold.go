@@ -2,10 +2,12 @@ package series
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"shoal/internal/scan"
 	"shoal/internal/storage/block"
 	"shoal/internal/topology"
 )
@@ -20,6 +22,10 @@ const (
 	// recentBlocks newer blocks. The span covers a dashboard's last 15 minutes.
 	recentSpan   = uint64((15*time.Minute + 30*time.Second) / time.Microsecond)
 	recentBlocks = 16
+	// A rollup ends with the block that gives it rollupCount readings and a span of
+	// rollupSpan.
+	rollupCount = 2048
+	rollupSpan  = uint64(150 * time.Minute / time.Microsecond)
 )
 
 // Archive takes the blocks that leave memory.
@@ -27,6 +33,9 @@ type Archive interface {
 	// Add starts to store a block, which is valid only during the call. The flag is
 	// set once History yields this block and all that were added before it.
 	Add(slot Slot, b block.Block) *atomic.Bool
+	// AddRollup starts to store a summary that ends with the block just added. That
+	// block's flag covers it too.
+	AddRollup(slot Slot, s scan.Summary)
 }
 
 // Writer publishes and reshapes columns. It holds only scratch memory, so one can
@@ -67,7 +76,7 @@ func (w *Writer) Shed(c *Column) bool {
 	w.next.reset()
 	for slot := range Slot(len(v.archived)) {
 		w.next.copyBlocks(&v.tile, v.staying(slot))
-		w.next.endSlot(v.archived[slot])
+		w.next.endSlot(v.archived[slot], v.rollupOf(slot))
 	}
 	shed := &version{tile: w.next.finish(nil, v.marks), log: v.log}
 	shed.length.Store(v.length.Load())
@@ -94,7 +103,7 @@ func (w *Writer) Select(c *Column, from []Slot) *Column {
 	for i, slot := range from {
 		to[slot] = Slot(i)
 		w.next.copyBlocks(&v.tile, v.blocksOf(slot))
-		w.next.endSlot(v.archivedOf(slot))
+		w.next.endSlot(v.archivedOf(slot), v.rollupOf(slot))
 	}
 	var kept []marks
 	for _, fold := range v.marks {
@@ -136,7 +145,7 @@ func (w *Writer) fold(old *tile, tail log, phase uint8, oldest topology.Stamp, a
 	written := leaving == nil
 	w.next.reset()
 	for slot := range Slot(max(used, len(old.archived))) {
-		blocks, archived, first := old.blocksOf(slot), old.archivedOf(slot), len(w.next.blocks)
+		blocks, first := old.blocksOf(slot), len(w.next.blocks)
 		if written {
 			blocks = old.staying(slot)
 		}
@@ -144,21 +153,12 @@ func (w *Writer) fold(old *tile, tail log, phase uint8, oldest topology.Stamp, a
 			w.next.copyBlocks(old, blocks)
 		} else {
 			least := minCount
-			if len(blocks) <= 1 && archived == never {
+			if len(blocks) <= 1 && old.archivedOf(slot) == never {
 				least = minCount/2 + int(phase)%minCount
 			}
 			w.extend(old, blocks, fresh, least)
 		}
-		for all := w.next.blocks[first:]; len(all) > 1; all = all[1:] {
-			h := &all[0]
-			if len(all) <= recentBlocks && uint64(all[len(all)-1].Last-h.Last) <= recentSpan {
-				break
-			}
-			if h.Last > archived {
-				archived, leaving = h.Last, archive.Add(slot, w.next.block(h))
-			}
-		}
-		w.next.endSlot(archived)
+		leaving = cmp.Or(w.endSlot(old, slot, w.next.blocks[first:], archive), leaving)
 	}
 	for i, stamp := range tail.stamps {
 		if stamp > oldest {
@@ -166,6 +166,29 @@ func (w *Writer) fold(old *tile, tail log, phase uint8, oldest topology.Stamp, a
 		}
 	}
 	return w.next.finish(leaving, w.marks.finish(slices.Clone(after(old.marks, oldest))))
+}
+
+// endSlot archives those of a slot's blocks in the next tile that have grown old, and
+// ends the slot. It returns the archive's flag if there were any.
+func (w *Writer) endSlot(old *tile, slot Slot, blocks []block.Header, archive Archive) (written *atomic.Bool) {
+	archived, rollup := old.archivedOf(slot), old.rollupOf(slot)
+	for ; len(blocks) > 1; blocks = blocks[1:] {
+		b := w.next.block(&blocks[0])
+		if len(blocks) <= recentBlocks && uint64(blocks[len(blocks)-1].Last-b.Last) <= recentSpan {
+			break
+		}
+		if b.Last <= archived {
+			continue
+		}
+		archived, written = b.Last, archive.Add(slot, b)
+		b.AddTo(&rollup, 0, int(b.Count), ^scan.Need(0))
+		if rollup.Count >= rollupCount && uint64(rollup.LastTime-rollup.FirstTime) >= rollupSpan {
+			archive.AddRollup(slot, rollup)
+			rollup = scan.Summary{}
+		}
+	}
+	w.next.endSlot(archived, rollup)
+	return written
 }
 
 // groupBySlot puts slot s's points, in order, at grouped[starts[s]:starts[s+1]].
@@ -221,7 +244,8 @@ type tileBuilder struct {
 }
 
 func (b *tileBuilder) reset() {
-	b.starts, b.blocks, b.payloads, b.archived = append(b.starts[:0], 0), b.blocks[:0], b.payloads[:0], b.archived[:0]
+	b.starts, b.blocks, b.payloads = append(b.starts[:0], 0), b.blocks[:0], b.payloads[:0]
+	b.archived, b.rollups = b.archived[:0], b.rollups[:0]
 }
 
 func (b *tileBuilder) add(from block.Block) {
@@ -242,13 +266,16 @@ func (b *tileBuilder) encode(encoder *block.Encoder, times []int64, values []flo
 	b.blocks, b.payloads = append(b.blocks, h), payloads
 }
 
-func (b *tileBuilder) endSlot(archived int64) {
+func (b *tileBuilder) endSlot(archived int64, rollup scan.Summary) {
+	if rollup.Count > 0 {
+		b.rollups = append(append(b.rollups, make([]scan.Summary, len(b.archived)-len(b.rollups))...), rollup)
+	}
 	b.starts, b.archived = append(b.starts, uint32(len(b.blocks))), append(b.archived, archived)
 }
 
 func (b *tileBuilder) finish(leaving *atomic.Bool, stamps []marks) tile {
 	return tile{
 		starts: slices.Clone(b.starts), blocks: slices.Clone(b.blocks), payloads: bytes.Clone(b.payloads),
-		archived: slices.Clone(b.archived), leaving: leaving, marks: stamps,
+		archived: slices.Clone(b.archived), rollups: slices.Clone(b.rollups), leaving: leaving, marks: stamps,
 	}
 }

@@ -18,6 +18,9 @@ type History interface {
 	// Next returns the next block, which is valid until the next call. After the last,
 	// it returns one whose Header is nil.
 	Next() (block.Block, error)
+	// Rollups appends a slot's rollups that lie wholly in the window, oldest first. Each
+	// takes up where the one before it ends.
+	Rollups(slot Slot, window scan.Window, dst []scan.Summary) ([]scan.Summary, error)
 }
 
 // Reader reads one column as of one stamp. It belongs to one goroutine, and must not
@@ -35,6 +38,7 @@ type Reader struct {
 	// positions maps a slot to 1 + its place in the call's list, or to 0.
 	positions [slots]uint8
 	buckets   bucketer
+	rollups   []scan.Summary
 	times     []int64
 	values    []float64
 }
@@ -112,14 +116,6 @@ func (r *Reader) blocks(slot Slot, window scan.Window, backward bool, visit func
 	return true, nil
 }
 
-// Archived returns for how long a stretch of a window the slot's readings lie in History.
-func (r *Reader) Archived(slot Slot, window scan.Window) (micros uint64) {
-	if older, hasOlder := r.older(slot, window); hasOlder {
-		return uint64(older.To - older.From)
-	}
-	return 0
-}
-
 func (r *Reader) archivedBlocks(slot Slot, window scan.Window, backward bool, visit func(b block.Block, i, j int) bool) (bool, error) {
 	if err := r.history.Seek(slot, window, r.tile.archived[slot], backward); err != nil {
 		return false, err
@@ -133,6 +129,33 @@ func (r *Reader) archivedBlocks(slot Slot, window scan.Window, backward bool, vi
 			return false, nil
 		}
 	}
+}
+
+// pieces is blocks, oldest first, except that a rollup for which usable returns true is
+// visited in place of its blocks. With no usable, none is.
+func (r *Reader) pieces(slot Slot, window scan.Window, usable func(*scan.Summary) bool, visitRollup func(*scan.Summary), visit func(b block.Block, i, j int) bool) (err error) {
+	r.rollups = r.rollups[:0]
+	if older, hasOlder := r.older(slot, r.visible(slot, window)); hasOlder && usable != nil && uint64(older.To-older.From) >= 2*rollupSpan {
+		if r.rollups, err = r.history.Rollups(slot, older, r.rollups); err != nil {
+			return err
+		}
+	}
+	for k, adjoins := 0, false; k < len(r.rollups); k++ {
+		rollup := &r.rollups[k]
+		if !usable(rollup) {
+			adjoins = false
+			continue
+		}
+		if !adjoins {
+			if _, err := r.blocks(slot, scan.Window{From: window.From, To: rollup.FirstTime - 1}, false, visit); err != nil {
+				return err
+			}
+		}
+		visitRollup(rollup)
+		window.From, adjoins = rollup.LastTime+1, true
+	}
+	_, err = r.blocks(slot, window, false, visit)
+	return err
 }
 
 // decode returns a block's readings from position i up to j, in the reader's memory.

@@ -46,11 +46,12 @@ func (r *Reader) Summarize(wanted []Slot, window scan.Window, need scan.Need, ou
 }
 
 func (r *Reader) addBlocks(slot Slot, window scan.Window, need scan.Need, s *scan.Summary) error {
-	_, err := r.blocks(slot, window, false, func(b block.Block, i, j int) bool {
+	always := func(*scan.Summary) bool { return true }
+	addRollup := func(rollup *scan.Summary) { block.Merge(s, rollup, need) }
+	return r.pieces(slot, window, always, addRollup, func(b block.Block, i, j int) bool {
 		b.AddTo(s, i, j, need)
 		return true
 	})
-	return err
 }
 
 // addTotals is addBlocks for a count and a sum, which most dashboards ask for.
@@ -122,7 +123,17 @@ func (r *Reader) addLog(wanted []Slot, window scan.Window, need scan.Need, out [
 func (r *Reader) Buckets(slot Slot, window scan.Window, origin, width int64, need scan.Need, visit func(int64, *scan.Summary)) error {
 	buckets := &r.buckets
 	*buckets = bucketer{origin: origin, width: width, need: need}
-	_, err := r.blocks(slot, window, false, func(b block.Block, i, j int) bool {
+	inOneBucket := func(rollup *scan.Summary) bool {
+		return buckets.startOf(rollup.FirstTime) == buckets.startOf(rollup.LastTime)
+	}
+	addRollup := func(rollup *scan.Summary) {
+		buckets.enter(rollup.FirstTime, visit)
+		block.Merge(&buckets.summary, rollup, need)
+	}
+	if uint64(width) < 2*rollupSpan {
+		inOneBucket = nil
+	}
+	err := r.pieces(slot, window, inOneBucket, addRollup, func(b block.Block, i, j int) bool {
 		if buckets.enter(b.Time(i), visit); b.Last <= buckets.last {
 			b.AddTo(&buckets.summary, i, j, need)
 		} else {
@@ -164,11 +175,15 @@ func (b *bucketer) enter(time int64, visit func(int64, *scan.Summary)) {
 			return
 		}
 	}
+	b.moveTo(b.startOf(time))
+}
+
+func (b *bucketer) startOf(time int64) int64 {
 	into := (time%b.width - b.origin%b.width) % b.width
 	if into < 0 {
 		into += b.width
 	}
-	b.moveTo(time - into)
+	return time - into
 }
 
 func (b *bucketer) moveTo(start int64) {
