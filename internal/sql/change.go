@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/keys"
 	"shoal/internal/sql/bind"
+	"shoal/internal/sql/parse"
 	"shoal/internal/sql/plan"
 	"shoal/internal/sqlstate"
 	"shoal/internal/types"
@@ -82,9 +84,46 @@ func (c *change) run(x *execution) (tag string, err error) {
 	return countTag(string(c.Kind), x.rows), err
 }
 
+// propose runs the statement's query. In a long INSERT, each row has its own, and c is the
+// plan of the first.
+func (c *change) propose(x *execution, emit func([][]types.Value) error) error {
+	if x.longInsert == nil {
+		return x.query(c.query, emit)
+	}
+	var source parse.Statement
+	var s *statement
+	var shape []byte
+	var first []types.Value
+	for row := range x.longInsert.Len() {
+		x.longInsert.Select(row, &source)
+		if s == nil || !bytes.Equal(shape, source.Shape) || !s.literals.Fit(source.Literals) {
+			var err error
+			if s, err = x.session.engine.rowStatement(x.catalog, &source, nil); err != nil {
+				return err
+			}
+			if err := x.authorize(s.role); err != nil {
+				return err
+			}
+			shape = append(shape[:0], source.Shape...)
+		}
+		var err error
+		if x.args, err = s.literals.Append(x.args[:0], &x.env, &source); err != nil {
+			return err
+		}
+		if row == 0 {
+			first = slices.Clone(x.args)
+		}
+		if err := x.query(s.change.query, emit); err != nil {
+			return err
+		}
+	}
+	x.args = first
+	return nil
+}
+
 func (c *change) changeRows(x *execution) error {
 	batch := c.newBatch(x, c.Kind)
-	if err := x.query(c.query, batch.add); err != nil {
+	if err := c.propose(x, batch.add); err != nil {
 		return err
 	}
 	changes, err := c.write(x, batch.changes)

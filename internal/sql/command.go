@@ -162,8 +162,7 @@ func (x *execution) executePrepared(node *pg.ExecuteStmt) (tag string, err error
 	if err := x.plan(p); err != nil {
 		return "", withoutPosition(err)
 	}
-	x.source = p.source
-	tag, err = x.run(p.statement, args)
+	tag, err = x.run(p, args)
 	return tag, withoutPosition(err)
 }
 

@@ -29,7 +29,7 @@ func (p *planner) planCopy(node *pg.CopyStmt) error {
 	table := load.Change.Table
 	layout, err := copyformat.NewLayout(node, plan.Map(load.Positions, func(position int) catalog.Column { return table.Columns[position] }))
 	in := &copyIn{change: newChange(load.Change, newProgram(load.Query), false), load: load, layout: layout}
-	p.role, p.needsSnapshot, p.run = load.Role, true, in.run
+	p.role, p.needs, p.run = load.Role, load.Needs, in.run
 	return err
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"shoal/internal/catalog"
 	"shoal/internal/cluster"
+	"shoal/internal/sql/bind"
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/settings"
@@ -27,8 +28,10 @@ type execution struct {
 	session *Session
 	ctx     context.Context
 	source  *parse.Statement
-	sink    Sink
-	started time.Time
+	// longInsert is set if source is run a row at a time.
+	longInsert *parse.Rows
+	sink       Sink
+	started    time.Time
 	// last is set if an implicit transaction ends with this statement.
 	last bool
 	// describes is set if the sink is to be told the result's columns.
@@ -112,7 +115,7 @@ func (x *execution) planAndRun(p *Prepared, args []types.Value) (tag string, err
 			return "", err
 		}
 	}
-	return x.run(p.statement, args)
+	return x.run(p, args)
 }
 
 // plan brings p's plan up to date, and takes a snapshot if it needs one.
@@ -125,14 +128,20 @@ func (x *execution) plan(p *Prepared) error {
 		return sqlstate.Errorf(pgerrcode.InFailedSQLTransaction, "current transaction is aborted, commands ignored until end of transaction block")
 	case sqlstate.Is(err, sqlstate.PastLimit):
 		return err
-	case err == nil && !p.statement.needsSnapshot:
-		x.snapshot.Now = x.config().Schema.Now()
+	case err == nil && p.statement.needs == bind.NeedsNothing:
+		x.snapshot.Now = x.Clock()
 		return nil
 	}
 	// Even an error may be due to a catalog that is out of date.
 	if x.snapshot.Catalog == nil {
 		var failure error
-		if x.snapshot, failure = x.session.snapshot(x.ctx, x.started); failure != nil {
+		x.snapshot, failure = x.session.snapshot(x.ctx, x.started)
+		if err == nil && p.statement.needs == bind.NeedsCatalog && sqlstate.Is(failure, sqlstate.Unavailable) {
+			x.warn(sqlstate.Unavailable, "the cluster clock has no majority, so this node's catalog may be out of date")
+			x.snapshot.Now = x.Clock()
+			return nil
+		}
+		if failure != nil {
 			return cmp.Or(err, failure)
 		}
 	}
@@ -152,7 +161,15 @@ func (x *execution) replan(p *Prepared) error {
 	if p.described {
 		declared = p.Parameters
 	}
-	s, err := x.session.engine.statement(x.catalog, p.source, declared)
+	var s *statement
+	var err error
+	if p.rows == nil {
+		s, err = x.session.engine.statement(x.catalog, p.source, declared)
+	} else {
+		var first parse.Statement
+		p.rows.Select(0, &first)
+		s, err = x.session.engine.rowStatement(x.catalog, &first, declared)
+	}
 	if err != nil {
 		return err
 	}
@@ -163,7 +180,8 @@ func (x *execution) replan(p *Prepared) error {
 	return nil
 }
 
-func (x *execution) run(s *statement, args []types.Value) (tag string, err error) {
+func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error) {
+	s := p.statement
 	if len(args) != len(s.parameters) {
 		return "", sqlstate.Errorf(pgerrcode.UndefinedParameter, "the statement has %d parameters, and %d were given", len(s.parameters), len(args))
 	}
@@ -173,6 +191,9 @@ func (x *execution) run(s *statement, args []types.Value) (tag string, err error
 	x.session.join(x.snapshot)
 	x.env.Now, x.env.StatementStart = x.session.transaction.started, x.snapshot.Now
 	x.env.Zone, x.env.Session = x.session.Zone(), x
+	if x.source, x.longInsert = p.source, p.rows; p.rows != nil {
+		return s.run(x)
+	}
 	x.args = append(make([]types.Value, 0, len(args)+len(x.source.Literals)), args...)
 	if x.args, err = s.literals.Append(x.args, &x.env, x.source); err != nil {
 		return "", err
@@ -227,7 +248,7 @@ func (x *execution) notice(format string, args ...any) {
 }
 
 func (x *execution) warn(code sqlstate.Code, message string) {
-	if !x.session.settings.current.HidesWarnings {
+	if x.sink != nil && !x.session.settings.current.HidesWarnings {
 		x.sink.Notice("WARNING", &sqlstate.Error{Code: code, Message: message})
 	}
 }

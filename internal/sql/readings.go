@@ -197,7 +197,7 @@ func (c *change) insertReadings(x *execution) error {
 	l := newLoader(x, c.Table)
 	l.repeatsAllowed = c.OnConflict == bind.DoNothing
 	var returning [][]types.Value
-	err := x.query(c.query, func(rows [][]types.Value) error {
+	err := c.propose(x, func(rows [][]types.Value) error {
 		for _, row := range rows {
 			reading, err := l.reading(row, int(x.rows)+1)
 			if err == nil && c.returns {

@@ -55,7 +55,9 @@ type Prepared struct {
 	Columns []Column
 
 	// source is nil if the text held no statement.
-	source   *parse.Statement
+	source *parse.Statement
+	// rows is set if source is a long INSERT. Then statement is the plan of its first row.
+	rows     *parse.Rows
 	declared []types.Type
 	// statement is the newest plan.
 	statement *statement
@@ -83,7 +85,7 @@ func (s *Session) Run(ctx context.Context, text string, sink Sink) error {
 	for ; found; next, found = source.Scan(text, next) {
 		x := s.newExecution(ctx, source, sink)
 		x.last, x.describes = parse.SkipEmpty(text, next) == len(text), true
-		if err := x.execute(&Prepared{source: source}, nil); err != nil {
+		if err := x.execute(&Prepared{source: source, rows: source.Rows()}, nil); err != nil {
 			return s.failed(locate(err, text[:source.Offset]))
 		}
 	}
@@ -91,10 +93,11 @@ func (s *Session) Run(ctx context.Context, text string, sink Sink) error {
 }
 
 // checkSyntax parses the later statements of a text, so that none runs if one is malformed.
+// A long INSERT is only parsed as it runs.
 func (s *Session) checkSyntax(text string, from int) error {
 	var source parse.Statement
 	for from, found := source.Scan(text, from); found; from, found = source.Scan(text, from) {
-		if s.engine.cache.knows(source.Shape) {
+		if s.engine.cache.knows(source.Shape) || source.Rows() != nil {
 			continue
 		}
 		if _, err := source.Parse(); err != nil {
@@ -149,7 +152,7 @@ func (s *Session) prepare(ctx context.Context, name, text string, parameterTypes
 		if parse.SkipEmpty(text, next) < len(text) {
 			return nil, sqlstate.Errorf(pgerrcode.SyntaxError, "cannot insert multiple commands into a prepared statement")
 		}
-		p.source = source
+		p.source, p.rows = source, source.Rows()
 		if err := s.newExecution(ctx, source, nil).describe(p); err != nil {
 			return nil, locate(err, text[:source.Offset])
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"shoal/internal/sql/bind"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/settings"
 	"shoal/internal/sqlstate"
@@ -91,7 +92,9 @@ func (x *execution) SetSetting(name, value string, local bool) error {
 
 func (p *planner) planShow(node *pg.VariableShowStmt) {
 	name := strings.ToLower(node.Name)
-	p.needsSnapshot = name == "all" || strings.HasPrefix(name, settings.ClusterPrefix)
+	if name == "all" || strings.HasPrefix(name, settings.ClusterPrefix) {
+		p.needs = bind.NeedsCatalog
+	}
 	if name == "all" {
 		p.columns = []Column{{"name", types.Text}, {"setting", types.Text}, {"description", types.Text}}
 		p.run = func(x *execution) (string, error) {

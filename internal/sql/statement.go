@@ -25,13 +25,15 @@ type statement struct {
 
 	parameters []types.Type
 	// columns is nil if there is no result.
-	columns       []Column
-	role          catalog.Role
-	needsSnapshot bool
+	columns []Column
+	role    catalog.Role
+	needs   bind.Needs
 	// endsTransaction is set if the statement may run in a failed transaction.
 	endsTransaction bool
 	// executes names the prepared statement that an EXECUTE runs.
 	executes string
+	// change is set for an INSERT, UPDATE or DELETE.
+	change *change
 	// run returns the command tag.
 	run func(x *execution) (tag string, err error)
 
@@ -60,6 +62,15 @@ func (e *Engine) statement(c *catalog.Catalog, source *parse.Statement, declared
 		e.cache.add(source, p.statement)
 	}
 	return p.statement, nil
+}
+
+// rowStatement returns the plan of one row of a long INSERT.
+func (e *Engine) rowStatement(c *catalog.Catalog, source *parse.Statement, declared []types.Type) (*statement, error) {
+	if s := e.cache.find(c.Version, source, declared); s != nil {
+		return s, nil
+	}
+	s, err := e.statement(c, source.Rebuilt(), declared)
+	return s, withoutPosition(err)
 }
 
 const maxObservedShape = 2000
@@ -100,7 +111,7 @@ func (p *planner) plan(tree *pg.Node) error {
 	case *pg.Node_PrepareStmt:
 		return p.planPrepare(node.PrepareStmt)
 	case *pg.Node_ExecuteStmt:
-		p.executes, p.needsSnapshot = node.ExecuteStmt.Name, true
+		p.executes, p.needs = node.ExecuteStmt.Name, bind.NeedsData
 		p.run = func(x *execution) (string, error) { return x.executePrepared(node.ExecuteStmt) }
 	case *pg.Node_DeallocateStmt:
 		p.run = func(x *execution) (string, error) { return x.deallocate(node.DeallocateStmt) }
@@ -115,7 +126,7 @@ func (p *planner) plan(tree *pg.Node) error {
 			_, err := p.planQuery(tree)
 			return err
 		}
-		p.needsSnapshot, p.mayHoldSecret = true, true
+		p.needs, p.mayHoldSecret = bind.NeedsData, true
 		p.run = func(x *execution) (string, error) { return x.define(tree) }
 	}
 	return nil
@@ -127,7 +138,7 @@ func (p *planner) planQuery(tree *pg.Node) (*program, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.literals, p.parameters, p.role, p.needsSnapshot = bound.Literals, bound.Parameters, bound.Role, bound.NeedsSnapshot
+	p.literals, p.parameters, p.role, p.needs = bound.Literals, bound.Parameters, bound.Role, bound.Needs
 	p.size += bound.Size
 	p.columns = plan.Map(bound.Result, func(c catalog.Column) Column { return Column{c.Name, c.Type} })
 	query := newProgram(bound.Query)
@@ -137,7 +148,8 @@ func (p *planner) planQuery(tree *pg.Node) (*program, error) {
 			return countTag("SELECT", x.rows), err
 		}
 	} else {
-		p.run = newChange(bound.Change, query, bound.Result != nil).run
+		p.change = newChange(bound.Change, query, bound.Result != nil)
+		p.run = p.change.run
 	}
 	_, err = query.compile(nil)
 	return query, err

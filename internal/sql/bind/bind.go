@@ -47,12 +47,21 @@ type Statement struct {
 	// Result is nil if the statement returns no rows.
 	Result []catalog.Column
 	// Role is the weakest that may run the statement.
-	Role catalog.Role
-	// NeedsSnapshot is false if the statement depends on neither data nor catalog.
-	NeedsSnapshot bool
+	Role  catalog.Role
+	Needs Needs
 	// Size counts the plan's expressions and columns.
 	Size int
 }
+
+// Needs says how much of the cluster's state a statement depends on.
+type Needs uint8
+
+// The needs. Each includes those before it.
+const (
+	NeedsNothing Needs = iota
+	NeedsCatalog
+	NeedsData
+)
 
 // Bind binds a tree that is, or is part of, the given statement. Of the declared
 // parameter types, those that are types.Unknown are inferred.
@@ -126,9 +135,8 @@ func newBinder(c *catalog.Catalog, source *parse.Statement) *binder {
 	}
 }
 
-func (b *binder) require(role catalog.Role) {
-	b.statement.Role = max(b.statement.Role, role)
-	b.statement.NeedsSnapshot = true
+func (b *binder) require(role catalog.Role, needs Needs) {
+	b.statement.Role, b.statement.Needs = max(b.statement.Role, role), max(b.statement.Needs, needs)
 }
 
 // step counts one unit of the plan's size.

@@ -10,6 +10,7 @@ import (
 	"shoal/internal/catalog"
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/parse"
+	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/plan"
 	"shoal/internal/sql/system"
 	"shoal/internal/types"
@@ -59,7 +60,7 @@ func (b *binder) functionCall(node *pg.FuncCall, s *scope) plan.Expr {
 // resolveCall binds the arguments of a scalar or set-returning function, and finds it.
 func (b *binder) resolveCall(node *pg.FuncCall, s *scope) (*builtin.Function, []plan.Expr) {
 	at, names := node.Location, parse.Names(node.Funcname)
-	name, schema := names[len(names)-1], systemSchema
+	name, schema := names[len(names)-1], pgcatalog.SystemSchema
 	if len(names) > 1 {
 		schema = names[len(names)-2]
 	}
@@ -70,7 +71,7 @@ func (b *binder) resolveCall(node *pg.FuncCall, s *scope) (*builtin.Function, []
 	switch {
 	case schema == system.Schema:
 		f, err = system.ResolveFunction(name, typesOf(args), argNames)
-		b.require(catalog.AdminRole)
+		b.require(catalog.AdminRole, NeedsData)
 	case isSchema(schema):
 		f, err = builtin.Resolve(name, typesOf(args), argNames...)
 	default:
@@ -125,8 +126,9 @@ func (b *binder) intern(f *builtin.Function) *builtin.Function {
 		return interned
 	}
 	b.functions[f.ID] = f
-	// Such a function may look names up in the catalog.
-	b.statement.NeedsSnapshot = b.statement.NeedsSnapshot || f.NeedsSession
+	if f.NeedsSession {
+		b.require(catalog.ReadRole, NeedsCatalog)
+	}
 	return f
 }
 

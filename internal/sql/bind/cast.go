@@ -2,6 +2,7 @@ package bind
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -9,6 +10,7 @@ import (
 	"shoal/internal/catalog"
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/parse"
+	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/plan"
 	"shoal/internal/types"
 )
@@ -29,7 +31,7 @@ func (b *binder) typeName(node *pg.TypeName) (named types.Type, modifiers []int6
 		b.refuse(node.Location, "SETOF or %%TYPE")
 	case !ok && isMissingType(name):
 		b.refuse(node.Location, "type %s", name)
-	case !ok || len(names) > 1 && names[len(names)-2] != systemSchema:
+	case !ok || len(names) > 1 && names[len(names)-2] != pgcatalog.SystemSchema:
 		b.fail(node.Location, pgerrcode.UndefinedObject, "type %q does not exist", name)
 	}
 	if len(node.ArrayBounds) > 0 {
@@ -123,10 +125,19 @@ func (b *binder) known(e plan.Expr) plan.Expr {
 }
 
 // unify converts the alternatives of a construct such as CASE to one type.
-func (b *binder) unify(at int32, construct string, alternatives []plan.Expr) []plan.Expr {
-	common, err := builtin.CommonType(construct, typesOf(alternatives))
-	b.check(at, err)
-	return b.coerceAll(at, alternatives, slices.Repeat([]types.Type{common}, len(alternatives)))
+// Errors point into sources, which is nil or has the syntax of each.
+func (b *binder) unify(construct string, alternatives []plan.Expr, sources []*pg.Node) []plan.Expr {
+	given := typesOf(alternatives)
+	common, err := builtin.CommonType(construct, given)
+	if err != nil && sources != nil {
+		clash := sort.Search(len(given)-1, func(i int) bool {
+			_, err := builtin.CommonType(construct, given[:i+1])
+			return err != nil
+		})
+		b.check(parse.Location(sources[clash]), err)
+	}
+	b.check(nowhere, err)
+	return b.coerceAll(nowhere, alternatives, slices.Repeat([]types.Type{common}, len(alternatives)))
 }
 
 // argument converts the operand of a construct that takes one type.

@@ -54,8 +54,8 @@ const defaultClause = "DEFAULT expressions"
 
 // target returns the table that a statement changes.
 func (b *binder) target(node *pg.RangeVar) *catalog.Table {
-	b.require(catalog.WriteRole)
-	public := node.Schemaname == "" || node.Schemaname == publicSchema
+	b.require(catalog.WriteRole, NeedsData)
+	public := node.Schemaname == "" || node.Schemaname == pgcatalog.PublicSchema
 	switch {
 	case pgcatalog.Lookup(node.Schemaname, node.Relname) != nil, node.Schemaname == system.Schema && system.LookupView(node.Relname) != nil:
 		b.refuse(node.Location, "changing the system table %q", node.Relname)
@@ -141,7 +141,7 @@ func (b *binder) insert(node *pg.InsertStmt) {
 		checkWidth(len(r.columns))
 		input, given = r.node, r.exprs()
 		for i, e := range given {
-			given[i] = b.assign(nowhere, e, table.Columns[positions[i]])
+			given[i] = b.assign(parse.Location(r.columns[i].source), e, table.Columns[positions[i]])
 		}
 	}
 	rows := b.completeRows(input, table, positions, given)
@@ -201,7 +201,7 @@ func (b *binder) returning(nodes []*pg.Node, target *pg.RangeVar, table *catalog
 	if len(nodes) == 0 {
 		return nil
 	}
-	targets, _ := b.targetList(nodes, newScope(outer, rowNames(targetAlias(target), table, row).join(others), clause{name: "RETURNING"}))
+	targets := b.targetList(nodes, newScope(outer, rowNames(targetAlias(target), table, row).join(others), clause{name: "RETURNING"}))
 	for i := range targets {
 		targets[i].expr = b.known(targets[i].expr)
 	}

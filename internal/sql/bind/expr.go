@@ -41,10 +41,10 @@ func (b *binder) expr(node *pg.Node, s *scope) plan.Expr {
 	case *pg.Node_CaseExpr:
 		return b.caseExpr(n.CaseExpr, s)
 	case *pg.Node_CoalesceExpr:
-		return &plan.Coalesce{Args: b.unify(n.CoalesceExpr.Location, "COALESCE", b.exprs(n.CoalesceExpr.Args, s))}
+		return &plan.Coalesce{Args: b.alternatives("COALESCE", n.CoalesceExpr.Args, s)}
 	case *pg.Node_MinMaxExpr:
 		at, name := n.MinMaxExpr.Location, extremeName(n.MinMaxExpr)
-		return b.call(at, name, b.unify(at, strings.ToUpper(name), b.exprs(n.MinMaxExpr.Args, s))...)
+		return b.call(at, name, b.alternatives(strings.ToUpper(name), n.MinMaxExpr.Args, s)...)
 	case *pg.Node_SqlvalueFunction:
 		return b.valueFunction(n.SqlvalueFunction)
 	case *pg.Node_AArrayExpr:
@@ -64,6 +64,11 @@ func (b *binder) expr(node *pg.Node, s *scope) plan.Expr {
 
 func (b *binder) exprs(nodes []*pg.Node, s *scope) []plan.Expr {
 	return plan.Map(nodes, func(node *pg.Node) plan.Expr { return b.expr(node, s) })
+}
+
+// alternatives binds expressions, and converts them to one type.
+func (b *binder) alternatives(construct string, nodes []*pg.Node, s *scope) []plan.Expr {
+	return b.unify(construct, b.exprs(nodes, s), nodes)
 }
 
 // repeated binds an operand that the plan holds more than once. Each copy is bound
@@ -142,7 +147,7 @@ func (b *binder) booleanTest(node *pg.BooleanTest, s *scope) plan.Expr {
 
 func (b *binder) caseExpr(node *pg.CaseExpr, s *scope) plan.Expr {
 	// ELSE comes first, as it weighs most in the choice of the result's type.
-	results := []plan.Expr{null()}
+	results, sources := []plan.Expr{null()}, []*pg.Node{node.Defresult}
 	var whens []plan.When
 	for _, branch := range node.Args {
 		when := branch.GetCaseWhen()
@@ -152,12 +157,13 @@ func (b *binder) caseExpr(node *pg.CaseExpr, s *scope) plan.Expr {
 		} else {
 			condition = b.operator(when.Location, "=", b.known(b.repeated("CASE", node.Arg, s)), b.expr(when.Expr, s))
 		}
-		whens, results = append(whens, plan.When{Condition: condition}), append(results, b.expr(when.Result, s))
+		whens = append(whens, plan.When{Condition: condition})
+		results, sources = append(results, b.expr(when.Result, s)), append(sources, when.Result)
 	}
 	if node.Defresult != nil {
 		results[0] = b.expr(node.Defresult, s)
 	}
-	results = b.unify(node.Location, "CASE", results)
+	results = b.unify("CASE", results, sources)
 	for i := range whens {
 		whens[i].Result = results[i+1]
 	}
@@ -184,7 +190,7 @@ func (b *binder) array(node *pg.A_ArrayExpr, s *scope) plan.Expr {
 		b.failWithHint(node.Location, pgerrcode.IndeterminateDatatype,
 			"Explicitly cast to the desired type, for example ARRAY[]::integer[].", "cannot determine type of empty array")
 	}
-	elements := b.unify(node.Location, "ARRAY", b.exprs(node.Elements, s))
+	elements := b.alternatives("ARRAY", node.Elements, s)
 	return &plan.Array{Elems: elements, Type: b.arrayOf(node.Location, elements[0].ResultType())}
 }
 

@@ -98,18 +98,18 @@ func (b *binder) namedRelation(node *pg.RangeVar, s *scope) relation {
 		return b.useCTE(c)
 	}
 	if view := system.LookupView(name); view != nil && schema == system.Schema {
-		if view.Role > catalog.ReadRole {
-			b.require(view.Role)
+		if b.require(view.Role, NeedsNothing); view.ShowsCatalog {
+			b.require(view.Role, NeedsCatalog)
 		}
 		return b.virtual(system.Schema, name, view.Columns)
 	}
-	b.require(catalog.ReadRole)
+	b.require(catalog.ReadRole, NeedsCatalog)
 	if table := pgcatalog.Lookup(schema, name); table != nil {
 		return b.virtual(table.Schema, table.Name, table.Columns)
 	}
 	var r relation
 	switch table, view := b.catalog.Tables[name], b.catalog.Views[name]; {
-	case schema != "" && schema != publicSchema || table == nil && view == nil:
+	case schema != "" && schema != pgcatalog.PublicSchema || table == nil && view == nil:
 		b.failUndefinedTable(node)
 	case table != nil:
 		r = b.scan(table)
@@ -140,7 +140,7 @@ func (b *binder) newColumns(definitions []catalog.Column) []plan.Column {
 func visibleColumns(definitions []catalog.Column, columns []plan.Column) (visible []column) {
 	for i, definition := range definitions {
 		if !definition.Hidden {
-			visible = append(visible, column{definition.Name, columns[i]})
+			visible = append(visible, column{name: definition.Name, expr: columns[i]})
 		}
 	}
 	return visible
@@ -152,6 +152,7 @@ func (b *binder) virtual(schema, name string, definitions []catalog.Column) rela
 }
 
 func (b *binder) scan(table *catalog.Table) relation {
+	b.require(catalog.ReadRole, NeedsData)
 	node := &plan.Scan{Table: table, Columns: b.newColumns(table.Columns)}
 	key := plan.Map(table.PrimaryKey, func(position int) plan.Column { return node.Columns[position] })
 	for _, c := range node.Columns {
@@ -197,20 +198,20 @@ func (b *binder) functionInFrom(node *pg.RangeFunction, s *scope) (r relation, n
 	switch {
 	case len(scans) == 0:
 		number = plan.Const{Value: types.NewInt(1), Type: types.Int8}
-		r = relation{oneRow(), []column{{name, scalar}}}
+		r = relation{oneRow(), []column{{name: name, expr: scalar}}}
 	case len(scans) == 1 && !node.Ordinality:
 		r.node = scans[0]
 	default:
 		r.node, number = b.zip(scans)
 	}
 	for _, scan := range scans {
-		r.columns = append(r.columns, column{name, scan.Columns[0]})
+		r.columns = append(r.columns, column{name: name, expr: scan.Columns[0]})
 	}
 	if len(r.columns) == 1 && node.Alias != nil {
 		r.columns[0].name = node.Alias.Aliasname
 	}
 	if node.Ordinality {
-		r.columns = append(r.columns, column{"ordinality", number})
+		r.columns = append(r.columns, column{name: "ordinality", expr: number})
 	}
 	return b.finish(r), name
 }
@@ -273,7 +274,7 @@ func (b *binder) joinUsing(kind pg.JoinType, names []string, left, right []colum
 			return c.expr
 		}
 		pair := []plan.Expr{find("left", left), find("right", right)}
-		unified := b.unify(nowhere, "JOIN/USING", pair)
+		unified := b.unify("JOIN/USING", pair, nil)
 		on = plan.Conjoin(on, b.operator(nowhere, "=", pair...))
 		merged := unified[0]
 		if kind == pg.JoinType_JOIN_RIGHT {
@@ -281,7 +282,7 @@ func (b *binder) joinUsing(kind pg.JoinType, names []string, left, right []colum
 		} else if kind == pg.JoinType_JOIN_FULL {
 			merged = &plan.Coalesce{Args: unified}
 		}
-		columns = append(columns, column{name, merged})
+		columns = append(columns, column{name: name, expr: merged})
 	}
 	others := slices.DeleteFunc(slices.Concat(left, right), func(c column) bool { return slices.Contains(names, c.name) })
 	return append(columns, others...), on

@@ -5,18 +5,12 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/system"
 )
 
-// The schemas. Users' tables are all in the public one.
-const (
-	publicSchema      = "public"
-	systemSchema      = "pg_catalog"
-	informationSchema = "information_schema"
-)
-
 func isSchema(name string) bool {
-	return name == publicSchema || name == systemSchema || name == informationSchema || name == system.Schema
+	return name == pgcatalog.PublicSchema || name == pgcatalog.SystemSchema || name == pgcatalog.InformationSchema || name == system.Schema
 }
 
 func lastName(parts []*pg.Node) string { return parts[len(parts)-1].GetString_().GetSval() }

@@ -73,7 +73,7 @@ func (b *binder) equality(at int32, left, right plan.Expr) *plan.Compare {
 	f := b.resolveOperator(at, "=", left.ResultType(), right.ResultType())
 	operands := b.coerceAll(at, []plan.Expr{left, right}, f.Args)
 	if f.Comparison == 0 {
-		operands = b.unify(at, "comparison", operands)
+		operands = b.unify("comparison", operands, nil)
 	}
 	return &plan.Compare{Op: plan.Equal, Left: operands[0], Right: operands[1]}
 }

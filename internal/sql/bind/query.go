@@ -60,7 +60,6 @@ func (b *binder) query(node *pg.SelectStmt, outer *scope) relation {
 	default:
 		r = b.selectQuery(node, outer)
 	}
-	r.node = b.limit(r.node, node, outer)
 	if node.WithClause != nil {
 		r.node = outer.materialize(r.node)
 	}
@@ -156,7 +155,7 @@ func (s *scope) materialize(body plan.Node) plan.Node {
 func named(node plan.Node, names []string) relation {
 	r, output := relation{node: node}, node.Output()
 	for i, name := range names {
-		r.columns = append(r.columns, column{name, output[i]})
+		r.columns = append(r.columns, column{name: name, expr: output[i]})
 	}
 	return r
 }
@@ -177,12 +176,16 @@ func (b *binder) setOperation(node *pg.SelectStmt, outer *scope) relation {
 	name := strings.TrimPrefix(node.Op.String(), "SETOP_")
 	left, right := b.query(node.Larg, outer), b.query(node.Rarg, outer)
 	if len(left.columns) != len(right.columns) {
-		b.fail(nowhere, pgerrcode.SyntaxError, "each %s query must have the same number of columns", name)
+		at := nowhere
+		if len(right.columns) > 0 {
+			at = parse.Location(right.columns[0].source)
+		}
+		b.fail(at, pgerrcode.SyntaxError, "each %s query must have the same number of columns", name)
 	}
 	set := &plan.SetOp{Kind: map[string]plan.SetKind{"UNION": plan.Union, "INTERSECT": plan.Intersect, "EXCEPT": plan.Except}[name], All: node.All}
 	leftExprs, rightExprs := left.exprs(), right.exprs()
 	for i := range leftExprs {
-		pair := b.unify(nowhere, name, []plan.Expr{leftExprs[i], rightExprs[i]})
+		pair := b.unify(name, []plan.Expr{leftExprs[i], rightExprs[i]}, []*pg.Node{left.columns[i].source, right.columns[i].source})
 		leftExprs[i], rightExprs[i] = pair[0], pair[1]
 		set.Columns = append(set.Columns, b.newColumn(pair[0].ResultType()))
 	}
@@ -208,8 +211,9 @@ func (b *binder) values(lists []*pg.Node, outer *scope) relation {
 	s, nodes := newScope(outer, namespace{}, dataClause("VALUES")), b.valueRows(lists)
 	values := &plan.Values{Rows: plan.Map(nodes, func(row []*pg.Node) []plan.Expr { return b.exprs(row, s) })}
 	var names []string
-	for i, first := range nodes[0] {
-		unified := b.unify(parse.Location(first), "VALUES", plan.Map(values.Rows, func(row []plan.Expr) plan.Expr { return row[i] }))
+	for i := range nodes[0] {
+		unified := b.unify("VALUES", plan.Map(values.Rows, func(row []plan.Expr) plan.Expr { return row[i] }),
+			plan.Map(nodes, func(row []*pg.Node) *pg.Node { return row[i] }))
 		for position, e := range unified {
 			values.Rows[position][i] = e
 		}
@@ -218,13 +222,10 @@ func (b *binder) values(lists []*pg.Node, outer *scope) relation {
 	return named(values, names)
 }
 
-// sortResult applies the ORDER BY of a set operation or of VALUES.
+// sortResult applies the ORDER BY and LIMIT of a set operation or of VALUES.
 func (b *binder) sortResult(r relation, node *pg.SelectStmt, outer *scope) relation {
-	if len(node.SortClause) == 0 {
-		return r
-	}
 	s := newScope(outer, namespace{columns: r.columns}, clause{name: "ORDER BY"})
-	r.node = &plan.Sort{Input: r.node, Keys: b.sortKeys(node.SortClause, func(key *pg.Node) plan.Expr {
+	order := b.sortKeys(node.SortClause, func(key *pg.Node) plan.Expr {
 		if i, found := b.findOutput("ORDER BY", key, r.columns); found {
 			return r.columns[i].expr
 		}
@@ -234,7 +235,8 @@ func (b *binder) sortResult(r relation, node *pg.SelectStmt, outer *scope) relat
 				"invalid UNION/INTERSECT/EXCEPT ORDER BY clause")
 		}
 		return e
-	})}
+	})
+	r.node = b.sortAndLimit(r.node, order, node, newScope(outer, namespace{}, clause{}))
 	return r
 }
 
@@ -253,7 +255,10 @@ func (b *binder) sortKeys(nodes []*pg.Node, bindKey func(*pg.Node) plan.Expr) []
 	})
 }
 
-func (b *binder) limit(input plan.Node, node *pg.SelectStmt, outer *scope) plan.Node {
+func (b *binder) sortAndLimit(input plan.Node, order []plan.SortKey, node *pg.SelectStmt, s *scope) plan.Node {
+	if len(order) > 0 {
+		input = &plan.Sort{Input: input, Keys: order}
+	}
 	if node.LimitCount == nil && node.LimitOffset == nil {
 		return input
 	}
@@ -262,10 +267,10 @@ func (b *binder) limit(input plan.Node, node *pg.SelectStmt, outer *scope) plan.
 	}
 	limit := &plan.Limit{Input: input}
 	if node.LimitCount != nil {
-		limit.Count = b.rowCount("LIMIT", node.LimitCount, newScope(outer, namespace{}, clause{name: "LIMIT"}))
+		limit.Count = b.rowCount("LIMIT", node.LimitCount, s.in(clause{name: "LIMIT"}))
 	}
 	if node.LimitOffset != nil {
-		limit.Offset = b.rowCount("OFFSET", node.LimitOffset, newScope(outer, namespace{}, dataClause("OFFSET")))
+		limit.Offset = b.rowCount("OFFSET", node.LimitOffset, s.in(dataClause("OFFSET")))
 	}
 	return limit
 }

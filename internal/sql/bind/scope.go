@@ -17,6 +17,8 @@ import (
 type column struct {
 	name string
 	expr plan.Expr
+	// source is the item of the select list that the column came from, if any.
+	source *pg.Node
 }
 
 // item is a table, subquery or function in FROM, under the name that qualifies
@@ -94,7 +96,7 @@ type columnInfo struct {
 	name  string
 	// key is the primary key of the column's table, if it is of one.
 	key []plan.Column
-	// at is where the column was last used.
+	// at is the first use of the column that would have to be grouped.
 	at int32
 }
 
@@ -117,7 +119,9 @@ func (b *binder) use(at int32, e plan.Expr) plan.Expr {
 	b.step()
 	if c, ok := e.(plan.Column); ok {
 		b.references = append(b.references, c.ID)
-		b.columns[c.ID].at = at
+		if info := &b.columns[c.ID]; info.at == nowhere && info.level != nil && info.level.clause.aggregates {
+			info.at = at
+		}
 		return e
 	}
 	return plan.Rewriter{Expr: func(operand plan.Expr) plan.Expr { return b.use(at, operand) }}.InExpr(e)

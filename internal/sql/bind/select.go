@@ -17,8 +17,6 @@ type selection struct {
 	// targets is the select list, followed by what only ORDER BY and DISTINCT ON need.
 	targets []column
 	visible int
-	// sources holds each visible target's syntax, or nil if it came from a star.
-	sources []*pg.Node
 }
 
 func (b *binder) selectQuery(node *pg.SelectStmt, outer *scope) relation {
@@ -27,7 +25,7 @@ func (b *binder) selectQuery(node *pg.SelectStmt, outer *scope) relation {
 	from := b.fromClause(node.FromClause, nil, s)
 	s.namespace = from.namespace
 	q := &selection{node: node, scope: s}
-	q.targets, q.sources = b.targetList(node.TargetList, s.in(listClause("SELECT")))
+	q.targets = b.targetList(node.TargetList, s.in(listClause("SELECT")))
 	q.visible = len(q.targets)
 	where := b.condition(node.WhereClause, s.in(conditionClause("WHERE")))
 	having := b.condition(node.HavingClause, s.in(clause{name: "HAVING", aggregates: true}))
@@ -63,10 +61,7 @@ func (b *binder) selectQuery(node *pg.SelectStmt, outer *scope) relation {
 	if len(distinctOn) > 0 {
 		input = b.distinctOn(input, node, plan.Map(distinctOn, resolve), order)
 	}
-	if len(order) > 0 {
-		input = &plan.Sort{Input: input, Keys: order}
-	}
-	return relation{input, q.targets[:q.visible]}
+	return relation{b.sortAndLimit(input, order, node, s), q.targets[:q.visible]}
 }
 
 func filter(input plan.Node, where plan.Expr) plan.Node {
@@ -86,8 +81,8 @@ func (b *binder) windowClause(nodes []*pg.Node) []*pg.WindowDef {
 	return definitions
 }
 
-// targetList binds a select list or RETURNING. It also returns each target's syntax.
-func (b *binder) targetList(nodes []*pg.Node, s *scope) (targets []column, sources []*pg.Node) {
+// targetList binds a select list or RETURNING.
+func (b *binder) targetList(nodes []*pg.Node, s *scope) (targets []column) {
 	for _, node := range nodes {
 		target := node.GetResTarget()
 		if star := target.Val.GetColumnRef(); star != nil && lastName(star.Fields) == "" {
@@ -98,16 +93,16 @@ func (b *binder) targetList(nodes []*pg.Node, s *scope) (targets []column, sourc
 				b.fail(star.Location, pgerrcode.SyntaxError, "SELECT * with no tables specified is not valid")
 			}
 			for _, c := range columns {
-				targets, sources = append(targets, column{c.name, b.use(star.Location, c.expr)}), append(sources, nil)
+				targets = append(targets, column{name: c.name, expr: b.use(star.Location, c.expr)})
 			}
 		} else {
-			targets, sources = append(targets, column{targetName(target), b.expr(target.Val, s)}), append(sources, target.Val)
+			targets = append(targets, column{targetName(target), b.expr(target.Val, s), target.Val})
 		}
 		if len(targets) > maxColumns {
 			b.failTooManyColumns(target.Location)
 		}
 	}
-	return targets, sources
+	return targets
 }
 
 // findOutput returns the position of the output column that a bare name or number means.
@@ -185,9 +180,9 @@ func (b *binder) groupClause(q *selection) []plan.Expr {
 			return b.known(b.expr(node, s))
 		}
 		q.targets[i].expr = b.known(q.targets[i].expr)
-		if q.sources[i] != nil {
+		if q.targets[i].source != nil {
 			// This finds the aggregates, windows and the like that cannot be grouped by.
-			b.expr(q.sources[i], s)
+			b.expr(q.targets[i].source, s)
 		}
 		return q.targets[i].expr
 	})

@@ -14,6 +14,7 @@ import (
 
 	"shoal/internal/catalog"
 	"shoal/internal/sql/parse"
+	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/plan"
 	"shoal/internal/sql/settings"
 	"shoal/internal/sqlstate"
@@ -132,14 +133,12 @@ func errExists(name string) *sqlstate.Error {
 	return sqlstate.Errorf(pgerrcode.DuplicateTable, "relation %q already exists", name)
 }
 
-const publicSchema = "public"
-
 // checkNewRelation refuses a table or view that is not permanent and public.
 func checkNewRelation(node *pg.RangeVar) error {
 	switch {
 	case node.Relpersistence != "p":
 		return sqlstate.NotSupported("a temporary or unlogged relation")
-	case node.Schemaname != "" && node.Schemaname != publicSchema:
+	case node.Schemaname != "" && node.Schemaname != pgcatalog.PublicSchema:
 		return sqlstate.NotSupported("a relation outside the schema public")
 	}
 	return nil

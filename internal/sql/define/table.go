@@ -9,6 +9,7 @@ import (
 	"shoal/internal/catalog"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/parse"
+	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sqlstate"
 	"shoal/internal/types"
 )
@@ -152,7 +153,7 @@ func (e *editor) like(d *draft, node *pg.TableLikeClause) error {
 }
 
 func (e *editor) table(node *pg.RangeVar) *catalog.Table {
-	if node.Schemaname != "" && node.Schemaname != publicSchema {
+	if node.Schemaname != "" && node.Schemaname != pgcatalog.PublicSchema {
 		return nil
 	}
 	return e.catalog.Tables[node.Relname]

@@ -11,6 +11,7 @@ import (
 	"shoal/internal/catalog"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/parse"
+	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sqlstate"
 )
 
@@ -58,7 +59,7 @@ func (e *editor) drop(node *pg.DropStmt) error {
 		names := parse.Names(object.GetList().Items)
 		name := names[len(names)-1]
 		switch {
-		case !e.exists(name) || len(names) > 1 && names[len(names)-2] != publicSchema:
+		case !e.exists(name) || len(names) > 1 && names[len(names)-2] != pgcatalog.PublicSchema:
 			if err := e.skipIf(node.MissingOk, sqlstate.Errorf(pgerrcode.UndefinedTable, "%s %q does not exist", noun, name)); err != nil {
 				return err
 			}

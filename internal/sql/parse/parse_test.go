@@ -183,3 +183,26 @@ func BenchmarkNormalize(b *testing.B) {
 		}
 	}
 }
+
+func TestRows(t *testing.T) {
+	rows := strings.Repeat("(1, 'a'), ", minRowLiterals) + "/* c */ (f(-2, 3), \"b)\")"
+	for text, want := range map[string]string{
+		`insert into "values" (a, b) VALUES` + rows + " returning 4": `insert into "values" (a, b) VALUES /**/ (f(-2, 3), "b)") returning 4`,
+		"insert into t values " + rows + " limit 1":                  "",
+		"insert into t values " + rows + ", (1)":                     "",
+		"insert into t values " + rows + ", (1, $1)":                 "",
+		"insert into t values " + rows + ", (1, 2":                   "",
+		"insert into t select 1, 2 union values " + rows:             "",
+		"with w as (select) insert into t values " + rows:            "",
+	} {
+		got := ""
+		if split := scanAll(text)[0].Rows(); split != nil {
+			var last Statement
+			split.Select(split.Len()-1, &last)
+			got = last.Rebuilt().Text
+		}
+		if got != want {
+			t.Errorf("%s\n got %q\nwant %q", text, got, want)
+		}
+	}
+}

@@ -45,7 +45,9 @@ const (
 )
 
 const (
-	literalMark = 0
+	literalMark       = 0
+	emptyLineComment  = "--"
+	emptyBlockComment = "/**/"
 
 	typicalLiterals = 8
 	maxKeptLiterals = 128
@@ -79,17 +81,7 @@ func (s *Statement) Release() {
 
 // Redacted returns the statement with a question mark for each literal.
 func (s *Statement) Redacted() string {
-	var out strings.Builder
-	rest := s.Shape
-	for {
-		before, after, found := bytes.Cut(rest, []byte{literalMark})
-		out.Write(before)
-		if !found {
-			return strings.TrimSpace(out.String())
-		}
-		out.WriteByte('?')
-		rest = after[1:]
-	}
+	return strings.TrimSpace(s.fill(func(int) string { return "?" }))
 }
 
 // Scan reads the first statement of text that starts at or after from, and
@@ -265,9 +257,9 @@ func skipComment(text string, i int) (end int, closed bool) {
 
 func emptied(comment string) string {
 	if comment[0] == '-' {
-		return "--"
+		return emptyLineComment
 	}
-	return "/**/"
+	return emptyBlockComment
 }
 
 // skipDollar skips a parameter or a dollar-quoted string.

@@ -12,6 +12,7 @@ import (
 
 	"shoal/internal/catalog"
 	"shoal/internal/cluster"
+	"shoal/internal/sql/plan"
 	"shoal/internal/topology"
 	"shoal/internal/types"
 )
@@ -34,7 +35,9 @@ type View struct {
 	Columns []catalog.Column
 	// Role is the weakest that may read the view.
 	Role catalog.Role
-	Rows func(Session) ([][]types.Value, error)
+	// ShowsCatalog is set if the rows come from the catalog.
+	ShowsCatalog bool
+	Rows         func(Session) ([][]types.Value, error)
 }
 
 // LookupView returns the view with the given name, or nil.
@@ -46,6 +49,8 @@ func LookupView(name string) *View {
 		return nodes()
 	case "events":
 		return events()
+	case "definitions":
+		return definitions()
 	case "users":
 		return accounts(func(c *catalog.Catalog) map[string]*catalog.User { return c.Users }, func(u *catalog.User) catalog.Role { return u.Role })
 	case "tokens":
@@ -63,6 +68,16 @@ type field[Record any] struct {
 
 func text[Record any](name string, get func(Record) string) field[Record] {
 	return field[Record]{name, types.Text, func(r Record) types.Value { return types.NewText(get(r)) }}
+}
+
+// optional is a column that is NULL where get returns "".
+func optional[Record any](name string, get func(Record) string) field[Record] {
+	return field[Record]{name, types.Text, func(r Record) types.Value {
+		if get(r) == "" {
+			return types.Null()
+		}
+		return types.NewText(get(r))
+	}}
 }
 
 func count[Record any](name string, get func(Record) int64) field[Record] {
@@ -83,8 +98,8 @@ func rate[Record any](name string, get func(Record) float64) field[Record] {
 	return field[Record]{name, types.Float8, func(r Record) types.Value { return types.NewFloat(get(r)) }}
 }
 
-func members(name string, has func(topology.Role) bool) field[cluster.RangeStatus] {
-	return field[cluster.RangeStatus]{name, types.Int8Array, func(r cluster.RangeStatus) types.Value {
+func members(name string, has func(topology.Role) bool) field[rangeRow] {
+	return field[rangeRow]{name, types.Int8Array, func(r rangeRow) types.Value {
 		var ids []types.Value
 		for _, replica := range r.Range.Replicas {
 			if has(replica.Role) {
@@ -113,9 +128,27 @@ func newView[Record any](role catalog.Role, list func(Session) ([]Record, error)
 	return view
 }
 
+type rangeRow struct {
+	cluster.RangeStatus
+	problem string
+}
+
+func listRanges(s Session) ([]rangeRow, error) {
+	all, err := s.Admin().Ranges(s.Context())
+	if err != nil {
+		return nil, err
+	}
+	nodes, err := s.Admin().Nodes(s.Context())
+	problems := map[topology.RangeID]string{}
+	for _, weak := range cluster.WeakRanges(all, nodes) {
+		problems[weak.Range.ID] = weak.Problem
+	}
+	return plan.Map(all, func(r cluster.RangeStatus) rangeRow { return rangeRow{r, problems[r.Range.ID]} }), err
+}
+
 func ranges() *View {
-	type status = cluster.RangeStatus
-	return newView(catalog.ReadRole, func(s Session) ([]status, error) { return s.Admin().Ranges(s.Context()) },
+	type status = rangeRow
+	return newView(catalog.ReadRole, listRanges,
 		id("range_id", func(r status) topology.RangeID { return r.Range.ID }),
 		text("start_key", func(r status) string { return r.Range.Span.Start.String() }),
 		text("end_key", func(r status) string { return r.Range.Span.End.String() }),
@@ -127,6 +160,7 @@ func ranges() *View {
 		rate("cpu_ms_per_s", func(r status) float64 { return r.CPUMillisPerSecond }),
 		count("bytes", func(r status) int64 { return r.Bytes }),
 		members("learners", func(role topology.Role) bool { return role == topology.Learner }),
+		optional("problem", func(r status) string { return r.problem }),
 	)
 }
 
@@ -169,8 +203,9 @@ func events() *View {
 // accounts lists users or tokens, without their secrets.
 func accounts[Account any](all func(*catalog.Catalog) map[string]Account, role func(Account) catalog.Role) *View {
 	return &View{
-		Columns: []catalog.Column{{Name: "name", Type: types.Text}, {Name: "role", Type: types.Text}},
-		Role:    catalog.AdminRole,
+		Columns:      []catalog.Column{{Name: "name", Type: types.Text}, {Name: "role", Type: types.Text}},
+		Role:         catalog.AdminRole,
+		ShowsCatalog: true,
 		Rows: func(s Session) (rows [][]types.Value, _ error) {
 			byName := all(s.Catalog())
 			for _, name := range slices.Sorted(maps.Keys(byName)) {

@@ -1,0 +1,119 @@
+package system
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"shoal/internal/catalog"
+	"shoal/internal/sql/pgcatalog"
+	"shoal/internal/sql/plan"
+	"shoal/internal/sql/settings"
+	"shoal/internal/types"
+)
+
+// definition is a row of shoal.definitions. Run in order, the statements recreate a
+// cluster's tables, views and settings.
+type definition struct {
+	position   int64
+	kind, name string
+	// statement is empty for a table that another's statement creates.
+	statement string
+}
+
+func definitions() *View {
+	view := newView(catalog.ReadRole, func(s Session) ([]definition, error) { return listDefinitions(s.Catalog()), nil },
+		count("position", func(d definition) int64 { return d.position }),
+		text("kind", func(d definition) string { return d.kind }),
+		text("name", func(d definition) string { return d.name }),
+		optional("statement", func(d definition) string { return d.statement }),
+	)
+	view.ShowsCatalog = true
+	return view
+}
+
+func listDefinitions(c *catalog.Catalog) (list []definition) {
+	add := func(kind, name, statement string) {
+		list = append(list, definition{int64(len(list) + 1), kind, name, statement})
+	}
+	rejected := map[catalog.TableID]bool{}
+	for _, table := range slices.SortedFunc(maps.Values(c.Tables), func(a, b *catalog.Table) int { return cmp.Compare(a.ID, b.ID) }) {
+		switch {
+		case rejected[table.ID]:
+			add("rejected", table.Name, "")
+		case table.Kind == catalog.SeriesTable:
+			rejected[table.Rejected] = true
+			add("series", table.Name, createTable(table))
+		default:
+			add("rows", table.Name, createTable(table))
+		}
+	}
+	pending := maps.Clone(c.Views)
+	var addViews func(names []string)
+	addViews = func(names []string) {
+		for _, name := range names {
+			if view := pending[name]; view != nil {
+				delete(pending, name)
+				addViews(slices.Sorted(maps.Keys(view.Uses)))
+				add("view", name, fmt.Sprintf("CREATE VIEW %s%s AS %s", pgcatalog.QuoteIdentifier(name), nameList(view.Columns), view.Query))
+			}
+		}
+	}
+	addViews(slices.Sorted(maps.Keys(c.Views)))
+	for name, value := range settings.Cluster(c.Settings) {
+		if usual, _ := settings.GetCluster(catalog.DefaultSettings(), name); value != usual {
+			add("setting", name, fmt.Sprintf("ALTER SYSTEM SET %s = '%s'", name, value))
+		}
+	}
+	return list
+}
+
+func nameList(columns []catalog.Column) string {
+	if len(columns) == 0 {
+		return ""
+	}
+	return " (" + strings.Join(plan.Map(columns, func(c catalog.Column) string { return pgcatalog.QuoteIdentifier(c.Name) }), ", ") + ")"
+}
+
+func createTable(table *catalog.Table) string {
+	var elements []string
+	for _, c := range table.Columns {
+		if c.Hidden {
+			continue
+		}
+		element := pgcatalog.QuoteIdentifier(c.Name) + " " + typeName(c.Type, c.Modifiers)
+		if c.NotNull {
+			element += " NOT NULL"
+		}
+		if c.Default != "" {
+			element += " DEFAULT (" + c.Default + ")"
+		}
+		elements = append(elements, element)
+	}
+	if !table.HasHiddenKey() {
+		key := plan.Map(table.PrimaryKey, func(position int) catalog.Column { return table.Columns[position] })
+		elements = append(elements, "PRIMARY KEY"+nameList(key))
+	}
+	statement := fmt.Sprintf("CREATE TABLE %s (%s)", pgcatalog.QuoteIdentifier(table.Name), strings.Join(elements, ", "))
+	if table.Kind == catalog.RowTable && len(table.Columns) == catalog.ValueColumn+1 && len(table.PrimaryKey) == catalog.ValueColumn {
+		statement += " WITH (append_only = false)"
+	}
+	return statement
+}
+
+// typeName uses the names of pg_type, which take their modifiers as the catalog holds them.
+func typeName(t types.Type, modifiers []int64) string {
+	if t.Elem() != 0 {
+		return typeName(t.Elem(), modifiers) + "[]"
+	}
+	name := t.CatalogName()
+	if t == types.Char || t == types.Interval && len(modifiers) > 0 {
+		name = `"` + name + `"`
+	}
+	if len(modifiers) > 0 {
+		name += "(" + strings.Join(plan.Map(modifiers, func(m int64) string { return fmt.Sprint(m) }), ", ") + ")"
+	}
+	return name
+}
