@@ -10,6 +10,7 @@ import (
 	"shoal/internal/sqlstate"
 	"shoal/internal/topology"
 	"shoal/internal/transport"
+	"shoal/internal/wire"
 )
 
 const (
@@ -105,11 +106,7 @@ func (c *Client) attempt(ctx context.Context, node topology.NodeID, r request, a
 // call makes one request, and takes in what the reply has for the View.
 func (c *Client) call(ctx context.Context, node topology.NodeID, kind transport.Kind, r request) (reply, error) {
 	r.Revision = c.View().Revision
-	encoded, err := c.transport.Call(ctx, node, kind, encode(r))
-	if err != nil {
-		return reply{}, err
-	}
-	answer, err := decode[reply](encoded)
+	answer, err := transport.CallValue[reply](ctx, c.transport, node, kind, r)
 	if err != nil {
 		return reply{}, err
 	}
@@ -125,7 +122,7 @@ func (c *Client) run(ctx context.Context, change command) (outcome, error) {
 	if err != nil {
 		return outcome{}, err
 	}
-	result, err := decode[outcome](answer.Outcome)
+	result, err := wire.Decode[outcome](answer.Outcome)
 	if err == nil && result.Refusal != nil {
 		return result, result.Refusal
 	}

@@ -21,6 +21,7 @@ import (
 	"shoal/internal/keys"
 	"shoal/internal/topology"
 	"shoal/internal/transport"
+	"shoal/internal/wire"
 )
 
 // savePausePerNode keeps a burst of changes from rewriting a large View for each one.
@@ -81,7 +82,7 @@ func NewClient(config Config) (*Client, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	saved, err := decode[delta](encoded)
+	saved, err := wire.Decode[delta](encoded)
 	if err == nil {
 		err = c.absorb(&saved)
 	}
@@ -141,6 +142,12 @@ func (c *Client) Heard(peer topology.NodeID, revision uint64) {
 	}
 }
 
+// Sync brings the View up to a peer's.
+func (c *Client) Sync(ctx context.Context, peer topology.NodeID) error {
+	_, err := c.call(ctx, peer, kindSync, request{})
+	return err
+}
+
 func (c *Client) syncFrom(source topology.NodeID) {
 	select {
 	case c.sources <- source:
@@ -159,7 +166,7 @@ func (c *Client) syncViews(ctx context.Context) {
 				_, err = c.ask(ctx, request{})
 			} else {
 				brief, cancel := context.WithTimeout(ctx, 2*writeHedgeAfter)
-				_, err = c.call(brief, source, kindSync, request{})
+				err = c.Sync(brief, source)
 				cancel()
 			}
 		}
@@ -174,7 +181,7 @@ func (c *Client) saveViews(ctx context.Context) {
 		stopping := ctx.Err() != nil
 		view, changed := c.Watch()
 		if view.Revision > saved {
-			if err := c.file.Write(encode(view.since(0))); err != nil {
+			if err := c.file.Write(wire.Encode(view.since(0))); err != nil {
 				c.logger.Warn("cannot save the view of the cluster", "error", err)
 			}
 			saved = view.Revision

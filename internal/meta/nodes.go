@@ -11,6 +11,7 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/topology"
 	"shoal/internal/transport"
+	"shoal/internal/wire"
 )
 
 // Admission is what a node learns by joining.
@@ -27,15 +28,11 @@ type welcome struct {
 // Join registers a new node through the one at address, and saves the cluster's View
 // at path for NewClient. Joining again with the same Folder gives the same id.
 func Join(ctx context.Context, t *transport.Transport, address string, self Node, fs vfs.FS, path string) (Admission, error) {
-	encoded, err := t.CallAddress(ctx, address, kindJoin, encode(self))
+	answer, err := transport.CallValueAt[welcome](ctx, t, address, kindJoin, self)
 	if err != nil {
 		return Admission{}, err
 	}
-	answer, err := decode[welcome](encoded)
-	if err != nil {
-		return Admission{}, err
-	}
-	return answer.Admission, versionedFile(fs, path).Write(encode(answer.View))
+	return answer.Admission, versionedFile(fs, path).Write(wire.Encode(answer.View))
 }
 
 func (c *Client) admit(ctx context.Context, node Node) (welcome, error) {

@@ -52,15 +52,15 @@ type reply struct {
 
 // Serve makes the node answer its peers' Clients.
 func Serve(client *Client, store *Store, log Log) {
-	serve(client.transport, kindAsk, func(ctx context.Context, r request) (reply, error) {
+	transport.ServeValues(client.transport, kindAsk, func(ctx context.Context, r request) (reply, error) {
 		answer, err := answerRequest(ctx, store.current.Load(), log, r)
 		answer.View, answer.Leader = client.View().since(r.Revision), log.Leader()
 		return answer, err
 	})
-	serve(client.transport, kindSync, func(_ context.Context, r request) (reply, error) {
+	transport.ServeValues(client.transport, kindSync, func(_ context.Context, r request) (reply, error) {
 		return reply{View: client.View().since(r.Revision)}, nil
 	})
-	serve(client.transport, kindJoin, client.admit)
+	transport.ServeValues(client.transport, kindJoin, client.admit)
 }
 
 func answerRequest(ctx context.Context, local *state, log Log, r request) (reply, error) {
@@ -80,18 +80,4 @@ func answerRequest(ctx context.Context, local *state, log Log, r request) (reply
 		return reply{Events: local.currentEvents()}, nil
 	}
 	return reply{Ranges: local.ranges(r.Span, r.Limit)}, nil
-}
-
-func serve[Request, Reply any](t *transport.Transport, kind transport.Kind, handle func(context.Context, Request) (Reply, error)) {
-	t.Serve(kind, func(ctx context.Context, _ topology.NodeID, encoded []byte) ([]byte, error) {
-		r, err := decode[Request](encoded)
-		if err != nil {
-			return nil, err
-		}
-		answer, err := handle(ctx, r)
-		if err != nil {
-			return nil, err
-		}
-		return encode(answer), nil
-	})
 }

@@ -27,6 +27,8 @@ type command struct {
 	// ID makes a retry return the first outcome.
 	ID uint64
 
+	// Restore replaces the View with a newer one, after the range has lost entries.
+	Restore *delta
 	// Register adds a node, or updates where it is. The first one founds the cluster.
 	Register *Node
 	SetState *stateChange
@@ -138,6 +140,9 @@ func (s *state) apply(c command) outcome {
 		return s.outcomes[i]
 	}
 	result := outcome{Command: c.ID, FirstRange: s.nextRange}
+	if c.Restore != nil {
+		result.Refusal = s.restoreView(c.Restore)
+	}
 	if c.Register != nil {
 		result.Node, result.Refusal = s.register(*c.Register)
 	}

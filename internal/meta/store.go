@@ -71,7 +71,7 @@ func (s *Store) Recover() ([]machine.Recovered, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	saved, err := decode[savedRange](encoded)
+	saved, err := wire.Decode[savedRange](encoded)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", s.file.Path, err)
 	}
@@ -130,21 +130,21 @@ func (r *metaRange) Apply(_ topology.Stamp, entry []byte) []byte {
 	}
 	result := r.state.apply(c)
 	r.store.changed(r.state.currentView())
-	return encode(result)
+	return wire.Encode(result)
 }
 
-func encodeCommand(c command) []byte { return append([]byte{formatVersion}, encode(c)...) }
+func encodeCommand(c command) []byte { return append([]byte{formatVersion}, wire.Encode(c)...) }
 
 func decodeCommand(entry []byte) (command, error) {
 	if len(entry) == 0 || entry[0] > formatVersion {
 		return command{}, sqlstate.NotSupported("a meta command of a format newer than version %d", formatVersion)
 	}
-	return decode[command](entry[1:])
+	return wire.Decode[command](entry[1:])
 }
 
 func (r *metaRange) Save(replicaState []byte, done func(error)) {
 	saved := savedRange{replicaState, r.state.capture()}
-	r.store.write(func() error { return r.store.file.Write(encode(saved)) }, done)
+	r.store.write(func() error { return r.store.file.Write(wire.Encode(saved)) }, done)
 }
 
 func (r *metaRange) Drop(done func(error)) {
@@ -154,7 +154,7 @@ func (r *metaRange) Drop(done func(error)) {
 
 func (r *metaRange) Export() machine.Export {
 	captured := r.state.capture()
-	return &metaExport{encoded: sync.OnceValue(func() []byte { return encode(captured) })}
+	return &metaExport{encoded: sync.OnceValue(func() []byte { return wire.Encode(captured) })}
 }
 
 // The meta range keeps no stamps, no history and no keys.
@@ -212,7 +212,7 @@ func (i *metaImport) Add(chunk []byte) error {
 	if !last {
 		return in.Err()
 	}
-	received, err := decode[image](i.encoded)
+	received, err := wire.Decode[image](i.encoded)
 	if err == nil {
 		i.restored, err = restore(received)
 	}

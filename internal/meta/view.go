@@ -10,8 +10,6 @@
 package meta
 
 import (
-	"bytes"
-	"encoding/gob"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -138,18 +136,4 @@ func decodeCatalog(encoded []byte) (*catalog.Catalog, error) {
 		return nil, fmt.Errorf("cannot read the catalog: %w", err)
 	}
 	return decoded, nil
-}
-
-func encode(value any) []byte {
-	var encoded bytes.Buffer
-	if err := gob.NewEncoder(&encoded).Encode(value); err != nil {
-		panic(fmt.Sprintf("BUG: cannot encode %T: %v", value, err))
-	}
-	return encoded.Bytes()
-}
-
-func decode[T any](encoded []byte) (T, error) {
-	var value T
-	err := gob.NewDecoder(bytes.NewReader(encoded)).Decode(&value)
-	return value, err
 }

@@ -35,11 +35,16 @@ type greeting struct {
 type verdict struct {
 	Identity
 	Refusal string
+	// Removed says that the dialler has been removed from the cluster.
+	Removed bool
 }
 
 func (t *Transport) connect(ctx context.Context, address string, wanted topology.NodeID, lane lane) (*connection, error) {
 	if address == "" {
 		return nil, errors.New("its address is not known yet")
+	}
+	if t.removed(wanted) {
+		return nil, errors.New("it has been removed from the cluster")
 	}
 	raw, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
 	if err != nil {
@@ -56,6 +61,9 @@ func (t *Transport) connect(ctx context.Context, address string, wanted topology
 		if t.config.Cluster != "" && answer.Cluster != t.config.Cluster {
 			return fmt.Errorf("%w: the node at %s belongs to cluster %s, not %s", ErrWrongCluster, address, answer.Cluster, t.config.Cluster)
 		}
+		if answer.Removed && t.config.OnRemoved != nil {
+			t.config.OnRemoved()
+		}
 		if answer.Refusal != "" {
 			return fmt.Errorf("%w: %s", ErrRefused, answer.Refusal)
 		}
@@ -71,7 +79,7 @@ func (t *Transport) welcome(raw net.Conn) (*connection, greeting, error) {
 			return err
 		}
 		refusal := t.refusal(hello)
-		if err := c.writeJSON(verdict{t.config.Identity, refusal}); err != nil || refusal == "" {
+		if err := c.writeJSON(verdict{t.config.Identity, refusal, t.removed(hello.Node)}); err != nil || refusal == "" {
 			return err
 		}
 		return fmt.Errorf("%w: %s", ErrRefused, refusal)
@@ -88,10 +96,16 @@ func (t *Transport) refusal(hello greeting) string {
 		return "the dialler belongs to cluster " + hello.Cluster
 	case hello.Wanted != 0 && hello.Wanted != t.Self():
 		return fmt.Sprintf("the node at %s is node %d, not node %d", t.config.Address, t.Self(), hello.Wanted)
+	case t.removed(hello.Node):
+		return fmt.Sprintf("node %d has been removed from the cluster", hello.Node)
 	case hello.Lane >= laneCount:
 		return fmt.Sprintf("lane %d is unknown", hello.Lane)
 	}
 	return ""
+}
+
+func (t *Transport) removed(node topology.NodeID) bool {
+	return t.config.Removed != nil && t.config.Removed(node)
 }
 
 // handshake runs TLS and then greet, and closes raw if either fails or is slow.

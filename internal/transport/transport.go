@@ -37,6 +37,7 @@ const (
 	HTTPKinds
 	MetaKinds
 	GossipKinds
+	RecoveryKinds
 )
 
 // Bulk, added to a kind when sending, selects the lane for large transfers. It
@@ -84,7 +85,11 @@ type Config struct {
 	TLS *tls.Config
 	// Resolve returns a node's address, or "" if it is unknown.
 	Resolve func(topology.NodeID) string
-	Logger  *slog.Logger
+	// Removed, if set, says which nodes have left the cluster for good. They are refused.
+	Removed func(topology.NodeID) bool
+	// OnRemoved, if set, is called when a peer refuses this node for that reason.
+	OnRemoved func()
+	Logger    *slog.Logger
 	// Faults is nil outside of fault tests.
 	Faults Faults
 }
