@@ -10,6 +10,10 @@ import (
 type AggregateFunc uint8
 
 // The aggregate functions. Count with no arguments is count(*).
+//
+// Some have a second form, which merges the results for parts of a group. Avg then
+// takes each part's sum and count. Spread and the variances take its Spread, sum
+// and count.
 const (
 	Count AggregateFunc = iota + 1
 	Sum
@@ -31,13 +35,12 @@ const (
 	PercentileDisc
 	Mode
 
-	// SumCounts adds bigints into a bigint, and is 0 for no rows. Like those that
-	// follow, only the optimizer uses it.
+	// SumCounts adds bigints into a bigint, and is 0 for no rows. Like Spread, it
+	// is only for the optimizer.
 	SumCounts
-	// Spread is the sum of squared distances from the mean.
+	// Spread is the sum of squared distances: from the mean for floats, and from zero
+	// for exact numbers.
 	Spread
-	// MergeSpreads is the Spread of a whole, given each part's count, sum and Spread.
-	MergeSpreads
 )
 
 var aggregateNames = [...]string{
@@ -45,7 +48,7 @@ var aggregateNames = [...]string{
 	VarSamp: "var_samp", VarPop: "var_pop", StddevSamp: "stddev_samp", StddevPop: "stddev_pop",
 	First: "first", Last: "last", AnyValue: "any_value", ArrayAgg: "array_agg", StringAgg: "string_agg",
 	PercentileCont: "percentile_cont", PercentileDisc: "percentile_disc", Mode: "mode",
-	SumCounts: "sum_counts", Spread: "spread", MergeSpreads: "merge_spreads",
+	SumCounts: "sum_counts", Spread: "spread",
 }
 
 func (f AggregateFunc) String() string { return aggregateNames[f] }

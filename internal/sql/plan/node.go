@@ -18,8 +18,8 @@ import (
 	"shoal/internal/sql/builtin"
 )
 
-// Node is a relation. Only Sort gives rows an order. Project, Filter, Limit and
-// DistinctOn keep the order of their input.
+// Node is a relation. Only Sort gives rows an order. Project, Filter and Limit
+// keep the order of their input.
 type Node interface {
 	// Output returns the node's columns. The caller must not change the slice.
 	Output() []Column

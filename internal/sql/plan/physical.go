@@ -23,6 +23,8 @@ type Gather struct {
 	// Spans is true of every device that matters, or nil if all do. It is made of And,
 	// Or, Compare, In and Quantified, with a KeyColumn on the left of each test.
 	Spans Expr
+	// Global reads the tables that have no device key, instead of Spans.
+	Global bool
 	// Since holds lower bounds on the times that are read, from which the work is judged.
 	Since []Expr
 	// Ordered returns the results in key order.
@@ -65,8 +67,19 @@ func KeyColumn(part int) Column { return Column{ColumnID(-1 - part), types.Text}
 // KeyPart is the inverse of KeyColumn.
 func (e Column) KeyPart() int { return int(-1 - e.ID) }
 
+// KeyName is a part of the key of the device whose number is Device.
+type KeyName struct {
+	Part   int
+	Device Column
+}
+
+// ResultType implements Expr.
+func (KeyName) ResultType() types.Type { return types.Text }
+
 // DeviceSet is the devices of the current batch that a scan reads.
 type DeviceSet struct {
+	// Table is the name that EXPLAIN shows.
+	Table  string
 	Key    [KeyParts]Column
 	Number Column
 	// Where may use Key. Only is the number of the one device to read. Both may be nil.
@@ -83,6 +96,7 @@ type RowScan struct {
 
 // Field is a stored column.
 type Field struct {
+	Name     string
 	Column   Column
 	Position int
 	// Missing is the value in rows that are older than the column.
@@ -109,21 +123,14 @@ type ReadingScan struct {
 	Backward     bool
 }
 
-// SummaryScan has one row for each sensor of each device that has readings, or one
-// for each bucket of them. It does not return Time.
+// SummaryScan has one row for each sensor of each device that has readings.
 type SummaryScan struct {
 	Series
-	// Bucket's Expr is nil, or is a function of Time that cannot change within the
-	// buckets that Grid describes.
-	Bucket Projection
-	Grid   Grid
-	Stats  []Stat
-}
-
-// Grid says how time is cut into buckets. Either Rounding is a call such as
-// time_bucket, or Seconds is the width of buckets that start at the epoch.
-type Grid struct {
-	Rounding, Seconds Expr
+	// Rounding is nil, or a call such as time_bucket with Time as its second argument.
+	// There is then a row for each part of a bucket that has readings, and Time is
+	// some time in that bucket. Otherwise Time is not returned.
+	Rounding Expr
+	Stats    []Stat
 }
 
 // Stat is a column that comes from a summary.
@@ -194,8 +201,8 @@ func (n *ReadingScan) Output() []Column {
 // Output implements Node.
 func (n *SummaryScan) Output() []Column {
 	columns := append(n.Devices.Columns(), n.Sensor)
-	if n.Bucket.Expr != nil {
-		columns = append(columns, n.Bucket.Column())
+	if n.Rounding != nil {
+		columns = append(columns, n.Time)
 	}
 	return append(columns, Map(n.Stats, func(s Stat) Column { return s.Column })...)
 }

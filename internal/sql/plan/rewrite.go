@@ -67,6 +67,7 @@ func (r Rewriter) series(s Series) Series {
 func (e Column) rewrite(Rewriter) Expr      { return e }
 func (e Const) rewrite(Rewriter) Expr       { return e }
 func (e Param) rewrite(Rewriter) Expr       { return e }
+func (e KeyName) rewrite(r Rewriter) Expr   { return KeyName{e.Part, r.column(e.Device)} }
 func (e *Call) rewrite(r Rewriter) Expr     { return &Call{e.Func, r.exprs(e.Args), e.Type} }
 func (e *Relabel) rewrite(r Rewriter) Expr  { return &Relabel{r.expr(e.Arg), e.Type} }
 func (e *Compare) rewrite(r Rewriter) Expr  { return &Compare{e.Op, r.expr(e.Left), r.expr(e.Right)} }
@@ -156,7 +157,7 @@ func (n *GapFill) rewrite(r Rewriter) Node {
 
 func (n *Gather) rewrite(r Rewriter) Node {
 	tables := Map(n.Tables, r.node)
-	return &Gather{n.Fragment, r.exprs(n.Args), tables, r.expr(n.Spans), r.exprs(n.Since), n.Ordered}
+	return &Gather{n.Fragment, r.exprs(n.Args), tables, r.expr(n.Spans), n.Global, r.exprs(n.Since), n.Ordered}
 }
 
 func (n *ReadingScan) rewrite(r Rewriter) Node {
@@ -164,6 +165,5 @@ func (n *ReadingScan) rewrite(r Rewriter) Node {
 }
 
 func (n *SummaryScan) rewrite(r Rewriter) Node {
-	grid := Grid{r.expr(n.Grid.Rounding), r.expr(n.Grid.Seconds)}
-	return &SummaryScan{r.series(n.Series), r.projection(n.Bucket), grid, n.Stats}
+	return &SummaryScan{r.series(n.Series), r.expr(n.Rounding), n.Stats}
 }

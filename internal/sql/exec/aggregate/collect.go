@@ -1,0 +1,188 @@
+package aggregate
+
+import (
+	"math"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/sql/plan"
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+// joiner is string_agg.
+type joiner struct {
+	states[[]byte]
+	bytes int
+}
+
+func (j *joiner) Resize(n int) {
+	if j.states.Resize(n); n == 0 {
+		j.bytes = 0
+	}
+}
+
+func (j *joiner) Add(groups []int32, args []*types.Vector) error {
+	for row, group := range groups {
+		text := j.states[group]
+		if text == nil {
+			text = []byte{}
+		} else {
+			text = append(text, args[1].Get(row).Text()...)
+		}
+		text = append(text, args[0].Strings[row]...)
+		j.bytes += len(text) - len(j.states[group])
+		j.states[group] = text
+	}
+	return nil
+}
+
+func (j *joiner) Result(out *types.Vector) error {
+	return results(out, j.states, func(text *[]byte) (types.Value, error) {
+		if *text == nil {
+			return types.Null(), nil
+		}
+		return types.NewText(string(*text)), nil
+	})
+}
+
+func (j *joiner) Footprint() int { return 24*len(j.states) + j.bytes }
+
+// collection is all of a group's values. Floats that will be sorted are kept apart, in
+// a quarter of the space.
+type collection struct {
+	floats   []float64
+	values   []types.Value
+	fraction types.Value
+}
+
+// collector is array_agg and the ordered-set aggregates.
+type collector struct {
+	states[collection]
+	spec  Spec
+	bytes int
+}
+
+func (c *collector) Resize(n int) {
+	if c.states.Resize(n); n == 0 {
+		c.bytes = 0
+	}
+}
+
+func (c *collector) Add(groups []int32, args []*types.Vector) error {
+	items := args[0]
+	asFloats := items.Kind == types.KindFloat && c.spec.Func != plan.ArrayAgg
+	for row, group := range groups {
+		all := &c.states[group]
+		if len(args) > 1 && all.len() == 0 {
+			all.fraction = args[1].Get(row)
+		}
+		if asFloats {
+			all.floats = append(all.floats, items.Floats[row])
+			c.bytes += 8
+		} else {
+			all.values = append(all.values, items.Get(row))
+			c.bytes += items.Get(row).Footprint()
+		}
+	}
+	return nil
+}
+
+func (c *collector) Footprint() int { return 80*len(c.states) + c.bytes }
+
+func (c *collector) Result(out *types.Vector) error {
+	return results(out, c.states, func(all *collection) (types.Value, error) {
+		switch {
+		case all.len() == 0:
+			return types.Null(), nil
+		case c.spec.Func == plan.ArrayAgg:
+			return types.NewArray(all.values), nil
+		}
+		all.sort(c.spec.Descending)
+		switch {
+		case c.spec.Func == plan.Mode:
+			return all.mode(), nil
+		case all.fraction.Kind() != types.KindArray:
+			return all.percentile(all.fraction, c.spec.Func)
+		}
+		points := all.fraction.Elements()
+		for i, fraction := range points {
+			var err error
+			if points[i], err = all.percentile(fraction, c.spec.Func); err != nil {
+				return types.Null(), err
+			}
+		}
+		return types.NewArray(points), nil
+	})
+}
+
+func (c *collection) len() int { return len(c.floats) + len(c.values) }
+
+func (c *collection) at(i int) types.Value {
+	if len(c.floats) > 0 {
+		return types.NewFloat(c.floats[i])
+	}
+	return c.values[i]
+}
+
+func (c *collection) sort(descending bool) {
+	// slices.Sort puts NaN first and SQL puts it last, so sort the negatives.
+	negate := func() {
+		for i, value := range c.floats {
+			c.floats[i] = -value
+		}
+	}
+	negate()
+	slices.Sort(c.floats)
+	negate()
+	slices.SortFunc(c.values, types.Compare)
+	if descending {
+		slices.Reverse(c.values)
+	} else {
+		slices.Reverse(c.floats)
+	}
+}
+
+func (c *collection) mode() types.Value {
+	best, bestCount := 0, 0
+	for start, end := 0, 0; start < c.len(); start = end {
+		for end < c.len() && types.Equal(c.at(start), c.at(end)) {
+			end++
+		}
+		if end-start > bestCount {
+			best, bestCount = start, end-start
+		}
+	}
+	return c.at(best)
+}
+
+func (c *collection) percentile(fraction types.Value, function plan.AggregateFunc) (types.Value, error) {
+	if fraction.IsNull() {
+		return fraction, nil
+	}
+	share := fraction.Float()
+	if share < 0 || share > 1 || math.IsNaN(share) {
+		return types.Null(), sqlstate.Errorf(pgerrcode.NumericValueOutOfRange, "percentile value %g is not between 0 and 1", share)
+	}
+	if function == plan.PercentileDisc {
+		return c.at(max(int(math.Ceil(share*float64(c.len())))-1, 0)), nil
+	}
+	position, between := math.Modf(share * float64(c.len()-1))
+	low := c.at(int(position))
+	if between == 0 {
+		return low, nil
+	}
+	high := c.at(int(position) + 1)
+	if low.Kind() == types.KindFloat {
+		return types.NewFloat(low.Float() + between*(high.Float()-low.Float())), nil
+	}
+	gap, err := high.Interval().Subtract(low.Interval())
+	if err == nil {
+		gap, err = gap.Multiply(between)
+	}
+	if err == nil {
+		gap, err = gap.Add(low.Interval())
+	}
+	return types.NewInterval(gap), err
+}

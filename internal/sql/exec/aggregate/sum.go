@@ -1,0 +1,177 @@
+package aggregate
+
+import (
+	"math"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/sql/plan"
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+func newSum(spec Spec) Accumulator {
+	average := spec.Func == plan.Avg
+	switch spec.Args[0].Kind() {
+	case types.KindFloat:
+		return &floatSum{average: average, single: spec.Result == types.Float4}
+	case types.KindInterval:
+		return &intervalSum{average: average}
+	default:
+		return &exactSum{average: average}
+	}
+}
+
+// weight returns how many values a row stands for. In a merging form that is the
+// last argument.
+func weight(args []*types.Vector, row int) int64 {
+	if len(args) == 1 {
+		return 1
+	}
+	return args[len(args)-1].Ints[row]
+}
+
+type floatTotal struct {
+	count int64
+	sum   float64
+}
+
+type floatSum struct {
+	states[floatTotal]
+	average, single bool
+}
+
+func (s *floatSum) Add(groups []int32, args []*types.Vector) error {
+	totals, values := s.states, args[0].Floats[:len(groups)]
+	for row, group := range groups {
+		total := &totals[group]
+		sum := total.sum + values[row]
+		if s.single {
+			sum = float64(float32(sum))
+		}
+		if sum-sum != 0 && overflowed(sum, total.sum, values[row]) {
+			return errOverflow()
+		}
+		total.count, total.sum = total.count+weight(args, row), sum
+	}
+	return nil
+}
+
+// overflowed reports whether an infinite result came from finite operands.
+func overflowed(result, a, b float64) bool {
+	return math.IsInf(result, 0) && !math.IsInf(a, 0) && !math.IsInf(b, 0)
+}
+
+func errOverflow() error {
+	return sqlstate.Errorf(pgerrcode.NumericValueOutOfRange, "value out of range: overflow")
+}
+
+func (s *floatSum) Result(out *types.Vector) error {
+	out.Resize(types.KindFloat, len(s.states))
+	for group, total := range s.states {
+		switch {
+		case total.count == 0:
+			out.SetNull(group)
+		case s.average:
+			out.Floats[group] = total.sum / float64(total.count)
+		default:
+			out.Floats[group] = total.sum
+		}
+	}
+	return nil
+}
+
+func (s *floatSum) Footprint() int { return 16 * len(s.states) }
+
+// exactTotal is whole plus rest. Integers stay in whole until it would overflow.
+type exactTotal struct {
+	count, whole int64
+	rest         types.Decimal
+}
+
+func (t *exactTotal) value() (types.Decimal, error) { return t.rest.Add(types.NewDecimal(t.whole, 0)) }
+
+// exactSum adds integers or numerics.
+type exactSum struct {
+	states[exactTotal]
+	average bool
+}
+
+func (s *exactSum) Add(groups []int32, args []*types.Vector) (err error) {
+	values := args[0]
+	for row, group := range groups {
+		total := &s.states[group]
+		total.count += weight(args, row)
+		if values.Kind == types.KindInt {
+			if whole, ok := types.AddInts(total.whole, values.Ints[row]); ok {
+				total.whole = whole
+				continue
+			}
+		}
+		if total.rest, err = total.rest.Add(decimalAt(values, row)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func decimalAt(v *types.Vector, row int) types.Decimal {
+	if v.Kind == types.KindInt {
+		return types.NewDecimal(v.Ints[row], 0)
+	}
+	return v.Values[row].Numeric()
+}
+
+func (s *exactSum) Result(out *types.Vector) error {
+	return results(out, s.states, func(total *exactTotal) (types.Value, error) {
+		sum, err := total.value()
+		switch {
+		case err != nil || total.count == 0:
+			return types.Null(), err
+		case out.Kind == types.KindInt:
+			whole, err := sum.Int(types.Int8)
+			return types.NewInt(whole), err
+		case s.average:
+			sum, err = sum.Divide(types.NewDecimal(total.count, 0))
+		}
+		return types.NewNumeric(sum), err
+	})
+}
+
+func (s *exactSum) Footprint() int { return 48 * len(s.states) }
+
+type intervalTotal struct {
+	count int64
+	sum   types.Duration
+}
+
+type intervalSum struct {
+	states[intervalTotal]
+	average bool
+}
+
+func (s *intervalSum) Add(groups []int32, args []*types.Vector) (err error) {
+	for row, group := range groups {
+		total := &s.states[group]
+		total.count += weight(args, row)
+		if total.sum, err = total.sum.Add(args[0].Values[row].Interval()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *intervalSum) Result(out *types.Vector) error {
+	return results(out, s.states, func(total *intervalTotal) (types.Value, error) {
+		if total.count == 0 {
+			return types.Null(), nil
+		}
+		if !s.average {
+			return types.NewInterval(total.sum), nil
+		}
+		mean, err := total.sum.Divide(float64(total.count))
+		return types.NewInterval(mean), err
+	})
+}
+
+func (s *intervalSum) Footprint() int { return 24 * len(s.states) }

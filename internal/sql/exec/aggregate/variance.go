@@ -1,0 +1,140 @@
+package aggregate
+
+import (
+	"math"
+
+	"shoal/internal/sql/plan"
+	"shoal/internal/types"
+)
+
+// degreesOfFreedom returns what a variance of count values is divided by.
+func degreesOfFreedom(function plan.AggregateFunc, count int64) int64 {
+	if function == plan.VarSamp || function == plan.StddevSamp {
+		return count - 1
+	}
+	return count
+}
+
+func isDeviation(function plan.AggregateFunc) bool {
+	return function == plan.StddevSamp || function == plan.StddevPop
+}
+
+// moments never subtracts one sum of squares from another, and keeps its sum as
+// distances from origin, so large and nearly equal values lose no digits.
+type moments struct {
+	count               int64
+	origin, sum, spread float64
+}
+
+// merge adds a part with the given mean, by the update of Chan, Golub and LeVeque.
+func (m *moments) merge(count int64, mean, spread float64) {
+	if m.count == 0 {
+		m.origin = mean
+	}
+	old, added, distance := float64(m.count), float64(count), mean-m.origin
+	gap := distance - m.sum/max(old, 1)
+	m.spread += spread + gap*gap*old*added/(old+added)
+	m.sum += distance * added
+	m.count += count
+}
+
+type floatVariance struct {
+	states[moments]
+	function plan.AggregateFunc
+}
+
+func (v *floatVariance) Add(groups []int32, args []*types.Vector) error {
+	for row, group := range groups {
+		count, mean, spread := int64(1), args[0].Floats[row], 0.0
+		if len(args) > 1 {
+			count, spread = weight(args, row), mean
+			mean = args[1].Floats[row] / float64(count)
+		}
+		m := &v.states[group]
+		if m.merge(count, mean, spread); math.IsInf(m.spread, 0) {
+			if overflowed(m.spread, m.origin, mean) {
+				return errOverflow()
+			}
+			m.spread = math.NaN()
+		}
+	}
+	return nil
+}
+
+func (v *floatVariance) Result(out *types.Vector) error {
+	return results(out, v.states, func(m *moments) (types.Value, error) {
+		freedom := float64(degreesOfFreedom(v.function, m.count))
+		switch {
+		case freedom <= 0:
+			return types.Null(), nil
+		case v.function == plan.Spread:
+			return types.NewFloat(m.spread), nil
+		case isDeviation(v.function):
+			return types.NewFloat(math.Sqrt(m.spread / freedom)), nil
+		}
+		return types.NewFloat(m.spread / freedom), nil
+	})
+}
+
+func (v *floatVariance) Footprint() int { return 32 * len(v.states) }
+
+type exactMoments struct {
+	count        int64
+	sum, squares types.Decimal
+}
+
+// arithmetic keeps the first error of a chain of operations on numerics.
+type arithmetic struct{ err error }
+
+func (a *arithmetic) check(d types.Decimal, err error) types.Decimal {
+	if a.err == nil {
+		a.err = err
+	}
+	return d
+}
+
+type exactVariance struct {
+	states[exactMoments]
+	function plan.AggregateFunc
+}
+
+func (v *exactVariance) Add(groups []int32, args []*types.Vector) error {
+	var a arithmetic
+	for row, group := range groups {
+		sum := decimalAt(args[0], row)
+		squares := sum
+		if len(args) == 1 {
+			squares = a.check(sum.Multiply(sum))
+		} else {
+			sum = decimalAt(args[1], row)
+		}
+		m := &v.states[group]
+		*m = exactMoments{m.count + weight(args, row), a.check(m.sum.Add(sum)), a.check(m.squares.Add(squares))}
+	}
+	return a.err
+}
+
+func (v *exactVariance) Result(out *types.Vector) error {
+	return results(out, v.states, func(m *exactMoments) (types.Value, error) {
+		freedom := degreesOfFreedom(v.function, m.count)
+		if freedom <= 0 {
+			return types.Null(), nil
+		}
+		if v.function == plan.Spread {
+			return types.NewNumeric(m.squares), nil
+		}
+		var a arithmetic
+		count := types.NewDecimal(m.count, 0)
+		excess := a.check(a.check(count.Multiply(m.squares)).Subtract(a.check(m.sum.Multiply(m.sum))))
+		if excess.IsFinite() && excess.Sign() <= 0 {
+			return types.NewNumeric(types.NewDecimal(0, 0)), a.err
+		}
+		result := a.check(excess.Divide(a.check(count.Multiply(types.NewDecimal(freedom, 0)))))
+		if isDeviation(v.function) {
+			result = a.check(result.Sqrt(result.Scale()))
+		}
+		return types.NewNumeric(result), a.err
+	})
+}
+
+func (v *exactVariance) Footprint() int { return 72 * len(v.states) }

@@ -1,0 +1,106 @@
+package column
+
+import (
+	"encoding/binary"
+	"math"
+
+	"shoal/internal/types"
+	"shoal/internal/wire"
+)
+
+// Encode appends v's rows. The reader must know their kind and number.
+//
+// A flag says whether a byte for each row follows, which is 1 for NULL. Integers are
+// then differences from the row before, and floats their bits. Strings are all their
+// bytes, and then each one's length plus one, or 0 to repeat the row before.
+func Encode(dst []byte, v *types.Vector) []byte {
+	dst = wire.AppendBool(dst, len(v.Nulls) != 0)
+	for _, null := range v.Nulls {
+		dst = wire.AppendBool(dst, null)
+	}
+	switch v.Kind.Layout() {
+	case types.LayoutInts:
+		var last int64
+		for _, value := range v.Ints {
+			dst, last = wire.AppendInt(dst, value-last), value
+		}
+	case types.LayoutFloats:
+		for _, value := range v.Floats {
+			dst = wire.AppendFloat(dst, value)
+		}
+	case types.LayoutStrings:
+		dst = encodeStrings(dst, v.Strings)
+	default:
+		for _, value := range v.Values {
+			dst = types.AppendValue(dst, value)
+		}
+	}
+	return dst
+}
+
+func encodeStrings(dst []byte, values []string) []byte {
+	dst = wire.AppendFixed(dst, 0)
+	start, last := len(dst), ""
+	for _, value := range values {
+		if value != last {
+			dst, last = append(dst, value...), value
+		}
+	}
+	binary.LittleEndian.PutUint64(dst[start-8:], uint64(len(dst)-start))
+	last = ""
+	for _, value := range values {
+		if value == last {
+			dst = append(dst, 0)
+		} else {
+			dst, last = wire.AppendUint(dst, len(value)+1), value
+		}
+	}
+	return dst
+}
+
+// Decode sets v, which has its kind already, to the n rows that Encode wrote. They
+// share no memory with the input.
+func Decode(r *wire.Reader, v *types.Vector, n int) {
+	Truncate(v)
+	if r.Bool() {
+		for _, null := range r.Take(n) {
+			v.Nulls = append(v.Nulls, null != 0)
+		}
+	}
+	if n > r.Len() {
+		r.Fail()
+		return
+	}
+	switch v.Kind.Layout() {
+	case types.LayoutInts:
+		v.Ints = Resized(v.Ints, n)
+		var last int64
+		for i := range v.Ints {
+			last += r.Int()
+			v.Ints[i] = last
+		}
+	case types.LayoutFloats:
+		for data := r.Take(8 * n); len(data) > 0; data = data[8:] {
+			v.Floats = append(v.Floats, math.Float64frombits(binary.LittleEndian.Uint64(data)))
+		}
+	case types.LayoutStrings:
+		v.Strings = Resized(v.Strings, n)
+		decodeStrings(r, v.Strings)
+	default:
+		for range n {
+			v.Values = append(v.Values, types.ReadValue(r))
+		}
+	}
+}
+
+func decodeStrings(r *wire.Reader, values []string) {
+	text, last := string(r.Take(int(r.Fixed()))), ""
+	for i := range values {
+		if length := r.Uint(); length > uint64(len(text))+1 {
+			r.Fail()
+		} else if length > 0 {
+			last, text = text[:length-1], text[length-1:]
+		}
+		values[i] = last
+	}
+}

@@ -1,0 +1,169 @@
+// Package column has the column-at-a-time building blocks of query execution:
+// copying, hashing, ordering and encoding vectors.
+//
+// Every vector here is of its column's kind, never of types.KindNull. Nothing
+// allocates for a row, and everything keeps its memory when it is reset. A value
+// of any type in this package belongs to one goroutine.
+package column
+
+import (
+	"slices"
+
+	"shoal/internal/types"
+)
+
+// Resized returns s with length n and arbitrary contents.
+func Resized[T any](s []T, n int) []T {
+	if n <= cap(s) {
+		return s[:n]
+	}
+	return slices.Grow(s[:0], n)[:n]
+}
+
+// Extended returns s with copies of item added until its length is n.
+func Extended[T any](s []T, n int, item T) []T {
+	old := len(s)
+	if n <= old {
+		return s
+	}
+	s = slices.Grow(s, n-old)[:n]
+	for i := old; i < n; i++ {
+		s[i] = item
+	}
+	return s
+}
+
+// Sequence returns s holding the numbers from 0 up to n.
+func Sequence(s []int32, n int) []int32 {
+	s = Resized(s, n)
+	for i := range s {
+		s[i] = int32(i)
+	}
+	return s
+}
+
+// Truncate empties v, keeping its kind and its memory.
+func Truncate(v *types.Vector) {
+	v.Ints, v.Floats, v.Strings, v.Values, v.Nulls = v.Ints[:0], v.Floats[:0], v.Strings[:0], v.Values[:0], v.Nulls[:0]
+}
+
+// Fill makes v n copies of a value of its kind, or of NULL.
+func Fill(v *types.Vector, value types.Value, n int) {
+	Truncate(v)
+	switch v.Kind.Layout() {
+	case types.LayoutInts:
+		v.Ints = Extended(v.Ints, n, value.Int())
+	case types.LayoutFloats:
+		v.Floats = Extended(v.Floats, n, value.Float())
+	case types.LayoutStrings:
+		v.Strings = Extended(v.Strings, n, value.Text())
+	default:
+		v.Values = Extended(v.Values, n, value)
+	}
+	if value.IsNull() {
+		v.Nulls = Extended(v.Nulls, n, true)
+	}
+}
+
+// Pad adds rows of no particular value to v until it has n.
+func Pad(v *types.Vector, n int) {
+	switch v.Kind.Layout() {
+	case types.LayoutInts:
+		v.Ints = Extended(v.Ints, n, 0)
+	case types.LayoutFloats:
+		v.Floats = Extended(v.Floats, n, 0)
+	case types.LayoutStrings:
+		v.Strings = Extended(v.Strings, n, "")
+	default:
+		v.Values = Extended(v.Values, n, types.Null())
+	}
+	if len(v.Nulls) != 0 {
+		v.Nulls = Extended(v.Nulls, n, false)
+	}
+}
+
+// Append adds the given rows of source to v, or all of them if rows is nil.
+func Append(v, source *types.Vector, rows []int32) {
+	if len(source.Nulls) != 0 {
+		v.Nulls = appendRows(Extended(v.Nulls, v.Len(), false), source.Nulls, rows)
+	}
+	switch v.Kind.Layout() {
+	case types.LayoutInts:
+		v.Ints = appendRows(v.Ints, source.Ints, rows)
+	case types.LayoutFloats:
+		v.Floats = appendRows(v.Floats, source.Floats, rows)
+	case types.LayoutStrings:
+		v.Strings = appendRows(v.Strings, source.Strings, rows)
+	default:
+		v.Values = appendRows(v.Values, source.Values, rows)
+	}
+	if len(v.Nulls) != 0 {
+		v.Nulls = Extended(v.Nulls, v.Len(), false)
+	}
+}
+
+func appendRows[T any](dst, source []T, rows []int32) []T {
+	if rows == nil {
+		return append(dst, source...)
+	}
+	old := len(dst)
+	dst = slices.Grow(dst, len(rows))[:old+len(rows)]
+	added := dst[old:]
+	for i, row := range rows {
+		added[i] = source[row]
+	}
+	return dst
+}
+
+// Scatter sets row positions[i] of v to row i of source.
+func Scatter(v, source *types.Vector, positions []int32) {
+	switch v.Kind.Layout() {
+	case types.LayoutInts:
+		scatter(v.Ints, source.Ints, positions)
+	case types.LayoutFloats:
+		scatter(v.Floats, source.Floats, positions)
+	case types.LayoutStrings:
+		scatter(v.Strings, source.Strings, positions)
+	default:
+		scatter(v.Values, source.Values, positions)
+	}
+	if len(source.Nulls) != 0 || len(v.Nulls) != 0 {
+		v.Nulls = Extended(v.Nulls, v.Len(), false)
+		for i, position := range positions {
+			v.Nulls[position] = source.IsNull(i)
+		}
+	}
+}
+
+func scatter[T any](dst, source []T, positions []int32) {
+	for i, position := range positions {
+		dst[position] = source[i]
+	}
+}
+
+// Footprint estimates the bytes that v holds. It judges strings by a sample.
+func Footprint(v *types.Vector) int {
+	bytes := 8*(len(v.Ints)+len(v.Floats)) + len(v.Nulls)
+	if n := len(v.Strings); n > 0 {
+		bytes += n * (16 + (len(v.Strings[0])+len(v.Strings[n/2])+len(v.Strings[n-1]))/3)
+	}
+	if n := len(v.Values); n > 0 {
+		bytes += n * (v.Values[0].Footprint() + v.Values[n/2].Footprint() + v.Values[n-1].Footprint()) / 3
+	}
+	return bytes
+}
+
+// Share makes v show the rows of source without copying them. Nothing may then write
+// through v.
+func Share(v, source *types.Vector) {
+	switch v.Nulls = source.Nulls; v.Kind.Layout() {
+	case types.LayoutInts:
+		v.Ints = source.Ints
+	case types.LayoutFloats:
+		v.Floats = source.Floats
+	case types.LayoutStrings:
+		v.Strings = source.Strings
+	default:
+		v.Values = source.Values
+	}
+}

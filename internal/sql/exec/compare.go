@@ -1,0 +1,259 @@
+package exec
+
+import (
+	"cmp"
+
+	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/exec/column"
+	"shoal/internal/sql/plan"
+	"shoal/internal/types"
+)
+
+func truth(b bool) int64 {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+func isTrue(v *types.Vector, i int) bool { return v.Ints[i] != 0 && !v.IsNull(i) }
+
+// booleans makes out n booleans, none of them NULL, for the caller to fill in.
+func booleans(out *types.Vector, n int) []int64 {
+	out.Kind, out.Ints, out.Nulls = types.KindBool, column.Resized(out.Ints, n), out.Nulls[:0]
+	return out.Ints
+}
+
+func comparisonOf(op plan.CompareOp) builtin.Comparison {
+	return [...]builtin.Comparison{
+		plan.Equal: builtin.Equal, plan.NotEqual: builtin.NotEqual,
+		plan.Less: builtin.Less, plan.LessOrEqual: builtin.LessOrEqual,
+		plan.Greater: builtin.Greater, plan.GreaterOrEqual: builtin.GreaterOrEqual,
+		plan.Distinct: builtin.NotEqual, plan.NotDistinct: builtin.Equal,
+	}[op]
+}
+
+type comparison struct {
+	// left varies at least as much as right.
+	left, right operand
+	accepts     builtin.Comparison
+	// nullIsValue is set for IS [NOT] DISTINCT FROM.
+	nullIsValue bool
+	out         types.Vector
+}
+
+func (b builder) compare(e *plan.Compare, from source) operand {
+	c := &comparison{left: b.expr(e.Left, from), right: b.expr(e.Right, from), accepts: comparisonOf(e.Op)}
+	c.nullIsValue = e.Op == plan.Distinct || e.Op == plan.NotDistinct
+	if c.left.variation < c.right.variation {
+		c.left, c.right, c.accepts = c.right, c.left, c.accepts.Mirror()
+	}
+	return operand{c, c.left.variation}
+}
+
+func (c *comparison) eval(r rows) (*types.Vector, error) {
+	left, err := c.left.eval(r)
+	if err != nil {
+		return nil, err
+	}
+	right, err := c.right.compact(r)
+	if err != nil {
+		return nil, err
+	}
+	out, mask := booleans(&c.out, r.n), c.right.mask()
+	c.compareAll(out, left, right, mask)
+	if len(left.Nulls)|len(right.Nulls) == 0 {
+		return &c.out, nil
+	}
+	for i := range out {
+		leftNull, rightNull := left.IsNull(i), right.IsNull(i&mask)
+		switch {
+		case !leftNull && !rightNull:
+		case c.nullIsValue:
+			out[i] = truth((leftNull == rightNull) == (c.accepts == builtin.Equal))
+		default:
+			c.out.SetNull(i)
+		}
+	}
+	return &c.out, nil
+}
+
+// compareAll ignores NULLs.
+func (c *comparison) compareAll(out []int64, left, right *types.Vector, mask int) {
+	switch layout := left.Kind.Layout(); {
+	case layout == types.LayoutStrings && c.accepts == c.accepts.Mirror():
+		wanted, others := c.accepts == builtin.Equal, right.Strings
+		for i, value := range left.Strings[:len(out)] {
+			out[i] = truth((value == others[i&mask]) == wanted)
+		}
+	case layout == types.LayoutInts:
+		for i, value := range left.Ints[:len(out)] {
+			out[i] = truth(c.accepts.Holds(cmp.Compare(value, right.Ints[i&mask])))
+		}
+	case layout == types.LayoutFloats:
+		for i, value := range left.Floats[:len(out)] {
+			other := right.Floats[i&mask]
+			order := int(truth(value > other) - truth(value < other))
+			if order == 0 {
+				order = types.CompareFloats(value, other)
+			}
+			out[i] = truth(c.accepts.Holds(order))
+		}
+	default:
+		for i := range out {
+			out[i] = truth(c.accepts.Holds(column.Compare(left, i, right, i&mask)))
+		}
+	}
+}
+
+// membership is Arg IN (a set that is the same for all rows).
+type membership struct {
+	x    *execution
+	arg  operand
+	keys [1]*types.Vector
+	// load adds the set's members.
+	load   func() error
+	cached bool
+	epoch  uint64
+	set    *column.Table
+	held   account
+	out    types.Vector
+	// staged is scratch space for load.
+	staged types.Vector
+}
+
+func (b builder) membership(arg plan.Expr, from source, members variation) (*membership, operand) {
+	kind := arg.ResultType().Kind()
+	m := &membership{x: b.x, arg: b.expr(arg, from), cached: members == perRun, set: column.NewTable(kind)}
+	m.staged.Kind = kind
+	return m, operand{m, max(m.arg.variation, members)}
+}
+
+func (m *membership) add(members *types.Vector) error {
+	m.keys[0] = members
+	m.set.Add(m.keys[:], members.Len())
+	return m.x.charge(&m.held, m.set.Footprint())
+}
+
+func (m *membership) addValues(members []types.Value) error {
+	column.Truncate(&m.staged)
+	for _, member := range members {
+		m.staged.Append(member)
+	}
+	return m.add(&m.staged)
+}
+
+func (m *membership) eval(r rows) (_ *types.Vector, err error) {
+	if !m.cached || m.epoch != m.x.epoch {
+		m.set.Reset()
+		if err := m.load(); err != nil {
+			return nil, err
+		}
+		m.epoch = m.x.epoch
+	}
+	if m.keys[0], err = m.arg.eval(r); err != nil {
+		return nil, err
+	}
+	out, hasNull := booleans(&m.out, r.n), len(m.set.Keys[0].Nulls) != 0
+	for i, number := range m.set.Find(m.keys[:], r.n) {
+		out[i] = truth(number != column.Absent)
+		if m.set.Len() > 0 && m.keys[0].IsNull(i) || number == column.Absent && hasNull {
+			m.out.SetNull(i)
+		}
+	}
+	return &m.out, nil
+}
+
+func (b builder) in(e *plan.In, from source) operand {
+	list := b.operands(e.List, from)
+	if variationOf(list.list...) == perRow {
+		return b.logic(plan.Map(e.List, func(item plan.Expr) plan.Expr {
+			return &plan.Compare{Op: plan.Equal, Left: e.Arg, Right: item}
+		}), from, true)
+	}
+	m, result := b.membership(e.Arg, from, variationOf(list.list...))
+	var members []types.Value
+	m.load = func() (err error) {
+		if members, err = list.values(members[:0]); err != nil {
+			return err
+		}
+		return m.addValues(members)
+	}
+	return result
+}
+
+// quantified is ANY or ALL over an array, a row at a time.
+type quantified struct {
+	x          *execution
+	expr       *plan.Quantified
+	arg, array operand
+	out        types.Vector
+}
+
+func (b builder) quantified(e *plan.Quantified, from source) operand {
+	array := b.expr(e.Array, from)
+	if e.Func != nil || e.All || e.Op != plan.Equal || array.variation == perRow {
+		q := &quantified{x: b.x, expr: e, arg: b.expr(e.Arg, from), array: array}
+		return operand{q, variationOf(q.arg, array)}
+	}
+	m, result := b.membership(e.Arg, from, array.variation)
+	m.load = func() error {
+		value, err := array.value()
+		switch {
+		case err != nil:
+			return err
+		case value.IsNull():
+			return m.addValues([]types.Value{value})
+		}
+		return m.addValues(value.Elements())
+	}
+	return result
+}
+
+func (q *quantified) eval(r rows) (*types.Vector, error) {
+	args, err := q.arg.eval(r)
+	if err != nil {
+		return nil, err
+	}
+	arrays, err := q.array.compact(r)
+	if err != nil {
+		return nil, err
+	}
+	booleans(&q.out, r.n)
+	var elems []types.Value
+	for i, mask := 0, q.array.mask(); i < r.n; i++ {
+		if arrays.IsNull(i & mask) {
+			q.out.SetNull(i)
+			continue
+		}
+		if i&mask == i {
+			elems = arrays.Values[i].Elements()
+		}
+		result, err := q.test(args.Get(i), elems)
+		if err != nil {
+			return nil, err
+		}
+		q.out.Set(i, result)
+	}
+	return &q.out, nil
+}
+
+func (q *quantified) test(arg types.Value, elems []types.Value) (_ types.Value, err error) {
+	result := types.NewBool(q.expr.All)
+	for _, elem := range elems {
+		var outcome types.Value
+		if q.expr.Func != nil {
+			if outcome, err = q.expr.Func.Call(q.x.functions, []types.Value{arg, elem}); err != nil {
+				return outcome, err
+			}
+		} else if !arg.IsNull() && !elem.IsNull() {
+			outcome = types.NewBool(comparisonOf(q.expr.Op).Holds(types.Compare(arg, elem)))
+		}
+		if outcome.IsNull() {
+			result = outcome
+		} else if outcome.Bool() != q.expr.All {
+			return outcome, nil
+		}
+	}
+	return result, nil
+}

@@ -1,0 +1,324 @@
+package exec
+
+import (
+	"slices"
+
+	"shoal/internal/keys"
+	"shoal/internal/scan"
+	"shoal/internal/sql/exec/column"
+	"shoal/internal/sql/plan"
+	"shoal/internal/types"
+)
+
+// A fragment stops between devices once its result, or its memory, is this large.
+const (
+	pageBytes       = 1 << 20
+	pageMemoryBytes = 16 << 20
+)
+
+// stepReadings is about how many readings an EachBatch lets its input see in one run.
+const stepReadings = 1 << 15
+
+// replica is the state of a fragment's run.
+type replica struct {
+	views []scan.View
+	// batch is the current batch, and names its devices. devices lists those that scans
+	// may read, in order. If it is empty, batch may be nil.
+	batch   scan.Batch
+	names   []string
+	devices []int32
+	all     []int32
+	// readings counts the rows that scans of readings have returned.
+	readings int
+	// tables holds the encoded rows of the Shipped nodes.
+	tables [][]byte
+	out    []byte
+	start  int
+	resume keys.Key
+}
+
+func (r *replica) enter(batch scan.Batch) {
+	r.batch, r.names = batch, batch.Devices()
+	r.all = column.Sequence(r.all, len(r.names))
+	r.devices = r.all
+}
+
+func (r *replica) batches(visit func(scan.Batch) error) error {
+	for _, view := range r.views {
+		if err := view.Batches(visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// eachBatch runs its input for a step of devices at a time. Where a device can yield
+// any number of rows, steps start small and follow what the last one yielded.
+type eachBatch struct {
+	operator
+	x               *execution
+	firstStep, step int
+	started         bool
+	visit           func(scan.Batch) error
+	next            sink
+	done            stop
+}
+
+func (b builder) eachBatch(n *plan.EachBatch) operator {
+	e := &eachBatch{operator: b.operator(n.Input), x: b.x, firstStep: scan.MaxBatchDevices}
+	e.visit = e.runBatch
+	plan.Visitor{Node: func(n plan.Node) {
+		summary, _ := n.(*plan.SummaryScan)
+		if _, raw := n.(*plan.ReadingScan); raw || summary != nil && summary.Rounding != nil {
+			e.firstStep = 1
+		}
+	}}.WalkNode(n.Input)
+	return e
+}
+
+func (e *eachBatch) run(next sink) error {
+	e.next, e.step, e.started = next, e.firstStep, false
+	return e.done.catch(e.x.replica.batches(e.visit))
+}
+
+func (e *eachBatch) runBatch(batch scan.Batch) error {
+	r := e.x.replica
+	r.enter(batch)
+	for rest := r.all; len(rest) > 0; {
+		if e.started && (len(r.out)-r.start >= pageBytes || e.x.memory >= pageMemoryBytes) {
+			plant, line := batch.Line()
+			r.resume = keys.Device(plant, line, r.names[rest[0]])
+			return &e.done
+		}
+		if err := e.x.ctx.Err(); err != nil {
+			return err
+		}
+		n := min(e.step, len(rest))
+		r.devices, rest, r.readings, e.started = rest[:n], rest[n:], 0, true
+		if err := e.operator.run(e.next); err != nil {
+			return err
+		}
+		e.step = min(max(n*stepReadings/max(r.readings, 1), 1), 2*e.step, scan.MaxBatchDevices)
+	}
+	return nil
+}
+
+// keyColumns computes the key columns and the device number that are asked of a scan.
+type keyColumns struct {
+	replica *replica
+	set     plan.DeviceSet
+	names   [plan.KeyParts]*types.Vector
+	number  *types.Vector
+}
+
+func (k *keyColumns) column(c plan.Column) *types.Vector {
+	slot := &k.number
+	if part := slices.IndexFunc(k.set.Key[:], func(key plan.Column) bool { return key.ID == c.ID }); part >= 0 {
+		slot = &k.names[part]
+	} else if c.ID != k.set.Number.ID {
+		return nil
+	}
+	if *slot == nil {
+		*slot = newVector(c.Type)
+	}
+	return *slot
+}
+
+// fill gives the columns a row for each of the devices.
+func (k *keyColumns) fill(devices []int32) {
+	if k.number != nil {
+		k.number.Ints = widen(k.number.Ints, devices)
+	}
+	if v := k.names[plan.PlantPart]; v != nil {
+		plant, _ := k.replica.batch.Line()
+		repeat(v, plant, len(devices))
+	}
+	if v := k.names[plan.LinePart]; v != nil {
+		_, line := k.replica.batch.Line()
+		repeat(v, line, len(devices))
+	}
+	if v := k.names[plan.DevicePart]; v != nil {
+		v.Strings = column.Resized(v.Strings, len(devices))
+		for i, device := range devices {
+			v.Strings[i] = k.replica.names[device]
+		}
+	}
+}
+
+// repeat makes v, which only repeat changes, n copies of a name.
+func repeat(v *types.Vector, name string, n int) {
+	if len(v.Strings) > 0 && v.Strings[0] != name {
+		v.Strings = v.Strings[:0]
+	}
+	v.Strings = column.Extended(v.Strings, n, name)[:n]
+}
+
+// keyName evaluates a plan.KeyName.
+type keyName struct {
+	number  operand
+	part    int
+	key     keyColumns
+	devices []int32
+	out     types.Vector
+}
+
+func (k *keyName) eval(r rows) (*types.Vector, error) {
+	numbers, err := k.number.eval(r)
+	if err != nil {
+		return nil, err
+	}
+	k.devices = narrow(k.devices, numbers.Ints)
+	k.out.Kind, k.key.names[k.part] = types.KindText, &k.out
+	k.key.fill(k.devices)
+	return &k.out, nil
+}
+
+func narrow(dst []int32, from []int64) []int32 {
+	dst = column.Resized(dst, len(from))
+	for i, value := range from {
+		dst[i] = int32(value)
+	}
+	return dst
+}
+
+// deviceFilter chooses the devices that a scan reads.
+type deviceFilter struct {
+	candidates keyColumns
+	where      predicate
+	only       operand
+	one        [1]int32
+	chosen     []int32
+}
+
+func (b builder) deviceFilter(set plan.DeviceSet) *deviceFilter {
+	f := &deviceFilter{candidates: keyColumns{replica: b.x.replica, set: set}}
+	f.where = b.predicate(set.Where, &f.candidates)
+	if set.Only != nil {
+		f.only = b.scalar(set.Only)
+	}
+	return f
+}
+
+func (f *deviceFilter) devices() ([]int32, error) {
+	devices := f.candidates.replica.devices
+	if f.only.evaluator != nil {
+		number, err := f.only.value()
+		if err != nil {
+			return nil, err
+		}
+		f.one[0] = int32(number.Int())
+		devices = f.one[:]
+	}
+	if len(f.where.conditions) == 0 || len(devices) == 0 {
+		return devices, nil
+	}
+	f.candidates.fill(devices)
+	kept, err := f.where.filter(rows{n: len(devices)})
+	if err != nil || kept.n == len(devices) {
+		return devices, err
+	}
+	f.chosen = gatherInts(f.chosen[:0], devices, kept.picked)
+	return f.chosen, nil
+}
+
+// rowScan's vectors share the memory of storage.
+type rowScan struct {
+	x      *execution
+	node   *plan.RowScan
+	filter *deviceFilter
+	key    keyColumns
+	fields []*field
+	// devices is what the current run reads.
+	devices []int32
+	picked  []int32
+	visit   func(scan.Rows) bool
+	next    sink
+	err     error
+}
+
+type field struct {
+	plan.Field
+	out, patched types.Vector
+}
+
+func (b builder) rowScan(n *plan.RowScan) operator {
+	s := &rowScan{x: b.x, node: n, filter: b.deviceFilter(n.Devices), key: keyColumns{replica: b.x.replica, set: n.Devices}}
+	s.visit = func(piece scan.Rows) bool {
+		s.err = s.pushPiece(&piece)
+		return s.err == nil
+	}
+	return s
+}
+
+func (s *rowScan) column(c plan.Column) *types.Vector {
+	for _, f := range s.fields {
+		if f.Column.ID == c.ID {
+			return &f.out
+		}
+	}
+	for _, stored := range s.node.Fields {
+		if stored.Column.ID == c.ID {
+			f := &field{stored, *newVector(c.Type), *newVector(c.Type)}
+			s.fields = append(s.fields, f)
+			return &f.out
+		}
+	}
+	return s.key.column(c)
+}
+
+func (s *rowScan) run(next sink) (err error) {
+	if s.devices, err = s.filter.devices(); err != nil || len(s.devices) == 0 {
+		return err
+	}
+	s.next, s.err = next, nil
+	if err := s.x.replica.batch.ScanRows(s.node.Table, s.visit); err != nil {
+		return err
+	}
+	return s.err
+}
+
+func (s *rowScan) pushPiece(piece *scan.Rows) error {
+	first, last := s.devices[0], s.devices[len(s.devices)-1]
+	from, _ := slices.BinarySearch(piece.Device, first)
+	to, _ := slices.BinarySearch(piece.Device, last+1)
+	if from == to {
+		return nil
+	}
+	owners := piece.Device[from:to]
+	s.key.fill(owners)
+	for _, f := range s.fields {
+		f.show(piece, from, to)
+	}
+	if int(last-first)+1 == len(s.devices) {
+		return s.next.push(rows{n: len(owners)})
+	}
+	s.picked = s.picked[:0]
+	wanted := s.devices
+	for row, owner := range owners {
+		for wanted[0] < owner {
+			wanted = wanted[1:]
+		}
+		if wanted[0] == owner {
+			s.picked = append(s.picked, int32(row))
+		}
+	}
+	return pushAny(s.next, pick(s.picked))
+}
+
+// show makes f.out hold some rows of a piece.
+func (f *field) show(piece *scan.Rows, from, to int) {
+	stored := f.Position < len(piece.Columns)
+	if stored && piece.Width == nil && piece.Columns[f.Position].Kind == f.out.Kind {
+		f.out = piece.Columns[f.Position].Slice(from, to)
+		return
+	}
+	column.Truncate(&f.patched)
+	for row := from; row < to; row++ {
+		if stored && (piece.Width == nil || f.Position < int(piece.Width[row])) {
+			f.patched.Append(piece.Columns[f.Position].Get(row))
+		} else {
+			f.patched.Append(f.Missing)
+		}
+	}
+	f.out = f.patched
+}

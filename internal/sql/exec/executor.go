@@ -1,0 +1,144 @@
+package exec
+
+import (
+	"context"
+	"sync"
+
+	"shoal/internal/keys"
+	"shoal/internal/scan"
+	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/plan"
+	"shoal/internal/types"
+	"shoal/internal/wire"
+)
+
+// maxFragments bounds the fragments that an Executor remembers.
+const maxFragments = 4096
+
+// Executor runs fragments at a replica. It implements scan.Executor.
+type Executor struct {
+	mu sync.RWMutex
+	// fragments is keyed by the encoded form.
+	fragments map[string]*fragment
+}
+
+// fragment has a pool of idle fragmentTrees.
+type fragment struct {
+	plan plan.Fragment
+	idle sync.Pool
+}
+
+// fragmentTree is the operators that run a fragment.
+type fragmentTree struct {
+	execution
+	state     replica
+	functions builtin.Env
+	root      operator
+	encoder   *encoder
+	// visitSingle runs a Single fragment on its device's batch, and sets visited.
+	visitSingle func(scan.Batch) error
+	visited     bool
+}
+
+// NewExecutor returns an Executor.
+func NewExecutor() *Executor { return &Executor{fragments: map[string]*fragment{}} }
+
+// Execute implements scan.Executor.
+func (e *Executor) Execute(ctx context.Context, encoded, args []byte, views []scan.View, out []byte) (result []byte, resume keys.Key, err error) {
+	defer recoverBug(&err)
+	f, err := e.lookup(encoded)
+	if err != nil {
+		return nil, keys.Max, err
+	}
+	tree, ok := f.idle.Get().(*fragmentTree)
+	if !ok {
+		tree = newFragmentTree(f.plan)
+	}
+	state := &tree.state
+	state.views, state.out, state.start, state.resume = views, out, len(out), keys.Max
+	if err = tree.readArgs(ctx, args); err == nil {
+		err = tree.run(f.plan.Single)
+	}
+	result, resume = state.out, state.resume
+	clear(state.tables)
+	state.views, state.batch, state.out, tree.ctx = nil, nil, nil, nil
+	if tree.memory <= maxIdleMemory {
+		f.idle.Put(tree)
+	}
+	return result, resume, err
+}
+
+// Combine appends to out one partial result that stands for those of several disjoint
+// sets of spans.
+func (*Executor) Combine(_ context.Context, _, _ []byte, results [][]byte, out []byte) ([]byte, error) {
+	for _, result := range results {
+		out = append(out, result...)
+	}
+	return out, nil
+}
+
+func (e *Executor) lookup(encoded []byte) (*fragment, error) {
+	e.mu.RLock()
+	f := e.fragments[string(encoded)]
+	e.mu.RUnlock()
+	if f != nil {
+		return f, nil
+	}
+	decoded, err := plan.DecodeFragment(encoded)
+	if err != nil {
+		return nil, err
+	}
+	f = &fragment{plan: decoded}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for evicted := range e.fragments {
+		if len(e.fragments) < maxFragments {
+			break
+		}
+		delete(e.fragments, evicted)
+	}
+	e.fragments[string(encoded)] = f
+	return f, nil
+}
+
+func newFragmentTree(f plan.Fragment) *fragmentTree {
+	t := &fragmentTree{}
+	t.replica = &t.state
+	b := builder{x: &t.execution}
+	t.root = b.operator(f.Root)
+	t.encoder = b.encoder(f.Root, t.root, &t.state.out)
+	t.visitSingle = func(batch scan.Batch) error {
+		if t.state.enter(batch); len(t.state.names) == 0 {
+			return nil
+		}
+		t.visited = true
+		return t.root.run(t.encoder)
+	}
+	return t
+}
+
+// readArgs reads what gather.encodeArgs wrote.
+func (t *fragmentTree) readArgs(ctx context.Context, args []byte) error {
+	r := wire.NewReader(args)
+	if err := t.functions.Read(&r); err != nil {
+		return err
+	}
+	memoryLimit := int(r.Uint())
+	t.begin(ctx, &t.functions, types.ReadRow(&r, t.params[:0]), memoryLimit)
+	t.state.tables = t.state.tables[:0]
+	for r.Len() > 0 {
+		t.state.tables = append(t.state.tables, r.Bytes())
+	}
+	return r.Err()
+}
+
+func (t *fragmentTree) run(single bool) error {
+	if single {
+		t.visited = false
+		if err := t.state.batches(t.visitSingle); err != nil || t.visited {
+			return err
+		}
+		t.state.names, t.state.devices = nil, nil
+	}
+	return t.root.run(t.encoder)
+}

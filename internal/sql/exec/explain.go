@@ -1,0 +1,72 @@
+package exec
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"shoal/internal/sql/plan"
+	"shoal/internal/types"
+)
+
+// Explain describes how the query runs, a line at a time. With analyze it also runs it,
+// and reports what each step at the receiving node did.
+func (q *Query) Explain(ctx context.Context, env *Env, analyze bool) (_ []string, err error) {
+	defer recoverBug(&err)
+	root := q.program(env).plan
+	if !analyze {
+		return plan.Describe(root, func(plan.Node) string { return "" }), nil
+	}
+	profile := map[plan.Node]*measured{}
+	tree, start := newQueryTree(root, profile), time.Now()
+	if err := tree.run(ctx, env, func([][]types.Value) error { return nil }); err != nil {
+		return nil, err
+	}
+	elapsed := time.Since(start)
+	lines := plan.Describe(root, func(n plan.Node) string {
+		if m := profile[n]; m != nil {
+			return fmt.Sprintf("  (rows=%d loops=%d)", m.rows, m.loops)
+		}
+		return ""
+	})
+	var ranges, nodes, rounds int
+	for _, g := range tree.gathers {
+		ranges, nodes, rounds = ranges+g.asked.Ranges, max(nodes, g.asked.Nodes), rounds+g.rounds
+	}
+	return append(lines,
+		fmt.Sprintf("Asked: %s on %s in %s", counted(ranges, "range"), counted(nodes, "node"), counted(rounds, "round")),
+		fmt.Sprintf("Execution Time: %.3f ms", elapsed.Seconds()*1000),
+	), nil
+}
+
+func counted(n int, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return fmt.Sprint(n, " ", noun)
+}
+
+// measured counts an operator's runs and rows.
+type measured struct {
+	operator
+	rows, loops int
+	next        sink
+}
+
+func unmeasured(op operator) operator {
+	if m, ok := op.(*measured); ok {
+		return m.operator
+	}
+	return op
+}
+
+func (m *measured) run(next sink) error {
+	m.next = next
+	m.loops++
+	return m.operator.run(m)
+}
+
+func (m *measured) push(r rows) error {
+	m.rows += r.n
+	return m.next.push(r)
+}

@@ -1,0 +1,273 @@
+package exec
+
+import (
+	"fmt"
+
+	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/exec/column"
+	"shoal/internal/sql/plan"
+	"shoal/internal/types"
+)
+
+// evaluator computes an expression.
+type evaluator interface {
+	// eval returns a read-only vector with a row for each of r, which is not empty. It
+	// is valid until the next call.
+	eval(r rows) (*types.Vector, error)
+}
+
+// variation says how often an expression's value can change.
+type variation uint8
+
+const (
+	perRun variation = iota
+	perOuterRow
+	perRow
+)
+
+// operand is an evaluator that knows its variation.
+type operand struct {
+	evaluator
+	variation variation
+}
+
+// compact is eval, except that a value which is the same for all rows comes as one row.
+func (o operand) compact(r rows) (*types.Vector, error) {
+	if o.variation != perRow {
+		r = rows{n: 1}
+	}
+	return o.eval(r)
+}
+
+// value evaluates an expression that reads no column of its own input.
+func (o operand) value() (types.Value, error) {
+	v, err := o.eval(rows{n: 1})
+	if err != nil {
+		return types.Null(), err
+	}
+	return v.Get(0), nil
+}
+
+// mask turns a row's number into its position in the result of compact.
+func (o operand) mask() int {
+	if o.variation == perRow {
+		return -1
+	}
+	return 0
+}
+
+func variationOf(operands ...operand) (most variation) {
+	for _, o := range operands {
+		most = max(most, o.variation)
+	}
+	return most
+}
+
+// operands evaluates a list of expressions together.
+type operands struct {
+	list    []operand
+	vectors []*types.Vector
+}
+
+func (b builder) operands(exprs []plan.Expr, from source) operands {
+	list := plan.Map(exprs, func(e plan.Expr) operand { return b.expr(e, from) })
+	return operands{list, make([]*types.Vector, len(list))}
+}
+
+func (o *operands) eval(r rows) (_ []*types.Vector, err error) {
+	for i, item := range o.list {
+		if o.vectors[i], err = item.eval(r); err != nil {
+			return nil, err
+		}
+	}
+	return o.vectors, nil
+}
+
+// values appends the value of each, when none reads a column of its own input.
+func (o *operands) values(dst []types.Value) ([]types.Value, error) {
+	for _, item := range o.list {
+		value, err := item.value()
+		if err != nil {
+			return nil, err
+		}
+		dst = append(dst, value)
+	}
+	return dst, nil
+}
+
+// scalar builds an expression that has no input. Without one it returns an operand
+// whose value is NULL.
+func (b builder) scalar(e plan.Expr) operand {
+	if e == nil {
+		e = plan.Const{Type: types.Int8}
+	}
+	return b.expr(e, sources{})
+}
+
+func (b builder) expr(e plan.Expr, from source) operand {
+	if relabel, ok := e.(*plan.Relabel); ok {
+		return b.expr(relabel.Arg, from)
+	}
+	o := b.bareExpr(e, from)
+	if o.variation != perRow {
+		o.evaluator = &uniform{x: b.x, inner: o.evaluator, cached: o.variation == perRun, wide: *newVector(e.ResultType())}
+	}
+	return o
+}
+
+// bareExpr returns an operand that, unless it varies by row, can only be given one row.
+func (b builder) bareExpr(e plan.Expr, from source) operand { //nolint:cyclop,gocyclo // One case for each expression.
+	switch e := e.(type) {
+	case plan.Column:
+		return b.columnExpr(e, from)
+	case plan.Const:
+		out := newVector(e.Type)
+		column.Fill(out, e.Value, 1)
+		return operand{&columnRead{source: out}, perRun}
+	case plan.Param:
+		return operand{&paramRead{b.x, e.Index, *newVector(e.Type)}, perRun}
+	case plan.KeyName:
+		return operand{&keyName{number: b.expr(e.Device, from), key: keyColumns{replica: b.x.replica}, part: e.Part}, perRow}
+	case *plan.Call:
+		return b.call(e, from)
+	case *plan.Compare:
+		return b.compare(e, from)
+	case *plan.And:
+		return b.logic(e.Args, from, false)
+	case *plan.Or:
+		return b.logic(e.Args, from, true)
+	case *plan.Not:
+		arg := b.expr(e.Arg, from)
+		return operand{&negation{arg: arg}, arg.variation}
+	case *plan.IsNull:
+		arg := b.expr(e.Arg, from)
+		return operand{&nullTest{arg: arg}, arg.variation}
+	case *plan.In:
+		return b.in(e, from)
+	case *plan.Quantified:
+		return b.quantified(e, from)
+	case *plan.Case:
+		return b.caseExpr(e, from)
+	case *plan.Coalesce:
+		args := b.operands(e.Args, from).list
+		return operand{&coalesce{args: args, out: *newVector(e.ResultType())}, variationOf(args...)}
+	case *plan.Array:
+		elems := b.operands(e.Elems, from)
+		return operand{&arrayMaker{elems: elems}, variationOf(elems.list...)}
+	case *plan.Subquery:
+		return b.subquery(e, from)
+	default:
+		panic(fmt.Sprintf("no evaluator for %T", e))
+	}
+}
+
+func (b builder) columnExpr(c plan.Column, from source) operand {
+	if v := from.column(c); v != nil {
+		return operand{&columnRead{source: v}, perRow}
+	}
+	if v := b.outer.column(c); v != nil {
+		return operand{&columnRead{source: v}, perOuterRow}
+	}
+	panic(fmt.Sprintf("column %d is not in scope", c.ID))
+}
+
+// uniform evaluates for one row an expression that is the same for all.
+type uniform struct {
+	x      *execution
+	inner  evaluator
+	cached bool
+	epoch  uint64
+	one    *types.Vector
+	wide   types.Vector
+}
+
+func (u *uniform) eval(r rows) (_ *types.Vector, err error) {
+	if !u.cached || u.epoch != u.x.epoch {
+		if u.one, err = u.inner.eval(rows{n: 1}); err != nil {
+			return nil, err
+		}
+		u.epoch = u.x.epoch
+	}
+	if r.n == 1 {
+		return u.one, nil
+	}
+	column.Fill(&u.wide, u.one.Get(0), r.n)
+	return &u.wide, nil
+}
+
+type columnRead struct {
+	source *types.Vector
+	out    types.Vector
+}
+
+func (c *columnRead) eval(r rows) (*types.Vector, error) {
+	if r.picked == nil {
+		return c.source, nil
+	}
+	c.out.Kind = c.source.Kind
+	column.Truncate(&c.out)
+	column.Append(&c.out, c.source, r.picked)
+	return &c.out, nil
+}
+
+type paramRead struct {
+	x     *execution
+	index int
+	out   types.Vector
+}
+
+func (p *paramRead) eval(rows) (*types.Vector, error) {
+	column.Fill(&p.out, p.x.params[p.index], 1)
+	return &p.out, nil
+}
+
+type call struct {
+	x        *execution
+	function *builtin.Function
+	args     operands
+	out      types.Vector
+}
+
+func (b builder) call(e *plan.Call, from source) operand {
+	c := &call{x: b.x, function: e.Func, args: b.operands(e.Args, from)}
+	if e.Func.Volatility == builtin.Volatile {
+		return operand{c, perRow}
+	}
+	return operand{c, variationOf(c.args.list...)}
+}
+
+func (c *call) eval(r rows) (_ *types.Vector, err error) {
+	for i, arg := range c.args.list {
+		if c.args.vectors[i], err = arg.compact(r); err != nil {
+			return nil, err
+		}
+	}
+	return &c.out, c.function.Apply(c.x.functions, c.args.vectors, r.n, &c.out)
+}
+
+type arrayMaker struct {
+	elems operands
+	row   []types.Value
+	out   types.Vector
+}
+
+func (a *arrayMaker) eval(r rows) (*types.Vector, error) {
+	elems, err := a.elems.eval(r)
+	if err != nil {
+		return nil, err
+	}
+	a.out.Resize(types.KindArray, r.n)
+	for i := range r.n {
+		a.row = rowOf(a.row[:0], elems, i)
+		a.out.Values[i] = types.NewArray(a.row)
+	}
+	return &a.out, nil
+}
+
+// rowOf appends row i of the vectors.
+func rowOf(dst []types.Value, vectors []*types.Vector, i int) []types.Value {
+	for _, v := range vectors {
+		dst = append(dst, v.Get(i))
+	}
+	return dst
+}

@@ -1,0 +1,173 @@
+package exec
+
+import (
+	"slices"
+
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+	"shoal/internal/sql/exec/column"
+	"shoal/internal/sql/plan"
+	"shoal/internal/types"
+	"shoal/internal/wire"
+)
+
+// longWindow is the age of the oldest reading asked for, past which reading many
+// devices is heavy work.
+const longWindow = 2 * types.Hour
+
+// A relation crosses the network as any number of batches, each a count of rows and
+// then its columns. So the results of several replicas can simply be joined together.
+
+// encoder appends the rows that it is pushed to out.
+type encoder struct {
+	x       *execution
+	columns operands
+	out     *[]byte
+	held    account
+}
+
+func (b builder) encoder(n plan.Node, from source, out *[]byte) *encoder {
+	return &encoder{x: b.x, columns: b.operands(asExprs(n.Output()), from), out: out}
+}
+
+func (e *encoder) push(r rows) error {
+	columns, err := e.columns.eval(r)
+	if err != nil {
+		return err
+	}
+	out := wire.AppendUint(*e.out, r.n)
+	for _, v := range columns {
+		out = column.Encode(out, v)
+	}
+	*e.out = out
+	if len(out) < 2*pageBytes {
+		return nil
+	}
+	return e.x.charge(&e.held, len(out))
+}
+
+// decoder pushes the rows that an encoder wrote.
+type decoder struct {
+	outputs
+}
+
+func (d *decoder) decode(data []byte, next sink) error {
+	for r := wire.NewReader(data); r.Len() > 0; {
+		n := int(uint32(r.Uint()))
+		for _, v := range d.vectors {
+			column.Decode(&r, v, n)
+		}
+		if r.Err() != nil {
+			return r.Err()
+		}
+		if err := pushAny(next, rows{n: n}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type shipped struct {
+	decoder
+	replica *replica
+	index   int
+}
+
+func (b builder) shipped(n *plan.Shipped) operator {
+	return &shipped{decoder{newOutputs(n.Columns)}, b.x.replica, n.Index}
+}
+
+func (s *shipped) run(next sink) error { return s.decode(s.replica.tables[s.index], next) }
+
+// gather is the receiving node's end of a fragment.
+type gather struct {
+	x *execution
+	decoder
+	node     *plan.Gather
+	fragment []byte
+	args     operands
+	tables   []operator
+	encoders []*encoder
+	boxes    *boxFinder
+	since    operands
+	// values, table and encoded are scratch space.
+	values         []types.Value
+	table, encoded []byte
+	consume        func([]byte) error
+	next           sink
+	// asked and rounds are totals for EXPLAIN ANALYZE.
+	asked  cluster.ReadStats
+	rounds int
+}
+
+func (b builder) gather(n *plan.Gather) operator {
+	g := &gather{
+		x: b.x, decoder: decoder{newOutputs(n.Output())}, node: n, fragment: n.Fragment.Encode(),
+		args: b.operands(n.Args, sources{}), tables: plan.Map(n.Tables, b.operator),
+		boxes: b.boxFinder(n.Spans), since: b.operands(n.Since, sources{}),
+	}
+	for i, table := range n.Tables {
+		g.encoders = append(g.encoders, b.encoder(table, g.tables[i], &g.table))
+	}
+	b.x.gathers = append(b.x.gathers, g)
+	g.consume = func(result []byte) error { return g.decode(result, g.next) }
+	return g
+}
+
+func (g *gather) run(next sink) (err error) {
+	// The router may keep a read for a request that lost a race, so it is not reused.
+	read := &cluster.Read{Snapshot: g.x.env.Snapshot, Fragment: g.fragment, Ordered: g.node.Ordered}
+	if err := g.aim(read); err != nil || len(read.Spans) == 0 {
+		return err
+	}
+	if read.Args, err = g.encodeArgs(); err != nil {
+		return err
+	}
+	g.next = next
+	stats, err := g.x.env.Reader.Read(g.x.ctx, read, g.consume)
+	g.rounds++
+	g.asked.Ranges += stats.Ranges
+	g.asked.Nodes = max(g.asked.Nodes, stats.Nodes)
+	return err
+}
+
+// aim sets a read's spans and its lane.
+func (g *gather) aim(read *cluster.Read) error {
+	if g.node.Global {
+		read.Spans = []keys.Span{keys.Point(keys.Global)}
+		return nil
+	}
+	boxes, err := g.boxes.find()
+	if err != nil {
+		return err
+	}
+	var fixed int
+	if read.Spans, fixed = spansOf(boxes); len(read.Spans) == 0 && g.node.Fragment.Single {
+		// A name is NULL. The fragment must still run, where it finds no device.
+		read.Spans = []keys.Span{keys.Point(keys.FirstDevice)}
+	}
+	if fixed == plan.KeyParts {
+		return nil
+	}
+	g.values, err = g.since.values(g.values[:0])
+	read.Heavy = fixed == 0 || slices.ContainsFunc(g.values, func(since types.Value) bool {
+		return !since.IsNull() && since.Int() < read.Snapshot.Now-longWindow
+	})
+	return err
+}
+
+// encodeArgs returns the functions' Env, the memory limit, the parameters and the tables.
+func (g *gather) encodeArgs() (_ []byte, err error) {
+	if g.values, err = g.args.values(g.values[:0]); err != nil {
+		return nil, err
+	}
+	g.encoded = types.AppendRow(wire.AppendUint(g.x.functions.Append(g.encoded[:0]), g.x.env.MemoryLimit), g.values)
+	for i, table := range g.tables {
+		g.table = g.table[:0]
+		if err := table.run(g.encoders[i]); err != nil {
+			return nil, err
+		}
+		g.encoded = wire.AppendBytes(g.encoded, g.table)
+	}
+	return slices.Clone(g.encoded), nil
+}

@@ -1,0 +1,412 @@
+package exec
+
+import (
+	"slices"
+
+	"shoal/internal/scan"
+	"shoal/internal/sql/exec/column"
+	"shoal/internal/sql/plan"
+	"shoal/internal/types"
+)
+
+// none ends a chain of rows.
+const none = -1
+
+// join stores its right side, in chains of rows with equal keys, and streams its left
+// side past them.
+type join struct {
+	x           *execution
+	kind        plan.JoinKind
+	left, right operator
+	stored      store
+	// reusable says that the right side is the same throughout the run in epoch.
+	reusable bool
+	epoch    uint64
+
+	leftKeys, rightKeys operands
+	// table numbers the keys. It is nil if the only key is a device number, or if there
+	// is none, which counts as 0.
+	table   *column.Table
+	held    account
+	numbers []int32
+	// heads holds the first stored row for each key's number, and links each row's next.
+	// While the rows are being stored, links holds their numbers.
+	heads, links []int32
+
+	devices *deviceJoin
+
+	// leftPairs and rightPairs hold the columns of the pairs in leftRows and rightRows.
+	// positions numbers the left rows within the current batch.
+	leftPairs, rightPairs          copies
+	leftRows, rightRows, positions []int32
+	residual                       predicate
+	leftMatched, rightMatched      []bool
+	next                           sink
+}
+
+// deviceJoin lets the side that runs first narrow the devices that the other reads.
+type deviceJoin struct {
+	// present marks the devices that the first side returned.
+	present [scan.MaxBatchDevices]bool
+	list    []int32
+	// held is the left side, if it runs first.
+	held *heldRows
+}
+
+func (b builder) join(n *plan.Join) operator {
+	if n.Lateral {
+		return b.lateralJoin(n)
+	}
+	j := &join{x: b.x, kind: n.Kind, left: b.operator(n.Left), right: b.operator(n.Right), reusable: plan.NodeTraits(n.Right).Constant()}
+	var leftKeys, rightKeys, residual []plan.Expr
+	if n.Devices != nil {
+		leftKeys, rightKeys, j.devices = []plan.Expr{n.Devices.Left}, []plan.Expr{n.Devices.Right}, &deviceJoin{}
+		if n.Devices.LeftFirst {
+			j.devices.held = &heldRows{store: b.store(j.left), input: j.left}
+			j.left = j.devices.held
+			j.devices.held.numbers = j.left.column(n.Devices.Left)
+		}
+	}
+	leftColumns, rightColumns := n.Left.Output(), n.Right.Output()
+	for _, condition := range plan.Conjuncts(n.On) {
+		if left, right, ok := plan.Equality(condition, leftColumns, rightColumns); ok {
+			leftKeys, rightKeys = append(leftKeys, left), append(rightKeys, right)
+		} else {
+			residual = append(residual, condition)
+		}
+	}
+	j.leftKeys, j.rightKeys = b.operands(leftKeys, j.left), b.operands(rightKeys, j.right)
+	if len(leftKeys) > int(truth(n.Devices != nil)) {
+		j.table = tableFor(rightKeys)
+	}
+	j.stored = b.store(j.right)
+	j.leftPairs.from, j.rightPairs.from = j.left, &j.stored
+	j.residual = b.predicate(plan.Conjoin(residual...), sources{&j.leftPairs, &j.rightPairs})
+	return j
+}
+
+func (j *join) filtersLeft() bool { return j.kind == plan.SemiJoin || j.kind == plan.AntiJoin }
+
+func (j *join) needsMatch() bool { return j.kind == plan.InnerJoin || j.kind == plan.SemiJoin }
+
+func (j *join) column(c plan.Column) *types.Vector {
+	if j.filtersLeft() {
+		return j.left.column(c)
+	}
+	return sources{&j.leftPairs, &j.rightPairs}.column(c)
+}
+
+func (j *join) run(next sink) error {
+	j.next = next
+	if j.devices != nil {
+		return j.runOnDevices()
+	}
+	if !j.reusable || j.epoch != j.x.epoch {
+		if err := j.build(); err != nil {
+			return err
+		}
+		j.epoch = j.x.epoch
+	}
+	if j.stored.n == 0 && j.needsMatch() {
+		return nil
+	}
+	if j.kind != plan.FullJoin {
+		return j.left.run(j)
+	}
+	j.rightMatched = column.Extended(j.rightMatched[:0], j.stored.n, false)
+	if err := j.left.run(j); err != nil {
+		return err
+	}
+	return j.pushUnmatchedRight()
+}
+
+func (j *join) runOnDevices() error {
+	d, replica := j.devices, j.x.replica
+	all := replica.devices
+	defer func() { replica.devices = all }()
+	if d.held != nil {
+		if err := d.held.load(); err != nil || d.held.n == 0 {
+			return err
+		}
+		d.mark(d.held.numbers.Ints)
+		replica.devices = d.marked(all)
+		if err := j.build(); err != nil {
+			return err
+		}
+		return d.held.run(j)
+	}
+	if err := j.build(); err != nil {
+		return err
+	}
+	if j.needsMatch() {
+		if replica.devices = d.marked(all); len(replica.devices) == 0 {
+			return nil
+		}
+	}
+	return j.left.run(j)
+}
+
+func (d *deviceJoin) mark(numbers []int64) {
+	for _, number := range numbers {
+		d.present[number] = true
+	}
+}
+
+// marked returns the marked devices, and clears the marks.
+func (d *deviceJoin) marked(all []int32) []int32 {
+	d.list = d.list[:0]
+	for _, device := range all {
+		if d.present[device] {
+			d.list = append(d.list, device)
+		}
+	}
+	clear(d.present[:])
+	return d.list
+}
+
+// heldRows runs its input ahead of the time when the rows are pushed.
+type heldRows struct {
+	store
+	pager
+	input   operator
+	numbers *types.Vector
+}
+
+func (h *heldRows) load() error {
+	h.reset()
+	return h.input.run(&h.store)
+}
+
+func (h *heldRows) run(next sink) error { return h.pushAll(h.x, h.n, next) }
+
+// once holds the rows of an input that is the same each time in a run.
+type once struct {
+	heldRows
+	epoch uint64
+}
+
+func (b builder) once(input operator) operator {
+	return &once{heldRows: heldRows{store: b.store(input), input: input}}
+}
+
+func (o *once) run(next sink) error {
+	if o.epoch != o.x.epoch {
+		if err := o.load(); err != nil {
+			return err
+		}
+		o.epoch = o.x.epoch
+	}
+	return o.heldRows.run(next)
+}
+
+// joinBuild is a join as the sink of its right side.
+type joinBuild join
+
+func (j *join) build() error {
+	j.stored.reset()
+	j.links = j.links[:0]
+	count := 1
+	if j.table != nil {
+		j.table.Reset()
+	} else if j.devices != nil {
+		count = len(j.x.replica.names)
+	}
+	if err := j.right.run((*joinBuild)(j)); err != nil {
+		return err
+	}
+	if j.table != nil {
+		count = j.table.Len()
+	}
+	j.heads = column.Extended(j.heads[:0], count, none)
+	for row, number := range slices.Backward(j.links) {
+		j.links[row], j.heads[number] = j.heads[number], int32(row)
+	}
+	if j.kind == plan.LeftJoin || j.kind == plan.FullJoin {
+		// Unmatched left rows are paired with this one, which is in no chain.
+		j.stored.appendNulls(1)
+	}
+	return nil
+}
+
+func (b *joinBuild) push(r rows) error {
+	j := (*join)(b)
+	keys, err := j.rightKeys.eval(r)
+	if err != nil {
+		return err
+	}
+	if j.devices != nil && j.devices.held == nil && j.needsMatch() {
+		j.devices.mark(keys[0].Ints)
+	}
+	if j.table == nil {
+		j.links = append(j.links, j.plainNumbers(keys, r.n)...)
+	} else {
+		j.links = append(j.links, j.table.Add(keys, r.n)...)
+		if err := j.x.charge(&j.held, j.table.Footprint()); err != nil {
+			return err
+		}
+	}
+	return j.stored.push(r)
+}
+
+// plainNumbers numbers keys that need no table.
+func (j *join) plainNumbers(keys []*types.Vector, n int) []int32 {
+	if len(keys) == 0 {
+		j.numbers = column.Extended(j.numbers[:0], n, 0)
+	} else {
+		j.numbers = narrow(j.numbers, keys[0].Ints)
+	}
+	return j.numbers
+}
+
+// firstMatches returns the first stored row with the key of each left row, or none.
+func (j *join) firstMatches(r rows) ([]int32, error) {
+	keys, err := j.leftKeys.eval(r)
+	if err != nil {
+		return nil, err
+	}
+	var matches []int32
+	if j.table == nil {
+		matches = j.plainNumbers(keys, r.n)
+	} else {
+		matches = j.table.Find(keys, r.n)
+	}
+	for i, number := range matches {
+		if number != column.Absent {
+			matches[i] = j.heads[number]
+		}
+	}
+	for _, key := range keys {
+		for i, null := range key.Nulls {
+			if null {
+				matches[i] = none
+			}
+		}
+	}
+	return matches, nil
+}
+
+func (j *join) push(r rows) error {
+	matches, err := j.firstMatches(r)
+	if err != nil {
+		return err
+	}
+	j.leftRows, j.rightRows, j.positions = j.leftRows[:0], j.rightRows[:0], j.positions[:0]
+	switch {
+	case len(j.residual.conditions) > 0 || j.kind == plan.FullJoin:
+		return j.pushTested(r, matches)
+	case j.filtersLeft():
+		for i, match := range matches {
+			if (match != none) == (j.kind == plan.SemiJoin) {
+				j.leftRows = append(j.leftRows, r.at(i))
+			}
+		}
+		return j.pushLeftRows(r)
+	}
+	for i, match := range matches {
+		if match == none && j.kind == plan.LeftJoin {
+			j.leftRows, j.rightRows = append(j.leftRows, r.at(i)), append(j.rightRows, int32(j.stored.n))
+		}
+		for ; match != none; match = j.links[match] {
+			j.leftRows, j.rightRows = append(j.leftRows, r.at(i)), append(j.rightRows, match)
+			if len(j.leftRows) >= batchRows {
+				if err := j.pushPairs(); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return j.pushPairs()
+}
+
+func (j *join) pushLeftRows(r rows) error {
+	if len(j.leftRows) == r.n {
+		return j.next.push(r)
+	}
+	return pushAny(j.next, pick(j.leftRows))
+}
+
+// takePairs moves the listed pairs into the pair columns.
+func (j *join) takePairs() (rows, error) {
+	n := len(j.leftRows)
+	if n > 0 {
+		j.leftPairs.set(pick(j.leftRows))
+		j.rightPairs.set(pick(j.rightRows))
+	}
+	j.leftRows, j.rightRows = j.leftRows[:0], j.rightRows[:0]
+	return rows{n: n}, j.x.ctx.Err()
+}
+
+func (j *join) pushPairs() error {
+	pairs, err := j.takePairs()
+	if err != nil {
+		return err
+	}
+	return pushAny(j.next, pairs)
+}
+
+// pushTested joins left rows when equal keys alone do not settle what is returned.
+func (j *join) pushTested(r rows, matches []int32) error {
+	j.leftMatched = column.Extended(j.leftMatched[:0], r.n, false)
+	for i, match := range matches {
+		for ; match != none && (!j.filtersLeft() || !j.leftMatched[i]); match = j.links[match] {
+			j.leftRows, j.rightRows, j.positions = append(j.leftRows, r.at(i)), append(j.rightRows, match), append(j.positions, int32(i))
+			if len(j.leftRows) >= batchRows {
+				if err := j.testPairs(); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	if err := j.testPairs(); err != nil || j.kind == plan.InnerJoin {
+		return err
+	}
+	for i, matched := range j.leftMatched {
+		if matched == (j.kind == plan.SemiJoin) {
+			j.leftRows, j.rightRows = append(j.leftRows, r.at(i)), append(j.rightRows, int32(j.stored.n))
+		}
+	}
+	if j.filtersLeft() {
+		return j.pushLeftRows(r)
+	}
+	return j.pushPairs()
+}
+
+func (j *join) testPairs() error {
+	positions, rightRows := j.positions, j.rightRows
+	j.positions = j.positions[:0]
+	pairs, err := j.takePairs()
+	if err != nil {
+		return err
+	}
+	if pairs, err = j.residual.filter(pairs); err != nil {
+		return err
+	}
+	for i := range pairs.n {
+		j.leftMatched[positions[pairs.at(i)]] = true
+		if j.kind == plan.FullJoin {
+			j.rightMatched[rightRows[pairs.at(i)]] = true
+		}
+	}
+	if j.filtersLeft() {
+		return nil
+	}
+	return pushAny(j.next, pairs)
+}
+
+func (j *join) pushUnmatchedRight() error {
+	j.rightRows = j.rightRows[:0]
+	for row, matched := range j.rightMatched {
+		if !matched {
+			j.rightRows = append(j.rightRows, int32(row))
+		}
+	}
+	for part := range slices.Chunk(j.rightRows, batchRows) {
+		j.leftPairs.truncate()
+		j.leftPairs.appendNulls(len(part))
+		j.rightPairs.set(pick(part))
+		if err := j.next.push(rows{n: len(part)}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,231 @@
+package exec
+
+import (
+	"shoal/internal/sql/exec/column"
+	"shoal/internal/sql/plan"
+	"shoal/internal/types"
+)
+
+// subset is some of the rows for which an expression is being evaluated, so that its
+// later operands see only the rows that reach them.
+type subset struct {
+	// positions numbers the rows as the result does, and picked as the input does.
+	positions, picked []int32
+	whole             rows
+}
+
+func (s *subset) setAll(r rows) {
+	s.whole = r
+	s.positions = column.Sequence(s.positions, r.n)
+}
+
+func (s *subset) rows() rows {
+	if len(s.positions) == s.whole.n {
+		return s.whole
+	}
+	s.picked = column.Resized(s.picked, len(s.positions))
+	for i, position := range s.positions {
+		s.picked[i] = s.whole.at(int(position))
+	}
+	return pick(s.picked)
+}
+
+// predicate keeps the rows for which each of its conditions is true.
+type predicate struct {
+	conditions []operand
+	kept       []int32
+}
+
+// predicate builds e, which may be nil.
+func (b builder) predicate(e plan.Expr, from source) predicate {
+	return predicate{conditions: b.operands(plan.Conjuncts(e), from).list}
+}
+
+func (p *predicate) filter(r rows) (rows, error) {
+	for _, condition := range p.conditions {
+		if r.n == 0 {
+			break
+		}
+		results, err := condition.compact(r)
+		if err != nil {
+			return rows{}, err
+		}
+		if condition.variation != perRow {
+			if !isTrue(results, 0) {
+				return rows{}, nil
+			}
+			continue
+		}
+		p.kept = column.Resized(p.kept, r.n)
+		kept, n := p.kept, 0
+		for i, result := range results.Ints[:r.n] {
+			kept[n] = r.at(i)
+			if results.IsNull(i) {
+				result = 0
+			}
+			n += int(result & 1)
+		}
+		if n < r.n {
+			r = pick(kept[:n])
+		}
+	}
+	return r, nil
+}
+
+// logic is AND or OR.
+type logic struct {
+	args []operand
+	// decisive is the value of an operand that settles the result.
+	decisive int64
+	open     subset
+	out      types.Vector
+}
+
+func (b builder) logic(args []plan.Expr, from source, decisive bool) operand {
+	l := &logic{args: b.operands(args, from).list, decisive: truth(decisive)}
+	return operand{l, variationOf(l.args...)}
+}
+
+func (l *logic) eval(r rows) (*types.Vector, error) {
+	out := booleans(&l.out, r.n)
+	for i := range out {
+		out[i] = 1 - l.decisive
+	}
+	l.open.setAll(r)
+	for _, arg := range l.args {
+		results, err := arg.eval(l.open.rows())
+		if err != nil {
+			return nil, err
+		}
+		open := l.open.positions[:0]
+		for i, position := range l.open.positions {
+			if results.IsNull(i) {
+				l.out.SetNull(int(position))
+			} else if results.Ints[i] == l.decisive {
+				l.out.Set(int(position), types.NewInteger(types.KindBool, l.decisive))
+				continue
+			}
+			open = append(open, position)
+		}
+		if l.open.positions = open; len(open) == 0 {
+			break
+		}
+	}
+	return &l.out, nil
+}
+
+type negation struct {
+	arg operand
+	out types.Vector
+}
+
+func (n *negation) eval(r rows) (*types.Vector, error) {
+	arg, err := n.arg.eval(r)
+	if err != nil {
+		return nil, err
+	}
+	out := booleans(&n.out, r.n)
+	for i := range out {
+		out[i] = truth(arg.Ints[i] == 0)
+	}
+	n.out.Nulls = append(n.out.Nulls, arg.Nulls...)
+	return &n.out, nil
+}
+
+type nullTest struct {
+	arg operand
+	out types.Vector
+}
+
+func (n *nullTest) eval(r rows) (*types.Vector, error) {
+	arg, err := n.arg.eval(r)
+	if err != nil {
+		return nil, err
+	}
+	out := booleans(&n.out, r.n)
+	for i := range out {
+		out[i] = truth(arg.IsNull(i))
+	}
+	return &n.out, nil
+}
+
+type caseExpr struct {
+	// results has one more element than conditions, for ELSE.
+	conditions, results []operand
+	open, taken         subset
+	out                 types.Vector
+}
+
+func (b builder) caseExpr(e *plan.Case, from source) operand {
+	c := &caseExpr{out: *newVector(e.ResultType())}
+	for _, when := range e.Whens {
+		c.conditions = append(c.conditions, b.expr(when.Condition, from))
+		c.results = append(c.results, b.expr(when.Result, from))
+	}
+	c.results = append(c.results, b.expr(e.Else, from))
+	return operand{c, max(variationOf(c.conditions...), variationOf(c.results...))}
+}
+
+func (c *caseExpr) eval(r rows) (*types.Vector, error) {
+	c.out.Resize(c.out.Kind, r.n)
+	c.open.setAll(r)
+	c.taken.whole = r
+	for branch, condition := range c.conditions {
+		outcomes, err := condition.eval(c.open.rows())
+		if err != nil {
+			return nil, err
+		}
+		open, taken := c.open.positions[:0], c.taken.positions[:0]
+		for i, position := range c.open.positions {
+			if isTrue(outcomes, i) {
+				taken = append(taken, position)
+			} else {
+				open = append(open, position)
+			}
+		}
+		c.open.positions, c.taken.positions = open, taken
+		if err := c.take(branch, &c.taken); err != nil || len(open) == 0 {
+			return &c.out, err
+		}
+	}
+	return &c.out, c.take(len(c.conditions), &c.open)
+}
+
+func (c *caseExpr) take(branch int, s *subset) error {
+	if len(s.positions) == 0 {
+		return nil
+	}
+	results, err := c.results[branch].eval(s.rows())
+	if err == nil {
+		column.Scatter(&c.out, results, s.positions)
+	}
+	return err
+}
+
+type coalesce struct {
+	args []operand
+	open subset
+	out  types.Vector
+}
+
+func (c *coalesce) eval(r rows) (*types.Vector, error) {
+	c.out.Resize(c.out.Kind, r.n)
+	c.open.setAll(r)
+	for _, arg := range c.args {
+		values, err := arg.eval(c.open.rows())
+		if err != nil {
+			return nil, err
+		}
+		column.Scatter(&c.out, values, c.open.positions)
+		open := c.open.positions[:0]
+		for i, null := range values.Nulls {
+			if null {
+				open = append(open, c.open.positions[i])
+			}
+		}
+		if c.open.positions = open; len(open) == 0 {
+			break
+		}
+	}
+	return &c.out, nil
+}

@@ -1,0 +1,357 @@
+package exec
+
+import (
+	"context"
+	"fmt"
+	"runtime/debug"
+
+	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/exec/column"
+	"shoal/internal/sql/plan"
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+// batchRows is about how many rows an operator hands on at once.
+const batchRows = 1024
+
+// rows names some rows of an operator's vectors.
+type rows struct {
+	n int
+	// picked lists the n rows. If it is nil they are all of the vectors' rows.
+	picked []int32
+}
+
+func pick(list []int32) rows { return rows{len(list), list} }
+
+// at returns the position in the vectors of the i-th row.
+func (r rows) at(i int) int32 {
+	if r.picked == nil {
+		return int32(i)
+	}
+	return r.picked[i]
+}
+
+// source has columns that expressions can read.
+type source interface {
+	// column returns the vector that holds a column during each push, or nil if there
+	// is no such column. It is called only while operators are built, and a column
+	// that nobody asks for is never computed.
+	column(c plan.Column) *types.Vector
+}
+
+// operator produces a relation. It can be run any number of times.
+type operator interface {
+	source
+	// run pushes all the rows to next, and stops at the first error.
+	run(next sink) error
+}
+
+// sink consumes a relation.
+type sink interface {
+	// push is given at least one row. The rows are valid only during the call.
+	push(r rows) error
+}
+
+// stop ends a run early. Whoever returns one from push catches that very pointer.
+type stop struct{ _ bool }
+
+func (*stop) Error() string { return "BUG: an early stop was not caught" }
+
+// catch returns err, unless it is s.
+func (s *stop) catch(err error) error {
+	if err == error(s) { //nolint:errorlint // A stop is never wrapped.
+		return nil
+	}
+	return err
+}
+
+// execution is what all the operators of one tree share.
+type execution struct {
+	ctx       context.Context //nolint:containedctx // It is set for each run.
+	functions *builtin.Env
+	params    []types.Value
+	// epoch counts runs. What is constant for a run is kept until it changes.
+	epoch uint64
+	// memory is the most that each operator has held in this tree's life, added up.
+	memory, memoryLimit int
+
+	// env and gathers are set at the receiving node, and replica in a fragment.
+	env     *Env
+	gathers []*gather
+	replica *replica
+}
+
+func (x *execution) begin(ctx context.Context, functions *builtin.Env, params []types.Value, memoryLimit int) {
+	x.ctx, x.functions, x.params, x.memoryLimit = ctx, functions, params, memoryLimit
+	if memoryLimit == 0 {
+		x.memoryLimit = DefaultMemoryLimit
+	}
+	x.epoch++
+}
+
+// account is the memory that one operator has charged for.
+type account int
+
+// charge records that an operator now holds the given bytes.
+func (x *execution) charge(a *account, bytes int) error {
+	if bytes <= int(*a) {
+		return nil
+	}
+	x.memory += bytes - int(*a)
+	*a = account(bytes)
+	if x.memory <= x.memoryLimit {
+		return nil
+	}
+	err := sqlstate.Errorf(sqlstate.PastLimit, "query needs more than its %d MiB of memory", x.memoryLimit>>20)
+	err.Hint = "Narrow the time window or the devices, or join and group on plant, line and device."
+	return err
+}
+
+// recoverBug turns a panic into the statement's error, so that one query's bug does
+// not take down a node. The tree that panicked must not be used again.
+func recoverBug(err *error) {
+	if cause := recover(); cause != nil {
+		failure := sqlstate.Errorf(sqlstate.Internal, "BUG in the query engine: %v", cause)
+		failure.Detail = string(debug.Stack())
+		*err = failure
+	}
+}
+
+// builder makes operators and expressions.
+type builder struct {
+	x *execution
+	// outer holds the columns of enclosing queries, and is nil at the top.
+	outer *binding
+	withs map[int]*withRows
+	// profile is set for EXPLAIN ANALYZE.
+	profile map[plan.Node]*measured
+}
+
+func (b builder) operator(n plan.Node) operator {
+	op := b.bareOperator(n)
+	if b.profile == nil {
+		return op
+	}
+	b.profile[n] = &measured{operator: op}
+	return b.profile[n]
+}
+
+func (b builder) bareOperator(n plan.Node) operator { //nolint:cyclop,gocyclo // One case for each node.
+	switch n := n.(type) {
+	case *plan.Virtual:
+		return b.virtual(n)
+	case *plan.Changed:
+		return b.changed(n)
+	case *plan.Values:
+		return b.values(n)
+	case *plan.FunctionScan:
+		return b.functionScan(n)
+	case *plan.Filter:
+		return b.filter(n)
+	case *plan.Project:
+		return b.project(n)
+	case *plan.Join:
+		return b.join(n)
+	case *plan.Aggregate:
+		return b.aggregate(n)
+	case *plan.DistinctOn:
+		return b.distinctOn(n)
+	case *plan.Window:
+		return b.window(n)
+	case *plan.Sort:
+		return b.sort(n)
+	case *plan.Limit:
+		return b.limit(n)
+	case *plan.SetOp:
+		return b.setOp(n)
+	case *plan.With:
+		return b.with(n)
+	case *plan.WithScan:
+		return b.withScan(n)
+	case *plan.GapFill:
+		return b.gapFill(n)
+	case *plan.Gather:
+		if b.outer != nil && plan.NodeTraits(n).Constant() {
+			return b.once(b.gather(n))
+		}
+		return b.gather(n)
+	case *plan.Shipped:
+		return b.once(b.shipped(n))
+	case *plan.EachBatch:
+		return b.eachBatch(n)
+	case *plan.RowScan:
+		return b.rowScan(n)
+	case *plan.ReadingScan:
+		return b.readingScan(n)
+	case *plan.SummaryScan:
+		return b.summaryScan(n)
+	default:
+		panic(fmt.Sprintf("no operator for %T", n))
+	}
+}
+
+func newVector(t types.Type) *types.Vector { return &types.Vector{Kind: t.Kind()} }
+
+// outputs is a fixed list of columns with a vector for each.
+type outputs struct {
+	columns []plan.Column
+	vectors []*types.Vector
+}
+
+func newOutputs(columns []plan.Column) outputs {
+	return outputs{columns, plan.Map(columns, func(c plan.Column) *types.Vector { return newVector(c.Type) })}
+}
+
+func (o *outputs) column(c plan.Column) *types.Vector {
+	for i, own := range o.columns {
+		if own.ID == c.ID {
+			return o.vectors[i]
+		}
+	}
+	return nil
+}
+
+func (o *outputs) add(c plan.Column) *types.Vector {
+	o.columns, o.vectors = append(o.columns, c), append(o.vectors, newVector(c.Type))
+	return o.vectors[len(o.vectors)-1]
+}
+
+func (o *outputs) truncate() { truncate(o.vectors) }
+
+func truncate(vectors []*types.Vector) {
+	for _, v := range vectors {
+		column.Truncate(v)
+	}
+}
+
+func footprint(vectors []*types.Vector) (bytes int) {
+	for _, v := range vectors {
+		bytes += column.Footprint(v)
+	}
+	return bytes
+}
+
+// copies has its own vector for each column of a source that is asked of it.
+type copies struct {
+	from source
+	outputs
+	// originals follows outputs.
+	originals []*types.Vector
+}
+
+func (c *copies) column(wanted plan.Column) *types.Vector {
+	if own := c.outputs.column(wanted); own != nil {
+		return own
+	}
+	original := c.from.column(wanted)
+	if original == nil {
+		return nil
+	}
+	c.originals = append(c.originals, original)
+	return c.add(wanted)
+}
+
+// append adds rows of the source to the copies.
+func (c *copies) append(r rows) {
+	for i, v := range c.vectors {
+		column.Append(v, c.originals[i], r.picked)
+	}
+}
+
+// set makes the copies hold just some rows of the source.
+func (c *copies) set(r rows) {
+	c.truncate()
+	c.append(r)
+}
+
+// appendNulls adds n rows of NULLs.
+func (c *copies) appendNulls(n int) {
+	for _, v := range c.vectors {
+		for range n {
+			v.Append(types.Null())
+		}
+	}
+}
+
+// store holds all the rows of an input.
+type store struct {
+	x *execution
+	copies
+	n    int
+	held account
+}
+
+func (b builder) store(from source) store { return store{x: b.x, copies: copies{from: from}} }
+
+func (s *store) reset() {
+	s.truncate()
+	s.n = 0
+}
+
+func (s *store) push(r rows) error {
+	s.append(r)
+	s.n += r.n
+	const bookkeeping = 8
+	return s.x.charge(&s.held, footprint(s.vectors)+bookkeeping*s.n)
+}
+
+// pager pushes the rows of long vectors a batch at a time.
+type pager struct {
+	picked []int32
+}
+
+func (p *pager) pushAll(x *execution, n int, next sink) error {
+	if n <= batchRows {
+		return pushAny(next, rows{n: n})
+	}
+	for start := 0; start < n; start += batchRows {
+		p.picked = p.picked[:0]
+		for row := start; row < min(start+batchRows, n); row++ {
+			p.picked = append(p.picked, int32(row))
+		}
+		if err := x.pushPicked(p.picked, next); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// pushPicked pushes a list of rows of any length.
+func (x *execution) pushPicked(picked []int32, next sink) error {
+	for len(picked) > 0 {
+		n := min(len(picked), batchRows)
+		if err := x.ctx.Err(); err != nil {
+			return err
+		}
+		if err := next.push(pick(picked[:n])); err != nil {
+			return err
+		}
+		picked = picked[n:]
+	}
+	return nil
+}
+
+// pushAny pushes r unless it is empty.
+func pushAny(next sink, r rows) error {
+	if r.n == 0 {
+		return nil
+	}
+	return next.push(r)
+}
+
+// sources is the columns of several sources.
+type sources []source
+
+func (s sources) column(c plan.Column) *types.Vector {
+	for _, from := range s {
+		if v := from.column(c); v != nil {
+			return v
+		}
+	}
+	return nil
+}
+
+func columnsOf(from source, columns []plan.Column) []*types.Vector {
+	return plan.Map(columns, from.column)
+}

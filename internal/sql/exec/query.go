@@ -1,0 +1,201 @@
+// Package exec runs query plans, both at the node that received the statement (Query)
+// and at the replicas (Executor), with one set of operators.
+//
+// An operator pushes batches of rows to the one above it. Each column lives in a
+// vector at a fixed address, which its readers look up when the tree is built, and a
+// filter passes on a list of row numbers instead of copying. Trees can be run again
+// and again, and are pooled, so a warm query allocates nothing for a row.
+//
+// Query, Scalar and Executor are safe for any goroutine. A tree belongs to the one
+// that took it from its pool.
+package exec
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"shoal/internal/catalog"
+	"shoal/internal/cluster"
+	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/optimize"
+	"shoal/internal/sql/plan"
+	"shoal/internal/types"
+)
+
+// DefaultMemoryLimit is the bytes that a statement may hold on any one node.
+const DefaultMemoryLimit = 512 << 20
+
+// maxIdleMemory is the most that a tree may hold and still go back to its pool.
+const maxIdleMemory = 2 << 20
+
+// Env is everything besides its plan that a run depends on. It is not kept afterwards.
+type Env struct {
+	Functions *builtin.Env
+	// Reader and Snapshot are needed only if the query reads tables.
+	Reader   cluster.Reader
+	Snapshot cluster.Snapshot
+	Params   []types.Value
+	// Virtual returns the rows of a plan.Virtual.
+	Virtual func(name string) ([][]types.Value, error)
+	// Changes holds the uncommitted writes of the statement's own transaction.
+	Changes map[catalog.TableID]Changes
+	// MemoryLimit is in bytes. 0 means DefaultMemoryLimit.
+	MemoryLimit int
+}
+
+// Changes is what a transaction has done to a table, as rows with all its columns. A
+// stored row with the primary key of a Removed row is hidden.
+type Changes struct {
+	Added, Removed [][]types.Value
+}
+
+// Query is a compiled query.
+type Query struct {
+	logical plan.Node
+	// tables lists the stored tables that it reads.
+	tables []catalog.TableID
+	clean  *program
+	// overlaid holds a *program for each set of changed tables that has been met.
+	overlaid sync.Map
+}
+
+// program is an optimized plan with a pool of idle queryTrees.
+type program struct {
+	plan plan.Node
+	idle sync.Pool
+}
+
+// Compile optimizes a logical plan.
+func Compile(root plan.Node) (_ *Query, err error) {
+	defer recoverBug(&err)
+	q := &Query{logical: root, clean: &program{plan: optimize.Plan(root, nil)}}
+	plan.Visitor{Node: func(n plan.Node) {
+		if scan, ok := n.(*plan.Scan); ok && !slices.Contains(q.tables, scan.Table.ID) {
+			q.tables = append(q.tables, scan.Table.ID)
+		}
+	}}.WalkNode(root)
+	return q, nil
+}
+
+// ReadsTables reports whether the query needs a Reader and a Snapshot.
+func (q *Query) ReadsTables() bool { return len(q.tables) > 0 }
+
+func (q *Query) program(env *Env) *program {
+	var changed []catalog.TableID
+	for _, table := range q.tables {
+		if changes := env.Changes[table]; len(changes.Added)+len(changes.Removed) > 0 {
+			changed = append(changed, table)
+		}
+	}
+	if changed == nil {
+		return q.clean
+	}
+	key := fmt.Sprint(changed)
+	found, ok := q.overlaid.Load(key)
+	if !ok {
+		found, _ = q.overlaid.LoadOrStore(key, &program{plan: optimize.Plan(q.logical, changed)})
+	}
+	return found.(*program) //nolint:forcetypeassert,errcheck // Nothing else is stored.
+}
+
+// Run hands the query's rows to emit in batches, which are valid only during the call.
+// It stops at the first error, emit's included, and returns it.
+func (q *Query) Run(ctx context.Context, env *Env, emit func([][]types.Value) error) (err error) {
+	defer recoverBug(&err)
+	p := q.program(env)
+	tree, ok := p.idle.Get().(*queryTree)
+	if !ok {
+		tree = newQueryTree(p.plan, nil)
+	}
+	err = tree.run(ctx, env, emit)
+	if tree.memory <= maxIdleMemory {
+		p.idle.Put(tree)
+	}
+	return err
+}
+
+// queryTree is the operators that run a query at the receiving node.
+type queryTree struct {
+	execution
+	root    operator
+	columns []*types.Vector
+	emit    func([][]types.Value) error
+	cells   []types.Value
+	rows    [][]types.Value
+}
+
+func newQueryTree(root plan.Node, profile map[plan.Node]*measured) *queryTree {
+	t := &queryTree{}
+	t.root = builder{x: &t.execution, profile: profile}.operator(root)
+	t.columns = columnsOf(t.root, root.Output())
+	return t
+}
+
+func (t *queryTree) run(ctx context.Context, env *Env, emit func([][]types.Value) error) error {
+	t.begin(ctx, env.Functions, env.Params, env.MemoryLimit)
+	t.env, t.emit = env, emit
+	err := t.root.run(t)
+	t.ctx, t.functions, t.params, t.env, t.emit = nil, nil, nil, nil, nil
+	return err
+}
+
+func (t *queryTree) push(r rows) error {
+	for start := 0; start < r.n; start += batchRows {
+		n := min(r.n-start, batchRows)
+		t.cells, t.rows = slices.Grow(t.cells[:0], n*len(t.columns)), t.rows[:0]
+		for i := range n {
+			from := len(t.cells)
+			t.cells = rowOf(t.cells, t.columns, int(r.at(start+i)))
+			t.rows = append(t.rows, slices.Clip(t.cells[from:]))
+		}
+		if err := t.emit(t.rows); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Scalar is a compiled expression over one row.
+type Scalar struct {
+	query *Query
+	// params is how many of the statement's parameters it may use. The row follows them.
+	params int
+}
+
+// CompileScalar compiles an expression that may use the given columns.
+func CompileScalar(e plan.Expr, inputs []plan.Column) (*Scalar, error) {
+	s := &Scalar{}
+	plan.Visitor{Expr: func(e plan.Expr) {
+		if param, ok := e.(plan.Param); ok {
+			s.params = max(s.params, param.Index+1)
+		}
+	}}.WalkExpr(e)
+	bound := map[plan.ColumnID]plan.Expr{}
+	for i, input := range inputs {
+		bound[input.ID] = plan.Param{Index: s.params + i, Type: input.Type}
+	}
+	// The id is out of the binder's way, and of the optimizer's, which counts on from it.
+	const resultID = 1 << 30
+	var err error
+	s.query, err = Compile(&plan.Values{
+		Columns: []plan.Column{{ID: resultID, Type: e.ResultType()}},
+		Rows:    [][]plan.Expr{{plan.Substitute(e, bound)}},
+	})
+	return s, err
+}
+
+// ReadsTables reports whether the expression needs a Reader and a Snapshot.
+func (s *Scalar) ReadsTables() bool { return s.query.ReadsTables() }
+
+// Eval returns the expression's value for a row of its input columns.
+func (s *Scalar) Eval(ctx context.Context, env *Env, row []types.Value) (result types.Value, err error) {
+	own := *env
+	own.Params = slices.Concat(env.Params[:s.params], row)
+	err = s.query.Run(ctx, &own, func(rows [][]types.Value) error {
+		result = rows[0][0]
+		return nil
+	})
+	return result, err
+}

@@ -1,0 +1,212 @@
+package exec
+
+import (
+	"maps"
+
+	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/plan"
+	"shoal/internal/types"
+)
+
+// rowWriter turns rows that come one at a time into batches.
+type rowWriter struct {
+	x *execution
+	outputs
+	n    int
+	next sink
+}
+
+func (b builder) rowWriter(columns []plan.Column) rowWriter {
+	return rowWriter{x: b.x, outputs: newOutputs(columns)}
+}
+
+func (w *rowWriter) start(next sink) {
+	w.truncate()
+	w.n, w.next = 0, next
+}
+
+// write adds a row, of which it keeps as many values as there are columns.
+func (w *rowWriter) write(row []types.Value) error {
+	for i, v := range w.vectors {
+		v.Append(row[i])
+	}
+	if w.n++; w.n < batchRows {
+		return nil
+	}
+	if err := w.x.ctx.Err(); err != nil {
+		return err
+	}
+	return w.flush()
+}
+
+func (w *rowWriter) flush() error {
+	err := pushAny(w.next, rows{n: w.n})
+	w.start(w.next)
+	return err
+}
+
+// rowList is rows that the session supplies.
+type rowList struct {
+	rowWriter
+	fetch func() ([][]types.Value, error)
+}
+
+func (b builder) virtual(n *plan.Virtual) operator {
+	// A table that is read twice, or for each outer row, must be the same each time.
+	var epoch uint64
+	var fetched [][]types.Value
+	return &rowList{b.rowWriter(n.Columns), func() (_ [][]types.Value, err error) {
+		if epoch != b.x.epoch {
+			epoch = b.x.epoch
+			fetched, err = b.x.env.Virtual(n.Name)
+		}
+		return fetched, err
+	}}
+}
+
+func (b builder) changed(n *plan.Changed) operator {
+	return &rowList{b.rowWriter(n.Columns), func() ([][]types.Value, error) {
+		if n.Removed {
+			return b.x.env.Changes[n.Table].Removed, nil
+		}
+		return b.x.env.Changes[n.Table].Added, nil
+	}}
+}
+
+func (l *rowList) run(next sink) error {
+	all, err := l.fetch()
+	if err != nil {
+		return err
+	}
+	l.start(next)
+	for _, row := range all {
+		if err := l.write(row); err != nil {
+			return err
+		}
+	}
+	return l.flush()
+}
+
+type values struct {
+	rowWriter
+	// cells holds the rows end to end. Constants and parameters, of which a long list
+	// is usually made, need no evaluator.
+	cells []plan.Expr
+	count int
+	other map[int]operand
+	row   []types.Value
+}
+
+func (b builder) values(n *plan.Values) operator {
+	v := &values{rowWriter: b.rowWriter(n.Columns), count: len(n.Rows), other: map[int]operand{}, row: make([]types.Value, len(n.Columns))}
+	for _, row := range n.Rows {
+		for _, cell := range row {
+			switch cell.(type) {
+			case plan.Const, plan.Param:
+			default:
+				v.other[len(v.cells)] = b.scalar(cell)
+			}
+			v.cells = append(v.cells, cell)
+		}
+	}
+	return v
+}
+
+func (v *values) run(next sink) (err error) {
+	v.start(next)
+	for row := range v.count {
+		for i := range v.row {
+			switch cell := v.cells[row*len(v.row)+i].(type) {
+			case plan.Const:
+				v.row[i] = cell.Value
+			case plan.Param:
+				v.row[i] = v.x.params[cell.Index]
+			default:
+				if v.row[i], err = v.other[row*len(v.row)+i].value(); err != nil {
+					return err
+				}
+			}
+		}
+		if err := v.write(v.row); err != nil {
+			return err
+		}
+	}
+	return v.flush()
+}
+
+type functionScan struct {
+	rowWriter
+	function *builtin.Function
+	args     operands
+	values   []types.Value
+}
+
+func (b builder) functionScan(n *plan.FunctionScan) operator {
+	return &functionScan{rowWriter: b.rowWriter(n.Columns), function: n.Func, args: b.operands(n.Args, sources{})}
+}
+
+func (f *functionScan) run(next sink) (err error) {
+	if f.values, err = f.args.values(f.values[:0]); err != nil {
+		return err
+	}
+	f.start(next)
+	var ordinal int64
+	emit := func(value types.Value) error {
+		ordinal++
+		return f.write([]types.Value{value, types.NewInt(ordinal)})
+	}
+	if err := f.function.Expand(f.x.functions, f.values, emit); err != nil {
+		return err
+	}
+	return f.flush()
+}
+
+// withRows is the rows of a With's definition, which its first scan computes.
+type withRows struct {
+	input   operator
+	stored  store
+	vectors []*types.Vector
+	ready   bool
+}
+
+type with struct {
+	operator
+	shared *withRows
+}
+
+func (b builder) with(n *plan.With) operator {
+	shared := &withRows{input: b.operator(n.Definition)}
+	shared.stored = b.store(shared.input)
+	shared.vectors = columnsOf(&shared.stored, n.Definition.Output())
+	withs := map[int]*withRows{}
+	maps.Copy(withs, b.withs)
+	withs[n.ID], b.withs = shared, withs
+	return &with{b.operator(n.Body), shared}
+}
+
+func (w *with) run(next sink) error {
+	w.shared.ready = false
+	return w.operator.run(next)
+}
+
+type withScan struct {
+	outputs
+	pager
+	shared *withRows
+}
+
+func (b builder) withScan(n *plan.WithScan) operator {
+	return &withScan{outputs: outputs{n.Columns, b.withs[n.ID].vectors}, shared: b.withs[n.ID]}
+}
+
+func (s *withScan) run(next sink) error {
+	shared := s.shared
+	if !shared.ready {
+		shared.stored.reset()
+		if err := shared.input.run(&shared.stored); err != nil {
+			return err
+		}
+		shared.ready = true
+	}
+	return s.pushAll(shared.stored.x, shared.stored.n, next)
+}

@@ -1,0 +1,405 @@
+package exec
+
+import (
+	"math"
+	"slices"
+
+	"shoal/internal/catalog"
+	"shoal/internal/scan"
+	"shoal/internal/sql/exec/column"
+	"shoal/internal/sql/plan"
+	"shoal/internal/types"
+)
+
+// seriesScan is what the scans of readings and of summaries share.
+type seriesScan struct {
+	x      *execution
+	table  catalog.TableID
+	filter *deviceFilter
+	// names holds all the batch's sensors, for sensorFilter.
+	names        outputs
+	sensorFilter predicate
+	bounds       []timeBound
+
+	// What the current run reads.
+	devices []int32
+	sensors rows
+	window  scan.Window
+	next    sink
+
+	// owners holds the device of each row that has not been pushed yet.
+	owners       []int32
+	key          keyColumns
+	sensorColumn plan.Column
+	sensor       *types.Vector
+}
+
+type timeBound struct {
+	op    plan.CompareOp
+	value operand
+}
+
+func (b builder) seriesScan(n plan.Series) *seriesScan {
+	s := &seriesScan{
+		x: b.x, table: n.Table, filter: b.deviceFilter(n.Devices), names: newOutputs([]plan.Column{n.Sensor}),
+		key: keyColumns{replica: b.x.replica, set: n.Devices}, sensorColumn: n.Sensor,
+	}
+	s.sensorFilter = b.predicate(n.Sensors, &s.names)
+	for _, condition := range plan.Conjuncts(n.Times) {
+		compare := condition.(*plan.Compare) //nolint:forcetypeassert,errcheck // plan.Series promises it.
+		s.bounds = append(s.bounds, timeBound{compare.Op, b.scalar(compare.Right)})
+	}
+	return s
+}
+
+func (s *seriesScan) column(c plan.Column) *types.Vector {
+	if c.ID != s.sensorColumn.ID {
+		return s.key.column(c)
+	}
+	if s.sensor == nil {
+		s.sensor = newVector(c.Type)
+	}
+	return s.sensor
+}
+
+// begin works out what a run reads, and reports whether that is anything.
+func (s *seriesScan) begin(next sink) (ok bool, err error) {
+	s.next = next
+	s.clear()
+	if s.devices, err = s.filter.devices(); err != nil || len(s.devices) == 0 {
+		return false, err
+	}
+	if s.window, err = timeWindow(s.bounds); err != nil || s.window.From > s.window.To {
+		return false, err
+	}
+	names := s.x.replica.batch.Sensors(s.table)
+	s.names.vectors[0].Strings = names
+	s.sensors, err = s.sensorFilter.filter(rows{n: len(names)})
+	return s.sensors.n > 0, err
+}
+
+func timeWindow(bounds []timeBound) (scan.Window, error) {
+	// No reading lies at an infinity, which leaves room to step past the ends.
+	const earliest, latest = types.MinusInfinity + 1, types.Infinity - 1
+	window := scan.Window{From: earliest, To: latest}
+	for _, bound := range bounds {
+		value, err := bound.value.value()
+		if err != nil || value.IsNull() {
+			return scan.Window{From: latest, To: earliest}, err
+		}
+		at, accepts := min(max(value.Int(), earliest), latest), comparisonOf(bound.op)
+		step := truth(!accepts.Holds(0))
+		if !accepts.Holds(-1) {
+			window.From = max(window.From, at+step)
+		}
+		if !accepts.Holds(1) {
+			window.To = min(window.To, at-step)
+		}
+	}
+	return window, nil
+}
+
+func (s *seriesScan) clear() {
+	s.owners = s.owners[:0]
+	if s.sensor != nil {
+		s.sensor.Strings = s.sensor.Strings[:0]
+	}
+}
+
+// labelRows gives a sensor to the rows that have an owner and no sensor yet.
+func (s *seriesScan) labelRows(sensor int32) {
+	if s.sensor != nil {
+		s.sensor.Strings = column.Extended(s.sensor.Strings, len(s.owners), s.names.vectors[0].Strings[sensor])
+	}
+}
+
+// eachSeries calls read for each sensor of each device, in key order.
+func (s *seriesScan) eachSeries(read func(device, sensor int32) error) error {
+	for _, device := range s.devices {
+		for i := range s.sensors.n {
+			if err := read(device, s.sensors.at(i)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// take completes the rows that have gathered, and returns them.
+func (s *seriesScan) take() (rows, error) {
+	s.key.fill(s.owners)
+	s.x.replica.readings += len(s.owners)
+	return rows{n: len(s.owners)}, s.x.ctx.Err()
+}
+
+// readingScan pushes only between visits of storage, because what it pushes to may
+// read storage too.
+type readingScan struct {
+	*seriesScan
+	own      outputs
+	where    predicate
+	limit    operand
+	backward bool
+	// wanted is the limit, and left what remains of it for the current sensor.
+	wanted, left int64
+	visit        func(times []int64, values []float64) bool
+	// paused says that a visit was cut short.
+	paused bool
+}
+
+func (b builder) readingScan(n *plan.ReadingScan) operator {
+	s := &readingScan{seriesScan: b.seriesScan(n.Series), own: newOutputs([]plan.Column{n.Time, n.Value}), limit: b.scalar(n.Limit), backward: n.Backward}
+	s.where, s.visit = b.predicate(n.Where, s), s.addRun
+	return s
+}
+
+func (s *readingScan) column(c plan.Column) *types.Vector {
+	return sources{&s.own, s.seriesScan}.column(c)
+}
+
+func (s *readingScan) run(next sink) error {
+	ok, err := s.begin(next)
+	if !ok {
+		return err
+	}
+	if s.wanted, err = countOf(s.limit); err != nil {
+		return err
+	}
+	s.own.truncate()
+	if err := s.eachSeries(s.read); err != nil {
+		return err
+	}
+	_, err = s.flush()
+	return err
+}
+
+// countsAfterFilter reports whether rows count towards the limit only once they are pushed.
+func (s *readingScan) countsAfterFilter() bool {
+	return s.wanted != math.MaxInt64 && len(s.where.conditions) > 0
+}
+
+func (s *readingScan) read(device, sensor int32) error {
+	window, times := s.window, s.own.vectors[0]
+	for s.left, s.paused = s.wanted, true; s.paused && s.left > 0; {
+		s.paused = false
+		if err := s.x.replica.batch.Readings(s.table, int(sensor), device, window, s.backward, s.visit); err != nil {
+			return err
+		}
+		s.owners = column.Extended(s.owners, len(times.Ints), device)
+		s.labelRows(sensor)
+		if !s.paused {
+			break
+		}
+		if last := times.Ints[len(times.Ints)-1]; s.backward {
+			window.To = last - 1
+		} else {
+			window.From = last + 1
+		}
+		passed, err := s.flush()
+		if err != nil {
+			return err
+		}
+		if s.countsAfterFilter() {
+			s.left -= int64(passed)
+		}
+	}
+	return nil
+}
+
+func (s *readingScan) addRun(times []int64, values []float64) bool {
+	if n := int(min(s.left, int64(len(times)))); !s.countsAfterFilter() {
+		if s.left -= int64(n); s.backward {
+			times, values = times[len(times)-n:], values[len(values)-n:]
+		} else {
+			times, values = times[:n], values[:n]
+		}
+	}
+	allTimes, allValues := s.own.vectors[0], s.own.vectors[1]
+	old := len(allTimes.Ints)
+	allTimes.Ints, allValues.Floats = append(allTimes.Ints, times...), append(allValues.Floats, values...)
+	if s.backward {
+		slices.Reverse(allTimes.Ints[old:])
+		slices.Reverse(allValues.Floats[old:])
+	}
+	s.paused = len(times) > 0 && (len(allTimes.Ints) >= batchRows || s.countsAfterFilter())
+	return !s.paused && s.left > 0
+}
+
+func (s *readingScan) flush() (passed int, err error) {
+	r, err := s.take()
+	if err == nil {
+		r, err = s.where.filter(r)
+	}
+	if err == nil {
+		err = pushAny(s.next, r)
+	}
+	s.clear()
+	s.own.truncate()
+	return r.n, err
+}
+
+type summaryScan struct {
+	*seriesScan
+	node  *plan.SummaryScan
+	stats outputs
+	need  scan.Need
+	// summaries holds those that have not been copied to stats yet.
+	summaries []scan.Summary
+
+	// rounding holds the arguments of the node's Rounding, with NULL for the time.
+	rounding      operands
+	args          []types.Value
+	origin, width int64
+	times         outputs
+	visit         func(start int64, summary *scan.Summary)
+	held          account
+}
+
+func (b builder) summaryScan(n *plan.SummaryScan) operator {
+	s := &summaryScan{seriesScan: b.seriesScan(n.Series), node: n}
+	for _, stat := range n.Stats {
+		s.stats.add(stat.Column)
+		s.need |= [...]scan.Need{
+			plan.CountStat: scan.NeedCount, plan.SumStat: scan.NeedSum, plan.SpreadStat: scan.NeedSpread,
+			plan.MinStat: scan.NeedExtremes, plan.MaxStat: scan.NeedExtremes, plan.FirstTimeStat: scan.NeedEnds,
+			plan.LastTimeStat: scan.NeedEnds, plan.FirstStat: scan.NeedEnds, plan.LastStat: scan.NeedEnds,
+		}[stat.Kind]
+	}
+	if s.need == 0 {
+		s.need = scan.NeedEnds
+	}
+	if call, ok := n.Rounding.(*plan.Call); ok {
+		args := slices.Clone(call.Args)
+		args[1] = plan.Const{Type: n.Time.Type}
+		s.rounding = b.operands(args, sources{})
+		times := s.times.add(n.Time)
+		s.visit = func(start int64, summary *scan.Summary) {
+			times.Ints, s.summaries = append(times.Ints, start), append(s.summaries, *summary)
+		}
+	}
+	return s
+}
+
+func (s *summaryScan) column(c plan.Column) *types.Vector {
+	return sources{&s.stats, &s.times, s.seriesScan}.column(c)
+}
+
+func (s *summaryScan) run(next sink) error {
+	ok, err := s.begin(next)
+	if !ok {
+		return err
+	}
+	s.stats.truncate()
+	if call, ok := s.node.Rounding.(*plan.Call); ok {
+		err = s.readBuckets(call)
+	} else {
+		err = s.readWhole()
+	}
+	if err != nil {
+		return err
+	}
+	return s.flush()
+}
+
+func (s *summaryScan) readWhole() error {
+	for i := range s.sensors.n {
+		sensor := s.sensors.at(i)
+		s.summaries = column.Resized(s.summaries, len(s.devices))
+		if err := s.x.replica.batch.Summarize(s.table, int(sensor), s.devices, s.window, s.need, s.summaries); err != nil {
+			return err
+		}
+		n := 0
+		for position, device := range s.devices {
+			if s.summaries[position].Count == 0 {
+				continue
+			}
+			if n != position {
+				s.summaries[n] = s.summaries[position]
+			}
+			s.owners = append(s.owners, device)
+			n++
+		}
+		if err := s.add(s.summaries[:n], sensor); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *summaryScan) readBuckets(rounding *plan.Call) (err error) {
+	if s.args, err = s.rounding.values(s.args[:0]); err != nil {
+		return err
+	}
+	var regular bool
+	if s.origin, s.width, regular = rounding.Func.Buckets(s.x.functions, s.args); !regular {
+		s.origin, s.width = 0, 1
+	}
+	s.times.truncate()
+	return s.eachSeries(s.readSeries)
+}
+
+func (s *summaryScan) readSeries(device, sensor int32) error {
+	s.summaries = s.summaries[:0]
+	if err := s.x.replica.batch.SummarizeBuckets(s.table, int(sensor), device, s.window, s.origin, s.width, s.need, s.visit); err != nil {
+		return err
+	}
+	const summaryBytes = 72
+	if err := s.x.charge(&s.held, summaryBytes*len(s.summaries)); err != nil {
+		return err
+	}
+	s.owners = column.Extended(s.owners, len(s.owners)+len(s.summaries), device)
+	return s.add(s.summaries, sensor)
+}
+
+// add completes the rows whose owners were just added.
+func (s *summaryScan) add(summaries []scan.Summary, sensor int32) error {
+	s.labelRows(sensor)
+	for i, stat := range s.node.Stats {
+		appendStat(s.stats.vectors[i], stat.Kind, summaries)
+	}
+	if len(s.owners) < batchRows {
+		return nil
+	}
+	return s.flush()
+}
+
+func appendStat(v *types.Vector, kind plan.StatKind, summaries []scan.Summary) {
+	switch kind {
+	case plan.CountStat:
+		v.Ints = appendEach(v.Ints, summaries, func(s *scan.Summary) int64 { return s.Count })
+	case plan.SumStat:
+		v.Floats = appendEach(v.Floats, summaries, func(s *scan.Summary) float64 { return s.Sum })
+	case plan.SpreadStat:
+		v.Floats = appendEach(v.Floats, summaries, func(s *scan.Summary) float64 { return s.Spread })
+	case plan.MinStat:
+		v.Floats = appendEach(v.Floats, summaries, func(s *scan.Summary) float64 { return s.Min })
+	case plan.MaxStat:
+		v.Floats = appendEach(v.Floats, summaries, func(s *scan.Summary) float64 { return s.Max })
+	case plan.FirstTimeStat:
+		v.Ints = appendEach(v.Ints, summaries, func(s *scan.Summary) int64 { return s.FirstTime })
+	case plan.LastTimeStat:
+		v.Ints = appendEach(v.Ints, summaries, func(s *scan.Summary) int64 { return s.LastTime })
+	case plan.FirstStat:
+		v.Floats = appendEach(v.Floats, summaries, func(s *scan.Summary) float64 { return s.First })
+	case plan.LastStat:
+		v.Floats = appendEach(v.Floats, summaries, func(s *scan.Summary) float64 { return s.Last })
+	}
+}
+
+func appendEach[T any](dst []T, summaries []scan.Summary, field func(*scan.Summary) T) []T {
+	for i := range summaries {
+		dst = append(dst, field(&summaries[i]))
+	}
+	return dst
+}
+
+func (s *summaryScan) flush() error {
+	r, err := s.take()
+	if err == nil {
+		err = pushAny(s.next, r)
+	}
+	s.clear()
+	s.stats.truncate()
+	s.times.truncate()
+	return err
+}

@@ -1,0 +1,180 @@
+package exec
+
+import (
+	"math"
+
+	"shoal/internal/sql/exec/column"
+	"shoal/internal/sql/plan"
+	"shoal/internal/types"
+)
+
+// sortKeys holds the values by which stored rows are ordered.
+type sortKeys struct {
+	order  column.Order
+	exprs  operands
+	stored []*types.Vector
+}
+
+func (b builder) sortKeys(keys []plan.SortKey, from source) sortKeys {
+	exprs := plan.Map(keys, func(k plan.SortKey) plan.Expr { return k.Expr })
+	return sortKeys{
+		order: plan.Map(keys, func(k plan.SortKey) column.Direction {
+			return column.Direction{Descending: k.Descending, NullsFirst: k.NullsFirst}
+		}),
+		exprs:  b.operands(exprs, from),
+		stored: vectorsFor(exprs),
+	}
+}
+
+func vectorsFor(exprs []plan.Expr) []*types.Vector {
+	return plan.Map(exprs, func(e plan.Expr) *types.Vector { return newVector(e.ResultType()) })
+}
+
+func appendAll(vectors, from []*types.Vector, picked []int32) {
+	for i, v := range vectors {
+		column.Append(v, from[i], picked)
+	}
+}
+
+type sorter struct {
+	store
+	input operator
+	keys  sortKeys
+	// wanted is how many of the first rows will be read.
+	wanted int
+	// trimmed says that the first wanted stored rows are in order, so that a row which
+	// does not come before the last of them can be dropped.
+	trimmed          bool
+	sorted           []int32
+	positions, picks []int32
+	scratch          types.Vector
+	keysHeld         account
+}
+
+func (b builder) sort(n *plan.Sort) operator { return b.sorter(b.operator(n.Input), n.Keys) }
+
+func (b builder) sorter(input operator, keys []plan.SortKey) *sorter {
+	return &sorter{store: b.store(input), input: input, keys: b.sortKeys(keys, input), wanted: math.MaxInt32}
+}
+
+func (s *sorter) run(next sink) error {
+	if err := s.load(); err != nil {
+		return err
+	}
+	return s.x.pushPicked(s.sorted, next)
+}
+
+// load stores the input, and lists its rows in order in s.sorted.
+func (s *sorter) load() error {
+	s.reset()
+	truncate(s.keys.stored)
+	s.trimmed = false
+	if err := s.input.run(s); err != nil {
+		return err
+	}
+	s.sort()
+	return nil
+}
+
+func (s *sorter) sort() {
+	s.sorted = s.keys.order.Sorted(s.keys.stored, column.Sequence(s.sorted, s.n), s.wanted)
+}
+
+func (s *sorter) push(r rows) error {
+	keys, err := s.keys.exprs.eval(r)
+	if err != nil {
+		return err
+	}
+	var positions []int32
+	if s.trimmed {
+		s.positions, s.picks = s.positions[:0], s.picks[:0]
+		for i := range r.n {
+			if s.keys.order.Compare(keys, i, s.keys.stored, s.wanted-1) < 0 {
+				s.positions, s.picks = append(s.positions, int32(i)), append(s.picks, r.at(i))
+			}
+		}
+		if positions, r = s.positions, pick(s.picks); r.n == 0 {
+			return nil
+		}
+	}
+	appendAll(s.keys.stored, keys, positions)
+	if err := s.store.push(r); err != nil {
+		return err
+	}
+	if s.n > 2*s.wanted+batchRows/4 {
+		s.trim()
+	}
+	return s.x.charge(&s.keysHeld, footprint(s.keys.stored))
+}
+
+// trim drops the stored rows that cannot be wanted.
+func (s *sorter) trim() {
+	s.sort()
+	for _, vectors := range [][]*types.Vector{s.vectors, s.keys.stored} {
+		for _, v := range vectors {
+			s.scratch.Gather(v, s.sorted)
+			*v, s.scratch = s.scratch, *v
+		}
+	}
+	s.n, s.trimmed = len(s.sorted), true
+}
+
+// distinctOn stores the best row so far for each key.
+type distinctOn struct {
+	store
+	pager
+	input    operator
+	keys     operands
+	groups   *column.Table
+	order    sortKeys
+	one      [1]int32
+	keysHeld account
+}
+
+func (b builder) distinctOn(n *plan.DistinctOn) operator {
+	input := b.operator(n.Input)
+	return &distinctOn{
+		store: b.store(input), input: input,
+		keys: b.operands(n.Keys, input), groups: tableFor(n.Keys), order: b.sortKeys(n.Order, input),
+	}
+}
+
+func (d *distinctOn) run(next sink) error {
+	d.reset()
+	d.groups.Reset()
+	truncate(d.order.stored)
+	if err := d.input.run(d); err != nil {
+		return err
+	}
+	return d.pushAll(d.x, d.n, next)
+}
+
+func (d *distinctOn) push(r rows) error {
+	keys, err := d.keys.eval(r)
+	if err != nil {
+		return err
+	}
+	order, err := d.order.exprs.eval(r)
+	if err != nil {
+		return err
+	}
+	for i, group := range d.groups.Add(keys, r.n) {
+		if int(group) == d.n {
+			d.one[0] = int32(i)
+			appendAll(d.order.stored, order, d.one[:])
+			d.one[0] = r.at(i)
+			d.append(pick(d.one[:]))
+			d.n++
+		} else if d.order.order.Compare(order, i, d.order.stored, int(group)) < 0 {
+			replaceRow(d.order.stored, int(group), order, i)
+			replaceRow(d.vectors, int(group), d.originals, int(r.at(i)))
+		}
+	}
+	return d.x.charge(&d.keysHeld, d.groups.Footprint()+footprint(d.order.stored)+footprint(d.vectors))
+}
+
+func replaceRow(vectors []*types.Vector, row int, from []*types.Vector, fromRow int) {
+	for i, v := range vectors {
+		v.Set(row, from[i].Get(fromRow))
+	}
+}

@@ -1,0 +1,159 @@
+package exec
+
+import (
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/sql/exec/column"
+	"shoal/internal/sql/plan"
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+// binding shows one row of an enclosing query to the query inside it.
+type binding struct {
+	row    copies
+	parent *binding
+}
+
+// enclosedBy returns a builder for a query that is run for each row of from.
+func (b builder) enclosedBy(from source) builder {
+	b.outer = &binding{row: copies{from: from}, parent: b.outer}
+	return b
+}
+
+func (o *binding) column(c plan.Column) *types.Vector {
+	if o == nil {
+		return nil
+	}
+	if v := o.row.column(c); v != nil {
+		return v
+	}
+	return o.parent.column(c)
+}
+
+func (o *binding) set(row int32) {
+	for i, v := range o.row.vectors {
+		column.Fill(v, o.row.originals[i].Get(int(row)), 1)
+	}
+}
+
+// subquery runs a query once for each row.
+type subquery struct {
+	x     *execution
+	kind  plan.SubqueryKind
+	outer *binding
+	input operator
+	// item is the test of an AnySubquery, or the column of a scalar or array one.
+	item operand
+	// result, found and elems are the state of the current run.
+	result types.Value
+	found  bool
+	elems  []types.Value
+	held   account
+	done   stop
+	out    types.Vector
+}
+
+func (b builder) subquery(e *plan.Subquery, from source) operand {
+	if result, ok := b.hashedSubquery(e, from); ok {
+		return result
+	}
+	inner := b.enclosedBy(from)
+	s := &subquery{x: b.x, kind: e.Kind, outer: inner.outer, input: inner.operator(e.Input), out: *newVector(e.Type)}
+	switch e.Kind {
+	case plan.AnySubquery:
+		s.item = inner.expr(e.Test, s.input)
+	case plan.ScalarSubquery, plan.ArraySubquery:
+		s.item = inner.expr(e.Input.Output()[0], s.input)
+	case plan.ExistsSubquery:
+	}
+	traits := plan.ExprTraits(e)
+	if len(traits.Free) == 0 {
+		// Like PostgreSQL, run it once even if it is volatile.
+		return operand{s, perRun}
+	}
+	for _, c := range traits.Free {
+		if traits.Volatile || from.column(c) != nil {
+			return operand{s, perRow}
+		}
+	}
+	return operand{s, perOuterRow}
+}
+
+// hashedSubquery builds x IN (a query that is the same for all rows).
+func (b builder) hashedSubquery(e *plan.Subquery, from source) (operand, bool) {
+	test, ok := e.Test.(*plan.Compare)
+	if !ok || test.Op != plan.Equal || len(plan.NodeTraits(e.Input).Free) > 0 {
+		return operand{}, false
+	}
+	own := e.Input.Output()
+	if member, ok := test.Right.(plan.Column); !ok || !plan.Has(own, member.ID) || plan.ExprTraits(test.Left).Uses(own...) {
+		return operand{}, false
+	}
+	m, result := b.membership(test.Left, from, perRun)
+	input := b.operator(e.Input)
+	loader := &memberLoader{m, b.expr(test.Right, input)}
+	m.load = func() error { return input.run(loader) }
+	return result, true
+}
+
+type memberLoader struct {
+	set    *membership
+	member operand
+}
+
+func (l *memberLoader) push(r rows) error {
+	members, err := l.member.eval(r)
+	if err != nil {
+		return err
+	}
+	return l.set.add(members)
+}
+
+func (s *subquery) eval(r rows) (*types.Vector, error) {
+	s.out.Resize(s.out.Kind, r.n)
+	for i := range r.n {
+		if err := s.x.ctx.Err(); err != nil {
+			return nil, err
+		}
+		s.outer.set(r.at(i))
+		s.result, s.found, s.elems = types.Null(), false, s.elems[:0]
+		if s.kind == plan.ExistsSubquery || s.kind == plan.AnySubquery {
+			s.result = types.NewBool(false)
+		}
+		if err := s.done.catch(s.input.run(s)); err != nil {
+			return nil, err
+		}
+		if s.kind == plan.ArraySubquery {
+			s.result = types.NewArray(s.elems)
+		}
+		s.out.Set(i, s.result)
+	}
+	return &s.out, nil
+}
+
+func (s *subquery) push(r rows) error {
+	if s.kind == plan.ExistsSubquery {
+		s.result = types.NewBool(true)
+		return &s.done
+	}
+	if s.kind == plan.ScalarSubquery && (s.found || r.n > 1) {
+		return sqlstate.Errorf(pgerrcode.CardinalityViolation, "more than one row returned by a subquery used as an expression")
+	}
+	items, err := s.item.eval(r)
+	if err != nil {
+		return err
+	}
+	for i := range r.n {
+		switch item := items.Get(i); {
+		case s.kind == plan.ArraySubquery:
+			s.elems = append(s.elems, item)
+		case s.kind == plan.ScalarSubquery || item.IsNull():
+			s.result, s.found = item, true
+		case item.Bool():
+			s.result = item
+			return &s.done
+		}
+	}
+	return s.x.charge(&s.held, len(s.elems)*types.Null().Footprint())
+}

@@ -1,0 +1,289 @@
+package exec
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/sql/exec/column"
+	"shoal/internal/sql/plan"
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+// window sorts its input by partition and order, and then computes each call for all rows.
+type window struct {
+	x *execution
+	pager
+	sorter *sorter
+	// ordered and keys hold the columns and the sort keys in sorted order. The first
+	// partitionKeys of the keys are the partition's.
+	ordered       copies
+	keys          []*types.Vector
+	partitionKeys int
+	results       outputs
+	calls         []*windowCall
+	held          account
+
+	// start and end bound the current partition. peers holds the first row of each of
+	// its peer groups, and then end.
+	start, end int
+	peers      []int
+	// sequence lists all the rows, and zeros is as long.
+	sequence, zeros []int32
+}
+
+type windowCall struct {
+	plan.WindowCall
+	args      operands
+	aggregate *aggregateCall
+	offsets   [2]operand
+	// bounds holds the values of offsets.
+	bounds [2]*types.Vector
+	one    types.Vector
+	out    *types.Vector
+}
+
+func (b builder) window(n *plan.Window) operator {
+	keys := plan.Map(n.Partition, func(e plan.Expr) plan.SortKey { return plan.SortKey{Expr: e} })
+	w := &window{x: b.x, sorter: b.sorter(b.operator(n.Input), append(keys, n.Order...)), partitionKeys: len(keys)}
+	w.ordered.from = w.sorter
+	w.keys = plan.Map(w.sorter.keys.stored, func(*types.Vector) *types.Vector { return new(types.Vector) })
+	for _, c := range n.Calls {
+		call := &windowCall{WindowCall: c, out: w.results.add(c.Result), one: *newVector(c.Result.Type)}
+		if c.Aggregate != 0 {
+			call.aggregate = b.aggregateCall(plan.AggregateCall{Result: c.Result, Func: c.Aggregate, Args: c.Args, Filter: c.Filter}, &w.ordered)
+		} else {
+			call.args = b.operands(c.Args, &w.ordered)
+		}
+		for side, bound := range []plan.Bound{c.Frame.Start, c.Frame.End} {
+			if bound.Offset != nil {
+				call.offsets[side] = b.expr(bound.Offset, &w.ordered)
+			}
+		}
+		w.calls = append(w.calls, call)
+	}
+	return w
+}
+
+func (w *window) column(c plan.Column) *types.Vector {
+	return sources{&w.results, &w.ordered}.column(c)
+}
+
+func (w *window) run(next sink) error {
+	if err := w.sorter.load(); err != nil || w.sorter.n == 0 {
+		return err
+	}
+	n := w.sorter.n
+	w.ordered.set(pick(w.sorter.sorted))
+	for i, key := range w.keys {
+		key.Gather(w.sorter.keys.stored[i], w.sorter.sorted)
+	}
+	w.sequence, w.zeros = column.Sequence(w.sequence, n), column.Extended(w.zeros, n, 0)
+	for _, call := range w.calls {
+		if err := call.prepare(n); err != nil {
+			return err
+		}
+	}
+	if err := w.x.charge(&w.held, footprint(w.ordered.vectors)+footprint(w.keys)+footprint(w.results.vectors)); err != nil {
+		return err
+	}
+	for w.end = 0; w.end < n; {
+		w.nextPartition(n)
+		for _, call := range w.calls {
+			if err := w.compute(call); err != nil {
+				return err
+			}
+		}
+	}
+	return w.pushAll(w.x, n, next)
+}
+
+func (c *windowCall) prepare(n int) (err error) {
+	c.out.Resize(c.out.Kind, n)
+	if _, err = c.args.eval(rows{n: n}); err != nil {
+		return err
+	}
+	for side, offset := range c.offsets {
+		if offset.evaluator == nil {
+			continue
+		}
+		if c.bounds[side], err = offset.eval(rows{n: n}); err != nil {
+			return err
+		}
+		name := [...]string{"starting", "ending"}[side]
+		switch first := c.bounds[side].Get(0); {
+		case c.Frame.Unit == plan.RangeFrame:
+		case first.IsNull():
+			return sqlstate.Errorf(pgerrcode.NullValueNotAllowedDataException, "frame %s offset must not be null", name)
+		case first.Int() < 0:
+			return sqlstate.Errorf(pgerrcode.InvalidPrecedingOrFollowingSize, "frame %s offset must not be negative", name)
+		}
+	}
+	return nil
+}
+
+func (w *window) nextPartition(n int) {
+	order, split := w.sorter.keys.order, w.partitionKeys
+	w.start, w.peers = w.end, append(w.peers[:0], w.end)
+	for w.end++; w.end < n && order[:split].Compare(w.keys, w.end-1, w.keys, w.end) == 0; w.end++ {
+		if order[split:].Compare(w.keys[split:], w.end-1, w.keys[split:], w.end) != 0 {
+			w.peers = append(w.peers, w.end)
+		}
+	}
+	w.peers = append(w.peers, w.end)
+}
+
+// compute fills in a call's results for the current partition.
+func (w *window) compute(c *windowCall) error {
+	if c.aggregate != nil {
+		return w.computeAggregate(c)
+	}
+	for row, group := w.start, 0; row < w.end; row++ {
+		if row == w.peers[group+1] {
+			group++
+		}
+		value, err := w.function(c, row, group)
+		if err != nil {
+			return err
+		}
+		c.out.Set(row, value)
+	}
+	return nil
+}
+
+func (w *window) function(c *windowCall, row, group int) (types.Value, error) {
+	args, size := c.args.vectors, w.end-w.start
+	switch c.Func {
+	case plan.RowNumber:
+		return types.NewInt(int64(row - w.start + 1)), nil
+	case plan.Rank:
+		return types.NewInt(int64(w.peers[group] - w.start + 1)), nil
+	case plan.DenseRank:
+		return types.NewInt(int64(group + 1)), nil
+	case plan.PercentRank:
+		return types.NewFloat(float64(w.peers[group]-w.start) / float64(max(size-1, 1))), nil
+	case plan.CumeDist:
+		return types.NewFloat(float64(w.peers[group+1]-w.start) / float64(size)), nil
+	case plan.Ntile:
+		return tile(args[0].Get(w.start), int64(row-w.start), int64(size))
+	case plan.Lag, plan.Lead:
+		return w.neighbour(c, row), nil
+	}
+	from, to := w.frame(c, row, group)
+	switch {
+	case c.Func == plan.LastValue:
+		from = max(from, to-1)
+	case c.Func != plan.NthValue:
+	case args[1].IsNull(row):
+		return types.Null(), nil
+	case args[1].Ints[row] <= 0:
+		return types.Null(), sqlstate.Errorf(pgerrcode.InvalidArgumentForNthValueFunction, "argument of nth_value must be greater than zero")
+	default:
+		from += int(args[1].Ints[row]) - 1
+	}
+	if from >= to {
+		return types.Null(), nil
+	}
+	return args[0].Get(from), nil
+}
+
+// tile returns the bucket of a row, when the first buckets take the rows left over.
+func tile(buckets types.Value, position, size int64) (types.Value, error) {
+	if buckets.IsNull() {
+		return buckets, nil
+	}
+	if buckets.Int() <= 0 {
+		return buckets, sqlstate.Errorf(pgerrcode.InvalidArgumentForNtileFunction, "argument of ntile must be greater than zero")
+	}
+	small, larger := size/buckets.Int(), size%buckets.Int()
+	if position < larger*(small+1) {
+		return types.NewInt(position/(small+1) + 1), nil
+	}
+	return types.NewInt((position-larger)/small + 1), nil
+}
+
+func (w *window) neighbour(c *windowCall, row int) types.Value {
+	args, distance := c.args.vectors, 1
+	if len(args) > 1 {
+		if args[1].IsNull(row) {
+			return types.Null()
+		}
+		distance = int(args[1].Ints[row])
+	}
+	if c.Func == plan.Lag {
+		distance = -distance
+	}
+	switch other := row + distance; {
+	case w.start <= other && other < w.end:
+		return args[0].Get(other)
+	case len(args) > 2:
+		return args[2].Get(row)
+	}
+	return types.Null()
+}
+
+// frame returns the rows that a row's call sees, with from <= to.
+func (w *window) frame(c *windowCall, row, group int) (from, to int) {
+	from = w.bound(c, c.Frame.Start.Kind, 0, row, group)
+	return from, max(from, w.bound(c, c.Frame.End.Kind, 1, row, group))
+}
+
+// bound returns a frame's first row if side is 0, and the row after its last if side is 1.
+func (w *window) bound(c *windowCall, kind plan.BoundKind, side, row, group int) int {
+	distance := 0
+	switch {
+	case kind == plan.Unbounded:
+		return [...]int{w.start, w.end}[side]
+	case kind == plan.CurrentRow:
+	case c.Frame.Unit == plan.RangeFrame:
+		order, key := w.sorter.keys.order[w.partitionKeys:], w.keys[w.partitionKeys:]
+		return w.start + sort.Search(w.end-w.start, func(i int) bool {
+			return order.Compare(key, w.start+i, c.bounds[side:], row) >= side
+		})
+	case kind == plan.Preceding:
+		distance = -int(min(c.bounds[side].Ints[row], int64(w.end)))
+	default:
+		distance = int(min(c.bounds[side].Ints[row], int64(w.end)))
+	}
+	if c.Frame.Unit == plan.RowsFrame {
+		return min(max(row+distance+side, w.start), w.end)
+	}
+	return w.peers[min(max(group+distance+side, 0), len(w.peers)-1)]
+}
+
+// computeAggregate adds to its state while the frame only grows, and otherwise starts over.
+func (w *window) computeAggregate(c *windowCall) error {
+	heldFrom, heldTo := -1, -1
+	for row, group := w.start, 0; row < w.end; row++ {
+		if row == w.peers[group+1] {
+			group++
+		}
+		if from, to := w.frame(c, row, group); from != heldFrom || to != heldTo {
+			if from != heldFrom || to < heldTo {
+				c.aggregate.reset()
+				c.aggregate.state.Resize(1)
+				heldFrom, heldTo = from, from
+			}
+			if err := w.extend(c, heldTo, to); err != nil {
+				return err
+			}
+			heldTo = to
+		}
+		c.out.Set(row, c.one.Get(0))
+	}
+	return nil
+}
+
+func (w *window) extend(c *windowCall, from, to int) error {
+	for part := range slices.Chunk(w.sequence[from:to], batchRows) {
+		if err := c.aggregate.add(pick(part), w.zeros[:len(part)]); err != nil {
+			return err
+		}
+	}
+	if err := w.x.ctx.Err(); err != nil {
+		return err
+	}
+	return c.aggregate.state.Result(&c.one)
+}

@@ -1,0 +1,166 @@
+package optimize
+
+import (
+	"slices"
+
+	"shoal/internal/catalog"
+	"shoal/internal/sql/plan"
+)
+
+// decorrelate turns EXISTS and IN conditions into semi and anti joins, and lateral joins
+// into ordinary ones where that is better. What it leaves runs for each outer row.
+func decorrelate(n plan.Node) plan.Node {
+	switch n := n.(type) {
+	case *plan.Join:
+		return unnest(n)
+	case *plan.Filter:
+		own := n.Input.Output()
+		tests, rest := partition(plan.Conjuncts(n.Where), func(e plan.Expr) bool {
+			return asJoin(e) != nil && uses(e, own...) && !isVolatile(e)
+		})
+		result := filtered(n.Input, rest)
+		for _, test := range tests {
+			join := asJoin(test)
+			join.Left = result
+			result = unnest(join)
+		}
+		return result
+	default:
+		return n
+	}
+}
+
+// asJoin returns the join, without its left side, that does what a condition does.
+func asJoin(condition plan.Expr) *plan.Join {
+	kind := plan.SemiJoin
+	if not, ok := condition.(*plan.Not); ok {
+		kind, condition = plan.AntiJoin, not.Arg
+	}
+	subquery, ok := condition.(*plan.Subquery)
+	if !ok || subquery.Kind != plan.ExistsSubquery && (subquery.Kind != plan.AnySubquery || kind == plan.AntiJoin) {
+		return nil
+	}
+	right := subquery.Input
+	if subquery.Kind == plan.ExistsSubquery {
+		right = withoutLimit(right)
+	}
+	return &plan.Join{Kind: kind, Right: right, On: subquery.Test, Lateral: true}
+}
+
+// withoutLimit removes what cannot change whether n has a row.
+func withoutLimit(n plan.Node) plan.Node {
+	switch n := n.(type) {
+	case *plan.Sort:
+		return withoutLimit(n.Input)
+	case *plan.Limit:
+		if count, ok := n.Count.(plan.Const); ok && n.Offset == nil && count.Value.Int() > 0 {
+			return withoutLimit(n.Input)
+		}
+	}
+	return n
+}
+
+// unnest moves a lateral join's references to its left side into its condition.
+func unnest(join *plan.Join) plan.Node {
+	if !join.Lateral {
+		return join
+	}
+	left := join.Left.Output()
+	right, conditions := pullConditions(join.Right, left)
+	if traits := plan.NodeTraits(right); traits.Uses(left...) || traits.Volatile && plan.NodeTraits(join.Right).Uses(left...) {
+		return join
+	}
+	return &plan.Join{Kind: join.Kind, Left: join.Left, Right: right, On: plan.Conjoin(append(conditions, join.On)...)}
+}
+
+// pullConditions takes out of n the conditions on outer columns that could be tested above it.
+func pullConditions(n plan.Node, outer []plan.Column) (plan.Node, []plan.Expr) {
+	correlated := func(e plan.Expr) bool { return uses(e, outer...) }
+	switch n := n.(type) {
+	case *plan.Filter:
+		input, pulled := pullConditions(n.Input, outer)
+		own, rest := partition(plan.Conjuncts(n.Where), correlated)
+		return filtered(input, rest), append(pulled, own...)
+	case *plan.Project:
+		input, pulled := pullConditions(n.Input, outer)
+		if all(pulled, func(e plan.Expr) bool { return usesOnly(e, n.Output(), input.Output()) }) {
+			return &plan.Project{Input: input, Columns: n.Columns}, pulled
+		}
+	case *plan.Join:
+		if n.Kind == plan.FullJoin {
+			break
+		}
+		join := *n
+		var pulled, fromRight []plan.Expr
+		join.Left, pulled = pullConditions(n.Left, outer)
+		if n.Kind == plan.InnerJoin {
+			join.Right, fromRight = pullConditions(n.Right, outer)
+			own, rest := partition(plan.Conjuncts(n.On), correlated)
+			join.On, pulled = plan.Conjoin(rest...), slices.Concat(pulled, fromRight, own)
+		}
+		return &join, pulled
+	}
+	return n, nil
+}
+
+// seriesBelow returns the scan of readings that n is, perhaps under a filter.
+func seriesBelow(n plan.Node) *plan.Scan {
+	if filter, ok := n.(*plan.Filter); ok {
+		n = filter.Input
+	}
+	if scan, ok := n.(*plan.Scan); ok && scan.Table.Kind == catalog.SeriesTable {
+		return scan
+	}
+	return nil
+}
+
+// prefersLookup reports whether it is better to read a series once for each row of
+// another relation, because the conditions between them give each row its own window.
+func prefersLookup(other, series plan.Node, conditions []plan.Expr) bool {
+	scan := seriesBelow(series)
+	if scan == nil {
+		return false
+	}
+	bounds := func(c plan.Column, accept func(plan.CompareOp) bool) bool {
+		return slices.ContainsFunc(conditions, func(e plan.Expr) bool {
+			compare := comparisonOn(e, c, scan.Columns)
+			return compare != nil && accept(compare.Op) && uses(compare.Right, other.Output()...)
+		})
+	}
+	if !bounds(scan.Columns[catalog.TimeColumn], func(op plan.CompareOp) bool { return op != plan.Equal }) {
+		return false
+	}
+	return bounds(scan.Columns[catalog.DeviceColumn], func(op plan.CompareOp) bool { return op == plan.Equal }) || !contains(other, readsDevices)
+}
+
+func readsDevices(n plan.Node) bool {
+	scan, ok := n.(*plan.Scan)
+	return ok && scan.Table.Kind != catalog.GlobalTable
+}
+
+func readsSeries(n plan.Node) bool {
+	scan, ok := n.(*plan.Scan)
+	return ok && scan.Table.Kind == catalog.SeriesTable
+}
+
+// comparisonOn returns a condition as an equality or a bound with c on its left, if the
+// other side is one value for all rows that have the columns in scope.
+func comparisonOn(condition plan.Expr, c plan.Column, scope []plan.Column) *plan.Compare {
+	compare, ok := condition.(*plan.Compare)
+	if !ok || compare.Op == plan.NotEqual || compare.Op >= plan.Distinct {
+		return nil
+	}
+	if isColumn(compare.Right, c) {
+		compare = &plan.Compare{Op: compare.Op.Swapped(), Left: compare.Right, Right: compare.Left}
+	}
+	if !isColumn(compare.Left, c) || !isFixed(compare.Right, scope) {
+		return nil
+	}
+	return compare
+}
+
+// isFixed reports whether e is one value for all rows that have the columns in scope.
+func isFixed(e plan.Expr, scope []plan.Column) bool {
+	traits := plan.ExprTraits(e)
+	return !traits.Volatile && !traits.Uses(scope...)
+}

@@ -1,0 +1,343 @@
+package optimize
+
+import (
+	"slices"
+
+	"shoal/internal/sql/plan"
+)
+
+// maxShippedRows is the largest LIMIT under which a relation is sent to the replicas.
+const maxShippedRows = 10_000
+
+// distribute decides where each node runs. If every scan reads the same one device, that
+// is all at its replica. Otherwise regions grow from the scans as far as they can, and end
+// in a partial aggregate or top-N where one applies.
+func (o *optimizer) distribute(root plan.Node) plan.Node {
+	if spans := onlyDevice(root); spans != nil {
+		whole := placer{o: o, single: true}
+		if gather, ok := whole.gather(plan.Fragment{Root: whole.central(root), Single: true}, spans); ok {
+			return gather
+		}
+	}
+	return placer{o: o}.central(root)
+}
+
+// onlyDevice returns the spans of the one device that all scans read, or nil.
+func onlyDevice(root plan.Node) plan.Expr {
+	var scans []plan.Expr
+	plan.Visitor{Node: func(n plan.Node) {
+		if devices := devicesOf(n); devices != nil {
+			scans = append(scans, spansOf(devices))
+		}
+	}}.WalkNode(root)
+	if len(scans) == 0 {
+		return nil
+	}
+	var key []plan.Expr
+	for part := range plan.KeyParts {
+		common, _ := partition(pinnedBy(scans[0], part), func(e plan.Expr) bool {
+			return plan.ExprTraits(e).Constant() && all(scans, func(spans plan.Expr) bool { return indexOf(pinnedBy(spans, part), e) >= 0 })
+		})
+		if len(common) == 0 {
+			return nil
+		}
+		key = append(key, equals(plan.KeyColumn(part), common[0]))
+	}
+	return plan.Conjoin(key...)
+}
+
+type placer struct {
+	o *optimizer
+	// single says that the whole plan will be one fragment.
+	single bool
+	// outer holds the columns of enclosing queries that run at the receiving node.
+	outer []plan.Column
+}
+
+// placed is a region, or else a node for the receiving node.
+type placed struct {
+	region *region
+	node   plan.Node
+}
+
+func (p placer) within(columns []plan.Column) placer {
+	if !p.single {
+		p.outer = slices.Concat(p.outer, columns)
+	}
+	return p
+}
+
+func (p placer) central(n plan.Node) plan.Node { return p.finish(p.place(n)) }
+
+func (p placer) finish(input placed) plan.Node {
+	if input.region == nil {
+		return input.node
+	}
+	return p.collect(input.region, func(rows plan.Node) plan.Node { return rows })
+}
+
+// collect returns the rows of a region, after a step that each replica applies to its share.
+func (p placer) collect(r *region, step func(plan.Node) plan.Node) plan.Node {
+	if p.single {
+		return step(r.node)
+	}
+	gather, ok := p.gather(plan.Fragment{Root: step(&plan.EachBatch{Input: r.node})}, r.spans)
+	if !ok {
+		panic("a region cannot run at the replicas")
+	}
+	gather.Ordered = r.ordered
+	return gather
+}
+
+// above returns n at the receiving node, over inputs that are there already.
+func (p placer) above(n plan.Node, inputs ...plan.Node) placed {
+	inner := p.within(slices.Concat(plan.Map(inputs, plan.Node.Output)...))
+	return placed{node: plan.Rewriter{Expr: inSubqueries(inner.central)}.InNode(withInputs(n, inputs...))}
+}
+
+func withInputs(n plan.Node, inputs ...plan.Node) plan.Node {
+	return plan.Rewriter{Node: func(plan.Node) (next plan.Node) {
+		next, inputs = inputs[0], inputs[1:]
+		return next
+	}}.InNode(n)
+}
+
+func (p placer) place(n plan.Node) placed {
+	if devices := devicesOf(n); devices != nil {
+		// The subqueries of a scan do not use its columns, so they run before it.
+		n = p.above(n).node
+		return placed{region: scanRegion(n, devicesOf(n))}
+	}
+	switch n := n.(type) {
+	case *plan.RowScan:
+		return placed{node: globalScan(n)}
+	case *plan.Join:
+		return p.join(n)
+	case *plan.Limit:
+		return p.limit(n)
+	case *plan.Filter, *plan.Project, *plan.Aggregate, *plan.DistinctOn, *plan.Window, *plan.Sort:
+		input := p.place(plan.Inputs(n)[0])
+		if input.region == nil {
+			return p.above(n, input.node)
+		}
+		return p.overRegion(n, input.region)
+	default:
+		return p.above(n, plan.Map(plan.Inputs(n), p.central)...)
+	}
+}
+
+func globalScan(n *plan.RowScan) plan.Node {
+	return &plan.Gather{Fragment: plan.Fragment{Root: &plan.EachBatch{Input: n}}, Global: true}
+}
+
+// overRegion places a node whose one input is a region.
+func (p placer) overRegion(n plan.Node, r *region) placed {
+	if filter, ok := n.(*plan.Filter); ok {
+		return p.filter(filter, r)
+	}
+	local, ok := p.localize(n, r)
+	if !ok {
+		return p.above(n, p.finish(placed{region: r}))
+	}
+	switch local := local.(type) {
+	case *plan.Project:
+		return placed{region: r.project(local.Columns)}
+	case *plan.Aggregate:
+		return p.aggregate(n, local, r)
+	case *plan.Window:
+		if r.separates(local.Partition) {
+			local.Input, local.Partition = r.node, r.byNumber(local.Partition)
+			return placed{region: r.with(local)}
+		}
+	case *plan.DistinctOn:
+		if r.separates(local.Keys) {
+			local.Input, local.Keys = r.node, r.byNumber(local.Keys)
+			return placed{region: r.with(local)}
+		}
+		if isSelfContained(n) {
+			return p.above(n, p.collect(r, func(rows plan.Node) plan.Node { return withInputs(local, rows) }))
+		}
+	case *plan.Sort:
+		if r.followsKey(local.Keys) && !p.single && contains(r.node, isUnbounded) {
+			sorted := r.with(withInputs(local, r.node))
+			sorted.ordered = true
+			return placed{node: p.finish(placed{region: sorted})}
+		}
+	}
+	return p.above(n, p.finish(placed{region: r}))
+}
+
+// isSelfContained reports whether a node's expressions can run again on rows that have left
+// their batch.
+func isSelfContained(n plan.Node) bool { return all(plan.Exprs(n), isPlain) }
+
+func (p placer) filter(n *plan.Filter, r *region) placed {
+	var local, rest []plan.Expr
+	for _, condition := range plan.Conjuncts(n.Where) {
+		if tied, ok := p.localize(&plan.Filter{Where: condition}, r); ok {
+			local = append(local, plan.Exprs(tied)...)
+		} else {
+			rest = append(rest, condition)
+		}
+	}
+	result := placed{region: r.with(filtered(r.node, local))}
+	if len(rest) == 0 {
+		return result
+	}
+	return p.above(filtered(nil, rest), p.finish(result))
+}
+
+// aggregate places n, whose form for the replicas is local.
+func (p placer) aggregate(n plan.Node, local *plan.Aggregate, r *region) placed {
+	if len(local.Groups) > 0 && r.separates(projected(local.Groups)) {
+		return placed{region: r.aggregate(local)}
+	}
+	if p.single || !all(local.Calls, canSplit) {
+		return p.above(n, p.finish(placed{region: r}))
+	}
+	lower, upper := p.o.splitAggregate(local)
+	upper.Input = p.collect(r, func(rows plan.Node) plan.Node { return withInputs(lower, rows) })
+	return placed{node: upper}
+}
+
+// limit has each replica send only as many rows as could be wanted.
+func (p placer) limit(n *plan.Limit) placed {
+	sort, sorted := n.Input.(*plan.Sort)
+	count := rowsNeeded(n)
+	if p.single || count == nil || !isPlain(count) || sorted && !isSelfContained(sort) {
+		return p.above(n, p.central(n.Input))
+	}
+	below := n.Input
+	if sorted {
+		below = sort.Input
+	}
+	input := p.place(below)
+	order := func(rows plan.Node) plan.Node {
+		if sorted {
+			return withInputs(sort, rows)
+		}
+		return rows
+	}
+	r := input.region
+	if r == nil || sorted && plan.ExprTraits(plan.Exprs(sort)...).NeedsSession {
+		return p.above(n, order(p.finish(input)))
+	}
+	if sorted && r.followsKey(sort.Keys) && contains(r.node, func(n plan.Node) bool { return seriesOf(n) != nil }) && len(r.pinned(plan.LinePart)) == 0 {
+		r = r.with(order(r.node))
+		r.ordered, sorted = true, false
+	}
+	return p.above(n, order(p.collect(r, func(rows plan.Node) plan.Node { return &plan.Limit{Input: order(rows), Count: count} })))
+}
+
+func (p placer) join(n *plan.Join) placed {
+	left := p.place(n.Left)
+	if n.Lateral {
+		return p.lateralJoin(n, left)
+	}
+	right := p.place(n.Right)
+	if n.Kind == plan.InnerJoin && left.region == nil {
+		left, right = right, left
+	}
+	if left.region != nil && n.Kind != plan.FullJoin {
+		if local, ok := p.localize(n, left.region); ok {
+			on := plan.Conjoin(plan.Exprs(local)...)
+			if right.region != nil {
+				if joined := joinByDevice(n.Kind, left.region, right.region, plan.Conjuncts(on)); joined != nil {
+					return placed{region: joined}
+				}
+			} else if isSmall(right.node) && !p.single {
+				return placed{region: left.region.with(&plan.Join{Kind: n.Kind, Left: left.region.node, Right: right.node, On: on})}
+			}
+		}
+	}
+	return p.above(n, p.finish(left), p.finish(right))
+}
+
+func (p placer) lateralJoin(n *plan.Join, left placed) placed {
+	if r := left.region; r != nil {
+		t := &tier{placer: p, row: r, ok: true}
+		join := plan.Rewriter{Expr: t.expr}.InNode(withInputs(n, r.node, t.node(n.Right)))
+		if t.ok {
+			return placed{region: r.with(join)}
+		}
+	} else if n.Kind == plan.InnerJoin && n.On == nil && isSmall(left.node) && !p.single {
+		// Each replica runs the right side for each of a few rows, unless they choose its devices.
+		own := left.node.Output()
+		if t := (&tier{placer: p, ok: true}); t.checks(n.Right) {
+			if r := p.place(n.Right).region; r != nil && !uses(r.spans, own...) {
+				return placed{region: r.with(withInputs(n, left.node, r.node))}
+			}
+		}
+	}
+	outer := p.finish(left)
+	return p.above(n, outer, p.within(outer.Output()).central(n.Right))
+}
+
+// isSmall reports whether a relation at the receiving node is fit to send to the replicas.
+func isSmall(n plan.Node) bool {
+	switch n := n.(type) {
+	case *plan.Gather:
+		return n.Global
+	case *plan.Aggregate:
+		if len(n.Groups) == 0 {
+			return true
+		}
+	case *plan.Limit:
+		if count, ok := n.Count.(plan.Const); ok && !count.Value.IsNull() && count.Value.Int() <= maxShippedRows {
+			return true
+		}
+	}
+	return all(plan.Inputs(n), isSmall)
+}
+
+// localize returns n with expressions that can run at the replicas for each row of r, if
+// there are such. Its inputs are as they were.
+func (p placer) localize(n plan.Node, r *region) (plan.Node, bool) {
+	t := &tier{placer: p, row: r, ok: true}
+	local := plan.Rewriter{Expr: t.expr}.InNode(n)
+	return local, t.ok
+}
+
+// isKnown reports whether the receiving node has all the columns that something uses.
+func (p placer) isKnown(traits plan.Traits) bool {
+	return all(traits.Free, func(c plan.Column) bool { return plan.Has(p.outer, c.ID) })
+}
+
+// tier prepares what runs for each row of a region. Scans must read only that row's device.
+// What does not depend on the row is left for the receiving node to compute and send.
+type tier struct {
+	placer
+	row *region
+	ok  bool
+}
+
+// checks reports whether n has no subquery or session function that could stop it running
+// in a fragment.
+func (t *tier) checks(n plan.Node) bool {
+	traits := plan.NodeTraits(n)
+	return !traits.HasSubquery && !traits.NeedsSession && !contains(n, func(n plan.Node) bool { _, ok := n.(*plan.Join); return ok })
+}
+
+func (t *tier) expr(e plan.Expr) plan.Expr {
+	traits := plan.ExprTraits(e)
+	switch {
+	case !traits.HasSubquery && !traits.NeedsSession:
+		return e
+	case t.isKnown(traits) && !traits.Volatile:
+		return inSubqueries(t.central)(e)
+	case callsSession(e):
+		t.ok = false
+	}
+	return plan.Rewriter{Node: t.node, Expr: t.expr}.InExpr(e)
+}
+
+func (t *tier) node(n plan.Node) plan.Node {
+	if t.isKnown(plan.NodeTraits(n)) {
+		return t.central(n)
+	}
+	n = plan.Rewriter{Node: t.node, Expr: t.expr}.InNode(n)
+	if devices := devicesOf(n); devices != nil && !t.row.tie(devices) || !canRunAtReplica(n) {
+		t.ok = false
+	}
+	return n
+}

@@ -1,0 +1,129 @@
+package optimize
+
+import (
+	"shoal/internal/sql/plan"
+)
+
+// maxInlined bounds the size of an expression that is copied to each of its uses.
+const maxInlined = 48
+
+// flatten removes projections by writing their expressions where they are used, so that
+// rules see through derived tables, CTEs and views. A grouping column keeps its id.
+func flatten(root plan.Node) plan.Node {
+	return (&flattener{replaced: map[plan.ColumnID]plan.Expr{}}).exact(root)
+}
+
+type flattener struct {
+	// replaced holds what stands for each column that is gone.
+	replaced map[plan.ColumnID]plan.Expr
+}
+
+func (f *flattener) expr(e plan.Expr) plan.Expr {
+	switch e := e.(type) {
+	case plan.Column:
+		if replacement := f.replaced[e.ID]; replacement != nil {
+			return replacement
+		}
+		return e
+	case *plan.Subquery:
+		if e.Kind == plan.ExistsSubquery {
+			return plan.Rewriter{Node: f.node}.InExpr(e)
+		}
+		if e.Kind == plan.AnySubquery {
+			return plan.Rewriter{Node: f.asColumns, Expr: f.expr}.InExpr(e)
+		}
+	}
+	return plan.Rewriter{Node: f.exact, Expr: f.expr}.InExpr(e)
+}
+
+// exact flattens n, and keeps its columns and their order.
+func (f *flattener) exact(n plan.Node) plan.Node {
+	input := f.node(n)
+	columns := plan.Map(n.Output(), func(c plan.Column) plan.Projection { return plan.Projection{ID: c.ID, Expr: f.expr(c)} })
+	for _, c := range columns {
+		delete(f.replaced, c.ID)
+	}
+	return &plan.Project{Input: input, Columns: columns}
+}
+
+// asColumns flattens n so that what stands for each of its columns is a column of the result.
+func (f *flattener) asColumns(n plan.Node) plan.Node {
+	input := f.node(n)
+	own := input.Output()
+	columns := plan.Map(own, passThrough)
+	for _, c := range n.Output() {
+		replacement := f.expr(c)
+		if column, ok := replacement.(plan.Column); !ok || !plan.Has(own, column.ID) {
+			columns = append(columns, plan.Projection{ID: c.ID, Expr: replacement})
+			delete(f.replaced, c.ID)
+		}
+	}
+	if len(columns) == len(own) {
+		return input
+	}
+	return &plan.Project{Input: input, Columns: columns}
+}
+
+func (f *flattener) node(n plan.Node) plan.Node {
+	switch n := n.(type) {
+	case *plan.Project:
+		return f.project(n)
+	case *plan.Join:
+		sides := [2]func(plan.Node) plan.Node{f.node, f.node}
+		if n.Kind == plan.FullJoin {
+			sides[0] = f.asColumns
+		}
+		if n.Kind == plan.FullJoin || n.Kind == plan.LeftJoin {
+			sides[1] = f.asColumns
+		}
+		join := *n
+		join.Left = sides[0](n.Left)
+		join.Right = sides[1](n.Right)
+		return plan.Rewriter{Expr: f.expr}.InNode(&join)
+	case *plan.SetOp, *plan.GapFill:
+		return plan.Rewriter{Node: f.exact, Expr: f.expr}.InNode(n)
+	case *plan.With:
+		definition := f.exact(n.Definition)
+		return &plan.With{ID: n.ID, Definition: definition, Body: f.node(n.Body)}
+	}
+	n = plan.Rewriter{Node: f.node, Expr: f.expr}.InNode(n)
+	if aggregate, ok := n.(*plan.Aggregate); ok {
+		aggregate.Groups = f.keepIDs(aggregate.Groups, aggregate.Input.Output())
+	}
+	return n
+}
+
+func (f *flattener) project(n *plan.Project) plan.Node {
+	input := f.node(n.Input)
+	own := input.Output()
+	var kept []plan.Projection
+	for _, p := range n.Columns {
+		if e := f.expr(p.Expr); isPlain(e) && size(e) <= maxInlined {
+			f.replaced[p.ID] = e
+		} else {
+			kept = append(kept, plan.Projection{ID: p.ID, Expr: e})
+		}
+	}
+	if len(kept) == 0 {
+		return input
+	}
+	return &plan.Project{Input: input, Columns: append(plan.Map(own, passThrough), kept...)}
+}
+
+func (f *flattener) keepIDs(groups []plan.Projection, own []plan.Column) (kept []plan.Projection) {
+	for _, group := range groups {
+		if column, ok := group.Expr.(plan.Column); ok && plan.Has(own, column.ID) {
+			f.replaced[group.ID] = column
+			kept = appendNew(kept, passThrough(column))
+		} else {
+			delete(f.replaced, group.ID)
+			kept = append(kept, group)
+		}
+	}
+	return kept
+}
+
+func size(e plan.Expr) (n int) {
+	plan.Visitor{Expr: func(plan.Expr) { n++ }}.WalkExpr(e)
+	return n
+}

@@ -1,0 +1,156 @@
+// Package optimize turns a logical plan into one that package exec can run: fragments
+// that run at the replicas, and a merge at the receiving node.
+//
+// It has no statistics and no search. Each pass applies rules that hold for any data,
+// and that follow from two facts: a range never cuts a device, and readings outnumber
+// everything else. No rule looks at the value of a parameter, so a plan serves every
+// run of its statement. Each pass returns a new tree and leaves its input as it was.
+package optimize
+
+import (
+	"reflect"
+	"slices"
+
+	"shoal/internal/catalog"
+	"shoal/internal/sql/plan"
+	"shoal/internal/types"
+)
+
+// Plan optimizes a logical plan. The result has the same columns by position. Scans of
+// the changed tables also show the transaction's own writes.
+func Plan(root plan.Node, changed []catalog.TableID) plan.Node {
+	o := &optimizer{}
+	plan.Visitor{Node: func(n plan.Node) {
+		for _, c := range plan.Defined(n) {
+			o.lastID = max(o.lastID, c.ID)
+		}
+	}}.WalkNode(root)
+	root = everywhere(root, func(n plan.Node) plan.Node { return o.overlay(n, changed) })
+	root = everywhere(root, o.simplifyNode)
+	root = flatten(root)
+	root = everywhere(root, decorrelate)
+	root = prune(push(root, nil))
+	root = everywhere(root, o.chooseScan)
+	root = everywhere(root, o.readLess)
+	return prune(o.distribute(root))
+}
+
+type optimizer struct {
+	lastID plan.ColumnID
+}
+
+func (o *optimizer) newColumn(t types.Type) plan.Column {
+	o.lastID++
+	return plan.Column{ID: o.lastID, Type: t}
+}
+
+// everywhere applies a rule to every node, children and subqueries first.
+func everywhere(root plan.Node, rule func(plan.Node) plan.Node) plan.Node {
+	var r plan.Rewriter
+	r.Node = func(n plan.Node) plan.Node { return rule(r.InNode(n)) }
+	r.Expr = func(e plan.Expr) plan.Expr { return r.InExpr(e) }
+	return r.Node(root)
+}
+
+// inSubqueries returns a function that rewrites the outermost subqueries of an expression.
+func inSubqueries(rewrite func(plan.Node) plan.Node) func(plan.Expr) plan.Expr {
+	r := plan.Rewriter{Node: rewrite}
+	r.Expr = func(e plan.Expr) plan.Expr { return r.InExpr(e) }
+	return r.Expr
+}
+
+func same[T any](a, b T) bool { return reflect.DeepEqual(a, b) }
+
+func indexOf[T any](list []T, item T) int {
+	return slices.IndexFunc(list, func(other T) bool { return same(item, other) })
+}
+
+func appendNew[T any](list []T, items ...T) []T {
+	for _, item := range items {
+		if indexOf(list, item) < 0 {
+			list = append(list, item)
+		}
+	}
+	return list
+}
+
+// partition returns the items that pass a test, and those that do not.
+func partition[T any](items []T, test func(T) bool) (passed, failed []T) {
+	for _, item := range items {
+		if test(item) {
+			passed = append(passed, item)
+		} else {
+			failed = append(failed, item)
+		}
+	}
+	return passed, failed
+}
+
+func all[T any](items []T, test func(T) bool) bool {
+	return !slices.ContainsFunc(items, func(item T) bool { return !test(item) })
+}
+
+func filtered(n plan.Node, conditions []plan.Expr) plan.Node {
+	if len(conditions) == 0 {
+		return n
+	}
+	return &plan.Filter{Input: n, Where: plan.Conjoin(conditions...)}
+}
+
+func passThrough(c plan.Column) plan.Projection { return plan.Projection{ID: c.ID, Expr: c} }
+
+func uses(e plan.Expr, columns ...plan.Column) bool { return plan.ExprTraits(e).Uses(columns...) }
+
+// usesOnly reports whether e uses no column of scope other than the allowed ones.
+func usesOnly(e plan.Expr, allowed, scope []plan.Column) bool {
+	return all(plan.ExprTraits(e).Free, func(c plan.Column) bool { return plan.Has(allowed, c.ID) || !plan.Has(scope, c.ID) })
+}
+
+func isColumn(e plan.Expr, c plan.Column) bool {
+	column, ok := e.(plan.Column)
+	return ok && column.ID == c.ID
+}
+
+func isVolatile(e plan.Expr) bool { return plan.ExprTraits(e).Volatile }
+
+// isPlain reports whether e can be copied and moved freely.
+func isPlain(e plan.Expr) bool {
+	traits := plan.ExprTraits(e)
+	return !traits.Volatile && !traits.HasSubquery
+}
+
+func equals(a, b plan.Expr) plan.Expr { return &plan.Compare{Op: plan.Equal, Left: a, Right: b} }
+
+func bigint(n int64) plan.Expr { return plan.Const{Value: types.NewInt(n), Type: types.Int8} }
+
+func sortExprs(keys []plan.SortKey) []plan.Expr {
+	return plan.Map(keys, func(k plan.SortKey) plan.Expr { return k.Expr })
+}
+
+func projected(projections []plan.Projection) []plan.Expr {
+	return plan.Map(projections, func(p plan.Projection) plan.Expr { return p.Expr })
+}
+
+// contains reports whether n, or a node below it, passes a test.
+func contains(n plan.Node, test func(plan.Node) bool) (found bool) {
+	plan.Visitor{Node: func(n plan.Node) { found = found || test(n) }}.WalkNode(n)
+	return found
+}
+
+// overlay makes a scan of a changed table hide the replaced rows and show the new ones.
+func (o *optimizer) overlay(n plan.Node, changed []catalog.TableID) plan.Node {
+	scan, ok := n.(*plan.Scan)
+	if !ok || !slices.Contains(changed, scan.Table.ID) {
+		return n
+	}
+	fresh := func() []plan.Column {
+		return plan.Map(scan.Columns, func(c plan.Column) plan.Column { return o.newColumn(c.Type) })
+	}
+	stored, removed := &plan.Scan{Table: scan.Table, Columns: fresh()}, &plan.Changed{Table: scan.Table.ID, Removed: true, Columns: fresh()}
+	sameKey := plan.Map(scan.Table.PrimaryKey, func(i int) plan.Expr { return equals(stored.Columns[i], removed.Columns[i]) })
+	return &plan.SetOp{
+		Kind: plan.Union, All: true, Columns: scan.Columns,
+		Left:  &plan.Join{Kind: plan.AntiJoin, Left: stored, Right: removed, On: plan.Conjoin(sameKey...)},
+		Right: &plan.Changed{Table: scan.Table.ID, Columns: fresh()},
+	}
+}

@@ -1,0 +1,216 @@
+package optimize
+
+import (
+	"slices"
+
+	"shoal/internal/sql/plan"
+)
+
+// push returns the rows of n that meet the conditions, with those and n's own tested as
+// early as they can be. A condition stays after those that were already below it.
+func push(n plan.Node, conditions []plan.Expr) plan.Node {
+	if slices.ContainsFunc(conditions, isVolatile) {
+		staying, movable := partition(conditions, isVolatile)
+		return filtered(push(n, movable), staying)
+	}
+	switch n := (plan.Rewriter{Expr: inSubqueries(pushOwn)}).InNode(n).(type) {
+	case *plan.Filter:
+		return push(n.Input, appendNew(plan.Conjuncts(n.Where), conditions...))
+	case *plan.Join:
+		return pushJoin(n, conditions)
+	case *plan.SetOp:
+		n.Left = push(n.Left, renamed(conditions, n.Columns, n.Left.Output()))
+		n.Right = push(n.Right, renamed(conditions, n.Columns, n.Right.Output()))
+		return n
+	default:
+		through, ok := transparent(n)
+		if !ok {
+			return filtered(plan.Rewriter{Node: pushOwn}.InNode(n), conditions)
+		}
+		allowed, replacements := plan.Map(through, plan.Projection.Column), replacementsOf(through)
+		below, above := partition(conditions, func(e plan.Expr) bool { return usesOnly(e, allowed, n.Output()) })
+		below = plan.Map(below, func(e plan.Expr) plan.Expr { return plan.Substitute(e, replacements) })
+		return filtered(plan.Rewriter{Node: func(input plan.Node) plan.Node { return push(input, below) }}.InNode(n), above)
+	}
+}
+
+func pushOwn(n plan.Node) plan.Node { return push(n, nil) }
+
+func replacementsOf(projections []plan.Projection) map[plan.ColumnID]plan.Expr {
+	replacements := map[plan.ColumnID]plan.Expr{}
+	for _, p := range projections {
+		replacements[p.ID] = p.Expr
+	}
+	return replacements
+}
+
+func renamed(conditions []plan.Expr, from, to []plan.Column) []plan.Expr {
+	replacements := map[plan.ColumnID]plan.Expr{}
+	for i, c := range from {
+		replacements[c.ID] = to[i]
+	}
+	return plan.Map(conditions, func(e plan.Expr) plan.Expr { return plan.Substitute(e, replacements) })
+}
+
+// transparent returns the columns of a node with one input on which a condition can as
+// well be tested below it, if any condition can.
+func transparent(n plan.Node) ([]plan.Projection, bool) {
+	plain := func(projections []plan.Projection) []plan.Projection {
+		kept, _ := partition(projections, func(p plan.Projection) bool { return isPlain(p.Expr) && size(p.Expr) <= maxInlined })
+		return kept
+	}
+	columnsAmong := func(exprs []plan.Expr) (columns []plan.Projection) {
+		for _, e := range exprs {
+			if c, ok := e.(plan.Column); ok {
+				columns = append(columns, passThrough(c))
+			}
+		}
+		return columns
+	}
+	switch n := n.(type) {
+	case *plan.Project:
+		return plain(n.Columns), true
+	case *plan.Aggregate:
+		return plain(n.Groups), len(n.Groups) > 0
+	case *plan.Sort:
+		return plan.Map(n.Output(), passThrough), true
+	case *plan.DistinctOn:
+		return columnsAmong(n.Keys), true
+	case *plan.Window:
+		return columnsAmong(n.Partition), true
+	case *plan.GapFill:
+		return plan.Map(n.Groups, passThrough), len(n.Groups) > 0
+	default:
+		return nil, false
+	}
+}
+
+// pushJoin may change join.
+func pushJoin(join *plan.Join, conditions []plan.Expr) plan.Node {
+	strengthen(join, conditions)
+	if join.Kind == plan.InnerJoin && !join.Lateral {
+		return orderJoins(join, conditions)
+	}
+	if join.Kind == plan.FullJoin {
+		return filtered(plan.Rewriter{Node: pushOwn}.InNode(join), conditions)
+	}
+	left, right, on := join.Left.Output(), join.Right.Output(), plan.Conjuncts(join.On)
+	toLeft, above := partition(conditions, func(e plan.Expr) bool { return !uses(e, right...) })
+	if join.Kind == plan.InnerJoin {
+		on, above = append(on, above...), nil
+	}
+	if join.Kind == plan.InnerJoin || join.Kind == plan.SemiJoin {
+		var leftOnly []plan.Expr
+		leftOnly, on = partition(on, func(e plan.Expr) bool { return isFixed(e, right) })
+		toLeft = appendNew(toLeft, leftOnly...)
+	}
+	join.Left = push(join.Left, toLeft)
+	join.Lateral = join.Lateral || prefersLookup(join.Left, join.Right, on)
+	toRight, on := partition(on, func(e plan.Expr) bool { return isFixed(e, left) || join.Lateral && !isVolatile(e) })
+	if !join.Lateral {
+		inferred := infer(slices.Concat(facts(join.Left), on), slices.Concat(left, right))
+		inferred, _ = partition(inferred, func(e plan.Expr) bool { return !uses(e, left...) })
+		toRight = appendNew(toRight, inferred...)
+	}
+	join.Right, join.On = push(join.Right, toRight), plan.Conjoin(on...)
+	return filtered(join, above)
+}
+
+// strengthen stops an outer join from adding rows that the conditions above would remove.
+func strengthen(join *plan.Join, conditions []plan.Expr) {
+	needs := func(side plan.Node) bool {
+		return slices.ContainsFunc(conditions, func(e plan.Expr) bool { return rejectsNulls(e, side.Output()) })
+	}
+	if join.Kind == plan.FullJoin && needs(join.Right) {
+		join.Kind, join.Left, join.Right = plan.LeftJoin, join.Right, join.Left
+	}
+	if join.Kind == plan.FullJoin && needs(join.Left) {
+		join.Kind = plan.LeftJoin
+	}
+	if join.Kind == plan.LeftJoin && needs(join.Right) {
+		join.Kind = plan.InnerJoin
+	}
+}
+
+// facts returns some conditions that hold for every row of n. They may use columns that
+// n no longer has.
+func facts(n plan.Node) []plan.Expr {
+	switch n := n.(type) {
+	case *plan.Filter:
+		return append(facts(n.Input), plan.Conjuncts(n.Where)...)
+	case *plan.Project, *plan.Sort, *plan.Limit, *plan.DistinctOn, *plan.Window, *plan.Aggregate:
+		input, own := plan.Inputs(n)[0], n.Output()
+		kept, _ := partition(facts(input), func(e plan.Expr) bool { return usesOnly(e, own, input.Output()) })
+		if aggregate, ok := n.(*plan.Aggregate); ok && len(aggregate.Groups) == 0 {
+			return nil
+		}
+		return kept
+	case *plan.Join:
+		switch n.Kind {
+		case plan.InnerJoin:
+			return slices.Concat(facts(n.Left), facts(n.Right), plan.Conjuncts(n.On))
+		case plan.FullJoin:
+			return nil
+		default:
+			return facts(n.Left)
+		}
+	default:
+		return nil
+	}
+}
+
+// columnEquality returns the columns of a condition that says that two in scope are equal.
+func columnEquality(condition plan.Expr, scope []plan.Column) (a, b plan.Column, ok bool) {
+	compare, ok := condition.(*plan.Compare)
+	if !ok || compare.Op != plan.Equal {
+		return a, b, false
+	}
+	a, _ = compare.Left.(plan.Column)
+	b, _ = compare.Right.(plan.Column)
+	return a, b, a.ID != b.ID && plan.Has(scope, a.ID) && plan.Has(scope, b.ID)
+}
+
+// equalColumns returns the sets of columns in scope that the conditions make equal.
+func equalColumns(conditions []plan.Expr, scope []plan.Column) (classes [][]plan.Column) {
+	for _, condition := range conditions {
+		a, b, ok := columnEquality(condition, scope)
+		if !ok {
+			continue
+		}
+		touched, others := partition(classes, func(class []plan.Column) bool { return plan.Has(class, a.ID) || plan.Has(class, b.ID) })
+		classes = append(others, appendNew(slices.Concat(touched...), a, b))
+	}
+	return classes
+}
+
+// infer returns, for each condition that compares a column with fixed values, the same
+// condition on each column that equals it.
+func infer(conditions []plan.Expr, scope []plan.Column) (inferred []plan.Expr) {
+	for _, class := range equalColumns(conditions, scope) {
+		for _, c := range class {
+			for _, condition := range conditions {
+				if !comparesOnly(condition, c, scope) {
+					continue
+				}
+				for _, other := range class {
+					inferred = append(inferred, renamed([]plan.Expr{condition}, []plan.Column{c}, []plan.Column{other})...)
+				}
+			}
+		}
+	}
+	return inferred
+}
+
+// comparesOnly reports whether all that a condition does is compare c with fixed values.
+func comparesOnly(condition plan.Expr, c plan.Column, scope []plan.Column) bool {
+	fixed := func(e plan.Expr) bool { return isFixed(e, scope) && isPlain(e) }
+	switch e := condition.(type) {
+	case *plan.In:
+		return isColumn(e.Arg, c) && all(e.List, fixed)
+	case *plan.Quantified:
+		return e.Func == nil && isColumn(e.Arg, c) && fixed(e.Array)
+	default:
+		compare := comparisonOn(condition, c, scope)
+		return compare != nil && fixed(compare.Right)
+	}
+}

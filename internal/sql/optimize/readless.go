@@ -1,0 +1,163 @@
+package optimize
+
+import (
+	"math"
+	"slices"
+
+	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/plan"
+	"shoal/internal/types"
+)
+
+// readLess makes scans of readings return only what the node above can use: summaries,
+// partial aggregates, or the first few readings of each sensor.
+func (o *optimizer) readLess(n plan.Node) plan.Node {
+	var subqueries plan.Rewriter
+	subqueries.Expr = func(e plan.Expr) plan.Expr {
+		e = subqueries.InExpr(e)
+		if subquery, ok := e.(*plan.Subquery); ok && subquery.Kind == plan.ExistsSubquery {
+			subquery.Input = limitSeries(subquery.Input, nil, nil, bigint(1))
+		}
+		return e
+	}
+	n = subqueries.InNode(n)
+	switch n := n.(type) {
+	case *plan.Aggregate:
+		return o.reduceAggregate(n)
+	case *plan.DistinctOn:
+		n.Input = limitSeries(n.Input, n.Keys, n.Order, bigint(1))
+	case *plan.Join:
+		if n.Kind == plan.SemiJoin || n.Kind == plan.AntiJoin {
+			n.Right = limitSeries(n.Right, plan.Conjuncts(n.On), nil, bigint(1))
+		}
+	case *plan.Limit:
+		if sort, ok := n.Input.(*plan.Sort); ok {
+			n.Input = &plan.Sort{Input: limitSeries(sort.Input, nil, sort.Keys, rowsNeeded(n)), Keys: sort.Keys}
+		}
+	case *plan.Filter:
+		if window, ok := n.Input.(*plan.Window); ok {
+			limited := *window
+			limited.Input = limitSeries(window.Input, window.Partition, window.Order, highestRank(window, n.Where))
+			n.Input = &limited
+		}
+	}
+	return n
+}
+
+// rowsNeeded returns how many rows a limit reads, or nil if it reads them all.
+func rowsNeeded(n *plan.Limit) plan.Expr {
+	if n.Count == nil || plan.ExprTraits(n.Count, n.Offset).Volatile {
+		return nil
+	}
+	if n.Offset == nil {
+		return n.Count
+	}
+	// An operand so large that the sum could overflow makes it NULL, which is no limit.
+	small := func(e plan.Expr) plan.Expr {
+		test := &plan.Compare{Op: plan.Less, Left: e, Right: bigint(math.MaxInt32)}
+		return &plan.Case{Whens: []plan.When{{Condition: test, Result: e}}, Else: plan.Const{Type: types.Int8}}
+	}
+	plus := must(builtin.ResolveOperator("+", types.Int8, types.Int8))
+	return &plan.Call{Func: plus, Args: []plan.Expr{small(n.Count), small(n.Offset)}, Type: types.Int8}
+}
+
+func must(f *builtin.Function, err error) *builtin.Function {
+	if err != nil {
+		panic(err)
+	}
+	return f
+}
+
+// highestRank returns the highest rank that a condition lets through, if ranks are all
+// that a window computes. Otherwise it returns nil.
+func highestRank(window *plan.Window, condition plan.Expr) plan.Expr {
+	if !all(window.Calls, func(c plan.WindowCall) bool { return c.Func == plan.RowNumber || c.Func == plan.Rank }) {
+		return nil
+	}
+	for _, conjunct := range plan.Conjuncts(condition) {
+		for _, call := range window.Calls {
+			bound := comparisonOn(conjunct, call.Result, window.Output())
+			if bound != nil && bound.Op != plan.Greater && bound.Op != plan.GreaterOrEqual {
+				return bound.Right
+			}
+		}
+	}
+	return nil
+}
+
+// path leads from a node down to a scan of readings, through filters and joins that treat
+// all of one sensor's readings alike.
+type path struct {
+	scan *plan.ReadingScan
+	// used holds the columns that the filters and joins use.
+	used []plan.Column
+	// nullable says that an outer join can put NULLs in place of the scan's columns.
+	nullable bool
+	// rebuild returns the top node, with another in place of the scan.
+	rebuild func(plan.Node) plan.Node
+}
+
+// varies reports whether any of the expressions can differ between one sensor's readings.
+func (p *path) varies(exprs ...plan.Expr) bool {
+	traits := plan.ExprTraits(exprs...)
+	return traits.Volatile || traits.Uses(p.scan.Time, p.scan.Value)
+}
+
+func pathsFrom(n plan.Node) (paths []path) {
+	extend := func(input plan.Node, tests plan.Traits, nullable bool, rebuild func(plan.Node) plan.Node) {
+		for _, p := range pathsFrom(input) {
+			if !tests.Volatile && !tests.Uses(p.scan.Time, p.scan.Value) {
+				paths = append(paths, path{p.scan, slices.Concat(p.used, tests.Free), p.nullable || nullable, func(scan plan.Node) plan.Node {
+					return rebuild(p.rebuild(scan))
+				}})
+			}
+		}
+	}
+	switch n := n.(type) {
+	case *plan.ReadingScan:
+		if n.Limit == nil {
+			return []path{{scan: n, rebuild: func(scan plan.Node) plan.Node { return scan }}}
+		}
+	case *plan.Filter:
+		extend(n.Input, plan.ExprTraits(n.Where), false, func(input plan.Node) plan.Node { return &plan.Filter{Input: input, Where: n.Where} })
+	case *plan.Join:
+		if n.Kind == plan.FullJoin {
+			return nil
+		}
+		join := func(left, right plan.Node) plan.Node {
+			return &plan.Join{Kind: n.Kind, Left: left, Right: right, On: n.On, Lateral: n.Lateral}
+		}
+		extend(n.Left, plan.NodeTraits(join(&plan.Values{}, n.Right)), false, func(left plan.Node) plan.Node { return join(left, n.Right) })
+		if n.Kind == plan.InnerJoin || n.Kind == plan.LeftJoin {
+			extend(n.Right, plan.ExprTraits(n.On), n.Kind == plan.LeftJoin, func(right plan.Node) plan.Node { return join(n.Left, right) })
+		}
+	}
+	return paths
+}
+
+// limitSeries rewrites n for a reader that wants only the first count rows, under an order,
+// of each set with equal keys. No such row can come from further into its sensor's readings.
+func limitSeries(n plan.Node, keys []plan.Expr, order []plan.SortKey, count plan.Expr) plan.Node {
+	for _, p := range pathsFrom(n) {
+		if count == nil || p.varies(keys...) {
+			continue
+		}
+		scan := *p.scan
+		if i := slices.IndexFunc(order, func(k plan.SortKey) bool { return p.varies(k.Expr) }); i >= 0 {
+			if !isColumn(order[i].Expr, scan.Time) {
+				continue
+			}
+			scan.Backward = order[i].Descending
+		}
+		scan.Limit = count
+		if one, ok := count.(plan.Const); !ok || one.Value != types.NewInt(1) || scan.Where != nil {
+			return p.rebuild(&scan)
+		}
+		stats := []plan.Stat{{Column: scan.Time, Kind: plan.FirstTimeStat}, {Column: scan.Value, Kind: plan.FirstStat}}
+		if scan.Backward {
+			stats[0].Kind, stats[1].Kind = plan.LastTimeStat, plan.LastStat
+		}
+		return p.rebuild(&plan.SummaryScan{Series: scan.Series, Stats: stats})
+	}
+	return n
+}

@@ -1,0 +1,192 @@
+package optimize
+
+import (
+	"slices"
+
+	"shoal/internal/catalog"
+	"shoal/internal/sql/plan"
+	"shoal/internal/types"
+)
+
+// chooseScan replaces scans with those that storage has, and hands them the conditions
+// of the filter above.
+func (o *optimizer) chooseScan(n plan.Node) plan.Node {
+	switch n := n.(type) {
+	case *plan.Scan:
+		return o.storedScan(n)
+	case *plan.Filter:
+		switch scan := (plan.Rewriter{}).InNode(n.Input).(type) {
+		case *plan.RowScan:
+			if scan.Devices.Columns() == nil {
+				return n
+			}
+			return filtered(scan, narrowDevices(&scan.Devices, plan.Conjuncts(n.Where), scan.Output()))
+		case *plan.ReadingScan:
+			return filtered(scan, narrowReadings(scan, plan.Conjuncts(n.Where)))
+		}
+	}
+	return n
+}
+
+func (o *optimizer) storedScan(n *plan.Scan) plan.Node {
+	table := n.Table
+	devices := plan.DeviceSet{Table: table.Name}
+	if table.Kind != catalog.GlobalTable {
+		devices.Number = o.newColumn(types.Int4)
+		for part := range devices.Key {
+			devices.Key[part] = n.Columns[table.PrimaryKey[part]]
+		}
+	}
+	if table.Kind == catalog.SeriesTable {
+		series := plan.Series{Devices: devices, Table: table.ID, Sensor: n.Columns[catalog.SensorColumn], Time: n.Columns[catalog.TimeColumn]}
+		return &plan.ReadingScan{Series: series, Value: n.Columns[catalog.ValueColumn]}
+	}
+	scan := &plan.RowScan{Devices: devices, Table: table.ID}
+	for position, c := range n.Columns {
+		if !plan.Has(devices.Key[:], c.ID) {
+			scan.Fields = append(scan.Fields, plan.Field{Column: c, Name: table.Columns[position].Name, Position: position, Missing: table.Columns[position].Missing})
+		}
+	}
+	return scan
+}
+
+// fitsScan reports whether a scan with the given columns can test a condition, once the
+// receiving node has computed the parts that use none of them.
+func fitsScan(e plan.Expr, scope []plan.Column) bool {
+	if isFixed(e, scope) {
+		return true
+	}
+	if traits := plan.ExprTraits(e); traits.Volatile || !traits.HasSubquery && !traits.NeedsSession {
+		return !traits.Volatile
+	}
+	_, fits := e.(*plan.Subquery)
+	fits = !fits && !callsSession(e)
+	plan.Rewriter{Expr: func(operand plan.Expr) plan.Expr {
+		fits = fits && fitsScan(operand, scope)
+		return operand
+	}}.InExpr(e)
+	return fits
+}
+
+func callsSession(e plan.Expr) bool {
+	call, ok := e.(*plan.Call)
+	return ok && call.Func.NeedsSession
+}
+
+// narrowTo adds to *where what the conditions say about some columns, and returns the
+// conditions that say more.
+func narrowTo(where *plan.Expr, columns []plan.Column, conditions []plan.Expr, scope []plan.Column) []plan.Expr {
+	fits := func(e plan.Expr) bool { return usesOnly(e, columns, scope) && fitsScan(e, scope) }
+	own, rest := partition(conditions, fits)
+	for _, condition := range rest {
+		own = append(own, weaken(condition, func(e plan.Expr) plan.Expr {
+			if fits(e) && slices.ContainsFunc(columns, func(c plan.Column) bool { return comparesOnly(e, c, scope) }) {
+				return e
+			}
+			return nil
+		}))
+	}
+	*where = plan.Conjoin(append([]plan.Expr{*where}, own...)...)
+	return rest
+}
+
+// weaken returns a condition that e implies, made of what convert returns for the tests in
+// it. A nil condition is always true.
+func weaken(e plan.Expr, convert func(plan.Expr) plan.Expr) plan.Expr {
+	inner := func(e plan.Expr) plan.Expr { return weaken(e, convert) }
+	switch e := e.(type) {
+	case nil:
+		return nil
+	case *plan.And:
+		return plan.Conjoin(plan.Map(e.Args, inner)...)
+	case *plan.Or:
+		if branches := plan.Map(e.Args, inner); !slices.Contains(branches, nil) {
+			return &plan.Or{Args: branches}
+		}
+		return nil
+	default:
+		return convert(e)
+	}
+}
+
+func narrowDevices(devices *plan.DeviceSet, conditions []plan.Expr, scope []plan.Column) []plan.Expr {
+	return narrowTo(&devices.Where, devices.Key[:], conditions, scope)
+}
+
+func narrowReadings(scan *plan.ReadingScan, conditions []plan.Expr) (rest []plan.Expr) {
+	scope := scan.Output()
+	conditions = narrowDevices(&scan.Devices, conditions, scope)
+	for _, condition := range narrowTo(&scan.Sensors, []plan.Column{scan.Sensor}, conditions, scope) {
+		switch bound := comparisonOn(condition, scan.Time, scope); {
+		case bound != nil:
+			scan.Times = plan.Conjoin(scan.Times, bound)
+		case isNotNullTest(condition, scope):
+		case fitsScan(condition, scope):
+			scan.Where = plan.Conjoin(scan.Where, condition)
+		default:
+			rest = append(rest, condition)
+		}
+	}
+	return rest
+}
+
+// isNotNullTest reports whether a condition is IS NOT NULL on one of the columns.
+func isNotNullTest(condition plan.Expr, columns []plan.Column) bool {
+	test, ok := negate(condition).(*plan.IsNull)
+	return ok && slices.ContainsFunc(columns, func(c plan.Column) bool { return isColumn(test.Arg, c) })
+}
+
+// devicesOf returns the devices that a scan reads, or nil for any other node and for a
+// table with no device key. They belong to n.
+func devicesOf(n plan.Node) *plan.DeviceSet {
+	switch n := n.(type) {
+	case *plan.RowScan:
+		if n.Devices.Columns() != nil {
+			return &n.Devices
+		}
+	case *plan.ReadingScan:
+		return &n.Devices
+	case *plan.SummaryScan:
+		return &n.Devices
+	}
+	return nil
+}
+
+// pins returns the values that a condition makes c equal to.
+func pins(condition plan.Expr, c plan.Column, scope []plan.Column) (values []plan.Expr) {
+	for _, conjunct := range plan.Conjuncts(condition) {
+		if compare := comparisonOn(conjunct, c, scope); compare != nil && compare.Op == plan.Equal {
+			values = append(values, compare.Right)
+		}
+	}
+	return values
+}
+
+// unpin removes the conditions that make one part of the key equal to any of the values.
+func unpin(devices *plan.DeviceSet, part int, values []plan.Expr) {
+	devices.Where = plan.Conjoin(slices.DeleteFunc(plan.Conjuncts(devices.Where), func(e plan.Expr) bool {
+		pinned := pins(e, devices.Key[part], devices.Key[:])
+		return len(pinned) > 0 && indexOf(values, pinned[0]) >= 0
+	})...)
+}
+
+// spansOf returns what a scan's conditions say about the key, in the form of Gather.Spans.
+func spansOf(devices *plan.DeviceSet) plan.Expr {
+	scope := devices.Key[:]
+	fixed := func(e plan.Expr) bool { return isFixed(e, scope) }
+	return weaken(devices.Where, func(test plan.Expr) plan.Expr {
+		for part, c := range scope {
+			key := plan.KeyColumn(part)
+			if compare := comparisonOn(test, c, scope); compare != nil {
+				return &plan.Compare{Op: compare.Op, Left: key, Right: compare.Right}
+			}
+			if in, ok := test.(*plan.In); ok && isColumn(in.Arg, c) && all(in.List, fixed) {
+				return &plan.In{Arg: key, List: in.List}
+			}
+			if q, ok := test.(*plan.Quantified); ok && q.Func == nil && !q.All && q.Op == plan.Equal && isColumn(q.Arg, c) && fixed(q.Array) {
+				return &plan.Quantified{Arg: key, Array: q.Array}
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,169 @@
+package optimize
+
+import (
+	"slices"
+
+	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/plan"
+	"shoal/internal/types"
+)
+
+// simplifyNode puts a node and its expressions in the forms that later rules look for.
+func (o *optimizer) simplifyNode(n plan.Node) plan.Node {
+	switch n := (plan.Rewriter{Expr: simplify}).InNode(n).(type) {
+	case *plan.SetOp:
+		if n.Kind == plan.Union && !n.All {
+			n.All = true
+			return &plan.Aggregate{Input: n, Groups: plan.Map(n.Columns, passThrough)}
+		}
+		return n
+	case *plan.Aggregate:
+		n.Calls = plan.Map(n.Calls, simplifyCall)
+		return n
+	default:
+		return n
+	}
+}
+
+func simplify(e plan.Expr) plan.Expr {
+	switch e := (plan.Rewriter{Expr: simplify}).InExpr(e).(type) {
+	case *plan.Call:
+		return fold(e)
+	case *plan.Compare:
+		e.Left, e.Right = unlabelled(e.Left), unlabelled(e.Right)
+		return e
+	case *plan.In:
+		if e.Arg = unlabelled(e.Arg); len(e.List) == 1 {
+			return equals(e.Arg, unlabelled(e.List[0]))
+		}
+		return e
+	case *plan.Not:
+		return negate(e.Arg)
+	case *plan.Or:
+		return factor(e)
+	default:
+		return e
+	}
+}
+
+func unlabelled(e plan.Expr) plan.Expr {
+	if relabel, ok := e.(*plan.Relabel); ok {
+		return unlabelled(relabel.Arg)
+	}
+	return e
+}
+
+// fold computes an immutable call on constants. One that fails is left to fail if it runs.
+func fold(call *plan.Call) plan.Expr {
+	if call.Func.Volatility != builtin.Immutable || call.Func.NeedsSession {
+		return call
+	}
+	args := make([]types.Value, len(call.Args))
+	for i, arg := range call.Args {
+		constant, ok := unlabelled(arg).(plan.Const)
+		if !ok {
+			return call
+		}
+		args[i] = constant.Value
+	}
+	value, err := call.Func.Call(&builtin.Env{}, args)
+	if err != nil {
+		return call
+	}
+	return plan.Const{Value: value, Type: call.Type}
+}
+
+func negate(e plan.Expr) plan.Expr {
+	switch e := e.(type) {
+	case *plan.Not:
+		return e.Arg
+	case *plan.Compare:
+		return &plan.Compare{Op: e.Op.Negated(), Left: e.Left, Right: e.Right}
+	case *plan.And:
+		return &plan.Or{Args: plan.Map(e.Args, negate)}
+	case *plan.Or:
+		return &plan.And{Args: plan.Map(e.Args, negate)}
+	default:
+		return &plan.Not{Arg: e}
+	}
+}
+
+// factor turns (a AND b) OR (a AND c) into a AND (b OR c).
+func factor(or *plan.Or) plan.Expr {
+	branches := plan.Map(or.Args, plan.Conjuncts)
+	common, _ := partition(branches[0], func(e plan.Expr) bool {
+		return all(branches, func(branch []plan.Expr) bool { return indexOf(branch, e) >= 0 }) && !isVolatile(e)
+	})
+	if len(common) == 0 {
+		return or
+	}
+	rests := plan.Map(branches, func(branch []plan.Expr) plan.Expr {
+		return plan.Conjoin(slices.DeleteFunc(branch, func(e plan.Expr) bool { return indexOf(common, e) >= 0 })...)
+	})
+	if slices.Contains(rests, nil) {
+		return plan.Conjoin(common...)
+	}
+	return plan.Conjoin(append(common, &plan.Or{Args: rests})...)
+}
+
+// simplifyCall turns f(CASE WHEN c THEN x END) into f(x) FILTER (WHERE c).
+func simplifyCall(c plan.AggregateCall) plan.AggregateCall {
+	if ignoresDuplicates(c.Func) {
+		c.Distinct = false
+	}
+	if len(c.Args) != 1 || c.Func == plan.ArrayAgg || c.Func.OrderedSet() {
+		return c
+	}
+	if choice, ok := c.Args[0].(*plan.Case); ok && len(choice.Whens) == 1 {
+		if otherwise, ok := choice.Else.(plan.Const); ok && otherwise.Value.IsNull() {
+			c.Args, c.Filter = []plan.Expr{choice.Whens[0].Result}, plan.Conjoin(c.Filter, choice.Whens[0].Condition)
+		}
+	}
+	if constant, ok := c.Args[0].(plan.Const); ok && c.Func == plan.Count && !c.Distinct && !constant.Value.IsNull() {
+		c.Args = nil
+	}
+	return c
+}
+
+func ignoresDuplicates(f plan.AggregateFunc) bool {
+	return slices.Contains([]plan.AggregateFunc{plan.Min, plan.Max, plan.BoolAnd, plan.BoolOr, plan.AnyValue, plan.First, plan.Last}, f)
+}
+
+// isStrict reports whether e is NULL whenever all the given columns are.
+func isStrict(e plan.Expr, columns []plan.Column) bool {
+	strict := func(e plan.Expr) bool { return isStrict(e, columns) }
+	switch e := e.(type) {
+	case plan.Column:
+		return plan.Has(columns, e.ID)
+	case *plan.Relabel:
+		return strict(e.Arg)
+	case *plan.Call:
+		return e.Func.Strict && slices.ContainsFunc(e.Args, strict)
+	case *plan.Compare:
+		return e.Op < plan.Distinct && (strict(e.Left) || strict(e.Right))
+	case *plan.In:
+		return strict(e.Arg)
+	case *plan.Not:
+		return strict(e.Arg)
+	default:
+		return false
+	}
+}
+
+// rejectsNulls reports whether a condition cannot be true when all the columns are NULL.
+func rejectsNulls(e plan.Expr, columns []plan.Column) bool {
+	rejects := func(e plan.Expr) bool { return rejectsNulls(e, columns) }
+	switch e := e.(type) {
+	case *plan.And:
+		return slices.ContainsFunc(e.Args, rejects)
+	case *plan.Or:
+		return all(e.Args, rejects)
+	case *plan.Quantified:
+		return !e.All && e.Func == nil && isStrict(e.Arg, columns)
+	case *plan.Not:
+		if test, ok := e.Arg.(*plan.IsNull); ok {
+			return isStrict(test.Arg, columns)
+		}
+	}
+	return isStrict(e, columns)
+}

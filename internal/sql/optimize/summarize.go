@@ -1,0 +1,256 @@
+package optimize
+
+import (
+	"slices"
+
+	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/plan"
+	"shoal/internal/types"
+)
+
+// reduceAggregate aggregates readings before they are joined, from summaries if it can.
+func (o *optimizer) reduceAggregate(n *plan.Aggregate) plan.Node {
+	for _, split := range []func(*plan.Aggregate) (lower, upper *plan.Aggregate){o.groupDistinct, o.groupEpochBuckets} {
+		if lower, upper := split(n); lower != nil {
+			upper.Input = o.reduceAggregate(lower)
+			return upper
+		}
+	}
+	for _, p := range pathsFrom(n.Input) {
+		if reduced := o.aggregateEarly(n, p); reduced != nil {
+			return reduced
+		}
+	}
+	return n
+}
+
+// aggregateEarly splits n, and puts the lower half on the path's scan. It returns nil if
+// that is not possible, or gains nothing.
+func (o *optimizer) aggregateEarly(n *plan.Aggregate, p path) plan.Node {
+	early := &partials{o: o}
+	upper := &plan.Aggregate{Groups: slices.Clone(n.Groups)}
+	for _, call := range n.Calls {
+		merge, ok := early.splitOnPath(call, p, n.Input.Output())
+		if !ok {
+			return nil
+		}
+		upper.Calls = append(upper.Calls, merge)
+	}
+	varying, _ := partition(projected(n.Groups), func(e plan.Expr) bool { return p.varies(e) })
+	if summary := summarize(p.scan, varying, early.calls); summary != nil {
+		upper.Input = p.rebuild(summary)
+		return upper
+	}
+	if n.Input == plan.Node(p.scan) {
+		return nil
+	}
+	lower := &plan.Aggregate{Input: p.scan, Groups: plan.Map(p.scan.Devices.Key[:], passThrough), Calls: early.calls}
+	for i, group := range n.Groups {
+		if p.varies(group.Expr) {
+			if !p.computes(group.Expr, n.Input.Output()) {
+				return nil
+			}
+			upper.Groups[i].Expr = o.group(lower, group.Expr)
+		}
+	}
+	if plan.Has(p.used, p.scan.Sensor.ID) || plan.ExprTraits(plan.Exprs(upper)...).Uses(p.scan.Sensor) {
+		o.group(lower, p.scan.Sensor)
+	}
+	upper.Input = p.rebuild(lower)
+	return upper
+}
+
+// computes reports whether e can be computed at the scan instead of above the path.
+func (p *path) computes(e plan.Expr, scope []plan.Column) bool {
+	own := p.scan.Output()
+	return isPlain(e) && usesOnly(e, own, scope) && (!p.nullable || isStrict(e, own))
+}
+
+// splitOnPath is split for parts that are the readings of one sensor, and that may be
+// joined with other rows before they are merged.
+func (p *partials) splitOnPath(c plan.AggregateCall, on path, scope []plan.Column) (merge plan.AggregateCall, ok bool) {
+	inputs := slices.Concat(c.Args, sortExprs(c.Order), []plan.Expr{c.Filter})
+	if !on.varies(inputs...) && (c.Distinct || ignoresDuplicates(c.Func)) {
+		return c, true
+	}
+	if !canSplit(c) {
+		return c, false
+	}
+	early, late := partition(plan.Conjuncts(c.Filter), func(e plan.Expr) bool { return on.varies(e) })
+	if c.Func == plan.Count && len(c.Args) == 1 && !on.varies(c.Args[0]) {
+		c.Args, late = nil, append(late, &plan.Not{Arg: &plan.IsNull{Arg: c.Args[0]}})
+	}
+	// A filter that comes late must not be what guards an argument against an error.
+	if c.Filter = plan.Conjoin(early...); len(late) > 0 && !all(slices.Concat(c.Args, early), cannotFail) {
+		c.Filter, late = plan.Conjoin(slices.Concat(late, early)...), nil
+	}
+	if !all(slices.Concat(c.Args, plan.Conjuncts(c.Filter)), func(e plan.Expr) bool { return on.computes(e, scope) }) {
+		return c, false
+	}
+	merge = p.split(c)
+	if merge.Filter = plan.Conjoin(late...); on.nullable && len(c.Args) == 0 && c.Filter == nil {
+		// A row that the outer join added counts once.
+		merge.Args[0] = &plan.Coalesce{Args: []plan.Expr{merge.Args[0], bigint(1)}}
+	}
+	return merge, true
+}
+
+func cannotFail(e plan.Expr) bool {
+	safe := true
+	plan.Visitor{Expr: func(e plan.Expr) {
+		_, isCall := e.(*plan.Call)
+		safe = safe && !isCall
+	}}.WalkExpr(e)
+	return safe
+}
+
+// summarize returns the scan of summaries that gives the calls' results for each sensor
+// and each value of the groups, or nil if there is none.
+func summarize(scan *plan.ReadingScan, groups []plan.Expr, calls []plan.AggregateCall) *plan.SummaryScan {
+	if scan.Where != nil {
+		return nil
+	}
+	summary := &plan.SummaryScan{Series: scan.Series}
+	for _, call := range calls {
+		kind, ok := statOf(call, scan)
+		if !ok {
+			return nil
+		}
+		summary.Stats = append(summary.Stats, plan.Stat{Column: call.Result, Kind: kind})
+	}
+	ok := true
+	var r plan.Rewriter
+	r.Expr = func(e plan.Expr) plan.Expr {
+		if isRounding(e, scan) && (summary.Rounding == nil || same(summary.Rounding, e)) {
+			summary.Rounding = e
+			return e
+		}
+		ok = ok && !isColumn(e, scan.Time) && !isColumn(e, scan.Value)
+		return r.InExpr(e)
+	}
+	for _, group := range groups {
+		if r.Expr(group); !ok || !isPlain(group) {
+			return nil
+		}
+	}
+	return summary
+}
+
+// isRounding reports whether e rounds a scan's times down, by arguments that are known
+// wherever the scan runs.
+func isRounding(e plan.Expr, scan *plan.ReadingScan) bool {
+	call, ok := e.(*plan.Call)
+	if !ok || !slices.Contains([]string{"time_bucket", "date_bin", "date_trunc"}, call.Func.Name) || !isColumn(call.Args[1], scan.Time) {
+		return false
+	}
+	return plan.ExprTraits(slices.Delete(slices.Clone(call.Args), 1, 2)...).Constant()
+}
+
+func statOf(c plan.AggregateCall, scan *plan.ReadingScan) (plan.StatKind, bool) {
+	if c.Filter != nil || len(c.Args) == 2 && !isColumn(c.Args[1], scan.Time) {
+		return 0, false
+	}
+	var kinds map[plan.AggregateFunc]plan.StatKind
+	switch {
+	case len(c.Args) == 0:
+		return plan.CountStat, true
+	case isColumn(c.Args[0], scan.Value):
+		kinds = map[plan.AggregateFunc]plan.StatKind{
+			plan.Count: plan.CountStat, plan.Sum: plan.SumStat, plan.Spread: plan.SpreadStat, plan.Min: plan.MinStat,
+			plan.Max: plan.MaxStat, plan.First: plan.FirstStat, plan.Last: plan.LastStat,
+		}
+	case isColumn(c.Args[0], scan.Time):
+		kinds = map[plan.AggregateFunc]plan.StatKind{
+			plan.Count: plan.CountStat, plan.Min: plan.FirstTimeStat, plan.First: plan.FirstTimeStat,
+			plan.Max: plan.LastTimeStat, plan.Last: plan.LastTimeStat,
+		}
+	}
+	kind, ok := kinds[c.Func]
+	return kind, ok
+}
+
+// groupEpochBuckets handles a group that uses floor(extract(epoch FROM t) / n), as Grafana's
+// do. That cannot change within a date_bin of n seconds, so a lower aggregate groups by the
+// bin, and the arithmetic on numerics is left for its few rows.
+func (o *optimizer) groupEpochBuckets(n *plan.Aggregate) (lower, upper *plan.Aggregate) {
+	for i, group := range n.Groups {
+		var bin plan.Expr
+		var binned plan.Column
+		var r plan.Rewriter
+		r.Expr = func(e plan.Expr) plan.Expr {
+			if time, width := epochBucket(e); width > 0 && bin == nil {
+				bin, binned = dateBin(width, time), o.newColumn(time.Type)
+				return plan.Substitute(e, map[plan.ColumnID]plan.Expr{time.ID: binned})
+			}
+			return r.InExpr(e)
+		}
+		outer := r.Expr(group.Expr)
+		if bin == nil || !isPlain(outer) || uses(outer, n.Input.Output()...) || !all(n.Calls, canSplit) {
+			continue
+		}
+		lower, upper = o.splitAggregate(n)
+		lower.Groups = slices.Clone(lower.Groups)
+		lower.Groups[i], upper.Groups[i].Expr = plan.Projection{ID: binned.ID, Expr: bin}, outer
+		return lower, upper
+	}
+	return nil, nil
+}
+
+// epochBucket returns t and n in microseconds if e is floor(extract(epoch FROM t) / n).
+func epochBucket(e plan.Expr) (time plan.Column, width int64) {
+	floor := callArgs(e, "floor")
+	if len(floor) != 1 {
+		return time, 0
+	}
+	quotient := callArgs(floor[0], "/")
+	if len(quotient) != 2 {
+		return time, 0
+	}
+	extract := slices.Concat(callArgs(quotient[0], "extract"), callArgs(quotient[0], "date_part"))
+	if len(extract) != 2 {
+		return time, 0
+	}
+	field, _ := unlabelled(extract[0]).(plan.Const)
+	seconds, _ := quotient[1].(plan.Const)
+	if time, _ = extract[1].(plan.Column); time.Type != types.Timestamptz || field.Value.Text() != "epoch" {
+		return time, 0
+	}
+	return time, microseconds(seconds.Value)
+}
+
+func callArgs(e plan.Expr, name string) []plan.Expr {
+	if call, ok := e.(*plan.Call); ok && call.Func.Name == name {
+		return call.Args
+	}
+	return nil
+}
+
+// microseconds converts a width in seconds, if dividing by it cannot round across a
+// bucket's edge. Otherwise it returns 0.
+func microseconds(seconds types.Value) int64 {
+	const longest = 1e9
+	switch seconds.Kind() {
+	case types.KindFloat:
+		if whole := int64(seconds.Float()); float64(whole) == seconds.Float() && whole < longest {
+			return whole * types.Second
+		}
+	case types.KindNumeric:
+		micros, err := seconds.Numeric().Multiply(types.NewDecimal(types.Second, 0))
+		if err != nil {
+			return 0
+		}
+		if whole, err := micros.Int(types.Int8); err == nil && micros.Compare(types.NewDecimal(whole, 0)) == 0 && whole < longest*types.Second {
+			return whole
+		}
+	}
+	return 0
+}
+
+func dateBin(width int64, time plan.Expr) plan.Expr {
+	args := []plan.Expr{
+		plan.Const{Value: types.NewInterval(types.Duration{Micros: width}), Type: types.Interval},
+		time,
+		plan.Const{Value: types.NewTimestamp(0), Type: types.Timestamptz},
+	}
+	return &plan.Call{Func: must(builtin.Resolve("date_bin", plan.Map(args, plan.Expr.ResultType))), Args: args, Type: types.Timestamptz}
+}
