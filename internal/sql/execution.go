@@ -16,14 +16,15 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/exec"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/settings"
 	"shoal/internal/sqlstate"
 	"shoal/internal/types"
 )
 
-// execution is one run of one statement. It is the builtin.Session, the
-// system.Session and the exec.Tables of the statement's queries.
+// execution is one run of one statement. It is the builtin.Session and the
+// system.Session of the statement's queries.
 type execution struct {
 	session *Session
 	ctx     context.Context
@@ -46,8 +47,9 @@ type execution struct {
 	// input is the rows of bind.InputTable.
 	input [][]types.Value
 
-	rows  int64
-	stats cluster.ReadStats
+	runEnv exec.Env
+	// rows counts those returned or changed.
+	rows int64
 }
 
 func (s *Session) newExecution(ctx context.Context, source *parse.Statement, sink Sink) *execution {

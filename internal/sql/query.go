@@ -1,25 +1,147 @@
 package sql
 
 import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"shoal/internal/catalog"
+	"shoal/internal/sql/bind"
+	"shoal/internal/sql/exec"
+	"shoal/internal/sql/parse"
+	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/plan"
+	"shoal/internal/sql/system"
 	"shoal/internal/sqlstate"
 	"shoal/internal/types"
 )
 
-type program struct{ logical plan.Node }
+// program is a query that is compiled when it is first needed.
+type program struct {
+	compile func() (*exec.Query, error)
+	// tables are the stored tables that it reads.
+	tables []*catalog.Table
+	// virtual is set if it reads tables whose rows the session supplies.
+	virtual bool
+}
 
-func newProgram(logical plan.Node) *program { return &program{logical} }
+func newProgram(logical plan.Node) *program {
+	p := &program{compile: sync.OnceValues(func() (*exec.Query, error) { return exec.Compile(logical) })}
+	plan.Visitor{Node: func(n plan.Node) {
+		switch n := n.(type) {
+		case *plan.Scan:
+			if !slices.Contains(p.tables, n.Table) {
+				p.tables = append(p.tables, n.Table)
+			}
+		case *plan.Virtual:
+			p.virtual = true
+		}
+	}}.WalkNode(logical)
+	return p
+}
 
-func (p *program) compile([]catalog.TableID) (plan.Node, error) { return p.logical, nil }
-
+// query runs a program with the statement's arguments, over what its transaction sees.
 func (x *execution) query(p *program, emit func([][]types.Value) error) error {
-	return x.queryStored(p, x.args, emit)
+	compiled, err := p.compile()
+	if err != nil {
+		return err
+	}
+	return compiled.Run(x.ctx, x.queryEnv(p), emit)
 }
 
-func (x *execution) queryStored(*program, []types.Value, func([][]types.Value) error) error {
-	return sqlstate.NotSupported("running a query")
+// queryStored runs a program over the snapshot alone.
+func (x *execution) queryStored(p *program, args []types.Value, emit func([][]types.Value) error) error {
+	compiled, err := p.compile()
+	if err != nil {
+		return err
+	}
+	return compiled.Run(x.ctx, &exec.Env{Functions: &x.env, Reader: x.config().Reader, Snapshot: x.snapshot, Params: args}, emit)
 }
 
-func (p *planner) planExplain(*pg.ExplainStmt) error { return sqlstate.NotSupported("EXPLAIN") }
+// queryEnv returns an Env that is valid until the next call.
+func (x *execution) queryEnv(p *program) *exec.Env {
+	env := &x.runEnv
+	*env = exec.Env{Functions: &x.env, Reader: x.config().Reader, Snapshot: x.snapshot, Params: x.args}
+	if p.virtual {
+		env.Virtual = x.virtualRows
+	}
+	writes := &x.session.transaction.writes
+	for _, table := range p.tables {
+		if !slices.Contains(writes.tables, table.ID) {
+			continue
+		}
+		if env.Changes == nil {
+			env.Changes = map[catalog.TableID]exec.Changes{}
+		}
+		env.Changes[table.ID] = writes.changes(table)
+	}
+	return env
+}
+
+func (x *execution) virtualRows(qualified string) ([][]types.Value, error) {
+	if qualified == bind.InputTable {
+		return x.input, nil
+	}
+	schema, name, _ := strings.Cut(qualified, ".")
+	if schema == system.Schema {
+		return system.LookupView(name).Rows(x)
+	}
+	return pgcatalog.Lookup(schema, name).Rows(x), nil
+}
+
+// explainOptions reports whether EXPLAIN is to run its statement. It accepts the
+// options that only add or hide details which Shoal's plans do not have.
+func explainOptions(options []*pg.Node) (analyze bool, err error) {
+	for _, item := range options {
+		switch option := item.GetDefElem(); option.Defname {
+		case "analyze":
+			analyze, err = parse.Flag(option)
+		case "verbose", "costs", "buffers", "timing", "summary":
+			_, err = parse.Flag(option)
+		default:
+			if value := parse.Word(option.Arg); option.Defname != "format" || value != "text" {
+				err = sqlstate.NotSupported("EXPLAIN (%s)", strings.ToUpper(strings.TrimSpace(option.Defname+" "+value)))
+			}
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	return analyze, nil
+}
+
+func (p *planner) planExplain(node *pg.ExplainStmt) error {
+	analyze, err := explainOptions(node.Options)
+	if err != nil {
+		return err
+	}
+	query, err := p.planQuery(node.Query)
+	if err != nil {
+		return err
+	}
+	change, run := p.change, p.run
+	p.columns = []Column{{"QUERY PLAN", types.Text}}
+	p.run = func(x *execution) (tag string, err error) {
+		compiled, err := query.compile()
+		if err != nil {
+			return "", err
+		}
+		lines, err := compiled.Explain(x.ctx, x.queryEnv(query), analyze && change == nil)
+		if err == nil && change != nil {
+			title := string(change.Kind) + " on " + change.Table.Name
+			if analyze {
+				err = x.divert(run, func([]types.Value) error { return nil })
+				title += fmt.Sprintf("  (rows=%d)", x.rows)
+			}
+			lines = append([]string{title}, plan.Map(lines, func(line string) string { return "  " + line })...)
+		}
+		if err != nil {
+			return "", err
+		}
+		return "EXPLAIN", x.emit(plan.Map(lines, func(line string) []types.Value { return []types.Value{types.NewText(line)} }))
+	}
+	return nil
+}

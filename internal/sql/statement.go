@@ -151,7 +151,7 @@ func (p *planner) planQuery(tree *pg.Node) (*program, error) {
 		p.change = newChange(bound.Change, query, bound.Result != nil)
 		p.run = p.change.run
 	}
-	_, err = query.compile(nil)
+	_, err = query.compile()
 	return query, err
 }
 

@@ -6,6 +6,7 @@ import (
 	"shoal/internal/catalog"
 	"shoal/internal/cluster"
 	"shoal/internal/keys"
+	"shoal/internal/sql/exec"
 	"shoal/internal/sqlstate"
 	"shoal/internal/types"
 )
@@ -135,18 +136,20 @@ func (w *writeSet) renumber(ids map[catalog.TableID]catalog.TableID) {
 	w.undo(w.mark())
 }
 
-// rows returns a table's rows as the changes leave them or, if removed is set, the
-// stored rows that those take the place of. A reading takes the place of its own repeat.
-func (w *writeSet) rows(table *catalog.Table, removed bool) (rows [][]types.Value) {
+// changes returns what has been done to one table. A reading hides its own stored repeat.
+func (w *writeSet) changes(table *catalog.Table) (changes exec.Changes) {
 	for _, m := range w.mutations() {
-		row := m.New
-		if removed {
-			row = m.Old
+		if m.Table == table.ID && m.Old != nil {
+			changes.Removed = append(changes.Removed, table.Widen(m.Old))
 		}
-		if m.Table == table.ID && row != nil {
-			rows = append(rows, table.Widen(row))
+		if m.Table == table.ID && m.New != nil {
+			changes.Added = append(changes.Added, table.Widen(m.New))
 		}
 	}
+	if table.Kind != catalog.SeriesTable {
+		return changes
+	}
+	var rows [][]types.Value
 	seen := map[cluster.Reading]bool{}
 	for _, r := range w.readings {
 		if key := (cluster.Reading{Device: r.Device, Sensor: r.Sensor, Time: r.Time}); r.Table == table.ID && !seen[key] {
@@ -158,5 +161,5 @@ func (w *writeSet) rows(table *catalog.Table, removed bool) (rows [][]types.Valu
 			})
 		}
 	}
-	return rows
+	return exec.Changes{Added: rows, Removed: rows}
 }

@@ -1,0 +1,266 @@
+package sql_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"shoal/internal/sql"
+	"shoal/internal/sql/sqltest"
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+func expect(t *testing.T, s *sqltest.Session, text, want string) {
+	t.Helper()
+	if got := s.Must(text).String(); got != want {
+		t.Errorf("%s\n got %q\nwant %q", text, got, want)
+	}
+}
+
+func expectCode(t *testing.T, err error, code sqlstate.Code) {
+	t.Helper()
+	if !sqlstate.Is(err, code) {
+		t.Errorf("got %v, want code %s", err, code)
+	}
+}
+
+func prepare(t testing.TB, s *sqltest.Session, text string) *sql.Prepared {
+	t.Helper()
+	p, err := s.Prepare(t.Context(), "", text, nil)
+	if err != nil {
+		t.Fatalf("%s: %v", text, err)
+	}
+	return p
+}
+
+func TestParameterAndResultTypes(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	for text, want := range map[string]string{
+		"SELECT $1, $2::int + $3, count(*) FROM equipment":                                                   "[text integer integer] [{?column? text} {?column? integer} {count bigint}]",
+		"SELECT avg(value)::real FROM readings WHERE device = ANY($2) AND ts > $1 AND sensor = 's' LIMIT $3": "[timestamp with time zone text[] bigint] [{avg real}]",
+		"SELECT time_bucket($1, ts) FROM readings WHERE value IN ($2, 1) AND ts > now() - $3::interval":      "[interval double precision interval] [{time_bucket timestamp with time zone}]",
+		"INSERT INTO work_orders SELECT $1, $1, $1, $2 RETURNING id AS key":                                  "[text bigint] [{key bigint}]",
+		"UPDATE work_orders SET priority = $1 WHERE opened_at BETWEEN $2 AND $3":                             "[bigint timestamp with time zone timestamp with time zone] []",
+		"SHOW timezone": "[] [{TimeZone text}]",
+		" -- nothing":   "[] []",
+	} {
+		if p := prepare(t, s, text); fmt.Sprint(p.Parameters, p.Columns) != want {
+			t.Errorf("%s\n got %v %v\nwant %s", text, p.Parameters, p.Columns, want)
+		}
+	}
+	for text, code := range map[string]sqlstate.Code{"SELECT $2": "42P18", "SELECT 1; SELECT 2": "42601", "SELECT $70000": "54000", "SELECT '\xff'": "22021"} {
+		_, err := s.Prepare(t.Context(), "", text, nil)
+		expectCode(t, err, code)
+	}
+}
+
+func TestExecutionsWaitForSync(t *testing.T) {
+	c := sqltest.New(t)
+	s, other := c.Session(t), c.Session(t)
+	insert := prepare(t, s, "INSERT INTO equipment VALUES ('p', 'l', $1)")
+	execute := func(device string) error {
+		return s.Execute(t.Context(), insert, []types.Value{types.NewText(device)}, &sqltest.Sink{})
+	}
+	if err := errors.Join(execute("a"), execute("b")); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, other, "SELECT count(*) FROM equipment", "0")
+	if err := errors.Join(s.Sync(t.Context()), execute("c")); err != nil {
+		t.Fatal(err)
+	}
+	expectCode(t, execute("a"), "23505")
+	if err := s.Sync(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, other, "SELECT device FROM equipment ORDER BY 1", "a\nb")
+}
+
+// once runs a statement of another session just before the next write.
+func once(t *testing.T, c *sqltest.Cluster, text string) {
+	c.BeforeWrite = func() error {
+		c.BeforeWrite = nil
+		c.Session(t).Must(text)
+		return nil
+	}
+}
+
+func TestLoneStatementActsOnTheNewestRows(t *testing.T) {
+	c := sqltest.New(t)
+	s := c.Session(t)
+	s.Must("CREATE TABLE t (k int PRIMARY KEY, n int); INSERT INTO t SELECT k, 1 FROM generate_series(1, 4) k")
+	once(t, c, "UPDATE t SET n = 5 WHERE k = 1; UPDATE t SET n = 100 WHERE k = 2; DELETE FROM t WHERE k = 3")
+	expect(t, s, "UPDATE t SET n = n + (SELECT min(n) FROM t) WHERE n < 10 RETURNING *", "4|2\n1|6")
+	once(t, c, "INSERT INTO t VALUES (7, 10)")
+	expect(t, s, "INSERT INTO t VALUES (7, 1) ON CONFLICT (k) DO UPDATE SET n = t.n + 1 RETURNING n", "11")
+	once(t, c, "UPDATE t SET n = 0 WHERE k = 7")
+	expect(t, s, "DELETE FROM t WHERE n > 10 RETURNING k", "2")
+	once(t, c, "INSERT INTO t VALUES (8, 0)")
+	_, err := s.Run("UPDATE t SET k = 8 WHERE k = 1")
+	expectCode(t, err, "23505")
+	expect(t, s, "TABLE t ORDER BY 1", "1|6\n4|2\n7|0\n8|0")
+}
+
+func TestConcurrentIncrementsAreNotLost(t *testing.T) {
+	c := sqltest.New(t)
+	var group sync.WaitGroup
+	for range 8 {
+		s := c.Session(t)
+		group.Go(func() {
+			for range 25 {
+				_, err := s.Run(`INSERT INTO work_orders VALUES ('p', 'l', 'd', 1, 'open', 1)
+					ON CONFLICT (plant, line, device, id) DO UPDATE SET priority = work_orders.priority + 1`)
+				if err == nil {
+					_, err = s.Run("UPDATE work_orders SET priority = priority + 1")
+				}
+				if err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	group.Wait()
+	expect(t, c.Session(t), "SELECT priority FROM work_orders", "400")
+}
+
+func TestClockReads(t *testing.T) {
+	c := sqltest.New(t)
+	s := c.Session(t)
+	for text, want := range map[string]int64{
+		"BEGIN; SET application_name = 'x'; SELECT 1; TABLE shoal.nodes; COMMIT": 0,
+		"SELECT (SELECT count(*) FROM equipment), count(*) FROM readings":        1,
+		"UPDATE equipment SET model = 'm'":                                       1,
+		"TABLE equipment; TABLE readings":                                        2,
+	} {
+		c.Snapshots.Store(0)
+		if s.Must(text); c.Snapshots.Load() != want {
+			t.Errorf("%s read the clock %d times, want %d", text, c.Snapshots.Load(), want)
+		}
+	}
+}
+
+func TestSharedSnapshotsStayFresh(t *testing.T) {
+	c := sqltest.New(t)
+	s, other := c.Session(t), c.Session(t)
+	s.Received()
+	expect(t, s, "TABLE equipment; INSERT INTO equipment VALUES ('p', 'l', 'a'); COMMIT; SELECT count(*) FROM equipment", "1")
+	s.Must("INSERT INTO equipment VALUES ('p', 'l', 'b')")
+	expect(t, s, "SELECT count(*) FROM equipment", "2")
+	other.Must("DELETE FROM equipment")
+	s.Received()
+	expect(t, s, "SELECT count(*) FROM equipment", "0")
+}
+
+func valuesList(rows int, row func(i int) string) string {
+	list := make([]string, rows)
+	for i := range list {
+		list[i] = row(i)
+	}
+	return strings.Join(list, ",\n")
+}
+
+func TestLongInsert(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	result := s.Must("INSERT INTO readings VALUES " + valuesList(70_000, func(i int) string {
+		return fmt.Sprintf("('p', 'l', 'd%d', 's', to_timestamp(%d), %s)", i%7, i, []string{"-1", "2.5", "'3'::int", "(1 /* , */ + 0.5)"}[i%4])
+	}))
+	if !slices.Equal(result.Tags, []string{"INSERT 0 70000"}) {
+		t.Errorf("got %v", result.Tags)
+	}
+	expect(t, s, "SELECT count(*), sum(value) FROM readings", "70000|105000")
+
+	orders := "INSERT INTO work_orders AS w VALUES " + valuesList(10, func(i int) string {
+		return fmt.Sprintf("('p', 'l', 'd', %d, %s, 1)", i, []string{"'a'", "NULL", "DEFAULT"}[i%3])
+	})
+	s.Must(orders)
+	s.Must(orders + " ON CONFLICT (plant, line, device, id) DO UPDATE SET priority = w.priority + 10 WHERE w.id < 5")
+	expect(t, s, "SELECT count(status), sum(priority) FROM work_orders", "4|60")
+	for tail, code := range map[string]sqlstate.Code{", ('p', 'l', 'e', 1)": "42601", ", ('p', 'l', 'e', 'x', '', 1)": "22P02", ", ('p', 'l', 'e', 1, +, 1)": "42601"} {
+		_, err := s.Run(strings.ReplaceAll(orders, "'d'", "'other'") + tail)
+		expectCode(t, err, code)
+	}
+	expect(t, s, "SELECT count(*) FROM work_orders", "10")
+}
+
+func TestBulkLoadThatFailsPartWaySaysSo(t *testing.T) {
+	c := sqltest.New(t)
+	s, writes := c.Session(t), 0
+	c.BeforeWrite = func() error {
+		if writes++; writes > 1 {
+			return sqlstate.Errorf(sqlstate.Unavailable, "no majority")
+		}
+		return nil
+	}
+	const load = "INSERT INTO readings SELECT 'p', 'l', 'd', 's', to_timestamp(n), n FROM generate_series(1, 300000) n"
+	_, err := s.Run(load)
+	expectCode(t, err, sqlstate.OutcomeUnknown)
+	expect(t, s, "SELECT count(*) FROM readings", "250000")
+	_, err = s.Run(load)
+	expectCode(t, err, sqlstate.Unavailable)
+}
+
+func TestBinaryCopyRoundTrip(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must(`INSERT INTO work_orders SELECT 'p', 'l', 'd', n, repeat('é', n), NULL, now() FROM generate_series(1, 500) n;
+		CREATE TABLE copied (LIKE work_orders INCLUDING ALL)`)
+	if _, err := s.Copy("COPY copied FROM STDIN BINARY", s.Must("COPY work_orders TO STDOUT BINARY").Copied.String()); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, s, "SELECT count(*) FROM (TABLE copied INTERSECT TABLE work_orders) alike", "500")
+}
+
+func TestCancellationGivesItsCause(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	ctx, cancel := context.WithCancelCause(t.Context())
+	cancel(sqlstate.Errorf("57P01", "shutting down"))
+	expectCode(t, s.Session.Run(ctx, "SELECT count(*) FROM generate_series(1, 1e12::bigint)", &sqltest.Sink{}), "57P01")
+}
+
+func TestObservationsHoldNoSecrets(t *testing.T) {
+	c := sqltest.New(t)
+	var seen []string
+	c.Observe = func(o sql.Observation) {
+		seen = append(seen, fmt.Sprint(o.Shape, " ", o.Rows, " ", o.Err != nil, o.Err))
+	}
+	s := c.Session(t)
+	for _, text := range []string{"CREATE USER a PASSWORD 'hunter2'", `ALTER USER a PASSWORD "hunter2"`, "ALTER USER a PASSWORD $$hunter2", "SELECT 'hunter2' /* hunter2 */"} {
+		_, _ = s.Run(text)
+	}
+	if len(seen) != 4 || strings.Contains(fmt.Sprint(seen), "hunter2") || !strings.HasPrefix(seen[3], "SELECT ? /**/ 1 false") {
+		t.Errorf("got %q", seen)
+	}
+}
+
+func TestStartupParametersAreReported(t *testing.T) {
+	c := sqltest.New(t)
+	session, err := c.Engine.NewSession(sqltest.Admin, map[string]string{"database": "x", "TimeZone": "Asia/Tokyo", "options": `-c application_name=my\ app`})
+	if err != nil {
+		t.Fatal(err)
+	}
+	reported := map[string]string{}
+	report := func(name, value string) { reported[name] = value }
+	if session.ReportParameters(report); reported["TimeZone"] != "Asia/Tokyo" || reported["application_name"] != "my app" {
+		t.Errorf("got %v", reported)
+	}
+	clear(reported)
+	err = session.Run(t.Context(), "SET TIME ZONE 'UTC'; SET application_name = 'x'; RESET application_name", &sqltest.Sink{})
+	if session.ReportParameters(report); err != nil || fmt.Sprint(reported) != "map[TimeZone:UTC]" {
+		t.Errorf("got %v and %v", reported, err)
+	}
+}
+
+func TestStatementsThatExpandAreRefused(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	for _, text := range []string{
+		"SELECT " + strings.Repeat("nullif(", 60) + "1" + strings.Repeat(", 2)", 60),
+		"SELECT " + strings.Repeat("((", 60) + "true" + strings.Repeat(", 1) < (true, 2))", 60),
+		"WITH c0 AS (SELECT 1), " + valuesList(60, func(i int) string { return fmt.Sprintf("c%d AS (TABLE c%d UNION TABLE c%[2]d)", i+1, i) }) + " TABLE c60",
+	} {
+		_, err := s.Run(text)
+		expectCode(t, err, sqlstate.PastLimit)
+	}
+}

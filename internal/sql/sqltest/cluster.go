@@ -1,0 +1,226 @@
+// Package sqltest runs the SQL engine for tests, on real storage and the real
+// executor in one process, with no replication or network.
+//
+// Any goroutine may use a Cluster. A Session belongs to one.
+package sqltest
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"shoal/internal/catalog"
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+	"shoal/internal/scan"
+	"shoal/internal/sql"
+	"shoal/internal/sql/exec"
+	"shoal/internal/sqlstate"
+	"shoal/internal/storage/storagetest"
+	"shoal/internal/topology"
+	"shoal/internal/types"
+)
+
+// Admin is the name of a new Cluster's one user.
+const Admin = "admin"
+
+// Cluster implements the interfaces of package cluster.
+type Cluster struct {
+	Engine *sql.Engine
+	// Snapshots counts the reads of the clock.
+	Snapshots atomic.Int64
+	// These may be set while no statement runs. BeforeWrite is called at the start of
+	// each commit or write of readings, and can fail it.
+	BeforeWrite func() error
+	Observe     func(sql.Observation)
+
+	executor *exec.Executor
+	catalog  atomic.Pointer[catalog.Catalog]
+
+	mu    sync.Mutex
+	store *storagetest.Store
+	// starts holds the first key of each range, in order.
+	starts []keys.Key
+}
+
+// New returns a cluster with empty tables, and one range for all the devices.
+func New(t testing.TB) *Cluster {
+	first, err := sql.NewCatalog()
+	if err != nil {
+		t.Fatal(err)
+	}
+	first.Users[Admin] = &catalog.User{Name: Admin, Role: catalog.AdminRole}
+	c := &Cluster{executor: exec.NewExecutor(), store: storagetest.New(t), starts: []keys.Key{keys.Min, keys.FirstDevice}}
+	c.catalog.Store(first)
+	c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: c, Schema: c, Admin: c, Observe: func(o sql.Observation) {
+		if c.Observe != nil {
+			c.Observe(o)
+		}
+	}})
+	return c
+}
+
+// Cut makes each key the start of a range. Every range answers a read by itself.
+func (c *Cluster) Cut(starts ...keys.Key) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.starts = slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.starts, starts))))
+}
+
+func (c *Cluster) spans() (spans []keys.Span) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i, end := range append(slices.Clone(c.starts[1:]), keys.Max) {
+		spans = append(spans, keys.Span{Start: c.starts[i], End: end})
+	}
+	return spans
+}
+
+// Catalog implements cluster.Schema.
+func (c *Cluster) Catalog() *catalog.Catalog { return c.catalog.Load() }
+
+// ChangeCatalog implements cluster.Schema.
+func (c *Cluster) ChangeCatalog(_ context.Context, edit func(*catalog.Catalog) error) error {
+	for {
+		old := c.Catalog()
+		next := old.Clone()
+		if err := edit(next); err != nil {
+			return err
+		}
+		if next.Version++; c.catalog.CompareAndSwap(old, next) {
+			return nil
+		}
+	}
+}
+
+// Now implements cluster.Schema.
+func (*Cluster) Now() int64 { return time.Now().UnixMicro() }
+
+// Snapshot implements cluster.Reader.
+func (c *Cluster) Snapshot(context.Context) (cluster.Snapshot, error) {
+	c.Snapshots.Add(1)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return cluster.Snapshot{Stamp: c.store.Stamp(), Now: c.Now(), Cutoff: types.MinusInfinity, Catalog: c.Catalog()}, nil
+}
+
+// Read implements cluster.Reader. Ranges answer in reverse order unless the read is ordered.
+func (c *Cluster) Read(ctx context.Context, read *cluster.Read, consume func([]byte) error) (stats cluster.ReadStats, err error) {
+	ranges := c.spans()
+	if !read.Ordered {
+		slices.Reverse(ranges)
+	}
+	for _, rest := range ranges {
+		if len(clip(read.Spans, rest)) > 0 {
+			stats.Ranges, stats.Nodes = stats.Ranges+1, 1
+		}
+		for spans := clip(read.Spans, rest); len(spans) > 0; spans = clip(read.Spans, rest) {
+			var result []byte
+			c.mu.Lock()
+			err := c.store.Read(read.Snapshot.Stamp, spans, func(views []scan.View) (err error) {
+				result, rest.Start, err = c.executor.Execute(ctx, read.Fragment, read.Args, views, nil)
+				return err
+			})
+			if c.mu.Unlock(); err == nil {
+				err = consume(result)
+			}
+			if err != nil {
+				return stats, err
+			}
+		}
+	}
+	return stats, nil
+}
+
+func clip(spans []keys.Span, to keys.Span) (clipped []keys.Span) {
+	for _, span := range spans {
+		if span.Overlaps(to) {
+			clipped = append(clipped, span.Intersect(to))
+		}
+	}
+	return clipped
+}
+
+func (c *Cluster) beforeWrite() error {
+	if c.BeforeWrite == nil {
+		return nil
+	}
+	return c.BeforeWrite()
+}
+
+// Commit implements cluster.Writer.
+func (c *Cluster) Commit(_ context.Context, mutations []cluster.Mutation) error {
+	if err := c.beforeWrite(); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.store.Commit(mutations)
+}
+
+// AwaitVisible implements cluster.Writer. Every write is visible at once.
+func (*Cluster) AwaitVisible(context.Context, topology.Stamp) error { return nil }
+
+// WriteReadings implements cluster.Writer. It rejects as late every reading that is
+// not newer than its sensor's newest, and does not keep those.
+func (c *Cluster) WriteReadings(_ context.Context, readings []cluster.Reading) (rejections []cluster.Rejection, _ error) {
+	if err := c.beforeWrite(); err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, skipped := range c.store.Append(readings) {
+		rejections = append(rejections, cluster.Rejection{Line: skipped.Line, Reason: cluster.RejectedLate})
+	}
+	return rejections, nil
+}
+
+// StreamReadings implements cluster.Writer.
+func (c *Cluster) StreamReadings() cluster.ReadingStream { return stream{c} }
+
+type stream struct{ cluster *Cluster }
+
+func (s stream) Write(ctx context.Context, readings []cluster.Reading) ([]cluster.Rejection, error) {
+	return s.cluster.WriteReadings(ctx, readings)
+}
+
+func (stream) Finish(context.Context) error { return nil }
+
+// Ranges implements cluster.Admin. A range's id is its position, from 1.
+func (c *Cluster) Ranges(context.Context) (ranges []cluster.RangeStatus, _ error) {
+	for i, span := range c.spans() {
+		r := &topology.Range{ID: topology.RangeID(i + 1), Span: span, Replicas: []topology.Replica{{ID: 1, Node: 1}}}
+		ranges = append(ranges, cluster.RangeStatus{Range: r, Leader: 1})
+	}
+	return ranges, nil
+}
+
+// Nodes implements cluster.Admin.
+func (*Cluster) Nodes(context.Context) ([]cluster.NodeStatus, error) {
+	return []cluster.NodeStatus{{Node: topology.Node{ID: 1}, State: cluster.NodeLive}}, nil
+}
+
+// Events implements cluster.Admin.
+func (*Cluster) Events(context.Context) ([]cluster.Event, error) { return nil, nil }
+
+// Split implements cluster.Admin.
+func (c *Cluster) Split(_ context.Context, at keys.Key) (topology.RangeID, error) {
+	c.Cut(at)
+	return topology.RangeID(1 + slices.IndexFunc(c.spans(), func(s keys.Span) bool { return s.Start == at })), nil
+}
+
+// Merge implements cluster.Admin, and refuses.
+func (*Cluster) Merge(context.Context, topology.RangeID) error { return errOneNode() }
+
+// Move implements cluster.Admin, and refuses.
+func (*Cluster) Move(context.Context, topology.RangeID, topology.NodeID, topology.NodeID) error {
+	return errOneNode()
+}
+
+// Drain implements cluster.Admin, and refuses.
+func (*Cluster) Drain(context.Context, topology.NodeID) error { return errOneNode() }
+
+func errOneNode() error { return sqlstate.NotSupported("moving data in a cluster for tests") }
