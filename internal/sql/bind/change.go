@@ -122,9 +122,9 @@ func (b *binder) insert(node *pg.InsertStmt) {
 	change := &Change{Kind: Insert, Table: table}
 	outer := b.with(node.WithClause, &scope{})
 	positions := b.targetPositions(table, node.Cols)
-	checkWidth := func(width int) {
-		if width > len(positions) {
-			b.fail(nowhere, pgerrcode.SyntaxError, "INSERT has more expressions than target columns")
+	checkWidth := func(items []*pg.Node) {
+		if width := len(items); width > len(positions) {
+			b.fail(parse.Location(items[len(positions)]), pgerrcode.SyntaxError, "INSERT has more expressions than target columns")
 		} else if width < len(node.Cols) {
 			b.fail(parse.Location(node.Cols[width]), pgerrcode.SyntaxError, "INSERT has more target columns than expressions")
 		}
@@ -134,11 +134,11 @@ func (b *binder) insert(node *pg.InsertStmt) {
 	case query == nil:
 	case len(query.ValuesLists) > 0 && len(query.SortClause) == 0 && query.LimitCount == nil && query.LimitOffset == nil && query.WithClause == nil:
 		rows := b.valueRows(query.ValuesLists)
-		checkWidth(len(rows[0]))
+		checkWidth(rows[0])
 		input, given = b.insertedValues(rows, table, positions, outer)
 	default:
 		r := b.query(query, outer)
-		checkWidth(len(r.columns))
+		checkWidth(plan.Map(r.columns, func(c column) *pg.Node { return c.source }))
 		input, given = r.node, r.exprs()
 		for i, e := range given {
 			given[i] = b.assign(parse.Location(r.columns[i].source), e, table.Columns[positions[i]])

@@ -61,7 +61,12 @@ func One(text string) (*pg.Node, error) {
 
 // Deparse returns the text of a statement's tree.
 func Deparse(tree *pg.Node) (string, error) {
-	result := &pg.ParseResult{Stmts: []*pg.RawStmt{{Stmt: tree}}}
+	// An empty result carries the version that the deparser insists on.
+	result, err := pg.Parse("")
+	if err != nil {
+		return "", err
+	}
+	result.Stmts = []*pg.RawStmt{{Stmt: tree}}
 	encoded, err := proto.Marshal(result)
 	if err != nil {
 		return "", err
