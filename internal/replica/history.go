@@ -62,7 +62,7 @@ func (p *historyPull) current(h *Host) bool { return h.usable(p.r) && p.r.data =
 
 func (h *Host) askForHistory(p *historyPull, want []byte) {
 	r := p.r
-	sources := slices.DeleteFunc(r.state.members.without(h.node), func(m member) bool { return !m.Role.Votes() || !h.live(m.Node) })
+	sources := slices.DeleteFunc(r.state.members.without(h.node), func(m member) bool { return m.Role == topology.ReadReplica || !h.live(m.Node) })
 	if want == nil || len(sources) == 0 || !p.current(h) {
 		h.endPull(p, false)
 		return

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -151,8 +152,10 @@ func (h *Host) tickLeader(r *replica) {
 			return
 		}
 		h.pursueChanges(r)
-		if h.unfitToLead(r.state.members.withID(r.self)) {
-			h.handOver(r, func(m *member) bool { return h.draining || slowerThan(h.lag.current, h.peer(m.Node).lag) })
+		if h.draining || !r.complete {
+			h.handOver(r, func(*member) bool { return true })
+		} else if h.slow() {
+			h.handOver(r, func(m *member) bool { return slowerThan(h.lag.current, h.peer(m.Node).lag) })
 		}
 	}
 }
@@ -179,7 +182,7 @@ func (h *Host) reviewFollowers(r *replica) {
 			return
 		}
 		lagging = lagging || !f.ready || f.match < l.lastAtRound || !f.complete && m.Role != topology.ReadReplica
-		if progress.Next <= r.log.baseIndex {
+		if progress.Next <= r.log.baseIndex && !h.snapshotShouldWait(r, m) {
 			h.offerSnapshot(r, m)
 		}
 	})
@@ -192,6 +195,15 @@ func (h *Host) reviewFollowers(r *replica) {
 		h.rouse()
 	}
 	l.roundAt, l.appliedAtRound, l.lastAtRound = h.now+roundInterval, r.state.index, r.log.lastIndex()
+}
+
+// snapshotShouldWait reports whether a voter that fell behind had better keep the
+// data that it has, because another voter is still pulling history.
+func (h *Host) snapshotShouldWait(r *replica, to *member) bool {
+	return to.Role.Votes() && slices.ContainsFunc(r.state.members, func(m member) bool {
+		f := r.leading.follower(m.ID)
+		return m.Role == topology.Voter && !m.leaving && m.ID != to.ID && f.ready && !f.complete && h.responsive(r, &m)
+	})
 }
 
 // canLead reports whether a member could take over at once.

@@ -40,7 +40,7 @@ type mergeReport uint8
 
 const (
 	rightUndecided mergeReport = iota
-	// rightFrozen has saved its frozen state.
+	// rightFrozen has saved its frozen state, and holds all history.
 	rightFrozen
 	// rightMovedOn is past the generation that the merge was planned for.
 	rightMovedOn
@@ -141,6 +141,7 @@ func (h *Host) handleMergeStep(m *message) {
 	case !h.usable(r) || r.state.desc.Generation < m.number:
 	case m.flag || !r.state.frozen:
 		h.proposeMergeStep(r, m.flag)
+	case !r.complete:
 	case r.savedFrozen == m.number:
 		report = rightFrozen
 	default:

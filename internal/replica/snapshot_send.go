@@ -38,9 +38,12 @@ type outgoingSnapshot struct {
 	heardAt, offeredAt time.Duration
 }
 
+// offerSnapshot does nothing unless r holds all history. A snapshot costs its
+// receiver the right to serve history until it has pulled the rest, so otherwise
+// a range could be left with no replica to pull from.
 func (h *Host) offerSnapshot(r *replica, to *member) {
 	underWay := slices.ContainsFunc(h.sending, func(s *outgoingSnapshot) bool { return s.r == r && s.to.Node == to.Node })
-	if underWay || len(h.sending) >= maxSnapshots || h.now < r.offerAt {
+	if underWay || !r.complete || len(h.sending) >= maxSnapshots || h.now < r.offerAt {
 		return
 	}
 	s := &outgoingSnapshot{number: h.random.Uint64(), r: r, to: to.Replica, heardAt: h.now}
@@ -65,7 +68,7 @@ func (h *Host) handleSnapshotReply(m *message) {
 	}
 	s := h.sending[i]
 	r := s.r
-	if m.kind == kindPull && h.usable(r) {
+	if m.kind == kindPull && h.usable(r) && r.complete {
 		s.heardAt = h.now
 		h.sendChunk(s, m.index)
 		return
@@ -123,7 +126,7 @@ func (h *Host) tickSnapshots() {
 	for _, s := range h.sending {
 		h.rouse()
 		switch {
-		case !h.usable(s.r) || s.r.state.members.withID(s.to.ID) == nil || h.now >= s.heardAt+snapshotTimeout:
+		case !h.usable(s.r) || !s.r.complete || s.r.state.members.withID(s.to.ID) == nil || h.now >= s.heardAt+snapshotTimeout:
 			h.endSending(s)
 		case s.export == nil && h.now >= s.offeredAt+repeatAfter:
 			h.sendOffer(s)

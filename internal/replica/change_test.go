@@ -1,0 +1,298 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"shoal/internal/topology"
+)
+
+func TestPiecesOfASplitInheritWhatWasClosed(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	promised := c.clock() + 1000
+	c.read(2, testKey(9), promised, func(bool) {})
+	c.run(readLinger + 100*time.Millisecond)
+	cuts := []Cut{c.newCut(testKey(3)), c.newCut(testKey(6))}
+	c.mustChange(devices, Split{Cuts: cuts, Manual: true})
+	for i, id := range []topology.RangeID{devices, cuts[0].ID, cuts[1].ID} {
+		if w := c.mustWrite(id, testKey(3*i)); w.Stamp <= promised || c.directory[id].ManualStart != (i > 0) {
+			t.Errorf("piece %+v gave stamp %d, with %d closed", c.directory[id], w.Stamp, promised)
+		}
+	}
+	if c.check(); c.node(2).store.imports != 3 {
+		t.Error("the split took a snapshot")
+	}
+}
+
+func TestANodeThatIsSlowToSplitNeedsNoSnapshot(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.filter = func(_, to topology.NodeID, messages []message) bool {
+		return to != 3 || !slices.ContainsFunc(messages, func(m message) bool { return m.rangeID == devices })
+	}
+	right := c.split(devices, testKey(5))
+	c.mustWrite(right, testKey(6))
+	if c.run(2 * time.Second); c.canRead(3, testKey(6)) {
+		t.Error("the unsplit replica answered a fresh read")
+	}
+	c.filter = nil
+	if c.check(); c.node(3).store.imports != 3 {
+		t.Error("the split took a snapshot")
+	}
+}
+
+func TestAMergedRangeKeepsThePromisesOfItsRightSide(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	right := c.split(devices, testKey(5))
+	c.mustChange(right, TransferLeader{2})
+	promised := c.clock() + 1000
+	c.read(3, testKey(6), promised, func(bool) {})
+	c.run(readLinger + 100*time.Millisecond)
+	last := c.mustWrite(right, testKey(6))
+	c.mustChange(devices, Merge{})
+	if w := c.mustWrite(devices, testKey(6)); w.Stamp <= promised || w.Stamp < last.Stamp {
+		t.Errorf("stamp %d, after the right side closed %d and gave %d", w.Stamp, promised, last.Stamp)
+	}
+	if c.check(); c.replica(2, right) != nil {
+		t.Error("the right side is still there")
+	}
+}
+
+func TestAFrozenRangeNeitherWritesNorClosesUntilTheAbort(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	right := c.split(devices, testKey(5))
+	c.settle()
+	c.filter = func(_, _ topology.NodeID, messages []message) bool {
+		return !slices.ContainsFunc(messages, func(m message) bool { return m.kind == kindMergeReport && m.term == uint64(rightFrozen) })
+	}
+	var outcome error
+	c.node(1).host.StartChange(devices, Merge{}, func(err error) { outcome = err })
+	c.await("the freeze", time.Second, func() bool { return c.replica(1, right).state.frozen })
+	if w := c.finish(c.propose(1, right, testKey(6))); reasonOf(w.err) != Frozen || c.canRead(1, testKey(6)) {
+		t.Errorf("a write gave %v, or a fresh read was answered", w.err)
+	}
+	c.await("the abort", 5*time.Second, func() bool { return outcome != nil })
+	c.filter = nil
+	c.mustWrite(right, testKey(6))
+	c.settle()
+	c.mustChange(devices, Merge{})
+	c.check()
+}
+
+// Each fault strikes after more and more events, until the change is over
+// before the fault comes.
+func TestEveryChangeSurvivesAFaultAtEveryStep(t *testing.T) {
+	changes := map[string]func(*cluster) Change{
+		"split": func(c *cluster) Change { return Split{Cuts: []Cut{c.newCut(testKey(2))}} },
+		"merge": func(*cluster) Change { return Merge{} },
+		"move":  func(*cluster) Change { return Move{From: 1, To: 4} },
+	}
+	crash := func(ids ...topology.NodeID) func(*cluster) {
+		return func(c *cluster) {
+			for _, id := range ids {
+				c.crash(id)
+				c.after(time.Second, func() { c.start(id) })
+			}
+		}
+	}
+	faults := map[string]func(*cluster){
+		"leader crashes": crash(1), "follower crashes": crash(2), "all crash": crash(1, 2, 3, 4),
+		"leadership moves": func(c *cluster) {
+			for _, r := range c.node(1).host.ordered {
+				c.node(1).host.StartChange(r.id, TransferLeader{3}, func(error) {})
+			}
+		},
+	}
+	for changeName, change := range changes {
+		for faultName, fault := range faults {
+			t.Run(changeName+"/"+faultName, func(t *testing.T) {
+				t.Parallel()
+				for step := 0; faultDuringChange(t, step, change, fault); step += 2 + step/30 {
+				}
+			})
+		}
+	}
+}
+
+func faultDuringChange(t *testing.T, step int, change func(*cluster) Change, fault func(*cluster)) (during bool) {
+	c := newCluster(t, uint64(step), 4, 3)
+	right := c.split(devices, testKey(5))
+	c.mustWrite(devices, testKey(3))
+	c.mustWrite(right, testKey(6))
+	c.settle()
+	during = true
+	c.node(1).host.StartChange(devices, change(c), func(error) { during = false })
+	until := c.serial + step
+	c.await(fmt.Sprint("step ", step), time.Minute, func() bool { return c.serial >= until })
+	wasDuring := during
+	fault(c)
+	for range 30 {
+		c.randomWrite()
+		c.randomRead()
+		c.run(50 * time.Millisecond)
+	}
+	c.check()
+	return wasDuring
+}
+
+func TestANewReplicaServesBeforeItHasHistoryAndVotesAfter(t *testing.T) {
+	c := newCluster(t, 1, 4, 3)
+	c.mustWrite(devices, testKey(1))
+	c.node(4).store.pieces = 600
+	done := false
+	c.node(1).host.StartChange(devices, Move{From: 1, To: 4}, func(err error) { done = err == nil })
+	if c.run(200 * time.Millisecond); !c.canRead(4, testKey(1)) {
+		t.Fatal("the learner does not answer")
+	}
+	// 600 pieces of 5 bytes take 2.9 s at the test's pace.
+	if c.run(2 * time.Second); c.replica(4, devices).role() != topology.Learner {
+		t.Fatal("the learner was promoted without its history, or the pull was not paced")
+	}
+	c.await("the move", 3*time.Second, func() bool { return done })
+	if c.check(); c.leader(devices) != 4 || c.replica(1, devices) != nil || len(c.node(1).saved) != 2 {
+		t.Fatalf("node 1 did not pass everything to node 4\n%s", c)
+	}
+}
+
+// If a replica without its history could send snapshots, every voter could end
+// up waiting for history from the others.
+func TestOnlyAReplicaWithAllHistorySendsSnapshots(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.node(1).host.tuning.RetainBytes = 1
+	c.crash(3)
+	c.mustWrite(devices, testKey(1))
+	for _, id := range []topology.NodeID{1, 2} {
+		c.replica(id, devices).data.(*testRange).missing = 1
+		c.node(id).host.tuning.RetainBytes = 1
+	}
+	c.run(2 * time.Second)
+	c.start(3)
+	if c.run(5 * time.Second); !c.replica(3, devices).complete {
+		t.Fatal("the last complete replica was overwritten")
+	}
+}
+
+func TestASplitWaitsForAMajorityWithAllHistory(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	for _, id := range []topology.NodeID{2, 3} {
+		c.replica(id, devices).data.(*testRange).missing = 2000
+	}
+	c.run(2 * time.Second)
+	c.mustWrite(devices, testKey(1))
+	if err := c.changeAt(1, devices, Split{Cuts: []Cut{c.newCut(testKey(2))}}); reasonOf(err) != Busy {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestAReadReplicaServesAndCanBePromoted(t *testing.T) {
+	c := newCluster(t, 1, 4, 3)
+	c.mustChange(devices, AddReadReplica{4})
+	if c.run(time.Second); !c.canRead(4, testKey(1)) || c.replica(4, devices).complete {
+		t.Fatal("the read replica does not answer, or pulled history")
+	}
+	c.mustChange(devices, Move{From: 2, To: 4})
+	if c.check(); c.node(4).store.imports != 1 {
+		t.Error("the promotion took another snapshot")
+	}
+}
+
+func TestALearnerOnADeadNodeIsDropped(t *testing.T) {
+	c := newCluster(t, 1, 4, 3)
+	c.node(4).store.pieces = 1000
+	c.after(time.Second, func() { c.crash(4) })
+	if err := c.changeAt(1, devices, Move{From: 2, To: 4}); reasonOf(err) != Busy {
+		t.Fatalf("got %v", err)
+	}
+	c.start(4)
+	if c.check(); c.replica(4, devices) != nil {
+		t.Fatal("the learner was not deleted when its node returned")
+	}
+}
+
+func TestAReplicaWhoseOldPeersHaveAllLeftIsRemovedByTheDirectory(t *testing.T) {
+	c := newCluster(t, 1, 6, 3)
+	c.crash(3)
+	for _, move := range []Move{{3, 6}, {2, 5}, {1, 4}} {
+		c.mustChange(devices, move)
+	}
+	c.start(3)
+	if c.run(5 * time.Second); c.replica(3, devices) == nil || c.canRead(3, testKey(1)) {
+		t.Fatal("the stale replica is gone already, or answers")
+	}
+	c.spreadDirectory()
+	if c.run(time.Second); c.replica(3, devices) != nil {
+		t.Fatal("the stale replica is still there")
+	}
+}
+
+func TestAnOldSnapshotCannotReviveARemovedReplica(t *testing.T) {
+	c := newCluster(t, 1, 4, 3)
+	r := c.replica(1, devices)
+	offer := message{kind: kindOffer, rangeID: devices, from: r.self, to: r.state.members.on(3).ID, payload: r.state.encode()}
+	c.mustChange(devices, Move{From: 3, To: 4})
+	c.run(2 * summaryInterval)
+	c.restore(3, c.image(3), false)
+	c.settle()
+	c.node(1).host.send(3, offer)
+	if c.run(100 * time.Millisecond); len(c.node(3).host.receiving) != 0 {
+		t.Fatal("the offer was accepted")
+	}
+}
+
+// The incoming voter has the longest log, so nobody else can win, but it has not
+// learned that it may campaign.
+func TestAVoterThatMissedItsPromotionIsToldOfIt(t *testing.T) {
+	c := newCluster(t, 1, 2, 1)
+	c.filter = func(_, to topology.NodeID, messages []message) bool {
+		r := c.replica(1, devices)
+		return to != 2 || !r.state.members.joint() || !slices.ContainsFunc(messages, func(m message) bool {
+			return m.raft.GetType() == raftpb.MsgApp && m.kind == kindRaft || m.raft.GetType() == raftpb.MsgHeartbeat
+		})
+	}
+	c.node(1).host.StartChange(devices, AddVoter{2}, func(error) {})
+	c.await("the joint configuration", 5*time.Second, func() bool { return c.replica(1, devices).state.members.joint() })
+	c.run(10 * time.Millisecond)
+	c.filter = func(from, _ topology.NodeID, messages []message) bool {
+		return from != 1 || !slices.ContainsFunc(messages, func(m message) bool { return m.raft.GetType() == raftpb.MsgPreVote })
+	}
+	c.restore(1, c.image(1), false)
+	c.await("node 2 to learn that it votes", 10*time.Second, func() bool { return c.replica(2, devices).role().Votes() })
+	c.filter = nil
+	c.check()
+}
+
+func TestSenselessChangesAreRefused(t *testing.T) {
+	c := newCluster(t, 1, 4, 3)
+	c.split(devices, testKey(5))
+	c.mustChange(devices, Move{From: 3, To: 4})
+	for _, test := range []struct {
+		change Change
+		want   Reason
+	}{
+		{Split{}, Invalid},
+		{Split{Cuts: []Cut{c.newCut(testKey(5))}}, Invalid},
+		{Split{Cuts: []Cut{c.newCut(testKey(3)), c.newCut(testKey(2))}}, Invalid},
+		{Split{Cuts: []Cut{{Key: testKey(2), ID: topology.MetaRange}}}, Invalid},
+		{Split{Generation: 1, Cuts: []Cut{c.newCut(testKey(2))}}, Stale},
+		{Merge{}, Invalid},
+		{Move{From: 3, To: 2}, Invalid},
+		{Move{From: 1, To: 2}, Invalid},
+		{Move{From: 1, To: 9}, Busy},
+		{AddReadReplica{2}, Invalid},
+		{Remove{3}, Invalid},
+		{TransferLeader{3}, Invalid},
+	} {
+		if err := c.changeAt(1, devices, test.change); reasonOf(err) != test.want {
+			t.Errorf("%T%+v gave %v", test.change, test.change, err)
+		}
+	}
+	c.mustChange(devices, Remove{2})
+	c.mustChange(devices, Remove{1})
+	if err := c.changeAt(4, devices, Remove{4}); reasonOf(err) != Invalid {
+		t.Errorf("removing the last voter gave %v", err)
+	}
+	c.check()
+}

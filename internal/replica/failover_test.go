@@ -1,0 +1,161 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"shoal/internal/sqlstate"
+	"shoal/internal/topology"
+)
+
+func (c *cluster) elections() (total uint64) {
+	for _, n := range c.nodes {
+		if n.host != nil {
+			total += n.host.elections
+		}
+	}
+	return total
+}
+
+func TestReadersBarelyNoticeALeadersFailure(t *testing.T) {
+	faults := map[string]func(*cluster){
+		"power cut": func(c *cluster) { c.crash(1) },
+		"pause":     func(c *cluster) { c.node(1).pausedUntil = c.now + 5*time.Second },
+		"cut off":   func(c *cluster) { c.isolate(1) },
+		"deaf": func(c *cluster) {
+			c.cut[[2]topology.NodeID{2, 1}], c.cut[[2]topology.NodeID{3, 1}] = true, true
+		},
+	}
+	for name, fault := range faults {
+		var worst, slowest time.Duration
+		for seed := range uint64(30) {
+			c := newCluster(t, seed, 3, 3)
+			c.canRead(2, testKey(1))
+			longest := c.keepReading(topology.NodeID(2+seed%2), testKey(1), time.Second)
+			c.run(300*time.Millisecond + c.upTo(tickInterval))
+			fault(c)
+			started := c.now
+			c.await("a new leader", time.Second, func() bool { return c.leader(devices) > 1 })
+			slowest = max(slowest, c.now-started)
+			c.mustWrite(devices, testKey(1))
+			c.run(time.Second)
+			worst = max(worst, *longest)
+		}
+		t.Logf("%s: failover took at most %v, and a reader waited at most %v", name, slowest, worst)
+		// A leader that cannot hear first has to notice that itself.
+		if slowest > 145*time.Millisecond && name != "deaf" || worst > 110*time.Millisecond {
+			t.Errorf("%s: too slow", name)
+		}
+	}
+}
+
+func TestABrokenConnectionFailsOverAtOnce(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.crash(1)
+	c.node(2).host.Disconnected(1)
+	c.node(3).host.Disconnected(1)
+	c.await("a new leader", 10*time.Millisecond, func() bool { return c.leader(devices) != 0 })
+}
+
+func TestAnIdleRangeFailsOverForItsFirstRead(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.run(5 * time.Second)
+	c.crash(1)
+	longest := c.keepReading(2, testKey(1), time.Millisecond)
+	if c.run(2 * time.Second); *longest > 300*time.Millisecond {
+		t.Fatalf("the reader waited %v", *longest)
+	}
+}
+
+func TestOneFollowersTroubleDeposesNobody(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.keepReading(2, testKey(1), 5*time.Second)
+	before := c.elections()
+	c.node(3).pausedUntil = c.now + 700*time.Millisecond
+	c.run(2 * time.Second)
+	c.cut[[2]topology.NodeID{1, 3}] = true
+	if c.run(2 * time.Second); c.elections() != before {
+		t.Fatalf("%d elections", c.elections()-before)
+	}
+}
+
+func TestRepeatedStallsDoNotBecomeAnElectionStorm(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.keepReading(2, testKey(1), 20*time.Second)
+	before := c.elections()
+	for range 100 {
+		c.node(c.awaitLeader(devices)).pausedUntil = c.now + 120*time.Millisecond
+		c.run(200 * time.Millisecond)
+	}
+	t.Logf("100 stalls caused %d elections in 3 ranges", c.elections()-before)
+	if c.elections()-before > 30 {
+		t.Fatal("too many")
+	}
+	c.check()
+}
+
+func TestLeadershipLeavesASlowNode(t *testing.T) {
+	for name, slow := range map[string]func(*testNode){
+		"disk":    func(n *testNode) { n.diskDelay = 500 * time.Millisecond },
+		"network": func(n *testNode) { n.networkDelay = 50 * time.Millisecond },
+	} {
+		c := newCluster(t, 1, 3, 3)
+		c.canRead(2, testKey(1))
+		longest := c.keepReading(2, testKey(1), 12*time.Second)
+		c.run(time.Second)
+		slow(c.node(1))
+		c.await("leadership to leave", 2*time.Second, func() bool { return c.leader(devices) > 1 })
+		if err := c.changeAt(c.leader(devices), devices, TransferLeader{1}); reasonOf(err) != Busy {
+			t.Errorf("%s: a transfer back gave %v", name, err)
+		}
+		t.Logf("slow %s: a reader waited at most %v meanwhile", name, *longest)
+		*longest = 0
+		if c.run(5 * time.Second); *longest > 0 || c.leader(devices) == 1 {
+			t.Errorf("%s: readers still wait %v", name, *longest)
+		}
+	}
+}
+
+func TestWithoutAMajorityARangeRefuses(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.canRead(1, testKey(1))
+	c.crash(2)
+	c.crash(3)
+	if w := c.finish(c.propose(1, devices, testKey(1))); !sqlstate.Is(w.err, sqlstate.OutcomeUnknown) {
+		t.Errorf("a write that was already in the log gave %v", w.err)
+	}
+	for range 3 {
+		if w := c.finish(c.propose(1, devices, testKey(1))); reasonOf(w.err) != NoMajority || !sqlstate.Is(w.err, sqlstate.Unavailable) {
+			t.Errorf("a later write gave %v", w.err)
+		}
+		if c.canRead(1, testKey(1)) {
+			t.Error("a fresh read was answered")
+		}
+	}
+	c.start(2)
+	c.run(1500 * time.Millisecond)
+	c.mustWrite(devices, testKey(1))
+	c.check()
+}
+
+func TestHandoverAndCloseLeaveNothingToReplay(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.canRead(2, testKey(1))
+	longest := c.keepReading(2, testKey(1), time.Second)
+	last := c.mustWrite(devices, testKey(1))
+	host, steps := c.node(1).host, 0
+	host.StartHandover(func(error) {
+		steps++
+		host.StartClose(func(error) { steps++ })
+	})
+	c.await("the shutdown", 500*time.Millisecond, func() bool { return steps == 2 })
+	if saved := c.node(1).saved[devices].records; len(saved) != 1 || saved[0] != last.record {
+		t.Errorf("the store holds %v", saved)
+	}
+	if w := c.finish(c.propose(1, devices, testKey(1))); reasonOf(w.err) != Stopped {
+		t.Errorf("a write after Close gave %v", w.err)
+	}
+	if c.run(time.Second); *longest > 0 || c.leader(topology.MetaRange) <= 1 {
+		t.Errorf("a reader waited %v, and node %d leads the meta range", *longest, c.leader(topology.MetaRange))
+	}
+}
