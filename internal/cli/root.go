@@ -49,6 +49,8 @@ Every flag can also be set in the environment: --base-port is SHOAL_BASE_PORT.`,
 	root.AddCommand(
 		newLocalCommand(),
 		newInitCommand(),
+		newNodeCommand(),
+		newRecoverCommand(),
 		newStatusCommand(),
 		newImportCommand(),
 		newDrainCommand(),

@@ -1,0 +1,101 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/fault"
+	"shoal/internal/gossip"
+	"shoal/internal/replica"
+	"shoal/internal/wal"
+)
+
+// Addresses are a node's three ports, each as host:port.
+type Addresses struct {
+	Peer, SQL, HTTP string
+}
+
+// TLSMode says when the SQL and HTTP ports use TLS. The peer port always does.
+type TLSMode string
+
+// The modes of TLS.
+const (
+	// TLSAuto requires TLS on a port unless it listens only on loopback.
+	TLSAuto TLSMode = "auto"
+	TLSOn   TLSMode = "on"
+	TLSOff  TLSMode = "off"
+)
+
+// Config describes a node. Only Dir, KeysDir and Listen are required.
+type Config struct {
+	// Dir is the data folder. If it is empty, the node joins the cluster through Join,
+	// or founds one if there is no Join.
+	Dir     string
+	KeysDir string
+	// Listen may use port 0.
+	Listen Addresses
+	// Advertise is where others reach the node. An address that is left empty is the one
+	// listened on, with the machine's name in place of a wildcard. One with no port
+	// takes the port listened on.
+	Advertise Addresses
+	// Join holds peer addresses of any of the cluster's nodes, and may include this one's.
+	Join []string
+	// Machine is the host name by default.
+	Machine, Zone string
+	TLS           TLSMode
+	// TrustFiles is the operator's word that Dir was moved whole, and is not an old copy.
+	TrustFiles bool
+	// DeadAfter is how long a node is silent before its work is given to others.
+	DeadAfter time.Duration
+	Logger    *slog.Logger
+
+	// FS holds Dir, and Identify tells its files from copies. Both are the real disk's
+	// if FS is nil.
+	FS       vfs.FS
+	Identify wal.IdentifyFunc
+	// Faults is nil outside of fault tests.
+	Faults *fault.Injector
+	Tuning replica.Tuning
+}
+
+func (c Config) withDefaults() (Config, error) {
+	if c.Dir == "" || c.KeysDir == "" {
+		return c, errors.New("a node needs a data folder and a keys folder")
+	}
+	if c.TLS = cmp.Or(c.TLS, TLSAuto); c.TLS != TLSAuto && c.TLS != TLSOn && c.TLS != TLSOff {
+		return c, fmt.Errorf("TLS mode %q is not one of %s, %s and %s", c.TLS, TLSAuto, TLSOn, TLSOff)
+	}
+	if c.Machine == "" {
+		var err error
+		if c.Machine, err = os.Hostname(); err != nil {
+			return c, err
+		}
+	}
+	c.DeadAfter = cmp.Or(c.DeadAfter, gossip.DefaultDeadAfter)
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	if c.FS == nil {
+		c.FS, c.Identify = vfs.Default, wal.IdentifyFile
+	}
+	return c, nil
+}
+
+// disk returns FS with its faults.
+func (c Config) disk() vfs.FS {
+	if c.Faults != nil {
+		return c.Faults.Disk(c.FS)
+	}
+	return c.FS
+}
+
+func (c Config) wallClock() func() time.Time {
+	if c.Faults != nil {
+		return c.Faults.Wall
+	}
+	return time.Now
+}

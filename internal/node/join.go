@@ -1,0 +1,147 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"shoal/internal/auth"
+	"shoal/internal/catalog"
+	"shoal/internal/meta"
+	"shoal/internal/sql"
+	"shoal/internal/topology"
+	"shoal/internal/transport"
+)
+
+const (
+	joinTimeout  = 10 * time.Second
+	minJoinPause = 20 * time.Millisecond
+	maxJoinPause = 2 * time.Second
+	// maxIntroductions bounds the Join addresses that a restarted node greets.
+	maxIntroductions = 8
+)
+
+// establish reads the node's identity, or gets one by joining or founding a cluster.
+// It reports whether the identity is new.
+func (n *Node) establish(ctx context.Context) (isNew bool, err error) {
+	if n.identity, err = n.folder.identity(); err != nil || n.identity.Node != 0 {
+		return false, err
+	}
+	if len(n.config.Join) == 0 {
+		if n.keys.Admin.Password == "" {
+			return false, fmt.Errorf("%s has no admin.json, which founding a cluster needs; to join one instead, pass --join", n.config.KeysDir)
+		}
+		n.identity.Cluster, n.identity.Node, n.identity.Founding = rand.Text(), 1, true
+		if err := n.keys.ClaimFounding(n.identity.Cluster); err != nil {
+			return false, err
+		}
+		return true, n.folder.saveIdentity(n.identity)
+	}
+	if err := n.folder.saveIdentity(n.identity); err != nil {
+		return false, err
+	}
+	admission, err := n.join(ctx)
+	if err != nil {
+		return false, err
+	}
+	n.identity.Cluster, n.identity.Node = admission.Cluster, admission.Node
+	return true, n.folder.saveIdentity(n.identity)
+}
+
+// seeds returns the Join addresses of other nodes, in random order.
+func (n *Node) seeds() []string {
+	seeds := slices.DeleteFunc(slices.Clone(n.config.Join), func(address string) bool {
+		return address == n.peerPort.advertised || address == n.peerPort.Addr().String()
+	})
+	mathrand.Shuffle(len(seeds), func(i, j int) { seeds[i], seeds[j] = seeds[j], seeds[i] })
+	return seeds
+}
+
+// join keeps trying, since the other nodes may be starting too.
+func (n *Node) join(ctx context.Context) (meta.Admission, error) {
+	seeds := n.seeds()
+	if len(seeds) == 0 {
+		return meta.Admission{}, errors.New("the data folder is empty, and --join names only this node; name another node, or leave it out to found a cluster")
+	}
+	network := transport.New(transport.Config{TLS: n.keys.PeerTLS(), Logger: n.log})
+	defer network.Close()
+	for pause := minJoinPause; ; pause = min(2*pause, maxJoinPause) {
+		var failures error
+		for _, seed := range seeds {
+			attempt, cancel := context.WithTimeout(ctx, joinTimeout)
+			admission, err := meta.Join(attempt, network, seed, n.description(), n.folder.fs, n.folder.path(viewName))
+			cancel()
+			if _, foreign := errors.AsType[x509.UnknownAuthorityError](err); foreign {
+				return admission, fmt.Errorf("wrong cluster: the node at %s has other keys than those in %s; copy its keys folder here, or correct --join", seed, n.config.KeysDir)
+			}
+			if err == nil || errors.Is(err, transport.ErrRefused) {
+				return admission, err
+			}
+			failures = errors.Join(failures, err)
+		}
+		if pause == maxJoinPause {
+			n.log.Warn("waiting to join the cluster", "error", failures)
+		}
+		if !sleep(ctx, pause/2+mathrand.N(pause/2)) {
+			return meta.Admission{}, fmt.Errorf("could not join the cluster: %w", errors.Join(ctx.Err(), failures))
+		}
+	}
+}
+
+// introduce greets the Join addresses, in case the saved addresses of peers are out of
+// date. It fails only if all of them are of another cluster.
+func (n *Node) introduce(ctx context.Context) error {
+	seeds := n.seeds()
+	outcomes := make([]error, min(len(seeds), maxIntroductions))
+	var greetings sync.WaitGroup
+	for i := range outcomes {
+		greetings.Go(func() { outcomes[i] = n.transport.Introduce(ctx, seeds[i]) })
+	}
+	greetings.Wait()
+	if len(outcomes) == 0 || slices.ContainsFunc(outcomes, func(err error) bool { return !errors.Is(err, transport.ErrWrongCluster) }) {
+		return nil
+	}
+	return fmt.Errorf("%w; correct --join, or empty %s to join that cluster as a new node", outcomes[0], n.config.Dir)
+}
+
+func (n *Node) description() meta.Node {
+	return meta.Node{Folder: n.identity.Folder, Node: topology.Node{
+		ID: n.identity.Node, Machine: n.config.Machine, Zone: n.config.Zone,
+		PeerAddress: n.peerPort.advertised, SQLAddress: n.sqlPort.advertised, HTTPAddress: n.httpPort.advertised,
+	}}
+}
+
+// found stores the first node and catalog in the new meta range.
+func (n *Node) found(ctx context.Context) error {
+	first, err := sql.NewCatalog()
+	if err != nil {
+		return err
+	}
+	admin := n.keys.Admin
+	first.Users[admin.User] = &catalog.User{Name: admin.User, Role: catalog.AdminRole, Verifier: auth.NewVerifier(admin.Password)}
+	first.Tokens[admin.User] = &catalog.Token{Name: admin.User, Role: catalog.AdminRole, Hash: auth.HashToken(admin.Token)}
+	for {
+		err := n.meta.Found(ctx, n.description(), *first)
+		if err == nil && n.leadsFirstRanges() {
+			err = n.meta.Flush(ctx)
+			if err == nil {
+				break
+			}
+		}
+		if !sleep(ctx, minJoinPause) {
+			return fmt.Errorf("could not found the cluster: %w", errors.Join(ctx.Err(), err))
+		}
+	}
+	n.identity.Founding = false
+	return n.folder.saveIdentity(n.identity)
+}
+
+func (n *Node) leadsFirstRanges() bool {
+	return n.leads(topology.MetaRange) && n.leads(topology.GlobalRange) && n.leads(topology.FirstDeviceRange)
+}

@@ -1,0 +1,213 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"math/rand/v2"
+	"runtime"
+
+	"shoal/internal/balance"
+	"shoal/internal/clock"
+	"shoal/internal/console"
+	"shoal/internal/directory"
+	"shoal/internal/gossip"
+	"shoal/internal/httpapi"
+	"shoal/internal/load"
+	"shoal/internal/meta"
+	"shoal/internal/monitor"
+	"shoal/internal/pgwire"
+	"shoal/internal/pki"
+	"shoal/internal/recovery"
+	"shoal/internal/replica"
+	"shoal/internal/router"
+	"shoal/internal/sql"
+	"shoal/internal/sql/exec"
+	"shoal/internal/storage"
+	"shoal/internal/topology"
+	"shoal/internal/transport"
+)
+
+func (n *Node) start(ctx context.Context) error {
+	if err := n.claimResources(); err != nil {
+		return err
+	}
+	isNew, err := n.establish(ctx)
+	if err != nil {
+		return err
+	}
+	n.log = n.log.With("node", n.ID())
+	if err := n.startMembership(isNew); err != nil {
+		return err
+	}
+	if err := n.startReplicas(); err != nil {
+		return err
+	}
+	n.startRouting()
+	if n.identity.Founding {
+		if err := n.found(ctx); err != nil {
+			return err
+		}
+	}
+	n.transport.Listen(n.peerPort.open())
+	n.onClose(n.transport.Close)
+	n.startUpkeep(isNew)
+	n.startServers()
+	n.log.Info("started", "cluster", n.identity.Cluster, "peer", n.peerPort.advertised, "sql", n.sqlPort.advertised, "http", n.httpPort.advertised)
+	return nil
+}
+
+// claimResources takes whatever may be missing or in use, before anything is changed.
+func (n *Node) claimResources() (err error) {
+	if n.keys, err = pki.Load(n.config.KeysDir); err != nil {
+		return err
+	}
+	if n.folder, err = openFolder(n.config.disk(), n.config.Dir); err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.folder.lock.Close)
+	claim := func(purpose, address, advertised string) *port {
+		claimed, listenErr := listen(purpose, address, advertised)
+		if err = errors.Join(err, listenErr); listenErr == nil {
+			n.onClose(func() { _ = claimed.Close() }) // Its server may have closed it.
+		}
+		return claimed
+	}
+	n.peerPort = claim("peer", n.config.Listen.Peer, n.config.Advertise.Peer)
+	n.sqlPort = claim("SQL", n.config.Listen.SQL, n.config.Advertise.SQL)
+	n.httpPort = claim("HTTP", n.config.Listen.HTTP, n.config.Advertise.HTTP)
+	return err
+}
+
+// startMembership starts the parts that know who is in the cluster, and what time it is.
+func (n *Node) startMembership(isNew bool) (err error) {
+	network := transport.Config{
+		Identity: transport.Identity{Cluster: n.identity.Cluster, Node: n.ID(), Address: n.peerPort.advertised},
+		TLS:      n.keys.PeerTLS(),
+		Logger:   n.log,
+		Resolve: func(id topology.NodeID) string {
+			peer, _ := n.meta.View().Node(id)
+			return peer.PeerAddress
+		},
+		Removed: func(id topology.NodeID) bool {
+			peer, _ := n.meta.View().Node(id)
+			return peer.State == meta.Removed
+		},
+		OnRemoved: func() { n.fail(ErrRemoved) },
+	}
+	if n.config.Faults != nil {
+		network.Faults = n.config.Faults
+	}
+	n.transport = transport.New(network)
+	n.clock, err = clock.Open(clock.SystemConfig{
+		Transport: n.transport, FS: n.folder.fs, Path: n.folder.path(clockName), NewNode: isNew,
+		Wall: n.config.wallClock(), Failed: n.fail,
+	})
+	if err != nil {
+		return err
+	}
+	n.onClose(n.clock.Close)
+	n.meta, err = meta.NewClient(meta.Config{Transport: n.transport, Clock: n.clock.Clock, FS: n.folder.fs, Path: n.folder.path(viewName), Logger: n.log})
+	if err != nil {
+		return err
+	}
+	n.gossip = gossip.New(gossip.Config{Transport: n.transport, Meta: n.meta, DeadAfter: n.config.DeadAfter})
+	n.directory = directory.New(n.meta)
+	return nil
+}
+
+func (n *Node) startReplicas() (err error) {
+	n.store, err = storage.Open(storage.Options{FS: n.folder.fs, Dir: n.folder.path(dataName), Logger: n.log, Failed: n.fail})
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.store.Close)
+	ranges := meta.NewStore(n.store, n.folder.fs, n.folder.path(metaName), n.meta)
+	n.onClose(ranges.Close)
+	loop := replica.NewLoop()
+	n.onClose(loop.Close)
+
+	config := replica.Config{
+		Node: n.ID(), Store: ranges, FS: n.folder.fs, Dir: n.folder.path(logName), Identify: n.config.Identify,
+		TrustFiles: n.config.TrustFiles, Bootstrap: n.identity.Founding,
+		Scheduler: loop, Network: replicaNetwork{lanes{n.transport, transport.ReplicaKinds}},
+		Clock: n.clock.Estimate, ClockTick: clock.Tick, Seed: rand.Uint64(), Logger: n.log, Tuning: n.config.Tuning,
+		OnChange:  n.rangeChanged,
+		OnVerdict: func(epoch replica.Epoch) { n.clock.Vouch(uint64(epoch)) },
+		OnFailure: n.fail,
+	}
+	if n.host, err = replica.Open(config); err != nil {
+		return err
+	}
+	n.closers = append(n.closers, func() error {
+		ctx, cancel := context.WithTimeout(context.Background(), saveGrace)
+		defer cancel()
+		return n.host.Close(ctx)
+	})
+	n.transport.Handle(transport.ReplicaKinds, func(m transport.Message) { n.host.Receive(m.From, m.Payload) })
+	n.transport.OnDisconnect(n.host.Disconnected)
+	meta.Serve(n.meta, ranges, metaLog{n.host})
+	return nil
+}
+
+func (n *Node) rangeChanged(update replica.Update) {
+	n.directory.Learn(update.Range, update.Leader)
+	if update.Leader != n.ID() {
+		return
+	}
+	n.meta.Publish(update.Range)
+	if update.Range.ID == topology.MetaRange {
+		select {
+		case n.metaLeadership <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (n *Node) startRouting() {
+	meter := new(load.Meter)
+	n.monitor = monitor.New(n.log)
+	n.router = router.New(router.Config{
+		Node: n.ID(), Cores: runtime.GOMAXPROCS(0), Host: n.host, Open: router.OpenStorage, Directory: n.directory, Clock: n.clock, Catalogs: n.meta,
+		Executor: exec.NewExecutor(), Meter: meter, Network: lanes{n.transport, transport.RouterKinds}, Scheduler: router.NewScheduler(),
+	})
+	n.onClose(n.router.Close)
+	n.transport.Handle(transport.RouterKinds, func(m transport.Message) { n.router.Receive(m.From, m.Payload) })
+	n.transport.OnDisconnect(n.router.Disconnected)
+	n.balancer = balance.New(balance.Config{
+		Host: n.host, Transport: n.transport, Meta: n.meta, Directory: n.directory, Members: n.gossip.Members,
+		Meter: meter, Monitor: n.monitor, DiskBytes: n.store.DiskBytes, Log: n.log,
+	})
+	recovery.Serve(n.transport, n.host, n.meta)
+	n.addGauges()
+}
+
+func (n *Node) addGauges() {
+	gauge := n.monitor.Gauge
+	gauge("peer_connections", "Open connections to other nodes.", func() float64 { return float64(n.transport.Connections()) })
+	gauge("clock_stamp", "The highest value read from the cluster clock.", func() float64 { return float64(n.clock.Reached()) })
+	gauge("wall_clock_offset_seconds", "This machine's wall clock minus cluster time.", func() float64 {
+		return float64(n.config.wallClock()().UnixMicro()-n.clock.Wall()) / 1e6
+	})
+}
+
+func (n *Node) startServers() {
+	n.engine = sql.NewEngine(sql.Config{
+		Reader: n.router, Writer: n.router, Schema: n.meta, Admin: n.balancer,
+		Observe: func(o sql.Observation) { n.monitor.ObserveStatement(o.Shape, o.User, o.Duration, o.Err) },
+	})
+	n.sqlServer = pgwire.NewServer(pgwire.Config{
+		Engine: n.engine, Reader: n.router, Schema: n.meta, TLS: n.sqlPort.secured(n.config.TLS, n.keys.ServerTLS()), Log: n.log,
+	})
+	go n.sqlServer.Serve(n.sqlPort.open())
+
+	n.httpServer = httpapi.NewServer(httpapi.Config{
+		Node: n.ID(), Reader: n.router, Writer: n.router, Schema: n.meta, Monitor: n.monitor, Ready: n.Ready, Log: n.log,
+		Console: &console.Console{Engine: n.engine, Admin: n.balancer, Observer: n.balancer, Schema: n.meta, Monitor: n.monitor},
+	})
+	listener := n.httpPort.open()
+	if config := n.httpPort.secured(n.config.TLS, n.keys.ServerTLS()); config != nil {
+		listener = tls.NewListener(listener, config)
+	}
+	go func() { n.fail(n.httpServer.Serve(listener)) }()
+}

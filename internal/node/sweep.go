@@ -1,0 +1,91 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"shoal/internal/catalog"
+	"shoal/internal/keys"
+	"shoal/internal/replica"
+	"shoal/internal/storage"
+	"shoal/internal/topology"
+)
+
+const sweepInterval = 5 * time.Second
+
+// sweep gives back what is no longer needed: replicas that their ranges have dropped,
+// readings that have expired, and the data of dropped tables.
+func (n *Node) sweep(ctx context.Context) {
+	droppedAt := map[catalog.TableID]time.Time{}
+	for sleep(ctx, sweepInterval) {
+		status, err := n.host.Status(ctx)
+		if err == nil && len(status.Ranges) > 0 {
+			err = errors.Join(n.checkLeaderless(ctx, status.Ranges), n.expire(ctx), n.dropTables(ctx, status.Ranges, droppedAt))
+		}
+		if err != nil && ctx.Err() == nil {
+			n.log.Info("cleaning up is put off", "error", err)
+		}
+	}
+}
+
+// checkLeaderless shows the host what the directory says of its replicas that have no leader.
+func (n *Node) checkLeaderless(ctx context.Context, ranges []replica.RangeStatus) error {
+	for _, r := range ranges {
+		switch {
+		case r.Leader != 0:
+		case r.Range.ID == topology.MetaRange:
+			n.host.Observe(n.meta.View().Meta)
+		default:
+			known, err := n.meta.Ranges(ctx, keys.Point(r.Range.Span.Start), 1)
+			if err != nil {
+				return err
+			}
+			for _, described := range known {
+				n.host.Observe(described)
+			}
+		}
+	}
+	return nil
+}
+
+// expire takes a snapshot, so that a node which is cut off does not act on an old setting.
+func (n *Node) expire(ctx context.Context) error {
+	if n.meta.Catalog().Settings.Retention == 0 {
+		return nil
+	}
+	snapshot, err := n.router.Snapshot(ctx)
+	if err != nil || snapshot.Catalog.Settings.Retention == 0 {
+		return err
+	}
+	return n.store.Expire(ctx, snapshot.Cutoff, snapshot.Catalog.Settings.Retention)
+}
+
+// dropTables deletes tables that the led ranges hold, once the catalog has lacked them
+// for longer than any snapshot lasts. droppedAt says when each was first missed.
+func (n *Node) dropTables(ctx context.Context, ranges []replica.RangeStatus, droppedAt map[catalog.TableID]time.Time) error {
+	current, dropped := n.meta.Catalog(), map[catalog.TableID]bool{}
+	for _, r := range ranges {
+		if data, ok := r.Data.(*storage.Range); ok && r.Leader == n.ID() {
+			for _, id := range data.Tables() {
+				dropped[id] = id < current.NextTableID
+			}
+		}
+	}
+	for _, table := range current.Tables {
+		dropped[table.ID] = false
+	}
+	maps.DeleteFunc(droppedAt, func(id catalog.TableID, _ time.Time) bool { return !dropped[id] })
+	for _, id := range slices.Sorted(maps.Keys(dropped)) {
+		since, seen := droppedAt[id]
+		switch {
+		case dropped[id] && !seen:
+			droppedAt[id] = time.Now()
+		case seen && time.Since(since) > 2*replica.DefaultSettings().KeepStamps:
+			return n.router.DropTable(ctx, id)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,101 @@
+package node
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"time"
+
+	"shoal/internal/clock"
+	"shoal/internal/cluster"
+	"shoal/internal/gossip"
+	"shoal/internal/meta"
+	"shoal/internal/replica"
+	"shoal/internal/topology"
+)
+
+const (
+	// A node looks at its place in the cluster this often, and at every change of the
+	// View. The meta range's leader also watches the keepers, more often.
+	upkeepInterval  = 2 * time.Second
+	stewardInterval = 200 * time.Millisecond
+)
+
+func (n *Node) startUpkeep(isNew bool) {
+	n.background(context.Background(), n.meta.Run, n.followView)
+	// A node that has failed goes quiet, so that the others take over its work.
+	n.background(n.healthy, n.balancer.Run, n.sweep, func(ctx context.Context) { n.gossip.Run(ctx, n.load) })
+	if !isNew {
+		n.background(n.healthy, func(ctx context.Context) {
+			if err := n.introduce(ctx); err != nil {
+				n.fail(err)
+			}
+		})
+	}
+}
+
+func (n *Node) load() cluster.NodeLoad {
+	load := n.balancer.Load()
+	load.Cores = runtime.GOMAXPROCS(0)
+	return load
+}
+
+// followView keeps the node's parts in step with what the meta range says.
+func (n *Node) followView(ctx context.Context) {
+	var (
+		settings replica.Settings
+		relays   []topology.NodeID
+	)
+	for {
+		view, changed := n.meta.Watch()
+		wanted := replica.DefaultSettings()
+		if wanted.Lead = view.Catalog.Settings.Lead; wanted != settings {
+			settings = wanted
+			n.host.Configure(settings)
+		}
+		if wanted := clock.Relays(n.ID(), n.gossip.Live(), view.Keepers); !slices.Equal(wanted, relays) {
+			relays = wanted
+			n.clock.UseRelays(relays)
+		}
+		n.checkMembership(ctx, view)
+		pause := upkeepInterval
+		if n.leads(topology.MetaRange) {
+			n.tendKeepers(ctx)
+			pause = stewardInterval
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		case <-n.metaLeadership:
+		case <-time.After(pause):
+		}
+	}
+}
+
+func (n *Node) checkMembership(ctx context.Context, view *meta.View) {
+	recorded, known := view.Node(n.ID())
+	switch actual := n.description(); {
+	case !known:
+	case recorded.State == meta.Removed:
+		n.fail(ErrRemoved)
+	case recorded.Node != actual.Node || recorded.Displaced:
+		if err := n.meta.Register(ctx, actual); err != nil {
+			n.log.Warn("cannot record this node's new addresses yet", "error", err)
+		}
+	}
+}
+
+func (n *Node) tendKeepers(ctx context.Context) {
+	var nodes []cluster.NodeStatus
+	for _, member := range n.gossip.Members() {
+		// A node that has joined may not have started yet.
+		if member.State == cluster.NodeLive && member.LoadAge == gossip.Unheard {
+			member.State = cluster.NodeSuspect
+		}
+		nodes = append(nodes, member.NodeStatus)
+	}
+	if err := n.meta.TendKeepers(ctx, nodes); err != nil && ctx.Err() == nil {
+		n.log.Warn("cannot replace the clock's keepers yet", "error", err)
+	}
+}
