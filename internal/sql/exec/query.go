@@ -6,7 +6,7 @@
 // filter passes on a list of row numbers instead of copying. Trees can be run again
 // and again, and are pooled, so a warm query allocates nothing for a row.
 //
-// Query, Scalar and Executor are safe for any goroutine. A tree belongs to the one
+// Query and Executor are safe for any goroutine. A tree belongs to the one
 // that took it from its pool.
 package exec
 
@@ -21,11 +21,15 @@ import (
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/optimize"
 	"shoal/internal/sql/plan"
+	"shoal/internal/sqlstate"
 	"shoal/internal/types"
 )
 
 // DefaultMemoryLimit is the bytes that a statement may hold on any one node.
 const DefaultMemoryLimit = 512 << 20
+
+// maxNesting bounds the work of optimizing, which tries each subquery in several places.
+const maxNesting = 10
 
 // maxIdleMemory is the most that a tree may hold and still go back to its pool.
 const maxIdleMemory = 2 << 20
@@ -70,6 +74,9 @@ type program struct {
 // Compile optimizes a logical plan.
 func Compile(root plan.Node) (_ *Query, err error) {
 	defer recoverBug(&err)
+	if nesting(root) > maxNesting {
+		return nil, sqlstate.Errorf(sqlstate.PastLimit, "subqueries are nested more than %d deep", maxNesting)
+	}
 	q := &Query{logical: root, clean: &program{plan: optimize.Plan(root, nil)}}
 	plan.Visitor{Node: func(n plan.Node) {
 		if scan, ok := n.(*plan.Scan); ok && !slices.Contains(q.tables, scan.Table.ID) {
@@ -79,8 +86,29 @@ func Compile(root plan.Node) (_ *Query, err error) {
 	return q, nil
 }
 
-// ReadsTables reports whether the query needs a Reader and a Snapshot.
-func (q *Query) ReadsTables() bool { return len(q.tables) > 0 }
+// nesting returns how deeply the queries that run for each outer row lie within each other.
+func nesting(root plan.Node) (deepest int) {
+	depth := 0
+	var r plan.Rewriter
+	inside := func(n plan.Node) plan.Node {
+		depth++
+		deepest = max(deepest, depth)
+		r.Node(n)
+		depth--
+		return n
+	}
+	r.Expr = func(e plan.Expr) plan.Expr { return plan.Rewriter{Node: inside, Expr: r.Expr}.InExpr(e) }
+	r.Node = func(n plan.Node) plan.Node {
+		if join, ok := n.(*plan.Join); ok && join.Lateral {
+			r.Node(join.Left)
+			inside(join.Right)
+			return plan.Rewriter{Expr: r.Expr}.InNode(n)
+		}
+		return r.InNode(n)
+	}
+	r.Node(root)
+	return deepest
+}
 
 func (q *Query) program(env *Env) *program {
 	var changed []catalog.TableID
@@ -155,47 +183,4 @@ func (t *queryTree) push(r rows) error {
 		}
 	}
 	return nil
-}
-
-// Scalar is a compiled expression over one row.
-type Scalar struct {
-	query *Query
-	// params is how many of the statement's parameters it may use. The row follows them.
-	params int
-}
-
-// CompileScalar compiles an expression that may use the given columns.
-func CompileScalar(e plan.Expr, inputs []plan.Column) (*Scalar, error) {
-	s := &Scalar{}
-	plan.Visitor{Expr: func(e plan.Expr) {
-		if param, ok := e.(plan.Param); ok {
-			s.params = max(s.params, param.Index+1)
-		}
-	}}.WalkExpr(e)
-	bound := map[plan.ColumnID]plan.Expr{}
-	for i, input := range inputs {
-		bound[input.ID] = plan.Param{Index: s.params + i, Type: input.Type}
-	}
-	// The id is out of the binder's way, and of the optimizer's, which counts on from it.
-	const resultID = 1 << 30
-	var err error
-	s.query, err = Compile(&plan.Values{
-		Columns: []plan.Column{{ID: resultID, Type: e.ResultType()}},
-		Rows:    [][]plan.Expr{{plan.Substitute(e, bound)}},
-	})
-	return s, err
-}
-
-// ReadsTables reports whether the expression needs a Reader and a Snapshot.
-func (s *Scalar) ReadsTables() bool { return s.query.ReadsTables() }
-
-// Eval returns the expression's value for a row of its input columns.
-func (s *Scalar) Eval(ctx context.Context, env *Env, row []types.Value) (result types.Value, err error) {
-	own := *env
-	own.Params = slices.Concat(env.Params[:s.params], row)
-	err = s.query.Run(ctx, &own, func(rows [][]types.Value) error {
-		result = rows[0][0]
-		return nil
-	})
-	return result, err
 }

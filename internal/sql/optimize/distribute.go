@@ -110,12 +110,15 @@ func (p placer) place(n plan.Node) placed {
 	}
 	switch n := n.(type) {
 	case *plan.RowScan:
-		return placed{node: globalScan(n)}
+		return placed{node: p.global(n)}
 	case *plan.Join:
 		return p.join(n)
 	case *plan.Limit:
 		return p.limit(n)
 	case *plan.Filter, *plan.Project, *plan.Aggregate, *plan.DistinctOn, *plan.Window, *plan.Sort:
+		if filter, ok := n.(*plan.Filter); ok && isGlobalScan(filter.Input) {
+			return p.filterGlobal(filter)
+		}
 		input := p.place(plan.Inputs(n)[0])
 		if input.region == nil {
 			return p.above(n, input.node)
@@ -126,8 +129,30 @@ func (p placer) place(n plan.Node) placed {
 	}
 }
 
-func globalScan(n *plan.RowScan) plan.Node {
-	return &plan.Gather{Fragment: plan.Fragment{Root: &plan.EachBatch{Input: n}}, Global: true}
+func isGlobalScan(n plan.Node) bool {
+	_, ok := n.(*plan.RowScan)
+	return ok && devicesOf(n) == nil
+}
+
+func (p placer) global(rows plan.Node) plan.Node {
+	gather, _ := p.gather(plan.Fragment{Root: &plan.EachBatch{Input: rows}}, nil)
+	gather.Global = true
+	return gather
+}
+
+// filterGlobal keeps the conditions on outer rows at the receiving node, so that the table
+// is fetched once.
+func (p placer) filterGlobal(n *plan.Filter) placed {
+	own := n.Input.Output()
+	early, late := partition(plan.Conjuncts(n.Where), func(e plan.Expr) bool {
+		traits := plan.ExprTraits(e)
+		return isPlain(e) && !traits.NeedsSession && usesOnly(e, own, traits.Free)
+	})
+	rows := p.global(filtered(n.Input, early))
+	if len(late) == 0 {
+		return placed{node: rows}
+	}
+	return p.above(filtered(nil, late), rows)
 }
 
 // overRegion places a node whose one input is a region.
@@ -260,17 +285,21 @@ func (p placer) lateralJoin(n *plan.Join, left placed) placed {
 		if t.ok {
 			return placed{region: r.with(join)}
 		}
-	} else if n.Kind == plan.InnerJoin && n.On == nil && isSmall(left.node) && !p.single {
+	} else if n.Kind == plan.InnerJoin && n.On == nil && isSmall(left.node) && !p.single && isOneScan(n.Right) {
 		// Each replica runs the right side for each of a few rows, unless they choose its devices.
-		own := left.node.Output()
-		if t := (&tier{placer: p, ok: true}); t.checks(n.Right) {
-			if r := p.place(n.Right).region; r != nil && !uses(r.spans, own...) {
-				return placed{region: r.with(withInputs(n, left.node, r.node))}
-			}
+		if r := p.place(n.Right).region; r != nil && !uses(r.spans, left.node.Output()...) {
+			return placed{region: r.with(withInputs(n, left.node, r.node))}
 		}
 	}
 	outer := p.finish(left)
 	return p.above(n, outer, p.within(outer.Output()).central(n.Right))
+}
+
+// isOneScan reports whether n reads one table, and needs nothing else of the receiving node
+// than values.
+func isOneScan(n plan.Node) bool {
+	traits := plan.NodeTraits(n)
+	return !traits.HasSubquery && !traits.NeedsSession && !contains(n, func(n plan.Node) bool { return len(plan.Inputs(n)) > 1 })
 }
 
 // isSmall reports whether a relation at the receiving node is fit to send to the replicas.
@@ -309,13 +338,6 @@ type tier struct {
 	placer
 	row *region
 	ok  bool
-}
-
-// checks reports whether n has no subquery or session function that could stop it running
-// in a fragment.
-func (t *tier) checks(n plan.Node) bool {
-	traits := plan.NodeTraits(n)
-	return !traits.HasSubquery && !traits.NeedsSession && !contains(n, func(n plan.Node) bool { _, ok := n.(*plan.Join); return ok })
 }
 
 func (t *tier) expr(e plan.Expr) plan.Expr {

@@ -132,8 +132,7 @@ func strengthen(join *plan.Join, conditions []plan.Expr) {
 	}
 }
 
-// facts returns some conditions that hold for every row of n. They may use columns that
-// n no longer has.
+// facts returns some conditions that hold for every row of n.
 func facts(n plan.Node) []plan.Expr {
 	switch n := n.(type) {
 	case *plan.Filter:

@@ -74,6 +74,8 @@ func appendField(dst []byte, v reflect.Value) []byte {
 			dst = appendField(dst, v.Index(i))
 		}
 		return dst
+	case reflect.String:
+		return wire.AppendBytes(dst, v.String())
 	case reflect.Bool:
 		return wire.AppendBool(dst, v.Bool())
 	case reflect.Int, reflect.Int32:
@@ -105,6 +107,8 @@ func readField(r *wire.Reader, v reflect.Value) error {
 			r.Fail()
 		}
 		return readEach(r, v.Len(), v.Index)
+	case reflect.String:
+		v.SetString(r.Text())
 	case reflect.Bool:
 		v.SetBool(r.Bool())
 	case reflect.Int, reflect.Int32:

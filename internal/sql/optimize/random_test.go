@@ -1,0 +1,123 @@
+package optimize_test
+
+import (
+	"flag"
+	"math/rand/v2"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var queries = flag.Int("queries", 600, "how many random queries to check")
+
+// grammar gives the alternatives for each <symbol>. Every alternative of <from> has the
+// relations r (readings) and e (equipment).
+func grammar() map[string][]string {
+	return map[string][]string{
+		"query": {
+			"SELECT <group>, <aggregate>, <aggregate> FROM <from> WHERE <where> GROUP BY 1",
+			"SELECT <group>, <group>, <aggregate>, <aggregate> FROM <from> WHERE <where> GROUP BY 1, 2",
+			"SELECT r.plant, r.line, r.device, <group>, <aggregate> FROM <from> WHERE <where> GROUP BY 1, 2, 3, 4",
+			"SELECT e.device, <aggregate>, <aggregate> FROM <from> WHERE <where> GROUP BY 1 HAVING count(*) > 3",
+			"SELECT <aggregate>, <aggregate> FROM <from> WHERE <where>",
+			"SELECT DISTINCT <group>, <group> FROM <from> WHERE <where>",
+			"SELECT r.device, r.ts, r.value, e.model, <scalar> FROM <from> WHERE <where>",
+			"SELECT r.plant, r.line, r.device, r.sensor, r.ts FROM <from> WHERE <where> ORDER BY 1, 2, 3, 4, 5 <limit>",
+			"SELECT r.ts, r.value, e.model FROM <from> WHERE <where> ORDER BY 1 <direction>, 2, 3 <limit>",
+			"SELECT DISTINCT ON (1, 2) r.device, <group>, r.ts, r.value FROM <from> WHERE <where> ORDER BY 1, 2, 3 <direction>, 4",
+			"SELECT r.device, r.ts, rank() OVER (PARTITION BY <partition> ORDER BY r.ts), sum(r.value) OVER (PARTITION BY <partition>) FROM <from> WHERE <where>",
+			"SELECT * FROM (SELECT r.line, r.ts, rank() OVER (PARTITION BY <partition> ORDER BY r.ts <direction>) AS n FROM <from> WHERE <where>) t WHERE n <= 2",
+			"SELECT g, max(a), count(*) FROM (SELECT r.line, r.device, <group> AS g, <aggregate> AS a FROM <from> WHERE <where> GROUP BY 1, 2, 3) t WHERE device > 'd1' GROUP BY 1",
+			"SELECT e.device, <scalar>, <scalar> FROM equipment e WHERE <onEquipment> AND <key:e>",
+			"SELECT r.device FROM <from> WHERE <where> <set> SELECT e.device FROM equipment e WHERE <onEquipment>",
+		},
+		"from": {
+			"readings r JOIN equipment e ON <tie:r:e>",
+			"readings r LEFT JOIN equipment e ON <tie:r:e> AND <onEquipment>",
+			"equipment e LEFT JOIN readings r ON <tie:r:e> AND <onReadings>",
+			"equipment e FULL JOIN readings r ON <tie:r:e>",
+			"work_orders w JOIN readings r ON <tie:r:w> AND <between> JOIN equipment e ON <tie:w:e>",
+			"readings r JOIN equipment e ON <tie:r:e> LEFT JOIN work_orders w ON <tie:e:w> AND w.status = 'open'",
+			"models m JOIN equipment e ON m.model = e.model JOIN readings r ON <tie:r:e> AND <aboveLimit>",
+			"shifts s JOIN readings r ON r.ts >= s.starts AND r.ts < s.ends LEFT JOIN equipment e ON <tie:r:e>",
+			"equipment e <join> LATERAL (SELECT * FROM readings r WHERE <tie:r:e> AND <onReadings> ORDER BY ts <direction>, sensor, plant, line <limit>) r ON true",
+			"equipment e <join> (SELECT plant, line, device, sensor, max(ts) AS ts, sum(value) AS value FROM readings r WHERE <onReadings> GROUP BY 1, 2, 3, 4) r ON <tie:r:e>",
+			"(SELECT DISTINCT ON (plant, line, device, sensor) * FROM readings r WHERE <onReadings> ORDER BY plant, line, device, sensor, ts DESC) r <join> equipment e ON <tie:r:e>",
+		},
+		"tie": {
+			"$1.plant = $2.plant AND $1.line = $2.line AND $1.device = $2.device",
+			"$1.plant = $2.plant AND $1.line = $2.line AND $1.device = $2.device",
+			"$2.device = $1.device AND $2.line = $1.line AND $2.plant = $1.plant",
+			"$1.plant = 'p1' AND $2.plant = 'p1' AND $1.line = $2.line AND $1.device = $2.device",
+			"$1.plant = $2.plant AND $1.device = $2.device",
+		},
+		"where": {"<key:r>", "<key:e> AND <onReadings>", "<key:r> AND <onReadings> AND <onEquipment>", "<onReadings> OR <onEquipment>", "true"},
+		"key": {
+			"true", "$1.plant = 'p1'", "$1.plant = 'p1' AND $1.line = 'l2'", "$1.plant = 'p1' AND $1.line = 'l1' AND $1.device = '<device>'",
+			"$1.plant = 'p1' AND $1.line = 'l1' AND $1.device = '<device>'", "$1.plant = 'p2' AND $1.line = 'l1' AND $1.device BETWEEN 'd2' AND '<device>'",
+			"$1.line = 'l1'", "$1.plant IN ('p1', 'p2', NULL) AND $1.line = ANY ('{l2,l7}') AND $1.device < '<device>'",
+			"($1.plant = 'p1' AND $1.line <= 'l1' OR $1.plant = 'p2' AND $1.device = '<device>')", "$1.plant > 'p1' AND $1.device LIKE 'd%'",
+			"$1.plant = 'p1' AND $1.line = 'l1' AND $1.device = (SELECT min(device) FROM equipment WHERE model = '<model>')",
+		},
+		"onReadings": {
+			"true", "r.sensor = 'vibration'", "r.sensor = 'vibration' AND r.ts > <time>", "r.ts BETWEEN <time> AND <time>", "r.value > 5", "r.ts <= <time>",
+			"r.sensor <> 'vibration' AND r.value IS NOT NULL", "(r.sensor = 'temperature' AND r.value < 2 OR r.sensor IN ('vibration') AND r.ts < <time>)",
+			"r.value > (SELECT avg(value) FROM readings x WHERE <key:x>)", "r.value IS NULL",
+		},
+		"onEquipment": {
+			"true", "e.model = '<model>'", "e.model IS NULL", "e.installed_at < <time>", "e.model IN (SELECT model FROM models WHERE maker = 'acme')",
+			"<not> EXISTS (SELECT FROM work_orders x WHERE <tie:x:e> AND x.status = 'open')", "<not> EXISTS (SELECT FROM readings x WHERE <tie:x:e> AND x.value > 9.5)",
+			"<not> EXISTS (SELECT FROM readings x WHERE <tie:x:e> AND x.ts < e.installed_at)", "e.device <not> IN (SELECT device FROM work_orders x WHERE <key:x> AND priority = 1)",
+			"<scalar> > 1", "(e.model = 'm0' OR EXISTS (SELECT FROM work_orders x WHERE <tie:x:e>))",
+		},
+		"scalar": {
+			"(SELECT count(*) FROM work_orders x WHERE <tie:x:e>)", "(SELECT max(value) FROM readings x WHERE <tie:x:e> AND x.ts > e.installed_at)",
+			"(SELECT limit_value FROM models x WHERE x.model = e.model)", "(SELECT count(*) FROM equipment x WHERE x.model = e.model)",
+			"(SELECT value FROM readings x WHERE <tie:x:e> AND sensor = 'vibration' ORDER BY ts DESC, plant, line LIMIT 1)",
+			"(SELECT count(*) FROM work_orders x JOIN equipment y ON <tie:x:y> WHERE <tie:x:e>)", "(SELECT sum(priority) FROM work_orders x WHERE <key:x>)",
+			"length(e.device || current_setting('search_path') || current_setting(CASE WHEN e.model = 'm1' THEN 'timezone' ELSE 'datestyle' END))",
+		},
+		"group": {
+			"r.sensor", "e.model", "r.line", "e.plant", "r.device", "time_bucket('2 minutes', r.ts)", "date_trunc('minute', r.ts)", "r.value > 5",
+			"floor(extract(epoch FROM r.ts) / 90) * 90", "time_bucket('7 minutes', r.ts, 'Asia/Kathmandu')", "coalesce(r.sensor, e.model)",
+		},
+		"aggregate": {
+			"count(*)", "count(*)", "count(r.value)", "count(e.model)", "sum(r.value)", "avg(r.value)", "min(r.value)", "max(r.ts)", "max(e.model)",
+			"stddev(r.value)", "var_pop(r.value)", "avg(r.value * 2)", "sum(coalesce(r.value, 1))", "count(DISTINCT r.device)", "count(DISTINCT r.value)",
+			"sum(length(e.model))", "avg(r.value::int)", "stddev(r.value::numeric)", "count(*) FILTER (WHERE r.value > 5)", "last(r.ts, r.ts)",
+			"avg(r.value) FILTER (WHERE r.sensor = 'vibration')", "max(CASE WHEN e.model = 'm1' THEN r.value END)", "count(*) FILTER (WHERE e.model = 'm1')",
+			"sum(1 / (r.value + 1)) FILTER (WHERE r.sensor = 'vibration')", "percentile_cont(0.3) WITHIN GROUP (ORDER BY r.value)",
+		},
+		"between":    {"true", "r.ts >= w.opened_at", "r.ts BETWEEN w.opened_at AND w.opened_at + interval '3 minutes'"},
+		"aboveLimit": {"true", "r.value > m.limit_value"},
+		"partition":  {"r.plant, r.line, r.device", "r.device, r.sensor", "e.model", "e.plant, e.line, e.device, r.sensor"},
+		"limit":      {"LIMIT 1", "LIMIT 1", "LIMIT 4", "LIMIT 3 OFFSET 2", "LIMIT 1000"},
+		"time":       {"'2026-01-05 10:03Z'", "'2026-01-05 10:08:20Z'", "'2026-01-05 10:14:40Z'"},
+		"set":        {"UNION", "UNION ALL", "EXCEPT ALL", "INTERSECT"},
+		"device":     {"d1", "d3", "d4", "d9"},
+		"model":      {"m1", "m2", "m7"},
+		"direction":  {"ASC", "DESC"},
+		"join":       {"JOIN", "LEFT JOIN"},
+		"not":        {"", "NOT"},
+	}
+}
+
+var symbol = regexp.MustCompile(`<(\w+)(?::(\w+))?(?::(\w+))?>`)
+
+func expand(text string, rules map[string][]string, random *rand.Rand) string {
+	return symbol.ReplaceAllStringFunc(text, func(match string) string {
+		parts := symbol.FindStringSubmatch(match)
+		chosen := rules[parts[1]][random.IntN(len(rules[parts[1]]))]
+		return expand(strings.NewReplacer("$1", parts[2], "$2", parts[3]).Replace(chosen), rules, random)
+	})
+}
+
+// TestRulesKeepAnswers checks that no mix of rules, and no cut, changes what a query returns.
+func TestRulesKeepAnswers(t *testing.T) {
+	for seed, cut := range []bool{false, true} {
+		s, random, rules := fleet(t, cut), rand.New(rand.NewPCG(uint64(seed), 0)), grammar()
+		for range *queries / 2 {
+			checkAnswer(t, s, expand("<query>", rules, random))
+		}
+	}
+}
