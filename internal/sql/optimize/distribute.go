@@ -67,7 +67,10 @@ func (p placer) within(columns []plan.Column) placer {
 	return p
 }
 
-func (p placer) central(n plan.Node) plan.Node { return p.finish(p.place(n)) }
+// central returns n at the receiving node, with the same columns in the same order.
+func (p placer) central(n plan.Node) plan.Node {
+	return &plan.Project{Input: p.finish(p.place(n)), Columns: plan.Map(n.Output(), passThrough)}
+}
 
 func (p placer) finish(input placed) plan.Node {
 	if input.region == nil {
@@ -230,7 +233,7 @@ func (p placer) limit(n *plan.Limit) placed {
 	sort, sorted := n.Input.(*plan.Sort)
 	count := rowsNeeded(n)
 	if p.single || count == nil || !isPlain(count) || sorted && !isSelfContained(sort) {
-		return p.above(n, p.central(n.Input))
+		return p.above(n, p.finish(p.place(n.Input)))
 	}
 	below := n.Input
 	if sorted {

@@ -91,6 +91,10 @@ func all[T any](items []T, test func(T) bool) bool {
 }
 
 func filtered(n plan.Node, conditions []plan.Expr) plan.Node {
+	_, conditions = partition(conditions, func(e plan.Expr) bool {
+		constant, ok := e.(plan.Const)
+		return ok && constant.Value.Bool()
+	})
 	if len(conditions) == 0 {
 		return n
 	}

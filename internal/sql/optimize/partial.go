@@ -16,9 +16,14 @@ func canSplit(c plan.AggregateCall) bool {
 type partials struct {
 	o     *optimizer
 	calls []plan.AggregateCall
+	// notNull holds columns that are never NULL.
+	notNull []plan.Column
 }
 
 func (p *partials) add(f plan.AggregateFunc, result types.Type, filter plan.Expr, args ...plan.Expr) plan.Expr {
+	if f == plan.Count && len(args) == 1 && slices.ContainsFunc(p.notNull, func(c plan.Column) bool { return isColumn(args[0], c) }) {
+		args = nil
+	}
 	call := plan.AggregateCall{Func: f, Args: args, Filter: filter}
 	for _, other := range p.calls {
 		if call.Result = other.Result; other.Result.Type == result && same(call, other) && !plan.ExprTraits(slices.Concat(args, []plan.Expr{filter})...).Volatile {

@@ -27,7 +27,7 @@ func (o *optimizer) reduceAggregate(n *plan.Aggregate) plan.Node {
 // aggregateEarly splits n, and puts the lower half on the path's scan. It returns nil if
 // that is not possible, or gains nothing.
 func (o *optimizer) aggregateEarly(n *plan.Aggregate, p path) plan.Node {
-	early := &partials{o: o}
+	early := &partials{o: o, notNull: p.scan.Output()}
 	upper := &plan.Aggregate{Groups: slices.Clone(n.Groups)}
 	for _, call := range n.Calls {
 		merge, ok := early.splitOnPath(call, p, n.Input.Output())
@@ -156,12 +156,12 @@ func statOf(c plan.AggregateCall, scan *plan.ReadingScan) (plan.StatKind, bool) 
 		return plan.CountStat, true
 	case isColumn(c.Args[0], scan.Value):
 		kinds = map[plan.AggregateFunc]plan.StatKind{
-			plan.Count: plan.CountStat, plan.Sum: plan.SumStat, plan.Spread: plan.SpreadStat, plan.Min: plan.MinStat,
+			plan.Sum: plan.SumStat, plan.Spread: plan.SpreadStat, plan.Min: plan.MinStat,
 			plan.Max: plan.MaxStat, plan.First: plan.FirstStat, plan.Last: plan.LastStat,
 		}
 	case isColumn(c.Args[0], scan.Time):
 		kinds = map[plan.AggregateFunc]plan.StatKind{
-			plan.Count: plan.CountStat, plan.Min: plan.FirstTimeStat, plan.First: plan.FirstTimeStat,
+			plan.Min: plan.FirstTimeStat, plan.First: plan.FirstTimeStat,
 			plan.Max: plan.LastTimeStat, plan.Last: plan.LastTimeStat,
 		}
 	}
