@@ -104,11 +104,11 @@ func New(config Config) *Balancer {
 		led:    map[topology.RangeID]*ledRange{},
 	}
 	b.Transport.Handle(kindReport, b.receiveReports)
-	serve(b, kindClaim, b.serveClaim)
-	serve(b, kindOrder, b.serveOrder)
-	serve(b, kindOffer, b.serveOffer)
-	serve(b, kindSurvey, b.serveSurvey)
-	serve(b, kindActivity, b.serveActivity)
+	transport.ServeValues(b.Transport, kindClaim, b.serveClaim)
+	transport.ServeValues(b.Transport, kindOrder, b.serveOrder)
+	transport.ServeValues(b.Transport, kindOffer, b.serveOffer)
+	transport.ServeValues(b.Transport, kindSurvey, b.serveSurvey)
+	transport.ServeValues(b.Transport, kindActivity, b.serveActivity)
 	return b
 }
 

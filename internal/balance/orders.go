@@ -123,7 +123,7 @@ func (b *Balancer) sendOrder(ctx context.Context, to topology.NodeID, request or
 	if err != nil || offer.Leader != to {
 		return verdict{notLeader, offer.Leader}, context.Cause(ctx)
 	}
-	answer, err := call[verdict](ctx, b, to, kindOrder, request)
+	answer, err := transport.CallValue[verdict](ctx, b.Transport, to, kindOrder, request)
 	switch {
 	case errors.Is(err, transport.ErrNotSent):
 		return verdict{Outcome: notLeader}, nil
