@@ -21,15 +21,25 @@ func widthFor(largest uint64) uint8 {
 	return 64
 }
 
+// frame returns the base and width at which to pack numbers from low to high. It leaves
+// as much room below them as above, for numbers to come.
+func frame(low, high int64) (base int64, width uint8) {
+	width = widthFor(uint64(high - low))
+	return low - int64((1<<width-1-uint64(high-low))/2), width
+}
+
 func validWidth(width uint8) bool { return width <= loadBits || width == 64 }
 
 func packedSize(count int, width uint8) int { return (count*int(width) + 7) >> 3 }
 
 // pack appends the distance of each number from the line base + i*step.
 func pack(dst []byte, numbers []int64, base, step int64, width uint8) []byte {
-	end := len(dst) + packedSize(len(numbers), width)
-	var word uint64
-	var filled uint
+	return packAfter(dst, 0, 0, numbers, base, step, width)
+}
+
+// packAfter is pack after a few bits that are already filled in word.
+func packAfter(dst []byte, word uint64, filled uint, numbers []int64, base, step int64, width uint8) []byte {
+	end := len(dst) + (int(filled)+len(numbers)*int(width)+7)/8
 	for _, number := range numbers {
 		residual := uint64(number - base)
 		base += step

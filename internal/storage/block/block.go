@@ -82,8 +82,6 @@ func (h *Header) Sum() float64 {
 
 func (b Block) valueBits() []byte { return b.Payload[packedSize(int(b.Count), b.timeWidth):] }
 
-func (b Block) trailer() []byte { return b.valueBits()[packedSize(int(b.Count), b.valueWidth):] }
-
 // Time returns the time of reading i.
 func (b Block) Time(i int) int64 {
 	ticks := uint64(i)*uint64(b.period) + unpack(b.Payload, b.timeWidth, i) - unpack(b.Payload, b.timeWidth, 0)

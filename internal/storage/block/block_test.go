@@ -17,6 +17,13 @@ const needAll = scan.NeedSum | scan.NeedSpread | scan.NeedExtremes | scan.NeedEn
 // stored encodes readings, and reads them back from their stored form.
 func stored(t testing.TB, times []int64, values []float64) (b Block, bytes int) {
 	h, payload := new(Encoder).Encode(nil, times, values)
+	// Where it can, the block is made in two steps instead.
+	if held := len(times) * 9 / 10; held > 0 {
+		first, firstPayload := new(Encoder).Encode(nil, times[:held], values[:held])
+		if extended, extendedPayload, ok := new(Encoder).Extend(nil, Block{&first, firstPayload}, times[held:], values[held:]); ok {
+			h, payload = extended, extendedPayload
+		}
+	}
 	encoded := Block{&h, payload}.Append(nil)
 	in := wire.NewReader(encoded)
 	if b = Read(&in, h.Last, new(Header)); in.Err() != nil || in.Len() != 0 || *b.Header != h {
@@ -78,8 +85,8 @@ func TestEveryReadingComesBackBitForBit(t *testing.T) {
 	}
 }
 
-// exact returns the sum and spread of finite values, rounded only at the end.
-func exact(values []float64) (sum, spread float64) {
+// precisely returns the sum and spread of finite values, rounded only at the end.
+func precisely(values []float64) (sum, spread float64) {
 	var total, squares big.Rat
 	for _, value := range values {
 		v := new(big.Rat).SetFloat64(value)
@@ -108,7 +115,7 @@ func TestSummariesMatchExactArithmetic(t *testing.T) {
 		b.AddTo(&got, i, cut, needAll)
 		b.AddTo(&got, cut, j, needAll)
 		part := values[i:j]
-		sum, spread := exact(part)
+		sum, spread := precisely(part)
 		size := max(-slices.Min(part), slices.Max(part)) * float64(j-i)
 		want := scan.Summary{
 			Count: int64(j - i), Sum: got.Sum, Spread: got.Spread, Min: slices.Min(part), Max: slices.Max(part),
@@ -135,7 +142,7 @@ func TestSpreadOfLargeAndNearlyEqualValues(t *testing.T) {
 		for _, value := range values[900:] {
 			AddReading(&got, 0, value, needAll)
 		}
-		if _, want := exact(values); math.Abs(got.Spread-want) > 1e-6*want {
+		if _, want := precisely(values); math.Abs(got.Spread-want) > 1e-6*want {
 			t.Errorf("spread is %v, want %v", got.Spread, want)
 		}
 	}

@@ -37,30 +37,30 @@ func (e *Encoder) Encode(dst []byte, times []int64, values []float64) (Header, [
 func (e *Encoder) encodeTimes(dst []byte, h *Header, times []int64) []byte {
 	ticks := e.integers
 	switch {
-	case toTicks(ticks, times, 1e6):
+	case toTicks(ticks, times, h.First, 1e6):
 		h.unit = 2
-	case toTicks(ticks, times, 1e4):
+	case toTicks(ticks, times, h.First, 1e4):
 		h.unit = 3
-	case toTicks(ticks, times, 1e3):
+	case toTicks(ticks, times, h.First, 1e3):
 		h.unit = 1
 	default:
-		toTicks(ticks, times, 1)
+		toTicks(ticks, times, h.First, 1)
 	}
 	if gaps := uint64(len(ticks) - 1); gaps > 0 {
 		if period := (uint64(ticks[gaps]) + gaps/2) / gaps; period <= math.MaxUint32 {
 			h.period = uint32(period)
 		}
 	}
-	low, high := bounds(ticks, int64(h.period))
-	h.timeWidth = widthFor(uint64(high - low))
-	return pack(dst, ticks, low, int64(h.period), h.timeWidth)
+	var base int64
+	base, h.timeWidth = frame(bounds(ticks, int64(h.period)))
+	return pack(dst, ticks, base, int64(h.period), h.timeWidth)
 }
 
 // toTicks counts units from the first time, and reports whether all counts are whole.
 // It is small enough to inline, which turns the division into a multiplication.
-func toTicks(ticks, times []int64, unit uint64) bool {
+func toTicks(ticks, times []int64, first int64, unit uint64) bool {
 	for i, t := range times {
-		elapsed := uint64(t - times[0])
+		elapsed := uint64(t - first)
 		if elapsed%unit != 0 {
 			return false
 		}
@@ -83,50 +83,62 @@ func bounds(numbers []int64, step int64) (low, high int64) {
 // scale finds the fewest decimal places at which every value is an integer that
 // gives back the same bits.
 func (e *Encoder) scale(h *Header, values []float64) bool {
-	integers := e.integers[:len(values)]
-	for decimals := 0; decimals <= maxDecimals; decimals++ {
-		power, exact := powersOfTen[decimals], true
-		for i, value := range values {
-			scaled := math.RoundToEven(value * power)
-			if !(math.Abs(scaled) < maxScaled) {
-				return false
-			}
-			integers[i] = int64(scaled)
-			if math.Float64bits(float64(integers[i])/power) != math.Float64bits(value) {
-				exact = false
-				break
-			}
-		}
-		if exact {
-			h.scale = uint8(decimals)
-			return true
+	for h.scale = 0; h.scale <= maxDecimals; h.scale++ {
+		if result := toIntegers(e.integers, values, h.scale); result != inexact {
+			return result == exact
 		}
 	}
 	return false
 }
 
+type scaling uint8
+
+const (
+	exact scaling = iota
+	inexact
+	tooLarge
+)
+
+func toIntegers(integers []int64, values []float64, decimals uint8) scaling {
+	power := powersOfTen[decimals]
+	for i, value := range values {
+		scaled := value * power
+		if !(math.Abs(scaled) < maxScaled) {
+			return tooLarge
+		}
+		integers[i] = int64(scaled + math.Copysign(0.5, scaled))
+		if math.Float64bits(float64(integers[i])/power) != math.Float64bits(value) {
+			return inexact
+		}
+	}
+	return exact
+}
+
 func (e *Encoder) encodeScaled(dst []byte, h *Header) []byte {
 	integers := e.integers
 	least, most := bounds(integers, 0)
-	h.base, h.valueWidth = least, widthFor(uint64(most-least))
+	h.base, h.valueWidth = frame(least, most)
 	if gaps := int64(len(integers) - 1); gaps > 0 {
 		if step := (integers[gaps] - integers[0]) / gaps; step != 0 && step == int64(int32(step)) {
-			low, high := bounds(integers, step)
-			if width := widthFor(uint64(high - low)); width < h.valueWidth {
-				h.base, h.step, h.valueWidth = low, int32(step), width
+			if base, width := frame(bounds(integers, step)); width < h.valueWidth {
+				h.base, h.step, h.valueWidth = base, int32(step), width
 			}
 		}
 	}
-	var sum int64
-	var squares float64
+	sum, squares := distances(integers)
+	h.total = sum + integers[0]*int64(len(integers))
+	dst = pack(dst, integers, h.base, int64(h.step), h.valueWidth)
+	return appendTrailer(dst, h, h.spread(len(integers), sum, squares), least, most)
+}
+
+// distances returns the sum and the sum of squares of the distances from the first integer.
+func distances(integers []int64) (sum int64, squares float64) {
 	for _, integer := range integers {
 		distance := integer - integers[0]
 		sum += distance
 		squares += float64(distance) * float64(distance)
 	}
-	h.total = sum + integers[0]*int64(len(integers))
-	dst = pack(dst, integers, h.base, int64(h.step), h.valueWidth)
-	return appendTrailer(dst, h, h.spread(len(integers), sum, squares), least, most)
+	return sum, squares
 }
 
 func (e *Encoder) encodeRaw(dst []byte, h *Header, values []float64) []byte {
@@ -152,4 +164,10 @@ func (e *Encoder) encodeRaw(dst []byte, h *Header, values []float64) []byte {
 // bytes are also the room that a load needs after the packed bits.
 func appendTrailer(dst []byte, h *Header, spread float64, least, most int64) []byte {
 	return wire.AppendInt(wire.AppendInt(wire.AppendFloat(dst, spread), least-h.base), most-least)
+}
+
+func (b Block) readTrailer() (spread float64, least, most int64) {
+	in := wire.NewReader(b.valueBits()[packedSize(int(b.Count), b.valueWidth):])
+	spread, least = in.Float(), b.base+in.Int()
+	return spread, least, least + in.Int()
 }

@@ -53,10 +53,8 @@ func (b Block) AddTo(s *scan.Summary, i, j int, need scan.Need) {
 	detailed := need&(scan.NeedSpread|scan.NeedExtremes) != 0
 	switch whole := j-i == int(b.Count); {
 	case whole && detailed:
-		in := wire.NewReader(b.trailer())
-		part.Sum, part.Spread = b.Sum(), in.Float()
-		least := b.base + in.Int()
-		part.Min, part.Max = b.value(least), b.value(least+in.Int())
+		spread, least, most := b.readTrailer()
+		part.Sum, part.Spread, part.Min, part.Max = b.Sum(), spread, b.value(least), b.value(most)
 	case whole:
 		part.Sum = b.Sum()
 	case detailed && b.scaled():

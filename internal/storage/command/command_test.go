@@ -43,6 +43,22 @@ func TestReadingsComeBackInOrder(t *testing.T) {
 	}
 }
 
+func BenchmarkRuns(b *testing.B) {
+	readings := make([]cluster.Reading, 260)
+	for i := range readings {
+		readings[i] = cluster.Reading{Device: keys.Device("p01", "l1", fmt.Sprintf("d%04d", i)), Sensor: fmt.Sprint(i % 5), Time: int64(i * 7919 % 1000 * 1000)}
+	}
+	command := EncodeReadings(nil, readings)
+	var runs Runs
+	decoded := 0
+	for b.Loop() {
+		for runs.Reset(command); runs.Next(); {
+			decoded += len(runs.Times)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(decoded), "ns/reading")
+}
+
 func TestChangesAndResultsComeBack(t *testing.T) {
 	request := Request{ID: RequestID{1, 2}, Anchor: keys.Global, Deadline: 9}
 	row := []types.Value{types.NewText("open"), {}}

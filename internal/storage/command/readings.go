@@ -1,6 +1,9 @@
 package command
 
 import (
+	"encoding/binary"
+	"math"
+
 	"shoal/internal/catalog"
 	"shoal/internal/cluster"
 	"shoal/internal/wire"
@@ -101,39 +104,77 @@ type Runs struct {
 	Times  []int64
 	Values []float64
 
-	in   wire.Reader
-	time int64
+	// encoded[next:] is what remains. next is past the end once it is found malformed.
+	encoded []byte
+	next    int
+	time    int64
 }
 
 // Reset starts on a command whose kind is Append.
 func (r *Runs) Reset(command []byte) {
-	r.in, r.time, r.Sensors = wire.NewReader(command[2:]), 0, r.Sensors[:0]
-	r.FirstDevice, r.LastDevice = r.in.Bytes(), r.in.Bytes()
+	r.encoded, r.next, r.time, r.Sensors = command, 2, 0, r.Sensors[:0]
+	r.FirstDevice, r.LastDevice = r.bytes(), r.bytes()
 	r.Device = append(r.Device[:0], r.FirstDevice...)
 }
 
 // Next moves to the next run, and reports whether there is one.
 func (r *Runs) Next() bool {
-	in := &r.in
-	if in.Len() == 0 {
+	if r.next >= len(r.encoded) {
 		return false
 	}
-	shared, suffix, sensor := in.Uint(), in.Bytes(), in.Uint()
+	shared, suffix, sensor := r.uint(), r.bytes(), r.uint()
 	if sensor == uint64(len(r.Sensors)) {
-		r.Sensors = append(r.Sensors, Sensor{catalog.TableID(in.Uint()), in.Bytes()})
+		r.Sensors = append(r.Sensors, Sensor{catalog.TableID(r.uint()), r.bytes()})
 	}
 	if shared > uint64(len(r.Device)) || sensor >= uint64(len(r.Sensors)) {
-		in.Fail()
+		r.fail()
 		return false
 	}
-	r.Device, r.Sensor = append(r.Device[:shared], suffix...), int(sensor)
+	r.Device, r.Sensor = r.Device[:shared], int(sensor)
+	r.Device = append(r.Device, suffix...)
 	r.Times, r.Values = r.Times[:0], r.Values[:0]
-	for range in.Count() {
-		r.time += in.Int()
-		r.Times, r.Values = append(r.Times, r.time), append(r.Values, in.Float())
+	for range r.uint() {
+		zigzag := r.uint()
+		if r.next += 8; r.next > len(r.encoded) {
+			return false
+		}
+		r.time += int64(zigzag>>1) ^ -int64(zigzag&1)
+		r.Times = append(r.Times, r.time)
+		r.Values = append(r.Values, math.Float64frombits(binary.LittleEndian.Uint64(r.encoded[r.next-8:])))
 	}
-	return in.Err() == nil
+	return r.next <= len(r.encoded)
 }
 
+// uint and bytes read what package wire appends. Every reading passes through them on
+// every replica, and moving an index costs under half of moving a wire.Reader.
+func (r *Runs) uint() (v uint64) {
+	for shift := uint(0); r.next < len(r.encoded); shift += 7 {
+		b := r.encoded[r.next]
+		r.next++
+		if v |= uint64(b&0x7f) << (shift & 63); b < 0x80 {
+			return v
+		}
+	}
+	r.fail()
+	return 0
+}
+
+func (r *Runs) bytes() []byte {
+	length := r.uint()
+	if r.next > len(r.encoded) || length > uint64(len(r.encoded)-r.next) {
+		r.fail()
+		return nil
+	}
+	r.next += int(length)
+	return r.encoded[r.next-int(length) : r.next]
+}
+
+func (r *Runs) fail() { r.next = len(r.encoded) + 1 }
+
 // Err reports whether the command was malformed.
-func (r *Runs) Err() error { return r.in.Err() }
+func (r *Runs) Err() error {
+	if r.next > len(r.encoded) {
+		return wire.ErrMalformed
+	}
+	return nil
+}

@@ -53,8 +53,9 @@ type Writer struct {
 // It reports whether a burst left c with enough archived blocks to be worth a Shed.
 func (w *Writer) Publish(c *Column, oldest topology.Stamp, archive Archive) (swollen bool) {
 	v := c.shared.Load()
-	if len(c.log.slots) <= len(v.log.slots) {
-		v.length.Store(int32(len(c.log.slots)))
+	// Folding when as many again would not fit spares the log from being copied to grow.
+	if filled := len(c.log.slots); 2*filled-int(v.length.Load()) <= len(v.log.slots) {
+		v.length.Store(int32(filled))
 		return false
 	}
 	t := w.fold(&v.tile, c.log, c.phase, oldest, archive)
@@ -212,21 +213,25 @@ func (w *Writer) groupBySlot(tail log) (starts [slots + 2]int32, used int) {
 // extend adds a slot's blocks to the next tile, with fresh points after them. The
 // last block, which is cut again from its start, ends with least readings or more.
 func (w *Writer) extend(old *tile, blocks []block.Header, fresh []point, least int) {
+	var open block.Block
 	held := 0
-	if len(blocks) > 0 {
-		held = int(blocks[len(blocks)-1].Count)
+	if n := len(blocks); n > 0 {
+		w.next.copyBlocks(old, blocks[:n-1])
+		open, held = old.block(&blocks[n-1]), int(blocks[n-1].Count)
 	}
 	total := held + len(fresh)
 	w.times, w.values = slices.Grow(w.times[:0], total), slices.Grow(w.values[:0], total)
 	times, values := w.times[:total], w.values[:total]
-	if held > 0 {
-		w.next.copyBlocks(old, blocks[:len(blocks)-1])
-		open := old.block(&blocks[len(blocks)-1])
-		open.DecodeTimes(0, times[:held])
-		open.DecodeValues(0, values[:held])
-	}
 	for i, p := range fresh {
 		times[held+i], values[held+i] = p.time, p.value
+	}
+	if held > 0 {
+		staysOpen := total <= least || total <= block.MaxCount && uint64(times[total-1]-open.First) < minSpan
+		if staysOpen && w.next.extend(&w.encoder, open, times[held:], values[held:]) {
+			return
+		}
+		open.DecodeTimes(0, times[:held])
+		open.DecodeValues(0, values[:held])
 	}
 	for ; len(times) > 0; least = minCount {
 		count := min(least, len(times))
@@ -249,9 +254,7 @@ func (b *tileBuilder) reset() {
 }
 
 func (b *tileBuilder) add(from block.Block) {
-	b.blocks = append(b.blocks, *from.Header)
-	b.blocks[len(b.blocks)-1].Offset = uint32(len(b.payloads))
-	b.payloads = append(b.payloads, from.Payload...)
+	b.take(*from.Header, append(b.payloads, from.Payload...))
 }
 
 func (b *tileBuilder) copyBlocks(from *tile, blocks []block.Header) {
@@ -261,7 +264,19 @@ func (b *tileBuilder) copyBlocks(from *tile, blocks []block.Header) {
 }
 
 func (b *tileBuilder) encode(encoder *block.Encoder, times []int64, values []float64) {
-	h, payloads := encoder.Encode(b.payloads, times, values)
+	b.take(encoder.Encode(b.payloads, times, values))
+}
+
+func (b *tileBuilder) extend(encoder *block.Encoder, open block.Block, times []int64, values []float64) bool {
+	h, payloads, ok := encoder.Extend(b.payloads, open, times, values)
+	if ok {
+		b.take(h, payloads)
+	}
+	return ok
+}
+
+// take adds a block whose payload was appended to the builder's.
+func (b *tileBuilder) take(h block.Header, payloads []byte) {
 	h.Offset = uint32(len(b.payloads))
 	b.blocks, b.payloads = append(b.blocks, h), payloads
 }

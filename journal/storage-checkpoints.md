@@ -1,0 +1,47 @@
+# Checkpoints in flat files, and rows on shelves
+
+## The problem
+
+The Raft log can be truncated only up to a state that is on disk, and a restarted node needs its last
+15 minutes in memory again at once. That is 0.9 GB for 1.2 million sensors, all of which change every
+few seconds.
+
+## Options
+
+Only the last was built. The others' figures are estimates.
+
+| Option | Why not |
+| --- | --- |
+| Write blocks as they end, and load the recent ones from history at start | One sensor's day is about 33 KB, so 1.2 million seeks would read a whole 40 GB partition |
+| Fill memory lazily | For a quarter of an hour, every line query on that node would go to disk |
+| Keep changed columns as Pebble values | About 270 MB a save, but written some four times (log, flush, compactions), with stale copies on disk, and a batch as large as the range |
+| Write each range's memory to one new file | Chosen |
+
+A full rewrite sounds wasteful, but it is written once, needs no record of what is dirty, and leaves no
+garbage. Each reading is on disk exactly once, in a file or in history. The same records are the Raft
+snapshot. Saves and splits that queue up are committed together, and only each range's last file is written.
+
+With 1.2 million sensors in one range, on a shared machine: a save wrote 740 bytes a sensor in 2.4 s, in
+the background, and recovery loaded it in 1.5 s. The applier's share is one pointer and one length for
+each of 9,600 columns.
+
+## Rows
+
+Installing a snapshot must change memory at once, yet a row table may be too large for memory or for one
+batch. So row keys start with a *shelf* number. A snapshot's rows go to a new shelf as they arrive, and
+installing only points the range at it. A merged range has several shelves.
+
+My first plan kept one version of a row on disk, with older ones in memory. But a reader must then take
+the memory and the disk at the same instant, or a save between the two shows it a row from its future.
+Keeping a row's whole chain of versions in one value removes the race: any copy that is new enough gives
+the same answer.
+
+Queries read rows from cached columns. A change does not patch them: the next reader rebuilds that group's
+table, which took 170 to 250 µs for 256 rows.
+
+## Testing
+
+`TestRandomHistories` runs two replicas on one log with random splits, merges, saves, power cuts and
+snapshots, and compares every kind of read with a naive model, also through views that stay open meanwhile.
+Its first run found one bug: `state, found := c.state, c.step()` read the state after the call, so a
+backward scan of history stopped after one block.

@@ -1,0 +1,53 @@
+# History: the same blocks on every replica
+
+## The problem
+
+History has to survive crashes between saves, be copied to new replicas in the background, be left
+alone by splits, and expire. Each of those is hard if replicas cut a sensor's readings into blocks at
+different places, because then blocks overlap.
+
+## The decision
+
+I first planned to cut a block whenever a fold or save happened, and to let readers skip overlaps.
+That fails on paper: with one block nested in another, neither key order (by first or by last time)
+lets a single seek find the block that covers a time.
+
+So where a block ends is a function of the sensor's readings alone. A block is then a fact, and writing
+it twice, early, or from a peer is harmless:
+
+- Blocks go to Pebble as they age, outside any save's atomic batch. Replay writes the same keys again.
+- A replica that fell behind lists hashes of the keys that it has, and the peer sends the rest. In
+  the test, catching up on 1,000 readings over 500,000 takes under 5 KB.
+- One catch: replicas *fold* at different moments, so a block that one has archived may still be in
+  another's memory. Before a peer serves history, it archives what a fold would.
+
+Keys are table, 19-hour partition, device, sensor, time. With the device inside the key, a split
+touches nothing. With the partition in front, retention is one range deletion, and compaction leaves
+past days alone (reasoned, not measured).
+
+## Long windows
+
+A line's last 24 hours (1,500 devices, 211,000 blocks) had to take under 100 ms. `BenchmarkDay`, on a
+shared 32-core machine with the files in the page cache:
+
+| Version | Time | Commit |
+| --- | --- | --- |
+| A summary in each block | 96 to 107 ms | |
+| The same, with the devices shared among four goroutines | 78 to 92 ms | `aeb1246` |
+| Rollups of 2.5 hours, on one goroutine | 34 ms | `db09bef` |
+
+I had expected the summaries to be enough. But they lie in the same values as the readings, and 62% of
+the time went on loading Pebble's blocks. I then expected four goroutines to take a quarter of the time.
+The mutex profile showed them queueing on Pebble's block cache: 4.1 s of waiting in a 5.7 s run.
+
+Rollups avoid the loading. They cost 79 bytes of heap a sensor. Building them in the writer, from blocks
+read back, would cost no memory, but would be wrong on a replica that is still pulling history.
+
+One sensor's 30 days in hourly buckets takes 2.4 ms from block summaries. In daily buckets, which can
+use rollups, it takes 0.36 ms.
+
+## Compression
+
+[docs/storage.md](../docs/storage.md#compression) has the figures. A block with one value that is not a
+short decimal falls back to raw bits as a whole. That is why NAB takes 7.0 bytes: its file has values such
+as `74.93588199999998`. A list of exceptions would fix it, at the price of a second case in every sum.
