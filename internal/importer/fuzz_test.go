@@ -1,0 +1,26 @@
+package importer
+
+import (
+	"math"
+	"testing"
+)
+
+func FuzzSheet(f *testing.F) {
+	f.Add([]byte("title\ntime;\"a;b\"\n1.2.24 10:00:00,5;1.234,5\n1710324000;true"))
+	f.Fuzz(func(t *testing.T, file []byte) {
+		s := findSheet(file, []headings{usualHeadings(timeColumn)})
+		for column := 0; s != nil && column < len(s.headings); column++ {
+			cells := s.cells(column)
+			numbers, _ := newNumberReader(cells, s.delimiter, 0)
+			times, _ := newTimeReader(cells, &Options{})
+			for _, cell := range cells {
+				if value, _ := numbers.read(cell); math.IsNaN(value) || math.IsInf(value, 0) {
+					t.Errorf("%q became %v", cell, value)
+				}
+				if times != nil {
+					_, _ = times.read(cell)
+				}
+			}
+		}
+	})
+}
