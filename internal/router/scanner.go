@@ -45,6 +45,9 @@ type scanner struct {
 	// decisions holds what has been looked up about the intents that were met.
 	decisions map[command.RequestID]command.Decision
 
+	// end is where an ordered read must stop, because those keys were refused.
+	end keys.Key
+
 	open  []openView
 	views []scan.View
 
@@ -58,7 +61,7 @@ type scanner struct {
 type openView struct {
 	View
 	held
-	pacer *pacer
+	pacer   *pacer
 	elapsed time.Duration
 	// err is what the last scan of the view returned.
 	err error
@@ -77,7 +80,7 @@ func (v *openView) Batches(visit func(scan.Batch) error) error {
 }
 
 func (s *scanner) reset(router *Router, asked *query) {
-	*s = scanner{router: router, query: asked, open: s.open[:0], views: s.views[:0], covered: s.covered[:0], result: s.result[:0]}
+	*s = scanner{router: router, query: asked, end: keys.Max, open: s.open[:0], views: s.views[:0], covered: s.covered[:0], result: s.result[:0]}
 }
 
 // report adds what run did to a reply, which then aliases the scanner.
@@ -122,6 +125,9 @@ func (s *scanner) run(ctx context.Context, spans []held) {
 
 func (s *scanner) refuse(span keys.Span, lasting *sqlstate.Error) {
 	s.refusals = append(s.refusals, refusal{span, lasting})
+	if s.query.ordered {
+		s.end = min(s.end, span.Start)
+	}
 }
 
 // blameReplica refuses span, and returns true, if another replica might not give err.
@@ -145,6 +151,9 @@ func (s *scanner) openViews(spans []held) {
 	// The views point into open, so it must not move.
 	s.open = slices.Grow(s.open[:0], len(spans))
 	for _, next := range spans {
+		if next.span.Start >= s.end {
+			return
+		}
 		view, err := s.router.openView(next, s.query, s.decisions)
 		if err == nil {
 			s.open = append(s.open, openView{View: view, held: next, pacer: &s.pacer})

@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -152,6 +153,11 @@ func (s *serving) serve(ctx context.Context, pieces []piece) {
 	s.found = s.found[:0]
 	for _, asked := range pieces {
 		s.find(asked)
+	}
+	if s.query.ordered && len(s.reply.refusals) > 0 {
+		// A result that skips keys is of no use to an ordered read.
+		gap := s.reply.refusals[0].span
+		s.found = slices.DeleteFunc(s.found, func(next held) bool { return next.span.Start >= gap.End })
 	}
 	if s.query.heavy && !s.query.ordered && s.router.heavy.slots > 1 {
 		s.scanInParallel(ctx)

@@ -22,6 +22,9 @@ var errLost = errors.New("the connection was lost")
 // call runs body as a task of a server, and blocks the calling client until it ends.
 func (c *simulation) call(s *server, body func(context.Context, *router.Router) error) error {
 	err := errLost
+	if s.dead {
+		return err
+	}
 	c.clients.await(func(done func()) {
 		s.callers = append(s.callers, done)
 		s.scheduler().Go(func() {

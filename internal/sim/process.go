@@ -10,6 +10,9 @@ import (
 	"shoal/internal/router"
 )
 
+// maxSpins is far more looks at the timers than any one moment needs.
+const maxSpins = 200_000
+
 // process is one run of a program: its timer, its queued work and its tasks. It
 // can be paused and killed.
 type process struct {
@@ -32,6 +35,9 @@ func newProcess(w *world) *process {
 
 // Now returns the process's own monotonic time.
 func (p *process) Now() time.Duration {
+	if p.spins++; p.spins == maxSpins {
+		panic("a loop makes no progress, and never waits")
+	}
 	return p.timerBase + time.Duration(float64(p.now-p.timerSince)*p.timerRate)
 }
 

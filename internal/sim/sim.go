@@ -183,9 +183,8 @@ func (c *simulation) describeReplicas() (text string) {
 	for _, s := range c.servers() {
 		s.host.Inspect(func(status replica.Status) {
 			for _, held := range status.Ranges {
-				described := held.Range
-				held.Range, held.Data = nil, nil
-				text += fmt.Sprintf("\nnode %d: %s: %+v", s.node.id, describe(described), held)
+				text += fmt.Sprintf("\nnode %d: %s: leader %d, term %d, applied %d of %d, closed %d, complete %v, lost %v, busy %v", s.node.id,
+					describe(held.Range), held.Leader, held.Term, held.Applied, held.LastIndex, held.Closed, held.Complete, held.Lost, held.Busy)
 			}
 		})
 	}

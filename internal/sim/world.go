@@ -17,6 +17,8 @@ type world struct {
 	scheduled uint64
 	// fingerprint mixes the times of all events so far.
 	fingerprint uint64
+	// spins counts the looks at a timer since time last advanced.
+	spins int
 	// failure is the first broken promise. It ends the run.
 	failure error
 	// trace is nil unless the run is being narrated.
@@ -69,7 +71,9 @@ func (w *world) runUntil(limit time.Duration, done func() bool) bool {
 		if last > 0 {
 			heap.Fix(&w.queue, 0)
 		}
-		w.now = next.at
+		if next.at > w.now {
+			w.now, w.spins = next.at, 0
+		}
 		w.fingerprint = (w.fingerprint ^ uint64(next.at) ^ next.order) * 0x100000001b3
 		next.run()
 	}
