@@ -13,7 +13,6 @@ import (
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/series"
 	"shoal/internal/topology"
-	"shoal/internal/wire"
 )
 
 // appender moves through a range's groups as a command names devices, and adds the
@@ -45,7 +44,7 @@ type openColumn struct {
 	bytes int
 }
 
-func (a *appender) apply(r *Range, stamp topology.Stamp, encoded []byte) (result command.Result, err error) {
+func (a *appender) apply(r *Range, stamp topology.Stamp, encoded []byte) (result command.Result, _ error) {
 	runs := &a.runs
 	if runs.Reset(encoded); string(runs.FirstDevice) < string(r.span.Start) || string(runs.LastDevice) >= string(r.span.End) {
 		return command.Result{Status: command.OutOfSpan}, runs.Err()
@@ -55,10 +54,13 @@ func (a *appender) apply(r *Range, stamp topology.Stamp, encoded []byte) (result
 	r.appends++
 	r.memoryChange = r.store.nextChange()
 	for position := 0; runs.Next(); position += len(runs.Times) {
-		column, slot, err := a.find()
-		if err != nil {
-			return result, err
+		if !a.seek(runs.Device) {
+			for i := range runs.Times {
+				result.Skipped = append(result.Skipped, position+i)
+			}
+			continue
 		}
+		column, slot := a.find()
 		if column == nil {
 			continue
 		}
@@ -87,26 +89,21 @@ func (a *appender) end() {
 }
 
 // find returns where the current run's readings go, or nil if its table was dropped.
-func (a *appender) find() (*series.Column, series.Slot, error) {
+func (a *appender) find() (*series.Column, series.Slot) {
 	number := a.runs.Sensor
 	for number >= len(a.open) {
 		a.open = append(a.open, openColumn{})
 	}
-	for {
-		if err := a.seek(a.runs.Device); err != nil {
-			return nil, 0, err
+	if a.open[number].Column == nil {
+		if !a.r.noteTable(a.runs.Sensors[number].Table) {
+			return nil, 0
 		}
-		if a.open[number].Column == nil {
-			if !a.r.noteTable(a.runs.Sensors[number].Table) {
-				return nil, 0, nil
-			}
-			if !a.openColumn(number) {
-				a.splitGroup()
-				continue
-			}
+		for !a.openColumn(number) {
+			a.splitGroup()
+			a.seek(a.runs.Device)
 		}
-		return a.open[number].Column, a.group.current().slots[a.device], nil
 	}
+	return a.open[number].Column, a.group.current().slots[a.device]
 }
 
 // openColumn finds or adds a column. It reports false if the group must be split first.
@@ -137,8 +134,9 @@ func (a *appender) sparse() bool {
 	return a.group.sparse()
 }
 
-// seek makes a device the current one, and adds it if it is new.
-func (a *appender) seek(device []byte) error {
+// seek makes a device the current one, and adds it if it is new. It reports false if the
+// key is not that of a device in the range.
+func (a *appender) seek(device []byte) bool {
 	if g := a.group; g != nil {
 		if name, ok := nameIn(g.line, device); ok {
 			// Commands mostly name a line's devices one after another.
@@ -146,65 +144,64 @@ func (a *appender) seek(device []byte) error {
 			for next := a.device; next < min(a.device+4, len(names)); next++ {
 				if names[next] == string(name) {
 					a.device = next
-					return nil
+					return true
 				}
 			}
 		}
 	}
+	if _, found := a.enter(device); found {
+		return true
+	}
+	key := keys.Key(device)
+	l, name := lineOf(key)
+	if l == nil || !a.r.span.Contains(key) {
+		return false
+	}
+	a.makeRoom(device, l)
+	a.group.addDevice(a.device, name)
+	a.r.memoryChange = a.r.store.nextChange()
+	return true
+}
+
+// enter moves to where a device is, or would be in a group of its line. If there is no
+// such group, the current one is nil, and a new one belongs after position.
+func (a *appender) enter(device []byte) (inGroup, found bool) {
+	groups, position := a.r.groups, a.position
+	if a.group == nil || string(device) < string(groups[position].start) ||
+		position+1 < len(groups) && string(device) >= string(groups[position+1].start) {
+		a.leaveGroup()
+		position = locate(groups, device)
+	}
+	var name []byte
+	if a.position = position; position >= 0 {
+		name, inGroup = nameIn(groups[position].line, device)
+	}
+	if !inGroup {
+		a.leaveGroup()
+		return false, false
+	}
+	a.group = groups[position].group
+	a.device, found = search(a.group.current().names, name)
+	return true, found
+}
+
+// makeRoom moves to the place of a new device of line l, in a group that can take it.
+func (a *appender) makeRoom(device []byte, l *line) {
 	for {
-		if err := a.enterGroup(device); err != nil {
-			return err
-		}
-		name, _ := nameIn(a.group.line, device)
-		names := a.group.current().names
-		var found bool
-		switch a.device, found = search(names, name); {
-		case found:
-			return nil
+		switch inGroup, _ := a.enter(device); {
+		case !inGroup:
+			a.insertGroup(max(keys.Key(l.prefix), a.r.span.Start), l)
+			return
 		case !a.group.full() && !a.sparse():
-			return a.addDevice(keys.Key(device))
-		case a.device == len(names):
+			return
+		case a.device == len(a.group.current().names):
 			// A fleet that registers in order leaves full groups behind it.
-			a.insertGroup(a.position+1, a.group.line.device(names[len(names)-1]).Next(), a.group.line)
+			a.insertGroup(l.device(a.group.current().names[a.device-1]).Next(), l)
+			return
 		default:
 			a.splitGroup()
 		}
 	}
-}
-
-// enterGroup makes current the group that a device belongs in, which may be new.
-func (a *appender) enterGroup(device []byte) error {
-	groups := a.r.groups
-	position := a.position
-	if a.group == nil || string(device) < string(groups[position].start) ||
-		position+1 < len(groups) && string(device) >= string(groups[position+1].start) {
-		position = locate(groups, device)
-	}
-	if position >= 0 {
-		if _, ok := nameIn(groups[position].line, device); ok {
-			if groups[position].group != a.group {
-				a.leaveGroup()
-			}
-			a.group, a.position = groups[position].group, position
-			return nil
-		}
-	}
-	l, _ := lineOf(keys.Key(device))
-	if l == nil {
-		return wire.ErrMalformed
-	}
-	a.insertGroup(position+1, max(keys.Key(l.prefix), a.r.span.Start), l)
-	return nil
-}
-
-func (a *appender) addDevice(device keys.Key) error {
-	l, name := lineOf(device)
-	if l == nil || !a.r.span.Contains(device) {
-		return wire.ErrMalformed
-	}
-	a.group.addDevice(a.device, name)
-	a.r.memoryChange = a.r.store.nextChange()
-	return nil
 }
 
 // editGroups returns the range's index, which the caller may change.
@@ -215,11 +212,11 @@ func (a *appender) editGroups() index {
 	return a.r.groups
 }
 
-// insertGroup adds an empty group and makes it current.
-func (a *appender) insertGroup(position int, start keys.Key, l *line) {
+// insertGroup adds an empty group after the current position, and moves to it.
+func (a *appender) insertGroup(start keys.Key, l *line) {
 	a.leaveGroup()
-	a.group, a.position = newGroup(l, a.r.shelves[0]), position
-	a.r.groups = slices.Insert(a.editGroups(), position, indexEntry{start, a.group})
+	a.group, a.position, a.device = newGroup(l, a.r.shelves[0]), a.position+1, 0
+	a.r.groups = slices.Insert(a.editGroups(), a.position, indexEntry{start, a.group})
 }
 
 // splitGroup replaces the current group with its halves.

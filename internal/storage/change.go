@@ -33,6 +33,9 @@ func (r *Range) applyChange(stamp topology.Stamp, change *command.Change) (comma
 func status(s command.Status) command.Result { return command.Result{Status: s} }
 
 func (c *changer) apply() command.Result {
+	if slices.ContainsFunc(c.Mutations, func(m cluster.Mutation) bool { return !isDevice(m.Device) }) {
+		return status(command.Failed)
+	}
 	switch c.Kind {
 	case command.Insert:
 		return c.insert()
@@ -50,6 +53,9 @@ func (c *changer) apply() command.Result {
 	}
 	if !c.r.span.Contains(c.Request.Anchor) {
 		return status(command.OutOfSpan)
+	}
+	if !isDevice(c.Request.Anchor) {
+		return status(command.Failed)
 	}
 	switch recorded := c.recorded(); c.Kind {
 	case command.Commit:
@@ -152,9 +158,10 @@ func (c *changer) decide(recorded command.Decision) (result command.Result) {
 // resolve ends all of the request's intents in the range.
 func (c *changer) resolve(decision command.Decision) {
 	for _, id := range c.r.intents.take(c.Request.ID) {
-		chain := c.get(id)
-		chain.Resolve(decision)
-		c.put(id, &chain, chain.Intent.Stamp)
+		if chain := c.get(id); chain.Locked {
+			chain.Resolve(decision)
+			c.put(id, &chain, chain.Intent.Stamp)
+		}
 	}
 }
 
@@ -261,10 +268,7 @@ func (c *changer) get(id rowID) (chain rows.Chain) {
 // It reports false if the row's table was dropped.
 func (c *changer) put(id rowID, chain *rows.Chain, changed topology.Stamp) bool {
 	a := &c.r.store.appender
-	if !c.r.noteTable(id.table) {
-		return false
-	}
-	if c.note(a.seek([]byte(id.device))); c.err != nil {
+	if c.err != nil || !c.r.noteTable(id.table) || !a.seek([]byte(id.device)) {
 		return false
 	}
 	chain.Prune(c.r.horizon)

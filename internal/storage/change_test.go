@@ -302,3 +302,15 @@ func TestLargeTableStreamsAndStaysOutOfMemory(t *testing.T) {
 		t.Fatal("the table is still in memory")
 	}
 }
+
+func TestBadNamesDoNotStopTheStore(t *testing.T) {
+	r, bad := newWhole(t, vfs.NewMem()), keys.Device("p", "l", "a\x00b")
+	if got := appendReadings(r, 1, append(steady(deviceA, epoch, 2), steady(bad, epoch, 1)...)); !slices.Equal(got.Skipped, []int{2}) {
+		t.Fatalf("append answered %+v", got)
+	}
+	expect(t, r, 2, change(command.Commit, request(1, deviceA), mutation(deviceA, 0, 1), mutation(bad, 0, 1)), command.Failed)
+	expect(t, r, 2, change(command.Commit, request(1, bad), mutation(deviceA, 0, 1)), command.Failed)
+	check(t, save(r))
+	expectRows(t, r, 2, nil)
+	expectCount(t, r, 2, math.MinInt64, 2)
+}

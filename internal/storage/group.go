@@ -22,13 +22,18 @@ type line struct {
 	plant, name string
 }
 
+// isDevice reports whether a key is keys.Global, or has three names with no NUL in them.
+func isDevice(key keys.Key) bool {
+	return key == keys.Global || strings.HasPrefix(string(key), string(keys.FirstDevice)) && deviceLength(string(key)) == len(key)
+}
+
 // lineOf splits a device's key. It returns nil if the key is not a device's.
 func lineOf(device keys.Key) (*line, string) {
+	if !isDevice(device) {
+		return nil, ""
+	}
 	if device == keys.Global {
 		return &line{prefix: string(device)}, ""
-	}
-	if !strings.HasPrefix(string(device), string(keys.FirstDevice)) || deviceLength(string(device)) != len(device) {
-		return nil, ""
 	}
 	plant, name, own := device.Names()
 	return &line{string(device[:len(device)-len(own)-1]), plant, name}, own

@@ -79,7 +79,7 @@ const (
 	// intents will never commit. Whether an earlier Commit took effect is unknown.
 	Expired
 	// Failed means that this replica's storage is damaged, so it does not know the
-	// outcome that other replicas reached.
+	// outcome that other replicas reached; or that a Change names a key that is no device.
 	Failed
 )
 

@@ -124,7 +124,7 @@ func (b *Builder) addRow(device int32) {
 	for i := range t.Columns {
 		var value types.Value
 		if i < len(b.row) {
-			value = b.intern(b.row[i])
+			value = b.intern(b.row[i], &t.Columns[i])
 		}
 		t.Columns[i].Append(value)
 	}
@@ -133,8 +133,11 @@ func (b *Builder) addRow(device int32) {
 }
 
 // intern makes equal strings share memory, so that they also compare quickly.
-func (b *Builder) intern(value types.Value) types.Value {
+func (b *Builder) intern(value types.Value, column *types.Vector) types.Value {
 	if value.Kind() == types.KindText {
+		if n := len(column.Strings); n > 0 && column.Strings[n-1] == value.Text() {
+			return types.NewText(column.Strings[n-1])
+		}
 		if shared, ok := b.strings[value.Text()]; ok {
 			return types.NewText(shared)
 		}
@@ -152,6 +155,11 @@ func (b *Builder) Finish(devices int) *Table {
 	t := b.table
 	if !slices.ContainsFunc(t.Width, func(width uint16) bool { return int(width) != len(t.Columns) }) {
 		t.Width = nil
+	}
+	// Growing left spare room, which a cached table would keep.
+	for i := range t.Columns {
+		c := &t.Columns[i]
+		c.Ints, c.Floats, c.Strings, c.Values = slices.Clone(c.Ints), slices.Clone(c.Floats), slices.Clone(c.Strings), slices.Clone(c.Values)
 	}
 	t.starts = make([]int32, devices+1)
 	for _, device := range t.Device {
