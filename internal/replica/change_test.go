@@ -181,7 +181,9 @@ func TestASplitWaitsForAMajorityWithAllHistory(t *testing.T) {
 		c.replica(id, devices).data.(*testRange).missing = 2000
 	}
 	c.run(2 * time.Second)
+	// The followers' answers tell the leader.
 	c.mustWrite(devices, testKey(1))
+	c.run(roundInterval)
 	if err := c.changeAt(1, devices, Split{Cuts: []Cut{c.newCut(testKey(2))}}); reasonOf(err) != Busy {
 		t.Fatalf("got %v", err)
 	}
