@@ -1,0 +1,13 @@
+// Package difftest checks Shoal's answers against PostgreSQL's. It has only tests.
+//
+// The same data goes into both. Written queries (testdata/queries, and the
+// cookbook in docs) and seeded random ones then go to each through a real client.
+// Column names, column types, rows, command tags and error codes must agree.
+//
+// A plain run compares with digests of PostgreSQL's answers in testdata/answers.
+// With -postgres, or when CI is set, it starts the server that pg_config names.
+//
+//	go test ./internal/sql/difftest -postgres            # show the rows that differ
+//	go test ./internal/sql/difftest -postgres -seed 7    # try other random queries
+//	go test ./internal/sql/difftest -record              # after changing queries or data
+package difftest
