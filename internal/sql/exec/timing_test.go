@@ -1,0 +1,84 @@
+package exec_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"testing"
+
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+	"shoal/internal/sql/sqltest"
+	"shoal/internal/types"
+)
+
+// loadPlant fills plant p01 with lines of devices that have five sensors, and the given
+// number of readings for each, 4.8 s apart and up to now.
+func loadPlant(t testing.TB, c *sqltest.Cluster, lines, devices, samples int) {
+	const period = 4800 * types.Millisecond
+	random, tables, now := rand.New(rand.NewPCG(1, 1)), c.Catalog().Tables, c.Now()
+	for line := range lines {
+		var rows []cluster.Mutation
+		put := func(table string, row ...types.Value) {
+			device, rowKey := tables[table].Key(row)
+			rows = append(rows, cluster.Mutation{Table: tables[table].ID, Device: device, RowKey: rowKey, New: row})
+		}
+		var readings []cluster.Reading
+		for device := range devices {
+			names := []types.Value{types.NewText("p01"), types.NewText(fmt.Sprint("l", line)), types.NewText(fmt.Sprintf("d%04d", device))}
+			put("equipment", append(names[:3:3], types.NewText(fmt.Sprint("model-", random.IntN(12))), types.NewText("vendor"), types.NewTimestamp(0))...)
+			for id := range random.IntN(5) {
+				status := map[bool]string{false: "closed", true: "open"}[random.IntN(10) == 0]
+				put("work_orders", append(names[:3:3], types.NewInt(int64(id)), types.NewText(status), types.NewInt(1), types.NewTimestamp(now-random.Int64N(10*types.Minute)), types.NewText("summary"))...)
+			}
+			key := keys.Device(names[0].Text(), names[1].Text(), names[2].Text())
+			for _, sensor := range []string{"current", "flow", "pressure", "temperature", "vibration"} {
+				first := now - int64(samples)*period + random.Int64N(4800)*types.Millisecond
+				for i := range int64(samples) {
+					readings = append(readings, cluster.Reading{Device: key, Table: tables["readings"].ID, Sensor: sensor, Time: first + i*period, Value: float64(random.IntN(1000)) / 1000})
+				}
+			}
+		}
+		if err := c.Commit(t.Context(), rows); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := c.WriteReadings(t.Context(), readings); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+type discard struct{ sqltest.Sink }
+
+func (*discard) Rows([][]types.Value) error { return nil }
+
+func (*discard) Complete(string) error { return nil }
+
+// BenchmarkForms times each query in testdata/forms.sql, from its text to its rows, on a
+// plant of 12,000 devices.
+func BenchmarkForms(b *testing.B) {
+	forms, err := os.ReadFile("testdata/forms.sql")
+	if err != nil {
+		b.Fatal(err)
+	}
+	c := sqltest.New(b)
+	loadPlant(b, c, 8, 1500, 200)
+	s := c.Session(b)
+	s.Must(`CREATE TABLE models (model text PRIMARY KEY, limit_value float8);
+		INSERT INTO models SELECT 'model-' || n, 0.99 FROM generate_series(0, 11) n;
+		CREATE TABLE shifts (name int PRIMARY KEY, starts timestamptz, ends timestamptz);
+		INSERT INTO shifts SELECT n, now() - n * interval '3 min', now() - (n - 1) * interval '3 min' FROM generate_series(1, 3) n`)
+	for form := range strings.SplitSeq(string(forms), "\n\n") {
+		name, query, _ := strings.Cut(strings.TrimPrefix(form, "-- "), "\n")
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			sink := &discard{}
+			for b.Loop() {
+				if err := s.Session.Run(b.Context(), query, sink); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
