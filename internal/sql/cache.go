@@ -4,7 +4,9 @@ import (
 	"slices"
 	"sync"
 
+	"shoal/internal/sql/bind"
 	"shoal/internal/sql/parse"
+	"shoal/internal/sql/plan"
 	"shoal/internal/types"
 )
 
@@ -14,7 +16,7 @@ const (
 	maxEntryWeight = maxCacheWeight / 4
 	minEntryWeight = 256
 	// maxVariants bounds the statements of one shape, which are searched in turn.
-	maxVariants = 64
+	maxVariants = 32
 )
 
 // planCache holds the statements that were planned against the newest catalog that
@@ -22,9 +24,16 @@ const (
 type planCache struct {
 	mu      sync.RWMutex
 	version uint64
-	// shapes holds the statements of each shape, oldest first.
-	shapes map[string][]*statement
-	weight int
+	shapes  map[string]shapePlans
+	weight  int
+}
+
+// shapePlans is what the cache knows of one shape.
+type shapePlans struct {
+	// variants differ in their pinned literals. The oldest is first.
+	variants []*statement
+	// varied lists the literals that new variants are to lift. It is never changed in place.
+	varied []int
 }
 
 func (c *planCache) find(version uint64, source *parse.Statement, declared []types.Type) *statement {
@@ -33,7 +42,11 @@ func (c *planCache) find(version uint64, source *parse.Statement, declared []typ
 	if version != c.version {
 		return nil
 	}
-	for _, s := range c.shapes[string(source.Shape)] {
+	return c.shapes[string(source.Shape)].find(source, declared)
+}
+
+func (p shapePlans) find(source *parse.Statement, declared []types.Type) *statement {
+	for _, s := range p.variants {
 		if s.literals.Fit(source.Literals) && slices.Equal(s.declared, declared) {
 			return s
 		}
@@ -45,7 +58,13 @@ func (c *planCache) find(version uint64, source *parse.Statement, declared []typ
 func (c *planCache) knows(shape []byte) bool {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return c.shapes[string(shape)] != nil
+	return c.shapes[string(shape)].variants != nil
+}
+
+func (c *planCache) varied(shape []byte) []int {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.shapes[string(shape)].varied
 }
 
 func (c *planCache) add(source *parse.Statement, s *statement) {
@@ -55,26 +74,43 @@ func (c *planCache) add(source *parse.Statement, s *statement) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if s.version < c.version {
+	if s.version > c.version || c.shapes == nil {
+		c.version, c.shapes, c.weight = s.version, map[string]shapePlans{}, 0
+	}
+	if s.version < c.version || c.shapes[string(source.Shape)].find(source, s.declared) != nil {
 		return
 	}
-	if s.version > c.version || c.shapes == nil {
-		c.version, c.shapes, c.weight = s.version, map[string][]*statement{}, 0
-	}
-	for shape, variants := range c.shapes {
+	for shape, plans := range c.shapes {
 		if c.weight+s.weight <= maxCacheWeight {
 			break
 		}
-		for _, dropped := range variants {
-			c.weight -= dropped.weight
-		}
+		c.drop(&plans, len(plans.variants))
 		delete(c.shapes, shape)
 	}
-	variants := c.shapes[string(source.Shape)]
-	if len(variants) == maxVariants {
-		c.weight -= variants[0].weight
-		variants = slices.Delete(variants, 0, 1)
+	plans := c.shapes[string(source.Shape)]
+	if len(plans.variants) == maxVariants {
+		c.makeRoom(&plans)
 	}
-	c.shapes[string(source.Shape)] = append(variants, s)
+	plans.variants = append(plans.variants, s)
+	c.shapes[string(source.Shape)] = plans
 	c.weight += s.weight
+}
+
+// makeRoom stops pinning the literals that caused the most variants, if it can.
+func (c *planCache) makeRoom(plans *shapePlans) {
+	varied := bind.MostVaried(plan.Map(plans.variants, func(s *statement) *bind.Literals { return &s.literals }), plans.varied)
+	if len(varied) == 0 {
+		c.drop(plans, 1)
+		return
+	}
+	plans.varied = slices.Concat(plans.varied, varied)
+	c.drop(plans, len(plans.variants))
+}
+
+// drop removes a shape's oldest variants.
+func (c *planCache) drop(plans *shapePlans, count int) {
+	for _, s := range plans.variants[:count] {
+		c.weight -= s.weight
+	}
+	plans.variants = slices.Delete(plans.variants, 0, count)
 }

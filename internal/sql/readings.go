@@ -125,6 +125,9 @@ func (l *loader) add(reading cluster.Reading) error {
 			return err
 		}
 	}
+	if len(l.batch) == cap(l.batch) {
+		l.batch = slices.Grow(l.batch, min(3*len(l.batch), readingsBatch-len(l.batch)))
+	}
 	l.batch = append(l.batch, reading)
 	return nil
 }

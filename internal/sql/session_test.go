@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -262,5 +264,28 @@ func TestStatementsThatExpandAreRefused(t *testing.T) {
 	} {
 		_, err := s.Run(text)
 		expectCode(t, err, sqlstate.PastLimit)
+	}
+}
+
+// TestCachedPlansGiveFreshAnswers runs statements of a few shapes with random literals,
+// and compares each answer with that of the same statement in a shape of its own.
+func TestCachedPlansGiveFreshAnswers(t *testing.T) {
+	s, random := sqltest.New(t).Session(t), rand.New(rand.NewPCG(1, 2))
+	s.Must("INSERT INTO work_orders SELECT 'p', (n % 2)::text, (n % 3)::text, n, (n % 4)::text, n % 5 FROM generate_series(1, 60) n")
+	templates := []string{
+		"SELECT id / #, count(*), '#' FROM work_orders WHERE line = '#' OR device = '#' GROUP BY id / # ORDER BY #, 1 LIMIT #",
+		"SELECT DISTINCT priority * #, (#.# + id)::numeric(#, 0) > # FROM work_orders WHERE id IN (#, -#, #) ORDER BY priority * #, 2",
+		"SELECT sum(id) OVER (ORDER BY id RANGE # PRECEDING), interval '#' day FROM work_orders w WHERE '#' BETWEEN device AND status ORDER BY id OFFSET #",
+	}
+	for i := range 1500 {
+		favourite := random.IntN(40)
+		text := regexp.MustCompile("#").ReplaceAllStringFunc(templates[i%len(templates)], func(string) string {
+			return fmt.Sprint([]int{favourite, favourite, favourite, 1, 2}[random.IntN(5)])
+		})
+		got, gotErr := s.Run(text)
+		want, wantErr := s.Run(text + strings.Repeat(" ", i+1))
+		if got.String() != want.String() || fmt.Sprint(gotErr) != fmt.Sprint(wantErr) {
+			t.Fatalf("%s\n got %v, %v\nwant %v, %v", text, got, gotErr, want, wantErr)
+		}
 	}
 }

@@ -51,7 +51,7 @@ func (e *Engine) statement(c *catalog.Catalog, source *parse.Statement, declared
 	if err != nil {
 		return nil, err
 	}
-	p := &planner{catalog: c, source: source, statement: &statement{
+	p := &planner{catalog: c, source: source, varied: e.cache.varied(source.Shape), statement: &statement{
 		literals: bind.PinAll(source.Literals), declared: slices.Clone(declared), parameters: slices.Clone(declared),
 		version: c.Version, role: catalog.ReadRole, shape: observedShape(source),
 	}}
@@ -94,6 +94,8 @@ type planner struct {
 	*statement
 	catalog *catalog.Catalog
 	source  *parse.Statement
+	// varied lists the literals that have had too many values to be worth a plan each.
+	varied []int
 	// mayHoldSecret keeps the statement out of the cache.
 	mayHoldSecret bool
 }
@@ -134,7 +136,11 @@ func (p *planner) plan(tree *pg.Node) error {
 
 // planQuery plans a query, INSERT, UPDATE or DELETE.
 func (p *planner) planQuery(tree *pg.Node) (*program, error) {
-	bound, err := bind.Bind(p.catalog, p.source, tree, p.declared)
+	bound, err := bind.Bind(p.catalog, p.source, tree, p.declared, p.varied...)
+	if err != nil && p.varied != nil {
+		// A literal that varies may have had to match one that does not.
+		bound, err = bind.Bind(p.catalog, p.source, tree, p.declared)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -64,10 +64,12 @@ const (
 )
 
 // Bind binds a tree that is, or is part of, the given statement. Of the declared
-// parameter types, those that are types.Unknown are inferred.
-func Bind(c *catalog.Catalog, source *parse.Statement, tree *pg.Node, declared []types.Type) (_ *Statement, err error) {
+// parameter types, those that are types.Unknown are inferred. The varied literals are
+// lifted even where the optimizer would rather have constants.
+func Bind(c *catalog.Catalog, source *parse.Statement, tree *pg.Node, declared []types.Type, varied ...int) (_ *Statement, err error) {
 	defer catch(&err)
 	b := newBinder(c, source)
+	b.varied = varied
 	if source.Parameters > maxParameters {
 		b.fail(nowhere, sqlstate.PastLimit, "a statement can have at most %d parameters", maxParameters)
 	}
@@ -102,6 +104,7 @@ type binder struct {
 	source    *parse.Statement
 	statement *Statement
 	literals  literalTracker
+	varied    []int
 
 	// stored is set within a view or a default, whose locations are not in source.
 	stored bool

@@ -277,10 +277,12 @@ func (b *binder) joinUsing(kind pg.JoinType, names []string, left, right []colum
 		unified := b.unify("JOIN/USING", pair, nil)
 		on = plan.Conjoin(on, b.operator(nowhere, "=", pair...))
 		merged := unified[0]
-		if kind == pg.JoinType_JOIN_RIGHT {
+		switch kind {
+		case pg.JoinType_JOIN_RIGHT:
 			merged = unified[1]
-		} else if kind == pg.JoinType_JOIN_FULL {
+		case pg.JoinType_JOIN_FULL:
 			merged = &plan.Coalesce{Args: unified}
+		default:
 		}
 		columns = append(columns, column{name: name, expr: merged})
 	}

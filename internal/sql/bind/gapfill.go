@@ -71,7 +71,7 @@ func (b *binder) gapFillCall(node *pg.FuncCall, s *scope) plan.Expr {
 		return e
 	}
 	g.start, g.finish = edge(named["start"]), edge(named["finish"])
-	if earlier := s.level.gapFill; earlier != nil && !(same(earlier.bucket, g.bucket) && same(earlier.start, g.start) && same(earlier.finish, g.finish)) {
+	if earlier := s.level.gapFill; earlier != nil && !same([]plan.Expr{earlier.bucket, earlier.start, earlier.finish}, []plan.Expr{g.bucket, g.start, g.finish}) {
 		b.refuse(at, "more than one call of %s in a query", gapFillName)
 	}
 	s.level.gapFill = g

@@ -28,6 +28,8 @@ type Literals struct {
 type pin struct {
 	literal int
 	source  string
+	// liftable is set if the literal was read as an ordinary value.
+	liftable bool
 }
 
 // twin requires two literals to be equal, because they share a parameter.
@@ -59,6 +61,33 @@ func (l *Literals) Fit(literals []parse.Literal) bool {
 		}
 	}
 	return true
+}
+
+// MostVaried returns the literals that could be lifted, are not among known, and take
+// the most values in some plans of one shape.
+func MostVaried(plans []*Literals, known []int) (varied []int) {
+	values := map[int]map[string]bool{}
+	for _, l := range plans {
+		for _, p := range l.pins {
+			if !p.liftable || slices.Contains(known, p.literal) {
+				continue
+			}
+			if values[p.literal] == nil {
+				values[p.literal] = map[string]bool{}
+			}
+			values[p.literal][p.source] = true
+		}
+	}
+	most := 2
+	for literal, distinct := range values {
+		if len(distinct) > most {
+			most, varied = len(distinct), nil
+		}
+		if len(distinct) == most {
+			varied = append(varied, literal)
+		}
+	}
+	return varied
 }
 
 // PinnedBytes returns the size of the literals that the plan holds.
@@ -144,7 +173,7 @@ func (t *literalTracker) lift(literal int, input *builtin.Function, share bool) 
 func (t *literalTracker) finish() Literals {
 	for i, literal := range t.source {
 		if t.read[i] || !t.lifted[i] {
-			t.result.pins = append(t.result.pins, pin{i, strings.Clone(literal.Source)})
+			t.result.pins = append(t.result.pins, pin{i, strings.Clone(literal.Source), t.read[i]})
 		}
 	}
 	return t.result
@@ -230,8 +259,10 @@ func (b *binder) settle(p *pending, wanted types.Type) plan.Expr {
 	}
 	input := b.castFunction(p.at, types.Unknown, wanted, builtin.Explicit)
 	// Times differ from one run of a query to the next wherever they are written.
-	if p.literal >= 0 && (p.clause.lifts || wanted.Category() == types.DateTimeCategory) {
-		number := b.literals.lift(p.literal, input, quoted && !p.clause.holdsData)
+	varies := wanted.Category() == types.DateTimeCategory || p.clause.name != windowDefinitionClause && slices.Contains(b.varied, p.literal)
+	if p.literal >= 0 && (p.clause.lifts || varies) {
+		// Where expressions are matched, equal literals must become equal parameters.
+		number := b.literals.lift(p.literal, input, !p.clause.lifts || quoted && !p.clause.holdsData)
 		return plan.Param{Index: len(b.statement.Parameters) + number, Type: wanted}
 	}
 	if p.literal >= 0 {

@@ -24,7 +24,10 @@ const (
 	frameExclusions = 0x38000
 )
 
-const windowClause = "the arguments of a window function"
+const (
+	windowClause           = "the arguments of a window function"
+	windowDefinitionClause = "window definitions"
+)
 
 func (b *binder) windowCall(node *pg.FuncCall, s *scope) plan.Expr {
 	at, enclosing := node.Location, s.level.clause
@@ -40,7 +43,7 @@ func (b *binder) windowCall(node *pg.FuncCall, s *scope) plan.Expr {
 	}
 	s.in(clause{name: windowClause, aggregates: true})
 	call, result := b.windowFunction(node, s)
-	s.in(clause{name: "window definitions", aggregates: true})
+	s.in(clause{name: windowDefinitionClause, aggregates: true})
 	definition := b.windowDefinition(node.Over, s.level.windowDefinitions)
 	if node.Over.Name != "" {
 		definition = b.namedWindow(node.Over.Location, node.Over.Name, s.level.windowDefinitions)
