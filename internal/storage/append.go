@@ -258,6 +258,7 @@ type archiver struct {
 	target
 
 	job        *job
+	written    *atomic.Bool
 	key, value []byte
 }
 
@@ -265,7 +266,7 @@ type archiver struct {
 func (a *archiver) Add(slot series.Slot, b block.Block) *atomic.Bool {
 	a.value = b.Append(a.value[:0])
 	a.set(a.target, slot, b.Last)
-	return a.job.written
+	return a.written
 }
 
 // AddRollup implements series.Archive.
@@ -276,7 +277,8 @@ func (a *archiver) AddRollup(slot series.Slot, s scan.Summary) {
 
 func (a *archiver) set(t target, slot series.Slot, last int64) {
 	if a.job == nil {
-		a.job = &job{batch: new(pebble.Batch), written: new(atomic.Bool)}
+		written := new(atomic.Bool)
+		a.job, a.written = &job{batch: new(pebble.Batch), onWritten: []func(){func() { written.Store(true) }}}, written
 	}
 	a.key = appendTime(t.appendSeriesKey(a.key[:0], partitionOf(last), t.layout.nameOf(slot)), last)
 	set(a.job.batch, a.key, a.value)

@@ -71,10 +71,7 @@ func (h *history) save(j *job) {
 	key := rangeKey(kindMissing, h.owner.id)
 	if len(h.gaps) == 0 {
 		remove(j.batch, key)
-		j.after = append(j.after, func() error {
-			h.complete.Store(true)
-			return nil
-		})
+		j.onWritten = append(j.onWritten, func() { h.complete.Store(true) })
 		return
 	}
 	var record []byte

@@ -67,7 +67,7 @@ type header struct {
 // contents is what readers see of a range. It is immutable.
 type contents struct {
 	groups          index
-	rows            rows.Overlay
+	rows            rows.Layers
 	intents         []Intent
 	tables, dropped []catalog.TableID
 	// change is the number of the last change that it includes.
@@ -89,7 +89,7 @@ func (s *Store) newRange(id topology.RangeID, span keys.Span, h header, groups i
 func (r *Range) publish() {
 	r.groupsShared = true
 	r.published.Store(&contents{
-		groups: r.groups, rows: r.rows.Overlay(), intents: r.intents.list(),
+		groups: r.groups, rows: r.rows.Layers(), intents: r.intents.list(),
 		tables: r.tables, dropped: r.dropped, change: r.store.change,
 	})
 }
@@ -144,15 +144,12 @@ func union[T comparable](list []T, items ...T) []T {
 	return list
 }
 
-// Forget implements machine.Range. It is also the range's moment to let go of memory
-// that has reached the disk.
+// Forget implements machine.Range. It is also the store's moment to let go of blocks
+// that have reached the disk.
 func (r *Range) Forget(oldest topology.Stamp) {
 	r.oldest = max(r.oldest, oldest)
 	r.store.pins.raiseFloor(r, r.oldest)
 	r.horizon = min(r.oldest, r.store.pins.lowestStamp(r.span))
-	if r.rows.Trim() {
-		r.publish()
-	}
 	r.store.shed()
 }
 

@@ -59,14 +59,14 @@ func (r *Range) image(state []byte) *image {
 
 // sealRows has j write the rows that changed since the last save.
 func (r *Range) sealRows(j *job) {
-	layer, horizon := r.rows.Seal(j.written), r.horizon
+	layer, horizon := r.rows.Seal(), r.horizon
 	j.fills = append(j.fills, func(batch *pebble.Batch) error {
 		return layer.Each(func(key string, chain []byte) error {
 			_, err := storeChain(batch, []byte(key), chain, horizon)
 			return err
 		})
 	})
-	r.rows.Trim()
+	j.onWritten = append(j.onWritten, layer.Written)
 	r.publish()
 }
 

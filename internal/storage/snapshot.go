@@ -34,7 +34,7 @@ type keyRun struct{ from, end []byte }
 // Export implements machine.Range.
 func (r *Range) Export() machine.Export {
 	s := r.store
-	e := &export{store: s, pin: diskPin(r.span), encoder: imageEncoder{image: r.image(nil)}, overlay: r.rows.Overlay()}
+	e := &export{store: s, pin: diskPin(r.span), encoder: imageEncoder{image: r.image(nil)}, overlay: r.rows.Layers().Overlay()}
 	for _, shelf := range r.shelves {
 		for _, table := range r.tables {
 			from, end := bounds(rowPrefix(shelf, table), r.span)

@@ -159,12 +159,13 @@ func (v *View) newIterator(options *pebble.IterOptions) (*pebble.Iterator, error
 
 // scanChains visits the rows' chains from key from up to end, while visit returns true.
 func (v *View) scanChains(from, end []byte, visit func(key, chain []byte) (bool, error)) error {
+	overlay := v.contents.rows.Overlay()
 	iterator, err := v.newIterator(nil)
 	if err != nil {
 		return err
 	}
 	var visitErr error
-	err = v.contents.rows.Scan(iterator, from, end, func(key, chain []byte) (more bool) {
+	err = overlay.Scan(iterator, from, end, func(key, chain []byte) (more bool) {
 		more, visitErr = visit(key, chain)
 		return more && visitErr == nil
 	})

@@ -31,13 +31,13 @@ type job struct {
 	barrier bool
 	// durable asks for a sync.
 	durable bool
-	// written is set once readers of the disk see the change.
-	written *atomic.Bool
-	done    func(error)
+	// onWritten runs as soon as readers of the disk see the change.
+	onWritten []func()
+	done      func(error)
 }
 
 func newJob(done func(error)) *job {
-	return &job{batch: new(pebble.Batch), durable: true, written: new(atomic.Bool), done: done}
+	return &job{batch: new(pebble.Batch), durable: true, done: done}
 }
 
 // sweep has the job delete data that its change leaves unreachable.
@@ -47,7 +47,7 @@ func (j *job) sweep(deletion func() error) { j.after, j.barrier = append(j.after
 // of several saves of a range only the last writes a checkpoint.
 type writer struct {
 	store *Store
-	// commits counts the commits. It rises before their jobs are marked as written.
+	// commits counts the commits. It rises before their jobs' onWritten run.
 	commits   atomic.Uint64
 	diskBytes atomic.Int64
 	running   sync.WaitGroup
@@ -180,7 +180,9 @@ func (w *writer) write(jobs []*job) error {
 	}
 	w.commits.Add(1)
 	for _, j := range jobs {
-		j.written.Store(true)
+		for _, notify := range j.onWritten {
+			notify()
+		}
 	}
 	for _, file := range obsolete {
 		err = errors.Join(err, w.store.options.FS.Remove(w.store.checkpointPath(file)))

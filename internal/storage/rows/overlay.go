@@ -13,17 +13,24 @@ type entry struct {
 	chain []byte
 }
 
-// Layer is the chains that changed between two saves. It is immutable.
+type tree = btree.BTreeG[entry]
+
+// Layer is the chains that changed between two saves. They never change, and are let go
+// once the disk holds them. Any goroutine may use a Layer.
 type Layer struct {
-	tree *btree.BTreeG[entry]
-	// written is set once the disk holds the layer. It is nil for the newest layer.
-	written *atomic.Bool
+	chains atomic.Pointer[tree]
+}
+
+func newLayer(chains *tree) *Layer {
+	l := new(Layer)
+	l.chains.Store(chains)
+	return l
 }
 
 // Each visits the layer's chains in key order, and stops at the first error.
-func (l Layer) Each(visit func(key string, chain []byte) error) (err error) {
-	if l.tree != nil {
-		l.tree.Ascend(func(e entry) bool {
+func (l *Layer) Each(visit func(key string, chain []byte) error) (err error) {
+	if chains := l.chains.Load(); chains != nil {
+		chains.Ascend(func(e entry) bool {
 			err = visit(e.key, e.chain)
 			return err == nil
 		})
@@ -31,42 +38,51 @@ func (l Layer) Each(visit func(key string, chain []byte) error) (err error) {
 	return err
 }
 
-// first returns the layer's first entry from key from up to end, if there is one.
-func (l Layer) first(from, end string) (found entry) {
-	l.tree.AscendRange(entry{key: from}, entry{key: end}, func(e entry) bool {
+// Written says that the disk holds the layer. Layers must be written in the order in
+// which they were sealed.
+func (l *Layer) Written() { l.chains.Store(nil) }
+
+func (l *Layer) isWritten() bool { return l.chains.Load() == nil }
+
+// Layers is a range's layers, oldest first. It is immutable.
+type Layers []*Layer
+
+// Overlay takes hold of what the disk may lack. Going from new to old, it never holds a
+// layer without those that override it.
+func (layers Layers) Overlay() (o Overlay) {
+	for _, layer := range slices.Backward(layers) {
+		if chains := layer.chains.Load(); chains != nil {
+			o = append(o, chains)
+		}
+	}
+	return o
+}
+
+// Overlay is chains that take the place of those on disk, newest first.
+type Overlay []*tree
+
+// first returns a tree's first entry from key from up to end, if there is one.
+func first(chains *tree, from, end string) (found entry) {
+	chains.AscendRange(entry{key: from}, entry{key: end}, func(e entry) bool {
 		found = e
 		return false
 	})
 	return found
 }
 
-// Overlay is layers that take the place of what the disk holds, oldest first. It is
-// immutable, and any goroutine may use it.
-type Overlay []Layer
-
-// Get returns a row's chain, if the overlay has it.
-func (o Overlay) Get(key string) ([]byte, bool) {
-	for _, layer := range slices.Backward(o) {
-		if e, ok := layer.tree.Get(entry{key: key}); ok {
-			return e.chain, true
-		}
-	}
-	return nil, false
-}
-
 // Scan visits the rows from key from up to end, in order, until visit returns false.
-// disk must be at least as new as the overlay. A visit's arguments are valid only
-// during it.
+// disk must have been opened after the overlay was taken. A visit's arguments are valid
+// only during it.
 func (o Overlay) Scan(disk *pebble.Iterator, from, end []byte, visit func(key, chain []byte) bool) error {
 	heads, stop := make([]entry, len(o)), string(end)
-	for i, layer := range o {
-		heads[i] = layer.first(string(from), stop)
+	for i, chains := range o {
+		heads[i] = first(chains, string(from), stop)
 	}
 	disk.SetBounds(from, end)
 	for valid := disk.First(); ; {
 		var next entry
 		for _, head := range heads {
-			if head.key != "" && (next.key == "" || head.key <= next.key) {
+			if head.key != "" && (next.key == "" || head.key < next.key) {
 				next = head
 			}
 		}
@@ -81,7 +97,7 @@ func (o Overlay) Scan(disk *pebble.Iterator, from, end []byte, visit func(key, c
 		}
 		for i := range heads {
 			if heads[i].key == next.key {
-				heads[i] = o[i].first(next.key+"\x00", stop)
+				heads[i] = first(o[i], next.key+"\x00", stop)
 			}
 		}
 	}
@@ -90,8 +106,8 @@ func (o Overlay) Scan(disk *pebble.Iterator, from, end []byte, visit func(key, c
 // Changes collects a range's changed chains until the disk holds them. It belongs
 // to one goroutine. The zero Changes is empty.
 type Changes struct {
-	saving Overlay
-	newest *btree.BTreeG[entry]
+	sealed Layers
+	newest *tree
 }
 
 // Get returns a row's chain, if the disk may lack it.
@@ -101,7 +117,12 @@ func (c *Changes) Get(key string) ([]byte, bool) {
 			return e.chain, true
 		}
 	}
-	return c.saving.Get(key)
+	for _, chains := range c.sealed.Overlay() {
+		if e, ok := chains.Get(entry{key: key}); ok {
+			return e.chain, true
+		}
+	}
+	return nil, false
 }
 
 // Set replaces a row's chain, which must not change afterwards.
@@ -113,13 +134,10 @@ func (c *Changes) Set(key string, chain []byte) {
 	c.newest.ReplaceOrInsert(entry{key, chain})
 }
 
-// Seal returns what changed since the last Seal, for the caller to put on disk and
-// then set written. Layers must be written in the order that they were sealed.
-func (c *Changes) Seal(written *atomic.Bool) Layer {
-	layer := Layer{c.newest, written}
-	if c.newest != nil {
-		c.saving, c.newest = append(slices.Clip(c.saving), layer), nil
-	}
+// Seal returns what changed since the last Seal, for the caller to write.
+func (c *Changes) Seal() *Layer {
+	layer := newLayer(c.newest)
+	c.sealed, c.newest = slices.DeleteFunc(append(slices.Clip(c.sealed), layer), (*Layer).isWritten), nil
 	return layer
 }
 
@@ -127,39 +145,17 @@ func (c *Changes) Seal(written *atomic.Bool) Layer {
 func (c *Changes) Inherit(from *Changes) {
 	// Neighbours may share layers from the range that they were split from. Those stay
 	// in front, where each side's later layers override them.
-	merged := slices.Clip(c.saving)
-	for _, layer := range from.saving {
-		if !slices.Contains(merged, layer) {
-			merged = append(merged, layer)
+	for _, layer := range from.sealed {
+		if !slices.Contains(c.sealed, layer) {
+			c.sealed = append(slices.Clip(c.sealed), layer)
 		}
 	}
-	c.saving = merged
-	// One side may have dropped a layer that overrides one that the other still has.
-	c.Trim()
 }
 
-// Trim forgets the layers that the disk holds, and reports whether there were any.
-func (c *Changes) Trim() bool {
-	isWritten := func(l Layer) bool { return l.written.Load() }
-	if !slices.ContainsFunc(c.saving, isWritten) {
-		return false
-	}
-	// Going from new to old, a layer is never kept after a newer one was dropped.
-	var kept Overlay
-	for _, layer := range slices.Backward(c.saving) {
-		if !isWritten(layer) {
-			kept = append(kept, layer)
-		}
-	}
-	slices.Reverse(kept)
-	c.saving = kept
-	return true
-}
-
-// Overlay returns the changes so far.
-func (c *Changes) Overlay() Overlay {
+// Layers returns the changes so far.
+func (c *Changes) Layers() Layers {
 	if c.newest == nil {
-		return c.saving
+		return c.sealed
 	}
-	return append(slices.Clip(c.saving), Layer{tree: c.newest.Clone()})
+	return append(slices.Clip(c.sealed), newLayer(c.newest.Clone()))
 }
