@@ -189,6 +189,19 @@ func TestASplitWaitsForAMajorityWithAllHistory(t *testing.T) {
 	}
 }
 
+func TestALeavingVoterStillPullsHistory(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.node(1).host.StartChange(devices, Remove{2}, func(error) {})
+	r := c.replica(2, devices)
+	c.await("the request to leave", time.Second, func() bool { return r.state.members.on(2).leaving })
+	c.crash(1)
+	r.data.(*testRange).missing, r.complete = 3, false
+	c.await("its history", 5*time.Second, func() bool { return r.complete || r.condition != running })
+	if !r.complete {
+		t.Fatal("the voter left before it could be tested")
+	}
+}
+
 func TestAReadReplicaServesAndCanBePromoted(t *testing.T) {
 	c := newCluster(t, 1, 4, 3)
 	c.mustChange(devices, AddReadReplica{4})

@@ -35,6 +35,12 @@ type historyPull struct {
 	deadline time.Duration
 }
 
+// needsHistory holds for a voter even if it is leaving: it may have to lead, and
+// send snapshots, before it can go.
+func (m *member) needsHistory() bool {
+	return m.Role.Votes() || m.Role == topology.Learner && !m.leaving
+}
+
 func (h *Host) tickHistory() {
 	if p := h.history.pull; p != nil {
 		h.rouse()
@@ -44,8 +50,7 @@ func (h *Host) tickHistory() {
 		return
 	}
 	i := slices.IndexFunc(h.ordered, func(r *replica) bool {
-		return !r.complete && h.now >= r.pullAt && h.usable(r) && r.role() != topology.ReadReplica &&
-			!r.state.members.withID(r.self).leaving
+		return !r.complete && h.now >= r.pullAt && h.usable(r) && r.state.members.withID(r.self).needsHistory()
 	})
 	if i < 0 || h.now < h.history.nextAt {
 		return

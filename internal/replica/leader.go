@@ -181,7 +181,7 @@ func (h *Host) reviewFollowers(r *replica) {
 		if !h.live(m.Node) {
 			return
 		}
-		lagging = lagging || !f.ready || f.match < l.lastAtRound || !f.complete && m.Role != topology.ReadReplica
+		lagging = lagging || !f.ready || f.match < l.lastAtRound || !f.complete && m.needsHistory()
 		if progress.Next <= r.log.baseIndex && !h.snapshotShouldWait(r, m) {
 			h.offerSnapshot(r, m)
 		}

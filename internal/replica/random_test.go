@@ -28,6 +28,14 @@ func TestRandomFaults(t *testing.T) {
 	}
 }
 
+// These seeds each found a bug. They reach it again only while the Host draws the
+// same random numbers, so the bugs have direct tests too.
+func TestSeedsThatFoundBugs(t *testing.T) {
+	for _, seed := range []uint64{275, 1430, 2818} {
+		runRandomFaults(t, seed)
+	}
+}
+
 func TestASeedRepeatsItsRun(t *testing.T) {
 	first, second := runRandomFaults(t, 7), runRandomFaults(t, 7)
 	if first.serial != second.serial || first.String() != second.String() {
