@@ -27,6 +27,9 @@ type AddReadReplica struct {
 // Remove removes a node's replica, whatever its role. Removing a learner cancels its Move.
 type Remove struct {
 	Node topology.NodeID
+	// Generation, unless it is 0, is what the range's must be. Without it, a learner
+	// that has been promoted meanwhile is removed all the same.
+	Generation uint64
 }
 
 // TransferLeader hands leadership to a voter that is caught up, holds all history,
@@ -107,6 +110,9 @@ func (c AddReadReplica) plan(h *Host, r *replica) (plan, *Refusal) {
 }
 
 func (c Remove) plan(h *Host, r *replica) (plan, *Refusal) {
+	if c.Generation != 0 && c.Generation != r.state.desc.Generation {
+		return plan{}, r.refuse(Stale)
+	}
 	if refusal := r.refuseWhileChanging(); refusal != nil {
 		return plan{}, refusal
 	}

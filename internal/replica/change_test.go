@@ -191,7 +191,7 @@ func TestASplitWaitsForAMajorityWithAllHistory(t *testing.T) {
 
 func TestALeavingVoterStillPullsHistory(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
-	c.node(1).host.StartChange(devices, Remove{2}, func(error) {})
+	c.node(1).host.StartChange(devices, Remove{Node: 2}, func(error) {})
 	r := c.replica(2, devices)
 	c.await("the request to leave", time.Second, func() bool { return r.state.members.on(2).leaving })
 	c.crash(1)
@@ -297,16 +297,17 @@ func TestSenselessChangesAreRefused(t *testing.T) {
 		{Move{From: 1, To: 2}, Invalid},
 		{Move{From: 1, To: 9}, Busy},
 		{AddReadReplica{2}, Invalid},
-		{Remove{3}, Invalid},
+		{Remove{Node: 3}, Invalid},
+		{Remove{Node: 2, Generation: 1}, Stale},
 		{TransferLeader{3}, Invalid},
 	} {
 		if err := c.changeAt(1, devices, test.change); reasonOf(err) != test.want {
 			t.Errorf("%T%+v gave %v", test.change, test.change, err)
 		}
 	}
-	c.mustChange(devices, Remove{2})
-	c.mustChange(devices, Remove{1})
-	if err := c.changeAt(4, devices, Remove{4}); reasonOf(err) != Invalid {
+	c.mustChange(devices, Remove{Node: 2})
+	c.mustChange(devices, Remove{Node: 1})
+	if err := c.changeAt(4, devices, Remove{Node: 4}); reasonOf(err) != Invalid {
 		t.Errorf("removing the last voter gave %v", err)
 	}
 	c.check()

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -125,7 +126,8 @@ func TestProposalsAreRefusedWithTheirReason(t *testing.T) {
 	} {
 		var got error
 		c.node(test.node).host.Propose(test.proposal, func(_ topology.Stamp, _ []byte, err error) { got = err })
-		if c.run(time.Millisecond); reasonOf(got) != test.reason || got.(*Refusal).Leader != test.leader {
+		c.run(time.Millisecond)
+		if refusal, ok := errors.AsType[*Refusal](got); !ok || refusal.Reason != test.reason || refusal.Leader != test.leader {
 			t.Errorf("got %v, want %q", got, test.reason)
 		}
 	}

@@ -187,7 +187,7 @@ func (c *liveCluster) spread(ranges int) {
 			}
 		}
 		if c.change(first.ID, TransferLeader{node(0)}); !voters[1] {
-			c.change(first.ID, Remove{1})
+			c.change(first.ID, Remove{Node: 1})
 		}
 		var cuts []Cut
 		for i := 1; i < ranges/nodes; i++ {

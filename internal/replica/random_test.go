@@ -154,14 +154,14 @@ func (c *cluster) stepTowardMerge(desc *topology.Range) Change {
 	var voters []topology.NodeID
 	for _, m := range desc.Replicas {
 		if m.Role == topology.ReadReplica {
-			return Remove{m.Node}
+			return Remove{Node: m.Node}
 		}
 		if m.Role == topology.Voter {
 			voters = append(voters, m.Node)
 		}
 	}
 	if len(voters) > 3 && len(voters) == len(desc.Replicas) {
-		return Remove{voters[c.random.IntN(len(voters))]}
+		return Remove{Node: voters[c.random.IntN(len(voters))]}
 	}
 	for _, n := range c.nodes {
 		if n.host == nil || n.host.Lookup(desc.Span.End) == nil {
