@@ -23,7 +23,8 @@ import (
 const (
 	// recoveryTime is how long a healed cluster may take to serve and repair everything.
 	recoveryTime = 90 * time.Second
-	maxProblems  = 20
+	// examplesKept is how many violations of one kind are spelled out.
+	examplesKept = 3
 )
 
 // arena is one scenario's cluster. Any goroutine may use it, except for the
@@ -45,10 +46,12 @@ type arena struct {
 	mutex    sync.Mutex
 	log      *os.File
 	problems []error
+	// kinds counts violations by their message's format.
+	kinds map[string]int
 }
 
 func startArena(ctx context.Context, config Config, dir string, nodes int) (*arena, error) {
-	a := &arena{Config: config, dir: dir, began: time.Now(), tally: newTally(), random: rand.New(rand.NewPCG(config.Seed, 0)), past: newPast()}
+	a := &arena{Config: config, dir: dir, began: time.Now(), tally: newTally(), random: rand.New(rand.NewPCG(config.Seed, 0)), past: newPast(), kinds: map[string]int{}}
 	for index := range nodes {
 		a.nodes = append(a.nodes, &node{arena: a, index: index, faultsFile: filepath.Join(dir, fmt.Sprintf("faults-%d.json", index+1))})
 	}
@@ -99,8 +102,10 @@ func (a *arena) logf(format string, args ...any) {
 // violated notes a broken promise. The lap goes on, and fails at its end.
 func (a *arena) violated(format string, args ...any) {
 	problem := fmt.Errorf(format, args...)
+	a.tally.add("violations")
 	a.mutex.Lock()
-	kept := len(a.problems) < maxProblems
+	a.kinds[format]++
+	kept := a.kinds[format] <= examplesKept
 	if kept {
 		a.problems = append(a.problems, problem)
 	}
