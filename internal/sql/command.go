@@ -135,13 +135,24 @@ func withoutPosition(err error) error {
 	return &unlocated
 }
 
+func (p *planner) planExecute(node *pg.ExecuteStmt) {
+	p.needs = bind.NeedsData
+	p.borrowedColumns = func(s *Session) []Column {
+		if executed := s.statements[node.Name]; executed != nil {
+			return executed.Columns
+		}
+		return nil
+	}
+	p.run = func(x *execution) (string, error) { return x.executePrepared(node) }
+}
+
 func (x *execution) executePrepared(node *pg.ExecuteStmt) (tag string, err error) {
 	p, err := x.session.Statement(node.Name)
 	switch {
 	case err != nil:
 		return "", err
-	case p.source == nil || p.statement.executes != "":
-		return "", sqlstate.NotSupported("EXECUTE of an empty statement or of another EXECUTE")
+	case p.source == nil || p.statement.borrowedColumns != nil:
+		return "", sqlstate.NotSupported("EXECUTE of an empty statement, or of EXECUTE or FETCH")
 	case len(node.Params) != len(p.Parameters):
 		return "", sqlstate.Errorf(pgerrcode.SyntaxError, "wrong number of parameters for prepared statement %q", node.Name)
 	}

@@ -35,8 +35,6 @@ type execution struct {
 	started    time.Time
 	// last is set if an implicit transaction ends with this statement.
 	last bool
-	// describes is set if the sink is to be told the result's columns.
-	describes bool
 
 	snapshot cluster.Snapshot
 	// catalog includes the transaction's own changes.
@@ -70,8 +68,8 @@ func (x *execution) describe(p *Prepared) (err error) {
 }
 
 func (x *execution) columns(s *statement) []Column {
-	if executed := x.session.statements[s.executes]; s.executes != "" && executed != nil {
-		return executed.Columns
+	if s.borrowedColumns != nil {
+		return s.borrowedColumns(x.session)
 	}
 	return s.columns
 }
@@ -112,7 +110,9 @@ func (x *execution) planAndRun(p *Prepared, args []types.Value) (tag string, err
 	if err := x.plan(p); err != nil {
 		return "", err
 	}
-	if columns := x.columns(p.statement); x.describes && columns != nil {
+	if columns := x.columns(p.statement); p.described && p.statement.borrowedColumns != nil && columns != nil && !slices.Equal(columns, p.Columns) {
+		return "", errResultChanged()
+	} else if !p.described && columns != nil {
 		if err := x.sink.Columns(columns); err != nil {
 			return "", err
 		}
@@ -176,10 +176,14 @@ func (x *execution) replan(p *Prepared) error {
 		return err
 	}
 	if p.described && !slices.Equal(x.columns(s), p.Columns) {
-		return sqlstate.Errorf(pgerrcode.FeatureNotSupported, "cached plan must not change result type")
+		return errResultChanged()
 	}
 	p.statement = s
 	return nil
+}
+
+func errResultChanged() error {
+	return sqlstate.Errorf(pgerrcode.FeatureNotSupported, "cached plan must not change result type")
 }
 
 func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error) {
@@ -187,10 +191,10 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 	if len(args) != len(s.parameters) {
 		return "", sqlstate.Errorf(pgerrcode.UndefinedParameter, "the statement has %d parameters, and %d were given", len(s.parameters), len(args))
 	}
+	x.session.join(x.snapshot)
 	if err := x.authorize(s.role); err != nil {
 		return "", err
 	}
-	x.session.join(x.snapshot)
 	x.env.Now, x.env.StatementStart = x.session.transaction.started, x.snapshot.Now
 	x.env.Zone, x.env.Session = x.session.Zone(), x
 	if x.source, x.longInsert = p.source, p.rows; p.rows != nil {
@@ -209,11 +213,20 @@ func (x *execution) authorize(needed catalog.Role) error {
 	if c := x.snapshot.Catalog; c != nil && c.Version > newest.Version {
 		newest = c
 	}
-	switch role := x.session.role(newest); {
+	t := &x.session.transaction
+	if err := x.session.authorize(newest, needed); err != nil {
+		return err
+	}
+	t.role = max(t.role, needed)
+	return nil
+}
+
+func (s *Session) authorize(c *catalog.Catalog, needed catalog.Role) error {
+	switch role := s.role(c); {
 	case role == 0:
-		return errRevoked(x.session.user)
+		return errRevoked(s.user)
 	case role < needed:
-		return sqlstate.Errorf(pgerrcode.InsufficientPrivilege, "permission denied: this needs the role %s, and %q has the role %s", needed, x.session.user, role)
+		return sqlstate.Errorf(pgerrcode.InsufficientPrivilege, "permission denied: this needs the role %s, and %q has the role %s", needed, s.user, role)
 	}
 	return nil
 }

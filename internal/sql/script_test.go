@@ -1,6 +1,7 @@
 package sql_test
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -33,7 +35,7 @@ type step struct {
 
 var prompt = regexp.MustCompile(`^(\w*)> (.*)`)
 
-func readScript(t *testing.T, path string) (steps []*step) {
+func readScript(t testing.TB, path string) (steps []*step) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
@@ -169,4 +171,32 @@ func TestScripts(t *testing.T) {
 			}
 		})
 	}
+}
+
+// FuzzStatement checks that no text makes the engine fail in a way that is its own fault.
+func FuzzStatement(f *testing.F) {
+	const setUp = `CREATE TABLE a (k int PRIMARY KEY, x int, s text); CREATE TABLE b (k bigint PRIMARY KEY, y float8);
+		CREATE TABLE t (id int PRIMARY KEY, note text, price numeric(4,1) DEFAULT 9); CREATE TABLE models (model text PRIMARY KEY, rank int);
+		CREATE TABLE parts (plant text, line text, device text, id int, name varchar(5), stock numeric, PRIMARY KEY (plant, line, device, id));
+		INSERT INTO a VALUES (1, 10, 'one'), (2, 20, NULL); INSERT INTO b VALUES (2, 0.5); INSERT INTO models VALUES ('m1', 1);
+		INSERT INTO parts VALUES ('p', 'l', 'a', 1); INSERT INTO equipment VALUES ('p', 'l', 'a');
+		INSERT INTO readings VALUES ('p', 'l', 'a', 's', '2020-01-01Z', 1)`
+	paths, _ := filepath.Glob("testdata/*/*.txt")
+	for _, path := range paths {
+		for _, s := range readScript(f, path) {
+			f.Add(s.text, s.input)
+		}
+	}
+	cluster := sqltest.New(f)
+	cluster.Session(f).Must(setUp)
+	// Nothing is saved, so every input meets the same data.
+	cluster.BeforeWrite = func() error { return sqlstate.Errorf(sqlstate.Unavailable, "read-only") }
+	f.Fuzz(func(t *testing.T, text, input string) {
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		err := cluster.Session(t).Session.Run(ctx, "BEGIN; "+text, &sqltest.Sink{Input: strings.NewReader(input)})
+		if sqlstate.Is(err, sqlstate.Internal) {
+			t.Fatalf("%+v", *sqlstate.From(err))
+		}
+	})
 }

@@ -21,7 +21,7 @@ const (
 	maxPreparedWeight     = 16 << 20
 )
 
-// Session is one client's connection. It needs no closing. A statement is canceled
+// Session is one client's connection. A statement is canceled
 // through its context, and a cause that is a *sqlstate.Error is what the client gets.
 // Every error that its methods return has already failed the transaction.
 type Session struct {
@@ -61,7 +61,8 @@ type Prepared struct {
 	declared []types.Type
 	// statement is the newest plan.
 	statement *statement
-	// described is set once the client may know Parameters and Columns.
+	// described is set if the client may know Parameters and Columns. Otherwise the sink
+	// is told the columns.
 	described bool
 	weight    int
 }
@@ -84,7 +85,7 @@ func (s *Session) Run(ctx context.Context, text string, sink Sink) error {
 	}
 	for ; found; next, found = source.Scan(text, next) {
 		x := s.newExecution(ctx, source, sink)
-		x.last, x.describes = parse.SkipEmpty(text, next) == len(text), true
+		x.last = parse.SkipEmpty(text, next) == len(text)
 		if err := x.execute(&Prepared{source: source, rows: source.Rows()}, nil); err != nil {
 			return s.failed(locate(err, text[:source.Offset]))
 		}
@@ -205,6 +206,9 @@ func (s *Session) Sync(ctx context.Context) error {
 	}
 	return s.commit(ctx)
 }
+
+// Close rolls back the transaction, and stops the queries of its cursors.
+func (s *Session) Close() { s.rollback() }
 
 // Fail fails the transaction, after an error that the caller raised itself.
 func (s *Session) Fail() {

@@ -30,8 +30,8 @@ type statement struct {
 	needs   bind.Needs
 	// endsTransaction is set if the statement may run in a failed transaction.
 	endsTransaction bool
-	// executes names the prepared statement that an EXECUTE runs.
-	executes string
+	// borrowedColumns is set for EXECUTE and FETCH, whose columns are another statement's.
+	borrowedColumns func(*Session) []Column
 	// change is set for an INSERT, UPDATE or DELETE.
 	change *change
 	// run returns the command tag.
@@ -113,8 +113,13 @@ func (p *planner) plan(tree *pg.Node) error {
 	case *pg.Node_PrepareStmt:
 		return p.planPrepare(node.PrepareStmt)
 	case *pg.Node_ExecuteStmt:
-		p.executes, p.needs = node.ExecuteStmt.Name, bind.NeedsData
-		p.run = func(x *execution) (string, error) { return x.executePrepared(node.ExecuteStmt) }
+		p.planExecute(node.ExecuteStmt)
+	case *pg.Node_DeclareCursorStmt:
+		return p.planDeclare(node.DeclareCursorStmt)
+	case *pg.Node_FetchStmt:
+		return p.planFetch(node.FetchStmt)
+	case *pg.Node_ClosePortalStmt:
+		p.run = func(x *execution) (string, error) { return x.closeCursor(node.ClosePortalStmt.Portalname) }
 	case *pg.Node_DeallocateStmt:
 		p.run = func(x *execution) (string, error) { return x.deallocate(node.DeallocateStmt) }
 	case *pg.Node_ExplainStmt:

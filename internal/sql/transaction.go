@@ -31,6 +31,9 @@ type transaction struct {
 	// settingsBefore is what a rollback restores.
 	settingsBefore *settings.Values
 	savepoints     []savepoint
+	cursors        []*cursor
+	// role is the strongest that a statement has needed.
+	role catalog.Role
 	work
 }
 
@@ -91,6 +94,7 @@ func (x *execution) checkWritable(command string) error {
 
 func (s *Session) rollback() {
 	if s.transaction.open {
+		s.transaction.closeCursors(everyCursor)
 		before := s.transaction.settingsBefore
 		s.transaction, s.settings = transaction{}, sessionSettings{before, before}
 	}
@@ -101,11 +105,16 @@ func (s *Session) commit(ctx context.Context) error {
 	t := &s.transaction
 	if !t.writes.empty() || len(t.edits) > 0 {
 		s.recent = cluster.Snapshot{}
-		if err := t.save(ctx, &s.engine.config); err != nil {
+		err := s.authorize(s.engine.config.Schema.Catalog(), t.role)
+		if err == nil {
+			err = t.save(ctx, &s.engine.config)
+		}
+		if err != nil {
 			s.rollback()
 			return err
 		}
 	}
+	t.closeCursors(everyCursor)
 	s.transaction, s.settings.current = transaction{}, s.settings.lasting
 	return nil
 }
@@ -267,6 +276,9 @@ func (s *Session) release(name string) error {
 		return err
 	}
 	t.savepoints = t.savepoints[:len(t.savepoints)-1]
+	for _, c := range t.cursors {
+		c.savepoints = min(c.savepoints, len(t.savepoints))
+	}
 	return nil
 }
 
@@ -277,6 +289,7 @@ func (s *Session) rollbackTo(name string) error {
 	}
 	point := t.savepoints[len(t.savepoints)-1]
 	t.writes.undo(point.writes)
+	t.closeCursors(func(c *cursor) bool { return c.savepoints >= len(t.savepoints) })
 	t.edits, t.catalog, t.failed, s.settings = t.edits[:point.edits], point.catalog, false, point.settings
 	return nil
 }

@@ -33,7 +33,7 @@ type Cluster struct {
 	// Snapshots counts the reads of the clock.
 	Snapshots atomic.Int64
 	// These may be set while no statement runs. BeforeWrite is called at the start of
-	// each commit or write of readings, and can fail it.
+	// each commit, write of readings or change to the catalog, and can fail it.
 	BeforeWrite func() error
 	Observe     func(sql.Observation)
 
@@ -84,6 +84,9 @@ func (c *Cluster) Catalog() *catalog.Catalog { return c.catalog.Load() }
 
 // ChangeCatalog implements cluster.Schema.
 func (c *Cluster) ChangeCatalog(_ context.Context, edit func(*catalog.Catalog) error) error {
+	if err := c.beforeWrite(); err != nil {
+		return err
+	}
 	for {
 		old := c.Catalog()
 		next := old.Clone()

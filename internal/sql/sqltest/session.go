@@ -28,6 +28,7 @@ func (c *Cluster) SessionOf(t testing.TB, user string) *Session {
 	if err != nil {
 		t.Fatal(err)
 	}
+	t.Cleanup(s.Close)
 	return &Session{s, t}
 }
 

@@ -1,0 +1,174 @@
+package sql
+
+import (
+	"context"
+	"iter"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"shoal/internal/sql/bind"
+	"shoal/internal/sql/plan"
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+const (
+	maxCursors = 16
+
+	// The bits of DeclareCursorStmt.Options that ask for BINARY, SCROLL and WITH HOLD.
+	unsupportedCursorOptions = 0x1 | 0x2 | 0x20
+)
+
+// cursor is a query that runs as its rows are fetched, until its transaction ends.
+type cursor struct {
+	name    string
+	columns []Column
+	// savepoints is how many the transaction had at the declaration.
+	savepoints int
+
+	next   func() ([][]types.Value, bool)
+	stop   func()
+	cancel context.CancelFunc
+	// unread is the rest of the last batch, and err what ended the query.
+	unread [][]types.Value
+	err    error
+}
+
+func (c *cursor) close() {
+	c.cancel()
+	c.stop()
+	c.unread = nil
+}
+
+// closeCursors closes the cursors that match.
+func (t *transaction) closeCursors(matches func(*cursor) bool) {
+	t.cursors = slices.DeleteFunc(t.cursors, func(c *cursor) bool {
+		if !matches(c) {
+			return false
+		}
+		c.close()
+		return true
+	})
+}
+
+func everyCursor(*cursor) bool { return true }
+
+func (t *transaction) cursor(name string) *cursor {
+	if i := slices.IndexFunc(t.cursors, func(c *cursor) bool { return c.name == name }); i >= 0 {
+		return t.cursors[i]
+	}
+	return nil
+}
+
+// CursorColumns returns the columns of a cursor, or nil if there is none with the given name.
+func (s *Session) CursorColumns(name string) []Column {
+	if c := s.transaction.cursor(name); c != nil {
+		return c.columns
+	}
+	return nil
+}
+
+func errNoCursor(name string) error {
+	return sqlstate.Errorf(pgerrcode.InvalidCursorName, "cursor %q does not exist", name)
+}
+
+func (p *planner) planDeclare(node *pg.DeclareCursorStmt) error {
+	if node.Options&unsupportedCursorOptions != 0 {
+		return sqlstate.NotSupported("a BINARY, SCROLL or WITH HOLD cursor")
+	}
+	query, err := p.planQuery(node.Query)
+	if err != nil {
+		return err
+	}
+	name, columns := node.Portalname, p.columns
+	p.columns, p.needs = nil, max(p.needs, bind.NeedsCatalog)
+	p.run = func(x *execution) (string, error) { return "DECLARE CURSOR", x.declare(name, columns, query) }
+	return nil
+}
+
+func (x *execution) declare(name string, columns []Column, query *program) error {
+	t := &x.session.transaction
+	switch {
+	case !t.explicit:
+		return errNoBlock("DECLARE CURSOR")
+	case t.cursor(name) != nil:
+		return sqlstate.Errorf(pgerrcode.DuplicateCursor, "cursor %q already exists", name)
+	case len(t.cursors) == maxCursors:
+		return sqlstate.Errorf(sqlstate.PastLimit, "a transaction can have at most %d open cursors", maxCursors)
+	}
+	compiled, err := query.compile()
+	if err != nil {
+		return err
+	}
+	c, own := &cursor{name: name, columns: columns, savepoints: len(t.savepoints)}, *x
+	own.ctx, c.cancel = context.WithCancel(context.WithoutCancel(x.ctx))
+	own.env.Session = &own
+	env := own.queryEnv(query)
+	c.next, c.stop = iter.Pull(func(yield func([][]types.Value) bool) {
+		c.err = compiled.Run(own.ctx, env, func(rows [][]types.Value) error {
+			if !yield(rows) {
+				return context.Canceled
+			}
+			return nil
+		})
+	})
+	t.cursors = append(t.cursors, c)
+	return nil
+}
+
+func (p *planner) planFetch(node *pg.FetchStmt) error {
+	if node.Direction != pg.FetchDirection_FETCH_FORWARD || node.HowMany <= 0 {
+		return sqlstate.NotSupported("moving a cursor other than forward")
+	}
+	if !node.Ismove {
+		p.borrowedColumns = func(s *Session) []Column { return s.CursorColumns(node.Portalname) }
+	}
+	p.run = func(x *execution) (string, error) {
+		if node.Ismove {
+			err := x.divert(func(x *execution) (string, error) { return "", x.fetch(node) }, func([]types.Value) error { return nil })
+			return countTag("MOVE", x.rows), err
+		}
+		err := x.fetch(node)
+		return countTag("FETCH", x.rows), err
+	}
+	return nil
+}
+
+func (x *execution) fetch(node *pg.FetchStmt) error {
+	c := x.session.transaction.cursor(node.Portalname)
+	if c == nil {
+		return errNoCursor(node.Portalname)
+	}
+	defer context.AfterFunc(x.ctx, c.cancel)()
+	for x.rows < node.HowMany {
+		if len(c.unread) == 0 {
+			var more bool
+			if c.unread, more = c.next(); !more {
+				return c.err
+			}
+		}
+		count := min(int64(len(c.unread)), node.HowMany-x.rows)
+		// The sink may suspend, and the cursor move on meanwhile.
+		rows := plan.Map(c.unread[:count], slices.Clone)
+		c.unread = c.unread[count:]
+		if err := x.emit(rows); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (x *execution) closeCursor(name string) (tag string, err error) {
+	t := &x.session.transaction
+	if name == "" {
+		t.closeCursors(everyCursor)
+		return "CLOSE CURSOR ALL", nil
+	}
+	if t.cursor(name) == nil {
+		return "", errNoCursor(name)
+	}
+	t.closeCursors(func(c *cursor) bool { return c.name == name })
+	return "CLOSE CURSOR", nil
+}
