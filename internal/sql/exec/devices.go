@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"cmp"
 	"slices"
 
 	"shoal/internal/keys"
@@ -10,7 +11,8 @@ import (
 	"shoal/internal/types"
 )
 
-// A fragment stops between devices once its result, or its memory, is this large.
+// A fragment stops between devices once its result is this large, or once it has gathered
+// this much more memory than one step needs.
 const (
 	pageBytes       = 1 << 20
 	pageMemoryBytes = 16 << 20
@@ -33,7 +35,8 @@ type replica struct {
 	// tables holds the encoded rows of the Shipped nodes.
 	tables [][]byte
 	out    []byte
-	start  int
+	// full is the length of out at which a page ends, and resume where the next one starts.
+	full   int
 	resume keys.Key
 }
 
@@ -58,10 +61,11 @@ type eachBatch struct {
 	operator
 	x               *execution
 	firstStep, step int
-	started         bool
-	visit           func(scan.Batch) error
-	next            sink
-	done            stop
+	// memoryBound is 0 until the first step has run.
+	memoryBound int
+	visit       func(scan.Batch) error
+	next        sink
+	done        stop
 }
 
 func (b builder) eachBatch(n *plan.EachBatch) operator {
@@ -77,7 +81,7 @@ func (b builder) eachBatch(n *plan.EachBatch) operator {
 }
 
 func (e *eachBatch) run(next sink) error {
-	e.next, e.step, e.started = next, e.firstStep, false
+	e.next, e.step, e.memoryBound = next, e.firstStep, 0
 	return e.done.catch(e.x.replica.batches(e.visit))
 }
 
@@ -85,7 +89,7 @@ func (e *eachBatch) runBatch(batch scan.Batch) error {
 	r := e.x.replica
 	r.enter(batch)
 	for rest := r.all; len(rest) > 0; {
-		if e.started && (len(r.out)-r.start >= pageBytes || e.x.memory >= pageMemoryBytes) {
+		if e.memoryBound > 0 && (len(r.out) >= r.full || e.x.held >= e.memoryBound) {
 			plant, line := batch.Line()
 			r.resume = keys.Device(plant, line, r.names[rest[0]])
 			return &e.done
@@ -94,10 +98,11 @@ func (e *eachBatch) runBatch(batch scan.Batch) error {
 			return err
 		}
 		n := min(e.step, len(rest))
-		r.devices, rest, r.readings, e.started = rest[:n], rest[n:], 0, true
+		r.devices, rest, r.readings = rest[:n], rest[n:], 0
 		if err := e.operator.run(e.next); err != nil {
 			return err
 		}
+		e.memoryBound = cmp.Or(e.memoryBound, 2*e.x.held+pageMemoryBytes)
 		e.step = min(max(n*stepReadings/max(r.readings, 1), 1), 2*e.step, scan.MaxBatchDevices)
 	}
 	return nil

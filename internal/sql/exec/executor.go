@@ -17,7 +17,8 @@ const maxFragments = 4096
 
 // Executor runs fragments at a replica. It implements scan.Executor.
 type Executor struct {
-	mu sync.RWMutex
+	budget Budget
+	mu     sync.RWMutex
 	// fragments is keyed by the encoded form.
 	fragments map[string]*fragment
 }
@@ -55,14 +56,15 @@ func (e *Executor) Execute(ctx context.Context, encoded, args []byte, views []sc
 		tree = newFragmentTree(f.plan)
 	}
 	state := &tree.state
-	state.views, state.out, state.start, state.resume = views, out, len(out), keys.Max
-	if err = tree.readArgs(ctx, args); err == nil {
+	// Every page carries the arguments again, so it should be at least as large.
+	state.views, state.out, state.full, state.resume = views, out, len(out)+max(pageBytes, len(args)), keys.Max
+	if err = tree.readArgs(ctx, args, &e.budget); err == nil {
 		err = tree.run(f.plan.Single)
 	}
 	result, resume = state.out, state.resume
 	clear(state.tables)
 	state.views, state.batch, state.out, tree.ctx = nil, nil, nil, nil
-	if tree.memory <= maxIdleMemory {
+	if tree.reusable() {
 		f.idle.Put(tree)
 	}
 	return result, resume, err
@@ -118,13 +120,13 @@ func newFragmentTree(f plan.Fragment) *fragmentTree {
 }
 
 // readArgs reads what gather.encodeArgs wrote.
-func (t *fragmentTree) readArgs(ctx context.Context, args []byte) error {
+func (t *fragmentTree) readArgs(ctx context.Context, args []byte, budget *Budget) error {
 	r := wire.NewReader(args)
 	if err := t.functions.Read(&r); err != nil {
 		return err
 	}
 	memoryLimit := int(r.Uint())
-	t.begin(ctx, &t.functions, types.ReadRow(&r, t.params[:0]), memoryLimit)
+	t.begin(ctx, &t.functions, types.ReadRow(&r, t.params[:0]), memoryLimit, budget)
 	t.state.tables = t.state.tables[:0]
 	for r.Len() > 0 {
 		t.state.tables = append(t.state.tables, r.Bytes())
@@ -133,6 +135,7 @@ func (t *fragmentTree) readArgs(ctx context.Context, args []byte) error {
 }
 
 func (t *fragmentTree) run(single bool) error {
+	defer t.release()
 	if single {
 		t.visited = false
 		if err := t.state.batches(t.visitSingle); err != nil || t.visited {

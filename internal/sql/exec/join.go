@@ -32,6 +32,8 @@ type join struct {
 	// heads holds the first stored row for each key's number, and links each row's next.
 	// While the rows are being stored, links holds their numbers.
 	heads, links []int32
+	// repeats says that some chain has more than one row.
+	repeats bool
 
 	devices *deviceJoin
 
@@ -218,7 +220,9 @@ func (j *join) build() error {
 		count = j.table.Len()
 	}
 	j.heads = column.Extended(j.heads[:0], count, none)
+	j.repeats = false
 	for row, number := range slices.Backward(j.links) {
+		j.repeats = j.repeats || j.heads[number] != none
 		j.links[row], j.heads[number] = j.heads[number], int32(row)
 	}
 	if j.kind == plan.LeftJoin || j.kind == plan.FullJoin {
@@ -302,6 +306,11 @@ func (j *join) push(r rows) error {
 		}
 		return j.pushLeftRows(r)
 	}
+	if r.picked == nil && j.pairsEachOnce(matches) {
+		j.leftPairs.share()
+		j.rightPairs.set(pick(matches))
+		return j.next.push(r)
+	}
 	for i, match := range matches {
 		if match == none && j.kind == plan.LeftJoin {
 			j.leftRows, j.rightRows = append(j.leftRows, r.at(i)), append(j.rightRows, int32(j.stored.n))
@@ -316,6 +325,21 @@ func (j *join) push(r rows) error {
 		}
 	}
 	return j.pushPairs()
+}
+
+// pairsEachOnce reports whether each left row is in exactly one pair, so that the left columns
+// need no copying. If so it leaves the right half of each pair in matches.
+func (j *join) pairsEachOnce(matches []int32) bool {
+	if j.repeats || j.kind == plan.InnerJoin {
+		return !j.repeats && !slices.Contains(matches, none)
+	}
+	for i, match := range matches {
+		if match == none {
+			match = int32(j.stored.n)
+		}
+		matches[i] = match
+	}
+	return true
 }
 
 func (j *join) pushLeftRows(r rows) error {

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"runtime/debug"
@@ -73,8 +74,7 @@ type execution struct {
 	params    []types.Value
 	// epoch counts runs. What is constant for a run is kept until it changes.
 	epoch uint64
-	// memory is the most that each operator has held in this tree's life, added up.
-	memory, memoryLimit int
+	meter
 
 	// env and gathers are set at the receiving node, and replica in a fragment.
 	env     *Env
@@ -82,30 +82,9 @@ type execution struct {
 	replica *replica
 }
 
-func (x *execution) begin(ctx context.Context, functions *builtin.Env, params []types.Value, memoryLimit int) {
-	x.ctx, x.functions, x.params, x.memoryLimit = ctx, functions, params, memoryLimit
-	if memoryLimit == 0 {
-		x.memoryLimit = DefaultMemoryLimit
-	}
+func (x *execution) begin(ctx context.Context, functions *builtin.Env, params []types.Value, memoryLimit int, budget *Budget) {
+	x.ctx, x.functions, x.params, x.limit, x.budget = ctx, functions, params, cmp.Or(memoryLimit, DefaultMemoryLimit), budget
 	x.epoch++
-}
-
-// account is the memory that one operator has charged for.
-type account int
-
-// charge records that an operator now holds the given bytes.
-func (x *execution) charge(a *account, bytes int) error {
-	if bytes <= int(*a) {
-		return nil
-	}
-	x.memory += bytes - int(*a)
-	*a = account(bytes)
-	if x.memory <= x.memoryLimit {
-		return nil
-	}
-	err := sqlstate.Errorf(sqlstate.PastLimit, "query needs more than its %d MiB of memory", x.memoryLimit>>20)
-	err.Hint = "Narrow the time window or the devices, or join and group on plant, line and device."
-	return err
 }
 
 // recoverBug turns a panic into the statement's error, so that one query's bug does
@@ -238,6 +217,26 @@ type copies struct {
 	outputs
 	// originals follows outputs.
 	originals []*types.Vector
+	// spare holds the copies' own memory while they share that of the originals.
+	spare []types.Vector
+}
+
+// share makes the copies show all the rows of the source, until they are next truncated.
+func (c *copies) share() {
+	for i, v := range c.vectors {
+		if i == len(c.spare) {
+			c.spare = append(c.spare, *v)
+		}
+		column.Share(v, c.originals[i])
+	}
+}
+
+func (c *copies) truncate() {
+	for i := range c.spare {
+		*c.vectors[i] = c.spare[i]
+	}
+	c.spare = c.spare[:0]
+	truncate(c.vectors)
 }
 
 func (c *copies) column(wanted plan.Column) *types.Vector {

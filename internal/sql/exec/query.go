@@ -25,14 +25,8 @@ import (
 	"shoal/internal/types"
 )
 
-// DefaultMemoryLimit is the bytes that a statement may hold on any one node.
-const DefaultMemoryLimit = 512 << 20
-
 // maxNesting bounds the work of optimizing, which tries each subquery in several places.
 const maxNesting = 10
-
-// maxIdleMemory is the most that a tree may hold and still go back to its pool.
-const maxIdleMemory = 2 << 20
 
 // Env is everything besides its plan that a run depends on. It is not kept afterwards.
 type Env struct {
@@ -47,6 +41,8 @@ type Env struct {
 	Changes map[catalog.TableID]Changes
 	// MemoryLimit is in bytes. 0 means DefaultMemoryLimit.
 	MemoryLimit int
+	// Budget is shared by the statements that one node receives. It may be nil.
+	Budget *Budget
 }
 
 // Changes is what a transaction has done to a table, as rows with all its columns. A
@@ -138,7 +134,7 @@ func (q *Query) Run(ctx context.Context, env *Env, emit func([][]types.Value) er
 		tree = newQueryTree(p.plan, nil)
 	}
 	err = tree.run(ctx, env, emit)
-	if tree.memory <= maxIdleMemory {
+	if tree.reusable() {
 		p.idle.Put(tree)
 	}
 	return err
@@ -162,7 +158,8 @@ func newQueryTree(root plan.Node, profile map[plan.Node]*measured) *queryTree {
 }
 
 func (t *queryTree) run(ctx context.Context, env *Env, emit func([][]types.Value) error) error {
-	t.begin(ctx, env.Functions, env.Params, env.MemoryLimit)
+	t.begin(ctx, env.Functions, env.Params, env.MemoryLimit, env.Budget)
+	defer t.release()
 	t.env, t.emit = env, emit
 	err := t.root.run(t)
 	t.ctx, t.functions, t.params, t.env, t.emit = nil, nil, nil, nil, nil

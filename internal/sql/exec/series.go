@@ -19,7 +19,7 @@ type seriesScan struct {
 	// names holds all the batch's sensors, for sensorFilter.
 	names        outputs
 	sensorFilter predicate
-	bounds       []timeBound
+	bounds       []bound
 
 	// What the current run reads.
 	devices []int32
@@ -34,7 +34,8 @@ type seriesScan struct {
 	sensor       *types.Vector
 }
 
-type timeBound struct {
+// bound compares a column with a value that is the same for all rows.
+type bound struct {
 	op    plan.CompareOp
 	value operand
 }
@@ -45,11 +46,16 @@ func (b builder) seriesScan(n plan.Series) *seriesScan {
 		key: keyColumns{replica: b.x.replica, set: n.Devices}, sensorColumn: n.Sensor,
 	}
 	s.sensorFilter = b.predicate(n.Sensors, &s.names)
-	for _, condition := range plan.Conjuncts(n.Times) {
-		compare := condition.(*plan.Compare) //nolint:forcetypeassert,errcheck // plan.Series promises it.
-		s.bounds = append(s.bounds, timeBound{compare.Op, b.scalar(compare.Right)})
-	}
+	s.bounds = b.bounds(n.Times)
 	return s
+}
+
+// bounds builds an And of Compares whose right sides use no column of the scan.
+func (b builder) bounds(conditions plan.Expr) []bound {
+	return plan.Map(plan.Conjuncts(conditions), func(e plan.Expr) bound {
+		compare, _ := e.(*plan.Compare)
+		return bound{compare.Op, b.scalar(compare.Right)}
+	})
 }
 
 func (s *seriesScan) column(c plan.Column) *types.Vector {
@@ -78,16 +84,16 @@ func (s *seriesScan) begin(next sink) (ok bool, err error) {
 	return s.sensors.n > 0, err
 }
 
-func timeWindow(bounds []timeBound) (scan.Window, error) {
+func timeWindow(bounds []bound) (scan.Window, error) {
 	// No reading lies at an infinity, which leaves room to step past the ends.
 	const earliest, latest = types.MinusInfinity + 1, types.Infinity - 1
 	window := scan.Window{From: earliest, To: latest}
-	for _, bound := range bounds {
-		value, err := bound.value.value()
+	for _, edge := range bounds {
+		value, err := edge.value.value()
 		if err != nil || value.IsNull() {
 			return scan.Window{From: latest, To: earliest}, err
 		}
-		at, accepts := min(max(value.Int(), earliest), latest), comparisonOf(bound.op)
+		at, accepts := min(max(value.Int(), earliest), latest), comparisonOf(edge.op)
 		step := truth(!accepts.Holds(0))
 		if !accepts.Holds(-1) {
 			window.From = max(window.From, at+step)
@@ -140,6 +146,10 @@ type readingScan struct {
 	where    predicate
 	limit    operand
 	backward bool
+	// thresholds are the conditions that a sensor's extremes can rule out.
+	thresholds []bound
+	one        [1]int32
+	extremes   [1]scan.Summary
 	// wanted is the limit, and left what remains of it for the current sensor.
 	wanted, left int64
 	visit        func(times []int64, values []float64) bool
@@ -149,7 +159,7 @@ type readingScan struct {
 
 func (b builder) readingScan(n *plan.ReadingScan) operator {
 	s := &readingScan{seriesScan: b.seriesScan(n.Series), own: newOutputs([]plan.Column{n.Time, n.Value}), limit: b.scalar(n.Limit), backward: n.Backward}
-	s.where, s.visit = b.predicate(n.Where, s), s.addRun
+	s.where, s.thresholds, s.visit = b.predicate(plan.Conjoin(n.Values, n.Where), s), b.bounds(n.Values), s.addRun
 	return s
 }
 
@@ -178,7 +188,32 @@ func (s *readingScan) countsAfterFilter() bool {
 	return s.wanted != math.MaxInt64 && len(s.where.conditions) > 0
 }
 
+// canPass reports whether a sensor's extremes leave room for a reading within the thresholds.
+func (s *readingScan) canPass(device, sensor int32) (bool, error) {
+	s.one[0] = device
+	err := s.x.replica.batch.Summarize(s.table, int(sensor), s.one[:], s.window, scan.NeedExtremes, s.extremes[:])
+	if err != nil || s.extremes[0].Count == 0 {
+		return false, err
+	}
+	for _, threshold := range s.thresholds {
+		value, err := threshold.value.value()
+		if err != nil || value.IsNull() {
+			return false, err
+		}
+		low, high := types.CompareFloats(s.extremes[0].Min, value.Float()), types.CompareFloats(s.extremes[0].Max, value.Float())
+		if accepts := comparisonOf(threshold.op); !accepts.Holds(low) && !accepts.Holds(high) && low*high >= 0 {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
 func (s *readingScan) read(device, sensor int32) error {
+	if len(s.thresholds) > 0 {
+		if ok, err := s.canPass(device, sensor); !ok {
+			return err
+		}
+	}
 	window, times := s.window, s.own.vectors[0]
 	for s.left, s.paused = s.wanted, true; s.paused && s.left > 0; {
 		s.paused = false
@@ -303,27 +338,38 @@ func (s *summaryScan) run(next sink) error {
 
 func (s *summaryScan) readWhole() error {
 	for i := range s.sensors.n {
-		sensor := s.sensors.at(i)
-		s.summaries = column.Resized(s.summaries, len(s.devices))
-		if err := s.x.replica.batch.Summarize(s.table, int(sensor), s.devices, s.window, s.need, s.summaries); err != nil {
-			return err
+		sensor, devices := s.sensors.at(i), s.devices
+		if s.node.AnyDevice {
+			devices = devices[:1]
 		}
-		n := 0
-		for position, device := range s.devices {
-			if s.summaries[position].Count == 0 {
-				continue
-			}
-			if n != position {
-				s.summaries[n] = s.summaries[position]
-			}
-			s.owners = append(s.owners, device)
-			n++
+		found, err := s.readDevices(sensor, devices)
+		if err == nil && found == 0 && len(devices) < len(s.devices) {
+			_, err = s.readDevices(sensor, s.devices)
 		}
-		if err := s.add(s.summaries[:n], sensor); err != nil {
+		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (s *summaryScan) readDevices(sensor int32, devices []int32) (found int, err error) {
+	summaries := column.Resized(s.summaries, len(devices))
+	s.summaries = summaries
+	if err := s.x.replica.batch.Summarize(s.table, int(sensor), devices, s.window, s.need, summaries); err != nil {
+		return 0, err
+	}
+	for found < len(summaries) && summaries[found].Count != 0 {
+		found++
+	}
+	s.owners = append(s.owners, devices[:found]...)
+	for position := found + 1; position < len(summaries); position++ {
+		if summaries[position].Count != 0 {
+			summaries[found], s.owners = summaries[position], append(s.owners, devices[position])
+			found++
+		}
+	}
+	return found, s.add(summaries[:found], sensor)
 }
 
 func (s *summaryScan) readBuckets(rounding *plan.Call) (err error) {

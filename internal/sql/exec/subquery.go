@@ -50,15 +50,18 @@ type subquery struct {
 	found  bool
 	elems  []types.Value
 	held   account
-	done   stop
-	out    types.Vector
+	// answers remembers results by the outer values, where a run costs a round to the
+	// replicas. It is nil elsewhere.
+	answers *answers
+	done    stop
+	out     types.Vector
 }
 
 func (b builder) subquery(e *plan.Subquery, from source) operand {
 	if result, ok := b.hashedSubquery(e, from); ok {
 		return result
 	}
-	inner := b.enclosedBy(from)
+	inner, gathers := b.enclosedBy(from), len(b.x.gathers)
 	s := &subquery{x: b.x, kind: e.Kind, outer: inner.outer, input: inner.operator(e.Input), out: *newVector(e.Type)}
 	switch e.Kind {
 	case plan.AnySubquery:
@@ -71,6 +74,9 @@ func (b builder) subquery(e *plan.Subquery, from source) operand {
 	if len(traits.Free) == 0 {
 		// Like PostgreSQL, run it once even if it is volatile.
 		return operand{s, perRun}
+	}
+	if len(b.x.gathers) > gathers && !traits.Volatile {
+		s.answers = &answers{outer: columnsOf(s.outer, traits.Free), results: map[string]types.Value{}}
 	}
 	for _, c := range traits.Free {
 		if traits.Volatile || from.column(c) != nil {
@@ -117,19 +123,61 @@ func (s *subquery) eval(r rows) (*types.Vector, error) {
 			return nil, err
 		}
 		s.outer.set(r.at(i))
-		s.result, s.found, s.elems = types.Null(), false, s.elems[:0]
-		if s.kind == plan.ExistsSubquery || s.kind == plan.AnySubquery {
-			s.result = types.NewBool(false)
+		compute := s.compute
+		if s.answers != nil {
+			compute = s.recall
 		}
-		if err := s.done.catch(s.input.run(s)); err != nil {
+		if err := compute(); err != nil {
 			return nil, err
-		}
-		if s.kind == plan.ArraySubquery {
-			s.result = types.NewArray(s.elems)
 		}
 		s.out.Set(i, s.result)
 	}
 	return &s.out, nil
+}
+
+// compute sets s.result for the current outer row.
+func (s *subquery) compute() error {
+	s.result, s.found, s.elems = types.Null(), false, s.elems[:0]
+	if s.kind == plan.ExistsSubquery || s.kind == plan.AnySubquery {
+		s.result = types.NewBool(false)
+	}
+	err := s.done.catch(s.input.run(s))
+	if s.kind == plan.ArraySubquery {
+		s.result = types.NewArray(s.elems)
+	}
+	return err
+}
+
+type answers struct {
+	outer   []*types.Vector
+	results map[string]types.Value
+	key     []byte
+	epoch   uint64
+	bytes   int
+	held    account
+}
+
+// recall is compute, unless the same outer values have been seen before.
+func (s *subquery) recall() error {
+	a := s.answers
+	if a.epoch != s.x.epoch {
+		a.epoch, a.bytes = s.x.epoch, 0
+		clear(a.results)
+	}
+	a.key = a.key[:0]
+	for _, v := range a.outer {
+		a.key = types.AppendValue(a.key, v.Get(0))
+	}
+	if result, ok := a.results[string(a.key)]; ok {
+		s.result = result
+		return nil
+	}
+	if err := s.compute(); err != nil {
+		return err
+	}
+	a.results[string(a.key)] = s.result
+	a.bytes += 2 * (len(a.key) + s.result.Footprint())
+	return s.x.charge(&a.held, a.bytes)
 }
 
 func (s *subquery) push(r rows) error {

@@ -26,6 +26,8 @@ type window struct {
 	calls         []*windowCall
 	held          account
 
+	// newPartition and newPeers mark the rows at which those keys change.
+	newPartition, newPeers []bool
 	// start and end bound the current partition. peers holds the first row of each of
 	// its peer groups, and then end.
 	start, end int
@@ -89,8 +91,10 @@ func (w *window) run(next sink) error {
 	if err := w.x.charge(&w.held, footprint(w.ordered.vectors)+footprint(w.keys)+footprint(w.results.vectors)); err != nil {
 		return err
 	}
+	w.newPartition = w.markChanges(w.newPartition, w.keys[:w.partitionKeys])
+	w.newPeers = w.markChanges(w.newPeers, w.keys[w.partitionKeys:])
 	for w.end = 0; w.end < n; {
-		w.nextPartition(n)
+		w.nextPartition()
 		for _, call := range w.calls {
 			if err := w.compute(call); err != nil {
 				return err
@@ -124,11 +128,18 @@ func (c *windowCall) prepare(n int) (err error) {
 	return nil
 }
 
-func (w *window) nextPartition(n int) {
-	order, split := w.sorter.keys.order, w.partitionKeys
+func (w *window) markChanges(changed []bool, keys []*types.Vector) []bool {
+	changed = column.Extended(changed[:0], w.sorter.n, false)
+	for _, key := range keys {
+		column.MarkChanges(changed, key)
+	}
+	return changed
+}
+
+func (w *window) nextPartition() {
 	w.start, w.peers = w.end, append(w.peers[:0], w.end)
-	for w.end++; w.end < n && order[:split].Compare(w.keys, w.end-1, w.keys, w.end) == 0; w.end++ {
-		if order[split:].Compare(w.keys[split:], w.end-1, w.keys[split:], w.end) != 0 {
+	for w.end++; w.end < len(w.newPartition) && !w.newPartition[w.end]; w.end++ {
+		if w.newPeers[w.end] {
 			w.peers = append(w.peers, w.end)
 		}
 	}
@@ -139,6 +150,10 @@ func (w *window) nextPartition(n int) {
 func (w *window) compute(c *windowCall) error {
 	if c.aggregate != nil {
 		return w.computeAggregate(c)
+	}
+	if (c.Func == plan.Lag || c.Func == plan.Lead) && len(c.Args) == 1 {
+		w.shift(c)
+		return nil
 	}
 	for row, group := w.start, 0; row < w.end; row++ {
 		if row == w.peers[group+1] {
@@ -151,6 +166,18 @@ func (w *window) compute(c *windowCall) error {
 		c.out.Set(row, value)
 	}
 	return nil
+}
+
+// shift computes lag or lead by one row, a column at a time.
+func (w *window) shift(c *windowCall) {
+	from, to, edge := w.start, w.start+1, w.start
+	if c.Func == plan.Lead {
+		from, to, edge = to, from, w.end-1
+	}
+	n := w.end - w.start - 1
+	values := c.args.vectors[0].Slice(from, from+n)
+	column.Scatter(c.out, &values, w.sequence[to:to+n])
+	c.out.SetNull(edge)
 }
 
 func (w *window) function(c *windowCall, row, group int) (types.Value, error) {
@@ -205,13 +232,11 @@ func tile(buckets types.Value, position, size int64) (types.Value, error) {
 }
 
 func (w *window) neighbour(c *windowCall, row int) types.Value {
-	args, distance := c.args.vectors, 1
-	if len(args) > 1 {
-		if args[1].IsNull(row) {
-			return types.Null()
-		}
-		distance = int(args[1].Ints[row])
+	args := c.args.vectors
+	if args[1].IsNull(row) {
+		return types.Null()
 	}
+	distance := int(args[1].Ints[row])
 	if c.Func == plan.Lag {
 		distance = -distance
 	}

@@ -278,6 +278,16 @@ func (p placer) join(n *plan.Join) placed {
 			}
 		}
 	}
+	if r := right.region; r != nil && !p.single && (n.Kind == plan.SemiJoin || n.Kind == plan.AntiJoin) {
+		// Only whether there is a match matters, so each replica sends a row once.
+		tested, _ := partition(r.node.Output(), func(c plan.Column) bool { return uses(n.On, c) })
+		right = placed{node: p.collect(r, func(rows plan.Node) plan.Node {
+			if len(tested) == 0 {
+				return &plan.Limit{Input: rows, Count: bigint(1)}
+			}
+			return &plan.Aggregate{Input: rows, Groups: plan.Map(tested, passThrough)}
+		})}
+	}
 	return p.above(n, p.finish(left), p.finish(right))
 }
 
@@ -353,12 +363,23 @@ func (t *tier) expr(e plan.Expr) plan.Expr {
 	case callsSession(e):
 		t.ok = false
 	}
-	return plan.Rewriter{Node: t.node, Expr: t.expr}.InExpr(e)
+	return plan.Rewriter{Node: t.subquery, Expr: t.expr}.InExpr(e)
+}
+
+// subquery sends along the whole of a query that IN tests a row against, whatever its size.
+func (t *tier) subquery(n plan.Node) plan.Node {
+	if t.isKnown(plan.NodeTraits(n)) {
+		return t.central(n)
+	}
+	return t.node(n)
 }
 
 func (t *tier) node(n plan.Node) plan.Node {
 	if t.isKnown(plan.NodeTraits(n)) {
-		return t.central(n)
+		// Every row would go through all of it.
+		n = t.central(n)
+		t.ok = t.ok && isSmall(n)
+		return n
 	}
 	n = plan.Rewriter{Node: t.node, Expr: t.expr}.InNode(n)
 	if devices := devicesOf(n); devices != nil && !t.row.tie(devices) || !canRunAtReplica(n) {

@@ -117,9 +117,11 @@ func narrowReadings(scan *plan.ReadingScan, conditions []plan.Expr) (rest []plan
 	scope := scan.Output()
 	conditions = narrowDevices(&scan.Devices, conditions, scope)
 	for _, condition := range narrowTo(&scan.Sensors, []plan.Column{scan.Sensor}, conditions, scope) {
-		switch bound := comparisonOn(condition, scan.Time, scope); {
-		case bound != nil:
-			scan.Times = plan.Conjoin(scan.Times, bound)
+		switch time, value := comparisonOn(condition, scan.Time, scope), comparisonOn(condition, scan.Value, scope); {
+		case time != nil:
+			scan.Times = plan.Conjoin(scan.Times, time)
+		case value != nil:
+			scan.Values = plan.Conjoin(scan.Values, value)
 		case isNotNullTest(condition, scope):
 		case fitsScan(condition, scope):
 			scan.Where = plan.Conjoin(scan.Where, condition)
@@ -129,6 +131,8 @@ func narrowReadings(scan *plan.ReadingScan, conditions []plan.Expr) (rest []plan
 	}
 	return rest
 }
+
+func filtersReadings(scan *plan.ReadingScan) bool { return scan.Values != nil || scan.Where != nil }
 
 // isNotNullTest reports whether a condition is IS NOT NULL on one of the columns.
 func isNotNullTest(condition plan.Expr, columns []plan.Column) bool {

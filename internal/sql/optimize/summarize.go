@@ -38,6 +38,9 @@ func (o *optimizer) aggregateEarly(n *plan.Aggregate, p path) plan.Node {
 	}
 	varying, _ := partition(projected(n.Groups), func(e plan.Expr) bool { return p.varies(e) })
 	if summary := summarize(p.scan, varying, early.calls); summary != nil {
+		// With no Stats, no call counts rows.
+		summary.AnyDevice = len(summary.Stats) == 0 && summary.Rounding == nil && n.Input == plan.Node(p.scan) &&
+			!plan.ExprTraits(plan.Exprs(upper)...).Uses(p.scan.Devices.Key[plan.DevicePart])
 		upper.Input = p.rebuild(summary)
 		return upper
 	}
@@ -107,7 +110,7 @@ func cannotFail(e plan.Expr) bool {
 // summarize returns the scan of summaries that gives the calls' results for each sensor
 // and each value of the groups, or nil if there is none.
 func summarize(scan *plan.ReadingScan, groups []plan.Expr, calls []plan.AggregateCall) *plan.SummaryScan {
-	if scan.Where != nil {
+	if filtersReadings(scan) {
 		return nil
 	}
 	summary := &plan.SummaryScan{Series: scan.Series}

@@ -29,6 +29,12 @@ const (
 	First
 	Last
 	AnyValue
+	CovarPop
+	CovarSamp
+	Corr
+	RegrSlope
+	RegrIntercept
+	RegrR2
 	ArrayAgg
 	StringAgg
 	PercentileCont
@@ -47,6 +53,7 @@ var aggregateNames = [...]string{
 	Count: "count", Sum: "sum", Avg: "avg", Min: "min", Max: "max", BoolAnd: "bool_and", BoolOr: "bool_or",
 	VarSamp: "var_samp", VarPop: "var_pop", StddevSamp: "stddev_samp", StddevPop: "stddev_pop",
 	First: "first", Last: "last", AnyValue: "any_value", ArrayAgg: "array_agg", StringAgg: "string_agg",
+	CovarPop: "covar_pop", CovarSamp: "covar_samp", Corr: "corr", RegrSlope: "regr_slope", RegrIntercept: "regr_intercept", RegrR2: "regr_r2",
 	PercentileCont: "percentile_cont", PercentileDisc: "percentile_disc", Mode: "mode",
 	SumCounts: "sum_counts", Spread: "spread",
 }
@@ -83,6 +90,9 @@ func LookupAggregate(name string) (AggregateFunc, bool) {
 // OrderedSet reports whether f is called with WITHIN GROUP.
 func (f AggregateFunc) OrderedSet() bool { return f >= PercentileCont && f <= Mode }
 
+// Regression reports whether f relates two numbers, y and x.
+func (f AggregateFunc) Regression() bool { return f >= CovarPop && f <= RegrR2 }
+
 // Signature is the types to which a call's arguments must be cast, and its result's.
 type Signature struct {
 	Args   []types.Type
@@ -102,6 +112,8 @@ func (f AggregateFunc) Resolve(args []types.Type) (Signature, bool) {
 		return Signature{}, false
 	case f == First || f == Last:
 		return Signature{known, known[0]}, true
+	case f.Regression():
+		return Signature{[]types.Type{types.Float8, types.Float8}, types.Float8}, isNumber(args[0]) && isNumber(args[1])
 	case f == StringAgg:
 		both := known[0].Category() == types.StringCategory && known[1].Category() == types.StringCategory
 		return Signature{[]types.Type{types.Text, types.Text}, types.Text}, both

@@ -182,10 +182,10 @@ func (d *describer) scan(n Node) string {
 		return "Scan " + d.devices(n.Devices)
 	case *ReadingScan:
 		d.names[n.Value.ID] = "value"
-		return "Scan " + d.series(n.Series, n.Where) + clause(map[bool]string{false: "oldest", true: "newest"}[n.Backward], d.expr(n.Limit))
+		return "Scan " + d.series(n.Series, n.Values, n.Where) + clause(map[bool]string{false: "oldest", true: "newest"}[n.Backward], d.expr(n.Limit))
 	case *SummaryScan:
 		stats := Map(n.Stats, func(s Stat) string { return d.name(s.Column.ID, s.Kind.String()) })
-		return "Summarize " + d.series(n.Series) + clause("as", strings.Join(stats, ", ")) + clause("by", d.expr(n.Rounding))
+		return map[bool]string{false: "Summarize ", true: "List the sensors of "}[n.AnyDevice] + d.series(n.Series) + clause("as", strings.Join(stats, ", ")) + clause("by", d.expr(n.Rounding))
 	default:
 		return fmt.Sprintf("%T", n)
 	}

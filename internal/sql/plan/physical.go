@@ -117,10 +117,12 @@ type Series struct {
 type ReadingScan struct {
 	Series
 	Value Column
-	// Where may be nil. Limit, if not nil, lets the scan leave a sensor once that many
-	// of its readings have passed Where. Backward reads each sensor newest first.
-	Where, Limit Expr
-	Backward     bool
+	// Values is like Series.Times, for Value. Where is any other condition. Both may be nil.
+	Values, Where Expr
+	// Limit, if not nil, lets the scan leave a sensor once that many of its readings have
+	// passed. Backward reads each sensor newest first.
+	Limit    Expr
+	Backward bool
 }
 
 // SummaryScan has one row for each sensor of each device that has readings.
@@ -131,6 +133,8 @@ type SummaryScan struct {
 	// some time in that bucket. Otherwise Time is not returned.
 	Rounding Expr
 	Stats    []Stat
+	// AnyDevice lets the scan leave a sensor once it has a row for some device of the batch.
+	AnyDevice bool
 }
 
 // Stat is a column that comes from a summary.

@@ -161,9 +161,9 @@ func (n *Gather) rewrite(r Rewriter) Node {
 }
 
 func (n *ReadingScan) rewrite(r Rewriter) Node {
-	return &ReadingScan{r.series(n.Series), n.Value, r.expr(n.Where), r.expr(n.Limit), n.Backward}
+	return &ReadingScan{r.series(n.Series), n.Value, r.expr(n.Values), r.expr(n.Where), r.expr(n.Limit), n.Backward}
 }
 
 func (n *SummaryScan) rewrite(r Rewriter) Node {
-	return &SummaryScan{r.series(n.Series), r.expr(n.Rounding), n.Stats}
+	return &SummaryScan{r.series(n.Series), r.expr(n.Rounding), n.Stats, n.AnyDevice}
 }

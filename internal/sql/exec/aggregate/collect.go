@@ -2,6 +2,7 @@ package aggregate
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -55,6 +56,8 @@ type collection struct {
 	floats   []float64
 	values   []types.Value
 	fraction types.Value
+	// Unless sorted is set, at finds each float as it is asked for.
+	descending, sorted bool
 }
 
 // collector is array_agg and the ordered-set aggregates.
@@ -99,7 +102,10 @@ func (c *collector) Result(out *types.Vector) error {
 		case c.spec.Func == plan.ArrayAgg:
 			return types.NewArray(all.values), nil
 		}
-		all.sort(c.spec.Descending)
+		all.descending, all.sorted = c.spec.Descending, false
+		if c.spec.Func == plan.Mode || all.fraction.Kind() == types.KindArray || len(all.floats) == 0 || slices.ContainsFunc(all.floats, math.IsNaN) {
+			all.sort()
+		}
 		switch {
 		case c.spec.Func == plan.Mode:
 			return all.mode(), nil
@@ -119,28 +125,49 @@ func (c *collector) Result(out *types.Vector) error {
 
 func (c *collection) len() int { return len(c.floats) + len(c.values) }
 
+// at returns the value that is at a position in the order.
 func (c *collection) at(i int) types.Value {
-	if len(c.floats) > 0 {
-		return types.NewFloat(c.floats[i])
+	if c.descending {
+		i = c.len() - 1 - i
 	}
-	return c.values[i]
+	if len(c.floats) == 0 {
+		return c.values[i]
+	}
+	if !c.sorted {
+		selectFloat(c.floats, i)
+	}
+	return types.NewFloat(c.floats[i])
 }
 
-func (c *collection) sort(descending bool) {
-	// slices.Sort puts NaN first and SQL puts it last, so sort the negatives.
-	negate := func() {
-		for i, value := range c.floats {
-			c.floats[i] = -value
-		}
-	}
-	negate()
-	slices.Sort(c.floats)
-	negate()
+func (c *collection) sort() {
+	slices.SortFunc(c.floats, types.CompareFloats)
 	slices.SortFunc(c.values, types.Compare)
-	if descending {
-		slices.Reverse(c.values)
-	} else {
-		slices.Reverse(c.floats)
+	c.sorted = true
+}
+
+// selectFloat moves to values[k] what sorting would put there, by Hoare's method. No value
+// may be NaN.
+func selectFloat(values []float64, k int) {
+	for low, high := 0, len(values)-1; low < high; {
+		pivot, i, j := values[low+rand.IntN(high-low+1)], low, high //nolint:gosec // Any pivot gives the same result.
+		for i <= j {
+			for values[i] < pivot {
+				i++
+			}
+			for values[j] > pivot {
+				j--
+			}
+			if i <= j {
+				values[i], values[j] = values[j], values[i]
+				i, j = i+1, j-1
+			}
+		}
+		if j < k {
+			low = i
+		}
+		if k < i {
+			high = j
+		}
 	}
 }
 

@@ -39,7 +39,7 @@ func (o Order) Compare(a []*types.Vector, i int, b []*types.Vector, j int) int {
 	return 0
 }
 
-// Sorted reorders a list of rows of the given columns, and returns the first of them,
+// Sorted reorders an ascending list of rows of the given columns, and returns the first of them,
 // up to wanted. Equal rows go by their numbers.
 func (o Order) Sorted(columns []*types.Vector, rows []int32, wanted int) []int32 {
 	compare := func(i, j int32) int {
@@ -51,7 +51,7 @@ func (o Order) Sorted(columns []*types.Vector, rows []int32, wanted int) []int32
 	// Inserting into a short list takes one comparison for most rows.
 	const shortList = 32
 	if wanted > shortList || wanted >= len(rows) {
-		slices.SortFunc(rows, compare)
+		o.sort(columns, rows)
 		return rows[:min(wanted, len(rows))]
 	}
 	best := rows[:wanted]
@@ -64,6 +64,67 @@ func (o Order) Sorted(columns []*types.Vector, rows []int32, wanted int) []int32
 		}
 	}
 	return best
+}
+
+// sort orders rows by the first column, and then each run of ties by the others. Rows that
+// are in order already cost one tight pass for each column.
+func (o Order) sort(columns []*types.Vector, rows []int32) {
+	if len(o) == 0 || len(rows) < 2 {
+		return
+	}
+	switch first := columns[0]; {
+	case len(first.Nulls) == 0 && first.Kind.Layout() == types.LayoutInts:
+		sortBy(first.Ints, rows, o, columns)
+	case len(first.Nulls) == 0 && first.Kind == types.KindText:
+		sortBy(first.Strings, rows, o, columns)
+	default:
+		slices.SortFunc(rows, func(i, j int32) int { return cmp.Or(o.Compare(columns, int(i), columns, int(j)), int(i-j)) })
+	}
+}
+
+func sortBy[T int64 | string](values []T, rows []int32, o Order, columns []*types.Vector) {
+	descending := o[0].Descending
+	for i, row := range rows[1:] {
+		if before, value := values[rows[i]], values[row]; before != value && (value < before) != descending {
+			slices.SortFunc(rows, func(i, j int32) int {
+				if a, b := values[i], values[j]; a == b {
+					return int(i - j)
+				} else if (a < b) != descending {
+					return -1
+				}
+				return 1
+			})
+			break
+		}
+	}
+	for len(o) > 1 && len(rows) > 1 {
+		n := 1
+		for n < len(rows) && values[rows[n]] == values[rows[0]] {
+			n++
+		}
+		o[1:].sort(columns[1:], rows[:n])
+		rows = rows[n:]
+	}
+}
+
+// MarkChanges sets changed[i] for each row i of v that differs from the row before.
+func MarkChanges(changed []bool, v *types.Vector) {
+	switch {
+	case len(v.Nulls) == 0 && v.Kind.Layout() == types.LayoutInts:
+		markChanges(changed, v.Ints)
+	case len(v.Nulls) == 0 && v.Kind == types.KindText:
+		markChanges(changed, v.Strings)
+	default:
+		for i := 1; i < len(changed); i++ {
+			changed[i] = changed[i] || !types.Equal(v.Get(i-1), v.Get(i))
+		}
+	}
+}
+
+func markChanges[T int64 | string](changed []bool, values []T) {
+	for i := 1; i < len(changed); i++ {
+		changed[i] = changed[i] || values[i-1] != values[i]
+	}
 }
 
 // Compare is types.Compare of a[i] and b[j], neither of which is NULL.

@@ -1,8 +1,11 @@
 package column
 
 import (
+	"encoding/binary"
 	"hash/maphash"
+	"math"
 	"math/bits"
+	"math/rand/v2"
 
 	"shoal/internal/types"
 )
@@ -14,22 +17,26 @@ const minSlots = 64
 
 // Table numbers distinct keys from 0, in the order that it first sees them. A key is
 // one row of several columns, in which NULL equals NULL.
+//
+// It matches keys by their 64-bit hashes alone, and then checks the matches a column at a
+// time. If two keys turn out to share a hash, it takes another seed and starts over.
 type Table struct {
 	// Keys holds each key at the row with its number.
 	Keys   []types.Vector
 	hashes []uint64
 	// slots holds a key's number plus one, or 0. Its length is a power of two, and at
 	// least twice that of hashes.
-	slots []int32
-	seed  maphash.Seed
-	// batch and numbers have an element for each row of the latest call.
-	batch   []uint64
-	numbers []int32
+	slots  []int32
+	hasher hasher
+	// batch and numbers have an element for each row of the latest call, and added lists
+	// the rows whose keys were new.
+	batch          []uint64
+	numbers, added []int32
 }
 
 // NewTable returns an empty table for keys of the given kinds.
 func NewTable(kinds ...types.Kind) *Table {
-	t := &Table{Keys: make([]types.Vector, len(kinds)), slots: make([]int32, minSlots), seed: maphash.MakeSeed()}
+	t := &Table{Keys: make([]types.Vector, len(kinds)), slots: make([]int32, minSlots), hasher: newHasher()}
 	for i, kind := range kinds {
 		t.Keys[i].Kind = kind
 	}
@@ -67,72 +74,95 @@ func (t *Table) Add(keys []*types.Vector, n int) []int32 { return t.look(keys, n
 func (t *Table) Find(keys []*types.Vector, n int) []int32 { return t.look(keys, n, false) }
 
 func (t *Table) look(keys []*types.Vector, n int, add bool) []int32 {
-	t.hash(keys, n)
-	numbers := Resized(t.numbers, n)
-	t.numbers = numbers
-	for row, hash := range t.batch {
-		mask := uint64(len(t.slots) - 1)
-		for slot := hash & mask; ; slot = (slot + 1) & mask {
-			number := t.slots[slot] - 1
-			if number == Absent && add {
-				number = t.insert(keys, row, slot)
-			} else if number != Absent && (t.hashes[number] != hash || !t.holds(number, keys, row)) {
-				continue
+	t.batch, t.numbers = Resized(t.batch, n), Resized(t.numbers, n)
+	for known := t.Len(); ; t.reseed(known) {
+		clear(t.batch)
+		for _, key := range keys {
+			t.hasher.mixIn(t.batch, key)
+		}
+		t.probe(add)
+		right := true
+		for i, key := range keys {
+			if len(t.added) > 0 {
+				Append(&t.Keys[i], key, t.added)
 			}
-			numbers[row] = number
-			break
+			right = right && matches(&t.Keys[i], t.numbers, key)
+		}
+		if right {
+			return t.numbers
 		}
 	}
-	return numbers
 }
 
-func (t *Table) holds(number int32, keys []*types.Vector, row int) bool {
-	for i, key := range keys {
-		held := &t.Keys[i]
-		switch {
-		case len(key.Nulls)|len(held.Nulls) != 0:
-			if !types.Equal(held.Get(int(number)), key.Get(row)) {
-				return false
+func (t *Table) probe(add bool) {
+	t.added = t.added[:0]
+	numbers, number := t.numbers[:len(t.batch)], int32(Absent)
+	for row, hash := range t.batch {
+		// A sensor's readings come together.
+		if row > 0 && hash == t.batch[row-1] {
+			numbers[row] = number
+			continue
+		}
+		mask := uint64(len(t.slots) - 1)
+		slot := hash & mask
+		for number = t.slots[slot] - 1; number != Absent && t.hashes[number] != hash; number = t.slots[slot] - 1 {
+			slot = (slot + 1) & mask
+		}
+		if number == Absent && add {
+			number = int32(len(t.hashes))
+			t.slots[slot], t.hashes, t.added = number+1, append(t.hashes, hash), append(t.added, int32(row))
+			if 2*len(t.hashes) > len(t.slots) {
+				t.rebuild(4 * len(t.slots))
 			}
-		case key.Kind == types.KindText:
-			if held.Strings[number] != key.Strings[row] {
-				return false
-			}
-		case key.Kind <= types.KindTimestamp:
-			if held.Ints[number] != key.Ints[row] {
-				return false
-			}
-		case !types.Equal(held.Get(int(number)), key.Get(row)):
+		}
+		numbers[row] = number
+	}
+}
+
+// matches reports whether each row of key equals the row of held that numbers gives it.
+func matches(held *types.Vector, numbers []int32, key *types.Vector) bool {
+	if len(held.Nulls)|len(key.Nulls) == 0 {
+		switch key.Kind.Layout() {
+		case types.LayoutInts:
+			return matchesAll(held.Ints, numbers, key.Ints)
+		case types.LayoutStrings:
+			return matchesAll(held.Strings, numbers, key.Strings)
+		case types.LayoutFloats, types.LayoutValues:
+		}
+	}
+	for row, number := range numbers {
+		if number != Absent && !types.Equal(held.Get(int(number)), key.Get(row)) {
 			return false
 		}
 	}
 	return true
 }
 
-func (t *Table) insert(keys []*types.Vector, row int, slot uint64) int32 {
-	for i, key := range keys {
-		held := &t.Keys[i]
-		switch {
-		case len(key.Nulls)|len(held.Nulls) != 0 || key.Kind > types.KindText || key.Kind == types.KindFloat:
-			held.Append(key.Get(row))
-		case key.Kind == types.KindText:
-			held.Strings = append(held.Strings, key.Strings[row])
-		default:
-			held.Ints = append(held.Ints, key.Ints[row])
+func matchesAll[T int64 | string](held []T, numbers []int32, key []T) bool {
+	key = key[:len(numbers)]
+	for row, number := range numbers {
+		if number != Absent && held[number] != key[row] {
+			return false
 		}
 	}
-	t.hashes = append(t.hashes, t.batch[row])
-	t.slots[slot] = int32(len(t.hashes))
-	if 2*len(t.hashes) > len(t.slots) {
-		t.grow()
-	}
-	return int32(len(t.hashes) - 1)
+	return true
 }
 
-func (t *Table) grow() {
-	t.slots = Resized(t.slots, 4*len(t.slots))
+// reseed keeps the first n keys, under new hashes.
+func (t *Table) reseed(n int) {
+	t.hasher, t.hashes = newHasher(), t.hashes[:n]
+	clear(t.hashes)
+	for i := range t.Keys {
+		t.Keys[i] = t.Keys[i].Slice(0, n)
+		t.hasher.mixIn(t.hashes, &t.Keys[i])
+	}
+	t.rebuild(len(t.slots))
+}
+
+func (t *Table) rebuild(slots int) {
+	t.slots = Resized(t.slots, slots)
 	clear(t.slots)
-	mask := uint64(len(t.slots) - 1)
+	mask := uint64(slots - 1)
 	for number, hash := range t.hashes {
 		slot := hash & mask
 		for t.slots[slot] != 0 {
@@ -142,43 +172,74 @@ func (t *Table) grow() {
 	}
 }
 
-// hash sets t.batch. A NULL leaves its row's hash as it is.
-func (t *Table) hash(keys []*types.Vector, n int) {
-	batch := Resized(t.batch, n)
-	t.batch = batch
-	clear(batch)
-	for _, key := range keys {
-		switch key.Kind.Layout() {
-		case types.LayoutInts:
-			for row, value := range key.Ints[:n] {
-				if !key.IsNull(row) {
-					batch[row] = mix(batch[row], uint64(value))
-				}
-			}
-		case types.LayoutStrings:
-			// Names come in long runs, which are hashed once.
-			last, hash := "", uint64(0)
-			for row, value := range key.Strings[:n] {
-				if key.IsNull(row) {
-					continue
-				}
-				if hash == 0 || value != last {
-					last, hash = value, maphash.String(t.seed, value)
-				}
-				batch[row] = mix(batch[row], hash)
-			}
-		default:
-			for row := range batch {
-				if !key.IsNull(row) {
-					batch[row] = mix(batch[row], types.Hash(key.Get(row)))
-				}
-			}
+// hasher is one of a family of hash functions, in which no two keys always collide.
+type hasher struct {
+	left, right, null uint64
+	long              maphash.Seed
+	scratch           []byte
+}
+
+func newHasher() hasher {
+	return hasher{left: rand.Uint64(), right: rand.Uint64(), null: rand.Uint64(), long: maphash.MakeSeed()} //nolint:gosec // The seeds guard no secret.
+}
+
+// mix folds two words into a hash.
+func (h *hasher) mix(hash, a, b uint64) uint64 {
+	high, low := bits.Mul64(a^h.left^hash, b^h.right)
+	return high ^ low
+}
+
+// mixIn folds each row of a column into its hash.
+func (h *hasher) mixIn(hashes []uint64, key *types.Vector) {
+	switch layout := key.Kind.Layout(); {
+	case layout == types.LayoutInts && len(key.Nulls) == 0:
+		for row, value := range key.Ints[:len(hashes)] {
+			hashes[row] = h.mix(hashes[row], uint64(value), 0)
+		}
+	case layout == types.LayoutStrings:
+		h.mixStrings(hashes, key)
+	default:
+		for row := range hashes {
+			hashes[row] = h.mix(hashes[row], h.word(key.Get(row)), 0)
 		}
 	}
 }
 
-func mix(hash, value uint64) uint64 {
-	const goldenRatio, offset = 0x9e3779b97f4a7c15, 0x2545f4914f6cdd1d
-	high, low := bits.Mul64(bits.RotateLeft64(hash, 27)^value^offset, goldenRatio)
-	return high ^ low
+// word returns a number that equal values share.
+func (h *hasher) word(value types.Value) uint64 {
+	switch {
+	case value.IsNull():
+		return h.null
+	case value.Kind().Layout() == types.LayoutInts:
+		return uint64(value.Int())
+	case value.Kind() != types.KindFloat:
+		h.scratch = types.AppendKey(h.scratch[:0], value)
+		return maphash.Bytes(h.long, h.scratch)
+	case value.Float() == 0:
+		return 0
+	case math.IsNaN(value.Float()):
+		return math.MaxUint64
+	}
+	return math.Float64bits(value.Float())
+}
+
+// mixStrings reads a short string as two words, which may overlap.
+func (h *hasher) mixStrings(hashes []uint64, key *types.Vector) {
+	for row, s := range key.Strings[:len(hashes)] {
+		var a, b uint64
+		n := len(s)
+		switch {
+		case key.IsNull(row):
+			a, n = h.null, 0
+		case n > 16:
+			a = maphash.String(h.long, s)
+		case n >= 8:
+			a, b = binary.LittleEndian.Uint64([]byte(s)), binary.LittleEndian.Uint64([]byte(s[n-8:]))
+		case n >= 4:
+			a, b = uint64(binary.LittleEndian.Uint32([]byte(s))), uint64(binary.LittleEndian.Uint32([]byte(s[n-4:])))
+		case n > 0:
+			a = uint64(s[0]) | uint64(s[n/2])<<8 | uint64(s[n-1])<<16
+		}
+		hashes[row] = h.mix(hashes[row]+uint64(n)*h.null, a, b)
+	}
 }

@@ -1,0 +1,107 @@
+package column
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"shoal/internal/types"
+	"shoal/internal/wire"
+)
+
+// randomColumns returns a column of each layout, with many ties. Some have NULLs.
+func randomColumns(random *rand.Rand, n int) []*types.Vector {
+	choices := [][]types.Value{
+		{types.NewInt(0), types.NewInt(-1), types.NewInt(math.MaxInt64), types.NewInt(math.MinInt64)},
+		{types.NewText(""), types.NewText("a"), types.NewText("aaaa"), types.NewText("aaaaa"), types.NewText(strings.Repeat("a", 9)), types.NewText(strings.Repeat("a", 17))},
+		{types.NewFloat(0), types.NewFloat(math.Copysign(0, -1)), types.NewFloat(math.NaN()), types.NewFloat(math.Inf(1))},
+		{types.NewNumeric(types.NewDecimal(1, 0)), types.NewNumeric(types.NewDecimal(10, 1)), types.NewNumeric(types.NewDecimal(2, 0))},
+	}
+	var columns []*types.Vector
+	for _, values := range choices {
+		v := &types.Vector{Kind: values[0].Kind()}
+		if random.IntN(2) == 0 {
+			values = append(values, types.Null())
+		}
+		for range n {
+			v.Append(values[random.IntN(len(values))])
+		}
+		columns = append(columns, v)
+	}
+	return columns
+}
+
+func keyOf(columns []*types.Vector, row int) string {
+	var key []byte
+	for _, v := range columns {
+		key = types.AppendKey(key, v.Get(row))
+	}
+	return string(key)
+}
+
+func TestTableNumbersKeysAsAMapDoes(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	table, want := NewTable(types.KindInt, types.KindText, types.KindFloat, types.KindNumeric), map[string]int32{}
+	for round := range 200 {
+		if round%20 == 0 {
+			table.Reset()
+			clear(want)
+			// Under this hasher nearly all keys collide, until the table notices.
+			table.hasher.left, table.hasher.right, table.hasher.null = 0, 0, 0
+		}
+		n, add := random.IntN(100), round%3 != 2
+		columns := randomColumns(random, n)
+		for row, got := range table.look(columns, n, add) {
+			number, known := want[keyOf(columns, row)]
+			if !known && add {
+				number = int32(len(want))
+				want[keyOf(columns, row)] = number
+			} else if !known {
+				number = Absent
+			}
+			if got != number {
+				t.Fatalf("round %d, row %d: got number %d, want %d", round, row, got, number)
+			}
+		}
+	}
+}
+
+func TestSortedAgreesWithAStableSort(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	for range 300 {
+		n, wanted := random.IntN(120), 1+random.IntN(100)
+		columns := randomColumns(random, n)
+		random.Shuffle(len(columns), func(i, j int) { columns[i], columns[j] = columns[j], columns[i] })
+		order := make(Order, random.IntN(len(columns)+1))
+		for i := range order {
+			order[i] = Direction{random.IntN(2) == 0, random.IntN(2) == 0}
+		}
+		want := Sequence(nil, n)
+		slices.SortStableFunc(want, func(i, j int32) int { return order.Compare(columns, int(i), columns, int(j)) })
+		if got := order.Sorted(columns, Sequence(nil, n), wanted); !slices.Equal(got, want[:min(n, wanted)]) {
+			t.Fatalf("order %v: got %v, want %v", order, got, want)
+		}
+	}
+}
+
+func TestDecodeReturnsWhatWasEncodedOrFails(t *testing.T) {
+	const n = 40
+	for seed := range uint64(8) {
+		for _, v := range randomColumns(rand.New(rand.NewPCG(seed, 3)), n) {
+			data, decoded := Encode(nil, v), &types.Vector{Kind: v.Kind}
+			for length := range len(data) + 1 {
+				r := wire.NewReader(data[:length])
+				if Decode(&r, decoded, n); (r.Err() == nil) != (length == len(data)) {
+					t.Fatalf("%d of %d bytes: error %v", length, len(data), r.Err())
+				}
+			}
+			for row := range n {
+				if decoded.Get(row) != v.Get(row) {
+					t.Fatalf("row %d: got %v, want %v", row, decoded.Get(row), v.Get(row))
+				}
+			}
+		}
+	}
+}

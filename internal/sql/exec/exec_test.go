@@ -1,0 +1,283 @@
+package exec_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+	"shoal/internal/sql/bind"
+	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/exec"
+	"shoal/internal/sql/parse"
+	"shoal/internal/sql/plan"
+	"shoal/internal/sql/sqltest"
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+// prepare compiles a query, and returns it with an Env for running it on c.
+func prepare(t *testing.T, c *sqltest.Cluster, text string) (*exec.Query, *exec.Env) {
+	t.Helper()
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(text, err)
+		}
+	}
+	var statement parse.Statement
+	_, err := statement.Scan(text, 0)
+	check(err)
+	tree, err := statement.Parse()
+	check(err)
+	bound, err := bind.Bind(c.Catalog(), &statement, tree, nil)
+	check(err)
+	env := &exec.Env{Functions: &builtin.Env{Now: c.Now()}, Reader: c}
+	env.Snapshot, err = c.Snapshot(t.Context())
+	check(err)
+	env.Params, err = bound.Literals.Append(nil, env.Functions, &statement)
+	check(err)
+	query, err := exec.Compile(bound.Query)
+	check(err)
+	return query, env
+}
+
+func ignore([][]types.Value) error { return nil }
+
+// recorder notes the reads that pass through it, and the sizes of their results.
+type recorder struct {
+	cluster.Reader
+	reads []*cluster.Read
+	sizes []int
+}
+
+func (r *recorder) Read(ctx context.Context, read *cluster.Read, consume func([]byte) error) (cluster.ReadStats, error) {
+	r.reads = append(r.reads, read)
+	return r.Reader.Read(ctx, read, func(result []byte) error {
+		r.sizes = append(r.sizes, len(result))
+		return consume(result)
+	})
+}
+
+func record(t *testing.T, c *sqltest.Cluster, text string, emit func([][]types.Value) error) *recorder {
+	t.Helper()
+	query, env := prepare(t, c, text)
+	r := &recorder{Reader: c}
+	env.Reader = r
+	if err := query.Run(t.Context(), env, emit); err != nil {
+		t.Fatal(text, err)
+	}
+	return r
+}
+
+func TestDashboardQueriesTakeOneRound(t *testing.T) {
+	forms, err := os.ReadFile("testdata/forms.sql")
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := sqltest.New(t)
+	for form := range strings.SplitSeq(string(forms), "\n\n") {
+		// Small tables have a range of their own, and peers are not tied to a device.
+		if strings.Contains(form, "models") || strings.Contains(form, "shifts") || strings.Contains(form, "peer") {
+			continue
+		}
+		if reads := record(t, c, form, ignore).reads; len(reads) != 1 {
+			t.Errorf("%d rounds for %s", len(reads), form)
+		}
+	}
+}
+
+func TestSpansHoldJustTheDevicesAskedFor(t *testing.T) {
+	c, line := sqltest.New(t), keys.Prefix("p", "l")
+	point := func(device string) keys.Span { return keys.Point(keys.Device("p", "l", device)) }
+	for where, want := range map[string][]keys.Span{
+		"line = 'l'":                                                        {keys.Prefix()},
+		"plant = 'p' AND device = 'd'":                                      {keys.Prefix("p")},
+		"plant = 'p' AND plant = 'q'":                                       nil,
+		"plant IN ('q', 'p', NULL, 'p') AND line = 'l'":                     {line, keys.Prefix("q", "l")},
+		"plant = 'p' AND line = 'l' AND device = ANY ('{b,a}')":             {point("a"), point("b")},
+		"plant = 'p' AND line = 'l' AND device > 'a' AND device <= 'c'":     {{Start: line.Start + "a\x01", End: line.Start + "c\x01"}},
+		"plant = 'p' AND (line = 'l' OR line = 'l' AND device = 'd')":       {line},
+		"(plant, line, device) IN (('p', 'l', 'z'), ('p', 'l', 'a'))":       {point("a"), point("z")},
+		"plant = 'p' AND line = 'l' AND value > 1 OR plant = 'q' AND false": {line, keys.Prefix("q")},
+	} {
+		var got []keys.Span
+		for _, read := range record(t, c, "SELECT count(*) FROM readings WHERE "+where, ignore).reads {
+			got = read.Spans
+		}
+		if fmt.Sprintf("%#v", got) != fmt.Sprintf("%#v", want) {
+			t.Errorf("%s: got %#v, want %#v", where, got, want)
+		}
+	}
+}
+
+func TestWideOrLongReadsAreHeavy(t *testing.T) {
+	c := sqltest.New(t)
+	for where, want := range map[string]bool{
+		"plant = 'p' AND ts > now() - interval '10 minutes'": false,
+		"plant = 'p' AND line = 'l' AND device = 'd'":        false,
+		"plant = 'p' AND ts > now() - interval '1 day'":      true,
+		"plant = 'p'":                        true,
+		"ts > now() - interval '10 minutes'": true,
+	} {
+		if got := record(t, c, "SELECT avg(value) FROM readings WHERE "+where, ignore).reads[0].Heavy; got != want {
+			t.Errorf("%s: heavy is %t", where, got)
+		}
+	}
+}
+
+func TestLargeResultsStreamInPages(t *testing.T) {
+	const devices, samples = 300, 400
+	c := sqltest.New(t)
+	loadPlant(t, c, 1, devices, samples)
+	c.Cut(keys.Device("p01", "l0", "d0150"))
+	var count int
+	var last string
+	r := record(t, c, "SELECT device, sensor, ts, value FROM readings ORDER BY plant, line, device, sensor, ts", func(rows [][]types.Value) error {
+		for _, row := range rows {
+			key := string(types.AppendKey(types.AppendKey(types.AppendKey(nil, row[0]), row[1]), row[2]))
+			if key <= last {
+				return fmt.Errorf("row %d is out of order", count)
+			}
+			count, last = count+1, key
+		}
+		return nil
+	})
+	if count != 5*devices*samples || len(r.sizes) < 6 {
+		t.Errorf("%d rows in %d pages", count, len(r.sizes))
+	}
+	for _, size := range r.sizes {
+		if size > 2<<20 {
+			t.Errorf("a page has %d bytes", size)
+		}
+	}
+	if r := record(t, c, "SELECT * FROM readings LIMIT 5", ignore); len(r.sizes) != 1 || r.sizes[0] > 1000 {
+		t.Errorf("LIMIT 5 fetched pages of %v bytes", r.sizes)
+	}
+}
+
+func TestMemoryLimitIsEnforcedOnBothSides(t *testing.T) {
+	c := sqltest.New(t)
+	loadPlant(t, c, 1, 20, 2000)
+	for text, fits := range map[string]bool{
+		"SELECT value FROM readings ORDER BY value":                                                                   false,
+		"SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY value) FROM readings":                                     false,
+		"SELECT count(*) FROM readings a JOIN readings b USING (ts)":                                                  false,
+		"SELECT n % 100000, count(*) FROM generate_series(1, 1000000) n GROUP BY 1":                                   false,
+		"SELECT count(*) FROM readings, generate_series(1, 20) n GROUP BY plant, line, device, sensor, ts, n LIMIT 1": false,
+		"SELECT value FROM readings ORDER BY value LIMIT 10":                                                          true,
+		"SELECT sum(value * value) FROM readings":                                                                     true,
+	} {
+		query, env := prepare(t, c, text)
+		env.MemoryLimit = 1 << 20
+		if err := query.Run(t.Context(), env, ignore); fits != (err == nil) || !fits && !sqlstate.Is(err, sqlstate.PastLimit) {
+			t.Errorf("%s: %v", text, err)
+		}
+	}
+}
+
+func TestBudgetRefusesAndRecovers(t *testing.T) {
+	// The rows share one string, so this holds far less than it is charged for.
+	query, env := prepare(t, sqltest.New(t), "SELECT s FROM repeat('x', 4000) s, generate_series(1, 100000) n ORDER BY n")
+	env.Budget = &exec.Budget{}
+	done := errors.New("done")
+	var nest func(depth int) error
+	nest = func(depth int) error {
+		return query.Run(t.Context(), env, func([][]types.Value) error {
+			if depth == 1 {
+				return done
+			}
+			return nest(depth - 1)
+		})
+	}
+	if err := nest(3); !sqlstate.Is(err, sqlstate.Overloaded) {
+		t.Errorf("three at once: %v", err)
+	}
+	if err := nest(2); !errors.Is(err, done) {
+		t.Errorf("two at once: %v", err)
+	}
+}
+
+func TestEndlessQueriesCanBeCanceled(t *testing.T) {
+	c := sqltest.New(t)
+	loadPlant(t, c, 1, 2, 5000)
+	for _, text := range []string{
+		"SELECT count(*) FROM generate_series(1, 1000000000000)",
+		"SELECT count(*) FROM readings a, readings b, readings c WHERE a.value + b.value + c.value < 0",
+		"SELECT count(*) FROM readings a JOIN readings b USING (plant, line, device) JOIN readings c USING (plant, line, device) WHERE a.value + b.value + c.value < 0",
+		"SELECT max(n) OVER (ORDER BY n ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING) FROM generate_series(1, 1000000) n",
+	} {
+		query, env := prepare(t, c, text)
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+		if err := query.Run(ctx, env, ignore); !sqlstate.Is(err, sqlstate.Canceled) {
+			t.Errorf("%s: %v", text, err)
+		}
+		cancel()
+	}
+}
+
+func TestOneQueryRunsConcurrentlyWithOtherParameters(t *testing.T) {
+	c := sqltest.New(t)
+	loadPlant(t, c, 1, 50, 3)
+	query, shared := prepare(t, c, `SELECT count(*) FROM readings JOIN equipment USING (plant, line, device) WHERE device < 'd'`)
+	var group sync.WaitGroup
+	for worker := range 4 {
+		group.Go(func() {
+			for devices := worker; devices < 50; devices++ {
+				env := *shared
+				env.Functions, env.Params = &builtin.Env{}, []types.Value{types.NewText(fmt.Sprintf("d%04d", devices))}
+				var got int64
+				err := query.Run(t.Context(), &env, func(rows [][]types.Value) error {
+					got = rows[0][0].Int()
+					return nil
+				})
+				if err != nil || got != int64(15*devices) {
+					t.Errorf("%d devices: %d readings, error %v", devices, got, err)
+				}
+			}
+		})
+	}
+	group.Wait()
+}
+
+func TestSpreadOfLargeNearlyEqualValues(t *testing.T) {
+	c := sqltest.New(t)
+	s := c.Session(t)
+	s.Must(`INSERT INTO readings SELECT 'p', 'l', 'd' || n % 4, 's', to_timestamp(n), 1e12 + n % 4 + n / 4 % 2 * 4 FROM generate_series(0, 799) n`)
+	c.Cut(keys.Device("p", "l", "d2"))
+	for _, argument := range []string{"value", "value + 0"} {
+		if got := s.Must("SELECT var_pop(" + argument + ") FROM readings").Rows[0][0].Float(); math.Abs(got-5.25) > 1e-9 {
+			t.Errorf("var_pop(%s) = %v", argument, got)
+		}
+	}
+}
+
+func TestDeepNestingIsRefused(t *testing.T) {
+	text := "SELECT 1"
+	for range 11 {
+		text = "SELECT (" + text + ")"
+	}
+	if _, err := sqltest.New(t).Session(t).Run(text); !sqlstate.Is(err, sqlstate.PastLimit) {
+		t.Error(err)
+	}
+}
+
+func TestDamagedOrNewerFragmentsAreRefused(t *testing.T) {
+	read := record(t, sqltest.New(t), "SELECT line, avg(value * 2) FROM readings WHERE sensor = 's' GROUP BY 1", ignore).reads[0]
+	for length := range len(read.Fragment) {
+		if _, err := plan.DecodeFragment(read.Fragment[:length]); err == nil {
+			t.Fatalf("%d of %d bytes were accepted", length, len(read.Fragment))
+		}
+	}
+	newer := append([]byte{read.Fragment[0] + 1}, read.Fragment[1:]...)
+	if _, _, err := exec.NewExecutor().Execute(t.Context(), newer, read.Args, nil, nil); err == nil || !strings.Contains(err.Error(), "format") {
+		t.Error(err)
+	}
+}
