@@ -5,6 +5,7 @@ package cluster
 
 import (
 	"context"
+	"time"
 
 	"shoal/internal/catalog"
 	"shoal/internal/keys"
@@ -23,6 +24,9 @@ type Snapshot struct {
 	Cutoff int64
 	// Catalog holds every change acknowledged before the snapshot was asked for.
 	Catalog *catalog.Catalog
+	// Asked is when the snapshot was asked for, by the Reader's own timer. The reads
+	// of one statement share their patience with ranges that have no majority.
+	Asked time.Duration
 }
 
 // Reader runs queries.

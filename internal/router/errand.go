@@ -21,9 +21,13 @@ const (
 
 	// The pause between rounds grows with the trouble's age, within these bounds.
 	minPause, maxPause = 2 * time.Millisecond, 50 * time.Millisecond
-	// giveUpAfter is how long some keys may go unserved. It leaves room to answer
-	// the client within two seconds.
-	giveUpAfter = 1600 * time.Millisecond
+	// refreshAfter is how long hints get to end the trouble before the meta range is asked.
+	refreshAfter = 10 * time.Millisecond
+	// giveUpAfter is how long a client's request may wait for keys that nobody serves.
+	// It leaves room to answer within two seconds. Trouble that starts late in that
+	// time still gets electionTime.
+	giveUpAfter  = 1500 * time.Millisecond
+	electionTime = 300 * time.Millisecond
 )
 
 // job is what makes an errand a read or a write.
@@ -44,8 +48,10 @@ type job interface {
 // after a pause. An errand belongs to one task.
 type errand struct {
 	router *Router
-	tiling tiling
-	calls  []*call
+	// arrived is when the client's request arrived, or 0 if there is no client.
+	arrived time.Duration
+	tiling  tiling
+	calls   []*call
 	// box is nil until the first call.
 	box *inbox
 	// passed holds the keys that each node has been asked for in this round.
@@ -56,6 +62,8 @@ type errand struct {
 	// empty if there is none.
 	trouble      keys.Span
 	troubleSince time.Duration
+	// wary means that a node which has long been quiet counts as a suspect.
+	wary bool
 	// again means that the job has made progress without a call, and has more to ask.
 	again          bool
 	stalls, hedges int
@@ -87,8 +95,8 @@ type call struct {
 }
 
 // reset prepares the errand, and keeps the memory of its slices.
-func (e *errand) reset(router *Router, spans []keys.Span, ordered bool) {
-	*e = errand{router: router, tiling: tiling{e.tiling.missing[:0], ordered}, unasked: e.unasked[:0]}
+func (e *errand) reset(router *Router, arrived time.Duration, spans []keys.Span, ordered bool) {
+	*e = errand{router: router, arrived: arrived, tiling: tiling{e.tiling.missing[:0], ordered}, unasked: e.unasked[:0]}
 	for _, span := range spans {
 		e.tiling.missing.add(span)
 	}
@@ -106,17 +114,17 @@ func (e *errand) run(ctx context.Context, work job) error {
 		}
 		now := e.router.now()
 		e.watchCalls(now)
+		if e.inTrouble() {
+			if err := work.overdue(now); err != nil {
+				return err
+			}
+		}
 		if e.nextRound != 0 && now >= e.nextRound {
 			e.startRound()
 		}
 		e.again = false
 		if err := work.ask(ctx, e.findUnasked()); err != nil || e.tiling.complete() {
 			return err
-		}
-		if e.inTrouble() {
-			if err := work.overdue(now); err != nil {
-				return err
-			}
 		}
 		if !e.again {
 			e.inbox().signal.Wait(ctx, e.wakeAt(now)-e.router.now())
@@ -167,6 +175,7 @@ func (e *errand) send(c *call, kind messageKind, appendBody func([]byte) []byte)
 		e.again = true
 		return
 	}
+	r.counters.requests.Add(1)
 	if c.timed {
 		c.hedgeAt = now + r.peers.asked(c.node, now)
 	}
@@ -288,7 +297,7 @@ func (e *errand) mayAsk(node topology.NodeID, key keys.Key, now time.Duration) b
 	if node == e.router.config.Node {
 		return true
 	}
-	suspected, probeDue := e.router.peers.checkSuspect(node, now)
+	suspected, probeDue := e.router.peers.checkSuspect(node, now, e.wary)
 	if probeDue {
 		e.router.probe(node, 0, now)
 	}
@@ -300,7 +309,9 @@ func (e *errand) stuck(span keys.Span, now time.Duration) {
 	e.noteTrouble(span, now)
 	if e.nextRound == 0 {
 		e.nextRound = now + min(max((now-e.troubleSince)/8, minPause), maxPause)
-		e.router.refresh(span)
+		if now-e.troubleSince >= refreshAfter {
+			e.router.refresh(span)
+		}
 	}
 }
 
@@ -324,6 +335,15 @@ func (e *errand) inTrouble() bool {
 		e.trouble = keys.Span{}
 	}
 	return !e.trouble.Empty()
+}
+
+// giveUpAt returns when the trouble will have lasted too long. A request that had
+// been running for long before the trouble began has all of its patience left.
+func (e *errand) giveUpAt() time.Duration {
+	if e.arrived == 0 || e.troubleSince < e.arrived || e.troubleSince > e.arrived+giveUpAfter {
+		return e.troubleSince + giveUpAfter
+	}
+	return max(e.arrived+giveUpAfter, e.troubleSince+electionTime)
 }
 
 // troubledRange returns the span of the range that the trouble is believed to be in.

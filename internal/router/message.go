@@ -51,6 +51,8 @@ type query struct {
 	// extent runs from the first key of the whole read to its last.
 	extent         keys.Span
 	fragment, args []byte
+	// arrived is the errand's. It is not sent.
+	arrived time.Duration
 }
 
 // piece is a span that the asker believes to lie in one range.

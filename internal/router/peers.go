@@ -17,6 +17,8 @@ const (
 
 	// maxEcho caps what one probe can teach, since it may have sat out a long pause.
 	maxEcho = 250 * time.Millisecond
+	// longQuiet is how long a sign of life counts for a wary caller.
+	longQuiet = 2 * time.Second
 	// suspectProbeInterval is the least time between probes of a suspect.
 	suspectProbeInterval = 20 * time.Millisecond
 
@@ -106,15 +108,17 @@ func (p *peers) isSuspect(node topology.NodeID) bool {
 	return p.peerLocked(node).suspected
 }
 
-// checkSuspect is isSuspect for a caller that will send a probe if one is due.
-func (p *peers) checkSuspect(node topology.NodeID, now time.Duration) (suspected, probeDue bool) {
+// checkSuspect is isSuspect for a caller that will send a probe if one is due. To
+// a wary caller, a node that has long been quiet is a suspect too.
+func (p *peers) checkSuspect(node topology.NodeID, now time.Duration, wary bool) (suspected, probeDue bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	seen := p.peerLocked(node)
-	if probeDue = seen.suspected && now >= seen.nextProbe; probeDue {
+	suspected = seen.suspected || (wary && (seen.heard == 0 || now-seen.heard > longQuiet))
+	if probeDue = suspected && now >= seen.nextProbe; probeDue {
 		seen.nextProbe = now + suspectProbeInterval
 	}
-	return seen.suspected, probeDue
+	return suspected, probeDue
 }
 
 // echoed records the round trip of a probe.

@@ -32,7 +32,7 @@ func (r *Router) Read(ctx context.Context, read *cluster.Read, consume func(resu
 		task: taskQuery, ordered: read.Ordered, heavy: read.Heavy,
 		stamp: read.Snapshot.Stamp, cutoff: read.Snapshot.Cutoff,
 		extent:   keys.Span{Start: read.Spans[0].Start, End: read.Spans[len(read.Spans)-1].End},
-		fragment: read.Fragment, args: read.Args,
+		fragment: read.Fragment, args: read.Args, arrived: read.Snapshot.Asked,
 	}, read.Spans, func(served part) error { return consume(served.result) })
 	r.counters.reads.Add(1)
 	r.counters.nodes.Add(uint64(stats.Nodes))
@@ -56,7 +56,7 @@ func (r *Router) shed() *sqlstate.Error {
 // gather has a query run over spans, and hands consume parts that tile them.
 func (r *Router) gather(ctx context.Context, asked *query, spans []keys.Span, consume func(part) error) (cluster.ReadStats, error) {
 	j, _ := r.readJobs.Get().(*readJob)
-	j.reset(r, spans, asked.ordered)
+	j.reset(r, asked.arrived, spans, asked.ordered)
 	j.query, j.consume = *asked, consume
 	err := j.run(ctx, j)
 	stats := cluster.ReadStats{Ranges: j.ranges, Nodes: len(j.nodes) + j.relayed}
@@ -176,7 +176,7 @@ func (j *readJob) overdue(now time.Duration) error {
 	// A replica that stalled may yet be the one that can answer. Waiting for it
 	// would only deepen an overload, though.
 	settled := j.verdict != nil && !j.hopeful && (j.stalls == 0 || j.verdict.Code == sqlstate.Overloaded)
-	if !settled && now-j.troubleSince < giveUpAfter {
+	if !settled && now < j.giveUpAt() {
 		return nil
 	}
 	if j.verdict != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sort"
+	"time"
 
 	"shoal/internal/cluster"
 	"shoal/internal/keys"
@@ -46,6 +47,8 @@ func (r *Router) StreamReadings() cluster.ReadingStream {
 type readingStream struct {
 	router *Router
 	bulk   bool
+	// arrived is when the current batch arrived.
+	arrived time.Duration
 	// highest is the highest stamp that any batch got.
 	highest topology.Stamp
 	// doubtful means that something may have been saved without a stamp to show for it.
@@ -83,6 +86,7 @@ func (s *readingStream) write(ctx context.Context, readings []cluster.Reading) (
 	if err != nil {
 		return nil, err
 	}
+	s.arrived = snapshot.Asked
 	readings, rejected := setAsideFuture(readings, snapshot.Now+snapshot.Catalog.Settings.MaxFuture.Microseconds())
 	slices.SortFunc(readings, compareForAppend)
 	var skipped []cluster.Reading
@@ -95,7 +99,7 @@ func (s *readingStream) write(ctx context.Context, readings []cluster.Reading) (
 		skipped = append(skipped, wave.skipped...)
 	}
 	if len(skipped) > 0 {
-		if rejected, err = r.settle(ctx, skipped, s.highest, rejected); err != nil {
+		if rejected, err = s.settle(ctx, skipped, rejected); err != nil {
 			return nil, err
 		}
 	}
@@ -105,7 +109,7 @@ func (s *readingStream) write(ctx context.Context, readings []cluster.Reading) (
 // log gets commands logged, and keeps track of what they may have saved.
 func (s *readingStream) log(ctx context.Context, work commands, floor topology.Stamp, span keys.Span) error {
 	j := writeJob{commands: work, floor: floor, urgent: s.bulk, patient: s.bulk}
-	err := j.write(ctx, s.router, span)
+	err := j.write(ctx, s.router, s.arrived, span)
 	s.highest, s.doubtful = max(s.highest, j.highest), s.doubtful || j.doubtful
 	return err
 }

@@ -140,6 +140,7 @@ func (r *Router) Close() {
 
 // Snapshot fixes what a statement that has already arrived will see.
 func (r *Router) Snapshot(ctx context.Context) (cluster.Snapshot, error) {
+	asked := r.now()
 	reading, err := r.config.Clock.Read(ctx)
 	if err != nil {
 		return cluster.Snapshot{}, err
@@ -148,7 +149,8 @@ func (r *Router) Snapshot(ctx context.Context) (cluster.Snapshot, error) {
 	if err != nil {
 		return cluster.Snapshot{}, err
 	}
-	return cluster.Snapshot{Stamp: reading.Stamp, Now: reading.Wall, Cutoff: current.Settings.Cutoff(reading.SafeWall), Catalog: current}, nil
+	cutoff := current.Settings.Cutoff(reading.SafeWall)
+	return cluster.Snapshot{Stamp: reading.Stamp, Now: reading.Wall, Cutoff: cutoff, Catalog: current, Asked: asked}, nil
 }
 
 // AwaitVisible returns once every later snapshot is at or above stamp.
@@ -160,6 +162,8 @@ func (r *Router) AwaitVisible(ctx context.Context, stamp topology.Stamp) error {
 type Stats struct {
 	// Reads asked Nodes nodes in all.
 	Reads, Nodes uint64
+	// Requests counts the messages that asked a node to read or write.
+	Requests uint64
 	// Hedges counts the late requests that were also sent to another replica.
 	Hedges uint64
 	// Stalls counts the requests that a node left without any sign of life.
@@ -171,14 +175,14 @@ type Stats struct {
 }
 
 type counters struct {
-	reads, nodes, hedges, stalls, shed, unfinished atomic.Uint64
+	reads, nodes, requests, hedges, stalls, shed, unfinished atomic.Uint64
 }
 
 // Stats returns the Router's counters.
 func (r *Router) Stats() Stats {
 	c := &r.counters
 	return Stats{
-		Reads: c.reads.Load(), Nodes: c.nodes.Load(), Hedges: c.hedges.Load(),
+		Reads: c.reads.Load(), Nodes: c.nodes.Load(), Requests: c.requests.Load(), Hedges: c.hedges.Load(),
 		Stalls: c.stalls.Load(), Shed: c.shed.Load(), Unfinished: c.unfinished.Load(),
 	}
 }

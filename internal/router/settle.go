@@ -26,8 +26,9 @@ type rejectedReading struct {
 }
 
 // settle appends to rejected the skipped readings that are not repeats. A sensor
-// had something as new by stamp, so what it holds at their times is final.
-func (r *Router) settle(ctx context.Context, skipped []cluster.Reading, stamp topology.Stamp, rejected []rejectedReading) ([]rejectedReading, error) {
+// had something as new by the highest stamp, so what it holds at their times is final.
+func (s *readingStream) settle(ctx context.Context, skipped []cluster.Reading, rejected []rejectedReading) ([]rejectedReading, error) {
+	r, stamp := s.router, s.highest
 	// A read above the clock would make the ranges close further ahead than their lead.
 	if err := r.AwaitVisible(ctx, stamp); err != nil {
 		return nil, err
@@ -36,7 +37,10 @@ func (r *Router) settle(ctx context.Context, skipped []cluster.Reading, stamp to
 	for readings := range slices.Chunk(skipped, settleReadings) {
 		// A reading is late unless a replica finds its time.
 		reasons := slices.Repeat([]cluster.RejectReason{cluster.RejectedLate}, len(readings))
-		asked := query{task: taskSettle, stamp: stamp, cutoff: noCutoff, extent: spanOf(readings), args: command.EncodeReadings(nil, readings)}
+		asked := query{
+			task: taskSettle, stamp: stamp, cutoff: noCutoff, arrived: s.arrived,
+			extent: spanOf(readings), args: command.EncodeReadings(nil, readings),
+		}
 		_, err := r.gather(ctx, &asked, r.narrowSpans(readings), func(served part) error {
 			return readComparisons(served.result, reasons)
 		})
@@ -199,7 +203,7 @@ func (s *readingStream) insert(ctx context.Context, rows []cluster.Mutation, flo
 		if err := s.log(ctx, &work, floor, work.span()); err != nil || len(work.blocked) == 0 {
 			return err
 		}
-		if err := blockers.wait(ctx, s.router, nil, work.blocked); err != nil {
+		if err := blockers.wait(ctx, s.router, s.arrived, nil, work.blocked); err != nil {
 			return err
 		}
 	}

@@ -20,6 +20,9 @@ const (
 	maxCommandsInFlight = 32
 	// overloadLimit is how long a write keeps trying a range that says it is overloaded.
 	overloadLimit = 250 * time.Millisecond
+	// lastWord is how long a write that is giving up waits for a reply, which may
+	// turn an unknown outcome into a certain one.
+	lastWord = 100 * time.Millisecond
 	// patientLimit replaces giveUpAfter and overloadLimit for a bulk load, unless the
 	// range is known to have no majority or nobody answers for it.
 	patientLimit = 30 * time.Second
@@ -62,9 +65,11 @@ type writeJob struct {
 
 var errSeveralRanges = errors.New("the rows lie in several ranges")
 
-// write runs the job over the keys of span.
-func (j *writeJob) write(ctx context.Context, r *Router, span keys.Span) error {
-	j.reset(r, []keys.Span{span}, false)
+// write runs the job over the keys of span. arrived is the errand's.
+func (j *writeJob) write(ctx context.Context, r *Router, arrived time.Duration, span keys.Span) error {
+	j.reset(r, arrived, []keys.Span{span}, false)
+	// A command that is sent to a dead node leaves its outcome unknown.
+	j.wary = true
 	err := j.run(ctx, j)
 	j.doubtful = j.doubtful || len(j.calls) > 0
 	return err
@@ -175,16 +180,18 @@ func (j *writeJob) reachesPast(hints []hint, span keys.Span) bool {
 }
 
 func (j *writeJob) overdue(now time.Duration) error {
-	overloaded := j.reason != nil && j.reason.Code == sqlstate.Overloaded
-	limit := giveUpAfter
+	overloaded, working := j.reason != nil && j.reason.Code == sqlstate.Overloaded, j.isWorkingOn(j.trouble.Start)
+	limit := j.giveUpAt()
 	switch {
-	case j.patient && (overloaded || (j.reason == nil && j.isWorkingOn(j.trouble.Start))):
-		limit = patientLimit
-	case overloaded && !j.isWorkingOn(j.trouble.Start):
-		limit = overloadLimit
+	case j.patient && (overloaded || (j.reason == nil && working)):
+		limit = j.troubleSince + patientLimit
+	case working:
+		limit += lastWord
+	case overloaded:
+		limit = j.troubleSince + overloadLimit
 	}
 	switch {
-	case now-j.troubleSince < limit:
+	case now < limit:
 		return nil
 	case overloaded:
 		return j.reason

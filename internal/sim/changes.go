@@ -120,7 +120,7 @@ func (c *simulation) randomMembership(described *topology.Range) (replica.Change
 	voter, others, outsiders := pick(c.world, nodesOf(described, true)...), nodesOf(described, false), c.outsiders(described)
 	switch kind := c.random.IntN(6); {
 	case kind == 0 && len(others) > 0:
-		return replica.Remove{Node: pick(c.world, others...)}, new(int)
+		return replica.Remove{Node: pick(c.world, others...), Generation: described.Generation}, new(int)
 	case kind == 1 && len(outsiders) > 0:
 		return replica.AddReadReplica{Node: pick(c.world, outsiders...)}, &c.report.ReadReplicas
 	case kind > 2 && len(outsiders) > 0:
@@ -135,7 +135,7 @@ func (c *simulation) align(left, right directory.Entry) bool {
 	const limit = 500 * time.Millisecond
 	for _, entry := range []directory.Entry{left, right} {
 		for _, member := range entry.Range.Replicas {
-			if member.Role == topology.ReadReplica && !c.change(entry, replica.Remove{Node: member.Node}, limit) {
+			if member.Role == topology.ReadReplica && !c.change(entry, replica.Remove{Node: member.Node, Generation: entry.Range.Generation}, limit) {
 				return false
 			}
 		}

@@ -63,11 +63,14 @@ func (d *disk) clone() *disk {
 // server is one run of a node: the real clock, replica host, directory and router.
 type server struct {
 	*process
-	cluster *simulation
-	node    *node
-	clock   *clock.Clock
-	host    *replica.Host
-	router  *router.Router
+	cluster   *simulation
+	node      *node
+	clock     *clock.Clock
+	host      *replica.Host
+	router    *router.Router
+	directory *directory.Directory
+	// views counts the views that the router has opened.
+	views int
 	// clockWakes tells a wake-up that the clock has since replaced.
 	clockWakes int
 	// callers wakes the clients that may be waiting for the server.
@@ -89,7 +92,7 @@ func (s *server) open() (err error) {
 	if err != nil {
 		return err
 	}
-	cache := directory.New(metaRange{c})
+	s.directory = directory.New(metaRange{c})
 	s.host, err = replica.Open(replica.Config{
 		Node: n.id, Store: &store{server: s}, FS: n.disk.log, Dir: "log", Bootstrap: n.id == 1,
 		Identify:  func(string) (wal.FileIdentity, error) { return wal.FileIdentity{Inode: n.disk.inode}, nil },
@@ -99,7 +102,7 @@ func (s *server) open() (err error) {
 		OnVerdict: func(epoch replica.Epoch) { s.clock.Vouch(uint64(epoch)) },
 		OnFailure: func(err error) { c.failf("node %d stops: %v", n.id, err) },
 		OnChange: func(update replica.Update) {
-			cache.Learn(update.Range, update.Leader)
+			s.directory.Learn(update.Range, update.Leader)
 			c.publish(n, update)
 		},
 	})
@@ -108,7 +111,7 @@ func (s *server) open() (err error) {
 	}
 	s.host.Configure(c.setup.settings)
 	s.router = router.New(router.Config{
-		Node: n.id, Cores: 4, FanOut: c.setup.fanOut, Host: s.host, Open: openView, Directory: cache,
+		Node: n.id, Cores: 4, FanOut: c.setup.fanOut, Host: s.host, Open: openView, Directory: s.directory,
 		Clock: taskClock{s}, Catalogs: metaRange{c}, Executor: executor{}, Meter: new(load.Meter), Scheduler: s.scheduler(),
 		Network: routerPort{port{from: s, unique: true, receive: func(to *server, from topology.NodeID, message []byte) { to.router.Receive(from, message) }}},
 	})

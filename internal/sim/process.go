@@ -119,12 +119,12 @@ func (p tasks) Go(body func()) {
 				if cause := recover(); cause != nil && cause != (killed{}) {
 					p.failf("panic: %v\n%s", cause, debug.Stack())
 				}
-				p.process.tasks = slices.DeleteFunc(p.process.tasks, func(other *task) bool { return other == t })
+				p.tasks = slices.DeleteFunc(p.tasks, func(other *task) bool { return other == t })
 			}()
 			t.yield = yield
 			body()
 		})
-		p.process.tasks = append(p.process.tasks, t)
+		p.tasks = append(p.tasks, t)
 		p.switchTo(t)
 	})
 }

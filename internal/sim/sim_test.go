@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"testing"
 
@@ -21,6 +22,8 @@ var (
 const maxFailures = 10
 
 func TestSeeds(t *testing.T) {
+	// Runs keep so little that the collector would otherwise take half the time.
+	defer debug.SetGCPercent(debug.SetGCPercent(1000))
 	var trace io.Writer
 	if *narrate {
 		trace = os.Stdout

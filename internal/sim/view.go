@@ -25,6 +25,7 @@ type view struct {
 func openView(data machine.Range, read storage.Read) (router.View, error) {
 	r := data.(*storedRange)
 	r.use()
+	r.store.server.views++
 	if server := r.store.server; !r.span.Covers(read.Span) || read.Stamp < r.oldest {
 		server.failf("node %d reads %s at %d from range %d %s, whose oldest stamp is %d", server.node.id, read.Span, read.Stamp, r.id, r.span, r.oldest)
 	}

@@ -1,0 +1,237 @@
+package sim
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+	"shoal/internal/replica"
+	"shoal/internal/router"
+	"shoal/internal/sqlstate"
+	"shoal/internal/topology"
+)
+
+// expect runs request, which must end within two seconds with one of the codes, or
+// with no error if there is none.
+func (s *scene) expect(what string, request func() error, codes ...sqlstate.Code) error {
+	began := s.now
+	err := request()
+	fits := err == nil && len(codes) == 0
+	for _, code := range codes {
+		fits = fits || sqlstate.Is(err, code)
+	}
+	if took := s.now - began; !fits || took > 2*time.Second {
+		s.t.Errorf("%s ended after %v with %v, want codes %v within 2 s", what, took, err, codes)
+	}
+	return err
+}
+
+func (s *scene) querying(through topology.NodeID, first, last int) func() error {
+	return func() error {
+		_, err := s.query(through, first, last)
+		return err
+	}
+}
+
+func TestARangeWithoutAMajorityRefusesAndOthersGoOn(t *testing.T) {
+	for name, lost := range map[string][]topology.NodeID{"the leader lives": {2, 3}, "a follower lives": {1, 2}} {
+		for _, through := range []topology.NodeID{4, 6 - lost[0] - lost[1]} {
+			t.Run(name, func(t *testing.T) {
+				stage(t, 6, func(s *scene) {
+					s.splitAt(4)
+					s.place(1, 1, 2, 3)
+					s.place(4, 4, 5, 6)
+					resume := []func(){s.pauseNode(s.node(lost[0])), s.pauseNode(s.node(lost[1]))}
+					s.expect("a write at once", func() error { return s.write(through, 1) }, sqlstate.Unavailable, sqlstate.OutcomeUnknown)
+					err := s.expect("a read", s.querying(through, 1, 5), sqlstate.Unavailable)
+					if span := s.rangeOf(1).Span.String(); err == nil || !strings.Contains(err.Error(), span) {
+						t.Errorf("the error %v does not name %s", err, span)
+					}
+					s.expect("a later write", func() error { return s.write(through, 1) }, sqlstate.Unavailable)
+					s.expect("a write to both ranges", func() error { return s.write(through, 1, 5) }, sqlstate.OutcomeUnknown)
+					s.expect("a commit", func() error { return s.transact(s.node(through).server, 2) }, sqlstate.Unavailable)
+					s.expect("a commit in both ranges", func() error { return s.transact(s.node(through).server, 2, 5) }, sqlstate.Unavailable)
+					s.expect("a read of the other range", s.querying(through, 4, 4))
+					s.expect("a write to the other range", func() error { return s.write(through, 5) })
+					resume[0]()
+					resume[1]()
+				})
+			})
+		}
+	}
+}
+
+func TestRoutingFollowsHintsWhileTheMetaRangeIsDown(t *testing.T) {
+	stage(t, 7, func(s *scene) {
+		s.place(1, 1, 2, 3)
+		s.expect("a first read", s.querying(7, 1, 9))
+		defer s.stopMeta(nil)()
+		s.splitAt(3, 6)
+		s.place(3, 4, 5, 6)
+		s.expect("a write", func() error { return s.write(7, 1, 3, 6) })
+		s.place(6, 6, 5, 4)
+		if stats, err := s.query(7, 1, 9); err != nil || stats.Ranges != 3 {
+			t.Errorf("a read asked %+v, and ended with %v", stats, err)
+		}
+	})
+}
+
+func TestAWideReadGoesThroughRelays(t *testing.T) {
+	const gateway = 10
+	stage(t, 10, func(s *scene) {
+		s.splitAt(4, 7)
+		s.place(1, 1, 2, 3)
+		s.place(4, 4, 5, 6)
+		s.place(7, 7, 8, 9)
+		s.expect("a write", func() error { return s.write(gateway, 1, 4, 7) })
+		s.expect("a first read", s.querying(gateway, 1, 9))
+		counters := s.node(gateway).server.router
+		before := counters.Stats()
+		stats, err := s.query(gateway, 1, 9)
+		if err != nil || stats.Nodes != 3 || counters.Stats().Requests-before.Requests != 2 {
+			t.Errorf("a read asked %+v with %d requests of its own, and ended with %v", stats, counters.Stats().Requests-before.Requests, err)
+		}
+		defer s.isolate(s.node(1))()
+		for range 10 {
+			s.expect("a read with a relay cut off", s.querying(gateway, 1, 9))
+		}
+	}, func(s *setup) { s.fanOut = 2 })
+}
+
+func TestOthersFinishACommitWhoseCoordinatorDied(t *testing.T) {
+	const coordinator = 5
+	outcomes := map[bool]int{}
+	for after := time.Duration(0); after < 12*time.Millisecond; after += 500 * time.Microsecond {
+		stage(t, 5, func(s *scene) {
+			s.splitAt(4)
+			s.place(1, 1, 2, 3)
+			s.place(4, 4, 3, 2)
+			s.expect("a first read", s.querying(coordinator, 1, 9))
+			s.after(after, func() { s.crash(s.node(coordinator), true) })
+			if err := s.transact(s.node(coordinator).server, 1, 4); err != errLost { //nolint:errorlint // It must be the very error.
+				t.Errorf("the commit ended with %v before its node died", err)
+			}
+			s.clients.sleep(200 * time.Millisecond)
+			began := s.now
+			if err := s.querying(1, 1, 9)(); err != nil || s.now-began > 20*time.Millisecond {
+				t.Errorf("a reader of the rows took %v, and ended with %v", s.now-began, err)
+			}
+			outcomes[len(s.believed[4]) > 0]++
+			if err := s.transact(s.node(2).server, 4); err != nil || s.now-began > time.Second {
+				t.Errorf("a writer of the rows took %v, and ended with %v", s.now-began, err)
+			}
+			s.restart(s.node(coordinator))
+		})
+	}
+	if outcomes[true] == 0 || outcomes[false] == 0 {
+		t.Errorf("the deaths must fall on both sides of the decision: %v", outcomes)
+	}
+}
+
+func TestCommitsThatBlockEachOtherAllEnd(t *testing.T) {
+	stage(t, 3, func(s *scene) {
+		s.splitAt(2, 3)
+		commits := 0
+		for _, devices := range [][]int{{1, 2}, {2, 3}, {3, 1}, {1, 2, 3}} {
+			s.keepDoing(time.Millisecond, func() {
+				began := s.now
+				if s.transact(s.anyServer(), devices...) == nil {
+					commits++
+				}
+				if took := s.now - began; took > 400*time.Millisecond {
+					t.Errorf("a commit took %v, as if it had waited for a dead one", took)
+				}
+			})
+		}
+		if s.clients.sleep(time.Second); commits < 20 {
+			t.Errorf("only %d commits succeeded", commits)
+		}
+	})
+}
+
+func TestAnOverloadedNodeRefusesAndRecovers(t *testing.T) {
+	stage(t, 4, func(s *scene) {
+		s.place(1, 1, 2, 3)
+		s.expect("a first read", s.querying(4, 1, 1))
+		server := s.node(4).server
+		_, snapshot, _ := s.takeSnapshot(server)
+		read := &cluster.Read{Snapshot: snapshot, Spans: []keys.Span{keys.Point(deviceKey(1))}, Fragment: question{page: 1}.encode()}
+		codes := map[sqlstate.Code]int{}
+		for range 10_000 {
+			s.clients.Go(func() {
+				err := s.call(server, func(ctx context.Context, r *router.Router) error {
+					_, err := r.Read(ctx, read, func([]byte) error { return nil })
+					return err
+				})
+				if err != nil {
+					codes[sqlstate.From(err).Code]++
+				}
+			})
+		}
+		s.clients.sleep(time.Second)
+		if len(codes) != 1 || codes[sqlstate.Overloaded] == 0 {
+			t.Errorf("the burst's errors were %v, want only 53000", codes)
+		}
+		s.expect("a read after the burst", s.querying(4, 1, 1))
+	})
+}
+
+func TestARecentOnlyReplicaIsPassedOverForHistory(t *testing.T) {
+	stage(t, 4, func(s *scene) {
+		s.place(1, 1, 2, 3)
+		for len(s.node(1).disk.archive[1][0]) == 0 {
+			s.expect("a write", func() error { return s.write(1, 1) })
+		}
+		s.change(s.rangeOf(1), replica.AddReadReplica{Node: 4}, time.Second)
+		server := s.node(4).server
+		for history, nodes := range map[bool]int{false: 1, true: 2} {
+			op, snapshot, _ := s.takeSnapshot(server)
+			read := &cluster.Read{Snapshot: snapshot, Spans: []keys.Span{keys.Point(deviceKey(1))}}
+			if stats, err := s.read(server, op, read, question{history: history, page: 1}); err != nil || stats.Nodes != nodes {
+				t.Errorf("with history %v a read asked %+v, and ended with %v", history, stats, err)
+			}
+		}
+	}, func(s *setup) { s.settings.KeepStamps = 100 * time.Millisecond })
+}
+
+func TestAnOrderedReadCrossesAGapInTheLocalReplicas(t *testing.T) {
+	stage(t, 4, func(s *scene) {
+		s.splitAt(4, 7)
+		s.place(1, 1, 2, 3)
+		s.place(4, 2, 3, 4)
+		s.place(7, 1, 2, 3)
+		s.expect("a first read", s.querying(1, 1, 9))
+		// The node believes in one range, and holds both of its ends but not its middle.
+		server, believed := s.node(1).server, *s.rangeOf(1).Range
+		believed.Span, believed.Generation = keys.Prefix(), 1000
+		server.directory.Learn(&believed, 0)
+		op, snapshot, _ := s.takeSnapshot(server)
+		read := &cluster.Read{Snapshot: snapshot, Spans: []keys.Span{keys.Prefix()}, Ordered: true}
+		if _, err := s.read(server, op, read, question{page: deviceCount}); err != nil {
+			t.Error(err)
+		}
+		s.crash(s.node(1), true)
+		s.restart(s.node(1))
+	})
+}
+
+func TestAnOldDiskCannotHelpElectALeaderThatLacksWrites(t *testing.T) {
+	const a, b, c, gateway = 1, 2, 3, 4
+	stage(t, 5, func(s *scene) {
+		s.place(1, a, b, c)
+		backup := s.node(b).disk.clone()
+		backup.inode++
+		heal := s.isolate(s.node(c))
+		s.expect("a write", func() error { return s.write(gateway, 1) })
+		s.crash(s.node(a), true)
+		s.restore(s.node(b), backup)
+		heal()
+		s.clients.sleep(2 * time.Second)
+		s.expect("a read without A", s.querying(gateway, 1, 1), sqlstate.Unavailable)
+		s.expect("a write without A", func() error { return s.write(gateway, 1) }, sqlstate.Unavailable)
+		s.restart(s.node(a))
+	})
+}
