@@ -21,6 +21,7 @@ import (
 	"shoal/internal/catalog"
 	"shoal/internal/cluster"
 	"shoal/internal/sql/define"
+	"shoal/internal/sql/exec"
 	"shoal/internal/sql/settings"
 	"shoal/internal/sqlstate"
 )
@@ -50,6 +51,8 @@ type Observation struct {
 type Engine struct {
 	config Config
 	cache  planCache
+	// budget bounds the memory of all running statements together.
+	budget exec.Budget
 }
 
 // NewEngine returns an engine with an empty plan cache.

@@ -58,13 +58,18 @@ func (x *execution) queryStored(p *program, args []types.Value, emit func([][]ty
 	if err != nil {
 		return err
 	}
-	return compiled.Run(x.ctx, &exec.Env{Functions: &x.env, Reader: x.config().Reader, Snapshot: x.snapshot, Params: args}, emit)
+	return compiled.Run(x.ctx, x.storedEnv(args), emit)
 }
 
-// queryEnv returns an Env that is valid until the next call.
+// storedEnv returns an Env that is valid until the next is made.
+func (x *execution) storedEnv(args []types.Value) *exec.Env {
+	x.runEnv = exec.Env{Functions: &x.env, Reader: x.config().Reader, Snapshot: x.snapshot, Params: args, Budget: &x.session.engine.budget}
+	return &x.runEnv
+}
+
+// queryEnv adds to storedEnv the rows that the session supplies.
 func (x *execution) queryEnv(p *program) *exec.Env {
-	env := &x.runEnv
-	*env = exec.Env{Functions: &x.env, Reader: x.config().Reader, Snapshot: x.snapshot, Params: x.args}
+	env := x.storedEnv(x.args)
 	if p.virtual {
 		env.Virtual = x.virtualRows
 	}
