@@ -42,6 +42,7 @@ func newTortureCommand() *cobra.Command {
 	flags.DurationVar(&config.Duration, "duration", time.Minute, "how long the random scenario runs")
 	flags.IntVar(&config.Nodes, "nodes", 5, "the size of the random scenario's cluster")
 	flags.Uint64Var(&config.Seed, "seed", 0, "the seed of the faults (default: a new one)")
+	flags.BoolVar(&config.KeepGoing, "keep-going", false, "go on after a broken promise, and fail at the end")
 	flags.StringVar(&config.Dir, "dir", os.TempDir(), "the `folder` in which to make the clusters' folders")
 	flags.IntVar(&config.BasePort, "base-port", 0, "the first of the cluster's ports (default: free ones)")
 	return command

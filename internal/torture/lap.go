@@ -85,11 +85,12 @@ func (a *arena) createTables(ctx context.Context) error {
 // runLap runs a script under recorded load, heals the cluster, and checks the record.
 func (a *arena) runLap(ctx context.Context, script func(*lap, context.Context) error) error {
 	a.past.laps++
+	violations := a.tally.count("violations")
 	ending, end := context.WithCancel(ctx)
 	defer end()
 	l := &lap{arena: a, number: a.past.laps, since: timestamp(time.Now()), ending: ending}
 	if err := l.insertMarks(ctx); err != nil {
-		return errors.Join(a.verdict(), err)
+		return err
 	}
 
 	clientCtx, abandon := context.WithCancel(ctx)
@@ -119,11 +120,15 @@ func (a *arena) runLap(ctx context.Context, script func(*lap, context.Context) e
 	if err == nil {
 		err = l.check(ctx)
 	}
-	if err = errors.Join(a.verdict(), err); err != nil {
-		return errors.Join(err, l.save())
+	violations = a.tally.count("violations") - violations
+	a.logf("lap %d: %d operations, %d violations", l.number, len(l.record.Operations), violations)
+	if err == nil && violations == 0 {
+		return nil
 	}
-	a.logf("lap %d: %d operations keep every promise", l.number, len(l.record.Operations))
-	return nil
+	if err = errors.Join(err, l.save()); err == nil && !a.KeepGoing {
+		return errors.New("stopped after the first lap that broke a promise")
+	}
+	return err
 }
 
 // repeat does one operation after another, with pauses up to longest, until the lap ends.
@@ -163,7 +168,7 @@ func (l *lap) save() error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(l.dir, "record.json"), text, 0o600)
+	return os.WriteFile(filepath.Join(l.dir, fmt.Sprintf("record-%d.json", l.number)), text, 0o600)
 }
 
 func timestamp(t time.Time) string {

@@ -1,11 +1,15 @@
 package torture
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
+	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,6 +28,8 @@ type node struct {
 	claim sync.Mutex
 	// stopped says that the process was killed and not yet started again.
 	stopped atomic.Bool
+	// mayEnd says that the process has a reason to end by itself.
+	mayEnd atomic.Bool
 	// pauses is odd while the process is paused.
 	pauses atomic.Int64
 	// watching ends when the process has ended and that has been judged.
@@ -43,7 +49,7 @@ func (n *node) dir() string { return n.arena.cluster.Manifest().Nodes[n.index].D
 func (n *node) watch() {
 	exited := n.arena.cluster.Exited(n.index)
 	n.watching.Go(func() {
-		if <-exited; !n.stopped.Swap(true) {
+		if <-exited; !n.stopped.Swap(true) && !n.mayEnd.Load() {
 			n.arena.violated("%v ended by itself; see %s", n, n.arena.cluster.Manifest().Nodes[n.index].Log)
 		}
 	})
@@ -62,6 +68,18 @@ func kill(nodes ...*node) {
 		n.watching.Wait()
 		n.resume()
 	}
+}
+
+// terminate asks the process to end, and waits for it.
+func (n *node) terminate() {
+	n.stopped.Store(true)
+	n.signal(syscall.SIGTERM)
+	select {
+	case <-n.arena.cluster.Exited(n.index):
+	case <-time.After(recoveryTime):
+		n.arena.violated("%v did not end within %v of SIGTERM", n, recoveryTime)
+	}
+	kill(n)
 }
 
 // start runs the node again if it is stopped.
@@ -115,6 +133,28 @@ func (n *node) copyDisk() {
 func (n *node) restoreDisk() { n.must(os.RemoveAll(n.dir()), os.Rename(n.copyDir(), n.dir())) }
 
 func (n *node) emptyDisk() { n.must(os.RemoveAll(n.dir()), os.Mkdir(n.dir(), 0o700)) }
+
+// damageDisk inverts a byte in one of a stopped node's files, and says where.
+// It spares trailing zeros, which may be space that was set aside.
+func (n *node) damageDisk(random *rand.Rand) string {
+	var paths []string
+	n.must(filepath.WalkDir(n.dir(), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			paths = append(paths, path)
+		}
+		return err
+	}))
+	for _, i := range random.Perm(len(paths)) {
+		content, err := os.ReadFile(paths[i])
+		if used := len(bytes.TrimRight(content, "\x00")); used > 0 {
+			offset := random.IntN(used)
+			content[offset] ^= 0xff
+			n.must(err, os.WriteFile(paths[i], content, 0o600))
+			return fmt.Sprintf("byte %d of %s", offset, paths[i])
+		}
+	}
+	return "no file"
+}
 
 // effect is what a node's faults file says. It holds across restarts.
 type effect struct {

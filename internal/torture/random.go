@@ -2,7 +2,6 @@ package torture
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -67,7 +66,10 @@ func (a *arena) runBenchmark(ctx context.Context, measuring func()) error {
 			a.violated("a dashboard got a wrong answer: %s", example)
 		}
 	}
-	return errors.Join(a.verdict(), err)
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
 }
 
 // storm is one lap's random faults.
@@ -94,7 +96,7 @@ func faults() []fault {
 		slices.Repeat([]fault{hand.kill, hand.pause}, 4),
 		slices.Repeat([]fault{hand.isolate, hand.cutOneWay}, 3),
 		slices.Repeat([]fault{hand.partition, hand.slowNetwork, hand.slowDisk, hand.wrongClock, hand.oldDisk}, 2),
-		[]fault{hand.emptyDisk, hand.loseMajority, hand.killAll})
+		[]fault{hand.terminate, hand.fullDisk, hand.damageDisk, hand.emptyDisk, hand.loseMajority, hand.killAll})
 }
 
 // storm overlaps random faults with each other and with splits, moves and merges.
@@ -156,6 +158,12 @@ func (h hand) stop(ctx context.Context, kind string, nodes ...*node) {
 
 func (h hand) kill(ctx context.Context, n *node) {
 	h.stop(ctx, "kill", n)
+}
+
+func (h hand) terminate(ctx context.Context, n *node) {
+	defer claim(n)()
+	n.terminate()
+	h.hold(ctx, "terminate", n, n.start)
 }
 
 func (h hand) killAll(ctx context.Context, _ *node) {
@@ -220,6 +228,26 @@ func (h hand) wrongClock(ctx context.Context, n *node) {
 	h.hold(ctx, "wrong clock", fmt.Sprintf("%v, %v", n, offset), n.suffer(effect{WallOffsetMillis: offset.Milliseconds()}))
 	// The next wrong clock waits until this one's readings have aged out.
 	sleep(ctx, 3*time.Second)
+}
+
+// fullDisk lets the node end by itself, as long as it has acknowledged nothing unsaved.
+func (h hand) fullDisk(ctx context.Context, n *node) {
+	defer claim(n)()
+	n.mayEnd.Store(true)
+	h.hold(ctx, "full disk", n, n.suffer(effect{DiskFull: true}))
+	kill(n)
+	n.mayEnd.Store(false)
+	n.start()
+}
+
+// damageDisk changes one byte of a stopped node's files.
+func (h hand) damageDisk(ctx context.Context, n *node) {
+	if h.diskLost.Swap(true) {
+		return
+	}
+	defer claim(n)()
+	kill(n)
+	h.hold(ctx, "damaged disk", fmt.Sprintf("%v, %s", n, n.damageDisk(h.random)), n.start)
 }
 
 func (h hand) emptyDisk(ctx context.Context, n *node) {

@@ -4,7 +4,7 @@
 //
 // A scenario runs in laps. In each, clients work while a script causes faults;
 // then everything is healed, the cluster must serve again by itself, and the
-// lap's record is checked. The first lap that breaks a promise ends the run and
+// lap's record is checked. A lap that breaks a promise fails the run and
 // leaves its record and the nodes' logs behind.
 package torture
 
@@ -35,6 +35,8 @@ type Config struct {
 	Duration time.Duration
 	// Patience is the time within which an explicit error must come.
 	Patience time.Duration
+	// KeepGoing runs further laps after one that broke a promise.
+	KeepGoing bool
 	// BasePort is the first of the cluster's ports; 0 picks free ones.
 	BasePort int
 	Output   io.Writer
@@ -116,5 +118,5 @@ func (s *scenario) run(ctx context.Context, config Config, dir string) error {
 		err = a.runLap(ctx, s.script)
 	}
 	a.logf("in all: %s", a.tally)
-	return err
+	return errors.Join(a.verdict(), err)
 }
