@@ -14,6 +14,10 @@ const (
 	// askInterval how often it repeats a request that readers wait for.
 	remindInterval = 500 * time.Millisecond
 	askInterval    = 2 * tickInterval
+	// A range is unhurried only if its lead is at least minUnhurriedLead, and no
+	// reader has had to wait for hurryAfterWait.
+	minUnhurriedLead = 3 * tickInterval
+	hurryAfterWait   = time.Second
 	// parkTimeout bounds AwaitClosed.
 	parkTimeout = time.Second
 	// maxClosingAhead is how many entries may be unapplied before a leader stops
@@ -68,12 +72,37 @@ func (h *Host) noteReader(r *replica, stamp topology.Stamp) {
 
 func (h *Host) askToClose(r *replica) {
 	switch {
-	case r.leading != nil && r.asked > r.leading.closing:
-		h.proposeSoon(r)
+	case r.leading != nil && len(r.waiters) > 0:
+		h.closeNow(r)
 	case r.leading == nil && r.leader != 0:
 		r.askedAt = h.now
-		h.tell(r, r.leader, message{kind: kindClose, number: uint64(r.asked)})
+		h.tell(r, r.leader, message{kind: kindClose, number: uint64(r.asked), flag: len(r.waiters) > 0})
 	}
+}
+
+// closeNow serves a reader that is waiting. If its stamp is in an entry already,
+// that entry, or word of its commit, may be waiting for the next tick.
+func (h *Host) closeNow(r *replica) {
+	if r.asked > r.leading.closing || h.unhurried(r) {
+		h.proposeSoon(r)
+		r.leading.closing = 0
+	}
+	r.leading.hurryUntil = h.now + hurryAfterWait
+}
+
+// unhurried reports whether nobody is waiting for a range's entries: readers are
+// served by older ones, and writers have the lead to wait out. Followers then take
+// their time to sync, and learn of each commit with the next entry.
+func (h *Host) unhurried(r *replica) bool {
+	if r.leading == nil {
+		return r.leaderUnhurried
+	}
+	return h.now >= r.leading.hurryUntil && h.now+tickInterval < r.readUntil && h.settings.Lead >= minUnhurriedLead
+}
+
+// hurry sees the next entry through without delay.
+func (h *Host) hurry(r *replica) {
+	r.leading.hurryUntil = max(r.leading.hurryUntil, h.now+tickInterval)
 }
 
 func (h *Host) handleClose(r *replica, m *message) {
@@ -81,8 +110,9 @@ func (h *Host) handleClose(r *replica, m *message) {
 		h.send(m.node, m.reply(kindNotLeader))
 		return
 	}
-	h.noteReader(r, topology.Stamp(m.number))
-	h.askToClose(r)
+	if h.noteReader(r, topology.Stamp(m.number)); m.flag {
+		h.closeNow(r)
+	}
 }
 
 func (h *Host) tickReaders(r *replica) {

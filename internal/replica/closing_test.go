@@ -69,6 +69,26 @@ func TestReadersFindTheirStampClosedAndWritesLandBeyondIt(t *testing.T) {
 	c.check()
 }
 
+func TestAnUnhurriedRangeSendsOneAppendAndOneAnswerATick(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.canRead(2, testKey(1))
+	longest := c.keepReading(2, testKey(1), 5*time.Second)
+	c.run(2 * time.Second)
+	before := c.messages
+	if c.run(time.Second); c.messages-before > 2*2*50+4 || *longest > 0 {
+		t.Errorf("a second took %d messages, and a reader waited %v", c.messages-before, *longest)
+	}
+	started, over := c.now, false
+	c.node(1).host.Propose(Proposal{Range: devices, Command: mustMarshal(record{}), Urgent: true}, func(topology.Stamp, []byte, error) { over = true })
+	if c.await("an urgent write", time.Second, func() bool { return over }); c.now-started > 4*time.Millisecond {
+		t.Errorf("an urgent write took %v", c.now-started)
+	}
+	c.run(100 * time.Millisecond)
+	over = false
+	c.read(3, testKey(1), c.replica(1, devices).leading.closing, func(answered bool) { over = answered })
+	c.await("a stamp that was on its way", 4*time.Millisecond, func() bool { return over })
+}
+
 func TestIdleRangesSendNothing(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	c.canRead(2, testKey(1))

@@ -31,8 +31,9 @@ func TestReadersBarelyNoticeALeadersFailure(t *testing.T) {
 		for seed := range uint64(30) {
 			c := newCluster(t, seed, 3, 3)
 			c.canRead(2, testKey(1))
-			longest := c.keepReading(topology.NodeID(2+seed%2), testKey(1), time.Second)
-			c.run(300*time.Millisecond + c.upTo(tickInterval))
+			longest := c.keepReading(topology.NodeID(2+seed%2), testKey(1), 2*time.Second)
+			// The range is hurried after its first read, and then no longer.
+			c.run([]time.Duration{300, 1300, 1300}[seed%3]*time.Millisecond + c.upTo(tickInterval))
 			fault(c)
 			started := c.now
 			c.await("a new leader", time.Second, func() bool { return c.leader(devices) > 1 })

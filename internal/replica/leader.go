@@ -27,6 +27,8 @@ type leadership struct {
 	followers map[topology.ReplicaID]*follower
 	// closing is the highest stamp that a proposed entry closes.
 	closing topology.Stamp
+	// hurryUntil is how long somebody is taken to be waiting for entries.
+	hurryUntil time.Duration
 	// administering is set while a change to the range itself is in flight.
 	administering bool
 
@@ -70,7 +72,7 @@ func (h *Host) becomeLeader(r *replica) {
 		term: r.log.term, followers: map[topology.ReplicaID]*follower{}, closing: r.state.closed,
 		roundAt: h.now + tickInterval, appliedAtRound: r.log.lastIndex(), lastAtRound: r.log.lastIndex(), majorityAt: h.now,
 	}
-	r.campaigns = 0
+	r.campaigns, r.leading.hurryUntil = 0, h.now+roundInterval
 	h.activate(r)
 	h.proposeSoon(r)
 }
@@ -234,6 +236,7 @@ func (h *Host) handOver(r *replica, suits func(*member) bool) {
 func (h *Host) transfer(r *replica, to *member) {
 	r.leading.successor, r.leading.transferAt = to.Node, h.now
 	r.raft.TransferLeader(uint64(to.ID))
+	h.hurry(r)
 	h.activate(r)
 	h.markDirty(r)
 }

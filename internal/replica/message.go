@@ -47,8 +47,8 @@ type messageKind uint8
 
 const (
 	// kindRaft carries raft. From a leader, index is the entry that every member
-	// holds. From a follower it is the last entry applied, and flag says that the
-	// follower's history is complete.
+	// holds, and flag says that the range is unhurried. From a follower, index is the
+	// last entry applied, and flag says that its history is complete.
 	kindRaft messageKind = iota + 1
 	// kindAbsent says that the sender does not have the replica that was addressed.
 	kindAbsent
@@ -61,7 +61,8 @@ const (
 	kindNotLeader
 	// kindNews has a newer description in payload, as of the entry at index and term.
 	kindNews
-	// kindClose tells the leader that the range is being read, at stamp number if not 0.
+	// kindClose tells the leader that the range is being read. flag says that a
+	// reader is waiting, for stamp number at most.
 	kindClose
 	// kindOffer offers snapshot number, whose state is payload.
 	kindOffer

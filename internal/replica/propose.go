@@ -125,6 +125,7 @@ func (h *Host) enqueue(request *Proposal, p proposal) {
 	r.queuedBytes += len(p.command)
 	waitsForTick := h.now < r.readUntil && h.settings.Lead >= 2*tickInterval
 	if request.Urgent || !waitsForTick || r.queuedBytes >= promptBytes {
+		h.hurry(r)
 		h.proposeSoon(r)
 	}
 }
@@ -226,6 +227,7 @@ func (r *replica) canAdminister() bool {
 // administer needs canAdminister. applied may be nil.
 func (h *Host) administer(r *replica, c *command, applied func(tookEffect bool)) bool {
 	h.activate(r)
+	h.hurry(r)
 	r.leading.administering = h.proposeEntry(r, c, pendingEntry{applied: applied})
 	return r.leading.administering
 }

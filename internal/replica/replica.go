@@ -47,6 +47,8 @@ type replica struct {
 	// leader is 0 if none is known. leading is set on the leader.
 	leader  topology.NodeID
 	leading *leadership
+	// leaderUnhurried is what the leader's last message said. See Host.unhurried.
+	leaderUnhurried bool
 	// strangers says where to answer replicas that the description does not list yet.
 	strangers map[topology.ReplicaID]topology.NodeID
 	// settled is the entry that every member holds.
@@ -201,6 +203,7 @@ func (h *Host) advance(r *replica) (applied int64) {
 		return 0
 	}
 	ready := node.Ready()
+	committedMore := ready.HardState.GetCommit() > r.log.commit
 	h.store(r, &ready)
 	if ready.SoftState != nil {
 		h.setLeader(r, r.nodeOf(topology.ReplicaID(ready.Lead)))
@@ -215,6 +218,10 @@ func (h *Host) advance(r *replica) (applied int64) {
 			committed = m
 		case raftpb.MsgVote:
 			promises = append(promises, m)
+		case raftpb.MsgApp:
+			if onlyCommits := committedMore && len(m.GetEntries()) == 0; !onlyCommits || !h.unhurried(r) {
+				h.deliver(r, m)
+			}
 		default:
 			h.deliver(r, m)
 		}
@@ -237,7 +244,9 @@ func (h *Host) advance(r *replica) (applied int64) {
 // is not worth a write: it goes with the next one.
 func (h *Host) store(r *replica, ready *raft.Ready) {
 	l := r.log
+	sameVote := true
 	if hard := ready.HardState; !raft.IsEmptyHardState(hard) {
+		sameVote = l.term == hard.GetTerm() && l.vote == hard.GetVote()
 		l.term, l.vote, l.commit = hard.GetTerm(), hard.GetVote(), hard.GetCommit()
 	}
 	after := l.lastIndex()
@@ -246,7 +255,8 @@ func (h *Host) store(r *replica, ready *raft.Ready) {
 		l.replaceAfter(after, ready.Entries)
 	}
 	if ready.MustSync {
-		h.record(l, after)
+		h.recordLazily(l, after)
+		h.disk.due = h.disk.due || !sameVote || r.leading != nil || !r.leaderUnhurried
 	}
 }
 
@@ -289,7 +299,7 @@ func (h *Host) deliver(r *replica, m *raftpb.Message) {
 	}
 	out := message{kind: kindRaft, rangeID: r.id, from: r.self, to: to, index: r.state.index, flag: r.complete, raft: m}
 	if fromLeader(m) {
-		out.index = r.settled
+		out.index, out.flag = r.settled, h.unhurried(r)
 	}
 	h.send(node, out)
 }
@@ -341,7 +351,8 @@ func (h *Host) handleRaft(r *replica, m *message) {
 		r.noteFollower(m)
 	}
 	if fromLeader(m.raft) && m.raft.GetTerm() >= r.log.term {
-		r.settled, r.auditAt = m.index, h.now+auditInterval
+		r.settled, r.leaderUnhurried, r.auditAt = m.index, m.flag, h.now+auditInterval
+		h.disk.due = h.disk.due || !m.flag && len(h.disk.gathering.then) > 0
 	}
 	h.stepRaft(r, m.raft)
 }
