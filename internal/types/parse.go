@@ -3,7 +3,6 @@ package types
 import (
 	"encoding/hex"
 	"errors"
-	"math"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -86,9 +85,6 @@ func parseFloat(t Type, input string) (Value, error) {
 	}
 	if err != nil {
 		return Value{}, sqlstate.Errorf(pgerrcode.NumericValueOutOfRange, `"%s" is out of range for type %s`, input, t)
-	}
-	if math.IsNaN(f) {
-		f = math.NaN()
 	}
 	return NewFloat(f), nil
 }

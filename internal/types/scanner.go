@@ -92,7 +92,9 @@ func (s *scanner) clock(first string) (c clock, ok bool) {
 }
 
 // valid reports whether c's minutes and seconds are in range. It allows a leap second.
-func (c clock) valid() bool { return c.minutes < 60 && c.seconds <= 60 && c.hours < math.MaxInt64/Hour }
+func (c clock) valid() bool {
+	return c.minutes < 60 && c.seconds <= 60 && c.hours <= math.MaxInt64/Hour && c.total() >= 0
+}
 
 func (c clock) total() int64 { return c.hours*Hour + c.minutes*Minute + c.seconds*Second + c.micros }
 

@@ -145,6 +145,23 @@ func (z *Zone) Offset(instant int64) int64 {
 	return int64(seconds) * Second
 }
 
+// Period returns z's offset at an instant, and a last instant up to which it holds.
+func (z *Zone) Period(instant int64) (offset, until int64) {
+	offset, fixed := z.Fixed()
+	if fixed {
+		return offset, Infinity
+	}
+	_, end := time.UnixMicro(instant).In(z.location).ZoneBounds()
+	if end.IsZero() || instant >= endDate*Day {
+		return z.Offset(instant), Infinity
+	}
+	// Where a zone's rule repeats yearly, ZoneBounds ends a leap year a day early.
+	if until = end.UnixMicro() - 1; until < instant {
+		until += Day
+	}
+	return z.Offset(instant), until
+}
+
 // Abbreviation returns z's short name at a finite instant, such as CEST.
 func (z *Zone) Abbreviation(instant int64) string {
 	switch {
@@ -180,7 +197,7 @@ func (z *Zone) FromLocal(local int64) (int64, error) {
 
 // At is FromLocal for a finite date, which may be out of range, and a time of day.
 func (z *Zone) At(days, timeOfDay int64) (int64, error) {
-	if _, err := CheckDate(days); err != nil {
+	if margin := maxOffset / Day; days < minDate-margin || days >= endDate+margin {
 		return 0, OutOfRange(Timestamp)
 	}
 	return z.FromLocal(days*Day + timeOfDay)

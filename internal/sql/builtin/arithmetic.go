@@ -98,16 +98,49 @@ func integerOperators(t types.Type) []*definition {
 
 func floatArithmetic(left, right, result types.Type) []*definition {
 	signature := typed("(%s, %s) %s", left, right, result)
-	return []*definition{
-		env2("+"+signature, func(_ *Env, a, b float64) (float64, error) { return checkedFloat(result, a+b, a, b, true) }),
-		env2("-"+signature, func(_ *Env, a, b float64) (float64, error) { return checkedFloat(result, a-b, a, b, true) }),
-		env2("*"+signature, func(_ *Env, a, b float64) (float64, error) { return checkedFloat(result, a*b, a, b, a == 0 || b == 0) }),
-		env2("/"+signature, func(_ *Env, a, b float64) (float64, error) {
+	all := []*definition{
+		try2("+"+signature, func(a, b float64) (float64, error) { return checkedFloat(result, a+b, a, b, true) }),
+		try2("-"+signature, func(a, b float64) (float64, error) { return checkedFloat(result, a-b, a, b, true) }),
+		try2("*"+signature, func(a, b float64) (float64, error) { return checkedFloat(result, a*b, a, b, a == 0 || b == 0) }),
+		try2("/"+signature, func(a, b float64) (float64, error) {
 			if b == 0 && !math.IsNaN(a) {
 				return 0, types.DivisionByZero()
 			}
 			return checkedFloat(result, a/b, a, b, a == 0)
 		}),
+	}
+	for i := 0; i < len(all) && result == types.Float8; i++ {
+		all[i].vector = uncheckedFloats(all[i].Name[0], all[i].vector)
+	}
+	return all
+}
+
+// uncheckedFloats computes a vector with no call for a row, and leaves it to
+// checked if any result may stand for an error.
+func uncheckedFloats(operator byte, checked vectorFunc) vectorFunc {
+	return func(env *Env, args []*types.Vector, out *types.Vector) (bool, error) {
+		as, bs, results := args[0].Floats, args[1].Floats, out.Floats
+		aMask, bMask := rowMask(len(as)), rowMask(len(bs))
+		for i := range results {
+			a, b := as[i&aMask], bs[i&bMask]
+			var result float64
+			switch operator {
+			case '+':
+				result = a + b
+			case '-':
+				result = a - b
+			case '*':
+				result = a * b
+			default:
+				result = a / b
+			}
+			results[i] = result
+			underflow := result == 0 && a != 0 && b != 0 && (operator == '*' || operator == '/')
+			if finite := math.Abs(result) <= math.MaxFloat64; (!finite || underflow) && !out.IsNull(i) {
+				return checked(env, args, out)
+			}
+		}
+		return true, nil
 	}
 }
 

@@ -25,12 +25,7 @@ func arrayFunctions() []*definition {
 	splitting := rowwise("string_to_array(text, text, text=null) _text", stringToArray).strictIn(0)
 	return []*definition{
 		rowwise(ArrayName+"(anyelement...) anyarray", func(_ *Env, args []types.Value) (types.Value, error) { return newArray(args) }).takingNulls(),
-		pure2(SubscriptName+"(anyarray, int4) anyelement", func(array types.Value, index int64) types.Value {
-			if index < 1 || index > length(array) {
-				return types.Null()
-			}
-			return array.Elements()[index-1]
-		}),
+		pure2(SubscriptName+"(anyarray, int4) anyelement", element),
 		try3(SliceName+"(anyarray, int4, int4) anyarray", func(array types.Value, from, to int64) (types.Value, error) {
 			to = max(min(to, length(array)), 0)
 			return newArray(array.Elements()[min(max(from-1, 0), to):to])
@@ -58,6 +53,13 @@ func arrayFunctions() []*definition {
 		splitting,
 		unnested("string_to_table(text, text, text=null) text", splitting.row).takingNulls(),
 	}
+}
+
+func element(array types.Value, index int64) types.Value {
+	if index < 1 || index > int64(array.Len()) {
+		return types.Null()
+	}
+	return array.Elements()[index-1]
 }
 
 func newArray(elems []types.Value) (types.Value, error) {

@@ -93,14 +93,21 @@ func newGrid(width types.Duration) (grid, error) {
 	return grid{micros: micros, origin: firstMonday}, nil
 }
 
-// fixed returns g in UTC, if all its buckets are equally long.
-func (g grid) fixed() (origin, width int64, ok bool) {
-	zoneOffset, ok := g.zone.Fixed()
-	if !ok || g.months != 0 || g.offset.Months != 0 {
-		return 0, 0, false
+// cells is Function.Grid for g.
+func (g grid) cells(at int64) (origin, width, until int64, ok bool) {
+	zoneOffset, until := g.zone.Period(at)
+	if g.months != 0 {
+		return timeOf(g.offset.Micros) - zoneOffset, types.Day, until, true
 	}
 	origin, err := types.AddToTimestamp(g.origin, g.offset, nil)
-	return origin - zoneOffset, g.micros, err == nil && types.IsFinite(origin)
+	return origin - zoneOffset, g.micros, until, err == nil && types.IsFinite(origin) && g.offset.Months == 0
+}
+
+// fixed returns g in UTC, if all its buckets are equally long.
+func (g grid) fixed() (origin, width int64, ok bool) {
+	origin, width, _, ok = g.cells(0)
+	_, zoneFixed := g.zone.Fixed()
+	return origin, width, ok && zoneFixed && g.months == 0
 }
 
 func monthNumber(local int64) int64 {
@@ -128,16 +135,16 @@ func (g grid) start(instant int64) (int64, error) {
 		return 0, types.OutOfRange(types.Timestamp)
 	}
 	start, err := g.zone.FromLocal(local)
-	if start > instant && g.months == 0 {
+	if first := local - g.zone.Offset(instant); start > instant && g.zone.ToLocal(first) == local {
 		// The wall clock shows that time twice, and the instant follows only the first.
-		start = local - g.zone.Offset(instant)
+		start = first
 	}
 	return start, err
 }
 
 // bucketing defines a function that rounds its second argument down to the grid
 // which the others describe.
-func bucketing(declaration string, gridOf func(*Env, []types.Value) (grid, error)) *definition {
+func bucketing(declaration string, gridOf gridFunc) *definition {
 	d := rowwise(declaration, func(env *Env, args []types.Value) (types.Value, error) {
 		if args[0].IsNull() || args[1].IsNull() || len(args) > 2 && args[2].IsNull() {
 			return types.Null(), nil
@@ -155,13 +162,7 @@ func bucketing(declaration string, gridOf func(*Env, []types.Value) (grid, error
 	if d.Result == types.Date {
 		return d
 	}
-	return d.withBuckets(func(env *Env, args []types.Value) (int64, int64, bool) {
-		g, err := gridOf(env, args)
-		if err != nil {
-			return 0, 0, false
-		}
-		return g.fixed()
-	})
+	return d.withGrid(gridOf)
 }
 
 func asTimestamp(v types.Value) int64 {
@@ -171,9 +172,9 @@ func asTimestamp(v types.Value) int64 {
 	return v.Int()
 }
 
-// withBuckets lets d report its buckets, and use them for a vector of timestamps.
-func (d *definition) withBuckets(buckets bucketsFunc) *definition {
-	d.buckets = buckets
+// withGrid lets d report its grid, and use that for a vector of timestamps.
+func (d *definition) withGrid(gridOf gridFunc) *definition {
+	d.grid = gridOf
 	d.vector = func(env *Env, args []*types.Vector, out *types.Vector) (bool, error) {
 		constants := env.row[:0]
 		for i, arg := range args {
@@ -183,7 +184,11 @@ func (d *definition) withBuckets(buckets bucketsFunc) *definition {
 			constants = append(constants, arg.Get(0))
 		}
 		env.row = constants
-		origin, width, ok := buckets(env, constants)
+		g, err := gridOf(env, constants)
+		if err != nil {
+			return false, nil
+		}
+		origin, width, ok := g.fixed()
 		for i := 0; ok && i < len(out.Ints); i++ {
 			instant := args[1].Ints[i]
 			out.Ints[i], _ = bucketStart(instant, origin, width)
@@ -239,13 +244,10 @@ func dateBins(_ *Env, args []types.Value) (grid, error) {
 func dateTrunc(t types.Type) *definition {
 	return env2(typed("date_trunc(text, %s) %[1]s", t), func(env *Env, field string, micros int64) (int64, error) {
 		return truncate(field, t, micros, env.zoneOf(t))
-	}).stableFor(t).withBuckets(func(env *Env, args []types.Value) (int64, int64, bool) {
+	}).stableFor(t).withGrid(func(env *Env, args []types.Value) (grid, error) {
 		g, err := newGrid(types.UnitNamed(args[0].Text()).Length())
-		if err != nil {
-			return 0, 0, false
-		}
 		g.zone = env.zoneOf(t)
-		return g.fixed()
+		return g, err
 	})
 }
 

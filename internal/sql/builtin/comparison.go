@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"cmp"
 	"strings"
 
 	"shoal/internal/types"
@@ -23,8 +24,8 @@ func comparisons() []*definition {
 		{types.Date}, {types.Time}, {types.Timestamp}, {types.Timestamptz}, {types.Interval}, {types.AnyArray},
 	}
 	all := []*definition{
-		rowwise("greatest(anyelement...) anyelement", extreme(Greater)).takingNulls(),
-		rowwise("least(anyelement...) anyelement", extreme(Less)).takingNulls(),
+		extreme("greatest", Greater),
+		extreme("least", Less),
 		rowwise("num_nulls(any...) int4", countNulls(true)).takingNulls(),
 		rowwise("num_nonnulls(any...) int4", countNulls(false)).takingNulls(),
 	}
@@ -50,14 +51,30 @@ func comparisons() []*definition {
 // unpadded drops the trailing spaces that mean nothing in a character(n).
 func unpadded(s string) string { return strings.TrimRight(s, " ") }
 
-func extreme(better Comparison) rowFunc {
-	return func(_ *Env, args []types.Value) (best types.Value, _ error) {
+func extreme(name string, better Comparison) *definition {
+	d := rowwise(name+"(anyelement...) anyelement", func(_ *Env, args []types.Value) (best types.Value, _ error) {
 		for _, arg := range args {
 			if !arg.IsNull() && (best.IsNull() || better.Holds(types.Compare(arg, best))) {
 				best = arg
 			}
 		}
 		return best, nil
+	})
+	d.vector = func(_ *Env, args []*types.Vector, out *types.Vector) (bool, error) {
+		for position, arg := range args {
+			keepBetter(out.Ints, arg.Ints, position == 0, better, cmp.Compare)
+			keepBetter(out.Floats, arg.Floats, position == 0, better, types.CompareFloats)
+		}
+		return out.Kind.Layout() == types.LayoutInts || out.Kind.Layout() == types.LayoutFloats, nil
+	}
+	return d.takingNulls()
+}
+
+func keepBetter[T any](best, candidates []T, first bool, better Comparison, compare func(a, b T) int) {
+	for i, mask := 0, rowMask(len(candidates)); i < len(best); i++ {
+		if candidate := candidates[i&mask]; first || better.Holds(compare(candidate, best[i])) {
+			best[i] = candidate
+		}
 	}
 }
 

@@ -53,7 +53,7 @@ func dateFunctions() []*definition {
 				if offset.Months != 0 || offset.Days != 0 || max(offset.Micros, -offset.Micros) > types.Day {
 					return 0, invalidParameter("an interval time zone must be at most 24 hours, with no months or days")
 				}
-				return atTimeZone(t, micros, types.FixedZone(offset.Micros))
+				return atTimeZone(t, micros, types.FixedZone(offset.Micros/types.Second*types.Second))
 			}),
 		)
 	}

@@ -16,7 +16,7 @@ import (
 // templateField matches one piece of a template such as 'FMDDth "of" Month'. Its
 // groups are FM, the keyword, the ordinal suffix, quoted text and a plain character.
 var templateField = regexp.MustCompile(`(?s)^(?:(FM|fm)?(?:TM|tm)?((?i:HH24|HH12|HH|MI|SSSSS?|SS|MS|US|FF[1-6]|[AP]M|[AP]\.M\.|BC|AD|` +
-	`Y,YYY|YYYY|YYY|YY|Y|IYYY|IYY|IY|IW|IDDD|ID|I|MONTH|MON|MM|DAY|DY|DDD|DD|D|WW|W|CC|J|Q|RM|TZH|TZM|TZ|OF|FX))(TH|th)?|"((?:[^"\\]|\\.)*)"?|(\\"|.))`)
+	`Y,YYY|YYYY|YYY|YY|Y|IYYY|IYY|IY|IW|IDDD|ID|I|MONTH|MON|MM|DAY|DY|DDD|DD|D|WW|W|CC|J|Q|RM|TZH|TZM|TZ|OF|FX))(TH|th)?|"((?:[^"\\]|\\.)*)"?|(?:FM|fm)?(\\"|.))`)
 
 // templatePiece is a keyword of a template, or literal text.
 type templatePiece struct {

@@ -98,7 +98,7 @@ func (d *definition) stableFor(t types.Type) *definition {
 
 // takingNulls marks d as not strict.
 func (d *definition) takingNulls() *definition {
-	d.Strict, d.vector = false, nil
+	d.Strict = false
 	return d
 }
 
@@ -164,7 +164,7 @@ func (d *definition) instantiate(signature Signature, names []string) *Function 
 		return all
 	}
 	inner := f
-	f.vector, f.buckets = nil, nil
+	f.vector, f.grid = nil, nil
 	if inner.set != nil {
 		f.set = func(env *Env, args []types.Value, emit func(types.Value) error) error {
 			return inner.set(env, complete(args), emit)
@@ -172,8 +172,8 @@ func (d *definition) instantiate(signature Signature, names []string) *Function 
 		return &f
 	}
 	f.row = func(env *Env, args []types.Value) (types.Value, error) { return inner.row(env, complete(args)) }
-	if inner.buckets != nil && positions[1] == 1 {
-		f.buckets = func(env *Env, args []types.Value) (int64, int64, bool) { return inner.buckets(env, complete(args)) }
+	if inner.grid != nil && positions[1] == 1 {
+		f.grid = func(env *Env, args []types.Value) (grid, error) { return inner.grid(env, complete(args)) }
 	}
 	return &f
 }

@@ -62,19 +62,20 @@ type Function struct {
 	// Identity marks a cast that returns its argument unchanged.
 	Identity bool
 
-	row     rowFunc
-	vector  vectorFunc
-	set     setFunc
-	buckets bucketsFunc
+	row    rowFunc
+	vector vectorFunc
+	set    setFunc
+	grid   gridFunc
 }
 
 type (
 	rowFunc func(env *Env, args []types.Value) (types.Value, error)
 	// vectorFunc fills the rows of out that are not NULL. out has its final length,
-	// and every argument is of its declared kind. It may decline.
-	vectorFunc  func(env *Env, args []*types.Vector, out *types.Vector) (done bool, err error)
-	setFunc     func(env *Env, args []types.Value, emit func(types.Value) error) error
-	bucketsFunc func(env *Env, args []types.Value) (origin, width int64, ok bool)
+	// and every argument is of its declared kind. Unless the function is strict, none
+	// has NULLs. It may decline.
+	vectorFunc func(env *Env, args []*types.Vector, out *types.Vector) (done bool, err error)
+	setFunc    func(env *Env, args []types.Value, emit func(types.Value) error) error
+	gridFunc   func(env *Env, args []types.Value) (grid, error)
 )
 
 // NewSessionFunction returns a strict, volatile function that runs where the session
@@ -114,7 +115,7 @@ func (f *Function) Expand(env *Env, args []types.Value, emit func(types.Value) e
 // be of types.KindNull. The result is always of f.Result's kind.
 func (f *Function) Apply(env *Env, args []*types.Vector, n int, out *types.Vector) error {
 	out.Resize(f.Result.Kind(), n)
-	if f.vector == nil {
+	if f.vector == nil || !f.Strict && slices.ContainsFunc(args, func(arg *types.Vector) bool { return len(arg.Nulls) > 0 }) {
 		return f.applyByRow(env, args, n, out)
 	}
 	typed := true
@@ -162,16 +163,26 @@ func (f *Function) applyByRow(env *Env, args []*types.Vector, n int, out *types.
 	return nil
 }
 
+// Grid reports whether f puts the timestamp in args[1] into buckets. If so then,
+// given the other arguments, f has one result on each cell origin + n*width for
+// the times from at to until. Cells may be finer than the buckets.
+func (f *Function) Grid(env *Env, args []types.Value, at int64) (origin, width, until int64, ok bool) {
+	if f.grid == nil || args[0].IsNull() || f.skips(args[2:]) || len(args) > 2 && args[2].IsNull() {
+		return 0, 0, 0, false
+	}
+	g, err := f.grid(env, args)
+	if err != nil {
+		return 0, 0, 0, false
+	}
+	return g.cells(at)
+}
+
 // Buckets reports whether f, given its other arguments, rounds the timestamp in
 // args[1] down to origin + n*width. args[1] itself is ignored.
 func (f *Function) Buckets(env *Env, args []types.Value) (origin, width int64, ok bool) {
-	if f.buckets == nil {
+	if _, _, _, ok := f.Grid(env, args, 0); !ok {
 		return 0, 0, false
 	}
-	for i, arg := range args {
-		if i != 1 && arg.IsNull() {
-			return 0, 0, false
-		}
-	}
-	return f.buckets(env, args)
+	g, _ := f.grid(env, args)
+	return g.fixed()
 }

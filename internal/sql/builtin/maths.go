@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
@@ -37,6 +38,13 @@ func mathsFunctions() []*definition {
 		try1("trim_scale(numeric) numeric", func(d types.Decimal) (types.Decimal, error) {
 			_, decimals, _ := strings.Cut(d.String(), ".")
 			return d.Round(len(strings.TrimRight(decimals, "0")), types.TowardsZero)
+		}),
+		try2("width_bucket(anyelement, anyarray) int4", func(operand, bounds types.Value) (int64, error) {
+			lowerBounds := bounds.Elements()
+			if slices.ContainsFunc(lowerBounds, types.Value.IsNull) {
+				return 0, sqlstate.Errorf(pgerrcode.NullValueNotAllowedDataException, "thresholds array must not contain NULLs")
+			}
+			return int64(sort.Search(len(lowerBounds), func(i int) bool { return types.Compare(operand, lowerBounds[i]) < 0 })), nil
 		}),
 		rowwise("width_bucket(float8, float8, float8, int4) int4", floatWidthBucket),
 		rowwise("width_bucket(numeric, numeric, numeric, int4) int4", numericWidthBucket),
@@ -129,11 +137,16 @@ func trigonometry() []*definition {
 		pure1("degrees(float8) float8", func(x float64) float64 { return x / radiansPerDegree }),
 		pure1("radians(float8) float8", func(x float64) float64 { return x * radiansPerDegree }),
 		pure2("atan2(float8, float8) float8", math.Atan2),
+		pure2("atan2d(float8, float8) float8", func(y, x float64) float64 { return inDegrees(math.Atan2(y, x)) }),
 	}
 	for name, f := range map[string]func(float64) float64{
 		"sin": math.Sin, "cos": math.Cos, "tan": math.Tan, "cot": func(x float64) float64 { return 1 / math.Tan(x) },
 		"asin": math.Asin, "acos": math.Acos, "atan": math.Atan,
 		"sinh": math.Sinh, "cosh": math.Cosh, "tanh": math.Tanh, "asinh": math.Asinh, "acosh": math.Acosh, "atanh": math.Atanh,
+		"sind": sineOfDegrees, "cosd": cosineOfDegrees, "tand": func(x float64) float64 { return sineOfDegrees(x) / cosineOfDegrees(x) },
+		"asind": func(x float64) float64 { return inDegrees(math.Asin(x)) },
+		"acosd": func(x float64) float64 { return inDegrees(math.Acos(x)) },
+		"atand": func(x float64) float64 { return inDegrees(math.Atan(x)) },
 	} {
 		all = append(all, try1(name+"(float8) float8", func(x float64) (float64, error) {
 			y := f(x)
@@ -144,6 +157,31 @@ func trigonometry() []*definition {
 		}))
 	}
 	return all
+}
+
+// sineOfDegrees is exact at the angles whose sine is 0, a half or 1.
+func sineOfDegrees(degrees float64) float64 {
+	if degrees = math.Remainder(degrees, 360); math.Abs(degrees) > 90 {
+		degrees = math.Copysign(180, degrees) - degrees
+	}
+	if math.Abs(degrees) == 30 {
+		return math.Copysign(0.5, degrees)
+	}
+	return math.Sin(degrees * radiansPerDegree)
+}
+
+func cosineOfDegrees(degrees float64) float64 {
+	return sineOfDegrees(90 - math.Abs(math.Remainder(degrees, 360)))
+}
+
+// inDegrees is exact for an angle that is a whole number of degrees but for rounding.
+func inDegrees(radians float64) float64 {
+	const roundingError = 1e-15
+	degrees := radians / radiansPerDegree
+	if nearest := math.Round(degrees); math.Abs(degrees-nearest) <= roundingError*math.Abs(degrees) {
+		return nearest
+	}
+	return degrees
 }
 
 // widthBucket handles all but an operand between the bounds, for which it calls inside.

@@ -2,6 +2,7 @@ package builtin
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -21,14 +22,25 @@ const (
 	SubscriptName = "subscript"
 	// SliceName is array[from:to].
 	SliceName = "slice"
+	// FieldPrefix, before a field's name, is (composite).field.
+	FieldPrefix = "."
 	// CastName is the Name of every cast.
 	CastName = "::"
 )
+
+// lacking matches the names of functions of PostgreSQL and TimescaleDB that a user
+// may try. Those that Shoal does not have are unsupported, rather than undefined.
+var lacking = regexp.MustCompile(`json|xml|xpath|uuid|tsquery|tsvector|range|hypertable|chunk|^(pg|ts|txid|lo|inet|enum|has|regexp|array|regr|covar|bit|approx)_|` +
+	`^(sha\d+|[gs]et_(bit|byte)|(next|curr|set|last)val|corr|setseed|random_normal|erfc?|factorial|min_scale|trim_array|timeofday|current_time|` +
+	`to_(number|ascii|bin|oct)|date_(add|subtract)|(is_)?normalized?|unistr|convert|point|histogram|time_weight|\w+_agg)$`)
 
 // Resolve returns the function that a call means. The name has no schema. If the
 // call has named arguments, names holds the names of the last len(names) of them.
 // The result takes its arguments in the order of the call.
 func Resolve(name string, args []types.Type, names ...string) (*Function, error) {
+	if !Exists(name) && lacking.MatchString(name) {
+		return nil, sqlstate.NotSupported("the function %s", name)
+	}
 	return resolve(name, args, names, "function", func() string { return describeCall(name, args) })
 }
 

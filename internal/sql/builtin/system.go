@@ -118,6 +118,16 @@ func catalogFunctions() []*definition {
 		}).strictIn(0),
 		pure1("pg_type_is_visible(oid) bool", func(oid int64) types.Value { return optional(types.NewBool(true), types.Type(oid).Valid()) }),
 		constant("pg_relation_is_publishable(regclass) bool", types.NewBool(false)),
+		// pgJDBC lists a key's columns with this. Each result is the pair (x, n) of an
+		// element and its position.
+		setOf("_pg_expandarray(_int2) _int4", func(_ *Env, args []types.Value, emit func(types.Value) error) (err error) {
+			for i, elems := 0, args[0].Elements(); i < len(elems) && err == nil; i++ {
+				err = emit(types.NewArray([]types.Value{elems[i], types.NewInt(int64(i) + 1)}))
+			}
+			return err
+		}),
+		pure1(FieldPrefix+"x(_int4) int4", func(pair types.Value) types.Value { return element(pair, 1) }),
+		pure1(FieldPrefix+"n(_int4) int4", func(pair types.Value) types.Value { return element(pair, 2) }),
 		constant("pg_is_other_temp_schema(oid) bool", types.NewBool(false)),
 	}
 	// These describe things that Shoal does not have, or sizes that only shoal.ranges knows.

@@ -22,6 +22,8 @@ type fleet struct {
 	devices []device
 	tables  map[string]*strings.Builder
 	random  *rand.Rand
+	// leastReadings is about how many readings a sensor has at least.
+	leastReadings int
 }
 
 // Some names are prefixes of others, and some sort differently outside the C collation.
@@ -38,11 +40,11 @@ var (
 // newFleet makes data with NULLs, ties, gaps, devices that lack equipment rows or
 // readings, and a few sensors with so many readings that most go to disk. Values are multiples of a
 // quarter, so their sums are exact in any order.
-func newFleet() *fleet {
-	f := &fleet{tables: map[string]*strings.Builder{}, random: rand.New(rand.NewPCG(1, 1))}
+func newFleet(names []string, leastReadings int) *fleet {
+	f := &fleet{tables: map[string]*strings.Builder{}, random: rand.New(rand.NewPCG(1, 1)), leastReadings: leastReadings}
 	for _, plant := range plants {
 		for _, line := range lines {
-			for _, name := range deviceNames {
+			for _, name := range names {
 				if d := (device{plant, line, name}); line == "l1" || f.random.IntN(3) > 0 {
 					f.addDevice(d)
 				}
@@ -104,7 +106,7 @@ func (f *fleet) addDevice(d device) {
 			count = 300
 		}
 		if number%8 != 6 && (number < 3 || f.random.IntN(8) > 0) {
-			f.addReadings(d, sensor, count)
+			f.addReadings(d, sensor, max(count, f.leastReadings))
 		}
 	}
 }

@@ -32,10 +32,15 @@ type oracle struct {
 	answers []answer
 }
 
-func askPostgres(t *testing.T, data *fleet, queries []query) oracle {
-	url := startPostgres(t)
+func loadedPostgres(t testing.TB, data *fleet) (url string) {
+	url = startPostgres(t)
 	data.load(t, url, "testdata/postgres.sql")
-	must(t, connect(t, url).Exec(t.Context(), "ANALYZE").Close())
+	must(t, connect(t, url).Exec(t.Context(), "VACUUM ANALYZE").Close())
+	return url
+}
+
+func askPostgres(t *testing.T, data *fleet, queries []query) oracle {
+	url := loadedPostgres(t, data)
 	references := slices.Clone(queries)
 	for i, q := range queries {
 		references[i].text = cmp.Or(q.reference, q.text)
@@ -103,7 +108,7 @@ func (o oracle) check(t *testing.T, url string, queries []query, positions []int
 func TestAnswersMatchPostgres(t *testing.T) {
 	written := writtenQueries(t)
 	queries := append(written, randomQueries(*seed, *count)...)
-	data := newFleet()
+	data := newFleet(deviceNames, 0)
 	var right oracle
 	if *live || *record {
 		right = askPostgres(t, data, queries)

@@ -179,7 +179,8 @@ func (g *generator) join(left relation) relation {
 		return left
 	}
 	kind := g.fill(" {;;;LEFT ;LEFT ;LEFT ;RIGHT ;FULL }JOIN ", nil, 0)
-	if onlyKey := len(conditions) == len(deviceKey) && len(named(right.columns, deviceKey...)) == len(deviceKey); onlyKey && !strings.Contains(left.sql, "JOIN") && g.chance(50) {
+	bothHaveKey := len(named(left.columns, deviceKey...))+len(named(right.columns, deviceKey...)) == 2*len(deviceKey)
+	if bothHaveKey && len(conditions) == len(deviceKey) && !strings.Contains(left.sql, "JOIN") && g.chance(50) {
 		return joined(kind+right.sql+" USING (plant, line, device)", right, right.large)
 	}
 	if g.chance(25) {
@@ -209,13 +210,13 @@ func (g *generator) correlated(outer relation) relation {
 func (g *generator) lookup(outer relation) relation {
 	inner := g.correlated(outer)
 	if g.chance(35) {
-		return selection("", g.aggregateList(inner, false), inner.sql)
+		return g.selection("", g.aggregateList(inner, false), inner.sql)
 	}
 	order := list(inner.columns)
 	if inner.large {
 		order = named(inner.columns, "ts")[0].sql + g.fill("{; DESC; DESC}, ", nil, 0) + list(named(inner.columns, "sensor", "value"))
 	}
-	return selection("", inner.columns[len(inner.columns)-2:], inner.sql+" ORDER BY "+order+g.fill(" LIMIT {1;1;2}", nil, 0))
+	return g.selection("", inner.columns[len(inner.columns)-2:], inner.sql+" ORDER BY "+order+g.fill(" LIMIT {1;1;2}", nil, 0))
 }
 
 func (g *generator) subqueryCondition(outer relation) string {
@@ -240,12 +241,13 @@ func (g *generator) scalarSubquery(k kind, outer relation) string {
 }
 
 // selection names its columns, keeping the names of those that it passes on.
-func selection(distinct string, columns []column, rest string) relation {
+func (g *generator) selection(distinct string, columns []column, rest string) relation {
 	var r relation
 	items := make([]column, len(columns))
 	for i, c := range columns {
 		if c.name == "" || named(r.columns, c.name) != nil {
-			c.name = fmt.Sprint("x", len(rest)%100, "_", i)
+			g.names++
+			c.name = fmt.Sprint("x", g.names)
 		}
 		items[i].sql = c.sql + " AS " + c.name
 		r.columns = append(r.columns, column{c.name, c.name, c.kind})
@@ -308,7 +310,7 @@ func (g *generator) projection() relation {
 	if k := pick(g.random, scalarKinds); g.chance(20) {
 		columns = append(columns, column{sql: g.scalarSubquery(k, from), kind: k})
 	}
-	r := selection(g.fill("{;;;DISTINCT }", nil, 0), columns, from.sql)
+	r := g.selection(g.fill("{;;;DISTINCT }", nil, 0), columns, from.sql)
 	r.large = from.large
 	return r
 }
@@ -365,7 +367,7 @@ func (g *generator) aggregation(outermost bool) relation {
 	if g.chance(15) {
 		rest += " HAVING " + g.fill("{exact} {cmp} {exact} OR {int} > 2", g.aggregateList(from, false), 0)
 	}
-	r := selection("", columns, rest)
+	r := g.selection("", columns, rest)
 	r.large = from.large && slices.ContainsFunc(keys, func(c column) bool { return c.kind != text })
 	return r
 }
@@ -378,7 +380,7 @@ func (g *generator) distinctOn() relation {
 	}
 	columns := slices.Concat(keys, named(from.columns, "ts", "value"), g.someColumns(from))
 	order := list(keys) + ", " + columns[len(keys)].sql + g.fill("{; DESC; DESC}, ", nil, 0) + list(columns[len(keys):])
-	r := selection("DISTINCT ON ("+list(keys)+") ", columns, from.sql+" ORDER BY "+order)
+	r := g.selection("DISTINCT ON ("+list(keys)+") ", columns, from.sql+" ORDER BY "+order)
 	r.large = from.large && keys[0].kind != text
 	return r
 }
@@ -403,7 +405,7 @@ func (g *generator) windowing() relation {
 			columns = append(columns, column{sql: g.fill(calls[k], from.columns, g.random.IntN(2)) + " OVER (" + window + ")", kind: k})
 		}
 	}
-	r := selection("", columns, from.sql)
+	r := g.selection("", columns, from.sql)
 	r.large = from.large
 	return r
 }
@@ -418,8 +420,8 @@ func (g *generator) setOperation() relation {
 			others[i] = same[0]
 		}
 	}
-	r := selection("", columns, left.sql)
-	r.sql += g.fill(" {UNION;UNION ALL;UNION ALL;EXCEPT;INTERSECT} ", nil, 0) + selection("", others, right.sql).sql
+	r := g.selection("", columns, left.sql)
+	r.sql += g.fill(" {UNION;UNION ALL;UNION ALL;EXCEPT;INTERSECT} ", nil, 0) + g.selection("", others, right.sql).sql
 	r.large = left.large || right.large
 	return r
 }

@@ -18,10 +18,15 @@ const referenceMark = "-- in PostgreSQL:"
 func readQueries(t testing.TB, path string) (queries []query) {
 	content, err := os.ReadFile(path)
 	must(t, err)
+	lines := strings.Split(string(content), "\n")
 	for _, span := range queryText.FindAllIndex(content, -1) {
 		text, reference, _ := strings.Cut(string(content[span[0]:span[1]]), referenceMark)
 		line := 1 + strings.Count(string(content[:span[0]]), "\n")
-		queries = append(queries, query{origin: fmt.Sprintf("%s:%d", filepath.Base(path), line), text: text, reference: reference})
+		origin := fmt.Sprintf("%s:%d", filepath.Base(path), line)
+		if title, ok := strings.CutPrefix(lines[max(line-2, 0)], "-- "); ok {
+			origin += " " + title
+		}
+		queries = append(queries, query{origin: origin, text: text, reference: reference})
 	}
 	return queries
 }

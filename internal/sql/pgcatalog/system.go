@@ -23,7 +23,7 @@ func relationTables() []*Table {
 		define(SystemSchema, "pg_attrdef", "oid oid, adrelid oid, adnum int2, adbin text", defaultRows),
 		define(SystemSchema, "pg_index", `indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool=t,
 			indnullsnotdistinct bool=f, indisprimary bool=t, indisexclusion bool=f, indimmediate bool=t, indisclustered bool=f,
-			indisvalid bool=t, indisready bool=t, indislive bool=t, indisreplident bool=f, indkey _int2, indexprs text, indpred text`,
+			indisvalid bool=t, indisready bool=t, indislive bool=t, indisreplident bool=f, indkey _int2, indoption _int2={}, indexprs text, indpred text`,
 			eachRelation(indexKind, func(_ *Objects, r *relation) row {
 				return row{"indexrelid": r.oid, "indrelid": r.table.oid, "indnatts": len(r.key), "indnkeyatts": len(r.key), "indkey": types.NewArray(r.key)}
 			})),

@@ -46,6 +46,8 @@ SELECT round(2.5::float8), round(3.5::float8), round(-2.5::float8), trunc(-2.7::
 SELECT round(5), floor(5), sqrt(16), abs(-5::int2), sign(-5), exp(1), ln(10), log(100), power(2, 0.5::float8), cbrt(-8), pi()
 SELECT floor(log(1000::float8)), log10(0.001::float8)::text, power(10::float8, -2)::text, power(-2::float8, 3), power(0::float8, 0)
 SELECT sin(1), cos(1), tan(1), cot(1), asin(0.5), acos(0.5), atan(2), atan2(1, -1), degrees(pi()), radians(90), sinh(1), tanh(1), acosh(2)
+SELECT sind(30)::text, cosd(60)::text, cosd(90)::text, sind(-180), tand(45)::text, tand(90), sind(200), cosd(-1000), asind(0.5)::text, acosd(0.5)::text, atand(1)::text, atan2d(-1, -2)
+SELECT width_bucket(5, ARRAY[1, 5, 10]), width_bucket(0.5::float8, ARRAY[1, 5]), width_bucket(99, '{1,5}'::int[]), width_bucket(1, '{}'::int[])
 SELECT round(1.55::float8, 1)
 SELECT sqrt(-1)
 SELECT ln(0)
