@@ -1,0 +1,59 @@
+package router
+
+import (
+	"testing"
+	"time"
+
+	"shoal/internal/topology"
+)
+
+func newPeers() *peers { return &peers{nodes: map[topology.NodeID]*peer{}} }
+
+func TestHedgesStayWithinTheirBudget(t *testing.T) {
+	const requests = 10_000
+	p, hedges := newPeers(), 0
+	for range requests {
+		p.asked(1, time.Second)
+		if p.spendHedge() {
+			hedges++
+		}
+	}
+	if share := requests / requestsPerHedge; hedges < share || hedges > share+hedgeBurst+1 {
+		t.Errorf("%d late requests got %d hedges", requests, hedges)
+	}
+}
+
+func TestASlowOrSilentNodeCostsMoreForAWhile(t *testing.T) {
+	const quick, slow, silent = 1, 2, 3
+	p, now := newPeers(), time.Second
+	for _, node := range []topology.NodeID{quick, slow, silent} {
+		p.asked(node, now)
+	}
+	now += 50 * time.Millisecond
+	p.answered(quick, now, 50*time.Millisecond, 50*time.Millisecond)
+	p.answered(slow, now, 50*time.Millisecond, 0)
+	if limit := 2 * p.cost(quick, now); p.cost(slow, now) <= limit || p.cost(silent, now) <= limit {
+		t.Errorf("the costs are %v, %v and %v", p.cost(quick, now), p.cost(slow, now), p.cost(silent, now))
+	}
+	if now += 10 * time.Second; p.cost(slow, now) >= 2*p.cost(quick, now) {
+		t.Error("a node that was slow long ago is never tried again")
+	}
+}
+
+func TestSuspicionEndsWithAnyWord(t *testing.T) {
+	p := newPeers()
+	p.heard(1, 2*time.Second)
+	if p.suspect(1, time.Second); p.isSuspect(1) {
+		t.Error("one lost call made a suspect of a node that has spoken since")
+	}
+	p.suspect(1, 3*time.Second)
+	if suspected, probeDue := p.checkSuspect(1, 3*time.Second, false); !suspected || !probeDue {
+		t.Error("a silent node must be suspected and probed")
+	}
+	if _, probeDue := p.checkSuspect(1, 3*time.Second, false); probeDue {
+		t.Error("probes must be paced")
+	}
+	if p.heard(1, 4*time.Second); p.isSuspect(1) {
+		t.Error("a node that answered is still suspected")
+	}
+}
