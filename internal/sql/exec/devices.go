@@ -2,6 +2,7 @@ package exec
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"shoal/internal/keys"
@@ -9,13 +10,6 @@ import (
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
 	"shoal/internal/types"
-)
-
-// A fragment stops between devices once its result is this large, or once it has gathered
-// this much more memory than one step needs.
-const (
-	pageBytes       = 1 << 20
-	pageMemoryBytes = 16 << 20
 )
 
 // stepReadings is about how many readings an EachBatch lets its input see in one run.
@@ -34,16 +28,21 @@ type replica struct {
 	readings int
 	// tables holds the encoded rows of the Shipped nodes.
 	tables [][]byte
-	out    []byte
-	// full is the length of out at which a page ends, and resume where the next one starts.
-	full   int
-	resume keys.Key
+	page
 }
 
 func (r *replica) enter(batch scan.Batch) {
 	r.batch, r.names = batch, batch.Devices()
 	r.all = column.Sequence(r.all, len(r.names))
-	r.devices = r.all
+	r.devices, r.inDevice = r.all, true
+}
+
+func (r *replica) key(device int32) keys.Key {
+	if r.views[0].Span().Contains(keys.Global) {
+		return keys.Global
+	}
+	plant, line := r.batch.Line()
+	return keys.Device(plant, line, r.names[device])
 }
 
 func (r *replica) batches(visit func(scan.Batch) error) error {
@@ -90,18 +89,25 @@ func (e *eachBatch) runBatch(batch scan.Batch) error {
 	r.enter(batch)
 	for rest := r.all; len(rest) > 0; {
 		if e.memoryBound > 0 && (len(r.out) >= r.full || e.x.held >= e.memoryBound) {
-			plant, line := batch.Line()
-			r.resume = keys.Device(plant, line, r.names[rest[0]])
+			r.resume = r.key(rest[0])
 			return &e.done
 		}
 		if err := e.x.ctx.Err(); err != nil {
 			return err
 		}
-		n := min(e.step, len(rest))
-		r.devices, rest, r.readings = rest[:n], rest[n:], 0
-		if err := e.operator.run(e.next); err != nil {
+		n, mark := min(e.step, len(rest)), len(r.out)
+		r.devices, r.readings, r.stepRows = rest[:n], 0, 0
+		switch err := e.operator.run(e.next); {
+		case errors.Is(err, errOverfull) && n > 1:
+			r.out, e.step = r.out[:mark], 1
+			continue
+		case errors.Is(err, errOverfull):
+			r.endWithin(r.key(rest[0]))
+			return &e.done
+		case err != nil:
 			return err
 		}
+		rest = rest[n:]
 		e.memoryBound = cmp.Or(e.memoryBound, 2*e.x.held+pageMemoryBytes)
 		e.step = min(max(n*stepReadings/max(r.readings, 1), 1), 2*e.step, scan.MaxBatchDevices)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -33,8 +34,7 @@ func prepare(t *testing.T, c *sqltest.Cluster, text string) (*exec.Query, *exec.
 		}
 	}
 	var statement parse.Statement
-	_, err := statement.Scan(text, 0)
-	check(err)
+	statement.Scan(text, 0)
 	tree, err := statement.Parse()
 	check(err)
 	bound, err := bind.Bind(c.Catalog(), &statement, tree, nil)
@@ -163,6 +163,35 @@ func TestLargeResultsStreamInPages(t *testing.T) {
 	}
 }
 
+func TestOneDeviceCanFillManyPages(t *testing.T) {
+	const large = 40_000
+	c := sqltest.New(t)
+	s := c.Session(t)
+	s.Must(fmt.Sprintf(`INSERT INTO readings SELECT 'p', 'l', 'd' || d, 's', to_timestamp(n), n
+		FROM generate_series(1, 6) d, generate_series(1, CASE WHEN d = 5 THEN %d ELSE 10 END) n`, large))
+	// The window's column is computed at the replica, and makes each row about 1 kB.
+	const wide = `SELECT value, lag(repeat('x', 1000) || value) OVER (PARTITION BY plant, line, device ORDER BY ts) FROM readings `
+	for rest, want := range map[string]int{
+		"ORDER BY plant, line, device, value":                            large + 50,
+		"WHERE plant = 'p' AND line = 'l' AND device = 'd5' ORDER BY ts": large,
+	} {
+		count, last := 0, 0.0
+		r := record(t, c, wide+rest, func(rows [][]types.Value) error {
+			for _, row := range rows {
+				value := row[0].Float()
+				if value != last+1 && (value != 1 || last != 10 && last != large) {
+					return fmt.Errorf("row %d has %v after %v", count, value, last)
+				}
+				count, last = count+1, value
+			}
+			return nil
+		})
+		if count != want || len(r.reads) != 3 || slices.Max(r.sizes) > 20<<20 {
+			t.Errorf("%s: %d rows in %d reads, with pages of %v bytes", rest, count, len(r.reads), r.sizes)
+		}
+	}
+}
+
 func TestMemoryLimitIsEnforcedOnBothSides(t *testing.T) {
 	c := sqltest.New(t)
 	loadPlant(t, c, 1, 20, 2000)
@@ -185,7 +214,7 @@ func TestMemoryLimitIsEnforcedOnBothSides(t *testing.T) {
 
 func TestBudgetRefusesAndRecovers(t *testing.T) {
 	// The rows share one string, so this holds far less than it is charged for.
-	query, env := prepare(t, sqltest.New(t), "SELECT s FROM repeat('x', 4000) s, generate_series(1, 100000) n ORDER BY n")
+	query, env := prepare(t, sqltest.New(t), "SELECT s FROM unnest(ARRAY[repeat('x', 4000)]) s, generate_series(1, 100000) n ORDER BY n")
 	env.Budget = &exec.Budget{}
 	done := errors.New("done")
 	var nest func(depth int) error
@@ -252,8 +281,10 @@ func TestSpreadOfLargeNearlyEqualValues(t *testing.T) {
 	s := c.Session(t)
 	s.Must(`INSERT INTO readings SELECT 'p', 'l', 'd' || n % 4, 's', to_timestamp(n), 1e12 + n % 4 + n / 4 % 2 * 4 FROM generate_series(0, 799) n`)
 	c.Cut(keys.Device("p", "l", "d2"))
+	// Means near 1e12 are rounded to this. A difference of sums of squares would be off by 1e8.
+	const spacing = 1.0 / (1 << 13)
 	for _, argument := range []string{"value", "value + 0"} {
-		if got := s.Must("SELECT var_pop(" + argument + ") FROM readings").Rows[0][0].Float(); math.Abs(got-5.25) > 1e-9 {
+		if got := s.Must("SELECT var_pop(" + argument + ") FROM readings").Rows[0][0].Float(); math.Abs(got-5.25) > spacing {
 			t.Errorf("var_pop(%s) = %v", argument, got)
 		}
 	}

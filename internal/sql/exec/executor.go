@@ -2,6 +2,7 @@ package exec
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"shoal/internal/keys"
@@ -35,7 +36,6 @@ type fragmentTree struct {
 	state     replica
 	functions builtin.Env
 	root      operator
-	encoder   *encoder
 	// visitSingle runs a Single fragment on its device's batch, and sets visited.
 	visitSingle func(scan.Batch) error
 	visited     bool
@@ -56,12 +56,15 @@ func (e *Executor) Execute(ctx context.Context, encoded, args []byte, views []sc
 		tree = newFragmentTree(f.plan)
 	}
 	state := &tree.state
+	state.views, state.out, state.start, state.resume, state.stepRows = views, out, len(out), keys.Max, 0
 	// Every page carries the arguments again, so it should be at least as large.
-	state.views, state.out, state.full, state.resume = views, out, len(out)+max(pageBytes, len(args)), keys.Max
+	state.full = len(out) + max(pageBytes, len(args))
 	if err = tree.readArgs(ctx, args, &e.budget); err == nil {
 		err = tree.run(f.plan.Single)
 	}
-	result, resume = state.out, state.resume
+	if result, resume = state.out, state.resume; len(views) > 0 && resume >= views[len(views)-1].Span().End {
+		resume = keys.Max
+	}
 	clear(state.tables)
 	state.views, state.batch, state.out, tree.ctx = nil, nil, nil, nil
 	if tree.reusable() {
@@ -108,13 +111,18 @@ func newFragmentTree(f plan.Fragment) *fragmentTree {
 	t.replica = &t.state
 	b := builder{x: &t.execution}
 	t.root = b.operator(f.Root)
-	t.encoder = b.encoder(f.Root, t.root, &t.state.out)
+	t.state.encoder, t.state.repeatable = b.encoder(f.Root, t.root, &t.state.out), isRepeatable(f)
 	t.visitSingle = func(batch scan.Batch) error {
 		if t.state.enter(batch); len(t.state.names) == 0 {
 			return nil
 		}
 		t.visited = true
-		return t.root.run(t.encoder)
+		err := t.root.run(&t.state.page)
+		if errors.Is(err, errOverfull) {
+			t.state.endWithin(t.state.key(0))
+			return nil
+		}
+		return err
 	}
 	return t
 }
@@ -122,6 +130,7 @@ func newFragmentTree(f plan.Fragment) *fragmentTree {
 // readArgs reads what gather.encodeArgs wrote.
 func (t *fragmentTree) readArgs(ctx context.Context, args []byte, budget *Budget) error {
 	r := wire.NewReader(args)
+	t.state.skip = int(r.Uint())
 	if err := t.functions.Read(&r); err != nil {
 		return err
 	}
@@ -141,7 +150,7 @@ func (t *fragmentTree) run(single bool) error {
 		if err := t.state.batches(t.visitSingle); err != nil || t.visited {
 			return err
 		}
-		t.state.names, t.state.devices = nil, nil
+		t.state.names, t.state.devices, t.state.inDevice = nil, nil, false
 	}
-	return t.root.run(t.encoder)
+	return t.root.run(&t.state.page)
 }

@@ -116,7 +116,7 @@ func (b builder) expr(e plan.Expr, from source) operand {
 }
 
 // bareExpr returns an operand that, unless it varies by row, can only be given one row.
-func (b builder) bareExpr(e plan.Expr, from source) operand { //nolint:cyclop,gocyclo // One case for each expression.
+func (b builder) bareExpr(e plan.Expr, from source) operand {
 	switch e := e.(type) {
 	case plan.Column:
 		return b.columnExpr(e, from)

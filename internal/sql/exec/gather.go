@@ -1,12 +1,14 @@
 package exec
 
 import (
+	"cmp"
 	"slices"
 
 	"shoal/internal/cluster"
 	"shoal/internal/keys"
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
+	"shoal/internal/sqlstate"
 	"shoal/internal/types"
 	"shoal/internal/wire"
 )
@@ -51,20 +53,24 @@ type decoder struct {
 	outputs
 }
 
-func (d *decoder) decode(data []byte, next sink) error {
-	for r := wire.NewReader(data); r.Len() > 0; {
+// decode stops at the end of the input, or after a count of no rows, which it reports.
+func (d *decoder) decode(r *wire.Reader, next sink) (interrupted bool, err error) {
+	for r.Len() > 0 {
 		n := int(uint32(r.Uint()))
+		if n == 0 {
+			return true, r.Err()
+		}
 		for _, v := range d.vectors {
-			column.Decode(&r, v, n)
+			column.Decode(r, v, n)
 		}
 		if r.Err() != nil {
-			return r.Err()
+			break
 		}
-		if err := pushAny(next, rows{n: n}); err != nil {
-			return err
+		if err := next.push(rows{n: n}); err != nil {
+			return false, err
 		}
 	}
-	return nil
+	return false, r.Err()
 }
 
 type shipped struct {
@@ -77,7 +83,11 @@ func (b builder) shipped(n *plan.Shipped) operator {
 	return &shipped{decoder{newOutputs(n.Columns)}, b.x.replica, n.Index}
 }
 
-func (s *shipped) run(next sink) error { return s.decode(s.replica.tables[s.index], next) }
+func (s *shipped) run(next sink) error {
+	r := wire.NewReader(s.replica.tables[s.index])
+	_, err := s.decode(&r, next)
+	return err
+}
 
 // gather is the receiving node's end of a fragment.
 type gather struct {
@@ -94,7 +104,9 @@ type gather struct {
 	values         []types.Value
 	table, encoded []byte
 	consume        func([]byte) error
-	next           sink
+	// read is that of the current run.
+	read *cluster.Read
+	next sink
 	// asked and rounds are totals for EXPLAIN ANALYZE.
 	asked  cluster.ReadStats
 	rounds int
@@ -110,7 +122,7 @@ func (b builder) gather(n *plan.Gather) operator {
 		g.encoders = append(g.encoders, b.encoder(table, g.tables[i], &g.table))
 	}
 	b.x.gathers = append(b.x.gathers, g)
-	g.consume = func(result []byte) error { return g.decode(result, g.next) }
+	g.consume = g.consumePages
 	return g
 }
 
@@ -123,12 +135,46 @@ func (g *gather) run(next sink) (err error) {
 	if read.Args, err = g.encodeArgs(); err != nil {
 		return err
 	}
-	g.next = next
+	g.read, g.next = read, next
 	stats, err := g.x.env.Reader.Read(g.x.ctx, read, g.consume)
+	g.read = nil
 	g.rounds++
 	g.asked.Ranges += stats.Ranges
 	g.asked.Nodes = max(g.asked.Nodes, stats.Nodes)
 	return err
+}
+
+func (g *gather) consumePages(result []byte) error {
+	for r := wire.NewReader(result); ; {
+		if interrupted, err := g.decode(&r, g.next); err != nil || !interrupted {
+			return err
+		}
+		if err := g.fetch(readRemainder(&r)); err != nil {
+			return err
+		}
+	}
+}
+
+// fetch pushes the rest of a device's rows, a page at a time.
+func (g *gather) fetch(rest remainder) error {
+	for more := true; more; g.rounds++ {
+		read := *g.read
+		read.Spans, read.Heavy = []keys.Span{keys.Point(rest.device)}, true
+		read.Args = append(wire.AppendUint(nil, rest.skip), read.Args[1:]...)
+		more = false
+		_, err := g.x.env.Reader.Read(g.x.ctx, &read, func(result []byte) error {
+			r := wire.NewReader(result)
+			interrupted, err := g.decode(&r, g.next)
+			if interrupted {
+				rest, more = readRemainder(&r), true
+			}
+			return cmp.Or(err, r.Err())
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // aim sets a read's spans and its lane.
@@ -156,18 +202,23 @@ func (g *gather) aim(read *cluster.Read) error {
 	return err
 }
 
-// encodeArgs returns the functions' Env, the memory limit, the parameters and the tables.
+// encodeArgs returns the rows to skip (one byte, for none), the functions' Env, the memory
+// limit, the parameters and the tables.
 func (g *gather) encodeArgs() (_ []byte, err error) {
 	if g.values, err = g.args.values(g.values[:0]); err != nil {
 		return nil, err
 	}
-	g.encoded = types.AppendRow(wire.AppendUint(g.x.functions.Append(g.encoded[:0]), g.x.env.MemoryLimit), g.values)
+	g.encoded = g.x.functions.Append(wire.AppendUint(g.encoded[:0], 0))
+	g.encoded = types.AppendRow(wire.AppendUint(g.encoded, g.x.env.MemoryLimit), g.values)
 	for i, table := range g.tables {
 		g.table = g.table[:0]
 		if err := table.run(g.encoders[i]); err != nil {
 			return nil, err
 		}
 		g.encoded = wire.AppendBytes(g.encoded, g.table)
+	}
+	if len(g.encoded) > maxPageBytes {
+		return nil, sqlstate.Errorf(sqlstate.PastLimit, "query would send more than %d MiB of values and small tables to each replica", maxPageBytes>>20)
 	}
 	return slices.Clone(g.encoded), nil
 }

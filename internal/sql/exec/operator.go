@@ -3,6 +3,7 @@ package exec
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"runtime/debug"
 
@@ -33,6 +34,18 @@ func (r rows) at(i int) int32 {
 	return r.picked[i]
 }
 
+// slice returns r from its i-th row up to its j-th. It may use the memory of scratch.
+func (r rows) slice(i, j int, scratch *[]int32) rows {
+	if j-i == r.n {
+		return r
+	}
+	if r.picked == nil {
+		*scratch = column.Sequence(*scratch, j)
+		r.picked = *scratch
+	}
+	return pick(r.picked[i:j])
+}
+
 // source has columns that expressions can read.
 type source interface {
 	// column returns the vector that holds a column during each push, or nil if there
@@ -61,7 +74,7 @@ func (*stop) Error() string { return "BUG: an early stop was not caught" }
 
 // catch returns err, unless it is s.
 func (s *stop) catch(err error) error {
-	if err == error(s) { //nolint:errorlint // A stop is never wrapped.
+	if errors.Is(err, s) {
 		return nil
 	}
 	return err
@@ -69,7 +82,7 @@ func (s *stop) catch(err error) error {
 
 // execution is what all the operators of one tree share.
 type execution struct {
-	ctx       context.Context //nolint:containedctx // It is set for each run.
+	ctx       context.Context
 	functions *builtin.Env
 	params    []types.Value
 	// epoch counts runs. What is constant for a run is kept until it changes.
@@ -116,7 +129,7 @@ func (b builder) operator(n plan.Node) operator {
 	return b.profile[n]
 }
 
-func (b builder) bareOperator(n plan.Node) operator { //nolint:cyclop,gocyclo // One case for each node.
+func (b builder) bareOperator(n plan.Node) operator {
 	switch n := n.(type) {
 	case *plan.Virtual:
 		return b.virtual(n)

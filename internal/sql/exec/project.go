@@ -140,14 +140,7 @@ func (l *limit) push(r rows) error {
 	start := min(l.skip, int64(r.n))
 	n := min(l.wanted, int64(r.n)-start)
 	l.skip, l.wanted = l.skip-start, l.wanted-n
-	if int(n) < r.n {
-		if r.picked == nil {
-			l.picked = column.Sequence(l.picked, int(start+n))
-			r.picked = l.picked
-		}
-		r = pick(r.picked[start : start+n])
-	}
-	if err := pushAny(l.next, r); err != nil || l.wanted > 0 {
+	if err := pushAny(l.next, r.slice(int(start), int(start+n), &l.picked)); err != nil || l.wanted > 0 {
 		return err
 	}
 	return &l.done

@@ -121,7 +121,7 @@ func (q *Query) program(env *Env) *program {
 	if !ok {
 		found, _ = q.overlaid.LoadOrStore(key, &program{plan: optimize.Plan(q.logical, changed)})
 	}
-	return found.(*program) //nolint:forcetypeassert,errcheck // Nothing else is stored.
+	return found.(*program)
 }
 
 // Run hands the query's rows to emit in batches, which are valid only during the call.

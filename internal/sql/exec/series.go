@@ -297,11 +297,11 @@ func (b builder) summaryScan(n *plan.SummaryScan) operator {
 		s.need |= [...]scan.Need{
 			plan.CountStat: scan.NeedCount, plan.SumStat: scan.NeedSum, plan.SpreadStat: scan.NeedSpread,
 			plan.MinStat: scan.NeedExtremes, plan.MaxStat: scan.NeedExtremes, plan.FirstTimeStat: scan.NeedEnds,
-			plan.LastTimeStat: scan.NeedEnds, plan.FirstStat: scan.NeedEnds, plan.LastStat: scan.NeedEnds,
+			plan.LastTimeStat: scan.NeedLast, plan.FirstStat: scan.NeedEnds, plan.LastStat: scan.NeedLast,
 		}[stat.Kind]
 	}
 	if s.need == 0 {
-		s.need = scan.NeedEnds
+		s.need = scan.NeedLast
 	}
 	if call, ok := n.Rounding.(*plan.Call); ok {
 		args := slices.Clone(call.Args)

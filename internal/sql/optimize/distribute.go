@@ -186,9 +186,7 @@ func (p placer) overRegion(n plan.Node, r *region) placed {
 			return p.above(n, p.collect(r, func(rows plan.Node) plan.Node { return withInputs(local, rows) }))
 		}
 	case *plan.Sort:
-		if r.followsKey(local.Keys) && !p.single && contains(r.node, isUnbounded) {
-			sorted := r.with(withInputs(local, r.node))
-			sorted.ordered = true
+		if sorted := r.sorted(local); sorted != nil && contains(r.node, isUnbounded) {
 			return placed{node: p.finish(placed{region: sorted})}
 		}
 	}
@@ -250,9 +248,11 @@ func (p placer) limit(n *plan.Limit) placed {
 	if r == nil || sorted && plan.ExprTraits(plan.Exprs(sort)...).NeedsSession {
 		return p.above(n, order(p.finish(input)))
 	}
-	if sorted && r.followsKey(sort.Keys) && contains(r.node, func(n plan.Node) bool { return seriesOf(n) != nil }) && len(r.pinned(plan.LinePart)) == 0 {
-		r = r.with(order(r.node))
-		r.ordered, sorted = true, false
+	// Over many lines, reading in key order can stop early.
+	if sorted && cost(r.node) > 0 && len(r.pinned(plan.LinePart)) == 0 {
+		if inOrder := r.sorted(sort); inOrder != nil {
+			r, sorted = inOrder, false
+		}
 	}
 	return p.above(n, order(p.collect(r, func(rows plan.Node) plan.Node { return &plan.Limit{Input: order(rows), Count: count} })))
 }

@@ -188,17 +188,34 @@ func seriesOf(n plan.Node) *plan.Series {
 	}
 }
 
-// followsKey reports whether an order starts with the device key, upwards.
-func (r *region) followsKey(order []plan.SortKey) bool {
-	for part := range plan.KeyParts {
-		switch {
-		case len(order) > 0 && r.partOf(order[0].Expr) == part && !order[0].Descending:
+// sorted returns r in an order that starts with the device key, upwards. For any other
+// order it returns nil.
+func (r *region) sorted(sort *plan.Sort) *region {
+	order := sort.Keys
+	// takes removes a column from the front of the order, or finds that it has one value.
+	takes := func(is func(plan.Expr) bool, pinned []plan.Expr) bool {
+		if len(order) > 0 && is(order[0].Expr) && !order[0].Descending {
 			order = order[1:]
-		case len(r.pinned(part)) == 0:
-			return false
+			return true
+		}
+		return len(pinned) > 0
+	}
+	for part := range plan.KeyParts {
+		if !takes(func(e plan.Expr) bool { return r.partOf(e) == part }, r.pinned(part)) {
+			return nil
 		}
 	}
-	return true
+	result := r.with(withInputs(sort, r.node))
+	result.ordered = true
+	if scan, ok := r.node.(*plan.ReadingScan); ok && !scan.Backward {
+		if takes(func(e plan.Expr) bool { return isColumn(e, scan.Sensor) }, pins(scan.Sensors, scan.Sensor, scan.Output())) {
+			takes(func(e plan.Expr) bool { return isColumn(e, scan.Time) }, nil)
+		}
+		if len(order) == 0 {
+			result.node = scan
+		}
+	}
+	return result
 }
 
 // tie makes a scan read just the device of r's current row, if its conditions say so.

@@ -99,7 +99,7 @@ func clause(word, text string) string {
 	return " " + word + " " + text
 }
 
-func (d *describer) heading(n Node) string { //nolint:cyclop,gocyclo // One case for each node.
+func (d *describer) heading(n Node) string {
 	switch n := n.(type) {
 	case *Virtual:
 		return "Scan " + n.Name
@@ -251,7 +251,7 @@ func isOperator(call *Call) bool {
 	return len(call.Args) == 2 && !unicode.IsLetter(rune(call.Func.Name[0])) && call.Func.Name != builtin.CastName
 }
 
-func (d *describer) expr(e Expr) string { //nolint:cyclop,gocyclo // One case for each expression.
+func (d *describer) expr(e Expr) string {
 	switch e := e.(type) {
 	case nil:
 		return ""

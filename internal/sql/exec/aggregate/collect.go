@@ -149,7 +149,7 @@ func (c *collection) sort() {
 // may be NaN.
 func selectFloat(values []float64, k int) {
 	for low, high := 0, len(values)-1; low < high; {
-		pivot, i, j := values[low+rand.IntN(high-low+1)], low, high //nolint:gosec // Any pivot gives the same result.
+		pivot, i, j := values[low+rand.IntN(high-low+1)], low, high
 		for i <= j {
 			for values[i] < pivot {
 				i++

@@ -180,7 +180,7 @@ type hasher struct {
 }
 
 func newHasher() hasher {
-	return hasher{left: rand.Uint64(), right: rand.Uint64(), null: rand.Uint64(), long: maphash.MakeSeed()} //nolint:gosec // The seeds guard no secret.
+	return hasher{left: rand.Uint64(), right: rand.Uint64(), null: rand.Uint64(), long: maphash.MakeSeed()}
 }
 
 // mix folds two words into a hash.
