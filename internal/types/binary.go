@@ -233,6 +233,9 @@ func readBinaryArray(r *wire.Reader, elemType Type) (Value, error) {
 	if lowerBound != 1 && count != 0 {
 		return Value{}, sqlstate.NotSupported("an array that does not start at 1")
 	}
+	if count > maxArrayLength {
+		return Value{}, errLongArray()
+	}
 	var elems []Value
 	for i := int64(0); i < count && r.Err() == nil; i++ {
 		var elem Value

@@ -137,6 +137,13 @@ func parseBytea(input string) (Value, error) {
 	}
 }
 
+// maxArrayLength is the most elements that an array from a client can have.
+const maxArrayLength = 1 << 20
+
+func errLongArray() error {
+	return sqlstate.Errorf(sqlstate.PastLimit, "an array cannot have more than %d elements", maxArrayLength)
+}
+
 func multidimensional() error { return sqlstate.NotSupported("an array of more than one dimension") }
 
 func parseArray(elemType Type, input string, zone *Zone) (Value, error) {
@@ -166,7 +173,9 @@ func parseArray(elemType Type, input string, zone *Zone) (Value, error) {
 				return Value{}, err
 			}
 		}
-		elems = append(elems, elem)
+		if elems = append(elems, elem); len(elems) > maxArrayLength {
+			return Value{}, errLongArray()
+		}
 	}
 	return NewArray(elems), nil
 }

@@ -265,3 +265,11 @@ func BenchmarkText(b *testing.B) {
 		})
 	}
 }
+
+func BenchmarkLoadZone(b *testing.B) {
+	for b.Loop() {
+		if _, err := LoadZone("Europe/Berlin"); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

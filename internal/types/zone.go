@@ -2,9 +2,11 @@ package types
 
 import (
 	"fmt"
+	"io/fs"
 	"math"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 	_ "time/tzdata" // so that zones work on a machine that has no zone files
 
@@ -25,20 +27,28 @@ type Zone struct {
 // maxOffset bounds a fixed zone's distance from UTC.
 const maxOffset = 7 * Day
 
+// loadedZones saves reading the database for every query. It maps the database's
+// own names to zones, so it stays small, and no entry ever changes.
+var loadedZones sync.Map
+
 // LoadZone returns the zone with a name from the IANA database, in any letter case,
 // or with a fixed offset in POSIX form, where "UTC+3" is three hours west.
 func LoadZone(name string) (*Zone, error) {
 	if strings.EqualFold(name, "UTC") {
 		return nil, nil //nolint:nilnil // nil is UTC
 	}
+	if zone, ok := loadedZones.Load(name); ok {
+		return zone.(*Zone), nil
+	}
 	if zone, ok := parsePOSIXZone(name); ok {
 		return zone, nil
 	}
-	// The time package reads these names as UTC, or as the machine's own zone.
-	if name != "" && !strings.EqualFold(name, "Local") && name != "localtime" {
+	// The time package reads two names as the machine's own zone.
+	if fs.ValidPath(name) && !strings.EqualFold(name, "Local") && name != "localtime" {
 		for _, spelling := range []string{name, titleCase(name), strings.ToUpper(name)} {
-			if location, err := time.LoadLocation(spelling); err == nil {
-				return newZone(location), nil
+			if location, err := time.LoadLocation(strings.Clone(spelling)); err == nil {
+				zone, _ := loadedZones.LoadOrStore(location.String(), newZone(location))
+				return zone.(*Zone), nil
 			}
 		}
 	}

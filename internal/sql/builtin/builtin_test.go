@@ -251,3 +251,28 @@ func TestMissingFeaturesAreRefusedByName(t *testing.T) {
 		}
 	}
 }
+
+func TestHugeWorkIsRefused(t *testing.T) {
+	long := types.NewText(strings.Repeat("a", 1<<20))
+	for id, args := range map[string][]types.Value{
+		"repeat(text,int4)":       {long, types.NewInt(1 << 20)},
+		"replace(text,text,text)": {long, types.NewText("a"), long},
+		"~~(text,text)":           {long, long},
+		"~(text,text)":            {long, long},
+		"to_date(text,text)":      {long, long},
+		"||(text,text)":           {long, long},
+	} {
+		f, err := Lookup(id)
+		if err != nil {
+			t.Fatal(err)
+		}
+		vectors := make([]*types.Vector, len(args))
+		for i, arg := range args {
+			vectors[i] = new(types.Vector)
+			vectors[i].Append(arg)
+		}
+		if err := f.Apply(&Env{}, vectors, 1024, new(types.Vector)); !sqlstate.Is(err, sqlstate.PastLimit) {
+			t.Errorf("%s: %v", id, err)
+		}
+	}
+}

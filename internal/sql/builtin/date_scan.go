@@ -26,7 +26,7 @@ var (
 )
 
 func (e *Env) scanTemplate(text, template string) (f scannedFields, date, timeOfDay int64, err error) {
-	pieces, _ := e.templates.get(template, parseTemplate)
+	pieces, err := e.templates.get(template, parseTemplate)
 	f, rest := scannedFields{}, text
 	for i := 0; i < len(pieces) && rest != "" && err == nil; i++ {
 		piece := pieces[i]

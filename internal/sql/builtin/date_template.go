@@ -29,7 +29,12 @@ type templatePiece struct {
 
 var backslashEscape = regexp.MustCompile(`(?s)\\(.)`)
 
+const maxTemplateLength = 1024
+
 func parseTemplate(template string) (pieces []templatePiece, _ error) {
+	if len(template) > maxTemplateLength {
+		return nil, sqlstate.Errorf(sqlstate.PastLimit, "a template cannot be longer than %d bytes", maxTemplateLength)
+	}
 	for template != "" {
 		match := templateField.FindStringSubmatch(template)
 		template = template[len(match[0]):]
@@ -87,7 +92,10 @@ type moment struct {
 }
 
 func (e *Env) formatMoment(m moment, template string) (types.Value, error) {
-	pieces, _ := e.templates.get(template, parseTemplate)
+	pieces, err := e.templates.get(template, parseTemplate)
+	if err != nil {
+		return types.Null(), err
+	}
 	var text []byte
 	for _, piece := range pieces {
 		if piece.keyword == "" || piece.keyword == "FX" {

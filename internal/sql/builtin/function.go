@@ -9,6 +9,7 @@ package builtin
 import (
 	"slices"
 
+	"shoal/internal/sqlstate"
 	"shoal/internal/types"
 )
 
@@ -150,6 +151,7 @@ func rowMask(length int) int {
 func (f *Function) applyByRow(env *Env, args []*types.Vector, n int, out *types.Vector) error {
 	row := slices.Grow(env.row[:0], len(args))[:len(args)]
 	env.row = row
+	size := 0
 	for i := range n {
 		for position, arg := range args {
 			row[position] = arg.Get(i & rowMask(arg.Len()))
@@ -157,6 +159,9 @@ func (f *Function) applyByRow(env *Env, args []*types.Vector, n int, out *types.
 		result, err := f.Call(env, row)
 		if err != nil {
 			return err
+		}
+		if size += len(result.Text()); size > maxVectorSize {
+			return sqlstate.Errorf(sqlstate.PastLimit, "the results of %s for %d rows are larger than %d MiB", f.ID, n, maxVectorSize>>20)
 		}
 		out.Set(i, result)
 	}

@@ -4,8 +4,8 @@ import "shoal/internal/types"
 
 // This file turns plain Go functions into definitions. The number in a name counts
 // the arguments. A pure function cannot fail, a try function can, and an env
-// function also takes the Env. A function of integers, floats and strings gets a
-// loop over vectors as well.
+// function also takes the Env. A function from integers, floats and strings to an
+// integer or a float gets a loop over vectors as well.
 
 // native is the Go types in which functions take and return values. int64 stands
 // for every kind that is one integer.
@@ -19,6 +19,8 @@ type carrier[T native] struct {
 	put func(T) types.Value
 	// column is nil unless vectors hold a slice of T.
 	column func(*types.Vector) []T
+	// fixedSize says that column is set, and that no result can be too large.
+	fixedSize bool
 }
 
 func carrierOf[T native](t types.Type) carrier[T] {
@@ -29,11 +31,11 @@ func carrierOf[T native](t types.Type) carrier[T] {
 	case int64:
 		kind := t.Kind()
 		put := func(n int64) types.Value { return types.NewInteger(kind, n) }
-		c = carrier[int64]{types.Value.Int, put, func(v *types.Vector) []int64 { return v.Ints }}
+		c = carrier[int64]{types.Value.Int, put, func(v *types.Vector) []int64 { return v.Ints }, true}
 	case float64:
-		c = carrier[float64]{types.Value.Float, types.NewFloat, func(v *types.Vector) []float64 { return v.Floats }}
+		c = carrier[float64]{types.Value.Float, types.NewFloat, func(v *types.Vector) []float64 { return v.Floats }, true}
 	case string:
-		c = carrier[string]{types.Value.Text, types.NewText, func(v *types.Vector) []string { return v.Strings }}
+		c = carrier[string]{types.Value.Text, types.NewText, func(v *types.Vector) []string { return v.Strings }, false}
 	case types.Decimal:
 		c = carrier[types.Decimal]{get: types.Value.Numeric, put: types.NewNumeric}
 	case types.Duration:
@@ -73,7 +75,7 @@ func lift1[A, R native](function *Function, f func(*Env, A) (R, error)) {
 		r, err := f(env, a.get(args[0]))
 		return result.put(r), err
 	}
-	if a.column == nil || result.column == nil {
+	if a.column == nil || !result.fixedSize {
 		return
 	}
 	function.vector = func(env *Env, args []*types.Vector, out *types.Vector) (_ bool, err error) {
@@ -94,7 +96,7 @@ func env2[A, B, R native](declaration string, f func(*Env, A, B) (R, error)) *de
 		r, err := f(env, a.get(args[0]), b.get(args[1]))
 		return result.put(r), err
 	}
-	if a.column == nil || b.column == nil || result.column == nil {
+	if a.column == nil || b.column == nil || !result.fixedSize {
 		return d
 	}
 	d.vector = func(env *Env, args []*types.Vector, out *types.Vector) (_ bool, err error) {

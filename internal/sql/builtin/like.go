@@ -33,6 +33,9 @@ func characterSize(s string) int {
 // like matches a pattern whose escape is a backslash. After a mismatch it lets the
 // latest % take one more character, which is all the backtracking that is needed.
 func like(s, pattern string) (bool, error) {
+	if err := checkSearch(s, pattern); err != nil {
+		return false, err
+	}
 	var retryText, retryPattern string
 	for s != "" {
 		switch {

@@ -50,7 +50,7 @@ func regexpFunctions() []*definition {
 	for symbol, flags := range map[string]string{"~": "", "~*": "i"} {
 		for prefix, wanted := range map[string]bool{"": true, "!": false} {
 			all = append(all, env2(prefix+symbol+"(text, text) bool", func(env *Env, s, pattern string) (bool, error) {
-				compiled, err := env.patterns.get(patternKey{pattern, flags}, compileRegexp)
+				compiled, err := env.regexpFor(s, pattern, flags)
 				return err == nil && compiled.MatchString(s) == wanted, err
 			}))
 		}
@@ -100,9 +100,16 @@ func compileRegexp(key patternKey) (*regexp.Regexp, error) {
 	return compiled, err
 }
 
+func (e *Env) regexpFor(s, pattern, flags string) (*regexp.Regexp, error) {
+	if err := checkSearch(s, pattern); err != nil {
+		return nil, err
+	}
+	return e.patterns.get(patternKey{pattern, flags}, compileRegexp)
+}
+
 // matches returns the first match's positions, or with the flag g every match's.
 func (e *Env) matches(s, pattern, flags string) ([][]int, error) {
-	compiled, err := e.patterns.get(patternKey{pattern, flags}, compileRegexp)
+	compiled, err := e.regexpFor(s, pattern, flags)
 	if err != nil {
 		return nil, err
 	}

@@ -12,16 +12,6 @@ import (
 	"shoal/internal/types"
 )
 
-// maxValueSize bounds the bytes of a string or array that a function builds.
-const maxValueSize = 32 << 20
-
-func checkSize(size int64) error {
-	if size > maxValueSize {
-		return sqlstate.Errorf(sqlstate.PastLimit, "a string or array cannot be larger than %d MiB", maxValueSize>>20)
-	}
-	return nil
-}
-
 func textFunctions() []*definition {
 	all := []*definition{
 		try2("||(text, text) text", concatenate), try2("||(bytea, bytea) bytea", concatenate),
@@ -29,9 +19,9 @@ func textFunctions() []*definition {
 		pure1("bit_length(text) int4", func(s string) int64 { return 8 * byteLength(s) }),
 		pure1("octet_length(text) int4", byteLength), pure1("octet_length(bytea) int4", byteLength), pure1("length(bytea) int4", byteLength),
 		pure1("lower(text) text", lower), pure1("upper(text) text", upper), pure1("initcap(text) text", initcap),
-		pure2("btrim(text, text= ) text", strings.Trim),
-		pure2("ltrim(text, text= ) text", strings.TrimLeft),
-		pure2("rtrim(text, text= ) text", strings.TrimRight),
+		try2("btrim(text, text= ) text", trimming(strings.Trim)),
+		try2("ltrim(text, text= ) text", trimming(strings.TrimLeft)),
+		try2("rtrim(text, text= ) text", trimming(strings.TrimRight)),
 		pure2("strpos(text, text) int4", position), pure2("position(text, text) int4", position),
 		pure2("starts_with(text, text) bool", strings.HasPrefix), pure2("^@(text, text) bool", strings.HasPrefix),
 		pure2("left(text, int4) text", left), pure2("right(text, int4) text", right),
@@ -132,6 +122,15 @@ func initcap(s string) string {
 		}
 		return r
 	}, lower(s))
+}
+
+func trimming(trim func(s, unwanted string) string) func(s, unwanted string) (string, error) {
+	return func(s, unwanted string) (string, error) {
+		if err := checkSearch(s, unwanted); err != nil {
+			return "", err
+		}
+		return trim(s, unwanted), nil
+	}
 }
 
 func position(s, part string) int64 {
