@@ -251,10 +251,11 @@ func (b *binder) checkArbiter(node *pg.InferClause, table *catalog.Table) {
 		return
 	}
 	positions := plan.Map(node.IndexElems, func(element *pg.Node) int {
-		if element.GetIndexElem().Name == "" {
-			return -1
+		part := element.GetIndexElem()
+		if part.Name == "" || len(part.Collation) > 0 || len(part.Opclass) > 0 {
+			b.refuse(node.Location, "an expression, collation or operator class in a conflict target")
 		}
-		return b.columnPosition(node.Location, table, element.GetIndexElem().Name)
+		return b.columnPosition(node.Location, table, part.Name)
 	})
 	if !slices.Equal(slices.Compact(slices.Sorted(slices.Values(positions))), slices.Sorted(slices.Values(table.PrimaryKey))) {
 		b.fail(nowhere, pgerrcode.InvalidColumnReference, "there is no unique or exclusion constraint matching the ON CONFLICT specification")

@@ -205,7 +205,11 @@ func (b *binder) subscript(node *pg.A_Indirection, s *scope) plan.Expr {
 	at := parse.Location(node.Arg)
 	indices := node.Indirection[0].GetAIndices()
 	if indices == nil {
-		b.refuse(at, "selecting a field of a composite value")
+		field := builtin.FieldPrefix + node.Indirection[0].GetString_().GetSval()
+		if !builtin.Exists(field) || len(node.Indirection) > 1 {
+			b.refuse(at, "selecting a field of a composite value")
+		}
+		return b.call(at, field, b.expr(node.Arg, s))
 	}
 	if len(node.Indirection) > 1 {
 		b.refuse(at, "more than one subscript")

@@ -51,13 +51,13 @@ func listDefinitions(c *catalog.Catalog) (list []definition) {
 		}
 	}
 	pending := maps.Clone(c.Views)
-	var addViews func(names []string)
-	addViews = func(names []string) {
-		for _, name := range names {
+	var addViews func([]string)
+	addViews = func(wanted []string) {
+		for _, name := range wanted {
 			if view := pending[name]; view != nil {
 				delete(pending, name)
 				addViews(slices.Sorted(maps.Keys(view.Uses)))
-				add("view", name, fmt.Sprintf("CREATE VIEW %s%s AS %s", pgcatalog.QuoteIdentifier(name), nameList(view.Columns), view.Query))
+				add("view", name, fmt.Sprintf("CREATE VIEW %s%s AS %s", pgcatalog.QuoteIdentifier(name), nameList(view.Columns), viewQuery(c, view)))
 			}
 		}
 	}
@@ -70,11 +70,36 @@ func listDefinitions(c *catalog.Catalog) (list []definition) {
 	return list
 }
 
+// viewQuery returns a view's query. It hides from any star the columns that were added
+// to the view's relations later.
+func viewQuery(c *catalog.Catalog, view *catalog.View) string {
+	var narrowed []string
+	for _, name := range slices.Sorted(maps.Keys(view.Uses)) {
+		var columns []catalog.Column
+		if table := c.Tables[name]; table != nil {
+			columns = slices.DeleteFunc(slices.Clone(table.Columns), func(c catalog.Column) bool { return c.Hidden })
+		} else {
+			columns = c.Views[name].Columns
+		}
+		if width := view.Uses[name]; width < len(columns) {
+			narrowed = append(narrowed, fmt.Sprintf("%s AS (SELECT %s FROM %[1]s)", pgcatalog.QuoteIdentifier(name), names(columns[:width])))
+		}
+	}
+	if narrowed == nil || !strings.Contains(strings.ReplaceAll(view.Query, "(*)", ""), "*") {
+		return view.Query
+	}
+	return "WITH " + strings.Join(narrowed, ", ") + " SELECT * FROM (" + view.Query + ") original"
+}
+
+func names(columns []catalog.Column) string {
+	return strings.Join(plan.Map(columns, func(c catalog.Column) string { return pgcatalog.QuoteIdentifier(c.Name) }), ", ")
+}
+
 func nameList(columns []catalog.Column) string {
 	if len(columns) == 0 {
 		return ""
 	}
-	return " (" + strings.Join(plan.Map(columns, func(c catalog.Column) string { return pgcatalog.QuoteIdentifier(c.Name) }), ", ") + ")"
+	return " (" + names(columns) + ")"
 }
 
 func createTable(table *catalog.Table) string {

@@ -1,0 +1,92 @@
+package sql_test
+
+import (
+	"context"
+	"testing"
+
+	"shoal/internal/catalog"
+	"shoal/internal/cluster"
+	"shoal/internal/sql"
+	"shoal/internal/sql/sqltest"
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+func TestDefinitionsRecreateTheCatalog(t *testing.T) {
+	original, restored := sqltest.New(t).Session(t), sqltest.New(t).Session(t)
+	original.Must(`
+		CREATE TABLE "Odd ""name" ("select" "char", span interval day to second(2), codes varchar(3)[], c char(2) NOT NULL DEFAULT 'x',
+			fresh bool DEFAULT (now() > '2020-01-01' AND true));
+		CREATE TABLE power (LIKE readings INCLUDING ALL);
+		CREATE TABLE editable (LIKE readings INCLUDING ALL) WITH (append_only = false);
+		CREATE VIEW z (n) AS SELECT count(*) FROM power WHERE sensor <> 'it''s';
+		CREATE VIEW a AS TABLE z;
+		CREATE VIEW starred AS SELECT *, 1 AS last FROM equipment;
+		ALTER TABLE equipment ADD last text;
+		ALTER SYSTEM SET shoal.retention = '36 hours'`)
+	restored.Must("DROP TABLE equipment, work_orders, readings")
+	for _, row := range original.Must("SELECT statement FROM shoal.definitions WHERE statement IS NOT NULL ORDER BY position").Rows {
+		restored.Must(row[0].Text())
+	}
+	for _, text := range []string{
+		"SELECT * FROM shoal.definitions WHERE name <> 'starred'",
+		"INSERT INTO equipment VALUES ('p', 'l', 'd'); TABLE starred",
+	} {
+		expect(t, restored, text, original.Must(text).String())
+	}
+	expect(t, restored, "SELECT kind, count(*) FROM shoal.definitions GROUP BY 1 ORDER BY 1", "rejected|2\nrows|4\nseries|2\nsetting|1\nview|3")
+}
+
+func TestExpiredReadingsStayExpired(t *testing.T) {
+	c := sqltest.New(t)
+	if cutoff := c.Catalog().Settings.Cutoff(c.Now()); cutoff != types.MinusInfinity {
+		t.Errorf("a new cluster's cutoff is %d", cutoff)
+	}
+	c.Session(t).Must("ALTER SYSTEM SET shoal.retention = '1 hour'")
+	reached := c.Catalog().Settings.Cutoff(c.Now())
+	c.Session(t).Must("ALTER SYSTEM SET shoal.retention = '30 days'; ALTER SYSTEM RESET ALL")
+	if cutoff := c.Catalog().Settings.Cutoff(c.Now() + types.Day); cutoff < reached || cutoff > c.Now()-types.Hour {
+		t.Errorf("the cutoff went from %d to %d", reached, cutoff)
+	}
+}
+
+// lagging is a node whose own catalog never changes. Its clock fails while err is set.
+type lagging struct {
+	*sqltest.Cluster
+	own *catalog.Catalog
+	err error
+}
+
+func (l *lagging) Catalog() *catalog.Catalog { return l.own }
+
+func (l *lagging) Snapshot(ctx context.Context) (cluster.Snapshot, error) {
+	if l.err != nil {
+		return cluster.Snapshot{}, l.err
+	}
+	return l.Cluster.Snapshot(ctx)
+}
+
+func TestNodeWithAnOldCatalog(t *testing.T) {
+	c := sqltest.New(t)
+	current := c.Session(t)
+	current.Must("CREATE USER guest PASSWORD 'x'")
+	node := &lagging{Cluster: c, own: c.Catalog()}
+	c.Engine = sql.NewEngine(sql.Config{Reader: node, Writer: node, Schema: node, Admin: node})
+	s, guest := c.Session(t), c.SessionOf(t, "guest")
+	s.Must("TABLE equipment")
+
+	current.Must(`DROP USER guest; DROP TABLE equipment; CREATE TABLE equipment (a int); INSERT INTO equipment VALUES (1);
+		CREATE VIEW fresh AS SELECT 2`)
+	expect(t, s, "TABLE equipment", "1")
+	expect(t, s, "TABLE fresh", "2")
+	_, err := guest.Run("TABLE readings")
+	expectCode(t, err, "28000")
+
+	node.err = sqlstate.Errorf(sqlstate.Unavailable, "no majority")
+	_, err = s.Run("TABLE readings")
+	expectCode(t, err, sqlstate.Unavailable)
+	expect(t, s, "SELECT count(*) FROM shoal.nodes", "1")
+	if result := s.Must("SELECT count(*) > 0 FROM pg_class"); result.String() != "t" || len(result.Notices) != 1 {
+		t.Errorf("got %v with notices %q", result, result.Notices)
+	}
+}
