@@ -128,6 +128,7 @@ func (w *watcher) survey(ctx context.Context) {
 	if len(counts) > 0 {
 		w.ranges = int(number(counts[0][0]))
 	}
+	known := len(w.events)
 	for _, row := range events {
 		at, err := time.Parse(check.TimeLayout, row[0])
 		event := report.Event{Second: at.Sub(w.start.UTC()).Seconds(), Kind: row[1], Range: row[2], Reason: row[3]}
@@ -135,9 +136,21 @@ func (w *watcher) survey(ctx context.Context) {
 			continue
 		}
 		w.seen[event], w.events = true, append(w.events, event)
-		if w.ShowEvents {
-			fmt.Fprintln(w.Progress, event)
-		}
+	}
+	if w.ShowEvents {
+		w.showEvents(slices.Clone(w.events[known:]))
+	}
+}
+
+// showEvents prints a few of the changes to ranges, so that the figures stay in sight.
+func (w *watcher) showEvents(events []report.Event) {
+	const most = 4
+	events = slices.DeleteFunc(events, func(e report.Event) bool { return e.Second < 0 || e.Kind == "transfer_leader" })
+	for _, event := range events[:min(len(events), most)] {
+		fmt.Fprintln(w.Progress, event)
+	}
+	if len(events) > most {
+		fmt.Fprintf(w.Progress, "         * and %d more in shoal.events\n", len(events)-most)
 	}
 }
 

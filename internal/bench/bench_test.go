@@ -1,0 +1,127 @@
+package bench_test
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"shoal/internal/bench"
+	"shoal/internal/bench/report"
+	"shoal/internal/bench/team"
+	"shoal/internal/bench/workload"
+	"shoal/internal/cli/clitest"
+	"shoal/internal/local"
+)
+
+func TestMain(m *testing.M) { clitest.Main(m) }
+
+func startCluster(t *testing.T) *local.Cluster {
+	t.Helper()
+	cluster, err := local.Start(t.Context(), local.Config{Program: clitest.Program(t), Dir: t.TempDir(), Nodes: 3})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(cluster.Stop)
+	return cluster
+}
+
+// smallRun is two seconds of a workload on three short lines.
+func smallRun(t *testing.T, cluster *local.Cluster, name string) bench.Config {
+	t.Helper()
+	config := bench.Config{Settings: bench.DefaultSettings(), Team: team.Solo(), Progress: io.Discard}
+	manifest := cluster.Manifest()
+	config.Target, config.Processes = bench.TargetOf(&manifest)
+	config.Scale, config.WarmUp, config.Duration, config.Faults = 0.01, 0, 2*time.Second, true
+	config.Timeout, config.ClockSlack = 30*time.Second, time.Second
+	var err error
+	config.Workload, err = workload.Load(name, "fleet.devices_per_line = 60", "writes.devices_per_gateway = 25",
+		"hot_spot.devices = 40", "hot_spot.ramp = '0s'", "hot_spot.jump_every = '1s'", "work_orders.changes_per_second = 3000")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return config
+}
+
+func expectRight(t *testing.T, result *report.Report, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if result.Err() != nil || result.Queries.Failed > 0 || result.Queries.Count < 100 || result.AuditedLines < 2 {
+		t.Error(result)
+	}
+}
+
+func TestBuiltInWorkloadsGetRightAnswers(t *testing.T) {
+	cluster := startCluster(t)
+	for _, name := range workload.Names() {
+		t.Run(name, func(t *testing.T) {
+			result, err := bench.Run(t.Context(), smallRun(t, cluster, name))
+			expectRight(t, result, err)
+		})
+	}
+}
+
+func TestTwoClientsShareOneRun(t *testing.T) {
+	cluster := startCluster(t)
+	host, guest := smallRun(t, cluster, "veltra"), smallRun(t, cluster, "uniform")
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var guests errgroup.Group
+	guests.Go(func() (err error) {
+		if guest.Team, err = team.Join(t.Context(), listener.Addr().String(), guest.Target.Token); err == nil {
+			_, err = bench.Run(t.Context(), guest)
+		}
+		return err
+	})
+	if host.Team, err = team.Host(t.Context(), listener, 2, host.Target.Token); err != nil {
+		t.Fatal(err)
+	}
+	result, err := bench.Run(t.Context(), host)
+	expectRight(t, result, err)
+	// Each client sends about 200 of the queries and audits one or two of the lines.
+	if err := guests.Wait(); err != nil || result.Queries.Count < 300 || result.AuditedLines != 3 {
+		t.Errorf("the other client: %v; merged report:\n%v", err, result)
+	}
+}
+
+func TestAnAcknowledgedWriteThatIsLostVoidsTheRun(t *testing.T) {
+	config := smallRun(t, startCluster(t), "veltra")
+	node, err := url.Parse(config.Target.Nodes[0].HTTPURL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var lying atomic.Bool
+	proxy := httputil.NewSingleHostReverseProxy(node)
+	liar := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if lying.CompareAndSwap(true, false) {
+			w.WriteHeader(http.StatusNoContent)
+		} else {
+			proxy.ServeHTTP(w, request)
+		}
+	}))
+	defer liar.Close()
+	for i := range config.Target.Nodes {
+		config.Target.Nodes[i].HTTPURL = liar.URL
+	}
+	config.Measuring = func() { lying.Store(true) }
+
+	result, err := bench.Run(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if result.Err() == nil || !strings.Contains(result.String(), "WRONG") {
+		t.Errorf("one lost request went unnoticed:\n%v", result)
+	}
+}
