@@ -10,7 +10,7 @@ import (
 
 // currentCatalogWait bounds the wait for the clock, so that a login still works,
 // and can show what is wrong, while the cluster has no majority.
-const currentCatalogWait = 500 * time.Millisecond
+const currentCatalogWait = 200 * time.Millisecond
 
 // CurrentCatalog returns the catalog to check credentials against. While the clock
 // answers, it holds every grant and revocation acknowledged before the call.

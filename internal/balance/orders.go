@@ -30,10 +30,8 @@ var errStale = sqlstate.Errorf(sqlstate.Conflict, "the range was changed at the 
 
 // order asks a range's leader to take a step that was decided elsewhere.
 type order struct {
-	Step policy.Step
-	// Generation is that of the description which the step was worked out from.
-	Generation uint64
-	ByHand     bool
+	Step   policy.Step
+	ByHand bool
 }
 
 // verdict is the answer to an order.
@@ -59,7 +57,7 @@ func (b *Balancer) serveOrder(ctx context.Context, request order) (verdict, erro
 		return verdict{Outcome: notLeader}, nil
 	case local.Leader() != b.self:
 		return verdict{notLeader, local.Leader()}, nil
-	case local.Range.Generation > request.Generation:
+	case local.Range.Generation > request.Step.Generation:
 		return verdict{Outcome: stale}, nil
 	}
 	b.mu.Lock()
@@ -85,14 +83,14 @@ func (b *Balancer) serveOrder(ctx context.Context, request order) (verdict, erro
 
 // command has a range's leader take a step, wherever that leader is.
 func (b *Balancer) command(ctx context.Context, r *topology.Range, step policy.Step, byHand bool) error {
-	step.Range = r.ID
+	step.Range, step.Generation = r.ID, r.Generation
 	started, lastSawLeader := b.now(), b.now()
 	var leader topology.NodeID
 	for attempt := 0; ; attempt++ {
 		if leader == 0 {
 			leader = r.Replicas[attempt%len(r.Replicas)].Node
 		}
-		answer, err := b.sendOrder(ctx, leader, order{Step: step, Generation: r.Generation, ByHand: byHand})
+		answer, err := b.sendOrder(ctx, leader, order{Step: step, ByHand: byHand})
 		switch {
 		case err != nil:
 			return err

@@ -111,7 +111,7 @@ func (b *Balancer) change(ctx context.Context, step policy.Step, byHand bool) (r
 	switch step.Kind {
 	case policy.Split:
 		first, err := b.Meta.AllocateRangeIDs(ctx, len(step.Cuts))
-		split := replica.Split{Manual: byHand}
+		split := replica.Split{Generation: step.Generation, Manual: byHand}
 		var pieces []string
 		for i, key := range step.Cuts {
 			split.Cuts = append(split.Cuts, replica.Cut{Key: key, ID: first + topology.RangeID(i)})
@@ -127,7 +127,7 @@ func (b *Balancer) change(ctx context.Context, step policy.Step, byHand bool) (r
 	case policy.AddReadReplica:
 		return replica.AddReadReplica{Node: step.To}, fmt.Sprintf("on node %d", step.To), nil
 	case policy.DropVoter, policy.DropReadReplica:
-		return replica.Remove{Node: step.From}, fmt.Sprintf("from node %d", step.From), nil
+		return replica.Remove{Node: step.From, Generation: step.Generation}, fmt.Sprintf("from node %d", step.From), nil
 	case policy.TransferLeader:
 		return replica.TransferLeader{To: step.To}, fromTo, nil
 	}

@@ -44,6 +44,7 @@ func (c *Console) Query(ctx context.Context, caller auth.Identity, text string) 
 		sink.session, err = c.Engine.NewSession(caller.Name, nil)
 	}
 	if err == nil {
+		defer sink.session.Close()
 		err = sink.session.Run(ctx, text, sink)
 	}
 	if err == nil && sink.session.Status() != sql.Idle {

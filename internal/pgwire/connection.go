@@ -71,7 +71,7 @@ func (c *connection) serve() {
 			c.sayFarewell(sqlstate.Errorf(sqlstate.Internal, "internal error: %v", cause))
 		}
 	}()
-	defer c.closePortals()
+	defer c.endSession()
 
 	err := c.startUp()
 	for err == nil {
@@ -79,6 +79,13 @@ func (c *connection) serve() {
 	}
 	if !errors.Is(err, io.EOF) {
 		c.sayFarewell(err)
+	}
+}
+
+func (c *connection) endSession() {
+	c.closePortals()
+	if c.session != nil {
+		c.session.Close()
 	}
 }
 

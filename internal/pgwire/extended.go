@@ -97,11 +97,7 @@ func (c *connection) decodeArguments(parameters []types.Type, message *pgproto3.
 
 func (c *connection) describe(message *pgproto3.Describe) error {
 	if message.ObjectType == 'P' {
-		p, err := c.portal(message.Name)
-		if err == nil {
-			c.sendDescription(p.statement.Columns, p.sink.formats)
-		}
-		return err
+		return c.describePortal(message.Name)
 	}
 	statement, err := c.session.Statement(message.Name)
 	if err != nil {
@@ -114,6 +110,19 @@ func (c *connection) describe(message *pgproto3.Describe) error {
 	c.send(&pgproto3.ParameterDescription{ParameterOIDs: oids})
 	c.sendDescription(statement.Columns, nil)
 	return nil
+}
+
+// describePortal describes a portal, or a cursor that DECLARE made.
+func (c *connection) describePortal(name string) error {
+	if columns := c.session.CursorColumns(name); columns != nil {
+		c.sendDescription(columns, nil)
+		return nil
+	}
+	p, err := c.portal(name)
+	if err == nil {
+		c.sendDescription(p.statement.Columns, p.sink.formats)
+	}
+	return err
 }
 
 func (c *connection) execute(message *pgproto3.Execute) error {

@@ -22,6 +22,9 @@ import (
 const (
 	// HotAfter is how long a range must be hot before anything is done about it.
 	HotAfter = 500 * time.Millisecond
+	// writesHotAfter is longer, because a bulk load passes through a range in about a
+	// second, and cuts made behind it help nothing.
+	writesHotAfter = 1500 * time.Millisecond
 	// CoolAfter is how long a range must be cool before its spreading is undone.
 	CoolAfter = 30 * time.Second
 	// Tries is how many steps a leader may propose for a range in one tick, while nodes
@@ -50,6 +53,8 @@ const (
 type Step struct {
 	Kind  Kind
 	Range topology.RangeID
+	// Generation is that of the description which the step was worked out from.
+	Generation uint64
 	// From loses a replica or the leadership, and To gains it.
 	From, To topology.NodeID
 	// Cuts are a split's new boundaries, in order.
@@ -108,13 +113,13 @@ func readReplicas(r *topology.Range) []topology.NodeID { return nodes(r, true) }
 type Planner struct {
 	random *rand.Rand
 	// Each is the last time at which its condition was false.
-	hotSince, coolSince, surplusSince, crowdedSince time.Duration
-	holdUntil                                       time.Duration
+	hotSince, coolSince, surplusSince, crowdedSince, largeSince time.Duration
+	leadingSince, holdUntil                                     time.Duration
 }
 
 // NewPlanner starts to plan for a range. Times count from any fixed moment.
 func NewPlanner(now time.Duration, random *rand.Rand) *Planner {
-	return &Planner{random: random, hotSince: now, coolSince: now, surplusSince: now, crowdedSince: now}
+	return &Planner{random: random, hotSince: now, coolSince: now, surplusSince: now, crowdedSince: now, largeSince: now, leadingSince: now}
 }
 
 // Piece returns the planner of a piece of the range. It remembers for how long the
@@ -144,6 +149,9 @@ func (p *Planner) Observe(now time.Duration, r *Range, c *Cluster) {
 	if len(readReplicas(r.Range)) == 0 || r.shareAmong(len(r.Replicas)-1) > c.fairShare()/2 {
 		p.surplusSince = now
 	}
+	if r.Sensors <= c.maxSensors() && r.Bytes <= maxBytes {
+		p.largeSince = now
+	}
 	if len(c.crowdedVoters(r)) == 0 {
 		p.crowdedSince = now
 	}
@@ -161,7 +169,7 @@ func (p *Planner) Next(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 	}
 	for _, rule := range rules {
 		if step, ok := rule(now, r, c); ok {
-			step.Range = r.ID
+			step.Range, step.Generation = r.ID, r.Generation
 			return step, true
 		}
 	}

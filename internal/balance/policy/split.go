@@ -14,8 +14,10 @@ import (
 const (
 	// A range's limit on sensors grows with the nodes' holdings, between these two.
 	// Fewer ranges mean fewer Raft entries, and smaller ones even out better.
-	fewestMaxSensors = 4_000
+	fewestMaxSensors = 16_000
 	mostMaxSensors   = 60_000
+	// largeAfter lets the other nodes' holdings, which set the limit, catch up with a load.
+	largeAfter = 2 * time.Second
 	// maxBytes is above a large line's month of history.
 	maxBytes = 32 << 30
 	// maxWays bounds the pieces of one split.
@@ -41,8 +43,8 @@ func lineOf(key keys.Key) keys.Span {
 
 // splitForSize cuts a large range into pieces of about two thirds of the limit. It
 // cuts inside a line only if that line alone is twice the highest limit.
-func (p *Planner) splitForSize(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
-	if r.Sensors <= c.maxSensors() && r.Bytes <= maxBytes || r.Span.Start < keys.FirstDevice {
+func (p *Planner) splitForSize(now time.Duration, r *Range, c *Cluster) (Step, bool) {
+	if now-p.largeSince < largeAfter || r.Span.Start < keys.FirstDevice {
 		return Step{}, false
 	}
 	runs := r.Outline()
@@ -75,7 +77,11 @@ func (p *Planner) splitForSize(_ time.Duration, r *Range, c *Cluster) (Step, boo
 // splitForLoad first parts a hot range's hot lines from the rest, so that only they
 // need copying. It cuts further only where few queries cross.
 func (p *Planner) splitForLoad(now time.Duration, r *Range, c *Cluster) (Step, bool) {
-	if now-p.hotSince < HotAfter || r.Span.Start < keys.FirstDevice || len(r.Reads)+len(r.Writes) < fewestSamples {
+	wait := HotAfter
+	if r.WriteLoad > r.share()/2 {
+		wait = writesHotAfter
+	}
+	if now-p.hotSince < wait || r.Span.Start < keys.FirstDevice || len(r.Reads)+len(r.Writes) < fewestSamples {
 		return Step{}, false
 	}
 	heat := newHeat(r)
@@ -89,7 +95,8 @@ func (p *Planner) splitForLoad(now time.Duration, r *Range, c *Cluster) (Step, b
 	if slowToMove && r.WriteLoad <= c.fairShare()/2 && len(r.Replicas) < maxReplicas {
 		return Step{}, false
 	}
-	ways := min(math.Ceil(1.5*r.share()/c.fairShare()), maxWays)
+	// The fair share lags behind a new load, and more pieces than nodes are no use.
+	ways := min(math.Ceil(1.5*r.share()/c.fairShare()), maxWays, float64(len(c.live)))
 	return splitAt(r, heat.evenCuts(int(ways)), reason)
 }
 

@@ -17,7 +17,10 @@ const (
 	// crowdedAfter is how long a node must be over its tolerance before it sheds
 	// ranges that are not hot themselves.
 	crowdedAfter = time.Second
-	// leaderTolerance is the difference in led ranges that is left alone.
+	// A node keeps its leadership of a range for leadAtLeast, and unless it leads
+	// leaderTolerance more, and half as many again, as another voter. Leadership also
+	// leaves slow nodes, and this must not send it straight back.
+	leadAtLeast     = 20 * time.Second
 	leaderTolerance = 3
 )
 
@@ -117,7 +120,7 @@ func (p *Planner) moveForWeight(_ time.Duration, r *Range, c *Cluster) (Step, bo
 }
 
 // moveLeader evens out leadership, among ranges that nobody is waiting on.
-func (p *Planner) moveLeader(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
+func (p *Planner) moveLeader(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 	var followers []*cluster.NodeStatus
 	for _, id := range voters(r.Range) {
 		if node := c.node(id); id != r.Leader && node.State == cluster.NodeLive {
@@ -125,7 +128,8 @@ func (p *Planner) moveLeader(_ time.Duration, r *Range, c *Cluster) (Step, bool)
 		}
 	}
 	from, to := c.node(r.Leader), cheapest(followers, p.random, byLeaders)
-	if to == nil || from.Leaders-to.Leaders <= leaderTolerance || r.ID == topology.MetaRange || r.share() > c.fairShare()/2 {
+	if to == nil || now-p.leadingSince < leadAtLeast || from.Leaders-to.Leaders <= max(leaderTolerance, to.Leaders/2) ||
+		r.ID == topology.MetaRange || r.share() > c.fairShare()/2 {
 		return Step{}, false
 	}
 	return Step{
