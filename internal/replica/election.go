@@ -104,7 +104,7 @@ func (h *Host) jitter(limit time.Duration) time.Duration {
 func (h *Host) campaign(r *replica) {
 	delay := min(turnInterval<<min(r.campaigns, 8), maxCampaignDelay)
 	r.campaignAt = h.now + delay/2 + h.jitter(delay)
-	r.campaigns++
+	r.campaigns, r.campaignedAt = r.campaigns+1, h.now
 	if r.role().Votes() {
 		// Campaign cannot fail: Raft ignores it if the time is wrong.
 		_ = r.raft.Campaign()
@@ -126,7 +126,7 @@ func (h *Host) admitPreVote(r *replica, m *message) bool {
 		// The candidate may be up to a tick ahead in running out of patience.
 		p := h.peer(r.leader)
 		doubted := h.now < p.watchUntil && h.now-max(p.reached, p.watchFrom) > p.patience-tickInterval
-		if !p.suspect && !doubted {
+		if !p.suspect && !doubted && !h.leaderIsFar(r) {
 			h.activate(r)
 			h.checkLeader(r)
 			return false
@@ -135,6 +135,11 @@ func (h *Host) admitPreVote(r *replica, m *message) bool {
 	last := r.log.lastIndex()
 	term := r.log.termAt(last)
 	behind := m.raft.GetLogTerm() < term || m.raft.GetLogTerm() == term && m.raft.GetIndex() < last
+	level := m.raft.GetLogTerm() == term && m.raft.GetIndex() == last
+	if level && m.from > r.self && r.role().Votes() && h.now < r.campaignedAt+tickInterval/2 {
+		// Two that start together would split the vote, so the lower id goes first.
+		return false
+	}
 	if behind && (r.leader != 0 || r.campaigns == 0) {
 		// The candidate cannot have this vote, so waiting for it would be in vain.
 		h.campaign(r)
@@ -156,7 +161,9 @@ func (h *Host) tickFollower(r *replica) {
 			h.watch(r.leader)
 		}
 		if h.live(r.leader) {
-			if h.now >= r.auditAt {
+			if active && h.now >= r.campaignAt && h.leaderIsFar(r) {
+				h.campaign(r)
+			} else if h.now >= r.auditAt {
 				r.auditAt = h.now + auditInterval
 				h.probeAll(r)
 			}

@@ -117,6 +117,28 @@ func TestLeadershipLeavesASlowNode(t *testing.T) {
 	}
 }
 
+func TestFollowersReplaceAFarLeaderOnce(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.canRead(2, testKey(1))
+	c.keepReading(2, testKey(1), 12*time.Second)
+	c.run(3 * time.Second)
+	for range 100 {
+		c.node(1).networkDelay += 500 * time.Microsecond
+		c.run(200 * time.Microsecond)
+	}
+	c.await("leadership to leave", 200*time.Millisecond, func() bool { return c.leader(devices) > 1 })
+	c.run(2 * time.Second)
+	before := c.elections()
+	for _, n := range c.nodes {
+		n.networkDelay = 50 * time.Millisecond
+	}
+	c.run(2 * time.Second)
+	settled := c.elections()
+	if c.run(5 * time.Second); c.elections() != settled {
+		t.Fatalf("with every node far from the others, %d elections were followed by %d more", settled-before, c.elections()-settled)
+	}
+}
+
 func TestWithoutAMajorityARangeRefuses(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	c.canRead(1, testKey(1))

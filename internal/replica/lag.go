@@ -1,6 +1,11 @@
 package replica
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"shoal/internal/topology"
+)
 
 const (
 	lagWindow = 400 * time.Millisecond
@@ -63,4 +68,21 @@ func (h *Host) unfitToLead(m *member) bool {
 	}
 	p := h.peer(m.Node)
 	return p.draining || slowerThan(p.lag, h.lag.current)
+}
+
+func (p *peer) roundTrip() time.Duration { return slices.Min(p.roundTrips[:]) }
+
+// isFar reports whether a node is much further from this one than a majority of a
+// range's voters are.
+func (h *Host) isFar(r *replica, node topology.NodeID) bool {
+	far := h.peer(node).roundTrip()
+	return far > 2*slowLag && r.state.members.majority(func(m *member) bool {
+		return m.Node == h.node || h.live(m.Node) && h.peer(m.Node).roundTrips[0] != 0 && slowerThan(far, h.peer(m.Node).roundTrip())
+	})
+}
+
+// leaderIsFar reports whether a follower could do better than its leader. The
+// leader would find that out by itself, but only over its slow links.
+func (h *Host) leaderIsFar(r *replica) bool {
+	return h.isFar(r, r.leader) && r.role().Votes() && !h.unfitToLead(r.state.members.withID(r.self))
 }

@@ -211,7 +211,7 @@ func (h *Host) snapshotShouldWait(r *replica, to *member) bool {
 // canLead reports whether a member could take over at once.
 func (h *Host) canLead(r *replica, m *member) bool {
 	return m.Node != h.node && (m.Role == topology.Voter || m.Role == topology.IncomingVoter) && !m.leaving &&
-		h.sound(r, m) && r.leading.follower(m.ID).applied >= r.changedAt && !h.unfitToLead(m)
+		h.sound(r, m) && r.leading.follower(m.ID).applied >= r.changedAt && !h.unfitToLead(m) && !h.isFar(r, m.Node)
 }
 
 // handOver transfers leadership to a member that suits, an incoming voter first.

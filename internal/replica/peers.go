@@ -61,6 +61,8 @@ type peer struct {
 
 	// echoOffset turns this node's time into the echo for the peer.
 	echoOffset time.Duration
+	// roundTrips holds the newest few, or 0 where there have been fewer.
+	roundTrips [3]time.Duration
 	lag        time.Duration
 	draining   bool
 }
@@ -158,6 +160,7 @@ func (h *Host) receiveHeader(p *peer, head *header) bool {
 	p.lag, p.draining = head.lag, head.flags&flagDraining != 0
 	if head.echo != 0 && head.seen.run == h.identity.run() {
 		h.lag.noteRoundTrip(h.now - head.echo)
+		p.roundTrips = [...]time.Duration{p.roundTrips[1], p.roundTrips[2], h.now - head.echo}
 	}
 	if head.flags&flagWatching != 0 {
 		p.owed = p.owed || h.now >= p.watchedUntil

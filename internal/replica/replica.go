@@ -59,8 +59,9 @@ type replica struct {
 	activeUntil time.Duration
 	// auditAt is when a follower that hears nothing asks whether it still belongs.
 	auditAt, probedAt time.Duration
-	campaignAt        time.Duration
-	campaigns         int
+	// campaignedAt is the last attempt to be elected, and campaignAt the next.
+	campaignedAt, campaignAt time.Duration
+	campaigns                int
 
 	// queued waits to be proposed, and pending to be applied, in order.
 	queued      []proposal
