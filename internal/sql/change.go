@@ -139,14 +139,15 @@ type changeBatch struct {
 	kind    bind.ChangeKind
 	changes []rowChange
 	// seen holds the old rows so far. A join may return one several times.
-	seen  map[rowID]bool
-	bytes int
+	seen map[rowID]bool
+	// payer is charged for the rows. It is nil if they replace rows that it has paid for.
+	payer *Session
 	// keyPrefix starts the hidden keys of the rows that the batch inserts.
 	keyPrefix []byte
 }
 
 func (c *change) newBatch(x *execution, kind bind.ChangeKind) *changeBatch {
-	b := &changeBatch{table: c.Table, kind: kind, seen: map[rowID]bool{}}
+	b := &changeBatch{table: c.Table, kind: kind, seen: map[rowID]bool{}, payer: x.session}
 	if c.Table.HasHiddenKey() {
 		// Keys that rise with time keep the rows roughly in the order of their insertion.
 		b.keyPrefix = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(x.Clock())), rand.Uint64())
@@ -157,8 +158,10 @@ func (c *change) newBatch(x *execution, kind bind.ChangeKind) *changeBatch {
 func (b *changeBatch) add(rows [][]types.Value) error {
 	width := len(b.table.Columns)
 	for _, row := range rows {
-		if b.bytes += rowBytes + footprint(row); b.bytes > maxWriteBytes {
-			return errTooManyWrites()
+		if b.payer != nil {
+			if err := b.payer.charge(rowBytes + footprint(row)); err != nil {
+				return err
+			}
 		}
 		r := rowChange{returning: slices.Clone(row)}
 		if b.kind != bind.Insert {
@@ -284,9 +287,7 @@ func (c *change) addTo(x *execution, writes *writeSet, changes []rowChange) erro
 		if r.moves() {
 			r.new = nil
 		}
-		if err := writes.setRow(r.oldID, r.old, r.new); err != nil {
-			return err
-		}
+		writes.setRow(r.oldID, r.old, r.new)
 	}
 	for _, r := range changes {
 		if !r.moves() {
@@ -295,9 +296,7 @@ func (c *change) addTo(x *execution, writes *writeSet, changes []rowChange) erro
 		if taken, _ := writes.row(r.newID); taken != nil {
 			return c.errDuplicate(x, r.new)
 		}
-		if err := writes.setRow(r.newID, nil, r.new); err != nil {
-			return err
-		}
+		writes.setRow(r.newID, nil, r.new)
 	}
 	return nil
 }
@@ -377,7 +376,7 @@ func (c *change) withRevisions(x *execution, changes []rowChange, kind bind.Chan
 		return changes, nil
 	}
 	batch := c.newBatch(x, kind)
-	x.input, batch.changes = input, changes
+	x.input, batch.changes, batch.payer = input, changes, nil
 	err := x.query(c.revision, batch.add)
 	return batch.changes, err
 }

@@ -14,6 +14,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -53,6 +54,8 @@ type Engine struct {
 	cache  planCache
 	// budget bounds the memory of all running statements together.
 	budget exec.Budget
+	// writeSteps is the memory of all unsaved changes, in units of writeBytesStep.
+	writeSteps atomic.Int64
 }
 
 // NewEngine returns an engine with an empty plan cache.

@@ -117,8 +117,15 @@ func (l *loader) reading(row []types.Value, line int) (cluster.Reading, error) {
 
 func (l *loader) add(reading cluster.Reading) error {
 	l.x.rows++
+	// A stream uses its two batches again and again.
+	if !l.alone || l.x.rows <= 2*readingsBatch {
+		if err := l.x.session.charge(readingBytes + len(reading.Device) + len(reading.Sensor)); err != nil {
+			return err
+		}
+	}
 	if !l.alone {
-		return l.x.session.transaction.writes.addReading(reading)
+		l.x.session.transaction.writes.addReading(reading)
+		return nil
 	}
 	if len(l.batch) == readingsBatch {
 		if err := l.startSaving(); err != nil {
@@ -204,9 +211,8 @@ func (c *change) insertReadings(x *execution) error {
 		for _, row := range rows {
 			reading, err := l.reading(row, int(x.rows)+1)
 			if err == nil && c.returns {
-				if returning = append(returning, slices.Clone(row[len(c.Table.Columns):])); len(returning) > readingsBatch {
-					err = sqlstate.Errorf(sqlstate.PastLimit, "RETURNING can list at most %d readings", readingsBatch)
-				}
+				returning = append(returning, slices.Clone(row[len(c.Table.Columns):]))
+				err = x.session.charge(rowBytes + footprint(row))
 			}
 			if err == nil {
 				err = l.add(reading)

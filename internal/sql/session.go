@@ -207,7 +207,7 @@ func (s *Session) Sync(ctx context.Context) error {
 	return s.commit(ctx)
 }
 
-// Close rolls back the transaction, and stops the queries of its cursors.
+// Close rolls back the transaction, which frees its memory and stops its cursors.
 func (s *Session) Close() { s.rollback() }
 
 // Fail fails the transaction, after an error that the caller raised itself.

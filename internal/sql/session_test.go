@@ -289,3 +289,25 @@ func TestCachedPlansGiveFreshAnswers(t *testing.T) {
 		}
 	}
 }
+
+func TestUnsavedChangesAreBounded(t *testing.T) {
+	c := sqltest.New(t)
+	// The rows share one string, so they take far less memory than they are charged for.
+	hold := func(s *sqltest.Session, mebibytes int) error {
+		_, err := s.Run(fmt.Sprintf("BEGIN; INSERT INTO notes SELECT repeat('x', 1 << 19) FROM generate_series(1, %d)", 2*mebibytes))
+		return err
+	}
+	first, second, third := c.Session(t), c.Session(t), c.Session(t)
+	first.Must("CREATE TABLE notes (body text)")
+	expectCode(t, hold(first, 600), sqlstate.PastLimit)
+	first.Must("ROLLBACK")
+	if err := errors.Join(hold(first, 500), hold(second, 500)); err != nil {
+		t.Fatal(err)
+	}
+	expectCode(t, hold(third, 100), sqlstate.Overloaded)
+	c.Session(t).Must("INSERT INTO notes VALUES ('small')")
+	first.Close()
+	if third.Must("ROLLBACK"); hold(third, 100) != nil {
+		t.Error("a closed session's memory was not freed")
+	}
+}

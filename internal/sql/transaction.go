@@ -33,7 +33,8 @@ type transaction struct {
 	savepoints     []savepoint
 	cursors        []*cursor
 	// role is the strongest that a statement has needed.
-	role catalog.Role
+	role      catalog.Role
+	heldBytes int
 	work
 }
 
@@ -94,9 +95,9 @@ func (x *execution) checkWritable(command string) error {
 
 func (s *Session) rollback() {
 	if s.transaction.open {
-		s.transaction.closeCursors(everyCursor)
 		before := s.transaction.settingsBefore
-		s.transaction, s.settings = transaction{}, sessionSettings{before, before}
+		s.settings = sessionSettings{before, before}
+		s.endTransaction()
 	}
 }
 
@@ -114,8 +115,8 @@ func (s *Session) commit(ctx context.Context) error {
 			return err
 		}
 	}
-	t.closeCursors(everyCursor)
-	s.transaction, s.settings.current = transaction{}, s.settings.lasting
+	s.settings.current = s.settings.lasting
+	s.endTransaction()
 	return nil
 }
 

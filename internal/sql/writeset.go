@@ -7,30 +7,8 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/keys"
 	"shoal/internal/sql/exec"
-	"shoal/internal/sqlstate"
 	"shoal/internal/types"
 )
-
-const (
-	// maxWriteBytes bounds the memory that a transaction's or a statement's changes take.
-	maxWriteBytes = 512 << 20
-	// readingBytes and rowBytes are what a reading and a changed row cost, besides values.
-	readingBytes = 100
-	rowBytes     = 200
-)
-
-func errTooManyWrites() error {
-	err := sqlstate.Errorf(sqlstate.PastLimit, "a transaction's changes can take at most %d MiB of memory", maxWriteBytes>>20)
-	err.Hint = "Commit in smaller parts. Outside a transaction block, a load of readings can be of any size."
-	return err
-}
-
-func footprint(row []types.Value) (size int) {
-	for _, value := range row {
-		size += value.Footprint()
-	}
-	return size
-}
 
 // rowID names a row.
 type rowID struct {
@@ -56,20 +34,19 @@ type writeSet struct {
 	readings []cluster.Reading
 	// tables lists the tables that are written to.
 	tables []catalog.TableID
-	bytes  int
 }
 
 // writeMark is a writeSet's size at one time.
-type writeMark struct{ log, readings, tables, bytes int }
+type writeMark struct{ log, readings, tables int }
 
 func (w *writeSet) empty() bool { return len(w.tables) == 0 }
 
 func (w *writeSet) mark() writeMark {
-	return writeMark{len(w.log), len(w.readings), len(w.tables), w.bytes}
+	return writeMark{len(w.log), len(w.readings), len(w.tables)}
 }
 
 func (w *writeSet) undo(to writeMark) {
-	w.log, w.readings, w.tables, w.bytes = w.log[:to.log], w.readings[:to.readings], w.tables[:to.tables], to.bytes
+	w.log, w.readings, w.tables = w.log[:to.log], w.readings[:to.readings], w.tables[:to.tables]
 	clear(w.newest)
 	for i := range w.log {
 		w.newest[mutationID(&w.log[i])] = i
@@ -85,7 +62,7 @@ func (w *writeSet) row(id rowID) (row []types.Value, changed bool) {
 }
 
 // setRow replaces the row old with row. Either is nil if there is none.
-func (w *writeSet) setRow(id rowID, old, row []types.Value) error {
+func (w *writeSet) setRow(id rowID, old, row []types.Value) {
 	if i, ok := w.newest[id]; ok {
 		old = w.log[i].Old
 	} else if w.newest == nil {
@@ -93,23 +70,19 @@ func (w *writeSet) setRow(id rowID, old, row []types.Value) error {
 	}
 	w.newest[id] = len(w.log)
 	w.log = append(w.log, cluster.Mutation{Table: id.table, Device: id.device, RowKey: id.key, Old: old, New: row})
-	return w.grow(id.table, rowBytes+footprint(old)+footprint(row))
+	w.touch(id.table)
 }
 
-func (w *writeSet) addReading(reading cluster.Reading) error {
+func (w *writeSet) addReading(reading cluster.Reading) {
 	reading.Line = int32(len(w.readings) + 1)
 	w.readings = append(w.readings, reading)
-	return w.grow(reading.Table, readingBytes)
+	w.touch(reading.Table)
 }
 
-func (w *writeSet) grow(table catalog.TableID, bytes int) error {
+func (w *writeSet) touch(table catalog.TableID) {
 	if !slices.Contains(w.tables, table) {
 		w.tables = append(w.tables, table)
 	}
-	if w.bytes += bytes; w.bytes > maxWriteBytes {
-		return errTooManyWrites()
-	}
-	return nil
 }
 
 // mutations returns the net change of each row.
