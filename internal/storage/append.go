@@ -53,10 +53,12 @@ func (a *appender) apply(r *Range, stamp topology.Stamp, encoded []byte) (result
 	defer a.end()
 	r.appends++
 	r.memoryChange = r.store.nextChange()
-	for position := 0; runs.Next(); position += len(runs.Times) {
+	position := 0
+	skip := func(i int) { result.Skipped = append(result.Skipped, position+i) }
+	for ; runs.Next(); position += len(runs.Times) {
 		if !a.seek(runs.Device) {
 			for i := range runs.Times {
-				result.Skipped = append(result.Skipped, position+i)
+				skip(i)
 			}
 			continue
 		}
@@ -65,11 +67,7 @@ func (a *appender) apply(r *Range, stamp topology.Stamp, encoded []byte) (result
 			continue
 		}
 		sensors := column.Sensors()
-		for i, time := range runs.Times {
-			if !column.Append(slot, time, runs.Values[i], stamp) {
-				result.Skipped = append(result.Skipped, position+i)
-			}
-		}
+		a.writer.Append(column, slot, runs.Times, runs.Values, stamp, skip)
 		a.newSensors += int64(column.Sensors() - sensors)
 	}
 	return result, runs.Err()

@@ -213,7 +213,8 @@ func (p *plant) scanOrders(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		p.store.change++
-		pick(p.random, p.groups.overlapping(p.lineSpan(0))).rows.Changed(ordersTable, p.stamp, p.store.change)
+		g := pick(p.random, p.groups.overlapping(p.lineSpan(0)))
+		g.rows.Changed(ordersTable, 7, len(g.current().names), p.stamp, p.store.change)
 		p.publish()
 		p.read(b, p.lineSpan(0), visit)
 	}

@@ -272,7 +272,7 @@ func (c *changer) put(id rowID, chain *rows.Chain, changed topology.Stamp) bool 
 		return false
 	}
 	chain.Prune(c.r.horizon)
-	a.group.rows.Changed(id.table, changed, c.number)
+	a.group.rows.Changed(id.table, a.device, len(a.group.current().names), changed, c.number)
 	c.r.rows.Set(string(id.diskKey(a.group.shelf)), chain.Append(nil))
 	return true
 }

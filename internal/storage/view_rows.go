@@ -78,8 +78,7 @@ func (b *batch) cached(table catalog.TableID) (*rows.Table, error) {
 		if cache.Large(table) {
 			return nil, nil
 		}
-		whole := batch{view: v, group: b.group, layout: b.layout, end: devices}
-		built, resume, err := whole.build(table, nil, nil, pieceBytes)
+		built, resume, err := b.buildGroup(table)
 		if err != nil {
 			return nil, err
 		}
@@ -119,20 +118,48 @@ func unknownIntents(intents []rows.Intent, known map[command.RequestID]command.D
 	return &command.IntentError{Requests: requests}
 }
 
+// buildGroup is build for the whole group. Where it can, it reads only the devices that
+// have changed since the cached table.
+func (b *batch) buildGroup(table catalog.TableID) (t *rows.Table, resume []byte, err error) {
+	whole := batch{view: b.view, group: b.group, layout: b.layout, end: len(b.layout.names)}
+	base, stale := b.group.rows.Base(table, b.view.stamp, whole.end)
+	if base == nil {
+		return whole.build(table, nil, nil, pieceBytes)
+	}
+	builder, copied := rows.NewBuilder(table, b.view.stamp, nil), 0
+	builder.Rebase(base)
+	for device := range whole.end {
+		if stale.Has(device) {
+			builder.Copy(copied, device)
+			if resume, err = whole.addRows(builder, table, device, device+1, nil, pieceBytes); err != nil || resume != nil {
+				return nil, resume, err
+			}
+			copied = device + 1
+		}
+	}
+	builder.Copy(copied, whole.end)
+	return builder.Finish(whole.end), nil, nil
+}
+
 // build reads the batch's rows from key from on, or from their start if that is nil.
 // If they pass limitBytes, it stops and returns the key at which to resume.
 func (b *batch) build(table catalog.TableID, from []byte, known map[command.RequestID]command.Decision, limitBytes int) (t *rows.Table, resume []byte, err error) {
-	l, names := b.group.line, b.Devices()
 	builder := rows.NewBuilder(table, b.view.stamp, known)
+	resume, err = b.addRows(builder, table, 0, b.end-b.first, from, limitBytes)
+	return builder.Finish(b.end - b.first), resume, err
+}
+
+// addRows does the reading for build, for the devices from device up to endDevice.
+func (b *batch) addRows(builder *rows.Builder, table catalog.TableID, device, endDevice int, from []byte, limitBytes int) (resume []byte, err error) {
 	if !slices.Contains(b.view.contents.tables, table) {
-		return builder.Finish(len(names)), nil, nil
+		return nil, nil
 	}
+	l, names := b.group.line, b.Devices()[:endDevice]
 	prefix := slices.Clip(rowPrefix(b.group.shelf, table))
 	if from == nil {
-		from = l.appendDevice(prefix, names[0])
+		from = l.appendDevice(prefix, names[device])
 	}
 	end := appendBound(prefix, l.device(names[len(names)-1]).Next())
-	device := 0
 	err = b.view.scanChains(from, end, func(key, chain []byte) (bool, error) {
 		if builder.Bytes() > limitBytes {
 			resume = bytes.Clone(key)
@@ -150,5 +177,5 @@ func (b *batch) build(table catalog.TableID, from []byte, known map[command.Requ
 		}
 		return true, builder.Add(int32(device), chain)
 	})
-	return builder.Finish(len(names)), resume, err
+	return resume, err
 }

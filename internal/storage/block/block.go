@@ -18,18 +18,11 @@ import (
 // MaxCount is the most readings that a block holds.
 const MaxCount = 1024
 
-const (
-	// maxDecimals is the most decimal places that a scaled block has.
-	maxDecimals = 15
-	// rawScale plus a shift marks values that are stored as their own bits, less
-	// that many trailing zeros.
-	rawScale = 64
-)
+// rawScale plus a shift marks values that are stored as their own bits, less that many
+// trailing zeros.
+const rawScale = 64
 
-var (
-	timeUnits   = [4]uint64{1, 1e3, 1e6, 1e4}
-	powersOfTen = [maxDecimals + 1]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15}
-)
+var timeUnits = [4]uint64{1, 1e3, 1e6, 1e4}
 
 // Header describes a payload that is kept elsewhere. It holds no pointers.
 //
@@ -67,7 +60,7 @@ func (h *Header) scaled() bool { return h.scale < rawScale }
 // value turns a stored integer back into the reading's value.
 func (h *Header) value(integer int64) float64 {
 	if h.scaled() {
-		return float64(integer) / powersOfTen[h.scale&maxDecimals]
+		return Unscale(integer, h.scale)
 	}
 	return math.Float64frombits(uint64(integer) << (h.scale - rawScale))
 }
@@ -150,7 +143,7 @@ func (b Block) DecodeValues(i int, values []float64) {
 		}
 		return
 	}
-	divisor := powersOfTen[b.scale&maxDecimals]
+	divisor := powersOfTen[b.scale&MaxDecimals]
 	for k := range values {
 		values[k] = float64(line+int64(unpack(bits, width, i+k))) / divisor
 		line += step

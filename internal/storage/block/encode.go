@@ -9,10 +9,6 @@ import (
 	"shoal/internal/wire"
 )
 
-// maxScaled bounds a scaled integer so that it converts exactly, and so that a
-// block's total fits in 64 bits.
-const maxScaled = 1 << 51
-
 // Encoder makes blocks. The zero Encoder is ready.
 type Encoder struct {
 	integers []int64
@@ -83,35 +79,22 @@ func bounds(numbers []int64, step int64) (low, high int64) {
 // scale finds the fewest decimal places at which every value is an integer that
 // gives back the same bits.
 func (e *Encoder) scale(h *Header, values []float64) bool {
-	for h.scale = 0; h.scale <= maxDecimals; h.scale++ {
-		if result := toIntegers(e.integers, values, h.scale); result != inexact {
-			return result == exact
+	for h.scale = 0; h.scale <= MaxDecimals; h.scale++ {
+		if result := toIntegers(e.integers, values, h.scale); result != Inexact {
+			return result == Exact
 		}
 	}
 	return false
 }
 
-type scaling uint8
-
-const (
-	exact scaling = iota
-	inexact
-	tooLarge
-)
-
-func toIntegers(integers []int64, values []float64, decimals uint8) scaling {
-	power := powersOfTen[decimals]
+func toIntegers(integers []int64, values []float64, decimals uint8) Scaling {
 	for i, value := range values {
-		scaled := value * power
-		if !(math.Abs(scaled) < maxScaled) {
-			return tooLarge
-		}
-		integers[i] = int64(scaled + math.Copysign(0.5, scaled))
-		if math.Float64bits(float64(integers[i])/power) != math.Float64bits(value) {
-			return inexact
+		var result Scaling
+		if integers[i], result = Scale(value, decimals); result != Exact {
+			return result
 		}
 	}
-	return exact
+	return Exact
 }
 
 func (e *Encoder) encodeScaled(dst []byte, h *Header) []byte {

@@ -15,7 +15,7 @@ func (e *Encoder) Extend(dst []byte, b Block, times []int64, values []float64) (
 	ticks, integers := e.integers[:added], e.integers[added:]
 	timeLine := int64(held)*int64(b.period) - int64(unpack(b.Payload, b.timeWidth, 0))
 	valueLine := b.base + int64(held)*int64(b.step)
-	fits := b.scaled() && toTicks(ticks, times, b.First, timeUnits[b.unit]) && toIntegers(integers, values, b.scale) == exact &&
+	fits := b.scaled() && toTicks(ticks, times, b.First, timeUnits[b.unit]) && toIntegers(integers, values, b.scale) == Exact &&
 		within(ticks, timeLine, int64(b.period), b.timeWidth) && within(integers, valueLine, int64(b.step), b.valueWidth)
 	if !fits {
 		return Header{}, dst, false

@@ -40,7 +40,7 @@ func (h *Header) lineSum(i, j int) int64 {
 // spread takes the sum and the sum of squares of the distances from one of the
 // integers. Those are exact and small, so little cancels.
 func (h *Header) spread(count int, sum int64, squares float64) float64 {
-	power := powersOfTen[h.scale&maxDecimals]
+	power := powersOfTen[h.scale&MaxDecimals]
 	return max(0, squares-float64(sum)*float64(sum)/float64(count)) / (power * power)
 }
 

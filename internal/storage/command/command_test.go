@@ -43,10 +43,25 @@ func TestReadingsComeBackInOrder(t *testing.T) {
 	}
 }
 
+func TestValuesComeBackBitForBit(t *testing.T) {
+	values := []float64{0, 60.123, -0.001, 1e-14, 1e-15, 7, math.Copysign(0, -1), math.NaN(), math.Inf(-1), 1e15, -1e300, math.Pi, 1 << 50, 2.5}
+	var readings []cluster.Reading
+	for i, value := range values {
+		readings = append(readings, cluster.Reading{Device: keys.Global, Time: int64(i-3) * 1000, Value: value})
+	}
+	got, err := decodeReadings(EncodeReadings(nil, readings))
+	same := func(a, b cluster.Reading) bool {
+		return a.Time == b.Time && math.Float64bits(a.Value) == math.Float64bits(b.Value)
+	}
+	if err != nil || !slices.EqualFunc(got, readings, same) {
+		t.Fatalf("got %v with error %v", got, err)
+	}
+}
+
 func BenchmarkRuns(b *testing.B) {
 	readings := make([]cluster.Reading, 260)
 	for i := range readings {
-		readings[i] = cluster.Reading{Device: keys.Device("p01", "l1", fmt.Sprintf("d%04d", i)), Sensor: fmt.Sprint(i % 5), Time: int64(i * 7919 % 1000 * 1000)}
+		readings[i] = cluster.Reading{Device: keys.Device("p01", "l1", fmt.Sprintf("d%04d", i)), Sensor: fmt.Sprint(i % 5), Time: int64(i * 7919 % 1000 * 1000), Value: float64(i*7919%100000) / 1000}
 	}
 	command := EncodeReadings(nil, readings)
 	var runs Runs
@@ -57,6 +72,7 @@ func BenchmarkRuns(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(decoded), "ns/reading")
+	b.ReportMetric(float64(len(command))/float64(len(readings)), "B/reading")
 }
 
 func TestChangesAndResultsComeBack(t *testing.T) {

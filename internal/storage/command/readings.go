@@ -6,6 +6,7 @@ import (
 
 	"shoal/internal/catalog"
 	"shoal/internal/cluster"
+	"shoal/internal/storage/block"
 	"shoal/internal/wire"
 )
 
@@ -50,7 +51,10 @@ func EncodeReadings(dst []byte, readings []cluster.Reading) []byte {
 	dst = append(dst, formatVersion, byte(Append))
 	dst = wire.AppendBytes(dst, readings[0].Device)
 	dst = wire.AppendBytes(dst, readings[len(readings)-1].Device)
+	unit := timeUnit(readings)
+	dst = wire.AppendUint(dst, uint64(unit))
 	var sensors sensorNumbers
+	var decimals uint8
 	device, time := readings[0].Device, int64(0)
 	for len(readings) > 0 {
 		head := &readings[0]
@@ -65,18 +69,59 @@ func EncodeReadings(dst []byte, readings []cluster.Reading) []byte {
 		device = head.Device
 		dst = wire.AppendBytes(wire.AppendUint(dst, shared), device[shared:])
 		number, isNew := sensors.number(sensorName{head.Table, head.Sensor})
-		dst = wire.AppendUint(dst, number)
+		if count == 1 {
+			dst = wire.AppendUint(dst, number<<1)
+		} else {
+			dst = wire.AppendUint(wire.AppendUint(dst, number<<1|1), count)
+		}
 		if isNew {
 			dst = wire.AppendBytes(wire.AppendUint(dst, head.Table), head.Sensor)
 		}
-		dst = wire.AppendUint(dst, count)
 		for i := range readings[:count] {
-			dst = wire.AppendFloat(wire.AppendInt(dst, readings[i].Time-time), readings[i].Value)
-			time = readings[i].Time
+			ticks := readings[i].Time
+			if unit == millisecond {
+				ticks /= millisecond
+			}
+			dst, decimals = appendValue(wire.AppendInt(dst, ticks-time), readings[i].Value, decimals)
+			time = ticks
 		}
 		readings = readings[count:]
 	}
 	return dst
+}
+
+const millisecond = 1000
+
+func timeUnit(readings []cluster.Reading) int64 {
+	for i := range readings {
+		if readings[i].Time%millisecond != 0 {
+			return 1
+		}
+	}
+	return millisecond
+}
+
+// A value is a number whose low bits say how many decimal places the rest has, or that
+// eight bytes follow.
+const (
+	decimalsBits = 4
+	rawValue     = 1<<decimalsBits - 1
+)
+
+// appendValue tries from the given decimal places up, and returns those to try next.
+func appendValue(dst []byte, value float64, decimals uint8) ([]byte, uint8) {
+	const mostToKeep = 4
+	integer, result := block.Scale(value, decimals)
+	for result == block.Inexact && decimals+1 < rawValue {
+		decimals++
+		integer, result = block.Scale(value, decimals)
+	}
+	if result != block.Exact {
+		return wire.AppendFloat(wire.AppendInt(dst, rawValue), value), 0
+	}
+	dst = wire.AppendInt(dst, integer<<decimalsBits|int64(decimals))
+	// One long value must not make all that follow long.
+	return dst, min(decimals, mostToKeep)
 }
 
 func sameSensor(a, b *cluster.Reading) bool {
@@ -107,13 +152,14 @@ type Runs struct {
 	// encoded[next:] is what remains. next is past the end once it is found malformed.
 	encoded []byte
 	next    int
-	time    int64
+	// ticks is the last time, in units.
+	ticks, unit int64
 }
 
 // Reset starts on a command whose kind is Append.
 func (r *Runs) Reset(command []byte) {
-	r.encoded, r.next, r.time, r.Sensors = command, 2, 0, r.Sensors[:0]
-	r.FirstDevice, r.LastDevice = r.bytes(), r.bytes()
+	r.encoded, r.next, r.ticks, r.Sensors = command, 2, 0, r.Sensors[:0]
+	r.FirstDevice, r.LastDevice, r.unit = r.bytes(), r.bytes(), int64(r.uint())
 	r.Device = append(r.Device[:0], r.FirstDevice...)
 }
 
@@ -122,8 +168,11 @@ func (r *Runs) Next() bool {
 	if r.next >= len(r.encoded) {
 		return false
 	}
-	shared, suffix, sensor := r.uint(), r.bytes(), r.uint()
-	if sensor == uint64(len(r.Sensors)) {
+	shared, suffix, sensor, count := r.uint(), r.bytes(), r.uint(), uint64(1)
+	if sensor&1 != 0 {
+		count = r.uint()
+	}
+	if sensor >>= 1; sensor == uint64(len(r.Sensors)) {
 		r.Sensors = append(r.Sensors, Sensor{catalog.TableID(r.uint()), r.bytes()})
 	}
 	if shared > uint64(len(r.Device)) || sensor >= uint64(len(r.Sensors)) {
@@ -133,19 +182,29 @@ func (r *Runs) Next() bool {
 	r.Device, r.Sensor = r.Device[:shared], int(sensor)
 	r.Device = append(r.Device, suffix...)
 	r.Times, r.Values = r.Times[:0], r.Values[:0]
-	for range r.uint() {
-		zigzag := r.uint()
-		if r.next += 8; r.next > len(r.encoded) {
-			return false
-		}
-		r.time += int64(zigzag>>1) ^ -int64(zigzag&1)
-		r.Times = append(r.Times, r.time)
-		r.Values = append(r.Values, math.Float64frombits(binary.LittleEndian.Uint64(r.encoded[r.next-8:])))
+	for ; count > 0 && r.next <= len(r.encoded); count-- {
+		r.ticks += r.int()
+		r.Times, r.Values = append(r.Times, r.ticks*r.unit), append(r.Values, r.value())
 	}
 	return r.next <= len(r.encoded)
 }
 
-// uint and bytes read what package wire appends. Every reading passes through them on
+func (r *Runs) value() float64 {
+	if number := r.int(); number != rawValue {
+		return block.Unscale(number>>decimalsBits, uint8(number&rawValue))
+	}
+	if r.next += 8; r.next > len(r.encoded) {
+		return 0
+	}
+	return math.Float64frombits(binary.LittleEndian.Uint64(r.encoded[r.next-8:]))
+}
+
+func (r *Runs) int() int64 {
+	zigzag := r.uint()
+	return int64(zigzag>>1) ^ -int64(zigzag&1)
+}
+
+// int, uint and bytes read what package wire appends. Every reading passes through them on
 // every replica, and moving an index costs under half of moving a wire.Reader.
 func (r *Runs) uint() (v uint64) {
 	for shift := uint(0); r.next < len(r.encoded); shift += 7 {

@@ -48,15 +48,36 @@ func (c *Cache) Get(id catalog.TableID, stamp topology.Stamp, devices int) *Tabl
 	return nil
 }
 
-// Changed notes that a table is different from a stamp on. Change numbers rise. It
-// must be called before readers can see the change.
-func (c *Cache) Changed(id catalog.TableID, stamp topology.Stamp, change uint64) {
+// Base returns a table that differs from the one at a stamp in only a few devices, and
+// those devices, or nil.
+func (c *Cache) Base(id catalog.TableID, stamp topology.Stamp, devices int) (*Table, DeviceSet) {
+	const mostStale, mostRows = 8, 4096
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, t := range c.all() {
+		if t.id == id && t.from <= stamp && len(t.starts) == devices+1 && t.stale.count() <= min(mostStale, devices/2) && len(t.Device) <= mostRows {
+			return t, t.stale
+		}
+	}
+	return nil, DeviceSet{}
+}
+
+// Changed notes that a table is different from a stamp on, in one of the group's devices.
+// Change numbers rise. It must be called before readers can see the change.
+func (c *Cache) Changed(id catalog.TableID, device, devices int, stamp topology.Stamp, change uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.change = change
 	for _, t := range c.all() {
-		if t.id == id {
-			t.endAt(stamp)
+		if t.id != id {
+			continue
+		}
+		t.endAt(stamp)
+		if t.stale.add(device); len(t.starts) != devices+1 {
+			// The table numbers its devices differently.
+			for device := range len(t.starts) - 1 {
+				t.stale.add(device)
+			}
 		}
 	}
 }
@@ -89,7 +110,8 @@ func (c *Cache) put(t *Table, change uint64) (bytes int) {
 		c.tables.Store(&tables)
 	}
 	for _, kept := range tables {
-		bytes += kept.bytes
+		const overheadBytes = 1024
+		bytes += overheadBytes + kept.bytes
 	}
 	return bytes
 }

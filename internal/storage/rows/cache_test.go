@@ -33,13 +33,13 @@ func TestCachedTableServesOnlyItsStamps(t *testing.T) {
 	budget.Put(cache, tableAt(t, 25), 0)
 	budget.Put(cache, tableAt(t, 15), 0)
 	expect(20, 40)
-	cache.Changed(1, 30, 1)
+	cache.Changed(1, 0, 1, 30, 1)
 	budget.Put(cache, tableAt(t, 25), 0)
 	expect(20, 30)
 }
 
 func TestBudgetKeepsWhatIsInUse(t *testing.T) {
-	budget, caches := Budget{LimitBytes: 4 * tableAt(t, 25).bytes}, make([]Cache, 50)
+	budget, caches := Budget{LimitBytes: 4 * new(Cache).put(tableAt(t, 25), 0)}, make([]Cache, 50)
 	for i := range caches {
 		budget.Put(&caches[i], tableAt(t, 25), 0)
 		if caches[0].Get(1, 25, 1) == nil {

@@ -2,6 +2,7 @@ package rows
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 	"sync/atomic"
 
@@ -27,6 +28,24 @@ type Table struct {
 	// The same rows show at every stamp from from up to, and not including, until.
 	from  topology.Stamp
 	until atomic.Uint64
+	// stale holds the devices whose rows differ at some later stamp. Once the table is in
+	// a Cache, that cache's lock guards it.
+	stale DeviceSet
+}
+
+// DeviceSet is a set of devices' positions in a group.
+type DeviceSet [scan.MaxBatchDevices / 64]uint64
+
+func (s *DeviceSet) add(device int) { s[device/64] |= 1 << (device % 64) }
+
+// Has reports whether a device is in the set.
+func (s DeviceSet) Has(device int) bool { return s[device/64]>>(device%64)&1 != 0 }
+
+func (s DeviceSet) count() (n int) {
+	for _, word := range s {
+		n += bits.OnesCount64(word)
+	}
+	return n
 }
 
 // Intent is an undecided change to one of a device's rows.
@@ -63,6 +82,8 @@ type Builder struct {
 	chain   Chain
 	row     []types.Value
 	strings map[string]string
+	// base is the table that Copy takes from.
+	base *Table
 }
 
 // NewBuilder starts a table at a stamp. Intents of the known requests count as
@@ -76,6 +97,54 @@ func NewBuilder(id catalog.TableID, stamp topology.Stamp, known map[command.Requ
 // Bytes returns about how much memory the table holds so far.
 func (b *Builder) Bytes() int { return b.table.bytes }
 
+// Rebase lets Copy take rows from an older table of the same devices. It comes first.
+func (b *Builder) Rebase(base *Table) {
+	const spareRows = 4
+	t, count := b.table, len(base.Device)+spareRows
+	b.base, t.from, t.Columns = base, base.from, make([]types.Vector, len(base.Columns))
+	t.Device, t.Width = make([]int32, 0, count), make([]uint16, 0, count)
+	for i := range t.Columns {
+		t.Columns[i].Resize(base.Columns[i].Kind, count)
+		t.Columns[i].Reset(base.Columns[i].Kind)
+	}
+}
+
+// Copy adds the base's rows of the devices from first up to end.
+func (b *Builder) Copy(first, end int) {
+	t, base := b.table, b.base
+	from, to := int(base.starts[first]), int(base.starts[end])
+	for i := range t.Columns {
+		column := &t.Columns[i]
+		if i < len(base.Columns) && len(base.Columns[i].Nulls)+len(column.Nulls) == 0 && column.Kind == base.Columns[i].Kind {
+			part := base.Columns[i].Slice(from, to)
+			column.Ints, column.Floats = append(column.Ints, part.Ints...), append(column.Floats, part.Floats...)
+			column.Strings, column.Values = append(column.Strings, part.Strings...), append(column.Values, part.Values...)
+			continue
+		}
+		for row := from; row < to; row++ {
+			var value types.Value
+			if i < len(base.Columns) {
+				value = base.Columns[i].Get(row)
+			}
+			column.Append(value)
+		}
+	}
+	t.Device = append(t.Device, base.Device[from:to]...)
+	for row := from; row < to; row++ {
+		if base.Width != nil {
+			t.Width = append(t.Width, base.Width[row])
+		} else {
+			t.Width = append(t.Width, uint16(len(base.Columns)))
+		}
+	}
+	for _, intent := range base.Intents {
+		if int(intent.Device) >= first && int(intent.Device) < end {
+			t.Intents = append(t.Intents, intent)
+		}
+	}
+	t.bytes += base.bytes * (to - from) / max(1, len(base.Device))
+}
+
 // Add adds the row that a chain shows, if any.
 func (b *Builder) Add(device int32, chain []byte) error {
 	c := &b.chain
@@ -83,7 +152,7 @@ func (b *Builder) Add(device int32, chain []byte) error {
 		return err
 	}
 	if c.Locked {
-		b.noteChange(c.Intent.Stamp)
+		b.noteChange(device, c.Intent.Stamp)
 		if decision, ok := b.known[c.Request.ID]; ok {
 			c.Resolve(decision)
 		} else if c.Intent.Stamp <= b.stamp {
@@ -91,7 +160,7 @@ func (b *Builder) Add(device int32, chain []byte) error {
 		}
 	}
 	for _, v := range c.Versions {
-		b.noteChange(v.Stamp)
+		b.noteChange(device, v.Stamp)
 	}
 	encoded := c.At(b.stamp)
 	if encoded == nil {
@@ -103,11 +172,12 @@ func (b *Builder) Add(device int32, chain []byte) error {
 	return in.Err()
 }
 
-func (b *Builder) noteChange(stamp topology.Stamp) {
+func (b *Builder) noteChange(device int32, stamp topology.Stamp) {
 	if stamp <= b.stamp {
 		b.table.from = max(b.table.from, stamp)
 	} else {
 		b.table.endAt(stamp)
+		b.table.stale.add(int(device))
 	}
 }
 
@@ -124,7 +194,7 @@ func (b *Builder) addRow(device int32) {
 	for i := range t.Columns {
 		var value types.Value
 		if i < len(b.row) {
-			value = b.intern(b.row[i], &t.Columns[i])
+			value = b.intern(b.row[i], i)
 		}
 		t.Columns[i].Append(value)
 	}
@@ -133,15 +203,21 @@ func (b *Builder) addRow(device int32) {
 }
 
 // intern makes equal strings share memory, so that they also compare quickly.
-func (b *Builder) intern(value types.Value, column *types.Vector) types.Value {
+func (b *Builder) intern(value types.Value, column int) types.Value {
 	if value.Kind() == types.KindText {
-		if n := len(column.Strings); n > 0 && column.Strings[n-1] == value.Text() {
-			return types.NewText(column.Strings[n-1])
+		text, earlier := value.Text(), b.table.Columns[column].Strings
+		if n := len(earlier); n > 0 && earlier[n-1] == text {
+			return types.NewText(earlier[n-1])
 		}
-		if shared, ok := b.strings[value.Text()]; ok {
+		if shared, ok := b.strings[text]; ok {
 			return types.NewText(shared)
 		}
-		b.strings[value.Text()] = value.Text()
+		if b.base != nil && column < len(b.base.Columns) {
+			if i := slices.Index(b.base.Columns[column].Strings, text); i >= 0 {
+				value = types.NewText(b.base.Columns[column].Strings[i])
+			}
+		}
+		b.strings[text] = value.Text()
 	}
 	if value.Kind() >= types.KindText {
 		b.table.bytes += value.Footprint()
@@ -151,13 +227,12 @@ func (b *Builder) intern(value types.Value, column *types.Vector) types.Value {
 
 // Finish returns the table of a run of that many devices.
 func (b *Builder) Finish(devices int) *Table {
-	const overheadBytes = 512
 	t := b.table
 	if !slices.ContainsFunc(t.Width, func(width uint16) bool { return int(width) != len(t.Columns) }) {
 		t.Width = nil
 	}
 	// Growing left spare room, which a cached table would keep.
-	for i := range t.Columns {
+	for i := 0; b.base == nil && i < len(t.Columns); i++ {
 		c := &t.Columns[i]
 		c.Ints, c.Floats, c.Strings, c.Values = slices.Clone(c.Ints), slices.Clone(c.Floats), slices.Clone(c.Strings), slices.Clone(c.Values)
 	}
@@ -168,6 +243,5 @@ func (b *Builder) Finish(devices int) *Table {
 	for device := range devices {
 		t.starts[device+1] += t.starts[device]
 	}
-	t.bytes += overheadBytes + 4*devices
 	return t
 }

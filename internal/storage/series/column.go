@@ -34,8 +34,11 @@ const (
 // except Snapshot.
 type Column struct {
 	shared atomic.Pointer[version]
-	// log extends the shared version's. It may have outgrown that one's memory.
-	log log
+	// log extends the shared version's, unless it is borrowed from a Writer to hold more.
+	log      log
+	borrowed bool
+	// capacity and tileBytes describe the shared version, which is seldom in the cache.
+	capacity, tileBytes int
 	// newest holds the time of each slot's newest reading.
 	newest  []int64
 	sensors int
@@ -151,16 +154,6 @@ func (c *Column) advance(slot Slot, time int64) bool {
 	return true
 }
 
-// Append adds a reading if it is newer than the slot's newest, and reports whether it
-// did. Readers do not see it before Writer.Publish.
-func (c *Column) Append(slot Slot, time int64, value float64, stamp topology.Stamp) bool {
-	if !c.advance(slot, time) {
-		return false
-	}
-	c.log.add(slot, point{time, value}, stamp)
-	return true
-}
-
 // Sensors returns how many slots have readings.
 func (c *Column) Sensors() int { return c.sensors }
 
@@ -183,7 +176,13 @@ func (c *Column) install(t tile, tail log) {
 	copy(v.log.points, tail.points)
 	copy(v.log.stamps, tail.stamps)
 	v.length.Store(int32(len(tail.slots)))
-	c.log = v.log.prefix(len(tail.slots))
+	c.log, c.borrowed = v.log.prefix(len(tail.slots)), false
+	c.share(v)
+}
+
+func (c *Column) share(v *version) {
+	const headerBytes, rollupBytes = 24, 56
+	c.capacity, c.tileBytes = len(v.log.slots), len(v.payloads)+len(v.blocks)*headerBytes+len(v.rollups)*rollupBytes
 	c.shared.Store(v)
 }
 
@@ -201,9 +200,8 @@ func (c *Column) Snapshot() Snapshot {
 
 // Bytes returns about how much of the disk a snapshot of the column takes.
 func (c *Column) Bytes() int {
-	const headerBytes, rollupBytes, entryBytes = 24, 56, 13
-	v := c.shared.Load()
-	return len(v.payloads) + len(v.blocks)*headerBytes + len(v.rollups)*rollupBytes + len(c.log.slots)*entryBytes
+	const entryBytes = 13
+	return c.tileBytes + len(c.log.slots)*entryBytes
 }
 
 // HasArchive reports whether any of the column's readings went to the archive.

@@ -44,22 +44,47 @@ type Writer struct {
 	next    tileBuilder
 	marks   marksBuilder
 	encoder block.Encoder
+	// spare holds logs to lend to columns that take more than their own can hold.
+	spare   []log
 	grouped []point
 	times   []int64
 	values  []float64
 }
 
+// Append adds those of a slot's readings that are newer than its newest, and calls skip
+// with the position of each other one. Readers see none of them before Publish.
+func (w *Writer) Append(c *Column, slot Slot, times []int64, values []float64, stamp topology.Stamp, skip func(int)) {
+	if !c.borrowed && len(c.log.slots)+len(times) > c.capacity {
+		var spare log
+		if n := len(w.spare); n > 0 {
+			spare, w.spare = w.spare[n-1], w.spare[:n-1]
+		}
+		c.log = log{append(spare.slots, c.log.slots...), append(spare.points, c.log.points...), append(spare.stamps, c.log.stamps...)}
+		c.borrowed = true
+	}
+	for i, time := range times {
+		if c.advance(slot, time) {
+			c.log.add(slot, point{time, values[i]}, stamp)
+		} else {
+			skip(i)
+		}
+	}
+}
+
 // Publish shows readers what was appended to c. No reader will be below oldest.
 // It reports whether a burst left c with enough archived blocks to be worth a Shed.
 func (w *Writer) Publish(c *Column, oldest topology.Stamp, archive Archive) (swollen bool) {
+	const mostSpares, mostSpareEntries = 16, 1 << 16
 	v := c.shared.Load()
-	// Folding when as many again would not fit spares the log from being copied to grow.
-	if filled := len(c.log.slots); 2*filled-int(v.length.Load()) <= len(v.log.slots) {
-		v.length.Store(int32(filled))
+	if !c.borrowed {
+		v.length.Store(int32(len(c.log.slots)))
 		return false
 	}
 	t := w.fold(&v.tile, c.log, c.phase, oldest, archive)
-	swollen = t.leaving != nil && len(c.log.slots) > 2*len(v.log.slots)
+	swollen = t.leaving != nil && len(c.log.slots) > 2*c.capacity
+	if len(w.spare) < mostSpares && cap(c.log.points) <= mostSpareEntries {
+		w.spare = append(w.spare, c.log.prefix(0))
+	}
 	c.install(t, log{})
 	return swollen
 }
@@ -81,7 +106,7 @@ func (w *Writer) Shed(c *Column) bool {
 	}
 	shed := &version{tile: w.next.finish(nil, v.marks), log: v.log}
 	shed.length.Store(v.length.Load())
-	c.shared.Store(shed)
+	c.share(shed)
 	return true
 }
 

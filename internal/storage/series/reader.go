@@ -37,10 +37,12 @@ type Reader struct {
 
 	// positions maps a slot to 1 + its place in the call's list, or to 0.
 	positions [slots]uint8
-	buckets   bucketer
-	rollups   []scan.Summary
-	times     []int64
-	values    []float64
+	// touched keeps the compiler from dropping the loads in warm.
+	touched byte
+	buckets bucketer
+	rollups []scan.Summary
+	times   []int64
+	values  []float64
 }
 
 // Reset points the reader at a column.

@@ -19,6 +19,9 @@ const (
 func (r *Reader) Summarize(wanted []Slot, window scan.Window, need scan.Need, out []scan.Summary) error {
 	out = out[:len(wanted)]
 	clear(out)
+	if len(wanted) > fewSlots && need&^needEnds != 0 {
+		r.warm(wanted, window.From)
+	}
 	for i, slot := range wanted {
 		var err error
 		switch {
@@ -43,6 +46,26 @@ func (r *Reader) Summarize(wanted []Slot, window scan.Window, need scan.Need, ou
 		}
 	}
 	return nil
+}
+
+// warm touches the payload of each slot's block that straddles a time. These loads do not
+// depend on each other, so their cache misses overlap, which those of a search cannot.
+func (r *Reader) warm(wanted []Slot, time int64) {
+	const cacheLine, mostBytes = 64, 384
+	var touched byte
+	payloads := r.tile.payloads
+	for _, slot := range wanted {
+		recent := r.tile.blocksOf(slot)
+		for k := range recent {
+			if h := &recent[k]; h.Last >= time {
+				for at, end := h.Offset, h.Offset+min(uint32(h.Size), mostBytes); at < end; at += cacheLine {
+					touched += payloads[at]
+				}
+				break
+			}
+		}
+	}
+	r.touched = touched
 }
 
 func (r *Reader) addBlocks(slot Slot, window scan.Window, need scan.Need, s *scan.Summary) error {
