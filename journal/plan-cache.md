@@ -71,5 +71,7 @@ from text or CSV, and 3.6 million from binary, on one connection.
 libpg_query recurses in C without checking, so `SELECT 1+1+...` with 25,000 terms kills the process. A cap on all tokens would
 also refuse an `IN` list of a few thousand devices, which is not deep at all. We cap the longest chain instead: the items of
 a list count as their deepest, while `UNION` counts across commas. The deparser recurses too, and has its own lower cap.
+`FuzzParse` then found what we had not thought of: the lexer is quadratic in a run of `+` signs, so 80 KB of them held a
+core for over 10 s, beyond cancelling. Such runs are now counted first.
 Plans can also grow exponentially from a short text, through nested `NULLIF` or CTEs that each use the last one twice, so
 the binder counts what it builds.

@@ -34,6 +34,8 @@ const (
 	MaxChainTokens = 8000
 
 	maxDeparseDepth = 500
+	// maxOperatorWork is what a run of MaxChainTokens operator characters costs.
+	maxOperatorWork = MaxChainTokens * MaxChainTokens
 )
 
 // Parse returns the statement's syntax tree. Locations in it are byte offsets
@@ -104,6 +106,9 @@ func (s *Statement) checkSize() error {
 	if len(s.Text) <= MaxChainTokens {
 		return nil
 	}
+	if s.operatorWork() > maxOperatorWork {
+		return sqlstate.Errorf(sqlstate.PastLimit, "statement has too long a run of operator characters")
+	}
 	scanned, err := pg.Scan(s.Text)
 	if err != nil {
 		return translate(err)
@@ -112,6 +117,30 @@ func (s *Statement) checkSize() error {
 		return errTooDeep()
 	}
 	return nil
+}
+
+// operatorWork bounds the lexer's steps on operator characters outside of literals.
+// In a run such as ++++ or /*/*/*, it reads to the end again for each token.
+func (s *Statement) operatorWork() (work int) {
+	count := func(text string) {
+		run := 0
+		for i := range len(text) {
+			if run++; strings.IndexByte("+-*/<>=~!@#%^&|`?", text[i]) < 0 {
+				run = 0
+			}
+			work += 2 * run
+		}
+	}
+	from := 0
+	for _, literal := range s.Literals {
+		// A comment that is never closed counts as a literal.
+		if literal.Source[0] != '/' {
+			count(s.Text[from:literal.Start])
+			from = literal.Start + len(literal.Source)
+		}
+	}
+	count(s.Text[from:])
+	return work
 }
 
 // bracket measures the tokens between one pair of brackets.

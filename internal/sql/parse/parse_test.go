@@ -78,6 +78,18 @@ func TestDeepStatementsAreRefused(t *testing.T) {
 	}
 }
 
+func TestRunsOfOperatorsAreRefused(t *testing.T) {
+	for _, run := range []string{"++", "/*", "+/**/"} {
+		run = strings.Repeat(run, 40000)
+		if _, err := scanAll("select 1" + run)[0].Parse(); !sqlstate.Is(err, sqlstate.PastLimit) {
+			t.Errorf("%.10s: %v", run, err)
+		}
+		if _, err := scanAll("select '" + run + "'")[0].Parse(); err != nil {
+			t.Errorf("%.10s in a string: %v", run, err)
+		}
+	}
+}
+
 func TestLongListsAreAccepted(t *testing.T) {
 	text := "insert into t values (0, 'a')" + strings.Repeat(", (1, 'b')", 20000)
 	if _, err := scanAll(text)[0].Parse(); err != nil {
