@@ -181,13 +181,3 @@ func (f *Function) Grid(env *Env, args []types.Value, at int64) (origin, width, 
 	}
 	return g.cells(at)
 }
-
-// Buckets reports whether f, given its other arguments, rounds the timestamp in
-// args[1] down to origin + n*width. args[1] itself is ignored.
-func (f *Function) Buckets(env *Env, args []types.Value) (origin, width int64, ok bool) {
-	if _, _, _, ok := f.Grid(env, args, 0); !ok {
-		return 0, 0, false
-	}
-	g, _ := f.grid(env, args)
-	return g.fixed()
-}

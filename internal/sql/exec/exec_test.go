@@ -290,6 +290,25 @@ func TestSpreadOfLargeNearlyEqualValues(t *testing.T) {
 	}
 }
 
+func TestBucketsFromSummariesFollowClockChanges(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must(`SET TIME ZONE 'Australia/Lord_Howe'`)
+	s.Must(`INSERT INTO readings SELECT 'p', 'l', d, 's', t, 1 FROM unnest('{a,b}'::text[]) d,
+		generate_series(timestamptz '2023-03-20Z', '2023-11-10Z', '47 minutes') t`)
+	for _, bucket := range []string{
+		"time_bucket('1 day', ts, 'Europe/Berlin')", "time_bucket('5 hours', ts, 'America/St_Johns')", "time_bucket('2 months', ts)",
+		"time_bucket('1 hour', ts, 'Europe/Berlin')", "date_trunc('week', ts)", "date_trunc('hour', ts)", "time_bucket('1 day', ts, NULL::text)",
+	} {
+		for _, where := range []string{"true", "ts > '2023-03-26 00:20Z'", "ts BETWEEN '2023-10-29 00:30Z' AND '2023-10-29 01:30Z'"} {
+			// No summary holds the sum of an expression.
+			query := "SELECT " + bucket + ", sum(%s) FROM readings WHERE " + where + " GROUP BY 1 ORDER BY 1"
+			if got, want := s.Must(fmt.Sprintf(query, "value")).String(), s.Must(fmt.Sprintf(query, "value + 0")).String(); got != want {
+				t.Errorf("%s differs from its readings", query)
+			}
+		}
+	}
+}
+
 func TestDeepNestingIsRefused(t *testing.T) {
 	text := "SELECT 1"
 	for range 11 {

@@ -6,6 +6,7 @@ import (
 
 	"shoal/internal/catalog"
 	"shoal/internal/scan"
+	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
 	"shoal/internal/types"
@@ -26,6 +27,9 @@ type seriesScan struct {
 	sensors rows
 	window  scan.Window
 	next    sink
+
+	// one is a list of just one device.
+	one [1]int32
 
 	// owners holds the device of each row that has not been pushed yet.
 	owners       []int32
@@ -148,7 +152,6 @@ type readingScan struct {
 	backward bool
 	// thresholds are the conditions that a sensor's extremes can rule out.
 	thresholds []bound
-	one        [1]int32
 	extremes   [1]scan.Summary
 	// wanted is the limit, and left what remains of it for the current sensor.
 	wanted, left int64
@@ -282,12 +285,13 @@ type summaryScan struct {
 	summaries []scan.Summary
 
 	// rounding holds the arguments of the node's Rounding, with NULL for the time.
-	rounding      operands
-	args          []types.Value
-	origin, width int64
-	times         outputs
-	visit         func(start int64, summary *scan.Summary)
-	held          account
+	rounding operands
+	args     []types.Value
+	function *builtin.Function
+	cells    cells
+	times    outputs
+	visit    func(start int64, summary *scan.Summary)
+	held     account
 }
 
 func (b builder) summaryScan(n *plan.SummaryScan) operator {
@@ -306,10 +310,10 @@ func (b builder) summaryScan(n *plan.SummaryScan) operator {
 	if call, ok := n.Rounding.(*plan.Call); ok {
 		args := slices.Clone(call.Args)
 		args[1] = plan.Const{Type: n.Time.Type}
-		s.rounding = b.operands(args, sources{})
+		s.function, s.rounding = call.Func, b.operands(args, sources{})
 		times := s.times.add(n.Time)
 		s.visit = func(start int64, summary *scan.Summary) {
-			times.Ints, s.summaries = append(times.Ints, start), append(s.summaries, *summary)
+			times.Ints, s.summaries = append(times.Ints, max(start, s.cells.from)), append(s.summaries, *summary)
 		}
 	}
 	return s
@@ -325,8 +329,8 @@ func (s *summaryScan) run(next sink) error {
 		return err
 	}
 	s.stats.truncate()
-	if call, ok := s.node.Rounding.(*plan.Call); ok {
-		err = s.readBuckets(call)
+	if s.function != nil {
+		err = s.readBuckets()
 	} else {
 		err = s.readWhole()
 	}
@@ -372,22 +376,46 @@ func (s *summaryScan) readDevices(sensor int32, devices []int32) (found int, err
 	return found, s.add(summaries[:found], sensor)
 }
 
-func (s *summaryScan) readBuckets(rounding *plan.Call) (err error) {
+func (s *summaryScan) readBuckets() (err error) {
 	if s.args, err = s.rounding.values(s.args[:0]); err != nil {
 		return err
 	}
-	var regular bool
-	if s.origin, s.width, regular = rounding.Func.Buckets(s.x.functions, s.args); !regular {
-		s.origin, s.width = 0, 1
-	}
 	s.times.truncate()
+	s.cells = s.cellsFrom(s.window.From)
 	return s.eachSeries(s.readSeries)
 }
 
+// cells cuts the times from from to until so that no cell crosses the edge of a bucket.
+type cells struct {
+	origin, width, from, until int64
+}
+
+func (s *summaryScan) cellsFrom(from int64) cells {
+	if origin, width, until, ok := s.function.Grid(s.x.functions, s.args, from); ok {
+		return cells{origin, width, from, until}
+	}
+	return cells{0, 1, from, types.Infinity}
+}
+
 func (s *summaryScan) readSeries(device, sensor int32) error {
-	s.summaries = s.summaries[:0]
-	if err := s.x.replica.batch.SummarizeBuckets(s.table, int(sensor), device, s.window, s.origin, s.width, s.need, s.visit); err != nil {
-		return err
+	rest, batch := s.window, s.x.replica.batch
+	if s.cells.from > rest.From || s.cells.until < rest.To {
+		// The zone's offset changes, perhaps for ever, so keep to the times that have readings.
+		s.one[0], s.summaries = device, column.Resized(s.summaries, 1)
+		if err := batch.Summarize(s.table, int(sensor), s.one[:], rest, scan.NeedEnds, s.summaries); err != nil || s.summaries[0].Count == 0 {
+			return err
+		}
+		rest = scan.Window{From: s.summaries[0].FirstTime, To: s.summaries[0].LastTime}
+	}
+	for s.summaries = s.summaries[:0]; rest.From <= rest.To; {
+		if rest.From < s.cells.from || rest.From > s.cells.until {
+			s.cells = s.cellsFrom(rest.From)
+		}
+		part := scan.Window{From: rest.From, To: min(rest.To, s.cells.until)}
+		if err := batch.SummarizeBuckets(s.table, int(sensor), device, part, s.cells.origin, s.cells.width, s.need, s.visit); err != nil {
+			return err
+		}
+		rest.From = part.To + 1
 	}
 	const summaryBytes = 72
 	if err := s.x.charge(&s.held, summaryBytes*len(s.summaries)); err != nil {

@@ -37,12 +37,23 @@ func (o *binding) set(row int32) {
 	}
 }
 
+// shows reports whether setting a row would change nothing.
+func (o *binding) shows(row int32) bool {
+	for i, v := range o.row.vectors {
+		if v.Get(0) != o.row.originals[i].Get(int(row)) {
+			return false
+		}
+	}
+	return true
+}
+
 // subquery runs a query once for each row.
 type subquery struct {
-	x     *execution
-	kind  plan.SubqueryKind
-	outer *binding
-	input operator
+	x        *execution
+	kind     plan.SubqueryKind
+	volatile bool
+	outer    *binding
+	input    operator
 	// item is the test of an AnySubquery, or the column of a scalar or array one.
 	item operand
 	// result, found and elems are the state of the current run.
@@ -71,7 +82,7 @@ func (b builder) subquery(e *plan.Subquery, from source) operand {
 	case plan.ExistsSubquery:
 	}
 	traits := plan.ExprTraits(e)
-	if len(traits.Free) == 0 {
+	if s.volatile = traits.Volatile; len(traits.Free) == 0 {
 		// Like PostgreSQL, run it once even if it is volatile.
 		return operand{s, perRun}
 	}
@@ -119,6 +130,10 @@ func (l *memberLoader) push(r rows) error {
 func (s *subquery) eval(r rows) (*types.Vector, error) {
 	s.out.Resize(s.out.Kind, r.n)
 	for i := range r.n {
+		if i > 0 && !s.volatile && s.outer.shows(r.at(i)) {
+			s.out.Set(i, s.result)
+			continue
+		}
 		if err := s.x.ctx.Err(); err != nil {
 			return nil, err
 		}

@@ -127,10 +127,21 @@ func prefersLookup(other, series plan.Node, conditions []plan.Expr) bool {
 			return compare != nil && accept(compare.Op) && uses(compare.Right, other.Output()...)
 		})
 	}
-	if !bounds(scan.Columns[catalog.TimeColumn], func(op plan.CompareOp) bool { return op != plan.Equal }) {
+	// Readings are matched with other readings at equal times faster by hashing.
+	if !bounds(scan.Columns[catalog.TimeColumn], func(op plan.CompareOp) bool { return op != plan.Equal || !returnsReadings(other) }) {
 		return false
 	}
 	return bounds(scan.Columns[catalog.DeviceColumn], func(op plan.CompareOp) bool { return op == plan.Equal }) || !contains(other, readsDevices)
+}
+
+// returnsReadings reports whether n can have a row for every reading of some table.
+func returnsReadings(n plan.Node) bool {
+	switch n.(type) {
+	case *plan.Aggregate, *plan.DistinctOn, *plan.Limit:
+		return false
+	default:
+		return readsSeries(n) || slices.ContainsFunc(plan.Inputs(n), returnsReadings)
+	}
 }
 
 func readsDevices(n plan.Node) bool {

@@ -178,6 +178,9 @@ func (p placer) overRegion(n plan.Node, r *region) placed {
 			return placed{region: r.with(local)}
 		}
 	case *plan.DistinctOn:
+		if r.separates(local.Keys) && isOneRowEach(r.node, local.Keys) {
+			return placed{region: r}
+		}
 		if r.separates(local.Keys) {
 			local.Input, local.Keys = r.node, r.byNumber(local.Keys)
 			return placed{region: r.with(local)}

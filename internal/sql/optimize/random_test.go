@@ -39,6 +39,7 @@ func grammar() map[string][]string {
 			"work_orders w JOIN readings r ON <tie:r:w> AND <between> JOIN equipment e ON <tie:w:e>",
 			"readings r JOIN equipment e ON <tie:r:e> LEFT JOIN work_orders w ON <tie:e:w> AND w.status = 'open'",
 			"models m JOIN equipment e ON m.model = e.model JOIN readings r ON <tie:r:e> AND <aboveLimit>",
+			"readings r JOIN (SELECT plant, line, device, max(ts) AS ts FROM readings GROUP BY 1, 2, 3) n ON <tie:r:n> AND r.ts = n.ts <join> equipment e ON <tie:r:e>",
 			"shifts s JOIN readings r ON r.ts >= s.starts AND r.ts < s.ends LEFT JOIN equipment e ON <tie:r:e>",
 			"equipment e <join> LATERAL (SELECT * FROM readings r WHERE <tie:r:e> AND <onReadings> ORDER BY ts <direction>, sensor, plant, line <limit>) r ON true",
 			"equipment e <join> (SELECT plant, line, device, sensor, max(ts) AS ts, sum(value) AS value FROM readings r WHERE <onReadings> GROUP BY 1, 2, 3, 4) r ON <tie:r:e>",
@@ -63,6 +64,8 @@ func grammar() map[string][]string {
 			"true", "r.sensor = 'vibration'", "r.sensor = 'vibration' AND r.ts > <time>", "r.ts BETWEEN <time> AND <time>", "r.value > 5", "r.ts <= <time>",
 			"r.sensor <> 'vibration' AND r.value IS NOT NULL", "(r.sensor = 'temperature' AND r.value < 2 OR r.sensor IN ('vibration') AND r.ts < <time>)",
 			"r.value > (SELECT avg(value) FROM readings x WHERE <key:x>)", "r.value IS NULL",
+			"time_bucket('2 minutes', r.ts) >= <time>", "date_trunc('minute', r.ts) = <time>", "(r.device = 'd1' AND r.sensor = 'vibration' OR r.device = 'd2')",
+			"r.ts = (SELECT max(ts) FROM readings x WHERE <tie:x:r> AND x.sensor = r.sensor)",
 		},
 		"onEquipment": {
 			"true", "e.model = '<model>'", "e.model IS NULL", "e.installed_at < <time>", "e.model IN (SELECT model FROM models WHERE maker = 'acme')",
@@ -84,7 +87,8 @@ func grammar() map[string][]string {
 		"aggregate": {
 			"count(*)", "count(*)", "count(r.value)", "count(e.model)", "sum(r.value)", "avg(r.value)", "min(r.value)", "max(r.ts)", "max(e.model)",
 			"stddev(r.value)", "var_pop(r.value)", "avg(r.value * 2)", "sum(coalesce(r.value, 1))", "count(DISTINCT r.device)", "count(DISTINCT r.value)",
-			"sum(length(e.model))", "avg(r.value::int)", "stddev(r.value::numeric)", "count(*) FILTER (WHERE r.value > 5)", "last(r.ts, r.ts)",
+			"sum(length(e.model))", "avg(length(e.model || r.sensor))", "sum(length(r.device)::float8) FILTER (WHERE e.model > 'm0')", "count(e.model) FILTER (WHERE r.value > 2)", "corr(r.value, length(r.sensor))",
+			"avg(r.value::int)", "stddev(r.value::numeric)", "count(*) FILTER (WHERE r.value > 5)", "last(r.ts, r.ts)",
 			"avg(r.value) FILTER (WHERE r.sensor = 'vibration')", "max(CASE WHEN e.model = 'm1' THEN r.value END)", "count(*) FILTER (WHERE e.model = 'm1')",
 			"sum(1 / (r.value + 1)) FILTER (WHERE r.sensor = 'vibration')", "percentile_cont(0.3) WITHIN GROUP (ORDER BY r.value)",
 		},

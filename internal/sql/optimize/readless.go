@@ -150,7 +150,7 @@ func limitSeries(n plan.Node, keys []plan.Expr, order []plan.SortKey, count plan
 			scan.Backward = order[i].Descending
 		}
 		scan.Limit = count
-		if one, ok := count.(plan.Const); !ok || one.Value != types.NewInt(1) || filtersReadings(&scan) {
+		if one, ok := count.(plan.Const); !ok || one.Value != types.NewInt(1) || scan.Values != nil || scan.Where != nil {
 			return p.rebuild(&scan)
 		}
 		stats := []plan.Stat{{Column: scan.Time, Kind: plan.FirstTimeStat}, {Column: scan.Value, Kind: plan.FirstStat}}

@@ -84,7 +84,7 @@ func (r *region) aggregate(n *plan.Aggregate) *region {
 	names, others := partition(n.Groups, func(p plan.Projection) bool { return r.partOf(p.Expr) >= 0 })
 	grouped := r.with(&plan.Aggregate{Input: r.node, Groups: append([]plan.Projection{passThrough(r.device)}, others...), Calls: n.Calls})
 	columns := plan.Map(grouped.node.Output()[1:], passThrough)
-	if isOneRowEach(r.node, others) && all(n.Calls, returnsItsOnlyRow) {
+	if isOneRowEach(r.node, projected(others)) && all(n.Calls, returnsItsOnlyRow) {
 		grouped, columns = r, slices.Clone(others)
 		for _, call := range n.Calls {
 			columns = append(columns, plan.Projection{ID: call.Result.ID, Expr: call.Args[0]})
@@ -100,13 +100,13 @@ func (r *region) aggregate(n *plan.Aggregate) *region {
 	return result
 }
 
-// isOneRowEach reports whether n has at most one row for a device and values of the groups.
-func isOneRowEach(n plan.Node, groups []plan.Projection) bool {
+// isOneRowEach reports whether n has at most one row for a device and values of the keys.
+func isOneRowEach(n plan.Node, keys []plan.Expr) bool {
 	scan, ok := n.(*plan.SummaryScan)
 	if !ok || scan.Rounding != nil {
 		return false
 	}
-	return len(pins(scan.Sensors, scan.Sensor, scan.Output())) > 0 || indexOf(projected(groups), plan.Expr(scan.Sensor)) >= 0
+	return len(pins(scan.Sensors, scan.Sensor, scan.Output())) > 0 || indexOf(keys, plan.Expr(scan.Sensor)) >= 0
 }
 
 // returnsItsOnlyRow reports whether a call on one row of a summary is its first argument.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"shoal/internal/catalog"
+	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/plan"
 	"shoal/internal/types"
 )
@@ -123,8 +124,8 @@ func narrowReadings(scan *plan.ReadingScan, conditions []plan.Expr) (rest []plan
 		case value != nil:
 			scan.Values = plan.Conjoin(scan.Values, value)
 		case isNotNullTest(condition, scope):
-		case fitsScan(condition, scope):
-			scan.Where = plan.Conjoin(scan.Where, condition)
+		case uses(condition, scan.Time, scan.Value) && fitsScan(condition, scope):
+			scan.Where, scan.Times = plan.Conjoin(scan.Where, condition), plan.Conjoin(scan.Times, earliestBucket(condition, scan))
 		default:
 			rest = append(rest, condition)
 		}
@@ -132,7 +133,25 @@ func narrowReadings(scan *plan.ReadingScan, conditions []plan.Expr) (rest []plan
 	return rest
 }
 
-func filtersReadings(scan *plan.ReadingScan) bool { return scan.Values != nil || scan.Where != nil }
+// earliestBucket returns the bound on a scan's times that follows from a lower bound on their
+// buckets, or nil.
+func earliestBucket(condition plan.Expr, scan *plan.ReadingScan) plan.Expr {
+	compare, ok := condition.(*plan.Compare)
+	if !ok || !isRounding(compare.Left, scan) || !isFixed(compare.Right, scan.Output()) {
+		return nil
+	}
+	if compare.Op != plan.Equal && compare.Op != plan.Greater && compare.Op != plan.GreaterOrEqual {
+		return nil
+	}
+	if rounding := callArgs(compare.Left, "time_bucket"); len(rounding) == 2 || callArgs(compare.Left, "date_bin") != nil {
+		return &plan.Compare{Op: plan.GreaterOrEqual, Left: scan.Time, Right: compare.Right}
+	}
+	// Where clocks change, a bucket can be named after a time that is later than some in it.
+	margin := plan.Const{Value: types.NewInterval(types.Duration{Micros: types.Day}), Type: types.Interval}
+	minus := must(builtin.ResolveOperator("-", types.Timestamptz, types.Interval))
+	earliest := &plan.Call{Func: minus, Args: []plan.Expr{compare.Right, margin}, Type: types.Timestamptz}
+	return &plan.Compare{Op: plan.GreaterOrEqual, Left: scan.Time, Right: earliest}
+}
 
 // isNotNullTest reports whether a condition is IS NOT NULL on one of the columns.
 func isNotNullTest(condition plan.Expr, columns []plan.Column) bool {

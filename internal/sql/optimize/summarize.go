@@ -41,7 +41,7 @@ func (o *optimizer) aggregateEarly(n *plan.Aggregate, p path) plan.Node {
 		// With no Stats, no call counts rows.
 		summary.AnyDevice = len(summary.Stats) == 0 && summary.Rounding == nil && n.Input == plan.Node(p.scan) &&
 			!plan.ExprTraits(plan.Exprs(upper)...).Uses(p.scan.Devices.Key[plan.DevicePart])
-		upper.Input = p.rebuild(summary)
+		upper.Input = p.rebuild(filtered(summary, plan.Conjuncts(p.scan.Where)))
 		return upper
 	}
 	if n.Input == plan.Node(p.scan) {
@@ -80,8 +80,10 @@ func (p *partials) splitOnPath(c plan.AggregateCall, on path, scope []plan.Colum
 		return c, false
 	}
 	early, late := partition(plan.Conjuncts(c.Filter), func(e plan.Expr) bool { return on.varies(e) })
-	if c.Func == plan.Count && len(c.Args) == 1 && !on.varies(c.Args[0]) {
-		c.Args, late = nil, append(late, &plan.Not{Arg: &plan.IsNull{Arg: c.Args[0]}})
+	if len(c.Args) == 1 && !on.varies(c.Args[0]) && len(early) == 0 {
+		if weighted, ok := p.weigh(c, on); ok {
+			return weighted, true
+		}
 	}
 	// A filter that comes late must not be what guards an argument against an error.
 	if c.Filter = plan.Conjoin(early...); len(late) > 0 && !all(slices.Concat(c.Args, early), cannotFail) {
@@ -91,11 +93,48 @@ func (p *partials) splitOnPath(c plan.AggregateCall, on path, scope []plan.Colum
 		return c, false
 	}
 	merge = p.split(c)
-	if merge.Filter = plan.Conjoin(late...); on.nullable && len(c.Args) == 0 && c.Filter == nil {
-		// A row that the outer join added counts once.
-		merge.Args[0] = &plan.Coalesce{Args: []plan.Expr{merge.Args[0], bigint(1)}}
+	if merge.Filter = plan.Conjoin(late...); len(c.Args) == 0 && c.Filter == nil {
+		merge.Args[0] = p.rowCount(on)
 	}
 	return merge, true
+}
+
+// rowCount returns how many rows a part stands for. One that an outer join added is one.
+func (p *partials) rowCount(on path) plan.Expr {
+	count := p.add(plan.Count, types.Int8, nil)
+	if on.nullable {
+		return &plan.Coalesce{Args: []plan.Expr{count, bigint(1)}}
+	}
+	return count
+}
+
+// weigh merges a call whose argument is the same for all of a part's rows.
+func (p *partials) weigh(c plan.AggregateCall, on path) (plan.AggregateCall, bool) {
+	arg, operands := c.Args[0], types.Numeric
+	c.Filter = plan.Conjoin(c.Filter, &plan.Not{Arg: &plan.IsNull{Arg: arg}})
+	if c.Func == plan.Count {
+		c.Func, c.Args = plan.SumCounts, []plan.Expr{p.rowCount(on)}
+		return c, true
+	}
+	if c.Func != plan.Sum && c.Func != plan.Avg || c.Result.Type == types.Interval || c.Result.Type == types.Float4 {
+		return c, false
+	}
+	if c.Result.Type == types.Float8 {
+		operands = types.Float8
+	}
+	times := must(builtin.ResolveOperator("*", operands, operands))
+	c.Args = []plan.Expr{&plan.Call{Func: times, Args: []plan.Expr{cast(arg, operands), cast(p.rowCount(on), operands)}, Type: operands}}
+	if c.Func == plan.Avg {
+		c.Args = append(c.Args, p.rowCount(on))
+	}
+	return c, true
+}
+
+func cast(e plan.Expr, to types.Type) plan.Expr {
+	if e.ResultType() == to {
+		return e
+	}
+	return &plan.Call{Func: must(builtin.Cast(e.ResultType(), to, builtin.Explicit)), Args: []plan.Expr{e}, Type: to}
 }
 
 func cannotFail(e plan.Expr) bool {
@@ -108,9 +147,9 @@ func cannotFail(e plan.Expr) bool {
 }
 
 // summarize returns the scan of summaries that gives the calls' results for each sensor
-// and each value of the groups, or nil if there is none.
+// and each value of the groups, or nil if there is none. The scan's Where is left to do.
 func summarize(scan *plan.ReadingScan, groups []plan.Expr, calls []plan.AggregateCall) *plan.SummaryScan {
-	if filtersReadings(scan) {
+	if scan.Values != nil {
 		return nil
 	}
 	summary := &plan.SummaryScan{Series: scan.Series}
@@ -131,7 +170,7 @@ func summarize(scan *plan.ReadingScan, groups []plan.Expr, calls []plan.Aggregat
 		ok = ok && !isColumn(e, scan.Time) && !isColumn(e, scan.Value)
 		return r.InExpr(e)
 	}
-	for _, group := range groups {
+	for _, group := range slices.Concat(groups, plan.Conjuncts(scan.Where)) {
 		if r.Expr(group); !ok || !isPlain(group) {
 			return nil
 		}

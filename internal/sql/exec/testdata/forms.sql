@@ -200,3 +200,16 @@ SELECT device, (SELECT count(*) FROM equipment peer WHERE peer.model = e.model) 
 
 -- models_in_use
 SELECT model FROM models m WHERE EXISTS (SELECT FROM equipment e WHERE e.model = m.model)
+
+-- line_latest_subquery
+SELECT device, ts, value FROM readings r WHERE plant = 'p01' AND line = 'l3' AND sensor = 'vibration'
+AND ts = (SELECT max(ts) FROM readings n WHERE (n.plant, n.line, n.device, n.sensor) = (r.plant, r.line, r.device, r.sensor))
+
+-- line_latest_joined
+SELECT device, ts, value FROM readings
+JOIN (SELECT plant, line, device, sensor, max(ts) AS ts FROM readings GROUP BY 1, 2, 3, 4) newest USING (plant, line, device, sensor, ts)
+WHERE plant = 'p01' AND line = 'l3' AND sensor = 'vibration'
+
+-- line_weighted
+SELECT model, avg(value), sum(CASE WHEN installed_at < now() THEN 1 ELSE 0 END) FROM readings JOIN equipment USING (plant, line, device)
+WHERE plant = 'p01' AND line = 'l3' AND sensor = 'vibration' AND ts > now() - interval '10 minutes' GROUP BY 1
