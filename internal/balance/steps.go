@@ -20,6 +20,11 @@ type claimCall struct {
 	Taken    bool
 }
 
+type claimReply struct {
+	Admitted bool
+	Claim    policy.Claim
+}
+
 // takeStep carries out a step that the range's planner chose. While nodes decline, it
 // lets the planner choose again.
 func (b *Balancer) takeStep(ctx context.Context, r *ledRange, step policy.Step) error {
@@ -46,8 +51,9 @@ func (b *Balancer) takeStep(ctx context.Context, r *ledRange, step policy.Step) 
 // that is being replaced.
 func (b *Balancer) claim(ctx context.Context, step policy.Step) bool {
 	admits := func(node topology.NodeID, arriving bool) bool {
-		admitted, err := callQuickly[bool](ctx, b, node, kindClaim, claimCall{Claim: *step.Claim, Arriving: arriving})
-		return err == nil && admitted
+		reply, err := callQuickly[claimReply](ctx, b, node, kindClaim, claimCall{Claim: *step.Claim, Arriving: arriving})
+		step.Claim.TargetWeight = reply.Claim.TargetWeight
+		return err == nil && reply.Admitted
 	}
 	if !admits(step.To, true) {
 		return false
@@ -66,18 +72,19 @@ func (b *Balancer) release(ctx context.Context, step policy.Step, taken bool) {
 	}
 	for _, node := range ends {
 		// A claim that is not released expires.
-		_, _ = callQuickly[bool](ctx, b, node, kindClaim, claimCall{Claim: *step.Claim, Release: true, Taken: taken})
+		_, _ = callQuickly[claimReply](ctx, b, node, kindClaim, claimCall{Claim: *step.Claim, Release: true, Taken: taken})
 	}
 }
 
-func (b *Balancer) serveClaim(_ context.Context, request claimCall) (bool, error) {
+func (b *Balancer) serveClaim(_ context.Context, request claimCall) (claimReply, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if request.Release {
 		b.ledger.Release(b.now(), request.Claim.Range, request.Taken)
-		return true, nil
+		return claimReply{}, nil
 	}
-	return b.ledger.Admit(b.now(), request.Claim, request.Arriving, b.own, b.view), nil
+	admitted := b.ledger.Admit(b.now(), &request.Claim, request.Arriving, b.own, b.view)
+	return claimReply{admitted, request.Claim}, nil
 }
 
 // execute makes a change to a range that this node leads, and records it.

@@ -34,6 +34,9 @@ type Claim struct {
 	Purpose Purpose
 	Work    float64
 	Weight  int64
+	// TargetWeight is filled in by the node that would gain the load, for the other to
+	// compare with its own.
+	TargetWeight int64
 }
 
 // Ledger holds the claims that a node has admitted. The zero value is empty.
@@ -51,7 +54,7 @@ type ledgerEntry struct {
 
 // Admit reports whether the step still helps, given the node's own newest load and
 // the claims before it, and records the claim if so.
-func (l *Ledger) Admit(now time.Duration, claim Claim, arriving bool, own cluster.NodeLoad, c *Cluster) bool {
+func (l *Ledger) Admit(now time.Duration, claim *Claim, arriving bool, own cluster.NodeLoad, c *Cluster) bool {
 	maps.DeleteFunc(l.entries, func(id topology.RangeID, e ledgerEntry) bool { return e.expires <= now || id == claim.Range })
 	work, weight, arrivals, leaderMoves := own.WorkMillisPerSecond, own.Weight, 0, 0
 	for _, e := range l.entries {
@@ -76,14 +79,14 @@ func (l *Ledger) Admit(now time.Duration, claim Claim, arriving bool, own cluste
 	case claim.Purpose == ForLoad:
 		helps = work-claim.Work/2 > c.work && work > c.work+c.workTolerance()/2
 	case arriving:
-		helps = float64(weight) < c.weight
+		helps, claim.TargetWeight = float64(weight) < c.weight, weight
 	default:
-		helps = float64(weight) > c.weight
+		helps = c.worthMoving(claim.Weight, weight, claim.TargetWeight)
 	}
 	if !helps {
 		return false
 	}
-	entry := ledgerEntry{Claim: claim, sign: -1, expires: now + claimLife}
+	entry := ledgerEntry{Claim: *claim, sign: -1, expires: now + claimLife}
 	if arriving {
 		entry.sign = 1
 	}

@@ -108,8 +108,7 @@ func (p *Planner) moveForWeight(_ time.Duration, r *Range, c *Cluster) (Step, bo
 	}
 	to := c.placeVoter(r, from.ID, p.random, byWeight)
 	weight := Weight(r.Sensors, r.Bytes)
-	if to == nil || float64(from.Weight-to.Weight) <= max(1.5*float64(weight), 0.15*c.weight) ||
-		to.WorkMillisPerSecond+r.share() > c.work+c.workTolerance() {
+	if to == nil || !c.worthMoving(weight, from.Weight, to.Weight) || to.WorkMillisPerSecond+r.share() > c.work+c.workTolerance() {
 		return Step{}, false
 	}
 	return Step{
@@ -117,6 +116,12 @@ func (p *Planner) moveForWeight(_ time.Duration, r *Range, c *Cluster) (Step, bo
 		Claim:  &Claim{Range: r.ID, Purpose: ForWeight, Work: r.share(), Weight: weight},
 		Reason: fmt.Sprintf("size: node %d holds %d sensors and node %d holds %d", from.ID, from.Sensors, to.ID, to.Sensors),
 	}, true
+}
+
+// worthMoving reports whether two nodes differ by enough that moving some weight between
+// them leaves them closer, with no reason to move it back.
+func (c *Cluster) worthMoving(weight, from, to int64) bool {
+	return float64(from-to) > max(1.5*float64(weight), 0.15*c.weight)
 }
 
 // moveLeader evens out leadership, among ranges that nobody is waiting on.

@@ -178,7 +178,7 @@ func (s *Simulator) decide(i int, view *policy.Cluster) {
 func (s *Simulator) start(r *modelRange, step policy.Step, view *policy.Cluster) {
 	if step.Claim != nil {
 		admits := func(id topology.NodeID, arriving bool) bool {
-			return s.ledgers[id-1].Admit(s.Now, *step.Claim, arriving, s.nodes[id-1].NodeLoad, view)
+			return s.ledgers[id-1].Admit(s.Now, step.Claim, arriving, s.nodes[id-1].NodeLoad, view)
 		}
 		if !admits(step.To, true) || step.Claim.Purpose != policy.ForRepair && !admits(step.From, false) {
 			s.ledgers[step.To-1].Release(s.Now, r.ID, false)

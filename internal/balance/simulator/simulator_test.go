@@ -12,7 +12,7 @@ import (
 	"shoal/internal/topology"
 )
 
-var fleet = Fleet{Lines: 160, DevicesPerLine: 1500, SensorsPerDevice: 5, BytesPerSensor: 400}
+var fleet = Fleet{Lines: 96, DevicesPerLine: 1500, SensorsPerDevice: 5, BytesPerSensor: 400}
 
 // background is a fifth of the reads, Zipf over the lines, and even writes.
 func background() Traffic {
@@ -87,7 +87,7 @@ func TestHotSpotIsSpreadWithinFiveSeconds(t *testing.T) {
 			s.Age(shape.history)
 			worst := 0.0
 			for jump := range 5 {
-				traffic := shape.traffic(20 + 27*jump)
+				traffic := shape.traffic(20 + 17*jump)
 				s.Run(5*time.Second, traffic)
 				worst = max(worst, s.Imbalance())
 				s.Run(55*time.Second, traffic)
@@ -125,12 +125,13 @@ func TestSteadyAndFlappingTrafficMoveNothing(t *testing.T) {
 		t.Errorf("steady traffic took steps %v", steady.Steps)
 	}
 
-	flapping := warmedUp(Config{Seed: 3, Nodes: 12, Fleet: fleet}, here)
+	flapping := warmedUp(Config{Seed: 3, Nodes: 12, Fleet: fleet, Trace: tracer(t)}, here)
 	var afterFirstFlaps int64
 	for flap := range 50 {
 		flapping.Run(3*time.Second, there)
 		flapping.Run(3*time.Second, here)
-		if flap == 4 {
+		// The cool rest of a split range may merge with a neighbour once, after CoolAfter.
+		if time.Duration(flap)*6*time.Second <= 2*policy.CoolAfter {
 			afterFirstFlaps = flapping.BytesCopied
 		}
 	}
