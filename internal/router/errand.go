@@ -82,6 +82,8 @@ type call struct {
 	spans []keys.Span
 	// timed calls are light reads. They may be hedged, and measure the node's speed.
 	timed bool
+	// expected is how long such a read usually works.
+	expected time.Duration
 	// cancelable calls are worth a message to stop them.
 	cancelable, relayed bool
 
@@ -149,8 +151,8 @@ func (e *errand) receive(work job) error {
 			continue
 		}
 		answered := e.calls[i]
+		answered.heard, answered.unanswered, answered.stalled = word.at, 0, false
 		if word.reply == nil {
-			answered.heard, answered.unanswered, answered.stalled = e.router.now(), 0, false
 			continue
 		}
 		e.calls = slices.Delete(e.calls, i, i+1)
@@ -177,7 +179,7 @@ func (e *errand) send(c *call, kind messageKind, appendBody func([]byte) []byte)
 	}
 	r.counters.requests.Add(1)
 	if c.timed {
-		c.hedgeAt = now + r.peers.asked(c.node, now)
+		c.hedgeAt = now + r.peers.asked(c.node, now) + 2*c.expected
 	}
 	e.calls = append(e.calls, c)
 }
@@ -360,7 +362,7 @@ func (e *errand) abandonCalls() {
 		r.calls.close(c.id)
 		if c.timed {
 			now := r.now()
-			r.peers.abandoned(c.node, now, now-c.sent)
+			r.peers.abandoned(c.node, now, now-c.sent-c.expected)
 		}
 		if c.cancelable {
 			r.notify(c.node, appendHeader(nil, kindCancel, c.id))

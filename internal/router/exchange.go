@@ -22,7 +22,8 @@ func (r *Router) Receive(from topology.NodeID, message []byte) {
 	if in.Err() != nil {
 		return
 	}
-	r.peers.heard(from, r.now())
+	now := r.now()
+	r.peers.heard(from, now)
 	request := servedRequest{from, id}
 	switch kind {
 	case kindRead:
@@ -30,7 +31,7 @@ func (r *Router) Receive(from topology.NodeID, message []byte) {
 	case kindWrite:
 		r.startWrite(request, bytes.Clone(body))
 	case kindReply:
-		r.calls.deliver(delivery{id: id, reply: bytes.Clone(body)})
+		r.calls.deliver(delivery{id: id, at: now, reply: bytes.Clone(body)})
 	case kindProbe:
 		answer := wire.AppendBool(appendHeader(nil, kindAlive, id), r.serving.has(request))
 		r.notify(from, append(answer, body...))
@@ -58,7 +59,7 @@ func (r *Router) receiveAlive(from topology.NodeID, id uint64, body []byte) {
 	now := r.now()
 	r.peers.echoed(from, now, now-probed)
 	if working {
-		r.calls.deliver(delivery{id: id})
+		r.calls.deliver(delivery{id: id, at: now})
 	}
 }
 
@@ -90,6 +91,7 @@ func (r *Router) reply(request servedRequest, appendBody func([]byte) []byte) {
 // delivery is word of a call.
 type delivery struct {
 	id uint64
+	at time.Duration
 	// reply is nil if the node only said that it is still working.
 	reply []byte
 }

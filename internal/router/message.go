@@ -125,13 +125,15 @@ type readReply struct {
 	hints    []hint
 	// work is how long the read itself took.
 	work time.Duration
+	// busy is the share of its cores that the node spends on reads, in 255ths.
+	busy uint8
 	// relayed is the number of other nodes that a relay asked.
 	relayed int
 }
 
 func (m *readReply) append(dst []byte) []byte {
 	dst = appendHints(appendError(dst, m.failure), m.hints)
-	dst = wire.AppendUint(wire.AppendInt(dst, int64(m.work)), m.relayed)
+	dst = wire.AppendUint(append(wire.AppendInt(dst, int64(m.work)), m.busy), m.relayed)
 	dst = wire.AppendUint(dst, len(m.refusals))
 	for _, refused := range m.refusals {
 		dst = appendError(appendSpan(dst, refused.span), refused.lasting)
@@ -150,7 +152,7 @@ func (m *readReply) append(dst []byte) []byte {
 func (m *readReply) decode(body []byte) error {
 	in := wire.NewReader(body)
 	m.failure, m.hints = readError(&in), readHints(&in)
-	m.work, m.relayed = time.Duration(in.Int()), int(in.Uint())
+	m.work, m.busy, m.relayed = time.Duration(in.Int()), in.Byte(), int(in.Uint())
 	m.refusals = make([]refusal, in.Count())
 	for i := range m.refusals {
 		m.refusals[i] = refusal{span: readSpan(&in), lasting: readError(&in)}

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"math"
 	"sync"
 	"time"
 
@@ -12,6 +13,9 @@ const (
 	baseCost = time.Millisecond
 	// costPerRequest is charged for each request that a node has not answered yet.
 	costPerRequest = 200 * time.Microsecond
+	// busyAversion makes a node that is a quarter busier cost about twice as much, so
+	// reads even out the nodes' load before any queue forms.
+	busyAversion = 3
 	// delayHalfLife fades what is known of a node, so that a slow one is tried again.
 	delayHalfLife = 500 * time.Millisecond
 
@@ -22,7 +26,7 @@ const (
 	// suspectProbeInterval is the least time between probes of a suspect.
 	suspectProbeInterval = 20 * time.Millisecond
 
-	// A read is hedged after hedgeMultiple times the usual round trip.
+	// A read is hedged after hedgeMultiple times the usual delay, on top of its work.
 	hedgeMultiple = 3
 	minHedgeDelay = 4 * time.Millisecond
 	// Hedges may add one request in requestsPerHedge, and hedgeBurst at once.
@@ -34,8 +38,8 @@ const (
 type peers struct {
 	mutex sync.Mutex
 	nodes map[topology.NodeID]*peer
-	// roundTrip is a moving average over the answered light reads.
-	roundTrip time.Duration
+	// usualDelay is a moving average of the delays of all answered light reads.
+	usualDelay time.Duration
 	// hedgeDebt is the number of requests that must be sent to pay for past hedges.
 	hedgeDebt int
 }
@@ -44,7 +48,9 @@ type peer struct {
 	// delay is a moving average, as of sampled, of the part of a round trip that
 	// was not the work itself: the network, queues, and waiting for a stamp to close.
 	delay, sampled time.Duration
-	inFlight       int
+	// busy is the share of its cores that the node spent on reads, as of sampled.
+	busy     float64
+	inFlight int
 	// quietSince is when the node last answered, or got a request while it had none.
 	quietSince time.Duration
 	// heard is when any message last came from the node.
@@ -56,6 +62,10 @@ type peer struct {
 
 func (p *peer) delayAt(now time.Duration) time.Duration {
 	return p.delay >> (max(now-p.sampled, 0) / delayHalfLife)
+}
+
+func (p *peer) busyAt(now time.Duration) float64 {
+	return p.busy / float64(1+max(now-p.sampled, 0)/delayHalfLife)
 }
 
 func (p *peers) peerLocked(node topology.NodeID) *peer {
@@ -77,7 +87,8 @@ func (p *peers) cost(node topology.NodeID, now time.Duration) time.Duration {
 	if seen.inFlight > 0 {
 		delay = max(delay, now-seen.quietSince)
 	}
-	return baseCost + delay + time.Duration(seen.inFlight)*costPerRequest
+	waiting := baseCost + delay + time.Duration(seen.inFlight)*costPerRequest
+	return time.Duration(float64(waiting) * math.Exp(busyAversion*seen.busyAt(now)))
 }
 
 func (p *peers) delay(node topology.NodeID, now time.Duration) time.Duration {
@@ -142,16 +153,18 @@ func (p *peers) asked(node topology.NodeID, now time.Duration) (hedgeDelay time.
 	return p.hedgeDelayLocked()
 }
 
-// answered records a reply that took roundTrip, of which work was the read itself.
-func (p *peers) answered(node topology.NodeID, now, roundTrip, work time.Duration) {
+// answered records a reply, what its round trip lost to waiting, and how busy the
+// node said it was.
+func (p *peers) answered(node topology.NodeID, now, delay time.Duration, busy float64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	seen := p.peerLocked(node)
 	seen.inFlight--
 	seen.quietSince = now
-	seen.sample(now, max(roundTrip-work, 0))
+	seen.sample(now, delay)
+	seen.busy = busy
 	// One stall must not put off the hedges that would hide the next.
-	p.roundTrip += (min(roundTrip, 2*p.hedgeDelayLocked()) - p.roundTrip) / 32
+	p.usualDelay += (min(delay, 2*p.hedgeDelayLocked()) - p.usualDelay) / 32
 }
 
 // abandoned records that node had not replied after waited.
@@ -167,11 +180,11 @@ func (p *peers) abandoned(node topology.NodeID, now, waited time.Duration) {
 
 func (p *peer) sample(now, delay time.Duration) {
 	known := p.delayAt(now)
-	p.delay, p.sampled = known+(delay-known)/4, now
+	p.delay, p.busy, p.sampled = known+(delay-known)/4, p.busyAt(now), now
 }
 
 func (p *peers) hedgeDelayLocked() time.Duration {
-	return max(minHedgeDelay, hedgeMultiple*p.roundTrip)
+	return max(minHedgeDelay, hedgeMultiple*p.usualDelay)
 }
 
 // spendHedge reports whether the budget allows one more hedge.

@@ -122,6 +122,7 @@ func (j *readJob) runsInline(assigned *share) bool {
 func (j *readJob) sendShare(assigned *share) {
 	light := !j.query.heavy && !assigned.relay
 	c := &call{node: assigned.node, timed: light, cancelable: true, relayed: assigned.relay}
+	c.expected = j.router.work.of(j.query.fragment).get()
 	c.spans = make([]keys.Span, len(assigned.pieces))
 	for i, asked := range assigned.pieces {
 		c.spans[i] = asked.span
@@ -134,8 +135,9 @@ func (j *readJob) answer(answered *call, body []byte) error {
 	var reply readReply
 	err := reply.decode(body)
 	if answered.timed {
-		now := j.router.now()
-		j.router.peers.answered(answered.node, now, now-answered.sent, reply.work)
+		delay := max(answered.heard-answered.sent-reply.work, 0)
+		j.router.peers.answered(answered.node, answered.heard, delay, float64(reply.busy)/math.MaxUint8)
+		j.router.work.of(j.query.fragment).sample(reply.work)
 	}
 	if err != nil {
 		return err
@@ -156,9 +158,12 @@ func (j *readJob) absorb(node topology.NodeID, sent time.Duration, reply *readRe
 		if !j.tiling.accept(served.spans) {
 			continue
 		}
+		began := j.router.now()
 		if err := j.consume(served); err != nil {
 			return err
 		}
+		// A slow client is no range's fault.
+		j.troubleSince += j.router.now() - began
 	}
 	for _, refused := range reply.refusals {
 		j.pass(node, refused.span)

@@ -95,6 +95,8 @@ type Router struct {
 	config Config
 
 	peers     peers
+	work      workTable
+	busy      busyMeter
 	calls     callTable
 	serving   servingTable
 	heavy     heavyLane

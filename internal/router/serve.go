@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -166,7 +167,10 @@ func (s *serving) serve(ctx context.Context, pieces []piece) {
 		only.run(ctx, s.found)
 		only.report(&s.reply)
 	}
-	s.reply.work = s.router.now() - began
+	now := s.router.now()
+	s.reply.work = now - began
+	share := s.router.busy.add(now, s.reply.work) / float64(s.router.config.Cores)
+	s.reply.busy = uint8(min(share, 1) * math.MaxUint8)
 }
 
 // find adds the local replicas of a piece to found, and refuses the rest of it.

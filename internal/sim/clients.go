@@ -78,9 +78,27 @@ func (c *simulation) conclude(op *operation, outcome fate) {
 	}
 }
 
-// noteStamp records the stamp with which some replica applied a write.
+// notePromises records how far any replica has closed a device.
+func (c *simulation) notePromises(device int) {
+	for _, s := range c.servers() {
+		if s.host == nil {
+			continue
+		}
+		if local := s.host.Lookup(deviceKey(device)); local != nil {
+			c.promised[device] = max(c.promised[device], local.Closed())
+		}
+	}
+}
+
+// noteStamp records the stamp with which some replica applied a write. The first to
+// apply readings must stamp them above all that readers could have been promised.
 func (c *simulation) noteStamp(id int, stamp topology.Stamp) {
 	op := c.record.operations[id]
+	if written := op.writes[0]; op.stamp == 0 && !written.isRow {
+		if c.notePromises(written.device); stamp <= c.promised[written.device] {
+			c.failf("%v gets stamp %d, though %v were closed up to %d", op, stamp, written, c.promised[written.device])
+		}
+	}
 	if op.stamp != 0 && op.stamp != stamp {
 		c.failf("%v is applied with stamp %d too", op, stamp)
 	}

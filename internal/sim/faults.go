@@ -16,7 +16,7 @@ func allFaults() []fault {
 		(*simulation).killNode, (*simulation).killNode, (*simulation).killAll, (*simulation).pauseNode,
 		(*simulation).isolate, (*simulation).cutOneWay, (*simulation).cutAtRandom, (*simulation).storm,
 		(*simulation).slowNetwork, (*simulation).slowDisk, (*simulation).skewTimer, (*simulation).stepWall,
-		(*simulation).stopMeta,
+		(*simulation).stopMeta, (*simulation).changeLead, (*simulation).changeLead,
 	}
 }
 
@@ -145,6 +145,18 @@ func (c *simulation) stepWall(victim *node) func() {
 func (c *simulation) stopMeta(*node) func() {
 	c.metaOutages++
 	return func() { c.metaOutages-- }
+}
+
+// changeLead gives one node another lead, as while a new setting spreads. Ranges then
+// close less far than they had, and only their records keep them from going back.
+func (c *simulation) changeLead(victim *node) func() {
+	if s := victim.server; s != nil {
+		settings := c.setup.settings
+		settings.Lead = pick(c.world, 0, 0, 400*time.Millisecond)
+		c.logf("node %d's lead is %v", victim.id, settings.Lead)
+		s.host.Configure(settings)
+	}
+	return func() {}
 }
 
 // diskLoss is a way for one node to forget. A run has at most one, since two could

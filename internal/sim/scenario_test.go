@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -16,7 +17,7 @@ import (
 
 // expect runs request, which must end within two seconds with one of the codes, or
 // with no error if there is none.
-func (s *scene) expect(what string, request func() error, codes ...sqlstate.Code) error {
+func (s *scene) expect(what string, request func() error, codes ...sqlstate.Code) (message string) {
 	began := s.now
 	err := request()
 	fits := err == nil && len(codes) == 0
@@ -26,7 +27,7 @@ func (s *scene) expect(what string, request func() error, codes ...sqlstate.Code
 	if took := s.now - began; !fits || took > 2*time.Second {
 		s.t.Errorf("%s ended after %v with %v, want codes %v within 2 s", what, took, err, codes)
 	}
-	return err
+	return fmt.Sprint(err)
 }
 
 func (s *scene) querying(through topology.NodeID, first, last int) func() error {
@@ -46,9 +47,9 @@ func TestARangeWithoutAMajorityRefusesAndOthersGoOn(t *testing.T) {
 					s.place(4, 4, 5, 6)
 					resume := []func(){s.pauseNode(s.node(lost[0])), s.pauseNode(s.node(lost[1]))}
 					s.expect("a write at once", func() error { return s.write(through, 1) }, sqlstate.Unavailable, sqlstate.OutcomeUnknown)
-					err := s.expect("a read", s.querying(through, 1, 5), sqlstate.Unavailable)
-					if span := s.rangeOf(1).Span.String(); err == nil || !strings.Contains(err.Error(), span) {
-						t.Errorf("the error %v does not name %s", err, span)
+					message := s.expect("a read", s.querying(through, 1, 5), sqlstate.Unavailable)
+					if span := s.rangeOf(1).Span.String(); !strings.Contains(message, span) {
+						t.Errorf("the error %v does not name %s", message, span)
 					}
 					s.expect("a later write", func() error { return s.write(through, 1) }, sqlstate.Unavailable)
 					s.expect("a write to both ranges", func() error { return s.write(through, 1, 5) }, sqlstate.OutcomeUnknown)
@@ -187,10 +188,13 @@ func TestARecentOnlyReplicaIsPassedOverForHistory(t *testing.T) {
 		}
 		s.change(s.rangeOf(1), replica.AddReadReplica{Node: 4}, time.Second)
 		server := s.node(4).server
-		for history, nodes := range map[bool]int{false: 1, true: 2} {
+		s.expect("a read that starts the lead", s.querying(4, 1, 1))
+		s.clients.sleep(50 * time.Millisecond)
+		for extra, history := range []bool{false, true} {
+			views := server.views
 			op, snapshot, _ := s.takeSnapshot(server)
 			read := &cluster.Read{Snapshot: snapshot, Spans: []keys.Span{keys.Point(deviceKey(1))}}
-			if stats, err := s.read(server, op, read, question{history: history, page: 1}); err != nil || stats.Nodes != nodes {
+			if stats, err := s.read(server, op, read, question{history: history, page: 1}); err != nil || stats.Nodes != 1+extra || server.views != views+1 {
 				t.Errorf("with history %v a read asked %+v, and ended with %v", history, stats, err)
 			}
 		}

@@ -120,6 +120,8 @@ type simulation struct {
 	record record
 	// believed is the longest that any client has seen each device's row.
 	believed [deviceCount][]int
+	// promised is the furthest that any replica has been seen to close each device.
+	promised [deviceCount]topology.Stamp
 	report   Report
 }
 

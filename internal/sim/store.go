@@ -60,6 +60,9 @@ func (r *storedRange) use() {
 
 func (r *storedRange) retire() {
 	r.use()
+	for _, device := range devicesIn(r.span) {
+		r.store.server.cluster.notePromises(device)
+	}
 	r.retired = true
 	r.store.live = slices.DeleteFunc(r.store.live, func(other *storedRange) bool { return other == r })
 }
