@@ -47,6 +47,7 @@ public class WithJDBC {
     expect(column(metadata.getColumns(null, "public", "readings", "%"), "TYPE_NAME"),
         List.of("text", "text", "text", "text", "timestamptz", "float8"));
     expect(column(metadata.getColumns(null, "public", "Spare parts", "price"), "COLUMN_SIZE"), List.of("8"));
+    expect(column(metadata.getPrimaryKeys(null, "public", "work_orders"), "COLUMN_NAME"), List.of("plant", "line", "device", "id"));
     expect(column(metadata.getImportedKeys(null, "public", "work_orders"), "PKTABLE_NAME"), List.of());
     expect(column(metadata.getTypeInfo(), "TYPE_NAME").contains("interval"), true);
   }

@@ -26,6 +26,8 @@ type query struct {
 	text   string
 	// reference is what PostgreSQL is asked instead, if it cannot run text.
 	reference string
+	// arguments, joined by "|", are for the parameters of a prepared statement.
+	arguments string
 	// binary asks over the extended protocol, for results in binary.
 	binary bool
 	// anyScale ignores the trailing zeros of numerics, because the query may pick
@@ -54,7 +56,7 @@ func (q query) isOrdered() bool {
 }
 
 // key identifies q among the recorded answers.
-func (q query) key() string { return digest(fmt.Sprint(q.text, q.reference, q.binary)) }
+func (q query) key() string { return digest(fmt.Sprint(q.text, q.reference, q.arguments, q.binary)) }
 
 func digest(text string) string {
 	sum := sha256.Sum256([]byte(text))
@@ -75,12 +77,12 @@ func (a answer) digest() string { return digest(strings.Join(a.lines, "\n")) }
 func ask(ctx context.Context, conn *pgconn.PgConn, q query) (a answer, err error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	if q.binary {
-		a.read(q, conn.ExecParams(ctx, q.text, nil, nil, nil, []int16{pgtype.BinaryFormatCode}), &err)
+	if q.binary || q.arguments != "" {
+		err = a.prepareAndRead(ctx, conn, q)
 	} else {
 		results := conn.Exec(ctx, q.text)
 		for results.NextResult() {
-			a.read(q, results.ResultReader(), &err)
+			_ = a.read(q, results.ResultReader()) // results keeps the error
 		}
 		err = results.Close()
 	}
@@ -93,7 +95,28 @@ func ask(ctx context.Context, conn *pgconn.PgConn, q query) (a answer, err error
 	return a, err
 }
 
-func (a *answer) read(q query, result *pgconn.ResultReader, failure *error) {
+func (a *answer) prepareAndRead(ctx context.Context, conn *pgconn.PgConn, q query) error {
+	var arguments [][]byte
+	for _, argument := range strings.FieldsFunc(q.arguments, func(r rune) bool { return r == '|' }) {
+		if arguments = append(arguments, []byte(argument)); argument == "NULL" {
+			arguments[len(arguments)-1] = nil
+		}
+	}
+	if arguments != nil {
+		description, err := conn.Prepare(ctx, "", q.text, nil)
+		if err != nil {
+			return err
+		}
+		a.lines = append(a.lines, fmt.Sprint("parameters ", description.ParamOIDs))
+	}
+	var formats []int16
+	if q.binary {
+		formats = []int16{pgtype.BinaryFormatCode}
+	}
+	return a.read(q, conn.ExecParams(ctx, q.text, arguments, nil, nil, formats))
+}
+
+func (a *answer) read(q query, result *pgconn.ResultReader) error {
 	var header, rows []string
 	for _, field := range result.FieldDescriptions() {
 		header = append(header, fmt.Sprintf("%s:%d", field.Name, field.DataTypeOID))
@@ -106,13 +129,14 @@ func (a *answer) read(q query, result *pgconn.ResultReader, failure *error) {
 		rows = append(rows, strings.Join(cells, " | "))
 	}
 	tag, err := result.Close()
-	if *failure = err; err != nil {
-		return
+	if err != nil {
+		return err
 	}
 	if !q.isOrdered() {
 		slices.Sort(rows)
 	}
 	a.lines = slices.Concat(a.lines, []string{strings.Join(header, " | ")}, rows, []string{tag.String()})
+	return nil
 }
 
 func (q query) normalize(oid uint32, value []byte) string {

@@ -21,7 +21,7 @@ var (
 	live   = flag.Bool("postgres", os.Getenv("CI") != "", "compare with a PostgreSQL server, and ask every query in every layout")
 	record = flag.Bool("record", false, "record PostgreSQL's answers; implies -postgres")
 	seed   = flag.Uint64("seed", recordedSeed, "the seed of the random queries; any other than the default needs -postgres")
-	count  = flag.Int("queries", 10_000, "the number of random queries")
+	count  = flag.Int("queries", 12_000, "the number of random queries")
 	shown  = flag.Int("failures", 10, "the number of wrong answers to show for each layout")
 )
 

@@ -3,6 +3,7 @@ package difftest
 import (
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -15,9 +16,33 @@ func randomQueries(seed uint64, count int) []query {
 		if len(g.shared) > 0 {
 			sql = "WITH " + strings.Join(g.shared, ", ") + " " + sql
 		}
+		// Shoal keeps a plan for each shape of query, so ask some shapes again, far
+		// enough behind that the first has finished, and in the same layout.
+		if behind := 27; i%7 == 6 && i >= behind {
+			sql = g.varyLiterals(queries[i-behind].text)
+		}
 		queries[i] = query{origin: fmt.Sprintf("seed %d, query %d", seed, i), text: sql, anyScale: true}
 	}
 	return queries
+}
+
+var (
+	otherLiterals = map[string]string{
+		"'p01'": "'p02'", "'l1'": "'l10'", "'d01'": "'d02'", "'d02'": "'D9'", "'vibration'": "'parts'", "'open'": "'closed'",
+		"2024-03-31": "2024-03-30", "2024-04-01": "2024-03-31", "'1 hour'": "'1 day'", "'1 day'": "'7 hours'", "'hour'": "'month'",
+		"Europe/Berlin": "Asia/Kathmandu", "7.75": "2.5", "LIMIT 1": "LIMIT 2", "LIMIT 3": "LIMIT 1", "/ 300": "/ 3600", "(0.5)": "(0.75)",
+	}
+	variedLiteral = regexp.MustCompile(`'[a-z0-9 ]+'|2024-\d\d-\d\d|Europe/Berlin|7\.75|LIMIT \d+|/ \d+|\(0\.5\)`)
+)
+
+// varyLiterals changes some literals, so that some which were equal no longer are.
+func (g *generator) varyLiterals(sql string) string {
+	return variedLiteral.ReplaceAllStringFunc(sql, func(literal string) string {
+		if other, ok := otherLiterals[literal]; ok && g.chance(60) {
+			return other
+		}
+		return literal
+	})
 }
 
 // relation is a FROM clause, or a whole query.

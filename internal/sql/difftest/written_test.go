@@ -10,10 +10,14 @@ import (
 )
 
 // A file of queries has one on each line, continued on the indented lines below it.
-// What follows referenceMark is the same question in SQL that PostgreSQL can run.
+// What follows referenceMark is the same question in SQL that PostgreSQL can run,
+// and what follows argumentsMark is the values of its parameters.
 var queryText = regexp.MustCompile(`(?m)^[A-Za-z(].*(?:\n +.*)*`)
 
-const referenceMark = "-- in PostgreSQL:"
+const (
+	referenceMark = "-- in PostgreSQL:"
+	argumentsMark = " -- with "
+)
 
 func readQueries(t testing.TB, path string) (queries []query) {
 	content, err := os.ReadFile(path)
@@ -21,12 +25,13 @@ func readQueries(t testing.TB, path string) (queries []query) {
 	lines := strings.Split(string(content), "\n")
 	for _, span := range queryText.FindAllIndex(content, -1) {
 		text, reference, _ := strings.Cut(string(content[span[0]:span[1]]), referenceMark)
+		text, arguments, _ := strings.Cut(text, argumentsMark)
 		line := 1 + strings.Count(string(content[:span[0]]), "\n")
 		origin := fmt.Sprintf("%s:%d", filepath.Base(path), line)
 		if title, ok := strings.CutPrefix(lines[max(line-2, 0)], "-- "); ok {
 			origin += " " + title
 		}
-		queries = append(queries, query{origin: origin, text: text, reference: reference})
+		queries = append(queries, query{origin: origin, text: text, reference: reference, arguments: arguments})
 	}
 	return queries
 }

@@ -148,7 +148,7 @@ func clusterTables() []*Table {
 			eachUser(func(name string, admin bool) row {
 				return row{"usename": name, "usesysid": roleOID(name), "usesuper": admin}
 			})),
-		define(SystemSchema, "pg_settings", "name text, setting text", func(_ *Objects, session Session, add func(row)) {
+		define(SystemSchema, "pg_settings", "name text, setting text, unit text, short_desc text, context text=user, vartype text=string, source text=session, boot_val text", func(_ *Objects, session Session, add func(row)) {
 			for name, value := range session.Settings() {
 				add(row{"name": name, "setting": value})
 			}
@@ -192,7 +192,7 @@ func typeRows(_ *Objects, _ Session, add func(row)) {
 // emptyTables list things that Shoal does not have, and that clients ask about.
 func emptyTables() (tables []*Table) {
 	for _, table := range [][2]string{
-		{"pg_auth_members", "roleid oid, member oid, grantor oid, admin_option bool"},
+		{"pg_auth_members", "roleid oid, member oid, grantor oid, admin_option bool, inherit_option bool, set_option bool"},
 		{"pg_depend", "classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4, deptype char"},
 		{"pg_description", "objoid oid, classoid oid, objsubid int4, description text"},
 		{"pg_enum", "oid oid, enumtypid oid, enumsortorder float4, enumlabel name"},
@@ -200,7 +200,7 @@ func emptyTables() (tables []*Table) {
 		{"pg_inherits", "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"},
 		{"pg_matviews", "schemaname name, matviewname name, matviewowner name, definition text"},
 		{"pg_policy", "oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles _oid, polqual text, polwithcheck text"},
-		{"pg_proc", "oid oid, proname name, pronamespace oid, proowner oid, prokind char, proretset bool, prorettype oid, proargtypes _oid"},
+		{"pg_proc", "oid oid, proname name, pronamespace oid, proowner oid, prokind char, pronargs int2, proretset bool, prorettype oid, proargtypes _oid"},
 		{"pg_publication", "oid oid, pubname name, pubowner oid, puballtables bool"},
 		{"pg_publication_namespace", "oid oid, pnpubid oid, pnnspid oid"},
 		{"pg_publication_rel", "oid oid, prpubid oid, prrelid oid, prqual text, prattrs _int2"},
