@@ -52,7 +52,7 @@ func (h *Host) save(r *replica) {
 	r.data.Save(saved.encode(), h.whenStored(func() {
 		h.saving--
 		if alone {
-			r.saving, l.needed = false, l.sinceSave
+			r.saving, l.needed, h.disk.freed = false, l.sinceSave, true
 		}
 		if saved.frozen {
 			r.savedFrozen = saved.desc.Generation
@@ -62,6 +62,10 @@ func (h *Host) save(r *replica) {
 
 // reviewReplicas runs once a second.
 func (h *Host) reviewReplicas() {
+	if h.disk.freed && h.now >= h.disk.summary.time+summaryInterval {
+		// A log that nobody writes to would otherwise keep its files.
+		h.recordSummary()
+	}
 	horizon := h.horizon()
 	var retained int64
 	var candidates []*replica

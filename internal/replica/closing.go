@@ -47,6 +47,7 @@ func (h *Host) AwaitClosed(id topology.RangeID, stamp topology.Stamp, done func(
 			return
 		}
 		r.waiters = append(r.waiters, waiter{stamp: stamp, deadline: h.now + parkTimeout, done: done})
+		h.waits++
 		isNews := stamp > r.asked
 		h.noteReader(r, stamp)
 		if isNews {

@@ -94,9 +94,14 @@ func TestIdleRangesSendNothing(t *testing.T) {
 	c.canRead(2, testKey(1))
 	c.mustWrite(devices, testKey(1))
 	c.run(readLinger + 2*time.Second)
-	before, synced := c.messages, c.node(1).host.disk.synced
-	if c.run(20 * time.Second); c.messages != before || c.node(1).host.disk.synced != synced {
-		t.Fatalf("%d messages and %d syncs", c.messages-before, c.node(1).host.disk.synced-synced)
+	before := c.messages
+	if c.run(20 * time.Second); c.messages != before {
+		t.Fatalf("%d messages before the first audit", c.messages-before)
+	}
+	// By now the last checkpoint has truncated the log.
+	synced := c.node(1).host.disk.synced
+	if c.run(time.Minute); c.node(1).host.disk.synced != synced {
+		t.Fatalf("%d syncs", c.node(1).host.disk.synced-synced)
 	}
 }
 

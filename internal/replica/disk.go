@@ -49,7 +49,9 @@ type disk struct {
 
 	summary mark
 	// keep is the oldest position that a restart needs.
-	keep wal.Position
+	// freed says that a checkpoint has raised it since the last summary.
+	keep  wal.Position
+	freed bool
 }
 
 type batch struct {
@@ -74,7 +76,7 @@ func (h *Host) record(l *rangeLog, index uint64) {
 func (h *Host) recordLazily(l *rangeLog, index uint64) {
 	gathering := &h.disk.gathering
 	gathering.records = l.appendRecord(append(gathering.records, recordRange), index)
-	if index < l.lastIndex() && !l.idle {
+	if index < l.lastIndex() {
 		if l.needed.position == 0 {
 			l.needed = h.logEnd()
 		}
@@ -104,22 +106,26 @@ func (h *Host) afterSync(step func()) {
 	}
 }
 
-// recordSummary repeats everything but the entries of running replicas, and
-// works out which files are no longer needed.
+// recordSummary repeats everything but entries, and works out which files are no
+// longer needed. It moves old entries forward if no checkpoint will free them.
 func (h *Host) recordSummary() {
 	d := &h.disk
-	d.summary, d.keep = h.logEnd(), d.next
+	d.summary, d.keep, d.freed = h.logEnd(), d.next, false
 	h.recordIdentity()
 	for _, p := range h.peers {
 		p.unrecorded = true
 	}
 	for _, id := range slices.Sorted(maps.Keys(h.logs)) {
 		l := h.logs[id]
-		if l.idle {
-			h.record(l, l.baseIndex)
-			continue
+		from := l.lastIndex()
+		if l.idle && h.now-l.needed.time >= h.tuning.CheckpointAge {
+			// Only a split can still use the committed entries. Anything else needs a snapshot.
+			if l.baseIndex > initialIndex {
+				l.trim(min(l.commit, from))
+			}
+			from, l.needed = l.baseIndex, mark{}
 		}
-		h.record(l, l.lastIndex())
+		h.record(l, from)
 		if l.needed.position != 0 {
 			d.keep = min(d.keep, l.needed.position)
 		}
@@ -202,7 +208,8 @@ func (h *Host) replayBatch(records []byte) error {
 		case recordRange:
 			id := topology.RangeID(in.Uint())
 			if h.logs[id] == nil {
-				h.logs[id] = &rangeLog{id: id, idle: true}
+				// Its entries may be anywhere in the files. The next checkpoint frees them.
+				h.logs[id] = &rangeLog{id: id, idle: true, needed: mark{position: 1, time: h.now - h.tuning.CheckpointAge/2}}
 			}
 			h.logs[id].replayRecord(&in)
 		case recordIdentity:

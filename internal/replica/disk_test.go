@@ -68,6 +68,47 @@ func TestTheLogStaysShortAndRestartsAreWhole(t *testing.T) {
 	}
 }
 
+func TestALogThatNobodyWritesToIsStillTruncated(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	for range 1000 {
+		c.mustWrite(devices, testKey(1))
+	}
+	c.run(3 * summaryInterval)
+	if names, err := c.node(1).fs.List("/log"); err != nil || len(names) > 2 {
+		t.Fatalf("got %v, %v", names, err)
+	}
+}
+
+// Repeating them with every summary would make each summary call for the next.
+func TestEntriesWithoutAReplicaAreNotWrittenOverAndOver(t *testing.T) {
+	c := newCluster(t, 1, 4, 3)
+	for range 500 {
+		c.mustWrite(devices, testKey(1))
+	}
+	c.crash(3)
+	c.mustChange(devices, Move{From: 3, To: 4})
+	delete(c.node(3).saved, devices)
+	c.start(3)
+	host := c.node(3).host
+	before := host.disk.total
+	for range 500 {
+		c.mustWrite(topology.GlobalRange, "\x01")
+		c.run(20 * time.Millisecond)
+	}
+	if names, _ := c.node(3).fs.List("/log"); host.disk.total-before > 200<<10 || len(names) > 12 {
+		t.Fatalf("%d bytes were written, and %d files are left", host.disk.total-before, len(names))
+	}
+}
+
+func TestANodeThatKnowsOfNoRangesStillAnswersThoseThatListIt(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.filter = func(_, _ topology.NodeID, messages []message) bool { return len(messages) == 0 }
+	c.restore(3, emptyDisk(), false)
+	c.run(10 * time.Second)
+	c.filter = nil
+	c.check()
+}
+
 func TestAReturningVoterCatchesUpFromTheLogOrASnapshot(t *testing.T) {
 	for retain, wantImports := range map[int64]int{1 << 20: 0, 1: 1} {
 		c := newCluster(t, 1, 3, 3)

@@ -84,7 +84,7 @@ type Host struct {
 	// shutdown holds conditions that Handover and Close wait for.
 	shutdown []func() (met bool)
 
-	elections, falseAlarms uint64
+	elections, falseAlarms, waits uint64
 }
 
 // Open reads the log and the store, and starts the Host.
@@ -194,7 +194,13 @@ func (h *Host) Receive(from topology.NodeID, frame []byte) {
 }
 
 // Disconnected reports that the connection to a node broke, or could not be made.
-func (h *Host) Disconnected(node topology.NodeID) { h.post(func() { h.suspect(h.peer(node)) }) }
+func (h *Host) Disconnected(node topology.NodeID) {
+	h.post(func() {
+		if i, known := h.findPeer(node); known {
+			h.suspect(h.peers[i])
+		}
+	})
+}
 
 // Configure changes the settings. The lead is capped at MaxLead.
 func (h *Host) Configure(settings Settings) {

@@ -40,6 +40,8 @@ const (
 	flagDraining
 	// flagUnknownRun says that the sender ignores the receiver until it has checked seen.
 	flagUnknownRun
+	// flagSharing says that the receiver is a member of one of the sender's ranges.
+	flagSharing
 )
 
 // messageKind says what a message means, and which of its fields are used.

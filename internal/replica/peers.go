@@ -57,7 +57,8 @@ type peer struct {
 	// this node until watchedUntil.
 	watchFrom, watchUntil, watchedUntil time.Duration
 	// sharedAt is when the peer was last found among the members of a local range.
-	sharedAt time.Duration
+	// claimedAt is when it last said the same of this node, which may not know it yet.
+	sharedAt, claimedAt time.Duration
 
 	// echoOffset turns this node's time into the echo for the peer.
 	echoOffset time.Duration
@@ -67,15 +68,21 @@ type peer struct {
 	draining   bool
 }
 
+func (h *Host) findPeer(node topology.NodeID) (int, bool) {
+	return slices.BinarySearchFunc(h.peers, node, func(p *peer, node topology.NodeID) int { return cmp.Compare(p.node, node) })
+}
+
 // peer returns the state of another node, which starts out trusted.
 func (h *Host) peer(node topology.NodeID) *peer {
-	i, found := slices.BinarySearchFunc(h.peers, node, func(p *peer, node topology.NodeID) int { return cmp.Compare(p.node, node) })
+	i, found := h.findPeer(node)
 	if !found {
 		p := &peer{node: node, heard: h.now, reached: h.now, sharedAt: h.now, patience: minPatience, owed: true}
 		h.peers = slices.Insert(slices.Clone(h.peers), i, p)
 	}
 	return h.peers[i]
 }
+
+func (h *Host) shares(p *peer) bool { return h.now-p.sharedAt <= idlePatience }
 
 func (h *Host) live(node topology.NodeID) bool { return node == h.node || !h.peer(node).suspect }
 
@@ -127,7 +134,7 @@ func (h *Host) headerFor(p *peer) header {
 		own:  testimony{epoch: h.identity.epoch, run: h.identity.run(), position: h.disk.synced},
 		seen: p.seen, checked: p.checked, sentAt: h.now, lag: h.lag.current,
 		flags: flagIf(h.verified, flagServing) | flagIf(p.silent, flagDeaf) | flagIf(h.now < p.watchUntil, flagWatching) |
-			flagIf(h.draining, flagDraining) | flagIf(p.unknownRun, flagUnknownRun),
+			flagIf(h.draining, flagDraining) | flagIf(p.unknownRun, flagUnknownRun) | flagIf(h.shares(p), flagSharing),
 	}
 	if p.echoOffset != 0 {
 		head.echo = h.now + p.echoOffset
@@ -161,6 +168,9 @@ func (h *Host) receiveHeader(p *peer, head *header) bool {
 	if head.echo != 0 && head.seen.run == h.identity.run() {
 		h.lag.noteRoundTrip(h.now - head.echo)
 		p.roundTrips = [...]time.Duration{p.roundTrips[1], p.roundTrips[2], h.now - head.echo}
+	}
+	if head.flags&flagSharing != 0 {
+		p.claimedAt = h.now
 	}
 	if head.flags&flagWatching != 0 {
 		p.owed = p.owed || h.now >= p.watchedUntil
@@ -251,7 +261,7 @@ func (h *Host) tickPeers(stalled time.Duration) {
 		p.silent = p.silent || overdue(p.heard)
 		if !p.suspect && overdue(p.reached) {
 			h.suspect(p)
-			p.timedOut = true
+			p.timedOut = h.shares(p)
 		}
 		interval := idleInterval
 		switch {
@@ -259,7 +269,7 @@ func (h *Host) tickPeers(stalled time.Duration) {
 			interval = suspectInterval
 		case watching || h.now < p.watchedUntil || !h.verified:
 			interval = 0
-		case h.now-p.sharedAt > idlePatience:
+		case !h.shares(p) && h.now-p.claimedAt > idlePatience:
 			continue
 		}
 		p.owed = p.owed || h.now-p.sentAt >= interval

@@ -39,8 +39,7 @@ type rangeLog struct {
 	// needed is the oldest write to the node's log that a restart would replay for
 	// this range. sinceSave is the first one after the newest save began.
 	needed, sinceSave mark
-	// idle means that no replica is applying and saving the entries, so each
-	// summary must repeat them.
+	// idle means that no replica is applying and saving the entries.
 	idle bool
 }
 

@@ -119,15 +119,26 @@ func (h *Host) attachLog(r *replica) {
 		l.term, l.vote = r.state.term, 0
 	}
 	l.commit = min(max(l.commit, r.state.index), l.lastIndex())
-	l.idle, l.needed, l.sinceSave = false, mark{}, mark{}
+	if l.idle = false; l.lastIndex() == r.state.index {
+		l.needed = mark{}
+	}
 	r.log = l
 }
 
-// launch starts a replica from a state that the store has been given.
+// launch starts a replica from a state that the store has been given, unless the
+// log shows that the replica has since been further, or has been removed.
 func (h *Host) launch(r *replica) {
-	h.attachLog(r)
-	h.record(r.log, r.state.index)
-	h.restartRaft(r)
+	switch l := h.logs[r.id]; {
+	case l.bars(r.self):
+		h.dropData(r)
+	case l != nil && l.replica == r.self && l.baseIndex > r.state.index:
+		h.logger.Warn("a replica's saved data is older than its log; it will be rebuilt from peers", "range", r.id)
+		r.log, r.condition = l, broken
+	default:
+		h.attachLog(r)
+		h.record(r.log, r.log.lastIndex())
+		h.restartRaft(r)
+	}
 }
 
 // finishInstall runs once the store has saved a replica's first state.
@@ -151,7 +162,7 @@ func (h *Host) restartRaft(r *replica) {
 		// Only leaders are ticked, once for each round of heartbeats.
 		HeartbeatTick: 1, ElectionTick: 1 << 30,
 		MaxSizePerMsg: 1 << 20, MaxCommittedSizePerReady: applyBytesPerStep / 2,
-		MaxInflightMsgs: 512, MaxInflightBytes: 32 << 20,
+		MaxInflightMsgs: 512, MaxInflightBytes: 4 << 20,
 		AsyncStorageWrites: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
 		// canAdminister allows one change at a time, and applying it checks it.
 		DisableConfChangeValidation: true,
@@ -401,9 +412,7 @@ func (h *Host) halt(r *replica, next condition, why string) {
 func (h *Host) breakReplica(r *replica, why string) {
 	h.logger.Warn("a replica stopped, and will be rebuilt from peers", "range", r.id, "reason", why)
 	h.halt(r, broken, why)
-	if r.log != nil {
-		r.log.idle = true
-	}
+	r.log.idle = true
 }
 
 // Damaged reports that a range's data on this node cannot be trusted. The replica

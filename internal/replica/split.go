@@ -85,17 +85,15 @@ func (h *Host) applySplit(r *replica, c *command) {
 			child := h.newReplica(pieces[i], data[i])
 			child.readUntil, child.asked, child.activeUntil = r.readUntil, r.asked, r.activeUntil
 			h.add(child)
-			if h.logs[child.id].bars(child.self) {
-				h.dropData(child)
-				continue
-			}
 			h.launch(child)
 			children = append(children, child)
 		}
 	}, r)
 	if r.leading != nil {
 		for _, child := range children {
-			h.campaign(child)
+			if h.usable(child) {
+				h.campaign(child)
+			}
 		}
 	}
 }

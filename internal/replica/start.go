@@ -36,32 +36,13 @@ func (h *Host) start(findings wal.Findings, saved []*replica) {
 		h.add(r)
 	}
 	for _, r := range h.ordered {
-		h.resume(r)
+		h.launch(r)
 	}
 	h.reviewPeers()
 	h.recordSummary()
 	h.muteUntilSynced()
 	h.scheduleTick(h.now + tickInterval)
 	h.rouse()
-}
-
-// resume joins a saved replica to its log.
-func (h *Host) resume(r *replica) {
-	l := h.logs[r.id]
-	switch {
-	case l.bars(r.self):
-		h.dropData(r)
-	case l != nil && l.replica == r.self && l.baseIndex > r.state.index:
-		r.log = l
-		h.breakReplica(r, "its saved data is older than its log")
-	default:
-		h.attachLog(r)
-		if r.log.lastIndex() > r.state.index {
-			// The entries may be anywhere in the files. The next checkpoint frees them.
-			r.log.needed = mark{position: 1, time: h.now - h.tuning.CheckpointAge/2}
-		}
-		h.restartRaft(r)
-	}
 }
 
 // bootstrap creates the ranges of a new cluster.

@@ -13,11 +13,14 @@ type Status struct {
 	// Ranges is in order of id.
 	Ranges []RangeStatus
 	// Slow says that this node's disk or network is much slower than a peer's.
-	Slow     bool
+	Slow bool
+	// Suspects lists the members of local ranges that do not answer.
 	Suspects []topology.NodeID
 	// Elections counts those that this node has won, and FalseAlarms the suspects
 	// that turned out to be alive.
 	Elections, FalseAlarms uint64
+	// Waits counts the reads that found their stamp not yet closed.
+	Waits uint64
 	// LogBytes is the size of the entries in memory.
 	LogBytes int64
 }
@@ -59,9 +62,9 @@ func (h *Host) Status(ctx context.Context) (Status, error) { return await(ctx, h
 // Inspect is Status with a callback.
 func (h *Host) Inspect(done func(Status)) {
 	h.postAlways(func() {
-		status := Status{Slow: h.slow(), Elections: h.elections, FalseAlarms: h.falseAlarms}
+		status := Status{Slow: h.slow(), Elections: h.elections, FalseAlarms: h.falseAlarms, Waits: h.waits}
 		for _, p := range h.peers {
-			if p.suspect {
+			if p.suspect && h.shares(p) {
 				status.Suspects = append(status.Suspects, p.node)
 			}
 		}
