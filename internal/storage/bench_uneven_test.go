@@ -1,0 +1,96 @@
+package storage
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+	"shoal/internal/scan"
+	"shoal/internal/storage/command"
+)
+
+// shape describes a fleet that is unlike the usual one.
+type shape struct {
+	devices, perLine, sensors int
+	uniqueNames               bool
+	// Every period, each sensor takes burst readings.
+	period time.Duration
+	burst  int
+}
+
+// BenchmarkUneven measures applying, memory and a sum over the whole fleet.
+func BenchmarkUneven(b *testing.B) {
+	const usual = 4800 * time.Millisecond
+	for name, s := range map[string]shape{
+		"lines of 5":         {devices: 10_000, perLine: 5, sensors: 5, period: usual, burst: 1},
+		"line of 100000":     {devices: 100_000, perLine: 100_000, sensors: 1, period: usual, burst: 1},
+		"unique names":       {devices: 10_000, perLine: 1500, sensors: 5, uniqueNames: true, period: usual, burst: 1},
+		"10000 for a device": {devices: 5, perLine: 5, sensors: 10_000, period: usual, burst: 1},
+		"100 Hz":             {devices: 256, perLine: 256, sensors: 1, period: time.Second, burst: 100},
+		"daily":              {devices: 10_000, perLine: 1500, sensors: 5, period: 24 * time.Hour, burst: 1},
+	} {
+		b.Run(name, func(b *testing.B) { s.measure(b) })
+	}
+}
+
+func (s shape) measure(b *testing.B) {
+	p := newPlant(b, 0)
+	var readings []cluster.Reading
+	for device := range s.devices {
+		key := keys.Device("p", fmt.Sprintf("%05d", device/s.perLine), fmt.Sprintf("%06d", device))
+		for sensor := range s.sensors {
+			name := fmt.Sprintf("s%05d", sensor)
+			if s.uniqueNames {
+				name = fmt.Sprint(device, name)
+			}
+			for range s.burst {
+				readings = append(readings, cluster.Reading{Table: readingsTable, Device: key, Sensor: name})
+			}
+		}
+	}
+	empty := heapBytes()
+	for range 300 {
+		s.report(p, readings)
+	}
+	check(b, save(p.Range))
+	p.applying, p.readings = 0, 0
+	for b.Loop() {
+		s.report(p, readings)
+	}
+	b.ReportMetric(float64(p.applying)/float64(p.readings), "ns/reading")
+	b.ReportMetric(float64(heapBytes()-empty)/float64(p.Size().Sensors), "heap-B/sensor")
+	start, window := time.Now(), scan.Window{From: p.now - 125*s.period.Microseconds(), To: p.now}
+	out := make([]scan.Summary, scan.MaxBatchDevices)
+	p.read(b, everything, func(batch scan.Batch) (err error) {
+		devices := allDevices(batch)
+		for sensor := range batch.Sensors(readingsTable) {
+			if err == nil {
+				err = batch.Summarize(readingsTable, sensor, devices, window, scan.NeedSum, out)
+			}
+		}
+		return err
+	})
+	b.ReportMetric(float64(time.Since(start))/float64(p.Size().Sensors), "sum-ns/sensor")
+	b.ReportMetric(float64(len(readings)), "readings/op")
+}
+
+// report applies one period's readings.
+func (s shape) report(p *plant, readings []cluster.Reading) {
+	const commandReadings = 1000
+	for i := range readings {
+		readings[i].Time = p.now + int64(i%s.burst)*s.period.Microseconds()/int64(s.burst)
+		readings[i].Value = math.Round(50000+1000*p.random.Float64()) / 1000
+	}
+	p.stamp, p.now = p.stamp+1, p.now+s.period.Microseconds()
+	for first := 0; first < len(readings); first += commandReadings {
+		encoded := command.EncodeReadings(nil, readings[first:min(first+commandReadings, len(readings))])
+		start := time.Now()
+		p.Apply(p.stamp, encoded)
+		p.applying += time.Since(start)
+	}
+	p.readings += len(readings)
+	p.Forget(p.stamp - min(p.stamp, 6))
+}
