@@ -81,8 +81,8 @@ func New(ctx context.Context, target client.Target, options Options) (*Importer,
 	})
 }
 
-// lineProtocolStart matches a measurement with tags and a field, after any comments.
-var lineProtocolStart = regexp.MustCompile(`\A(\s*#.*\n)*\s*[^,\s]+,([^=,\s]|\\ )+=(\S|\\ )+ +\S+=`)
+// lineProtocolLine matches a line that has a measurement, tags and a field.
+var lineProtocolLine = regexp.MustCompile(`(?m)^\w+,([^=,\s]|\\ )+=(\S|\\ )+ +\S+=`)
 
 // Load reads one file, which may be gzipped. Its last readings are saved by Finish.
 func (im *Importer) Load(ctx context.Context, name string, file io.Reader) error {
@@ -108,13 +108,17 @@ func (im *Importer) load(ctx context.Context, file io.Reader) error {
 	}
 	text := bufio.NewReaderSize(transform.NewReader(unzipped, unicode.BOMOverride(fallback.NewDecoder())), sampleBytes)
 	sample, err := text.Peek(sampleBytes)
+	if bytes.ContainsRune(sample, '\r') && !bytes.ContainsRune(sample, '\n') {
+		text = bufio.NewReaderSize(macLines{text}, sampleBytes)
+		sample, err = text.Peek(sampleBytes)
+	}
 	switch {
 	case err == nil:
 		sample = sample[:bytes.LastIndexByte(sample, '\n')+1]
 	case err != io.EOF: //nolint:errorlint // A stream that was cut short wraps another error.
 		return fmt.Errorf("the file cannot be read: %w", err)
 	}
-	if lineProtocolStart.Match(sample) {
+	if lineProtocolLine.Match(sample[:min(len(sample), sampleBytes/16)]) {
 		return im.loadLineProtocol(ctx, text)
 	}
 	i := slices.IndexFunc(im.definitions, func(d client.Definition) bool { return d.Name == im.options.Table })
@@ -122,6 +126,15 @@ func (im *Importer) load(ctx context.Context, file io.Reader) error {
 		return fmt.Errorf("the cluster has no table named %q", im.options.Table)
 	}
 	return im.loadCSV(ctx, im.definitions[i], sample, text)
+}
+
+// macLines reads text whose lines end in a bare CR, as Excel's Macintosh CSV has them.
+type macLines struct{ source io.Reader }
+
+func (m macLines) Read(into []byte) (int, error) {
+	n, err := m.source.Read(into)
+	copy(into, bytes.ReplaceAll(into[:n], []byte("\r"), []byte("\n")))
+	return n, err
 }
 
 // Finish saves what is still held. The report is true even after an error.

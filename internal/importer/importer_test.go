@@ -59,6 +59,7 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 
 	for name, file := range map[string]string{
 		"clean":         clean,
+		"mac":           strings.ReplaceAll(clean, "\n", "\r"),
 		"gzip":          zipped.String(),
 		"utf16":         utf16,
 		"german":        "\ufeffPumpe 1, Export\r\n\r\nDate;Time;flow;\r\n13.03.2024;10:00;1,5;\r\n;;;\r\n13.03.2024;14:00;1.234,25;\r\n",
