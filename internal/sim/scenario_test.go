@@ -224,18 +224,30 @@ func TestAnOrderedReadCrossesAGapInTheLocalReplicas(t *testing.T) {
 
 func TestAnOldDiskCannotHelpElectALeaderThatLacksWrites(t *testing.T) {
 	const a, b, c, gateway = 1, 2, 3, 4
-	stage(t, 5, func(s *scene) {
-		s.place(1, a, b, c)
-		backup := s.node(b).disk.clone()
-		backup.inode++
-		heal := s.isolate(s.node(c))
-		s.expect("a write", func() error { return s.write(gateway, 1) })
-		s.crash(s.node(a), true)
-		s.restore(s.node(b), backup)
-		heal()
-		s.clients.sleep(2 * time.Second)
-		s.expect("a read without A", s.querying(gateway, 1, 1), sqlstate.Unavailable)
-		s.expect("a write without A", func() error { return s.write(gateway, 1) }, sqlstate.Unavailable)
-		s.restart(s.node(a))
-	})
+	for _, evidence := range []string{"its files", "a witness"} {
+		t.Run("caught by "+evidence, func(t *testing.T) {
+			stage(t, 5, func(s *scene) {
+				s.splitAt(4)
+				s.place(1, a, b, c)
+				s.place(4, 4, 5, b)
+				s.clients.sleep(time.Second)
+				backup := s.node(b).disk.clone()
+				heal := s.isolate(s.node(c))
+				s.expect("a write", func() error { return s.write(gateway, 1) })
+				// The other range is idle, so its leader learns only how far B's log has come.
+				s.clients.sleep(3 * time.Second)
+				s.crash(s.node(a), true)
+				if evidence == "its files" {
+					backup.inode++
+					defer s.cut(func(from, to topology.NodeID) bool { return to == b && from > c })()
+				}
+				s.restore(s.node(b), backup)
+				heal()
+				s.clients.sleep(2 * time.Second)
+				s.expect("a read without A", s.querying(gateway, 1, 1), sqlstate.Unavailable)
+				s.expect("a write without A", func() error { return s.write(gateway, 1) }, sqlstate.Unavailable)
+				s.restart(s.node(a))
+			})
+		})
+	}
 }
