@@ -19,6 +19,7 @@ import (
 	"shoal/internal/sql/exec"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/settings"
+	"shoal/internal/sql/system"
 	"shoal/internal/sqlstate"
 	"shoal/internal/types"
 )
@@ -282,6 +283,9 @@ func (x *execution) ChangeCatalog(edit func(*catalog.Catalog) error) error {
 
 // Catalog implements builtin.Session.
 func (x *execution) Catalog() *catalog.Catalog { return x.catalog }
+
+// ClusterViews implements builtin.Session.
+func (*execution) ClusterViews() map[string][]catalog.Column { return system.Columns() }
 
 // User implements builtin.Session.
 func (x *execution) User() string { return x.session.user }

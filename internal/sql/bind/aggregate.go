@@ -56,14 +56,31 @@ func (b *binder) aggregateArguments(node *pg.FuncCall, f plan.AggregateFunc, s *
 		b.fail(at, pgerrcode.WrongObjectType, "WITHIN GROUP is required for ordered-set aggregate %s", f)
 	case !f.OrderedSet() && node.AggWithinGroup:
 		b.fail(at, pgerrcode.WrongObjectType, "%s is not an ordered-set aggregate, so it cannot have WITHIN GROUP", f)
-	case f.OrderedSet() && len(node.AggOrder) != 1:
+	case f.OrderedSet() && (len(node.AggOrder) != 1 || node.AggOrder[0].GetSortBy().Node.GetRowExpr() != nil):
 		b.fail(at, pgerrcode.UndefinedFunction, "%s takes one item in WITHIN GROUP", f)
 	case f == plan.Count && len(node.Args) == 0 && !node.AggStar:
 		b.fail(at, pgerrcode.WrongObjectType, "count(*) must be used to call a parameterless aggregate function")
 	case f == plan.Count && len(node.Args) == 1 && node.Args[0].GetRowExpr() != nil:
 		return []plan.Expr{b.rowIdentity(node.Args[0], s)}
+	case f == plan.Count && len(node.Args) == 1 && !node.AggDistinct:
+		if key, ok := b.keyOfWholeRow(node.Args[0].GetColumnRef(), s); ok {
+			return []plan.Expr{key}
+		}
 	}
 	return b.exprs(node.Args, s)
+}
+
+// keyOfWholeRow returns, for table.*, a column that is NULL only where an outer join
+// found no row of the table.
+func (b *binder) keyOfWholeRow(node *pg.ColumnRef, s *scope) (plan.Expr, bool) {
+	if len(node.GetFields()) < 2 || lastName(node.Fields) != "" {
+		return nil, false
+	}
+	it := b.findItem(node, s)
+	if it.key == nil {
+		return nil, false
+	}
+	return b.use(node.Location, it.key[0]), true
 }
 
 // rowIdentity returns a value that is equal for two rows exactly when they are not distinct.

@@ -33,6 +33,9 @@ const (
 	maxSteps = 1_000_000
 	// maxRelations bounds the tables, subqueries and functions that a plan reads.
 	maxRelations = 2000
+	// maxPerQuery bounds one query's FROM items, its windows and its set-returning
+	// functions, because planning compares each with all the others.
+	maxPerQuery = 64
 )
 
 // Statement is a bound query, INSERT, UPDATE or DELETE.
@@ -146,6 +149,12 @@ func (b *binder) require(role catalog.Role, needs Needs) {
 func (b *binder) step() {
 	if b.statement.Size++; b.statement.Size > maxSteps {
 		b.fail(nowhere, sqlstate.PastLimit, "statement is too complex: it expands to more than %d expressions", maxSteps)
+	}
+}
+
+func (b *binder) checkCount(at int32, count int, plural string) {
+	if count > maxPerQuery {
+		b.fail(at, sqlstate.PastLimit, "a query can have at most %d %s", maxPerQuery, plural)
 	}
 }
 

@@ -54,6 +54,7 @@ func (b *binder) functionCall(node *pg.FuncCall, s *scope) plan.Expr {
 		}
 	}
 	s.level.sets = append(s.level.sets, scan)
+	b.checkCount(at, len(s.level.sets), "set-returning functions")
 	return scan.Columns[0]
 }
 

@@ -186,7 +186,7 @@ func (b *binder) completeRows(input plan.Node, table *catalog.Table, positions [
 // rowNames makes a row of a statement's target visible.
 func rowNames(name string, table *catalog.Table, row []plan.Column) namespace {
 	columns := visibleColumns(table.Columns, row)
-	return namespace{[]item{{name, columns}}, columns}
+	return namespace{[]item{{name: name, columns: columns}}, columns}
 }
 
 func targetAlias(node *pg.RangeVar) string {

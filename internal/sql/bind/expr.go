@@ -237,11 +237,15 @@ func (b *binder) checkCollation(node *pg.CollateClause) {
 	}
 }
 
-func (b *binder) subquery(node *pg.SubLink, s *scope) plan.Expr {
+func (b *binder) subqueryInput(node *pg.SubLink, s *scope) relation {
 	if s.level.clause.name == defaultClause {
 		b.fail(node.Location, pgerrcode.FeatureNotSupported, "cannot use subquery in DEFAULT expression")
 	}
-	input := b.finish(b.query(node.Subselect.GetSelectStmt(), s))
+	return b.finish(b.query(node.Subselect.GetSelectStmt(), s))
+}
+
+func (b *binder) subquery(node *pg.SubLink, s *scope) plan.Expr {
+	input := b.subqueryInput(node, s)
 	switch node.SubLinkType {
 	case pg.SubLinkType_EXISTS_SUBLINK:
 		return &plan.Subquery{Kind: plan.ExistsSubquery, Input: input.node, Type: types.Bool}

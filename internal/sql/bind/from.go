@@ -79,6 +79,8 @@ func (b *binder) fromItem(node *pg.Node, s *scope) source {
 
 // newSource makes a relation's columns visible in a level.
 func (b *binder) newSource(r relation, name string, alias *pg.Alias, l *level) source {
+	l.items++
+	b.checkCount(nowhere, l.items, "items in FROM")
 	name = cmp.Or(alias.GetAliasname(), name)
 	columns := b.rename(nowhere, "table", name, r.columns, alias.GetColnames())
 	for _, output := range r.node.Output() {
@@ -89,7 +91,11 @@ func (b *binder) newSource(r relation, name string, alias *pg.Alias, l *level) s
 			b.columns[own.ID].name = cmp.Or(name, "unnamed_subquery") + "." + c.name
 		}
 	}
-	return source{namespace{[]item{{name, columns}}, columns}, r.node}
+	it := item{name: name, columns: columns}
+	if scan, ok := r.node.(*plan.Scan); ok {
+		it.key = b.columns[scan.Columns[0].ID].key
+	}
+	return source{namespace{[]item{it}, columns}, r.node}
 }
 
 func (b *binder) namedRelation(node *pg.RangeVar, s *scope) relation {
@@ -182,6 +188,7 @@ func (b *binder) functionInFrom(node *pg.RangeFunction, s *scope) (r relation, n
 	var scans []*plan.FunctionScan
 	var scalar plan.Expr
 	if name == "unnest" && len(call.GetArgs()) > 1 {
+		b.checkCount(at, len(call.Args), "arrays in unnest")
 		scans = plan.Map(call.Args, func(array *pg.Node) *plan.FunctionScan {
 			f, args := b.resolveCall(&pg.FuncCall{Funcname: call.Funcname, Args: []*pg.Node{array}, Location: at}, s)
 			return b.functionScan(at, f, args)
@@ -236,7 +243,7 @@ func (b *binder) joinExpr(node *pg.JoinExpr, s *scope) source {
 	if using := usingNames(node, left, right); len(using) > 0 {
 		joined.columns, join.On = b.joinUsing(node.Jointype, using, left.columns, right.columns)
 		if alias := node.JoinUsingAlias; alias != nil {
-			joined.items = append(joined.items, item{alias.Aliasname, joined.columns[:len(using)]})
+			joined.items = append(joined.items, item{name: alias.Aliasname, columns: joined.columns[:len(using)]})
 		}
 	} else if node.Quals != nil {
 		on := &scope{namespace: joined.namespace, parent: s.parent, level: s.level}

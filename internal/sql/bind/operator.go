@@ -30,6 +30,10 @@ func (b *binder) operation(node *pg.A_Expr, s *scope) plan.Expr {
 	switch {
 	case node.Lexpr == nil:
 		return b.operator(at, symbol, b.expr(node.Rexpr, s))
+	case node.Lexpr.GetRowExpr() != nil && node.Rexpr.GetSubLink().GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK:
+		input := b.subqueryInput(node.Rexpr.GetSubLink(), s)
+		test := b.compareRows(at, symbol, b.exprs(b.fields(node.Lexpr), s), input.exprs())
+		return &plan.Subquery{Kind: plan.ScalarSubquery, Input: &plan.Project{Input: input.node, Columns: []plan.Projection{b.project(test)}}, Type: types.Bool}
 	case node.Lexpr.GetRowExpr() != nil && node.Rexpr.GetRowExpr() != nil:
 		return b.compareRows(at, symbol, b.exprs(b.fields(node.Lexpr), s), b.exprs(b.fields(node.Rexpr), s))
 	}

@@ -241,8 +241,23 @@ func (b *binder) sortResult(r relation, node *pg.SelectStmt, outer *scope) relat
 }
 
 func (b *binder) sortKeys(nodes []*pg.Node, bindKey func(*pg.Node) plan.Expr) []plan.SortKey {
-	return plan.Map(nodes, func(node *pg.Node) plan.SortKey {
-		by := node.GetSortBy()
+	var items []*pg.SortBy
+	for _, by := range plan.Map(nodes, (*pg.Node).GetSortBy) {
+		if by.Node.GetRowExpr() == nil {
+			items = append(items, by)
+			continue
+		}
+		// A row orders by its fields. COLLATE changes nothing, but keeps a field from
+		// being taken for an output's name or number.
+		for _, field := range b.fields(by.Node) {
+			plain := &pg.CollateClause{Arg: field, Collname: []*pg.Node{pg.MakeStrNode("default")}}
+			items = append(items, &pg.SortBy{
+				Node: &pg.Node{Node: &pg.Node_CollateClause{CollateClause: plain}}, SortbyDir: by.SortbyDir, UseOp: by.UseOp,
+				SortbyNulls: pg.SortByNulls_SORTBY_NULLS_DEFAULT, Location: by.Location,
+			})
+		}
+	}
+	return plan.Map(items, func(by *pg.SortBy) plan.SortKey {
 		key := plan.SortKey{Expr: bindKey(by.Node), Descending: by.SortbyDir == pg.SortByDir_SORTBY_DESC}
 		if by.SortbyDir == pg.SortByDir_SORTBY_USING {
 			symbol := lastName(by.UseOp)

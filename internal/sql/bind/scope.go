@@ -26,6 +26,8 @@ type column struct {
 type item struct {
 	name    string
 	columns []column
+	// key is set for a stored table.
+	key []plan.Column
 }
 
 // namespace is the names that FROM, or a part of it, makes visible.
@@ -49,7 +51,9 @@ type scope struct {
 
 // level is what one SELECT collects while its expressions are bound.
 type level struct {
-	clause     clause
+	clause clause
+	// items counts those of FROM.
+	items      int
 	aggregates []plan.AggregateCall
 	// windowDefinitions is the WINDOW clause.
 	windowDefinitions []*pg.WindowDef

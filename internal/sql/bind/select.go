@@ -72,6 +72,7 @@ func filter(input plan.Node, where plan.Expr) plan.Node {
 }
 
 func (b *binder) windowClause(nodes []*pg.Node) []*pg.WindowDef {
+	b.checkCount(nowhere, len(nodes), "windows")
 	definitions := plan.Map(nodes, (*pg.Node).GetWindowDef)
 	for i, d := range definitions {
 		if slices.ContainsFunc(definitions[:i], func(earlier *pg.WindowDef) bool { return earlier.Name == d.Name }) {

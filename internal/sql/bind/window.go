@@ -58,6 +58,7 @@ func (b *binder) windowCall(node *pg.FuncCall, s *scope) plan.Expr {
 	shared := slices.IndexFunc(s.level.windows, func(w *plan.Window) bool { return same(w.Partition, window.Partition) && same(w.Order, window.Order) })
 	if shared < 0 {
 		s.level.windows = append(s.level.windows, window)
+		b.checkCount(at, len(s.level.windows), "windows")
 	} else {
 		window = s.level.windows[shared]
 	}
@@ -65,6 +66,9 @@ func (b *binder) windowCall(node *pg.FuncCall, s *scope) plan.Expr {
 		if call.Result = earlier.Result; same(earlier, call) {
 			return earlier.Result
 		}
+	}
+	if len(window.Calls) == maxColumns {
+		b.failTooManyColumns(at)
 	}
 	call.Result = b.newColumn(result)
 	window.Calls = append(window.Calls, call)

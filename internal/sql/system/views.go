@@ -9,6 +9,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 
 	"shoal/internal/catalog"
 	"shoal/internal/cluster"
@@ -41,23 +42,24 @@ type View struct {
 }
 
 // LookupView returns the view with the given name, or nil.
-func LookupView(name string) *View {
-	switch name {
-	case "ranges":
-		return ranges()
-	case "nodes":
-		return nodes()
-	case "events":
-		return events()
-	case "definitions":
-		return definitions()
-	case "users":
-		return accounts(func(c *catalog.Catalog) map[string]*catalog.User { return c.Users }, func(u *catalog.User) catalog.Role { return u.Role })
-	case "tokens":
-		return accounts(func(c *catalog.Catalog) map[string]*catalog.Token { return c.Tokens }, func(t *catalog.Token) catalog.Role { return t.Role })
+func LookupView(name string) *View { return views()[name] }
+
+// Columns returns the columns of every view, by its name.
+func Columns() map[string][]catalog.Column {
+	columns := map[string][]catalog.Column{}
+	for name, view := range views() {
+		columns[name] = view.Columns
 	}
-	return nil
+	return columns
 }
+
+var views = sync.OnceValue(func() map[string]*View {
+	return map[string]*View{
+		"ranges": ranges(), "nodes": nodes(), "events": events(), "definitions": definitions(),
+		"users":  accounts(func(c *catalog.Catalog) map[string]*catalog.User { return c.Users }, func(u *catalog.User) catalog.Role { return u.Role }),
+		"tokens": accounts(func(c *catalog.Catalog) map[string]*catalog.Token { return c.Tokens }, func(t *catalog.Token) catalog.Role { return t.Role }),
+	}
+})
 
 // field is a column, and how to get its value from one of a view's records.
 type field[Record any] struct {
