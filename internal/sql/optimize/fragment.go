@@ -10,7 +10,7 @@ import (
 // gather makes a fragment self-contained: what it needs from the receiving node becomes its
 // parameters and shipped tables. It fails if some of that depends on the fragment's own rows.
 func (p placer) gather(fragment plan.Fragment, spans plan.Expr) (*plan.Gather, bool) {
-	h := &hoister{placer: p, gather: &plan.Gather{Fragment: fragment, Spans: spans}, ok: true}
+	h := &hoister{placer: p, gather: &plan.Gather{Fragment: fragment, Spans: spans}, positions: map[plan.Expr]int{}, ok: true}
 	h.gather.Fragment.Root = h.inNode(fragment.Root)
 	return h.gather, h.ok
 }
@@ -18,7 +18,9 @@ func (p placer) gather(fragment plan.Fragment, spans plan.Expr) (*plan.Gather, b
 type hoister struct {
 	placer
 	gather *plan.Gather
-	ok     bool
+	// positions finds an expression in gather.Args.
+	positions map[plan.Expr]int
+	ok        bool
 }
 
 func (h *hoister) expr(e plan.Expr) plan.Expr {
@@ -26,8 +28,12 @@ func (h *hoister) expr(e plan.Expr) plan.Expr {
 		return e
 	}
 	if traits := plan.ExprTraits(e); h.isKnown(traits) && !traits.Volatile && !traits.ReadsBatch {
-		h.gather.Args = appendNew(h.gather.Args, e)
-		return plan.Param{Index: indexOf(h.gather.Args, e), Type: e.ResultType()}
+		index, known := h.positions[e]
+		if !known {
+			index = len(h.gather.Args)
+			h.gather.Args, h.positions[e] = append(h.gather.Args, e), index
+		}
+		return plan.Param{Index: index, Type: e.ResultType()}
 	}
 	h.ok = h.ok && !callsSession(e)
 	return plan.Rewriter{Node: h.node, Expr: h.expr}.InExpr(e)

@@ -87,7 +87,7 @@ func (j *innerJoins) remove(i int) plan.Node {
 func (j *innerJoins) first() int {
 	for _, series := range j.relations {
 		for i, other := range j.relations {
-			if other != series && prefersLookup(other, series, slices.Concat(j.conditions, j.equalities(other.Output(), series.Output()))) {
+			if other != series && seriesBelow(series) != nil && prefersLookup(other, series, slices.Concat(j.conditions, j.equalities(other.Output(), series.Output()))) {
 				return i
 			}
 		}
@@ -105,7 +105,7 @@ func (j *innerJoins) closest(joined []plan.Column) (best int) {
 	for i, relation := range j.relations {
 		own := relation.Output()
 		ties := 2 * len(j.equalities(joined, own))
-		if slices.ContainsFunc(j.conditions, func(e plan.Expr) bool { return uses(e, own...) && uses(e, joined...) }) {
+		if ties == 0 && slices.ContainsFunc(j.conditions, func(e plan.Expr) bool { return uses(e, own...) && uses(e, joined...) }) {
 			ties++
 		}
 		if ties > bestTies {
@@ -115,13 +115,17 @@ func (j *innerJoins) closest(joined []plan.Column) (best int) {
 	return best
 }
 
-// equalities ties each column of right to the columns of left in its class. Those of left
-// may not be tied to each other yet, if they come from one relation.
+// equalities ties together all the columns of each class that both sides have.
 func (j *innerJoins) equalities(left, right []plan.Column) (conditions []plan.Expr) {
 	for _, class := range j.classes {
-		for _, a := range class {
-			for _, b := range class {
-				if a.ID != b.ID && plan.Has(left, a.ID) && plan.Has(right, b.ID) {
+		inRight, others := partition(class, func(c plan.Column) bool { return plan.Has(right, c.ID) })
+		if len(inRight) == 0 {
+			continue
+		}
+		inLeft, _ := partition(others, func(c plan.Column) bool { return plan.Has(left, c.ID) })
+		for i, a := range inLeft {
+			for position, b := range inRight {
+				if i == 0 || position == 0 {
 					conditions = append(conditions, equals(a, b))
 				}
 			}

@@ -59,7 +59,22 @@ func inSubqueries(rewrite func(plan.Node) plan.Node) func(plan.Expr) plan.Expr {
 	return r.Expr
 }
 
-func same[T any](a, b T) bool { return reflect.DeepEqual(a, b) }
+// same reports whether two values are written alike. The cases before the last are only
+// quicker, which matters in long lists.
+func same[T any](a, b T) bool {
+	switch a := any(a).(type) {
+	case nil, plan.Column, plan.Const, plan.Param:
+		return a == any(b)
+	case *plan.Compare:
+		b, ok := any(b).(*plan.Compare)
+		return ok && a.Op == b.Op && same(a.Left, b.Left) && same(a.Right, b.Right)
+	case *plan.Call:
+		b, ok := any(b).(*plan.Call)
+		return ok && a.Func.ID == b.Func.ID && slices.EqualFunc(a.Args, b.Args, same)
+	default:
+		return reflect.DeepEqual(a, b)
+	}
+}
 
 func indexOf[T any](list []T, item T) int {
 	return slices.IndexFunc(list, func(other T) bool { return same(item, other) })

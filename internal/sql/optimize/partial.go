@@ -24,13 +24,14 @@ func (p *partials) add(f plan.AggregateFunc, result types.Type, filter plan.Expr
 	if f == plan.Count && len(args) == 1 && slices.ContainsFunc(p.notNull, func(c plan.Column) bool { return isColumn(args[0], c) }) {
 		args = nil
 	}
-	call := plan.AggregateCall{Func: f, Args: args, Filter: filter}
-	for _, other := range p.calls {
-		if call.Result = other.Result; other.Result.Type == result && same(call, other) && !plan.ExprTraits(slices.Concat(args, []plan.Expr{filter})...).Volatile {
-			return other.Result
+	if !plan.ExprTraits(append([]plan.Expr{filter}, args...)...).Volatile {
+		for _, other := range p.calls {
+			if other.Func == f && other.Result.Type == result && slices.EqualFunc(other.Args, args, same) && same(other.Filter, filter) {
+				return other.Result
+			}
 		}
 	}
-	call.Result = p.o.newColumn(result)
+	call := plan.AggregateCall{Result: p.o.newColumn(result), Func: f, Args: args, Filter: filter}
 	p.calls = append(p.calls, call)
 	return call.Result
 }
