@@ -86,7 +86,7 @@ func (p *Planner) splitForLoad(now time.Duration, r *Range, c *Cluster) (Step, b
 	}
 	heat := newHeat(r)
 	reason := fmt.Sprintf("load: %.0f ms/s on each replica, where %.0f is a fair share", r.share(), c.fairShare())
-	if step, ok := splitAt(r, heat.aroundHotLines(r.Outline()), reason); ok {
+	if step, ok := splitAt(r, heat.aroundHotLines(), reason); ok {
 		return step, true
 	}
 	// Pieces help only once they have moved. Readers are quicker where there is much
@@ -111,26 +111,43 @@ func splitAt(r *Range, cuts []keys.Key, reason string) (Step, bool) {
 // add up to 1.
 type heat struct {
 	spots []spot
+	runs  []Run
 	reads []load.Sample
 	// readShare is the part of the load that is reads.
 	readShare float64
 }
 
 type spot struct {
-	span  keys.Span
+	at    keys.Key
 	share float64
 }
 
 func newHeat(r *Range) *heat {
-	h := &heat{reads: r.Reads, readShare: 1 - r.WriteLoad/r.share()}
+	h := &heat{runs: r.Outline(), reads: r.Reads, readShare: 1 - r.WriteLoad/r.share()}
 	for _, sample := range r.Reads {
-		h.spots = append(h.spots, spot{sample.Served, h.readShare / float64(len(r.Reads))})
+		h.add(sample.Served, h.readShare/float64(len(r.Reads)))
 	}
 	for _, sample := range r.Writes {
-		h.spots = append(h.spots, spot{sample.Served, (1 - h.readShare) / float64(len(r.Writes))})
+		h.add(sample.Served, (1-h.readShare)/float64(len(r.Writes)))
 	}
-	slices.SortFunc(h.spots, func(a, b spot) int { return cmp.Compare(a.span.Start, b.span.Start) })
+	slices.SortFunc(h.spots, func(a, b spot) int { return cmp.Compare(a.at, b.at) })
 	return h
+}
+
+// add puts a sample's share at its start, or spreads it over the data if it is wide.
+func (h *heat) add(span keys.Span, share float64) {
+	position := func(key keys.Key) int {
+		i, _ := slices.BinarySearchFunc(h.runs, key, func(run Run, key keys.Key) int { return cmp.Compare(run.Start, key) })
+		return i
+	}
+	covered := h.runs[position(span.Start):position(max(span.Start, span.End))]
+	if len(covered) < 2 {
+		h.spots = append(h.spots, spot{span.Start, share})
+		return
+	}
+	for _, run := range covered {
+		h.spots = append(h.spots, spot{run.Start, share / float64(len(covered))})
+	}
 }
 
 // crossing returns the share of the load that is queries on both sides of a cut.
@@ -145,16 +162,14 @@ func (h *heat) crossing(cut keys.Key) float64 {
 }
 
 // aroundHotLines returns the cuts that set apart each line with a quarter of the load.
-func (h *heat) aroundHotLines(runs []Run) []keys.Key {
+func (h *heat) aroundHotLines() []keys.Key {
 	shares := map[keys.Span]float64{}
 	for _, s := range h.spots {
-		if line := lineOf(s.span.Start); line.Covers(s.span) {
-			shares[line] += s.share
-		}
+		shares[lineOf(s.at)] += s.share
 	}
 	var cuts []keys.Key
-	for i := 1; i < len(runs); i++ {
-		before, line := lineOf(runs[i-1].Start), lineOf(runs[i].Start)
+	for i := 1; i < len(h.runs); i++ {
+		before, line := lineOf(h.runs[i-1].Start), lineOf(h.runs[i].Start)
 		if before != line && max(shares[before], shares[line]) >= 0.25 && h.crossing(line.Start) <= mostCrossingBetweenLines {
 			cuts = append(cuts, line.Start)
 		}
@@ -174,9 +189,9 @@ func (h *heat) evenCuts(ways int) []keys.Key {
 	below := 0.0
 	for i, s := range h.spots {
 		nth := int(math.Round(below / piece))
-		if i > 0 && s.span.Start != h.spots[i-1].span.Start && nth > 0 && nth < ways {
-			cut, limit, cost := s.span.Start, mostCrossingInLine, math.Abs(below/piece-float64(nth))
-			if line := lineOf(cut); !line.Contains(h.spots[i-1].span.Start) {
+		if i > 0 && s.at != h.spots[i-1].at && nth > 0 && nth < ways {
+			cut, limit, cost := s.at, mostCrossingInLine, math.Abs(below/piece-float64(nth))
+			if line := lineOf(cut); !line.Contains(h.spots[i-1].at) {
 				cut, limit, cost = line.Start, mostCrossingBetweenLines, cost-0.25
 			}
 			crossing := h.crossing(cut)
