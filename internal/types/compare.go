@@ -7,8 +7,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // Compare returns -1, 0 or 1 for two values of one kind, in the order of ORDER BY.
@@ -45,34 +43,6 @@ func CompareFloats(a, b float64) int {
 
 // Equal reports whether a and b fall in one group of GROUP BY.
 func Equal(a, b Value) bool { return a == b || Compare(a, b) == 0 }
-
-// Hash returns a number that Equal values share. It is the same in every process.
-func Hash(v Value) uint64 {
-	switch kind := v.Kind(); {
-	case kind <= KindTimestamp:
-		return HashInt(v.word)
-	case kind == KindFloat:
-		return HashFloat(v.Float())
-	case kind == KindText:
-		return HashText(v.text)
-	}
-	var key [32]byte
-	return xxhash.Sum64(AppendKey(key[:0], v))
-}
-
-// HashInt is Hash for the kinds that are one integer.
-func HashInt(n int64) uint64 {
-	const goldenRatio = 0x9e3779b97f4a7c15
-	h := uint64(n) * goldenRatio
-	h = (h ^ h>>32) * goldenRatio
-	return h ^ h>>32
-}
-
-// HashFloat is Hash for floats.
-func HashFloat(f float64) uint64 { return HashInt(int64(orderedBits(f))) }
-
-// HashText is Hash for strings.
-func HashText(s string) uint64 { return xxhash.Sum64String(s) }
 
 // The first byte of a key.
 const (

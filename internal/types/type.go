@@ -3,7 +3,7 @@
 // PostgreSQL with the C collation.
 //
 // A Type says how a value is named, parsed and printed. A Value knows only its
-// Kind, which is enough to compare, hash and store it. Types and Values are
+// Kind, which is enough to compare and store it. Types and Values are
 // immutable. A Vector belongs to one goroutine while it is being changed.
 package types
 

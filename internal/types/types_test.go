@@ -55,7 +55,7 @@ func rankedValues(t testing.TB, of Type) (values []ranked) {
 	return append(values, ranked{Null(), len(values)})
 }
 
-func TestOrderKeysAndHashesAgree(t *testing.T) {
+func TestKeysOrderAsValuesDo(t *testing.T) {
 	for of := range ascending {
 		values := rankedValues(t, of)
 		for _, a := range values {
@@ -65,8 +65,8 @@ func TestOrderKeysAndHashesAgree(t *testing.T) {
 				if Compare(a.value, b.value) != want || bytes.Compare(aKey, bKey) != want || bytes.HasPrefix(aKey, bKey) != (want == 0) {
 					t.Errorf("%v and %v compare as %d, with keys %x and %x; want %d", a.value, b.value, Compare(a.value, b.value), aKey, bKey, want)
 				}
-				if want == 0 && (!Equal(a.value, b.value) || Hash(a.value) != Hash(b.value)) {
-					t.Errorf("%v and %v are not Equal with one Hash", a.value, b.value)
+				if want == 0 && !Equal(a.value, b.value) {
+					t.Errorf("%v and %v are not Equal", a.value, b.value)
 				}
 			}
 		}
@@ -131,7 +131,7 @@ func TestCommonValuesAllocateNothing(t *testing.T) {
 			v, _ := ParseText(of, text, nil)
 			AppendText(buffer, of, v, nil)
 			AppendBinary(buffer, of, v)
-			Hash(v)
+			AppendKey(buffer, v)
 		}); allocations > 0 {
 			t.Errorf("a %s takes %v allocations", of, allocations)
 		}

@@ -38,7 +38,8 @@ type Vector struct {
 	Floats  []float64
 	Strings []string
 	Values  []Value
-	// Nulls is either empty, if no row is NULL, or has an element for every row.
+	// Nulls has an element for every row, all of which may be false. It may be empty
+	// instead if no row is NULL.
 	Nulls []bool
 }
 

@@ -6,16 +6,15 @@
 \d+ presses
 \d equipment_pkey
 \dt+ equip*
+\d shoal.users
 \dn
 \df
 \dx
-\pset tuples_only on
-SELECT datname FROM pg_database;
+-- The columns of these two depend on psql's version.
 \o /dev/null
 \l
 \du
 \o
-\pset tuples_only off
 \copy work_orders (plant, line, device, id, status, summary) FROM 'testdata/orders.csv' CSV HEADER
 \copy (SELECT device, id, summary FROM work_orders ORDER BY id) TO STDOUT CSV HEADER
 \copy equipment TO STDOUT

@@ -24,7 +24,6 @@ func arrayFunctions() []*definition {
 	containment := pure2("@>(anyarray, anyarray) bool", func(a, b types.Value) bool { return countShared(a, b) == b.Len() })
 	splitting := rowwise("string_to_array(text, text, text=null) _text", stringToArray).strictIn(0)
 	return []*definition{
-		rowwise(ArrayName+"(anyelement...) anyarray", func(_ *Env, args []types.Value) (types.Value, error) { return newArray(args) }).takingNulls(),
 		pure2(SubscriptName+"(anyarray, int4) anyelement", element),
 		try3(SliceName+"(anyarray, int4, int4) anyarray", func(array types.Value, from, to int64) (types.Value, error) {
 			to = max(min(to, length(array)), 0)

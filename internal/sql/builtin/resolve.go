@@ -16,8 +16,6 @@ import (
 // GREATEST and LEAST are "greatest" and "least". CURRENT_DATE, CURRENT_USER and
 // their kin are functions of those names with no arguments.
 const (
-	// ArrayName is ARRAY[a, b, ...], with at least one element.
-	ArrayName = "array"
 	// SubscriptName is array[index].
 	SubscriptName = "subscript"
 	// SliceName is array[from:to].
@@ -106,18 +104,6 @@ func Lookup(id string) (*Function, error) {
 
 func splitList(list string) []string {
 	return strings.FieldsFunc(list, func(r rune) bool { return r == ',' })
-}
-
-// MarshalText lets encoding/json and gob carry a function, as its ID.
-func (f *Function) MarshalText() ([]byte, error) { return []byte(f.ID), nil }
-
-// UnmarshalText reads what MarshalText wrote.
-func (f *Function) UnmarshalText(id []byte) error {
-	found, err := Lookup(string(id))
-	if err == nil {
-		*f = *found
-	}
-	return err
 }
 
 func describeCall(name string, args []types.Type) string {

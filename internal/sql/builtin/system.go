@@ -82,8 +82,8 @@ func prettySize(size int64) string {
 
 // catalogObjects returns the objects of the session's catalog.
 func (e *Env) catalogObjects() *pgcatalog.Objects {
-	if current := e.Session.Catalog(); !e.objects.Describes(current) {
-		e.objects = pgcatalog.NewObjects(current)
+	if !e.objects.Describes(e.Session.Catalog()) {
+		e.objects = pgcatalog.NewObjects(e.Session)
 	}
 	return e.objects
 }

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgtype"
 	"golang.org/x/sync/errgroup"
@@ -72,6 +73,8 @@ type answer struct {
 }
 
 func (a answer) digest() string { return digest(strings.Join(a.lines, "\n")) }
+
+func (a answer) timedOut() bool { return slices.Contains(a.lines, "ERROR "+pgerrcode.QueryCanceled) }
 
 // ask returns an error only if the connection failed.
 func ask(ctx context.Context, conn *pgconn.PgConn, q query) (a answer, err error) {

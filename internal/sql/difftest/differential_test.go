@@ -22,6 +22,7 @@ var (
 	record = flag.Bool("record", false, "record PostgreSQL's answers; implies -postgres")
 	seed   = flag.Uint64("seed", recordedSeed, "the seed of the random queries; any other than the default needs -postgres")
 	count  = flag.Int("queries", 12_000, "the number of random queries")
+	dense  = flag.Int("readings", 0, "give each sensor about this many readings, up to 4320; needs -postgres")
 	shown  = flag.Int("failures", 10, "the number of wrong answers to show for each layout")
 )
 
@@ -41,6 +42,10 @@ func loadedPostgres(t testing.TB, data *fleet) (url string) {
 
 func askPostgres(t *testing.T, data *fleet, queries []query) oracle {
 	url := loadedPostgres(t, data)
+	if *dense > 0 {
+		// Some random queries are quadratic in PostgreSQL. Those are left out.
+		url += "&statement_timeout=2s"
+	}
 	references := slices.Clone(queries)
 	for i, q := range queries {
 		references[i].text = cmp.Or(q.reference, q.text)
@@ -51,7 +56,7 @@ func askPostgres(t *testing.T, data *fleet, queries []query) oracle {
 	for i, a := range o.answers {
 		o.digests = append(o.digests, a.digest())
 		fmt.Fprintln(&recording, queries[i].key(), a.digest())
-		if a.message != "" && queries[i].anyScale {
+		if a.message != "" && queries[i].anyScale && !a.timedOut() {
 			refused++
 			t.Logf("%s: %s\n%s", queries[i].origin, a.message, queries[i].text)
 		}
@@ -108,7 +113,7 @@ func (o oracle) check(t *testing.T, url string, queries []query, positions []int
 func TestAnswersMatchPostgres(t *testing.T) {
 	written := writtenQueries(t)
 	queries := append(written, randomQueries(*seed, *count)...)
-	data := newFleet(deviceNames, 0)
+	data := newFleet(deviceNames, *dense)
 	var right oracle
 	if *live || *record {
 		right = askPostgres(t, data, queries)
@@ -147,6 +152,9 @@ func TestAnswersMatchPostgres(t *testing.T) {
 		// To keep a plain run short, it shares the random queries out among the layouts.
 		var positions []int
 		for i := range queries {
+			if right.answers != nil && right.answers[i].timedOut() {
+				continue
+			}
 			if i < len(written) || right.answers != nil || i%len(layouts) == number {
 				positions = append(positions, i)
 			}

@@ -9,5 +9,6 @@
 //
 //	go test ./internal/sql/difftest -postgres            # show the rows that differ
 //	go test ./internal/sql/difftest -postgres -seed 7    # try other random queries
+//	go test ./internal/sql/difftest -postgres -readings 2000 -queries 2000
 //	go test ./internal/sql/difftest -record              # after changing queries or data
 package difftest

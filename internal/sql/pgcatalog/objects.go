@@ -32,7 +32,7 @@ const (
 	oidsPerTable = 3
 )
 
-var schemaOIDs = map[string]int64{SystemSchema: 11, PublicSchema: 2200, InformationSchema: 11000}
+var schemaOIDs = map[string]int64{SystemSchema: 11, PublicSchema: 2200, InformationSchema: 11000, ClusterSchema: 11001}
 
 // relationKind is pg_class.relkind.
 type relationKind = string
@@ -64,9 +64,13 @@ type Objects struct {
 	relations []*relation
 }
 
-// NewObjects numbers the objects of a catalog.
-func NewObjects(c *catalog.Catalog) *Objects {
+// NewObjects numbers the objects of a session's current catalog.
+func NewObjects(session Session) *Objects {
+	c := session.Catalog()
 	o := &Objects{catalog: c}
+	for name, columns := range session.ClusterViews() {
+		o.relations = append(o.relations, &relation{oid: hashedOID(name), schema: ClusterSchema, name: name, kind: viewKind, columns: columns})
+	}
 	for i, table := range systemTables() {
 		o.relations = append(o.relations, &relation{oid: firstSystemOID + int64(i), schema: table.Schema, name: table.Name, kind: viewKind, columns: table.Columns})
 	}
@@ -111,6 +115,8 @@ func (o *Objects) relation(oid int64) *relation {
 	return o.relations[i]
 }
 
+func (r *relation) onSearchPath() bool { return r.schema == PublicSchema || r.schema == SystemSchema }
+
 func (r *relation) constraintOID() int64 { return r.oid + 1 }
 
 func (r *relation) columnList() string {
@@ -138,7 +144,7 @@ func (o *Objects) Name(reference types.Type, oid int64) string {
 		return "-"
 	case reference == types.Regtype && types.Type(oid).Valid():
 		return types.Type(oid).String()
-	case reference == types.Regclass && r != nil && r.schema == InformationSchema:
+	case reference == types.Regclass && r != nil && !r.onSearchPath():
 		return r.schema + "." + r.name
 	case reference == types.Regclass && r != nil:
 		return QuoteIdentifier(r.name)
@@ -173,7 +179,7 @@ func (o *Objects) ID(reference types.Type, name string) (int64, error) {
 		return 0, sqlstate.Errorf(pgerrcode.InvalidSchemaName, `schema "%s" does not exist`, last)
 	}
 	for _, r := range o.relations {
-		if r.name == last && (len(names) == 1 && r.schema != InformationSchema || len(names) > 1 && r.schema == names[len(names)-2]) {
+		if r.name == last && (len(names) == 1 && r.onSearchPath() || len(names) > 1 && r.schema == names[len(names)-2]) {
 			return r.oid, nil
 		}
 	}
@@ -183,7 +189,7 @@ func (o *Objects) ID(reference types.Type, name string) (int64, error) {
 // IsVisible is pg_table_is_visible.
 func (o *Objects) IsVisible(oid int64) types.Value {
 	if r := o.relation(oid); r != nil {
-		return types.NewBool(r.schema != InformationSchema)
+		return types.NewBool(r.onSearchPath())
 	}
 	return types.Null()
 }

@@ -22,6 +22,7 @@ import (
 const (
 	Database          = "shoal"
 	PublicSchema      = "public"
+	ClusterSchema     = "shoal"
 	SystemSchema      = "pg_catalog"
 	InformationSchema = "information_schema"
 )
@@ -32,6 +33,8 @@ type Session interface {
 	Catalog() *catalog.Catalog
 	// User returns the name of the user who logged in.
 	User() string
+	// ClusterViews returns the columns of each view in the schema shoal.
+	ClusterViews() map[string][]catalog.Column
 	// Settings yields each setting's name and value, as SHOW ALL does.
 	Settings() iter.Seq2[string, string]
 }
@@ -98,7 +101,7 @@ func (t *Table) Rows(session Session) (rows [][]types.Value) {
 	if t.rows == nil {
 		return nil
 	}
-	t.rows(NewObjects(session.Catalog()), session, func(r row) {
+	t.rows(NewObjects(session), session, func(r row) {
 		values := slices.Clone(t.defaults)
 		for i, column := range t.Columns {
 			if field, ok := r[column.Name]; ok {
