@@ -74,8 +74,8 @@ func (p *Planner) splitForSize(now time.Duration, r *Range, c *Cluster) (Step, b
 	return splitAt(r, cuts, fmt.Sprintf("size: %d sensors and %d MiB", r.Sensors, r.Bytes>>20))
 }
 
-// splitForLoad first parts a hot range's hot lines from the rest, so that only they
-// need copying. It cuts further only where few queries cross.
+// splitForLoad parts a hot range's hot lines from the rest, so that only they need
+// copying. It cuts further only where few queries cross.
 func (p *Planner) splitForLoad(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 	wait := HotAfter
 	if r.WriteLoad > r.share()/2 {
@@ -85,19 +85,16 @@ func (p *Planner) splitForLoad(now time.Duration, r *Range, c *Cluster) (Step, b
 		return Step{}, false
 	}
 	heat := newHeat(r)
-	reason := fmt.Sprintf("load: %.0f ms/s on each replica, where %.0f is a fair share", r.share(), c.fairShare())
-	if step, ok := splitAt(r, heat.aroundHotLines(), reason); ok {
-		return step, true
-	}
+	cuts := heat.aroundHotLines()
 	// Pieces help only once they have moved. Readers are quicker where there is much
 	// history to move, and enough where some are spreading the range already.
 	slowToMove := r.Bytes > maxQuickMoveBytes || len(readReplicas(r.Range)) > 0
-	if slowToMove && r.WriteLoad <= c.fairShare()/2 && len(r.Replicas) < maxReplicas {
-		return Step{}, false
+	if !slowToMove || r.WriteLoad > c.fairShare()/2 || len(r.Replicas) >= maxReplicas {
+		// The fair share lags behind a new load, and more pieces than nodes are no use.
+		ways := min(math.Ceil(1.5*r.share()/c.fairShare()), maxWays, float64(len(c.live)))
+		cuts = append(cuts, heat.evenCuts(int(ways))...)
 	}
-	// The fair share lags behind a new load, and more pieces than nodes are no use.
-	ways := min(math.Ceil(1.5*r.share()/c.fairShare()), maxWays, float64(len(c.live)))
-	return splitAt(r, heat.evenCuts(int(ways)), reason)
+	return splitAt(r, cuts, fmt.Sprintf("load: %.0f ms/s on each replica, where %.0f is a fair share", r.share(), c.fairShare()))
 }
 
 func splitAt(r *Range, cuts []keys.Key, reason string) (Step, bool) {
