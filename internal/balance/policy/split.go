@@ -27,7 +27,7 @@ const (
 	// These bound the share of the reads' cost that a cut may cross. A line's edge is
 	// allowed more, as the queries that cross it are wide already.
 	mostCrossingBetweenLines = 0.5
-	mostCrossingInLine       = 1.0
+	mostCrossingInLine       = 0.15
 )
 
 // maxSensors is the size at which a range is split between its lines.

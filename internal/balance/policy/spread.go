@@ -11,7 +11,7 @@ import (
 
 const (
 	// maxReplicas bounds the members that one leader feeds.
-	maxReplicas = 3
+	maxReplicas = 64
 	// maxQuickMoveBytes is the most history that can move within a second or two.
 	maxQuickMoveBytes = 64 << 20
 	// crowdedAfter is how long a node must be over its tolerance before it sheds
