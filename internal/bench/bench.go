@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -34,6 +35,12 @@ type Settings struct {
 	Seed     uint64
 	// WarmUp is full load with no hot spot, checked but not measured.
 	WarmUp, Duration time.Duration
+	// QueryRates, if set, replace the workload's rate. Each is a step that lasts Duration.
+	QueryRates []float64
+	// StopAbove ends the run after a step whose p99 is not below it, unless it is 0.
+	StopAbove time.Duration
+	// AfterWarmUp is SQL to run when measuring begins, if any.
+	AfterWarmUp string
 	// Timeout runs from a query's due time.
 	Timeout time.Duration
 	// Faults makes clients resend queries and avoid silent nodes.
@@ -48,7 +55,7 @@ type Settings struct {
 func DefaultSettings() Settings {
 	return Settings{
 		Scale: 1, Seed: rand.Uint64N(1_000_000_000), WarmUp: 10 * time.Second, Duration: 5 * time.Minute,
-		Timeout: 5 * time.Second, ClockSlack: 10 * time.Millisecond,
+		Timeout: 5 * time.Second, ClockSlack: 10 * time.Millisecond, StopAbove: 100 * time.Millisecond,
 	}
 }
 
@@ -80,9 +87,9 @@ type run struct {
 	fleet   *fleet.Fleet
 	journal *journal
 	checker *check.Checker
-	// warmUp, start and end are set before any load but the preload runs.
-	warmUp, start, end fleet.Time
-	recorder           *recorder
+	// warmUp and start are set before any load but the preload runs.
+	warmUp, start fleet.Time
+	recorder      *recorder
 }
 
 // plan is what the first client decides.
@@ -118,7 +125,7 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	if r.start == 0 || r.clock.now() < r.start {
 		return nil, err
 	}
-	summary.Start, summary.Seconds = r.start.UTC(), int((min(r.clock.now(), r.end)-r.start)/fleet.Second)
+	summary.Start, summary.Seconds = r.start.UTC(), int((min(r.clock.now(), r.end())-r.start)/fleet.Second)
 	if err == nil {
 		err = r.journal.share(ctx, r.audit)
 	}
@@ -132,8 +139,9 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 func (r *run) agree(ctx context.Context) error {
 	mine := plan{Settings: r.Settings}
 	if r.Team.Index == 0 {
-		if r.Scale <= 0 || r.Duration < time.Second || r.WarmUp < 0 || r.Timeout <= 0 || r.Timeout > time.Minute {
-			return errors.New("the scale must be positive, the duration at least 1s, and the timeout at most 1m")
+		if r.Scale <= 0 || slices.ContainsFunc(r.QueryRates, func(rate float64) bool { return rate <= 0 }) ||
+			r.Duration < time.Second || r.WarmUp < 0 || r.Timeout <= 0 || r.Timeout > time.Minute {
+			return errors.New("the scale and rates must be positive, the duration at least 1s, and the timeout at most 1m")
 		}
 		var err error
 		if mine.Tag, err = r.prepareStore(ctx); err != nil {
@@ -146,10 +154,14 @@ func (r *run) agree(ctx context.Context) error {
 		return err
 	}
 	r.Settings = plans[0].Settings
+	r.Duration = r.Duration.Truncate(time.Second)
+	if len(r.QueryRates) == 0 {
+		r.QueryRates = []float64{r.Scale * r.Workload.Dashboards.QueriesPerSecond}
+	}
 	r.fleet = fleet.New(r.Workload.Scaled(r.Scale), r.Seed, plans[0].Tag, plans[0].Origin)
 	r.journal = newJournal(r.clock, r.Team, check.NewLedger(r.fleet))
 	r.checker = check.New(r.journal.ledger)
-	r.recorder = newRecorder(len(r.Workload.Queries), int(r.Duration/time.Second))
+	r.recorder = newRecorder(len(r.Workload.Queries), r.stepSeconds()*len(r.QueryRates))
 	return nil
 }
 
@@ -158,7 +170,7 @@ func (r *run) load(ctx context.Context, gateways []*gateway) (report.Run, error)
 	summary := report.Run{
 		Workload: r.Workload.Name, Scale: r.Scale, Seed: r.Seed, Faults: r.Faults,
 		Nodes: len(r.Target.Nodes), Clients: r.Team.Size, Sensors: r.fleet.Devices() * len(r.fleet.Sensors),
-		WantQueriesPerSecond: r.fleet.Workload.Dashboards.QueriesPerSecond,
+		WantQueriesPerSecond: r.QueryRates[0],
 	}
 	for i := range r.fleet.Gateways {
 		summary.WantReadingsPerSecond += r.fleet.ReadingsPerSecond(&r.fleet.Gateways[i])
@@ -198,10 +210,10 @@ func (r *run) measure(ctx context.Context, gateways []*gateway, watch *watcher) 
 	}
 	r.warmUp = times[0]
 	r.start = r.warmUp + fleet.Length(r.WarmUp)
-	r.end = r.start + fleet.Length(r.Duration.Truncate(time.Second))
-	r.fleet.Begin(r.start, r.end)
+	r.journal.end.Store(int64(r.start) + int64(len(r.QueryRates))*r.Duration.Microseconds())
+	r.fleet.Begin(r.start, r.end())
 	r.recorder.start = r.start
-	fmt.Fprintf(r.Progress, "warming up for %v, then measuring for %v\n", r.WarmUp, r.Duration)
+	fmt.Fprintf(r.Progress, "warming up for %v, then measuring for %v\n", r.WarmUp, (r.end() - r.start).Duration())
 
 	return r.journal.share(ctx, func(ctx context.Context) error {
 		group, ctx := errgroup.WithContext(ctx)
@@ -213,6 +225,17 @@ func (r *run) measure(ctx context.Context, gateways []*gateway, watch *watcher) 
 		group.Go(func() error { return watch.work(ctx) })
 		return group.Wait()
 	})
+}
+
+// end is when the last request falls due. It moves closer if a step fails.
+func (r *run) end() fleet.Time { return fleet.Time(r.journal.end.Load()) }
+
+func (r *run) stepSeconds() int { return int(r.Duration / time.Second) }
+
+// queryRate is this client's share of the rate at t.
+func (r *run) queryRate(t fleet.Time) float64 {
+	step := int(max(t-r.start, 0) / fleet.Length(r.Duration))
+	return r.QueryRates[min(step, len(r.QueryRates)-1)] / float64(r.Team.Size)
 }
 
 // owns reports whether this client serves the gateway, line or device with that index.

@@ -33,19 +33,22 @@ func (c clock) sleepUntil(ctx context.Context, t fleet.Time) error {
 // poisson is the times of random arrivals. It keeps fractions of a microsecond,
 // which matter to the rate when arrivals are close together.
 type poisson struct {
-	random            *rand.Rand
-	first             fleet.Time
-	elapsed, perMicro float64
+	random  *rand.Rand
+	first   fleet.Time
+	elapsed float64
+	// perSecond gives the rate at a time.
+	perSecond func(fleet.Time) float64
 }
 
-func newPoisson(random *rand.Rand, first fleet.Time, perSecond float64) *poisson {
-	return &poisson{random: random, first: first, perMicro: perSecond / float64(fleet.Second)}
+func newPoisson(random *rand.Rand, first fleet.Time, perSecond func(fleet.Time) float64) *poisson {
+	return &poisson{random: random, first: first, perSecond: perSecond}
 }
 
 // next returns the next arrival. At a rate of zero that is later than any run.
 func (p *poisson) next() fleet.Time {
-	p.elapsed += p.random.ExpFloat64() / p.perMicro
-	return p.first + fleet.Time(min(p.elapsed, float64(fleet.Never/2)))
+	p.elapsed += p.random.ExpFloat64() * float64(fleet.Second) / p.perSecond(p.first+fleet.Time(p.elapsed))
+	p.elapsed = min(p.elapsed, float64(fleet.Never/2))
+	return p.first + fleet.Time(p.elapsed)
 }
 
 // The streams of random numbers that each client derives from the seed.

@@ -98,8 +98,9 @@ func (c *connection) ask(ctx context.Context, q *query) error {
 			return err
 		}
 	}
-	// A deadline on the socket costs less than a context for each query.
-	if err := c.conn.Conn().SetDeadline(c.clock.deadline(deadline)); err != nil {
+	// A deadline on the socket costs less than a context for each query. It is a
+	// whole timeout away, or a backlog would break every connection in turn.
+	if err := c.conn.Conn().SetDeadline(time.Now().Add(c.Timeout)); err != nil {
 		c.hangUp()
 		return err
 	}
@@ -110,7 +111,12 @@ func (c *connection) ask(ctx context.Context, q *query) error {
 	}
 	replied := c.clock.now()
 	c.queues[c.node].lastReply.Store(int64(replied))
-	c.settle(q, (replied - q.due).Duration())
+	if replied < deadline {
+		c.settle(q, (replied - q.due).Duration())
+	} else if !q.settled.Load() {
+		c.recorder.failedAttempt("query", errTimeout)
+		c.settle(q, report.Failed)
+	}
 	c.recorder.at(q.due, func(recording *report.Recording, _ *report.SecondRecording) {
 		recording.SendDelay.Add((sent - q.due).Duration())
 	})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -37,7 +38,6 @@ var (
 type dashboards struct {
 	*run
 	kinds       []*kind
-	perSecond   float64
 	queues      []nodeQueue // by node
 	connections []*connection
 	verifier    *verifier
@@ -61,13 +61,13 @@ type attempt struct {
 func newDashboards(r *run) *dashboards {
 	spec := r.fleet.Workload.Dashboards
 	d := &dashboards{
-		run: r, kinds: newKinds(r.Workload.Queries), perSecond: spec.QueriesPerSecond / float64(r.Team.Size),
+		run: r, kinds: newKinds(r.Workload.Queries),
 		queues: make([]nodeQueue, len(r.Target.Nodes)), verifier: newVerifier(r),
 	}
 	// By default there are enough for every query to take 25 ms, and for a page of panels.
 	total := r.Connections
 	if total <= 0 {
-		total = max(int(d.perSecond*0.025), 4*len(r.nodes.mine), 2*spec.Panels)
+		total = max(int(slices.Max(r.QueryRates)*0.025)/r.Team.Size, 4*len(r.nodes.mine), 2*spec.Panels)
 	}
 	for _, node := range r.nodes.mine {
 		d.queues[node].queries = make(chan *query, maxQueued/len(r.nodes.mine))
@@ -124,10 +124,10 @@ func (d *dashboards) work(ctx context.Context) error {
 // schedule returns once every query has been settled.
 func (d *dashboards) schedule(ctx context.Context) error {
 	random, panels := d.newRandom(streamQueries), d.Workload.Dashboards.Panels
-	arrivals := newPoisson(random, d.warmUp, d.perSecond/float64(panels))
-	for due := arrivals.next(); due < d.end || d.unsettled.Load() > 0; {
+	arrivals := newPoisson(random, d.warmUp, func(t fleet.Time) float64 { return d.queryRate(t) / float64(panels) })
+	for due := arrivals.next(); due < d.end() || d.unsettled.Load() > 0; {
 		now := d.clock.now()
-		for ; due <= now && due < d.end; due = arrivals.next() {
+		for ; due <= now && due < d.end(); due = arrivals.next() {
 			focus := d.fleet.Focus(random, due)
 			for range panels {
 				d.unsettled.Add(1)
@@ -142,7 +142,7 @@ func (d *dashboards) schedule(ctx context.Context) error {
 			return ctx.Err()
 		}
 		time.Sleep(time.Until(d.clock.deadline(min(due, now+2*fleet.Millisecond))))
-		if due >= d.end {
+		if due >= d.end() {
 			due = fleet.Never
 		}
 	}
@@ -226,8 +226,8 @@ func (d *dashboards) explain(ctx context.Context) {
 		return
 	}
 	random, asked := d.newRandom(streamExplained), regexp.MustCompile(`(\d+) nodes?\b`)
-	arrivals := newPoisson(random, d.start, min(10/float64(d.Team.Size), d.perSecond/100))
-	for due := arrivals.next(); due < d.end && d.clock.sleepUntil(ctx, due) == nil; due = arrivals.next() {
+	arrivals := newPoisson(random, d.start, func(t fleet.Time) float64 { return min(10/float64(d.Team.Size), d.queryRate(t)/100) })
+	for due := arrivals.next(); due < d.end() && d.clock.sleepUntil(ctx, due) == nil; due = arrivals.next() {
 		q := drawQuery(d.fleet, d.kinds, random, d.fleet.Focus(random, due), due)
 		limited, cancel := context.WithTimeout(ctx, d.Timeout)
 		plan, err := d.cluster.Query(limited, d.nodes.pick(due, noNode), string(q.appendPasted([]byte("EXPLAIN ANALYZE "), d.fleet)))

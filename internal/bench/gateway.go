@@ -88,7 +88,7 @@ func (g *gateway) post(ctx context.Context, until fleet.Time, patience time.Dura
 func (g *gateway) live(ctx context.Context) error {
 	interval, outage := fleet.Length(g.Workload.Writes.Interval), g.Workload.Outage
 	suffers := float64(g.Line.Plant) < outage.Plants*float64(len(g.fleet.PlantNames))
-	for due := g.warmUp + g.phase; due < g.end; due += interval {
+	for due := g.warmUp + g.phase; due < g.end(); due += interval {
 		if err := g.clock.sleepUntil(ctx, due); err != nil {
 			return err
 		}
@@ -100,7 +100,7 @@ func (g *gateway) live(ctx context.Context) error {
 			longest = fleet.Time(outage.CatchUp) * interval
 		}
 		first := due
-		due += (min(g.clock.now(), g.end-1) - due) / interval * interval
+		due += max(min(g.clock.now(), g.end()-1)-due, 0) / interval * interval
 		readings, failures, err := g.post(ctx, min(due, g.stored+longest), g.writePatience())
 		if err != nil {
 			return err

@@ -26,6 +26,8 @@ type journal struct {
 	ledger *check.Ledger
 	// complete is a time before which every write that was sent is in the ledger.
 	complete atomic.Int64
+	// end is the run's end. Any client may bring it forward.
+	end atomic.Int64
 	// spoke holds when this client spoke in the last round and the one before.
 	spoke [2]fleet.Time
 
@@ -40,6 +42,7 @@ type entry struct {
 
 type round struct {
 	Entries []entry
+	End     int64
 	Done    bool
 	Error   string
 }
@@ -67,6 +70,12 @@ func (j *journal) enter(e entry, earliest, latest fleet.Time) {
 	} else {
 		j.ledger.Sent(e.Write, earliest)
 	}
+}
+
+func (j *journal) endBy(t fleet.Time) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.end.Store(min(j.end.Load(), int64(t)))
 }
 
 // share does one phase of the run, and holds rounds until every client has
@@ -111,6 +120,7 @@ func (j *journal) holdRound(mine round) (allDone bool, err error) {
 	j.mutex.Lock()
 	mine.Entries, j.untold = j.untold, nil
 	j.mutex.Unlock()
+	mine.End = j.end.Load()
 	rounds, err := team.Gather(j.team, mine)
 	if err != nil {
 		return false, err
@@ -120,6 +130,7 @@ func (j *journal) holdRound(mine round) (allDone bool, err error) {
 		if theirs.Error != "" {
 			return false, fmt.Errorf("client %d: %s", index+1, theirs.Error)
 		}
+		j.endBy(fleet.Time(theirs.End))
 		allDone = allDone && theirs.Done
 		if index != j.team.Index {
 			for _, e := range theirs.Entries {

@@ -43,8 +43,10 @@ func newOrderDesk(r *run) *orderDesk {
 func (d *orderDesk) work(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxOrderChanges)
-	arrivals := newPoisson(d.random, d.warmUp, d.fleet.Workload.WorkOrders.ChangesPerSecond/float64(d.Team.Size))
-	for due := arrivals.next(); due < d.end && d.clock.sleepUntil(ctx, due) == nil; due = arrivals.next() {
+	arrivals := newPoisson(d.random, d.warmUp, func(fleet.Time) float64 {
+		return d.fleet.Workload.WorkOrders.ChangesPerSecond / float64(d.Team.Size)
+	})
+	for due := arrivals.next(); due < d.end() && d.clock.sleepUntil(ctx, due) == nil; due = arrivals.next() {
 		device, book := d.drawDevice(due)
 		if book == nil {
 			continue

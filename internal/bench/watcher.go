@@ -31,7 +31,7 @@ type watcher struct {
 }
 
 func newWatcher(ctx context.Context, r *run) *watcher {
-	w := &watcher{run: r, seen: map[report.Event]bool{}, usage: make([]report.Usage, r.Duration/time.Second)}
+	w := &watcher{run: r, seen: map[report.Event]bool{}, usage: make([]report.Usage, r.stepSeconds()*len(r.QueryRates))}
 	switch {
 	case r.Team.Index > 0:
 		return w
@@ -64,6 +64,11 @@ func (w *watcher) work(ctx context.Context) error {
 	if w.Measuring != nil {
 		w.Measuring()
 	}
+	if w.AfterWarmUp != "" && w.Team.Index == 0 {
+		if _, err := w.query(ctx, "the statement after the warm-up", w.AfterWarmUp); err != nil {
+			return err
+		}
+	}
 	cpuBefore := ownCPU()
 	defer w.recorder.update(func(recording *report.Recording) { recording.GeneratorCPU = ownCPU() - cpuBefore })
 	var surveying sync.WaitGroup
@@ -72,7 +77,7 @@ func (w *watcher) work(ctx context.Context) error {
 		w.meter.usage(ctx)
 		surveying.Go(func() { w.keepSurveying(ctx) })
 	}
-	for second := range w.usage {
+	for second := 0; w.start+fleet.Time(second)*fleet.Second < w.end(); second++ {
 		began := w.start + fleet.Time(second)*fleet.Second
 		if err := w.clock.sleepUntil(ctx, began+fleet.Second); err != nil {
 			return err
@@ -81,8 +86,28 @@ func (w *watcher) work(ctx context.Context) error {
 			w.usage[second] = w.meter.usage(ctx)
 		}
 		w.show(second, w.fleet.HotSpotAt(began))
+		if second > 0 && second%w.stepSeconds() == 0 {
+			w.judgeStep(second/w.stepSeconds() - 1)
+		}
 	}
 	return nil
+}
+
+// judgeStep runs a second into the next step, when the answers are in, and goes
+// by this client's queries alone.
+func (w *watcher) judgeStep(index int) {
+	var step report.Step
+	w.recorder.update(func(recording *report.Recording) { step = w.step(recording, index) })
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	fmt.Fprintln(w.Progress, step)
+	if w.StopAbove > 0 && !step.Holds(w.StopAbove) {
+		w.journal.endBy(w.start + fleet.Time(index+1)*fleet.Length(w.Duration))
+	}
+}
+
+func (w *watcher) step(recording *report.Recording, index int) report.Step {
+	return recording.Step(w.QueryRates[index], index*w.stepSeconds(), (index+1)*w.stepSeconds(), w.usage)
 }
 
 // show prints a second as far as its answers have come in.
@@ -111,7 +136,7 @@ func (w *watcher) keepSurveying(ctx context.Context) {
 	if w.ShowEvents {
 		every = fleet.Second
 	}
-	for due := w.start; due < w.end && w.clock.sleepUntil(ctx, due) == nil; due += every {
+	for due := w.start; due < w.end() && w.clock.sleepUntil(ctx, due) == nil; due += every {
 		w.survey(ctx)
 	}
 }
@@ -175,6 +200,9 @@ func (w *watcher) report(ctx context.Context, summary report.Run) *report.Report
 		names = append(names, query.Name)
 	}
 	result := report.New(summary, names, w.recorder.recording, w.usage, store)
+	for index := 0; len(w.QueryRates) > 1 && index < summary.Seconds/w.stepSeconds(); index++ {
+		result.Steps = append(result.Steps, w.step(w.recorder.recording, index))
+	}
 	result.Jumps, result.Events = w.jumps, w.events
 	return result
 }

@@ -29,7 +29,6 @@ type benchOptions struct {
 	bench.Settings
 	workload  string
 	overrides []string
-	queryRate float64
 	show      bool
 
 	store                   *targetFlags
@@ -70,7 +69,9 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&o.show, "show", false, "print the workload's file and exit")
 	flags.StringArrayVar(&o.overrides, "set", nil, "change a `key=value` of the workload, such as writes.speed=6")
 	flags.Float64Var(&o.Scale, "scale", o.Scale, "multiply the plants and all rates")
-	flags.Float64Var(&o.queryRate, "query-rate", 0, "queries a second, whatever the scale")
+	flags.Float64SliceVar(&o.QueryRates, "query-rate", nil, "queries a second, whatever the scale; several `rates` are steps of --duration each")
+	flags.DurationVar(&o.StopAbove, "stop-above", o.StopAbove, "end after the first step whose p99 is not below this; 0 runs all")
+	flags.StringVar(&o.AfterWarmUp, "after-warm-up", "", "`SQL` to run when measuring begins")
 	flags.Uint64Var(&o.Seed, "seed", 0, "the seed of the fleet and its traffic (default: a new one)")
 	flags.DurationVar(&o.Duration, "duration", o.Duration, "how long to measure")
 	flags.DurationVar(&o.WarmUp, "warm-up", o.WarmUp, "how long to run before measuring")
@@ -131,12 +132,8 @@ func (o *benchOptions) settings(command *cobra.Command) (bench.Settings, error) 
 			settings.ClockSlack = defaults.ClockSlack
 		}
 	}
-	overrides := o.overrides
-	if command.Flags().Changed("query-rate") {
-		overrides = append(overrides, fmt.Sprintf("dashboards.queries_per_second = %f", o.queryRate/o.Scale))
-	}
 	var err error
-	settings.Workload, err = workload.Load(o.workload, overrides...)
+	settings.Workload, err = workload.Load(o.workload, o.overrides...)
 	return settings, err
 }
 

@@ -70,12 +70,22 @@ func Run(ctx context.Context, config Config) error {
 func sizeFor(cores int) (nodes int, settings bench.Settings, err error) {
 	cores = min(cores, 12)
 	settings = bench.DefaultSettings()
-	settings.Scale, settings.WarmUp = 0.004*float64(max(cores, 3)), time.Second
+	settings.Scale, settings.WarmUp = 0.0125*float64(max(cores, 3)), time.Second
+	settings.QueryRates = []float64{500 * float64(cores)}
 	// People try things on a demo, such as killing a node.
 	settings.Faults, settings.ClockSlack = true, 100*time.Millisecond
-	settings.Workload, err = workload.Load("veltra", "hot_spot.ramp = '3s'", "hot_spot.jump_every = '20s'",
-		fmt.Sprintf("dashboards.queries_per_second = %f", 500*float64(cores)/settings.Scale))
-	return min(max(cores/2, 4), 6), settings, err
+	settings.Workload, err = workload.Load("veltra", "fleet.devices_per_line = 400",
+		"hot_spot.devices = 300", "hot_spot.zipf = 0.5", "hot_spot.ramp = '3s'", "hot_spot.jump_every = '20s'")
+	if err != nil {
+		return 0, settings, err
+	}
+	// A line that is mostly asked as a whole would get read replicas rather than cuts.
+	for i := range settings.Workload.Queries {
+		if query := &settings.Workload.Queries[i]; query.Scope == workload.ScopeLine || query.Scope == workload.ScopePlant {
+			query.Share /= 40
+		}
+	}
+	return min(max(cores/2, 4), 6), settings, nil
 }
 
 func printDirections(w io.Writer, manifest *local.Manifest) {
@@ -88,7 +98,8 @@ Write    curl -H 'Authorization: Token %s' %s/api/v2/write \
            --data-binary 'readings,plant=mine,line=l1,device=d1 vibration=0.42'
 Fault    kill -9 %d   (node %d)
 
-Every answer below is checked. Ctrl-C ends the demo and deletes its data.
+The queries are those of the veltra workload, with far fewer over whole lines.
+Every answer is checked. Ctrl-C ends the demo and deletes its data.
 
 `, node.HTTPURL, node.SQLURL, manifest.Token, node.HTTPURL, manifest.Nodes[1].PID, manifest.Nodes[1].ID)
 }

@@ -51,10 +51,10 @@ func (a *arena) runBenchmark(ctx context.Context, measuring func()) error {
 	settings := bench.DefaultSettings()
 	settings.Seed, settings.WarmUp, settings.Duration, settings.Faults = a.Seed, 0, a.Duration, true
 	settings.Scale, settings.ClockSlack = 0.01, clockTolerance
+	settings.QueryRates = []float64{50 * float64(min(runtime.GOMAXPROCS(0), 30))}
 	var err error
 	settings.Workload, err = workload.Load("veltra", fmt.Sprint("fleet.devices_per_line = ", benchDevicesPerLine),
 		"writes.devices_per_gateway = 100", "work_orders.changes_per_second = 2000",
-		fmt.Sprint("dashboards.queries_per_second = ", 5000*min(runtime.GOMAXPROCS(0), 30)),
 		"hot_spot.devices = 200", "hot_spot.ramp = '1s'", "hot_spot.jump_every = '15s'")
 	if err != nil {
 		return err

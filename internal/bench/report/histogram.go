@@ -81,11 +81,13 @@ type Millis float64
 
 func (m Millis) infinite() bool { return math.IsInf(float64(m), 1) }
 
-// String gives about three significant digits.
+// String gives about three significant digits, or a dash if nothing was measured.
 func (m Millis) String() string {
 	switch {
 	case m.infinite():
 		return "failed"
+	case m == 0:
+		return "-"
 	case m >= 100:
 		return strconv.FormatFloat(float64(m), 'f', 0, 64)
 	case m >= 10:

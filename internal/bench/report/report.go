@@ -32,6 +32,8 @@ type Report struct {
 	AuditedLines    int64             `json:"audited_lines"`
 	AuditedReadings int64             `json:"audited_readings"`
 
+	// Steps is set if the run had several query rates.
+	Steps    []Step   `json:"steps,omitempty"`
 	Timeline []Second `json:"timeline"`
 	Jumps    []Jump   `json:"jumps"`
 	Events   []Event  `json:"events"`

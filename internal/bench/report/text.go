@@ -31,6 +31,9 @@ func (r *Report) String() string {
 	for _, line := range slices.Concat(r.loadLines(), r.storeLines(), r.checkLines()) {
 		fmt.Fprintf(&text, "%-15s %s\n", line[0], line[1])
 	}
+	for _, step := range r.Steps {
+		fmt.Fprintln(&text, step)
+	}
 	for _, example := range r.WrongExamples {
 		fmt.Fprintf(&text, "\nWRONG: %s\n", example)
 	}
