@@ -16,9 +16,6 @@ import (
 // noCutoff is the Cutoff of a snapshot in which nothing has expired.
 const noCutoff = math.MinInt64
 
-// maxAsking bounds the reads and writes that a node has under way for its clients.
-const maxAsking = 8192
-
 // Read runs a fragment at replicas, as cluster.Reader describes.
 func (r *Router) Read(ctx context.Context, read *cluster.Read, consume func(result []byte) error) (cluster.ReadStats, error) {
 	if len(read.Spans) == 0 {
@@ -37,20 +34,6 @@ func (r *Router) Read(ctx context.Context, read *cluster.Read, consume func(resu
 	r.counters.reads.Add(1)
 	r.counters.nodes.Add(uint64(stats.Nodes))
 	return stats, err
-}
-
-// admit counts one more read or write in asking, unless there are too many.
-func (r *Router) admit() error {
-	if r.asking.Add(1) > maxAsking {
-		r.asking.Add(-1)
-		return r.shed()
-	}
-	return nil
-}
-
-func (r *Router) shed() *sqlstate.Error {
-	r.counters.shed.Add(1)
-	return sqlstate.Errorf(sqlstate.Overloaded, "node %d is overloaded; try again", r.config.Node)
 }
 
 // gather has a query run over spans, and hands consume parts that tile them.

@@ -82,7 +82,7 @@ func (s *readingStream) write(ctx context.Context, readings []cluster.Reading) (
 		return nil, err
 	}
 	defer r.asking.Add(-1)
-	snapshot, err := r.Snapshot(ctx)
+	snapshot, err := r.snapshot(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -102,6 +102,7 @@ type Router struct {
 	heavy     heavyLane
 	refresher refresher
 	finishing requestSet
+	backlog   backlog
 	// asking counts the reads and writes that this node's clients have under way.
 	asking atomic.Int64
 	// servingLight and servingHeavy count the reads that this node is serving.
@@ -142,6 +143,14 @@ func (r *Router) Close() {
 
 // Snapshot fixes what a statement that has already arrived will see.
 func (r *Router) Snapshot(ctx context.Context) (cluster.Snapshot, error) {
+	if !r.backlog.enter(r.now(), r.config.Cores) {
+		return cluster.Snapshot{}, r.shed()
+	}
+	defer r.backlog.leave()
+	return r.snapshot(ctx)
+}
+
+func (r *Router) snapshot(ctx context.Context) (cluster.Snapshot, error) {
 	asked := r.now()
 	reading, err := r.config.Clock.Read(ctx)
 	if err != nil {

@@ -17,10 +17,6 @@ const (
 	// parkLimit is how long a request waits for a replica to close its stamp before
 	// the asker is told to try another.
 	parkLimit = 12 * time.Millisecond
-	// maxServingPerCore bounds the light reads, and maxServingHeavy the heavy ones,
-	// that a node has taken and not answered.
-	maxServingPerCore = 256
-	maxServingHeavy   = 64
 	// relayBytes is how much a relay gathers before it answers for what it has.
 	relayBytes = 4 << 20
 )
@@ -29,19 +25,6 @@ const (
 type held struct {
 	span  keys.Span
 	local *replica.Local
-}
-
-// occupy counts one more read in its lane, or returns nil if the lane is full.
-func (r *Router) occupy(heavy bool) *atomic.Int64 {
-	count, limit := &r.servingLight, maxServingPerCore*r.config.Cores
-	if heavy {
-		count, limit = &r.servingHeavy, maxServingHeavy
-	}
-	if count.Add(1) > int64(limit) {
-		count.Add(-1)
-		return nil
-	}
-	return count
 }
 
 func refuseAll(reply *readReply, pieces []piece, lasting *sqlstate.Error) {
