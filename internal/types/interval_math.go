@@ -4,7 +4,7 @@ import "math"
 
 // NewDuration returns an interval's parts, or an error if one is out of range.
 func NewDuration(months, days, micros int64) (Duration, error) {
-	if magnitudeOf(months) > MaxMonths || days != int64(int32(days)) {
+	if magnitudeOf(months) > MaxMonths || days != int64(int32(days)) || micros == math.MinInt64 {
 		return Duration{}, OutOfRange(Interval)
 	}
 	return Duration{int32(months), int32(days), micros}, nil
@@ -21,9 +21,6 @@ func (d Duration) Add(other Duration) (Duration, error) {
 
 // Negate returns -d.
 func (d Duration) Negate() (Duration, error) {
-	if d.Micros == math.MinInt64 {
-		return Duration{}, OutOfRange(Interval)
-	}
 	return NewDuration(-int64(d.Months), -int64(d.Days), -d.Micros)
 }
 

@@ -40,8 +40,8 @@ var (
 // newFleet makes data with NULLs, ties, gaps, devices that lack equipment rows or
 // readings, and a few sensors with so many readings that most go to disk. Values are multiples of a
 // quarter, so their sums are exact in any order.
-func newFleet(names []string, leastReadings int) *fleet {
-	f := &fleet{tables: map[string]*strings.Builder{}, random: rand.New(rand.NewPCG(1, 1)), leastReadings: leastReadings}
+func newFleet(seed uint64, names []string, leastReadings int) *fleet {
+	f := &fleet{tables: map[string]*strings.Builder{}, random: rand.New(rand.NewPCG(seed, 1)), leastReadings: leastReadings}
 	for _, plant := range plants {
 		for _, line := range lines {
 			for _, name := range names {

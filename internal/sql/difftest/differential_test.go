@@ -20,7 +20,7 @@ const (
 var (
 	live   = flag.Bool("postgres", os.Getenv("CI") != "", "compare with a PostgreSQL server, and ask every query in every layout")
 	record = flag.Bool("record", false, "record PostgreSQL's answers; implies -postgres")
-	seed   = flag.Uint64("seed", recordedSeed, "the seed of the random queries; any other than the default needs -postgres")
+	seed   = flag.Uint64("seed", recordedSeed, "the seed of the data and the random queries; any other than the default needs -postgres")
 	count  = flag.Int("queries", 12_000, "the number of random queries")
 	dense  = flag.Int("readings", 0, "give each sensor about this many readings, up to 4320; needs -postgres")
 	shown  = flag.Int("failures", 10, "the number of wrong answers to show for each layout")
@@ -111,9 +111,13 @@ func (o oracle) check(t *testing.T, url string, queries []query, positions []int
 }
 
 func TestAnswersMatchPostgres(t *testing.T) {
-	written := writtenQueries(t)
+	// The written queries are free of ties only on the recorded data.
+	var written []query
+	if *seed == recordedSeed && *dense == 0 {
+		written = writtenQueries(t)
+	}
 	queries := append(written, randomQueries(*seed, *count)...)
-	data := newFleet(deviceNames, *dense)
+	data := newFleet(*seed, deviceNames, *dense)
 	var right oracle
 	if *live || *record {
 		right = askPostgres(t, data, queries)

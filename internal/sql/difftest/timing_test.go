@@ -17,7 +17,7 @@ func BenchmarkDashboards(b *testing.B) {
 	for i := range names {
 		names[i] = fmt.Sprintf("d%02d", i)
 	}
-	data := newFleet(names, readingsPerSensor)
+	data := newFleet(recordedSeed, names, readingsPerSensor)
 	b.Logf("%d devices, %d readings", len(data.devices), strings.Count(data.tables["readings"].String(), "\n"))
 	shoal, postgres := nodetest.Start(b, 3).SQLURL(0), ""
 	data.load(b, shoal)
