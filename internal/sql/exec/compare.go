@@ -2,6 +2,7 @@ package exec
 
 import (
 	"cmp"
+	"slices"
 
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/exec/column"
@@ -112,12 +113,13 @@ type membership struct {
 	arg  operand
 	keys [1]*types.Vector
 	// load adds the set's members.
-	load   func() error
-	cached bool
-	epoch  uint64
-	set    *column.Table
-	held   account
-	out    types.Vector
+	load    func() error
+	cached  bool
+	epoch   uint64
+	set     *column.Table
+	hasNull bool
+	held    account
+	out     types.Vector
 	// staged is scratch space for load.
 	staged types.Vector
 }
@@ -149,15 +151,15 @@ func (m *membership) eval(r rows) (_ *types.Vector, err error) {
 		if err := m.load(); err != nil {
 			return nil, err
 		}
-		m.epoch = m.x.epoch
+		m.epoch, m.hasNull = m.x.epoch, slices.Contains(m.set.Keys[0].Nulls, true)
 	}
 	if m.keys[0], err = m.arg.eval(r); err != nil {
 		return nil, err
 	}
-	out, hasNull := booleans(&m.out, r.n), len(m.set.Keys[0].Nulls) != 0
+	out := booleans(&m.out, r.n)
 	for i, number := range m.set.Find(m.keys[:], r.n) {
 		out[i] = truth(number != column.Absent)
-		if m.set.Len() > 0 && m.keys[0].IsNull(i) || number == column.Absent && hasNull {
+		if m.set.Len() > 0 && m.keys[0].IsNull(i) || number == column.Absent && m.hasNull {
 			m.out.SetNull(i)
 		}
 	}
