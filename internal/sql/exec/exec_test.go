@@ -98,15 +98,17 @@ func TestSpansHoldJustTheDevicesAskedFor(t *testing.T) {
 	c, line := sqltest.New(t), keys.Prefix("p", "l")
 	point := func(device string) keys.Span { return keys.Point(keys.Device("p", "l", device)) }
 	for where, want := range map[string][]keys.Span{
-		"line = 'l'":                                                        {keys.Prefix()},
-		"plant = 'p' AND device = 'd'":                                      {keys.Prefix("p")},
-		"plant = 'p' AND plant = 'q'":                                       nil,
-		"plant IN ('q', 'p', NULL, 'p') AND line = 'l'":                     {line, keys.Prefix("q", "l")},
-		"plant = 'p' AND line = 'l' AND device = ANY ('{b,a}')":             {point("a"), point("b")},
-		"plant = 'p' AND line = 'l' AND device > 'a' AND device <= 'c'":     {{Start: line.Start + "a\x01", End: line.Start + "c\x01"}},
-		"plant = 'p' AND (line = 'l' OR line = 'l' AND device = 'd')":       {line},
-		"(plant, line, device) IN (('p', 'l', 'z'), ('p', 'l', 'a'))":       {point("a"), point("z")},
-		"plant = 'p' AND line = 'l' AND value > 1 OR plant = 'q' AND false": {line, keys.Prefix("q")},
+		"line = 'l'":                                                       {keys.Prefix()},
+		"plant = 'p' AND device = 'd'":                                     {keys.Prefix("p")},
+		"plant = 'p' AND plant = 'q'":                                      nil,
+		"plant IN ('q', 'p', NULL, 'p') AND line = 'l'":                    {line, keys.Prefix("q", "l")},
+		"plant = 'p' AND line = 'l' AND device = ANY ('{b,a}')":            {point("a"), point("b")},
+		"plant = 'p' AND line = 'l' AND device > 'a' AND device <= 'c'":    {{Start: line.Start + "a\x01", End: line.Start + "c\x01"}},
+		"plant = 'p' AND (line = 'l' OR line = 'l' AND device = 'd')":      {line},
+		"(plant, line, device) IN (('p', 'l', 'z'), ('p', 'l', 'a'))":      {point("a"), point("z")},
+		"plant = 'p' AND line = 'l' AND value > 1 OR plant = 'q' AND true": {line, keys.Prefix("q")},
+		"plant = 'p' AND ('l' = 'all' OR line = 'l')":                      {line},
+		"plant = 'p' AND ('all' = 'all' OR line = 'all')":                  {keys.Prefix("p")},
 	} {
 		var got []keys.Span
 		for _, read := range record(t, c, "SELECT count(*) FROM readings WHERE "+where, ignore).reads {
@@ -305,6 +307,21 @@ func TestBucketsFromSummariesFollowClockChanges(t *testing.T) {
 			if got, want := s.Must(fmt.Sprintf(query, "value")).String(), s.Must(fmt.Sprintf(query, "value + 0")).String(); got != want {
 				t.Errorf("%s differs from its readings", query)
 			}
+		}
+	}
+}
+
+func TestAValueThatFailsCountsOnlyWhereItIsUsed(t *testing.T) {
+	c := sqltest.New(t)
+	loadPlant(t, c, 1, 2, 1)
+	s := c.Session(t)
+	for condition, want := range map[string]sqlstate.Code{
+		"CASE WHEN value %s 0 THEN value > 'all'::text::float8 END":          "22P02",
+		"CASE WHEN value %s 0 THEN value > (SELECT value FROM readings) END": "21000",
+	} {
+		s.Must("SELECT count(*) FROM readings WHERE " + fmt.Sprintf(condition, "<"))
+		if _, err := s.Run("SELECT count(*) FROM readings WHERE " + fmt.Sprintf(condition, ">")); !sqlstate.Is(err, want) {
+			t.Errorf("%s: %v", condition, err)
 		}
 	}
 }

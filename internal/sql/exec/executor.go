@@ -9,6 +9,7 @@ import (
 	"shoal/internal/scan"
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/plan"
+	"shoal/internal/sqlstate"
 	"shoal/internal/types"
 	"shoal/internal/wire"
 )
@@ -134,8 +135,17 @@ func (t *fragmentTree) readArgs(ctx context.Context, args []byte, budget *Budget
 	if err := t.functions.Read(&r); err != nil {
 		return err
 	}
-	memoryLimit := int(r.Uint())
-	t.begin(ctx, &t.functions, types.ReadRow(&r, t.params[:0]), memoryLimit, budget)
+	t.begin(ctx, &t.functions, t.params[:0], int(r.Uint()), budget)
+	t.failures = nil
+	for index := range r.Count() {
+		if t.params = append(t.params, types.ReadValue(&r)); !r.Bool() {
+			continue
+		}
+		if t.failures == nil {
+			t.failures = map[int]error{}
+		}
+		t.failures[index] = &sqlstate.Error{Code: r.Text(), Message: r.Text()}
+	}
 	t.state.tables = t.state.tables[:0]
 	for r.Len() > 0 {
 		t.state.tables = append(t.state.tables, r.Bytes())

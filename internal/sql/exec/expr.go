@@ -218,7 +218,7 @@ type paramRead struct {
 
 func (p *paramRead) eval(rows) (*types.Vector, error) {
 	column.Fill(&p.out, p.x.params[p.index], 1)
-	return &p.out, nil
+	return &p.out, p.x.failures[p.index]
 }
 
 type call struct {

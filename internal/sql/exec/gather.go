@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/jackc/pgerrcode"
+
 	"shoal/internal/cluster"
 	"shoal/internal/keys"
 	"shoal/internal/sql/exec/column"
@@ -203,13 +205,21 @@ func (g *gather) aim(read *cluster.Read) error {
 }
 
 // encodeArgs returns the rows to skip (one byte, for none), the functions' Env, the memory
-// limit, the parameters and the tables.
-func (g *gather) encodeArgs() (_ []byte, err error) {
-	if g.values, err = g.args.values(g.values[:0]); err != nil {
-		return nil, err
+// limit, the parameters, each with its error if it has one, and the tables.
+func (g *gather) encodeArgs() ([]byte, error) {
+	g.encoded = wire.AppendUint(g.x.functions.Append(wire.AppendUint(g.encoded[:0], 0)), g.x.env.MemoryLimit)
+	g.encoded = wire.AppendUint(g.encoded, len(g.args.list))
+	for _, arg := range g.args.list {
+		value, err := arg.value()
+		if g.encoded = wire.AppendBool(types.AppendValue(g.encoded, value), err != nil); err == nil {
+			continue
+		}
+		failure := sqlstate.From(err)
+		if !pgerrcode.IsDataException(failure.Code) && failure.Code != pgerrcode.CardinalityViolation {
+			return nil, err
+		}
+		g.encoded = wire.AppendBytes(wire.AppendBytes(g.encoded, failure.Code), failure.Message)
 	}
-	g.encoded = g.x.functions.Append(wire.AppendUint(g.encoded[:0], 0))
-	g.encoded = types.AppendRow(wire.AppendUint(g.encoded, g.x.env.MemoryLimit), g.values)
 	for i, table := range g.tables {
 		g.table = g.table[:0]
 		if err := table.run(g.encoders[i]); err != nil {

@@ -85,6 +85,9 @@ type execution struct {
 	ctx       context.Context
 	functions *builtin.Env
 	params    []types.Value
+	// failures holds the errors of a fragment's parameters that could not be computed. They
+	// count only if the parameter is used, as it may be in a branch that is never taken.
+	failures map[int]error
 	// epoch counts runs. What is constant for a run is kept until it changes.
 	epoch uint64
 	meter

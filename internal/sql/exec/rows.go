@@ -120,11 +120,12 @@ func (v *values) run(next sink) (err error) {
 			case plan.Const:
 				v.row[i] = cell.Value
 			case plan.Param:
-				v.row[i] = v.x.params[cell.Index]
+				v.row[i], err = v.x.params[cell.Index], v.x.failures[cell.Index]
 			default:
-				if v.row[i], err = v.other[row*len(v.row)+i].value(); err != nil {
-					return err
-				}
+				v.row[i], err = v.other[row*len(v.row)+i].value()
+			}
+			if err != nil {
+				return err
 			}
 		}
 		if err := v.write(v.row); err != nil {

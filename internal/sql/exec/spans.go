@@ -77,7 +77,8 @@ func (b *box) span() (keys.Span, int) {
 
 // boxFinder works out boxes that hold all the devices of which a condition is true.
 type boxFinder struct {
-	// A conjunction or disjunction has children. A test has the rest.
+	// A conjunction or disjunction has children. A test has the rest: its values are names,
+	// an array of names, or the outcome of a test that does not involve the key.
 	children    []*boxFinder
 	conjunction bool
 	part        int
@@ -89,22 +90,28 @@ type boxFinder struct {
 }
 
 func (b builder) boxFinder(e plan.Expr) *boxFinder {
-	test := func(key plan.Expr, op plan.CompareOp, values ...plan.Expr) *boxFinder {
-		column, _ := key.(plan.Column)
-		return &boxFinder{part: column.KeyPart(), op: op, values: b.operands(values, sources{})}
-	}
+	var key plan.Expr
+	var values []plan.Expr
+	f := &boxFinder{}
 	switch e := e.(type) {
+	case nil, *plan.And:
+		return &boxFinder{children: plan.Map(plan.Conjuncts(e), b.boxFinder), conjunction: true}
 	case *plan.Or:
 		return &boxFinder{children: plan.Map(e.Args, b.boxFinder)}
 	case *plan.Compare:
-		return test(e.Left, e.Op, e.Right)
+		key, f.op, values = e.Left, e.Op, []plan.Expr{e.Right}
 	case *plan.In:
-		return test(e.Arg, plan.Equal, e.List...)
+		key, values = e.Arg, e.List
 	case *plan.Quantified:
-		return test(e.Arg, e.Op, e.Array)
-	default:
-		return &boxFinder{children: plan.Map(plan.Conjuncts(e), b.boxFinder), conjunction: true}
+		key, values = e.Arg, []plan.Expr{e.Array}
 	}
+	if column, ok := key.(plan.Column); ok && column.KeyPart() >= 0 {
+		f.part = column.KeyPart()
+	} else {
+		values = []plan.Expr{e}
+	}
+	f.values = b.operands(values, sources{})
+	return f
 }
 
 func (f *boxFinder) find() (_ []box, err error) {
@@ -113,6 +120,10 @@ func (f *boxFinder) find() (_ []box, err error) {
 		f.boxes = append(f.boxes, box{})
 	}
 	for _, child := range f.children {
+		// Like AND and OR, stop once the outcome is settled, as what follows might fail.
+		if n := len(f.boxes); f.conjunction && n == 0 || !f.conjunction && n > 0 && f.boxes[n-1] == (box{}) {
+			break
+		}
 		boxes, err := child.find()
 		if err != nil {
 			return nil, err
@@ -130,7 +141,9 @@ func (f *boxFinder) find() (_ []box, err error) {
 		f.names = f.names[0].Elements()
 	}
 	for _, name := range f.names {
-		if !name.IsNull() {
+		if name == types.NewBool(true) {
+			f.boxes = append(f.boxes, box{})
+		} else if name.Kind() == types.KindText {
 			f.boxes = append(f.boxes, box{})
 			f.boxes[len(f.boxes)-1][f.part] = rangeOf(f.op, name.Text())
 		}

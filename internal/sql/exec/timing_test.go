@@ -5,7 +5,9 @@ import (
 	"math/rand/v2"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"shoal/internal/cluster"
 	"shoal/internal/keys"
@@ -55,6 +57,15 @@ func (*discard) Rows([][]types.Value) error { return nil }
 
 func (*discard) Complete(string) error { return nil }
 
+// cpuTime returns what the process has used, which a busy machine disturbs less than wall time.
+func cpuTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		b.Fatal(err)
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
 // BenchmarkForms times each query in testdata/forms.sql, from its text to its rows, on a
 // plant of 12,000 devices.
 func BenchmarkForms(b *testing.B) {
@@ -74,11 +85,14 @@ func BenchmarkForms(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
 			sink := &discard{}
+			s.Must(query)
+			start := cpuTime(b)
 			for b.Loop() {
 				if err := s.Session.Run(b.Context(), query, sink); err != nil {
 					b.Fatal(err)
 				}
 			}
+			b.ReportMetric(float64((cpuTime(b)-start).Microseconds())/float64(b.N), "cpu-µs/op")
 		})
 	}
 }

@@ -56,7 +56,7 @@ func grammar() map[string][]string {
 		"key": {
 			"true", "$1.plant = 'p1'", "$1.plant = 'p1' AND $1.line = 'l2'", "$1.plant = 'p1' AND $1.line = 'l1' AND $1.device = '<device>'",
 			"$1.plant = 'p1' AND $1.line = 'l1' AND $1.device = '<device>'", "$1.plant = 'p2' AND $1.line = 'l1' AND $1.device BETWEEN 'd2' AND '<device>'",
-			"$1.line = 'l1'", "$1.plant IN ('p1', 'p2', NULL) AND $1.line = ANY ('{l2,l7}') AND $1.device < '<device>'",
+			"$1.line = 'l1'", "$1.plant = 'p1' AND ('<model>' = 'm1' OR $1.line = 'l1')", "$1.plant IN ('p1', 'p2', NULL) AND $1.line = ANY ('{l2,l7}') AND $1.device < '<device>'",
 			"($1.plant = 'p1' AND $1.line <= 'l1' OR $1.plant = 'p2' AND $1.device = '<device>')", "$1.plant > 'p1' AND $1.device LIKE 'd%'",
 			"$1.plant = 'p1' AND $1.line = 'l1' AND $1.device = (SELECT min(device) FROM equipment WHERE model = '<model>')",
 		},
@@ -65,6 +65,7 @@ func grammar() map[string][]string {
 			"r.sensor <> 'vibration' AND r.value IS NOT NULL", "(r.sensor = 'temperature' AND r.value < 2 OR r.sensor IN ('vibration') AND r.ts < <time>)",
 			"r.value > (SELECT avg(value) FROM readings x WHERE <key:x>)", "r.value IS NULL",
 			"time_bucket('2 minutes', r.ts) >= <time>", "date_trunc('minute', r.ts) = <time>", "(r.device = 'd1' AND r.sensor = 'vibration' OR r.device = 'd2')",
+			"(r.ts BETWEEN <time> AND <time> OR r.ts > <time> AND r.value > 3 OR r.ts IN (<time>, NULL))", "(r.ts < <time> OR r.ts = <time>)",
 			"r.ts = (SELECT max(ts) FROM readings x WHERE <tie:x:r> AND x.sensor = r.sensor)",
 		},
 		"onEquipment": {
@@ -82,7 +83,7 @@ func grammar() map[string][]string {
 		},
 		"group": {
 			"r.sensor", "e.model", "r.line", "e.plant", "r.device", "time_bucket('2 minutes', r.ts)", "date_trunc('minute', r.ts)", "r.value > 5",
-			"floor(extract(epoch FROM r.ts) / 90) * 90", "time_bucket('7 minutes', r.ts, 'Asia/Kathmandu')", "coalesce(r.sensor, e.model)",
+			"floor(extract(epoch FROM r.ts) / 90) * 90", "floor(date_part('epoch', r.ts) / 60)::bigint % 3", "time_bucket('7 minutes', r.ts, 'Asia/Kathmandu')", "coalesce(r.sensor, e.model)",
 		},
 		"aggregate": {
 			"count(*)", "count(*)", "count(r.value)", "count(e.model)", "sum(r.value)", "avg(r.value)", "min(r.value)", "max(r.ts)", "max(e.model)",

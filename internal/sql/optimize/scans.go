@@ -125,12 +125,48 @@ func narrowReadings(scan *plan.ReadingScan, conditions []plan.Expr) (rest []plan
 			scan.Values = plan.Conjoin(scan.Values, value)
 		case isNotNullTest(condition, scope):
 		case uses(condition, scan.Time, scan.Value) && fitsScan(condition, scope):
-			scan.Where, scan.Times = plan.Conjoin(scan.Where, condition), plan.Conjoin(scan.Times, earliestBucket(condition, scan))
+			scan.Where, scan.Times = plan.Conjoin(scan.Where, condition), plan.Conjoin(scan.Times, earliestBucket(condition, scan), hull(condition, scan))
 		default:
 			rest = append(rest, condition)
 		}
 	}
 	return rest
+}
+
+// hull returns the one window that holds all the times that a condition with alternatives allows.
+func hull(condition plan.Expr, scan *plan.ReadingScan) (window plan.Expr) {
+	for _, op := range []plan.CompareOp{plan.GreaterOrEqual, plan.LessOrEqual} {
+		if edges := edgesOf(condition, op, scan); len(edges) > 0 {
+			name := map[plan.CompareOp]string{plan.GreaterOrEqual: "least", plan.LessOrEqual: "greatest"}[op]
+			outermost := &plan.Call{Func: must(builtin.Resolve(name, plan.Map(edges, plan.Expr.ResultType))), Args: edges, Type: scan.Time.Type}
+			window = plan.Conjoin(window, &plan.Compare{Op: op, Left: scan.Time, Right: outermost})
+		}
+	}
+	return window
+}
+
+// edgesOf returns times such that, where a condition holds, a reading's time is op one of them.
+func edgesOf(condition plan.Expr, op plan.CompareOp, scan *plan.ReadingScan) []plan.Expr {
+	const mostAlternatives = 64
+	inner := func(e plan.Expr) []plan.Expr { return edgesOf(e, op, scan) }
+	switch e := condition.(type) {
+	case *plan.And:
+		branches, _ := partition(plan.Map(e.Args, inner), func(edges []plan.Expr) bool { return edges != nil })
+		return append(branches, nil)[0]
+	case *plan.Or:
+		branches := plan.Map(e.Args, inner)
+		if edges := slices.Concat(branches...); len(edges) <= mostAlternatives && all(branches, func(edges []plan.Expr) bool { return edges != nil }) {
+			return edges
+		}
+		return nil
+	case *plan.In:
+		return inner(&plan.Or{Args: plan.Map(e.List, func(item plan.Expr) plan.Expr { return equals(e.Arg, item) })})
+	}
+	bound := comparisonOn(condition, scan.Time, scan.Output())
+	if bound == nil || !isPlain(bound.Right) || bound.Op != plan.Equal && (bound.Op >= plan.Greater) != (op >= plan.Greater) {
+		return nil
+	}
+	return []plan.Expr{bound.Right}
 }
 
 // earliestBucket returns the bound on a scan's times that follows from a lower bound on their
@@ -198,6 +234,10 @@ func spansOf(devices *plan.DeviceSet) plan.Expr {
 	scope := devices.Key[:]
 	fixed := func(e plan.Expr) bool { return isFixed(e, scope) }
 	return weaken(devices.Where, func(test plan.Expr) plan.Expr {
+		if fixed(test) && isPlain(test) {
+			// A dashboard's "all" choice is written ('all' = $1 OR line = $1).
+			return test
+		}
 		for part, c := range scope {
 			key := plan.KeyColumn(part)
 			if compare := comparisonOn(test, c, scope); compare != nil {

@@ -10,11 +10,12 @@ import (
 
 // reduceAggregate aggregates readings before they are joined, from summaries if it can.
 func (o *optimizer) reduceAggregate(n *plan.Aggregate) plan.Node {
-	for _, split := range []func(*plan.Aggregate) (lower, upper *plan.Aggregate){o.groupDistinct, o.groupEpochBuckets} {
-		if lower, upper := split(n); lower != nil {
-			upper.Input = o.reduceAggregate(lower)
-			return upper
-		}
+	if lower, upper := o.groupDistinct(n); lower != nil {
+		upper.Input = o.reduceAggregate(lower)
+		return upper
+	}
+	if lower, upper := o.groupEpochBuckets(n); lower != nil {
+		return withInputs(upper, o.reduceAggregate(lower))
 	}
 	for _, p := range pathsFrom(n.Input) {
 		if reduced := o.aggregateEarly(n, p); reduced != nil {
@@ -214,7 +215,7 @@ func statOf(c plan.AggregateCall, scan *plan.ReadingScan) (plan.StatKind, bool) 
 // groupEpochBuckets handles a group that uses floor(extract(epoch FROM t) / n), as Grafana's
 // do. That cannot change within a date_bin of n seconds, so a lower aggregate groups by the
 // bin, and the arithmetic on numerics is left for its few rows.
-func (o *optimizer) groupEpochBuckets(n *plan.Aggregate) (lower, upper *plan.Aggregate) {
+func (o *optimizer) groupEpochBuckets(n *plan.Aggregate) (*plan.Aggregate, plan.Node) {
 	for i, group := range n.Groups {
 		var bin plan.Expr
 		var binned plan.Column
@@ -227,15 +228,33 @@ func (o *optimizer) groupEpochBuckets(n *plan.Aggregate) (lower, upper *plan.Agg
 			return r.InExpr(e)
 		}
 		outer := r.Expr(group.Expr)
-		if bin == nil || !isPlain(outer) || uses(outer, n.Input.Output()...) || !all(n.Calls, canSplit) {
+		if bin == nil || !isPlain(outer) || uses(outer, n.Input.Output()...) {
 			continue
 		}
-		lower, upper = o.splitAggregate(n)
-		lower.Groups = slices.Clone(lower.Groups)
-		lower.Groups[i], upper.Groups[i].Expr = plan.Projection{ID: binned.ID, Expr: bin}, outer
-		return lower, upper
+		groups := slices.Clone(n.Groups)
+		groups[i] = plan.Projection{ID: binned.ID, Expr: bin}
+		if tellsBinsApart(outer) {
+			columns := plan.Map(n.Output(), passThrough)
+			columns[i].Expr = outer
+			return &plan.Aggregate{Input: n.Input, Groups: groups, Calls: n.Calls}, &plan.Project{Columns: columns}
+		}
+		if all(n.Calls, canSplit) {
+			lower, upper := o.splitAggregate(n)
+			lower.Groups, upper.Groups[i].Expr = groups, outer
+			return lower, upper
+		}
 	}
 	return nil, nil
+}
+
+// tellsBinsApart reports whether e is a bin's number, times its width or not.
+func tellsBinsApart(e plan.Expr) bool {
+	if product := callArgs(e, "*"); len(product) == 2 {
+		factor, _ := product[1].(plan.Const)
+		return microseconds(factor.Value) > 0 && tellsBinsApart(product[0])
+	}
+	_, width := epochBucket(e)
+	return width > 0
 }
 
 // epochBucket returns t and n in microseconds if e is floor(extract(epoch FROM t) / n).

@@ -20,8 +20,8 @@ type Gather struct {
 	// Both are computed at the receiving node.
 	Args   []Expr
 	Tables []Node
-	// Spans is true of every device that matters, or nil if all do. It is made of And,
-	// Or, Compare, In and Quantified, with a KeyColumn on the left of each test.
+	// Spans is true of every device that matters, or nil if all do. It is an And or Or of
+	// tests. Each is a Compare, In or Quantified with a KeyColumn on its left, or has none.
 	Spans Expr
 	// Global reads the tables that have no device key, instead of Spans.
 	Global bool
@@ -64,7 +64,7 @@ const (
 // a negative id.
 func KeyColumn(part int) Column { return Column{ColumnID(-1 - part), types.Text} }
 
-// KeyPart is the inverse of KeyColumn.
+// KeyPart is the inverse of KeyColumn, and negative for any other column.
 func (e Column) KeyPart() int { return int(-1 - e.ID) }
 
 // KeyName is a part of the key of the device whose number is Device.
