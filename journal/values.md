@@ -69,6 +69,19 @@ loop over vectors. Writing kernels by hand would have put each rule for overflow
 The third is kept for the four float operators only. It holds no rule about errors: it just notices that one may apply.
 `TestVectorsAgreeWithRowsOnExtremeValues` runs every function both ways.
 
+The derived loop first indexed slices of integers, floats and strings, and everything else went through values. Profiles of
+time-weighted means showed the cost of that, so it now reaches any type through a small accessor. The least of five runs, in ns a row:
+
+| | Slices | Accessors (kept) |
+| --- | --- | --- |
+| `timestamptz - timestamptz` | 20 | 10 |
+| `extract(epoch FROM ts)`, which also stopped folding the unit's case | 21 | 9 |
+| `numeric::float8` | 15 | 10 |
+| `bigint + bigint` | 4.0 | 7.2 |
+| `abs(float8)` | 2.7 | 4.6 |
+
+Two loops would have won both ways. We kept one, because integer arithmetic rarely runs for each reading.
+
 ## Buckets in a time zone
 
 At first a bucket function could report only a fixed origin and width. Zoned and monthly buckets then read every

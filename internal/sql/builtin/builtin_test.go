@@ -224,6 +224,9 @@ func BenchmarkApply(b *testing.B) {
 		{"extract(text,timestamptz)", []*types.Vector{constant(types.NewText("epoch")), &times}},
 		{"date_part(text,timestamptz)", []*types.Vector{constant(types.NewText("hour")), &times}},
 		{"-(timestamptz,timestamptz)", []*types.Vector{&times, &times}},
+		{"date_part(text,interval)", []*types.Vector{constant(types.NewText("epoch")), constant(types.NewInterval(types.Duration{Micros: 4800000}))}},
+		{"::(numeric,float8)", []*types.Vector{constant(types.NewNumeric(types.NewDecimal(4800000, 6)))}},
+		{"+(int8,int8)", []*types.Vector{&times, &times}},
 		{"::(float8,numeric)", []*types.Vector{&floats}},
 	} {
 		b.Run(call.id, func(b *testing.B) {

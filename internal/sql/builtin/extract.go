@@ -19,13 +19,13 @@ func dateFields() (all []*definition) {
 		}
 		all = append(all,
 			env2(typed("extract(text, %s) numeric", t), func(env *Env, field string, v types.Value) (types.Value, error) {
-				return extract(strings.ToLower(field), t, v, env.zoneOf(t))
+				return extract(field, t, v, env.zoneOf(t))
 			}).stableFor(t),
 			env2(typed("date_part(text, %s) float8", t), func(env *Env, field string, v types.Value) (types.Value, error) {
 				if t == types.Date {
 					v = types.NewTimestamp(midnightOf(v.Int()))
 				}
-				part, err := extract(strings.ToLower(field), floatType, v, env.zoneOf(t))
+				part, err := extract(field, floatType, v, env.zoneOf(t))
 				if part.IsNull() {
 					return part, err
 				}
@@ -36,6 +36,9 @@ func dateFields() (all []*definition) {
 }
 
 func extract(field string, t types.Type, v types.Value, zone *types.Zone) (types.Value, error) {
+	if field != "epoch" {
+		field = strings.ToLower(field)
+	}
 	var part types.Decimal
 	var ok bool
 	switch n := v.Int(); {
@@ -168,6 +171,9 @@ func intervalField(field string, d types.Duration) (types.Decimal, bool) {
 	if field == "epoch" {
 		// A year counts 365.25 days.
 		quarterDays := int64(d.Months/12)*1461 + 4*(int64(d.Months%12)*types.DaysPerMonth+int64(d.Days))
+		if quarterDays == 0 {
+			return types.NewDecimal(d.Micros, 6), true
+		}
 		seconds, _ := whole(quarterDays * (types.Day / 4 / types.Second)).Add(types.NewDecimal(d.Micros, 6))
 		return seconds, true
 	}

@@ -4,8 +4,8 @@ import "shoal/internal/types"
 
 // This file turns plain Go functions into definitions. The number in a name counts
 // the arguments. A pure function cannot fail, a try function can, and an env
-// function also takes the Env. A function from integers, floats and strings to an
-// integer or a float gets a loop over vectors as well.
+// function also takes the Env. A function of one or two arguments gets a loop over
+// vectors as well, unless it returns a string or an array.
 
 // native is the Go types in which functions take and return values. int64 stands
 // for every kind that is one integer.
@@ -17,31 +17,43 @@ type native interface {
 type carrier[T native] struct {
 	get func(types.Value) T
 	put func(T) types.Value
-	// column is nil unless vectors hold a slice of T.
-	column func(*types.Vector) []T
-	// fixedSize says that column is set, and that no result can be too large.
-	fixedSize bool
+	// at reads a row of a vector. store writes one, and is nil if a T can be large.
+	at    func(v *types.Vector, row int) T
+	store func(v *types.Vector, row int, result T)
 }
 
 func carrierOf[T native](t types.Type) carrier[T] {
 	var c any
 	switch any(*new(T)).(type) {
 	case bool:
-		c = carrier[bool]{get: types.Value.Bool, put: types.NewBool}
+		c = carrier[bool]{types.Value.Bool, types.NewBool,
+			func(v *types.Vector, row int) bool { return v.Ints[row] != 0 },
+			func(v *types.Vector, row int, b bool) { v.Ints[row] = types.NewBool(b).Int() }}
 	case int64:
 		kind := t.Kind()
-		put := func(n int64) types.Value { return types.NewInteger(kind, n) }
-		c = carrier[int64]{types.Value.Int, put, func(v *types.Vector) []int64 { return v.Ints }, true}
+		c = carrier[int64]{types.Value.Int, func(n int64) types.Value { return types.NewInteger(kind, n) },
+			func(v *types.Vector, row int) int64 { return v.Ints[row] },
+			func(v *types.Vector, row int, n int64) { v.Ints[row] = n }}
 	case float64:
-		c = carrier[float64]{types.Value.Float, types.NewFloat, func(v *types.Vector) []float64 { return v.Floats }, true}
+		c = carrier[float64]{types.Value.Float, types.NewFloat,
+			func(v *types.Vector, row int) float64 { return v.Floats[row] },
+			func(v *types.Vector, row int, f float64) { v.Floats[row] = f }}
 	case string:
-		c = carrier[string]{types.Value.Text, types.NewText, func(v *types.Vector) []string { return v.Strings }, false}
+		c = carrier[string]{types.Value.Text, types.NewText, func(v *types.Vector, row int) string { return v.Strings[row] }, nil}
 	case types.Decimal:
-		c = carrier[types.Decimal]{get: types.Value.Numeric, put: types.NewNumeric}
+		c = carrier[types.Decimal]{types.Value.Numeric, types.NewNumeric,
+			func(v *types.Vector, row int) types.Decimal { return v.Values[row].Numeric() },
+			func(v *types.Vector, row int, d types.Decimal) { v.Values[row] = types.NewNumeric(d) }}
 	case types.Duration:
-		c = carrier[types.Duration]{get: types.Value.Interval, put: types.NewInterval}
+		c = carrier[types.Duration]{types.Value.Interval, types.NewInterval,
+			func(v *types.Vector, row int) types.Duration { return v.Values[row].Interval() },
+			func(v *types.Vector, row int, d types.Duration) { v.Values[row] = types.NewInterval(d) }}
 	default:
-		c = carrier[types.Value]{get: same[types.Value], put: same[types.Value]}
+		values := carrier[types.Value]{get: same[types.Value], put: same[types.Value], at: (*types.Vector).Get}
+		if kind := t.Kind(); kind != types.KindText && kind != types.KindArray && kind != types.KindNull {
+			values.store = (*types.Vector).Set
+		}
+		c = values
 	}
 	return c.(carrier[T])
 }
@@ -75,17 +87,22 @@ func lift1[A, R native](function *Function, f func(*Env, A) (R, error)) {
 		r, err := f(env, a.get(args[0]))
 		return result.put(r), err
 	}
-	if a.column == nil || !result.fixedSize {
+	if result.store == nil {
 		return
 	}
-	function.vector = func(env *Env, args []*types.Vector, out *types.Vector) (_ bool, err error) {
-		as, results := a.column(args[0]), result.column(out)
-		for i, mask := 0, rowMask(len(as)); i < len(results) && err == nil; i++ {
-			if !out.IsNull(i) {
-				results[i], err = f(env, as[i&mask])
+	function.vector = func(env *Env, args []*types.Vector, out *types.Vector) (bool, error) {
+		as, mask := args[0], rowMask(args[0].Len())
+		for i := range out.Len() {
+			if out.IsNull(i) {
+				continue
 			}
+			r, err := f(env, a.at(as, i&mask))
+			if err != nil {
+				return true, err
+			}
+			result.store(out, i, r)
 		}
-		return true, err
+		return true, nil
 	}
 }
 
@@ -96,18 +113,22 @@ func env2[A, B, R native](declaration string, f func(*Env, A, B) (R, error)) *de
 		r, err := f(env, a.get(args[0]), b.get(args[1]))
 		return result.put(r), err
 	}
-	if a.column == nil || b.column == nil || !result.fixedSize {
+	if result.store == nil {
 		return d
 	}
-	d.vector = func(env *Env, args []*types.Vector, out *types.Vector) (_ bool, err error) {
-		as, bs, results := a.column(args[0]), b.column(args[1]), result.column(out)
-		aMask, bMask := rowMask(len(as)), rowMask(len(bs))
-		for i := 0; i < len(results) && err == nil; i++ {
-			if !out.IsNull(i) {
-				results[i], err = f(env, as[i&aMask], bs[i&bMask])
+	d.vector = func(env *Env, args []*types.Vector, out *types.Vector) (bool, error) {
+		as, bs, aMask, bMask := args[0], args[1], rowMask(args[0].Len()), rowMask(args[1].Len())
+		for i := range out.Len() {
+			if out.IsNull(i) {
+				continue
 			}
+			r, err := f(env, a.at(as, i&aMask), b.at(bs, i&bMask))
+			if err != nil {
+				return true, err
+			}
+			result.store(out, i, r)
 		}
-		return true, err
+		return true, nil
 	}
 	return d
 }

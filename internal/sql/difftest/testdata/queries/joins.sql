@@ -58,6 +58,7 @@ SELECT count(*) FROM readings WHERE (plant, line, device) IN (SELECT plant, line
 SELECT count(*) FROM readings WHERE (plant, line, device) NOT IN (SELECT plant, line, device FROM equipment)
 SELECT count(*) FROM readings WHERE device IN (SELECT device FROM equipment WHERE model = 'kiln')
 SELECT model FROM models WHERE model NOT IN (SELECT model FROM equipment)
+SELECT 5 NOT IN (SELECT axes FROM models WHERE model LIKE 'press%'), count(*) FROM readings WHERE value NOT IN (SELECT rated FROM models WHERE model LIKE 'press%')
 SELECT model, model IN (SELECT model FROM equipment), axes NOT IN (SELECT priority FROM work_orders WHERE false), rated > ALL (SELECT priority FROM work_orders WHERE priority > 0) FROM models
 SELECT device FROM equipment e WHERE EXISTS (SELECT FROM readings r WHERE (r.plant, r.line, r.device) = (e.plant, e.line, e.device) AND value > 88) OR model = 'kiln'
 SELECT device FROM equipment e WHERE NOT EXISTS (SELECT FROM work_orders w WHERE w.plant = e.plant AND w.line = e.line AND w.device = e.device AND NOT EXISTS (SELECT FROM models m WHERE m.axes = w.priority AND m.model = e.model))
