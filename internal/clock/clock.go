@@ -151,6 +151,11 @@ func (c *Clock) handle(from topology.NodeID, m message) {
 		c.answerReader(from, m)
 	case askRelay:
 		c.relay(from, m)
+	case askRelayAgain:
+		c.send(from, message{kind: relayAlive})
+		c.relay(from, m)
+	case relayAlive:
+		c.reader.relaysSilentSince = never
 	case askReport, askSeal:
 		c.report(from, m)
 	case keeperAnswer:

@@ -2,6 +2,7 @@ package clock
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -277,10 +278,38 @@ func TestRelaysBoundEveryNodesLoad(t *testing.T) {
 			askers[relays[0]]++
 		}
 		for id, count := range askers {
-			if count > directLimit || id != 0 && count > fanIn {
+			if count > directLimit {
 				t.Errorf("of %d nodes, %d ask node %d", size, count, id)
 			}
 		}
+	}
+}
+
+func TestOneLossChangesFewRelays(t *testing.T) {
+	var live []topology.NodeID
+	for id := range topology.NodeID(1000) {
+		live = append(live, id+1)
+	}
+	changed, fewer := 0, slices.Delete(slices.Clone(live), 99, 100)
+	for _, id := range fewer {
+		if !slices.Equal(Relays(id, live, FirstSet(1, 2, 3)), Relays(id, fewer, FirstSet(1, 2, 3))) {
+			changed++
+		}
+	}
+	if changed > 2*fanIn {
+		t.Errorf("%d nodes changed their relays", changed)
+	}
+}
+
+func TestSlowKeepersAreNotAskedByEveryone(t *testing.T) {
+	w := newWorld(t, 10, 6, 1, 2, 3)
+	w.node(6).clock.UseRelays([]topology.NodeID{4, 5})
+	w.mustRead(6)
+	w.run(10 * time.Millisecond)
+	w.node(1).cutOff, w.node(2).cutOff = true, true
+	w.after(300*time.Millisecond, func() { w.node(1).cutOff = false })
+	if w.mustRead(6); w.node(3).askers[6] {
+		t.Error("a node with live relays asked a keeper")
 	}
 }
 
@@ -288,7 +317,7 @@ func TestReadsOutliveTheirRelays(t *testing.T) {
 	w := newWorld(t, 9, 6, 1, 2, 3)
 	w.node(6).clock.UseRelays([]topology.NodeID{4, 5})
 	w.readSteadily(100 * time.Millisecond)
-	for id, limit := range []time.Duration{relayHedgeAfter + 3*pace, relayPatience + 3*pace} {
+	for id, limit := range []time.Duration{relayHedgeAfter + 3*pace, relayPatience*relayHedgeAfter + 3*pace} {
 		w.run(10 * time.Millisecond)
 		w.node(topology.NodeID(4 + id)).cutOff = true
 		if slowest := w.readSteadily(200 * time.Millisecond); slowest > limit {

@@ -28,6 +28,10 @@ const (
 	// askRelay asks any node to read the clock after this message arrives.
 	askRelay
 	relayAnswer
+	// askRelayAgain is askRelay for a round that is late. The relay also replies at once
+	// with relayAlive, so that slow keepers do not make every node turn to them.
+	askRelayAgain
+	relayAlive
 	// askReport asks a keeper for a bound on all that it has answered. askSeal also
 	// tells it to answer no more.
 	askReport

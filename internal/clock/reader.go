@@ -13,6 +13,8 @@ const (
 	pace = 2 * time.Millisecond
 	// hedgeAfter is how long a round may take before the next one asks every keeper.
 	hedgeAfter = 2 * time.Millisecond
+	// maxHedgeAfter bounds that time on a slow network.
+	maxHedgeAfter = 250 * time.Millisecond
 	// maxRetryPause bounds the pause between rounds while there is no majority.
 	maxRetryPause = 50 * time.Millisecond
 	// wideInterval is how often a round asks every keeper anyway, to find the
@@ -41,6 +43,8 @@ type reader struct {
 	sentAt, wideAt       time.Duration
 	// waitingSince is when the reader last made progress toward needed.
 	waitingSince time.Duration
+	// typical is a moving mean of the time that an answer takes, hedges apart.
+	typical time.Duration
 	// lastWasWide says whether round sent went to every source.
 	lastWasWide bool
 
@@ -58,6 +62,8 @@ type reader struct {
 	// relays, if any, are asked instead of the keepers, relays[relay] by preference.
 	relays []topology.NodeID
 	relay  int
+	// relaysSilentSince is when the first round went out since a relay last showed life.
+	relaysSilentSince time.Duration
 
 	// highest is the most that any keeper has shown, and reached the most that a
 	// majority is known to hold.
@@ -104,7 +110,7 @@ func (c *Clock) tendReader() time.Duration {
 	c.waiters.serveStamps(r.reached.stamp)
 	if r.served < r.needed && c.now-r.waitingSince >= patience {
 		c.waiters.expire(c.now - patience)
-		if len(c.waiters.reads)+len(c.waiters.stamps) == 0 {
+		if c.waiters.none() {
 			r.needed = r.served
 		}
 	}
@@ -124,10 +130,12 @@ func (c *Clock) nextRoundAt() time.Duration {
 		return c.now
 	case r.needed > r.sent:
 		return r.sentAt + pace
+	case r.served < r.needed && c.waiters.none():
+		return r.sentAt + maxHedgeAfter
 	case r.served < r.needed && !r.lastWasWide:
 		return r.sentAt + c.hedgeDelay()
 	case r.served < r.needed:
-		return r.sentAt + min(max((r.sentAt-r.waitingSince)/2, c.hedgeDelay()), maxRetryPause)
+		return r.sentAt + max(min((r.sentAt-r.waitingSince)/2, maxRetryPause), c.hedgeDelay())
 	}
 	next := r.sentAt + quietInterval
 	if r.estimatedAt > r.sentAt {
@@ -140,11 +148,15 @@ func (c *Clock) nextRoundAt() time.Duration {
 	return next
 }
 
+// hedgeDelay stretches with the time that rounds take, so that an overloaded cluster is
+// not asked all the more.
 func (c *Clock) hedgeDelay() time.Duration {
-	if len(c.reader.relays) > 0 {
-		return relayHedgeAfter
+	r := &c.reader
+	least := hedgeAfter
+	if len(r.relays) > 0 {
+		least = relayHedgeAfter
 	}
-	return hedgeAfter
+	return min(max(least, 2*r.typical), maxHedgeAfter)
 }
 
 func (c *Clock) sendRound() {
@@ -158,7 +170,7 @@ func (c *Clock) sendRound() {
 	ask := message{question: question{c.seed, r.sent, c.now}}
 	if len(r.relays) > 0 {
 		c.askRelays(ask)
-		if waited < relayPatience {
+		if !c.relaysFailed(waited) {
 			return
 		}
 	}
@@ -196,7 +208,16 @@ func (c *Clock) onKeeperAnswer(from topology.NodeID, m message) {
 	if own, ok := c.push(r.highest); ok {
 		r.answers[c.set.index(c.self)].raise(own)
 	}
-	c.settle()
+	served := r.served
+	if c.settle(); r.served > served {
+		r.time(c.now - m.sentAt)
+	}
+}
+
+// time records how long the answer that ended a round took. The mean gives one slow
+// answer little weight, so that a pause does not leave the reader slow to hedge.
+func (r *reader) time(took time.Duration) {
+	r.typical += (min(took, 4*r.typical+hedgeAfter) - r.typical) / 8
 }
 
 // settle serves the rounds that the keepers' answers allow.

@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,14 +15,19 @@ const (
 	fanIn = 16
 	// relayHedgeAfter allows for the relay's own pace.
 	relayHedgeAfter = 3 * pace
-	// relayPatience is how long a node waits for relays before it asks the keepers.
-	relayPatience = 20 * time.Millisecond
+	// A node asks the keepers itself once its relays have been silent for relayPatience
+	// hedge delays, or have not answered for maxRelayWait.
+	relayPatience = 4
+	maxRelayWait  = 700 * time.Millisecond
 )
 
-// Relays returns the nodes through which self should read the clock, given the
-// live nodes in ascending order. They form a tree, so that no node is asked by more
-// than about fanIn others. A node's relays have lower ids than it has, so nodes that
-// disagree about who is live still form no cycle.
+// Relays returns the two nodes through which self should read the clock, or none, given
+// the live nodes in ascending order. They form a tree, in which each relay is asked by
+// about fanIn others.
+//
+// A node's relays have lower ids than it has, so nodes that disagree about who is live
+// still form no cycle. They are drawn by hashing, so a node that comes or goes changes
+// the relays of only a few others.
 func Relays(self topology.NodeID, live []topology.NodeID, keepers Set) []topology.NodeID {
 	if len(live) <= directLimit || keepers.Contains(self) {
 		return nil
@@ -36,10 +42,13 @@ func Relays(self topology.NodeID, live []topology.NodeID, keepers Set) []topolog
 	for position >= level+(level-above)*fanIn {
 		above, level = level, level+(level-above)*fanIn
 	}
-	// Nodes with nearby ids tend to share a machine, so the spare is far from the first.
-	width := level - above
-	first := (position - level) % width
-	return []topology.NodeID{readers[above+first], readers[above+(first+width/2)%width]}
+	var relays []topology.NodeID
+	for candidates := readers[above:level]; len(relays) < 2; {
+		best := slices.MaxFunc(candidates, func(a, b topology.NodeID) int { return cmp.Compare(a.Hash(uint32(self)), b.Hash(uint32(self))) })
+		relays = append(relays, best)
+		candidates = slices.DeleteFunc(candidates, func(id topology.NodeID) bool { return id == best })
+	}
+	return relays
 }
 
 // UseRelays makes the node read through the given nodes, or from the keepers if
@@ -53,11 +62,21 @@ func (c *Clock) UseRelays(relays []topology.NodeID) {
 func (c *Clock) askRelays(ask message) {
 	r := &c.reader
 	ask.kind, ask.value = askRelay, r.highest
+	r.relaysSilentSince = min(r.relaysSilentSince, c.now)
+	if r.lastWasWide {
+		ask.kind = askRelayAgain
+	}
 	for i, node := range r.relays {
 		if i == r.relay || r.lastWasWide {
 			c.send(node, ask)
 		}
 	}
+}
+
+// relaysFailed says whether a caller that has waited so long should go to the keepers.
+func (c *Clock) relaysFailed(waited time.Duration) bool {
+	silence := min(waited, c.now-c.reader.relaysSilentSince)
+	return !c.waiters.none() && (silence >= relayPatience*c.hedgeDelay() || waited >= maxRelayWait)
 }
 
 // relay reads on behalf of another node, as it would for a query that just arrived.
@@ -84,6 +103,7 @@ func (c *Clock) onRelayAnswer(from topology.NodeID, m message) {
 	if i := slices.Index(r.relays, from); i >= 0 {
 		r.relay = i
 	}
+	r.time(c.now - m.sentAt)
 	r.highest.raise(m.value)
 	c.wall.sampleRelay(m.wall, m.safeWall, m.sentAt, c.now)
 	c.serve(m.round, m.value)

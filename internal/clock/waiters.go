@@ -56,6 +56,8 @@ func (f finished) run() {
 	}
 }
 
+func (w *waiters) none() bool { return len(w.reads)+len(w.stamps) == 0 }
+
 func (w *waiters) finish(callback func()) { w.finished.others = append(w.finished.others, callback) }
 
 func (w *waiters) takeFinished() finished {

@@ -46,13 +46,13 @@ type testNode struct {
 	record    []byte
 	diskEpoch uint64
 	wakes     int
-	received  int
+	askers    map[topology.NodeID]bool
 }
 
 func newWorld(t testing.TB, seed uint64, nodes int, keepers ...topology.NodeID) *world {
 	w := &world{t: t, random: rand.New(rand.NewPCG(seed, 0)), set: FirstSet(keepers...), maxDelay: 200 * time.Microsecond}
 	for i := range nodes {
-		n := &testNode{world: w, id: topology.NodeID(i + 1), speed: 1, syncTime: time.Millisecond, diskEpoch: 1}
+		n := &testNode{world: w, id: topology.NodeID(i + 1), speed: 1, syncTime: time.Millisecond, diskEpoch: 1, askers: map[topology.NodeID]bool{}}
 		w.nodes = append(w.nodes, n)
 		n.start()
 	}
@@ -134,7 +134,7 @@ func (n *testNode) Send(to topology.NodeID, message []byte) {
 		if n.random.Float64() >= n.loss {
 			n.after(n.upTo(n.maxDelay), func() {
 				if peer.clock != nil {
-					peer.received++
+					peer.askers[n.id] = true
 					peer.clock.Receive(n.id, message)
 				}
 			})

@@ -1,10 +1,7 @@
 package gossip
 
 import (
-	"encoding/binary"
 	"slices"
-
-	"github.com/cespare/xxhash/v2"
 
 	"shoal/internal/topology"
 )
@@ -17,12 +14,12 @@ const rings = 3
 // together are a random graph, which news crosses in a few hops.
 func ringNeighbours(self topology.NodeID, others []topology.NodeID) []topology.NodeID {
 	var neighbours []topology.NodeID
-	for ring := range uint64(rings) {
-		origin := position(ring, self)
+	for ring := range uint32(rings) {
+		origin := self.Hash(ring)
 		var next, previous topology.NodeID
 		nearest, farthest := ^uint64(0), uint64(0)
 		for _, id := range others {
-			distance := position(ring, id) - origin
+			distance := id.Hash(ring) - origin
 			if distance <= nearest {
 				next, nearest = id, distance
 			}
@@ -34,11 +31,4 @@ func ringNeighbours(self topology.NodeID, others []topology.NodeID) []topology.N
 	}
 	slices.Sort(neighbours)
 	return slices.Compact(neighbours)
-}
-
-func position(ring uint64, id topology.NodeID) uint64 {
-	var key [5]byte
-	key[0] = byte(ring)
-	binary.LittleEndian.PutUint32(key[1:], uint32(id))
-	return xxhash.Sum64(key[:])
 }

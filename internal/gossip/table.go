@@ -15,12 +15,20 @@ const (
 	meshLimit    = 16
 	meshInterval = 500 * time.Millisecond
 	ringInterval = time.Second
-	// missedBeats in a row make a neighbour suspect.
+	// missedBeats in a row make a neighbour suspect. False alarms add up to maxLeniency.
 	missedBeats = 3
+	maxLeniency = 12 * time.Second
+	// introduction is the extra time that a new neighbour gets, to learn that it is one.
+	introduction = 2 * time.Second
+	// A suspect stays a neighbour for keepSuspect, so that a blip opens no connections.
+	keepSuspect = 8 * time.Second
+	// probeEvery is the number of rounds between tries of nodes that are down.
+	probeEvery = 4
 	// newsRounds is how many rounds repeat a change of liveness.
 	newsRounds = 2
-	// maxNews and maxLoads bound what one message says of other nodes.
+	// maxNews, maxDown and maxLoads bound what one message says of other nodes.
 	maxNews  = 1024
+	maxDown  = 64
 	maxLoads = 16
 	// maxStrangers bounds the nodes, other than neighbours, that a round answers.
 	maxStrangers = 8
@@ -40,6 +48,8 @@ type entry struct {
 	beatAt time.Duration
 	// heardAt is when beat last rose, or when this node began to watch.
 	heardAt, downAt time.Duration
+	// accused says that this node raised the suspicion.
+	accused bool
 	// news is how many more rounds will mention the entry.
 	news int
 }
@@ -54,8 +64,9 @@ type table struct {
 	strangers []topology.NodeID
 	interval  time.Duration
 	roundAt   time.Duration
-	// The cursors rotate through the loads to pass on, and the down nodes to try.
-	loadCursor, probeCursor int
+	leniency  time.Duration
+	// The cursors rotate through the loads and suspicions to pass on, and the nodes to try.
+	loadCursor, downCursor, probeCursor int
 }
 
 func newTable(self topology.NodeID) table { return table{self: self, interval: meshInterval} }
@@ -70,6 +81,11 @@ func (t *table) entry(id topology.NodeID) *entry {
 
 func (t *table) up(node *meta.Node) bool {
 	return node.State != meta.Removed && !node.Displaced && !t.entry(node.ID).down
+}
+
+func (t *table) justDown(now time.Duration, id topology.NodeID) bool {
+	e := t.entry(id)
+	return e.down && now-e.downAt < keepSuspect
 }
 
 // round beats once, and returns the message and the nodes to send it to.
@@ -92,21 +108,29 @@ func (t *table) round(now time.Duration, view *meta.View, load cluster.NodeLoad)
 // watch suspects silent neighbours. A node that was itself stalled blames nobody.
 func (t *table) watch(now time.Duration) {
 	stalled := now-t.roundAt > 2*t.interval
-	t.roundAt = now
+	t.roundAt, t.leniency = now, t.leniency-t.leniency/16
 	for _, id := range t.neighbours {
 		switch e := t.entry(id); {
 		case stalled:
 			e.heardAt = now
-		case !e.down && now-e.heardAt > missedBeats*t.interval:
-			e.down, e.downAt, e.news = true, now, newsRounds
+		case !e.down && now-e.heardAt > missedBeats*t.interval+t.leniency:
+			e.down, e.downAt, e.news, e.accused = true, now, newsRounds, true
 		}
 	}
 }
 
 func (t *table) chooseNeighbours(now time.Duration, view *meta.View) {
+	down := 0
+	for _, id := range t.neighbours {
+		if t.entry(id).down {
+			down++
+		}
+	}
+	// A node that is close to being cut off looks for new neighbours at once.
+	patient := 3*down < 2*len(t.neighbours)
 	others := make([]topology.NodeID, 0, len(view.Nodes))
 	for i := range view.Nodes {
-		if node := &view.Nodes[i]; node.ID != t.self && t.up(node) {
+		if node := &view.Nodes[i]; node.ID != t.self && (t.up(node) || patient && t.justDown(now, node.ID)) {
 			others = append(others, node.ID)
 		}
 	}
@@ -116,7 +140,7 @@ func (t *table) chooseNeighbours(now time.Duration, view *meta.View) {
 	}
 	for _, id := range others {
 		if !slices.Contains(t.neighbours, id) {
-			t.entry(id).heardAt = now
+			t.entry(id).heardAt = now + introduction
 		}
 	}
 	t.neighbours = others
@@ -124,6 +148,9 @@ func (t *table) chooseNeighbours(now time.Duration, view *meta.View) {
 
 // nextProbe picks a down node to try, so that the sides of a partition meet again.
 func (t *table) nextProbe(view *meta.View) topology.NodeID {
+	if t.entry(t.self).beat%probeEvery != 0 {
+		return 0
+	}
 	for range view.Nodes {
 		t.probeCursor = (t.probeCursor + 1) % len(view.Nodes)
 		if node := &view.Nodes[t.probeCursor]; node.State != meta.Removed && !node.Displaced && t.entry(node.ID).down {
@@ -144,10 +171,17 @@ func (t *table) message(now time.Duration, revision uint64) []byte {
 			dst = t.appendEntry(dst, now, topology.NodeID(id), false)
 		}
 	}
+	// Repeating suspicions corrects whichever side has missed some news.
+	for looked, repeated := 0, 0; looked < len(t.entries) && repeated < maxDown; looked++ {
+		if t.downCursor = (t.downCursor + 1) % len(t.entries); t.entries[t.downCursor].down {
+			repeated++
+			dst = t.appendEntry(dst, now, topology.NodeID(t.downCursor), false)
+		}
+	}
 	for range min(maxLoads, len(t.entries)) {
 		t.loadCursor = (t.loadCursor + 1) % len(t.entries)
-		if e := &t.entries[t.loadCursor]; e.beat > 0 || e.down {
-			dst = t.appendEntry(dst, now, topology.NodeID(t.loadCursor), e.load.Cores > 0)
+		if e := &t.entries[t.loadCursor]; e.load.Cores > 0 {
+			dst = t.appendEntry(dst, now, topology.NodeID(t.loadCursor), true)
 		}
 	}
 	return dst
@@ -202,6 +236,10 @@ func (t *table) merge(now time.Duration, id topology.NodeID, heard entry) {
 	if heard.down && !e.down {
 		e.downAt = now
 	}
+	if e.accused && !heard.down && t.justDown(now, id) {
+		t.leniency = min(2*t.leniency+time.Second, maxLeniency)
+	}
+	e.accused = e.accused && heard.down
 	if heard.load.Cores > 0 && (heard.beat > e.beat || e.load.Cores == 0) {
 		e.load, e.beatAt = heard.load, heard.beatAt
 	}

@@ -16,8 +16,9 @@ import (
 const (
 	// patience is how long a caller waits for the meta range.
 	patience = 1800 * time.Millisecond
-	// A silent replica is given this long before the next is asked as well.
-	readHedgeAfter  = 25 * time.Millisecond
+	// A silent replica is given this long before the next is asked as well, and each
+	// further one twice as long as the last.
+	readHedgeAfter  = 50 * time.Millisecond
 	writeHedgeAfter = 250 * time.Millisecond
 	// retryPause follows a turn in which every replica declined.
 	retryPause = 20 * time.Millisecond
@@ -35,21 +36,21 @@ type attempt struct {
 	err   error
 }
 
-// ask puts a request to the meta range's replicas, the likely leader first, until one
+// ask puts a request to the meta range's replicas, the likeliest first, until one
 // serves it. A command may reach several, since its id makes it take effect once.
 func (c *Client) ask(ctx context.Context, r request) (reply, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, patience, errUnavailable)
 	defer cancel()
-	hedgeAfter := readHedgeAfter
+	hedgeAfter, first := readHedgeAfter, &c.reader
 	if r.Command != nil {
-		hedgeAfter = writeHedgeAfter
+		hedgeAfter, first = writeHedgeAfter, &c.leader
 	}
 	attempts := make(chan attempt)
 	var turn, silent []topology.NodeID // asked in this turn; asked and not heard from
 	inDoubt := false
 	for {
-		pause := hedgeAfter
-		if node := c.nextReplica(turn, silent); node != 0 {
+		pause := hedgeAfter << len(silent)
+		if node := c.nextReplica(topology.NodeID(first.Load()), turn, silent); node != 0 {
 			turn, silent = append(turn, node), append(silent, node)
 			go c.attempt(ctx, node, r, attempts)
 		} else {
@@ -73,14 +74,14 @@ func (c *Client) ask(ctx context.Context, r request) (reply, error) {
 }
 
 // nextReplica returns 0 if every replica is in one of the lists.
-func (c *Client) nextReplica(turn, silent []topology.NodeID) topology.NodeID {
+func (c *Client) nextReplica(first topology.NodeID, turn, silent []topology.NodeID) topology.NodeID {
 	var others []topology.NodeID
 	for _, member := range c.View().Meta.Replicas {
 		others = append(others, member.Node)
 	}
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	// This node comes last in case it has a replica that its View does not show yet.
-	for _, node := range slices.Concat([]topology.NodeID{topology.NodeID(c.leader.Load())}, others, []topology.NodeID{c.transport.Self()}) {
+	for _, node := range slices.Concat([]topology.NodeID{first}, others, []topology.NodeID{c.transport.Self()}) {
 		if node != 0 && !slices.Contains(turn, node) && !slices.Contains(silent, node) {
 			return node
 		}
@@ -96,6 +97,12 @@ func (c *Client) attempt(ctx context.Context, node topology.NodeID, r request, a
 	answer, err := c.call(ctx, node, kind, r)
 	if err == nil {
 		c.leader.Store(uint32(answer.Leader))
+	}
+	// A replica that has no leader may be cut off, and falling behind.
+	if err == nil && answer.Leader != 0 {
+		c.reader.Store(uint32(node))
+	} else {
+		c.reader.CompareAndSwap(uint32(node), 0)
 	}
 	select {
 	case attempts <- attempt{node, answer, err}:

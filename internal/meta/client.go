@@ -45,8 +45,8 @@ type Client struct {
 	file      durable.File
 	logger    *slog.Logger
 	view      atomic.Pointer[View]
-	// leader is the node to ask first, or 0.
-	leader atomic.Uint32
+	// leader and reader are the nodes to ask first for a command and for a read, or 0.
+	leader, reader atomic.Uint32
 
 	// sources holds the node to sync from next, or 0 for the meta range.
 	sources chan topology.NodeID

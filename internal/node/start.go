@@ -179,16 +179,6 @@ func (n *Node) startRouting() {
 		Meter: meter, Monitor: n.monitor, DiskBytes: n.store.DiskBytes, Log: n.log,
 	})
 	recovery.Serve(n.transport, n.host, n.meta)
-	n.addGauges()
-}
-
-func (n *Node) addGauges() {
-	gauge := n.monitor.Gauge
-	gauge("peer_connections", "Open connections to other nodes.", func() float64 { return float64(n.transport.Connections()) })
-	gauge("clock_stamp", "The highest value read from the cluster clock.", func() float64 { return float64(n.clock.Reached()) })
-	gauge("wall_clock_offset_seconds", "This machine's wall clock minus cluster time.", func() float64 {
-		return float64(n.config.wallClock()().UnixMicro()-n.clock.Wall()) / 1e6
-	})
 }
 
 func (n *Node) startServers() {
@@ -199,6 +189,7 @@ func (n *Node) startServers() {
 	n.sqlServer = pgwire.NewServer(pgwire.Config{
 		Engine: n.engine, Reader: n.router, Schema: n.meta, TLS: n.sqlPort.secured(n.config.TLS, n.keys.ServerTLS()), Log: n.log,
 	})
+	n.addMetrics()
 	go n.sqlServer.Serve(n.sqlPort.open())
 
 	n.httpServer = httpapi.NewServer(httpapi.Config{

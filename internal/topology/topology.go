@@ -3,7 +3,10 @@
 package topology
 
 import (
+	"encoding/binary"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"shoal/internal/keys"
 	"shoal/internal/wire"
@@ -11,6 +14,13 @@ import (
 
 // NodeID names one data folder for life. It starts at 1 and is never reused.
 type NodeID uint32
+
+// Hash places the node in one of many random orders, which are the same on every node.
+func (id NodeID) Hash(order uint32) uint64 {
+	var key [8]byte
+	binary.LittleEndian.PutUint64(key[:], uint64(order)<<32|uint64(id))
+	return xxhash.Sum64(key[:])
+}
 
 // RangeID names one Raft group. It is never reused.
 type RangeID uint64

@@ -20,6 +20,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"shoal/internal/topology"
@@ -108,6 +109,7 @@ type Transport struct {
 	handlers     [Bulk]func(Message)
 	onDisconnect []func(topology.NodeID)
 	peers        sync.Map // topology.NodeID to *peer
+	framesSent   atomic.Uint64
 	listening    chan struct{}
 	lifetime     context.Context
 	stop         context.CancelFunc
@@ -176,6 +178,9 @@ func (t *Transport) Connections() int {
 	t.eachLink(func(*link) { count++ })
 	return count
 }
+
+// FramesSent counts the messages, requests and replies queued for other nodes.
+func (t *Transport) FramesSent() uint64 { return t.framesSent.Load() }
 
 // Send queues a copy of a one-way message. Its errors wrap ErrNotSent.
 func (t *Transport) Send(to topology.NodeID, kind Kind, payload []byte) error {

@@ -1,0 +1,59 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"shoal/internal/replica"
+)
+
+const statusTimeout = time.Second
+
+func (n *Node) addMetrics() {
+	gauge := n.monitor.Gauge
+	gauge("shoal_sql_connections", "Open SQL connections.", func() float64 { return float64(n.sqlServer.Connections()) })
+	gauge("shoal_peer_connections", "Open connections to other nodes.", func() float64 { return float64(n.transport.Connections()) })
+	gauge("shoal_clock_stamp", "The highest value read from the cluster clock.", func() float64 { return float64(n.clock.Reached()) })
+	gauge("shoal_wall_clock_offset_seconds", "This machine's wall clock minus cluster time.", func() float64 {
+		return float64(n.config.wallClock()().UnixMicro()-n.clock.Wall()) / 1e6
+	})
+	gauge("shoal_replicas", "Replicas on this node.", func() float64 { return float64(n.balancer.Load().Replicas) })
+	gauge("shoal_leaders", "Ranges that this node leads.", func() float64 { return float64(n.balancer.Load().Leaders) })
+	gauge("shoal_sensors", "Sensors in this node's replicas.", func() float64 { return float64(n.balancer.Load().Sensors) })
+	gauge("shoal_disk_bytes", "The size of this node's data, without its log.", func() float64 { return float64(n.store.DiskBytes()) })
+	gauge("shoal_log_memory_bytes", "Raft entries held in memory.", func() float64 { return float64(n.status().LogBytes) })
+	gauge("shoal_ranges_lacking_voters", "Ranges that this node leads, and in which a voter does not answer.", n.rangesLackingVoters)
+
+	counter := func(name, help string, read func() uint64) {
+		n.monitor.Gauge(name, help, func() float64 { return float64(read()) })
+	}
+	counter("shoal_peer_frames_sent_total", "Messages, requests and replies sent to other nodes.", n.transport.FramesSent)
+	counter("shoal_elections_total", "Elections that this node has won.", func() uint64 { return n.status().Elections })
+	counter("shoal_false_alarms_total", "Suspected peers that turned out to be alive.", func() uint64 { return n.status().FalseAlarms })
+	counter("shoal_read_waits_total", "Reads that found their stamp not yet closed.", func() uint64 { return n.status().Waits })
+	counter("shoal_router_reads_total", "Reads of ranges.", func() uint64 { return n.router.Stats().Reads })
+	counter("shoal_router_nodes_total", "Nodes that those reads asked.", func() uint64 { return n.router.Stats().Nodes })
+	counter("shoal_router_requests_total", "Requests to read or write sent to other nodes.", func() uint64 { return n.router.Stats().Requests })
+	counter("shoal_router_hedges_total", "Late requests also sent to another replica.", func() uint64 { return n.router.Stats().Hedges })
+	counter("shoal_router_stalls_total", "Requests that a node left without a sign of life.", func() uint64 { return n.router.Stats().Stalls })
+	counter("shoal_router_shed_total", "Requests refused because this node was overloaded.", func() uint64 { return n.router.Stats().Shed })
+	counter("shoal_router_unfinished_total", "Commits whose intents were left for others to settle.", func() uint64 { return n.router.Stats().Unfinished })
+}
+
+// status is zero once the host has stopped.
+func (n *Node) status() replica.Status {
+	ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
+	defer cancel()
+	status, _ := n.host.Status(ctx)
+	return status
+}
+
+func (n *Node) rangesLackingVoters() (count float64) {
+	for _, r := range n.status().Ranges {
+		if slices.ContainsFunc(r.Members, func(m replica.MemberStatus) bool { return m.Role.Votes() && !m.Live }) {
+			count++
+		}
+	}
+	return count
+}
