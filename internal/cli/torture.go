@@ -39,8 +39,8 @@ func newTortureCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&config.Scenarios, "scenario", nil, "run only these `names`: "+strings.Join(torture.Scenarios(), ", "))
-	flags.DurationVar(&config.Duration, "duration", time.Minute, "how long the random scenario runs")
-	flags.IntVar(&config.Nodes, "nodes", 5, "the size of the random scenario's cluster")
+	flags.DurationVar(&config.Duration, "duration", time.Minute, "how long the minority and random scenarios each run")
+	flags.IntVar(&config.Nodes, "nodes", 5, "the size of their clusters")
 	flags.Uint64Var(&config.Seed, "seed", 0, "the seed of the faults (default: a new one)")
 	flags.BoolVar(&config.KeepGoing, "keep-going", false, "go on after a broken promise, and fail at the end")
 	flags.StringVar(&config.Dir, "dir", os.TempDir(), "the `folder` in which to make the clusters' folders")

@@ -70,7 +70,7 @@ func Run(ctx context.Context, config Config) error {
 func sizeFor(cores int) (nodes int, settings bench.Settings, err error) {
 	cores = min(cores, 12)
 	settings = bench.DefaultSettings()
-	settings.Scale, settings.WarmUp = 0.0125*float64(max(cores, 3)), time.Second
+	settings.Scale, settings.WarmUp = float64(max(cores, 3))/80, time.Second
 	settings.QueryRates = []float64{500 * float64(cores)}
 	// People try things on a demo, such as killing a node.
 	settings.Faults, settings.ClockSlack = true, 100*time.Millisecond

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -38,6 +39,9 @@ type arena struct {
 	nodes   []*node
 	tally   *tally
 	lastID  atomic.Int64
+	// majorityKept says that every range has its majority, so that only a node
+	// which is itself in trouble may say otherwise.
+	majorityKept atomic.Bool
 
 	// These belong to the goroutine that runs the laps.
 	random *rand.Rand
@@ -50,7 +54,7 @@ type arena struct {
 	kinds map[string]int
 }
 
-func startArena(ctx context.Context, config Config, dir string, nodes int) (*arena, error) {
+func startArena(ctx context.Context, config Config, dir string, nodes int, args []string) (*arena, error) {
 	a := &arena{Config: config, dir: dir, began: time.Now(), tally: newTally(), random: rand.New(rand.NewPCG(config.Seed, 0)), past: newPast(), kinds: map[string]int{}}
 	for index := range nodes {
 		a.nodes = append(a.nodes, &node{arena: a, index: index, faultsFile: filepath.Join(dir, fmt.Sprintf("faults-%d.json", index+1))})
@@ -62,7 +66,7 @@ func startArena(ctx context.Context, config Config, dir string, nodes int) (*are
 	a.cluster, err = local.Start(ctx, local.Config{
 		Program: config.Program, Dir: dir, Nodes: nodes, BasePort: config.BasePort,
 		ExtraArgs: func(index int, _ local.Addresses) []string {
-			return []string{"--faults-file", a.nodes[index].faultsFile}
+			return append([]string{"--faults-file", a.nodes[index].faultsFile}, args...)
 		},
 	})
 	if err != nil {
@@ -162,6 +166,16 @@ func (a *arena) insist(ctx context.Context, sql string) (rows [][]string, err er
 		return err
 	})
 	return rows, err
+}
+
+// command runs one of the program's commands to its end.
+func (a *arena) command(ctx context.Context, args ...string) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTime)
+	defer cancel()
+	if output, err := exec.CommandContext(ctx, a.Program, args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("shoal %s: %w: %s", strings.Join(args, " "), err, output)
+	}
+	return nil
 }
 
 // others returns the nodes that are not among some.

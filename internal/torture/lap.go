@@ -1,6 +1,7 @@
 package torture
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -138,9 +139,9 @@ func (l *lap) repeat(ctx context.Context, longest time.Duration, operation func(
 	}
 }
 
-// note records an operation that has just ended.
+// note records an operation, which has just ended unless it says otherwise.
 func (l *lap) note(operation history.Operation) {
-	operation.Replied = l.now()
+	operation.Replied = cmp.Or(operation.Replied, l.now())
 	if operation.ID == 0 {
 		l.tally.add("reads")
 	} else {

@@ -29,14 +29,25 @@ type node struct {
 	// stopped says that the process was killed and not yet started again.
 	stopped atomic.Bool
 	// mayEnd says that the process has a reason to end by itself.
-	mayEnd atomic.Bool
-	// pauses is odd while the process is paused.
-	pauses atomic.Int64
+	mayEnd           atomic.Bool
+	paused, troubled spell
 	// watching ends when the process has ended and that has been judged.
 	watching sync.WaitGroup
 
 	mutex   sync.Mutex
 	effects []*effect
+}
+
+// spell is a state that comes and goes. Its count is odd while it lasts.
+type spell struct{ count atomic.Int64 }
+
+func (s *spell) toggle()  { s.count.Add(1) }
+func (s *spell) on() bool { return s.count.Load()%2 == 1 }
+
+// watch returns a function that reports whether the state has held at any time since.
+func (s *spell) watch() func() bool {
+	before := s.count.Load()
+	return func() bool { return before%2 == 1 || s.count.Load() != before }
 }
 
 func (n *node) String() string { return fmt.Sprintf("node%d", n.index+1) }
@@ -96,16 +107,16 @@ func (n *node) start() {
 }
 
 func (n *node) pause() {
-	n.pauses.Add(1)
+	n.paused.toggle()
 	n.signal(syscall.SIGSTOP)
 	// Threads stop one by one, each when its system call returns.
 	time.Sleep(20 * time.Millisecond)
 }
 
 func (n *node) resume() {
-	if n.pauses.Load()%2 == 1 {
+	if n.paused.on() {
 		n.signal(syscall.SIGCONT)
-		n.pauses.Add(1)
+		n.paused.toggle()
 	}
 }
 

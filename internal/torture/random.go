@@ -62,6 +62,9 @@ func (a *arena) runBenchmark(ctx context.Context, measuring func()) error {
 	result, err := bench.Run(ctx, bench.Config{Settings: settings, Target: a.clients.Target, Team: team.Solo(), Progress: io.Discard, Measuring: measuring})
 	if result != nil {
 		a.logf("dashboards: %d queries, %d failed, %d wrong; %d readings audited", result.Queries.Count, result.Queries.Failed, result.WrongAnswers, result.AuditedReadings)
+		for _, event := range result.Events {
+			a.tally.add("event " + event.Kind)
+		}
 		for _, example := range result.WrongExamples {
 			a.violated("a dashboard got a wrong answer: %s", example)
 		}
@@ -114,10 +117,33 @@ func (l *lap) storm(ctx context.Context) error {
 			}
 		})
 	}
-	for range 2 {
-		working.Go(func() { l.shuffle(limited) })
-	}
+	l.shuffle(limited)
 	working.Wait()
+	return ctx.Err()
+}
+
+// troubleOneAtATime leaves every range its majority, while ranges split, move and merge.
+// The other nodes may then take their time, but must not refuse.
+func (l *lap) troubleOneAtATime(ctx context.Context) error {
+	limited, cancel := context.WithTimeout(ctx, min(lapLength, l.Duration))
+	var shuffling sync.WaitGroup
+	defer shuffling.Wait()
+	defer cancel()
+	shuffling.Go(func() { l.shuffle(limited) })
+	// On a machine that is too busy for the promised patience, any node may be stalled.
+	l.majorityKept.Store(l.Patience <= PromisedPatience)
+	h := hand{&storm{lap: l}, l.random}
+	deck := []fault{hand.kill, hand.terminate, hand.pause, hand.isolate, hand.slowNetwork, hand.slowDisk, hand.drain}
+	for h.wait(limited, 0, time.Second) {
+		n := l.nodes[h.random.IntN(len(l.nodes))]
+		n.troubled.toggle()
+		deck[h.random.IntN(len(deck))](h, ctx, n)
+		if err := n.awaitReady(ctx, recoveryTime); err != nil {
+			return fmt.Errorf("%v did not serve again: %w", n, err)
+		}
+		sleep(ctx, time.Second)
+		n.troubled.toggle()
+	}
 	return ctx.Err()
 }
 
@@ -164,6 +190,23 @@ func (h hand) terminate(ctx context.Context, n *node) {
 	defer claim(n)()
 	n.terminate()
 	h.hold(ctx, "terminate", n, n.start)
+}
+
+// drain removes a node for good, and starts a new one in its place.
+func (h hand) drain(ctx context.Context, n *node) {
+	if len(h.nodes) <= 3 {
+		return
+	}
+	defer claim(n)()
+	h.logf("draining %v", n)
+	n.mayEnd.Store(true)
+	if err := h.command(ctx, "drain", "--cluster", h.dir, fmt.Sprint(n.id())); err != nil {
+		h.violated("%v was not drained: %v", n, err)
+	}
+	kill(n)
+	n.mayEnd.Store(false)
+	n.emptyDisk()
+	h.hold(ctx, "drained", n, n.start)
 }
 
 func (h hand) killAll(ctx context.Context, _ *node) {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 	"unicode"
 
@@ -65,8 +66,15 @@ func (a *arena) administer(ctx context.Context, function, arguments string) erro
 	return err
 }
 
-// shuffle splits, moves and merges ranges at random until ctx ends.
+// shuffle splits, moves and merges ranges at random, two at a time, until ctx ends.
 func (a *arena) shuffle(ctx context.Context) {
+	var other sync.WaitGroup
+	other.Go(func() { a.changeRanges(ctx) })
+	a.changeRanges(ctx)
+	other.Wait()
+}
+
+func (a *arena) changeRanges(ctx context.Context) {
 	// Splits get rarer and merges more common as the ranges approach this number.
 	const mostRanges = 24
 	for sleep(ctx, rand.N(200*time.Millisecond)) {

@@ -5,12 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/bench/client"
+	"shoal/internal/torture/history"
 )
 
 // The scripted scenarios cut the devices into a range for each plant.
@@ -25,8 +29,12 @@ func scenarios() []scenario {
 		{name: "kill-all", nodes: 3, prepare: (*arena).cutPlants, script: (*lap).killOneThenAll},
 		{name: "lost-majority", nodes: 6, prepare: (*arena).cutPlants, script: (*lap).loseOneRange},
 		{name: "old-disk", nodes: 3, prepare: (*arena).cutPlants, script: (*lap).restoreOldDisk},
+		// Told to trust its files, a node cannot tell the copy from a volume that was rolled back.
+		{name: "old-volume", nodes: 3, args: []string{"--trust-files"}, prepare: (*arena).cutPlants, script: (*lap).rollBackVolume},
 		{name: "empty-disk", nodes: 3, prepare: (*arena).cutPlants, script: (*lap).emptyEachDisk},
 		{name: "wall-clock", nodes: 3, prepare: (*arena).cutPlants, script: (*lap).stepEachClock},
+		{name: "backup", nodes: 4, prepare: (*arena).cutPlants, script: (*lap).backUpAndRestore},
+		{name: "minority", script: (*lap).troubleOneAtATime, endless: true},
 		{name: "random", script: (*lap).storm, endless: true},
 	}
 }
@@ -137,10 +145,14 @@ func (l *lap) expectService(ctx context.Context, n *node, d device) {
 	}
 }
 
-// restoreOldDisk has A and B commit writes while C is cut off. Then A goes down,
+func (l *lap) restoreOldDisk(ctx context.Context) error { return l.forget(ctx, false) }
+
+func (l *lap) rollBackVolume(ctx context.Context) error { return l.forget(ctx, true) }
+
+// forget has A and B commit writes while C is cut off. Then A goes down,
 // and B comes back from an older copy. Only A knows of those writes, so nothing
-// may be served until it returns.
-func (l *lap) restoreOldDisk(ctx context.Context) error {
+// may be served until it returns. If witnessed is set, C has seen B work since the copy.
+func (l *lap) forget(ctx context.Context, witnessed bool) error {
 	order := l.random.Perm(len(l.nodes))
 	a, b, c := l.nodes[order[0]], l.nodes[order[1]], l.nodes[order[2]]
 	var reconnect func()
@@ -148,11 +160,16 @@ func (l *lap) restoreOldDisk(ctx context.Context) error {
 		return err
 	}
 	err := l.step(ctx, fmt.Sprintf("cut off %v and copy the disk of %v", c, b), func() {
+		copyDisk := all(b.pause, b.copyDisk, b.resume)
+		if witnessed {
+			copyDisk()
+			sleep(ctx, 3*time.Second)
+		}
 		reconnect = separate([]*node{c}, []*node{a, b})
 		sleep(ctx, 500*time.Millisecond)
-		b.pause()
-		b.copyDisk()
-		b.resume()
+		if !witnessed {
+			copyDisk()
+		}
 	})
 	if err != nil {
 		return err
@@ -208,4 +225,40 @@ func (l *lap) stepEachClock(ctx context.Context) error {
 		sleep(ctx, 2*time.Second)
 	}
 	return nil
+}
+
+// backUpAndRestore takes a backup while ranges change, and restores it into a
+// smaller cluster. What that holds is recorded as one read, made during the backup.
+func (l *lap) backUpAndRestore(ctx context.Context) error {
+	shuffling, stop := context.WithCancel(ctx)
+	var shuffler sync.WaitGroup
+	defer shuffler.Wait()
+	defer stop()
+	shuffler.Go(func() { l.shuffle(shuffling) })
+	if err := l.awaitService(ctx); err != nil {
+		return err
+	}
+	backup, restoredDir := filepath.Join(l.dir, "backup"), filepath.Join(l.dir, "restored")
+	operation := history.Operation{Sent: l.now(), Outcome: history.Done, Note: "the backup"}
+	if err := errors.Join(l.command(ctx, "backup", "--cluster", l.dir, backup), os.Mkdir(restoredDir, 0o700)); err != nil {
+		return err
+	}
+	operation.Replied = l.now()
+
+	config := l.Config
+	config.BasePort = 0
+	restored, err := startArena(ctx, config, restoredDir, 3, nil)
+	if err != nil {
+		return err
+	}
+	defer restored.close()
+	if err := l.command(ctx, "restore", "--cluster", restoredDir, backup); err != nil {
+		return err
+	}
+	err = restored.anyNode().withSession(ctx, func(s session) (err error) {
+		operation.Saw, err = l.see(ctx, s, lookAtAll())
+		return err
+	})
+	l.note(operation)
+	return errors.Join(err, restored.verdict())
 }

@@ -69,23 +69,27 @@ func status(err error) int {
 }
 
 // timed checks that a node which was not paused meanwhile replied at all, and
-// that it told of a missing majority in time.
+// that it told of a missing majority in time, and only if one could be missing.
 func (n *node) timed(ctx context.Context, what string, request func(context.Context) error) error {
 	a := n.arena
 	limited, cancel := context.WithTimeout(ctx, silenceFactor*a.Patience)
 	defer cancel()
-	pauses, sent := n.pauses.Load(), time.Now()
+	wasPaused, wasTroubled, sent := n.paused.watch(), n.troubled.watch(), time.Now()
 	err := request(limited)
 	if err == nil || ctx.Err() != nil {
 		return err
 	}
 	a.tally.add(client.Class(err))
-	if took := time.Since(sent); pauses%2 == 0 && pauses == n.pauses.Load() {
-		if limited.Err() != nil {
-			a.violated("%v gave no reply within %v to: %s", n, took.Round(time.Millisecond), what)
-		} else if took > a.Patience && (client.Code(err) == pgerrcode.SystemError || status(err) == http.StatusServiceUnavailable) {
-			a.violated("%v took %v to refuse (%v): %s", n, took.Round(time.Millisecond), err, what)
-		}
+	took := time.Since(sent)
+	refused := client.Code(err) == pgerrcode.SystemError || status(err) == http.StatusServiceUnavailable
+	switch {
+	case wasPaused():
+	case limited.Err() != nil:
+		a.violated("%v gave no reply within %v to: %s", n, took, what)
+	case refused && took > a.Patience:
+		a.violated("%v took %v to refuse (%v): %s", n, took, err, what)
+	case refused && a.majorityKept.Load() && !wasTroubled():
+		a.violated("every range has its majority, yet after %v %v refused (%v): %s", took, n, err, what)
 	}
 	return err
 }

@@ -30,7 +30,7 @@ type Config struct {
 	Scenarios []string
 	// Seed fixes the choice of faults, though not their timing.
 	Seed uint64
-	// Nodes and Duration apply to the random scenario.
+	// Nodes and Duration apply to the scenarios that draw their faults at random.
 	Nodes    int
 	Duration time.Duration
 	// Patience is the time within which an explicit error must come.
@@ -89,6 +89,8 @@ type scenario struct {
 	name string
 	// nodes is the cluster's size, or 0 for the configured one.
 	nodes int
+	// args are added to each node's.
+	args []string
 	// prepare, if set, runs before any load.
 	prepare func(*arena, context.Context) error
 	// script causes one lap's faults. Whatever it leaves broken is healed.
@@ -99,7 +101,7 @@ type scenario struct {
 }
 
 func (s *scenario) run(ctx context.Context, config Config, dir string) error {
-	a, err := startArena(ctx, config, dir, cmp.Or(s.nodes, config.Nodes))
+	a, err := startArena(ctx, config, dir, cmp.Or(s.nodes, config.Nodes), s.args)
 	if err != nil {
 		return err
 	}
