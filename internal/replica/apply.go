@@ -13,7 +13,6 @@ func (h *Host) applyEntries(r *replica, entries []*raftpb.Entry) {
 			return
 		}
 	}
-	h.publishClosed(r)
 }
 
 func (h *Host) applyEntry(r *replica, entry *raftpb.Entry) {

@@ -71,7 +71,8 @@ type replica struct {
 	sequence    uint64
 	changes     []*pendingChange
 
-	waiters []waiter
+	waiters   []waiter
+	confirmed []confirmedRead
 	// readUntil is when the range stops counting as being read.
 	readUntil time.Duration
 	// asked is the highest stamp that readers need closed, and askedAt is when the
@@ -247,6 +248,7 @@ func (h *Host) advance(r *replica) (applied int64) {
 			h.deliver(r, m)
 		}
 	}
+	r.releaseConfirmed(ready.ReadStates)
 	h.deliverPromises(r, promises)
 	r.log.trim(min(r.settled, r.state.index))
 	return applied
