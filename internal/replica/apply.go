@@ -13,6 +13,7 @@ func (h *Host) applyEntries(r *replica, entries []*raftpb.Entry) {
 			return
 		}
 	}
+	h.publishClosed(r)
 }
 
 func (h *Host) applyEntry(r *replica, entry *raftpb.Entry) {

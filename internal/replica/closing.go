@@ -42,10 +42,7 @@ type clockSample struct {
 func (h *Host) AwaitClosed(id topology.RangeID, stamp topology.Stamp, done func()) {
 	h.postAlways(func() {
 		r := h.replicas[id]
-		if r != nil && h.usable(r) {
-			h.activate(r)
-		}
-		if r == nil || r.local == nil || r.leading == nil || r.local.Closed() >= stamp {
+		if r == nil || r.local == nil || r.local.Closed() >= stamp {
 			done()
 			return
 		}
@@ -77,7 +74,7 @@ func (h *Host) noteReader(r *replica, stamp topology.Stamp) {
 func (h *Host) askToClose(r *replica) {
 	switch {
 	case r.leading != nil && len(r.waiters) > 0:
-		h.confirmReads(r)
+		h.closeNow(r)
 	case r.leading == nil && r.leader != 0:
 		r.askedAt = h.now
 		h.tell(r, r.leader, message{kind: kindClose, number: uint64(r.asked), flag: len(r.waiters) > 0})
@@ -101,7 +98,7 @@ func (h *Host) unhurried(r *replica) bool {
 	if r.leading == nil {
 		return r.leaderUnhurried
 	}
-	return false && h.now+tickInterval < r.readUntil && h.settings.Lead >= minUnhurriedLead
+	return h.now >= r.leading.hurryUntil && h.now+tickInterval < r.readUntil && h.settings.Lead >= minUnhurriedLead
 }
 
 // hurry sees the next entry through without delay.
@@ -139,7 +136,7 @@ func (h *Host) tickReaders(r *replica) {
 // stampToClose returns what the leader's next entry closes, or 0. A range that
 // nobody reads closes nothing, so its writes are not pushed into the future.
 func (h *Host) stampToClose(r *replica) topology.Stamp {
-	if true || r.state.frozen || r.log.lastIndex()-r.state.index >= maxClosingAhead {
+	if h.now >= r.readUntil || r.state.frozen || r.log.lastIndex()-r.state.index >= maxClosingAhead {
 		return 0
 	}
 	return max(h.config.Clock(), r.asked) + topology.Stamp(h.settings.Lead/h.config.ClockTick)

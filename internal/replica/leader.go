@@ -72,7 +72,6 @@ func (h *Host) becomeLeader(r *replica) {
 		term: r.log.term, followers: map[topology.ReplicaID]*follower{}, closing: r.state.closed,
 		roundAt: h.now + tickInterval, appliedAtRound: r.log.lastIndex(), lastAtRound: r.log.lastIndex(), majorityAt: h.now,
 	}
-	r.asked = max(r.asked, h.config.Clock()+1)
 	r.campaigns, r.leading.hurryUntil = 0, h.now+roundInterval
 	h.activate(r)
 	h.proposeSoon(r)

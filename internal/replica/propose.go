@@ -123,7 +123,7 @@ func (h *Host) enqueue(request *Proposal, p proposal) {
 	}
 	r.queued = append(r.queued, p)
 	r.queuedBytes += len(p.command)
-	waitsForTick := false && h.settings.Lead >= 2*tickInterval
+	waitsForTick := h.now < r.readUntil && h.settings.Lead >= 2*tickInterval
 	if request.Urgent || !waitsForTick || r.queuedBytes >= promptBytes {
 		h.hurry(r)
 		h.proposeSoon(r)
@@ -183,7 +183,6 @@ func (h *Host) proposeDue(r *replica) {
 	}
 	for i := range proposals {
 		c.writes[i] = proposals[i].write
-		c.writes[i].floor = max(c.writes[i].floor, r.asked)
 	}
 	if !h.proposeEntry(r, &c, pendingEntry{proposals: proposals}) {
 		h.failAll(proposals, &Refusal{Reason: NotLeader, Range: r.state.desc})

@@ -71,8 +71,7 @@ type replica struct {
 	sequence    uint64
 	changes     []*pendingChange
 
-	waiters   []waiter
-	confirmed []confirmedRead
+	waiters []waiter
 	// readUntil is when the range stops counting as being read.
 	readUntil time.Duration
 	// asked is the highest stamp that readers need closed, and askedAt is when the
@@ -248,7 +247,6 @@ func (h *Host) advance(r *replica) (applied int64) {
 			h.deliver(r, m)
 		}
 	}
-	r.releaseConfirmed(ready.ReadStates)
 	h.deliverPromises(r, promises)
 	r.log.trim(min(r.settled, r.state.index))
 	return applied

@@ -105,13 +105,6 @@ func (j *readJob) choose(key keys.Key, entry directory.Entry, now time.Duration)
 	if entry.Range == nil {
 		return 0, false
 	}
-	leader := entry.Leader()
-	if local := r.config.Host.Lookup(key); local != nil {
-		leader = local.Leader()
-	}
-	if leader != 0 && j.mayAsk(leader, key, now) {
-		return leader, leader == self && localReady
-	}
 	lowest := time.Duration(math.MaxInt64)
 	for _, member := range entry.Range.Replicas {
 		if !j.mayAsk(member.Node, key, now) {

@@ -168,7 +168,7 @@ func (s *serving) find(asked piece) {
 		s.refuseAbsent(keys.Span{Start: rest.Start, End: span.Start})
 		rest.Start = span.End
 		s.found = append(s.found, held{span, local})
-		if local.Range.Generation > asked.generation || local.Leader() != s.router.config.Node {
+		if local.Range.Generation > asked.generation {
 			s.reply.hints = append(s.reply.hints, hint{local.Range, local.Leader()})
 		}
 	}
