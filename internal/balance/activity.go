@@ -65,7 +65,7 @@ func (b *Balancer) serveActivity(_ context.Context, since time.Time) (cluster.Ac
 // Activity implements cluster.Observer.
 func (b *Balancer) Activity(ctx context.Context, since time.Time) cluster.Activity {
 	var all cluster.Activity
-	for _, part := range callAll[cluster.Activity](ctx, b, kindActivity, since) {
+	for _, part := range poll[cluster.Activity](ctx, b, kindActivity, since) {
 		all.Heat = append(all.Heat, part.Heat...)
 		all.Devices = append(all.Devices, part.Devices...)
 	}

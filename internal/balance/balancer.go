@@ -72,7 +72,7 @@ type Balancer struct {
 
 	mu     sync.Mutex
 	random *rand.Rand
-	// view is the cluster at the last tick, and own this node's load.
+	// view is the cluster in this tick, or nil until it is needed, and own this node's load.
 	view    *policy.Cluster
 	own     cluster.NodeLoad
 	process processMeter
@@ -99,7 +99,6 @@ func New(config Config) *Balancer {
 		Config: config, self: config.Transport.Self(), started: time.Now(),
 		inbox:  make(chan receivedReports, maxQueuedReports),
 		random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		view:   policy.NewCluster(nil, false),
 		held:   map[topology.RangeID]*replicaUsage{},
 		led:    map[topology.RangeID]*ledRange{},
 	}
@@ -107,8 +106,8 @@ func New(config Config) *Balancer {
 	transport.ServeValues(b.Transport, kindClaim, b.serveClaim)
 	transport.ServeValues(b.Transport, kindOrder, b.serveOrder)
 	transport.ServeValues(b.Transport, kindOffer, b.serveOffer)
-	transport.ServeValues(b.Transport, kindSurvey, b.serveSurvey)
-	transport.ServeValues(b.Transport, kindActivity, b.serveActivity)
+	servePoll(b, kindSurvey, b.serveSurvey)
+	servePoll(b, kindActivity, b.serveActivity)
 	return b
 }
 
@@ -147,7 +146,7 @@ func (b *Balancer) Run(ctx context.Context) {
 func (b *Balancer) planLocked(ctx context.Context, ranges []replica.RangeStatus) (busy bool) {
 	now := b.now()
 	b.readReportsLocked(now)
-	b.view = policy.NewCluster(b.nodesLocked(), b.Meta.Catalog().Settings.Balancing)
+	b.view = nil
 	leading := map[topology.RangeID]bool{}
 	for _, status := range ranges {
 		if status.Leader != b.self {
@@ -156,7 +155,7 @@ func (b *Balancer) planLocked(ctx context.Context, ranges []replica.RangeStatus)
 		leading[status.Range.ID] = true
 		r := b.ledLocked(status.Range.ID)
 		r.refresh(now, status, b.held[status.Range.ID])
-		r.planner.Observe(now, &r.state, b.view)
+		r.planner.Observe(now, &r.state, b.viewLocked())
 		if !r.working && !status.Busy && now >= r.nextStep {
 			b.startJobLocked(ctx, now, r)
 		}
@@ -176,6 +175,13 @@ func (b *Balancer) ledLocked(id topology.RangeID) *ledRange {
 	return b.led[id]
 }
 
+func (b *Balancer) viewLocked() *policy.Cluster {
+	if b.view == nil {
+		b.view = policy.NewCluster(b.nodesLocked(), b.Meta.Catalog().Settings.Balancing)
+	}
+	return b.view
+}
+
 // nodesLocked returns every node, with this one's load fresher than gossip has it.
 func (b *Balancer) nodesLocked() []cluster.NodeStatus {
 	members := b.Members()
@@ -190,9 +196,9 @@ func (b *Balancer) nodesLocked() []cluster.NodeStatus {
 
 func (b *Balancer) startJobLocked(ctx context.Context, now time.Duration, r *ledRange) {
 	var job func() error
-	if step, ok := r.planner.Next(now, &r.state, b.view); ok {
+	if step, ok := r.planner.Next(now, &r.state, b.viewLocked()); ok {
 		job = func() error { return b.takeStep(ctx, r, step) }
-	} else if offer, ok := r.planner.Offer(now, &r.state, b.view); ok && !r.planner.Held(now) && now >= r.nextMerge {
+	} else if offer, ok := r.planner.Offer(now, &r.state, b.viewLocked()); ok && !r.planner.Held(now) && now >= r.nextMerge {
 		r.nextMerge = now + mergeInterval/2 + time.Duration(b.random.Int64N(int64(mergeInterval)))
 		job = func() error { return b.mergeIfCool(ctx, offer) }
 	} else {

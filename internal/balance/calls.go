@@ -2,10 +2,10 @@ package balance
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/cluster"
 	"shoal/internal/topology"
@@ -15,8 +15,8 @@ import (
 const (
 	// quickCall bounds a call that the peer answers from memory.
 	quickCall = 500 * time.Millisecond
-	// surveyWidth bounds the nodes that are asked at once.
-	surveyWidth = 64
+	// groupSize bounds the nodes that one node asks in a poll, in a cluster of up to its square.
+	groupSize = 32
 )
 
 func callQuickly[Reply any](ctx context.Context, b *Balancer, to topology.NodeID, kind transport.Kind, request any) (Reply, error) {
@@ -25,27 +25,58 @@ func callQuickly[Reply any](ctx context.Context, b *Balancer, to topology.NodeID
 	return transport.CallValue[Reply](ctx, b.Transport, to, kind, request)
 }
 
-// callAll asks every node that may be up, and returns the replies that came in time.
-func callAll[Reply any](ctx context.Context, b *Balancer, kind transport.Kind, request any) []Reply {
-	var (
-		calls   errgroup.Group
-		mu      sync.Mutex
-		replies []Reply
-	)
-	calls.SetLimit(surveyWidth)
-	for _, member := range b.Members() {
-		if member.State == cluster.NodeDead || member.State == cluster.NodeRemoved {
-			continue
+// pollCall asks a node for its own reply, and for those of the others in its group.
+type pollCall[Request any] struct {
+	Request Request
+	Others  []topology.NodeID
+}
+
+// servePoll makes the node answer one kind of poll.
+func servePoll[Request, Reply any](b *Balancer, kind transport.Kind, answer func(context.Context, Request) (Reply, error)) {
+	transport.ServeValues(b.Transport, kind, func(ctx context.Context, call pollCall[Request]) ([]Reply, error) {
+		own, err := answer(ctx, call.Request)
+		if err != nil {
+			return nil, err
 		}
-		calls.Go(func() error {
-			if reply, err := callQuickly[Reply](ctx, b, member.ID, kind, request); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				replies = append(replies, reply)
+		return append(askGroups[Reply](ctx, b, kind, call.Request, slices.Collect(slices.Chunk(call.Others, 1))), own), nil
+	})
+}
+
+// poll asks the nodes that may be up, and returns the replies that came in time. A large
+// cluster is asked through one node of each group, and only where there are replicas, so
+// that no node opens many connections.
+func poll[Reply, Request any](ctx context.Context, b *Balancer, kind transport.Kind, request Request) []Reply {
+	members := b.Members()
+	large := len(members) > groupSize
+	var alone [][]topology.NodeID
+	groups := map[topology.NodeID][]topology.NodeID{}
+	for _, member := range members {
+		switch {
+		case member.State == cluster.NodeDead || member.State == cluster.NodeRemoved:
+		case !large || member.State == cluster.NodeSuspect && member.Replicas > 0:
+			alone = append(alone, []topology.NodeID{member.ID})
+		case member.Replicas > 0:
+			// Groups go by id, so that each keeps using the same connections.
+			groups[member.ID/groupSize] = append(groups[member.ID/groupSize], member.ID)
+		}
+	}
+	return askGroups[Reply](ctx, b, kind, request, slices.AppendSeq(alone, maps.Values(groups)))
+}
+
+func askGroups[Reply, Request any](ctx context.Context, b *Balancer, kind transport.Kind, request Request, groups [][]topology.NodeID) []Reply {
+	replies := make([][]Reply, len(groups))
+	var calls sync.WaitGroup
+	for i, group := range groups {
+		calls.Go(func() {
+			wait := quickCall
+			if len(group) > 1 {
+				wait *= 2
 			}
-			return nil
+			ctx, cancel := context.WithTimeout(ctx, wait)
+			defer cancel()
+			replies[i], _ = transport.CallValue[[]Reply](ctx, b.Transport, group[0], kind, pollCall[Request]{request, group[1:]})
 		})
 	}
-	_ = calls.Wait()
-	return replies
+	calls.Wait()
+	return slices.Concat(replies...)
 }

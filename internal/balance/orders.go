@@ -147,7 +147,7 @@ func (b *Balancer) serveOffer(_ context.Context, id topology.RangeID) (offerRepl
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if r := b.led[id]; r != nil && r.state.Range != nil && reply.Leader == b.self {
-		reply.Offer, reply.Cool = r.planner.Offer(b.now(), &r.state, b.view)
+		reply.Offer, reply.Cool = r.planner.Offer(b.now(), &r.state, b.viewLocked())
 		reply.Cool = reply.Cool && !r.working
 	}
 	reply.Offer.Range = local.Range
@@ -211,7 +211,7 @@ func (b *Balancer) mergeIfCool(ctx context.Context, left policy.Offer) error {
 		return err
 	}
 	b.mu.Lock()
-	step, ok := b.view.PlanMerge(left, right.Offer)
+	step, ok := b.viewLocked().PlanMerge(left, right.Offer)
 	b.mu.Unlock()
 	if !ok {
 		return nil
@@ -240,7 +240,7 @@ func (b *Balancer) merge(ctx context.Context, left *topology.Range, moveLeft boo
 			mover, model = subject, other
 		}
 		b.mu.Lock()
-		step, unaligned := b.view.Align(mover, model)
+		step, unaligned := b.viewLocked().Align(mover, model)
 		b.mu.Unlock()
 		if !unaligned {
 			step = policy.Step{Kind: policy.Merge}

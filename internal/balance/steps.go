@@ -30,7 +30,7 @@ type claimReply struct {
 func (b *Balancer) takeStep(ctx context.Context, r *ledRange, step policy.Step) error {
 	for try := 1; step.Claim != nil && !b.claim(ctx, step); try++ {
 		b.mu.Lock()
-		next, ok := r.planner.Next(b.now(), &r.state, b.view)
+		next, ok := r.planner.Next(b.now(), &r.state, b.viewLocked())
 		if ok = ok && try < policy.Tries; !ok && step.Claim.Purpose != policy.ForLoad {
 			r.nextStep = b.now() + retryAfter
 		}
@@ -83,7 +83,7 @@ func (b *Balancer) serveClaim(_ context.Context, request claimCall) (claimReply,
 		b.ledger.Release(b.now(), request.Claim.Range, request.Taken)
 		return claimReply{}, nil
 	}
-	admitted := b.ledger.Admit(b.now(), &request.Claim, request.Arriving, b.own, b.view)
+	admitted := b.ledger.Admit(b.now(), &request.Claim, request.Arriving, b.own, b.viewLocked())
 	return claimReply{admitted, request.Claim}, nil
 }
 

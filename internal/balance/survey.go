@@ -43,7 +43,7 @@ func (b *Balancer) Ranges(ctx context.Context) ([]cluster.RangeStatus, error) {
 	newest := directory.New(nil)
 	metaRange := b.Meta.View().Meta
 	leaders := map[topology.RangeID]sighting{}
-	for _, sightings := range callAll[[]sighting](ctx, b, kindSurvey, true) {
+	for _, sightings := range poll[[]sighting](ctx, b, kindSurvey, true) {
 		for _, seen := range sightings {
 			r := seen.Status.Range
 			newest.Learn(r, 0)

@@ -66,12 +66,12 @@ type NodeLoad struct {
 	// WorkMillisPerSecond is the part of the CPU time that moves with replicas.
 	WorkMillisPerSecond float64
 	// Weight measures the data of the node's voters, in the balancer's unit.
-	Weight int64
-	MemoryBytes      int64
-	DiskBytes        int64
-	Sensors          int64
-	Replicas         int
-	Leaders          int
+	Weight      int64
+	MemoryBytes int64
+	DiskBytes   int64
+	Sensors     int64
+	Replicas    int
+	Leaders     int
 }
 
 // Event is a row of shoal.events.

@@ -104,6 +104,11 @@ func (m *Monitor) Gauge(name, help string, read func() float64) {
 	promauto.With(m.registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read)
 }
 
+// Counter is Gauge for a value that only rises.
+func (m *Monitor) Counter(name, help string, read func() float64) {
+	promauto.With(m.registry).NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, read)
+}
+
 // Metrics serves the metrics in Prometheus's format.
 func (m *Monitor) Metrics() http.Handler {
 	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{})

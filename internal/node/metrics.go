@@ -26,7 +26,7 @@ func (n *Node) addMetrics() {
 	gauge("shoal_ranges_lacking_voters", "Ranges that this node leads, and in which a voter does not answer.", n.rangesLackingVoters)
 
 	counter := func(name, help string, read func() uint64) {
-		n.monitor.Gauge(name, help, func() float64 { return float64(read()) })
+		n.monitor.Counter(name, help, func() float64 { return float64(read()) })
 	}
 	counter("shoal_peer_frames_sent_total", "Messages, requests and replies sent to other nodes.", n.transport.FramesSent)
 	counter("shoal_elections_total", "Elections that this node has won.", func() uint64 { return n.status().Elections })

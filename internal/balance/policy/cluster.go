@@ -69,7 +69,10 @@ func (c *Cluster) node(id topology.NodeID) *cluster.NodeStatus {
 
 // fairShare is the most load that one replica should put on its node. Moves can
 // even out pieces of that size, and cannot even out larger ones.
-func (c *Cluster) fairShare() float64 { return max(leastFairShare, c.work/2) }
+func (c *Cluster) fairShare() float64 {
+	// In a large cluster that is mostly idle, the mean would spread any load absurdly thin.
+	return max(min(max(2*float64(len(c.live)), leastFairShare), 5*leastFairShare), c.work/2)
+}
 
 // workTolerance is how far above the mean a node's work may be.
 func (c *Cluster) workTolerance() float64 { return max(2*leastFairShare, 0.15*c.cpu) }

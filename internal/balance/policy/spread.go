@@ -113,8 +113,9 @@ func (p *Planner) moveForWeight(_ time.Duration, r *Range, c *Cluster) (Step, bo
 	}
 	return Step{
 		Kind: Move, From: from.ID, To: to.ID,
-		Claim:  &Claim{Range: r.ID, Purpose: ForWeight, Work: r.share(), Weight: weight},
-		Reason: fmt.Sprintf("size: node %d holds %d sensors and node %d holds %d", from.ID, from.Sensors, to.ID, to.Sensors),
+		Claim: &Claim{Range: r.ID, Purpose: ForWeight, Work: r.share(), Weight: weight},
+		Reason: fmt.Sprintf("size: node %d holds %d sensors in %d replicas, and node %d holds %d in %d",
+			from.ID, from.Sensors, from.Replicas, to.ID, to.Sensors, to.Replicas),
 	}, true
 }
 
