@@ -35,7 +35,6 @@ const (
 	ReplicaKinds
 	RouterKinds
 	BalanceKinds
-	HTTPKinds
 	MetaKinds
 	GossipKinds
 	RecoveryKinds
