@@ -1,0 +1,57 @@
+package main
+
+import (
+	"go/build"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// readLayers returns each package's row in the architecture page's table, top first.
+func readLayers(t *testing.T) map[string]int {
+	page, err := os.ReadFile("../../docs/architecture.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, table, _ := strings.Cut(string(page), "| Layer |")
+	layers := map[string]int{}
+	for row, line := range strings.Split(table, "\n")[2:] {
+		if cells := strings.Split(line, "|"); len(cells) > 2 {
+			for _, name := range regexp.MustCompile(`\w+`).FindAllString(cells[2], -1) {
+				layers[name] = row
+			}
+		}
+	}
+	return layers
+}
+
+func TestPackagesImportOnlyDownwards(t *testing.T) {
+	const root = "../../internal"
+	layers := readLayers(t)
+	topFolder := func(path string) string { return strings.Split(path, "/")[0] }
+	err := fs.WalkDir(os.DirFS(root), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() {
+			return err
+		}
+		found, err := build.ImportDir(filepath.Join(root, path), 0)
+		if err != nil || len(found.Imports) == 0 {
+			return nil // It holds only tests, or no Go at all.
+		}
+		layer, listed := layers[topFolder(path)]
+		if !listed {
+			t.Errorf("docs/architecture.md does not list %s", path)
+		}
+		for _, imported := range found.Imports {
+			if name, ours := strings.CutPrefix(imported, "shoal/internal/"); ours && layers[topFolder(name)] < layer {
+				t.Errorf("%s imports %s, which is above it", path, name)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
