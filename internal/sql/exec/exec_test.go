@@ -203,6 +203,7 @@ func TestMemoryLimitIsEnforcedOnBothSides(t *testing.T) {
 		"SELECT count(*) FROM readings a JOIN readings b USING (ts)":                                                  false,
 		"SELECT n % 100000, count(*) FROM generate_series(1, 1000000) n GROUP BY 1":                                   false,
 		"SELECT count(*) FROM readings, generate_series(1, 20) n GROUP BY plant, line, device, sensor, ts, n LIMIT 1": false,
+		"SELECT ARRAY[repeat('x', 100000), device] FROM readings":                                                     false,
 		"SELECT value FROM readings ORDER BY value LIMIT 10":                                                          true,
 		"SELECT sum(value * value) FROM readings":                                                                     true,
 	} {

@@ -153,7 +153,7 @@ func (b builder) bareExpr(e plan.Expr, from source) operand {
 		return operand{&coalesce{args: args, out: *newVector(e.ResultType())}, variationOf(args...)}
 	case *plan.Array:
 		elems := b.operands(e.Elems, from)
-		return operand{&arrayMaker{elems: elems}, variationOf(elems.list...)}
+		return operand{&arrayMaker{x: b.x, elems: elems}, variationOf(elems.list...)}
 	case *plan.Subquery:
 		return b.subquery(e, from)
 	default:
@@ -246,6 +246,8 @@ func (c *call) eval(r rows) (_ *types.Vector, err error) {
 }
 
 type arrayMaker struct {
+	x     *execution
+	held  account
 	elems operands
 	row   []types.Value
 	out   types.Vector
@@ -257,9 +259,13 @@ func (a *arrayMaker) eval(r rows) (*types.Vector, error) {
 		return nil, err
 	}
 	a.out.Resize(types.KindArray, r.n)
-	for i := range r.n {
+	for i, bytes := 0, 0; i < r.n; i++ {
 		a.row = rowOf(a.row[:0], elems, i)
 		a.out.Values[i] = types.NewArray(a.row)
+		bytes += a.out.Values[i].Footprint()
+		if err := a.x.charge(&a.held, bytes); err != nil {
+			return nil, err
+		}
 	}
 	return &a.out, nil
 }

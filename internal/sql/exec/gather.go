@@ -39,6 +39,14 @@ func (e *encoder) push(r rows) error {
 	if err != nil {
 		return err
 	}
+	if r.n > 1 && footprint(columns) > 2*pageBytes {
+		// Rows can share long strings, which take memory only once they are written out.
+		var scratch []int32
+		if err := e.push(r.slice(0, r.n/2, &scratch)); err != nil {
+			return err
+		}
+		return e.push(r.slice(r.n/2, r.n, &scratch))
+	}
 	out := wire.AppendUint(*e.out, r.n)
 	for _, v := range columns {
 		out = column.Encode(out, v)

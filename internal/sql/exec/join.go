@@ -166,41 +166,6 @@ func (d *deviceJoin) marked(all []int32) []int32 {
 	return d.list
 }
 
-// heldRows runs its input ahead of the time when the rows are pushed.
-type heldRows struct {
-	store
-	pager
-	input   operator
-	numbers *types.Vector
-}
-
-func (h *heldRows) load() error {
-	h.reset()
-	return h.input.run(&h.store)
-}
-
-func (h *heldRows) run(next sink) error { return h.pushAll(h.x, h.n, next) }
-
-// once holds the rows of an input that is the same each time in a run.
-type once struct {
-	heldRows
-	epoch uint64
-}
-
-func (b builder) once(input operator) operator {
-	return &once{heldRows: heldRows{store: b.store(input), input: input}}
-}
-
-func (o *once) run(next sink) error {
-	if o.epoch != o.x.epoch {
-		if err := o.load(); err != nil {
-			return err
-		}
-		o.epoch = o.x.epoch
-	}
-	return o.heldRows.run(next)
-}
-
 // joinBuild is a join as the sink of its right side.
 type joinBuild join
 

@@ -57,10 +57,10 @@ type subquery struct {
 	// item is the test of an AnySubquery, or the column of a scalar or array one.
 	item operand
 	// result, found and elems are the state of the current run.
-	result types.Value
-	found  bool
-	elems  []types.Value
-	held   account
+	result        types.Value
+	found         bool
+	elems         []types.Value
+	held, outHeld account
 	// answers remembers results by the outer values, where a run costs a round to the
 	// replicas. It is nil elsewhere.
 	answers *answers
@@ -129,6 +129,7 @@ func (l *memberLoader) push(r rows) error {
 
 func (s *subquery) eval(r rows) (*types.Vector, error) {
 	s.out.Resize(s.out.Kind, r.n)
+	bytes := 0
 	for i := range r.n {
 		if i > 0 && !s.volatile && s.outer.shows(r.at(i)) {
 			s.out.Set(i, s.result)
@@ -146,6 +147,10 @@ func (s *subquery) eval(r rows) (*types.Vector, error) {
 			return nil, err
 		}
 		s.out.Set(i, s.result)
+		bytes += s.result.Footprint()
+		if err := s.x.charge(&s.outHeld, bytes); err != nil {
+			return nil, err
+		}
 	}
 	return &s.out, nil
 }

@@ -296,7 +296,7 @@ func (p placer) join(n *plan.Join) placed {
 
 func (p placer) lateralJoin(n *plan.Join, left placed) placed {
 	if r := left.region; r != nil {
-		t := &tier{placer: p, row: r, ok: true}
+		t := &rowPlacer{placer: p, row: r, ok: true}
 		join := plan.Rewriter{Expr: t.expr}.InNode(withInputs(n, r.node, t.node(n.Right)))
 		if t.ok {
 			return placed{region: r.with(join)}
@@ -333,60 +333,4 @@ func isSmall(n plan.Node) bool {
 		}
 	}
 	return all(plan.Inputs(n), isSmall)
-}
-
-// localize returns n with expressions that can run at the replicas for each row of r, if
-// there are such. Its inputs are as they were.
-func (p placer) localize(n plan.Node, r *region) (plan.Node, bool) {
-	t := &tier{placer: p, row: r, ok: true}
-	local := plan.Rewriter{Expr: t.expr}.InNode(n)
-	return local, t.ok
-}
-
-// isKnown reports whether the receiving node has all the columns that something uses.
-func (p placer) isKnown(traits plan.Traits) bool {
-	return all(traits.Free, func(c plan.Column) bool { return plan.Has(p.outer, c.ID) })
-}
-
-// tier prepares what runs for each row of a region. Scans must read only that row's device.
-// What does not depend on the row is left for the receiving node to compute and send.
-type tier struct {
-	placer
-	row *region
-	ok  bool
-}
-
-func (t *tier) expr(e plan.Expr) plan.Expr {
-	traits := plan.ExprTraits(e)
-	switch {
-	case !traits.HasSubquery && !traits.NeedsSession:
-		return e
-	case t.isKnown(traits) && !traits.Volatile:
-		return inSubqueries(t.central)(e)
-	case callsSession(e):
-		t.ok = false
-	}
-	return plan.Rewriter{Node: t.subquery, Expr: t.expr}.InExpr(e)
-}
-
-// subquery sends along the whole of a query that IN tests a row against, whatever its size.
-func (t *tier) subquery(n plan.Node) plan.Node {
-	if t.isKnown(plan.NodeTraits(n)) {
-		return t.central(n)
-	}
-	return t.node(n)
-}
-
-func (t *tier) node(n plan.Node) plan.Node {
-	if t.isKnown(plan.NodeTraits(n)) {
-		// Every row would go through all of it.
-		n = t.central(n)
-		t.ok = t.ok && isSmall(n)
-		return n
-	}
-	n = plan.Rewriter{Node: t.node, Expr: t.expr}.InNode(n)
-	if devices := devicesOf(n); devices != nil && !t.row.tie(devices) || !canRunAtReplica(n) {
-		t.ok = false
-	}
-	return n
 }

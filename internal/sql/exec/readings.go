@@ -1,0 +1,145 @@
+package exec
+
+import (
+	"math"
+	"slices"
+
+	"shoal/internal/scan"
+	"shoal/internal/sql/exec/column"
+	"shoal/internal/sql/plan"
+	"shoal/internal/types"
+)
+
+// readingScan pushes only between visits of storage, because what it pushes to may
+// read storage too.
+type readingScan struct {
+	*seriesScan
+	own      outputs
+	where    predicate
+	limit    operand
+	backward bool
+	// thresholds are the conditions that a sensor's extremes can rule out.
+	thresholds []bound
+	extremes   [1]scan.Summary
+	// wanted is the limit, and left what remains of it for the current sensor.
+	wanted, left int64
+	visit        func(times []int64, values []float64) bool
+	// paused says that a visit was cut short.
+	paused bool
+}
+
+func (b builder) readingScan(n *plan.ReadingScan) operator {
+	s := &readingScan{seriesScan: b.seriesScan(n.Series), own: newOutputs([]plan.Column{n.Time, n.Value}), limit: b.scalar(n.Limit), backward: n.Backward}
+	s.where, s.thresholds, s.visit = b.predicate(plan.Conjoin(n.Values, n.Where), s), b.bounds(n.Values), s.addRun
+	return s
+}
+
+func (s *readingScan) column(c plan.Column) *types.Vector {
+	return sources{&s.own, s.seriesScan}.column(c)
+}
+
+func (s *readingScan) run(next sink) error {
+	ok, err := s.begin(next)
+	if !ok {
+		return err
+	}
+	if s.wanted, err = countOf(s.limit); err != nil {
+		return err
+	}
+	s.own.truncate()
+	if err := s.eachSeries(s.read); err != nil {
+		return err
+	}
+	_, err = s.flush()
+	return err
+}
+
+// countsAfterFilter reports whether rows count towards the limit only once they are pushed.
+func (s *readingScan) countsAfterFilter() bool {
+	return s.wanted != math.MaxInt64 && len(s.where.conditions) > 0
+}
+
+// canPass reports whether a sensor's extremes leave room for a reading within the thresholds.
+func (s *readingScan) canPass(device, sensor int32) (bool, error) {
+	s.one[0] = device
+	err := s.x.replica.batch.Summarize(s.table, int(sensor), s.one[:], s.window, scan.NeedExtremes, s.extremes[:])
+	if err != nil || s.extremes[0].Count == 0 {
+		return false, err
+	}
+	for _, threshold := range s.thresholds {
+		value, err := threshold.value.value()
+		if err != nil || value.IsNull() {
+			return false, err
+		}
+		low, high := types.CompareFloats(s.extremes[0].Min, value.Float()), types.CompareFloats(s.extremes[0].Max, value.Float())
+		if accepts := comparisonOf(threshold.op); !accepts.Holds(low) && !accepts.Holds(high) && low*high >= 0 {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+func (s *readingScan) read(device, sensor int32) error {
+	if len(s.thresholds) > 0 {
+		if ok, err := s.canPass(device, sensor); !ok {
+			return err
+		}
+	}
+	window, times := s.window, s.own.vectors[0]
+	for s.left, s.paused = s.wanted, true; s.paused && s.left > 0; {
+		s.paused = false
+		if err := s.x.replica.batch.Readings(s.table, int(sensor), device, window, s.backward, s.visit); err != nil {
+			return err
+		}
+		s.owners = column.Extended(s.owners, len(times.Ints), device)
+		s.labelRows(sensor)
+		if !s.paused {
+			break
+		}
+		if last := times.Ints[len(times.Ints)-1]; s.backward {
+			window.To = last - 1
+		} else {
+			window.From = last + 1
+		}
+		passed, err := s.flush()
+		if err != nil {
+			return err
+		}
+		if s.countsAfterFilter() {
+			s.left -= int64(passed)
+		}
+	}
+	return nil
+}
+
+func (s *readingScan) addRun(times []int64, values []float64) bool {
+	if n := int(min(s.left, int64(len(times)))); !s.countsAfterFilter() {
+		if s.left -= int64(n); s.backward {
+			times, values = times[len(times)-n:], values[len(values)-n:]
+		} else {
+			times, values = times[:n], values[:n]
+		}
+	}
+	allTimes, allValues := s.own.vectors[0], s.own.vectors[1]
+	old := len(allTimes.Ints)
+	allTimes.Ints, allValues.Floats = append(allTimes.Ints, times...), append(allValues.Floats, values...)
+	if s.backward {
+		slices.Reverse(allTimes.Ints[old:])
+		slices.Reverse(allValues.Floats[old:])
+	}
+	s.paused = len(times) > 0 && (len(allTimes.Ints) >= batchRows || s.countsAfterFilter())
+	return !s.paused && s.left > 0
+}
+
+func (s *readingScan) flush() (passed int, err error) {
+	r, err := s.take()
+	if err == nil {
+		r, err = s.where.filter(r)
+	}
+	if err == nil {
+		err = pushAny(s.next, r)
+	}
+	s.clear()
+	s.own.truncate()
+	return r.n, err
+}

@@ -1,0 +1,213 @@
+package exec
+
+import (
+	"slices"
+
+	"shoal/internal/scan"
+	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/exec/column"
+	"shoal/internal/sql/plan"
+	"shoal/internal/types"
+)
+
+type summaryScan struct {
+	*seriesScan
+	node  *plan.SummaryScan
+	stats outputs
+	need  scan.Need
+	// summaries holds those that have not been copied to stats yet.
+	summaries []scan.Summary
+
+	// rounding holds the arguments of the node's Rounding, with NULL for the time.
+	rounding operands
+	args     []types.Value
+	function *builtin.Function
+	cells    cells
+	times    outputs
+	visit    func(start int64, summary *scan.Summary)
+	held     account
+}
+
+func (b builder) summaryScan(n *plan.SummaryScan) operator {
+	s := &summaryScan{seriesScan: b.seriesScan(n.Series), node: n}
+	for _, stat := range n.Stats {
+		s.stats.add(stat.Column)
+		s.need |= [...]scan.Need{
+			plan.CountStat: scan.NeedCount, plan.SumStat: scan.NeedSum, plan.SpreadStat: scan.NeedSpread,
+			plan.MinStat: scan.NeedExtremes, plan.MaxStat: scan.NeedExtremes, plan.FirstTimeStat: scan.NeedEnds,
+			plan.LastTimeStat: scan.NeedLast, plan.FirstStat: scan.NeedEnds, plan.LastStat: scan.NeedLast,
+		}[stat.Kind]
+	}
+	if s.need == 0 {
+		s.need = scan.NeedLast
+	}
+	if call, ok := n.Rounding.(*plan.Call); ok {
+		args := slices.Clone(call.Args)
+		args[1] = plan.Const{Type: n.Time.Type}
+		s.function, s.rounding = call.Func, b.operands(args, sources{})
+		times := s.times.add(n.Time)
+		s.visit = func(start int64, summary *scan.Summary) {
+			times.Ints, s.summaries = append(times.Ints, max(start, s.cells.from)), append(s.summaries, *summary)
+		}
+	}
+	return s
+}
+
+func (s *summaryScan) column(c plan.Column) *types.Vector {
+	return sources{&s.stats, &s.times, s.seriesScan}.column(c)
+}
+
+func (s *summaryScan) run(next sink) error {
+	ok, err := s.begin(next)
+	if !ok {
+		return err
+	}
+	s.stats.truncate()
+	if s.function != nil {
+		err = s.readBuckets()
+	} else {
+		err = s.readWhole()
+	}
+	if err != nil {
+		return err
+	}
+	return s.flush()
+}
+
+func (s *summaryScan) readWhole() error {
+	for i := range s.sensors.n {
+		sensor, devices := s.sensors.at(i), s.devices
+		if s.node.AnyDevice {
+			devices = devices[:1]
+		}
+		found, err := s.readDevices(sensor, devices)
+		if err == nil && found == 0 && len(devices) < len(s.devices) {
+			_, err = s.readDevices(sensor, s.devices)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *summaryScan) readDevices(sensor int32, devices []int32) (found int, err error) {
+	summaries := column.Resized(s.summaries, len(devices))
+	s.summaries = summaries
+	if err := s.x.replica.batch.Summarize(s.table, int(sensor), devices, s.window, s.need, summaries); err != nil {
+		return 0, err
+	}
+	for found < len(summaries) && summaries[found].Count != 0 {
+		found++
+	}
+	s.owners = append(s.owners, devices[:found]...)
+	for position := found + 1; position < len(summaries); position++ {
+		if summaries[position].Count != 0 {
+			summaries[found], s.owners = summaries[position], append(s.owners, devices[position])
+			found++
+		}
+	}
+	return found, s.add(summaries[:found], sensor)
+}
+
+func (s *summaryScan) readBuckets() (err error) {
+	if s.args, err = s.rounding.values(s.args[:0]); err != nil {
+		return err
+	}
+	s.times.truncate()
+	s.cells = s.cellsFrom(s.window.From)
+	return s.eachSeries(s.readSeries)
+}
+
+// cells cuts the times from from to until so that no cell crosses the edge of a bucket.
+type cells struct {
+	origin, width, from, until int64
+}
+
+func (s *summaryScan) cellsFrom(from int64) cells {
+	if origin, width, until, ok := s.function.Grid(s.x.functions, s.args, from); ok {
+		return cells{origin, width, from, until}
+	}
+	return cells{0, 1, from, types.Infinity}
+}
+
+func (s *summaryScan) readSeries(device, sensor int32) error {
+	rest, batch := s.window, s.x.replica.batch
+	if s.cells.from > rest.From || s.cells.until < rest.To {
+		// The zone's offset changes, perhaps for ever, so keep to the times that have readings.
+		s.one[0], s.summaries = device, column.Resized(s.summaries, 1)
+		if err := batch.Summarize(s.table, int(sensor), s.one[:], rest, scan.NeedEnds, s.summaries); err != nil || s.summaries[0].Count == 0 {
+			return err
+		}
+		rest = scan.Window{From: s.summaries[0].FirstTime, To: s.summaries[0].LastTime}
+	}
+	for s.summaries = s.summaries[:0]; rest.From <= rest.To; {
+		if rest.From < s.cells.from || rest.From > s.cells.until {
+			s.cells = s.cellsFrom(rest.From)
+		}
+		part := scan.Window{From: rest.From, To: min(rest.To, s.cells.until)}
+		if err := batch.SummarizeBuckets(s.table, int(sensor), device, part, s.cells.origin, s.cells.width, s.need, s.visit); err != nil {
+			return err
+		}
+		rest.From = part.To + 1
+	}
+	const summaryBytes = 72
+	if err := s.x.charge(&s.held, summaryBytes*len(s.summaries)); err != nil {
+		return err
+	}
+	s.owners = column.Extended(s.owners, len(s.owners)+len(s.summaries), device)
+	return s.add(s.summaries, sensor)
+}
+
+// add completes the rows whose owners were just added.
+func (s *summaryScan) add(summaries []scan.Summary, sensor int32) error {
+	s.labelRows(sensor)
+	for i, stat := range s.node.Stats {
+		appendStat(s.stats.vectors[i], stat.Kind, summaries)
+	}
+	if len(s.owners) < batchRows {
+		return nil
+	}
+	return s.flush()
+}
+
+func appendStat(v *types.Vector, kind plan.StatKind, summaries []scan.Summary) {
+	switch kind {
+	case plan.CountStat:
+		v.Ints = appendEach(v.Ints, summaries, func(s *scan.Summary) int64 { return s.Count })
+	case plan.SumStat:
+		v.Floats = appendEach(v.Floats, summaries, func(s *scan.Summary) float64 { return s.Sum })
+	case plan.SpreadStat:
+		v.Floats = appendEach(v.Floats, summaries, func(s *scan.Summary) float64 { return s.Spread })
+	case plan.MinStat:
+		v.Floats = appendEach(v.Floats, summaries, func(s *scan.Summary) float64 { return s.Min })
+	case plan.MaxStat:
+		v.Floats = appendEach(v.Floats, summaries, func(s *scan.Summary) float64 { return s.Max })
+	case plan.FirstTimeStat:
+		v.Ints = appendEach(v.Ints, summaries, func(s *scan.Summary) int64 { return s.FirstTime })
+	case plan.LastTimeStat:
+		v.Ints = appendEach(v.Ints, summaries, func(s *scan.Summary) int64 { return s.LastTime })
+	case plan.FirstStat:
+		v.Floats = appendEach(v.Floats, summaries, func(s *scan.Summary) float64 { return s.First })
+	case plan.LastStat:
+		v.Floats = appendEach(v.Floats, summaries, func(s *scan.Summary) float64 { return s.Last })
+	}
+}
+
+func appendEach[T any](dst []T, summaries []scan.Summary, field func(*scan.Summary) T) []T {
+	for i := range summaries {
+		dst = append(dst, field(&summaries[i]))
+	}
+	return dst
+}
+
+func (s *summaryScan) flush() error {
+	r, err := s.take()
+	if err == nil {
+		err = pushAny(s.next, r)
+	}
+	s.clear()
+	s.stats.truncate()
+	s.times.truncate()
+	return err
+}

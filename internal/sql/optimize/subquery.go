@@ -1,0 +1,61 @@
+package optimize
+
+import (
+	"shoal/internal/sql/plan"
+)
+
+// localize returns n with expressions that can run at the replicas for each row of r, if
+// there are such. Its inputs are as they were.
+func (p placer) localize(n plan.Node, r *region) (plan.Node, bool) {
+	t := &rowPlacer{placer: p, row: r, ok: true}
+	local := plan.Rewriter{Expr: t.expr}.InNode(n)
+	return local, t.ok
+}
+
+// isKnown reports whether the receiving node has all the columns that something uses.
+func (p placer) isKnown(traits plan.Traits) bool {
+	return all(traits.Free, func(c plan.Column) bool { return plan.Has(p.outer, c.ID) })
+}
+
+// rowPlacer prepares what runs for each row of a region. Scans must read only that row's device.
+// What does not depend on the row is left for the receiving node to compute and send.
+type rowPlacer struct {
+	placer
+	row *region
+	ok  bool
+}
+
+func (t *rowPlacer) expr(e plan.Expr) plan.Expr {
+	traits := plan.ExprTraits(e)
+	switch {
+	case !traits.HasSubquery && !traits.NeedsSession:
+		return e
+	case t.isKnown(traits) && !traits.Volatile:
+		return inSubqueries(t.central)(e)
+	case callsSession(e):
+		t.ok = false
+	}
+	return plan.Rewriter{Node: t.subquery, Expr: t.expr}.InExpr(e)
+}
+
+// subquery sends along the whole of a query that IN tests a row against, whatever its size.
+func (t *rowPlacer) subquery(n plan.Node) plan.Node {
+	if t.isKnown(plan.NodeTraits(n)) {
+		return t.central(n)
+	}
+	return t.node(n)
+}
+
+func (t *rowPlacer) node(n plan.Node) plan.Node {
+	if t.isKnown(plan.NodeTraits(n)) {
+		// Every row would go through all of it.
+		n = t.central(n)
+		t.ok = t.ok && isSmall(n)
+		return n
+	}
+	n = plan.Rewriter{Node: t.node, Expr: t.expr}.InNode(n)
+	if devices := devicesOf(n); devices != nil && !t.row.tie(devices) || !canRunAtReplica(n) {
+		t.ok = false
+	}
+	return n
+}
