@@ -39,7 +39,7 @@ func newTortureCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&config.Scenarios, "scenario", nil, "run only these `names`: "+strings.Join(torture.Scenarios(), ", "))
-	flags.DurationVar(&config.Duration, "duration", time.Minute, "how long the minority and random scenarios each run")
+	flags.DurationVar(&config.Duration, "duration", time.Minute, "how long each of minority, repair and random runs")
 	flags.IntVar(&config.Nodes, "nodes", 5, "the size of their clusters")
 	flags.Uint64Var(&config.Seed, "seed", 0, "the seed of the faults (default: a new one)")
 	flags.BoolVar(&config.KeepGoing, "keep-going", false, "go on after a broken promise, and fail at the end")

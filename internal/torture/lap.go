@@ -51,7 +51,8 @@ type lap struct {
 	*arena
 	number int
 	// since is an SQL literal no later than any of the lap's readings.
-	since string
+	since         string
+	firstExpiring time.Time
 	// ending is cancelled to make clients stop after their present operation.
 	ending context.Context // It is a signal, and limits no request.
 
@@ -73,8 +74,7 @@ func (a *arena) createTables(ctx context.Context) error {
 			PRIMARY KEY (plant, line, device, lap))`,
 		`CREATE TABLE probes (plant text, line text, device text, sensor text, ts timestamptz, value double precision,
 			PRIMARY KEY (plant, line, device, sensor, ts))`,
-		// A node whose clock is a day ahead would expire everything.
-		"ALTER SYSTEM SET shoal.retention = '12 hours'",
+		fmt.Sprintf("ALTER SYSTEM SET shoal.retention = '%g hours'", retention.Hours()),
 	} {
 		if _, err := a.nodes[0].query(ctx, sql); err != nil {
 			return err
@@ -90,7 +90,7 @@ func (a *arena) runLap(ctx context.Context, script func(*lap, context.Context) e
 	ending, end := context.WithCancel(ctx)
 	defer end()
 	l := &lap{arena: a, number: a.past.laps, since: timestamp(time.Now()), ending: ending}
-	if err := l.insertMarks(ctx); err != nil {
+	if err := errors.Join(l.insertMarks(ctx), l.writeExpiring(ctx)); err != nil {
 		return err
 	}
 
@@ -108,6 +108,7 @@ func (a *arena) runLap(ctx context.Context, script func(*lap, context.Context) e
 		clients.Go(func() { l.repeat(clientCtx, 40*time.Millisecond, l.readSomewhere) })
 	}
 	clients.Go(func() { l.repeat(clientCtx, 50*time.Millisecond, l.readClock) })
+	clients.Go(func() { l.repeat(clientCtx, 100*time.Millisecond, l.readExpiring) })
 
 	err := script(l, ctx)
 	if err == nil {

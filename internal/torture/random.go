@@ -26,7 +26,8 @@ const (
 )
 
 // runEndlessly repeats a script for the configured time. A small benchmark runs
-// beside it: its dashboards are checked too, and its hot spot keeps the balancer busy.
+// beside it: its dashboards are checked too, its hot spot keeps the balancer busy,
+// and its history is long enough to have blocks on disk.
 func (a *arena) runEndlessly(ctx context.Context, script func(*lap, context.Context) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	measuring := make(chan struct{})
@@ -54,7 +55,7 @@ func (a *arena) runBenchmark(ctx context.Context, measuring func()) error {
 	settings.QueryRates = []float64{50 * float64(min(runtime.GOMAXPROCS(0), 30))}
 	var err error
 	settings.Workload, err = workload.Load("veltra", fmt.Sprint("fleet.devices_per_line = ", benchDevicesPerLine),
-		"writes.devices_per_gateway = 100", "work_orders.changes_per_second = 2000",
+		"writes.devices_per_gateway = 100", "writes.preload = '25m'", "work_orders.changes_per_second = 2000",
 		"hot_spot.devices = 200", "hot_spot.ramp = '1s'", "hot_spot.jump_every = '15s'")
 	if err != nil {
 		return err

@@ -1,0 +1,61 @@
+package torture
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"shoal/internal/bench/check"
+)
+
+// retention is short enough that a node whose clock is a day ahead would expire everything.
+const retention = 12 * time.Hour
+
+// In each lap, every device gets the same readings that are about to expire:
+// expiringCount of them, expiringStep apart.
+const (
+	expiringCount = 250
+	expiringStep  = 100 * time.Millisecond
+)
+
+func (l *lap) writeExpiring(ctx context.Context) error {
+	l.firstExpiring = time.Now().Truncate(time.Millisecond).Add(2*time.Second - retention)
+	var lines strings.Builder
+	for d := range device(devices) {
+		for i := range time.Duration(expiringCount) {
+			fmt.Fprintf(&lines, "probes,plant=%s,line=%s,device=%s,sensor=lap%d value=1 %d\n",
+				d.plant(), d.line(), d.name(), l.number, l.firstExpiring.Add(i*expiringStep).UnixNano())
+		}
+	}
+	return eventually(ctx, "write readings that are about to expire", func() error { return l.anyNode().post(ctx, lines.String()) })
+}
+
+// readExpiring checks that one query sees one cutoff on every range, and that
+// nothing expires before its time.
+func (l *lap) readExpiring(ctx context.Context) {
+	n := l.anyNode()
+	result, err := n.query(ctx, fmt.Sprintf("SELECT count(*), min(ts) FROM probes WHERE %s AND sensor = 'lap%d' GROUP BY plant, line, device", allDevices, l.number))
+	if err != nil {
+		return
+	}
+	mayHaveExpired := int64(0)
+	if age := time.Since(l.firstExpiring) + clockTolerance - retention; age > 0 {
+		mayHaveExpired = int64(age/expiringStep) + 1
+	}
+	expired, right := int64(expiringCount), true
+	if len(result.Rows) > 0 {
+		first := result.Rows[0]
+		expired -= integer(first[0])
+		oldest, err := time.Parse(check.TimeLayout, first[1])
+		right = err == nil && oldest.Equal(l.firstExpiring.Add(time.Duration(expired)*expiringStep)) && len(result.Rows) == devices &&
+			!slices.ContainsFunc(result.Rows, func(row []string) bool { return !slices.Equal(row, first) })
+	}
+	if !right || expired > mayHaveExpired {
+		l.violated("at most the first %d of %d readings may have expired, the same for every device, but %v counts: %v", mayHaveExpired, expiringCount, n, result.Rows)
+	}
+	if expired > 0 {
+		l.tally.add("reads across the cutoff")
+	}
+}
