@@ -13,9 +13,9 @@ import (
 
 func TestPiecesOfASplitInheritWhatWasClosed(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
-	promised := c.clock() + 1000
+	promised := c.clock() + 10_000
 	c.read(2, testKey(9), promised, func(bool) {})
-	c.run(readLinger + 100*time.Millisecond)
+	c.run(3 * readLinger)
 	cuts := []Cut{c.newCut(testKey(3)), c.newCut(testKey(6))}
 	c.mustChange(devices, Split{Cuts: cuts, Manual: true})
 	for i, id := range []topology.RangeID{devices, cuts[0].ID, cuts[1].ID} {
@@ -48,16 +48,31 @@ func TestAMergedRangeKeepsThePromisesOfItsRightSide(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	right := c.split(devices, testKey(5))
 	c.mustChange(right, TransferLeader{2})
-	promised := c.clock() + 1000
+	promised := c.clock() + 10_000
 	c.read(3, testKey(6), promised, func(bool) {})
-	c.run(readLinger + 100*time.Millisecond)
-	last := c.mustWrite(right, testKey(6))
+	c.run(3 * readLinger)
 	c.mustChange(devices, Merge{})
-	if w := c.mustWrite(devices, testKey(6)); w.Stamp <= promised || w.Stamp < last.Stamp {
-		t.Errorf("stamp %d, after the right side closed %d and gave %d", w.Stamp, promised, last.Stamp)
+	if w := c.mustWrite(devices, testKey(6)); w.Stamp <= promised {
+		t.Errorf("stamp %d, after the right side closed %d", w.Stamp, promised)
 	}
 	if c.check(); c.replica(2, right) != nil {
 		t.Error("the right side is still there")
+	}
+}
+
+func TestAMergedRangeKeepsTheHigherLastAndOldest(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	right := c.split(devices, testKey(5))
+	c.mustWrite(right, testKey(6))
+	c.run(40 * time.Second)
+	oldest, floor := c.node(1).host.LookupID(right).Oldest(), c.clock()+10_000
+	c.node(1).host.Propose(Proposal{Range: right, Floor: floor, Command: mustMarshal(record{})}, func(topology.Stamp, []byte, error) {})
+	c.mustChange(devices, Merge{})
+	if got := c.node(1).host.LookupID(devices).Oldest(); oldest == 0 || got < oldest {
+		t.Errorf("oldest is %d, and the right side's was %d", got, oldest)
+	}
+	if w := c.mustWrite(devices, testKey(6)); w.Stamp <= floor {
+		t.Errorf("stamp %d follows one above %d", w.Stamp, floor)
 	}
 }
 
@@ -240,6 +255,18 @@ func TestAReplicaWhoseOldPeersHaveAllLeftIsRemovedByTheDirectory(t *testing.T) {
 	c.spreadDirectory()
 	if c.run(time.Second); c.replica(3, devices) != nil {
 		t.Fatal("the stale replica is still there")
+	}
+}
+
+func TestAReplicaThatMissedItsRemovalLearnsOfItWhenRead(t *testing.T) {
+	c := newCluster(t, 1, 4, 3)
+	c.mustChange(devices, AddReadReplica{4})
+	c.filter = func(_, to topology.NodeID, messages []message) bool { return to != 4 || len(messages) == 0 }
+	c.mustChange(devices, Remove{Node: 4})
+	c.run(time.Second)
+	c.filter = nil
+	if c.canRead(4, testKey(1)) || c.node(4).host.Lookup(testKey(1)) != nil {
+		t.Fatal("the removed replica answers, or is still offered to readers")
 	}
 }
 

@@ -107,6 +107,9 @@ func (h *Host) hurry(r *replica) {
 }
 
 func (h *Host) handleClose(r *replica, m *message) {
+	if r.state.members.withID(m.from) == nil {
+		h.sendNews(r, m.node)
+	}
 	if r.leading == nil {
 		h.send(m.node, m.reply(kindNotLeader))
 		return

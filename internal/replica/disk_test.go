@@ -133,6 +133,8 @@ func TestAnOldCopyCannotOutvoteAnAcknowledgedWrite(t *testing.T) {
 	c.isolate(3)
 	c.mustWrite(devices, testKey(1))
 	c.crash(1)
+	// A's last frames must not reach the new B, or A would be a witness.
+	c.run(time.Second)
 	c.restore(2, old, true)
 	clear(c.cut)
 	c.mustHaveNoLeader(devices)
