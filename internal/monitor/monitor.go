@@ -37,13 +37,13 @@ const (
 
 // Monitor gathers one node's figures.
 type Monitor struct {
-	log             *slog.Logger
-	registry        *prometheus.Registry
-	statements      prometheus.Histogram
-	statementErrors *prometheus.CounterVec
-	writes          prometheus.Histogram
-	writeReplies    *prometheus.CounterVec
-	readings        prometheus.Counter
+	log              *slog.Logger
+	registry         *prometheus.Registry
+	queries, changes prometheus.Histogram
+	statementErrors  *prometheus.CounterVec
+	writes           prometheus.Histogram
+	writeReplies     *prometheus.CounterVec
+	readings         prometheus.Counter
 
 	mu      sync.Mutex
 	current tally
@@ -86,8 +86,10 @@ func New(log *slog.Logger) *Monitor {
 		log:      log,
 		registry: registry,
 		current:  tally{started: time.Now(), shapes: map[string]*Shape{}},
-		statements: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: "shoal_statement_duration_seconds", Help: "Time to run an SQL statement.", Buckets: buckets}),
+		queries: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "shoal_query_duration_seconds", Help: "Time to run an SQL query.", Buckets: buckets}),
+		changes: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "shoal_change_duration_seconds", Help: "Time to run an SQL statement that writes.", Buckets: buckets}),
 		statementErrors: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "shoal_statement_errors_total", Help: "SQL statements that failed."}, []string{"sqlstate"}),
 		writes: factory.NewHistogram(prometheus.HistogramOpts{
@@ -114,24 +116,44 @@ func (m *Monitor) Metrics() http.Handler {
 	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{})
 }
 
-// ObserveStatement counts one SQL statement.
+// Statement is one run of an SQL statement.
+type Statement struct {
+	Shape, User string
+	Duration    time.Duration
+	// Writes keeps the statement, which waits out the lead, out of the latency of queries.
+	Writes bool
+	Err    error
+}
+
+// ObserveStatement counts a query.
 func (m *Monitor) ObserveStatement(shape, user string, elapsed time.Duration, err error) {
-	m.statements.Observe(elapsed.Seconds())
-	if err != nil {
-		m.statementErrors.WithLabelValues(sqlstate.From(err).Code).Inc()
+	m.Observe(Statement{Shape: shape, User: user, Duration: elapsed, Err: err})
+}
+
+// Observe counts one SQL statement.
+func (m *Monitor) Observe(s Statement) {
+	if s.Writes {
+		m.changes.Observe(s.Duration.Seconds())
+	} else {
+		m.queries.Observe(s.Duration.Seconds())
 	}
-	if m.countStatement(shape, elapsed) {
-		m.log.Warn("slow statement", "statement", shape, "user", user, "duration", elapsed, "failed", err != nil)
+	if s.Err != nil {
+		m.statementErrors.WithLabelValues(sqlstate.From(s.Err).Code).Inc()
+	}
+	if m.countStatement(s) {
+		m.log.Warn("slow statement", "statement", s.Shape, "user", s.User, "duration", s.Duration, "failed", s.Err != nil)
 	}
 }
 
-func (m *Monitor) countStatement(text string, elapsed time.Duration) (logAsSlow bool) {
+func (m *Monitor) countStatement(s Statement) (logAsSlow bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	t := &m.current
-	if len(t.latencies) < maxLatencies {
+	t, text, elapsed := &m.current, s.Shape, s.Duration
+	switch {
+	case s.Writes:
+	case len(t.latencies) < maxLatencies:
 		t.latencies = append(t.latencies, elapsed)
-	} else {
+	default:
 		t.latencies[t.statements%maxLatencies] = elapsed
 	}
 	t.statements++

@@ -17,15 +17,18 @@ func TestWindowRanksShapesAndLimitsTheSlowLog(t *testing.T) {
 		var log bytes.Buffer
 		m := New(slog.New(slog.NewTextHandler(&log, nil)))
 		for range 970 {
-			m.ObserveStatement("SELECT ?", "ops", time.Millisecond, nil)
+			m.Observe(Statement{Shape: "SELECT ?", Duration: time.Millisecond})
 		}
 		for range 30 {
-			m.ObserveStatement("SELECT slow(?)", "ops", time.Second, sqlstate.Errorf(sqlstate.Unavailable, "down"))
+			m.Observe(Statement{Shape: "SELECT slow(?)", Duration: time.Second, Err: sqlstate.Errorf(sqlstate.Unavailable, "down")})
+		}
+		for range 1000 {
+			m.Observe(Statement{Shape: "DELETE", Duration: 10 * time.Millisecond, Writes: true})
 		}
 		time.Sleep(Window)
 
 		recent := m.Recent()
-		if recent.StatementsPerSecond != 500 || recent.P50 != time.Millisecond || recent.P99 != time.Second {
+		if recent.StatementsPerSecond != 1000 || recent.P50 != time.Millisecond || recent.P99 != time.Second {
 			t.Errorf("got %+v", recent)
 		}
 		if want := (Shape{"SELECT slow(?)", 30, 30 * time.Second}); recent.Shapes[0] != want {

@@ -58,9 +58,11 @@ export class HeatMap {
     pen.fillStyle = colour(0);
     pen.fillRect(LEFT, 0, width - LEFT, height - BOTTOM);
 
-    const hottest = this.shown.reduce((most, { load }) => Math.max(most, load), 10);
-    for (const { at, span, load } of this.shown.sort((a, b) => a.load - b.load)) {
-      pen.fillStyle = colour(Math.sqrt(load / hottest));
+    // The top hundredth is all one colour, so that a short bulk load does not dim the rest.
+    this.shown.sort((a, b) => a.load - b.load);
+    const hottest = Math.max(10, this.shown[Math.floor(0.99 * this.shown.length)]?.load ?? 0);
+    for (const { at, span, load } of this.shown) {
+      pen.fillStyle = colour(Math.min(1, Math.sqrt(load / hottest)));
       const x = Math.floor(this.x(at)), y = Math.floor(this.y(span.start));
       pen.fillRect(x, y, Math.ceil(this.x(at + this.step)) - x, Math.max(2, Math.ceil(this.y(span.end)) - y));
     }
