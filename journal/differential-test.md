@@ -34,7 +34,7 @@ each layout and shares the random ones among them. CI asks everything everywhere
 - The first generator joined readings to other tables on any shared column. One query with a shrinking window frame over such a
   join kept PostgreSQL busy for ten minutes. Readings now join only on the device key or to `models`, and each query has a deadline.
 - Every difference that the random queries showed at first was a tie in the test. `90 days` equals `3 mons` but prints otherwise,
-  and so do `1 day -24:00:00` and `00:00:00`. The data and the grammar no longer make such pairs.
+  and so do `1 day -24:00:00` and `00:00:00`. The data no longer has such a pair, and the grammar normalises sums of intervals.
 - PostgreSQL's binary form of an infinite numeric has a scale of 32. We send 0, and the test ignores that field.
 
 ## What it found
@@ -42,6 +42,11 @@ each layout and shares the random ones among them. CI asks everything everywhere
 We expected the random queries to find planner bugs by the dozen. The first 10,000 found none, in any layout.
 To see whether they reach the code, we measured coverage: a plain run executes 98% of the statements of `optimize`, 90% of `exec`, 95% of
 `exec/aggregate` and 88% of `bind`. The main gap was paging of large partial results, which `-readings` was added for.
+
+Other seeds did find a wrong answer, in 3 of 120,000 queries. `x NOT IN (subquery)` was NULL if the subquery's filter had removed a NULL:
+the executor took a vector's having a slice of null flags to mean that some were set. The comment on `Vector.Nulls` invited that reading, and now
+says otherwise. The query is in `joins.sql`. After the fix, 270,000 queries on nine new data sets showed only two more ties between intervals, and 2,500 queries with
+2,000 readings a sensor showed no difference. So 10,000 queries guard against regressions, but a change to the planner deserves a few more seeds.
 
 The written queries found missing features, such as `corr`, and pgJDBC found one more, the field selection in its query for primary keys.
 

@@ -26,6 +26,9 @@ var (
 	shown  = flag.Int("failures", 10, "the number of wrong answers to show for each layout")
 )
 
+// exploring reports whether the flags ask for other data than the recorded answers are about.
+func exploring() bool { return *seed != recordedSeed || *dense > 0 }
+
 // oracle knows the right answers to a list of queries.
 type oracle struct {
 	digests []string
@@ -42,7 +45,7 @@ func loadedPostgres(t testing.TB, data *fleet) (url string) {
 
 func askPostgres(t *testing.T, data *fleet, queries []query) oracle {
 	url := loadedPostgres(t, data)
-	if *dense > 0 {
+	if exploring() {
 		// Some random queries are quadratic in PostgreSQL. Those are left out.
 		url += "&statement_timeout=2s"
 	}
@@ -64,7 +67,7 @@ func askPostgres(t *testing.T, data *fleet, queries []query) oracle {
 	if refused > *count/100 {
 		t.Fatalf("PostgreSQL refused %d random queries, which therefore test little", refused)
 	}
-	if *record {
+	if *record && !exploring() {
 		must(t, os.WriteFile(answersFile, []byte(recording.String()), 0o600))
 	}
 	return o
@@ -113,7 +116,7 @@ func (o oracle) check(t *testing.T, url string, queries []query, positions []int
 func TestAnswersMatchPostgres(t *testing.T) {
 	// The written queries are free of ties only on the recorded data.
 	var written []query
-	if *seed == recordedSeed && *dense == 0 {
+	if !exploring() {
 		written = writtenQueries(t)
 	}
 	queries := append(written, randomQueries(*seed, *count)...)

@@ -64,7 +64,7 @@ var (
 			"({ts} {+;-} {interval})", "time_bucket({width}, {ts})", "date_trunc('{minute;hour;day;week;month}', {ts})", "{ts}::date::timestamptz",
 			"({ts} AT TIME ZONE '{Europe/Berlin;Asia/Kolkata}' AT TIME ZONE 'UTC')",
 		},
-		interval: {"({ts} - {ts})", "({interval} {+;-} {interval})", "({int} % 100 * interval '{1 hour;90 seconds}')", "({interval} * {2;-1})"},
+		interval: {"({ts} - {ts})", "justify_hours({interval} {+;-} {interval})", "({int} % 100 * interval '{1 hour;90 seconds}')", "({interval} * {2;-1})"},
 		exact: {
 			"({exact} {+;-} {exact})", "({exact} * {2;0.5;-3})", "({exact} / {2;4})", "({exact} + {int})", "{abs;floor;ceil;round;sign}({exact})",
 			"(- {exact})", "{int}::float8", "date_part('{hour;minute}', {ts})",
