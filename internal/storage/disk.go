@@ -62,7 +62,7 @@ func (s *Store) pebbleOptions() *pebble.Options {
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	for level := range options.Levels {
 		options.Levels[level] = pebble.LevelOptions{
-			BlockSize:      16 << 10,
+			BlockSize:      8 << 10,
 			IndexBlockSize: 64 << 10,
 			FilterPolicy:   bloom.FilterPolicy(10),
 			// Nearly all the bytes are blocks of readings, which are compressed already.

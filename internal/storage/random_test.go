@@ -1,9 +1,7 @@
 package storage
 
 import (
-	"cmp"
 	"encoding/binary"
-	"errors"
 	"flag"
 	"fmt"
 	"math"
@@ -16,7 +14,6 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/keys"
 	"shoal/internal/machine"
-	"shoal/internal/scan"
 	"shoal/internal/storage/command"
 	"shoal/internal/topology"
 	"shoal/internal/types"
@@ -39,7 +36,7 @@ func TestRandomHistories(t *testing.T) {
 			for _, n := range w.nodes {
 				w.crash(n)
 				for _, r := range n.ranges {
-					w.verify(openAt(r, w.stamp))
+					w.verify(must(r.Open(Read{Span: r.span, Stamp: w.stamp, Cutoff: math.MinInt64, Known: w.known})))
 				}
 			}
 		})
@@ -72,10 +69,14 @@ type world struct {
 	stamp   topology.Stamp
 	lastID  topology.RangeID
 	devices []keys.Key
+	// prepared holds the transactions whose intents remain, and known their decisions.
+	prepared []command.Change
+	known    map[command.RequestID]command.Decision
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
 	w := &world{t: t, random: rand.New(rand.NewPCG(seed, 0)), model: newModel(), stamp: 1, lastID: 1}
+	w.known = map[command.RequestID]command.Decision{}
 	for line, count := range []int{1, 3, 5 + int(seed%2)*300} {
 		for device := range count {
 			w.devices = append(w.devices, keys.Device("p", fmt.Sprint("l", line), fmt.Sprint("d", device)))
@@ -115,8 +116,10 @@ func (w *world) step() {
 	n := pick(w.random, w.nodes)
 	r := pick(w.random, n.ranges)
 	switch roll := w.random.IntN(100); {
-	case roll < 40:
+	case roll < 32:
 		w.appendSome(r.span)
+	case roll < 40:
+		w.advanceTransaction()
 	case roll < 58:
 		w.commitSome(r.span)
 	case roll < 64:
@@ -140,6 +143,10 @@ func (w *world) step() {
 	default:
 		w.verify(w.openSome(r))
 	}
+	// Reading rows after every step keeps the cache full, so that it has to follow changes.
+	view := w.openSome(pick(w.random, n.ranges))
+	defer view.Close()
+	check(w.t, w.verifyRows(view))
 }
 
 // propose applies an entry on both nodes, and returns the result on which they agree.
@@ -257,14 +264,54 @@ func (w *world) commitSome(span keys.Span) {
 		}
 		change.Mutations = append(change.Mutations, m)
 	}
+	if slices.ContainsFunc(change.Mutations, w.locked) {
+		want = command.Blocked
+	}
+	if w.random.IntN(3) == 0 {
+		change.Kind = command.Prepare
+	}
 	for range 1 + w.random.IntN(2) {
 		if got := w.propose(entry{stamp: stamp, key: span.Start, command: change.Encode(nil)}); got.Status != want {
 			w.t.Fatalf("commit answered %+v, want status %d", got, want)
 		}
 	}
-	if want == command.Done {
+	switch {
+	case want != command.Done:
+	case change.Kind == command.Prepare:
+		w.prepared, w.known[change.Request.ID] = append(w.prepared, change), command.Decision{}
+	default:
 		w.model.commit(stamp, change.Mutations)
 	}
+}
+
+func (w *world) locked(m cluster.Mutation) bool {
+	return slices.ContainsFunc(w.prepared, func(c command.Change) bool {
+		return slices.ContainsFunc(c.Mutations, func(other cluster.Mutation) bool { return idOf(&other) == idOf(&m) })
+	})
+}
+
+// advanceTransaction decides the oldest transaction, as its anchor's range would, or
+// resolves its intents if it is decided. So commits land in the past of those ranges.
+func (w *world) advanceTransaction() {
+	if len(w.prepared) == 0 {
+		return
+	}
+	txn := w.prepared[0]
+	w.stamp++
+	decision := w.known[txn.Request.ID]
+	if decision.Outcome == command.Undecided {
+		decision = pick(w.random, []command.Decision{{Outcome: command.Aborted}, {Outcome: command.Committed, Stamp: w.stamp + 1}})
+		if w.known[txn.Request.ID] = decision; decision.Outcome == command.Committed {
+			w.model.commit(decision.Stamp, txn.Mutations)
+		}
+		return
+	}
+	for _, r := range w.nodes[0].ranges {
+		resolve := command.Change{Kind: command.Resolve, Request: txn.Request, Decision: decision, Span: r.span}
+		w.propose(entry{stamp: w.stamp + 1, key: r.span.Start, command: resolve.Encode(nil)})
+	}
+	w.prepared = w.prepared[1:]
+	delete(w.known, txn.Request.ID)
 }
 
 func (w *world) someBound() keys.Key {
@@ -340,106 +387,4 @@ func (w *world) snapshot(n *node, r *Range) {
 	if !n.ranges[i].History().Complete() {
 		w.t.Fatal("history is incomplete, and nothing is wanted")
 	}
-}
-
-// openSome opens a part of a range at a stamp that is closed and not forgotten.
-func (w *world) openSome(r *Range) *View {
-	span := r.span
-	if w.random.IntN(2) == 0 {
-		a, b := w.someBound(), w.someBound()
-		if part := span.Intersect(keys.Span{Start: min(a, b), End: max(a, b)}); !part.Empty() {
-			span = part
-		}
-	}
-	stamp := max(r.oldest, w.stamp-min(w.stamp, topology.Stamp(w.random.IntN(2)*w.random.IntN(40))))
-	return must(r.Open(Read{Span: span, Stamp: stamp, Cutoff: math.MinInt64}))
-}
-
-// verify compares a view with the model, and closes it.
-func (w *world) verify(view *View) {
-	defer view.Close()
-	rows, err := readTable(view, ordersTable)
-	if want := w.model.table(ordersTable, view.span, view.stamp); err == nil && !sameRows(rows, want) {
-		w.t.Fatalf("rows of %v at %d are %v, want %v", view.span, view.stamp, rows, want)
-	}
-	count, countErr := countReadings(view)
-	err = cmp.Or(err, countErr, view.Batches(func(b scan.Batch) (err error) {
-		for sensor := range b.Sensors(readingsTable) {
-			err = cmp.Or(err, w.verifySensor(b, sensor, view.stamp))
-		}
-		return err
-	}))
-	if errors.Is(err, ErrRetired) && view.revoked.Load() {
-		return
-	}
-	check(w.t, err)
-	for id := range w.model.readings {
-		if view.span.Contains(id.device) {
-			times, _ := w.model.window(id, view.stamp, allTime)
-			count -= int64(len(times))
-		}
-	}
-	if count != 0 {
-		w.t.Fatalf("%v at %d shows %d readings too many", view.span, view.stamp, count)
-	}
-}
-
-func (w *world) someWindow(id sensorID) scan.Window {
-	all := w.model.readings[id]
-	if len(all) == 0 || w.random.IntN(4) == 0 {
-		return allTime
-	}
-	a, b := pick(w.random, all).time+w.random.Int64N(3)-1, pick(w.random, all).time+w.random.Int64N(3)-1
-	return scan.Window{From: min(a, b), To: pick(w.random, []int64{max(a, b), math.MaxInt64})}
-}
-
-func (w *world) verifySensor(b scan.Batch, sensor int, stamp topology.Stamp) error {
-	idOf := func(device int32) sensorID {
-		return sensorID{readingsTable, deviceOf(b, device), b.Sensors(readingsTable)[sensor]}
-	}
-	devices := allDevices(b)
-	w.random.Shuffle(len(devices), func(i, j int) { devices[i], devices[j] = devices[j], devices[i] })
-	devices = devices[:1+w.random.IntN(len(devices))]
-	window := w.someWindow(idOf(devices[0]))
-	need := pick(w.random, []scan.Need{scan.NeedSum, scan.NeedEnds, scan.NeedLast, scan.NeedSpread, scan.Need(1 + w.random.IntN(63))})
-	out := make([]scan.Summary, len(devices))
-	if err := b.Summarize(readingsTable, sensor, devices, window, need, out); err != nil {
-		return err
-	}
-	for i, device := range devices {
-		times, values := w.model.window(idOf(device), stamp, window)
-		checkSummary(w.t, out[i], times, values, need)
-	}
-	times, values := w.model.window(idOf(devices[0]), stamp, window)
-	for _, backward := range []bool{false, true} {
-		var gotTimes []int64
-		var gotValues []float64
-		err := b.Readings(readingsTable, sensor, devices[0], window, backward, func(times []int64, values []float64) bool {
-			at := len(gotTimes)
-			if backward {
-				at = 0
-			}
-			gotTimes, gotValues = slices.Insert(gotTimes, at, times...), slices.Insert(gotValues, at, values...)
-			return true
-		})
-		if err != nil {
-			return err
-		}
-		if !slices.Equal(gotTimes, times) || !sameBits(gotValues, values) {
-			w.t.Fatalf("%v in %v (backward %v) has times %v, want %v", idOf(devices[0]), window, backward, gotTimes, times)
-		}
-	}
-	origin, width := w.random.Int64N(2*epoch), pick(w.random, []int64{1, 15 * second, 3600 * second, 2e4 * second, 1e7 * second})
-	err := b.SummarizeBuckets(readingsTable, sensor, devices[0], window, origin, width, need, func(start int64, s *scan.Summary) {
-		count, _ := slices.BinarySearch(times, start+width)
-		if count == 0 || times[0] < start || (start-origin)%width != 0 {
-			w.t.Fatalf("bucket %d of width %d from %d does not fit times %v", start, width, origin, times)
-		}
-		checkSummary(w.t, *s, times[:count], values[:count], need)
-		times, values = times[count:], values[count:]
-	})
-	if err == nil && len(times) > 0 {
-		w.t.Fatalf("no bucket has times %v", times)
-	}
-	return err
 }

@@ -1,0 +1,120 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+
+	"shoal/internal/keys"
+	"shoal/internal/scan"
+	"shoal/internal/topology"
+)
+
+// openSome opens a part of a range at a stamp that is closed and not forgotten.
+func (w *world) openSome(r *Range) *View {
+	span := r.span
+	if w.random.IntN(2) == 0 {
+		a, b := w.someBound(), w.someBound()
+		if part := span.Intersect(keys.Span{Start: min(a, b), End: max(a, b)}); !part.Empty() {
+			span = part
+		}
+	}
+	stamp := max(r.oldest, w.stamp-min(w.stamp, topology.Stamp(w.random.IntN(2)*w.random.IntN(40))))
+	return must(r.Open(Read{Span: span, Stamp: stamp, Cutoff: math.MinInt64, Known: maps.Clone(w.known)}))
+}
+
+func (w *world) verifyRows(view *View) error {
+	rows, err := readTable(view, ordersTable)
+	if want := w.model.table(ordersTable, view.span, view.stamp); err == nil && !sameRows(rows, want) {
+		w.t.Fatalf("rows of %v at %d are %v, want %v", view.span, view.stamp, rows, want)
+	}
+	return err
+}
+
+// verify compares a view with the model, and closes it.
+func (w *world) verify(view *View) {
+	defer view.Close()
+	err := w.verifyRows(view)
+	count, countErr := countReadings(view)
+	err = cmp.Or(err, countErr, view.Batches(func(b scan.Batch) (err error) {
+		for sensor := range b.Sensors(readingsTable) {
+			err = cmp.Or(err, w.verifySensor(b, sensor, view.stamp))
+		}
+		return err
+	}))
+	if errors.Is(err, ErrRetired) && view.revoked.Load() {
+		return
+	}
+	check(w.t, err)
+	for id := range w.model.readings {
+		if view.span.Contains(id.device) {
+			times, _ := w.model.window(id, view.stamp, allTime)
+			count -= int64(len(times))
+		}
+	}
+	if count != 0 {
+		w.t.Fatalf("%v at %d shows %d readings too many", view.span, view.stamp, count)
+	}
+}
+
+func (w *world) someWindow(id sensorID) scan.Window {
+	all := w.model.readings[id]
+	if len(all) == 0 || w.random.IntN(4) == 0 {
+		return allTime
+	}
+	a, b := pick(w.random, all).time+w.random.Int64N(3)-1, pick(w.random, all).time+w.random.Int64N(3)-1
+	return scan.Window{From: min(a, b), To: pick(w.random, []int64{max(a, b), math.MaxInt64})}
+}
+
+func (w *world) verifySensor(b scan.Batch, sensor int, stamp topology.Stamp) error {
+	idOf := func(device int32) sensorID {
+		return sensorID{readingsTable, deviceOf(b, device), b.Sensors(readingsTable)[sensor]}
+	}
+	devices := allDevices(b)
+	w.random.Shuffle(len(devices), func(i, j int) { devices[i], devices[j] = devices[j], devices[i] })
+	devices = devices[:1+w.random.IntN(len(devices))]
+	window := w.someWindow(idOf(devices[0]))
+	need := pick(w.random, []scan.Need{scan.NeedSum, scan.NeedEnds, scan.NeedLast, scan.NeedSpread, scan.Need(1 + w.random.IntN(63))})
+	out := make([]scan.Summary, len(devices))
+	if err := b.Summarize(readingsTable, sensor, devices, window, need, out); err != nil {
+		return err
+	}
+	for i, device := range devices {
+		times, values := w.model.window(idOf(device), stamp, window)
+		checkSummary(w.t, out[i], times, values, need)
+	}
+	times, values := w.model.window(idOf(devices[0]), stamp, window)
+	for _, backward := range []bool{false, true} {
+		var gotTimes []int64
+		var gotValues []float64
+		err := b.Readings(readingsTable, sensor, devices[0], window, backward, func(times []int64, values []float64) bool {
+			at := len(gotTimes)
+			if backward {
+				at = 0
+			}
+			gotTimes, gotValues = slices.Insert(gotTimes, at, times...), slices.Insert(gotValues, at, values...)
+			return true
+		})
+		if err != nil {
+			return err
+		}
+		if !slices.Equal(gotTimes, times) || !sameBits(gotValues, values) {
+			w.t.Fatalf("%v in %v (backward %v) has times %v, want %v", idOf(devices[0]), window, backward, gotTimes, times)
+		}
+	}
+	origin, width := w.random.Int64N(2*epoch), pick(w.random, []int64{1, 15 * second, 3600 * second, 2e4 * second, 1e7 * second})
+	err := b.SummarizeBuckets(readingsTable, sensor, devices[0], window, origin, width, need, func(start int64, s *scan.Summary) {
+		count, _ := slices.BinarySearch(times, start+width)
+		if count == 0 || times[0] < start || (start-origin)%width != 0 {
+			w.t.Fatalf("bucket %d of width %d from %d does not fit times %v", start, width, origin, times)
+		}
+		checkSummary(w.t, *s, times[:count], values[:count], need)
+		times, values = times[count:], values[count:]
+	})
+	if err == nil && len(times) > 0 {
+		w.t.Fatalf("no bucket has times %v", times)
+	}
+	return err
+}
