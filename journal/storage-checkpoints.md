@@ -36,12 +36,18 @@ the memory and the disk at the same instant, or a save between the two shows it 
 Keeping a row's whole chain of versions in one value removes the race: any copy that is new enough gives
 the same answer.
 
-Queries read rows from cached columns. A change does not patch them: the next reader rebuilds that group's
-table, which took 170 to 250 µs for 256 rows.
+Queries read rows from cached columns. At first the next reader after a change rebuilt the group's whole table,
+which took 170 to 250 µs for 256 rows. I expected that to cost under 0.1 core at 200 changes a second. A profile
+at half that rate showed 0.24, or 4% of the cluster's CPU; first reads after moves are in that figure too. Now the
+cache notes which devices are stale, and the reader copies the rest: 20 µs.
 
 ## Testing
 
-`TestRandomHistories` runs two replicas on one log with random splits, merges, saves, power cuts and
-snapshots, and compares every kind of read with a naive model, also through views that stay open meanwhile.
+`TestRandomHistories` runs two replicas on one log with random splits, merges, saves, power cuts,
+transactions and snapshots, and compares every kind of read with a naive model, also through views that stay open meanwhile.
 Its first run found one bug: `state, found := c.state, c.step()` read the state after the call, so a
 backward scan of history stopped after one block.
+
+To see whether the tests can fail, I removed eight safeguards in turn. Six removals were caught. Dropping the
+checkpoint's sync changed nothing, because closing that kind of file syncs it too. Dropping the fold before a peer
+serves history went unnoticed, and now has a test of its own.

@@ -43,11 +43,20 @@ The mutex profile showed them queueing on Pebble's block cache: 4.1 s of waiting
 Rollups avoid the loading. They cost 79 bytes of heap a sensor. Building them in the writer, from blocks
 read back, would cost no memory, but would be wrong on a replica that is still pulling history.
 
+What remains is a few seeks a device, each of which loads one Pebble block. Run side by side, blocks of 4, 8
+and 16 KiB gave 28, 26 and 39 ms for the day, and 8.6, 6.6 and 5.8 ms for the last hour. I took 8. With 16,
+the same query through SQL on a three-node cluster took 33 to 127 ms, on a machine with a load average of 80.
+
 One sensor's 30 days in hourly buckets takes 2.4 ms from block summaries. In daily buckets, which can
 use rollups, it takes 0.36 ms.
 
 ## Compression
 
-[docs/storage.md](../docs/storage.md#compression) has the figures. A block with one value that is not a
-short decimal falls back to raw bits as a whole. That is why NAB takes 7.0 bytes: its file has values such
-as `74.93588199999998`. A list of exceptions would fix it, at the price of a second case in every sum.
+[docs/storage.md](../docs/storage.md#compression) has the figures. At first, a block with one value that was
+not a short decimal fell back to raw bits, and NAB took 6.95 bytes a reading: its file has values such as
+`74.93588199999998`. Those are decimals that arithmetic left a unit or two in the last place away, and any
+gateway that multiplies a register by 0.1 makes them.
+
+The usual cure is a list of exceptions, but here they are common, and every sum would need a second case.
+Instead, such a block adds three bits of correction to each integer, and is summed by decoding, as raw blocks
+are. NAB fell to 4.85 bytes. A single NaN or negative zero still sends its block to raw bits.

@@ -55,3 +55,39 @@ The first version took 280 ns a reading, where I had guessed 100. The profile sh
 
 Together, run alternately on 360,000 sensors: 311 and 270 ns before, 207 and 211 after. Bulk loads took
 51 to 56 ns a reading before these changes. Most of what is left is cache misses.
+
+## Under the real workload
+
+Two 20-second profiles of all six nodes, with `veltra` at half scale. The machine was busy with other work,
+and differently so each time, so only the large changes mean much. Figures are CPU seconds.
+
+| | Before | After | Change |
+| --- | --- | --- | --- |
+| Summaries | 11.4 | 10.3 | Touch each device's edge block first, in a loop of independent loads |
+| Applying | 9.3 | 6.9 | Lend full logs a spare buffer, and keep sizes beside the writer's other fields |
+| Getting rows | 5.6 | 1.7 | Patch cached rows (see [storage-checkpoints.md](storage-checkpoints.md)) |
+
+Applying cost about 550 ns a reading there, against 210 in the benchmark, and the search for a window's edge
+was the hottest function outside the kernel. Both are cache misses: with six processes on shared cores, even
+the hot line is rarely in the nearest caches. That decided the touching loop. In the benchmark it is a draw:
+it takes a cold device from 165 to 129 ns, and a hot one from 50 to 61.
+
+The same run had more bytes in the Raft log than in the store (2.0 against 1.7 GiB). Commands now carry
+decimals as integers and times in milliseconds, which makes a live reading 10.6 bytes in place of about 17.
+The log fell to 0.9 GiB.
+
+## Uneven fleets
+
+`BenchmarkUneven`, on the same busy machine:
+
+| Fleet | Heap for a sensor | Apply a reading | Sum a sensor |
+| --- | --- | --- | --- |
+| A line of 100,000 devices | 790 B | 155 ns | 210 ns |
+| Lines of 5 devices | 1,030 B | 315 ns | 500 ns |
+| 10,000 sensors on a device | 1,000 B | 810 ns | 440 ns |
+| No sensor name shared | 1,980 B | 1,010 ns | 1,520 ns |
+| 100 Hz (12,500 readings summed) | 72 KB, with the writer's scratch | 82 ns | 1,590 ns |
+| Once a day (125 days summed, partly on disk) | 520 B | 167 ns | 17 µs |
+
+A group costs devices times sensor names, so one whose devices share few names is split until that product
+is small.

@@ -340,3 +340,16 @@ func TestScrubFindsDamageThatNoQueryReads(t *testing.T) {
 		t.Fatalf("the scrub gave %v", err)
 	}
 }
+
+func TestPeerServesBlocksThatItHasNotArchivedYet(t *testing.T) {
+	// The last reading makes all the ended blocks old. The peer still has it in its log.
+	readings := append(steady(deviceA, epoch, 400), steady(deviceA, epoch+1e5*second, 1)...)
+	source, peer, old := newWhole(t, vfs.NewMem()), newWhole(t, vfs.NewMem()), newWhole(t, vfs.NewMem())
+	for r, cut := range map[*Range]int{source: 1, peer: 400} {
+		appendReadings(r, 1, readings[:cut])
+		appendReadings(r, 1, readings[cut:])
+	}
+	r := stage(t, source.Export(), old.store, 1, everything).Install(nil, []machine.Range{old}, ignore).(*Range)
+	pull(t, r, peer)
+	expectCount(t, r, 1, math.MinInt64, 401)
+}

@@ -18,9 +18,15 @@ import (
 // MaxCount is the most readings that a block holds.
 const MaxCount = 1024
 
-// rawScale plus a shift marks values that are stored as their own bits, less that many
-// trailing zeros.
-const rawScale = 64
+// A header's scale says how values became integers.
+const (
+	// Below nudgedScale, it is a number of decimal places. nudgedScale plus such a number
+	// marks values that arithmetic has left a few units in the last place away from them.
+	nudgedScale = MaxDecimals + 1
+	// rawScale plus a shift marks values that are stored as their own bits, less that many
+	// trailing zeros.
+	rawScale = 64
+)
 
 var timeUnits = [4]uint64{1, 1e3, 1e6, 1e4}
 
@@ -35,7 +41,7 @@ type Header struct {
 	First, Last int64
 	base        int64
 	// total is the sum of the integers in a scaled block, and the bits of the sum of
-	// the values in a raw one.
+	// the values in any other.
 	total  int64
 	period uint32
 	step   int32
@@ -55,12 +61,19 @@ type Block struct {
 	Payload []byte
 }
 
-func (h *Header) scaled() bool { return h.scale < rawScale }
+func (h *Header) scaled() bool { return h.scale < nudgedScale }
 
 // value turns a stored integer back into the reading's value.
 func (h *Header) value(integer int64) float64 {
 	if h.scaled() {
 		return Unscale(integer, h.scale)
+	}
+	return h.unscaledValue(integer)
+}
+
+func (h *Header) unscaledValue(integer int64) float64 {
+	if h.scale < rawScale {
+		return unnudge(integer, h.scale)
 	}
 	return math.Float64frombits(uint64(integer) << (h.scale - rawScale))
 }
@@ -139,7 +152,7 @@ func (b Block) DecodeValues(i int, values []float64) {
 	line := b.base + int64(i)*step
 	if !b.scaled() {
 		for k := range values {
-			values[k] = b.value(line + int64(unpack(bits, width, i+k)))
+			values[k] = b.unscaledValue(line + int64(unpack(bits, width, i+k)))
 		}
 		return
 	}

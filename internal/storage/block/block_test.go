@@ -55,6 +55,8 @@ func someValues(random *rand.Rand, count int) []float64 {
 			values[i] = math.Float64frombits(random.Uint64())
 		case kind == 1:
 			values[i] = float64(float32(random.NormFloat64()))
+		case kind == 3:
+			values[i] = math.Round(values[i]*power) * (1 / power)
 		case kind == 2 && random.IntN(count) == 0:
 			values[i] = odd[random.IntN(len(odd))]
 		}
@@ -167,6 +169,12 @@ func TestSteadyDecimalsTakeUnderThreeBytes(t *testing.T) {
 	}
 	if _, bytes := stored(t, times, values); bytes > 128*5/2 {
 		t.Fatalf("128 readings take %d bytes", bytes)
+	}
+	for i := range values {
+		values[i] = math.Round(values[i]*1000) * 0.001
+	}
+	if b, bytes := stored(t, times, values); b.scaled() || bytes > 128*3 {
+		t.Fatalf("128 readings with rounding tails take %d bytes", bytes)
 	}
 }
 

@@ -42,3 +42,29 @@ func Scale(value float64, decimals uint8) (int64, Scaling) {
 func Unscale(integer int64, decimals uint8) float64 {
 	return float64(integer) / powersOfTen[decimals&MaxDecimals]
 }
+
+// A nudged integer is a scaled one, followed by a few bits that correct the value's last.
+const (
+	nudgeBits = 3
+	noNudge   = 1 << (nudgeBits - 1)
+	// maxNudged is where nudging stops being shorter than the value's own bits.
+	maxNudged = 1 << 44
+)
+
+// nudge is Scale for a value such as 0.1 * 3, which is not quite a short decimal.
+func nudge(value float64, decimals uint8) (int64, Scaling) {
+	scaled := math.Round(value * powersOfTen[decimals&MaxDecimals])
+	if !(math.Abs(scaled) < maxNudged) {
+		return 0, TooLarge
+	}
+	correction := math.Float64bits(value) - math.Float64bits(Unscale(int64(scaled), decimals)) + noNudge
+	if correction >= 1<<nudgeBits {
+		return 0, Inexact
+	}
+	return int64(scaled)<<nudgeBits | int64(correction), Exact
+}
+
+func unnudge(integer int64, decimals uint8) float64 {
+	near := math.Float64bits(Unscale(integer>>nudgeBits, decimals))
+	return math.Float64frombits(near + uint64(integer)&(1<<nudgeBits-1) - noNudge)
+}

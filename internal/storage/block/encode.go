@@ -24,7 +24,7 @@ func (e *Encoder) Encode(dst []byte, times []int64, values []float64) (Header, [
 	if e.scale(&h, values) {
 		dst = e.encodeScaled(dst, &h)
 	} else {
-		dst = e.encodeRaw(dst, &h, values)
+		dst = e.encodeUnscaled(dst, &h, values)
 	}
 	h.Size = uint16(len(dst) - start)
 	return h, dst
@@ -124,21 +124,43 @@ func distances(integers []int64) (sum int64, squares float64) {
 	return sum, squares
 }
 
-func (e *Encoder) encodeRaw(dst []byte, h *Header, values []float64) []byte {
+// nudge is scale for values that need nudging.
+func (e *Encoder) nudge(h *Header, values []float64) bool {
+	result := Inexact
+	for decimals := uint8(0); decimals <= MaxDecimals && result == Inexact; decimals++ {
+		h.scale, result = nudgedScale+decimals, Exact
+		for i := 0; i < len(values) && result == Exact; i++ {
+			e.integers[i], result = nudge(values[i], decimals)
+		}
+	}
+	return result == Exact
+}
+
+// shift takes the values' own bits as the integers, less the trailing zeros of them all.
+func (e *Encoder) shift(h *Header, values []float64) {
 	var used uint64
 	for _, value := range values {
 		used |= math.Float64bits(value)
 	}
 	shift := uint8(bits.TrailingZeros64(used) & 63)
-	integer := func(value float64) int64 { return int64(math.Float64bits(value) >> shift) }
 	for i, value := range values {
-		e.integers[i] = integer(value)
+		e.integers[i] = int64(math.Float64bits(value) >> shift)
+	}
+	h.scale = rawScale + shift
+}
+
+// encodeUnscaled stores values whose integers cannot be summed.
+func (e *Encoder) encodeUnscaled(dst []byte, h *Header, values []float64) []byte {
+	if !e.nudge(h, values) {
+		e.shift(h, values)
+	}
+	integer := func(value float64) int64 {
+		return e.integers[slices.IndexFunc(values, func(v float64) bool { return math.Float64bits(v) == math.Float64bits(value) })]
 	}
 	var all scan.Summary
 	AddValues(&all, values, scan.NeedSum|scan.NeedSpread|scan.NeedExtremes)
 	low, high := bounds(e.integers, 0)
-	h.scale, h.base, h.valueWidth = rawScale+shift, low, widthFor(uint64(high-low))
-	h.total = int64(math.Float64bits(all.Sum))
+	h.base, h.valueWidth, h.total = low, widthFor(uint64(high-low)), int64(math.Float64bits(all.Sum))
 	dst = pack(dst, e.integers, low, 0, h.valueWidth)
 	return appendTrailer(dst, h, all.Spread, integer(all.Min), integer(all.Max))
 }

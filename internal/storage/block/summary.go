@@ -15,7 +15,7 @@ func (b Block) SumRange(i, j int) (sum float64) {
 	count, width, packed := int(b.Count), b.valueWidth, b.valueBits()
 	if !b.scaled() {
 		for ; i < j; i++ {
-			sum += b.value(b.base + int64(unpack(packed, width, i)))
+			sum += b.unscaledValue(b.base + int64(unpack(packed, width, i)))
 		}
 		return sum
 	}
@@ -60,7 +60,7 @@ func (b Block) AddTo(s *scan.Summary, i, j int, need scan.Need) {
 	case detailed && b.scaled():
 		b.summarizeScaled(&part, i, j)
 	case detailed:
-		part = b.summarizeRaw(i, j, need)
+		part = b.summarizeUnscaled(i, j, need)
 	case need&scan.NeedSum != 0:
 		part.Sum = b.SumRange(i, j)
 	}
@@ -86,7 +86,7 @@ func (b Block) summarizeScaled(s *scan.Summary, i, j int) {
 	s.Min, s.Max = b.value(first+least), b.value(first+most)
 }
 
-func (b Block) summarizeRaw(i, j int, need scan.Need) (s scan.Summary) {
+func (b Block) summarizeUnscaled(i, j int, need scan.Need) (s scan.Summary) {
 	var values [128]float64
 	for ; i < j; i += len(values) {
 		piece := values[:min(j-i, len(values))]
