@@ -1,0 +1,44 @@
+# Failover by node pair
+
+## The problem
+
+Queries must stay under 100 ms when a leader dies. Readers have 35 to 55 ms of closed stamps in hand,
+so a new leader must close within about 145 ms. Raft's own timeouts are random, need a heartbeat for
+each range, and draw from `crypto/rand`, which a seed cannot replay.
+
+## What was built
+
+Followers are never ticked. Nodes watch each other, and every frame counts as a heartbeat. A frame also
+says whether its sender hears the receiver, because a leader that can send but not receive looks healthy
+otherwise. Voters campaign in an order that all can work out. Pre-votes are filtered by the host, not by
+the library's lease, which counts ticks.
+
+Simulated, with 0.2 ms links and syncs of up to 1 ms, worst of 30 seeds:
+
+| The leader | New leader after | A reader waited |
+| --- | --- | --- |
+| Loses power, is paused or is cut off | 81 ms | 23 ms |
+| Can send but not receive | 141 ms | 83 ms |
+| Has its connections closed | under 10 ms | |
+| Stalls for 120 ms, 100 times in 20 s | 7 elections in 3 ranges in all | |
+
+## Slow leaders
+
+A node takes its quickest sync and its quickest round trip in 400 ms as its lag. The quickest ignores
+spikes, and peers that are slow themselves. A leader with three times a voter's lag hands over.
+
+I expected that to be enough. The cluster simulation showed query p99 at 155 ms for the two seconds
+after a leader's links gained 50 ms each way: the window takes up to 800 ms to turn, and the hand-over
+itself crosses the slow links three times. So followers now act. One that finds its leader over 40 ms
+away, and a majority three times nearer, campaigns. Comparing with the majority matters: measured
+against its nearest peer, a follower in a remote zone would depose every leader.
+
+The first version of that made things worse (readers waited 222 ms). Both followers saw it in the same
+tick and split the vote, and the balancer could hand leadership straight back, because the slow node's
+own report came late. Now the lower id goes first, and no transfer goes to a far node. The p99 is 46 ms.
+
+## Under starvation
+
+On a machine with a load average near 90 on 32 cores, one full-scale run had 71 false alarms and 233
+elections on one node, and refused some requests for want of a majority. No answer was wrong. Patience
+stops stretching at 1 s, since past that a dead node would hold up its ranges beyond their deadlines.

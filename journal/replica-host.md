@@ -1,0 +1,66 @@
+# The replica host: one thread, and Raft used for as little as possible
+
+## The problem
+
+A node holds 30 to 300 Raft groups. They must share one sync and one frame a peer, fail over in
+145 ms, and run in a seeded simulation. Other systems had their bugs not in
+Raft, but at its edges, where splits, snapshots and removals create and destroy replicas.
+
+## Choices
+
+All were reasoned, not measured, except where a figure is given.
+
+**One goroutine, not a pool of workers.** At full `veltra` load the six loops together took 1.0 core,
+three quarters of it applying readings, so one has room for several times that load. One thread also
+makes the simulation the real code: there is a single `Host` type, and only its `Scheduler` differs.
+I first sketched a core and a driver with two sets of methods, and dropped it before writing it.
+
+**No empty replicas.** TiKV and CockroachDB create a replica when its first message arrives, and let it
+vote. A split must then merge its state with that one, which both got wrong more than once. Here a
+replica exists only once it has data. A message for any other gets "absent", and the sender offers a
+snapshot, which is declined while a split is still to come. The price is that a range can need the vote
+of a node that has no replica and no leader to send it one. So a candidate may send a snapshot too.
+
+**Raft never sees a snapshot.** Applied state is committed whoever sends it, so the receiver saves it,
+and then builds a new `RawNode`, exactly as at a restart. Start, split, snapshot, stepping down and
+operator recovery share that one path. Each log record names the entry that it follows, so a log that a
+snapshot has overtaken needs no record of its own to be discarded.
+
+**Entries count as stored at once.** With asynchronous writes the library applies only what is on the
+local disk. I tell it that entries are stable as soon as they are in memory, and hold back only votes
+and acknowledgements. In simulation, readers then waited 0 ms on a leader whose disk took 500 ms a sync.
+
+**Changes are goals, not procedures.** A move is a learner that names the voter it replaces. Every
+leader works out the next step from the members alone, so nothing stays in a joint configuration when
+a leader dies, and the balancer keeps no state.
+
+**A merge needs no common leader.** The left leader repeats "freeze" or "thaw" to every node, and the
+right leader acts on it. My first plan had the right side thaw itself once its local left neighbour
+showed no merge. That is unsafe: after a merge and a new split at the same key, a stale frozen replica
+sees just that. So the left keeps its abort until the right is past the generation concerned.
+
+## What the tests found
+
+The first 3,000 seeds gave no wrong answer, and 16 ranges that never came to rest. The causes:
+
+1. **Every voter lacked history.** A snapshot leaves out old blocks, and a replica that lacks some
+   serves none. Three voters could snapshot each other in turn. Now only a complete replica sends one.
+2. **The only complete replica missed a split** (1 seed in 4,000), and was then removed from the left
+   piece, which deleted the right piece's history too. A split now waits for a complete majority.
+3. **A leaving leader did not pull history** (1 in 5,000), so it could neither send a snapshot nor
+   hand over.
+
+I had taken "votes only once it holds everything" for a rule about promotion. It is really about how
+many complete copies exist at each step.
+
+The cluster simulation found that a removal meant for a learner could land after its promotion, and
+leave two voters. A removal now names the generation it was planned for. Reading the code again found
+that entries with no replica were rewritten by every summary of the log, and that a large enough
+summary called for the next.
+
+Then I removed each rule in turn. Tests caught the floor, `last`, `closed+1`, the `closed` check, the
+freeze, the sync, acknowledging before the sync, both old-disk checks and the tombstone. They did
+**not** catch the inheritance at a split or the maximum at a merge, though each had its own test: the
+ranges were still being read, and closed the same stamp again before the test wrote. And the test of
+the old copy passed without the file check, because the dead node's last frames reached the restarted
+one. All three tests were corrected, and now fail without their rule.
