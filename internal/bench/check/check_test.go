@@ -268,6 +268,25 @@ func TestAGapOrAHalfVisibleRequestIsCaught(t *testing.T) {
 	}
 }
 
+func TestOnlyATieInComputedFloatsMayBeCutEitherWay(t *testing.T) {
+	for _, c := range []struct {
+		column     workload.Column
+		kept, cut  float64
+		recomputed bool
+		allowed    bool
+	}{
+		{workload.ColumnAvg, 3.036512, 3.036512, true, true},
+		{workload.ColumnAvg, 3.036512, 3.036513, true, false},
+		{workload.ColumnAvg, 3.036512, 3.036512, false, false},
+		{workload.ColumnMax, 3.036, 3.036, true, false},
+	} {
+		order := table{columns: []workload.Column{c.column, workload.ColumnDevice}, sortKeys: []workload.SortKey{{Descending: true}, {Position: 1}}}
+		if allowed := order.compare([]float64{c.kept, 168}, []float64{c.cut, 147}, c.recomputed) <= 0; allowed != c.allowed {
+			t.Errorf("%+v: got %t", c, allowed)
+		}
+	}
+}
+
 func TestAWrongNumberOfOpenOrdersIsCaught(t *testing.T) {
 	s := newStore(t, 60, false, upTo(acked))
 	questions := s.questions()

@@ -210,7 +210,7 @@ func (s *search) matches(group int) bool {
 	sum := &s.sums[group]
 	exists := sum.count > 0 || s.ungrouped()
 	if s.rowOf[group] == 0 {
-		return !exists || s.full() && s.compare(s.row(s.rows), s.expectedRow(group), near) <= 0
+		return !exists || s.full() && s.compare(s.row(s.rows), s.expectedRow(group), true) <= 0
 	}
 	for i, got := range s.row(int(s.rowOf[group])) {
 		if column := s.columns[i]; !column.IsKey() {

@@ -50,7 +50,7 @@ func newTable(f *fleet.Fleet, q *Question, answer *Answer) (*table, error) {
 			return nil, fmt.Errorf("row %d has keys that the query does not cover", number)
 		case t.rowOf[group] != 0:
 			return nil, fmt.Errorf("row %d repeats row %d", number, t.rowOf[group])
-		case number > 1 && t.compare(t.row(number-1), t.row(number), equal) > 0:
+		case number > 1 && t.compare(t.row(number-1), t.row(number), false) > 0:
 			return nil, fmt.Errorf("row %d is out of order", number)
 		}
 		t.rowOf[group] = int32(number)
@@ -108,11 +108,15 @@ func (t *table) describe(group int) string {
 	return text
 }
 
-// compare orders rows as the query does, with NULL above all values. Computed
-// floats that are the same without being equal may sort either way, so they tie.
-func (t *table) compare(a, b []float64, same func(a, b float64) bool) int {
+// compare orders rows as the query does, with NULL above all values. If a row
+// is recomputed, its floats may differ from the store's in their last digits. Where
+// that could decide the order, the rows tie, even if the floats are equal here.
+func (t *table) compare(a, b []float64, recomputed bool) int {
 	for _, key := range t.sortKeys {
 		x, y := a[key.Position], b[key.Position]
+		if recomputed && computed(t.columns[key.Position]) && near(x, y) {
+			return 0
+		}
 		order := cmp.Compare(x, y)
 		if math.IsNaN(x) != math.IsNaN(y) {
 			order = -order
@@ -121,9 +125,6 @@ func (t *table) compare(a, b []float64, same func(a, b float64) bool) int {
 			order = -order
 		}
 		if order != 0 {
-			if computed(t.columns[key.Position]) && same(x, y) {
-				return 0
-			}
 			return order
 		}
 	}
