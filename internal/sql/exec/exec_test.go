@@ -327,6 +327,67 @@ func TestAValueThatFailsCountsOnlyWhereItIsUsed(t *testing.T) {
 	}
 }
 
+func TestExplainAnalyzeCountsRowsAndRounds(t *testing.T) {
+	c := sqltest.New(t)
+	loadPlant(t, c, 3, 4, 1)
+	c.Cut(keys.Prefix("p01", "l1").Start)
+	got := c.Session(t).Must(`EXPLAIN ANALYZE SELECT line, count(*) FROM readings WHERE plant = ANY ('{p01}') GROUP BY 1
+		UNION ALL SELECT 'none', 0`).String()
+	for _, want := range []string{"Append  (rows=4 loops=1)", "of plant = ANY ($1)  (rows=3 loops=1)", "Asked: 2 ranges on 1 node in 1 round"} {
+		if !strings.Contains(got, want) {
+			t.Errorf("no %q in:\n%s", want, got)
+		}
+	}
+}
+
+// combiner answers a read with one result, as a node in the middle of a wide fan-out does.
+type combiner struct{ cluster.Reader }
+
+func (c combiner) Read(ctx context.Context, read *cluster.Read, consume func([]byte) error) (cluster.ReadStats, error) {
+	var results [][]byte
+	stats, err := c.Reader.Read(ctx, read, func(result []byte) error {
+		results = append(results, slices.Clone(result))
+		return nil
+	})
+	combined, combineErr := exec.NewExecutor().Combine(ctx, read.Fragment, read.Args, results, nil)
+	return stats, errors.Join(err, combineErr, consume(combined))
+}
+
+func TestCombinedResultsGiveTheSameAnswer(t *testing.T) {
+	c := sqltest.New(t)
+	loadPlant(t, c, 3, 4, 2)
+	c.Cut(keys.Prefix("p01", "l1").Start, keys.Prefix("p01", "l2").Start)
+	query, env := prepare(t, c, "SELECT count(*) FROM readings")
+	env.Reader = combiner{c}
+	var got int64
+	if err := query.Run(t.Context(), env, func(rows [][]types.Value) error {
+		got = rows[0][0].Int()
+		return nil
+	}); err != nil || got != 3*4*5*2 {
+		t.Errorf("%d readings, error %v", got, err)
+	}
+}
+
+func TestAnswers(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	const pairs = " FROM (VALUES (1, 0), (2, 1), (6, 2), (NULL, 3), (7, NULL)) pairs (y, x)"
+	const gaps = ` FROM (VALUES ('a', 10, 1), ('a', 40, 8), ('b', 20, NULL), ('b', 0, 5), ('b', 70, 9)) v (g, t, n) GROUP BY 1, 2 ORDER BY 1, 2`
+	for query, want := range map[string]string{
+		"SELECT regr_slope(y, x), regr_intercept(y, x), covar_samp(y, x), covar_pop(y, x) * 3, regr_r2(y, x) * 28" + pairs:     "2.5|0.5|2.5|5|25",
+		"SELECT corr(y, x), regr_slope(y, x), covar_samp(y, x), covar_pop(y, x)" + pairs + " WHERE x = 1":                      "NULL|NULL|NULL|0",
+		"SELECT EXISTS (SELECT" + pairs + " LIMIT 0), x" + pairs + " WHERE EXISTS (SELECT WHERE y = 6 ORDER BY 1 + 1 LIMIT 1)": "f|2",
+		"SELECT string_agg(concat_ws(':', g, t, last, line), ' ') FROM (SELECT g, time_bucket_gapfill(10, t, 0, 50) AS t, " +
+			"locf(max(n), -1, true) AS last, interpolate(max(n)) AS line" + gaps + ") filled": "a:0:-1 a:10:1:1 a:20:1:3 a:30:1:6 a:40:8:8 b:0:5:5 b:10:5 b:20:5 b:30:5 b:40:5 b:70:9:9",
+	} {
+		if got := s.Must(query).String(); got != want {
+			t.Errorf("%s\ngot  %s\nwant %s", query, got, want)
+		}
+	}
+	if _, err := s.Run("SELECT sum(1e308::float8)" + pairs); !sqlstate.Is(err, "22003") {
+		t.Errorf("an overflowing sum: %v", err)
+	}
+}
+
 func TestDeepNestingIsRefused(t *testing.T) {
 	text := "SELECT 1"
 	for range 11 {

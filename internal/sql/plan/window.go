@@ -60,9 +60,6 @@ type Frame struct {
 	Start, End Bound
 }
 
-// DefaultFrame is RANGE BETWEEN UNBOUNDED PRECEDING AND CURRENT ROW.
-func DefaultFrame() Frame { return Frame{End: Bound{Kind: CurrentRow}} }
-
 // BoundKind says where a frame starts or ends.
 type BoundKind uint8
 
