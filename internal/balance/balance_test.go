@@ -90,7 +90,7 @@ func TestSplitMoveAndMergeByHand(t *testing.T) {
 		}
 	}
 	run(t, connection, "SELECT shoal.merge(3)")
-	await(cluster, connection, "SELECT end_key = '/Max' FROM shoal.ranges WHERE range_id = 3")
+	await(cluster, connection, "SELECT end_key = 'max' FROM shoal.ranges WHERE range_id = 3")
 	await(cluster, connection, "SELECT count(DISTINCT kind) = 3 FROM shoal.events WHERE kind IN ('split', 'move', 'merge') AND reason LIKE 'by hand%'")
 }
 

@@ -63,15 +63,16 @@ func (k Key) Names() (plant, line, device string) {
 // Next returns the lowest key above k.
 func (k Key) Next() Key { return k + terminator }
 
-// String writes k as users see it, such as /p01/l3/d0042.
+// String writes k as users see it, such as /p01/l3/d0042. The names of the ends sort
+// around every such path, so that SQL can compare and order them as text.
 func (k Key) String() string {
 	switch {
 	case k == Min:
-		return "/Min"
+		return "(min)"
 	case k < FirstDevice:
-		return "/Global"
+		return "(small tables)"
 	case k >= Max:
-		return "/Max"
+		return "max"
 	}
 	names := strings.TrimRight(string(k[len(FirstDevice):]), "\x00\x01")
 	return "/" + strings.ReplaceAll(names, terminator, "/")
