@@ -28,7 +28,7 @@ const (
 // errRestart means that an attempt has certainly failed, and that another may succeed.
 var errRestart = errors.New("the attempt to commit was aborted")
 
-// commit is one call of Commit.
+// commit is one call of Save.
 //
 // Rows in one range take one command. Otherwise each range gets intents, and then
 // the anchor's range records the outcome. The stamp of that entry is the commit's,
@@ -46,27 +46,32 @@ type commit struct {
 	arrived  time.Duration
 }
 
-// Commit applies all the mutations or none, as cluster.Writer describes.
-func (r *Router) Commit(ctx context.Context, mutations []cluster.Mutation) error {
+// Save applies all the mutations or none, as cluster.Writer describes.
+func (r *Router) Save(ctx context.Context, mutations []cluster.Mutation) (topology.Stamp, error) {
 	if len(mutations) == 0 {
-		return nil
+		return 0, nil
 	}
 	if err := r.admit(); err != nil {
-		return err
+		return 0, err
 	}
 	defer r.asking.Add(-1)
 	c, size := newCommit(r, mutations)
 	if size > maxCommitBytes {
-		return sqlstate.Errorf(sqlstate.PastLimit, "the transaction changes %d MiB of rows, and the limit is %d MiB", size>>20, maxCommitBytes>>20)
+		return 0, sqlstate.Errorf(sqlstate.PastLimit, "the transaction changes %d MiB of rows, and the limit is %d MiB", size>>20, maxCommitBytes>>20)
 	}
 	reading, err := r.config.Clock.Read(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	c.floor = reading.Stamp
 	c.request = command.Request{Anchor: c.rows[0].Device, Deadline: reading.Stamp + clock.Ticks(requestLifetime)}
-	stamp, err := c.attempt(ctx, size <= changeBytes)
-	if err != nil {
+	return c.attempt(ctx, size <= changeBytes)
+}
+
+// Commit is Save, followed by the wait until the change is visible.
+func (r *Router) Commit(ctx context.Context, mutations []cluster.Mutation) error {
+	stamp, err := r.Save(ctx, mutations)
+	if err != nil || len(mutations) == 0 {
 		return err
 	}
 	if err := r.AwaitVisible(ctx, stamp); err != nil {
