@@ -2,22 +2,41 @@ package storage
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// scrubBytes is how much one step of a scrub reads.
-const scrubBytes = 32 << 20
+// The scrub reads about 3 MiB a second.
+const (
+	scrubBytes    = 32 << 20
+	scrubInterval = 10 * time.Second
+	// scrubRest is the time between passes.
+	scrubRest = time.Hour
+)
 
-// Scrub reads the next part of Pebble's files, so that damage to old data is found while
-// peers still have good copies. Damage stops the store. A pass starts from nil, and each
-// step returns where the next starts, or nil after the last. Any goroutine may call it.
-func (s *Store) Scrub(from []byte) (next []byte, err error) {
-	p := diskPin(everything)
-	if err := s.pins.add(p, nil); err != nil {
-		return from, err
+// scrub reads all of Pebble's data again and again until the store closes, so that damage
+// to old data is found while peers still have good copies.
+func (s *Store) scrub() {
+	var from []byte
+	for pause := scrubInterval; s.Err() == nil; {
+		select {
+		case <-s.closing:
+			return
+		case <-time.After(pause):
+		}
+		next, err := s.scrubStep(from)
+		if err != nil {
+			s.options.Logger.Warn("cannot scrub stored data", "error", err)
+		}
+		if from, pause = next, scrubInterval; next == nil {
+			pause = scrubRest
+		}
 	}
-	defer s.pins.remove(p)
+}
+
+// scrubStep reads from a key on, and returns where the next step starts, or nil at the end.
+func (s *Store) scrubStep(from []byte) (next []byte, err error) {
 	err = s.iterate(from, nil, func(iterator *pebble.Iterator) error {
 		// Stepping over a value loads its block, which checks the checksum.
 		for valid, read := iterator.First(), 0; valid; valid = iterator.Next() {

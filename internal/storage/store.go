@@ -8,7 +8,7 @@
 // changes in memory. A save writes a range's memory to a checkpoint file, and then
 // commits the file's number, the changed rows and the replica's state in one batch.
 //
-// Three kinds of goroutine take part:
+// Beside a slow scrub that checks checksums, three kinds of goroutine take part:
 //
 //   - The applier is whichever calls the methods of package machine. It alone changes
 //     memory, and it never changes what it has published: it replaces it.
@@ -24,6 +24,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -60,12 +61,14 @@ const rowCacheBytes = 256 << 20
 
 // Store is a node's machine.Store.
 type Store struct {
-	options  Options
-	db       *pebble.DB
-	writer   writer
-	pins     pins
-	rowCache rows.Budget
-	failure  atomic.Pointer[error]
+	options   Options
+	db        *pebble.DB
+	closing   chan struct{}
+	scrubbing sync.WaitGroup
+	writer    writer
+	pins      pins
+	rowCache  rows.Budget
+	failure   atomic.Pointer[error]
 	// lastID is the highest number that a shelf or checkpoint file has.
 	lastID atomic.Uint64
 	// expired is the time below which archived readings may have been deleted.
@@ -84,18 +87,21 @@ var _ machine.Store = (*Store)(nil)
 
 // Open opens the store in a folder, and makes it if there is none.
 func Open(options Options) (*Store, error) {
-	s := &Store{options: options, swollen: map[*series.Column]columnOwner{}}
+	s := &Store{options: options, closing: make(chan struct{}), swollen: map[*series.Column]columnOwner{}}
 	s.rowCache.LimitBytes = rowCacheBytes
 	if err := s.openDisk(); err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", options.Dir, classify(err))
 	}
 	s.writer.start(s)
+	s.scrubbing.Go(s.scrub)
 	return s, nil
 }
 
 // Close finishes the writes that were asked for, and waits for open views and exports
 // to be closed. It saves nothing by itself.
 func (s *Store) Close() error {
+	close(s.closing)
+	s.scrubbing.Wait()
 	s.pins.close()
 	s.writer.stop()
 	return s.db.Close()

@@ -329,14 +329,14 @@ func TestScrubFindsDamageThatNoQueryReads(t *testing.T) {
 	r := s.Create(machine.Part{ID: 1, Span: everything}, ignore).(*Range)
 	appendReadings(r, 1, steady(deviceA, epoch, 100_000))
 	check(t, errors.Join(save(r), s.db.Flush()))
-	if next, err := s.Scrub(nil); next != nil || err != nil {
+	if next, err := s.scrubStep(nil); next != nil || err != nil {
 		t.Fatalf("a sound store's scrub goes on at %q, with error %v", next, err)
 	}
 	check(t, s.Close())
 	flip(t, fs, "data/pebble", ".sst")
 	s = must(openOn(fs, "data"))
 	defer s.Close()
-	if _, err := s.Scrub(nil); !errors.Is(err, ErrDamaged) || !errors.Is(s.Err(), ErrDamaged) {
+	if _, err := s.scrubStep(nil); !errors.Is(err, ErrDamaged) || !errors.Is(s.Err(), ErrDamaged) {
 		t.Fatalf("the scrub gave %v", err)
 	}
 }

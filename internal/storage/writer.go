@@ -103,14 +103,6 @@ func (w *writer) submit(j *job) (wait func() error) {
 	return func() error { return <-result }
 }
 
-// Backlog returns how far the disk is behind, from 0 to about 1. At 1, applying
-// readings waits for it. Any goroutine may call it.
-func (s *Store) Backlog() float64 {
-	s.writer.mu.Lock()
-	defer s.writer.mu.Unlock()
-	return float64(s.writer.backlogBytes) / maxBacklogBytes
-}
-
 func (w *writer) run() {
 	for jobs, bytes := w.next(0); len(jobs) > 0; jobs, bytes = w.next(bytes) {
 		err := w.store.Err()
