@@ -1,6 +1,7 @@
 package torture
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,6 +66,9 @@ func startArena(ctx context.Context, config Config, dir string, nodes int, args 
 	}
 	a.cluster, err = local.Start(ctx, local.Config{
 		Program: config.Program, Dir: dir, Nodes: nodes, BasePort: config.BasePort,
+		OnExit: func(node local.Node, err error) {
+			a.logf("  process %d of %s has ended: %v", node.PID, filepath.Base(node.Dir), cmp.Or[any](err, "exit status 0"))
+		},
 		ExtraArgs: func(index int, _ local.Addresses) []string {
 			return append([]string{"--faults-file", a.nodes[index].faultsFile}, args...)
 		},

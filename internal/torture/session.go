@@ -87,7 +87,7 @@ func (n *node) timed(ctx context.Context, what string, request func(context.Cont
 	case limited.Err() != nil:
 		a.violated("%v gave no reply within %v to: %s", n, took, what)
 	case refused && took > a.Patience:
-		a.violated("%v took %v to refuse (%v): %s", n, took, err, what)
+		a.violated("%v took %v to refuse (%v): %s", n, took.Round(time.Microsecond), err, what)
 	case refused && a.majorityKept.Load() && !wasTroubled():
 		a.violated("every range has its majority, yet after %v %v refused (%v): %s", took, n, err, what)
 	}
