@@ -267,6 +267,22 @@ func (c *Clock) Estimate() topology.Stamp {
 	return c.reader.estimate(c.now)
 }
 
+// Stats counts a node's reading since it started.
+type Stats struct {
+	// Pushes of the Rounds did not find a majority in agreement.
+	Rounds, Pushes uint64
+	// Reads were served after they had Waited so long in all.
+	Reads  uint64
+	Waited time.Duration
+}
+
+// Stats returns the node's counters.
+func (c *Clock) Stats() Stats {
+	c.lock()
+	defer c.unlock()
+	return Stats{c.reader.sent, c.reader.pushes, c.waiters.served, c.waiters.waited}
+}
+
 // Wall returns cluster wall time in Unix microseconds, without waiting.
 func (c *Clock) Wall() int64 { return c.wall.median(c.env.Now()) }
 

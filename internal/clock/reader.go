@@ -52,8 +52,8 @@ type reader struct {
 	// quickest are the keepers that made the last majority. Most rounds ask only them.
 	quickest [MaxKeepers]bool
 	// Round pushing can be served once a majority holds target.
-	pushing uint64
-	target  value
+	pushing, pushes uint64
+	target          value
 	// pushed is the value that round sent carried.
 	pushed value
 	// pushNow sends a round without regard to pace.
@@ -249,6 +249,7 @@ func (c *Clock) settle() {
 	}
 	if r.pushing == 0 {
 		r.pushing, r.target = round, target
+		r.pushes++
 	}
 	r.pushNow = !r.pushed.covers(r.target)
 }
@@ -276,6 +277,6 @@ func (c *Clock) serve(round uint64, held value) {
 	if projected := r.projected(c.now); projected < r.reached.stamp || projected > r.reached.stamp+1 || r.anchor == 0 {
 		r.anchor, r.anchorAt = r.reached.stamp, c.now
 	}
-	c.waiters.serveReads(round, Reading{r.reached.stamp, r.reached.version, c.wall.median(c.now), c.wall.safe(c.now)})
+	c.waiters.serveReads(round, Reading{r.reached.stamp, r.reached.version, c.wall.median(c.now), c.wall.safe(c.now)}, c.now)
 	c.waiters.serveStamps(r.reached.stamp)
 }

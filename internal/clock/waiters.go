@@ -38,6 +38,9 @@ type waiters struct {
 	reads    []readWaiter
 	stamps   []stampWaiter
 	finished finished
+	// served reads have waited so long in all.
+	served uint64
+	waited time.Duration
 }
 
 // finished holds callbacks until the lock is released.
@@ -72,8 +75,12 @@ func (w *waiters) await(stamp topology.Stamp, now time.Duration, done func(error
 }
 
 // serveReads answers the reads that began before the given round was sent.
-func (w *waiters) serveReads(round uint64, reading Reading) {
+func (w *waiters) serveReads(round uint64, reading Reading, now time.Duration) {
 	n := sort.Search(len(w.reads), func(i int) bool { return w.reads[i].round > round })
+	for _, read := range w.reads[:n] {
+		w.served++
+		w.waited += now - read.since
+	}
 	w.finished.reads, w.finished.reading = append(w.finished.reads, w.reads[:n]...), reading
 	w.reads = slices.Delete(w.reads, 0, n)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"shoal/internal/replica"
+	"shoal/internal/transport"
 )
 
 const statusTimeout = time.Second
@@ -28,7 +29,16 @@ func (n *Node) addMetrics() {
 	counter := func(name, help string, read func() uint64) {
 		n.monitor.Counter(name, help, func() float64 { return float64(read()) })
 	}
-	counter("shoal_peer_frames_sent_total", "Messages, requests and replies sent to other nodes.", n.transport.FramesSent)
+	for subsystem, kind := range map[string]transport.Kind{
+		"clock": transport.ClockKinds, "raft": transport.ReplicaKinds, "router": transport.RouterKinds,
+		"balancer": transport.BalanceKinds, "meta": transport.MetaKinds, "gossip": transport.GossipKinds,
+	} {
+		counter("shoal_sent_"+subsystem+"_messages_total", "Messages sent to other nodes.", func() uint64 { return n.transport.Sent(kind) })
+	}
+	counter("shoal_clock_rounds_total", "Rounds in which this node read the clock.", func() uint64 { return n.clock.Stats().Rounds })
+	counter("shoal_clock_pushes_total", "Rounds that had to be followed by a push.", func() uint64 { return n.clock.Stats().Pushes })
+	counter("shoal_clock_reads_total", "Reads of the clock that those rounds served.", func() uint64 { return n.clock.Stats().Reads })
+	n.monitor.Counter("shoal_clock_wait_seconds_total", "The time that those reads took.", func() float64 { return n.clock.Stats().Waited.Seconds() })
 	counter("shoal_elections_total", "Elections that this node has won.", func() uint64 { return n.status().Elections })
 	counter("shoal_false_alarms_total", "Suspected peers that turned out to be alive.", func() uint64 { return n.status().FalseAlarms })
 	counter("shoal_read_waits_total", "Reads that found their stamp not yet closed.", func() uint64 { return n.status().Waits })

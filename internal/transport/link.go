@@ -104,7 +104,6 @@ func (l *link) damage(faults Faults, f frame) bool {
 }
 
 func (l *link) push(f frame) {
-	l.peer.transport.framesSent.Add(1)
 	l.mu.Lock()
 	l.queue = appendFrame(l.queue, f)
 	wasIdle := !l.writing

@@ -29,9 +29,11 @@ import (
 // Kind selects a message's handler.
 type Kind uint8
 
+const kindsEach = 16
+
 // Each subsystem numbers up to 16 kinds from its own base.
 const (
-	ClockKinds Kind = 16 * iota
+	ClockKinds Kind = kindsEach * iota
 	ReplicaKinds
 	RouterKinds
 	BalanceKinds
@@ -108,7 +110,7 @@ type Transport struct {
 	handlers     [Bulk]func(Message)
 	onDisconnect []func(topology.NodeID)
 	peers        sync.Map // topology.NodeID to *peer
-	framesSent   atomic.Uint64
+	sent         [Bulk / kindsEach]atomic.Uint64
 	listening    chan struct{}
 	lifetime     context.Context
 	stop         context.CancelFunc
@@ -178,8 +180,8 @@ func (t *Transport) Connections() int {
 	return count
 }
 
-// FramesSent counts the messages, requests and replies queued for other nodes.
-func (t *Transport) FramesSent() uint64 { return t.framesSent.Load() }
+// Sent counts the messages and requests that the subsystem of a kind has sent to others.
+func (t *Transport) Sent(kind Kind) uint64 { return t.sent[kind/kindsEach].Load() }
 
 // Send queues a copy of a one-way message. Its errors wrap ErrNotSent.
 func (t *Transport) Send(to topology.NodeID, kind Kind, payload []byte) error {
@@ -204,6 +206,7 @@ func (t *Transport) Go(to topology.NodeID, kind Kind, payload []byte, done func(
 	if err != nil {
 		return Pending{}, err
 	}
+	t.sent[kind&^Bulk/kindsEach].Add(1)
 	return l.request(kind&^Bulk, payload, done)
 }
 
