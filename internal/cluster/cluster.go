@@ -67,9 +67,9 @@ type Writer interface {
 	WriteReadings(ctx context.Context, readings []Reading) ([]Rejection, error)
 	// StreamReadings starts a bulk load, which waits out the lead only at its end.
 	StreamReadings() ReadingStream
-	// Commit applies all the mutations or none. It returns a *ConflictError if a row
-	// is not as its mutation expects.
-	Commit(ctx context.Context, mutations []Mutation) error
+	// Save applies all the mutations or none. It returns a *ConflictError if a row is not
+	// as its mutation expects. The caller must await the stamp before it reports success.
+	Save(ctx context.Context, mutations []Mutation) (topology.Stamp, error)
 	// AwaitVisible returns once every later snapshot is at or above stamp.
 	AwaitVisible(ctx context.Context, stamp topology.Stamp) error
 }
@@ -110,7 +110,7 @@ const (
 	RejectedFuture   RejectReason = "future"
 )
 
-// Mutation changes one row. A Commit has at most one for each row.
+// Mutation changes one row. A Save has at most one for each row.
 type Mutation struct {
 	Table  catalog.TableID
 	Device keys.Key

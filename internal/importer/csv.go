@@ -31,12 +31,6 @@ type sheet struct {
 	sample [][]string
 }
 
-// rowLoader takes a sheet's rows, each as long as its header.
-type rowLoader interface {
-	take(ctx context.Context, line int, cells []string) error
-	finish(ctx context.Context) error
-}
-
 func newCSVReader(text io.Reader, delimiter rune) *csv.Reader {
 	reader := csv.NewReader(text)
 	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
@@ -64,44 +58,78 @@ func (im *Importer) loadCSV(ctx context.Context, table client.Definition, sample
 		return fmt.Errorf("no row near the top names a column of %s; add a header, or name the file's columns with --column, as in --column %s=Heading",
 			table.Name, columns[min(timeColumn, len(columns)-1)].Name)
 	}
-	var loader rowLoader
 	if table.Kind == client.SeriesTable {
-		loader, err = im.newReadingsLoader(s, columns, wanted)
-	} else {
-		loader, err = im.newRowsLoader(s, columns, wanted)
+		loader, err := im.newReadingsLoader(s, columns, wanted)
+		if err != nil {
+			return err
+		}
+		return im.loadBlocks(ctx, text, format{s.wholeRows, loader.newDecoder})
 	}
+	loader, err := im.newRowsLoader(s, columns, wanted)
 	if err != nil {
 		return err
 	}
-	return errors.Join(im.readRows(ctx, s, text, loader), loader.finish(ctx))
+	err = s.readRows(text, 0, &im.problems, func(line int, cells []string) error { return loader.take(ctx, line, cells) })
+	return errors.Join(err, loader.finish(ctx))
 }
 
-func (im *Importer) readRows(ctx context.Context, s *sheet, text io.Reader, loader rowLoader) error {
+// readRows passes on the rows under the header, each as long as it is.
+func (s *sheet) readRows(text io.Reader, linesBefore int, found *problems, take func(line int, cells []string) error) error {
 	reader := newCSVReader(text, s.delimiter)
 	reader.ReuseRecord = true
 	for {
 		cells, err := reader.Read()
-		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
-			if bad.StartLine > s.headerLine {
-				im.malformed(bad.StartLine, fmt.Sprintf("%v, up to line %d", bad.Err, bad.Line))
-			}
-			continue
-		}
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
 		if err != nil {
-			return fmt.Errorf("the file cannot be read to its end: %w", err)
+			bad, ok := errors.AsType[*csv.ParseError](err)
+			if !ok {
+				return fmt.Errorf("the file cannot be read to its end: %w", err)
+			}
+			if linesBefore+bad.StartLine > s.headerLine {
+				found.add(linesBefore+bad.StartLine, fmt.Sprintf("%v, up to line %d", bad.Err, linesBefore+bad.Line))
+			}
+			continue
 		}
 		line, _ := reader.FieldPos(0)
-		switch cells = tidy(cells); {
+		switch line, cells = linesBefore+line, tidy(cells); {
 		case line <= s.headerLine || len(cells) == 0 || slices.Equal(cells, s.headings):
 		case len(cells) > len(s.headings):
-			im.malformed(line, fmt.Sprintf("the row has %d cells, and the header has %d", len(cells), len(s.headings)))
+			found.add(line, fmt.Sprintf("the row has %d cells, and the header has %d", len(cells), len(s.headings)))
 		default:
-			if err := loader.take(ctx, line, s.padded(cells)); err != nil {
+			if err := take(line, s.padded(cells)); err != nil {
 				return err
 			}
+		}
+	}
+}
+
+// wholeRows returns the length of the whole rows at the start of text. Only a quoted cell
+// can hold a line break, and only a parser can tell which quotes start one.
+func (s *sheet) wholeRows(text []byte) int {
+	text = text[:wholeLines(text)]
+	if !bytes.Contains(text, []byte(`"`)) {
+		return len(text)
+	}
+	// A line that ends inside a cell has an odd number of quotes, or follows one that has.
+	start := 0
+	for line := range bytes.Lines(text) {
+		if bytes.Count(line, []byte(`"`))%2 == 1 {
+			break
+		}
+		start += len(line)
+	}
+	reader := newCSVReader(bytes.NewReader(text[start:]), s.delimiter)
+	reader.ReuseRecord = true
+	for {
+		end := start + int(reader.InputOffset())
+		_, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			return len(text)
+		}
+		if end > 0 && errors.Is(err, csv.ErrQuote) && start+int(reader.InputOffset()) == len(text) {
+			return end
 		}
 	}
 }

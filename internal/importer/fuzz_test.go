@@ -9,6 +9,9 @@ func FuzzSheet(f *testing.F) {
 	f.Add([]byte("title\ntime;\"a;b\"\n1.2.24 10:00:00,5;1.234,5\n1710324000;true"))
 	f.Fuzz(func(t *testing.T, file []byte) {
 		s := findSheet(file, []headings{usualHeadings(timeColumn)})
+		if s != nil && s.wholeRows(file) > len(file) {
+			t.Error("the cut lies past the end")
+		}
 		for column := 0; s != nil && column < len(s.headings); column++ {
 			cells := s.cells(column)
 			numbers, _ := newNumberReader(cells, s.delimiter, 0)

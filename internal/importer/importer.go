@@ -69,12 +69,31 @@ type Importer struct {
 	definitions []client.Definition
 	sender      *sender
 	report      Report
-	file        string
+	// problems are those of the file that is being read.
+	problems problems
+	file     string
+}
+
+// problems counts what could not be read, and describes the first few.
+type problems struct {
+	count int64
+	first []string
+}
+
+func (p *problems) add(line int, cause any) {
+	if p.count++; len(p.first) < ingest.MaxListedLines {
+		p.first = append(p.first, fmt.Sprintf("line %d: %v", line, cause))
+	}
+}
+
+func (p *problems) merge(later problems) {
+	p.count += later.count
+	p.first = append(p.first, later.first[:min(len(later.first), ingest.MaxListedLines-len(p.first))]...)
 }
 
 // New connects to a cluster.
 func New(ctx context.Context, target client.Target, options Options) (*Importer, error) {
-	im := &Importer{target: target, options: options, sender: newSender(target, max(1, options.Streams))}
+	im := &Importer{target: target, options: options, sender: &sender{target: target, streams: make([]share, max(1, options.Streams))}}
 	return im, target.With(ctx, 0, func(connection *pgx.Conn) (err error) {
 		im.definitions, err = client.Definitions(ctx, connection)
 		return err
@@ -86,15 +105,20 @@ var lineProtocolLine = regexp.MustCompile(`(?m)^\w+,([^=,\s]|\\ )+=(\S|\\ )+ +\S
 
 // Load reads one file, which may be gzipped. Its last readings are saved by Finish.
 func (im *Importer) Load(ctx context.Context, name string, file io.Reader) error {
-	im.file = name
-	if err := im.load(ctx, file); err != nil {
+	im.file, im.problems = name, problems{}
+	err := im.load(ctx, file)
+	im.report.Malformed += im.problems.count
+	for _, problem := range im.problems.first[:min(len(im.problems.first), ingest.MaxListedLines-len(im.report.Problems))] {
+		im.report.Problems = append(im.report.Problems, name+", "+problem)
+	}
+	if err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
 	return nil
 }
 
 func (im *Importer) load(ctx context.Context, file io.Reader) error {
-	raw := bufio.NewReader(file)
+	raw := bufio.NewReaderSize(file, blockBytes)
 	var unzipped io.Reader = raw
 	if magic, _ := raw.Peek(2); string(magic) == "\x1f\x8b" {
 		var err error
@@ -114,7 +138,7 @@ func (im *Importer) load(ctx context.Context, file io.Reader) error {
 	}
 	switch {
 	case err == nil:
-		sample = sample[:bytes.LastIndexByte(sample, '\n')+1]
+		sample = sample[:wholeLines(sample)]
 	case err != io.EOF: //nolint:errorlint // A stream that was cut short wraps another error.
 		return fmt.Errorf("the file cannot be read: %w", err)
 	}
@@ -143,12 +167,6 @@ func (im *Importer) Finish(ctx context.Context) (Report, error) {
 	im.report.Saved += im.sender.saved.Load()
 	im.report.Rejected += im.sender.rejected.Load()
 	return im.report, err
-}
-
-func (im *Importer) malformed(line int, cause any) {
-	if im.report.Malformed++; len(im.report.Problems) < ingest.MaxListedLines {
-		im.report.Problems = append(im.report.Problems, fmt.Sprintf("%s, line %d: %v", im.file, line, cause))
-	}
 }
 
 func (im *Importer) note(format string, args ...any) {

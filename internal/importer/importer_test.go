@@ -93,6 +93,27 @@ func TestAmbiguousFileNamesTheFlagAndSavesNothing(t *testing.T) {
 	}
 }
 
+func TestLongFileKeepsItsRowsAndLineNumbers(t *testing.T) {
+	const rows, badRow = 30_000, 29_000
+	var file strings.Builder
+	file.WriteString("time,flow,note\n")
+	for row := range rows {
+		// Most of the file lies inside quotes, and looks like rows.
+		fmt.Fprintf(&file, "%d,1,\"%s\"\n", 1_700_000_000-row, strings.Repeat("\n1700000001,1000,\"\"", 5))
+		if row%badRow == 0 {
+			file.WriteString("1700000002,1000,a 5\" pipe\n")
+		}
+	}
+	cluster, options := nodetest.Start(t, 1), forDevice("d")
+	options.Streams = 3
+	report, err := load(t, cluster, file.String(), options)
+	sum := column(t, cluster.Connect(0), "SELECT sum(value)::text FROM readings")
+	if err != nil || report.Saved != rows || sum != fmt.Sprint(rows) || len(report.Problems) != 2 ||
+		!strings.Contains(report.Problems[1], fmt.Sprintf("line %d:", 1+(badRow+1)*6+2)) {
+		t.Errorf("got the sum %s, %+v, %v", sum, report, err)
+	}
+}
+
 func TestBadRowsCostOnlyThemselves(t *testing.T) {
 	cluster := nodetest.Start(t, 1)
 	report, err := load(t, cluster, "time,a,b\n2024-01-01,1,2\nyesterday,3,4\n2024-01-02,NaN,5\n2024-01-03,1,2,3\n2024-01-01,9,2\n", forDevice("d"))

@@ -1,8 +1,8 @@
 package importer
 
 import (
+	"bytes"
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -118,21 +118,33 @@ func (l *readingsLoader) timeText(cells []string) string {
 	return cells[l.time]
 }
 
-func (l *readingsLoader) take(ctx context.Context, line int, cells []string) error {
+// newDecoder implements format.
+func (l *readingsLoader) newDecoder() func(*block) {
+	times := *l.times
+	return func(b *block) {
+		// Neither the reader nor the taker can fail.
+		_ = l.sheet.readRows(bytes.NewReader(b.text), b.linesBefore, &b.problems, func(line int, cells []string) error {
+			l.take(b, &times, line, cells)
+			return nil
+		})
+	}
+}
+
+func (l *readingsLoader) take(b *block, times *timeReader, line int, cells []string) {
 	sensor := l.constants
 	for i, position := range l.names {
 		if position < 0 {
 			continue
 		}
 		if sensor[i] = cells[position]; sensor[i] == "" {
-			l.malformed(line, fmt.Sprintf("the %s is empty", l.sheet.headings[position]))
-			return nil
+			b.problems.add(line, fmt.Sprintf("the %s is empty", l.sheet.headings[position]))
+			return
 		}
 	}
-	at, err := l.times.read(l.timeText(cells))
+	at, err := times.read(l.timeText(cells))
 	if err != nil {
-		l.malformed(line, err)
-		return nil
+		b.problems.add(line, err)
+		return
 	}
 	for _, position := range l.values {
 		if isMissing(cells[position]) {
@@ -143,12 +155,11 @@ func (l *readingsLoader) take(ctx context.Context, line int, cells []string) err
 		}
 		value, err := l.numbers.read(cells[position])
 		if err = cmp.Or(err, checkNames(sensor)); err != nil {
-			l.malformed(line, fmt.Errorf("%s: %w", l.sheet.headings[position], err))
-		} else if err := l.sender.add(ctx, l.options.Table, sensor, client.Point{Time: at, Value: value}); err != nil {
-			return err
+			b.problems.add(line, fmt.Errorf("%s: %w", l.sheet.headings[position], err))
+		} else {
+			b.readings.add(l.options.Table, sensor, client.Point{Time: at, Value: value})
 		}
 	}
-	return nil
 }
 
 func checkNames(sensor client.Sensor) error {
@@ -159,5 +170,3 @@ func checkNames(sensor client.Sensor) error {
 	}
 	return keys.CheckNames(sensor[:]...)
 }
-
-func (*readingsLoader) finish(context.Context) error { return nil }

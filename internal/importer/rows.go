@@ -122,7 +122,7 @@ func (l *rowsLoader) take(ctx context.Context, line int, cells []string) error {
 	for i := range l.fields {
 		var err error
 		if encoded[i], err = l.fields[i].encode(cells); err != nil {
-			l.malformed(line, err)
+			l.problems.add(line, err)
 			return nil
 		}
 	}
@@ -158,7 +158,7 @@ func (l *rowsLoader) save(ctx context.Context, connection *pgx.Conn, rows []pend
 		return fmt.Errorf("stopped at line %d: %w", rows[0].line, err)
 	case len(rows) == 1:
 		l.refused++
-		l.malformed(rows[0].line, err)
+		l.problems.add(rows[0].line, err)
 		return nil
 	}
 	if err := l.save(ctx, connection, rows[:len(rows)/2]); err != nil {

@@ -1,9 +1,12 @@
 package importer
 
 import (
+	"cmp"
 	"context"
+	"hash/crc32"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
@@ -16,93 +19,158 @@ import (
 // that many, the order of a file does not matter.
 const SortedReadings = 8_000_000
 
+// separator ends the table, plant, line and device in a sensor's key. No name holds it.
+const separator = "\x00"
+
+// dealt is a block's readings, in file order, by the stream that is to send them. A
+// device always has the same stream.
+type dealt struct {
+	hands []hand
+	count int
+	key   []byte
+}
+
+type hand struct {
+	// keys holds each reading's key, up to its keyEnd.
+	keys     []byte
+	readings []keyedPoint
+}
+
+type keyedPoint struct {
+	keyEnd int
+	client.Point
+}
+
+func (d *dealt) reset(streams int) {
+	d.hands, d.count = slices.Grow(d.hands[:0], streams)[:streams], 0
+	for i, h := range d.hands {
+		d.hands[i] = hand{h.keys[:0], h.readings[:0]}
+	}
+}
+
+// add keeps none of the strings.
+func (d *dealt) add(table string, sensor client.Sensor, point client.Point) {
+	d.key = append(append(d.key[:0], table...), separator...)
+	for _, name := range sensor[:sensorColumn] {
+		d.key = append(append(d.key, name...), separator...)
+	}
+	h := &d.hands[crc32.ChecksumIEEE(d.key)%uint32(len(d.hands))]
+	h.keys = append(append(h.keys, d.key...), sensor[sensorColumn]...)
+	h.readings = append(h.readings, keyedPoint{len(h.keys), point})
+	d.count++
+}
+
 // sender saves one batch of readings while the next is being read. Batches are saved one
 // after the other, so a sensor's readings stay in order.
 type sender struct {
-	target  client.Target
-	streams int
+	target client.Target
+	// streams holds each connection's share of the batch being filled.
+	streams []share
+	held    int
 
-	// tables holds the batch being filled.
-	tables map[string]*tableBatch
-	held   int
-	key    []byte
-
-	sending         *errgroup.Group
+	sending         errgroup.Group
 	saved, rejected atomic.Int64
 }
 
-type tableBatch struct {
-	series    []client.Series
+// share is readings by sensor.
+type share struct {
+	series    []keyedSeries
 	positions map[string]int
 	// last is the series that was added to last. Files tend to repeat it, or to go on to
 	// the one that came after it before, and both are cheaper to try than the map.
 	last int
 }
 
-func newSender(target client.Target, streams int) *sender {
-	return &sender{target: target, streams: streams, tables: map[string]*tableBatch{}, sending: new(errgroup.Group)}
+type keyedSeries struct {
+	key    string
+	points []client.Point
 }
 
-// add holds a reading. It keeps none of the sensor's strings.
-func (s *sender) add(ctx context.Context, table string, sensor client.Sensor, point client.Point) error {
-	batch := s.tables[table]
-	if batch == nil {
-		batch = &tableBatch{positions: map[string]int{}}
-		s.tables[table] = batch
+// add holds the readings of some blocks, and keeps none of their memory.
+func (s *sender) add(ctx context.Context, blocks []*dealt) error {
+	var adding sync.WaitGroup
+	for nth := range s.streams {
+		adding.Go(func() {
+			own := s.streams[nth]
+			for _, b := range blocks {
+				own.add(b.hands[nth])
+			}
+			s.streams[nth] = own
+		})
 	}
-	series := &batch.series[s.find(batch, sensor)]
-	series.Points = append(series.Points, point)
-	if s.held++; s.held == SortedReadings {
+	adding.Wait()
+	for _, b := range blocks {
+		s.held += b.count
+	}
+	if s.held >= SortedReadings {
 		return s.flush(ctx)
 	}
 	return nil
 }
 
-func (s *sender) find(batch *tableBatch, sensor client.Sensor) int {
-	for guess := batch.last; guess < min(batch.last+2, len(batch.series)); guess++ {
-		if batch.series[guess].Sensor == sensor {
-			batch.last = guess
+func (s *share) add(h hand) {
+	start := 0
+	for _, reading := range h.readings {
+		s.last = s.find(h.keys[start:reading.keyEnd])
+		series := &s.series[s.last]
+		series.points, start = append(series.points, reading.Point), reading.keyEnd
+	}
+}
+
+func (s *share) find(key []byte) int {
+	for guess := s.last; guess < min(s.last+2, len(s.series)); guess++ {
+		if s.series[guess].key == string(key) {
 			return guess
 		}
 	}
-	s.key = s.key[:0]
-	for _, name := range sensor {
-		s.key = append(append(s.key, name...), 0)
+	if position, known := s.positions[string(key)]; known {
+		return position
 	}
-	position, known := batch.positions[string(s.key)]
-	if !known {
-		key := string(s.key)
-		position = len(batch.series)
-		batch.positions[key] = position
-		batch.series = append(batch.series, client.Series{Sensor: client.Sensor(strings.Split(key, "\x00"))})
+	if s.positions == nil {
+		s.positions = map[string]int{}
 	}
-	batch.last = position
-	return position
+	added := keyedSeries{key: string(key)}
+	s.positions[added.key], s.series = len(s.series), append(s.series, added)
+	return len(s.series) - 1
 }
 
 func (s *sender) flush(ctx context.Context) error {
-	tables := s.tables
-	s.tables, s.held = map[string]*tableBatch{}, 0
+	streams := s.streams
+	s.streams, s.held = make([]share, len(streams)), 0
 	if err := s.sending.Wait(); err != nil {
 		return err
 	}
-	for table, batch := range tables {
-		share := (len(batch.series) + s.streams - 1) / s.streams
-		stream := 0
-		for series := range slices.Chunk(batch.series, share) {
-			nth := stream
-			s.sending.Go(func() error { return s.send(ctx, nth, table, series) })
-			stream++
-		}
+	for nth, own := range streams {
+		s.sending.Go(func() error {
+			for table, series := range own.sorted() {
+				// Streams start at different places, and so keep different ranges busy.
+				first := len(series) * nth / len(streams)
+				if err := s.send(ctx, nth, table, slices.Concat(series[first:], series[:first])); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
 	}
 	return nil
+}
+
+// sorted returns each table's series in the cluster's order, which it saves fastest.
+func (s *share) sorted() map[string][]client.Series {
+	slices.SortFunc(s.series, func(a, b keyedSeries) int { return cmp.Compare(a.key, b.key) })
+	tables := map[string][]client.Series{}
+	for _, each := range s.series {
+		// Of two readings with one time, the first in the file is the one that is kept.
+		slices.SortStableFunc(each.points, client.Point.Compare)
+		names := strings.Split(each.key, separator)
+		tables[names[0]] = append(tables[names[0]], client.Series{Sensor: client.Sensor(names[1:]), Points: each.points})
+	}
+	return tables
 }
 
 func (s *sender) send(ctx context.Context, nth int, table string, series []client.Series) error {
 	count := 0
 	for _, each := range series {
-		// Of two readings with one time, the first in the file is the one that is kept.
-		slices.SortStableFunc(each.Points, client.Point.Compare)
 		count += len(each.Points)
 	}
 	return s.target.Retry(ctx, nth, func(connection *pgx.Conn) error {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -22,8 +21,6 @@ import (
 )
 
 const (
-	// maxAttempts bounds how often a statement is worked out again after conflicts.
-	maxAttempts = 1000
 	maxKeyBytes = 8 << 10
 	maxRowBytes = 1 << 20
 )
@@ -45,6 +42,7 @@ func newChange(bound *bind.Change, query *program, returns bool) *change {
 	if bound.Revision != nil {
 		c.revision = newProgram(bound.Revision)
 	}
+	query.byKey = bound.ByKey
 	return c
 }
 
@@ -213,69 +211,23 @@ func (c *change) write(x *execution, proposed []rowChange) ([]rowChange, error) 
 	if err != nil {
 		return nil, err
 	}
-	return changes, c.addTo(x, &x.session.transaction.writes, changes)
+	t := &x.session.transaction
+	return changes, cmp.Or(c.addTo(x, &t.writes, changes), t.remember(step{c, x, proposed, stored, changes}))
 }
 
 // commit saves the changes of a statement that is a whole transaction. It assumes
-// that new keys are free and that old rows are still the newest, and learns from
-// each conflict where that was wrong.
+// that new keys are free and that old rows are still the newest.
 func (c *change) commit(x *execution, proposed []rowChange) (changes []rowChange, err error) {
-	writer, stored := x.config().Writer, storedRows{}
 	x.session.recent = cluster.Snapshot{}
-	var learned *cluster.ConflictError
-	for attempt := 1; ; attempt++ {
-		var conflict *cluster.ConflictError
-		if changes, conflict, err = c.attempt(x, proposed, stored); conflict == nil {
-			break
+	err = x.session.engine.saveRows(x.ctx, func(newest storedRows) (_ []cluster.Mutation, err error) {
+		if changes, err = c.revise(x, proposed, newest); err != nil {
+			return nil, err
 		}
-		if learned == nil || conflict.Stamp > learned.Stamp {
-			learned = conflict
-		}
-		if err != nil || attempt == maxAttempts {
-			err = cmp.Or(err, errConflict())
-			break
-		}
-	}
-	if learned == nil || sqlstate.Is(err, sqlstate.OutcomeUnknown) {
-		return changes, err
-	}
-	// The answer may rest on rows that are not visible yet.
-	if late := writer.AwaitVisible(x.ctx, learned.Stamp); late != nil {
-		if err == nil && len(changes) > 0 {
-			return nil, partly("the statement's rows were saved", late)
-		}
-		return nil, late
-	}
+		var writes writeSet
+		err = c.addTo(x, &writes, changes)
+		return writes.mutations(), err
+	})
 	return changes, err
-}
-
-// attempt tries to commit. If that meets a conflict, it adds the newest rows to stored.
-func (c *change) attempt(x *execution, proposed []rowChange, stored storedRows) ([]rowChange, *cluster.ConflictError, error) {
-	changes, err := c.revise(x, proposed, stored)
-	if err != nil || len(changes) == 0 {
-		return nil, nil, err
-	}
-	var writes writeSet
-	if err := c.addTo(x, &writes, changes); err != nil {
-		return nil, nil, err
-	}
-	mutations := writes.mutations()
-	ids := plan.Map(mutations, func(m cluster.Mutation) rowID { return mutationID(&m) })
-	err = x.config().Writer.Commit(x.ctx, mutations)
-	conflict, ok := errors.AsType[*cluster.ConflictError](err)
-	if !ok {
-		return changes, nil, err
-	}
-	for _, found := range conflict.Conflicts {
-		if len(found.Newest) > len(c.Table.Columns) {
-			// A column has been added since the statement was planned.
-			return nil, conflict, errConflict()
-		}
-		if stored[ids[found.Mutation]] = nil; found.Newest != nil {
-			stored[ids[found.Mutation]] = c.Table.Widen(found.Newest)
-		}
-	}
-	return nil, conflict, nil
 }
 
 // addTo frees the old keys before it takes the new, so rows can swap keys.
@@ -314,6 +266,14 @@ func (c *change) errDuplicate(x *execution, row []types.Value) error {
 
 // revise returns what the statement does, given what is known to be stored.
 func (c *change) revise(x *execution, proposed []rowChange, stored storedRows) ([]rowChange, error) {
+	for id, row := range stored {
+		if len(row) > len(c.Table.Columns) {
+			// A column has been added since the statement was planned.
+			return nil, errConflict()
+		} else if row != nil {
+			stored[id] = c.Table.Widen(row)
+		}
+	}
 	if c.Kind == bind.Insert {
 		return c.reviseInsert(x, proposed, stored)
 	}

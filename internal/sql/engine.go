@@ -5,7 +5,7 @@
 // clock once. A transaction's changes stay in its session until it commits, so
 // nothing in the cluster has to be undone when a session goes away. A statement
 // that is a transaction by itself writes directly, and works its changes out again
-// if another writer came first.
+// if another writer came first. So does a transaction that only changes rows by their keys.
 //
 // An Engine is shared by all of a node's sessions. A Session belongs to one goroutine.
 package sql
@@ -52,6 +52,7 @@ type Observation struct {
 type Engine struct {
 	config Config
 	cache  planCache
+	turns  turns
 	// budget bounds the memory of all running statements together.
 	budget exec.Budget
 	// writeSteps is the memory of all unsaved changes, in units of writeBytesStep.

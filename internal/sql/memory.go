@@ -17,6 +17,8 @@ const (
 	// readingBytes and rowBytes are what a reading and a changed row cost, besides values.
 	readingBytes = 100
 	rowBytes     = 200
+	// stepBytes is what it costs to remember a statement, besides its arguments.
+	stepBytes = 1000
 )
 
 // charge counts memory that the transaction holds until it ends.

@@ -26,6 +26,8 @@ type program struct {
 	tables []*catalog.Table
 	// virtual is set if it reads tables whose rows the session supplies.
 	virtual bool
+	// byKey is set if it reads only the one row that its statement changes.
+	byKey bool
 }
 
 func newProgram(logical plan.Node) *program {
@@ -73,7 +75,9 @@ func (x *execution) queryEnv(p *program) *exec.Env {
 	if p.virtual {
 		env.Virtual = x.virtualRows
 	}
-	writes := &x.session.transaction.writes
+	t := &x.session.transaction
+	t.rigid = t.rigid || len(p.tables) > 0 && !p.byKey
+	writes := &t.writes
 	for _, table := range p.tables {
 		if !slices.Contains(writes.tables, table.ID) {
 			continue

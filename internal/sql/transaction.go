@@ -1,9 +1,7 @@
 package sql
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"math"
 	"slices"
 
@@ -35,6 +33,10 @@ type transaction struct {
 	// role is the strongest that a statement has needed.
 	role      catalog.Role
 	heldBytes int
+	// steps are the statements that changed rows. rigid is set instead once the client
+	// may know something of a row that the commit does not check.
+	steps []step
+	rigid bool
 	work
 }
 
@@ -108,7 +110,7 @@ func (s *Session) commit(ctx context.Context) error {
 		s.recent = cluster.Snapshot{}
 		err := s.authorize(s.engine.config.Schema.Catalog(), t.role)
 		if err == nil {
-			err = t.save(ctx, &s.engine.config)
+			err = t.save(ctx, s.engine)
 		}
 		if err != nil {
 			s.rollback()
@@ -122,41 +124,31 @@ func (s *Session) commit(ctx context.Context) error {
 
 // save stores the catalog's changes, then the rows, and then the readings. Each of
 // the first two is atomic.
-func (w *work) save(ctx context.Context, config *Config) error {
+func (t *transaction) save(ctx context.Context, e *Engine) error {
 	saved := ""
-	if len(w.edits) > 0 {
-		if err := w.saveCatalog(ctx, config.Schema); err != nil {
+	if len(t.edits) > 0 {
+		if err := t.saveCatalog(ctx, e.config.Schema); err != nil {
 			return err
 		}
 		saved = "the transaction's definitions were saved"
 	}
-	if mutations := w.writes.mutations(); len(mutations) > 0 {
-		err := config.Writer.Commit(ctx, mutations)
-		if conflict, ok := errors.AsType[*cluster.ConflictError](err); ok {
-			// A retry must not read the rows that this attempt lost to as they were before.
-			err = cmp.Or(config.Writer.AwaitVisible(ctx, conflict.Stamp), errConflict())
-		}
+	if len(t.writes.log) > 0 {
+		err := e.saveRows(ctx, func(newest storedRows) ([]cluster.Mutation, error) { return t.mutations(ctx, newest) })
 		if err != nil {
 			return partly(saved, err)
 		}
 		saved = "the transaction's rows were saved"
 	}
-	if len(w.writes.readings) == 0 {
+	if len(t.writes.readings) == 0 {
 		return nil
 	}
 	var outcome readingsOutcome
-	rejections, err := config.Writer.WriteReadings(ctx, w.writes.readings)
+	rejections, err := e.config.Writer.WriteReadings(ctx, t.writes.readings)
 	if err != nil {
 		return partly(saved, err)
 	}
-	outcome.add(len(w.writes.readings), rejections)
+	outcome.add(len(t.writes.readings), rejections)
 	return outcome.err("reading")
-}
-
-func errConflict() error {
-	err := sqlstate.Errorf(sqlstate.Conflict, "could not serialize access due to concurrent update")
-	err.Hint = "Nothing was written. The transaction might succeed if retried."
-	return err
 }
 
 // partly returns the error of work that failed after some of it was saved, if any was.
@@ -290,6 +282,7 @@ func (s *Session) rollbackTo(name string) error {
 	}
 	point := t.savepoints[len(t.savepoints)-1]
 	t.writes.undo(point.writes)
+	t.rigid = true
 	t.closeCursors(func(c *cursor) bool { return c.savepoints >= len(t.savepoints) })
 	t.edits, t.catalog, t.failed, s.settings = t.edits[:point.edits], point.catalog, false, point.settings
 	return nil

@@ -48,6 +48,8 @@ type Change struct {
 	// is the query, with those rows in the place of the table's. With DoUpdate, each
 	// input row is a stored row followed by the proposed one, and the output is an UPDATE's.
 	Revision plan.Node
+	// ByKey is set if an UPDATE or DELETE names one row by its whole key, and reads no other.
+	ByKey bool
 }
 
 const defaultClause = "DEFAULT expressions"
@@ -306,11 +308,24 @@ func (b *binder) match(kind ChangeKind, target *pg.RangeVar, with *pg.WithClause
 	own := b.newSource(r, target.Relname, target.Alias, s.level)
 	all := b.fromClause(from, &own, s)
 	s.namespace = all.namespace
-	b.statement.Change = &Change{Kind: kind, Table: table}
-	return matches{
-		node: filter(all.node, b.condition(where, s.in(conditionClause("WHERE")))), scan: r.node.(*plan.Scan), scope: s,
-		others: namespace{all.items[1:], all.columns[len(own.columns):]},
+	condition, scan := b.condition(where, s.in(conditionClause("WHERE"))), r.node.(*plan.Scan)
+	b.statement.Change = &Change{Kind: kind, Table: table, ByKey: fixesKey(condition, scan)}
+	return matches{node: filter(all.node, condition), scan: scan, scope: s, others: namespace{all.items[1:], all.columns[len(own.columns):]}}
+}
+
+// fixesKey reports whether a condition gives each column of a table's key one value.
+func fixesKey(where plan.Expr, scan *plan.Scan) bool {
+	fixed := map[plan.ColumnID]bool{}
+	for _, condition := range plan.Conjuncts(where) {
+		if equal, ok := condition.(*plan.Compare); ok && equal.Op == plan.Equal {
+			for _, sides := range [...][2]plan.Expr{{equal.Left, equal.Right}, {equal.Right, equal.Left}} {
+				if c, ok := unlabeled(sides[0]).(plan.Column); ok && plan.ExprTraits(sides[1]).Constant() {
+					fixed[c.ID] = true
+				}
+			}
+		}
 	}
+	return !slices.ContainsFunc(scan.Table.PrimaryKey, func(position int) bool { return !fixed[scan.Columns[position].ID] })
 }
 
 func (b *binder) update(node *pg.UpdateStmt) {
@@ -335,7 +350,13 @@ func (b *binder) finishChange(m matches, query plan.Node) {
 		return substitute.InNode(n)
 	}
 	b.statement.Query = m.scope.parent.materialize(query)
-	b.statement.Change.Revision = substitute.Node(b.statement.Query)
+	change := b.statement.Change
+	change.Revision = substitute.Node(b.statement.Query)
+	plan.Visitor{Node: func(n plan.Node) {
+		if _, readsMore := n.(*plan.Scan); readsMore {
+			change.ByKey = false
+		}
+	}}.WalkNode(change.Revision)
 }
 
 // Load is a bound COPY FROM.

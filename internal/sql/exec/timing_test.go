@@ -42,7 +42,7 @@ func loadPlant(t testing.TB, c *sqltest.Cluster, lines, devices, samples int) {
 				}
 			}
 		}
-		if err := c.Commit(t.Context(), rows); err != nil {
+		if _, err := c.Save(t.Context(), rows); err != nil {
 			t.Fatal(err)
 		}
 		if _, err := c.WriteReadings(t.Context(), readings); err != nil {

@@ -154,14 +154,15 @@ func (c *Cluster) beforeWrite() error {
 	return c.BeforeWrite()
 }
 
-// Commit implements cluster.Writer.
-func (c *Cluster) Commit(_ context.Context, mutations []cluster.Mutation) error {
+// Save implements cluster.Writer.
+func (c *Cluster) Save(_ context.Context, mutations []cluster.Mutation) (topology.Stamp, error) {
 	if err := c.beforeWrite(); err != nil {
-		return err
+		return 0, err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.store.Commit(mutations)
+	err := c.store.Commit(mutations)
+	return c.store.Stamp(), err
 }
 
 // AwaitVisible implements cluster.Writer. Every write is visible at once.

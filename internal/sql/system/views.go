@@ -13,6 +13,7 @@ import (
 
 	"shoal/internal/catalog"
 	"shoal/internal/cluster"
+	"shoal/internal/keys"
 	"shoal/internal/sql/plan"
 	"shoal/internal/topology"
 	"shoal/internal/types"
@@ -148,11 +149,19 @@ func listRanges(s Session) ([]rangeRow, error) {
 	return plan.Map(all, func(r cluster.RangeStatus) rangeRow { return rangeRow{r, problems[r.Range.ID]} }), err
 }
 
+// startKey gives the meta range, which holds no keys, a start of its own before all others.
+func startKey(r rangeRow) string {
+	if r.Range.ID == topology.MetaRange && r.Range.Span.Empty() {
+		return "(meta)"
+	}
+	return r.Range.Span.Start.String()
+}
+
 func ranges() *View {
 	type status = rangeRow
 	return newView(catalog.ReadRole, listRanges,
 		id("range_id", func(r status) topology.RangeID { return r.Range.ID }),
-		text("start_key", func(r status) string { return r.Range.Span.Start.String() }),
+		text("start_key", startKey),
 		text("end_key", func(r status) string { return r.Range.Span.End.String() }),
 		id("leader", func(r status) topology.NodeID { return r.Leader }),
 		members("voters", topology.Role.Votes),
@@ -197,9 +206,16 @@ func events() *View {
 		id("range_id", func(e event) topology.RangeID { return e.Range }),
 		text("reason", func(e event) string { return e.Reason }),
 		id("node_id", func(e event) topology.NodeID { return e.Node }),
-		text("start_key", func(e event) string { return e.Span.Start.String() }),
-		text("end_key", func(e event) string { return e.Span.End.String() }),
+		optional("start_key", func(e event) string { return edge(e.Span, e.Span.Start) }),
+		optional("end_key", func(e event) string { return edge(e.Span, e.Span.End) }),
 	)
+}
+
+func edge(span keys.Span, key keys.Key) string {
+	if span.Empty() {
+		return ""
+	}
+	return key.String()
 }
 
 // accounts lists users or tokens, without their secrets.

@@ -1,0 +1,96 @@
+package importer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"sync"
+)
+
+const (
+	// blockBytes is how much text one goroutine decodes at a time.
+	blockBytes = 1 << 20
+	maxBlocks  = 16
+)
+
+// block is some whole records of a file, and what they were decoded into.
+type block struct {
+	text        []byte
+	linesBefore int
+	problems    problems
+	readings    dealt
+	decode      func(*block)
+}
+
+// format is how the readings of a file are decoded.
+type format struct {
+	// cut returns the length of the whole records at the start of text.
+	cut func(text []byte) int
+	// newDecoder returns a function that one goroutine at a time may call.
+	newDecoder func() func(*block)
+}
+
+func wholeLines(text []byte) int { return bytes.LastIndexByte(text, '\n') + 1 }
+
+// loadBlocks decodes blocks side by side, and takes their readings in file order.
+func (im *Importer) loadBlocks(ctx context.Context, text io.Reader, f format) error {
+	blocks := make([]block, min(runtime.GOMAXPROCS(0), maxBlocks))
+	reader := blockReader{source: text, cut: f.cut}
+	for {
+		var decoding sync.WaitGroup
+		var readErr error
+		filled := 0
+		for ; filled < len(blocks) && readErr == nil; filled++ {
+			b := &blocks[filled]
+			if b.decode == nil {
+				b.text, b.decode = make([]byte, blockBytes), f.newDecoder()
+			}
+			b.linesBefore, b.problems = reader.lines, problems{}
+			b.readings.reset(len(im.sender.streams))
+			b.text, readErr = reader.next(b.text[:blockBytes])
+			decoding.Go(func() { b.decode(b) })
+		}
+		decoding.Wait()
+		var readings []*dealt
+		for i := range filled {
+			im.problems.merge(blocks[i].problems)
+			readings = append(readings, &blocks[i].readings)
+		}
+		switch err := im.sender.add(ctx, readings); {
+		case err != nil || errors.Is(readErr, io.EOF):
+			return err
+		case readErr != nil:
+			return fmt.Errorf("the file cannot be read after line %d: %w", reader.lines, readErr)
+		}
+	}
+}
+
+// blockReader cuts text between records.
+type blockReader struct {
+	source io.Reader
+	cut    func([]byte) int
+	// rest has been read, and belongs to the next block.
+	rest  []byte
+	lines int
+}
+
+// next returns a block in buffer. The last one comes with an error.
+func (r *blockReader) next(buffer []byte) (_ []byte, err error) {
+	size := copy(buffer, r.rest)
+	for size < len(buffer) && err == nil {
+		var n int
+		n, err = r.source.Read(buffer[size:])
+		size += n
+	}
+	end := size
+	if !errors.Is(err, io.EOF) {
+		if end = r.cut(buffer[:size]); end == 0 && err == nil {
+			err = fmt.Errorf("the next line is longer than %d bytes", len(buffer))
+		}
+	}
+	r.rest, r.lines = append(r.rest[:0], buffer[end:size]...), r.lines+bytes.Count(buffer[:end], []byte("\n"))
+	return buffer[:end], err
+}

@@ -1,0 +1,124 @@
+package sql
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"shoal/internal/cluster"
+	"shoal/internal/sqlstate"
+	"shoal/internal/topology"
+)
+
+// maxAttempts bounds how often changes are worked out again after conflicts.
+const maxAttempts = 1000
+
+// saveRows commits what work makes of the newest rows. At first none are known, and each
+// conflict adds those that were not as work assumed.
+func (e *Engine) saveRows(ctx context.Context, work func(newest storedRows) ([]cluster.Mutation, error)) error {
+	stamp, saved, err := e.attemptRows(ctx, work)
+	if stamp == 0 || sqlstate.Is(err, sqlstate.OutcomeUnknown) {
+		return err
+	}
+	// Even a refusal may rest on rows that are not visible yet.
+	switch late := e.config.Writer.AwaitVisible(ctx, stamp); {
+	case late == nil:
+		return err
+	case saved:
+		return partly("the rows were saved", late)
+	default:
+		return late
+	}
+}
+
+// attemptRows is saveRows without the wait. It returns the highest stamp that it met.
+func (e *Engine) attemptRows(ctx context.Context, work func(storedRows) ([]cluster.Mutation, error)) (highest topology.Stamp, saved bool, _ error) {
+	newest := storedRows{}
+	mutations, err := work(newest)
+	if err != nil || len(mutations) == 0 {
+		return 0, false, err
+	}
+	defer e.turns.take(ctx, mutations)()
+	for range maxAttempts {
+		stamp, err := e.config.Writer.Save(ctx, mutations)
+		conflict, ok := errors.AsType[*cluster.ConflictError](err)
+		if !ok {
+			return max(highest, stamp), err == nil, err
+		}
+		highest = max(highest, conflict.Stamp)
+		for _, found := range conflict.Conflicts {
+			newest[mutationID(&mutations[found.Mutation])] = found.Newest
+		}
+		if mutations, err = work(newest); err != nil || len(mutations) == 0 {
+			return highest, false, err
+		}
+	}
+	return highest, false, errConflict()
+}
+
+func errConflict() error {
+	err := sqlstate.Errorf(sqlstate.Conflict, "could not serialize access due to concurrent update")
+	err.Hint = "Nothing was written. The transaction might succeed if retried."
+	return err
+}
+
+// step is a statement of a transaction that can be worked out again at the commit.
+type step struct {
+	change    *change
+	execution *execution
+	proposed  []rowChange
+	// taken is what the statement found under its new keys, and made what it did.
+	taken storedRows
+	made  []rowChange
+}
+
+// mutations returns the transaction's changes to rows. If other writers came first, it
+// runs the statements again on the newest rows. That is only done if those rows are all
+// that the transaction read, and only stands if the client would have been told the
+// same, so the transaction is then as if it had run alone at its commit.
+func (t *transaction) mutations(ctx context.Context, newest storedRows) ([]cluster.Mutation, error) {
+	if len(newest) == 0 {
+		return t.writes.mutations(), nil
+	}
+	if t.rigid || len(t.edits) > 0 || t.snapshot.Catalog != nil {
+		return nil, errConflict()
+	}
+	var writes writeSet
+	for _, s := range t.steps {
+		if !s.repeat(ctx, &writes, newest) {
+			return nil, errConflict()
+		}
+	}
+	return writes.mutations(), nil
+}
+
+// repeat adds the step's changes to writes, and reports whether its result is the same.
+func (s *step) repeat(ctx context.Context, writes *writeSet, newest storedRows) bool {
+	c, x, known := s.change, s.execution, storedRows{}
+	for _, r := range s.proposed {
+		for _, id := range [...]rowID{r.oldID, r.newID} {
+			if row, changed := writes.row(id); changed {
+				known[id] = row
+			} else if row, found := newest[id]; found {
+				known[id] = row
+			} else if row, found := s.taken[id]; found {
+				known[id] = row
+			}
+		}
+	}
+	x.ctx = ctx
+	changes, err := c.revise(x, s.proposed, known)
+	sameResult := func(a, b rowChange) bool { return a.newID == b.newID && slices.Equal(a.returning, b.returning) }
+	return err == nil && slices.EqualFunc(changes, s.made, sameResult) && c.addTo(x, writes, changes) == nil
+}
+
+// remember keeps a statement for repeat, unless the transaction cannot be repeated.
+func (t *transaction) remember(s step) error {
+	// A row that the statement looked at and left alone is not checked at the commit.
+	if t.rigid = t.rigid || len(s.made) == 0 || len(s.made) != len(s.proposed); t.rigid {
+		t.steps = nil
+		return nil
+	}
+	t.steps = append(t.steps, s)
+	return s.execution.session.charge(stepBytes + footprint(s.execution.args))
+}

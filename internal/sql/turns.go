@@ -1,0 +1,91 @@
+package sql
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"shoal/internal/cluster"
+)
+
+const (
+	// maxTurnRows is the size of the largest commit that takes a turn.
+	maxTurnRows = 64
+	// longestTurn is how long a commit may hold up those behind it. After that they all
+	// go ahead, so a range that has no majority keeps no queue waiting.
+	longestTurn = 200 * time.Millisecond
+)
+
+// turns lets a node's commits to the same rows go one after the other, in the order of
+// their arrival. Otherwise each would find the others' intents, and most would abort.
+// No answer depends on it. The zero value is ready, and any goroutine may use it.
+type turns struct {
+	mu sync.Mutex
+	// last holds the newest turn that includes each row.
+	last map[rowID]*turn
+}
+
+// turn is one commit's place. It waits only for earlier ones, so there is no deadlock.
+type turn struct {
+	rows []rowID
+	once sync.Once
+	// stalled may be read once ended is closed.
+	ended   chan struct{}
+	stalled bool
+}
+
+// take waits for the earlier commits to any of the rows, and returns what ends the turn.
+func (q *turns) take(ctx context.Context, mutations []cluster.Mutation) (end func()) {
+	if len(mutations) > maxTurnRows {
+		return func() {}
+	}
+	own, earlier := q.join(mutations)
+	for _, other := range earlier {
+		select {
+		case <-other.ended:
+		case <-ctx.Done():
+			q.end(own, false)
+			return func() {}
+		}
+		if other.stalled {
+			q.end(own, true)
+			return func() {}
+		}
+	}
+	limit := time.AfterFunc(longestTurn, func() { q.end(own, true) })
+	return func() {
+		limit.Stop()
+		q.end(own, false)
+	}
+}
+
+func (q *turns) join(mutations []cluster.Mutation) (own *turn, earlier []*turn) {
+	own = &turn{ended: make(chan struct{})}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.last == nil {
+		q.last = map[rowID]*turn{}
+	}
+	for i := range mutations {
+		id := mutationID(&mutations[i])
+		if other := q.last[id]; other != nil {
+			earlier = append(earlier, other)
+		}
+		q.last[id], own.rows = own, append(own.rows, id)
+	}
+	return own, earlier
+}
+
+func (q *turns) end(t *turn, stalled bool) {
+	t.once.Do(func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		for _, id := range t.rows {
+			if q.last[id] == t {
+				delete(q.last, id)
+			}
+		}
+		t.stalled = stalled
+		close(t.ended)
+	})
+}
