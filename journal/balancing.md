@@ -1,0 +1,86 @@
+# Balancing: cut the hot line out, then copy it or cut it up
+
+## The problem
+
+A hot spot must be spread within 5 s, so that the busiest node has at most 1.3 times the mean CPU. It must
+be gathered up again afterwards, and steady traffic must move nothing. Every range's leader decides alone,
+from node loads that are about a second old.
+
+I wrote the policy as pure functions and built the simulator before the controller, because the cluster did
+not run yet. Figures marked *model* are from `go test ./internal/balance/simulator -v`: 12 nodes, five jumps,
+and the worst imbalance 5 s after a jump.
+
+## Splitting or read replicas
+
+I expected splitting and moving to be the main cure, and read replicas the exception. It is the other way round.
+
+| Traffic (model, first policy) | Cure that it chose | Imbalance | Copied |
+| --- | --- | --- | --- |
+| Line queries, or one device | Read replicas | 1.07 | 160 to 212 MiB |
+| Device queries | Cuts and moves | 1.74 | 1,248 MiB |
+| The same, with a long history | Cuts and moves | 2.71 | 90 GiB |
+| Writes | Cuts and moves | 2.43 | 498 MiB |
+
+A read replica lowers every other replica's share the moment that it serves, and needs no history. A move only
+helps if it picks the right piece and the right node, from stale loads, and three voters move one at a time.
+
+So a range with more than 64 MiB, or whose cost is mostly queries over the whole line, gets read replicas. That
+took the long history from 2.71 to 1.07. Veltra's hot line is such a range: only a fifth of its queries span the
+line, but they are most of its CPU. I weigh crossings by cost and not by count for that reason. Its `shoal.events`
+shows a split around the line and then read replicas, and no move of the hot piece. With three nodes equally
+overloaded, moving one voter would only move a third of the overload to another node.
+
+COMPARISON
+
+Cuts and moves stay for writes, which replicas cannot thin out, and for small ranges with narrow queries, where
+they leave each piece with three replicas and not twelve.
+
+## Making cuts and moves converge
+
+| Change (model) | Device queries | Writes |
+| --- | --- | --- |
+| First policy | 1.74 | 2.43 |
+| Half as many pieces again; pieces inherit how long their nodes were crowded; any node with room counts as equally good; four tries a tick | 1.38 | 1.20 |
+| The source is any crowded voter. With "the busiest", every piece left the same node first | 1.26 | 1.25 |
+| After the changes for bulk loads below, on a smaller fleet | 1.38 | 1.36 |
+| The line is cut out and cut up in one split, not two | 1.24 | 1.15 |
+
+These two rows of traffic remain close to the limit, and move by 0.1 with small changes. I would not trust them
+on a real cluster without measuring.
+
+## Many leaders, one cool node
+
+A central scheduler would be simplest, and would be one node that all thousand report to. Letting the overloaded
+node choose what to shed avoids a stampede at the source, but not at the target. I chose leaders with a claim:
+both ends check a move against their own newest load and the claims that they have already admitted.
+
+At first each end compared itself with the mean. In the four-node demo, one range then went 4 to 2, 1 to 4 and
+4 to 1 within five seconds: both ends crossed the mean, and the stale view said that they were still far apart.
+Now the target returns its real weight, and the source compares itself with that.
+
+The trace of the model also showed a cool piece between two neighbours being lined up with each in turn. A range
+that is being moved for a merge now starts none of its own.
+
+## Bulk loads fooled it
+
+The first full-scale run had 196 ranges after the preload, and then 70 merges, 73 moves and 230 changes of leader
+in 100 measured seconds. The events showed three causes:
+
+- Loading `equipment` in key order is a write hot spot that moves on every second. Each range was cut up to 17
+  ways just after the load had left it. Writes must now be hot for 1.5 s, and there are never more pieces than nodes.
+- The size limit follows the mean node's sensors, which gossip had not caught up with when 2.4 million appeared
+  in two seconds. Ranges of 9,425 sensors were split. The floor went from 4,000 to 16,000, with a 2 s wait.
+- On a starved machine, leadership left slow nodes and the balancer sent it back. A leader now keeps a range for
+  20 s, and the tolerance is relative.
+
+## Measuring load
+
+Go cannot give a goroutine's CPU time, so a read is timed by the clock. A stall would make every running query look
+costly at once. Each rate is therefore the median of three ticks before it is smoothed, and a node's work is scaled
+down to its process's real CPU.
+
+## At 1,000 nodes
+
+`shoal.ranges` asked every node, so one query meant 1,000 TLS handshakes from one core, and the clock timed out.
+It now goes through one node in each group of 32, and skips nodes with no replicas. In a mostly idle cluster, half
+the mean work is next to nothing, and a range of 110 ms/s got 16 replicas. The floor now rises with the node count.
