@@ -9,8 +9,10 @@ import (
 
 const (
 	// pace is the shortest time between two of a node's rounds. All the reads that
-	// arrive meanwhile share the next one.
-	pace = 2 * time.Millisecond
+	// arrive meanwhile share the next one. It stretches up to maxPace where rounds take
+	// longer, because there each message is costly or the keepers are busy.
+	pace    = 2 * time.Millisecond
+	maxPace = 8 * time.Millisecond
 	// hedgeAfter is how long a round may take before the next one asks every keeper.
 	hedgeAfter = 2 * time.Millisecond
 	// maxHedgeAfter bounds that time on a slow network.
@@ -91,6 +93,8 @@ func (r *reader) estimate(now time.Duration) topology.Stamp {
 	return min(r.projected(now), r.reached.stamp+Ticks(maxGuess))
 }
 
+func (r *reader) pacedAt() time.Duration { return r.sentAt + min(max(3*r.typical/2, pace), maxPace) }
+
 // need asks for a round that has not been sent yet, and returns its number.
 func (r *reader) need(now time.Duration) uint64 {
 	if r.served >= r.needed {
@@ -129,7 +133,7 @@ func (c *Clock) nextRoundAt() time.Duration {
 	case r.pushNow:
 		return c.now
 	case r.needed > r.sent:
-		return r.sentAt + pace
+		return r.pacedAt()
 	case r.served < r.needed && c.waiters.none():
 		return r.sentAt + maxHedgeAfter
 	case r.served < r.needed && !r.lastWasWide:
@@ -143,7 +147,7 @@ func (c *Clock) nextRoundAt() time.Duration {
 	}
 	if len(c.waiters.stamps) > 0 {
 		ahead := min(c.waiters.stamps[0].stamp-r.anchor, Ticks(quietInterval))
-		next = min(max(r.anchorAt+time.Duration(ahead)*Tick, r.sentAt+pace), r.sentAt+busyInterval)
+		next = min(max(r.anchorAt+time.Duration(ahead)*Tick, r.pacedAt()), r.sentAt+busyInterval)
 	}
 	return next
 }
