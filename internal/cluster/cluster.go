@@ -5,7 +5,6 @@ package cluster
 
 import (
 	"context"
-	"time"
 
 	"shoal/internal/catalog"
 	"shoal/internal/keys"
@@ -24,9 +23,6 @@ type Snapshot struct {
 	Cutoff int64
 	// Catalog holds every change acknowledged before the snapshot was asked for.
 	Catalog *catalog.Catalog
-	// Asked is when the snapshot was asked for, by the Reader's own timer. The reads
-	// of one statement share their patience with ranges that have no majority.
-	Asked time.Duration
 }
 
 // Reader runs queries.
@@ -108,6 +104,7 @@ const (
 	RejectedLate     RejectReason = "late"
 	RejectedConflict RejectReason = "conflict"
 	RejectedFuture   RejectReason = "future"
+	RejectedExpired  RejectReason = "expired"
 )
 
 // Mutation changes one row. A Save has at most one for each row.

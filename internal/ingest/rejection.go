@@ -9,6 +9,8 @@ func ExplainRejection(reason cluster.RejectReason) string {
 		return "late: the sensor already has a newer reading"
 	case cluster.RejectedConflict:
 		return "conflict: the sensor has another value at the same time"
+	case cluster.RejectedExpired:
+		return "expired: an earlier, shorter shoal.retention has already expired readings of that time"
 	default:
 		return "future: the time is further ahead of cluster time than shoal.max_future"
 	}

@@ -149,5 +149,5 @@ func (r *Router) DropTable(ctx context.Context, table catalog.TableID) error {
 		return err
 	}
 	j := writeJob{commands: &broadcast{Change: command.Change{Kind: command.DropTable, Table: table}}, floor: reading.Stamp}
-	return j.write(ctx, r, 0, keys.Span{Start: keys.Min, End: keys.Max})
+	return j.write(ctx, r, keys.Span{Start: keys.Min, End: keys.Max})
 }

@@ -106,3 +106,13 @@ func TestConcurrentTransfersKeepTheirTotal(t *testing.T) {
 	}
 	expect(t, conn, `SELECT priority FROM work_orders WHERE id = 2`, fmt.Sprintf("[%d]", writers*transfers))
 }
+
+func TestAReadingThatAnEarlierRetentionHidesIsRejected(t *testing.T) {
+	conn := nodetest.Start(t, 1).Connect(0)
+	run(t, conn, `ALTER SYSTEM SET shoal.retention = '1h'`, `ALTER SYSTEM RESET shoal.retention`)
+	if _, err := conn.Exec(t.Context(), `INSERT INTO readings VALUES ('p', 'l', 'd', 's', now() - interval '1 day', 1), ('p', 'l', 'd', 's', now(), 2)`); err == nil {
+		t.Error("a reading that no query can see was acknowledged")
+	}
+	expect(t, conn, `SELECT value FROM readings`, "[2]")
+	expect(t, conn, `SELECT value, reason FROM rejected_readings`, "[1 expired]")
+}

@@ -43,7 +43,6 @@ type commit struct {
 	// floor is at or above the clock at the start, and every stamp seen since.
 	floor    topology.Stamp
 	blockers blockers
-	arrived  time.Duration
 }
 
 // Save applies all the mutations or none, as cluster.Writer describes.
@@ -59,7 +58,8 @@ func (r *Router) Save(ctx context.Context, mutations []cluster.Mutation) (topolo
 	if size > maxCommitBytes {
 		return 0, sqlstate.Errorf(sqlstate.PastLimit, "the transaction changes %d MiB of rows, and the limit is %d MiB", size>>20, maxCommitBytes>>20)
 	}
-	reading, err := r.config.Clock.Read(ctx)
+	ctx = r.withArrival(ctx)
+	reading, err := r.readClock(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -81,7 +81,7 @@ func (r *Router) Commit(ctx context.Context, mutations []cluster.Mutation) error
 }
 
 func newCommit(r *Router, mutations []cluster.Mutation) (c *commit, size int) {
-	c = &commit{router: r, arrived: r.now(), rows: make([]cluster.Mutation, len(mutations)), order: make([]int, len(mutations))}
+	c = &commit{router: r, rows: make([]cluster.Mutation, len(mutations)), order: make([]int, len(mutations))}
 	for i := range c.order {
 		c.order[i] = i
 	}
@@ -115,7 +115,7 @@ func (c *commit) attempt(ctx context.Context, small bool) (stamp topology.Stamp,
 // log gets commands logged, and raises the floor past them.
 func (c *commit) log(ctx context.Context, work *changes) (doubtful bool, err error) {
 	j := writeJob{commands: work, floor: c.floor, urgent: true, whole: work.whole}
-	err = j.write(ctx, c.router, c.arrived, work.span())
+	err = j.write(ctx, c.router, work.span())
 	c.floor = max(c.floor, j.highest)
 	return j.doubtful, err
 }
@@ -129,7 +129,7 @@ func (c *commit) inOneRange(ctx context.Context) (topology.Stamp, error) {
 	if doubtful && (err == nil || errors.Is(err, errSeveralRanges)) {
 		// Another copy of the command has been applied, or may still be. Only a record
 		// can tell, and can stop it.
-		decision, _, fenceErr := c.router.decide(ctx, c.arrived, c.request, command.Aborted, c.floor)
+		decision, _, fenceErr := c.router.decide(ctx, c.request, command.Aborted, c.floor)
 		if decision.Outcome == command.Committed {
 			return decision.Stamp, nil
 		}
@@ -145,7 +145,7 @@ func (c *commit) inOneRange(ctx context.Context) (topology.Stamp, error) {
 	case len(work.conflicts) > 0:
 		return 0, c.conflictError(work.conflicts, 0)
 	case len(work.blocked) > 0:
-		if err := c.blockers.wait(ctx, c.router, c.arrived, &c.request, work.blocked); err != nil {
+		if err := c.blockers.wait(ctx, c.router, &c.request, work.blocked); err != nil {
 			return 0, err
 		}
 		return c.inOneRange(ctx)
@@ -168,7 +168,7 @@ func (c *commit) withIntents(ctx context.Context) (topology.Stamp, error) {
 		c.cleanUp(command.Decision{Outcome: command.Aborted})
 		return 0, err
 	}
-	decision, doubtful, err := c.router.decide(ctx, c.arrived, c.request, command.Committed, c.floor)
+	decision, doubtful, err := c.router.decide(ctx, c.request, command.Committed, c.floor)
 	if err != nil && doubtful {
 		return 0, unknown("the transaction may or may not have committed", err)
 	}
@@ -201,7 +201,7 @@ func (c *commit) prepare(ctx context.Context) error {
 			if len(work.blocked) == 0 {
 				break
 			}
-			if err := c.blockers.wait(ctx, c.router, c.arrived, &c.request, work.blocked); err != nil {
+			if err := c.blockers.wait(ctx, c.router, &c.request, work.blocked); err != nil {
 				return err
 			}
 		}
@@ -217,10 +217,10 @@ func (c *commit) cleanUp(decision command.Decision) {
 	work := changes{Change: command.Change{Kind: command.Resolve, Request: request, Decision: decision}, rows: c.rows}
 	r.inBackground(request.ID, func(ctx context.Context) error {
 		resolve := writeJob{commands: &work, floor: floor, urgent: true}
-		if err := resolve.write(ctx, r, 0, work.span()); err != nil || decision.Outcome != command.Committed {
+		if err := resolve.write(ctx, r, work.span()); err != nil || decision.Outcome != command.Committed {
 			return err
 		}
 		release := writeJob{commands: &broadcast{Change: command.Change{Kind: command.Release, Request: request}}, floor: resolve.highest}
-		return release.write(ctx, r, 0, keys.Point(request.Anchor))
+		return release.write(ctx, r, keys.Point(request.Anchor))
 	})
 }

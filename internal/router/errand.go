@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"shoal/internal/cluster"
 	"shoal/internal/keys"
 	"shoal/internal/topology"
 )
@@ -23,11 +24,6 @@ const (
 	minPause, maxPause = 2 * time.Millisecond, 50 * time.Millisecond
 	// refreshAfter is how long hints get to end the trouble before the meta range is asked.
 	refreshAfter = 10 * time.Millisecond
-	// giveUpAfter is how long a client's request may wait for keys that nobody serves.
-	// It leaves room to answer within two seconds. Trouble that starts late in that
-	// time still gets electionTime.
-	giveUpAfter  = 1500 * time.Millisecond
-	electionTime = 300 * time.Millisecond
 )
 
 // job is what makes an errand a read or a write.
@@ -38,7 +34,7 @@ type job interface {
 	answer(answered *call, reply []byte) error
 	// overdue returns the error that ends the errand, if the time has come. It is
 	// called only while there is trouble.
-	overdue(now time.Duration) error
+	overdue(ctx context.Context, now time.Duration) error
 }
 
 // errand gets each key of some spans served exactly once, by whichever node can.
@@ -48,10 +44,8 @@ type job interface {
 // after a pause. An errand belongs to one task.
 type errand struct {
 	router *Router
-	// arrived is when the client's request arrived, or 0 if there is no client.
-	arrived time.Duration
-	tiling  tiling
-	calls   []*call
+	tiling tiling
+	calls  []*call
 	// box is nil until the first call.
 	box *inbox
 	// passed holds the keys that each node has been asked for in this round.
@@ -97,8 +91,8 @@ type call struct {
 }
 
 // reset prepares the errand, and keeps the memory of its slices.
-func (e *errand) reset(router *Router, arrived time.Duration, spans []keys.Span, ordered bool) {
-	*e = errand{router: router, arrived: arrived, tiling: tiling{e.tiling.missing[:0], ordered}, unasked: e.unasked[:0]}
+func (e *errand) reset(router *Router, spans []keys.Span, ordered bool) {
+	*e = errand{router: router, tiling: tiling{e.tiling.missing[:0], ordered}, unasked: e.unasked[:0]}
 	for _, span := range spans {
 		e.tiling.missing.add(span)
 	}
@@ -117,7 +111,7 @@ func (e *errand) run(ctx context.Context, work job) error {
 		now := e.router.now()
 		e.watchCalls(now)
 		if e.inTrouble() {
-			if err := work.overdue(now); err != nil {
+			if err := work.overdue(ctx, now); err != nil {
 				return err
 			}
 		}
@@ -339,13 +333,10 @@ func (e *errand) inTrouble() bool {
 	return !e.trouble.Empty()
 }
 
-// giveUpAt returns when the trouble will have lasted too long. A request that had
-// been running for long before the trouble began has all of its patience left.
-func (e *errand) giveUpAt() time.Duration {
-	if e.arrived == 0 || e.troubleSince < e.arrived || e.troubleSince > e.arrived+giveUpAfter {
-		return e.troubleSince + giveUpAfter
-	}
-	return max(e.arrived+giveUpAfter, e.troubleSince+electionTime)
+// giveUpAt returns when the trouble will have lasted too long.
+func (e *errand) giveUpAt(ctx context.Context, now time.Duration) time.Duration {
+	age, _ := cluster.AgeOf(ctx)
+	return e.troubleSince + patience(age-(now-e.troubleSince))
 }
 
 // troubledRange returns the span of the range that the trouble is believed to be in.

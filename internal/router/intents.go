@@ -27,10 +27,10 @@ const (
 // decide proposes an outcome for a request, and returns the one that stands. The
 // Stamp of any outcome but Committed is that of the entry which found it. With an
 // error, doubtful says whether the proposal may take effect all the same.
-func (r *Router) decide(ctx context.Context, arrived time.Duration, request command.Request, outcome command.Outcome, floor topology.Stamp) (decision command.Decision, doubtful bool, err error) {
+func (r *Router) decide(ctx context.Context, request command.Request, outcome command.Outcome, floor topology.Stamp) (decision command.Decision, doubtful bool, err error) {
 	work := broadcast{Change: command.Change{Kind: command.Decide, Request: request, Decision: command.Decision{Outcome: outcome}}}
 	j := writeJob{commands: &work, floor: floor, urgent: true}
-	if err := j.write(ctx, r, arrived, keys.Point(request.Anchor)); err != nil {
+	if err := j.write(ctx, r, keys.Point(request.Anchor)); err != nil {
 		return command.Decision{}, j.doubtful, err
 	}
 	if work.last.Decision.Outcome == command.Committed {
@@ -40,8 +40,8 @@ func (r *Router) decide(ctx context.Context, arrived time.Duration, request comm
 }
 
 // finish aborts a request unless it has committed, and resolves its intents in span.
-func (r *Router) finish(ctx context.Context, arrived time.Duration, request command.Request, span keys.Span) error {
-	decision, _, err := r.decide(ctx, arrived, request, command.Aborted, 0)
+func (r *Router) finish(ctx context.Context, request command.Request, span keys.Span) error {
+	decision, _, err := r.decide(ctx, request, command.Aborted, 0)
 	if err != nil {
 		return err
 	}
@@ -51,7 +51,7 @@ func (r *Router) finish(ctx context.Context, arrived time.Duration, request comm
 		// Later versions of the rows must not be stamped below this one.
 		j.floor = decision.Stamp
 	}
-	return j.write(ctx, r, arrived, span)
+	return j.write(ctx, r, span)
 }
 
 // blockers decides what one write does about the intents in its way. A senior
@@ -64,7 +64,7 @@ type blockers struct {
 }
 
 // wait returns when it is worth trying again. own is nil for a write that has no request.
-func (b *blockers) wait(ctx context.Context, r *Router, arrived time.Duration, own *command.Request, blocked []blockage) error {
+func (b *blockers) wait(ctx context.Context, r *Router, own *command.Request, blocked []blockage) error {
 	now := r.now()
 	if b.since == nil {
 		b.since, b.began = map[command.RequestID]time.Duration{}, now
@@ -80,7 +80,7 @@ func (b *blockers) wait(ctx context.Context, r *Router, arrived time.Duration, o
 		if now-b.since[met.request.ID] < blockerPatience && (own == nil || !isSenior(*own, met.request)) {
 			continue
 		}
-		if err := r.finish(ctx, arrived, met.request, met.span); err != nil {
+		if err := r.finish(ctx, met.request, met.span); err != nil {
 			return err
 		}
 		finished = true
@@ -106,7 +106,7 @@ func (s *scanner) decide(ctx context.Context, requests []command.Request, span k
 	for _, request := range requests {
 		var decision command.Decision
 		anchor := keys.Point(request.Anchor)
-		asked := query{task: taskDecision, stamp: s.query.stamp, cutoff: noCutoff, arrived: s.query.arrived, extent: anchor, args: request.Append(nil)}
+		asked := query{task: taskDecision, stamp: s.query.stamp, cutoff: noCutoff, extent: anchor, args: request.Append(nil)}
 		_, err := r.gather(ctx, &asked, []keys.Span{anchor}, func(served part) error {
 			in := wire.NewReader(served.result)
 			decision = command.ReadDecision(&in)
@@ -116,7 +116,7 @@ func (s *scanner) decide(ctx context.Context, requests []command.Request, span k
 			return err
 		}
 		if decision.Outcome != command.Undecided || s.query.stamp > request.Deadline {
-			r.inBackground(request.ID, func(ctx context.Context) error { return r.finish(ctx, 0, request, span) })
+			r.inBackground(request.ID, func(ctx context.Context) error { return r.finish(ctx, request, span) })
 		}
 		if decision.Outcome != command.Committed {
 			decision = command.Decision{Outcome: command.Aborted}

@@ -51,8 +51,6 @@ type query struct {
 	// extent runs from the first key of the whole read to its last.
 	extent         keys.Span
 	fragment, args []byte
-	// arrived is the errand's. It is not sent.
-	arrived time.Duration
 }
 
 // piece is a span that the asker believes to lie in one range.
@@ -66,12 +64,14 @@ type piece struct {
 type readRequest struct {
 	query
 	// relay asks the node to have the pieces read wherever they are.
-	relay  bool
+	relay bool
+	// age is that of the client's request.
+	age    time.Duration
 	pieces []piece
 }
 
 func (m *readRequest) append(dst []byte) []byte {
-	dst = append(dst, byte(m.task), m.depth)
+	dst = wire.AppendInt(append(dst, byte(m.task), m.depth), int64(m.age))
 	dst = wire.AppendBool(wire.AppendBool(wire.AppendBool(dst, m.ordered), m.heavy), m.relay)
 	dst = appendSpan(wire.AppendInt(wire.AppendUint(dst, m.stamp), m.cutoff), m.extent)
 	dst = wire.AppendBytes(wire.AppendBytes(dst, m.fragment), m.args)
@@ -84,7 +84,7 @@ func (m *readRequest) append(dst []byte) []byte {
 
 func (m *readRequest) decode(body []byte) error {
 	in := wire.NewReader(body)
-	m.task, m.depth = task(in.Byte()), in.Byte()
+	m.task, m.depth, m.age = task(in.Byte()), in.Byte(), time.Duration(in.Int())
 	m.ordered, m.heavy, m.relay = in.Bool(), in.Bool(), in.Bool()
 	m.stamp, m.cutoff, m.extent = topology.Stamp(in.Uint()), in.Int(), readSpan(&in)
 	m.fragment, m.args = in.Bytes(), in.Bytes()

@@ -29,7 +29,7 @@ func (r *Router) Read(ctx context.Context, read *cluster.Read, consume func(resu
 		task: taskQuery, ordered: read.Ordered, heavy: read.Heavy,
 		stamp: read.Snapshot.Stamp, cutoff: read.Snapshot.Cutoff,
 		extent:   keys.Span{Start: read.Spans[0].Start, End: read.Spans[len(read.Spans)-1].End},
-		fragment: read.Fragment, args: read.Args, arrived: read.Snapshot.Asked,
+		fragment: read.Fragment, args: read.Args,
 	}, read.Spans, func(served part) error { return consume(served.result) })
 	r.counters.reads.Add(1)
 	r.counters.nodes.Add(uint64(stats.Nodes))
@@ -39,7 +39,7 @@ func (r *Router) Read(ctx context.Context, read *cluster.Read, consume func(resu
 // gather has a query run over spans, and hands consume parts that tile them.
 func (r *Router) gather(ctx context.Context, asked *query, spans []keys.Span, consume func(part) error) (cluster.ReadStats, error) {
 	j, _ := r.readJobs.Get().(*readJob)
-	j.reset(r, asked.arrived, spans, asked.ordered)
+	j.reset(r, spans, asked.ordered)
 	j.query, j.consume = *asked, consume
 	err := j.run(ctx, j)
 	stats := cluster.ReadStats{Ranges: j.ranges, Nodes: len(j.nodes) + j.relayed}
@@ -84,7 +84,7 @@ func (j *readJob) ask(ctx context.Context, unasked spanSet) error {
 		if j.runsInline(assigned) {
 			inline = assigned
 		} else {
-			j.sendShare(assigned)
+			j.sendShare(ctx, assigned)
 		}
 	}
 	if inline == nil {
@@ -102,7 +102,7 @@ func (j *readJob) runsInline(assigned *share) bool {
 		(!j.query.heavy || len(j.plan.shares) == 1)
 }
 
-func (j *readJob) sendShare(assigned *share) {
+func (j *readJob) sendShare(ctx context.Context, assigned *share) {
 	light := !j.query.heavy && !assigned.relay
 	c := &call{node: assigned.node, timed: light, cancelable: true, relayed: assigned.relay}
 	c.expected = j.router.work.of(j.query.fragment).get()
@@ -111,6 +111,7 @@ func (j *readJob) sendShare(assigned *share) {
 		c.spans[i] = asked.span
 	}
 	request := readRequest{query: j.query, relay: assigned.relay, pieces: assigned.pieces}
+	request.age, _ = cluster.AgeOf(ctx)
 	j.send(c, kindRead, request.append)
 }
 
@@ -157,14 +158,14 @@ func (j *readJob) absorb(node topology.NodeID, sent time.Duration, reply *readRe
 	return nil
 }
 
-func (j *readJob) overdue(now time.Duration) error {
+func (j *readJob) overdue(ctx context.Context, now time.Duration) error {
 	if j.nextRound == 0 || j.isWorkingOn(j.trouble.Start) {
 		return nil
 	}
 	// A replica that stalled may yet be the one that can answer. Waiting for it
 	// would only deepen an overload, though.
 	settled := j.verdict != nil && !j.hopeful && (j.stalls == 0 || j.verdict.Code == sqlstate.Overloaded)
-	if !settled && now < j.giveUpAt() {
+	if !settled && now < j.giveUpAt(ctx, now) {
 		return nil
 	}
 	if j.verdict != nil {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 	"sort"
-	"time"
 
 	"shoal/internal/cluster"
 	"shoal/internal/keys"
@@ -27,6 +26,7 @@ const (
 
 // WriteReadings saves readings, as cluster.Writer describes.
 func (r *Router) WriteReadings(ctx context.Context, readings []cluster.Reading) ([]cluster.Rejection, error) {
+	ctx = r.withArrival(ctx)
 	stream := readingStream{router: r}
 	rejections, err := stream.Write(ctx, readings)
 	if err != nil {
@@ -47,8 +47,6 @@ func (r *Router) StreamReadings() cluster.ReadingStream {
 type readingStream struct {
 	router *Router
 	bulk   bool
-	// arrived is when the current batch arrived.
-	arrived time.Duration
 	// highest is the highest stamp that any batch got.
 	highest topology.Stamp
 	// doubtful means that something may have been saved without a stamp to show for it.
@@ -58,6 +56,9 @@ type readingStream struct {
 func (s *readingStream) Write(ctx context.Context, readings []cluster.Reading) ([]cluster.Rejection, error) {
 	if len(readings) == 0 {
 		return nil, nil
+	}
+	if s.bulk {
+		ctx = s.router.withAge(ctx, 0)
 	}
 	rejections, err := s.write(ctx, readings)
 	if err != nil && (s.highest != 0 || s.doubtful) {
@@ -86,8 +87,7 @@ func (s *readingStream) write(ctx context.Context, readings []cluster.Reading) (
 	if err != nil {
 		return nil, err
 	}
-	s.arrived = snapshot.Asked
-	readings, rejected := setAsideFuture(readings, snapshot.Now+snapshot.Catalog.Settings.MaxFuture.Microseconds())
+	readings, rejected := setAsideUntimely(readings, snapshot)
 	slices.SortFunc(readings, compareForAppend)
 	var skipped []cluster.Reading
 	for len(readings) > 0 {
@@ -109,25 +109,34 @@ func (s *readingStream) write(ctx context.Context, readings []cluster.Reading) (
 // log gets commands logged, and keeps track of what they may have saved.
 func (s *readingStream) log(ctx context.Context, work commands, floor topology.Stamp, span keys.Span) error {
 	j := writeJob{commands: work, floor: floor, urgent: s.bulk, patient: s.bulk}
-	err := j.write(ctx, s.router, s.arrived, span)
+	err := j.write(ctx, s.router, span)
 	s.highest, s.doubtful = max(s.highest, j.highest), s.doubtful || j.doubtful
 	return err
 }
 
-// setAsideFuture moves the readings after limit out of readings.
-func setAsideFuture(readings []cluster.Reading, limit int64) (timely []cluster.Reading, future []rejectedReading) {
+// setAsideUntimely moves out of readings those that are too far ahead, and those that
+// the retention would keep but that an earlier, shorter one hides for good.
+func setAsideUntimely(readings []cluster.Reading, snapshot cluster.Snapshot) (timely []cluster.Reading, rejected []rejectedReading) {
+	settings := snapshot.Catalog.Settings
+	newest, retained := snapshot.Now+settings.MaxFuture.Microseconds(), int64(noCutoff)
+	if settings.Retention > 0 {
+		retained = snapshot.Now - settings.Retention.Microseconds()
+	}
 	count := 0
 	for i := range readings {
-		if readings[i].Time > limit {
-			future = append(future, rejectedReading{readings[i], cluster.RejectedFuture})
-			continue
+		switch time := readings[i].Time; {
+		case time > newest:
+			rejected = append(rejected, rejectedReading{readings[i], cluster.RejectedFuture})
+		case time < settings.Expired && time >= retained:
+			rejected = append(rejected, rejectedReading{readings[i], cluster.RejectedExpired})
+		default:
+			if count != i {
+				readings[count], readings[i] = readings[i], readings[count]
+			}
+			count++
 		}
-		if count != i {
-			readings[count], readings[i] = readings[i], readings[count]
-		}
-		count++
 	}
-	return readings[:count], future
+	return readings[:count], rejected
 }
 
 // compareForAppend orders readings by sensor and time. Of two with the same time

@@ -94,15 +94,15 @@ type Network interface {
 type Router struct {
 	config Config
 
-	peers     peers
-	work      workTable
-	busy      busyMeter
-	calls     callTable
-	serving   servingTable
-	heavy     heavyLane
-	refresher refresher
-	finishing requestSet
-	backlog   backlog
+	peers        peers
+	work         workTable
+	busy         busyMeter
+	calls        callTable
+	serving      servingTable
+	light, heavy lane
+	refresher    refresher
+	finishing    requestSet
+	backlog      backlog
 	// asking counts the reads and writes that this node's clients have under way.
 	asking atomic.Int64
 	// servingLight and servingHeavy count the reads that this node is serving.
@@ -112,7 +112,7 @@ type Router struct {
 	readJobs, servings, buffers sync.Pool
 
 	// background ends when the Router is closed.
-	background context.Context //nolint:containedctx // It bounds work that outlives any caller.
+	background context.Context
 	stop       context.CancelFunc
 }
 
@@ -126,6 +126,7 @@ func New(config Config) *Router {
 	// Replies to an earlier run of this node must not match this run's calls.
 	r.calls = callTable{last: config.Scheduler.Random() >> 1, waiting: map[uint64]*inbox{}}
 	r.serving.requests = map[servedRequest]context.CancelFunc{}
+	r.light.slots = config.Cores
 	r.heavy.slots = min(max(config.Cores/2, 1), maxHeavySlots)
 	r.readJobs.New = func() any { return new(readJob) }
 	r.servings.New = func() any { return new(serving) }
@@ -151,8 +152,7 @@ func (r *Router) Snapshot(ctx context.Context) (cluster.Snapshot, error) {
 }
 
 func (r *Router) snapshot(ctx context.Context) (cluster.Snapshot, error) {
-	asked := r.now()
-	reading, err := r.config.Clock.Read(ctx)
+	reading, err := r.readClock(ctx)
 	if err != nil {
 		return cluster.Snapshot{}, err
 	}
@@ -161,11 +161,17 @@ func (r *Router) snapshot(ctx context.Context) (cluster.Snapshot, error) {
 		return cluster.Snapshot{}, err
 	}
 	cutoff := current.Settings.Cutoff(reading.SafeWall)
-	return cluster.Snapshot{Stamp: reading.Stamp, Now: reading.Wall, Cutoff: cutoff, Catalog: current, Asked: asked}, nil
+	return cluster.Snapshot{Stamp: reading.Stamp, Now: reading.Wall, Cutoff: cutoff, Catalog: current}, nil
 }
 
 // AwaitVisible returns once every later snapshot is at or above stamp.
 func (r *Router) AwaitVisible(ctx context.Context, stamp topology.Stamp) error {
+	if _, impatient := isImpatient(ctx); impatient {
+		// The wait may rightly last a whole lead, but not for a clock that has stopped.
+		if _, err := r.readClock(ctx); err != nil {
+			return err
+		}
+	}
 	return r.config.Clock.Await(ctx, stamp)
 }
 

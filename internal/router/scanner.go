@@ -55,6 +55,7 @@ type scanner struct {
 	result   []byte
 	refusals []refusal
 	failure  *sqlstate.Error
+	work     time.Duration
 }
 
 // openView is a View that paces and times its scan.
@@ -92,6 +93,7 @@ func (s *scanner) report(reply *readReply) {
 		reply.parts = append(reply.parts, part{spans: s.covered, result: s.result})
 	}
 	reply.refusals = append(reply.refusals, s.refusals...)
+	reply.work += s.work
 }
 
 // run covers or refuses at least the first of spans, or else fails.
@@ -193,9 +195,7 @@ func (s *scanner) execute(ctx context.Context) error {
 	if len(s.open) == 0 {
 		return nil
 	}
-	if err := s.pacer.start(ctx, s.router, s.query.heavy); err != nil {
-		return err
-	}
+	s.pacer.start(ctx, s.router, s.query.heavy)
 	resume, err := s.runTask(ctx)
 	s.meter(s.pacer.stop())
 	if err != nil {
@@ -235,6 +235,7 @@ func (s *scanner) runTask(ctx context.Context) (resume keys.Key, err error) {
 
 // meter charges each range for its own scan, and for an equal share of the rest.
 func (s *scanner) meter(total time.Duration) {
+	s.work += total
 	for i := range s.open {
 		total -= s.open[i].elapsed
 	}

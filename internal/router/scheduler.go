@@ -3,6 +3,9 @@ package router
 import (
 	"context"
 	"math/rand/v2"
+	"os"
+	"sync"
+	"syscall"
 	"time"
 )
 
@@ -15,6 +18,9 @@ type Scheduler interface {
 	// Go starts a task.
 	Go(task func())
 	NewSignal() Signal
+	// Yield returns once the tasks that could run have done so, and the network has
+	// been looked at.
+	Yield()
 }
 
 // Signal wakes one waiting task.
@@ -32,11 +38,12 @@ const workerLinger = time.Second
 type goroutines struct {
 	started time.Time
 	idle    chan func()
+	pipe    func() (pipe, error)
 }
 
 // NewScheduler returns a Scheduler that uses goroutines and real time.
 func NewScheduler() Scheduler {
-	return &goroutines{started: time.Now(), idle: make(chan func())}
+	return &goroutines{started: time.Now(), idle: make(chan func()), pipe: sync.OnceValues(newPipe)}
 }
 
 func (g *goroutines) Now() time.Duration { return time.Since(g.started) }
@@ -62,6 +69,42 @@ func (g *goroutines) work(task func()) {
 			return
 		}
 	}
+}
+
+// pipe lives as long as its Scheduler. The collector closes it.
+type pipe struct {
+	reader syscall.RawConn
+	writer *os.File
+}
+
+func newPipe() (pipe, error) {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return pipe{}, err
+	}
+	raw, err := reader.SyscallConn()
+	return pipe{raw, writer}, err
+}
+
+// Yield waits for the network poller to report a byte that it wrote itself. Go polls
+// only when it has nothing to run, or else every 10 ms, so runtime.Gosched would leave
+// Raft's messages unread, and the shortest sleep would waste a millisecond.
+// A yield that fails costs only time, so errors are dropped.
+func (g *goroutines) Yield() {
+	p, err := g.pipe()
+	if err != nil {
+		return
+	}
+	token, written := []byte{0}, false
+	_ = p.reader.Read(func(descriptor uintptr) (done bool) {
+		if written {
+			_, _ = syscall.Read(int(descriptor), token)
+			return true
+		}
+		_, err := p.writer.Write(token)
+		written = true
+		return err != nil
+	})
 }
 
 func (*goroutines) NewSignal() Signal { return &channelSignal{notified: make(chan struct{}, 1)} }

@@ -46,7 +46,7 @@ func (r *Router) startRead(id servedRequest, body []byte) {
 		r.reply(id, reply.append)
 		return
 	}
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(r.withAge(context.Background(), request.age))
 	r.serving.add(id, cancel)
 	r.config.Scheduler.Go(func() {
 		defer cancel()
@@ -133,7 +133,6 @@ func (s *serving) park(ctx context.Context, pieces []piece) {
 
 // serve fills the reply from the local replicas, as they are now.
 func (s *serving) serve(ctx context.Context, pieces []piece) {
-	began := s.router.now()
 	s.found = s.found[:0]
 	for _, asked := range pieces {
 		s.find(asked)
@@ -150,9 +149,7 @@ func (s *serving) serve(ctx context.Context, pieces []piece) {
 		only.run(ctx, s.found)
 		only.report(&s.reply)
 	}
-	now := s.router.now()
-	s.reply.work = now - began
-	share := s.router.busy.add(now, s.reply.work) / float64(s.router.config.Cores)
+	share := s.router.busy.add(s.router.now(), s.reply.work) / float64(s.router.config.Cores)
 	s.reply.busy = uint8(min(share, 1) * math.MaxUint8)
 }
 

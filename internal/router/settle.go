@@ -38,7 +38,7 @@ func (s *readingStream) settle(ctx context.Context, skipped []cluster.Reading, r
 		// A reading is late unless a replica finds its time.
 		reasons := slices.Repeat([]cluster.RejectReason{cluster.RejectedLate}, len(readings))
 		asked := query{
-			task: taskSettle, stamp: stamp, cutoff: noCutoff, arrived: s.arrived,
+			task: taskSettle, stamp: stamp, cutoff: noCutoff,
 			extent: spanOf(readings), args: command.EncodeReadings(nil, readings),
 		}
 		_, err := r.gather(ctx, &asked, r.narrowSpans(readings), func(served part) error {
@@ -203,7 +203,7 @@ func (s *readingStream) insert(ctx context.Context, rows []cluster.Mutation, flo
 		if err := s.log(ctx, &work, floor, work.span()); err != nil || len(work.blocked) == 0 {
 			return err
 		}
-		if err := blockers.wait(ctx, s.router, s.arrived, nil, work.blocked); err != nil {
+		if err := blockers.wait(ctx, s.router, nil, work.blocked); err != nil {
 			return err
 		}
 	}

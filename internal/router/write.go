@@ -65,9 +65,9 @@ type writeJob struct {
 
 var errSeveralRanges = errors.New("the rows lie in several ranges")
 
-// write runs the job over the keys of span. arrived is the errand's.
-func (j *writeJob) write(ctx context.Context, r *Router, arrived time.Duration, span keys.Span) error {
-	j.reset(r, arrived, []keys.Span{span}, false)
+// write runs the job over the keys of span.
+func (j *writeJob) write(ctx context.Context, r *Router, span keys.Span) error {
+	j.reset(r, []keys.Span{span}, false)
 	// A command that is sent to a dead node leaves its outcome unknown.
 	j.wary = true
 	err := j.run(ctx, j)
@@ -179,9 +179,9 @@ func (j *writeJob) reachesPast(hints []hint, span keys.Span) bool {
 	return within.span != span && slices.ContainsFunc(hints, func(h hint) bool { return h.described.Span.Contains(span.Start) })
 }
 
-func (j *writeJob) overdue(now time.Duration) error {
+func (j *writeJob) overdue(ctx context.Context, now time.Duration) error {
 	overloaded, working := j.reason != nil && j.reason.Code == sqlstate.Overloaded, j.isWorkingOn(j.trouble.Start)
-	limit := j.giveUpAt()
+	limit := j.giveUpAt(ctx, now)
 	switch {
 	case j.patient && (overloaded || (j.reason == nil && working)):
 		limit = j.troubleSince + patientLimit

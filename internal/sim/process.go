@@ -135,6 +135,8 @@ func (p *process) switchTo(t *task) {
 	p.running = nil
 }
 
+func (p tasks) Yield() { p.sleep(0) }
+
 func (p tasks) NewSignal() router.Signal { return &signal{process: p.process} }
 
 type signal struct {

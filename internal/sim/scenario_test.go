@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -112,7 +113,7 @@ func TestOthersFinishACommitWhoseCoordinatorDied(t *testing.T) {
 			s.place(4, 4, 3, 2)
 			s.expect("a first read", s.querying(coordinator, 1, 9))
 			s.after(after, func() { s.crash(s.node(coordinator), true) })
-			if err := s.transact(s.node(coordinator).server, 1, 4); err != errLost { //nolint:errorlint // It must be the very error.
+			if err := s.transact(s.node(coordinator).server, 1, 4); !errors.Is(err, errLost) {
 				t.Errorf("the commit ended with %v before its node died", err)
 			}
 			s.clients.sleep(200 * time.Millisecond)

@@ -12,19 +12,17 @@ import (
 // scans that it saw in the heavy lane at once.
 func work(t *testing.T, r *Router, heavy bool, batches int, inLane *atomic.Int64) (most int64) {
 	var p pacer
-	if err := p.start(t.Context(), r, heavy); err != nil {
-		t.Error(err)
-	}
+	p.start(t.Context(), r, heavy)
 	defer p.stop()
 	for range batches {
 		if err := p.pace(); err != nil {
 			t.Error(err)
 		}
-		if p.inLane {
+		if p.lane == &r.heavy {
 			most = max(most, inLane.Add(1))
 		}
 		time.Sleep(time.Millisecond)
-		if p.inLane {
+		if p.lane == &r.heavy {
 			inLane.Add(-1)
 		}
 	}
