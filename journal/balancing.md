@@ -73,6 +73,14 @@ in 100 measured seconds. The events showed three causes:
 - On a starved machine, leadership left slow nodes and the balancer sent it back. A leader now keeps a range for
   20 s, and the tolerance is relative.
 
+## Few peers
+
+On separate two-core machines, every packet cost about 100 µs of CPU, and 16 replicas placed freely gave a node all 13
+others as peers. Keeping voters within a window on a ring would bound that, but load could then only diffuse round the
+ring. Cells let a range jump: one voter moves anywhere, and the others follow the newest. That needs no stored state.
+In the model, with 96 nodes and 316 ranges, peers fell from 13.1 to 6.3 a node. It took 896 moves instead of 448, and
+left the heaviest node at 1.12 times the mean instead of 1.04. Hot pieces ignore cells until they cool.
+
 ## Measuring load
 
 Go cannot give a goroutine's CPU time, so a read is timed by the clock. A stall would make every running query look

@@ -26,6 +26,9 @@ type Cluster struct {
 	live      []*cluster.NodeStatus
 	machines  int
 	zones     int
+	// cells is nil in a cluster that is all one cell. cellWeights are means over live nodes.
+	cells       map[topology.NodeID]cell
+	cellWeights map[cell]int64
 	// These are means over the live nodes.
 	cpu, work, weight, sensors float64
 }
@@ -45,7 +48,13 @@ func NewCluster(nodes []cluster.NodeStatus, balancing bool) *Cluster {
 		}
 	}
 	c.machines, c.zones = len(machines), len(zones)
+	c.cells, c.cellWeights = assignCells(nodes), map[cell]int64{}
+	cellSizes := map[cell]int64{}
 	for _, node := range c.live {
+		cellSizes[c.cells[node.ID]]++
+	}
+	for _, node := range c.live {
+		c.cellWeights[c.cells[node.ID]] += node.Weight / cellSizes[c.cells[node.ID]]
 		count := float64(len(c.live))
 		c.cpu += node.CPUMillisPerSecond / count
 		c.work += node.WorkMillisPerSecond / count
@@ -105,8 +114,9 @@ func (c *Cluster) SharesMachine(id topology.NodeID, others []topology.NodeID) bo
 }
 
 // placeVoter picks a node for a voter that replaces the one on from, or is an extra
-// one if from is 0. It keeps machines apart, then zones, then takes the lowest cost.
-func (c *Cluster) placeVoter(r *Range, from topology.NodeID, random *rand.Rand, cost func(*cluster.NodeStatus) float64) *cluster.NodeStatus {
+// one if from is 0. It keeps machines apart, then zones, then takes the lowest cost among
+// the nodes that are allowed.
+func (c *Cluster) placeVoter(r *Range, from topology.NodeID, random *rand.Rand, cost func(*cluster.NodeStatus) float64, allowed func(*cluster.NodeStatus) bool) *cluster.NodeStatus {
 	staying := slices.DeleteFunc(voters(r.Range), func(id topology.NodeID) bool { return id == from })
 	var candidates []*cluster.NodeStatus
 	fewestInZone := len(staying)
@@ -125,8 +135,10 @@ func (c *Cluster) placeVoter(r *Range, from topology.NodeID, random *rand.Rand, 
 			candidates = append(candidates, node)
 		}
 	}
-	return cheapest(candidates, random, cost)
+	return cheapest(slices.DeleteFunc(candidates, func(node *cluster.NodeStatus) bool { return !allowed(node) }), random, cost)
 }
+
+func anywhere(*cluster.NodeStatus) bool { return true }
 
 // cheapest returns a cheap one of the candidates, or nil if there is none. Costs are
 // blurred a little, so that near-equals are picked about equally often.

@@ -15,6 +15,8 @@ const (
 	claimLife = time.Minute
 	// claimEcho is how long a finished move takes to show in a node's measured load.
 	claimEcho = 750 * time.Millisecond
+	// followedEcho is how much longer it takes for the range's other voters to show.
+	followedEcho = 2 * time.Second
 )
 
 // Purpose is what a move is meant to even out.
@@ -34,6 +36,8 @@ type Claim struct {
 	Purpose Purpose
 	Work    float64
 	Weight  int64
+	// Followed says that the range's other voters will come to the same cell.
+	Followed bool
 	// TargetWeight is filled in by the node that would gain the load, for the other to
 	// compare with its own.
 	TargetWeight int64
@@ -60,6 +64,9 @@ func (l *Ledger) Admit(now time.Duration, claim *Claim, arriving bool, own clust
 	for _, e := range l.entries {
 		work += float64(e.sign) * e.Work
 		weight += e.sign * e.Weight
+		if e.Followed {
+			weight += e.sign * e.Weight * (cluster.WantedVoters - 1)
+		}
 		if e.Purpose == ForLeaders {
 			leaderMoves++
 		} else if e.sign > 0 && !e.released {
@@ -106,5 +113,8 @@ func (l *Ledger) Release(now time.Duration, id topology.RangeID, taken bool) {
 		return
 	}
 	entry.released, entry.expires = true, now+claimEcho
+	if entry.Followed {
+		entry.expires += followedEcho
+	}
 	l.entries[id] = entry
 }

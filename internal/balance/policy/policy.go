@@ -165,7 +165,7 @@ func (p *Planner) Next(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 		rules = append(rules, p.splitForSize, p.splitForLoad, p.addReadReplica, p.dropReadReplica)
 	}
 	if c.Balancing && r.Settled && !p.Held(now) {
-		rules = append(rules, p.moveForZones, p.moveForLoad, p.moveForWeight, p.moveLeader)
+		rules = append(rules, p.moveForZones, p.moveForLoad, p.moveHome, p.moveForWeight, p.moveLeader)
 	}
 	for _, rule := range rules {
 		if step, ok := rule(now, r, c); ok {

@@ -24,7 +24,7 @@ func (p *Planner) repair(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
 		if !isLeaving(node) {
 			continue
 		}
-		if to := c.placeVoter(r, id, p.random, byWeight); to != nil {
+		if to := p.placeForRepair(r, id, c); to != nil {
 			return Step{Kind: Move, From: id, To: to.ID, Claim: claim, Reason: leavingReason(node)}, true
 		}
 		if len(current) > wanted {
@@ -33,7 +33,7 @@ func (p *Planner) repair(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
 	}
 	reason := fmt.Sprintf("repair: the range has %d of %d voters", len(current), wanted)
 	if len(current) < wanted {
-		if to := c.placeVoter(r, 0, p.random, byWeight); to != nil {
+		if to := p.placeForRepair(r, 0, c); to != nil {
 			return Step{Kind: AddVoter, To: to.ID, Claim: claim, Reason: reason}, true
 		}
 	}
@@ -42,6 +42,14 @@ func (p *Planner) repair(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
 		return Step{Kind: DropVoter, From: c.costliest(followers, byWeight).ID, Reason: reason}, true
 	}
 	return Step{}, false
+}
+
+// placeForRepair picks a node in the range's home if it can, and any other if not.
+func (p *Planner) placeForRepair(r *Range, from topology.NodeID, c *Cluster) *cluster.NodeStatus {
+	if to := c.placeVoter(r, from, p.random, byWeight, c.atHome(r.Range)); to != nil {
+		return to
+	}
+	return c.placeVoter(r, from, p.random, byWeight, anywhere)
 }
 
 func leavingReason(node *cluster.NodeStatus) string {
@@ -58,7 +66,7 @@ func (p *Planner) moveForZones(_ time.Duration, r *Range, c *Cluster) (Step, boo
 		if together <= mostInZone {
 			continue
 		}
-		if to := c.placeVoter(r, id, p.random, byWeight); to != nil && c.inZone(to.Zone, current) < together-1 {
+		if to := p.placeForRepair(r, id, c); to != nil && c.inZone(to.Zone, current) < together-1 {
 			return Step{
 				Kind: Move, From: id, To: to.ID,
 				Claim:  &Claim{Range: r.ID, Purpose: ForRepair, Weight: Weight(r.Sensors, r.Bytes)},

@@ -88,7 +88,7 @@ func (p *Planner) moveForLoad(now time.Duration, r *Range, c *Cluster) (Step, bo
 	// make for the same one.
 	to := c.placeVoter(r, from.ID, p.random, func(node *cluster.NodeStatus) float64 {
 		return max(node.WorkMillisPerSecond, c.work-r.share())
-	})
+	}, anywhere)
 	if to == nil || to.WorkMillisPerSecond+1.5*r.share() > from.WorkMillisPerSecond {
 		return Step{}, false
 	}
@@ -106,14 +106,15 @@ func (p *Planner) moveForWeight(_ time.Duration, r *Range, c *Cluster) (Step, bo
 	if float64(from.Weight) <= c.weight || len(readReplicas(r.Range)) > 0 {
 		return Step{}, false
 	}
-	to := c.placeVoter(r, from.ID, p.random, byWeight)
+	atHome := c.atHome(r.Range)
+	to := c.placeVoter(r, from.ID, p.random, byWeight, func(node *cluster.NodeStatus) bool { return atHome(node) || c.worthLeaving(r, node) })
 	weight := Weight(r.Sensors, r.Bytes)
 	if to == nil || !c.worthMoving(weight, from.Weight, to.Weight) || to.WorkMillisPerSecond+r.share() > c.work+c.workTolerance() {
 		return Step{}, false
 	}
 	return Step{
 		Kind: Move, From: from.ID, To: to.ID,
-		Claim: &Claim{Range: r.ID, Purpose: ForWeight, Work: r.share(), Weight: weight},
+		Claim: &Claim{Range: r.ID, Purpose: ForWeight, Work: r.share(), Weight: weight, Followed: !atHome(to)},
 		Reason: fmt.Sprintf("size: node %d holds %d sensors in %d replicas, and node %d holds %d in %d",
 			from.ID, from.Sensors, from.Replicas, to.ID, to.Sensors, to.Replicas),
 	}, true

@@ -67,7 +67,7 @@ type modelRange struct {
 	merging bool
 }
 
-// New returns a cluster whose first node holds the whole fleet in one range.
+// New returns a cluster whose first three nodes hold the whole fleet in one range.
 func New(config Config) *Simulator {
 	s := &Simulator{
 		Steps: map[policy.Kind]int{}, config: config, random: rand.New(rand.NewPCG(config.Seed, 0)),
@@ -77,7 +77,7 @@ func New(config Config) *Simulator {
 		node := topology.Node{ID: topology.NodeID(i + 1), Machine: fmt.Sprint(i), Zone: fmt.Sprint(i % max(1, config.Zones))}
 		s.nodes = append(s.nodes, cluster.NodeStatus{Node: node, State: cluster.NodeLive})
 	}
-	first := &topology.Range{ID: topology.FirstDeviceRange, Span: keys.Prefix(), Replicas: []topology.Replica{{Node: 1}}}
+	first := &topology.Range{ID: topology.FirstDeviceRange, Span: keys.Prefix(), Replicas: []topology.Replica{{Node: 1}, {Node: 2}, {Node: 3}}}
 	s.ranges = []*modelRange{s.newRange(first, 1)}
 	return s
 }
@@ -235,7 +235,7 @@ func (s *Simulator) finish(r *modelRange) {
 		if step.Kind == policy.AddReadReplica {
 			changed.Replicas = append(changed.Replicas, topology.Replica{Node: step.To, Role: topology.ReadReplica})
 		} else if step.To != 0 {
-			changed.Replicas = append(changed.Replicas, topology.Replica{Node: step.To})
+			changed.Replicas = append(changed.Replicas, topology.Replica{ID: topology.ReplicaID(s.Now), Node: step.To})
 		}
 		if r.Range.Range = &changed; r.Leader == step.From {
 			r.Leader = changed.Replicas[0].Node

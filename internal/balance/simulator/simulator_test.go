@@ -166,3 +166,36 @@ func TestNewClusterSpreadsAndRepairsAcrossZones(t *testing.T) {
 		t.Errorf("voters were dropped: %v", s.Steps)
 	}
 }
+
+func TestLargeClusterKeepsFewPeersAndSettles(t *testing.T) {
+	const nodes = 96
+	large := fleet
+	large.Lines, large.BytesPerSensor = 1200, 0
+	s := New(Config{Seed: 5, Nodes: nodes, Zones: 3, Fleet: large})
+	s.Run(time.Minute, Traffic{})
+	var heaviest, total int64
+	for _, node := range s.Nodes() {
+		heaviest, total = max(heaviest, node.Sensors), total+node.Sensors
+	}
+	t.Logf("after a minute: %d ranges, heaviest node %.2f times the mean, steps %v", len(s.Ranges()), float64(heaviest*nodes)/float64(total), s.Steps)
+	if heaviest*nodes > total*3/2 {
+		t.Errorf("a node holds %d of %d sensors", heaviest, total)
+	}
+
+	s.Run(2*time.Minute, Traffic{})
+	clear(s.Steps)
+	s.Run(time.Minute, Traffic{})
+	pairs := map[[2]topology.NodeID]bool{}
+	for _, r := range s.Ranges() {
+		for _, a := range r.Replicas {
+			for _, b := range r.Replicas {
+				pairs[[2]topology.NodeID{a.Node, b.Node}] = true
+			}
+		}
+	}
+	peers := float64(len(pairs))/nodes - 1
+	t.Logf("%.1f peers a node, later steps %v", peers, s.Steps)
+	if peers > 10 || s.Steps[policy.Move] > 0 {
+		t.Errorf("nodes have %.1f peers, and took steps %v", peers, s.Steps)
+	}
+}
