@@ -97,15 +97,35 @@ func (r *run) firstRows(line *fleet.Line, devices fleet.Span) (equipment, orders
 	return equipment, orders
 }
 
+// auditFrom returns a time after which no reading will expire during the audit.
+func (r *run) auditFrom(ctx context.Context) (fleet.Time, error) {
+	if r.Target.Postgres {
+		return 0, nil
+	}
+	result, err := r.query(ctx, "audit", "SELECT extract(epoch FROM current_setting('shoal.retention')::interval)")
+	if err != nil {
+		return 0, err
+	}
+	retention := fleet.Time(number(result.Rows[0][0])) * fleet.Second
+	if retention == 0 {
+		return 0, nil
+	}
+	return r.clock.now() - retention + min(retention/2, 120*fleet.Second), nil
+}
+
 // audit compares every line's totals with the ledger, once all writes have ended.
 func (r *run) audit(ctx context.Context) error {
 	fmt.Fprintln(r.Progress, "auditing every line")
+	after, err := r.auditFrom(ctx)
+	if err != nil {
+		return err
+	}
 	return r.eachLine(ctx, func(ctx context.Context, line *fleet.Line) error {
 		plantName, lineName, _ := r.fleet.Names(line, line.First)
 		where := fmt.Sprintf("WHERE plant = '%s' AND line = '%s'", plantName, lineName)
 		var totals []float64
 		for _, sql := range []string{
-			"SELECT count(*), coalesce(sum(value), 0) FROM readings " + where,
+			"SELECT count(*), coalesce(sum(value), 0) FROM readings " + where + " AND ts > '" + after.UTC().Format(time.RFC3339Nano) + "'",
 			"SELECT count(*) FROM work_orders " + where + " AND status = 'open'",
 		} {
 			result, err := r.query(ctx, "audit", sql)
@@ -123,7 +143,7 @@ func (r *run) audit(ctx context.Context) error {
 		if len(totals) != 3 {
 			return fmt.Errorf("audit: got %v instead of three totals", totals)
 		}
-		readings, wrong := r.checker.Audit(line, int64(totals[0]), totals[1], int64(totals[2]))
+		readings, wrong := r.checker.Audit(line, after, int64(totals[0]), totals[1], int64(totals[2]))
 		if wrong != nil {
 			r.recorder.wrong("audit: " + wrong.Error())
 		}

@@ -108,16 +108,16 @@ func (c *Checker) Values(q *Question, answer *Answer) error {
 	return c.checkValues(t)
 }
 
-// Audit checks a line's totals at a time when no write is on its way. It
-// returns the number of readings that the line must have.
-func (c *Checker) Audit(line *fleet.Line, count int64, sum float64, openOrders int64) (int64, error) {
+// Audit checks a line's totals at a time when no write is on its way. Only
+// readings later than after count. It returns how many the line must have.
+func (c *Checker) Audit(line *fleet.Line, after fleet.Time, count int64, sum float64, openOrders int64) (int64, error) {
 	var wantCount, wantThousandths, wantOpen int64
 	q := &Question{Devices: line.Span, Until: fleet.Never, Sent: fleet.Never, Replied: fleet.Never}
 	c.ledger.eachDevice(q, func(state *deviceState) {
 		wantOpen += state.fewestOpen
 		for sensor := range c.fleet.Sensors {
 			series := c.fleet.Series(line, state.device, sensor)
-			for reading := range series.Readings(c.fleet.Origin, state.cuts[0]) {
+			for reading := range series.Readings(after, state.cuts[0]) {
 				wantCount++
 				wantThousandths += reading.Thousandths
 			}

@@ -309,11 +309,11 @@ func TestAuditCatchesOneReading(t *testing.T) {
 	for device := range s.Lines[0].End {
 		open += int64(s.open[device])
 	}
-	if _, err := s.checker.Audit(&s.Lines[0], count, sum, open); err != nil {
+	if _, err := s.checker.Audit(&s.Lines[0], origin, count, sum, open); err != nil {
 		t.Error(err)
 	}
 	for _, wrong := range [][3]float64{{-1, 0, 0}, {0, 0.5, 0}, {0, 0, 1}} {
-		if _, err := s.checker.Audit(&s.Lines[0], count+int64(wrong[0]), sum+wrong[1], open+int64(wrong[2])); err == nil {
+		if _, err := s.checker.Audit(&s.Lines[0], origin, count+int64(wrong[0]), sum+wrong[1], open+int64(wrong[2])); err == nil {
 			t.Errorf("totals that are off by %v passed", wrong)
 		}
 	}
