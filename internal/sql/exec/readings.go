@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -18,19 +19,18 @@ type readingScan struct {
 	where    predicate
 	limit    operand
 	backward bool
-	// thresholds are the conditions that a sensor's extremes can rule out.
-	thresholds []bound
-	extremes   [1]scan.Summary
+	extremes [1]scan.Summary
 	// wanted is the limit, and left what remains of it for the current sensor.
 	wanted, left int64
 	visit        func(times []int64, values []float64) bool
 	// paused says that a visit was cut short.
 	paused bool
+	err    error
 }
 
 func (b builder) readingScan(n *plan.ReadingScan) operator {
 	s := &readingScan{seriesScan: b.seriesScan(n.Series), own: newOutputs([]plan.Column{n.Time, n.Value}), limit: b.scalar(n.Limit), backward: n.Backward}
-	s.where, s.thresholds, s.visit = b.predicate(plan.Conjoin(n.Values, n.Where), s), b.bounds(n.Values), s.addRun
+	s.where, s.visit = b.predicate(n.Where, s), s.addRun
 	return s
 }
 
@@ -59,37 +59,18 @@ func (s *readingScan) countsAfterFilter() bool {
 	return s.wanted != math.MaxInt64 && len(s.where.conditions) > 0
 }
 
-// canPass reports whether a sensor's extremes leave room for a reading within the thresholds.
-func (s *readingScan) canPass(device, sensor int32) (bool, error) {
-	s.one[0] = device
-	err := s.x.replica.batch.Summarize(s.table, int(sensor), s.one[:], s.window, scan.NeedExtremes, s.extremes[:])
-	if err != nil || s.extremes[0].Count == 0 {
-		return false, err
-	}
-	for _, threshold := range s.thresholds {
-		value, err := threshold.value.value()
-		if err != nil || value.IsNull() {
-			return false, err
-		}
-		low, high := types.CompareFloats(s.extremes[0].Min, value.Float()), types.CompareFloats(s.extremes[0].Max, value.Float())
-		if accepts := comparisonOf(threshold.op); !accepts.Holds(low) && !accepts.Holds(high) && low*high >= 0 {
-			return false, nil
-		}
-	}
-	return true, nil
-}
-
 func (s *readingScan) read(device, sensor int32) error {
-	if len(s.thresholds) > 0 {
-		if ok, err := s.canPass(device, sensor); !ok {
+	window, times := s.bounds.window, s.own.vectors[0]
+	if s.one[0], s.err = device, nil; len(s.bounds.values) > 0 {
+		err := s.x.replica.batch.Summarize(s.table, int(sensor), s.one[:], window, scan.NeedExtremes, s.extremes[:])
+		if err != nil || s.bounds.judge(&s.extremes[0]) == nonePass {
 			return err
 		}
 	}
-	window, times := s.window, s.own.vectors[0]
 	for s.left, s.paused = s.wanted, true; s.paused && s.left > 0; {
 		s.paused = false
-		if err := s.x.replica.batch.Readings(s.table, int(sensor), device, window, s.backward, s.visit); err != nil {
-			return err
+		if err := s.x.replica.batch.Readings(s.table, int(sensor), device, window, s.backward, s.visit); err != nil || s.err != nil {
+			return cmp.Or(err, s.err)
 		}
 		s.owners = column.Extended(s.owners, len(times.Ints), device)
 		s.labelRows(sensor)
@@ -113,6 +94,9 @@ func (s *readingScan) read(device, sensor int32) error {
 }
 
 func (s *readingScan) addRun(times []int64, values []float64) bool {
+	if times, values, s.err = s.bounds.keep(times, values); s.err != nil {
+		return false
+	}
 	if n := int(min(s.left, int64(len(times)))); !s.countsAfterFilter() {
 		if s.left -= int64(n); s.backward {
 			times, values = times[len(times)-n:], values[len(values)-n:]

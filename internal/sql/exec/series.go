@@ -2,7 +2,6 @@ package exec
 
 import (
 	"shoal/internal/catalog"
-	"shoal/internal/scan"
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
 	"shoal/internal/types"
@@ -16,12 +15,11 @@ type seriesScan struct {
 	// names holds all the batch's sensors, for sensorFilter.
 	names        outputs
 	sensorFilter predicate
-	bounds       []bound
+	bounds       *bounds
 
 	// What the current run reads.
 	devices []int32
 	sensors rows
-	window  scan.Window
 	next    sink
 
 	// one is a list of just one device.
@@ -34,28 +32,14 @@ type seriesScan struct {
 	sensor       *types.Vector
 }
 
-// bound compares a column with a value that is the same for all rows.
-type bound struct {
-	op    plan.CompareOp
-	value operand
-}
-
 func (b builder) seriesScan(n plan.Series) *seriesScan {
 	s := &seriesScan{
 		x: b.x, table: n.Table, filter: b.deviceFilter(n.Devices), names: newOutputs([]plan.Column{n.Sensor}),
 		key: keyColumns{replica: b.x.replica, set: n.Devices}, sensorColumn: n.Sensor,
 	}
 	s.sensorFilter = b.predicate(n.Sensors, &s.names)
-	s.bounds = b.bounds(n.Times)
+	s.bounds = b.bounds(n.Bounds)
 	return s
-}
-
-// bounds builds an And of Compares whose right sides use no column of the scan.
-func (b builder) bounds(conditions plan.Expr) []bound {
-	return plan.Map(plan.Conjuncts(conditions), func(e plan.Expr) bound {
-		compare, _ := e.(*plan.Compare)
-		return bound{compare.Op, b.scalar(compare.Right)}
-	})
 }
 
 func (s *seriesScan) column(c plan.Column) *types.Vector {
@@ -75,34 +59,13 @@ func (s *seriesScan) begin(next sink) (ok bool, err error) {
 	if s.devices, err = s.filter.devices(); err != nil || len(s.devices) == 0 {
 		return false, err
 	}
-	if s.window, err = timeWindow(s.bounds); err != nil || s.window.From > s.window.To {
+	if ok, err := s.bounds.settle(); !ok {
 		return false, err
 	}
 	names := s.x.replica.batch.Sensors(s.table)
 	s.names.vectors[0].Strings = names
 	s.sensors, err = s.sensorFilter.filter(rows{n: len(names)})
 	return s.sensors.n > 0, err
-}
-
-func timeWindow(bounds []bound) (scan.Window, error) {
-	// No reading lies at an infinity, which leaves room to step past the ends.
-	const earliest, latest = types.MinusInfinity + 1, types.Infinity - 1
-	window := scan.Window{From: earliest, To: latest}
-	for _, edge := range bounds {
-		value, err := edge.value.value()
-		if err != nil || value.IsNull() {
-			return scan.Window{From: latest, To: earliest}, err
-		}
-		at, accepts := min(max(value.Int(), earliest), latest), comparisonOf(edge.op)
-		step := truth(!accepts.Holds(0))
-		if !accepts.Holds(-1) {
-			window.From = max(window.From, at+step)
-		}
-		if !accepts.Holds(1) {
-			window.To = min(window.To, at-step)
-		}
-	}
-	return window, nil
 }
 
 func (s *seriesScan) clear() {

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"reflect"
 	"slices"
 
 	"shoal/internal/scan"
@@ -14,9 +15,12 @@ type summaryScan struct {
 	*seriesScan
 	node  *plan.SummaryScan
 	stats outputs
-	need  scan.Need
+	// sets begins with the stats that have no filter. need is what they all need.
+	sets    []*statSet
+	need    scan.Need
+	refiner *refiner
 	// summaries holds those that have not been copied to stats yet.
-	summaries []scan.Summary
+	summaries, refined []scan.Summary
 
 	// rounding holds the arguments of the node's Rounding, with NULL for the time.
 	rounding operands
@@ -30,13 +34,19 @@ type summaryScan struct {
 
 func (b builder) summaryScan(n *plan.SummaryScan) operator {
 	s := &summaryScan{seriesScan: b.seriesScan(n.Series), node: n}
+	s.sets, s.refiner = []*statSet{{filters: []*bounds{s.bounds}, open: true}}, newRefiner(s.seriesScan)
+	filters := []plan.Bounds{{}}
 	for _, stat := range n.Stats {
-		s.stats.add(stat.Column)
-		s.need |= [...]scan.Need{
-			plan.CountStat: scan.NeedCount, plan.SumStat: scan.NeedSum, plan.SpreadStat: scan.NeedSpread,
-			plan.MinStat: scan.NeedExtremes, plan.MaxStat: scan.NeedExtremes, plan.FirstTimeStat: scan.NeedEnds,
-			plan.LastTimeStat: scan.NeedLast, plan.FirstStat: scan.NeedEnds, plan.LastStat: scan.NeedLast,
-		}[stat.Kind]
+		i := slices.IndexFunc(filters, func(other plan.Bounds) bool { return reflect.DeepEqual(other, stat.Filter) })
+		if i < 0 {
+			i, filters = len(filters), append(filters, stat.Filter)
+			s.sets = append(s.sets, &statSet{filters: []*bounds{s.bounds, b.bounds(stat.Filter)}})
+		}
+		set := s.sets[i]
+		set.need, set.kinds, set.vectors = set.need|needFor(stat.Kind), append(set.kinds, stat.Kind), append(set.vectors, s.stats.add(stat.Column))
+	}
+	for _, set := range s.sets {
+		s.need |= set.need | set.judging()
 	}
 	if s.need == 0 {
 		s.need = scan.NeedLast
@@ -44,6 +54,9 @@ func (b builder) summaryScan(n *plan.SummaryScan) operator {
 	if call, ok := n.Rounding.(*plan.Call); ok {
 		args := slices.Clone(call.Args)
 		args[1] = plan.Const{Type: n.Time.Type}
+		if len(s.sets) > 1 || n.Values != nil || s.bounds.hasCurves() {
+			s.need |= scan.NeedEnds
+		}
 		s.function, s.rounding = call.Func, b.operands(args, sources{})
 		times := s.times.add(n.Time)
 		s.visit = func(start int64, summary *scan.Summary) {
@@ -61,6 +74,11 @@ func (s *summaryScan) run(next sink) error {
 	ok, err := s.begin(next)
 	if !ok {
 		return err
+	}
+	for _, set := range s.sets[1:] {
+		if set.open, err = set.filters[1].settle(); err != nil {
+			return err
+		}
 	}
 	s.stats.truncate()
 	if s.function != nil {
@@ -94,7 +112,7 @@ func (s *summaryScan) readWhole() error {
 func (s *summaryScan) readDevices(sensor int32, devices []int32) (found int, err error) {
 	summaries := column.Resized(s.summaries, len(devices))
 	s.summaries = summaries
-	if err := s.x.replica.batch.Summarize(s.table, int(sensor), devices, s.window, s.need, summaries); err != nil {
+	if err := s.x.replica.batch.Summarize(s.table, int(sensor), devices, s.bounds.window, s.need, summaries); err != nil {
 		return 0, err
 	}
 	for found < len(summaries) && summaries[found].Count != 0 {
@@ -107,7 +125,7 @@ func (s *summaryScan) readDevices(sensor int32, devices []int32) (found int, err
 			found++
 		}
 	}
-	return found, s.add(summaries[:found], sensor)
+	return s.add(summaries[:found], sensor)
 }
 
 func (s *summaryScan) readBuckets() (err error) {
@@ -115,7 +133,7 @@ func (s *summaryScan) readBuckets() (err error) {
 		return err
 	}
 	s.times.truncate()
-	s.cells = s.cellsFrom(s.window.From)
+	s.cells = s.cellsFrom(s.bounds.window.From)
 	return s.eachSeries(s.readSeries)
 }
 
@@ -132,7 +150,7 @@ func (s *summaryScan) cellsFrom(from int64) cells {
 }
 
 func (s *summaryScan) readSeries(device, sensor int32) error {
-	rest, batch := s.window, s.x.replica.batch
+	rest, batch := s.bounds.window, s.x.replica.batch
 	if s.cells.from > rest.From || s.cells.until < rest.To {
 		// The zone's offset changes, perhaps for ever, so keep to the times that have readings.
 		s.one[0], s.summaries = device, column.Resized(s.summaries, 1)
@@ -156,19 +174,51 @@ func (s *summaryScan) readSeries(device, sensor int32) error {
 		return err
 	}
 	s.owners = column.Extended(s.owners, len(s.owners)+len(s.summaries), device)
-	return s.add(s.summaries, sensor)
+	_, err := s.add(s.summaries, sensor)
+	return err
 }
 
-// add completes the rows whose owners were just added.
-func (s *summaryScan) add(summaries []scan.Summary, sensor int32) error {
-	s.labelRows(sensor)
-	for i, stat := range s.node.Stats {
-		appendStat(s.stats.vectors[i], stat.Kind, summaries)
+// add completes the rows whose owners were just added, and returns how many it keeps.
+func (s *summaryScan) add(summaries []scan.Summary, sensor int32) (kept int, err error) {
+	if s.bounds.testsReadings() || len(s.sets) > 1 {
+		kept, err = s.addRefined(summaries, sensor)
+	} else {
+		kept = len(summaries)
+		s.sets[0].append(summaries)
 	}
-	if len(s.owners) < batchRows {
-		return nil
+	if s.labelRows(sensor); err != nil || len(s.owners) < batchRows {
+		return kept, err
 	}
-	return s.flush()
+	return kept, s.flush()
+}
+
+func (s *summaryScan) addRefined(summaries []scan.Summary, sensor int32) (kept int, _ error) {
+	first, starts := len(s.owners)-len(summaries), s.times.vectors
+	for i, set := range s.sets {
+		s.refined = s.refined[:0]
+		for position, summary := range summaries {
+			row, window := first+position, s.bounds.window
+			if s.function != nil {
+				window = scan.Window{From: summary.FirstTime, To: summary.LastTime}
+			}
+			if err := s.refiner.refine(&summary, set, s.owners[row], sensor, window); err != nil {
+				return 0, err
+			}
+			if i == 0 && summary.Count == 0 {
+				continue
+			}
+			to := len(s.refined)
+			if s.refined, summaries[to], s.owners[first+to] = append(s.refined, summary), summaries[position], s.owners[row]; s.function != nil {
+				starts[0].Ints[first+to] = starts[0].Ints[row]
+			}
+		}
+		summaries = summaries[:len(s.refined)]
+		set.append(s.refined)
+	}
+	if s.owners = s.owners[:first+len(summaries)]; s.function != nil {
+		starts[0].Ints = starts[0].Ints[:len(s.owners)]
+	}
+	return len(summaries), nil
 }
 
 func appendStat(v *types.Vector, kind plan.StatKind, summaries []scan.Summary) {

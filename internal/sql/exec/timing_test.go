@@ -15,12 +15,12 @@ import (
 	"shoal/internal/types"
 )
 
-// loadPlant fills plant p01 with lines of devices that have five sensors, and the given
-// number of readings for each, 4.8 s apart and up to now.
-func loadPlant(t testing.TB, c *sqltest.Cluster, lines, devices, samples int) {
+// loadPlant fills plant p01 with lines of devices that have five sensors, and for each
+// line the given number of readings of each sensor, 4.8 s apart and up to now.
+func loadPlant(t testing.TB, c *sqltest.Cluster, devices int, samples ...int) {
 	const period = 4800 * types.Millisecond
 	random, tables, now := rand.New(rand.NewPCG(1, 1)), c.Catalog().Tables, c.Now()
-	for line := range lines {
+	for line, samples := range samples {
 		var rows []cluster.Mutation
 		put := func(table string, row ...types.Value) {
 			device, rowKey := tables[table].Key(row)
@@ -28,6 +28,7 @@ func loadPlant(t testing.TB, c *sqltest.Cluster, lines, devices, samples int) {
 		}
 		var readings []cluster.Reading
 		for device := range devices {
+			readings = readings[:0]
 			names := []types.Value{types.NewText("p01"), types.NewText(fmt.Sprint("l", line)), types.NewText(fmt.Sprintf("d%04d", device))}
 			put("equipment", append(names[:3:3], types.NewText(fmt.Sprint("model-", random.IntN(12))), types.NewText("vendor"), types.NewTimestamp(0))...)
 			for id := range random.IntN(5) {
@@ -41,11 +42,11 @@ func loadPlant(t testing.TB, c *sqltest.Cluster, lines, devices, samples int) {
 					readings = append(readings, cluster.Reading{Device: key, Table: tables["readings"].ID, Sensor: sensor, Time: first + i*period, Value: float64(random.IntN(1000)) / 1000})
 				}
 			}
+			if _, err := c.WriteReadings(t.Context(), readings); err != nil {
+				t.Fatal(err)
+			}
 		}
 		if _, err := c.Save(t.Context(), rows); err != nil {
-			t.Fatal(err)
-		}
-		if _, err := c.WriteReadings(t.Context(), readings); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -67,19 +68,20 @@ func cpuTime(b *testing.B) time.Duration {
 }
 
 // BenchmarkForms times each query in testdata/forms.sql, from its text to its rows, on a
-// plant of 12,000 devices.
+// plant of 12,000 devices. The line that most of them read has three hours of history.
 func BenchmarkForms(b *testing.B) {
 	forms, err := os.ReadFile("testdata/forms.sql")
 	if err != nil {
 		b.Fatal(err)
 	}
 	c := sqltest.New(b)
-	loadPlant(b, c, 8, 1500, 200)
+	loadPlant(b, c, 1500, 200, 200, 200, 2250, 200, 200, 200, 200)
 	s := c.Session(b)
 	s.Must(`CREATE TABLE models (model text PRIMARY KEY, limit_value float8);
 		INSERT INTO models SELECT 'model-' || n, 0.99 FROM generate_series(0, 11) n;
 		CREATE TABLE shifts (name int PRIMARY KEY, starts timestamptz, ends timestamptz);
-		INSERT INTO shifts SELECT n, now() - n * interval '3 min', now() - (n - 1) * interval '3 min' FROM generate_series(1, 3) n`)
+		INSERT INTO shifts SELECT n, now() - n * interval '3 min', now() - (n - 1) * interval '3 min' FROM generate_series(1, 3) n;
+		CREATE VIEW enriched AS SELECT r.*, e.model FROM readings r LEFT JOIN equipment e USING (plant, line, device)`)
 	for form := range strings.SplitSeq(string(forms), "\n\n") {
 		name, query, _ := strings.Cut(strings.TrimPrefix(form, "-- "), "\n")
 		b.Run(name, func(b *testing.B) {

@@ -16,13 +16,11 @@ func decorrelate(n plan.Node) plan.Node {
 	case *plan.Filter:
 		own := n.Input.Output()
 		tests, rest := partition(plan.Conjuncts(n.Where), func(e plan.Expr) bool {
-			return asJoin(e) != nil && uses(e, own...) && !isVolatile(e)
+			return asJoin(e, n.Input) != nil && uses(e, own...) && !isVolatile(e)
 		})
 		result := filtered(n.Input, rest)
 		for _, test := range tests {
-			join := asJoin(test)
-			join.Left = result
-			result = unnest(join)
+			result = widen(unnest(asJoin(test, result)))
 		}
 		return result
 	default:
@@ -30,21 +28,41 @@ func decorrelate(n plan.Node) plan.Node {
 	}
 }
 
-// asJoin returns the join, without its left side, that does what a condition does.
-func asJoin(condition plan.Expr) *plan.Join {
+// asJoin returns the join that does to left what a condition does, or nil.
+func asJoin(condition plan.Expr, left plan.Node) *plan.Join {
 	kind := plan.SemiJoin
 	if not, ok := condition.(*plan.Not); ok {
 		kind, condition = plan.AntiJoin, not.Arg
 	}
 	subquery, ok := condition.(*plan.Subquery)
-	if !ok || subquery.Kind != plan.ExistsSubquery && (subquery.Kind != plan.AnySubquery || kind == plan.AntiJoin) {
+	if !ok {
 		return nil
 	}
-	right := subquery.Input
-	if subquery.Kind == plan.ExistsSubquery {
-		right = withoutLimit(right)
+	join := &plan.Join{Kind: kind, Left: left, Right: subquery.Input, On: subquery.Test, Lateral: true}
+	// NOT IN differs from an anti join only where a test is NULL.
+	decided := func(test plan.Expr) bool {
+		compare, ok := test.(*plan.Compare)
+		return ok && isNeverNull(compare.Left, left) && isNeverNull(compare.Right, join.Right)
 	}
-	return &plan.Join{Kind: kind, Right: right, On: subquery.Test, Lateral: true}
+	switch {
+	case subquery.Kind == plan.ExistsSubquery:
+		join.Right = withoutLimit(join.Right)
+	case subquery.Kind != plan.AnySubquery || kind == plan.AntiJoin && !all(plan.Conjuncts(join.On), decided):
+		return nil
+	}
+	return join
+}
+
+// widen makes a semi join an inner one, whose sides can change places, if no row can match
+// more than one group.
+func widen(join *plan.Join) plan.Node {
+	groups, ok := join.Right.(*plan.Aggregate)
+	if ok && join.Kind == plan.SemiJoin && !join.Lateral && all(groups.Groups, func(group plan.Projection) bool {
+		return len(pins(join.On, group.Column(), groups.Output())) > 0
+	}) {
+		join.Kind = plan.InnerJoin
+	}
+	return join
 }
 
 // withoutLimit removes what cannot change whether n has a row.
@@ -61,7 +79,7 @@ func withoutLimit(n plan.Node) plan.Node {
 }
 
 // unnest moves a lateral join's references to its left side into its condition.
-func unnest(join *plan.Join) plan.Node {
+func unnest(join *plan.Join) *plan.Join {
 	if !join.Lateral {
 		return join
 	}
@@ -131,7 +149,23 @@ func prefersLookup(other, series plan.Node, conditions []plan.Expr) bool {
 	if !bounds(scan.Columns[catalog.TimeColumn], func(op plan.CompareOp) bool { return op != plan.Equal || !returnsReadings(other) }) {
 		return false
 	}
-	return bounds(scan.Columns[catalog.DeviceColumn], func(op plan.CompareOp) bool { return op == plan.Equal }) || !contains(other, readsDevices)
+	device := scan.Columns[catalog.DeviceColumn]
+	return bounds(device, func(op plan.CompareOp) bool { return op == plan.Equal }) || isOneRow(other) ||
+		readsOnly(other, pins(plan.Conjoin(facts(series)...), device, scan.Columns))
+}
+
+func isOneRow(n plan.Node) bool {
+	aggregate, ok := n.(*plan.Aggregate)
+	return ok && len(aggregate.Groups) == 0
+}
+
+// readsOnly reports whether each scan of devices in n is for a device with one of the names.
+func readsOnly(n plan.Node, names []plan.Expr) bool {
+	if filter, ok := n.(*plan.Filter); ok && readsDevices(filter.Input) {
+		scan, _ := filter.Input.(*plan.Scan)
+		return overlap(names, pins(filter.Where, scan.Columns[scan.Table.PrimaryKey[plan.DevicePart]], scan.Columns))
+	}
+	return !readsDevices(n) && all(plan.Inputs(n), func(input plan.Node) bool { return readsOnly(input, names) })
 }
 
 // returnsReadings reports whether n can have a row for every reading of some table.

@@ -269,29 +269,38 @@ func (p placer) join(n *plan.Join) placed {
 	if n.Kind == plan.InnerJoin && left.region == nil {
 		left, right = right, left
 	}
-	if left.region != nil && n.Kind != plan.FullJoin {
-		if local, ok := p.localize(n, left.region); ok {
-			on := plan.Conjoin(plan.Exprs(local)...)
-			if right.region != nil {
-				if joined := joinByDevice(n.Kind, left.region, right.region, plan.Conjuncts(on)); joined != nil {
-					return placed{region: joined}
-				}
-			} else if isSmall(right.node) && !p.single {
-				return placed{region: left.region.with(&plan.Join{Kind: n.Kind, Left: left.region.node, Right: right.node, On: on})}
-			}
+	var on plan.Expr
+	staysLocal := left.region != nil && n.Kind != plan.FullJoin
+	if staysLocal {
+		local, ok := p.localize(n, left.region)
+		on, staysLocal = plan.Conjoin(plan.Exprs(local)...), ok
+	}
+	if staysLocal && right.region != nil {
+		if joined := joinByDevice(n.Kind, left.region, right.region, plan.Conjuncts(on)); joined != nil {
+			return placed{region: joined}
 		}
 	}
+	fitToSend := right.region == nil && isSmall(right.node)
 	if r := right.region; r != nil && !p.single && (n.Kind == plan.SemiJoin || n.Kind == plan.AntiJoin) {
-		// Only whether there is a match matters, so each replica sends a row once.
-		tested, _ := partition(r.node.Output(), func(c plan.Column) bool { return uses(n.On, c) })
-		right = placed{node: p.collect(r, func(rows plan.Node) plan.Node {
-			if len(tested) == 0 {
-				return &plan.Limit{Input: rows, Count: bigint(1)}
-			}
-			return &plan.Aggregate{Input: rows, Groups: plan.Map(tested, passThrough)}
-		})}
+		right = placed{node: p.distinctMatches(r, n.On)}
+		fitToSend = staysLocal && contains(left.region.node, isUnbounded) && !contains(r.node, isUnbounded)
+	}
+	if staysLocal && fitToSend && !p.single {
+		return placed{region: left.region.with(&plan.Join{Kind: n.Kind, Left: left.region.node, Right: right.node, On: on})}
 	}
 	return p.above(n, p.finish(left), p.finish(right))
+}
+
+// distinctMatches returns the right side of a join for which only whether there is a match
+// matters, so that each replica sends a row once.
+func (p placer) distinctMatches(r *region, on plan.Expr) plan.Node {
+	tested, _ := partition(r.node.Output(), func(c plan.Column) bool { return uses(on, c) })
+	return p.collect(r, func(rows plan.Node) plan.Node {
+		if len(tested) == 0 {
+			return &plan.Limit{Input: rows, Count: bigint(1)}
+		}
+		return &plan.Aggregate{Input: rows, Groups: plan.Map(tested, passThrough)}
+	})
 }
 
 func (p placer) lateralJoin(n *plan.Join, left placed) placed {

@@ -3,7 +3,6 @@ package optimize
 import (
 	"slices"
 
-	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/plan"
 	"shoal/internal/types"
 )
@@ -67,9 +66,8 @@ func epochBucket(e plan.Expr) (time plan.Column, width int64) {
 	if len(extract) != 2 {
 		return time, 0
 	}
-	field, _ := unlabelled(extract[0]).(plan.Const)
 	seconds, _ := quotient[1].(plan.Const)
-	if time, _ = extract[1].(plan.Column); time.Type != types.Timestamptz || field.Value.Text() != "epoch" {
+	if time, _ = extract[1].(plan.Column); time.Type != types.Timestamptz || textOf(extract[0]) != "epoch" {
 		return time, 0
 	}
 	return time, microseconds(seconds.Value)
@@ -80,6 +78,12 @@ func callArgs(e plan.Expr, name string) []plan.Expr {
 		return call.Args
 	}
 	return nil
+}
+
+// textOf returns the value of a constant string, or "".
+func textOf(e plan.Expr) string {
+	constant, _ := unlabelled(e).(plan.Const)
+	return constant.Value.Text()
 }
 
 // microseconds converts a width in seconds, if dividing by it cannot round across a
@@ -104,10 +108,5 @@ func microseconds(seconds types.Value) int64 {
 }
 
 func dateBin(width int64, time plan.Expr) plan.Expr {
-	args := []plan.Expr{
-		plan.Const{Value: types.NewInterval(types.Duration{Micros: width}), Type: types.Interval},
-		time,
-		plan.Const{Value: types.NewTimestamp(0), Type: types.Timestamptz},
-	}
-	return &plan.Call{Func: must(builtin.Resolve("date_bin", plan.Map(args, plan.Expr.ResultType))), Args: args, Type: types.Timestamptz}
+	return call("date_bin", plan.Const{Value: types.NewInterval(types.Duration{Micros: width}), Type: types.Interval}, time, plan.Const{Value: types.NewTimestamp(0), Type: types.Timestamptz})
 }

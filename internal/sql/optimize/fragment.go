@@ -82,6 +82,10 @@ func (h *hoister) oldestRead(n plan.Node) plan.Expr {
 	series := seriesOf(n)
 	for _, condition := range plan.Conjuncts(series.Times) {
 		bound := comparisonOn(condition, series.Time, nil)
+		if bound == nil {
+			// Only the replicas work this one out. It is most likely a lower bound.
+			return nil
+		}
 		if traits := plan.ExprTraits(bound.Right); bound.Op != plan.Less && bound.Op != plan.LessOrEqual && h.isKnown(traits) && !traits.HasSubquery {
 			return bound.Right
 		}

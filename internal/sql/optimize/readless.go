@@ -15,8 +15,8 @@ func (o *optimizer) readLess(n plan.Node) plan.Node {
 	var subqueries plan.Rewriter
 	subqueries.Expr = func(e plan.Expr) plan.Expr {
 		e = subqueries.InExpr(e)
-		if subquery, ok := e.(*plan.Subquery); ok && subquery.Kind == plan.ExistsSubquery {
-			subquery.Input = limitSeries(subquery.Input, nil, nil, bigint(1))
+		if subquery, ok := e.(*plan.Subquery); ok && (subquery.Kind == plan.ExistsSubquery || subquery.Kind == plan.AnySubquery) {
+			subquery.Input = limitSeries(subquery.Input, plan.Conjuncts(subquery.Test), nil, bigint(1))
 		}
 		return e
 	}
@@ -36,12 +36,21 @@ func (o *optimizer) readLess(n plan.Node) plan.Node {
 		}
 	case *plan.Filter:
 		if window, ok := n.Input.(*plan.Window); ok {
-			limited := *window
-			limited.Input = limitSeries(window.Input, window.Partition, window.Order, highestRank(window, n.Where))
-			n.Input = &limited
+			n.Input = limitRanks(window, highestRank(window, n.Where))
 		}
 	}
 	return n
+}
+
+// limitRanks returns a window whose ranks are right up to the highest that is wanted.
+func limitRanks(window *plan.Window, highest plan.Expr) plan.Node {
+	// Unless time orders them, all of a sensor's readings share a rank.
+	for _, p := range pathsFrom(window.Input) {
+		if !p.varies(sortExprs(window.Order)...) {
+			return window
+		}
+	}
+	return withInputs(window, limitSeries(window.Input, window.Partition, window.Order, highest))
 }
 
 // rowsNeeded returns how many rows a limit reads, or nil if it reads them all.
@@ -71,7 +80,7 @@ func must(f *builtin.Function, err error) *builtin.Function {
 // highestRank returns the highest rank that a condition lets through, if ranks are all
 // that a window computes. Otherwise it returns nil.
 func highestRank(window *plan.Window, condition plan.Expr) plan.Expr {
-	if !all(window.Calls, func(c plan.WindowCall) bool { return c.Func == plan.RowNumber || c.Func == plan.Rank }) {
+	if !all(window.Calls, func(c plan.WindowCall) bool { return c.Func >= plan.RowNumber && c.Func <= plan.DenseRank }) {
 		return nil
 	}
 	for _, conjunct := range plan.Conjuncts(condition) {
@@ -135,6 +144,12 @@ func pathsFrom(n plan.Node) (paths []path) {
 	return paths
 }
 
+// isEpochOf reports whether e is a time in seconds, with all its digits.
+func isEpochOf(e plan.Expr, time plan.Column) bool {
+	args := callArgs(e, "extract")
+	return args != nil && textOf(args[0]) == "epoch" && isColumn(args[1], time)
+}
+
 // limitSeries rewrites n for a reader that wants only the first count rows, under an order,
 // of each set with equal keys. No such row can come from further into its sensor's readings.
 func limitSeries(n plan.Node, keys []plan.Expr, order []plan.SortKey, count plan.Expr) plan.Node {
@@ -144,7 +159,7 @@ func limitSeries(n plan.Node, keys []plan.Expr, order []plan.SortKey, count plan
 		}
 		scan := *p.scan
 		if i := slices.IndexFunc(order, func(k plan.SortKey) bool { return p.varies(k.Expr) }); i >= 0 {
-			if !isColumn(order[i].Expr, scan.Time) {
+			if key := order[i].Expr; !isColumn(key, scan.Time) && !isEpochOf(key, scan.Time) {
 				continue
 			}
 			scan.Backward = order[i].Descending

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"shoal/internal/catalog"
-	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/plan"
 	"shoal/internal/types"
 )
@@ -39,8 +38,8 @@ func (o *optimizer) storedScan(n *plan.Scan) plan.Node {
 		}
 	}
 	if table.Kind == catalog.SeriesTable {
-		series := plan.Series{Devices: devices, Table: table.ID, Sensor: n.Columns[catalog.SensorColumn], Time: n.Columns[catalog.TimeColumn]}
-		return &plan.ReadingScan{Series: series, Value: n.Columns[catalog.ValueColumn]}
+		series := plan.Series{Devices: devices, Table: table.ID, Sensor: n.Columns[catalog.SensorColumn], Time: n.Columns[catalog.TimeColumn], Value: n.Columns[catalog.ValueColumn]}
+		return &plan.ReadingScan{Series: series}
 	}
 	scan := &plan.RowScan{Devices: devices, Table: table.ID}
 	for position, c := range n.Columns {
@@ -118,14 +117,10 @@ func narrowReadings(scan *plan.ReadingScan, conditions []plan.Expr) (rest []plan
 	scope := scan.Output()
 	conditions = narrowDevices(&scan.Devices, conditions, scope)
 	for _, condition := range narrowTo(&scan.Sensors, []plan.Column{scan.Sensor}, conditions, scope) {
-		switch time, value := comparisonOn(condition, scan.Time, scope), comparisonOn(condition, scan.Value, scope); {
-		case time != nil:
-			scan.Times = plan.Conjoin(scan.Times, time)
-		case value != nil:
-			scan.Values = plan.Conjoin(scan.Values, value)
-		case isNotNullTest(condition, scope):
+		switch {
+		case addBounds(&scan.Bounds, condition, scan), isNotNullTest(condition, scope):
 		case uses(condition, scan.Time, scan.Value) && fitsScan(condition, scope):
-			scan.Where, scan.Times = plan.Conjoin(scan.Where, condition), plan.Conjoin(scan.Times, earliestBucket(condition, scan), hull(condition, scan))
+			scan.Where, scan.Times = plan.Conjoin(scan.Where, condition), plan.Conjoin(scan.Times, hull(condition, scan))
 		default:
 			rest = append(rest, condition)
 		}
@@ -133,13 +128,28 @@ func narrowReadings(scan *plan.ReadingScan, conditions []plan.Expr) (rest []plan
 	return rest
 }
 
+// addBounds adds a condition to those that a scan tests by itself, if it can be one.
+func addBounds(bounds *plan.Bounds, condition plan.Expr, scan *plan.ReadingScan) bool {
+	if times := timeBounds(condition, scan); times != nil {
+		bounds.Times = plan.Conjoin(bounds.Times, times)
+		return true
+	}
+	value := comparisonOn(condition, scan.Value, scan.Output())
+	if opposite := comparisonOn(negate(condition), scan.Value, scan.Output()); value == nil && opposite != nil {
+		value = &plan.Compare{Op: opposite.Op.Negated(), Left: opposite.Left, Right: opposite.Right}
+	}
+	if value != nil {
+		bounds.Values = plan.Conjoin(bounds.Values, value)
+	}
+	return value != nil
+}
+
 // hull returns the one window that holds all the times that a condition with alternatives allows.
 func hull(condition plan.Expr, scan *plan.ReadingScan) (window plan.Expr) {
 	for _, op := range []plan.CompareOp{plan.GreaterOrEqual, plan.LessOrEqual} {
 		if edges := edgesOf(condition, op, scan); len(edges) > 0 {
 			name := map[plan.CompareOp]string{plan.GreaterOrEqual: "least", plan.LessOrEqual: "greatest"}[op]
-			outermost := &plan.Call{Func: must(builtin.Resolve(name, plan.Map(edges, plan.Expr.ResultType))), Args: edges, Type: scan.Time.Type}
-			window = plan.Conjoin(window, &plan.Compare{Op: op, Left: scan.Time, Right: outermost})
+			window = plan.Conjoin(window, &plan.Compare{Op: op, Left: scan.Time, Right: call(name, edges...)})
 		}
 	}
 	return window
@@ -167,26 +177,6 @@ func edgesOf(condition plan.Expr, op plan.CompareOp, scan *plan.ReadingScan) []p
 		return nil
 	}
 	return []plan.Expr{bound.Right}
-}
-
-// earliestBucket returns the bound on a scan's times that follows from a lower bound on their
-// buckets, or nil.
-func earliestBucket(condition plan.Expr, scan *plan.ReadingScan) plan.Expr {
-	compare, ok := condition.(*plan.Compare)
-	if !ok || !isRounding(compare.Left, scan) || !isFixed(compare.Right, scan.Output()) {
-		return nil
-	}
-	if compare.Op != plan.Equal && compare.Op != plan.Greater && compare.Op != plan.GreaterOrEqual {
-		return nil
-	}
-	if rounding := callArgs(compare.Left, "time_bucket"); len(rounding) == 2 || callArgs(compare.Left, "date_bin") != nil {
-		return &plan.Compare{Op: plan.GreaterOrEqual, Left: scan.Time, Right: compare.Right}
-	}
-	// Where clocks change, a bucket can be named after a time that is later than some in it.
-	margin := plan.Const{Value: types.NewInterval(types.Duration{Micros: types.Day}), Type: types.Interval}
-	minus := must(builtin.ResolveOperator("-", types.Timestamptz, types.Interval))
-	earliest := &plan.Call{Func: minus, Args: []plan.Expr{compare.Right, margin}, Type: types.Timestamptz}
-	return &plan.Compare{Op: plan.GreaterOrEqual, Left: scan.Time, Right: earliest}
 }
 
 // isNotNullTest reports whether a condition is IS NOT NULL on one of the columns.

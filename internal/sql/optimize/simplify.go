@@ -14,7 +14,10 @@ func (o *optimizer) simplifyNode(n plan.Node) plan.Node {
 	case *plan.SetOp:
 		if n.Kind == plan.Union && !n.All {
 			n.All = true
-			return &plan.Aggregate{Input: n, Groups: plan.Map(n.Columns, passThrough)}
+			return distinct(n)
+		}
+		if !n.All {
+			n.Left, n.Right = distinct(n.Left), distinct(n.Right)
 		}
 		return n
 	case *plan.Aggregate:
@@ -25,12 +28,20 @@ func (o *optimizer) simplifyNode(n plan.Node) plan.Node {
 	}
 }
 
+func distinct(n plan.Node) plan.Node {
+	columns := plan.Map(n.Output(), passThrough)
+	return &plan.Project{Input: &plan.Aggregate{Input: n, Groups: appendNew(nil, columns...)}, Columns: columns}
+}
+
 func simplify(e plan.Expr) plan.Expr {
 	switch e := (plan.Rewriter{Expr: simplify}).InExpr(e).(type) {
 	case *plan.Call:
 		return fold(e)
 	case *plan.Compare:
 		e.Left, e.Right = unlabelled(e.Left), unlabelled(e.Right)
+		if constant, ok := e.Right.(plan.Const); ok && e.Op == plan.Equal && constant.Value == types.NewBool(true) {
+			return e.Left
+		}
 		return e
 	case *plan.In:
 		if e.Arg = unlabelled(e.Arg); len(e.List) == 1 {
@@ -104,29 +115,6 @@ func factor(or *plan.Or) plan.Expr {
 		return plan.Conjoin(common...)
 	}
 	return plan.Conjoin(append(common, &plan.Or{Args: rests})...)
-}
-
-// simplifyCall turns f(CASE WHEN c THEN x END) into f(x) FILTER (WHERE c).
-func simplifyCall(c plan.AggregateCall) plan.AggregateCall {
-	if ignoresDuplicates(c.Func) {
-		c.Distinct = false
-	}
-	if len(c.Args) != 1 || c.Func == plan.ArrayAgg || c.Func.OrderedSet() {
-		return c
-	}
-	if choice, ok := c.Args[0].(*plan.Case); ok && len(choice.Whens) == 1 {
-		if otherwise, ok := choice.Else.(plan.Const); ok && otherwise.Value.IsNull() {
-			c.Args, c.Filter = []plan.Expr{choice.Whens[0].Result}, plan.Conjoin(c.Filter, choice.Whens[0].Condition)
-		}
-	}
-	if constant, ok := c.Args[0].(plan.Const); ok && c.Func == plan.Count && !c.Distinct && !constant.Value.IsNull() {
-		c.Args = nil
-	}
-	return c
-}
-
-func ignoresDuplicates(f plan.AggregateFunc) bool {
-	return slices.Contains([]plan.AggregateFunc{plan.Min, plan.Max, plan.BoolAnd, plan.BoolOr, plan.AnyValue, plan.First, plan.Last}, f)
 }
 
 // isStrict reports whether e is NULL whenever all the given columns are.

@@ -142,7 +142,7 @@ func cannotFail(e plan.Expr) bool {
 	safe := true
 	plan.Visitor{Expr: func(e plan.Expr) {
 		_, isCall := e.(*plan.Call)
-		safe = safe && !isCall
+		safe = safe && (!isCall || plan.ExprTraits(e).Constant())
 	}}.WalkExpr(e)
 	return safe
 }
@@ -150,47 +150,25 @@ func cannotFail(e plan.Expr) bool {
 // summarize returns the scan of summaries that gives the calls' results for each sensor
 // and each value of the groups, or nil if there is none. The scan's Where is left to do.
 func summarize(scan *plan.ReadingScan, groups []plan.Expr, calls []plan.AggregateCall) *plan.SummaryScan {
-	if scan.Values != nil {
-		return nil
-	}
 	summary := &plan.SummaryScan{Series: scan.Series}
 	for _, call := range calls {
 		kind, ok := statOf(call, scan)
-		if !ok {
+		stat := plan.Stat{Column: call.Result, Kind: kind}
+		if !ok || !all(plan.Conjuncts(call.Filter), func(e plan.Expr) bool { return addBounds(&stat.Filter, e, scan) }) {
 			return nil
 		}
-		summary.Stats = append(summary.Stats, plan.Stat{Column: call.Result, Kind: kind})
+		summary.Stats = append(summary.Stats, stat)
 	}
-	ok := true
-	var r plan.Rewriter
-	r.Expr = func(e plan.Expr) plan.Expr {
-		if isRounding(e, scan) && (summary.Rounding == nil || same(summary.Rounding, e)) {
-			summary.Rounding = e
-			return e
-		}
-		ok = ok && !isColumn(e, scan.Time) && !isColumn(e, scan.Value)
-		return r.InExpr(e)
+	rounder := &rounder{scan: scan}
+	if !all(slices.Concat(groups, plan.Conjuncts(scan.Where)), func(e plan.Expr) bool { return isPlain(e) && rounder.add(e) }) {
+		return nil
 	}
-	for _, group := range slices.Concat(groups, plan.Conjuncts(scan.Where)) {
-		if r.Expr(group); !ok || !isPlain(group) {
-			return nil
-		}
-	}
+	summary.Rounding = rounder.call
 	return summary
 }
 
-// isRounding reports whether e rounds a scan's times down, by arguments that are known
-// wherever the scan runs.
-func isRounding(e plan.Expr, scan *plan.ReadingScan) bool {
-	call, ok := e.(*plan.Call)
-	if !ok || !slices.Contains([]string{"time_bucket", "date_bin", "date_trunc"}, call.Func.Name) || !isColumn(call.Args[1], scan.Time) {
-		return false
-	}
-	return plan.ExprTraits(slices.Delete(slices.Clone(call.Args), 1, 2)...).Constant()
-}
-
 func statOf(c plan.AggregateCall, scan *plan.ReadingScan) (plan.StatKind, bool) {
-	if c.Filter != nil || len(c.Args) == 2 && !isColumn(c.Args[1], scan.Time) {
+	if len(c.Args) == 2 && !isColumn(c.Args[1], scan.Time) {
 		return 0, false
 	}
 	var kinds map[plan.AggregateFunc]plan.StatKind

@@ -181,19 +181,21 @@ func (d *describer) scan(n Node) string {
 		}
 		return "Scan " + d.devices(n.Devices)
 	case *ReadingScan:
-		d.names[n.Value.ID] = "value"
-		return "Scan " + d.series(n.Series, n.Values, n.Where) + clause(map[bool]string{false: "oldest", true: "newest"}[n.Backward], d.expr(n.Limit))
+		return "Scan " + d.series(n.Series, n.Where) + clause(map[bool]string{false: "oldest", true: "newest"}[n.Backward], d.expr(n.Limit))
 	case *SummaryScan:
-		stats := Map(n.Stats, func(s Stat) string { return d.name(s.Column.ID, s.Kind.String()) })
-		return map[bool]string{false: "Summarize ", true: "List the sensors of "}[n.AnyDevice] + d.series(n.Series) + clause("as", strings.Join(stats, ", ")) + clause("by", d.expr(n.Rounding))
+		series := d.series(n.Series)
+		stats := Map(n.Stats, func(s Stat) string {
+			return d.name(s.Column.ID, s.Kind.String()+clause("FILTER", d.expr(Conjoin(s.Filter.Times, s.Filter.Values))))
+		})
+		return map[bool]string{false: "Summarize ", true: "List the sensors of "}[n.AnyDevice] + series + clause("as", strings.Join(stats, ", ")) + clause("by", d.expr(n.Rounding))
 	default:
 		return fmt.Sprintf("%T", n)
 	}
 }
 
 func (d *describer) series(s Series, more ...Expr) string {
-	d.names[s.Sensor.ID], d.names[s.Time.ID] = "sensor", "ts"
-	return d.devices(s.Devices, append([]Expr{s.Sensors, s.Times}, more...)...)
+	d.names[s.Sensor.ID], d.names[s.Time.ID], d.names[s.Value.ID] = "sensor", "ts", "value"
+	return d.devices(s.Devices, append([]Expr{s.Sensors, s.Times, s.Values}, more...)...)
 }
 
 func (d *describer) devices(s DeviceSet, more ...Expr) string {

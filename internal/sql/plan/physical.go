@@ -105,20 +105,26 @@ type Field struct {
 
 // Series is the readings of a series table that a scan covers.
 type Series struct {
-	Devices      DeviceSet
-	Table        catalog.TableID
-	Sensor, Time Column
-	// Sensors may use Sensor. Times is an And of Compares, each with Time on its left
-	// and no column of the scan on its right. Both may be nil.
-	Sensors, Times Expr
+	Devices             DeviceSet
+	Table               catalog.TableID
+	Sensor, Time, Value Column
+	// Sensors may use Sensor, or is nil.
+	Sensors Expr
+	Bounds
+}
+
+// Bounds is the conditions on single readings that a scan tests by itself.
+type Bounds struct {
+	// Each is nil or an And of Compares, with no column of the scan on their right. On the left
+	// Values has Value, and Times has Time or a chain of calls that can follow it.
+	Times, Values Expr
 }
 
 // ReadingScan is the current batch's readings, in primary key order.
 type ReadingScan struct {
 	Series
-	Value Column
-	// Values is like Series.Times, for Value. Where is any other condition. Both may be nil.
-	Values, Where Expr
+	// Where is any other condition, or nil.
+	Where Expr
 	// Limit, if not nil, lets the scan leave a sensor once that many of its readings have
 	// passed. Backward reads each sensor newest first.
 	Limit    Expr
@@ -141,6 +147,8 @@ type SummaryScan struct {
 type Stat struct {
 	Column Column
 	Kind   StatKind
+	// Filter leaves some readings out of this column alone.
+	Filter Bounds
 }
 
 // StatKind names a field of a summary.

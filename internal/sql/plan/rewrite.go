@@ -60,9 +60,11 @@ func (r Rewriter) devices(s DeviceSet) DeviceSet {
 }
 
 func (r Rewriter) series(s Series) Series {
-	s.Devices, s.Sensors, s.Times = r.devices(s.Devices), r.expr(s.Sensors), r.expr(s.Times)
+	s.Devices, s.Sensors, s.Bounds = r.devices(s.Devices), r.expr(s.Sensors), r.bounds(s.Bounds)
 	return s
 }
+
+func (r Rewriter) bounds(b Bounds) Bounds { return Bounds{r.expr(b.Times), r.expr(b.Values)} }
 
 func (e Column) rewrite(Rewriter) Expr      { return e }
 func (e Const) rewrite(Rewriter) Expr       { return e }
@@ -161,9 +163,10 @@ func (n *Gather) rewrite(r Rewriter) Node {
 }
 
 func (n *ReadingScan) rewrite(r Rewriter) Node {
-	return &ReadingScan{r.series(n.Series), n.Value, r.expr(n.Values), r.expr(n.Where), r.expr(n.Limit), n.Backward}
+	return &ReadingScan{r.series(n.Series), r.expr(n.Where), r.expr(n.Limit), n.Backward}
 }
 
 func (n *SummaryScan) rewrite(r Rewriter) Node {
-	return &SummaryScan{r.series(n.Series), r.expr(n.Rounding), n.Stats, n.AnyDevice}
+	stats := Map(n.Stats, func(s Stat) Stat { return Stat{s.Column, s.Kind, r.bounds(s.Filter)} })
+	return &SummaryScan{r.series(n.Series), r.expr(n.Rounding), stats, n.AnyDevice}
 }

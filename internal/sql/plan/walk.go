@@ -69,7 +69,7 @@ func Defined(n Node) []Column {
 	case *Window:
 		return Map(n.Calls, func(c WindowCall) Column { return c.Result })
 	case *SummaryScan:
-		return append(n.Output(), n.Time)
+		return append(n.Output(), n.Time, n.Value)
 	default:
 		return n.Output()
 	}

@@ -1,0 +1,152 @@
+package optimize
+
+import (
+	"slices"
+
+	"shoal/internal/sql/plan"
+)
+
+// joinAggregates computes a correlated aggregate for all outer rows at once, by grouping on
+// what it compares with them and joining.
+func (o *optimizer) joinAggregates(n plan.Node) plan.Node {
+	switch n := n.(type) {
+	case *plan.Join:
+		return o.joinLateralAggregate(n)
+	case *plan.Filter, *plan.Project, *plan.Aggregate:
+		input := plan.Inputs(n)[0]
+		var r plan.Rewriter
+		r.Expr = func(e plan.Expr) plan.Expr {
+			subquery, ok := e.(*plan.Subquery)
+			if !ok || subquery.Kind != plan.ScalarSubquery {
+				return r.InExpr(e)
+			}
+			item, _ := subquery.Input.(*plan.Project)
+			join, counts := o.groupJoin(input, item.Input)
+			if join == nil {
+				return e
+			}
+			input = join
+			return plan.Substitute(item.Columns[0].Expr, replacementsOf(counts))
+		}
+		n = r.InNode(n)
+		return withInputs(n, input)
+	default:
+		return n
+	}
+}
+
+func (o *optimizer) joinLateralAggregate(n *plan.Join) plan.Node {
+	on, isConstant := n.On.(plan.Const)
+	if !n.Lateral || n.Kind != plan.InnerJoin && (n.Kind != plan.LeftJoin || !isConstant || !on.Value.Bool()) {
+		return n
+	}
+	join, counts := o.groupJoin(n.Left, n.Right)
+	if join == nil {
+		return n
+	}
+	return filtered(redefined(join, n.Output(), counts), plan.Conjuncts(n.On))
+}
+
+// redefined returns some columns of n, a few of which are computed anew.
+func redefined(n plan.Node, columns []plan.Column, computed []plan.Projection) plan.Node {
+	replacements := replacementsOf(computed)
+	return &plan.Project{Input: n, Columns: plan.Map(columns, func(c plan.Column) plan.Projection {
+		return plan.Projection{ID: c.ID, Expr: plan.Substitute(c, replacements)}
+	})}
+}
+
+// groupJoin returns outer with the columns of a subquery, except for its counts, which have
+// yet to be computed. It returns nil unless the subquery is an aggregate with no groups that
+// depends on outer only through equalities.
+func (o *optimizer) groupJoin(outer, subquery plan.Node) (join plan.Node, counts []plan.Projection) {
+	aggregate, ok := subquery.(*plan.Aggregate)
+	if !ok || len(aggregate.Groups) > 0 || !isWide(outer) {
+		return nil, nil
+	}
+	own := outer.Output()
+	input, conditions := pullConditions(aggregate.Input, own)
+	grouped := &plan.Aggregate{Input: input, Calls: slices.Clone(aggregate.Calls)}
+	for i, condition := range conditions {
+		left, right, ok := plan.Equality(condition, own, input.Output())
+		if !ok || !isPlain(condition) || !cannotFail(condition) || !usesOnly(left, own, plan.ExprTraits(left).Free) {
+			return nil, nil
+		}
+		conditions[i] = equals(left, o.group(grouped, right))
+	}
+	if traits := plan.NodeTraits(grouped); len(conditions) == 0 || len(traits.Free) > 0 || traits.Volatile || failsOnSomeRows(grouped) {
+		return nil, nil
+	}
+	for i, call := range grouped.Calls {
+		if call.Func == plan.Count {
+			grouped.Calls[i].Result = o.newColumn(call.Result.Type)
+			counts = append(counts, plan.Projection{ID: call.Result.ID, Expr: &plan.Coalesce{Args: []plan.Expr{grouped.Calls[i].Result, bigint(0)}}})
+		}
+	}
+	return &plan.Join{Kind: plan.LeftJoin, Left: outer, Right: grouped, On: plan.Conjoin(conditions...)}, counts
+}
+
+// isWide reports whether n has rows for all the devices that it reads, in no order. For a
+// few chosen rows, running a subquery for each reads less.
+func isWide(n plan.Node) bool {
+	return contains(n, readsDevices) && len(plan.NodeTraits(n).Free) == 0 && !contains(n, func(n plan.Node) bool {
+		switch n.(type) {
+		case *plan.Limit, *plan.Sort:
+			return true
+		default:
+			return false
+		}
+	})
+}
+
+// failsOnSomeRows reports whether reading more rows than n would could raise an error.
+func failsOnSomeRows(n plan.Node) (fails bool) {
+	plan.Visitor{Expr: func(e plan.Expr) {
+		switch e.(type) {
+		case *plan.Call, *plan.Subquery:
+			fails = fails || !plan.ExprTraits(e).Constant()
+		}
+	}}.WalkNode(n)
+	return fails
+}
+
+// findUnmatched turns a left join of which only the unmatched rows are kept into an anti join.
+func findUnmatched(n plan.Node) plan.Node {
+	filter, ok := n.(*plan.Filter)
+	if !ok {
+		return n
+	}
+	join, ok := filter.Input.(*plan.Join)
+	if !ok || join.Kind != plan.LeftJoin || join.Lateral {
+		return n
+	}
+	tests, rest := partition(plan.Conjuncts(filter.Where), func(e plan.Expr) bool {
+		test, ok := e.(*plan.IsNull)
+		return ok && isNeverNull(test.Arg, join.Right)
+	})
+	if len(tests) == 0 {
+		return n
+	}
+	nulls := plan.Map(join.Right.Output(), func(c plan.Column) plan.Projection {
+		return plan.Projection{ID: c.ID, Expr: plan.Const{Type: c.Type}}
+	})
+	anti := &plan.Join{Kind: plan.AntiJoin, Left: join.Left, Right: join.Right, On: join.On}
+	return filtered(redefined(anti, n.Output(), nulls), rest)
+}
+
+// isNeverNull reports whether e is a column of n that is known to have no NULLs.
+func isNeverNull(e plan.Expr, n plan.Node) bool {
+	c, ok := e.(plan.Column)
+	if !ok || !plan.Has(n.Output(), c.ID) {
+		return false
+	}
+	switch n := n.(type) {
+	case *plan.Scan:
+		return slices.ContainsFunc(n.Table.PrimaryKey, func(i int) bool { return n.Columns[i].ID == c.ID })
+	case *plan.Join:
+		return n.Kind != plan.FullJoin && isNeverNull(c, n.Left) || n.Kind == plan.InnerJoin && isNeverNull(c, n.Right)
+	case *plan.Filter, *plan.Project, *plan.Aggregate, *plan.DistinctOn, *plan.Window, *plan.Sort, *plan.Limit:
+		return !plan.Has(plan.Defined(n), c.ID) && isNeverNull(c, plan.Inputs(n)[0])
+	default:
+		return false
+	}
+}

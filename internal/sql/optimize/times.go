@@ -1,0 +1,184 @@
+package optimize
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/plan"
+	"shoal/internal/types"
+)
+
+// timeBounds returns a condition in the form of Series.Times, or nil if it has none.
+func timeBounds(condition plan.Expr, scan *plan.ReadingScan) plan.Expr {
+	scope := scan.Output()
+	if bound := comparisonOn(condition, scan.Time, scope); bound != nil {
+		return bound
+	}
+	switch e := condition.(type) {
+	case *plan.Or:
+		return optionalBounds(e, scan)
+	case *plan.Compare:
+		if isFixed(e.Left, scope) {
+			e = &plan.Compare{Op: e.Op.Swapped(), Left: e.Right, Right: e.Left}
+		}
+		switch {
+		case e.Op == plan.NotEqual || e.Op >= plan.Distinct || !followsTime(e.Left, scan) || !isFixed(e.Right, scope):
+		case e.Op == plan.Equal:
+			return plan.Conjoin(&plan.Compare{Op: plan.GreaterOrEqual, Left: e.Left, Right: e.Right}, &plan.Compare{Op: plan.LessOrEqual, Left: e.Left, Right: e.Right})
+		default:
+			return e
+		}
+	}
+	return nil
+}
+
+// followsTime reports whether e is a chain of calls that may only rise, or only fall, with
+// a scan's times.
+func followsTime(e plan.Expr, scan *plan.ReadingScan) bool {
+	call, ok := e.(*plan.Call)
+	if !ok {
+		return isColumn(e, scan.Time)
+	}
+	moves := func(arg plan.Expr) bool { return !isFixed(arg, scan.Output()) }
+	position := slices.IndexFunc(call.Args, moves)
+	if position < 0 || slices.ContainsFunc(call.Args[position+1:], moves) || fieldUnit(call) != 0 && textOf(call.Args[0]) != "year" {
+		return false
+	}
+	return call.Func.CanFollow(position) && followsTime(call.Args[position], scan)
+}
+
+// optionalBounds handles bounds that a dashboard can switch off, as in ($1 IS NULL OR ts > $1).
+func optionalBounds(or *plan.Or, scan *plan.ReadingScan) (bounds plan.Expr) {
+	switches, others := partition(or.Args, func(e plan.Expr) bool { return isFixed(e, scan.Output()) && isPlain(e) })
+	if len(others) != 1 || len(switches) == 0 {
+		return nil
+	}
+	for _, condition := range plan.Conjuncts(others[0]) {
+		bound := comparisonOn(condition, scan.Time, scan.Output())
+		if bound == nil || bound.Op == plan.Equal {
+			return nil
+		}
+		open := plan.Const{Value: types.NewTimestamp(types.Infinity), Type: scan.Time.Type}
+		if bound.Op >= plan.Greater {
+			open.Value = types.NewTimestamp(types.MinusInfinity)
+		}
+		edge := &plan.Case{Whens: []plan.When{{Condition: &plan.Or{Args: switches}, Result: open}}, Else: bound.Right}
+		bounds = plan.Conjoin(bounds, &plan.Compare{Op: bound.Op, Left: scan.Time, Right: edge})
+	}
+	return bounds
+}
+
+// rounder finds one rounding of a scan's times within whose buckets some expressions are constant.
+type rounder struct {
+	scan *plan.ReadingScan
+	// call is the rounding, once there is one. If unit is not 0, it is to that unit on the wall
+	// clock of zone, which is nil for the session's.
+	call plan.Expr
+	unit types.Unit
+	zone plan.Expr
+}
+
+// add reports whether e, and all that were added before, are constant within the buckets.
+func (r *rounder) add(e plan.Expr) (ok bool) {
+	unit, zone := r.clockUnit(e)
+	switch {
+	case unit != 0 && r.call == nil && isRounding(e, r.scan):
+		r.call, r.unit, r.zone = e, unit, zone
+		return true
+	case unit != 0 && (r.call == nil || r.unit != 0 && same(zone, r.zone)):
+		if r.call == nil || unit < r.unit {
+			r.call, r.unit, r.zone = truncation(min(unit, types.Days), zone, r.scan.Time), unit, zone
+		}
+		return true
+	case isRounding(e, r.scan) && (r.call == nil || same(r.call, e)):
+		r.call = e
+		return true
+	}
+	ok = !isColumn(e, r.scan.Time) && !isColumn(e, r.scan.Value)
+	plan.Rewriter{Expr: func(operand plan.Expr) plan.Expr {
+		ok = ok && r.add(operand)
+		return operand
+	}}.InExpr(e)
+	return ok
+}
+
+// clockUnit returns the finest unit of the wall clock that e reads from the scan's times, or 0.
+func (r *rounder) clockUnit(e plan.Expr) (unit types.Unit, zone plan.Expr) {
+	call, ok := e.(*plan.Call)
+	if !ok || len(call.Args) == 0 {
+		return 0, nil
+	}
+	time := call.Args[len(call.Args)-1]
+	switch name := call.Func.Name; {
+	case call.Type == types.Date && name == builtin.CastName:
+		unit = types.Days
+	case name == "to_char":
+		time, unit = call.Args[0], templateUnit(textOf(call.Args[1]))
+	case name == "date_trunc":
+		unit = types.UnitNamed(textOf(call.Args[0]))
+	default:
+		unit = fieldUnit(call)
+	}
+	if args := callArgs(time, "timezone"); args != nil && args[0].ResultType() == types.Text && plan.ExprTraits(args[0]).Constant() {
+		zone, time = args[0], args[1]
+	} else if args := callArgs(time, builtin.CastName); args != nil && time.ResultType() == types.Timestamp {
+		time = args[0]
+	}
+	if unit < types.Minutes || !isColumn(time, r.scan.Time) {
+		return 0, nil
+	}
+	return min(unit, types.Days), zone
+}
+
+// fieldUnit returns the unit of the field that a call extracts, or 0.
+func fieldUnit(call *plan.Call) types.Unit {
+	if call.Func.Name != "extract" && call.Func.Name != "date_part" {
+		return 0
+	}
+	field := textOf(call.Args[0])
+	if slices.Contains([]string{"dow", "isodow", "doy"}, field) {
+		return types.Days
+	}
+	return types.UnitNamed(field)
+}
+
+var plainTemplate = regexp.MustCompile(`^(YYYY|Month|Mon|MM|DD|Day|Dy|HH24|MI|"T"|[^A-Za-z"\\])+$`)
+
+// templateUnit returns the finest unit that a template of to_char shows, or 0.
+func templateUnit(template string) types.Unit {
+	switch {
+	case !plainTemplate.MatchString(template):
+		return 0
+	case strings.Contains(template, "MI"):
+		return types.Minutes
+	case strings.Contains(template, "HH"):
+		return types.Hours
+	}
+	return types.Days
+}
+
+func truncation(unit types.Unit, zone, time plan.Expr) plan.Expr {
+	if zone != nil {
+		return call("time_bucket", plan.Const{Value: types.NewInterval(unit.Length()), Type: types.Interval}, time, zone)
+	}
+	name := map[types.Unit]string{types.Minutes: "minute", types.Hours: "hour", types.Days: "day"}[unit]
+	return call("date_trunc", plan.Const{Value: types.NewText(name), Type: types.Text}, time)
+}
+
+// call applies a function that is known to take the arguments as they are.
+func call(name string, args ...plan.Expr) plan.Expr {
+	f := must(builtin.Resolve(name, plan.Map(args, plan.Expr.ResultType)))
+	return &plan.Call{Func: f, Args: args, Type: f.Result}
+}
+
+// isRounding reports whether e rounds a scan's times down, by arguments that are known
+// wherever the scan runs.
+func isRounding(e plan.Expr, scan *plan.ReadingScan) bool {
+	call, ok := e.(*plan.Call)
+	if !ok || !slices.Contains([]string{"time_bucket", "date_bin", "date_trunc"}, call.Func.Name) || !isColumn(call.Args[1], scan.Time) {
+		return false
+	}
+	return plan.ExprTraits(slices.Delete(slices.Clone(call.Args), 1, 2)...).Constant()
+}
