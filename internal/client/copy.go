@@ -61,7 +61,8 @@ func CopySeries(ctx context.Context, connection *pgx.Conn, table string, series 
 func writeSeries(to io.Writer, series []Series) error {
 	const fields, numberBytes = 6, 8
 	out := bufio.NewWriterSize(to, 64<<10)
-	out.WriteString(CopyHeader)
+	// A failure sticks until Flush.
+	_, _ = out.WriteString(CopyHeader)
 	var row []byte
 	for _, s := range series {
 		row = binary.BigEndian.AppendUint16(row[:0], fields)
@@ -72,10 +73,10 @@ func writeSeries(to io.Writer, series []Series) error {
 		for _, point := range s.Points {
 			row = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(row[:names], numberBytes), uint64(point.Time-postgresEpoch))
 			row = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(row, numberBytes), math.Float64bits(point.Value))
-			out.Write(row) // A failure sticks until Flush.
+			_, _ = out.Write(row)
 		}
 	}
-	out.WriteString(CopyTrailer)
+	_, _ = out.WriteString(CopyTrailer)
 	return out.Flush()
 }
 

@@ -9,6 +9,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"regexp"
@@ -139,7 +140,7 @@ func (im *Importer) load(ctx context.Context, file io.Reader) error {
 	switch {
 	case err == nil:
 		sample = sample[:wholeLines(sample)]
-	case err != io.EOF: //nolint:errorlint // A stream that was cut short wraps another error.
+	case !errors.Is(err, io.EOF):
 		return fmt.Errorf("the file cannot be read: %w", err)
 	}
 	if lineProtocolLine.Match(sample[:min(len(sample), sampleBytes/16)]) {

@@ -14,6 +14,7 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/keys"
 	"shoal/internal/sql/bind"
+	"shoal/internal/sql/exec"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/plan"
 	"shoal/internal/sqlstate"
@@ -28,7 +29,7 @@ const (
 // change is the plan of an INSERT, UPDATE or DELETE.
 type change struct {
 	*bind.Change
-	query, revision *program
+	query, revision, key *program
 	// lookup finds rows by their keys.
 	lookup  *program
 	returns bool
@@ -42,7 +43,9 @@ func newChange(bound *bind.Change, query *program, returns bool) *change {
 	if bound.Revision != nil {
 		c.revision = newProgram(bound.Revision)
 	}
-	query.byKey = bound.ByKey
+	if bound.Key != nil {
+		c.key = newProgram(bound.Key)
+	}
 	return c
 }
 
@@ -85,6 +88,9 @@ func (c *change) run(x *execution) (tag string, err error) {
 // propose runs the statement's query. In a long INSERT, each row has its own, and c is the
 // plan of the first.
 func (c *change) propose(x *execution, emit func([][]types.Value) error) error {
+	if c.key != nil {
+		return c.proposeByKey(x, emit)
+	}
 	if x.longInsert == nil {
 		return x.query(c.query, emit)
 	}
@@ -117,6 +123,31 @@ func (c *change) propose(x *execution, emit func([][]types.Value) error) error {
 	}
 	x.args = first
 	return nil
+}
+
+// proposeByKey shows the query only the one row's changes, however many the transaction has.
+func (c *change) proposeByKey(x *execution, emit func([][]types.Value) error) error {
+	var changes exec.Changes
+	if writes := &x.session.transaction.writes; !writes.empty() {
+		err := x.query(c.key, func(rows [][]types.Value) error {
+			if !slices.ContainsFunc(c.Table.PrimaryKey, func(position int) bool { return rows[0][position].IsNull() }) {
+				changes = writes.rowChanges(c.Table, identify(c.Table, rows[0]))
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	compiled, err := c.query.compile()
+	if err != nil {
+		return err
+	}
+	env := x.storedEnv(x.args)
+	if env.Virtual = x.virtualRows; len(changes.Added)+len(changes.Removed) > 0 {
+		env.Changes = map[catalog.TableID]exec.Changes{c.Table.ID: changes}
+	}
+	return compiled.Run(x.ctx, env, emit)
 }
 
 func (c *change) changeRows(x *execution) error {

@@ -52,8 +52,13 @@ type execution struct {
 }
 
 func (s *Session) newExecution(ctx context.Context, source *parse.Statement, sink Sink) *execution {
-	return &execution{session: s, ctx: ctx, source: source, sink: sink, started: time.Now()}
+	x := &execution{session: s, source: source, sink: sink, started: time.Now()}
+	x.ctx = cluster.WithArrival(ctx, x)
+	return x
 }
+
+// Age implements cluster.Arrival.
+func (x *execution) Age() time.Duration { return time.Since(x.started) }
 
 func (x *execution) config() *Config { return &x.session.engine.config }
 

@@ -26,8 +26,6 @@ type program struct {
 	tables []*catalog.Table
 	// virtual is set if it reads tables whose rows the session supplies.
 	virtual bool
-	// byKey is set if it reads only the one row that its statement changes.
-	byKey bool
 }
 
 func newProgram(logical plan.Node) *program {
@@ -76,7 +74,7 @@ func (x *execution) queryEnv(p *program) *exec.Env {
 		env.Virtual = x.virtualRows
 	}
 	t := &x.session.transaction
-	t.rigid = t.rigid || len(p.tables) > 0 && !p.byKey
+	t.rigid = t.rigid || len(p.tables) > 0
 	writes := &t.writes
 	for _, table := range p.tables {
 		if !slices.Contains(writes.tables, table.ID) {

@@ -109,14 +109,29 @@ func (w *writeSet) renumber(ids map[catalog.TableID]catalog.TableID) {
 	w.undo(w.mark())
 }
 
+func withMutation(changes exec.Changes, table *catalog.Table, m *cluster.Mutation) exec.Changes {
+	if m.Old != nil {
+		changes.Removed = append(changes.Removed, table.Widen(m.Old))
+	}
+	if m.New != nil {
+		changes.Added = append(changes.Added, table.Widen(m.New))
+	}
+	return changes
+}
+
+// rowChanges returns what has been done to one row.
+func (w *writeSet) rowChanges(table *catalog.Table, id rowID) (changes exec.Changes) {
+	if i, ok := w.newest[id]; ok {
+		return withMutation(changes, table, &w.log[i])
+	}
+	return changes
+}
+
 // changes returns what has been done to one table. A reading hides its own stored repeat.
 func (w *writeSet) changes(table *catalog.Table) (changes exec.Changes) {
 	for _, m := range w.mutations() {
-		if m.Table == table.ID && m.Old != nil {
-			changes.Removed = append(changes.Removed, table.Widen(m.Old))
-		}
-		if m.Table == table.ID && m.New != nil {
-			changes.Added = append(changes.Added, table.Widen(m.New))
+		if m.Table == table.ID {
+			changes = withMutation(changes, table, &m)
 		}
 	}
 	if table.Kind != catalog.SeriesTable {

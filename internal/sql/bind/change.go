@@ -48,8 +48,9 @@ type Change struct {
 	// is the query, with those rows in the place of the table's. With DoUpdate, each
 	// input row is a stored row followed by the proposed one, and the output is an UPDATE's.
 	Revision plan.Node
-	// ByKey is set if an UPDATE or DELETE names one row by its whole key, and reads no other.
-	ByKey bool
+	// Key is set if an UPDATE or DELETE names one row by its whole key, and reads no other.
+	// It gives a row that has that key.
+	Key plan.Node
 }
 
 const defaultClause = "DEFAULT expressions"
@@ -309,23 +310,29 @@ func (b *binder) match(kind ChangeKind, target *pg.RangeVar, with *pg.WithClause
 	all := b.fromClause(from, &own, s)
 	s.namespace = all.namespace
 	condition, scan := b.condition(where, s.in(conditionClause("WHERE"))), r.node.(*plan.Scan)
-	b.statement.Change = &Change{Kind: kind, Table: table, ByKey: fixesKey(condition, scan)}
+	b.statement.Change = &Change{Kind: kind, Table: table, Key: b.namedKey(condition, scan)}
 	return matches{node: filter(all.node, condition), scan: scan, scope: s, others: namespace{all.items[1:], all.columns[len(own.columns):]}}
 }
 
-// fixesKey reports whether a condition gives each column of a table's key one value.
-func fixesKey(where plan.Expr, scan *plan.Scan) bool {
-	fixed := map[plan.ColumnID]bool{}
+// namedKey returns a query for a row with the only key that a condition allows, or nil.
+func (b *binder) namedKey(where plan.Expr, scan *plan.Scan) plan.Node {
+	fixed := map[plan.ColumnID]plan.Expr{}
 	for _, condition := range plan.Conjuncts(where) {
 		if equal, ok := condition.(*plan.Compare); ok && equal.Op == plan.Equal {
 			for _, sides := range [...][2]plan.Expr{{equal.Left, equal.Right}, {equal.Right, equal.Left}} {
 				if c, ok := unlabeled(sides[0]).(plan.Column); ok && plan.ExprTraits(sides[1]).Constant() {
-					fixed[c.ID] = true
+					fixed[c.ID] = sides[1]
 				}
 			}
 		}
 	}
-	return !slices.ContainsFunc(scan.Table.PrimaryKey, func(position int) bool { return !fixed[scan.Columns[position].ID] })
+	row := plan.Map(scan.Columns, func(c plan.Column) plan.Expr { return plan.Const{Type: c.Type} })
+	for _, position := range scan.Table.PrimaryKey {
+		if row[position] = fixed[scan.Columns[position].ID]; row[position] == nil {
+			return nil
+		}
+	}
+	return &plan.Values{Columns: plan.Map(typesOf(row), b.newColumn), Rows: [][]plan.Expr{row}}
 }
 
 func (b *binder) update(node *pg.UpdateStmt) {
@@ -354,7 +361,7 @@ func (b *binder) finishChange(m matches, query plan.Node) {
 	change.Revision = substitute.Node(b.statement.Query)
 	plan.Visitor{Node: func(n plan.Node) {
 		if _, readsMore := n.(*plan.Scan); readsMore {
-			change.ByKey = false
+			change.Key = nil
 		}
 	}}.WalkNode(change.Revision)
 }

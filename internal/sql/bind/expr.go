@@ -36,6 +36,8 @@ func (b *binder) expr(node *pg.Node, s *scope) plan.Expr {
 		return b.booleanTest(n.BooleanTest, s)
 	case *pg.Node_FuncCall:
 		return b.functionCall(n.FuncCall, s)
+	case *pg.Node_GroupingFunc:
+		return b.groupingCall(n.GroupingFunc, s)
 	case *pg.Node_SubLink:
 		return b.subquery(n.SubLink, s)
 	case *pg.Node_CaseExpr:

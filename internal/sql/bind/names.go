@@ -33,6 +33,8 @@ func columnName(node *pg.Node) (name string, strong bool) {
 		return strongNameOr(n.CaseExpr.Defresult, "case")
 	case *pg.Node_AArrayExpr:
 		return "array", true
+	case *pg.Node_GroupingFunc:
+		return "grouping", true
 	case *pg.Node_CoalesceExpr:
 		return "coalesce", true
 	case *pg.Node_MinMaxExpr:

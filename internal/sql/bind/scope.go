@@ -53,8 +53,9 @@ type scope struct {
 type level struct {
 	clause clause
 	// items counts those of FROM.
-	items      int
-	aggregates []plan.AggregateCall
+	items         int
+	aggregates    []plan.AggregateCall
+	groupingCalls []groupingCall
 	// windowDefinitions is the WINDOW clause.
 	windowDefinitions []*pg.WindowDef
 	windows           []*plan.Window

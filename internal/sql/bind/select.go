@@ -17,27 +17,40 @@ type selection struct {
 	// targets is the select list, followed by what only ORDER BY and DISTINCT ON need.
 	targets []column
 	visible int
+
+	// input is FROM, filtered by where.
+	input         plan.Node
+	where, having plan.Expr
+	// groups is the keys of GROUP BY. Without ROLLUP and the like, they make the only set.
+	groups []plan.Expr
+	sets   []groupingSet
+	// In order and distinctOn, a Param stands for the target at its index.
+	order      []plan.SortKey
+	distinct   bool
+	distinctOn []plan.Expr
+	volatile   bool
 }
 
-func (b *binder) selectQuery(node *pg.SelectStmt, outer *scope) relation {
-	s := newScope(outer, namespace{}, clause{})
+// clauses binds the expressions of a SELECT, all in terms of its input rows.
+func (b *binder) clauses(node *pg.SelectStmt, outer *scope) *selection {
+	s, volatile := newScope(outer, namespace{}, clause{}), b.volatile
 	s.level.windowDefinitions = b.windowClause(node.WindowClause)
 	from := b.fromClause(node.FromClause, nil, s)
 	s.namespace = from.namespace
-	q := &selection{node: node, scope: s}
+	q := &selection{node: node, scope: s, sets: []groupingSet{nil}}
 	q.targets = b.targetList(node.TargetList, s.in(listClause("SELECT")))
 	q.visible = len(q.targets)
-	where := b.condition(node.WhereClause, s.in(conditionClause("WHERE")))
-	having := b.condition(node.HavingClause, s.in(clause{name: "HAVING", aggregates: true}))
+	q.where = b.condition(node.WhereClause, s.in(conditionClause("WHERE")))
+	q.input = filter(from.node, q.where)
+	q.having = b.condition(node.HavingClause, s.in(clause{name: "HAVING", aggregates: true}))
 
-	// Until the targets are projected, a Param stands for the target at its index.
 	target := func(key *pg.Node) plan.Expr { return plan.Param{Index: b.findTarget(key, q)} }
 	s.in(listClause("ORDER BY"))
-	order := b.sortKeys(node.SortClause, target)
-	groups := b.groupClause(q)
-	distinct := len(node.DistinctClause) == 1 && node.DistinctClause[0].Node == nil
-	var distinctOn []plan.Expr
-	if distinct {
+	q.order = b.sortKeys(node.SortClause, target)
+	for _, item := range node.GroupClause {
+		q.sets = b.combineSets(q.sets, b.groupingSets(item, q))
+	}
+	if q.distinct = len(node.DistinctClause) == 1 && node.DistinctClause[0].Node == nil; q.distinct {
 		if len(q.targets) > q.visible {
 			b.fail(parse.Location(node.SortClause[0].GetSortBy().Node), pgerrcode.InvalidColumnReference,
 				"for SELECT DISTINCT, ORDER BY expressions must appear in select list")
@@ -47,21 +60,26 @@ func (b *binder) selectQuery(node *pg.SelectStmt, outer *scope) relation {
 		}
 	} else {
 		s.in(listClause("DISTINCT ON"))
-		distinctOn = plan.Map(b.flatten(node.DistinctClause), target)
+		q.distinctOn = plan.Map(b.flatten(node.DistinctClause), target)
 	}
+	q.volatile = b.volatile > volatile
+	return q
+}
 
-	input := b.projectTargets(b.aboveWhere(filter(from.node, where), q, groups, where, having), q)
-	if distinct {
+func (b *binder) selectQuery(node *pg.SelectStmt, outer *scope) relation {
+	q := b.clauses(node, outer)
+	input := b.projectTargets(b.aboveWhere(q), q)
+	if q.distinct {
 		input = b.distinct(input, q)
 	}
 	resolve := func(e plan.Expr) plan.Expr { return q.targets[e.(plan.Param).Index].expr }
-	for i := range order {
-		order[i].Expr = resolve(order[i].Expr)
+	for i := range q.order {
+		q.order[i].Expr = resolve(q.order[i].Expr)
 	}
-	if len(distinctOn) > 0 {
-		input = b.distinctOn(input, node, plan.Map(distinctOn, resolve), order)
+	if len(q.distinctOn) > 0 {
+		input = b.distinctOn(input, node, plan.Map(q.distinctOn, resolve), q.order)
 	}
-	return relation{b.sortAndLimit(input, order, node, s), q.targets[:q.visible]}
+	return relation{b.sortAndLimit(input, q.order, node, q.scope), q.targets[:q.visible]}
 }
 
 func filter(input plan.Node, where plan.Expr) plan.Node {
@@ -162,49 +180,42 @@ func (b *binder) flatten(nodes []*pg.Node) []*pg.Node {
 	return slices.Concat(plan.Map(nodes, b.fields)...)
 }
 
-func (b *binder) groupClause(q *selection) []plan.Expr {
-	s, nodes := q.scope.in(clause{name: "GROUP BY"}), b.flatten(q.node.GroupClause)
-	if len(nodes) > maxColumns {
-		b.failTooManyColumns(nowhere)
+func (b *binder) groupKey(node *pg.Node, q *selection) plan.Expr {
+	s := q.scope.in(clause{name: "GROUP BY"})
+	// An input column hides an output column of the same name.
+	if _, isInput := b.findColumn(parse.Location(node), s.columns, bareName(node)); isInput {
+		return b.expr(node, s)
 	}
-	return plan.Map(nodes, func(node *pg.Node) plan.Expr {
-		at := parse.Location(node)
-		if node.GetGroupingSet() != nil {
-			b.refuse(at, "GROUPING SETS, ROLLUP or CUBE")
-		}
-		// An input column hides an output column of the same name.
-		if _, isInput := b.findColumn(at, s.columns, bareName(node)); isInput {
-			return b.expr(node, s)
-		}
-		i, found := b.findOutput("GROUP BY", node, q.targets[:q.visible])
-		if !found {
-			return b.known(b.expr(node, s))
-		}
-		q.targets[i].expr = b.known(q.targets[i].expr)
-		if q.targets[i].source != nil {
-			// This finds the aggregates, windows and the like that cannot be grouped by.
-			b.expr(q.targets[i].source, s)
-		}
-		return q.targets[i].expr
-	})
+	i, found := b.findOutput("GROUP BY", node, q.targets[:q.visible])
+	if !found {
+		return b.known(b.expr(node, s))
+	}
+	q.targets[i].expr = b.known(q.targets[i].expr)
+	if q.targets[i].source != nil {
+		// This finds the aggregates, windows and the like that cannot be grouped by.
+		b.expr(q.targets[i].source, s)
+	}
+	return q.targets[i].expr
 }
 
 // aboveWhere adds all that lies between WHERE and the select list: grouping, HAVING,
 // gap filling, windows and set-returning functions.
-func (b *binder) aboveWhere(input plan.Node, q *selection, groups []plan.Expr, where, having plan.Expr) plan.Node {
-	l := q.scope.level
+func (b *binder) aboveWhere(q *selection) plan.Node {
+	l, input, having := q.scope.level, q.input, q.having
 	if l.gapFill == nil && len(l.fills) > 0 {
 		b.refuse(l.fills[0].at, "locf or interpolate without %s", gapFillName)
 	}
-	if len(groups) > 0 || len(l.aggregates) > 0 || having != nil || l.gapFill != nil {
-		g := b.newGrouping(l, groups)
+	if len(q.node.GroupClause) > 0 || len(l.aggregates) > 0 || len(l.groupingCalls) > 0 || having != nil || l.gapFill != nil {
+		g := b.newGrouping(l, q.groups)
 		if having != nil {
 			having = g.Expr(having)
 		}
 		g.rewriteLevel(q.targets)
-		input = filter(&plan.Aggregate{Input: input, Groups: g.groups, Calls: l.aggregates}, having)
-		if l.gapFill != nil {
-			input = b.fillGaps(input, l, g, where)
+		if input = (&plan.Aggregate{Input: input, Groups: g.groups, Calls: l.aggregates}); len(q.sets) > 1 || len(l.groupingCalls) > 0 {
+			input = b.aggregateSets(q, g)
+		}
+		if input = filter(input, having); l.gapFill != nil {
+			input = b.fillGaps(input, l, g, q.where)
 		}
 	}
 	for _, window := range l.windows {
