@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"math"
 	"sync"
 	"time"
@@ -55,6 +56,9 @@ type peer struct {
 	quietSince time.Duration
 	// heard is when any message last came from the node.
 	heard time.Duration
+	// owedSince is when the first light read since heard was sent, or 0. It outlasts
+	// the read, which a hedge usually ends long before the node would count as stalled.
+	owedSince time.Duration
 	// suspected holds until the node is heard from again.
 	suspected bool
 	nextProbe time.Duration
@@ -101,7 +105,7 @@ func (p *peers) heard(node topology.NodeID, now time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	seen := p.peerLocked(node)
-	seen.heard, seen.suspected = now, false
+	seen.heard, seen.owedSince, seen.suspected = now, 0, false
 }
 
 // suspect puts node under suspicion, unless it has been heard from after since.
@@ -119,13 +123,15 @@ func (p *peers) isSuspect(node topology.NodeID) bool {
 	return p.peerLocked(node).suspected
 }
 
-// checkSuspect is isSuspect for a caller that will send a probe if one is due. To
-// a wary caller, a node that has long been quiet is a suspect too.
+// checkSuspect is isSuspect for a caller that will send a probe if one is due. It
+// also avoids a node that has owed a reply for long, and, for a wary caller, one that
+// has long been quiet.
 func (p *peers) checkSuspect(node topology.NodeID, now time.Duration, wary bool) (suspected, probeDue bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	seen := p.peerLocked(node)
-	suspected = seen.suspected || (wary && (seen.heard == 0 || now-seen.heard > longQuiet))
+	owing := seen.owedSince != 0 && now-seen.owedSince > stallAfter+2*seen.delayAt(now)
+	suspected = seen.suspected || owing || (wary && (seen.heard == 0 || now-seen.heard > longQuiet))
 	if probeDue = suspected && now >= seen.nextProbe; probeDue {
 		seen.nextProbe = now + suspectProbeInterval
 	}
@@ -149,6 +155,7 @@ func (p *peers) asked(node topology.NodeID, now time.Duration) (hedgeDelay time.
 		seen.quietSince = now
 	}
 	seen.inFlight++
+	seen.owedSince = cmp.Or(seen.owedSince, now)
 	p.hedgeDebt = max(p.hedgeDebt-1, 0)
 	return p.hedgeDelayLocked()
 }

@@ -57,3 +57,12 @@ func TestSuspicionEndsWithAnyWord(t *testing.T) {
 		t.Error("a node that answered is still suspected")
 	}
 }
+
+func TestANodeIsAvoidedEvenIfHedgesEndedAllItsCalls(t *testing.T) {
+	p := newPeers()
+	p.asked(1, time.Second)
+	p.abandoned(1, time.Second+minHedgeDelay, minHedgeDelay)
+	if suspected, probeDue := p.checkSuspect(1, time.Second+2*stallAfter, false); !suspected || !probeDue {
+		t.Error("a node that never answered must be probed, and not asked")
+	}
+}
