@@ -105,6 +105,12 @@ func faults() []fault {
 
 // storm overlaps random faults with each other and with splits, moves and merges.
 func (l *lap) storm(ctx context.Context) error {
+	// A long lead widens the time in which a replica that missed a change still answers.
+	lead := []string{"75ms", "500ms", "75ms", "0"}[(l.number-1)%4]
+	if _, err := l.insist(ctx, "ALTER SYSTEM SET shoal.lead = '"+lead+"'"); err != nil {
+		return err
+	}
+	l.logf("the lead is %s", lead)
 	limited, cancel := context.WithTimeout(ctx, min(lapLength, l.Duration))
 	defer cancel()
 	deck, s := faults(), &storm{lap: l}
