@@ -195,15 +195,24 @@ func narrow(dst []int32, from []int64) []int32 {
 // deviceFilter chooses the devices that a scan reads.
 type deviceFilter struct {
 	candidates keyColumns
-	where      predicate
-	only       operand
-	one        [1]int32
-	chosen     []int32
+	// onLine has the conditions that hold for all of a batch's devices or for none.
+	onLine, where predicate
+	only          operand
+	one           [1]int32
+	chosen        []int32
 }
 
 func (b builder) deviceFilter(set plan.DeviceSet) *deviceFilter {
 	f := &deviceFilter{candidates: keyColumns{replica: b.x.replica, set: set}}
-	f.where = b.predicate(set.Where, &f.candidates)
+	var onLine, onDevice plan.Expr
+	for _, condition := range plan.Conjuncts(set.Where) {
+		if onDevice == nil && !plan.ExprTraits(condition).Uses(set.Key[plan.DevicePart]) {
+			onLine = plan.Conjoin(onLine, condition)
+		} else {
+			onDevice = plan.Conjoin(onDevice, condition)
+		}
+	}
+	f.onLine, f.where = b.predicate(onLine, &f.candidates), b.predicate(onDevice, &f.candidates)
 	if set.Only != nil {
 		f.only = b.scalar(set.Only)
 	}
@@ -219,6 +228,12 @@ func (f *deviceFilter) devices() ([]int32, error) {
 		}
 		f.one[0] = int32(number.Int())
 		devices = f.one[:]
+	}
+	if len(f.onLine.conditions) > 0 && len(devices) > 0 {
+		f.candidates.fill(devices[:1])
+		if kept, err := f.onLine.filter(rows{n: 1}); kept.n == 0 {
+			return nil, err
+		}
 	}
 	if len(f.where.conditions) == 0 || len(devices) == 0 {
 		return devices, nil

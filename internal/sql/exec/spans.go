@@ -3,6 +3,7 @@ package exec
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"shoal/internal/keys"
 	"shoal/internal/sql/plan"
@@ -12,6 +13,10 @@ import (
 // maxBoxes bounds the product of two lists of alternatives. Past it, the second is
 // left for the replicas to test.
 const maxBoxes = 1 << 14
+
+// maxPoints is the longest list of one line's devices in which each gets a span, and so a batch,
+// of its own. A longer one is read as a range.
+const maxPoints = 16
 
 // nameRange is the names from low up to, and not including, high. An unbounded range
 // has no high.
@@ -82,7 +87,7 @@ type boxFinder struct {
 	children    []*boxFinder
 	conjunction bool
 	part        int
-	op          plan.CompareOp
+	rangeOf     func(name string) nameRange
 	values      operands
 	names       []types.Value
 	boxes       []box
@@ -92,14 +97,22 @@ type boxFinder struct {
 func (b builder) boxFinder(e plan.Expr) *boxFinder {
 	var key plan.Expr
 	var values []plan.Expr
-	f := &boxFinder{}
+	f := &boxFinder{rangeOf: func(name string) nameRange { return compared(plan.Equal, name) }}
 	switch e := e.(type) {
 	case nil, *plan.And:
 		return &boxFinder{children: plan.Map(plan.Conjuncts(e), b.boxFinder), conjunction: true}
 	case *plan.Or:
 		return &boxFinder{children: plan.Map(e.Args, b.boxFinder)}
 	case *plan.Compare:
-		key, f.op, values = e.Left, e.Op, []plan.Expr{e.Right}
+		key, values = e.Left, []plan.Expr{e.Right}
+		f.rangeOf = func(name string) nameRange { return compared(e.Op, name) }
+	case *plan.Call:
+		if len(e.Args) == 2 {
+			key, values, f.rangeOf = e.Args[0], e.Args[1:], matching
+		}
+		if e.Func.Name == "starts_with" {
+			f.rangeOf = startingWith
+		}
 	case *plan.In:
 		key, values = e.Arg, e.List
 	case *plan.Quantified:
@@ -145,7 +158,7 @@ func (f *boxFinder) find() (_ []box, err error) {
 			f.boxes = append(f.boxes, box{})
 		} else if name.Kind() == types.KindText {
 			f.boxes = append(f.boxes, box{})
-			f.boxes[len(f.boxes)-1][f.part] = rangeOf(f.op, name.Text())
+			f.boxes[len(f.boxes)-1][f.part] = f.rangeOf(name.Text())
 		}
 	}
 	return f.boxes, nil
@@ -163,7 +176,20 @@ func (f *boxFinder) narrow(boxes []box) {
 	f.boxes, f.spare = f.spare, f.boxes
 }
 
-func rangeOf(op plan.CompareOp, name string) nameRange {
+func startingWith(prefix string) nameRange {
+	// No name in UTF-8 has this byte.
+	return nameRange{low: prefix, high: prefix + "\xff", bounded: true}
+}
+
+// matching returns the names that may be LIKE a pattern.
+func matching(pattern string) nameRange {
+	if end := strings.IndexAny(pattern, `%_\`); end >= 0 {
+		return startingWith(pattern[:end])
+	}
+	return compared(plan.Equal, pattern)
+}
+
+func compared(op plan.CompareOp, name string) nameRange {
 	switch op {
 	case plan.Equal:
 		return nameRange{low: name, exact: true}
@@ -184,10 +210,17 @@ func rangeOf(op plan.CompareOp, name string) nameRange {
 // leading names that any box fixes.
 func spansOf(boxes []box) (spans []keys.Span, fixed int) {
 	fixed = plan.KeyParts
-	for i := range boxes {
-		if span, n := boxes[i].span(); !span.Empty() {
-			spans, fixed = append(spans, span), min(fixed, n)
+	for len(boxes) > 0 {
+		listed := 1
+		for listed < len(boxes) && boxes[0].isPointBeside(&boxes[listed]) {
+			listed++
 		}
+		for _, b := range joinPoints(boxes[:listed]) {
+			if span, n := b.span(); !span.Empty() {
+				spans, fixed = append(spans, span), min(fixed, n)
+			}
+		}
+		boxes = boxes[listed:]
 	}
 	if len(spans) <= 1 {
 		return spans, fixed
@@ -202,4 +235,24 @@ func spansOf(boxes []box) (spans []keys.Span, fixed int) {
 		}
 	}
 	return merged, fixed
+}
+
+// isPointBeside reports whether two boxes are single devices of one line.
+func (b *box) isPointBeside(other *box) bool {
+	return b[plan.PlantPart].exact && b[plan.LinePart].exact && b[plan.DevicePart].exact && other[plan.DevicePart].exact &&
+		b[plan.PlantPart] == other[plan.PlantPart] && b[plan.LinePart] == other[plan.LinePart]
+}
+
+// joinPoints returns boxes that hold some devices of one line. It may change the first.
+func joinPoints(points []box) []box {
+	if len(points) <= maxPoints {
+		return points
+	}
+	low := points[0][plan.DevicePart].low
+	high := low
+	for i := range points {
+		low, high = min(low, points[i][plan.DevicePart].low), max(high, points[i][plan.DevicePart].low)
+	}
+	points[0][plan.DevicePart] = nameRange{low: low, high: after(high), bounded: true}
+	return points[:1]
 }

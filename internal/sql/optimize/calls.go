@@ -22,30 +22,10 @@ func (o *optimizer) simplifyAggregate(n plan.Node) plan.Node {
 		return n
 	}
 	simple := &plan.Aggregate{Input: aggregate.Input, Groups: aggregate.Groups}
-	if all(aggregate.Calls, func(c plan.AggregateCall) bool { return !seesOrder(c.Func) }) {
-		simple.Input = unsorted(simple.Input)
-	}
 	results := plan.Map(aggregate.Calls, func(c plan.AggregateCall) plan.Projection {
 		return plan.Projection{ID: c.Result.ID, Expr: o.addCall(simple, c)}
 	})
 	return redefined(simple, n.Output(), results)
-}
-
-// seesOrder reports whether the order of its input can change what f returns.
-func seesOrder(f plan.AggregateFunc) bool {
-	return slices.Contains([]plan.AggregateFunc{plan.ArrayAgg, plan.StringAgg, plan.AnyValue, plan.First, plan.Last}, f)
-}
-
-// unsorted returns the rows of n in any order.
-func unsorted(n plan.Node) plan.Node {
-	switch n := n.(type) {
-	case *plan.Sort:
-		return unsorted(n.Input)
-	case *plan.Filter, *plan.Join:
-		return plan.Rewriter{Node: unsorted}.InNode(n)
-	default:
-		return n
-	}
 }
 
 // addCall adds to n the calls that c needs, and returns how its result follows from theirs.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"shoal/internal/sql/plan"
+	"shoal/internal/types"
 )
 
 // push returns the rows of n that meet the conditions, with those and n's own tested as
@@ -104,16 +105,23 @@ func pushJoin(join *plan.Join, conditions []plan.Expr) plan.Node {
 		leftOnly, on = partition(on, func(e plan.Expr) bool { return isFixed(e, right) })
 		toLeft = appendNew(toLeft, leftOnly...)
 	}
+	if join.Kind == plan.SemiJoin && !join.Lateral {
+		toLeft = appendNew(toLeft, inferAcross(join.Right, on, left)...)
+	}
 	join.Left = push(join.Left, toLeft)
 	join.Lateral = join.Lateral || prefersLookup(join.Left, join.Right, on)
 	toRight, on := partition(on, func(e plan.Expr) bool { return isFixed(e, left) || join.Lateral && !isVolatile(e) })
 	if !join.Lateral {
-		inferred := infer(slices.Concat(facts(join.Left), on), slices.Concat(left, right))
-		inferred, _ = partition(inferred, func(e plan.Expr) bool { return !uses(e, left...) })
-		toRight = appendNew(toRight, inferred...)
+		toRight = appendNew(toRight, inferAcross(join.Left, on, right)...)
 	}
 	join.Right, join.On = push(join.Right, toRight), plan.Conjoin(on...)
 	return filtered(join, above)
+}
+
+// inferAcross returns conditions on the columns of one side of a join that follow from the other.
+func inferAcross(other plan.Node, on []plan.Expr, own []plan.Column) []plan.Expr {
+	inferred := infer(slices.Concat(facts(other), on), slices.Concat(other.Output(), own))
+	return slices.DeleteFunc(inferred, func(e plan.Expr) bool { return uses(e, other.Output()...) })
 }
 
 // strengthen stops an outer join from adding rows that the conditions above would remove.
@@ -132,9 +140,22 @@ func strengthen(join *plan.Join, conditions []plan.Expr) {
 	}
 }
 
-// facts returns some conditions that hold for every row of n.
+// facts returns some conditions that hold for every row of n, unless what they test is NULL.
 func facts(n plan.Node) []plan.Expr {
 	switch n := n.(type) {
+	case *plan.Values:
+		var listed []plan.Expr
+		for i, c := range n.Columns {
+			if c.Type == types.Text && len(n.Rows) > 0 {
+				listed = append(listed, &plan.In{Arg: c, List: plan.Map(n.Rows, func(row []plan.Expr) plan.Expr { return row[i] })})
+			}
+		}
+		return listed
+	case *plan.FunctionScan:
+		if n.Func.Name != "unnest" || n.Columns[0].Type != types.Text {
+			return nil
+		}
+		return []plan.Expr{&plan.Quantified{Arg: n.Columns[0], Array: n.Args[0]}}
 	case *plan.Filter:
 		return append(facts(n.Input), plan.Conjuncts(n.Where)...)
 	case *plan.Project, *plan.Sort, *plan.Limit, *plan.DistinctOn, *plan.Window, *plan.Aggregate:
@@ -208,8 +229,14 @@ func comparesOnly(condition plan.Expr, c plan.Column, scope []plan.Column) bool 
 		return isColumn(e.Arg, c) && all(e.List, fixed)
 	case *plan.Quantified:
 		return e.Func == nil && isColumn(e.Arg, c) && fixed(e.Array)
+	case *plan.Call:
+		return isPrefixTest(e) && isColumn(e.Args[0], c) && fixed(e.Args[1])
 	default:
 		compare := comparisonOn(condition, c, scope)
 		return compare != nil && fixed(compare.Right)
 	}
+}
+
+func isPrefixTest(call *plan.Call) bool {
+	return call.Func.Name == "~~" || call.Func.Name == "starts_with"
 }

@@ -60,6 +60,9 @@ func grammar() map[string][]string {
 		"key": {
 			"true", "$1.plant = 'p1'", "$1.plant = 'p1' AND $1.line = 'l2'", "$1.plant = 'p1' AND $1.line = 'l1' AND $1.device = '<device>'",
 			"$1.plant = 'p1' AND $1.line = 'l1' AND $1.device = '<device>'", "$1.plant = 'p2' AND $1.line = 'l1' AND $1.device BETWEEN 'd2' AND '<device>'",
+			"$1.plant LIKE 'p1' AND $1.line LIKE 'l_' AND starts_with($1.device, '<device>')", "$1.plant = coalesce(nullif('<model>', 'm1'), $1.plant)",
+			"$1.device IN (SELECT unnest(ARRAY['d1', NULL, '<device>']))", "($1.plant, $1.line) IN (VALUES ('p1', 'l2'), ('p2', 'l1'))",
+			"$1.plant = 'p1' AND $1.line = 'l1' AND $1.device = ANY ('{d4,a,b,c,d,e,f,g,h,i,j,k,l,m,n,o,p,d2}')",
 			"$1.line = 'l1'", "$1.plant = 'p1' AND ('<model>' = 'm1' OR $1.line = 'l1')", "$1.plant IN ('p1', 'p2', NULL) AND $1.line = ANY ('{l2,l7}') AND $1.device < '<device>'",
 			"($1.plant = 'p1' AND $1.line <= 'l1' OR $1.plant = 'p2' AND $1.device = '<device>')", "$1.plant > 'p1' AND $1.device LIKE 'd%'",
 			"$1.plant = 'p1' AND $1.line = 'l1' AND $1.device = (SELECT min(device) FROM equipment WHERE model = '<model>')",

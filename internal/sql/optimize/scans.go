@@ -233,6 +233,9 @@ func spansOf(devices *plan.DeviceSet) plan.Expr {
 			if compare := comparisonOn(test, c, scope); compare != nil {
 				return &plan.Compare{Op: compare.Op, Left: key, Right: compare.Right}
 			}
+			if call, ok := test.(*plan.Call); ok && comparesOnly(call, c, scope) {
+				return &plan.Call{Func: call.Func, Args: []plan.Expr{key, call.Args[1]}, Type: call.Type}
+			}
 			if in, ok := test.(*plan.In); ok && isColumn(in.Arg, c) && all(in.List, fixed) {
 				return &plan.In{Arg: key, List: in.List}
 			}

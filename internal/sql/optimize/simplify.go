@@ -42,6 +42,9 @@ func simplify(e plan.Expr) plan.Expr {
 		if constant, ok := e.Right.(plan.Const); ok && e.Op == plan.Equal && constant.Value == types.NewBool(true) {
 			return e.Left
 		}
+		if optional := optionalComparison(e); optional != nil {
+			return optional
+		}
 		return e
 	case *plan.In:
 		if e.Arg = unlabelled(e.Arg); len(e.List) == 1 {
@@ -55,6 +58,21 @@ func simplify(e plan.Expr) plan.Expr {
 	default:
 		return e
 	}
+}
+
+// optionalComparison spells out c = coalesce(x, c), in which a NULL x switches the test off. It
+// returns nil for anything else.
+func optionalComparison(e *plan.Compare) plan.Expr {
+	c, isColumn := e.Left.(plan.Column)
+	choice, ok := e.Right.(*plan.Coalesce)
+	if !isColumn || !ok || len(choice.Args) != 2 || !same(choice.Args[1], e.Left) || !plan.ExprTraits(choice.Args[0]).Constant() {
+		return nil
+	}
+	off := &plan.IsNull{Arg: choice.Args[0]}
+	return &plan.Or{Args: []plan.Expr{
+		plan.Conjoin(off, &plan.Compare{Op: e.Op, Left: c, Right: c}),
+		plan.Conjoin(negate(off), &plan.Compare{Op: e.Op, Left: c, Right: choice.Args[0]}),
+	}}
 }
 
 func unlabelled(e plan.Expr) plan.Expr {
@@ -115,6 +133,36 @@ func factor(or *plan.Or) plan.Expr {
 		return plan.Conjoin(common...)
 	}
 	return plan.Conjoin(append(common, &plan.Or{Args: rests})...)
+}
+
+// dropSorts removes the sorts below n whose order it does not keep or use.
+func dropSorts(n plan.Node) plan.Node {
+	ignoresOrder := false
+	switch n := n.(type) {
+	case *plan.Sort:
+		ignoresOrder = true
+	case *plan.Join:
+		ignoresOrder = !n.Lateral
+	case *plan.Aggregate:
+		ignoresOrder = all(n.Calls, func(c plan.AggregateCall) bool {
+			return !slices.Contains([]plan.AggregateFunc{plan.ArrayAgg, plan.StringAgg, plan.AnyValue, plan.First, plan.Last}, c.Func)
+		})
+	}
+	if !ignoresOrder {
+		return n
+	}
+	return plan.Rewriter{Node: unsorted}.InNode(n)
+}
+
+func unsorted(n plan.Node) plan.Node {
+	switch n := n.(type) {
+	case *plan.Sort:
+		return n.Input
+	case *plan.Filter, *plan.Project, *plan.Join:
+		return plan.Rewriter{Node: unsorted}.InNode(n)
+	default:
+		return n
+	}
 }
 
 // isStrict reports whether e is NULL whenever all the given columns are.

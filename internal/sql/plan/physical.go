@@ -21,7 +21,8 @@ type Gather struct {
 	Args   []Expr
 	Tables []Node
 	// Spans is true of every device that matters, or nil if all do. It is an And or Or of
-	// tests. Each is a Compare, In or Quantified with a KeyColumn on its left, or has none.
+	// tests. Each is a Compare, In, Quantified, LIKE or starts_with with a KeyColumn on its
+	// left, or has none.
 	Spans Expr
 	// Global reads the tables that have no device key, instead of Spans.
 	Global bool
