@@ -148,7 +148,13 @@ func (t *transaction) save(ctx context.Context, e *Engine) error {
 		return partly(saved, err)
 	}
 	outcome.add(len(t.writes.readings), rejections)
-	return outcome.err("reading")
+	if err = outcome.err("reading"); err != nil && saved != "" {
+		// The client must not take this for a rollback, and run the transaction again.
+		told := sqlstate.From(err)
+		told.Message = saved + "; " + told.Message
+		return told
+	}
+	return err
 }
 
 // partly returns the error of work that failed after some of it was saved, if any was.

@@ -3,6 +3,7 @@ package bind
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -134,6 +135,9 @@ func (b *binder) failUndefinedTable(node *pg.RangeVar) {
 	name := node.Relname
 	if node.Schemaname != "" {
 		name = node.Schemaname + "." + name
+	}
+	if strings.HasPrefix(strings.TrimPrefix(name, pgcatalog.SystemSchema+"."), "pg_") {
+		b.refuse(node.Location, "the system table %q", name)
 	}
 	b.fail(node.Location, pgerrcode.UndefinedTable, "relation %q does not exist", name)
 }

@@ -61,10 +61,14 @@ var parameters = map[string]parameter{
 	"idle_in_transaction_session_timeout": {initial: "0", set: only("0")},
 
 	// No value of these can make a difference: Shoal takes no locks, compiles nothing,
-	// and always waits for a majority.
-	"lock_timeout":       {initial: "0", set: anything},
-	"jit":                {initial: "off", set: flag},
-	"synchronous_commit": {initial: "on", set: anything},
+	// has its own planner and no row security, and always waits for a majority.
+	"work_mem":                        {initial: "512MB", set: anything},
+	"plan_cache_mode":                 {initial: "auto", set: anything},
+	"max_parallel_workers_per_gather": {initial: "0", set: anything},
+	"row_security":                    {initial: "on", set: flag},
+	"lock_timeout":                    {initial: "0", set: anything},
+	"jit":                             {initial: "off", set: flag},
+	"synchronous_commit":              {initial: "on", set: anything},
 }
 
 func anything(_ *Values, value string) (string, error) { return value, nil }
@@ -108,7 +112,18 @@ func setIsolation(v *Values, value string) (string, error) {
 	return v.Isolation, nil
 }
 
+// zoneInterval starts the value of SET TIME ZONE INTERVAL, which counts east. The same
+// text without it counts west.
+const zoneInterval = "INTERVAL "
+
 func setZone(v *Values, value string) (_ string, err error) {
+	if text, ok := strings.CutPrefix(value, zoneInterval); ok {
+		offset, err := types.ParseText(types.Interval, text, nil)
+		if err != nil || offset.Interval().Months != 0 || offset.Interval().Days != 0 {
+			return "", fmt.Errorf("%q is not an offset in hours and minutes", text)
+		}
+		value = types.FixedZone(offset.Interval().Micros).Name()
+	}
 	v.Zone, err = types.ParseZoneSetting(value)
 	return v.Zone.Name(), err
 }

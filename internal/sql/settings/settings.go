@@ -155,6 +155,9 @@ func Text(node *pg.VariableSetStmt) string {
 	words := make([]string, len(node.Args))
 	for i, arg := range node.Args {
 		words[i] = parse.Word(arg)
+		if arg.GetTypeCast() != nil {
+			words[i] = zoneInterval + parse.Word(arg.GetTypeCast().Arg)
+		}
 		if node.Name == "search_path" && strings.Trim(words[i], "abcdefghijklmnopqrstuvwxyz0123456789_") != "" {
 			words[i] = `"` + strings.ReplaceAll(words[i], `"`, `""`) + `"`
 		}
