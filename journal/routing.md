@@ -1,0 +1,81 @@
+# Routing: one loop for reads and writes
+
+## The problem
+
+A read and a write both have to get some keys served exactly once while ranges split and move and nodes
+die. The code that does it must also run inside a seeded simulation.
+
+## Blocking code on a scheduler, not a state machine
+
+The plan was a deterministic core with a thin driver, as for the replica host. For the router that would
+have meant a state for each step of a commit (prepare, wait, abort a blocker, decide, resolve) and of a
+write (floor, chunks, settle, keep rejected readings), with the driver left outside the simulation.
+
+Instead the router is ordinary blocking code that waits only through a five-method `Scheduler`. The
+simulation implements that with `iter.Pull` coroutines. So it runs all of the router, the serving side
+included, and a local read still runs on its caller's goroutine. Only this version was built.
+
+## One errand
+
+Reads and writes share `errand`: a set of missing spans, the calls in flight, and whom each round has
+asked. A write is "tiled" like a read, which is what makes a late reply to a command that has since been
+cut in two harmless.
+
+A timeout cannot tell a dead node from a ten-second scan, so quiet calls are probed and the server says
+whether it is working on them. The stall timer starts at the probe, so a node that was itself paused
+blames nobody.
+
+## Hedging
+
+Six nodes, `shoal bench --scale 0.1 --query-rate 20000 --faults`, 14 s with four one-second pauses of
+different nodes and one `kill -9`, on an otherwise idle 32-core machine, runs alternating (7058521, and the
+same with `maxHedges = 0`):
+
+| | Worst 1 s p99, ms | Whole-run p99, ms | Failed queries |
+| --- | --- | --- | --- |
+| No hedges, probes only | 21.5, 32.0, 15.8 | 11.2, 9.4, 8.6 | 0 |
+| Hedges | 11.6, 10.9, 11.6 | 8.8, 8.4, 7.6 | 0 |
+
+Probes alone already meet 100 ms, because a silent node's cost rises at once and few requests reach it.
+Hedges halve the worst window.
+
+Hedging had a side effect that only the simulation showed. A hedge wins after 4 ms and ends the call, so a
+paused node never got as far as being suspected. Then, in the failover, a read that had used up its hedges
+on parked replicas went to the paused node and waited 60 ms more. Over 30 pauses of 200 ms the four worst
+reads took 112, 98, 86 and 82 ms. With the debt kept for the node instead of the call (0ad9ba4) they took
+89, 30, 30 and 27 ms.
+
+The hedge delay includes twice the usual work of the fragment, or every plant query would be hedged. That
+was reasoned, not measured.
+
+## Steering by load
+
+Delay rises only once a queue has formed, so replies also say how busy the node is. Twelve one-core nodes,
+`line-storm --scale 0.05`, 12,000 queries/s, idle machine (7058521, and the same with `busyAversion = 0`):
+
+| | p99, ms | p99.9, ms | Busiest node over the mean |
+| --- | --- | --- | --- |
+| By delay only | 38.9, 29.6, 34.3 | 67, 56, 76 | 1.09, 1.09, 1.10 |
+| By delay and load | 22.4, 23.9, 26.1 | 36, 43, 47 | 1.09, 1.09, 1.07 |
+
+The guess was that it would even out CPU. It did not: the balancer had done that. It cut the tail by 30%,
+so it stayed. At 20,000 queries/s both saturate, and neither is better.
+
+A ready local replica always wins. Forwarding costs more than a small query does, and only one query in N
+arrives at a given node.
+
+## Cost
+
+In a profile of six nodes at 10,000 queries/s and 50,000 readings/s, the router and its sends took 0.42 of
+4.0 cores, leaving out the executor and the transport's readers. The largest part was the write system
+call (0.11), and choosing replicas took 0.03.
+
+## Two seconds
+
+Each step first had its own 1.6 s. `shoal torture` then saw 2.3 s for a `UNION ALL` and 2.6 s for an
+`UPDATE`, when one step waited and succeeded and the next failed. Putting the start time in the snapshot
+fixed the first but not the second. It now travels in the context, and in read requests.
+
+The first scripted test of a lost majority got `40003` where `58000` was true: the loop sent one more
+attempt and then gave up with it in flight. It now decides before it sends, and probes a node that has
+long been quiet before trusting it with a command.
