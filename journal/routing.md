@@ -79,3 +79,12 @@ fixed the first but not the second. It now travels in the context, and in read r
 The first scripted test of a lost majority got `40003` where `58000` was true: the loop sent one more
 attempt and then gave up with it in flight. It now decides before it sends, and probes a node that has
 long been quiet before trusting it with a command.
+
+## Probes overtake large messages
+
+On 14 separate machines, preloading a new cluster failed hundreds of times with no fault, and a node sent
+1,900 router messages a second for 150 requests. Loopback had never shown it. Large commands take the bulk
+connection and probes do not, so the leader said that it had never heard of a command that was still in
+the queue. After 60 ms the command was sent again, into the same queue. A node that answers now buys a
+large message a second, old calls are probed less often, and bulk loads keep going while a leader accepts
+their commands. The cause was found by reading and reproduced in the simulation.

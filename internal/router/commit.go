@@ -43,6 +43,8 @@ type commit struct {
 	// floor is at or above the clock at the start, and every stamp seen since.
 	floor    topology.Stamp
 	blockers blockers
+	// large commits need more than one command, wherever their rows are.
+	large bool
 }
 
 // Save applies all the mutations or none, as cluster.Writer describes.
@@ -65,7 +67,7 @@ func (r *Router) Save(ctx context.Context, mutations []cluster.Mutation) (topolo
 	}
 	c.floor = reading.Stamp
 	c.request = command.Request{Anchor: c.rows[0].Device, Deadline: reading.Stamp + clock.Ticks(requestLifetime)}
-	return c.attempt(ctx, size <= changeBytes)
+	return c.attempt(ctx)
 }
 
 // Commit is Save, followed by the wait until the change is visible.
@@ -90,17 +92,18 @@ func newCommit(r *Router, mutations []cluster.Mutation) (c *commit, size int) {
 		c.rows[i] = mutations[position]
 		size += mutationBytes(&c.rows[i])
 	}
+	c.large = size > changeBytes
 	return c, size
 }
 
 // attempt tries to commit until the outcome is one for the caller. Every attempt
 // has its own id, and all have the same deadline, so the commit gains seniority.
-func (c *commit) attempt(ctx context.Context, small bool) (stamp topology.Stamp, err error) {
+func (c *commit) attempt(ctx context.Context) (stamp topology.Stamp, err error) {
 	for range maxAttempts {
 		binary.LittleEndian.PutUint64(c.request.ID[:8], c.router.config.Scheduler.Random())
 		binary.LittleEndian.PutUint64(c.request.ID[8:], c.router.config.Scheduler.Random())
 		span := mutationSpan(c.rows)
-		if within, _ := c.router.locate(span); small && within.span == span {
+		if within, _ := c.router.locate(span); !c.large && within.span == span {
 			stamp, err = c.inOneRange(ctx)
 		} else {
 			stamp, err = c.withIntents(ctx)
@@ -114,7 +117,7 @@ func (c *commit) attempt(ctx context.Context, small bool) (stamp topology.Stamp,
 
 // log gets commands logged, and raises the floor past them.
 func (c *commit) log(ctx context.Context, work *changes) (doubtful bool, err error) {
-	j := writeJob{commands: work, floor: c.floor, urgent: true, whole: work.whole}
+	j := writeJob{commands: work, floor: c.floor, urgent: true, patient: c.large, whole: work.whole}
 	err = j.write(ctx, c.router, work.span())
 	c.floor = max(c.floor, j.highest)
 	return j.doubtful, err

@@ -15,6 +15,10 @@ const (
 	// answer comes for stallAfter, which stretches for a node that is known to be slow.
 	probeInterval = 30 * time.Millisecond
 	stallAfter    = 30 * time.Millisecond
+	// maxProbeInterval is where the probes of an old call level off.
+	maxProbeInterval = 200 * time.Millisecond
+	// transitLimit is how long a large message may take to a node that answers probes.
+	transitLimit = time.Second
 	// maxStallDoublings bounds how far an errand's own false alarms stretch stallAfter.
 	maxStallDoublings = 3
 	// maxHedges is how many of an errand's calls may be hedged.
@@ -80,6 +84,8 @@ type call struct {
 	expected time.Duration
 	// cancelable calls are worth a message to stop them.
 	cancelable, relayed bool
+	// large means that the request or its reply may take the bulk lane.
+	large bool
 
 	sent, heard time.Duration
 	// unanswered is when the first probe since heard was sent, or 0.
@@ -145,6 +151,14 @@ func (e *errand) receive(work job) error {
 			continue
 		}
 		answered := e.calls[i]
+		if word.unaware {
+			// A probe overtakes a large request or reply, and sending that again would only
+			// lengthen the queue that it waits in.
+			if answered.large && word.at-answered.heard < transitLimit<<min(e.stalls, maxStallDoublings) {
+				answered.unanswered = 0
+			}
+			continue
+		}
 		answered.heard, answered.unanswered, answered.stalled = word.at, 0, false
 		if word.reply == nil {
 			continue
@@ -166,6 +180,7 @@ func (e *errand) send(c *call, kind messageKind, appendBody func([]byte) []byte)
 	buffer := r.takeBuffer()
 	defer r.returnBuffer(buffer)
 	*buffer = appendBody(appendHeader(*buffer, kind, c.id))
+	c.large = c.large || len(*buffer) >= bulkBytes
 	if !r.send(c.node, *buffer) {
 		r.calls.close(c.id)
 		e.again = true
@@ -197,7 +212,7 @@ func (e *errand) watchCalls(now time.Duration) {
 			if c.unanswered == 0 {
 				c.unanswered = now
 			}
-			c.nextProbe = now + probeInterval
+			c.nextProbe = now + min(max((now-c.sent)/4, probeInterval), maxProbeInterval)
 			r.probe(c.node, c.id, now)
 		}
 		if c.hedgeAt != 0 && now >= c.hedgeAt {

@@ -58,9 +58,7 @@ func (r *Router) receiveAlive(from topology.NodeID, id uint64, body []byte) {
 	}
 	now := r.now()
 	r.peers.echoed(from, now, now-probed)
-	if working {
-		r.calls.deliver(delivery{id: id, at: now})
-	}
+	r.calls.deliver(delivery{id: id, at: now, unaware: !working})
 }
 
 // send reports whether the message may arrive.
@@ -92,8 +90,10 @@ func (r *Router) reply(request servedRequest, appendBody func([]byte) []byte) {
 type delivery struct {
 	id uint64
 	at time.Duration
-	// reply is nil if the node only said that it is still working.
-	reply []byte
+	// reply is nil if the node only answered a probe. unaware then means that it was
+	// not working on the call.
+	reply   []byte
+	unaware bool
 }
 
 // inbox holds the deliveries that an errand has not looked at yet.

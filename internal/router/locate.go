@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// refreshPause and refreshTimeout pace a node's requests to the meta range.
-	refreshPause   = 50 * time.Millisecond
-	refreshTimeout = time.Second
+	// The pause between a node's requests to the meta range doubles while they go on.
+	minRefreshPause, maxRefreshPause = 25 * time.Millisecond, 500 * time.Millisecond
+	refreshTimeout                   = time.Second
 	// maxHints bounds what a reply says about keys that the node does not hold.
 	maxHints = 64
 )
@@ -71,6 +71,7 @@ func (r *Router) refresh(span keys.Span) {
 }
 
 func (r *Router) runRefresher() {
+	pause := minRefreshPause
 	for wanted := r.refresher.take(); len(wanted) > 0; wanted = r.refresher.take() {
 		ctx, cancel := context.WithTimeout(r.background, refreshTimeout)
 		for _, span := range wanted {
@@ -80,9 +81,10 @@ func (r *Router) runRefresher() {
 			}
 		}
 		cancel()
-		if r.sleep(r.background, refreshPause) != nil {
+		if r.sleep(r.background, pause) != nil {
 			return
 		}
+		pause = min(2*pause, maxRefreshPause)
 	}
 }
 

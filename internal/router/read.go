@@ -104,7 +104,7 @@ func (j *readJob) runsInline(assigned *share) bool {
 
 func (j *readJob) sendShare(ctx context.Context, assigned *share) {
 	light := !j.query.heavy && !assigned.relay
-	c := &call{node: assigned.node, timed: light, cancelable: true, relayed: assigned.relay}
+	c := &call{node: assigned.node, timed: light, large: !light || j.query.ordered, cancelable: true, relayed: assigned.relay}
 	c.expected = j.router.work.of(j.query.fragment).get()
 	c.spans = make([]keys.Span, len(assigned.pieces))
 	for i, asked := range assigned.pieces {

@@ -23,8 +23,8 @@ const (
 	// lastWord is how long a write that is giving up waits for a reply, which may
 	// turn an unknown outcome into a certain one.
 	lastWord = 100 * time.Millisecond
-	// patientLimit replaces giveUpAfter and overloadLimit for a bulk load, unless the
-	// range is known to have no majority or nobody answers for it.
+	// patientLimit replaces giveUpAfter and overloadLimit for a bulk load or a large
+	// commit, unless the range is known to have no majority or nobody answers for it.
 	patientLimit = 30 * time.Second
 )
 
@@ -59,6 +59,8 @@ type writeJob struct {
 	highest topology.Stamp
 	// doubtful means that some command may be applied, now or later, unseen.
 	doubtful bool
+	// timedOut is when a leader last took a command and could not say what became of it.
+	timedOut time.Duration
 	// reason is the last one that a leader gave for a refusal.
 	reason *sqlstate.Error
 }
@@ -150,14 +152,14 @@ func (j *writeJob) answer(answered *call, body []byte) error {
 	span := answered.spans[0]
 	switch {
 	case reply.outcome == writeUnknown || result.Status == command.Failed:
-		j.doubtful = true
+		j.doubtful, j.timedOut = true, answered.heard
 	case reply.outcome == writeRefused:
 		if j.reason = cmp.Or(reply.reason, j.reason); reply.reason != nil && reply.reason.Code == sqlstate.PastLimit {
 			return reply.reason
 		}
 	case result.Status == command.OutOfSpan:
 	default:
-		j.highest = max(j.highest, reply.stamp)
+		j.highest, j.reason = max(j.highest, reply.stamp), nil
 		j.unpass(answered.node, span)
 		if !j.tiling.accept(answered.spans) {
 			j.doubtful = true
@@ -182,8 +184,10 @@ func (j *writeJob) reachesPast(hints []hint, span keys.Span) bool {
 func (j *writeJob) overdue(ctx context.Context, now time.Duration) error {
 	overloaded, working := j.reason != nil && j.reason.Code == sqlstate.Overloaded, j.isWorkingOn(j.trouble.Start)
 	limit := j.giveUpAt(ctx, now)
+	// A leader that has lost its majority refuses at once, so one that takes commands is only slow.
+	slow := j.reason == nil && (working || (j.timedOut != 0 && now-j.timedOut < electionTime))
 	switch {
-	case j.patient && (overloaded || (j.reason == nil && working)):
+	case j.patient && (overloaded || slow):
 		limit = j.troubleSince + patientLimit
 	case working:
 		limit += lastWord

@@ -27,7 +27,8 @@ type port struct {
 	// receive hands a message to the same part of another node.
 	receive func(to *server, from topology.NodeID, message []byte)
 	// unique messages are never repeated, as on a TCP connection.
-	unique bool
+	unique     bool
+	extraDelay time.Duration
 }
 
 func (p port) send(to topology.NodeID, message []byte) error {
@@ -39,7 +40,6 @@ func (p port) send(to topology.NodeID, message []byte) error {
 	if target.server == nil && target.refuses && c.cuts[link{from.id, to}] == 0 {
 		return errUnreachable
 	}
-	c.messages++
 	message = bytes.Clone(message)
 	deliver := func() {
 		if receiver := target.server; receiver != nil && c.cuts[link{from.id, to}] == 0 {
@@ -47,7 +47,7 @@ func (p port) send(to topology.NodeID, message []byte) error {
 		}
 	}
 	if !c.chance(c.weather.loss) {
-		c.after(c.latency(from, target), deliver)
+		c.after(c.latency(from, target)+p.extraDelay, deliver)
 	}
 	if !p.unique && c.chance(c.weather.duplication) {
 		c.after(c.latency(from, target), deliver)
@@ -72,5 +72,9 @@ func (p replicaPort) SendBulk(to topology.NodeID, frame []byte) { _ = p.send(to,
 // routerPort is a router.Network.
 type routerPort struct{ port }
 
-func (p routerPort) Send(to topology.NodeID, message []byte) error     { return p.send(to, message) }
-func (p routerPort) SendBulk(to topology.NodeID, message []byte) error { return p.send(to, message) }
+func (p routerPort) Send(to topology.NodeID, message []byte) error { return p.send(to, message) }
+
+func (p routerPort) SendBulk(to topology.NodeID, message []byte) error {
+	p.extraDelay = p.from.node.bulkDelay
+	return p.send(to, message)
+}

@@ -35,7 +35,9 @@ type node struct {
 	// retired nodes have lost their disks for good.
 	retired                 bool
 	networkDelay, diskDelay time.Duration
-	wallOffset              time.Duration
+	// bulkDelay is how long the router's large messages queue.
+	bulkDelay  time.Duration
+	wallOffset time.Duration
 }
 
 // disk is everything that survives a crash.

@@ -252,3 +252,41 @@ func TestAnOldDiskCannotHelpElectALeaderThatLacksWrites(t *testing.T) {
 		})
 	}
 }
+
+func TestALargeCommandInTransitIsNotSentAgain(t *testing.T) {
+	stage(t, 4, func(s *scene) {
+		s.place(1, 1, 2, 3)
+		s.expect("a first write", func() error { return s.write(4, 1) })
+		ops, readings := s.newRequest([]int{1})
+		for len(readings) < 50_000 {
+			readings = append(readings, readings[0])
+		}
+		s.node(4).bulkDelay = 400 * time.Millisecond
+		server := s.node(4).server
+		before, began := server.router.Stats(), s.now
+		_, err := s.writeReadings(server, ops, readings)
+		if stalls := server.router.Stats().Stalls - before.Stalls; err != nil || stalls > 0 || s.now-began < s.node(4).bulkDelay {
+			t.Errorf("the write stalled %d times, and ended after %v with %v", stalls, s.now-began, err)
+		}
+	})
+}
+
+func TestABulkLoadWaitsForARangeThatIsOnlySlow(t *testing.T) {
+	stage(t, 4, func(s *scene) {
+		s.place(1, 1, 2, 3)
+		s.expect("a first write", func() error { return s.write(4, 1) })
+		for _, n := range s.nodes[:3] {
+			n.diskDelay = 2 * time.Second
+			s.after(time.Second, func() { n.diskDelay = 0 })
+		}
+		ops, readings := s.newRequest([]int{1})
+		err := s.call(s.node(4).server, func(ctx context.Context, r *router.Router) error {
+			stream := r.StreamReadings()
+			_, err := stream.Write(ctx, readings)
+			return errors.Join(err, stream.Finish(ctx))
+		})
+		if s.conclude(ops[0], s.judge(err)); err != nil {
+			t.Error(err)
+		}
+	}, func(s *setup) { s.keepers = 1 })
+}

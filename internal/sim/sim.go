@@ -104,9 +104,8 @@ type simulation struct {
 	// No fault starts while calm or windingDown is set.
 	calm, windingDown bool
 
-	weather  weather
-	cuts     map[link]int
-	messages int
+	weather weather
+	cuts    map[link]int
 	// parcels holds the snapshots that have been exported.
 	parcels []*storedRange
 
