@@ -48,6 +48,14 @@ they leave each piece with three replicas and not twelve.
 These two rows of traffic remain close to the limit, and move by 0.1 with small changes. I would not trust them
 on a real cluster without measuring.
 
+## The first seconds
+
+On separate machines a jump saturated the hot range's three hosts, and clients timed out until it had spread. The events
+showed where the time went: about 1 s to notice, 1.3 s while the new piece's load was measured from nothing, and one
+read replica every 250 ms tick, though each took only 60 ms. A piece now inherits its part of the sampled load, and a
+finished step starts the next at once. On 12 local nodes, nine read replicas now take 0.5 s, and the last serves about
+1.7 s after the jump.
+
 ## Many leaders, one cool node
 
 A central scheduler would be simplest, and would be one node that all thousand report to. Letting the overloaded

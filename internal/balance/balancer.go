@@ -34,6 +34,8 @@ const (
 	idleTick = time.Second
 	// retryAfter is the pause after a step has failed.
 	retryAfter = time.Second
+	// inheritFor is how long a new piece's own load takes to be measured in full.
+	inheritFor = 6 * tick
 	// maxQueuedReports bounds the reports that wait for the next tick.
 	maxQueuedReports = 1024
 )
@@ -65,10 +67,11 @@ type Config struct {
 // Balancer is one node's part in balancing. It implements cluster.Admin.
 type Balancer struct {
 	Config
-	self    topology.NodeID
-	started time.Time
-	jobs    sync.WaitGroup
-	inbox   chan receivedReports
+	self     topology.NodeID
+	started  time.Time
+	jobs     sync.WaitGroup
+	inbox    chan receivedReports
+	stepDone chan struct{}
 
 	mu     sync.Mutex
 	random *rand.Rand
@@ -91,16 +94,20 @@ type ledRange struct {
 	working bool
 	// The range takes no step before nextStep, and looks at no merge before nextMerge.
 	nextStep, nextMerge time.Duration
+	// A new piece is taken to have its part of the parent's reads until its own are measured.
+	inheritedLoad  float64
+	inheritedUntil time.Duration
 }
 
 // New returns a Balancer that answers its peers. Run makes it act.
 func New(config Config) *Balancer {
 	b := &Balancer{
 		Config: config, self: config.Transport.Self(), started: time.Now(),
-		inbox:  make(chan receivedReports, maxQueuedReports),
-		random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		held:   map[topology.RangeID]*replicaUsage{},
-		led:    map[topology.RangeID]*ledRange{},
+		inbox:    make(chan receivedReports, maxQueuedReports),
+		stepDone: make(chan struct{}, 1),
+		random:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		held:     map[topology.RangeID]*replicaUsage{},
+		led:      map[topology.RangeID]*ledRange{},
 	}
 	b.Transport.Handle(kindReport, b.receiveReports)
 	transport.ServeValues(b.Transport, kindClaim, b.serveClaim)
@@ -123,22 +130,41 @@ func (b *Balancer) Load() cluster.NodeLoad {
 // Run measures and plans until ctx ends.
 func (b *Balancer) Run(ctx context.Context) {
 	defer b.jobs.Wait()
-	for pause := tick; sleep(ctx, pause) == nil; {
-		status, err := b.Host.Status(ctx)
-		if err != nil {
-			continue
-		}
-		b.mu.Lock()
-		reports := b.measureLocked(status.Ranges)
-		busy := b.planLocked(ctx, status.Ranges)
-		b.mu.Unlock()
-		for leader, report := range reports {
-			_ = b.Transport.Send(leader, kindReport, report) // The next tick sends another.
-		}
-		if pause = idleTick; busy || len(reports)+len(b.inbox) > 0 {
-			pause = tick
+	timer := time.NewTimer(tick)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+			timer.Reset(b.runTick(ctx))
+		case <-b.stepDone:
+			// Spreading a hot range takes several steps, and none should wait for a tick.
+			if status, err := b.Host.Status(ctx); err == nil {
+				b.mu.Lock()
+				b.planLocked(ctx, status.Ranges)
+				b.mu.Unlock()
+			}
 		}
 	}
+}
+
+// runTick measures, reports and plans, and returns the pause until the next tick.
+func (b *Balancer) runTick(ctx context.Context) time.Duration {
+	status, err := b.Host.Status(ctx)
+	if err != nil {
+		return idleTick
+	}
+	b.mu.Lock()
+	reports := b.measureLocked(status.Ranges)
+	busy := b.planLocked(ctx, status.Ranges)
+	b.mu.Unlock()
+	for leader, report := range reports {
+		_ = b.Transport.Send(leader, kindReport, report) // The next tick sends another.
+	}
+	if busy || len(reports)+len(b.inbox) > 0 {
+		return tick
+	}
+	return idleTick
 }
 
 // planLocked starts a job for each led range that needs one, and reports whether any
@@ -162,7 +188,7 @@ func (b *Balancer) planLocked(ctx context.Context, ranges []replica.RangeStatus)
 		busy = busy || r.working
 	}
 	maps.DeleteFunc(b.led, func(id topology.RangeID, r *ledRange) bool {
-		return !leading[id] && !r.working && now >= r.nextStep
+		return !leading[id] && !r.working && now >= max(r.nextStep, r.inheritedUntil)
 	})
 	b.history.record(time.UnixMicro(b.Meta.Now()), b.led)
 	return busy
@@ -196,7 +222,8 @@ func (b *Balancer) nodesLocked() []cluster.NodeStatus {
 
 func (b *Balancer) startJobLocked(ctx context.Context, now time.Duration, r *ledRange) {
 	var job func() error
-	if step, ok := r.planner.Next(now, &r.state, b.viewLocked()); ok {
+	step, ok := r.planner.Next(now, &r.state, b.viewLocked())
+	if ok {
 		job = func() error { return b.takeStep(ctx, r, step) }
 	} else if offer, ok := r.planner.Offer(now, &r.state, b.viewLocked()); ok && !r.planner.Held(now) && now >= r.nextMerge {
 		r.nextMerge = now + mergeInterval/2 + time.Duration(b.random.Int64N(int64(mergeInterval)))
@@ -215,20 +242,33 @@ func (b *Balancer) startJobLocked(ctx context.Context, now time.Duration, r *led
 			b.Log.Info("a balancing step failed", "range", id, "error", err)
 			r.nextStep = b.now() + retryAfter
 		}
+		if err == nil && (step.Kind == policy.AddReadReplica || step.Kind == policy.Split) {
+			select {
+			case b.stepDone <- struct{}{}:
+			default:
+			}
+		}
 	})
 }
 
 // refresh brings what the policy sees up to date.
 func (r *ledRange) refresh(now time.Duration, status replica.RangeStatus, local *replicaUsage) {
+	size := sizeOf(status)
 	r.state = policy.Range{
 		Range: status.Range, Leader: status.Leader, Settled: !status.Busy,
-		Sensors: local.size.Sensors, Bytes: local.size.Bytes, WriteLoad: local.write.value,
+		Sensors: size.Sensors, Bytes: size.Bytes,
 		Outline: func() []policy.Run { return outline(status) },
 	}
 	for _, member := range status.Members {
 		r.state.Settled = r.state.Settled && member.Live && member.Ready && !member.Leaving
 	}
+	if local != nil && local.span == status.Range.Span {
+		r.state.WriteLoad = local.write.value
+	}
 	r.usage.fill(now, &r.state)
+	if now < r.inheritedUntil {
+		r.state.ReadLoad = max(r.state.ReadLoad, r.inheritedLoad)
+	}
 }
 
 func outline(status replica.RangeStatus) []policy.Run {

@@ -3,11 +3,13 @@ package balance
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"shoal/internal/balance/policy"
 	"shoal/internal/cluster"
+	"shoal/internal/keys"
 	"shoal/internal/replica"
 	"shoal/internal/topology"
 )
@@ -97,11 +99,12 @@ func (b *Balancer) execute(ctx context.Context, step policy.Step, byHand bool) e
 	if err != nil {
 		return err
 	}
+	reads := b.readsByPiece(step.Range, step.Cuts)
 	if err := b.Host.Change(ctx, step.Range, change); err != nil {
 		return err
 	}
 	if split, ok := change.(replica.Split); ok {
-		b.adoptPieces(step.Range, split.Cuts)
+		b.adoptPieces(step.Range, split.Cuts, reads)
 	}
 	event := cluster.Event{
 		At: time.UnixMicro(b.Meta.Now()), Kind: string(step.Kind), Range: step.Range, Span: before.Range.Span,
@@ -141,15 +144,30 @@ func (b *Balancer) change(ctx context.Context, step policy.Step, byHand bool) (r
 	return nil, "", fmt.Errorf("this node does not know the step %q", step.Kind)
 }
 
-// adoptPieces passes what a range's planner knows on to the pieces of its split, which
-// this node is about to lead.
-func (b *Balancer) adoptPieces(parent topology.RangeID, cuts []replica.Cut) {
+// readsByPiece divides a range's read load among the pieces that cuts would make.
+func (b *Balancer) readsByPiece(id topology.RangeID, cuts []keys.Key) []float64 {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	now, r := b.now(), b.ledLocked(parent)
-	for _, cut := range cuts {
-		piece := b.ledLocked(cut.ID)
-		piece.planner, piece.nextStep = r.planner.Piece(now), now+tick
+	r := &b.ledLocked(id).state
+	loads := make([]float64, len(cuts)+1)
+	for _, sample := range r.Reads {
+		first, _ := slices.BinarySearch(cuts, sample.Served.Start.Next())
+		last, _ := slices.BinarySearch(cuts, sample.Served.End)
+		for piece := first; piece <= last; piece++ {
+			loads[piece] += r.ReadLoad / float64(len(r.Reads)*(last-first+1))
+		}
 	}
-	r.planner = r.planner.Piece(now)
+	return loads
+}
+
+// adoptPieces passes what a range's leader knows on to the pieces of its split, which
+// this node is about to lead.
+func (b *Balancer) adoptPieces(parent topology.RangeID, cuts []replica.Cut, reads []float64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	now, planner := b.now(), b.ledLocked(parent).planner
+	for i, cut := range append([]replica.Cut{{ID: parent}}, cuts...) {
+		piece := b.ledLocked(cut.ID)
+		piece.planner, piece.inheritedLoad, piece.inheritedUntil = planner.Piece(now), reads[i], now+inheritFor
+	}
 }

@@ -123,10 +123,10 @@ func NewPlanner(now time.Duration, random *rand.Rand) *Planner {
 }
 
 // Piece returns the planner of a piece of the range. It remembers for how long the
-// nodes have been crowded, so that it can move at once.
+// range has been hot and its nodes crowded, so that it can be spread at once.
 func (p *Planner) Piece(now time.Duration) *Planner {
 	piece := NewPlanner(now, p.random)
-	piece.crowdedSince = p.crowdedSince
+	piece.hotSince, piece.crowdedSince = p.hotSince, p.crowdedSince
 	return piece
 }
 
