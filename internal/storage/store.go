@@ -61,14 +61,15 @@ const rowCacheBytes = 256 << 20
 
 // Store is a node's machine.Store.
 type Store struct {
-	options   Options
-	db        *pebble.DB
-	closing   chan struct{}
-	scrubbing sync.WaitGroup
-	writer    writer
-	pins      pins
-	rowCache  rows.Budget
-	failure   atomic.Pointer[error]
+	options    Options
+	db         *pebble.DB
+	closing    chan struct{}
+	scrubbing  sync.WaitGroup
+	writer     writer
+	pins       pins
+	rowCache   rows.Budget
+	blockCache series.Cache
+	failure    atomic.Pointer[error]
 	// lastID is the highest number that a shelf or checkpoint file has.
 	lastID atomic.Uint64
 	// expired is the time below which archived readings may have been deleted.

@@ -209,7 +209,7 @@ func (b *batch) read(table catalog.TableID, sensor int, window *scan.Window) *se
 	v, t := b.view, b.layout.table(table)
 	window.From = max(window.From, v.cutoff, v.expired)
 	v.blocks.target = target{b.group.line, b.layout, table, t.sensors[sensor]}
-	v.reader.Reset(t.columns[sensor], v.stamp, &v.blocks)
+	v.reader.Reset(t.columns[sensor], v.stamp, &v.blocks, &v.store.blockCache)
 	return &v.reader
 }
 

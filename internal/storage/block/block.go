@@ -61,6 +61,11 @@ type Block struct {
 	Payload []byte
 }
 
+// In returns the block whose payload lies in payloads at h.Offset.
+func (h *Header) In(payloads []byte) Block {
+	return Block{h, payloads[h.Offset : h.Offset+uint32(h.Size)]}
+}
+
 func (h *Header) scaled() bool { return h.scale < nudgedScale }
 
 // value turns a stored integer back into the reading's value.

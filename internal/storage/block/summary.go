@@ -58,7 +58,7 @@ func (b Block) AddTo(s *scan.Summary, i, j int, need scan.Need) {
 	case whole:
 		part.Sum = b.Sum()
 	case detailed && b.scaled():
-		b.summarizeScaled(&part, i, j)
+		b.summarizeScaled(&part, i, j, need)
 	case detailed:
 		part = b.summarizeUnscaled(i, j, need)
 	case need&scan.NeedSum != 0:
@@ -70,20 +70,43 @@ func (b Block) AddTo(s *scan.Summary, i, j int, need scan.Need) {
 	Merge(s, &part, need)
 }
 
-func (b Block) summarizeScaled(s *scan.Summary, i, j int) {
+func (b Block) summarizeScaled(s *scan.Summary, i, j int, need scan.Need) {
 	width, packed, step := b.valueWidth, b.valueBits(), int64(b.step)
 	firstResidual := int64(unpack(packed, width, i))
+	first, count := b.base+int64(i)*step+firstResidual, j-i
+	// These are of the distances from first.
 	var sum, least, most int64
 	var squares float64
-	for k, line := i, -firstResidual; k < j; k, line = k+1, line+step {
-		distance := line + int64(unpack(packed, width, k))
+	line := -firstResidual
+	const steepest = 1 << 16
+	if w := uint(width) & 63; w <= loadBits/4 && max(step, -step) < steepest {
+		// One load holds four residuals, and the squares of a whole block fit in an integer.
+		var whole int64
+		for mask := uint64(1)<<w - 1; i+4 <= j; i, line = i+4, line+4*step {
+			word := load(packed, uint(i)*w)
+			d0, d1 := line+int64(word&mask), line+step+int64(word>>w&mask)
+			word = word >> w >> w
+			d2, d3 := line+2*step+int64(word&mask), line+3*step+int64(word>>w&mask)
+			sum += d0 + d1 + d2 + d3
+			if need&scan.NeedSpread != 0 {
+				whole += d0*d0 + d1*d1 + d2*d2 + d3*d3
+			}
+			if need&scan.NeedExtremes != 0 {
+				least, most = min(least, min(d0, d1), min(d2, d3)), max(most, max(d0, d1), max(d2, d3))
+			}
+		}
+		squares = float64(whole)
+	}
+	for ; i < j; i, line = i+1, line+step {
+		distance := line + int64(unpack(packed, width, i))
 		sum += distance
 		squares += float64(distance) * float64(distance)
 		least, most = min(least, distance), max(most, distance)
 	}
-	first := b.base + int64(i)*step + firstResidual
-	s.Sum, s.Spread = b.value(sum+first*int64(j-i)), b.spread(j-i, sum, squares)
-	s.Min, s.Max = b.value(first+least), b.value(first+most)
+	s.Sum, s.Min, s.Max = b.value(sum+first*int64(count)), b.value(first+least), b.value(first+most)
+	if need&scan.NeedSpread != 0 {
+		s.Spread = b.spread(count, sum, squares)
+	}
 }
 
 func (b Block) summarizeUnscaled(i, j int, need scan.Need) (s scan.Summary) {

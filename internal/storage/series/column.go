@@ -14,6 +14,7 @@ package series
 
 import (
 	"math"
+	"math/rand/v2"
 	"sync/atomic"
 
 	"shoal/internal/scan"
@@ -42,6 +43,8 @@ type Column struct {
 	// newest holds the time of each slot's newest reading.
 	newest  []int64
 	sensors int
+	// id plus a slot names a sensor in a Cache.
+	id uint64
 	// phase staggers block ends and folds between columns.
 	phase uint8
 }
@@ -112,20 +115,18 @@ func (t *tile) rollupOf(slot Slot) scan.Summary {
 	return t.rollups[slot]
 }
 
-func (t *tile) block(h *block.Header) block.Block {
-	return block.Block{Header: h, Payload: t.payloads[h.Offset : h.Offset+uint32(h.Size)]}
-}
+func (t *tile) block(h *block.Header) block.Block { return h.In(t.payloads) }
 
 // NewColumn returns an empty column. Its phase must be the same on every replica.
 func NewColumn(phase uint8) *Column {
-	c := &Column{phase: phase}
+	c := &Column{id: rand.Uint64(), phase: phase}
 	c.shared.Store(&version{})
 	return c
 }
 
 // restore makes a column from a tile and the log that follows it.
 func restore(phase uint8, t tile, tail log) *Column {
-	c := &Column{phase: phase}
+	c := &Column{id: rand.Uint64(), phase: phase}
 	for slot := range Slot(len(t.archived)) {
 		if blocks := t.blocksOf(slot); len(blocks) > 0 {
 			c.advance(slot, blocks[len(blocks)-1].Last)

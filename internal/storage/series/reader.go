@@ -27,7 +27,10 @@ type History interface {
 // be used from inside its own visits.
 type Reader struct {
 	history History
-	tile    *tile
+	cache   *Cache
+	// id is the column's.
+	id   uint64
+	tile *tile
 	// log is the visible part of the column's log.
 	log log
 	// limited says that the tile has readings above the stamp. Then limits holds each
@@ -39,6 +42,9 @@ type Reader struct {
 	positions [slots]uint8
 	// touched keeps the compiler from dropping the loads in warm.
 	touched byte
+	// misses counts the reads that the cache could have spared, and copied is what one of them read.
+	misses  uint
+	copied  run
 	buckets bucketer
 	rollups []scan.Summary
 	times   []int64
@@ -46,13 +52,14 @@ type Reader struct {
 }
 
 // Reset points the reader at a column.
-func (r *Reader) Reset(c *Column, stamp topology.Stamp, history History) {
+func (r *Reader) Reset(c *Column, stamp topology.Stamp, history History, cache *Cache) {
 	s := c.Snapshot()
 	visible := s.filled
 	if visible > 0 && s.log.stamps[visible-1] > stamp {
 		visible, _ = slices.BinarySearch(s.log.stamps[:visible], stamp+1)
 	}
 	r.history, r.tile, r.log = history, &s.tile, s.log.prefix(visible)
+	r.cache, r.id = cache, c.id
 	newer := after(s.marks, stamp)
 	if r.limited = len(newer) > 0; !r.limited {
 		return
@@ -70,7 +77,7 @@ func (r *Reader) Reset(c *Column, stamp topology.Stamp, history History) {
 }
 
 // Release lets go of the column's memory.
-func (r *Reader) Release() { r.history, r.tile, r.log = nil, nil, log{} }
+func (r *Reader) Release() { r.history, r.cache, r.tile, r.log = nil, nil, nil, log{} }
 
 // visible narrows a window to what the reader may see of a slot's blocks.
 func (r *Reader) visible(slot Slot, window scan.Window) scan.Window {
@@ -90,43 +97,68 @@ func (r *Reader) older(slot Slot, window scan.Window) (scan.Window, bool) {
 	return window, window.From <= window.To
 }
 
-// blocks visits the positions from i up to j that lie in the window, in each of a
-// slot's blocks that has some. It reports whether visit never returned false.
-func (r *Reader) blocks(slot Slot, window scan.Window, backward bool, visit func(b block.Block, i, j int) bool) (bool, error) {
+// blockVisitor is given the positions from i up to j of a block, and returns false to stop.
+type blockVisitor func(b block.Block, i, j int) bool
+
+// blocks visits the positions that lie in the window, in each of a slot's blocks that
+// has some. It reports whether visit never returned false.
+func (r *Reader) blocks(slot Slot, window scan.Window, backward bool, visit blockVisitor) (bool, error) {
 	window = r.visible(slot, window)
 	older, hasOlder := r.older(slot, window)
 	if hasOlder && !backward {
-		if more, err := r.archivedBlocks(slot, older, backward, visit); !more {
+		if more, err := r.archivedBlocks(slot, older, false, older != window, visit); !more {
 			return false, err
 		}
 	}
-	recent := r.tile.blocksOf(slot)
-	for k := range recent {
-		if backward {
-			k = len(recent) - 1 - k
-		}
-		if h := &recent[k]; h.Last >= window.From && h.First <= window.To {
-			b := r.tile.block(h)
-			if i, j := b.Locate(window.From, window.To); i < j && !visit(b, i, j) {
-				return false, nil
-			}
-		}
+	if !visitBlocks(r.tile.blocksOf(slot), r.tile.payloads, window, backward, visit) {
+		return false, nil
 	}
 	if hasOlder && backward {
-		return r.archivedBlocks(slot, older, backward, visit)
+		return r.archivedBlocks(slot, older, true, false, visit)
 	}
 	return true, nil
 }
 
-func (r *Reader) archivedBlocks(slot Slot, window scan.Window, backward bool, visit func(b block.Block, i, j int) bool) (bool, error) {
+func visitBlocks(headers []block.Header, payloads []byte, window scan.Window, backward bool, visit blockVisitor) bool {
+	for k := range headers {
+		if backward {
+			k = len(headers) - 1 - k
+		}
+		if h := &headers[k]; h.Last >= window.From && h.First <= window.To {
+			b := h.In(payloads)
+			if i, j := b.Locate(window.From, window.To); i < j && !visit(b, i, j) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// archivedBlocks is blocks for a window that only History holds. If that is likely to be read
+// again, it may go into the cache.
+func (r *Reader) archivedBlocks(slot Slot, window scan.Window, backward, again bool, visit blockVisitor) (bool, error) {
+	sensor := r.id + uint64(slot)
+	kept := r.cache.get(sensor)
+	if kept != nil && kept.window.From <= window.From && kept.window.To >= window.To {
+		return visitBlocks(kept.blocks, kept.payloads, window, backward, visit), nil
+	}
 	if err := r.history.Seek(slot, window, r.tile.archived[slot], backward); err != nil {
 		return false, err
 	}
-	for {
+	r.misses++
+	r.copied.blocks, r.copied.payloads = r.copied.blocks[:0], r.copied.payloads[:0]
+	for copying := again && (kept != nil || r.misses%missesPerCopy == 0); ; {
 		b, err := r.history.Next()
-		if err != nil || b.Header == nil {
-			return err == nil, err
+		if err != nil {
+			return false, err
 		}
+		if b.Header == nil {
+			if copying {
+				r.cache.put(&run{sensor, window, slices.Clone(r.copied.blocks), slices.Clone(r.copied.payloads)})
+			}
+			return true, nil
+		}
+		copying = copying && r.copied.add(b)
 		if i, j := b.Locate(window.From, window.To); i < j && !visit(b, i, j) {
 			return false, nil
 		}
@@ -135,7 +167,7 @@ func (r *Reader) archivedBlocks(slot Slot, window scan.Window, backward bool, vi
 
 // pieces is blocks, oldest first, except that a rollup for which usable returns true is
 // visited in place of its blocks. With no usable, none is.
-func (r *Reader) pieces(slot Slot, window scan.Window, usable func(*scan.Summary) bool, visitRollup func(*scan.Summary), visit func(b block.Block, i, j int) bool) (err error) {
+func (r *Reader) pieces(slot Slot, window scan.Window, usable func(*scan.Summary) bool, visitRollup func(*scan.Summary), visit blockVisitor) (err error) {
 	r.rollups = r.rollups[:0]
 	if older, hasOlder := r.older(slot, r.visible(slot, window)); hasOlder && usable != nil && uint64(older.To-older.From) >= 2*rollupSpan {
 		if r.rollups, err = r.history.Rollups(slot, older, r.rollups); err != nil {

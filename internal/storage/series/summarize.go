@@ -157,11 +157,18 @@ func (r *Reader) Buckets(slot Slot, window scan.Window, origin, width int64, nee
 		inOneBucket = nil
 	}
 	err := r.pieces(slot, window, inOneBucket, addRollup, func(b block.Block, i, j int) bool {
-		if buckets.enter(b.Time(i), visit); b.Last <= buckets.last {
-			b.AddTo(&buckets.summary, i, j, need)
-		} else {
+		// Finding a bucket's end costs about as much as decoding fewReadings.
+		const fewReadings = 4
+		if uint64(b.Last-b.First)/uint64(b.Count) > uint64(width)/fewReadings {
 			times, values := r.decode(b, i, j)
 			buckets.add(times, values, visit)
+			return true
+		}
+		for i < j {
+			buckets.enter(b.Time(i), visit)
+			end := min(j, b.Through(buckets.last))
+			b.AddTo(&buckets.summary, i, end, need)
+			i = end
 		}
 		return true
 	})
