@@ -20,10 +20,11 @@ const sweepInterval = 5 * time.Second
 // readings that have expired, and the data of dropped tables.
 func (n *Node) sweep(ctx context.Context) {
 	droppedAt := map[catalog.TableID]time.Time{}
+	var cutoffs cutoffHistory
 	for sleep(ctx, sweepInterval) {
 		status, err := n.host.Status(ctx)
 		if err == nil && len(status.Ranges) > 0 {
-			err = errors.Join(n.checkLeaderless(ctx, status.Ranges), n.expire(ctx), n.dropTables(ctx, status.Ranges, droppedAt))
+			err = errors.Join(n.checkLeaderless(ctx, status.Ranges), n.expire(ctx, &cutoffs), n.dropTables(ctx, status.Ranges, droppedAt))
 		}
 		if err != nil && ctx.Err() == nil {
 			n.log.Info("cleaning up is put off", "error", err)
@@ -51,8 +52,26 @@ func (n *Node) checkLeaderless(ctx context.Context, ranges []replica.RangeStatus
 	return nil
 }
 
+// pastCutoff is a snapshot's cutoff, and when the snapshot was taken.
+type pastCutoff struct {
+	cutoff int64
+	at     time.Time
+}
+
+// cutoffHistory holds recent cutoffs, oldest first.
+type cutoffHistory []pastCutoff
+
+// add records a cutoff, and returns one that no snapshot which is still promised lies below.
+func (h *cutoffHistory) add(cutoff int64, now time.Time) (safe int64, known bool) {
+	*h = append(*h, pastCutoff{cutoff, now})
+	for now.Sub((*h)[0].at) > replica.DefaultSettings().KeepStamps {
+		safe, known, *h = min((*h)[0].cutoff, cutoff), true, (*h)[1:]
+	}
+	return safe, known
+}
+
 // expire takes a snapshot, so that a node which is cut off does not act on an old setting.
-func (n *Node) expire(ctx context.Context) error {
+func (n *Node) expire(ctx context.Context, cutoffs *cutoffHistory) error {
 	if n.meta.Catalog().Settings.Retention == 0 {
 		return nil
 	}
@@ -60,7 +79,11 @@ func (n *Node) expire(ctx context.Context) error {
 	if err != nil || snapshot.Catalog.Settings.Retention == 0 {
 		return err
 	}
-	return n.store.Expire(ctx, snapshot.Cutoff, snapshot.Catalog.Settings.Retention)
+	cutoff, known := cutoffs.add(snapshot.Cutoff, time.Now())
+	if !known {
+		return nil
+	}
+	return n.store.Expire(ctx, cutoff, snapshot.Catalog.Settings.Retention)
 }
 
 // dropTables deletes tables that the led ranges hold, once the catalog has lacked them

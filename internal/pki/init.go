@@ -14,6 +14,10 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/durable"
 )
 
 const (
@@ -138,5 +142,5 @@ func writeSecret(path string, data []byte) error {
 		return err
 	}
 	_, err = file.Write(data)
-	return errors.Join(err, file.Close())
+	return errors.Join(err, file.Close(), durable.SyncDir(vfs.Default, filepath.Dir(path)))
 }
