@@ -284,10 +284,9 @@ func TestSpreadOfLargeNearlyEqualValues(t *testing.T) {
 	s := c.Session(t)
 	s.Must(`INSERT INTO readings SELECT 'p', 'l', 'd' || n % 4, 's', to_timestamp(n), 1e12 + n % 4 + n / 4 % 2 * 4 FROM generate_series(0, 799) n`)
 	c.Cut(keys.Device("p", "l", "d2"))
-	// Means near 1e12 are rounded to this. A difference of sums of squares would be off by 1e8.
-	const spacing = 1.0 / (1 << 13)
+	// A difference of sums of squares would be off by 1e8, and a merge of rounded means by 1e-6.
 	for _, argument := range []string{"value", "value + 0"} {
-		if got := s.Must("SELECT var_pop(" + argument + ") FROM readings").Rows[0][0].Float(); math.Abs(got-5.25) > spacing {
+		if got := s.Must("SELECT var_pop(" + argument + ") FROM readings").Rows[0][0].Float(); math.Abs(got-5.25) > 1e-9 {
 			t.Errorf("var_pop(%s) = %v", argument, got)
 		}
 	}

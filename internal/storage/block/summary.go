@@ -126,7 +126,7 @@ func AddReading(s *scan.Summary, time int64, value float64, need scan.Need) {
 		s.Spread = math.Abs(value * 0) // NaN unless the value is finite
 	} else if need&scan.NeedSpread != 0 {
 		count := float64(s.Count)
-		gap := value*count - s.Sum
+		gap := math.FMA(value, count, -s.Sum)
 		s.Spread += gap * gap / (count * (count + 1))
 	}
 	s.Count++
@@ -191,7 +191,9 @@ func Merge(s, later *scan.Summary, need scan.Need) {
 // spreadBetween returns the spread that comes from the gap between two means.
 func spreadBetween(a, b *scan.Summary) float64 {
 	countA, countB := float64(a.Count), float64(b.Count)
-	gap := b.Sum/countB - a.Sum/countA
+	// A mean that is rounded would lose digits that the sums still have.
+	near := a.Sum / countA
+	gap := math.FMA(-near, countB, b.Sum)/countB - math.FMA(-near, countA, a.Sum)/countA
 	return gap * gap * (countA * countB / (countA + countB))
 }
 

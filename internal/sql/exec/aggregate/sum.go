@@ -31,9 +31,11 @@ func weight(args []*types.Vector, row int) int64 {
 	return args[len(args)-1].Ints[row]
 }
 
+// floatTotal keeps what rounding has taken from its sum, so that the sums of parts are good
+// enough to merge their variances by.
 type floatTotal struct {
-	count int64
-	sum   float64
+	count     int64
+	sum, lost float64
 }
 
 type floatSum struct {
@@ -42,17 +44,24 @@ type floatSum struct {
 }
 
 func (s *floatSum) Add(groups []int32, args []*types.Vector) error {
-	totals, values := s.states, args[0].Floats[:len(groups)]
-	for row, group := range groups {
-		total := &totals[group]
-		sum := total.sum + values[row]
-		if s.single {
-			sum = float64(float32(sum))
+	values := args[0].Floats[:len(groups)]
+	for row := 0; row < len(groups); {
+		group := groups[row]
+		total := s.states[group]
+		// A sensor's readings come together, and their total stays in registers.
+		for ; row < len(groups) && groups[row] == group; row++ {
+			value := values[row]
+			sum := total.sum + value
+			if s.single {
+				sum = float64(float32(sum))
+			}
+			if sum-sum != 0 && overflowed(sum, total.sum, value) {
+				return errOverflow()
+			}
+			added := sum - total.sum
+			total = floatTotal{total.count + weight(args, row), sum, total.lost + ((total.sum - (sum - added)) + (value - added))}
 		}
-		if sum-sum != 0 && overflowed(sum, total.sum, values[row]) {
-			return errOverflow()
-		}
-		total.count, total.sum = total.count+weight(args, row), sum
+		s.states[group] = total
 	}
 	return nil
 }
@@ -69,6 +78,9 @@ func errOverflow() error {
 func (s *floatSum) Result(out *types.Vector) error {
 	out.Resize(types.KindFloat, len(s.states))
 	for group, total := range s.states {
+		if whole := total.sum + total.lost; whole-whole == 0 && !s.single {
+			total.sum = whole
+		}
 		switch {
 		case total.count == 0:
 			out.SetNull(group)
@@ -81,7 +93,7 @@ func (s *floatSum) Result(out *types.Vector) error {
 	return nil
 }
 
-func (s *floatSum) Footprint() int { return 16 * len(s.states) }
+func (s *floatSum) Footprint() int { return 24 * len(s.states) }
 
 // exactTotal is whole plus rest. Integers stay in whole until it would overflow.
 type exactTotal struct {

@@ -26,15 +26,16 @@ type moments struct {
 	origin, sum, spread float64
 }
 
-// merge adds a part with the given mean, by the update of Chan, Golub and LeVeque.
-func (m *moments) merge(count int64, mean, spread float64) {
+// merge adds a part, by the update of Chan, Golub and LeVeque.
+func (m *moments) merge(count int64, sum, spread float64) {
+	old, added := float64(m.count), float64(count)
 	if m.count == 0 {
-		m.origin = mean
+		m.origin = sum / added
 	}
-	old, added, distance := float64(m.count), float64(count), mean-m.origin
-	gap := distance - m.sum/max(old, 1)
+	distances := math.FMA(-m.origin, added, sum)
+	gap := distances/added - m.sum/max(old, 1)
 	m.spread += spread + gap*gap*old*added/(old+added)
-	m.sum += distance * added
+	m.sum += distances
 	m.count += count
 }
 
@@ -45,14 +46,13 @@ type floatVariance struct {
 
 func (v *floatVariance) Add(groups []int32, args []*types.Vector) error {
 	for row, group := range groups {
-		count, mean, spread := int64(1), args[0].Floats[row], 0.0
+		count, sum, spread := int64(1), args[0].Floats[row], 0.0
 		if len(args) > 1 {
-			count, spread = weight(args, row), mean
-			mean = args[1].Floats[row] / float64(count)
+			count, sum, spread = weight(args, row), args[1].Floats[row], sum
 		}
 		m := &v.states[group]
-		if m.merge(count, mean, spread); math.IsInf(m.spread, 0) {
-			if overflowed(m.spread, m.origin, mean) {
+		if m.merge(count, sum, spread); math.IsInf(m.spread, 0) {
+			if overflowed(m.spread, m.origin, sum) {
 				return errOverflow()
 			}
 			m.spread = math.NaN()
