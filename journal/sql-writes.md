@@ -24,7 +24,8 @@ Measured with pgbench on three local nodes of a busy machine, 32 clients on two 
 | `SET n = n + 1` on one row | 299 | 0 of 1,199 |
 | The same on two rows in two ranges | 16 | 0 of 86 |
 
-The second is slow because a commit across ranges holds intents on both rows. It is the worst case, and we left it.
+The second is slow because a commit across ranges holds intents on both rows. [contention.md](contention.md) takes that up,
+and the `40001` of longer transactions.
 
 In the extended protocol, a statement is known to be a whole transaction only when `Sync` follows. The protocol layer
 therefore looks one message ahead. Otherwise every driver's autocommit `UPDATE` would have been a "longer transaction".

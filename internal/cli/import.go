@@ -104,6 +104,8 @@ func (f *importFlags) run(command *cobra.Command, target client.Target, paths []
 	command.PrintErrf("took %v\n", time.Since(started).Round(time.Millisecond))
 	fmt.Fprintf(command.OutOrStdout(), "%d saved, %d rejected, %d malformed\n", report.Saved, report.Rejected, report.Malformed)
 	switch err = cmp.Or(err, finishErr); {
+	case err != nil && ctx.Err() != nil:
+		return errors.New("interrupted; more may have been saved than was counted, and readings can safely be imported again")
 	case err == nil && report.Rejected > 0:
 		return errors.New("some readings were late, in conflict or in the future; rejected_readings has them, with the reasons")
 	case err == nil && report.Malformed > 0:

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,11 +60,11 @@ func (im *Importer) loadBlocks(ctx context.Context, text io.Reader, f format) er
 			im.problems.merge(blocks[i].problems)
 			readings = append(readings, &blocks[i].readings)
 		}
-		switch err := im.sender.add(ctx, readings); {
+		switch err := cmp.Or(ctx.Err(), im.sender.add(ctx, readings)); {
 		case err != nil || errors.Is(readErr, io.EOF):
 			return err
 		case readErr != nil:
-			return fmt.Errorf("the file cannot be read after line %d: %w", reader.lines, readErr)
+			return readErr
 		}
 	}
 }
@@ -92,5 +93,8 @@ func (r *blockReader) next(buffer []byte) (_ []byte, err error) {
 		}
 	}
 	r.rest, r.lines = append(r.rest[:0], buffer[end:size]...), r.lines+bytes.Count(buffer[:end], []byte("\n"))
+	if err != nil && !errors.Is(err, io.EOF) {
+		err = fmt.Errorf("the file cannot be read after line %d: %w", r.lines, err)
+	}
 	return buffer[:end], err
 }

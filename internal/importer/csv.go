@@ -69,26 +69,29 @@ func (im *Importer) loadCSV(ctx context.Context, table client.Definition, sample
 	if err != nil {
 		return err
 	}
-	err = s.readRows(text, 0, &im.problems, func(line int, cells []string) error { return loader.take(ctx, line, cells) })
-	return errors.Join(err, loader.finish(ctx))
+	return errors.Join(loader.load(ctx, s, text), loader.finish(ctx))
 }
 
 // readRows passes on the rows under the header, each as long as it is.
-func (s *sheet) readRows(text io.Reader, linesBefore int, found *problems, take func(line int, cells []string) error) error {
-	reader := newCSVReader(text, s.delimiter)
-	reader.ReuseRecord = true
+func (s *sheet) readRows(text []byte, linesBefore int, found *problems, take func(line int, cells []string) error) error {
+	reader := newCSVReader(bytes.NewReader(text), s.delimiter)
 	for {
+		reader.ReuseRecord = true
 		cells, err := reader.Read()
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
 		if err != nil {
 			bad, ok := errors.AsType[*csv.ParseError](err)
 			if !ok {
-				return fmt.Errorf("the file cannot be read to its end: %w", err)
+				return nil // The text has ended.
 			}
 			if linesBefore+bad.StartLine > s.headerLine {
-				found.add(linesBefore+bad.StartLine, fmt.Sprintf("%v, up to line %d", bad.Err, linesBefore+bad.Line))
+				found.add(linesBefore+bad.StartLine, bad.Err)
+			}
+			if bad.Line > bad.StartLine {
+				// An unclosed quote swallowed later lines. Give them their own turn.
+				for range bad.StartLine {
+					_, text, _ = bytes.Cut(text, []byte("\n"))
+				}
+				reader, linesBefore = newCSVReader(bytes.NewReader(text), s.delimiter), linesBefore+bad.StartLine
 			}
 			continue
 		}

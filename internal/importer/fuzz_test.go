@@ -9,8 +9,13 @@ func FuzzSheet(f *testing.F) {
 	f.Add([]byte("title\ntime;\"a;b\"\n1.2.24 10:00:00,5;1.234,5\n1710324000;true"))
 	f.Fuzz(func(t *testing.T, file []byte) {
 		s := findSheet(file, []headings{usualHeadings(timeColumn)})
-		if s != nil && s.wholeRows(file) > len(file) {
-			t.Error("the cut lies past the end")
+		if s != nil {
+			_ = s.readRows(file[:s.wholeRows(file)], 0, &problems{}, func(line int, cells []string) error {
+				if len(cells) != len(s.headings) {
+					t.Errorf("line %d has the cells %q under %q", line, cells, s.headings)
+				}
+				return nil
+			})
 		}
 		for column := 0; s != nil && column < len(s.headings); column++ {
 			cells := s.cells(column)

@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -122,8 +121,8 @@ func (l *readingsLoader) timeText(cells []string) string {
 func (l *readingsLoader) newDecoder() func(*block) {
 	times := *l.times
 	return func(b *block) {
-		// Neither the reader nor the taker can fail.
-		_ = l.sheet.readRows(bytes.NewReader(b.text), b.linesBefore, &b.problems, func(line int, cells []string) error {
+		// Only a taker can fail, and this one does not.
+		_ = l.sheet.readRows(b.text, b.linesBefore, &b.problems, func(line int, cells []string) error {
 			l.take(b, &times, line, cells)
 			return nil
 		})

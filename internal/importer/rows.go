@@ -3,7 +3,9 @@ package importer
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strconv"
 	"strings"
@@ -114,6 +116,21 @@ func (f *field) encode(cells []string) (encoded []byte, err error) {
 		return nil, fmt.Errorf("%s: %w", f.name, err)
 	}
 	return types.AppendBinary([]byte{}, f.dataType, value), nil
+}
+
+func (l *rowsLoader) load(ctx context.Context, s *sheet, text io.Reader) error {
+	reader, buffer := blockReader{source: text, cut: s.wholeRows}, make([]byte, blockBytes)
+	take := func(line int, cells []string) error { return l.take(ctx, line, cells) }
+	for {
+		linesBefore := reader.lines
+		rows, readErr := reader.next(buffer)
+		if err := s.readRows(rows, linesBefore, &l.problems, take); err != nil || errors.Is(readErr, io.EOF) {
+			return err
+		}
+		if readErr != nil {
+			return readErr
+		}
+	}
 }
 
 func (l *rowsLoader) take(ctx context.Context, line int, cells []string) error {

@@ -109,6 +109,17 @@ func TestLoneStatementActsOnTheNewestRows(t *testing.T) {
 	expect(t, s, "TABLE t ORDER BY 1", "1|6\n4|2\n7|0\n8|0")
 }
 
+func TestTransactionNeverSeesAKeyTwice(t *testing.T) {
+	c := sqltest.New(t)
+	s := c.Session(t)
+	s.Must("CREATE TABLE t (k int PRIMARY KEY, owner text)")
+	s.Must("BEGIN; INSERT INTO t VALUES (1, 'mine')")
+	c.Session(t).Must("INSERT INTO t VALUES (1, 'theirs')")
+	expect(t, s, "TABLE t", "1|mine")
+	_, err := s.Run("COMMIT")
+	expectCode(t, err, "40001")
+}
+
 func TestConcurrentIncrementsAreNotLost(t *testing.T) {
 	c := sqltest.New(t)
 	var group sync.WaitGroup

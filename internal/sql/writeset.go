@@ -110,11 +110,13 @@ func (w *writeSet) renumber(ids map[catalog.TableID]catalog.TableID) {
 }
 
 func withMutation(changes exec.Changes, table *catalog.Table, m *cluster.Mutation) exec.Changes {
-	if m.Old != nil {
+	switch {
+	case m.New != nil:
+		// A new row also hides one that another transaction has stored under its key since.
+		row := table.Widen(m.New)
+		changes.Added, changes.Removed = append(changes.Added, row), append(changes.Removed, row)
+	case m.Old != nil:
 		changes.Removed = append(changes.Removed, table.Widen(m.Old))
-	}
-	if m.New != nil {
-		changes.Added = append(changes.Added, table.Widen(m.New))
 	}
 	return changes
 }
