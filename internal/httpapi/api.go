@@ -89,7 +89,11 @@ func NewServer(config Config) *http.Server {
 // require runs serve only for a caller who has the role.
 func (a *api) require(role catalog.Role, serve func(http.ResponseWriter, *http.Request, caller)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		current := auth.CurrentCatalog(r.Context(), a.Reader, a.Schema)
+		current, err := a.catalogFor(r.Context(), role)
+		if err != nil {
+			writeError(w, http.StatusServiceUnavailable, err.Error()+"; nothing was saved")
+			return
+		}
 		identity, known := a.identify(r, current)
 		switch {
 		case !known:
@@ -101,6 +105,16 @@ func (a *api) require(role catalog.Role, serve func(http.ResponseWriter, *http.R
 			serve(w, r, caller{identity, current})
 		}
 	})
+}
+
+// catalogFor returns the catalog to judge a request by. A write needs the newest: an old
+// one could lack its token or table, and the sender would drop the data on that refusal.
+func (a *api) catalogFor(ctx context.Context, role catalog.Role) (*catalog.Catalog, error) {
+	if role != catalog.WriteRole {
+		return auth.CurrentCatalog(ctx, a.Reader, a.Schema), nil
+	}
+	snapshot, err := a.Reader.Snapshot(ctx)
+	return snapshot.Catalog, err
 }
 
 func (a *api) guard(role catalog.Role, serve http.HandlerFunc) http.Handler {

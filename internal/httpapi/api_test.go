@@ -15,6 +15,7 @@ import (
 	influxdb2 "github.com/influxdata/influxdb-client-go/v2"
 	"github.com/jackc/pgx/v5"
 
+	"shoal/internal/fault"
 	"shoal/internal/httpapi"
 	"shoal/internal/node/nodetest"
 )
@@ -115,6 +116,17 @@ func TestEveryWriteCase(t *testing.T) {
 
 // These are the requests that Telegraf's two InfluxDB outputs send, and InfluxDB's own
 // client.
+func TestCutOffNodeDoesNotCallANewTableUnknown(t *testing.T) {
+	cluster := nodetest.Start(t, 3)
+	cluster.AwaitReplication()
+	cluster.SetFaults(2, fault.Plan{Isolate: true})
+	queryText(t, cluster.Connect(0), "CREATE TABLE power (LIKE readings INCLUDING ALL)")
+	got := send(t, "POST", cluster.HTTPURL(2)+"/write", "power,plant=p,line=l,device=d watts=1", "Authorization", "Token "+cluster.Keys.Admin.Token)
+	if got.status != http.StatusServiceUnavailable {
+		t.Fatalf("got %d %s", got.status, got.body)
+	}
+}
+
 func TestInfluxClients(t *testing.T) {
 	cluster := nodetest.Start(t, 1)
 	url, admin := cluster.HTTPURL(0), cluster.Keys.Admin

@@ -27,6 +27,8 @@ const (
 	writesHotAfter = 1500 * time.Millisecond
 	// CoolAfter is how long a range must be cool before its spreading is undone.
 	CoolAfter = 30 * time.Second
+	// handOverWait keeps a new leader from undoing, for size, a move that brought it there.
+	handOverWait = 3 * time.Second
 	// Tries is how many steps a leader may propose for a range in one tick, while nodes
 	// decline them.
 	Tries = 4
@@ -114,19 +116,19 @@ type Planner struct {
 	random *rand.Rand
 	// Each is the last time at which its condition was false.
 	hotSince, coolSince, surplusSince, crowdedSince, largeSince time.Duration
-	leadingSince, holdUntil                                     time.Duration
+	leadingSince, weighFrom, holdUntil                          time.Duration
 }
 
 // NewPlanner starts to plan for a range. Times count from any fixed moment.
 func NewPlanner(now time.Duration, random *rand.Rand) *Planner {
-	return &Planner{random: random, hotSince: now, coolSince: now, surplusSince: now, crowdedSince: now, largeSince: now, leadingSince: now}
+	return &Planner{random: random, hotSince: now, coolSince: now, surplusSince: now, crowdedSince: now, largeSince: now, leadingSince: now, weighFrom: now + handOverWait}
 }
 
 // Piece returns the planner of a piece of the range. It remembers for how long the
 // range has been hot and its nodes crowded, so that it can be spread at once.
 func (p *Planner) Piece(now time.Duration) *Planner {
 	piece := NewPlanner(now, p.random)
-	piece.hotSince, piece.crowdedSince = p.hotSince, p.crowdedSince
+	piece.hotSince, piece.crowdedSince, piece.weighFrom = p.hotSince, p.crowdedSince, p.weighFrom
 	return piece
 }
 

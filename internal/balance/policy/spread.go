@@ -101,9 +101,9 @@ func (p *Planner) moveForLoad(now time.Duration, r *Range, c *Cluster) (Step, bo
 
 // moveForWeight evens out data. It leaves alone a range with much load, whose move
 // would undo moveForLoad.
-func (p *Planner) moveForWeight(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
+func (p *Planner) moveForWeight(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 	from := c.costliest(voters(r.Range), byWeight)
-	if float64(from.Weight) <= c.weight || len(readReplicas(r.Range)) > 0 {
+	if now < p.weighFrom || float64(from.Weight) <= c.weight || len(readReplicas(r.Range)) > 0 {
 		return Step{}, false
 	}
 	atHome := c.atHome(r.Range)
