@@ -88,3 +88,6 @@ connection and probes do not, so the leader said that it had never heard of a co
 the queue. After 60 ms the command was sent again, into the same queue. A node that answers now buys a
 large message a second, old calls are probed less often, and bulk loads keep going while a leader accepts
 their commands. The cause was found by reading and reproduced in the simulation.
+
+On 100 machines the first leader then still sent 139 messages a second to each gateway, for about 30
+requests: one probe for each waiting call. Any message from a node now stands in for those probes.

@@ -60,7 +60,7 @@ func (r *Router) Save(ctx context.Context, mutations []cluster.Mutation) (topolo
 	if size > maxCommitBytes {
 		return 0, sqlstate.Errorf(sqlstate.PastLimit, "the transaction changes %d MiB of rows, and the limit is %d MiB", size>>20, maxCommitBytes>>20)
 	}
-	ctx = r.withArrival(ctx)
+	ctx = r.withArrival(ctx, c.large)
 	reading, err := r.readClock(ctx)
 	if err != nil {
 		return 0, err
@@ -117,7 +117,7 @@ func (c *commit) attempt(ctx context.Context) (stamp topology.Stamp, err error) 
 
 // log gets commands logged, and raises the floor past them.
 func (c *commit) log(ctx context.Context, work *changes) (doubtful bool, err error) {
-	j := writeJob{commands: work, floor: c.floor, urgent: true, patient: c.large, whole: work.whole}
+	j := writeJob{commands: work, floor: c.floor, urgent: true, large: c.large, patient: c.large, whole: work.whole}
 	err = j.write(ctx, c.router, work.span())
 	c.floor = max(c.floor, j.highest)
 	return j.doubtful, err

@@ -17,6 +17,8 @@ const (
 	stallAfter    = 30 * time.Millisecond
 	// maxProbeInterval is where the probes of an old call level off.
 	maxProbeInterval = 200 * time.Millisecond
+	// lossCheckInterval is the least time between probes of a call to a node that is alive.
+	lossCheckInterval = 250 * time.Millisecond
 	// transitLimit is how long a large message may take to a node that answers probes.
 	transitLimit = time.Second
 	// maxStallDoublings bounds how far an errand's own false alarms stretch stallAfter.
@@ -87,7 +89,7 @@ type call struct {
 	// large means that the request or its reply may take the bulk lane.
 	large bool
 
-	sent, heard time.Duration
+	sent, heard, probed time.Duration
 	// unanswered is when the first probe since heard was sent, or 0.
 	unanswered, nextProbe time.Duration
 	// hedgeAt is 0 once the call can no longer be hedged.
@@ -209,11 +211,7 @@ func (e *errand) watchCalls(now time.Duration) {
 			continue
 		}
 		if now >= c.nextProbe {
-			if c.unanswered == 0 {
-				c.unanswered = now
-			}
-			c.nextProbe = now + min(max((now-c.sent)/4, probeInterval), maxProbeInterval)
-			r.probe(c.node, c.id, now)
+			e.probe(c, now)
 		}
 		if c.hedgeAt != 0 && now >= c.hedgeAt {
 			c.hedgeAt = 0
@@ -223,6 +221,21 @@ func (e *errand) watchCalls(now time.Duration) {
 			}
 		}
 	}
+}
+
+// probe asks after a call, unless other messages show that its node is alive. Then
+// the call can only have been lost, which is rare, and is checked less often.
+func (e *errand) probe(c *call, now time.Duration) {
+	interval := min(max((now-c.sent)/4, probeInterval), maxProbeInterval)
+	c.nextProbe = now + interval
+	if c.unanswered == 0 {
+		if now-max(c.sent, c.probed) < max(lossCheckInterval, (now-c.sent)/2) && e.router.peers.heardAfter(c.node, now-interval) {
+			return
+		}
+		c.unanswered = now
+	}
+	c.probed = now
+	e.router.probe(c.node, c.id, now)
 }
 
 // stallsAt counts from a probe, not from the call, so that a node which was itself

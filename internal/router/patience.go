@@ -42,8 +42,9 @@ func (r *Router) withAge(ctx context.Context, age time.Duration) context.Context
 }
 
 // withArrival makes the steps of one call share their patience, if its caller has not.
-func (r *Router) withArrival(ctx context.Context) context.Context {
-	if _, known := cluster.AgeOf(ctx); known {
+// A large write starts afresh, since its statement may have spent the time making it.
+func (r *Router) withArrival(ctx context.Context, large bool) context.Context {
+	if _, known := cluster.AgeOf(ctx); known && !large {
 		return ctx
 	}
 	return r.withAge(ctx, 0)

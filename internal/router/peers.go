@@ -108,6 +108,12 @@ func (p *peers) heard(node topology.NodeID, now time.Duration) {
 	seen.heard, seen.owedSince, seen.suspected = now, 0, false
 }
 
+func (p *peers) heardAfter(node topology.NodeID, since time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.peerLocked(node).heard > since
+}
+
 // suspect puts node under suspicion, unless it has been heard from after since.
 func (p *peers) suspect(node topology.NodeID, since time.Duration) {
 	p.mutex.Lock()

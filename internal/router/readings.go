@@ -26,8 +26,8 @@ const (
 
 // WriteReadings saves readings, as cluster.Writer describes.
 func (r *Router) WriteReadings(ctx context.Context, readings []cluster.Reading) ([]cluster.Rejection, error) {
-	ctx = r.withArrival(ctx)
-	stream := readingStream{router: r}
+	stream := readingStream{router: r, large: len(readings)*readingBytes > commandBytes}
+	ctx = r.withArrival(ctx, stream.large)
 	rejections, err := stream.Write(ctx, readings)
 	if err != nil {
 		return nil, err
@@ -40,13 +40,13 @@ func (r *Router) WriteReadings(ctx context.Context, readings []cluster.Reading) 
 
 // StreamReadings starts a bulk load, as cluster.Writer describes.
 func (r *Router) StreamReadings() cluster.ReadingStream {
-	return &readingStream{router: r, bulk: true}
+	return &readingStream{router: r, large: true, bulk: true}
 }
 
 // readingStream saves batches of readings one after another.
 type readingStream struct {
-	router *Router
-	bulk   bool
+	router      *Router
+	large, bulk bool
 	// highest is the highest stamp that any batch got.
 	highest topology.Stamp
 	// doubtful means that something may have been saved without a stamp to show for it.
@@ -108,7 +108,7 @@ func (s *readingStream) write(ctx context.Context, readings []cluster.Reading) (
 
 // log gets commands logged, and keeps track of what they may have saved.
 func (s *readingStream) log(ctx context.Context, work commands, floor topology.Stamp, span keys.Span) error {
-	j := writeJob{commands: work, floor: floor, urgent: s.bulk, patient: s.bulk}
+	j := writeJob{commands: work, floor: floor, urgent: s.bulk, large: s.large, patient: s.bulk}
 	err := j.write(ctx, s.router, span)
 	s.highest, s.doubtful = max(s.highest, j.highest), s.doubtful || j.doubtful
 	return err

@@ -23,8 +23,8 @@ const (
 	// lastWord is how long a write that is giving up waits for a reply, which may
 	// turn an unknown outcome into a certain one.
 	lastWord = 100 * time.Millisecond
-	// patientLimit replaces giveUpAfter and overloadLimit for a bulk load or a large
-	// commit, unless the range is known to have no majority or nobody answers for it.
+	// patientLimit replaces giveUpAfter and overloadLimit for a large or a patient
+	// write, unless the range is known to have no majority or nobody answers for it.
 	patientLimit = 30 * time.Second
 )
 
@@ -49,8 +49,9 @@ type writeJob struct {
 	floor    topology.Stamp
 	// urgent commands do not wait for their range's next tick.
 	urgent bool
-	// patient writes wait out an overload.
-	patient bool
+	// large writes wait for a leader that is only slow, and patient ones also wait
+	// out an overload.
+	large, patient bool
 	// whole means that the commands cannot be cut, so the write ends with
 	// errSeveralRanges unless one range holds them.
 	whole bool
@@ -187,7 +188,7 @@ func (j *writeJob) overdue(ctx context.Context, now time.Duration) error {
 	// A leader that has lost its majority refuses at once, so one that takes commands is only slow.
 	slow := j.reason == nil && (working || (j.timedOut != 0 && now-j.timedOut < electionTime))
 	switch {
-	case j.patient && (overloaded || slow):
+	case (j.large && slow) || (j.patient && overloaded):
 		limit = j.troubleSince + patientLimit
 	case working:
 		limit += lastWord

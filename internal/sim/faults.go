@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"shoal/internal/keys"
 	"shoal/internal/replica"
 	"shoal/internal/topology"
 )
@@ -175,10 +176,33 @@ const (
 
 // loseDisk blocks the calling client until it has inflicted the run's diskLoss.
 func (c *simulation) loseDisk() {
+	c.clients.sleep(c.between(0, c.setup.length/3))
+	var backups []*disk
+	for _, n := range c.nodes {
+		backups = append(backups, n.disk.clone())
+	}
 	victim := pick(c.world, c.nodes...)
-	c.clients.sleep(c.between(0, c.setup.length/3))
-	backup := victim.disk.clone()
-	c.clients.sleep(c.between(0, c.setup.length/3))
+	wait := c.between(0, c.setup.length/2)
+	if c.chance(0.3) {
+		// A node that stays away this long may miss splits, and then needs snapshots.
+		absence := c.between(time.Second, 2*time.Second)
+		c.faults++
+		end := pick(c.world, (*simulation).killNode, (*simulation).isolate)(c, pick(c.world, c.nodes...))
+		c.after(absence, func() {
+			end()
+			c.faults--
+		})
+		wait = absence + 500*time.Millisecond
+	}
+	c.clients.await(func(done func()) {
+		c.after(wait, done)
+		c.onExposure = func(leader *node) {
+			victim = leader
+			done()
+		}
+	})
+	c.onExposure = nil
+	backup := backups[victim.id-1]
 	switch c.setup.diskLoss {
 	case emptyDisk:
 		c.logf("node %d loses its disk", victim.id)
@@ -200,6 +224,19 @@ func (c *simulation) loseDisk() {
 		c.clients.sleep(time.Second)
 		c.calm, c.weather = false, c.setup.weather
 	case noDiskLoss:
+	}
+}
+
+// noteExposure aims a disk loss that is still to come at a range which one of its
+// voters has just given up.
+func (s *store) noteExposure(given keys.Span) {
+	c, id := s.server.cluster, s.server.node.id
+	for _, device := range devicesIn(given) {
+		entry, found := c.published.Lookup(deviceKey(device))
+		if found && c.onExposure != nil && !s.holds(deviceKey(device)) && entry.Leader() != 0 && slices.Contains(nodesOf(entry.Range, true), id) {
+			c.logf("node %d gives up device %d, for which it votes", id, device)
+			c.onExposure(c.node(entry.Leader()))
+		}
 	}
 }
 

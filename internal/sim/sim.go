@@ -106,6 +106,8 @@ type simulation struct {
 
 	weather weather
 	cuts    map[link]int
+	// onExposure is set while a disk loss waits for its moment.
+	onExposure func(leader *node)
 	// parcels holds the snapshots that have been exported.
 	parcels []*storedRange
 

@@ -157,6 +157,7 @@ func (r *storedRange) Merge(other machine.Range, part machine.Part, done func(er
 func (r *storedRange) Drop(done func(error)) {
 	r.retire()
 	s := r.store
+	s.noteExposure(r.span)
 	s.write([]*storedRange{r}, nil, func(err error) {
 		for _, device := range devicesIn(r.span) {
 			if !s.holds(deviceKey(device)) {
@@ -229,6 +230,9 @@ func (s *staging) Install(state []byte, replaces []machine.Range, done func(erro
 	}
 	installed := s.store.add(s.id, s.span, &sent.contents)
 	installed.oldest = sent.oldest
+	for _, gone := range removed {
+		s.store.noteExposure(gone.span)
+	}
 	s.store.write(removed, []savedRange{installed.saved(state)}, done)
 	return installed
 }
