@@ -69,6 +69,12 @@ func DecimalFromFloat(f float64, t Type) Decimal {
 	case math.IsInf(f, -1):
 		return Decimal{form: formMinusInfinity}
 	}
+	// Most readings are short decimals, which need no printing.
+	for scale, power := range powersOfTen[:7] {
+		if whole := math.RoundToEven(f * float64(power)); t == Float8 && math.Abs(whole) < 1e15 && whole/float64(power) == f {
+			return NewDecimal(int64(whole), scale)
+		}
+	}
 	var buffer [32]byte
 	text := strconv.AppendFloat(buffer[:0], math.Abs(f), 'e', sureDigits(t)-1, 64)
 	mantissa, exponentText, _ := bytes.Cut(text, []byte("e"))

@@ -1,6 +1,8 @@
 package builtin
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -103,11 +105,14 @@ func (g grid) cells(at int64) (origin, width, until int64, ok bool) {
 	return origin - zoneOffset, g.micros, until, err == nil && types.IsFinite(origin) && g.offset.Months == 0
 }
 
-// fixed returns g in UTC, if all its buckets are equally long.
-func (g grid) fixed() (origin, width int64, ok bool) {
-	origin, width, _, ok = g.cells(0)
-	_, zoneFixed := g.zone.Fixed()
-	return origin, width, ok && zoneFixed && g.months == 0
+// fixed returns g in UTC, if its buckets are equally long from one instant to another.
+func (g grid) fixed(from, to int64) (origin, width int64, ok bool) {
+	before, ok := types.SubtractInts(from, min(g.micros, math.MaxInt64-types.Day)+types.Day)
+	if !ok || g.months != 0 || !types.IsFinite(from) || !types.IsFinite(to) {
+		return 0, 0, false
+	}
+	origin, width, until, ok := g.cells(before)
+	return origin, width, ok && until-types.Day > to
 }
 
 func monthNumber(local int64) int64 {
@@ -174,8 +179,12 @@ func asTimestamp(v types.Value) int64 {
 
 // withGrid lets d report its grid, and use that for a vector of timestamps.
 func (d *definition) withGrid(gridOf gridFunc) *definition {
-	d.grid = gridOf
-	d.vector = func(env *Env, args []*types.Vector, out *types.Vector) (bool, error) {
+	d.grid, d.vector = gridOf, gridKernel(gridOf)
+	return d
+}
+
+func gridKernel(gridOf gridFunc) vectorFunc {
+	return func(env *Env, args []*types.Vector, out *types.Vector) (bool, error) {
 		constants := env.row[:0]
 		for i, arg := range args {
 			if arg.Len() == 0 || (i == 1) == (arg.Len() == 1) {
@@ -188,16 +197,14 @@ func (d *definition) withGrid(gridOf gridFunc) *definition {
 		if err != nil {
 			return false, nil
 		}
-		origin, width, ok := g.fixed()
+		origin, width, ok := g.fixed(slices.Min(args[1].Ints), slices.Max(args[1].Ints))
 		for i := 0; ok && i < len(out.Ints); i++ {
-			instant := args[1].Ints[i]
-			out.Ints[i], _ = bucketStart(instant, origin, width)
+			out.Ints[i], _ = bucketStart(args[1].Ints[i], origin, width)
 			_, err := types.CheckTimestamp(out.Ints[i])
-			ok = err == nil && types.IsFinite(instant)
+			ok = err == nil
 		}
 		return ok, nil
 	}
-	return d
 }
 
 func timeBuckets(_ *Env, args []types.Value) (grid, error) {

@@ -174,6 +174,7 @@ func (d *definition) instantiate(signature Signature, names []string) *Function 
 	f.row = func(env *Env, args []types.Value) (types.Value, error) { return inner.row(env, complete(args)) }
 	if inner.grid != nil && positions[1] == 1 {
 		f.grid = func(env *Env, args []types.Value) (grid, error) { return inner.grid(env, complete(args)) }
+		f.vector = gridKernel(f.grid)
 	}
 	return &f
 }

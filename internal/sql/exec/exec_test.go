@@ -409,3 +409,50 @@ func TestDamagedOrNewerFragmentsAreRefused(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// TestShortcutsKeepAnswers has more readings than the optimizer's tests, so that sorts set
+// cutoffs, and reads reach the archive and then its cache.
+func TestShortcutsKeepAnswers(t *testing.T) {
+	c := sqltest.New(t)
+	loadPlant(t, c, 12, 900)
+	s := c.Session(t)
+	for _, query := range []string{
+		"SELECT device, sensor, ts FROM %s ORDER BY value DESC, 1, 2, 3 LIMIT 70",
+		"SELECT device, sensor, ts FROM %s WHERE value > 0.3 ORDER BY value, 1, 2, 3 LIMIT 5 OFFSET 60",
+		"SELECT device, sensor, model FROM %s JOIN equipment USING (plant, line, device) ORDER BY ts DESC, 1, 2 LIMIT 90",
+		"SELECT device, sensor FROM %s ORDER BY ts, 1, 2 LIMIT 90",
+		"SELECT sensor, count(*), min(value) FROM %s WHERE ts > now() - interval '40 minutes' GROUP BY 1 ORDER BY 1",
+		"SELECT sensor, count(*), min(ts) FROM %s WHERE now() - ts < interval '1 hour' GROUP BY 1 ORDER BY 1",
+		"SELECT time_bucket('1 minute', ts), count(*), max(value) FILTER (WHERE value < 0.9) FROM %s GROUP BY 1 ORDER BY 1",
+	} {
+		// A transaction keeps now() the same.
+		s.Must("BEGIN")
+		want := s.Must(fmt.Sprintf(query, "(SELECT * FROM readings OFFSET 0) r")).String()
+		for range 8 {
+			if got := s.Must(fmt.Sprintf(query, "readings")).String(); got != want {
+				t.Fatalf("%s\ngot:\n%s\nwant:\n%s", query, got, want)
+			}
+		}
+		s.Must("COMMIT")
+	}
+}
+
+func TestTimeExpressionsFollowClockChanges(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must(`INSERT INTO readings SELECT 'p', 'l', 'd', 's', t, 1 FROM generate_series(timestamptz '2023-01-20Z', '2023-11-10Z', '23 minutes') t`)
+	for _, zone := range []string{"UTC", "Europe/Berlin", "Australia/Lord_Howe", "America/Havana"} {
+		s.Must("SET TIME ZONE '" + zone + "'")
+		for _, e := range []string{
+			"ts::timestamp", "ts AT TIME ZONE 'Europe/Berlin'", "ts + interval '1 day'", "ts + interval '1 month'", "ts - interval '26 hours'", "ts::date",
+			"date_trunc('day', ts)", "date_trunc('hour', ts AT TIME ZONE 'America/Havana')", "time_bucket('20 minutes', ts, 'Europe/Berlin')",
+			"(ts + interval '200 hours')::timestamp", "extract(hour FROM ts)", "to_char(ts, 'MM-DD HH24')", "floor(extract(epoch FROM ts) / -7)",
+		} {
+			for _, at := range []string{"01-30 22:00", "03-25 01:30", "03-26 01:10", "04-01 14:50", "06-01 00:00", "10-20 16:30", "10-28 00:30", "10-29 00:30", "11-05 04:30"} {
+				query := fmt.Sprintf("SELECT count(*) FILTER (WHERE %[1]s = %[2]s), count(*) FROM %%s WHERE %[1]s <= %[2]s", e, strings.ReplaceAll(e, "ts", "(timestamptz '2023-"+at+"Z')"))
+				if got, want := s.Must(fmt.Sprintf(query, "readings")).String(), s.Must(fmt.Sprintf(query, "(SELECT * FROM readings OFFSET 0) r")).String(); got != want {
+					t.Errorf("in %s, %s gives %s, and should give %s", zone, query, got, want)
+				}
+			}
+		}
+	}
+}

@@ -119,6 +119,8 @@ type builder struct {
 	// outer holds the columns of enclosing queries, and is nil at the top.
 	outer *binding
 	withs map[int]*withRows
+	// contest is that of the nearest sort above, or nil.
+	contest *contest
 	// profile is set for EXPLAIN ANALYZE.
 	profile map[plan.Node]*measured
 }

@@ -20,6 +20,8 @@ type readingScan struct {
 	limit    operand
 	backward bool
 	extremes [1]scan.Summary
+	// At most one contest is set, for a sort whose first key is that column.
+	byTime, byValue *contest
 	// wanted is the limit, and left what remains of it for the current sensor.
 	wanted, left int64
 	visit        func(times []int64, values []float64) bool
@@ -31,6 +33,14 @@ type readingScan struct {
 func (b builder) readingScan(n *plan.ReadingScan) operator {
 	s := &readingScan{seriesScan: b.seriesScan(n.Series), own: newOutputs([]plan.Column{n.Time, n.Value}), limit: b.scalar(n.Limit), backward: n.Backward}
 	s.where, s.visit = b.predicate(n.Where, s), s.addRun
+	if n.Contends && b.contest != nil {
+		switch b.contest.first.Expr {
+		case n.Time:
+			s.byTime = b.contest
+		case n.Value:
+			s.byValue = b.contest
+		}
+	}
 	return s
 }
 
@@ -59,14 +69,34 @@ func (s *readingScan) countsAfterFilter() bool {
 	return s.wanted != math.MaxInt64 && len(s.where.conditions) > 0
 }
 
+// canPass reports whether a sensor's extremes leave room for a reading that is wanted.
+func (s *readingScan) canPass(device, sensor int32, window scan.Window) (bool, error) {
+	cutoff, contends := s.byValue.cutoff()
+	if !contends && len(s.bounds.values) == 0 {
+		return true, nil
+	}
+	s.one[0] = device
+	err := s.x.replica.batch.Summarize(s.table, int(sensor), s.one[:], window, scan.NeedExtremes, s.extremes[:])
+	if err != nil || s.bounds.judge(&s.extremes[0]) == nonePass {
+		return false, err
+	}
+	if !contends {
+		return true, nil
+	}
+	ranks := scan.Window{From: rank(s.extremes[0].Min), To: rank(s.extremes[0].Max)}
+	narrowTo(&ranks, s.byValue.accepts(), rank(cutoff.Float()))
+	return ranks.From <= ranks.To, nil
+}
+
 func (s *readingScan) read(device, sensor int32) error {
 	window, times := s.bounds.window, s.own.vectors[0]
-	if s.one[0], s.err = device, nil; len(s.bounds.values) > 0 {
-		err := s.x.replica.batch.Summarize(s.table, int(sensor), s.one[:], window, scan.NeedExtremes, s.extremes[:])
-		if err != nil || s.bounds.judge(&s.extremes[0]) == nonePass {
-			return err
-		}
+	if cutoff, contends := s.byTime.cutoff(); contends {
+		narrowTo(&window, s.byTime.accepts(), cutoff.Int())
 	}
+	if ok, err := s.canPass(device, sensor, window); !ok {
+		return err
+	}
+	s.err = nil
 	for s.left, s.paused = s.wanted, true; s.paused && s.left > 0; {
 		s.paused = false
 		if err := s.x.replica.batch.Readings(s.table, int(sensor), device, window, s.backward, s.visit); err != nil || s.err != nil {

@@ -3,6 +3,7 @@ package exec
 import (
 	"math"
 
+	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
 	"shoal/internal/types"
@@ -51,7 +52,33 @@ type sorter struct {
 	keysHeld         account
 }
 
-func (b builder) sort(n *plan.Sort) operator { return b.sorter(b.operator(n.Input), n.Keys) }
+// contest lets a scan see the sort that its rows go to.
+type contest struct {
+	first  plan.SortKey
+	sorter *sorter
+}
+
+// cutoff returns the first key of the last row that is still wanted, once the sort knows one.
+func (c *contest) cutoff() (_ types.Value, known bool) {
+	if c == nil || !c.sorter.trimmed {
+		return types.Null(), false
+	}
+	return c.sorter.keys.stored[0].Get(c.sorter.wanted - 1), true
+}
+
+// accepts returns how the first key of a row that is wanted compares with the cutoff.
+func (c *contest) accepts() builtin.Comparison {
+	if c.first.Descending {
+		return builtin.GreaterOrEqual
+	}
+	return builtin.LessOrEqual
+}
+
+func (b builder) sort(n *plan.Sort) operator {
+	b.contest = &contest{first: n.Keys[0]}
+	b.contest.sorter = b.sorter(b.operator(n.Input), n.Keys)
+	return b.contest.sorter
+}
 
 func (b builder) sorter(input operator, keys []plan.SortKey) *sorter {
 	return &sorter{store: b.store(input), input: input, keys: b.sortKeys(keys, input), wanted: math.MaxInt32}

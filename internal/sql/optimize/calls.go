@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/plan"
 	"shoal/internal/types"
 )
@@ -31,32 +32,73 @@ func (o *optimizer) simplifyAggregate(n plan.Node) plan.Node {
 // addCall adds to n the calls that c needs, and returns how its result follows from theirs.
 func (o *optimizer) addCall(n *plan.Aggregate, c plan.AggregateCall) plan.Expr {
 	c = simplifyCall(c)
-	add := func(f plan.AggregateFunc, filter plan.Expr, result types.Type, args ...plan.Expr) plan.Expr {
-		return o.addCall(n, plan.AggregateCall{Result: o.newColumn(result), Func: f, Args: args, Filter: plan.Conjoin(c.Filter, filter)})
-	}
 	if len(c.Args) == 1 && !c.Distinct && len(c.Order) == 0 && isPlain(c.Args[0]) && isPlain(c.Filter) {
 		switch arg := c.Args[0].(type) {
+		case *plan.Coalesce:
+			if isNeverNull(arg.Args[0], n.Input) {
+				c.Args = arg.Args[:1]
+			}
 		case *plan.Call:
-			if position := commutingOperand(c.Func, arg); position >= 0 {
-				operands := slices.Clone(arg.Args)
-				operands[position] = add(c.Func, nil, arg.Type, operands[position])
-				return &plan.Call{Func: arg.Func, Args: operands, Type: arg.Type}
+			if result := (callMaker{o, n, c.Filter}).aroundCall(c.Func, arg); result != nil {
+				return result
 			}
 		case *plan.Case:
-			if c.Func != plan.Sum || len(arg.Whens) != 1 || c.Result.Type == types.Numeric || !isNumber(arg.Else, 0) {
-				break
+			if c.Func == plan.Sum && len(arg.Whens) == 1 && c.Result.Type != types.Numeric && isNumber(arg.Else, 0) {
+				return callMaker{o, n, c.Filter}.sumOrZero(arg.Whens[0], cast(arg.Else, c.Result.Type))
 			}
-			when, rows := arg.Whens[0], add(plan.Count, nil, types.Int8)
-			taken := add(plan.Count, when.Condition, types.Int8)
-			if isNumber(when.Result, 1) {
-				return onlyIfGreater(rows, bigint(0), cast(taken, c.Result.Type))
-			}
-			sum := add(plan.Sum, when.Condition, c.Result.Type, when.Result)
-			return &plan.Coalesce{Args: []plan.Expr{sum, onlyIfGreater(rows, taken, cast(arg.Else, c.Result.Type))}}
 		}
 	}
 	n.Calls = append(n.Calls, c)
 	return c.Result
+}
+
+// callMaker adds calls that share a filter to an aggregate.
+type callMaker struct {
+	o         *optimizer
+	aggregate *plan.Aggregate
+	filter    plan.Expr
+}
+
+func (m callMaker) add(f plan.AggregateFunc, result types.Type, args ...plan.Expr) plan.Expr {
+	return m.o.addCall(m.aggregate, plan.AggregateCall{Result: m.o.newColumn(result), Func: f, Args: args, Filter: m.filter})
+}
+
+// sumOrZero returns the sum of a CASE whose other branch is zero.
+func (m callMaker) sumOrZero(when plan.When, zero plan.Expr) plan.Expr {
+	rows := m.add(plan.Count, types.Int8)
+	m.filter = plan.Conjoin(m.filter, when.Condition)
+	taken := m.add(plan.Count, types.Int8)
+	if isNumber(when.Result, 1) {
+		return onlyIfGreater(rows, bigint(0), cast(taken, zero.ResultType()))
+	}
+	return &plan.Coalesce{Args: []plan.Expr{m.add(plan.Sum, zero.ResultType(), when.Result), onlyIfGreater(rows, taken, zero)}}
+}
+
+// aroundCall returns f of a call on floats in terms of aggregates of its operand, or nil.
+func (m callMaker) aroundCall(f plan.AggregateFunc, op *plan.Call) plan.Expr {
+	if len(op.Args) == 0 || !all(op.Func.Args, func(t types.Type) bool { return t == types.Float8 }) {
+		return nil
+	}
+	x, name := op.Args[0], op.Func.Name
+	of := func(f plan.AggregateFunc, arg plan.Expr) plan.Expr { return m.add(f, types.Float8, arg) }
+	peak := func() plan.Expr { return call("greatest", call("abs", of(plan.Min, x)), call("abs", of(plan.Max, x))) }
+	_, isColumn := x.(plan.Column)
+	switch position := commutingOperand(f, op); {
+	case position >= 0:
+		operands := slices.Clone(op.Args)
+		operands[position] = of(f, operands[position])
+		return &plan.Call{Func: op.Func, Args: operands, Type: op.Type}
+	case !isColumn:
+	case f == plan.Max && name == "abs":
+		return peak()
+	case f == plan.Avg && (name == "*" && same(x, op.Args[1]) || (name == "power" || name == "^") && isNumber(op.Args[1], 2)):
+		// A variance is NaN if some value is infinite.
+		mean, largest := of(plan.Avg, x), peak()
+		finite := &plan.Compare{Op: plan.Less, Left: largest, Right: plan.Const{Value: types.NewFloat(math.Inf(1)), Type: types.Float8}}
+		squares := operator("+", of(plan.VarPop, x), operator("*", mean, mean))
+		return &plan.Case{Whens: []plan.When{{Condition: finite, Result: squares}}, Else: largest}
+	}
+	return nil
 }
 
 func onlyIfGreater(a, b, result plan.Expr) plan.Expr {
@@ -72,7 +114,7 @@ func isNumber(e plan.Expr, n int64) bool {
 // commutingOperand returns the position of x if f(x op k) is f(x) op k, for floats. Otherwise it
 // returns -1.
 func commutingOperand(f plan.AggregateFunc, op *plan.Call) int {
-	if len(op.Args) != 2 || !all(op.Func.Args, func(t types.Type) bool { return t == types.Float8 }) {
+	if len(op.Args) != 2 {
 		return -1
 	}
 	for position := range op.Args {
@@ -88,6 +130,34 @@ func commutingOperand(f plan.AggregateFunc, op *plan.Call) int {
 		}
 	}
 	return -1
+}
+
+// pickFirsts computes (array_agg(x ORDER BY k))[1] as first(x, k), with no array.
+func (o *optimizer) pickFirsts(n *plan.Project) plan.Node {
+	input, ok := n.Input.(*plan.Aggregate)
+	if !ok {
+		return n
+	}
+	aggregate := *input
+	var r plan.Rewriter
+	r.Expr = func(e plan.Expr) plan.Expr {
+		args := callArgs(e, builtin.SubscriptName)
+		for _, c := range input.Calls {
+			if args == nil || !isColumn(args[0], c.Result) || !isNumber(args[1], 1) {
+				continue
+			}
+			if c.Func == plan.ArrayAgg && !c.Distinct && len(c.Order) == 1 && isNeverNull(c.Order[0].Expr, input.Input) && !plan.NodeTraits(input).Volatile {
+				first := plan.AggregateCall{Result: o.newColumn(e.ResultType()), Func: plan.First, Args: []plan.Expr{c.Args[0], c.Order[0].Expr}, Filter: c.Filter}
+				if c.Order[0].Descending {
+					first.Func = plan.Last
+				}
+				aggregate.Calls = append(slices.Clip(aggregate.Calls), first)
+				return first.Result
+			}
+		}
+		return r.InExpr(e)
+	}
+	return withInputs(r.InNode(n), &aggregate)
 }
 
 // simplifyCall turns f(CASE WHEN c THEN x END) into f(x) FILTER (WHERE c).

@@ -133,7 +133,8 @@ func seriesBelow(n plan.Node) *plan.Scan {
 }
 
 // prefersLookup reports whether it is better to read a series once for each row of
-// another relation, because the conditions between them give each row its own window.
+// another relation, because the conditions between them give each row its own window
+// or threshold.
 func prefersLookup(other, series plan.Node, conditions []plan.Expr) bool {
 	scan := seriesBelow(series)
 	if scan == nil {
@@ -145,13 +146,13 @@ func prefersLookup(other, series plan.Node, conditions []plan.Expr) bool {
 			return compare != nil && accept(compare.Op) && uses(compare.Right, other.Output()...)
 		})
 	}
+	device, fewRows := scan.Columns[catalog.DeviceColumn], !returnsReadings(other)
+	tied := bounds(device, func(op plan.CompareOp) bool { return op == plan.Equal })
 	// Readings are matched with other readings at equal times faster by hashing.
-	if !bounds(scan.Columns[catalog.TimeColumn], func(op plan.CompareOp) bool { return op != plan.Equal || !returnsReadings(other) }) {
-		return false
+	if !bounds(scan.Columns[catalog.TimeColumn], func(op plan.CompareOp) bool { return op != plan.Equal || fewRows }) {
+		return tied && bounds(scan.Columns[catalog.ValueColumn], func(plan.CompareOp) bool { return fewRows })
 	}
-	device := scan.Columns[catalog.DeviceColumn]
-	return bounds(device, func(op plan.CompareOp) bool { return op == plan.Equal }) || isOneRow(other) ||
-		readsOnly(other, pins(plan.Conjoin(facts(series)...), device, scan.Columns))
+	return tied || isOneRow(other) || readsOnly(other, pins(plan.Conjoin(facts(series)...), device, scan.Columns))
 }
 
 func isOneRow(n plan.Node) bool {

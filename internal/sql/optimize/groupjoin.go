@@ -141,7 +141,7 @@ func isNeverNull(e plan.Expr, n plan.Node) bool {
 	}
 	switch n := n.(type) {
 	case *plan.Scan:
-		return slices.ContainsFunc(n.Table.PrimaryKey, func(i int) bool { return n.Columns[i].ID == c.ID })
+		return readsSeries(n) || slices.ContainsFunc(n.Table.PrimaryKey, func(i int) bool { return n.Columns[i].ID == c.ID })
 	case *plan.Join:
 		return n.Kind != plan.FullJoin && isNeverNull(c, n.Left) || n.Kind == plan.InnerJoin && isNeverNull(c, n.Right)
 	case *plan.Filter, *plan.Project, *plan.Aggregate, *plan.DistinctOn, *plan.Window, *plan.Sort, *plan.Limit:

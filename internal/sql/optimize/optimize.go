@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"shoal/internal/catalog"
+	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/plan"
 	"shoal/internal/types"
 )
@@ -143,6 +144,31 @@ func isPlain(e plan.Expr) bool {
 func equals(a, b plan.Expr) plan.Expr { return &plan.Compare{Op: plan.Equal, Left: a, Right: b} }
 
 func bigint(n int64) plan.Expr { return plan.Const{Value: types.NewInt(n), Type: types.Int8} }
+
+// call applies a function that is known to take the arguments as they are, and so does operator.
+func call(name string, args ...plan.Expr) plan.Expr {
+	f := must(builtin.Resolve(name, plan.Map(args, plan.Expr.ResultType)))
+	return &plan.Call{Func: f, Args: args, Type: f.Result}
+}
+
+func operator(symbol string, a, b plan.Expr) plan.Expr {
+	f := must(builtin.ResolveOperator(symbol, a.ResultType(), b.ResultType()))
+	return &plan.Call{Func: f, Args: []plan.Expr{a, b}, Type: f.Result}
+}
+
+func cast(e plan.Expr, to types.Type) plan.Expr {
+	if e.ResultType() == to {
+		return e
+	}
+	return &plan.Call{Func: must(builtin.Cast(e.ResultType(), to, builtin.Explicit)), Args: []plan.Expr{e}, Type: to}
+}
+
+func must(f *builtin.Function, err error) *builtin.Function {
+	if err != nil {
+		panic(err)
+	}
+	return f
+}
 
 func sortExprs(keys []plan.SortKey) []plan.Expr {
 	return plan.Map(keys, func(k plan.SortKey) plan.Expr { return k.Expr })

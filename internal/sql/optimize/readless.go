@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/plan"
 	"shoal/internal/types"
 )
@@ -32,7 +31,7 @@ func (o *optimizer) readLess(n plan.Node) plan.Node {
 		}
 	case *plan.Limit:
 		if sort, ok := n.Input.(*plan.Sort); ok {
-			n.Input = &plan.Sort{Input: limitSeries(sort.Input, nil, sort.Keys, rowsNeeded(n)), Keys: sort.Keys}
+			n.Input = &plan.Sort{Input: limitSeries(contend(sort), nil, sort.Keys, rowsNeeded(n)), Keys: sort.Keys}
 		}
 	case *plan.Filter:
 		if window, ok := n.Input.(*plan.Window); ok {
@@ -40,6 +39,19 @@ func (o *optimizer) readLess(n plan.Node) plan.Node {
 		}
 	}
 	return n
+}
+
+// contend returns the input of a sort under a limit. If a scan's time or value leads the order,
+// that scan may skip the readings that can no longer be among the first.
+func contend(sort *plan.Sort) plan.Node {
+	for _, p := range pathsFrom(sort.Input) {
+		if key := sort.Keys[0].Expr; !p.nullable && (isColumn(key, p.scan.Time) || isColumn(key, p.scan.Value)) {
+			scan := *p.scan
+			scan.Contends = true
+			return p.rebuild(&scan)
+		}
+	}
+	return sort.Input
 }
 
 // limitRanks returns a window whose ranks are right up to the highest that is wanted.
@@ -66,15 +78,7 @@ func rowsNeeded(n *plan.Limit) plan.Expr {
 		test := &plan.Compare{Op: plan.Less, Left: e, Right: bigint(math.MaxInt32)}
 		return &plan.Case{Whens: []plan.When{{Condition: test, Result: e}}, Else: plan.Const{Type: types.Int8}}
 	}
-	plus := must(builtin.ResolveOperator("+", types.Int8, types.Int8))
-	return &plan.Call{Func: plus, Args: []plan.Expr{small(n.Count), small(n.Offset)}, Type: types.Int8}
-}
-
-func must(f *builtin.Function, err error) *builtin.Function {
-	if err != nil {
-		panic(err)
-	}
-	return f
+	return operator("+", small(n.Count), small(n.Offset))
 }
 
 // highestRank returns the highest rank that a condition lets through, if ranks are all

@@ -20,6 +20,8 @@ func (o *optimizer) simplifyNode(n plan.Node) plan.Node {
 			n.Left, n.Right = distinct(n.Left), distinct(n.Right)
 		}
 		return n
+	case *plan.Project:
+		return o.pickFirsts(n)
 	case *plan.Aggregate:
 		n.Calls = plan.Map(n.Calls, simplifyCall)
 		return n

@@ -3,7 +3,6 @@ package optimize
 import (
 	"slices"
 
-	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/plan"
 	"shoal/internal/types"
 )
@@ -123,19 +122,11 @@ func (p *partials) weigh(c plan.AggregateCall, on path) (plan.AggregateCall, boo
 	if c.Result.Type == types.Float8 {
 		operands = types.Float8
 	}
-	times := must(builtin.ResolveOperator("*", operands, operands))
-	c.Args = []plan.Expr{&plan.Call{Func: times, Args: []plan.Expr{cast(arg, operands), cast(p.rowCount(on), operands)}, Type: operands}}
+	c.Args = []plan.Expr{operator("*", cast(arg, operands), cast(p.rowCount(on), operands))}
 	if c.Func == plan.Avg {
 		c.Args = append(c.Args, p.rowCount(on))
 	}
 	return c, true
-}
-
-func cast(e plan.Expr, to types.Type) plan.Expr {
-	if e.ResultType() == to {
-		return e
-	}
-	return &plan.Call{Func: must(builtin.Cast(e.ResultType(), to, builtin.Explicit)), Args: []plan.Expr{e}, Type: to}
 }
 
 func cannotFail(e plan.Expr) bool {

@@ -167,12 +167,6 @@ func truncation(unit types.Unit, zone, time plan.Expr) plan.Expr {
 	return call("date_trunc", plan.Const{Value: types.NewText(name), Type: types.Text}, time)
 }
 
-// call applies a function that is known to take the arguments as they are.
-func call(name string, args ...plan.Expr) plan.Expr {
-	f := must(builtin.Resolve(name, plan.Map(args, plan.Expr.ResultType)))
-	return &plan.Call{Func: f, Args: args, Type: f.Result}
-}
-
 // isRounding reports whether e rounds a scan's times down, by arguments that are known
 // wherever the scan runs.
 func isRounding(e plan.Expr, scan *plan.ReadingScan) bool {

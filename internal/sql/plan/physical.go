@@ -130,6 +130,8 @@ type ReadingScan struct {
 	// passed. Backward reads each sensor newest first.
 	Limit    Expr
 	Backward bool
+	// Contends says that the rows go to a sort under a limit, whose first key is Time or Value.
+	Contends bool
 }
 
 // SummaryScan has one row for each sensor of each device that has readings.

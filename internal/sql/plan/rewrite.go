@@ -163,7 +163,7 @@ func (n *Gather) rewrite(r Rewriter) Node {
 }
 
 func (n *ReadingScan) rewrite(r Rewriter) Node {
-	return &ReadingScan{r.series(n.Series), r.expr(n.Where), r.expr(n.Limit), n.Backward}
+	return &ReadingScan{r.series(n.Series), r.expr(n.Where), r.expr(n.Limit), n.Backward, n.Contends}
 }
 
 func (n *SummaryScan) rewrite(r Rewriter) Node {
