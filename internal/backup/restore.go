@@ -32,7 +32,7 @@ func Restore(ctx context.Context, target client.Target, dir string, options Opti
 		if part.Series {
 			return restoreSeries(ctx, target, i, dir, part)
 		}
-		return part.eachRecord(dir, func(record []byte) error { return restoreRows(ctx, target, i, part.Table, record) })
+		return restoreTable(ctx, target, i, dir, part)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("the restore stopped part way; start again with a new cluster: %w", err)
@@ -83,6 +83,23 @@ func define(ctx context.Context, connection *pgx.Conn, manifest *Manifest, kinds
 		}
 	}
 	return nil
+}
+
+// restoreTable counts the rows at its end, because a table with no primary key takes a
+// repeated statement's rows twice.
+func restoreTable(ctx context.Context, target client.Target, nth int, dir string, part Part) error {
+	err := part.eachRecord(dir, func(record []byte) error { return restoreRows(ctx, target, nth, part.Table, record) })
+	if err != nil {
+		return err
+	}
+	return target.Retry(ctx, nth, func(connection *pgx.Conn) error {
+		var rows int64
+		err := connection.QueryRow(ctx, "SELECT count(*) FROM "+client.Quote(part.Table)).Scan(&rows)
+		if err == nil && rows != part.Rows {
+			return fmt.Errorf("the table %s has %d rows, and the backup %d", part.Table, rows, part.Rows)
+		}
+		return err
+	})
 }
 
 func restoreRows(ctx context.Context, target client.Target, nth int, table string, record []byte) error {

@@ -6,14 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/client"
+	"shoal/internal/durable"
 )
 
 const (
@@ -77,7 +80,7 @@ func Write(ctx context.Context, target client.Target, dir string, options Option
 	if err != nil {
 		return nil, err
 	}
-	return &manifest, manifestFile(dir).Write(text)
+	return &manifest, errors.Join(manifestFile(dir).Write(text), durable.SyncDir(vfs.Default, filepath.Join(dir, "..")))
 }
 
 // each runs count jobs, Streams at a time, until one fails.
