@@ -25,7 +25,7 @@ import (
 const (
 	// recoveryTime is how long a healed cluster may take to serve and repair everything.
 	recoveryTime = 90 * time.Second
-	// examplesKept is how many violations of one kind are spelled out.
+	// examplesKept is how many violations of one kind are spelled out in a lap.
 	examplesKept = 3
 )
 
@@ -121,6 +121,17 @@ func (a *arena) violated(format string, args ...any) {
 	if kept {
 		a.logf("VIOLATION: %v", problem)
 	}
+}
+
+// endLap returns the number of violations since it was last called.
+func (a *arena) endLap() (violations int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, count := range a.kinds {
+		violations += count
+	}
+	clear(a.kinds)
+	return violations
 }
 
 func (a *arena) verdict() error {

@@ -86,7 +86,6 @@ func (a *arena) createTables(ctx context.Context) error {
 // runLap runs a script under recorded load, heals the cluster, and checks the record.
 func (a *arena) runLap(ctx context.Context, script func(*lap, context.Context) error) error {
 	a.past.laps++
-	violations := a.tally.count("violations")
 	ending, end := context.WithCancel(ctx)
 	defer end()
 	l := &lap{arena: a, number: a.past.laps, since: timestamp(time.Now()), ending: ending}
@@ -122,7 +121,7 @@ func (a *arena) runLap(ctx context.Context, script func(*lap, context.Context) e
 	if err == nil {
 		err = l.check(ctx)
 	}
-	violations = a.tally.count("violations") - violations
+	violations := a.endLap()
 	a.logf("lap %d: %d operations, %d violations", l.number, len(l.record.Operations), violations)
 	if err == nil && violations == 0 {
 		return nil
