@@ -101,7 +101,6 @@ func New(config Config, env Env) (*Clock, error) {
 	}
 	c.lock()
 	defer c.unlock()
-	c.wall.start(env.Wall(), c.now)
 	c.reader.sentAt, c.reader.estimatedAt = c.now-pace, c.now-pace
 	c.keeper.restart(saved, c.now)
 	c.set = saved.set
@@ -283,8 +282,6 @@ func (c *Clock) Stats() Stats {
 	return Stats{c.reader.sent, c.reader.pushes, c.waiters.served, c.waiters.waited}
 }
 
-// Wall returns cluster wall time in Unix microseconds, without waiting.
+// Wall returns cluster wall time in Unix microseconds, without waiting. It is 0 until the
+// node's first read has succeeded, since the machine's own clock may be wrong.
 func (c *Clock) Wall() int64 { return c.wall.median(c.env.Now()) }
-
-// SafeWall returns Reading.SafeWall without waiting, or 0 before the first read.
-func (c *Clock) SafeWall() int64 { return c.wall.safe(c.env.Now()) }

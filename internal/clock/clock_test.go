@@ -258,6 +258,37 @@ func TestOneWrongWallClockChangesNothing(t *testing.T) {
 	}
 }
 
+func TestRestartedKeeperDoesNotBelieveItsOwnWallClock(t *testing.T) {
+	for _, step := range []time.Duration{17 * time.Hour, -17 * time.Hour} {
+		w := newWorld(t, 11, 3, 1, 2, 3)
+		expectTruth := func(when string) {
+			if got := w.mustRead(1).Wall - epochMicros - w.now.Microseconds(); got < -1000 || got > 1000 {
+				t.Errorf("%s, cluster time is off by %d µs", when, got)
+			}
+		}
+		restart := func(n *testNode) {
+			n.crash()
+			n.start()
+		}
+		w.readSteadily(200 * time.Millisecond)
+		w.node(1).wallError, w.node(3).cutOff = step, true
+		if restart(w.node(1)); w.node(1).clock.Wall() != 0 {
+			t.Error("a node that has heard from nobody claims to know the time")
+		}
+		w.run(2 * time.Second)
+		expectTruth("with one other keeper, which knows the time")
+
+		restart(w.node(1))
+		restart(w.node(2))
+		w.run(2 * time.Second)
+		if reading, _, err := w.read(1); err == nil {
+			t.Errorf("read %+v from two keepers that disagree", reading)
+		}
+		w.node(3).cutOff = false
+		expectTruth("once the third keeper is back")
+	}
+}
+
 func TestRelaysBoundEveryNodesLoad(t *testing.T) {
 	keepers := FirstSet(1, 5, 9, 13, 17)
 	for _, size := range []int{directLimit, 100, 2000, 5000} {

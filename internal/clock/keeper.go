@@ -110,7 +110,7 @@ func (c *Clock) answerReader(from topology.NodeID, ask message) {
 	if ask.set.Epoch < c.set.Epoch {
 		c.send(from, message{kind: newerSet})
 	} else if answer, ok := c.push(ask.value); ok {
-		c.send(from, message{kind: keeperAnswer, question: ask.question, value: answer, wall: c.env.Wall()})
+		c.send(from, message{kind: keeperAnswer, question: ask.question, value: answer, wall: c.env.Wall(), otherWall: c.wall.median(c.now)})
 	}
 }
 

@@ -55,7 +55,9 @@ type message struct {
 	set  Set
 	question
 	value
-	wall, safeWall int64
+	// A keeper sends its machine's wall time, and then cluster time as it knows it. A
+	// relay sends Reading.Wall, and then Reading.SafeWall.
+	wall, otherWall int64
 	// sealed and forgetful describe the sender of a keeperReport.
 	sealed, forgetful bool
 }
@@ -64,7 +66,7 @@ func (m *message) append(dst []byte) []byte {
 	dst = m.set.append(append(dst, byte(m.kind)))
 	dst = wire.AppendInt(wire.AppendUint(wire.AppendFixed(dst, m.seed), m.round), int64(m.sentAt))
 	dst = wire.AppendUint(wire.AppendUint(dst, m.stamp), m.version)
-	dst = wire.AppendInt(wire.AppendInt(dst, m.wall), m.safeWall)
+	dst = wire.AppendInt(wire.AppendInt(dst, m.wall), m.otherWall)
 	return wire.AppendBool(wire.AppendBool(dst, m.sealed), m.forgetful)
 }
 
@@ -76,7 +78,7 @@ func decodeMessage(encoded []byte) (message, error) {
 		question:  question{in.Fixed(), in.Uint(), time.Duration(in.Int())},
 		value:     value{topology.Stamp(in.Uint()), in.Uint()},
 		wall:      in.Int(),
-		safeWall:  in.Int(),
+		otherWall: in.Int(),
 		sealed:    in.Bool(),
 		forgetful: in.Bool(),
 	}

@@ -142,7 +142,7 @@ func (c *Clock) nextRoundAt() time.Duration {
 		return r.sentAt + max(min((r.sentAt-r.waitingSince)/2, maxRetryPause), c.hedgeDelay())
 	}
 	next := r.sentAt + quietInterval
-	if r.estimatedAt > r.sentAt {
+	if r.estimatedAt > r.sentAt || !c.wall.known() {
 		next = r.sentAt + busyInterval
 	}
 	if len(c.waiters.stamps) > 0 {
@@ -207,10 +207,13 @@ func (c *Clock) onKeeperAnswer(from topology.NodeID, m message) {
 	r.answers[i].round = max(r.answers[i].round, m.round)
 	r.answers[i].raise(m.value)
 	r.highest.raise(m.value)
-	c.wall.sampleKeeper(c.set, i, m.wall, m.sentAt, c.now)
+	c.wall.sampleKeeper(c.set, i, m, c.now)
 	// Pushing our own keeper is free, and often saves a second round.
 	if own, ok := c.push(r.highest); ok {
 		r.answers[c.set.index(c.self)].raise(own)
+	}
+	if !c.wall.known() {
+		return
 	}
 	served := r.served
 	if c.settle(); r.served > served {

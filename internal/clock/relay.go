@@ -89,7 +89,7 @@ func (c *Clock) relay(from topology.NodeID, ask message) {
 		}
 		answer := message{
 			kind: relayAnswer, set: set, question: ask.question,
-			value: value{reading.Stamp, reading.Version}, wall: reading.Wall, safeWall: reading.SafeWall,
+			value: value{reading.Stamp, reading.Version}, wall: reading.Wall, otherWall: reading.SafeWall,
 		}
 		c.env.Send(from, answer.append(make([]byte, 0, 96)))
 	})
@@ -105,6 +105,6 @@ func (c *Clock) onRelayAnswer(from topology.NodeID, m message) {
 	}
 	r.time(c.now - m.sentAt)
 	r.highest.raise(m.value)
-	c.wall.sampleRelay(m.wall, m.safeWall, m.sentAt, c.now)
+	c.wall.sampleRelay(m, c.now)
 	c.serve(m.round, m.value)
 }

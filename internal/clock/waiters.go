@@ -16,7 +16,7 @@ const patience = 1500 * time.Millisecond
 var errNoMajority = &sqlstate.Error{
 	Code:    sqlstate.Unavailable,
 	Message: "the cluster clock has no majority, so no span from (min) to max can be read or written",
-	Hint:    "Start or reconnect the nodes that shoal.nodes lists as keepers.",
+	Hint:    "Start or reconnect the nodes that shoal.nodes lists as keepers. If one is down, check that the others' wall clocks agree.",
 }
 
 type readWaiter struct {

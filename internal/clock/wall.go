@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -15,30 +16,38 @@ type offset int64
 // followed at once.
 func (o offset) fit(wall int64, sent, received time.Duration) offset {
 	lowest, highest := offset(wall-received.Microseconds()), offset(wall-sent.Microseconds())
+	if o == 0 {
+		return lowest + (highest-lowest)/2
+	}
 	return min(max(o, lowest), highest)
+}
+
+// maxDisagreement is how far apart two keepers' wall clocks may be for either to pass
+// as cluster time.
+const maxDisagreement = offset(time.Minute / time.Microsecond)
+
+// at returns the wall time at a monotonic time, or 0 if the offset is unknown.
+func (o offset) at(now time.Duration) int64 {
+	if o == 0 {
+		return 0
+	}
+	return int64(o) + now.Microseconds()
 }
 
 // wallClock follows the keepers' wall clocks. Its results may be read by any
 // goroutine, and the rest is guarded by Clock.mu.
 type wallClock struct {
-	keepers                  [MaxKeepers]offset
+	keepers [MaxKeepers]offset
+	// referee is the cluster time that some keeper last gave as its own view.
+	referee                  offset
 	medianOffset, safeOffset atomic.Int64
 }
 
-func (w *wallClock) start(localWall int64, now time.Duration) {
-	w.medianOffset.Store(localWall - now.Microseconds())
-}
+func (w *wallClock) known() bool { return w.medianOffset.Load() != 0 }
 
-func (w *wallClock) median(now time.Duration) int64 {
-	return w.medianOffset.Load() + now.Microseconds()
-}
+func (w *wallClock) median(now time.Duration) int64 { return offset(w.medianOffset.Load()).at(now) }
 
-func (w *wallClock) safe(now time.Duration) int64 {
-	if known := w.safeOffset.Load(); known != 0 {
-		return known + now.Microseconds()
-	}
-	return 0
-}
+func (w *wallClock) safe(now time.Duration) int64 { return offset(w.safeOffset.Load()).at(now) }
 
 // keep carries over the offsets of the keepers that stay.
 func (w *wallClock) keep(old, next Set) {
@@ -51,30 +60,33 @@ func (w *wallClock) keep(old, next Set) {
 	w.keepers = kept
 }
 
-func (w *wallClock) sampleKeeper(set Set, keeper int, wall int64, sent, received time.Duration) {
-	current := offset(w.medianOffset.Load())
-	if w.keepers[keeper] == 0 {
-		w.keepers[keeper] = current
+func (w *wallClock) sampleKeeper(set Set, keeper int, m message, received time.Duration) {
+	w.keepers[keeper] = w.keepers[keeper].fit(m.wall, m.sentAt, received)
+	if m.otherWall != 0 {
+		w.referee = w.referee.fit(m.otherWall, m.sentAt, received)
 	}
-	w.keepers[keeper] = w.keepers[keeper].fit(wall, sent, received)
-
 	all := w.keepers
 	known := slices.DeleteFunc(all[:], func(o offset) bool { return o == 0 })
 	if len(known) < set.majority() {
 		return
 	}
 	slices.Sort(known)
-	// Of two middle clocks, the one that agrees with the present time is believed.
+	// Of two middle clocks, the one nearer to the cluster's time so far is believed. If
+	// they are far apart and nobody knows that time, it takes another keeper to decide.
 	below, above := known[(len(known)-1)/2], known[len(known)/2]
-	if current-below < above-current {
+	soFar := cmp.Or(offset(w.medianOffset.Load()), w.referee)
+	if soFar == 0 && above-below > maxDisagreement {
+		return
+	}
+	if soFar-below < above-soFar {
 		above = below
 	}
-	w.medianOffset.Store(int64(above))
 	w.safeOffset.Store(int64(known[len(known)-set.majority()]))
+	w.medianOffset.Store(int64(above))
 }
 
-func (w *wallClock) sampleRelay(wall, safeWall int64, sent, received time.Duration) {
-	median := offset(w.medianOffset.Load()).fit(wall, sent, received)
+func (w *wallClock) sampleRelay(m message, received time.Duration) {
+	median := offset(w.medianOffset.Load()).fit(m.wall, m.sentAt, received)
+	w.safeOffset.Store(int64(median) + m.otherWall - m.wall)
 	w.medianOffset.Store(int64(median))
-	w.safeOffset.Store(int64(median) + safeWall - wall)
 }

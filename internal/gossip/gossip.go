@@ -101,18 +101,6 @@ func (g *Gossip) Members() []Member {
 	return members
 }
 
-// Member returns one node.
-func (g *Gossip) Member(id topology.NodeID) (Member, bool) {
-	view := g.config.Meta.View()
-	node, ok := view.Node(id)
-	if !ok {
-		return Member{}, false
-	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.memberLocked(g.now(), view, node), true
-}
-
 // Live returns the nodes that are up and staying, in order of id.
 func (g *Gossip) Live() []topology.NodeID {
 	view := g.config.Meta.View()

@@ -18,7 +18,8 @@ const catalogRetryPause = 5 * time.Millisecond
 // Catalog returns the newest catalog that this node has, without waiting.
 func (c *Client) Catalog() *catalog.Catalog { return c.View().Catalog }
 
-// Now returns cluster wall time in Unix microseconds, without waiting.
+// Now returns cluster wall time in Unix microseconds, without waiting. It is 0 until the
+// node has heard it from the keepers.
 func (c *Client) Now() int64 { return c.clock.Wall() }
 
 // CatalogAt returns a catalog of at least the given version.

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -248,7 +249,10 @@ func (c *Client) Record(events ...cluster.Event) {
 	c.signalPending()
 }
 
-func (c *Client) now() time.Time { return time.UnixMicro(c.Now()).UTC() }
+// now dates an event, for which this machine's clock is better than nothing.
+func (c *Client) now() time.Time {
+	return time.UnixMicro(cmp.Or(c.Now(), time.Now().UnixMicro())).UTC()
+}
 
 func (c *Client) signalPending() {
 	select {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -17,7 +18,10 @@ func (n *Node) addMetrics() {
 	gauge("shoal_peer_connections", "Open connections to other nodes.", func() float64 { return float64(n.transport.Connections()) })
 	gauge("shoal_clock_stamp", "The highest value read from the cluster clock.", func() float64 { return float64(n.clock.Reached()) })
 	gauge("shoal_wall_clock_offset_seconds", "This machine's wall clock minus cluster time.", func() float64 {
-		return float64(n.config.wallClock()().UnixMicro()-n.clock.Wall()) / 1e6
+		if now := n.clock.Wall(); now != 0 {
+			return float64(n.config.wallClock()().UnixMicro()-now) / 1e6
+		}
+		return math.NaN()
 	})
 	gauge("shoal_replicas", "Replicas on this node.", func() float64 { return float64(n.balancer.Load().Replicas) })
 	gauge("shoal_leaders", "Ranges that this node leads.", func() float64 { return float64(n.balancer.Load().Leaders) })

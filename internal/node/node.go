@@ -105,9 +105,6 @@ func (n *Node) Addresses() Addresses {
 	return Addresses{n.peerPort.advertised, n.sqlPort.advertised, n.httpPort.advertised}
 }
 
-// Engine returns the SQL engine that the node's clients use.
-func (n *Node) Engine() *sql.Engine { return n.engine }
-
 // Router returns the node's cluster.Reader and cluster.Writer.
 func (n *Node) Router() *router.Router { return n.router }
 

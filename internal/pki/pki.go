@@ -103,16 +103,16 @@ func (k *Keys) checkNodeCertificate() error {
 		}
 		chain = append(chain, certificate)
 	}
-	return k.verify(chain, x509.ExtKeyUsageClientAuth)
+	return k.verify(chain)
 }
 
 // verify checks who signed a chain. It ignores host names: every node has the same
 // rights, and says which one it is after the handshake.
-func (k *Keys) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage) error {
+func (k *Keys) verify(chain []*x509.Certificate) error {
 	if len(chain) == 0 {
 		return errors.New("the peer sent no certificate")
 	}
-	options := x509.VerifyOptions{Roots: k.authority, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+	options := x509.VerifyOptions{Roots: k.authority, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
@@ -122,27 +122,18 @@ func (k *Keys) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage) error {
 
 // PeerTLS returns the configuration for both ends of a connection between nodes.
 func (k *Keys) PeerTLS() *tls.Config {
-	config := k.trusting(x509.ExtKeyUsageClientAuth)
-	config.Certificates = []tls.Certificate{k.node}
-	config.ClientAuth = tls.RequireAnyClientCert
-	config.SessionTicketsDisabled = true
-	config.DynamicRecordSizingDisabled = true
-	return config
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{k.node},
+		ClientAuth:                  tls.RequireAnyClientCert,
+		InsecureSkipVerify:          true, // VerifyConnection checks the chain.
+		VerifyConnection:            func(state tls.ConnectionState) error { return k.verify(state.PeerCertificates) },
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
 }
 
 // ServerTLS returns the configuration of the SQL and HTTP ports.
 func (k *Keys) ServerTLS() *tls.Config {
 	return &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{k.server}}
-}
-
-// ClientTLS returns a configuration for clients of the SQL and HTTP ports. It
-// accepts any server that the cluster's authority has signed, whatever its name.
-func (k *Keys) ClientTLS() *tls.Config { return k.trusting(x509.ExtKeyUsageServerAuth) }
-
-func (k *Keys) trusting(usage x509.ExtKeyUsage) *tls.Config {
-	return &tls.Config{
-		MinVersion:         tls.VersionTLS13,
-		InsecureSkipVerify: true, //nolint:gosec // VerifyConnection checks the chain.
-		VerifyConnection:   func(state tls.ConnectionState) error { return k.verify(state.PeerCertificates, usage) },
-	}
 }
