@@ -28,7 +28,7 @@ type heatHistory struct {
 
 func (h *heatHistory) record(wall time.Time, led map[topology.RangeID]*ledRange) {
 	step := wall.Truncate(cluster.HeatStep)
-	if step.Equal(h.lastStep) {
+	if step.Equal(h.lastStep) || wall.UnixMicro() == 0 {
 		return
 	}
 	h.lastStep = step

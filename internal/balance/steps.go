@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"shoal/internal/balance/policy"
 	"shoal/internal/cluster"
@@ -107,7 +106,7 @@ func (b *Balancer) execute(ctx context.Context, step policy.Step, byHand bool) e
 		b.adoptPieces(step.Range, split.Cuts, reads)
 	}
 	event := cluster.Event{
-		At: time.UnixMicro(b.Meta.Now()), Kind: string(step.Kind), Range: step.Range, Span: before.Range.Span,
+		Kind: string(step.Kind), Range: step.Range, Span: before.Range.Span,
 		Node: b.self, Reason: step.Reason + "; " + effect,
 	}
 	b.Meta.Record(event)

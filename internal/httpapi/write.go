@@ -81,6 +81,7 @@ func (a *api) write(r *http.Request, from caller) (status, saved int, reply any)
 		return fail(status, err)
 	}
 
+	// The snapshot that authorised the request has told the node the cluster's time.
 	batch := buffers.decoder.Decode(buffers.body.Bytes(), precision, from.catalog, a.Schema.Now())
 	var rejections []cluster.Rejection
 	if len(batch.Readings) > 0 {
