@@ -127,7 +127,10 @@ func (c *connection) dispatch(message pgproto3.FrontendMessage) {
 	case *pgproto3.Describe:
 		err = c.describe(message)
 	case *pgproto3.Execute:
-		err = c.execute(message)
+		inBlock := c.session.Status() != sql.Idle
+		if err = c.execute(message); inBlock && c.session.Status() == sql.Idle {
+			c.closePortals()
+		}
 	case *pgproto3.Close:
 		c.closeObject(message)
 	case *pgproto3.Flush:

@@ -137,6 +137,9 @@ func (c *connection) execute(message *pgproto3.Execute) error {
 		}
 		return p.sink.Complete("SELECT 0")
 	}
+	if p.resume != nil && c.session.Status() == sql.FailedTransaction {
+		return sqlstate.Errorf(pgerrcode.InFailedSQLTransaction, "portal %q cannot go on in a transaction that has failed", name)
+	}
 	if limit == 0 && p.resume == nil || p.statement.Columns == nil {
 		p.done = true
 		if c.syncIsNext() {
