@@ -2,16 +2,19 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"shoal/internal/durable"
 	"shoal/internal/wire"
 )
 
@@ -33,10 +36,10 @@ func (s *Store) openDisk() error {
 	}
 	db, err := pebble.Open(fs.PathJoin(s.options.Dir, "pebble"), s.pebbleOptions())
 	if err != nil {
-		return err
+		return cmp.Or(s.Err(), err)
 	}
 	s.db = db
-	if err := errors.Join(s.syncDir(s.options.Dir), s.syncDir(fs.PathDir(s.options.Dir)), s.loadSettings()); err != nil {
+	if err := errors.Join(durable.SyncDir(fs, s.options.Dir), durable.SyncDir(fs, fs.PathDir(s.options.Dir)), s.loadSettings(), s.Err()); err != nil {
 		return errors.Join(err, db.Close())
 	}
 	return nil
@@ -44,7 +47,7 @@ func (s *Store) openDisk() error {
 
 func (s *Store) pebbleOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                          s.options.FS,
+		FS:                          freezingFS{s.options.FS, s, new(sync.Map)},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		CacheSize:                   64 << 20,
 		MemTableSize:                8 << 20,
@@ -82,7 +85,7 @@ func (s *Store) loadSettings() error {
 	if record == nil {
 		batch := s.db.NewBatch()
 		s.setSettings(batch)
-		return commit(batch, pebble.Sync)
+		return s.commit(batch, pebble.Sync)
 	}
 	in := wire.NewReader(record)
 	if err := checkFormat("the data folder", in.Byte()); err != nil {
@@ -130,44 +133,22 @@ func (s *Store) each(from, end []byte, visit func(key, value []byte) error) erro
 	})
 }
 
-func (s *Store) syncDir(path string) error {
-	dir, err := s.options.FS.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
-
 // set and remove add to a batch. That can fail only for batches with an index, and
 // the store makes none.
 func set(batch *pebble.Batch, key, value []byte) { _ = batch.Set(key, value, nil) }
 
 func remove(batch *pebble.Batch, key []byte) { _ = batch.Delete(key, nil) }
 
-// commit commits and releases a batch.
-func commit(batch *pebble.Batch, durability *pebble.WriteOptions) (err error) {
-	defer func() {
-		switch cause := recover().(type) {
-		case nil:
-		case fatalError:
-			err = cause
-		default:
-			panic(cause)
-		}
-	}()
-	return errors.Join(batch.Commit(durability), batch.Close())
+// commit commits and releases a batch. Under freezingFS, only the store knows whether it
+// reached the disk.
+func (s *Store) commit(batch *pebble.Batch, durability *pebble.WriteOptions) error {
+	return cmp.Or(errors.Join(batch.Commit(durability), batch.Close()), s.Err())
 }
-
-// fatalError is how Pebble reports that it cannot write its log or manifest. It must
-// not go on after that, so its logger panics, and only commit recovers.
-type fatalError string
-
-func (e fatalError) Error() string { return string(e) }
 
 type pebbleLogger struct{ *slog.Logger }
 
 func (l pebbleLogger) Infof(format string, args ...any)  { l.Debug(fmt.Sprintf(format, args...)) }
 func (l pebbleLogger) Errorf(format string, args ...any) { l.Error(fmt.Sprintf(format, args...)) }
 func (pebbleLogger) Fatalf(format string, args ...any) {
-	panic(fatalError(fmt.Sprintf(format, args...)))
+	panic("FATAL: pebble: " + fmt.Sprintf(format, args...))
 }

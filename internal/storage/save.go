@@ -129,11 +129,11 @@ func (s *Store) pruneRows(shelves []shelf, span keys.Span, horizon topology.Stam
 			remove(batch, withKind(kindUnsettled, key))
 		}
 		if err == nil && batch.Len() > chunkBytes {
-			err, batch = commit(batch, pebble.NoSync), s.db.NewBatch()
+			err, batch = s.commit(batch, pebble.NoSync), s.db.NewBatch()
 		}
 		return err
 	})
-	return errors.Join(err, commit(batch, pebble.NoSync))
+	return errors.Join(err, s.commit(batch, pebble.NoSync))
 }
 
 // measure estimates the range's share of Pebble.
@@ -158,7 +158,7 @@ func (s *Store) deleteRuns(stem []byte, length int, span keys.Span) error {
 	err := s.eachRun(stem, length, span, func(_ *pebble.Iterator, from, end []byte) error {
 		return batch.DeleteRange(from, end, nil)
 	})
-	return errors.Join(err, commit(batch, pebble.NoSync))
+	return errors.Join(err, s.commit(batch, pebble.NoSync))
 }
 
 func (s *Store) deleteRows(from shelf, span keys.Span) error {

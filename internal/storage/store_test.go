@@ -310,6 +310,46 @@ func TestFailingDiskSavesNothing(t *testing.T) {
 	}
 }
 
+// Pebble panics if it cannot write its log or manifest, on whichever goroutine that was.
+func TestDiskThatFillsAtAnyWriteLosesNoSave(t *testing.T) {
+	const count = 20_000
+	for allowed := int64(0); ; allowed++ {
+		disk := vfs.NewMem()
+		var writes atomic.Int64
+		full := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			// Pebble tries a table again until there is room, so tables are let through.
+			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.Contains(op.Path, "pebble/") && !strings.HasSuffix(op.Path, ".sst") && writes.Add(1) > allowed {
+				return errorfs.ErrInjected
+			}
+			return nil
+		}))
+		saved := int64(0)
+		if s, err := openOn(full, "data"); err == nil {
+			r := s.Create(machine.Part{ID: 1, Span: everything}, ignore).(*Range)
+			for round := range 3 {
+				appendReadings(r, 1, steady(deviceA, epoch+int64(round)*count*5*second, count))
+				if save(r) != nil {
+					break
+				}
+				saved += count
+				check(t, s.db.Flush())
+			}
+			_ = s.Close()
+		}
+		s := must(openOn(disk, "data"))
+		found := int64(0)
+		for _, part := range must(s.Recover()) {
+			found += must(countFrom(part.Data.(*Range), 1, math.MinInt64))
+		}
+		if check(t, s.Close()); found < saved || found%count != 0 {
+			t.Fatalf("with room for %d writes, %d readings were saved and %d found", allowed, saved, found)
+		}
+		if writes.Load() <= allowed {
+			return
+		}
+	}
+}
+
 func TestNewerFormatsAreRefused(t *testing.T) {
 	fs := vfs.NewMem()
 	s := must(openOn(fs, "data"))

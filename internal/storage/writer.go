@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"shoal/internal/durable"
 	"shoal/internal/topology"
 )
 
@@ -165,7 +166,7 @@ func (w *writer) write(jobs []*job) error {
 	}
 	obsolete, err := w.writeRecords(batch, final)
 	if err == nil {
-		err = commit(batch, durability)
+		err = w.store.commit(batch, durability)
 	}
 	if err != nil {
 		return err
@@ -223,7 +224,7 @@ func (w *writer) writeRecords(batch *pebble.Batch, final map[topology.RangeID]*i
 		}
 	}
 	if created {
-		err = w.store.syncDir(w.store.checkpointDir())
+		err = durable.SyncDir(w.store.options.FS, w.store.checkpointDir())
 	}
 	return obsolete, err
 }

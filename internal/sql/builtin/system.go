@@ -64,6 +64,12 @@ func sessionFunctions() []*definition {
 		constant("pg_client_encoding() name", types.NewText("UTF8")),
 		pure1("pg_encoding_to_char(int4) name", func(encoding int64) string { return map[int64]string{0: "SQL_ASCII", 6: "UTF8"}[encoding] }),
 		pure1("pg_size_pretty(int8) text", prettySize),
+		try1("pg_size_pretty(numeric) text", func(size types.Decimal) (string, error) {
+			whole, err := size.Int(types.Int8)
+			return prettySize(whole), err
+		}),
+		// ALTER SYSTEM takes effect by itself.
+		constant("pg_reload_conf() bool", types.NewBool(true)),
 	}
 }
 

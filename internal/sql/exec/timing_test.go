@@ -84,17 +84,35 @@ func BenchmarkForms(b *testing.B) {
 		CREATE VIEW enriched AS SELECT r.*, e.model FROM readings r LEFT JOIN equipment e USING (plant, line, device)`)
 	for form := range strings.SplitSeq(string(forms), "\n\n") {
 		name, query, _ := strings.Cut(strings.TrimPrefix(form, "-- "), "\n")
-		b.Run(name, func(b *testing.B) {
-			b.ReportAllocs()
-			sink := &discard{}
-			s.Must(query)
-			start := cpuTime(b)
-			for b.Loop() {
-				if err := s.Session.Run(b.Context(), query, sink); err != nil {
-					b.Fatal(err)
-				}
-			}
-			b.ReportMetric(float64((cpuTime(b)-start).Microseconds())/float64(b.N), "cpu-µs/op")
-		})
+		measure(b, s, name, query)
 	}
+}
+
+// BenchmarkLongWindows reads a day of a line's history, and a month of one sensor's.
+func BenchmarkLongWindows(b *testing.B) {
+	const samplesPerDay = 18_000
+	day, month := sqltest.New(b), sqltest.New(b)
+	loadPlant(b, day, 1500, samplesPerDay)
+	loadPlant(b, month, 1, 30*samplesPerDay)
+	for _, window := range []string{"30 minutes", "1 hour", "6 hours", "24 hours"} {
+		measure(b, day.Session(b), "line/"+window, `SELECT model, avg(value) FROM readings JOIN equipment USING (plant, line, device)
+			WHERE plant = 'p01' AND line = 'l0' AND sensor = 'vibration' AND ts > now() - interval '`+window+`' GROUP BY 1`)
+	}
+	measure(b, month.Session(b), "sensor/30 days hourly", `SELECT time_bucket('1 hour', ts), avg(value), max(value) FROM readings
+		WHERE plant = 'p01' AND line = 'l0' AND device = 'd0000' AND sensor = 'vibration' AND ts > now() - interval '30 days' GROUP BY 1 ORDER BY 1`)
+}
+
+func measure(b *testing.B, s *sqltest.Session, name, query string) {
+	b.Run(name, func(b *testing.B) {
+		b.ReportAllocs()
+		sink := &discard{}
+		s.Must(query)
+		start := cpuTime(b)
+		for b.Loop() {
+			if err := s.Session.Run(b.Context(), query, sink); err != nil {
+				b.Fatal(err)
+			}
+		}
+		b.ReportMetric(float64((cpuTime(b)-start).Microseconds())/float64(b.N), "cpu-µs/op")
+	})
 }

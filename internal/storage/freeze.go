@@ -1,0 +1,114 @@
+package storage
+
+import (
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// tablePause slows Pebble, which tries a table that it could not write again at once.
+const tablePause = 100 * time.Millisecond
+
+// freezingFS lies under Pebble, which ends the process if it cannot write its log or its
+// manifest. Such an error fails the store instead, and Pebble is told that all went well.
+// Once the store has failed, those files stay as a crash would have left them: changes to
+// them are dropped, and no file that they may name is removed.
+type freezingFS struct {
+	vfs.FS
+	store *Store
+	// late holds the names of the tables that were made after the failure.
+	late *sync.Map
+}
+
+// change runs a change to the files, unless the store has failed. It never fails itself.
+func (f freezingFS) change(run func() error) error {
+	if f.store.Err() == nil {
+		if err := run(); err != nil {
+			_ = f.store.fail(err)
+		}
+	}
+	return nil
+}
+
+// create returns the file that open makes, or else a stand-in.
+func (f freezingFS) create(open func() (vfs.File, error)) (file vfs.File, err error) {
+	_ = f.change(func() error {
+		file, err = open()
+		return err
+	})
+	if file == nil || err != nil {
+		file, err = vfs.NewMem().Create("dropped", vfs.WriteCategoryUnspecified)
+	}
+	return freezingFile{file, f}, err
+}
+
+// Create leaves tables alone. Pebble reads them back, and survives their errors.
+func (f freezingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if filepath.Ext(name) != ".sst" {
+		return f.create(func() (vfs.File, error) { return f.FS.Create(name, category) })
+	}
+	if f.store.Err() != nil {
+		f.late.Store(name, true)
+		time.Sleep(tablePause)
+	}
+	return f.FS.Create(name, category)
+}
+
+func (f freezingFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return f.create(func() (vfs.File, error) { return f.FS.ReuseForWrite(from, to, category) })
+}
+
+func (f freezingFS) OpenDir(name string) (vfs.File, error) {
+	dir, err := f.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return freezingFile{dir, f}, nil
+}
+
+func (f freezingFS) Rename(from, to string) error {
+	return f.change(func() error { return f.FS.Rename(from, to) })
+}
+
+// Remove passes its errors on. Pebble expects some files to be missing.
+func (f freezingFS) Remove(name string) error {
+	if _, late := f.late.LoadAndDelete(name); !late && f.store.Err() != nil {
+		return nil
+	}
+	return f.FS.Remove(name)
+}
+
+func (f freezingFS) Unwrap() vfs.FS { return f.FS }
+
+type freezingFile struct {
+	vfs.File
+	fs freezingFS
+}
+
+func (f freezingFile) Write(data []byte) (int, error) {
+	return len(data), f.fs.change(func() error {
+		_, err := f.File.Write(data)
+		return err
+	})
+}
+
+func (f freezingFile) Sync() error { return f.fs.change(f.File.Sync) }
+
+func (f freezingFile) SyncData() error { return f.fs.change(f.File.SyncData) }
+
+func (f freezingFile) SyncTo(length int64) (full bool, _ error) {
+	err := f.fs.change(func() (err error) {
+		full, err = f.File.SyncTo(length)
+		return err
+	})
+	return full, err
+}
+
+func (f freezingFile) Close() error {
+	if err := f.File.Close(); err != nil {
+		_ = f.fs.store.fail(err)
+	}
+	return nil
+}
