@@ -44,6 +44,54 @@ func TestANodeThatIsSlowToSplitNeedsNoSnapshot(t *testing.T) {
 	}
 }
 
+// Node 2 holds the split's entry, and never hears that it is committed. With node 1
+// it is the majority that has the right piece's data.
+func TestAVoterAppliesASplitThatItAcknowledgedBeforeItGivesUpItsReplica(t *testing.T) {
+	for name, overtake := range map[string]func(*cluster){
+		"snapshot": func(c *cluster) { c.node(1).host.tuning.RetainBytes = 1 },
+		"removal":  func(c *cluster) { c.mustChange(devices, Move{From: 2, To: 4}) },
+	} {
+		c := newCluster(t, 1, 4, 3)
+		w := c.mustWrite(devices, testKey(6))
+		cut, last := c.newCut(testKey(5)), c.replica(1, devices).log.lastIndex()
+		c.node(1).host.StartChange(devices, Split{Cuts: []Cut{cut}}, func(error) {})
+		c.await("the split's entry", time.Second, func() bool { return c.replica(2, devices).log.lastIndex() > last })
+		c.isolate(2)
+		c.run(200 * time.Millisecond)
+		c.mustWrite(devices, testKey(1))
+		overtake(c)
+		c.run(3 * time.Second)
+		c.filter = func(_, _ topology.NodeID, messages []message) bool {
+			return !slices.ContainsFunc(messages, func(m message) bool { return m.rangeID == cut.ID })
+		}
+		c.restore(2, c.image(2), false)
+		c.spreadDirectory()
+		clear(c.cut)
+		c.run(5 * time.Second)
+		if r := c.replica(2, cut.ID); r == nil || !slices.Contains(r.data.(*testRange).records, w.record) {
+			t.Fatalf("%s: node 2 lost the right piece\n%s", name, c)
+		}
+		c.filter = nil
+		c.check()
+	}
+}
+
+func TestARemovalWaitsForItsSplitToBeSaved(t *testing.T) {
+	c := newCluster(t, 1, 4, 3)
+	c.mustWrite(devices, testKey(6))
+	// A process that is not the node's runs no work, so the store saves nothing more.
+	c.node(2).store.scheduler = &process{c: c, node: c.node(2)}
+	right := c.split(devices, testKey(5))
+	c.mustChange(devices, Move{From: 2, To: 4})
+	c.run(time.Second)
+	c.crash(1)
+	c.crash(3)
+	c.restore(2, c.image(2), false)
+	if c.run(time.Second); c.replica(2, right) == nil {
+		t.Fatalf("node 2 lost the right piece\n%s", c)
+	}
+}
+
 func TestAMergedRangeKeepsThePromisesOfItsRightSide(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	right := c.split(devices, testKey(5))
@@ -86,15 +134,63 @@ func TestAFrozenRangeNeitherWritesNorClosesUntilTheAbort(t *testing.T) {
 	var outcome error
 	c.node(1).host.StartChange(devices, Merge{}, func(err error) { outcome = err })
 	c.await("the freeze", time.Second, func() bool { return c.replica(1, right).state.frozen })
-	if w := c.finish(c.propose(1, right, testKey(6))); reasonOf(w.err) != Frozen || c.canRead(1, testKey(6)) {
-		t.Errorf("a write gave %v, or a fresh read was answered", w.err)
+	if w := c.finish(c.propose(1, right, testKey(6))); reasonOf(w.err) != Frozen {
+		t.Errorf("a write gave %v", w.err)
 	}
-	c.await("the abort", 5*time.Second, func() bool { return outcome != nil })
+	c.read(1, testKey(6), c.clock(), func(bool) {})
+	c.await("the thaw", 700*time.Millisecond, func() bool {
+		s := &c.replica(1, right).state
+		if s.frozen && s.closed != 0 {
+			t.Fatal("the frozen range closed a stamp")
+		}
+		return !s.frozen
+	})
+	c.await("the abort", time.Second, func() bool { return outcome != nil })
 	c.filter = nil
 	c.mustWrite(right, testKey(6))
 	c.settle()
 	c.mustChange(devices, Merge{})
 	c.check()
+}
+
+func TestAMergedAwayReplicaWaitsForItsLeftNeighbour(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	right := c.split(devices, testKey(5))
+	c.settle()
+	// Node 3 hears of the right side's freeze, and of nothing on the left.
+	c.node(1).host.StartChange(devices, Merge{}, func(error) {})
+	c.filter = func(_, to topology.NodeID, messages []message) bool {
+		return to != 3 || !slices.ContainsFunc(messages, func(m message) bool { return m.rangeID == devices && m.kind == kindRaft })
+	}
+	c.await("the merge", time.Second, func() bool { return c.replica(1, right) == nil })
+	c.split(devices, testKey(3))
+	c.spreadDirectory()
+	if c.run(5 * time.Second); c.replica(3, right) == nil {
+		t.Fatal("the right side was dropped")
+	}
+	c.filter = nil
+	c.check()
+}
+
+func TestASlowDiskDoesNotKeepARangeFrozen(t *testing.T) {
+	for _, warning := range []time.Duration{0, 3 * time.Second} {
+		c := newCluster(t, 1, 3, 3)
+		right := c.split(devices, testKey(5))
+		c.settle()
+		c.keepReading(1, testKey(1), 10*time.Second)
+		c.node(3).diskDelay = 700 * time.Millisecond
+		c.run(warning)
+		c.node(1).host.StartChange(devices, Merge{}, func(error) {})
+		var frozen time.Duration
+		for range 400 {
+			if c.run(10 * time.Millisecond); c.replica(1, right) != nil && c.replica(1, right).state.frozen {
+				frozen += 10 * time.Millisecond
+			}
+		}
+		if frozen > 700*time.Millisecond || warning > 0 && frozen > 0 {
+			t.Errorf("after %v of a slow disk, the range was frozen for %v", warning, frozen)
+		}
+	}
 }
 
 // Each fault strikes after more and more events, until the change is over

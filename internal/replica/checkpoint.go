@@ -54,9 +54,6 @@ func (h *Host) save(r *replica) {
 		if alone {
 			r.saving, l.needed, h.disk.freed = false, l.sinceSave, true
 		}
-		if saved.frozen {
-			r.savedFrozen = saved.desc.Generation
-		}
 	}))
 }
 

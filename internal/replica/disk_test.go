@@ -243,6 +243,17 @@ func TestDamageIsHealedFromPeers(t *testing.T) {
 	}
 }
 
+func TestABrokenReplicaIsRebuiltWithoutALeader(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.mustWrite(devices, testKey(1))
+	c.settle()
+	c.node(3).host.Damaged(devices)
+	c.crash(1)
+	c.await("a leader", 10*time.Second, func() bool { return c.leader(devices) != 0 })
+	c.mustWrite(devices, testKey(2))
+	c.check()
+}
+
 func TestAFullDiskStopsTheHostAndNotTheRange(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	host := c.node(1).host

@@ -123,9 +123,10 @@ func (h *Host) admitPreVote(r *replica, m *message) bool {
 		return false
 	}
 	if r.leader != 0 && r.leader != m.node {
-		// The candidate may be up to a tick ahead in running out of patience.
+		// The candidate may have readers waiting, and be a tick ahead in running out of patience.
 		p := h.peer(r.leader)
-		doubted := h.now < p.watchUntil && h.now-max(p.reached, p.watchFrom) > p.patience-tickInterval
+		p.keenUntil = h.now + rouseFor
+		doubted := h.now < p.watchUntil && h.now-max(p.reached, p.watchFrom) > h.silenceLimit(p)-tickInterval
 		if !p.suspect && !doubted && !h.leaderIsFar(r) {
 			h.activate(r)
 			h.checkLeader(r)
@@ -158,7 +159,7 @@ func (h *Host) tickFollower(r *replica) {
 	active := h.now < r.activeUntil
 	if r.leader != 0 {
 		if active {
-			h.watch(r.leader)
+			h.watchFor(r, r.leader)
 		}
 		if h.live(r.leader) {
 			if active && h.now >= r.campaignAt && h.leaderIsFar(r) {
@@ -179,6 +180,6 @@ func (h *Host) tickFollower(r *replica) {
 
 func (h *Host) watchMembers(r *replica) {
 	for _, m := range r.state.members {
-		h.watch(m.Node)
+		h.watchFor(r, m.Node)
 	}
 }

@@ -80,6 +80,21 @@ func TestOneFollowersTroubleDeposesNobody(t *testing.T) {
 	}
 }
 
+func TestWritersAloneTolerateALongerSilence(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	before := c.elections()
+	for range 20 {
+		c.mustWrite(devices, testKey(1))
+		c.node(1).pausedUntil = c.now + 300*time.Millisecond
+		c.run(400 * time.Millisecond)
+	}
+	if c.elections() != before {
+		t.Errorf("%d elections", c.elections()-before)
+	}
+	c.crash(1)
+	c.await("a new leader", 500*time.Millisecond, func() bool { return c.leader(devices) != 0 })
+}
+
 func TestRepeatedStallsDoNotBecomeAnElectionStorm(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	c.keepReading(2, testKey(1), 20*time.Second)

@@ -249,9 +249,18 @@ func (h *Host) addressee(m *message) *replica {
 	case r == nil || r.self < m.to:
 		h.send(m.node, m.reply(kindAbsent))
 	case r.self == m.to && (r.condition == broken || r.condition == running):
-		h.send(m.node, m.reply(kindLost))
+		h.send(m.node, m.reply(h.lack(r)))
 	}
 	return nil
+}
+
+// lack says what an unusable replica needs. While its votes and log are intact, a
+// snapshot is enough, and a range with no leader can send one.
+func (h *Host) lack(r *replica) messageKind {
+	if r.epoch == h.identity.epoch {
+		return kindAbsent
+	}
+	return kindLost
 }
 
 func (h *Host) handleAtReplica(r *replica, m *message) {

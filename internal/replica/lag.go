@@ -15,10 +15,12 @@ const (
 )
 
 // lagMeter measures how slow this node is: its quickest round trip to any peer
-// plus its quickest sync, over a window. Taking the quickest ignores spikes, and
+// plus its quickest sync, over two windows. Taking the quickest ignores spikes, and
 // peers that are slow themselves.
 type lagMeter struct {
 	current time.Duration
+	// previous is the last window alone.
+	previous time.Duration
 	// roundTrip and sync are the lowest of the window that ends at ends, or 0.
 	roundTrip, sync time.Duration
 	ends            time.Duration
@@ -43,7 +45,8 @@ func (h *Host) tickLag() {
 	if m.sync == 0 && h.disk.writing {
 		m.sync = h.now - h.disk.started
 	}
-	*m = lagMeter{current: m.roundTrip + m.sync, ends: h.now + lagWindow}
+	latest := m.roundTrip + m.sync
+	*m = lagMeter{current: min(latest, m.previous), previous: latest, ends: h.now + lagWindow}
 }
 
 func slowerThan(lag, other time.Duration) bool { return lag > slowLag && lag > slowFactor*other }

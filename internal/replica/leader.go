@@ -200,11 +200,11 @@ func (h *Host) reviewFollowers(r *replica) {
 }
 
 // snapshotShouldWait reports whether a voter that fell behind had better keep the
-// data that it has, because another voter is still pulling history.
+// data that it has, because another voter has none, or is still pulling history.
 func (h *Host) snapshotShouldWait(r *replica, to *member) bool {
-	return to.Role.Votes() && slices.ContainsFunc(r.state.members, func(m member) bool {
+	return to.Role.Votes() && !r.leading.follower(to.ID).absent && slices.ContainsFunc(r.state.members, func(m member) bool {
 		f := r.leading.follower(m.ID)
-		return m.Role == topology.Voter && !m.leaving && m.ID != to.ID && f.ready && !f.complete && h.responsive(r, &m)
+		return m.Role == topology.Voter && !m.leaving && m.ID != to.ID && (f.absent || f.ready && !f.complete) && h.responsive(r, &m)
 	})
 }
 

@@ -8,13 +8,14 @@ import (
 )
 
 // mergeTimeout is how long a leader waits for the right side to freeze everywhere.
-const mergeTimeout = 3 * time.Second
+// Requests to a frozen range must be able to outwait it.
+const mergeTimeout = 500 * time.Millisecond
 
 // Merge joins a range and its right neighbour. Both must have voters on the same
 // nodes, all of them up, and no other replicas.
 //
 // The left range's log decides. It begins the merge, and then its leader tells
-// the right range to freeze. Once every right replica has saved its frozen state,
+// the right range to freeze. Once every right replica has applied and synced that,
 // the left commits, and each node joins its own two replicas. Otherwise the left
 // aborts, and only then tells the right to thaw. A thaw starts a new generation,
 // so a freeze that comes late does nothing.
@@ -40,7 +41,7 @@ type mergeReport uint8
 
 const (
 	rightUndecided mergeReport = iota
-	// rightFrozen has saved its frozen state, and holds all history.
+	// rightFrozen would be frozen after a restart too, and holds all history.
 	rightFrozen
 	// rightMovedOn is past the generation that the merge was planned for.
 	rightMovedOn
@@ -73,8 +74,8 @@ func (Merge) plan(h *Host, r *replica) (plan, *Refusal) {
 		}
 	}
 	for i := range r.state.members {
-		if m := &r.state.members[i]; !h.sound(r, m) {
-			return plan{}, r.refusef(Busy, "node %d is down or behind", m.Node)
+		if m := &r.state.members[i]; !h.sound(r, m) || h.unfitToLead(m) {
+			return plan{}, r.refusef(Busy, "node %d is down, slow or behind", m.Node)
 		}
 	}
 	begin := &command{kind: commandBeginMerge, generation: desc.Generation, right: versionOf(right.state.desc)}
@@ -141,16 +142,14 @@ func (h *Host) handleMergeStep(m *message) {
 	case !h.usable(r) || r.state.desc.Generation < m.number:
 	case m.flag || !r.state.frozen:
 		h.proposeMergeStep(r, m.flag)
-	case !r.complete:
-	case r.savedFrozen == m.number:
+	case r.complete:
 		report = rightFrozen
-	default:
-		h.saveFrozen(r)
 	}
-	h.send(m.node, message{
+	node, answer := m.node, message{
 		kind: kindMergeReport, rangeID: topology.RangeID(m.index), to: m.from,
 		index: uint64(m.rangeID), number: m.number, term: uint64(report),
-	})
+	}
+	h.afterSync(func() { h.send(node, answer) })
 }
 
 func (h *Host) proposeMergeStep(r *replica, thaw bool) {
@@ -161,14 +160,6 @@ func (h *Host) proposeMergeStep(r *replica, thaw bool) {
 	}
 	if r.canAdminister() && (thaw || !r.state.reshaping()) {
 		h.administer(r, step, nil)
-	}
-}
-
-// saveFrozen makes sure that a restart finds the right side frozen, so that the
-// left side can replay its commit without waiting.
-func (h *Host) saveFrozen(r *replica) {
-	if !r.saving {
-		h.save(r)
 	}
 }
 
@@ -196,7 +187,6 @@ func (h *Host) applyMergeStep(r *replica, c *command) bool {
 		s.merge = pendingMerge{}
 	case c.kind == commandFreeze:
 		s.frozen = true
-		h.saveFrozen(r)
 	case c.kind == commandThaw && c.generation == s.desc.Generation:
 		h.republish(func() { s.frozen = false; s.nextGeneration() }, r)
 	default:
@@ -208,6 +198,10 @@ func (h *Host) applyMergeStep(r *replica, c *command) bool {
 // absorb joins the frozen right neighbour to r.
 func (h *Host) absorb(r, right *replica) {
 	s := &r.state
+	// After a restart, the right side may not have replayed its freeze yet.
+	for right != nil && right.condition == running && right.state.index < right.log.commit && !h.stopped {
+		h.advance(right)
+	}
 	if right == nil || right.condition != running || !right.state.frozen || versionOf(right.state.desc) != s.merge.right {
 		h.breakReplica(r, "the range that it merged with is missing here")
 		return
@@ -219,7 +213,7 @@ func (h *Host) absorb(r, right *replica) {
 		s.closed = max(s.closed, right.state.closed)
 		s.last = max(s.last, right.state.last)
 		s.oldest = max(s.oldest, right.state.oldest)
-		s.merge = pendingMerge{}
+		s.merge, s.lineage = pendingMerge{}, s.lineage.with(right.state.lineage...)
 		// Until the store has saved the merge, a restart needs the right side's log.
 		r.data = r.data.Merge(right.data, s.part(), h.whenStored(func() { h.recordTombstone(right.id, mergedAway) }))
 		r.complete = r.data.History().Complete()

@@ -52,7 +52,7 @@ const (
 	// holds, and flag says that the range is unhurried. From a follower, index is the
 	// last entry applied, and flag says that its history is complete.
 	kindRaft messageKind = iota + 1
-	// kindAbsent says that the sender does not have the replica that was addressed.
+	// kindAbsent says that the sender has no sound data for the replica that was addressed.
 	kindAbsent
 	// kindLost says that the sender cannot act as that replica ever again.
 	kindLost
@@ -61,7 +61,7 @@ const (
 	kindProbe
 	// kindNotLeader says that the sender does not lead the range.
 	kindNotLeader
-	// kindNews has a newer description in payload, as of the entry at index and term.
+	// kindNews has a newer state in payload, of this range or of one that took its keys.
 	kindNews
 	// kindClose tells the leader that the range is being read. flag says that a
 	// reader is waiting, for stamp number at most.

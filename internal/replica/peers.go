@@ -12,6 +12,9 @@ const (
 	// minPatience is how long a watched peer may be silent. False alarms stretch it.
 	minPatience = 60 * time.Millisecond
 	maxPatience = time.Second
+	// writePatience applies while no shared range is being read. Writers can wait, and a
+	// bulk load is when links are most congested.
+	writePatience = 400 * time.Millisecond
 	// falseAlarmWithin is how soon a suspect must return for the alarm to count as false.
 	falseAlarmWithin = 2 * time.Second
 	// Peers that share only idle ranges exchange a frame every idleInterval.
@@ -56,6 +59,10 @@ type peer struct {
 	// This node watches the peer from watchFrom to watchUntil, and the peer watches
 	// this node until watchedUntil.
 	watchFrom, watchUntil, watchedUntil time.Duration
+	// keenUntil is how long readers depend on the peer.
+	keenUntil time.Duration
+	// congestion is the peer's round trip when it was last high, fading with time.
+	congestion time.Duration
 	// sharedAt is when the peer was last found among the members of a local range.
 	// claimedAt is when it last said the same of this node, which may not know it yet.
 	sharedAt, claimedAt time.Duration
@@ -96,6 +103,23 @@ func (h *Host) watch(node topology.NodeID) {
 		p.watchFrom, p.owed = h.now, true
 	}
 	p.watchUntil = h.now + watchLinger
+}
+
+// watchFor watches a member of a range, keenly if the range is being read.
+func (h *Host) watchFor(r *replica, node topology.NodeID) {
+	if h.watch(node); node != h.node && h.now < r.readUntil {
+		p := h.peer(node)
+		p.keenUntil = max(p.keenUntil, h.now+watchLinger)
+	}
+}
+
+// silenceLimit is how long a watched peer may be silent.
+func (h *Host) silenceLimit(p *peer) time.Duration {
+	limit := min(p.patience+p.congestion, maxPatience)
+	if h.now >= p.keenUntil {
+		return max(limit, writePatience)
+	}
+	return limit
 }
 
 // send queues a message for the node's next frame.
@@ -168,6 +192,7 @@ func (h *Host) receiveHeader(p *peer, head *header) bool {
 	if head.echo != 0 && head.seen.run == h.identity.run() {
 		h.lag.noteRoundTrip(h.now - head.echo)
 		p.roundTrips = [...]time.Duration{p.roundTrips[1], p.roundTrips[2], h.now - head.echo}
+		p.congestion = max(p.congestion, p.roundTrip())
 	}
 	if head.flags&flagSharing != 0 {
 		p.claimedAt = h.now
@@ -256,7 +281,7 @@ func (h *Host) tickPeers(stalled time.Duration) {
 		p.watchFrom = min(p.watchFrom+stalled, h.now)
 		watching := h.now < p.watchUntil
 		overdue := func(since time.Duration) bool {
-			return h.now-since > idlePatience || watching && h.now-max(since, p.watchFrom) > p.patience
+			return h.now-since > idlePatience || watching && h.now-max(since, p.watchFrom) > h.silenceLimit(p)
 		}
 		p.silent = p.silent || overdue(p.heard)
 		if !p.suspect && overdue(p.reached) {
@@ -290,6 +315,7 @@ func (h *Host) reviewPeers() {
 	})
 	for _, p := range h.peers {
 		p.patience -= (p.patience - minPatience) / 8
+		p.congestion -= p.congestion / 4
 		if cap(p.outbox) > maxSpareBytes && len(p.outbox) == 0 {
 			p.outbox = nil
 		}

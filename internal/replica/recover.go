@@ -83,12 +83,8 @@ func (h *Host) rebirth(r *replica, c Recover, done func(error)) {
 // would hold after applying all its entries, or nil.
 func (r *replica) overtakenBy(known []*topology.Range) *topology.Range {
 	span, own := r.state.desc.Span, []topology.RangeID{r.id}
-	for _, entry := range r.log.entries[r.state.index-r.log.baseIndex:] {
-		if c, err := decodeCommand(entry); err == nil && c.kind == commandSplit {
-			for _, cut := range c.cuts {
-				own = append(own, cut.ID)
-			}
-		}
+	for _, cut := range r.unappliedCuts(r.log.lastIndex()) {
+		own = append(own, cut.ID)
 	}
 	for _, other := range known {
 		if !slices.Contains(own, other.ID) && other.Generation > r.state.desc.Generation && other.Span.Overlaps(span) {

@@ -23,7 +23,7 @@ const (
 	installing condition = iota
 	// running has a Raft group. It takes part only if it is also of this epoch.
 	running
-	// broken keeps its data until the range replaces or removes it.
+	// broken keeps its data and log until a snapshot replaces it, or it is removed.
 	broken
 	// dropping waits for its tombstone to be durable.
 	dropping
@@ -79,9 +79,12 @@ type replica struct {
 	asked   topology.Stamp
 	askedAt time.Duration
 
-	saving bool
-	// savedFrozen is the generation at which a frozen state was saved.
-	savedFrozen uint64
+	saving        bool
+	unsavedSplits int
+	// doomedAt is when the range was first known to be merged away, or 0.
+	doomedAt time.Duration
+	// discardUpTo is the replica id for the tombstone of a replica that is dropping.
+	discardUpTo topology.ReplicaID
 	complete    bool
 	// offerAt and pullAt delay a retry of a snapshot and of a history request.
 	offerAt, pullAt time.Duration
@@ -215,7 +218,7 @@ func (h *Host) advance(r *replica) (applied int64) {
 		return 0
 	}
 	ready := node.Ready()
-	committedMore := ready.HardState.GetCommit() > r.log.commit
+	committedMore := ready.GetCommit() > r.log.commit
 	h.store(r, &ready)
 	if ready.SoftState != nil {
 		h.setLeader(r, r.nodeOf(topology.ReplicaID(ready.Lead)))
@@ -416,7 +419,7 @@ func (h *Host) breakReplica(r *replica, why string) {
 }
 
 // Damaged reports that a range's data on this node cannot be trusted. The replica
-// stops answering, and the range's leader replaces it.
+// stops answering until a peer has sent it a snapshot.
 func (h *Host) Damaged(id topology.RangeID) {
 	h.post(func() {
 		if r := h.replicas[id]; r != nil && r.condition == running {

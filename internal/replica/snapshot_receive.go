@@ -50,6 +50,7 @@ func (h *Host) handleOffer(m *message) {
 // admit reports whether a snapshot should be installed, and in place of which
 // replicas. If it should not, admit answers the sender.
 func (h *Host) admit(offer *message, s *state) (replaces []*replica, wanted bool) {
+	h.learnSplits(s.lineage)
 	self, r, l := s.members.on(h.node), h.replicas[s.desc.ID], h.logs[s.desc.ID]
 	answer := func(kinds ...messageKind) ([]*replica, bool) {
 		for _, kind := range kinds {
@@ -60,10 +61,10 @@ func (h *Host) admit(offer *message, s *state) (replaces []*replica, wanted bool
 	if self == nil || self.ID != offer.to || l.bars(self.ID) || r != nil && (r.self > self.ID || r.condition == installing) {
 		return answer(kindDecline)
 	}
-	if self.epoch != h.identity.epoch || r != nil && r.self == self.ID && r.condition == broken {
+	if self.epoch != h.identity.epoch {
 		return answer(kindDecline, kindLost)
 	}
-	if r != nil && r.self == self.ID && (s.index <= r.log.commit || r.log.matches(s.index, s.term)) {
+	if r != nil && r.self == self.ID && r.condition == running && (s.index <= r.log.commit || r.log.matches(s.index, s.term)) {
 		h.confirmInstalled(offer, s.index)
 		return nil, false
 	}
@@ -75,7 +76,8 @@ func (h *Host) admit(offer *message, s *state) (replaces []*replica, wanted bool
 		if other != r && !other.state.desc.Span.Overlaps(s.desc.Span) {
 			continue
 		}
-		if other.condition != running && other.condition != broken || other != r && !h.supersedes(s.desc, other) {
+		if other.condition != running && other.condition != broken || other.holdsSplit(other.log.commit) ||
+			other != r && !h.supersedes(s.desc, other) {
 			return answer(kindDecline)
 		}
 		replaces = append(replaces, other)

@@ -55,8 +55,10 @@ func (c Split) plan(h *Host, r *replica) (plan, *Refusal) {
 // pieces returns the states after a split. Each inherits closed, last and oldest.
 func (s *state) pieces(c *command) []state {
 	pieces := slices.Repeat([]state{*s}, len(c.cuts)+1)
+	descent := s.lineage.with(splitEntry{s.desc.ID, s.index, s.term})
 	for i := range pieces {
 		piece := &pieces[i]
+		piece.lineage = descent
 		desc := piece.nextGeneration()
 		if i < len(c.cuts) {
 			desc.Span.End = c.cuts[i].Key
@@ -79,7 +81,11 @@ func (h *Host) applySplit(r *replica, c *command) {
 	}
 	var children []*replica
 	h.republish(func() {
-		data := r.data.Split(parts, h.whenStored(func() {}))
+		r.unsavedSplits++
+		data := r.data.Split(parts, h.whenStored(func() {
+			r.unsavedSplits--
+			h.continueDiscard(r)
+		}))
 		r.state, r.data, r.complete = pieces[0], data[0], data[0].History().Complete()
 		for i := 1; i < len(pieces); i++ {
 			child := h.newReplica(pieces[i], data[i])

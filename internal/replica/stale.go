@@ -1,34 +1,57 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"shoal/internal/keys"
 	"shoal/internal/topology"
-	"shoal/internal/wire"
 )
 
-// auditInterval is how long a follower may hear nothing before it asks whether
-// it still belongs to its range.
-const auditInterval = 30 * time.Second
+const (
+	// auditInterval is how long a follower may hear nothing before it asks whether
+	// it still belongs to its range.
+	auditInterval = 30 * time.Second
+	mergeGrace    = 2 * time.Second
+)
 
 // Observe takes a description that some range once had, such as the directory's.
 // If it proves that a local replica was removed or merged away, that replica is
 // deleted. It is needed only when none of the replica's old peers can say so.
-func (h *Host) Observe(desc *topology.Range) { h.post(func() { h.observe(desc) }) }
-
-func (h *Host) observe(desc *topology.Range) {
-	for _, r := range h.ordered {
-		if r.condition != running && r.condition != broken || desc.Generation <= r.state.desc.Generation {
-			continue
-		}
-		if r.id == desc.ID {
-			if m, listed := desc.ReplicaOn(h.node); !listed || m.ID != r.self {
-				h.retire(r, desc)
+func (h *Host) Observe(desc *topology.Range) {
+	h.post(func() {
+		for _, r := range h.ordered {
+			switch {
+			case !h.endedBy(r, desc):
+			case !r.holdsSplit(r.log.lastIndex()):
+				h.end(r, desc)
+			default:
+				// Only a replica's lineage can say whether that split was committed.
+				for _, m := range desc.Replicas {
+					h.send(m.Node, r.probeMessage())
+				}
 			}
-		} else if r.mergedInto(desc) && !h.awaitedByLeft(r, desc) {
-			h.discard(r, mergedAway)
 		}
+	})
+}
+
+// endedBy reports whether a description proves that r was removed or merged away.
+func (h *Host) endedBy(r *replica, desc *topology.Range) bool {
+	if r.condition != running && r.condition != broken || desc.Generation <= r.state.desc.Generation {
+		return false
+	}
+	if r.id != desc.ID {
+		return r.mergedInto(desc) && !h.awaitedByLeft(r, desc)
+	}
+	m, listed := desc.ReplicaOn(h.node)
+	return !listed || m.ID != r.self
+}
+
+func (h *Host) end(r *replica, desc *topology.Range) {
+	if r.id == desc.ID {
+		h.retire(r, desc)
+	} else {
+		h.discard(r, mergedAway)
 	}
 }
 
@@ -39,16 +62,20 @@ func (r *replica) mergedInto(desc *topology.Range) bool {
 	return desc.ID != r.id && desc.Generation > own.Generation && !own.Span.Empty() && desc.Span.Contains(own.Span.Start)
 }
 
-// awaitedByLeft reports whether the local left neighbour has yet to apply the
-// merge that took r, and so needs its data.
+// awaitedByLeft reports whether the local left neighbour may have yet to apply the
+// merge that took r, and so needs its data. If the newer range starts where r does,
+// there has been a split since, and the neighbour may be past both. Then it is
+// given mergeGrace.
 func (h *Host) awaitedByLeft(r *replica, newer *topology.Range) bool {
-	for _, left := range h.ordered {
-		if left != r && left.state.desc.Span.End == r.state.desc.Span.Start && h.usable(left) &&
-			(left.state.merge.right.id == r.id || left.id == newer.ID && left.state.desc.Generation < newer.Generation) {
-			return true
-		}
+	start := r.state.desc.Span.Start
+	if r.doomedAt == 0 {
+		r.doomedAt = h.now
 	}
-	return false
+	return slices.ContainsFunc(h.ordered, func(left *replica) bool {
+		desc := left.state.desc
+		return left.condition == running && !desc.Span.Empty() && desc.Span.End == start && desc.Generation < newer.Generation &&
+			(newer.Span.Start < start || h.now < r.doomedAt+mergeGrace)
+	})
 }
 
 // retire ends a replica that a newer description does not list.
@@ -68,8 +95,17 @@ func (h *Host) retire(r *replica, desc *topology.Range) {
 // that an old snapshot cannot bring it back without its votes.
 func (h *Host) discard(r *replica, upTo topology.ReplicaID) {
 	h.halt(r, dropping, "its replica on this node was removed")
-	h.recordTombstone(r.id, upTo)
-	h.afterSync(func() { h.dropData(r) })
+	r.discardUpTo = upTo
+	h.continueDiscard(r)
+}
+
+// continueDiscard waits for the replica's splits to be saved. Until then, what a
+// restart would delete for the tombstone includes the other pieces.
+func (h *Host) continueDiscard(r *replica) {
+	if r.condition == dropping && r.unsavedSplits == 0 {
+		h.recordTombstone(r.id, r.discardUpTo)
+		h.afterSync(func() { h.dropData(r) })
+	}
 }
 
 func (h *Host) dropData(r *replica) {
@@ -88,12 +124,18 @@ func (h *Host) probeAll(r *replica) {
 
 func (h *Host) probe(r *replica, node topology.NodeID) {
 	r.probedAt = h.now
-	desc := r.state.desc
 	if !h.usable(r) {
 		// The leader of an idle range would not find out by itself.
-		h.tell(r, node, message{kind: kindLost})
+		h.tell(r, node, message{kind: h.lack(r)})
 	}
-	h.tell(r, node, message{kind: kindProbe, number: desc.Generation, flag: node == r.leader, payload: []byte(desc.Span.Start)})
+	question := r.probeMessage()
+	question.flag = node == r.leader
+	h.tell(r, node, question)
+}
+
+func (r *replica) probeMessage() message {
+	desc := r.state.desc
+	return message{kind: kindProbe, rangeID: r.id, from: r.self, number: desc.Generation, payload: []byte(desc.Span.Start)}
 }
 
 func (h *Host) handleProbe(m *message) {
@@ -114,24 +156,24 @@ func (h *Host) handleProbe(m *message) {
 }
 
 func (h *Host) sendNews(r *replica, node topology.NodeID) {
-	h.send(node, message{kind: kindNews, rangeID: r.id, index: r.state.index, term: r.state.term, payload: r.state.desc.Append(nil)})
+	h.send(node, message{kind: kindNews, rangeID: r.id, payload: r.state.encode()})
 }
 
 func (h *Host) handleNews(m *message) {
-	in := wire.NewReader(m.payload)
-	desc := topology.ReadRange(&in)
-	if in.Err() != nil {
+	news, err := decodeState(m.payload)
+	if err != nil {
 		return
 	}
-	h.observe(desc)
+	h.learnSplits(news.lineage)
+	for _, r := range h.ordered {
+		// One that has a split to apply first will ask again.
+		if h.endedBy(r, news.desc) && !r.holdsSplit(r.log.commit) {
+			h.end(r, news.desc)
+		}
+	}
 	// With no leader to say so, a replica may hold a change of members without
 	// knowing that it is committed, and so not know that it is the one to campaign.
-	r := h.replicas[m.rangeID]
-	if r == nil || !h.usable(r) || r.leader != 0 {
-		return
-	}
-	if h.advance(r); h.usable(r) && m.index > r.log.commit && r.log.matches(m.index, m.term) {
-		r.log.commit = m.index
-		h.restartRaft(r)
+	if r := h.replicas[m.rangeID]; r != nil && r.leader == 0 {
+		h.learnCommit(r, news.index, news.term)
 	}
 }

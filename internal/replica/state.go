@@ -10,7 +10,8 @@ import (
 	"shoal/internal/wire"
 )
 
-const stateVersion = 1
+// stateVersion 1 had no lineage.
+const stateVersion = 2
 
 // A new range's log starts after this entry, so that it has a term to match.
 const initialIndex, initialTerm = 1, 1
@@ -28,6 +29,8 @@ type state struct {
 	// frozen is set on the right side of a merge, and merge on the left side.
 	frozen bool
 	merge  pendingMerge
+
+	lineage lineage
 }
 
 // member is a replica, and what is to become of it. Any leader can read the
@@ -161,12 +164,13 @@ func (s *state) encode() []byte {
 	} {
 		dst = wire.AppendUint(dst, v)
 	}
-	return wire.AppendBool(dst, s.frozen)
+	return s.lineage.append(wire.AppendBool(dst, s.frozen))
 }
 
 func decodeState(data []byte) (state, error) {
 	in := wire.NewReader(data)
-	if version := in.Byte(); version > stateVersion {
+	version := in.Byte()
+	if version > stateVersion {
 		return state{}, fmt.Errorf("the replica state has format %d, and this program knows only format %d; run a newer shoal", version, stateVersion)
 	}
 	s := state{
@@ -180,6 +184,9 @@ func decodeState(data []byte) (state, error) {
 		oldest:      topology.Stamp(in.Uint()),
 		merge:       pendingMerge{phase: mergePhase(in.Uint()), right: readRangeVersion(&in)},
 		frozen:      in.Bool(),
+	}
+	if version > 1 {
+		s.lineage = readLineage(&in)
 	}
 	return s, in.Err()
 }
