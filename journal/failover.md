@@ -20,15 +20,15 @@ Simulated, with 0.2 ms links and syncs of up to 1 ms, worst of 30 seeds:
 | Loses power, is paused or is cut off | 81 ms | 23 ms |
 | Can send but not receive | 141 ms | 83 ms |
 | Has its connections closed | under 10 ms | |
-| Stalls for 120 ms, 100 times in 20 s | 7 elections in 3 ranges in all | |
+| Stalls for 120 ms, 100 times in 20 s | 6 elections in 3 ranges in all | |
 
 ## Slow leaders
 
-A node takes its quickest sync and its quickest round trip in 400 ms as its lag. The quickest ignores
+A node takes its quickest sync and its quickest round trip in 800 ms as its lag. The quickest ignores
 spikes, and peers that are slow themselves. A leader with three times a voter's lag hands over.
 
 I expected that to be enough. The cluster simulation showed query p99 at 155 ms for the two seconds
-after a leader's links gained 50 ms each way: the window takes up to 800 ms to turn, and the hand-over
+after a leader's links gained 50 ms each way: the window, then 400 ms, took twice that to turn, and the hand-over
 itself crosses the slow links three times. So followers now act. One that finds its leader over 40 ms
 away, and a majority three times nearer, campaigns. Comparing with the majority matters: measured
 against its nearest peer, a follower in a remote zone would depose every leader.
@@ -36,6 +36,15 @@ against its nearest peer, a follower in a remote zone would depose every leader.
 The first version of that made things worse (readers waited 222 ms). Both followers saw it in the same
 tick and split the vote, and the balancer could hand leadership straight back, because the slow node's
 own report came late. Now the lower id goes first, and no transfer goes to a far node. The p99 is 46 ms.
+
+## Congestion
+
+On 14 two-core machines a bulk load filled the links, and each node had about 150 false alarms in three
+minutes, with no fault at all. Only readers need a quick failover, so a peer that shares no range being
+read now gets 400 ms. I also added the peer's recent highest round trip to its limit. That was wrong: a
+node that has just stalled measures long round trips to everyone, and in simulation the slowest read past
+stalling nodes went to 156 ms. With the shortest round trip of the last second it is 84 ms. These two
+changes were checked in simulation only.
 
 ## Under starvation
 

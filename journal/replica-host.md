@@ -58,7 +58,26 @@ leave two voters. A removal now names the generation it was planned for. Reading
 that entries with no replica were rewritten by every summary of the log, and that a large enough
 summary called for the next.
 
-Then I removed each rule in turn. Tests caught the floor, `last`, `closed+1`, the `closed` check, the
+Twenty thousand seeds of that simulation then found the worst bug: **one bad disk lost acknowledged
+writes.** A voter that had acknowledged a split, but not learned of its commit, took a snapshot of the
+narrower left piece, or was removed from it. Either way it threw away the right piece, for which it was
+part of the majority. Raft's argument covers one log, and a split hands part of that log to another
+group. Every state now lists the splits that led to it, so any descendant can prove the commit, and the
+replica applies the split first. Its tombstone also waits until the store has saved the pieces.
+
+A related seed left a range leaderless with two healthy nodes: one had dropped the right side of a merge
+before its left side got there. It now waits for the left side, and a replica that is stuck anyway takes
+a snapshot under its own id, which needs no leader. Letting it vote without data, the other proposal,
+would have elected a leader that could not commit.
+
+`shoal torture` showed one slow disk keeping a range frozen past its clients' patience. A freeze waited
+up to 3 s for a checkpoint on every node. It now needs only the log's sync, and is given 0.5 s.
+
+One gap remains. A voter that takes a snapshot has incomplete history until it has pulled from a complete
+peer. If the last complete replica's disk is lost in that window, the range stays incomplete. Closing it
+means pulling history before the snapshot is installed, which needs a change in the store.
+
+I also removed each rule in turn. Tests caught the floor, `last`, `closed+1`, the `closed` check, the
 freeze, the sync, acknowledging before the sync, both old-disk checks and the tombstone. They did
 **not** catch the inheritance at a split or the maximum at a merge, though each had its own test: the
 ranges were still being read, and closed the same stamp again before the test wrote. And the test of

@@ -229,7 +229,7 @@ func TestDamageIsHealedFromPeers(t *testing.T) {
 			damage(c, &image)
 			c.restore(1, image, false)
 		case name == "range":
-			c.node(1).host.Damaged(devices)
+			c.node(1).host.breakReplica(c.replica(1, devices), "a test says so")
 			if c.run(0); c.node(1).host.Lookup(testKey(1)) != nil {
 				t.Error("a damaged replica is still served")
 			}
@@ -247,7 +247,7 @@ func TestABrokenReplicaIsRebuiltWithoutALeader(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	c.mustWrite(devices, testKey(1))
 	c.settle()
-	c.node(3).host.Damaged(devices)
+	c.node(3).host.breakReplica(c.replica(3, devices), "a test says so")
 	c.crash(1)
 	c.await("a leader", 10*time.Second, func() bool { return c.leader(devices) != 0 })
 	c.mustWrite(devices, testKey(2))

@@ -61,8 +61,9 @@ type peer struct {
 	watchFrom, watchUntil, watchedUntil time.Duration
 	// keenUntil is how long readers depend on the peer.
 	keenUntil time.Duration
-	// congestion is the peer's round trip when it was last high, fading with time.
-	congestion time.Duration
+	// quickest is the shortest round trip since the last review, and distance the
+	// shortest before it. A stall on either side changes neither.
+	quickest, distance time.Duration
 	// sharedAt is when the peer was last found among the members of a local range.
 	// claimedAt is when it last said the same of this node, which may not know it yet.
 	sharedAt, claimedAt time.Duration
@@ -115,7 +116,7 @@ func (h *Host) watchFor(r *replica, node topology.NodeID) {
 
 // silenceLimit is how long a watched peer may be silent.
 func (h *Host) silenceLimit(p *peer) time.Duration {
-	limit := min(p.patience+p.congestion, maxPatience)
+	limit := min(p.patience+p.distance, maxPatience)
 	if h.now >= p.keenUntil {
 		return max(limit, writePatience)
 	}
@@ -192,7 +193,7 @@ func (h *Host) receiveHeader(p *peer, head *header) bool {
 	if head.echo != 0 && head.seen.run == h.identity.run() {
 		h.lag.noteRoundTrip(h.now - head.echo)
 		p.roundTrips = [...]time.Duration{p.roundTrips[1], p.roundTrips[2], h.now - head.echo}
-		p.congestion = max(p.congestion, p.roundTrip())
+		p.quickest = lowest(p.quickest, h.now-head.echo)
 	}
 	if head.flags&flagSharing != 0 {
 		p.claimedAt = h.now
@@ -315,7 +316,7 @@ func (h *Host) reviewPeers() {
 	})
 	for _, p := range h.peers {
 		p.patience -= (p.patience - minPatience) / 8
-		p.congestion -= p.congestion / 4
+		p.distance, p.quickest = p.quickest, 0
 		if cap(p.outbox) > maxSpareBytes && len(p.outbox) == 0 {
 			p.outbox = nil
 		}

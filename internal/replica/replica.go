@@ -417,13 +417,3 @@ func (h *Host) breakReplica(r *replica, why string) {
 	h.halt(r, broken, why)
 	r.log.idle = true
 }
-
-// Damaged reports that a range's data on this node cannot be trusted. The replica
-// stops answering until a peer has sent it a snapshot.
-func (h *Host) Damaged(id topology.RangeID) {
-	h.post(func() {
-		if r := h.replicas[id]; r != nil && r.condition == running {
-			h.breakReplica(r, "its data is damaged")
-		}
-	})
-}

@@ -106,7 +106,7 @@ func (h *Host) fail(err error) {
 	if h.stopped {
 		return
 	}
-	h.logger.Error("the disk failed, so this node's replicas have stopped; free space or replace the disk, then restart", "error", err)
+	h.logger.Error("the disk failed, so this node's replicas have stopped; free space or replace the disk", "error", err)
 	h.failure.Store(&err)
 	h.stop(err.Error())
 	if h.config.OnFailure != nil {

@@ -35,7 +35,7 @@ type RangeStatus struct {
 	Data                     machine.Range
 	// Complete says that the replica holds all history.
 	Complete bool
-	// Lost says that the replica is damaged, or is on a disk that forgot, and waits
+	// Lost says that the replica cannot go on, or is on a disk that forgot, and waits
 	// to be replaced.
 	Lost bool
 	// Busy says that a merge or a change of members is under way.

@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/durable"
 )
 
 // Findings is what Open learned about the files.
@@ -46,7 +48,7 @@ func (l *Log) makeDir() error {
 	if err := disk.MkdirAll(l.options.Dir, 0o700); err != nil {
 		return err
 	}
-	return errors.Join(syncDir(disk, disk.PathDir(l.options.Dir)), l.syncDir())
+	return errors.Join(durable.SyncDir(disk, disk.PathDir(l.options.Dir)), l.syncDir())
 }
 
 func (l *Log) setAside() error {

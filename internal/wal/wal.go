@@ -14,6 +14,8 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/durable"
 )
 
 // Position numbers the batches of a log from 1, with no gaps.
@@ -155,15 +157,7 @@ func (l *Log) path(first Position, suffix string) string {
 	return l.options.FS.PathJoin(l.options.Dir, fmt.Sprintf("%016x%s", uint64(first), suffix))
 }
 
-func (l *Log) syncDir() error { return syncDir(l.options.FS, l.options.Dir) }
-
-func syncDir(fs vfs.FS, path string) error {
-	dir, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
+func (l *Log) syncDir() error { return durable.SyncDir(l.options.FS, l.options.Dir) }
 
 func writeAndSync(file vfs.File, data []byte) error {
 	if _, err := file.Write(data); err != nil {
