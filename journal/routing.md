@@ -11,7 +11,7 @@ The plan was a deterministic core with a thin driver, as for the replica host. F
 have meant a state for each step of a commit (prepare, wait, abort a blocker, decide, resolve) and of a
 write (floor, chunks, settle, keep rejected readings), with the driver left outside the simulation.
 
-Instead the router is ordinary blocking code that waits only through a five-method `Scheduler`. The
+Instead the router is ordinary blocking code that waits only through a small `Scheduler`. The
 simulation implements that with `iter.Pull` coroutines. So it runs all of the router, the serving side
 included, and a local read still runs on its caller's goroutine. Only this version was built.
 
@@ -74,7 +74,9 @@ call (0.11), and choosing replicas took 0.03.
 
 Each step first had its own 1.6 s. `shoal torture` then saw 2.3 s for a `UNION ALL` and 2.6 s for an
 `UPDATE`, when one step waited and succeeded and the next failed. Putting the start time in the snapshot
-fixed the first but not the second. It now travels in the context, and in read requests.
+fixed the first but not the second. It now travels in the context, and in read requests. A third round
+found 3.9 s: when one of two dead ranges came back late, the other's trouble counted as new, and a statement
+past 2 s was taken for a long one and got all its patience again.
 
 The first scripted test of a lost majority got `40003` where `58000` was true: the loop sent one more
 attempt and then gave up with it in flight. It now decides before it sends, and probes a node that has

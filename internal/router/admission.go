@@ -9,7 +9,7 @@ import (
 
 const (
 	// maxBacklogPerCore is the backlog that shows a node to be overloaded. Until it has
-	// refused nothing for calmAfter, it then takes only tightBacklogPerCore, so that
+	// refused nothing for calmAfter, it then runs only tightBacklogPerCore statements, so that
 	// Raft and the requests of other nodes do not wait behind a full backlog.
 	maxBacklogPerCore   = 512
 	tightBacklogPerCore = 128
@@ -24,23 +24,27 @@ const (
 
 // backlog counts the statements that wait for their snapshot. On a node that is short
 // of cores this is where they queue: the clock has woken them, and they wait to run.
+// It is also where refusing one costs least.
 type backlog struct {
 	waiting, tightUntil atomic.Int64
 }
 
-// enter reports whether there is room for one more. If so, leave follows.
-func (b *backlog) enter(now time.Duration, cores int) bool {
+// enter reports whether there is room for one more, beside the given number that are
+// past their snapshots. If so, leave follows.
+func (b *backlog) enter(now time.Duration, cores, running int) bool {
 	limit := maxBacklogPerCore * cores
 	if int64(now) < b.tightUntil.Load() {
-		limit = tightBacklogPerCore * cores
+		limit = tightBacklogPerCore*cores - running
 	}
 	if b.waiting.Add(1) <= int64(limit) {
 		return true
 	}
 	b.leave()
-	b.tightUntil.Store(int64(now + calmAfter))
+	b.tighten(now)
 	return false
 }
+
+func (b *backlog) tighten(now time.Duration) { b.tightUntil.Store(int64(now + calmAfter)) }
 
 func (b *backlog) leave() { b.waiting.Add(-1) }
 

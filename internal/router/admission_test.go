@@ -8,7 +8,7 @@ import (
 func TestTheBacklogTightensInAnOverloadAndRecovers(t *testing.T) {
 	var b backlog
 	burst := func(now time.Duration) (admitted int) {
-		for b.enter(now, 2) {
+		for b.enter(now, 2, 10) {
 			admitted++
 		}
 		for range admitted {
@@ -17,7 +17,7 @@ func TestTheBacklogTightensInAnOverloadAndRecovers(t *testing.T) {
 		return admitted
 	}
 	first, during, after := burst(time.Second), burst(time.Second+calmAfter/2), burst(time.Second+2*calmAfter)
-	if first != 2*maxBacklogPerCore || during != 2*tightBacklogPerCore || after != first {
+	if first != 2*maxBacklogPerCore || during != 2*tightBacklogPerCore-10 || after != first {
 		t.Errorf("three bursts had %d, %d and %d admitted", first, during, after)
 	}
 }

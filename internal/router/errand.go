@@ -60,8 +60,8 @@ type errand struct {
 	nextRound time.Duration
 	// trouble is the oldest missing span that some node failed to serve, and is
 	// empty if there is none.
-	trouble      keys.Span
-	troubleSince time.Duration
+	trouble                    keys.Span
+	troubleSince, troubleUntil time.Duration
 	// wary means that a node which has long been quiet counts as a suspect.
 	wary bool
 	// again means that the job has made progress without a call, and has more to ask.
@@ -349,14 +349,19 @@ func (e *errand) startRound() {
 }
 
 func (e *errand) noteTrouble(span keys.Span, since time.Duration) {
-	if !e.inTrouble() {
-		e.trouble, e.troubleSince = span, since
+	if e.inTrouble() {
+		return
 	}
+	// When one of several ranges recovers late, the others have been failing all along.
+	if e.troubleUntil-e.troubleSince < electionTime || since-e.troubleUntil > electionTime {
+		e.troubleSince = since
+	}
+	e.trouble = span
 }
 
 func (e *errand) inTrouble() bool {
-	if !e.tiling.missing.contains(e.trouble.Start) {
-		e.trouble = keys.Span{}
+	if !e.trouble.Empty() && !e.tiling.missing.contains(e.trouble.Start) {
+		e.trouble, e.troubleUntil = keys.Span{}, e.router.now()
 	}
 	return !e.trouble.Empty()
 }

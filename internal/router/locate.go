@@ -1,7 +1,6 @@
 package router
 
 import (
-	"context"
 	"sync"
 	"time"
 
@@ -73,7 +72,7 @@ func (r *Router) refresh(span keys.Span) {
 func (r *Router) runRefresher() {
 	pause := minRefreshPause
 	for wanted := r.refresher.take(); len(wanted) > 0; wanted = r.refresher.take() {
-		ctx, cancel := context.WithTimeout(r.background, refreshTimeout)
+		ctx, cancel := r.config.Scheduler.WithTimeout(r.background, refreshTimeout)
 		for _, span := range wanted {
 			// An errand that still needs the answer will ask again.
 			if r.config.Directory.Refresh(ctx, span) != nil {

@@ -1,28 +1,30 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"shoal/internal/clock"
 	"shoal/internal/cluster"
 	"shoal/internal/sqlstate"
+	"shoal/internal/topology"
 )
 
 const (
-	// promisedWithin is how soon a client learns that something has no majority.
-	promisedWithin = 2 * time.Second
-	// giveUpAfter is how long a request may wait for keys that nobody serves.
+	// giveUpAfter is how long a request may wait for keys that nobody serves. It leaves
+	// room for a last try, and an answer within two seconds.
 	giveUpAfter = 1500 * time.Millisecond
 	// electionTime is the patience that is left to trouble which starts late.
-	electionTime = 250 * time.Millisecond
+	electionTime = 200 * time.Millisecond
+	// longRunning is an age that only a request's own work can explain.
+	longRunning = 4 * time.Second
 )
 
 // patience returns how long trouble may last if it began when a request had the
-// given age. A request that was older than the promise anyway has all of its
-// patience again, so that one election does not fail a long query.
+// given age. A long-running request has all of its patience again.
 func patience(age time.Duration) time.Duration {
-	if age < 0 || age > promisedWithin {
+	if age < 0 || age > longRunning {
 		return giveUpAfter
 	}
 	return max(giveUpAfter-age, electionTime)
@@ -50,24 +52,38 @@ func (r *Router) withArrival(ctx context.Context, large bool) context.Context {
 	return r.withAge(ctx, 0)
 }
 
-// isImpatient reports whether a request has too little patience left for the clock's own.
-func isImpatient(ctx context.Context) (left time.Duration, impatient bool) {
-	age, _ := cluster.AgeOf(ctx)
-	left = patience(age)
-	return left, left < giveUpAfter-electionTime
-}
-
 // readClock reads the clock within the request's patience.
 func (r *Router) readClock(ctx context.Context) (clock.Reading, error) {
-	left, impatient := isImpatient(ctx)
-	if !impatient {
+	age, _ := cluster.AgeOf(ctx)
+	left := patience(age)
+	if left >= giveUpAfter-electionTime {
+		// The clock's own patience is near enough, and needs no timer.
 		return r.config.Clock.Read(ctx)
 	}
-	bounded, cancel := context.WithTimeout(ctx, left)
+	bounded, cancel := r.config.Scheduler.WithTimeout(ctx, left)
 	defer cancel()
 	reading, err := r.config.Clock.Read(bounded)
 	if err != nil && bounded.Err() != nil && ctx.Err() == nil {
 		err = sqlstate.Errorf(sqlstate.Unavailable, "the cluster clock has no majority that this node can reach")
 	}
 	return reading, err
+}
+
+// AwaitVisible returns once every later snapshot is at or above stamp.
+func (r *Router) AwaitVisible(ctx context.Context, stamp topology.Stamp) error {
+	ctx = r.withArrival(ctx, false)
+	for {
+		age, _ := cluster.AgeOf(ctx)
+		bounded, cancel := r.config.Scheduler.WithTimeout(ctx, max(giveUpAfter-age, electionTime/2))
+		err := r.config.Clock.Await(bounded, stamp)
+		timedOut := bounded.Err() != nil
+		cancel()
+		if err == nil || !timedOut {
+			return err
+		}
+		// The wait may rightly last a whole lead, but not for a clock that has stopped.
+		if _, err := r.readClock(ctx); err != nil || ctx.Err() != nil {
+			return cmp.Or(err, ctx.Err())
+		}
+	}
 }

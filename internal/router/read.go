@@ -31,6 +31,9 @@ func (r *Router) Read(ctx context.Context, read *cluster.Read, consume func(resu
 		extent:   keys.Span{Start: read.Spans[0].Start, End: read.Spans[len(read.Spans)-1].End},
 		fragment: read.Fragment, args: read.Args,
 	}, read.Spans, func(served part) error { return consume(served.result) })
+	if sqlstate.Is(err, sqlstate.Overloaded) {
+		r.backlog.tighten(r.now())
+	}
 	r.counters.reads.Add(1)
 	r.counters.nodes.Add(uint64(stats.Nodes))
 	return stats, err

@@ -144,7 +144,7 @@ func (r *Router) Close() {
 
 // Snapshot fixes what a statement that has already arrived will see.
 func (r *Router) Snapshot(ctx context.Context) (cluster.Snapshot, error) {
-	if !r.backlog.enter(r.now(), r.config.Cores) {
+	if !r.backlog.enter(r.now(), r.config.Cores, int(r.asking.Load())) {
 		return cluster.Snapshot{}, r.shed()
 	}
 	defer r.backlog.leave()
@@ -162,17 +162,6 @@ func (r *Router) snapshot(ctx context.Context) (cluster.Snapshot, error) {
 	}
 	cutoff := current.Settings.Cutoff(reading.SafeWall)
 	return cluster.Snapshot{Stamp: reading.Stamp, Now: reading.Wall, Cutoff: cutoff, Catalog: current}, nil
-}
-
-// AwaitVisible returns once every later snapshot is at or above stamp.
-func (r *Router) AwaitVisible(ctx context.Context, stamp topology.Stamp) error {
-	if _, impatient := isImpatient(ctx); impatient {
-		// The wait may rightly last a whole lead, but not for a clock that has stopped.
-		if _, err := r.readClock(ctx); err != nil {
-			return err
-		}
-	}
-	return r.config.Clock.Await(ctx, stamp)
 }
 
 // Stats counts what a Router has done since it started.

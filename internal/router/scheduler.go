@@ -18,6 +18,8 @@ type Scheduler interface {
 	// Go starts a task.
 	Go(task func())
 	NewSignal() Signal
+	// WithTimeout is context.WithTimeout by the Scheduler's time.
+	WithTimeout(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc)
 	// Yield returns once the tasks that could run have done so, and the network has
 	// been looked at.
 	Yield()
@@ -49,6 +51,10 @@ func NewScheduler() Scheduler {
 func (g *goroutines) Now() time.Duration { return time.Since(g.started) }
 
 func (*goroutines) Random() uint64 { return rand.Uint64() }
+
+func (*goroutines) WithTimeout(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, limit)
+}
 
 func (g *goroutines) Go(task func()) {
 	select {

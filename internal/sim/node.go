@@ -206,24 +206,29 @@ func (e clockEnv) Save(record []byte) {
 // taskClock is the router.Clock of a server.
 type taskClock struct{ *server }
 
-func (t taskClock) Read(context.Context) (reading clock.Reading, err error) {
+func (t taskClock) Read(ctx context.Context) (clock.Reading, error) {
+	return t.wait(ctx, t.clock.ReadFunc)
+}
+
+func (t taskClock) Await(ctx context.Context, stamp topology.Stamp) error {
+	_, err := t.wait(ctx, func(done func(clock.Reading, error)) {
+		t.clock.AwaitFunc(stamp, func(err error) { done(clock.Reading{}, err) })
+	})
+	return err
+}
+
+func (t taskClock) wait(ctx context.Context, start func(func(clock.Reading, error))) (reading clock.Reading, err error) {
+	err = context.DeadlineExceeded
 	t.scheduler().await(func(done func()) {
-		t.clock.ReadFunc(func(read clock.Reading, failure error) {
+		if limited, ok := ctx.(timeout); ok {
+			t.at(limited.at, done)
+		}
+		start(func(read clock.Reading, failure error) {
 			reading, err = read, failure
 			done()
 		})
 	})
 	return reading, err
-}
-
-func (t taskClock) Await(_ context.Context, stamp topology.Stamp) (err error) {
-	t.scheduler().await(func(done func()) {
-		t.clock.AwaitFunc(stamp, func(failure error) {
-			err = failure
-			done()
-		})
-	})
-	return err
 }
 
 // metaRange stands in for the meta range, which gives the router nothing but hints

@@ -135,6 +135,24 @@ func (p *process) switchTo(t *task) {
 	p.running = nil
 }
 
+// timeout is a context that ends by a process's timer. Only its Err shows that.
+type timeout struct {
+	context.Context
+	process *process
+	at      time.Duration
+}
+
+func (t timeout) Err() error {
+	if t.process.Now() >= t.at {
+		return context.DeadlineExceeded
+	}
+	return t.Context.Err()
+}
+
+func (p tasks) WithTimeout(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
+	return timeout{ctx, p.process, p.Now() + limit}, func() {}
+}
+
 func (p tasks) Yield() { p.sleep(0) }
 
 func (p tasks) NewSignal() router.Signal { return &signal{process: p.process} }

@@ -290,3 +290,23 @@ func TestABulkLoadWaitsForARangeThatIsOnlySlow(t *testing.T) {
 		}
 	}, func(s *setup) { s.keepers = 1 })
 }
+
+func TestARangeThatRecoversLateDoesNotPutOffAnothersRefusal(t *testing.T) {
+	stage(t, 6, func(s *scene) {
+		s.splitAt(4)
+		s.place(1, 1, 2, 3)
+		s.place(4, 2, 3, 4)
+		pair := func(id topology.NodeID) func(from, to topology.NodeID) bool {
+			return func(from, to topology.NodeID) bool { return min(from, to) == id && max(from, to) <= 4 }
+		}
+		defer s.cut(pair(3))()
+		defer s.cut(pair(2))()
+		s.after(1400*time.Millisecond, s.cut(pair(1)))
+		s.clients.sleep(50 * time.Millisecond)
+		began := s.now
+		s.expect("a read of both", s.querying(5, 1, 9), sqlstate.Unavailable)
+		if took := s.now - began; took > 1600*time.Millisecond {
+			t.Errorf("the refusal took %v, so its patience began again", took)
+		}
+	})
+}
