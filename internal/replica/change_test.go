@@ -79,8 +79,7 @@ func TestAVoterAppliesASplitThatItAcknowledgedBeforeItGivesUpItsReplica(t *testi
 func TestARemovalWaitsForItsSplitToBeSaved(t *testing.T) {
 	c := newCluster(t, 1, 4, 3)
 	c.mustWrite(devices, testKey(6))
-	// A process that is not the node's runs no work, so the store saves nothing more.
-	c.node(2).store.scheduler = &process{c: c, node: c.node(2)}
+	c.stallStore(2)
 	right := c.split(devices, testKey(5))
 	c.mustChange(devices, Move{From: 2, To: 4})
 	c.run(time.Second)
@@ -169,6 +168,23 @@ func TestAMergedAwayReplicaWaitsForItsLeftNeighbour(t *testing.T) {
 		t.Fatal("the right side was dropped")
 	}
 	c.filter = nil
+	c.check()
+}
+
+func TestAMergeThatNoStoreHasSavedIsReplayed(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	right := c.split(devices, testKey(5))
+	c.run(time.Second)
+	for _, n := range c.nodes {
+		c.stallStore(n.id)
+	}
+	c.mustWrite(right, testKey(6))
+	c.mustChange(devices, Merge{})
+	c.mustWrite(devices, testKey(6))
+	c.settle()
+	for _, n := range c.nodes {
+		c.restore(n.id, c.image(n.id), false)
+	}
 	c.check()
 }
 

@@ -246,6 +246,12 @@ func (c *cluster) crash(id topology.NodeID) {
 	n.host, n.process, n.testDisk = nil, nil, c.image(id)
 }
 
+// stallStore makes a node's store save nothing more in this run, by giving it a
+// process that is not the node's.
+func (c *cluster) stallStore(id topology.NodeID) {
+	c.node(id).store.scheduler = &process{c: c, node: c.node(id)}
+}
+
 func (c *cluster) isolate(id topology.NodeID) {
 	for _, other := range c.nodes {
 		c.cut[[2]topology.NodeID{id, other.id}], c.cut[[2]topology.NodeID{other.id, id}] = true, true
