@@ -38,3 +38,14 @@ read and the scan.
 
 A bound on waiting time was rejected without a trial. A slow clock or a noisy machine would trip it, and
 turn slow answers into errors.
+
+That bound alone still collapsed. Four one-core nodes under a checked load of 3,000 queries/s were offered
+32,000 more line queries a second over 3,200 connections, for 10 s (one run each, shared machine):
+
+| | Excess queries answered | Refused | Usual p99 again after |
+| --- | --- | --- | --- |
+| Bound on waiting statements only | 19,928 | 247,667 | 2 s |
+| Any `53000` tightens the bound, which then counts running reads too | 84,387 | 234,182 | 1 s |
+
+At first most refusals came from the replicas' lanes, after a clock read and a request to each of three
+full nodes, so refusing took the cores. Neither run had a wrong answer or a `58000`.

@@ -1,0 +1,46 @@
+# The seeded simulation
+
+## What to run for real
+
+The replica host, the log, the clock and the router all take time, network and disk as arguments, so they run
+unchanged. Storage does not: it is Pebble and goroutines, which a seed cannot replay. It is replaced by a
+model that keeps only the `machine` contract and fails the run when that is broken. The price is a second
+implementation of the commands, about 200 lines, and no cover for real storage here.
+
+## The checker
+
+A general search for a serial order is exponential. Every write here appends its id to a list, so the last
+read gives each list's order, and strict serializability becomes the absence of a cycle, in linear time.
+
+A read counts as ending when it has its snapshot, not when its answer arrives. That is what the protocol
+promises, and it lets a slow second read of the same snapshot expose a write stamped too low.
+
+## Could it fail?
+
+The first run of `remove-safeguards` reported ten of ten caught, and was wrong: three were "caught" by one seed
+that failed with every safeguard in place. The script now first checks that the unchanged code passes. The
+honest result was seven of ten in 1,000 seeds.
+
+| Missed | Why | What now catches it |
+| --- | --- | --- |
+| Inheritance at a split, the maximum at a merge | The new range's first entry closes up to the clock plus the lead, which is nearly always as far as its parents had closed | A fault that gives one node another lead, and a check that each write's stamp is above all that any replica had closed |
+| The old-disk check | A volume was only rolled back with all peers up, where a leader's heartbeat reveals it too | Two scripted cases: one leaves only the files as evidence, and one only an idle peer |
+
+## What it found
+
+| Seeds | Bug | Fix |
+| --- | --- | --- |
+| First 1,000 | An ordered read looped for ever when the local node held both ends of a span but not its middle. It hung the search, so the simulation now fails a loop that never waits | ceffed6 |
+| 4 of 2,400 | A removal meant for a learner landed after its promotion and left two voters. One lost disk then ended the range | fcc7a5d |
+| 2 of 20,000 | A voter that had not applied a split gave up its wide replica, and with it its copy of the right-hand pieces. With one bad disk, acknowledged writes were out of reach | 9af244c |
+| 1 of 2,000, once disk losses were aimed at such moments | The same at a merge | 9af244c |
+| Scripted | A leader whose network turned slow kept leading for most of a second: p99 156 ms | 6c1b59a |
+| Scripted | `40003` where `58000` was true, and a paused node that was never suspected | b8d1575, 0ad9ba4 |
+
+No seed has shown a wrong answer from the stamping rules. Every serious bug was about who keeps data while
+members change.
+
+## Speed
+
+A seed costs about 95 ms of one core. On ten cores it first cost 230 ms, because the heap is so small that the
+collector ran all the time, so the test raises `GOGC`.
