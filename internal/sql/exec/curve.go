@@ -107,7 +107,7 @@ func (c *curve) search(start int64) (inside, outside int64, found bool) {
 	}
 	const farthest = 1 << 56
 	same, other := start, start
-	for distance := int64(-types.Minute); other == start; distance *= -4 {
+	for distance := -types.Minute; other == start; distance *= -4 {
 		if distance > farthest {
 			return 0, 0, false
 		}

@@ -67,13 +67,9 @@ func cpuTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// BenchmarkForms times each query in testdata/forms.sql, from its text to its rows, on a
+// BenchmarkForms times each query in testdata, from its text to its rows, on a
 // plant of 12,000 devices. The line that most of them read has three hours of history.
 func BenchmarkForms(b *testing.B) {
-	forms, err := os.ReadFile("testdata/forms.sql")
-	if err != nil {
-		b.Fatal(err)
-	}
 	c := sqltest.New(b)
 	loadPlant(b, c, 1500, 200, 200, 200, 2250, 200, 200, 200, 200)
 	s := c.Session(b)
@@ -82,9 +78,15 @@ func BenchmarkForms(b *testing.B) {
 		CREATE TABLE shifts (name int PRIMARY KEY, starts timestamptz, ends timestamptz);
 		INSERT INTO shifts SELECT n, now() - n * interval '3 min', now() - (n - 1) * interval '3 min' FROM generate_series(1, 3) n;
 		CREATE VIEW enriched AS SELECT r.*, e.model FROM readings r LEFT JOIN equipment e USING (plant, line, device)`)
-	for form := range strings.SplitSeq(string(forms), "\n\n") {
-		name, query, _ := strings.Cut(strings.TrimPrefix(form, "-- "), "\n")
-		measure(b, s, name, query)
+	for _, path := range []string{"testdata/forms.sql", "testdata/spellings.sql"} {
+		forms, err := os.ReadFile(path)
+		if err != nil {
+			b.Fatal(err)
+		}
+		for form := range strings.SplitSeq(string(forms), "\n\n") {
+			name, query, _ := strings.Cut(strings.TrimPrefix(form, "-- "), "\n")
+			measure(b, s, name, query)
+		}
 	}
 }
 
@@ -94,7 +96,7 @@ func BenchmarkLongWindows(b *testing.B) {
 	day, month := sqltest.New(b), sqltest.New(b)
 	loadPlant(b, day, 1500, samplesPerDay)
 	loadPlant(b, month, 1, 30*samplesPerDay)
-	for _, window := range []string{"30 minutes", "1 hour", "6 hours", "24 hours"} {
+	for _, window := range []string{"30 minutes", "1 hour", "8 hours", "24 hours"} {
 		measure(b, day.Session(b), "line/"+window, `SELECT model, avg(value) FROM readings JOIN equipment USING (plant, line, device)
 			WHERE plant = 'p01' AND line = 'l0' AND sensor = 'vibration' AND ts > now() - interval '`+window+`' GROUP BY 1`)
 	}
@@ -106,7 +108,10 @@ func measure(b *testing.B, s *sqltest.Session, name, query string) {
 	b.Run(name, func(b *testing.B) {
 		b.ReportAllocs()
 		sink := &discard{}
-		s.Must(query)
+		// The cache of archived blocks takes a few runs to fill.
+		for range 8 {
+			s.Must(query)
+		}
 		start := cpuTime(b)
 		for b.Loop() {
 			if err := s.Session.Run(b.Context(), query, sink); err != nil {

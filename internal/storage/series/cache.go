@@ -10,8 +10,10 @@ import (
 const (
 	cacheEntries = 1 << 16
 	cacheBytes   = 128 << 20
-	// mostRunBytes is about seven hours of a sensor that reports every five seconds.
-	mostRunBytes = 16 << 10
+	// mostRunBytes has room for a shift of a sensor that reports every five seconds.
+	mostRunBytes = 32 << 10
+	// runBytes and headerBytes are the sizes of a run and of a block.Header.
+	runBytes, headerBytes = 80, 56
 	// Only one miss in missesPerCopy fills an entry, so a scan that is not repeated evicts little.
 	missesPerCopy = 4
 )
@@ -35,7 +37,6 @@ type run struct {
 }
 
 func (r *run) bytes() int64 {
-	const runBytes, headerBytes = 80, 56
 	if r == nil {
 		return 0
 	}

@@ -182,8 +182,8 @@ func (c *Column) install(t tile, tail log) {
 }
 
 func (c *Column) share(v *version) {
-	const headerBytes, rollupBytes = 24, 56
-	c.capacity, c.tileBytes = len(v.log.slots), len(v.payloads)+len(v.blocks)*headerBytes+len(v.rollups)*rollupBytes
+	const storedHeaderBytes, rollupBytes = 24, 56
+	c.capacity, c.tileBytes = len(v.log.slots), len(v.payloads)+len(v.blocks)*storedHeaderBytes+len(v.rollups)*rollupBytes
 	c.shared.Store(v)
 }
 

@@ -106,7 +106,7 @@ func (r *Reader) blocks(slot Slot, window scan.Window, backward bool, visit bloc
 	window = r.visible(slot, window)
 	older, hasOlder := r.older(slot, window)
 	if hasOlder && !backward {
-		if more, err := r.archivedBlocks(slot, older, false, older != window, visit); !more {
+		if more, err := r.archivedBlocks(slot, older, false, older != window && r.fitsCache(slot, older), visit); !more {
 			return false, err
 		}
 	}
@@ -132,6 +132,14 @@ func visitBlocks(headers []block.Header, payloads []byte, window scan.Window, ba
 		}
 	}
 	return true
+}
+
+// fitsCache guesses, from a slot's oldest block in memory, whether the cache would take all
+// its blocks in a window.
+func (r *Reader) fitsCache(slot Slot, window scan.Window) bool {
+	h := &r.tile.blocksOf(slot)[0]
+	blocks := uint64(window.To-window.From) / (uint64(h.Last-h.First) | 1)
+	return blocks < mostRunBytes*3/4/(headerBytes+uint64(h.Size))
 }
 
 // archivedBlocks is blocks for a window that only History holds. If that is likely to be read
@@ -169,7 +177,8 @@ func (r *Reader) archivedBlocks(slot Slot, window scan.Window, backward, again b
 // visited in place of its blocks. With no usable, none is.
 func (r *Reader) pieces(slot Slot, window scan.Window, usable func(*scan.Summary) bool, visitRollup func(*scan.Summary), visit blockVisitor) (err error) {
 	r.rollups = r.rollups[:0]
-	if older, hasOlder := r.older(slot, r.visible(slot, window)); hasOlder && usable != nil && uint64(older.To-older.From) >= 2*rollupSpan {
+	older, hasOlder := r.older(slot, r.visible(slot, window))
+	if hasOlder && usable != nil && uint64(older.To-older.From) >= 2*rollupSpan && (older.To == window.To || !r.fitsCache(slot, older)) {
 		if r.rollups, err = r.history.Rollups(slot, older, r.rollups); err != nil {
 			return err
 		}

@@ -20,7 +20,7 @@ func (r *Reader) Summarize(wanted []Slot, window scan.Window, need scan.Need, ou
 	out = out[:len(wanted)]
 	clear(out)
 	if len(wanted) > fewSlots && need&^needEnds != 0 {
-		r.warm(wanted, window.From)
+		r.warm(wanted, window.From, need&^(needTotals|needEnds) != 0)
 	}
 	for i, slot := range wanted {
 		var err error
@@ -48,21 +48,26 @@ func (r *Reader) Summarize(wanted []Slot, window scan.Window, need scan.Need, ou
 	return nil
 }
 
-// warm touches the payload of each slot's block that straddles a time. These loads do not
-// depend on each other, so their cache misses overlap, which those of a search cannot.
-func (r *Reader) warm(wanted []Slot, time int64) {
+// warm touches the payload of each slot's block that straddles a time, and if asked the trailers
+// of the later ones. These loads do not depend on each other, so their cache misses overlap,
+// which those of a search cannot.
+func (r *Reader) warm(wanted []Slot, time int64, trailers bool) {
 	const cacheLine, mostBytes = 64, 384
 	var touched byte
 	payloads := r.tile.payloads
 	for _, slot := range wanted {
 		recent := r.tile.blocksOf(slot)
-		for k := range recent {
-			if h := &recent[k]; h.Last >= time {
-				for at, end := h.Offset, h.Offset+min(uint32(h.Size), mostBytes); at < end; at += cacheLine {
-					touched += payloads[at]
-				}
-				break
-			}
+		for len(recent) > 0 && recent[0].Last < time {
+			recent = recent[1:]
+		}
+		if len(recent) == 0 {
+			continue
+		}
+		for at, end := recent[0].Offset, recent[0].Offset+min(uint32(recent[0].Size), mostBytes); at < end; at += cacheLine {
+			touched += payloads[at]
+		}
+		for k := 1; trailers && k < len(recent); k++ {
+			touched += payloads[recent[k].Offset+uint32(recent[k].Size)-1]
 		}
 	}
 	r.touched = touched
