@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/url"
+	"os"
 	"path/filepath"
 	"runtime"
 	"strconv"
@@ -116,7 +117,7 @@ func (l *layout) node(index int, admin pki.Credentials) Node {
 	}
 	if cores := l.config.CoresPerNode; cores > 0 {
 		node.Argv = append(node.Argv, "--cores", strconv.Itoa(cores), "--first-core", strconv.Itoa(index*cores))
-	} else {
+	} else if os.Getenv("SHOAL_CORES") == "" {
 		// Threads beyond a node's share of the machine would only spin and take memory.
 		node.Argv = append(node.Argv, "--cores", strconv.Itoa(max(2, (runtime.NumCPU()+l.Nodes-1)/l.Nodes)))
 	}
