@@ -1,0 +1,72 @@
+# Reading the clock cheaply
+
+Every statement waits for one read of the clock, so its latency is added to all of them, and its
+messages are the one load that every node puts on the same few machines.
+
+## Rounds with no state
+
+The first idea was a table of rounds in flight, each counting its answers. It needs a bound, and a
+network slower than the bound would never finish a round. But an answer to round *n* was also given
+after every earlier round was sent. So the reader keeps only each keeper's newest answer, and the
+majority's lowest round number says what is served. Retries, hedges and pushes are then all just
+"the next round".
+
+## Ask a majority, hedge with the next round
+
+Asking all five keepers costs a keeper 8 messages a round and another node 10. Asking only the
+quickest majority, and everyone when a round is 2 ms late, measured 4.4 in the simulated six-node
+cluster of `TestClockKeepsRealSpeedUnderLoad`. A silent keeper costs one hedge.
+
+## Five keepers from five machines
+
+With three keepers among six nodes, stopping the majority of one range can also stop the clock, and
+so every other range. Five survive any two losses. Since a node asks itself for free, they cost two
+remote questions a round instead of 1.5 on average. Reasoned, not measured.
+
+## The pace
+
+Fixed at 2 ms at first (16d64c8). On 14 two-core virtual machines a keeper then sent about 3,000
+clock messages a second against 750 for the others, and had 35 to 40% of a core less idle time: a
+packet cost about 100 µs there, mostly outside the process. A busy keeper slows everyone's reads.
+
+The pace now stretches to 1.5 times the usual round trip, up to 8 ms (387b964). One run each of
+`veltra` at scale 0.2, in ms. Main had other commits between the two, and the machines were noisy.
+
+| Queries/s | Fixed: p50, p99 | Stretching: p50, p99 |
+| --- | --- | --- |
+| 2,000 | 7.4, 18.0 | 8.0, 17.0 |
+| 8,000 | 14.4, 48.6 | 10.5, 34.3 |
+| 20,000 | 39.7, 136 | 29.7, 132 |
+
+A pace below 2 ms was not measured.
+
+## Pushes are common on a slow network
+
+The guess was that keepers nearly always agree, since a push aligns their ticks. That holds while
+the round trip is far below a tick. At 2 ms, 14 to 29% of rounds needed a push, and at around 10 ms
+about half did. Options, none built:
+
+- Ask all five and return the median, which never needs a push. It waits for the slowest keeper, and
+  adds two thirds more packets where packets are the limit.
+- Tick more slowly. Every write would wait longer for its acknowledgement.
+- Run the query during the push, and wait for it only before replying. This looks best, and changes
+  the contract of `Snapshot`.
+
+## A keeper that restarts
+
+It must not answer below its ceiling, and answering at the ceiling would jump the clock by up to
+1.5 s and use up every range's lead. It waits, but only until a reader shows it a value at its
+ceiling, so after a long outage it does not wait at all. A clean stop saves the exact counter.
+
+A keeper on an old disk asks the others. A majority that forgot nothing is enough. If there is none,
+it waits for all of them, which is the most that can be known, and keeps a cluster whose folders
+were all copied from waiting for ever.
+
+## Wall time: a bug that torture found
+
+Each keeper's wall time is tracked as the offset nearest the last one that fits between a question
+and its answer, so a slow answer disturbs nothing. Until it had answers, a node used its own clock.
+`shoal torture` restarted a node with a wrong clock inside a partition, and got a `now()` that was
+17 hours off. Reading the code then showed a second way: with two of three keepers heard, the node
+broke the tie in favour of its own clock. Now there is no cluster time until a majority has been
+heard, keepers pass on the time that they believe, and a tie that nobody can break is refused (a77af47).
