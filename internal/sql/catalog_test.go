@@ -66,6 +66,26 @@ func (l *lagging) Snapshot(ctx context.Context) (cluster.Snapshot, error) {
 	return l.Cluster.Snapshot(ctx)
 }
 
+// timeless is a node that has the cluster's time only from snapshots.
+type timeless struct{ lagging }
+
+func (*timeless) Now() int64 { return 0 }
+
+func TestNodeThatHasNotHeardTheTime(t *testing.T) {
+	c := sqltest.New(t)
+	node := &timeless{lagging{Cluster: c, own: c.Catalog(), err: sqlstate.Errorf(sqlstate.Unavailable, "no majority")}}
+	c.Engine = sql.NewEngine(sql.Config{Reader: node, Writer: node, Schema: node, Admin: node})
+	s := c.Session(t)
+	expect(t, s, "SELECT count(*) FROM shoal.nodes", "1")
+	for _, text := range []string{"now()", "current_date", "'today'::date", "clock_timestamp()", "age('2020-01-01'::timestamp)"} {
+		_, err := s.Run("SELECT " + text)
+		expectCode(t, err, sqlstate.Unavailable)
+	}
+	s.Must("BEGIN")
+	node.err = nil
+	expect(t, s, "SELECT now() > '2020-01-01'", "t")
+}
+
 func TestNodeWithAnOldCatalog(t *testing.T) {
 	c := sqltest.New(t)
 	current := c.Session(t)

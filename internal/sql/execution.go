@@ -136,17 +136,15 @@ func (x *execution) plan(p *Prepared) error {
 		return sqlstate.Errorf(pgerrcode.InFailedSQLTransaction, "current transaction is aborted, commands ignored until end of transaction block")
 	case sqlstate.Is(err, sqlstate.PastLimit):
 		return err
-	case err == nil && p.statement.needs == bind.NeedsNothing:
-		x.snapshot.Now = x.Clock()
+	case err == nil && p.statement.needs == bind.NeedsNothing && x.takeOwnTime(p.statement):
 		return nil
 	}
 	// Even an error may be due to a catalog that is out of date.
 	if x.snapshot.Catalog == nil {
 		var failure error
 		x.snapshot, failure = x.session.snapshot(x.ctx, x.started)
-		if err == nil && p.statement.needs == bind.NeedsCatalog && sqlstate.Is(failure, sqlstate.Unavailable) {
+		if err == nil && p.statement.needs == bind.NeedsCatalog && sqlstate.Is(failure, sqlstate.Unavailable) && x.takeOwnTime(p.statement) {
 			x.warn(sqlstate.Unavailable, "the cluster clock has no majority, so this node's catalog may be out of date")
-			x.snapshot.Now = x.Clock()
 			return nil
 		}
 		if failure != nil {
@@ -158,6 +156,13 @@ func (x *execution) plan(p *Prepared) error {
 	}
 	x.catalog = x.snapshot.Catalog
 	return x.replan(p)
+}
+
+// takeOwnTime dates a statement without a snapshot, and reports whether that will do. A
+// node that has just started has no time until it has heard from the clock's keepers.
+func (x *execution) takeOwnTime(s *statement) bool {
+	x.snapshot.Now = x.Clock()
+	return x.snapshot.Now != 0 || !s.readsTime
 }
 
 func (x *execution) replan(p *Prepared) error {

@@ -28,6 +28,8 @@ type statement struct {
 	columns []Column
 	role    catalog.Role
 	needs   bind.Needs
+	// readsTime is set if the statement cannot run before the node knows the cluster's time.
+	readsTime bool
 	// endsTransaction is set if the statement may run in a failed transaction.
 	endsTransaction bool
 	// borrowedColumns is set for EXECUTE and FETCH, whose columns are another statement's.
@@ -150,7 +152,7 @@ func (p *planner) planQuery(tree *pg.Node) (*program, error) {
 		return nil, err
 	}
 	p.literals, p.parameters, p.role, p.needs = bound.Literals, bound.Parameters, bound.Role, bound.Needs
-	p.size += bound.Size
+	p.size, p.readsTime = p.size+bound.Size, bound.ReadsTime
 	p.columns = plan.Map(bound.Result, func(c catalog.Column) Column { return Column{c.Name, c.Type} })
 	query := newProgram(bound.Query)
 	if bound.Change == nil {

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -20,7 +21,7 @@ const maxSavepoints = 1000
 type transaction struct {
 	// open is set from the first statement on, and explicit from BEGIN on.
 	open, explicit, failed bool
-	// started is the value of now().
+	// started is the value of now(), or 0 while no statement has had a time.
 	started int64
 	// queried is set once a statement has taken a snapshot. The first is kept in
 	// snapshot if the isolation level asks for that.
@@ -68,8 +69,9 @@ type savepoint struct {
 func (s *Session) join(snapshot cluster.Snapshot) {
 	t := &s.transaction
 	if !t.open {
-		t.open, t.started, t.settingsBefore = true, snapshot.Now, s.settings.lasting
+		t.open, t.settingsBefore = true, s.settings.lasting
 	}
+	t.started = cmp.Or(t.started, snapshot.Now)
 	if !t.queried && snapshot.Catalog != nil {
 		t.queried = true
 		if level := s.settings.current.Isolation; level == settings.RepeatableRead || level == settings.Serializable {

@@ -52,6 +52,8 @@ type Statement struct {
 	// Role is the weakest that may run the statement.
 	Role  catalog.Role
 	Needs Needs
+	// ReadsTime is set if the result may depend on the present time.
+	ReadsTime bool
 	// Size counts the plan's expressions and columns.
 	Size int
 }

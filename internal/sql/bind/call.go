@@ -130,6 +130,9 @@ func (b *binder) intern(f *builtin.Function) *builtin.Function {
 	if f.NeedsSession {
 		b.require(catalog.ReadRole, NeedsCatalog)
 	}
+	if f.Volatility != builtin.Immutable && (f.Result.Category() == types.DateTimeCategory || f.Result == types.Interval) {
+		b.statement.ReadsTime = true
+	}
 	return f
 }
 
