@@ -151,9 +151,11 @@ func (l *lap) readSomewhere(ctx context.Context) {
 	_ = l.read(ctx, l.anyNode(), looks...)
 }
 
-// readClock checks that now() is the time, whatever one node's clock says.
-func (l *lap) readClock(ctx context.Context) {
-	n, sent := l.anyNode(), time.Now()
+func (l *lap) readClock(ctx context.Context) { l.readClockOf(ctx, l.anyNode()) }
+
+// readClockOf checks that now() is the time, whatever one node's clock says.
+func (l *lap) readClockOf(ctx context.Context, n *node) {
+	sent := time.Now()
 	result, err := n.query(ctx, "SELECT now()")
 	if err != nil {
 		return

@@ -226,6 +226,16 @@ func (l *lap) stepEachClock(ctx context.Context) error {
 		}
 		sleep(ctx, 2*time.Second)
 	}
+
+	n := l.nodes[l.random.IntN(len(l.nodes))]
+	l.logf("restart %v with a wrong clock, and with no other to compare it with", n)
+	kill(n)
+	separate([]*node{n}, l.others(n))
+	n.suffer(effect{WallOffsetMillis: -24 * time.Hour.Milliseconds()})
+	n.start()
+	for end := time.Now().Add(3 * time.Second); time.Now().Before(end) && sleep(ctx, 50*time.Millisecond); {
+		l.readClockOf(ctx, n)
+	}
 	return nil
 }
 
