@@ -93,3 +93,8 @@ their commands. The cause was found by reading and reproduced in the simulation.
 
 On 100 machines the first leader then still sent 139 messages a second to each gateway, for about 30
 requests: one probe for each waiting call. Any message from a node now stands in for those probes.
+
+At 1,000 nodes it was the retries. When three holders of a range fell behind, each gateway sent 76 messages a
+second for 2.6 queries, the holders spent their time on packets, and Raft never caught up. Probes are now paced
+for each peer, light reads are not canceled, and a replica holds a read longer as the trouble ages instead of
+being polled. In the simulation a read of a stuck range went from 60 messages to 15.

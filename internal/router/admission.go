@@ -14,6 +14,8 @@ const (
 	maxBacklogPerCore   = 512
 	tightBacklogPerCore = 128
 	calmAfter           = 250 * time.Millisecond
+	// maxParked bounds the requests that wait for a stamp to be closed.
+	maxParked = 4096
 	// maxAsking bounds the reads and writes that a node has under way for its clients.
 	maxAsking = 8192
 	// maxServingPerCore bounds the light reads, and maxServingHeavy the heavy ones,

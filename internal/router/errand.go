@@ -26,8 +26,11 @@ const (
 	// maxHedges is how many of an errand's calls may be hedged.
 	maxHedges = 4
 
-	// The pause between rounds grows with the trouble's age, within these bounds.
-	minPause, maxPause = 2 * time.Millisecond, 50 * time.Millisecond
+	// A round lasts at least half the trouble's age, within these bounds, so that a
+	// range in trouble gets few requests for each that a client made.
+	minPause, maxPause = 2 * time.Millisecond, 250 * time.Millisecond
+	// maxSleep bounds how late an errand notices that its time is up.
+	maxSleep = 50 * time.Millisecond
 	// refreshAfter is how long hints get to end the trouble before the meta range is asked.
 	refreshAfter = 10 * time.Millisecond
 )
@@ -57,7 +60,7 @@ type errand struct {
 	// passed holds the keys that each node has been asked for in this round.
 	passed []passedKeys
 	// nextRound is when the next round starts, or 0 if the errand is not stuck.
-	nextRound time.Duration
+	nextRound, roundBegan time.Duration
 	// trouble is the oldest missing span that some node failed to serve, and is
 	// empty if there is none.
 	trouble                    keys.Span
@@ -84,13 +87,15 @@ type call struct {
 	timed bool
 	// expected is how long such a read usually works.
 	expected time.Duration
+	// idle is how long the node was asked to wait, during which it is not probed.
+	idle time.Duration
 	// cancelable calls are worth a message to stop them.
 	cancelable, relayed bool
 	// large means that the request or its reply may take the bulk lane.
 	large bool
 
 	sent, heard, probed time.Duration
-	// unanswered is when the first probe since heard was sent, or 0.
+	// unanswered is when the node was found quiet and probed, or 0 if it has spoken since.
 	unanswered, nextProbe time.Duration
 	// hedgeAt is 0 once the call can no longer be hedged.
 	hedgeAt time.Duration
@@ -124,7 +129,7 @@ func (e *errand) run(ctx context.Context, work job) error {
 			}
 		}
 		if e.nextRound != 0 && now >= e.nextRound {
-			e.startRound()
+			e.startRound(now)
 		}
 		e.again = false
 		if err := work.ask(ctx, e.findUnasked()); err != nil || e.tiling.complete() {
@@ -156,8 +161,9 @@ func (e *errand) receive(work job) error {
 		if word.unaware {
 			// A probe overtakes a large request or reply, and sending that again would only
 			// lengthen the queue that it waits in.
-			if answered.large && word.at-answered.heard < transitLimit<<min(e.stalls, maxStallDoublings) {
-				answered.unanswered = 0
+			inTransit := answered.large && word.at-answered.heard < transitLimit<<min(e.stalls, maxStallDoublings)
+			if !inTransit && !answered.stalled {
+				e.stall(answered)
 			}
 			continue
 		}
@@ -177,7 +183,7 @@ func (e *errand) receive(work job) error {
 // send makes a call whose message is a header and what appendBody adds.
 func (e *errand) send(c *call, kind messageKind, appendBody func([]byte) []byte) {
 	r, now := e.router, e.router.now()
-	c.id, c.sent, c.heard, c.nextProbe = r.calls.open(e.inbox()), now, now, now+probeInterval
+	c.id, c.sent, c.heard, c.nextProbe = r.calls.open(e.inbox()), now, now, now+c.idle+probeInterval
 	e.pass(c.node, c.spans...)
 	buffer := r.takeBuffer()
 	defer r.returnBuffer(buffer)
@@ -202,12 +208,12 @@ func (e *errand) watchCalls(now time.Duration) {
 		if c.stalled {
 			continue
 		}
+		if c.unanswered != 0 && r.peers.heardAfter(c.node, c.unanswered) {
+			c.unanswered = 0
+		}
 		if r.peers.isSuspect(c.node) || (c.unanswered != 0 && now >= e.stallsAt(c, now)) {
-			c.stalled = true
-			e.stalls++
-			r.counters.stalls.Add(1)
-			r.peers.suspect(c.node, c.heard)
-			e.noteTrouble(c.spans[0], c.heard)
+			r.peers.suspect(c.node, c.unanswered)
+			e.stall(c)
 			continue
 		}
 		if now >= c.nextProbe {
@@ -223,29 +229,39 @@ func (e *errand) watchCalls(now time.Duration) {
 	}
 }
 
-// probe asks after a call, unless other messages show that its node is alive. Then
-// the call can only have been lost, which is rare, and is checked less often.
+// probe asks after a call if its node is quiet, and has not just been probed. A call
+// to a node that is alive can only have been lost, which is rare, and is checked seldom.
 func (e *errand) probe(c *call, now time.Duration) {
+	peers := &e.router.peers
 	interval := min(max((now-c.sent)/4, probeInterval), maxProbeInterval)
 	c.nextProbe = now + interval
-	if c.unanswered == 0 {
-		if now-max(c.sent, c.probed) < max(lossCheckInterval, (now-c.sent)/2) && e.router.peers.heardAfter(c.node, now-interval) {
-			return
-		}
+	quiet := !peers.heardAfter(c.node, now-interval)
+	if quiet && c.unanswered == 0 {
 		c.unanswered = now
 	}
-	c.probed = now
-	e.router.probe(c.node, c.id, now)
+	lossCheck := max(lossCheckInterval, (now-c.sent)/2) + 4*peers.delay(c.node, now)
+	if (quiet && peers.spendProbe(c.node, now)) || now-max(c.sent, c.probed) >= lossCheck {
+		c.probed = now
+		e.router.probe(c.node, c.id, now)
+	}
+}
+
+// stall stops counting on a call.
+func (e *errand) stall(c *call) {
+	c.stalled = true
+	e.stalls++
+	e.router.counters.stalls.Add(1)
+	e.noteTrouble(c.spans[0], c.heard)
 }
 
 // stallsAt counts from a probe, not from the call, so that a node which was itself
-// paused blames nobody.
+// paused blames nobody. It allows for the probe's wait for its turn, and its round trip.
 func (e *errand) stallsAt(c *call, now time.Duration) time.Duration {
-	return c.unanswered + stallAfter<<min(e.stalls, maxStallDoublings) + 2*e.router.peers.delay(c.node, now)
+	return c.unanswered + stallAfter<<min(e.stalls, maxStallDoublings) + 6*e.router.peers.delay(c.node, now)
 }
 
 func (e *errand) wakeAt(now time.Duration) time.Duration {
-	wake := now + maxPause
+	wake := now + maxSleep
 	if e.nextRound != 0 {
 		wake = min(wake, e.nextRound)
 	}
@@ -332,15 +348,23 @@ func (e *errand) mayAsk(node topology.NodeID, key keys.Key, now time.Duration) b
 func (e *errand) stuck(span keys.Span, now time.Duration) {
 	e.noteTrouble(span, now)
 	if e.nextRound == 0 {
-		e.nextRound = now + min(max((now-e.troubleSince)/8, minPause), maxPause)
+		e.nextRound = max(e.roundBegan+e.backoff(now), now+minPause)
 		if now-e.troubleSince >= refreshAfter {
 			e.router.refresh(span)
 		}
 	}
 }
 
-func (e *errand) startRound() {
-	e.nextRound, e.passed = 0, e.passed[:0]
+// backoff returns half the age of the trouble, or 0 if there is none.
+func (e *errand) backoff(now time.Duration) time.Duration {
+	if !e.inTrouble() {
+		return 0
+	}
+	return min((now-e.troubleSince)/2, maxPause)
+}
+
+func (e *errand) startRound(now time.Duration) {
+	e.nextRound, e.roundBegan, e.passed = 0, now, e.passed[:0]
 	for _, c := range e.calls {
 		if !c.stalled {
 			e.pass(c.node, c.spans...)

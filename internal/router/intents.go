@@ -88,7 +88,7 @@ func (b *blockers) wait(ctx context.Context, r *Router, own *command.Request, bl
 	if finished {
 		return nil
 	}
-	return r.sleep(ctx, min(max((now-b.began)/4, minPause), maxPause))
+	return r.sleep(ctx, min(max((now-b.began)/4, minPause), maxSleep))
 }
 
 func isSenior(a, b command.Request) bool {

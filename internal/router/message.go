@@ -66,12 +66,14 @@ type readRequest struct {
 	// relay asks the node to have the pieces read wherever they are.
 	relay bool
 	// age is that of the client's request.
-	age    time.Duration
+	age time.Duration
+	// park is how long to wait for replicas that have not closed the stamp.
+	park   time.Duration
 	pieces []piece
 }
 
 func (m *readRequest) append(dst []byte) []byte {
-	dst = wire.AppendInt(append(dst, byte(m.task), m.depth), int64(m.age))
+	dst = wire.AppendInt(wire.AppendInt(append(dst, byte(m.task), m.depth), int64(m.age)), int64(m.park))
 	dst = wire.AppendBool(wire.AppendBool(wire.AppendBool(dst, m.ordered), m.heavy), m.relay)
 	dst = appendSpan(wire.AppendInt(wire.AppendUint(dst, m.stamp), m.cutoff), m.extent)
 	dst = wire.AppendBytes(wire.AppendBytes(dst, m.fragment), m.args)
@@ -84,7 +86,8 @@ func (m *readRequest) append(dst []byte) []byte {
 
 func (m *readRequest) decode(body []byte) error {
 	in := wire.NewReader(body)
-	m.task, m.depth, m.age = task(in.Byte()), in.Byte(), time.Duration(in.Int())
+	m.task, m.depth = task(in.Byte()), in.Byte()
+	m.age, m.park = time.Duration(in.Int()), time.Duration(in.Int())
 	m.ordered, m.heavy, m.relay = in.Bool(), in.Bool(), in.Bool()
 	m.stamp, m.cutoff, m.extent = topology.Stamp(in.Uint()), in.Int(), readSpan(&in)
 	m.fragment, m.args = in.Bytes(), in.Bytes()

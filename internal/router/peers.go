@@ -24,8 +24,8 @@ const (
 	maxEcho = 250 * time.Millisecond
 	// longQuiet is how long a sign of life counts for a wary caller.
 	longQuiet = 2 * time.Second
-	// suspectProbeInterval is the least time between probes of a suspect.
-	suspectProbeInterval = 20 * time.Millisecond
+	// The time between probes of a quiet node grows with its silence and its delay.
+	minProbeGap, maxProbeGap = 20 * time.Millisecond, 500 * time.Millisecond
 
 	// A read is hedged after hedgeMultiple times the usual delay, on top of its work.
 	hedgeMultiple = 3
@@ -61,7 +61,8 @@ type peer struct {
 	owedSince time.Duration
 	// suspected holds until the node is heard from again.
 	suspected bool
-	nextProbe time.Duration
+	// probedSince is when the first probe since heard was sent, or 0.
+	probedSince, nextProbe time.Duration
 }
 
 func (p *peer) delayAt(now time.Duration) time.Duration {
@@ -105,7 +106,7 @@ func (p *peers) heard(node topology.NodeID, now time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	seen := p.peerLocked(node)
-	seen.heard, seen.owedSince, seen.suspected = now, 0, false
+	seen.heard, seen.owedSince, seen.probedSince, seen.suspected = now, 0, 0, false
 }
 
 func (p *peers) heardAfter(node topology.NodeID, since time.Duration) bool {
@@ -138,10 +139,24 @@ func (p *peers) checkSuspect(node topology.NodeID, now time.Duration, wary bool)
 	seen := p.peerLocked(node)
 	owing := seen.owedSince != 0 && now-seen.owedSince > stallAfter+2*seen.delayAt(now)
 	suspected = seen.suspected || owing || (wary && (seen.heard == 0 || now-seen.heard > longQuiet))
-	if probeDue = suspected && now >= seen.nextProbe; probeDue {
-		seen.nextProbe = now + suspectProbeInterval
+	return suspected, suspected && seen.spendProbe(now)
+}
+
+// spendProbe reports whether node may be probed now. A thousand nodes that all probed
+// a struggling one at will would keep it from recovering.
+func (p *peers) spendProbe(node topology.NodeID, now time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.peerLocked(node).spendProbe(now)
+}
+
+func (p *peer) spendProbe(now time.Duration) bool {
+	if now < p.nextProbe {
+		return false
 	}
-	return suspected, probeDue
+	p.probedSince = cmp.Or(p.probedSince, now)
+	p.nextProbe = now + min(max(minProbeGap, (now-p.probedSince)/2, 4*p.delayAt(now)), maxProbeGap)
+	return true
 }
 
 // echoed records the round trip of a probe.

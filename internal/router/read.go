@@ -16,6 +16,9 @@ import (
 // noCutoff is the Cutoff of a snapshot in which nothing has expired.
 const noCutoff = math.MinInt64
 
+// minPark is how long the first requests of a read wait for a replica that is behind.
+const minPark = 12 * time.Millisecond
+
 // Read runs a fragment at replicas, as cluster.Reader describes.
 func (r *Router) Read(ctx context.Context, read *cluster.Read, consume func(result []byte) error) (cluster.ReadStats, error) {
 	if len(read.Spans) == 0 {
@@ -107,13 +110,16 @@ func (j *readJob) runsInline(assigned *share) bool {
 
 func (j *readJob) sendShare(ctx context.Context, assigned *share) {
 	light := !j.query.heavy && !assigned.relay
-	c := &call{node: assigned.node, timed: light, large: !light || j.query.ordered, cancelable: true, relayed: assigned.relay}
+	c := &call{node: assigned.node, timed: light, large: !light || j.query.ordered, cancelable: !light, relayed: assigned.relay}
 	c.expected = j.router.work.of(j.query.fragment).get()
 	c.spans = make([]keys.Span, len(assigned.pieces))
 	for i, asked := range assigned.pieces {
 		c.spans[i] = asked.span
 	}
 	request := readRequest{query: j.query, relay: assigned.relay, pieces: assigned.pieces}
+	now := j.router.now()
+	c.idle = max(min(j.backoff(now), j.giveUpAt(ctx, now)-now), 0)
+	request.park = max(minPark, c.idle)
 	request.age, _ = cluster.AgeOf(ctx)
 	j.send(c, kindRead, request.append)
 }

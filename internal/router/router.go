@@ -105,9 +105,10 @@ type Router struct {
 	backlog      backlog
 	// asking counts the reads and writes that this node's clients have under way.
 	asking atomic.Int64
-	// servingLight and servingHeavy count the reads that this node is serving.
-	servingLight, servingHeavy atomic.Int64
-	counters                   counters
+	// servingLight and servingHeavy count the reads that this node is serving,
+	// apart from those that are parked.
+	servingLight, servingHeavy, parked atomic.Int64
+	counters                           counters
 
 	readJobs, servings, buffers sync.Pool
 

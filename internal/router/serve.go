@@ -14,9 +14,6 @@ import (
 )
 
 const (
-	// parkLimit is how long a request waits for a replica to close its stamp before
-	// the asker is told to try another.
-	parkLimit = 12 * time.Millisecond
 	// relayBytes is how much a relay gathers before it answers for what it has.
 	relayBytes = 4 << 20
 )
@@ -56,7 +53,7 @@ func (r *Router) startRead(id servedRequest, body []byte) {
 		if request.relay {
 			s.relay(ctx, request.pieces)
 		} else {
-			s.park(ctx, request.pieces)
+			s.park(ctx, lane, &request)
 			s.serve(ctx, request.pieces)
 		}
 		if ctx.Err() != nil {
@@ -108,11 +105,12 @@ func (r *Router) returnServing(s *serving) {
 	}
 }
 
-// park waits a little for the local replicas that have not closed the stamp.
-func (s *serving) park(ctx context.Context, pieces []piece) {
+// park waits a little for the local replicas that have not closed the stamp. Meanwhile
+// the read leaves its lane's count, so that one stuck range does not fill it.
+func (s *serving) park(ctx context.Context, lane *atomic.Int64, request *readRequest) {
 	r := s.router
 	var behind []*replica.Local
-	for _, asked := range pieces {
+	for _, asked := range request.pieces {
 		s.locals = r.config.Host.Overlapping(asked.span, s.locals[:0])
 		for _, local := range s.locals {
 			if local.Closed() < s.query.stamp && (len(behind) == 0 || behind[len(behind)-1] != local) {
@@ -124,11 +122,17 @@ func (s *serving) park(ctx context.Context, pieces []piece) {
 	if len(behind) == 0 {
 		return
 	}
+	defer r.parked.Add(-1)
+	if r.parked.Add(1) > maxParked {
+		return
+	}
+	lane.Add(-1)
+	defer lane.Add(1)
 	closed := r.newLatch(len(behind))
 	for _, local := range behind {
 		r.config.Host.AwaitClosed(local.Range.ID, s.query.stamp, closed.countDown)
 	}
-	closed.signal.Wait(ctx, parkLimit)
+	closed.signal.Wait(ctx, request.park)
 }
 
 // serve fills the reply from the local replicas, as they are now.

@@ -41,6 +41,9 @@ func (p port) send(to topology.NodeID, message []byte) error {
 		return errUnreachable
 	}
 	message = bytes.Clone(message)
+	if p.unique {
+		p.from.routerMessages++
+	}
 	deliver := func() {
 		if receiver := target.server; receiver != nil && c.cuts[link{from.id, to}] == 0 {
 			receiver.perform(func() { p.receive(receiver, from.id, message) })

@@ -73,6 +73,8 @@ type server struct {
 	directory *directory.Directory
 	// views counts the views that the router has opened.
 	views int
+	// routerMessages counts those that the router has sent.
+	routerMessages int
 	// clockWakes tells a wake-up that the clock has since replaced.
 	clockWakes int
 	// callers wakes the clients that may be waiting for the server.

@@ -310,3 +310,21 @@ func TestARangeThatRecoversLateDoesNotPutOffAnothersRefusal(t *testing.T) {
 		}
 	})
 }
+
+func TestAStuckRangeGetsFewMessagesForEachRead(t *testing.T) {
+	const reads, mostPerRead = 5, 24
+	stage(t, 5, func(s *scene) {
+		s.place(1, 1, 2, 3)
+		// The replicas answer, but cannot reach each other.
+		defer s.cut(func(from, to topology.NodeID) bool { return max(from, to) <= 3 })()
+		server := s.node(5).server
+		before := server.routerMessages
+		for range reads {
+			s.expect("a read", s.querying(5, 1, 1), sqlstate.Unavailable)
+		}
+		sent := server.routerMessages - before
+		if t.Logf("%d messages a read", sent/reads); sent > reads*mostPerRead {
+			t.Errorf("the limit is %d", mostPerRead)
+		}
+	})
+}
