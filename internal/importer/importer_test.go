@@ -65,6 +65,7 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 		"german":        "\ufeffPumpe 1, Export\r\n\r\nDate;Time;flow;\r\n13.03.2024;10:00;1,5;\r\n;;;\r\n13.03.2024;14:00;1.234,25;\r\n",
 		"american":      "TIMESTAMP, flow, note\n3/13/24 10:00 AM, 1.5, ok\n3/13/24 2:00 PM, \"1,234.25\", high\n",
 		"long":          "Value|Tag Name|Date Time\n1234.25|flow|2024-03-13T15:00:00+01:00\nN/A|flow|2024-03-13T12:00:00Z\n1.5|flow|13 Mar 2024 10:00",
+		"compact":       "ts,flow\n202403131000,1.5\n20240313140000,1234.25\n",
 		"epoch":         "ts,flow\n1710324000000,1.5\nts,flow\n1710338400,1234.25\n",
 		"line-protocol": "# export\nreadings,plant=p,line=l,device=line-protocol flow=1.5 1710324000000000000\nreadings,plant=p,line=l,device=line-protocol flow=1234.25 1710338400000000000",
 	} {

@@ -24,7 +24,10 @@ var (
 	// yearLast matches two small numbers and a year, and keeps what follows.
 	yearLast = regexp.MustCompile(`^(\d{1,2})([./-]) ?(\d{1,2})[./-] ?(\d{4}|\d\d)\b,?(.*)$`)
 	// unixTime matches seconds from 1973 on, or the same in ms, µs or ns.
-	unixTime      = regexp.MustCompile(`^(\d{9,10})((?:\d{3}){0,3})(?:[.,](\d*))?$`)
+	unixTime = regexp.MustCompile(`^(\d{9,10})((?:\d{3}){0,3})(?:[.,](\d*))?$`)
+	// compactTime matches 202403131000, with or without seconds. As Unix
+	// milliseconds, that would be in 1976.
+	compactTime   = regexp.MustCompile(`^((?:19|20)\d\d)(\d\d)(\d\d)(\d\d)(\d\d)(\d\d)?$`)
 	commaFraction = regexp.MustCompile(`(:\d\d),(\d)`)
 )
 
@@ -90,11 +93,12 @@ func (r *timeReader) read(text string) (int64, error) {
 func (r *timeReader) parse(text string) (int64, error) {
 	spelled := text
 	if isISO := len(text) >= 10 && text[4] == '-' && text[7] == '-'; !isISO {
-		if number := unixTime.FindStringSubmatch(text); number != nil {
-			return strconv.ParseInt(number[1]+(number[2] + number[3] + "000000")[:6], 10, 64)
-		}
 		var err error
-		if spelled, err = r.putYearFirst(text); err != nil {
+		if part := compactTime.FindStringSubmatch(text); part != nil {
+			spelled = strings.Join(part[1:4], "-") + " " + strings.TrimSuffix(strings.Join(part[4:], ":"), ":")
+		} else if number := unixTime.FindStringSubmatch(text); number != nil {
+			return strconv.ParseInt(number[1]+(number[2] + number[3] + "000000")[:6], 10, 64)
+		} else if spelled, err = r.putYearFirst(text); err != nil {
 			return 0, err
 		}
 	}
