@@ -52,6 +52,11 @@ worse.** With six nodes at 8,000 queries/s on the same overloaded machine, fragm
 3.2 cores, or 124 µs a query. The profile is flat, with summaries in storage the largest part (40%).
 Our reading, not proved, is cache misses: a query follows a wake-up and meets cold data.
 
+A second profile (scale 0.1, 10,000 queries/s, load 70) gave fragments 34% of the nodes' CPU. No function had more than 3.2%
+of the whole, and the top ones are first touches of memory: edge blocks, the log, a cached table's device numbers. We saw no
+change there that is worth 10%. Transparent huge pages for the heap, in one run side by side with a plain build, took 3.30 cores to
+3.16 and memory from 2.2 to 3.3 GiB. A second pair was spoilt by other load. Memory is the scarcer of the two, so that was dropped.
+
 At full scale, one aggregate and join over all 480,000 devices took 51 ms. That is a single sample,
 from a 20 s run at 2,000 queries/s beside the full ingest.
 
@@ -75,9 +80,8 @@ stayed on the strength of the isolated figures.
 So there is no format for partial states, results from several replicas can simply be joined end to end,
 and one rule serves three purposes: the merge, aggregating below a join, and reading summaries.
 
-Merging variances goes through each part's mean, which is rounded. For values near 10^12 that differ by
-a few units, the variance was right to 3 parts in 10^7. We had first asserted 10^-9, which the
-rounding of the means does not allow.
+At first, merging variances went through each part's rounded mean, and we loosened a test to fit: 3 parts in 10^7
+for values near 10^12. That was wrong, because PostgreSQL is exact on the same data. [variance.md](variance.md) has the fix.
 
 ## Results that do not fit
 

@@ -16,7 +16,7 @@ off the device key between two large tables may store the larger one.
 Two things that we expected to need were not needed:
 
 - **Full decorrelation.** A subquery that is tied to the outer row's device runs at the replica for each
-  row, at about 280 ns a row, and can have its own time window. We even go the other way, and turn a join
+  row, at about 280 ns a row, and can have its own time window. (Aggregates turned out to need it after all.) We even go the other way, and turn a join
   that bounds `ts` by a work order or a shift into lookups.
 - **A special case for Grafana's `floor(extract(epoch FROM ts) / n) * n` in the executor.** The expression
   is constant within a `date_bin` of `n` seconds, so a rule groups by that and computes it afterwards.
@@ -39,8 +39,7 @@ time on a busy machine and "after" is CPU time, so small differences would mean 
 For the first, we guessed that repeated rounds were the cost and added a memo of answers. Nothing changed,
 because the subquery was not at the receiving node at all.
 
-Still slow: a time-weighted mean over a line takes 32 ms (170 ns a reading, mostly `numeric` arithmetic),
-and Grafana's buckets on one sensor take 22 µs against 12 µs for `time_bucket`.
+[query-spellings.md](query-spellings.md) continues this with 210 more forms.
 
 Planning itself was quadratic in places. A list of 1,500 devices took 140 ms; 4,000 now take 84 ms, and the
 slowest statement in `BenchmarkLongStatements` (60 joins) takes 0.5 s. Nesting is capped at 10, because each

@@ -50,6 +50,29 @@ the same query through SQL on a three-node cluster took 33 to 127 ms, on a machi
 One sensor's 30 days in hourly buckets takes 2.4 ms from block summaries. In daily buckets, which can
 use rollups, it takes 0.36 ms.
 
+## The half hour that fell off a cliff
+
+Timed through SQL, a line's mean took 93 µs over 10 minutes and 1,380 µs over 30: every device past the 15.5 minutes in
+memory costs a seek. Grafana's usual ranges are 30 minutes to 6 hours.
+
+- Keeping an hour in memory needs about 1.5 KB more a sensor, or 11 GB over six nodes (arithmetic).
+- A larger Pebble cache would not help: those figures already had the files in memory.
+- **Keep copies of the archived blocks of the sensors that are asked for** (89b73e5). Blocks are facts, so the cache needs no
+  invalidation. An entry covers a window, and is read again when the archive grows past it. It holds data and not answers, so it
+  serves any window and any aggregate.
+
+| A line of 1,500 devices, repeated | Before | After |
+| --- | --- | --- |
+| 30 minutes | 1.4 ms | 0.22 to 0.45 ms |
+| 1 hour | 2.6 ms | 0.25 to 0.42 ms |
+| A shift | 16 ms (6 hours) | 1.0 to 1.3 ms (8 hours) |
+| 24 hours | not timed | 22 to 27 ms, from rollups |
+
+That is `BenchmarkLongWindows`, with files in memory, on a busy machine. At first the shift gained nothing, because windows
+over five hours took rollups and so never reached the cache. The reader now guesses from one block whether the window would fit.
+The cache holds about 55 lines' hour of one sensor, or five lines' shift. Past that, reads cost what they did before, and a quarter of
+them also copy; a cold shift reads blocks where it used to read rollups. Those cases were not timed.
+
 ## Compression
 
 [docs/storage.md](../docs/storage.md#compression) has the figures. At first, a block with one value that was

@@ -31,7 +31,7 @@ func (f *Function) CanFollow(position int) bool {
 	named := func(names ...string) bool { return slices.Contains(names, f.Name) }
 	switch moving := f.Args[position]; {
 	case isCalendar(moving):
-		return named("+", "-") || named(CastName) && isCalendar(f.Result) ||
+		return named("+", "-") || named(CastName) && isCalendar(f.Result) || named("age") && len(f.Args) == 2 ||
 			position == 1 && named("extract", "date_part", "timezone", "date_trunc", "date_bin", "time_bucket")
 	case moving == types.Interval:
 		return named("extract", "date_part")
@@ -61,6 +61,11 @@ func (f *Function) Trend(env *Env, args []types.Value, position int) Trend {
 		case f.Name == "extract" || f.Name == "date_part":
 			if field := strings.ToLower(arg.Text()); field != "epoch" && field != "year" {
 				return Erratic
+			}
+		case f.Name == "age":
+			// It counts in days until it reaches the shortest month.
+			if gap, ok := types.SubtractInts(arg.Int(), args[position].Int()); !ok || max(gap, -gap) > 27*types.Day {
+				trend = Wobbly
 			}
 		case kind == types.KindText && (i == 2 || f.Name == "timezone"):
 			zone, _ = env.zoneNamed(arg.Text())

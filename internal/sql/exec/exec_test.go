@@ -446,6 +446,7 @@ func TestTimeExpressionsFollowClockChanges(t *testing.T) {
 			"ts::timestamp", "ts AT TIME ZONE 'Europe/Berlin'", "ts + interval '1 day'", "ts + interval '1 month'", "ts - interval '26 hours'", "ts::date",
 			"date_trunc('day', ts)", "date_trunc('hour', ts AT TIME ZONE 'America/Havana')", "time_bucket('20 minutes', ts, 'Europe/Berlin')",
 			"(ts + interval '200 hours')::timestamp", "extract(hour FROM ts)", "to_char(ts, 'MM-DD HH24')", "floor(extract(epoch FROM ts) / -7)",
+			"age('2023-11-01Z', ts)", "age('2023-03-01 12:00Z', ts)",
 		} {
 			for _, at := range []string{"01-30 22:00", "03-25 01:30", "03-26 01:10", "04-01 14:50", "06-01 00:00", "10-20 16:30", "10-28 00:30", "10-29 00:30", "11-05 04:30"} {
 				query := fmt.Sprintf("SELECT count(*) FILTER (WHERE %[1]s = %[2]s), count(*) FROM %%s WHERE %[1]s <= %[2]s", e, strings.ReplaceAll(e, "ts", "(timestamptz '2023-"+at+"Z')"))

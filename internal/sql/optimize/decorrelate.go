@@ -163,8 +163,7 @@ func isOneRow(n plan.Node) bool {
 // readsOnly reports whether each scan of devices in n is for a device with one of the names.
 func readsOnly(n plan.Node, names []plan.Expr) bool {
 	if filter, ok := n.(*plan.Filter); ok && readsDevices(filter.Input) {
-		scan, _ := filter.Input.(*plan.Scan)
-		return overlap(names, pins(filter.Where, scan.Columns[scan.Table.PrimaryKey[plan.DevicePart]], scan.Columns))
+		return overlap(names, pins(filter.Where, deviceColumn(filter.Input), filter.Output()))
 	}
 	return !readsDevices(n) && all(plan.Inputs(n), func(input plan.Node) bool { return readsOnly(input, names) })
 }
@@ -182,6 +181,12 @@ func returnsReadings(n plan.Node) bool {
 func readsDevices(n plan.Node) bool {
 	scan, ok := n.(*plan.Scan)
 	return ok && scan.Table.Kind != catalog.GlobalTable
+}
+
+// deviceColumn returns the column of device names of a node that readsDevices.
+func deviceColumn(n plan.Node) plan.Column {
+	scan, _ := n.(*plan.Scan)
+	return scan.Columns[scan.Table.PrimaryKey[plan.DevicePart]]
 }
 
 func readsSeries(n plan.Node) bool {

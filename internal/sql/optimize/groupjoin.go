@@ -21,7 +21,7 @@ func (o *optimizer) joinAggregates(n plan.Node) plan.Node {
 				return r.InExpr(e)
 			}
 			item, _ := subquery.Input.(*plan.Project)
-			join, counts := o.groupJoin(input, item.Input)
+			join, counts := o.groupJoin(input, item.Input, withInputs(n, input))
 			if join == nil {
 				return e
 			}
@@ -40,7 +40,7 @@ func (o *optimizer) joinLateralAggregate(n *plan.Join) plan.Node {
 	if !n.Lateral || n.Kind != plan.InnerJoin && (n.Kind != plan.LeftJoin || !isConstant || !on.Value.Bool()) {
 		return n
 	}
-	join, counts := o.groupJoin(n.Left, n.Right)
+	join, counts := o.groupJoin(n.Left, n.Right, n.Left)
 	if join == nil {
 		return n
 	}
@@ -57,8 +57,8 @@ func redefined(n plan.Node, columns []plan.Column, computed []plan.Projection) p
 
 // groupJoin returns outer with the columns of a subquery, except for its counts, which have
 // yet to be computed. It returns nil unless the subquery is an aggregate with no groups that
-// depends on outer only through equalities.
-func (o *optimizer) groupJoin(outer, subquery plan.Node) (join plan.Node, counts []plan.Projection) {
+// depends on outer only through equalities. user is outer, or the node above it.
+func (o *optimizer) groupJoin(outer, subquery, user plan.Node) (join plan.Node, counts []plan.Projection) {
 	aggregate, ok := subquery.(*plan.Aggregate)
 	if !ok || len(aggregate.Groups) > 0 || !isWide(outer) {
 		return nil, nil
@@ -74,6 +74,10 @@ func (o *optimizer) groupJoin(outer, subquery plan.Node) (join plan.Node, counts
 		conditions[i] = equals(left, o.group(grouped, right))
 	}
 	if traits := plan.NodeTraits(grouped); len(conditions) == 0 || len(traits.Free) > 0 || traits.Volatile || failsOnSomeRows(grouped) {
+		return nil, nil
+	}
+	// One device that is compared with its peers needs only one group.
+	if device, ok := pinnedDevice(user); ok && !uses(plan.Conjoin(conditions...), device) {
 		return nil, nil
 	}
 	for i, call := range grouped.Calls {
@@ -96,6 +100,24 @@ func isWide(n plan.Node) bool {
 			return false
 		}
 	})
+}
+
+// pinnedDevice returns a column of device names that a filter in n sets to one value.
+func pinnedDevice(n plan.Node) (device plan.Column, found bool) {
+	if filter, ok := n.(*plan.Filter); ok {
+		found = contains(filter.Input, func(n plan.Node) bool {
+			if readsDevices(n) {
+				device = deviceColumn(n)
+			}
+			return readsDevices(n) && len(pins(filter.Where, device, filter.Output())) > 0
+		})
+	}
+	for _, input := range plan.Inputs(n) {
+		if !found {
+			device, found = pinnedDevice(input)
+		}
+	}
+	return device, found
 }
 
 // failsOnSomeRows reports whether reading more rows than n would could raise an error.
