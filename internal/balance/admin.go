@@ -13,6 +13,7 @@ import (
 	"shoal/internal/meta"
 	"shoal/internal/sqlstate"
 	"shoal/internal/topology"
+	"shoal/internal/wait"
 )
 
 const (
@@ -104,8 +105,8 @@ func (b *Balancer) Drain(ctx context.Context, id topology.NodeID) error {
 		return err
 	}
 	for {
-		if err := sleep(ctx, tick); err != nil {
-			return err
+		if !wait.Sleep(ctx, tick) {
+			return context.Cause(ctx)
 		}
 		ranges, err := b.Ranges(ctx)
 		if err == nil && !b.Meta.View().Keepers.Contains(id) && !slices.ContainsFunc(ranges, func(r cluster.RangeStatus) bool {

@@ -280,12 +280,3 @@ func outline(status replica.RangeStatus) []policy.Run {
 	}
 	return runs
 }
-
-func sleep(ctx context.Context, pause time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(pause):
-		return nil
-	}
-}

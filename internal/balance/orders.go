@@ -11,6 +11,7 @@ import (
 	"shoal/internal/sqlstate"
 	"shoal/internal/topology"
 	"shoal/internal/transport"
+	"shoal/internal/wait"
 )
 
 const (
@@ -109,8 +110,8 @@ func (b *Balancer) command(ctx context.Context, r *topology.Range, step policy.S
 				continue
 			}
 		}
-		if err := sleep(ctx, orderPause); err != nil {
-			return err
+		if !wait.Sleep(ctx, orderPause) {
+			return context.Cause(ctx)
 		}
 	}
 }
@@ -164,8 +165,8 @@ func (b *Balancer) askLeader(ctx context.Context, key keys.Key) (offerReply, err
 		if b.now()-started > leaderWait {
 			return offerReply{}, sqlstate.Errorf(sqlstate.Unavailable, "the range that holds %s has no leader", key)
 		}
-		if err := sleep(ctx, orderPause); err != nil {
-			return offerReply{}, err
+		if !wait.Sleep(ctx, orderPause) {
+			return offerReply{}, context.Cause(ctx)
 		}
 		refresh, cancel := context.WithTimeout(ctx, quickCall)
 		_ = b.Directory.Refresh(refresh, keys.Point(key)) // The members may still know.

@@ -35,7 +35,7 @@ type report struct {
 }
 
 func appendReport(dst []byte, r *topology.Range, local *replicaUsage, used load.Usage) []byte {
-	dst = appendSpan(wire.AppendUint(dst, r.ID), r.Span)
+	dst = keys.AppendSpan(wire.AppendUint(dst, r.ID), r.Span)
 	dst = wire.AppendFloat(dst, local.read.value)
 	dst = wire.AppendFloat(dst, local.queries.value)
 	dst = wire.AppendFloat(dst, local.readings.value)
@@ -45,24 +45,16 @@ func appendReport(dst []byte, r *topology.Range, local *replicaUsage, used load.
 	for _, samples := range [][]load.Sample{used.Reads, used.Writes} {
 		dst = wire.AppendUint(dst, len(samples))
 		for _, sample := range samples {
-			dst = appendSpan(appendSpan(dst, sample.Served), sample.Whole)
+			dst = keys.AppendSpan(keys.AppendSpan(dst, sample.Served), sample.Whole)
 		}
 	}
 	return dst
 }
 
-func appendSpan(dst []byte, span keys.Span) []byte {
-	return wire.AppendBytes(wire.AppendBytes(dst, span.Start), span.End)
-}
-
-func readSpan(in *wire.Reader) keys.Span {
-	return keys.Span{Start: keys.Key(in.Text()), End: keys.Key(in.Text())}
-}
-
 func readSamples(in *wire.Reader) []load.Sample {
 	samples := make([]load.Sample, in.Count())
 	for i := range samples {
-		samples[i] = load.Sample{Served: readSpan(in), Whole: readSpan(in)}
+		samples[i] = load.Sample{Served: keys.ReadSpan(in), Whole: keys.ReadSpan(in)}
 	}
 	return samples
 }
@@ -87,7 +79,7 @@ func (b *Balancer) readReportsLocked(now time.Duration) {
 		received := <-b.inbox
 		for in := wire.NewReader(received.payload); in.Len() > 0; {
 			id := topology.RangeID(in.Uint())
-			newest := report{receivedAt: now, span: readSpan(&in), read: in.Float(), queries: in.Float(), readings: in.Float()}
+			newest := report{receivedAt: now, span: keys.ReadSpan(&in), read: in.Float(), queries: in.Float(), readings: in.Float()}
 			reads, writes := readSamples(&in), readSamples(&in)
 			if r := b.led[id]; r != nil && in.Err() == nil {
 				r.usage.add(received.from, newest, reads, writes)

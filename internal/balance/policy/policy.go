@@ -116,7 +116,7 @@ type Planner struct {
 	random *rand.Rand
 	// Each is the last time at which its condition was false.
 	hotSince, coolSince, surplusSince, crowdedSince, largeSince time.Duration
-	leadingSince, weighFrom, holdUntil                          time.Duration
+	leadingSince, weighFrom, holdUntil, youngUntil              time.Duration
 }
 
 // NewPlanner starts to plan for a range. Times count from any fixed moment.
@@ -129,6 +129,7 @@ func NewPlanner(now time.Duration, random *rand.Rand) *Planner {
 func (p *Planner) Piece(now time.Duration) *Planner {
 	piece := NewPlanner(now, p.random)
 	piece.hotSince, piece.crowdedSince, piece.weighFrom = p.hotSince, p.crowdedSince, p.weighFrom
+	piece.youngUntil = now + youngFor
 	return piece
 }
 

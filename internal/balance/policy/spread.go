@@ -14,9 +14,12 @@ const (
 	maxReplicas = 64
 	// maxQuickMoveBytes is the most history that can move within a second or two.
 	maxQuickMoveBytes = 64 << 20
-	// crowdedAfter is how long a node must be over its tolerance before it sheds
-	// ranges that are not hot themselves.
-	crowdedAfter = time.Second
+	// A node must be over its tolerance for crowdedAfter before it sheds a range, which
+	// gives a hot range's spreading time to show. The pieces of a split are that
+	// spreading, so for youngFor they wait only youngCrowdedAfter.
+	crowdedAfter      = 4 * time.Second
+	youngCrowdedAfter = time.Second
+	youngFor          = 10 * time.Second
 	// A node keeps its leadership of a range for leadAtLeast, and unless it leads
 	// leaderTolerance more, and half as many again, as another voter. Leadership also
 	// leaves slow nodes, and this must not send it straight back.
@@ -73,7 +76,11 @@ func (c *Cluster) crowdedVoters(r *Range) []topology.NodeID {
 // is quick or the load is writes, and otherwise by adding a reader elsewhere.
 func (p *Planner) moveForLoad(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 	crowded := c.crowdedVoters(r)
-	if len(crowded) == 0 || now-p.crowdedSince < crowdedAfter {
+	wait := crowdedAfter
+	if now < p.youngUntil {
+		wait = youngCrowdedAfter
+	}
+	if len(crowded) == 0 || now-p.crowdedSince < wait {
 		return Step{}, false
 	}
 	from := c.node(crowded[p.random.IntN(len(crowded))])
