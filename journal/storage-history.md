@@ -73,6 +73,10 @@ over five hours took rollups and so never reached the cache. The reader now gues
 The cache holds about 55 lines' hour of one sensor, or five lines' shift. Past that, reads cost what they did before, and a quarter of
 them also copy; a cold shift reads blocks where it used to read rollups. Those cases were not timed.
 
+`veltra` with 47-minute windows, on three nodes at scale 0.025 and 1,500 queries/s, gave no wrong answer and a p99 of 12 ms
+(`plant`: 39 ms). That run had priority on the machine. An earlier one without it, at a load of 160, timed out on most queries: its
+nodes got 0.8 cores between them, where this one used 1.75.
+
 ## Compression
 
 [docs/storage.md](../docs/storage.md#compression) has the figures. At first, a block with one value that was
