@@ -1,0 +1,192 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"shoal/internal/keys"
+	"shoal/internal/topology"
+)
+
+const (
+	// A call that has been quiet for probeInterval is probed. It has stalled if no
+	// answer comes for stallAfter, which stretches for a node that is known to be slow.
+	probeInterval = 30 * time.Millisecond
+	stallAfter    = 30 * time.Millisecond
+	// maxProbeInterval is where the probes of an old call level off.
+	maxProbeInterval = 200 * time.Millisecond
+	// lossCheckInterval is the least time between probes of a call to a node that is alive.
+	lossCheckInterval = 250 * time.Millisecond
+	// transitLimit is how long a large message may take to a node that answers probes.
+	transitLimit = time.Second
+	// maxStallDoublings bounds how far an errand's own false alarms stretch stallAfter.
+	maxStallDoublings = 3
+	// maxHedges is how many of an errand's calls may be hedged.
+	maxHedges = 4
+)
+
+// call is one request to one node.
+type call struct {
+	id    uint64
+	node  topology.NodeID
+	spans []keys.Span
+	// timed calls are light reads. They may be hedged, and measure the node's speed.
+	timed bool
+	// expected is how long such a read usually works.
+	expected time.Duration
+	// idle is how long the node was asked to wait, during which it is not probed.
+	idle time.Duration
+	// cancelable calls are worth a message to stop them.
+	cancelable bool
+	// relayed calls ask the node to pass the read on.
+	relayed bool
+	// large means that the request or its reply may take the bulk lane.
+	large bool
+
+	// heard is when the node last said anything of the call, and probed when it was last asked.
+	sent, heard, probed time.Duration
+	// unanswered is when the node was found quiet and probed, or 0 if it has spoken since.
+	unanswered, nextProbe time.Duration
+	// hedgeAt is 0 once the call can no longer be hedged.
+	hedgeAt time.Duration
+	// Others are asked for the keys of a hedged or stalled call. Its reply still counts.
+	hedged, stalled bool
+}
+
+func (e *errand) inbox() *inbox {
+	if e.box == nil {
+		e.box = &inbox{signal: e.router.config.Scheduler.NewSignal()}
+	}
+	return e.box
+}
+
+func (e *errand) receive(work job) error {
+	if len(e.calls) == 0 {
+		return nil
+	}
+	for _, word := range e.router.calls.collect(e.box) {
+		i := slices.IndexFunc(e.calls, func(c *call) bool { return c.id == word.id })
+		if i < 0 {
+			continue
+		}
+		answered := e.calls[i]
+		if word.unaware {
+			// A probe overtakes a large request or reply, and sending that again would only
+			// lengthen the queue that it waits in.
+			inTransit := answered.large && word.at-answered.heard < transitLimit<<min(e.stalls, maxStallDoublings)
+			if !inTransit && !answered.stalled {
+				e.stall(answered)
+			}
+			continue
+		}
+		answered.heard, answered.unanswered, answered.stalled = word.at, 0, false
+		if word.reply == nil {
+			continue
+		}
+		e.calls = slices.Delete(e.calls, i, i+1)
+		e.router.calls.close(answered.id)
+		if err := work.answer(answered, word.reply); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// send makes a call whose message is a header and what appendBody adds.
+func (e *errand) send(c *call, kind messageKind, appendBody func([]byte) []byte) {
+	r, now := e.router, e.router.now()
+	c.id, c.sent, c.heard, c.nextProbe = r.calls.open(e.inbox()), now, now, now+c.idle+probeInterval
+	e.pass(c.node, c.spans...)
+	buffer := r.takeBuffer()
+	defer r.returnBuffer(buffer)
+	*buffer = appendBody(appendHeader(*buffer, kind, c.id))
+	c.large = c.large || len(*buffer) >= bulkBytes
+	if !r.send(c.node, *buffer) {
+		r.calls.close(c.id)
+		e.again = true
+		return
+	}
+	r.counters.requests.Add(1)
+	if c.timed {
+		c.hedgeAt = now + r.peers.asked(c.node, now) + 2*c.expected
+	}
+	e.calls = append(e.calls, c)
+}
+
+// watchCalls probes quiet calls, and stops counting on late ones.
+func (e *errand) watchCalls(now time.Duration) {
+	r := e.router
+	for _, c := range e.calls {
+		if c.stalled {
+			continue
+		}
+		if c.unanswered != 0 && r.peers.heardAfter(c.node, c.unanswered) {
+			c.unanswered = 0
+		}
+		if r.peers.isSuspect(c.node) || (c.unanswered != 0 && now >= e.stallsAt(c, now)) {
+			r.peers.suspect(c.node, c.unanswered)
+			e.stall(c)
+			continue
+		}
+		if now >= c.nextProbe {
+			e.probe(c, now)
+		}
+		if c.hedgeAt != 0 && now >= c.hedgeAt {
+			c.hedgeAt = 0
+			if c.hedged = e.hedges < maxHedges && r.peers.spendHedge(); c.hedged {
+				e.hedges++
+				r.counters.hedges.Add(1)
+			}
+		}
+	}
+}
+
+// probe asks after a call if its node is quiet, and has not just been probed. A call
+// to a node that is alive can only have been lost, which is rare, and is checked seldom.
+func (e *errand) probe(c *call, now time.Duration) {
+	peers := &e.router.peers
+	interval := min(max((now-c.sent)/4, probeInterval), maxProbeInterval)
+	c.nextProbe = now + interval
+	quiet := !peers.heardAfter(c.node, now-interval)
+	if quiet && c.unanswered == 0 {
+		c.unanswered = now
+	}
+	lossCheck := max(lossCheckInterval, (now-c.sent)/2) + 4*peers.delay(c.node, now)
+	if (quiet && peers.spendProbe(c.node, now)) || now-max(c.sent, c.probed) >= lossCheck {
+		c.probed = now
+		e.router.probe(c.node, c.id, now)
+	}
+}
+
+// stall stops counting on a call.
+func (e *errand) stall(c *call) {
+	c.stalled = true
+	e.stalls++
+	e.router.counters.stalls.Add(1)
+	e.noteTrouble(c.spans[0], c.heard)
+}
+
+// stallsAt counts from a probe, not from the call, so that a node which was itself
+// paused blames nobody. It allows for the probe's wait for its turn, and its round trip.
+func (e *errand) stallsAt(c *call, now time.Duration) time.Duration {
+	return c.unanswered + stallAfter<<min(e.stalls, maxStallDoublings) + 6*e.router.peers.delay(c.node, now)
+}
+
+// isWorkingOn reports whether a node that shows signs of life has a call for key.
+func (e *errand) isWorkingOn(key keys.Key) bool {
+	return slices.ContainsFunc(e.calls, func(c *call) bool { return !c.stalled && spanSet(c.spans).contains(key) })
+}
+
+func (e *errand) abandonCalls() {
+	r := e.router
+	for _, c := range e.calls {
+		r.calls.close(c.id)
+		if c.timed {
+			now := r.now()
+			r.peers.abandoned(c.node, now, now-c.sent-c.expected)
+		}
+		if c.cancelable {
+			r.notify(c.node, appendHeader(nil, kindCancel, c.id))
+		}
+	}
+}
