@@ -70,6 +70,10 @@ before its left side got there. It now waits for the left side, and a replica th
 a snapshot under its own id, which needs no leader. Letting it vote without data, the other proposal,
 would have elected a leader that could not commit.
 
+In one seed a deposed leader refused its vote for ever. One old follower was dead, and the other's node
+answered heartbeats but held a newer replica, which dropped the old one's messages in silence. Liveness by
+node is not liveness by replica. Such messages are now answered, and a pre-vote from a later term is let in.
+
 `shoal torture` showed one slow disk keeping a range frozen past its clients' patience. A freeze waited
 up to 3 s for a checkpoint on every node. It now needs only the log's sync, and is given 0.5 s.
 
@@ -83,3 +87,9 @@ freeze, the sync, acknowledging before the sync, both old-disk checks and the to
 ranges were still being read, and closed the same stamp again before the test wrote. And the test of
 the old copy passed without the file check, because the dead node's last frames reached the restarted
 one. All three tests were corrected, and now fail without their rule.
+
+## Restarts
+
+With a checkpoint every 60 to 90 s, a node killed at full load was ready again after 6.5 and 9.4 s, against
+a limit of 10. Checkpoints took only 0.07 core in all, so they now come every 40 to 60 s. A replay also
+finishes one range before the next, for the cache's sake. The gain of both is reasoned, not measured.

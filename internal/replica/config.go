@@ -118,7 +118,7 @@ type Tuning struct {
 // DefaultTuning returns the sizes for a real node.
 func DefaultTuning() Tuning {
 	return Tuning{
-		CheckpointAge:         60 * time.Second,
+		CheckpointAge:         40 * time.Second,
 		CheckpointBytes:       256 << 20,
 		SegmentBytes:          16 << 20,
 		RetainBytes:           192 << 20,

@@ -118,6 +118,11 @@ func (h *Host) campaign(r *replica) {
 // admitPreVote reports whether a pre-vote may reach Raft. A replica with a leader
 // that it has just heard from grants none, so one node's trouble deposes nobody.
 func (h *Host) admitPreVote(r *replica, m *message) bool {
+	// A pre-vote is for the term after the candidate's own.
+	if m.raft.GetTerm() > r.log.term+1 {
+		// This replica's leader, even if that is itself, has been superseded.
+		return true
+	}
 	if r.leading != nil {
 		h.heartbeat(r)
 		return false

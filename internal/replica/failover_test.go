@@ -154,6 +154,24 @@ func TestFollowersReplaceAFarLeaderOnce(t *testing.T) {
 	}
 }
 
+// Node 1 still takes itself for the leader. Of its old followers one is dead, and the
+// other's node answers but has a new replica. The range needs node 1's vote.
+func TestADeposedLeaderThatNobodyToldStillVotes(t *testing.T) {
+	c := newCluster(t, 1, 4, 3)
+	c.filter = func(from, to topology.NodeID, messages []message) bool {
+		return from != 1 && to != 1 || len(messages) == 0
+	}
+	c.node(2).host.Disconnected(1)
+	c.node(3).host.Disconnected(1)
+	c.await("a new leader", time.Second, func() bool { return c.leader(devices) > 1 })
+	c.mustChange(devices, TransferLeader{2})
+	c.mustChange(devices, Move{From: 3, To: 4})
+	c.mustChange(devices, AddReadReplica{3})
+	c.crash(2)
+	c.filter = nil
+	c.await("node 4 to lead", 10*time.Second, func() bool { return c.leader(devices) == 4 })
+}
+
 func TestWithoutAMajorityARangeRefuses(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	c.canRead(1, testKey(1))

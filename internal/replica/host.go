@@ -248,6 +248,8 @@ func (h *Host) addressee(m *message) *replica {
 	case m.kind != kindRaft && m.kind != kindClose && m.kind != kindProbe:
 	case r == nil || r.self < m.to:
 		h.send(m.node, m.reply(kindAbsent))
+	case r.self > m.to && m.to != 0:
+		h.send(m.node, m.reply(kindLost))
 	case r.self == m.to && (r.condition == broken || r.condition == running):
 		h.send(m.node, m.reply(h.lack(r)))
 	}

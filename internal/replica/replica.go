@@ -192,12 +192,17 @@ func (h *Host) markDirty(r *replica) {
 // have applied enough for one step.
 func (h *Host) advanceDirty() {
 	next := 0
-	for budget := int64(applyBytesPerStep); next < len(h.dirty) && budget > 0 && !h.stopped; next++ {
+	for budget := int64(applyBytesPerStep); next < len(h.dirty) && budget > 0 && !h.stopped; {
 		r := h.dirty[next]
 		if r.condition == running {
 			h.proposeDue(r)
 			budget -= h.advance(r)
 		}
+		if !h.verified && r.condition == running && r.state.index < r.log.commit {
+			// A replay finishes one range at a time, which keeps its data in the cache.
+			continue
+		}
+		next++
 		if r.dirty = false; r.condition == running && (r.raft.HasReady() || r.urgent && h.canPropose(r)) {
 			h.markDirty(r)
 		}
