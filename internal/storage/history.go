@@ -76,7 +76,7 @@ func (h *history) save(j *job) {
 	}
 	var record []byte
 	for _, g := range h.gaps {
-		record = wire.AppendUint(appendSpan(record, g.span), g.appends)
+		record = wire.AppendUint(keys.AppendSpan(record, g.span), g.appends)
 	}
 	set(j.batch, key, record)
 }
@@ -85,7 +85,7 @@ func (h *history) load() error {
 	record, err := h.owner.store.get(rangeKey(kindMissing, h.owner.id))
 	in := wire.NewReader(record)
 	for in.Len() > 0 {
-		h.gaps = append(h.gaps, gap{span: readSpan(&in), appends: in.Uint()})
+		h.gaps = append(h.gaps, gap{span: keys.ReadSpan(&in), appends: in.Uint()})
 	}
 	h.complete.Store(len(h.gaps) == 0)
 	return errors.Join(err, in.Err())
@@ -120,10 +120,10 @@ func (h *history) Want() []byte {
 }
 
 func (g gap) append(dst []byte) []byte {
-	return wire.AppendBytes(wire.AppendUint(appendSpan(dst, g.span), g.appends), g.from)
+	return wire.AppendBytes(wire.AppendUint(keys.AppendSpan(dst, g.span), g.appends), g.from)
 }
 
-func readGap(in *wire.Reader) gap { return gap{readSpan(in), in.Uint(), in.Bytes()} }
+func readGap(in *wire.Reader) gap { return gap{keys.ReadSpan(in), in.Uint(), in.Bytes()} }
 
 // eachBlock visits the keys of a gap's blocks while visit returns true.
 func (h *history) eachBlock(g gap, visit func(key []byte, at *pebble.Iterator) (bool, error)) error {

@@ -72,7 +72,7 @@ func (s *Store) readRecords() (saved []*savedRange, err error) {
 	err = s.each([]byte{kindRange}, []byte{kindRange + 1}, func(key, value []byte) error {
 		in := wire.NewReader(value)
 		id := topology.RangeID(binary.BigEndian.Uint64(key[1:]))
-		record := &savedRange{Part: machine.Part{ID: id, Span: readSpan(&in), State: slices.Clone(in.Bytes())}}
+		record := &savedRange{Part: machine.Part{ID: id, Span: keys.ReadSpan(&in), State: slices.Clone(in.Bytes())}}
 		if record.file, record.header = in.Uint(), readHeader(&in); len(record.shelves) == 0 {
 			return wire.ErrMalformed
 		}

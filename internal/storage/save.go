@@ -212,7 +212,7 @@ func (w *writer) writeCheckpoint(m *image) (checkpoint, error) {
 }
 
 func (m *image) appendRecord(dst []byte, file uint64) []byte {
-	return m.appendHeader(wire.AppendUint(wire.AppendBytes(appendSpan(dst, m.span), m.state), file))
+	return m.appendHeader(wire.AppendUint(wire.AppendBytes(keys.AppendSpan(dst, m.span), m.state), file))
 }
 
 func (h *header) appendHeader(dst []byte) []byte {
@@ -241,12 +241,4 @@ func readList[T ~uint32 | ~uint64](in *wire.Reader) []T {
 		list[i] = T(in.Uint())
 	}
 	return list
-}
-
-func appendSpan(dst []byte, span keys.Span) []byte {
-	return wire.AppendBytes(wire.AppendBytes(dst, span.Start), span.End)
-}
-
-func readSpan(in *wire.Reader) keys.Span {
-	return keys.Span{Start: keys.Key(in.Text()), End: keys.Key(in.Text())}
 }

@@ -58,7 +58,7 @@ func (e *export) Next() ([]byte, error) {
 	}
 	chunk := startChunk(nil)
 	if m := e.encoder.image; !e.started {
-		chunk, e.started = m.appendHeader(appendSpan(append(chunk, recordHeader), m.span)), true
+		chunk, e.started = m.appendHeader(keys.AppendSpan(append(chunk, recordHeader), m.span)), true
 	}
 	chunk, more := e.encoder.appendRecords(chunk)
 	for !more && len(e.runs) > 0 {
@@ -134,7 +134,7 @@ func (m *snapshotImport) stage(chunk []byte) (wait func() error, err error) {
 	for err == nil && in.Len() > 0 {
 		switch kind := in.Byte(); kind {
 		case recordHeader:
-			if span := readSpan(&in); span != m.span {
+			if span := keys.ReadSpan(&in); span != m.span {
 				in.Fail()
 			}
 			m.header = readHeader(&in)

@@ -27,7 +27,7 @@ type Change struct {
 func (c *Change) Encode(dst []byte) []byte {
 	dst = append(dst, formatVersion, byte(c.Kind))
 	dst = c.Decision.Append(c.Request.Append(dst))
-	dst = wire.AppendBytes(wire.AppendBytes(dst, c.Span.Start), c.Span.End)
+	dst = keys.AppendSpan(dst, c.Span)
 	dst = wire.AppendUint(wire.AppendUint(dst, c.Table), len(c.Mutations))
 	for i := range c.Mutations {
 		m := &c.Mutations[i]
@@ -48,7 +48,7 @@ func DecodeChange(command []byte) (*Change, error) {
 		Kind:     kind,
 		Request:  ReadRequest(&in),
 		Decision: ReadDecision(&in),
-		Span:     keys.Span{Start: keys.Key(in.Text()), End: keys.Key(in.Text())},
+		Span:     keys.ReadSpan(&in),
 		Table:    catalog.TableID(in.Uint()),
 	}
 	c.Mutations = make([]cluster.Mutation, in.Count())
