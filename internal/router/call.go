@@ -40,7 +40,7 @@ type call struct {
 	cancelable bool
 	// relayed calls ask the node to pass the read on.
 	relayed bool
-	// large means that the request or its reply may take the bulk lane.
+	// large means that the request took the bulk lane.
 	large bool
 
 	// heard is when the node last said anything of the call, and probed when it was last asked.
@@ -71,9 +71,9 @@ func (e *errand) receive(work job) error {
 		}
 		answered := e.calls[i]
 		if word.unaware {
-			// A probe overtakes a large request or reply, and sending that again would only
-			// lengthen the queue that it waits in.
-			inTransit := answered.large && word.at-answered.heard < transitLimit<<min(e.stalls, maxStallDoublings)
+			// A probe overtakes a large request, and sending that again would only lengthen
+			// the queue that it waits in.
+			inTransit := answered.large && word.at-answered.sent < transitLimit
 			if !inTransit && !answered.stalled {
 				e.stall(answered)
 			}
@@ -100,7 +100,7 @@ func (e *errand) send(c *call, kind messageKind, appendBody func([]byte) []byte)
 	buffer := r.takeBuffer()
 	defer r.returnBuffer(buffer)
 	*buffer = appendBody(appendHeader(*buffer, kind, c.id))
-	c.large = c.large || len(*buffer) >= bulkBytes
+	c.large = len(*buffer) >= bulkBytes
 	if !r.send(c.node, *buffer) {
 		r.calls.close(c.id)
 		e.again = true
@@ -151,7 +151,7 @@ func (e *errand) probe(c *call, now time.Duration) {
 	if quiet && c.unanswered == 0 {
 		c.unanswered = now
 	}
-	lossCheck := max(lossCheckInterval, (now-c.sent)/2) + 4*peers.delay(c.node, now)
+	lossCheck := min(max(lossCheckInterval, (now-c.sent)/2, 4*peers.delay(c.node, now)), transitLimit)
 	if (quiet && peers.spendProbe(c.node, now)) || now-max(c.sent, c.probed) >= lossCheck {
 		c.probed = now
 		e.router.probe(c.node, c.id, now)

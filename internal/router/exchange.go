@@ -3,6 +3,7 @@ package router
 import (
 	"bytes"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -33,7 +34,7 @@ func (r *Router) Receive(from topology.NodeID, message []byte) {
 	case kindReply:
 		r.calls.deliver(delivery{id: id, at: now, reply: bytes.Clone(body)})
 	case kindProbe:
-		answer := wire.AppendBool(appendHeader(nil, kindAlive, id), r.serving.has(request))
+		answer := wire.AppendBool(appendHeader(nil, kindAlive, id), r.serving.has(request, now))
 		r.notify(from, append(answer, body...))
 	case kindAlive:
 		r.receiveAlive(from, id, body)
@@ -82,6 +83,9 @@ func (r *Router) reply(request servedRequest, appendBody func([]byte) []byte) {
 	buffer := r.takeBuffer()
 	*buffer = appendBody(appendHeader(*buffer, kindReply, request.id))
 	r.notify(request.from, *buffer)
+	if len(*buffer) >= bulkBytes {
+		r.serving.noteInTransit(request, r.now())
+	}
 	r.returnBuffer(buffer)
 	r.serving.remove(request)
 }
@@ -156,6 +160,22 @@ type servedRequest struct {
 type servingTable struct {
 	mutex    sync.Mutex
 	requests map[servedRequest]context.CancelFunc
+	// inTransit lists, oldest first, the large replies that a probe may yet overtake.
+	inTransit []sentReply
+}
+
+type sentReply struct {
+	request servedRequest
+	at      time.Duration
+}
+
+func (t *servingTable) noteInTransit(request servedRequest, now time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for len(t.inTransit) > 0 && now-t.inTransit[0].at >= transitLimit {
+		t.inTransit = t.inTransit[1:]
+	}
+	t.inTransit = append(t.inTransit, sentReply{request, now})
 }
 
 func (t *servingTable) add(request servedRequest, cancel context.CancelFunc) {
@@ -170,11 +190,13 @@ func (t *servingTable) remove(request servedRequest) {
 	delete(t.requests, request)
 }
 
-func (t *servingTable) has(request servedRequest) bool {
+func (t *servingTable) has(request servedRequest, now time.Duration) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	_, found := t.requests[request]
-	return found
+	return found || slices.ContainsFunc(t.inTransit, func(sent sentReply) bool {
+		return sent.request == request && now-sent.at < transitLimit
+	})
 }
 
 func (t *servingTable) cancel(request servedRequest) {

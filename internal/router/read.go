@@ -110,7 +110,7 @@ func (j *readJob) runsInline(assigned *share) bool {
 
 func (j *readJob) sendShare(ctx context.Context, assigned *share) {
 	light := !j.query.heavy && !assigned.relay
-	c := &call{node: assigned.node, timed: light, large: !light || j.query.ordered, cancelable: !light, relayed: assigned.relay}
+	c := &call{node: assigned.node, timed: light, cancelable: !light, relayed: assigned.relay}
 	c.expected = j.router.work.of(j.query.fragment).get()
 	c.spans = make([]keys.Span, len(assigned.pieces))
 	for i, asked := range assigned.pieces {
@@ -138,11 +138,11 @@ func (j *readJob) answer(answered *call, body []byte) error {
 	j.unpass(answered.node, answered.spans...)
 	j.relayed += reply.relayed
 	j.direct = j.direct || (answered.relayed && len(reply.refusals) > 0)
-	return j.absorb(answered.node, answered.sent, &reply)
+	return j.absorb(answered.node, max(answered.sent, answered.heard-maxPause), &reply)
 }
 
-// absorb takes what a node made of a request that was sent at the given time.
-func (j *readJob) absorb(node topology.NodeID, sent time.Duration, reply *readReply) error {
+// absorb takes what a node made of a request. Its refusals are trouble since the given time.
+func (j *readJob) absorb(node topology.NodeID, since time.Duration, reply *readReply) error {
 	if reply.failure != nil {
 		return reply.failure
 	}
@@ -160,7 +160,7 @@ func (j *readJob) absorb(node topology.NodeID, sent time.Duration, reply *readRe
 	}
 	for _, refused := range reply.refusals {
 		j.pass(node, refused.span)
-		j.noteTrouble(refused.span, sent)
+		j.noteTrouble(refused.span, since)
 		j.verdict = cmp.Or(refused.lasting, j.verdict)
 		j.hopeful = j.hopeful || refused.lasting == nil
 	}
@@ -168,12 +168,12 @@ func (j *readJob) absorb(node topology.NodeID, sent time.Duration, reply *readRe
 }
 
 func (j *readJob) overdue(ctx context.Context, now time.Duration) error {
-	if j.nextRound == 0 || j.isWorkingOn(j.trouble.Start) {
+	if j.isWorkingOn(j.trouble.Start) {
 		return nil
 	}
 	// A replica that stalled may yet be the one that can answer. Waiting for it
 	// would only deepen an overload, though.
-	settled := j.verdict != nil && !j.hopeful && (j.stalls == 0 || j.verdict.Code == sqlstate.Overloaded)
+	settled := j.nextRound != 0 && j.verdict != nil && !j.hopeful && (j.stalls == 0 || j.verdict.Code == sqlstate.Overloaded)
 	if !settled && now < j.giveUpAt(ctx, now) {
 		return nil
 	}

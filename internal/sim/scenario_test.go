@@ -328,3 +328,25 @@ func TestAStuckRangeGetsFewMessagesForEachRead(t *testing.T) {
 		}
 	})
 }
+
+func TestAHeavyReadSoonRepeatsRequestsThatWereLost(t *testing.T) {
+	const gateway = 7
+	stage(t, gateway, func(s *scene) {
+		s.splitAt(3, 5, 7)
+		for i, device := range []int{1, 3, 5, 7} {
+			first := topology.NodeID(i + 1)
+			s.place(device, first, first+1, first+2)
+		}
+		s.expect("a first read", s.querying(gateway, 1, 9))
+		server := s.node(gateway).server
+		for outage := 20 * time.Millisecond; outage < 400*time.Millisecond; outage += 20 * time.Millisecond {
+			op, snapshot, _ := s.takeSnapshot(server)
+			s.after(outage, s.isolate(s.node(gateway)))
+			began := s.now
+			read := &cluster.Read{Snapshot: snapshot, Spans: []keys.Span{keys.Prefix()}, Heavy: true}
+			if _, err := s.read(server, op, read, question{page: deviceCount}); err != nil || s.now-began > outage+600*time.Millisecond {
+				t.Errorf("across an outage of %v a read took %v, and ended with %v", outage, s.now-began, err)
+			}
+		}
+	})
+}
