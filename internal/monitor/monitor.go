@@ -125,11 +125,6 @@ type Statement struct {
 	Err    error
 }
 
-// ObserveStatement counts a query.
-func (m *Monitor) ObserveStatement(shape, user string, elapsed time.Duration, err error) {
-	m.Observe(Statement{Shape: shape, User: user, Duration: elapsed, Err: err})
-}
-
 // Observe counts one SQL statement.
 func (m *Monitor) Observe(s Statement) {
 	if s.Writes {

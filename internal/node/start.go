@@ -184,7 +184,9 @@ func (n *Node) startRouting() {
 func (n *Node) startServers() {
 	n.engine = sql.NewEngine(sql.Config{
 		Reader: n.router, Writer: n.router, Schema: n.meta, Admin: n.balancer,
-		Observe: func(o sql.Observation) { n.monitor.ObserveStatement(o.Shape, o.User, o.Duration, o.Err) },
+		Observe: func(o sql.Observation) {
+			n.monitor.Observe(monitor.Statement{Shape: o.Shape, User: o.User, Duration: o.Duration, Writes: o.Writes, Err: o.Err})
+		},
 	})
 	n.sqlServer = pgwire.NewServer(pgwire.Config{
 		Engine: n.engine, Reader: n.router, Schema: n.meta, TLS: n.sqlPort.secured(n.config.TLS, n.keys.ServerTLS()), Log: n.log,

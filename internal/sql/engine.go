@@ -45,7 +45,9 @@ type Observation struct {
 	Duration time.Duration
 	// Rows counts the rows returned or changed.
 	Rows int64
-	Err  error
+	// Writes is set if the statement changes something, or ends a transaction that has.
+	Writes bool
+	Err    error
 }
 
 // Engine is what a node's sessions share.

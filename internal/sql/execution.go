@@ -49,6 +49,8 @@ type execution struct {
 	runEnv exec.Env
 	// rows counts those returned or changed.
 	rows int64
+	// writes is set once the statement has needed more than the right to read.
+	writes bool
 }
 
 func (s *Session) newExecution(ctx context.Context, source *parse.Statement, sink Sink) *execution {
@@ -96,10 +98,13 @@ func (x *execution) execute(p *Prepared, args []types.Value) error {
 		x.ctx, cancel = context.WithTimeoutCause(x.ctx, timeout, sqlstate.Errorf(sqlstate.Canceled, "canceling statement due to statement timeout"))
 		defer cancel()
 	}
+	t := &x.session.transaction
+	unsaved := t.hasWork()
 	tag, err := x.planAndRun(p, args)
 	if x.last && (err == nil || errors.Is(err, ErrAbandoned)) {
 		err = cmp.Or(x.session.Sync(x.ctx), err)
 	}
+	x.writes = x.writes || unsaved && !t.hasWork()
 	if sqlstate.Is(err, sqlstate.Canceled) {
 		if cause, ok := errors.AsType[*sqlstate.Error](context.Cause(x.ctx)); ok {
 			err = cause
@@ -228,7 +233,7 @@ func (x *execution) authorize(needed catalog.Role) error {
 	if err := x.session.authorize(newest, needed); err != nil {
 		return err
 	}
-	t.role = max(t.role, needed)
+	t.role, x.writes = max(t.role, needed), x.writes || needed > catalog.ReadRole
 	return nil
 }
 
@@ -247,7 +252,7 @@ func (x *execution) observe(p *Prepared, err error) {
 	if observe == nil {
 		return
 	}
-	o := Observation{User: x.session.user, Duration: time.Since(x.started), Rows: x.rows}
+	o := Observation{User: x.session.user, Duration: time.Since(x.started), Rows: x.rows, Writes: x.writes}
 	if p.statement != nil {
 		o.Shape = p.statement.shape
 	} else {

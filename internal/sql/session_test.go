@@ -306,6 +306,16 @@ func TestObservationsHoldNoSecrets(t *testing.T) {
 	}
 }
 
+func TestObservationsTellWritesFromQueries(t *testing.T) {
+	c := sqltest.New(t)
+	var seen []bool
+	c.Observe = func(o sql.Observation) { seen = append(seen, o.Writes) }
+	_, err := c.Session(t).Run("BEGIN; INSERT INTO equipment VALUES ('p', 'l', 'd'); SELECT 1; COMMIT; BEGIN; TABLE equipment; COMMIT")
+	if want := "[false true false true false false false]"; err != nil || fmt.Sprint(seen) != want {
+		t.Errorf("got %v and %v, want %s", seen, err, want)
+	}
+}
+
 func TestStartupParametersAreReported(t *testing.T) {
 	c := sqltest.New(t)
 	session, err := c.Engine.NewSession(sqltest.Admin, map[string]string{"database": "x", "TimeZone": "Asia/Tokyo", "options": `-c application_name=my\ app`})

@@ -49,6 +49,8 @@ type work struct {
 	catalog *catalog.Catalog
 }
 
+func (w *work) hasWork() bool { return !w.writes.empty() || len(w.edits) > 0 }
+
 // A private catalog has a version that no plan is cached under, and gives its new
 // tables ids that no stored data has.
 const (
@@ -108,7 +110,7 @@ func (s *Session) rollback() {
 // commit ends the transaction, whether or not its work can be saved.
 func (s *Session) commit(ctx context.Context) error {
 	t := &s.transaction
-	if !t.writes.empty() || len(t.edits) > 0 {
+	if t.hasWork() {
 		s.recent = cluster.Snapshot{}
 		err := s.authorize(s.engine.config.Schema.Catalog(), t.role)
 		if err == nil {
