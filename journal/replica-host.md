@@ -11,7 +11,8 @@ Raft, but at its edges, where splits, snapshots and removals create and destroy 
 All were reasoned, not measured, except where a figure is given.
 
 **One goroutine, not a pool of workers.** At full `veltra` load the six loops together took 1.0 core,
-three quarters of it applying readings, so one has room for several times that load. One thread also
+three quarters of it applying readings, and at 1.5 million readings a second on each of three nodes, a loop
+was 30% busy. One thread also
 makes the simulation the real code: there is a single `Host` type, and only its `Scheduler` differs.
 I first sketched a core and a driver with two sets of methods, and dropped it before writing it.
 
@@ -74,7 +75,12 @@ In one seed a deposed leader refused its vote for ever. One old follower was dea
 answered heartbeats but held a newer replica, which dropped the old one's messages in silence. Liveness by
 node is not liveness by replica. Such messages are now answered, and a pre-vote from a later term is let in.
 
-`shoal torture` showed one slow disk keeping a range frozen past its clients' patience. A freeze waited
+`shoal torture` on two cores left a healthy range refusing everything. A leader that had just been deposed,
+and did not know it yet, asked Raft for a transfer, and Raft forwarded that to the new leader. Only the host
+cancels transfers, and that host had never heard of this one. Such messages no longer leave the node. Taking
+the timers away from a library means owning every state that they used to end.
+
+`shoal torture` also showed one slow disk keeping a range frozen past its clients' patience. A freeze waited
 up to 3 s for a checkpoint on every node. It now needs only the log's sync, and is given 0.5 s.
 
 One gap remains. A voter that takes a snapshot has incomplete history until it has pulled from a complete

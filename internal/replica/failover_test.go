@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"shoal/internal/sqlstate"
 	"shoal/internal/topology"
@@ -108,6 +111,22 @@ func TestRepeatedStallsDoNotBecomeAnElectionStorm(t *testing.T) {
 		t.Fatal("too many")
 	}
 	c.check()
+}
+
+// Between a deposed leader's last message and its next flush, a tick can still start
+// or cancel a transfer. Raft, by then a follower, forwards that to the new leader.
+func TestAForwardedTransferDoesNotBlockTheLeader(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.mustWrite(devices, testKey(1))
+	c.filter = func(_, _ topology.NodeID, messages []message) bool {
+		return !slices.ContainsFunc(messages, func(m message) bool { return m.raft.GetType() == raftpb.MsgTimeoutNow })
+	}
+	deposed := c.replica(3, devices)
+	deposed.raft.TransferLeader(uint64(deposed.self))
+	c.node(3).host.markDirty(deposed)
+	c.run(100 * time.Millisecond)
+	c.crash(3)
+	c.mustWrite(devices, testKey(1))
 }
 
 func TestLeadershipLeavesASlowNode(t *testing.T) {

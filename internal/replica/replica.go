@@ -357,6 +357,10 @@ func (h *Host) handleRaft(r *replica, m *message) {
 		r.strangers[m.from] = m.node
 	}
 	switch kind := m.raft.GetType(); {
+	case kind == raftpb.MsgTransferLeader:
+		// A leader that has just been deposed forwards these. Raft would drop all proposals
+		// until that transfer ends, and only the Host's own transfers time out.
+		return
 	case kind == raftpb.MsgPreVote && !h.admitPreVote(r, m):
 		return
 	case kind == raftpb.MsgHeartbeat && m.raft.GetTerm() >= r.log.term && m.raft.GetCommit() > r.log.lastIndex():
