@@ -89,10 +89,12 @@ On 14 separate machines, preloading a new cluster failed hundreds of times with 
 connection and probes do not, so the leader said that it had never heard of a command that was still in
 the queue. After 60 ms the command was sent again, into the same queue. A node that answers now buys a
 large message a second, old calls are probed less often, and bulk loads keep going while a leader accepts
-their commands. The cause was found by reading and reproduced in the simulation.
+their commands. The cause was found by reading and reproduced in the simulation. The first fix gave that time
+to every heavy read, doubled at each stall, and `shoal torture` saw a query wait 10 s for one lost request.
 
 On 100 machines the first leader then still sent 139 messages a second to each gateway, for about 30
-requests: one probe for each waiting call. Any message from a node now stands in for those probes.
+requests: one probe for each waiting call. Any answer from a node now stands in for those probes. At first
+any message did, and a node that could send but not hear then looked alive for as long as it had requests of its own.
 
 At 1,000 nodes it was the retries. When three holders of a range fell behind, each gateway sent 76 messages a
 second for 2.6 queries, the holders spent their time on packets, and Raft never caught up. Probes are now paced

@@ -13,6 +13,7 @@ const (
 	// answer comes for stallAfter, which stretches for a node that is known to be slow.
 	probeInterval = 30 * time.Millisecond
 	stallAfter    = 30 * time.Millisecond
+	maxStallAfter = 750 * time.Millisecond
 	// maxProbeInterval is where the probes of an old call level off.
 	maxProbeInterval = 200 * time.Millisecond
 	// lossCheckInterval is the least time between probes of a call to a node that is alive.
@@ -169,12 +170,17 @@ func (e *errand) stall(c *call) {
 // stallsAt counts from a probe, not from the call, so that a node which was itself
 // paused blames nobody. It allows for the probe's wait for its turn, and its round trip.
 func (e *errand) stallsAt(c *call, now time.Duration) time.Duration {
-	return c.unanswered + stallAfter<<min(e.stalls, maxStallDoublings) + 6*e.router.peers.delay(c.node, now)
+	return c.unanswered + min(stallAfter<<min(e.stalls, maxStallDoublings)+6*e.router.peers.delay(c.node, now), maxStallAfter)
 }
 
-// isWorkingOn reports whether a node that shows signs of life has a call for key.
-func (e *errand) isWorkingOn(key keys.Key) bool {
-	return slices.ContainsFunc(e.calls, func(c *call) bool { return !c.stalled && spanSet(c.spans).contains(key) })
+// callFor returns the oldest call for key that has not stalled, or nil.
+func (e *errand) callFor(key keys.Key) *call {
+	for _, c := range e.calls {
+		if !c.stalled && spanSet(c.spans).contains(key) {
+			return c
+		}
+	}
+	return nil
 }
 
 func (e *errand) abandonCalls() {

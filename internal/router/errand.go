@@ -14,7 +14,7 @@ const (
 	// range in trouble gets few requests for each that a client made.
 	minPause, maxPause = 2 * time.Millisecond, 250 * time.Millisecond
 	// maxSleep bounds how late an errand notices that its time is up.
-	maxSleep = 50 * time.Millisecond
+	maxSleep = 30 * time.Millisecond
 	// refreshAfter is how long hints get to end the trouble before the meta range is asked.
 	refreshAfter = 10 * time.Millisecond
 )

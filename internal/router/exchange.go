@@ -24,7 +24,10 @@ func (r *Router) Receive(from topology.NodeID, message []byte) {
 		return
 	}
 	now := r.now()
-	r.peers.heard(from, now)
+	// A node's own requests do not show that it can hear this one.
+	if kind == kindReply || kind == kindAlive {
+		r.peers.heard(from, now)
+	}
 	request := servedRequest{from, id}
 	switch kind {
 	case kindRead:

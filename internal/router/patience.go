@@ -17,6 +17,10 @@ const (
 	giveUpAfter = 1500 * time.Millisecond
 	// electionTime is the patience that is left to trouble which starts late.
 	electionTime = 200 * time.Millisecond
+	// lastChance is the latest that a request may give up and still answer in time.
+	lastChance = 1850 * time.Millisecond
+	// lastWord is how long a request that is giving up waits for a reply on its way.
+	lastWord = 100 * time.Millisecond
 	// longRunning is an age that only a request's own work can explain.
 	longRunning = 4 * time.Second
 )
@@ -27,7 +31,10 @@ func patience(age time.Duration) time.Duration {
 	if age < 0 || age > longRunning {
 		return giveUpAfter
 	}
-	return max(giveUpAfter-age, electionTime)
+	if age < lastChance {
+		return min(max(giveUpAfter-age, electionTime), lastChance-age)
+	}
+	return electionTime
 }
 
 // arrival is a cluster.Arrival by the Scheduler's timer.

@@ -54,7 +54,7 @@ type peer struct {
 	inFlight int
 	// quietSince is when the node last answered, or got a request while it had none.
 	quietSince time.Duration
-	// heard is when any message last came from the node.
+	// heard is when the node last answered a request or a probe.
 	heard time.Duration
 	// owedSince is when the first light read since heard was sent, or 0. It outlasts
 	// the read, which a hedge usually ends long before the node would count as stalled.

@@ -40,7 +40,7 @@ func TestASlowOrSilentNodeCostsMoreForAWhile(t *testing.T) {
 	}
 }
 
-func TestSuspicionEndsWithAnyWord(t *testing.T) {
+func TestSuspicionEndsWithAnyAnswer(t *testing.T) {
 	p := newPeers()
 	p.heard(1, 2*time.Second)
 	if p.suspect(1, time.Second); p.isSuspect(1) {
@@ -64,5 +64,22 @@ func TestANodeIsAvoidedEvenIfHedgesEndedAllItsCalls(t *testing.T) {
 	p.abandoned(1, time.Second+minHedgeDelay, minHedgeDelay)
 	if suspected, probeDue := p.checkSuspect(1, time.Second+2*stallAfter, false); !suspected || !probeDue {
 		t.Error("a node that never answered must be probed, and not asked")
+	}
+}
+
+type lossyNetwork struct{}
+
+func (lossyNetwork) Send(topology.NodeID, []byte) error     { return nil }
+func (lossyNetwork) SendBulk(topology.NodeID, []byte) error { return nil }
+
+func TestOnlyAnAnswerShowsThatANodeCanHear(t *testing.T) {
+	r := New(Config{Node: 1, Cores: 1, Network: lossyNetwork{}, Scheduler: NewScheduler()})
+	defer r.Close()
+	r.Disconnected(2)
+	if r.Receive(2, appendHeader(nil, kindProbe, 0)); !r.peers.isSuspect(2) {
+		t.Error("a node's own request cleared it")
+	}
+	if r.Receive(2, appendHeader(nil, kindReply, 7)); r.peers.isSuspect(2) {
+		t.Error("a reply did not clear the node")
 	}
 }

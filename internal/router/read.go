@@ -168,7 +168,8 @@ func (j *readJob) absorb(node topology.NodeID, since time.Duration, reply *readR
 }
 
 func (j *readJob) overdue(ctx context.Context, now time.Duration) error {
-	if j.isWorkingOn(j.trouble.Start) {
+	// A scan may take any time, but only one that its node has confirmed.
+	if c := j.callFor(j.trouble.Start); c != nil && (c.heard > c.sent || now < j.giveUpAt(ctx, now)+lastWord) {
 		return nil
 	}
 	// A replica that stalled may yet be the one that can answer. Waiting for it

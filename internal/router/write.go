@@ -20,9 +20,6 @@ const (
 	maxCommandsInFlight = 32
 	// overloadLimit is how long a write keeps trying a range that says it is overloaded.
 	overloadLimit = 250 * time.Millisecond
-	// lastWord is how long a write that is giving up waits for a reply, which may
-	// turn an unknown outcome into a certain one.
-	lastWord = 100 * time.Millisecond
 	// patientLimit replaces giveUpAfter and overloadLimit for a large or a patient
 	// write, unless the range is known to have no majority or nobody answers for it.
 	patientLimit = 30 * time.Second
@@ -84,6 +81,9 @@ func (j *writeJob) ask(_ context.Context, unasked spanSet) error {
 	for _, c := range j.calls {
 		if c.stalled {
 			inFlight--
+		} else if !j.large && now-c.sent >= electionTime {
+			// A leader may hold a command for longer than the request has left.
+			j.noteTrouble(c.spans[0], c.sent)
 		}
 	}
 	for _, span := range unasked {
@@ -183,7 +183,7 @@ func (j *writeJob) reachesPast(hints []hint, span keys.Span) bool {
 }
 
 func (j *writeJob) overdue(ctx context.Context, now time.Duration) error {
-	overloaded, working := j.reason != nil && j.reason.Code == sqlstate.Overloaded, j.isWorkingOn(j.trouble.Start)
+	overloaded, working := j.reason != nil && j.reason.Code == sqlstate.Overloaded, j.callFor(j.trouble.Start) != nil
 	limit := j.giveUpAt(ctx, now)
 	// A leader that has lost its majority refuses at once, so one that takes commands is only slow.
 	slow := j.reason == nil && (working || (j.timedOut != 0 && now-j.timedOut < electionTime))
