@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"os"
 	"sync"
 	"time"
 
@@ -35,10 +36,17 @@ func (s *Store) openDisk() error {
 		return err
 	}
 	db, err := pebble.Open(fs.PathJoin(s.options.Dir, "pebble"), s.pebbleOptions())
+	if errors.Is(err, os.ErrNotExist) {
+		// The manifest names a table that is gone.
+		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
 	if err != nil {
 		return cmp.Or(s.Err(), err)
 	}
 	s.db = db
+	if err := s.loadChain(); err != nil {
+		return errors.Join(err, db.Close())
+	}
 	if err := errors.Join(durable.SyncDir(fs, s.options.Dir), durable.SyncDir(fs, fs.PathDir(s.options.Dir)), s.loadSettings(), s.Err()); err != nil {
 		return errors.Join(err, db.Close())
 	}
@@ -138,12 +146,6 @@ func (s *Store) each(from, end []byte, visit func(key, value []byte) error) erro
 func set(batch *pebble.Batch, key, value []byte) { _ = batch.Set(key, value, nil) }
 
 func remove(batch *pebble.Batch, key []byte) { _ = batch.Delete(key, nil) }
-
-// commit commits and releases a batch. Under freezingFS, only the store knows whether it
-// reached the disk.
-func (s *Store) commit(batch *pebble.Batch, durability *pebble.WriteOptions) error {
-	return cmp.Or(errors.Join(batch.Commit(durability), batch.Close()), s.Err())
-}
 
 type pebbleLogger struct{ *slog.Logger }
 

@@ -20,6 +20,7 @@ const (
 	kindStore     = 'a'
 	kindRange     = 'b'
 	kindMissing   = 'c'
+	kindCommit    = 'd'
 	kindUnsettled = 'q'
 	kindRow       = 'r'
 	kindBlock     = 't'

@@ -65,6 +65,7 @@ type Store struct {
 	db         *pebble.DB
 	closing    chan struct{}
 	scrubbing  sync.WaitGroup
+	chain      commitChain
 	writer     writer
 	pins       pins
 	rowCache   rows.Budget

@@ -1,0 +1,74 @@
+package storage
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// commitChain shows whether Pebble still has every commit up to its newest. Pebble takes
+// damage in its manifest for a torn tail, and then silently opens the newest log on top of
+// an older set of tables.
+//
+// Each commit sets a key with its own number, and deletes that of the commit before. The
+// first also sets key 0, which stays. So a lost run of commits leaves a third key, or no key 0.
+type commitChain struct {
+	// mu keeps the commits in the order of their numbers.
+	mu   sync.Mutex
+	last uint64
+}
+
+func commitKey(number uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{kindCommit}, number)
+}
+
+// loadChain must come before the first commit.
+func (s *Store) loadChain() error {
+	var found []uint64
+	err := s.each([]byte{kindCommit}, []byte{kindCommit + 1}, func(key, _ []byte) error {
+		found = append(found, binary.BigEndian.Uint64(key[1:]))
+		return nil
+	})
+	if err != nil || len(found) == 0 {
+		return err
+	}
+	if len(found) != 2 || found[0] != 0 {
+		return fmt.Errorf("%w: some commits before number %d are missing", ErrDamaged, found[len(found)-1])
+	}
+	s.chain.last = found[1]
+	return nil
+}
+
+// commit commits and releases a batch. Under freezingFS, only the store knows whether it
+// reached the disk.
+func (s *Store) commit(batch *pebble.Batch, durability *pebble.WriteOptions) error {
+	err := s.applyInOrder(batch, durability)
+	if err == nil && durability.Sync {
+		err = batch.SyncWait()
+	}
+	return cmp.Or(errors.Join(err, batch.Close()), s.Err())
+}
+
+func (s *Store) applyInOrder(batch *pebble.Batch, durability *pebble.WriteOptions) (err error) {
+	s.chain.mu.Lock()
+	defer s.chain.mu.Unlock()
+	if s.chain.last == 0 {
+		set(batch, commitKey(0), nil)
+	} else {
+		remove(batch, commitKey(s.chain.last))
+	}
+	set(batch, commitKey(s.chain.last+1), nil)
+	if durability.Sync {
+		err = s.db.ApplyNoSyncWait(batch, durability)
+	} else {
+		err = s.db.Apply(batch, durability)
+	}
+	if err == nil {
+		s.chain.last++
+	}
+	return err
+}
