@@ -129,6 +129,19 @@ func TestAForwardedTransferDoesNotBlockTheLeader(t *testing.T) {
 	c.mustWrite(devices, testKey(1))
 }
 
+func TestALeaderThatIsForgottenAndHeardInOneStepIsKnownAgain(t *testing.T) {
+	c := newCluster(t, 1, 4, 3)
+	c.mustChange(devices, AddReadReplica{4})
+	host, r := c.node(4).host, c.replica(4, devices)
+	host.post(func() {
+		host.dropLeader(r)
+		host.stepRaft(r, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(1)), Term: new(r.log.term)})
+	})
+	if c.run(time.Second); !c.canRead(4, testKey(1)) {
+		t.Fatalf("the read replica takes node %d for its leader", r.leader)
+	}
+}
+
 func TestLeadershipLeavesASlowNode(t *testing.T) {
 	for name, slow := range map[string]func(*testNode){
 		"disk":    func(n *testNode) { n.diskDelay = 500 * time.Millisecond },

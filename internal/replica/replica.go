@@ -225,8 +225,9 @@ func (h *Host) advance(r *replica) (applied int64) {
 	ready := node.Ready()
 	committedMore := ready.GetCommit() > r.log.commit
 	h.store(r, &ready)
-	if ready.SoftState != nil {
-		h.setLeader(r, r.nodeOf(topology.ReplicaID(ready.Lead)))
+	// Raft reports no change if it forgot its leader and heard from it again.
+	if ready.SoftState != nil || r.leader == 0 {
+		h.setLeader(r, r.nodeOf(topology.ReplicaID(node.BasicStatus().Lead)))
 	}
 	var promises []*raftpb.Message
 	var committed *raftpb.Message
