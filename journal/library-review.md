@@ -7,17 +7,24 @@ written it. Where reading raised a doubt, a test or a real cluster settled it. "
 
 | Mismatch | How it showed | Fix and test |
 | --- | --- | --- |
+| Pebble takes damage in its manifest for a torn tail, and opens the newest log on top of older tables | With one flipped byte, a store gave 7,803 of 12,000 readings and no error. Other bytes gave an error that is not marked as corruption, and the node stayed down | Commits are chained, and a gap or a missing table is damage. `storage` `TestDamagedManifestNeverLosesReadingsSilently` flips every byte |
+| A Raft follower forwards `TransferLeader`, and a leader drops proposals until a transfer ends or its election timer fires. Ours never fires | `torture` on two cores: a range with a healthy majority refused everything for 85 s, until a restart. Its logs ended in mid-term. The cause was worked out from them, and a test that forwards a transfer gives the same state | Forwarded transfers are ignored. `replica` `TestAForwardedTransferDoesNotBlockTheLeader` |
 | Retention deleted by the newest cutoff, while older snapshots were still promised | On a cluster: `REPEATABLE READ` counted 600 readings, another session set a retention, and 7 s later it counted 60, with no error | Deleting uses a cutoff that is over 30 s old. `node` `TestExpiryWaitsForEarlierSnapshots` |
 | A transaction's new row did not hide one that another stored under its key later | On a cluster: one `SELECT` gave two rows with one primary key | `sql` `TestTransactionNeverSeesAKeyTwice` |
 | Line protocol was decoded against the node's own catalog when the clock did not answer | A cut-off node answered 400 for a new table, and Telegraf drops a batch on 400 | 503. `httpapi` `TestCutOffNodeDoesNotCallANewTableUnknown` |
 | Pebble does not return errors from its log or manifest. It panics in `commitWrite` and `rotateWAL`, and calls `Fatalf` from its flush goroutine. We recovered from one of these paths | A test that fails each write in turn ended the process | A file system under Pebble takes the error, and freezes those files as a crash would. `storage` `TestDiskThatFillsAtAnyWriteLosesNoSave` |
 | Pebble repeats a failed flush with no pause | Read | The same file system paces it |
 | In PostgreSQL's protocol a portal ends with its transaction | An `INSERT` bound before `ROLLBACK` ran after it and committed. A suspended portal gave rows in a failed transaction | `pgwire` `TestExtendedProtocol` |
+| A node has no time until it hears from the keepers | `SELECT now()` gave 1970 just after a start | It waits or refuses. `sql` `TestNodeThatHasNotHeardTheTime` |
+| Twelve digits are not always Unix milliseconds | Read: the importer would put `202403131000` in 1976 | It is read as a date |
 | Restore took `23505` as the sign of a repeated `COPY` | Read: a table with no primary key would get those rows twice | It counts each table's rows at the end, and fails if they differ. No test causes the repeat |
 | `O_SYNC` and `fsync` do not make a file's name durable | Read: the keys' files, and a backup's own folder | Their folders are synced |
 
 Catching Pebble's panics was the first idea for the full disk. It cannot work: some come from Pebble's own goroutines, and
 the others leave its commit lock held. Ending the process would have been safe, but `shoal local` restarts nothing.
+
+Checking the manifest's checksums ourselves cannot tell a flipped byte in its last record from a torn write, and
+treating both as damage would rebuild nodes after an ordinary power cut. The chain looks at what was lost instead.
 
 ## What held
 
@@ -35,7 +42,9 @@ the others leave its commit lock held. Ending the process would have been safe, 
 | Commit wait | Duplicates, rejected readings, conflicts and unique violations all wait for the highest stamp that they met |
 | `58000` on a write | It is given only if no command is unanswered or in doubt, or the intents can no longer commit |
 | Intents and request ids | A late copy of `Prepare` is stamped at or above the decision, and is dropped. A record outlives its deadline and all its intents |
-| The race detector | All tests, and 2 minutes of `shoal torture --scenario random`: no race and no wrong answer. That slower build gave 8 refusals later than 2 s, 2.47 s among them |
+| The optimizer's rewrites | About 25,000 generated queries aimed at them (summaries, top-N, outer joins, zones across a change of time) gave PostgreSQL 15's answers, on three nodes with cuts. About 2,000 ran in transactions with unsaved rows |
+| The simulation can fail | It caught each of the 11 safeguards that `remove-safeguards` takes out |
+| The race detector | All tests, and two runs of `shoal torture --scenario random`: no race, and no lost or wrong data. That slower build, on a crowded machine, missed two limits; see the end |
 
 ## Differences from PostgreSQL that stay
 
@@ -74,3 +83,9 @@ Each of these was reported against another store. Tests are in `internal/replica
   over. It cannot deadlock, because the writer never waits for the applier (read).
 - One 2 s stall at full scale is unexplained. Applying can wait in two other places: on Pebble, for a row that is not
   in memory, and on readers' pins at a split. Neither was shown to be the cause.
+- A flipped byte in Pebble's `OPTIONS` file can keep a node from starting. The error is explicit, and emptying the
+  node's folder heals it.
+- Under the race detector, 13 refusals in the two runs came later than 2 s, the latest after 4.2 s. The router's
+  patience was changed after each run.
+- A node that has just started knows the time only to half its quickest round trip so far. Under the race detector
+  `now()` was once 130 ms ahead, where `shoal torture` allows 100.

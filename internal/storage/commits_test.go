@@ -31,7 +31,7 @@ func TestDamagedManifestNeverLosesReadingsSilently(t *testing.T) {
 	path := "data/pebble/" + names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "MANIFEST") })]
 	manifest := must(io.ReadAll(must(intact.Open(path))))
 
-	for at := 0; at < len(manifest); at++ {
+	for at := range manifest {
 		fs, damaged := vfs.NewMem(), slices.Clone(manifest)
 		must(vfs.Clone(intact, fs, "data", "data"))
 		damaged[at] ^= 0x10
