@@ -85,7 +85,7 @@ Each of these was reported against another store. Tests are in `internal/replica
   in memory, and on readers' pins at a split. Neither was shown to be the cause.
 - A flipped byte in Pebble's `OPTIONS` file can keep a node from starting. The error is explicit, and emptying the
   node's folder heals it.
-- Under the race detector, 13 refusals in the two runs came later than 2 s, the latest after 4.2 s. The router's
+- Under the race detector, at least 13 refusals in the two runs came later than 2 s, the latest after 4.2 s. The router's
   patience was changed after each run.
 - A node that has just started knows the time only to half its quickest round trip so far. Under the race detector
   `now()` was once 130 ms ahead, where `shoal torture` allows 100.
