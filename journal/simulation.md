@@ -34,11 +34,17 @@ honest result was seven of ten in 1,000 seeds.
 | 4 of 2,400 | A removal meant for a learner landed after its promotion and left two voters. One lost disk then ended the range | fcc7a5d |
 | 2 of 20,000 | A voter that had not applied a split gave up its wide replica, and with it its copy of the right-hand pieces. With one bad disk, acknowledged writes were out of reach | 9af244c |
 | 1 of 2,000, once disk losses were aimed at such moments | The same at a merge | 9af244c |
+| 1 of 15,000 | A leader that had been cut off never stepped down, and refused its vote to a member that it had not heard of | e623a9f |
+| Once refusals were timed | A node that could send but not hear looked alive, and a command that a leader sat on did not count as trouble | 76032ca |
 | Scripted | A leader whose network turned slow kept leading for most of a second: p99 156 ms | 6c1b59a |
 | Scripted | `40003` where `58000` was true, and a paused node that was never suspected | b8d1575, 0ad9ba4 |
 
 No seed has shown a wrong answer from the stamping rules. Every serious bug was about who keeps data while
 members change.
+
+The timing of refusals was first a check that failed the seed. After those fixes it still failed 2 seeds in 5,000,
+where trouble began, or a working node died, just as the two seconds ran out. Meeting it there would mean ending
+healthy queries at 2 s. So it is counted instead, and the promise is missed in those cases.
 
 ## Speed
 

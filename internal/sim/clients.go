@@ -19,6 +19,15 @@ const readingsPerWrite = 2
 // errLost is what a client sees when its node dies.
 var errLost = errors.New("the connection was lost")
 
+// arrival is a cluster.Arrival by a process's timer.
+type arrival struct {
+	process      *process
+	at           time.Duration
+	disturbances int
+}
+
+func (a arrival) Age() time.Duration { return a.process.Now() - a.at }
+
 // call runs body as a task of a server, and blocks the calling client until it ends.
 func (c *simulation) call(s *server, body func(context.Context, *router.Router) error) error {
 	err := errLost
@@ -28,7 +37,12 @@ func (c *simulation) call(s *server, body func(context.Context, *router.Router) 
 	c.clients.await(func(done func()) {
 		s.callers = append(s.callers, done)
 		s.scheduler().Go(func() {
-			err = body(context.Background(), s.router)
+			request := arrival{s.process, s.Now(), s.disturbances}
+			err = body(cluster.WithArrival(context.Background(), request), s.router)
+			if age := request.Age(); s.timerRate == 1 && s.disturbances == request.disturbances && age > 2*time.Second && sqlstate.Is(err, sqlstate.Unavailable) {
+				c.report.LateRefusals++
+				c.logf("node %d took %v to say: %v", s.node.id, age, err)
+			}
 			done()
 		})
 	})

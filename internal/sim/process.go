@@ -18,6 +18,8 @@ const maxSpins = 200_000
 type process struct {
 	*world
 	dead, paused bool
+	// disturbances counts the pauses and changes of the timer's rate.
+	disturbances int
 	// held is the work that came due during a pause.
 	held []func()
 
@@ -42,6 +44,7 @@ func (p *process) Now() time.Duration {
 }
 
 func (p *process) setTimerRate(rate float64) {
+	p.disturbances++
 	p.timerBase, p.timerSince, p.timerRate = p.Now(), p.now, rate
 }
 
@@ -82,6 +85,7 @@ func (p *process) at(due time.Duration, work func()) {
 }
 
 func (p *process) resume() {
+	p.disturbances++
 	held := p.held
 	p.paused, p.held = false, nil
 	for _, work := range held {
