@@ -75,11 +75,11 @@ type readRequest struct {
 func (m *readRequest) append(dst []byte) []byte {
 	dst = wire.AppendInt(wire.AppendInt(append(dst, byte(m.task), m.depth), int64(m.age)), int64(m.park))
 	dst = wire.AppendBool(wire.AppendBool(wire.AppendBool(dst, m.ordered), m.heavy), m.relay)
-	dst = appendSpan(wire.AppendInt(wire.AppendUint(dst, m.stamp), m.cutoff), m.extent)
+	dst = keys.AppendSpan(wire.AppendInt(wire.AppendUint(dst, m.stamp), m.cutoff), m.extent)
 	dst = wire.AppendBytes(wire.AppendBytes(dst, m.fragment), m.args)
 	dst = wire.AppendUint(dst, len(m.pieces))
 	for _, asked := range m.pieces {
-		dst = wire.AppendUint(appendSpan(dst, asked.span), asked.generation)
+		dst = wire.AppendUint(keys.AppendSpan(dst, asked.span), asked.generation)
 	}
 	return dst
 }
@@ -89,11 +89,11 @@ func (m *readRequest) decode(body []byte) error {
 	m.task, m.depth = task(in.Byte()), in.Byte()
 	m.age, m.park = time.Duration(in.Int()), time.Duration(in.Int())
 	m.ordered, m.heavy, m.relay = in.Bool(), in.Bool(), in.Bool()
-	m.stamp, m.cutoff, m.extent = topology.Stamp(in.Uint()), in.Int(), readSpan(&in)
+	m.stamp, m.cutoff, m.extent = topology.Stamp(in.Uint()), in.Int(), keys.ReadSpan(&in)
 	m.fragment, m.args = in.Bytes(), in.Bytes()
 	m.pieces = make([]piece, in.Count())
 	for i := range m.pieces {
-		m.pieces[i] = piece{span: readSpan(&in), generation: in.Uint()}
+		m.pieces[i] = piece{span: keys.ReadSpan(&in), generation: in.Uint()}
 	}
 	return in.Err()
 }
@@ -139,13 +139,13 @@ func (m *readReply) append(dst []byte) []byte {
 	dst = wire.AppendUint(append(wire.AppendInt(dst, int64(m.work)), m.busy), m.relayed)
 	dst = wire.AppendUint(dst, len(m.refusals))
 	for _, refused := range m.refusals {
-		dst = appendError(appendSpan(dst, refused.span), refused.lasting)
+		dst = appendError(keys.AppendSpan(dst, refused.span), refused.lasting)
 	}
 	dst = wire.AppendUint(dst, len(m.parts))
 	for _, served := range m.parts {
 		dst = wire.AppendUint(dst, len(served.spans))
 		for _, span := range served.spans {
-			dst = appendSpan(dst, span)
+			dst = keys.AppendSpan(dst, span)
 		}
 		dst = wire.AppendBytes(dst, served.result)
 	}
@@ -158,13 +158,13 @@ func (m *readReply) decode(body []byte) error {
 	m.work, m.busy, m.relayed = time.Duration(in.Int()), in.Byte(), int(in.Uint())
 	m.refusals = make([]refusal, in.Count())
 	for i := range m.refusals {
-		m.refusals[i] = refusal{span: readSpan(&in), lasting: readError(&in)}
+		m.refusals[i] = refusal{span: keys.ReadSpan(&in), lasting: readError(&in)}
 	}
 	m.parts = make([]part, in.Count())
 	for i := range m.parts {
 		spans := make([]keys.Span, in.Count())
 		for j := range spans {
-			spans[j] = readSpan(&in)
+			spans[j] = keys.ReadSpan(&in)
 		}
 		m.parts[i] = part{spans: spans, result: in.Bytes()}
 	}
@@ -183,13 +183,13 @@ type writeRequest struct {
 }
 
 func (m *writeRequest) append(dst []byte) []byte {
-	dst = wire.AppendUint(appendSpan(dst, m.span), m.generation)
+	dst = wire.AppendUint(keys.AppendSpan(dst, m.span), m.generation)
 	return wire.AppendUint(wire.AppendBool(wire.AppendUint(dst, m.floor), m.urgent), m.count)
 }
 
 func (m *writeRequest) decode(body []byte) (command []byte, err error) {
 	in := wire.NewReader(body)
-	m.span, m.generation = readSpan(&in), in.Uint()
+	m.span, m.generation = keys.ReadSpan(&in), in.Uint()
 	m.floor, m.urgent, m.count = topology.Stamp(in.Uint()), in.Bool(), int(in.Uint())
 	return in.Take(in.Len()), in.Err()
 }
@@ -224,14 +224,6 @@ func (m *writeReply) decode(body []byte) error {
 	m.outcome, m.reason, m.hints = writeOutcome(in.Byte()), readError(&in), readHints(&in)
 	m.stamp, m.result = topology.Stamp(in.Uint()), in.Bytes()
 	return in.Err()
-}
-
-func appendSpan(dst []byte, span keys.Span) []byte {
-	return wire.AppendBytes(wire.AppendBytes(dst, span.Start), span.End)
-}
-
-func readSpan(in *wire.Reader) keys.Span {
-	return keys.Span{Start: keys.Key(in.Text()), End: keys.Key(in.Text())}
 }
 
 func appendHints(dst []byte, hints []hint) []byte {
