@@ -22,8 +22,15 @@ decoder reads from a feed that hands over one line at a time and counts them. Th
 line whose unclosed quote swallowed its neighbours.
 
 It costs: 574 ns a line with keys and readings built, against 330 to 345 ns reported for the bare library. In a
-six-node run at 500,000 readings/s, decoding was 4.7% of the store's CPU. A hand-written parser might save 3%, which
-is under the bar for replacing a library.
+six-node run at 500,000 readings/s, decoding was 4.7% of the store's CPU, so I left it.
+
+## A second tokenizer
+
+That was wrong for heavy ingest. At 3 million readings/s decoding was half of the profile, on a machine short of cores,
+and queries timed out behind it. A body with no backslash and no quote is now cut up by a small tokenizer. What a line
+means is still decided in one place, and any line that the tokenizer does not accept goes to the library, which words
+the error. A fuzz test holds the two to the same readings. `BenchmarkDecode`, three runs each on a busy machine: 661 to
+746 ns a line before, and 365 to 415 after.
 
 ## Wrong units
 

@@ -47,6 +47,7 @@ type Decoder struct {
 	scratch []byte
 
 	// The line being decoded.
+	plain               plainLine
 	table               *catalog.Table
 	plant, line, device []byte
 	sensor              []byte
@@ -63,7 +64,32 @@ func (d *Decoder) Decode(body []byte, precision Precision, tables *catalog.Catal
 	d.names.Reset()
 	d.names.Grow(len(body) / 3)
 
-	feed := &lineFeed{rest: bytes.TrimPrefix(body, []byte("\ufeff"))}
+	if body = bytes.TrimPrefix(body, []byte("\ufeff")); isPlain(body) {
+		d.decodePlain(body, precision, tables, now)
+	} else {
+		d.decodeAny(body, precision, tables, now)
+	}
+	return &d.batch
+}
+
+func (d *Decoder) decodePlain(body []byte, precision Precision, tables *catalog.Catalog, now int64) {
+	number := 0
+	for line := range bytes.Lines(body) {
+		number++
+		d.plain = plainLine{rest: bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r"))}
+		if len(d.plain.rest) == 0 || d.decodeEntry(&d.plain, number, precision, tables, now) == nil {
+			continue
+		}
+		if entry := lineprotocol.NewDecoderWithBytes(line); entry.Next() {
+			if err := d.decodeEntry(entry, number, precision, tables, now); err != nil {
+				d.reportMalformed(number, err)
+			}
+		}
+	}
+}
+
+func (d *Decoder) decodeAny(body []byte, precision Precision, tables *catalog.Catalog, now int64) {
+	feed := &lineFeed{rest: body}
 	entries := lineprotocol.NewDecoder(feed)
 	for entries.Next() {
 		afterFirstLine := *feed
@@ -82,7 +108,6 @@ func (d *Decoder) Decode(body []byte, precision Precision, tables *catalog.Catal
 			entries = lineprotocol.NewDecoder(feed)
 		}
 	}
-	return &d.batch
 }
 
 func (d *Decoder) reportMalformed(line int, err error) {
@@ -101,7 +126,7 @@ func (d *Decoder) reportMalformed(line int, err error) {
 }
 
 // decodeEntry appends one line's readings, or none of them.
-func (d *Decoder) decodeEntry(entry *lineprotocol.Decoder, line int, precision Precision, tables *catalog.Catalog, now int64) error {
+func (d *Decoder) decodeEntry(entry tokens, line int, precision Precision, tables *catalog.Catalog, now int64) error {
 	if err := d.decodeTable(entry, tables); err != nil {
 		return err
 	}
@@ -127,7 +152,7 @@ func (d *Decoder) decodeEntry(entry *lineprotocol.Decoder, line int, precision P
 	return nil
 }
 
-func (d *Decoder) decodeTable(entry *lineprotocol.Decoder, tables *catalog.Catalog) error {
+func (d *Decoder) decodeTable(entry tokens, tables *catalog.Catalog) error {
 	name, err := entry.Measurement()
 	if err != nil || d.table != nil && d.table.Name == string(name) {
 		return err
@@ -143,7 +168,7 @@ func (d *Decoder) decodeTable(entry *lineprotocol.Decoder, tables *catalog.Catal
 	return nil
 }
 
-func (d *Decoder) decodeTags(entry *lineprotocol.Decoder) error {
+func (d *Decoder) decodeTags(entry tokens) error {
 	d.plant, d.line, d.device, d.sensor, d.otherTags = nil, nil, nil, nil, d.otherTags[:0]
 	// The library reuses its buffer within a line, so the tags are copied out.
 	d.scratch = d.scratch[:0]
@@ -214,7 +239,7 @@ func (t tag) describesDelivery() bool {
 	return string(t.key) == "host" || bytes.EqualFold(t.key, []byte("quality"))
 }
 
-func (d *Decoder) decodeFields(entry *lineprotocol.Decoder, line int) error {
+func (d *Decoder) decodeFields(entry tokens, line int) error {
 	var buffer [256]byte
 	device := keys.Key(d.keep(keys.AppendDevice(buffer[:0], d.plant, d.line, d.device)))
 	first := len(d.batch.Readings)

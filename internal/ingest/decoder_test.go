@@ -92,6 +92,28 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
+// FuzzPlainLines checks that the quick tokenizer changes nothing.
+func FuzzPlainLines(f *testing.F) {
+	f.Add(good + "\r\n\n # note\n" + tags + ",sensor=s,x=é value=-1.5e3,b=t,c=2i,d=3u\n" + tags + " v=1 +5\n" + tags + " v=1, 5\n" + tags + "  v=1  5 ")
+	f.Fuzz(func(t *testing.T, body string) {
+		if !isPlain([]byte(body)) {
+			return
+		}
+		var quick, library Decoder
+		quick.decodePlain([]byte(body), Precision(time.Nanosecond), testCatalog(), testNow)
+		for number, line := range slices.Collect(strings.Lines(body)) {
+			first := len(library.batch.Readings)
+			library.decodeAny([]byte(line), Precision(time.Nanosecond), testCatalog(), testNow)
+			for i := first; i < len(library.batch.Readings); i++ {
+				library.batch.Readings[i].Line = int32(number + 1)
+			}
+		}
+		if !slices.Equal(quick.batch.Readings, library.batch.Readings) || (quick.batch.Malformed == 0) != (library.batch.Malformed == 0) {
+			t.Errorf("got %+v, and from the library %+v", quick.batch, library.batch)
+		}
+	})
+}
+
 func BenchmarkDecode(b *testing.B) {
 	var body []byte
 	for i := range 260 {
