@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"shoal/internal/topology"
+	"shoal/internal/wait"
 )
 
 const (
@@ -52,7 +53,7 @@ type pendingChange struct {
 // complete. The context ends only the wait. A *Refusal means that the range is
 // as it was. After any other error the change may still happen.
 func (h *Host) Change(ctx context.Context, id topology.RangeID, change Change) error {
-	return awaitError(ctx, func(done func(error)) { h.StartChange(id, change, done) })
+	return wait.ForError(ctx, func(done func(error)) { h.StartChange(id, change, done) })
 }
 
 // StartChange is Change with a callback.

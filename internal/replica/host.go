@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -361,25 +360,4 @@ func (h *Host) remove(r *replica) {
 	r.condition, r.raft, r.leading = gone, nil, nil
 	delete(h.replicas, r.id)
 	h.ordered = slices.DeleteFunc(slices.Clone(h.ordered), func(other *replica) bool { return other == r })
-}
-
-// await turns a call with a callback into one that blocks.
-func await[T any](ctx context.Context, call func(done func(T))) (T, error) {
-	result := make(chan T, 1)
-	call(func(value T) { result <- value })
-	select {
-	case value := <-result:
-		return value, nil
-	case <-ctx.Done():
-		var none T
-		return none, ctx.Err()
-	}
-}
-
-func awaitError(ctx context.Context, call func(done func(error))) error {
-	result, err := await(ctx, call)
-	if err != nil {
-		return err
-	}
-	return result
 }

@@ -9,6 +9,7 @@ import (
 
 	"shoal/internal/keys"
 	"shoal/internal/topology"
+	"shoal/internal/wait"
 )
 
 // MaxCommandBytes is the size of the longest command.
@@ -84,15 +85,11 @@ func (h *Host) Write(ctx context.Context, p Proposal) (topology.Stamp, []byte, e
 	type outcome struct {
 		stamp  topology.Stamp
 		result []byte
-		err    error
 	}
-	o, err := await(ctx, func(done func(outcome)) {
-		h.Propose(p, func(stamp topology.Stamp, result []byte, err error) { done(outcome{stamp, result, err}) })
+	o, err := wait.For(ctx, func(done func(outcome, error)) {
+		h.Propose(p, func(stamp topology.Stamp, result []byte, err error) { done(outcome{stamp, result}, err) })
 	})
-	if err != nil {
-		return 0, nil, err
-	}
-	return o.stamp, o.result, o.err
+	return o.stamp, o.result, err
 }
 
 func (h *Host) answer(p *proposal, stamp topology.Stamp, result []byte, err error) {

@@ -3,12 +3,14 @@ package replica
 import (
 	"context"
 	"slices"
+
+	"shoal/internal/wait"
 )
 
 // Handover gives away the leadership of every range that has another voter to
 // take it, and makes the node take no more. It returns once that is done.
 func (h *Host) Handover(ctx context.Context) error {
-	return awaitError(ctx, h.StartHandover)
+	return wait.ForError(ctx, h.StartHandover)
 }
 
 // StartHandover is Handover with a callback.
@@ -39,7 +41,7 @@ func (h *Host) canHandOver(r *replica) bool {
 // Close saves every range, so that the next start has nothing to replay, and
 // stops the Host. Afterwards the Host does not use the store.
 func (h *Host) Close(ctx context.Context) error {
-	return awaitError(ctx, h.StartClose)
+	return wait.ForError(ctx, h.StartClose)
 }
 
 // StartClose is Close with a callback.

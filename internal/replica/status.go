@@ -6,6 +6,7 @@ import (
 
 	"shoal/internal/machine"
 	"shoal/internal/topology"
+	"shoal/internal/wait"
 )
 
 // Status is a Host at one moment.
@@ -57,7 +58,9 @@ type MemberStatus struct {
 }
 
 // Status returns the Host's status.
-func (h *Host) Status(ctx context.Context) (Status, error) { return await(ctx, h.Inspect) }
+func (h *Host) Status(ctx context.Context) (Status, error) {
+	return wait.For(ctx, func(done func(Status, error)) { h.Inspect(func(s Status) { done(s, nil) }) })
+}
 
 // Inspect is Status with a callback.
 func (h *Host) Inspect(done func(Status)) {
