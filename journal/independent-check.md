@@ -1,0 +1,84 @@
+# An independent check of the promises
+
+`shoal bench` and `shoal torture` were written from the promises and the user documents, without reading the
+store's code. They reach it only through SQL, HTTP and the command line.
+
+## What is promised
+
+| # | Promise | Checked by |
+| --- | --- | --- |
+| 1 | An acknowledged write survives any minority's faults, and a crash of all nodes | The record, after each lap and in all later ones; the benchmark's audit |
+| 2 | A restarted majority serves with no operator, and lost replicas are rebuilt | `kill-all`; the healing after each lap |
+| 3 | An old, empty or damaged disk never votes or answers before it has caught up | `old-disk`, `old-volume`, `empty-disk`, `random` |
+| 4 | A query reads one snapshot of all ranges and tables; no row is doubled or missed | The record; every dashboard answer |
+| 5 | A query sees every acknowledged write, on any node | The same |
+| 6 | A sensor's readings show in order, and one request's for a device show together | The same |
+| 7 | Readings out of order in a request are sorted; a repeat is stored once | The record |
+| 8 | A late or conflicting reading gets 400 and is in `rejected_readings` once; no good one is | The record |
+| 9 | A statement or transaction on rows is atomic across ranges, and never applied twice | The record: no change is idempotent |
+| 10 | `ROLLBACK`, a failed statement, `58000`, `40001` and `53000` write nothing, ever | The record: refused writes are not retried |
+| 11 | A transaction sees its own writes and one `now()`; `REPEATABLE READ` keeps one snapshot | The clients; the record |
+| 12 | Without a majority, an explicit error comes within 2 s, and 503 has `Retry-After` | Every reply; `lost-majority` |
+| 13 | Ranges that have their majority go on | `lost-majority`, `minority` |
+| 14 | One wrong wall clock changes no `now()`, refuses no reading and expires nothing | `wall-clock`, `random` |
+| 15 | One query sees one retention cutoff, and nothing expires early | Every lap |
+| 16 | A backup is one snapshot with every write acknowledged before it | `backup` |
+| 17 | Draining or stopping a node fails no query on the others | `minority` |
+| 18 | Under overload the store answers rightly or refuses, and recovers | One run by hand, below |
+
+Not checked here: the loss of unsynced writes, since a killed process keeps its page cache; changes to tables
+and users under faults; and credentials. The simulation and the packages' own tests cover those.
+
+## Method
+
+Every write appends a unique id to one or more lists: a sensor's readings, or a row's text column. Reads return
+each list's length and sum. The last read of a lap gives the lists' order, so strict serializability is decided in
+linear time, by giving each operation the earliest moment that the data allows. A general linearizability checker
+would have to search, and a lap has about 10,000 operations from 40 clients. That was reasoned, not tried.
+
+## Can it fail?
+
+The safeguards were removed one at a time with the replacements in `internal/sim/remove-safeguards`.
+
+| Removed | Result |
+| --- | --- |
+| The write floor, `closed+1`, commit wait, the `closed` check, the tiling check | Caught in the first scenario or the first lap of `random` |
+| The clock's push | One stale dashboard answer in 60 s |
+| The old-disk check by files; by peers | Caught by `old-disk`; by `old-volume` |
+| Inheritance at a split; the maximum at a merge | **Missed** in about 8 minutes each. Only the simulation catches these |
+| The fsync | **Missed**, as it must be |
+
+At first the check by peers was missed too, because the check by files caught every copy before it. That is why
+`old-volume` exists.
+
+## What it found
+
+No run here lost, doubled or reordered a write, or showed a stale or inconsistent snapshot.
+
+| Found at | By | Fault | Fixed in |
+| --- | --- | --- | --- |
+| `fcc7a5d` | `old-disk` | A cut-off node's 503 came after 2.00 to 2.04 s: a wait for the catalog came before the write's own | Before `6fc49b7` |
+| `6c6c535` | `random`, `repair` | `58000` after up to 3.5 s: each step of a statement had its own patience | `11c2a0d`, `fc4bf92` |
+| `817169a` | `random` | **A wrong answer.** `now()` was 17.5 hours off on a node that restarted with a wrong clock while cut off from the keepers | `a77af47` |
+| `ec72835` | `wall-clock` | **A wrong answer.** Half of that fix made `now()` 1970 there | `243bff3` |
+| `817169a` | `minority` | With one slow disk, a merge kept a healthy range frozen until it refused | `9af244c` |
+| `817169a` | `random` | `58000` after up to 3.9 s, when trouble ended and began again within a statement | `debd21d` |
+| `45e2ec4` | `random`, `minority` | A read of several ranges hung for over 10 s after one dropped frame | `dee3ee3` |
+| `e94e96c` | `repair` | One changed byte in Pebble's manifest made the node exit instead of healing. Following that up showed that such a byte could also **drop stored readings silently** | `416cfe3` |
+| `e94e96c` | `random` | `58000` after up to 3.0 s in about one lap of five | Mostly in `76032ca`; see below |
+
+Two reports were not the store's, or could not be shown to be:
+
+- The dashboards' checker raised one false alarm ([answer-checker.md](answer-checker.md)).
+- Once, at `010cd06`, a node ended while it was paused, with nothing in its log. A paused process can only be
+  killed from outside, and the machine was shared. The log now has each process's exit status; it has not recurred.
+
+## Runs
+
+All ran on one 32-core machine that other work kept at a load of 40 to 130.
+
+RUNS
+
+Overload, at about `ae9461c`: three nodes on two cores held about 6,000 `line-storm` queries a second and were offered
+20,000 for 8 s. No answer was wrong, memory stayed under 790 MiB, readings were acknowledged throughout (p99 214 ms),
+and p99 was back under 10 ms 7 s after the excess stopped. Five of those seconds were the client's own queue.
