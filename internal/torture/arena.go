@@ -20,6 +20,7 @@ import (
 	"shoal/internal/bench"
 	"shoal/internal/bench/client"
 	"shoal/internal/local"
+	"shoal/internal/wait"
 )
 
 const (
@@ -147,19 +148,9 @@ func eventually(ctx context.Context, what string, attempt func() error) error {
 		if err == nil {
 			return nil
 		}
-		if time.Now().After(giveUp) || !sleep(ctx, 100*time.Millisecond) {
+		if time.Now().After(giveUp) || !wait.Sleep(ctx, 100*time.Millisecond) {
 			return fmt.Errorf("could not %s within %v: %w", what, recoveryTime, err)
 		}
-	}
-}
-
-// sleep reports whether the whole time passed before ctx ended.
-func sleep(ctx context.Context, length time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(length):
-		return true
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"shoal/internal/bench/client"
 	"shoal/internal/torture/history"
+	"shoal/internal/wait"
 )
 
 // readingsPerWrite is how many readings of each sensor carry one write's id as their value.
@@ -81,7 +82,7 @@ func (g *gateway) mayRetry(ctx context.Context, sent time.Duration, lastReply st
 		g.violated("a healed cluster does not take readings: %s", lastReply)
 		return false
 	}
-	return sleep(ctx, 50*time.Millisecond)
+	return wait.Sleep(ctx, 50*time.Millisecond)
 }
 
 func (g *gateway) send(ctx context.Context, b batch) (history.Outcome, string) {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"shoal/internal/torture/history"
+	"shoal/internal/wait"
 )
 
 // device is one of the few that the recorded clients use. Each has a list for
@@ -134,7 +135,7 @@ func (a *arena) runLap(ctx context.Context, script func(*lap, context.Context) e
 
 // repeat does one operation after another, with pauses up to longest, until the lap ends.
 func (l *lap) repeat(ctx context.Context, longest time.Duration, operation func(context.Context)) {
-	for sleep(l.ending, rand.N(longest)) {
+	for wait.Sleep(l.ending, rand.N(longest)) {
 		operation(ctx)
 	}
 }

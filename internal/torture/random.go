@@ -16,6 +16,7 @@ import (
 	"shoal/internal/bench"
 	"shoal/internal/bench/team"
 	"shoal/internal/bench/workload"
+	"shoal/internal/wait"
 )
 
 const (
@@ -148,14 +149,14 @@ func (l *lap) troubleOneAtATime(ctx context.Context) error {
 		if err := n.awaitReady(ctx, recoveryTime); err != nil {
 			return fmt.Errorf("%v did not serve again: %w", n, err)
 		}
-		sleep(ctx, time.Second)
+		wait.Sleep(ctx, time.Second)
 		n.troubled.toggle()
 	}
 	return ctx.Err()
 }
 
 func (h hand) wait(ctx context.Context, shortest, longest time.Duration) bool {
-	return sleep(ctx, shortest+time.Duration(h.random.Int64N(int64(longest-shortest))))
+	return wait.Sleep(ctx, shortest+time.Duration(h.random.Int64N(int64(longest-shortest))))
 }
 
 // hold logs a fault, and undoes it after a time that may be shorter than an
@@ -277,7 +278,7 @@ func (h hand) wrongClock(ctx context.Context, n *node) {
 	offset := time.Duration(h.random.IntN(48)*2-47) * 30 * time.Minute
 	h.hold(ctx, "wrong clock", fmt.Sprintf("%v, %v", n, offset), n.suffer(effect{WallOffsetMillis: offset.Milliseconds()}))
 	// The next wrong clock waits until this one's readings have aged out.
-	sleep(ctx, 3*time.Second)
+	wait.Sleep(ctx, 3*time.Second)
 }
 
 // fullDisk lets the node end by itself, as long as it has acknowledged nothing unsaved.

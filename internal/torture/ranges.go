@@ -12,6 +12,7 @@ import (
 	"unicode"
 
 	"shoal/internal/bench/client"
+	"shoal/internal/wait"
 )
 
 // rangeRow is a row of shoal.ranges.
@@ -77,7 +78,7 @@ func (a *arena) shuffle(ctx context.Context) {
 func (a *arena) changeRanges(ctx context.Context) {
 	// Splits get rarer and merges more common as the ranges approach this number.
 	const mostRanges = 24
-	for sleep(ctx, rand.N(200*time.Millisecond)) {
+	for wait.Sleep(ctx, rand.N(200*time.Millisecond)) {
 		ranges, err := a.ranges(ctx)
 		if err != nil {
 			continue

@@ -12,6 +12,7 @@ import (
 	"shoal/internal/bench/check"
 	"shoal/internal/bench/client"
 	"shoal/internal/torture/history"
+	"shoal/internal/wait"
 )
 
 // clockTolerance is how far now() may lie outside the time from a query's sending to its reply.
@@ -131,7 +132,7 @@ func (l *lap) read(ctx context.Context, n *node, looks ...look) error {
 				return err
 			}
 			operation.Saw = append(operation.Saw, sights...)
-			sleep(ctx, rand.N(200*time.Millisecond))
+			wait.Sleep(ctx, rand.N(200*time.Millisecond))
 		}
 		_, err = s.run(ctx, "COMMIT")
 		return err

@@ -15,6 +15,7 @@ import (
 
 	"shoal/internal/bench/client"
 	"shoal/internal/torture/history"
+	"shoal/internal/wait"
 )
 
 // The scripted scenarios cut the devices into a range for each plant.
@@ -98,7 +99,7 @@ func (l *lap) loseOneRange(ctx context.Context) error {
 		l.logf("stop %v, two of the voters %v", lost, holders)
 		stop()
 		// For one lead, the range may still give answers that its majority had certified.
-		sleep(ctx, time.Second)
+		wait.Sleep(ctx, time.Second)
 		for _, n := range []*node{holders[2], spared[0]} {
 			l.expectRefusals(ctx, n, secondPlant)
 			l.expectService(ctx, n, firstPlant)
@@ -165,10 +166,10 @@ func (l *lap) forget(ctx context.Context, witnessed bool) error {
 		copyDisk := all(b.pause, b.copyDisk, b.resume)
 		if witnessed {
 			copyDisk()
-			sleep(ctx, 3*time.Second)
+			wait.Sleep(ctx, 3*time.Second)
 		}
 		reconnect = separate([]*node{c}, []*node{a, b})
-		sleep(ctx, 500*time.Millisecond)
+		wait.Sleep(ctx, 500*time.Millisecond)
 		if !witnessed {
 			copyDisk()
 		}
@@ -181,7 +182,7 @@ func (l *lap) forget(ctx context.Context, witnessed bool) error {
 	b.restoreDisk()
 	reconnect()
 	b.start()
-	sleep(ctx, 2*time.Second)
+	wait.Sleep(ctx, 2*time.Second)
 	l.expectRefusals(ctx, c, firstPlant)
 	if err := l.read(ctx, b, lookAt(thirdPlant)); err == nil {
 		l.violated("%v answered from its old disk", b)
@@ -216,7 +217,7 @@ func (l *lap) stepEachClock(ctx context.Context) error {
 			var undo func()
 			err := l.step(ctx, fmt.Sprintf("step the clock of %v by %v", n, offset), func() {
 				undo = n.suffer(effect{WallOffsetMillis: offset.Milliseconds()})
-				sleep(ctx, time.Second)
+				wait.Sleep(ctx, time.Second)
 			})
 			if err != nil {
 				return err
@@ -224,7 +225,7 @@ func (l *lap) stepEachClock(ctx context.Context) error {
 			l.expectService(ctx, n, firstPlant)
 			undo()
 		}
-		sleep(ctx, 2*time.Second)
+		wait.Sleep(ctx, 2*time.Second)
 	}
 
 	n := l.nodes[l.random.IntN(len(l.nodes))]
@@ -233,7 +234,7 @@ func (l *lap) stepEachClock(ctx context.Context) error {
 	separate([]*node{n}, l.others(n))
 	n.suffer(effect{WallOffsetMillis: -24 * time.Hour.Milliseconds()})
 	n.start()
-	for end := time.Now().Add(3 * time.Second); time.Now().Before(end) && sleep(ctx, 50*time.Millisecond); {
+	for end := time.Now().Add(3 * time.Second); time.Now().Before(end) && wait.Sleep(ctx, 50*time.Millisecond); {
 		l.readClockOf(ctx, n)
 	}
 	return nil
