@@ -51,6 +51,8 @@ type api struct {
 type caller struct {
 	auth.Identity
 	catalog *catalog.Catalog
+	// waited is how long the catalog took to confirm.
+	waited time.Duration
 }
 
 // NewServer returns the server of a node's HTTP port. The caller gives it a listener.
@@ -89,6 +91,7 @@ func NewServer(config Config) *http.Server {
 // require runs serve only for a caller who has the role.
 func (a *api) require(role catalog.Role, serve func(http.ResponseWriter, *http.Request, caller)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		arrived := time.Now()
 		current, err := a.catalogFor(r.Context(), role)
 		if err != nil {
 			writeError(w, http.StatusServiceUnavailable, err.Error()+"; nothing was saved")
@@ -102,7 +105,7 @@ func (a *api) require(role catalog.Role, serve func(http.ResponseWriter, *http.R
 		case identity.Role < role:
 			writeError(w, http.StatusForbidden, "these credentials lack the role that this request needs")
 		default:
-			serve(w, r, caller{identity, current})
+			serve(w, r, caller{identity, current, time.Since(arrived)})
 		}
 	})
 }

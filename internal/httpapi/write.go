@@ -85,7 +85,9 @@ func (a *api) write(r *http.Request, from caller) (status, saved int, reply any)
 	batch := buffers.decoder.Decode(buffers.body.Bytes(), precision, from.catalog, a.Schema.Now())
 	var rejections []cluster.Rejection
 	if len(batch.Readings) > 0 {
-		if rejections, err = a.Writer.WriteReadings(r.Context(), batch.Readings); err != nil {
+		// The wait for the catalog counts toward the request's patience. A slow upload does not.
+		ctx := cluster.WithArrival(r.Context(), arrival(time.Now().Add(-from.waited)))
+		if rejections, err = a.Writer.WriteReadings(ctx, batch.Readings); err != nil {
 			return fail(http.StatusServiceUnavailable, fmt.Errorf("%w; sending the whole request again is safe", err))
 		}
 	}
@@ -95,6 +97,10 @@ func (a *api) write(r *http.Request, from caller) (status, saved int, reply any)
 	}
 	return http.StatusBadRequest, saved, describePartialWrite(batch, rejections, saved)
 }
+
+type arrival time.Time
+
+func (a arrival) Age() time.Duration { return time.Since(time.Time(a)) }
 
 // readBody fills b.body with the request's text, charging it to held.
 func (b *writeBuffers) readBody(r *http.Request, held *heldReader) (status int, err error) {

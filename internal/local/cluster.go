@@ -42,6 +42,7 @@ type Config struct {
 type Cluster struct {
 	config Config
 	lock   *os.File
+	layout *layout
 
 	mu        sync.Mutex
 	manifest  Manifest
@@ -82,6 +83,7 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.layout = plan
 	keys, err := pki.Init(plan.keysDir(), nil)
 	if errors.Is(err, pki.ErrExists) {
 		keys, err = pki.Load(plan.keysDir())
@@ -202,6 +204,9 @@ func (c *Cluster) Stop() {
 	defer impatience.Stop()
 	for _, p := range running {
 		<-p.exited
+	}
+	if c.layout != nil {
+		c.layout.releasePorts()
 	}
 	c.lock.Close()
 }

@@ -42,6 +42,7 @@ type layout struct {
 	BasePort int `json:"base_port"`
 	Nodes    int `json:"nodes"`
 	config   Config
+	claims   []net.PacketConn
 }
 
 const layoutFormat = 1
@@ -76,11 +77,32 @@ func (l *layout) findPorts() error {
 	}
 	for range freePortTries {
 		l.BasePort = lowestFreePort + rand.IntN(max(1, highestFreePort-lowestFreePort-l.Nodes*portsPerNode))
-		if l.checkPorts() == nil {
+		if l.claimPorts() && l.checkPorts() == nil {
 			return nil
 		}
+		l.releasePorts()
 	}
 	return fmt.Errorf("found no %d free ports in a row; choose them with --base-port", l.Nodes*portsPerNode)
+}
+
+// claimPorts holds the UDP ports with the same numbers. That keeps other clusters which
+// seek free ports away while a node is starting or is down.
+func (l *layout) claimPorts() bool {
+	for port := l.BasePort; port < l.BasePort+l.Nodes*portsPerNode; port++ {
+		claim, err := net.ListenPacket("udp", loopback(port))
+		if err != nil {
+			return false
+		}
+		l.claims = append(l.claims, claim)
+	}
+	return true
+}
+
+func (l *layout) releasePorts() {
+	for _, claim := range l.claims {
+		claim.Close()
+	}
+	l.claims = nil
 }
 
 func (l *layout) checkPorts() error {
