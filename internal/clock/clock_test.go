@@ -323,7 +323,9 @@ func TestOneLossChangesFewRelays(t *testing.T) {
 	}
 	changed, fewer := 0, slices.Delete(slices.Clone(live), 99, 100)
 	for _, id := range fewer {
-		if !slices.Equal(Relays(id, live, FirstSet(1, 2, 3)), Relays(id, fewer, FirstSet(1, 2, 3))) {
+		// Only the usual relays have connections.
+		before, after := Relays(id, live, FirstSet(1, 2, 3)), Relays(id, fewer, FirstSet(1, 2, 3))
+		if !slices.Equal(before[:min(len(before), usualRelays)], after[:min(len(after), usualRelays)]) {
 			changed++
 		}
 	}
@@ -341,6 +343,18 @@ func TestSlowKeepersAreNotAskedByEveryone(t *testing.T) {
 	w.after(300*time.Millisecond, func() { w.node(1).cutOff = false })
 	if w.mustRead(6); w.node(3).askers[6] {
 		t.Error("a node with live relays asked a keeper")
+	}
+}
+
+func TestDeepNodeNeverTurnsToTheKeepers(t *testing.T) {
+	w := newWorld(t, 12, 7, 1, 2, 3)
+	w.node(7).clock.UseRelays([]topology.NodeID{4, 5, 6})
+	w.node(4).cutOff, w.node(5).cutOff = true, true
+	w.mustRead(7)
+	w.node(6).cutOff = true
+	w.run(10 * time.Millisecond)
+	if _, _, err := w.read(7); err == nil || w.node(1).askers[7] {
+		t.Errorf("with all its relays cut off, it got %v; it asked a keeper: %v", err, w.node(1).askers[7])
 	}
 }
 

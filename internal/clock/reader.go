@@ -138,6 +138,8 @@ func (c *Clock) nextRoundAt() time.Duration {
 		return r.sentAt + maxHedgeAfter
 	case r.served < r.needed && !r.lastWasWide:
 		return r.sentAt + c.hedgeDelay()
+	case r.served < r.needed && len(r.relays) > 0:
+		return r.sentAt + max(min((r.sentAt-r.waitingSince)/2, maxHedgeAfter), c.hedgeDelay())
 	case r.served < r.needed:
 		return r.sentAt + max(min((r.sentAt-r.waitingSince)/2, maxRetryPause), c.hedgeDelay())
 	}
@@ -172,11 +174,8 @@ func (c *Clock) sendRound() {
 	r.sent++
 	r.sentAt, r.pushNow, r.lastWasWide = c.now, false, waited >= c.hedgeDelay()
 	ask := message{question: question{c.seed, r.sent, c.now}}
-	if len(r.relays) > 0 {
-		c.askRelays(ask)
-		if !c.relaysFailed(waited) {
-			return
-		}
+	if len(r.relays) > 0 && !c.askRelays(ask, waited) {
+		return
 	}
 	if count(r.quickest) < c.set.majority() || c.now-r.wideAt >= wideInterval {
 		r.lastWasWide = true

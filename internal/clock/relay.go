@@ -11,17 +11,22 @@ import (
 const (
 	// directLimit is the size up to which every node asks the keepers itself.
 	directLimit = 36
-	// fanIn is how many nodes ask each keeper or relay in a larger cluster.
-	fanIn = 16
+	// In a larger cluster topRelays nodes ask the keepers, and about fanIn ask each relay.
+	topRelays = 8
+	fanIn     = 16
 	// relayHedgeAfter allows for the relay's own pace.
 	relayHedgeAfter = 3 * pace
-	// A node asks the keepers itself once its relays have been silent for relayPatience
-	// hedge delays, or have not answered for maxRelayWait.
+	// A node asks usualRelays at most, until they have been silent for relayPatience hedge
+	// delays, or have not answered for maxRelayWait. In the first level it then asks the
+	// keepers. Deeper ones have deepRelays to ask instead, because thousands of nodes that
+	// turn to the keepers at once keep them from ever answering.
+	usualRelays   = 2
+	deepRelays    = 5
 	relayPatience = 4
 	maxRelayWait  = 700 * time.Millisecond
 )
 
-// Relays returns the two nodes through which self should read the clock, or none, given
+// Relays returns the nodes through which self should read the clock, or none, given
 // the live nodes in ascending order. They form a tree, in which each relay is asked by
 // about fanIn others.
 //
@@ -35,7 +40,7 @@ func Relays(self topology.NodeID, live []topology.NodeID, keepers Set) []topolog
 	readers := slices.DeleteFunc(slices.Clone(live), keepers.Contains)
 	position, _ := slices.BinarySearch(readers, self)
 	// The level above position is readers[above:level].
-	above, level := 0, fanIn
+	above, level := 0, topRelays
 	if position < level {
 		return nil
 	}
@@ -43,7 +48,11 @@ func Relays(self topology.NodeID, live []topology.NodeID, keepers Set) []topolog
 		above, level = level, level+(level-above)*fanIn
 	}
 	var relays []topology.NodeID
-	for candidates := readers[above:level]; len(relays) < 2; {
+	wanted := usualRelays
+	if above > 0 {
+		wanted = deepRelays
+	}
+	for candidates := readers[above:level]; len(relays) < wanted; {
 		best := slices.MaxFunc(candidates, func(a, b topology.NodeID) int { return cmp.Compare(a.Hash(uint32(self)), b.Hash(uint32(self))) })
 		relays = append(relays, best)
 		candidates = slices.DeleteFunc(candidates, func(id topology.NodeID) bool { return id == best })
@@ -59,21 +68,24 @@ func (c *Clock) UseRelays(relays []topology.NodeID) {
 	c.reader.relays, c.reader.relay = slices.Clone(relays), 0
 }
 
-func (c *Clock) askRelays(ask message) {
+// askRelays reports whether the keepers should be asked as well.
+func (c *Clock) askRelays(ask message, waited time.Duration) (askKeepers bool) {
 	r := &c.reader
+	failed := c.relaysFailed(waited)
 	ask.kind, ask.value = askRelay, r.highest
 	r.relaysSilentSince = min(r.relaysSilentSince, c.now)
 	if r.lastWasWide {
 		ask.kind = askRelayAgain
 	}
 	for i, node := range r.relays {
-		if i == r.relay || r.lastWasWide {
+		if i == r.relay || r.lastWasWide && i < usualRelays || failed {
 			c.send(node, ask)
 		}
 	}
+	return failed && len(r.relays) <= usualRelays
 }
 
-// relaysFailed says whether a caller that has waited so long should go to the keepers.
+// relaysFailed says whether a caller that has waited so long should look further.
 func (c *Clock) relaysFailed(waited time.Duration) bool {
 	silence := min(waited, c.now-c.reader.relaysSilentSince)
 	return !c.waiters.none() && (silence >= relayPatience*c.hedgeDelay() || waited >= maxRelayWait)

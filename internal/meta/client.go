@@ -49,6 +49,9 @@ type Client struct {
 	// leader and reader are the nodes to ask first for a command and for a read, or 0.
 	leader, reader atomic.Uint32
 
+	// admitting counts the joins under way through this node.
+	admitting atomic.Int32
+
 	// sources holds the node to sync from next, or 0 for the meta range.
 	sources chan topology.NodeID
 	// pending is signalled when there is something to publish.

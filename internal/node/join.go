@@ -22,7 +22,10 @@ import (
 const (
 	joinTimeout  = 10 * time.Second
 	minJoinPause = 20 * time.Millisecond
-	maxJoinPause = 2 * time.Second
+	// A node whose seeds refuse it outright asks again within quickJoinPause. Silent or
+	// busy seeds may have a thousand others waiting, and get up to maxJoinPause.
+	quickJoinPause = 2 * time.Second
+	maxJoinPause   = 12 * time.Second
 	// maxIntroductions bounds the Join addresses that a restarted node greets.
 	maxIntroductions = 8
 )
@@ -71,27 +74,44 @@ func (n *Node) join(ctx context.Context) (meta.Admission, error) {
 	}
 	network := transport.New(transport.Config{TLS: n.keys.PeerTLS(), Logger: n.log})
 	defer network.Close()
-	for pause := minJoinPause; ; pause = min(2*pause, maxJoinPause) {
-		var failures error
-		for _, seed := range seeds {
-			attempt, cancel := context.WithTimeout(ctx, joinTimeout)
-			admission, err := meta.Join(attempt, network, seed, n.description(), n.folder.fs, n.folder.path(viewName))
-			cancel()
-			if _, foreign := errors.AsType[x509.UnknownAuthorityError](err); foreign {
-				return admission, fmt.Errorf("wrong cluster: the node at %s has other keys than those in %s; copy its keys folder here, or correct --join", seed, n.config.KeysDir)
-			}
-			if err == nil || errors.Is(err, transport.ErrRefused) {
-				return admission, err
-			}
-			failures = errors.Join(failures, err)
+	for pause := minJoinPause; ; pause *= 2 {
+		admission, crowded, err := n.askSeeds(ctx, network, seeds)
+		if _, foreign := errors.AsType[x509.UnknownAuthorityError](err); foreign {
+			return admission, fmt.Errorf("wrong cluster: a node in --join has other keys than those in %s; copy its keys folder here, or correct --join: %w", n.config.KeysDir, err)
 		}
-		if pause == maxJoinPause {
-			n.log.Warn("waiting to join the cluster", "error", failures)
+		if err == nil || errors.Is(err, transport.ErrRefused) {
+			return admission, err
+		}
+		if pause = min(pause, maxJoinPause); !crowded {
+			pause = min(pause, quickJoinPause)
+		}
+		if pause >= quickJoinPause {
+			n.log.Warn("waiting to join the cluster", "error", err)
 		}
 		if !sleep(ctx, pause/2+mathrand.N(pause/2)) {
-			return meta.Admission{}, fmt.Errorf("could not join the cluster: %w", errors.Join(ctx.Err(), failures))
+			return admission, fmt.Errorf("could not join the cluster: %w", errors.Join(ctx.Err(), err))
 		}
 	}
+}
+
+// askSeeds tries each seed, and the nodes to which a busy one refers. It reports
+// whether any was busy or silent.
+func (n *Node) askSeeds(ctx context.Context, network *transport.Transport, seeds []string) (_ meta.Admission, crowded bool, failures error) {
+	addresses := slices.Clone(seeds)
+	for i := 0; i < len(addresses); i++ {
+		began := time.Now()
+		attempt, cancel := context.WithTimeout(ctx, joinTimeout)
+		admission, err := meta.Join(attempt, network, addresses[i], n.description(), n.folder.fs, n.folder.path(viewName))
+		cancel()
+		if err == nil {
+			return admission, false, nil
+		}
+		failures, crowded = errors.Join(failures, err), crowded || admission.Elsewhere != nil || time.Since(began) >= time.Second
+		if i < len(seeds) {
+			addresses = append(addresses, admission.Elsewhere...)
+		}
+	}
+	return meta.Admission{}, crowded, failures
 }
 
 // introduce greets the Join addresses, in case the saved addresses of peers are out of
