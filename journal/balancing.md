@@ -30,7 +30,16 @@ line, but they are most of its CPU. I weigh crossings by cost and not by count f
 shows a split around the line and then read replicas, and no move of the hot piece. With three nodes equally
 overloaded, moving one voter would only move a third of the overload to another node.
 
-COMPARISON
+Both designs were then run on real clusters. `da30ff8` splits alone: no read replicas, and cuts wherever they balance
+the load. `a43cd16` removed it. Each figure is one run, on a busy machine with raised priority, so trust the ratios.
+
+| | Splitting alone | With read replicas |
+| --- | --- | --- |
+| `line-storm`, 12 one-core nodes: highest rate with p99 under 100 ms | 8,000/s | 19,000/s |
+| Most nodes that a line query asked | 9 | 2 |
+| Moves | 54 | 8 |
+| `veltra` at a quarter scale and 20,000 queries/s, 6 nodes: p99 | 11.3 ms | 9.5 ms |
+| Cores | 8.7 | 8.1 |
 
 Cuts and moves stay for writes, which replicas cannot thin out, and for small ranges with narrow queries, where
 they leave each piece with three replicas and not twelve.

@@ -1,0 +1,58 @@
+# Journal
+
+One entry for each key decision: the problem, what was tried, the numbers, and the wrong guesses. The figures
+here are from the time of each decision. Current ones are in [docs/performance.md](../docs/performance.md).
+
+## The whole
+
+- [What other range-sharded stores do, and what Shoal takes](00-prior-art.md)
+- [The baseline](baseline.md)
+- [Bottlenecks, in the order that they were found](bottlenecks.md)
+- [What broke first at each size](scale.md)
+
+## Time and replication
+
+- [Reading the clock cheaply](clock.md)
+- [The lead: 75 ms](lead.md)
+- [The replica host: one thread, and Raft used for as little as possible](replica-host.md)
+- [Failover by node pair](failover.md)
+- [Disks that forget: one epoch for the whole node](old-disks.md)
+- [The peer transport](transport.md)
+
+## Placement and routing
+
+- [Balancing: cut the hot line out, then copy it or cut it up](balancing.md)
+- [Routing: one loop for reads and writes](routing.md)
+- [A saturated node must still run Raft](routing-overload.md)
+- [Commits across ranges take the stamp of their decision](transactions.md)
+
+## Storage
+
+- [Recent readings: one compressed tile for 128 devices](storage-memory.md)
+- [History: the same blocks on every replica](storage-history.md)
+- [Checkpoints in flat files, and rows on shelves](storage-checkpoints.md)
+- [Backup: a short snapshot, then prefixes](backup.md)
+
+## SQL
+
+- [One general engine, fast enough for the mix](query-engine.md)
+- [Rules without statistics, checked against fenced queries](query-optimizer.md)
+- [The same question, spelled 210 more ways](query-spellings.md)
+- [Planning once for each shape](plan-cache.md)
+- [Values, and functions written once](values.md)
+- [Variances as accurate as PostgreSQL's](variance.md)
+- [Changing rows without locks](sql-writes.md)
+- [Transactions that meet](contention.md)
+
+## Input
+
+- [Line protocol: extra tags, line numbers and wrong units](line-protocol.md)
+- [Importing at five million readings a second](import.md)
+
+## Checking
+
+- [Checking every answer at 20,000 queries a second](answer-checker.md)
+- [Comparing answers with PostgreSQL's](differential-test.md)
+- [The seeded simulation](simulation.md)
+- [An independent check of the promises](independent-check.md)
+- [Reading the code against what it relies on](library-review.md)
