@@ -25,7 +25,8 @@ average to 850. Every keeper had over 1,000 connections. From those and a profil
 
 Keeping suspects as neighbours then failed the gossip test: a node with only dead neighbours missed
 the news. It now looks for others when most are down, and suspicions are repeated in rotation. The
-load on one machine was not run again after the last of these fixes; its last p99 was 1 s.
+load on one machine was not run again after the last of these fixes; its last p99 was 1 s. That
+run's audit found two readings too many, which were two test writes sent to that line by hand.
 
 ## 14 machines
 

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"shoal/internal/topology"
+	"shoal/internal/wait"
 )
 
 // Tick is about how long the clock takes to advance by one.
@@ -227,14 +228,11 @@ func (c *Clock) AwaitFunc(stamp topology.Stamp, done func(error)) {
 }
 
 // Read is ReadFunc for callers that block.
-func (c *Clock) Read(ctx context.Context) (Reading, error) { return wait(ctx, c.ReadFunc) }
+func (c *Clock) Read(ctx context.Context) (Reading, error) { return wait.For(ctx, c.ReadFunc) }
 
 // Await is AwaitFunc for callers that block.
 func (c *Clock) Await(ctx context.Context, stamp topology.Stamp) error {
-	_, err := wait(ctx, func(done func(struct{}, error)) {
-		c.AwaitFunc(stamp, func(err error) { done(struct{}{}, err) })
-	})
-	return err
+	return wait.ForError(ctx, func(done func(error)) { c.AwaitFunc(stamp, done) })
 }
 
 // Announce returns once every later read carries at least the given version.

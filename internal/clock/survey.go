@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"shoal/internal/topology"
+	"shoal/internal/wait"
 )
 
 var errSuperseded = errors.New("the clock keepers have changed")
@@ -151,5 +152,5 @@ func (c *Clock) endSealing(handoff Handoff, err error) {
 
 // Seal is SealFunc for callers that block.
 func (c *Clock) Seal(ctx context.Context, set Set) (Handoff, error) {
-	return wait(ctx, func(done func(Handoff, error)) { c.SealFunc(set, done) })
+	return wait.For(ctx, func(done func(Handoff, error)) { c.SealFunc(set, done) })
 }

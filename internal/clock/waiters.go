@@ -1,7 +1,6 @@
 package clock
 
 import (
-	"context"
 	"slices"
 	"sort"
 	"time"
@@ -108,21 +107,4 @@ func (w *waiters) expire(before time.Duration) {
 		}
 		return waiter.since <= before
 	})
-}
-
-// wait turns a call that takes a callback into one that blocks.
-func wait[T any](ctx context.Context, start func(done func(T, error))) (T, error) {
-	type outcome struct {
-		result T
-		err    error
-	}
-	finished := make(chan outcome, 1)
-	start(func(result T, err error) { finished <- outcome{result, err} })
-	select {
-	case o := <-finished:
-		return o.result, o.err
-	case <-ctx.Done():
-		var none T
-		return none, ctx.Err()
-	}
 }

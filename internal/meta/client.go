@@ -22,6 +22,7 @@ import (
 	"shoal/internal/keys"
 	"shoal/internal/topology"
 	"shoal/internal/transport"
+	"shoal/internal/wait"
 	"shoal/internal/wire"
 )
 
@@ -189,7 +190,7 @@ func (c *Client) saveViews(ctx context.Context) {
 				c.logger.Warn("cannot save the view of the cluster", "error", err)
 			}
 			saved = view.Revision
-			sleep(ctx, time.Duration(len(view.Nodes))*savePausePerNode)
+			wait.Sleep(ctx, time.Duration(len(view.Nodes))*savePausePerNode)
 		}
 		if stopping {
 			return
@@ -198,13 +199,6 @@ func (c *Client) saveViews(ctx context.Context) {
 		case <-ctx.Done():
 		case <-changed:
 		}
-	}
-}
-
-func sleep(ctx context.Context, pause time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(pause):
 	}
 }
 
@@ -303,7 +297,7 @@ func (c *Client) publishPending(ctx context.Context) {
 		}
 		if err := c.Flush(ctx); err != nil {
 			c.logger.Debug("cannot publish to the meta range", "error", err)
-			sleep(ctx, retryPause)
+			wait.Sleep(ctx, retryPause)
 			c.signalPending()
 		}
 	}

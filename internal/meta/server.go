@@ -19,7 +19,7 @@ const (
 	kindJoin
 )
 
-// ErrRefused, from a Log, means that the command certainly was not written.
+// ErrRefused means that a Log certainly did not write the command.
 var ErrRefused = errors.New("the meta range did not take the command")
 
 // Log is this node's way into the meta range's Raft group.

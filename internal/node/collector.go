@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"shoal/internal/wait"
 )
 
 const (
@@ -25,7 +27,7 @@ func tuneCollector(ctx context.Context) {
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	var allocated, percent uint64
-	for sleep(ctx, tuneInterval) {
+	for wait.Sleep(ctx, tuneInterval) {
 		metrics.Read(samples)
 		recent := samples[0].Value.Uint64() - allocated
 		allocated += recent

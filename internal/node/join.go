@@ -17,6 +17,7 @@ import (
 	"shoal/internal/sql"
 	"shoal/internal/topology"
 	"shoal/internal/transport"
+	"shoal/internal/wait"
 )
 
 const (
@@ -88,6 +89,7 @@ func (n *Node) join(ctx context.Context) (meta.Admission, error) {
 		if pause >= quickJoinPause {
 			n.log.Warn("waiting to join the cluster", "error", err)
 		}
+<<<<<<< ours
 		if !sleep(ctx, pause/2+mathrand.N(pause/2)) {
 			return admission, fmt.Errorf("could not join the cluster: %w", errors.Join(ctx.Err(), err))
 		}
@@ -109,6 +111,10 @@ func (n *Node) askSeeds(ctx context.Context, network *transport.Transport, seeds
 		failures, crowded = errors.Join(failures, err), crowded || admission.Elsewhere != nil || time.Since(began) >= time.Second
 		if i < len(seeds) {
 			addresses = append(addresses, admission.Elsewhere...)
+=======
+		if !wait.Sleep(ctx, pause/2+mathrand.N(pause/2)) {
+			return meta.Admission{}, fmt.Errorf("could not join the cluster: %w", errors.Join(ctx.Err(), failures))
+>>>>>>> theirs
 		}
 	}
 	return meta.Admission{}, crowded, failures
@@ -154,7 +160,7 @@ func (n *Node) found(ctx context.Context) error {
 				break
 			}
 		}
-		if !sleep(ctx, minJoinPause) {
+		if !wait.Sleep(ctx, minJoinPause) {
 			return fmt.Errorf("could not found the cluster: %w", errors.Join(ctx.Err(), err))
 		}
 	}

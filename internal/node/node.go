@@ -218,13 +218,3 @@ func (n *Node) leads(id topology.RangeID) bool {
 	local := n.host.LookupID(id)
 	return local != nil && local.Leader() == n.ID()
 }
-
-// sleep reports whether the pause ended before ctx.
-func sleep(ctx context.Context, pause time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(pause):
-		return true
-	}
-}

@@ -8,6 +8,7 @@ import (
 	"shoal/internal/durable"
 	"shoal/internal/storage"
 	"shoal/internal/transport"
+	"shoal/internal/wait"
 )
 
 // probeInterval is how often a node whose disk has failed tries it again.
@@ -61,8 +62,8 @@ func runOnce(ctx context.Context, config Config) error {
 		return failure
 	}
 	n.log.Error("this node's replicas have stopped; they restart once the disk takes writes again", "error", failure)
-	defer n.Close() //nolint:errcheck // It can only repeat the failure.
-	for sleep(ctx, probeInterval) {
+	defer n.Close() // It can only repeat the failure.
+	for wait.Sleep(ctx, probeInterval) {
 		if n.folder.probe() == nil {
 			return errDiskRecovered
 		}

@@ -12,6 +12,7 @@ import (
 	"shoal/internal/replica"
 	"shoal/internal/storage"
 	"shoal/internal/topology"
+	"shoal/internal/wait"
 )
 
 const sweepInterval = 5 * time.Second
@@ -21,7 +22,7 @@ const sweepInterval = 5 * time.Second
 func (n *Node) sweep(ctx context.Context) {
 	droppedAt := map[catalog.TableID]time.Time{}
 	var cutoffs cutoffHistory
-	for sleep(ctx, sweepInterval) {
+	for wait.Sleep(ctx, sweepInterval) {
 		status, err := n.host.Status(ctx)
 		if err == nil && len(status.Ranges) > 0 {
 			err = errors.Join(n.checkLeaderless(ctx, status.Ranges), n.expire(ctx, &cutoffs), n.dropTables(ctx, status.Ranges, droppedAt))

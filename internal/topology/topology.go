@@ -103,8 +103,7 @@ func (r *Range) ReplicaOn(node NodeID) (Replica, bool) {
 // Append appends the encoding of r to dst.
 func (r *Range) Append(dst []byte) []byte {
 	dst = wire.AppendUint(dst, r.ID)
-	dst = wire.AppendBytes(dst, r.Span.Start)
-	dst = wire.AppendBytes(dst, r.Span.End)
+	dst = keys.AppendSpan(dst, r.Span)
 	dst = wire.AppendUint(dst, r.Generation)
 	dst = wire.AppendBool(dst, r.ManualStart)
 	dst = wire.AppendUint(dst, len(r.Replicas))
@@ -118,7 +117,7 @@ func (r *Range) Append(dst []byte) []byte {
 func ReadRange(in *wire.Reader) *Range {
 	r := &Range{
 		ID:          RangeID(in.Uint()),
-		Span:        keys.Span{Start: keys.Key(in.Text()), End: keys.Key(in.Text())},
+		Span:        keys.ReadSpan(in),
 		Generation:  in.Uint(),
 		ManualStart: in.Bool(),
 		Replicas:    make([]Replica, in.Count()),

@@ -42,7 +42,7 @@ const (
 	RecoveryKinds
 )
 
-// Bulk, added to a kind when sending, selects the lane for large transfers. It
+// Bulk is added to a kind when sending, to select the lane for large transfers. That
 // has its own connection, so it never delays the quick lane. A reply takes its
 // request's lane.
 const Bulk Kind = 0x80
