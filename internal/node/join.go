@@ -89,8 +89,7 @@ func (n *Node) join(ctx context.Context) (meta.Admission, error) {
 		if pause >= quickJoinPause {
 			n.log.Warn("waiting to join the cluster", "error", err)
 		}
-<<<<<<< ours
-		if !sleep(ctx, pause/2+mathrand.N(pause/2)) {
+		if !wait.Sleep(ctx, pause/2+mathrand.N(pause/2)) {
 			return admission, fmt.Errorf("could not join the cluster: %w", errors.Join(ctx.Err(), err))
 		}
 	}
@@ -111,10 +110,6 @@ func (n *Node) askSeeds(ctx context.Context, network *transport.Transport, seeds
 		failures, crowded = errors.Join(failures, err), crowded || admission.Elsewhere != nil || time.Since(began) >= time.Second
 		if i < len(seeds) {
 			addresses = append(addresses, admission.Elsewhere...)
-=======
-		if !wait.Sleep(ctx, pause/2+mathrand.N(pause/2)) {
-			return meta.Admission{}, fmt.Errorf("could not join the cluster: %w", errors.Join(ctx.Err(), failures))
->>>>>>> theirs
 		}
 	}
 	return meta.Admission{}, crowded, failures
