@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -106,6 +107,9 @@ func (l *layout) releasePorts() {
 }
 
 func (l *layout) checkPorts() error {
+	// A child that is forked meanwhile would hold a listener until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	for port := l.BasePort; port < l.BasePort+l.Nodes*portsPerNode; port++ {
 		listener, err := net.Listen("tcp", loopback(port))
 		if err != nil {
