@@ -127,7 +127,8 @@ func (h *Host) admitPreVote(r *replica, m *message) bool {
 		h.heartbeat(r)
 		return false
 	}
-	if r.leader != 0 && r.leader != m.node {
+	// A leader that this replica's members lack cannot be asked whether it still leads.
+	if r.leader != m.node && r.state.members.on(r.leader) != nil {
 		// The candidate may have readers waiting, and be a tick ahead in running out of patience.
 		p := h.peer(r.leader)
 		p.keenUntil = h.now + rouseFor
