@@ -36,6 +36,7 @@ honest result was seven of ten in 1,000 seeds.
 | 1 of 2,000, once disk losses were aimed at such moments | The same at a merge | 9af244c |
 | 1 of 15,000 | A leader that had been cut off never stepped down, and refused its vote to a member that it had not heard of | e623a9f |
 | Once refusals were timed | A node that could send but not hear looked alive, and a command that a leader sat on did not count as trouble | 76032ca |
+| 1 of 100,032 | A stale voter followed a leader that its own members lacked, could not probe it, and refused pre-votes for ever | 0f9baa3 |
 | Scripted | A leader whose network turned slow kept leading for most of a second: p99 156 ms | 6c1b59a |
 | Scripted | `40003` where `58000` was true, and a paused node that was never suspected | b8d1575, 0ad9ba4 |
 
@@ -45,6 +46,13 @@ members change.
 The timing of refusals was first a check that failed the seed. After those fixes it still failed 2 seeds in 5,000,
 where trouble began, or a working node died, just as the two seconds ran out. Meeting it there would mean ending
 healthy queries at 2 s. So it is counted instead, and the promise is missed in those cases.
+
+## The long run
+
+Seeds 1 to 100,032 ran at 44c8699, on 192 cores, in under two minutes. None had a wrong answer or a lost write.
+One (15980) left a range without a leader, and 131 refusals were late. That seed passes with 0f9baa3, but the
+long run was not repeated after it. Three attempts to script the case all recovered without the fix, so it has no
+regression test of its own.
 
 ## Speed
 
