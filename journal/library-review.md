@@ -74,6 +74,22 @@ Each of these was reported against another store. Tests are in `internal/replica
 | The timestamp service goes back, or stays on a slow disk (PD 4884, 8852) | `clock` `TestReadsNeverGoBack`, `TestSlowDiskDoesNotStallTheClock`; `TestLeadershipLeavesASlowNode` |
 | Two leases overlap; a `ReadIndex` context is reused (CockroachDB 131639; etcd 20418) | Neither is used |
 
+## All tests on two cores
+
+`go test ./...` ran four times on a fresh clone, pinned to two cores of a crowded machine, in 5 to 8 minutes.
+Each run had one fault. Two were the `now()` of 1970 and the forwarded transfer. In the other two, a test cluster's port
+was taken between its check and its use, so clusters now claim their ports.
+
+## Tests that their authors changed
+
+| Test | Against its earlier form |
+| --- | --- |
+| `clock` `TestRelaysBoundEveryNodesLoad` | Weaker: a relay may have 36 askers, not 16. Its shape became stable under churn, at that price |
+| `clock` `TestOneLossChangesFewRelays` | It compares the two relays that have connections, and not the spare that was added later |
+| `replica`'s tests of what a split inherits and of a frozen range | At least as strict |
+| `replica` `TestAMergedRangeKeepsThePromisesOfItsRightSide` | Stricter on the closed stamp. Its check of the last stamp is in `TestAMergedRangeKeepsTheHigherLastAndOldest` |
+| `sim`'s `LateRefusals` | A count is weaker than a check. The simulation does not enforce the 2 s in random seeds |
+
 ## Left open
 
 - A snapshot older than 30 s may still be readable on a range that nobody writes to. It can then lack readings that
@@ -89,3 +105,5 @@ Each of these was reported against another store. Tests are in `internal/replica
   patience was changed after each run.
 - A node that has just started knows the time only to half its quickest round trip so far. Under the race detector
   `now()` was once 130 ms ahead, where `shoal torture` allows 100.
+- With four runnable threads for each core, `acceptance` `TestAcrossCuts/transfers` once got `58000` from a cluster with
+  no fault. Its totals were right. Whether the machine stalled or the router gave up early is not known.
