@@ -19,6 +19,8 @@ machine, and each entry says how they were taken.
 | 12 | The balancer waited for ticks between steps | Act at once | A jump spread in about 1.7 s, from 4 | [balancing](balancing.md) |
 | 13 | Pebble seeks for windows just past memory | A cache of archived blocks | A line's hour from 2.6 to about 0.3 ms | [query-spellings](query-spellings.md) |
 
+Those of large clusters are in [scale](scale.md) and [clock](clock.md).
+
 ## Still there
 
 **A cost that does not depend on the load.** We took the 10 cores for nearly met, because the shared machine showed 8 to 10.
