@@ -65,7 +65,8 @@ No run here lost, doubled or reordered a write, or showed a stale or inconsisten
 | `817169a` | `random` | `58000` after up to 3.9 s, when trouble ended and began again within a statement | `debd21d` |
 | `45e2ec4` | `random`, `minority` | A read of several ranges hung for over 10 s after one dropped frame | `dee3ee3` |
 | `e94e96c` | `repair` | One changed byte in Pebble's manifest made the node exit instead of healing. Following that up showed that such a byte could also **drop stored readings silently** | `416cfe3` |
-| `e94e96c` | `random` | `58000` after up to 3.0 s in about one lap of five | Mostly in `76032ca`; see below |
+| `e94e96c` | `random` | `58000` after up to 3.0 s in about one lap of five | In part in `76032ca` |
+| `416cfe3` | `random`, `repair` | A post refused after up to 3.1 s when it met a second outage: its waits did not share one start | `8ddd165` |
 
 Two reports were not the store's, or could not be shown to be:
 
@@ -75,10 +76,19 @@ Two reports were not the store's, or could not be shown to be:
 
 ## Runs
 
-All ran on one 32-core machine that other work kept at a load of 40 to 130.
+All ran on one 32-core machine that other work kept at a load of 40 to 130. Those below had scheduling priority: without
+it, at a load of 270, healthy nodes stalled for long enough to refuse.
 
-RUNS
+| Commit | Run | Operations | Faults | Splits, moves and merges by hand | Dashboard queries | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `416cfe3` | `random`, 5 nodes, 30 min, seed 32745779 | 584,292 | 1,441 | 5,953 | 2,702,109 | **Failed**: 72 late refusals in 17 of 84 laps, and nothing else |
+| `8ddd165` | `random`, 4 nodes, 13 min, seed 729176874 | 247,725 | 602 | 2,806 | 1,170,115 | Passed |
+| `8ddd165` | The nine other scenarios, with 3 min each of `minority` and `repair`, seed 122998051 | | | | 541,112 | Passed |
 
-Overload, at about `ae9461c`: three nodes on two cores held about 6,000 `line-storm` queries a second and were offered
+So a clean run of 30 minutes is still owed: `8ddd165` came too late for one. It fixes posts only, and the failed run
+also had a few late SQL refusals, which the router's rule allows when trouble begins after 1.85 s. Expect a rare failure
+of that kind. The test was not loosened for it.
+
+Overload, shortly before `817169a`: three nodes on two cores held about 6,000 `line-storm` queries a second and were offered
 20,000 for 8 s. No answer was wrong, memory stayed under 790 MiB, readings were acknowledged throughout (p99 214 ms),
 and p99 was back under 10 ms 7 s after the excess stopped. Five of those seconds were the client's own queue.
