@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"weak"
 
 	"shoal/internal/catalog"
 	"shoal/internal/topology"
@@ -23,8 +24,8 @@ type Cache struct {
 	// large lists the tables that were found too large to keep.
 	large []catalog.TableID
 
-	// charged is what the Budget counts for the cache. Budget.mu guards it.
-	charged int
+	// charge is nil unless the Budget counts the cache. Budget.mu guards it.
+	charge *charge
 }
 
 func (c *Cache) all() []*Table {
@@ -125,7 +126,14 @@ type Budget struct {
 	usedBytes int
 	// queue holds the caches that are charged. They are emptied from its front, but
 	// one that was used since its last turn goes to the back.
-	queue []*Cache
+	queue []*charge
+}
+
+// charge is a cache's place in a Budget. It must not keep the cache alive: that lies within
+// its group, so the readings of every group that left the node would stay in memory too.
+type charge struct {
+	cache weak.Pointer[Cache]
+	bytes int
 }
 
 // Put offers c a table that was built from the changes up to the given number.
@@ -133,21 +141,27 @@ func (b *Budget) Put(c *Cache, t *Table, change uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	bytes := c.put(t, change)
-	if c.charged == 0 && bytes > 0 {
-		b.queue = append(b.queue, c)
+	if bytes == 0 {
+		return
 	}
-	b.usedBytes += bytes - c.charged
-	c.charged = bytes
+	if c.charge == nil {
+		c.charge = &charge{cache: weak.Make(c)}
+		b.queue = append(b.queue, c.charge)
+	}
+	b.usedBytes += bytes - c.charge.bytes
+	c.charge.bytes = bytes
 	for spared := 0; b.usedBytes > b.LimitBytes; {
 		oldest := b.queue[0]
 		b.queue[0], b.queue = nil, b.queue[1:]
-		if oldest.used.Swap(false) && spared < len(b.queue) {
-			b.queue = append(b.queue, oldest)
-			spared++
-			continue
+		if cache := oldest.cache.Value(); cache != nil {
+			if cache.used.Swap(false) && spared < len(b.queue) {
+				b.queue = append(b.queue, oldest)
+				spared++
+				continue
+			}
+			cache.tables.Store(nil)
+			cache.charge = nil
 		}
-		oldest.tables.Store(nil)
-		b.usedBytes -= oldest.charged
-		oldest.charged = 0
+		b.usedBytes -= oldest.bytes
 	}
 }
