@@ -288,7 +288,7 @@ func (r *Range) Tables() []catalog.TableID {
 
 // Size is how large and how busy a range is.
 type Size struct {
-	Sensors int64
+	Sensors, Devices int64
 	// Bytes estimates the range's share of the disk.
 	Bytes int64
 	// ApplyTime is the time spent in Apply since the range began on this node.
@@ -300,6 +300,7 @@ func (r *Range) Size() Size {
 	size := Size{Bytes: r.pebbleBytes.Load(), ApplyTime: time.Duration(r.applyNanos.Load())}
 	for _, e := range r.published.Load().groups {
 		size.Sensors += e.sensors.Load()
+		size.Devices += int64(len(e.layout.Load().names))
 		size.Bytes += e.bytes.Load()
 	}
 	return size
