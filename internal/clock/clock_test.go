@@ -2,6 +2,7 @@ package clock
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -309,8 +310,35 @@ func TestRelaysBoundEveryNodesLoad(t *testing.T) {
 			askers[relays[0]]++
 		}
 		for id, count := range askers {
-			if count > directLimit {
+			if count > directLimit || id != 0 && count > fanIn {
 				t.Errorf("of %d nodes, %d ask node %d", size, count, id)
+			}
+		}
+	}
+}
+
+func TestRelaysStayBoundedWhileNodesAreDown(t *testing.T) {
+	keepers, random := FirstSet(1, 5, 9, 13, 17), rand.New(rand.NewPCG(1, 0))
+	for _, down := range []float64{0.01, 0.33, 0.9} {
+		var live []topology.NodeID
+		for id := range topology.NodeID(2500) {
+			if random.Float64() >= down {
+				live = append(live, id+1)
+			}
+		}
+		askers := map[topology.NodeID]int{}
+		for _, id := range live {
+			relays := Relays(id, live, keepers)
+			for i, relay := range relays {
+				if _, isLive := slices.BinarySearch(live, relay); !isLive || relay >= id || slices.Index(relays, relay) < i {
+					t.Fatalf("with %v down, node %d has relays %v", down, id, relays)
+				}
+			}
+			askers[append(relays, 0)[0]]++
+		}
+		for id, count := range askers {
+			if count > fanIn {
+				t.Errorf("with %v down, %d ask node %d", down, count, id)
 			}
 		}
 	}

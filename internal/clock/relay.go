@@ -1,7 +1,6 @@
 package clock
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -9,11 +8,6 @@ import (
 )
 
 const (
-	// directLimit is the size up to which every node asks the keepers itself.
-	directLimit = 36
-	// In a larger cluster topRelays nodes ask the keepers, and about fanIn ask each relay.
-	topRelays = 8
-	fanIn     = 16
 	// relayHedgeAfter allows for the relay's own pace.
 	relayHedgeAfter = 3 * pace
 	// A node asks usualRelays at most, until they have been silent for relayPatience hedge
@@ -25,40 +19,6 @@ const (
 	relayPatience = 4
 	maxRelayWait  = 700 * time.Millisecond
 )
-
-// Relays returns the nodes through which self should read the clock, or none, given
-// the live nodes in ascending order. They form a tree, in which each relay is asked by
-// about fanIn others.
-//
-// A node's relays have lower ids than it has, so nodes that disagree about who is live
-// still form no cycle. They are drawn by hashing, so a node that comes or goes changes
-// the relays of only a few others.
-func Relays(self topology.NodeID, live []topology.NodeID, keepers Set) []topology.NodeID {
-	if len(live) <= directLimit || keepers.Contains(self) {
-		return nil
-	}
-	readers := slices.DeleteFunc(slices.Clone(live), keepers.Contains)
-	position, _ := slices.BinarySearch(readers, self)
-	// The level above position is readers[above:level].
-	above, level := 0, topRelays
-	if position < level {
-		return nil
-	}
-	for position >= level+(level-above)*fanIn {
-		above, level = level, level+(level-above)*fanIn
-	}
-	var relays []topology.NodeID
-	wanted := usualRelays
-	if above > 0 {
-		wanted = deepRelays
-	}
-	for candidates := readers[above:level]; len(relays) < wanted; {
-		best := slices.MaxFunc(candidates, func(a, b topology.NodeID) int { return cmp.Compare(a.Hash(uint32(self)), b.Hash(uint32(self))) })
-		relays = append(relays, best)
-		candidates = slices.DeleteFunc(candidates, func(id topology.NodeID) bool { return id == best })
-	}
-	return relays
-}
 
 // UseRelays makes the node read through the given nodes, or from the keepers if
 // there are none.
