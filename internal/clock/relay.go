@@ -25,7 +25,9 @@ const (
 func (c *Clock) UseRelays(relays []topology.NodeID) {
 	c.lock()
 	defer c.unlock()
-	c.reader.relays, c.reader.relay = slices.Clone(relays), 0
+	if !slices.Equal(relays, c.reader.relays) {
+		c.reader.relays, c.reader.relay = slices.Clone(relays), 0
+	}
 }
 
 // askRelays reports whether the keepers should be asked as well.

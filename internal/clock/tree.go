@@ -9,7 +9,7 @@ import (
 
 const (
 	// directLimit is the size up to which every node asks the keepers itself.
-	directLimit = 36
+	directLimit = fanIn
 	// In a larger cluster topRelays nodes ask the keepers. At most fanIn ask each relay,
 	// and meanFanIn on average. The room between the two keeps a change from spreading.
 	topRelays = 10

@@ -50,8 +50,8 @@ type Client struct {
 	// leader and reader are the nodes to ask first for a command and for a read, or 0.
 	leader, reader atomic.Uint32
 
-	// admitting counts the joins under way through this node.
-	admitting atomic.Int32
+	// admitting is held while a party is registered.
+	admitting sync.Mutex
 
 	// sources holds the node to sync from next, or 0 for the meta range.
 	sources chan topology.NodeID
@@ -66,6 +66,8 @@ type Client struct {
 	changed     chan struct{}
 	unpublished map[topology.RangeID]*topology.Range
 	unrecorded  []cluster.Event
+	// nextParty gathers the nodes that ask to join meanwhile.
+	nextParty *party
 }
 
 func versionedFile(fs vfs.FS, path string) durable.File {

@@ -29,8 +29,9 @@ type command struct {
 
 	// Restore replaces the View with a newer one, after the range has lost entries.
 	Restore *delta
-	// Register adds a node, or updates where it is. The first one founds the cluster.
-	Register *Node
+	// Register adds nodes, or updates where they are. The first one founds the cluster,
+	// and one that has been removed stays as it is.
+	Register []Node
 	SetState *stateChange
 	// Catalog is stored if its version is the next.
 	Catalog []byte
@@ -57,7 +58,6 @@ type keeperChange struct {
 // outcome is a command's result.
 type outcome struct {
 	Command    uint64
-	Node       topology.NodeID
 	FirstRange topology.RangeID
 	// Stale says that the catalog or keepers were no longer as the command expected.
 	Stale   bool
@@ -143,8 +143,11 @@ func (s *state) apply(c command) outcome {
 	if c.Restore != nil {
 		result.Refusal = s.restoreView(c.Restore)
 	}
-	if c.Register != nil {
-		result.Node, result.Refusal = s.register(*c.Register)
+	if len(c.Register) > 0 {
+		view := s.reviseNodes()
+		for _, node := range c.Register {
+			view.register(node)
+		}
 	}
 	if c.SetState != nil {
 		result.Refusal = s.setState(*c.SetState)
@@ -176,35 +179,38 @@ func (s *state) revise() *View {
 	return s.view
 }
 
-func (s *state) storeNode(node Node) {
+// reviseNodes is revise for a caller that will store nodes.
+func (s *state) reviseNodes() *View {
 	view := s.revise()
-	node.Revision = view.Revision
 	view.Nodes = slices.Clone(view.Nodes)
-	if int(node.ID) > len(view.Nodes) {
-		view.Nodes = append(view.Nodes, node)
-	}
-	view.Nodes[node.ID-1] = node
+	return view
 }
 
-func (s *state) register(node Node) (topology.NodeID, *sqlstate.Error) {
-	node.ID = topology.NodeID(len(s.view.Nodes) + 1)
-	if i := slices.IndexFunc(s.view.Nodes, func(n Node) bool { return n.Folder == node.Folder }); i >= 0 {
-		node.ID, node.State = s.view.Nodes[i].ID, s.view.Nodes[i].State
+func (v *View) store(node Node) {
+	node.Revision = v.Revision
+	if int(node.ID) > len(v.Nodes) {
+		v.Nodes = append(v.Nodes, node)
+	}
+	v.Nodes[node.ID-1] = node
+}
+
+func (v *View) register(node Node) {
+	node.ID = topology.NodeID(len(v.Nodes) + 1)
+	if known, found := v.ownerOf(node.Folder); found {
+		node.ID, node.State = known.ID, known.State
 	}
 	if node.State == Removed {
-		return node.ID, errRemoved(node.ID)
+		return
 	}
-	for _, other := range s.view.Nodes {
-		if other.ID != node.ID && other.PeerAddress == node.PeerAddress && !other.Displaced {
-			other.Displaced = true
-			s.storeNode(other)
+	for i := range v.Nodes {
+		if other := &v.Nodes[i]; other.ID != node.ID && other.PeerAddress == node.PeerAddress && !other.Displaced {
+			other.Displaced, other.Revision = true, v.Revision
 		}
 	}
-	s.storeNode(node)
-	if s.view.Keepers.Epoch == 0 {
-		s.view.Keepers = clock.FirstSet(node.ID)
+	v.store(node)
+	if v.Keepers.Epoch == 0 {
+		v.Keepers = clock.FirstSet(node.ID)
 	}
-	return node.ID, nil
 }
 
 func errRemoved(id topology.NodeID) *sqlstate.Error {
@@ -222,7 +228,7 @@ func (s *state) setState(change stateChange) *sqlstate.Error {
 		return errRemoved(node.ID)
 	}
 	node.State = change.State
-	s.storeNode(node)
+	s.reviseNodes().store(node)
 	return nil
 }
 

@@ -26,7 +26,7 @@ func (s *state) run(c command) outcome {
 }
 
 func registration(folder, address string) command {
-	return command{Register: &Node{Folder: folder, Node: topology.Node{PeerAddress: address}}}
+	return command{Register: []Node{{Folder: folder, Node: topology.Node{PeerAddress: address}}}}
 }
 
 func catalogOfVersion(t *testing.T, version uint64) command {
@@ -50,7 +50,9 @@ func TestNodeIDsBelongToFolders(t *testing.T) {
 		{"c", "x:1", 3, []bool{true, false, false}},
 		{"a", "z:1", 1, []bool{false, false, false}},
 	} {
-		id := s.run(registration(step.folder, step.address)).Node
+		s.run(registration(step.folder, step.address))
+		owner, _ := s.view.ownerOf(step.folder)
+		id := owner.ID
 		var displaced []bool
 		for _, node := range s.view.Nodes {
 			displaced = append(displaced, node.Displaced)
@@ -60,7 +62,8 @@ func TestNodeIDsBelongToFolders(t *testing.T) {
 		}
 	}
 	s.run(command{SetState: &stateChange{2, Removed}})
-	if s.run(registration("b", "y:2")).Refusal == nil || s.run(command{SetState: &stateChange{2, Active}}).Refusal == nil {
+	s.run(registration("b", "y:2"))
+	if s.run(command{SetState: &stateChange{2, Active}}).Refusal == nil || s.view.Nodes[1].State != Removed || len(s.view.Nodes) != 3 {
 		t.Error("a removed node came back")
 	}
 }

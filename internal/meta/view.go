@@ -71,6 +71,16 @@ func (v *View) Node(id topology.NodeID) (Node, bool) {
 	return v.Nodes[id-1], true
 }
 
+// ownerOf returns the node whose data folder has the given name.
+func (v *View) ownerOf(folder string) (Node, bool) {
+	for i := range v.Nodes {
+		if v.Nodes[i].Folder == folder {
+			return v.Nodes[i], true
+		}
+	}
+	return Node{}, false
+}
+
 // delta is what changed in a View after some revision.
 type delta struct {
 	Revision        uint64

@@ -21,10 +21,9 @@ import (
 )
 
 const (
-	joinTimeout  = 10 * time.Second
 	minJoinPause = 20 * time.Millisecond
-	// A node whose seeds refuse it outright asks again within quickJoinPause. Silent or
-	// busy seeds may have a thousand others waiting, and get up to maxJoinPause.
+	// A node whose seeds refuse it outright asks again within quickJoinPause. Silent
+	// seeds may have a thousand others waiting, and get up to maxJoinPause.
 	quickJoinPause = 2 * time.Second
 	maxJoinPause   = 12 * time.Second
 	// maxIntroductions bounds the Join addresses that a restarted node greets.
@@ -95,22 +94,15 @@ func (n *Node) join(ctx context.Context) (meta.Admission, error) {
 	}
 }
 
-// askSeeds tries each seed, and the nodes to which a busy one refers. It reports
-// whether any was busy or silent.
+// askSeeds tries each seed, and reports whether any was slow to fail.
 func (n *Node) askSeeds(ctx context.Context, network *transport.Transport, seeds []string) (_ meta.Admission, crowded bool, failures error) {
-	addresses := slices.Clone(seeds)
-	for i := 0; i < len(addresses); i++ {
+	for _, address := range seeds {
 		began := time.Now()
-		attempt, cancel := context.WithTimeout(ctx, joinTimeout)
-		admission, err := meta.Join(attempt, network, addresses[i], n.description(), n.folder.fs, n.folder.path(viewName))
-		cancel()
+		admission, err := meta.Join(ctx, network, address, n.description(), n.folder.fs, n.folder.path(viewName))
 		if err == nil {
 			return admission, false, nil
 		}
-		failures, crowded = errors.Join(failures, err), crowded || admission.Elsewhere != nil || time.Since(began) >= time.Second
-		if i < len(seeds) {
-			addresses = append(addresses, admission.Elsewhere...)
-		}
+		failures, crowded = errors.Join(failures, err), crowded || time.Since(began) >= time.Second
 	}
 	return meta.Admission{}, crowded, failures
 }

@@ -113,6 +113,8 @@ func (n *Node) startMembership(isNew bool) (err error) {
 	}
 	n.gossip = gossip.New(gossip.Config{Transport: n.transport, Meta: n.meta, DeadAfter: n.config.DeadAfter})
 	n.directory = directory.New(n.meta)
+	// Otherwise each node of a crowd that is starting would send its first round to the keepers.
+	n.chooseRelays()
 	return nil
 }
 

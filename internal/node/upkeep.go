@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"runtime"
-	"slices"
 	"time"
 
 	"shoal/internal/clock"
@@ -42,10 +41,7 @@ func (n *Node) load() cluster.NodeLoad {
 
 // followView keeps the node's parts in step with what the meta range says.
 func (n *Node) followView(ctx context.Context) {
-	var (
-		settings replica.Settings
-		relays   []topology.NodeID
-	)
+	var settings replica.Settings
 	for {
 		view, changed := n.meta.Watch()
 		wanted := replica.DefaultSettings()
@@ -53,10 +49,7 @@ func (n *Node) followView(ctx context.Context) {
 			settings = wanted
 			n.host.Configure(settings)
 		}
-		if wanted := clock.Relays(n.ID(), n.gossip.Live(), view.Keepers); !slices.Equal(wanted, relays) {
-			relays = wanted
-			n.clock.UseRelays(relays)
-		}
+		n.chooseRelays()
 		n.checkMembership(ctx, view)
 		pause := upkeepInterval
 		if n.leads(topology.MetaRange) {
@@ -71,6 +64,10 @@ func (n *Node) followView(ctx context.Context) {
 		case <-time.After(pause):
 		}
 	}
+}
+
+func (n *Node) chooseRelays() {
+	n.clock.UseRelays(clock.Relays(n.ID(), n.gossip.Live(), n.meta.View().Keepers))
 }
 
 func (n *Node) checkMembership(ctx context.Context, view *meta.View) {
