@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/snappy"
 
 	"shoal/internal/cluster"
 	"shoal/internal/topology"
@@ -54,7 +54,7 @@ func Join(ctx context.Context, t *transport.Transport, address string, self Node
 	if err != nil {
 		return Admission{}, err
 	}
-	if encoded, err = s2.Decode(nil, encoded); err != nil {
+	if encoded, err = snappy.Decode(nil, encoded); err != nil {
 		return Admission{}, err
 	}
 	answer, err := wire.Decode[welcome](encoded)
@@ -122,5 +122,5 @@ func (c *Client) welcome(ctx context.Context, nodes []Node) ([]byte, error) {
 		node, _ = view.ownerOf(node.Folder)
 		c.Record(cluster.Event{Kind: "join", Node: node.ID, Reason: fmt.Sprintf("started at %s on machine %s", node.PeerAddress, node.Machine)})
 	}
-	return s2.Encode(nil, wire.Encode(welcome{c.transport.Cluster(), view.since(0)})), nil
+	return snappy.Encode(nil, wire.Encode(welcome{c.transport.Cluster(), view.since(0)})), nil
 }
