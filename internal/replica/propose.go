@@ -40,7 +40,8 @@ type Proposal struct {
 	// Span, unless it is empty, must lie within the range when the proposal arrives.
 	Span keys.Span
 	// Urgent sends the write at once. Otherwise, if the range is being read, it
-	// leaves at the next tick, which gives it the same stamp.
+	// leaves at the next tick, which gives it the same stamp. A range with read
+	// replicas ignores it, because each entry costs its leader a packet for every one.
 	Urgent bool
 }
 
@@ -121,10 +122,14 @@ func (h *Host) enqueue(request *Proposal, p proposal) {
 	r.queued = append(r.queued, p)
 	r.queuedBytes += len(p.command)
 	waitsForTick := h.now < r.readUntil && h.settings.Lead >= 2*tickInterval
-	if request.Urgent || !waitsForTick || r.queuedBytes >= promptBytes {
+	if request.Urgent && !r.hasReadReplicas() || !waitsForTick || r.queuedBytes >= promptBytes {
 		h.hurry(r)
 		h.proposeSoon(r)
 	}
+}
+
+func (r *replica) hasReadReplicas() bool {
+	return slices.ContainsFunc(r.state.members, func(m member) bool { return m.Role == topology.ReadReplica })
 }
 
 // ledReplica returns a range's usable replica, if any, and a refusal unless that
