@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 )
 
@@ -11,19 +12,38 @@ type Arrival interface {
 	Age() time.Duration
 }
 
-type arrivalKey struct{}
+// Timesheet is the context of an Arrival, in which the router records where its time went.
+type Timesheet struct {
+	context.Context
+	Arrival
+	// Waited is how long the cluster has kept the request waiting, and Worked how long
+	// its scans have run, in nanoseconds.
+	Waited, Worked atomic.Int64
+	// Contended means that another transaction has been in the request's way.
+	Contended atomic.Bool
+}
+
+type timesheetKey struct{}
+
+// Value implements context.Context.
+func (t *Timesheet) Value(key any) any {
+	if key == (timesheetKey{}) {
+		return t
+	}
+	return t.Context.Value(key)
+}
 
 // WithArrival makes all the calls under a context share one request's patience with
 // whatever has no majority, so that together they fail within two seconds. A call
-// without it has that patience to itself.
-func WithArrival(ctx context.Context, request Arrival) context.Context {
-	return context.WithValue(ctx, arrivalKey{}, request)
+// without it has that patience to itself. The request's age so far counts as waiting.
+func WithArrival(ctx context.Context, request Arrival) *Timesheet {
+	t := &Timesheet{Context: ctx, Arrival: request}
+	t.Waited.Store(int64(request.Age()))
+	return t
 }
 
-// AgeOf returns the age of a context's request, if it has one.
-func AgeOf(ctx context.Context) (age time.Duration, known bool) {
-	if request, ok := ctx.Value(arrivalKey{}).(Arrival); ok {
-		return request.Age(), true
-	}
-	return 0, false
+// TimesheetOf returns nil if ctx belongs to no request.
+func TimesheetOf(ctx context.Context) *Timesheet {
+	t, _ := ctx.Value(timesheetKey{}).(*Timesheet)
+	return t
 }

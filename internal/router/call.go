@@ -43,6 +43,8 @@ type call struct {
 	relayed bool
 	// large means that the request took the bulk lane.
 	large bool
+	// long means that the node has worked on it for longWork.
+	long bool
 
 	// heard is when the node last said anything of the call, and probed when it was last asked.
 	sent, heard, probed time.Duration
@@ -71,7 +73,7 @@ func (e *errand) receive(work job) error {
 			continue
 		}
 		answered := e.calls[i]
-		if word.unaware {
+		if word.progress == callUnknown {
 			// A probe overtakes a large request, and sending that again would only lengthen
 			// the queue that it waits in.
 			inTransit := answered.large && word.at-answered.sent < transitLimit
@@ -81,6 +83,10 @@ func (e *errand) receive(work job) error {
 			continue
 		}
 		answered.heard, answered.unanswered, answered.stalled = word.at, 0, false
+		if word.progress == callLong {
+			answered.long = true
+			e.patience.noteWork(longWork)
+		}
 		if word.reply == nil {
 			continue
 		}
@@ -165,6 +171,10 @@ func (e *errand) stall(c *call) {
 	e.stalls++
 	e.router.counters.stalls.Add(1)
 	e.noteTrouble(c.spans[0], c.heard)
+	if c.long && spanSet(c.spans).contains(e.trouble.Start) {
+		// Whatever trouble came before the scan had ended.
+		e.troubleSince = c.heard
+	}
 }
 
 // stallsAt counts from a probe, not from the call, so that a node which was itself

@@ -108,6 +108,9 @@ func (c *commit) attempt(ctx context.Context) (stamp topology.Stamp, err error) 
 		} else {
 			stamp, err = c.withIntents(ctx)
 		}
+		if _, lost := errors.AsType[*cluster.ConflictError](err); lost {
+			patienceOf(ctx).noteContention()
+		}
 		if !errors.Is(err, errRestart) {
 			return stamp, err
 		}

@@ -1,10 +1,10 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"time"
 
-	"shoal/internal/cluster"
 	"shoal/internal/keys"
 	"shoal/internal/topology"
 )
@@ -25,9 +25,10 @@ type job interface {
 	ask(ctx context.Context, unasked spanSet) error
 	// answer takes the reply to a call.
 	answer(answered *call, reply []byte) error
-	// overdue returns the error that ends the errand, if the time has come. It is
-	// called only while there is trouble.
-	overdue(ctx context.Context, now time.Duration) error
+	// overdue reports whether the trouble has lasted too long.
+	overdue(now time.Duration) bool
+	// blame returns the error for an errand that ends in trouble.
+	blame() error
 }
 
 // errand gets each key of some spans served exactly once, by whichever node can.
@@ -36,9 +37,12 @@ type job interface {
 // some keys have no replica left, the errand is stuck, and starts another round
 // after a pause. An errand belongs to one task.
 type errand struct {
-	router *Router
-	tiling tiling
-	calls  []*call
+	router   *Router
+	patience patience
+	// quietSince is when the errand first waited since its last result, or 0.
+	quietSince time.Duration
+	tiling     tiling
+	calls      []*call
 	// box is nil until the first call.
 	box *inbox
 	// passed holds the keys that each node has been asked for in this round.
@@ -73,6 +77,7 @@ func (e *errand) reset(router *Router, spans []keys.Span, ordered bool) {
 // run returns nil once the tiling is complete.
 func (e *errand) run(ctx context.Context, work job) error {
 	defer e.abandonCalls()
+	e.patience = patienceOf(ctx)
 	for {
 		if err := e.receive(work); err != nil || e.tiling.complete() {
 			return err
@@ -82,10 +87,10 @@ func (e *errand) run(ctx context.Context, work job) error {
 		}
 		now := e.router.now()
 		e.watchCalls(now)
-		if e.inTrouble() {
-			if err := work.overdue(ctx, now); err != nil {
-				return err
-			}
+		if ended := e.patience.ended(); e.inTrouble() && (ended || work.overdue(now)) {
+			return e.patience.explain(work.blame())
+		} else if ended {
+			return outOfTime()
 		}
 		if e.nextRound != 0 && now >= e.nextRound {
 			e.startRound(now)
@@ -95,9 +100,27 @@ func (e *errand) run(ctx context.Context, work job) error {
 			return err
 		}
 		if !e.again {
-			e.inbox().signal.Wait(ctx, e.wakeAt(now)-e.router.now())
+			e.wait(ctx, e.wakeAt(now))
 		}
 	}
+}
+
+// wait charges the request for no more than it meant to wait. The rest was this node's
+// own stall.
+func (e *errand) wait(ctx context.Context, until time.Duration) {
+	began := e.router.now()
+	e.quietSince = cmp.Or(e.quietSince, began)
+	e.inbox().signal.Wait(ctx, until-began)
+	e.patience.noteWait(min(e.router.now(), until) - max(began, e.quietSince+promptAnswer))
+}
+
+// accept reports whether a result for spans counts, as tiling.accept describes.
+func (e *errand) accept(spans []keys.Span) bool {
+	accepted := e.tiling.accept(spans)
+	if accepted {
+		e.quietSince = 0
+	}
+	return accepted
 }
 
 func (e *errand) wakeAt(now time.Duration) time.Duration {
@@ -226,9 +249,8 @@ func (e *errand) inTrouble() bool {
 }
 
 // giveUpAt returns when the trouble will have lasted too long.
-func (e *errand) giveUpAt(ctx context.Context, now time.Duration) time.Duration {
-	age, _ := cluster.AgeOf(ctx)
-	return e.troubleSince + patience(age-(now-e.troubleSince))
+func (e *errand) giveUpAt(now time.Duration) time.Duration {
+	return now + e.patience.leftForTrouble(now-e.troubleSince)
 }
 
 // troubledRange returns the span of the range that the trouble is believed to be in.

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"shoal/internal/cluster"
 	"shoal/internal/topology"
 	"shoal/internal/wire"
 )
@@ -37,7 +38,7 @@ func (r *Router) Receive(from topology.NodeID, message []byte) {
 	case kindReply:
 		r.calls.deliver(delivery{id: id, at: now, reply: bytes.Clone(body)})
 	case kindProbe:
-		answer := wire.AppendBool(appendHeader(nil, kindAlive, id), r.serving.has(request, now))
+		answer := append(appendHeader(nil, kindAlive, id), byte(r.serving.progressOf(request, now)))
 		r.notify(from, append(answer, body...))
 	case kindAlive:
 		r.receiveAlive(from, id, body)
@@ -56,13 +57,13 @@ func (r *Router) probe(node topology.NodeID, id uint64, now time.Duration) {
 
 func (r *Router) receiveAlive(from topology.NodeID, id uint64, body []byte) {
 	in := wire.NewReader(body)
-	working, probed := in.Bool(), time.Duration(in.Int())
+	state, probed := progress(in.Byte()), time.Duration(in.Int())
 	if in.Err() != nil {
 		return
 	}
 	now := r.now()
 	r.peers.echoed(from, now, now-probed)
-	r.calls.deliver(delivery{id: id, at: now, unaware: !working})
+	r.calls.deliver(delivery{id: id, at: now, progress: state})
 }
 
 // send reports whether the message may arrive.
@@ -97,11 +98,21 @@ func (r *Router) reply(request servedRequest, appendBody func([]byte) []byte) {
 type delivery struct {
 	id uint64
 	at time.Duration
-	// reply is nil if the node only answered a probe. unaware then means that it was
-	// not working on the call.
-	reply   []byte
-	unaware bool
+	// reply is nil if the node only answered a probe, with progress.
+	reply    []byte
+	progress progress
 }
+
+// progress is what a node that is probed says of a call.
+type progress uint8
+
+const (
+	callTaken progress = iota
+	// callUnknown means that the node is not working on the call.
+	callUnknown
+	// callLong means that it has worked on the call for longWork.
+	callLong
+)
 
 // inbox holds the deliveries that an errand has not looked at yet.
 type inbox struct {
@@ -158,11 +169,18 @@ type servedRequest struct {
 	id   uint64
 }
 
-// servingTable holds the calls that this node is working on, and how to cancel
-// those that can be canceled.
+// servedCall is a call that this node is working on. It is empty for a write.
+type servedCall struct {
+	cancel context.CancelFunc
+	// request had worked for earlier when the call came.
+	request *cluster.Timesheet
+	earlier int64
+}
+
+// servingTable holds the calls that this node is working on.
 type servingTable struct {
 	mutex    sync.Mutex
-	requests map[servedRequest]context.CancelFunc
+	requests map[servedRequest]servedCall
 	// inTransit lists, oldest first, the large replies that a probe may yet overtake.
 	inTransit []sentReply
 }
@@ -181,10 +199,10 @@ func (t *servingTable) noteInTransit(request servedRequest, now time.Duration) {
 	t.inTransit = append(t.inTransit, sentReply{request, now})
 }
 
-func (t *servingTable) add(request servedRequest, cancel context.CancelFunc) {
+func (t *servingTable) add(request servedRequest, served servedCall) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.requests[request] = cancel
+	t.requests[request] = served
 }
 
 func (t *servingTable) remove(request servedRequest) {
@@ -193,18 +211,24 @@ func (t *servingTable) remove(request servedRequest) {
 	delete(t.requests, request)
 }
 
-func (t *servingTable) has(request servedRequest, now time.Duration) bool {
+func (t *servingTable) progressOf(request servedRequest, now time.Duration) progress {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	_, found := t.requests[request]
-	return found || slices.ContainsFunc(t.inTransit, func(sent sentReply) bool {
-		return sent.request == request && now-sent.at < transitLimit
-	})
+	served, found := t.requests[request]
+	inTransit := func(sent sentReply) bool { return sent.request == request && now-sent.at < transitLimit }
+	switch {
+	case served.request != nil && served.request.Worked.Load()-served.earlier >= int64(longWork):
+		return callLong
+	case found || slices.ContainsFunc(t.inTransit, inTransit):
+		return callTaken
+	default:
+		return callUnknown
+	}
 }
 
 func (t *servingTable) cancel(request servedRequest) {
 	t.mutex.Lock()
-	cancel := t.requests[request]
+	cancel := t.requests[request].cancel
 	t.mutex.Unlock()
 	if cancel != nil {
 		cancel()
@@ -214,9 +238,9 @@ func (t *servingTable) cancel(request servedRequest) {
 func (t *servingTable) cancelAll() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, cancel := range t.requests {
-		if cancel != nil {
-			cancel()
+	for _, served := range t.requests {
+		if served.cancel != nil {
+			served.cancel()
 		}
 	}
 }

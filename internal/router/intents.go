@@ -66,6 +66,7 @@ type blockers struct {
 // wait returns when it is worth trying again. own is nil for a write that has no request.
 func (b *blockers) wait(ctx context.Context, r *Router, own *command.Request, blocked []blockage) error {
 	now := r.now()
+	patienceOf(ctx).noteContention()
 	if b.since == nil {
 		b.since, b.began = map[command.RequestID]time.Duration{}, now
 	}

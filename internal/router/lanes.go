@@ -96,7 +96,9 @@ func (p *pacer) pace() error {
 			p.lane = &r.heavy
 		}
 		p.lane.enter(r)
-		p.began = r.now()
+		now := r.now()
+		patienceOf(p.ctx).noteWork(now - p.began)
+		p.began = now
 	}
 	return p.ctx.Err()
 }

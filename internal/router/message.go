@@ -65,8 +65,9 @@ type readRequest struct {
 	query
 	// relay asks the node to have the pieces read wherever they are.
 	relay bool
-	// age is that of the client's request.
-	age time.Duration
+	// age and long describe the client's request.
+	age  time.Duration
+	long bool
 	// park is how long to wait for replicas that have not closed the stamp.
 	park   time.Duration
 	pieces []piece
@@ -75,6 +76,7 @@ type readRequest struct {
 func (m *readRequest) append(dst []byte) []byte {
 	dst = wire.AppendInt(wire.AppendInt(append(dst, byte(m.task), m.depth), int64(m.age)), int64(m.park))
 	dst = wire.AppendBool(wire.AppendBool(wire.AppendBool(dst, m.ordered), m.heavy), m.relay)
+	dst = wire.AppendBool(dst, m.long)
 	dst = keys.AppendSpan(wire.AppendInt(wire.AppendUint(dst, m.stamp), m.cutoff), m.extent)
 	dst = wire.AppendBytes(wire.AppendBytes(dst, m.fragment), m.args)
 	dst = wire.AppendUint(dst, len(m.pieces))
@@ -88,7 +90,7 @@ func (m *readRequest) decode(body []byte) error {
 	in := wire.NewReader(body)
 	m.task, m.depth = task(in.Byte()), in.Byte()
 	m.age, m.park = time.Duration(in.Int()), time.Duration(in.Int())
-	m.ordered, m.heavy, m.relay = in.Bool(), in.Bool(), in.Bool()
+	m.ordered, m.heavy, m.relay, m.long = in.Bool(), in.Bool(), in.Bool(), in.Bool()
 	m.stamp, m.cutoff, m.extent = topology.Stamp(in.Uint()), in.Int(), keys.ReadSpan(&in)
 	m.fragment, m.args = in.Bytes(), in.Bytes()
 	m.pieces = make([]piece, in.Count())

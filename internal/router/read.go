@@ -90,7 +90,7 @@ func (j *readJob) ask(ctx context.Context, unasked spanSet) error {
 		if j.runsInline(assigned) {
 			inline = assigned
 		} else {
-			j.sendShare(ctx, assigned)
+			j.sendShare(assigned)
 		}
 	}
 	if inline == nil {
@@ -108,7 +108,7 @@ func (j *readJob) runsInline(assigned *share) bool {
 		(!j.query.heavy || len(j.plan.shares) == 1)
 }
 
-func (j *readJob) sendShare(ctx context.Context, assigned *share) {
+func (j *readJob) sendShare(assigned *share) {
 	light := !j.query.heavy && !assigned.relay
 	c := &call{node: assigned.node, timed: light, cancelable: !light, relayed: assigned.relay}
 	c.expected = j.router.work.of(j.query.fragment).get()
@@ -118,9 +118,9 @@ func (j *readJob) sendShare(ctx context.Context, assigned *share) {
 	}
 	request := readRequest{query: j.query, relay: assigned.relay, pieces: assigned.pieces}
 	now := j.router.now()
-	c.idle = max(min(j.backoff(now), j.giveUpAt(ctx, now)-now), 0)
+	c.idle = max(min(j.backoff(now), j.giveUpAt(now)-now), 0)
 	request.park = max(minPark, c.idle)
-	request.age, _ = cluster.AgeOf(ctx)
+	request.age, request.long = j.patience.age(), j.patience.long()
 	j.send(c, kindRead, request.append)
 }
 
@@ -135,6 +135,7 @@ func (j *readJob) answer(answered *call, body []byte) error {
 	if err != nil {
 		return err
 	}
+	j.patience.noteWork(reply.work)
 	j.unpass(answered.node, answered.spans...)
 	j.relayed += reply.relayed
 	j.direct = j.direct || (answered.relayed && len(reply.refusals) > 0)
@@ -148,7 +149,7 @@ func (j *readJob) absorb(node topology.NodeID, since time.Duration, reply *readR
 	}
 	j.router.learn(reply.hints)
 	for _, served := range reply.parts {
-		if !j.tiling.accept(served.spans) {
+		if !j.accept(served.spans) {
 			continue
 		}
 		began := j.router.now()
@@ -156,7 +157,9 @@ func (j *readJob) absorb(node topology.NodeID, since time.Duration, reply *readR
 			return err
 		}
 		// A slow client is no range's fault.
-		j.troubleSince += j.router.now() - began
+		took := j.router.now() - began
+		j.troubleSince += took
+		j.patience.noteWork(took)
 	}
 	for _, refused := range reply.refusals {
 		j.pass(node, refused.span)
@@ -167,17 +170,18 @@ func (j *readJob) absorb(node topology.NodeID, since time.Duration, reply *readR
 	return nil
 }
 
-func (j *readJob) overdue(ctx context.Context, now time.Duration) error {
+func (j *readJob) overdue(now time.Duration) bool {
 	// A scan may take any time, but only one that its node has confirmed.
-	if c := j.callFor(j.trouble.Start); c != nil && (c.heard > c.sent || now < j.giveUpAt(ctx, now)+lastWord) {
-		return nil
+	if c := j.callFor(j.trouble.Start); c != nil && (c.heard > c.sent || now < j.giveUpAt(now)+lastWord) {
+		return false
 	}
 	// A replica that stalled may yet be the one that can answer. Waiting for it
 	// would only deepen an overload, though.
 	settled := j.nextRound != 0 && j.verdict != nil && !j.hopeful && (j.stalls == 0 || j.verdict.Code == sqlstate.Overloaded)
-	if !settled && now < j.giveUpAt(ctx, now) {
-		return nil
-	}
+	return settled || now >= j.giveUpAt(now)
+}
+
+func (j *readJob) blame() error {
 	if j.verdict != nil {
 		return j.verdict
 	}

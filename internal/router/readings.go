@@ -58,7 +58,7 @@ func (s *readingStream) Write(ctx context.Context, readings []cluster.Reading) (
 		return nil, nil
 	}
 	if s.bulk {
-		ctx = s.router.withAge(ctx, 0)
+		ctx = s.router.withArrival(ctx, true)
 	}
 	rejections, err := s.write(ctx, readings)
 	if err != nil && (s.highest != 0 || s.doubtful) {

@@ -64,6 +64,8 @@ type Clock interface {
 
 // Catalogs supplies the catalog.
 type Catalogs interface {
+	// Catalog returns the newest at hand.
+	Catalog() *catalog.Catalog
 	// CatalogAt returns a catalog of at least the given version.
 	CatalogAt(ctx context.Context, version uint64) (*catalog.Catalog, error)
 }
@@ -126,7 +128,7 @@ func New(config Config) *Router {
 	r.peers.nodes = map[topology.NodeID]*peer{}
 	// Replies to an earlier run of this node must not match this run's calls.
 	r.calls = callTable{last: config.Scheduler.Random() >> 1, waiting: map[uint64]*inbox{}}
-	r.serving.requests = map[servedRequest]context.CancelFunc{}
+	r.serving.requests = map[servedRequest]servedCall{}
 	r.light.slots = config.Cores
 	r.heavy.slots = min(max(config.Cores/2, 1), maxHeavySlots)
 	r.readJobs.New = func() any { return new(readJob) }
@@ -157,7 +159,7 @@ func (r *Router) snapshot(ctx context.Context) (cluster.Snapshot, error) {
 	if err != nil {
 		return cluster.Snapshot{}, err
 	}
-	current, err := r.config.Catalogs.CatalogAt(ctx, reading.Version)
+	current, err := r.catalogAt(ctx, reading.Version)
 	if err != nil {
 		return cluster.Snapshot{}, err
 	}

@@ -43,8 +43,9 @@ func (r *Router) startRead(id servedRequest, body []byte) {
 		r.reply(id, reply.append)
 		return
 	}
-	ctx, cancel := context.WithCancel(r.withAge(context.Background(), request.age))
-	r.serving.add(id, cancel)
+	asker := r.withAge(context.Background(), request.age, request.long)
+	ctx, cancel := context.WithCancel(asker)
+	r.serving.add(id, servedCall{cancel, asker, asker.Worked.Load()})
 	r.config.Scheduler.Go(func() {
 		defer cancel()
 		defer lane.Add(-1)

@@ -162,7 +162,7 @@ func (j *writeJob) answer(answered *call, body []byte) error {
 	default:
 		j.highest, j.reason = max(j.highest, reply.stamp), nil
 		j.unpass(answered.node, span)
-		if !j.tiling.accept(answered.spans) {
+		if !j.accept(answered.spans) {
 			j.doubtful = true
 			return nil
 		}
@@ -182,9 +182,9 @@ func (j *writeJob) reachesPast(hints []hint, span keys.Span) bool {
 	return within.span != span && slices.ContainsFunc(hints, func(h hint) bool { return h.described.Span.Contains(span.Start) })
 }
 
-func (j *writeJob) overdue(ctx context.Context, now time.Duration) error {
-	overloaded, working := j.reason != nil && j.reason.Code == sqlstate.Overloaded, j.callFor(j.trouble.Start) != nil
-	limit := j.giveUpAt(ctx, now)
+func (j *writeJob) overdue(now time.Duration) bool {
+	overloaded, working := j.overloaded(), j.callFor(j.trouble.Start) != nil
+	limit := j.giveUpAt(now)
 	// A leader that has lost its majority refuses at once, so one that takes commands is only slow.
 	slow := j.reason == nil && (working || (j.timedOut != 0 && now-j.timedOut < electionTime))
 	switch {
@@ -195,14 +195,16 @@ func (j *writeJob) overdue(ctx context.Context, now time.Duration) error {
 	case overloaded:
 		limit = j.troubleSince + overloadLimit
 	}
-	switch {
-	case now < limit:
-		return nil
-	case overloaded:
+	return now >= limit
+}
+
+func (j *writeJob) overloaded() bool { return j.reason != nil && j.reason.Code == sqlstate.Overloaded }
+
+func (j *writeJob) blame() error {
+	if j.overloaded() {
 		return j.reason
-	default:
-		return unavailable(j.troubledRange())
 	}
+	return unavailable(j.troubledRange())
 }
 
 // unknown turns the error that ended a write into one that does not deny its effect.
@@ -223,7 +225,7 @@ func (r *Router) startWrite(id servedRequest, body []byte) {
 		r.reply(id, reply.append)
 		return
 	}
-	r.serving.add(id, nil)
+	r.serving.add(id, servedCall{})
 	proposal := replica.Proposal{Range: local.Range.ID, Floor: request.floor, Command: encoded, Span: request.span, Urgent: request.urgent}
 	r.config.Host.Propose(proposal, func(stamp topology.Stamp, result []byte, err error) {
 		reply := writeReply{stamp: stamp, result: result, hints: r.writeHints(request.piece)}

@@ -40,8 +40,7 @@ func (c *simulation) call(s *server, body func(context.Context, *router.Router) 
 			request := arrival{s.process, s.Now(), s.disturbances}
 			err = body(cluster.WithArrival(context.Background(), request), s.router)
 			if age := request.Age(); s.timerRate == 1 && s.disturbances == request.disturbances && age > 2*time.Second && sqlstate.Is(err, sqlstate.Unavailable) {
-				c.report.LateRefusals++
-				c.logf("node %d took %v to say: %v", s.node.id, age, err)
+				c.failf("node %d took %v to say: %v", s.node.id, age, err)
 			}
 			done()
 		})

@@ -36,7 +36,9 @@ type node struct {
 	retired                 bool
 	networkDelay, diskDelay time.Duration
 	// bulkDelay is how long the router's large messages queue.
-	bulkDelay  time.Duration
+	bulkDelay time.Duration
+	// scanDelay is how long a scan works on each device.
+	scanDelay  time.Duration
 	wallOffset time.Duration
 }
 
@@ -236,6 +238,8 @@ func (t taskClock) wait(ctx context.Context, start func(func(clock.Reading, erro
 // metaRange stands in for the meta range, which gives the router nothing but hints
 // and the catalog.
 type metaRange struct{ cluster *simulation }
+
+func (m metaRange) Catalog() *catalog.Catalog { return m.cluster.catalog }
 
 func (m metaRange) CatalogAt(context.Context, uint64) (*catalog.Catalog, error) {
 	return m.cluster.catalog, nil

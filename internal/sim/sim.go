@@ -36,9 +36,6 @@ type Report struct {
 	Reads, Writes                       int
 	Splits, Merges, Moves, ReadReplicas int
 	Faults                              int
-	// LateRefusals counts the errors 58000 that took over two seconds, on a node that
-	// was not paused and whose timer ran true.
-	LateRefusals int
 	// Fingerprint differs, in all likelihood, between runs that differ at all.
 	Fingerprint uint64
 }

@@ -66,7 +66,6 @@ func (r *Report) add(other Report) {
 	r.Moves += other.Moves
 	r.ReadReplicas += other.ReadReplicas
 	r.Faults += other.Faults
-	r.LateRefusals += other.LateRefusals
 	r.Fingerprint ^= other.Fingerprint
 }
 

@@ -17,6 +17,7 @@ import (
 
 // view is a router.View of the model.
 type view struct {
+	server   *server
 	read     storage.Read
 	contents contents
 	archive  archive
@@ -29,7 +30,7 @@ func openView(data machine.Range, read storage.Read) (router.View, error) {
 	if server := r.store.server; !r.span.Covers(read.Span) || read.Stamp < r.oldest {
 		server.failf("node %d reads %s at %d from range %d %s, whose oldest stamp is %d", server.node.id, read.Span, read.Stamp, r.id, r.span, r.oldest)
 	}
-	return &view{read: read, contents: r.contents, archive: r.store.disk().archive}, nil
+	return &view{server: r.store.server, read: read, contents: r.contents, archive: r.store.disk().archive}, nil
 }
 
 func (v *view) Span() keys.Span { return v.read.Span }
@@ -41,6 +42,9 @@ func (v *view) Decision(request command.Request) (command.Decision, error) {
 
 func (v *view) Batches(visit func(scan.Batch) error) error {
 	for _, device := range devicesIn(v.read.Span) {
+		if delay := v.server.node.scanDelay; delay > 0 {
+			v.server.scheduler().sleep(delay)
+		}
 		if err := visit(&batch{view: v, device: device}); err != nil {
 			return err
 		}

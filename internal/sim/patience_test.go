@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+	"shoal/internal/router"
+	"shoal/internal/sqlstate"
+	"shoal/internal/topology"
+)
+
+// statement reads the first device many times, as one request.
+func (s *scene) statement(through topology.NodeID, steps int) error {
+	return s.call(s.node(through).server, func(ctx context.Context, r *router.Router) error {
+		snapshot, err := r.Snapshot(ctx)
+		if err != nil {
+			return err
+		}
+		for range steps {
+			read := &cluster.Read{Snapshot: snapshot, Spans: []keys.Span{keys.Point(deviceKey(1))}, Fragment: question{page: 1}.encode()}
+			if _, err := r.Read(ctx, read, func([]byte) error { return nil }); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func TestAChainOfOutagesDoesNotPutOffARefusal(t *testing.T) {
+	const gateway = 4
+	stage(t, gateway, func(s *scene) {
+		s.place(1, 1, 2, 3)
+		for second := 1700 * time.Millisecond; second < 2000*time.Millisecond; second += 50 * time.Millisecond {
+			s.expect("a read between faults", s.querying(gateway, 1, 1))
+			s.after(1300*time.Millisecond, s.isolate(s.node(gateway)))
+			s.after(second, func() { s.after(time.Second, s.isolate(s.node(gateway))) })
+			s.expect("a statement", func() error { return s.statement(gateway, 10_000) }, sqlstate.Unavailable, sqlstate.Overloaded)
+			s.clients.sleep(2 * time.Second)
+		}
+	})
+}
+
+func TestALongScanOutlastsAnEarlyAndALateOutage(t *testing.T) {
+	const gateway = 4
+	stage(t, gateway, func(s *scene) {
+		s.place(1, 1, 2, 3)
+		s.expect("a first read", s.querying(gateway, 1, 9))
+		server := s.node(gateway).server
+		op, snapshot, _ := s.takeSnapshot(server)
+		for _, n := range s.nodes {
+			n.scanDelay = 300 * time.Millisecond
+			defer func() { n.scanDelay = 0 }()
+		}
+		s.after(600*time.Millisecond, s.isolate(s.node(gateway)))
+		s.after(2500*time.Millisecond, func() { s.after(600*time.Millisecond, s.isolate(s.node(gateway))) })
+		began := s.now
+		read := &cluster.Read{Snapshot: snapshot, Spans: []keys.Span{keys.Prefix()}, Heavy: true, Ordered: true}
+		if _, err := s.read(server, op, read, question{page: deviceCount}); err != nil || s.now-began < 3*time.Second {
+			t.Errorf("the scan ended after %v with %v", s.now-began, err)
+		}
+	})
+}
