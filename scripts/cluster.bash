@@ -35,3 +35,10 @@ await_second() {
 
 # seconds_since START takes an earlier $EPOCHREALTIME.
 seconds_since() { jq -n "($EPOCHREALTIME - $1) * 10 | round / 10"; }
+
+# metric_sum NAME adds up the nodes' counters shoal_NAME_total.
+metric_sum() {
+	jq -r '.nodes[].http_url + "/metrics"' "$cluster_dir/cluster.json" |
+		xargs curl -s -H "Authorization: Token $(jq -r .token "$cluster_dir/cluster.json")" |
+		awk -v name="shoal_$1_total" '$1 == name { sum += $2 } END { print sum + 0 }'
+}
