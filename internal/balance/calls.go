@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"shoal/internal/cluster"
+	"shoal/internal/keys"
 	"shoal/internal/topology"
 	"shoal/internal/transport"
 )
@@ -48,19 +49,41 @@ func servePoll[Request, Reply any](b *Balancer, kind transport.Kind, answer func
 func poll[Reply, Request any](ctx context.Context, b *Balancer, kind transport.Kind, request Request) []Reply {
 	members := b.Members()
 	large := len(members) > groupSize
+	var holders map[topology.NodeID]bool
+	if large {
+		holders = b.holders(ctx)
+	}
 	var alone [][]topology.NodeID
 	groups := map[topology.NodeID][]topology.NodeID{}
 	for _, member := range members {
-		switch {
+		switch holds := member.Replicas > 0 || holders[member.ID]; {
 		case member.State == cluster.NodeDead || member.State == cluster.NodeRemoved:
-		case !large || member.State == cluster.NodeSuspect && member.Replicas > 0:
+		case !large || member.State == cluster.NodeSuspect && holds:
 			alone = append(alone, []topology.NodeID{member.ID})
-		case member.Replicas > 0:
+		case holds:
 			// Groups go by id, so that each keeps using the same connections.
 			groups[member.ID/groupSize] = append(groups[member.ID/groupSize], member.ID)
 		}
 	}
 	return askGroups[Reply](ctx, b, kind, request, slices.AppendSeq(alone, maps.Values(groups)))
+}
+
+// holders returns the nodes that have replicas according to the meta range, which hears
+// of a new one before gossip does.
+func (b *Balancer) holders(ctx context.Context) map[topology.NodeID]bool {
+	ctx, cancel := context.WithTimeout(ctx, quickCall)
+	defer cancel()
+	everything := keys.Span{Start: keys.Min, End: keys.Max}
+	_ = b.Directory.Refresh(ctx, everything) // Gossip and the cache know of most.
+	members := slices.Clone(b.Meta.View().Meta.Replicas)
+	for entry := range b.Directory.Overlapping(everything) {
+		members = append(members, entry.Range.Replicas...)
+	}
+	holders := map[topology.NodeID]bool{}
+	for _, member := range members {
+		holders[member.Node] = true
+	}
+	return holders
 }
 
 func askGroups[Reply, Request any](ctx context.Context, b *Balancer, kind transport.Kind, request Request, groups [][]topology.NodeID) []Reply {

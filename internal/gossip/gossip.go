@@ -1,7 +1,7 @@
 // Package gossip tells every node which nodes are up, and how loaded they are.
 //
 // Each node beats to a few fixed neighbours, and passes on changes of liveness and a
-// few other nodes' loads, so its cost does not grow with the cluster. In a small
+// bounded number of other nodes' loads, so its cost does not grow with the cluster. In a small
 // cluster everyone is a neighbour. What gossip says is only advice, for placement and
 // for operators: no answer depends on it, and failover has its own quicker detector.
 //
@@ -113,6 +113,14 @@ func (g *Gossip) Live() []topology.NodeID {
 		}
 	}
 	return live
+}
+
+// Route returns a path to a node over the links that gossip keeps open. It is nil for a
+// neighbour, for a node that is down, and in a small cluster.
+func (g *Gossip) Route(to topology.NodeID) []topology.NodeID {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.table.route(to)
 }
 
 func (g *Gossip) memberLocked(now time.Duration, view *meta.View, node meta.Node) Member {

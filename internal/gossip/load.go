@@ -5,6 +5,24 @@ import (
 	"shoal/internal/wire"
 )
 
+// gist is the part of a load that decides where replicas go.
+type gist struct {
+	replicas     int32
+	work, weight float32
+}
+
+// Smaller changes than these, or than a quarter, are not news.
+const leastWork, leastWeight = 10, 1
+
+func gistOf(load *cluster.NodeLoad) gist {
+	return gist{int32(load.Replicas), float32(load.WorkMillisPerSecond), float32(load.Weight)}
+}
+
+func (g gist) differs(other gist) bool {
+	apart := func(a, b, least float32) bool { return max(a-b, b-a) > max(least, max(a, b)/4) }
+	return g.replicas != other.replicas || apart(g.work, other.work, leastWork) || apart(g.weight, other.weight, leastWeight)
+}
+
 func appendLoad(dst []byte, load cluster.NodeLoad) []byte {
 	for _, count := range [...]int64{int64(load.Cores), int64(load.Replicas), int64(load.Leaders), load.MemoryBytes, load.DiskBytes, load.Sensors, load.Weight} {
 		dst = wire.AppendInt(dst, count)

@@ -26,10 +26,11 @@ const (
 	probeEvery = 4
 	// newsRounds is how many rounds repeat a change of liveness.
 	newsRounds = 2
-	// maxNews, maxDown and maxLoads bound what one message says of other nodes.
-	maxNews  = 1024
-	maxDown  = 64
-	maxLoads = 16
+	// These bound what one message says of other nodes.
+	maxNews         = 1024
+	maxDown         = 64
+	maxChangedLoads = 128
+	maxLoads        = 16
 	// maxStrangers bounds the nodes, other than neighbours, that a round answers.
 	maxStrangers = 8
 
@@ -44,6 +45,8 @@ type entry struct {
 	beat uint64
 	down bool
 	load cluster.NodeLoad
+	// told is the load that this node last passed on.
+	told gist
 	// beatAt is about when the node sent load.
 	beatAt time.Duration
 	// heardAt is when beat last rose, or when this node began to watch.
@@ -60,13 +63,17 @@ type table struct {
 	// entries is indexed by node id.
 	entries    []entry
 	neighbours []topology.NodeID
+	// members are the nodes that were up at the last round. overlay links them, or is nil
+	// until it is needed.
+	members []topology.NodeID
+	overlay *overlay
 	// strangers have spoken to this node since the last round.
 	strangers []topology.NodeID
 	interval  time.Duration
 	roundAt   time.Duration
 	leniency  time.Duration
 	// The cursors rotate through the loads and suspicions to pass on, and the nodes to try.
-	loadCursor, downCursor, probeCursor int
+	changedCursor, loadCursor, downCursor, probeCursor int
 }
 
 func newTable(self topology.NodeID) table { return table{self: self, interval: meshInterval} }
@@ -95,6 +102,7 @@ func (t *table) round(now time.Duration, view *meta.View, load cluster.NodeLoad)
 	own.load, own.beatAt = load, now
 	t.watch(now)
 	t.chooseNeighbours(now, view)
+	t.listMembers(view)
 
 	targets := append(slices.Clone(t.neighbours), t.strangers...)
 	if probed := t.nextProbe(view); probed != 0 {
@@ -146,6 +154,19 @@ func (t *table) chooseNeighbours(now time.Duration, view *meta.View) {
 	t.neighbours = others
 }
 
+func (t *table) listMembers(view *meta.View) {
+	before := t.members
+	t.members = make([]topology.NodeID, 0, len(view.Nodes))
+	for i := range view.Nodes {
+		if t.up(&view.Nodes[i]) {
+			t.members = append(t.members, view.Nodes[i].ID)
+		}
+	}
+	if !slices.Equal(t.members, before) {
+		t.overlay = nil
+	}
+}
+
 // nextProbe picks a down node to try, so that the sides of a partition meet again.
 func (t *table) nextProbe(view *meta.View) topology.NodeID {
 	if t.entry(t.self).beat%probeEvery != 0 {
@@ -178,6 +199,14 @@ func (t *table) message(now time.Duration, revision uint64) []byte {
 			dst = t.appendEntry(dst, now, topology.NodeID(t.downCursor), false)
 		}
 	}
+	// Their turn would bring loads across a large cluster only in minutes.
+	for looked, changed := 0, 0; looked < len(t.entries) && changed < maxChangedLoads; looked++ {
+		t.changedCursor = (t.changedCursor + 1) % len(t.entries)
+		if e := &t.entries[t.changedCursor]; e.told.differs(gistOf(&e.load)) {
+			changed++
+			dst = t.appendEntry(dst, now, topology.NodeID(t.changedCursor), true)
+		}
+	}
 	for range min(maxLoads, len(t.entries)) {
 		t.loadCursor = (t.loadCursor + 1) % len(t.entries)
 		if e := &t.entries[t.loadCursor]; e.load.Cores > 0 {
@@ -191,6 +220,7 @@ func (t *table) appendEntry(dst []byte, now time.Duration, id topology.NodeID, w
 	e := t.entry(id)
 	dst = wire.AppendBool(wire.AppendUint(wire.AppendUint(dst, id), e.beat), e.down)
 	if dst = wire.AppendBool(dst, withLoad); withLoad {
+		e.told = gistOf(&e.load)
 		dst = appendLoad(wire.AppendInt(dst, (now-e.beatAt).Milliseconds()), e.load)
 	}
 	return dst

@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,9 +14,10 @@ import (
 
 // crowd runs tables in step. A nil table is a node that is down.
 type crowd struct {
-	view   meta.View
-	tables []*table
-	now    time.Duration
+	view     meta.View
+	tables   []*table
+	now      time.Duration
+	replicas map[topology.NodeID]int
 	// blocked says whether messages from one node to another are lost.
 	blocked func(from, to topology.NodeID) bool
 	// mostMessages and mostBytes are the most that any node sent in the last round.
@@ -49,7 +51,7 @@ func (c *crowd) rounds(n int) {
 			if sender == nil {
 				continue
 			}
-			targets, message := sender.round(c.now, &c.view, cluster.NodeLoad{Cores: 1, CPUSeconds: c.now.Seconds()})
+			targets, message := sender.round(c.now, &c.view, cluster.NodeLoad{Cores: 1, CPUSeconds: c.now.Seconds(), Replicas: c.replicas[sender.self]})
 			c.mostMessages, c.mostBytes = max(c.mostMessages, len(targets)), max(c.mostBytes, len(targets)*len(message))
 			for _, target := range targets {
 				if c.tables[target] != nil && !c.blocked(sender.self, target) {
@@ -113,6 +115,51 @@ func TestLargeClusterLearnsOfAZoneAtConstantCost(t *testing.T) {
 	t.Logf("most messages and bytes a round: %v", cost)
 	if cost[1][0] > 2*rings || 2*cost[1][1] > 3*cost[0][1] {
 		t.Errorf("the cost grew from %v to %v", cost[0], cost[1])
+	}
+}
+
+func TestChangedLoadCrossesALargeClusterInSeconds(t *testing.T) {
+	c := newCrowd(1000)
+	c.rounds(5)
+	c.replicas = map[topology.NodeID]int{}
+	for id := range topology.NodeID(100) {
+		c.replicas[10*id+1] = 3
+	}
+	c.rounds(8)
+	for _, observer := range c.tables[1:] {
+		for id, replicas := range c.replicas {
+			if got := observer.entry(id).load.Replicas; got != replicas {
+				t.Fatalf("node %d thinks that node %d has %d replicas", observer.self, id, got)
+			}
+		}
+	}
+}
+
+func TestRoutesFollowTheLinksThatGossipKeepsOpen(t *testing.T) {
+	c := newCrowd(600)
+	c.tables[7] = nil
+	c.rounds(20)
+	hops, routes := 0, 0
+	for to := topology.NodeID(2); to <= 601; to++ {
+		path := c.tables[1].route(to)
+		if direct := to == 7 || to == 601 || slices.Contains(c.tables[1].neighbours, to); direct != (path == nil) {
+			t.Fatalf("the path to node %d is %v", to, path)
+		} else if direct {
+			continue
+		}
+		for i, next := range path[1:] {
+			if !slices.Contains(c.tables[path[i]].neighbours, next) || slices.Contains(path[:i+1], next) || path[0] != 1 || path[len(path)-1] != to {
+				t.Fatalf("the path to node %d is %v", to, path)
+			}
+		}
+		hops, routes = hops+len(path)-1, routes+1
+	}
+	if t.Logf("%.1f hops", float64(hops)/float64(routes)); hops > 5*routes {
+		t.Errorf("%d paths have %d hops", routes, hops)
+	}
+	small := newCrowd(directLimit)
+	if small.rounds(1); small.tables[1].route(50) != nil {
+		t.Error("a small cluster takes detours")
 	}
 }
 

@@ -36,6 +36,7 @@ func (n *Node) addMetrics() {
 	for subsystem, kind := range map[string]transport.Kind{
 		"clock": transport.ClockKinds, "raft": transport.ReplicaKinds, "router": transport.RouterKinds,
 		"balancer": transport.BalanceKinds, "meta": transport.MetaKinds, "gossip": transport.GossipKinds,
+		"detour": transport.DetourKinds,
 	} {
 		counter("shoal_sent_"+subsystem+"_messages_total", "Messages sent to other nodes.", func() uint64 { return n.transport.Sent(kind) })
 	}

@@ -89,6 +89,7 @@ func (n *Node) startMembership(isNew bool) (err error) {
 			peer, _ := n.meta.View().Node(id)
 			return peer.PeerAddress
 		},
+		Route: func(id topology.NodeID) []topology.NodeID { return n.gossip.Route(id) },
 		Removed: func(id topology.NodeID) bool {
 			peer, _ := n.meta.View().Node(id)
 			return peer.State == meta.Removed

@@ -22,7 +22,7 @@ type link struct {
 	// used is set by every frame, and cleared by the check for idleness.
 	used atomic.Bool
 
-	saidIdle, heardIdle atomic.Bool
+	established, saidIdle, heardIdle atomic.Bool
 
 	mu     sync.Mutex
 	queue  []byte
@@ -156,6 +156,7 @@ func (l *link) run(c *connection) {
 	t := l.peer.transport
 	defer context.AfterFunc(t.lifetime, c.close)()
 	l.connection = c
+	l.established.Store(true)
 	go l.writeAll()
 	for {
 		f, err := c.readFrame()

@@ -13,6 +13,7 @@ import (
 var (
 	errTooLarge  = fmt.Errorf("%w: %w", ErrNotSent, sqlstate.Errorf(sqlstate.PastLimit, "a message between nodes is larger than %d MiB", MaxPayload>>20))
 	errQueueFull = fmt.Errorf("%w: %w", ErrNotSent, sqlstate.Errorf(sqlstate.Overloaded, "too much data is waiting for the peer"))
+	errBadDetour = sqlstate.NotSupported("a detour with this path or kind")
 	errClosed    = fmt.Errorf("%w: the connection is closed", ErrNotSent)
 )
 

@@ -2,7 +2,7 @@
 //
 // Two nodes share at most a few connections: one for each lane, made on first
 // use over mutual TLS and closed when idle. Delivery is at most once, and may be
-// out of order across lanes and across a reconnection.
+// out of order across lanes, across a reconnection, and on a detour.
 //
 // Sending never blocks. The sender that finds a link idle writes to the socket
 // itself, and frames that arrive meanwhile leave together in the next write, so
@@ -40,6 +40,8 @@ const (
 	MetaKinds
 	GossipKinds
 	RecoveryKinds
+	// DetourKinds carries other kinds' messages through further nodes.
+	DetourKinds
 )
 
 // Bulk is added to a kind when sending, to select the lane for large transfers. That
@@ -87,6 +89,9 @@ type Config struct {
 	TLS *tls.Config
 	// Resolve returns a node's address, or "" if it is unknown.
 	Resolve func(topology.NodeID) string
+	// Route, if set, returns a path from this node to another over links that are kept
+	// open, both ends included, or nil if there is no need for a detour.
+	Route func(topology.NodeID) []topology.NodeID
 	// Removed, if set, says which nodes have left the cluster for good. They are refused.
 	Removed func(topology.NodeID) bool
 	// OnRemoved, if set, is called when a peer refuses this node for that reason.
@@ -124,6 +129,7 @@ type Transport struct {
 func New(config Config) *Transport {
 	t := &Transport{config: config, listening: make(chan struct{})}
 	t.lifetime, t.stop = context.WithCancel(context.Background())
+	t.Handle(DetourKinds, t.passOn)
 	return t
 }
 
@@ -202,11 +208,15 @@ func (t *Transport) Go(to topology.NodeID, kind Kind, payload []byte, done func(
 		t.dispatch(kind&^Bulk, Message{From: to, Payload: payload, local: done})
 		return Pending{}, nil
 	}
-	l, err := t.peer(to).link(laneOf(kind))
+	p, subsystem := t.peer(to), kind&^Bulk/kindsEach
+	if path := p.detour(kind); path != nil {
+		p, kind, payload = t.peer(path[1]), DetourKinds, appendDetour(nil, kind, path, payload)
+	}
+	l, err := p.link(laneOf(kind))
 	if err != nil {
 		return Pending{}, err
 	}
-	t.sent[kind&^Bulk/kindsEach].Add(1)
+	t.sent[subsystem].Add(1)
 	return l.request(kind&^Bulk, payload, done)
 }
 

@@ -1,0 +1,82 @@
+package transport
+
+import (
+	"testing"
+	"time"
+
+	"shoal/internal/sqlstate"
+	"shoal/internal/topology"
+)
+
+// startChain starts nodes 1 to 4. Only node 1 knows a route, which leads through the others.
+func startChain(t *testing.T, handler func(*Transport, Message)) []*Transport {
+	n := newNetwork(t)
+	chain := []*Transport{n.start(1, func(first *Transport) {
+		first.config.Route = func(topology.NodeID) []topology.NodeID { return []topology.NodeID{1, 2, 3, 4} }
+		first.Handle(RouterKinds, func(m Message) { handler(first, m) })
+	})}
+	for id := range topology.NodeID(3) {
+		chain = append(chain, n.start(id+2, func(other *Transport) {
+			other.config.Route = func(topology.NodeID) []topology.NodeID { return nil }
+			other.Handle(RouterKinds, func(m Message) { handler(other, m) })
+		}))
+	}
+	return chain
+}
+
+func TestRareRequestsTakeADetourAndFrequentOnesConnect(t *testing.T) {
+	chain := startChain(t, func(at *Transport, m Message) {
+		if m.From != 1 || at.Self() != 4 {
+			t.Errorf("node %d got a request from node %d", at.Self(), m.From)
+		}
+		m.Reply(m.Payload)
+	})
+	for range maxDebt/detourCharge - 1 {
+		mustEcho(t, chain[0], 4, RouterKinds, []byte("rare"))
+	}
+	if got := chain[3].Connections(); got != 1 {
+		t.Errorf("the last node has %d connections", got)
+	}
+	for deadline := time.Now().Add(10 * time.Second); ; {
+		before := chain[1].Sent(DetourKinds)
+		if mustEcho(t, chain[0], 4, RouterKinds, []byte("frequent")); chain[1].Sent(DetourKinds) == before {
+			break
+		}
+		if time.Now().After(deadline) {
+			t.Fatal("the pair never connected")
+		}
+	}
+}
+
+func TestAnswerToADetourComesTheSameWay(t *testing.T) {
+	answers := make(chan topology.NodeID, 1)
+	chain := startChain(t, func(at *Transport, m Message) {
+		if at.Self() == 1 {
+			answers <- m.From
+		} else if err := at.Send(m.From, RouterKinds, nil); err != nil {
+			t.Error(err)
+		}
+	})
+	if err := chain[0].Send(4, RouterKinds, nil); err != nil {
+		t.Fatal(err)
+	}
+	if from := <-answers; from != 4 || chain[0].Connections() != 1 {
+		t.Errorf("the answer is from node %d, and the first node has %d connections", from, chain[0].Connections())
+	}
+}
+
+func TestBrokenDetourFailsItsRequest(t *testing.T) {
+	chain := startChain(t, func(_ *Transport, m Message) { m.Fail(sqlstate.Errorf(sqlstate.Overloaded, "busy")) })
+	if _, err := chain[0].Call(t.Context(), 4, RouterKinds, nil); !sqlstate.Is(err, sqlstate.Overloaded) {
+		t.Errorf("the last node's failure arrived as %v", err)
+	}
+	chain[2].Close()
+	if _, err := chain[0].Call(t.Context(), 4, RouterKinds, nil); err == nil {
+		t.Error("a request passed a node that is down")
+	}
+	for _, path := range [][]topology.NodeID{nil, {1, 3}, {2, 1}, {1, 2, 2}} {
+		if _, err := chain[0].Call(t.Context(), 2, DetourKinds, appendDetour(nil, RouterKinds, path, nil)); err == nil {
+			t.Errorf("the path %v was followed", path)
+		}
+	}
+}
