@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -18,14 +19,16 @@ import (
 const sweepInterval = 5 * time.Second
 
 // sweep gives back what is no longer needed: replicas that their ranges have dropped,
-// readings that have expired, and the data of dropped tables.
+// readings that have expired, sensors that have no others, and the data of dropped tables.
 func (n *Node) sweep(ctx context.Context) {
 	droppedAt := map[catalog.TableID]time.Time{}
 	var cutoffs cutoffHistory
+	forgotten := int64(math.MinInt64)
 	for wait.Sleep(ctx, sweepInterval) {
 		status, err := n.host.Status(ctx)
 		if err == nil && len(status.Ranges) > 0 {
-			err = errors.Join(n.checkLeaderless(ctx, status.Ranges), n.expire(ctx, &cutoffs), n.dropTables(ctx, status.Ranges, droppedAt))
+			err = errors.Join(n.checkLeaderless(ctx, status.Ranges), n.expire(ctx, &cutoffs),
+				n.forgetSensors(ctx, status.Ranges, &forgotten), n.dropTables(ctx, status.Ranges, droppedAt))
 		}
 		if err != nil && ctx.Err() == nil {
 			n.log.Info("cleaning up is put off", "error", err)
@@ -85,6 +88,22 @@ func (n *Node) expire(ctx context.Context, cutoffs *cutoffHistory) error {
 		return nil
 	}
 	return n.store.Expire(ctx, cutoff, snapshot.Catalog.Settings.Retention)
+}
+
+// forgetSensors has the led ranges free the sensors whose readings have all expired, once for
+// each step of expiry. forgotten is the time that it last did so for.
+func (n *Node) forgetSensors(ctx context.Context, ranges []replica.RangeStatus, forgotten *int64) (err error) {
+	expired := n.store.Expired()
+	if expired == *forgotten {
+		return nil
+	}
+	*forgotten = expired
+	for _, r := range ranges {
+		if _, ok := r.Data.(*storage.Range); ok && r.Leader == n.ID() {
+			err = errors.Join(err, n.router.ForgetSensors(ctx, r.Range.Span, expired))
+		}
+	}
+	return err
 }
 
 // dropTables deletes tables that the led ranges hold, once the catalog has lacked them

@@ -144,10 +144,20 @@ func (b *broadcast) applied(_ keys.Span, result *command.Result, _ topology.Stam
 
 // DropTable deletes the data of a table that the catalog no longer has.
 func (r *Router) DropTable(ctx context.Context, table catalog.TableID) error {
+	return r.broadcast(ctx, command.Change{Kind: command.DropTable, Table: table}, keys.Span{Start: keys.Min, End: keys.Max})
+}
+
+// ForgetSensors has the ranges of a span free the sensors whose readings are all older than
+// a time, which no snapshot's cutoff may be below.
+func (r *Router) ForgetSensors(ctx context.Context, span keys.Span, before int64) error {
+	return r.broadcast(ctx, command.Change{Kind: command.ForgetSensors, Before: before}, span)
+}
+
+func (r *Router) broadcast(ctx context.Context, change command.Change, span keys.Span) error {
 	reading, err := r.config.Clock.Read(ctx)
 	if err != nil {
 		return err
 	}
-	j := writeJob{commands: &broadcast{Change: command.Change{Kind: command.DropTable, Table: table}}, floor: reading.Stamp}
-	return j.write(ctx, r, keys.Span{Start: keys.Min, End: keys.Max})
+	j := writeJob{commands: &broadcast{Change: change}, floor: reading.Stamp}
+	return j.write(ctx, r, span)
 }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -202,19 +203,11 @@ func (a *appender) makeRoom(device []byte, l *line) {
 	}
 }
 
-// editGroups returns the range's index, which the caller may change.
-func (a *appender) editGroups() index {
-	if r := a.r; r.groupsShared {
-		r.groups, r.groupsShared = append(make(index, 0, len(r.groups)+4), r.groups...), false
-	}
-	return a.r.groups
-}
-
 // insertGroup adds an empty group after the current position, and moves to it.
 func (a *appender) insertGroup(start keys.Key, l *line) {
 	a.leaveGroup()
 	a.group, a.position, a.device = newGroup(l, a.r.shelves[0]), a.position+1, 0
-	a.r.groups = slices.Insert(a.editGroups(), a.position, indexEntry{start, a.group})
+	a.r.groups = slices.Insert(a.r.editGroups(), a.position, indexEntry{start, a.group})
 }
 
 // splitGroup replaces the current group with its halves.
@@ -222,9 +215,9 @@ func (a *appender) splitGroup() {
 	g := a.group
 	a.leaveGroup()
 	names := g.current().names
-	half, groups := len(names)/2, a.editGroups()
-	groups[a.position].group = g.part(0, half, &a.writer)
-	a.r.groups = slices.Insert(groups, a.position+1, indexEntry{g.line.device(names[half]), g.part(half, len(names), &a.writer)})
+	half, groups := len(names)/2, a.r.editGroups()
+	groups[a.position].group = g.part(names[:half], math.MinInt64, &a.writer)
+	a.r.groups = slices.Insert(groups, a.position+1, indexEntry{g.line.device(names[half]), g.part(names[half:], math.MinInt64, &a.writer)})
 }
 
 // leaveGroup publishes what was added to the current group.

@@ -50,6 +50,9 @@ func (c *changer) apply() command.Result {
 	case command.DropTable:
 		c.r.dropTable(c.Table)
 		return status(command.Done)
+	case command.ForgetSensors:
+		c.r.forgetSensors(c.Before)
+		return status(command.Done)
 	}
 	if !c.r.span.Contains(c.Request.Anchor) {
 		return status(command.OutOfSpan)
@@ -272,6 +275,7 @@ func (c *changer) put(id rowID, chain *rows.Chain, changed topology.Stamp) bool 
 		return false
 	}
 	chain.Prune(c.r.horizon)
+	a.group.occupied = false
 	a.group.rows.Changed(id.table, a.device, len(a.group.current().names), changed, c.number)
 	c.r.rows.Set(string(id.diskKey(a.group.shelf)), chain.Append(nil))
 	return true

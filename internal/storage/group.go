@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"hash/crc32"
+	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -65,8 +66,8 @@ func (l *line) phase(sensor string) uint8 {
 }
 
 // group is up to scan.MaxBatchDevices neighbouring devices of one line. Devices are
-// only ever added. A group that is split is replaced, and stays as it was for the
-// readers that hold it.
+// only ever added. A group that is split or loses something is replaced, and stays as it
+// was for the readers that hold it.
 type group struct {
 	line   *line
 	shelf  shelf
@@ -76,8 +77,12 @@ type group struct {
 	// measures the columns.
 	sensors, bytes atomic.Int64
 
-	// draft is the next layout, while a command changes it. It belongs to the applier.
+	// The rest belongs to the applier.
+
+	// draft is the next layout, while a command changes it.
 	draft *layout
+	// occupied says that every device is known to hold something.
+	occupied bool
 }
 
 // layout lists a group's devices and columns. It is immutable once published.
@@ -145,6 +150,7 @@ func (g *group) addColumn(table catalog.TableID, sensor string, column *series.C
 }
 
 func (g *group) dropTable(table catalog.TableID) {
+	g.occupied = false
 	t := g.current().table(table)
 	if t == nil {
 		return
@@ -171,16 +177,25 @@ func (g *group) sparse() bool {
 
 func (g *group) full() bool { return len(g.current().names) == scan.MaxBatchDevices }
 
-// part returns a new group with the devices from position first up to end. g must have
-// nothing unpublished.
-func (g *group) part(first, end int, w *series.Writer) *group {
-	l, part := g.current(), newGroup(g.line, g.shelf)
-	for i, name := range l.names[first:end] {
+func (g *group) anyColumn(test func(*series.Column) bool) bool {
+	return slices.ContainsFunc(g.current().tables, func(t seriesTable) bool { return slices.ContainsFunc(t.columns, test) })
+}
+
+// part returns a new group with some of g's devices, or nil for none. It leaves out the
+// sensors whose readings are all before a time. g must have nothing unpublished.
+func (g *group) part(names []string, before int64, w *series.Writer) *group {
+	if len(names) == 0 {
+		return nil
+	}
+	l, part, slots := g.current(), newGroup(g.line, g.shelf), make([]series.Slot, len(names))
+	for i, name := range names {
+		position, _ := slices.BinarySearch(l.names, name)
+		slots[i] = l.slots[position]
 		part.addDevice(i, name)
 	}
 	for _, t := range l.tables {
 		for i, column := range t.columns {
-			if selected := w.Select(column, l.slots[first:end]); selected != nil {
+			if selected := w.Select(column, slots, before); selected != nil {
 				part.addColumn(t.id, t.sensors[i], selected)
 			}
 		}
@@ -257,13 +272,14 @@ func (x index) cut(at keys.Key, w *series.Writer) (left, right index) {
 	e := x[i]
 	left, right = slices.Clone(x[:i+1]), slices.Clone(x[i:])
 	right[0].start = at
-	switch below, all := e.current().below(e.line, at), len(e.current().names); below {
-	case all:
+	names := e.current().names
+	switch below := e.current().below(e.line, at); below {
+	case len(names):
 		right = right[1:]
 	case 0:
 		left = left[:i]
 	default:
-		left[i].group, right[0].group = e.part(0, below, w), e.part(below, all, w)
+		left[i].group, right[0].group = e.part(names[:below], math.MinInt64, w), e.part(names[below:], math.MinInt64, w)
 	}
 	return left, right
 }

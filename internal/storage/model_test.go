@@ -19,6 +19,8 @@ import (
 type model struct {
 	readings map[sensorID][]stampedReading
 	rows     map[rowID][]stampedRow
+	// forgotten counts a sensor's first readings that no longer make another one late.
+	forgotten map[sensorID]int
 }
 
 type sensorID struct {
@@ -39,19 +41,27 @@ type stampedRow struct {
 }
 
 func newModel() *model {
-	return &model{readings: map[sensorID][]stampedReading{}, rows: map[rowID][]stampedRow{}}
+	return &model{readings: map[sensorID][]stampedReading{}, rows: map[rowID][]stampedRow{}, forgotten: map[sensorID]int{}}
 }
 
 func (m *model) append(stamp topology.Stamp, readings []cluster.Reading) (skipped []int) {
 	for i, r := range readings {
 		id := sensorID{r.Table, r.Device, r.Sensor}
-		if all := m.readings[id]; len(all) > 0 && r.Time <= all[len(all)-1].time {
+		if all := m.readings[id]; len(all) > m.forgotten[id] && r.Time <= all[len(all)-1].time {
 			skipped = append(skipped, i)
 		} else {
 			m.readings[id] = append(all, stampedReading{r.Time, r.Value, stamp})
 		}
 	}
 	return skipped
+}
+
+func (m *model) forget(span keys.Span, before int64) {
+	for id, all := range m.readings {
+		if span.Contains(id.device) && all[len(all)-1].time < before {
+			m.forgotten[id] = len(all)
+		}
+	}
 }
 
 func (m *model) commit(stamp topology.Stamp, mutations []cluster.Mutation) {
@@ -70,9 +80,9 @@ func (m *model) row(id rowID, stamp topology.Stamp) (row []types.Value) {
 	return row
 }
 
-func (m *model) window(id sensorID, stamp topology.Stamp, window scan.Window) (times []int64, values []float64) {
+func (m *model) window(id sensorID, at *pin, window scan.Window) (times []int64, values []float64) {
 	for _, r := range m.readings[id] {
-		if r.stamp <= stamp && r.time >= window.From && r.time <= window.To {
+		if r.stamp <= at.stamp && r.time >= max(at.cutoff, window.From) && r.time <= window.To {
 			times, values = append(times, r.time), append(values, r.value)
 		}
 	}

@@ -24,19 +24,30 @@ var seeds = flag.Int("seeds", 8, "how many random histories to compare with the 
 // TestRandomHistories demands that answers never depend on folds, saves, splits, merges,
 // crashes or snapshots. Two replicas run one log, and each saves, forgets, crashes and
 // takes snapshots from the other at moments of its own.
-func TestRandomHistories(t *testing.T) {
+func TestRandomHistories(t *testing.T) { runHistories(t, (*world).step) }
+
+// TestRandomHistoriesWithExpiry adds a cutoff that rises, and the freeing of what is behind it.
+func TestRandomHistoriesWithExpiry(t *testing.T) {
+	runHistories(t, func(w *world) {
+		if w.step(); w.random.IntN(10) == 0 {
+			w.expire()
+		}
+	})
+}
+
+func runHistories(t *testing.T, step func(*world)) {
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, seed)
 			defer w.close()
 			for range 300 {
-				w.step()
+				step(w)
 			}
 			for _, n := range w.nodes {
 				w.crash(n)
 				for _, r := range n.ranges {
-					w.verify(must(r.Open(Read{Span: r.span, Stamp: w.stamp, Cutoff: math.MinInt64, Known: w.known})))
+					w.verify(must(r.Open(Read{Span: r.span, Stamp: w.stamp, Cutoff: w.cutoff, Known: w.known})))
 				}
 			}
 		})
@@ -67,6 +78,7 @@ type world struct {
 	nodes   []*node
 	log     []entry
 	stamp   topology.Stamp
+	cutoff  int64
 	lastID  topology.RangeID
 	devices []keys.Key
 	// prepared holds the transactions whose intents remain, and known their decisions.
@@ -75,7 +87,7 @@ type world struct {
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
-	w := &world{t: t, random: rand.New(rand.NewPCG(seed, 0)), model: newModel(), stamp: 1, lastID: 1}
+	w := &world{t: t, random: rand.New(rand.NewPCG(seed, 0)), model: newModel(), stamp: 1, cutoff: math.MinInt64, lastID: 1}
 	w.known = map[command.RequestID]command.Decision{}
 	for line, count := range []int{1, 3, 5 + int(seed%2)*300} {
 		for device := range count {
@@ -237,6 +249,13 @@ func (w *world) appendRun(readings []cluster.Reading, id sensorID) []cluster.Rea
 		readings = append(readings, cluster.Reading{Table: id.table, Device: id.device, Sensor: id.sensor, Time: time, Value: value})
 	}
 	return readings
+}
+
+func (w *world) expire() {
+	w.cutoff = max(w.cutoff, epoch) + w.random.Int64N(3*second)
+	span, forget := pick(w.random, w.nodes[0].ranges).span, command.Change{Kind: command.ForgetSensors, Before: w.cutoff}
+	w.propose(entry{stamp: w.stamp + 1, key: span.Start, command: forget.Encode(nil)})
+	w.model.forget(span, w.cutoff)
 }
 
 func (w *world) commitSome(span keys.Span) {

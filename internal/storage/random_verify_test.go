@@ -22,7 +22,7 @@ func (w *world) openSome(r *Range) *View {
 		}
 	}
 	stamp := max(r.oldest, w.stamp-min(w.stamp, topology.Stamp(w.random.IntN(2)*w.random.IntN(40))))
-	return must(r.Open(Read{Span: span, Stamp: stamp, Cutoff: math.MinInt64, Known: maps.Clone(w.known)}))
+	return must(r.Open(Read{Span: span, Stamp: stamp, Cutoff: w.cutoff, Known: maps.Clone(w.known)}))
 }
 
 func (w *world) verifyRows(view *View) error {
@@ -40,7 +40,7 @@ func (w *world) verify(view *View) {
 	count, countErr := countReadings(view)
 	err = cmp.Or(err, countErr, view.Batches(func(b scan.Batch) (err error) {
 		for sensor := range b.Sensors(readingsTable) {
-			err = cmp.Or(err, w.verifySensor(b, sensor, view.stamp))
+			err = cmp.Or(err, w.verifySensor(b, sensor, &view.pin))
 		}
 		return err
 	}))
@@ -50,7 +50,7 @@ func (w *world) verify(view *View) {
 	check(w.t, err)
 	for id := range w.model.readings {
 		if view.span.Contains(id.device) {
-			times, _ := w.model.window(id, view.stamp, allTime)
+			times, _ := w.model.window(id, &view.pin, allTime)
 			count -= int64(len(times))
 		}
 	}
@@ -68,7 +68,7 @@ func (w *world) someWindow(id sensorID) scan.Window {
 	return scan.Window{From: min(a, b), To: pick(w.random, []int64{max(a, b), math.MaxInt64})}
 }
 
-func (w *world) verifySensor(b scan.Batch, sensor int, stamp topology.Stamp) error {
+func (w *world) verifySensor(b scan.Batch, sensor int, at *pin) error {
 	idOf := func(device int32) sensorID {
 		return sensorID{readingsTable, deviceOf(b, device), b.Sensors(readingsTable)[sensor]}
 	}
@@ -82,10 +82,10 @@ func (w *world) verifySensor(b scan.Batch, sensor int, stamp topology.Stamp) err
 		return err
 	}
 	for i, device := range devices {
-		times, values := w.model.window(idOf(device), stamp, window)
+		times, values := w.model.window(idOf(device), at, window)
 		checkSummary(w.t, out[i], times, values, need)
 	}
-	times, values := w.model.window(idOf(devices[0]), stamp, window)
+	times, values := w.model.window(idOf(devices[0]), at, window)
 	for _, backward := range []bool{false, true} {
 		var gotTimes []int64
 		var gotValues []float64

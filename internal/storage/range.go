@@ -47,6 +47,8 @@ type Range struct {
 	memoryChange uint64
 	// unswept says that the disk may hold data of dropped tables.
 	unswept bool
+	// lastVacated is the position of the group that vacate looked at last.
+	lastVacated int
 }
 
 var _ machine.Range = (*Range)(nil)
@@ -92,6 +94,14 @@ func (r *Range) publish() {
 		groups: r.groups, rows: r.rows.Layers(), intents: r.intents.list(),
 		tables: r.tables, dropped: r.dropped, change: r.store.change,
 	})
+}
+
+// editGroups returns the range's index, which the caller may change until publish.
+func (r *Range) editGroups() index {
+	if r.groupsShared {
+		r.groups, r.groupsShared = append(make(index, 0, len(r.groups)+4), r.groups...), false
+	}
+	return r.groups
 }
 
 // Apply implements machine.Range.
@@ -145,12 +155,16 @@ func union[T comparable](list []T, items ...T) []T {
 }
 
 // Forget implements machine.Range. It is also the store's moment to let go of blocks
-// that have reached the disk.
+// that have reached the disk, and of devices that hold nothing.
 func (r *Range) Forget(oldest topology.Stamp) {
 	r.oldest = max(r.oldest, oldest)
 	r.store.pins.raiseFloor(r, r.oldest)
 	r.horizon = min(r.oldest, r.store.pins.lowestStamp(r.span))
 	r.store.shed()
+	if err := r.vacate(); err != nil {
+		// A failure that passes leaves the devices for later.
+		_ = r.store.readFailed(err)
+	}
 }
 
 // columnOwner is the group and table of a column.

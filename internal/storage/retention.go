@@ -48,6 +48,9 @@ func (s *Store) Expire(ctx context.Context, cutoff int64, retention time.Duratio
 	})
 }
 
+// Expired returns the time below which readings are gone, or math.MinInt64.
+func (s *Store) Expired() int64 { return s.expired.Load() }
+
 // raiseExpired makes new views hide the readings before a time, and has j save that.
 func (s *Store) raiseExpired(j *job, time int64) {
 	for old := s.expired.Load(); old < time; old = s.expired.Load() {

@@ -10,8 +10,8 @@ import (
 // Change is any command but an Append. Sending one twice is harmless.
 type Change struct {
 	Kind Kind
-	// Request is for every kind but Insert and DropTable. Commit, Decide and Release
-	// go to the range that holds its anchor.
+	// Request is for every kind but Insert, DropTable and ForgetSensors. Commit, Decide
+	// and Release go to the range that holds its anchor.
 	Request Request
 	// Mutations is for Commit, Insert and Prepare.
 	Mutations []cluster.Mutation
@@ -21,6 +21,8 @@ type Change struct {
 	Span keys.Span
 	// Table is for DropTable.
 	Table catalog.TableID
+	// Before is for ForgetSensors.
+	Before int64
 }
 
 // Encode appends the encoding of c to dst.
@@ -33,6 +35,9 @@ func (c *Change) Encode(dst []byte) []byte {
 		m := &c.Mutations[i]
 		dst = wire.AppendBytes(wire.AppendBytes(wire.AppendUint(dst, m.Table), m.Device), m.RowKey)
 		dst = appendRow(appendRow(dst, m.Old), m.New)
+	}
+	if c.Kind == ForgetSensors {
+		dst = wire.AppendInt(dst, c.Before)
 	}
 	return dst
 }
@@ -60,6 +65,9 @@ func DecodeChange(command []byte) (*Change, error) {
 			Old:    readRow(&in),
 			New:    readRow(&in),
 		}
+	}
+	if kind == ForgetSensors {
+		c.Before = in.Int()
 	}
 	return c, in.Err()
 }

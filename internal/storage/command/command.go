@@ -42,6 +42,9 @@ const (
 	Release
 	// DropTable deletes the range's data of Table, and ignores later writes to it.
 	DropTable
+	// ForgetSensors frees the sensors whose readings are all older than Before, which no
+	// snapshot's cutoff may be below.
+	ForgetSensors
 )
 
 // KindOf returns the kind of an encoded command.
@@ -53,7 +56,7 @@ func KindOf(command []byte) (Kind, error) {
 		return 0, fmt.Errorf("storage command has format %d, and this program knows only %d", command[0], formatVersion)
 	}
 	kind := Kind(command[1])
-	if kind < Append || kind > DropTable {
+	if kind < Append || kind > ForgetSensors {
 		return 0, fmt.Errorf("storage command of unknown kind %d", kind)
 	}
 	return kind, nil

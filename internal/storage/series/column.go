@@ -15,6 +15,7 @@ package series
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 
 	"shoal/internal/scan"
@@ -157,6 +158,14 @@ func (c *Column) advance(slot Slot, time int64) bool {
 
 // Sensors returns how many slots have readings.
 func (c *Column) Sensors() int { return c.sensors }
+
+// Has reports whether a slot has readings.
+func (c *Column) Has(slot Slot) bool { return int(slot) < len(c.newest) && c.newest[slot] != never }
+
+// SilentSince reports whether some slot's readings are all before a time.
+func (c *Column) SilentSince(time int64) bool {
+	return slices.ContainsFunc(c.newest, func(newest int64) bool { return newest != never && newest < time })
+}
 
 // install shares a tile, with a new log that starts with tail.
 func (c *Column) install(t tile, tail log) {

@@ -117,8 +117,9 @@ func (w *Writer) Flush(s Snapshot, phase uint8, archive Archive) {
 }
 
 // Select returns a new column whose slot i holds what c's slot from[i] does, or nil
-// if that is nothing. c must have nothing unpublished.
-func (w *Writer) Select(c *Column, from []Slot) *Column {
+// if that is nothing. It leaves out the slots whose readings are all before a time.
+// c must have nothing unpublished.
+func (w *Writer) Select(c *Column, from []Slot, before int64) *Column {
 	const absent = slots
 	v := c.shared.Load()
 	to := [slots]Slot{}
@@ -127,6 +128,10 @@ func (w *Writer) Select(c *Column, from []Slot) *Column {
 	}
 	w.next.reset()
 	for i, slot := range from {
+		if !c.Has(slot) || c.newest[slot] < before {
+			w.next.endSlot(never, scan.Summary{})
+			continue
+		}
 		to[slot] = Slot(i)
 		w.next.copyBlocks(&v.tile, v.blocksOf(slot))
 		w.next.endSlot(v.archivedOf(slot), v.rollupOf(slot))
