@@ -76,7 +76,7 @@ type Import interface {
 	// Add stages a chunk. It may be called from another goroutine.
 	Add(chunk []byte) error
 	// Install makes the staged data the range's, in place of the given ranges,
-	// which are all those that overlap it. History already on disk is kept.
+	// which are all those that overlap it, in key order. History already on disk is kept.
 	Install(state []byte, replaces []Range, done func(error)) Range
 	// Abort discards the staged data.
 	Abort()

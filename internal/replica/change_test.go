@@ -61,9 +61,7 @@ func TestAVoterAppliesASplitThatItAcknowledgedBeforeItGivesUpItsReplica(t *testi
 		c.mustWrite(devices, testKey(1))
 		overtake(c)
 		c.run(3 * time.Second)
-		c.filter = func(_, _ topology.NodeID, messages []message) bool {
-			return !slices.ContainsFunc(messages, func(m message) bool { return m.rangeID == cut.ID })
-		}
+		c.lose = func(_, _ topology.NodeID, m message) bool { return m.rangeID == cut.ID }
 		c.restore(2, c.image(2), false)
 		c.spreadDirectory()
 		clear(c.cut)
@@ -71,7 +69,7 @@ func TestAVoterAppliesASplitThatItAcknowledgedBeforeItGivesUpItsReplica(t *testi
 		if r := c.replica(2, cut.ID); r == nil || !slices.Contains(r.data.(*testRange).records, w.record) {
 			t.Fatalf("%s: node 2 lost the right piece\n%s", name, c)
 		}
-		c.filter = nil
+		c.lose = nil
 		c.check()
 	}
 }
@@ -305,15 +303,19 @@ func TestOnlyAReplicaWithAllHistorySendsSnapshots(t *testing.T) {
 func TestASplitWaitsForAMajorityWithAllHistory(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	for _, id := range []topology.NodeID{2, 3} {
-		c.replica(id, devices).data.(*testRange).missing = 2000
+		c.loseHistory(id, 2000)
 	}
-	c.run(2 * time.Second)
-	// The followers' answers tell the leader.
-	c.mustWrite(devices, testKey(1))
-	c.run(roundInterval)
-	if err := c.changeAt(1, devices, Split{Cuts: []Cut{c.newCut(testKey(2))}}); reasonOf(err) != Busy {
-		t.Fatalf("got %v", err)
+	cut := c.newCut(testKey(2))
+	if err := c.changeAt(1, devices, Split{Cuts: []Cut{cut}}); err == nil {
+		t.Fatal("the split was made")
 	}
+	c.await("a second complete voter", time.Minute, func() bool {
+		if c.replica(1, cut.ID) != nil && !c.replica(2, devices).complete && !c.replica(3, devices).complete {
+			t.Fatal("the split was committed later, with one complete voter")
+		}
+		return c.replica(2, devices).complete || c.replica(3, devices).complete
+	})
+	c.check()
 }
 
 func TestALeavingVoterStillPullsHistory(t *testing.T) {

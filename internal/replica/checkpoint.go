@@ -69,7 +69,7 @@ func (h *Host) reviewReplicas() {
 	for _, r := range h.ordered {
 		if r.condition == running {
 			h.forget(r, horizon)
-			r.complete = r.data.History().Complete()
+			h.reviewHistory(r)
 			retained += r.log.bytes
 			candidates = append(candidates, r)
 		}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"container/heap"
 	"errors"
 	"fmt"
@@ -33,7 +32,9 @@ type cluster struct {
 
 	// cut holds the directions in which nothing arrives. filter may drop more.
 	cut    map[[2]topology.NodeID]bool
-	filter func(from, to topology.NodeID, messages []message) (keep bool)
+	filter frameFilter
+	// lose picks single messages to drop, and leaves the rest of their frames.
+	lose func(from, to topology.NodeID, m message) bool
 	// chaos is the share of frames that are lost, repeated and late, each.
 	chaos    float64
 	messages int
@@ -44,6 +45,8 @@ type cluster struct {
 	// directory holds the newest description of each range that a leader reported.
 	directory map[topology.RangeID]*topology.Range
 }
+
+type frameFilter func(from, to topology.NodeID, messages []message) (keep bool)
 
 type testNode struct {
 	id topology.NodeID
@@ -125,7 +128,7 @@ func (p *process) SendBulk(to topology.NodeID, frame []byte) { p.Send(to, frame)
 
 func (p *process) Send(to topology.NodeID, frame []byte) {
 	c, from := p.c, p.node.id
-	_, messages, err := decodeFrame(from, frame)
+	head, messages, err := decodeFrame(from, frame)
 	if err != nil {
 		c.t.Fatal(err)
 	}
@@ -133,7 +136,12 @@ func (p *process) Send(to topology.NodeID, frame []byte) {
 	if int(to) > len(c.nodes) || c.cut[[2]topology.NodeID{from, to}] || c.chance(c.chaos) || c.filter != nil && !c.filter(from, to, messages) {
 		return
 	}
-	frame = bytes.Clone(frame)
+	frame = head.append(nil)
+	for _, m := range messages {
+		if c.lose == nil || !c.lose(from, to, m) {
+			frame = m.append(frame)
+		}
+	}
 	for again := true; again; again = c.chance(c.chaos) {
 		delay := 200*time.Microsecond + p.node.networkDelay
 		if c.chance(c.chaos) {

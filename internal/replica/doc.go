@@ -9,6 +9,9 @@
 //     only an applied entry raises closed. So a replica with closed >= T holds every
 //     write to its span that will ever be stamped at or below T.
 //   - No vote or acknowledgement leaves a node before the log has synced it.
+//   - A replica that lacks history helps to commit nothing. So the newest committed
+//     entry is always on a majority that holds everything, and whoever else needs a
+//     snapshot can give up what it has.
 //   - A replica comes into being only with data, by a split or a snapshot. It never
 //     comes back under an id that the node has given up, or holds under an older Epoch.
 //   - A range keeps its start key for life, and the generation of whichever range

@@ -69,7 +69,7 @@ func (h *Host) turn(r *replica) time.Duration {
 // may well be one.
 func (h *Host) awaitLeader(r *replica) {
 	r.campaigns, r.campaignAt = 0, h.now
-	if r.state.members.majority(func(m *member) bool { return m.ID == r.self }) {
+	if r.isOnlyVoter() {
 		h.rouse()
 		return
 	}

@@ -4,8 +4,13 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"shoal/internal/keys"
 	"shoal/internal/machine"
 	"shoal/internal/topology"
+	"shoal/internal/wire"
 )
 
 const (
@@ -35,8 +40,32 @@ type historyPull struct {
 	deadline time.Duration
 }
 
-// needsHistory holds for a voter even if it is leaving: it may have to lead, and
-// send snapshots, before it can go.
+// counts reports whether a replica may help to commit an entry. If one that lacks
+// history could, the others might give up the last copies of it for snapshots. An only
+// voter lacks history only after an operator's Recover, and has nobody to wait for.
+func (r *replica) counts() bool { return r.complete || r.isOnlyVoter() }
+
+// limitAcknowledgement keeps a replica that does not count from acknowledging more than
+// is committed already. That is enough for its leader to go on sending it entries.
+func (r *replica) limitAcknowledgement(m *raftpb.Message) *raftpb.Message {
+	if r.counts() || m.GetIndex() <= r.log.commit {
+		return m
+	}
+	r.withheld = m
+	limited := proto.CloneOf(m)
+	limited.Index = new(r.log.commit)
+	return limited
+}
+
+// reviewHistory notes whether a running replica holds all history.
+func (h *Host) reviewHistory(r *replica) {
+	if r.complete = r.data.History().Complete(); r.complete && r.withheld != nil {
+		h.deliver(r, r.withheld)
+		r.withheld = nil
+	}
+}
+
+// needsHistory holds for a voter even if it is leaving: its going may not commit without it.
 func (m *member) needsHistory() bool {
 	return m.Role.Votes() || m.Role == topology.Learner && !m.leaving
 }
@@ -49,18 +78,27 @@ func (h *Host) tickHistory() {
 		}
 		return
 	}
-	i := slices.IndexFunc(h.ordered, func(r *replica) bool {
-		return !r.complete && h.now >= r.pullAt && h.usable(r) && r.state.members.withID(r.self).needsHistory()
-	})
-	if i < 0 || h.now < h.history.nextAt {
+	r := h.nextToPull()
+	if r == nil || h.now < h.history.nextAt {
 		return
 	}
-	p := &historyPull{number: h.random.Uint64(), r: h.ordered[i], data: h.ordered[i].data}
+	p := &historyPull{number: h.random.Uint64(), r: r, data: r.data}
 	h.history.pull = p
 	h.rouse()
 	var want []byte
 	history := p.data.History()
 	h.background(func() { want = history.Want() }, func() { h.askForHistory(p, want) })
+}
+
+// nextToPull prefers a voter, whose range is one replica short until it is complete.
+func (h *Host) nextToPull() (next *replica) {
+	for _, r := range h.ordered {
+		if !r.complete && h.now >= r.pullAt && h.usable(r) && r.state.members.withID(r.self).needsHistory() &&
+			(next == nil || r.role().Votes() && !next.role().Votes()) {
+			next = r
+		}
+	}
+	return next
 }
 
 func (p *historyPull) current(h *Host) bool { return h.usable(p.r) && p.r.data == p.data }
@@ -74,22 +112,29 @@ func (h *Host) askForHistory(p *historyPull, want []byte) {
 	}
 	p.deadline = h.now + historyTimeout
 	source := sources[(r.pullSource+int(r.id))%len(sources)]
-	h.tell(r, source.Node, message{kind: kindWantHistory, number: p.number, payload: want})
+	h.tell(r, source.Node, message{kind: kindWantHistory, number: p.number, payload: append(keys.AppendSpan(nil, r.state.desc.Span), want...)})
 }
 
+// serveHistory goes by span, because the two nodes may be on different sides of a split or merge.
 func (h *Host) serveHistory(m *message) {
-	node, want, answer := m.node, m.payload, m.reply(kindHistory)
-	r := h.replicas[m.rangeID]
-	if r == nil || !h.usable(r) || h.history.serving >= maxServing {
+	node, answer, in := m.node, m.reply(kindHistory), wire.NewReader(m.payload)
+	var sources []machine.History
+	for _, local := range h.Overlapping(keys.ReadSpan(&in), nil) {
+		sources = append(sources, local.Data.History())
+	}
+	if len(sources) == 0 || h.history.serving >= maxServing {
 		h.send(node, answer)
 		return
 	}
+	want := m.payload[len(m.payload)-in.Len():]
 	h.history.serving++
-	var err error
-	history := r.data.History()
-	h.background(func() { answer.payload, err = history.Serve(want) }, func() {
-		h.history.serving--
-		if answer.flag = err == nil; !h.stopped {
+	h.background(func() {
+		for i := 0; i < len(sources) && !answer.flag; i++ {
+			piece, err := sources[i].Serve(want)
+			answer.payload, answer.flag = piece, err == nil
+		}
+	}, func() {
+		if h.history.serving--; !h.stopped {
 			h.sendBulk(node, answer)
 		}
 	})
@@ -123,7 +168,7 @@ func (h *Host) endPull(p *historyPull, progressed bool) {
 	if !h.usable(r) {
 		return
 	}
-	if r.complete = r.data.History().Complete(); !progressed {
+	if h.reviewHistory(r); !progressed {
 		r.pullAt = h.now + historyBackoff
 		r.pullSource++
 	}

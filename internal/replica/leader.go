@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -51,8 +50,9 @@ type leadership struct {
 type follower struct {
 	match, applied uint64
 	// ready says that the member is taking entries as they come.
-	ready    bool
-	complete bool
+	ready bool
+	// partial says that the member has reported a lack of history.
+	partial bool
 	// absent members need a snapshot, and lost ones a new replica id.
 	absent, lost bool
 }
@@ -80,7 +80,7 @@ func (h *Host) becomeLeader(r *replica) {
 func (r *replica) noteFollower(m *message) {
 	if r.leading != nil && r.state.members.withID(m.from) != nil {
 		f := r.leading.follower(m.from)
-		f.applied, f.complete, f.absent = m.index, m.flag, false
+		f.applied, f.partial, f.absent = m.index, !m.flag, false
 	}
 }
 
@@ -112,8 +112,14 @@ func (h *Host) responsive(r *replica, m *member) bool {
 	return h.live(m.Node) && !r.leading.follower(m.ID).lost
 }
 
+// hasMajority reports whether the range can commit, as far as this replica knows.
 func (h *Host) hasMajority(r *replica) bool {
-	return r.state.members.majority(func(m *member) bool { return h.responsive(r, m) })
+	return r.state.members.majority(func(m *member) bool {
+		if m.ID == r.self {
+			return r.counts()
+		}
+		return h.responsive(r, m) && (r.leading == nil || !r.leading.follower(m.ID).partial)
+	})
 }
 
 // sound reports whether a member is caught up and holds the whole history.
@@ -122,7 +128,7 @@ func (h *Host) sound(r *replica, m *member) bool {
 		return r.complete
 	}
 	f := r.leading.follower(m.ID)
-	return h.responsive(r, m) && f.ready && f.complete
+	return h.responsive(r, m) && f.ready && !f.partial
 }
 
 func (h *Host) heartbeat(r *replica) {
@@ -183,8 +189,8 @@ func (h *Host) reviewFollowers(r *replica) {
 		if !h.live(m.Node) {
 			return
 		}
-		lagging = lagging || !f.ready || f.match < l.lastAtRound || !f.complete && m.needsHistory()
-		if progress.Next <= r.log.baseIndex && !h.snapshotShouldWait(r, m) {
+		lagging = lagging || !f.ready || f.match < l.lastAtRound || f.partial && m.needsHistory()
+		if progress.Next <= r.log.baseIndex {
 			h.offerSnapshot(r, m)
 		}
 	})
@@ -197,15 +203,6 @@ func (h *Host) reviewFollowers(r *replica) {
 		h.rouse()
 	}
 	l.roundAt, l.appliedAtRound, l.lastAtRound = h.now+roundInterval, r.state.index, r.log.lastIndex()
-}
-
-// snapshotShouldWait reports whether a voter that fell behind had better keep the
-// data that it has, because another voter has none, or is still pulling history.
-func (h *Host) snapshotShouldWait(r *replica, to *member) bool {
-	return to.Role.Votes() && !r.leading.follower(to.ID).absent && slices.ContainsFunc(r.state.members, func(m member) bool {
-		f := r.leading.follower(m.ID)
-		return m.Role == topology.Voter && !m.leaving && m.ID != to.ID && (f.absent || f.ready && !f.complete) && h.responsive(r, &m)
-	})
 }
 
 // canLead reports whether a member could take over at once.

@@ -25,6 +25,8 @@ type liveCluster struct {
 	started time.Time
 	hosts   []atomic.Pointer[Host]
 	frames  atomic.Int64
+	// filter, if set, says which frames arrive.
+	filter atomic.Pointer[frameFilter]
 }
 
 type liveNetwork struct {
@@ -34,6 +36,11 @@ type liveNetwork struct {
 
 func (n liveNetwork) Send(to topology.NodeID, frame []byte) {
 	n.c.frames.Add(1)
+	if keep := n.c.filter.Load(); keep != nil {
+		if _, messages, _ := decodeFrame(n.from, frame); !(*keep)(n.from, to, messages) {
+			return
+		}
+	}
 	if host := n.c.host(to); host != nil {
 		host.Receive(n.from, frame)
 	}
@@ -46,15 +53,19 @@ type onLoop struct{ *Loop }
 
 func (l onLoop) Go(work func()) { l.Post(work) }
 
-func newLiveCluster(t testing.TB, nodes int) *liveCluster {
+func newLiveCluster(t testing.TB, nodes int, adjust ...func(*Config)) *liveCluster {
 	c := &liveCluster{t: t, started: time.Now(), hosts: make([]atomic.Pointer[Host], nodes)}
 	for i := range nodes {
 		id, loop := topology.NodeID(i+1), NewLoop()
-		host, err := Open(Config{
+		config := Config{
 			Node: id, Store: &testStore{scheduler: onLoop{loop}, disk: map[topology.RangeID]savedRange{}},
 			FS: vfs.Default, Dir: filepath.Join(t.TempDir(), "log"), Identify: wal.IdentifyFile, Bootstrap: id == 1,
 			Scheduler: loop, Network: liveNetwork{c, id}, Clock: c.clock, ClockTick: testClockTick, Seed: rand.Uint64(),
-		})
+		}
+		for _, change := range adjust {
+			change(&config)
+		}
+		host, err := Open(config)
 		if err != nil {
 			t.Fatal(err)
 		}

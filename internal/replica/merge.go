@@ -216,7 +216,7 @@ func (h *Host) absorb(r, right *replica) {
 		s.merge, s.lineage = pendingMerge{}, s.lineage.with(right.state.lineage...)
 		// Until the store has saved the merge, a restart needs the right side's log.
 		r.data = r.data.Merge(right.data, s.part(), h.whenStored(func() { h.recordTombstone(right.id, mergedAway) }))
-		r.complete = r.data.History().Complete()
+		h.reviewHistory(r)
 		r.readUntil, r.asked = max(r.readUntil, right.readUntil), max(r.asked, right.asked)
 		h.remove(right)
 	}, r, right)

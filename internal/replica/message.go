@@ -76,7 +76,8 @@ const (
 	kindDecline
 	// kindInstalled ends snapshot number: the sender durably holds the log up to index.
 	kindInstalled
-	// kindWantHistory is request number for the piece that payload describes.
+	// kindWantHistory is request number, for any replica on the node that can answer it.
+	// payload is the asking range's span, and then what the piece is to hold.
 	kindWantHistory
 	// kindHistory answers request number. flag says that payload is the piece.
 	kindHistory

@@ -85,7 +85,10 @@ type replica struct {
 	doomedAt time.Duration
 	// discardUpTo is the replica id for the tombstone of a replica that is dropping.
 	discardUpTo topology.ReplicaID
-	complete    bool
+	// complete says that the replica durably holds all history. While it does not,
+	// withheld is the newest acknowledgement that it could not give in full.
+	complete bool
+	withheld *raftpb.Message
 	// offerAt and pullAt delay a retry of a snapshot and of a history request.
 	offerAt, pullAt time.Duration
 	pullSource      int
@@ -105,6 +108,10 @@ func (h *Host) usable(r *replica) bool {
 }
 
 func (r *replica) role() topology.Role { return r.state.members.withID(r.self).Role }
+
+func (r *replica) isOnlyVoter() bool {
+	return r.state.members.majority(func(m *member) bool { return m.ID == r.self })
+}
 
 // attachLog makes the range's log continue from the replica's state. Entries
 // are kept if they do. Otherwise they are all either within that state or in
@@ -174,7 +181,8 @@ func (h *Host) restartRaft(r *replica) {
 	if err != nil {
 		panic(fmt.Sprintf("BUG: range %d: %v", r.id, err))
 	}
-	r.raft, r.condition, r.complete = node, running, r.data.History().Complete()
+	r.raft, r.condition, r.withheld = node, running, nil
+	h.reviewHistory(r)
 	h.setLeader(r, 0)
 	h.awaitLeader(r)
 	h.markDirty(r)
@@ -309,6 +317,9 @@ func (h *Host) deliverPromises(r *replica, promises []*raftpb.Message) {
 
 // deliver hands one of a group's messages to its addressee, which may be itself.
 func (h *Host) deliver(r *replica, m *raftpb.Message) {
+	if m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
+		m = r.limitAcknowledgement(m)
+	}
 	to := topology.ReplicaID(m.GetTo())
 	if to == r.self {
 		h.stepRaft(r, m)

@@ -38,9 +38,8 @@ type outgoingSnapshot struct {
 	heardAt, offeredAt time.Duration
 }
 
-// offerSnapshot does nothing unless r holds all history. A snapshot costs its
-// receiver the right to serve history until it has pulled the rest, so otherwise
-// a range could be left with no replica to pull from.
+// offerSnapshot does nothing unless r holds all history, so that the receiver has
+// somebody to pull it from, even after several disks have been damaged.
 func (h *Host) offerSnapshot(r *replica, to *member) {
 	underWay := slices.ContainsFunc(h.sending, func(s *outgoingSnapshot) bool { return s.r == r && s.to.Node == to.Node })
 	if underWay || !r.complete || len(h.sending) >= maxSnapshots || h.now < r.offerAt {

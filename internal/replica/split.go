@@ -25,7 +25,7 @@ type Cut struct {
 	ID  topology.RangeID
 }
 
-func (c Split) plan(h *Host, r *replica) (plan, *Refusal) {
+func (c Split) plan(_ *Host, r *replica) (plan, *Refusal) {
 	desc := r.state.desc
 	if c.Generation != 0 && c.Generation != desc.Generation {
 		return plan{}, r.refuse(Stale)
@@ -42,11 +42,6 @@ func (c Split) plan(h *Host, r *replica) (plan, *Refusal) {
 			return plan{}, r.refusef(Invalid, "range id %d is in use", cut.ID)
 		}
 		previous = cut.Key
-	}
-	// A replica that misses the split loses the right-hand pieces if it is then
-	// replaced or removed, so it must not be the only one with their history.
-	if !r.state.members.majority(func(m *member) bool { return h.sound(r, m) }) {
-		return plan{}, r.refusef(Busy, "too few voters are caught up")
 	}
 	split := &command{kind: commandSplit, generation: desc.Generation, cuts: c.Cuts, manual: c.Manual}
 	return plan{command: split}, r.refuseWhileChanging()
@@ -86,7 +81,8 @@ func (h *Host) applySplit(r *replica, c *command) {
 			r.unsavedSplits--
 			h.continueDiscard(r)
 		}))
-		r.state, r.data, r.complete = pieces[0], data[0], data[0].History().Complete()
+		r.state, r.data = pieces[0], data[0]
+		h.reviewHistory(r)
 		for i := 1; i < len(pieces); i++ {
 			child := h.newReplica(pieces[i], data[i])
 			child.readUntil, child.asked, child.activeUntil = r.readUntil, r.asked, r.activeUntil

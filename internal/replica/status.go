@@ -97,7 +97,7 @@ func (h *Host) rangeStatus(r *replica) RangeStatus {
 		seen := MemberStatus{Replica: m.Replica, Live: h.responsive(r, &m), Ready: true, Complete: r.complete, Leaving: m.leaving || replaced}
 		if m.Node != h.node {
 			f := r.leading.follower(m.ID)
-			seen.Behind, seen.Ready, seen.Complete = r.log.lastIndex()-f.match, f.ready && seen.Live, f.complete
+			seen.Behind, seen.Ready, seen.Complete = r.log.lastIndex()-f.match, f.ready && seen.Live, f.applied > 0 && !f.partial
 		}
 		status.Members = append(status.Members, seen)
 	}

@@ -225,6 +225,9 @@ func (i *testImport) Install(state []byte, replaces []machine.Range, done func(e
 	}
 	i.store.imports++
 	r := i.store.open(i.id, i.span, i.records, i.store.pieces)
+	if i.span.Empty() {
+		r.missing = 0
+	}
 	i.store.write(done, removed, []*testRange{r}, state)
 	return r
 }

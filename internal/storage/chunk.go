@@ -96,8 +96,6 @@ func appendGroup(dst []byte, g *groupImage) []byte {
 type imageDecoder struct {
 	groups index
 	writer series.Writer
-	// hasArchive says that some sensor has archived blocks.
-	hasArchive bool
 }
 
 // readRecord reads the body of a group's or a column's record.
@@ -109,7 +107,6 @@ func (d *imageDecoder) readRecord(kind byte, in *wire.Reader) {
 		g, table, sensor := d.groups[len(d.groups)-1], catalog.TableID(in.Uint()), in.Text()
 		if column := d.writer.Read(in, g.line.phase(sensor)); column != nil {
 			g.addColumn(table, sensor, column)
-			d.hasArchive = d.hasArchive || column.Snapshot().HasArchive()
 		}
 	default:
 		in.Fail()

@@ -25,6 +25,8 @@ type gap struct {
 	span keys.Span
 	// appends is that of the snapshot that left the gap. A peer needs as many.
 	appends uint64
+	// since is a time before which the range lacks no block's end.
+	since int64
 	// from is the key of the next block to ask for. After a restart it is nil again.
 	from []byte
 }
@@ -76,7 +78,7 @@ func (h *history) save(j *job) {
 	}
 	var record []byte
 	for _, g := range h.gaps {
-		record = wire.AppendUint(keys.AppendSpan(record, g.span), g.appends)
+		record = g.appendExtent(record)
 	}
 	set(j.batch, key, record)
 }
@@ -85,7 +87,7 @@ func (h *history) load() error {
 	record, err := h.owner.store.get(rangeKey(kindMissing, h.owner.id))
 	in := wire.NewReader(record)
 	for in.Len() > 0 {
-		h.gaps = append(h.gaps, gap{span: keys.ReadSpan(&in), appends: in.Uint()})
+		h.gaps = append(h.gaps, readExtent(&in))
 	}
 	h.complete.Store(len(h.gaps) == 0)
 	return errors.Join(err, in.Err())
@@ -119,11 +121,22 @@ func (h *history) Want() []byte {
 	return finishChunk(append(wire.AppendBytes(g.append(startChunk(nil)), stop), listed...))
 }
 
-func (g gap) append(dst []byte) []byte {
-	return wire.AppendBytes(wire.AppendUint(keys.AppendSpan(dst, g.span), g.appends), g.from)
+// appendExtent appends all but from.
+func (g gap) appendExtent(dst []byte) []byte {
+	return wire.AppendInt(wire.AppendUint(keys.AppendSpan(dst, g.span), g.appends), g.since)
 }
 
-func readGap(in *wire.Reader) gap { return gap{keys.ReadSpan(in), in.Uint(), in.Bytes()} }
+func readExtent(in *wire.Reader) gap {
+	return gap{span: keys.ReadSpan(in), appends: in.Uint(), since: in.Int()}
+}
+
+func (g gap) append(dst []byte) []byte { return wire.AppendBytes(g.appendExtent(dst), g.from) }
+
+func readGap(in *wire.Reader) gap {
+	g := readExtent(in)
+	g.from = in.Bytes()
+	return g
+}
 
 // eachBlock visits the keys of a gap's blocks while visit returns true.
 func (h *history) eachBlock(g gap, visit func(key []byte, at *pebble.Iterator) (bool, error)) error {
@@ -140,11 +153,18 @@ func (h *history) eachBlock(g gap, visit func(key []byte, at *pebble.Iterator) (
 		if p.revoked.Load() {
 			return ErrRetired
 		}
+		var later []byte
 		for valid := iterator.First(); valid; {
 			prefix := bytes.Clone(iterator.Key()[:blockPrefixLength])
 			start, end := bounds(prefix, g.span)
-			for valid = iterator.SeekGE(start); valid && bytes.Compare(iterator.Key(), end) < 0; valid = iterator.Next() {
-				if more, err := visit(iterator.Key(), iterator); !more {
+			wanted := blockPartition(prefix) >= partitionOf(g.since)
+			for valid = iterator.SeekGE(start); wanted && valid && bytes.Compare(iterator.Key(), end) < 0; {
+				if key := iterator.Key(); blockTime(key) < g.since {
+					later = appendTime(append(later[:0], key[:len(key)-timeLength]...), g.since)
+					valid = iterator.SeekGE(later)
+				} else if more, err := visit(key, iterator); more {
+					valid = iterator.Next()
+				} else {
 					return err
 				}
 			}

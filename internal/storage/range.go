@@ -259,14 +259,15 @@ func (r *Range) retire(j *job) []gap {
 	return r.history.end(j)
 }
 
-// discard retires the range, and has j delete its rows.
-func (r *Range) discard(j *job) {
+// discard is retire, and has j delete the range's rows.
+func (r *Range) discard(j *job) []gap {
 	r.rows = rows.Changes{}
-	r.retire(j)
+	missing := r.retire(j)
 	r.store.pins.revoke(r.span)
 	for _, s := range r.shelves {
 		j.sweep(func() error { return r.store.deleteRows(s, r.span) })
 	}
+	return missing
 }
 
 // inherit takes from a retired range what the disk may not have yet.

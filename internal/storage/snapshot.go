@@ -171,10 +171,16 @@ func (m *snapshotImport) Install(state []byte, replaces []machine.Range, done fu
 	if m.ended = true; !m.whole {
 		_ = s.fail(errors.New("an unfinished snapshot was installed"))
 	}
+	groups, since := m.decoder.finish(), int64(nothingMissed)
+	var held index
 	for _, replaced := range replaces {
-		replaced.(*Range).discard(j)
+		old := replaced.(*Range)
+		held = append(held, old.groups...)
+		for _, g := range old.discard(j) {
+			since = min(since, g.since)
+		}
 	}
-	groups := m.decoder.finish()
+	since = min(since, missedSince(groups, held))
 	for _, e := range groups {
 		e.shelf = m.shelf
 	}
@@ -183,10 +189,10 @@ func (m *snapshotImport) Install(state []byte, replaces []machine.Range, done fu
 	r.intents, r.unswept = m.intents, len(r.dropped) > 0
 	r.publish()
 	var missing []gap
-	if m.decoder.hasArchive {
-		missing = []gap{{span: m.span, appends: r.appends}}
+	if since != nothingMissed {
+		missing = []gap{{span: m.span, appends: r.appends, since: since}}
 	}
-	r.history.begin(j, missing, missing == nil)
+	r.history.begin(j, missing, missing == nil && len(replaces) == 0)
 	r.capture(j, state)
 	s.writer.add(j)
 	return r

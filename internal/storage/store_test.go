@@ -83,6 +83,41 @@ func TestNewReplicaServesRecentWindowsFirst(t *testing.T) {
 	expectCount(t, r, 2, math.MinInt64, count+1000)
 }
 
+func TestAReplicaThatFellBehindLooksOnlyAtBlocksThatAreNewToIt(t *testing.T) {
+	const count, more = 200_000, 1000
+	source, r := newWhole(t, vfs.NewMem()), newWhole(t, vfs.NewMem())
+	catchUp := func() (wantBytes int) {
+		check(t, await(func(done func(error)) {
+			r = stage(t, source.Export(), r.store, 1, everything).Install(nil, []machine.Range{r}, done).(*Range)
+		}))
+		return len(r.History().Want())
+	}
+	for _, both := range []*Range{source, r} {
+		appendReadings(both, 1, append(steady(deviceA, epoch, count), steady(deviceB, epoch, 2000)...))
+	}
+	if catchUp(); !r.History().Complete() {
+		t.Fatal("a replica that missed nothing lacks history")
+	}
+
+	// The second snapshot comes before the first one's history.
+	for round := range int64(2) {
+		appendReadings(source, 2, steady(deviceA, epoch+(count+round*more)*5*second, more))
+		if bytes := catchUp(); bytes > 100 || r.History().Complete() {
+			t.Fatalf("the want has %d bytes", bytes)
+		}
+	}
+	pull(t, r, source)
+	expectCount(t, r, 2, math.MinInt64, count+2000+2*more)
+
+	// A silent sensor wakes, and then a new one arrives with old readings.
+	for i, readings := range [][]cluster.Reading{steady(deviceB, epoch+2000*5*second, more), steady(keys.Device("p", "l", "new"), 0, more)} {
+		appendReadings(source, 3, readings)
+		catchUp()
+		pull(t, r, source)
+		expectCount(t, r, 3, math.MinInt64, count+2000+int64(3+i)*more)
+	}
+}
+
 func TestExpiryFreesTheDiskAcrossASplit(t *testing.T) {
 	const count, kept = 100_000, 5_000
 	fs := vfs.NewCrashableMem()

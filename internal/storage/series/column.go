@@ -213,13 +213,3 @@ func (c *Column) Bytes() int {
 	const entryBytes = 13
 	return c.tileBytes + len(c.log.slots)*entryBytes
 }
-
-// HasArchive reports whether any of the column's readings went to the archive.
-func (s Snapshot) HasArchive() bool {
-	for _, time := range s.archived {
-		if time != never {
-			return true
-		}
-	}
-	return false
-}

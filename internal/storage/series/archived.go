@@ -1,0 +1,16 @@
+package series
+
+// Archived returns the time at which a slot's newest archived block ends.
+func (s Snapshot) Archived(slot Slot) (last int64, found bool) {
+	last = s.archivedOf(slot)
+	return last, last != never
+}
+
+// Unarchived returns a time before which all of a slot's blocks that will ever end have
+// gone to the archive.
+func (s Snapshot) Unarchived(slot Slot) int64 {
+	if len(s.blocksOf(slot)) == 0 {
+		return never
+	}
+	return s.staying(slot)[0].Last
+}
