@@ -204,6 +204,30 @@ func TestADeposedLeaderThatNobodyToldStillVotes(t *testing.T) {
 	c.await("node 4 to lead", 10*time.Second, func() bool { return c.leader(devices) == 4 })
 }
 
+// Node 3 takes one heartbeat from node 4, a leader that its own members lack. Node 4 then
+// comes back from an old copy, so that it is alive as a node and has no such replica.
+func TestAVoterThatCannotCheckItsLeaderGrantsPreVotes(t *testing.T) {
+	c := newCluster(t, 1, 4, 3)
+	// A shared range keeps node 4 from being suspected later.
+	c.mustChange(topology.GlobalRange, AddReadReplica{4})
+	old, stale := c.image(4), c.replica(3, devices)
+	c.isolate(3)
+	c.mustChange(devices, Move{From: 1, To: 4})
+	// A peer that is suspected already is not suspected again when it restarts. And after
+	// many campaigns, node 3's next is far enough off.
+	c.run(2 * idlePatience)
+	c.await("a campaign", 3*time.Second, func() bool { return stale.campaignedAt == c.now })
+	delete(c.cut, [2]topology.NodeID{4, 3})
+	c.node(4).host.heartbeat(c.replica(4, devices))
+	c.await("node 3 to follow node 4", time.Second, func() bool { return stale.leader == 4 })
+	c.restore(4, old, true)
+	delete(c.cut, [2]topology.NodeID{3, 4})
+	c.await("node 3 to trust node 4", time.Second, func() bool { return c.node(3).host.live(4) && stale.leader == 4 })
+	clear(c.cut)
+	c.await("node 2 to lead", 5*time.Second, func() bool { return c.leader(devices) == 2 })
+	c.check()
+}
+
 func TestWithoutAMajorityARangeRefuses(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	c.canRead(1, testKey(1))
