@@ -215,6 +215,28 @@ func (c *Clock) ReadFunc(done func(Reading, error)) {
 	c.read(done)
 }
 
+// Prefetch begins a read for a caller that batches its own, about one a Pace. The round goes
+// out as soon as the last one has been answered. ready runs when this one has, and any
+// number of goroutines may wait for the reading by calling the result.
+func (c *Clock) Prefetch(ready func()) func(context.Context) (Reading, error) {
+	reading := wait.NewFuture[Reading]()
+	c.lock()
+	defer c.unlock()
+	c.read(func(result Reading, err error) {
+		reading.Set(result, err)
+		ready()
+	})
+	c.reader.prompt = true
+	return reading.Get
+}
+
+// Pace returns the usual time between the rounds of a busy node.
+func (c *Clock) Pace() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.reader.pace()
+}
+
 // AwaitFunc is the commit wait: done runs once some read has returned at least
 // stamp, or with code 58000 once the clock has had no majority for 1.5 s.
 func (c *Clock) AwaitFunc(stamp topology.Stamp, done func(error)) {

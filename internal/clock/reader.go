@@ -13,6 +13,9 @@ const (
 	// longer, because there each message is costly or the keepers are busy.
 	pace    = 2 * time.Millisecond
 	maxPace = 8 * time.Millisecond
+	// promptGrace is how much longer other reads wait after a prompt round, since the next
+	// prompt one is then about due, and they can share it.
+	promptGrace = 1500 * time.Microsecond
 	// hedgeAfter is how long a round may take before the next one asks every keeper.
 	hedgeAfter = 2 * time.Millisecond
 	// maxHedgeAfter bounds that time on a slow network.
@@ -47,6 +50,9 @@ type reader struct {
 	waitingSince time.Duration
 	// typical is a moving mean of the time that an answer takes, hedges apart.
 	typical time.Duration
+	// prompt says that round needed was asked for by a caller that paces itself, and
+	// lastWasPrompt says so of round sent.
+	prompt, lastWasPrompt bool
 	// lastWasWide says whether round sent went to every source.
 	lastWasWide bool
 
@@ -93,7 +99,18 @@ func (r *reader) estimate(now time.Duration) topology.Stamp {
 	return min(r.projected(now), r.reached.stamp+Ticks(maxGuess))
 }
 
-func (r *reader) pacedAt() time.Duration { return r.sentAt + min(max(3*r.typical/2, pace), maxPace) }
+func (r *reader) pace() time.Duration { return min(max(3*r.typical/2, pace), maxPace) }
+
+// pacedAt returns when the next round may be sent.
+func (r *reader) pacedAt() time.Duration {
+	switch {
+	case r.prompt && r.served >= r.sent:
+		return r.sentAt
+	case r.lastWasPrompt && !r.prompt:
+		return r.sentAt + r.pace() + promptGrace
+	}
+	return r.sentAt + r.pace()
+}
 
 // need asks for a round that has not been sent yet, and returns its number.
 func (r *reader) need(now time.Duration) uint64 {
@@ -172,6 +189,7 @@ func (c *Clock) sendRound() {
 		waited = c.now - r.waitingSince
 	}
 	r.sent++
+	r.prompt, r.lastWasPrompt = false, r.prompt || r.pushNow && r.lastWasPrompt
 	r.sentAt, r.pushNow, r.lastWasWide = c.now, false, waited >= c.hedgeDelay()
 	ask := message{question: question{c.seed, r.sent, c.now}}
 	if len(r.relays) > 0 && !c.askRelays(ask, waited) {

@@ -25,6 +25,9 @@ type Snapshot struct {
 	Catalog *catalog.Catalog
 }
 
+// SnapshotFunc returns a snapshot that has already been asked for, waiting for it if need be.
+type SnapshotFunc func(ctx context.Context) (Snapshot, error)
+
 // Reader runs queries.
 type Reader interface {
 	Snapshot(ctx context.Context) (Snapshot, error)

@@ -63,7 +63,7 @@ func (p *port) turnAway() {
 }
 
 // open returns the listener for a server to accept from.
-func (p *port) open() net.Listener {
+func (p *port) open() *net.TCPListener {
 	_ = p.SetDeadline(time.Unix(1, 0)) // This fails only once the listener is closed.
 	<-p.shut
 	_ = p.SetDeadline(time.Time{})

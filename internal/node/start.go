@@ -5,14 +5,17 @@ import (
 	"crypto/tls"
 	"errors"
 	"math/rand/v2"
+	"net"
 	"runtime"
 
 	"shoal/internal/balance"
 	"shoal/internal/clock"
+	"shoal/internal/cluster"
 	"shoal/internal/console"
 	"shoal/internal/directory"
 	"shoal/internal/gossip"
 	"shoal/internal/httpapi"
+	"shoal/internal/intake"
 	"shoal/internal/load"
 	"shoal/internal/meta"
 	"shoal/internal/monitor"
@@ -52,7 +55,9 @@ func (n *Node) start(ctx context.Context) error {
 	n.transport.Listen(n.peerPort.open())
 	n.onClose(n.transport.Close)
 	n.startUpkeep(isNew)
-	n.startServers()
+	if err := n.startServers(); err != nil {
+		return err
+	}
 	n.log.Info("started", "cluster", n.identity.Cluster, "peer", n.peerPort.advertised, "sql", n.sqlPort.advertised, "http", n.httpPort.advertised)
 	return nil
 }
@@ -184,7 +189,18 @@ func (n *Node) startRouting() {
 	recovery.Serve(n.transport, n.host, n.meta)
 }
 
-func (n *Node) startServers() {
+// prefetch begins a snapshot for a batch of statements.
+func (n *Node) prefetch(ready func()) cluster.SnapshotFunc {
+	read := n.clock.Prefetch(ready)
+	return func(ctx context.Context) (cluster.Snapshot, error) { return n.router.SnapshotBy(ctx, read) }
+}
+
+func (n *Node) startServers() error {
+	clients, err := intake.New(intake.Config{Prefetch: n.prefetch, Beat: n.clock.Pace})
+	if err != nil {
+		return err
+	}
+	n.onClose(clients.Close)
 	n.engine = sql.NewEngine(sql.Config{
 		Reader: n.router, Writer: n.router, Schema: n.meta, Admin: n.balancer,
 		Observe: func(o sql.Observation) {
@@ -192,7 +208,7 @@ func (n *Node) startServers() {
 		},
 	})
 	n.sqlServer = pgwire.NewServer(pgwire.Config{
-		Engine: n.engine, Reader: n.router, Schema: n.meta, TLS: n.sqlPort.secured(n.config.TLS, n.keys.ServerTLS()), Log: n.log,
+		Intake: clients, Engine: n.engine, Reader: n.router, Schema: n.meta, TLS: n.sqlPort.secured(n.config.TLS, n.keys.ServerTLS()), Log: n.log,
 	})
 	n.addMetrics()
 	go n.sqlServer.Serve(n.sqlPort.open())
@@ -201,9 +217,10 @@ func (n *Node) startServers() {
 		Node: n.ID(), Reader: n.router, Writer: n.router, Schema: n.meta, Monitor: n.monitor, Ready: n.Ready, Log: n.log,
 		Console: &console.Console{Engine: n.engine, Admin: n.balancer, Observer: n.balancer, Schema: n.meta, Monitor: n.monitor},
 	})
-	listener := n.httpPort.open()
+	var listener net.Listener = n.httpPort.open()
 	if config := n.httpPort.secured(n.config.TLS, n.keys.ServerTLS()); config != nil {
 		listener = tls.NewListener(listener, config)
 	}
 	go func() { n.fail(n.httpServer.Serve(listener)) }()
+	return nil
 }

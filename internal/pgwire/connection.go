@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"shoal/internal/intake"
 	"shoal/internal/sql"
 	"shoal/internal/sqlstate"
 )
@@ -30,10 +31,11 @@ type connection struct {
 	id        uint32
 	cancelKey [4]byte
 	// raw is the TCP socket, and socket is it or the TLS stream over it.
-	raw, socket net.Conn
-	in          *pgproto3.Backend
-	peeked      pgproto3.FrontendMessage
-	out         []byte
+	raw    *intake.Conn
+	socket net.Conn
+	in     *pgproto3.Backend
+	peeked pgproto3.FrontendMessage
+	out    []byte
 	// broken is the failure that leaves the stream unusable, if there was one.
 	broken error
 
@@ -52,7 +54,7 @@ type connection struct {
 	closing bool
 }
 
-func newConnection(server *Server, id uint32, socket net.Conn) *connection {
+func newConnection(server *Server, id uint32, socket *intake.Conn) *connection {
 	c := &connection{server: server, id: id, raw: socket, socket: socket, portals: map[string]*portal{}}
 	rand.Read(c.cancelKey[:])
 	c.in = pgproto3.NewBackend(c, io.Discard)
@@ -208,13 +210,13 @@ func (c *connection) closeWhenIdle() {
 	defer c.mu.Unlock()
 	c.closing = true
 	if c.idle {
-		_ = c.raw.SetReadDeadline(time.Now())
+		c.raw.EndInput()
 	}
 }
 
 func (c *connection) cutOff() {
 	c.cancelStatement(shuttingDown())
-	c.raw.Close()
+	c.raw.Break()
 }
 
 func shuttingDown() error {
@@ -224,8 +226,8 @@ func shuttingDown() error {
 // Read feeds the protocol library, and tells the session that input has arrived.
 func (c *connection) Read(into []byte) (int, error) {
 	n, err := c.socket.Read(into)
-	if c.session != nil {
-		c.session.Received()
+	if prefetched := c.raw.TakeSnapshot(); c.session != nil {
+		c.session.Received(prefetched)
 	}
 	return n, err
 }
@@ -298,6 +300,6 @@ func (c *connection) flush() error {
 func (c *connection) sayFarewell(err error) {
 	c.broken = nil
 	c.sendError("FATAL", err)
-	_ = c.raw.SetWriteDeadline(time.Now().Add(farewellTimeout))
+	defer time.AfterFunc(farewellTimeout, c.raw.Break).Stop()
 	_ = c.flush()
 }

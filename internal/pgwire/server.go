@@ -20,6 +20,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"shoal/internal/cluster"
+	"shoal/internal/intake"
 	"shoal/internal/sql"
 	"shoal/internal/sqlstate"
 )
@@ -35,6 +36,8 @@ const (
 
 // Config is what a Server needs.
 type Config struct {
+	// Intake must be open until Shutdown has returned.
+	Intake *intake.Intake
 	Engine *sql.Engine
 	Reader cluster.Reader
 	Schema cluster.Schema
@@ -63,7 +66,7 @@ func NewServer(config Config) *Server {
 }
 
 // Serve accepts connections until Shutdown, which closes the listener.
-func (s *Server) Serve(listener net.Listener) {
+func (s *Server) Serve(listener *net.TCPListener) {
 	s.mu.Lock()
 	s.listener = listener
 	if s.closing {
@@ -71,20 +74,30 @@ func (s *Server) Serve(listener net.Listener) {
 	}
 	s.mu.Unlock()
 	for {
-		socket, err := listener.Accept()
+		err := s.accept(listener)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if err != nil {
 			s.config.Log.Warn("cannot accept an SQL connection", "error", err)
 			time.Sleep(acceptRetryDelay)
-			continue
 		}
-		s.start(socket)
 	}
 }
 
-func (s *Server) start(socket net.Conn) {
+func (s *Server) accept(listener *net.TCPListener) error {
+	accepted, err := listener.AcceptTCP()
+	if err != nil {
+		return err
+	}
+	socket, err := s.config.Intake.Adopt(accepted)
+	if err == nil {
+		s.start(socket)
+	}
+	return err
+}
+
+func (s *Server) start(socket *intake.Conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// Twice the limit leaves room to tell clients why they are refused.

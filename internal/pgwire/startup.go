@@ -23,7 +23,7 @@ const (
 
 // startUp takes a connection from its first byte to its first ReadyForQuery.
 func (c *connection) startUp() error {
-	_ = c.raw.SetDeadline(time.Now().Add(loginTimeout))
+	defer time.AfterFunc(loginTimeout, c.raw.Break).Stop()
 	startup, err := c.receiveStartup()
 	if err != nil {
 		return err
@@ -46,7 +46,6 @@ func (c *connection) startUp() error {
 	}
 	c.session.SetProcessID(c.id)
 	c.in.SetMaxBodyLen(MaxMessageBytes)
-	_ = c.raw.SetDeadline(time.Time{})
 	c.send(&pgproto3.BackendKeyData{ProcessID: c.id, SecretKey: c.cancelKey[:]})
 	c.sendReady()
 	return c.broken

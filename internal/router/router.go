@@ -147,15 +147,23 @@ func (r *Router) Close() {
 
 // Snapshot fixes what a statement that has already arrived will see.
 func (r *Router) Snapshot(ctx context.Context) (cluster.Snapshot, error) {
+	return r.SnapshotBy(ctx, r.config.Clock.Read)
+}
+
+// ClockRead returns a reading of the clock.
+type ClockRead = func(context.Context) (clock.Reading, error)
+
+// SnapshotBy is Snapshot with a read of the clock that began after the statement arrived.
+func (r *Router) SnapshotBy(ctx context.Context, read ClockRead) (cluster.Snapshot, error) {
 	if !r.backlog.enter(r.now(), r.config.Cores, int(r.asking.Load())) {
 		return cluster.Snapshot{}, r.shed()
 	}
 	defer r.backlog.leave()
-	return r.snapshot(ctx)
+	return r.snapshot(ctx, read)
 }
 
-func (r *Router) snapshot(ctx context.Context) (cluster.Snapshot, error) {
-	reading, err := r.readClock(ctx)
+func (r *Router) snapshot(ctx context.Context, read ClockRead) (cluster.Snapshot, error) {
+	reading, err := read(ctx)
 	if err != nil {
 		return cluster.Snapshot{}, err
 	}

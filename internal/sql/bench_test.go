@@ -64,7 +64,7 @@ func BenchmarkQuery(b *testing.B) {
 	} {
 		b.Run(name, func(b *testing.B) {
 			for i := 0; b.Loop(); i++ {
-				s.Received()
+				s.Received(nil)
 				if err := run(i); err != nil {
 					b.Fatal(err)
 				}

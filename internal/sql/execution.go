@@ -292,7 +292,7 @@ func (x *execution) Admin() cluster.Admin { return x.config().Admin }
 
 // ChangeCatalog implements system.Session.
 func (x *execution) ChangeCatalog(edit func(*catalog.Catalog) error) error {
-	x.session.recent = cluster.Snapshot{}
+	x.session.recent = nil
 	return x.config().Schema.ChangeCatalog(x.ctx, edit)
 }
 
@@ -313,7 +313,7 @@ func (x *execution) Clock() int64 { return x.config().Schema.Now() }
 
 // Sleep implements builtin.Session.
 func (x *execution) Sleep(d time.Duration) error {
-	x.session.recent = cluster.Snapshot{}
+	x.session.recent = nil
 	select {
 	case <-time.After(d):
 		return nil

@@ -40,11 +40,11 @@ type Session struct {
 	preparedWeight int
 	scanned        parse.Statement
 
-	// pipelined is set once the caller reports what it receives. Then recent is a
-	// snapshot that was asked for, at recentAt, after the last input arrived and after
-	// the session's last commit, or its Catalog is nil.
+	// pipelined is set once the caller reports what it receives. Then recent, unless it is
+	// nil, gives a snapshot that was asked for, by recentAt, after the last input arrived and
+	// after the session's last commit.
 	pipelined bool
-	recent    cluster.Snapshot
+	recent    cluster.SnapshotFunc
 	recentAt  time.Time
 }
 
@@ -255,8 +255,11 @@ func (s *Session) ReportParameters(report func(name, value string)) {
 
 // Received tells the session that more input has arrived. A caller that calls it once
 // must do so after every read from the client. Statements that had all arrived before
-// a snapshot was asked for can then share it.
-func (s *Session) Received() { s.pipelined, s.recent = true, cluster.Snapshot{} }
+// a snapshot was asked for can then share it. If prefetched is not nil, it is such a
+// snapshot, and no statement has run since it was asked for.
+func (s *Session) Received(prefetched cluster.SnapshotFunc) {
+	s.pipelined, s.recent, s.recentAt = true, prefetched, time.Now()
+}
 
 // maxSharedAge keeps a statement's snapshot fresh when it waited behind a slow one.
 const maxSharedAge = 20 * time.Millisecond
@@ -266,12 +269,12 @@ func (s *Session) snapshot(ctx context.Context, started time.Time) (cluster.Snap
 	if s.transaction.snapshot.Catalog != nil {
 		return s.transaction.snapshot, nil
 	}
-	if s.recent.Catalog != nil && started.Sub(s.recentAt) < maxSharedAge {
-		return s.recent, nil
+	if s.recent != nil && started.Sub(s.recentAt) < maxSharedAge {
+		return s.recent(ctx)
 	}
 	snapshot, err := s.engine.config.Reader.Snapshot(ctx)
 	if err == nil && s.pipelined {
-		s.recent, s.recentAt = snapshot, started
+		s.recent, s.recentAt = func(context.Context) (cluster.Snapshot, error) { return snapshot, nil }, started
 	}
 	return snapshot, err
 }

@@ -217,12 +217,12 @@ func TestClockReads(t *testing.T) {
 func TestSharedSnapshotsStayFresh(t *testing.T) {
 	c := sqltest.New(t)
 	s, other := c.Session(t), c.Session(t)
-	s.Received()
+	s.Received(nil)
 	expect(t, s, "TABLE equipment; INSERT INTO equipment VALUES ('p', 'l', 'a'); COMMIT; SELECT count(*) FROM equipment", "1")
 	s.Must("INSERT INTO equipment VALUES ('p', 'l', 'b')")
 	expect(t, s, "SELECT count(*) FROM equipment", "2")
 	other.Must("DELETE FROM equipment")
-	s.Received()
+	s.Received(nil)
 	expect(t, s, "SELECT count(*) FROM equipment", "0")
 }
 

@@ -1,11 +1,15 @@
 package transport
 
 import (
+	"errors"
 	"io"
 	"net"
 	"sync"
 	"syscall"
-	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"shoal/internal/nonblock"
 )
 
 // socket lies under TLS, and gathers its records so that a batch costs one system
@@ -25,7 +29,7 @@ type socket struct {
 
 	readInto  []byte
 	readCount int
-	readErr   syscall.Errno
+	readErr   error
 
 	// The callbacks are bound once, so that reads and writes allocate nothing.
 	tryRead, tryWrite, writeOnce func(fd uintptr) bool
@@ -74,18 +78,12 @@ func (s *socket) drain() error {
 func (s *socket) writeNow(fd uintptr) (finished bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for s.sent < len(s.unsent) {
-		n, errno := nonblocking(syscall.SYS_WRITE, fd, s.unsent[s.sent:])
-		switch errno {
-		case 0:
-			s.sent += n
-		case syscall.EINTR:
-		case syscall.EAGAIN:
-			return false
-		default:
-			s.writeErr = errno
-			return true
-		}
+	n, err := nonblock.Write(fd, s.unsent[s.sent:])
+	if s.sent += n; errors.Is(err, syscall.EAGAIN) {
+		return false
+	} else if err != nil {
+		s.writeErr = err
+		return true
 	}
 	s.unsent, s.sent = s.unsent[:0], 0
 	if cap(s.unsent) > keptBufferBytes {
@@ -100,7 +98,7 @@ func (s *socket) Read(into []byte) (int, error) {
 		return 0, err
 	}
 	switch {
-	case s.readErr != 0:
+	case s.readErr != nil:
 		return 0, s.readErr
 	case s.readCount == 0:
 		return 0, io.EOF
@@ -109,17 +107,16 @@ func (s *socket) Read(into []byte) (int, error) {
 }
 
 func (s *socket) readNow(fd uintptr) (finished bool) {
-	for {
-		s.readCount, s.readErr = nonblocking(syscall.SYS_READ, fd, s.readInto)
-		if s.readErr != syscall.EINTR {
-			return s.readErr != syscall.EAGAIN
-		}
-	}
+	s.readCount, s.readErr = nonblock.Read(fd, s.readInto)
+	return !errors.Is(s.readErr, syscall.EAGAIN)
 }
 
-// nonblocking reads or writes without telling the scheduler, which would wake its
-// monitor thread for a call that cannot wait.
-func nonblocking(call, fd uintptr, data []byte) (int, syscall.Errno) {
-	n, _, errno := syscall.RawSyscall(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)))
-	return int(n), errno
+// limitSilence has the kernel end a connection whose data goes unacknowledged.
+// Otherwise its retransmissions back off, and a healed partition lingers.
+func limitSilence(raw syscall.RawConn) error {
+	var optionErr error
+	err := raw.Control(func(fd uintptr) {
+		optionErr = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silenceTimeout.Milliseconds()))
+	})
+	return errors.Join(err, optionErr)
 }

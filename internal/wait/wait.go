@@ -17,22 +17,39 @@ func Sleep(ctx context.Context, pause time.Duration) bool {
 	}
 }
 
-// For turns a call that takes a callback into one that blocks. The callback must run at
-// most once, and may do so after ctx has ended.
-func For[T any](ctx context.Context, start func(done func(T, error))) (T, error) {
-	type outcome struct {
-		result T
-		err    error
-	}
-	finished := make(chan outcome, 1)
-	start(func(result T, err error) { finished <- outcome{result, err} })
+// Future is a result that is set once. Any goroutine may wait for it.
+type Future[T any] struct {
+	done   chan struct{}
+	result T
+	err    error
+}
+
+// NewFuture returns a Future that is not set.
+func NewFuture[T any]() *Future[T] { return &Future[T]{done: make(chan struct{})} }
+
+// Set ends every Get.
+func (f *Future[T]) Set(result T, err error) {
+	f.result, f.err = result, err
+	close(f.done)
+}
+
+// Get returns the result, or ctx's error if that ends first.
+func (f *Future[T]) Get(ctx context.Context) (T, error) {
 	select {
-	case o := <-finished:
-		return o.result, o.err
+	case <-f.done:
+		return f.result, f.err
 	case <-ctx.Done():
 		var none T
 		return none, ctx.Err()
 	}
+}
+
+// For turns a call that takes a callback into one that blocks. The callback must run at
+// most once, and may do so after ctx has ended.
+func For[T any](ctx context.Context, start func(done func(T, error))) (T, error) {
+	outcome := NewFuture[T]()
+	start(outcome.Set)
+	return outcome.Get(ctx)
 }
 
 // ForError is For when there is no result.
