@@ -163,7 +163,7 @@ func (r *Router) SnapshotBy(ctx context.Context, read ClockRead) (cluster.Snapsh
 }
 
 func (r *Router) snapshot(ctx context.Context, read ClockRead) (cluster.Snapshot, error) {
-	reading, err := read(ctx)
+	reading, err := within(ctx, r, "the cluster clock", read)
 	if err != nil {
 		return cluster.Snapshot{}, err
 	}
