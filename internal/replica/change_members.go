@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"shoal/internal/topology"
 )
@@ -23,6 +24,13 @@ type AddVoter struct {
 type AddReadReplica struct {
 	Node topology.NodeID
 }
+
+// AddReadReplicas is AddReadReplica for several nodes in one step. It leaves out those
+// that do not answer, unless none does.
+type AddReadReplicas []topology.NodeID
+
+// greetingWait is how long a node that has not been heard from may hold up the others.
+const greetingWait = 100 * time.Millisecond
 
 // Remove removes a node's replica, whatever its role. Removing a learner cancels its Move.
 type Remove struct {
@@ -90,23 +98,57 @@ func (h *Host) newMember(r *replica, node topology.NodeID, role topology.Role) (
 }
 
 func (c AddReadReplica) plan(h *Host, r *replica) (plan, *Refusal) {
+	return AddReadReplicas{c.Node}.plan(h, r)
+}
+
+func (c AddReadReplicas) plan(h *Host, r *replica) (plan, *Refusal) {
 	if refusal := r.refuseWhileChanging(); refusal != nil {
 		return plan{}, refusal
 	}
-	if r.state.members.on(c.Node) != nil {
-		return plan{}, r.refusef(Invalid, "node %d already has a replica", c.Node)
-	}
-	added, refusal := h.newMember(r, c.Node, topology.ReadReplica)
-	if refusal != nil {
-		return plan{}, refusal
-	}
-	outcome := func(desc *topology.Range) (bool, error) {
-		if m, listed := desc.ReplicaOn(c.Node); listed && r.leading != nil && !h.longDown(c.Node) {
-			return r.leading.follower(m.ID).ready, nil
+	next, awaited, silent := slices.Clone(r.state.members), false, r.refusef(Invalid, "no node is named")
+	for _, node := range c {
+		if next.on(node) != nil {
+			return plan{}, r.refusef(Invalid, "node %d already has a replica", node)
 		}
-		return true, r.outcomeUnknown("the read replica was added, but was not seen to catch up")
+		added, refusal := h.newMember(r, node, topology.ReadReplica)
+		switch {
+		case refusal == nil:
+			added.ID += topology.ReplicaID(len(next) - len(r.state.members))
+			next = append(next, added)
+		case refusal.Reason == Busy:
+			awaited, silent = awaited || h.now < h.peer(node).watchFrom+greetingWait && h.live(node), refusal
+		default:
+			return plan{}, refusal
+		}
 	}
-	return plan{command: r.membersCommand(append(slices.Clone(r.state.members), added)), outcome: outcome}, nil
+	readers := next[len(r.state.members):]
+	if awaited || len(readers) == 0 {
+		return plan{}, silent
+	}
+	return plan{command: r.membersCommand(next), outcome: func(desc *topology.Range) (bool, error) {
+		return h.readersCaughtUp(r, desc, readers)
+	}}, nil
+}
+
+// readersCaughtUp is the outcome of adding read replicas. Once one of them serves, it waits
+// for none whose node is suspected.
+func (h *Host) readersCaughtUp(r *replica, desc *topology.Range, readers members) (finished bool, err error) {
+	var serving, coming, suspected bool
+	for _, reader := range readers {
+		switch m, listed := desc.ReplicaOn(reader.Node); {
+		case !listed || r.leading == nil || h.longDown(m.Node):
+		case r.leading.follower(m.ID).ready:
+			serving = true
+		case h.live(m.Node):
+			coming = true
+		default:
+			suspected = true
+		}
+	}
+	if serving || coming || suspected {
+		return serving && !coming, nil
+	}
+	return true, r.outcomeUnknown("the read replica was added, but was not seen to catch up")
 }
 
 func (c Remove) plan(h *Host, r *replica) (plan, *Refusal) {
