@@ -34,8 +34,10 @@ const (
 	idleTick = time.Second
 	// retryAfter is the pause after a step has failed.
 	retryAfter = time.Second
-	// inheritFor is how long a new piece's own load takes to be measured in full.
-	inheritFor = 6 * tick
+	// assumeFor is how long a new load takes to be measured in full.
+	assumeFor = 6 * tick
+	// surgeBacklog is the work, for each core, that a surge adds before it is noticed.
+	surgeBacklog = 8 * time.Millisecond
 	// maxQueuedReports bounds the reports that wait for the next tick.
 	maxQueuedReports = 1024
 )
@@ -67,11 +69,12 @@ type Config struct {
 // Balancer is one node's part in balancing. It implements cluster.Admin.
 type Balancer struct {
 	Config
-	self     topology.NodeID
-	started  time.Time
-	jobs     sync.WaitGroup
-	inbox    chan receivedReports
-	stepDone chan struct{}
+	self    topology.NodeID
+	started time.Time
+	jobs    sync.WaitGroup
+	inbox   chan receivedReports
+	// replan wakes the planners between ticks.
+	replan chan struct{}
 
 	mu     sync.Mutex
 	random *rand.Rand
@@ -94,20 +97,21 @@ type ledRange struct {
 	working bool
 	// The range takes no step before nextStep, and looks at no merge before nextMerge.
 	nextStep, nextMerge time.Duration
-	// A new piece is taken to have its part of the parent's reads until its own are measured.
-	inheritedLoad  float64
-	inheritedUntil time.Duration
+	// Until its reads are measured, a new piece is taken to have its part of the parent's, and
+	// the replicas of a range in a surge to have as many as this one.
+	assumedLoad  float64
+	assumedUntil time.Duration
 }
 
 // New returns a Balancer that answers its peers. Run makes it act.
 func New(config Config) *Balancer {
 	b := &Balancer{
 		Config: config, self: config.Transport.Self(), started: time.Now(),
-		inbox:    make(chan receivedReports, maxQueuedReports),
-		stepDone: make(chan struct{}, 1),
-		random:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		held:     map[topology.RangeID]*replicaUsage{},
-		led:      map[topology.RangeID]*ledRange{},
+		inbox:  make(chan receivedReports, maxQueuedReports),
+		replan: make(chan struct{}, 1),
+		random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		held:   map[topology.RangeID]*replicaUsage{},
+		led:    map[topology.RangeID]*ledRange{},
 	}
 	b.Transport.Handle(kindReport, b.receiveReports)
 	transport.ServeValues(b.Transport, kindClaim, b.serveClaim)
@@ -137,14 +141,45 @@ func (b *Balancer) Run(ctx context.Context) {
 			return
 		case <-timer.C:
 			timer.Reset(b.runTick(ctx))
-		case <-b.stepDone:
-			// Spreading a hot range takes several steps, and none should wait for a tick.
+		case surge := <-b.Meter.Surges():
+			b.noteSurge(surge)
+		case <-b.replan:
 			if status, err := b.Host.Status(ctx); err == nil {
 				b.mu.Lock()
 				b.planLocked(ctx, status.Ranges)
 				b.mu.Unlock()
 			}
+			if b.now() >= b.process.measuredAt+tick {
+				timer.Reset(0)
+			}
 		}
+	}
+}
+
+// noteSurge lets a range that this node leads be spread before any report has come.
+func (b *Balancer) noteSurge(surge load.Surge) {
+	local := b.Host.LookupID(surge.Range)
+	if local == nil || local.Leader() != b.self {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	now, r := b.now(), b.ledLocked(surge.Range)
+	if r.working || !b.viewLocked().CanAddReaders(local.Range) {
+		return
+	}
+	r.planner.Surge(now)
+	r.usage.reads = surge.Reads
+	r.assumedLoad, r.assumedUntil = surge.Load*float64(len(local.Range.Replicas)), now+assumeFor
+	b.planSoon()
+}
+
+// planSoon is called when a step has ended. Spreading a range takes several, and none
+// should wait for a tick.
+func (b *Balancer) planSoon() {
+	select {
+	case b.replan <- struct{}{}:
+	default:
 	}
 }
 
@@ -154,14 +189,19 @@ func (b *Balancer) runTick(ctx context.Context) time.Duration {
 	if err != nil {
 		return idleTick
 	}
+	usage := b.Meter.Collect()
 	b.mu.Lock()
-	reports := b.measureLocked(status.Ranges)
+	reports := b.measureLocked(status.Ranges, usage)
+	b.view = nil
 	busy := b.planLocked(ctx, status.Ranges)
+	if b.own.Leaders > 0 {
+		b.Meter.SetSurge(b.viewLocked().SurgeLoad(b.own.Cores), time.Duration(b.own.Cores)*surgeBacklog)
+	}
 	b.mu.Unlock()
 	for leader, report := range reports {
 		_ = b.Transport.Send(leader, kindReport, report) // The next tick sends another.
 	}
-	if busy || len(reports)+len(b.inbox) > 0 {
+	if busy || len(usage)+len(reports)+len(b.inbox) > 0 {
 		return tick
 	}
 	return idleTick
@@ -172,7 +212,6 @@ func (b *Balancer) runTick(ctx context.Context) time.Duration {
 func (b *Balancer) planLocked(ctx context.Context, ranges []replica.RangeStatus) (busy bool) {
 	now := b.now()
 	b.readReportsLocked(now)
-	b.view = nil
 	leading := map[topology.RangeID]bool{}
 	for _, status := range ranges {
 		if status.Leader != b.self {
@@ -188,7 +227,7 @@ func (b *Balancer) planLocked(ctx context.Context, ranges []replica.RangeStatus)
 		busy = busy || r.working
 	}
 	maps.DeleteFunc(b.led, func(id topology.RangeID, r *ledRange) bool {
-		return !leading[id] && !r.working && now >= max(r.nextStep, r.inheritedUntil)
+		return !leading[id] && !r.working && now >= max(r.nextStep, r.assumedUntil)
 	})
 	b.history.record(time.UnixMicro(b.Meta.Now()), b.led)
 	return busy
@@ -232,21 +271,18 @@ func (b *Balancer) startJobLocked(ctx context.Context, now time.Duration, r *led
 		return
 	}
 	r.working = true
-	id := r.state.ID
+	id, generation := r.state.ID, r.state.Generation
 	b.jobs.Go(func() {
 		err := job()
+		if local := b.Host.LookupID(id); err == nil && local != nil && local.Range.Generation > generation {
+			defer b.planSoon()
+		}
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		r.working = false
 		if err != nil && ctx.Err() == nil {
 			b.Log.Info("a balancing step failed", "range", id, "error", err)
 			r.nextStep = b.now() + retryAfter
-		}
-		if err == nil && (step.Kind == policy.AddReadReplica || step.Kind == policy.Split) {
-			select {
-			case b.stepDone <- struct{}{}:
-			default:
-			}
 		}
 	})
 }
@@ -255,19 +291,20 @@ func (b *Balancer) startJobLocked(ctx context.Context, now time.Duration, r *led
 func (r *ledRange) refresh(now time.Duration, status replica.RangeStatus, local *replicaUsage) {
 	size := sizeOf(status)
 	r.state = policy.Range{
-		Range: status.Range, Leader: status.Leader, Settled: !status.Busy,
-		Sensors: size.Sensors, Bytes: size.Bytes,
+		Range: status.Range, Leader: status.Leader, Settled: !status.Busy, CaughtUp: true,
+		Sensors: max(size.Sensors, size.Devices), Bytes: size.Bytes,
 		Outline: func() []policy.Run { return outline(status) },
 	}
 	for _, member := range status.Members {
-		r.state.Settled = r.state.Settled && member.Live && member.Ready && !member.Leaving
+		r.state.Settled = r.state.Settled && member.Live && !member.Leaving
+		r.state.CaughtUp = r.state.CaughtUp && member.Ready
 	}
 	if local != nil && local.span == status.Range.Span {
 		r.state.WriteLoad = local.write.value
 	}
-	r.usage.fill(now, &r.state)
-	if now < r.inheritedUntil {
-		r.state.ReadLoad = max(r.state.ReadLoad, r.inheritedLoad)
+	r.usage.fill(now, &r.state, now < r.assumedUntil)
+	if now < r.assumedUntil {
+		r.state.ReadLoad = max(r.state.ReadLoad, r.assumedLoad)
 	}
 }
 

@@ -52,10 +52,9 @@ func millisPerSecond(spent, elapsed time.Duration) float64 {
 
 // measureLocked updates the load of the node and its replicas, and returns the report
 // for each leader whose ranges had any.
-func (b *Balancer) measureLocked(ranges []replica.RangeStatus) map[topology.NodeID][]byte {
+func (b *Balancer) measureLocked(ranges []replica.RangeStatus, usage map[topology.RangeID]load.Usage) map[topology.NodeID][]byte {
 	elapsed := b.now() - b.process.measuredAt
 	own := b.process.measure(elapsed)
-	usage := b.Meter.Collect()
 
 	// Work is timed by the clock, so it overstates CPU when cores are short.
 	var timed time.Duration
@@ -74,7 +73,7 @@ func (b *Balancer) measureLocked(ranges []replica.RangeStatus) map[topology.Node
 		own.WorkMillisPerSecond += local.read.value + local.write.value
 		if member, _ := status.Range.ReplicaOn(b.self); member.Role != topology.ReadReplica {
 			own.Sensors += local.size.Sensors
-			own.Weight += policy.Weight(local.size.Sensors, local.size.Bytes)
+			own.Weight += policy.Weight(max(local.size.Sensors, local.size.Devices), local.size.Bytes)
 		}
 		if status.Leader == b.self {
 			own.Leaders++

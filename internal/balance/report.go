@@ -98,11 +98,11 @@ func (u *rangeUsage) add(from topology.NodeID, newest report, reads, writes []lo
 }
 
 // fill sums the reports into r, leaving out what is old or from before a split.
-func (u *rangeUsage) fill(now time.Duration, r *policy.Range) {
+func (u *rangeUsage) fill(now time.Duration, r *policy.Range, keepSamples bool) {
 	maps.DeleteFunc(u.reports, func(_ topology.NodeID, old report) bool {
 		return now-old.receivedAt > reportLife || old.span != r.Span
 	})
-	if len(u.reports) == 0 {
+	if len(u.reports) == 0 && !keepSamples {
 		u.reads, u.writes = nil, nil
 	}
 	u.queriesPerSecond, u.readingsPerSecond = 0, 0

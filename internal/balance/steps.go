@@ -5,20 +5,22 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"shoal/internal/balance/policy"
 	"shoal/internal/cluster"
 	"shoal/internal/keys"
 	"shoal/internal/replica"
 	"shoal/internal/topology"
+	"shoal/internal/wait"
 )
 
 // claimCall asks a node to admit its part in a step, or ends that part.
 type claimCall struct {
-	Claim    policy.Claim
-	Arriving bool
-	Release  bool
-	Taken    bool
+	Claim   policy.Claim
+	Side    policy.Side
+	Release bool
+	Taken   bool
 }
 
 type claimReply struct {
@@ -29,7 +31,7 @@ type claimReply struct {
 // takeStep carries out a step that the range's planner chose. While nodes decline, it
 // lets the planner choose again.
 func (b *Balancer) takeStep(ctx context.Context, r *ledRange, step policy.Step) error {
-	for try := 1; step.Claim != nil && !b.claim(ctx, step); try++ {
+	for try := 1; !b.claim(ctx, step); try++ {
 		b.mu.Lock()
 		next, ok := r.planner.Next(b.now(), &r.state, b.viewLocked())
 		if ok = ok && try < policy.Tries; !ok && step.Claim.Purpose != policy.ForLoad {
@@ -42,38 +44,32 @@ func (b *Balancer) takeStep(ctx context.Context, r *ledRange, step policy.Step) 
 		step = next
 	}
 	err := b.execute(ctx, step, false)
-	if step.Claim != nil {
-		b.release(ctx, step, err == nil)
-	}
+	b.release(ctx, step.Claim, step.Parties(), err == nil)
 	return err
 }
 
-// claim reports whether both ends of a step admit it. Repair does not ask the node
-// that is being replaced.
+// claim reports whether all parties to a step admit it.
 func (b *Balancer) claim(ctx context.Context, step policy.Step) bool {
-	admits := func(node topology.NodeID, arriving bool) bool {
-		reply, err := callQuickly[claimReply](ctx, b, node, kindClaim, claimCall{Claim: *step.Claim, Arriving: arriving})
+	parties := step.Parties()
+	for i, party := range parties {
+		reply, err := callQuickly[claimReply](ctx, b, party.Node, kindClaim, claimCall{Claim: *step.Claim, Side: party.Side})
+		if err != nil {
+			// The claim may have been admitted all the same.
+			i++
+		}
+		if err != nil || !reply.Admitted {
+			b.release(ctx, step.Claim, parties[:i], false)
+			return false
+		}
 		step.Claim.TargetWeight = reply.Claim.TargetWeight
-		return err == nil && reply.Admitted
-	}
-	if !admits(step.To, true) {
-		return false
-	}
-	if step.Claim.Purpose != policy.ForRepair && !admits(step.From, false) {
-		b.release(ctx, step, false)
-		return false
 	}
 	return true
 }
 
-func (b *Balancer) release(ctx context.Context, step policy.Step, taken bool) {
-	ends := []topology.NodeID{step.To}
-	if step.Claim.Purpose != policy.ForRepair {
-		ends = append(ends, step.From)
-	}
-	for _, node := range ends {
+func (b *Balancer) release(ctx context.Context, claim *policy.Claim, parties []policy.Party, taken bool) {
+	for _, party := range parties {
 		// A claim that is not released expires.
-		_, _ = callQuickly[claimReply](ctx, b, node, kindClaim, claimCall{Claim: *step.Claim, Release: true, Taken: taken})
+		_, _ = callQuickly[claimReply](ctx, b, party.Node, kindClaim, claimCall{Claim: *claim, Side: party.Side, Release: true, Taken: taken})
 	}
 }
 
@@ -81,10 +77,14 @@ func (b *Balancer) serveClaim(_ context.Context, request claimCall) (claimReply,
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if request.Release {
-		b.ledger.Release(b.now(), request.Claim.Range, request.Taken)
+		b.ledger.Release(b.now(), request.Claim.Range, request.Side, request.Taken)
+		if request.Taken && request.Side == policy.Target {
+			// This node may lead the range now.
+			b.planSoon()
+		}
 		return claimReply{}, nil
 	}
-	admitted := b.ledger.Admit(b.now(), &request.Claim, request.Arriving, b.own, b.viewLocked())
+	admitted := b.ledger.Admit(b.now(), &request.Claim, request.Side, b.own, b.viewLocked())
 	return claimReply{admitted, request.Claim}, nil
 }
 
@@ -104,6 +104,7 @@ func (b *Balancer) execute(ctx context.Context, step policy.Step, byHand bool) e
 	}
 	if split, ok := change.(replica.Split); ok {
 		b.adoptPieces(step.Range, split.Cuts, reads)
+		b.awaitLeaders(ctx, split.Cuts)
 	}
 	event := cluster.Event{
 		Kind: string(step.Kind), Range: step.Range, Span: before.Range.Span,
@@ -134,13 +135,23 @@ func (b *Balancer) change(ctx context.Context, step policy.Step, byHand bool) (r
 	case policy.AddVoter:
 		return replica.AddVoter{Node: step.To}, fmt.Sprintf("on node %d", step.To), nil
 	case policy.AddReadReplica:
-		return replica.AddReadReplica{Node: step.To}, fmt.Sprintf("on node %d", step.To), nil
+		return replica.AddReadReplicas(step.Readers), fmt.Sprintf("on nodes %v", step.Readers), nil
 	case policy.DropVoter, policy.DropReadReplica:
 		return replica.Remove{Node: step.From, Generation: step.Generation}, fmt.Sprintf("from node %d", step.From), nil
 	case policy.TransferLeader:
 		return replica.TransferLeader{To: step.To}, fromTo, nil
 	}
 	return nil, "", fmt.Errorf("this node does not know the step %q", step.Kind)
+}
+
+// awaitLeaders waits briefly for the pieces of a split to elect their leaders.
+func (b *Balancer) awaitLeaders(ctx context.Context, cuts []replica.Cut) {
+	leaderless := func(cut replica.Cut) bool {
+		piece := b.Host.LookupID(cut.ID)
+		return piece != nil && piece.Leader() == 0
+	}
+	for until := b.now() + tick; slices.ContainsFunc(cuts, leaderless) && b.now() < until && wait.Sleep(ctx, time.Millisecond); {
+	}
 }
 
 // readsByPiece divides a range's read load among the pieces that cuts would make.
@@ -167,6 +178,6 @@ func (b *Balancer) adoptPieces(parent topology.RangeID, cuts []replica.Cut, read
 	now, planner := b.now(), b.ledLocked(parent).planner
 	for i, cut := range append([]replica.Cut{{ID: parent}}, cuts...) {
 		piece := b.ledLocked(cut.ID)
-		piece.planner, piece.inheritedLoad, piece.inheritedUntil = planner.Piece(now), reads[i], now+inheritFor
+		piece.planner, piece.assumedLoad, piece.assumedUntil = planner.Piece(now), reads[i], now+assumeFor
 	}
 }

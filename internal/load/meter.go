@@ -34,10 +34,11 @@ type Usage struct {
 	Writes   []Sample
 }
 
-// Meter gathers Usage. The zero value is ready to use.
+// Meter gathers Usage, and looks out for surges. The zero value is ready to use.
 type Meter struct {
 	mu     sync.Mutex
 	ranges map[topology.RangeID]*rangeMeter
+	surges surges
 }
 
 type rangeMeter struct {
@@ -51,7 +52,9 @@ func (m *Meter) RecordRead(id topology.RangeID, whole, served keys.Span, elapsed
 	defer m.mu.Unlock()
 	r := m.rangeLocked(id)
 	r.queries++
-	r.reads.add(Sample{Served: served, Whole: whole}, int64(elapsed))
+	sample := Sample{Served: served, Whole: whole}
+	r.reads.add(sample, int64(elapsed))
+	m.surges.add(time.Since(epoch), id, sample, elapsed)
 }
 
 // RecordWrite notes that the range's leader accepted readings for the devices in span.
@@ -66,6 +69,7 @@ func (m *Meter) Collect() map[topology.RangeID]Usage {
 	m.mu.Lock()
 	ranges := m.ranges
 	m.ranges = nil
+	m.surges.forgetQuiet(time.Since(epoch))
 	m.mu.Unlock()
 
 	usage := make(map[topology.RangeID]Usage, len(ranges))

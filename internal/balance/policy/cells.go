@@ -14,20 +14,31 @@ import (
 // A node then exchanges Raft traffic with few peers, however many replicas it has.
 //
 // A range's home is the cell of its newest voter. So a range changes cells by moving one
-// voter, and the others follow.
+// voter, and the others follow, to the nodes of that voter's crew.
 
 // cellMachines is the fewest machines in a cell. A cell has at most one node of each.
-const cellMachines = 8
+const cellMachines = 9
 
 // cell is the nth group of machines, and the layer-th node on each.
 type cell struct{ nth, layer int }
 
-// assignCells gives each node a cell that spans the zones. It goes by the order in which
+// seat is a node's place. Its crew is as many nodes of the cell as a range has voters,
+// itself among them, in different zones if there are enough.
+type seat struct {
+	cell cell
+	crew []topology.NodeID
+}
+
+// assignSeats gives each node a cell that spans the zones. It goes by the order in which
 // nodes joined, so a new node changes only the last cells.
-func assignCells(nodes []cluster.NodeStatus) map[topology.NodeID]cell {
+func assignSeats(nodes []cluster.NodeStatus) map[topology.NodeID]seat {
 	type machine struct{ rank, nodes int }
 	machines, inZone := map[string]*machine{}, map[string]int{}
-	cells := make(map[topology.NodeID]cell, len(nodes))
+	type ranked struct {
+		id          topology.NodeID
+		rank, layer int
+	}
+	var order []ranked
 	for _, node := range slices.SortedFunc(slices.Values(nodes), func(a, b cluster.NodeStatus) int { return cmp.Compare(a.ID, b.ID) }) {
 		m := machines[node.Machine]
 		if m == nil {
@@ -35,7 +46,7 @@ func assignCells(nodes []cluster.NodeStatus) map[topology.NodeID]cell {
 			machines[node.Machine] = m
 			inZone[node.Zone]++
 		}
-		cells[node.ID] = cell{m.rank, m.nodes}
+		order = append(order, ranked{node.ID, m.rank, m.nodes})
 		if !isLeaving(&node) {
 			m.nodes++
 		}
@@ -45,49 +56,77 @@ func assignCells(nodes []cluster.NodeStatus) map[topology.NodeID]cell {
 	if count < 2 {
 		return nil
 	}
-	for id, c := range cells {
-		cells[id] = cell{min(c.nth/perZone, count-1), c.layer}
+	slices.SortStableFunc(order, func(a, b ranked) int { return cmp.Compare(a.rank, b.rank) })
+	cells := map[cell][]topology.NodeID{}
+	for _, node := range order {
+		in := cell{min(node.rank/perZone, count-1), node.layer}
+		cells[in] = append(cells[in], node.id)
 	}
-	return cells
+	seats := make(map[topology.NodeID]seat, len(nodes))
+	for in, members := range cells {
+		for crew := range slices.Chunk(members, cluster.WantedVoters) {
+			for _, id := range crew {
+				seats[id] = seat{in, crew}
+			}
+		}
+	}
+	return seats
 }
 
-func (c *Cluster) home(r *topology.Range) cell {
+func (c *Cluster) home(r *topology.Range) seat {
 	var newest topology.Replica
 	for _, member := range r.Replicas {
 		if member.Role != topology.ReadReplica && member.ID >= newest.ID {
 			newest = member
 		}
 	}
-	return c.cells[newest.Node]
+	return c.seats[newest.Node]
 }
 
 // atHome returns a test for the nodes of a range's home.
 func (c *Cluster) atHome(r *topology.Range) func(*cluster.NodeStatus) bool {
-	home := c.home(r)
-	return func(node *cluster.NodeStatus) bool { return c.cells[node.ID] == home }
+	home := c.home(r).cell
+	return func(node *cluster.NodeStatus) bool { return c.seats[node.ID].cell == home }
 }
 
 // worthLeaving reports whether a node's cell is so much lighter than the range's home that
 // the whole range should go there.
 func (c *Cluster) worthLeaving(r *Range, to *cluster.NodeStatus) bool {
-	perNode := Weight(r.Sensors, r.Bytes) * cluster.WantedVoters / cellMachines
-	return c.worthMoving(perNode, c.cellWeights[c.home(r.Range)], c.cellWeights[c.cells[to.ID]])
+	perNode := r.weight() * cluster.WantedVoters / cellMachines
+	return c.worthMoving(perNode, c.cellWeights[c.home(r.Range).cell], c.cellWeights[c.seats[to.ID].cell])
 }
 
-// moveHome brings a cool range's voters into one cell.
+// followers returns the nodes to which a range's other voters will follow one that moves.
+func (c *Cluster) followers(r *Range, to *cluster.NodeStatus) []topology.NodeID {
+	if c.atHome(r.Range)(to) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(c.seats[to.ID].crew), func(id topology.NodeID) bool {
+		return id == to.ID || c.node(id).State != cluster.NodeLive
+	})
+}
+
+// moveHome brings a range's voters into one cell, unless it is busy with reads.
 func (p *Planner) moveHome(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
-	if r.share() > c.fairShare()/2 {
+	if r.share()-r.WriteLoad > c.fairShare()/2 {
 		return Step{}, false
 	}
-	atHome := c.atHome(r.Range)
+	atHome, crew := c.atHome(r.Range), c.home(r.Range).crew
+	crewFirst := func(node *cluster.NodeStatus) float64 {
+		if slices.Contains(crew, node.ID) {
+			return -1
+		}
+		return byWeight(node)
+	}
 	for _, id := range voters(r.Range) {
 		if atHome(c.node(id)) {
 			continue
 		}
-		if to := c.placeVoter(r, id, p.random, byWeight, atHome); to != nil {
+		suits := func(node *cluster.NodeStatus) bool { return atHome(node) && c.hasRoom(r, c.node(id), node) }
+		if to := c.placeVoter(r, id, p.random, crewFirst, suits); to != nil {
 			return Step{
 				Kind: Move, From: id, To: to.ID,
-				Claim:  &Claim{Range: r.ID, Purpose: ForRepair, Weight: Weight(r.Sensors, r.Bytes)},
+				Claim:  &Claim{Range: r.ID, Purpose: ForRepair, Weight: r.weight()},
 				Reason: fmt.Sprintf("peers: node %d is not in the cell of the range's newest voter", id),
 			}, true
 		}

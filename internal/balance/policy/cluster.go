@@ -26,11 +26,11 @@ type Cluster struct {
 	live      []*cluster.NodeStatus
 	machines  int
 	zones     int
-	// cells is nil in a cluster that is all one cell. cellWeights are means over live nodes.
-	cells       map[topology.NodeID]cell
+	// seats is nil in a cluster that is all one cell. cellWeights are means over live nodes.
+	seats       map[topology.NodeID]seat
 	cellWeights map[cell]int64
 	// These are means over the live nodes.
-	cpu, work, weight, sensors float64
+	cpu, work, weight float64
 }
 
 // NewCluster summarises the nodes, which it keeps.
@@ -48,18 +48,18 @@ func NewCluster(nodes []cluster.NodeStatus, balancing bool) *Cluster {
 		}
 	}
 	c.machines, c.zones = len(machines), len(zones)
-	c.cells, c.cellWeights = assignCells(nodes), map[cell]int64{}
+	c.seats, c.cellWeights = assignSeats(nodes), map[cell]int64{}
 	cellSizes := map[cell]int64{}
 	for _, node := range c.live {
-		cellSizes[c.cells[node.ID]]++
+		cellSizes[c.seats[node.ID].cell]++
 	}
 	for _, node := range c.live {
-		c.cellWeights[c.cells[node.ID]] += node.Weight / cellSizes[c.cells[node.ID]]
+		in := c.seats[node.ID].cell
+		c.cellWeights[in] += node.Weight / cellSizes[in]
 		count := float64(len(c.live))
 		c.cpu += node.CPUMillisPerSecond / count
 		c.work += node.WorkMillisPerSecond / count
 		c.weight += float64(node.Weight) / count
-		c.sensors += float64(node.Sensors) / count
 	}
 	return c
 }
@@ -82,6 +82,10 @@ func (c *Cluster) fairShare() float64 {
 	// In a large cluster that is mostly idle, the mean would spread any load absurdly thin.
 	return max(min(max(2*float64(len(c.live)), leastFairShare), 5*leastFairShare), c.work/2)
 }
+
+// SurgeLoad is the load of one replica that is too much to wait and see, on a node with
+// so many cores.
+func (c *Cluster) SurgeLoad(cores int) float64 { return max(1.5*c.fairShare(), 100*float64(cores)) }
 
 // workTolerance is how far above the mean a node's work may be.
 func (c *Cluster) workTolerance() float64 { return max(2*leastFairShare, 0.15*c.cpu) }

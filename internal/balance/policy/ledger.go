@@ -15,8 +15,8 @@ const (
 	claimLife = time.Minute
 	// claimEcho is how long a finished move takes to show in a node's measured load.
 	claimEcho = 750 * time.Millisecond
-	// followedEcho is how much longer it takes for the range's other voters to show.
-	followedEcho = 2 * time.Second
+	// followerEcho is how much longer it takes for the range's other voters to follow.
+	followerEcho = 2 * time.Second
 )
 
 // Purpose is what a move is meant to even out.
@@ -36,11 +36,43 @@ type Claim struct {
 	Purpose Purpose
 	Work    float64
 	Weight  int64
-	// Followed says that the range's other voters will come to the same cell.
-	Followed bool
-	// TargetWeight is filled in by the node that would gain the load, for the other to
-	// compare with its own.
+	// MeanWeight is the leader's. In a large cluster, others may not have heard of new data yet.
+	MeanWeight float64
+	// TargetWeight is filled in by the heaviest node that would gain the load, for the
+	// source to compare with its own.
 	TargetWeight int64
+}
+
+// Side is a node's part in a step.
+type Side uint8
+
+// The sides.
+const (
+	Target Side = iota
+	Follower
+	Source
+)
+
+// Party is a node that must admit a step.
+type Party struct {
+	Node topology.NodeID
+	Side Side
+}
+
+// Parties lists the nodes that are asked for a step's claim, in order. Repair does not ask
+// the node that is being replaced.
+func (s Step) Parties() []Party {
+	if s.Claim == nil {
+		return nil
+	}
+	parties := []Party{{s.To, Target}}
+	for _, id := range s.Followers {
+		parties = append(parties, Party{id, Follower})
+	}
+	if s.Claim.Purpose != ForRepair {
+		parties = append(parties, Party{s.From, Source})
+	}
+	return parties
 }
 
 // Ledger holds the claims that a node has admitted. The zero value is empty.
@@ -50,31 +82,31 @@ type Ledger struct {
 
 type ledgerEntry struct {
 	Claim
-	// sign is 1 for load that is arriving, and -1 for load that is leaving.
-	sign     int64
+	side     Side
 	released bool
 	expires  time.Duration
 }
 
 // Admit reports whether the step still helps, given the node's own newest load and
 // the claims before it, and records the claim if so.
-func (l *Ledger) Admit(now time.Duration, claim *Claim, arriving bool, own cluster.NodeLoad, c *Cluster) bool {
+func (l *Ledger) Admit(now time.Duration, claim *Claim, side Side, own cluster.NodeLoad, c *Cluster) bool {
 	maps.DeleteFunc(l.entries, func(id topology.RangeID, e ledgerEntry) bool { return e.expires <= now || id == claim.Range })
 	work, weight, arrivals, leaderMoves := own.WorkMillisPerSecond, own.Weight, 0, 0
 	for _, e := range l.entries {
-		work += float64(e.sign) * e.Work
-		weight += e.sign * e.Weight
-		if e.Followed {
-			weight += e.sign * e.Weight * (cluster.WantedVoters - 1)
+		if e.side == Source {
+			work, weight = work-e.Work, weight-e.Weight
+		} else {
+			work, weight = work+e.Work, weight+e.Weight
 		}
 		if e.Purpose == ForLeaders {
 			leaderMoves++
-		} else if e.sign > 0 && !e.released {
+		} else if e.side == Target && !e.released {
 			arrivals++
 		}
 	}
 
 	var helps bool
+	arriving := side != Source
 	switch {
 	case claim.Purpose == ForLeaders:
 		helps = leaderMoves == 0
@@ -82,39 +114,40 @@ func (l *Ledger) Admit(now time.Duration, claim *Claim, arriving bool, own clust
 	case claim.Purpose == ForRepair:
 		helps = true
 	case claim.Purpose == ForLoad && arriving:
-		helps = work+claim.Work/2 <= c.work
+		// Where most nodes are idle, any range takes one of them past the mean.
+		helps = work+claim.Work/2 <= c.work || work == 0
 	case claim.Purpose == ForLoad:
 		helps = work-claim.Work/2 > c.work && work > c.work+c.workTolerance()/2
 	case arriving:
-		helps, claim.TargetWeight = float64(weight) < c.weight, weight
+		helps, claim.TargetWeight = float64(weight) < max(c.weight, claim.MeanWeight), max(claim.TargetWeight, weight)
 	default:
 		helps = c.worthMoving(claim.Weight, weight, claim.TargetWeight)
 	}
 	if !helps {
 		return false
 	}
-	entry := ledgerEntry{Claim: *claim, sign: -1, expires: now + claimLife}
-	if arriving {
-		entry.sign = 1
-	}
 	if l.entries == nil {
 		l.entries = map[topology.RangeID]ledgerEntry{}
 	}
-	l.entries[claim.Range] = entry
+	l.entries[claim.Range] = ledgerEntry{Claim: *claim, side: side, expires: now + claimLife}
 	return true
 }
 
 // Release ends a range's claim. If the step was taken, the claim counts for a little
 // longer, until the node's own figures show it.
-func (l *Ledger) Release(now time.Duration, id topology.RangeID, taken bool) {
+func (l *Ledger) Release(now time.Duration, id topology.RangeID, side Side, taken bool) {
 	entry, ok := l.entries[id]
+	if entry.side != side {
+		// The voter has followed already, under a claim of its own.
+		return
+	}
 	if !ok || !taken {
 		delete(l.entries, id)
 		return
 	}
 	entry.released, entry.expires = true, now+claimEcho
-	if entry.Followed {
-		entry.expires += followedEcho
+	if entry.side == Follower {
+		entry.expires += followerEcho
 	}
 	l.entries[id] = entry
 }

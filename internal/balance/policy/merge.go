@@ -21,7 +21,7 @@ type Offer struct {
 
 // Offer returns the range's offer, if it has been cool for long enough to merge.
 func (p *Planner) Offer(now time.Duration, r *Range, c *Cluster) (Offer, bool) {
-	ready := c.Balancing && r.Settled && now-p.coolSince >= CoolAfter &&
+	ready := c.Balancing && r.Settled && r.CaughtUp && now-p.coolSince >= CoolAfter &&
 		r.Span.Start >= keys.FirstDevice && len(readReplicas(r.Range)) == 0
 	return Offer{Range: r.Range, Sensors: r.Sensors, Bytes: r.Bytes, Share: r.share()}, ready
 }
@@ -38,7 +38,8 @@ func (c *Cluster) PlanMerge(left, right Offer) (Step, bool) {
 	// it would be cut again.
 	cut := right.Range.Span.Start
 	inLine := cut != lineOf(cut).Start
-	if limit := c.maxSensors() * 9 / 10; sensors > limit && (!inLine || sensors > mostMaxSensors) {
+	limit := c.maxSensors(c.weight)
+	if sensors > limit*9/10 && (!inLine || sensors > mostMaxSensors) {
 		return Step{}, false
 	}
 	small, large := left, right
@@ -49,7 +50,7 @@ func (c *Cluster) PlanMerge(left, right Offer) (Step, bool) {
 		left.Range.ID, right.Range.ID, left.Share+right.Share, sensors)
 	if step, ok := c.Align(small.Range, large.Range); ok {
 		step.Reason = reason
-		return step, inLine || small.Bytes <= maxAlignBytes && small.Sensors <= c.maxSensors()/4
+		return step, inLine || small.Bytes <= maxAlignBytes && small.Sensors <= limit/4
 	}
 	return Step{Kind: Merge, Range: left.Range.ID, Reason: reason}, true
 }

@@ -22,6 +22,8 @@ import (
 const (
 	// HotAfter is how long a range must be hot before anything is done about it.
 	HotAfter = 500 * time.Millisecond
+	// surgeFor is long enough for a split and the step after it.
+	surgeFor = time.Second
 	// writesHotAfter is longer, because a bulk load passes through a range in about a
 	// second, and cuts made behind it help nothing.
 	writesHotAfter = 1500 * time.Millisecond
@@ -59,9 +61,13 @@ type Step struct {
 	Generation uint64
 	// From loses a replica or the leadership, and To gains it.
 	From, To topology.NodeID
+	// Readers are the nodes that gain a read replica.
+	Readers []topology.NodeID
 	// Cuts are a split's new boundaries, in order.
 	Cuts []keys.Key
-	// Claim is what From and To must admit first, if anything.
+	// Followers are the nodes to which later steps will move the other voters.
+	Followers []topology.NodeID
+	// Claim is what the step's Parties must admit first, if anything.
 	Claim  *Claim
 	Reason string
 }
@@ -70,8 +76,9 @@ type Step struct {
 type Range struct {
 	*topology.Range
 	Leader topology.NodeID
-	// Settled says that every member is live, caught up and staying.
-	Settled        bool
+	// Settled says that every member is live and staying, and CaughtUp that none lags.
+	Settled, CaughtUp bool
+	// Sensors counts a device that has only rows as one.
 	Sensors, Bytes int64
 	// ReadLoad is the sum over the replicas. WriteLoad is what each of them pays.
 	ReadLoad, WriteLoad float64
@@ -89,6 +96,8 @@ type Run struct {
 // Weight measures a replica's data, in sensors. History counts a sensor for each
 // MiB, which is about a month of one, and an empty range still costs its upkeep.
 func Weight(sensors, bytes int64) int64 { return 500 + sensors + bytes>>20 }
+
+func (r *Range) weight() int64 { return Weight(r.Sensors, r.Bytes) }
 
 // share is the load on one replica.
 func (r *Range) share() float64 { return r.shareAmong(len(r.Replicas)) }
@@ -115,13 +124,17 @@ func readReplicas(r *topology.Range) []topology.NodeID { return nodes(r, true) }
 type Planner struct {
 	random *rand.Rand
 	// Each is the last time at which its condition was false.
-	hotSince, coolSince, surplusSince, crowdedSince, largeSince time.Duration
-	leadingSince, weighFrom, holdUntil, youngUntil              time.Duration
+	hotSince, coolSince, surplusSince, crowdedSince time.Duration
+	// fillingAt is when the range last grew by a twentieth, to filledTo sensors, or had a
+	// voter that was about to shed it. Its writes were then no sign of a hot spot.
+	fillingAt                                                  time.Duration
+	filledTo                                                   int64
+	leadingSince, weighFrom, holdUntil, youngUntil, surgeUntil time.Duration
 }
 
 // NewPlanner starts to plan for a range. Times count from any fixed moment.
 func NewPlanner(now time.Duration, random *rand.Rand) *Planner {
-	return &Planner{random: random, hotSince: now, coolSince: now, surplusSince: now, crowdedSince: now, largeSince: now, leadingSince: now, weighFrom: now + handOverWait}
+	return &Planner{random: random, hotSince: now, coolSince: now, surplusSince: now, crowdedSince: now, leadingSince: now, weighFrom: now + handOverWait}
 }
 
 // Piece returns the planner of a piece of the range. It remembers for how long the
@@ -129,9 +142,17 @@ func NewPlanner(now time.Duration, random *rand.Rand) *Planner {
 func (p *Planner) Piece(now time.Duration) *Planner {
 	piece := NewPlanner(now, p.random)
 	piece.hotSince, piece.crowdedSince, piece.weighFrom = p.hotSince, p.crowdedSince, p.weighFrom
-	piece.youngUntil = now + youngFor
+	piece.youngUntil, piece.surgeUntil = now+youngFor, p.surgeUntil
 	return piece
 }
+
+// Surge says that the range's reads have just risen above the cluster's SurgeLoad. They
+// are spread at once, and by the quickest means.
+func (p *Planner) Surge(now time.Duration) {
+	p.hotSince, p.surgeUntil = min(p.hotSince, now-HotAfter), now+surgeFor
+}
+
+func (p *Planner) surging(now time.Duration) bool { return now < p.surgeUntil }
 
 // Hold keeps the range where an operator, or a neighbour that will merge with it,
 // is putting it.
@@ -152,8 +173,8 @@ func (p *Planner) Observe(now time.Duration, r *Range, c *Cluster) {
 	if len(readReplicas(r.Range)) == 0 || r.shareAmong(len(r.Replicas)-1) > c.fairShare()/2 {
 		p.surplusSince = now
 	}
-	if r.Sensors <= c.maxSensors() && r.Bytes <= maxBytes {
-		p.largeSince = now
+	if r.Sensors > p.filledTo+p.filledTo/20 || c.overfull(r) {
+		p.fillingAt, p.filledTo = now, r.Sensors
 	}
 	if len(c.crowdedVoters(r)) == 0 {
 		p.crowdedSince = now
@@ -167,8 +188,13 @@ func (p *Planner) Next(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 	if c.Balancing {
 		rules = append(rules, p.splitForSize, p.splitForLoad, p.addReadReplica, p.dropReadReplica)
 	}
-	if c.Balancing && r.Settled && !p.Held(now) {
-		rules = append(rules, p.moveForZones, p.moveForLoad, p.moveHome, p.moveForWeight, p.moveLeader)
+	switch {
+	case !c.Balancing || !r.Settled || p.Held(now):
+	case c.overfull(r):
+		// The members of such a range may well lag until it has left them.
+		rules = append(rules, p.moveHome, p.moveForWeight, p.moveForZones, p.moveForLoad)
+	case r.CaughtUp:
+		rules = append(rules, p.moveForZones, p.moveHome, p.moveForLoad, p.moveForWeight, p.moveLeader)
 	}
 	for _, rule := range rules {
 		if step, ok := rule(now, r, c); ok {

@@ -18,7 +18,7 @@ func (p *Planner) repair(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
 		}
 	}
 	current, wanted := voters(r.Range), c.WantedVoters(r.ID)
-	claim := &Claim{Range: r.ID, Purpose: ForRepair, Weight: Weight(r.Sensors, r.Bytes)}
+	claim := &Claim{Range: r.ID, Purpose: ForRepair, Weight: r.weight()}
 	for _, id := range current {
 		node := c.node(id)
 		if !isLeaving(node) {
@@ -37,7 +37,7 @@ func (p *Planner) repair(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
 			return Step{Kind: AddVoter, To: to.ID, Claim: claim, Reason: reason}, true
 		}
 	}
-	if len(current) > wanted && r.Settled {
+	if len(current) > wanted && r.Settled && r.CaughtUp {
 		followers := slices.DeleteFunc(current, func(id topology.NodeID) bool { return id == r.Leader })
 		return Step{Kind: DropVoter, From: c.costliest(followers, byWeight).ID, Reason: reason}, true
 	}
@@ -69,7 +69,7 @@ func (p *Planner) moveForZones(_ time.Duration, r *Range, c *Cluster) (Step, boo
 		if to := p.placeForRepair(r, id, c); to != nil && c.inZone(to.Zone, current) < together-1 {
 			return Step{
 				Kind: Move, From: id, To: to.ID,
-				Claim:  &Claim{Range: r.ID, Purpose: ForRepair, Weight: Weight(r.Sensors, r.Bytes)},
+				Claim:  &Claim{Range: r.ID, Purpose: ForRepair, Weight: r.weight()},
 				Reason: fmt.Sprintf("zones: %d voters are in zone %q", together, zone),
 			}, true
 		}

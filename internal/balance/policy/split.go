@@ -16,8 +16,9 @@ const (
 	// Fewer ranges mean fewer Raft entries, and smaller ones even out better.
 	fewestMaxSensors = 16_000
 	mostMaxSensors   = 60_000
-	// largeAfter lets the other nodes' holdings, which set the limit, catch up with a load.
-	largeAfter = 2 * time.Second
+	// sparseMaxSensors replaces the lower of them in a large cluster that is nearly empty,
+	// so that each line can have nodes of its own.
+	sparseMaxSensors = 2_000
 	// maxBytes is above a large line's month of history.
 	maxBytes = 32 << 30
 	// maxWays bounds the pieces of one split.
@@ -30,9 +31,14 @@ const (
 	mostCrossingInLine       = 0.15
 )
 
-// maxSensors is the size at which a range is split between its lines.
-func (c *Cluster) maxSensors() int64 {
-	return min(max(int64(c.sensors/6), fewestMaxSensors), mostMaxSensors)
+// maxSensors is the size at which a range is split between its lines, on a node of
+// the given weight.
+func (c *Cluster) maxSensors(weight float64) int64 {
+	fewest := int64(fewestMaxSensors)
+	if c.seats != nil {
+		fewest = min(max(int64(2*c.weight), sparseMaxSensors), fewest)
+	}
+	return min(max(int64(weight/6), fewest), mostMaxSensors)
 }
 
 // lineOf returns the span of the line that a key is in.
@@ -43,8 +49,10 @@ func lineOf(key keys.Key) keys.Span {
 
 // splitForSize cuts a large range into pieces of about two thirds of the limit. It
 // cuts inside a line only if that line alone is twice the highest limit.
-func (p *Planner) splitForSize(now time.Duration, r *Range, c *Cluster) (Step, bool) {
-	if now-p.largeSince < largeAfter || r.Span.Start < keys.FirstDevice {
+func (*Planner) splitForSize(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
+	// While data pours in, the mean is out of date, and the leader's own weight is not.
+	limit := c.maxSensors(max(c.weight, float64(c.node(r.Leader).Weight)))
+	if r.Sensors <= limit && r.Bytes <= maxBytes || r.Span.Start < keys.FirstDevice {
 		return Step{}, false
 	}
 	runs := r.Outline()
@@ -54,7 +62,7 @@ func (p *Planner) splitForSize(now time.Duration, r *Range, c *Cluster) (Step, b
 		total += run.Sensors
 		lineSensors[lineOf(run.Start)] += run.Sensors
 	}
-	ways := min(maxWays, math.Ceil(1.5*max(float64(r.Sensors)/float64(c.maxSensors()), float64(r.Bytes)/maxBytes)))
+	ways := min(maxWays, math.Ceil(1.5*max(float64(r.Sensors)/float64(limit), float64(r.Bytes)/maxBytes)))
 	piece := float64(total) / ways
 
 	var cuts []keys.Key
@@ -77,18 +85,18 @@ func (p *Planner) splitForSize(now time.Duration, r *Range, c *Cluster) (Step, b
 // splitForLoad parts a hot range's hot lines from the rest, so that only they need
 // copying. It cuts further only where few queries cross.
 func (p *Planner) splitForLoad(now time.Duration, r *Range, c *Cluster) (Step, bool) {
-	wait := HotAfter
+	since, wait := p.hotSince, HotAfter
 	if r.WriteLoad > r.share()/2 {
-		wait = writesHotAfter
+		since, wait = max(since, p.fillingAt), writesHotAfter
 	}
-	if now-p.hotSince < wait || r.Span.Start < keys.FirstDevice || len(r.Reads)+len(r.Writes) < fewestSamples {
+	if now-since < wait || r.Span.Start < keys.FirstDevice || len(r.Reads)+len(r.Writes) < fewestSamples && !p.surging(now) {
 		return Step{}, false
 	}
 	heat := newHeat(r)
 	cuts := heat.aroundHotLines()
-	// Pieces help only once they have moved. Readers are quicker where there is much
-	// history to move, and enough where some are spreading the range already.
-	slowToMove := r.Bytes > maxQuickMoveBytes || len(readReplicas(r.Range)) > 0
+	// Pieces help only once they have moved. Readers are quicker in a surge or where there is
+	// much history to move, and enough where some are spreading the range already.
+	slowToMove := p.surging(now) || r.Bytes > maxQuickMoveBytes || len(readReplicas(r.Range)) > 0
 	if !slowToMove || r.WriteLoad > c.fairShare()/2 || len(r.Replicas) >= maxReplicas {
 		// The fair share lags behind a new load, and more pieces than nodes are no use.
 		ways := min(math.Ceil(1.5*r.share()/c.fairShare()), maxWays, float64(len(c.live)))

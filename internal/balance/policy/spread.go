@@ -2,6 +2,7 @@ package policy
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -25,31 +26,46 @@ const (
 	// leaves slow nodes, and this must not send it straight back.
 	leadAtLeast     = 20 * time.Second
 	leaderTolerance = 3
+	// A node is overfull at overfullFactor times the mean weight and one more range.
+	overfullFactor = 1.5
+	// One step multiplies a range's replicas by at most maxGrowth.
+	maxGrowth = 4
 )
+
+// CanAddReaders reports whether any node is left to take a read replica of a range.
+func (c *Cluster) CanAddReaders(r *topology.Range) bool {
+	return c.Balancing && len(r.Replicas) < min(len(c.live), maxReplicas)
+}
 
 // addReadReplica thins out the reads of a hot range that cannot be cut.
 func (p *Planner) addReadReplica(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 	if now-p.hotSince < HotAfter {
 		return Step{}, false
 	}
-	return p.oneMoreReader(r, c, fmt.Sprintf("load: reads take %.0f ms/s on each of %d replicas, and no cut would part them",
-		r.ReadLoad/float64(len(r.Replicas)), len(r.Replicas)))
+	why, load := "no cut would part them", r.ReadLoad
+	if p.surging(now) {
+		// Saturated nodes measure what they serve, which is less than they are asked.
+		why, load = "they rose too fast to wait for moves", 1.5*load
+	}
+	wanted := min(max(int(math.Ceil(load/c.fairShare())), len(r.Replicas)+1), maxGrowth*len(r.Replicas))
+	return p.addReaders(r, c, wanted, fmt.Sprintf("load: reads take %.0f ms/s on each of %d replicas, and %s",
+		r.ReadLoad/float64(len(r.Replicas)), len(r.Replicas), why))
 }
 
-func (p *Planner) oneMoreReader(r *Range, c *Cluster, reason string) (Step, bool) {
-	// A new replica pays for every write, so it must take on more than that in reads.
-	if len(r.Replicas) >= maxReplicas || r.ReadLoad/float64(len(r.Replicas)+1) < 2*r.WriteLoad {
-		return Step{}, false
-	}
+// addReaders brings the range as near as it can to the wanted number of replicas.
+func (p *Planner) addReaders(r *Range, c *Cluster, wanted int, reason string) (Step, bool) {
 	candidates := slices.DeleteFunc(slices.Clone(c.live), func(node *cluster.NodeStatus) bool {
 		_, member := r.ReplicaOn(node.ID)
 		return member
 	})
-	to := cheapest(candidates, p.random, byWork)
-	if to == nil {
-		return Step{}, false
+	var readers []topology.NodeID
+	// A new replica pays for every write, so it must take on more than that in reads.
+	for count := len(r.Replicas) + 1; count <= min(wanted, maxReplicas) && len(candidates) > 0 && r.ReadLoad/float64(count) >= 2*r.WriteLoad; count++ {
+		to := cheapest(candidates, p.random, byWork)
+		readers = append(readers, to.ID)
+		candidates = slices.DeleteFunc(candidates, func(node *cluster.NodeStatus) bool { return node == to })
 	}
-	return Step{Kind: AddReadReplica, To: to.ID, Reason: reason}, true
+	return Step{Kind: AddReadReplica, Readers: readers, Reason: reason}, len(readers) > 0
 }
 
 func (p *Planner) dropReadReplica(now time.Duration, r *Range, c *Cluster) (Step, bool) {
@@ -83,11 +99,15 @@ func (p *Planner) moveForLoad(now time.Duration, r *Range, c *Cluster) (Step, bo
 	if len(crowded) == 0 || now-p.crowdedSince < wait {
 		return Step{}, false
 	}
+	if len(crowded) > 1 {
+		// A new leader would have to measure the range all over again.
+		crowded = without(crowded, []topology.NodeID{r.Leader})
+	}
 	from := c.node(crowded[p.random.IntN(len(crowded))])
 	reason := fmt.Sprintf("load: node %d works %.0f ms/s against a mean of %.0f, %.0f of it on this range",
 		from.ID, from.WorkMillisPerSecond, c.work, r.share())
 	if r.Bytes > maxQuickMoveBytes && r.share() > c.fairShare()/2 {
-		if step, ok := p.oneMoreReader(r, c, reason); ok {
+		if step, ok := p.addReaders(r, c, len(r.Replicas)+1, reason); ok {
 			return step, true
 		}
 	}
@@ -102,26 +122,47 @@ func (p *Planner) moveForLoad(now time.Duration, r *Range, c *Cluster) (Step, bo
 	if _, reader := r.ReplicaOn(to.ID); reader {
 		return Step{}, false
 	}
-	claim := &Claim{Range: r.ID, Purpose: ForLoad, Work: r.share(), Weight: Weight(r.Sensors, r.Bytes)}
+	claim := &Claim{Range: r.ID, Purpose: ForLoad, Work: r.share(), Weight: r.weight()}
 	return Step{Kind: Move, From: from.ID, To: to.ID, Claim: claim, Reason: reason}, true
 }
 
-// moveForWeight evens out data. It leaves alone a range with much load, whose move
-// would undo moveForLoad.
+// overfull reports whether one of the range's voters holds far more than its share of the
+// data, as in a new cluster or one that has grown a lot.
+func (c *Cluster) overfull(r *Range) bool {
+	return slices.ContainsFunc(voters(r.Range), func(id topology.NodeID) bool { return c.overfullWith(r, c.node(id)) })
+}
+
+func (c *Cluster) overfullWith(r *Range, node *cluster.NodeStatus) bool {
+	return float64(node.Weight) > overfullFactor*(c.weight+float64(r.weight()))
+}
+
+// hasRoom reports whether a range's load can go to another node without moveForLoad
+// sending it back.
+func (c *Cluster) hasRoom(r *Range, from, to *cluster.NodeStatus) bool {
+	return to.WorkMillisPerSecond+r.share() <= max(c.work+c.workTolerance(), from.WorkMillisPerSecond, r.share())
+}
+
+// moveForWeight evens out data. An overfull leader moves its own voter first, which hands
+// the range to a node that has the time to copy it for the others.
 func (p *Planner) moveForWeight(now time.Duration, r *Range, c *Cluster) (Step, bool) {
-	from := c.costliest(voters(r.Range), byWeight)
-	if now < p.weighFrom || float64(from.Weight) <= c.weight || len(readReplicas(r.Range)) > 0 {
+	from, weight := c.costliest(voters(r.Range), byWeight), r.weight()
+	if leader := c.node(r.Leader); c.overfullWith(r, leader) {
+		from = leader
+	}
+	if now < p.weighFrom && !c.overfullWith(r, from) || float64(from.Weight) <= c.weight ||
+		!c.worthMoving(weight, from.Weight, 0) || len(readReplicas(r.Range)) > 0 {
 		return Step{}, false
 	}
 	atHome := c.atHome(r.Range)
-	to := c.placeVoter(r, from.ID, p.random, byWeight, func(node *cluster.NodeStatus) bool { return atHome(node) || c.worthLeaving(r, node) })
-	weight := Weight(r.Sensors, r.Bytes)
-	if to == nil || !c.worthMoving(weight, from.Weight, to.Weight) || to.WorkMillisPerSecond+r.share() > c.work+c.workTolerance() {
+	to := c.placeVoter(r, from.ID, p.random, byWeight, func(node *cluster.NodeStatus) bool {
+		return (atHome(node) || c.worthLeaving(r, node)) && c.hasRoom(r, from, node)
+	})
+	if to == nil || !c.worthMoving(weight, from.Weight, to.Weight) {
 		return Step{}, false
 	}
 	return Step{
-		Kind: Move, From: from.ID, To: to.ID,
-		Claim: &Claim{Range: r.ID, Purpose: ForWeight, Work: r.share(), Weight: weight, Followed: !atHome(to)},
+		Kind: Move, From: from.ID, To: to.ID, Followers: c.followers(r, to),
+		Claim: &Claim{Range: r.ID, Purpose: ForWeight, Work: r.share(), Weight: weight, MeanWeight: c.weight},
 		Reason: fmt.Sprintf("size: node %d holds %d sensors in %d replicas, and node %d holds %d in %d",
 			from.ID, from.Sensors, from.Replicas, to.ID, to.Sensors, to.Replicas),
 	}, true

@@ -85,7 +85,7 @@ func New(config Config) *Simulator {
 func (s *Simulator) newRange(described *topology.Range, leader topology.NodeID) *modelRange {
 	runs := s.config.Fleet.outline(described.Span)
 	r := &modelRange{planner: policy.NewPlanner(s.Now, s.random)}
-	r.Range = policy.Range{Range: described, Leader: leader, Settled: true, Outline: func() []policy.Run { return runs }}
+	r.Range = policy.Range{Range: described, Leader: leader, Settled: true, CaughtUp: true, Outline: func() []policy.Run { return runs }}
 	for _, run := range runs {
 		r.Sensors += run.Sensors
 	}
@@ -144,6 +144,9 @@ func (s *Simulator) Imbalance() float64 {
 
 func (s *Simulator) decide(i int, view *policy.Cluster) {
 	r := s.ranges[i]
+	if r.ReadLoad/float64(len(r.Replicas)) > view.SurgeLoad(1) {
+		r.planner.Surge(s.Now)
+	}
 	r.planner.Observe(s.Now, &r.Range, view)
 	if r.step != nil {
 		return
@@ -176,12 +179,10 @@ func (s *Simulator) decide(i int, view *policy.Cluster) {
 }
 
 func (s *Simulator) start(r *modelRange, step policy.Step, view *policy.Cluster) {
-	if step.Claim != nil {
-		admits := func(id topology.NodeID, arriving bool) bool {
-			return s.ledgers[id-1].Admit(s.Now, step.Claim, arriving, s.nodes[id-1].NodeLoad, view)
-		}
-		if !admits(step.To, true) || step.Claim.Purpose != policy.ForRepair && !admits(step.From, false) {
-			s.ledgers[step.To-1].Release(s.Now, r.ID, false)
+	parties := step.Parties()
+	for i, party := range parties {
+		if !s.ledgers[party.Node-1].Admit(s.Now, step.Claim, party.Side, s.nodes[party.Node-1].NodeLoad, view) {
+			s.release(r, parties[:i], false)
 			return
 		}
 	}
@@ -190,7 +191,7 @@ func (s *Simulator) start(r *modelRange, step policy.Step, view *policy.Cluster)
 	case policy.Move, policy.AddVoter:
 		copied = r.Sensors*recentBytesPerSensor + r.Bytes
 	case policy.AddReadReplica:
-		copied = r.Sensors * recentBytesPerSensor
+		copied = r.Sensors * recentBytesPerSensor * int64(len(step.Readers))
 	default:
 	}
 	s.Steps[step.Kind]++
@@ -201,14 +202,16 @@ func (s *Simulator) start(r *modelRange, step policy.Step, view *policy.Cluster)
 	r.step, r.finishes = &step, s.Now+time.Duration(copied)*time.Second/copyBytesPerSecond
 }
 
+func (s *Simulator) release(r *modelRange, parties []policy.Party, taken bool) {
+	for _, party := range parties {
+		s.ledgers[party.Node-1].Release(s.Now, r.ID, party.Side, taken)
+	}
+}
+
 func (s *Simulator) finish(r *modelRange) {
 	step := r.step
 	r.step = nil
-	for _, id := range []topology.NodeID{step.From, step.To} {
-		if id != 0 && step.Claim != nil {
-			s.ledgers[id-1].Release(s.Now, r.ID, true)
-		}
-	}
+	s.release(r, step.Parties(), true)
 	i := slices.Index(s.ranges, r)
 	changed := *r.Range.Range
 	switch step.Kind {
@@ -232,13 +235,15 @@ func (s *Simulator) finish(r *modelRange) {
 		changed.Replicas = slices.DeleteFunc(slices.Clone(changed.Replicas), func(m topology.Replica) bool {
 			return m.Node == step.From || m.Node == step.To
 		})
-		if step.Kind == policy.AddReadReplica {
-			changed.Replicas = append(changed.Replicas, topology.Replica{Node: step.To, Role: topology.ReadReplica})
-		} else if step.To != 0 {
+		for _, reader := range step.Readers {
+			changed.Replicas = append(changed.Replicas, topology.Replica{Node: reader, Role: topology.ReadReplica})
+		}
+		if step.To != 0 {
 			changed.Replicas = append(changed.Replicas, topology.Replica{ID: topology.ReplicaID(s.Now), Node: step.To})
 		}
 		if r.Range.Range = &changed; r.Leader == step.From {
-			r.Leader = changed.Replicas[0].Node
+			r.Leader = step.To
+			r.planner = policy.NewPlanner(s.Now, s.random)
 		}
 	}
 }

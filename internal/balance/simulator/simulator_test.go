@@ -199,3 +199,32 @@ func TestLargeClusterKeepsFewPeersAndSettles(t *testing.T) {
 		t.Errorf("nodes have %.1f peers, and took steps %v", peers, s.Steps)
 	}
 }
+
+// Every range of a first load is hot beside the mean of a cluster that is still idle.
+func TestFirstLoadSpreadsOverAnIdleCluster(t *testing.T) {
+	for name, shape := range map[string]struct{ nodes, lines, wantHolders int }{
+		"large fleet": {100, 1200, 100},
+		"small fleet": {600, 32, 90},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			loaded := fleet
+			loaded.Lines, loaded.BytesPerSensor = shape.lines, 0
+			var traffic Traffic
+			for line := range loaded.Lines {
+				traffic.Writes = append(traffic.Writes, Flow{loaded.Line(line), min(30, 4000/float64(shape.lines))})
+			}
+			s := New(Config{Seed: 6, Nodes: shape.nodes, Zones: 3, Fleet: loaded, Trace: tracer(t)})
+			s.Run(20*time.Second, traffic)
+			var holders int
+			var heaviest, total int64
+			for _, node := range s.Nodes() {
+				heaviest, total, holders = max(heaviest, node.Sensors), total+node.Sensors, holders+int(min(node.Sensors, 1))
+			}
+			t.Logf("%d ranges on %d nodes, the heaviest with %d of %d sensors, steps %v", len(s.Ranges()), holders, heaviest, total, s.Steps)
+			if holders < shape.wantHolders || heaviest > 2*total/int64(holders) || len(s.Ranges()) > shape.lines+2 {
+				t.Errorf("the load has not spread in whole lines")
+			}
+		})
+	}
+}
