@@ -78,12 +78,16 @@ func (w *world) verifySensor(b scan.Batch, sensor int, at *pin) error {
 	window := w.someWindow(idOf(devices[0]))
 	need := pick(w.random, []scan.Need{scan.NeedSum, scan.NeedEnds, scan.NeedLast, scan.NeedSpread, scan.Need(1 + w.random.IntN(63))})
 	out := make([]scan.Summary, len(devices))
-	if err := b.Summarize(readingsTable, sensor, devices, window, need, out); err != nil {
-		return err
-	}
-	for i, device := range devices {
-		times, values := w.model.window(idOf(device), at, window)
-		checkSummary(w.t, out[i], times, values, need)
+	// Windows that start close together come to share a digest.
+	for range 1 + w.random.IntN(2)*12 {
+		if err := b.Summarize(readingsTable, sensor, devices, window, need, out); err != nil {
+			return err
+		}
+		for i, device := range devices {
+			times, values := w.model.window(idOf(device), at, window)
+			checkSummary(w.t, out[i], times, values, need)
+		}
+		window.From += w.random.Int64N(1 << w.random.IntN(22))
 	}
 	times, values := w.model.window(idOf(devices[0]), at, window)
 	for _, backward := range []bool{false, true} {

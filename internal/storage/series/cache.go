@@ -19,9 +19,10 @@ const (
 )
 
 // Cache keeps the newest archived blocks of the sensors that are read further back than their
-// columns reach. Archived blocks never change, so nothing in it goes stale. Any goroutine may
-// use it, and the zero Cache is empty.
+// columns reach, and digests of the tiles that are read often. Neither blocks nor tiles ever
+// change, so nothing in it goes stale. Any goroutine may use it, and the zero Cache is empty.
 type Cache struct {
+	digests [1 << digestBits]digestEntry
 	entries [cacheEntries]atomic.Pointer[run]
 	bytes   atomic.Int64
 	// hand counts the entries that were emptied to make room.

@@ -73,8 +73,13 @@ type tile struct {
 	// leaving is set once the archive has written the blocks at or below archived.
 	// The tile keeps those until then. It is nil if there are none.
 	leaving *atomic.Bool
-	// marks say which of the tile's readings are too new for some reader.
-	marks []marks
+	// marks say which of the tile's readings are too new for some reader. No stamp in them
+	// is above lastMark.
+	marks    []marks
+	lastMark topology.Stamp
+	// newest is the time of the newest reading, and shift is the tile's sliceShift.
+	newest int64
+	shift  uint8
 }
 
 type point struct {

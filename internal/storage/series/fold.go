@@ -319,8 +319,16 @@ func (b *tileBuilder) endSlot(archived int64, rollup scan.Summary) {
 }
 
 func (b *tileBuilder) finish(leaving *atomic.Bool, stamps []marks) tile {
-	return tile{
+	t := tile{
 		starts: slices.Clone(b.starts), blocks: slices.Clone(b.blocks), payloads: bytes.Clone(b.payloads),
 		archived: slices.Clone(b.archived), rollups: slices.Clone(b.rollups), leaving: leaving, marks: stamps,
+		newest: never, shift: b.sliceShift(),
 	}
+	for i := range b.blocks {
+		t.newest = max(t.newest, b.blocks[i].Last)
+	}
+	if len(stamps) > 0 {
+		t.lastMark = stamps[len(stamps)-1].newest
+	}
+	return t
 }

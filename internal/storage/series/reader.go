@@ -40,6 +40,10 @@ type Reader struct {
 
 	// positions maps a slot to 1 + its place in the call's list, or to 0.
 	positions [slots]uint8
+	totals    totals
+	// allSlots and edge are for making a digest.
+	allSlots [slots]Slot
+	edge     []edgeReading
 	// touched keeps the compiler from dropping the loads in warm.
 	touched byte
 	// misses counts the reads that the cache could have spared, and copied is what one of them read.
@@ -60,14 +64,13 @@ func (r *Reader) Reset(c *Column, stamp topology.Stamp, history History, cache *
 	}
 	r.history, r.tile, r.log = history, &s.tile, s.log.prefix(visible)
 	r.cache, r.id = cache, c.id
-	newer := after(s.marks, stamp)
-	if r.limited = len(newer) > 0; !r.limited {
+	if r.limited = s.lastMark > stamp; !r.limited {
 		return
 	}
 	for slot := range r.limits {
 		r.limits[slot] = math.MaxInt64
 	}
-	for _, fold := range newer {
+	for _, fold := range after(s.marks, stamp) {
 		for m := range fold.all() {
 			if m.stamp > stamp {
 				r.limits[m.slot] = min(r.limits[m.slot], m.time-1)

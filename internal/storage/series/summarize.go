@@ -18,27 +18,19 @@ const (
 // No slot may be wanted twice.
 func (r *Reader) Summarize(wanted []Slot, window scan.Window, need scan.Need, out []scan.Summary) error {
 	out = out[:len(wanted)]
-	clear(out)
-	if len(wanted) > fewSlots && need&^needEnds != 0 {
-		r.warm(wanted, window.From, need&^(needTotals|needEnds) != 0)
+	switch {
+	case len(wanted) <= fewSlots:
+		return r.summarizeFew(wanted, window, need, out)
+	case need&^needTotals == 0:
+		return r.totalMany(wanted, window, need, out)
+	default:
+		return r.summarizeMany(wanted, window, need, out)
 	}
-	for i, slot := range wanted {
-		var err error
-		switch {
-		case need&^needTotals == 0:
-			err = r.addTotals(slot, window, need, &out[i])
-		case need&^needEnds == 0:
-			err = r.findEnds(slot, window, need, &out[i])
-		default:
-			err = r.addBlocks(slot, window, need, &out[i])
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if len(wanted) > fewSlots {
-		r.addLog(wanted, window, need, out)
-		return nil
+}
+
+func (r *Reader) summarizeFew(wanted []Slot, window scan.Window, need scan.Need, out []scan.Summary) error {
+	if err := r.summarizeTile(wanted, window, need, out); err != nil {
+		return err
 	}
 	for i, slot := range wanted {
 		if times, values := r.logged(slot, window); len(times) > 0 {
@@ -46,6 +38,104 @@ func (r *Reader) Summarize(wanted []Slot, window scan.Window, need scan.Need, ou
 		}
 	}
 	return nil
+}
+
+// summarizeMany passes over the log once for all the slots.
+func (r *Reader) summarizeMany(wanted []Slot, window scan.Window, need scan.Need, out []scan.Summary) error {
+	clear(r.positions[:])
+	for i, slot := range wanted {
+		r.positions[slot] = uint8(i + 1)
+	}
+	if d := r.digest(len(wanted), window, need); d != nil {
+		clear(out)
+		for _, e := range d.since(window.From) {
+			if position := r.positions[e.slot%slots]; position != 0 {
+				block.AddReading(&out[position-1], e.time, e.value, need)
+			}
+		}
+		for i, slot := range wanted {
+			if int(slot) < len(d.rest) && d.rest[slot].Count > 0 {
+				block.Merge(&out[i], &d.rest[slot], need)
+			}
+		}
+	} else if err := r.summarizeTile(wanted, window, need, out); err != nil {
+		return err
+	}
+	points := r.log.points[:len(r.log.slots)]
+	for k, slot := range r.log.slots {
+		if position := r.positions[slot%slots]; position != 0 && points[k].time >= window.From && points[k].time <= window.To {
+			block.AddReading(&out[position-1], points[k].time, points[k].value, need)
+		}
+	}
+	return nil
+}
+
+// totals is a count and a sum for each slot.
+type totals [slots]total
+
+type total struct {
+	count int64
+	sum   float64
+}
+
+func (t *totals) add(slot Slot, value float64) {
+	t[slot%slots].count++
+	t[slot%slots].sum += value
+}
+
+// totalMany is summarizeMany for a count and a sum, which most dashboards ask for. Adding to
+// the slots that are not wanted is quicker than telling them apart.
+func (r *Reader) totalMany(wanted []Slot, window scan.Window, need scan.Need, out []scan.Summary) error {
+	all := &r.totals
+	if d := r.digest(len(wanted), window, needTotals); d != nil {
+		*all = *d.totals
+		for _, e := range d.since(window.From) {
+			all.add(e.slot, e.value)
+		}
+	} else if err := r.totalTile(wanted, window, need, all); err != nil {
+		return err
+	}
+	points := r.log.points[:len(r.log.slots)]
+	for k, slot := range r.log.slots {
+		if p := points[k]; p.time >= window.From && p.time <= window.To {
+			all.add(slot, p.value)
+		}
+	}
+	for i, slot := range wanted {
+		out[i] = scan.Summary{Count: all[slot%slots].count, Sum: all[slot%slots].sum}
+	}
+	return nil
+}
+
+// summarizeTile is Summarize without the log.
+func (r *Reader) summarizeTile(wanted []Slot, window scan.Window, need scan.Need, out []scan.Summary) (err error) {
+	clear(out)
+	if len(wanted) > fewSlots && need&^needEnds != 0 {
+		r.warm(wanted, window.From, need&^(needTotals|needEnds) != 0)
+	}
+	for i := 0; i < len(wanted) && err == nil; i++ {
+		switch {
+		case need&^needTotals == 0:
+			var t total
+			t, err = r.total(wanted[i], window, need)
+			out[i].Count, out[i].Sum = t.count, t.sum
+		case need&^needEnds == 0:
+			err = r.findEnds(wanted[i], window, need, &out[i])
+		default:
+			err = r.addBlocks(wanted[i], window, need, &out[i])
+		}
+	}
+	return err
+}
+
+// totalTile is summarizeTile for a count and a sum.
+func (r *Reader) totalTile(wanted []Slot, window scan.Window, need scan.Need, out *totals) (err error) {
+	*out = totals{}
+	r.warm(wanted, window.From, false)
+	for i := 0; i < len(wanted) && err == nil; i++ {
+		out[wanted[i]], err = r.total(wanted[i], window, need)
+	}
+	return err
 }
 
 // warm touches the payload of each slot's block that straddles a time, and if asked the trailers
@@ -82,29 +172,31 @@ func (r *Reader) addBlocks(slot Slot, window scan.Window, need scan.Need, s *sca
 	})
 }
 
-// addTotals is addBlocks for a count and a sum, which most dashboards ask for.
-func (r *Reader) addTotals(slot Slot, window scan.Window, need scan.Need, s *scan.Summary) error {
+// total is addBlocks for a count and a sum.
+func (r *Reader) total(slot Slot, window scan.Window, need scan.Need) (t total, err error) {
 	window = r.visible(slot, window)
 	if _, hasOlder := r.older(slot, window); hasOlder {
-		return r.addBlocks(slot, window, need, s)
+		var s scan.Summary
+		err = r.addBlocks(slot, window, need, &s)
+		return total{s.Count, s.Sum}, err
 	}
 	recent := r.tile.blocksOf(slot)
 	for k := range recent {
 		switch h := &recent[k]; {
 		case h.Last < window.From || h.First > window.To:
 		case h.First >= window.From && h.Last <= window.To:
-			s.Count += int64(h.Count)
-			s.Sum += h.Sum()
+			t.count += int64(h.Count)
+			t.sum += h.Sum()
 		default:
 			b := r.tile.block(h)
 			i, j := b.Locate(window.From, window.To)
-			s.Count += int64(j - i)
+			t.count += int64(j - i)
 			if need&scan.NeedSum != 0 {
-				s.Sum += b.SumRange(i, j)
+				t.sum += b.SumRange(i, j)
 			}
 		}
 	}
-	return nil
+	return t, nil
 }
 
 // findEnds reads only the blocks at the ends of the window.
@@ -121,30 +213,6 @@ func (r *Reader) findEnds(slot Slot, window scan.Window, need scan.Need, s *scan
 		return false
 	})
 	return err
-}
-
-// addLog adds the log's readings to the summaries of many slots at once.
-func (r *Reader) addLog(wanted []Slot, window scan.Window, need scan.Need, out []scan.Summary) {
-	clear(r.positions[:])
-	for i, slot := range wanted {
-		r.positions[slot] = uint8(i + 1)
-	}
-	points := r.log.points[:len(r.log.slots)]
-	for k, slot := range r.log.slots {
-		position := r.positions[slot%slots]
-		if position == 0 {
-			continue
-		}
-		p, s := points[k], &out[position-1]
-		switch {
-		case p.time < window.From || p.time > window.To:
-		case need&^needTotals == 0:
-			s.Count++
-			s.Sum += p.value
-		default:
-			block.AddReading(s, p.time, p.value, need)
-		}
-	}
 }
 
 // Buckets is scan.Batch.SummarizeBuckets for one slot.
