@@ -46,54 +46,81 @@ type Decoder struct {
 	names   strings.Builder
 	scratch []byte
 
-	// The line being decoded.
-	plain               plainLine
-	table               *catalog.Table
-	plant, line, device []byte
-	sensor              []byte
-	otherTags           []tag
+	// What the body is decoded with.
+	tables *catalog.Catalog
+	clock  timestamps
+
+	// The line being decoded. Its table and first tags may be left from the line before.
+	plain plainLine
+	table *catalog.Table
+	tags  []tag
+	// device is its device's key, and otherTags are those that join its sensors' names.
+	device    keys.Key
+	sensor    []byte
+	otherTags []tag
 }
 
-type tag struct{ key, value []byte }
+type tag struct {
+	key, value []byte
+	role       tagRole
+}
+
+// tagRole is the part of a reading's identity that a tag gives.
+type tagRole uint8
+
+const (
+	plantTag tagRole = iota
+	lineTag
+	deviceTag
+	sensorTag
+	otherTag
+)
+
+var roleKeys = [otherTag]string{"plant", "line", "device", "sensor"}
 
 // Decode decodes body. A line with no timestamp gets now, in Unix microseconds.
 // The batch is valid until the next call.
 func (d *Decoder) Decode(body []byte, precision Precision, tables *catalog.Catalog, now int64) *Batch {
-	d.batch = Batch{Readings: d.batch.Readings[:0]}
-	d.table = nil
-	d.names.Reset()
-	d.names.Grow(len(body) / 3)
-
+	d.begin(len(body), precision, tables, now)
 	if body = bytes.TrimPrefix(body, []byte("\ufeff")); isPlain(body) {
-		d.decodePlain(body, precision, tables, now)
+		d.decodePlain(body)
 	} else {
-		d.decodeAny(body, precision, tables, now)
+		d.decodeAny(body)
 	}
 	return &d.batch
 }
 
-func (d *Decoder) decodePlain(body []byte, precision Precision, tables *catalog.Catalog, now int64) {
+func (d *Decoder) begin(bodyBytes int, precision Precision, tables *catalog.Catalog, now int64) {
+	d.batch = Batch{Readings: d.batch.Readings[:0]}
+	d.tables, d.clock, d.table, d.device = tables, newTimestamps(precision, now), nil, ""
+	d.plain.forget()
+	d.names.Reset()
+	d.names.Grow(bodyBytes / 4)
+}
+
+func (d *Decoder) decodePlain(body []byte) {
 	number := 0
 	for line := range bytes.Lines(body) {
 		number++
-		d.plain = plainLine{rest: bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r"))}
-		if len(d.plain.rest) == 0 || d.decodeEntry(&d.plain, number, precision, tables, now) == nil {
+		text := bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r"))
+		if len(text) == 0 || d.decodeEntry(&d.plain, d.plain.start(text), number) == nil {
 			continue
 		}
-		if entry := lineprotocol.NewDecoderWithBytes(line); entry.Next() {
-			if err := d.decodeEntry(entry, number, precision, tables, now); err != nil {
+		d.plain.forget()
+		if entry := (copiedTokens{Decoder: lineprotocol.NewDecoderWithBytes(line)}); entry.Next() {
+			if err := d.decodeEntry(&entry, 0, number); err != nil {
 				d.reportMalformed(number, err)
 			}
 		}
 	}
 }
 
-func (d *Decoder) decodeAny(body []byte, precision Precision, tables *catalog.Catalog, now int64) {
+func (d *Decoder) decodeAny(body []byte) {
 	feed := &lineFeed{rest: body}
-	entries := lineprotocol.NewDecoder(feed)
+	entries := &copiedTokens{Decoder: lineprotocol.NewDecoder(feed)}
 	for entries.Next() {
 		afterFirstLine := *feed
-		err := d.decodeEntry(entries, feed.line, precision, tables, now)
+		err := d.decodeEntry(entries, 0, feed.line)
 		if err == nil {
 			continue
 		}
@@ -105,7 +132,7 @@ func (d *Decoder) decodeAny(body []byte, precision Precision, tables *catalog.Ca
 				_, feed.rest, _ = bytes.Cut(feed.rest, []byte("\n"))
 				feed.midLine = false
 			}
-			entries = lineprotocol.NewDecoder(feed)
+			entries.Decoder = lineprotocol.NewDecoder(feed)
 		}
 	}
 }
@@ -125,21 +152,27 @@ func (d *Decoder) reportMalformed(line int, err error) {
 	d.batch.FirstMalformed = append(d.batch.FirstMalformed, BadLine{Line: line, Reason: reason})
 }
 
-// decodeEntry appends one line's readings, or none of them.
-func (d *Decoder) decodeEntry(entry tokens, line int, precision Precision, tables *catalog.Catalog, now int64) error {
-	if err := d.decodeTable(entry, tables); err != nil {
-		return err
+// decodeEntry appends one line's readings, or none of them. Its first repeated tokens are
+// those of the line before, and entry is past them.
+func (d *Decoder) decodeEntry(entry tokens, repeated, line int) error {
+	if d.tags = d.tags[:max(repeated-1, 0)]; repeated == 0 {
+		if err := d.decodeTable(entry); err != nil {
+			return err
+		}
 	}
 	if err := d.decodeTags(entry); err != nil {
 		return err
 	}
+	if err := d.readTags(); err != nil {
+		return err
+	}
 	first := len(d.batch.Readings)
 	err := d.decodeFields(entry, line)
-	at := now
+	at := d.clock.now
 	if err == nil {
 		var text []byte
 		if text, err = entry.TimeBytes(); text != nil {
-			at, err = precision.parseTimestamp(text, now)
+			at, err = d.clock.parse(text)
 		}
 	}
 	if err != nil {
@@ -152,12 +185,12 @@ func (d *Decoder) decodeEntry(entry tokens, line int, precision Precision, table
 	return nil
 }
 
-func (d *Decoder) decodeTable(entry tokens, tables *catalog.Catalog) error {
+func (d *Decoder) decodeTable(entry tokens) error {
 	name, err := entry.Measurement()
 	if err != nil || d.table != nil && d.table.Name == string(name) {
 		return err
 	}
-	table := tables.Tables[string(name)]
+	table := d.tables.Tables[string(name)]
 	switch {
 	case table == nil:
 		return fmt.Errorf("no table is named %q; use the measurement \"readings\", or create a table like it", name)
@@ -169,60 +202,66 @@ func (d *Decoder) decodeTable(entry tokens, tables *catalog.Catalog) error {
 }
 
 func (d *Decoder) decodeTags(entry tokens) error {
-	d.plant, d.line, d.device, d.sensor, d.otherTags = nil, nil, nil, nil, d.otherTags[:0]
-	// The library reuses its buffer within a line, so the tags are copied out.
-	d.scratch = d.scratch[:0]
 	for {
 		key, value, err := entry.NextTag()
 		if err != nil {
-			return explainTagError(err, d.scratch)
+			return d.explainTagError(err)
 		}
 		if key == nil {
-			return d.checkTags()
+			return nil
 		}
-		var slot *[]byte
-		switch string(key) {
-		case "plant":
-			slot = &d.plant
-		case "line":
-			slot = &d.line
-		case "device":
-			slot = &d.device
-		case "sensor":
-			slot = &d.sensor
-		default:
-			d.otherTags = append(d.otherTags, tag{key: d.copyOut(key), value: d.copyOut(value)})
-			continue
+		role := plantTag
+		for role < otherTag && roleKeys[role] != string(key) {
+			role++
 		}
-		if *slot != nil {
-			return fmt.Errorf("tag %q is repeated", key)
-		}
-		*slot = d.copyOut(value)
+		d.tags = append(d.tags, tag{key, value, role})
 	}
 }
 
 // explainTagError names the usual cause of a tag that runs on into the fields.
-func explainTagError(err error, tagsSoFar []byte) error {
-	if syntax, ok := errors.AsType[*lineprotocol.DecodeError](err); ok && bytes.ContainsAny(tagsSoFar, " ,") {
+func (d *Decoder) explainTagError(err error) error {
+	ranOn := func(t tag) bool { return bytes.ContainsAny(t.key, " ,") || bytes.ContainsAny(t.value, " ,") }
+	if syntax, ok := errors.AsType[*lineprotocol.DecodeError](err); ok && slices.ContainsFunc(d.tags, ranOn) {
 		syntax.Err = fmt.Errorf("%w (a trailing backslash escapes the comma or space after a tag)", syntax.Err)
 	}
 	return err
 }
 
-func (d *Decoder) copyOut(text []byte) []byte {
-	d.scratch = append(d.scratch, text...)
-	return d.scratch[len(d.scratch)-len(text):]
+// readTags finds the line's device, and the parts of its sensors' names.
+func (d *Decoder) readTags() error {
+	var named [otherTag][]byte
+	d.otherTags = d.otherTags[:0]
+	for i := range d.tags {
+		switch t := &d.tags[i]; {
+		case t.role == otherTag:
+			d.otherTags = append(d.otherTags, *t)
+		case named[t.role] != nil:
+			return fmt.Errorf("tag %q is repeated", t.key)
+		default:
+			named[t.role] = t.value
+		}
+	}
+	for role := range sensorTag {
+		if named[role] == nil {
+			return fmt.Errorf("tag %q is missing", roleKeys[role])
+		}
+	}
+	if len(d.otherTags) > 0 {
+		if err := d.sortOtherTags(); err != nil {
+			return err
+		}
+	}
+	d.sensor = named[sensorTag]
+	if d.scratch = keys.AppendDevice(d.scratch[:0], named[plantTag], named[lineTag], named[deviceTag]); string(d.device) != string(d.scratch) {
+		if err := keys.CheckNames(named[:sensorTag]...); err != nil {
+			return err
+		}
+		d.device = keys.Key(d.keep(d.scratch))
+	}
+	return nil
 }
 
-func (d *Decoder) checkTags() error {
-	switch {
-	case d.plant == nil:
-		return errors.New(`tag "plant" is missing`)
-	case d.line == nil:
-		return errors.New(`tag "line" is missing`)
-	case d.device == nil:
-		return errors.New(`tag "device" is missing`)
-	}
+func (d *Decoder) sortOtherTags() error {
 	slices.SortFunc(d.otherTags, func(a, b tag) int { return bytes.Compare(a.key, b.key) })
 	for i := 1; i < len(d.otherTags); i++ {
 		if bytes.Equal(d.otherTags[i-1].key, d.otherTags[i].key) {
@@ -230,7 +269,7 @@ func (d *Decoder) checkTags() error {
 		}
 	}
 	d.otherTags = slices.DeleteFunc(d.otherTags, tag.describesDelivery)
-	return keys.CheckNames(d.plant, d.line, d.device)
+	return nil
 }
 
 // describesDelivery reports whether a tag says how a reading arrived, and so is
@@ -240,8 +279,6 @@ func (t tag) describesDelivery() bool {
 }
 
 func (d *Decoder) decodeFields(entry tokens, line int) error {
-	var buffer [256]byte
-	device := keys.Key(d.keep(keys.AppendDevice(buffer[:0], d.plant, d.line, d.device)))
 	first := len(d.batch.Readings)
 	for {
 		field, value, err := entry.NextField()
@@ -258,12 +295,12 @@ func (d *Decoder) decodeFields(entry tokens, line int) error {
 		if !ok {
 			continue
 		}
-		sensor := d.appendSensorName(buffer[:0], field)
-		if err := keys.CheckNames(sensor); err != nil {
+		d.scratch = d.appendSensorName(d.scratch[:0], field)
+		if err := keys.CheckNames(d.scratch); err != nil {
 			return err
 		}
 		d.batch.Readings = append(d.batch.Readings, cluster.Reading{
-			Device: device, Sensor: d.keep(sensor), Value: number, Table: d.table.ID, Line: int32(line),
+			Device: d.device, Sensor: d.keep(d.scratch), Value: number, Table: d.table.ID, Line: int32(line),
 		})
 	}
 	if len(d.batch.Readings) == first {
@@ -319,6 +356,27 @@ func (d *Decoder) appendSensorName(name, field []byte) []byte {
 func (d *Decoder) keep(name []byte) string {
 	d.names.Write(name)
 	return d.names.String()[d.names.Len()-len(name):]
+}
+
+// copiedTokens is the library's Decoder, with tags that last until the next line. It reuses
+// its own buffer within a line.
+type copiedTokens struct {
+	*lineprotocol.Decoder
+	text []byte
+}
+
+func (c *copiedTokens) Measurement() ([]byte, error) {
+	c.text = c.text[:0]
+	return c.Decoder.Measurement()
+}
+
+func (c *copiedTokens) NextTag() (key, value []byte, err error) {
+	if key, value, err = c.Decoder.NextTag(); key == nil {
+		return nil, nil, err
+	}
+	start := len(c.text)
+	c.text = append(append(c.text, key...), value...)
+	return c.text[start : start+len(key)], c.text[start+len(key):], err
 }
 
 // lineFeed hands the library one line at a time. The library reads no further

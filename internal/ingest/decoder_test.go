@@ -2,12 +2,14 @@ package ingest
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"shoal/internal/catalog"
+	"shoal/internal/cluster"
 )
 
 const (
@@ -95,20 +97,27 @@ func FuzzDecode(f *testing.F) {
 // FuzzPlainLines checks that the quick tokenizer changes nothing.
 func FuzzPlainLines(f *testing.F) {
 	f.Add(good + "\r\n\n # note\n" + tags + ",sensor=s,x=é value=-1.5e3,b=t,c=2i,d=3u\n" + tags + " v=1 +5\n" + tags + " v=1, 5\n" + tags + "  v=1  5 ")
+	f.Add(strings.Join([]string{
+		tags + ",sensor=s value=-0.0", tags + ",sensor=s value=1.", tags + ",sensor=st value=123456.78901234", tags + "2,sensor=s v=.5,w=1.2.3",
+		tags + ",line=m v=1", tags + ",line=m v=2", tags, tags + " v=-", tags + " v=007", "equipment" + tags[8:] + " v=1", good, good,
+	}, "\n"))
 	f.Fuzz(func(t *testing.T, body string) {
 		if !isPlain([]byte(body)) {
 			return
 		}
 		var quick, library Decoder
-		quick.decodePlain([]byte(body), Precision(time.Nanosecond), testCatalog(), testNow)
+		quick.begin(0, Precision(time.Nanosecond), testCatalog(), testNow)
+		library.begin(0, Precision(time.Nanosecond), testCatalog(), testNow)
+		quick.decodePlain([]byte(body))
 		for number, line := range slices.Collect(strings.Lines(body)) {
 			first := len(library.batch.Readings)
-			library.decodeAny([]byte(line), Precision(time.Nanosecond), testCatalog(), testNow)
+			library.decodeAny([]byte(line))
 			for i := first; i < len(library.batch.Readings); i++ {
 				library.batch.Readings[i].Line = int32(number + 1)
 			}
 		}
-		if !slices.Equal(quick.batch.Readings, library.batch.Readings) || (quick.batch.Malformed == 0) != (library.batch.Malformed == 0) {
+		same := func(a, b cluster.Reading) bool { return a == b && math.Signbit(a.Value) == math.Signbit(b.Value) }
+		if !slices.EqualFunc(quick.batch.Readings, library.batch.Readings, same) || (quick.batch.Malformed == 0) != (library.batch.Malformed == 0) {
 			t.Errorf("got %+v, and from the library %+v", quick.batch, library.batch)
 		}
 	})

@@ -2,10 +2,14 @@ package ingest
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"math/bits"
 	"unicode/utf8"
 
 	"github.com/influxdata/line-protocol/v2/lineprotocol"
+
+	"shoal/internal/storage/block"
 )
 
 // tokens is the parts of one line, in order. The library's Decoder is one source of them.
@@ -28,25 +32,63 @@ var errUnusual = errors.New("the line is not in the usual form")
 // plainLine cuts up a line of a plain body several times faster than the library does. It
 // accepts only lines that the library reads in the same way, and explains nothing.
 type plainLine struct {
-	rest []byte
+	// text[at:] is what remains.
+	text []byte
+	at   int
+	// ends holds the positions after the measurement and each tag, and their separators.
+	ends []int
 	// ended is the byte after the last token, or 0 at the end of the line.
 	ended byte
 	// inFields is set once a field has been read.
 	inFields bool
 }
 
-// next returns the text up to a separator, a control character or the end.
-func (l *plainLine) next() []byte {
-	for i, c := range l.rest {
-		if c <= '=' && (c <= ' ' || c == ',' || c == '=') || c == 0x7f {
-			token := l.rest[:i]
-			l.rest, l.ended = l.rest[i+1:], max(c, 1)
-			return token
+// start moves to a new line. It skips the measurement and the leading tags as far as they
+// are those of the line before, and returns how many tokens that is.
+func (l *plainLine) start(text []byte) (repeated int) {
+	shared := sharedPrefix(l.text, text)
+	for repeated < len(l.ends) && l.ends[repeated] <= shared {
+		repeated++
+	}
+	l.text, l.at, l.ends, l.inFields = text, 0, l.ends[:repeated], false
+	if repeated > 0 {
+		l.at = l.ends[repeated-1]
+		l.ended = text[l.at-1]
+	}
+	return repeated
+}
+
+// forget keeps the next line from repeating this one.
+func (l *plainLine) forget() { l.text = nil }
+
+func sharedPrefix(a, b []byte) (n int) {
+	for ; n+8 <= min(len(a), len(b)); n += 8 {
+		if differing := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); differing != 0 {
+			return n + bits.TrailingZeros64(differing)/8
 		}
 	}
-	token := l.rest
-	l.rest, l.ended = nil, 0
-	return token
+	return n
+}
+
+// endsToken marks the separators and the control characters.
+var endsToken = func() (ends [256]bool) {
+	for c := range ends {
+		ends[c] = c <= ' ' || c == ',' || c == '=' || c == 0x7f
+	}
+	return ends
+}()
+
+// next returns the text up to a byte that ends a token, or the end.
+func (l *plainLine) next() []byte {
+	rest := l.text[l.at:]
+	for i, c := range rest {
+		if endsToken[c] {
+			l.at, l.ended = l.at+i+1, max(c, 1)
+			return rest[:i]
+		}
+	}
+	l.at, l.ended = len(l.text), 0
+	return rest
 }
 
 func (l *plainLine) pair() (key, value []byte, err error) {
@@ -61,6 +103,7 @@ func (l *plainLine) pair() (key, value []byte, err error) {
 
 func (l *plainLine) Measurement() ([]byte, error) {
 	if name := l.next(); len(name) > 0 && name[0] != '#' && l.ended == ',' {
+		l.ends = append(l.ends, l.at)
 		return name, nil
 	}
 	return nil, errUnusual
@@ -70,7 +113,9 @@ func (l *plainLine) NextTag() (key, value []byte, err error) {
 	if l.ended == ' ' {
 		return nil, nil, nil
 	}
-	return l.pair()
+	key, value, err = l.pair()
+	l.ends = append(l.ends, l.at)
+	return key, value, err
 }
 
 func (l *plainLine) NextField() ([]byte, lineprotocol.Value, error) {
@@ -81,6 +126,10 @@ func (l *plainLine) NextField() ([]byte, lineprotocol.Value, error) {
 	key, text, err := l.pair()
 	if err != nil {
 		return nil, lineprotocol.Value{}, err
+	}
+	if number, ok := shortDecimal(text); ok {
+		value, _ := lineprotocol.FloatValue(number) // It is finite.
+		return key, value, nil
 	}
 	kind, last := lineprotocol.Float, len(text)-1
 	switch first := text[0]; {
@@ -99,8 +148,37 @@ func (l *plainLine) TimeBytes() ([]byte, error) {
 	if l.ended == 0 {
 		return nil, nil
 	}
-	if len(l.rest) == 0 || l.rest[0] == '+' {
+	if l.at == len(l.text) || l.text[l.at] == '+' {
 		return nil, errUnusual
 	}
-	return l.rest, nil
+	return l.text[l.at:], nil
+}
+
+// shortDecimal reads a number such as -12.345. Its digits and their power of ten are both
+// exact as floats, so their quotient is rounded as strconv would round it.
+func shortDecimal(text []byte) (value float64, ok bool) {
+	const mostDigits = 15
+	negative := text[0] == '-'
+	if negative {
+		text = text[1:]
+	}
+	var digits int64
+	point := len(text) - 1
+	for i, c := range text {
+		switch {
+		case c-'0' <= 9:
+			digits = digits*10 + int64(c-'0')
+		case c == '.' && i > 0 && i < point && point == len(text)-1:
+			point = i
+		default:
+			return 0, false
+		}
+	}
+	if len(text) == 0 || len(text) > mostDigits {
+		return 0, false
+	}
+	if value = block.Unscale(digits, uint8(len(text)-1-point)); negative {
+		value = -value
+	}
+	return value, true
 }

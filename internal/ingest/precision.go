@@ -39,31 +39,57 @@ func (p Precision) micros(count int64) (int64, bool) {
 	return time.Unix(0, count*unit).UnixMicro(), true
 }
 
-// isRecent reports whether count falls between 15 years before now and a year after.
-func (p Precision) isRecent(count, now int64) bool {
-	const year = int64(365 * 24 * time.Hour / time.Microsecond)
-	at, ok := p.micros(count)
-	return ok && at > now-15*year && at < now+year
+// timestamps reads those of one body.
+type timestamps struct {
+	precision Precision
+	// now is in Unix microseconds. Counts between low and high are from 15 years before it to
+	// a year after.
+	now, low, high int64
 }
 
-// parseTimestamp returns a line's time in Unix microseconds. It refuses a number
-// that is a recent time only in another unit, which would otherwise be saved
-// silently in 1970.
-func (p Precision) parseTimestamp(text []byte, now int64) (int64, error) {
+func newTimestamps(p Precision, now int64) timestamps {
+	const year = 365 * 24 * time.Hour
+	at := time.UnixMicro(now)
+	return timestamps{p, now, at.Add(-15*year).UnixNano() / int64(p), at.Add(year).UnixNano() / int64(p)}
+}
+
+func (t timestamps) isRecent(count int64) bool { return count > t.low && count < t.high }
+
+// parse returns a line's time in Unix microseconds. It refuses a number that is a
+// recent time only in another unit, which would otherwise be saved silently in 1970.
+func (t *timestamps) parse(text []byte) (int64, error) {
+	if count := digitsOf(text); count > 0 && t.isRecent(count) {
+		return count * int64(t.precision) / int64(time.Microsecond), nil
+	}
 	count, err := strconv.ParseInt(string(text), 10, 64)
 	if err != nil {
 		return 0, fmt.Errorf("timestamp %s is not a 64-bit whole number", text)
 	}
-	if !p.isRecent(count, now) {
+	if !t.isRecent(count) {
 		for _, name := range [...]string{"s", "ms", "us", "ns"} {
-			if other, _ := ParsePrecision(name); other.isRecent(count, now) {
+			if other, _ := ParsePrecision(name); newTimestamps(other, t.now).isRecent(count) {
 				return 0, fmt.Errorf("timestamp %d has the wrong unit: it is a recent time only with precision=%s", count, name)
 			}
 		}
 	}
-	at, ok := p.micros(count)
+	at, ok := t.precision.micros(count)
 	if !ok {
 		return 0, fmt.Errorf("timestamp %d is outside the years 1677 to 2262; check the precision", count)
 	}
 	return at, nil
+}
+
+// digitsOf is a quicker strconv.ParseInt for up to 19 digits with no sign. For any other
+// text, or a number that is too large, it returns one below zero.
+func digitsOf(text []byte) (number int64) {
+	for _, c := range text {
+		if c-'0' > 9 {
+			return -1
+		}
+		number = number*10 + int64(c-'0')
+	}
+	if len(text) > 19 {
+		return -1
+	}
+	return number
 }

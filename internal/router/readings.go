@@ -88,7 +88,7 @@ func (s *readingStream) write(ctx context.Context, readings []cluster.Reading) (
 		return nil, err
 	}
 	readings, rejected := setAsideUntimely(readings, snapshot)
-	slices.SortFunc(readings, compareForAppend)
+	sortForAppend(readings)
 	var skipped []cluster.Reading
 	for len(readings) > 0 {
 		wave := appends{}
@@ -137,6 +137,22 @@ func setAsideUntimely(readings []cluster.Reading, snapshot cluster.Snapshot) (ti
 		}
 	}
 	return readings[:count], rejected
+}
+
+// sortForAppend sorts by compareForAppend. Most requests name their devices in order, and then
+// only each device's own readings are compared.
+func sortForAppend(readings []cluster.Reading) {
+	for start, end := 0, 1; end <= len(readings); end++ {
+		if end < len(readings) && readings[end].Device == readings[start].Device {
+			continue
+		}
+		if end < len(readings) && readings[end].Device < readings[start].Device {
+			slices.SortFunc(readings, compareForAppend)
+			return
+		}
+		slices.SortFunc(readings[start:end], compareForAppend)
+		start = end
+	}
 }
 
 // compareForAppend orders readings by sensor and time. Of two with the same time

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -34,5 +35,20 @@ func TestADeviceHasOneChunkInEachWave(t *testing.T) {
 	}
 	if len(all) > 0 {
 		t.Errorf("%d readings are left", len(all))
+	}
+}
+
+func TestReadingsAreSortedWhateverTheirOrder(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for round := range 200 {
+		readings := make([]cluster.Reading, round%20)
+		for i := range readings {
+			device := i/3 + random.IntN(1+round%2*2)
+			readings[i] = cluster.Reading{Device: testKey(device), Sensor: string(testKey(random.IntN(2))), Time: random.Int64N(3), Line: int32(i)}
+		}
+		want := slices.SortedFunc(slices.Values(readings), compareForAppend)
+		if sortForAppend(readings); !slices.Equal(readings, want) {
+			t.Fatalf("got %v, want %v", readings, want)
+		}
 	}
 }
