@@ -30,10 +30,10 @@ type detours struct {
 	cameAt  time.Time
 }
 
-// mayDetour excludes the subsystems whose peers are few, or that judge the link itself.
+// mayDetour excludes bulk data, and the subsystems that judge the link itself.
 func mayDetour(kind Kind) bool {
 	base := kind - kind%kindsEach
-	return base == RouterKinds || base == BalanceKinds || base == MetaKinds
+	return base == ClockKinds || base == RouterKinds || base == BalanceKinds || base == MetaKinds
 }
 
 // detour returns the path for a message, from this node to the peer, or nil if the
@@ -56,7 +56,8 @@ func (p *peer) detour(kind Kind) []topology.NodeID {
 	if !fresh {
 		path = t.config.Route(p.id)
 	}
-	if path != nil && debt == limit {
+	// A node's clock keeps asking the same few, so its detours only bridge a handshake.
+	if path != nil && (debt == limit || kind == ClockKinds && !fresh) {
 		_, _ = p.link(quickLane) // The detours go on until a dial succeeds.
 	}
 	return path

@@ -48,6 +48,14 @@ func TestRareRequestsTakeADetourAndFrequentOnesConnect(t *testing.T) {
 	}
 }
 
+func TestClockConnectsAtOnceAndDetoursMeanwhile(t *testing.T) {
+	chain := startChain(t, nil)
+	mustEcho(t, chain[0], 4, ClockKinds, nil)
+	if chain[1].Sent(DetourKinds) != 1 || chain[0].Connections() != 2 {
+		t.Errorf("%d detours, and %d connections", chain[1].Sent(DetourKinds), chain[0].Connections())
+	}
+}
+
 func TestAnswerToADetourComesTheSameWay(t *testing.T) {
 	answers := make(chan topology.NodeID, 1)
 	chain := startChain(t, func(at *Transport, m Message) {
