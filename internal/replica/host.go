@@ -339,12 +339,13 @@ func (h *Host) tick() {
 	h.tickLag()
 	// A timer is always a little late. More than that is a stall.
 	h.tickPeers(max(late-tickInterval/4, 0))
+	// A dirty replica is not saved, and a tick makes the leader of every busy range dirty.
+	h.tickCheckpoints()
 	for _, r := range h.ordered {
 		h.tickReplica(r)
 	}
 	h.tickSnapshots()
 	h.tickHistory()
-	h.tickCheckpoints()
 	h.checkShutdown()
 	h.flushSoon()
 }
