@@ -39,8 +39,8 @@ func (r *storedRange) appendReadings(encoded []byte) (result command.Result) {
 		return command.Result{Status: command.OutOfSpan}
 	}
 	for position := 0; runs.Next(); {
-		device := deviceNumber(keys.Key(runs.Device))
-		held := &r.contents[device].sensors[slices.Index(sensorNames(), string(runs.Sensors[runs.Sensor].Name))]
+		device, sensor := deviceNumber(keys.Key(runs.Device)), slices.Index(sensorNames(), string(runs.Sensors[runs.Sensor].Name))
+		held := &r.contents[device].sensors[sensor]
 		for i, time := range runs.Times {
 			if len(held.recent) > 0 && time <= held.recent[len(held.recent)-1].time {
 				result.Skipped = append(result.Skipped, position)
@@ -49,6 +49,9 @@ func (r *storedRange) appendReadings(encoded []byte) (result command.Result) {
 				r.store.server.cluster.noteStamp(int(runs.Values[i]), r.last)
 			}
 			position++
+		}
+		if limit := r.store.server.cluster.setup.recentReadings; limit > 0 {
+			r.archive(device, sensor, len(held.recent)-limit)
 		}
 	}
 	return result

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"shoal/internal/balance/policy"
 	"shoal/internal/clock"
 	"shoal/internal/directory"
 	"shoal/internal/keys"
@@ -11,7 +12,7 @@ import (
 	"shoal/internal/topology"
 )
 
-// voterCount is how many voters each range has once the cluster is set up.
+// voterCount is how many voters each range has once the cluster is set up, at least.
 const voterCount = 3
 
 // publish records what a range's leader says of it, as the meta range would.
@@ -74,6 +75,9 @@ func (c *simulation) outsiders(described *topology.Range) (nodes []topology.Node
 // reshape makes one change to some range. It plays a balancer that has no sense, and
 // often aims a fault at the middle of the change.
 func (c *simulation) reshape() {
+	if c.calm && c.wounded {
+		return
+	}
 	entries := c.ranges()
 	position := c.random.IntN(len(entries))
 	entry := entries[position]
@@ -83,7 +87,7 @@ func (c *simulation) reshape() {
 	case kind < 3:
 		change, made = c.randomSplit(entry.Range.Span), &c.report.Splits
 	case kind < 6 && position > 0 && position+1 < len(entries):
-		if !c.align(entry, entries[position+1]) {
+		if !c.align(entry.Span.Start, entries[position+1].Span.Start) {
 			return
 		}
 		change, made = replica.Merge{}, &c.report.Merges
@@ -118,7 +122,11 @@ func (c *simulation) randomSplit(span keys.Span) replica.Change {
 
 func (c *simulation) randomMembership(described *topology.Range) (replica.Change, *int) {
 	voter, others, outsiders := pick(c.world, nodesOf(described, true)...), nodesOf(described, false), c.outsiders(described)
-	switch kind := c.random.IntN(6); {
+	switch kind := c.random.IntN(7); {
+	case kind > 4 && len(nodesOf(described, true)) > voterCount && c.settled(described, voter):
+		return replica.Remove{Node: voter, Generation: described.Generation}, new(int)
+	case kind == 6 && len(outsiders) > 0 && c.chance(0.5):
+		return replica.AddVoter{Node: pick(c.world, outsiders...)}, new(int)
 	case kind == 0 && len(others) > 0:
 		return replica.Remove{Node: pick(c.world, others...), Generation: described.Generation}, new(int)
 	case kind == 1 && len(outsiders) > 0:
@@ -130,35 +138,62 @@ func (c *simulation) randomMembership(described *topology.Range) (replica.Change
 	}
 }
 
-// align tries to put a range's right neighbour on the same nodes, as a merge needs.
-func (c *simulation) align(left, right directory.Entry) bool {
-	const limit = 500 * time.Millisecond
-	for _, entry := range []directory.Entry{left, right} {
-		for _, member := range entry.Range.Replicas {
-			if member.Role == topology.ReadReplica && !c.change(entry, replica.Remove{Node: member.Node, Generation: entry.Range.Generation}, limit) {
-				return false
-			}
-		}
+// replicasOn blocks the calling client for an instant. A node that is down or paused has none.
+func (c *simulation) replicasOn(id topology.NodeID) (held []replica.RangeStatus) {
+	if s := c.node(id).server; s != nil {
+		s.host.Inspect(func(status replica.Status) { held = status.Ranges })
+		c.clients.sleep(0)
 	}
-	wanted, held := nodesOf(left.Range, true), nodesOf(right.Range, true)
-	surplus := slices.DeleteFunc(slices.Clone(held), func(id topology.NodeID) bool { return slices.Contains(wanted, id) })
-	for _, id := range wanted {
-		if slices.Contains(held, id) || len(surplus) == 0 {
-			continue
+	return held
+}
+
+// settled reports whether a node sees a range as described, with no change under way.
+func (c *simulation) settled(described *topology.Range, id topology.NodeID) bool {
+	return slices.ContainsFunc(c.replicasOn(id), func(r replica.RangeStatus) bool { return sameVersion(r.Range, described) && !r.Busy })
+}
+
+func sameVersion(a, b *topology.Range) bool { return a.ID == b.ID && a.Generation == b.Generation }
+
+// align takes the balancer's steps toward a merge of a range and its right neighbour,
+// and reports whether they are then on the same nodes.
+func (c *simulation) align(left, right keys.Key) bool {
+	moved, model := left, right
+	if c.chance(0.5) {
+		moved, model = right, left
+	}
+	for range 2 * voterCount {
+		entry, _ := c.published.Lookup(moved)
+		other, _ := c.published.Lookup(model)
+		step, needed := new(policy.Cluster).Align(entry.Range, other.Range)
+		if !needed {
+			return true
 		}
-		right, _ = c.published.Lookup(right.Span.Start)
-		if !c.change(right, replica.Move{From: surplus[0], To: id}, limit) {
+		if step.Range != entry.Range.ID {
+			entry = other
+		}
+		// A Move from node 0 adds a voter.
+		var change replica.Change = replica.Move{From: step.From, To: step.To}
+		if step.Kind == policy.DropReadReplica {
+			change = replica.Remove{Node: step.From, Generation: entry.Range.Generation}
+		}
+		if !c.change(entry, change, 500*time.Millisecond) {
 			return false
 		}
-		surplus = surplus[1:]
-		c.report.Moves++
+		if step.Kind == policy.Move {
+			c.report.Moves++
+		}
 	}
-	return true
+	return false
 }
 
 // replaceKeepers seals the clock's keepers and starts another set. The clock has no
 // majority in between, so it keeps trying until it is done.
 func (c *simulation) replaceKeepers() {
+	if c.sealing {
+		return
+	}
+	c.sealing = true
+	defer func() { c.sealing = false }()
 	old := c.keepers
 	for sealed := false; !sealed; c.clients.sleep(20 * time.Millisecond) {
 		s := c.anyServer()

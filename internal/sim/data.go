@@ -110,6 +110,16 @@ func (a *archive) prefix(device, sensor, count int) ([]reading, bool) {
 	return stored[:count:count], true
 }
 
+// firstLack returns the first of a device's sensors whose archived readings are not all here.
+func (a *archive) firstLack(number int, held *device) (sensor int, lacking bool) {
+	for sensor := range held.sensors {
+		if _, complete := a.prefix(number, sensor, held.sensors[sensor].archived); !complete {
+			return sensor, true
+		}
+	}
+	return 0, false
+}
+
 // within returns the part of c that lies in span.
 func (c *contents) within(span keys.Span) (part contents) {
 	for _, device := range devicesIn(span) {

@@ -35,8 +35,7 @@ func TestADiskThatIsLostDuringCatchUpTakesNoHistoryWithIt(t *testing.T) {
 		heal()
 		s.clients.sleep(time.Second)
 
-		s.crash(a, true)
-		a.retired = true
+		s.retire(a)
 		s.restart(c)
 	}, func(s *setup) {
 		s.settings.KeepStamps, s.tuning = 100*time.Millisecond, replica.DefaultTuning()

@@ -1,11 +1,8 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
-	"shoal/internal/keys"
-	"shoal/internal/replica"
 	"shoal/internal/topology"
 )
 
@@ -17,7 +14,7 @@ func allFaults() []fault {
 		(*simulation).killNode, (*simulation).killNode, (*simulation).killAll, (*simulation).pauseNode,
 		(*simulation).isolate, (*simulation).cutOneWay, (*simulation).cutAtRandom, (*simulation).storm,
 		(*simulation).slowNetwork, (*simulation).slowDisk, (*simulation).skewTimer, (*simulation).stepWall,
-		(*simulation).stopMeta, (*simulation).changeLead, (*simulation).changeLead,
+		(*simulation).stopMeta, (*simulation).changeLead, (*simulation).changeLead, (*simulation).stopNode,
 	}
 }
 
@@ -26,13 +23,28 @@ func (c *simulation) strike(victim *node) {
 	if c.windingDown || c.calm || victim.retired {
 		return
 	}
+	length := c.between(0, pick(c.world, 30*time.Millisecond, 300*time.Millisecond, 300*time.Millisecond, 2*time.Second))
+	c.inflict(pick(c.world, c.setup.faults...), victim, length)
+}
+
+func (c *simulation) inflict(kind fault, victim *node, length time.Duration) {
 	c.report.Faults++
 	c.faults++
-	end := pick(c.world, c.setup.faults...)(c, victim)
-	c.after(c.between(0, pick(c.world, 30*time.Millisecond, 300*time.Millisecond, 300*time.Millisecond, 2*time.Second)), func() {
+	end := kind(c, victim)
+	c.after(length, func() {
 		end()
 		c.faults--
 	})
+}
+
+// keepAway blocks the calling client while one node is gone for long enough to miss
+// splits, and to need snapshots.
+func (c *simulation) keepAway() {
+	if victim := pick(c.world, c.nodes...); !c.calm && !victim.retired {
+		length := c.between(time.Second/2, 3*time.Second/2)
+		c.inflict(pick[fault](c.world, (*simulation).killNode, (*simulation).isolate), victim, length)
+		c.clients.sleep(length)
+	}
 }
 
 func (c *simulation) restart(n *node) {
@@ -44,6 +56,25 @@ func (c *simulation) restart(n *node) {
 func (c *simulation) killNode(victim *node) func() {
 	c.crash(victim, c.chance(0.5))
 	return func() { c.restart(victim) }
+}
+
+// stopNode shuts a node down as SIGTERM does, and kills it if that is not over in time.
+func (c *simulation) stopNode(victim *node) func() {
+	s := victim.server
+	if s == nil {
+		return func() {}
+	}
+	c.logf("node %d is told to stop", victim.id)
+	kill := func() {
+		if victim.server == s {
+			c.crash(victim, true)
+		}
+	}
+	s.host.StartHandover(func(error) { s.host.StartClose(func(error) { c.after(0, kill) }) })
+	return func() {
+		kill()
+		c.restart(victim)
+	}
 }
 
 func (c *simulation) killAll(*node) func() {
@@ -158,101 +189,4 @@ func (c *simulation) changeLead(victim *node) func() {
 		s.host.Configure(settings)
 	}
 	return func() {}
-}
-
-// diskLoss is a way for one node to forget. A run has at most one, since two could
-// take a majority.
-type diskLoss uint8
-
-const (
-	noDiskLoss diskLoss = iota
-	// emptyDisk puts a new node in the old one's place.
-	emptyDisk
-	// oldFiles restores an older copy of the files, which shows in their identity.
-	oldFiles
-	// oldVolume rolls back the whole volume, which only the peers can tell.
-	oldVolume
-)
-
-// loseDisk blocks the calling client until it has inflicted the run's diskLoss.
-func (c *simulation) loseDisk() {
-	c.clients.sleep(c.between(0, c.setup.length/3))
-	var backups []*disk
-	for _, n := range c.nodes {
-		backups = append(backups, n.disk.clone())
-	}
-	victim := pick(c.world, c.nodes...)
-	wait := c.between(0, c.setup.length/2)
-	if c.chance(0.3) {
-		// A node that stays away this long may miss splits, and then needs snapshots.
-		absence := c.between(time.Second, 2*time.Second)
-		c.faults++
-		end := pick(c.world, (*simulation).killNode, (*simulation).isolate)(c, pick(c.world, c.nodes...))
-		c.after(absence, func() {
-			end()
-			c.faults--
-		})
-		wait = absence + 500*time.Millisecond
-	}
-	c.clients.await(func(done func()) {
-		c.after(wait, done)
-		c.onExposure = func(leader *node) {
-			victim = leader
-			done()
-		}
-	})
-	c.onExposure = nil
-	backup := backups[victim.id-1]
-	switch c.setup.diskLoss {
-	case emptyDisk:
-		c.logf("node %d loses its disk", victim.id)
-		c.crash(victim, c.chance(0.5))
-		victim.retired = true
-		c.start(c.addNode())
-	case oldFiles:
-		backup.inode++
-		c.restore(victim, backup)
-	case oldVolume:
-		// The promise holds only while a peer that saw the newer writes can be asked.
-		c.calm = true
-		for c.faults > 0 {
-			c.clients.sleep(10 * time.Millisecond)
-		}
-		c.weather = weather{}
-		c.clients.sleep(time.Second)
-		c.restore(victim, backup)
-		c.clients.sleep(time.Second)
-		c.calm, c.weather = false, c.setup.weather
-	case noDiskLoss:
-	}
-}
-
-// noteExposure aims a disk loss that is still to come at a range which one of its
-// voters has just given up.
-func (s *store) noteExposure(given keys.Span) {
-	c, id := s.server.cluster, s.server.node.id
-	for _, device := range devicesIn(given) {
-		entry, found := c.published.Lookup(deviceKey(device))
-		if found && c.onExposure != nil && !s.holds(deviceKey(device)) && entry.Leader() != 0 && slices.Contains(nodesOf(entry.Range, true), id) {
-			c.logf("node %d gives up device %d, for which it votes", id, device)
-			c.onExposure(c.node(entry.Leader()))
-		}
-	}
-}
-
-func (c *simulation) restore(victim *node, backup *disk) {
-	c.crash(victim, true)
-	c.logf("node %d gets an older copy of its disk", victim.id)
-	victim.disk = backup
-	c.start(victim)
-}
-
-// repair moves the ranges off a node that has lost its disk.
-func (c *simulation) repair() {
-	for _, entry := range c.ranges() {
-		voters, outsiders := nodesOf(entry.Range, true), c.outsiders(entry.Range)
-		if i := slices.IndexFunc(voters, func(id topology.NodeID) bool { return c.node(id).retired }); i >= 0 && len(outsiders) > 0 {
-			c.change(entry, replica.Move{From: voters[i], To: pick(c.world, outsiders...)}, time.Second)
-		}
-	}
 }

@@ -35,7 +35,10 @@ const recoveryLimit = 30 * time.Second
 type Report struct {
 	Reads, Writes                       int
 	Splits, Merges, Moves, ReadReplicas int
-	Faults                              int
+	Faults, DiskLosses                  int
+	// CatchUps counts the snapshots that left a replica that had fallen behind without some history,
+	// and RecentOnlyReads the views that were opened on any replica in that state.
+	CatchUps, RecentOnlyReads int
 	// Fingerprint differs, in all likelihood, between runs that differ at all.
 	Fingerprint uint64
 }
@@ -62,10 +65,13 @@ type setup struct {
 	// The rest of the numbers are probabilities.
 	wholeReads, aimedFaults, slowSaves float64
 
-	weather        weather
-	faults         []fault
-	diskLoss       diskLoss
-	replaceKeepers bool
+	weather weather
+	faults  []fault
+	// diskLosses come one after another, each once the cluster has healed.
+	diskLosses               []diskLoss
+	absences, replaceKeepers bool
+	// recentReadings, unless it is 0, bounds the readings of a sensor that are not archived.
+	recentReadings int
 }
 
 func drawSetup(w *world) setup {
@@ -75,13 +81,20 @@ func drawSetup(w *world) setup {
 		settings: replica.Settings{Lead: pick(w, 0, 20*ms, 75*ms, 75*ms, 250*ms), KeepStamps: pick(w, 300*ms, time.Second, 30*time.Second)},
 		tuning: replica.Tuning{
 			CheckpointAge: pick(w, 100*ms, time.Second, time.Minute), CheckpointBytes: pick[int64](w, 4<<10, 1<<20),
-			SegmentBytes: pick[int64](w, 4<<10, 32<<10), RetainBytes: pick[int64](w, 2<<10, 1<<20), HistoryBytesPerSecond: pick[int64](w, 4<<10, 1<<20),
+			SegmentBytes: pick[int64](w, 4<<10, 32<<10), RetainBytes: pick[int64](w, 1, 2<<10, 1<<20), HistoryBytesPerSecond: pick[int64](w, 4<<10, 1<<20),
 		},
 		readPause: pick(w, 15*ms, 40*ms, 300*ms), writePause: pick(w, 10*ms, 50*ms, 300*ms),
 		changePause: pick(w, 20*ms, 100*ms), faultPause: pick(w, 150*ms, 400*ms, time.Second),
 		wholeReads: pick(w, 0, 0.3), aimedFaults: pick(w, 0, 0.1, 0.3), slowSaves: pick(w, 0, 0.3),
 		weather:  pick(w, weather{}, weather{straggling: 0.01}, weather{loss: 0.005, duplication: 0.01, straggling: 0.02}),
-		diskLoss: pick(w, noDiskLoss, noDiskLoss, noDiskLoss, emptyDisk, oldFiles, oldVolume), replaceKeepers: w.chance(0.2),
+		absences: w.chance(0.4), replaceKeepers: w.chance(0.2), recentReadings: pick(w, 0, 4, 4, 16),
+	}
+	for range pick(w, 0, 0, 0, 1, 1, 3) {
+		s.diskLosses = append(s.diskLosses, pick(w, emptyDisk, oldFiles, oldVolume, oldStore))
+	}
+	if len(s.diskLosses) > 1 {
+		// Healing under load needs history to come faster than it is made.
+		s.tuning.HistoryBytesPerSecond = max(s.tuning.HistoryBytesPerSecond, 64<<10)
 	}
 	if s.nodes >= clock.MaxKeepers && w.chance(0.5) {
 		s.keepers = clock.MaxKeepers
@@ -107,7 +120,11 @@ type simulation struct {
 	weather weather
 	cuts    map[link]int
 	// onExposure is set while a disk loss waits for its moment.
-	onExposure func(leader *node)
+	onExposure func(holders []topology.NodeID)
+	// wounded is set from the start, and from each disk loss, until the cluster has healed.
+	wounded bool
+	// sealing is set while the keepers are being replaced.
+	sealing bool
 	// parcels holds the snapshots that have been exported.
 	parcels []*storedRange
 
@@ -129,7 +146,7 @@ type simulation struct {
 func newSimulation(seed uint64, trace io.Writer) *simulation {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace}
 	return &simulation{
-		world: w, clients: tasks{newProcess(w)}, cuts: map[link]int{},
+		world: w, clients: tasks{newProcess(w)}, cuts: map[link]int{}, wounded: true,
 		catalog: newCatalog(), published: directory.New(nil), lastRange: topology.FirstDeviceRange,
 	}
 }
@@ -167,6 +184,7 @@ func (c *simulation) play(script func()) (err error) {
 	c.asClient("the cluster was not founded", c.found)
 	c.asClient("the script did not end", script)
 	c.asClient("the cluster does not serve again", c.audit)
+	c.asClient("the cluster does not heal", c.heal)
 	return nil
 }
 
@@ -219,6 +237,7 @@ func (c *simulation) found() {
 // torment is the script of Run.
 func (c *simulation) torment() {
 	s := &c.setup
+	c.heal()
 	c.weather = s.weather
 	for devices := range slices.Chunk(devicesIn(everything())[1:], 3) {
 		c.keepDoing(s.writePause, (&gateway{simulation: c, devices: devices}).step)
@@ -235,10 +254,11 @@ func (c *simulation) torment() {
 	if s.replaceKeepers {
 		c.keepDoing(s.length/2, c.replaceKeepers)
 	}
-	began := c.now
-	if s.diskLoss != noDiskLoss {
-		c.loseDisk()
+	if s.absences {
+		c.keepDoing(s.length/20, c.keepAway)
 	}
+	began := c.now
+	c.loseDisks()
 	c.clients.sleep(began + s.length - c.now)
 	c.windDown()
 }

@@ -53,7 +53,8 @@ func TestSeeds(t *testing.T) {
 		t.Fatalf("stopped after %d failures", failures)
 	}
 	t.Logf("%d seeds: %+v", *seeds, total)
-	if *seeds >= 100 && min(total.Reads, total.Writes, total.Splits, total.Merges, total.Moves, total.ReadReplicas, total.Faults) < int(*seeds)/4 {
+	if *seeds >= 100 && min(total.Reads, total.Writes, total.Splits, total.Merges, total.Moves, total.ReadReplicas,
+		total.Faults, total.DiskLosses, total.CatchUps, total.RecentOnlyReads) < int(*seeds)/4 {
 		t.Errorf("some kind of event has become too rare to be tested: %+v", total)
 	}
 }
@@ -66,6 +67,9 @@ func (r *Report) add(other Report) {
 	r.Moves += other.Moves
 	r.ReadReplicas += other.ReadReplicas
 	r.Faults += other.Faults
+	r.DiskLosses += other.DiskLosses
+	r.CatchUps += other.CatchUps
+	r.RecentOnlyReads += other.RecentOnlyReads
 	r.Fingerprint ^= other.Fingerprint
 }
 

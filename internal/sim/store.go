@@ -83,6 +83,7 @@ func (s *store) write(removed []*storedRange, saved []savedRange, done func(erro
 			s.disk().ranges[next.part.ID] = next
 		}
 		done(nil)
+		server.cluster.checkCopies()
 	})
 }
 
@@ -95,6 +96,7 @@ func (s *store) Recover() (recovered []machine.Recovered, _ error) {
 		saved := s.disk().ranges[id]
 		recovered = append(recovered, machine.Recovered{Part: saved.part, Data: s.add(id, saved.part.Span, &saved.contents)})
 	}
+	s.sweep(everything())
 	return recovered, nil
 }
 
@@ -120,11 +122,16 @@ func (r *storedRange) Forget(oldest topology.Stamp) {
 			for count+1 < len(held.recent) && held.recent[count+1].stamp <= oldest {
 				count++
 			}
-			if count > 0 {
-				r.store.disk().archive.put(device, sensor, held.archived, held.recent[:count])
-				*held = series{held.archived + count, held.recent[count:]}
-			}
+			r.archive(device, sensor, count)
 		}
+	}
+}
+
+// archive moves a sensor's oldest recent readings to the node's archive.
+func (r *storedRange) archive(device, sensor, count int) {
+	if held := &r.contents[device].sensors[sensor]; count > 0 {
+		r.store.disk().archive.put(device, sensor, held.archived, held.recent[:count])
+		*held = series{held.archived + count, held.recent[count:]}
 	}
 }
 
@@ -137,6 +144,7 @@ func (r *storedRange) Split(parts []machine.Part, done func(error)) (children []
 		children, saved = append(children, child), append(saved, child.saved(part.State))
 	}
 	r.store.write([]*storedRange{r}, saved, done)
+	r.store.noteReshaping(r.span)
 	return children
 }
 
@@ -151,6 +159,7 @@ func (r *storedRange) Merge(other machine.Range, part machine.Part, done func(er
 	merged := r.store.add(part.ID, part.Span, &both)
 	merged.oldest = max(r.oldest, right.oldest)
 	r.store.write([]*storedRange{r, right}, []savedRange{merged.saved(part.State)}, done)
+	r.store.noteReshaping(merged.span)
 	return merged
 }
 
@@ -159,13 +168,18 @@ func (r *storedRange) Drop(done func(error)) {
 	s := r.store
 	s.noteExposure(r.span)
 	s.write([]*storedRange{r}, nil, func(err error) {
-		for _, device := range devicesIn(r.span) {
-			if !s.holds(deviceKey(device)) {
-				s.disk().archive[device] = [sensorCount][]reading{}
-			}
-		}
+		s.sweep(r.span)
 		done(err)
 	})
+}
+
+// sweep deletes the archived readings of a span that belong to no range.
+func (s *store) sweep(span keys.Span) {
+	for _, device := range devicesIn(span) {
+		if !s.holds(deviceKey(device)) {
+			s.disk().archive[device] = [sensorCount][]reading{}
+		}
+	}
 }
 
 func (s *store) holds(key keys.Key) bool {
@@ -233,6 +247,9 @@ func (s *staging) Install(state []byte, replaces []machine.Range, done func(erro
 	for _, gone := range removed {
 		s.store.noteExposure(gone.span)
 	}
+	if c := s.store.server.cluster; !installed.History().Complete() && len(removed) > 0 {
+		c.report.CatchUps++
+	}
 	s.store.write(removed, []savedRange{installed.saved(state)}, done)
 	return installed
 }
@@ -248,10 +265,8 @@ func (h history) Complete() bool { return h.Want() == nil }
 
 func (h history) Want() []byte {
 	for device := range h.contents {
-		for sensor, held := range h.contents[device].sensors {
-			if _, complete := h.store.disk().archive.prefix(device, sensor, held.archived); !complete {
-				return wire.AppendUint([]byte{byte(device), byte(sensor)}, held.archived)
-			}
+		if sensor, lacking := h.store.disk().archive.firstLack(device, &h.contents[device]); lacking {
+			return wire.AppendUint([]byte{byte(device), byte(sensor)}, h.contents[device].sensors[sensor].archived)
 		}
 	}
 	return nil

@@ -27,6 +27,9 @@ func openView(data machine.Range, read storage.Read) (router.View, error) {
 	r := data.(*storedRange)
 	r.use()
 	r.store.server.views++
+	if !r.History().Complete() {
+		r.store.server.cluster.report.RecentOnlyReads++
+	}
 	if server := r.store.server; !r.span.Covers(read.Span) || read.Stamp < r.oldest {
 		server.failf("node %d reads %s at %d from range %d %s, whose oldest stamp is %d", server.node.id, read.Span, read.Stamp, r.id, r.span, r.oldest)
 	}
@@ -84,18 +87,24 @@ func (b *batch) Readings(_ catalog.TableID, sensor int, _ int32, _ scan.Window, 
 // visible returns all of a sensor's readings, or else just the newest.
 func (b *batch) visible(sensor int, all bool) ([]reading, error) {
 	held := b.contents[b.device].sensors[sensor]
-	recent := held.recent
-	if hidden := slices.IndexFunc(recent, func(r reading) bool { return r.stamp > b.read.Stamp }); hidden >= 0 {
-		recent = recent[:hidden]
+	shown := func(readings []reading) []reading {
+		if hidden := slices.IndexFunc(readings, func(r reading) bool { return r.stamp > b.read.Stamp }); hidden >= 0 {
+			return readings[:hidden]
+		}
+		return readings
+	}
+	readings := shown(held.recent)
+	if all || len(readings) == 0 {
+		older, complete := b.archive.prefix(b.device, sensor, held.archived)
+		if !complete {
+			return nil, scan.ErrHistoryMissing
+		}
+		readings = slices.Concat(shown(older), readings)
 	}
 	if !all {
-		return recent[max(len(recent)-1, 0):], nil
+		return readings[max(len(readings)-1, 0):], nil
 	}
-	older, complete := b.archive.prefix(b.device, sensor, held.archived)
-	if !complete {
-		return nil, scan.ErrHistoryMissing
-	}
-	return append(older, recent...), nil
+	return readings, nil
 }
 
 func (b *batch) list() ([]int, error) {
