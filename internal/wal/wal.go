@@ -42,9 +42,10 @@ type Log struct {
 	next     Position
 	// file is the newest segment, or nil before the first Append. A file from an
 	// earlier run may end in a torn batch, so it is never appended to.
-	file    vfs.File
-	written int64
-	scratch []byte
+	file vfs.File
+	// written is the end of its last batch, and zeroed that of the zeros which follow.
+	written, zeroed int64
+	scratch         []byte
 	// err is the first failure. What reached the disk after it cannot be known.
 	err error
 }
@@ -71,12 +72,11 @@ func (l *Log) append(payload []byte) error {
 		l.scratch = batch
 	}
 	var err error
-	if l.file == nil || l.written >= l.options.SegmentBytes {
+	if l.file == nil || l.written >= l.segmentEnd() {
 		err = l.startSegment(batch)
 	} else {
-		err = writeAndSync(l.file, batch)
+		err = l.writeAndSync(batch)
 	}
-	l.written += int64(len(batch))
 	l.next++
 	return err
 }
@@ -93,7 +93,7 @@ func (l *Log) startSegment(batch []byte) error {
 	if err != nil {
 		return err
 	}
-	l.file, l.written = file, 0
+	l.file, l.written, l.zeroed = file, 0, 0
 	// The draft is durable before the seal, so a seal alone means a lost segment.
 	if err := l.syncDir(); err != nil {
 		return err
@@ -106,7 +106,7 @@ func (l *Log) startSegment(batch []byte) error {
 		return err
 	}
 	header := segmentHeader{first: l.next, salt: l.options.Salt, identity: identity}
-	if err := writeAndSync(file, append(header.append(nil), batch...)); err != nil {
+	if err := l.writeAndSync(append(header.append(nil), batch...)); err != nil {
 		return err
 	}
 	if err := fs.Rename(draft, l.path(l.next, segmentSuffix)); err != nil {
@@ -157,11 +157,38 @@ func (l *Log) path(first Position, suffix string) string {
 	return l.options.FS.PathJoin(l.options.Dir, fmt.Sprintf("%016x%s", uint64(first), suffix))
 }
 
+func (l *Log) segmentEnd() int64 { return int64(segmentHeaderBytes) + l.options.SegmentBytes }
+
 func (l *Log) syncDir() error { return durable.SyncDir(l.options.FS, l.options.Dir) }
 
-func writeAndSync(file vfs.File, data []byte) error {
-	if _, err := file.Write(data); err != nil {
+func (l *Log) writeAndSync(data []byte) error {
+	if _, err := l.file.Write(data); err != nil {
 		return err
 	}
-	return file.SyncData()
+	l.written += int64(len(data))
+	if err := l.zeroAhead(len(data)); err != nil {
+		return err
+	}
+	return l.file.SyncData()
+}
+
+// zeroAhead makes room for more batches like a small one that made the file grow. A sync that
+// finds its blocks in place need not go through the file system's journal, and takes a third
+// of the CPU. Large batches would only be written twice.
+func (l *Log) zeroAhead(batchBytes int) error {
+	const batches, pieceBytes = 32, 32 << 10
+	if l.written <= l.zeroed || batchBytes > pieceBytes {
+		return nil
+	}
+	end := min(l.written+batches*int64(batchBytes), l.segmentEnd())
+	// The page cache keeps what one call wrote as one unit, which every later sync would walk.
+	zeros := make([]byte, min(pieceBytes, max(end-l.written, 0)))
+	for l.zeroed = l.written; l.zeroed < end; {
+		n, err := l.file.WriteAt(zeros[:min(pieceBytes, end-l.zeroed)], l.zeroed)
+		if err != nil {
+			return err
+		}
+		l.zeroed += int64(n)
+	}
+	return nil
 }

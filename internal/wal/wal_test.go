@@ -143,6 +143,31 @@ func TestEveryDamagedByteIsFoundExceptInTheLastBatch(t *testing.T) {
 	}
 }
 
+func TestSmallBatchesSeldomGrowTheirFile(t *testing.T) {
+	options := onDisk(t)
+	options.SegmentBytes = 1 << 20
+	var want []string
+	for segment := range 2 {
+		log, findings, got := open(t, options)
+		if findings != (Findings{}) || !slices.Equal(got, want) {
+			t.Fatalf("found %+v and %q, want %q", findings, got, want)
+		}
+		sizes := map[int64]bool{}
+		for range 100 {
+			want = append(want, appendSome(t, log, 1)...)
+			info, err := os.Stat(segmentPaths(t, options)[segment])
+			must(t, err)
+			sizes[info.Size()] = true
+		}
+		if len(sizes) > 4 {
+			t.Fatalf("the file had %d sizes", len(sizes))
+		}
+	}
+	if _, findings, got := open(t, options); findings != (Findings{}) || !slices.Equal(got, want) {
+		t.Fatalf("found %+v and %q, want %q", findings, got, want)
+	}
+}
+
 func TestAMissingFileIsDamage(t *testing.T) {
 	for _, missing := range []int{1, 2} {
 		options := onDisk(t)
