@@ -216,9 +216,8 @@ func (c *Clock) ReadFunc(done func(Reading, error)) {
 }
 
 // Prefetch begins a read for a caller that batches its own, about one a Pace. The round goes
-// out as soon as the last one has been answered. ready runs when this one has, and any
-// number of goroutines may wait for the reading by calling the result.
-func (c *Clock) Prefetch(ready func()) func(context.Context) (Reading, error) {
+// out as soon as the last one has been answered. ready runs once the result is set.
+func (c *Clock) Prefetch(ready func()) *wait.Future[Reading] {
 	reading := wait.NewFuture[Reading]()
 	c.lock()
 	defer c.unlock()
@@ -227,7 +226,7 @@ func (c *Clock) Prefetch(ready func()) func(context.Context) (Reading, error) {
 		ready()
 	})
 	c.reader.prompt = true
-	return reading.Get
+	return reading
 }
 
 // Pace returns the usual time between the rounds of a busy node.

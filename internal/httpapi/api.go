@@ -92,32 +92,35 @@ func NewServer(config Config) *http.Server {
 func (a *api) require(role catalog.Role, serve func(http.ResponseWriter, *http.Request, caller)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		arrived := time.Now()
-		current, err := a.catalogFor(r.Context(), role)
+		judge, current, err := a.catalogFor(r.Context(), role)
 		if err != nil {
 			writeError(w, http.StatusServiceUnavailable, err.Error()+"; nothing was saved")
 			return
 		}
-		identity, known := a.identify(r, current)
+		identity, known := a.identify(r, judge)
 		switch {
+		case !current && r.Header.Get("Authorization") != "" && (!known || identity.Role < role):
+			writeError(w, http.StatusServiceUnavailable, auth.Unconfirmed)
 		case !known:
 			w.Header().Set("WWW-Authenticate", `Token realm="shoal"`)
 			writeError(w, http.StatusUnauthorized, "credentials are missing or wrong; send \"Authorization: Token ...\", or a user and password with Basic")
 		case identity.Role < role:
 			writeError(w, http.StatusForbidden, "these credentials lack the role that this request needs")
 		default:
-			serve(w, r, caller{identity, current, time.Since(arrived)})
+			serve(w, r, caller{identity, judge, time.Since(arrived)})
 		}
 	})
 }
 
 // catalogFor returns the catalog to judge a request by. A write needs the newest: an old
 // one could lack its token or table, and the sender would drop the data on that refusal.
-func (a *api) catalogFor(ctx context.Context, role catalog.Role) (*catalog.Catalog, error) {
+func (a *api) catalogFor(ctx context.Context, role catalog.Role) (judge *catalog.Catalog, current bool, err error) {
 	if role != catalog.WriteRole {
-		return auth.CurrentCatalog(ctx, a.Reader, a.Schema), nil
+		judge, current = auth.CurrentCatalog(ctx, a.Reader, a.Schema)
+		return judge, current, nil
 	}
 	snapshot, err := a.Reader.Snapshot(ctx)
-	return snapshot.Catalog, err
+	return snapshot.Catalog, true, err
 }
 
 func (a *api) guard(role catalog.Role, serve http.HandlerFunc) http.Handler {

@@ -114,8 +114,6 @@ func TestEveryWriteCase(t *testing.T) {
 	}
 }
 
-// These are the requests that Telegraf's two InfluxDB outputs send, and InfluxDB's own
-// client.
 func TestCutOffNodeDoesNotCallANewTableUnknown(t *testing.T) {
 	cluster := nodetest.Start(t, 3)
 	cluster.AwaitReplication()
@@ -125,8 +123,13 @@ func TestCutOffNodeDoesNotCallANewTableUnknown(t *testing.T) {
 	if got.status != http.StatusServiceUnavailable {
 		t.Fatalf("got %d %s", got.status, got.body)
 	}
+	if got := send(t, "GET", cluster.HTTPURL(2)+"/metrics", "", "Authorization", "Token newer"); got.status != http.StatusServiceUnavailable {
+		t.Fatalf("a token that the node cannot check got %d %s", got.status, got.body)
+	}
 }
 
+// These are the requests that Telegraf's two InfluxDB outputs send, and InfluxDB's own
+// client.
 func TestInfluxClients(t *testing.T) {
 	cluster := nodetest.Start(t, 1)
 	url, admin := cluster.HTTPURL(0), cluster.Keys.Admin

@@ -191,8 +191,13 @@ func (n *Node) startRouting() {
 
 // prefetch begins a snapshot for a batch of statements.
 func (n *Node) prefetch(ready func()) cluster.SnapshotFunc {
-	read := n.clock.Prefetch(ready)
-	return func(ctx context.Context) (cluster.Snapshot, error) { return n.router.SnapshotBy(ctx, read) }
+	reading := n.clock.Prefetch(ready)
+	return func(ctx context.Context) (cluster.Snapshot, error) {
+		if answered, ok := reading.Peek(); ok {
+			return n.router.SnapshotAt(ctx, answered)
+		}
+		return n.router.SnapshotBy(ctx, reading.Get)
+	}
 }
 
 func (n *Node) startServers() error {

@@ -17,6 +17,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"shoal/internal/client"
+	"shoal/internal/fault"
 	"shoal/internal/node/nodetest"
 	"shoal/internal/pgwire"
 )
@@ -35,6 +36,20 @@ func TestLoginNeedsTheRightPassword(t *testing.T) {
 		t.Fatalf("a client of protocol 3.2 got %v", err)
 	}
 	newer.Close(t.Context())
+}
+
+func TestCutOffNodeDoesNotCallANewPasswordWrong(t *testing.T) {
+	cluster := nodetest.Start(t, 3)
+	cluster.AwaitReplication()
+	cluster.SetFaults(2, fault.Plan{Isolate: true})
+	if _, err := cluster.Connect(0).Exec(t.Context(), "CREATE USER guest PASSWORD 'right'"); err != nil {
+		t.Fatal(err)
+	}
+	config, _ := pgconn.ParseConfig(cluster.SQLURL(2))
+	config.User, config.Password = "guest", "right"
+	if _, err := pgconn.ConnectConfig(t.Context(), config); client.Code(err) != pgerrcode.CannotConnectNow {
+		t.Errorf("the login got %v", err)
+	}
 }
 
 // exchange sends messages, and describes the replies up to the next ReadyForQuery.

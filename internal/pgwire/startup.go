@@ -97,8 +97,12 @@ func (c *connection) negotiateVersion(startup *pgproto3.StartupMessage) {
 
 func (c *connection) authenticate(name string) error {
 	refusal := sqlstate.Errorf(pgerrcode.InvalidPassword, "password authentication failed for user %q", name)
+	known, current := auth.CurrentCatalog(c.statement, c.server.config.Reader, c.server.config.Schema)
+	if !current {
+		refusal = sqlstate.Errorf(pgerrcode.CannotConnectNow, auth.Unconfirmed)
+	}
 	verifier := ""
-	if user := auth.CurrentCatalog(c.statement, c.server.config.Reader, c.server.config.Schema).Users[name]; user != nil {
+	if user := known.Users[name]; user != nil {
 		verifier = user.Verifier
 	}
 	stored, err := auth.ParseVerifier(verifier)

@@ -167,6 +167,11 @@ func (r *Router) snapshot(ctx context.Context, read ClockRead) (cluster.Snapshot
 	if err != nil {
 		return cluster.Snapshot{}, err
 	}
+	return r.SnapshotAt(ctx, reading)
+}
+
+// SnapshotAt is SnapshotBy with a read that has already been answered.
+func (r *Router) SnapshotAt(ctx context.Context, reading clock.Reading) (cluster.Snapshot, error) {
 	current, err := r.catalogAt(ctx, reading.Version)
 	if err != nil {
 		return cluster.Snapshot{}, err

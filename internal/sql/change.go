@@ -249,7 +249,7 @@ func (c *change) write(x *execution, proposed []rowChange) ([]rowChange, error) 
 // commit saves the changes of a statement that is a whole transaction. It assumes
 // that new keys are free and that old rows are still the newest.
 func (c *change) commit(x *execution, proposed []rowChange) (changes []rowChange, err error) {
-	x.session.recent = nil
+	x.session.recent = sharedSnapshot{}
 	err = x.session.engine.saveRows(x.ctx, func(newest storedRows) (_ []cluster.Mutation, err error) {
 		if changes, err = c.revise(x, proposed, newest); err != nil {
 			return nil, err

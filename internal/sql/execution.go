@@ -153,7 +153,8 @@ func (x *execution) plan(p *Prepared) error {
 			return nil
 		}
 		if failure != nil {
-			return cmp.Or(err, failure)
+			// err may be wrong, and the node cannot find out.
+			return failure
 		}
 	}
 	if t.catalog != nil || x.snapshot.Catalog.Version == x.catalog.Version {
@@ -292,7 +293,7 @@ func (x *execution) Admin() cluster.Admin { return x.config().Admin }
 
 // ChangeCatalog implements system.Session.
 func (x *execution) ChangeCatalog(edit func(*catalog.Catalog) error) error {
-	x.session.recent = nil
+	x.session.recent = sharedSnapshot{}
 	return x.config().Schema.ChangeCatalog(x.ctx, edit)
 }
 
@@ -313,7 +314,7 @@ func (x *execution) Clock() int64 { return x.config().Schema.Now() }
 
 // Sleep implements builtin.Session.
 func (x *execution) Sleep(d time.Duration) error {
-	x.session.recent = nil
+	x.session.recent = sharedSnapshot{}
 	select {
 	case <-time.After(d):
 		return nil

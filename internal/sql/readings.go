@@ -181,7 +181,7 @@ func (l *loader) finish(failure error, noun string) error {
 	if !l.alone {
 		return failure
 	}
-	l.x.session.recent = nil
+	l.x.session.recent = sharedSnapshot{}
 	switch {
 	case l.stream != nil:
 		if failure == nil {

@@ -40,12 +40,18 @@ type Session struct {
 	preparedWeight int
 	scanned        parse.Statement
 
-	// pipelined is set once the caller reports what it receives. Then recent, unless it is
-	// nil, gives a snapshot that was asked for, by recentAt, after the last input arrived and
-	// after the session's last commit.
+	// pipelined is set once the caller reports what it receives. Then recent holds what was
+	// asked for after the last input arrived and after the session's last commit.
 	pipelined bool
-	recent    cluster.SnapshotFunc
-	recentAt  time.Time
+	recent    sharedSnapshot
+}
+
+// sharedSnapshot is a snapshot that several statements may use while it is young.
+type sharedSnapshot struct {
+	// taken has no Catalog until it is known. prefetched, unless it is nil, will give it.
+	taken      cluster.Snapshot
+	prefetched cluster.SnapshotFunc
+	since      time.Time
 }
 
 // Prepared is a prepared statement. It belongs to its session.
@@ -258,7 +264,7 @@ func (s *Session) ReportParameters(report func(name, value string)) {
 // a snapshot was asked for can then share it. If prefetched is not nil, it is such a
 // snapshot, and no statement has run since it was asked for.
 func (s *Session) Received(prefetched cluster.SnapshotFunc) {
-	s.pipelined, s.recent, s.recentAt = true, prefetched, time.Now()
+	s.pipelined, s.recent = true, sharedSnapshot{prefetched: prefetched, since: time.Now()}
 }
 
 // maxSharedAge keeps a statement's snapshot fresh when it waited behind a slow one.
@@ -269,12 +275,19 @@ func (s *Session) snapshot(ctx context.Context, started time.Time) (cluster.Snap
 	if s.transaction.snapshot.Catalog != nil {
 		return s.transaction.snapshot, nil
 	}
-	if s.recent != nil && started.Sub(s.recentAt) < maxSharedAge {
-		return s.recent(ctx)
+	if started.Sub(s.recent.since) >= maxSharedAge {
+		s.recent = sharedSnapshot{}
 	}
-	snapshot, err := s.engine.config.Reader.Snapshot(ctx)
-	if err == nil && s.pipelined {
-		s.recent, s.recentAt = func(context.Context) (cluster.Snapshot, error) { return snapshot, nil }, started
+	if s.recent.taken.Catalog != nil {
+		return s.recent.taken, nil
+	}
+	take := s.recent.prefetched
+	if take == nil {
+		take = s.engine.config.Reader.Snapshot
+	}
+	snapshot, err := take(ctx)
+	if s.recent = (sharedSnapshot{}); err == nil && s.pipelined {
+		s.recent = sharedSnapshot{taken: snapshot, since: time.Now()}
 	}
 	return snapshot, err
 }

@@ -111,7 +111,7 @@ func (s *Session) rollback() {
 func (s *Session) commit(ctx context.Context) error {
 	t := &s.transaction
 	if t.hasWork() {
-		s.recent = nil
+		s.recent = sharedSnapshot{}
 		err := s.authorize(s.engine.config.Schema.Catalog(), t.role)
 		if err == nil {
 			err = t.save(ctx, s.engine)

@@ -44,6 +44,16 @@ func (f *Future[T]) Get(ctx context.Context) (T, error) {
 	}
 }
 
+// Peek returns the result if it has been set without an error.
+func (f *Future[T]) Peek() (result T, ok bool) {
+	select {
+	case <-f.done:
+		return f.result, f.err == nil
+	default:
+		return result, false
+	}
+}
+
 // For turns a call that takes a callback into one that blocks. The callback must run at
 // most once, and may do so after ctx has ended.
 func For[T any](ctx context.Context, start func(done func(T, error))) (T, error) {
