@@ -343,6 +343,17 @@ func TestAReadReplicaServesAndCanBePromoted(t *testing.T) {
 	}
 }
 
+func TestARemovalMeantForALearnerSparesTheVoterThatItBecame(t *testing.T) {
+	c := newCluster(t, 1, 4, 3)
+	c.node(1).host.StartChange(devices, Move{From: 2, To: 4}, func(error) {})
+	c.await("the learner", time.Second, func() bool { return c.replica(1, devices).state.members.on(4) != nil })
+	planned := Remove{Node: 4, Generation: c.replica(1, devices).state.desc.Generation}
+	c.settle()
+	if err := c.changeAt(1, devices, planned); reasonOf(err) != Stale || len(c.directory[devices].Replicas) != 3 {
+		t.Fatalf("the removal gave %v, and left %v", err, c.directory[devices].Replicas)
+	}
+}
+
 func TestALearnerOnADeadNodeIsDropped(t *testing.T) {
 	c := newCluster(t, 1, 4, 3)
 	c.node(4).store.pieces = 1000

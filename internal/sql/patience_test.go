@@ -1,0 +1,50 @@
+package sql_test
+
+import (
+	"context"
+	"testing"
+
+	"shoal/internal/cluster"
+	"shoal/internal/sql"
+	"shoal/internal/sql/sqltest"
+	"shoal/internal/topology"
+)
+
+// timed counts the steps that were taken under each request's patience.
+type timed struct {
+	*sqltest.Cluster
+	steps map[*cluster.Timesheet]int
+}
+
+func (c timed) Snapshot(ctx context.Context) (cluster.Snapshot, error) {
+	c.steps[cluster.TimesheetOf(ctx)]++
+	return c.Cluster.Snapshot(ctx)
+}
+
+func (c timed) Read(ctx context.Context, read *cluster.Read, consume func([]byte) error) (cluster.ReadStats, error) {
+	c.steps[cluster.TimesheetOf(ctx)]++
+	return c.Cluster.Read(ctx, read, consume)
+}
+
+func (c timed) Save(ctx context.Context, mutations []cluster.Mutation) (topology.Stamp, error) {
+	c.steps[cluster.TimesheetOf(ctx)]++
+	return c.Cluster.Save(ctx, mutations)
+}
+
+func TestAStatementsStepsShareOnePatience(t *testing.T) {
+	c := sqltest.New(t)
+	node := timed{c, map[*cluster.Timesheet]int{}}
+	c.Engine = sql.NewEngine(sql.Config{Reader: node, Writer: node, Schema: node, Admin: node})
+	s := c.Session(t)
+	s.Must("INSERT INTO equipment (plant, line, device) VALUES ('p', 'l', 'd')")
+	clear(node.steps)
+	s.Must("UPDATE equipment SET model = 'm'")
+	for request, steps := range node.steps {
+		if request == nil || steps < 3 {
+			t.Errorf("the snapshot, the read and the commit had these patiences: %v", node.steps)
+		}
+	}
+	if len(node.steps) != 1 {
+		t.Errorf("there were %d patiences", len(node.steps))
+	}
+}
