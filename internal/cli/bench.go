@@ -19,7 +19,6 @@ import (
 	"shoal/internal/bench/report"
 	"shoal/internal/bench/team"
 	"shoal/internal/bench/workload"
-	"shoal/internal/local"
 )
 
 // remoteClockSlack is the default of --clock-slack for a store on other machines.
@@ -31,9 +30,8 @@ type benchOptions struct {
 	overrides []string
 	show      bool
 
-	store                   *targetFlags
-	postgres, token, caFile string
-	httpURLs                []string
+	store    *storeFlags
+	postgres string
 
 	clients      int
 	listen, join string
@@ -59,10 +57,7 @@ func newBenchCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error { return o.run(command) },
 	}
 	flags := command.Flags()
-	o.store = addTargetFlags(command)
-	flags.StringArrayVar(&o.httpURLs, "http-url", nil, "the HTTP `URL` of each --url; without any, all nodes are looked up")
-	flags.StringVar(&o.token, "token", "", "a `token` that may write")
-	flags.StringVar(&o.caFile, "ca", "", "a `file` with the certificate that signed the nodes' own")
+	o.store = addStoreFlags(command)
 	flags.StringVar(&o.postgres, "postgres", "", "run against the PostgreSQL database at this `URL` instead")
 
 	flags.StringVar(&o.workload, "workload", "veltra", "a `file`, or one of "+strings.Join(workload.Names(), ", "))
@@ -138,34 +133,13 @@ func (o *benchOptions) settings(command *cobra.Command) (bench.Settings, error) 
 }
 
 func (o *benchOptions) target(ctx context.Context) (client.Target, []bench.Process, error) {
-	target := client.Target{Token: o.token, CAFile: o.caFile}
 	switch {
-	case o.store.dir != "":
-		manifest, err := local.ReadManifest(o.store.dir)
-		if err != nil {
-			return target, nil, err
-		}
-		target, processes := bench.TargetOf(manifest)
-		return target, processes, nil
 	case o.postgres != "":
-		target.Nodes, target.Postgres = []client.Node{{SQLURL: o.postgres}}, true
-		return target, nil, nil
-	case len(o.store.urls) == 0:
-		return target, nil, errors.New("name the store with --cluster, --url or --postgres")
-	case o.token == "":
-		return target, nil, errors.New("--url needs --token, with which the gateways write")
-	case len(o.httpURLs) == 0:
-		target.Nodes = []client.Node{{SQLURL: o.store.urls[0]}}
-		var err error
-		target.Nodes, err = client.Discover(ctx, target)
-		return target, nil, err
-	case len(o.httpURLs) != len(o.store.urls):
-		return target, nil, errors.New("give one --http-url for each --url, or none")
+		return client.Target{Nodes: []client.Node{{SQLURL: o.postgres}}, CAFile: o.store.caFile, Postgres: true}, nil, nil
+	case !o.store.given():
+		return client.Target{}, nil, errors.New("name the store with --cluster, --url or --postgres")
 	}
-	for i, url := range o.store.urls {
-		target.Nodes = append(target.Nodes, client.Node{SQLURL: url, HTTPURL: strings.TrimSuffix(o.httpURLs[i], "/")})
-	}
-	return target, nil, nil
+	return o.store.nodes(ctx)
 }
 
 func (o *benchOptions) team(command *cobra.Command, token string) (*team.Team, error) {

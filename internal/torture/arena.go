@@ -34,8 +34,9 @@ const (
 // fields that belong to the one that runs the laps.
 type arena struct {
 	Config
-	dir     string
-	began   time.Time
+	dir   string
+	began time.Time
+	// cluster is nil if the nodes run elsewhere.
 	cluster *local.Cluster
 	clients *client.Cluster
 	nodes   []*node
@@ -44,6 +45,11 @@ type arena struct {
 	// majorityKept says that every range has its majority, so that only a node
 	// which is itself in trouble may say otherwise.
 	majorityKept atomic.Bool
+	// flooded lasts while the cluster gets more than it can do, and may be as slow as it likes.
+	flooded spell
+	// retention is the cluster's, or 0 if nothing expires.
+	retention time.Duration
+	archive   archive
 
 	// These belong to the goroutine that runs the laps.
 	random *rand.Rand
@@ -56,13 +62,19 @@ type arena struct {
 	kinds map[string]int
 }
 
-func startArena(ctx context.Context, config Config, dir string, nodes int, args []string) (*arena, error) {
+func newArena(config Config, dir string, nodes int) (*arena, error) {
 	a := &arena{Config: config, dir: dir, began: time.Now(), tally: newTally(), random: rand.New(rand.NewPCG(config.Seed, 0)), past: newPast(), kinds: map[string]int{}}
 	for index := range nodes {
 		a.nodes = append(a.nodes, &node{arena: a, index: index, faultsFile: filepath.Join(dir, fmt.Sprintf("faults-%d.json", index+1))})
 	}
 	var err error
-	if a.log, err = os.Create(filepath.Join(dir, "torture.log")); err != nil {
+	a.log, err = os.Create(filepath.Join(dir, "torture.log"))
+	return a, err
+}
+
+func startArena(ctx context.Context, config Config, dir string, nodes int, args []string) (*arena, error) {
+	a, err := newArena(config, dir, nodes)
+	if err != nil {
 		return nil, err
 	}
 	a.cluster, err = local.Start(ctx, local.Config{
@@ -90,8 +102,10 @@ func startArena(ctx context.Context, config Config, dir string, nodes int, args 
 }
 
 func (a *arena) close() {
-	kill(a.nodes...)
-	a.cluster.Stop()
+	if a.cluster != nil {
+		kill(a.nodes...)
+		a.cluster.Stop()
+	}
 	if a.clients != nil {
 		a.clients.Close()
 	}
@@ -202,7 +216,7 @@ func (a *arena) heal(ctx context.Context) error {
 			return fmt.Errorf("%v did not serve again after every fault had ended: %w", n, err)
 		}
 	}
-	err := eventually(ctx, "get every range's replicas back", func() error { return a.checkRanges(ctx) })
+	err := a.awaitReplicas(ctx)
 	a.logf("healed in %v", time.Since(began).Round(time.Millisecond))
 	return err
 }

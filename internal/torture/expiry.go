@@ -10,8 +10,8 @@ import (
 	"shoal/internal/bench/check"
 )
 
-// retention is short enough that a node whose clock is a day ahead would expire everything.
-const retention = 12 * time.Hour
+// localRetention is short enough that a node whose clock is a day ahead would expire everything.
+const localRetention = 12 * time.Hour
 
 // In each lap, every device gets the same readings that are about to expire:
 // expiringCount of them, expiringStep apart.
@@ -20,12 +20,28 @@ const (
 	expiringStep  = 100 * time.Millisecond
 )
 
+// learnRetention also refuses one under which the run's own readings would expire.
+func (a *arena) learnRetention(ctx context.Context) error {
+	rows, err := a.insist(ctx, "SELECT extract(epoch FROM current_setting('shoal.retention')::interval)")
+	if err != nil {
+		return err
+	}
+	a.retention = time.Duration(integer(rows[0][0])) * time.Second
+	if needed := archiveAge + a.Duration + time.Hour; a.retention != 0 && a.retention < needed {
+		return fmt.Errorf("shoal.retention is %v, and this run needs at least %v", a.retention, needed)
+	}
+	return nil
+}
+
 func (l *lap) writeExpiring(ctx context.Context) error {
-	l.firstExpiring = time.Now().Truncate(time.Millisecond).Add(2*time.Second - retention)
+	if l.retention == 0 {
+		return nil
+	}
+	l.firstExpiring = time.Now().Truncate(time.Millisecond).Add(2*time.Second - l.retention)
 	var lines strings.Builder
 	for d := range device(devices) {
 		for i := range time.Duration(expiringCount) {
-			fmt.Fprintf(&lines, "probes,plant=%s,line=%s,device=%s,sensor=lap%d value=1 %d\n",
+			fmt.Fprintf(&lines, "torture_probes,plant=%s,line=%s,device=%s,sensor=lap%d value=1 %d\n",
 				d.plant(), d.line(), d.name(), l.number, l.firstExpiring.Add(i*expiringStep).UnixNano())
 		}
 	}
@@ -35,13 +51,16 @@ func (l *lap) writeExpiring(ctx context.Context) error {
 // readExpiring checks that one query sees one cutoff on every range, and that
 // nothing expires before its time.
 func (l *lap) readExpiring(ctx context.Context) {
+	if l.retention == 0 {
+		return
+	}
 	n := l.anyNode()
-	result, err := n.query(ctx, fmt.Sprintf("SELECT count(*), min(ts) FROM probes WHERE %s AND sensor = 'lap%d' GROUP BY plant, line, device", allDevices, l.number))
+	result, err := n.query(ctx, fmt.Sprintf("SELECT count(*), min(ts) FROM torture_probes WHERE %s AND sensor = 'lap%d' GROUP BY plant, line, device", allDevices, l.number))
 	if err != nil {
 		return
 	}
 	mayHaveExpired := int64(0)
-	if age := time.Since(l.firstExpiring) + clockTolerance - retention; age > 0 {
+	if age := time.Since(l.firstExpiring) + clockTolerance - l.retention; age > 0 {
 		mayHaveExpired = int64(age/expiringStep) + 1
 	}
 	expired, right := int64(expiringCount), true

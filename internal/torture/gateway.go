@@ -18,7 +18,7 @@ const readingsPerWrite = 2
 
 func sensors() []string { return []string{"a", "b"} }
 
-// gateway writes one device's readings, by HTTP and by INSERT. It repeats a
+// gateway writes one device's readings, by HTTP, INSERT and COPY. It repeats a
 // request until it is acknowledged, but drops one that is refused outright, so
 // that the record shows whether it stays unwritten.
 type gateway struct {
@@ -26,25 +26,26 @@ type gateway struct {
 	device device
 }
 
-// batch is one request in both of its forms.
-type batch struct{ lines, insert string }
+// batch is one request in each of its forms.
+type batch struct{ lines, insert, csv string }
 
 // newBatch lists each sensor's readings newest first, for the store to sort.
 func (g *gateway) newBatch(id int64, at time.Time) batch {
-	var lines, rows []string
+	var lines, rows, records []string
 	for _, sensor := range sensors() {
 		for i := readingsPerWrite - 1; i >= 0; i-- {
 			ts := at.Add(time.Duration(i) * time.Microsecond)
 			lines = append(lines, g.line(sensor, id, ts))
 			rows = append(rows, fmt.Sprintf("(%s, '%s', %s, %d)", g.device.key(), sensor, timestamp(ts), id))
+			records = append(records, fmt.Sprintf("%s,%s,%s,%d\n", g.device.csv(), sensor, ts.UTC().Format(time.RFC3339Nano), id))
 		}
 	}
-	return batch{strings.Join(lines, "\n"), "INSERT INTO readings VALUES " + strings.Join(rows, ", ")}
+	return batch{strings.Join(lines, "\n"), "INSERT INTO torture_readings VALUES " + strings.Join(rows, ", "), strings.Join(records, "")}
 }
 
 func (g *gateway) line(sensor string, value int64, ts time.Time) string {
 	d := g.device
-	return fmt.Sprintf("readings,plant=%s,line=%s,device=%s,sensor=%s value=%d %d", d.plant(), d.line(), d.name(), sensor, value, ts.UnixNano())
+	return fmt.Sprintf("torture_readings,plant=%s,line=%s,device=%s,sensor=%s value=%d %d", d.plant(), d.line(), d.name(), sensor, value, ts.UnixNano())
 }
 
 func (g *gateway) write(ctx context.Context) {
@@ -87,9 +88,15 @@ func (g *gateway) mayRetry(ctx context.Context, sent time.Duration, lastReply st
 
 func (g *gateway) send(ctx context.Context, b batch) (history.Outcome, string) {
 	n := g.anyNode()
-	if rand.IntN(3) == 0 {
+	switch rand.IntN(6) {
+	case 0, 1:
 		_, err := n.query(ctx, b.insert)
 		return outcomeOf(err), fmt.Sprintf("INSERT on %v: %v", n, err)
+	case 2:
+		err := n.withSession(ctx, func(s session) error {
+			return s.judge(ctx, "a COPY of readings", func(ctx context.Context) error { return s.copy(ctx, "torture_readings", b.csv) })
+		})
+		return outcomeOf(err), fmt.Sprintf("COPY on %v: %v", n, err)
 	}
 	err := n.post(ctx, b.lines)
 	if !client.Temporary(err) {

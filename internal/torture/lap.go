@@ -36,6 +36,8 @@ func (d device) name() string  { return fmt.Sprint("d", int(d)%devicesPerLine+1)
 // key is the device's key as SQL values.
 func (d device) key() string { return fmt.Sprintf("'%s', '%s', '%s'", d.plant(), d.line(), d.name()) }
 
+func (d device) csv() string { return d.plant() + "," + d.line() + "," + d.name() }
+
 func (d device) where() string {
 	return fmt.Sprintf("plant = '%s' AND line = '%s' AND device = '%s'", d.plant(), d.line(), d.name())
 }
@@ -61,27 +63,82 @@ type lap struct {
 	record      history.Record
 	// late holds the values of the readings that must be in rejected_readings.
 	late []int64
+	// bulks holds the ids of the bulk writes that have been sent.
+	bulks []int64
+	// columnsSent belongs to the client that adds columns.
+	columnsSent int
+	// troubleGoesOn says that nodes may still be out of reach when the record is checked.
+	troubleGoesOn bool
 }
 
-// The clients of a lap, besides one gateway for each device.
 const (
-	markWriters = 6
-	readers     = 10
+	likeReadings = "(plant text, line text, device text, sensor text, ts timestamptz, value double precision, PRIMARY KEY (plant, line, device, sensor, ts))"
+	dropTables   = "DROP TABLE IF EXISTS torture_readings, torture_probes, torture_archive, torture_marks, torture_small"
 )
 
+// createTables makes the tables that outlast the laps, and fills the archive.
 func (a *arena) createTables(ctx context.Context) error {
 	for _, sql := range []string{
-		`CREATE TABLE marks (plant text, line text, device text, lap bigint, slot bigint, n bigint, total bigint, trail text,
+		dropTables,
+		"CREATE TABLE torture_readings " + likeReadings,
+		"CREATE TABLE torture_probes " + likeReadings,
+		"CREATE TABLE torture_archive " + likeReadings,
+		`CREATE TABLE torture_marks (plant text, line text, device text, lap bigint, slot bigint, n bigint, total bigint, trail text,
 			PRIMARY KEY (plant, line, device, lap))`,
-		`CREATE TABLE probes (plant text, line text, device text, sensor text, ts timestamptz, value double precision,
-			PRIMARY KEY (plant, line, device, sensor, ts))`,
-		fmt.Sprintf("ALTER SYSTEM SET shoal.retention = '%g hours'", retention.Hours()),
+		"CREATE TABLE torture_small (lap bigint PRIMARY KEY, n bigint, total bigint, trail text)",
 	} {
 		if _, err := a.nodes[0].query(ctx, sql); err != nil {
 			return err
 		}
 	}
-	return nil
+	if err := a.learnRetention(ctx); err != nil {
+		return err
+	}
+	a.archive.start = time.Now().Truncate(time.Second).Add(-archiveAge)
+	return a.extendArchive(ctx)
+}
+
+// table names one of the tables that last for this lap only.
+func (l *lap) table(name string) string {
+	return fmt.Sprintf("torture_%s_%d_%d", name, l.began.Unix(), l.number)
+}
+
+func (l *lap) createOwnTables(ctx context.Context) error {
+	_, err := l.insist(ctx, fmt.Sprintf(`
+		CREATE TABLE IF NOT EXISTS %s (plant text, line text, device text, id bigint, part bigint, filler text, PRIMARY KEY (plant, line, device, id, part));
+		CREATE TABLE IF NOT EXISTS %s (plant text, line text, device text, PRIMARY KEY (plant, line, device));
+		CREATE TABLE IF NOT EXISTS %s (name text PRIMARY KEY)`, l.table("bulk"), l.table(shapes[0]), l.table(shapes[1])))
+	return err
+}
+
+func (l *lap) dropOwnTables(ctx context.Context) error {
+	_, err := l.insist(ctx, fmt.Sprintf("DROP TABLE IF EXISTS %s, %s, %s", l.table("bulk"), l.table(shapes[0]), l.table(shapes[1])))
+	return err
+}
+
+// startClients starts the recorded clients, which run until the lap ends.
+func (l *lap) startClients(ctx context.Context) *sync.WaitGroup {
+	clients := new(sync.WaitGroup)
+	start := func(count int, longestPause time.Duration, operation func(context.Context)) {
+		for range count {
+			clients.Go(func() { l.repeat(ctx, longestPause, operation) })
+		}
+	}
+	for d := range device(devices) {
+		start(1, 100*time.Millisecond, (&gateway{lap: l, device: d}).write)
+	}
+	start(6, 50*time.Millisecond, l.writeMarks)
+	start(10, 40*time.Millisecond, l.readSomewhere)
+	start(1, 50*time.Millisecond, l.readClock)
+	start(1, 100*time.Millisecond, l.readExpiring)
+	start(1, 2*time.Second, l.writeBulk)
+	start(1, time.Second, l.readBulk)
+	start(1, 200*time.Millisecond, l.sumArchive)
+	start(1, time.Second, l.listArchive)
+	start(1, time.Second, l.addColumns)
+	start(1, 100*time.Millisecond, l.readShapes)
+	start(1, time.Second, l.tellStory)
+	return clients
 }
 
 // runLap runs a script under recorded load, heals the cluster, and checks the record.
@@ -90,28 +147,16 @@ func (a *arena) runLap(ctx context.Context, script func(*lap, context.Context) e
 	ending, end := context.WithCancel(ctx)
 	defer end()
 	l := &lap{arena: a, number: a.past.laps, since: timestamp(time.Now()), ending: ending}
-	if err := errors.Join(l.insertMarks(ctx), l.writeExpiring(ctx)); err != nil {
+	if err := errors.Join(l.createOwnTables(ctx), l.insertMarks(ctx), l.writeExpiring(ctx)); err != nil {
 		return err
 	}
 
 	clientCtx, abandon := context.WithCancel(ctx)
 	defer abandon()
-	var clients sync.WaitGroup
-	for d := range device(devices) {
-		g := &gateway{lap: l, device: d}
-		clients.Go(func() { l.repeat(clientCtx, 100*time.Millisecond, g.write) })
-	}
-	for range markWriters {
-		clients.Go(func() { l.repeat(clientCtx, 50*time.Millisecond, l.writeMarks) })
-	}
-	for range readers {
-		clients.Go(func() { l.repeat(clientCtx, 40*time.Millisecond, l.readSomewhere) })
-	}
-	clients.Go(func() { l.repeat(clientCtx, 50*time.Millisecond, l.readClock) })
-	clients.Go(func() { l.repeat(clientCtx, 100*time.Millisecond, l.readExpiring) })
+	clients := l.startClients(clientCtx)
 
 	err := script(l, ctx)
-	if err == nil {
+	if err == nil && a.cluster != nil {
 		err = a.heal(ctx)
 	}
 	if err != nil {
@@ -125,7 +170,7 @@ func (a *arena) runLap(ctx context.Context, script func(*lap, context.Context) e
 	violations := a.endLap()
 	a.logf("lap %d: %d operations, %d violations", l.number, len(l.record.Operations), violations)
 	if err == nil && violations == 0 {
-		return nil
+		return l.dropOwnTables(ctx)
 	}
 	if err = errors.Join(err, l.save()); err == nil && !a.KeepGoing {
 		return errors.New("stopped after the first lap that broke a promise")

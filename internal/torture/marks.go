@@ -18,13 +18,26 @@ import (
 // idempotent, so one that is applied twice shows.
 const marksList = "marks"
 
+// Each lap has one more such row in a small table, which is kept apart from the
+// devices. smallKey gives, as SQL values, the parts of its list's name.
+const (
+	smallList = "/small/table/of/marks"
+	smallKey  = "'small', 'table', 'of', 'marks'"
+)
+
+// appendID is the SET clause that appends the id given to it.
+const appendID = "n = n + 1, total = total + %[1]d, trail = trail || ' %[1]d'"
+
 func (l *lap) insertMarks(ctx context.Context) error {
 	var rows []string
 	for d := range device(devices) {
 		rows = append(rows, fmt.Sprintf("(%s, %d, %d, 0, 0, '')", d.key(), l.number, d))
 	}
+	if _, err := l.insist(ctx, fmt.Sprintf("INSERT INTO torture_small VALUES (%d, 0, 0, '') ON CONFLICT DO NOTHING", l.number)); err != nil {
+		return err
+	}
 	return eventually(ctx, "insert the lap's rows", func() error {
-		_, err := l.anyNode().query(ctx, "INSERT INTO marks VALUES "+strings.Join(rows, ", "), pgerrcode.UniqueViolation)
+		_, err := l.anyNode().query(ctx, "INSERT INTO torture_marks VALUES "+strings.Join(rows, ", "), pgerrcode.UniqueViolation)
 		if client.Code(err) == pgerrcode.UniqueViolation {
 			return nil // An earlier attempt succeeded unseen.
 		}
@@ -53,7 +66,11 @@ func (l *lap) writeMarks(ctx context.Context) {
 			how, err = "one statement", w.update(ctx, s, w.targets...)
 			operation.Outcome = outcomeOf(err)
 		case draw < 8:
-			if how, err = "a transaction", w.begin(ctx, s); err == nil {
+			if how, err = "a transaction", w.begin(ctx, s); err == nil && draw == 4 {
+				operation.Appends = append(operation.Appends, smallList)
+				_, err = s.run(ctx, fmt.Sprintf("UPDATE torture_small SET "+appendID+" WHERE lap = %d", w.id, w.number))
+			}
+			if err == nil {
 				_, err = s.run(ctx, "COMMIT")
 				operation.Outcome = outcomeOf(err)
 			}
@@ -75,7 +92,7 @@ func (w markWrite) update(ctx context.Context, s session, targets ...device) err
 	if len(targets) > 1 {
 		where = fmt.Sprintf("%s AND slot IN (%s)", allDevices, strings.ReplaceAll(strings.Trim(fmt.Sprint(targets), "[]"), " ", ", "))
 	}
-	sql := fmt.Sprintf("UPDATE marks SET n = n + 1, total = total + %d, trail = trail || ' %[1]d' WHERE %s AND lap = %d", w.id, where, w.number)
+	sql := fmt.Sprintf("UPDATE torture_marks SET "+appendID+" WHERE %s AND lap = %d", w.id, where, w.number)
 	result, err := s.run(ctx, sql)
 	if err == nil && result.Affected != int64(len(targets)) {
 		w.violated("%v changed %d rows instead of %d: %s", s.node, result.Affected, len(targets), sql)
@@ -94,7 +111,7 @@ func (w markWrite) begin(ctx context.Context, s session) error {
 		if err := w.update(ctx, s, d); err != nil {
 			return err
 		}
-		result, err := s.run(ctx, fmt.Sprintf("SELECT now(), trail FROM marks WHERE %s AND lap = %d", d.where(), w.number))
+		result, err := s.run(ctx, fmt.Sprintf("SELECT now(), trail FROM torture_marks WHERE %s AND lap = %d", d.where(), w.number))
 		if err != nil {
 			return err
 		}
@@ -110,7 +127,7 @@ func (w markWrite) begin(ctx context.Context, s session) error {
 // insertDuplicate must fail as a whole. Its new row belongs to a lap that
 // never runs, so the check of past laps finds it if it stays.
 func (w markWrite) insertDuplicate(ctx context.Context, s session) error {
-	sql := fmt.Sprintf("INSERT INTO marks VALUES (%s, %d, -1, 1, 0, ''), (%s, %d, -1, 1, 0, '')",
+	sql := fmt.Sprintf("INSERT INTO torture_marks VALUES (%s, %d, -1, 1, 0, ''), (%s, %d, -1, 1, 0, '')",
 		device(rand.IntN(devices)).key(), -w.id, w.targets[0].key(), w.number)
 	_, err := s.run(ctx, sql, pgerrcode.UniqueViolation)
 	if err == nil {

@@ -42,15 +42,48 @@ func (a *arena) voters(r rangeRow) []*node {
 	return slices.DeleteFunc(slices.Clone(a.nodes), func(n *node) bool { return !slices.Contains(r.voters, n.id()) })
 }
 
-// checkRanges returns an error while a range has fewer than three running voters, or a lost one.
-func (a *arena) checkRanges(ctx context.Context) error {
-	ranges, err := a.ranges(ctx)
-	for _, r := range ranges {
-		if running := len(a.voters(r)); running < 3 || running < len(r.voters) {
-			return fmt.Errorf("range %s has the voters %v, of which %d run", r.id, r.voters, running)
+// members returns the ids of the cluster's nodes. One that runs elsewhere is asked for them.
+func (a *arena) members(ctx context.Context) (ids []int, err error) {
+	if a.cluster != nil {
+		for _, n := range a.nodes {
+			ids = append(ids, n.id())
+		}
+		return ids, nil
+	}
+	result, err := a.anyNode().query(ctx, "SELECT node_id FROM shoal.nodes WHERE state = 'live'")
+	for _, row := range result.Rows {
+		ids = append(ids, int(integer(row[0])))
+	}
+	return ids, err
+}
+
+// divide separates the members that vote in a range from those that do not.
+func (r rangeRow) divide(members []int) (voters, spare []int) {
+	for _, id := range members {
+		if slices.Contains(r.voters, id) {
+			voters = append(voters, id)
+		} else {
+			spare = append(spare, id)
 		}
 	}
-	return err
+	return voters, spare
+}
+
+// awaitReplicas waits while a range has fewer than three running voters, or a lost one.
+func (a *arena) awaitReplicas(ctx context.Context) error {
+	return eventually(ctx, "get every range's replicas back", func() error {
+		members, err := a.members(ctx)
+		if err != nil {
+			return err
+		}
+		ranges, err := a.ranges(ctx)
+		for _, r := range ranges {
+			if running, _ := r.divide(members); len(running) < 3 || len(running) < len(r.voters) {
+				return fmt.Errorf("range %s has the voters %v, of which %d run", r.id, r.voters, len(running))
+			}
+		}
+		return err
+	})
 }
 
 // administer calls one of the functions that change ranges. They may refuse for
@@ -80,18 +113,25 @@ func (a *arena) changeRanges(ctx context.Context) {
 	const mostRanges = 24
 	for wait.Sleep(ctx, rand.N(200*time.Millisecond)) {
 		ranges, err := a.ranges(ctx)
-		if err != nil {
+		members, membersErr := a.members(ctx)
+		if err != nil || membersErr != nil {
 			continue
 		}
-		r := ranges[rand.IntN(len(ranges))]
-		voters := a.voters(r)
-		spare := a.others(voters...)
+		if a.cluster == nil {
+			// The other ranges hold somebody else's data.
+			ranges = slices.DeleteFunc(ranges, func(r rangeRow) bool { return r.start < "/t1/" || r.start >= "/t30" })
+		}
+		var r rangeRow
+		if len(ranges) > 0 {
+			r = ranges[rand.IntN(len(ranges))]
+		}
+		voters, spare := r.divide(members)
 		switch {
 		case rand.IntN(3) == 0 && len(spare) > 0 && len(voters) > 0:
-			_ = a.administer(ctx, "move", fmt.Sprintf("%s, %d, %d", r.id, voters[rand.IntN(len(voters))].id(), spare[rand.IntN(len(spare))].id()))
+			_ = a.administer(ctx, "move", fmt.Sprintf("%s, %d, %d", r.id, voters[rand.IntN(len(voters))], spare[rand.IntN(len(spare))]))
 		case rand.IntN(mostRanges) < len(ranges):
 			_ = a.administer(ctx, "merge", r.id)
-		case rand.IntN(4) == 0:
+		case rand.IntN(4) == 0 && a.cluster != nil:
 			_ = a.administer(ctx, "split", fmt.Sprintf("'p01', 'l%d', 'd%04d'", 1+rand.IntN(2), 1+rand.IntN(benchDevicesPerLine)))
 		default:
 			_ = a.administer(ctx, "split", device(rand.IntN(devices)).key())

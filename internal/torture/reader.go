@@ -23,9 +23,13 @@ type look struct {
 	first, end      device
 	where           string
 	readings, marks bool
+	// small joins the marks to the small table.
+	small bool
 }
 
-func lookAtAll() look { return look{end: devices, where: allDevices, readings: true, marks: true} }
+func lookAtAll() look {
+	return look{end: devices, where: allDevices, readings: true, marks: true, small: true}
+}
 
 func lookAt(d device) look {
 	return look{first: d, end: d + 1, where: d.where(), readings: true, marks: true}
@@ -47,13 +51,17 @@ func drawLook() look {
 	}
 	tables := 1 + rand.IntN(3)
 	k.readings, k.marks = tables&1 != 0, tables&2 != 0
+	k.small = k.marks && rand.IntN(3) == 0
 	return k
 }
 
 func (l *lap) sql(k look) string {
-	readings := fmt.Sprintf("SELECT plant, line, device, sensor, count(*), sum(value) FROM readings WHERE %s AND ts >= %s "+
+	readings := fmt.Sprintf("SELECT plant, line, device, sensor, count(*), sum(value) FROM torture_readings WHERE %s AND ts >= %s "+
 		"GROUP BY plant, line, device, sensor", k.where, l.since)
-	marks := fmt.Sprintf("SELECT plant, line, device, '%s', n, total FROM marks WHERE %s AND lap = %d", marksList, k.where, l.number)
+	marks := fmt.Sprintf("SELECT plant, line, device, '%s', n, total FROM torture_marks WHERE %s AND lap = %d", marksList, k.where, l.number)
+	if k.small {
+		marks += fmt.Sprintf(" UNION ALL SELECT DISTINCT %s, s.n, s.total FROM torture_marks JOIN torture_small s USING (lap) WHERE %s AND lap = %d", smallKey, k.where, l.number)
+	}
 	switch {
 	case !k.marks:
 		return readings
@@ -97,6 +105,9 @@ func (l *lap) see(ctx context.Context, s session, k look) ([]history.Sight, erro
 		if k.marks {
 			add(d.list(marksList), 1, true)
 		}
+	}
+	if k.small {
+		add(smallList, 1, true)
 	}
 	if matched != len(result.Rows) || !whole {
 		l.violated("%v returned a row too many or too few, or part of a request: %v, for: %s", s.node, result.Rows, l.sql(k))

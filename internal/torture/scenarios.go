@@ -33,6 +33,8 @@ func scenarios() []scenario {
 		// Told to trust its files, a node cannot tell the copy from a volume that was rolled back.
 		{name: "old-volume", nodes: 3, args: []string{"--trust-files"}, prepare: (*arena).cutPlants, script: (*lap).rollBackVolume},
 		{name: "empty-disk", nodes: 3, prepare: (*arena).cutPlants, script: (*lap).emptyEachDisk},
+		{name: "catch-up", nodes: 3, prepare: (*arena).cutPlants, script: (*lap).loseDiskDuringCatchUp},
+		{name: "overload", nodes: 3, args: []string{"--cores", "1"}, prepare: (*arena).cutPlants, script: (*lap).flood},
 		{name: "wall-clock", nodes: 3, prepare: (*arena).cutPlants, script: (*lap).stepEachClock},
 		{name: "backup", nodes: 4, prepare: (*arena).cutPlants, script: (*lap).backUpAndRestore},
 		{name: "minority", script: (*lap).troubleOneAtATime, endless: true},
@@ -114,8 +116,8 @@ func (l *lap) loseOneRange(ctx context.Context) error {
 
 // probe is a write of a reading and one of a row, which leave the lists alone.
 func probe(d device) (line, update string) {
-	return fmt.Sprintf("probes,plant=%s,line=%s,device=%s,sensor=s%d value=1", d.plant(), d.line(), d.name(), time.Now().UnixNano()),
-		"UPDATE marks SET slot = slot WHERE " + d.where()
+	return fmt.Sprintf("torture_probes,plant=%s,line=%s,device=%s,sensor=s%d value=1", d.plant(), d.line(), d.name(), time.Now().UnixNano()),
+		"UPDATE torture_marks SET slot = slot WHERE " + d.where()
 }
 
 // expectRefusals expects explicit errors, in time, for everything that needs a device.
@@ -201,6 +203,38 @@ func (l *lap) emptyEachDisk(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if err := l.heal(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loseDiskDuringCatchUp has A and B save old readings while C is down. Then B stops,
+// C returns over a slow network, and A loses its disk as soon as C has helped it to
+// commit. That is one lost disk, so B and C must have everything between them.
+// Each node takes each part, in a cluster that has only just reported itself whole.
+func (l *lap) loseDiskDuringCatchUp(ctx context.Context) error {
+	for turn := range l.nodes {
+		a, b, c := l.nodes[turn], l.nodes[(turn+1)%3], l.nodes[(turn+2)%3]
+		l.logf("kill %v, and write old readings", c)
+		kill(c)
+		if err := l.extendArchive(ctx); err != nil {
+			return err
+		}
+		l.logf("stop %v and %v, which saves their ranges, and start %v and a slow %v", a, b, a, c)
+		a.terminate()
+		b.terminate()
+		a.start()
+		c.suffer(effect{NetDelayMillis: 20 + l.random.Int64N(100)})
+		c.start()
+		line, _ := probe(device(l.random.IntN(devices)))
+		if err := eventually(ctx, fmt.Sprintf("write with %v and %v", a, c), func() error { return a.post(ctx, line) }); err != nil {
+			return err
+		}
+		l.logf("empty the disk of %v, and start %v", a, b)
+		kill(a)
+		a.emptyDisk()
 		if err := l.heal(ctx); err != nil {
 			return err
 		}

@@ -3,8 +3,11 @@ package torture
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -12,10 +15,14 @@ import (
 
 	"shoal/internal/bench/client"
 	"shoal/internal/torture/history"
+	"shoal/internal/wait"
 )
 
 // silenceFactor times Patience is how long a client waits for any reply.
 const silenceFactor = 5
+
+// snapshotLife is how long a snapshot is promised to last.
+const snapshotLife = 30 * time.Second
 
 // session is a connection on which every reply is held to what errors promise.
 type session struct {
@@ -24,21 +31,68 @@ type session struct {
 }
 
 func (n *node) withSession(ctx context.Context, use func(session) error) error {
+	return n.withSessionOf(ctx, n.arena.clients, use)
+}
+
+func (n *node) withSessionOf(ctx context.Context, clients *client.Cluster, use func(session) error) error {
 	ctx, cancel := context.WithTimeout(ctx, silenceFactor*n.arena.Patience)
 	defer cancel()
-	return n.arena.clients.With(ctx, n.index, func(conn *pgconn.PgConn) error { return use(session{n, conn}) })
+	return clients.With(ctx, n.index, func(conn *pgconn.PgConn) error { return use(session{n, conn}) })
 }
 
 // run sends a statement. It may fail as documented, or with one of the expected SQLSTATEs.
 func (s session) run(ctx context.Context, sql string, expected ...string) (result client.Result, err error) {
-	err = s.node.timed(ctx, sql, func(ctx context.Context) error {
+	err = s.judge(ctx, sql, func(ctx context.Context) error {
 		result, err = client.Run(ctx, s.conn, sql)
 		return err
-	})
-	if !client.Temporary(err) && !slices.Contains(expected, client.Code(err)) {
-		s.node.arena.violated("%v gave an undocumented error: %v, for: %s", s.node, err, sql)
-	}
+	}, expected...)
 	return result, err
+}
+
+// judge holds a request on the session to the promised times and errors.
+func (s session) judge(ctx context.Context, what string, request func(context.Context) error, expected ...string) error {
+	err := s.node.timed(ctx, what, request)
+	s.node.expectDocumented(err, what, expected...)
+	return err
+}
+
+func (n *node) expectDocumented(err error, what string, expected ...string) {
+	if !client.Temporary(err) && !slices.Contains(expected, client.Code(err)) {
+		n.arena.violated("%v gave an undocumented error: %v, for: %s", n, err, what)
+	}
+}
+
+func (s session) copy(ctx context.Context, table, csv string) error {
+	_, err := s.conn.CopyFrom(ctx, strings.NewReader(csv), "COPY "+table+" FROM STDIN (FORMAT csv)")
+	return err
+}
+
+// list returns a long result: at once, or through a cursor with pauses in which ranges can change.
+func (s session) list(ctx context.Context, sql string) ([][]string, error) {
+	if rand.IntN(2) == 0 {
+		result, err := s.run(ctx, sql)
+		return result.Rows, err
+	}
+	const rowsPerFetch = 4000
+	began := time.Now()
+	if _, err := s.run(ctx, "BEGIN; DECLARE listing CURSOR FOR "+sql); err != nil {
+		return nil, err
+	}
+	var rows [][]string
+	for {
+		result, err := s.run(ctx, fmt.Sprintf("FETCH %d FROM listing -- %s", rowsPerFetch, sql), pgerrcode.SnapshotTooOld)
+		if age := time.Since(began); client.Code(err) == pgerrcode.SnapshotTooOld && age < snapshotLife {
+			s.node.arena.violated("%v lost a cursor's snapshot after only %v: %v", s.node, age, err)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if rows = append(rows, result.Rows...); len(result.Rows) < rowsPerFetch {
+			_, err = s.run(ctx, "COMMIT")
+			return rows, err
+		}
+		wait.Sleep(ctx, rand.N(300*time.Millisecond))
+	}
 }
 
 // query is one statement in a session of its own.
@@ -52,8 +106,12 @@ func (n *node) query(ctx context.Context, sql string, expected ...string) (resul
 
 // post sends line protocol.
 func (n *node) post(ctx context.Context, body string) error {
+	return n.postWith(ctx, n.arena.clients, body)
+}
+
+func (n *node) postWith(ctx context.Context, clients *client.Cluster, body string) error {
 	err := n.timed(ctx, "a post of readings", func(ctx context.Context) error {
-		return n.arena.clients.Post(ctx, n.index, []byte(body), false)
+		return clients.Post(ctx, n.index, []byte(body), false)
 	})
 	if reply, ok := errors.AsType[*client.StatusError](err); ok && reply.Status == http.StatusServiceUnavailable && reply.RetryAfter == "" {
 		n.arena.violated("%v answered 503 without Retry-After", n)
@@ -74,7 +132,7 @@ func (n *node) timed(ctx context.Context, what string, request func(context.Cont
 	a := n.arena
 	limited, cancel := context.WithTimeout(ctx, silenceFactor*a.Patience)
 	defer cancel()
-	wasPaused, wasTroubled, sent := n.paused.watch(), n.troubled.watch(), time.Now()
+	wasPaused, wasTroubled, wasFlooded, sent := n.paused.watch(), n.troubled.watch(), a.flooded.watch(), time.Now()
 	err := request(limited)
 	if err == nil || ctx.Err() != nil {
 		return err
@@ -83,7 +141,7 @@ func (n *node) timed(ctx context.Context, what string, request func(context.Cont
 	took := time.Since(sent)
 	refused := client.Code(err) == pgerrcode.SystemError || status(err) == http.StatusServiceUnavailable
 	switch {
-	case wasPaused():
+	case wasPaused() || wasFlooded():
 	case limited.Err() != nil:
 		a.violated("%v gave no reply within %v to: %s", n, took, what)
 	case refused && took > a.Patience:

@@ -6,6 +6,9 @@
 // then everything is healed, the cluster must serve again by itself, and the
 // lap's record is checked. A lap that breaks a promise fails the run and
 // leaves its record and the nodes' logs behind.
+//
+// The same clients and checks can also run against a cluster that runs
+// elsewhere, while its operator causes the faults.
 package torture
 
 import (
@@ -18,6 +21,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"shoal/internal/bench/client"
 )
 
 // Config describes a run.
@@ -69,19 +74,30 @@ func Run(ctx context.Context, config Config) error {
 		if len(config.Scenarios) > 0 && !slices.Contains(config.Scenarios, s.name) || ctx.Err() != nil {
 			continue
 		}
-		dir, err := os.MkdirTemp(config.Dir, s.name+"-")
-		if err != nil {
-			return err
-		}
-		fmt.Fprintf(config.Output, "=== %s (seed %d)\n", s.name, config.Seed)
-		if err := s.run(ctx, config, dir); err != nil && ctx.Err() == nil {
-			fmt.Fprintf(config.Output, "--- FAILED %s\n", s.name)
-			failures = append(failures, fmt.Errorf("%s, seed %d (the record and logs are in %s):\n%w", s.name, config.Seed, dir, err))
-		} else if err := os.RemoveAll(dir); err != nil {
-			return err
-		}
+		name := fmt.Sprintf("%s, seed %d", s.name, config.Seed)
+		failures = append(failures, keepingEvidence(ctx, config, name, func(dir string) error { return s.run(ctx, config, dir) }))
 	}
 	return errors.Join(append(failures, ctx.Err())...)
+}
+
+// Observe records and checks a cluster that already runs, for the configured
+// duration. Its operator causes the faults, and must have ended them by then.
+func Observe(ctx context.Context, config Config, target client.Target) error {
+	return errors.Join(keepingEvidence(ctx, config, "running cluster", func(dir string) error { return observe(ctx, config, dir, target) }), ctx.Err())
+}
+
+// keepingEvidence gives run a folder, and removes it unless run fails.
+func keepingEvidence(ctx context.Context, config Config, name string, run func(dir string) error) error {
+	dir, err := os.MkdirTemp(config.Dir, "torture-")
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(config.Output, "=== %s\n", name)
+	if err := run(dir); err != nil && ctx.Err() == nil {
+		fmt.Fprintf(config.Output, "--- FAILED %s\n", name)
+		return fmt.Errorf("%s (the evidence is in %s):\n%w", name, dir, err)
+	}
+	return os.RemoveAll(dir)
 }
 
 // scenario is a way to break a cluster.
@@ -106,6 +122,9 @@ func (s *scenario) run(ctx context.Context, config Config, dir string) error {
 		return err
 	}
 	defer a.close()
+	if _, err := a.insist(ctx, fmt.Sprintf("ALTER SYSTEM SET shoal.retention = '%g hours'", localRetention.Hours())); err != nil {
+		return err
+	}
 	if err := a.createTables(ctx); err != nil {
 		return err
 	}

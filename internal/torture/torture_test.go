@@ -15,7 +15,9 @@ func TestMain(m *testing.M) { clitest.Main(m) }
 func TestPromisesHold(t *testing.T) {
 	for _, scenario := range torture.Scenarios() {
 		t.Run(scenario, func(t *testing.T) {
-			t.Parallel()
+			if scenario != "overload" { // It would starve the others.
+				t.Parallel()
+			}
 			// A test machine may be busy, so only `shoal torture` holds errors to their 2 s.
 			err := torture.Run(t.Context(), torture.Config{
 				Program: clitest.Program(t), Dir: os.TempDir(), Scenarios: []string{scenario}, Seed: rand.Uint64N(1_000_000_000),

@@ -25,12 +25,15 @@ func newPast() past { return past{trails: map[int64]map[string][]int64{}, unknow
 // check reads everything back from the healed cluster and checks the lap's record.
 func (l *lap) check(ctx context.Context) error {
 	for _, n := range l.nodes {
+		if l.troubleGoesOn {
+			break
+		}
 		if err := eventually(ctx, fmt.Sprint("read everything through ", n), func() error { return l.read(ctx, n, lookAtAll()) }); err != nil {
 			return err
 		}
 	}
 	l.record.Final = map[string][]int64{}
-	for _, step := range []func(context.Context) error{l.checkPastReadings, l.fetchReadings, l.fetchMarks, l.checkRejected} {
+	for _, step := range []func(context.Context) error{l.checkPastReadings, l.fetchReadings, l.fetchMarks, l.fetchBulks, l.fetchShapes, l.checkRejected, l.auditArchive} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -47,7 +50,7 @@ func (l *lap) check(ctx context.Context) error {
 }
 
 func (l *lap) checkPastReadings(ctx context.Context) error {
-	rows, err := l.insist(ctx, fmt.Sprintf("SELECT count(*), coalesce(sum(value), 0) FROM readings WHERE %s AND ts < %s", allDevices, l.since))
+	rows, err := l.insist(ctx, fmt.Sprintf("SELECT count(*), coalesce(sum(value), 0) FROM torture_readings WHERE %s AND ts < %s", allDevices, l.since))
 	if err != nil {
 		return err
 	}
@@ -58,7 +61,7 @@ func (l *lap) checkPastReadings(ctx context.Context) error {
 }
 
 func (l *lap) fetchReadings(ctx context.Context) error {
-	rows, err := l.insist(ctx, fmt.Sprintf("SELECT plant, line, device, sensor, value FROM readings WHERE %s AND ts >= %s "+
+	rows, err := l.insist(ctx, fmt.Sprintf("SELECT plant, line, device, sensor, value FROM torture_readings WHERE %s AND ts >= %s "+
 		"ORDER BY plant, line, device, sensor, ts", allDevices, l.since))
 	for write := range slices.Chunk(rows, readingsPerWrite) {
 		if len(write) < readingsPerWrite || !slices.Equal(write[0], write[len(write)-1]) {
@@ -75,12 +78,13 @@ func (l *lap) fetchReadings(ctx context.Context) error {
 
 // fetchMarks also checks that only writes of unknown outcome have changed earlier laps' rows.
 func (l *lap) fetchMarks(ctx context.Context) error {
-	rows, err := l.insist(ctx, fmt.Sprintf("SELECT plant, line, device, '%s', lap, trail FROM marks", marksList))
+	rows, err := l.insist(ctx, fmt.Sprintf("SELECT plant, line, device, '%s', lap, trail FROM torture_marks "+
+		"UNION ALL SELECT %s, lap, trail FROM torture_small", marksList, smallKey))
 	if err != nil {
 		return err
 	}
-	if len(rows) != l.number*devices {
-		l.violated("marks has %d rows instead of %d", len(rows), l.number*devices)
+	if want := l.number * (devices + 1); len(rows) != want {
+		l.violated("there are %d rows of marks instead of %d", len(rows), want)
 	}
 	l.past.trails[int64(l.number)] = map[string][]int64{}
 	for _, row := range rows {
@@ -107,7 +111,7 @@ func (l *lap) fetchMarks(ctx context.Context) error {
 
 // checkRejected expects each late reading once, and no good one.
 func (l *lap) checkRejected(ctx context.Context) error {
-	rows, err := l.insist(ctx, fmt.Sprintf("SELECT value FROM rejected_readings WHERE %s AND ts >= %s", allDevices, l.since))
+	rows, err := l.insist(ctx, fmt.Sprintf("SELECT value FROM rejected_torture_readings WHERE %s AND ts >= %s", allDevices, l.since))
 	if err != nil {
 		return err
 	}
