@@ -57,12 +57,12 @@ func (s *story) expect(ctx context.Context, what string, request func(*node) (cl
 			s.over = outcomeOf(err) == history.Unknown || !wait.Sleep(s.ending, 50*time.Millisecond) || ctx.Err() != nil
 			continue
 		}
-		answer := fmt.Sprint(result.Rows)
+		answer, kind := fmt.Sprint(result.Rows), "wrong answer"
 		if err != nil {
-			answer = client.Class(err)
+			answer, kind = client.Class(err), client.Class(err)
 		}
 		if !slices.Contains(answers, answer) {
-			s.violated("the last of these got %s instead of %v:\n  %s", answer, answers, strings.Join(s.told, "\n  "))
+			s.violated(kind+": the last of these got %s instead of %v:\n  %s", answer, answers, strings.Join(s.told, "\n  "))
 			s.over = true
 		}
 		return
