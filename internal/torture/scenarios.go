@@ -1,6 +1,7 @@
 package torture
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -286,11 +288,10 @@ func (l *lap) backUpAndRestore(ctx context.Context) error {
 		return err
 	}
 	backup, restoredDir := filepath.Join(l.dir, "backup"), filepath.Join(l.dir, "restored")
-	operation := history.Operation{Sent: l.now(), Outcome: history.Done, Note: "the backup"}
-	if err := errors.Join(l.command(ctx, "backup", "--cluster", l.dir, backup), os.Mkdir(restoredDir, 0o700)); err != nil {
+	operation, err := l.backUp(ctx, backup)
+	if err = errors.Join(err, os.Mkdir(restoredDir, 0o700)); err != nil {
 		return err
 	}
-	operation.Replied = l.now()
 
 	config := l.Config
 	config.BasePort = 0
@@ -308,4 +309,18 @@ func (l *lap) backUpAndRestore(ctx context.Context) error {
 	})
 	l.note(operation)
 	return errors.Join(err, restored.verdict())
+}
+
+// backUp starts again if it is told that a story's table was dropped under it.
+func (l *lap) backUp(ctx context.Context, dir string) (operation history.Operation, err error) {
+	gaveUp := eventually(ctx, "back up between two drops of a table", func() error {
+		operation = history.Operation{Sent: l.now(), Outcome: history.Done, Note: "the backup"}
+		err = l.command(ctx, "backup", "--cluster", l.dir, dir)
+		operation.Replied = l.now()
+		if err != nil && strings.Contains(err.Error(), "torture_story") {
+			return errors.Join(err, os.RemoveAll(dir))
+		}
+		return nil
+	})
+	return operation, cmp.Or(gaveUp, err)
 }
