@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"time"
@@ -48,11 +49,12 @@ func (r *run) prepareStore(ctx context.Context) (string, error) {
 	}
 }
 
-// eachLine visits this client's lines, several at a time.
+// eachLine visits this client's lines, several at a time. In key order, a load would
+// always be at the last range, and so go no faster than one machine.
 func (r *run) eachLine(ctx context.Context, visit func(context.Context, *fleet.Line) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(2*len(r.nodes.mine), 16))
-	for i := range r.fleet.Lines {
+	for _, i := range rand.Perm(len(r.fleet.Lines)) {
 		if r.owns(i) {
 			group.Go(func() error { return visit(ctx, &r.fleet.Lines[i]) })
 		}
