@@ -1,59 +1,153 @@
 package router
 
 import (
+	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"shoal/internal/keys"
 	"shoal/internal/sqlstate"
+	"shoal/internal/topology"
 )
 
 const (
-	// maxBacklogPerCore is the backlog that shows a node to be overloaded. Until it has
-	// refused nothing for calmAfter, it then runs only tightBacklogPerCore statements, so that
-	// Raft and the requests of other nodes do not wait behind a full backlog.
-	maxBacklogPerCore   = 512
-	tightBacklogPerCore = 128
-	calmAfter           = 250 * time.Millisecond
+	// A node refuses light reads that would queue for more than maxBacklog.
+	maxBacklog = 250 * time.Millisecond
+	// Whatever they cost, a core takes at least minServing of them, and at most maxServing.
+	minServing, maxServing = 96, 2048
+	// maxServingHeavy bounds the heavy reads that a node has taken and not answered.
+	maxServingHeavy = 64
 	// maxParked bounds the requests that wait for a stamp to be closed.
 	maxParked = 4096
-	// maxAsking bounds the reads and writes that a node has under way for its clients.
+	// maxAsking bounds the reads that a node has under way for its clients, and also the writes.
 	maxAsking = 8192
-	// maxServingPerCore bounds the light reads, and maxServingHeavy the heavy ones,
-	// that a node has taken and not answered.
-	maxServingPerCore = 256
-	maxServingHeavy   = 64
+
+	// A node that is refused is told to stay away for minRest to maxRest. Those that were
+	// refused come back returnGap apart, however many they are.
+	minRest, maxRest = 20 * time.Millisecond, 2 * time.Second
+	returnGap        = 5 * time.Millisecond
+	// A core refuses its clients at most once in refusalGap, and less often as that takes time
+	// from queued reads. Once refusals are held back for longRefusal, clients are asking as fast
+	// as they are answered, and would take the core. The gap is then slowRefusals times as long.
+	refusalGap   = 50 * time.Microsecond
+	longRefusal  = 100 * time.Millisecond
+	slowRefusals = 5
 )
 
-// backlog counts the statements that wait for their snapshot. On a node that is short
-// of cores this is where they queue: the clock has woken them, and they wait to run.
-// It is also where refusing one costs least.
-type backlog struct {
-	waiting, tightUntil atomic.Int64
+// gate counts the reads that a node has taken for one lane and not answered, and
+// refuses those that would wait too long. Any goroutine may use it.
+type gate struct {
+	// slots reads run at once. The limit lies between least and most.
+	slots, least, most int
+
+	mutex sync.Mutex
+	held  int
+	// work is a moving average of the reads' work, and interval one of the time between their
+	// departures while there is a queue. The first misses what else the cores do, and the second
+	// reads that take turns and end together. A stall adds little to either.
+	work, interval time.Duration
+	// lastLeft is the last departure, or 0 if it left no queue.
+	lastLeft time.Duration
+
+	// queued is the backlog, and refused the time of the last refusal.
+	queued, refused atomic.Int64
 }
 
-// enter reports whether there is room for one more, beside the given number that are
-// past their snapshots. If so, leave follows.
-func (b *backlog) enter(now time.Duration, cores, running int) bool {
-	limit := maxBacklogPerCore * cores
-	if int64(now) < b.tightUntil.Load() {
-		limit = tightBacklogPerCore*cores - running
+// enter reports whether there is room for one more. If so, leave follows.
+func (g *gate) enter(now time.Duration) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.held >= g.most || (g.held >= g.least && g.backlog() >= maxBacklog) {
+		g.refused.Store(int64(now))
+		return false
 	}
-	if b.waiting.Add(1) <= int64(limit) {
-		return true
-	}
-	b.leave()
-	b.tighten(now)
-	return false
+	g.addLocked(1)
+	return true
 }
 
-func (b *backlog) tighten(now time.Duration) { b.tightUntil.Store(int64(now + calmAfter)) }
+func (g *gate) leave(now, work time.Duration) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.work += (min(work, lightLimit) - g.work) / 64
+	if g.lastLeft != 0 {
+		g.interval += (min(now-g.lastLeft, lightLimit) - g.interval) / 64
+	}
+	if g.lastLeft = 0; g.held > g.slots {
+		g.lastLeft = now
+	}
+	g.addLocked(-1)
+}
 
-func (b *backlog) leave() { b.waiting.Add(-1) }
+// stepAside is leave for a read that has not been served here.
+func (g *gate) stepAside() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.addLocked(-1); g.held < g.slots {
+		g.lastLeft = 0
+	}
+}
 
-// admit counts one more read or write in asking, unless there are too many.
-func (r *Router) admit() error {
-	if r.asking.Add(1) > maxAsking {
-		r.asking.Add(-1)
+func (g *gate) addLocked(count int) {
+	g.held += count
+	g.queued.Store(int64(max(g.held-g.slots, 0)) * int64(max(g.interval, g.work/time.Duration(g.slots))))
+}
+
+// backlog estimates how long a read that enters now will wait.
+func (g *gate) backlog() time.Duration { return time.Duration(g.queued.Load()) }
+
+// overhead returns the time between departures that the cores spend on other things than
+// the gate's reads, or 0 if those do not queue.
+func (g *gate) overhead() time.Duration {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.held < g.least {
+		return 0
+	}
+	return g.interval - g.work/time.Duration(g.slots)
+}
+
+func (g *gate) refusedAfter(moment time.Duration) bool {
+	return g.refused.Load() > int64(max(moment, 0))
+}
+
+func (r *Router) gateFor(heavy bool) *gate {
+	if heavy {
+		return &r.heavyGate
+	}
+	return &r.lightGate
+}
+
+// timetable hands out moments that are some gap apart. Any goroutine may use it.
+type timetable struct {
+	mutex sync.Mutex
+	last  time.Duration
+}
+
+// book returns the next free moment from earliest on, or latest if there is none before that.
+func (t *timetable) book(earliest, latest, gap time.Duration) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	next := max(t.last+gap, earliest)
+	if next > latest {
+		return latest
+	}
+	t.last = next
+	return next
+}
+
+func (t *timetable) bookedUntil() time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.last
+}
+
+// admit counts one more write in asking, unless there are too many.
+func (r *Router) admit() error { return r.admitTo(&r.asking) }
+
+func (r *Router) admitTo(count *atomic.Int64) error {
+	if count.Add(1) > maxAsking {
+		count.Add(-1)
 		return r.shed()
 	}
 	return nil
@@ -61,18 +155,53 @@ func (r *Router) admit() error {
 
 func (r *Router) shed() *sqlstate.Error {
 	r.counters.shed.Add(1)
-	return sqlstate.Errorf(sqlstate.Overloaded, "node %d is overloaded; try again", r.config.Node)
+	return overloaded(r.config.Node)
 }
 
-// occupy counts one more read in its lane, or returns nil if the lane is full.
-func (r *Router) occupy(heavy bool) *atomic.Int64 {
-	count, limit := &r.servingLight, maxServingPerCore*r.config.Cores
-	if heavy {
-		count, limit = &r.servingHeavy, maxServingHeavy
+func overloaded(node topology.NodeID) *sqlstate.Error {
+	return sqlstate.Errorf(sqlstate.Overloaded, "node %d is overloaded; try again", node)
+}
+
+// turnAway fills the reply to a read that found its gate full.
+func (r *Router) turnAway(reply *readReply, from topology.NodeID, request *readRequest) {
+	refuseAll(reply, request.pieces, r.shed())
+	// The asker may not know of the read replicas that would take its reads.
+	for _, asked := range request.pieces {
+		reply.hints = append(reply.hints, r.newerHints(asked)...)
 	}
-	if count.Add(1) > int64(limit) {
-		count.Add(-1)
-		return nil
+	if !request.heavy {
+		now := r.now()
+		reply.backlog = r.lightGate.backlog()
+		reply.rest = r.peers.dismiss(from, now, &r.returns) - now
 	}
-	return count
+}
+
+// strained returns this node or a replica of the range at key, if one has lately refused
+// reads, or else 0.
+func (r *Router) strained(key keys.Key) topology.NodeID {
+	now := r.now()
+	if r.lightGate.refusedAfter(now - giveUpAfter) {
+		return r.config.Node
+	}
+	if entry, found := r.config.Directory.Lookup(key); found {
+		for _, member := range entry.Range.Replicas {
+			if r.peers.congestedAfter(member.Node, now) {
+				return member.Node
+			}
+		}
+	}
+	return 0
+}
+
+// paceRefusal holds back the news that a client's read was refused, if there is too much of it.
+func (r *Router) paceRefusal(ctx context.Context) {
+	now := r.now()
+	latest := now + min(giveUpAfter-patienceOf(ctx).age(), time.Second)
+	gap := max(refusalGap/time.Duration(r.config.Cores), r.lightGate.overhead()/3)
+	if r.refusals.bookedUntil() > now+longRefusal {
+		gap *= slowRefusals
+	}
+	if wait := r.refusals.book(now, latest, gap) - now; wait >= minPause {
+		_ = r.sleep(ctx, wait) // The read has failed either way.
+	}
 }

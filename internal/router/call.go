@@ -152,13 +152,14 @@ func (e *errand) watchCalls(now time.Duration) {
 // to a node that is alive can only have been lost, which is rare, and is checked seldom.
 func (e *errand) probe(c *call, now time.Duration) {
 	peers := &e.router.peers
-	interval := min(max((now-c.sent)/4, probeInterval), maxProbeInterval)
+	delay := peers.delay(c.node, now)
+	interval := min(max((now-c.sent)/4, probeInterval, 2*delay), maxProbeInterval)
 	c.nextProbe = now + interval
 	quiet := !peers.heardAfter(c.node, now-interval)
 	if quiet && c.unanswered == 0 {
 		c.unanswered = now
 	}
-	lossCheck := min(max(lossCheckInterval, (now-c.sent)/2, 4*peers.delay(c.node, now)), transitLimit)
+	lossCheck := min(max(lossCheckInterval, (now-c.sent)/2, 4*delay), transitLimit)
 	if (quiet && peers.spendProbe(c.node, now)) || now-max(c.sent, c.probed) >= lossCheck {
 		c.probed = now
 		e.router.probe(c.node, c.id, now)

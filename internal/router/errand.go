@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"shoal/internal/keys"
+	"shoal/internal/sqlstate"
 	"shoal/internal/topology"
 )
 
@@ -253,10 +254,15 @@ func (e *errand) giveUpAt(now time.Duration) time.Duration {
 	return now + e.patience.leftForTrouble(now-e.troubleSince)
 }
 
-// troubledRange returns the span of the range that the trouble is believed to be in.
-func (e *errand) troubledRange() keys.Span {
-	if entry, found := e.router.config.Directory.Lookup(e.trouble.Start); found {
-		return entry.Span
+// unserved returns the error for trouble that no node has given a reason for. Silence
+// from nodes that are known to be overloaded says nothing of their majority.
+func (e *errand) unserved() *sqlstate.Error {
+	if node := e.router.strained(e.trouble.Start); node != 0 {
+		return overloaded(node)
 	}
-	return e.trouble
+	span := e.trouble
+	if entry, found := e.router.config.Directory.Lookup(span.Start); found {
+		span = entry.Span
+	}
+	return sqlstate.Errorf(sqlstate.Unavailable, "the range %s has no majority that this node can reach", span)
 }

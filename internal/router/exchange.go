@@ -39,7 +39,7 @@ func (r *Router) Receive(from topology.NodeID, message []byte) {
 		r.calls.deliver(delivery{id: id, at: now, reply: bytes.Clone(body)})
 	case kindProbe:
 		answer := append(appendHeader(nil, kindAlive, id), byte(r.serving.progressOf(request, now)))
-		r.notify(from, append(answer, body...))
+		r.notify(from, append(wire.AppendInt(answer, int64(r.lightGate.backlog())), body...))
 	case kindAlive:
 		r.receiveAlive(from, id, body)
 	case kindCancel:
@@ -57,12 +57,12 @@ func (r *Router) probe(node topology.NodeID, id uint64, now time.Duration) {
 
 func (r *Router) receiveAlive(from topology.NodeID, id uint64, body []byte) {
 	in := wire.NewReader(body)
-	state, probed := progress(in.Byte()), time.Duration(in.Int())
+	state, backlog, probed := progress(in.Byte()), time.Duration(in.Int()), time.Duration(in.Int())
 	if in.Err() != nil {
 		return
 	}
 	now := r.now()
-	r.peers.echoed(from, now, now-probed)
+	r.peers.echoed(from, now, now-probed, backlog)
 	r.calls.deliver(delivery{id: id, at: now, progress: state})
 }
 

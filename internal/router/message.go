@@ -132,6 +132,9 @@ type readReply struct {
 	work time.Duration
 	// busy is the share of its cores that the node spends on reads, in 255ths.
 	busy uint8
+	// backlog is how long a light read would now wait at the node. rest is how long the
+	// asker is to send it none.
+	backlog, rest time.Duration
 	// relayed is the number of other nodes that a relay asked.
 	relayed int
 }
@@ -139,6 +142,7 @@ type readReply struct {
 func (m *readReply) append(dst []byte) []byte {
 	dst = appendHints(appendError(dst, m.failure), m.hints)
 	dst = wire.AppendUint(append(wire.AppendInt(dst, int64(m.work)), m.busy), m.relayed)
+	dst = wire.AppendInt(wire.AppendInt(dst, int64(m.backlog)), int64(m.rest))
 	dst = wire.AppendUint(dst, len(m.refusals))
 	for _, refused := range m.refusals {
 		dst = appendError(keys.AppendSpan(dst, refused.span), refused.lasting)
@@ -158,6 +162,7 @@ func (m *readReply) decode(body []byte) error {
 	in := wire.NewReader(body)
 	m.failure, m.hints = readError(&in), readHints(&in)
 	m.work, m.busy, m.relayed = time.Duration(in.Int()), in.Byte(), int(in.Uint())
+	m.backlog, m.rest = time.Duration(in.Int()), time.Duration(in.Int())
 	m.refusals = make([]refusal, in.Count())
 	for i := range m.refusals {
 		m.refusals[i] = refusal{span: keys.ReadSpan(&in), lasting: readError(&in)}

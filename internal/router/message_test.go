@@ -15,7 +15,7 @@ func FuzzMessages(f *testing.F) {
 	span, failure := keys.Prefix("p", "l"), &sqlstate.Error{Code: "22012", Message: "m", Detail: "d", Hint: "h"}
 	hints := []hint{{&topology.Range{ID: 3, Span: span, Generation: 2, Replicas: []topology.Replica{{ID: 1, Node: 2}}}, 2}}
 	request := readRequest{query{task: taskSettle, heavy: true, stamp: 7, cutoff: noCutoff, extent: span, args: []byte("a")}, true, 4, true, 6, []piece{{span, 2}}}
-	reply := readReply{failure, []part{{[]keys.Span{span}, []byte("r")}}, []refusal{{span, failure}, {span, nil}}, hints, 5, 3, 1}
+	reply := readReply{failure, []part{{[]keys.Span{span}, []byte("r")}}, []refusal{{span, failure}, {span, nil}}, hints, 5, 3, 8, 9, 1}
 	written := writeReply{writeRefused, failure, hints, 9, []byte("r")}
 
 	type message interface {

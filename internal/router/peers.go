@@ -63,6 +63,10 @@ type peer struct {
 	suspected bool
 	// probedSince is when the first probe since heard was sent, or 0.
 	probedSince, nextProbe time.Duration
+	// The node has asked for no light reads before restUntil, and has been asked the same
+	// until dismissedUntil.
+	restUntil, dismissedUntil time.Duration
+	window                    window
 }
 
 func (p *peer) delayAt(now time.Duration) time.Duration {
@@ -160,10 +164,10 @@ func (p *peer) spendProbe(now time.Duration) bool {
 }
 
 // echoed records the round trip of a probe.
-func (p *peers) echoed(node topology.NodeID, now, roundTrip time.Duration) {
+func (p *peers) echoed(node topology.NodeID, now, roundTrip, backlog time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.peerLocked(node).sample(now, min(max(roundTrip, 0), maxEcho))
+	p.peerLocked(node).sample(now, min(max(roundTrip, 0), maxEcho), backlog)
 }
 
 // asked records that a light read was sent to node, and returns how long it may
@@ -181,18 +185,48 @@ func (p *peers) asked(node topology.NodeID, now time.Duration) (hedgeDelay time.
 	return p.hedgeDelayLocked()
 }
 
-// answered records a reply, what its round trip lost to waiting, and how busy the
-// node said it was.
-func (p *peers) answered(node topology.NodeID, now, delay time.Duration, busy float64) {
+// answered records the reply to a light read.
+func (p *peers) answered(node topology.NodeID, read outcome) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	seen := p.peerLocked(node)
+	seen.window.adjust(read, seen.inFlight)
 	seen.inFlight--
-	seen.quietSince = now
-	seen.sample(now, delay)
-	seen.busy = busy
+	seen.quietSince = read.ended
+	seen.sample(read.ended, read.delay, read.backlog)
+	if read.rest > 0 {
+		seen.restUntil = read.ended + read.rest
+		return
+	}
+	seen.busy = read.busy
 	// One stall must not put off the hedges that would hide the next.
-	p.usualDelay += (min(delay, 2*p.hedgeDelayLocked()) - p.usualDelay) / 32
+	p.usualDelay += (min(read.delay, 2*p.hedgeDelayLocked()) - p.usualDelay) / 32
+}
+
+// full reports whether node has no room for another light read from this one.
+func (p *peers) full(node topology.NodeID, now time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	seen := p.peerLocked(node)
+	return seen.window.full(now, seen.inFlight) || now < seen.restUntil
+}
+
+func (p *peers) congestedAfter(node topology.NodeID, moment time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.peerLocked(node).window.until > max(moment, 0)
+}
+
+// dismiss returns when a node whose read is being refused may ask again. The requests
+// that it already had on their way get the same answer.
+func (p *peers) dismiss(node topology.NodeID, now time.Duration, returns *timetable) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	seen := p.peerLocked(node)
+	if seen.dismissedUntil <= now {
+		seen.dismissedUntil = returns.book(now+minRest, now+maxRest, returnGap)
+	}
+	return seen.dismissedUntil
 }
 
 // abandoned records that node had not replied after waited.
@@ -202,13 +236,14 @@ func (p *peers) abandoned(node topology.NodeID, now, waited time.Duration) {
 	seen := p.peerLocked(node)
 	seen.inFlight--
 	if waited > seen.delayAt(now) {
-		seen.sample(now, waited)
+		seen.sample(now, waited, 0)
 	}
 }
 
-func (p *peer) sample(now, delay time.Duration) {
+// sample takes a delay, and the node's own word of how long a read would wait there.
+func (p *peer) sample(now, delay, backlog time.Duration) {
 	known := p.delayAt(now)
-	p.delay, p.busy, p.sampled = known+(delay-known)/4, p.busyAt(now), now
+	p.delay, p.busy, p.sampled = max(known+(delay-known)/4, backlog), p.busyAt(now), now
 }
 
 func (p *peers) hedgeDelayLocked() time.Duration {

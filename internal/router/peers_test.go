@@ -30,8 +30,8 @@ func TestASlowOrSilentNodeCostsMoreForAWhile(t *testing.T) {
 		p.asked(node, now)
 	}
 	now += 50 * time.Millisecond
-	p.answered(quick, now, 0, 0)
-	p.answered(slow, now, 50*time.Millisecond, 0)
+	p.answered(quick, outcome{ended: now})
+	p.answered(slow, outcome{ended: now, delay: 50 * time.Millisecond})
 	if limit := 2 * p.cost(quick, now); p.cost(slow, now) <= limit || p.cost(silent, now) <= limit {
 		t.Errorf("the costs are %v, %v and %v", p.cost(quick, now), p.cost(slow, now), p.cost(silent, now))
 	}

@@ -14,6 +14,8 @@ import (
 const (
 	// sharingDiscount divides the cost of a node that a light read asks anyway.
 	sharingDiscount = 4
+	// forwardAbove is the backlog from which a node with a replica may ask a quicker one.
+	forwardAbove = 20 * time.Millisecond
 	// maxRelayDepth bounds the height of the tree of relays.
 	maxRelayDepth = 3
 )
@@ -82,7 +84,9 @@ func (j *readJob) place(next piece, entry directory.Entry, now time.Duration) bo
 	case assigned == nil && j.query.ordered && len(j.plan.shares) > 0:
 		return false
 	case node == 0:
-		j.stuck(next.span, now)
+		if j.stuck(next.span, now); j.full != 0 && j.verdict == nil {
+			j.verdict = overloaded(j.full)
+		}
 		return false
 	case assigned == nil:
 		assigned = j.plan.addShare(node)
@@ -97,17 +101,28 @@ func (j *readJob) place(next piece, entry directory.Entry, now time.Duration) bo
 // nodes. A heavy one spreads over all the replicas.
 func (j *readJob) choose(key keys.Key, entry directory.Entry, now time.Duration) (best topology.NodeID, ready bool) {
 	r, self := j.router, j.router.config.Node
-	localReady := j.mayAsk(self, key, now) && r.isReady(key, j.query.stamp)
+	held, backlog := r.isReady(key, j.query.stamp), r.lightGate.backlog()
+	localReady := held && j.mayAsk(self, key, now)
 	spread := j.query.heavy && !j.query.ordered
-	if localReady && (!spread || entry.Range == nil) {
+	if j.full = 0; localReady && (entry.Range == nil || (!spread && backlog < forwardAbove)) {
 		return self, true
 	}
 	if entry.Range == nil {
 		return 0, false
 	}
 	lowest := time.Duration(math.MaxInt64)
+	if held && !spread && backlog >= forwardAbove && (localReady || j.overloaded()) {
+		// Forwarding costs both nodes, so busy ones do not pass reads among themselves.
+		if lowest = backlog / sharingDiscount; localReady {
+			best = self
+		}
+	}
 	for _, member := range entry.Range.Replicas {
-		if !j.mayAsk(member.Node, key, now) {
+		if member.Node == best || !j.mayAsk(member.Node, key, now) {
+			continue
+		}
+		if !j.query.heavy && r.peers.full(member.Node, now) {
+			j.full = member.Node
 			continue
 		}
 		// Chance spreads a hot range's reads over the nodes that are about as quick.

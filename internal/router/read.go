@@ -24,10 +24,11 @@ func (r *Router) Read(ctx context.Context, read *cluster.Read, consume func(resu
 	if len(read.Spans) == 0 {
 		return cluster.ReadStats{}, nil
 	}
-	if err := r.admit(); err != nil {
+	if err := r.admitTo(&r.reading); err != nil {
+		r.paceRefusal(ctx)
 		return cluster.ReadStats{}, err
 	}
-	defer r.asking.Add(-1)
+	defer r.reading.Add(-1)
 	stats, err := r.gather(ctx, &query{
 		task: taskQuery, ordered: read.Ordered, heavy: read.Heavy,
 		stamp: read.Snapshot.Stamp, cutoff: read.Snapshot.Cutoff,
@@ -35,7 +36,7 @@ func (r *Router) Read(ctx context.Context, read *cluster.Read, consume func(resu
 		fragment: read.Fragment, args: read.Args,
 	}, read.Spans, func(served part) error { return consume(served.result) })
 	if sqlstate.Is(err, sqlstate.Overloaded) {
-		r.backlog.tighten(r.now())
+		r.paceRefusal(ctx)
 	}
 	r.counters.reads.Add(1)
 	r.counters.nodes.Add(uint64(stats.Nodes))
@@ -65,6 +66,8 @@ type readJob struct {
 	// verdict is the last lasting refusal. hopeful means that some refusal was not lasting.
 	verdict *sqlstate.Error
 	hopeful bool
+	// full is a replica of the last range planned that has no room for the read, or 0.
+	full topology.NodeID
 
 	ranges, relayed int
 	nodes           []topology.NodeID
@@ -94,6 +97,10 @@ func (j *readJob) ask(ctx context.Context, unasked spanSet) error {
 		}
 	}
 	if inline == nil {
+		// A read that no replica has room for is refused without a pause.
+		if j.overloaded() && len(j.calls) == 0 && j.settled(j.router.now()) {
+			return j.verdict
+		}
 		return nil
 	}
 	j.again = true
@@ -128,9 +135,13 @@ func (j *readJob) answer(answered *call, body []byte) error {
 	var reply readReply
 	err := reply.decode(body)
 	if answered.timed {
-		delay := max(answered.heard-answered.sent-reply.work, 0)
-		j.router.peers.answered(answered.node, answered.heard, delay, float64(reply.busy)/math.MaxUint8)
-		j.router.work.of(j.query.fragment).sample(reply.work)
+		j.router.peers.answered(answered.node, outcome{
+			sent: answered.sent, ended: answered.heard, delay: max(answered.heard-answered.sent-reply.work, 0),
+			backlog: reply.backlog, rest: reply.rest, busy: float64(reply.busy) / math.MaxUint8,
+		})
+		if len(reply.parts) > 0 {
+			j.router.work.of(j.query.fragment).sample(reply.work)
+		}
 	}
 	if err != nil {
 		return err
@@ -175,19 +186,27 @@ func (j *readJob) overdue(now time.Duration) bool {
 	if c := j.callFor(j.trouble.Start); c != nil && (c.heard > c.sent || now < j.giveUpAt(now)+lastWord) {
 		return false
 	}
-	// A replica that stalled may yet be the one that can answer. Waiting for it
-	// would only deepen an overload, though.
-	settled := j.nextRound != 0 && j.verdict != nil && !j.hopeful && (j.stalls == 0 || j.verdict.Code == sqlstate.Overloaded)
-	return settled || now >= j.giveUpAt(now)
+	return j.settled(now) || now >= j.giveUpAt(now)
 }
+
+// settled reports whether another round would only bring the same verdict. A replica that
+// stalled or was behind may yet answer, but waiting long for it would deepen an overload.
+func (j *readJob) settled(now time.Duration) bool {
+	switch {
+	case j.nextRound == 0 || j.verdict == nil:
+		return false
+	case j.overloaded():
+		return !j.hopeful || now-j.troubleSince >= overloadLimit
+	default:
+		return !j.hopeful && j.stalls == 0
+	}
+}
+
+func (j *readJob) overloaded() bool { return j.verdict != nil && j.verdict.Code == sqlstate.Overloaded }
 
 func (j *readJob) blame() error {
 	if j.verdict != nil {
 		return j.verdict
 	}
-	return unavailable(j.troubledRange())
-}
-
-func unavailable(span keys.Span) *sqlstate.Error {
-	return sqlstate.Errorf(sqlstate.Unavailable, "the range %s has no majority that this node can reach", span)
+	return j.unserved()
 }

@@ -83,7 +83,7 @@ func (s *readingStream) write(ctx context.Context, readings []cluster.Reading) (
 		return nil, err
 	}
 	defer r.asking.Add(-1)
-	snapshot, err := r.snapshot(ctx, r.config.Clock.Read)
+	snapshot, err := r.Snapshot(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -96,21 +96,23 @@ type Network interface {
 type Router struct {
 	config Config
 
-	peers        peers
-	work         workTable
-	busy         busyMeter
-	calls        callTable
-	serving      servingTable
-	light, heavy lane
-	refresher    refresher
-	finishing    requestSet
-	backlog      backlog
-	// asking counts the reads and writes that this node's clients have under way.
-	asking atomic.Int64
-	// servingLight and servingHeavy count the reads that this node is serving,
-	// apart from those that are parked.
-	servingLight, servingHeavy, parked atomic.Int64
-	counters                           counters
+	peers                peers
+	work                 workTable
+	busy                 busyMeter
+	calls                callTable
+	serving              servingTable
+	light, heavy         lane
+	refresher            refresher
+	finishing            requestSet
+	lightGate, heavyGate gate
+	// returns has the times at which refused nodes may ask again, and refusals those at
+	// which this node's clients are told.
+	returns, refusals timetable
+	// reading and asking count the reads and the writes that this node's clients have under way.
+	reading, asking atomic.Int64
+	// parked counts the reads that wait here for a stamp to be closed.
+	parked   atomic.Int64
+	counters counters
 
 	readJobs, servings, buffers sync.Pool
 
@@ -131,6 +133,8 @@ func New(config Config) *Router {
 	r.serving.requests = map[servedRequest]servedCall{}
 	r.light.slots = config.Cores
 	r.heavy.slots = min(max(config.Cores/2, 1), maxHeavySlots)
+	r.lightGate = gate{slots: config.Cores, least: minServing * config.Cores, most: maxServing * config.Cores}
+	r.heavyGate = gate{slots: r.heavy.slots, least: maxServingHeavy, most: maxServingHeavy}
 	r.readJobs.New = func() any { return new(readJob) }
 	r.servings.New = func() any { return new(serving) }
 	r.finishing.ids = map[command.RequestID]struct{}{}
@@ -155,14 +159,6 @@ type ClockRead = func(context.Context) (clock.Reading, error)
 
 // SnapshotBy is Snapshot with a read of the clock that began after the statement arrived.
 func (r *Router) SnapshotBy(ctx context.Context, read ClockRead) (cluster.Snapshot, error) {
-	if !r.backlog.enter(r.now(), r.config.Cores, int(r.asking.Load())) {
-		return cluster.Snapshot{}, r.shed()
-	}
-	defer r.backlog.leave()
-	return r.snapshot(ctx, read)
-}
-
-func (r *Router) snapshot(ctx context.Context, read ClockRead) (cluster.Snapshot, error) {
 	reading, err := within(ctx, r, "the cluster clock", read)
 	if err != nil {
 		return cluster.Snapshot{}, err

@@ -36,10 +36,10 @@ func (r *Router) startRead(id servedRequest, body []byte) {
 	if request.decode(body) != nil {
 		return
 	}
-	lane := r.occupy(request.heavy)
-	if lane == nil {
+	gate := r.gateFor(request.heavy)
+	if !gate.enter(r.now()) {
 		var reply readReply
-		refuseAll(&reply, request.pieces, r.shed())
+		r.turnAway(&reply, id.from, &request)
 		r.reply(id, reply.append)
 		return
 	}
@@ -48,14 +48,17 @@ func (r *Router) startRead(id servedRequest, body []byte) {
 	r.serving.add(id, servedCall{cancel, asker, asker.Worked.Load()})
 	r.config.Scheduler.Go(func() {
 		defer cancel()
-		defer lane.Add(-1)
 		s := r.takeServing(&request.query)
 		defer r.returnServing(s)
-		if request.relay {
+		switch {
+		case request.relay:
 			s.relay(ctx, request.pieces)
-		} else {
-			s.park(ctx, lane, &request)
+			gate.stepAside()
+		case s.park(ctx, gate, &request):
 			s.serve(ctx, request.pieces)
+			gate.leave(r.now(), s.reply.work)
+		default:
+			r.turnAway(&s.reply, id.from, &request)
 		}
 		if ctx.Err() != nil {
 			r.serving.remove(id)
@@ -69,11 +72,11 @@ func (r *Router) startRead(id servedRequest, body []byte) {
 func (r *Router) serveInline(ctx context.Context, asked *query, pieces []piece, use func(*readReply) error) error {
 	s := r.takeServing(asked)
 	defer r.returnServing(s)
-	if lane := r.occupy(asked.heavy); lane == nil {
-		refuseAll(&s.reply, pieces, r.shed())
-	} else {
+	if gate := r.gateFor(asked.heavy); gate.enter(r.now()) {
 		s.serve(ctx, pieces)
-		lane.Add(-1)
+		gate.leave(r.now(), s.reply.work)
+	} else {
+		refuseAll(&s.reply, pieces, r.shed())
 	}
 	return use(&s.reply)
 }
@@ -107,8 +110,9 @@ func (r *Router) returnServing(s *serving) {
 }
 
 // park waits a little for the local replicas that have not closed the stamp. Meanwhile
-// the read leaves its lane's count, so that one stuck range does not fill it.
-func (s *serving) park(ctx context.Context, lane *atomic.Int64, request *readRequest) {
+// the read leaves its gate, so that one stuck range does not fill that. It reports whether
+// the read is inside again.
+func (s *serving) park(ctx context.Context, gate *gate, request *readRequest) bool {
 	r := s.router
 	var behind []*replica.Local
 	for _, asked := range request.pieces {
@@ -121,19 +125,19 @@ func (s *serving) park(ctx context.Context, lane *atomic.Int64, request *readReq
 		}
 	}
 	if len(behind) == 0 {
-		return
+		return true
 	}
 	defer r.parked.Add(-1)
 	if r.parked.Add(1) > maxParked {
-		return
+		return true
 	}
-	lane.Add(-1)
-	defer lane.Add(1)
+	gate.stepAside()
 	closed := r.newLatch(len(behind))
 	for _, local := range behind {
 		r.config.Host.AwaitClosed(local.Range.ID, s.query.stamp, closed.countDown)
 	}
 	closed.signal.Wait(ctx, request.park)
+	return gate.enter(r.now())
 }
 
 // serve fills the reply from the local replicas, as they are now.
@@ -156,6 +160,7 @@ func (s *serving) serve(ctx context.Context, pieces []piece) {
 	}
 	share := s.router.busy.add(s.router.now(), s.reply.work) / float64(s.router.config.Cores)
 	s.reply.busy = uint8(min(share, 1) * math.MaxUint8)
+	s.reply.backlog = s.router.lightGate.backlog()
 }
 
 // find adds the local replicas of a piece to found, and refuses the rest of it.

@@ -204,7 +204,7 @@ func (j *writeJob) blame() error {
 	if j.overloaded() {
 		return j.reason
 	}
-	return unavailable(j.troubledRange())
+	return j.unserved()
 }
 
 // unknown turns the error that ended a write into one that does not deny its effect.
@@ -228,7 +228,7 @@ func (r *Router) startWrite(id servedRequest, body []byte) {
 	r.serving.add(id, servedCall{})
 	proposal := replica.Proposal{Range: local.Range.ID, Floor: request.floor, Command: encoded, Span: request.span, Urgent: request.urgent}
 	r.config.Host.Propose(proposal, func(stamp topology.Stamp, result []byte, err error) {
-		reply := writeReply{stamp: stamp, result: result, hints: r.writeHints(request.piece)}
+		reply := writeReply{stamp: stamp, result: result, hints: r.newerHints(request.piece)}
 		if refused, certain := errors.AsType[*replica.Refusal](err); certain {
 			reply.refuse(refused)
 		} else if err != nil {
@@ -250,8 +250,8 @@ func (m *writeReply) refuse(refused *replica.Refusal) {
 	}
 }
 
-// writeHints describes the local replicas of a piece that are newer than the asker thinks.
-func (r *Router) writeHints(asked piece) (hints []hint) {
+// newerHints describes the local replicas of a piece that are newer than the asker thinks.
+func (r *Router) newerHints(asked piece) (hints []hint) {
 	for _, local := range r.config.Host.Overlapping(asked.span, make([]*replica.Local, 0, 2)) {
 		if local.Range.Generation > asked.generation {
 			hints = append(hints, hint{local.Range, local.Leader()})

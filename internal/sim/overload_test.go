@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"shoal/internal/sqlstate"
+	"shoal/internal/topology"
+)
+
+// slowScans gives nodes 1 to 3 the first device, at 5 ms a read on each of their four cores.
+// It returns how many reads a second they can answer, and a function that makes reads free again.
+func (s *scene) slowScans() (capacity int, undo func()) {
+	const scanDelay = 5 * time.Millisecond
+	s.place(1, 1, 2, 3)
+	for _, n := range s.nodes {
+		s.expect("a first read", s.querying(n.id, 1, 1))
+		n.scanDelay = scanDelay
+	}
+	usual := s.startLoad(time.Millisecond, func() error { return s.statement(4, 1) })
+	s.clients.sleep(time.Second)
+	s.stop(usual, 1)
+	return int(3 * 4 * time.Second / scanDelay), func() {
+		for _, n := range s.nodes {
+			n.scanDelay = 0
+		}
+	}
+}
+
+func TestManyGatewaysCannotBuryARangesHolders(t *testing.T) {
+	const gateways, length = 12, 2 * time.Second
+	stage(t, 3+gateways, func(s *scene) {
+		capacity, undo := s.slowScans()
+		defer undo()
+		sentByHolders := func() (sum int) {
+			for _, n := range s.nodes[:3] {
+				sum += n.server.routerMessages
+			}
+			return sum
+		}
+		answers := 0
+		flood := s.startLoad(time.Second/time.Duration(10*capacity), func() error {
+			err := s.statement(topology.NodeID(4+s.random.IntN(gateways)), 1)
+			if err == nil {
+				answers++
+			} else if !sqlstate.Is(err, sqlstate.Overloaded) {
+				return err
+			}
+			return nil
+		})
+		s.clients.sleep(time.Second)
+		answers = 0
+		sent, began := sentByHolders(), s.now
+		s.expect("a write", func() error { return s.write(4, 1) })
+		s.clients.sleep(began + length - s.now)
+		sent = sentByHolders() - sent
+		full := capacity * int(length/time.Second)
+		if t.Logf("%d answers of a possible %d took %d messages", answers, full, sent); answers < full*9/10 || sent > 2*answers {
+			t.Error("the holders must work at 90% of their capacity, and spend most of their messages on answers")
+		}
+		s.stop(flood, 1)
+		s.clients.sleep(3 * time.Second)
+		after := s.startLoad(time.Millisecond, func() error { return s.statement(4, 1) })
+		s.clients.sleep(time.Second)
+		if slowest := s.stop(after, 1); slowest > 30*time.Millisecond {
+			t.Errorf("3 s after the flood, a read took %v", slowest)
+		}
+	})
+}
+
+func TestClientsThatWaitTheirTurnAreNotRefused(t *testing.T) {
+	stage(t, 4, func(s *scene) {
+		capacity, undo := s.slowScans()
+		defer undo()
+		// Each waits for about a tenth of a second, or half as long again while a node is paused.
+		clients, until := capacity/10, s.now+2*time.Second
+		for range clients {
+			s.clients.Go(func() {
+				for s.now < until {
+					s.expect("a read", func() error { return s.statement(4, 1) })
+				}
+			})
+		}
+		s.clients.sleep(time.Second)
+		s.after(100*time.Millisecond, s.pauseNode(s.node(2)))
+		s.clients.sleep(2 * time.Second)
+	})
+}
