@@ -2,6 +2,8 @@
 shoal=${SHOAL:-bin/shoal}
 dir=$(mktemp -d)
 cluster_dir=$dir/cluster
+# target says which nodes a benchmark uses.
+target=(--cluster "$cluster_dir")
 
 # Jobs are ended before their folder is deleted.
 trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$dir"' EXIT
@@ -14,14 +16,29 @@ start_cluster() {
 	read -r -t 120 -u "$ready" _
 }
 
+# start_pinned_cluster NODES gives each node a core, and keeps the script to the other cores.
+start_pinned_cluster() {
+	start_cluster --nodes "$1" --cores-per-node 1
+	taskset -pc "$1-$(($(nproc) - 1))" $$ >/dev/null
+}
+
 # node ID FIELD prints one of a node's fields in cluster.json.
 node() { jq -r ".nodes[] | select(.id == $1) | .$2" "$cluster_dir/cluster.json"; }
 
 sql() { psql -qAt "$(node 1 sql_url)" -c "$1"; }
 
+# restart_node ID FLAGS... returns once a node that had ended serves again. $! is its process.
+restart_node() {
+	local argv url
+	mapfile -t argv < <(node "$1" 'argv[]')
+	url=$(node "$1" http_url)/ready
+	"${argv[@]}" "${@:2}" &>>"$(node "$1" log)" &
+	until curl -sf -o /dev/null "$url"; do kill -0 $! && sleep 0.1; done
+}
+
 # start_bench FLAGS... starts a benchmark, whose JSON report will be $dir/report.
 start_bench() {
-	"$shoal" bench --cluster "$cluster_dir" --json "$@" >"$dir/report" 2>"$dir/progress" &
+	"$shoal" bench "${target[@]}" --json "$@" >"$dir/report" 2>"$dir/progress" &
 	bench=$!
 }
 
@@ -41,4 +58,16 @@ metric_sum() {
 	jq -r '.nodes[].http_url + "/metrics"' "$cluster_dir/cluster.json" |
 		xargs curl -s -H "Authorization: Token $(jq -r .token "$cluster_dir/cluster.json")" |
 		awk -v name="shoal_$1_total" '$1 == name { sum += $2 } END { print sum + 0 }'
+}
+
+# print_timeline summarises the benchmark's report, with a figure for each second, and the
+# nodes' counters. A dash stands for a failure.
+print_timeline() {
+	jq -r -f "$(dirname "$0")/summary.jq" "$dir/report"
+	jq -r '
+		def row(name; field): "\(name): \([.timeline[] | field | if type == "number" then round else "-" end] | join(" "))";
+		row("answers"; .queries), row("p99"; .p99_ms), row("write max"; .write_max_ms),
+		"most memory: \([.timeline[].store_memory_bytes] | max / 1048576 | round) MiB"' "$dir/report"
+	for name in false_alarms elections read_waits router_hedges router_stalls; do echo -n "$name $(metric_sum "$name") "; done
+	echo
 }
