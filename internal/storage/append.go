@@ -55,6 +55,7 @@ func (a *appender) apply(r *Range, stamp topology.Stamp, encoded []byte) (result
 	r.appends++
 	r.memoryChange = r.store.nextChange()
 	position := 0
+	var prefetched *group
 	skip := func(i int) { result.Skipped = append(result.Skipped, position+i) }
 	for ; runs.Next(); position += len(runs.Times) {
 		if !a.seek(runs.Device) {
@@ -62,6 +63,10 @@ func (a *appender) apply(r *Range, stamp topology.Stamp, encoded []byte) (result
 				skip(i)
 			}
 			continue
+		}
+		if a.group != prefetched && len(encoded) >= prefetchedCommandBytes {
+			prefetched = a.group
+			prefetched.prefetchForAppend()
 		}
 		column, slot := a.find()
 		if column == nil {

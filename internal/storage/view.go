@@ -108,6 +108,9 @@ func (v *View) Batches(visit func(scan.Batch) error) error {
 		if err := visit(b); err != nil {
 			return err
 		}
+		if i%lookAhead == 0 {
+			b.reading.prefetch(groups[i+1:])
+		}
 	}
 	// Dropping a table also takes its columns from under the view.
 	if v.revoked.Load() {
@@ -188,6 +191,7 @@ type batch struct {
 	group      *group
 	layout     *layout
 	first, end int
+	reading    reading
 }
 
 func (b *batch) Line() (plant, line string) { return b.group.line.plant, b.group.line.name }
@@ -208,6 +212,10 @@ func (b *batch) slot(device int32) series.Slot { return b.layout.slots[b.first:b
 func (b *batch) read(table catalog.TableID, sensor int, window *scan.Window) *series.Reader {
 	v, t := b.view, b.layout.table(table)
 	window.From = max(window.From, v.cutoff, v.expired)
+	if b.end-b.first == 1 {
+		b.prefetchDevice(t.columns[sensor:], window.From)
+	}
+	b.reading.columns, b.reading.table, b.reading.sensor = b.reading.columns+1, table, sensor
 	v.blocks.target = target{b.group.line, b.layout, table, t.sensors[sensor]}
 	v.reader.Reset(t.columns[sensor], v.stamp, &v.blocks, &v.store.blockCache)
 	return &v.reader

@@ -73,6 +73,7 @@ func (b *batch) cached(table catalog.TableID) (*rows.Table, error) {
 	if err := v.checkTable(table); err != nil {
 		return nil, err
 	}
+	b.reading.rows = true
 	t := cache.Get(table, v.stamp, devices)
 	if t == nil {
 		if cache.Large(table) {

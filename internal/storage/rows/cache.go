@@ -7,6 +7,7 @@ import (
 	"weak"
 
 	"shoal/internal/catalog"
+	"shoal/internal/storage/prefetch"
 	"shoal/internal/topology"
 )
 
@@ -47,6 +48,14 @@ func (c *Cache) Get(id catalog.TableID, stamp topology.Stamp, devices int) *Tabl
 		}
 	}
 	return nil
+}
+
+// Prefetch starts to load the tables, short of their columns' contents.
+func (c *Cache) Prefetch() {
+	for _, t := range c.all() {
+		prefetch.Value(t)
+		prefetch.Slice(t.Columns)
+	}
 }
 
 // Base returns a table that differs from the one at a stamp in only a few devices, and

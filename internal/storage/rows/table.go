@@ -9,6 +9,7 @@ import (
 	"shoal/internal/catalog"
 	"shoal/internal/scan"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/prefetch"
 	"shoal/internal/topology"
 	"shoal/internal/types"
 	"shoal/internal/wire"
@@ -57,10 +58,11 @@ type Intent struct {
 // Slice returns the rows of the devices from first up to end, numbered from first. It
 // reuses the lists in scratch.
 func (t *Table) Slice(first, end int, scratch *scan.Rows) scan.Rows {
-	from, to := int(t.starts[first]), int(t.starts[end])
-	if first == 0 && to == len(t.Device) {
+	if first == 0 && end == len(t.starts)-1 {
 		return t.Rows
 	}
+	prefetch.Slice(t.Columns)
+	from, to := int(t.starts[first]), int(t.starts[end])
 	scratch.Device, scratch.Columns, scratch.Width = scratch.Device[:0], scratch.Columns[:0], nil
 	for _, device := range t.Device[from:to] {
 		scratch.Device = append(scratch.Device, device-int32(first))

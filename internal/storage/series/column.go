@@ -56,6 +56,16 @@ type version struct {
 	// log has its full capacity, of which length entries are filled.
 	log    log
 	length atomic.Int32
+	// lastStamp is at or above the stamps of those entries. It spares readers a cache miss.
+	lastStamp atomic.Uint64
+}
+
+// fill shows readers the entries whose stamps these are.
+func (v *version) fill(stamps []topology.Stamp) {
+	if len(stamps) > 0 {
+		v.lastStamp.Store(uint64(stamps[len(stamps)-1]))
+		v.length.Store(int32(len(stamps)))
+	}
 }
 
 // tile holds every slot's blocks, side by side.
@@ -190,7 +200,7 @@ func (c *Column) install(t tile, tail log) {
 	copy(v.log.slots, tail.slots)
 	copy(v.log.points, tail.points)
 	copy(v.log.stamps, tail.stamps)
-	v.length.Store(int32(len(tail.slots)))
+	v.fill(tail.stamps)
 	c.log, c.borrowed = v.log.prefix(len(tail.slots)), false
 	c.share(v)
 }

@@ -8,6 +8,7 @@ import (
 
 	"shoal/internal/scan"
 	"shoal/internal/storage/block"
+	"shoal/internal/storage/prefetch"
 )
 
 const (
@@ -79,6 +80,7 @@ func (r *Reader) digest(wanted int, window scan.Window, need scan.Need) *digest 
 	hash := (((uint64(t.newest)*golden+uint64(len(t.payloads)))*golden+uint64(key.slice))*golden + uint64(need)) * golden
 	entry := &r.cache.digests[hash>>(64-digestBits)]
 	if d := entry.digest.Load(); d != nil && d.digestKey == key {
+		prefetch.Slice(d.edge)
 		return d
 	}
 	demand := entry.demand.Load()
@@ -107,7 +109,7 @@ func (r *Reader) makeDigest(key digestKey) *digest {
 	for i := range all {
 		all[i] = Slot(i)
 	}
-	r.warm(all, slice.From, false)
+	r.prefetchTile(all, slice.From, false)
 	for _, slot := range all {
 		whole, _ := r.blocks(slot, slice, false, func(b block.Block, i, j int) bool {
 			times, values := r.decode(b, i, j)

@@ -77,7 +77,7 @@ func (w *Writer) Publish(c *Column, oldest topology.Stamp, archive Archive) (swo
 	const mostSpares, mostSpareEntries = 16, 1 << 16
 	v := c.shared.Load()
 	if !c.borrowed {
-		v.length.Store(int32(len(c.log.slots)))
+		v.fill(c.log.stamps)
 		return false
 	}
 	t := w.fold(&v.tile, c.log, c.phase, oldest, archive)
@@ -105,7 +105,7 @@ func (w *Writer) Shed(c *Column) bool {
 		w.next.endSlot(v.archived[slot], v.rollupOf(slot))
 	}
 	shed := &version{tile: w.next.finish(nil, v.marks), log: v.log}
-	shed.length.Store(v.length.Load())
+	shed.fill(c.log.stamps)
 	c.share(shed)
 	return true
 }

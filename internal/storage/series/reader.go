@@ -44,8 +44,6 @@ type Reader struct {
 	// allSlots and edge are for making a digest.
 	allSlots [slots]Slot
 	edge     []edgeReading
-	// touched keeps the compiler from dropping the loads in warm.
-	touched byte
 	// misses counts the reads that the cache could have spared, and copied is what one of them read.
 	misses  uint
 	copied  run
@@ -59,7 +57,7 @@ type Reader struct {
 func (r *Reader) Reset(c *Column, stamp topology.Stamp, history History, cache *Cache) {
 	s := c.Snapshot()
 	visible := s.filled
-	if visible > 0 && s.log.stamps[visible-1] > stamp {
+	if topology.Stamp(s.lastStamp.Load()) > stamp {
 		visible, _ = slices.BinarySearch(s.log.stamps[:visible], stamp+1)
 	}
 	r.history, r.tile, r.log = history, &s.tile, s.log.prefix(visible)

@@ -42,6 +42,7 @@ func (r *Reader) summarizeFew(wanted []Slot, window scan.Window, need scan.Need,
 
 // summarizeMany passes over the log once for all the slots.
 func (r *Reader) summarizeMany(wanted []Slot, window scan.Window, need scan.Need, out []scan.Summary) error {
+	r.prefetchLog()
 	clear(r.positions[:])
 	for i, slot := range wanted {
 		r.positions[slot] = uint8(i + 1)
@@ -86,6 +87,7 @@ func (t *totals) add(slot Slot, value float64) {
 // totalMany is summarizeMany for a count and a sum, which most dashboards ask for. Adding to
 // the slots that are not wanted is quicker than telling them apart.
 func (r *Reader) totalMany(wanted []Slot, window scan.Window, need scan.Need, out []scan.Summary) error {
+	r.prefetchLog()
 	all := &r.totals
 	if d := r.digest(len(wanted), window, needTotals); d != nil {
 		*all = *d.totals
@@ -111,7 +113,7 @@ func (r *Reader) totalMany(wanted []Slot, window scan.Window, need scan.Need, ou
 func (r *Reader) summarizeTile(wanted []Slot, window scan.Window, need scan.Need, out []scan.Summary) (err error) {
 	clear(out)
 	if len(wanted) > fewSlots && need&^needEnds != 0 {
-		r.warm(wanted, window.From, need&^(needTotals|needEnds) != 0)
+		r.prefetchTile(wanted, window.From, need&^(needTotals|needEnds) != 0)
 	}
 	for i := 0; i < len(wanted) && err == nil; i++ {
 		switch {
@@ -131,36 +133,11 @@ func (r *Reader) summarizeTile(wanted []Slot, window scan.Window, need scan.Need
 // totalTile is summarizeTile for a count and a sum.
 func (r *Reader) totalTile(wanted []Slot, window scan.Window, need scan.Need, out *totals) (err error) {
 	*out = totals{}
-	r.warm(wanted, window.From, false)
+	r.prefetchTile(wanted, window.From, false)
 	for i := 0; i < len(wanted) && err == nil; i++ {
 		out[wanted[i]], err = r.total(wanted[i], window, need)
 	}
 	return err
-}
-
-// warm touches the payload of each slot's block that straddles a time, and if asked the trailers
-// of the later ones. These loads do not depend on each other, so their cache misses overlap,
-// which those of a search cannot.
-func (r *Reader) warm(wanted []Slot, time int64, trailers bool) {
-	const cacheLine, mostBytes = 64, 384
-	var touched byte
-	payloads := r.tile.payloads
-	for _, slot := range wanted {
-		recent := r.tile.blocksOf(slot)
-		for len(recent) > 0 && recent[0].Last < time {
-			recent = recent[1:]
-		}
-		if len(recent) == 0 {
-			continue
-		}
-		for at, end := recent[0].Offset, recent[0].Offset+min(uint32(recent[0].Size), mostBytes); at < end; at += cacheLine {
-			touched += payloads[at]
-		}
-		for k := 1; trailers && k < len(recent); k++ {
-			touched += payloads[recent[k].Offset+uint32(recent[k].Size)-1]
-		}
-	}
-	r.touched = touched
 }
 
 func (r *Reader) addBlocks(slot Slot, window scan.Window, need scan.Need, s *scan.Summary) error {

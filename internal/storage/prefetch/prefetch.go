@@ -1,0 +1,19 @@
+// Package prefetch asks the processor to start loading memory, and does not wait for it.
+// Cache misses that would come one after another then overlap. It changes no result, and
+// any goroutine may use it.
+package prefetch
+
+import "unsafe"
+
+// Value prefetches what p points to.
+func Value[T any](p *T) { lines(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
+
+// Text prefetches the bytes of s.
+func Text(s string) { Slice(unsafe.Slice(unsafe.StringData(s), len(s))) }
+
+// Slice prefetches the elements of s.
+func Slice[T any](s []T) {
+	if len(s) > 0 {
+		lines(unsafe.Pointer(&s[0]), uintptr(len(s))*unsafe.Sizeof(s[0]))
+	}
+}
