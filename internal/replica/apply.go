@@ -20,6 +20,10 @@ func (h *Host) applyEntry(r *replica, entry *raftpb.Entry) {
 	r.state.index, r.state.term = entry.GetIndex(), entry.GetTerm()
 	h.refuseOvertaken(r)
 	if len(entry.GetData()) == 0 {
+		// A new leader may administer from here on.
+		if h.usable(r) {
+			h.tickChanges(r)
+		}
 		return
 	}
 	c, err := decodeCommand(entry)

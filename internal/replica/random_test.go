@@ -143,6 +143,9 @@ func (c *cluster) randomChange() {
 		change = TransferLeader{other}
 	case 5:
 		change = []Change{AddReadReplica{other}, AddVoter{other}}[c.random.IntN(2)]
+		if next := other%topology.NodeID(len(c.nodes)) + 1; change == (AddReadReplica{other}) && desc.Generation%2 == 0 {
+			change = AddReadReplicas{other, next}
+		}
 	default:
 		change = c.stepTowardMerge(desc)
 	}

@@ -10,6 +10,7 @@ import (
 func TestReadReplicasAreAddedTogetherWithoutADeadNode(t *testing.T) {
 	c := newCluster(t, 1, 10, 3)
 	c.crash(5)
+	exportsBefore := c.node(c.leader(devices)).store.exports
 	before, began := c.replica(1, devices).state.desc.Generation, c.now
 	c.mustChange(devices, AddReadReplicas{4, 5, 6, 7, 8, 9, 10})
 	desc := c.replica(1, devices).state.desc
@@ -21,6 +22,30 @@ func TestReadReplicasAreAddedTogetherWithoutADeadNode(t *testing.T) {
 			t.Errorf("node %d does not answer", node)
 		}
 	}
+	if exports := c.node(c.leader(devices)).store.exports - exportsBefore; exports != 1 {
+		t.Errorf("the range was exported %d times", exports)
+	}
 	c.start(5)
 	c.check()
+}
+
+func TestAStalledReceiverHoldsUpNoOther(t *testing.T) {
+	c := newCluster(t, 1, 5, 3)
+	for i := range 3 * 64 * maxKeptChunks {
+		c.mustWrite(devices, testKey(i%10))
+	}
+	leader := c.node(c.leader(devices)).host
+	leader.StartChange(devices, AddReadReplicas{4, 5}, func(error) {})
+	c.await("both to pull", time.Second, func() bool {
+		return len(leader.sending) == 2 && leader.sending[0].pulled > 0 && leader.sending[1].pulled > 0
+	})
+	source, kept := leader.sending[0].snapshotSource, 0
+	c.isolate(5)
+	c.await("the other's replica", time.Second, func() bool {
+		kept = max(kept, len(source.chunks))
+		return c.replica(4, devices) != nil
+	})
+	if source.next() < 2*maxKeptChunks || kept > maxKeptChunks+1 {
+		t.Errorf("%d of %d chunks were kept at once", kept, source.next())
+	}
 }

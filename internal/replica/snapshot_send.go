@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	// maxSnapshots bounds those that a node sends at once, and those that it receives.
+	// maxSnapshots bounds those that a node exports at once, and those that it receives.
 	maxSnapshots = 4
+	// maxKeptChunks bounds what one export keeps for its slower receivers.
+	maxKeptChunks = 16
 	// An offer or a pull is repeated after repeatAfter. A snapshot that has made no
 	// progress for snapshotTimeout is given up.
 	repeatAfter     = 300 * time.Millisecond
@@ -23,32 +25,82 @@ const (
 	offerBackoff = 100 * time.Millisecond
 )
 
-// outgoingSnapshot is a replica's state on its way to another member. The
-// receiver pulls one chunk at a time. Chunk 0 is the state, and the rest is data.
-// Nothing is exported until the receiver has accepted the offer.
+// outgoingSnapshot is a replica's state on its way to another member, which pulls
+// one chunk at a time.
 type outgoingSnapshot struct {
+	*snapshotSource
 	number uint64
-	r      *replica
 	to     topology.Replica
+	// accepted is set by the first pull.
+	accepted bool
+	// pulled is the newest chunk that the receiver has asked for, and waiting says that
+	// it has yet to be made.
+	pulled             uint64
+	waiting            bool
+	heardAt, offeredAt time.Duration
+}
+
+// snapshotSource is one export of a replica. Members that are added together share it,
+// because making the chunks costs far more than sending them. Chunk 0 is the state, and
+// the rest is data. Nothing is exported until a receiver has accepted its offer.
+type snapshotSource struct {
+	r *replica
+	// Until openUntil, more of the members that the range had at generation may join.
+	generation uint64
+	openUntil  time.Duration
 	// export is nil until the first pull. It belongs to background work while busy is set.
 	export machine.Export
 	busy   bool
-	// chunk is the newest one, which may have to be sent again.
-	chunk              message
-	heardAt, offeredAt time.Duration
+	// chunks are those from first on, which some receiver may still ask for. Once ended is
+	// set, the last of them is the empty one that ends the snapshot.
+	first  uint64
+	chunks [][]byte
+	ended  bool
 }
+
+func (s *snapshotSource) open(now time.Duration) bool {
+	return now < s.openUntil && s.first == 0 && s.next() < maxKeptChunks
+}
+
+// next is the chunk to be made next.
+func (s *snapshotSource) next() uint64 { return s.first + uint64(len(s.chunks)) }
 
 // offerSnapshot does nothing unless r holds all history, so that the receiver has
 // somebody to pull it from, even after several disks have been damaged.
 func (h *Host) offerSnapshot(r *replica, to *member) {
 	underWay := slices.ContainsFunc(h.sending, func(s *outgoingSnapshot) bool { return s.r == r && s.to.Node == to.Node })
-	if underWay || !r.complete || len(h.sending) >= maxSnapshots || h.now < r.offerAt {
+	if underWay || !r.complete || h.now < r.offerAt {
 		return
 	}
-	s := &outgoingSnapshot{number: h.random.Uint64(), r: r, to: to.Replica, heardAt: h.now}
+	source := h.sourceFor(r)
+	if source == nil {
+		return
+	}
+	s := &outgoingSnapshot{snapshotSource: source, number: h.random.Uint64(), to: to.Replica, heardAt: h.now}
 	h.sending = append(slices.Clip(h.sending), s)
 	h.sendOffer(s)
 	h.rouse()
+}
+
+// sourceFor returns an open source, or nil if there is none and no room for one.
+func (h *Host) sourceFor(r *replica) *snapshotSource {
+	var sources []*snapshotSource
+	for _, s := range h.sending {
+		if s.r == r && s.open(h.now) && s.generation == r.state.desc.Generation {
+			return s.snapshotSource
+		}
+		if !slices.Contains(sources, s.snapshotSource) {
+			sources = append(sources, s.snapshotSource)
+		}
+	}
+	if len(sources) >= maxSnapshots {
+		return nil
+	}
+	return &snapshotSource{r: r, generation: r.state.desc.Generation, openUntil: h.now + repeatAfter}
+}
+
+func (h *Host) receiversOf(source *snapshotSource) []*outgoingSnapshot {
+	return slices.DeleteFunc(slices.Clone(h.sending), func(s *outgoingSnapshot) bool { return s.snapshotSource != source })
 }
 
 func (h *Host) sendOffer(s *outgoingSnapshot) {
@@ -68,8 +120,8 @@ func (h *Host) handleSnapshotReply(m *message) {
 	s := h.sending[i]
 	r := s.r
 	if m.kind == kindPull && h.usable(r) && r.complete {
-		s.heardAt = h.now
-		h.sendChunk(s, m.index)
+		s.heardAt, s.accepted = h.now, true
+		h.handlePull(s, m.index)
 		return
 	}
 	h.endSending(s)
@@ -83,40 +135,64 @@ func (h *Host) handleSnapshotReply(m *message) {
 	}
 }
 
-func (h *Host) sendChunk(s *outgoingSnapshot, index uint64) {
-	switch {
-	case s.export == nil:
-		s.export, s.chunk = s.r.data.Export(), s.message(kindChunk, s.r.state.encode())
-		h.sendBulk(s.to.Node, s.chunk)
-	case s.busy:
-	case index == s.chunk.index:
-		h.sendBulk(s.to.Node, s.chunk)
-	case index == s.chunk.index+1 && !s.chunk.flag:
-		var data []byte
-		var err error
-		s.busy = true
-		h.background(func() { data, err = s.export.Next() }, func() { h.finishChunk(s, data, err) })
+func (h *Host) handlePull(s *outgoingSnapshot, index uint64) {
+	if s.export == nil {
+		s.export, s.chunks = s.r.data.Export(), [][]byte{s.r.state.encode()}
+	}
+	if index == s.pulled || index == s.pulled+1 && s.pulled < s.next() {
+		s.pulled, s.waiting = index, true
+		h.serveChunks(s.snapshotSource)
 	}
 }
 
-func (h *Host) finishChunk(s *outgoingSnapshot, data []byte, err error) {
-	s.busy = false
-	switch {
-	case !slices.Contains(h.sending, s):
-		s.export.Close()
+// serveChunks answers the pulls that it can, and keeps one chunk ahead of the quickest
+// receiver. One that is maxKeptChunks behind is left to start again.
+func (h *Host) serveChunks(source *snapshotSource) {
+	slowest, quickest := source.next(), source.first
+	for _, s := range h.receiversOf(source) {
+		if s.pulled+maxKeptChunks < source.next() {
+			h.endSending(s)
+			continue
+		}
+		if s.waiting && s.pulled < source.next() {
+			chunk := s.message(kindChunk, source.chunks[s.pulled-source.first])
+			chunk.index, chunk.flag, s.waiting = s.pulled, source.ended && s.pulled+1 == source.next(), false
+			h.sendBulk(s.to.Node, chunk)
+		}
+		slowest, quickest = min(slowest, s.pulled), max(quickest, s.pulled)
+	}
+	if !source.open(h.now) {
+		source.chunks, source.first = slices.Delete(source.chunks, 0, int(slowest-source.first)), slowest
+	}
+	if source.busy || source.ended || source.next() > quickest+1 {
+		return
+	}
+	var data []byte
+	var err error
+	source.busy = true
+	h.background(func() { data, err = source.export.Next() }, func() { h.finishChunk(source, data, err) })
+}
+
+func (h *Host) finishChunk(source *snapshotSource, data []byte, err error) {
+	source.busy = false
+	switch receivers := h.receiversOf(source); {
+	case len(receivers) == 0:
+		source.export.Close()
 	case err != nil && !errors.Is(err, io.EOF):
-		h.logger.Warn("could not read a snapshot", "range", s.r.id, "error", err)
-		s.r.offerAt = h.now + offerBackoff
-		h.endSending(s)
+		h.logger.Warn("could not read a snapshot", "range", source.r.id, "error", err)
+		source.r.offerAt = h.now + offerBackoff
+		for _, s := range receivers {
+			h.endSending(s)
+		}
 	default:
-		s.chunk.index, s.chunk.payload, s.chunk.flag = s.chunk.index+1, data, err != nil
-		h.sendBulk(s.to.Node, s.chunk)
+		source.chunks, source.ended = append(source.chunks, data), err != nil
+		h.serveChunks(source)
 	}
 }
 
 func (h *Host) endSending(s *outgoingSnapshot) {
 	h.sending = slices.DeleteFunc(slices.Clone(h.sending), func(other *outgoingSnapshot) bool { return other == s })
-	if s.export != nil && !s.busy {
+	if s.export != nil && !s.busy && len(h.receiversOf(s.snapshotSource)) == 0 {
 		s.export.Close()
 	}
 }
@@ -127,7 +203,7 @@ func (h *Host) tickSnapshots() {
 		switch {
 		case !h.usable(s.r) || !s.r.complete || s.r.state.members.withID(s.to.ID) == nil || h.now >= s.heardAt+snapshotTimeout:
 			h.endSending(s)
-		case s.export == nil && h.now >= s.offeredAt+repeatAfter:
+		case !s.accepted && h.now >= s.offeredAt+repeatAfter:
 			h.sendOffer(s)
 		}
 	}

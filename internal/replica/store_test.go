@@ -46,9 +46,9 @@ type testStore struct {
 	queue     []func()
 	live      []*testRange
 	// failure fails every later write, and pieces is how much history an import lacks.
-	failure error
-	pieces  int
-	imports int
+	failure          error
+	pieces           int
+	imports, exports int
 }
 
 type testRange struct {
@@ -164,7 +164,10 @@ func (r *testRange) Drop(done func(error)) {
 	r.store.write(done, []*testRange{r}, nil)
 }
 
-func (r *testRange) Export() machine.Export { return &testExport{slices.Clip(r.use().records)} }
+func (r *testRange) Export() machine.Export {
+	r.store.exports++
+	return &testExport{slices.Clip(r.use().records)}
+}
 
 func (r *testRange) History() machine.History { return r.use() }
 
