@@ -49,6 +49,7 @@ const (
 	kindOffer
 	kindSurvey
 	kindActivity
+	kindWork
 )
 
 // Config is what a Balancer needs.
@@ -79,13 +80,14 @@ type Balancer struct {
 	mu     sync.Mutex
 	random *rand.Rand
 	// view is the cluster in this tick, or nil until it is needed, and own this node's load.
-	view    *policy.Cluster
-	own     cluster.NodeLoad
-	process processMeter
-	ledger  policy.Ledger
-	held    map[topology.RangeID]*replicaUsage
-	led     map[topology.RangeID]*ledRange
-	history heatHistory
+	view      *policy.Cluster
+	own       cluster.NodeLoad
+	process   processMeter
+	ledger    policy.Ledger
+	held      map[topology.RangeID]*replicaUsage
+	led       map[topology.RangeID]*ledRange
+	history   heatHistory
+	witnessed witnessedWork
 }
 
 // ledRange is a range that this node leads.
@@ -117,6 +119,7 @@ func New(config Config) *Balancer {
 	transport.ServeValues(b.Transport, kindClaim, b.serveClaim)
 	transport.ServeValues(b.Transport, kindOrder, b.serveOrder)
 	transport.ServeValues(b.Transport, kindOffer, b.serveOffer)
+	transport.ServeValues(b.Transport, kindWork, b.serveWork)
 	servePoll(b, kindSurvey, b.serveSurvey)
 	servePoll(b, kindActivity, b.serveActivity)
 	return b
@@ -154,24 +157,6 @@ func (b *Balancer) Run(ctx context.Context) {
 			}
 		}
 	}
-}
-
-// noteSurge lets a range that this node leads be spread before any report has come.
-func (b *Balancer) noteSurge(surge load.Surge) {
-	local := b.Host.LookupID(surge.Range)
-	if local == nil || local.Leader() != b.self {
-		return
-	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	now, r := b.now(), b.ledLocked(surge.Range)
-	if r.working || !b.viewLocked().CanAddReaders(local.Range) {
-		return
-	}
-	r.planner.Surge(now)
-	r.usage.reads = surge.Reads
-	r.assumedLoad, r.assumedUntil = surge.Load*float64(len(local.Range.Replicas)), now+assumeFor
-	b.planSoon()
 }
 
 // planSoon is called when a step has ended. Spreading a range takes several, and none
@@ -243,6 +228,9 @@ func (b *Balancer) ledLocked(id topology.RangeID) *ledRange {
 func (b *Balancer) viewLocked() *policy.Cluster {
 	if b.view == nil {
 		b.view = policy.NewCluster(b.nodesLocked(), b.Meta.Catalog().Settings.Balancing)
+		if b.now() < b.witnessed.at+assumeFor {
+			b.view = b.view.WithWork(b.witnessed.work)
+		}
 	}
 	return b.view
 }

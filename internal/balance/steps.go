@@ -31,6 +31,10 @@ type claimReply struct {
 // takeStep carries out a step that the range's planner chose. While nodes decline, it
 // lets the planner choose again.
 func (b *Balancer) takeStep(ctx context.Context, r *ledRange, step policy.Step) error {
+	step, ok := b.reconsider(ctx, r, step)
+	if !ok {
+		return nil
+	}
 	for try := 1; !b.claim(ctx, step); try++ {
 		b.mu.Lock()
 		next, ok := r.planner.Next(b.now(), &r.state, b.viewLocked())

@@ -39,6 +39,7 @@ type Meter struct {
 	mu     sync.Mutex
 	ranges map[topology.RangeID]*rangeMeter
 	surges surges
+	recent fading
 }
 
 type rangeMeter struct {
@@ -54,7 +55,9 @@ func (m *Meter) RecordRead(id topology.RangeID, whole, served keys.Span, elapsed
 	r.queries++
 	sample := Sample{Served: served, Whole: whole}
 	r.reads.add(sample, int64(elapsed))
-	m.surges.add(time.Since(epoch), id, sample, elapsed)
+	now := time.Since(epoch)
+	m.surges.add(now, id, sample, elapsed)
+	m.recent = fading{now, m.recent.at(now) + float64(min(elapsed, costliestRead))}
 }
 
 // RecordWrite notes that the range's leader accepted readings for the devices in span.

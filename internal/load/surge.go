@@ -2,6 +2,7 @@ package load
 
 import (
 	"maps"
+	"math"
 	"time"
 
 	"shoal/internal/topology"
@@ -41,6 +42,24 @@ type backlog struct {
 	since, updated time.Duration
 	work, left     time.Duration
 	reads          sampler
+}
+
+// fading is a sum in which older terms count for less.
+type fading struct {
+	updated time.Duration
+	sum     float64
+}
+
+func (f fading) at(now time.Duration) float64 {
+	return f.sum * math.Exp(-float64(now-f.updated)/float64(shortestSurge))
+}
+
+// ReadLoad returns the milliseconds a second that all reads took, over about as long as a
+// surge takes to notice.
+func (m *Meter) ReadLoad() float64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return 1000 * m.recent.at(time.Since(epoch)) / float64(shortestSurge)
 }
 
 // SetSurge says that a range's reads surge once they have done backlog more work than a

@@ -17,6 +17,7 @@ const (
 	// maxCandidates bounds the nodes weighed for one placement, so that leaders in a
 	// large cluster do not all pick the same one.
 	maxCandidates = 16
+	maxWitnesses  = 6
 )
 
 // Cluster is the nodes as one of them sees them. It is immutable.
@@ -62,6 +63,31 @@ func NewCluster(nodes []cluster.NodeStatus, balancing bool) *Cluster {
 		c.weight += float64(node.Weight) / count
 	}
 	return c
+}
+
+// WithWork returns the cluster with its mean work raised to what some nodes have just
+// reported. When all load rises at once, gossip is too slow to show that no range stands out.
+func (c *Cluster) WithWork(work float64) *Cluster {
+	raised := *c
+	raised.work = max(c.work, work)
+	return &raised
+}
+
+// Witnesses draws a few live nodes that hold no replica of a range.
+func (c *Cluster) Witnesses(r *topology.Range, random *rand.Rand) []topology.NodeID {
+	outsiders := c.outsiders(r)
+	var ids []topology.NodeID
+	for _, i := range random.Perm(len(outsiders))[:min(len(outsiders), maxWitnesses)] {
+		ids = append(ids, outsiders[i].ID)
+	}
+	return ids
+}
+
+func (c *Cluster) outsiders(r *topology.Range) []*cluster.NodeStatus {
+	return slices.DeleteFunc(slices.Clone(c.live), func(node *cluster.NodeStatus) bool {
+		_, member := r.ReplicaOn(node.ID)
+		return member
+	})
 }
 
 func isLeaving(node *cluster.NodeStatus) bool {

@@ -13,11 +13,11 @@ const (
 	maxArrivals = 4
 	// claimLife frees a claim whose leader never released it.
 	claimLife = time.Minute
-	// claimEcho is how long a finished move takes to show in a node's measured load.
-	claimEcho = 750 * time.Millisecond
-	// followerEcho is how much longer it takes for the range's other voters to follow.
-	followerEcho = 2 * time.Second
 )
+
+// claimEcho is how long a finished move takes to show in a node's own figures. A replica's
+// load is gone at the next tick, but a new one's must be measured, and a follower's made.
+var claimEcho = [...]time.Duration{Source: 250 * time.Millisecond, Target: 750 * time.Millisecond, Follower: 2750 * time.Millisecond}
 
 // Purpose is what a move is meant to even out.
 type Purpose uint8
@@ -145,9 +145,6 @@ func (l *Ledger) Release(now time.Duration, id topology.RangeID, side Side, take
 		delete(l.entries, id)
 		return
 	}
-	entry.released, entry.expires = true, now+claimEcho
-	if entry.side == Follower {
-		entry.expires += followerEcho
-	}
+	entry.released, entry.expires = true, now+claimEcho[side]
 	l.entries[id] = entry
 }

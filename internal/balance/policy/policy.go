@@ -125,11 +125,24 @@ type Planner struct {
 	random *rand.Rand
 	// Each is the last time at which its condition was false.
 	hotSince, coolSince, surplusSince, crowdedSince time.Duration
-	// fillingAt is when the range last grew by a twentieth, to filledTo sensors, or had a
-	// voter that was about to shed it. Its writes were then no sign of a hot spot.
-	fillingAt                                                  time.Duration
-	filledTo                                                   int64
+	// The writes that fill a range are no sign of a hot spot.
+	growth, clusterGrowth growth
+	// generation is the range's. reshapedAt is when that last changed, or 0.
+	generation                                                 uint64
+	reshapedAt                                                 time.Duration
 	leadingSince, weighFrom, holdUntil, youngUntil, surgeUntil time.Duration
+}
+
+// growth remembers when a size last rose by a twentieth.
+type growth struct {
+	at   time.Duration
+	size float64
+}
+
+func (g *growth) observe(now time.Duration, size float64) {
+	if size > 1.05*g.size {
+		*g = growth{now, size}
+	}
 }
 
 // NewPlanner starts to plan for a range. Times count from any fixed moment.
@@ -142,9 +155,13 @@ func NewPlanner(now time.Duration, random *rand.Rand) *Planner {
 func (p *Planner) Piece(now time.Duration) *Planner {
 	piece := NewPlanner(now, p.random)
 	piece.hotSince, piece.crowdedSince, piece.weighFrom = p.hotSince, p.crowdedSince, p.weighFrom
+	piece.clusterGrowth, piece.reshapedAt = p.clusterGrowth, now
 	piece.youngUntil, piece.surgeUntil = now+youngFor, p.surgeUntil
 	return piece
 }
+
+// Hot reports whether the range has been hot for long enough to be spread.
+func (p *Planner) Hot(now time.Duration) bool { return now-p.hotSince >= HotAfter }
 
 // Surge says that the range's reads have just risen above the cluster's SurgeLoad. They
 // are spread at once, and by the quickest means.
@@ -173,9 +190,15 @@ func (p *Planner) Observe(now time.Duration, r *Range, c *Cluster) {
 	if len(readReplicas(r.Range)) == 0 || r.shareAmong(len(r.Replicas)-1) > c.fairShare()/2 {
 		p.surplusSince = now
 	}
-	if r.Sensors > p.filledTo+p.filledTo/20 || c.overfull(r) {
-		p.fillingAt, p.filledTo = now, r.Sensors
+	p.clusterGrowth.observe(now, c.weight)
+	if p.growth.observe(now, float64(r.Sensors)); c.overfull(r) {
+		// The range is about to move, which may be all that its load needs.
+		p.growth.at = now
 	}
+	if p.generation != 0 && p.generation != r.Generation {
+		p.reshapedAt = now
+	}
+	p.generation = r.Generation
 	if len(c.crowdedVoters(r)) == 0 {
 		p.crowdedSince = now
 	}

@@ -19,6 +19,8 @@ const (
 	// sparseMaxSensors replaces the lower of them in a large cluster that is nearly empty,
 	// so that each line can have nodes of its own.
 	sparseMaxSensors = 2_000
+	// filledAfter is how long after the nodes' holdings last grew they set the limit.
+	filledAfter = 3 * time.Second
 	// maxBytes is above a large line's month of history.
 	maxBytes = 32 << 30
 	// maxWays bounds the pieces of one split.
@@ -49,9 +51,13 @@ func lineOf(key keys.Key) keys.Span {
 
 // splitForSize cuts a large range into pieces of about two thirds of the limit. It
 // cuts inside a line only if that line alone is twice the highest limit.
-func (*Planner) splitForSize(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
-	// While data pours in, the mean is out of date, and the leader's own weight is not.
-	limit := c.maxSensors(max(c.weight, float64(c.node(r.Leader).Weight)))
+func (p *Planner) splitForSize(now time.Duration, r *Range, c *Cluster) (Step, bool) {
+	// While data pours in, the mean says little of what nodes will hold. Pieces are then
+	// made small only on a node that has most of it, and must pass it on.
+	limit, own := int64(mostMaxSensors), float64(c.node(r.Leader).Weight)
+	if now-p.clusterGrowth.at >= filledAfter || own > 2.5*c.weight {
+		limit = c.maxSensors(max(c.weight, own))
+	}
 	if r.Sensors <= limit && r.Bytes <= maxBytes || r.Span.Start < keys.FirstDevice {
 		return Step{}, false
 	}
@@ -87,9 +93,9 @@ func (*Planner) splitForSize(_ time.Duration, r *Range, c *Cluster) (Step, bool)
 func (p *Planner) splitForLoad(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 	since, wait := p.hotSince, HotAfter
 	if r.WriteLoad > r.share()/2 {
-		since, wait = max(since, p.fillingAt), writesHotAfter
+		since, wait = max(since, p.growth.at), writesHotAfter
 	}
-	if now-since < wait || r.Span.Start < keys.FirstDevice || len(r.Reads)+len(r.Writes) < fewestSamples && !p.surging(now) {
+	if now-since < wait || r.share() <= c.fairShare() || r.Span.Start < keys.FirstDevice || len(r.Reads)+len(r.Writes) < fewestSamples && !p.surging(now) {
 		return Step{}, false
 	}
 	heat := newHeat(r)

@@ -39,25 +39,23 @@ func (c *Cluster) CanAddReaders(r *topology.Range) bool {
 
 // addReadReplica thins out the reads of a hot range that cannot be cut.
 func (p *Planner) addReadReplica(now time.Duration, r *Range, c *Cluster) (Step, bool) {
-	if now-p.hotSince < HotAfter {
+	if !p.Hot(now) || r.share() <= c.fairShare() {
 		return Step{}, false
 	}
-	why, load := "no cut would part them", r.ReadLoad
+	why, wanted := "no cut would part them", maxGrowth*len(r.Replicas)
 	if p.surging(now) {
 		// Saturated nodes measure what they serve, which is less than they are asked.
-		why, load = "they rose too fast to wait for moves", 1.5*load
+		why = "they rose too fast to wait for moves"
+	} else {
+		wanted = min(max(int(math.Ceil(r.ReadLoad/c.fairShare())), len(r.Replicas)+1), wanted)
 	}
-	wanted := min(max(int(math.Ceil(load/c.fairShare())), len(r.Replicas)+1), maxGrowth*len(r.Replicas))
 	return p.addReaders(r, c, wanted, fmt.Sprintf("load: reads take %.0f ms/s on each of %d replicas, and %s",
 		r.ReadLoad/float64(len(r.Replicas)), len(r.Replicas), why))
 }
 
 // addReaders brings the range as near as it can to the wanted number of replicas.
 func (p *Planner) addReaders(r *Range, c *Cluster, wanted int, reason string) (Step, bool) {
-	candidates := slices.DeleteFunc(slices.Clone(c.live), func(node *cluster.NodeStatus) bool {
-		_, member := r.ReplicaOn(node.ID)
-		return member
-	})
+	candidates := c.outsiders(r.Range)
 	var readers []topology.NodeID
 	// A new replica pays for every write, so it must take on more than that in reads.
 	for count := len(r.Replicas) + 1; count <= min(wanted, maxReplicas) && len(candidates) > 0 && r.ReadLoad/float64(count) >= 2*r.WriteLoad; count++ {
@@ -183,7 +181,9 @@ func (p *Planner) moveLeader(now time.Duration, r *Range, c *Cluster) (Step, boo
 		}
 	}
 	from, to := c.node(r.Leader), cheapest(followers, p.random, byLeaders)
-	if to == nil || now-p.leadingSince < leadAtLeast || from.Leaders-to.Leaders <= max(leaderTolerance, to.Leaders/2) ||
+	// Splits and moves leave leaders wherever they fall, so that is put right sooner.
+	due := now-p.leadingSince >= leadAtLeast || p.reshapedAt != 0 && now-p.reshapedAt >= handOverWait
+	if to == nil || !due || from.Leaders-to.Leaders <= max(leaderTolerance, to.Leaders/2) ||
 		r.ID == topology.MetaRange || r.share() > c.fairShare()/2 {
 		return Step{}, false
 	}
