@@ -209,14 +209,17 @@ func TestAnOrderedReadCrossesAGapInTheLocalReplicas(t *testing.T) {
 		s.place(4, 2, 3, 4)
 		s.place(7, 1, 2, 3)
 		s.expect("a first read", s.querying(1, 1, 9))
+		// With the lead running, the node answers for itself.
+		s.clients.sleep(50 * time.Millisecond)
 		// The node believes in one range, and holds both of its ends but not its middle.
 		server, believed := s.node(1).server, *s.rangeOf(1).Range
-		believed.Span, believed.Generation = keys.Prefix(), 1000
+		believed.Span.End, believed.Generation = keys.Max, 1000
 		server.directory.Learn(&believed, 0)
 		op, snapshot, _ := s.takeSnapshot(server)
-		read := &cluster.Read{Snapshot: snapshot, Spans: []keys.Span{keys.Prefix()}, Ordered: true}
-		if _, err := s.read(server, op, read, question{page: deviceCount}); err != nil {
-			t.Error(err)
+		read := &cluster.Read{Snapshot: snapshot, Spans: []keys.Span{believed.Span}, Ordered: true}
+		before := server.views
+		if _, err := s.read(server, op, read, question{page: deviceCount}); err != nil || server.views > before+2 {
+			t.Errorf("the read scanned the node's two ranges %d times, and ended with %v", server.views-before, err)
 		}
 		s.crash(s.node(1), true)
 		s.restart(s.node(1))
