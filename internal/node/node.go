@@ -142,7 +142,7 @@ const maxReadyLag = 256
 func (n *Node) checkReplicas(ctx context.Context) error {
 	status, err := n.host.Status(ctx)
 	for _, r := range status.Ranges {
-		if r.LastIndex > r.Applied+maxReadyLag {
+		if r.CatchingUp || r.LastIndex > r.Applied+maxReadyLag {
 			return errors.New("this node's replicas are catching up")
 		}
 	}

@@ -169,6 +169,37 @@ func TestAMergedAwayReplicaWaitsForItsLeftNeighbour(t *testing.T) {
 	c.check()
 }
 
+// Node 2 holds a merge, a write to the right side and a split at the old boundary, and
+// hears of no commit. With node 1 it is the majority for all three. Then node 1 is lost.
+func TestAMergedAwayReplicaStaysWhileItsLeftNeighbourHoldsASplit(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	right := c.split(devices, testKey(5))
+	c.settle()
+	last := c.replica(1, devices).log.lastIndex()
+	c.lose = func(_, to topology.NodeID, m message) bool {
+		if m.kind == kindRaft && m.rangeID == devices && to == 2 {
+			m.raft.Commit = new(min(m.raft.GetCommit(), last))
+			return false
+		}
+		return to != 1 && m.rangeID != right
+	}
+	c.mustChange(devices, Merge{})
+	c.mustWrite(devices, testKey(6))
+	cut := c.newCut(testKey(5))
+	c.mustChange(devices, Split{Cuts: []Cut{cut}})
+	piece := c.replica(1, cut.ID).state.desc
+	c.crash(1)
+	c.isolate(2)
+	for range 2 {
+		c.node(2).host.Observe(piece)
+		c.node(3).host.Observe(piece)
+		c.run(2 * mergeGrace)
+	}
+	c.lose = nil
+	clear(c.cut)
+	c.check()
+}
+
 func TestAMergeThatNoStoreHasSavedIsReplayed(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	right := c.split(devices, testKey(5))

@@ -254,6 +254,24 @@ func TestABrokenReplicaIsRebuiltWithoutALeader(t *testing.T) {
 	c.check()
 }
 
+// A snapshot from before the broken replica's log would be declined for ever.
+func TestABrokenReplicaTellsItsPeerWhatIsCommitted(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	last := c.replica(1, devices).log.lastIndex()
+	c.lose = func(_, to topology.NodeID, m message) bool {
+		return to == 2 && m.kind == kindRaft && m.raft.GetCommit() > last
+	}
+	c.node(3).host.tuning.RetainBytes = 1
+	c.mustWrite(devices, testKey(1))
+	c.run(2 * reviewInterval)
+	c.crash(1)
+	c.node(3).host.breakReplica(c.replica(3, devices), "a test says so")
+	if c.lose = nil; c.replica(2, devices).state.index >= c.replica(3, devices).log.baseIndex {
+		t.Fatalf("node 2 is not behind\n%s", c)
+	}
+	c.check()
+}
+
 func TestAFullDiskStopsTheHostAndNotTheRange(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	host := c.node(1).host

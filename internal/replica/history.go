@@ -145,6 +145,11 @@ func (h *Host) handleHistory(m *message) {
 	if p == nil || p.number != m.number || p.deadline == 0 {
 		return
 	}
+	if !m.flag && p.current(h) {
+		// Either side may have yet to apply what the other knows to be committed.
+		h.sendNews(p.r, m.node)
+		h.probe(p.r, m.node)
+	}
 	if !m.flag || !p.current(h) {
 		h.endPull(p, false)
 		return

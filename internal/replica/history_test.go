@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"shoal/internal/topology"
 )
 
@@ -30,6 +32,9 @@ func TestAVoterThatLacksHistoryFollowsButHelpsToCommitNothing(t *testing.T) {
 			if !c.canRead(partial, testKey(1)) {
 				t.Fatalf("%s does not keep up", name)
 			}
+		}
+		if !c.node(partial).host.rangeStatus(c.replica(partial, devices)).CatchingUp {
+			t.Errorf("%s does not say that it is catching up", name)
 		}
 		c.crash(2)
 		for range 3 {
@@ -62,6 +67,53 @@ func TestAVoterThatLacksHistoryCanBeElected(t *testing.T) {
 		t.Fatalf("node %d leads", c.leader(devices))
 	}
 	c.lose = nil
+	c.check()
+}
+
+// Node 2 acknowledged the snapshot's last entry, and leads without knowing that it is
+// committed. It cannot commit before node 3 has history, nor serve that before it commits.
+func TestALeaderLearnsOfACommitFromAVoterThatAsksForHistory(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.node(1).host.tuning.RetainBytes = 1
+	c.isolate(3)
+	last := c.replica(1, devices).log.lastIndex()
+	c.lose = func(_, to topology.NodeID, m message) bool {
+		return m.kind == kindHistory || to == 2 && m.kind == kindRaft && m.raft.GetCommit() > last
+	}
+	c.mustWrite(devices, testKey(1))
+	c.run(2 * reviewInterval)
+	clear(c.cut)
+	c.await("the snapshot", 2*time.Second, func() bool { return c.replica(3, devices).state.index > last })
+	c.crash(1)
+	c.lose = func(from, _ topology.NodeID, m message) bool {
+		return from == 3 && (m.kind != kindRaft || m.raft.GetType() == raftpb.MsgPreVote)
+	}
+	c.await("node 2 to lead", 10*time.Second, func() bool { return c.leader(devices) == 2 })
+	if c.replica(2, devices).state.index > last {
+		t.Fatal("node 2 knew of the commit")
+	}
+	c.lose = nil
+	c.check()
+}
+
+// Node 3 leads, and holds a split without knowing that it is committed. Node 2 has split,
+// so none of its ranges can serve the whole of node 3's.
+func TestALeaderThatLacksHistoryLearnsOfASplitFromItsSource(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	last := c.replica(1, devices).log.lastIndex()
+	c.lose = func(from, to topology.NodeID, m message) bool {
+		return to == 3 && (m.kind != kindRaft || m.raft.GetCommit() > last) || from == 2 && to == 3 && m.raft.GetType() == raftpb.MsgPreVote
+	}
+	c.loseHistory(3, 1)
+	right := c.split(devices, testKey(5))
+	c.run(roundInterval)
+	c.crash(1)
+	c.await("node 3 to lead", 10*time.Second, func() bool { return c.leader(devices) == 3 })
+	if c.replica(3, right) != nil {
+		t.Fatal("node 3 knew of the commit")
+	}
+	// An offer for the right piece would tell it too.
+	c.lose = func(_, _ topology.NodeID, m message) bool { return m.kind == kindOffer }
 	c.check()
 }
 

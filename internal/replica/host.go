@@ -250,18 +250,21 @@ func (h *Host) addressee(m *message) *replica {
 	case r.self > m.to && m.to != 0:
 		h.send(m.node, m.reply(kindLost))
 	case r.self == m.to && (r.condition == broken || r.condition == running):
-		h.send(m.node, m.reply(h.lack(r)))
+		h.send(m.node, h.lack(r, m.reply(kindAbsent)))
 	}
 	return nil
 }
 
-// lack says what an unusable replica needs. While its votes and log are intact, a
+// lack makes m say what an unusable replica needs. While its votes and log are intact, a
 // snapshot is enough, and a range with no leader can send one.
-func (h *Host) lack(r *replica) messageKind {
-	if r.epoch == h.identity.epoch {
-		return kindAbsent
+func (h *Host) lack(r *replica, m message) message {
+	if m.kind = kindLost; r.epoch == h.identity.epoch {
+		m.kind = kindAbsent
 	}
-	return kindLost
+	if l := r.log; m.kind == kindAbsent && l.baseIndex <= l.commit && l.commit <= l.lastIndex() {
+		m.index, m.term = l.commit, l.termAt(l.commit)
+	}
+	return m
 }
 
 func (h *Host) handleAtReplica(r *replica, m *message) {

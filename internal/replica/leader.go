@@ -89,6 +89,10 @@ func (h *Host) handleMissing(r *replica, m *message) {
 	if r.leader == m.node {
 		h.dropLeader(r)
 	}
+	// A snapshot from before that entry may be of no use to the member.
+	if h.hearOfCommit(r, m.index, m.term); !h.usable(r) {
+		return
+	}
 	missing := r.state.members.withID(m.from)
 	if missing == nil {
 		return

@@ -53,6 +53,7 @@ const (
 	// last entry applied, and flag says that its history is complete.
 	kindRaft messageKind = iota + 1
 	// kindAbsent says that the sender has no sound data for the replica that was addressed.
+	// If it has a log, index and term name an entry that is committed.
 	kindAbsent
 	// kindLost says that the sender cannot act as that replica ever again.
 	kindLost

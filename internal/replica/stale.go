@@ -65,7 +65,7 @@ func (r *replica) mergedInto(desc *topology.Range) bool {
 // awaitedByLeft reports whether the local left neighbour may have yet to apply the
 // merge that took r, and so needs its data. If the newer range starts where r does,
 // there has been a split since, and the neighbour may be past both. Then it is
-// given mergeGrace.
+// given mergeGrace, unless it holds a split: it may be of the majority for that one.
 func (h *Host) awaitedByLeft(r *replica, newer *topology.Range) bool {
 	start := r.state.desc.Span.Start
 	if r.doomedAt == 0 {
@@ -74,7 +74,7 @@ func (h *Host) awaitedByLeft(r *replica, newer *topology.Range) bool {
 	return slices.ContainsFunc(h.ordered, func(left *replica) bool {
 		desc := left.state.desc
 		return left.condition == running && !desc.Span.Empty() && desc.Span.End == start && desc.Generation < newer.Generation &&
-			(newer.Span.Start < start || h.now < r.doomedAt+mergeGrace)
+			(newer.Span.Start < start || h.now < r.doomedAt+mergeGrace || left.holdsSplit(left.log.lastIndex()))
 	})
 }
 
@@ -126,7 +126,7 @@ func (h *Host) probe(r *replica, node topology.NodeID) {
 	r.probedAt = h.now
 	if !h.usable(r) {
 		// The leader of an idle range would not find out by itself.
-		h.tell(r, node, message{kind: h.lack(r)})
+		h.tell(r, node, h.lack(r, message{}))
 	}
 	question := r.probeMessage()
 	question.flag = node == r.leader
@@ -171,9 +171,16 @@ func (h *Host) handleNews(m *message) {
 			h.end(r, news.desc)
 		}
 	}
-	// With no leader to say so, a replica may hold a change of members without
-	// knowing that it is committed, and so not know that it is the one to campaign.
-	if r := h.replicas[m.rangeID]; r != nil && r.leader == 0 {
-		h.learnCommit(r, news.index, news.term)
+	if r := h.replicas[m.rangeID]; r != nil {
+		h.hearOfCommit(r, news.index, news.term)
+	}
+}
+
+// hearOfCommit is learnCommit for a replica that no leader will tell. It may hold a change of
+// members without knowing that it is the one to campaign. Or it leads, and commits nothing
+// until a peer has pulled history that it can serve only after that entry.
+func (h *Host) hearOfCommit(r *replica, index, term uint64) {
+	if r.leader == 0 || r.leading != nil {
+		h.learnCommit(r, index, term)
 	}
 }

@@ -36,6 +36,8 @@ type RangeStatus struct {
 	Data                     machine.Range
 	// Complete says that the replica holds all history.
 	Complete bool
+	// CatchingUp says that it votes, but is no part of a majority until it is Complete.
+	CatchingUp bool
 	// Lost says that the replica cannot go on, or is on a disk that forgot, and waits
 	// to be replaced.
 	Lost bool
@@ -84,7 +86,8 @@ func (h *Host) Inspect(done func(Status)) {
 func (h *Host) rangeStatus(r *replica) RangeStatus {
 	status := RangeStatus{
 		Range: r.state.desc, Leader: r.leader, Term: r.log.term, Applied: r.state.index, LastIndex: r.log.lastIndex(),
-		Closed: r.state.closed, Data: r.data, Complete: r.complete, Lost: r.condition == broken || r.epoch != h.identity.epoch,
+		Closed: r.state.closed, Data: r.data, Complete: r.complete, CatchingUp: r.role().Votes() && !r.counts(),
+		Lost: r.condition == broken || r.epoch != h.identity.epoch,
 		Busy: r.state.reshaping() || slices.ContainsFunc(r.state.members, func(m member) bool {
 			return m.leaving || m.Role != topology.Voter && m.Role != topology.ReadReplica
 		}),

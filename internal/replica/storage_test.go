@@ -60,13 +60,18 @@ func countReadings(local *Local) (count int, err error) {
 	return count, err
 }
 
-// status returns a node's view of the range of devices.
+// status returns a node's view of the range of devices, which is empty while a snapshot is installed.
 func (c *liveCluster) status(node topology.NodeID) RangeStatus {
 	status, err := c.host(node).Status(c.t.Context())
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	return status.Ranges[slices.IndexFunc(status.Ranges, func(r RangeStatus) bool { return r.Range.ID == devices })]
+	for _, held := range status.Ranges {
+		if held.Range.ID == devices {
+			return held
+		}
+	}
+	return RangeStatus{}
 }
 
 // Each follower in turn falls behind by more than the log, while no history gets

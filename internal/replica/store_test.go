@@ -11,6 +11,7 @@ import (
 	"shoal/internal/keys"
 	"shoal/internal/machine"
 	"shoal/internal/topology"
+	"shoal/internal/wire"
 )
 
 // record is one write to the test store. Its command is its key and value.
@@ -57,7 +58,17 @@ type testRange struct {
 	span    keys.Span
 	records []record
 	missing int
-	ended   bool
+	// newest is the last write of the snapshot that left history missing, until a split or
+	// merge. A peer needs it, and the whole span, to serve that history.
+	newest int
+	ended  bool
+}
+
+func newestOf(records []record) (value int) {
+	for _, r := range records {
+		value = max(value, r.Value)
+	}
+	return value
 }
 
 func (s *testStore) write(done func(error), remove []*testRange, save []*testRange, states ...[]byte) {
@@ -177,14 +188,15 @@ func (r *testRange) Want() []byte {
 	if r.Complete() {
 		return nil
 	}
-	return []byte("piece")
+	return keys.AppendSpan(wire.AppendUint(nil, r.newest), r.span)
 }
 
 func (r *testRange) Serve(want []byte) ([]byte, error) {
-	if !r.Complete() {
+	in := wire.NewReader(want)
+	if !r.Complete() || newestOf(r.records) < int(in.Uint()) || !r.span.Covers(keys.ReadSpan(&in)) {
 		return nil, errors.New("missing here too")
 	}
-	return want, nil
+	return []byte("piece"), nil
 }
 
 func (r *testRange) Fill([]byte) error {
@@ -228,7 +240,7 @@ func (i *testImport) Install(state []byte, replaces []machine.Range, done func(e
 	}
 	i.store.imports++
 	r := i.store.open(i.id, i.span, i.records, i.store.pieces)
-	if i.span.Empty() {
+	if r.newest = newestOf(i.records); i.span.Empty() {
 		r.missing = 0
 	}
 	i.store.write(done, removed, []*testRange{r}, state)
