@@ -38,6 +38,9 @@ func (r *storedRange) appendReadings(encoded []byte) (result command.Result) {
 	if !r.span.Contains(keys.Key(runs.FirstDevice)) || !r.span.Contains(keys.Key(runs.LastDevice)) {
 		return command.Result{Status: command.OutOfSpan}
 	}
+	for _, device := range devicesIn(r.span) {
+		r.contents[device].appends++
+	}
 	for position := 0; runs.Next(); {
 		device, sensor := deviceNumber(keys.Key(runs.Device)), slices.Index(sensorNames(), string(runs.Sensors[runs.Sensor].Name))
 		held := &r.contents[device].sensors[sensor]

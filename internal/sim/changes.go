@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -38,6 +39,10 @@ func (c *simulation) change(entry directory.Entry, change replica.Change, limit 
 		c.after(limit, done)
 		c.node(entry.Leader()).server.host.StartChange(entry.Range.ID, change, func(err error) {
 			c.logf("%T of range %d: %v", change, entry.Range.ID, err)
+			if refusal, refused := errors.AsType[*replica.Refusal](err); refused && refusal.Reason == replica.NotLeader {
+				// A leader that wakes from a pause may have published itself last.
+				c.published.Learn(entry.Range, refusal.Leader)
+			}
 			made = err == nil
 			done()
 		})

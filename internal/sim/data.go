@@ -67,6 +67,17 @@ type contents [deviceCount]device
 type device struct {
 	sensors [sensorCount]series
 	rows    []row
+	// appends counts those of the ranges that have held the device.
+	appends int
+	// origin is the snapshot that the device last came in.
+	origin origin
+}
+
+// origin is what a peer needs in order to serve a snapshot's history: as much of its span
+// as is still in one range, and as many appends.
+type origin struct {
+	span    keys.Span
+	appends int
 }
 
 // series is one sensor's readings, oldest first.
@@ -124,6 +135,7 @@ func (a *archive) firstLack(number int, held *device) (sensor int, lacking bool)
 func (c *contents) within(span keys.Span) (part contents) {
 	for _, device := range devicesIn(span) {
 		part[device] = c[device]
+		part[device].origin.span = span.Intersect(c[device].origin.span)
 	}
 	return part
 }

@@ -45,7 +45,7 @@ func (p port) send(to topology.NodeID, message []byte) error {
 		p.from.routerMessages++
 	}
 	deliver := func() {
-		if receiver := target.server; receiver != nil && c.cuts[link{from.id, to}] == 0 {
+		if receiver := target.server; receiver != nil && !p.from.vanished && c.cuts[link{from.id, to}] == 0 {
 			receiver.perform(func() { p.receive(receiver, from.id, message) })
 		}
 	}

@@ -79,6 +79,8 @@ type server struct {
 	routerMessages int
 	// clockWakes tells a wake-up that the clock has since replaced.
 	clockWakes int
+	// vanished says that the server lost its power, and with it what it was still sending.
+	vanished bool
 	// callers wakes the clients that may be waiting for the server.
 	callers []func()
 }
@@ -134,6 +136,7 @@ func (c *simulation) crash(n *node, noticed bool) {
 	}
 	c.logf("node %d crashes (noticed: %v)", n.id, noticed)
 	n.server.kill()
+	n.server.vanished = !noticed
 	for _, wake := range n.server.callers {
 		wake()
 	}

@@ -244,6 +244,9 @@ func (s *staging) Install(state []byte, replaces []machine.Range, done func(erro
 	}
 	installed := s.store.add(s.id, s.span, &sent.contents)
 	installed.oldest = sent.oldest
+	for _, device := range devicesIn(s.span) {
+		installed.contents[device].origin = origin{s.span, sent.contents[device].appends}
+	}
 	for _, gone := range removed {
 		s.store.noteExposure(gone.span)
 	}
@@ -266,7 +269,9 @@ func (h history) Complete() bool { return h.Want() == nil }
 func (h history) Want() []byte {
 	for device := range h.contents {
 		if sensor, lacking := h.store.disk().archive.firstLack(device, &h.contents[device]); lacking {
-			return wire.AppendUint([]byte{byte(device), byte(sensor)}, h.contents[device].sensors[sensor].archived)
+			held := &h.contents[device]
+			want := wire.AppendUint([]byte{byte(device), byte(sensor)}, held.sensors[sensor].archived)
+			return wire.AppendUint(keys.AppendSpan(want, held.origin.span), held.origin.appends)
 		}
 	}
 	return nil
@@ -276,12 +281,12 @@ func (h history) Serve(want []byte) ([]byte, error) {
 	in := wire.NewReader(want)
 	device, sensor, count := int(in.Byte()), int(in.Byte()), int(in.Uint())
 	held := h.contents[device].sensors[sensor]
-	older, complete := h.store.disk().archive.prefix(device, sensor, held.archived)
-	if !complete || len(older)+len(held.recent) < count {
+	older, _ := h.store.disk().archive.prefix(device, sensor, held.archived)
+	if !h.Complete() || !h.span.Covers(keys.ReadSpan(&in)) || h.contents[device].appends < int(in.Uint()) {
 		return nil, errors.New("this replica lacks the piece too")
 	}
 	piece := []byte{byte(device), byte(sensor)}
-	for _, r := range append(older, held.recent...)[:count] {
+	for _, r := range append(older, held.recent...)[:min(count, len(older)+len(held.recent))] {
 		piece = wire.AppendUint(wire.AppendFloat(wire.AppendInt(piece, r.time), r.value), r.stamp)
 	}
 	return piece, nil
