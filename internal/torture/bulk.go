@@ -86,13 +86,18 @@ func (l *lap) readBulk(ctx context.Context) {
 }
 
 func (l *lap) fetchBulks(ctx context.Context) error {
-	rows, err := l.insist(ctx, fmt.Sprintf("SELECT id, count(*) FROM %s GROUP BY id", l.table("bulk")))
+	return l.fetchWhole(ctx, fmt.Sprintf("SELECT id, count(*) FROM %s GROUP BY id", l.table("bulk")), devices*rowsPerDevice, bulkList)
+}
+
+// fetchWhole appends to the final lists the writes that a query names and counts. Each must have all its rows.
+func (l *lap) fetchWhole(ctx context.Context, sql string, size int64, listOf func(id int64) string) error {
+	rows, err := l.insist(ctx, sql)
 	for _, row := range rows {
 		id := integer(row[0])
-		if integer(row[1]) != devices*rowsPerDevice {
-			l.violated("bulk write %d has %s of its %d rows", id, row[1], devices*rowsPerDevice)
+		if integer(row[1]) != size {
+			l.violated("write %d has %s of its %d rows, in: %s", id, row[1], size, sql)
 		}
-		l.record.Final[bulkList(id)] = []int64{id}
+		l.record.Final[listOf(id)] = append(l.record.Final[listOf(id)], id)
 	}
 	return err
 }

@@ -67,6 +67,8 @@ type lap struct {
 	bulks []int64
 	// columnsSent belongs to the client that adds columns.
 	columnsSent int
+	// backlogEnd, in Unix microseconds, belongs to the client that sends backlogs.
+	backlogEnd int64
 	// troubleGoesOn says that nodes may still be out of reach when the record is checked.
 	troubleGoesOn bool
 }
@@ -107,12 +109,13 @@ func (l *lap) createOwnTables(ctx context.Context) error {
 	_, err := l.insist(ctx, fmt.Sprintf(`
 		CREATE TABLE IF NOT EXISTS %s (plant text, line text, device text, id bigint, part bigint, filler text, PRIMARY KEY (plant, line, device, id, part));
 		CREATE TABLE IF NOT EXISTS %s (plant text, line text, device text, PRIMARY KEY (plant, line, device));
-		CREATE TABLE IF NOT EXISTS %s (name text PRIMARY KEY)`, l.table("bulk"), l.table(shapes[0]), l.table(shapes[1])))
+		CREATE TABLE IF NOT EXISTS %s (name text PRIMARY KEY);
+		CREATE TABLE IF NOT EXISTS %s %s`, l.table("bulk"), l.table(shapes[0]), l.table(shapes[1]), l.table(backlogList), likeReadings))
 	return err
 }
 
 func (l *lap) dropOwnTables(ctx context.Context) error {
-	_, err := l.insist(ctx, fmt.Sprintf("DROP TABLE IF EXISTS %s, %s, %s", l.table("bulk"), l.table(shapes[0]), l.table(shapes[1])))
+	_, err := l.insist(ctx, fmt.Sprintf("DROP TABLE IF EXISTS %s, %s, %s, %s", l.table("bulk"), l.table(shapes[0]), l.table(shapes[1]), l.table(backlogList)))
 	return err
 }
 
@@ -133,6 +136,8 @@ func (l *lap) startClients(ctx context.Context) *sync.WaitGroup {
 	start(1, 100*time.Millisecond, l.readExpiring)
 	start(1, 2*time.Second, l.writeBulk)
 	start(1, time.Second, l.readBulk)
+	start(1, 2*time.Second, l.writeBacklog)
+	start(1, 50*time.Millisecond, l.readBacklogs)
 	start(1, 200*time.Millisecond, l.sumArchive)
 	start(1, time.Second, l.listArchive)
 	start(1, time.Second, l.addColumns)
