@@ -115,7 +115,7 @@ func (e *errand) send(c *call, kind messageKind, appendBody func([]byte) []byte)
 	}
 	r.counters.requests.Add(1)
 	if c.timed {
-		c.hedgeAt = now + r.peers.asked(c.node, now) + 2*c.expected
+		c.hedgeAt = now + c.idle/2 + r.peers.asked(c.node, now) + 2*c.expected
 	}
 	e.calls = append(e.calls, c)
 }

@@ -16,6 +16,9 @@ const (
 	sharingDiscount = 4
 	// forwardAbove is the backlog from which a node with a replica may ask a quicker one.
 	forwardAbove = 20 * time.Millisecond
+	// The leader of a range with manyReplicas is asked only once others have failed. All its
+	// replicas are behind if it is late, and it has them to feed.
+	manyReplicas = 6
 	// maxRelayDepth bounds the height of the tree of relays.
 	maxRelayDepth = 3
 )
@@ -117,8 +120,12 @@ func (j *readJob) choose(key keys.Key, entry directory.Entry, now time.Duration)
 			best = self
 		}
 	}
+	var spared topology.NodeID
+	if len(entry.Range.Replicas) >= manyReplicas && !j.inTrouble() {
+		spared = entry.Leader()
+	}
 	for _, member := range entry.Range.Replicas {
-		if member.Node == best || !j.mayAsk(member.Node, key, now) {
+		if member.Node == best || member.Node == spared || !j.mayAsk(member.Node, key, now) {
 			continue
 		}
 		if !j.query.heavy && r.peers.full(member.Node, now) {

@@ -125,10 +125,20 @@ func (j *readJob) sendShare(assigned *share) {
 	}
 	request := readRequest{query: j.query, relay: assigned.relay, pieces: assigned.pieces}
 	now := j.router.now()
-	c.idle = max(min(j.backoff(now), j.giveUpAt(now)-now), 0)
+	c.idle = max(min(j.longPark(now), j.giveUpAt(now)-now), 0)
 	request.park = max(minPark, c.idle)
 	request.age, request.long = j.patience.age(), j.patience.long()
 	j.send(c, kindRead, request.append)
+}
+
+// longPark returns how long a replica that is behind should hold the read, or 0 for minPark.
+// Once two have been behind, the cause is most likely their leader. Asking more replicas
+// then only adds load, and the one that holds the read answers as soon as any could.
+func (j *readJob) longPark(now time.Duration) time.Duration {
+	if !j.inTrouble() || now-j.troubleSince < 2*minPark {
+		return 0
+	}
+	return min(2*(now-j.troubleSince), maxPause)
 }
 
 func (j *readJob) answer(answered *call, body []byte) error {

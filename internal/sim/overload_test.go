@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"shoal/internal/replica"
 	"shoal/internal/sqlstate"
 	"shoal/internal/topology"
 )
@@ -84,5 +85,46 @@ func TestClientsThatWaitTheirTurnAreNotRefused(t *testing.T) {
 		s.clients.sleep(time.Second)
 		s.after(100*time.Millisecond, s.pauseNode(s.node(2)))
 		s.clients.sleep(2 * time.Second)
+	})
+}
+
+// widen gives the first device's range, on nodes 1 to 3, a read replica on each node up to last.
+func (s *scene) widen(last topology.NodeID) {
+	s.place(1, 1, 2, 3)
+	for node := topology.NodeID(4); node <= last; node++ {
+		s.insist(1, func(r *topology.Range) bool { return len(r.Replicas) >= int(node) },
+			func(*topology.Range) replica.Change { return replica.AddReadReplica{Node: node} })
+	}
+}
+
+func TestReadsDoNotWalkThroughReplicasThatWaitForOneLeader(t *testing.T) {
+	const gateway = 13
+	stage(t, gateway, func(s *scene) {
+		s.widen(gateway - 1)
+		s.expect("a first read", s.querying(gateway, 1, 1))
+		heal := s.cut(func(from, to topology.NodeID) bool { return max(from, to) <= 3 })
+		s.clients.sleep(200 * time.Millisecond)
+		s.after(300*time.Millisecond, heal)
+		counters := s.node(gateway).server.router
+		before := counters.Stats()
+		s.expect("a read", s.querying(gateway, 1, 1))
+		after := counters.Stats()
+		if asked := after.Requests - before.Requests - (after.Hedges - before.Hedges); asked > 5 {
+			t.Errorf("a read that waited for 300 ms made %d requests, hedges apart", asked)
+		}
+	})
+}
+
+func TestTheLeaderOfManyReplicasIsSparedOthersReads(t *testing.T) {
+	const gateway = 8
+	stage(t, gateway, func(s *scene) {
+		s.widen(gateway - 1)
+		s.expect("a write", func() error { return s.write(gateway, 1) })
+		s.expect("a first read", s.querying(gateway, 1, 1))
+		reads := s.startLoad(time.Millisecond, s.querying(gateway, 1, 1))
+		s.clients.sleep(time.Second)
+		if s.stop(reads, 1); s.node(1).server.views > len(reads.latencies)/100 {
+			t.Errorf("the leader served %d of %d reads", s.node(1).server.views, len(reads.latencies))
+		}
 	})
 }
