@@ -214,7 +214,8 @@ func (l *lap) emptyEachDisk(ctx context.Context) error {
 
 // loseDiskDuringCatchUp has A and B save old readings while C is down. Then B stops,
 // C returns over a slow network, and A loses its disk as soon as C has helped it to
-// commit. That is one lost disk, so B and C must have everything between them.
+// commit. C restarts, so that its log is no use to B. That is one lost disk, so B and C
+// must have everything between them.
 // Each node takes each part, in a cluster that has only just reported itself whole.
 func (l *lap) loseDiskDuringCatchUp(ctx context.Context) error {
 	for turn := range l.nodes {
@@ -234,9 +235,10 @@ func (l *lap) loseDiskDuringCatchUp(ctx context.Context) error {
 		if err := eventually(ctx, fmt.Sprintf("write with %v and %v", a, c), func() error { return a.post(ctx, line) }); err != nil {
 			return err
 		}
-		l.logf("empty the disk of %v, and start %v", a, b)
+		l.logf("empty the disk of %v, restart %v, and start %v", a, c, b)
 		kill(a)
 		a.emptyDisk()
+		c.terminate()
 		if err := l.heal(ctx); err != nil {
 			return err
 		}
