@@ -38,6 +38,7 @@ type Options struct {
 // line is one line of a series table, as it stood at the snapshot.
 type line struct {
 	table       string
+	tableOID    uint32
 	columns     []string
 	plant, name string
 	// newest maps a device and a sensor to the time of its newest reading.
@@ -168,6 +169,10 @@ func copyRows(ctx context.Context, connection *pgx.Conn, w *partWriter) error {
 }
 
 func findLines(ctx context.Context, connection *pgx.Conn, table string) ([]*line, error) {
+	oid, err := tableOID(ctx, connection, table)
+	if err != nil {
+		return nil, err
+	}
 	described, err := client.Columns(ctx, connection, table)
 	if err != nil {
 		return nil, err
@@ -182,7 +187,7 @@ func findLines(ctx context.Context, connection *pgx.Conn, table string) ([]*line
 	err = client.CopyOut(ctx, connection, query, func(fields [][]byte) error {
 		name := [2]string{string(fields[0]), string(fields[1])}
 		if byName[name] == nil {
-			byName[name] = &line{table: table, columns: columns, plant: name[0], name: name[1], newest: map[[2]string]int64{}}
+			byName[name] = &line{table: table, tableOID: oid, columns: columns, plant: name[0], name: name[1], newest: map[[2]string]int64{}}
 			lines = append(lines, byName[name])
 		}
 		byName[name].newest[[2]string{string(fields[2]), string(fields[3])}] = client.FieldTime(fields[4])
@@ -232,5 +237,18 @@ func (l *line) copy(ctx context.Context, connection *pgx.Conn, w *partWriter) er
 	if err != nil {
 		return err
 	}
+	// The readings were asked for by the table's name, long after the snapshot.
+	switch oid, err := tableOID(ctx, connection, l.table); {
+	case err != nil:
+		return err
+	case oid != l.tableOID:
+		return fmt.Errorf("the table %q was dropped and made again during the backup", l.table)
+	}
 	return flush()
+}
+
+// tableOID returns a number that no other table of that name ever has.
+func tableOID(ctx context.Context, connection *pgx.Conn, table string) (oid uint32, err error) {
+	err = connection.QueryRow(ctx, "SELECT $1::text::regclass::oid", client.Quote(table)).Scan(&oid)
+	return oid, err
 }
