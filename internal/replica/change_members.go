@@ -26,7 +26,7 @@ type AddReadReplica struct {
 }
 
 // AddReadReplicas is AddReadReplica for several nodes in one step. It leaves out those
-// that do not answer, unless none does.
+// that do not answer, unless none does, and is complete once over two thirds are caught up.
 type AddReadReplicas []topology.NodeID
 
 // greetingWait is how long a node that has not been heard from may hold up the others.
@@ -130,23 +130,21 @@ func (c AddReadReplicas) plan(h *Host, r *replica) (plan, *Refusal) {
 	}}, nil
 }
 
-// readersCaughtUp is the outcome of adding read replicas. Once one of them serves, it waits
-// for none whose node is suspected.
+// readersCaughtUp is the outcome of adding read replicas. It waits for most of them, since
+// one that is slow must not hold up the next step.
 func (h *Host) readersCaughtUp(r *replica, desc *topology.Range, readers members) (finished bool, err error) {
-	var serving, coming, suspected bool
+	serving, coming := 0, 0
 	for _, reader := range readers {
 		switch m, listed := desc.ReplicaOn(reader.Node); {
 		case !listed || r.leading == nil || h.longDown(m.Node):
 		case r.leading.follower(m.ID).ready:
-			serving = true
-		case h.live(m.Node):
-			coming = true
+			serving++
 		default:
-			suspected = true
+			coming++
 		}
 	}
-	if serving || coming || suspected {
-		return serving && !coming, nil
+	if serving+coming > 0 {
+		return serving > 2*coming, nil
 	}
 	return true, r.outcomeUnknown("the read replica was added, but was not seen to catch up")
 }

@@ -55,6 +55,8 @@ type follower struct {
 	partial bool
 	// absent members need a snapshot, and lost ones a new replica id.
 	absent, lost bool
+	// offerAt is when the leader stops leaving the member's snapshot to another.
+	offerAt time.Duration
 }
 
 func (l *leadership) follower(id topology.ReplicaID) *follower {

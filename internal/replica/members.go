@@ -123,6 +123,7 @@ func (h *Host) applyMembers(r *replica, next members) {
 		r.raft.ApplyConfChange(change)
 	}
 	h.republish(func() { r.state = after }, r)
+	h.shareSnapshots(r, previous)
 	for _, m := range previous {
 		if next.withID(m.ID) != nil {
 			continue

@@ -140,7 +140,8 @@ func (h *Host) send(node topology.NodeID, m message) {
 func (h *Host) sendBulk(node topology.NodeID, m message) {
 	if h.muted == 0 {
 		head := h.headerFor(h.peer(node))
-		h.config.Network.SendBulk(node, m.append(head.append(nil)))
+		h.scratch = m.append(head.append(h.scratch[:0]))
+		h.config.Network.SendBulk(node, h.scratch)
 	}
 }
 

@@ -10,27 +10,30 @@ import (
 func TestReadReplicasAreAddedTogetherWithoutADeadNode(t *testing.T) {
 	c := newCluster(t, 1, 10, 3)
 	c.crash(5)
-	exportsBefore := c.node(c.leader(devices)).store.exports
+	exportsBefore := []int{c.node(1).store.exports, c.node(2).store.exports, c.node(3).store.exports}
 	before, began := c.replica(1, devices).state.desc.Generation, c.now
 	c.mustChange(devices, AddReadReplicas{4, 5, 6, 7, 8, 9, 10})
 	desc := c.replica(1, devices).state.desc
 	if _, added := desc.ReplicaOn(5); added || desc.Generation != before+1 || c.now-began > time.Second {
 		t.Errorf("after %v the range is %+v", c.now-began, desc)
 	}
+	c.run(100 * time.Millisecond)
 	for _, node := range []topology.NodeID{4, 6, 7, 8, 9, 10} {
 		if !c.canRead(node, testKey(1)) {
 			t.Errorf("node %d does not answer", node)
 		}
 	}
-	if exports := c.node(c.leader(devices)).store.exports - exportsBefore; exports != 1 {
-		t.Errorf("the range was exported %d times", exports)
+	for voter, before := range exportsBefore {
+		if exports := c.nodes[voter].store.exports - before; exports != 1 {
+			t.Errorf("node %d exported the range %d times", voter+1, exports)
+		}
 	}
 	c.start(5)
 	c.check()
 }
 
 func TestAStalledReceiverHoldsUpNoOther(t *testing.T) {
-	c := newCluster(t, 1, 5, 3)
+	c := newCluster(t, 1, 5, 1)
 	for i := range 3 * 64 * maxKeptChunks {
 		c.mustWrite(devices, testKey(i%10))
 	}

@@ -21,6 +21,8 @@ const (
 	// progress for snapshotTimeout is given up.
 	repeatAfter     = 300 * time.Millisecond
 	snapshotTimeout = 5 * time.Second
+	// sharedWait is how long a leader leaves a snapshot to another member.
+	sharedWait = 200 * time.Millisecond
 	// offerBackoff follows a snapshot that was declined or failed.
 	offerBackoff = 100 * time.Millisecond
 )
@@ -65,11 +67,34 @@ func (s *snapshotSource) open(now time.Duration) bool {
 // next is the chunk to be made next.
 func (s *snapshotSource) next() uint64 { return s.first + uint64(len(s.chunks)) }
 
-// offerSnapshot does nothing unless r holds all history, so that the receiver has
-// somebody to pull it from, even after several disks have been damaged.
+// canSend reports whether r may send a member its snapshot. One that needs history must
+// have somebody to pull it from, even after several disks have been damaged.
+func (r *replica) canSend(to topology.Replica) bool {
+	return r.complete || to.Role == topology.ReadReplica
+}
+
+// shareSnapshots divides the read replicas that an entry has added among the members from
+// before it, which all work this out alike. The leader makes up for any that fails to send.
+func (h *Host) shareSnapshots(r *replica, previous members) {
+	senders := slices.DeleteFunc(slices.Clone(previous), func(m member) bool { return m.leaving || m.Role == topology.Learner })
+	added := slices.DeleteFunc(slices.Clone(r.state.members), func(m member) bool {
+		return m.Role != topology.ReadReplica || previous.on(m.Node) != nil
+	})
+	if len(added) < 2 || len(senders) == 0 || !h.usable(r) {
+		return
+	}
+	for i := range added {
+		if sender := senders[i%len(senders)].Node; sender == h.node || r.leading != nil && !h.live(sender) {
+			h.offerSnapshot(r, &added[i])
+		} else if r.leading != nil {
+			r.leading.follower(added[i].ID).offerAt = h.now + sharedWait
+		}
+	}
+}
+
 func (h *Host) offerSnapshot(r *replica, to *member) {
 	underWay := slices.ContainsFunc(h.sending, func(s *outgoingSnapshot) bool { return s.r == r && s.to.Node == to.Node })
-	if underWay || !r.complete || h.now < r.offerAt {
+	if underWay || !r.canSend(to.Replica) || h.now < r.offerAt || r.leading != nil && h.now < r.leading.follower(to.ID).offerAt {
 		return
 	}
 	source := h.sourceFor(r)
@@ -115,19 +140,26 @@ func (s *outgoingSnapshot) message(kind messageKind, payload []byte) message {
 func (h *Host) handleSnapshotReply(m *message) {
 	i := slices.IndexFunc(h.sending, func(s *outgoingSnapshot) bool { return s.number == m.number })
 	if i < 0 {
+		if r := h.replicas[m.rangeID]; m.kind == kindInstalled && r != nil && h.usable(r) && r.leading != nil {
+			h.heartbeat(r)
+		}
 		return
 	}
 	s := h.sending[i]
 	r := s.r
-	if m.kind == kindPull && h.usable(r) && r.complete {
+	if m.kind == kindPull && h.usable(r) && r.canSend(s.to) {
 		s.heardAt, s.accepted = h.now, true
 		h.handlePull(s, m.index)
 		return
 	}
 	h.endSending(s)
-	if m.kind != kindInstalled {
+	switch {
+	case m.kind != kindInstalled:
 		r.offerAt = h.now + offerBackoff
-	} else if r.leading != nil {
+	case r.leading == nil:
+		// The leader then looks for itself, without waiting for its next round.
+		h.tell(r, r.leader, message{kind: kindInstalled})
+	default:
 		h.stepRaft(r, &raftpb.Message{
 			Type: raftpb.MsgAppResp.Enum(), From: new(uint64(s.to.ID)), To: new(uint64(r.self)), Term: new(r.leading.term), Index: new(m.index),
 		})
@@ -201,7 +233,7 @@ func (h *Host) tickSnapshots() {
 	for _, s := range h.sending {
 		h.rouse()
 		switch {
-		case !h.usable(s.r) || !s.r.complete || s.r.state.members.withID(s.to.ID) == nil || h.now >= s.heardAt+snapshotTimeout:
+		case !h.usable(s.r) || !s.r.canSend(s.to) || s.r.state.members.withID(s.to.ID) == nil || h.now >= s.heardAt+snapshotTimeout:
 			h.endSending(s)
 		case !s.accepted && h.now >= s.offeredAt+repeatAfter:
 			h.sendOffer(s)
