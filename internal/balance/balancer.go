@@ -36,8 +36,6 @@ const (
 	retryAfter = time.Second
 	// assumeFor is how long a new load takes to be measured in full.
 	assumeFor = 6 * tick
-	// surgeBacklog is the work, for each core, that a surge adds before it is noticed.
-	surgeBacklog = 8 * time.Millisecond
 	// maxQueuedReports bounds the reports that wait for the next tick.
 	maxQueuedReports = 1024
 )
@@ -50,6 +48,7 @@ const (
 	kindSurvey
 	kindActivity
 	kindWork
+	kindSurge
 )
 
 // Config is what a Balancer needs.
@@ -74,20 +73,24 @@ type Balancer struct {
 	started time.Time
 	jobs    sync.WaitGroup
 	inbox   chan receivedReports
+	surges  chan nodeSurge
 	// replan wakes the planners between ticks.
 	replan chan struct{}
 
 	mu     sync.Mutex
 	random *rand.Rand
 	// view is the cluster in this tick, or nil until it is needed, and own this node's load.
-	view      *policy.Cluster
-	own       cluster.NodeLoad
-	process   processMeter
-	ledger    policy.Ledger
-	held      map[topology.RangeID]*replicaUsage
-	led       map[topology.RangeID]*ledRange
-	history   heatHistory
-	witnessed witnessedWork
+	view          *policy.Cluster
+	own           cluster.NodeLoad
+	process       processMeter
+	ledger        policy.Ledger
+	held          map[topology.RangeID]*replicaUsage
+	led           map[topology.RangeID]*ledRange
+	history       heatHistory
+	witnessed     witnessedWork
+	nextSurgeSent time.Duration
+	// The node's work does not fall before remeasured, since a range has split or merged.
+	remeasured time.Duration
 }
 
 // ledRange is a range that this node leads.
@@ -95,27 +98,44 @@ type ledRange struct {
 	planner *policy.Planner
 	state   policy.Range
 	usage   rangeUsage
-	// working is set while a job of this node is changing the range.
-	working bool
-	// The range takes no step before nextStep, and looks at no merge before nextMerge.
-	nextStep, nextMerge time.Duration
-	// Until its reads are measured, a new piece is taken to have its part of the parent's, and
-	// the replicas of a range in a surge to have as many as this one.
-	assumedLoad  float64
+	// Spreading a hot range waits for no other job.
+	spreading, tending jobSlot
+	// The range looks at no merge before nextMerge.
+	nextMerge time.Duration
+	// Until its load is measured, a new piece is taken to have its part of the parent's, and
+	// the replicas of a range in a surge to have as many reads as this one.
+	assumed      rangeLoad
 	assumedUntil time.Duration
 }
+
+// rangeLoad is a range's reads on all its replicas, and its writes on each.
+type rangeLoad struct{ read, write float64 }
+
+// jobSlot runs one job at a time, and none before next.
+type jobSlot struct {
+	running bool
+	next    time.Duration
+}
+
+func (s jobSlot) free(now time.Duration) bool { return !s.running && now >= s.next }
+
+// working reports whether a job of this node is changing the range.
+func (r *ledRange) working() bool { return r.spreading.running || r.tending.running }
 
 // New returns a Balancer that answers its peers. Run makes it act.
 func New(config Config) *Balancer {
 	b := &Balancer{
 		Config: config, self: config.Transport.Self(), started: time.Now(),
 		inbox:  make(chan receivedReports, maxQueuedReports),
+		surges: make(chan nodeSurge, load.MaxQueuedSurges),
 		replan: make(chan struct{}, 1),
 		random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		held:   map[topology.RangeID]*replicaUsage{},
 		led:    map[topology.RangeID]*ledRange{},
 	}
+	b.setSurge(policy.NewCluster(nil, true))
 	b.Transport.Handle(kindReport, b.receiveReports)
+	b.Transport.Handle(kindSurge, b.receiveSurge)
 	transport.ServeValues(b.Transport, kindClaim, b.serveClaim)
 	transport.ServeValues(b.Transport, kindOrder, b.serveOrder)
 	transport.ServeValues(b.Transport, kindOffer, b.serveOffer)
@@ -145,6 +165,8 @@ func (b *Balancer) Run(ctx context.Context) {
 		case <-timer.C:
 			timer.Reset(b.runTick(ctx))
 		case surge := <-b.Meter.Surges():
+			b.noteSurge(nodeSurge{surge, b.self})
+		case surge := <-b.surges:
 			b.noteSurge(surge)
 		case <-b.replan:
 			if status, err := b.Host.Status(ctx); err == nil {
@@ -179,8 +201,8 @@ func (b *Balancer) runTick(ctx context.Context) time.Duration {
 	reports := b.measureLocked(status.Ranges, usage)
 	b.view = nil
 	busy := b.planLocked(ctx, status.Ranges)
-	if b.own.Leaders > 0 {
-		b.Meter.SetSurge(b.viewLocked().SurgeLoad(b.own.Cores), time.Duration(b.own.Cores)*surgeBacklog)
+	if b.own.Leaders+len(usage) > 0 {
+		b.setSurge(b.viewLocked())
 	}
 	b.mu.Unlock()
 	for leader, report := range reports {
@@ -206,13 +228,15 @@ func (b *Balancer) planLocked(ctx context.Context, ranges []replica.RangeStatus)
 		r := b.ledLocked(status.Range.ID)
 		r.refresh(now, status, b.held[status.Range.ID])
 		r.planner.Observe(now, &r.state, b.viewLocked())
-		if !r.working && !status.Busy && now >= r.nextStep {
-			b.startJobLocked(ctx, now, r)
+		if b.outdated(status.Range) {
+			b.planSoon()
+		} else {
+			b.startJobLocked(ctx, now, r, status.Busy)
 		}
-		busy = busy || r.working
+		busy = busy || r.working()
 	}
 	maps.DeleteFunc(b.led, func(id topology.RangeID, r *ledRange) bool {
-		return !leading[id] && !r.working && now >= max(r.nextStep, r.assumedUntil)
+		return !leading[id] && !r.working() && now >= max(r.tending.next, r.assumedUntil)
 	})
 	b.history.record(time.UnixMicro(b.Meta.Now()), b.led)
 	return busy
@@ -247,32 +271,46 @@ func (b *Balancer) nodesLocked() []cluster.NodeStatus {
 	return nodes
 }
 
-func (b *Balancer) startJobLocked(ctx context.Context, now time.Duration, r *ledRange) {
-	var job func() error
-	step, ok := r.planner.Next(now, &r.state, b.viewLocked())
-	if ok {
-		job = func() error { return b.takeStep(ctx, r, step) }
-	} else if offer, ok := r.planner.Offer(now, &r.state, b.viewLocked()); ok && !r.planner.Held(now) && now >= r.nextMerge {
-		r.nextMerge = now + mergeInterval/2 + time.Duration(b.random.Int64N(int64(mergeInterval)))
-		job = func() error { return b.mergeIfCool(ctx, offer) }
-	} else {
+// startJobLocked starts the job that a range needs most, if it can have one now.
+func (b *Balancer) startJobLocked(ctx context.Context, now time.Duration, r *ledRange, changing bool) {
+	if r.spreading.free(now) {
+		if _, ok := r.planner.Spread(now, &r.state, b.viewLocked()); ok {
+			b.runLocked(ctx, r, &r.spreading, tick, func() error { return b.spread(ctx, r) })
+		}
+	}
+	if changing || r.spreading.running || !r.tending.free(now) {
 		return
 	}
-	r.working = true
-	id, generation := r.state.ID, r.state.Generation
+	if step, ok := r.planner.Next(now, &r.state, b.viewLocked()); ok {
+		b.runLocked(ctx, r, &r.tending, retryAfter, func() error { return b.takeStep(ctx, r, step) })
+	} else if offer, ok := r.planner.Offer(now, &r.state, b.viewLocked()); ok && !r.planner.Held(now) && now >= r.nextMerge {
+		r.nextMerge = now + mergeInterval/2 + time.Duration(b.random.Int64N(int64(mergeInterval)))
+		b.runLocked(ctx, r, &r.tending, retryAfter, func() error { return b.mergeIfCool(ctx, offer) })
+	}
+}
+
+// runLocked starts a job in a slot, which stays empty for pause if the job fails.
+func (b *Balancer) runLocked(ctx context.Context, r *ledRange, slot *jobSlot, pause time.Duration, job func() error) {
+	slot.running = true
+	before := r.state.Range
 	b.jobs.Go(func() {
 		err := job()
-		if local := b.Host.LookupID(id); err == nil && local != nil && local.Range.Generation > generation {
-			defer b.planSoon()
-		}
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		r.working = false
+		slot.running = false
 		if err != nil && ctx.Err() == nil {
-			b.Log.Info("a balancing step failed", "range", id, "error", err)
-			r.nextStep = b.now() + retryAfter
+			b.Log.Info("a balancing step failed", "range", before.ID, "error", err)
+			slot.next = b.now() + pause
+		} else if b.outdated(before) {
+			b.planSoon()
 		}
 	})
+}
+
+// outdated reports whether the local replica has changed since it had this description.
+func (b *Balancer) outdated(r *topology.Range) bool {
+	local := b.Host.LookupID(r.ID)
+	return local != nil && local.Range.Generation > r.Generation
 }
 
 // refresh brings what the policy sees up to date.
@@ -292,7 +330,7 @@ func (r *ledRange) refresh(now time.Duration, status replica.RangeStatus, local 
 	}
 	r.usage.fill(now, &r.state, now < r.assumedUntil)
 	if now < r.assumedUntil {
-		r.state.ReadLoad = max(r.state.ReadLoad, r.assumedLoad)
+		r.state.ReadLoad, r.state.WriteLoad = max(r.state.ReadLoad, r.assumed.read), max(r.state.WriteLoad, r.assumed.write)
 	}
 }
 

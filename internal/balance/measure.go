@@ -68,6 +68,9 @@ func (b *Balancer) measureLocked(ranges []replica.RangeStatus, usage map[topolog
 	for _, status := range ranges {
 		id := status.Range.ID
 		local := b.held[id].next(status, usage[id], elapsed, scale)
+		if before := b.held[id]; before != nil && before != local {
+			b.remeasured = b.now() + assumeFor/2
+		}
 		held[id] = local
 		own.Replicas++
 		own.WorkMillisPerSecond += local.read.value + local.write.value
@@ -83,6 +86,9 @@ func (b *Balancer) measureLocked(ranges []replica.RangeStatus, usage map[topolog
 		}
 	}
 
+	if b.now() < b.remeasured {
+		own.WorkMillisPerSecond = max(own.WorkMillisPerSecond, b.own.WorkMillisPerSecond)
+	}
 	recent := b.Monitor.Recent()
 	own.QueriesPerSecond, own.WritesPerSecond = recent.StatementsPerSecond, recent.ReadingsPerSecond
 	own.QueryP99Millis = 1000 * recent.P99.Seconds()

@@ -64,7 +64,7 @@ func (b *Balancer) serveOrder(ctx context.Context, request order) (verdict, erro
 	b.mu.Lock()
 	r := b.ledLocked(request.Step.Range)
 	r.planner.Hold(b.now())
-	r.nextStep = b.now() + tick // The order goes before the range's own next step.
+	r.tending.next = b.now() + tick // The order goes before the range's own next step.
 	b.mu.Unlock()
 
 	err := b.execute(ctx, request.Step, request.ByHand)
@@ -149,7 +149,7 @@ func (b *Balancer) serveOffer(_ context.Context, id topology.RangeID) (offerRepl
 	defer b.mu.Unlock()
 	if r := b.led[id]; r != nil && r.state.Range != nil && reply.Leader == b.self {
 		reply.Offer, reply.Cool = r.planner.Offer(b.now(), &r.state, b.viewLocked())
-		reply.Cool = reply.Cool && !r.working
+		reply.Cool = reply.Cool && !r.working()
 	}
 	reply.Offer.Range = local.Range
 	return reply, nil
@@ -235,6 +235,10 @@ func (b *Balancer) merge(ctx context.Context, left *topology.Range, moveLeft boo
 		subject, other := leftNow.Offer.Range, rightNow.Offer.Range
 		if subject.ID != left.ID || subject.Span != left.Span {
 			return errStale
+		}
+		if !byHand && (policy.HasReaders(subject) || policy.HasReaders(other)) {
+			// One of them has become hot meanwhile.
+			return nil
 		}
 		mover, model := other, subject
 		if moveLeft {

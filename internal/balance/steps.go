@@ -10,6 +10,7 @@ import (
 	"shoal/internal/balance/policy"
 	"shoal/internal/cluster"
 	"shoal/internal/keys"
+	"shoal/internal/load"
 	"shoal/internal/replica"
 	"shoal/internal/topology"
 	"shoal/internal/wait"
@@ -31,15 +32,11 @@ type claimReply struct {
 // takeStep carries out a step that the range's planner chose. While nodes decline, it
 // lets the planner choose again.
 func (b *Balancer) takeStep(ctx context.Context, r *ledRange, step policy.Step) error {
-	step, ok := b.reconsider(ctx, r, step)
-	if !ok {
-		return nil
-	}
 	for try := 1; !b.claim(ctx, step); try++ {
 		b.mu.Lock()
 		next, ok := r.planner.Next(b.now(), &r.state, b.viewLocked())
 		if ok = ok && try < policy.Tries; !ok && step.Claim.Purpose != policy.ForLoad {
-			r.nextStep = b.now() + retryAfter
+			r.tending.next = b.now() + retryAfter
 		}
 		b.mu.Unlock()
 		if !ok {
@@ -102,12 +99,12 @@ func (b *Balancer) execute(ctx context.Context, step policy.Step, byHand bool) e
 	if err != nil {
 		return err
 	}
-	reads := b.readsByPiece(step.Range, step.Cuts)
+	loads := b.loadByPiece(step.Range, step.Cuts)
 	if err := b.Host.Change(ctx, step.Range, change); err != nil {
 		return err
 	}
 	if split, ok := change.(replica.Split); ok {
-		b.adoptPieces(step.Range, split.Cuts, reads)
+		b.adoptPieces(step.Range, split.Cuts, loads)
 		b.awaitLeaders(ctx, split.Cuts)
 	}
 	event := cluster.Event{
@@ -158,30 +155,39 @@ func (b *Balancer) awaitLeaders(ctx context.Context, cuts []replica.Cut) {
 	}
 }
 
-// readsByPiece divides a range's read load among the pieces that cuts would make.
-func (b *Balancer) readsByPiece(id topology.RangeID, cuts []keys.Key) []float64 {
+// loadByPiece divides a range's load among the pieces that cuts would make.
+func (b *Balancer) loadByPiece(id topology.RangeID, cuts []keys.Key) []rangeLoad {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	r := &b.ledLocked(id).state
-	loads := make([]float64, len(cuts)+1)
-	for _, sample := range r.Reads {
-		first, _ := slices.BinarySearch(cuts, sample.Served.Start.Next())
-		last, _ := slices.BinarySearch(cuts, sample.Served.End)
-		for piece := first; piece <= last; piece++ {
-			loads[piece] += r.ReadLoad / float64(len(r.Reads)*(last-first+1))
-		}
+	reads, writes := sharesByPiece(r.Reads, cuts), sharesByPiece(r.Writes, cuts)
+	loads := make([]rangeLoad, len(cuts)+1)
+	for piece := range loads {
+		loads[piece] = rangeLoad{reads[piece] * r.ReadLoad, writes[piece] * r.WriteLoad}
 	}
 	return loads
 }
 
+func sharesByPiece(samples []load.Sample, cuts []keys.Key) []float64 {
+	shares := make([]float64, len(cuts)+1)
+	for _, sample := range samples {
+		first, _ := slices.BinarySearch(cuts, sample.Served.Start.Next())
+		last, _ := slices.BinarySearch(cuts, sample.Served.End)
+		for piece := first; piece <= last; piece++ {
+			shares[piece] += 1 / float64(len(samples)*(last-first+1))
+		}
+	}
+	return shares
+}
+
 // adoptPieces passes what a range's leader knows on to the pieces of its split, which
 // this node is about to lead.
-func (b *Balancer) adoptPieces(parent topology.RangeID, cuts []replica.Cut, reads []float64) {
+func (b *Balancer) adoptPieces(parent topology.RangeID, cuts []replica.Cut, loads []rangeLoad) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	now, planner := b.now(), b.ledLocked(parent).planner
 	for i, cut := range append([]replica.Cut{{ID: parent}}, cuts...) {
 		piece := b.ledLocked(cut.ID)
-		piece.planner, piece.assumedLoad, piece.assumedUntil = planner.Piece(now), reads[i], now+assumeFor
+		piece.planner, piece.assumed, piece.assumedUntil = planner.Piece(now), loads[i], now+assumeFor
 	}
 }

@@ -2,15 +2,23 @@ package balance
 
 import (
 	"context"
+	"runtime"
+	"slices"
 	"time"
 
 	"shoal/internal/balance/policy"
 	"shoal/internal/load"
 	"shoal/internal/topology"
+	"shoal/internal/transport"
+	"shoal/internal/wire"
 )
 
-// witnessLife is how long the witnesses' word stands before they are asked again.
-const witnessLife = 100 * time.Millisecond
+const (
+	// surgeBacklog is the work, for each core, that a surge adds before it is noticed.
+	surgeBacklog = 8 * time.Millisecond
+	// witnessLife is how long the witnesses' word stands before they are asked again.
+	witnessLife = 100 * time.Millisecond
+)
 
 // witnessedWork is the mean work that some other nodes had at one time.
 type witnessedWork struct {
@@ -18,38 +26,69 @@ type witnessedWork struct {
 	work float64
 }
 
-// noteSurge lets a range that this node leads be spread before any report has come.
-func (b *Balancer) noteSurge(surge load.Surge) {
-	local := b.Host.LookupID(surge.Range)
-	if local == nil || local.Leader() != b.self {
-		return
-	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	now, r := b.now(), b.ledLocked(surge.Range)
-	if r.working || !b.viewLocked().CanAddReaders(local.Range) {
-		return
-	}
-	r.planner.Surge(now)
-	r.usage.reads = surge.Reads
-	r.assumedLoad, r.assumedUntil = surge.Load*float64(len(local.Range.Replicas)), now+assumeFor
-	b.planSoon()
+// nodeSurge is a surge that one replica has seen.
+type nodeSurge struct {
+	load.Surge
+	node topology.NodeID
 }
 
-// reconsider checks a step that spreads a hot range against what other nodes are doing at
-// this moment, and returns the step to take, if any.
-func (b *Balancer) reconsider(ctx context.Context, r *ledRange, step policy.Step) (policy.Step, bool) {
+func (b *Balancer) setSurge(view *policy.Cluster) {
+	cores := runtime.GOMAXPROCS(0)
+	b.Meter.SetSurge(view.SurgeLoad(cores), time.Duration(cores)*surgeBacklog)
+}
+
+func (b *Balancer) receiveSurge(message transport.Message) {
+	if surge, err := wire.Decode[load.Surge](message.Payload); err == nil {
+		select {
+		case b.surges <- nodeSurge{surge, message.From}:
+		default: // One that lasts is sent again.
+		}
+	}
+}
+
+// noteSurge lets a range be spread before any report has come. Routers avoid a leader that
+// is busy, so the other replicas tell it of their surges.
+func (b *Balancer) noteSurge(surge nodeSurge) {
+	local := b.Host.LookupID(surge.Range)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if step.Kind != policy.Split && step.Kind != policy.AddReadReplica || !r.planner.Hot(b.now()) || b.now() < b.witnessed.at+witnessLife {
-		return step, true
+	beforeSplit := func(read load.Sample) bool { return !local.Range.Span.Covers(read.Served) }
+	if local == nil || slices.ContainsFunc(surge.Reads, beforeSplit) || !b.viewLocked().CanAddReaders(local.Range) {
+		return
 	}
-	witnesses := b.viewLocked().Witnesses(r.state.Range, b.random)
-	b.mu.Unlock()
-	work := b.askWork(ctx, witnesses)
+	now := b.now()
+	if leader := local.Leader(); leader != b.self {
+		if leader != 0 && surge.node == b.self && now >= b.nextSurgeSent {
+			b.nextSurgeSent = now + tick
+			_ = b.Transport.Send(leader, kindSurge, wire.Encode(surge.Surge))
+		}
+		return
+	}
+	// What was measured during a step is from before that step took effect.
+	if r := b.ledLocked(surge.Range); !r.spreading.running && r.planner.Surge(now, local.Range, surge.node) {
+		r.usage.reads = surge.Reads
+		r.assumed, r.assumedUntil = rangeLoad{read: surge.Load * float64(len(local.Range.Replicas))}, now+assumeFor
+		b.planSoon()
+	}
+}
+
+// spread takes a hot range's next step, if it still stands out beside what other nodes are
+// doing at this moment.
+func (b *Balancer) spread(ctx context.Context, r *ledRange) error {
 	b.mu.Lock()
-	b.witnessed, b.view = witnessedWork{b.now(), work}, nil
-	return r.planner.Next(b.now(), &r.state, b.viewLocked())
+	if b.now() >= b.witnessed.at+witnessLife {
+		witnesses := b.viewLocked().Witnesses(r.state.Range, b.random)
+		b.mu.Unlock()
+		work := b.askWork(ctx, witnesses)
+		b.mu.Lock()
+		b.witnessed, b.view = witnessedWork{b.now(), work}, nil
+	}
+	step, ok := r.planner.Spread(b.now(), &r.state, b.viewLocked())
+	b.mu.Unlock()
+	if !ok {
+		return nil
+	}
+	return b.execute(ctx, step, false)
 }
 
 // askWork returns the mean work of the first half of some nodes to answer.

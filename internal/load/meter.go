@@ -13,8 +13,14 @@ import (
 	"shoal/internal/topology"
 )
 
-// maxSamples bounds the samples of one kind that a range keeps between collections.
-const maxSamples = 32
+const (
+	// FewestSamples is how many it takes to tell where load falls.
+	FewestSamples = 24
+	// readOverhead is about what serving a read costs beside its scan.
+	readOverhead = 30 * time.Microsecond
+	// maxSamples bounds the samples of one kind that a range keeps between collections.
+	maxSamples = 32
+)
 
 // Sample is one piece of work. A range's samples are drawn in proportion to cost,
 // so each stands for an equal share of the total.
@@ -53,6 +59,7 @@ func (m *Meter) RecordRead(id topology.RangeID, whole, served keys.Span, elapsed
 	defer m.mu.Unlock()
 	r := m.rangeLocked(id)
 	r.queries++
+	elapsed += readOverhead
 	sample := Sample{Served: served, Whole: whole}
 	r.reads.add(sample, int64(elapsed))
 	now := time.Since(epoch)

@@ -14,13 +14,13 @@ func TestSamplesFollowCostNotCount(t *testing.T) {
 	for range 50 {
 		for i := range 10_000 {
 			if i%10 == 0 {
-				meter.RecordRead(7, costly, costly, 81*time.Microsecond)
+				meter.RecordRead(7, costly, costly, 8100*time.Microsecond-readOverhead)
 			} else {
-				meter.RecordRead(7, cheap, cheap, time.Microsecond)
+				meter.RecordRead(7, cheap, cheap, 100*time.Microsecond-readOverhead)
 			}
 		}
 		usage := meter.Collect()[7]
-		if usage.Queries != 10_000 || usage.ReadTime != 90*time.Millisecond {
+		if usage.Queries != 10_000 || usage.ReadTime != 9*time.Second {
 			t.Fatalf("got %d queries in %v", usage.Queries, usage.ReadTime)
 		}
 		for _, sample := range usage.Reads {

@@ -9,12 +9,12 @@ import (
 )
 
 const (
-	// A surge lasts at least shortestSurge, and no read adds more than costliestRead to it.
-	// So neither one page of panels, nor one long query, nor a stall makes one.
+	// A surge lasts at least shortestSurge and FewestSamples reads, and none of those adds more
+	// than costliestRead. So neither one page of panels, nor one long query, nor a stall makes one.
 	shortestSurge = 30 * time.Millisecond
 	costliestRead = 2 * time.Millisecond
-	// maxQueuedSurges bounds those that wait to be taken. One that lasts is found again.
-	maxQueuedSurges = 16
+	// MaxQueuedSurges bounds those that wait to be taken. One that lasts is found again.
+	MaxQueuedSurges = 16
 )
 
 var epoch = time.Now()
@@ -81,7 +81,7 @@ func (m *Meter) Surges() <-chan Surge {
 
 func (s *surges) prepare() {
 	if s.found == nil {
-		s.ranges, s.found = map[topology.RangeID]*backlog{}, make(chan Surge, maxQueuedSurges)
+		s.ranges, s.found = map[topology.RangeID]*backlog{}, make(chan Surge, MaxQueuedSurges)
 	}
 }
 
@@ -103,10 +103,10 @@ func (s *surges) add(now time.Duration, id topology.RangeID, sample Sample, cost
 		*b = backlog{since: now - cost}
 	}
 	b.updated, b.work, b.left = now, b.work+cost, b.left+cost
-	if b.left > s.limit/4 {
+	if b.left > s.limit/8 {
 		b.reads.add(sample, int64(cost))
 	}
-	if b.left < s.limit || now-b.since < shortestSurge {
+	if b.left < s.limit || now-b.since < shortestSurge || len(b.reads.samples) < FewestSamples {
 		return
 	}
 	select {

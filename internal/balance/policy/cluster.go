@@ -32,6 +32,8 @@ type Cluster struct {
 	cellWeights map[cell]int64
 	// These are means over the live nodes.
 	cpu, work, weight float64
+	// rangeWeight is the mean over the ranges.
+	rangeWeight float64
 }
 
 // NewCluster summarises the nodes, which it keeps.
@@ -50,8 +52,9 @@ func NewCluster(nodes []cluster.NodeStatus, balancing bool) *Cluster {
 	}
 	c.machines, c.zones = len(machines), len(zones)
 	c.seats, c.cellWeights = assignSeats(nodes), map[cell]int64{}
-	cellSizes := map[cell]int64{}
+	cellSizes, ranges := map[cell]int64{}, 0
 	for _, node := range c.live {
+		ranges += node.Leaders
 		cellSizes[c.seats[node.ID].cell]++
 	}
 	for _, node := range c.live {
@@ -62,6 +65,7 @@ func NewCluster(nodes []cluster.NodeStatus, balancing bool) *Cluster {
 		c.work += node.WorkMillisPerSecond / count
 		c.weight += float64(node.Weight) / count
 	}
+	c.rangeWeight = c.weight * float64(len(c.live)) / float64(cluster.WantedVoters*max(ranges, 1))
 	return c
 }
 
@@ -111,7 +115,7 @@ func (c *Cluster) fairShare() float64 {
 
 // SurgeLoad is the load of one replica that is too much to wait and see, on a node with
 // so many cores.
-func (c *Cluster) SurgeLoad(cores int) float64 { return max(1.5*c.fairShare(), 100*float64(cores)) }
+func (c *Cluster) SurgeLoad(cores int) float64 { return max(1.5*c.fairShare(), 50*float64(cores)) }
 
 // workTolerance is how far above the mean a node's work may be.
 func (c *Cluster) workTolerance() float64 { return max(2*leastFairShare, 0.15*c.cpu) }

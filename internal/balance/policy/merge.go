@@ -22,7 +22,7 @@ type Offer struct {
 // Offer returns the range's offer, if it has been cool for long enough to merge.
 func (p *Planner) Offer(now time.Duration, r *Range, c *Cluster) (Offer, bool) {
 	ready := c.Balancing && r.Settled && r.CaughtUp && now-p.coolSince >= CoolAfter &&
-		r.Span.Start >= keys.FirstDevice && len(readReplicas(r.Range)) == 0
+		r.Span.Start >= keys.FirstDevice && !HasReaders(r.Range)
 	return Offer{Range: r.Range, Sensors: r.Sensors, Bytes: r.Bytes, Share: r.share()}, ready
 }
 
@@ -49,8 +49,10 @@ func (c *Cluster) PlanMerge(left, right Offer) (Step, bool) {
 	reason := fmt.Sprintf("cooled: ranges %d and %d take %.0f ms/s and hold %d sensors",
 		left.Range.ID, right.Range.ID, left.Share+right.Share, sensors)
 	if step, ok := c.Align(small.Range, large.Range); ok {
+		// A split leaves pieces of about 0.6 of the limit, and a few small ones do no harm.
+		fragmented := c.rangeWeight < 0.4*float64(limit)
 		step.Reason = reason
-		return step, inLine || small.Bytes <= maxAlignBytes && small.Sensors <= limit/4
+		return step, inLine || fragmented && small.Bytes <= maxAlignBytes && small.Sensors <= limit/3
 	}
 	return Step{Kind: Merge, Range: left.Range.ID, Reason: reason}, true
 }

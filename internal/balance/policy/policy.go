@@ -120,11 +120,18 @@ func nodes(r *topology.Range, readReplicas bool) []topology.NodeID {
 func voters(r *topology.Range) []topology.NodeID       { return nodes(r, false) }
 func readReplicas(r *topology.Range) []topology.NodeID { return nodes(r, true) }
 
+// HasReaders reports whether a range has any read replica.
+func HasReaders(r *topology.Range) bool { return len(readReplicas(r)) > 0 }
+
 // Planner decides for one range, and remembers for how long things have been so.
 type Planner struct {
 	random *rand.Rand
 	// Each is the last time at which its condition was false.
 	hotSince, coolSince, surplusSince, crowdedSince time.Duration
+	// The last surge was on this node, at this time and generation.
+	surgedOn topology.NodeID
+	surgedAt time.Duration
+	surgedIn uint64
 	// The writes that fill a range are no sign of a hot spot.
 	growth, clusterGrowth growth
 	// generation is the range's. reshapedAt is when that last changed, or 0.
@@ -160,13 +167,17 @@ func (p *Planner) Piece(now time.Duration) *Planner {
 	return piece
 }
 
-// Hot reports whether the range has been hot for long enough to be spread.
-func (p *Planner) Hot(now time.Duration) bool { return now-p.hotSince >= HotAfter }
-
-// Surge says that the range's reads have just risen above the cluster's SurgeLoad. They
-// are spread at once, and by the quickest means.
-func (p *Planner) Surge(now time.Duration) {
+// Surge says that the range's reads on one node have just risen above the SurgeLoad, and
+// reports whether they are to be spread at once. If the range has read replicas, that takes
+// a second node: one alone may be serving its own clients, which no other replica would.
+func (p *Planner) Surge(now time.Duration, r *topology.Range, node topology.NodeID) bool {
+	seconded := node != p.surgedOn && now < p.surgedAt+surgeFor && p.surgedIn == r.Generation
+	p.surgedOn, p.surgedAt, p.surgedIn = node, now, r.Generation
+	if HasReaders(r) && !seconded {
+		return false
+	}
 	p.hotSince, p.surgeUntil = min(p.hotSince, now-HotAfter), now+surgeFor
+	return true
 }
 
 func (p *Planner) surging(now time.Duration) bool { return now < p.surgeUntil }
@@ -187,7 +198,7 @@ func (p *Planner) Observe(now time.Duration, r *Range, c *Cluster) {
 	if r.shareAmong(len(voters(r.Range))) > c.fairShare()/2 {
 		p.coolSince = now
 	}
-	if len(readReplicas(r.Range)) == 0 || r.shareAmong(len(r.Replicas)-1) > c.fairShare()/2 {
+	if !HasReaders(r.Range) || r.shareAmong(len(r.Replicas)-1) > c.fairShare()/2 {
 		p.surplusSince = now
 	}
 	p.clusterGrowth.observe(now, c.weight)
@@ -204,12 +215,21 @@ func (p *Planner) Observe(now time.Duration, r *Range, c *Cluster) {
 	}
 }
 
-// Next returns the range's most urgent step, if it needs one. It is called while no
-// other change to the range is under way.
+// Spread returns the step that a hot range needs, if any. It may be taken during a move,
+// which can last for minutes.
+func (p *Planner) Spread(now time.Duration, r *Range, c *Cluster) (Step, bool) {
+	if !c.Balancing || now-p.hotSince < HotAfter || r.share() <= c.fairShare() {
+		return Step{}, false
+	}
+	return firstStep(now, r, c, p.splitForLoad, p.addReadReplica)
+}
+
+// Next returns the most urgent of the range's other steps, if it needs one. It is called
+// while no change to the range is under way.
 func (p *Planner) Next(now time.Duration, r *Range, c *Cluster) (Step, bool) {
-	rules := []func(time.Duration, *Range, *Cluster) (Step, bool){p.repair}
+	rules := []rule{p.repair}
 	if c.Balancing {
-		rules = append(rules, p.splitForSize, p.splitForLoad, p.addReadReplica, p.dropReadReplica)
+		rules = append(rules, p.splitForSize, p.dropReadReplica)
 	}
 	switch {
 	case !c.Balancing || !r.Settled || p.Held(now):
@@ -219,6 +239,12 @@ func (p *Planner) Next(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 	case r.CaughtUp:
 		rules = append(rules, p.moveForZones, p.moveHome, p.moveForLoad, p.moveForWeight, p.moveLeader)
 	}
+	return firstStep(now, r, c, rules...)
+}
+
+type rule func(time.Duration, *Range, *Cluster) (Step, bool)
+
+func firstStep(now time.Duration, r *Range, c *Cluster, rules ...rule) (Step, bool) {
 	for _, rule := range rules {
 		if step, ok := rule(now, r, c); ok {
 			step.Range, step.Generation = r.ID, r.Generation

@@ -25,8 +25,6 @@ const (
 	maxBytes = 32 << 30
 	// maxWays bounds the pieces of one split.
 	maxWays = 64
-	// fewestSamples is how many it takes to tell where load falls.
-	fewestSamples = 24
 	// These bound the share of the reads' cost that a cut may cross. A line's edge is
 	// allowed more, as the queries that cross it are wide already.
 	mostCrossingBetweenLines = 0.5
@@ -91,18 +89,15 @@ func (p *Planner) splitForSize(now time.Duration, r *Range, c *Cluster) (Step, b
 // splitForLoad parts a hot range's hot lines from the rest, so that only they need
 // copying. It cuts further only where few queries cross.
 func (p *Planner) splitForLoad(now time.Duration, r *Range, c *Cluster) (Step, bool) {
-	since, wait := p.hotSince, HotAfter
-	if r.WriteLoad > r.share()/2 {
-		since, wait = max(since, p.growth.at), writesHotAfter
-	}
-	if now-since < wait || r.share() <= c.fairShare() || r.Span.Start < keys.FirstDevice || len(r.Reads)+len(r.Writes) < fewestSamples && !p.surging(now) {
+	passing := r.WriteLoad > r.share()/2 && now-max(p.hotSince, p.growth.at) < writesHotAfter
+	if passing || r.Span.Start < keys.FirstDevice || len(r.Reads)+len(r.Writes) < load.FewestSamples {
 		return Step{}, false
 	}
 	heat := newHeat(r)
 	cuts := heat.aroundHotLines()
 	// Pieces help only once they have moved. Readers are quicker in a surge or where there is
 	// much history to move, and enough where some are spreading the range already.
-	slowToMove := p.surging(now) || r.Bytes > maxQuickMoveBytes || len(readReplicas(r.Range)) > 0
+	slowToMove := p.surging(now) || r.Bytes > maxQuickMoveBytes || HasReaders(r.Range)
 	if !slowToMove || r.WriteLoad > c.fairShare()/2 || len(r.Replicas) >= maxReplicas {
 		// The fair share lags behind a new load, and more pieces than nodes are no use.
 		ways := min(math.Ceil(1.5*r.share()/c.fairShare()), maxWays, float64(len(c.live)))

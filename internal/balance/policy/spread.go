@@ -39,9 +39,6 @@ func (c *Cluster) CanAddReaders(r *topology.Range) bool {
 
 // addReadReplica thins out the reads of a hot range that cannot be cut.
 func (p *Planner) addReadReplica(now time.Duration, r *Range, c *Cluster) (Step, bool) {
-	if !p.Hot(now) || r.share() <= c.fairShare() {
-		return Step{}, false
-	}
 	why, wanted := "no cut would part them", maxGrowth*len(r.Replicas)
 	if p.surging(now) {
 		// Saturated nodes measure what they serve, which is less than they are asked.
@@ -148,7 +145,7 @@ func (p *Planner) moveForWeight(now time.Duration, r *Range, c *Cluster) (Step, 
 		from = leader
 	}
 	if now < p.weighFrom && !c.overfullWith(r, from) || float64(from.Weight) <= c.weight ||
-		!c.worthMoving(weight, from.Weight, 0) || len(readReplicas(r.Range)) > 0 {
+		!c.worthMoving(weight, from.Weight, 0) || HasReaders(r.Range) {
 		return Step{}, false
 	}
 	atHome := c.atHome(r.Range)

@@ -145,10 +145,16 @@ func (s *Simulator) Imbalance() float64 {
 func (s *Simulator) decide(i int, view *policy.Cluster) {
 	r := s.ranges[i]
 	if r.ReadLoad/float64(len(r.Replicas)) > view.SurgeLoad(1) {
-		r.planner.Surge(s.Now)
+		for _, member := range r.Replicas {
+			r.planner.Surge(s.Now, r.Range.Range, member.Node)
+		}
 	}
 	r.planner.Observe(s.Now, &r.Range, view)
 	if r.step != nil {
+		return
+	}
+	if step, ok := r.planner.Spread(s.Now, &r.Range, view); ok {
+		s.start(r, step, view)
 		return
 	}
 	for try := 0; try < policy.Tries && !r.merging; try++ {
@@ -160,14 +166,14 @@ func (s *Simulator) decide(i int, view *policy.Cluster) {
 			return
 		}
 	}
-	if i+1 == len(s.ranges) || s.ranges[i+1].step != nil || r.planner.Held(s.Now) || !r.merging && s.random.IntN(mergeTicks) != 0 {
+	if i+1 == len(s.ranges) || s.ranges[i+1].step != nil || !r.merging && (r.planner.Held(s.Now) || s.random.IntN(mergeTicks) != 0) {
 		return
 	}
 	next := s.ranges[i+1]
 	left, leftReady := r.planner.Offer(s.Now, &r.Range, view)
 	right, rightReady := next.planner.Offer(s.Now, &next.Range, view)
 	step, ok := view.PlanMerge(left, right)
-	if r.merging = ok && leftReady && rightReady; r.merging {
+	if r.merging = ok && (r.merging || leftReady && rightReady) && !policy.HasReaders(r.Range.Range) && !policy.HasReaders(next.Range.Range); r.merging {
 		next.planner.Hold(s.Now)
 		if step.Range == next.ID {
 			r = next

@@ -119,7 +119,7 @@ func TestRangesDoNotPileUp(t *testing.T) {
 
 func TestSteadyAndFlappingTrafficMoveNothing(t *testing.T) {
 	here, there := hotSpot(3, 0.7, 100), hotSpot(90, 0.7, 100)
-	steady := warmedUp(Config{Seed: 3, Nodes: 12, Fleet: fleet}, here)
+	steady := warmedUp(Config{Seed: 3, Nodes: 12, Fleet: fleet, Trace: tracer(t)}, here)
 	steady.Run(10*time.Minute, here)
 	if steady.BytesCopied > 0 {
 		t.Errorf("steady traffic took steps %v", steady.Steps)
