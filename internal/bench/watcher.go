@@ -117,7 +117,7 @@ func (w *watcher) show(second int, spot *fleet.HotSpot) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	jump := report.Jump{Second: (spot.From - w.start).Duration().Seconds(), Where: "scattered over the fleet"}
-	if w.Workload.HotSpot.Share > 0 && (len(w.jumps) == 0 || w.jumps[len(w.jumps)-1].Second != jump.Second) {
+	if spec := w.Workload.HotSpot; (spec.Share > 0 || spec.WriteFactor > 1) && (len(w.jumps) == 0 || w.jumps[len(w.jumps)-1].Second != jump.Second) {
 		if spot.Line != nil {
 			plantName, lineName, firstName := w.fleet.Names(spot.Line, slices.Min(spot.Devices))
 			jump.Where = fmt.Sprintf("%d devices from /%s/%s/%s", len(spot.Devices), plantName, lineName, firstName)

@@ -97,3 +97,17 @@ func TestHotSpotRisesAndJumps(t *testing.T) {
 		t.Error("the hot spot did not jump after exactly 60 s")
 	}
 }
+
+func TestHotSpotsTakeTurnsEvenOnOneLine(t *testing.T) {
+	w, err := workload.Load("veltra")
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.Fleet.Plants, w.Fleet.LinesPerPlant, w.HotSpot.Places = 1, 1, 2
+	f := New(w, 7, "", origin)
+	f.Begin(origin, origin+300*Second)
+	devices := func(minute Time) []int { return f.HotSpotAt(origin + minute*60*Second).Devices }
+	if slices.Equal(devices(0), devices(1)) || !slices.Equal(devices(0), devices(4)) || !slices.Equal(devices(1), devices(3)) {
+		t.Error("two hot spots do not alternate")
+	}
+}

@@ -42,6 +42,9 @@ func (f *Fleet) Begin(start, end Time) {
 	var previous *Line
 	for from := start; from < end; from += Length(spec.JumpEvery) {
 		spot := f.drawHotSpot(random, previous)
+		if spec.Places > 0 && len(f.spots) >= spec.Places {
+			spot = f.spots[len(f.spots)-spec.Places]
+		}
 		spot.From, spot.ranks = from, newZipf(len(spot.Devices), spec.Zipf)
 		f.spots, previous = append(f.spots, spot), spot.Line
 		if spec.WriteFactor > 1 {
@@ -65,7 +68,7 @@ func (f *Fleet) drawHotSpot(random *rand.Rand, previous *Line) HotSpot {
 		return HotSpot{Devices: devices}
 	}
 	line := previous
-	for line == previous {
+	for line == nil || line == previous && len(f.Lines) > 1 {
 		line = f.LineOf(random.IntN(f.Devices()))
 	}
 	devices := random.Perm(min(spec.Devices, line.Len()))

@@ -102,6 +102,8 @@ type HotSpot struct {
 	Share     float64       `toml:"share"`
 	Ramp      time.Duration `toml:"ramp"`
 	JumpEvery time.Duration `toml:"jump_every"`
+	// Places, unless it is 0, is how many spots there are. They take turns.
+	Places int `toml:"places"`
 	// Zipf is the exponent of popularity among the hot devices.
 	Zipf float64 `toml:"zipf"`
 	// Scattered draws the devices from the whole fleet instead of one line.
