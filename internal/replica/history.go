@@ -36,7 +36,8 @@ type historyPull struct {
 	r      *replica
 	// data is the replica's when the pull began. A split or a merge voids the pull.
 	data machine.Range
-	// deadline is 0 while background work has the pull.
+	// source was asked, and has until deadline. That is 0 while background work has the pull.
+	source   topology.NodeID
 	deadline time.Duration
 }
 
@@ -73,7 +74,10 @@ func (m *member) needsHistory() bool {
 func (h *Host) tickHistory() {
 	if p := h.history.pull; p != nil {
 		h.rouse()
-		if p.deadline != 0 && h.now >= p.deadline {
+		if p.deadline == 0 {
+			return
+		}
+		if h.watch(p.source); h.now >= p.deadline || !h.live(p.source) {
 			h.endPull(p, false)
 		}
 		return
@@ -110,9 +114,8 @@ func (h *Host) askForHistory(p *historyPull, want []byte) {
 		h.endPull(p, false)
 		return
 	}
-	p.deadline = h.now + historyTimeout
-	source := sources[(r.pullSource+int(r.id))%len(sources)]
-	h.tell(r, source.Node, message{kind: kindWantHistory, number: p.number, payload: append(keys.AppendSpan(nil, r.state.desc.Span), want...)})
+	p.source, p.deadline = sources[(r.pullSource+int(r.id))%len(sources)].Node, h.now+historyTimeout
+	h.tell(r, p.source, message{kind: kindWantHistory, number: p.number, payload: append(keys.AppendSpan(nil, r.state.desc.Span), want...)})
 }
 
 // serveHistory goes by span, because the two nodes may be on different sides of a split or merge.

@@ -117,6 +117,21 @@ func TestALeaderThatLacksHistoryLearnsOfASplitFromItsSource(t *testing.T) {
 	c.check()
 }
 
+func TestAPullDoesNotWaitForASourceThatHasDied(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	var source topology.NodeID
+	c.lose = func(_, to topology.NodeID, m message) bool {
+		if m.kind == kindWantHistory && source == 0 {
+			source = to
+			c.crash(source)
+		}
+		return false
+	}
+	c.loseHistory(3, 1)
+	c.await("the first request", time.Second, func() bool { return source != 0 })
+	c.await("the history", historyTimeout/2, func() bool { return c.replica(3, devices).complete })
+}
+
 func TestHistoryComesFromAPeerThatHasNotSplitYet(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	c.lose = func(_, to topology.NodeID, m message) bool { return to == 2 && m.kind != kindWantHistory }
