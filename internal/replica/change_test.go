@@ -200,6 +200,34 @@ func TestAMergedAwayReplicaStaysWhileItsLeftNeighbourHoldsASplit(t *testing.T) {
 	c.check()
 }
 
+// A snapshot would cost node 3 its history, on which the left side's majority may count.
+// After the abort it needs one, since the thaw cannot be committed without it.
+func TestAFrozenReplicaTakesNoSnapshotUntilItsMergeIsAborted(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	right := c.split(devices, testKey(5))
+	c.settle()
+	leader, frozen := c.replica(1, right), c.replica(3, right)
+	c.lose = func(_, _ topology.NodeID, m message) bool { return m.kind == kindMergeReport }
+	c.node(1).host.StartChange(devices, Merge{}, func(error) {})
+	c.await("the freeze", time.Second, func() bool { return frozen.state.frozen })
+	c.isolate(3)
+	c.node(1).host.administer(leader, &command{kind: commandFreeze}, nil)
+	c.await("one more entry", time.Second, func() bool { return leader.state.index > frozen.state.index })
+	leader.log.trim(leader.state.index)
+	clear(c.cut)
+	c.lose = func(from, _ topology.NodeID, m message) bool {
+		return m.kind == kindMergeReport || from == 2 && m.rangeID == right && m.kind == kindRaft
+	}
+	imports := c.node(3).store.imports
+	c.await("the abort", time.Second, func() bool { return c.replica(1, devices).state.merge.phase == mergeAborted })
+	if c.node(3).store.imports != imports {
+		t.Fatal("node 3 took a snapshot during the merge")
+	}
+	c.await("the thaw", 2*time.Second, func() bool { return !leader.state.frozen })
+	c.lose = nil
+	c.check()
+}
+
 func TestAMergeThatNoStoreHasSavedIsReplayed(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	right := c.split(devices, testKey(5))

@@ -77,12 +77,20 @@ func (r *replica) holdsSplit(index uint64) bool {
 }
 
 func (r *replica) unappliedCuts(index uint64) (cuts []Cut) {
-	for _, entry := range r.log.entries[r.state.index-r.log.baseIndex : index-r.log.baseIndex] {
-		if data := entry.GetData(); len(data) > 0 && commandKind(data[0]) == commandSplit {
-			// An entry that cannot be read stops the Host when it is applied.
-			c, _ := decodeCommand(entry)
-			cuts = append(cuts, c.cuts...)
-		}
+	for _, c := range r.unapplied(commandSplit, index) {
+		cuts = append(cuts, c.cuts...)
 	}
 	return cuts
+}
+
+// unapplied returns the commands of one kind among the replica's unapplied entries up to index.
+func (r *replica) unapplied(kind commandKind, index uint64) (commands []command) {
+	for _, entry := range r.log.entries[r.state.index-r.log.baseIndex : index-r.log.baseIndex] {
+		if data := entry.GetData(); len(data) > 0 && commandKind(data[0]) == kind {
+			// An entry that cannot be read stops the Host when it is applied.
+			c, _ := decodeCommand(entry)
+			commands = append(commands, c)
+		}
+	}
+	return commands
 }

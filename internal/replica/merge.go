@@ -141,6 +141,9 @@ func (h *Host) handleMergeStep(m *message) {
 		report = rightMovedOn
 	case !h.usable(r) || r.state.desc.Generation < m.number:
 	case m.flag || !r.state.frozen:
+		if m.flag {
+			r.abortedAt = m.number
+		}
 		h.proposeMergeStep(r, m.flag)
 	case r.complete:
 		report = rightFrozen
@@ -150,6 +153,12 @@ func (h *Host) handleMergeStep(m *message) {
 		index: uint64(m.rangeID), number: m.number, term: uint64(report),
 	}
 	h.afterSync(func() { h.send(node, answer) })
+}
+
+// knowsOfAbort reports whether the merge that r may be frozen for is known to be off.
+func (r *replica) knowsOfAbort() bool {
+	generation := r.state.desc.Generation
+	return r.abortedAt == generation || slices.ContainsFunc(r.unapplied(commandThaw, r.log.lastIndex()), func(c command) bool { return c.generation == generation })
 }
 
 func (h *Host) proposeMergeStep(r *replica, thaw bool) {

@@ -67,7 +67,8 @@ const (
 	// kindClose tells the leader that the range is being read. flag says that a
 	// reader is waiting, for stamp number at most.
 	kindClose
-	// kindOffer offers snapshot number, whose state is payload.
+	// kindOffer offers snapshot number, whose state is payload. flag says that the state
+	// is frozen for a merge that was aborted.
 	kindOffer
 	// kindPull asks for chunk index of snapshot number.
 	kindPull

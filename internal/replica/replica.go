@@ -81,6 +81,8 @@ type replica struct {
 
 	saving        bool
 	unsavedSplits int
+	// abortedAt is the last generation at which the left neighbour asked for a thaw.
+	abortedAt uint64
 	// doomedAt is when the range was first known to be merged away, or 0.
 	doomedAt time.Duration
 	// discardUpTo is the replica id for the tombstone of a replica that is dropping.

@@ -72,6 +72,10 @@ func (h *Host) admit(offer *message, s *state) (replaces []*replica, wanted bool
 		// Entries that this node acknowledged would be lost. A newer snapshot will do.
 		return answer(kindDecline)
 	}
+	if r != nil && r.condition == running && r.state.frozen && r.state.desc.Generation == s.desc.Generation && !offer.flag {
+		// The left side may count on this node to hold all of the merged range's history.
+		return answer(kindDecline)
+	}
 	for _, other := range h.ordered {
 		if other != r && !other.state.desc.Span.Overlaps(s.desc.Span) {
 			continue

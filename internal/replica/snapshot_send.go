@@ -130,7 +130,9 @@ func (h *Host) receiversOf(source *snapshotSource) []*outgoingSnapshot {
 
 func (h *Host) sendOffer(s *outgoingSnapshot) {
 	s.offeredAt = h.now
-	h.send(s.to.Node, s.message(kindOffer, s.r.state.encode()))
+	offer := s.message(kindOffer, s.r.state.encode())
+	offer.flag = s.r.state.frozen && s.r.knowsOfAbort()
+	h.send(s.to.Node, offer)
 }
 
 func (s *outgoingSnapshot) message(kind messageKind, payload []byte) message {
