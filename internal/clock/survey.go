@@ -18,7 +18,7 @@ const (
 )
 
 // survey finds a bound on everything ever read from a set. It seals the set, or
-// brings a forgetful keeper up to date.
+// brings a forgetful node up to date.
 type survey struct {
 	// round is 0 unless the survey is under way.
 	round            uint64
@@ -60,7 +60,7 @@ func (c *Clock) newSurvey() survey {
 // tendSurveys returns when to call it next.
 func (c *Clock) tendSurveys() time.Duration {
 	k := &c.keeper
-	if k.vouched && k.wanted.forgetful && c.recovery.round == 0 && c.set.Contains(c.self) {
+	if k.vouched && k.wanted.forgetful && c.recovery.round == 0 {
 		c.recovery = c.newSurvey()
 	}
 	if c.sealing.round != 0 && c.now >= c.sealing.startedAt+patience {
@@ -114,7 +114,8 @@ func (c *Clock) onReport(from topology.NodeID, report message) {
 			c.endSealing(Handoff{c.sealing.highest.stamp, c.sealing.highest.version}, nil)
 		}
 	case c.recovery.round:
-		if c.recovery.add(c.set, from, report) {
+		// A node outside the set needs to know that there is no later one, in which it may have served.
+		if c.recovery.add(c.set, from, report) && (c.set.Contains(c.self) || !c.recovery.sawSeal) {
 			c.keeper.recover(c.recovery, c.now)
 			c.recovery = survey{}
 		}
