@@ -34,6 +34,9 @@ type Config struct {
 	Schema  cluster.Schema
 	Monitor *monitor.Monitor
 	Console *console.Console
+	// AwaitTurn returns once the node has time to decode about that much line protocol, or
+	// why it has none.
+	AwaitTurn func(ctx context.Context, textBytes int64) error
 	// Ready returns why the node should not be sent work, or nil.
 	Ready func(ctx context.Context) error
 	Log   *slog.Logger

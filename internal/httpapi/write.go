@@ -69,6 +69,12 @@ func (a *api) write(r *http.Request, from caller) (status, saved int, reply any)
 		return fail(http.StatusBadRequest, err)
 	}
 
+	queued := time.Now()
+	if err := a.AwaitTurn(r.Context(), textBytes(r)); err != nil {
+		return fail(http.StatusServiceUnavailable, fmt.Errorf("%w; nothing was saved", err))
+	}
+	from.waited += time.Since(queued)
+
 	buffers := a.buffers.Get().(*writeBuffers)
 	held := &heldReader{budget: a.bodyBytes}
 	defer func() {
@@ -85,7 +91,7 @@ func (a *api) write(r *http.Request, from caller) (status, saved int, reply any)
 	batch := buffers.decoder.Decode(buffers.body.Bytes(), precision, from.catalog, a.Schema.Now())
 	var rejections []cluster.Rejection
 	if len(batch.Readings) > 0 {
-		// The wait for the catalog counts toward the request's patience. A slow upload does not.
+		// The waits for the catalog and for a turn count toward the request's patience. A slow upload does not.
 		ctx := cluster.WithArrival(r.Context(), arrival(time.Now().Add(-from.waited)))
 		if rejections, err = a.Writer.WriteReadings(ctx, batch.Readings); err != nil {
 			return fail(http.StatusServiceUnavailable, fmt.Errorf("%w; sending the whole request again is safe", err))
@@ -96,6 +102,18 @@ func (a *api) write(r *http.Request, from caller) (status, saved int, reply any)
 		return http.StatusNoContent, saved, nil
 	}
 	return http.StatusBadRequest, saved, describePartialWrite(batch, rejections, saved)
+}
+
+// textBytes guesses the length of a request's text before it is read.
+func textBytes(r *http.Request) int64 {
+	const usualBytes, gzipRatio = 128 << 10, 10
+	switch {
+	case r.ContentLength < 0:
+		return usualBytes
+	case r.Header.Get("Content-Encoding") != "":
+		return min(r.ContentLength, MaxBodyBytes) * gzipRatio
+	}
+	return r.ContentLength
 }
 
 type arrival time.Time

@@ -219,7 +219,8 @@ func (n *Node) startServers() error {
 	go n.sqlServer.Serve(n.sqlPort.open())
 
 	n.httpServer = httpapi.NewServer(httpapi.Config{
-		Node: n.ID(), Reader: n.router, Writer: n.router, Schema: n.meta, Monitor: n.monitor, Ready: n.Ready, Log: n.log,
+		Node: n.ID(), Reader: n.router, Writer: n.router, Schema: n.meta, Monitor: n.monitor, Log: n.log,
+		AwaitTurn: n.router.AwaitTurn, Ready: n.Ready,
 		Console: &console.Console{Engine: n.engine, Admin: n.balancer, Observer: n.balancer, Schema: n.meta, Monitor: n.monitor},
 	})
 	var listener net.Listener = n.httpPort.open()

@@ -31,7 +31,7 @@ func (h *Host) applyEntry(r *replica, entry *raftpb.Entry) {
 		h.fail(fmt.Errorf("entry %d of range %d: %w", entry.GetIndex(), r.id, err))
 		return
 	}
-	proposed := r.takePending(c.sequence)
+	proposed := h.takePending(r, c.sequence)
 	if c.kind == commandWrites {
 		h.applyWrites(r, &c, proposed.proposals)
 		return

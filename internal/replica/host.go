@@ -65,6 +65,8 @@ type Host struct {
 	flushPosted bool
 	flushStep   func()
 	scratch     []byte
+	// loggedBytes is the sum over all replicas' pending entries.
+	loggedBytes int
 
 	// tickAt is when the next tick is due. Timers set for another time do nothing.
 	tickAt, reviewAt, busyUntil time.Duration

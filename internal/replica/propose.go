@@ -26,6 +26,9 @@ const (
 	promptBytes = 32 << 10
 	// maxEntryBytes bounds an entry of more than one write.
 	maxEntryBytes = 256 << 10
+	// maxLoggedBytes bounds the writes that a node has proposed and not applied, beyond one
+	// entry for each range. The others wait outside the log, where entries that close pass them.
+	maxLoggedBytes = 1 << 20
 	// maxUnapplied bounds the entries that a leader runs ahead of its majority.
 	maxUnapplied = 512
 )
@@ -58,6 +61,7 @@ type pendingEntry struct {
 	deadline       time.Duration
 	// An entry holds either proposals or one administrative command.
 	proposals []proposal
+	bytes     int
 	applied   func(tookEffect bool)
 }
 
@@ -170,13 +174,14 @@ func (h *Host) proposeDue(r *replica) {
 		return
 	}
 	count, size := 0, 0
-	for count < len(r.queued) && (count == 0 || size+len(r.queued[count].command) <= maxEntryBytes) {
+	room := len(r.pending) == 0 || h.loggedBytes < maxLoggedBytes
+	for room && count < len(r.queued) && (count == 0 || size+len(r.queued[count].command) <= maxEntryBytes) {
 		size += len(r.queued[count].command)
 		count++
 	}
 	proposals := r.queued[:count:count]
 	r.queued, r.queuedBytes = r.queued[count:], r.queuedBytes-size
-	if r.urgent = len(r.queued) > 0; !r.urgent {
+	if r.urgent = room && len(r.queued) > 0; len(r.queued) == 0 {
 		r.queued = nil
 	}
 	c := command{kind: commandWrites, close: h.stampToClose(r), writes: make([]write, count)}
@@ -186,7 +191,7 @@ func (h *Host) proposeDue(r *replica) {
 	for i := range proposals {
 		c.writes[i] = proposals[i].write
 	}
-	if !h.proposeEntry(r, &c, pendingEntry{proposals: proposals}) {
+	if !h.proposeEntry(r, &c, pendingEntry{proposals: proposals, bytes: size}) {
 		h.failAll(proposals, &Refusal{Reason: NotLeader, Range: r.state.desc})
 		return
 	}
@@ -214,6 +219,7 @@ func (h *Host) proposeEntry(r *replica, c *command, pending pendingEntry) bool {
 			pending.deadline = pending.proposals[0].deadline
 		}
 		r.pending = append(r.pending, pending)
+		h.loggedBytes += pending.bytes
 	}
 	h.markDirty(r)
 	return true
@@ -235,16 +241,21 @@ func (h *Host) administer(r *replica, c *command, applied func(tookEffect bool))
 }
 
 // takePending returns what waits for the entry that is being applied.
-func (r *replica) takePending(sequence uint64) pendingEntry {
+func (h *Host) takePending(r *replica, sequence uint64) pendingEntry {
 	if len(r.pending) == 0 || r.pending[0].term != r.state.term || r.pending[0].sequence != sequence {
 		return pendingEntry{}
 	}
-	return r.popPending()
+	return h.popPending(r)
 }
 
-func (r *replica) popPending() pendingEntry {
+func (h *Host) popPending(r *replica) pendingEntry {
 	first := r.pending[0]
 	r.pending = slices.Delete(r.pending, 0, 1)
+	h.loggedBytes -= first.bytes
+	if r.queuedBytes >= promptBytes && r.leading != nil {
+		h.hurry(r)
+		h.proposeSoon(r)
+	}
 	return first
 }
 
@@ -252,7 +263,7 @@ func (r *replica) popPending() pendingEntry {
 // they been committed, they would have come first.
 func (h *Host) refuseOvertaken(r *replica) {
 	for len(r.pending) > 0 && r.pending[0].term < r.state.term {
-		lost := r.popPending()
+		lost := h.popPending(r)
 		h.failAll(lost.proposals, r.refuse(NotLeader))
 		if lost.applied != nil {
 			lost.applied(false)
@@ -262,7 +273,7 @@ func (h *Host) refuseOvertaken(r *replica) {
 
 func (h *Host) expireProposals(r *replica) {
 	for len(r.pending) > 0 && h.now >= r.pending[0].deadline {
-		h.failAll(r.popPending().proposals, r.outcomeUnknown("no majority answered in time"))
+		h.failAll(h.popPending(r).proposals, r.outcomeUnknown("no majority answered in time"))
 	}
 	if len(r.queued) > 0 && h.now >= r.queued[0].deadline {
 		h.failQueued(r, r.refuse(Overloaded))
@@ -277,8 +288,7 @@ func (h *Host) failQueued(r *replica, refusal *Refusal) {
 // failProposals refuses what was never proposed, and gives the rest the other error.
 func (h *Host) failProposals(r *replica, refusal *Refusal, other error) {
 	h.failQueued(r, refusal)
-	for _, entry := range r.pending {
-		h.failAll(entry.proposals, other)
+	for len(r.pending) > 0 {
+		h.failAll(h.popPending(r).proposals, other)
 	}
-	r.pending = nil
 }

@@ -1,28 +1,37 @@
 package replica
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"shoal/internal/topology"
 )
 
-func TestUrgentWritesReachReadReplicasOnceATick(t *testing.T) {
-	c := newCluster(t, 1, 4, 3)
-	c.mustChange(devices, AddReadReplica{4})
-	c.canRead(4, testKey(1))
-	c.keepReading(4, testKey(1), 5*time.Second)
-	c.run(2 * time.Second)
-	before, written := c.messages, 0
-	for range 1000 {
-		c.node(1).host.Propose(Proposal{Range: devices, Floor: c.clock(), Command: mustMarshal(record{}), Urgent: true}, func(_ topology.Stamp, _ []byte, err error) {
-			if err == nil {
-				written++
+func TestAFloodOfWritesWaitsOutsideTheLog(t *testing.T) {
+	const writes = 100
+	c := newCluster(t, 1, 3, 3)
+	leader := c.awaitLeader(devices)
+	for _, n := range c.nodes {
+		n.diskDelay = 10 * time.Millisecond
+	}
+	longest := c.keepReading(2, testKey(1), time.Second)
+	c.run(200 * time.Millisecond)
+	*longest = 0
+	large, saved := append(mustMarshal(record{}), bytes.Repeat([]byte{' '}, maxEntryBytes)...), 0
+	for range writes {
+		c.node(leader).host.Propose(Proposal{Range: devices, Floor: c.clock(), Command: large}, func(_ topology.Stamp, _ []byte, err error) {
+			if saved++; err != nil {
+				t.Error(err)
 			}
 		})
-		c.run(time.Millisecond)
 	}
-	if c.messages-before > 3*2*50+6 || written < 950 {
-		t.Errorf("a second took %d messages, and answered %d writes", c.messages-before, written)
+	r, most := c.replica(leader, devices), 0
+	c.await("the writes", time.Second, func() bool {
+		most = max(most, len(r.pending)*len(large))
+		return saved == writes
+	})
+	if left := c.node(leader).host.loggedBytes; most > maxLoggedBytes+len(large) || left != 0 || *longest > 0 {
+		t.Errorf("%d bytes were in the log at once, %d are still counted, and a reader waited %v", most, left, *longest)
 	}
 }

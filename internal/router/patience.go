@@ -153,6 +153,9 @@ func within[T any](ctx context.Context, r *Router, what string, step func(contex
 	}
 	switch {
 	case err == nil || ctx.Err() != nil:
+	case r.lightGate.refusedAfter(began):
+		// This node may only have been too busy to hear the answer.
+		err = r.shed()
 	case bounded.Err() == nil:
 		err = p.explain(err)
 	case left < electionTime:

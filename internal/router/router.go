@@ -105,6 +105,7 @@ type Router struct {
 	refresher            refresher
 	finishing            requestSet
 	lightGate, heavyGate gate
+	turnstile            turnstile
 	// returns has the times at which refused nodes may ask again, and refusals those at
 	// which this node's clients are told.
 	returns, refusals timetable
@@ -131,6 +132,7 @@ func New(config Config) *Router {
 	// Replies to an earlier run of this node must not match this run's calls.
 	r.calls = callTable{last: config.Scheduler.Random() >> 1, waiting: map[uint64]*inbox{}}
 	r.serving.requests = map[servedRequest]servedCall{}
+	r.turnstile.queue.slots = 1
 	r.light.slots = config.Cores
 	r.heavy.slots = min(max(config.Cores/2, 1), maxHeavySlots)
 	r.lightGate = gate{slots: config.Cores, least: minServing * config.Cores, most: maxServing * config.Cores}
