@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -13,7 +14,10 @@ import (
 
 const (
 	// A node refuses light reads that would queue for more than maxBacklog.
-	maxBacklog = 250 * time.Millisecond
+	// The estimate is noisy, so it must first have been that high for burstLength, unless it is
+	// four times as high.
+	maxBacklog  = 250 * time.Millisecond
+	burstLength = 100 * time.Millisecond
 	// Whatever they cost, a core takes at least minServing of them, and at most maxServing.
 	minServing, maxServing = 96, 2048
 	// maxServingHeavy bounds the heavy reads that a node has taken and not answered.
@@ -49,6 +53,8 @@ type gate struct {
 	work, interval time.Duration
 	// lastLeft is the last departure, or 0 if it left no queue.
 	lastLeft time.Duration
+	// fullSince is when reads began to find the backlog too long, or 0.
+	fullSince time.Duration
 
 	// queued is the backlog, and refused the time of the last refusal.
 	queued, refused atomic.Int64
@@ -58,7 +64,7 @@ type gate struct {
 func (g *gate) enter(now time.Duration) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.held >= g.most || (g.held >= g.least && g.backlog() >= maxBacklog) {
+	if g.held >= g.most || g.congestedLocked(now) {
 		g.refused.Store(int64(now))
 		return false
 	}
@@ -66,12 +72,22 @@ func (g *gate) enter(now time.Duration) bool {
 	return true
 }
 
+func (g *gate) congestedLocked(now time.Duration) bool {
+	backlog := g.backlog()
+	if g.held < g.least || backlog < maxBacklog {
+		g.fullSince = 0
+		return false
+	}
+	g.fullSince = cmp.Or(g.fullSince, now)
+	return now-g.fullSince >= burstLength || backlog >= 4*maxBacklog || g.refusedAfter(now-maxBacklog)
+}
+
 func (g *gate) leave(now, work time.Duration) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.work += (min(work, lightLimit) - g.work) / 64
+	g.work += (min(work, lightLimit) - g.work) / 128
 	if g.lastLeft != 0 {
-		g.interval += (min(now-g.lastLeft, lightLimit) - g.interval) / 64
+		g.interval += (min(now-g.lastLeft, lightLimit) - g.interval) / 256
 	}
 	if g.lastLeft = 0; g.held > g.slots {
 		g.lastLeft = now

@@ -7,22 +7,41 @@ import (
 	"shoal/internal/topology"
 )
 
-func TestAGateBoundsTheWaitOfItsReads(t *testing.T) {
+func TestAGateTakesABurstAndThenBoundsTheWait(t *testing.T) {
 	const cost = time.Millisecond
 	g, now := gate{slots: 1, least: minServing, most: maxServing}, time.Second
-	burst := func() (wait time.Duration) {
-		admitted := 0
+	fill := func() (wait time.Duration) {
 		for g.enter(now) {
-			admitted++
 		}
-		for range admitted {
+		return time.Duration(g.held) * cost
+	}
+	serve := func(count int) {
+		for range count {
 			now += cost
 			g.leave(now, cost/2)
 		}
-		return time.Duration(admitted) * cost
 	}
-	if first, second := burst(), burst(); first != maxServing*cost || second < maxBacklog || second > maxBacklog+maxBacklog/10 {
-		t.Errorf("the gate took %v of reads before it knew their cost, and then %v", first, second)
+	near := func(got, want time.Duration) bool { return got >= want && got < want+want/10 }
+	unmeasured := fill()
+	serve(g.held)
+	burst := fill()
+	serve(g.held - minServing)
+	g.refused.Store(int64(now))
+	if lasting := fill(); unmeasured != maxServing*cost || !near(burst, 4*maxBacklog) || !near(lasting, maxBacklog) {
+		t.Errorf("the gate took %v of reads before it knew their cost, then %v at once, and %v in an overload", unmeasured, burst, lasting)
+	}
+}
+
+func TestHiccupsDoNotMakeAGateRefuseAShortQueue(t *testing.T) {
+	g, now := gate{slots: 3, least: 3 * minServing, most: 3 * maxServing}, time.Second
+	for i := range 2000 {
+		if now += 20 * time.Microsecond; !g.enter(now) {
+			t.Fatalf("read %d was refused, with a backlog of %v", i, g.backlog())
+		}
+		if i >= 1000 && i%200 == 0 {
+			now += lightLimit
+			g.leave(now, lightLimit)
+		}
 	}
 }
 
