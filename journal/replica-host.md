@@ -83,9 +83,12 @@ the timers away from a library means owning every state that they used to end.
 `shoal torture` also showed one slow disk keeping a range frozen past its clients' patience. A freeze waited
 up to 3 s for a checkpoint on every node. It now needs only the log's sync, and is given 0.5 s.
 
-One gap remains. A voter that takes a snapshot has incomplete history until it has pulled from a complete
-peer. If the last complete replica's disk is lost in that window, the range stays incomplete. Closing it
-means pulling history before the snapshot is installed, which needs a change in the store.
+Rules 1 and 2 only narrowed a window in which one lost disk took history with it. [Catching up](catching-up.md) closed that,
+and made rule 2 needless.
+
+Reading the code again found two more ways in which one lost disk ended a range (2626192). The right side of a merge was dropped
+2 s after word of a later split at the same key, even if its left neighbour held both entries and was of their majority. And a
+broken replica declined every snapshot from a peer that did not know its own last entries to be committed, and never told it.
 
 I also removed each rule in turn. Tests caught the floor, `last`, `closed+1`, the `closed` check, the
 freeze, the sync, acknowledging before the sync, both old-disk checks and the tombstone. They did

@@ -37,22 +37,35 @@ honest result was seven of ten in 1,000 seeds.
 | 1 of 15,000 | A leader that had been cut off never stepped down, and refused its vote to a member that it had not heard of | e623a9f |
 | Once refusals were timed | A node that could send but not hear looked alive, and a command that a leader sat on did not count as trouble | 76032ca |
 | 1 of 100,032 | A stale voter followed a leader that its own members lacked, could not probe it, and refused pre-votes for ever | 0f9baa3 |
+| 1 of about 30,000, once runs lost several disks | A node whose disk had been restored was made a keeper long after, and still counted as forgetful. One more lost disk stopped the clock for good | 5b8645b |
 | Scripted | A leader whose network turned slow kept leading for most of a second: p99 156 ms | 6c1b59a |
 | Scripted | `40003` where `58000` was true, and a paused node that was never suspected | b8d1575, 0ad9ba4 |
 
-No seed has shown a wrong answer from the stamping rules. Every serious bug was about who keeps data while
+[Known bugs](known-bugs.md) has the test for each. No seed has shown a wrong answer from the stamping rules. Every serious bug was about who keeps data while
 members change.
 
 The timing of refusals was first a check that failed the seed. After those fixes it still failed 2 seeds in 5,000,
 where trouble began, or a working node died, just as the two seconds ran out. Meeting it there would mean ending
-healthy queries at 2 s. So it is counted instead, and the promise is missed in those cases.
+healthy queries at 2 s. So for a while it was only counted. Since a request has one deadline (cfa03bc), it fails the seed again.
 
 ## The long run
 
 Seeds 1 to 100,032 ran at 44c8699, on 192 cores, in under two minutes. None had a wrong answer or a lost write.
-One (15980) left a range without a leader, and 131 refusals were late. That seed passes with 0f9baa3, but the
-long run was not repeated after it. Three attempts to script the case all recovered without the fix, so it has no
-regression test of its own.
+One (15980) left a range without a leader, and 131 refusals were late.
+
+## Where it was blind
+
+Those 100,032 seeds missed a loss of data that was already known ([catching up](catching-up.md)). The reasons:
+
+| Blind spot | Change |
+| --- | --- |
+| Readings were archived only once their stamps were forgotten, 2 s or more into a run of 4 s | Most runs keep only 4 or 16 recent readings. A run now has about two snapshots that leave a replica without history |
+| The loss needed one particular disk to go in one short window | A check after every save that two disks hold everything. With the fix removed, 2 of the first 200 seeds fail it |
+| A run ended once a majority served | It ends once every replica is rebuilt, and may lose three disks in turn |
+| The model served history that real storage would refuse | It asks for the same span and appends |
+
+A model that is kinder than the real thing hides bugs without any sign. Counting how often each state is reached would have
+shown the first row, so `TestSeeds` now fails if catching up, recent-only reads or disk losses become rare.
 
 ## Speed
 
