@@ -159,10 +159,15 @@ func (b *Balancer) awaitLeaders(ctx context.Context, cuts []replica.Cut) {
 func (b *Balancer) loadByPiece(id topology.RangeID, cuts []keys.Key) []rangeLoad {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	r := &b.ledLocked(id).state
+	led := b.ledLocked(id)
+	r, surging := &led.state, led.planner.Surging(b.now())
 	reads, writes := sharesByPiece(r.Reads, cuts), sharesByPiece(r.Writes, cuts)
 	loads := make([]rangeLoad, len(cuts)+1)
 	for piece := range loads {
+		if surging && reads[piece] < policy.HotLineShare {
+			// A surge has too few samples to tell a warm piece from a cold one.
+			reads[piece] = 0
+		}
 		loads[piece] = rangeLoad{reads[piece] * r.ReadLoad, writes[piece] * r.WriteLoad}
 	}
 	return loads

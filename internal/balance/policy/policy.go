@@ -180,7 +180,8 @@ func (p *Planner) Surge(now time.Duration, r *topology.Range, node topology.Node
 	return true
 }
 
-func (p *Planner) surging(now time.Duration) bool { return now < p.surgeUntil }
+// Surging reports whether the range is being spread because of a surge.
+func (p *Planner) Surging(now time.Duration) bool { return now < p.surgeUntil }
 
 // Hold keeps the range where an operator, or a neighbour that will merge with it,
 // is putting it.

@@ -23,6 +23,8 @@ const (
 	filledAfter = 3 * time.Second
 	// maxBytes is above a large line's month of history.
 	maxBytes = 32 << 30
+	// HotLineShare is the part of a range's load for which a line is set apart.
+	HotLineShare = 0.25
 	// maxWays bounds the pieces of one split.
 	maxWays = 64
 	// These bound the share of the reads' cost that a cut may cross. A line's edge is
@@ -97,7 +99,7 @@ func (p *Planner) splitForLoad(now time.Duration, r *Range, c *Cluster) (Step, b
 	cuts := heat.aroundHotLines()
 	// Pieces help only once they have moved. Readers are quicker in a surge or where there is
 	// much history to move, and enough where some are spreading the range already.
-	slowToMove := p.surging(now) || r.Bytes > maxQuickMoveBytes || HasReaders(r.Range)
+	slowToMove := p.Surging(now) || r.Bytes > maxQuickMoveBytes || HasReaders(r.Range)
 	if !slowToMove || r.WriteLoad > c.fairShare()/2 || len(r.Replicas) >= maxReplicas {
 		// The fair share lags behind a new load, and more pieces than nodes are no use.
 		ways := min(math.Ceil(1.5*r.share()/c.fairShare()), maxWays, float64(len(c.live)))
@@ -167,7 +169,7 @@ func (h *heat) crossing(cut keys.Key) float64 {
 	return crossed
 }
 
-// aroundHotLines returns the cuts that set apart each line with a quarter of the load.
+// aroundHotLines returns the cuts that set apart each line with HotLineShare of the load.
 func (h *heat) aroundHotLines() []keys.Key {
 	shares := map[keys.Span]float64{}
 	for _, s := range h.spots {
@@ -176,7 +178,7 @@ func (h *heat) aroundHotLines() []keys.Key {
 	var cuts []keys.Key
 	for i := 1; i < len(h.runs); i++ {
 		before, line := lineOf(h.runs[i-1].Start), lineOf(h.runs[i].Start)
-		if before != line && max(shares[before], shares[line]) >= 0.25 && h.crossing(line.Start) <= mostCrossingBetweenLines {
+		if before != line && max(shares[before], shares[line]) >= HotLineShare && h.crossing(line.Start) <= mostCrossingBetweenLines {
 			cuts = append(cuts, line.Start)
 		}
 	}

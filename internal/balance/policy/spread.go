@@ -40,7 +40,7 @@ func (c *Cluster) CanAddReaders(r *topology.Range) bool {
 // addReadReplica thins out the reads of a hot range that cannot be cut.
 func (p *Planner) addReadReplica(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 	why, wanted := "no cut would part them", maxGrowth*len(r.Replicas)
-	if p.surging(now) {
+	if p.Surging(now) {
 		// Saturated nodes measure what they serve, which is less than they are asked.
 		why = "they rose too fast to wait for moves"
 	} else {
