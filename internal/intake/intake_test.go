@@ -136,9 +136,10 @@ func TestOnlyClientsThatWaitForEachAnswerAreHurried(t *testing.T) {
 		hurry bool
 	}{
 		"one client":             {func(int) []*Conn { return conns[:1] }, true},
+		"one and a passer-by":    {func(beat int) []*Conn { return conns[min(beat%100, 1):][:1] }, true},
 		"all at every beat":      {func(int) []*Conn { return conns }, true},
 		"a pool in rotation":     {func(beat int) []*Conn { return conns[beat%5*8:][:8] }, false},
-		"a pool that is a stack": {func(beat int) []*Conn { return conns[:12-beat%8] }, false},
+		"a pool that is a stack": {func(beat int) []*Conn { return conns[:16-beat%4*4] }, false},
 	} {
 		var tempo tempo
 		now := time.Unix(1, 0)

@@ -28,8 +28,10 @@ type tempo struct {
 // It reports whether the next batch should follow at once.
 func (t *tempo) note(now time.Time, batch []*Conn, engaged int) (hurry bool) {
 	if now.After(t.windowEnds) {
-		t.window, t.windowEnds = t.window+1, now.Add(talkWindow)
-		t.talkers, t.lastTalkers = 0, t.talkers
+		if t.lastTalkers = t.talkers; now.Sub(t.windowEnds) > talkWindow {
+			t.lastTalkers = 0
+		}
+		t.window, t.windowEnds, t.talkers = t.window+1, now.Add(talkWindow), 0
 	}
 	for _, c := range batch {
 		if c.talkedIn != t.window {
@@ -37,7 +39,8 @@ func (t *tempo) note(now time.Time, batch []*Conn, engaged int) (hurry bool) {
 			t.talkers++
 		}
 	}
-	if t.full++; 10*engaged < 9*max(t.talkers, t.lastTalkers) {
+	// One talker may be a passing client, such as a health check.
+	if t.full++; 10*(engaged+1) < 9*max(t.talkers, t.lastTalkers) {
 		t.full = 0
 	}
 	if t.full >= fullBeats {
