@@ -60,6 +60,23 @@ does not settle the matter.
 - Fencing a query does not switch off rules that rewrite its calls or subqueries. So the spellings also go to PostgreSQL
   (`internal/sql/difftest/testdata/queries/spellings.sql`).
 
+## Through the protocols
+
+`BenchmarkProtocols` then sent all 252 forms through a three-node cluster. We expected a gap between text, unnamed and prepared
+statements, and found none: the medians were 0.32, 0.30 and 0.28 ms. The worst gaps to the floor were still in plans. In µs,
+in one process:
+
+| Spelling, over a line | Before | After | Rule |
+| --- | --- | --- | --- |
+| A bound from `clock_timestamp()` | 306,000 | As `now()` | Read it once. We had left it as "different for each row", but a scan that took no time is a legal run |
+| `min(now() - ts)`, `max(extract(epoch FROM ts))` | 8,790 | 51 | The newest reading decides |
+| `bool_or(value > 2)` | 1,770 | 52 | The highest decides |
+| `avg((value > 0.9)::int)`, which most sensors cross | 3,540 | 954 | Two counts |
+| Grouped by `to_char`, or by an hour plus five-minute steps | 6,380 and 4,830 | 840 and 900 | Merge the devices' buckets, then label them |
+
+The last rule first applied to any label. A test of plans showed what that does to `extract(minute FROM ts)`: a row for every
+minute of history, in place of 60. It now needs a label with the date in it.
+
 ## Still slow
 
 | Over a line | Time | Why it was left |
@@ -68,7 +85,6 @@ does not settle the matter.
 | Percentiles, regressions, histograms | 4 to 17 ms | They need every reading |
 | A threshold that most sensors cross | 1.2 to 1.9 ms | So does it |
 | Buckets of three readings | 3 to 5 ms | A row for each device and bucket |
-| A bound from `clock_timestamp()` | The whole history | It differs for each row, in PostgreSQL too |
 | A subquery for each of a top ten | 11 rounds | Joining would read the whole line for ten rows |
 
 Branches of a `UNION` and untied subqueries still take their rounds one after another. Running them together would save waiting and no CPU,

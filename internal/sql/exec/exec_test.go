@@ -138,7 +138,7 @@ func TestWideOrLongReadsAreHeavy(t *testing.T) {
 func TestLargeResultsStreamInPages(t *testing.T) {
 	const devices, samples = 300, 400
 	c := sqltest.New(t)
-	loadPlant(t, c, devices, samples)
+	loadPlant(t, c, c, devices, samples)
 	c.Cut(keys.Device("p01", "l0", "d0150"))
 	var count int
 	var last string
@@ -196,7 +196,7 @@ func TestOneDeviceCanFillManyPages(t *testing.T) {
 
 func TestMemoryLimitIsEnforcedOnBothSides(t *testing.T) {
 	c := sqltest.New(t)
-	loadPlant(t, c, 20, 2000)
+	loadPlant(t, c, c, 20, 2000)
 	for text, fits := range map[string]bool{
 		"SELECT value FROM readings ORDER BY value":                                                                   false,
 		"SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY value) FROM readings":                                     false,
@@ -239,7 +239,7 @@ func TestBudgetRefusesAndRecovers(t *testing.T) {
 
 func TestEndlessQueriesCanBeCanceled(t *testing.T) {
 	c := sqltest.New(t)
-	loadPlant(t, c, 2, 5000)
+	loadPlant(t, c, c, 2, 5000)
 	for _, text := range []string{
 		"SELECT count(*) FROM generate_series(1, 1000000000000)",
 		"SELECT count(*) FROM readings a, readings b, readings c WHERE a.value + b.value + c.value < 0",
@@ -257,7 +257,7 @@ func TestEndlessQueriesCanBeCanceled(t *testing.T) {
 
 func TestOneQueryRunsConcurrentlyWithOtherParameters(t *testing.T) {
 	c := sqltest.New(t)
-	loadPlant(t, c, 50, 3)
+	loadPlant(t, c, c, 50, 3)
 	query, shared := prepare(t, c, `SELECT count(*) FROM readings JOIN equipment USING (plant, line, device) WHERE device < 'd'`)
 	var group sync.WaitGroup
 	for worker := range 4 {
@@ -313,7 +313,7 @@ func TestBucketsFromSummariesFollowClockChanges(t *testing.T) {
 
 func TestAValueThatFailsCountsOnlyWhereItIsUsed(t *testing.T) {
 	c := sqltest.New(t)
-	loadPlant(t, c, 2, 1)
+	loadPlant(t, c, c, 2, 1)
 	s := c.Session(t)
 	for condition, want := range map[string]sqlstate.Code{
 		"CASE WHEN value %s 0 THEN value > 'all'::text::float8 END":          "22P02",
@@ -328,7 +328,7 @@ func TestAValueThatFailsCountsOnlyWhereItIsUsed(t *testing.T) {
 
 func TestExplainAnalyzeCountsRowsAndRounds(t *testing.T) {
 	c := sqltest.New(t)
-	loadPlant(t, c, 4, 1, 1, 1)
+	loadPlant(t, c, c, 4, 1, 1, 1)
 	c.Cut(keys.Prefix("p01", "l1").Start)
 	got := c.Session(t).Must(`EXPLAIN ANALYZE SELECT line, count(*) FROM readings WHERE plant = ANY ('{p01}') GROUP BY 1
 		UNION ALL SELECT 'none', 0`).String()
@@ -354,7 +354,7 @@ func (c combiner) Read(ctx context.Context, read *cluster.Read, consume func([]b
 
 func TestCombinedResultsGiveTheSameAnswer(t *testing.T) {
 	c := sqltest.New(t)
-	loadPlant(t, c, 4, 2, 2, 2)
+	loadPlant(t, c, c, 4, 2, 2, 2)
 	c.Cut(keys.Prefix("p01", "l1").Start, keys.Prefix("p01", "l2").Start)
 	query, env := prepare(t, c, "SELECT count(*) FROM readings")
 	env.Reader = combiner{c}
@@ -414,7 +414,7 @@ func TestDamagedOrNewerFragmentsAreRefused(t *testing.T) {
 // cutoffs, and reads reach the archive and then its cache.
 func TestShortcutsKeepAnswers(t *testing.T) {
 	c := sqltest.New(t)
-	loadPlant(t, c, 12, 900)
+	loadPlant(t, c, c, 12, 900)
 	s := c.Session(t)
 	for _, query := range []string{
 		"SELECT device, sensor, ts FROM %s ORDER BY value DESC, 1, 2, 3 LIMIT 70",

@@ -9,17 +9,20 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"shoal/internal/cluster"
 	"shoal/internal/keys"
+	"shoal/internal/node/nodetest"
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/types"
 )
 
 // loadPlant fills plant p01 with lines of devices that have five sensors, and for each
 // line the given number of readings of each sensor, 4.8 s apart and up to now.
-func loadPlant(t testing.TB, c *sqltest.Cluster, devices int, samples ...int) {
+func loadPlant(t testing.TB, c cluster.Writer, schema cluster.Schema, devices int, samples ...int) {
 	const period = 4800 * types.Millisecond
-	random, tables, now := rand.New(rand.NewPCG(1, 1)), c.Catalog().Tables, c.Now()
+	random, tables, now := rand.New(rand.NewPCG(1, 1)), schema.Catalog().Tables, schema.Now()
 	for line, samples := range samples {
 		var rows []cluster.Mutation
 		put := func(table string, row ...types.Value) {
@@ -28,7 +31,6 @@ func loadPlant(t testing.TB, c *sqltest.Cluster, devices int, samples ...int) {
 		}
 		var readings []cluster.Reading
 		for device := range devices {
-			readings = readings[:0]
 			names := []types.Value{types.NewText("p01"), types.NewText(fmt.Sprint("l", line)), types.NewText(fmt.Sprintf("d%04d", device))}
 			put("equipment", append(names[:3:3], types.NewText(fmt.Sprint("model-", random.IntN(12))), types.NewText("vendor"), types.NewTimestamp(0))...)
 			for id := range random.IntN(5) {
@@ -42,9 +44,13 @@ func loadPlant(t testing.TB, c *sqltest.Cluster, devices int, samples ...int) {
 					readings = append(readings, cluster.Reading{Device: key, Table: tables["readings"].ID, Sensor: sensor, Time: first + i*period, Value: float64(random.IntN(1000)) / 1000})
 				}
 			}
+			if len(readings) < 100_000 && device < devices-1 {
+				continue
+			}
 			if _, err := c.WriteReadings(t.Context(), readings); err != nil {
 				t.Fatal(err)
 			}
+			readings = readings[:0]
 		}
 		if _, err := c.Save(t.Context(), rows); err != nil {
 			t.Fatal(err)
@@ -67,17 +73,17 @@ func cpuTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// BenchmarkForms times each query in testdata, from its text to its rows, on a
-// plant of 12,000 devices. The line that most of them read has three hours of history.
-func BenchmarkForms(b *testing.B) {
-	c := sqltest.New(b)
-	loadPlant(b, c, 1500, 200, 200, 200, 2250, 200, 200, 200, 200)
-	s := c.Session(b)
-	s.Must(`CREATE TABLE models (model text PRIMARY KEY, limit_value float8);
-		INSERT INTO models SELECT 'model-' || n, 0.99 FROM generate_series(0, 11) n;
-		CREATE TABLE shifts (name int PRIMARY KEY, starts timestamptz, ends timestamptz);
-		INSERT INTO shifts SELECT n, now() - n * interval '3 min', now() - (n - 1) * interval '3 min' FROM generate_series(1, 3) n;
-		CREATE VIEW enriched AS SELECT r.*, e.model FROM readings r LEFT JOIN equipment e USING (plant, line, device)`)
+// formLines gives a plant of 12,000 devices. The line that most forms read has three hours of history.
+var formLines = []int{200, 200, 200, 2250, 200, 200, 200, 200}
+
+const formSchema = `CREATE TABLE models (model text PRIMARY KEY, limit_value float8);
+	INSERT INTO models SELECT 'model-' || n, 0.99 FROM generate_series(0, 11) n;
+	CREATE TABLE shifts (name int PRIMARY KEY, starts timestamptz, ends timestamptz);
+	INSERT INTO shifts SELECT n, now() - n * interval '3 min', now() - (n - 1) * interval '3 min' FROM generate_series(1, 3) n;
+	CREATE VIEW enriched AS SELECT r.*, e.model FROM readings r LEFT JOIN equipment e USING (plant, line, device)`
+
+// eachForm visits the queries in testdata.
+func eachForm(b *testing.B, visit func(name, query string)) {
 	for _, path := range []string{"testdata/forms.sql", "testdata/spellings.sql"} {
 		forms, err := os.ReadFile(path)
 		if err != nil {
@@ -85,17 +91,54 @@ func BenchmarkForms(b *testing.B) {
 		}
 		for form := range strings.SplitSeq(string(forms), "\n\n") {
 			name, query, _ := strings.Cut(strings.TrimPrefix(form, "-- "), "\n")
-			measure(b, s, name, query)
+			visit(name, query)
 		}
 	}
+}
+
+// BenchmarkForms times each form from its text to its rows.
+func BenchmarkForms(b *testing.B) {
+	c := sqltest.New(b)
+	loadPlant(b, c, c, 1500, formLines...)
+	s := c.Session(b)
+	s.Must(formSchema)
+	eachForm(b, func(name, query string) { measure(b, s, name, query) })
+}
+
+// BenchmarkProtocols times each form as one client of three nodes sees it: sent as text, parsed
+// each time by the extended protocol, and prepared.
+func BenchmarkProtocols(b *testing.B) {
+	nodes := nodetest.Start(b, 3)
+	nodes.AwaitReplication()
+	connection := nodes.Connect(0)
+	if _, err := connection.Exec(b.Context(), formSchema); err != nil {
+		b.Fatal(err)
+	}
+	loadPlant(b, nodes.Node(0).Router(), nodes.Node(0).Meta(), 1500, formLines...)
+	modes := []pgx.QueryExecMode{pgx.QueryExecModeSimpleProtocol, pgx.QueryExecModeExec, pgx.QueryExecModeCacheStatement}
+	eachForm(b, func(name, query string) {
+		for i, protocol := range []string{"simple", "unnamed", "prepared"} {
+			run := func(b *testing.B) {
+				rows, _ := connection.Query(b.Context(), query, modes[i])
+				if rows.Close(); rows.Err() != nil {
+					b.Fatal(rows.Err())
+				}
+			}
+			b.Run(protocol+"/"+name, func(b *testing.B) {
+				for run(b); b.Loop(); {
+					run(b)
+				}
+			})
+		}
+	})
 }
 
 // BenchmarkLongWindows reads a day of a line's history, and a month of one sensor's.
 func BenchmarkLongWindows(b *testing.B) {
 	const samplesPerDay = 18_000
 	day, month := sqltest.New(b), sqltest.New(b)
-	loadPlant(b, day, 1500, samplesPerDay)
-	loadPlant(b, month, 1, 30*samplesPerDay)
+	loadPlant(b, day, day, 1500, samplesPerDay)
+	loadPlant(b, month, month, 1, 30*samplesPerDay)
 	for _, window := range []string{"30 minutes", "1 hour", "8 hours", "24 hours"} {
 		measure(b, day.Session(b), "line/"+window, `SELECT model, avg(value) FROM readings JOIN equipment USING (plant, line, device)
 			WHERE plant = 'p01' AND line = 'l0' AND sensor = 'vibration' AND ts > now() - interval '`+window+`' GROUP BY 1`)

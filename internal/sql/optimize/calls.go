@@ -33,18 +33,25 @@ func (o *optimizer) simplifyAggregate(n plan.Node) plan.Node {
 func (o *optimizer) addCall(n *plan.Aggregate, c plan.AggregateCall) plan.Expr {
 	c = simplifyCall(c)
 	if len(c.Args) == 1 && !c.Distinct && len(c.Order) == 0 && isPlain(c.Args[0]) && isPlain(c.Filter) {
+		maker := callMaker{o, n, c.Filter}
+		if result := maker.fromExtreme(c); result != nil {
+			return result
+		}
+		if result := maker.fromCounts(c); result != nil {
+			return result
+		}
 		switch arg := c.Args[0].(type) {
 		case *plan.Coalesce:
 			if isNeverNull(arg.Args[0], n.Input) {
 				c.Args = arg.Args[:1]
 			}
 		case *plan.Call:
-			if result := (callMaker{o, n, c.Filter}).aroundCall(c.Func, arg); result != nil {
+			if result := maker.aroundCall(c.Func, arg); result != nil {
 				return result
 			}
 		case *plan.Case:
 			if c.Func == plan.Sum && len(arg.Whens) == 1 && c.Result.Type != types.Numeric && isNumber(arg.Else, 0) {
-				return callMaker{o, n, c.Filter}.sumOrZero(arg.Whens[0], cast(arg.Else, c.Result.Type))
+				return maker.sumOrZero(arg.Whens[0], cast(arg.Else, c.Result.Type))
 			}
 		}
 	}
@@ -61,6 +68,88 @@ type callMaker struct {
 
 func (m callMaker) add(f plan.AggregateFunc, result types.Type, args ...plan.Expr) plan.Expr {
 	return m.o.addCall(m.aggregate, plan.AggregateCall{Result: m.o.newColumn(result), Func: f, Args: args, Filter: m.filter})
+}
+
+// extreme returns the highest or the lowest value of e.
+func (m callMaker) extreme(highest bool, e plan.Expr) plan.Expr {
+	if highest {
+		return m.add(plan.Max, e.ResultType(), e)
+	}
+	return m.add(plan.Min, e.ResultType(), e)
+}
+
+// fromExtreme returns c in terms of the one row that decides it, or nil.
+func (m callMaker) fromExtreme(c plan.AggregateCall) plan.Expr {
+	if test := threshold(c.Args[0]); test != nil && (c.Func == plan.BoolOr || c.Func == plan.BoolAnd) {
+		above := test.Op == plan.Greater || test.Op == plan.GreaterOrEqual
+		return &plan.Compare{Op: test.Op, Left: m.extreme(above == (c.Func == plan.BoolOr), test.Left), Right: test.Right}
+	}
+	op, ok := c.Args[0].(*plan.Call)
+	if !ok || c.Func != plan.Min && c.Func != plan.Max {
+		return nil
+	}
+	position, rises := steadyOperand(op)
+	if position < 0 {
+		return nil
+	}
+	operands := slices.Clone(op.Args)
+	operands[position] = m.extreme(rises == (c.Func == plan.Max), operands[position])
+	return &plan.Call{Func: op.Func, Args: operands, Type: op.Type}
+}
+
+// threshold returns e with its column on the left, if it asks whether a float or a time is above
+// or below a constant. Otherwise it returns nil.
+func threshold(e plan.Expr) *plan.Compare {
+	test, ok := e.(*plan.Compare)
+	if !ok || !slices.Contains([]plan.CompareOp{plan.Less, plan.LessOrEqual, plan.Greater, plan.GreaterOrEqual}, test.Op) {
+		return nil
+	}
+	if plan.ExprTraits(test.Left).Constant() {
+		test = &plan.Compare{Op: test.Op.Swapped(), Left: test.Right, Right: test.Left}
+	}
+	column, _ := test.Left.(plan.Column)
+	if column.Type != types.Float8 && column.Type != types.Timestamptz || !plan.ExprTraits(test.Right).Constant() {
+		return nil
+	}
+	return test
+}
+
+// steadyOperand returns the position of a time with which op's result only rises or only falls, or -1.
+func steadyOperand(op *plan.Call) (position int, rises bool) {
+	isTime := func(e plan.Expr) bool { return e.ResultType() == types.Timestamptz }
+	isAge := func(e plan.Expr) bool { return len(callArgs(e, "-")) == 2 && all(callArgs(e, "-"), isTime) }
+	switch name := op.Func.Name; {
+	case isAge(op) && plan.ExprTraits(op.Args[0]).Constant():
+		return 1, false
+	case isAge(op) && plan.ExprTraits(op.Args[1]).Constant():
+		return 0, true
+	case (name == "extract" || name == "date_part") && textOf(op.Args[0]) == "epoch" && (isTime(op.Args[1]) || isAge(op.Args[1])):
+		return 1, true
+	}
+	return -1, false
+}
+
+// fromCounts returns the sum or the mean of ones and zeros in terms of counts, or nil.
+func (m callMaker) fromCounts(c plan.AggregateCall) plan.Expr {
+	if c.Func != plan.Sum && c.Func != plan.Avg || c.Args[0].ResultType() != types.Int4 {
+		return nil
+	}
+	var condition, rows plan.Expr
+	if choice, ok := c.Args[0].(*plan.Case); ok && len(choice.Whens) == 1 && isNumber(choice.Whens[0].Result, 1) && isNumber(choice.Else, 0) {
+		condition, rows = choice.Whens[0].Condition, m.add(plan.Count, types.Int8)
+	} else if args := callArgs(c.Args[0], builtin.CastName); len(args) == 1 && threshold(args[0]) != nil {
+		test := threshold(args[0])
+		known := &plan.Not{Arg: &plan.IsNull{Arg: test.Right}}
+		condition, rows = test, &plan.Case{Whens: []plan.When{{Condition: known, Result: m.add(plan.Count, types.Int8, test.Left)}}, Else: bigint(0)}
+	} else {
+		return nil
+	}
+	m.filter = plan.Conjoin(m.filter, condition)
+	result := cast(m.add(plan.Count, types.Int8), c.Result.Type)
+	if c.Func == plan.Avg {
+		result = operator("/", result, cast(rows, c.Result.Type))
+	}
+	return onlyIfGreater(rows, bigint(0), result)
 }
 
 // sumOrZero returns the sum of a CASE whose other branch is zero.

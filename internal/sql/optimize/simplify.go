@@ -20,6 +20,11 @@ func (o *optimizer) simplifyNode(n plan.Node) plan.Node {
 			n.Left, n.Right = distinct(n.Left), distinct(n.Right)
 		}
 		return n
+	case *plan.Filter:
+		if contains(n.Input, readsSeries) {
+			n.Where = plan.Conjoin(plan.Map(plan.Conjuncts(n.Where), stopClock)...)
+		}
+		return n
 	case *plan.Project:
 		return o.pickFirsts(n)
 	case *plan.Aggregate:

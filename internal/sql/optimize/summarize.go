@@ -2,6 +2,7 @@ package optimize
 
 import (
 	"slices"
+	"strings"
 
 	"shoal/internal/sql/plan"
 	"shoal/internal/types"
@@ -42,7 +43,7 @@ func (o *optimizer) aggregateEarly(n *plan.Aggregate, p path) plan.Node {
 		summary.AnyDevice = len(summary.Stats) == 0 && summary.Rounding == nil && n.Input == plan.Node(p.scan) &&
 			!plan.ExprTraits(plan.Exprs(upper)...).Uses(p.scan.Devices.Key[plan.DevicePart])
 		upper.Input = p.rebuild(filtered(summary, plan.Conjuncts(p.scan.Where)))
-		return upper
+		return o.labelBucketsLast(upper, summary)
 	}
 	if n.Input == plan.Node(p.scan) {
 		return nil
@@ -61,6 +62,38 @@ func (o *optimizer) aggregateEarly(n *plan.Aggregate, p path) plan.Node {
 	}
 	upper.Input = p.rebuild(lower)
 	return upper
+}
+
+// labelBucketsLast handles groups that are computed from the times of many devices' buckets,
+// as by to_char. It merges the buckets first, so that each is labelled once.
+func (o *optimizer) labelBucketsLast(n *plan.Aggregate, summary *plan.SummaryScan) *plan.Aggregate {
+	isLabel := func(group plan.Projection) bool {
+		return uses(group.Expr, summary.Time) && usesOnly(group.Expr, []plan.Column{summary.Time}, n.Input.Output()) && !same(group.Expr, summary.Rounding)
+	}
+	byDevice := plan.ExprTraits(projected(n.Groups)...).Uses(summary.Devices.Key[plan.DevicePart])
+	if summary.Rounding == nil || byDevice || !slices.ContainsFunc(n.Groups, func(g plan.Projection) bool { return isLabel(g) && namesDate(g.Expr) }) || !all(n.Calls, canSplit) {
+		return n
+	}
+	lower, upper := o.splitAggregate(n)
+	_, lower.Groups = partition(n.Groups, isLabel)
+	start := o.group(lower, summary.Time)
+	for i, group := range n.Groups {
+		if isLabel(group) {
+			upper.Groups[i].Expr = plan.Substitute(group.Expr, map[plan.ColumnID]plan.Expr{summary.Time.ID: start})
+		}
+	}
+	upper.Input = lower
+	return upper
+}
+
+// namesDate reports whether a label has the date in it. One that does not, such as the minute of
+// the hour, can stand for any number of buckets.
+func namesDate(label plan.Expr) (found bool) {
+	plan.Visitor{Expr: func(e plan.Expr) {
+		template := callArgs(e, "to_char")
+		found = found || callArgs(e, "date_trunc") != nil || len(template) == 2 && strings.Contains(textOf(template[1]), "DD")
+	}}.WalkExpr(label)
+	return found
 }
 
 // computes reports whether e can be computed at the scan instead of above the path.

@@ -34,6 +34,22 @@ func timeBounds(condition plan.Expr, scan *plan.ReadingScan) plan.Expr {
 	return nil
 }
 
+// stopClock makes a bound on a time read clock_timestamp() when the statement starts, as a scan
+// that took no time would. Otherwise the bound could not narrow the scan.
+func stopClock(condition plan.Expr) plan.Expr {
+	if bound, ok := condition.(*plan.Compare); !ok || bound.Left.ResultType() != types.Timestamptz {
+		return condition
+	}
+	var r plan.Rewriter
+	r.Expr = func(e plan.Expr) plan.Expr {
+		if clock, ok := e.(*plan.Call); ok && clock.Func.Name == "clock_timestamp" {
+			return call("statement_timestamp")
+		}
+		return r.InExpr(e)
+	}
+	return r.Expr(condition)
+}
+
 // followsTime reports whether e is a chain of calls that may only rise, or only fall, with
 // a scan's times.
 func followsTime(e plan.Expr, scan *plan.ReadingScan) bool {

@@ -211,3 +211,13 @@ SELECT e.device, avg(coalesce(value, 3)), (array_agg(value ORDER BY ts))[1] FROM
 SELECT device, count(*) FROM (SELECT device, rank() OVER (PARTITION BY plant, line, device ORDER BY sensor) AS n FROM readings) t WHERE n = 1 GROUP BY 1
 SELECT device FROM equipment WHERE plant LIKE 'p0\1' AND line LIKE 'l1%' AND device LIKE 'd02_b'
 SELECT count(*) FROM readings WHERE date_part('hour', ts) >= 6 AND extract(epoch FROM ts) * 0 < 1 AND extract(year FROM ts) = 2024
+
+-- Aggregates that one row decides, and shares.
+SELECT device, bool_or(value > 5), bool_and(value > 5), bool_or(value <= 5), bool_and(5 >= value), every(value < 'NaN'), bool_or(value > NULL) FROM readings GROUP BY 1
+SELECT e.device, bool_or(value > 5), bool_and(ts < '2024-03-31') FILTER (WHERE value < 9), sum((value > 5)::int), avg((3 > value)::int), avg(CASE WHEN value > 5 THEN 1 ELSE 0 END) FROM equipment e LEFT JOIN readings r ON (r.plant, r.line, r.device) = ('p01', 'l1', e.device) AND sensor = 'parts' GROUP BY 1
+SELECT bool_or(value > 5), sum((value > 5)::int), avg((value > 5)::int), avg(CASE WHEN value > 5 THEN 1 ELSE 0 END), max(extract(epoch FROM ts)) FROM readings WHERE plant = 'none'
+SELECT sensor, sum((value > nullif(1, 1))::int), avg((value >= 2)::int) FILTER (WHERE line = 'l1'), sum((ts > '2024-03-31')::int) FROM readings GROUP BY 1
+SELECT device, min(timestamptz '2025-01-01' - ts), max(timestamptz '2024-03-31' - ts), min(ts - '2024-03-31'), max(date_part('epoch', ts)), min(extract(epoch FROM timestamptz '2025-01-01' - ts)) FROM readings GROUP BY 1
+SELECT e.device, (SELECT bool_or(value > length(e.device)) FROM readings r WHERE r.device = e.device), (SELECT max(e.installed_at - ts) FROM readings r WHERE r.device = e.device) FROM equipment e
+SELECT to_char(ts, 'YYYY-MM-DD HH24'), sensor, extract(dow FROM ts), count(*), min(value), max(ts) FROM readings WHERE plant = 'p01' GROUP BY 1, 2, 3
+SELECT date_trunc('day', ts) + floor(extract(hour FROM ts) / 6) * interval '6 hours', model, count(*), count(ts), max(value), min(ts) FROM equipment LEFT JOIN readings USING (plant, line, device) GROUP BY 1, 2
