@@ -46,6 +46,9 @@ func readingsBatch(number int) Proposal {
 }
 
 func countReadings(local *Local) (count int, err error) {
+	if local == nil {
+		return 0, storage.ErrRetired
+	}
 	view, err := local.Data.(*storage.Range).Open(storage.Read{Span: local.Range.Span, Stamp: never, Cutoff: math.MinInt64})
 	if err != nil {
 		return 0, err
@@ -102,7 +105,16 @@ func TestRealStorageKeepsAllHistoryWhenADiskIsLostDuringCatchUp(t *testing.T) {
 	}
 	cutOff(3, false)
 	c.atLeader(write(0))
-	time.Sleep(2 * reviewInterval)
+	for _, holder := range []topology.NodeID{1, 2} {
+		c.atLeader(func(*Host) error {
+			applied, _ := countReadings(c.host(holder).LookupID(devices))
+			status, err := c.host(holder).Status(t.Context())
+			if err == nil && (applied == 0 || status.LogBytes >= batchReadings) {
+				return fmt.Errorf("node %d has not applied and dropped the entry", holder)
+			}
+			return err
+		})
+	}
 	cutOff(0, false)
 	if catchUp(3); c.status(3).Complete {
 		t.Fatal("node 3 needed no history")
