@@ -17,6 +17,10 @@ const (
 	// busyAversion makes a node that is a quarter busier cost about twice as much, so
 	// reads even out the nodes' load before any queue forms.
 	busyAversion = 3
+	// A node that lacked data costs lackingFactor times as much for lackingFor. A new replica
+	// is listed before it has its snapshot, and refuses too quickly to seem slow.
+	lackingFactor = 16
+	lackingFor    = 40 * time.Millisecond
 	// delayHalfLife fades what is known of a node, so that a slow one is tried again.
 	delayHalfLife = 500 * time.Millisecond
 
@@ -66,7 +70,9 @@ type peer struct {
 	// The node has asked for no light reads before restUntil, and has been asked the same
 	// until dismissedUntil.
 	restUntil, dismissedUntil time.Duration
-	window                    window
+	// The node lacked data that it was asked for shortly before lackingUntil.
+	lackingUntil time.Duration
+	window       window
 }
 
 func (p *peer) delayAt(now time.Duration) time.Duration {
@@ -87,8 +93,9 @@ func (p *peers) peerLocked(node topology.NodeID) *peer {
 }
 
 // cost estimates what a request to node would lose to waiting. A node that has
-// just stalled gets dearer by the moment, long before anyone suspects it.
-func (p *peers) cost(node topology.NodeID, now time.Duration) time.Duration {
+// just stalled gets dearer by the moment, long before anyone suspects it. A doubted
+// one costs as if it had just lacked data.
+func (p *peers) cost(node topology.NodeID, now time.Duration, doubted bool) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	seen := p.peerLocked(node)
@@ -97,7 +104,16 @@ func (p *peers) cost(node topology.NodeID, now time.Duration) time.Duration {
 		delay = max(delay, now-seen.quietSince)
 	}
 	waiting := baseCost + delay + time.Duration(seen.inFlight)*costPerRequest
+	if doubted || now < seen.lackingUntil {
+		waiting *= lackingFactor
+	}
 	return time.Duration(float64(waiting) * math.Exp(busyAversion*seen.busyAt(now)))
+}
+
+func (p *peers) lacked(node topology.NodeID, now time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.peerLocked(node).lackingUntil = now + lackingFor
 }
 
 func (p *peers) delay(node topology.NodeID, now time.Duration) time.Duration {

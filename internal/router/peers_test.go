@@ -32,10 +32,10 @@ func TestASlowOrSilentNodeCostsMoreForAWhile(t *testing.T) {
 	now += 50 * time.Millisecond
 	p.answered(quick, outcome{ended: now})
 	p.answered(slow, outcome{ended: now, delay: 50 * time.Millisecond})
-	if limit := 2 * p.cost(quick, now); p.cost(slow, now) <= limit || p.cost(silent, now) <= limit {
-		t.Errorf("the costs are %v, %v and %v", p.cost(quick, now), p.cost(slow, now), p.cost(silent, now))
+	if limit := 2 * p.cost(quick, now, false); p.cost(slow, now, false) <= limit || p.cost(silent, now, false) <= limit {
+		t.Errorf("the costs are %v, %v and %v", p.cost(quick, now, false), p.cost(slow, now, false), p.cost(silent, now, false))
 	}
-	if now += 10 * time.Second; p.cost(slow, now) >= 2*p.cost(quick, now) {
+	if now += 10 * time.Second; p.cost(slow, now, false) >= 2*p.cost(quick, now, false) {
 		t.Error("a node that was slow long ago is never tried again")
 	}
 }

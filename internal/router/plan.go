@@ -133,7 +133,7 @@ func (j *readJob) choose(key keys.Key, entry directory.Entry, now time.Duration)
 			continue
 		}
 		// Chance spreads a hot range's reads over the nodes that are about as quick.
-		cost := r.peers.cost(member.Node, now)
+		cost := r.peers.cost(member.Node, now, j.lacking >= 2 && member.Role != topology.Voter)
 		cost += time.Duration(r.config.Scheduler.Random() % uint64(cost))
 		if assigned := j.plan.shareOf(member.Node); assigned != nil && spread {
 			cost *= time.Duration(1 + len(assigned.pieces))

@@ -66,6 +66,8 @@ type readJob struct {
 	// verdict is the last lasting refusal. hopeful means that some refusal was not lasting.
 	verdict *sqlstate.Error
 	hopeful bool
+	// lacking counts the nodes that lacked data. After two, the read turns to voters.
+	lacking int
 	// full is a replica of the last range planned that has no room for the read, or 0.
 	full topology.NodeID
 
@@ -181,6 +183,11 @@ func (j *readJob) absorb(node topology.NodeID, since time.Duration, reply *readR
 		took := j.router.now() - began
 		j.troubleSince += took
 		j.patience.noteWork(took)
+	}
+	// A replica that is only behind has held the read for minPark.
+	if slices.ContainsFunc(reply.refusals, func(refused refusal) bool { return refused.lasting == nil }) && j.router.now()-since < minPark {
+		j.lacking++
+		j.router.peers.lacked(node, j.router.now())
 	}
 	for _, refused := range reply.refusals {
 		j.pass(node, refused.span)
