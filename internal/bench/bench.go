@@ -109,7 +109,7 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	}
 	defer cluster.Close()
 	defer context.AfterFunc(ctx, config.Team.Close)()
-	r := &run{Config: config, clock: newClock(), cluster: cluster}
+	r := &run{Config: config, clock: newClock(), cluster: cluster, recorder: newRecorder(0, 0)}
 	r.nodes = newNodes(r.clock, len(cluster.Nodes), r.Team)
 	if err := r.agree(ctx); err != nil {
 		return nil, err

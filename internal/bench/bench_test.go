@@ -1,12 +1,14 @@
 package bench_test
 
 import (
+	"context"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/bench"
+	"shoal/internal/bench/client"
 	"shoal/internal/bench/report"
 	"shoal/internal/bench/team"
 	"shoal/internal/bench/workload"
@@ -123,5 +126,23 @@ func TestAnAcknowledgedWriteThatIsLostVoidsTheRun(t *testing.T) {
 	}
 	if result.Err() == nil || !strings.Contains(result.String(), "WRONG") {
 		t.Errorf("one lost request went unnoticed:\n%v", result)
+	}
+}
+
+func TestANodeThatIsDownIsLeftOutOrTriedInVain(t *testing.T) {
+	cluster := startCluster(t)
+	config, manifest := smallRun(t, cluster, "veltra"), cluster.Manifest()
+	gone := httptest.NewServer(nil)
+	gone.Close()
+	manifest.Nodes = append(manifest.Nodes, local.Node{HTTPURL: gone.URL, SQLURL: "postgres://" + gone.Listener.Addr().String()})
+	if running := bench.Running(&manifest); len(running.Nodes) != 3 {
+		t.Errorf("%d nodes count as running", len(running.Nodes))
+	}
+	// Only the first statement names its node, so the next is all but sure to fail.
+	config.Target.Nodes = append(config.Target.Nodes[:1], slices.Repeat([]client.Node{{SQLURL: manifest.Nodes[3].SQLURL, HTTPURL: gone.URL}}, 200)...)
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	if _, err := bench.Run(ctx, config); err == nil {
+		t.Error("a run on nodes that are down succeeded")
 	}
 }

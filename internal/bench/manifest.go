@@ -1,6 +1,11 @@
 package bench
 
 import (
+	"net"
+	"net/url"
+	"slices"
+	"time"
+
 	"shoal/internal/bench/client"
 	"shoal/internal/local"
 )
@@ -14,4 +19,26 @@ func TargetOf(manifest *local.Manifest) (client.Target, []Process) {
 		processes = append(processes, Process{PID: node.PID, Dir: node.Dir})
 	}
 	return target, processes
+}
+
+// Running returns the nodes of a local cluster that take connections, which one that was
+// drained does not. If none does, it returns them all.
+func Running(manifest *local.Manifest) *local.Manifest {
+	running := *manifest
+	if running.Nodes = slices.DeleteFunc(slices.Clone(manifest.Nodes), isDown); len(running.Nodes) == 0 {
+		return manifest
+	}
+	return &running
+}
+
+func isDown(node local.Node) bool {
+	address, err := url.Parse(node.HTTPURL)
+	if err != nil {
+		return true
+	}
+	connection, err := net.DialTimeout("tcp", address.Host, time.Second)
+	if err == nil {
+		_ = connection.Close() // Nothing was sent.
+	}
+	return err != nil
 }

@@ -37,7 +37,7 @@ func (o *storeFlags) nodes(ctx context.Context) (client.Target, []bench.Process,
 		if err != nil {
 			return target, nil, err
 		}
-		target, processes := bench.TargetOf(manifest)
+		target, processes := bench.TargetOf(bench.Running(manifest))
 		return target, processes, nil
 	case o.token == "":
 		return target, nil, errors.New("--url needs --token, with which the gateways write")
