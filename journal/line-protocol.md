@@ -32,6 +32,9 @@ means is still decided in one place, and any line that the tokenizer does not ac
 the error. A fuzz test holds the two to the same readings. `BenchmarkDecode`, three runs each on a busy machine: 661 to
 746 ns a line before, and 365 to 415 after.
 
+On a quiet machine that was 225 ns, most of it spent on what the line before had said already. The tokenizer now resumes
+after the last tag that two lines share, and reads short decimals and timestamps itself: 140 ns (`4fabf35`).
+
 ## Wrong units
 
 Seconds sent with no `precision` are valid nanoseconds: 1.8 s after the start of 1970. They would be saved, and no

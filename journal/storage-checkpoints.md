@@ -25,6 +25,21 @@ With 1.2 million sensors in one range, on a shared machine: a save wrote 740 byt
 the background, and recovery loaded it in 1.5 s. The applier's share is one pointer and one length for
 each of 9,600 columns.
 
+## The log's syncs
+
+Appending to the Raft log took 0.24 of 6.6 cores under `veltra`. A sync of a file that has grown must commit the file system's
+journal. On ext4, in a virtual machine, for a batch of 13 KB, less the CPU of an idle loop:
+
+| The file | CPU, µs | Time, µs |
+| --- | --- | --- |
+| Grows | 220 to 255 | 230 to 295 |
+| Was given its size by `fallocate` | 195 | 205 |
+| Was filled with zeros | 65 to 70 | 120 to 130 |
+| The same, with `O_DIRECT` and `O_DSYNC` | 105 | 125 |
+
+So the log writes zeros ahead of small batches (`ac0d31a`). They read as a torn tail, so the format is as it was. Using old
+segments again would spare the zeros, but a segment's inode is how a node [knows its own files](old-disks.md).
+
 ## Rows
 
 Installing a snapshot must change memory at once, yet a row table may be too large for memory or for one

@@ -76,6 +76,54 @@ The same run had more bytes in the Raft log than in the store (2.0 against 1.7 G
 decimals as integers and times in milliseconds, which makes a live reading 10.6 bytes in place of about 17.
 The log fell to 0.9 GiB.
 
+## Digests
+
+With the rest of a query made cheaper, summaries were a tenth of the store's CPU, at about 100 ns a device. The profile
+was all loads: headers, then times to find the edge, then values, in a different place for each device.
+
+| Option | Result |
+| --- | --- |
+| Huge pages for the heap, tried by switching them on for the whole machine | 3.28 against 3.16 cores, one run each, and summaries no quicker. Not built |
+| Running totals for every 30 s, kept in the tile | Not built. The edge is still in each device's block, and every sensor pays in memory |
+| Keep answers | Not built. No two queries have the same window |
+| Rearrange a busy tile for the windows that start in one slice of time (`70f9408`) | Chosen |
+
+`BenchmarkLive` on a quiet 8-core machine, in ns a device:
+
+| | Before | With digests |
+| --- | --- | --- |
+| Count and sum, one line again and again | 43 | 8 |
+| The same, lines and sensors in turn | 81 | 48 |
+| With spread, with extremes | 103, 107 | 38, 33 |
+| Count and sum of 30 minutes | 122 | 8 |
+
+I expected that to take two thirds off summaries under `veltra`. It took a sixth: 3.9 to 3.25 CPU seconds in 15, at half
+scale. A miss on those machines costs 200 to 300 ns, and what was left was short chains of them: group, layout, column,
+version, log. A query of one device walked five such chains, one after another.
+
+So `3a0e348` prefetches. After a scan's first group it walks the next 16 groups' chains side by side, and after a device's
+second sensor those of its others. An append loads its group's names and newest times at once. Go offers no prefetch, so
+that is ten lines of assembly for each of two processors. At full scale, one run each, all scanning fell from 17.4 to 15.9 s
+of 58. In the benchmark, with 480,000 sensors and six copies running, applying fell from 157 to 128 ns a reading.
+
+About a fifth of applying is blocks that are encoded again because a new reading did not fit their width. One spare bit on
+each time and value of an open block gave 118 ns, for 14 more bytes a sensor in memory and in every checkpoint. That is under
+1% of the store's CPU, so I left it out.
+
+## Freeing sensors
+
+A fleet whose names change grew for ever. I first meant each replica to drop a sensor when it liked, once its readings had
+expired. The order of readings allows that: whatever the sensor would have refused as late has expired too. But a sensor
+that comes back would start a new block on one replica and extend an old one on another, and [history](storage-history.md)
+rests on all replicas cutting alike. So forgetting is a command, which each leader sends at every step of expiry.
+
+Devices are different. One with no sensor and no row is the same as none, so each replica drops them by itself. It waits until
+the row's key is gone from the disk, and not only dead. Otherwise a device that came back on another shelf would have two
+keys for one row, and a snapshot, which puts all rows on one shelf, could let the dead one win.
+
+With no retention nothing can be forgotten. Moving silent sensors to the disk would need an index of them that every
+scan of history and every append of an unknown name consults. That is not built.
+
 ## Uneven fleets
 
 `BenchmarkUneven`, on the same busy machine:
