@@ -39,15 +39,20 @@ func await(cluster *nodetest.Cluster, connection *pgx.Conn, query string, args .
 	cluster.Eventually(func(ctx context.Context) error { return holds(ctx, connection, query, args...) })
 }
 
-// keepQuerying checks a line's answer again and again, until the function that it returns
-// is called.
+// keepQuerying checks the answer for a line of the fleet.
 func keepQuerying(t *testing.T, connections ...*pgx.Conn) (stop func()) {
+	return keepAsking(t, "SELECT count(*) = 500 AND sum(value * value) = 666666000 FROM readings WHERE plant = 'p' AND line = 'l2'", connections...)
+}
+
+// keepAsking checks that a query holds, again and again until the function that it returns
+// is called.
+func keepAsking(t *testing.T, query string, connections ...*pgx.Conn) (stop func()) {
 	running, cancel := context.WithCancel(t.Context())
 	var group errgroup.Group
 	for _, connection := range connections {
 		group.Go(func() (err error) {
 			for err == nil && running.Err() == nil {
-				err = holds(t.Context(), connection, "SELECT count(*) = 500 AND sum(value * value) = 666666000 FROM readings WHERE plant = 'p' AND line = 'l2'")
+				err = holds(t.Context(), connection, query)
 			}
 			return err
 		})
@@ -106,6 +111,30 @@ func TestHotLineIsSetApartAndSpread(t *testing.T) {
 	await(cluster, connection, `SELECT count(*) = 1 FROM shoal.ranges
 		WHERE start_key = '/p/l2' AND end_key = '/p/l3' AND cardinality(read_replicas) = 1 AND queries_per_s > 0`)
 	await(cluster, connection, "SELECT count(DISTINCT kind) = 2 FROM shoal.events WHERE kind IN ('split', 'add_read_replica') AND reason LIKE 'load%'")
+}
+
+func TestAReadReplicaFetchesTheHistoryThatItsReadsNeed(t *testing.T) {
+	cluster := nodetest.Start(t, 4)
+	connection := cluster.Connect(0)
+	run(t, connection, `INSERT INTO readings SELECT 'p', 'l2', 'd' || n % 50, 's', now() - n * interval '1 second', 2 FROM generate_series(1, 100000) n`)
+	const wholeDay = "SELECT sum(value * value) = 400000 FROM readings WHERE plant = 'p' AND line = 'l2'"
+	var dashboards []*pgx.Conn
+	for i := range 8 {
+		dashboards = append(dashboards, cluster.Connect(i%4))
+	}
+	defer keepAsking(t, wholeDay, dashboards...)()
+	await(cluster, connection, "SELECT count(*) > 0 FROM shoal.events WHERE kind = 'fetch_history'")
+	// Each node then answers alone.
+	for _, each := range []*pgx.Conn{connection, cluster.Connect(1), cluster.Connect(2), cluster.Connect(3)} {
+		cluster.Eventually(func(ctx context.Context) error {
+			rows, _ := each.Query(ctx, "EXPLAIN ANALYZE "+wholeDay)
+			lines, err := pgx.CollectRows(rows, pgx.RowTo[string])
+			if plan := strings.Join(lines, "\n"); err == nil && !strings.Contains(plan, " on 1 node ") {
+				err = errors.New(plan)
+			}
+			return err
+		})
+	}
 }
 
 func TestJoinDrainAndRepair(t *testing.T) {

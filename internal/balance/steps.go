@@ -107,13 +107,13 @@ func (b *Balancer) execute(ctx context.Context, step policy.Step, byHand bool) e
 		b.adoptPieces(step.Range, split.Cuts, loads)
 		b.awaitLeaders(ctx, split.Cuts)
 	}
-	event := cluster.Event{
-		Kind: string(step.Kind), Range: step.Range, Span: before.Range.Span,
-		Node: b.self, Reason: step.Reason + "; " + effect,
-	}
-	b.Meta.Record(event)
-	b.Log.Info("range changed", "kind", event.Kind, "range", event.Range, "reason", event.Reason)
+	b.record(step.Kind, before.Range, step.Reason+"; "+effect)
 	return nil
+}
+
+func (b *Balancer) record(kind policy.Kind, r *topology.Range, reason string) {
+	b.Meta.Record(cluster.Event{Kind: string(kind), Range: r.ID, Span: r.Span, Node: b.self, Reason: reason})
+	b.Log.Info("range changed", "kind", kind, "range", r.ID, "reason", reason)
 }
 
 // change returns a step as the replicas take it, and its effect in words.

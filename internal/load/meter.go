@@ -33,11 +33,12 @@ type Sample struct {
 
 // Usage is a range's work on one node between two collections.
 type Usage struct {
-	Queries  int64
-	ReadTime time.Duration
-	Readings int64
-	Reads    []Sample
-	Writes   []Sample
+	// Misses are those of the Queries that needed history which the replica lacks.
+	Queries, Misses int64
+	ReadTime        time.Duration
+	Readings        int64
+	Reads           []Sample
+	Writes          []Sample
 }
 
 // Meter gathers Usage, and looks out for surges. The zero value is ready to use.
@@ -49,8 +50,8 @@ type Meter struct {
 }
 
 type rangeMeter struct {
-	queries       int64
-	reads, writes sampler
+	queries, misses int64
+	reads, writes   sampler
 }
 
 // RecordRead notes that a query over whole spent elapsed on the served part of a range.
@@ -65,6 +66,13 @@ func (m *Meter) RecordRead(id topology.RangeID, whole, served keys.Span, elapsed
 	now := time.Since(epoch)
 	m.surges.add(now, id, sample, elapsed)
 	m.recent = fading{now, m.recent.at(now) + float64(min(elapsed, costliestRead))}
+}
+
+// RecordMiss notes that a read, which is recorded as well, failed for lack of history.
+func (m *Meter) RecordMiss(id topology.RangeID) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.rangeLocked(id).misses++
 }
 
 // RecordWrite notes that the range's leader accepted readings for the devices in span.
@@ -86,6 +94,7 @@ func (m *Meter) Collect() map[topology.RangeID]Usage {
 	for id, r := range ranges {
 		usage[id] = Usage{
 			Queries:  r.queries,
+			Misses:   r.misses,
 			ReadTime: time.Duration(r.reads.total),
 			Readings: r.writes.total,
 			Reads:    r.reads.samples,

@@ -94,11 +94,22 @@ func (h *Host) tickHistory() {
 	h.background(func() { want = history.Want() }, func() { h.askForHistory(p, want) })
 }
 
-// nextToPull prefers a voter, whose range is one replica short until it is complete.
+// FetchHistory has a range's local read replica pull all history, which it otherwise does not.
+func (h *Host) FetchHistory(id topology.RangeID) {
+	h.post(func() {
+		if r := h.replicas[id]; r != nil {
+			r.fetching = true
+			h.rouse()
+		}
+	})
+}
+
+// nextToPull prefers a voter, whose range is one replica short until it is complete, and
+// then a learner.
 func (h *Host) nextToPull() (next *replica) {
 	for _, r := range h.ordered {
-		if !r.complete && h.now >= r.pullAt && h.usable(r) && r.state.members.withID(r.self).needsHistory() &&
-			(next == nil || r.role().Votes() && !next.role().Votes()) {
+		if !r.complete && h.now >= r.pullAt && h.usable(r) && (r.fetching || r.state.members.withID(r.self).needsHistory()) &&
+			(next == nil || r.role().Votes() && !next.role().Votes() || r.role() == topology.Learner && next.role() == topology.ReadReplica) {
 			next = r
 		}
 	}

@@ -91,6 +91,8 @@ type replica struct {
 	// withheld is the newest acknowledgement that it could not give in full.
 	complete bool
 	withheld *raftpb.Message
+	// fetching is set by FetchHistory.
+	fetching bool
 	// offerAt and pullAt delay a retry of a snapshot and of a history request.
 	offerAt, pullAt time.Duration
 	pullSource      int

@@ -242,6 +242,9 @@ func (s *scanner) meter(total time.Duration) {
 	shared := max(total, 0) / time.Duration(len(s.open))
 	for i := range s.open {
 		view := &s.open[i]
+		if errors.Is(view.err, scan.ErrHistoryMissing) {
+			s.router.config.Meter.RecordMiss(view.local.Range.ID)
+		}
 		s.router.config.Meter.RecordRead(view.local.Range.ID, s.query.extent, view.span, view.elapsed+shared)
 	}
 }

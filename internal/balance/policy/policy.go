@@ -51,6 +51,8 @@ const (
 	AddReadReplica  Kind = "add_read_replica"
 	DropReadReplica Kind = "drop_read_replica"
 	TransferLeader  Kind = "transfer_leader"
+	// FetchHistory is taken by a read replica itself, and not by a Planner.
+	FetchHistory Kind = "fetch_history"
 )
 
 // Step is one change to one range.

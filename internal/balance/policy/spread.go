@@ -37,6 +37,10 @@ func (c *Cluster) CanAddReaders(r *topology.Range) bool {
 	return c.Balancing && len(r.Replicas) < min(len(c.live), maxReplicas)
 }
 
+// NeedsHistory reports whether a read replica misses enough of its reads, given in numbers a
+// second, to fetch history. A long window costs tens of short ones, so a few in a hundred count.
+func NeedsHistory(reads, misses float64) bool { return misses >= max(5, reads/50) }
+
 // addReadReplica thins out the reads of a hot range that cannot be cut.
 func (p *Planner) addReadReplica(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 	why, wanted := "no cut would part them", maxGrowth*len(r.Replicas)
