@@ -43,6 +43,11 @@ func (p *peer) detour(kind Kind) []topology.NodeID {
 	if l := p.links[quickLane].Load(); l != nil && l.established.Load() || !mayDetour(kind) || t.config.Route == nil {
 		return nil
 	}
+	select {
+	case <-t.listening:
+	default:
+		return nil
+	}
 	limit := maxDebt
 	if t.Self() < p.id {
 		limit += maxDebt / 4

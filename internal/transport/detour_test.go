@@ -56,6 +56,18 @@ func TestClockConnectsAtOnceAndDetoursMeanwhile(t *testing.T) {
 	}
 }
 
+func TestNoRouteIsAskedForBeforeListen(t *testing.T) {
+	newNetwork(t).start(1, func(starting *Transport) {
+		starting.config.Route = func(topology.NodeID) []topology.NodeID {
+			t.Error("a node that is still being put together was asked for a route")
+			return nil
+		}
+		if err := starting.Send(2, ClockKinds, nil); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestAnswerToADetourComesTheSameWay(t *testing.T) {
 	answers := make(chan topology.NodeID, 1)
 	chain := startChain(t, func(at *Transport, m Message) {

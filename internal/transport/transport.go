@@ -90,7 +90,8 @@ type Config struct {
 	// Resolve returns a node's address, or "" if it is unknown.
 	Resolve func(topology.NodeID) string
 	// Route, if set, returns a path from this node to another over links that are kept
-	// open, both ends included, or nil if there is no need for a detour.
+	// open, both ends included, or nil if there is no need for a detour. Like Resolve,
+	// it is not called before Listen.
 	Route func(topology.NodeID) []topology.NodeID
 	// Removed, if set, says which nodes have left the cluster for good. They are refused.
 	Removed func(topology.NodeID) bool
