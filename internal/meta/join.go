@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/klauspost/compress/snappy"
 
 	"shoal/internal/cluster"
 	"shoal/internal/topology"
@@ -21,6 +20,13 @@ const (
 	// would come back, with a new handshake each. The asker allows for that.
 	admitPatience = 8 * time.Second
 	joinPatience  = 3 * admitPatience
+	// A party gathers for longer in a larger cluster, whose View costs more to send.
+	gatherPerNode = 250 * time.Microsecond
+	// The first partyGuides of a party are sent the View. Each node then passes it to
+	// partyFanOut others, which look every guidePause whether it has started.
+	partyGuides = 2
+	partyFanOut = 8
+	guidePause  = 100 * time.Millisecond
 )
 
 // Admission is what a node learns by joining.
@@ -29,98 +35,103 @@ type Admission struct {
 	Node    topology.NodeID
 }
 
-// welcome is the answer to all the nodes of a party. Each finds itself in the View.
+// welcome holds either the View, or the addresses of nodes that will soon have it.
 type welcome struct {
-	Cluster string
-	View    *delta
+	Admission
+	View   *delta
+	Guides []string
 }
 
-// party is the nodes that join together. They share one command and one answer, so the
-// larger a crowd is, the less each of its nodes costs.
+// party is the nodes that join together. They share one command, and pass the View on
+// among themselves, so the larger a crowd is, the less each of its nodes costs.
 type party struct {
 	nodes []Node
-	// answer or err is set before done is closed.
-	done   chan struct{}
-	answer []byte
-	err    error
+	// view or err is set before done is closed.
+	done chan struct{}
+	view *View
+	err  error
 }
 
 // Join registers a new node through the one at address, and saves the cluster's View
 // at path for NewClient. Joining again with the same Folder gives the same id.
 func Join(ctx context.Context, t *transport.Transport, address string, self Node, fs vfs.FS, path string) (Admission, error) {
-	ctx, cancel := context.WithTimeout(ctx, joinPatience)
+	asking, cancel := context.WithTimeout(ctx, joinPatience)
 	defer cancel()
-	encoded, err := t.CallAddress(ctx, address, kindJoin, wire.Encode(self))
+	answer, err := transport.CallValueAt[welcome](asking, t, address, kindJoin, self)
+	if err == nil && answer.View == nil {
+		answer.View, err = askGuides(ctx, t, answer.Guides)
+	}
 	if err != nil {
 		return Admission{}, err
 	}
-	if encoded, err = snappy.Decode(nil, encoded); err != nil {
-		return Admission{}, err
-	}
-	answer, err := wire.Decode[welcome](encoded)
-	if err != nil {
-		return Admission{}, err
-	}
-	view, err := emptyView().with(answer.View)
-	if err != nil {
-		return Admission{}, err
-	}
-	admitted, found := view.ownerOf(self.Folder)
-	if !found {
-		return Admission{}, fmt.Errorf("the node at %s did not register this one", address)
-	}
-	return Admission{answer.Cluster, admitted.ID}, versionedFile(fs, path).Write(wire.Encode(answer.View))
+	return answer.Admission, versionedFile(fs, path).Write(wire.Encode(answer.View))
 }
 
-// admit answers a node that joins. The first of each party does the work for all.
-func (c *Client) admit(ctx context.Context, _ topology.NodeID, request []byte) ([]byte, error) {
-	node, err := wire.Decode[Node](request)
-	if err != nil {
-		return nil, err
+// askGuides gives each guide in turn an equal time to start.
+func askGuides(ctx context.Context, t *transport.Transport, guides []string) (*delta, error) {
+	for _, address := range guides {
+		ctx, cancel := context.WithTimeout(ctx, admitPatience)
+		defer cancel()
+		for wait.Sleep(ctx, guidePause) {
+			if answer, err := transport.CallValueAt[reply](ctx, t, address, kindSync, request{}); err == nil && answer.View != nil {
+				return answer.View, nil
+			}
+		}
 	}
+	return nil, fmt.Errorf("the nodes at %v, which joined with this one, have not started", guides)
+}
+
+// admit answers a node that joins. The first of each party registers all.
+func (c *Client) admit(ctx context.Context, node Node) (welcome, error) {
 	if len(c.View().Nodes) == 0 {
-		return nil, errUnavailable
+		return welcome{}, errUnavailable
 	}
-	joined, first := c.enterParty(node)
-	if first {
-		c.admitting.Lock()
-		defer c.admitting.Unlock()
-		c.mu.Lock()
-		c.nextParty = nil
-		c.mu.Unlock()
-		joined.answer, joined.err = c.welcome(ctx, joined.nodes)
-		close(joined.done)
+	joined, place := c.enterParty(node)
+	if place == 0 {
+		c.register(ctx, joined)
 	}
-	<-joined.done
-	return joined.answer, joined.err
+	if <-joined.done; joined.err != nil {
+		return welcome{}, joined.err
+	}
+	node, _ = joined.view.ownerOf(node.Folder)
+	c.Record(cluster.Event{Kind: "join", Node: node.ID, Reason: fmt.Sprintf("started at %s on machine %s", node.PeerAddress, node.Machine)})
+	answer := welcome{Admission: Admission{c.transport.Cluster(), node.ID}}
+	if place < partyGuides {
+		answer.View = joined.view.since(0)
+		return answer, nil
+	}
+	guide := (place - partyGuides) / partyFanOut
+	answer.Guides = []string{joined.nodes[guide].PeerAddress, joined.nodes[(guide+1)%partyGuides].PeerAddress}
+	return answer, nil
 }
 
-func (c *Client) enterParty(node Node) (_ *party, first bool) {
+func (c *Client) enterParty(node Node) (_ *party, place int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if first = c.nextParty == nil; first {
+	if c.nextParty == nil {
 		c.nextParty = &party{done: make(chan struct{})}
 	}
 	c.nextParty.nodes = append(c.nextParty.nodes, node)
-	return c.nextParty, first
+	return c.nextParty, len(c.nextParty.nodes) - 1
 }
 
-// welcome registers nodes, and returns the answer to them.
-func (c *Client) welcome(ctx context.Context, nodes []Node) ([]byte, error) {
+// register closes the next party once the last is through, and commits its nodes.
+func (c *Client) register(ctx context.Context, next *party) {
+	defer close(next.done)
+	wait.Sleep(ctx, time.Duration(len(c.View().Nodes))*gatherPerNode)
+	c.admitting.Lock()
+	defer c.admitting.Unlock()
+	c.mu.Lock()
+	c.nextParty = nil
+	c.mu.Unlock()
+
 	ctx, cancel := context.WithTimeout(ctx, admitPatience)
 	defer cancel()
-	registration := command{ID: rand.Uint64(), Register: nodes}
+	registration := command{ID: rand.Uint64(), Register: next.nodes}
 	for {
-		if _, err := c.run(ctx, registration); err == nil {
-			break
-		} else if !wait.Sleep(ctx, retryPause) {
-			return nil, err
+		if _, next.err = c.run(ctx, registration); next.err == nil || !wait.Sleep(ctx, retryPause) {
+			next.view = c.View()
+			return
 		}
 	}
-	view := c.View()
-	for _, node := range nodes {
-		node, _ = view.ownerOf(node.Folder)
-		c.Record(cluster.Event{Kind: "join", Node: node.ID, Reason: fmt.Sprintf("started at %s on machine %s", node.PeerAddress, node.Machine)})
-	}
-	return snappy.Encode(nil, wire.Encode(welcome{c.transport.Cluster(), view.since(0)})), nil
 }

@@ -60,7 +60,7 @@ func Serve(client *Client, store *Store, log Log) {
 	transport.ServeValues(client.transport, kindSync, func(_ context.Context, r request) (reply, error) {
 		return reply{View: client.View().since(r.Revision)}, nil
 	})
-	client.transport.Serve(kindJoin, client.admit)
+	transport.ServeValues(client.transport, kindJoin, client.admit)
 }
 
 func answerRequest(ctx context.Context, local *state, log Log, r request) (reply, error) {

@@ -1,9 +1,9 @@
 package node_test
 
 import (
-	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -19,14 +19,18 @@ func TestCrowdJoinsThroughOneNodeAtTheFirstTry(t *testing.T) {
 	c := nodetest.Start(t, 1)
 	network := transport.New(transport.Config{TLS: c.Keys.PeerTLS(), Logger: slog.New(slog.DiscardHandler)})
 	defer network.Close()
-	ids := make([]topology.NodeID, 300)
+	seed, ids := c.Node(0).Addresses().Peer, make([]topology.NodeID, 300)
 	var crowd sync.WaitGroup
 	for i := range ids {
 		crowd.Go(func() {
-			self := meta.Node{Folder: fmt.Sprint("folder", i)}
-			admission, err := meta.Join(t.Context(), network, c.Node(0).Addresses().Peer, self, vfs.NewMem(), "view")
+			// No node starts, so each gives another spelling of the seed's address as its own.
+			self := meta.Node{Folder: strings.Repeat("f", i+1), Node: topology.Node{PeerAddress: strings.Replace(seed, ":", ":0", 1)}}
+			disk := vfs.NewMem()
+			admission, err := meta.Join(t.Context(), network, seed, self, disk, "view")
 			if ids[i] = admission.Node; err != nil {
 				t.Error(err)
+			} else if view, err := disk.Stat("view"); err != nil || view.Size() < int64(i) {
+				t.Errorf("node %d saved no view that holds it: %v", admission.Node, err)
 			}
 		})
 	}
