@@ -374,6 +374,16 @@ func TestSlowKeepersAreNotAskedByEveryone(t *testing.T) {
 	}
 }
 
+func TestBusyRelayAsksDistantKeepersLessOftenThanAReader(t *testing.T) {
+	w := newWorld(t, 13, 6, 1, 2, 3)
+	w.maxDelay = 1500 * time.Microsecond
+	w.node(6).clock.UseRelays([]topology.NodeID{5})
+	w.readSteadily(5 * time.Second)
+	if reader, relay := w.node(4).clock.Stats().Rounds, w.node(5).clock.Stats().Rounds; 3*relay > 2*reader {
+		t.Errorf("the relay sent %d rounds, and the reader %d", relay, reader)
+	}
+}
+
 func TestDeepNodeNeverTurnsToTheKeepers(t *testing.T) {
 	w := newWorld(t, 12, 7, 1, 2, 3)
 	w.node(7).clock.UseRelays([]topology.NodeID{4, 5, 6})

@@ -72,6 +72,8 @@ type reader struct {
 	relay  int
 	// relaysSilentSince is when the first round went out since a relay last showed life.
 	relaysSilentSince time.Duration
+	// relayingUntil is how long this node counts as a relay.
+	relayingUntil time.Duration
 
 	// highest is the most that any keeper has shown, and reached the most that a
 	// majority is known to hold.
@@ -99,7 +101,19 @@ func (r *reader) estimate(now time.Duration) topology.Stamp {
 	return min(r.projected(now), r.reached.stamp+Ticks(maxGuess))
 }
 
-func (r *reader) pace() time.Duration { return min(max(3*r.typical/2, pace), maxPace) }
+// pace is slowest where a round costs most. That of a relay which asks the keepers never
+// rests, and takes six messages or more. That of a node below takes two, and its usual
+// time already includes the relay's pause.
+func (r *reader) pace() time.Duration {
+	stretched := 3 * r.typical / 2
+	switch {
+	case len(r.relays) > 0:
+		stretched = r.typical
+	case r.sentAt < r.relayingUntil:
+		stretched = 4 * r.typical
+	}
+	return min(max(stretched, pace), maxPace)
+}
 
 // pacedAt returns when the next round may be sent.
 func (r *reader) pacedAt() time.Duration {

@@ -56,6 +56,7 @@ func (c *Clock) relaysFailed(waited time.Duration) bool {
 // relay reads on behalf of another node, as it would for a query that just arrived.
 func (c *Clock) relay(from topology.NodeID, ask message) {
 	c.reader.highest.raise(ask.value)
+	c.reader.relayingUntil = c.now + busyInterval
 	set := c.set
 	c.read(func(reading Reading, err error) {
 		if err != nil {

@@ -13,12 +13,10 @@ type offset int64
 
 // fit returns the offset nearest to o that agrees with a wall time that was taken
 // between sent and received. So a slow answer disturbs nothing, and a step is
-// followed at once.
+// followed at once. An unknown offset takes the lowest, since a relay reads the time
+// only at the end of its wait.
 func (o offset) fit(wall int64, sent, received time.Duration) offset {
 	lowest, highest := offset(wall-received.Microseconds()), offset(wall-sent.Microseconds())
-	if o == 0 {
-		return lowest + (highest-lowest)/2
-	}
 	return min(max(o, lowest), highest)
 }
 

@@ -63,6 +63,10 @@ func (h *Host) reviewReplicas() {
 		// A log that nobody writes to would otherwise keep its files.
 		h.recordSummary()
 	}
+	if len(h.ordered) == 0 {
+		// The horizon costs a round of the clock, which thousands of idle nodes would feel.
+		return
+	}
 	horizon := h.horizon()
 	var retained int64
 	var candidates []*replica
