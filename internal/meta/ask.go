@@ -20,6 +20,8 @@ const (
 	// further one twice as long as the last.
 	readHedgeAfter  = 50 * time.Millisecond
 	writeHedgeAfter = 250 * time.Millisecond
+	// In a large cluster a replica is more often slow because everyone is asking at once.
+	hedgePerNode = 200 * time.Microsecond
 	// retryPause follows a turn in which every replica declined.
 	retryPause = 20 * time.Millisecond
 )
@@ -45,6 +47,7 @@ func (c *Client) ask(ctx context.Context, r request) (reply, error) {
 	if r.Command != nil {
 		hedgeAfter, first = writeHedgeAfter, &c.leader
 	}
+	hedgeAfter += time.Duration(len(c.View().Nodes)) * hedgePerNode
 	attempts := make(chan attempt)
 	var turn, silent []topology.NodeID // asked in this turn; asked and not heard from
 	inDoubt := false

@@ -178,6 +178,7 @@ func (n *Node) startRouting() {
 	n.router = router.New(router.Config{
 		Node: n.ID(), Cores: runtime.GOMAXPROCS(0), Host: n.host, Open: router.OpenStorage, Directory: n.directory, Clock: n.clock, Catalogs: n.meta,
 		Executor: exec.NewExecutor(), Meter: meter, Network: lanes{n.transport, transport.RouterKinds}, Scheduler: router.NewScheduler(),
+		Nodes: func() int { return len(n.meta.View().Nodes) },
 	})
 	n.onClose(n.router.Close)
 	n.transport.Handle(transport.RouterKinds, func(m transport.Message) { n.router.Receive(m.From, m.Payload) })

@@ -102,7 +102,8 @@ func (e *errand) receive(work job) error {
 // send makes a call whose message is a header and what appendBody adds.
 func (e *errand) send(c *call, kind messageKind, appendBody func([]byte) []byte) {
 	r, now := e.router, e.router.now()
-	c.id, c.sent, c.heard, c.nextProbe = r.calls.open(e.inbox()), now, now, now+c.idle+probeInterval
+	c.id, c.sent, c.heard = r.calls.open(e.inbox()), now, now
+	c.nextProbe = now + c.idle + min(max(probeInterval, 2*r.peers.expect(c.node, now)), maxProbeInterval)
 	e.pass(c.node, c.spans...)
 	buffer := r.takeBuffer()
 	defer r.returnBuffer(buffer)

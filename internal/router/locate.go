@@ -11,7 +11,10 @@ import (
 const (
 	// The pause between a node's requests to the meta range doubles while they go on.
 	minRefreshPause, maxRefreshPause = 25 * time.Millisecond, 500 * time.Millisecond
-	refreshTimeout                   = time.Second
+	// Once it knows any range, a node also pauses for so long for each node of the cluster.
+	// Trouble at a hot range reaches them all, and the meta range would be buried.
+	refreshPausePerNode = 2 * time.Millisecond
+	refreshTimeout      = time.Second
 	// maxHints bounds what a reply says about keys that the node does not hold.
 	maxHints = 64
 )
@@ -80,6 +83,9 @@ func (r *Router) runRefresher() {
 			}
 		}
 		cancel()
+		if r.config.Nodes != nil && r.config.Directory.Nearest(keys.Min).Range != nil {
+			pause = max(pause, time.Duration(r.config.Nodes())*refreshPausePerNode)
+		}
 		if r.sleep(r.background, pause) != nil {
 			return
 		}

@@ -45,6 +45,8 @@ type peers struct {
 	nodes map[topology.NodeID]*peer
 	// usualDelay is a moving average of the delays of all answered light reads.
 	usualDelay time.Duration
+	// networkDelay follows the quicker round trips to any node, so one slow node does not raise it.
+	networkDelay time.Duration
 	// hedgeDebt is the number of requests that must be sent to pay for past hedges.
 	hedgeDebt int
 }
@@ -183,7 +185,30 @@ func (p *peer) spendProbe(now time.Duration) bool {
 func (p *peers) echoed(node topology.NodeID, now, roundTrip, backlog time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.peerLocked(node).sample(now, min(max(roundTrip, 0), maxEcho), backlog)
+	roundTrip = min(max(roundTrip, 0), maxEcho)
+	p.peerLocked(node).sample(now, roundTrip, backlog)
+	p.sampleNetworkLocked(roundTrip)
+}
+
+func (p *peers) sampleNetworkLocked(delay time.Duration) {
+	if change := min(delay, maxEcho) - p.networkDelay; change > 0 {
+		p.networkDelay += change / 4
+	} else {
+		p.networkDelay += 3 * change / 4
+	}
+}
+
+// expect returns the delay of a node that is about to be called. One that has not been
+// measured lately is taken to be like the others. In a large cluster that is most of them,
+// and a slow network would otherwise make each call stall, and be probed, and be repeated.
+func (p *peers) expect(node topology.NodeID, now time.Duration) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	seen := p.peerLocked(node)
+	if (seen.sampled == 0 || now-seen.sampled > delayHalfLife) && seen.delayAt(now) < p.networkDelay {
+		seen.delay, seen.busy, seen.sampled = p.networkDelay, seen.busyAt(now), now
+	}
+	return seen.delayAt(now)
 }
 
 // asked records that a light read was sent to node, and returns how long it may
@@ -210,6 +235,7 @@ func (p *peers) answered(node topology.NodeID, read outcome) {
 	seen.inFlight--
 	seen.quietSince = read.ended
 	seen.sample(read.ended, read.delay, read.backlog)
+	p.sampleNetworkLocked(read.delay)
 	if read.rest > 0 {
 		seen.restUntil = read.ended + read.rest
 		return

@@ -40,6 +40,25 @@ func TestASlowOrSilentNodeCostsMoreForAWhile(t *testing.T) {
 	}
 }
 
+func TestAStrangerIsExpectedToBeAsSlowAsMostNodes(t *testing.T) {
+	p, now := newPeers(), time.Second
+	for node := range topology.NodeID(8) {
+		p.echoed(node+1, now, 100*time.Millisecond, 0)
+	}
+	if got := p.expect(20, now); got < 80*time.Millisecond {
+		t.Errorf("on a slow network, a stranger is expected to take %v", got)
+	}
+	for node := range topology.NodeID(4) {
+		p.echoed(node+1, now, 100*time.Millisecond, 0)
+		for range 3 {
+			p.echoed(10, now, time.Millisecond, 0)
+		}
+	}
+	if got := p.expect(21, now); got > 2*time.Millisecond {
+		t.Errorf("with a few slow nodes, a stranger is expected to take %v", got)
+	}
+}
+
 func TestSuspicionEndsWithAnyAnswer(t *testing.T) {
 	p := newPeers()
 	p.heard(1, 2*time.Second)

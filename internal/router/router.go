@@ -47,6 +47,8 @@ type Config struct {
 	Meter     Meter
 	Network   Network
 	Scheduler Scheduler
+	// Nodes, if set, returns the size of the cluster.
+	Nodes func() int
 	// FanOut is the most nodes that a read asks directly. A wider read goes through
 	// a tree of relays. It is DefaultFanOut if it is zero.
 	FanOut int
