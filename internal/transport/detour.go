@@ -10,24 +10,63 @@ import (
 
 // In a large cluster most pairs of nodes speak seldom, and a hot range is wanted by all
 // of them at once. So a message to a peer with no connection takes a detour over links
-// that are open anyway, and the pair connects only once it has kept up a message a second.
-// A node's connections then follow its traffic, and not the size of the cluster.
+// that are open anyway, and only a busy node connects to those that it asks often. A node's
+// connections then follow its traffic, and not the size of the cluster.
 
 const (
-	// Each detour adds detourCharge to a pair's debt, which time pays off. The pair
-	// connects at maxDebt, or a little later from one side so that only one dials.
-	detourCharge = time.Second
-	maxDebt      = 16 * time.Second
+	// A node connects once it has kept up a detour every pairGap to that peer, and one every
+	// nodeGap in all, for the length of a burst. The probes of a node in trouble must stay
+	// below that, or thousands would dial the very peer that is slow.
+	pairGap, pairBurst = time.Second, 8
+	nodeGap, nodeBurst = 50 * time.Millisecond, 200
 	// wayBackLife is how long the path on which a peer's message came is used for answers.
-	wayBackLife = 250 * time.Millisecond
+	wayBackLife = time.Second
 )
+
+// debt measures a rate. It is the time by which the events so far are paid for.
+type debt struct{ paidAt time.Time }
+
+// add counts an event, and reports whether they have outrun one every gap by a whole burst.
+func (d *debt) add(now time.Time, gap, burst time.Duration) bool {
+	owed := min(max(d.paidAt.Sub(now), 0)+gap, burst*gap)
+	d.paidAt = now.Add(owed)
+	return owed == burst*gap
+}
 
 // detours is what a peer remembers of them. It is guarded by peer.mu.
 type detours struct {
-	paidAt time.Time
+	debt debt
 	// wayBack leads from this node to the peer, and worked at cameAt.
 	wayBack []topology.NodeID
 	cameAt  time.Time
+}
+
+// envelope is a message on a detour.
+type envelope struct {
+	kind Kind
+	// answer says that path retraces that of a message from the receiver.
+	answer bool
+	// path leads from the sender to the receiver.
+	path    []topology.NodeID
+	payload []byte
+}
+
+func (e envelope) encode() []byte {
+	dst := wire.AppendUint(wire.AppendBool([]byte{byte(e.kind)}, e.answer), len(e.path))
+	for _, node := range e.path {
+		dst = wire.AppendUint(dst, node)
+	}
+	return append(dst, e.payload...)
+}
+
+func decodeEnvelope(encoded []byte) (envelope, error) {
+	in := wire.NewReader(encoded)
+	e := envelope{kind: Kind(in.Byte()), answer: in.Bool(), path: make([]topology.NodeID, in.Count())}
+	for i := range e.path {
+		e.path[i] = topology.NodeID(in.Uint())
+	}
+	e.payload = in.Take(in.Len())
+	return e, in.Err()
 }
 
 // mayDetour excludes bulk data, and the subsystems that judge the link itself.
@@ -36,66 +75,55 @@ func mayDetour(kind Kind) bool {
 	return base == ClockKinds || base == RouterKinds || base == BalanceKinds || base == MetaKinds
 }
 
-// detour returns the path for a message, from this node to the peer, or nil if the
-// message should go straight there.
-func (p *peer) detour(kind Kind) []topology.NodeID {
+// detour reports whether a message for the peer should take one.
+func (p *peer) detour(kind Kind, payload []byte) (envelope, bool) {
 	t := p.transport
 	if l := p.links[quickLane].Load(); l != nil && l.established.Load() || !mayDetour(kind) || t.config.Route == nil {
-		return nil
+		return envelope{}, false
 	}
 	select {
 	case <-t.listening:
 	default:
-		return nil
-	}
-	limit := maxDebt
-	if t.Self() < p.id {
-		limit += maxDebt / 4
+		return envelope{}, false
 	}
 	p.mu.Lock()
 	now, d := time.Now(), &p.detours
-	debt := min(max(d.paidAt.Sub(now), 0)+detourCharge, limit)
-	path, fresh := d.wayBack, now.Sub(d.cameAt) < wayBackLife
-	d.paidAt = now.Add(debt)
+	e := envelope{kind, now.Sub(d.cameAt) < wayBackLife, d.wayBack, payload}
+	often := !e.answer && d.debt.add(now, pairGap, pairBurst)
 	p.mu.Unlock()
-	if !fresh {
-		path = t.config.Route(p.id)
+	if e.answer {
+		return e, true
 	}
+	if e.path = t.config.Route(p.id); e.path == nil {
+		return envelope{}, false
+	}
+	t.mu.Lock()
+	busy := t.detourDebt.add(now, nodeGap, nodeBurst)
+	t.mu.Unlock()
 	// A node's clock keeps asking the same few, so its detours only bridge a handshake.
-	if path != nil && (debt == limit || kind == ClockKinds && !fresh) {
+	if busy && often || kind == ClockKinds {
 		_, _ = p.link(quickLane) // The detours go on until a dial succeeds.
 	}
-	return path
+	return e, true
 }
 
-func appendDetour(dst []byte, kind Kind, path []topology.NodeID, payload []byte) []byte {
-	dst = wire.AppendUint(append(dst, byte(kind)), len(path))
-	for _, node := range path {
-		dst = wire.AppendUint(dst, node)
-	}
-	return append(dst, payload...)
-}
-
-// passOn takes a message one step along its path. An answer retraces the steps.
+// passOn takes a message one step along its path. A reply retraces the steps.
 func (t *Transport) passOn(m Message) {
-	in := wire.NewReader(m.Payload)
-	kind, path := Kind(in.Byte()), make([]topology.NodeID, in.Count())
-	for i := range path {
-		path[i] = topology.NodeID(in.Uint())
-	}
-	switch here := slices.Index(path, t.Self()); {
-	case in.Err() != nil || here < 1 || !mayDetour(kind) || slices.Contains(path[here+1:], t.Self()):
+	e, err := decodeEnvelope(m.Payload)
+	switch here := slices.Index(e.path, t.Self()); {
+	case err != nil || here < 1 || !mayDetour(e.kind) || slices.Contains(e.path[here+1:], t.Self()):
 		m.Fail(errBadDetour)
-	case here < len(path)-1:
-		t.forward(path[here+1], m)
+	case here < len(e.path)-1:
+		t.forward(e.path[here+1], m)
 	default:
-		m.From, m.Payload = path[0], in.Take(in.Len())
-		slices.Reverse(path)
-		p := t.peer(m.From)
-		p.mu.Lock()
-		p.detours.wayBack, p.detours.cameAt = path, time.Now()
-		p.mu.Unlock()
-		t.dispatch(kind, m)
+		m.From, m.Payload = e.path[0], e.payload
+		if p := t.peer(m.From); !e.answer {
+			slices.Reverse(e.path)
+			p.mu.Lock()
+			p.detours.wayBack, p.detours.cameAt = e.path, time.Now()
+			p.mu.Unlock()
+		}
+		t.dispatch(e.kind, m)
 	}
 }
 

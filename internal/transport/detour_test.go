@@ -31,7 +31,7 @@ func TestRareRequestsTakeADetourAndFrequentOnesConnect(t *testing.T) {
 		}
 		m.Reply(m.Payload)
 	})
-	for range maxDebt/detourCharge - 1 {
+	for range nodeBurst - 1 {
 		mustEcho(t, chain[0], 4, RouterKinds, []byte("rare"))
 	}
 	if got := chain[3].Connections(); got != 1 {
@@ -77,11 +77,13 @@ func TestAnswerToADetourComesTheSameWay(t *testing.T) {
 			t.Error(err)
 		}
 	})
-	if err := chain[0].Send(4, RouterKinds, nil); err != nil {
-		t.Fatal(err)
-	}
-	if from := <-answers; from != 4 || chain[0].Connections() != 1 {
-		t.Errorf("the answer is from node %d, and the first node has %d connections", from, chain[0].Connections())
+	for range nodeBurst - 1 {
+		if err := chain[0].Send(4, RouterKinds, nil); err != nil {
+			t.Fatal(err)
+		}
+		if from := <-answers; from != 4 || chain[0].Connections() != 1 {
+			t.Fatalf("the answer is from node %d, and the first node has %d connections", from, chain[0].Connections())
+		}
 	}
 }
 
@@ -95,7 +97,7 @@ func TestBrokenDetourFailsItsRequest(t *testing.T) {
 		t.Error("a request passed a node that is down")
 	}
 	for _, path := range [][]topology.NodeID{nil, {1, 3}, {2, 1}, {1, 2, 2}} {
-		if _, err := chain[0].Call(t.Context(), 2, DetourKinds, appendDetour(nil, RouterKinds, path, nil)); err == nil {
+		if _, err := chain[0].Call(t.Context(), 2, DetourKinds, envelope{kind: RouterKinds, path: path}.encode()); err == nil {
 			t.Errorf("the path %v was followed", path)
 		}
 	}

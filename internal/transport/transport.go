@@ -121,9 +121,10 @@ type Transport struct {
 	lifetime     context.Context
 	stop         context.CancelFunc
 
-	// mu orders the start of workers against Close.
-	mu      sync.Mutex
-	workers sync.WaitGroup
+	// mu orders the start of workers against Close, and guards detourDebt.
+	mu         sync.Mutex
+	detourDebt debt
+	workers    sync.WaitGroup
 }
 
 // New returns a Transport that holds its messages until Listen is called.
@@ -210,8 +211,8 @@ func (t *Transport) Go(to topology.NodeID, kind Kind, payload []byte, done func(
 		return Pending{}, nil
 	}
 	p, subsystem := t.peer(to), kind&^Bulk/kindsEach
-	if path := p.detour(kind); path != nil {
-		p, kind, payload = t.peer(path[1]), DetourKinds, appendDetour(nil, kind, path, payload)
+	if e, taken := p.detour(kind, payload); taken {
+		p, kind, payload = t.peer(e.path[1]), DetourKinds, e.encode()
 	}
 	l, err := p.link(laneOf(kind))
 	if err != nil {
