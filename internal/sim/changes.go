@@ -135,7 +135,13 @@ func (c *simulation) randomMembership(described *topology.Range) (replica.Change
 	case kind == 0 && len(others) > 0:
 		return replica.Remove{Node: pick(c.world, others...), Generation: described.Generation}, new(int)
 	case kind == 1 && len(outsiders) > 0:
-		return replica.AddReadReplica{Node: pick(c.world, outsiders...)}, &c.report.ReadReplicas
+		bare := slices.DeleteFunc(outsiders, func(id topology.NodeID) bool { return slices.Contains(others, id) || c.chance(0.3) })
+		return replica.AddReadReplicas(bare), &c.report.ReadReplicas
+	case kind == 2 && len(others) > 0 && c.chance(0.5):
+		if s := c.node(pick(c.world, others...)).server; s != nil {
+			s.host.FetchHistory(described.ID)
+		}
+		return nil, nil
 	case kind > 2 && len(outsiders) > 0:
 		return replica.Move{From: voter, To: pick(c.world, outsiders...)}, &c.report.Moves
 	default:
