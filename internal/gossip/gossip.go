@@ -116,7 +116,7 @@ func (g *Gossip) Live() []topology.NodeID {
 }
 
 // Route returns a path to a node over the links that gossip keeps open. It is nil for a
-// neighbour, for a node that is down, and in a small cluster.
+// neighbour, and in a small cluster.
 func (g *Gossip) Route(to topology.NodeID) []topology.NodeID {
 	g.mu.Lock()
 	defer g.mu.Unlock()

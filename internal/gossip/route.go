@@ -38,11 +38,10 @@ func newOverlay(nodes []topology.NodeID) *overlay {
 }
 
 // path returns the shortest path that begins with a link drawn at random, so that a
-// second try avoids a node that has just failed. It is nil if the two are neighbours, or
-// either is missing.
+// second try avoids a node that has just failed. Both must be among the nodes.
 func (o *overlay) path(from, to topology.NodeID) []topology.NodeID {
-	if int(max(from, to)) >= len(o.links) || o.links[from][0] == 0 || o.links[to][0] == 0 || slices.Contains(o.links[from][:], to) {
-		return nil
+	if slices.Contains(o.links[from][:], to) {
+		return []topology.NodeID{from, to}
 	}
 	first := o.links[from][rand.IntN(2*rings)]
 	clear(o.toward)
@@ -63,13 +62,29 @@ func (o *overlay) path(from, to topology.NodeID) []topology.NodeID {
 	return path
 }
 
-// route returns a path to a node, or nil if a message should go straight there.
+// route returns a path to a node, or nil if a message should go straight there. A node
+// that is down is reached through those who would be its neighbours, so that few dial it.
 func (t *table) route(to topology.NodeID) []topology.NodeID {
-	if len(t.members) <= directLimit {
+	if len(t.members) <= directLimit || !t.isMember(t.self) {
 		return nil
 	}
 	if t.overlay == nil {
 		t.overlay = newOverlay(t.members)
 	}
-	return t.overlay.path(t.self, to)
+	if t.isMember(to) {
+		if path := t.overlay.path(t.self, to); len(path) > 2 {
+			return path
+		}
+		return nil
+	}
+	near := ringNeighbours(to, t.members)
+	if slices.Contains(near, t.self) {
+		return nil
+	}
+	return append(t.overlay.path(t.self, near[rand.IntN(len(near))]), to)
+}
+
+func (t *table) isMember(id topology.NodeID) bool {
+	_, found := slices.BinarySearch(t.members, id)
+	return found
 }

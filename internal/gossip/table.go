@@ -23,7 +23,8 @@ const (
 	// A suspect stays a neighbour for keepSuspect, so that a blip opens no connections.
 	keepSuspect = 8 * time.Second
 	// probeEvery is the number of rounds between tries of nodes that are down.
-	probeEvery = 4
+	// About probers nodes then try each, since one that is only slow would be buried by all.
+	probeEvery, probers = 4, 16
 	// newsRounds is how many rounds repeat a change of liveness.
 	newsRounds = 2
 	// These bound what one message says of other nodes.
@@ -169,16 +170,22 @@ func (t *table) listMembers(view *meta.View) {
 
 // nextProbe picks a down node to try, so that the sides of a partition meet again.
 func (t *table) nextProbe(view *meta.View) topology.NodeID {
-	if t.entry(t.self).beat%probeEvery != 0 {
+	beat := t.entry(t.self).beat
+	if beat%probeEvery != 0 {
 		return 0
 	}
-	for range view.Nodes {
-		t.probeCursor = (t.probeCursor + 1) % len(view.Nodes)
-		if node := &view.Nodes[t.probeCursor]; node.State != meta.Removed && !node.Displaced && t.entry(node.ID).down {
-			return node.ID
+	var down []topology.NodeID
+	for i := range view.Nodes {
+		if node := &view.Nodes[i]; node.State != meta.Removed && !node.Displaced && t.entry(node.ID).down {
+			down = append(down, node.ID)
 		}
 	}
-	return 0
+	lot := t.self.Hash(uint32(beat))
+	if len(down) == 0 || lot%uint64(max(len(t.members), 1)) >= uint64(probers*len(down)) {
+		return 0
+	}
+	t.probeCursor++
+	return down[(int(t.self)+t.probeCursor)%len(down)]
 }
 
 // message holds the sender's entry, the news, and some other entries in turn.

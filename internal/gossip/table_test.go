@@ -140,9 +140,12 @@ func TestRoutesFollowTheLinksThatGossipKeepsOpen(t *testing.T) {
 	c.tables[7] = nil
 	c.rounds(20)
 	hops, routes := 0, 0
-	for to := topology.NodeID(2); to <= 601; to++ {
+	for to := topology.NodeID(2); to <= 600; to++ {
+		if to == 7 {
+			continue
+		}
 		path := c.tables[1].route(to)
-		if direct := to == 7 || to == 601 || slices.Contains(c.tables[1].neighbours, to); direct != (path == nil) {
+		if direct := slices.Contains(c.tables[1].neighbours, to); direct != (path == nil) {
 			t.Fatalf("the path to node %d is %v", to, path)
 		} else if direct {
 			continue
@@ -160,6 +163,32 @@ func TestRoutesFollowTheLinksThatGossipKeepsOpen(t *testing.T) {
 	small := newCrowd(directLimit)
 	if small.rounds(1); small.tables[1].route(50) != nil {
 		t.Error("a small cluster takes detours")
+	}
+}
+
+func TestFewOfALargeClusterCallASuspect(t *testing.T) {
+	c, callers := newCrowd(600), 0
+	c.tables[7] = nil
+	c.rounds(20)
+	c.start(7)
+	c.blocked = func(from, to topology.NodeID) bool {
+		if to == 7 {
+			callers++
+		}
+		return from == 7 || to == 7
+	}
+	if c.rounds(2 * probeEvery); callers == 0 || callers > 4*probers {
+		t.Errorf("a suspect was called %d times in %d rounds", callers, 2*probeEvery)
+	}
+	lastHops := map[topology.NodeID]bool{}
+	for _, caller := range c.tables[8:] {
+		path := append([]topology.NodeID{caller.self, 7}, caller.route(7)...)
+		if lastHops[path[len(path)-2]] = true; path[len(path)-1] != 7 {
+			t.Fatalf("the path to the suspect is %v", path[2:])
+		}
+	}
+	if len(lastHops) > 2*rings {
+		t.Errorf("%d nodes would dial the suspect", len(lastHops))
 	}
 }
 
