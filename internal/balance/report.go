@@ -111,6 +111,7 @@ func (u *rangeUsage) fill(now time.Duration, r *policy.Range, keepSamples bool) 
 		u.queriesPerSecond += each.queries
 		u.readingsPerSecond += each.readings
 	}
+	r.Queries = u.queriesPerSecond
 	outside := func(sample load.Sample) bool { return !r.Span.Overlaps(sample.Served) }
 	u.reads, u.writes = slices.DeleteFunc(u.reads, outside), slices.DeleteFunc(u.writes, outside)
 	r.Reads, r.Writes = u.reads, u.writes

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"shoal/internal/clock"
 	"shoal/internal/keys"
 	"shoal/internal/replica"
 	"shoal/internal/sqlstate"
@@ -16,6 +17,10 @@ import (
 const (
 	// relayBytes is how much a relay gathers before it answers for what it has.
 	relayBytes = 4 << 20
+	// A replica that is behind by up to lateAtMost is taken to be late, and not idle. A read
+	// waits for maxLateAwaited of those at a time.
+	lateAtMost     = time.Second
+	maxLateAwaited = 4
 )
 
 // held is a span, and the local replica that holds it.
@@ -132,12 +137,32 @@ func (s *serving) park(ctx context.Context, gate *gate, request *readRequest) bo
 		return true
 	}
 	gate.stepAside()
-	closed := r.newLatch(len(behind))
-	for _, local := range behind {
-		r.config.Host.AwaitClosed(local.Range.ID, s.query.stamp, closed.countDown)
+	for until := r.now() + request.park; len(behind) > 0 && s.awaitSome(ctx, behind, until-r.now()); {
+		before := len(behind)
+		if behind = slices.DeleteFunc(behind, func(local *replica.Local) bool { return local.Closed() >= s.query.stamp }); len(behind) == before {
+			break
+		}
 	}
-	closed.signal.Wait(ctx, request.park)
 	return gate.enter(r.now())
+}
+
+// awaitSome reports whether the replicas that it waited for answered within limit. It waits
+// for all that are idle, but only a few of those that are closing anyway: each wait costs the
+// replica's host a step and hurries its leader, which may be late only because it is busy.
+func (s *serving) awaitSome(ctx context.Context, behind []*replica.Local, limit time.Duration) bool {
+	closed, late := s.router.newLatch(1), 0
+	for _, local := range behind {
+		if local.Closed()+clock.Ticks(lateAtMost) >= s.query.stamp {
+			if late++; late > maxLateAwaited {
+				continue
+			}
+		}
+		closed.left.Add(1)
+		s.router.config.Host.AwaitClosed(local.Range.ID, s.query.stamp, closed.countDown)
+	}
+	closed.countDown()
+	closed.signal.Wait(ctx, limit)
+	return closed.left.Load() == 0
 }
 
 // serve fills the reply from the local replicas, as they are now.

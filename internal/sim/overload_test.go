@@ -128,3 +128,30 @@ func TestTheLeaderOfManyReplicasIsSparedOthersReads(t *testing.T) {
 		}
 	})
 }
+
+func TestAReadOfManyLateReplicasHurriesOnlyAFew(t *testing.T) {
+	stage(t, 4, func(s *scene) {
+		s.place(1, 1, 2, 3)
+		s.splitAt(2, 3, 4, 5, 6, 7, 8, 9)
+		s.expect("a first read", s.querying(1, 1, 9))
+		waits := func() (sum uint64) {
+			for _, n := range s.nodes {
+				s.clients.await(func(done func()) {
+					n.server.host.Inspect(func(status replica.Status) { sum += status.Waits; done() })
+				})
+			}
+			return sum
+		}
+		heal := s.cut(func(from, to topology.NodeID) bool { return max(from, to) <= 3 })
+		s.clients.sleep(200 * time.Millisecond)
+		counters := s.node(4).server.router
+		before, asked := waits(), counters.Stats().Requests
+		s.clients.Go(func() { s.expect("a read", s.querying(4, 1, 9)) })
+		s.clients.sleep(100 * time.Millisecond)
+		if waited, asked := waits()-before, counters.Stats().Requests-asked; waited == 0 || waited > 4*asked {
+			t.Errorf("%d requests for nine ranges waited for %d replicas", asked, waited)
+		}
+		heal()
+		s.clients.sleep(time.Second)
+	})
+}

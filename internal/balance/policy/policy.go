@@ -84,7 +84,9 @@ type Range struct {
 	Sensors, Bytes int64
 	// ReadLoad is the sum over the replicas. WriteLoad is what each of them pays.
 	ReadLoad, WriteLoad float64
-	Reads, Writes       []load.Sample
+	// Queries is the number a second, on all the replicas.
+	Queries       float64
+	Reads, Writes []load.Sample
 	// Outline lists the range's data in key order. It may be slow.
 	Outline func() []Run
 }
@@ -201,7 +203,7 @@ func (p *Planner) Observe(now time.Duration, r *Range, c *Cluster) {
 	if r.shareAmong(len(voters(r.Range))) > c.fairShare()/2 {
 		p.coolSince = now
 	}
-	if !HasReaders(r.Range) || r.shareAmong(len(r.Replicas)-1) > c.fairShare()/2 {
+	if !HasReaders(r.Range) || r.shareAmong(len(r.Replicas)-1) > c.fairShare()/2 || c.isBusyPiece(r) {
 		p.surplusSince = now
 	}
 	p.clusterGrowth.observe(now, c.weight)
@@ -232,7 +234,7 @@ func (p *Planner) Spread(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 func (p *Planner) Next(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 	rules := []rule{p.repair}
 	if c.Balancing {
-		rules = append(rules, p.splitForSize, p.dropReadReplica)
+		rules = append(rules, p.splitForSize, p.dropReadReplica, p.copyBusyPiece)
 	}
 	switch {
 	case !c.Balancing || !r.Settled || p.Held(now):
