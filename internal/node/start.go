@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"runtime"
+	"sync/atomic"
 
 	"shoal/internal/balance"
 	"shoal/internal/clock"
@@ -125,7 +126,13 @@ func (n *Node) startMembership(isNew bool) (err error) {
 }
 
 func (n *Node) startReplicas() (err error) {
-	n.store, err = storage.Open(storage.Options{FS: n.folder.fs, Dir: n.folder.path(dataName), Logger: n.log, Failed: n.fail})
+	var opened atomic.Pointer[replica.Host]
+	n.store, err = storage.Open(storage.Options{FS: n.folder.fs, Dir: n.folder.path(dataName), Logger: n.log, Failed: func(err error) {
+		n.fail(err)
+		if host := opened.Load(); host != nil {
+			host.Fail(err)
+		}
+	}})
 	if err != nil {
 		return err
 	}
@@ -146,6 +153,10 @@ func (n *Node) startReplicas() (err error) {
 	}
 	if n.host, err = replica.Open(config); err != nil {
 		return err
+	}
+	opened.Store(n.host)
+	if err := n.store.Err(); err != nil {
+		n.host.Fail(err)
 	}
 	n.closers = append(n.closers, func() error {
 		ctx, cancel := context.WithTimeout(context.Background(), saveGrace)

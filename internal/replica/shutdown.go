@@ -102,6 +102,10 @@ func (h *Host) Failure() error {
 	return nil
 }
 
+// Fail stops the Host because its store has failed, which it would otherwise find out only
+// at its next save.
+func (h *Host) Fail(err error) { h.post(func() { h.fail(err) }) }
+
 // fail stops the Host for good. After a failed write nobody knows what the disk
 // holds, so only a restart can find out.
 func (h *Host) fail(err error) {

@@ -20,7 +20,7 @@ const (
 	oldFiles
 	// oldVolume rolls back the whole volume, which only the peers can tell.
 	oldVolume
-	// oldStore restores an older copy of the ranges' data, and leaves the log.
+	// oldStore restores an older copy of the ranges' data, or sets it aside as damaged, and leaves the log.
 	oldStore
 )
 
@@ -71,6 +71,9 @@ func (c *simulation) loseDisk(loss diskLoss, within time.Duration) {
 		c.restore(victim, backup)
 	case oldStore:
 		mixed := victim.disk.clone()
+		if c.chance(0.5) {
+			backup = newDisk()
+		}
 		mixed.ranges, mixed.archive = backup.ranges, backup.archive
 		c.restore(victim, mixed)
 	case oldVolume:

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"time"
 
 	"shoal/internal/topology"
@@ -14,7 +15,7 @@ func allFaults() []fault {
 		(*simulation).killNode, (*simulation).killNode, (*simulation).killAll, (*simulation).pauseNode,
 		(*simulation).isolate, (*simulation).cutOneWay, (*simulation).cutAtRandom, (*simulation).storm,
 		(*simulation).slowNetwork, (*simulation).slowDisk, (*simulation).skewTimer, (*simulation).stepWall,
-		(*simulation).stopMeta, (*simulation).changeLead, (*simulation).changeLead, (*simulation).stopNode,
+		(*simulation).stopMeta, (*simulation).changeLead, (*simulation).changeLead, (*simulation).stopNode, (*simulation).failDisk,
 	}
 }
 
@@ -65,16 +66,31 @@ func (c *simulation) stopNode(victim *node) func() {
 		return func() {}
 	}
 	c.logf("node %d is told to stop", victim.id)
-	kill := func() {
-		if victim.server == s {
-			c.crash(victim, true)
-		}
+	s.host.StartHandover(func(error) { s.host.StartClose(func(error) { c.after(0, s.exit) }) })
+	return s.restartInPlace
+}
+
+var errDiskFailed = errors.New("the disk has failed")
+
+// failDisk stops a node's replicas, and leaves it passing on its clients' work.
+func (c *simulation) failDisk(victim *node) func() {
+	s := victim.server
+	if s == nil {
+		return func() {}
 	}
-	s.host.StartHandover(func(error) { s.host.StartClose(func(error) { c.after(0, kill) }) })
-	return func() {
-		kill()
-		c.restart(victim)
+	s.host.Fail(errDiskFailed)
+	return s.restartInPlace
+}
+
+func (s *server) exit() {
+	if !s.dead {
+		s.cluster.crash(s.node, true)
 	}
+}
+
+func (s *server) restartInPlace() {
+	s.exit()
+	s.cluster.restart(s.node)
 }
 
 func (c *simulation) killAll(*node) func() {

@@ -108,7 +108,11 @@ func (s *server) open() (err error) {
 		Network: replicaPort{port{from: s, receive: func(to *server, from topology.NodeID, frame []byte) { to.host.Receive(from, frame) }}},
 		Seed:    s.random.Uint64(), Logger: s.logger(), Tuning: c.setup.tuning,
 		OnVerdict: func(epoch replica.Epoch) { s.clock.Vouch(uint64(epoch)) },
-		OnFailure: func(err error) { c.failf("node %d stops: %v", n.id, err) },
+		OnFailure: func(err error) {
+			if !errors.Is(err, errDiskFailed) {
+				c.failf("node %d stops: %v", n.id, err)
+			}
+		},
 		OnChange: func(update replica.Update) {
 			s.directory.Learn(update.Range, update.Leader)
 			c.publish(n, update)
