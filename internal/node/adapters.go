@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 
+	"shoal/internal/catalog"
 	"shoal/internal/meta"
 	"shoal/internal/replica"
+	"shoal/internal/router"
 	"shoal/internal/topology"
 	"shoal/internal/transport"
 )
@@ -30,6 +32,16 @@ type replicaNetwork struct{ lanes lanes }
 func (n replicaNetwork) Send(to topology.NodeID, frame []byte) { _ = n.lanes.Send(to, frame) }
 
 func (n replicaNetwork) SendBulk(to topology.NodeID, frame []byte) { _ = n.lanes.SendBulk(to, frame) }
+
+// timelySchema is the cluster.Schema of statements, which must hear of a missing majority in time.
+type timelySchema struct {
+	*meta.Client
+	router *router.Router
+}
+
+func (s timelySchema) ChangeCatalog(ctx context.Context, edit func(*catalog.Catalog) error) error {
+	return s.router.Within(ctx, func(ctx context.Context) error { return s.Client.ChangeCatalog(ctx, edit) })
+}
 
 // metaLog implements meta.Log. The meta range's entries need no clock.
 type metaLog struct{ host *replica.Host }

@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"time"
 
@@ -153,6 +154,7 @@ func within[T any](ctx context.Context, r *Router, what string, step func(contex
 	}
 	switch {
 	case err == nil || ctx.Err() != nil:
+	case !errors.Is(err, context.DeadlineExceeded) && !sqlstate.Is(err, sqlstate.Unavailable):
 	case r.lightGate.refusedAfter(began):
 		// This node may only have been too busy to hear the answer.
 		err = r.shed()
@@ -164,6 +166,12 @@ func within[T any](ctx context.Context, r *Router, what string, step func(contex
 		err = p.explain(sqlstate.Errorf(sqlstate.Unavailable, "%s has no majority that this node can reach", what))
 	}
 	return result, err
+}
+
+// Within runs a change of the catalog, whose steps each have patience of their own, within the request's.
+func (r *Router) Within(ctx context.Context, change func(context.Context) error) error {
+	_, err := within(ctx, r, "the meta range or the cluster clock", func(ctx context.Context) (struct{}, error) { return struct{}{}, change(ctx) })
+	return err
 }
 
 func (r *Router) readClock(ctx context.Context) (clock.Reading, error) {

@@ -87,8 +87,11 @@ func (j *readJob) place(next piece, entry directory.Entry, now time.Duration) bo
 	case assigned == nil && j.query.ordered && len(j.plan.shares) > 0:
 		return false
 	case node == 0:
-		if j.stuck(next.span, now); j.full != 0 && j.verdict == nil {
-			j.verdict = overloaded(j.full)
+		if j.stuck(next.span, now); j.full != 0 && j.verdict.err == nil {
+			j.verdict.note(j.full, next.span.Start, overloaded(j.full))
+		}
+		if v := &j.verdict; v.err != nil && next.span.Contains(v.key) {
+			v.exhausted, v.seconded = true, v.seconded || (entry.Range != nil && len(entry.Range.Replicas) == 1)
 		}
 		return false
 	case assigned == nil:
@@ -114,7 +117,7 @@ func (j *readJob) choose(key keys.Key, entry directory.Entry, now time.Duration)
 		return 0, false
 	}
 	lowest := time.Duration(math.MaxInt64)
-	if held && !spread && backlog >= forwardAbove && (localReady || j.overloaded()) {
+	if held && !spread && backlog >= forwardAbove && (localReady || j.verdict.overloaded()) {
 		// Forwarding costs both nodes, so busy ones do not pass reads among themselves.
 		if lowest = backlog / sharingDiscount; localReady {
 			best = self

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -62,9 +61,9 @@ type readJob struct {
 	consume func(part) error
 	plan    plan
 	// direct means that a relay has failed, so no more are used.
-	direct bool
-	// verdict is the last lasting refusal. hopeful means that some refusal was not lasting.
-	verdict *sqlstate.Error
+	direct  bool
+	verdict verdict
+	// hopeful means that some refusal was not lasting.
 	hopeful bool
 	// lacking counts the nodes that lacked data. After two, the read turns to voters.
 	lacking int
@@ -100,8 +99,8 @@ func (j *readJob) ask(ctx context.Context, unasked spanSet) error {
 	}
 	if inline == nil {
 		// A read that no replica has room for is refused without a pause.
-		if j.overloaded() && len(j.calls) == 0 && j.settled(j.router.now()) {
-			return j.verdict
+		if j.verdict.overloaded() && len(j.calls) == 0 && j.settled(j.router.now()) {
+			return j.verdict.err
 		}
 		return nil
 	}
@@ -184,6 +183,9 @@ func (j *readJob) absorb(node topology.NodeID, since time.Duration, reply *readR
 		j.troubleSince += took
 		j.patience.noteWork(took)
 	}
+	if !j.tiling.missing.contains(j.verdict.key) {
+		j.verdict = verdict{}
+	}
 	// A replica that is only behind has held the read for minPark.
 	if slices.ContainsFunc(reply.refusals, func(refused refusal) bool { return refused.lasting == nil }) && j.router.now()-since < minPark {
 		j.lacking++
@@ -192,8 +194,11 @@ func (j *readJob) absorb(node topology.NodeID, since time.Duration, reply *readR
 	for _, refused := range reply.refusals {
 		j.pass(node, refused.span)
 		j.noteTrouble(refused.span, since)
-		j.verdict = cmp.Or(refused.lasting, j.verdict)
-		j.hopeful = j.hopeful || refused.lasting == nil
+		if refused.lasting == nil {
+			j.hopeful = true
+		} else if j.tiling.missing.contains(refused.span.Start) {
+			j.verdict.note(node, refused.span.Start, refused.lasting)
+		}
 	}
 	return nil
 }
@@ -210,20 +215,18 @@ func (j *readJob) overdue(now time.Duration) bool {
 // stalled or was behind may yet answer, but waiting long for it would deepen an overload.
 func (j *readJob) settled(now time.Duration) bool {
 	switch {
-	case j.nextRound == 0 || j.verdict == nil:
+	case !j.verdict.exhausted || !j.verdict.stands() || j.callFor(j.verdict.key) != nil:
 		return false
-	case j.overloaded():
+	case j.verdict.overloaded():
 		return !j.hopeful || now-j.troubleSince >= overloadLimit
 	default:
 		return !j.hopeful && j.stalls == 0
 	}
 }
 
-func (j *readJob) overloaded() bool { return j.verdict != nil && j.verdict.Code == sqlstate.Overloaded }
-
 func (j *readJob) blame() error {
-	if j.verdict != nil {
-		return j.verdict
+	if j.verdict.stands() {
+		return j.verdict.err
 	}
 	return j.unserved()
 }

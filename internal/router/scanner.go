@@ -132,9 +132,11 @@ func (s *scanner) refuse(span keys.Span, lasting *sqlstate.Error) {
 	}
 }
 
+// These classes of SQLSTATE may be a replica's own fault.
+const internalClass, systemClass = "XX", "58"
+
 // blameReplica refuses span, and returns true, if another replica might not give err.
 func (s *scanner) blameReplica(err error, span keys.Span) bool {
-	const internalClass, systemClass = "XX", "58"
 	switch coded := sqlstate.From(err); {
 	case errors.Is(err, errBehind), errors.Is(err, storage.ErrRetired), errors.Is(err, scan.ErrHistoryMissing):
 		s.refuse(span, nil)

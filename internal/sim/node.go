@@ -37,6 +37,8 @@ type node struct {
 	networkDelay, diskDelay time.Duration
 	// bulkDelay is how long the router's large messages queue.
 	bulkDelay time.Duration
+	// damaged makes every scan fail.
+	damaged bool
 	// scanDelay is how long a scan works on each device.
 	scanDelay  time.Duration
 	wallOffset time.Duration

@@ -63,3 +63,24 @@ func TestALongScanOutlastsAnEarlyAndALateOutage(t *testing.T) {
 		}
 	})
 }
+
+func TestOneReplicasInternalErrorIsNotTheClients(t *testing.T) {
+	const gateway = 4
+	stage(t, 5, func(s *scene) {
+		s.place(1, 1, 2, 3)
+		s.expect("a first read", s.querying(gateway, 1, 1))
+		read := func() error { return s.statement(gateway, 1) }
+		s.node(1).damaged = true
+		heal := s.cut(func(from, to topology.NodeID) bool { return from == gateway && (to == 2 || to == 3) })
+		s.node(gateway).server.router.Disconnected(2)
+		s.node(gateway).server.router.Disconnected(3)
+		s.expect("a read with the sound replicas out of reach", read, sqlstate.Unavailable)
+		s.after(100*time.Millisecond, heal)
+		s.expect("a read as they come back", read)
+		s.node(2).damaged, s.node(3).damaged = true, true
+		s.expect("a read that fails everywhere", read, sqlstate.Internal)
+		for _, n := range s.nodes {
+			n.damaged = false
+		}
+	})
+}

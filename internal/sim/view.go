@@ -44,6 +44,9 @@ func (v *view) Decision(request command.Request) (command.Decision, error) {
 }
 
 func (v *view) Batches(visit func(scan.Batch) error) error {
+	if v.server.node.damaged {
+		return errors.New("stored data is damaged")
+	}
 	for _, device := range devicesIn(v.read.Span) {
 		if delay := v.server.node.scanDelay; delay > 0 {
 			v.server.scheduler().sleep(delay)
