@@ -24,6 +24,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -59,6 +60,9 @@ type Options struct {
 // rowCacheBytes bounds the rows that a node keeps ready for queries.
 const rowCacheBytes = 256 << 20
 
+// blockCacheBytes bounds the archived blocks that a node with that many cores keeps in memory.
+func blockCacheBytes(cores int) int { return min(max(96*cores, 128), 1024) << 20 }
+
 // Store is a node's machine.Store.
 type Store struct {
 	options    Options
@@ -90,7 +94,7 @@ var _ machine.Store = (*Store)(nil)
 // Open opens the store in a folder, and makes it if there is none.
 func Open(options Options) (*Store, error) {
 	s := &Store{options: options, closing: make(chan struct{}), swollen: map[*series.Column]columnOwner{}}
-	s.rowCache.LimitBytes = rowCacheBytes
+	s.rowCache.LimitBytes, s.blockCache.LimitBytes = rowCacheBytes, blockCacheBytes(runtime.GOMAXPROCS(0))
 	if err := s.openDisk(); err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", options.Dir, classify(err))
 	}

@@ -1,48 +1,58 @@
 package series
 
 import (
+	"sync"
 	"sync/atomic"
 
 	"shoal/internal/scan"
 	"shoal/internal/storage/block"
+	"shoal/internal/storage/prefetch"
 )
 
 const (
-	cacheEntries = 1 << 16
-	cacheBytes   = 128 << 20
 	// mostRunBytes has room for a shift of a sensor that reports every five seconds.
 	mostRunBytes = 32 << 10
 	// runBytes and headerBytes are the sizes of a run and of a block.Header.
-	runBytes, headerBytes = 80, 56
-	// Only one miss in missesPerCopy fills an entry, so a scan that is not repeated evicts little.
-	missesPerCopy = 4
+	runBytes, headerBytes = 64, 56
+	// A read of a few sensors fills the cache at one miss in missesPerCopy, since most
+	// single devices are not asked for again. A read of many fills it at once.
+	missesPerCopy = 16
+	// mostHits bounds how long past use can keep a column's runs.
+	mostHits = 8 * slots
 )
 
 // Cache keeps the newest archived blocks of the sensors that are read further back than their
 // columns reach, and digests of the tiles that are read often. Neither blocks nor tiles ever
-// change, so nothing in it goes stale. Any goroutine may use it, and the zero Cache is empty.
+// change, so nothing in it goes stale. Any goroutine may use it.
 type Cache struct {
-	digests [1 << digestBits]digestEntry
-	entries [cacheEntries]atomic.Pointer[run]
-	bytes   atomic.Int64
-	// hand counts the entries that were emptied to make room.
-	hand atomic.Uint32
+	// LimitBytes bounds the blocks. It must not change once the Cache is in use.
+	LimitBytes int
+	digests    [1 << digestBits]digestEntry
+
+	mu        sync.Mutex
+	usedBytes int
+	// queue holds the runSets that are not empty. They are emptied from its front, but one
+	// that has been of use goes to the back. None of them keeps its column alive.
+	queue []*runSet
+}
+
+// runSet is what a Cache keeps of one column.
+type runSet struct {
+	runs [slots]atomic.Pointer[run]
+	// hits counts the reads that it has served. It is halved at each turn in the queue.
+	hits atomic.Int32
+	// Cache.mu guards these.
+	count, bytes int
 }
 
 // run is all of a sensor's archived blocks that overlap a window. It is immutable once cached.
 type run struct {
-	sensor   uint64
 	window   scan.Window
 	blocks   []block.Header
 	payloads []byte
 }
 
-func (r *run) bytes() int64 {
-	if r == nil {
-		return 0
-	}
-	return int64(runBytes + headerBytes*len(r.blocks) + len(r.payloads))
-}
+func (r *run) bytes() int { return runBytes + headerBytes*len(r.blocks) + len(r.payloads) }
 
 // add copies a block, and reports whether the run is still small enough to keep.
 func (r *run) add(b block.Block) bool {
@@ -52,17 +62,70 @@ func (r *run) add(b block.Block) bool {
 	return r.bytes() <= mostRunBytes
 }
 
-// get returns what is kept of a sensor, or nil.
-func (c *Cache) get(sensor uint64) *run {
-	if r := c.entries[sensor%cacheEntries].Load(); r != nil && r.sensor == sensor {
-		return r
+// get returns what is kept of a sensor, or nil. s may be nil.
+func (s *runSet) get(slot Slot) *run {
+	if s == nil {
+		return nil
 	}
-	return nil
+	return s.runs[slot%slots].Load()
 }
 
-func (c *Cache) put(r *run) {
-	used := c.bytes.Add(r.bytes() - c.entries[r.sensor%cacheEntries].Swap(r).bytes())
-	for used > cacheBytes {
-		used = c.bytes.Add(-c.entries[c.hand.Add(1)%cacheEntries].Swap(nil).bytes())
+func (s *runSet) noteHit() {
+	if s.hits.Load() < mostHits {
+		s.hits.Add(1)
 	}
+}
+
+// prefetch starts to load the headers and the oldest block of some slots' runs.
+func (s *runSet) prefetch(wanted []Slot) {
+	for _, slot := range wanted {
+		if kept := s.get(slot); kept != nil {
+			prefetch.Value(kept)
+		}
+	}
+	for _, slot := range wanted {
+		if kept := s.get(slot); kept != nil {
+			prefetch.Slice(kept.blocks[:min(len(kept.blocks), mostPrefetchedBytes/headerBytes)])
+			prefetch.Slice(kept.payloads[:min(len(kept.payloads), mostPrefetchedBytes/2)])
+		}
+	}
+}
+
+func (c *Cache) put(column *Column, slot Slot, r *run) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	set := column.cached.Load()
+	if set == nil {
+		set = new(runSet)
+		column.cached.Store(set)
+	}
+	if set.count == 0 {
+		c.queue = append(c.queue, set)
+	}
+	grown := r.bytes()
+	if old := set.runs[slot%slots].Swap(r); old != nil {
+		grown -= old.bytes()
+	} else {
+		set.count++
+	}
+	set.bytes += grown
+	for c.usedBytes += grown; c.usedBytes > c.LimitBytes; {
+		c.turn()
+	}
+}
+
+// turn empties the oldest runSet, or sends it to the back.
+func (c *Cache) turn() {
+	oldest := c.queue[0]
+	c.queue[0], c.queue = nil, c.queue[1:]
+	if hits := oldest.hits.Load(); int(hits) >= oldest.count {
+		oldest.hits.Store(hits / 2)
+		c.queue = append(c.queue, oldest)
+		return
+	}
+	for slot := range oldest.runs {
+		oldest.runs[slot].Store(nil)
+	}
+	c.usedBytes -= oldest.bytes
+	oldest.count, oldest.bytes = 0, 0
 }

@@ -2,17 +2,26 @@ package series
 
 import "testing"
 
-func TestCacheStaysWithinItsLimit(t *testing.T) {
-	cache, payloads := new(Cache), make([]byte, mostRunBytes/2)
-	const sensors = 3 * cacheEntries / 2
-	for sensor := range uint64(sensors) {
-		cache.put(&run{sensor: sensor, payloads: payloads})
+func TestCacheStaysWithinItsLimitAndKeepsWhatIsUsed(t *testing.T) {
+	cache, payloads := &Cache{LimitBytes: 8 << 20}, make([]byte, 1000)
+	columns := make([]Column, 500)
+	for i := range 2 * len(columns) {
+		for slot := range Slot(slots) {
+			cache.put(&columns[i%len(columns)], slot, &run{payloads: payloads})
+			columns[0].cached.Load().noteHit()
+		}
 	}
-	var held int64
-	for sensor := range uint64(sensors) {
-		held += cache.get(sensor).bytes()
+	held := 0
+	for i := range columns {
+		for slot := range Slot(slots) {
+			if kept := columns[i].cached.Load().get(slot); kept != nil {
+				held += kept.bytes()
+			} else if i == 0 {
+				t.Fatal("the column in use was evicted")
+			}
+		}
 	}
-	if counted := cache.bytes.Load(); held != counted || held > cacheBytes || held < cacheBytes-mostRunBytes {
-		t.Errorf("the cache holds %d bytes, and counts %d", held, counted)
+	if held != cache.usedBytes || held > cache.LimitBytes || held < cache.LimitBytes*9/10 {
+		t.Errorf("the cache holds %d bytes, and counts %d", held, cache.usedBytes)
 	}
 }

@@ -14,7 +14,6 @@ package series
 
 import (
 	"math"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 
@@ -44,8 +43,8 @@ type Column struct {
 	// newest holds the time of each slot's newest reading.
 	newest  []int64
 	sensors int
-	// id plus a slot names a sensor in a Cache.
-	id uint64
+	// cached belongs to a Cache. It is nil until that has kept some of the column's blocks.
+	cached atomic.Pointer[runSet]
 	// phase staggers block ends and folds between columns.
 	phase uint8
 }
@@ -135,14 +134,14 @@ func (t *tile) block(h *block.Header) block.Block { return h.In(t.payloads) }
 
 // NewColumn returns an empty column. Its phase must be the same on every replica.
 func NewColumn(phase uint8) *Column {
-	c := &Column{id: rand.Uint64(), phase: phase}
+	c := &Column{phase: phase}
 	c.shared.Store(&version{})
 	return c
 }
 
 // restore makes a column from a tile and the log that follows it.
 func restore(phase uint8, t tile, tail log) *Column {
-	c := &Column{id: rand.Uint64(), phase: phase}
+	c := &Column{phase: phase}
 	for slot := range Slot(len(t.archived)) {
 		if blocks := t.blocksOf(slot); len(blocks) > 0 {
 			c.advance(slot, blocks[len(blocks)-1].Last)

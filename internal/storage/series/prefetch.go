@@ -84,4 +84,7 @@ func (r *Reader) prefetchTile(wanted []Slot, time int64, trailers bool) {
 	for _, slot := range wanted {
 		r.tile.prefetchPayloads(slot, time, trailers)
 	}
+	if cached := r.column.cached.Load(); cached != nil && len(wanted) > 0 && time <= r.tile.archivedOf(wanted[0]) {
+		cached.prefetch(wanted)
+	}
 }

@@ -28,9 +28,10 @@ type History interface {
 type Reader struct {
 	history History
 	cache   *Cache
-	// id is the column's.
-	id   uint64
-	tile *tile
+	column  *Column
+	tile    *tile
+	// wide says that the call under way reads many slots.
+	wide bool
 	// log is the visible part of the column's log.
 	log log
 	// limited says that the tile has readings above the stamp. Then limits holds each
@@ -61,7 +62,7 @@ func (r *Reader) Reset(c *Column, stamp topology.Stamp, history History, cache *
 		visible, _ = slices.BinarySearch(s.log.stamps[:visible], stamp+1)
 	}
 	r.history, r.tile, r.log = history, &s.tile, s.log.prefix(visible)
-	r.cache, r.id = cache, c.id
+	r.cache, r.column, r.wide = cache, c, false
 	if r.limited = s.lastMark > stamp; !r.limited {
 		return
 	}
@@ -78,7 +79,7 @@ func (r *Reader) Reset(c *Column, stamp topology.Stamp, history History, cache *
 }
 
 // Release lets go of the column's memory.
-func (r *Reader) Release() { r.history, r.cache, r.tile, r.log = nil, nil, nil, log{} }
+func (r *Reader) Release() { r.history, r.cache, r.column, r.tile, r.log = nil, nil, nil, nil, log{} }
 
 // visible narrows a window to what the reader may see of a slot's blocks.
 func (r *Reader) visible(slot Slot, window scan.Window) scan.Window {
@@ -146,9 +147,10 @@ func (r *Reader) fitsCache(slot Slot, window scan.Window) bool {
 // archivedBlocks is blocks for a window that only History holds. If that is likely to be read
 // again, it may go into the cache.
 func (r *Reader) archivedBlocks(slot Slot, window scan.Window, backward, again bool, visit blockVisitor) (bool, error) {
-	sensor := r.id + uint64(slot)
-	kept := r.cache.get(sensor)
+	cached := r.column.cached.Load()
+	kept := cached.get(slot)
 	if kept != nil && kept.window.From <= window.From && kept.window.To >= window.To {
+		cached.noteHit()
 		return visitBlocks(kept.blocks, kept.payloads, window, backward, visit), nil
 	}
 	if err := r.history.Seek(slot, window, r.tile.archived[slot], backward); err != nil {
@@ -156,14 +158,14 @@ func (r *Reader) archivedBlocks(slot Slot, window scan.Window, backward, again b
 	}
 	r.misses++
 	r.copied.blocks, r.copied.payloads = r.copied.blocks[:0], r.copied.payloads[:0]
-	for copying := again && (kept != nil || r.misses%missesPerCopy == 0); ; {
+	for copying := again && (kept != nil || r.wide || r.misses%missesPerCopy == 0); ; {
 		b, err := r.history.Next()
 		if err != nil {
 			return false, err
 		}
 		if b.Header == nil {
 			if copying {
-				r.cache.put(&run{sensor, window, slices.Clone(r.copied.blocks), slices.Clone(r.copied.payloads)})
+				r.cache.put(r.column, slot, &run{window, slices.Clone(r.copied.blocks), slices.Clone(r.copied.payloads)})
 			}
 			return true, nil
 		}

@@ -17,7 +17,7 @@ const (
 // Summarize sets out[i] to the summary of the readings of wanted[i] in the window.
 // No slot may be wanted twice.
 func (r *Reader) Summarize(wanted []Slot, window scan.Window, need scan.Need, out []scan.Summary) error {
-	out = out[:len(wanted)]
+	out, r.wide = out[:len(wanted)], len(wanted) > fewSlots
 	switch {
 	case len(wanted) <= fewSlots:
 		return r.summarizeFew(wanted, window, need, out)
