@@ -115,9 +115,10 @@ each time and value of an open block gave 118 ns, for 14 more bytes a sensor in 
 A fleet whose names change grew for ever. I first meant each replica to drop a sensor when it liked, once its readings had
 expired. The order of readings allows that: whatever the sensor would have refused as late has expired too. But a sensor
 that comes back would start a new block on one replica and extend an old one on another, and [history](storage-history.md)
-rests on all replicas cutting alike. So forgetting is a command, which each leader sends at every step of expiry.
+rests on all replicas cutting alike. So forgetting is a command, which each leader sends at every step of expiry. One command for
+a range of 75,000 sensors held up the applier for 56 ms when every group lost a device, so each now covers eight groups.
 
-Devices are different. One with no sensor and no row is the same as none, so each replica drops them by itself. It waits until
+Devices are different. One with no sensor and no row is the same as none, so each replica may drop them by itself. It waits until
 the row's key is gone from the disk, and not only dead. Otherwise a device that came back on another shelf would have two
 keys for one row, and a snapshot, which puts all rows on one shelf, could let the dead one win.
 

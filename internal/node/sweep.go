@@ -99,8 +99,12 @@ func (n *Node) forgetSensors(ctx context.Context, ranges []replica.RangeStatus, 
 	}
 	*forgotten = expired
 	for _, r := range ranges {
-		if _, ok := r.Data.(*storage.Range); ok && r.Leader == n.ID() {
-			err = errors.Join(err, n.router.ForgetSensors(ctx, r.Range.Span, expired))
+		if data, ok := r.Data.(*storage.Range); ok && r.Leader == n.ID() {
+			var failed error
+			for spans := data.SmallSpans(); len(spans) > 0 && failed == nil; spans = spans[1:] {
+				failed = n.router.ForgetSensors(ctx, spans[0], expired)
+			}
+			err = errors.Join(err, failed)
 		}
 	}
 	return err

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"math"
 	"slices"
 	"sync/atomic"
 
@@ -221,8 +220,8 @@ func (a *appender) splitGroup() {
 	a.leaveGroup()
 	names := g.current().names
 	half, groups := len(names)/2, a.r.editGroups()
-	groups[a.position].group = g.part(names[:half], math.MinInt64, &a.writer)
-	a.r.groups = slices.Insert(groups, a.position+1, indexEntry{g.line.device(names[half]), g.part(names[half:], math.MinInt64, &a.writer)})
+	groups[a.position].group = g.part(names[:half], expiry{}, &a.writer)
+	a.r.groups = slices.Insert(groups, a.position+1, indexEntry{g.line.device(names[half]), g.part(names[half:], expiry{}, &a.writer)})
 }
 
 // leaveGroup publishes what was added to the current group.

@@ -94,3 +94,21 @@ func (s shape) report(p *plant, readings []cluster.Reading) {
 	p.readings += len(readings)
 	p.Forget(p.stamp - min(p.stamp, 6))
 }
+
+// BenchmarkForgetSensors measures a range in which every group loses a device.
+func BenchmarkForgetSensors(b *testing.B) {
+	p := newPlant(b, 10*lineDevices)
+	p.run(30*time.Minute, 10*time.Minute)
+	for b.Loop() {
+		b.StopTimer()
+		for _, run := range p.Outline() {
+			appendReadings(p.Range, p.stamp, steady(run.Start[:len(run.Start)-1]+"+\x00", epoch, 1))
+		}
+		b.StartTimer()
+		for _, span := range p.SmallSpans() {
+			p.forgetSensors(span, epoch+1)
+		}
+		p.publish()
+	}
+	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*len(p.SmallSpans())), "µs/command")
+}

@@ -51,7 +51,10 @@ func (c *changer) apply() command.Result {
 		c.r.dropTable(c.Table)
 		return status(command.Done)
 	case command.ForgetSensors:
-		c.r.forgetSensors(c.Before)
+		if !c.r.span.Covers(c.Span) {
+			return status(command.OutOfSpan)
+		}
+		c.r.forgetSensors(c.Span, c.Before)
 		return status(command.Done)
 	}
 	if !c.r.span.Contains(c.Request.Anchor) {

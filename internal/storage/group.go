@@ -3,7 +3,6 @@ package storage
 import (
 	"cmp"
 	"hash/crc32"
-	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -182,20 +181,20 @@ func (g *group) anyColumn(test func(*series.Column) bool) bool {
 }
 
 // part returns a new group with some of g's devices, or nil for none. It leaves out the
-// sensors whose readings are all before a time. g must have nothing unpublished.
-func (g *group) part(names []string, before int64, w *series.Writer) *group {
+// sensors that expire. g must have nothing unpublished.
+func (g *group) part(names []string, x expiry, w *series.Writer) *group {
 	if len(names) == 0 {
 		return nil
 	}
-	l, part, slots := g.current(), newGroup(g.line, g.shelf), make([]series.Slot, len(names))
+	l, part, selection := g.current(), newGroup(g.line, g.shelf), make([]series.Selected, len(names))
 	for i, name := range names {
 		position, _ := slices.BinarySearch(l.names, name)
-		slots[i] = l.slots[position]
+		selection[i] = series.Selected{Slot: l.slots[position], Since: x.of(position)}
 		part.addDevice(i, name)
 	}
 	for _, t := range l.tables {
 		for i, column := range t.columns {
-			if selected := w.Select(column, slots, before); selected != nil {
+			if selected := w.Select(column, selection); selected != nil {
 				part.addColumn(t.id, t.sensors[i], selected)
 			}
 		}
@@ -279,7 +278,7 @@ func (x index) cut(at keys.Key, w *series.Writer) (left, right index) {
 	case 0:
 		left = left[:i]
 	default:
-		left[i].group, right[0].group = e.part(names[:below], math.MinInt64, w), e.part(names[below:], math.MinInt64, w)
+		left[i].group, right[0].group = e.part(names[:below], expiry{}, w), e.part(names[below:], expiry{}, w)
 	}
 	return left, right
 }

@@ -33,7 +33,9 @@ func TestRangeThatLeftTheNodeLeavesItsMemory(t *testing.T) {
 
 func forgetSensors(t *testing.T, r *Range, stamp topology.Stamp, before int64) {
 	t.Helper()
-	expect(t, r, stamp, command.Change{Kind: command.ForgetSensors, Before: before}, command.Done)
+	for _, span := range r.SmallSpans() {
+		expect(t, r, stamp, command.Change{Kind: command.ForgetSensors, Span: span, Before: before}, command.Done)
+	}
 }
 
 // settle lets a range drop what only stamps up to one need.
@@ -69,7 +71,6 @@ func TestFleetWithChangingNamesStopsGrowing(t *testing.T) {
 			appendReadings(r, round+1, steady(keys.Device("p", fmt.Sprint("line", round), name), from, count))
 		}
 		forgetSensors(t, r, round+1, from)
-		settle(t, r, round+1)
 		expectCount(t, r, round+1, from, 3*devices*count)
 	}
 	if size := r.Size(); size.Sensors != 3*devices || devicesOf(r) != 3*devices || len(r.groups) > 12 {

@@ -253,7 +253,8 @@ func (w *world) appendRun(readings []cluster.Reading, id sensorID) []cluster.Rea
 
 func (w *world) expire() {
 	w.cutoff = max(w.cutoff, epoch) + w.random.Int64N(3*second)
-	span, forget := pick(w.random, w.nodes[0].ranges).span, command.Change{Kind: command.ForgetSensors, Before: w.cutoff}
+	span := w.somePart(pick(w.random, w.nodes[0].ranges).span)
+	forget := command.Change{Kind: command.ForgetSensors, Span: span, Before: w.cutoff}
 	w.propose(entry{stamp: w.stamp + 1, key: span.Start, command: forget.Encode(nil)})
 	w.model.forget(span, w.cutoff)
 }

@@ -12,15 +12,19 @@ import (
 	"shoal/internal/topology"
 )
 
-// openSome opens a part of a range at a stamp that is closed and not forgotten.
-func (w *world) openSome(r *Range) *View {
-	span := r.span
+func (w *world) somePart(span keys.Span) keys.Span {
 	if w.random.IntN(2) == 0 {
 		a, b := w.someBound(), w.someBound()
 		if part := span.Intersect(keys.Span{Start: min(a, b), End: max(a, b)}); !part.Empty() {
 			span = part
 		}
 	}
+	return span
+}
+
+// openSome opens a part of a range at a stamp that is closed and not forgotten.
+func (w *world) openSome(r *Range) *View {
+	span := w.somePart(r.span)
 	stamp := max(r.oldest, w.stamp-min(w.stamp, topology.Stamp(w.random.IntN(2)*w.random.IntN(40))))
 	return must(r.Open(Read{Span: span, Stamp: stamp, Cutoff: w.cutoff, Known: maps.Clone(w.known)}))
 }

@@ -161,10 +161,7 @@ func (r *Range) Forget(oldest topology.Stamp) {
 	r.store.pins.raiseFloor(r, r.oldest)
 	r.horizon = min(r.oldest, r.store.pins.lowestStamp(r.span))
 	r.store.shed()
-	if err := r.vacate(); err != nil {
-		// A failure that passes leaves the devices for later.
-		_ = r.store.readFailed(err)
-	}
+	r.vacate()
 }
 
 // columnOwner is the group and table of a column.

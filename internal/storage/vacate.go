@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"shoal/internal/keys"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
 )
@@ -15,49 +16,73 @@ import (
 // every device that has no sensor.
 const mostExamined = 2
 
-// forgetSensors drops the sensors whose readings are all older than a time.
+// expiry says that a group's devices from position first up to end lose the sensors whose
+// readings are all before a time. In the zero expiry, none does.
+type expiry struct {
+	first, end int
+	before     int64
+}
+
+// of returns the time from which a sensor of the device at a position needs a reading to stay.
+func (x expiry) of(position int) int64 {
+	if position < x.first || position >= x.end {
+		return math.MinInt64
+	}
+	return x.before
+}
+
+// forgetSensors drops a span's sensors whose readings are all older than a time, and the devices
+// that this leaves with nothing.
 //
 // It must be a command. A sensor that comes back starts a new block, and all replicas have
 // to cut blocks alike. A reading that the sensor would have refused as late is older than
 // that time too, so no snapshot shows it.
-func (r *Range) forgetSensors(before int64) {
-	for i := len(r.groups) - 1; i >= 0; i-- {
-		g := r.groups[i].group
-		if g.anyColumn(func(c *series.Column) bool { return c.SilentSince(before) }) {
-			r.replaceGroup(i, g.part(g.current().names, before, &r.store.appender.writer))
+func (r *Range) forgetSensors(span keys.Span, before int64) {
+	for i, first := locate(r.groups, span.End), max(0, locate(r.groups, span.Start)); i >= first; i-- {
+		g, l := r.groups[i].group, r.groups[i].current()
+		x := expiry{l.below(g.line, span.Start), l.below(g.line, span.End), before}
+		if g.anyColumn(func(c *series.Column) bool { return c.AnySilent(l.slots[x.first:x.end], before) }) {
+			r.replaceGroup(i, g.part(r.occupants(g, x), x, &r.store.appender.writer))
 		}
 	}
 }
 
+// SmallSpans cuts the range's span into pieces of a few groups. Forgetting the sensors of one
+// holds up the applier for a few milliseconds at most.
+func (r *Range) SmallSpans() (spans []keys.Span) {
+	const groupsEach = 8
+	start, groups := r.span.Start, r.published.Load().groups
+	for i := groupsEach; i < len(groups); i += groupsEach {
+		spans, start = append(spans, keys.Span{Start: start, End: groups[i].start}), groups[i].start
+	}
+	return append(spans, keys.Span{Start: start, End: r.span.End})
+}
+
 // vacate drops some of the devices that have neither readings nor rows. No command or query
 // can tell such a device from one that never was, so each replica goes at its own pace.
-func (r *Range) vacate() error {
+func (r *Range) vacate() {
 	for turns, examined := len(r.groups), 0; turns > 0 && examined < mostExamined; turns-- {
 		r.lastVacated = (r.lastVacated + 1) % len(r.groups)
 		g := r.groups[r.lastVacated].group
 		if g.occupied {
 			continue
 		}
-		kept, err := r.occupants(g)
-		if err != nil {
-			return err
-		}
-		if examined++; len(kept) < len(g.current().names) {
-			r.replaceGroup(r.lastVacated, g.part(kept, math.MinInt64, &r.store.appender.writer))
+		examined++
+		if kept := r.occupants(g, expiry{}); len(kept) < len(g.current().names) {
+			r.replaceGroup(r.lastVacated, g.part(kept, expiry{}, &r.store.appender.writer))
 			r.publish()
 		}
 	}
-	return nil
 }
 
-// occupants returns the devices that have a sensor, or any chain in memory or on disk. It
-// sets g.occupied if none of those can go without a further command.
-func (r *Range) occupants(g *group) (kept []string, err error) {
+// occupants returns the devices that have a sensor that stays, or any chain in memory or
+// on disk. It sets g.occupied if none of those can go without a further command.
+func (r *Range) occupants(g *group, x expiry) (kept []string) {
 	overlay, l := r.rows.Layers().Overlay(), g.current()
 	g.occupied = true
-	err = r.store.iterate(nil, nil, func(disk *pebble.Iterator) (err error) {
+	err := r.store.iterate(nil, nil, func(disk *pebble.Iterator) (err error) {
 		for i, name := range l.names {
-			found := g.anyColumn(func(c *series.Column) bool { return c.Has(l.slots[i]) })
+			found := g.anyColumn(func(c *series.Column) bool { return c.Has(l.slots[i], x.of(i)) })
 			for k := 0; !found && err == nil && k < len(r.tables); k++ {
 				prefix, device := slices.Clip(rowPrefix(g.shelf, r.tables[k])), g.line.device(name)
 				scanErr := overlay.Scan(disk, append(prefix, device...), appendBound(prefix, device.Next()), func(_, encoded []byte) bool {
@@ -74,7 +99,12 @@ func (r *Range) occupants(g *group) (kept []string, err error) {
 		}
 		return err
 	})
-	return kept, err
+	if err != nil {
+		// A failure that passes leaves the devices for later.
+		_, g.occupied = r.store.readFailed(err), false
+		return l.names
+	}
+	return kept
 }
 
 // replaceGroup puts a group, or none if it is nil, in the place of the one at a position.

@@ -17,7 +17,7 @@ type Change struct {
 	Mutations []cluster.Mutation
 	// Decision is for Resolve. Decide takes only its Outcome.
 	Decision Decision
-	// Span is for Resolve, which is OutOfSpan unless the range covers it.
+	// Span is for Resolve and ForgetSensors, which are OutOfSpan unless the range covers it.
 	Span keys.Span
 	// Table is for DropTable.
 	Table catalog.TableID

@@ -42,8 +42,8 @@ const (
 	Release
 	// DropTable deletes the range's data of Table, and ignores later writes to it.
 	DropTable
-	// ForgetSensors frees the sensors whose readings are all older than Before, which no
-	// snapshot's cutoff may be below.
+	// ForgetSensors frees the sensors in Span whose readings are all older than Before,
+	// which no snapshot's cutoff may be below.
 	ForgetSensors
 )
 

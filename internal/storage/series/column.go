@@ -173,12 +173,14 @@ func (c *Column) advance(slot Slot, time int64) bool {
 // Sensors returns how many slots have readings.
 func (c *Column) Sensors() int { return c.sensors }
 
-// Has reports whether a slot has readings.
-func (c *Column) Has(slot Slot) bool { return int(slot) < len(c.newest) && c.newest[slot] != never }
+// Has reports whether a slot has a reading from a time on.
+func (c *Column) Has(slot Slot, since int64) bool {
+	return int(slot) < len(c.newest) && c.newest[slot] != never && c.newest[slot] >= since
+}
 
-// SilentSince reports whether some slot's readings are all before a time.
-func (c *Column) SilentSince(time int64) bool {
-	return slices.ContainsFunc(c.newest, func(newest int64) bool { return newest != never && newest < time })
+// AnySilent reports whether one of some slots has readings, and none from a time on.
+func (c *Column) AnySilent(among []Slot, since int64) bool {
+	return slices.ContainsFunc(among, func(slot Slot) bool { return c.Has(slot, never) && !c.Has(slot, since) })
 }
 
 // install shares a tile, with a new log that starts with tail.

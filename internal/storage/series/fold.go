@@ -116,10 +116,15 @@ func (w *Writer) Flush(s Snapshot, phase uint8, archive Archive) {
 	w.fold(&s.tile, s.log.prefix(s.filled), phase, ^topology.Stamp(0), archive)
 }
 
-// Select returns a new column whose slot i holds what c's slot from[i] does, or nil
-// if that is nothing. It leaves out the slots whose readings are all before a time.
-// c must have nothing unpublished.
-func (w *Writer) Select(c *Column, from []Slot, before int64) *Column {
+// Selected is a slot to copy, unless it has no reading from Since on.
+type Selected struct {
+	Slot  Slot
+	Since int64
+}
+
+// Select returns a new column whose slot i holds what from[i] names in c, or nil if
+// that is nothing. c must have nothing unpublished.
+func (w *Writer) Select(c *Column, from []Selected) *Column {
 	const absent = slots
 	v := c.shared.Load()
 	to := [slots]Slot{}
@@ -127,8 +132,9 @@ func (w *Writer) Select(c *Column, from []Slot, before int64) *Column {
 		to[slot] = absent
 	}
 	w.next.reset()
-	for i, slot := range from {
-		if !c.Has(slot) || c.newest[slot] < before {
+	for i, selected := range from {
+		slot := selected.Slot
+		if !c.Has(slot, selected.Since) {
 			w.next.endSlot(never, scan.Summary{})
 			continue
 		}
