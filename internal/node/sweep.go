@@ -87,7 +87,16 @@ func (n *Node) expire(ctx context.Context, cutoffs *cutoffHistory) error {
 	if !known {
 		return nil
 	}
-	return n.store.Expire(ctx, cutoff, snapshot.Catalog.Settings.Retention)
+	retention := snapshot.Catalog.Settings.Retention
+	return n.store.Expire(ctx, staggered(cutoff, retention, n.ID()), retention)
+}
+
+// staggered rounds a cutoff down to a grid of the node's own, so that the replicas of a range,
+// and the nodes of a machine, do not all rewrite their disks at the same moment.
+func staggered(cutoff int64, retention time.Duration, node topology.NodeID) int64 {
+	period := min(storage.ExpiryStep(retention), 5*time.Minute).Microseconds()
+	_, share := math.Modf(float64(node) * math.Phi)
+	return cutoff - ((cutoff-int64(share*float64(period)))%period+period)%period
 }
 
 // forgetSensors has the led ranges free the sensors whose readings have all expired, once for

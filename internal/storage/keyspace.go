@@ -97,6 +97,8 @@ func orderedTime(time int64) uint64 { return uint64(time) ^ 1<<63 }
 
 func partitionOf(time int64) uint32 { return uint32(orderedTime(time) >> partitionShift) }
 
+func partitionStart(time int64) int64 { return time >> partitionShift << partitionShift }
+
 // target is a column, as the keys of its archived blocks name it.
 type target struct {
 	line   *line

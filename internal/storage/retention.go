@@ -11,9 +11,9 @@ import (
 	"shoal/internal/wire"
 )
 
-// expirySteps is in how many steps a retention's worth of readings is deleted. Each step
-// rewrites at most one partition.
-const expirySteps = 16
+// ExpiryStep returns how much time's readings are deleted at once, at most. A step rewrites one
+// partition. If it would be longer than one, partitions go whole instead, each in its turn.
+func ExpiryStep(retention time.Duration) time.Duration { return retention / 16 }
 
 // Expire frees the disk that archived readings before cutoff take, once there are enough
 // of them. From then on views hide those readings, whatever cutoff they are given. It
@@ -26,9 +26,12 @@ func (s *Store) Expire(ctx context.Context, cutoff int64, retention time.Duratio
 	}
 	defer s.pins.remove(p)
 	// Statements that are running, or about to, have slightly earlier cutoffs.
-	step := retention.Microseconds() / expirySteps
+	step := ExpiryStep(retention).Microseconds()
 	cutoff -= min(step, time.Minute.Microseconds())
 	s.pins.each(everything, func(view *pin) { cutoff = min(cutoff, view.cutoff) })
+	if step >= 1<<partitionShift {
+		cutoff, step = partitionStart(cutoff), 1<<partitionShift
+	}
 	if cutoff <= s.expired.Load() || uint64(cutoff-s.expired.Load()) < uint64(step) {
 		return nil
 	}
@@ -73,7 +76,11 @@ func (s *Store) expireTable(ctx context.Context, table []byte, cutoff int64) err
 	partition := binary.BigEndian.AppendUint32(table[:len(table):len(table)], partitionOf(cutoff))
 	j := newJob(nil)
 	err := j.batch.DeleteRange(table, partition, nil)
-	err = errors.Join(err, s.each(partition, prefixEnd(partition), func(key, _ []byte) error {
+	end := prefixEnd(partition)
+	if cutoff == partitionStart(cutoff) {
+		end = partition
+	}
+	err = errors.Join(err, s.each(partition, end, func(key, _ []byte) error {
 		if blockTime(key) < cutoff {
 			remove(j.batch, key)
 		}
@@ -88,5 +95,5 @@ func (s *Store) expireTable(ctx context.Context, table []byte, cutoff int64) err
 	if err = errors.Join(err, s.writer.submit(j)()); err != nil {
 		return err
 	}
-	return s.db.Compact(ctx, table, prefixEnd(partition), false)
+	return s.db.Compact(ctx, table, end, false)
 }

@@ -428,3 +428,20 @@ func TestPeerServesBlocksThatItHasNotArchivedYet(t *testing.T) {
 	pull(t, r, peer)
 	expectCount(t, r, 1, math.MinInt64, 401)
 }
+
+func TestLongRetentionDropsWholePartitionsAndRewritesNone(t *testing.T) {
+	const day, count = 24 * 3600 * second, 4 * 24 * 720
+	r := newWhole(t, vfs.NewMem())
+	for from := int64(0); from < count; from += count / 16 {
+		appendReadings(r, 1, steady(deviceA, epoch+from*5*second, count/16))
+	}
+	check(t, save(r))
+	s := r.store
+	before := keysOnDisk(s, kindBlock)
+	check(t, s.Expire(t.Context(), epoch+2*day, 30*24*time.Hour))
+	expired := s.Expired()
+	if partitionOf(expired-1) == partitionOf(expired) || expired < epoch+day || keysOnDisk(s, kindBlock) > before*3/4 {
+		t.Fatalf("%d of %d blocks are left, from %d on", keysOnDisk(s, kindBlock), before, expired)
+	}
+	expectCount(t, r, 1, epoch+2*day, count/2)
+}
