@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -19,7 +18,9 @@ const voterCount = 3
 // publish records what a range's leader says of it, as the meta range would.
 func (c *simulation) publish(from *node, update replica.Update) {
 	c.logf("node %d has %s, leader %d, term %d", from.id, describe(update.Range), update.Leader, update.Term)
-	if update.Leader == from.id {
+	// A deposed leader that wakes from a pause may report last.
+	if update.Leader == from.id && update.Term >= c.publishedTerms[update.Range.ID] {
+		c.publishedTerms[update.Range.ID] = update.Term
 		c.published.Learn(update.Range, from.id)
 	}
 }
@@ -39,10 +40,6 @@ func (c *simulation) change(entry directory.Entry, change replica.Change, limit 
 		c.after(limit, done)
 		c.node(entry.Leader()).server.host.StartChange(entry.Range.ID, change, func(err error) {
 			c.logf("%T of range %d: %v", change, entry.Range.ID, err)
-			if refusal, refused := errors.AsType[*replica.Refusal](err); refused && refusal.Reason == replica.NotLeader {
-				// A leader that wakes from a pause may have published itself last.
-				c.published.Learn(entry.Range, refusal.Leader)
-			}
 			made = err == nil
 			done()
 		})

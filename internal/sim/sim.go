@@ -129,11 +129,12 @@ type simulation struct {
 	parcels []*storedRange
 
 	// These stand for the meta range.
-	catalog     *catalog.Catalog
-	published   *directory.Directory
-	keepers     clock.Set
-	lastRange   topology.RangeID
-	metaOutages int
+	catalog        *catalog.Catalog
+	published      *directory.Directory
+	publishedTerms map[topology.RangeID]uint64
+	keepers        clock.Set
+	lastRange      topology.RangeID
+	metaOutages    int
 
 	record record
 	// believed is the longest that any client has seen each device's row.
@@ -147,7 +148,8 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace}
 	return &simulation{
 		world: w, clients: tasks{newProcess(w)}, cuts: map[link]int{}, wounded: true,
-		catalog: newCatalog(), published: directory.New(nil), lastRange: topology.FirstDeviceRange,
+		catalog: newCatalog(), published: directory.New(nil), publishedTerms: map[topology.RangeID]uint64{},
+		lastRange: topology.FirstDeviceRange,
 	}
 }
 
