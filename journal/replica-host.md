@@ -101,4 +101,16 @@ one. All three tests were corrected, and now fail without their rule.
 
 With a checkpoint every 60 to 90 s, a node killed at full load was ready again after 6.5 and 9.4 s, against
 a limit of 10. Checkpoints took only 0.07 core in all, so they now come every 40 to 60 s. A replay also
-finishes one range before the next, for the cache's sake. The gain of both is reasoned, not measured.
+finishes one range before the next, for the cache's sake. The gain of both was reasoned, not measured.
+
+A soak then showed that the leader of a range that was being read was never checkpointed at all (c4feea2), so a restart
+replayed a log that had grown since the range last changed leader. `scripts/bench-restart` times the restart alone. With three nodes at half scale,
+each holds as much as one of six at full scale. On one 8-core VM, at 4,000 queries a second and 5e8c95d:
+
+| Away for | Until `/ready` | Query p99 in the worst second of its return (usually 4 ms) |
+| --- | --- | --- |
+| 4 s, three runs | 2.6, 2.6 and 2.8 s | 53, 46 and 48 ms |
+| 300 s, more than the leaders' logs hold | 4.1 s | 101 ms |
+
+On a busier machine, reading the log and the checkpoints took 0.6 s of a restart, and the replay 1.1 to 2.4 s. I did not find
+the cause of the slow second. In one of the three runs, a write also took 1.4 s just after the kill.
