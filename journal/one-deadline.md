@@ -1,0 +1,44 @@
+# One deadline for a request
+
+## The problem
+
+`58000` is promised within 2 s. Each new trouble had some patience of its own, from a table by the request's
+age, so one fault after another could put the refusal off to about 3 s. The simulation showed it in 13 seeds
+of 10,000, and had been changed to count these instead of failing. Thirty minutes of `shoal torture` failed on it.
+
+No rule can keep the promise for every request. A scan that is healthy for five seconds and then meets an outage
+cannot be refused at two. The question was which requests to exempt, such that no chain of faults makes a request
+one of them.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Give a late refusal another code | The check would pass, and the client would wait as long as before |
+| A budget of 1.5 s of waiting, summed over the steps | The healthy time between faults comes on top, so the age has no bound |
+| End every request at 1.85 s unless a scan is running at that moment | Ends a paged scan between pages, a statement of many quick steps, and any statement on a node that was paused |
+| Exempt requests by age, as before | Faults cause age |
+| End at 1.85 s whatever the cluster has kept waiting for 400 ms, unless its scans have worked for 200 ms | Chosen (cfa03bc). Faults can only add to the waiting, never to the work |
+
+Only the last was built. Work is credited where it is done, by the scan's pacer, and a probe's answer carries
+it back. Time in a relay or in a parked request is not work, or a stuck range would have made its readers long.
+
+The price: a request that lost 1.3 s to an outage and is healthy again at 1.85 s now gets `53000`, where it might
+have finished.
+
+## What the restored check found
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 10 of 30,000, at up to 3.0 s | I had trusted the clock's own 1.5 s, and set no timer for a young request. That time starts again whenever an older round is served | Every wait for the clock is bounded by the request |
+| 1 of those 30,000 | A range's refusal at 2.2 s. It did not come back after the first fix, and was not traced | |
+
+The next 24,000 seeds passed. A scripted long scan then showed an older fault: trouble from before the scan still
+counted when its node stalled later, so a second outage of 600 ms ended it at once.
+
+`shoal torture` found the step that the simulation lacks. `CREATE TABLE` waited for the meta range and then for the
+clock, each with its own patience, and was refused after 2.2 s (e9c90e1).
+
+The same run had a damaged replica's `XX000` reach clients. A lasting refusal counted for the whole read as soon as
+any key had nobody left to ask, even if the others were suspects for a moment. It now counts only for its own key,
+and an internal error only when two replicas give it.
