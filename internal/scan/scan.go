@@ -46,11 +46,8 @@ type Batch interface {
 	Line() (plant, line string)
 	// Devices returns the devices' own names, in order.
 	Devices() []string
-	// Rows returns a row table's rows, in primary key order. It fails with
-	// sqlstate.PastLimit if they are too many to hold at once.
-	Rows(table catalog.TableID) (Rows, error)
-	// ScanRows visits the same rows in pieces of bounded size, however many they
-	// are, until visit returns false. A piece is valid only during its visit, and
+	// ScanRows visits a row table's rows in primary key order, in pieces of bounded
+	// size, until visit returns false. A piece is valid only during its visit, and
 	// may end inside a device.
 	ScanRows(table catalog.TableID, visit func(Rows) bool) error
 	// Sensors returns the sensor names of a series table, in order. A sensor's

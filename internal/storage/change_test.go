@@ -279,9 +279,6 @@ func TestLargeTableStreamsAndStaysOutOfMemory(t *testing.T) {
 	view := openAt(r, 1)
 	next, pieces := int64(0), 0
 	check(t, view.Batches(func(b scan.Batch) error {
-		if whole := must(b.Rows(ordersTable)); len(whole.Device) != count || whole.Device[count-1] != 1 {
-			t.Fatalf("%d rows came at once", len(whole.Device))
-		}
 		return b.ScanRows(ordersTable, func(rows scan.Rows) bool {
 			for _, n := range rows.Columns[0].Ints {
 				if next++; n != next-1 {

@@ -6,7 +6,6 @@ import (
 
 	"shoal/internal/catalog"
 	"shoal/internal/scan"
-	"shoal/internal/sqlstate"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/rows"
 )
@@ -14,104 +13,108 @@ import (
 const (
 	// pieceBytes bounds a group's table in the cache, and a piece of a larger one.
 	pieceBytes = 8 << 20
-	// wholeBytes bounds what Rows returns.
-	wholeBytes = 256 << 20
+	// A batch with fewer than one in narrowShare of its group's devices is narrow.
+	narrowShare = 4
 )
 
-func (b *batch) Rows(table catalog.TableID) (scan.Rows, error) {
-	cached, err := b.cached(table)
-	if err != nil {
-		return scan.Rows{}, err
-	}
-	if cached != nil {
-		return cached.Slice(b.first, b.end, &scan.Rows{}), nil
-	}
-	whole, resume, err := b.build(table, nil, b.view.known, wholeBytes)
-	if err != nil {
-		return scan.Rows{}, err
-	}
-	if resume != nil {
-		return scan.Rows{}, sqlstate.Errorf(sqlstate.PastLimit, "the rows of %d devices take more than %d MiB", b.end-b.first, wholeBytes>>20)
-	}
-	return whole.Rows, unknownIntents(whole.Intents, nil)
-}
-
 func (b *batch) ScanRows(table catalog.TableID, visit func(scan.Rows) bool) error {
-	cached, err := b.cached(table)
-	if err != nil {
+	if err := b.view.checkTable(table); err != nil {
 		return err
 	}
-	if v := b.view; cached != nil {
-		scratch := take(&v.spareRows)
-		if part := cached.Slice(b.first, b.end, scratch); len(part.Device) > 0 {
-			visit(part)
-		}
-		v.spareRows = append(v.spareRows, scratch)
+	b.reading.rows = true
+	cache, devices := &b.group.rows, len(b.layout.names)
+	if t := cache.Get(table, b.view.stamp, devices); t != nil && len(t.Intents) == 0 {
+		b.visitCached(t, b.first, b.end, visit)
 		return nil
 	}
-	for from := []byte(nil); ; {
-		piece, resume, err := b.build(table, from, b.view.known, pieceBytes)
-		if err == nil {
-			err = unknownIntents(piece.Intents, nil)
-		}
+	var scratch [scan.MaxBatchDevices]rows.Validity
+	base, valid := cache.Base(table, devices, scratch[:0])
+	if b.shouldBuild(table, base, valid) {
+		built, err := b.buildGroup(table, base, valid)
 		if err != nil {
 			return err
 		}
-		if from == nil && resume == nil && b.end-b.first == len(b.layout.names) {
+		if built != nil && len(built.Intents) == 0 {
+			b.visitCached(built, b.first, b.end, visit)
+			return nil
+		}
+	}
+	for first, more := b.first, true; first < b.end && more; {
+		end, cached := b.runOf(valid, first, b.end)
+		var err error
+		if cached {
+			more = b.visitCached(base, first, end, visit)
+		} else if more, err = b.visitStored(table, first, end, visit); err != nil {
+			return err
+		}
+		first = end
+	}
+	return nil
+}
+
+// runOf returns the end of the run of devices, from first, that a cached table all shows
+// rightly or all wrongly, and which of the two. valid is empty if there is no table.
+func (b *batch) runOf(valid []rows.Validity, first, limit int) (end int, cached bool) {
+	if len(valid) == 0 {
+		return limit, false
+	}
+	cached = valid[first].Holds(b.view.stamp)
+	for end = first + 1; end < limit && valid[end].Holds(b.view.stamp) == cached; {
+		end++
+	}
+	return end, cached
+}
+
+// shouldBuild reports whether the group's table should be brought up to date. If not, the
+// devices that base lacks are read from the disk, and forgotten.
+func (b *batch) shouldBuild(table catalog.TableID, base *rows.Table, valid []rows.Validity) bool {
+	cache, devices := &b.group.rows, len(b.layout.names)
+	if end, cached := b.runOf(valid, b.first, b.end); cached && end == b.end {
+		return false
+	}
+	// An older table would not be kept, and one that is current can only have intents.
+	if base != nil && (base.NewerThan(b.view.stamp) || cache.Get(table, b.view.stamp, devices) != nil) {
+		return false
+	}
+	return !cache.Large(table) && (narrowShare*(b.end-b.first) >= devices || cache.NoteMiss())
+}
+
+// visitCached visits the group's devices from first up to end, and returns false to stop.
+func (b *batch) visitCached(t *rows.Table, first, end int, visit func(scan.Rows) bool) (more bool) {
+	scratch := take(&b.view.spareRows)
+	part := t.Slice(b.first, first, end, scratch)
+	more = len(part.Device) == 0 || visit(part)
+	b.view.spareRows = append(b.view.spareRows, scratch)
+	return more
+}
+
+// visitStored is visitCached for rows that are read from the disk, a piece at a time.
+func (b *batch) visitStored(table catalog.TableID, first, end int, visit func(scan.Rows) bool) (more bool, err error) {
+	for from := []byte(nil); ; {
+		builder := rows.NewBuilder(table, b.end-b.first, b.view.stamp, b.view.known)
+		resume, err := b.addRows(builder, table, first-b.first, end-b.first, from)
+		if err != nil {
+			return false, err
+		}
+		piece := builder.Finish()
+		if err := unknownIntents(piece.Intents); err != nil {
+			return false, err
+		}
+		if from == nil && resume == nil && end-first == len(b.layout.names) {
 			b.group.rows.SetLarge(table, false)
 		}
-		if len(piece.Device) > 0 && !visit(piece.Rows) || resume == nil {
-			return nil
+		if more = len(piece.Device) == 0 || visit(piece.Rows); !more || resume == nil {
+			return more, nil
 		}
 		from = resume
 	}
 }
 
-// cached returns the whole group's table, if that shows the batch rightly.
-func (b *batch) cached(table catalog.TableID) (*rows.Table, error) {
-	v, cache, devices := b.view, &b.group.rows, len(b.layout.names)
-	if err := v.checkTable(table); err != nil {
-		return nil, err
-	}
-	b.reading.rows = true
-	t := cache.Get(table, v.stamp, devices)
-	if t == nil {
-		if cache.Large(table) {
-			return nil, nil
-		}
-		built, resume, err := b.buildGroup(table)
-		if err != nil {
-			return nil, err
-		}
-		if resume != nil {
-			cache.SetLarge(table, true)
-			return nil, nil
-		}
-		v.store.rowCache.Put(cache, built, v.contents.change)
-		t = built
-	}
-	if len(t.Intents) == 0 {
-		return t, nil
-	}
-	own := slices.DeleteFunc(slices.Clone(t.Intents), func(intent rows.Intent) bool {
-		return int(intent.Device) < b.first || int(intent.Device) >= b.end
-	})
-	if err := unknownIntents(own, v.known); err != nil {
-		return nil, err
-	}
-	if slices.ContainsFunc(own, func(intent rows.Intent) bool { return v.known[intent.Request.ID].Outcome == command.Committed }) {
-		return nil, nil
-	}
-	return t, nil
-}
-
-// unknownIntents returns an error if there are intents whose requests are not known.
-func unknownIntents(intents []rows.Intent, known map[command.RequestID]command.Decision) error {
+// unknownIntents returns an error that names the intents' requests, if there are any.
+func unknownIntents(intents []rows.Intent) error {
 	var requests []command.Request
 	for _, intent := range intents {
-		if _, ok := known[intent.Request.ID]; !ok {
-			requests = union(requests, intent.Request)
-		}
+		requests = union(requests, intent.Request)
 	}
 	if requests == nil {
 		return nil
@@ -119,39 +122,35 @@ func unknownIntents(intents []rows.Intent, known map[command.RequestID]command.D
 	return &command.IntentError{Requests: requests}
 }
 
-// buildGroup is build for the whole group. Where it can, it reads only the devices that
-// have changed since the cached table.
-func (b *batch) buildGroup(table catalog.TableID) (t *rows.Table, resume []byte, err error) {
-	whole := batch{view: b.view, group: b.group, layout: b.layout, end: len(b.layout.names)}
-	base, stale := b.group.rows.Base(table, b.view.stamp, whole.end)
-	if base == nil {
-		return whole.build(table, nil, nil, pieceBytes)
+// buildGroup caches and returns the whole group's table, or nil if that is too large. It reads
+// only the devices that base, which may be nil, does not show rightly.
+func (b *batch) buildGroup(table catalog.TableID, base *rows.Table, valid []rows.Validity) (*rows.Table, error) {
+	v := b.view
+	whole := batch{view: v, group: b.group, layout: b.layout, end: len(b.layout.names)}
+	builder := rows.NewBuilder(table, whole.end, v.stamp, nil)
+	if base != nil {
+		builder.Rebase(base)
 	}
-	builder, copied := rows.NewBuilder(table, b.view.stamp, nil), 0
-	builder.Rebase(base)
-	for device := range whole.end {
-		if stale.Has(device) {
-			builder.Copy(copied, device)
-			if resume, err = whole.addRows(builder, table, device, device+1, nil, pieceBytes); err != nil || resume != nil {
-				return nil, resume, err
-			}
-			copied = device + 1
+	for first := 0; first < whole.end; {
+		end, cached := b.runOf(valid, first, whole.end)
+		if cached {
+			builder.Copy(first, end, valid)
+		} else if resume, err := whole.addRows(builder, table, first, end, nil); err != nil {
+			return nil, err
+		} else if resume != nil {
+			b.group.rows.SetLarge(table, true)
+			return nil, nil
 		}
+		first = end
 	}
-	builder.Copy(copied, whole.end)
-	return builder.Finish(whole.end), nil, nil
+	built := builder.Finish()
+	v.store.rowCache.Put(&b.group.rows, built, v.contents.change)
+	return built, nil
 }
 
-// build reads the batch's rows from key from on, or from their start if that is nil.
-// If they pass limitBytes, it stops and returns the key at which to resume.
-func (b *batch) build(table catalog.TableID, from []byte, known map[command.RequestID]command.Decision, limitBytes int) (t *rows.Table, resume []byte, err error) {
-	builder := rows.NewBuilder(table, b.view.stamp, known)
-	resume, err = b.addRows(builder, table, 0, b.end-b.first, from, limitBytes)
-	return builder.Finish(b.end - b.first), resume, err
-}
-
-// addRows does the reading for build, for the devices from device up to endDevice.
-func (b *batch) addRows(builder *rows.Builder, table catalog.TableID, device, endDevice int, from []byte, limitBytes int) (resume []byte, err error) {
+// addRows reads the batch's devices from device up to endDevice, from key from on, or from their
+// start if that is nil. If the builder passes pieceBytes, it stops and returns the key at which to resume.
+func (b *batch) addRows(builder *rows.Builder, table catalog.TableID, device, endDevice int, from []byte) (resume []byte, err error) {
 	if !slices.Contains(b.view.contents.tables, table) {
 		return nil, nil
 	}
@@ -162,7 +161,7 @@ func (b *batch) addRows(builder *rows.Builder, table catalog.TableID, device, en
 	}
 	end := appendBound(prefix, l.device(names[len(names)-1]).Next())
 	err = b.view.scanChains(from, end, func(key, chain []byte) (bool, error) {
-		if builder.Bytes() > limitBytes {
+		if builder.Bytes() > pieceBytes {
 			resume = bytes.Clone(key)
 			return false, nil
 		}

@@ -17,6 +17,7 @@ import (
 type Cache struct {
 	tables atomic.Pointer[[]*Table]
 	used   atomic.Bool
+	misses atomic.Uint32
 
 	// mu is taken after Budget.mu.
 	mu sync.Mutex
@@ -58,18 +59,29 @@ func (c *Cache) Prefetch() {
 	}
 }
 
-// Base returns a table that differs from the one at a stamp in only a few devices, and
-// those devices, or nil.
-func (c *Cache) Base(id catalog.TableID, stamp topology.Stamp, devices int) (*Table, DeviceSet) {
-	const mostStale, mostRows = 8, 4096
+// Base returns the table that is kept while the group has that many devices, or nil. It sets
+// valid, which must be empty, to the stamps at which each device's rows in it can be used as they are.
+func (c *Cache) Base(id catalog.TableID, devices int, valid []Validity) (*Table, []Validity) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, t := range c.all() {
-		if t.id == id && t.from <= stamp && len(t.starts) == devices+1 && t.stale.count() <= min(mostStale, devices/2) && len(t.Device) <= mostRows {
-			return t, t.stale
+		if t.id == id && len(t.valid) == devices {
+			c.used.Store(true)
+			valid = append(valid, t.valid...)
+			for _, intent := range t.Intents {
+				valid[intent.Device] = Validity{}
+			}
+			return t, valid
 		}
 	}
-	return nil, DeviceSet{}
+	return nil, valid
+}
+
+// NoteMiss counts a read of a few devices that went to the disk. It reports whether there have
+// been enough to make reading the whole group worthwhile.
+func (c *Cache) NoteMiss() bool {
+	const missesPerBuild = 16
+	return c.misses.Add(1)%missesPerBuild == 0
 }
 
 // Changed notes that a table is different from a stamp on, in one of the group's devices.
@@ -79,15 +91,13 @@ func (c *Cache) Changed(id catalog.TableID, device, devices int, stamp topology.
 	defer c.mu.Unlock()
 	c.change = change
 	for _, t := range c.all() {
-		if t.id != id {
-			continue
-		}
-		t.endAt(stamp)
-		if t.stale.add(device); len(t.starts) != devices+1 {
+		switch {
+		case t.id != id:
+		case len(t.valid) == devices:
+			t.endAt(stamp, device, device+1)
+		default:
 			// The table numbers its devices differently.
-			for device := range len(t.starts) - 1 {
-				t.stale.add(device)
-			}
+			t.endAt(stamp, 0, len(t.valid))
 		}
 	}
 }
@@ -120,7 +130,7 @@ func (c *Cache) put(t *Table, change uint64) (bytes int) {
 		c.tables.Store(&tables)
 	}
 	for _, kept := range tables {
-		const overheadBytes = 1024
+		const overheadBytes = 3 << 10
 		bytes += overheadBytes + kept.bytes
 	}
 	return bytes

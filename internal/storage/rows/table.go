@@ -2,7 +2,6 @@ package rows
 
 import (
 	"math"
-	"math/bits"
 	"slices"
 	"sync/atomic"
 
@@ -29,25 +28,19 @@ type Table struct {
 	// The same rows show at every stamp from from up to, and not including, until.
 	from  topology.Stamp
 	until atomic.Uint64
-	// stale holds the devices whose rows differ at some later stamp. Once the table is in
-	// a Cache, that cache's lock guards it.
-	stale DeviceSet
+	// valid says the same of each device. Once the table is in a Cache, that cache's lock guards it.
+	valid []Validity
 }
 
-// DeviceSet is a set of devices' positions in a group.
-type DeviceSet [scan.MaxBatchDevices / 64]uint64
+// Validity is the stamps at which a table shows one device rightly: from from up to, and not
+// including, until.
+type Validity struct{ from, until topology.Stamp }
 
-func (s *DeviceSet) add(device int) { s[device/64] |= 1 << (device % 64) }
+// Holds reports whether stamp is one of them.
+func (v Validity) Holds(stamp topology.Stamp) bool { return v.from <= stamp && stamp < v.until }
 
-// Has reports whether a device is in the set.
-func (s DeviceSet) Has(device int) bool { return s[device/64]>>(device%64)&1 != 0 }
-
-func (s DeviceSet) count() (n int) {
-	for _, word := range s {
-		n += bits.OnesCount64(word)
-	}
-	return n
-}
+// NewerThan reports whether the table has changes that a stamp does not show.
+func (t *Table) NewerThan(stamp topology.Stamp) bool { return t.from > stamp }
 
 // Intent is an undecided change to one of a device's rows.
 type Intent struct {
@@ -55,9 +48,9 @@ type Intent struct {
 	Request command.Request
 }
 
-// Slice returns the rows of the devices from first up to end, numbered from first. It
+// Slice returns the rows of the devices from first up to end, numbered from origin. It
 // reuses the lists in scratch.
-func (t *Table) Slice(first, end int, scratch *scan.Rows) scan.Rows {
+func (t *Table) Slice(origin, first, end int, scratch *scan.Rows) scan.Rows {
 	if first == 0 && end == len(t.starts)-1 {
 		return t.Rows
 	}
@@ -65,7 +58,7 @@ func (t *Table) Slice(first, end int, scratch *scan.Rows) scan.Rows {
 	from, to := int(t.starts[first]), int(t.starts[end])
 	scratch.Device, scratch.Columns, scratch.Width = scratch.Device[:0], scratch.Columns[:0], nil
 	for _, device := range t.Device[from:to] {
-		scratch.Device = append(scratch.Device, device-int32(first))
+		scratch.Device = append(scratch.Device, device-int32(origin))
 	}
 	for i := range t.Columns {
 		scratch.Columns = append(scratch.Columns, t.Columns[i].Slice(from, to))
@@ -88,22 +81,21 @@ type Builder struct {
 	base *Table
 }
 
-// NewBuilder starts a table at a stamp. Intents of the known requests count as
-// decided. A table that is to be cached must have none known.
-func NewBuilder(id catalog.TableID, stamp topology.Stamp, known map[command.RequestID]command.Decision) *Builder {
-	b := &Builder{table: &Table{id: id}, stamp: stamp, known: known, strings: map[string]string{}}
-	b.table.until.Store(math.MaxUint64)
-	return b
+// NewBuilder starts a table of that many devices at a stamp. Intents of the known requests
+// count as decided. A table that is to be cached must have none known.
+func NewBuilder(id catalog.TableID, devices int, stamp topology.Stamp, known map[command.RequestID]command.Decision) *Builder {
+	t := &Table{id: id, valid: slices.Repeat([]Validity{{until: math.MaxUint64}}, devices)}
+	return &Builder{table: t, stamp: stamp, known: known, strings: map[string]string{}}
 }
 
 // Bytes returns about how much memory the table holds so far.
 func (b *Builder) Bytes() int { return b.table.bytes }
 
-// Rebase lets Copy take rows from an older table of the same devices. It comes first.
+// Rebase lets Copy take rows from another table of the same devices. It comes first.
 func (b *Builder) Rebase(base *Table) {
 	const spareRows = 4
 	t, count := b.table, len(base.Device)+spareRows
-	b.base, t.from, t.Columns = base, base.from, make([]types.Vector, len(base.Columns))
+	b.base, t.Columns = base, make([]types.Vector, len(base.Columns))
 	t.Device, t.Width = make([]int32, 0, count), make([]uint16, 0, count)
 	for i := range t.Columns {
 		t.Columns[i].Resize(base.Columns[i].Kind, count)
@@ -111,9 +103,11 @@ func (b *Builder) Rebase(base *Table) {
 	}
 }
 
-// Copy adds the base's rows of the devices from first up to end.
-func (b *Builder) Copy(first, end int) {
+// Copy adds the base's rows of the devices from first up to end. valid is what Cache.Base
+// gave, and must hold at the builder's stamp for them all.
+func (b *Builder) Copy(first, end int, valid []Validity) {
 	t, base := b.table, b.base
+	copy(t.valid[first:end], valid[first:end])
 	from, to := int(base.starts[first]), int(base.starts[end])
 	for i := range t.Columns {
 		column := &t.Columns[i]
@@ -137,11 +131,6 @@ func (b *Builder) Copy(first, end int) {
 			t.Width = append(t.Width, base.Width[row])
 		} else {
 			t.Width = append(t.Width, uint16(len(base.Columns)))
-		}
-	}
-	for _, intent := range base.Intents {
-		if int(intent.Device) >= first && int(intent.Device) < end {
-			t.Intents = append(t.Intents, intent)
 		}
 	}
 	t.bytes += base.bytes * (to - from) / max(1, len(base.Device))
@@ -175,15 +164,20 @@ func (b *Builder) Add(device int32, chain []byte) error {
 }
 
 func (b *Builder) noteChange(device int32, stamp topology.Stamp) {
-	if stamp <= b.stamp {
-		b.table.from = max(b.table.from, stamp)
+	if valid := &b.table.valid[device]; stamp <= b.stamp {
+		valid.from = max(valid.from, stamp)
 	} else {
-		b.table.endAt(stamp)
-		b.table.stale.add(int(device))
+		valid.until = min(valid.until, stamp)
 	}
 }
 
-func (t *Table) endAt(stamp topology.Stamp) { t.until.Store(min(t.until.Load(), uint64(stamp))) }
+// endAt notes that the devices from first up to end are different from a stamp on.
+func (t *Table) endAt(stamp topology.Stamp, first, end int) {
+	t.until.Store(min(t.until.Load(), uint64(stamp)))
+	for device := first; device < end; device++ {
+		t.valid[device].until = min(t.valid[device].until, stamp)
+	}
+}
 
 func (b *Builder) addRow(device int32) {
 	const cellBytes = 16
@@ -227,9 +221,14 @@ func (b *Builder) intern(value types.Value, column int) types.Value {
 	return value
 }
 
-// Finish returns the table of a run of that many devices.
-func (b *Builder) Finish(devices int) *Table {
-	t := b.table
+// Finish returns the table.
+func (b *Builder) Finish() *Table {
+	t, devices := b.table, len(b.table.valid)
+	until := topology.Stamp(math.MaxUint64)
+	for _, valid := range t.valid {
+		t.from, until = max(t.from, valid.from), min(until, valid.until)
+	}
+	t.until.Store(uint64(until))
 	if !slices.ContainsFunc(t.Width, func(width uint16) bool { return int(width) != len(t.Columns) }) {
 		t.Width = nil
 	}

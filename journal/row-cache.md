@@ -1,0 +1,41 @@
+# Cached rows, valid by device
+
+## The problem
+
+`veltra` has two work orders a device. A real plant keeps its closed ones. With 40 a device and 1,000 changes a second,
+the store collapsed: 71,000 queries failed on 16.7 cores, and 46% of the profile was rebuilding cached rows from Pebble.
+The same rate of changes, and twenty times it, was harmless with two rows a device. So it was a cliff, not a slope.
+
+A cached table covers 128 devices, and was right for one run of stamps. Three rules sent a reader back to the disk for all of it:
+
+1. A table of over 4,096 rows was never patched, nor one with over eight changed devices. A write is invisible for one lead,
+   so at a high rate that many are always pending.
+2. A query of one device rebuilt its whole group, even if its own device had not changed.
+3. A reader whose stamp was just below the table's could not use it at all. Under load stamps age in queues, so the
+   rebuilding made its own cause.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Raise the two bounds | Reasoned: leaves 2 and 3 |
+| Keep the previous table too | Reasoned: helps a reader that is one change behind, and no other |
+| Let only one reader rebuild at a time | Reasoned: divides the waste by the number of cores, and makes readers wait |
+| **Keep the run of stamps for each device** | Built. It costs 2 KiB a table |
+
+A reader now uses the cached rows of every device that is right at its stamp, and reads the others from the disk. Only a
+reader of many devices at a newer stamp makes a new table, or every sixteenth reader of a few.
+
+Six nodes on 18 cores of a shared machine, one run each, with two jumps:
+
+```sh
+shoal bench --scale 0.2 --query-rate 20000 --set work_orders.per_device=40 --set work_orders.changes_per_second=1000
+```
+
+| | Failed | p99 | Worst second | Cores |
+| --- | --- | --- | --- | --- |
+| Before | 71,012 | | | 16.7 |
+| After | 0 | 13 ms | 104 ms, at a jump | 7.9 |
+
+The worst second is when each new read replica first reads the line's 60,000 rows. What remains is the filter on `status`,
+which still looks at every closed order.
