@@ -112,5 +112,6 @@ each holds as much as one of six at full scale. On one 8-core VM, at 4,000 queri
 | 4 s, three runs | 2.6, 2.6 and 2.8 s | 53, 46 and 48 ms |
 | 300 s, more than the leaders' logs hold | 4.1 s | 101 ms |
 
-On a busier machine, reading the log and the checkpoints took 0.6 s of a restart, and the replay 1.1 to 2.4 s. I did not find
-the cause of the slow second. In one of the three runs, a write also took 1.4 s just after the kill.
+On 14 shared cores, reading the log and the checkpoints took 0.6 s of a restart, and the replay 1.1 to 2.4 s. There the worst
+second of the return was 10 ms, so the VM's may come from sharing eight cores with the load generator. I did not confirm that.
+Restarts there took 1.8 to 4.7 s, with the other work. In one of the VM's three runs, a write also took 1.4 s just after the kill.
