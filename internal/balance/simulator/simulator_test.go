@@ -100,6 +100,18 @@ func TestHotSpotIsSpreadWithinFiveSeconds(t *testing.T) {
 	}
 }
 
+func TestAMildSpotOfNarrowQueriesIsCutUpAndMoved(t *testing.T) {
+	s := warmedUp(Config{Seed: 7, Nodes: 12, Fleet: fleet, Trace: tracer(t)}, Traffic{})
+	var traffic Traffic
+	for device := range 100 {
+		traffic.Reads = append(traffic.Reads, Flow{fleet.Device(40, 10*device), 1.3})
+	}
+	s.Run(10*time.Second, traffic)
+	if s.Steps[policy.Split] == 0 || s.Steps[policy.Move] == 0 || s.Steps[policy.AddReadReplica] > 0 {
+		t.Errorf("the steps were %v", s.Steps)
+	}
+}
+
 func TestRangesDoNotPileUp(t *testing.T) {
 	for _, wide := range []float64{0, 0.7} {
 		s := warmedUp(Config{Seed: 2, Nodes: 12, Fleet: fleet}, background())

@@ -1,0 +1,67 @@
+package policy
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+	"shoal/internal/topology"
+)
+
+// evenCluster has nodes of one weight, which lead so many ranges each.
+func evenCluster(count int, weight int64, leaders int) *Cluster {
+	nodes := make([]cluster.NodeStatus, count)
+	for i := range nodes {
+		nodes[i] = cluster.NodeStatus{
+			Node:  topology.Node{ID: topology.NodeID(i + 1), Machine: fmt.Sprint(i)},
+			State: cluster.NodeLive, NodeLoad: cluster.NodeLoad{Weight: weight, Leaders: leaders},
+		}
+	}
+	return NewCluster(nodes, true)
+}
+
+func lineOn(line, next string, voters ...topology.NodeID) *topology.Range {
+	r := &topology.Range{ID: 9, Generation: 1, Span: keys.Span{Start: keys.Prefix("p", line).Start, End: keys.Prefix("p", next).Start}}
+	for _, node := range voters {
+		r.Replicas = append(r.Replicas, topology.Replica{Node: node})
+	}
+	return r
+}
+
+func TestASurgeIsSpreadAtOnceIfItStandsOut(t *testing.T) {
+	const now = time.Minute
+	c, p := evenCluster(100, 0, 0), NewPlanner(now, rand.New(rand.NewPCG(1, 1)))
+	r := &Range{Range: lineOn("a", "b", 1, 2, 3), Leader: 1, ReadLoad: 600}
+	if step, ok := p.Spread(now, r, c); ok {
+		t.Fatalf("before any surge: %+v", step)
+	}
+	p.Surge(now, r.Range, 2)
+	if step, ok := p.Spread(now, r, c.WithWork(500)); ok {
+		t.Errorf("with every node as busy: %+v", step)
+	}
+	step, _ := p.Spread(now, r, c)
+	if len(step.Readers) != 9 {
+		t.Fatalf("got %+v", step)
+	}
+
+	r.Generation++
+	for _, node := range step.Readers {
+		r.Replicas = append(r.Replicas, topology.Replica{Node: node, Role: topology.ReadReplica})
+	}
+	if first, again, other := p.Surge(now, r.Range, 1), p.Surge(now, r.Range, 1), p.Surge(now, r.Range, 3); first || again || !other {
+		t.Errorf("with read replicas, surges on one node counted %t and %t, and on a second %t", first, again, other)
+	}
+}
+
+func TestOnlyAFragmentedClusterMovesALineToMergeIt(t *testing.T) {
+	left := Offer{Range: lineOn("a", "b", 1, 2, 3), Sensors: 7500}
+	right := Offer{Range: lineOn("b", "c", 4, 5, 6), Sensors: 30_000}
+	for rangesEach, wanted := range map[int]bool{8: false, 24: true} {
+		if step, ok := evenCluster(12, 720_000, rangesEach).PlanMerge(left, right); ok != wanted {
+			t.Errorf("with %d ranges a node: %+v, %t", rangesEach, step, ok)
+		}
+	}
+}
