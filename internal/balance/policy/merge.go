@@ -9,21 +9,27 @@ import (
 	"shoal/internal/topology"
 )
 
-// maxAlignBytes is the most history that is moved only so that two ranges can merge.
-const maxAlignBytes = 1 << 30
+const (
+	// maxAlignBytes is the most history that is moved only so that two lines can merge.
+	maxAlignBytes = 1 << 30
+	// alignWaitPerMiB is how long ranges must have been cool for each MiB that their merge
+	// would move. Load that has only just left may well come back during the copy.
+	alignWaitPerMiB = time.Second
+)
 
 // Offer is a cool range's description of itself, for deciding on a merge.
 type Offer struct {
 	Range          *topology.Range
 	Sensors, Bytes int64
 	Share          float64
+	CoolFor        time.Duration
 }
 
 // Offer returns the range's offer, if it has been cool for long enough to merge.
 func (p *Planner) Offer(now time.Duration, r *Range, c *Cluster) (Offer, bool) {
 	ready := c.Balancing && r.Settled && r.CaughtUp && now-p.coolSince >= CoolAfter &&
 		r.Span.Start >= keys.FirstDevice && !HasReaders(r.Range)
-	return Offer{Range: r.Range, Sensors: r.Sensors, Bytes: r.Bytes, Share: r.share()}, ready
+	return Offer{Range: r.Range, Sensors: r.Sensors, Bytes: r.Bytes, Share: r.share(), CoolFor: now - p.coolSince}, ready
 }
 
 // PlanMerge returns the next step toward merging two neighbours, if they should be
@@ -52,7 +58,8 @@ func (c *Cluster) PlanMerge(left, right Offer) (Step, bool) {
 		// A split leaves pieces of about 0.6 of the limit, and a few small ones do no harm.
 		fragmented := c.rangeWeight < 0.4*float64(limit)
 		step.Reason = reason
-		return step, inLine || fragmented && small.Bytes <= maxAlignBytes && small.Sensors <= limit/3
+		waited := small.Bytes <= maxQuickMoveBytes || min(left.CoolFor, right.CoolFor) >= time.Duration(small.Bytes>>20)*alignWaitPerMiB
+		return step, waited && (inLine || fragmented && small.Bytes <= maxAlignBytes && small.Sensors <= limit/3)
 	}
 	return Step{Kind: Merge, Range: left.Range.ID, Reason: reason}, true
 }

@@ -65,3 +65,16 @@ func TestOnlyAFragmentedClusterMovesALineToMergeIt(t *testing.T) {
 		}
 	}
 }
+
+func TestMuchHistoryIsMovedForAMergeOnlyAfterALongCalm(t *testing.T) {
+	left := Offer{Range: lineOn("a", "b", 1, 2, 3), Sensors: 1000, Bytes: 500 << 20}
+	right := Offer{Range: lineOn("a", "b", 4, 5, 6), Sensors: 1000, Bytes: 500 << 20, CoolFor: time.Hour}
+	cut := keys.Device("p", "a", "d")
+	left.Range.Span.End, right.Range.Span.Start = cut, cut
+	for calm, wanted := range map[time.Duration]bool{time.Minute: false, 10 * time.Minute: true} {
+		left.CoolFor = calm
+		if step, ok := evenCluster(6, 10_000, 2).PlanMerge(left, right); ok != wanted {
+			t.Errorf("after %v: %+v, %t", calm, step, ok)
+		}
+	}
+}
