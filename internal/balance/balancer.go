@@ -61,6 +61,8 @@ type Config struct {
 	Members func() []gossip.Member
 	Meter   *load.Meter
 	Monitor *monitor.Monitor
+	// Backlog returns how long a read would wait for its turn on this node.
+	Backlog func() time.Duration
 	// DiskBytes returns the size of the node's data, without waiting.
 	DiskBytes func() int64
 	Log       *slog.Logger
@@ -165,7 +167,7 @@ func (b *Balancer) Run(ctx context.Context) {
 		case <-timer.C:
 			timer.Reset(b.runTick(ctx))
 		case surge := <-b.Meter.Surges():
-			b.noteSurge(nodeSurge{surge, b.self})
+			b.noteSurge(nodeSurge{surge, b.self, b.queueing()})
 		case surge := <-b.surges:
 			b.noteSurge(surge)
 		case <-b.replan:

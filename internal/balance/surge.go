@@ -16,6 +16,8 @@ import (
 const (
 	// surgeBacklog is the work, for each core, that a surge adds before it is noticed.
 	surgeBacklog = 8 * time.Millisecond
+	// urgentBacklog is the queue of reads at which a node cannot wait for replicas in turn.
+	urgentBacklog = 20 * time.Millisecond
 	// witnessLife is how long the witnesses' word stands before they are asked again.
 	witnessLife = 100 * time.Millisecond
 )
@@ -29,8 +31,11 @@ type witnessedWork struct {
 // nodeSurge is a surge that one replica has seen.
 type nodeSurge struct {
 	load.Surge
-	node topology.NodeID
+	Node     topology.NodeID
+	Queueing bool
 }
+
+func (b *Balancer) queueing() bool { return b.Backlog() >= urgentBacklog }
 
 func (b *Balancer) setSurge(view *policy.Cluster) {
 	cores := runtime.GOMAXPROCS(0)
@@ -38,9 +43,9 @@ func (b *Balancer) setSurge(view *policy.Cluster) {
 }
 
 func (b *Balancer) receiveSurge(message transport.Message) {
-	if surge, err := wire.Decode[load.Surge](message.Payload); err == nil {
+	if surge, err := wire.Decode[nodeSurge](message.Payload); err == nil {
 		select {
-		case b.surges <- nodeSurge{surge, message.From}:
+		case b.surges <- surge:
 		default: // One that lasts is sent again.
 		}
 	}
@@ -58,14 +63,17 @@ func (b *Balancer) noteSurge(surge nodeSurge) {
 	}
 	now := b.now()
 	if leader := local.Leader(); leader != b.self {
-		if leader != 0 && surge.node == b.self && now >= b.nextSurgeSent {
+		if leader != 0 && surge.Node == b.self && now >= b.nextSurgeSent {
 			b.nextSurgeSent = now + tick
-			_ = b.Transport.Send(leader, kindSurge, wire.Encode(surge.Surge))
+			_ = b.Transport.Send(leader, kindSurge, wire.Encode(surge))
 		}
 		return
 	}
 	// What was measured during a step is from before that step took effect.
-	if r := b.ledLocked(surge.Range); !r.spreading.running && r.planner.Surge(now, local.Range, surge.node) {
+	if r := b.ledLocked(surge.Range); !r.spreading.running && r.planner.Surge(now, local.Range, surge.Node) {
+		if surge.Queueing {
+			r.planner.Urge(now)
+		}
 		r.usage.reads = surge.Reads
 		r.assumed, r.assumedUntil = rangeLoad{read: surge.Load * float64(len(local.Range.Replicas))}, now+assumeFor
 		b.planSoon()
@@ -82,6 +90,9 @@ func (b *Balancer) spread(ctx context.Context, r *ledRange) error {
 		work := b.askWork(ctx, witnesses)
 		b.mu.Lock()
 		b.witnessed, b.view = witnessedWork{b.now(), work}, nil
+	}
+	if b.queueing() {
+		r.planner.Urge(b.now())
 	}
 	step, ok := r.planner.Spread(b.now(), &r.state, b.viewLocked())
 	b.mu.Unlock()

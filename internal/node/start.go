@@ -196,7 +196,7 @@ func (n *Node) startRouting() {
 	n.transport.OnDisconnect(n.router.Disconnected)
 	n.balancer = balance.New(balance.Config{
 		Host: n.host, Transport: n.transport, Meta: n.meta, Directory: n.directory, Members: n.gossip.Members,
-		Meter: meter, Monitor: n.monitor, DiskBytes: n.store.DiskBytes, Log: n.log,
+		Meter: meter, Backlog: n.router.Backlog, Monitor: n.monitor, DiskBytes: n.store.DiskBytes, Log: n.log,
 	})
 	recovery.Serve(n.transport, n.host, n.meta)
 }

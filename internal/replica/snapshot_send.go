@@ -16,7 +16,7 @@ const (
 	// maxSnapshots bounds those that a node exports at once, and those that it receives.
 	maxSnapshots = 4
 	// maxKeptChunks bounds what one export keeps for its slower receivers.
-	maxKeptChunks = 16
+	maxKeptChunks = 32
 	// An offer or a pull is repeated after repeatAfter. A snapshot that has made no
 	// progress for snapshotTimeout is given up.
 	repeatAfter     = 300 * time.Millisecond

@@ -221,3 +221,6 @@ func (r *Router) paceRefusal(ctx context.Context) {
 		_ = r.sleep(ctx, wait) // The read has failed either way.
 	}
 }
+
+// Backlog estimates how long a light read would now wait for its turn on this node.
+func (r *Router) Backlog() time.Duration { return r.lightGate.backlog() }

@@ -19,6 +19,9 @@ const (
 	chunkHeaderLength = 4 + 4 + 1
 	// chunkBytes is the size after which a chunk takes no more records.
 	chunkBytes = 1 << 20
+	// exportChunkBytes is that of a snapshot. A node with one core answers no query while
+	// it makes or takes in a chunk.
+	exportChunkBytes = 256 << 10
 )
 
 // The first byte of each record in a checkpoint or a snapshot.
@@ -64,8 +67,8 @@ type imageEncoder struct {
 }
 
 // appendRecords fills a chunk, and reports whether records remain.
-func (e *imageEncoder) appendRecords(chunk []byte) (_ []byte, more bool) {
-	for e.group < len(e.image.groups) && len(chunk) < chunkBytes {
+func (e *imageEncoder) appendRecords(chunk []byte, limit int) (_ []byte, more bool) {
+	for e.group < len(e.image.groups) && len(chunk) < limit {
 		switch g := &e.image.groups[e.group]; {
 		case !e.started:
 			chunk, e.started = appendGroup(append(chunk, recordGroup), g), true

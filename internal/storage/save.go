@@ -202,7 +202,7 @@ func (w *writer) writeCheckpoint(m *image) (checkpoint, error) {
 	// Writing back as it goes keeps the last sync short, and with it those of the Raft log.
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: chunkBytes})
 	for encoder, more := (imageEncoder{image: m}), true; more && err == nil; {
-		if w.buffer, more = encoder.appendRecords(startChunk(w.buffer)); !more {
+		if w.buffer, more = encoder.appendRecords(startChunk(w.buffer), chunkBytes); !more {
 			w.buffer = append(w.buffer, recordEnd)
 		}
 		_, err = file.Write(finishChunk(w.buffer))

@@ -60,11 +60,11 @@ func (e *export) Next() ([]byte, error) {
 	if m := e.encoder.image; !e.started {
 		chunk, e.started = m.appendHeader(keys.AppendSpan(append(chunk, recordHeader), m.span)), true
 	}
-	chunk, more := e.encoder.appendRecords(chunk)
+	chunk, more := e.encoder.appendRecords(chunk, exportChunkBytes)
 	for !more && len(e.runs) > 0 {
 		run := &e.runs[0]
 		err := e.overlay.Scan(e.disk, run.from, run.end, func(key, chain []byte) bool {
-			if more = len(chunk) >= chunkBytes; more {
+			if more = len(chunk) >= exportChunkBytes; more {
 				run.from = slices.Clone(key)
 			} else {
 				chunk = wire.AppendBytes(wire.AppendBytes(append(chunk, recordRow), key[shelfPrefixLength:]), chain)

@@ -23,7 +23,8 @@ const (
 	// HotAfter is how long a range must be hot before anything is done about it.
 	HotAfter = 500 * time.Millisecond
 	// surgeFor is long enough for a split and the step after it.
-	surgeFor = time.Second
+	surgeFor  = time.Second
+	urgentFor = 200 * time.Millisecond
 	// writesHotAfter is longer, because a bulk load passes through a range in about a
 	// second, and cuts made behind it help nothing.
 	writesHotAfter = 1500 * time.Millisecond
@@ -139,9 +140,9 @@ type Planner struct {
 	// The writes that fill a range are no sign of a hot spot.
 	growth, clusterGrowth growth
 	// generation is the range's. reshapedAt is when that last changed, or 0.
-	generation                                                 uint64
-	reshapedAt                                                 time.Duration
-	leadingSince, weighFrom, holdUntil, youngUntil, surgeUntil time.Duration
+	generation                                                              uint64
+	reshapedAt                                                              time.Duration
+	leadingSince, weighFrom, holdUntil, youngUntil, surgeUntil, urgentUntil time.Duration
 }
 
 // growth remembers when a size last rose by a twentieth.
@@ -166,6 +167,7 @@ func NewPlanner(now time.Duration, random *rand.Rand) *Planner {
 func (p *Planner) Piece(now time.Duration) *Planner {
 	piece := NewPlanner(now, p.random)
 	piece.hotSince, piece.crowdedSince, piece.weighFrom = p.hotSince, p.crowdedSince, p.weighFrom
+	piece.urgentUntil = p.urgentUntil
 	piece.clusterGrowth, piece.reshapedAt = p.clusterGrowth, now
 	piece.youngUntil, piece.surgeUntil = now+youngFor, p.surgeUntil
 	return piece
@@ -183,6 +185,9 @@ func (p *Planner) Surge(now time.Duration, r *topology.Range, node topology.Node
 	p.hotSince, p.surgeUntil = min(p.hotSince, now-HotAfter), now+surgeFor
 	return true
 }
+
+// Urge says that reads are queueing at one of the range's replicas.
+func (p *Planner) Urge(now time.Duration) { p.urgentUntil = now + urgentFor }
 
 // Surging reports whether the range is being spread because of a surge.
 func (p *Planner) Surging(now time.Duration) bool { return now < p.surgeUntil }

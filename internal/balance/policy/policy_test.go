@@ -42,6 +42,10 @@ func TestASurgeIsSpreadAtOnceIfItStandsOut(t *testing.T) {
 	if step, ok := p.Spread(now, r, c.WithWork(500)); ok {
 		t.Errorf("with every node as busy: %+v", step)
 	}
+	if step, _ := p.Spread(now, r, c); len(step.Readers) != 1 {
+		t.Errorf("with no queue: %+v", step)
+	}
+	p.Urge(now)
 	step, _ := p.Spread(now, r, c)
 	if len(step.Readers) != 9 {
 		t.Fatalf("got %+v", step)

@@ -43,12 +43,16 @@ func NeedsHistory(reads, misses float64) bool { return misses >= max(5, reads/50
 
 // addReadReplica thins out the reads of a hot range that cannot be cut.
 func (p *Planner) addReadReplica(now time.Duration, r *Range, c *Cluster) (Step, bool) {
-	why, wanted := "no cut would part them", maxGrowth*len(r.Replicas)
-	if p.Surging(now) {
+	// Copying disturbs the queries of both ends, so few nodes do it at once.
+	why := "no cut would part them"
+	wanted := min(int(math.Ceil(r.ReadLoad/c.fairShare())), len(r.Replicas)*5/4)
+	wanted = max(wanted, len(r.Replicas)+1)
+	switch {
+	case now < p.urgentUntil:
 		// Saturated nodes measure what they serve, which is less than they are asked.
+		why, wanted = "they are queueing", maxGrowth*len(r.Replicas)
+	case p.Surging(now):
 		why = "they rose too fast to wait for moves"
-	} else {
-		wanted = min(max(int(math.Ceil(r.ReadLoad/c.fairShare())), len(r.Replicas)+1), wanted)
 	}
 	return p.addReaders(r, c, wanted, fmt.Sprintf("load: reads take %.0f ms/s on each of %d replicas, and %s",
 		r.ReadLoad/float64(len(r.Replicas)), len(r.Replicas), why))

@@ -149,6 +149,9 @@ func (s *Simulator) decide(i int, view *policy.Cluster) {
 			r.planner.Surge(s.Now, r.Range.Range, member.Node)
 		}
 	}
+	if s.nodes[r.Leader-1].CPUMillisPerSecond > 1000 {
+		r.planner.Urge(s.Now)
+	}
 	r.planner.Observe(s.Now, &r.Range, view)
 	if r.step != nil {
 		return
