@@ -42,3 +42,8 @@ clock, each with its own patience, and was refused after 2.2 s (e9c90e1).
 The same run had a damaged replica's `XX000` reach clients. A lasting refusal counted for the whole read as soon as
 any key had nobody left to ask, even if the others were suspects for a moment. It now counts only for its own key,
 and an internal error only when two replicas give it.
+
+Bulk loads got `58000` with no fault at all. A slow leader held a command for over 1.5 s, which is allowed, and then handed
+over. Its refusal made all that time count as trouble, so nobody asked its successor. A large commit's last step also had only a
+small write's patience. With both fixed, loading 4 million rows into six starved nodes got one such error, where another machine
+had seen about 50. That one was not traced.

@@ -44,7 +44,7 @@ start_bench() {
 
 # await_second N returns once the benchmark has shown its Nth measured second.
 await_second() {
-	until grep -q "^ *$1 s " "$dir/progress"; do
+	until grep -qs "^ *$1 s " "$dir/progress"; do
 		kill -0 "$bench"
 		sleep 0.05
 	done

@@ -29,7 +29,10 @@ const (
 // error, doubtful says whether the proposal may take effect all the same.
 func (r *Router) decide(ctx context.Context, request command.Request, outcome command.Outcome, floor topology.Stamp) (decision command.Decision, doubtful bool, err error) {
 	work := broadcast{Change: command.Change{Kind: command.Decide, Request: request, Decision: command.Decision{Outcome: outcome}}}
-	j := writeJob{commands: &work, floor: floor, urgent: true}
+	// A large commit waits for a slow leader at its last step as it did at the others.
+	p := patienceOf(ctx)
+	large := p.request != nil && p.long()
+	j := writeJob{commands: &work, floor: floor, urgent: true, large: large, patient: large}
 	if err := j.write(ctx, r, keys.Point(request.Anchor)); err != nil {
 		return command.Decision{}, j.doubtful, err
 	}

@@ -59,6 +59,9 @@ type writeJob struct {
 	doubtful bool
 	// timedOut is when a leader last took a command and could not say what became of it.
 	timedOut time.Duration
+	// handedBack is when a leader last returned a command that it had held for long, because
+	// it no longer leads those keys.
+	handedBack time.Duration
 	// reason is the last one that a leader gave for a refusal.
 	reason *sqlstate.Error
 }
@@ -168,6 +171,9 @@ func (j *writeJob) answer(answered *call, body []byte) error {
 		}
 		return j.commands.applied(span, &result, reply.stamp)
 	}
+	if reply.outcome != writeUnknown && reply.reason == nil && answered.heard-answered.sent >= electionTime {
+		j.handedBack = answered.heard
+	}
 	j.noteTrouble(span, answered.sent)
 	if j.reachesPast(reply.hints, span) {
 		j.unpass(answered.node, span)
@@ -186,7 +192,9 @@ func (j *writeJob) overdue(now time.Duration) bool {
 	overloaded, working := j.overloaded(), j.callFor(j.trouble.Start) != nil
 	limit := j.giveUpAt(now)
 	// A leader that has lost its majority refuses at once, so one that takes commands is only slow.
-	slow := j.reason == nil && (working || (j.timedOut != 0 && now-j.timedOut < electionTime))
+	slow := working || (j.reason == nil && j.timedOut != 0 && now-j.timedOut < electionTime)
+	// The time that it took is no evidence against its successor.
+	slow = slow || (j.handedBack != 0 && now-j.handedBack < giveUpAfter)
 	switch {
 	case (j.large && slow) || (j.patient && overloaded):
 		limit = j.troubleSince + patientLimit

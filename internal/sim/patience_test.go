@@ -2,6 +2,8 @@ package sim
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -83,4 +85,32 @@ func TestOneReplicasInternalErrorIsNotTheClients(t *testing.T) {
 			n.damaged = false
 		}
 	})
+}
+
+func TestABulkLoadFollowsALeaderThatIsDeposedWhileHoldingIt(t *testing.T) {
+	stage(t, 5, func(s *scene) {
+		others := s.others(s.keepers.Keepers[0])
+		gateway, voters := others[0], others[1:]
+		s.place(1, voters...)
+		s.expect("a first write", func() error { return s.write(gateway, 1) })
+		s.clients.sleep(3 * time.Second)
+		s.after(700*time.Millisecond, s.cut(func(from, to topology.NodeID) bool { return from == gateway && slices.Contains(voters, to) }))
+		s.after(700*time.Millisecond, func() {
+			s.after(1300*time.Millisecond, s.cut(func(from, to topology.NodeID) bool {
+				return (from == voters[0] || to == voters[0]) && slices.Contains(voters, from) && slices.Contains(voters, to)
+			}))
+		})
+		s.after(1200*time.Millisecond, func() {
+			s.clients.Go(func() { s.expect("a read that starts an election", s.querying(voters[1], 1, 1)) })
+		})
+		ops, readings := s.newRequest([]int{1})
+		err := s.call(s.node(gateway).server, func(ctx context.Context, r *router.Router) error {
+			stream := r.StreamReadings()
+			_, err := stream.Write(ctx, readings)
+			return errors.Join(err, stream.Finish(ctx))
+		})
+		if s.conclude(ops[0], s.judge(err)); err != nil {
+			t.Error(err)
+		}
+	}, func(s *setup) { s.keepers = 1 })
 }
