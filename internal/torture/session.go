@@ -139,12 +139,14 @@ func (n *node) timed(ctx context.Context, what string, request func(context.Cont
 	}
 	a.tally.add(client.Class(err))
 	took := time.Since(sent)
-	refused := client.Code(err) == pgerrcode.SystemError || status(err) == http.StatusServiceUnavailable
+	// A request that runs out of time can end with any of these, so all are held to the same limits.
+	refused := slices.Contains([]string{pgerrcode.SystemError, pgerrcode.InsufficientResources}, client.Code(err)) || status(err) == http.StatusServiceUnavailable
+	inDoubt := client.Code(err) == pgerrcode.StatementCompletionUnknown
 	switch {
 	case wasPaused() || wasFlooded():
 	case limited.Err() != nil:
 		a.violated("%v gave no reply within %v to: %s", n, took, what)
-	case refused && took > a.Patience:
+	case (refused || inDoubt) && took > a.Patience:
 		a.violated("%v took %v to refuse (%v): %s", n, took.Round(time.Microsecond), err, what)
 	case refused && a.majorityKept.Load() && !wasTroubled():
 		a.violated("every range has its majority, yet after %v %v refused (%v): %s", took, n, err, what)
