@@ -43,6 +43,20 @@ The snapshot is asked for by the batch, after its bytes are read, and the connec
 If it has not by the next beat they are woken anyway, so that a statement can be canceled and keeps its own deadline. Only
 connections that are waiting for input are read, so a batch's snapshot is never older than a session's own last commit.
 
+## The length of the beat
+
+A statement waits half a beat on average, and a whole one at p99. Two runs of each in turn, on the same 18 cores:
+
+| Beat | p50 ms | p99 in the worst 10 s, ms | Store's cores | Generator's |
+| --- | --- | --- | --- | --- |
+| 1 ms | 1.4, 1.4 | 3.4, 3.1 | 6.9, 6.9 | 2.14, 2.11 |
+| 2 ms | 2.1, 2.2 | 4.3, 4.5 | 5.9, 6.6 | 1.95, 2.14 |
+| 3 ms | 2.7, 2.8 | 5.5, 6.0 | 5.9, 6.6 | 1.99, 2.21 |
+
+One millisecond takes a quarter off p99 for about a tenth of a core on each node. A node with four cores or more pays that.
+On a smaller one it would come out of the capacity that a hot spot needs, so there the beat stays at 2 ms. Go's timers
+cannot do less than 1 ms in an idle process.
+
 ## A client that waits for each answer
 
 The pace had a cost that the open-loop benchmark hid: a lone client got one query every 2.5 ms, whatever the query. Pacing

@@ -67,6 +67,8 @@ type Config struct {
 	Record []byte
 	// Seed must differ at every start. It tells this run's answers from older ones.
 	Seed uint64
+	// Cores is how many cores the node may use.
+	Cores int
 }
 
 // Clock is one node's part of the cluster clock.
@@ -103,6 +105,9 @@ func New(config Config, env Env) (*Clock, error) {
 	c.lock()
 	defer c.unlock()
 	c.reader.sentAt, c.reader.estimatedAt = c.now-pace, c.now-pace
+	if c.reader.leastPace = pace; config.Cores >= quickCores {
+		c.reader.leastPace = quickPace
+	}
 	c.keeper.restart(saved, c.now)
 	c.set = saved.set
 	c.adopt(config.Keepers)

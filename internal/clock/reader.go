@@ -11,8 +11,11 @@ const (
 	// pace is the shortest time between two of a node's rounds. All the reads that
 	// arrive meanwhile share the next one. It stretches up to maxPace where rounds take
 	// longer, because there each message is costly or the keepers are busy.
-	pace    = 2 * time.Millisecond
-	maxPace = 8 * time.Millisecond
+	pace = 2 * time.Millisecond
+	// quickPace takes a millisecond off each statement, for about a tenth of a core. Only
+	// a node with quickCores can spare that.
+	quickPace, quickCores = time.Millisecond, 4
+	maxPace               = 8 * time.Millisecond
 	// promptGrace is how much longer other reads wait after a prompt round, since the next
 	// prompt one is then about due, and they can share it.
 	promptGrace = 1500 * time.Microsecond
@@ -46,6 +49,7 @@ type answer struct {
 type reader struct {
 	sent, needed, served uint64
 	sentAt, wideAt       time.Duration
+	leastPace            time.Duration
 	// waitingSince is when the reader last made progress toward needed.
 	waitingSince time.Duration
 	// typical is a moving mean of the time that an answer takes, hedges apart.
@@ -112,7 +116,7 @@ func (r *reader) pace() time.Duration {
 	case r.sentAt < r.relayingUntil:
 		stretched = 4 * r.typical
 	}
-	return min(max(stretched, pace), maxPace)
+	return min(max(stretched, r.leastPace), maxPace)
 }
 
 // pacedAt returns when the next round may be sent.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
@@ -55,7 +56,7 @@ func Open(config SystemConfig) (*System, error) {
 	}
 	env.timer = time.AfterFunc(never, func() { env.call((*Clock).Wake) })
 	defer close(env.opened)
-	env.clock, err = New(Config{Self: config.Transport.Self(), Record: saved, Seed: rand.Uint64()}, env)
+	env.clock, err = New(Config{Self: config.Transport.Self(), Record: saved, Seed: rand.Uint64(), Cores: runtime.GOMAXPROCS(0)}, env)
 	if err != nil {
 		return nil, err
 	}
