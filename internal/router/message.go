@@ -253,13 +253,12 @@ func appendError(dst []byte, err *sqlstate.Error) []byte {
 	if dst = wire.AppendBool(dst, err != nil); err == nil {
 		return dst
 	}
-	dst = wire.AppendBytes(wire.AppendBytes(dst, err.Code), err.Message)
-	return wire.AppendBytes(wire.AppendBytes(dst, err.Detail), err.Hint)
+	return err.Append(dst)
 }
 
 func readError(in *wire.Reader) *sqlstate.Error {
 	if !in.Bool() {
 		return nil
 	}
-	return &sqlstate.Error{Code: in.Text(), Message: in.Text(), Detail: in.Text(), Hint: in.Text()}
+	return sqlstate.Read(in)
 }

@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+
+	"shoal/internal/wire"
 )
 
 // Code is a PostgreSQL SQLSTATE. Codes that mean what they mean in PostgreSQL
@@ -46,6 +48,19 @@ type Error struct {
 }
 
 func (e *Error) Error() string { return e.Message }
+
+// Append encodes all but the position, for another node.
+func (e *Error) Append(dst []byte) []byte {
+	for _, field := range []string{e.Code, e.Message, e.Detail, e.Hint} {
+		dst = wire.AppendBytes(dst, field)
+	}
+	return dst
+}
+
+// Read decodes what Append wrote.
+func Read(in *wire.Reader) *Error {
+	return &Error{Code: in.Text(), Message: in.Text(), Detail: in.Text(), Hint: in.Text()}
+}
 
 // Errorf returns an error with the given code.
 func Errorf(code Code, format string, args ...any) *Error {

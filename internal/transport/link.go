@@ -7,6 +7,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"shoal/internal/sqlstate"
+	"shoal/internal/wire"
 )
 
 // maxInlineBytes is the most that a sender encrypts and writes by itself.
@@ -182,7 +185,8 @@ func (l *link) receive(f frame) {
 		}
 	case failureFrame:
 		if done := l.take(f.id); done != nil {
-			done(nil, decodeFailure(f.payload))
+			in := wire.NewReader(f.payload)
+			done(nil, sqlstate.Read(&in))
 		}
 	case idleFrame:
 		l.heardIdle.Store(true)

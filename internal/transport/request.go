@@ -7,7 +7,6 @@ import (
 
 	"shoal/internal/sqlstate"
 	"shoal/internal/topology"
-	"shoal/internal/wire"
 )
 
 var (
@@ -48,21 +47,8 @@ func (m Message) Fail(err error) {
 		m.local(nil, sqlstate.From(err))
 	case m.id != 0:
 		// If this fails the link is broken, which tells the caller too.
-		_ = m.link.answer(failureFrame, m.id, encodeFailure(sqlstate.From(err)))
+		_ = m.link.answer(failureFrame, m.id, sqlstate.From(err).Append(nil))
 	}
-}
-
-func encodeFailure(err *sqlstate.Error) []byte {
-	var encoded []byte
-	for _, field := range []string{err.Code, err.Message, err.Detail, err.Hint} {
-		encoded = wire.AppendBytes(encoded, field)
-	}
-	return encoded
-}
-
-func decodeFailure(encoded []byte) error {
-	in := wire.NewReader(encoded)
-	return &sqlstate.Error{Code: in.Text(), Message: in.Text(), Detail: in.Text(), Hint: in.Text()}
 }
 
 // Pending is a request that may still be answered.
