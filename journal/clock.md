@@ -40,6 +40,30 @@ The pace now stretches to 1.5 times the usual round trip, up to 8 ms (387b964). 
 
 A pace below 2 ms was not measured.
 
+## A longer pace does not pay in a small cluster
+
+On 14 two-core machines at full `veltra`, clock messages were 40% of a node's packets to its peers, and
+70% of a keeper's. So a pace of three round trips was tried, switched on and off every 20 s in one run.
+Rounds fell from 420 to 240 a second, and those packets by a fifth. But the machines' busy time fell by only
+7%, and p50 rose from 5.7 to 7 ms. The tunnel batches by itself when it is busy.
+
+A relay that asks the keepers is different, since it never rests. Ten of them kept one-core keepers half
+busy at only 2,000 queries/s. Such a relay now waits four round trips, and the nodes below it one.
+
+## Sixteen askers a relay
+
+| Choice of relay | Busiest relay | One node is lost |
+| --- | --- | --- |
+| By position among the live nodes | 16 | Nearly every node gets new relays |
+| By hashing | About twice the mean. Its test was loosened to 36, which a review rightly called weaker | A few do |
+| By hashing, skipping relays that have 16, in levels that are 7/8 full | 16 | At most 32 of 1,000 do |
+
+The last needs every earlier node's choice. With rendezvous hashing that is 250,000 hashes at 2,000 nodes,
+so each node instead draws ids by a jump hash until it hits a relay with room. Slots fixed by node id were
+not built: they fail once the low ids have been removed.
+
+The bound is on first choices. A node stays with its spare if that answers first.
+
 ## Pushes are common on a slow network
 
 The guess was that keepers nearly always agree, since a push aligns their ticks. That holds while
