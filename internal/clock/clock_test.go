@@ -290,6 +290,19 @@ func TestRestartedKeeperDoesNotBelieveItsOwnWallClock(t *testing.T) {
 	}
 }
 
+func TestASlowKeeperDoesNotHoldBackARestartedNodesTime(t *testing.T) {
+	w := newWorld(t, 12, 3, 1, 2, 3)
+	w.readSteadily(200 * time.Millisecond)
+	w.node(2).cutOff, w.node(3).sendDelay = true, 150*time.Millisecond
+	w.node(1).crash()
+	w.node(1).start()
+	w.run(2 * time.Second)
+	w.mustRead(1)
+	if got := w.node(1).clock.Wall() - epochMicros - w.now.Microseconds(); got < -1000 || got > 1000 {
+		t.Errorf("cluster time is off by %d µs", got)
+	}
+}
+
 func TestRelaysBoundEveryNodesLoad(t *testing.T) {
 	keepers := FirstSet(1, 5, 9, 13, 17)
 	for _, size := range []int{directLimit, 100, 2000, 5000} {

@@ -20,9 +20,33 @@ func (o offset) fit(wall int64, sent, received time.Duration) offset {
 	return min(max(o, lowest), highest)
 }
 
+// keeperClock is what is known of one keeper's wall clock: it is within doubt of offset.
+type keeperClock struct{ offset, doubt offset }
+
+func (k keeperClock) fit(wall int64, sent, received time.Duration) keeperClock {
+	next := k.offset.fit(wall, sent, received)
+	return keeperClock{next, min(k.doubt+next.distance(k.offset), offset((received - sent).Microseconds()))}
+}
+
+// sharpen returns the known offsets. A keeper that has only answered slowly is taken to
+// agree with the best known one, unless its answers rule that out.
+func sharpen(keepers [MaxKeepers]keeperClock, into []offset) []offset {
+	known := slices.DeleteFunc(keepers[:], func(k keeperClock) bool { return k.offset == 0 })
+	best := slices.MinFunc(known, func(a, b keeperClock) int { return cmp.Compare(a.doubt, b.doubt) })
+	for _, k := range known {
+		if k.offset.distance(best.offset) <= k.doubt+best.doubt {
+			k.offset = best.offset
+		}
+		into = append(into, k.offset)
+	}
+	return into
+}
+
 // maxDisagreement is how far apart two keepers' wall clocks may be for either to pass
 // as cluster time.
 const maxDisagreement = offset(time.Minute / time.Microsecond)
+
+func (o offset) distance(other offset) offset { return max(o-other, other-o) }
 
 // at returns the wall time at a monotonic time, or 0 if the offset is unknown.
 func (o offset) at(now time.Duration) int64 {
@@ -35,7 +59,7 @@ func (o offset) at(now time.Duration) int64 {
 // wallClock follows the keepers' wall clocks. Its results may be read by any
 // goroutine, and the rest is guarded by Clock.mu.
 type wallClock struct {
-	keepers [MaxKeepers]offset
+	keepers [MaxKeepers]keeperClock
 	// referee is the cluster time that some keeper last gave as its own view.
 	referee                  offset
 	medianOffset, safeOffset atomic.Int64
@@ -49,7 +73,7 @@ func (w *wallClock) safe(now time.Duration) int64 { return offset(w.safeOffset.L
 
 // keep carries over the offsets of the keepers that stay.
 func (w *wallClock) keep(old, next Set) {
-	var kept [MaxKeepers]offset
+	var kept [MaxKeepers]keeperClock
 	for i, node := range next.Nodes() {
 		if was := old.index(node); was >= 0 {
 			kept[i] = w.keepers[was]
@@ -63,8 +87,7 @@ func (w *wallClock) sampleKeeper(set Set, keeper int, m message, received time.D
 	if m.otherWall != 0 {
 		w.referee = w.referee.fit(m.otherWall, m.sentAt, received)
 	}
-	all := w.keepers
-	known := slices.DeleteFunc(all[:], func(o offset) bool { return o == 0 })
+	known := sharpen(w.keepers, make([]offset, 0, MaxKeepers))
 	if len(known) < set.majority() {
 		return
 	}

@@ -42,6 +42,7 @@ type testNode struct {
 	speed     float64
 	wallError time.Duration
 	syncTime  time.Duration
+	sendDelay time.Duration
 	cutOff    bool
 	record    []byte
 	diskEpoch uint64
@@ -132,7 +133,7 @@ func (n *testNode) Send(to topology.NodeID, message []byte) {
 			copies++
 		}
 		if n.random.Float64() >= n.loss {
-			n.after(n.upTo(n.maxDelay), func() {
+			n.after(n.sendDelay+n.upTo(n.maxDelay), func() {
 				if peer.clock != nil {
 					peer.askers[n.id] = true
 					peer.clock.Receive(n.id, message)

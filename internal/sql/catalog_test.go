@@ -3,6 +3,7 @@ package sql_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"shoal/internal/catalog"
 	"shoal/internal/cluster"
@@ -84,6 +85,19 @@ func TestNodeThatHasNotHeardTheTime(t *testing.T) {
 	s.Must("BEGIN")
 	node.err = nil
 	expect(t, s, "SELECT now() > '2020-01-01'", "t")
+}
+
+// behind is a node whose own idea of the time lags.
+type behind struct{ lagging }
+
+func (b *behind) Now() int64 { return b.Cluster.Now() - time.Hour.Microseconds() }
+
+func TestNowComesFromAReadOfTheClock(t *testing.T) {
+	c := sqltest.New(t)
+	node := &behind{lagging{Cluster: c, own: c.Catalog()}}
+	c.Engine = sql.NewEngine(sql.Config{Reader: node, Writer: node, Schema: node, Admin: node})
+	sent := time.Now().Truncate(time.Microsecond).Format(time.RFC3339Nano)
+	expect(t, c.Session(t), "SELECT now() >= '"+sent+"'", "t")
 }
 
 func TestNodeWithAnOldCatalog(t *testing.T) {

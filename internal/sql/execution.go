@@ -141,14 +141,14 @@ func (x *execution) plan(p *Prepared) error {
 		return sqlstate.Errorf(pgerrcode.InFailedSQLTransaction, "current transaction is aborted, commands ignored until end of transaction block")
 	case sqlstate.Is(err, sqlstate.PastLimit):
 		return err
-	case err == nil && p.statement.needs == bind.NeedsNothing && x.takeOwnTime(p.statement):
+	case err == nil && p.statement.needs == bind.NeedsNothing && !p.statement.readsTime && x.takeOwnTime(p.statement):
 		return nil
 	}
 	// Even an error may be due to a catalog that is out of date.
 	if x.snapshot.Catalog == nil {
 		var failure error
 		x.snapshot, failure = x.session.snapshot(x.ctx, x.started)
-		if err == nil && p.statement.needs == bind.NeedsCatalog && sqlstate.Is(failure, sqlstate.Unavailable) && x.takeOwnTime(p.statement) {
+		if err == nil && p.statement.needs <= bind.NeedsCatalog && sqlstate.Is(failure, sqlstate.Unavailable) && x.takeOwnTime(p.statement) {
 			x.warn(sqlstate.Unavailable, "the cluster clock has no majority, so this node's catalog may be out of date")
 			return nil
 		}

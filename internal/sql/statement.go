@@ -28,7 +28,7 @@ type statement struct {
 	columns []Column
 	role    catalog.Role
 	needs   bind.Needs
-	// readsTime is set if the statement cannot run before the node knows the cluster's time.
+	// readsTime makes the statement read the clock, since the node's own idea of the time may lag.
 	readsTime bool
 	// endsTransaction is set if the statement may run in a failed transaction.
 	endsTransaction bool
