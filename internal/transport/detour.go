@@ -1,9 +1,14 @@
 package transport
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/sqlstate"
 	"shoal/internal/topology"
 	"shoal/internal/wire"
 )
@@ -132,13 +137,39 @@ func (t *Transport) forward(next topology.NodeID, m Message) {
 	if m.id != 0 {
 		done = func(reply []byte, err error) {
 			if err != nil {
-				m.Fail(err)
+				m.Fail(encodeBreak(err))
 			} else {
 				m.Reply(reply)
 			}
 		}
 	}
 	if _, err := t.Go(next, DetourKinds, m.Payload, done); err != nil {
-		m.Fail(err)
+		m.Fail(encodeBreak(err))
 	}
+}
+
+// These codes carry ErrNotSent and ErrLost back along a detour. No handler gives them.
+const (
+	codeNotSent = pgerrcode.SQLClientUnableToEstablishSQLConnection
+	codeLost    = pgerrcode.ConnectionFailure
+)
+
+func encodeBreak(err error) error {
+	switch {
+	case errors.Is(err, ErrNotSent):
+		return sqlstate.Errorf(codeNotSent, "%v", err)
+	case errors.Is(err, ErrLost):
+		return sqlstate.Errorf(codeLost, "%v", err)
+	}
+	return err
+}
+
+func decodeBreak(err *sqlstate.Error) error {
+	switch err.Code {
+	case codeNotSent:
+		return fmt.Errorf("%w on a detour: %s", ErrNotSent, err.Message)
+	case codeLost:
+		return fmt.Errorf("%w on a detour: %s", ErrLost, err.Message)
+	}
+	return err
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -84,6 +85,24 @@ func TestAnswerToADetourComesTheSameWay(t *testing.T) {
 		if from := <-answers; from != 4 || chain[0].Connections() != 1 {
 			t.Fatalf("the answer is from node %d, and the first node has %d connections", from, chain[0].Connections())
 		}
+	}
+}
+
+// A caller tells "nothing was done" from "the outcome is unknown" by these two errors.
+func TestDetourSaysWhetherItsRequestMayHaveArrived(t *testing.T) {
+	arrived, failed := make(chan struct{}), make(chan error)
+	chain := startChain(t, func(*Transport, Message) { close(arrived) })
+	go func() {
+		_, err := chain[0].Call(t.Context(), 4, RouterKinds, nil)
+		failed <- err
+	}()
+	<-arrived
+	chain[3].Close()
+	if err := <-failed; !errors.Is(err, ErrLost) || errors.Is(err, ErrNotSent) {
+		t.Errorf("a request whose receiver went away got %v", err)
+	}
+	if _, err := chain[0].Call(t.Context(), 4, RouterKinds, nil); !errors.Is(err, ErrNotSent) || errors.Is(err, ErrLost) {
+		t.Errorf("a request for a node that is down got %v", err)
 	}
 }
 

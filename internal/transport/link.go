@@ -186,7 +186,7 @@ func (l *link) receive(f frame) {
 	case failureFrame:
 		if done := l.take(f.id); done != nil {
 			in := wire.NewReader(f.payload)
-			done(nil, sqlstate.Read(&in))
+			done(nil, decodeBreak(sqlstate.Read(&in)))
 		}
 	case idleFrame:
 		l.heardIdle.Store(true)
