@@ -93,7 +93,9 @@ func (c *Client) admit(ctx context.Context, node Node) (welcome, error) {
 	if <-joined.done; joined.err != nil {
 		return welcome{}, joined.err
 	}
-	node, _ = joined.view.ownerOf(node.Folder)
+	if node, _ = joined.view.ownerOf(node.Folder); node.State == Removed {
+		return welcome{}, errRemoved(node.ID)
+	}
 	c.Record(cluster.Event{Kind: "join", Node: node.ID, Reason: fmt.Sprintf("started at %s on machine %s", node.PeerAddress, node.Machine)})
 	answer := welcome{Admission: Admission{c.transport.Cluster(), node.ID}}
 	if place < partyGuides {

@@ -15,6 +15,24 @@ import (
 	"shoal/internal/transport"
 )
 
+func TestARemovedNodesFolderCannotJoinAgain(t *testing.T) {
+	c := nodetest.Start(t, 1)
+	network := transport.New(transport.Config{TLS: c.Keys.PeerTLS(), Logger: slog.New(slog.DiscardHandler)})
+	defer network.Close()
+	seed := c.Node(0).Addresses().Peer
+	self := meta.Node{Folder: "f", Node: topology.Node{PeerAddress: strings.Replace(seed, ":", ":0", 1)}}
+	admission, err := meta.Join(t.Context(), network, seed, self, vfs.NewMem(), "view")
+	if err == nil {
+		err = c.Node(0).Meta().SetNodeState(t.Context(), admission.Node, meta.Removed)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := meta.Join(t.Context(), network, seed, self, vfs.NewMem(), "view"); err == nil || !strings.Contains(err.Error(), "has been removed") {
+		t.Errorf("joining again gave %v", err)
+	}
+}
+
 func TestCrowdJoinsThroughOneNodeAtTheFirstTry(t *testing.T) {
 	c := nodetest.Start(t, 1)
 	network := transport.New(transport.Config{TLS: c.Keys.PeerTLS(), Logger: slog.New(slog.DiscardHandler)})
