@@ -83,7 +83,7 @@ func (w *world) verifySensor(b scan.Batch, sensor int, at *pin) error {
 	need := pick(w.random, []scan.Need{scan.NeedSum, scan.NeedEnds, scan.NeedLast, scan.NeedSpread, scan.Need(1 + w.random.IntN(63))})
 	out := make([]scan.Summary, len(devices))
 	// Windows that start close together come to share a digest.
-	for range 1 + w.random.IntN(2)*12 {
+	for left, window := 1+w.random.IntN(2)*12, window; left > 0; left-- {
 		if err := b.Summarize(readingsTable, sensor, devices, window, need, out); err != nil {
 			return err
 		}

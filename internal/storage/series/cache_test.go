@@ -21,7 +21,7 @@ func TestCacheStaysWithinItsLimitAndKeepsWhatIsUsed(t *testing.T) {
 			}
 		}
 	}
-	if held != cache.usedBytes || held > cache.LimitBytes || held < cache.LimitBytes*9/10 {
+	if held != cache.usedBytes || held > cache.LimitBytes || held < cache.LimitBytes-slots*(runBytes+len(payloads)) {
 		t.Errorf("the cache holds %d bytes, and counts %d", held, cache.usedBytes)
 	}
 }
