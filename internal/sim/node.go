@@ -81,7 +81,7 @@ type server struct {
 	routerMessages int
 	// clockWakes tells a wake-up that the clock has since replaced.
 	clockWakes int
-	// vanished says that the server lost its power, and with it what it was still sending.
+	// vanished says that the server lost its power before its last messages had left the machine.
 	vanished bool
 	// callers wakes the clients that may be waiting for the server.
 	callers []func()
@@ -142,7 +142,7 @@ func (c *simulation) crash(n *node, noticed bool) {
 	}
 	c.logf("node %d crashes (noticed: %v)", n.id, noticed)
 	n.server.kill()
-	n.server.vanished = !noticed
+	n.server.vanished = !noticed && c.chance(0.5)
 	for _, wake := range n.server.callers {
 		wake()
 	}
