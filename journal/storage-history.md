@@ -47,8 +47,27 @@ What remains is a few seeks a device, each of which loads one Pebble block. Run 
 and 16 KiB gave 28, 26 and 39 ms for the day, and 8.6, 6.6 and 5.8 ms for the last hour. I took 8. With 16,
 the same query through SQL on a three-node cluster took 33 to 127 ms, on a machine with a load average of 80.
 
-One sensor's 30 days in hourly buckets takes 2.4 ms from block summaries. In daily buckets, which can
-use rollups, it takes 0.36 ms.
+## Rollups that end on the hour
+
+One sensor's 30 days in hourly buckets took 2.4 ms from block summaries, and we took the target of 10 ms for met. That
+store had 80 sensors. Among 15,000, with 19 GB on one node, p50 was 11 ms and p99 20. Three quarters of it was Pebble: a
+month is 38 partitions, so 38 seeks, each of which may open a file and load its index, and then 1.3 MB in reads of 8 KiB.
+
+| Tried | Result |
+| --- | --- |
+| Files four times as large, with index blocks an eighth the size | No change at 8 GB (2.6 ms both ways), where all files stay open |
+| A second, hourly level beside the rollups of 2.5 hours | Not built: another summary in memory for every sensor |
+| End each rollup on the hour, in the middle of a block | Chosen |
+
+| One run each, side by side | 2.5 hours, ending with a block | On the hour |
+| --- | --- | --- |
+| `BenchmarkMonth/hourly` | 1.85 ms | 0.17 ms |
+| `BenchmarkMonth/daily`, which had needed blocks at every midnight | 0.37 ms | 0.17 ms |
+| `BenchmarkDay/sum`, which now reads 24 rollups a device and not 9 | 18.5 ms | 22.8 ms |
+
+The obvious key for such a rollup, its own last time, would have been a bug. A replica that catches up asks for what ends at or after
+its oldest block in memory, so it would miss a rollup that ends inside that block, and readers trust rollups to adjoin. A rollup
+keeps the key time of the block that ended it.
 
 ## The half hour that fell off a cliff
 

@@ -265,9 +265,9 @@ func (a *archiver) Add(slot series.Slot, b block.Block) *atomic.Bool {
 }
 
 // AddRollup implements series.Archive.
-func (a *archiver) AddRollup(slot series.Slot, s scan.Summary) {
-	a.value = block.AppendSummary(a.value[:0], &s)
-	a.set(a.rollups(), slot, s.LastTime)
+func (a *archiver) AddRollup(slot series.Slot, b block.Block, s scan.Summary) {
+	a.value = block.AppendRollup(a.value[:0], &s, b.Last)
+	a.set(a.rollups(), slot, b.Last)
 }
 
 func (a *archiver) set(t target, slot series.Slot, last int64) {

@@ -113,6 +113,9 @@ func (w *world) verifySensor(b scan.Batch, sensor int, at *pin) error {
 		}
 	}
 	origin, width := w.random.Int64N(2*epoch), pick(w.random, []int64{1, 15 * second, 3600 * second, 2e4 * second, 1e7 * second})
+	if w.random.IntN(2) == 0 {
+		origin -= origin % (3600 * second)
+	}
 	err := b.SummarizeBuckets(readingsTable, sensor, devices[0], window, origin, width, need, func(start int64, s *scan.Summary) {
 		count, _ := slices.BinarySearch(times, start+width)
 		if count == 0 || times[0] < start || (start-origin)%width != 0 {

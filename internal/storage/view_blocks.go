@@ -114,7 +114,7 @@ func (c *blockCursor) Rollups(slot series.Slot, window scan.Window, dst []scan.S
 	for c.step() && blockTime(c.iterator.Key()) <= window.To {
 		value, err := c.iterator.ValueAndErr()
 		in := wire.NewReader(value)
-		rollup := block.ReadSummary(&in, blockTime(c.iterator.Key()))
+		rollup := block.ReadRollup(&in, blockTime(c.iterator.Key()))
 		if err := cmp.Or(err, in.Err()); err != nil {
 			return nil, c.view.store.readFailed(err)
 		}

@@ -234,3 +234,21 @@ func ReadSummary(in *wire.Reader, lastTime int64) scan.Summary {
 		FirstTime: lastTime - in.Int(), LastTime: lastTime,
 	}
 }
+
+// AppendRollup appends the stored form of a summary that is kept under a time at or after its last.
+func AppendRollup(dst []byte, s *scan.Summary, keptAt int64) []byte {
+	if dst = AppendSummary(dst, s); keptAt == s.LastTime {
+		return dst
+	}
+	return wire.AppendInt(dst, keptAt-s.LastTime)
+}
+
+// ReadRollup reads what AppendRollup wrote, which must be all of the input.
+func ReadRollup(in *wire.Reader, keptAt int64) scan.Summary {
+	s := ReadSummary(in, keptAt)
+	if in.Len() > 0 {
+		earlier := in.Int()
+		s.FirstTime, s.LastTime = s.FirstTime-earlier, s.LastTime-earlier
+	}
+	return s
+}

@@ -4,7 +4,7 @@
 // A Column is a short log, in stamp order, in front of an immutable tile of
 // compressed blocks. When the log fills, the writer folds both into a new tile, and
 // hands the blocks that have grown old to an Archive, with now and then a rollup: the
-// summary of the last few hours of them. Where a sensor's blocks and rollups end depends
+// summary of the last hour or more of them. Where a sensor's blocks and rollups end depends
 // only on its readings, never on when folds happen, so all replicas archive the same
 // ones and replaying the Raft log archives them again harmlessly.
 //

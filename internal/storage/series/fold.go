@@ -22,10 +22,6 @@ const (
 	// recentBlocks newer blocks. The span covers a dashboard's last 15 minutes.
 	recentSpan   = uint64((15*time.Minute + 30*time.Second) / time.Microsecond)
 	recentBlocks = 16
-	// A rollup ends with the block that gives it rollupCount readings and a span of
-	// rollupSpan.
-	rollupCount = 2048
-	rollupSpan  = uint64(150 * time.Minute / time.Microsecond)
 )
 
 // Archive takes the blocks that leave memory.
@@ -33,9 +29,9 @@ type Archive interface {
 	// Add starts to store a block, which is valid only during the call. The flag is
 	// set once History yields this block and all that were added before it.
 	Add(slot Slot, b block.Block) *atomic.Bool
-	// AddRollup starts to store a summary that ends with the block just added. That
+	// AddRollup starts to store the rollup that was ended by b, the block just added. That
 	// block's flag covers it too.
-	AddRollup(slot Slot, s scan.Summary)
+	AddRollup(slot Slot, b block.Block, s scan.Summary)
 }
 
 // Writer publishes and reshapes columns. It holds only scratch memory, so one can
@@ -218,10 +214,11 @@ func (w *Writer) endSlot(old *tile, slot Slot, blocks []block.Header, archive Ar
 			continue
 		}
 		archived, written = b.Last, archive.Add(slot, b)
-		b.AddTo(&rollup, 0, int(b.Count), ^scan.Need(0))
-		if rollup.Count >= rollupCount && uint64(rollup.LastTime-rollup.FirstTime) >= rollupSpan {
-			archive.AddRollup(slot, rollup)
+		end := rollupEnd(&rollup, b)
+		if b.AddTo(&rollup, 0, end, ^scan.Need(0)); end < int(b.Count) {
+			archive.AddRollup(slot, b, rollup)
 			rollup = scan.Summary{}
+			b.AddTo(&rollup, end, int(b.Count), ^scan.Need(0))
 		}
 	}
 	w.next.endSlot(archived, rollup)

@@ -176,34 +176,6 @@ func (r *Reader) archivedBlocks(slot Slot, window scan.Window, backward, again b
 	}
 }
 
-// pieces is blocks, oldest first, except that a rollup for which usable returns true is
-// visited in place of its blocks. With no usable, none is.
-func (r *Reader) pieces(slot Slot, window scan.Window, usable func(*scan.Summary) bool, visitRollup func(*scan.Summary), visit blockVisitor) (err error) {
-	r.rollups = r.rollups[:0]
-	older, hasOlder := r.older(slot, r.visible(slot, window))
-	if hasOlder && usable != nil && uint64(older.To-older.From) >= 2*rollupSpan && (older.To == window.To || !r.fitsCache(slot, older)) {
-		if r.rollups, err = r.history.Rollups(slot, older, r.rollups); err != nil {
-			return err
-		}
-	}
-	for k, adjoins := 0, false; k < len(r.rollups); k++ {
-		rollup := &r.rollups[k]
-		if !usable(rollup) {
-			adjoins = false
-			continue
-		}
-		if !adjoins {
-			if _, err := r.blocks(slot, scan.Window{From: window.From, To: rollup.FirstTime - 1}, false, visit); err != nil {
-				return err
-			}
-		}
-		visitRollup(rollup)
-		window.From, adjoins = rollup.LastTime+1, true
-	}
-	_, err = r.blocks(slot, window, false, visit)
-	return err
-}
-
 // decode returns a block's readings from position i up to j, in the reader's memory.
 func (r *Reader) decode(b block.Block, i, j int) ([]int64, []float64) {
 	r.times, r.values = slices.Grow(r.times[:0], j-i)[:j-i], slices.Grow(r.values[:0], j-i)[:j-i]

@@ -203,7 +203,7 @@ func (r *Reader) Buckets(slot Slot, window scan.Window, origin, width int64, nee
 		buckets.enter(rollup.FirstTime, visit)
 		block.Merge(&buckets.summary, rollup, need)
 	}
-	if uint64(width) < 2*rollupSpan {
+	if !buckets.suitsRollups() {
 		inOneBucket = nil
 	}
 	err := r.pieces(slot, window, inOneBucket, addRollup, func(b block.Block, i, j int) bool {
