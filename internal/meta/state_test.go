@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
 	"reflect"
 	"slices"
 	"testing"
@@ -185,5 +186,26 @@ func TestChooseKeepers(t *testing.T) {
 		if again := ChooseKeepers(clock.FirstSet(got...), nodes); !slices.Equal(got, test.want) || !slices.Equal(again, got) {
 			t.Errorf("%s: got %v and then %v, want %v", name, got, again, test.want)
 		}
+	}
+}
+
+// If this fails, the change needs a new formatVersion, unless it only adds a field that an
+// older program may ignore.
+func TestStoredCommandStillDecodes(t *testing.T) {
+	entry, err := os.ReadFile("testdata/command-2")
+	if err != nil {
+		t.Fatal(err)
+	}
+	want := command{
+		ID: 1, Restore: &delta{}, Register: registration("folder", "host:7402").Register, SetState: &stateChange{2, Removed},
+		Catalog: []byte("{}"), Keepers: &keeperChange{Epoch: 3, Intent: []topology.NodeID{4}}, AllocateRanges: 5,
+		Ranges: []*topology.Range{{ID: 6}}, Events: []cluster.Event{{Kind: "split"}},
+	}
+	if got, err := decodeCommand(entry); err != nil || !reflect.DeepEqual(got, want) {
+		t.Fatalf("decoded %+v, %v", got, err)
+	}
+	entry[0]--
+	if _, err := decodeCommand(entry); err == nil {
+		t.Fatal("a command of an older format was accepted")
 	}
 }

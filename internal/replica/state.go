@@ -10,7 +10,6 @@ import (
 	"shoal/internal/wire"
 )
 
-// stateVersion 1 had no lineage.
 const stateVersion = 2
 
 // A new range's log starts after this entry, so that it has a term to match.
@@ -169,9 +168,8 @@ func (s *state) encode() []byte {
 
 func decodeState(data []byte) (state, error) {
 	in := wire.NewReader(data)
-	version := in.Byte()
-	if version > stateVersion {
-		return state{}, fmt.Errorf("the replica state has format %d, and this program knows only format %d; run a newer shoal", version, stateVersion)
+	if version := in.Byte(); version != stateVersion {
+		return state{}, fmt.Errorf("the replica state has format %d, and this program knows only format %d", version, stateVersion)
 	}
 	s := state{
 		desc:        topology.ReadRange(&in),
@@ -184,9 +182,7 @@ func decodeState(data []byte) (state, error) {
 		oldest:      topology.Stamp(in.Uint()),
 		merge:       pendingMerge{phase: mergePhase(in.Uint()), right: readRangeVersion(&in)},
 		frozen:      in.Bool(),
-	}
-	if version > 1 {
-		s.lineage = readLineage(&in)
+		lineage:     readLineage(&in),
 	}
 	return s, in.Err()
 }

@@ -21,11 +21,11 @@ import (
 
 // formatVersion covers the keys and values in Pebble, checkpoint files, and what
 // replicas send each other.
-const formatVersion = 1
+const formatVersion = 2
 
 func checkFormat(what string, version byte) error {
 	if version != formatVersion {
-		return fmt.Errorf("%s has format %d, and this program knows only %d", what, version, formatVersion)
+		return fmt.Errorf("%s has format %d, and this program knows only %d; move the data with shoal backup and shoal restore", what, version, formatVersion)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"flag"
+	"maps"
 	"math"
 	"os"
 	"slices"
@@ -19,7 +20,7 @@ import (
 
 var writeFixture = flag.Bool("write-fixture", false, "write the fixture of the current format, into a folder that does not exist yet")
 
-const fixtureDir = "testdata/format-1"
+const fixtureDir = "testdata/format-2"
 
 // fixtureReadings are enough for archived blocks and a rollup, in both kinds of block.
 func fixtureReadings() []cluster.Reading {
@@ -31,9 +32,9 @@ func fixtureReadings() []cluster.Reading {
 	return readings
 }
 
-// makeFixture writes a store with a saved range, and the commands that follow the save.
-func makeFixture(t *testing.T) {
-	s, readings := must(openOn(vfs.Default, fixtureDir+"/store")), fixtureReadings()
+// makeFixture writes a store with a saved range, and returns the commands that follow the save.
+func makeFixture(t *testing.T, fs vfs.FS) []byte {
+	s, readings := must(openOn(fs, fixtureDir+"/store")), fixtureReadings()
 	r := s.Create(machine.Part{ID: 7, Span: everything}, ignore).(*Range)
 	appendReadings(r, 1, readings[:2800])
 	appendReadings(r, 2, readings[2800:2802])
@@ -43,19 +44,40 @@ func makeFixture(t *testing.T) {
 	check(t, s.db.Flush())
 	check(t, s.Close())
 	last := decide(command.Decide, request(2, deviceB), command.Committed, 0)
-	log := wire.AppendBytes(wire.AppendBytes(nil, command.EncodeReadings(nil, readings[2802:])), last.Encode(nil))
-	check(t, os.WriteFile(fixtureDir+"/commands", log, 0o644))
+	return wire.AppendBytes(wire.AppendBytes(nil, command.EncodeReadings(nil, readings[2802:])), last.Encode(nil))
 }
 
-// TestFirstFormatStillOpens guards the stored formats. If it fails, the change needs a new
-// version, and a way to read this one.
-func TestFirstFormatStillOpens(t *testing.T) {
-	if *writeFixture {
-		makeFixture(t)
-	}
+func openFixture(from vfs.FS) *Store {
 	fs := vfs.NewMem()
-	must(vfs.Clone(vfs.Default, fs, fixtureDir+"/store", "data"))
-	s := must(openOn(fs, "data"))
+	must(vfs.Clone(from, fs, fixtureDir+"/store", "data"))
+	return must(openOn(fs, "data"))
+}
+
+// Replicas that cut blocks or rollups differently would count readings twice once they had
+// pulled each other's. If this fails, the change needs a new version.
+func TestHistoryIsArchivedAsInTheFixture(t *testing.T) {
+	if *writeFixture {
+		check(t, os.WriteFile(fixtureDir+"/commands", makeFixture(t, vfs.Default), 0o644))
+	}
+	archive := func(from vfs.FS) map[string]string {
+		s, entries := openFixture(from), map[string]string{}
+		defer s.Close()
+		check(t, s.each([]byte{kindBlock}, []byte{kindBlock + 1}, func(key, value []byte) error {
+			entries[string(key)] = string(value)
+			return nil
+		}))
+		return entries
+	}
+	fresh := vfs.NewMem()
+	makeFixture(t, fresh)
+	if got, want := archive(fresh), archive(vfs.Default); len(want) == 0 || !maps.Equal(got, want) {
+		t.Fatalf("the %d blocks and rollups differ from the fixture's %d", len(got), len(want))
+	}
+}
+
+// If this fails, the change needs a new version.
+func TestFixtureStillOpens(t *testing.T) {
+	s := openFixture(vfs.Default)
 	defer s.Close()
 	recovered := must(s.Recover())[0]
 	if recovered.ID != 7 || recovered.Span != everything || string(recovered.State) != "state" {

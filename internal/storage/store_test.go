@@ -385,12 +385,14 @@ func TestDiskThatFillsAtAnyWriteLosesNoSave(t *testing.T) {
 	}
 }
 
-func TestNewerFormatsAreRefused(t *testing.T) {
-	fs := vfs.NewMem()
-	s := must(openOn(fs, "data"))
-	check(t, errors.Join(s.db.Set([]byte{kindStore}, []byte{formatVersion + 1}, pebble.Sync), s.Close()))
-	if _, err := openOn(fs, "data"); err == nil || !strings.Contains(err.Error(), "format 2") || errors.Is(err, ErrDamaged) {
-		t.Fatalf("opening a newer folder gave %v", err)
+func TestOtherFormatsAreRefused(t *testing.T) {
+	for version, name := range map[byte]string{1: "format 1", 3: "format 3"} {
+		fs := vfs.NewMem()
+		s := must(openOn(fs, "data"))
+		check(t, errors.Join(s.db.Set([]byte{kindStore}, []byte{version}, pebble.Sync), s.Close()))
+		if _, err := openOn(fs, "data"); err == nil || !strings.Contains(err.Error(), name) || errors.Is(err, ErrDamaged) {
+			t.Fatalf("opening a folder of %s gave %v", name, err)
+		}
 	}
 	r := newWhole(t, vfs.NewMem())
 	if got := apply(r, 1, []byte{2, byte(command.Append)}); got.Status != command.Failed || !strings.Contains(r.store.Err().Error(), "format 2") {
