@@ -15,7 +15,7 @@ const (
 	maxChanges   = 64
 )
 
-// Change is a change to a range: Split, Merge, Move, AddVoter, AddReadReplica,
+// Change is a change to a range: Split, Merge, Move, AddVoter, AddReadReplicas,
 // Remove, TransferLeader or Recover. Once its first entry is committed, the
 // range's leaders see it through, whatever becomes of the caller.
 type Change interface {

@@ -19,13 +19,7 @@ type AddVoter struct {
 	Node topology.NodeID
 }
 
-// AddReadReplica adds a replica that answers recent reads and never votes. It is
-// complete once that replica is caught up.
-type AddReadReplica struct {
-	Node topology.NodeID
-}
-
-// AddReadReplicas is AddReadReplica for several nodes in one step. It leaves out those
+// AddReadReplicas adds replicas that answer reads and never vote. It leaves out the nodes
 // that do not answer, unless none does, and is complete once over two thirds are caught up.
 type AddReadReplicas []topology.NodeID
 
@@ -95,10 +89,6 @@ func (h *Host) newMember(r *replica, node topology.NodeID, role topology.Role) (
 		return member{}, r.refusef(Busy, "node %d does not answer", node)
 	}
 	return member{Replica: topology.Replica{ID: r.state.nextReplica, Node: node, Role: role}, epoch: p.seen.epoch}, nil
-}
-
-func (c AddReadReplica) plan(h *Host, r *replica) (plan, *Refusal) {
-	return AddReadReplicas{c.Node}.plan(h, r)
 }
 
 func (c AddReadReplicas) plan(h *Host, r *replica) (plan, *Refusal) {

@@ -392,7 +392,7 @@ func TestALeavingVoterStillPullsHistory(t *testing.T) {
 
 func TestAReadReplicaServesAndCanBePromoted(t *testing.T) {
 	c := newCluster(t, 1, 4, 3)
-	c.mustChange(devices, AddReadReplica{4})
+	c.mustChange(devices, AddReadReplicas{4})
 	if c.run(time.Second); !c.canRead(4, testKey(1)) || c.replica(4, devices).complete {
 		t.Fatal("the read replica does not answer, or pulled history")
 	}
@@ -444,7 +444,7 @@ func TestAReplicaWhoseOldPeersHaveAllLeftIsRemovedByTheDirectory(t *testing.T) {
 
 func TestAReplicaThatMissedItsRemovalLearnsOfItWhenRead(t *testing.T) {
 	c := newCluster(t, 1, 4, 3)
-	c.mustChange(devices, AddReadReplica{4})
+	c.mustChange(devices, AddReadReplicas{4})
 	c.filter = func(_, to topology.NodeID, messages []message) bool { return to != 4 || len(messages) == 0 }
 	c.mustChange(devices, Remove{Node: 4})
 	c.run(time.Second)
@@ -507,7 +507,7 @@ func TestSenselessChangesAreRefused(t *testing.T) {
 		{Move{From: 3, To: 2}, Invalid},
 		{Move{From: 1, To: 2}, Invalid},
 		{Move{From: 1, To: 9}, Busy},
-		{AddReadReplica{2}, Invalid},
+		{AddReadReplicas{2}, Invalid},
 		{Remove{Node: 3}, Invalid},
 		{Remove{Node: 2, Generation: 1}, Stale},
 		{TransferLeader{3}, Invalid},

@@ -131,7 +131,7 @@ func TestAForwardedTransferDoesNotBlockTheLeader(t *testing.T) {
 
 func TestALeaderThatIsForgottenAndHeardInOneStepIsKnownAgain(t *testing.T) {
 	c := newCluster(t, 1, 4, 3)
-	c.mustChange(devices, AddReadReplica{4})
+	c.mustChange(devices, AddReadReplicas{4})
 	host, r := c.node(4).host, c.replica(4, devices)
 	host.post(func() {
 		host.dropLeader(r)
@@ -198,7 +198,7 @@ func TestADeposedLeaderThatNobodyToldStillVotes(t *testing.T) {
 	c.await("a new leader", time.Second, func() bool { return c.leader(devices) > 1 })
 	c.mustChange(devices, TransferLeader{2})
 	c.mustChange(devices, Move{From: 3, To: 4})
-	c.mustChange(devices, AddReadReplica{3})
+	c.mustChange(devices, AddReadReplicas{3})
 	c.crash(2)
 	c.filter = nil
 	c.await("node 4 to lead", 10*time.Second, func() bool { return c.leader(devices) == 4 })
@@ -209,7 +209,7 @@ func TestADeposedLeaderThatNobodyToldStillVotes(t *testing.T) {
 func TestAVoterThatCannotCheckItsLeaderGrantsPreVotes(t *testing.T) {
 	c := newCluster(t, 1, 4, 3)
 	// A shared range keeps node 4 from being suspected later.
-	c.mustChange(topology.GlobalRange, AddReadReplica{4})
+	c.mustChange(topology.GlobalRange, AddReadReplicas{4})
 	old, stale := c.image(4), c.replica(3, devices)
 	c.isolate(3)
 	c.mustChange(devices, Move{From: 1, To: 4})

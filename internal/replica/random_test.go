@@ -142,10 +142,11 @@ func (c *cluster) randomChange() {
 	case 4:
 		change = TransferLeader{other}
 	case 5:
-		change = []Change{AddReadReplica{other}, AddVoter{other}}[c.random.IntN(2)]
-		if next := other%topology.NodeID(len(c.nodes)) + 1; change == (AddReadReplica{other}) && desc.Generation%2 == 0 {
-			change = AddReadReplicas{other, next}
+		readers := AddReadReplicas{other}
+		if desc.Generation%2 == 0 {
+			readers = append(readers, other%topology.NodeID(len(c.nodes))+1)
 		}
+		change = []Change{readers, AddVoter{other}}[c.random.IntN(2)]
 	default:
 		change = c.stepTowardMerge(desc)
 	}

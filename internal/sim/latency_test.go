@@ -89,7 +89,7 @@ func TestAHotRangesReadsSpreadOverAllItsReplicas(t *testing.T) {
 		if _, err := s.query(6, 1, 1); err != nil {
 			s.failf("%v", err)
 		}
-		s.change(s.rangeOf(1), replica.AddReadReplica{Node: 4}, time.Second)
+		s.change(s.rangeOf(1), replica.AddReadReplicas{4}, time.Second)
 		reads := s.startLoad(time.Millisecond, func() error {
 			_, err := s.query(6, 1, 1)
 			return err

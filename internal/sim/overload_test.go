@@ -93,7 +93,7 @@ func (s *scene) widen(last topology.NodeID) {
 	s.place(1, 1, 2, 3)
 	for node := topology.NodeID(4); node <= last; node++ {
 		s.insist(1, func(r *topology.Range) bool { return len(r.Replicas) >= int(node) },
-			func(*topology.Range) replica.Change { return replica.AddReadReplica{Node: node} })
+			func(*topology.Range) replica.Change { return replica.AddReadReplicas{node} })
 	}
 }
 

@@ -187,7 +187,7 @@ func TestARecentOnlyReplicaIsPassedOverForHistory(t *testing.T) {
 		for len(s.node(1).disk.archive[1][0]) == 0 {
 			s.expect("a write", func() error { return s.write(1, 1) })
 		}
-		s.change(s.rangeOf(1), replica.AddReadReplica{Node: 4}, time.Second)
+		s.change(s.rangeOf(1), replica.AddReadReplicas{4}, time.Second)
 		server := s.node(4).server
 		s.expect("a read that starts the lead", s.querying(4, 1, 1))
 		s.clients.sleep(50 * time.Millisecond)
