@@ -167,12 +167,6 @@ func (c *Cluster) Exited(index int) <-chan struct{} {
 	return p.exited
 }
 
-// Kill ends the node at index at once, and waits until it has gone.
-func (c *Cluster) Kill(index int) {
-	_ = c.Signal(index, os.Kill) // Fails only if it has gone already.
-	<-c.Exited(index)
-}
-
 // Restart runs the argv of the node at index, which must have exited. AwaitReady tells
 // when it serves.
 func (c *Cluster) Restart(index int) error {

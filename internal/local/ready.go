@@ -13,6 +13,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
+
+	"shoal/internal/cluster"
+	"shoal/internal/topology"
 )
 
 const (
@@ -140,36 +143,35 @@ func askReady(ctx context.Context, httpURL string) (id int, err error) {
 	return reply.NodeID, nil
 }
 
-// awaitReplicas waits until the cluster can lose a node: a new one starts with a
-// single voter for each range, and a single keeper of the clock.
+// awaitReplicas waits until the cluster can lose a node.
 func (c *Cluster) awaitReplicas(ctx context.Context) error {
 	serving := slices.DeleteFunc(c.Manifest().Nodes, func(node Node) bool { return node.ID == 0 })
 	if len(serving) == 0 {
 		return errRemoved
 	}
-	wanted, wantedOfFive := min(len(serving), 3), min(len(serving), 3)
-	if len(serving) >= 5 {
-		wantedOfFive = 5
-	}
-	if len(serving) < 3 {
-		wantedOfFive = 1
-	}
-	return poll(ctx, nil, func(ctx context.Context) error {
-		connection, err := pgx.Connect(ctx, serving[0].SQLURL)
-		if err != nil {
-			return err
-		}
-		defer connection.Close(ctx)
-		var short, keepers, live int
-		err = connection.QueryRow(ctx, `SELECT
-			(SELECT count(*) FROM shoal.ranges WHERE leader IS NULL OR cardinality(voters) < $1 OR range_id = 1 AND cardinality(voters) < $2),
-			count(*) FILTER (WHERE keeper), count(*) FROM shoal.nodes WHERE state = 'live'`,
-			wanted, wantedOfFive).Scan(&short, &keepers, &live)
-		if err == nil && (short > 0 || keepers < wantedOfFive || live < len(serving)) {
-			return fmt.Errorf("%d ranges lack replicas, %d nodes are live, and %d of them keep the clock", short, live, keepers)
-		}
+	return poll(ctx, nil, func(ctx context.Context) error { return checkReplicas(ctx, serving) })
+}
+
+func checkReplicas(ctx context.Context, serving []Node) error {
+	connection, err := pgx.Connect(ctx, serving[0].SQLURL)
+	if err != nil {
 		return err
-	})
+	}
+	defer connection.Close(ctx)
+	var live, keepers []topology.NodeID
+	err = connection.QueryRow(ctx, "SELECT array_agg(node_id), array_agg(node_id) FILTER (WHERE keeper) FROM shoal.nodes WHERE state = 'live'").Scan(&live, &keepers)
+	if err != nil {
+		return err
+	}
+	if len(live) < len(serving) {
+		return fmt.Errorf("%d of %d nodes are live", len(live), len(serving))
+	}
+	rows, _ := connection.Query(ctx, "SELECT range_id, coalesce(leader, 0), voters FROM shoal.ranges") // Collecting reports a failure.
+	ranges, err := pgx.CollectRows(rows, pgx.RowToStructByPos[cluster.RangeVotes])
+	if err != nil {
+		return err
+	}
+	return cluster.CheckReplicated(live, keepers, ranges)
 }
 
 func logTail(path string) []byte {

@@ -26,11 +26,9 @@ func ChooseKeepers(current clock.Set, nodes []cluster.NodeStatus) []topology.Nod
 	if len(machines) == 0 {
 		return current.Nodes()
 	}
-	size := min(len(machines), clock.MaxKeepers)
-	size -= 1 - size%2
 	var chosen []topology.NodeID
 	inZone := map[string]int{}
-	for range size {
+	for range cluster.KeepersFor(len(machines)) {
 		best := slices.MinFunc(candidates, func(a, b cluster.NodeStatus) int {
 			return cmp.Or(
 				trueLast(a.State == cluster.NodeDead, b.State == cluster.NodeDead),

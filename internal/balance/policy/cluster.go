@@ -120,14 +120,8 @@ func (c *Cluster) SurgeLoad(cores int) float64 { return max(1.5*c.fairShare(), 5
 // workTolerance is how far above the mean a node's work may be.
 func (c *Cluster) workTolerance() float64 { return max(2*leastFairShare, 0.15*c.cpu) }
 
-// WantedVoters is how many voters a range should have. The meta range has five in a
-// cluster with the machines for it, since every change of the cluster needs it.
-func (c *Cluster) WantedVoters(id topology.RangeID) int {
-	if id == topology.MetaRange && c.machines >= 5 {
-		return 5
-	}
-	return cluster.WantedVoters
-}
+// WantedVoters is how many voters a range should have.
+func (c *Cluster) WantedVoters(id topology.RangeID) int { return cluster.VotersFor(id, c.machines) }
 
 // inZone counts the nodes among ids that are in a zone.
 func (c *Cluster) inZone(zone string, ids []topology.NodeID) int {

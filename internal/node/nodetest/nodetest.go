@@ -10,13 +10,13 @@ import (
 	"fmt"
 	"log/slog"
 	"net/url"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/jackc/pgx/v5"
 
+	"shoal/internal/cluster"
 	"shoal/internal/fault"
 	"shoal/internal/node"
 	"shoal/internal/pki"
@@ -208,28 +208,22 @@ func (c *Cluster) AwaitReplication() {
 }
 
 func checkReplication(ctx context.Context, up []*node.Node) error {
-	isDown := func(id topology.NodeID) bool {
-		return !slices.ContainsFunc(up, func(n *node.Node) bool { return n.ID() == id })
-	}
-	wanted := min(len(up), 5)
-	wanted -= 1 - wanted%2
-	if keepers := up[0].Meta().View().Keepers.Nodes(); len(slices.DeleteFunc(keepers, isDown)) < wanted {
-		return fmt.Errorf("the keepers are %v", up[0].Meta().View().Keepers.Nodes())
+	var ids []topology.NodeID
+	for _, n := range up {
+		ids = append(ids, n.ID())
 	}
 	ranges, err := up[0].Admin().Ranges(ctx)
 	if err != nil {
 		return err
 	}
-	for _, r := range ranges {
-		voters := 0
+	votes := make([]cluster.RangeVotes, len(ranges))
+	for i, r := range ranges {
+		votes[i] = cluster.RangeVotes{ID: r.Range.ID, Leader: r.Leader}
 		for _, member := range r.Range.Replicas {
-			if member.Role == topology.Voter && !isDown(member.Node) {
-				voters++
+			if member.Role == topology.Voter {
+				votes[i].Voters = append(votes[i].Voters, member.Node)
 			}
 		}
-		if voters < min(wanted, 3) || r.Leader == 0 {
-			return fmt.Errorf("range %d has leader %d and members %v", r.Range.ID, r.Leader, r.Range.Replicas)
-		}
 	}
-	return nil
+	return cluster.CheckReplicated(ids, up[0].Meta().View().Keepers.Nodes(), votes)
 }
