@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net/url"
 	"testing"
 	"time"
@@ -32,7 +33,10 @@ type Cluster struct {
 	// Keys holds the first administrator's password and token.
 	Keys *pki.Keys
 
-	t       testing.TB
+	t testing.TB
+	// host is a loopback address of the cluster's own. On a shared one, any connection
+	// could take the port of a node that is down.
+	host    string
 	keysDir string
 	adjust  []func(*node.Config)
 	slots   []*slot
@@ -52,8 +56,9 @@ type slot struct {
 func Start(t testing.TB, nodes int, adjust ...func(*node.Config)) *Cluster {
 	t.Helper()
 	c := &Cluster{t: t, keysDir: t.TempDir(), adjust: adjust}
+	c.host = fmt.Sprintf("127.%d.%d.%d", 1+rand.N(254), rand.N(256), 1+rand.N(254))
 	var err error
-	c.Keys, err = pki.Init(c.keysDir, nil)
+	c.Keys, err = pki.Init(c.keysDir, []string{c.host})
 	c.check(err)
 	t.Cleanup(func() {
 		for _, s := range c.slots {
@@ -80,7 +85,7 @@ func (c *Cluster) check(err error) {
 func (c *Cluster) Add() int {
 	c.t.Helper()
 	i := len(c.slots)
-	const anyPort = "127.0.0.1:0"
+	anyPort := c.host + ":0"
 	s := &slot{disk: vfs.NewCrashableMem(), config: node.Config{
 		Dir: "node", KeysDir: c.keysDir, Listen: node.Addresses{Peer: anyPort, SQL: anyPort, HTTP: anyPort},
 		Machine: fmt.Sprint("machine", i), Faults: new(fault.Injector),
