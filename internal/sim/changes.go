@@ -77,7 +77,7 @@ func (c *simulation) outsiders(described *topology.Range) (nodes []topology.Node
 // reshape makes one change to some range. It plays a balancer that has no sense, and
 // often aims a fault at the middle of the change.
 func (c *simulation) reshape() {
-	if c.calm && c.wounded {
+	if c.healing {
 		return
 	}
 	entries := c.ranges()

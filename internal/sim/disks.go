@@ -30,9 +30,9 @@ func (c *simulation) loseDisks() {
 	for i, loss := range c.setup.diskLosses {
 		if i > 0 {
 			c.clients.sleep(c.between(0, time.Second))
-			c.calm = true
+			c.calm, c.healing = true, true
 			c.heal()
-			c.calm = false
+			c.calm, c.healing = false, false
 		}
 		c.loseDisk(loss, c.setup.length/time.Duration(len(c.setup.diskLosses)))
 	}

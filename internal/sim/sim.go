@@ -114,8 +114,8 @@ type simulation struct {
 	clients tasks
 	// busy counts the clients that have not ended, and faults the faults.
 	busy, faults int
-	// No fault starts while calm or windingDown is set.
-	calm, windingDown bool
+	// No fault starts while calm or windingDown is set, and no change to a range while healing is.
+	calm, windingDown, healing bool
 
 	weather weather
 	cuts    map[link]int
@@ -239,7 +239,10 @@ func (c *simulation) found() {
 // torment is the script of Run.
 func (c *simulation) torment() {
 	s := &c.setup
-	c.heal()
+	// Some runs meet their faults while the cluster is still being founded.
+	if c.chance(0.8) {
+		c.heal()
+	}
 	c.weather = s.weather
 	for devices := range slices.Chunk(devicesIn(everything())[1:], 3) {
 		c.keepDoing(s.writePause, (&gateway{simulation: c, devices: devices}).step)
