@@ -138,7 +138,7 @@ func (c *changer) prepare() command.Result {
 		}
 		chain.Locked, chain.Request, chain.Intent = true, c.Request, c.version(m)
 		if c.put(idOf(m), chain, c.stamp) {
-			c.r.intents.add(c.Request, c.stamp, idOf(m))
+			c.r.intents.add(c.Request.ID, idOf(m))
 		}
 	}
 	return result

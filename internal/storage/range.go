@@ -70,7 +70,6 @@ type header struct {
 type contents struct {
 	groups          index
 	rows            rows.Layers
-	intents         []Intent
 	tables, dropped []catalog.TableID
 	// change is the number of the last change that it includes.
 	change uint64
@@ -91,7 +90,7 @@ func (s *Store) newRange(id topology.RangeID, span keys.Span, h header, groups i
 func (r *Range) publish() {
 	r.groupsShared = true
 	r.published.Store(&contents{
-		groups: r.groups, rows: r.rows.Layers(), intents: r.intents.list(),
+		groups: r.groups, rows: r.rows.Layers(),
 		tables: r.tables, dropped: r.dropped, change: r.store.change,
 	})
 }

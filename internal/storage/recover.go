@@ -143,7 +143,7 @@ func (s *Store) revive(record *savedRange) (*Range, error) {
 		var chain rows.Chain
 		err := chain.Decode(encoded)
 		if chain.Locked {
-			r.intents.add(chain.Request, chain.Intent.Stamp, parseRowKey(key))
+			r.intents.add(chain.Request.ID, parseRowKey(key))
 		}
 		return err
 	})

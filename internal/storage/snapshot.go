@@ -159,7 +159,7 @@ func (m *snapshotImport) stage(chunk []byte) (wait func() error, err error) {
 func (m *snapshotImport) stageRow(batch *pebble.Batch, key, encoded []byte) error {
 	chain, err := storeChain(batch, key, encoded, m.header.oldest)
 	if err == nil && chain.Locked {
-		m.intents.add(chain.Request, chain.Intent.Stamp, parseRowKey(key))
+		m.intents.add(chain.Request.ID, parseRowKey(key))
 	}
 	return err
 }
