@@ -142,6 +142,8 @@ func (im *Importer) load(ctx context.Context, file io.Reader) error {
 		sample = sample[:wholeLines(sample)]
 	case !errors.Is(err, io.EOF):
 		return fmt.Errorf("the file cannot be read: %w", err)
+	case len(bytes.TrimSpace(sample)) == 0:
+		return errors.New("the file is empty")
 	}
 	if lineProtocolLine.Match(sample[:min(len(sample), sampleBytes/16)]) {
 		return im.loadLineProtocol(ctx, text)

@@ -94,6 +94,24 @@ func TestAmbiguousFileNamesTheFlagAndSavesNothing(t *testing.T) {
 	}
 }
 
+func TestRefusalNamesItsCause(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	for cause, file := range map[string]string{
+		"the file is empty":          "\r\n",
+		"count of days":              "time,flow\n46094.4166666667,1\n",
+		`the column "line" is empty`: "time,line,flow\n2024-01-02,,1\n",
+		"NUL byte":                   "time,sensor,value\n2024-01-02,a\x00,1\n",
+	} {
+		options := forDevice("d")
+		if strings.Contains(file, "line") {
+			delete(options.Constants, "line")
+		}
+		if report, err := load(t, cluster, file, options); !strings.Contains(fmt.Sprint(err, report.Problems), cause) || report.Saved != 0 {
+			t.Errorf("%q gave %+v and %v, want a message with %s", file, report, err, cause)
+		}
+	}
+}
+
 func TestLongFileKeepsItsRowsAndLineNumbers(t *testing.T) {
 	const rows, badRow = 30_000, 29_000
 	var file strings.Builder

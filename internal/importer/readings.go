@@ -136,7 +136,7 @@ func (l *readingsLoader) take(b *block, times *timeReader, line int, cells []str
 			continue
 		}
 		if sensor[i] = cells[position]; sensor[i] == "" {
-			b.problems.add(line, fmt.Sprintf("the %s is empty", l.sheet.headings[position]))
+			b.problems.add(line, fmt.Sprintf("the column %q is empty", l.sheet.headings[position]))
 			return
 		}
 	}
@@ -163,7 +163,10 @@ func (l *readingsLoader) take(b *block, times *timeReader, line int, cells []str
 
 func checkNames(sensor client.Sensor) error {
 	for _, name := range sensor {
-		if !utf8.ValidString(name) || strings.IndexByte(name, 0) >= 0 {
+		if strings.IndexByte(name, 0) >= 0 {
+			return fmt.Errorf("the name %q holds a NUL byte", name)
+		}
+		if !utf8.ValidString(name) {
 			return fmt.Errorf("the name %q is not UTF-8 text; give the file's --encoding", name)
 		}
 	}

@@ -72,6 +72,9 @@ func newTimeReader(sample []string, options *Options) (*timeReader, error) {
 	return r, nil
 }
 
+// spreadsheetDay matches the years from 1982 to 2064.
+var spreadsheetDay = regexp.MustCompile(`^[345]\d{4}([.,]\d+)?$`)
+
 var errNoZone = errors.New("names no time zone; say which it is in, as in --time-zone UTC or --time-zone Europe/Berlin")
 
 func orderError(text string) error {
@@ -98,6 +101,8 @@ func (r *timeReader) parse(text string) (int64, error) {
 			spelled = strings.Join(part[1:4], "-") + " " + strings.TrimSuffix(strings.Join(part[4:], ":"), ":")
 		} else if number := unixTime.FindStringSubmatch(text); number != nil {
 			return strconv.ParseInt(number[1]+(number[2] + number[3] + "000000")[:6], 10, 64)
+		} else if spreadsheetDay.MatchString(text) {
+			return 0, fmt.Errorf("%q looks like a spreadsheet's count of days; format the column as a date, and export it again", text)
 		} else if spelled, err = r.putYearFirst(text); err != nil {
 			return 0, err
 		}
