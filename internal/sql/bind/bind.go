@@ -93,7 +93,7 @@ func Bind(c *catalog.Catalog, source *parse.Statement, tree *pg.Node, declared [
 	case *pg.Node_DeleteStmt:
 		b.delete(node.DeleteStmt)
 	default:
-		b.refuse(nowhere, "%s", parse.Describe(tree))
+		b.check(nowhere, parse.RefuseStatement(tree))
 	}
 	if i := slices.Index(b.statement.Parameters, types.Unknown); i >= 0 {
 		b.fail(nowhere, pgerrcode.IndeterminateDatatype, "could not determine data type of parameter $%d", i+1)

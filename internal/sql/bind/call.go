@@ -2,7 +2,6 @@ package bind
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -160,7 +159,5 @@ func (b *binder) zip(scans []*plan.FunctionScan) (zipped plan.Node, number plan.
 }
 
 func (b *binder) failUndefinedFunction(at int32, name string, args []plan.Expr) {
-	b.failWithHint(at, pgerrcode.UndefinedFunction,
-		"No function matches the given name and argument types. You might need to add explicit type casts.",
-		"function %s(%s) does not exist", name, strings.Join(plan.Map(typesOf(args), types.Type.String), ", "))
+	b.check(at, builtin.Undefined(name, typesOf(args)))
 }

@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -28,18 +29,34 @@ const (
 
 // lacking matches the names of functions of PostgreSQL and TimescaleDB that a user
 // may try. Those that Shoal does not have are unsupported, rather than undefined.
-var lacking = regexp.MustCompile(`json|xml|xpath|uuid|tsquery|tsvector|range|hypertable|chunk|^(pg|ts|txid|lo|inet|enum|has|regexp|array|regr|covar|bit|approx)_|` +
+var lacking = regexp.MustCompile(`json|xml|xpath|uuid|tsquery|tsvector|range|hypertable|chunk|_policy$|^(pg|ts|txid|lo|inet|enum|has|regexp|array|regr|covar|bit|approx)_|` +
 	`^(sha\d+|[gs]et_(bit|byte)|(next|curr|set|last)val|corr|setseed|random_normal|erfc?|factorial|min_scale|trim_array|timeofday|current_time|` +
 	`to_(number|ascii|bin|oct)|date_(add|subtract)|(is_)?normalized?|unistr|convert|point|histogram|time_weight|\w+_agg)$`)
+
+// advice replaces the hint for the calls that dashboards most often get wrong.
+var advice = map[string]string{
+	"round":                "To round a float to some decimals, cast it first, as in round(avg(value)::numeric, 2).",
+	"median":               "Use percentile_cont(0.5) WITHIN GROUP (ORDER BY value).",
+	"percentile_agg":       "Use percentile_cont(0.95) WITHIN GROUP (ORDER BY value), which is exact.",
+	"histogram":            "Group by width_bucket(value, low, high, count).",
+	"create_hypertable":    "Make a table of readings with CREATE TABLE name (LIKE readings INCLUDING ALL).",
+	"add_retention_policy": "Use ALTER SYSTEM SET shoal.retention = '30 days', which holds for all tables of readings.",
+}
 
 // Resolve returns the function that a call means. The name has no schema. If the
 // call has named arguments, names holds the names of the last len(names) of them.
 // The result takes its arguments in the order of the call.
 func Resolve(name string, args []types.Type, names ...string) (*Function, error) {
-	if !Exists(name) && lacking.MatchString(name) {
-		return nil, sqlstate.NotSupported("the function %s", name)
+	f, err := resolve(name, args, names, "function", func() string { return describeCall(name, args) })
+	if err == nil {
+		return f, nil
 	}
-	return resolve(name, args, names, "function", func() string { return describeCall(name, args) })
+	refusal := sqlstate.From(err)
+	if !Exists(name) && lacking.MatchString(name) {
+		refusal = sqlstate.NotSupported("the function %s", name)
+	}
+	refusal.Hint = cmp.Or(advice[name], refusal.Hint)
+	return nil, refusal
 }
 
 // ResolveOperator returns the prefix or infix operator with the given symbol.
@@ -112,6 +129,11 @@ func describeCall(name string, args []types.Type) string {
 		typeNames[i] = arg.String()
 	}
 	return name + "(" + strings.Join(typeNames, ", ") + ")"
+}
+
+// Undefined is the error for a call that no function matches.
+func Undefined(name string, args []types.Type) error {
+	return undefined("function", describeCall(name, args))
 }
 
 func undefined(noun, call string) error {

@@ -2,6 +2,7 @@ package define
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -84,7 +85,7 @@ func (e *editor) addElement(d *draft, element *pg.Node) error {
 }
 
 func errConstraint(node *pg.Constraint) error {
-	return sqlstate.NotSupported("the constraint %s", words(node.Contype, "CONSTR_"))
+	return sqlstate.NotSupported("the constraint %s", strings.Replace(words(node.Contype, "CONSTR_"), "FOREIGN", "FOREIGN KEY", 1))
 }
 
 func (e *editor) column(node *pg.ColumnDef) (c catalog.Column, isKey bool, err error) {

@@ -30,6 +30,7 @@ func Describe(node *pg.Node) string {
 		"CreateTrig": "CREATE TRIGGER", "Rename": "ALTER ... RENAME", "Grant": "GRANT or REVOKE on an object",
 		"Vacuum": "VACUUM or ANALYZE", "RangeTableSample": "TABLESAMPLE", "GroupingFunc": "GROUPING",
 		"RowExpr": "a row constructor in this position", "Define": "CREATE of this kind of object",
+		"CheckPoint": "CHECKPOINT", "CreateTableAs": "CREATE TABLE AS or CREATE MATERIALIZED VIEW",
 	}[name]; ok {
 		return spelled
 	}
@@ -41,6 +42,20 @@ func Describe(node *pg.Node) string {
 		words.WriteRune(unicode.ToUpper(letter))
 	}
 	return words.String()
+}
+
+// RefuseStatement returns the error for a kind of statement that is not supported.
+func RefuseStatement(tree *pg.Node) *sqlstate.Error {
+	refusal := sqlstate.NotSupported("%s", Describe(tree))
+	switch tree.GetNode().(type) {
+	case *pg.Node_GrantStmt:
+		refusal.Hint = "Every user can read every table. For more, use GRANT write TO name or GRANT admin TO name."
+	case *pg.Node_IndexStmt:
+		refusal.Hint = "Conditions on plant, line, device, sensor and time narrow a read without one."
+	case *pg.Node_CreateExtensionStmt:
+		refusal.Hint = "time_bucket, time_bucket_gapfill, first and last are built in."
+	}
+	return refusal
 }
 
 // Location returns the byte offset at which a node starts, or -1.
