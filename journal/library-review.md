@@ -54,56 +54,50 @@ treating both as damage would rebuild nodes after an ordinary power cut. The cha
 - An empty statement's portal runs only once. A `Describe` of an unknown kind describes a statement.
 - The function call message ends the connection.
 
-## Other systems' bugs
-
-Each of these was reported against another store. Tests are in `internal/replica` unless a package is named.
-
-| Bug | Here |
-| --- | --- |
-| A retry after a split misses a piece, or a batch goes by its first key (YugabyteDB 13688, 12648) | `router` `TestTilingCountsEveryKeyOnce`; `sim` `TestSeeds`; `storage` `TestCommandsOutsideTheSpanChangeNothing` |
-| Counts are off at a cut (YugabyteDB 32676, 6285) | `sql/difftest` asks the same queries with and without cuts |
-| Paging, clock jumps or a proxy give stale reads (YugabyteDB 1281, 975, 16034) | `sim` `TestSeeds` pages through relays under bad timers; `node` `TestSteppedWallClockChangesNothing` |
-| A frozen range goes on serving or closing (TiKV 8034; CockroachDB 50265) | `TestAFrozenRangeNeitherWritesNorClosesUntilTheAbort` |
-| A read is served across a split (TiKV 1682, 14699) | `TestReadersRaceSplitsAndMerges`; `storage` `TestOldAndRetiredRangesRefuseViews` |
-| A merge both commits and aborts; a crash in mid-split; a group stays joint (TiKV 15625; CockroachDB 20629; etcd 12136) | `TestEveryChangeSurvivesAFaultAtEveryStep` |
-| A piece inherits the wrong closed stamp (CockroachDB 44878) | `TestPiecesOfASplitInheritWhatWasClosed` |
-| A merge forgets the right side's stamps (CockroachDB 60929, 83345) | `TestAMergedRangeKeepsThePromisesOfItsRightSide`, `TestAMergedRangeKeepsTheHigherLastAndOldest` |
-| Expiry races a split (CockroachDB 162085) | `storage` `TestExpiryFreesTheDiskAcrossASplit` |
-| A split overwrites a piece's vote (CockroachDB 16749) | A piece cannot vote before it exists, and a replayed split keeps its log. The crashes at every step cover it; no test aims at it alone |
-| Leadership goes to a replica that waits for a snapshot (CockroachDB 68539) | `TestANewReplicaServesBeforeItHasHistoryAndVotesAfter` |
-| The timestamp service goes back, or stays on a slow disk (PD 4884, 8852) | `clock` `TestReadsNeverGoBack`, `TestSlowDiskDoesNotStallTheClock`; `TestLeadershipLeavesASlowNode` |
-| Two leases overlap; a `ReadIndex` context is reused (CockroachDB 131639; etcd 20418) | Neither is used |
-
 ## All tests on two cores
 
 `go test ./...` ran four times on a fresh clone, pinned to two cores of a crowded machine, in 5 to 8 minutes.
 Each run had one fault. Two were the `now()` of 1970 and the forwarded transfer. In the other two, a test cluster's port
 was taken between its check and its use, so clusters now claim their ports.
 
-## Tests that their authors changed
+## The second reading
 
-| Test | Against its earlier form |
+The 11,000 lines that followed a2d02d4 were read in the same way. [Known bugs](known-bugs.md) and
+[changed tests](changed-tests.md) have their own pages. No wrong answer, loss, hang or race was found.
+
+| Mismatch | How it showed | Fix and test |
+| --- | --- | --- |
+| Callers tell "not sent" from "outcome unknown" by two errors of the transport, and a detour kept neither | Above 128 nodes, an order to a leader that went away would end in `XX000`, with no retry and no `40003` | Two codes carry them back. `transport` `TestDetourSaysWhetherItsRequestMayHaveArrived` |
+| Joining in a party dropped the refusal of a removed node's folder | It was given its old id | `node` `TestARemovedNodesFolderCannotJoinAgain` |
+
+| Relied on | Checked |
 | --- | --- |
-| `clock` `TestRelaysBoundEveryNodesLoad` | Weaker: a relay may have 36 askers, not 16. Its shape became stable under churn, at that price |
-| `clock` `TestOneLossChangesFewRelays` | It compares the two relays that have connections, and not the spare that was added later |
-| `replica`'s tests of what a split inherits and of a frozen range | At least as strict |
-| `replica` `TestAMergedRangeKeepsThePromisesOfItsRightSide` | Stricter on the closed stamp. Its check of the last stamp is in `TestAMergedRangeKeepsTheHigherLastAndOldest` |
-| `sim`'s `LateRefusals` | A count is weaker than a check. The simulation does not enforce the 2 s in random seeds |
+| etcd raft 3.7: an acknowledgement below the real index | A leader takes it if it raises `Match`, or equals it while probing, and otherwise ignores it. A heartbeat carries no commit above `Match`, but its reply brings an append that does. A transfer needs `Match` at the last index, so none goes to such a voter |
+| Pebble 2.1: `Compact`, bounds, seeks | `Compact` needs its start below its end, which holds when a partition goes whole. The seeks that skip old blocks stay within their bounds |
+| `fdatasync` over zeros written ahead | It is what `SyncData` calls, and it covers the size. The file has no `O_APPEND`, so `pwrite` leaves its offset alone. The zeros are written, and not `fallocate`d, so no extent is left to convert. They end with the segment, and read as a torn tail. Pebble's in-memory file system copies at a sync and tears by 4 KiB block, so the tests of power cuts do see an overwrite that was lost |
+| `epoll` | A one-shot socket reports nothing more, not even a hang-up, until it is armed again. So only a connection that waits can be in a batch, and its descriptor is still open. A poll with no timeout is not interrupted. `shutdown` wakes a wait in either direction |
+| Go's poller | It is edge-triggered, and `RawConn.Read` clears its readiness once, before the first try. The watcher polls again after it arms the bell. Go removes a socket from its own set before closing it, so the duplicate is not watched twice |
+| Go's weak pointers | One may point at a field, and lives as long as the whole group. Nothing that the budget holds leads back to it |
+| `crypto/tls` over a batched socket | Text that TLS had buffered comes with no snapshot, and each read of the socket drops the one before. It sets no deadline, since it is never closed itself |
+| PostgreSQL's protocol: pipelining | A query that arrives with a write must not use the snapshot that was fetched for both. It did not, but for readings no test said so. `pgwire` `TestAQuerySeesTheWriteThatWasSentAheadOfIt` fails if any of the three resets is removed |
+| Line protocol | 1.7 million fuzzed bodies gave the library's readings, with the shared prefixes and the quick decimals |
+| gRPC | It is not used |
+| The new rewrites of aggregates | 2,500 generated queries aimed at them (NULL and NaN bounds, empty groups, filters, outer joins, labels of buckets) gave PostgreSQL's answers in every layout. Stored NaN and infinities were checked by hand |
+| The row cache and digests | In a scratch build, half of the cached devices were made invalid at random, and every read built a digest. The comparisons with PostgreSQL and 1,500 random histories passed. `storage` `TestReadersRaceTheFreeingOfSensorsAndDevices` is new |
+| The race detector | Storage, the log, the ports, the router, the balancer and the node, and `shoal torture` with `catch-up` and 80 s of `random`: no race, and every promise kept |
 
 ## Left open
 
 - A snapshot older than 30 s may still be readable on a range that nobody writes to. It can then lack readings that
   have expired since. An error there would fail long backups, so the limit is stated instead.
-- Retention hides a silent sensor's last blocks, and does not free them or its device.
 - Applying the log waits once 256 MiB of history waits for the disk. That stalls the node's Raft groups, so others take
   over. It cannot deadlock, because the writer never waits for the applier (read).
 - One 2 s stall at full scale is unexplained. Applying can wait in two other places: on Pebble, for a row that is not
   in memory, and on readers' pins at a split. Neither was shown to be the cause.
 - A flipped byte in Pebble's `OPTIONS` file can keep a node from starting. The error is explicit, and emptying the
   node's folder heals it.
-- Under the race detector, at least 13 refusals in the two runs came later than 2 s, the latest after 4.2 s. The router's
-  patience was changed after each run.
-- A node that has just started knows the time only to half its quickest round trip so far. Under the race detector
-  `now()` was once 130 ms ahead, where `shoal torture` allows 100.
+- A keeper that has only answered slowly is taken to agree with the best known one. If that one's clock is wrong by under two of
+  those round trips, `now()` can follow it (read).
+- The cache of archived blocks does not count the 1 KB that it adds to each column that it has served (read).
 - With four runnable threads for each core, `acceptance` `TestAcrossCuts/transfers` once got `58000` from a cluster with
   no fault. Its totals were right. Whether the machine stalled or the router gave up early is not known.
