@@ -21,13 +21,37 @@ type Cache struct {
 
 	// mu is taken after Budget.mu.
 	mu sync.Mutex
-	// change is the number of the group's latest change.
-	change uint64
+	// unlisted is the number of the group's latest change that is not in recent.
+	unlisted uint64
+	// recent lets a table that was read before these changes be kept. It is nil until one has
+	// come too late, and again once it is full.
+	recent []change
 	// large lists the tables that were found too large to keep.
 	large []catalog.TableID
 
 	// charge is nil unless the Budget counts the cache. Budget.mu guards it.
 	charge *charge
+}
+
+const maxRecent = 256
+
+// change says that a table is different from a stamp on, in one of a group's devices.
+type change struct {
+	number          uint64
+	stamp           topology.Stamp
+	id              catalog.TableID
+	device, devices int32
+}
+
+func (c change) mark(t *Table) {
+	switch {
+	case t.id != c.id:
+	case len(t.valid) == int(c.devices):
+		t.endAt(c.stamp, int(c.device), int(c.device)+1)
+	default:
+		// The table numbers its devices differently.
+		t.endAt(c.stamp, 0, len(t.valid))
+	}
 }
 
 func (c *Cache) all() []*Table {
@@ -86,19 +110,17 @@ func (c *Cache) NoteMiss() bool {
 
 // Changed notes that a table is different from a stamp on, in one of the group's devices.
 // Change numbers rise. It must be called before readers can see the change.
-func (c *Cache) Changed(id catalog.TableID, device, devices int, stamp topology.Stamp, change uint64) {
+func (c *Cache) Changed(id catalog.TableID, device, devices int, stamp topology.Stamp, number uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.change = change
+	latest := change{number, stamp, id, int32(device), int32(devices)}
+	if c.recent != nil && len(c.recent) < maxRecent {
+		c.recent = append(c.recent, latest)
+	} else {
+		c.recent, c.unlisted = nil, number
+	}
 	for _, t := range c.all() {
-		switch {
-		case t.id != id:
-		case len(t.valid) == devices:
-			t.endAt(stamp, device, device+1)
-		default:
-			// The table numbers its devices differently.
-			t.endAt(stamp, 0, len(t.valid))
-		}
+		latest.mark(t)
 	}
 }
 
@@ -118,14 +140,30 @@ func (c *Cache) SetLarge(id catalog.TableID, large bool) {
 	}
 }
 
-// put keeps t, unless the group changed after it was read or a newer one is kept. It
-// returns the size of all that is kept.
-func (c *Cache) put(t *Table, change uint64) (bytes int) {
+// catchUp tells t of the changes after the given number, and reports whether they are all known.
+func (c *Cache) catchUp(t *Table, number uint64) bool {
+	if c.unlisted > number {
+		if c.recent == nil {
+			c.recent = []change{}
+		}
+		return false
+	}
+	for _, missed := range c.recent {
+		if missed.number > number {
+			missed.mark(t)
+		}
+	}
+	return true
+}
+
+// put keeps t, which was read after the change of that number, unless it cannot catch up or
+// a newer one is kept. It returns the size of all that is kept.
+func (c *Cache) put(t *Table, number uint64) (bytes int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	tables := c.all()
 	newer := func(kept *Table) bool { return kept.id == t.id && kept.until.Load() > t.until.Load() }
-	if c.change <= change && !slices.ContainsFunc(tables, newer) {
+	if c.catchUp(t, number) && !slices.ContainsFunc(tables, newer) {
 		tables = append(slices.DeleteFunc(slices.Clone(tables), func(kept *Table) bool { return kept.id == t.id }), t)
 		c.tables.Store(&tables)
 	}
@@ -156,10 +194,10 @@ type charge struct {
 }
 
 // Put offers c a table that was built from the changes up to the given number.
-func (b *Budget) Put(c *Cache, t *Table, change uint64) {
+func (b *Budget) Put(c *Cache, t *Table, number uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	bytes := c.put(t, change)
+	bytes := c.put(t, number)
 	if bytes == 0 {
 		return
 	}

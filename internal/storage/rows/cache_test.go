@@ -38,6 +38,28 @@ func TestCachedTableServesOnlyItsStamps(t *testing.T) {
 	expect(20, 30)
 }
 
+// A busy node's readers are always overtaken by a change. If their tables were never kept, each
+// would have more to read than the last.
+func TestTableThatAChangeOvertookIsKeptUpToThatChange(t *testing.T) {
+	budget, cache, kept := Budget{LimitBytes: 1 << 20}, new(Cache), 0
+	const readers = 3 * maxRecent
+	for number := range uint64(readers) {
+		stamp := topology.Stamp(100 + 10*number)
+		built := tableAt(t, stamp)
+		cache.Changed(1, 0, 1, stamp+5, number+1)
+		budget.Put(cache, built, number)
+		if cache.Get(1, stamp+4, 1) == built {
+			kept++
+		}
+		if _, valid := cache.Base(1, 1, nil); cache.Get(1, stamp+5, 1) != nil || len(valid) > 0 && valid[0].Holds(stamp+5) {
+			t.Fatalf("table %d is used past the change that overtook it", number)
+		}
+	}
+	if kept < readers-3 {
+		t.Fatalf("%d of %d tables were kept", kept, readers)
+	}
+}
+
 func TestBudgetKeepsWhatIsInUse(t *testing.T) {
 	budget, caches := Budget{LimitBytes: 4 * new(Cache).put(tableAt(t, 25), 0)}, make([]Cache, 50)
 	for i := range caches {
