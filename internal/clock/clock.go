@@ -105,9 +105,7 @@ func New(config Config, env Env) (*Clock, error) {
 	c.lock()
 	defer c.unlock()
 	c.reader.sentAt, c.reader.estimatedAt = c.now-pace, c.now-pace
-	if c.reader.leastPace = pace; config.Cores >= quickCores {
-		c.reader.leastPace = quickPace
-	}
+	c.reader.quick = config.Cores >= quickCores
 	c.keeper.restart(saved, c.now)
 	c.set = saved.set
 	c.adopt(config.Keepers)

@@ -49,7 +49,8 @@ type answer struct {
 type reader struct {
 	sent, needed, served uint64
 	sentAt, wideAt       time.Duration
-	leastPace            time.Duration
+	// quick says that the node has quickCores.
+	quick bool
 	// waitingSince is when the reader last made progress toward needed.
 	waitingSince time.Duration
 	// typical is a moving mean of the time that an answer takes, hedges apart.
@@ -107,16 +108,20 @@ func (r *reader) estimate(now time.Duration) topology.Stamp {
 
 // pace is slowest where a round costs most. That of a relay which asks the keepers never
 // rests, and takes six messages or more. That of a node below takes two, and its usual
-// time already includes the relay's pause.
+// time already includes the relay's pause. A quick node spends CPU to shorten both waits.
 func (r *reader) pace() time.Duration {
+	least, belowRelay, asRelay := pace, r.typical, 4*r.typical
 	stretched := 3 * r.typical / 2
+	if r.quick {
+		least, belowRelay, asRelay = quickPace, r.typical/2, stretched
+	}
 	switch {
 	case len(r.relays) > 0:
-		stretched = r.typical
+		stretched = belowRelay
 	case r.sentAt < r.relayingUntil:
-		stretched = 4 * r.typical
+		stretched = asRelay
 	}
-	return min(max(stretched, r.leastPace), maxPace)
+	return min(max(stretched, least), maxPace)
 }
 
 // pacedAt returns when the next round may be sent.
