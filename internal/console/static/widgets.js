@@ -26,6 +26,18 @@ export function showTable(parent, headings, rows, whenEmpty = "None.") {
   parent.replaceChildren(table, ...(hidden > 0 ? [element("p", `${formatNumber(hidden)} more rows are not shown.`, "empty")] : []));
 }
 
+const DAY_SECONDS = 24 * 3600;
+
+// timeLabels names the ticks of a time axis, by their date where they fall on midnight.
+function timeLabels(_chart, ticks, _axis, _space, step) {
+  const date = step < 30 * DAY_SECONDS ? { day: "numeric", month: "short" } : { month: "short", year: "numeric" };
+  return ticks.map((tick) => {
+    const time = formatTime(tick);
+    if (step >= DAY_SECONDS || time === "00:00:00") return new Date(tick * 1000).toLocaleDateString("en-GB", date);
+    return step < 60 ? time : time.slice(0, 5);
+  });
+}
+
 // lineChart draws series against time. With twoScales, the second has its own axis.
 export function lineChart(parent, labels, { twoScales = false, fromZero = true } = {}) {
   const scaleOf = (i) => (twoScales && i === 1 ? "right" : "y");
@@ -36,7 +48,7 @@ export function lineChart(parent, labels, { twoScales = false, fromZero = true }
     ...size(),
     series: [{}, ...labels.map((label, i) => ({ label, stroke: COLOURS[i % COLOURS.length], scale: scaleOf(i), spanGaps: true }))],
     scales: { y: scale, right: scale },
-    axes: [{}, axis(0), ...(twoScales ? [{ ...axis(1), side: 1, grid: { show: false } }] : [])],
+    axes: [{ values: timeLabels, space: 80 }, axis(0), ...(twoScales ? [{ ...axis(1), side: 1, grid: { show: false } }] : [])],
   }, [[], ...labels.map(() => [])], parent);
   const resizing = new ResizeObserver(() => chart.setSize(size()));
   resizing.observe(parent);
