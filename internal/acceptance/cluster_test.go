@@ -53,7 +53,12 @@ func stop(process *exec.Cmd) error {
 
 func startCluster(t *testing.T, dir string, nodes int) *cluster {
 	t.Helper()
-	c := &cluster{process: exec.Command(clitest.Program(t), "local", "--nodes", fmt.Sprint(nodes), "--dir", dir, "--base-port", "0")}
+	return runLocal(t, dir, "--nodes", fmt.Sprint(nodes))
+}
+
+func runLocal(t *testing.T, dir string, flags ...string) *cluster {
+	t.Helper()
+	c := &cluster{process: exec.Command(clitest.Program(t), append([]string{"local", "--dir", dir, "--base-port", "0"}, flags...)...)}
 	c.process.Stderr = t.Output()
 	output, err := c.process.StdoutPipe()
 	check(t, err)

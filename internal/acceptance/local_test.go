@@ -9,6 +9,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"shoal/internal/cli/clitest"
 )
 
 func TestNodesAreRestartedAndReplacedByTheirArgv(t *testing.T) {
@@ -62,4 +64,20 @@ func TestNodesAreRestartedAndReplacedByTheirArgv(t *testing.T) {
 		t.Errorf("the cluster %+v was reopened as %+v", c, reopened)
 	}
 	reopened.connect(t, 0).expect("3|0|10ms", "SELECT sum(value), (SELECT count(*) FROM equipment), current_setting('shoal.lead') FROM readings")
+}
+
+func TestReopenedClusterKeepsItsSize(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	check(t, stop(startCluster(t, dir, 1).process))
+	if reopened := runLocal(t, dir); len(reopened.Nodes) != 1 {
+		t.Errorf("it has %d nodes", len(reopened.Nodes))
+	}
+}
+
+func TestAddressInPlaceOfAURLIsExplained(t *testing.T) {
+	output, err := exec.Command(clitest.Program(t), "status", "--url", "db1:7400").CombinedOutput()
+	if err == nil || !strings.Contains(string(output), "postgres://USER") {
+		t.Errorf("got %q, %v", output, err)
+	}
 }

@@ -51,7 +51,7 @@ func newBenchCommand() *cobra.Command {
 		Example: `  shoal bench --cluster data --scale 0.1 --duration 2m
   shoal bench --cluster data --workload line-storm --query-rate 5000 --json
   shoal bench --workload veltra --show > mine.toml
-  shoal bench --url postgres://admin:secret@db1:7400/shoal --token TOKEN --ca ca.pem
+  shoal bench --url postgres://admin:secret@db1:7400/shoal --token TOKEN --ca keys/ca.crt
   shoal bench --postgres postgres://localhost/scratch --scale 0.025`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return o.run(command) },

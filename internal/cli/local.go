@@ -27,6 +27,9 @@ it reopens the same data on the same ports, and a larger --nodes adds nodes.`,
 			if config.Program, err = os.Executable(); err != nil {
 				return err
 			}
+			if earlier, err := local.ReadManifest(config.Dir); err == nil && !command.Flags().Changed("nodes") {
+				config.Nodes = len(earlier.Nodes)
+			}
 			config.OnExit = func(node local.Node, err error) {
 				if err != nil && command.Context().Err() == nil {
 					command.PrintErrf("the node in %s has stopped (%v); see %s\n", node.Dir, err, node.Log)
@@ -44,7 +47,7 @@ it reopens the same data on the same ports, and a larger --nodes adds nodes.`,
 		},
 	}
 	flags := command.Flags()
-	flags.IntVar(&config.Nodes, "nodes", 3, "number of node processes")
+	flags.IntVar(&config.Nodes, "nodes", 3, "number of node processes; a cluster that is reopened keeps its own")
 	flags.StringVar(&config.Dir, "dir", "", "folder for the cluster's keys, data and logs")
 	flags.IntVar(&config.BasePort, "base-port", 7400, "first port; each node takes three: SQL, HTTP and peer (0 picks free ones)")
 	flags.IntVar(&config.CoresPerNode, "cores-per-node", 0, "pin each node to this many cores of its own")

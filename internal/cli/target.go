@@ -2,6 +2,8 @@ package cli
 
 import (
 	"errors"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -27,6 +29,9 @@ func (t *targetFlags) target() (client.Target, error) {
 		return nil, errors.New("name the cluster with --cluster DIR or --url postgres://USER:PASSWORD@HOST:7400/shoal")
 	}
 	if t.dir == "" {
+		if slices.ContainsFunc(t.urls, func(url string) bool { return !strings.Contains(url, "://") && !strings.Contains(url, "=") }) {
+			return nil, errors.New("--url has the form postgres://USER:PASSWORD@HOST:7400/shoal")
+		}
 		return t.urls, nil
 	}
 	manifest, err := local.ReadManifest(t.dir)

@@ -24,7 +24,7 @@ func newTortureCommand() *cobra.Command {
 			"and checks the record. It exits non-zero if a promise was broken, and then keeps the evidence.\n\n" +
 			"With --url or --cluster it records and checks a cluster that already runs, while you cause the faults.",
 		Example: "  shoal torture\n  shoal torture --scenario random --duration 30m\n  shoal torture --scenario old-disk --seed 7\n" +
-			"  shoal torture --url postgres://admin:secret@db1:7400/shoal --token TOKEN --ca ca.pem --duration 10m",
+			"  shoal torture --url postgres://admin:secret@db1:7400/shoal --token TOKEN --ca keys/ca.crt --duration 10m",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if config.Program, err = os.Executable(); err != nil {
