@@ -135,11 +135,24 @@ func TestChangedLoadCrossesALargeClusterInSeconds(t *testing.T) {
 	}
 }
 
+// distances returns the fewest hops from one node to each other, without passing avoided.
+func (c *crowd) distances(from, avoided topology.NodeID) map[topology.NodeID]int {
+	hops := map[topology.NodeID]int{avoided: 0, from: 0}
+	for queue := []topology.NodeID{from}; len(queue) > 0; queue = queue[1:] {
+		for _, next := range c.tables[queue[0]].neighbours {
+			if _, seen := hops[next]; !seen {
+				hops[next], queue = hops[queue[0]]+1, append(queue, next)
+			}
+		}
+	}
+	return hops
+}
+
 func TestRoutesFollowTheLinksThatGossipKeepsOpen(t *testing.T) {
 	c := newCrowd(600)
 	c.tables[7] = nil
 	c.rounds(20)
-	hops, routes := 0, 0
+	hops, routes, shortest := 0, 0, c.distances(1, 1)
 	for to := topology.NodeID(2); to <= 600; to++ {
 		if to == 7 {
 			continue
@@ -155,10 +168,14 @@ func TestRoutesFollowTheLinksThatGossipKeepsOpen(t *testing.T) {
 				t.Fatalf("the path to node %d is %v", to, path)
 			}
 		}
-		hops, routes = hops+len(path)-1, routes+1
+		// The first hop is drawn at random.
+		if rest := c.distances(path[1], 1)[to]; len(path) != 2+rest {
+			t.Fatalf("the path %v could end %d hops after its first", path, rest)
+		}
+		hops, routes = hops+shortest[to], routes+1
 	}
-	if t.Logf("%.1f hops", float64(hops)/float64(routes)); hops > 5*routes {
-		t.Errorf("%d paths have %d hops", routes, hops)
+	if t.Logf("%.2f hops", float64(hops)/float64(routes)); hops > 4*routes {
+		t.Errorf("the shortest paths to %d nodes have %d hops", routes, hops)
 	}
 	small := newCrowd(directLimit)
 	if small.rounds(1); small.tables[1].route(50) != nil {
