@@ -50,6 +50,11 @@ Rounds fell from 420 to 240 a second, and those packets by a fifth. But the mach
 A relay that asks the keepers is different, since it never rests. Ten of them kept one-core keepers half
 busy at only 2,000 queries/s. Such a relay now waits four round trips, and the nodes below it one.
 
+That was too slow for larger machines. At `--scale 10` on 100 four-core machines a read of the clock took 7 ms, of a p50 of
+10 ms. With four cores, a relay now waits 1.5 round trips and the nodes below it half of one (e408ad6). The read took 4 ms and
+p50 was 6.9 ms, while a relay sent up to 7,900 clock messages a second. Those are two runs on different machines and commits.
+On saturated two-core machines, switching between the paces every 10 s showed nothing clear, so they keep the slow one.
+
 ## Sixteen askers a relay
 
 | Choice of relay | Busiest relay | One node is lost |

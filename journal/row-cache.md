@@ -39,3 +39,16 @@ shoal bench --scale 0.2 --query-rate 20000 --set work_orders.per_device=40 --set
 
 The worst second is when each new read replica first reads the line's 60,000 rows. What remains is the filter on `status`,
 which still looks at every closed order.
+
+## A table that a change overtook
+
+A second cliff showed at `--scale 10` on 100 two-core machines, where the hot line gets 1,000 changes a second. After 30 s
+the nodes' CPU rose from 65 cores to 99 within 15 s, and stayed there. Rebuilding tables was 55% of the profile, and copying
+unchanged devices only 1%, so the kept tables were stale in nearly every device.
+
+A new table was dropped if its group had changed since the reader's view was opened. A reader that waits in a lane is always
+overtaken, so nothing was kept, and each reader had more to read than the last. Once that has happened, a group now lists its
+next 256 changes, and marks them in a late table as if it had been kept in time (5efd5b0). Marking the changed devices as
+never valid would need no list, but such a table would lose to the stale one that it should replace.
+
+The cause was read from the profile and the code. The two-core run was not repeated.
