@@ -25,19 +25,37 @@ average to 850. Every keeper had over 1,000 connections. From those and a profil
 
 Keeping suspects as neighbours then failed the gossip test: a node with only dead neighbours missed
 the news. It now looks for others when most are down, and suspicions are repeated in rotation. The
-load on one machine was not run again after the last of these fixes; its last p99 was 1 s. That
-run's audit found two readings too many, which were two test writes sent to that line by hand.
+load's p99 was still 1 s, until requests took [detours](detours.md). That run's audit found two readings
+too many, which were two test writes sent to that line by hand.
+
+One fault remains. On eight cores, the latest run lost the clock for some seconds of its warm-up, and then
+had no error. The nodes' logs were not kept. A guess is that 1,000 idle nodes all woke, and dialled their relays, at once.
 
 ## 14 machines
 
 Packets, not queries, were the cost: a machine was 80% busy while the process used 40% of it. Keepers
 saturated first (`clock.md`). Bulk loading raised false alarms, and the router resent large commands
-that its probes had overtaken. Full `veltra` did not hold.
+that its probes had overtaken. Full `veltra` did not hold until those and the [intake](intake.md) had been reworked.
+
+At `a9eadd7`, one jump had a second with p99 640 ms, when a false alarm deposed the leader as it added read replicas.
+Nothing was changed for that. Two more jumps at `f096cf9` did not show it, so it may still happen.
 
 ## 100 machines
 
 The first attempt never finished loading, because 99 gateways retried into the one range of a new
 cluster. Then the leader spent 13,000 messages a second answering a probe for each waiting call.
+
+At `--scale 10`, in order:
+
+| Cores | What broke | Evidence | Change |
+| --- | --- | --- | --- |
+| 2 | The [cache of rows](row-cache.md), twice | 75,000 queries/s were held at `e018909`, and 100,000 collapsed. Later 200,000 collapsed after 30 s, with 55% of the profile in rebuilding | Both cliffs were removed |
+| 2 | The machines | Before that collapse they were 61% busy, half of it in the tunnels, and the host throttled the busiest. The clock took 13 ms, so the benchmark's 50 connections a node were all in use, and slow nodes' queues reached its 5 s limit. Three times as many connections gave p50 30 ms and the same queues | Four cores |
+| 4 | The [relays' pace](clock.md) | The clock took 7 ms of a p50 of 10 | It takes 4 ms |
+| 4 | The jump | 160,000 queries/s land on three replicas. The split took 0.19 s, 12 replicas 0.53 s and 48 replicas 0.76 s | None |
+
+One bad second in 60 is 1.7% of the queries, so p99 needs a jump to be over in about half a second. Going from 3 replicas
+to 48 in one step would save at most 0.2 s, and have the saturated three send every snapshot. It was not tried.
 
 ## 1,000 nodes on 100 machines
 
