@@ -82,3 +82,20 @@ func TestMuchHistoryIsMovedForAMergeOnlyAfterALongCalm(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptyRangeIsNotMovedForSize(t *testing.T) {
+	for sensors, wanted := range map[int64]bool{0: false, 1000: true} {
+		nodes := make([]cluster.NodeStatus, 4)
+		for i, weight := range []int64{9000, 8000, 8000, 2000} {
+			nodes[i] = cluster.NodeStatus{
+				Node:  topology.Node{ID: topology.NodeID(i + 1), Machine: fmt.Sprint(i)},
+				State: cluster.NodeLive, NodeLoad: cluster.NodeLoad{Weight: weight, Leaders: 2},
+			}
+		}
+		r := &Range{Range: lineOn("a", "b", 1, 2, 3), Leader: 1, Sensors: sensors}
+		step, ok := NewPlanner(0, rand.New(rand.NewPCG(1, 1))).moveForWeight(time.Hour, r, NewCluster(nodes, true))
+		if ok != wanted {
+			t.Errorf("with %d sensors: %+v, %t", sensors, step, ok)
+		}
+	}
+}

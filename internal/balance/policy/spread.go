@@ -154,7 +154,7 @@ func (p *Planner) moveForWeight(now time.Duration, r *Range, c *Cluster) (Step, 
 	}
 	// A range that is next to empty, such as the meta range, would even out nothing.
 	if now < p.weighFrom && !c.overfullWith(r, from) || float64(from.Weight) <= c.weight ||
-		!c.worthMoving(weight, from.Weight, 0) || float64(weight) < c.rangeWeight/10 || HasReaders(r.Range) {
+		!c.worthMoving(weight, from.Weight, 0) || float64(weight-Weight(0, 0)) < c.rangeWeight/10 || HasReaders(r.Range) {
 		return Step{}, false
 	}
 	atHome := c.atHome(r.Range)
