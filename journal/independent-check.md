@@ -5,36 +5,49 @@ store's code. They reach it only through SQL, HTTP and the command line.
 
 ## What is promised
 
+The list is from the README, and from `promises`, `writing`, `sql`, `operations`, `deploy`, `clock` and `routing` in `docs/`.
+
 | # | Promise | Checked by |
 | --- | --- | --- |
 | 1 | An acknowledged write survives any minority's faults, and a crash of all nodes | The record, after each lap and in all later ones; the benchmark's audit |
-| 2 | A restarted majority serves with no operator, and lost replicas are rebuilt | `kill-all`; the healing after each lap |
-| 3 | An old, empty or damaged disk never votes or answers before it has caught up | `old-disk`, `old-volume`, `empty-disk`, `random` |
-| 4 | A query reads one snapshot of all ranges and tables; no row is doubled or missed | The record; every dashboard answer |
-| 5 | A query sees every acknowledged write, on any node | The same |
-| 6 | A sensor's readings show in order, and one request's for a device show together | The same |
-| 7 | Readings out of order in a request are sorted; a repeat is stored once | The record |
-| 8 | A late or conflicting reading gets 400 and is in `rejected_readings` once; no good one is | The record |
-| 9 | A statement or transaction on rows is atomic across ranges, and never applied twice | The record: no change is idempotent |
-| 10 | `ROLLBACK`, a failed statement, `58000`, `40001` and `53000` write nothing, ever | The record: refused writes are not retried |
-| 11 | A transaction sees its own writes and one `now()`; `REPEATABLE READ` keeps one snapshot | The clients; the record |
-| 12 | Without a majority, an explicit error comes within 2 s, and 503 has `Retry-After` | Every reply; `lost-majority` |
-| 13 | Ranges that have their majority go on | `lost-majority`, `minority` |
-| 14 | One wrong wall clock changes no `now()`, refuses no reading and expires nothing | `wall-clock`, `random` |
-| 15 | One query sees one retention cutoff, and nothing expires early | Every lap |
-| 16 | A backup is one snapshot with every write acknowledged before it | `backup` |
-| 17 | Draining or stopping a node fails no query on the others | `minority` |
-| 18 | Under overload the store answers rightly or refuses, and recovers | One run by hand, below |
+| 2 | It is synced, so a power cut does not lose it | The same, on separate machines |
+| 3 | A restarted majority serves with no operator, and lost replicas are rebuilt | `kill-all`; the healing after each lap |
+| 4 | An old, empty or damaged disk never votes or answers before it has caught up | `old-disk`, `old-volume`, `empty-disk`, `random` |
+| 5 | A disk that is lost while another voter catches up takes no old readings with it | `catch-up`; five-hour-old readings, summed in every lap |
+| 6 | A node with a full disk acknowledges nothing that it has not saved, and heals | `random`, `repair` |
+| 7 | A query reads one snapshot of all ranges and tables; no row is doubled or missed | The record; every dashboard answer |
+| 8 | So do a long result and a cursor, whose snapshot lasts 30 s | Listings, checked row by row |
+| 9 | A query sees every acknowledged write, on any node | The record; every dashboard answer |
+| 10 | A sensor's readings show in order, and up to 100,000 of one request's for a device show together | The same; posts of 30,000 |
+| 11 | Readings out of order in a request are sorted; a repeat is stored once | The record, by post, `INSERT` and `COPY` |
+| 12 | A late or conflicting reading gets 400 and is in `rejected_readings` once; no good one is | The record |
+| 13 | A statement, `COPY` or transaction on rows is atomic across ranges, and never applied twice | The record: no change is idempotent |
+| 14 | `ROLLBACK`, a failed statement, `58000`, `40001` and `53000` write nothing, ever | The record: refused writes are not retried |
+| 15 | A transaction sees its own writes and one `now()`; `REPEATABLE READ` keeps one snapshot | The clients; the record |
+| 16 | A transaction's definitions are atomic | The record: a column is added to two tables at once |
+| 17 | A change to a table or view holds for the next request on any node. A dropped table leaves nothing to its successor | Stories: short sequences with one right answer a step |
+| 18 | So does a change to a role, user or token, in open sessions too | Stories |
+| 19 | Without a majority, an explicit error comes within 2 s, however many faults the request meets, and 503 has `Retry-After` | Every reply; `lost-majority` |
+| 20 | Every request is answered, every error is documented, and no node ends by itself | Every reply; each process's exit |
+| 21 | Ranges that have their majority go on | `lost-majority`, `minority` |
+| 22 | One wrong wall clock changes no `now()`, refuses no reading and expires nothing | `wall-clock`, `random`; system clocks on separate machines |
+| 23 | One query sees one retention cutoff, and nothing expires early | Every lap |
+| 24 | A backup is one snapshot with every write acknowledged before it, or it fails | `backup` |
+| 25 | Draining or stopping a node fails no query on the others | `minority` |
+| 26 | Under overload the store answers rightly or refuses, and is as fast as before within 10 s | `overload`; `scripts/bench-overload` for the speed |
 
-Not checked here: the loss of unsynced writes, since a killed process keeps its page cache; changes to tables
-and users under faults; and credentials. The simulation and the packages' own tests cover those.
+Promised, and not checked here under faults: `shoal recover`, `shoal import`, savepoints, the count in the `40003` of a load
+of over 250,000 readings, the rejections `future` and `expired`, `/ready`, zones, and the refusal of another format version.
 
 ## Method
 
 Every write appends a unique id to one or more lists: a sensor's readings, or a row's text column. Reads return
 each list's length and sum. The last read of a lap gives the lists' order, so strict serializability is decided in
 linear time, by giving each operation the earliest moment that the data allows. A general linearizability checker
-would have to search, and a lap has about 10,000 operations from 40 clients. That was reasoned, not tried.
+would have to search, and a lap has 10,000 operations or more from 50 clients. That was reasoned, not tried.
+
+A killed process keeps its page cache, so one machine cannot show a missing fsync. With `--url`, the same clients record a
+cluster on separate machines, whose power, network and system clocks are broken from outside.
 
 ## Can it fail?
 
@@ -67,16 +80,19 @@ No run here lost, doubled or reordered a write, or showed a stale or inconsisten
 | `e94e96c` | `repair` | One changed byte in Pebble's manifest made the node exit instead of healing. Following that up showed that such a byte could also **drop stored readings silently** | `416cfe3` |
 | `e94e96c` | `random` | `58000` after up to 3.0 s in about one lap of five | In part in `76032ca` |
 | `416cfe3` | `random`, `repair` | A post refused after up to 3.1 s when it met a second outage: its waits did not share one start | `8ddd165` |
+| `a2d02d4` | Separate machines | **A wrong answer.** A node that could not read the clock said that a new table did not exist, and that a new user's password was wrong | `876d44c` |
+| Before `23a6148` | `backup` | **A silently partial backup.** It lacked the readings of a table that was dropped and made again meanwhile | `23a6148` |
+| Before `8c5a680` | `catch-up` | **A wrong answer.** `now()` was 111 ms behind on a node that had restarted, and heard only a slow keeper | `8c5a680` |
 
-Two reports were not the store's, or could not be shown to be:
+[known-bugs.md](known-bugs.md) names the regression tests. Two reports were not the store's, or could not be shown to be:
 
 - The dashboards' checker raised one false alarm ([answer-checker.md](answer-checker.md)).
 - Once, at `010cd06`, a node ended while it was paused, with nothing in its log. A paused process can only be
   killed from outside, and the machine was shared. The log now has each process's exit status; it has not recurred.
 
-## Runs
+## Earlier runs
 
-All ran on one 32-core machine that other work kept at a load of 40 to 130. Those below had scheduling priority: without
+These ran on one 32-core machine that other work kept at a load of 40 to 130. They had scheduling priority: without
 it, at a load of 270, healthy nodes stalled for long enough to refuse.
 
 | Commit | Run | Operations | Faults | Splits, moves and merges by hand | Dashboard queries | Result |
@@ -85,9 +101,11 @@ it, at a load of 270, healthy nodes stalled for long enough to refuse.
 | `8ddd165` | `random`, 4 nodes, 13 min, seed 729176874 | 247,725 | 602 | 2,806 | 1,170,115 | Passed |
 | `8ddd165` | The nine other scenarios, with 3 min each of `minority` and `repair`, seed 122998051 | | | | 541,112 | Passed |
 
-So a clean run of 30 minutes is still owed: `8ddd165` came too late for one. It fixes posts only, and the failed run
-also had a few late SQL refusals, which the router's rule allows when trouble begins after 1.85 s. Expect a rare failure
-of that kind. The test was not loosened for it.
+`8ddd165` fixed posts only. The failed run also had a few late SQL refusals, which the router's rule of the time allowed. The
+test was not loosened for them: a request now has [one deadline](one-deadline.md).
+
+The first run on separate machines was at `a2d02d4`: six of eight cores, under full `veltra`, with power cuts, partitions and clock
+steps. It lost nothing, but **failed** with the wrong answer in the table above.
 
 Overload, shortly before `817169a`: three nodes on two cores held about 6,000 `line-storm` queries a second and were offered
 20,000 for 8 s. No answer was wrong, memory stayed under 790 MiB, readings were acknowledged throughout (p99 214 ms),
