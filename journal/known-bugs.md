@@ -67,6 +67,7 @@ by reading the code with them in mind.
 | A read hung after one dropped frame | `sim` `TestAHeavyReadSoonRepeatsRequestsThatWereLost` |
 | A damaged manifest dropped readings | `storage` `TestDamagedManifestNeverLosesReadingsSilently` |
 | Replicas ran on after their store had failed | `node` `TestReplicasStopAsSoonAsTheirStoreFails` |
+| An error of an old catalog was passed off as the answer | `sql` `TestNodeWithAnOldCatalog`; `pgwire` `TestCutOffNodeDoesNotCallANewPasswordWrong` |
 | `now()` lagged behind a slow keeper | `clock` `TestASlowKeeperDoesNotHoldBackARestartedNodesTime`; `sql` `TestNowComesFromAReadOfTheClock` |
 | A detour hid whether its request had arrived | `transport` `TestDetourSaysWhetherItsRequestMayHaveArrived` |
 | A backup lacked the readings of a table that was replaced | `backup` `TestBackupFailsIfATableIsReplacedWhileItsReadingsAreCopied` |
