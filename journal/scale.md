@@ -57,6 +57,11 @@ At `--scale 10`, in order:
 One bad second in 60 is 1.7% of the queries, so p99 needs a jump to be over in about half a second. Going from 3 replicas
 to 48 in one step would save at most 0.2 s, and have the saturated three send every snapshot. It was not tried.
 
+The run that was to find the highest rate on four cores stopped after its second step. One client of 18 had p99 180 ms while
+the others had 16 to 24, and any one client ends a run. Its first two seconds at 300,000 queries/s had about 25 ms. With no more
+machines to be had, growth stayed unmeasured. To reach 80% of linear it would have to hold at least 830,000, of which 64 replicas would
+serve four fifths. That is unlikely.
+
 ## 1,000 nodes on 100 machines
 
 2,000 queries/s from a standing start stopped everything, twice. Each gateway probed each slow replica
@@ -74,7 +79,7 @@ Here the network also sets up a tunnel for each new pair of machines, which can 
    only 137 ever joined. A node now admits four at a time and refers the rest elsewhere. That was not
    enough: after a minute under 900 had registered, and the founder's machine was still saturated.
    Started at 24 machines a second through random earlier nodes, all joined in 45 s with no suspicion.
-   A start all at once remains unsolved.
+   [Joining in parties](joining.md) came later.
 2. **The clock.** Under load no read was served at all, and three machines, at least one of them a
    keeper's, stopped answering. The likely cause is that nodes still turned to the keepers after
    700 ms, all together. Deeper nodes now never do, and 8 relays ask the keepers instead of 16.
@@ -82,5 +87,6 @@ Here the network also sets up a tunnel for each new pair of machines, which can 
    queries were failing within 20 s, and other machines stopped answering. The few one-core nodes that
    held data, each called by every other node, are the suspects. The run ended there, undiagnosed.
 
-The next step is probably to bound how many nodes call one replica, by relaying requests as the clock
-does, and to spread a new cluster's ranges before its load arrives.
+[Detours](detours.md) now bound how many nodes call one replica, and [a first load spreads](first-load.md) sooner.
+Detours and parties were tried with 1,980 nodes on 99 machines. The run on hundreds of machines, with the loss of a zone,
+was not repeated, because the machines could not be had. So what breaks first there today is not known.
