@@ -2,6 +2,7 @@ package policy
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -29,7 +30,7 @@ func TestTheSmallPiecesOfAHotLineGetAndKeepTheSameReadReplicas(t *testing.T) {
 			Leader: 1, Queries: 1000, ReadLoad: 12, Reads: []load.Sample{{Served: span, Whole: keys.Prefix("p", "l")}},
 		}
 		p := NewPlanner(0, rand.New(rand.NewPCG(uint64(device), 0)))
-		step, _ := p.Next(0, r, c)
+		step, _ := p.Spread(0, r, c)
 		if len(step.Readers) != 9 || (chosen != nil && !slices.Equal(step.Readers, chosen)) {
 			t.Fatalf("piece %d takes the step %+v, and the last chose %v", device, step, chosen)
 		}
@@ -44,5 +45,26 @@ func TestTheSmallPiecesOfAHotLineGetAndKeepTheSameReadReplicas(t *testing.T) {
 		if later, _ := p.Next(2*CoolAfter, r, c); dropsWhileBusy || later.Kind != DropReadReplica {
 			t.Errorf("a busy piece took a step: %v; a quiet one took %+v", dropsWhileBusy, later)
 		}
+	}
+}
+
+func TestTheLargePiecesOfAHotLineMeetOnTheSameNodes(t *testing.T) {
+	c, holders := evenCluster(40, 0, 0), map[topology.NodeID]int{}
+	const pieces = 8
+	for piece := range topology.NodeID(pieces) {
+		span := keys.Point(keys.Device("p", "l", fmt.Sprint(piece)))
+		r := &Range{
+			Range:  lineOn("a", "b", 3*piece+1, 3*piece+2, 3*piece+3),
+			Leader: 3*piece + 1, Queries: 1000, ReadLoad: 100, Reads: []load.Sample{{Served: span, Whole: keys.Prefix("p", "l")}},
+		}
+		r.Span = span
+		step, _ := NewPlanner(0, rand.New(rand.NewPCG(uint64(piece), 0))).Spread(0, r, c)
+		for _, id := range append(step.Readers, voters(r.Range)...) {
+			holders[id]++
+		}
+	}
+	maps.DeleteFunc(holders, func(_ topology.NodeID, held int) bool { return held < pieces })
+	if len(holders) < 9 {
+		t.Errorf("the nodes with the whole line are %v", holders)
 	}
 }

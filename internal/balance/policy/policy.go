@@ -208,7 +208,7 @@ func (p *Planner) Observe(now time.Duration, r *Range, c *Cluster) {
 	if r.shareAmong(len(voters(r.Range))) > c.fairShare()/2 {
 		p.coolSince = now
 	}
-	if !HasReaders(r.Range) || r.shareAmong(len(r.Replicas)-1) > c.fairShare()/2 || c.isBusyPiece(r) {
+	if !HasReaders(r.Range) || r.shareAmong(len(r.Replicas)-1) > c.fairShare()/2 || r.isBusyPiece() {
 		p.surplusSince = now
 	}
 	p.clusterGrowth.observe(now, c.weight)
@@ -228,10 +228,13 @@ func (p *Planner) Observe(now time.Duration, r *Range, c *Cluster) {
 // Spread returns the step that a hot range needs, if any. It may be taken during a move,
 // which can last for minutes.
 func (p *Planner) Spread(now time.Duration, r *Range, c *Cluster) (Step, bool) {
-	if !c.Balancing || now-p.hotSince < HotAfter || r.share() <= c.fairShare() {
+	switch {
+	case !c.Balancing:
 		return Step{}, false
+	case now-p.hotSince < HotAfter || r.share() <= c.fairShare():
+		return firstStep(now, r, c, p.copyBusyPiece)
 	}
-	return firstStep(now, r, c, p.splitForLoad, p.addReadReplica)
+	return firstStep(now, r, c, p.splitForLoad, p.copyBusyPiece, p.addReadReplica)
 }
 
 // Next returns the most urgent of the range's other steps, if it needs one. It is called
@@ -239,7 +242,7 @@ func (p *Planner) Spread(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 func (p *Planner) Next(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 	rules := []rule{p.repair}
 	if c.Balancing {
-		rules = append(rules, p.splitForSize, p.dropReadReplica, p.copyBusyPiece)
+		rules = append(rules, p.splitForSize, p.dropReadReplica)
 	}
 	switch {
 	case !c.Balancing || !r.Settled || p.Held(now):

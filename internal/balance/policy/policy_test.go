@@ -99,3 +99,15 @@ func TestAnEmptyRangeIsNotMovedForSize(t *testing.T) {
 		}
 	}
 }
+
+func TestHistoryIsNotMovedForReadsThatHaveReadReplicas(t *testing.T) {
+	c := evenCluster(12, 0, 0)
+	c.node(2).WorkMillisPerSecond = 100
+	for bytes, wanted := range map[int64]bool{1 << 20: true, 1 << 30: false} {
+		r := &Range{Range: lineOn("a", "b", 1, 2, 3), Leader: 1, ReadLoad: 40, Bytes: bytes}
+		r.Replicas = append(r.Replicas, topology.Replica{Node: 4, Role: topology.ReadReplica})
+		if step, ok := NewPlanner(0, rand.New(rand.NewPCG(1, 1))).moveForLoad(time.Minute, r, c); ok != wanted {
+			t.Errorf("with %d bytes: %+v, %t", bytes, step, ok)
+		}
+	}
+}

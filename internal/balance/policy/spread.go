@@ -60,11 +60,14 @@ func (p *Planner) addReadReplica(now time.Duration, r *Range, c *Cluster) (Step,
 
 // addReaders brings the range as near as it can to the wanted number of replicas.
 func (p *Planner) addReaders(r *Range, c *Cluster, wanted int, reason string) (Step, bool) {
-	candidates := c.outsiders(r.Range)
+	candidates, crossed := c.outsiders(r.Range), r.isCrossed()
 	var readers []topology.NodeID
 	// A new replica pays for every write, so it must take on more than that in reads.
 	for count := len(r.Replicas) + 1; count <= min(wanted, maxReplicas) && len(candidates) > 0 && r.ReadLoad/float64(count) >= 2*r.WriteLoad; count++ {
 		to := cheapest(candidates, p.random, byWork)
+		if crossed {
+			to = firstForLine(r, candidates)
+		}
 		readers = append(readers, to.ID)
 		candidates = slices.DeleteFunc(candidates, func(node *cluster.NodeStatus) bool { return node == to })
 	}
@@ -113,6 +116,10 @@ func (p *Planner) moveForLoad(now time.Duration, r *Range, c *Cluster) (Step, bo
 		if step, ok := p.addReaders(r, c, len(r.Replicas)+1, reason); ok {
 			return step, true
 		}
+	}
+	// Reads that have read replicas to choose from are not worth copying history for.
+	if r.Bytes > maxQuickMoveBytes && HasReaders(r.Range) && r.WriteLoad < r.share()/2 {
+		return Step{}, false
 	}
 	// Every node with room counts as equally good, or the pieces of a split would all
 	// make for the same one.
