@@ -65,6 +65,30 @@ read replica every 250 ms tick, though each took only 60 ms. A piece now inherit
 finished step starts the next at once. On 12 local nodes, nine read replicas now take 0.5 s, and the last serves about
 1.7 s after the jump.
 
+## A hot line with a long history
+
+The model said that history was no problem, since read replicas copy none. On a real cluster (`bench-case jump-history`) p99 was
+3 s, and 1,189 queries failed. The model had left out how the history gets there. Loading a billion readings into one line is a write
+hot spot, which cuts that line into about nine pieces on different nodes, and they are too large to be merged again soon.
+
+Each piece then acted alone. It added read replicas one at a time, each on the node that was idlest just then, so a line
+query asked up to all 12 nodes. That fan-out kept nodes crowded, and they answered by moving voters, with all their history.
+
+| Option | Verdict |
+| --- | --- |
+| Do not cut a line for a bulk load | Reasoned: the load would run at one core's speed, and live write hot spots need the cuts |
+| Merge the pieces when reads cross them | Reasoned: moves gigabytes during the storm |
+| **All pieces of a line rank the nodes alike, and take nine read replicas at once** | Built. The rule existed for tiny pieces only |
+
+| One run each, 9,600 line queries a second | Failed | p99 | Moves | Busiest over the mean, 5 s after the two jumps |
+| --- | --- | --- | --- | --- |
+| `6d9a722` | 1,189 | 3,064 ms | 51 | 1.44, 1.51 |
+| The same nodes for all pieces, and no move of history for reads | 0 | 33 ms | 0 | 1.14, 1.11 |
+
+A line cut into 200 pieces then looked ten times worse than an hour before, and I suspected this change. Two runs of each build in turn,
+beside a soak, gave p99 of 1,073 and 451 ms before it, and 249 and 161 after. The machine had become busier, and that case has little room:
+a query over 200 ranges takes about 2 ms, in fixed costs for each, and Raft takes a fifth of all CPU, most of it on three nodes.
+
 ## Many leaders, one cool node
 
 A central scheduler would be simplest, and would be one node that all thousand report to. Letting the overloaded
