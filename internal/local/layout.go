@@ -27,8 +27,9 @@ const (
 	portsPerNode = 3
 	// joinAddresses is how many nodes each one can join through.
 	joinAddresses = 7
-	// Free ports are sought below Linux's range for outgoing connections.
-	lowestFreePort, highestFreePort = 15_000, 32_000
+	// Free ports are sought below the range for outgoing connections, one of which could take
+	// a port while its node is down. That starts at 32,768, or on some machines at 16,384.
+	lowestFreePort, highestFreePort = 8_000, 16_384
 	freePortTries                   = 50
 )
 
