@@ -12,8 +12,8 @@ const (
 	// arrive meanwhile share the next one. It stretches up to maxPace where rounds take
 	// longer, because there each message is costly or the keepers are busy.
 	pace = 2 * time.Millisecond
-	// quickPace takes a millisecond off each statement, for about a tenth of a core. Only
-	// a node with quickCores can spare that.
+	// quickPace is for a tree of relays, where a statement waits at every level. It costs
+	// about a tenth of a core, which only a node with quickCores can spare.
 	quickPace, quickCores = time.Millisecond, 4
 	maxPace               = 8 * time.Millisecond
 	// promptGrace is how much longer other reads wait after a prompt round, since the next
@@ -120,6 +120,8 @@ func (r *reader) pace() time.Duration {
 		stretched = belowRelay
 	case r.sentAt < r.relayingUntil:
 		stretched = asRelay
+	default:
+		least = pace
 	}
 	return min(max(stretched, least), maxPace)
 }
