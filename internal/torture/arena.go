@@ -45,7 +45,7 @@ type arena struct {
 	// majorityKept says that every range has its majority, so that only a node
 	// which is itself in trouble may say otherwise.
 	majorityKept atomic.Bool
-	// flooded lasts while the cluster gets more than it can do, and may be as slow as it likes.
+	// flooded lasts while the cluster gets more than it can do, and may refuse late.
 	flooded spell
 	// retention is the cluster's, or 0 if nothing expires.
 	retention time.Duration

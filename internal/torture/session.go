@@ -143,9 +143,10 @@ func (n *node) timed(ctx context.Context, what string, request func(context.Cont
 	refused := slices.Contains([]string{pgerrcode.SystemError, pgerrcode.InsufficientResources}, client.Code(err)) || status(err) == http.StatusServiceUnavailable
 	inDoubt := client.Code(err) == pgerrcode.StatementCompletionUnknown
 	switch {
-	case wasPaused() || wasFlooded():
+	case wasPaused():
 	case limited.Err() != nil:
 		a.violated("%v gave no reply within %v to: %s", n, took, what)
+	case wasFlooded():
 	case (refused || inDoubt) && took > a.Patience:
 		a.violated("%v took %v to refuse (%v): %s", n, took.Round(time.Microsecond), err, what)
 	case refused && a.majorityKept.Load() && !wasTroubled():
