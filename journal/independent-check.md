@@ -83,12 +83,77 @@ No run here lost, doubled or reordered a write, or showed a stale or inconsisten
 | `a2d02d4` | Separate machines | **A wrong answer.** A node that could not read the clock said that a new table did not exist, and that a new user's password was wrong | `876d44c` |
 | Before `23a6148` | `backup` | **A silently partial backup.** It lacked the readings of a table that was dropped and made again meanwhile | `23a6148` |
 | Before `8c5a680` | `catch-up` | **A wrong answer.** `now()` was 111 ms behind on a node that had restarted, and heard only a slow keeper | `8c5a680` |
+| `afd6f46` | `random`, `catch-up` | A killed node could not start again. The local cluster's "free" ports lay in the machine's ephemeral range, and an outgoing connection took one | `a83b3a8` |
 
 [known-bugs.md](known-bugs.md) names the regression tests. Two reports were not the store's, or could not be shown to be:
 
 - The dashboards' checker raised one false alarm ([answer-checker.md](answer-checker.md)).
 - Once, at `010cd06`, a node ended while it was paused, with nothing in its log. A paused process can only be
   killed from outside, and the machine was shared. The log now has each process's exit status; it has not recurred.
+
+## The final check
+
+Each run had virtual machines of eight cores to itself. The store's code is the same in all of them: `a83b3a8` changed only how a
+local cluster picks its ports, and the commit after it only the checker. Every run that was begun is listed.
+
+### On one machine
+
+| Commit | Run | Seed | Operations | Result |
+| --- | --- | --- | --- | --- |
+| `afd6f46` | Simulation, on two machines, 3.3 core-hours | 1 to 100,000 | 15,580,546 reads and 14,639,059 writes, under 2,416,373 faults and 82,986 lost disks | Passed |
+| `afd6f46` | `random`, meant for 30 min | 240097069 | 4,600 | **Failed** in its first lap: the ports |
+| `afd6f46` | Every scenario | 684366710 | 111,734 | **Failed** in `catch-up`: the ports. The other eleven passed |
+| `afd6f46` | The same, with `--base-port 7400` | 684366710 | 116,806 | Passed |
+| `a83b3a8` | Every scenario, with a missing reply now counted during `overload` | 518804831 | 126,038 | Passed |
+
+### On separate machines
+
+Six machines held the nodes, with TLS and a retention of 12 hours. One more ran `shoal bench --faults`, and one of four cores
+`shoal torture --url`. A power cut drops what was not synced. These faults came in nine minutes, in this order:
+
+| Fault | Seconds |
+| --- | --- |
+| A power cut on the founder | 10 |
+| Two machines cut off | 15 |
+| One that is not heard; then one that does not hear | 12 each |
+| A pause | 8 |
+| A keeper's system clock a day ahead, and then a day behind | 15 each |
+| A power cut on all | 5 |
+| Three machines cut off from three | 10 |
+| A keeper's clock a day behind, with a power cut and a restart meanwhile | 25 |
+| A power cut on one, which returns with an empty folder | 4 |
+| A power cut on all while one is cut off. Another stays down for 34 s more | 6 |
+| Another clock a day ahead | 20 |
+| A power cut on all | 4 |
+
+| Commit | Nodes | Benchmark | Record | Result |
+| --- | --- | --- | --- | --- |
+| `afd6f46` | 6 | Full `veltra` for 13 min, seed 356177744: 15.6 million queries, and 720,667,835 readings audited | 253,746 operations, and 3,154 splits, moves and merges by hand | Passed: nothing lost, wrong or refused late |
+
+On six nodes, 4.5% of the benchmark's queries failed. p99 was over 1 s in 75 seconds, all of them during, or within 8 s of, the three power cuts
+on all and the two partitions that took majorities. No fault of one machine did that.
+
+With two machines cut off, the benchmark got almost no answers, although most ranges had their majority. To see whether the store was at
+fault, that partition was repeated under full load while psql asked for one device of each of 30 plants. The three whose range had two voters
+on those machines got `58000` after 1.6 s, and the other 27 their answer within 0.1 s. So the likely cause is the benchmark's own connections,
+which fill with retries of the refused queries. A real client with one pool would suffer the same.
+
+### Three times the capacity
+
+`NODES=3 scripts/bench-overload` at `a83b3a8`. In steps from 4,000 to 24,000, the three one-core nodes answered at most about 15,000 queries a second. They
+were then offered 7,000, then 45,000 for 10 s, then 7,000 again. p99 at 7,000 was 5 to 110 ms from second to second.
+
+| The client's timeout | Connections | Seconds until p99 was back; target 10 | Most memory, MiB |
+| --- | --- | --- | --- |
+| 5 s, the default | 2,000 | **11**, **11** | 967 |
+| 5 s | 8,000 | **11**, 8 | 1,397 |
+| 1 s | 2,000 | 2 | 962 |
+| 1 s | 8,000 | 3 | 1,496 |
+
+No answer was wrong, no node ended, and all 25,000 readings a second were saved throughout. The target is missed in three of the four runs with
+the default timeout. The runs with 1 s were added afterwards, to tell the store from the client: the benchmark queues what its connections cannot take, and goes on
+sending that backlog after the excess has stopped. For the same reason it counted no answer in time for 5 to 9 seconds of each run
+([backpressure.md](backpressure.md)).
 
 ## Earlier runs
 
