@@ -105,6 +105,8 @@ local cluster picks its ports, and the commit after it only the checker. Every r
 | `afd6f46` | Every scenario | 684366710 | 111,734 | **Failed** in `catch-up`: the ports. The other eleven passed |
 | `afd6f46` | The same, with `--base-port 7400` | 684366710 | 116,806 | Passed |
 | `a83b3a8` | Every scenario, with a missing reply now counted during `overload` | 518804831 | 126,038 | Passed |
+| `afd6f46` | `random` for **30 min**, with `--base-port 7400` | 240097069 | 608,390, under 1,410 faults, with 4,712 splits, moves and merges by hand | Passed |
+| `a83b3a8` | `random` on 20 nodes, so with the clock's relays, for 10 min | 508310948 | 216,305, under 488 faults | Passed |
 
 ### On separate machines
 
@@ -129,6 +131,7 @@ Six machines held the nodes, with TLS and a retention of 12 hours. One more ran 
 | Commit | Nodes | Benchmark | Record | Result |
 | --- | --- | --- | --- | --- |
 | `afd6f46` | 6 | Full `veltra` for 13 min, seed 356177744: 15.6 million queries, and 720,667,835 readings audited | 253,746 operations, and 3,154 splits, moves and merges by hand | Passed: nothing lost, wrong or refused late |
+| `a83b3a8` | 144, so with relays and detours | `--scale 0.1` for 11 min, seed 543090707: 1.3 million queries, and 63,951,797 readings audited | 197,457 operations, and 1,854 changes by hand | Passed |
 
 On six nodes, 4.5% of the benchmark's queries failed. p99 was over 1 s in 75 seconds, all of them during, or within 8 s of, the three power cuts
 on all and the two partitions that took majorities. No fault of one machine did that.
