@@ -93,8 +93,9 @@ No run here lost, doubled or reordered a write, or showed a stale or inconsisten
 
 ## The final check
 
-Each run had virtual machines of eight cores to itself. The store's code is the same in all of them: `a83b3a8` changed only how a
-local cluster picks its ports, and the commit after it only the checker. Every run that was begun is listed.
+Each run had virtual machines of eight cores to itself. Two changes came after `afd6f46`: `a83b3a8` in how a local cluster picks its ports,
+and `8a68b69` in the pace of the clock's rounds. The runs at both had the stricter checker of `c441767`. The 30 minutes, the large clusters and the
+threefold overload were not repeated after the second change. Every run that was begun is listed, and none was repeated for a failure other than the ports.
 
 ### On one machine
 
@@ -107,6 +108,9 @@ local cluster picks its ports, and the commit after it only the checker. Every r
 | `a83b3a8` | Every scenario, with a missing reply now counted during `overload` | 518804831 | 126,038 | Passed |
 | `afd6f46` | `random` for **30 min**, with `--base-port 7400` | 240097069 | 608,390, under 1,410 faults, with 4,712 splits, moves and merges by hand | Passed |
 | `a83b3a8` | `random` on 20 nodes, so with the clock's relays, for 10 min | 508310948 | 216,305, under 488 faults | Passed |
+| `8a68b69` | Simulation, on three machines | 1 to 100,002 | 15,581,262 reads and 14,640,434 writes, under 2,416,404 faults and 82,987 lost disks | Passed |
+| `8a68b69` | Every scenario | 287622414 | 123,667 | Passed |
+| `8a68b69` | `random` for 13 min | 774418489 | 270,450, under 596 faults | Passed |
 
 ### On separate machines
 
@@ -132,12 +136,13 @@ Six machines held the nodes, with TLS and a retention of 12 hours. One more ran 
 | --- | --- | --- | --- | --- |
 | `afd6f46` | 6 | Full `veltra` for 13 min, seed 356177744: 15.6 million queries, and 720,667,835 readings audited | 253,746 operations, and 3,154 splits, moves and merges by hand | Passed: nothing lost, wrong or refused late |
 | `a83b3a8` | 144, so with relays and detours | `--scale 0.1` for 11 min, seed 543090707: 1.3 million queries, and 63,951,797 readings audited | 197,457 operations, and 1,854 changes by hand | Passed |
+| `8a68b69` | 6 | Full `veltra` for 10 min, seed 933659816: 12.0 million queries, and 629,077,756 readings audited | 236,401 operations, and 3,185 changes by hand | Passed |
 
-On six nodes, 4.5% of the benchmark's queries failed. p99 was over 1 s in 75 seconds, all of them during, or within 8 s of, the three power cuts
+On six nodes, 4.5% and 4.7% of the benchmark's queries failed. p99 was over 1 s in 75 and 66 seconds, all of them during, or within 10 s after, the three power cuts
 on all and the two partitions that took majorities. No fault of one machine did that.
 
 With two machines cut off, the benchmark got almost no answers, although most ranges had their majority. To see whether the store was at
-fault, that partition was repeated under full load while psql asked for one device of each of 30 plants. The three whose range had two voters
+fault, that partition was repeated at `afd6f46` under full load while psql asked for one device of each of 30 plants. The three whose range had two voters
 on those machines got `58000` after 1.6 s, and the other 27 their answer within 0.1 s. So the likely cause is the benchmark's own connections,
 which fill with retries of the refused queries. A real client with one pool would suffer the same.
 
