@@ -9,6 +9,8 @@ here are from the time of each decision. Current ones are in [docs/performance.m
 - [The baseline](baseline.md)
 - [Bottlenecks, in the order that they were found](bottlenecks.md)
 - [What broke first at each size](scale.md)
+- [What an hour shows that three minutes do not](soak.md)
+- [Format versions](format-versions.md)
 
 ## Time and replication
 
@@ -17,13 +19,19 @@ here are from the time of each decision. Current ones are in [docs/performance.m
 - [The replica host: one thread, and Raft used for as little as possible](replica-host.md)
 - [Failover by node pair](failover.md)
 - [Disks that forget: one epoch for the whole node](old-disks.md)
+- [Catching up: a voter that lacks history commits nothing](catching-up.md)
 - [The peer transport](transport.md)
+- [Two thousand nodes that start at once](joining.md)
+- [Keeping 2,000 gateways from calling one node](detours.md)
 
 ## Placement and routing
 
 - [Balancing: cut the hot line out, then copy it or cut it up](balancing.md)
+- [Spreading a first load](first-load.md)
 - [Routing: one loop for reads and writes](routing.md)
 - [A saturated node must still run Raft](routing-overload.md)
+- [Holding an overload back](backpressure.md)
+- [One deadline for a request](one-deadline.md)
 - [Commits across ranges take the stamp of their decision](transactions.md)
 
 ## Storage
@@ -31,6 +39,8 @@ here are from the time of each decision. Current ones are in [docs/performance.m
 - [Recent readings: one compressed tile for 128 devices](storage-memory.md)
 - [History: the same blocks on every replica](storage-history.md)
 - [Checkpoints in flat files, and rows on shelves](storage-checkpoints.md)
+- [Cached rows, valid by device](row-cache.md)
+- [Dashboards that look back an hour](long-windows.md)
 - [Backup: a short snapshot, then prefixes](backup.md)
 
 ## SQL
@@ -46,6 +56,7 @@ here are from the time of each decision. Current ones are in [docs/performance.m
 
 ## Input
 
+- [Reading clients once a beat](intake.md)
 - [Line protocol: extra tags, line numbers and wrong units](line-protocol.md)
 - [Importing at five million readings a second](import.md)
 
@@ -55,4 +66,6 @@ here are from the time of each decision. Current ones are in [docs/performance.m
 - [Comparing answers with PostgreSQL's](differential-test.md)
 - [The seeded simulation](simulation.md)
 - [An independent check of the promises](independent-check.md)
+- [Known bugs, and the test for each](known-bugs.md)
+- [Fault tests that were changed](changed-tests.md)
 - [Reading the code against what it relies on](library-review.md)

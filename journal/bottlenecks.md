@@ -18,21 +18,31 @@ machine, and each entry says how they were taken.
 | 11 | Spellings that read all of history | More rules | 86 ms to 0.1, for one | [query-spellings](query-spellings.md) |
 | 12 | The balancer waited for ticks between steps | Act at once | A jump spread in about 1.7 s, from 4 | [balancing](balancing.md) |
 | 13 | Pebble seeks for windows just past memory | A cache of archived blocks | A line's hour from 2.6 to about 0.3 ms | [query-spellings](query-spellings.md) |
+| 14 | Ranges that had left stayed in memory; a read range's log was never cut | Weak pointers; look for a replica to save first | Flat memory and disk over an hour | [soak](soak.md) |
+| 15 | Two wake-ups for each query, and Go's monitor thread | Read all sockets once a beat | 8.2 to 7.2 cores; a lone client from 400 to 3,100 queries/s | [intake](intake.md) |
+| 16 | Cache misses in summaries | Digests and prefetching | 43 to 8 ns a device on a hot line | [storage-memory](storage-memory.md) |
+| 17 | Decoding tags that the line before had | Resume after the shared ones | 225 to 140 ns | [line-protocol](line-protocol.md) |
+| 18 | Syncs of a growing log | Zeros written ahead | About 240 to 70 µs of CPU a sync | [storage-checkpoints](storage-checkpoints.md) |
+| 19 | Overloaded holders spent their time refusing; posts queued ahead of closing entries | A window at each gateway; a turnstile | 3,000 to 18,400 answers/s; 3 million readings/s held | [backpressure](backpressure.md) |
+| 20 | The cache of archived blocks collided | Cache by column, evict by use | An hour's windows from collapse to 7.9 ms | [long-windows](long-windows.md) |
+| 21 | One change invalidated 128 devices' cached rows | Validity by device | From collapse to 13 ms | [row-cache](row-cache.md) |
+| 22 | Hourly buckets read every block | Rollups that end on the hour | A month's p99 from 20 to 6.4 ms | [storage-history](storage-history.md) |
+| 23 | The pieces of a hot line each chose their own read replicas | The same nodes for all | p99 from 3 s to 33 ms | [balancing](balancing.md) |
 
 Those of large clusters are in [scale](scale.md) and [clock](clock.md).
 
 ## Still there
 
-**A cost that does not depend on the load.** We took the 10 cores for nearly met, because the shared machine showed 8 to 10.
-The first runs on a quiet machine showed 12 to 13. Twelve one-core nodes take 7.3 cores for 4,000 line queries a second and 10.6
-for 14,500: a query adds 0.3 ms, and some 6 cores go on everything else. Six nodes with 50 queries a second and hardly any
-writes take 0.9. Our reading is wake-ups of idle threads, ticks, frames and syncs, which a busy machine batches by accident.
-We have no profile from the quiet machine to prove it. Limiting each node to two threads gave 9.1 to 9.4 cores, and a p99 over 120 ms.
+**Wake-ups and packets.** In a profile of the soak, queries' own scans were 23% of the store's CPU, applying readings 7%, and system calls 31%, with the
+scheduler at 15%. No single function is over 3% of its own, outside the kernel's switching. This share grows on a host where wake-ups are dear, which is why the same build takes
+about 7 cores on one machine and 10 on another.
 
-**The ceiling on 24 cores.** 40,000 queries a second was already too many, with only 18 cores busy, and 3 million readings a second
-brought queries to a stop. The host withheld CPU in both runs, and neither was profiled.
+**A fixed cost for each range that a query crosses.** A line in 200 pieces costs 2 ms where a whole one costs 0.15. The pieces' batches have seven
+devices each, and every piece closes its own stamps. Joining neighbouring batches, and closing for a whole node at once, are the cures. Neither is built.
 
-**Memory in a long, starved run.** The soak grew to 30 GiB and stayed there. It ended before we saw that, since the soak
-script's own memory column overflowed at 2 GiB, so there is no heap profile. It is the first thing to look into.
+**The first second of a jump at ten times the load.** The hot line needs 48 replicas, and has them after 0.8 s ([scale](scale.md)).
+
+**A stall of about 200 ms**, in two of six runs on the slower machine, and now and then just after a large load on the faster one, where writes stalled with it.
+The guess is a slow sync of the disk that all the nodes share. It was never caught in a trace.
 
 [docs/performance.md](../docs/performance.md) has the commands.

@@ -32,7 +32,7 @@ method that an interface had gained. It passed, with 2,000 seeds and no late ref
 | `sim`, a node that stops | That is allowed for the injected disk failure, and still for nothing else | The same |
 | `sim`, steps toward a merge | They are the balancer's own, in either direction | The same |
 | `sim` `TestAnOrderedReadCrossesAGapInTheLocalReplicas` | A pause of 50 ms, another span, and a count of scans | Stricter: the old form passed without its fix |
-| `torture`, refusals | `53000` and `40003` are held to the 2 s too. Nothing is timed during the flood of the new scenario `overload`, not even a missing reply | Stricter in every old scenario |
+| `torture`, refusals | `53000` and `40003` are held to the 2 s too. During the flood of the new scenario `overload`, refusals are not timed, but since `c441767` a missing reply fails it | Stricter in every old scenario |
 | `torture`, clients | The old ones keep their numbers and pauses, and nine are added. The tables are its own, so the default ones are left to `shoal bench` | Stricter |
 | `torture`, `backup` | It starts again if one of the new clients dropped a table under it, and on no other error | The same |
 | `torture`, reading through every node | It is skipped only between the laps of a cluster that runs elsewhere | The same |

@@ -99,3 +99,8 @@ and its answer, so a slow answer disturbs nothing. Until it had answers, a node 
 17 hours off. Reading the code then showed a second way: with two of three keepers heard, the node
 broke the tie in favour of its own clock. Now there is no cluster time until a majority has been
 heard, keepers pass on the time that they believe, and a tie that nobody can break is refused (a77af47).
+
+Torture then found `now()` 111 ms behind, on a node that had restarted and heard from only one other keeper, over a slow link. An unknown
+clock was placed at the earliest time that fitted, which is a whole delay early when the answer is the slow leg. I first suspected that a query had
+been given a reading older than itself, since a fresh reading cannot lag. But `SELECT now()` took no reading at all. It now does, and a keeper that
+has only answered slowly counts as agreeing with the best known one unless its answers rule that out (8c5a680).

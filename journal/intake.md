@@ -53,9 +53,21 @@ A statement waits half a beat on average, and a whole one at p99. Two runs of ea
 | 2 ms | 2.1, 2.2 | 4.3, 4.5 | 5.9, 6.6 | 1.95, 2.14 |
 | 3 ms | 2.7, 2.8 | 5.5, 6.0 | 5.9, 6.6 | 1.99, 2.21 |
 
-One millisecond takes a quarter off p99 for about a tenth of a core on each node. A node with four cores or more pays that.
-On a smaller one it would come out of the capacity that a hot spot needs, so there the beat stays at 2 ms. Go's timers
-cannot do less than 1 ms in an idle process.
+One millisecond takes a quarter off p99 for about a tenth of a core on each node, so `4b461a5` gave it to nodes with four cores or more.
+Go's timers cannot do less than 1 ms in an idle process.
+
+That was tuned on one machine. On a host half as fast, `veltra` then took 10.8 to 11.9 cores. Three short runs of each in turn, on
+such a host, which also withheld about two cores:
+
+| Beat, threads a node | Store's cores | p99, ms |
+| --- | --- | --- |
+| 1 ms, 6 | 12.6, 11.3, 11.1 | 10.9, 10.5, 10.2 |
+| **2 ms, 6** | 10.3, 10.3, 10.6 | 8.2, 9.2, 9.5 |
+| 1 ms, 4 | 10.5, 11.0, 10.9 | 11.0, 11.9, 14.6 |
+| 2 ms, 4 | 11.3, 9.8, 10.7 | 34, 12.3, 17.2 |
+
+Where wake-ups are dear, the shorter beat costs a core and buys nothing. `8a68b69` went back to 2 ms, except in a tree of relays, where
+a statement waits at each level. A beat that follows the measured round trip might get both. It was not built: a read of the clock on the fast machine already takes about half a millisecond.
 
 ## A client that waits for each answer
 
