@@ -110,18 +110,17 @@ func (r *reader) estimate(now time.Duration) topology.Stamp {
 // rests, and takes six messages or more. That of a node below takes two, and its usual
 // time already includes the relay's pause. A quick node spends CPU to shorten both waits.
 func (r *reader) pace() time.Duration {
-	least, belowRelay, asRelay := pace, r.typical, 4*r.typical
-	stretched := 3 * r.typical / 2
-	if r.quick {
-		least, belowRelay, asRelay = quickPace, r.typical/2, stretched
-	}
+	stretched, least := 3*r.typical/2, pace
+	belowRelay, isRelay := len(r.relays) > 0, r.sentAt < r.relayingUntil
 	switch {
-	case len(r.relays) > 0:
-		stretched = belowRelay
-	case r.sentAt < r.relayingUntil:
-		stretched = asRelay
-	default:
-		least = pace
+	case belowRelay && r.quick:
+		stretched, least = r.typical/2, quickPace
+	case belowRelay:
+		stretched = r.typical
+	case isRelay && r.quick:
+		least = quickPace
+	case isRelay:
+		stretched = 4 * r.typical
 	}
 	return min(max(stretched, least), maxPace)
 }
