@@ -74,6 +74,20 @@ func TestBuiltInWorkloadsGetRightAnswers(t *testing.T) {
 	}
 }
 
+func TestWindowsThatEndInThePastGetRightAnswers(t *testing.T) {
+	config := smallRun(t, startCluster(t), "control-room")
+	config.Workload.Dashboards.RoundShare, config.Workload.Dashboards.RoundEvery = 0.5, 500*time.Millisecond
+	config.Workload.Dashboards.RoundSpread = 50 * time.Millisecond
+	for i := range config.Workload.Queries {
+		if q := &config.Workload.Queries[i]; q.MinWindow > 0 {
+			q.PastShare, q.MaxAge = 0.8, 20*time.Minute
+		}
+	}
+	config.Scale, config.QueryRates = 0.01, []float64{1000}
+	result, err := bench.Run(t.Context(), config)
+	expectRight(t, result, err)
+}
+
 func TestTwoClientsShareOneRun(t *testing.T) {
 	cluster := startCluster(t)
 	host, guest := smallRun(t, cluster, "veltra"), smallRun(t, cluster, "uniform")

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"shoal/internal/bench/fleet"
+	"shoal/internal/bench/workload"
 )
 
 // clock is the wall time at its creation plus monotonic time, so it never steps.
@@ -49,6 +50,22 @@ func (p *poisson) next() fleet.Time {
 	p.elapsed += p.random.ExpFloat64() * float64(fleet.Second) / p.perSecond(p.first+fleet.Time(p.elapsed))
 	p.elapsed = min(p.elapsed, float64(fleet.Never/2))
 	return p.first + fleet.Time(p.elapsed)
+}
+
+// onRoundTimes moves an arrival within its period of the clock, so that evenly spread arrivals
+// bunch as the dashboards say. It keeps their order.
+func onRoundTimes(t fleet.Time, d workload.Dashboards) fleet.Time {
+	if d.RoundShare == 0 {
+		return t
+	}
+	into := t % fleet.Length(d.RoundEvery)
+	every, spread := float64(fleet.Length(d.RoundEvery)), float64(fleet.Length(d.RoundSpread))
+	// The arrivals of the period's first part go into the burst.
+	part := d.RoundShare*every + (1-d.RoundShare)*spread
+	if float64(into) < part {
+		return t - into + fleet.Time(float64(into)*spread/part)
+	}
+	return t - into + fleet.Time(spread+(float64(into)-part)/(1-d.RoundShare))
 }
 
 // The streams of random numbers that each client derives from the seed.

@@ -125,9 +125,16 @@ func (d *dashboards) work(ctx context.Context) error {
 func (d *dashboards) schedule(ctx context.Context) error {
 	random, panels := d.newRandom(streamQueries), d.Workload.Dashboards.Panels
 	arrivals := newPoisson(random, d.warmUp, func(t fleet.Time) float64 { return d.queryRate(t) / float64(panels) })
-	for due := arrivals.next(); due < d.end() || d.unsettled.Load() > 0; {
+	next := func() fleet.Time {
+		for {
+			if due := onRoundTimes(arrivals.next(), d.Workload.Dashboards); due >= d.warmUp {
+				return due
+			}
+		}
+	}
+	for due := next(); due < d.end() || d.unsettled.Load() > 0; {
 		now := d.clock.now()
-		for ; due <= now && due < d.end(); due = arrivals.next() {
+		for ; due <= now && due < d.end(); due = next() {
 			focus := d.fleet.Focus(random, due)
 			for range panels {
 				d.unsettled.Add(1)

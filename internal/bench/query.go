@@ -61,12 +61,13 @@ func intervalText(length time.Duration) string {
 // query is one request of a dashboard. It may be sent several times.
 type query struct {
 	kind *kind
-	// due is also the end of its window, and from the start.
-	due, from fleet.Time
-	line      *fleet.Line
-	focus     int
-	devices   fleet.Span
-	sensor    int
+	due  fleet.Time
+	// from and to are the ends of its window.
+	from, to fleet.Time
+	line     *fleet.Line
+	focus    int
+	devices  fleet.Span
+	sensor   int
 
 	// settled is set by whoever records its latency.
 	settled atomic.Bool
@@ -79,7 +80,11 @@ type query struct {
 func drawQuery(f *fleet.Fleet, kinds []*kind, random *rand.Rand, focus int, due fleet.Time) *query {
 	share := random.Float64() * kinds[len(kinds)-1].upTo
 	k := kinds[slices.IndexFunc(kinds, func(k *kind) bool { return share <= k.upTo })]
-	q := &query{kind: k, due: due, from: due - fleet.Length(k.Window), line: f.LineOf(focus), focus: focus}
+	q := &query{kind: k, due: due, to: due, line: f.LineOf(focus), focus: focus}
+	if k.PastShare > 0 && random.Float64() < k.PastShare {
+		q.to -= fleet.Time(random.Int64N(k.MaxAge.Microseconds() + 1))
+	}
+	q.from = q.to - fleet.Length(k.Window)
 	if k.MinWindow > 0 {
 		q.from += fleet.Time(random.Int64N((k.Window - k.MinWindow).Microseconds() + 1))
 	}
@@ -114,7 +119,7 @@ func (q *query) appendArgument(text []byte, f *fleet.Fleet, argument workload.Ar
 	case workload.ArgumentFrom:
 		return q.from.UTC().AppendFormat(text, time.RFC3339Nano)
 	case workload.ArgumentTo:
-		return q.due.UTC().AppendFormat(text, time.RFC3339Nano)
+		return q.to.UTC().AppendFormat(text, time.RFC3339Nano)
 	case workload.ArgumentPlant:
 		name = f.PlantNames[q.line.Plant]
 	case workload.ArgumentLine:
@@ -149,7 +154,7 @@ func (q *query) appendPasted(text []byte, f *fleet.Fleet) []byte {
 func (q *query) question(prepared bool, sent, replied, slack fleet.Time) check.Question {
 	question := check.Question{
 		Kind: q.kind.Query, Devices: q.devices, Sensor: q.sensor, Sent: sent, Replied: replied,
-		EarliestEdge: q.from - 1, LatestEdge: q.from - 1, Until: q.due,
+		EarliestEdge: q.from - 1, LatestEdge: q.from - 1, Until: q.to,
 	}
 	if window := fleet.Length(q.kind.Window); prepared && q.kind.usesNow {
 		question.EarliestEdge, question.LatestEdge, question.Until = sent-slack-window, replied+slack-window, fleet.Never

@@ -47,7 +47,7 @@ func Load(name string, overrides ...string) (*Workload, error) {
 		Fleet:      Fleet{Models: 1, PlantPrefix: "p", LinePrefix: "l", DevicePrefix: "d"},
 		Writes:     Writes{Speed: 1, DevicesPerGateway: 250, Interval: time.Second},
 		HotSpot:    HotSpot{Devices: 1, JumpEvery: time.Minute, WriteFactor: 1},
-		Dashboards: Dashboards{Panels: 1},
+		Dashboards: Dashboards{Panels: 1, RoundEvery: 10 * time.Second, RoundSpread: time.Second},
 	}
 	if err := w.applySource(name); err != nil {
 		return nil, fmt.Errorf("workload %s: %w", name, err)
@@ -116,13 +116,14 @@ func (w *Workload) validate() error {
 		require(writes.Interval >= 10*time.Millisecond, "writes: interval must be at least 10ms"),
 		require(writes.Jitter >= 0 && writes.Preload >= 0, "writes: jitter and preload must not be negative"),
 		require(isShare(writes.GzipShare) && isShare(orders.OpenShare) && isShare(orders.HotShare) && isShare(hot.Share) &&
-			isShare(outage.Plants) && isShare(w.Dashboards.PreparedShare), "a share must be from 0 to 1"),
+			isShare(outage.Plants) && isShare(w.Dashboards.PreparedShare) && isShare(w.Dashboards.RoundShare), "a share must be from 0 to 1"),
 		require(outage.Plants == 0 || outage.Length > 0 && outage.Every > outage.Length && outage.CatchUp > 1,
 			"outage: every must exceed length, and catch_up must exceed 1"),
 		require(orders.PerDevice >= 0 && orders.ChangesPerSecond >= 0, "work_orders: per_device and changes_per_second must not be negative"),
 		require(hot.Devices > 0 && hot.WriteFactor > 0, "hot_spot: devices and write_factor must be positive"),
 		require(hot.JumpEvery >= time.Second, "hot_spot: jump_every must be at least 1s"),
 		require(w.Dashboards.QueriesPerSecond >= 0 && w.Dashboards.Panels > 0, "dashboards: queries_per_second must not be negative, and panels must be positive"),
+		require(w.Dashboards.RoundSpread > 0 && w.Dashboards.RoundSpread < w.Dashboards.RoundEvery, "dashboards: round_spread must be positive and below round_every"),
 	}
 	for i, sensor := range w.Sensors {
 		first := slices.IndexFunc(w.Sensors, func(s Sensor) bool { return s.Name == sensor.Name })

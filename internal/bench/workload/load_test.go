@@ -38,6 +38,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		"extends = 'veltra'\n[hot_spot]\nshare = 80":                        "a share must be from 0 to 1",
 		query + "columns = ['count']\nsql = '{window ts} {lien}'":           "unknown placeholder {lien}",
 		query + "columns = ['count']\nsql = 'SELECT 1'":                     "either {window COLUMN} or",
+		query + "past_share = 1\nmax_age = '1m'\nsql = '{window ts}'":       "past_share needs {from} and {to}",
 		query + "columns = ['median']\nsql = '{window ts}'":                 `unknown column "median"`,
 		query + "columns = ['last_value']\nsql = '{window ts}'":             "last_value needs",
 		query + "columns = ['avg']\norder_by = ['max']\nsql = '{to}{from}'": "not among the columns",

@@ -20,6 +20,9 @@ type Query struct {
 	// that names its window's start draws a length between the two.
 	Window    time.Duration `toml:"window"`
 	MinWindow time.Duration `toml:"min_window"`
+	// PastShare of the queries end their window up to MaxAge before they are due.
+	PastShare float64       `toml:"past_share"`
+	MaxAge    time.Duration `toml:"max_age"`
 
 	// Scope says which devices around the focus device the query covers.
 	Scope Scope `toml:"scope"`
@@ -139,6 +142,9 @@ func (q *Query) validate(sensors []Sensor) error {
 		require(q.Share > 0, "share must be positive"),
 		require(q.Window >= time.Second, "window must be at least 1s"),
 		require(q.MinWindow >= 0 && q.MinWindow <= q.Window, "min_window must not exceed window"),
+		require(q.PastShare >= 0 && q.PastShare <= 1, "past_share must be from 0 to 1"),
+		require(q.MaxAge >= 0 && (q.PastShare > 0) == (q.MaxAge > 0), "past_share goes with a positive max_age"),
+		require(q.PastShare == 0 || strings.Contains(q.SQL, "{to}"), "past_share needs {from} and {to} in sql"),
 		require(slices.Contains(scopes, q.Scope), "scope must be device, neighbours, line, plant or fleet"),
 		require((q.Scope == ScopeNeighbours) == (q.Neighbours > 0), "neighbours goes with scope = \"neighbours\""),
 		require(knownSensor, "sensor is not one of the fleet's"),

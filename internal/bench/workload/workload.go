@@ -117,6 +117,11 @@ type Dashboards struct {
 	QueriesPerSecond float64 `toml:"queries_per_second"`
 	// Panels is the number of queries that arrive at once, about one device.
 	Panels int `toml:"panels"`
+	// RoundShare of the pages refresh on the clock: they arrive within RoundSpread
+	// after a multiple of RoundEvery. The others arrive at any time.
+	RoundShare  float64       `toml:"round_share"`
+	RoundEvery  time.Duration `toml:"round_every"`
+	RoundSpread time.Duration `toml:"round_spread"`
 	// PreparedShare of the connections prepare their statements. The others
 	// paste values into the text and use the simple protocol.
 	PreparedShare float64 `toml:"prepared_share"`
