@@ -12,7 +12,7 @@ import (
 	"shoal/internal/transport"
 )
 
-// lanes sends one kind of message. It implements router.Network.
+// lanes sends one kind of message. It implements protocol.Network.
 type lanes struct {
 	transport *transport.Transport
 	kind      transport.Kind

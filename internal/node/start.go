@@ -25,6 +25,8 @@ import (
 	"shoal/internal/recovery"
 	"shoal/internal/replica"
 	"shoal/internal/router"
+	"shoal/internal/router/sched"
+	"shoal/internal/router/serve"
 	"shoal/internal/sql"
 	"shoal/internal/sql/exec"
 	"shoal/internal/storage"
@@ -187,8 +189,8 @@ func (n *Node) startRouting() {
 	meter := new(load.Meter)
 	n.monitor = monitor.New(n.log)
 	n.router = router.New(router.Config{
-		Node: n.ID(), Cores: runtime.GOMAXPROCS(0), Host: n.host, Open: router.OpenStorage, Directory: n.directory, Clock: n.clock, Catalogs: n.meta,
-		Executor: exec.NewExecutor(), Meter: meter, Network: lanes{n.transport, transport.RouterKinds}, Scheduler: router.NewScheduler(),
+		Node: n.ID(), Cores: runtime.GOMAXPROCS(0), Host: n.host, Open: serve.OpenStorage, Directory: n.directory, Clock: n.clock, Catalogs: n.meta,
+		Executor: exec.NewExecutor(), Meter: meter, Network: lanes{n.transport, transport.RouterKinds}, Scheduler: sched.New(),
 		Nodes: func() int { return len(n.meta.View().Nodes) },
 	})
 	n.onClose(n.router.Close)

@@ -1,5 +1,12 @@
 // Package router takes reads and writes to the ranges that they concern, and
-// serves those that other nodes bring.
+// serves those that other nodes bring. It only joins the packages under it:
+//
+//	serve      answers reads and proposes commands at the local replicas
+//	readings   saves readings
+//	txn        commits rows
+//	ask        finds replicas, and repeats what did not get through
+//	admission  decides what a node takes on, and when it runs
+//	deadline, protocol, tiling and sched are what those share
 //
 // Invariants:
 //   - A read is answered only by replicas that have closed its stamp, and the
@@ -15,20 +22,22 @@
 package router
 
 import (
+	"bytes"
+	"cmp"
 	"context"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"shoal/internal/catalog"
-	"shoal/internal/clock"
-	"shoal/internal/cluster"
 	"shoal/internal/directory"
-	"shoal/internal/keys"
 	"shoal/internal/replica"
-	"shoal/internal/scan"
-	"shoal/internal/storage/command"
+	"shoal/internal/router/admission"
+	"shoal/internal/router/ask"
+	"shoal/internal/router/protocol"
+	"shoal/internal/router/readings"
+	"shoal/internal/router/sched"
+	"shoal/internal/router/serve"
+	"shoal/internal/router/txn"
 	"shoal/internal/topology"
+	"shoal/internal/wire"
 )
 
 // Config is what a Router needs from the node around it.
@@ -38,15 +47,17 @@ type Config struct {
 	Cores int
 	// Host holds the node's replicas, and Open opens views of their data.
 	Host *replica.Host
-	Open OpenFunc
+	Open serve.OpenFunc
+	// Copies has what the node can read. It is Host's replicas if it is nil.
+	Copies ask.Copies
 	// Directory must be told of every change that Host reports.
 	Directory *directory.Directory
-	Clock     Clock
-	Catalogs  Catalogs
-	Executor  Executor
-	Meter     Meter
-	Network   Network
-	Scheduler Scheduler
+	Clock     ask.Clock
+	Catalogs  ask.Catalogs
+	Executor  serve.Executor
+	Meter     serve.Meter
+	Network   protocol.Network
+	Scheduler sched.Scheduler
 	// Nodes, if set, returns the size of the cluster.
 	Nodes func() int
 	// FanOut is the most nodes that a read asks directly. A wider read goes through
@@ -57,178 +68,88 @@ type Config struct {
 // DefaultFanOut is the FanOut of a real node.
 const DefaultFanOut = 32
 
-// Clock is the cluster clock.
-type Clock interface {
-	Read(ctx context.Context) (clock.Reading, error)
-	// Await returns once some read of the clock has returned at least stamp.
-	Await(ctx context.Context, stamp topology.Stamp) error
-}
-
-// Catalogs supplies the catalog.
-type Catalogs interface {
-	// Catalog returns the newest at hand.
-	Catalog() *catalog.Catalog
-	// CatalogAt returns a catalog of at least the given version.
-	CatalogAt(ctx context.Context, version uint64) (*catalog.Catalog, error)
-}
-
-// Executor runs query fragments, and merges their results at relays.
-type Executor interface {
-	scan.Executor
-	// Combine appends to out one partial result that stands for all the given ones.
-	Combine(ctx context.Context, fragment, args []byte, results [][]byte, out []byte) ([]byte, error)
-}
-
-// Meter is told what each range costs this node.
-type Meter interface {
-	RecordRead(id topology.RangeID, whole, served keys.Span, elapsed time.Duration)
-	RecordMiss(id topology.RangeID)
-	RecordWrite(id topology.RangeID, span keys.Span, readings int)
-}
-
-// Network carries messages to the Receive of other Routers. It may lose, delay
-// and reorder them, but never repeats one. Its methods must not block, nor keep
-// the message. An error means that the message certainly will not arrive.
-type Network interface {
-	Send(to topology.NodeID, message []byte) error
-	// SendBulk is for large messages, which must not delay the others.
-	SendBulk(to topology.NodeID, message []byte) error
-}
-
 // Router implements cluster.Reader and cluster.Writer.
 type Router struct {
-	config Config
-
-	peers                peers
-	work                 workTable
-	busy                 busyMeter
-	calls                callTable
-	serving              servingTable
-	light, heavy         lane
-	refresher            refresher
-	finishing            requestSet
-	lightGate, heavyGate gate
-	turnstile            turnstile
-	// returns has the times at which refused nodes may ask again, and refusals those at
-	// which this node's clients are told.
-	returns, refusals timetable
-	// reading and asking count the reads and the writes that this node's clients have under way.
-	reading, asking atomic.Int64
-	// parked counts the reads that wait here for a stamp to be closed.
-	parked   atomic.Int64
-	counters counters
-
-	readJobs, servings, buffers sync.Pool
-
-	// background ends when the Router is closed.
-	background context.Context
-	stop       context.CancelFunc
+	*ask.Asker
+	*txn.Coordinator
+	*readings.Writer
+	admission *admission.Controller
+	server    *serve.Server
 }
 
 // New returns a Router that is ready for Receive.
 func New(config Config) *Router {
-	if config.FanOut == 0 {
-		config.FanOut = DefaultFanOut
+	if config.Copies == nil {
+		config.Copies = onlyReplicas{config.Host}
 	}
-	r := &Router{config: config}
-	r.peers.nodes = map[topology.NodeID]*peer{}
-	// Replies to an earlier run of this node must not match this run's calls.
-	r.calls = callTable{last: config.Scheduler.Random() >> 1, waiting: map[uint64]*inbox{}}
-	r.serving.requests = map[servedRequest]servedCall{}
-	r.turnstile.queue.slots = 1
-	r.light.slots = config.Cores
-	r.heavy.slots = min(max(config.Cores/2, 1), maxHeavySlots)
-	r.lightGate = gate{slots: config.Cores, least: minServing * config.Cores, most: maxServing * config.Cores}
-	r.heavyGate = gate{slots: r.heavy.slots, least: maxServingHeavy, most: maxServingHeavy}
-	r.readJobs.New = func() any { return new(readJob) }
-	r.servings.New = func() any { return new(serving) }
-	r.finishing.ids = map[command.RequestID]struct{}{}
-	r.buffers.New = func() any { return new([]byte) }
-	r.background, r.stop = context.WithCancel(context.Background())
+	r := &Router{admission: admission.New(config.Node, config.Cores, config.Scheduler)}
+	sender := &protocol.Sender{Node: config.Node, Network: config.Network, Loopback: r.Receive}
+	r.Asker = ask.New(ask.Config{
+		Node: config.Node, Copies: config.Copies, Directory: config.Directory, Clock: config.Clock, Catalogs: config.Catalogs,
+		Scheduler: config.Scheduler, Sender: sender, Admission: r.admission,
+		Nodes: config.Nodes, FanOut: cmp.Or(config.FanOut, DefaultFanOut),
+		ServeInline: func(ctx context.Context, asked *protocol.Query, pieces []protocol.Piece, use func(*protocol.ReadReply) error) error {
+			return r.server.ServeInline(ctx, asked, pieces, use)
+		},
+	})
+	r.Coordinator = txn.New(r.Asker, r.admission, config.Scheduler)
+	r.Writer = readings.New(r.Asker, r.Coordinator, r.admission, config.Scheduler)
+	r.server = serve.New(serve.Config{
+		Node: config.Node, Cores: config.Cores, Host: config.Host, Copies: config.Copies, Open: config.Open, Directory: config.Directory,
+		Executor: config.Executor, Meter: config.Meter, Scheduler: config.Scheduler, Sender: sender, Admission: r.admission,
+		Asker: r.Asker, Transactions: r.Coordinator,
+	})
 	return r
 }
 
+// onlyReplicas is the ask.Copies of a node that follows no range.
+type onlyReplicas struct{ *replica.Host }
+
+func (onlyReplicas) Asked(*topology.Range) {}
+
 // Close cancels the work that the Router does for other nodes and in the background.
 func (r *Router) Close() {
-	r.stop()
-	r.serving.cancelAll()
+	r.Asker.Close()
+	r.Coordinator.Close()
+	r.server.Close()
 }
 
-// Snapshot fixes what a statement that has already arrived will see.
-func (r *Router) Snapshot(ctx context.Context) (cluster.Snapshot, error) {
-	return r.SnapshotBy(ctx, r.config.Clock.Read)
-}
-
-// ClockRead returns a reading of the clock.
-type ClockRead = func(context.Context) (clock.Reading, error)
-
-// SnapshotBy is Snapshot with a read of the clock that began after the statement arrived.
-func (r *Router) SnapshotBy(ctx context.Context, read ClockRead) (cluster.Snapshot, error) {
-	reading, err := within(ctx, r, "the cluster clock", read)
-	if err != nil {
-		return cluster.Snapshot{}, err
+// Receive takes a message from another node's Router. It neither blocks nor keeps
+// the message, and ignores one that it cannot read.
+func (r *Router) Receive(from topology.NodeID, message []byte) {
+	in := wire.NewReader(message)
+	kind, id := protocol.Kind(in.Byte()), in.Fixed()
+	body := in.Take(in.Len())
+	switch {
+	case in.Err() != nil:
+	case kind == protocol.KindReply:
+		r.ReceiveReply(from, id, bytes.Clone(body))
+	case kind == protocol.KindAlive:
+		r.ReceiveAlive(from, id, body)
+	default:
+		r.server.Receive(from, kind, id, body)
 	}
-	return r.SnapshotAt(ctx, reading)
 }
 
-// SnapshotAt is SnapshotBy with a read that has already been answered.
-func (r *Router) SnapshotAt(ctx context.Context, reading clock.Reading) (cluster.Snapshot, error) {
-	current, err := r.catalogAt(ctx, reading.Version)
-	if err != nil {
-		return cluster.Snapshot{}, err
-	}
-	cutoff := current.Settings.Cutoff(reading.SafeWall)
-	return cluster.Snapshot{Stamp: reading.Stamp, Now: reading.Wall, Cutoff: cutoff, Catalog: current}, nil
+// AwaitTurn returns once the node has time for about that much text of readings, or with
+// code 53000 if it is overloaded.
+func (r *Router) AwaitTurn(ctx context.Context, textBytes int64) error {
+	return r.admission.AwaitTurn(ctx, textBytes)
 }
+
+// Backlog estimates how long a light read would now wait for its turn on this node.
+func (r *Router) Backlog() time.Duration { return r.admission.Backlog() }
 
 // Stats counts what a Router has done since it started.
 type Stats struct {
-	// Reads asked Nodes nodes in all.
-	Reads, Nodes uint64
-	// Requests counts the messages that asked a node to read or write.
-	Requests uint64
-	// Hedges counts the late requests that were also sent to another replica.
-	Hedges uint64
-	// Stalls counts the requests that a node left without any sign of life.
-	Stalls uint64
+	ask.Stats
 	// Shed counts the requests that this node refused because it was overloaded.
 	Shed uint64
 	// Unfinished counts the times that intents were left for a later reader or writer.
 	Unfinished uint64
 }
 
-type counters struct {
-	reads, nodes, requests, hedges, stalls, shed, unfinished atomic.Uint64
-}
-
 // Stats returns the Router's counters.
 func (r *Router) Stats() Stats {
-	c := &r.counters
-	return Stats{
-		Reads: c.reads.Load(), Nodes: c.nodes.Load(), Requests: c.requests.Load(), Hedges: c.hedges.Load(),
-		Stalls: c.stalls.Load(), Shed: c.shed.Load(), Unfinished: c.unfinished.Load(),
-	}
-}
-
-func (r *Router) now() time.Duration { return r.config.Scheduler.Now() }
-
-// sleep returns after about the given time, or with ctx's error.
-func (r *Router) sleep(ctx context.Context, length time.Duration) error {
-	r.config.Scheduler.NewSignal().Wait(ctx, length)
-	return ctx.Err()
-}
-
-// maxPooledBuffer keeps one huge message from pinning its memory.
-const maxPooledBuffer = 4 << 20
-
-func (r *Router) takeBuffer() *[]byte {
-	buffer, _ := r.buffers.Get().(*[]byte)
-	*buffer = (*buffer)[:0]
-	return buffer
-}
-
-func (r *Router) returnBuffer(buffer *[]byte) {
-	if cap(*buffer) <= maxPooledBuffer {
-		r.buffers.Put(buffer)
-	}
+	return Stats{r.Asker.Stats(), r.admission.ShedCount(), r.Unfinished()}
 }

@@ -72,7 +72,7 @@ type replicaPort struct{ port }
 func (p replicaPort) Send(to topology.NodeID, frame []byte)     { _ = p.send(to, frame) }
 func (p replicaPort) SendBulk(to topology.NodeID, frame []byte) { _ = p.send(to, frame) }
 
-// routerPort is a router.Network.
+// routerPort is a protocol.Network.
 type routerPort struct{ port }
 
 func (p routerPort) Send(to topology.NodeID, message []byte) error { return p.send(to, message) }

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"shoal/internal/router"
+	"shoal/internal/router/sched"
 )
 
 // maxSpins is far more looks at the timers than any one moment needs.
@@ -110,7 +110,7 @@ type task struct {
 // killed is the panic that unwinds the tasks of a dead process.
 type killed struct{}
 
-// tasks is the router.Scheduler of a process.
+// tasks is the sched.Scheduler of a process.
 type tasks struct{ *process }
 
 func (p tasks) Random() uint64 { return p.random.Uint64() }
@@ -159,7 +159,7 @@ func (p tasks) WithTimeout(ctx context.Context, limit time.Duration) (context.Co
 
 func (p tasks) Yield() { p.sleep(0) }
 
-func (p tasks) NewSignal() router.Signal { return &signal{process: p.process} }
+func (p tasks) NewSignal() sched.Signal { return &signal{process: p.process} }
 
 type signal struct {
 	process  *process

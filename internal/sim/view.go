@@ -8,14 +8,14 @@ import (
 	"shoal/internal/catalog"
 	"shoal/internal/keys"
 	"shoal/internal/machine"
-	"shoal/internal/router"
+	"shoal/internal/router/serve"
 	"shoal/internal/scan"
 	"shoal/internal/storage"
 	"shoal/internal/storage/command"
 	"shoal/internal/wire"
 )
 
-// view is a router.View of the model.
+// view is a serve.View of the model.
 type view struct {
 	server   *server
 	read     storage.Read
@@ -23,7 +23,7 @@ type view struct {
 	archive  archive
 }
 
-func openView(data machine.Range, read storage.Read) (router.View, error) {
+func openView(data machine.Range, read storage.Read) (serve.View, error) {
 	r := data.(*storedRange)
 	r.use()
 	r.store.server.views++
@@ -166,7 +166,7 @@ func readAnswers(result []byte, answers []answer) ([]answer, error) {
 	return answers, in.Err()
 }
 
-// executor is a router.Executor that gives an answer for each device.
+// executor is a serve.Executor that gives an answer for each device.
 type executor struct{}
 
 var errPageFull = errors.New("the page is full")

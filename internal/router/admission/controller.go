@@ -1,0 +1,82 @@
+// Package admission decides which work a node takes on, and when it runs.
+//
+// Every queue in it is bounded, and what does not fit gets code 53000. It never affects an
+// answer. Any goroutine may call a Controller.
+package admission
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"shoal/internal/router/sched"
+	"shoal/internal/topology"
+)
+
+// Controller decides which work a node takes on, and when it runs.
+type Controller struct {
+	node      topology.NodeID
+	cores     int
+	scheduler sched.Scheduler
+
+	light, heavy         lane
+	lightGate, heavyGate Gate
+	turnstile            turnstile
+	// returns has the times at which refused nodes may ask again, and refusals those at
+	// which this node's clients are told.
+	returns, refusals timetable
+	// reading and writing count the reads and the writes that this node's clients have under way.
+	reading, writing atomic.Int64
+	shedCount        atomic.Uint64
+
+	mutex     sync.Mutex
+	dismissed map[topology.NodeID]time.Duration
+}
+
+// New returns the Controller of a node that may use so many cores.
+func New(node topology.NodeID, cores int, scheduler sched.Scheduler) *Controller {
+	c := &Controller{node: node, cores: cores, scheduler: scheduler, dismissed: map[topology.NodeID]time.Duration{}}
+	c.turnstile.queue.slots = 1
+	c.light.slots = cores
+	c.heavy.slots = min(max(cores/2, 1), maxHeavySlots)
+	c.lightGate = Gate{slots: cores, least: minServing * cores, most: maxServing * cores}
+	c.heavyGate = Gate{slots: c.heavy.slots, least: maxServingHeavy, most: maxServingHeavy}
+	return c
+}
+
+func (c *Controller) now() time.Duration { return c.scheduler.Now() }
+
+// HeavySlots returns how many heavy scans run at once.
+func (c *Controller) HeavySlots() int { return c.heavy.slots }
+
+// Backlog estimates how long a light read would now wait for its turn on this node.
+func (c *Controller) Backlog() time.Duration { return c.lightGate.backlog() }
+
+// RefusedAfter reports whether the node has refused a light read since the given time.
+func (c *Controller) RefusedAfter(moment time.Duration) bool { return c.lightGate.refusedAfter(moment) }
+
+// BeginRead counts a client's read, unless there are too many. EndRead follows.
+func (c *Controller) BeginRead() error { return c.admitTo(&c.reading) }
+
+// EndRead undoes BeginRead.
+func (c *Controller) EndRead() { c.reading.Add(-1) }
+
+// BeginWrite counts a client's write, unless there are too many. EndWrite follows.
+func (c *Controller) BeginWrite() error { return c.admitTo(&c.writing) }
+
+// EndWrite undoes BeginWrite.
+func (c *Controller) EndWrite() { c.writing.Add(-1) }
+
+// ShedCount returns how many requests the node has refused because it was overloaded.
+func (c *Controller) ShedCount() uint64 { return c.shedCount.Load() }
+
+// Dismiss returns when a node whose read is being refused may ask again. The requests
+// that it already had on their way get the same answer.
+func (c *Controller) Dismiss(node topology.NodeID, now time.Duration) time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.dismissed[node] <= now {
+		c.dismissed[node] = c.returns.book(now+MinRest, now+maxRest, returnGap)
+	}
+	return c.dismissed[node]
+}

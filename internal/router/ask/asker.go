@@ -1,0 +1,123 @@
+// Package ask takes reads and commands to the replicas that can serve them.
+//
+// The results of a read cover each asked key exactly once. The directory, suspicions and
+// timings only choose whom to ask. Any goroutine may call an Asker, and each read or write
+// runs on its caller's goroutine.
+package ask
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"shoal/internal/catalog"
+	"shoal/internal/clock"
+	"shoal/internal/directory"
+	"shoal/internal/keys"
+	"shoal/internal/replica"
+	"shoal/internal/router/admission"
+	"shoal/internal/router/protocol"
+	"shoal/internal/router/sched"
+	"shoal/internal/topology"
+)
+
+// Config is what an Asker needs from the node around it.
+type Config struct {
+	Node      topology.NodeID
+	Copies    Copies
+	Directory *directory.Directory
+	Clock     Clock
+	Catalogs  Catalogs
+	Scheduler sched.Scheduler
+	Sender    *protocol.Sender
+	Admission *admission.Controller
+	// ServeInline serves pieces from the local replicas, on the caller's goroutine.
+	// The reply is valid only during use.
+	ServeInline func(ctx context.Context, asked *protocol.Query, pieces []protocol.Piece, use func(*protocol.ReadReply) error) error
+	// Nodes, if set, returns the size of the cluster.
+	Nodes func() int
+	// FanOut is the most nodes that a read asks directly.
+	FanOut int
+}
+
+// Copies finds what this node can read without asking another.
+type Copies interface {
+	// Lookup, Overlapping and AwaitClosed are those of replica.Host.
+	Lookup(key keys.Key) *replica.Local
+	Overlapping(span keys.Span, dst []*replica.Local) []*replica.Local
+	AwaitClosed(id topology.RangeID, stamp topology.Stamp, done func())
+	// Asked reports a read of a range of which the node has no copy. It must not block.
+	Asked(described *topology.Range)
+}
+
+// Clock is the cluster clock.
+type Clock interface {
+	Read(ctx context.Context) (clock.Reading, error)
+	// Await returns once some read of the clock has returned at least stamp.
+	Await(ctx context.Context, stamp topology.Stamp) error
+}
+
+// Catalogs supplies the catalog.
+type Catalogs interface {
+	// Catalog returns the newest at hand.
+	Catalog() *catalog.Catalog
+	// CatalogAt returns a catalog of at least the given version.
+	CatalogAt(ctx context.Context, version uint64) (*catalog.Catalog, error)
+}
+
+// Asker takes reads and commands to the replicas that can serve them.
+type Asker struct {
+	config    Config
+	admission *admission.Controller
+	sender    *protocol.Sender
+
+	peers     peers
+	work      workTable
+	calls     callTable
+	refresher refresher
+	counters  counters
+	readJobs  sync.Pool
+
+	// background ends when the Asker is closed.
+	background context.Context
+	stop       context.CancelFunc
+}
+
+// New returns an Asker that is ready for replies.
+func New(config Config) *Asker {
+	a := &Asker{config: config, admission: config.Admission, sender: config.Sender}
+	a.peers.nodes = map[topology.NodeID]*peer{}
+	// Replies to an earlier run of this node must not match this run's calls.
+	a.calls = callTable{last: config.Scheduler.Random() >> 1, waiting: map[uint64]*inbox{}}
+	a.readJobs.New = func() any { return new(readJob) }
+	a.background, a.stop = context.WithCancel(context.Background())
+	return a
+}
+
+// Close cancels the work that the Asker does in the background.
+func (a *Asker) Close() { a.stop() }
+
+// Stats counts what an Asker has done since it started.
+type Stats struct {
+	// Reads asked Nodes nodes in all.
+	Reads, Nodes uint64
+	// Requests counts the messages that asked a node to read or write.
+	Requests uint64
+	// Hedges counts the late requests that were also sent to another replica.
+	Hedges uint64
+	// Stalls counts the requests that a node left without any sign of life.
+	Stalls uint64
+}
+
+type counters struct {
+	reads, nodes, requests, hedges, stalls atomic.Uint64
+}
+
+// Stats returns the Asker's counters.
+func (a *Asker) Stats() Stats {
+	c := &a.counters
+	return Stats{Reads: c.reads.Load(), Nodes: c.nodes.Load(), Requests: c.requests.Load(), Hedges: c.hedges.Load(), Stalls: c.stalls.Load()}
+}
+
+func (a *Asker) now() time.Duration { return a.config.Scheduler.Now() }

@@ -1,0 +1,211 @@
+package ask
+
+import (
+	"slices"
+	"time"
+
+	"shoal/internal/keys"
+	"shoal/internal/router/deadline"
+	"shoal/internal/router/protocol"
+	"shoal/internal/router/tiling"
+	"shoal/internal/topology"
+)
+
+const (
+	// A call that has been quiet for probeInterval is probed. It has stalled if no
+	// answer comes for stallAfter, which stretches for a node that is known to be slow.
+	probeInterval = 30 * time.Millisecond
+	stallAfter    = 30 * time.Millisecond
+	maxStallAfter = 750 * time.Millisecond
+	// maxProbeInterval is where the probes of an old call level off.
+	maxProbeInterval = 200 * time.Millisecond
+	// lossCheckInterval is the least time between probes of a call to a node that is alive.
+	lossCheckInterval = 250 * time.Millisecond
+	// maxStallDoublings bounds how far a fetch's own false alarms stretch stallAfter.
+	maxStallDoublings = 3
+	// maxHedges is how many of a fetch's calls may be hedged.
+	maxHedges = 4
+)
+
+// call is one request to one node.
+type call struct {
+	id    uint64
+	node  topology.NodeID
+	spans []keys.Span
+	// timed calls are light reads. They may be hedged, and measure the node's speed.
+	timed bool
+	// expected is how long such a read usually works.
+	expected time.Duration
+	// idle is how long the node was asked to wait, during which it is not probed.
+	idle time.Duration
+	// cancelable calls are worth a message to stop them.
+	cancelable bool
+	// relayed calls ask the node to pass the read on.
+	relayed bool
+	// large means that the request took the bulk lane.
+	large bool
+	// long means that the node has worked on it for LongWork.
+	long bool
+
+	// heard is when the node last said anything of the call, and probed when it was last asked.
+	sent, heard, probed time.Duration
+	// unanswered is when the node was found quiet and probed, or 0 if it has spoken since.
+	unanswered, nextProbe time.Duration
+	// hedgeAt is 0 once the call can no longer be hedged.
+	hedgeAt time.Duration
+	// Others are asked for the keys of a hedged or stalled call. Its reply still counts.
+	hedged, stalled bool
+}
+
+func (e *fetch) inbox() *inbox {
+	if e.box == nil {
+		e.box = &inbox{signal: e.asker.config.Scheduler.NewSignal()}
+	}
+	return e.box
+}
+
+func (e *fetch) receive(work job) error {
+	if len(e.calls) == 0 {
+		return nil
+	}
+	for _, word := range e.asker.calls.collect(e.box) {
+		i := slices.IndexFunc(e.calls, func(c *call) bool { return c.id == word.id })
+		if i < 0 {
+			continue
+		}
+		answered := e.calls[i]
+		if word.progress == protocol.CallUnknown {
+			// A probe overtakes a large request, and sending that again would only lengthen
+			// the queue that it waits in.
+			inTransit := answered.large && word.at-answered.sent < protocol.TransitLimit
+			if !inTransit && !answered.stalled {
+				e.stall(answered)
+			}
+			continue
+		}
+		answered.heard, answered.unanswered, answered.stalled = word.at, 0, false
+		if word.progress == protocol.CallLong {
+			answered.long = true
+			e.deadline.NoteWork(deadline.LongWork)
+		}
+		if word.reply == nil {
+			continue
+		}
+		e.calls = slices.Delete(e.calls, i, i+1)
+		e.asker.calls.close(answered.id)
+		if err := work.answer(answered, word.reply); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// send makes a call whose message is a header and what appendBody adds.
+func (e *fetch) send(c *call, kind protocol.Kind, appendBody func([]byte) []byte) {
+	a, now := e.asker, e.asker.now()
+	c.id, c.sent, c.heard = a.calls.open(e.inbox()), now, now
+	c.nextProbe = now + c.idle + min(max(probeInterval, 2*a.peers.expect(c.node, now)), maxProbeInterval)
+	e.pass(c.node, c.spans...)
+	buffer := a.sender.TakeBuffer()
+	defer a.sender.ReturnBuffer(buffer)
+	*buffer = appendBody(protocol.AppendHeader(*buffer, kind, c.id))
+	c.large = len(*buffer) >= protocol.BulkBytes
+	if !a.sender.Send(c.node, *buffer) {
+		a.calls.close(c.id)
+		e.again = true
+		return
+	}
+	a.counters.requests.Add(1)
+	if c.timed {
+		c.hedgeAt = now + c.idle/2 + a.peers.asked(c.node, now) + 2*c.expected
+	}
+	e.calls = append(e.calls, c)
+}
+
+// watchCalls probes quiet calls, and stops counting on late ones.
+func (e *fetch) watchCalls(now time.Duration) {
+	a := e.asker
+	for _, c := range e.calls {
+		if c.stalled {
+			continue
+		}
+		if c.unanswered != 0 && a.peers.heardAfter(c.node, c.unanswered) {
+			c.unanswered = 0
+		}
+		if a.peers.isSuspect(c.node) || (c.unanswered != 0 && now >= e.stallsAt(c, now)) {
+			a.peers.suspect(c.node, c.unanswered)
+			e.stall(c)
+			continue
+		}
+		if now >= c.nextProbe {
+			e.probe(c, now)
+		}
+		if c.hedgeAt != 0 && now >= c.hedgeAt {
+			c.hedgeAt = 0
+			if c.hedged = e.hedges < maxHedges && a.peers.spendHedge(); c.hedged {
+				e.hedges++
+				a.counters.hedges.Add(1)
+			}
+		}
+	}
+}
+
+// probe asks after a call if its node is quiet, and has not just been probed. A call
+// to a node that is alive can only have been lost, which is rare, and is checked seldom.
+func (e *fetch) probe(c *call, now time.Duration) {
+	peers := &e.asker.peers
+	delay := peers.delay(c.node, now)
+	interval := min(max((now-c.sent)/4, probeInterval, 2*delay), maxProbeInterval)
+	c.nextProbe = now + interval
+	quiet := !peers.heardAfter(c.node, now-interval)
+	if quiet && c.unanswered == 0 {
+		c.unanswered = now
+	}
+	lossCheck := min(max(lossCheckInterval, (now-c.sent)/2, 4*delay), protocol.TransitLimit)
+	if (quiet && peers.spendProbe(c.node, now)) || now-max(c.sent, c.probed) >= lossCheck {
+		c.probed = now
+		e.asker.probe(c.node, c.id, now)
+	}
+}
+
+// stall stops counting on a call.
+func (e *fetch) stall(c *call) {
+	c.stalled = true
+	e.stalls++
+	e.asker.counters.stalls.Add(1)
+	e.noteTrouble(c.spans[0], c.heard)
+	if c.long && tiling.SpanSet(c.spans).Contains(e.trouble.Start) {
+		// Whatever trouble came before the scan had ended.
+		e.troubleSince = c.heard
+	}
+}
+
+// stallsAt counts from a probe, not from the call, so that a node which was itself
+// paused blames nobody. It allows for the probe's wait for its turn, and its round trip.
+func (e *fetch) stallsAt(c *call, now time.Duration) time.Duration {
+	return c.unanswered + min(stallAfter<<min(e.stalls, maxStallDoublings)+6*e.asker.peers.delay(c.node, now), maxStallAfter)
+}
+
+// callFor returns the oldest call for key that has not stalled, or nil.
+func (e *fetch) callFor(key keys.Key) *call {
+	for _, c := range e.calls {
+		if !c.stalled && tiling.SpanSet(c.spans).Contains(key) {
+			return c
+		}
+	}
+	return nil
+}
+
+func (e *fetch) abandonCalls() {
+	a := e.asker
+	for _, c := range e.calls {
+		a.calls.close(c.id)
+		if c.timed {
+			now := a.now()
+			a.peers.abandoned(c.node, now, now-c.sent-c.expected)
+		}
+		if c.cancelable {
+			a.sender.Send(c.node, protocol.AppendHeader(nil, protocol.KindCancel, c.id))
+		}
+	}
+}

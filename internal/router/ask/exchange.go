@@ -1,0 +1,97 @@
+package ask
+
+import (
+	"sync"
+	"time"
+
+	"shoal/internal/router/protocol"
+	"shoal/internal/router/sched"
+	"shoal/internal/topology"
+	"shoal/internal/wire"
+)
+
+// Disconnected reports that the connection to a node broke, or could not be made.
+func (a *Asker) Disconnected(node topology.NodeID) { a.peers.suspect(node, a.now()) }
+
+// probe asks for a sign of life, and about the call with the given id unless it is 0.
+func (a *Asker) probe(node topology.NodeID, id uint64, now time.Duration) {
+	a.sender.Send(node, wire.AppendInt(protocol.AppendHeader(nil, protocol.KindProbe, id), int64(now)))
+}
+
+// ReceiveReply takes the reply to a call, and keeps body.
+func (a *Asker) ReceiveReply(from topology.NodeID, id uint64, body []byte) {
+	now := a.now()
+	a.peers.heard(from, now)
+	a.calls.deliver(delivery{id: id, at: now, reply: body})
+}
+
+// ReceiveAlive takes the answer to a probe.
+func (a *Asker) ReceiveAlive(from topology.NodeID, id uint64, body []byte) {
+	in := wire.NewReader(body)
+	state, backlog, probed := protocol.Progress(in.Byte()), time.Duration(in.Int()), time.Duration(in.Int())
+	if in.Err() != nil {
+		return
+	}
+	now := a.now()
+	a.peers.heard(from, now)
+	a.peers.echoed(from, now, now-probed, backlog)
+	a.calls.deliver(delivery{id: id, at: now, progress: state})
+}
+
+// delivery is word of a call.
+type delivery struct {
+	id uint64
+	at time.Duration
+	// reply is nil if the node only answered a probe, with progress.
+	reply    []byte
+	progress protocol.Progress
+}
+
+// inbox holds the deliveries that a fetch has not looked at yet.
+type inbox struct {
+	signal sched.Signal
+	// deliveries is guarded by the callTable's mutex.
+	deliveries []delivery
+}
+
+// callTable finds the fetch that waits for a call.
+type callTable struct {
+	mutex   sync.Mutex
+	last    uint64
+	waiting map[uint64]*inbox
+}
+
+// open returns a new call id, which is never 0.
+func (t *callTable) open(box *inbox) uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.last++
+	t.waiting[t.last] = box
+	return t.last
+}
+
+func (t *callTable) close(id uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.waiting, id)
+}
+
+func (t *callTable) deliver(word delivery) {
+	t.mutex.Lock()
+	box := t.waiting[word.id]
+	if box != nil {
+		box.deliveries = append(box.deliveries, word)
+	}
+	t.mutex.Unlock()
+	if box != nil && word.reply != nil {
+		box.signal.Notify()
+	}
+}
+
+func (t *callTable) collect(box *inbox) []delivery {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	collected := box.deliveries
+	box.deliveries = nil
+	return collected
+}

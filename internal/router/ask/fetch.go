@@ -1,0 +1,271 @@
+package ask
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"shoal/internal/keys"
+	"shoal/internal/router/admission"
+	"shoal/internal/router/deadline"
+	"shoal/internal/router/tiling"
+	"shoal/internal/sqlstate"
+	"shoal/internal/topology"
+)
+
+const (
+	// A round lasts at least half the trouble's age, within these bounds, so that a
+	// range in trouble gets few requests for each that a client made.
+	minPause, maxPause = 2 * time.Millisecond, 250 * time.Millisecond
+	// maxSleep bounds how late a fetch notices that its time is up.
+	maxSleep = 30 * time.Millisecond
+	// refreshAfter is how long hints get to end the trouble before the meta range is asked.
+	refreshAfter = 10 * time.Millisecond
+)
+
+// job is what makes a fetch a read or a write.
+type job interface {
+	// ask sends calls for keys that no call is expected to cover.
+	ask(ctx context.Context, unasked tiling.SpanSet) error
+	// answer takes the reply to a call.
+	answer(answered *call, reply []byte) error
+	// overdue reports whether the trouble has lasted too long.
+	overdue(now time.Duration) bool
+	// blame returns the error for a fetch that ends in trouble.
+	blame() error
+}
+
+// fetch gets each key of some spans served exactly once, by whichever node can.
+//
+// It works in rounds. A round asks each replica of a range at most once. When
+// some keys have no replica left, the fetch is stuck, and starts another round
+// after a pause. A fetch belongs to one task.
+type fetch struct {
+	asker    *Asker
+	deadline deadline.Deadline
+	// quietSince is when the fetch first waited since its last result, or 0.
+	quietSince time.Duration
+	tiling     tiling.Tiling
+	calls      []*call
+	// box is nil until the first call.
+	box *inbox
+	// passed holds the keys that each node has been asked for in this round.
+	passed []passedKeys
+	// nextRound is when the next round starts, or 0 if the fetch is not stuck.
+	nextRound, roundBegan time.Duration
+	// trouble is the oldest missing span that some node failed to serve, and is
+	// empty if there is none. troubleUntil is when the last trouble ended.
+	trouble                    keys.Span
+	troubleSince, troubleUntil time.Duration
+	// wary means that a node which has long been quiet counts as a suspect.
+	wary bool
+	// again means that the job has made progress without a call, and has more to ask.
+	again          bool
+	stalls, hedges int
+	unasked        tiling.SpanSet
+}
+
+type passedKeys struct {
+	node topology.NodeID
+	keys tiling.SpanSet
+}
+
+// reset prepares the fetch, and keeps the memory of its slices.
+func (e *fetch) reset(asker *Asker, spans []keys.Span, ordered bool) {
+	*e = fetch{asker: asker, tiling: tiling.Tiling{Missing: e.tiling.Missing[:0], Ordered: ordered}, unasked: e.unasked[:0]}
+	for _, span := range spans {
+		e.tiling.Missing.Add(span)
+	}
+}
+
+// run returns nil once the tiling is complete.
+func (e *fetch) run(ctx context.Context, work job) error {
+	defer e.abandonCalls()
+	e.deadline = deadline.Of(ctx)
+	for {
+		if err := e.receive(work); err != nil || e.tiling.Complete() {
+			return err
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		now := e.asker.now()
+		e.watchCalls(now)
+		if ended := e.deadline.Ended(); e.inTrouble() && (ended || work.overdue(now)) {
+			return e.deadline.Explain(work.blame())
+		} else if ended {
+			return deadline.OutOfTime()
+		}
+		if e.nextRound != 0 && now >= e.nextRound {
+			e.startRound(now)
+		}
+		e.again = false
+		if err := work.ask(ctx, e.findUnasked()); err != nil || e.tiling.Complete() {
+			return err
+		}
+		if !e.again {
+			e.wait(ctx, e.wakeAt(now))
+		}
+	}
+}
+
+// wait charges the request for no more than it meant to wait. The rest was this node's
+// own stall.
+func (e *fetch) wait(ctx context.Context, until time.Duration) {
+	began := e.asker.now()
+	e.quietSince = cmp.Or(e.quietSince, began)
+	e.inbox().signal.Wait(ctx, until-began)
+	e.deadline.NoteWait(min(e.asker.now(), until) - max(began, e.quietSince+deadline.PromptAnswer))
+}
+
+// accept reports whether a result for spans counts, as tiling.accept describes.
+func (e *fetch) accept(spans []keys.Span) bool {
+	accepted := e.tiling.Accept(spans)
+	if accepted {
+		e.quietSince = 0
+	}
+	return accepted
+}
+
+func (e *fetch) wakeAt(now time.Duration) time.Duration {
+	wake := now + maxSleep
+	if e.nextRound != 0 {
+		wake = min(wake, e.nextRound)
+	}
+	for _, c := range e.calls {
+		if c.stalled {
+			continue
+		}
+		wake = min(wake, c.nextProbe)
+		if c.hedgeAt != 0 {
+			wake = min(wake, c.hedgeAt)
+		}
+		if c.unanswered != 0 {
+			wake = min(wake, e.stallsAt(c, now))
+		}
+	}
+	return wake
+}
+
+func (e *fetch) findUnasked() tiling.SpanSet {
+	e.unasked = append(e.unasked[:0], e.tiling.Missing...)
+	for _, c := range e.calls {
+		if c.hedged || c.stalled {
+			continue
+		}
+		for _, span := range c.spans {
+			e.unasked.Remove(span)
+		}
+	}
+	return e.unasked
+}
+
+// passedTo returns nil if node has not been asked in this round.
+func (e *fetch) passedTo(node topology.NodeID) *tiling.SpanSet {
+	for i := range e.passed {
+		if e.passed[i].node == node {
+			return &e.passed[i].keys
+		}
+	}
+	return nil
+}
+
+// pass keeps node from being asked for spans again in this round.
+func (e *fetch) pass(node topology.NodeID, spans ...keys.Span) {
+	if e.passedTo(node) == nil {
+		e.passed = append(e.passed, passedKeys{node: node})
+	}
+	passed := e.passedTo(node)
+	for _, span := range spans {
+		passed.Add(span)
+	}
+}
+
+// unpass undoes pass.
+func (e *fetch) unpass(node topology.NodeID, spans ...keys.Span) {
+	if passed := e.passedTo(node); passed != nil {
+		for _, span := range spans {
+			passed.Remove(span)
+		}
+	}
+}
+
+// mayAsk reports whether node is still worth asking for key in this round. A
+// suspect is not: it is probed instead, and cleared as soon as it answers.
+func (e *fetch) mayAsk(node topology.NodeID, key keys.Key, now time.Duration) bool {
+	if passed := e.passedTo(node); passed != nil && passed.Contains(key) {
+		return false
+	}
+	if node == e.asker.config.Node {
+		return true
+	}
+	suspected, probeDue := e.asker.peers.checkSuspect(node, now, e.wary)
+	if probeDue {
+		e.asker.probe(node, 0, now)
+	}
+	return !suspected
+}
+
+// stuck records that no node is left to ask for span in this round.
+func (e *fetch) stuck(span keys.Span, now time.Duration) {
+	e.noteTrouble(span, now)
+	if e.nextRound == 0 {
+		e.nextRound = max(e.roundBegan+e.backoff(now), now+minPause)
+		if now-e.troubleSince >= refreshAfter {
+			e.asker.refresh(span)
+		}
+	}
+}
+
+// backoff returns half the age of the trouble, or 0 if there is none.
+func (e *fetch) backoff(now time.Duration) time.Duration {
+	if !e.inTrouble() {
+		return 0
+	}
+	return min((now-e.troubleSince)/2, maxPause)
+}
+
+func (e *fetch) startRound(now time.Duration) {
+	e.nextRound, e.roundBegan, e.passed = 0, now, e.passed[:0]
+	for _, c := range e.calls {
+		if !c.stalled {
+			e.pass(c.node, c.spans...)
+		}
+	}
+}
+
+func (e *fetch) noteTrouble(span keys.Span, since time.Duration) {
+	if e.inTrouble() {
+		return
+	}
+	// When one of several ranges recovers late, the others have been failing all along.
+	if e.troubleUntil-e.troubleSince < deadline.ElectionTime || since-e.troubleUntil > deadline.ElectionTime {
+		e.troubleSince = since
+	}
+	e.trouble = span
+}
+
+func (e *fetch) inTrouble() bool {
+	if !e.trouble.Empty() && !e.tiling.Missing.Contains(e.trouble.Start) {
+		e.trouble, e.troubleUntil = keys.Span{}, e.asker.now()
+	}
+	return !e.trouble.Empty()
+}
+
+// giveUpAt returns when the trouble will have lasted too long.
+func (e *fetch) giveUpAt(now time.Duration) time.Duration {
+	return now + e.deadline.LeftForTrouble(now-e.troubleSince)
+}
+
+// unserved returns the error for trouble that no node has given a reason for. Silence
+// from nodes that are known to be overloaded says nothing of their majority.
+func (e *fetch) unserved() *sqlstate.Error {
+	if node := e.asker.strained(e.trouble.Start); node != 0 {
+		return admission.Overloaded(node)
+	}
+	span := e.trouble
+	if entry, found := e.asker.config.Directory.Lookup(span.Start); found {
+		span = entry.Span
+	}
+	return sqlstate.Errorf(sqlstate.Unavailable, "the range %s has no majority that this node can reach", span)
+}

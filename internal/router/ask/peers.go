@@ -1,0 +1,291 @@
+package ask
+
+import (
+	"cmp"
+	"math"
+	"sync"
+	"time"
+
+	"shoal/internal/topology"
+)
+
+const (
+	// baseCost keeps differences of a few microseconds from deciding a choice.
+	baseCost = time.Millisecond
+	// costPerRequest is charged for each request that a node has not answered yet.
+	costPerRequest = 200 * time.Microsecond
+	// busyAversion makes a node that is a quarter busier cost about twice as much, so
+	// reads even out the nodes' load before any queue forms.
+	busyAversion = 3
+	// A node that lacked data costs lackingFactor times as much for lackingFor. A new replica
+	// is listed before it has its snapshot, and refuses too quickly to seem slow.
+	lackingFactor = 16
+	lackingFor    = 40 * time.Millisecond
+	// delayHalfLife fades what is known of a node, so that a slow one is tried again.
+	delayHalfLife = 500 * time.Millisecond
+
+	// maxEcho caps what one probe can teach, since it may have sat out a long pause.
+	maxEcho = 250 * time.Millisecond
+	// longQuiet is how long a sign of life counts for a wary caller.
+	longQuiet = 2 * time.Second
+	// The time between probes of a quiet node grows with its silence and its delay.
+	minProbeGap, maxProbeGap = 20 * time.Millisecond, 500 * time.Millisecond
+
+	// A read is hedged after hedgeMultiple times the usual delay, on top of its work.
+	hedgeMultiple = 3
+	minHedgeDelay = 4 * time.Millisecond
+	// Hedges may add one request in requestsPerHedge, and hedgeBurst at once.
+	requestsPerHedge = 20
+	hedgeBurst       = 100
+)
+
+// peers is what this node has seen of the others' speed. Any goroutine may use it.
+type peers struct {
+	mutex sync.Mutex
+	nodes map[topology.NodeID]*peer
+	// usualDelay is a moving average of the delays of all answered light reads.
+	usualDelay time.Duration
+	// networkDelay follows the quicker round trips to any node, so one slow node does not raise it.
+	networkDelay time.Duration
+	// hedgeDebt is the number of requests that must be sent to pay for past hedges.
+	hedgeDebt int
+}
+
+type peer struct {
+	// delay is a moving average, as of sampled, of the part of a round trip that
+	// was not the work itself: the network, queues, and waiting for a stamp to close.
+	delay, sampled time.Duration
+	// busy is the share of its cores that the node spent on reads, as of sampled.
+	busy     float64
+	inFlight int
+	// quietSince is when the node last answered, or got a request while it had none.
+	quietSince time.Duration
+	// heard is when the node last answered a request or a probe.
+	heard time.Duration
+	// owedSince is when the first light read since heard was sent, or 0. It outlasts
+	// the read, which a hedge usually ends long before the node would count as stalled.
+	owedSince time.Duration
+	// suspected holds until the node is heard from again.
+	suspected bool
+	// probedSince is when the first probe since heard was sent, or 0.
+	probedSince, nextProbe time.Duration
+	// The node has asked for no light reads before restUntil.
+	restUntil time.Duration
+	// The node lacked data that it was asked for shortly before lackingUntil.
+	lackingUntil time.Duration
+	window       window
+}
+
+func (p *peer) delayAt(now time.Duration) time.Duration {
+	return p.delay >> (max(now-p.sampled, 0) / delayHalfLife)
+}
+
+func (p *peer) busyAt(now time.Duration) float64 {
+	return p.busy / float64(1+max(now-p.sampled, 0)/delayHalfLife)
+}
+
+func (p *peers) peerLocked(node topology.NodeID) *peer {
+	found := p.nodes[node]
+	if found == nil {
+		found = &peer{}
+		p.nodes[node] = found
+	}
+	return found
+}
+
+// cost estimates what a request to node would lose to waiting. A node that has
+// just stalled gets dearer by the moment, long before anyone suspects it. A doubted
+// one costs as if it had just lacked data.
+func (p *peers) cost(node topology.NodeID, now time.Duration, doubted bool) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	seen := p.peerLocked(node)
+	delay := seen.delayAt(now)
+	if seen.inFlight > 0 {
+		delay = max(delay, now-seen.quietSince)
+	}
+	waiting := baseCost + delay + time.Duration(seen.inFlight)*costPerRequest
+	if doubted || now < seen.lackingUntil {
+		waiting *= lackingFactor
+	}
+	return time.Duration(float64(waiting) * math.Exp(busyAversion*seen.busyAt(now)))
+}
+
+func (p *peers) lacked(node topology.NodeID, now time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.peerLocked(node).lackingUntil = now + lackingFor
+}
+
+func (p *peers) delay(node topology.NodeID, now time.Duration) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.peerLocked(node).delayAt(now)
+}
+
+func (p *peers) heard(node topology.NodeID, now time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	seen := p.peerLocked(node)
+	seen.heard, seen.owedSince, seen.probedSince, seen.suspected = now, 0, 0, false
+}
+
+func (p *peers) heardAfter(node topology.NodeID, since time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.peerLocked(node).heard > since
+}
+
+// suspect puts node under suspicion, unless it has been heard from after since.
+func (p *peers) suspect(node topology.NodeID, since time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if seen := p.peerLocked(node); seen.heard <= since {
+		seen.suspected = true
+	}
+}
+
+func (p *peers) isSuspect(node topology.NodeID) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.peerLocked(node).suspected
+}
+
+// checkSuspect is isSuspect for a caller that will send a probe if one is due. It
+// also avoids a node that has owed a reply for long, and, for a wary caller, one that
+// has long been quiet.
+func (p *peers) checkSuspect(node topology.NodeID, now time.Duration, wary bool) (suspected, probeDue bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	seen := p.peerLocked(node)
+	owing := seen.owedSince != 0 && now-seen.owedSince > stallAfter+2*seen.delayAt(now)
+	suspected = seen.suspected || owing || (wary && (seen.heard == 0 || now-seen.heard > longQuiet))
+	return suspected, suspected && seen.spendProbe(now)
+}
+
+// spendProbe reports whether node may be probed now. A thousand nodes that all probed
+// a struggling one at will would keep it from recovering.
+func (p *peers) spendProbe(node topology.NodeID, now time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.peerLocked(node).spendProbe(now)
+}
+
+func (p *peer) spendProbe(now time.Duration) bool {
+	if now < p.nextProbe {
+		return false
+	}
+	p.probedSince = cmp.Or(p.probedSince, now)
+	p.nextProbe = now + min(max(minProbeGap, (now-p.probedSince)/2, 4*p.delayAt(now)), maxProbeGap)
+	return true
+}
+
+// echoed records the round trip of a probe.
+func (p *peers) echoed(node topology.NodeID, now, roundTrip, backlog time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	roundTrip = min(max(roundTrip, 0), maxEcho)
+	p.peerLocked(node).sample(now, roundTrip, backlog)
+	p.sampleNetworkLocked(roundTrip)
+}
+
+func (p *peers) sampleNetworkLocked(delay time.Duration) {
+	if change := min(delay, maxEcho) - p.networkDelay; change > 0 {
+		p.networkDelay += change / 4
+	} else {
+		p.networkDelay += 3 * change / 4
+	}
+}
+
+// expect returns the delay of a node that is about to be called. One that has not been
+// measured lately is taken to be like the others. In a large cluster that is most of them,
+// and a slow network would otherwise make each call stall, and be probed, and be repeated.
+func (p *peers) expect(node topology.NodeID, now time.Duration) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	seen := p.peerLocked(node)
+	if (seen.sampled == 0 || now-seen.sampled > delayHalfLife) && seen.delayAt(now) < p.networkDelay {
+		seen.delay, seen.busy, seen.sampled = p.networkDelay, seen.busyAt(now), now
+	}
+	return seen.delayAt(now)
+}
+
+// asked records that a light read was sent to node, and returns how long it may
+// take before it counts as late. Either answered or abandoned follows.
+func (p *peers) asked(node topology.NodeID, now time.Duration) (hedgeDelay time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	seen := p.peerLocked(node)
+	if seen.inFlight == 0 {
+		seen.quietSince = now
+	}
+	seen.inFlight++
+	seen.owedSince = cmp.Or(seen.owedSince, now)
+	p.hedgeDebt = max(p.hedgeDebt-1, 0)
+	return p.hedgeDelayLocked()
+}
+
+// answered records the reply to a light read.
+func (p *peers) answered(node topology.NodeID, read outcome) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	seen := p.peerLocked(node)
+	seen.window.adjust(read, seen.inFlight)
+	seen.inFlight--
+	seen.quietSince = read.ended
+	seen.sample(read.ended, read.delay, read.backlog)
+	p.sampleNetworkLocked(read.delay)
+	if read.rest > 0 {
+		seen.restUntil = read.ended + read.rest
+		return
+	}
+	seen.busy = read.busy
+	// One stall must not put off the hedges that would hide the next.
+	p.usualDelay += (min(read.delay, 2*p.hedgeDelayLocked()) - p.usualDelay) / 32
+}
+
+// full reports whether node has no room for another light read from this one.
+func (p *peers) full(node topology.NodeID, now time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	seen := p.peerLocked(node)
+	return seen.window.full(now, seen.inFlight) || now < seen.restUntil
+}
+
+func (p *peers) congestedAfter(node topology.NodeID, moment time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.peerLocked(node).window.until > max(moment, 0)
+}
+
+// abandoned records that node had not replied after waited.
+func (p *peers) abandoned(node topology.NodeID, now, waited time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	seen := p.peerLocked(node)
+	seen.inFlight--
+	if waited > seen.delayAt(now) {
+		seen.sample(now, waited, 0)
+	}
+}
+
+// sample takes a delay, and the node's own word of how long a read would wait there.
+func (p *peer) sample(now, delay, backlog time.Duration) {
+	known := p.delayAt(now)
+	p.delay, p.busy, p.sampled = max(known+(delay-known)/4, backlog), p.busyAt(now), now
+}
+
+func (p *peers) hedgeDelayLocked() time.Duration {
+	return max(minHedgeDelay, hedgeMultiple*p.usualDelay)
+}
+
+// spendHedge reports whether the budget allows one more hedge.
+func (p *peers) spendHedge() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.hedgeDebt >= hedgeBurst*requestsPerHedge {
+		return false
+	}
+	p.hedgeDebt += requestsPerHedge
+	return true
+}

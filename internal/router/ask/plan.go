@@ -1,0 +1,197 @@
+package ask
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"shoal/internal/directory"
+	"shoal/internal/keys"
+	"shoal/internal/router/admission"
+	"shoal/internal/router/protocol"
+	"shoal/internal/router/tiling"
+	"shoal/internal/topology"
+)
+
+const (
+	// sharingDiscount divides the cost of a node that a light read asks anyway.
+	sharingDiscount = 4
+	// forwardAbove is the backlog from which a node with a replica may ask a quicker one.
+	forwardAbove = 20 * time.Millisecond
+	// The leader of a range with manyReplicas is asked only once others have failed. All its
+	// replicas are behind if it is late, and it has them to feed.
+	manyReplicas = 6
+	// maxRelayDepth bounds the height of the tree of relays.
+	maxRelayDepth = 3
+)
+
+// plan says which node is asked for which keys.
+type plan struct {
+	shares []share
+	// ranges is the number of ranges that the keys seem to lie in.
+	ranges int
+}
+
+// share is what one request asks for.
+type share struct {
+	node   topology.NodeID
+	pieces []protocol.Piece
+	// mayWait means that a replica is not known to have closed the read's stamp.
+	mayWait bool
+	relay   bool
+}
+
+// shareOf returns nil if the plan has nothing for node.
+func (p *plan) shareOf(node topology.NodeID) *share {
+	for i := range p.shares {
+		if p.shares[i].node == node {
+			return &p.shares[i]
+		}
+	}
+	return nil
+}
+
+// addShare reuses the memory of earlier plans.
+func (p *plan) addShare(node topology.NodeID) *share {
+	p.shares = slices.Grow(p.shares, 1)[:len(p.shares)+1]
+	added := &p.shares[len(p.shares)-1]
+	*added = share{node: node, pieces: added.pieces[:0]}
+	return added
+}
+
+// assign plans requests for spans. An ordered read gets one, for leading keys.
+func (j *readJob) assign(spans tiling.SpanSet) {
+	j.plan.shares, j.plan.ranges = j.plan.shares[:0], 0
+	now := j.asker.now()
+	var previous *topology.Range
+	full := false
+	for _, span := range spans {
+		for !span.Empty() {
+			next, entry := j.asker.Locate(span)
+			span.Start = next.Span.End
+			if entry.Range != previous {
+				previous = entry.Range
+				j.plan.ranges++
+				if copies := j.asker.config.Copies; j.ranges == 0 && previous != nil && copies.Lookup(next.Span.Start) == nil {
+					copies.Asked(previous)
+				}
+			}
+			if full && j.ranges > 0 {
+				return
+			}
+			full = full || (!j.place(next, entry, now) && j.query.Ordered)
+		}
+	}
+}
+
+// place reports whether it added a piece to the plan.
+func (j *readJob) place(next protocol.Piece, entry directory.Entry, now time.Duration) bool {
+	node, ready := j.choose(next.Span.Start, entry, now)
+	assigned := j.plan.shareOf(node)
+	switch {
+	case assigned == nil && j.query.Ordered && len(j.plan.shares) > 0:
+		return false
+	case node == 0:
+		if j.stuck(next.Span, now); j.full != 0 && j.verdict.err == nil {
+			j.verdict.note(j.full, next.Span.Start, admission.Overloaded(j.full))
+		}
+		if v := &j.verdict; v.err != nil && next.Span.Contains(v.key) {
+			v.exhausted, v.seconded = true, v.seconded || (entry.Range != nil && len(entry.Range.Replicas) == 1)
+		}
+		return false
+	case assigned == nil:
+		assigned = j.plan.addShare(node)
+	}
+	assigned.pieces = append(assigned.pieces, next)
+	assigned.mayWait = assigned.mayWait || !ready
+	return true
+}
+
+// choose returns the node to ask for key, or 0 if none is left, and whether it is
+// known to be ready. A light read takes the local replica, or else few and quick
+// nodes. A heavy one spreads over all the replicas.
+func (j *readJob) choose(key keys.Key, entry directory.Entry, now time.Duration) (best topology.NodeID, ready bool) {
+	a, self := j.asker, j.asker.config.Node
+	held, backlog := a.isReady(key, j.query.Stamp), a.admission.Backlog()
+	localReady := held && j.mayAsk(self, key, now)
+	spread := j.query.Heavy && !j.query.Ordered
+	if j.full = 0; localReady && (entry.Range == nil || (!spread && backlog < forwardAbove)) {
+		return self, true
+	}
+	if entry.Range == nil {
+		return 0, false
+	}
+	lowest := time.Duration(math.MaxInt64)
+	if held && !spread && backlog >= forwardAbove && (localReady || j.verdict.overloaded()) {
+		// Forwarding costs both nodes, so busy ones do not pass reads among themselves.
+		if lowest = backlog / sharingDiscount; localReady {
+			best = self
+		}
+	}
+	var spared topology.NodeID
+	if len(entry.Range.Replicas) >= manyReplicas && !j.inTrouble() {
+		spared = entry.Leader()
+	}
+	for _, member := range entry.Range.Replicas {
+		if member.Node == best || member.Node == spared || !j.mayAsk(member.Node, key, now) {
+			continue
+		}
+		if !j.query.Heavy && a.peers.full(member.Node, now) {
+			j.full = member.Node
+			continue
+		}
+		// Chance spreads a hot range's reads over the nodes that are about as quick.
+		cost := a.peers.cost(member.Node, now, j.lacking >= 2 && member.Role != topology.Voter)
+		cost += time.Duration(a.config.Scheduler.Random() % uint64(cost))
+		if assigned := j.plan.shareOf(member.Node); assigned != nil && spread {
+			cost *= time.Duration(1 + len(assigned.pieces))
+		} else if assigned != nil {
+			cost /= sharingDiscount
+		}
+		if cost < lowest {
+			best, lowest = member.Node, cost
+		}
+	}
+	return best, best == self && localReady
+}
+
+// isReady reports whether a local replica holds key and has closed stamp.
+func (a *Asker) isReady(key keys.Key, stamp topology.Stamp) bool {
+	local := a.config.Copies.Lookup(key)
+	if local == nil {
+		return false
+	}
+	local.MarkRead()
+	return local.Closed() >= stamp
+}
+
+func (j *readJob) needsRelays() bool {
+	return len(j.plan.shares) > j.asker.config.FanOut && j.query.Task == protocol.TaskQuery &&
+		j.query.Depth < maxRelayDepth && !j.direct && j.stalls == 0
+}
+
+// assignRelays regroups the plan into FanOut runs of neighbouring pieces. Each goes
+// to the node that was chosen for its first piece.
+func (j *readJob) assignRelays() {
+	type placed struct {
+		protocol.Piece
+		node topology.NodeID
+	}
+	var all []placed
+	for _, assigned := range j.plan.shares {
+		for _, next := range assigned.pieces {
+			all = append(all, placed{next, assigned.node})
+		}
+	}
+	slices.SortFunc(all, func(a, b placed) int { return cmp.Compare(a.Span.Start, b.Span.Start) })
+	j.plan.shares = j.plan.shares[:0]
+	fanOut := j.asker.config.FanOut
+	for run := range slices.Chunk(all, (len(all)+fanOut-1)/fanOut) {
+		assigned := j.plan.addShare(run[0].node)
+		assigned.relay = true
+		for _, next := range run {
+			assigned.pieces = append(assigned.pieces, next.Piece)
+		}
+	}
+}

@@ -1,0 +1,113 @@
+package ask
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"shoal/internal/catalog"
+	"shoal/internal/clock"
+	"shoal/internal/cluster"
+	"shoal/internal/replica"
+	"shoal/internal/router/deadline"
+	"shoal/internal/sqlstate"
+	"shoal/internal/topology"
+)
+
+// Snapshot fixes what a statement that has already arrived will see.
+func (a *Asker) Snapshot(ctx context.Context) (cluster.Snapshot, error) {
+	return a.SnapshotBy(ctx, a.config.Clock.Read)
+}
+
+// ClockRead returns a reading of the clock.
+type ClockRead = func(context.Context) (clock.Reading, error)
+
+// SnapshotBy is Snapshot with a read of the clock that began after the statement arrived.
+func (a *Asker) SnapshotBy(ctx context.Context, read ClockRead) (cluster.Snapshot, error) {
+	reading, err := within(ctx, a, "the cluster clock", read)
+	if err != nil {
+		return cluster.Snapshot{}, err
+	}
+	return a.SnapshotAt(ctx, reading)
+}
+
+// SnapshotAt is SnapshotBy with a read that has already been answered.
+func (a *Asker) SnapshotAt(ctx context.Context, reading clock.Reading) (cluster.Snapshot, error) {
+	current, err := a.catalogAt(ctx, reading.Version)
+	if err != nil {
+		return cluster.Snapshot{}, err
+	}
+	cutoff := current.Settings.Cutoff(reading.SafeWall)
+	return cluster.Snapshot{Stamp: reading.Stamp, Now: reading.Wall, Cutoff: cutoff, Catalog: current}, nil
+}
+
+// within takes a step that needs a majority of the clock or of the meta range, within
+// the request's deadline.
+func within[T any](ctx context.Context, a *Asker, what string, step func(context.Context) (T, error)) (T, error) {
+	p := deadline.Of(ctx)
+	began, left := a.now(), min(p.Left(), deadline.GiveUpAfter+deadline.Grace)
+	bounded, cancel := a.config.Scheduler.WithTimeout(ctx, left)
+	defer cancel()
+	result, err := step(bounded)
+	// A wait that outlasts its limit was this node's own stall.
+	if took := a.now() - began; took <= left+deadline.ElectionTime {
+		p.NoteWait(took - deadline.PromptAnswer)
+	}
+	switch {
+	case err == nil || ctx.Err() != nil:
+	case !errors.Is(err, context.DeadlineExceeded) && !sqlstate.Is(err, sqlstate.Unavailable):
+	case a.admission.RefusedAfter(began):
+		// This node may only have been too busy to hear the answer.
+		err = a.admission.Shed()
+	case bounded.Err() == nil:
+		err = p.Explain(err)
+	case left < deadline.ElectionTime:
+		err = deadline.OutOfTime()
+	default:
+		err = p.Explain(sqlstate.Errorf(sqlstate.Unavailable, "%s has no majority that this node can reach", what))
+	}
+	return result, err
+}
+
+// Within runs a change of the catalog, whose steps each have deadline of their own, within the request's.
+func (a *Asker) Within(ctx context.Context, change func(context.Context) error) error {
+	_, err := within(ctx, a, "the meta range or the cluster clock", func(ctx context.Context) (struct{}, error) { return struct{}{}, change(ctx) })
+	return err
+}
+
+// ReadClock reads the clock within the request's deadline.
+func (a *Asker) ReadClock(ctx context.Context) (clock.Reading, error) {
+	return within(ctx, a, "the cluster clock", a.config.Clock.Read)
+}
+
+func (a *Asker) catalogAt(ctx context.Context, version uint64) (*catalog.Catalog, error) {
+	if current := a.config.Catalogs.Catalog(); current.Version >= version {
+		return current, nil
+	}
+	return within(ctx, a, "the meta range", func(ctx context.Context) (*catalog.Catalog, error) {
+		return a.config.Catalogs.CatalogAt(ctx, version)
+	})
+}
+
+// AwaitVisible returns once every later snapshot is at or above stamp.
+func (a *Asker) AwaitVisible(ctx context.Context, stamp topology.Stamp) error {
+	ctx = deadline.WithArrival(ctx, a.config.Scheduler, false)
+	p, began := deadline.Of(ctx), a.now()
+	for {
+		limit := max(min(p.Left(), deadline.ElectionTime), minPause)
+		bounded, cancel := a.config.Scheduler.WithTimeout(ctx, limit)
+		err := a.config.Clock.Await(bounded, stamp)
+		timedOut := bounded.Err() != nil
+		cancel()
+		if err == nil || !timedOut {
+			return err
+		}
+		// The wait may rightly last a whole lead, but not for a clock that has stopped.
+		if p.NoteWait(min(limit, a.now()-began-replica.MaxLead)); p.Ended() {
+			return deadline.OutOfTime()
+		}
+		if _, err := a.ReadClock(ctx); err != nil || ctx.Err() != nil {
+			return cmp.Or(err, ctx.Err())
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package ask
+
+import (
+	"time"
+
+	"shoal/internal/router/admission"
+)
+
+const (
+	// lateDelay is a delay that no gate allows. It shows a queue in front of the gate.
+	lateDelay = admission.MaxBacklog + 150*time.Millisecond
+	// windowCut is what is left of a window after each round trip that finds congestion.
+	windowCut = 0.7
+	// windowLife is how long a window outlasts the last read that it held back.
+	windowLife = 2 * time.Second
+)
+
+// window bounds the light reads that this node has sent to a congested one. A read is sent
+// only as another is answered, so the bound holds however late the refusals come.
+type window struct {
+	// size counts only before until.
+	size  float64
+	until time.Duration
+	// cutAt is when size was last cut. Reads that were sent earlier do not cut it again.
+	cutAt time.Duration
+	// lateSince is when the replies began to be late, or 0.
+	lateSince time.Duration
+}
+
+func (w *window) full(now time.Duration, inFlight int) bool {
+	if now >= w.until || float64(inFlight+1) <= w.size {
+		return false
+	}
+	w.until = now + windowLife
+	return true
+}
+
+// outcome is what became of a light read.
+type outcome struct {
+	sent, ended time.Duration
+	// delay is what the read lost to waiting. The rest is the node's own word, as in ReadReply.
+	delay, backlog, rest time.Duration
+	busy                 float64
+}
+
+// adjust takes the outcome of one of inFlight reads.
+func (w *window) adjust(read outcome, inFlight int) {
+	late := read.delay >= lateDelay
+	// A stall of either node makes one round trip late, but not two.
+	congested := read.rest > 0 || (late && w.lateSince != 0 && read.sent >= w.lateSince)
+	if !late {
+		w.lateSince = 0
+	} else if w.lateSince == 0 {
+		w.lateSince = read.ended
+	}
+	switch {
+	case congested && read.sent >= w.cutAt:
+		if read.ended >= w.until || float64(inFlight) < w.size {
+			w.size = float64(inFlight)
+		}
+		w.size = max(w.size*windowCut, 1)
+		w.cutAt, w.until = read.ended, read.ended+windowLife
+	case congested || late || read.ended >= w.until:
+	case max(read.delay, read.backlog) < admission.MaxBacklog/4:
+		w.size++
+	default:
+		w.size += 1 / w.size
+	}
+}

@@ -1,0 +1,35 @@
+package ask
+
+import (
+	"testing"
+	"time"
+
+	"shoal/internal/router/admission"
+)
+
+func TestAWindowIsCutOnceARoundTripAndThenLapses(t *testing.T) {
+	var w window
+	refused := outcome{sent: time.Second, ended: 2 * time.Second, rest: admission.MinRest}
+	for inFlight := 100; inFlight > 90; inFlight-- {
+		w.adjust(refused, inFlight)
+	}
+	if w.full(refused.ended, 69) || !w.full(refused.ended, 70) {
+		t.Errorf("the refusals of one round trip left a window of %v", w.size)
+	}
+	if w.full(refused.ended+windowLife, 1000) {
+		t.Error("a window that held nothing back did not lapse")
+	}
+}
+
+func TestOnlyTwoLateRoundTripsMakeAWindow(t *testing.T) {
+	var w window
+	for range 10 {
+		w.adjust(outcome{sent: time.Second, ended: 2 * time.Second, delay: time.Second}, 10)
+	}
+	if w.full(2*time.Second, 1000) {
+		t.Error("one stall made a window")
+	}
+	if w.adjust(outcome{sent: 2 * time.Second, ended: 3 * time.Second, delay: time.Second}, 10); !w.full(3*time.Second, 10) {
+		t.Error("a queue that no gate sees made no window")
+	}
+}

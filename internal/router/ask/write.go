@@ -1,0 +1,221 @@
+package ask
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"shoal/internal/directory"
+	"shoal/internal/keys"
+	"shoal/internal/router/deadline"
+	"shoal/internal/router/protocol"
+	"shoal/internal/router/tiling"
+	"shoal/internal/sqlstate"
+	"shoal/internal/storage/command"
+	"shoal/internal/topology"
+)
+
+const (
+	// maxCommandsInFlight bounds the commands that one write has sent and counts on.
+	maxCommandsInFlight = 32
+	// overloadLimit is how long a write keeps trying a range that says it is overloaded.
+	overloadLimit = 250 * time.Millisecond
+)
+
+// Commands is what one write has to get logged, range by range.
+type Commands interface {
+	// First returns the lowest key at or above from that has work, or keys.Max.
+	First(from keys.Key) keys.Key
+	// Encode appends the command for the leading part of within, which starts at a
+	// key that first returned and lies in one range. The command has all the work
+	// of covered, which starts where within does, and count readings or rows.
+	Encode(dst []byte, within keys.Span) (encoded []byte, covered keys.Span, count int)
+	// Applied takes the result of the command for covered, at most once for each
+	// key. An error ends the write.
+	Applied(covered keys.Span, result *command.Result, stamp topology.Stamp) error
+}
+
+// Write gets commands logged by their ranges' leaders. It repeats a command, or
+// cuts it anew, until it has a result from a range that holds all its keys.
+type Write struct {
+	fetch
+	Commands Commands
+	Floor    topology.Stamp
+	// Urgent commands do not wait for their range's next tick.
+	Urgent bool
+	// Large writes wait for a leader that is only slow, and patient ones also wait
+	// out an overload.
+	Large, Patient bool
+	// Whole means that the commands cannot be cut, so the write ends with
+	// ErrSeveralRanges unless one range holds them.
+	Whole bool
+
+	// Highest is the highest stamp of the commands that were applied.
+	Highest topology.Stamp
+	// Doubtful means that some command may be applied, now or later, unseen.
+	Doubtful bool
+	// timedOut is when a leader last took a command and could not say what became of it.
+	timedOut time.Duration
+	// handedBack is when a leader last returned a command that it had held for long, because
+	// it no longer leads those keys.
+	handedBack time.Duration
+	// reason is the last one that a leader gave for a refusal.
+	reason *sqlstate.Error
+}
+
+// ErrSeveralRanges ends a whole write whose keys no one range holds.
+var ErrSeveralRanges = errors.New("the rows lie in several ranges")
+
+// Do runs the job over the keys of span.
+func (j *Write) Do(ctx context.Context, a *Asker, span keys.Span) error {
+	j.reset(a, []keys.Span{span}, false)
+	// A command that is sent to a dead node leaves its outcome unknown.
+	j.wary = true
+	err := j.run(ctx, j)
+	j.Doubtful = j.Doubtful || len(j.calls) > 0
+	return err
+}
+
+func (j *Write) ask(_ context.Context, unasked tiling.SpanSet) error {
+	now := j.asker.now()
+	inFlight := len(j.calls)
+	for _, c := range j.calls {
+		if c.stalled {
+			inFlight--
+		} else if !j.Large && now-c.sent >= deadline.ElectionTime {
+			// A leader may hold a command for longer than the request has left.
+			j.noteTrouble(c.spans[0], c.sent)
+		}
+	}
+	for _, span := range unasked {
+		for inFlight < maxCommandsInFlight {
+			idle := span.Intersect(keys.Span{End: j.Commands.First(span.Start)})
+			j.tiling.Missing.Remove(idle)
+			if span.Start = max(span.Start, idle.End); span.Empty() {
+				break
+			}
+			within, entry := j.asker.Locate(span)
+			if j.Whole && within.Span != span {
+				return ErrSeveralRanges
+			}
+			node := j.chooseLeader(span.Start, entry, now)
+			if node == 0 {
+				j.stuck(within.Span, now)
+				span.Start = within.Span.End
+				continue
+			}
+			span.Start = j.sendCommand(node, within).End
+			inFlight++
+		}
+	}
+	return nil
+}
+
+// chooseLeader returns the likeliest leader that is left in this round, or 0. A
+// member that is not the leader answers with the one that it knows.
+func (j *Write) chooseLeader(key keys.Key, entry directory.Entry, now time.Duration) topology.NodeID {
+	if entry.Range == nil {
+		return 0
+	}
+	if leader := entry.Leader(); leader != 0 && j.mayAsk(leader, key, now) {
+		return leader
+	}
+	for _, member := range entry.Range.Replicas {
+		if j.mayAsk(member.Node, key, now) {
+			return member.Node
+		}
+	}
+	return 0
+}
+
+func (j *Write) sendCommand(node topology.NodeID, within protocol.Piece) keys.Span {
+	buffer := j.asker.sender.TakeBuffer()
+	defer j.asker.sender.ReturnBuffer(buffer)
+	request := protocol.WriteRequest{Piece: within, Floor: j.Floor, Urgent: j.Urgent}
+	*buffer, request.Span, request.Count = j.Commands.Encode(*buffer, within.Span)
+	j.send(&call{node: node, spans: []keys.Span{request.Span}}, protocol.KindWrite, func(dst []byte) []byte {
+		return append(request.Append(dst), *buffer...)
+	})
+	return request.Span
+}
+
+func (j *Write) answer(answered *call, body []byte) error {
+	var reply protocol.WriteReply
+	var result command.Result
+	err := reply.Decode(body)
+	if err == nil && reply.Outcome == protocol.WriteApplied {
+		result, err = command.DecodeResult(reply.Result)
+	}
+	if err != nil {
+		j.Doubtful = true
+		return err
+	}
+	j.asker.learn(reply.Hints)
+	span := answered.spans[0]
+	switch {
+	case reply.Outcome == protocol.WriteUnknown || result.Status == command.Failed:
+		j.Doubtful, j.timedOut = true, answered.heard
+	case reply.Outcome == protocol.WriteRefused:
+		if j.reason = cmp.Or(reply.Reason, j.reason); reply.Reason != nil && reply.Reason.Code == sqlstate.PastLimit {
+			return reply.Reason
+		}
+	case result.Status == command.OutOfSpan:
+	default:
+		j.Highest, j.reason = max(j.Highest, reply.Stamp), nil
+		j.unpass(answered.node, span)
+		if !j.accept(answered.spans) {
+			j.Doubtful = true
+			return nil
+		}
+		return j.Commands.Applied(span, &result, reply.Stamp)
+	}
+	if reply.Outcome != protocol.WriteUnknown && reply.Reason == nil && answered.heard-answered.sent >= deadline.ElectionTime {
+		j.handedBack = answered.heard
+	}
+	j.noteTrouble(span, answered.sent)
+	if j.reachesPast(reply.Hints, span) {
+		j.unpass(answered.node, span)
+	}
+	return nil
+}
+
+// reachesPast reports whether hints show that span was cut by a split. Its leader
+// then most likely leads the pieces, and is worth asking again at once.
+func (j *Write) reachesPast(hints []protocol.Hint, span keys.Span) bool {
+	within, _ := j.asker.Locate(span)
+	return within.Span != span && slices.ContainsFunc(hints, func(h protocol.Hint) bool { return h.Described.Span.Contains(span.Start) })
+}
+
+func (j *Write) overdue(now time.Duration) bool {
+	overloaded, working := j.overloaded(), j.callFor(j.trouble.Start) != nil
+	limit := j.giveUpAt(now)
+	// A leader that has lost its majority refuses at once, so one that takes commands is only slow.
+	slow := working || (j.reason == nil && j.timedOut != 0 && now-j.timedOut < deadline.ElectionTime)
+	// The time that it took is no evidence against its successor.
+	slow = slow || (j.handedBack != 0 && now-j.handedBack < deadline.GiveUpAfter)
+	switch {
+	case (j.Large && slow) || (j.Patient && overloaded):
+		limit = j.troubleSince + deadline.BulkLimit
+	case working:
+		limit += deadline.Grace
+	case overloaded:
+		limit = j.troubleSince + overloadLimit
+	}
+	return now >= limit
+}
+
+func (j *Write) overloaded() bool { return j.reason != nil && j.reason.Code == sqlstate.Overloaded }
+
+func (j *Write) blame() error {
+	if j.overloaded() {
+		return j.reason
+	}
+	return j.unserved()
+}
+
+// Unknown turns the error that ended a write into one that does not deny its effect.
+func Unknown(what string, cause error) *sqlstate.Error {
+	return sqlstate.Errorf(sqlstate.OutcomeUnknown, "%s: %v", what, cause)
+}

@@ -1,0 +1,307 @@
+// Package protocol has the messages that routers exchange, and sends them.
+//
+// A decoded message aliases the bytes that it came in. docs/formats/peer.md has the layout.
+package protocol
+
+import (
+	"math"
+	"strings"
+	"time"
+
+	"shoal/internal/keys"
+	"shoal/internal/sqlstate"
+	"shoal/internal/topology"
+	"shoal/internal/wire"
+)
+
+// Kind is the first byte of a message. The id of a call follows it.
+type Kind uint8
+
+// The kinds of message.
+const (
+	KindRead Kind = iota + 1
+	KindWrite
+	KindReply
+	// KindProbe asks whether a node is alive, and whether it is working on a call.
+	KindProbe
+	// KindAlive answers a probe.
+	KindAlive
+	// KindCancel says that nobody waits for a read any more.
+	KindCancel
+)
+
+// AppendHeader starts a message.
+func AppendHeader(dst []byte, kind Kind, id uint64) []byte {
+	return wire.AppendFixed(append(dst, byte(kind)), id)
+}
+
+// Progress is what a node that is probed says of a call.
+type Progress uint8
+
+const (
+	// CallTaken means that the node is working on the call.
+	CallTaken Progress = iota
+	// CallUnknown means that the node is not working on the call.
+	CallUnknown
+	// CallLong means that it has worked on the call for LongWork.
+	CallLong
+)
+
+// Task says what a read does with the data that it finds.
+type Task uint8
+
+const (
+	// TaskQuery runs a fragment.
+	TaskQuery Task = iota
+	// TaskSettle compares readings with those that are stored.
+	TaskSettle
+	// TaskDecision looks up the record of a request to change rows.
+	TaskDecision
+)
+
+// NoCutoff is the Cutoff of a snapshot in which nothing has expired.
+const NoCutoff = math.MinInt64
+
+// Query is the part of a read that is the same for every node.
+type Query struct {
+	Task           Task
+	Ordered, Heavy bool
+	// Depth is the number of relays that the read has passed.
+	Depth  uint8
+	Stamp  topology.Stamp
+	Cutoff int64
+	// Extent runs from the first key of the whole read to its last.
+	Extent         keys.Span
+	Fragment, Args []byte
+}
+
+// Piece is a span that the asker believes to lie in one range.
+type Piece struct {
+	Span keys.Span
+	// Generation is that of the asker's description of the range.
+	Generation uint64
+}
+
+// ReadRequest asks one node for its share of a read.
+type ReadRequest struct {
+	Query
+	// Relay asks the node to have the pieces read wherever they are.
+	Relay bool
+	// Age and long describe the client's request.
+	Age  time.Duration
+	Long bool
+	// Park is how long to wait for replicas that have not closed the stamp.
+	Park   time.Duration
+	Pieces []Piece
+}
+
+// Append encodes the message.
+func (m *ReadRequest) Append(dst []byte) []byte {
+	dst = wire.AppendInt(wire.AppendInt(append(dst, byte(m.Task), m.Depth), int64(m.Age)), int64(m.Park))
+	dst = wire.AppendBool(wire.AppendBool(wire.AppendBool(dst, m.Ordered), m.Heavy), m.Relay)
+	dst = wire.AppendBool(dst, m.Long)
+	dst = keys.AppendSpan(wire.AppendInt(wire.AppendUint(dst, m.Stamp), m.Cutoff), m.Extent)
+	dst = wire.AppendBytes(wire.AppendBytes(dst, m.Fragment), m.Args)
+	dst = wire.AppendUint(dst, len(m.Pieces))
+	for _, asked := range m.Pieces {
+		dst = wire.AppendUint(keys.AppendSpan(dst, asked.Span), asked.Generation)
+	}
+	return dst
+}
+
+// Decode reads what Append wrote.
+func (m *ReadRequest) Decode(body []byte) error {
+	in := wire.NewReader(body)
+	m.Task, m.Depth = Task(in.Byte()), in.Byte()
+	m.Age, m.Park = time.Duration(in.Int()), time.Duration(in.Int())
+	m.Ordered, m.Heavy, m.Relay, m.Long = in.Bool(), in.Bool(), in.Bool(), in.Bool()
+	m.Stamp, m.Cutoff, m.Extent = topology.Stamp(in.Uint()), in.Int(), keys.ReadSpan(&in)
+	m.Fragment, m.Args = in.Bytes(), in.Bytes()
+	m.Pieces = make([]Piece, in.Count())
+	for i := range m.Pieces {
+		m.Pieces[i] = Piece{Span: keys.ReadSpan(&in), Generation: in.Uint()}
+	}
+	return in.Err()
+}
+
+// Part is one partial result, and the keys that it covers.
+type Part struct {
+	Spans  []keys.Span
+	Result []byte
+}
+
+// Refusal names keys that a node could not serve.
+type Refusal struct {
+	Span keys.Span
+	// Lasting is the reason if asking the node again soon will not help. It is nil
+	// if the node is merely behind, or does not hold the keys.
+	Lasting *sqlstate.Error
+}
+
+// Hint is a description of a range that may be newer than the asker's.
+type Hint struct {
+	Described *topology.Range
+	Leader    topology.NodeID
+}
+
+// ReadReply answers a ReadRequest. Keys that it neither covers nor refuses did
+// not fit, and may be asked of the same node again.
+type ReadReply struct {
+	// Failure is the query's own error, which any replica would give.
+	Failure  *sqlstate.Error
+	Parts    []Part
+	Refusals []Refusal
+	Hints    []Hint
+	// Work is how long the read itself took.
+	Work time.Duration
+	// Busy is the share of its cores that the node spends on reads, in 255ths.
+	Busy uint8
+	// Backlog is how long a light read would now wait at the node. rest is how long the
+	// asker is to send it none.
+	Backlog, Rest time.Duration
+	// Relayed is the number of other nodes that a relay asked.
+	Relayed int
+}
+
+// Append encodes the message.
+func (m *ReadReply) Append(dst []byte) []byte {
+	dst = appendHints(appendError(dst, m.Failure), m.Hints)
+	dst = wire.AppendUint(append(wire.AppendInt(dst, int64(m.Work)), m.Busy), m.Relayed)
+	dst = wire.AppendInt(wire.AppendInt(dst, int64(m.Backlog)), int64(m.Rest))
+	dst = wire.AppendUint(dst, len(m.Refusals))
+	for _, refused := range m.Refusals {
+		dst = appendError(keys.AppendSpan(dst, refused.Span), refused.Lasting)
+	}
+	dst = wire.AppendUint(dst, len(m.Parts))
+	for _, served := range m.Parts {
+		dst = wire.AppendUint(dst, len(served.Spans))
+		for _, span := range served.Spans {
+			dst = keys.AppendSpan(dst, span)
+		}
+		dst = wire.AppendBytes(dst, served.Result)
+	}
+	return dst
+}
+
+// Decode reads what Append wrote.
+func (m *ReadReply) Decode(body []byte) error {
+	in := wire.NewReader(body)
+	m.Failure, m.Hints = readError(&in), readHints(&in)
+	m.Work, m.Busy, m.Relayed = time.Duration(in.Int()), in.Byte(), int(in.Uint())
+	m.Backlog, m.Rest = time.Duration(in.Int()), time.Duration(in.Int())
+	m.Refusals = make([]Refusal, in.Count())
+	for i := range m.Refusals {
+		m.Refusals[i] = Refusal{Span: keys.ReadSpan(&in), Lasting: readError(&in)}
+	}
+	m.Parts = make([]Part, in.Count())
+	for i := range m.Parts {
+		spans := make([]keys.Span, in.Count())
+		for j := range spans {
+			spans[j] = keys.ReadSpan(&in)
+		}
+		m.Parts[i] = Part{Spans: spans, Result: in.Bytes()}
+	}
+	return in.Err()
+}
+
+// WriteRequest asks a range's leader to log a command. The command follows it.
+type WriteRequest struct {
+	// Piece holds every key that the command touches.
+	Piece
+	Floor topology.Stamp
+	// Urgent asks for an entry at once, instead of at the range's next tick.
+	Urgent bool
+	// Count is the number of readings or rows in the command.
+	Count int
+}
+
+// Append encodes the message.
+func (m *WriteRequest) Append(dst []byte) []byte {
+	dst = wire.AppendUint(keys.AppendSpan(dst, m.Span), m.Generation)
+	return wire.AppendUint(wire.AppendBool(wire.AppendUint(dst, m.Floor), m.Urgent), m.Count)
+}
+
+// Decode reads what Append wrote.
+func (m *WriteRequest) Decode(body []byte) (command []byte, err error) {
+	in := wire.NewReader(body)
+	m.Span, m.Generation = keys.ReadSpan(&in), in.Uint()
+	m.Floor, m.Urgent, m.Count = topology.Stamp(in.Uint()), in.Bool(), int(in.Uint())
+	return in.Take(in.Len()), in.Err()
+}
+
+// WriteOutcome is what became of a command.
+type WriteOutcome uint8
+
+// The outcomes of a command.
+const (
+	WriteApplied WriteOutcome = iota
+	// WriteRefused means that the command was not logged, and never will be.
+	WriteRefused
+	WriteUnknown
+)
+
+// WriteReply answers a WriteRequest.
+type WriteReply struct {
+	Outcome WriteOutcome
+	// Reason says why the command was refused, unless it only came to the wrong node.
+	Reason *sqlstate.Error
+	Hints  []Hint
+	Stamp  topology.Stamp
+	Result []byte
+}
+
+// Append encodes the message.
+func (m *WriteReply) Append(dst []byte) []byte {
+	dst = appendHints(appendError(append(dst, byte(m.Outcome)), m.Reason), m.Hints)
+	return wire.AppendBytes(wire.AppendUint(dst, m.Stamp), m.Result)
+}
+
+// Decode reads what Append wrote.
+func (m *WriteReply) Decode(body []byte) error {
+	in := wire.NewReader(body)
+	m.Outcome, m.Reason, m.Hints = WriteOutcome(in.Byte()), readError(&in), readHints(&in)
+	m.Stamp, m.Result = topology.Stamp(in.Uint()), in.Bytes()
+	return in.Err()
+}
+
+func appendHints(dst []byte, hints []Hint) []byte {
+	dst = wire.AppendUint(dst, len(hints))
+	for _, h := range hints {
+		dst = wire.AppendUint(h.Described.Append(dst), h.Leader)
+	}
+	return dst
+}
+
+func readHints(in *wire.Reader) []Hint {
+	hints := make([]Hint, in.Count())
+	for i := range hints {
+		hints[i] = Hint{Described: topology.ReadRange(in), Leader: topology.NodeID(in.Uint())}
+	}
+	return hints
+}
+
+func appendError(dst []byte, err *sqlstate.Error) []byte {
+	if dst = wire.AppendBool(dst, err != nil); err == nil {
+		return dst
+	}
+	return err.Append(dst)
+}
+
+func readError(in *wire.Reader) *sqlstate.Error {
+	if !in.Bool() {
+		return nil
+	}
+	return sqlstate.Read(in)
+}
+
+// RefuseAll refuses every one of pieces.
+func (m *ReadReply) RefuseAll(pieces []Piece, lasting *sqlstate.Error) {
+	for _, asked := range pieces {
+		m.Refusals = append(m.Refusals, Refusal{asked.Span, lasting})
+	}
+}
+
+// IsInternal reports whether an error may be the fault of the one replica that gave it.
+func IsInternal(err *sqlstate.Error) bool {
+	return strings.HasPrefix(err.Code, "XX")
+}

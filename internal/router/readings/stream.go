@@ -1,0 +1,246 @@
+package readings
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sort"
+
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+	"shoal/internal/router/ask"
+	"shoal/internal/router/deadline"
+	"shoal/internal/router/protocol"
+	"shoal/internal/storage/command"
+	"shoal/internal/topology"
+)
+
+const (
+	// chunkReadings and chunkBytes bound a chunk: the readings of one device and one
+	// request that become visible together. Each reading counts as readingBytes, and
+	// each sensor as its name.
+	chunkReadings = 100_000
+	chunkBytes    = 4 << 20
+	readingBytes  = 24
+	// commandBytes is the size from which a command takes no more devices. It keeps
+	// applying one to about a millisecond.
+	commandBytes = 256 << 10
+)
+
+// WriteReadings saves readings, as cluster.Writer describes.
+func (w *Writer) WriteReadings(ctx context.Context, readings []cluster.Reading) ([]cluster.Rejection, error) {
+	stream := readingStream{writer: w, large: len(readings)*readingBytes > commandBytes}
+	ctx = deadline.WithArrival(ctx, w.scheduler, stream.large)
+	rejections, err := stream.Write(ctx, readings)
+	if err != nil {
+		return nil, err
+	}
+	if err := stream.Finish(ctx); err != nil {
+		return nil, err
+	}
+	return rejections, nil
+}
+
+// StreamReadings starts a bulk load, as cluster.Writer describes.
+func (w *Writer) StreamReadings() cluster.ReadingStream {
+	return &readingStream{writer: w, large: true, bulk: true}
+}
+
+// readingStream saves batches of readings one after another.
+type readingStream struct {
+	writer      *Writer
+	large, bulk bool
+	// highest is the highest stamp that any batch got.
+	highest topology.Stamp
+	// doubtful means that something may have been saved without a stamp to show for it.
+	doubtful bool
+}
+
+func (s *readingStream) Write(ctx context.Context, readings []cluster.Reading) ([]cluster.Rejection, error) {
+	if len(readings) == 0 {
+		return nil, nil
+	}
+	if s.bulk {
+		ctx = deadline.WithArrival(ctx, s.writer.scheduler, true)
+	}
+	rejections, err := s.write(ctx, readings)
+	if err != nil && (s.highest != 0 || s.doubtful) {
+		return nil, ask.Unknown("only some of the readings are known to be saved", err)
+	}
+	return rejections, err
+}
+
+func (s *readingStream) Finish(ctx context.Context) error {
+	if s.highest == 0 {
+		return nil
+	}
+	if err := s.writer.asker.AwaitVisible(ctx, s.highest); err != nil {
+		return ask.Unknown("the readings are saved, but are not known to be visible", err)
+	}
+	return nil
+}
+
+func (s *readingStream) write(ctx context.Context, readings []cluster.Reading) ([]cluster.Rejection, error) {
+	w := s.writer
+	if err := w.admission.BeginWrite(); err != nil {
+		return nil, err
+	}
+	defer w.admission.EndWrite()
+	snapshot, err := w.asker.Snapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	readings, rejected := setAsideUntimely(readings, snapshot)
+	sortForAppend(readings)
+	var skipped []cluster.Reading
+	for len(readings) > 0 {
+		wave := appends{}
+		wave.readings, readings = firstChunks(readings)
+		if err := s.log(ctx, &wave, snapshot.Stamp, spanOf(wave.readings)); err != nil {
+			return nil, err
+		}
+		skipped = append(skipped, wave.skipped...)
+	}
+	if len(skipped) > 0 {
+		if rejected, err = s.settle(ctx, skipped, rejected); err != nil {
+			return nil, err
+		}
+	}
+	return s.keepRejected(ctx, snapshot, rejected)
+}
+
+// log gets commands logged, and keeps track of what they may have saved.
+func (s *readingStream) log(ctx context.Context, work ask.Commands, floor topology.Stamp, span keys.Span) error {
+	j := ask.Write{Commands: work, Floor: floor, Urgent: s.bulk, Large: s.large, Patient: s.bulk}
+	err := j.Do(ctx, s.writer.asker, span)
+	s.highest, s.doubtful = max(s.highest, j.Highest), s.doubtful || j.Doubtful
+	return err
+}
+
+// setAsideUntimely moves out of readings those that are too far ahead, and those that
+// the retention would keep but that an earlier, shorter one hides for good.
+func setAsideUntimely(readings []cluster.Reading, snapshot cluster.Snapshot) (timely []cluster.Reading, rejected []rejectedReading) {
+	settings := snapshot.Catalog.Settings
+	newest, retained := snapshot.Now+settings.MaxFuture.Microseconds(), int64(protocol.NoCutoff)
+	if settings.Retention > 0 {
+		retained = snapshot.Now - settings.Retention.Microseconds()
+	}
+	count := 0
+	for i := range readings {
+		switch time := readings[i].Time; {
+		case time > newest:
+			rejected = append(rejected, rejectedReading{readings[i], cluster.RejectedFuture})
+		case time < settings.Expired && time >= retained:
+			rejected = append(rejected, rejectedReading{readings[i], cluster.RejectedExpired})
+		default:
+			if count != i {
+				readings[count], readings[i] = readings[i], readings[count]
+			}
+			count++
+		}
+	}
+	return readings[:count], rejected
+}
+
+// sortForAppend sorts by compareForAppend. Most requests name their devices in order, and then
+// only each device's own readings are compared.
+func sortForAppend(readings []cluster.Reading) {
+	for start, end := 0, 1; end <= len(readings); end++ {
+		if end < len(readings) && readings[end].Device == readings[start].Device {
+			continue
+		}
+		if end < len(readings) && readings[end].Device < readings[start].Device {
+			slices.SortFunc(readings, compareForAppend)
+			return
+		}
+		slices.SortFunc(readings[start:end], compareForAppend)
+		start = end
+	}
+}
+
+// compareForAppend orders readings by sensor and time. Of two with the same time
+// the one on the earlier line comes first, and so is the one that is saved.
+func compareForAppend(a, b cluster.Reading) int {
+	if a.Device != b.Device {
+		return cmp.Compare(a.Device, b.Device)
+	}
+	if a.Table != b.Table || a.Sensor != b.Sensor {
+		return cmp.Or(cmp.Compare(a.Table, b.Table), cmp.Compare(a.Sensor, b.Sensor))
+	}
+	return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Line, b.Line))
+}
+
+func spanOf(sorted []cluster.Reading) keys.Span {
+	return keys.Span{Start: sorted[0].Device, End: sorted[len(sorted)-1].Device.Next()}
+}
+
+// measureChunk returns the length and size of the first chunk of the first device.
+func measureChunk(sorted []cluster.Reading) (length, size int) {
+	size = len(sorted[0].Device)
+	for length < min(len(sorted), chunkReadings) && size < chunkBytes && sorted[length].Device == sorted[0].Device {
+		if size += readingBytes; length == 0 || sorted[length].Sensor != sorted[length-1].Sensor {
+			size += len(sorted[length].Sensor)
+		}
+		length++
+	}
+	return length, size
+}
+
+// firstChunks returns the first chunk of each device, and the rest. A device has
+// one chunk in flight at a time, so that no retry can reorder its readings.
+func firstChunks(sorted []cluster.Reading) (first, rest []cluster.Reading) {
+	for start := 0; start < len(sorted); {
+		length, _ := measureChunk(sorted[start:])
+		cut, end := start+length, start+length
+		for end < len(sorted) && sorted[end].Device == sorted[start].Device {
+			end++
+		}
+		if rest != nil {
+			first = append(first, sorted[start:cut]...)
+		} else if cut < end {
+			first = slices.Clone(sorted[:cut])
+		}
+		rest = append(rest, sorted[cut:end]...)
+		start = end
+	}
+	if rest == nil {
+		return sorted, nil
+	}
+	return first, rest
+}
+
+// appends is the commands that add one chunk for each of some devices.
+type appends struct {
+	readings []cluster.Reading
+	// skipped holds the readings that were not newer than their sensor's newest.
+	skipped []cluster.Reading
+}
+
+func readingsFrom(sorted []cluster.Reading, key keys.Key) []cluster.Reading {
+	return sorted[sort.Search(len(sorted), func(i int) bool { return sorted[i].Device >= key }):]
+}
+
+func (a *appends) First(from keys.Key) keys.Key {
+	if rest := readingsFrom(a.readings, from); len(rest) > 0 {
+		return rest[0].Device
+	}
+	return keys.Max
+}
+
+func (a *appends) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) {
+	rest := readingsFrom(a.readings, within.Start)
+	count := 0
+	for total := 0; count < len(rest) && rest[count].Device < within.End && total < commandBytes; {
+		length, size := measureChunk(rest[count:])
+		count, total = count+length, total+size
+	}
+	return command.EncodeReadings(dst, rest[:count]), spanOf(rest[:count]), count
+}
+
+func (a *appends) Applied(covered keys.Span, result *command.Result, _ topology.Stamp) error {
+	sent := readingsFrom(a.readings, covered.Start)
+	for _, position := range result.Skipped {
+		a.skipped = append(a.skipped, sent[position])
+	}
+	return nil
+}

@@ -1,0 +1,75 @@
+package serve
+
+import (
+	"context"
+	"slices"
+
+	"shoal/internal/keys"
+	"shoal/internal/router/sched"
+	"shoal/internal/scan"
+)
+
+// scanInParallel divides what was found among the heavy lane's slots.
+func (s *serving) scanInParallel(ctx context.Context) {
+	slots := s.server.admission.HeavySlots()
+	spans := s.found
+	if len(spans) < 2*slots {
+		spans = nil
+		for _, whole := range s.found {
+			spans = s.appendLines(spans, whole)
+		}
+	}
+	if len(spans) == 0 {
+		return
+	}
+	groups := slices.Collect(slices.Chunk(spans, (len(spans)+slots-1)/slots))
+	done := sched.NewLatch(s.server.config.Scheduler, len(groups))
+	for i, group := range groups {
+		worker := s.scanner(i)
+		s.server.config.Scheduler.Go(func() {
+			defer done.CountDown()
+			worker.run(ctx, joinNeighbours(group))
+		})
+	}
+	done.Wait()
+	for _, worker := range s.scans[:len(groups)] {
+		worker.report(&s.reply)
+	}
+}
+
+// appendLines appends whole, cut where each of its lines begins.
+func (s *serving) appendLines(spans []held, whole held) []held {
+	view, err := s.server.openView(whole, s.query, nil)
+	if err != nil {
+		return append(spans, whole)
+	}
+	defer view.Close()
+	rest, first := whole, true
+	var lastPlant, lastLine string
+	// Whatever stops this walk will stop the scan too, and is reported there.
+	_ = view.Batches(func(batch scan.Batch) error {
+		plant, line := batch.Line()
+		if !first && (plant != lastPlant || line != lastLine) {
+			if cut := keys.Prefix(plant, line).Start; rest.span.Start < cut && cut < rest.span.End {
+				spans = append(spans, held{keys.Span{Start: rest.span.Start, End: cut}, rest.local})
+				rest.span.Start = cut
+			}
+		}
+		lastPlant, lastLine, first = plant, line, false
+		return nil
+	})
+	return append(spans, rest)
+}
+
+// joinNeighbours undoes the cuts that appendLines made within one group.
+func joinNeighbours(spans []held) []held {
+	joined := []held{spans[0]}
+	for _, next := range spans[1:] {
+		if last := &joined[len(joined)-1]; last.local == next.local && last.span.End == next.span.Start {
+			last.span.End = next.span.End
+		} else {
+			joined = append(joined, next)
+		}
+	}
+	return joined
+}

@@ -1,0 +1,73 @@
+package serve
+
+import (
+	"errors"
+
+	"shoal/internal/keys"
+	"shoal/internal/replica"
+	"shoal/internal/router/protocol"
+	"shoal/internal/sqlstate"
+	"shoal/internal/topology"
+)
+
+// maxHints bounds what a reply says about keys that the node does not hold.
+const maxHints = 64
+
+// startWrite takes a command from the network, and proposes it.
+func (srv *Server) startWrite(id servedRequest, body []byte) {
+	var request protocol.WriteRequest
+	encoded, err := request.Decode(body)
+	if err != nil {
+		return
+	}
+	local := srv.config.Host.Lookup(request.Span.Start)
+	if local == nil {
+		reply := protocol.WriteReply{Outcome: protocol.WriteRefused, Hints: srv.appendCachedHints(nil, request.Span)}
+		srv.reply(id, reply.Append)
+		return
+	}
+	srv.serving.add(id, servedCall{})
+	proposal := replica.Proposal{Range: local.Range.ID, Floor: request.Floor, Command: encoded, Span: request.Span, Urgent: request.Urgent}
+	srv.config.Host.Propose(proposal, func(stamp topology.Stamp, result []byte, err error) {
+		reply := protocol.WriteReply{Stamp: stamp, Result: result, Hints: srv.newerHints(request.Piece)}
+		if refused, certain := errors.AsType[*replica.Refusal](err); certain {
+			refuseWrite(&reply, refused)
+		} else if err != nil {
+			reply.Outcome = protocol.WriteUnknown
+		} else {
+			srv.config.Meter.RecordWrite(proposal.Range, request.Span, request.Count)
+		}
+		srv.reply(id, reply.Append)
+	})
+}
+
+func refuseWrite(m *protocol.WriteReply, refused *replica.Refusal) {
+	m.Outcome = protocol.WriteRefused
+	if refused.Range != nil {
+		m.Hints = append(m.Hints, protocol.Hint{Described: refused.Range, Leader: refused.Leader})
+	}
+	if reason := refused.Reason; reason == replica.NoMajority || reason == replica.Overloaded || reason == replica.TooLarge {
+		m.Reason = sqlstate.From(refused)
+	}
+}
+
+// newerHints describes the local replicas of a piece that are newer than the asker thinks.
+func (srv *Server) newerHints(asked protocol.Piece) (hints []protocol.Hint) {
+	for _, local := range srv.config.Host.Overlapping(asked.Span, make([]*replica.Local, 0, 2)) {
+		if local.Range.Generation > asked.Generation {
+			hints = append(hints, protocol.Hint{Described: local.Range, Leader: local.Leader()})
+		}
+	}
+	return hints
+}
+
+// appendCachedHints appends what this node's directory knows of span.
+func (srv *Server) appendCachedHints(hints []protocol.Hint, span keys.Span) []protocol.Hint {
+	for entry := range srv.config.Directory.Overlapping(span) {
+		if len(hints) >= maxHints {
+			break
+		}
+		hints = append(hints, protocol.Hint{Described: entry.Range, Leader: entry.Leader()})
+	}
+	return hints
+}

@@ -1,0 +1,269 @@
+package serve
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"shoal/internal/clock"
+	"shoal/internal/keys"
+	"shoal/internal/replica"
+	"shoal/internal/router/admission"
+	"shoal/internal/router/deadline"
+	"shoal/internal/router/protocol"
+	"shoal/internal/router/sched"
+	"shoal/internal/router/tiling"
+	"shoal/internal/topology"
+)
+
+const (
+	// relayBytes is how much a relay gathers before it answers for what it has.
+	relayBytes = 4 << 20
+	// A replica that is behind by up to lateAtMost is taken to be late, and not idle. A read
+	// waits for maxLateAwaited of those at a time.
+	lateAtMost     = time.Second
+	maxLateAwaited = 4
+)
+
+// held is a span, and the local replica that holds it.
+type held struct {
+	span  keys.Span
+	local *replica.Local
+}
+
+// startRead takes a request from the network.
+func (srv *Server) startRead(id servedRequest, body []byte) {
+	var request protocol.ReadRequest
+	if request.Decode(body) != nil {
+		return
+	}
+	gate := srv.admission.Gate(request.Heavy)
+	if !gate.Enter(srv.now()) {
+		var reply protocol.ReadReply
+		srv.turnAway(&reply, id.from, &request)
+		srv.reply(id, reply.Append)
+		return
+	}
+	asker := deadline.WithAge(context.Background(), srv.config.Scheduler, request.Age, request.Long)
+	ctx, cancel := context.WithCancel(asker)
+	srv.serving.add(id, servedCall{cancel, asker, asker.Worked.Load()})
+	srv.config.Scheduler.Go(func() {
+		defer cancel()
+		s := srv.takeServing(&request.Query)
+		defer srv.returnServing(s)
+		switch {
+		case request.Relay:
+			s.relay(ctx, request.Pieces)
+			gate.StepAside()
+		case s.park(ctx, gate, &request):
+			s.serve(ctx, request.Pieces)
+			gate.Leave(srv.now(), s.reply.Work)
+		default:
+			srv.turnAway(&s.reply, id.from, &request)
+		}
+		if ctx.Err() != nil {
+			srv.serving.remove(id)
+			return
+		}
+		srv.reply(id, s.reply.Append)
+	})
+}
+
+// ServeInline serves pieces on the caller's goroutine. The reply is valid only during use.
+func (srv *Server) ServeInline(ctx context.Context, asked *protocol.Query, pieces []protocol.Piece, use func(*protocol.ReadReply) error) error {
+	s := srv.takeServing(asked)
+	defer srv.returnServing(s)
+	if gate := srv.admission.Gate(asked.Heavy); gate.Enter(srv.now()) {
+		s.serve(ctx, pieces)
+		gate.Leave(srv.now(), s.reply.Work)
+	} else {
+		s.reply.RefuseAll(pieces, srv.admission.Shed())
+	}
+	return use(&s.reply)
+}
+
+// serving is the serving side of one read. Its memory is reused.
+type serving struct {
+	server *Server
+	query  *protocol.Query
+	reply  protocol.ReadReply
+	found  []held
+	locals []*replica.Local
+	// scans has one scan for each task that works on the read.
+	scans []*scanner
+}
+
+func (srv *Server) takeServing(asked *protocol.Query) *serving {
+	s, _ := srv.servings.Get().(*serving)
+	s.server, s.query = srv, asked
+	return s
+}
+
+func (srv *Server) returnServing(s *serving) {
+	// Stale pointers would keep the data of dropped replicas alive.
+	clear(s.found)
+	clear(s.locals)
+	s.query, s.reply = nil, protocol.ReadReply{Parts: s.reply.Parts[:0]}
+	s.scans = s.scans[:min(len(s.scans), 1)]
+	if len(s.scans) == 0 || cap(s.scans[0].result) <= protocol.MaxPooledBuffer {
+		srv.servings.Put(s)
+	}
+}
+
+// park waits a little for the local replicas that have not closed the stamp. Meanwhile
+// the read leaves its gate, so that one stuck range does not fill that. It reports whether
+// the read is inside again.
+func (s *serving) park(ctx context.Context, gate *admission.Gate, request *protocol.ReadRequest) bool {
+	srv := s.server
+	var behind []*replica.Local
+	for _, asked := range request.Pieces {
+		s.locals = srv.config.Copies.Overlapping(asked.Span, s.locals[:0])
+		for _, local := range s.locals {
+			if local.Closed() < s.query.Stamp && (len(behind) == 0 || behind[len(behind)-1] != local) {
+				local.MarkRead()
+				behind = append(behind, local)
+			}
+		}
+	}
+	if len(behind) == 0 {
+		return true
+	}
+	defer srv.parked.Add(-1)
+	if srv.parked.Add(1) > admission.MaxParked {
+		return true
+	}
+	gate.StepAside()
+	for until := srv.now() + request.Park; len(behind) > 0 && s.awaitSome(ctx, behind, until-srv.now()); {
+		before := len(behind)
+		if behind = slices.DeleteFunc(behind, func(local *replica.Local) bool { return local.Closed() >= s.query.Stamp }); len(behind) == before {
+			break
+		}
+	}
+	return gate.Enter(srv.now())
+}
+
+// awaitSome reports whether the replicas that it waited for answered within limit. It waits
+// for all that are idle, but only a few of those that are closing anyway: each wait costs the
+// replica's host a step and hurries its leader, which may be late only because it is busy.
+func (s *serving) awaitSome(ctx context.Context, behind []*replica.Local, limit time.Duration) bool {
+	closed, late := sched.NewLatch(s.server.config.Scheduler, 1), 0
+	for _, local := range behind {
+		if local.Closed()+clock.Ticks(lateAtMost) >= s.query.Stamp {
+			if late++; late > maxLateAwaited {
+				continue
+			}
+		}
+		closed.Add()
+		s.server.config.Copies.AwaitClosed(local.Range.ID, s.query.Stamp, closed.CountDown)
+	}
+	closed.CountDown()
+	return closed.WaitFor(ctx, limit)
+}
+
+// serve fills the reply from the local replicas, as they are now.
+func (s *serving) serve(ctx context.Context, pieces []protocol.Piece) {
+	s.found = s.found[:0]
+	for _, asked := range pieces {
+		s.find(asked)
+	}
+	if s.query.Ordered && len(s.reply.Refusals) > 0 {
+		// A result that skips keys is of no use to an ordered read.
+		gap := s.reply.Refusals[0].Span
+		s.found = slices.DeleteFunc(s.found, func(next held) bool { return next.span.Start >= gap.End })
+	}
+	if s.query.Heavy && !s.query.Ordered && s.server.admission.HeavySlots() > 1 {
+		s.scanInParallel(ctx)
+	} else {
+		only := s.scanner(0)
+		only.run(ctx, s.found)
+		only.report(&s.reply)
+	}
+	share := s.server.busy.add(s.server.now(), s.reply.Work) / float64(s.server.config.Cores)
+	s.reply.Busy = uint8(min(share, 1) * math.MaxUint8)
+	s.reply.Backlog = s.server.admission.Backlog()
+}
+
+// find adds the local replicas of a piece to found, and refuses the rest of it.
+func (s *serving) find(asked protocol.Piece) {
+	rest := asked.Span
+	s.locals = s.server.config.Copies.Overlapping(rest, s.locals[:0])
+	for _, local := range s.locals {
+		span := rest.Intersect(local.Range.Span)
+		if span.Empty() {
+			continue
+		}
+		s.refuseAbsent(keys.Span{Start: rest.Start, End: span.Start})
+		rest.Start = span.End
+		s.found = append(s.found, held{span, local})
+		if local.Range.Generation > asked.Generation {
+			s.reply.Hints = append(s.reply.Hints, protocol.Hint{Described: local.Range, Leader: local.Leader()})
+		}
+	}
+	s.refuseAbsent(rest)
+}
+
+func (s *serving) refuseAbsent(span keys.Span) {
+	if !span.Empty() {
+		s.reply.Refusals = append(s.reply.Refusals, protocol.Refusal{Span: span})
+		s.reply.Hints = s.server.appendCachedHints(s.reply.Hints, span)
+	}
+}
+
+func (s *serving) scanner(position int) *scanner {
+	if position == len(s.scans) {
+		s.scans = append(s.scans, new(scanner))
+	}
+	s.scans[position].reset(s.server, s.query)
+	return s.scans[position]
+}
+
+var errRelayFull = errors.New("the relay has gathered enough for one reply")
+
+// relay has the pieces read wherever they are, and answers with one combined result.
+func (s *serving) relay(ctx context.Context, pieces []protocol.Piece) {
+	var asked, covered tiling.SpanSet
+	for _, next := range pieces {
+		asked.Add(next.Span)
+	}
+	var results [][]byte
+	size := 0
+	onward := *s.query
+	onward.Depth++
+	stats, err := s.server.config.Asker.Gather(ctx, &onward, asked, func(served protocol.Part) error {
+		for _, span := range served.Spans {
+			covered.Add(span)
+		}
+		results = append(results, append([]byte(nil), served.Result...))
+		if size += len(served.Result); size >= relayBytes {
+			return errRelayFull
+		}
+		return nil
+	})
+	s.reply.Relayed = max(stats.Nodes-1, 0)
+	var combined []byte
+	if err == nil || errors.Is(err, errRelayFull) {
+		combined, err = s.server.config.Executor.Combine(ctx, onward.Fragment, onward.Args, results, nil)
+	}
+	if err != nil {
+		// The fault may be this node's alone. The asker finds out by asking directly.
+		s.reply.RefuseAll(pieces, nil)
+		return
+	}
+	s.reply.Parts = append(s.reply.Parts, protocol.Part{Spans: covered, Result: combined})
+}
+
+// turnAway fills the reply to a read that found its gate full.
+func (srv *Server) turnAway(reply *protocol.ReadReply, from topology.NodeID, request *protocol.ReadRequest) {
+	reply.RefuseAll(request.Pieces, srv.admission.Shed())
+	// The asker may not know of the read replicas that would take its reads.
+	for _, asked := range request.Pieces {
+		reply.Hints = append(reply.Hints, srv.newerHints(asked)...)
+	}
+	if !request.Heavy {
+		now := srv.now()
+		reply.Backlog = srv.admission.Backlog()
+		reply.Rest = srv.admission.Dismiss(from, now) - now
+	}
+}

@@ -1,0 +1,260 @@
+package serve
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"shoal/internal/keys"
+	"shoal/internal/machine"
+	"shoal/internal/replica"
+	"shoal/internal/router/admission"
+	"shoal/internal/router/protocol"
+	"shoal/internal/router/readings"
+	"shoal/internal/router/txn"
+	"shoal/internal/scan"
+	"shoal/internal/sqlstate"
+	"shoal/internal/storage"
+	"shoal/internal/storage/command"
+)
+
+// View is a scan.View that stays right until it is closed, whatever happens to its replica.
+type View interface {
+	scan.View
+	// Decision returns the record of a request whose anchor lies in the span.
+	Decision(request command.Request) (command.Decision, error)
+	Close()
+}
+
+// OpenFunc opens a view of a replica's data.
+type OpenFunc func(data machine.Range, read storage.Read) (View, error)
+
+// OpenStorage is the OpenFunc for the ranges of a storage.Store.
+func OpenStorage(data machine.Range, read storage.Read) (View, error) {
+	stored, ok := data.(*storage.Range)
+	if !ok {
+		return nil, fmt.Errorf("%s is held in a %T, which cannot be queried", read.Span, data)
+	}
+	return stored.Open(read)
+}
+
+// scanner runs a query over some local replicas, on one task.
+type scanner struct {
+	server *Server
+	query  *protocol.Query
+	pacer  admission.Pacer
+	// decisions holds what has been looked up about the intents that were met.
+	decisions map[command.RequestID]command.Decision
+
+	// end is where an ordered read must stop, because those keys were refused.
+	end keys.Key
+
+	open  []openView
+	views []scan.View
+
+	covered  []keys.Span
+	result   []byte
+	refusals []protocol.Refusal
+	failure  *sqlstate.Error
+	work     time.Duration
+}
+
+// openView is a View that paces and times its scan.
+type openView struct {
+	View
+	held
+	pacer   *admission.Pacer
+	elapsed time.Duration
+	// err is what the last scan of the view returned.
+	err error
+}
+
+func (v *openView) Batches(visit func(scan.Batch) error) error {
+	began := v.pacer.Worked()
+	v.err = v.View.Batches(func(batch scan.Batch) error {
+		if err := v.pacer.Pace(); err != nil {
+			return err
+		}
+		return visit(batch)
+	})
+	v.elapsed += v.pacer.Worked() - began
+	return v.err
+}
+
+func (s *scanner) reset(server *Server, asked *protocol.Query) {
+	*s = scanner{server: server, query: asked, end: keys.Max, open: s.open[:0], views: s.views[:0], covered: s.covered[:0], result: s.result[:0]}
+}
+
+// report adds what run did to a reply, which then aliases the scanner.
+func (s *scanner) report(reply *protocol.ReadReply) {
+	if s.failure != nil {
+		reply.Failure = s.failure
+	}
+	if len(s.covered) > 0 {
+		reply.Parts = append(reply.Parts, protocol.Part{Spans: s.covered, Result: s.result})
+	}
+	reply.Refusals = append(reply.Refusals, s.refusals...)
+	reply.Work += s.work
+}
+
+// run covers or refuses at least the first of spans, or else fails.
+func (s *scanner) run(ctx context.Context, spans []held) {
+	for len(spans) > 0 {
+		s.openViews(spans)
+		err := s.execute(ctx)
+		if err == nil {
+			s.closeViews()
+			return
+		}
+		// If no view is to blame, the first stands for them all.
+		blamed := max(slices.IndexFunc(s.open, func(v openView) bool { return v.err != nil }), 0)
+		spans = make([]held, len(s.open))
+		for i := range s.open {
+			spans[i] = s.open[i].held
+		}
+		s.closeViews()
+		if intents, met := errors.AsType[*command.IntentError](err); met {
+			if s.decisions == nil {
+				s.decisions = map[command.RequestID]command.Decision{}
+			}
+			err = s.server.config.Transactions.LookUp(ctx, intents.Requests, spans[blamed].span, s.query.Stamp, s.decisions)
+			if err == nil {
+				continue
+			}
+			s.refuse(spans[blamed].span, sqlstate.From(err))
+		} else if !s.blameReplica(err, spans[blamed].span) {
+			s.failure = sqlstate.From(err)
+			return
+		}
+		spans = slices.Delete(spans, blamed, blamed+1)
+	}
+}
+
+func (s *scanner) refuse(span keys.Span, lasting *sqlstate.Error) {
+	s.refusals = append(s.refusals, protocol.Refusal{Span: span, Lasting: lasting})
+	if s.query.Ordered {
+		s.end = min(s.end, span.Start)
+	}
+}
+
+// systemClass is the class of SQLSTATE for failed storage.
+const systemClass = "58"
+
+// blameReplica refuses span, and returns true, if another replica might not give err.
+func (s *scanner) blameReplica(err error, span keys.Span) bool {
+	switch coded := sqlstate.From(err); {
+	case errors.Is(err, errBehind), errors.Is(err, storage.ErrRetired), errors.Is(err, scan.ErrHistoryMissing):
+		s.refuse(span, nil)
+	case errors.Is(err, storage.ErrTooOld):
+		s.refuse(span, sqlstate.Errorf(sqlstate.SnapshotTooOld, "the snapshot is too old to read %s", span))
+	case protocol.IsInternal(coded), strings.HasPrefix(coded.Code, systemClass):
+		s.refuse(span, coded)
+	default:
+		return false
+	}
+	return true
+}
+
+// openViews opens the spans whose replicas can answer for the stamp, and refuses the others.
+func (s *scanner) openViews(spans []held) {
+	// The views point into open, so it must not move.
+	s.open = slices.Grow(s.open[:0], len(spans))
+	for _, next := range spans {
+		if next.span.Start >= s.end {
+			return
+		}
+		view, err := s.server.openView(next, s.query, s.decisions)
+		if err == nil {
+			s.open = append(s.open, openView{View: view, held: next, pacer: &s.pacer})
+			s.views = append(s.views, &s.open[len(s.open)-1])
+		} else if !s.blameReplica(err, next.span) {
+			s.failure = sqlstate.From(err)
+		}
+	}
+}
+
+var errBehind = errors.New("the replica has not closed the stamp")
+
+func (srv *Server) openView(at held, asked *protocol.Query, decisions map[command.RequestID]command.Decision) (View, error) {
+	switch at.local.Pin(asked.Stamp) {
+	case replica.Readable:
+		defer at.local.Unpin()
+		return srv.config.Open(at.local.Data, storage.Read{Span: at.span, Stamp: asked.Stamp, Cutoff: asked.Cutoff, Known: decisions})
+	case replica.Behind:
+		return nil, errBehind
+	case replica.TooOld:
+		return nil, storage.ErrTooOld
+	default:
+		return nil, storage.ErrRetired
+	}
+}
+
+func (s *scanner) closeViews() {
+	for i := range s.open {
+		s.open[i].Close()
+	}
+	clear(s.open)
+	s.open, s.views = s.open[:0], s.views[:0]
+}
+
+// execute sets result and covered from the open views.
+func (s *scanner) execute(ctx context.Context) error {
+	if len(s.open) == 0 {
+		return nil
+	}
+	s.pacer.Start(ctx, s.server.admission, s.query.Heavy)
+	resume, err := s.runTask(ctx)
+	s.meter(s.pacer.Stop())
+	if err != nil {
+		return err
+	}
+	if resume <= s.open[0].span.Start {
+		return fmt.Errorf("a scan of %s made no progress", s.open[0].span)
+	}
+	for i := range s.open {
+		if span := s.open[i].span.Intersect(keys.Span{End: resume}); !span.Empty() {
+			s.covered = append(s.covered, span)
+		}
+	}
+	return nil
+}
+
+func (s *scanner) runTask(ctx context.Context) (resume keys.Key, err error) {
+	// A query that trips over a bug goes on to every replica, and must not stop them all.
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("a query failed on node %d: %v", s.server.config.Node, cause)
+		}
+	}()
+	resume = keys.Max
+	switch asked := s.query; asked.Task {
+	case protocol.TaskQuery:
+		s.result, resume, err = s.server.config.Executor.Execute(ctx, asked.Fragment, asked.Args, s.views, s.result[:0])
+	case protocol.TaskSettle:
+		s.result, err = readings.Compare(asked.Args, s.views, s.result[:0])
+	case protocol.TaskDecision:
+		s.result, err = txn.ReadDecision(asked.Args, s.open[0].Decision, s.result[:0])
+	default:
+		err = fmt.Errorf("a read asks for task %d, which this program does not know", asked.Task)
+	}
+	return resume, err
+}
+
+// meter charges each range for its own scan, and for an equal share of the rest.
+func (s *scanner) meter(total time.Duration) {
+	s.work += total
+	for i := range s.open {
+		total -= s.open[i].elapsed
+	}
+	shared := max(total, 0) / time.Duration(len(s.open))
+	for i := range s.open {
+		view := &s.open[i]
+		if errors.Is(view.err, scan.ErrHistoryMissing) {
+			s.server.config.Meter.RecordMiss(view.local.Range.ID)
+		}
+		s.server.config.Meter.RecordRead(view.local.Range.ID, s.query.Extent, view.span, view.elapsed+shared)
+	}
+}

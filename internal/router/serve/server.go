@@ -1,0 +1,101 @@
+// Package serve answers reads and proposes commands at the node's own replicas.
+//
+// A read is answered only by replicas that have closed its stamp, and its reply names the
+// keys that it covers. Any goroutine may call a Server.
+package serve
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"shoal/internal/directory"
+	"shoal/internal/keys"
+	"shoal/internal/replica"
+	"shoal/internal/router/admission"
+	"shoal/internal/router/ask"
+	"shoal/internal/router/protocol"
+	"shoal/internal/router/sched"
+	"shoal/internal/router/txn"
+	"shoal/internal/scan"
+	"shoal/internal/topology"
+	"shoal/internal/wire"
+)
+
+// Config is what a Server needs from the node around it.
+type Config struct {
+	Node topology.NodeID
+	// Cores is how many cores the node may use.
+	Cores int
+	// Host takes the writes. Copies has what can be read, and Open opens views of that.
+	Copies    ask.Copies
+	Host      *replica.Host
+	Open      OpenFunc
+	Directory *directory.Directory
+	Executor  Executor
+	Meter     Meter
+	Scheduler sched.Scheduler
+	Sender    *protocol.Sender
+	Admission *admission.Controller
+	// Asker reads for a relay, and Transactions looks up the intents that scans meet.
+	Asker        *ask.Asker
+	Transactions *txn.Coordinator
+}
+
+// Executor runs query fragments, and merges their results at relays.
+type Executor interface {
+	scan.Executor
+	// Combine appends to out one partial result that stands for all the given ones.
+	Combine(ctx context.Context, fragment, args []byte, results [][]byte, out []byte) ([]byte, error)
+}
+
+// Meter is told what each range costs this node.
+type Meter interface {
+	RecordRead(id topology.RangeID, whole, served keys.Span, elapsed time.Duration)
+	RecordMiss(id topology.RangeID)
+	RecordWrite(id topology.RangeID, span keys.Span, readings int)
+}
+
+// Server answers requests from the node's replicas.
+type Server struct {
+	config    Config
+	admission *admission.Controller
+	sender    *protocol.Sender
+
+	busy    busyMeter
+	serving servingTable
+	// parked counts the reads that wait here for a stamp to be closed.
+	parked   atomic.Int64
+	servings sync.Pool
+}
+
+// New returns a Server that is ready for Receive.
+func New(config Config) *Server {
+	srv := &Server{config: config, admission: config.Admission, sender: config.Sender}
+	srv.serving.requests = map[servedRequest]servedCall{}
+	srv.servings.New = func() any { return new(serving) }
+	return srv
+}
+
+// Close cancels the work that the Server does for other nodes.
+func (srv *Server) Close() { srv.serving.cancelAll() }
+
+// Receive takes a request. It neither blocks nor keeps body, and ignores what it cannot read.
+func (srv *Server) Receive(from topology.NodeID, kind protocol.Kind, id uint64, body []byte) {
+	request := servedRequest{from, id}
+	switch kind {
+	case protocol.KindRead:
+		srv.startRead(request, bytes.Clone(body))
+	case protocol.KindWrite:
+		srv.startWrite(request, bytes.Clone(body))
+	case protocol.KindProbe:
+		answer := append(protocol.AppendHeader(nil, protocol.KindAlive, id), byte(srv.serving.progressOf(request, srv.now())))
+		srv.sender.Send(from, append(wire.AppendInt(answer, int64(srv.admission.Backlog())), body...))
+	case protocol.KindCancel:
+		srv.serving.cancel(request)
+	}
+}
+
+func (srv *Server) now() time.Duration { return srv.config.Scheduler.Now() }

@@ -1,0 +1,169 @@
+package txn
+
+import (
+	"cmp"
+	"context"
+	"sort"
+
+	"shoal/internal/catalog"
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+	"shoal/internal/router/ask"
+	"shoal/internal/storage/command"
+	"shoal/internal/topology"
+	"shoal/internal/types"
+)
+
+const (
+	// changeBytes is the size from which a command takes no more rows. Each row counts
+	// rowBytes more than its own, so a command has at most about a thousand, and
+	// applying it takes a few milliseconds.
+	changeBytes = 128 << 10
+	rowBytes    = 64
+)
+
+// CompareMutations orders rows by device, table and key.
+func CompareMutations(a, b cluster.Mutation) int {
+	return cmp.Or(cmp.Compare(a.Device, b.Device), cmp.Compare(a.Table, b.Table), cmp.Compare(a.RowKey, b.RowKey))
+}
+
+// mutationBytes returns what a mutation counts toward changeBytes.
+func mutationBytes(m *cluster.Mutation) int {
+	var scratch [256]byte
+	return rowBytes + len(m.Device) + len(m.RowKey) + len(types.AppendRow(types.AppendRow(scratch[:0], m.Old), m.New))
+}
+
+// MutationWaves cuts sorted rows into runs in which no device has much more than
+// one command holds.
+func MutationWaves(sorted []cluster.Mutation) (waves [][]cluster.Mutation) {
+	start, size := 0, 0
+	for i := range sorted {
+		if i > 0 && sorted[i].Device != sorted[i-1].Device {
+			size = 0
+		}
+		if size >= changeBytes {
+			waves, start, size = append(waves, sorted[start:i]), i, 0
+		}
+		size += mutationBytes(&sorted[i])
+	}
+	if start < len(sorted) {
+		waves = append(waves, sorted[start:])
+	}
+	return waves
+}
+
+// Changes is the commands that take one Change to the ranges of some rows.
+type Changes struct {
+	command.Change
+	// Rows are sorted, and make one wave.
+	Rows []cluster.Mutation
+	// whole puts all the rows in one command.
+	whole bool
+
+	// conflicts are numbered by their position in rows.
+	conflicts []cluster.Conflict
+	Blocked   []blockage
+	// ended means that the request was found decided or expired.
+	ended    bool
+	decision command.Decision
+}
+
+// blockage is another request's intent that stands in the way somewhere in span.
+type blockage struct {
+	request command.Request
+	span    keys.Span
+}
+
+// Span runs from the first of the rows to the last.
+func (c *Changes) Span() keys.Span { return mutationSpan(c.Rows) }
+
+func mutationSpan(sorted []cluster.Mutation) keys.Span {
+	return keys.Span{Start: sorted[0].Device, End: sorted[len(sorted)-1].Device.Next()}
+}
+
+func (c *Changes) position(key keys.Key) int {
+	return sort.Search(len(c.Rows), func(i int) bool { return c.Rows[i].Device >= key })
+}
+
+// First implements ask.Commands.
+func (c *Changes) First(from keys.Key) keys.Key {
+	if i := c.position(from); i < len(c.Rows) {
+		return c.Rows[i].Device
+	}
+	return keys.Max
+}
+
+// Encode implements ask.Commands.
+func (c *Changes) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) {
+	rows := c.Rows[c.position(within.Start):c.position(within.End)]
+	change := c.Change
+	if change.Kind == command.Resolve {
+		change.Span = mutationSpan(rows)
+		return change.Encode(dst), change.Span, 0
+	}
+	for i, size := 0, 0; i < len(rows) && !c.whole; i++ {
+		if size >= changeBytes && rows[i].Device != rows[i-1].Device {
+			rows = rows[:i]
+			break
+		}
+		size += mutationBytes(&rows[i])
+	}
+	change.Mutations = rows
+	return change.Encode(dst), mutationSpan(rows), len(rows)
+}
+
+// Applied implements ask.Commands.
+func (c *Changes) Applied(covered keys.Span, result *command.Result, _ topology.Stamp) error {
+	switch result.Status {
+	case command.Conflicted:
+		for _, conflict := range result.Conflicts {
+			conflict.Mutation += c.position(covered.Start)
+			c.conflicts = append(c.conflicts, conflict)
+		}
+	case command.Blocked:
+		c.Blocked = append(c.Blocked, blockage{result.Blocker, covered})
+	case command.Decided, command.Expired:
+		c.ended = true
+	case command.Done, command.OutOfSpan, command.Failed:
+	}
+	c.decision = result.Decision
+	return nil
+}
+
+// broadcast is the commands that take one Change without rows to every range of a span.
+type broadcast struct {
+	command.Change
+	last command.Result
+}
+
+func (*broadcast) First(from keys.Key) keys.Key { return from }
+
+func (b *broadcast) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) {
+	b.Span = within
+	return b.Change.Encode(dst), within, 0
+}
+
+func (b *broadcast) Applied(_ keys.Span, result *command.Result, _ topology.Stamp) error {
+	b.last = *result
+	return nil
+}
+
+// DropTable deletes the data of a table that the catalog no longer has.
+func (co *Coordinator) DropTable(ctx context.Context, table catalog.TableID) error {
+	return co.broadcast(ctx, command.Change{Kind: command.DropTable, Table: table}, keys.Span{Start: keys.Min, End: keys.Max})
+}
+
+// ForgetSensors has the ranges of a span free the sensors whose readings are all older than
+// a time, which no snapshot's cutoff may be below.
+func (co *Coordinator) ForgetSensors(ctx context.Context, span keys.Span, before int64) error {
+	return co.broadcast(ctx, command.Change{Kind: command.ForgetSensors, Before: before}, span)
+}
+
+func (co *Coordinator) broadcast(ctx context.Context, change command.Change, span keys.Span) error {
+	reading, err := co.asker.ReadClock(ctx)
+	if err != nil {
+		return err
+	}
+	j := ask.Write{Commands: &broadcast{Change: change}, Floor: reading.Stamp}
+	return j.Do(ctx, co.asker, span)
+}

@@ -1,0 +1,234 @@
+package txn
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"shoal/internal/clock"
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+	"shoal/internal/router/ask"
+	"shoal/internal/router/deadline"
+	"shoal/internal/sqlstate"
+	"shoal/internal/storage/command"
+	"shoal/internal/topology"
+)
+
+const (
+	// requestLifetime is how long a request has to commit, and how long ranges
+	// remember it.
+	requestLifetime = 30 * time.Second
+	// maxAttempts bounds how often a commit starts again after others aborted it.
+	maxAttempts = 8
+	// maxCommitBytes bounds the rows of one commit, as they were and as they will be.
+	maxCommitBytes = 256 << 20
+)
+
+// errRestart means that an attempt has certainly failed, and that another may succeed.
+var errRestart = errors.New("the attempt to commit was aborted")
+
+// commit is one call of Save.
+//
+// Rows in one range take one command. Otherwise each range gets intents, and then
+// the anchor's range records the outcome. The stamp of that entry is the commit's,
+// and lies above those of all the intents. Only this coordinator ever proposes
+// to commit, but anyone may propose to abort, and the first decision stands.
+type commit struct {
+	coordinator *Coordinator
+	// rows are sorted. order holds their positions in the caller's list.
+	rows    []cluster.Mutation
+	order   []int
+	request command.Request
+	// floor is at or above the clock at the start, and every stamp seen since.
+	floor    topology.Stamp
+	blockers Blockers
+	// large commits need more than one command, wherever their rows are.
+	large bool
+}
+
+// Save applies all the mutations or none, as cluster.Writer describes.
+func (co *Coordinator) Save(ctx context.Context, mutations []cluster.Mutation) (topology.Stamp, error) {
+	if len(mutations) == 0 {
+		return 0, nil
+	}
+	if err := co.admission.BeginWrite(); err != nil {
+		return 0, err
+	}
+	defer co.admission.EndWrite()
+	c, size := newCommit(co, mutations)
+	if size > maxCommitBytes {
+		return 0, sqlstate.Errorf(sqlstate.PastLimit, "the transaction changes %d MiB of rows, and the limit is %d MiB", size>>20, maxCommitBytes>>20)
+	}
+	ctx = deadline.WithArrival(ctx, co.scheduler, c.large)
+	reading, err := co.asker.ReadClock(ctx)
+	if err != nil {
+		return 0, err
+	}
+	c.floor = reading.Stamp
+	c.request = command.Request{Anchor: c.rows[0].Device, Deadline: reading.Stamp + clock.Ticks(requestLifetime)}
+	return c.attempt(ctx)
+}
+
+// Commit is Save, followed by the wait until the change is visible.
+func (co *Coordinator) Commit(ctx context.Context, mutations []cluster.Mutation) error {
+	stamp, err := co.Save(ctx, mutations)
+	if err != nil || len(mutations) == 0 {
+		return err
+	}
+	if err := co.asker.AwaitVisible(ctx, stamp); err != nil {
+		return ask.Unknown("the change is saved, but is not known to be visible", err)
+	}
+	return nil
+}
+
+func newCommit(co *Coordinator, mutations []cluster.Mutation) (c *commit, size int) {
+	c = &commit{coordinator: co, rows: make([]cluster.Mutation, len(mutations)), order: make([]int, len(mutations))}
+	for i := range c.order {
+		c.order[i] = i
+	}
+	slices.SortFunc(c.order, func(a, b int) int { return CompareMutations(mutations[a], mutations[b]) })
+	for i, position := range c.order {
+		c.rows[i] = mutations[position]
+		size += mutationBytes(&c.rows[i])
+	}
+	c.large = size > changeBytes
+	return c, size
+}
+
+// attempt tries to commit until the outcome is one for the caller. Every attempt
+// has its own id, and all have the same deadline, so the commit gains seniority.
+func (c *commit) attempt(ctx context.Context) (stamp topology.Stamp, err error) {
+	for range maxAttempts {
+		binary.LittleEndian.PutUint64(c.request.ID[:8], c.coordinator.scheduler.Random())
+		binary.LittleEndian.PutUint64(c.request.ID[8:], c.coordinator.scheduler.Random())
+		span := mutationSpan(c.rows)
+		if within, _ := c.coordinator.asker.Locate(span); !c.large && within.Span == span {
+			stamp, err = c.inOneRange(ctx)
+		} else {
+			stamp, err = c.withIntents(ctx)
+		}
+		if _, lost := errors.AsType[*cluster.ConflictError](err); lost {
+			deadline.Of(ctx).NoteContention()
+		}
+		if !errors.Is(err, errRestart) {
+			return stamp, err
+		}
+	}
+	return 0, sqlstate.Errorf(sqlstate.Conflict, "could not commit, because other transactions kept changing the same rows")
+}
+
+// log gets commands logged, and raises the floor past them.
+func (c *commit) log(ctx context.Context, work *Changes) (doubtful bool, err error) {
+	j := ask.Write{Commands: work, Floor: c.floor, Urgent: true, Large: c.large, Patient: c.large, Whole: work.whole}
+	err = j.Do(ctx, c.coordinator.asker, work.Span())
+	c.floor = max(c.floor, j.Highest)
+	return j.Doubtful, err
+}
+
+func (c *commit) inOneRange(ctx context.Context) (topology.Stamp, error) {
+	work := Changes{Change: command.Change{Kind: command.Commit, Request: c.request}, Rows: c.rows, whole: true}
+	doubtful, err := c.log(ctx, &work)
+	if work.decision.Outcome == command.Committed {
+		return work.decision.Stamp, nil
+	}
+	if doubtful && (err == nil || errors.Is(err, ask.ErrSeveralRanges)) {
+		// Another copy of the command has been applied, or may still be. Only a record
+		// can tell, and can stop it.
+		decision, _, fenceErr := c.coordinator.decide(ctx, c.request, command.Aborted, c.floor)
+		if decision.Outcome == command.Committed {
+			return decision.Stamp, nil
+		}
+		if doubtful = fenceErr != nil || decision.Stamp > c.request.Deadline; doubtful {
+			err = errors.Join(fenceErr, errors.New("its record could not be found in time"))
+		}
+	}
+	switch {
+	case doubtful:
+		return 0, ask.Unknown("the change may or may not have been saved", err)
+	case err != nil && !errors.Is(err, ask.ErrSeveralRanges):
+		return 0, err
+	case len(work.conflicts) > 0:
+		return 0, c.conflictError(work.conflicts, 0)
+	case len(work.Blocked) > 0:
+		if err := c.blockers.Wait(ctx, c.coordinator, &c.request, work.Blocked); err != nil {
+			return 0, err
+		}
+		return c.inOneRange(ctx)
+	}
+	return 0, errRestart
+}
+
+// conflictError reports conflicts in the wave of rows that starts at offset.
+func (c *commit) conflictError(conflicts []cluster.Conflict, offset int) error {
+	for i := range conflicts {
+		conflicts[i].Mutation = c.order[offset+conflicts[i].Mutation]
+	}
+	slices.SortFunc(conflicts, func(a, b cluster.Conflict) int { return a.Mutation - b.Mutation })
+	return &cluster.ConflictError{Conflicts: conflicts, Stamp: c.floor}
+}
+
+func (c *commit) withIntents(ctx context.Context) (topology.Stamp, error) {
+	if err := c.prepare(ctx); err != nil {
+		// Nobody else proposes to commit, so the intents are dead even if they stay.
+		c.cleanUp(command.Decision{Outcome: command.Aborted})
+		return 0, err
+	}
+	decision, doubtful, err := c.coordinator.decide(ctx, c.request, command.Committed, c.floor)
+	if err != nil && doubtful {
+		return 0, ask.Unknown("the transaction may or may not have committed", err)
+	}
+	if decision.Outcome != command.Committed {
+		c.cleanUp(command.Decision{Outcome: command.Aborted})
+		if err == nil {
+			err = errRestart
+		}
+		return 0, err
+	}
+	c.cleanUp(decision)
+	return decision.Stamp, nil
+}
+
+// prepare leaves an intent on every row.
+func (c *commit) prepare(ctx context.Context) error {
+	offset := 0
+	for _, wave := range MutationWaves(c.rows) {
+		for {
+			work := Changes{Change: command.Change{Kind: command.Prepare, Request: c.request}, Rows: wave}
+			_, err := c.log(ctx, &work)
+			switch {
+			case err != nil:
+				return err
+			case len(work.conflicts) > 0:
+				return c.conflictError(work.conflicts, offset)
+			case work.ended:
+				return errRestart
+			}
+			if len(work.Blocked) == 0 {
+				break
+			}
+			if err := c.blockers.Wait(ctx, c.coordinator, &c.request, work.Blocked); err != nil {
+				return err
+			}
+		}
+		offset += len(wave)
+	}
+	return nil
+}
+
+// cleanUp resolves the attempt's intents in the background. Whatever it leaves is
+// finished by the next reader or writer of those rows.
+func (c *commit) cleanUp(decision command.Decision) {
+	co, request, floor := c.coordinator, c.request, max(c.floor, decision.Stamp)
+	work := Changes{Change: command.Change{Kind: command.Resolve, Request: request, Decision: decision}, Rows: c.rows}
+	co.inBackground(request.ID, func(ctx context.Context) error {
+		resolve := ask.Write{Commands: &work, Floor: floor, Urgent: true}
+		if err := resolve.Do(ctx, co.asker, work.Span()); err != nil || decision.Outcome != command.Committed {
+			return err
+		}
+		release := ask.Write{Commands: &broadcast{Change: command.Change{Kind: command.Release, Request: request}}, Floor: resolve.Highest}
+		return release.Do(ctx, co.asker, keys.Point(request.Anchor))
+	})
+}
