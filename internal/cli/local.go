@@ -51,6 +51,7 @@ it reopens the same data on the same ports, and a larger --nodes adds nodes.`,
 	flags.StringVar(&config.Dir, "dir", "", "folder for the cluster's keys, data and logs")
 	flags.IntVar(&config.BasePort, "base-port", 7400, "first port; each node takes three: SQL, HTTP and peer (0 picks free ones)")
 	flags.IntVar(&config.CoresPerNode, "cores-per-node", 0, "pin each node to this many cores of its own")
+	flags.Var((*byteSize)(&config.MemoryPerNode), "memory-per-node", "each node's memory, such as 2GiB (default: they share what is free)")
 	requireFlags(command, "dir")
 	return command
 }

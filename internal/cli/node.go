@@ -59,6 +59,7 @@ func (o *nodeOptions) addFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.DeadAfter, "dead-after", gossip.DefaultDeadAfter, "how long a node is silent before its replicas are rebuilt elsewhere")
 	flags.BoolVar(&c.TrustFiles, "trust-files", false, "the data folder was moved whole while the node was stopped, and is not an older copy")
 	flags.IntVar(&o.cores, "cores", 0, "cores to use (default: all)")
+	flags.Var((*byteSize)(&c.MemoryBytes), "memory", "memory to use, such as 8GiB (default: follows what the machine or cgroup has free)")
 	flags.IntVar(&o.firstCore, "first-core", -1, "pin the node to --cores cores, from this one")
 	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	flags.BoolVar(&o.logJSON, "log-json", false, "log JSON lines instead of text")

@@ -32,6 +32,8 @@ type Config struct {
 	BasePort int
 	// CoresPerNode pins each node to that many cores, unless it is 0.
 	CoresPerNode int
+	// MemoryPerNode is each node's budget in bytes, unless it is 0.
+	MemoryPerNode int64
 	// ExtraArgs, if set, adds to the arguments of the node at each index.
 	ExtraArgs func(index int, addresses Addresses) []string
 	// OnExit, if set, is told of a process that ends before Stop.

@@ -142,6 +142,9 @@ func (l *layout) node(index int, admin pki.Credentials) Node {
 		l.config.Program, "node", "--dir", node.Dir, "--keys", l.keysDir(), "--machine", name,
 		"--sql", addresses.SQL, "--http", addresses.HTTP, "--peer", addresses.Peer,
 	}
+	if bytes := l.config.MemoryPerNode; bytes > 0 {
+		node.Argv = append(node.Argv, "--memory", strconv.FormatInt(bytes, 10))
+	}
 	if cores := l.config.CoresPerNode; cores > 0 {
 		node.Argv = append(node.Argv, "--cores", strconv.Itoa(cores), "--first-core", strconv.Itoa(index*cores))
 	} else if os.Getenv("SHOAL_CORES") == "" {

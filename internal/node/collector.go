@@ -17,24 +17,35 @@ const (
 	// mostly readings, which cost nothing to scan, so it grows by only minPercent.
 	maxSlackBytes = 256 << 20
 	minPercent    = 25
+	// heapPercent of the node's memory is for Go. The rest is the program's text, Pebble's cache
+	// and the SQL parser.
+	heapPercent = 85
+	// minRoomPercent of the live heap is left for garbage even past the limit, so that a node with
+	// more data than memory spends its time on work and not on collecting.
+	minRoomPercent = 10
 )
 
-// tuneCollector lets the heap grow in step with allocation, so that a busy node seldom
-// collects and an idle one stays small. An operator's GOGC overrides it.
-func tuneCollector(ctx context.Context) {
-	if os.Getenv("GOGC") != "" {
-		return
-	}
+// tuneCollector lets the heap grow in step with allocation, so that a busy node seldom collects
+// and an idle one stays small, and keeps it within the node's memory. An operator's GOGC and
+// GOMEMLIMIT override the one and the other.
+func tuneCollector(ctx context.Context, memoryLimit func() int64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	var allocated, percent uint64
-	for wait.Sleep(ctx, tuneInterval) {
+	var limit int64
+	for running := true; running; running = wait.Sleep(ctx, tuneInterval) {
 		metrics.Read(samples)
-		recent := samples[0].Value.Uint64() - allocated
+		recent, live := samples[0].Value.Uint64()-allocated, samples[1].Value.Uint64()
 		allocated += recent
-		// Setting it stops the world, so small changes are not worth making.
-		if wanted := collectorPercent(samples[1].Value.Uint64(), recent); 4*wanted < 3*percent || 3*wanted > 4*percent {
-			percent = wanted
+		// Setting either stops the world, so small changes are not worth making.
+		wantedPercent := collectorPercent(live, recent)
+		if os.Getenv("GOGC") == "" && (4*wantedPercent < 3*percent || 3*wantedPercent > 4*percent) {
+			percent = wantedPercent
 			debug.SetGCPercent(int(percent))
+		}
+		wantedLimit := max(memoryLimit()/100*heapPercent, int64(live)/100*(100+minRoomPercent))
+		if os.Getenv("GOMEMLIMIT") == "" && max(wantedLimit-limit, limit-wantedLimit) > limit/50 {
+			limit = wantedLimit
+			debug.SetMemoryLimit(limit)
 		}
 	}
 }

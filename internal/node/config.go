@@ -6,12 +6,15 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shoal/internal/cpu"
 	"shoal/internal/fault"
 	"shoal/internal/gossip"
+	"shoal/internal/memory"
 	"shoal/internal/replica"
 	"shoal/internal/wal"
 )
@@ -53,7 +56,9 @@ type Config struct {
 	TrustFiles bool
 	// DeadAfter is how long a node is silent before its work is given to others.
 	DeadAfter time.Duration
-	Logger    *slog.Logger
+	// MemoryBytes is the node's budget. If it is 0, the budget follows what the machine has free.
+	MemoryBytes int64
+	Logger      *slog.Logger
 
 	// FS holds Dir, and Identify tells its files from copies. Both are the real disk's
 	// if FS is nil.
@@ -62,6 +67,10 @@ type Config struct {
 	// Faults is nil outside of fault tests.
 	Faults *fault.Injector
 	Tuning replica.Tuning
+
+	// All of a node's parts share these. withDefaults makes them anew for each start.
+	scheduler *cpu.Scheduler
+	memory    *memory.Budget
 }
 
 func (c Config) withDefaults() (Config, error) {
@@ -77,12 +86,23 @@ func (c Config) withDefaults() (Config, error) {
 			return c, err
 		}
 	}
+	if c.MemoryBytes != 0 && c.MemoryBytes < memory.MinLimit {
+		return c, fmt.Errorf("a node needs at least %d MiB of memory; give the size with a unit, as in 2GiB", memory.MinLimit>>20)
+	}
+	c.scheduler, c.memory = cpu.New(runtime.GOMAXPROCS(0)), memory.New(c.memoryLimit())
 	c.DeadAfter = cmp.Or(c.DeadAfter, gossip.DefaultDeadAfter)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	if c.FS == nil {
 		c.FS, c.Identify = vfs.Default, wal.IdentifyFile
 	}
 	return c, nil
+}
+
+func (c Config) memoryLimit() int64 {
+	if c.MemoryBytes != 0 {
+		return c.MemoryBytes
+	}
+	return memory.DefaultLimit()
 }
 
 // disk returns FS with its faults.

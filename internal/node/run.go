@@ -27,7 +27,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go tuneCollector(ctx)
+	go tuneCollector(ctx, config.memoryLimit)
 	for {
 		err := runOnce(ctx, config)
 		switch damaged := damagedEntries(err); {
@@ -51,6 +51,10 @@ func runOnce(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	// The heap is the process's, so only a node that has the process to itself can measure it.
+	measuring, stop := context.WithCancel(ctx)
+	defer stop()
+	go n.config.memory.Run(measuring, config.memoryLimit)
 	select {
 	case <-ctx.Done():
 		return n.Close()

@@ -1,0 +1,303 @@
+// Package cpu shares a node's cores among the work that can run long.
+//
+// Such work is a Task, and calls Yield in its loops. Tasks take turns of under a millisecond, and
+// wait here, not in Go's run queue, where Raft and the clock would have to wait behind them. Work
+// that is no Task is never held up, so it goes first.
+//
+// Invariants:
+//   - A task's tier follows the time that it has worked. Nothing is known of it beforehand.
+//   - The tasks of one user and tier are a flow, and so are all background tasks. Flows that wait
+//     share the cores by their tiers' weights, so no flow starves, and a user gains nothing
+//     by running more tasks.
+//   - Dear and background tasks leave one core free, if there are several.
+//   - No answer depends on the order of turns.
+//
+// Any goroutine may call a Scheduler. A nil Scheduler holds nothing up. A Task belongs to one goroutine.
+package cpu
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// turnLength is how long a task works before the next gets its turn.
+	turnLength = 500 * time.Microsecond
+	// pollInterval is how long each core runs cheap tasks before the network is looked at.
+	pollInterval = time.Millisecond
+	// maxHold is how long a turn keeps others waiting. Its task is then taken to be blocked.
+	maxHold = 100 * time.Millisecond
+)
+
+// tier is a class of tasks by cost.
+type tier uint8
+
+const (
+	cheap tier = iota
+	moderate
+	dear
+	dearest
+	background
+)
+
+// tiers gives the work at which a task leaves each tier, and the weight of the tier's flows.
+var tiers = [...]struct{ until, weight time.Duration }{
+	cheap:      {2 * time.Millisecond, 32},
+	moderate:   {DearWork, 16},
+	dear:       {250 * time.Millisecond, 8},
+	dearest:    {1<<63 - 1, 2},
+	background: {1<<63 - 1, 4},
+}
+
+// DearWork is the work from which a task counts as dear.
+const DearWork = 16 * time.Millisecond
+
+type flowID struct {
+	user string
+	tier tier
+}
+
+// flow is the tasks of one user and tier that wait for a turn, oldest first.
+type flow struct {
+	flowID
+	// served is the flow's work over its weight. The flow with the least goes next.
+	served  time.Duration
+	waiting []*Task
+}
+
+// Scheduler hands out turns.
+type Scheduler struct {
+	cores, longCores int
+	started          time.Time
+	poller           poller
+
+	mu sync.Mutex
+	// running holds the tasks that have a turn, of which long are dear or background ones.
+	running []*Task
+	long    int
+	// flows holds those that wait, or are ahead of served. It is empty while nothing waits.
+	flows []*flow
+	// served is that of the flow that went last. A flow that was idle starts from it.
+	served time.Duration
+	// waiting counts the tasks in flows.
+	waiting int
+	// unpolled is the work since the network was last looked at.
+	unpolled time.Duration
+	// watchdog is armed while tasks wait, to end the turns that are past maxHold.
+	watchdog *time.Timer
+	watching bool
+}
+
+// New returns a Scheduler for that many cores.
+func New(cores int) *Scheduler {
+	return &Scheduler{cores: cores, longCores: max(cores-1, 1), started: time.Now()}
+}
+
+func (s *Scheduler) now() time.Duration { return time.Since(s.started) }
+
+// LongCores returns how many dear tasks can run at once.
+func (s *Scheduler) LongCores() int {
+	if s == nil {
+		return 1
+	}
+	return s.longCores
+}
+
+// Waiting returns how many dear tasks wait for a turn: those of the user, and those of everyone.
+func (s *Scheduler) Waiting(user string) (own, all int) {
+	if s == nil {
+		return 0, 0
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range s.flows {
+		if f.tier != dear && f.tier != dearest {
+			continue
+		}
+		all += len(f.waiting)
+		if f.user == user {
+			own += len(f.waiting)
+		}
+	}
+	return own, all
+}
+
+// exchange ends t's turn, if it has one, and waits for its next in the given tier. It reports
+// false if t's context ended first.
+func (s *Scheduler) exchange(t *Task, worked time.Duration, next tier) bool {
+	s.mu.Lock()
+	s.leaveLocked(t, worked)
+	t.tier = next
+	if s.waiting == 0 && s.hasRoomLocked(next) {
+		s.seatLocked(t)
+	} else {
+		s.enqueueLocked(t)
+		s.dispatchLocked()
+		s.mu.Unlock()
+		if !s.await(t) {
+			return false
+		}
+		s.mu.Lock()
+	}
+	poll := next >= dear || s.unpolled >= time.Duration(s.cores)*pollInterval
+	if poll {
+		s.unpolled = 0
+	}
+	s.mu.Unlock()
+	if poll {
+		// The turn stays taken, so a core runs out of tasks and attends to everything else.
+		s.poller.await()
+	}
+	return true
+}
+
+func (s *Scheduler) await(t *Task) bool {
+	select {
+	case <-t.turn:
+		return true
+	case <-t.Done():
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	select {
+	case <-t.turn:
+		s.leaveLocked(t, 0)
+	default:
+		f := s.flowLocked(t.flowID())
+		f.waiting = slices.DeleteFunc(f.waiting, func(other *Task) bool { return other == t })
+		s.waiting--
+	}
+	s.dispatchLocked()
+	return false
+}
+
+func (s *Scheduler) leave(t *Task, worked time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.leaveLocked(t, worked)
+	s.dispatchLocked()
+}
+
+// leaveLocked charges t's flow for some work, and frees t's core if it has one.
+func (s *Scheduler) leaveLocked(t *Task, worked time.Duration) {
+	s.unpolled += worked
+	if s.waiting > 0 {
+		s.flowLocked(t.flowID()).served += min(worked, maxHold) / tiers[t.tier].weight
+	}
+	if i := slices.Index(s.running, t); i >= 0 {
+		s.running = slices.Delete(s.running, i, i+1)
+		if t.tier >= dear {
+			s.long--
+		}
+	}
+}
+
+// hasRoomLocked does not count long tasks against a short one: they give way within a turn, and
+// it would gain nothing by waiting for that here.
+func (s *Scheduler) hasRoomLocked(wanted tier) bool {
+	if wanted < dear {
+		return len(s.running)-s.long < s.cores
+	}
+	return s.long < s.longCores && len(s.running) < s.cores
+}
+
+func (s *Scheduler) seatLocked(t *Task) {
+	s.running, t.seatedAt = append(s.running, t), t.since
+	if t.tier >= dear {
+		s.long++
+	}
+}
+
+func (s *Scheduler) flowLocked(id flowID) *flow {
+	for _, f := range s.flows {
+		if f.flowID == id {
+			return f
+		}
+	}
+	f := &flow{flowID: id, served: s.served}
+	s.flows = append(s.flows, f)
+	return f
+}
+
+func (s *Scheduler) enqueueLocked(t *Task) {
+	if t.turn == nil {
+		t.turn = make(chan struct{}, 1)
+	}
+	f := s.flowLocked(t.flowID())
+	if len(f.waiting) == 0 {
+		f.served = max(f.served, s.served)
+	}
+	f.waiting = append(f.waiting, t)
+	s.waiting++
+	switch {
+	case s.watching:
+	case s.watchdog == nil:
+		s.watchdog = time.AfterFunc(maxHold, s.endLongTurns)
+	default:
+		s.watchdog.Reset(maxHold)
+	}
+	s.watching = true
+}
+
+// dispatchLocked gives the free cores to the flows that have had the least.
+func (s *Scheduler) dispatchLocked() {
+	for s.waiting > 0 {
+		var next *flow
+		for _, f := range s.flows {
+			if len(f.waiting) > 0 && s.hasRoomLocked(f.tier) && (next == nil || f.served < next.served) {
+				next = f
+			}
+		}
+		if next == nil {
+			return
+		}
+		t := next.waiting[0]
+		next.waiting[0], next.waiting = nil, next.waiting[1:]
+		s.waiting--
+		s.advanceLocked(next)
+		s.seatLocked(t)
+		t.seatedAt = s.now()
+		t.turn <- struct{}{}
+	}
+	clear(s.flows)
+	s.flows = s.flows[:0]
+}
+
+// advanceLocked notes that a flow goes next. Flows that were passed over for want of room may
+// fall only a turn behind it, so that they save up no claim on the cores. Idle ones are forgotten.
+func (s *Scheduler) advanceLocked(next *flow) {
+	s.served = max(s.served, next.served)
+	s.flows = slices.DeleteFunc(s.flows, func(f *flow) bool {
+		return f != next && len(f.waiting) == 0 && f.served < s.served-turnLength
+	})
+	floor := s.served - turnLength
+	least := floor
+	for _, f := range s.flows {
+		if len(f.waiting) > 0 {
+			least = min(least, f.served)
+		}
+	}
+	// They move up together, which keeps their shares among themselves.
+	for _, f := range s.flows {
+		if f.served < s.served {
+			f.served = min(f.served+floor-least, s.served)
+		}
+	}
+}
+
+// endLongTurns frees the cores of tasks that block without having paused.
+func (s *Scheduler) endLongTurns() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := s.now()
+	for _, t := range slices.Clone(s.running) {
+		if now-t.seatedAt >= maxHold {
+			s.leaveLocked(t, 0)
+		}
+	}
+	s.dispatchLocked()
+	if s.watching = s.waiting > 0; s.watching {
+		s.watchdog.Reset(maxHold)
+	}
+}

@@ -1,0 +1,175 @@
+package cpu
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// step stands for the work between two yields.
+const step = 250 * time.Microsecond
+
+// spin works until the task's context ends, and adds its work to total.
+func spin(task *Task, total *atomic.Int64) {
+	defer task.Pause()
+	for task.Enter() == nil {
+		time.Sleep(step)
+		total.Add(int64(step))
+	}
+}
+
+// finish returns how long a task takes to do some work.
+func finish(task *Task, work time.Duration) time.Duration {
+	began := time.Now()
+	defer task.Pause()
+	for ; work > 0 && task.Enter() == nil; work -= step {
+		time.Sleep(step)
+	}
+	return time.Since(began)
+}
+
+// simulate runs a test in virtual time, and then ends the tasks that it started.
+func simulate(t *testing.T, test func(ctx context.Context, tasks *sync.WaitGroup)) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		var tasks sync.WaitGroup
+		test(ctx, &tasks)
+		cancel()
+		tasks.Wait()
+	})
+}
+
+func TestCheapWorkDoesNotWaitForDear(t *testing.T) {
+	for _, cores := range []int{1, 2, 8} {
+		simulate(t, func(ctx context.Context, tasks *sync.WaitGroup) {
+			s := New(cores)
+			var total atomic.Int64
+			for range 20 {
+				tasks.Go(func() { spin(s.Start(ctx, "grafana"), &total) })
+			}
+			time.Sleep(time.Second)
+			total.Store(0)
+			if took := finish(s.Start(ctx, "grafana"), time.Millisecond); took > time.Millisecond {
+				t.Errorf("on %d cores, a millisecond of work took %v", cores, took)
+			}
+			time.Sleep(time.Second)
+			if used := time.Duration(total.Load()).Round(time.Second / 10); used != time.Duration(s.LongCores())*time.Second {
+				t.Errorf("on %d cores, dear tasks worked for %v of a second", cores, used)
+			}
+		})
+	}
+}
+
+func TestUsersShareEquallyHoweverManyTasksTheyRun(t *testing.T) {
+	simulate(t, func(ctx context.Context, tasks *sync.WaitGroup) {
+		s := New(2)
+		var many, few, small atomic.Int64
+		start := func(user string, total *atomic.Int64) {
+			task := new(Task)
+			task.Reset(ctx, s, user, time.Second)
+			tasks.Go(func() { spin(task, total) })
+		}
+		for range 20 {
+			start("reports", &many)
+		}
+		start("panel", &few)
+		// Cheap work that keeps queueing must not blur the others' shares.
+		for range 3 {
+			tasks.Go(func() {
+				for ctx.Err() == nil {
+					small.Add(int64(finish(s.Start(ctx, "grafana"), step)))
+					time.Sleep(3 * step)
+				}
+			})
+		}
+		time.Sleep(2 * time.Second)
+		if ratio := float64(many.Load()) / float64(few.Load()); ratio < 0.8 || ratio > 1.25 {
+			t.Errorf("20 tasks got %v, and one got %v", time.Duration(many.Load()), time.Duration(few.Load()))
+		}
+	})
+}
+
+func TestBackgroundAndDearWorkKeepAFloorUnderOverload(t *testing.T) {
+	simulate(t, func(ctx context.Context, tasks *sync.WaitGroup) {
+		s := New(2)
+		var upkeep, report atomic.Int64
+		for range 50 {
+			tasks.Go(func() {
+				for ctx.Err() == nil {
+					finish(s.Start(ctx, "grafana"), step)
+				}
+			})
+		}
+		tasks.Go(func() { spin(s.Background(ctx), &upkeep) })
+		tasks.Go(func() { spin(s.Start(ctx, "grafana"), &report) })
+		time.Sleep(4 * time.Second)
+		for name, total := range map[string]int64{"background": upkeep.Load(), "dear": report.Load()} {
+			if share := float64(total) / float64(8*time.Second); share < 0.03 || share > 0.25 {
+				t.Errorf("%s work got %.0f%% of the cores", name, 100*share)
+			}
+		}
+	})
+}
+
+func TestAWaitingTaskEndsWithItsContext(t *testing.T) {
+	simulate(t, func(ctx context.Context, _ *sync.WaitGroup) {
+		s := New(1)
+		holder := s.Start(ctx, "a")
+		_ = holder.Enter()
+		short, cancel := context.WithTimeout(ctx, time.Millisecond)
+		defer cancel()
+		waiter := s.Start(short, "b")
+		if err := waiter.Enter(); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("got %v", err)
+		}
+		waiter.Pause()
+		holder.Pause()
+		if took := finish(s.Start(ctx, "c"), step); took != step || s.waiting != 0 || len(s.running) != 0 {
+			t.Errorf("the next took %v, with %d waiting and %d running", took, s.waiting, len(s.running))
+		}
+	})
+}
+
+func TestATaskThatBlocksLosesItsCore(t *testing.T) {
+	simulate(t, func(ctx context.Context, _ *sync.WaitGroup) {
+		s := New(1)
+		blocked := s.Start(ctx, "a")
+		_ = blocked.Enter()
+		if took := finish(s.Start(ctx, "b"), step); took > 2*maxHold {
+			t.Errorf("the next took %v", took)
+		}
+		blocked.Pause()
+	})
+}
+
+func TestPausesAreNotWork(t *testing.T) {
+	simulate(t, func(ctx context.Context, _ *sync.WaitGroup) {
+		task := New(1).Start(ctx, "a")
+		finish(task, 4*step)
+		time.Sleep(time.Hour)
+		finish(task, 4*step)
+		if got := From(context.WithoutCancel(task)).Worked(); got != 8*step {
+			t.Errorf("it worked for %v", got)
+		}
+	})
+}
+
+func BenchmarkSmallTask(b *testing.B) {
+	s, task := New(2), new(Task)
+	for b.Loop() {
+		task.Reset(b.Context(), s, "grafana", 0)
+		_ = task.Enter()
+		task.Pause()
+	}
+}
+
+func BenchmarkYield(b *testing.B) {
+	task := New(2).Start(b.Context(), "grafana")
+	for b.Loop() {
+		_ = task.Yield()
+	}
+}

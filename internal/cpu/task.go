@@ -1,0 +1,162 @@
+package cpu
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	// A background task works for at least 1/floorRatio of the time that it waited, in turns of
+	// up to maxBackgroundTurn. So it goes on even while work that is no Task fills the cores.
+	floorRatio        = 4
+	maxBackgroundTurn = 4 * time.Millisecond
+)
+
+// Task is one goroutine's work, and the context that it runs under. Its clock runs from a Yield
+// to the next Pause. It must be paused before it waits for anything but the disk, and when it ends.
+// The methods of a nil Task do nothing.
+type Task struct {
+	context.Context
+	scheduler *Scheduler
+	user      string
+	// worked is the work up to since. The clock runs if active is set.
+	worked, since time.Duration
+	// turnEnd is the value of worked at which the task must ask for a turn, and turnStart that at
+	// which it last did.
+	turnStart, turnEnd time.Duration
+	active, hasTurn    bool
+
+	// Scheduler.mu guards changes of these.
+	tier     tier
+	seatedAt time.Duration
+	turn     chan struct{}
+}
+
+// Start returns a paused task that works for a user. Its first turn is free: it takes no lock, and
+// waits for nothing.
+func (s *Scheduler) Start(ctx context.Context, user string) *Task {
+	t := new(Task)
+	t.Reset(ctx, s, user, 0)
+	return t
+}
+
+// Background returns a paused task that takes what clients leave, and never less than a floor.
+func (s *Scheduler) Background(ctx context.Context) *Task {
+	t := s.Start(ctx, "")
+	t.tier = background
+	return t
+}
+
+// Reset is Start in place, for a request that has already worked that long elsewhere. t must be
+// new or paused.
+func (t *Task) Reset(ctx context.Context, s *Scheduler, user string, worked time.Duration) {
+	*t = Task{Context: ctx, scheduler: s, user: user, worked: worked, turnStart: worked, turnEnd: turnLength, turn: t.turn}
+}
+
+// Fork returns a paused task with t's user and cost so far, for another goroutine.
+func (t *Task) Fork(ctx context.Context) *Task {
+	forked := &Task{Context: ctx}
+	if t != nil {
+		forked.Reset(ctx, t.scheduler, t.user, t.worked)
+		forked.tier = t.tier
+	}
+	return forked
+}
+
+type taskKey struct{}
+
+// Value implements context.Context.
+func (t *Task) Value(key any) any {
+	if key == (taskKey{}) {
+		return t
+	}
+	return t.Context.Value(key)
+}
+
+// From returns the task that ctx is or derives from, or nil. Only the task's own goroutine may
+// yield or pause it.
+func From(ctx context.Context) *Task {
+	t, _ := ctx.Value(taskKey{}).(*Task)
+	return t
+}
+
+// Yield yields ctx's task, if it has one, and returns ctx's error.
+func Yield(ctx context.Context) error {
+	_ = From(ctx).Yield() // ctx has ended if its task has.
+	return ctx.Err()
+}
+
+// Yield lets other tasks run if t's turn is over, and returns its context's error. A loop calls it
+// every few hundred microseconds or sooner, holding no lock. It usually costs one read of the clock.
+func (t *Task) Yield() error {
+	if t == nil {
+		return nil
+	}
+	if t.scheduler != nil {
+		t.tick()
+		if t.worked >= t.turnEnd {
+			t.takeTurn()
+		}
+	}
+	return t.Err()
+}
+
+// Enter is Yield with no free turn, for work that comes in crowds. Its queue then forms here.
+func (t *Task) Enter() error {
+	if t != nil && !t.hasTurn {
+		t.turnEnd = 0
+	}
+	return t.Yield()
+}
+
+// Pause stops t's clock and gives up its core, until the next Yield.
+func (t *Task) Pause() {
+	if t == nil || !t.active {
+		return
+	}
+	t.tick()
+	t.active = false
+	if t.hasTurn {
+		t.scheduler.leave(t, t.worked-t.turnStart)
+		t.hasTurn, t.turnStart, t.turnEnd = false, t.worked, 0
+	}
+}
+
+// User returns whom t works for.
+func (t *Task) User() string {
+	if t == nil {
+		return ""
+	}
+	return t.user
+}
+
+// Worked returns how long t had worked at its last Yield or Pause.
+func (t *Task) Worked() time.Duration {
+	if t == nil {
+		return 0
+	}
+	return t.worked
+}
+
+func (t *Task) tick() {
+	now := t.scheduler.now()
+	if t.active {
+		t.worked += now - t.since
+	}
+	t.since, t.active = now, true
+}
+
+func (t *Task) takeTurn() {
+	next := t.tier
+	for t.worked >= tiers[next].until {
+		next++
+	}
+	t.hasTurn = t.scheduler.exchange(t, t.worked-t.turnStart, next)
+	now, length := t.scheduler.now(), turnLength
+	if next == background {
+		length = min(max((now-t.since)/floorRatio, turnLength), maxBackgroundTurn)
+	}
+	t.since, t.turnStart, t.turnEnd = now, t.worked, t.worked+length
+}
+
+func (t *Task) flowID() flowID { return flowID{t.user, t.tier} }
