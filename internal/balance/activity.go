@@ -22,8 +22,8 @@ const (
 
 // heatHistory is the recent load of the ranges that this node led, oldest first.
 type heatHistory struct {
-	cells    []cluster.HeatCell
-	lastStep time.Time
+	cells               []cluster.HeatCell
+	firstStep, lastStep time.Time
 }
 
 func (h *heatHistory) record(wall time.Time, led map[topology.RangeID]*ledRange) {
@@ -31,7 +31,7 @@ func (h *heatHistory) record(wall time.Time, led map[topology.RangeID]*ledRange)
 	if step.Equal(h.lastStep) || wall.UnixMicro() == 0 {
 		return
 	}
-	h.lastStep = step
+	h.firstStep, h.lastStep = cmp.Or(h.firstStep, step), step
 	for len(h.cells) > 0 && step.Sub(h.cells[0].At) > heatLife {
 		h.cells = h.cells[1:]
 	}
@@ -54,7 +54,7 @@ func (b *Balancer) serveActivity(_ context.Context, since time.Time) (cluster.Ac
 			}
 		}
 	}
-	activity := cluster.Activity{Heat: slices.Clone(b.history.cells[first:])}
+	activity := cluster.Activity{Heat: slices.Clone(b.history.cells[first:]), RecordedFrom: b.history.firstStep}
 	for device, load := range loads {
 		activity.Devices = append(activity.Devices, cluster.HotDevice{Device: device, CPUMillisPerSecond: load})
 	}
@@ -68,6 +68,9 @@ func (b *Balancer) Activity(ctx context.Context, since time.Time) cluster.Activi
 	for _, part := range poll[cluster.Activity](ctx, b, kindActivity, since) {
 		all.Heat = append(all.Heat, part.Heat...)
 		all.Devices = append(all.Devices, part.Devices...)
+		if part.RecordedFrom.After(all.RecordedFrom) {
+			all.RecordedFrom = part.RecordedFrom
+		}
 	}
 	all.Devices = hottest(all.Devices)
 	return all

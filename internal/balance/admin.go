@@ -26,7 +26,13 @@ const (
 func (b *Balancer) Nodes(context.Context) ([]cluster.NodeStatus, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.nodesLocked(), nil
+	nodes := b.nodesLocked()
+	for i, node := range nodes {
+		if node.State == cluster.NodeDead || node.State == cluster.NodeRemoved {
+			nodes[i].NodeLoad = cluster.NodeLoad{} // Its last report is no longer true.
+		}
+	}
+	return nodes, nil
 }
 
 // Events implements cluster.Admin.

@@ -17,7 +17,11 @@ import (
 
 // Run runs a command line, and returns the exit code.
 func Run(args []string) int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // Under nohup it stays ignored.
+		signals = append(signals, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), signals...)
 	defer stop()
 	root := newRootCommand()
 	root.SetArgs(args)
@@ -49,7 +53,9 @@ Every flag can also be set in the environment: --base-port is SHOAL_BASE_PORT.`,
 	root.AddCommand(
 		newLocalCommand(),
 		newInitCommand(),
+		newCertifyCommand(),
 		newNodeCommand(),
+		newFoundCommand(),
 		newRecoverCommand(),
 		newStatusCommand(),
 		newImportCommand(),

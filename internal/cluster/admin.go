@@ -84,6 +84,12 @@ type Event struct {
 	Reason string
 }
 
+// The kinds of event that tell of a node's life.
+const (
+	EventNodeDead     = "node_dead"
+	EventNodeReturned = "node_returned"
+)
+
 // Observer shows where load has been.
 type Observer interface {
 	// Activity gathers what the nodes that answer remember from since on.
@@ -96,6 +102,8 @@ const HeatStep = 2 * time.Second
 // Activity is recent load over the key space.
 type Activity struct {
 	Heat []HeatCell
+	// RecordedFrom is when the last of the nodes that answered started. Earlier heat may be missing.
+	RecordedFrom time.Time
 	// Devices lists those whose own queries cost the most, hottest first.
 	Devices []HotDevice
 }

@@ -38,8 +38,9 @@ type identity struct {
 	// Cluster and Node are zero until the node has joined.
 	Cluster string
 	Node    topology.NodeID
-	// Founding is set until this node has finished making the cluster.
+	// Founding and Admin are set until this node has finished making the cluster.
 	Founding bool
+	Admin    firstAdmin `json:",omitzero"`
 }
 
 // folder is a locked data folder.

@@ -2,19 +2,15 @@ package node
 
 import (
 	"context"
-	"crypto/rand"
 	"crypto/x509"
 	"errors"
 	"fmt"
-	mathrand "math/rand/v2"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
-	"shoal/internal/auth"
-	"shoal/internal/catalog"
 	"shoal/internal/meta"
-	"shoal/internal/sql"
 	"shoal/internal/topology"
 	"shoal/internal/transport"
 	"shoal/internal/wait"
@@ -37,24 +33,12 @@ func (n *Node) establish(ctx context.Context) (isNew bool, err error) {
 		return false, err
 	}
 	if len(n.config.Join) == 0 {
-		if n.keys.Admin.Password == "" {
-			return false, fmt.Errorf("%s has no admin.json, which founding a cluster needs; to join one instead, pass --join", n.config.KeysDir)
-		}
-		n.identity.Cluster, n.identity.Node, n.identity.Founding = rand.Text(), 1, true
-		if err := n.keys.ClaimFounding(n.identity.Cluster); err != nil {
-			return false, err
-		}
-		return true, n.folder.saveIdentity(n.identity)
+		return true, n.foundAlone()
 	}
 	if err := n.folder.saveIdentity(n.identity); err != nil {
 		return false, err
 	}
-	admission, err := n.join(ctx)
-	if err != nil {
-		return false, err
-	}
-	n.identity.Cluster, n.identity.Node = admission.Cluster, admission.Node
-	return true, n.folder.saveIdentity(n.identity)
+	return true, n.joinOrFound(ctx)
 }
 
 // seeds returns the Join addresses of other nodes, in random order.
@@ -62,16 +46,13 @@ func (n *Node) seeds() []string {
 	seeds := slices.DeleteFunc(slices.Clone(n.config.Join), func(address string) bool {
 		return address == n.peerPort.advertised || address == n.peerPort.Addr().String()
 	})
-	mathrand.Shuffle(len(seeds), func(i, j int) { seeds[i], seeds[j] = seeds[j], seeds[i] })
+	rand.Shuffle(len(seeds), func(i, j int) { seeds[i], seeds[j] = seeds[j], seeds[i] })
 	return seeds
 }
 
 // join keeps trying, since the other nodes may be starting too.
 func (n *Node) join(ctx context.Context) (meta.Admission, error) {
 	seeds := n.seeds()
-	if len(seeds) == 0 {
-		return meta.Admission{}, errors.New("the data folder is empty, and --join names only this node; name another node, or leave it out to found a cluster")
-	}
 	network := transport.New(transport.Config{TLS: n.keys.PeerTLS(), Logger: n.log})
 	defer network.Close()
 	for pause := minJoinPause; ; pause *= 2 {
@@ -86,9 +67,9 @@ func (n *Node) join(ctx context.Context) (meta.Admission, error) {
 			pause = min(pause, quickJoinPause)
 		}
 		if pause >= quickJoinPause {
-			n.log.Warn("waiting to join the cluster", "error", err)
+			n.log.Warn("waiting to join the cluster; a new cluster also needs `shoal found`, once", "error", err)
 		}
-		if !wait.Sleep(ctx, pause/2+mathrand.N(pause/2)) {
+		if !wait.Sleep(ctx, pause/2+rand.N(pause/2)) {
 			return admission, fmt.Errorf("could not join the cluster: %w", errors.Join(ctx.Err(), err))
 		}
 	}
@@ -96,6 +77,9 @@ func (n *Node) join(ctx context.Context) (meta.Admission, error) {
 
 // askSeeds tries each seed, and reports whether any was slow to fail.
 func (n *Node) askSeeds(ctx context.Context, network *transport.Transport, seeds []string) (_ meta.Admission, crowded bool, failures error) {
+	if len(seeds) == 0 {
+		return meta.Admission{}, false, errors.New("--join names only this node")
+	}
 	for _, address := range seeds {
 		began := time.Now()
 		admission, err := meta.Join(ctx, network, address, n.description(), n.folder.fs, n.folder.path(viewName))
@@ -128,33 +112,4 @@ func (n *Node) description() meta.Node {
 		ID: n.identity.Node, Machine: n.config.Machine, Zone: n.config.Zone,
 		PeerAddress: n.peerPort.advertised, SQLAddress: n.sqlPort.advertised, HTTPAddress: n.httpPort.advertised,
 	}}
-}
-
-// found stores the first node and catalog in the new meta range.
-func (n *Node) found(ctx context.Context) error {
-	first, err := sql.NewCatalog()
-	if err != nil {
-		return err
-	}
-	admin := n.keys.Admin
-	first.Users[admin.User] = &catalog.User{Name: admin.User, Role: catalog.AdminRole, Verifier: auth.NewVerifier(admin.Password)}
-	first.Tokens[admin.User] = &catalog.Token{Name: admin.User, Role: catalog.AdminRole, Hash: auth.HashToken(admin.Token)}
-	for {
-		err := n.meta.Found(ctx, n.description(), *first)
-		if err == nil && n.leadsFirstRanges() {
-			err = n.meta.Flush(ctx)
-			if err == nil {
-				break
-			}
-		}
-		if !wait.Sleep(ctx, minJoinPause) {
-			return fmt.Errorf("could not found the cluster: %w", errors.Join(ctx.Err(), err))
-		}
-	}
-	n.identity.Founding = false
-	return n.folder.saveIdentity(n.identity)
-}
-
-func (n *Node) leadsFirstRanges() bool {
-	return n.leads(topology.MetaRange) && n.leads(topology.GlobalRange) && n.leads(topology.FirstDeviceRange)
 }

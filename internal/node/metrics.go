@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"math"
-	"slices"
 	"time"
 
 	"shoal/internal/replica"
@@ -28,7 +27,16 @@ func (n *Node) addMetrics() {
 	gauge("shoal_sensors", "Sensors in this node's replicas.", func() float64 { return float64(n.balancer.Load().Sensors) })
 	gauge("shoal_disk_bytes", "The size of this node's data, without its log.", func() float64 { return float64(n.store.DiskBytes()) })
 	gauge("shoal_log_memory_bytes", "Raft entries held in memory.", func() float64 { return float64(n.status().LogBytes) })
-	gauge("shoal_ranges_lacking_voters", "Ranges that this node leads, and in which a voter does not answer.", n.rangesLackingVoters)
+	gauge("shoal_ranges_lacking_voters", "Ranges with fewer than three working voters that this node leads, or holds with no leader.", func() float64 { return float64(rangesLackingVoters(n.status())) })
+	gauge("shoal_ranges_unavailable", "Ranges on this node that have no leader or no majority.", func() float64 { return float64(len(unavailableRanges(n.status()))) })
+	gauge("shoal_certificate_expiry_seconds", "The time until this node's first certificate expires.", func() float64 { return n.certificateLife().Seconds() })
+	gauge("shoal_disk_free_bytes", "Free space on the disk of this node's data folder.", func() float64 {
+		usage, err := n.folder.fs.GetDiskUsage(n.folder.dir)
+		if err != nil {
+			return math.NaN()
+		}
+		return float64(usage.AvailBytes)
+	})
 
 	counter := func(name, help string, read func() uint64) {
 		n.monitor.Counter(name, help, func() float64 { return float64(read()) })
@@ -62,13 +70,4 @@ func (n *Node) status() replica.Status {
 	defer cancel()
 	status, _ := n.host.Status(ctx)
 	return status
-}
-
-func (n *Node) rangesLackingVoters() (count float64) {
-	for _, r := range n.status().Ranges {
-		if slices.ContainsFunc(r.Members, func(m replica.MemberStatus) bool { return m.Role.Votes() && !m.Live }) {
-			count++
-		}
-	}
-	return count
 }

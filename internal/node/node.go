@@ -121,34 +121,6 @@ func (n *Node) Failed() <-chan struct{} { return n.healthy.Done() }
 // Err says why Failed is closed, or is nil.
 func (n *Node) Err() error { return context.Cause(n.healthy) }
 
-// Ready returns nil if the node can take a snapshot and is doing its share of the
-// clock's work, so that it may be sent clients and the next node may be restarted.
-func (n *Node) Ready(ctx context.Context) error {
-	if err := n.Err(); err != nil {
-		return err
-	}
-	if _, err := n.router.Snapshot(ctx); err != nil {
-		return err
-	}
-	if !n.clock.Ready() {
-		return errors.New("this node's clock keeper is catching up")
-	}
-	return n.checkReplicas(ctx)
-}
-
-// maxReadyLag is how many entries a replica of a ready node may have left to apply.
-const maxReadyLag = 256
-
-func (n *Node) checkReplicas(ctx context.Context) error {
-	status, err := n.host.Status(ctx)
-	for _, r := range status.Ranges {
-		if r.CatchingUp || r.LastIndex > r.Applied+maxReadyLag {
-			return errors.New("this node's replicas are catching up")
-		}
-	}
-	return err
-}
-
 // Close lets clients finish, hands over leadership, saves and stops.
 func (n *Node) Close() error { return n.stop(clientGrace, handoverGrace) }
 

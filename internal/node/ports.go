@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -17,6 +18,8 @@ type port struct {
 	*net.TCPListener
 	advertised string
 	shut       chan struct{}
+	// early, if set, takes the connections that would be turned away.
+	early atomic.Pointer[func(net.Conn)]
 }
 
 func listen(purpose, address, advertised string) (*port, error) {
@@ -58,9 +61,16 @@ func (p *port) turnAway() {
 		if err != nil {
 			return
 		}
-		_ = connection.Close()
+		if answer := p.early.Load(); answer != nil && *answer != nil {
+			go (*answer)(connection)
+		} else {
+			_ = connection.Close()
+		}
 	}
 }
+
+// answerEarly sets who takes connections until the port is opened. Nil means nobody.
+func (p *port) answerEarly(answer func(net.Conn)) { p.early.Store(&answer) }
 
 // open returns the listener for a server to accept from.
 func (p *port) open() *net.TCPListener {

@@ -23,7 +23,7 @@ const (
 func (n *Node) startUpkeep(isNew bool) {
 	n.background(context.Background(), n.meta.Run, n.followView)
 	// A node that has failed goes quiet, so that the others take over its work.
-	n.background(n.healthy, n.balancer.Run, n.sweep, func(ctx context.Context) { n.gossip.Run(ctx, n.load) })
+	n.background(n.healthy, n.balancer.Run, n.sweep, n.watchCertificate, func(ctx context.Context) { n.gossip.Run(ctx, n.load) })
 	if !isNew {
 		n.background(n.healthy, func(ctx context.Context) {
 			if err := n.introduce(ctx); err != nil {
@@ -42,6 +42,7 @@ func (n *Node) load() cluster.NodeLoad {
 // followView keeps the node's parts in step with what the meta range says.
 func (n *Node) followView(ctx context.Context) {
 	var settings replica.Settings
+	var deaths deathWatch
 	for {
 		view, changed := n.meta.Watch()
 		wanted := replica.DefaultSettings()
@@ -54,7 +55,10 @@ func (n *Node) followView(ctx context.Context) {
 		pause := upkeepInterval
 		if n.leads(topology.MetaRange) {
 			n.tendKeepers(ctx)
+			n.reportDeaths(ctx, &deaths)
 			pause = stewardInterval
+		} else {
+			deaths = nil
 		}
 		select {
 		case <-ctx.Done():

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -10,6 +11,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -31,7 +33,8 @@ var ErrExists = errors.New("the folder already holds a cluster's keys")
 
 // Init makes a new cluster's keys and first credentials in dir. The certificate is
 // valid for loopback and for hosts, which are the names and addresses by which
-// clients reach the nodes. Certificates that are already in dir are kept.
+// clients reach the nodes. Certificates that are already in dir are kept. The part that
+// nodes need is copied to the folder NodeFolder inside it.
 func Init(dir string, hosts []string) (*Keys, error) {
 	if exists(filepath.Join(dir, adminFile)) {
 		return nil, fmt.Errorf("%s: %w; use them, or name an empty folder", dir, ErrExists)
@@ -44,6 +47,9 @@ func Init(dir string, hosts []string) (*Keys, error) {
 			return nil, err
 		}
 	}
+	if err := errors.Join(markOriginal(dir), copyFiles(dir, filepath.Join(dir, NodeFolder), nodeFiles...)); err != nil {
+		return nil, err
+	}
 	admin, err := json.MarshalIndent(Credentials{User: "admin", Password: rand.Text(), Token: rand.Text()}, "", "  ")
 	if err != nil {
 		return nil, err
@@ -54,17 +60,35 @@ func Init(dir string, hosts []string) (*Keys, error) {
 	return Load(dir)
 }
 
-// ClaimFounding records that a cluster is being founded with these keys, and refuses
-// a second. Otherwise a first node that lost its disk would come back as an empty
-// cluster of its own, which clients could not tell from the real one.
-func (k *Keys) ClaimFounding(cluster string) error {
-	path := filepath.Join(k.dir, foundedFile)
-	if exists(path) {
-		return fmt.Errorf("the data folder is empty, and a cluster has already been founded with the keys in %s; "+
-			"pass --join to add this node to it, or delete %s to found another", k.dir, path)
+// Certify makes the folder out for the nodes at hosts, with a new certificate from the
+// authority in dir.
+func Certify(dir, out string, hosts []string) error {
+	authority, err := loadPair(dir, authorityFile, authorityKeyFile)
+	if err != nil {
+		return fmt.Errorf("%w; name the folder that `shoal init` made, or issue the certificate with your own authority", err)
 	}
-	if err := writeSecret(path, []byte(cluster+"\n")); err != nil {
-		return fmt.Errorf("the keys folder must be writable when a cluster is founded: %w", err)
+	if exists(filepath.Join(out, nodeKeyFile)) {
+		return fmt.Errorf("%s holds a node's keys already; name a new folder", out)
+	}
+	if err := copyFiles(dir, out, authorityFile); err != nil {
+		return err
+	}
+	return issue(out, hosts, authority.Leaf, authority.PrivateKey)
+}
+
+// copyFiles copies those of the named files that exist.
+func copyFiles(from, to string, names ...string) error {
+	if err := os.MkdirAll(to, 0o700); err != nil {
+		return err
+	}
+	for _, name := range names {
+		data, err := os.ReadFile(filepath.Join(from, name))
+		if err == nil {
+			err = writeSecret(filepath.Join(to, name), data)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	return nil
 }
@@ -83,7 +107,15 @@ func makeCertificates(dir string, hosts []string) error {
 	if authority, err = x509.ParseCertificate(authorityDER); err != nil {
 		return err
 	}
+	if err := issue(dir, hosts, authority, authorityKey); err != nil {
+		return err
+	}
+	// The authority comes last, because its presence tells Init that the rest is there.
+	return writePEM(filepath.Join(dir, authorityFile), "CERTIFICATE", authorityDER)
+}
 
+// issue writes a node's certificate and key to dir.
+func issue(dir string, hosts []string, authority *x509.Certificate, authorityKey crypto.PrivateKey) error {
 	node := template("Shoal node")
 	node.KeyUsage = x509.KeyUsageDigitalSignature
 	node.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth}
@@ -102,11 +134,7 @@ func makeCertificates(dir string, hosts []string) error {
 	if err != nil {
 		return err
 	}
-	if err := writePEM(filepath.Join(dir, nodeCertFile), "CERTIFICATE", nodeDER); err != nil {
-		return err
-	}
-	// The authority comes last, because its presence tells Init that the rest is there.
-	return writePEM(filepath.Join(dir, authorityFile), "CERTIFICATE", authorityDER)
+	return writePEM(filepath.Join(dir, nodeCertFile), "CERTIFICATE", nodeDER)
 }
 
 func template(name string) *x509.Certificate {
@@ -135,9 +163,11 @@ func writePEM(path, kind string, encoded []byte) error {
 	return writeSecret(path, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: encoded}))
 }
 
-// writeSecret durably writes a file that only its owner can read.
-func writeSecret(path string, data []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_SYNC, 0o600)
+func writeSecret(path string, data []byte) error { return write(path, os.O_TRUNC, data) }
+
+// write durably writes a file that only its owner can read.
+func write(path string, flag int, data []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_SYNC|flag, 0o600)
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
 )
 
 // The files of a keys folder. Nodes need only the first three.
@@ -26,9 +28,17 @@ const (
 	serverCertFile = "server.crt"
 	serverKeyFile  = "server.key"
 	adminFile      = "admin.json"
-	// foundedFile names the cluster that was founded from this copy of the folder.
+	// originalFile tells the folder that Init made from its copies.
+	originalFile = "original"
+	// foundedFile names the node on which the cluster was founded.
 	foundedFile = "founded"
 )
+
+// NodeFolder is the part of a keys folder that goes to the machines. It holds neither the
+// authority's key nor an administrator's secret.
+const NodeFolder = "nodes"
+
+var nodeFiles = []string{authorityFile, nodeCertFile, nodeKeyFile, serverCertFile, serverKeyFile}
 
 // Credentials are the first administrator's.
 type Credentials struct {
@@ -39,21 +49,21 @@ type Credentials struct {
 
 // Keys are the contents of a keys folder.
 type Keys struct {
-	// Admin is zero if the folder has no admin.json. Only the node that founds a
-	// cluster needs it.
+	// Admin is zero if the folder has no admin.json. Only founding a cluster needs it.
 	Admin Credentials
 
 	dir       string
 	authority *x509.CertPool
 	node      tls.Certificate
 	server    tls.Certificate
+	expiry    Expiry
 }
 
 // Load reads a keys folder.
 func Load(dir string) (*Keys, error) {
 	authority, err := os.ReadFile(filepath.Join(dir, authorityFile))
 	if err != nil {
-		return nil, fmt.Errorf("cannot read the cluster's keys: %w; make them with `shoal init`, or copy the folder from another node", err)
+		return nil, fmt.Errorf("cannot read the cluster's keys: %w; make them with `shoal init`, or copy the folder of another node", err)
 	}
 	k := &Keys{dir: dir, authority: x509.NewCertPool()}
 	if !k.authority.AppendCertsFromPEM(authority) {
@@ -70,6 +80,9 @@ func Load(dir string) (*Keys, error) {
 		if k.server, err = loadPair(dir, serverCertFile, serverKeyFile); err != nil {
 			return nil, err
 		}
+	}
+	if k.server.Leaf.NotAfter.Before(k.expiry.At) {
+		k.expiry = Expiry{filepath.Join(dir, serverCertFile), k.server.Leaf.NotAfter}
 	}
 	admin, err := os.ReadFile(filepath.Join(dir, adminFile))
 	if err == nil {
@@ -103,31 +116,51 @@ func (k *Keys) checkNodeCertificate() error {
 		}
 		chain = append(chain, certificate)
 	}
-	return k.verify(chain)
+	verified, err := k.verify(chain)
+	if err != nil {
+		return err
+	}
+	first := slices.MinFunc(verified[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+	k.expiry = Expiry{filepath.Join(k.dir, authorityFile), first.NotAfter}
+	if slices.ContainsFunc(chain, first.Equal) {
+		k.expiry.File = filepath.Join(k.dir, nodeCertFile)
+	}
+	return nil
 }
+
+// Expiry says when a certificate stops being valid.
+type Expiry struct {
+	File string
+	At   time.Time
+}
+
+// Expiry returns that of the certificate which expires first.
+func (k *Keys) Expiry() Expiry { return k.expiry }
 
 // verify checks who signed a chain. It ignores host names: every node has the same
 // rights, and says which one it is after the handshake.
-func (k *Keys) verify(chain []*x509.Certificate) error {
+func (k *Keys) verify(chain []*x509.Certificate) ([][]*x509.Certificate, error) {
 	if len(chain) == 0 {
-		return errors.New("the peer sent no certificate")
+		return nil, errors.New("the peer sent no certificate")
 	}
 	options := x509.VerifyOptions{Roots: k.authority, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
-	_, err := chain[0].Verify(options)
-	return err
+	return chain[0].Verify(options)
 }
 
 // PeerTLS returns the configuration for both ends of a connection between nodes.
 func (k *Keys) PeerTLS() *tls.Config {
 	return &tls.Config{
-		MinVersion:                  tls.VersionTLS13,
-		Certificates:                []tls.Certificate{k.node},
-		ClientAuth:                  tls.RequireAnyClientCert,
-		InsecureSkipVerify:          true, // VerifyConnection checks the chain.
-		VerifyConnection:            func(state tls.ConnectionState) error { return k.verify(state.PeerCertificates) },
+		MinVersion:         tls.VersionTLS13,
+		Certificates:       []tls.Certificate{k.node},
+		ClientAuth:         tls.RequireAnyClientCert,
+		InsecureSkipVerify: true, // VerifyConnection checks the chain.
+		VerifyConnection: func(state tls.ConnectionState) error {
+			_, err := k.verify(state.PeerCertificates)
+			return err
+		},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}

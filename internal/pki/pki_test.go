@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 )
 
@@ -46,8 +48,21 @@ func TestInitMakesPrivateKeysOnce(t *testing.T) {
 	if _, err := Init(dir, nil); !errors.Is(err, ErrExists) {
 		t.Errorf("a second Init gave %v", err)
 	}
-	if first, second := keys.ClaimFounding("a"), keys.ClaimFounding("b"); first != nil || second == nil {
-		t.Errorf("founding twice gave %v and %v", first, second)
+}
+
+func TestOneOfManyClaimsAtOnceFounds(t *testing.T) {
+	keys := mustInit(t, t.TempDir())
+	var granted atomic.Int32
+	var claims sync.WaitGroup
+	for range 20 {
+		claims.Go(func() {
+			if keys.ClaimFounding("a") == nil {
+				granted.Add(1)
+			}
+		})
+	}
+	if claims.Wait(); granted.Load() != 1 {
+		t.Errorf("%d claims were granted", granted.Load())
 	}
 }
 

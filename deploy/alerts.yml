@@ -1,0 +1,39 @@
+# Prometheus alert rules for a job named shoal. docs/operations.md explains the metrics.
+groups:
+  - name: shoal
+    rules:
+      - alert: ShoalNodeDown
+        expr: up{job="shoal"} == 0
+        for: 1m
+        annotations: {summary: "{{ $labels.instance }} does not answer"}
+      - alert: ShoalRangeUnavailable
+        expr: shoal_ranges_unavailable > 0 or rate(shoal_statement_errors_total{sqlstate="58000"}[1m]) > 0
+        for: 30s
+        annotations: {summary: "A range has no majority; see shoal status"}
+      - alert: ShoalRangeLacksVoters
+        expr: shoal_ranges_lacking_voters > 0
+        for: 10m
+        annotations: {summary: "A range would not survive the loss of another machine"}
+      - alert: ShoalOverloaded
+        expr: sum(rate(shoal_statement_errors_total{sqlstate="53000"}[5m])) > 1
+        for: 5m
+        annotations: {summary: "Statements are being refused for lack of capacity"}
+      - alert: ShoalSlowQueries
+        expr: histogram_quantile(0.99, sum by (le) (rate(shoal_query_duration_seconds_bucket[5m]))) > 0.1
+        for: 5m
+        annotations: {summary: "Query p99 is over 100 ms"}
+      - alert: ShoalReadingsRejected
+        expr: sum(rate(shoal_rejected_readings_total[5m])) > 0
+        for: 15m
+        annotations: {summary: "Readings keep going to rejected_readings, which has the reasons"}
+      - alert: ShoalDiskFilling
+        expr: predict_linear(shoal_disk_free_bytes[6h], 3 * 86400) < 0 or shoal_disk_free_bytes < 2^30
+        for: 30m
+        annotations: {summary: "The disk of {{ $labels.instance }} is full, or will be within three days"}
+      - alert: ShoalCertificateExpiring
+        expr: shoal_certificate_expiry_seconds < 30 * 86400
+        annotations: {summary: "Renew the certificate of {{ $labels.instance }} with shoal certify"}
+      - alert: ShoalWallClockWrong
+        expr: abs(shoal_wall_clock_offset_seconds) > 5
+        for: 5m
+        annotations: {summary: "The wall clock of {{ $labels.instance }} is wrong"}

@@ -1,0 +1,62 @@
+package pki
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// CheckFounding returns nil if the folder may found a cluster. Only the one that Init
+// made may, and only once. Two clusters with one set of keys would look alike to clients,
+// and a copy cannot know what the other copies have done.
+func (k *Keys) CheckFounding() error {
+	saved, _ := os.ReadFile(filepath.Join(k.dir, originalFile)) // A folder without the file is no original.
+	actual, err := inodeOf(filepath.Join(k.dir, originalFile))
+	switch {
+	case exists(filepath.Join(k.dir, foundedFile)):
+		return k.foundedError()
+	case err != nil || string(saved) != actual || k.Admin.Password == "":
+		return fmt.Errorf("%s is not the folder that `shoal init` made, and only that one can found a cluster", k.dir)
+	}
+	return nil
+}
+
+// ClaimFounding uses up the folder's right to found a cluster, on the node at address.
+// Of several claims at once, one succeeds.
+func (k *Keys) ClaimFounding(address string) error {
+	if err := k.CheckFounding(); err != nil {
+		return err
+	}
+	err := write(filepath.Join(k.dir, foundedFile), os.O_EXCL, []byte(address+"\n"))
+	if errors.Is(err, fs.ErrExist) {
+		return k.foundedError()
+	}
+	return err
+}
+
+func (k *Keys) foundedError() error {
+	return fmt.Errorf("a cluster has already been founded with the keys in %s; if it is gone for good, delete %s to found another",
+		k.dir, filepath.Join(k.dir, foundedFile))
+}
+
+// markOriginal writes a file that holds its own inode number, which no copy of it does.
+func markOriginal(dir string) error {
+	path := filepath.Join(dir, originalFile)
+	if err := writeSecret(path, nil); err != nil {
+		return err
+	}
+	inode, err := inodeOf(path)
+	if err != nil {
+		return err
+	}
+	return writeSecret(path, []byte(inode))
+}
+
+func inodeOf(path string) (string, error) {
+	var status syscall.Stat_t
+	err := syscall.Stat(path, &status)
+	return fmt.Sprintln(status.Ino), err
+}
