@@ -117,10 +117,15 @@ type Mutation struct {
 	// RowKey is the rest of the primary key, in an encoding that keeps its order.
 	RowKey string
 	// Old is what the row's newest version must be, visible or not, or nil if there
-	// must be none. Only the columns that the stored row has are compared.
+	// must be none. Only the columns that the stored row has are compared. With Seen it
+	// may be empty, and then no value is.
 	Old []types.Value
+	// Seen, unless it is 0, is a stamp above which an old row must have no version.
+	Seen topology.Stamp
 	// New holds all the table's columns, or is nil to delete the row.
 	New []types.Value
+	// Moves says that the old row lives on under another key.
+	Moves bool
 }
 
 // ConflictError lists the mutations that found another row than they expected.
@@ -136,6 +141,10 @@ type ConflictError struct {
 type Conflict struct {
 	Mutation int
 	Newest   []types.Value
+	// Stamp is that of Newest.
+	Stamp topology.Stamp
+	// Moved says that the row which the mutation has Seen may be under another key by now.
+	Moved bool
 }
 
 func (*ConflictError) Error() string { return "a row was changed by another transaction" }
