@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -85,9 +84,7 @@ func (x *execution) columns(s *statement) []Column {
 // contain turns a bug in one statement into its error, so that the node lives on.
 func contain(err *error) {
 	if cause := recover(); cause != nil {
-		internal := sqlstate.Errorf(sqlstate.Internal, "internal error: %v", cause)
-		internal.Detail = string(debug.Stack())
-		*err = internal
+		*err = sqlstate.FromPanic(cause)
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"runtime/debug"
 
 	"shoal/internal/wire"
 )
@@ -70,6 +72,12 @@ func Errorf(code Code, format string, args ...any) *Error {
 // NotSupported refuses a feature by name.
 func NotSupported(format string, args ...any) *Error {
 	return Errorf(Unsupported, format+" is not supported", args...)
+}
+
+// FromPanic returns the error for a recovered panic. The stack goes to the node's log, and never to a client.
+func FromPanic(cause any) *Error {
+	slog.Error("a statement crashed", "panic", cause, "stack", string(debug.Stack()))
+	return &Error{Code: Internal, Message: fmt.Sprint("internal error: ", cause), Hint: "This is a bug in Shoal. The node's log has the details."}
 }
 
 // From returns the form in which a client sees err, which must not be nil.

@@ -172,6 +172,19 @@ func (z *Zone) Period(instant int64) (offset, until int64) {
 	return z.Offset(instant), until
 }
 
+// PeriodStart returns z's offset at an instant, and a first instant since which it holds.
+func (z *Zone) PeriodStart(instant int64) (offset, since int64) {
+	offset, fixed := z.Fixed()
+	if fixed {
+		return offset, MinusInfinity
+	}
+	start, _ := time.UnixMicro(instant).In(z.location).ZoneBounds()
+	if start.IsZero() || instant >= endDate*Day {
+		return z.Offset(instant), MinusInfinity
+	}
+	return z.Offset(instant), start.UnixMicro()
+}
+
 // Abbreviation returns z's short name at a finite instant, such as CEST.
 func (z *Zone) Abbreviation(instant int64) string {
 	switch {

@@ -5,8 +5,10 @@ import (
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/parse"
 	"shoal/internal/sql/plan"
 	"shoal/internal/types"
 )
@@ -18,6 +20,8 @@ type gapFill struct {
 	at int32
 	// bucket is the call of time_bucket that it stands for.
 	bucket *plan.Call
+	// next takes the same arguments, and gives the bucket that follows one.
+	next *builtin.Function
 	// start and finish are nil if WHERE is to give them.
 	start, finish plan.Expr
 }
@@ -43,24 +47,58 @@ func (b *binder) namedArguments(node *pg.FuncCall, s *scope, allowed ...string) 
 	return positional, named
 }
 
+// nameArguments adds to named the positional arguments that follow the required ones.
+func (b *binder) nameArguments(node *pg.FuncCall, args []plan.Expr, required int, order []string, named map[string]plan.Expr) {
+	fits := required <= len(args) && len(args) <= required+len(order)
+	for i := 0; fits && required+i < len(args); i++ {
+		fits = named[order[i]] == nil
+		named[order[i]] = args[required+i]
+	}
+	if !fits {
+		b.failUndefinedFunction(node.Location, lastName(node.Funcname), args)
+	}
+}
+
+// hasZone reports whether the third argument of time_bucket_gapfill is a time zone, and not the start.
+func hasZone(args []plan.Expr, named map[string]plan.Expr) bool {
+	switch {
+	case len(args) < 3:
+		return false
+	case args[2].ResultType() != types.Unknown:
+		return args[2].ResultType().Category() == types.StringCategory
+	case len(args) == 5 || named["start"] != nil:
+		return true
+	}
+	return args[1].ResultType() == types.Timestamptz && (len(args) == 3) == (named["finish"] == nil)
+}
+
 func (b *binder) gapFillCall(node *pg.FuncCall, s *scope) plan.Expr {
 	at := node.Location
-	args, named := b.namedArguments(node, s, "timezone", "start", "finish")
-	order := []string{"start", "finish"}
-	if len(args) == 3 && named["finish"] == nil || len(args) == 5 || len(args) == 3 && named["start"] != nil {
-		order = []string{"timezone", "start", "finish"}
-	}
-	if len(args) < 2 || len(args) > 5 {
+	args, named := b.namedArguments(node, s, "timezone", "start", "finish", "origin", "offset")
+	if len(args) < 2 {
 		b.failUndefinedFunction(at, gapFillName, args)
 	}
-	for i, arg := range args[2:] {
-		named[order[i]] = arg
+	args[1] = b.known(args[1])
+	order := []string{"start", "finish"}
+	if hasZone(args, named) {
+		order = []string{"timezone", "start", "finish"}
 	}
-	bucketArgs := []plan.Expr{args[0], b.known(args[1])}
-	if zone := named["timezone"]; zone != nil {
-		bucketArgs = append(bucketArgs, b.coerce(at, zone, types.Text, builtin.Implicit))
+	b.nameArguments(node, args, 2, order, named)
+	bucketArgs, names := args[:2:2], []string(nil)
+	for _, name := range []string{"timezone", "origin", "offset"} {
+		if named[name] != nil {
+			bucketArgs, names = append(bucketArgs, named[name]), append(names, name)
+		}
 	}
-	g := &gapFill{at: at, bucket: b.call(at, "time_bucket", bucketArgs...).(*plan.Call)}
+	resolve := func(name string) *builtin.Function {
+		f, err := builtin.Resolve(name, typesOf(bucketArgs), names...)
+		if err != nil {
+			b.failUndefinedFunction(at, gapFillName, bucketArgs)
+		}
+		return b.intern(f)
+	}
+	bucket, next := resolve("time_bucket"), resolve(builtin.NextBucketName)
+	g := &gapFill{at: at, bucket: b.apply(at, bucket, bucketArgs), next: next}
 	edge := func(e plan.Expr) plan.Expr {
 		if e != nil {
 			e = b.coerce(at, e, g.bucket.Type, builtin.Assignment)
@@ -83,26 +121,28 @@ func (b *binder) fillCall(node *pg.FuncCall, s *scope) plan.Expr {
 	if !enclosing.windows && enclosing.name != windowClause {
 		b.refuse(at, "%s in %s", name, enclosing.name)
 	}
-	order := []string{"prev", "treat_null_as_missing"}
+	s.in(clause{name: "the arguments of " + name, aggregates: true})
+	var f fill
 	if name == "interpolate" {
-		order = nil
+		f = b.interpolateCall(node, s)
+	} else {
+		f = b.locfCall(node, s)
 	}
-	args, named := b.namedArguments(node, s.in(clause{name: "the arguments of " + name, aggregates: true}), order...)
 	s.in(enclosing)
-	if len(args) == 0 || len(args) > len(order)+1 {
-		b.refuse(at, "%s with %d arguments", name, len(args))
+	f.Column = b.newColumn(f.value.ResultType())
+	s.level.fills = append(s.level.fills, f)
+	return f.Column
+}
+
+func (b *binder) locfCall(node *pg.FuncCall, s *scope) fill {
+	at, order := node.Location, []string{"value", "prev", "treat_null_as_missing"}
+	args, named := b.namedArguments(node, s, order...)
+	if b.nameArguments(node, args, 0, order, named); named["value"] == nil {
+		b.failUndefinedFunction(at, "locf", args)
 	}
-	for i, arg := range args[1:] {
-		named[order[i]] = arg
-	}
-	f := fill{at: at, value: b.known(args[0]), Fill: plan.Fill{Interpolate: name == "interpolate"}}
-	if valueType := f.value.ResultType(); f.Interpolate && valueType == types.Numeric {
-		f.value = b.coerce(at, f.value, types.Float8, builtin.Implicit)
-	} else if f.Interpolate && valueType.Kind() != types.KindFloat && valueType.Kind() != types.KindInt {
-		b.failUndefinedFunction(at, name, args)
-	}
+	f := fill{at: at, value: b.known(named["value"])}
 	if previous := named["prev"]; previous != nil {
-		f.Previous = b.coerce(at, previous, f.value.ResultType(), builtin.Implicit)
+		f.Before.Value = b.coerce(at, previous, f.value.ResultType(), builtin.Implicit)
 	}
 	if option := named["treat_null_as_missing"]; option != nil {
 		constant, ok := b.coerce(at, option, types.Bool, builtin.Implicit).(plan.Const)
@@ -111,23 +151,77 @@ func (b *binder) fillCall(node *pg.FuncCall, s *scope) plan.Expr {
 		}
 		f.NullIsMissing = constant.Value.Bool()
 	}
-	f.Column = b.newColumn(f.value.ResultType())
-	s.level.fills = append(s.level.fills, f)
-	return f.Column
+	return f
 }
 
-// fillGaps puts a level's gap filling above its groups, which input returns.
-func (b *binder) fillGaps(input plan.Node, l *level, groups *grouping, where plan.Expr) plan.Node {
+func (b *binder) interpolateCall(node *pg.FuncCall, s *scope) fill {
+	at, order := node.Location, []string{"value", "prev", "next"}
+	var args [3]*pg.Node
+	for position, arg := range node.Args {
+		if named := arg.GetNamedArgExpr(); named != nil {
+			position, arg = slices.Index(order, named.Name), named.Arg
+		}
+		if position < 0 || position >= len(args) || args[position] != nil {
+			args[0] = nil
+			break
+		}
+		args[position] = arg
+	}
+	if args[0] == nil {
+		b.fail(at, pgerrcode.UndefinedFunction, "interpolate takes the arguments value, prev and next")
+	}
+	f := fill{at: at, value: b.known(b.expr(args[0], s)), Fill: plan.Fill{Interpolate: true}}
+	if valueType := f.value.ResultType(); valueType == types.Numeric {
+		f.value = b.coerce(at, f.value, types.Float8, builtin.Implicit)
+	} else if valueType.Kind() != types.KindFloat && valueType.Kind() != types.KindInt {
+		b.failUndefinedFunction(at, "interpolate", []plan.Expr{f.value})
+	}
+	f.Before, f.After = b.sample(args[1], f.value.ResultType(), s), b.sample(args[2], f.value.ResultType(), s)
+	return f
+}
+
+// sample binds a pair of a time and a value, which is a row constructor or a subquery that
+// selects one. There are no composite values, so a subquery is bound once for each field.
+func (b *binder) sample(node *pg.Node, valueType types.Type, s *scope) plan.Sample {
+	if node == nil || node.GetAConst().GetIsnull() {
+		return plan.Sample{}
+	}
+	at, row, query := parse.Location(node), node, node.GetSubLink().GetSubselect().GetSelectStmt()
+	if node.GetSubLink().GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK && len(query.TargetList) == 1 {
+		row = query.TargetList[0].GetResTarget().Val
+	}
+	if row.GetRowExpr() == nil {
+		b.refuse(at, "an argument of interpolate other than (time, value) or (SELECT (time, value) ...)")
+	}
+	fields := b.fields(row)
+	if len(fields) != 2 {
+		b.fail(at, pgerrcode.InvalidParameterValue, "interpolate RECORD arguments must have 2 elements")
+	}
+	field := func(position int) plan.Expr {
+		if row == node {
+			return b.expr(fields[position], s)
+		}
+		widened := proto.CloneOf(query)
+		widened.TargetList = plan.Map(fields, func(field *pg.Node) *pg.Node { return pg.MakeResTargetNodeWithVal(field, at) })
+		input := b.finish(b.query(widened, s))
+		chosen := b.project(input.columns[position].expr)
+		return &plan.Subquery{Kind: plan.ScalarSubquery, Input: &plan.Project{Input: input.node, Columns: []plan.Projection{chosen}}, Type: chosen.Expr.ResultType()}
+	}
+	return plan.Sample{Time: field(0), Value: b.coerce(at, field(1), valueType, builtin.Assignment)}
+}
+
+// fillGaps puts a level's gap filling above its groups, which input makes of rows.
+func (b *binder) fillGaps(input plan.Node, l *level, groups *grouping, rows plan.Node) plan.Node {
 	g := l.gapFill
 	bucket, found := groups.find(g.bucket)
 	if !found {
 		b.fail(g.at, pgerrcode.FeatureNotSupported, "no top level %s in group by clause", gapFillName)
 	}
-	start, finish := b.fillEdges(g, l, where)
-	node := &plan.GapFill{Bucket: bucket, Next: b.nextBucket(g, bucket), Finish: finish}
-	first := *g.bucket
-	first.Args = slices.Replace(slices.Clone(first.Args), 1, 2, start)
-	node.First = &first
+	start, finish := b.fillEdges(g, l, conditionsOf(rows))
+	applyTo := func(f *builtin.Function, time plan.Expr) plan.Expr {
+		return &plan.Call{Func: f, Args: slices.Replace(slices.Clone(g.bucket.Args), 1, 2, time), Type: bucket.Type}
+	}
+	node := &plan.GapFill{Bucket: bucket, First: applyTo(g.bucket.Func, start), Next: applyTo(g.next, bucket), Finish: finish}
 	if b.dependsOn(l, node.First, node.Finish) {
 		b.refuse(g.at, "a column as the width, time zone, start or finish of %s", gapFillName)
 	}
@@ -138,10 +232,33 @@ func (b *binder) fillGaps(input plan.Node, l *level, groups *grouping, where pla
 	}
 	columns := passThrough(input.Output())
 	for _, f := range l.fills {
+		for _, sample := range []*plan.Sample{&f.Before, &f.After} {
+			if sample.Time != nil {
+				sample.Time = b.coerce(f.at, sample.Time, bucket.Type, builtin.Assignment)
+			}
+		}
 		columns, node.Fills = append(columns, plan.Projection{ID: f.Column.ID, Expr: f.value}), append(node.Fills, f.Fill)
 	}
 	node.Input = &plan.Project{Input: input, Columns: columns}
 	return node
+}
+
+// conditionsOf returns the conditions of a query's WHERE and joins that hold wherever their
+// columns are not NULL.
+func conditionsOf(rows plan.Node) []plan.Expr {
+	switch n := rows.(type) {
+	case *plan.Filter:
+		return append(conditionsOf(n.Input), plan.Conjuncts(n.Where)...)
+	case *plan.Join:
+		own := slices.DeleteFunc(slices.Clone(plan.Conjuncts(n.On)), func(condition plan.Expr) bool {
+			return n.Kind == plan.FullJoin || n.Kind == plan.LeftJoin && contains([]plan.Expr{condition}, func(e plan.Expr) bool {
+				c, ok := e.(plan.Column)
+				return ok && slices.Contains(n.Left.Output(), c)
+			})
+		})
+		return slices.Concat(conditionsOf(n.Left), conditionsOf(n.Right), own)
+	}
+	return nil
 }
 
 // dependsOn reports whether exprs use the columns that a level reads.
@@ -153,9 +270,9 @@ func (b *binder) dependsOn(l *level, exprs ...plan.Expr) bool {
 }
 
 // fillEdges returns the time from which gaps are filled, and the one below which they are.
-func (b *binder) fillEdges(g *gapFill, l *level, where plan.Expr) (start, finish plan.Expr) {
+func (b *binder) fillEdges(g *gapFill, l *level, conditions []plan.Expr) (start, finish plan.Expr) {
 	var starts, finishes []plan.Expr
-	for _, condition := range plan.Conjuncts(where) {
+	for _, condition := range conditions {
 		compare, ok := condition.(*plan.Compare)
 		if ok && same(compare.Right, g.bucket.Args[1]) {
 			compare = &plan.Compare{Op: compare.Op.Swapped(), Left: compare.Right, Right: compare.Left}
@@ -193,17 +310,4 @@ func (b *binder) smallestStep(t types.Type) plan.Expr {
 		return b.readAs("1 microsecond", types.Interval)
 	}
 	return integer(1)
-}
-
-// nextBucket adds the width in the time zone in which the buckets are laid out.
-func (b *binder) nextBucket(g *gapFill, bucket plan.Column) plan.Expr {
-	width := g.bucket.Args[0]
-	if bucket.Type != types.Timestamptz {
-		return b.coerce(g.at, b.operator(g.at, "+", bucket, width), bucket.Type, builtin.Explicit)
-	}
-	var zone plan.Expr = text("UTC")
-	if len(g.bucket.Args) > 2 {
-		zone = g.bucket.Args[2]
-	}
-	return b.call(g.at, "timezone", zone, b.operator(g.at, "+", b.call(g.at, "timezone", zone, bucket), width))
 }

@@ -282,5 +282,3 @@ func (b *binder) settle(p *pending, wanted types.Type) plan.Expr {
 func boolean(value bool) plan.Const { return plan.Const{Value: types.NewBool(value), Type: types.Bool} }
 
 func integer(value int64) plan.Const { return plan.Const{Value: types.NewInt(value), Type: types.Int4} }
-
-func text(value string) plan.Const { return plan.Const{Value: types.NewText(value), Type: types.Text} }

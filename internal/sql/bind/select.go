@@ -198,8 +198,8 @@ func (b *binder) groupKey(node *pg.Node, q *selection) plan.Expr {
 	return q.targets[i].expr
 }
 
-// aboveWhere adds all that lies between WHERE and the select list: grouping, HAVING,
-// gap filling, windows and set-returning functions.
+// aboveWhere adds all that lies between WHERE and the select list: grouping, gap filling,
+// HAVING, windows and set-returning functions.
 func (b *binder) aboveWhere(q *selection) plan.Node {
 	l, input, having := q.scope.level, q.input, q.having
 	if l.gapFill == nil && len(l.fills) > 0 {
@@ -214,9 +214,10 @@ func (b *binder) aboveWhere(q *selection) plan.Node {
 		if input = (&plan.Aggregate{Input: input, Groups: g.groups, Calls: l.aggregates}); len(q.sets) > 1 || len(l.groupingCalls) > 0 {
 			input = b.aggregateSets(q, g)
 		}
-		if input = filter(input, having); l.gapFill != nil {
-			input = b.fillGaps(input, l, g, q.where)
+		if l.gapFill != nil {
+			input = b.fillGaps(input, l, g, q.input)
 		}
+		input = filter(input, having)
 	}
 	for _, window := range l.windows {
 		window.Input, input = input, window
@@ -244,9 +245,7 @@ func (g *grouping) rewriteLevel(targets []column) {
 		set.Args = plan.Map(set.Args, g.Expr)
 	}
 	for i, f := range l.fills {
-		if l.fills[i].value = g.Expr(f.value); f.Previous != nil {
-			l.fills[i].Previous = g.Expr(f.Previous)
-		}
+		l.fills[i].value, l.fills[i].Fill = g.Expr(f.value), exprsOnly.InFill(f.Fill)
 	}
 }
 

@@ -1,7 +1,6 @@
 package builtin
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -11,12 +10,9 @@ import (
 	"shoal/internal/types"
 )
 
-const (
-	// millennium is 2000-01-01, where buckets of whole months start.
-	millennium = 10957 * types.Day
-	// firstMonday is 2000-01-03, where other buckets start.
-	firstMonday = millennium + 2*types.Day
-)
+// NextBucketName is a function with the arguments of time_bucket. Given a bucket, it returns
+// the following one, or NULL if the type has none.
+const NextBucketName = "next bucket"
 
 func bucketFunctions() []*definition {
 	all := []*definition{
@@ -34,15 +30,16 @@ func bucketFunctions() []*definition {
 			}
 			return truncate(field, types.Timestamptz, micros, zone)
 		}),
-		bucketing("time_bucket(bucket_width interval, ts timestamptz, timezone text, origin timestamptz=null, offset interval=null) timestamptz",
-			zonedBuckets).takingNulls(),
+	}
+	for _, d := range timeBucket("(bucket_width interval, ts timestamptz, timezone text, origin timestamptz=null, offset interval=null) timestamptz", zonedBuckets) {
+		all = append(all, d.takingNulls())
 	}
 	for _, t := range timestampTypes {
 		all = append(all, dateTrunc(t), bucketing(typed("date_bin(interval, %s, %[1]s) %[1]s", t), dateBins))
 	}
 	for _, t := range []types.Type{types.Timestamp, types.Timestamptz, types.Date} {
 		for _, more := range []string{"", ", origin %[1]s", ", offset interval"} {
-			all = append(all, bucketing(typed("time_bucket(bucket_width interval, ts %s"+more+") %[1]s", t), timeBuckets))
+			all = append(all, timeBucket(typed("(bucket_width interval, ts %s"+more+") %[1]s", t), timeBuckets)...)
 		}
 	}
 	for _, t := range integerTypes {
@@ -52,105 +49,43 @@ func bucketFunctions() []*definition {
 			}
 			start, ok := bucketStart(n, offset, width)
 			return checkedInt(t, start, ok)
+		}), try3(typed(NextBucketName+"(bucket_width %s, ts %[1]s, offset %[1]s=0) %[1]s", t), func(width, bucket, _ int64) (types.Value, error) {
+			next, ok := types.AddInts(bucket, width)
+			next, err := checkedInt(t, next, ok)
+			return optional(types.NewInt(next), err == nil), nil
 		}))
 	}
 	return all
 }
 
-func errEmptyBucket() error { return invalidParameter("period must be greater than 0") }
-
-// bucketStart rounds n down to origin + k*width, and reports whether that fits.
-func bucketStart(n, origin, width int64) (int64, bool) {
-	_, phase := types.FloorDivide(origin, width)
-	_, excess := types.FloorDivide(n, width)
-	if excess -= phase; excess < 0 {
-		excess += width
-	}
-	return types.SubtractInts(n, excess)
+// timeBucket defines time_bucket and NextBucketName for one list of parameters.
+func timeBucket(parameters string, gridOf gridFunc) []*definition {
+	next := onGrid(NextBucketName+parameters, gridOf, func(g grid, bucket types.Value) (types.Value, error) {
+		within := asTimestamp(bucket)
+		if !types.IsFinite(within) {
+			return types.Null(), invalidParameter("gaps cannot be filled from an infinite time")
+		}
+		if bucket.Kind() == types.KindDate {
+			// An offset can put the start anywhere in the day.
+			within += types.Day - 1
+		}
+		end, err := g.end(within)
+		return optional(timeLike(bucket, end), err == nil), nil
+	})
+	return []*definition{bucketing("time_bucket"+parameters, gridOf), next}
 }
 
-// grid cuts a zone's wall clock into buckets of either months or micros. They start
-// at origin, moved by offset.
-type grid struct {
-	months, micros int64
-	origin         int64
-	offset         types.Duration
-	zone           *types.Zone
+// timeLike returns a timestamp, or its date if model is a date.
+func timeLike(model types.Value, micros int64) types.Value {
+	if model.Kind() == types.KindDate {
+		return types.NewDate(dateOf(micros))
+	}
+	return types.NewTimestamp(micros)
 }
 
-func newGrid(width types.Duration) (grid, error) {
-	if width.Months != 0 && (width.Days != 0 || width.Micros != 0) {
-		return grid{}, invalidParameter("month intervals cannot have day or time component")
-	}
-	days, multiplied := types.MultiplyInts(int64(width.Days), types.Day)
-	micros, added := types.AddInts(days, width.Micros)
-	switch {
-	case !multiplied || !added:
-		return grid{}, types.OutOfRange(types.Interval)
-	case width.Months > 0:
-		return grid{months: int64(width.Months), origin: millennium}, nil
-	case micros <= 0:
-		return grid{}, errEmptyBucket()
-	}
-	return grid{micros: micros, origin: firstMonday}, nil
-}
-
-// cells is Function.Grid for g.
-func (g grid) cells(at int64) (origin, width, until int64, ok bool) {
-	zoneOffset, until := g.zone.Period(at)
-	if g.months != 0 {
-		return timeOf(g.offset.Micros) - zoneOffset, types.Day, until, true
-	}
-	origin, err := types.AddToTimestamp(g.origin, g.offset, nil)
-	return origin - zoneOffset, g.micros, until, err == nil && types.IsFinite(origin) && g.offset.Months == 0
-}
-
-// fixed returns g in UTC, if its buckets are equally long from one instant to another.
-func (g grid) fixed(from, to int64) (origin, width int64, ok bool) {
-	before, ok := types.SubtractInts(from, min(g.micros, math.MaxInt64-types.Day)+types.Day)
-	if !ok || g.months != 0 || !types.IsFinite(from) || !types.IsFinite(to) {
-		return 0, 0, false
-	}
-	origin, width, until, ok := g.cells(before)
-	return origin, width, ok && until-types.Day > to
-}
-
-func monthNumber(local int64) int64 {
-	c := types.CivilOf(dateOf(local))
-	return int64(c.Year)*12 + int64(c.Month-time.January)
-}
-
-// start returns the start of the bucket that holds an instant.
-func (g grid) start(instant int64) (int64, error) {
-	if !types.IsFinite(instant) {
-		return instant, nil
-	}
-	local, err := subtractFromTimestamp(g.zone.ToLocal(instant), g.offset, nil)
-	if err != nil || !types.IsFinite(g.origin) {
-		return 0, types.OutOfRange(types.Timestamp)
-	}
-	var ok bool
-	if g.months != 0 {
-		month, _ := bucketStart(monthNumber(local), monthNumber(g.origin), g.months)
-		local, ok = types.MultiplyInts(types.Civil{Month: time.January + time.Month(month), Day: 1}.Days(), types.Day)
-	} else {
-		local, ok = bucketStart(local, g.origin, g.micros)
-	}
-	if local, err = types.AddToTimestamp(local, g.offset, nil); err != nil || !ok {
-		return 0, types.OutOfRange(types.Timestamp)
-	}
-	start, err := g.zone.FromLocal(local)
-	if first := local - g.zone.Offset(instant); start > instant && g.zone.ToLocal(first) == local {
-		// The wall clock shows that time twice, and the instant follows only the first.
-		start = first
-	}
-	return start, err
-}
-
-// bucketing defines a function that rounds its second argument down to the grid
-// which the others describe.
-func bucketing(declaration string, gridOf gridFunc) *definition {
-	d := rowwise(declaration, func(env *Env, args []types.Value) (types.Value, error) {
+// onGrid defines a function of its second argument, and of the grid which the others describe.
+func onGrid(declaration string, gridOf gridFunc, f func(grid, types.Value) (types.Value, error)) *definition {
+	return rowwise(declaration, func(env *Env, args []types.Value) (types.Value, error) {
 		if args[0].IsNull() || args[1].IsNull() || len(args) > 2 && args[2].IsNull() {
 			return types.Null(), nil
 		}
@@ -158,11 +93,16 @@ func bucketing(declaration string, gridOf gridFunc) *definition {
 		if err != nil {
 			return types.Null(), err
 		}
-		start, err := g.start(asTimestamp(args[1]))
-		if args[1].Kind() == types.KindDate {
-			return types.NewDate(dateOf(start)), err
-		}
-		return types.NewTimestamp(start), err
+		return f(g, args[1])
+	})
+}
+
+// bucketing defines a function that rounds its second argument down to the grid
+// which the others describe.
+func bucketing(declaration string, gridOf gridFunc) *definition {
+	d := onGrid(declaration, gridOf, func(g grid, at types.Value) (types.Value, error) {
+		start, err := g.start(asTimestamp(at))
+		return timeLike(at, start), err
 	})
 	if d.Result == types.Date {
 		return d

@@ -1,7 +1,8 @@
 package exec
 
 import (
-	"math"
+	"cmp"
+	"math/big"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -24,15 +25,27 @@ type gapFill struct {
 	// current holds the bucket and the groups, for the expressions that use them.
 	current             outputs
 	first, next, finish operand
-	// last is the group's latest stored row, or empty. row is the one being written.
-	last, row []types.Value
+	// row is the one being written.
+	row []types.Value
 }
 
 type fill struct {
 	plan.Fill
 	position int
-	previous operand
-	carried  types.Value
+	// before and after each give a time and a value.
+	before, after [2]operand
+	// last is the group's latest value. beyond is what after gave, once known is set.
+	last, beyond sample
+	known        bool
+}
+
+type sample struct{ time, value types.Value }
+
+func sampleOf(operands [2]operand) (s sample, err error) {
+	if s.time, err = operands[0].value(); err == nil {
+		s.value, err = operands[1].value()
+	}
+	return s, err
 }
 
 func (b builder) gapFill(n *plan.GapFill) operator {
@@ -43,10 +56,13 @@ func (b builder) gapFill(n *plan.GapFill) operator {
 	g.stored = columnsOf(g.sorter, columns)
 	g.first, g.next, g.finish = b.scalar(n.First), b.expr(n.Next, &g.current), b.scalar(n.Finish)
 	g.fills = plan.Map(n.Fills, func(f plan.Fill) fill {
-		if f.Previous == nil {
-			f.Previous = plan.Const{Type: f.Column.Type}
+		operands := func(s plan.Sample) [2]operand {
+			return [2]operand{
+				b.expr(cmp.Or[plan.Expr](s.Time, plan.Const{Type: n.Bucket.Type}), &g.current),
+				b.expr(cmp.Or[plan.Expr](s.Value, plan.Const{Type: f.Column.Type}), &g.current),
+			}
 		}
-		return fill{Fill: f, position: position(f.Column), previous: b.expr(f.Previous, &g.current)}
+		return fill{Fill: f, position: position(f.Column), before: operands(f.Before), after: operands(f.After)}
 	})
 	return g
 }
@@ -76,11 +92,8 @@ func (g *gapFill) run(next sink) error {
 }
 
 func (g *gapFill) writeGroup(group []int32) error {
-	bucket, finish, err := g.startGroup(group)
-	if err != nil {
-		return err
-	}
-	for len(group) > 0 || types.Compare(bucket, finish) < 0 {
+	first, finish, err := g.startGroup(group)
+	for bucket := first; err == nil && (len(group) > 0 || types.Compare(bucket, finish) < 0); {
 		// order compares the next stored row with the next bucket.
 		order := -1
 		if len(group) == 0 {
@@ -88,87 +101,124 @@ func (g *gapFill) writeGroup(group []int32) error {
 		} else if types.Compare(bucket, finish) < 0 {
 			order = types.Compare(g.stored[g.bucket].Get(int(group[0])), bucket)
 		}
+		atStart := order >= 0 && bucket == first
 		if order > 0 {
-			err = g.writeGap(bucket, group)
+			err = g.writeGap(bucket, group, atStart)
 		} else {
-			err, group = g.writeStored(int(group[0])), group[1:]
+			err, group = g.writeStored(int(group[0]), atStart), group[1:]
 		}
 		if err == nil && order >= 0 {
-			bucket, err = g.following(bucket)
-		}
-		if err != nil {
-			return err
+			column.Fill(g.current.vectors[len(g.groups)], bucket, 1)
+			bucket, err = g.next.value()
 		}
 	}
-	return nil
+	return err
 }
 
 func (g *gapFill) startGroup(group []int32) (first, finish types.Value, err error) {
-	g.last = g.last[:0]
 	for i, position := range g.groups {
 		column.Fill(g.current.vectors[i], g.stored[position].Get(int(group[0])), 1)
 	}
 	for i := range g.fills {
-		if g.fills[i].carried, err = g.fills[i].previous.value(); err != nil {
-			return first, finish, err
-		}
+		g.fills[i].last, g.fills[i].known = sample{}, false
 	}
 	if first, err = g.first.value(); err != nil {
 		return first, finish, err
 	}
-	if finish, err = g.finish.value(); err == nil && (first.IsNull() || finish.IsNull()) {
+	finish, err = g.finish.value()
+	switch {
+	case err != nil:
+	case first.IsNull() || finish.IsNull():
 		err = sqlstate.Errorf(pgerrcode.InvalidParameterValue, "invalid time_bucket_gapfill argument: the width, start and finish cannot be NULL")
+	case finish.Kind() != types.KindInt && finish.Int() == types.Infinity:
+		err = sqlstate.Errorf(pgerrcode.InvalidParameterValue, "gaps cannot be filled up to an infinite time")
 	}
+	column.Fill(g.current.vectors[len(g.groups)], first, 1)
 	return first, finish, err
 }
 
-func (g *gapFill) following(bucket types.Value) (types.Value, error) {
-	column.Fill(g.current.vectors[len(g.groups)], bucket, 1)
-	next, err := g.next.value()
-	if err == nil && types.Compare(next, bucket) <= 0 {
-		err = sqlstate.Errorf(pgerrcode.InvalidParameterValue, "invalid time_bucket_gapfill argument: the width must be greater than 0")
+// lookBack makes sure of the last value. Only the first bucket asks for the one before the window.
+func (f *fill) lookBack(atStart bool) (err error) {
+	if atStart && f.last.value.IsNull() {
+		f.last, err = sampleOf(f.before)
 	}
-	return next, err
+	return err
 }
 
-func (g *gapFill) writeStored(row int) error {
-	g.last = rowOf(g.last[:0], g.stored, row)
+func (g *gapFill) writeStored(row int, atStart bool) error {
+	g.row = rowOf(g.row[:0], g.stored, row)
 	for i := range g.fills {
 		f := &g.fills[i]
-		if f.NullIsMissing && g.last[f.position].IsNull() {
-			g.last[f.position] = f.carried
+		if f.NullIsMissing && g.row[f.position].IsNull() {
+			if err := f.lookBack(atStart); err != nil {
+				return err
+			}
+			g.row[f.position] = f.last.value
 		}
-		f.carried = g.last[f.position]
+		f.last = sample{g.row[g.bucket], g.row[f.position]}
 	}
-	return g.write(g.last)
+	return g.write(g.row)
 }
 
 // writeGap writes a missing bucket, which comes before the stored rows in rest.
-func (g *gapFill) writeGap(bucket types.Value, rest []int32) error {
+func (g *gapFill) writeGap(bucket types.Value, rest []int32, atStart bool) error {
 	g.row = column.Extended(g.row[:0], len(g.stored), types.Null())
 	g.row[g.bucket] = bucket
 	for i, position := range g.groups {
 		g.row[position] = g.current.vectors[i].Get(0)
 	}
-	for _, f := range g.fills {
-		if !f.Interpolate {
-			g.row[f.position] = f.carried
-		} else if len(g.last) > 0 && len(rest) > 0 {
-			before, after := g.last[g.bucket].Int(), g.stored[g.bucket].Get(int(rest[0])).Int()
-			g.row[f.position] = interpolate(f.carried, g.stored[f.position].Get(int(rest[0])), float64(bucket.Int()-before), float64(after-bucket.Int()))
+	for i := range g.fills {
+		f := &g.fills[i]
+		if err := f.lookBack(atStart); err != nil {
+			return err
 		}
+		if g.row[f.position] = f.last.value; !f.Interpolate || f.last.value.IsNull() {
+			continue
+		}
+		next, err := g.lookAhead(f, rest)
+		if err != nil {
+			return err
+		}
+		g.row[f.position] = interpolate(f.Column.Type, f.last, next, bucket.Int())
 	}
 	return g.write(g.row)
 }
 
-// interpolate returns the integer or float on the line between two others, at the given
-// distances from them.
-func interpolate(before, after types.Value, since, until float64) types.Value {
-	switch {
-	case before.IsNull() || after.IsNull():
-		return types.Null()
-	case before.Kind() == types.KindFloat:
-		return types.NewFloat((before.Float()*until + after.Float()*since) / (since + until))
+// lookAhead returns the sample that ends a gap.
+func (g *gapFill) lookAhead(f *fill, rest []int32) (_ sample, err error) {
+	if len(rest) > 0 {
+		return sample{g.stored[g.bucket].Get(int(rest[0])), g.stored[f.position].Get(int(rest[0]))}, nil
 	}
-	return types.NewInt(int64(math.Round((float64(before.Int())*until + float64(after.Int())*since) / (since + until))))
+	if !f.known {
+		f.known = true
+		f.beyond, err = sampleOf(f.after)
+	}
+	return f.beyond, err
+}
+
+// interpolate returns the integer or float at a time, on the line through two samples.
+func interpolate(t types.Type, before, after sample, at int64) types.Value {
+	if before.time.IsNull() || after.time.IsNull() || after.value.IsNull() || before.time == after.time {
+		return types.Null()
+	}
+	if before.value == after.value {
+		return before.value
+	}
+	if t.Kind() == types.KindFloat {
+		since, until := float64(at)-float64(before.time.Int()), float64(after.time.Int())-float64(at)
+		value := (before.value.Float()*until + after.value.Float()*since) / (since + until)
+		if t == types.Float4 {
+			value = float64(float32(value))
+		}
+		return types.NewFloat(value)
+	}
+	distance := func(from, to int64) *big.Int { return new(big.Int).Sub(big.NewInt(to), big.NewInt(from)) }
+	since, until := distance(before.time.Int(), at), distance(at, after.time.Int())
+	sum := since.Add(since.Mul(since, big.NewInt(after.value.Int())), until.Mul(until, big.NewInt(before.value.Int())))
+	// FloatString rounds halves away from zero.
+	rounded, err := types.ParseText(t, new(big.Rat).SetFrac(sum, distance(before.time.Int(), after.time.Int())).FloatString(0), nil)
+	if err != nil {
+		return types.Null()
+	}
+	return rounded
 }

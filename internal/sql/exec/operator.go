@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime/debug"
 
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/exec/column"
@@ -107,9 +106,7 @@ func (x *execution) begin(ctx context.Context, functions *builtin.Env, params []
 // not take down a node. The tree that panicked must not be used again.
 func recoverBug(err *error) {
 	if cause := recover(); cause != nil {
-		failure := sqlstate.Errorf(sqlstate.Internal, "BUG in the query engine: %v", cause)
-		failure.Detail = string(debug.Stack())
-		*err = failure
+		*err = sqlstate.FromPanic(cause)
 	}
 }
 

@@ -188,7 +188,7 @@ type GapFill struct {
 	Bucket Column
 	Groups []Column
 	// First is the earliest bucket. Next uses Bucket to compute the one that follows
-	// it. Buckets are added while they are below Finish.
+	// it, or NULL. Buckets are added while they are below Finish.
 	First, Next, Finish Expr
 	Fills               []Fill
 }
@@ -197,11 +197,15 @@ type GapFill struct {
 type Fill struct {
 	Column      Column
 	Interpolate bool
-	// Previous is locf's value before a group's first row, or nil. It may use Groups.
-	Previous Expr
+	// Before stands in for the rows before First, if they give no value, and After for those
+	// after a group's last. locf uses only Before.Value.
+	Before, After Sample
 	// NullIsMissing makes locf replace the NULLs of the input's own rows too.
 	NullIsMissing bool
 }
+
+// Sample is a value at a time. Either may be nil, and both may use a GapFill's Groups.
+type Sample struct{ Time, Value Expr }
 
 // Output implements Node.
 func (n *Scan) Output() []Column { return n.Columns }

@@ -153,8 +153,14 @@ func (n *SetOp) rewrite(r Rewriter) Node {
 func (n *GapFill) rewrite(r Rewriter) Node {
 	return &GapFill{
 		r.node(n.Input), r.column(n.Bucket), Map(n.Groups, r.column), r.expr(n.First), r.expr(n.Next), r.expr(n.Finish),
-		Map(n.Fills, func(f Fill) Fill { return Fill{r.column(f.Column), f.Interpolate, r.expr(f.Previous), f.NullIsMissing} }),
+		Map(n.Fills, r.InFill),
 	}
+}
+
+// InFill returns f with its parts rewritten.
+func (r Rewriter) InFill(f Fill) Fill {
+	sample := func(s Sample) Sample { return Sample{r.expr(s.Time), r.expr(s.Value)} }
+	return Fill{r.column(f.Column), f.Interpolate, sample(f.Before), sample(f.After), f.NullIsMissing}
 }
 
 func (n *Gather) rewrite(r Rewriter) Node {

@@ -1,0 +1,187 @@
+package builtin
+
+import (
+	"math"
+	"time"
+
+	"shoal/internal/types"
+)
+
+const (
+	// millennium is 2000-01-01, where buckets of whole months start.
+	millennium = 10957 * types.Day
+	// firstMonday is 2000-01-03, where other buckets start.
+	firstMonday = millennium + 2*types.Day
+	// longestShift exceeds every change of a zone's offset.
+	longestShift = 2 * types.Day
+)
+
+// grid marks times on a zone's wall clock, either months or micros apart. The marks start
+// at origin, moved by offset.
+//
+// A bucket runs from one edge to the next, so buckets tile time and keep its order. An edge
+// is an instant at which the wall clock shows a mark, with two exceptions:
+//
+//   - A mark that the clock skips is an edge where the old offset would have shown it, if that
+//     is before the next mark. So no day or shift is lost.
+//   - A mark that the clock shows twice is an edge only the first time, if the marks are a day
+//     or more apart. So no day is cut in two.
+type grid struct {
+	months, micros int64
+	origin         int64
+	offset         types.Duration
+	zone           *types.Zone
+}
+
+func errEmptyBucket() error { return invalidParameter("period must be greater than 0") }
+
+func newGrid(width types.Duration) (grid, error) {
+	if width.Months != 0 && (width.Days != 0 || width.Micros != 0) {
+		return grid{}, invalidParameter("month intervals cannot have day or time component")
+	}
+	days, multiplied := types.MultiplyInts(int64(width.Days), types.Day)
+	micros, added := types.AddInts(days, width.Micros)
+	switch {
+	case !multiplied || !added:
+		return grid{}, types.OutOfRange(types.Interval)
+	case width.Months > 0:
+		return grid{months: int64(width.Months), origin: millennium}, nil
+	case micros <= 0:
+		return grid{}, errEmptyBucket()
+	}
+	return grid{micros: micros, origin: firstMonday}, nil
+}
+
+// bucketStart rounds n down to origin + k*width, and reports whether that fits.
+func bucketStart(n, origin, width int64) (int64, bool) {
+	_, phase := types.FloorDivide(origin, width)
+	_, excess := types.FloorDivide(n, width)
+	if excess -= phase; excess < 0 {
+		excess += width
+	}
+	return types.SubtractInts(n, excess)
+}
+
+func monthNumber(local int64) int64 {
+	c := types.CivilOf(dateOf(local))
+	return int64(c.Year)*12 + int64(c.Month-time.January)
+}
+
+// widerThan reports whether the marks are further apart than a shift of the clock.
+func (g grid) widerThan(shift int64) bool { return g.months != 0 || g.micros > shift }
+
+// mark returns the last mark at or before a finite time on the wall clock.
+func (g grid) mark(local int64) (int64, error) {
+	outOfRange := func() (int64, error) { return 0, types.OutOfRange(types.Timestamp) }
+	if !types.IsFinite(g.origin) {
+		return outOfRange()
+	}
+	if g.months == 0 {
+		origin, err := types.AddToTimestamp(g.origin, g.offset, nil)
+		mark, ok := bucketStart(local, origin, g.micros)
+		if err != nil || !ok {
+			return outOfRange()
+		}
+		return types.CheckTimestamp(mark)
+	}
+	intoMonth := types.Duration{Days: g.offset.Days, Micros: g.offset.Micros}
+	local, err := subtractFromTimestamp(local, intoMonth, nil)
+	if err != nil {
+		return 0, err
+	}
+	month, _ := bucketStart(monthNumber(local), monthNumber(g.origin)+int64(g.offset.Months), g.months)
+	first, ok := types.MultiplyInts(types.Civil{Month: time.January + time.Month(month), Day: 1}.Days(), types.Day)
+	if !ok {
+		return outOfRange()
+	}
+	return types.AddToTimestamp(first, intoMonth, nil)
+}
+
+// start returns the start of the bucket that holds an instant.
+func (g grid) start(instant int64) (int64, error) {
+	if !types.IsFinite(instant) {
+		return instant, nil
+	}
+	// Each turn looks for the edge in one period of constant offset, the latest first.
+	for {
+		offset, since := g.zone.PeriodStart(instant)
+		mark, err := g.mark(instant + offset)
+		if err != nil {
+			return 0, err
+		}
+		edge := mark - offset
+		if edge-longestShift >= since {
+			return types.CheckTimestamp(edge)
+		}
+		shift := offset - g.zone.Offset(since-1)
+		repeated := edge < since-shift
+		switch {
+		case edge >= since && (!repeated || !g.widerThan(types.Day-1)):
+			return edge, nil
+		case edge < since && since <= edge+shift && edge+shift <= instant && g.widerThan(shift):
+			return edge + shift, nil
+		case instant >= since-shift:
+			// The wall clock showed no later mark before, so the periods in between have no edge.
+			instant = min(since-1, edge+longestShift)
+		default:
+			instant = since - 1
+		}
+	}
+}
+
+// end returns the start of the bucket after the one that holds a finite instant.
+func (g grid) end(instant int64) (int64, error) {
+	const longestMonth = 31 * types.Day
+	stride, ok := types.MultiplyInts(g.months, longestMonth)
+	stride += g.micros
+	var err error
+	edge := instant
+	for probe := instant; edge <= instant && err == nil; edge, err = g.start(probe) {
+		if _, err = types.CheckTimestamp(probe + stride); !ok || err != nil || probe+stride < probe {
+			return 0, types.OutOfRange(types.Timestamp)
+		}
+		probe += stride
+	}
+	for err == nil {
+		var earlier int64
+		if earlier, err = g.start(edge - 1); earlier <= instant {
+			break
+		}
+		edge = earlier
+	}
+	return edge, err
+}
+
+// cells is Function.Grid for g.
+func (g grid) cells(at int64) (origin, width, until int64, ok bool) {
+	zoneOffset, until := g.zone.Period(at)
+	if edge, skipped := g.edgeOfSkippedMark(at); skipped && edge > at {
+		until = min(until, edge-1)
+	}
+	if g.months != 0 {
+		return timeOf(g.offset.Micros) - zoneOffset, types.Day, until, true
+	}
+	origin, err := types.AddToTimestamp(g.origin, g.offset, nil)
+	return origin - zoneOffset, g.micros, until, err == nil && types.IsFinite(origin)
+}
+
+// edgeOfSkippedMark returns the edge for a mark that the last change of clocks skipped.
+func (g grid) edgeOfSkippedMark(at int64) (edge int64, ok bool) {
+	offset, since := g.zone.PeriodStart(at)
+	if since == types.MinusInfinity {
+		return 0, false
+	}
+	before := g.zone.Offset(since - 1)
+	mark, err := g.mark(since + offset - 1)
+	return mark - before, err == nil && mark >= since+before && g.widerThan(offset-before)
+}
+
+// fixed returns g in UTC, if its buckets are equally long from one instant to another.
+func (g grid) fixed(from, to int64) (origin, width int64, ok bool) {
+	before, ok := types.SubtractInts(from, min(g.micros, math.MaxInt64-longestShift)+longestShift)
+	if !ok || g.months != 0 || !types.IsFinite(from) || !types.IsFinite(to) {
+		return 0, 0, false
+	}
+	origin, width, until, ok := g.cells(before)
+	return origin, width, ok && until-types.Day > to
+}
