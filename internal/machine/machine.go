@@ -7,8 +7,8 @@
 // state last saved, and replaying the log from that state rebuilds the rest.
 // done may run on any goroutine, and must not block.
 //
-// The methods of Store and Range are called from one goroutine at a time,
-// except where they say otherwise.
+// The methods of the Store, and of any one Range, are called from one goroutine at a time,
+// except where they say otherwise. Different ranges work side by side.
 package machine
 
 import (
@@ -60,7 +60,7 @@ type Range interface {
 	// Export captures the rows, the recent readings with their stamps, and every
 	// sensor's newest timestamp, as they are now.
 	Export() Export
-	// History moves the older readings that an Export leaves out.
+	// History moves the older readings that an Export leaves out. Any goroutine may call it.
 	History() History
 }
 

@@ -4,21 +4,141 @@ import (
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"shoal/internal/topology"
 )
 
-// applyEntries stops early if an entry ends the replica.
-func (h *Host) applyEntries(r *replica, entries []*raftpb.Entry) {
-	for _, entry := range entries {
-		if h.applyEntry(r, entry); r.condition != running || h.stopped {
-			return
-		}
-	}
-	h.publishClosed(r)
+// applyJobBytes bounds the entries of one job, beyond the first. Their stamps close when it ends.
+const applyJobBytes = 256 << 10
+
+// writesEntry is an entry of writes on its way through a job.
+type writesEntry struct {
+	command
+	index, term uint64
+	// outcomes has one element for each write, once it is applied.
+	outcomes []writeOutcome
 }
 
-func (h *Host) applyEntry(r *replica, entry *raftpb.Entry) {
-	r.state.index, r.state.term = entry.GetIndex(), entry.GetTerm()
+type writeOutcome struct {
+	stamp  topology.Stamp
+	result []byte
+}
+
+// stamps is what a range knows of the stamps that it may still give.
+type stamps struct{ closed, last topology.Stamp }
+
+// apply holds the rules that stamp writes and close stamps.
+func (s *stamps) apply(e *writesEntry, run func(topology.Stamp, []byte) []byte) {
+	e.outcomes = make([]writeOutcome, len(e.writes))
+	for i, w := range e.writes {
+		s.last = max(w.floor+1, s.last, s.closed+1)
+		e.outcomes[i] = writeOutcome{s.last, run(s.last, w.command)}
+	}
+	s.closed = max(s.closed, e.close)
+}
+
+// applyThrough starts to apply the log up to an entry that is known to be committed.
+func (h *Host) applyThrough(r *replica, index uint64) {
+	r.applyTo = max(r.applyTo, index)
+	h.startNextJob(r)
+}
+
+// applyNow applies all that the replica knows to be committed, within this step.
+func (h *Host) applyNow(r *replica) {
+	for r.condition == running && r.state.index < r.log.commit && !h.stopped {
+		h.advance(r)
+		h.finishJob(r)
+	}
+}
+
+// applyCommitted goes on through the log until it comes to writes, which it leaves to a job.
+// The replica must have none.
+func (h *Host) applyCommitted(r *replica) {
+	for r.condition == running && r.job == nil && r.state.index < r.applyTo && !h.stopped {
+		entries, writes := h.nextWrites(r)
+		switch {
+		case h.stopped:
+		case len(entries) == 0:
+			h.applyOtherEntry(r, r.log.entryAt(r.state.index+1))
+		default:
+			h.applyWrites(r, entries, writes > 0)
+		}
+	}
+}
+
+// nextWrites returns the entries of writes that come next, and how many writes they hold.
+func (h *Host) nextWrites(r *replica) (entries []writesEntry, writes int) {
+	for index, size := r.state.index+1, 0; index <= r.applyTo; index++ {
+		entry := r.log.entryAt(index)
+		data := entry.GetData()
+		size += len(data)
+		if entry.GetType() != raftpb.EntryNormal || len(data) == 0 || commandKind(data[0]) != commandWrites ||
+			writes > 0 && size > applyJobBytes {
+			break
+		}
+		c := h.mustDecode(r, entry)
+		entries, writes = append(entries, writesEntry{command: c, index: index, term: entry.GetTerm()}), writes+len(c.writes)
+	}
+	return entries, writes
+}
+
+// mustDecode stops the Host if the entry cannot be read.
+func (h *Host) mustDecode(r *replica, entry *raftpb.Entry) command {
+	c, err := decodeCommand(entry)
+	if err != nil {
+		h.fail(fmt.Errorf("entry %d of range %d: %w", entry.GetIndex(), r.id, err))
+	}
+	return c
+}
+
+// applyWrites needs a job only if the entries touch the data. Those of a frozen range do nothing.
+func (h *Host) applyWrites(r *replica, entries []writesEntry, touchesData bool) {
+	after, data, frozen := stamps{r.state.closed, r.state.last}, r.data, r.state.frozen
+	work := func() {
+		for i := 0; i < len(entries) && !frozen; i++ {
+			after.apply(&entries[i], data.Apply)
+		}
+	}
+	finish := func() {
+		r.state.closed, r.state.last = after.closed, after.last
+		for i := range entries {
+			h.finishWrites(r, &entries[i])
+		}
+		h.publishClosed(r)
+	}
+	if touchesData && !frozen {
+		h.startJob(r, work, finish)
+		return
+	}
+	work()
+	finish()
+}
+
+// finishWrites answers an entry's proposals, if this node made it.
+func (h *Host) finishWrites(r *replica, e *writesEntry) {
+	h.passEntry(r, e.index, e.term)
+	proposals := h.takePending(r, e.sequence).proposals
+	if r.state.frozen {
+		h.failAll(proposals, r.refuse(Frozen))
+		return
+	}
+	for i := range proposals {
+		h.answer(&proposals[i], e.outcomes[i].stamp, e.outcomes[i].result, nil)
+	}
+	if e.close != 0 && r.leading == nil {
+		// If this replica has to take over, it goes on closing without being asked.
+		r.readUntil = max(r.readUntil, h.now+rouseFor)
+	}
+}
+
+func (h *Host) passEntry(r *replica, index, term uint64) {
+	r.state.index, r.state.term = index, term
 	h.refuseOvertaken(r)
+}
+
+// applyOtherEntry applies a new leader's empty entry, or a change to the range itself.
+func (h *Host) applyOtherEntry(r *replica, entry *raftpb.Entry) {
+	h.passEntry(r, entry.GetIndex(), entry.GetTerm())
 	if len(entry.GetData()) == 0 {
 		// A new leader may administer from here on.
 		if h.usable(r) {
@@ -26,16 +146,11 @@ func (h *Host) applyEntry(r *replica, entry *raftpb.Entry) {
 		}
 		return
 	}
-	c, err := decodeCommand(entry)
-	if err != nil {
-		h.fail(fmt.Errorf("entry %d of range %d: %w", entry.GetIndex(), r.id, err))
+	c := h.mustDecode(r, entry)
+	if h.stopped {
 		return
 	}
 	proposed := h.takePending(r, c.sequence)
-	if c.kind == commandWrites {
-		h.applyWrites(r, &c, proposed.proposals)
-		return
-	}
 	// The commit index that covers this entry goes to disk before anything that
 	// follows from it, such as the entries of a new range.
 	h.record(r.log, r.log.lastIndex())
@@ -55,27 +170,7 @@ func (h *Host) applyEntry(r *replica, entry *raftpb.Entry) {
 	}
 }
 
-// applyWrites holds the rules that stamp writes and close stamps. proposals is
-// empty except on the node that proposed the entry.
-func (h *Host) applyWrites(r *replica, c *command, proposals []proposal) {
-	s := &r.state
-	if s.frozen {
-		h.failAll(proposals, r.refuse(Frozen))
-		return
-	}
-	for i, w := range c.writes {
-		s.last = max(w.floor+1, s.last, s.closed+1)
-		result := r.data.Apply(s.last, w.command)
-		if i < len(proposals) {
-			h.answer(&proposals[i], s.last, result, nil)
-		}
-	}
-	s.closed = max(s.closed, c.close)
-	if c.close != 0 && r.leading == nil {
-		// If this replica has to take over, it goes on closing without being asked.
-		r.readUntil = max(r.readUntil, h.now+rouseFor)
-	}
-}
+func (l *rangeLog) entryAt(index uint64) *raftpb.Entry { return l.entries[index-l.baseIndex-1] }
 
 // applyAdministration reports whether the command took effect. One that was
 // planned for another state of the range does nothing.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"shoal/internal/topology"
 )
 
 // maxSaving bounds the checkpoints that the store works on at once.
@@ -22,13 +24,14 @@ func (h *Host) tickCheckpoints() {
 		}
 	}
 	if oldest != nil {
-		h.save(oldest)
+		oldest.saveDue = true
+		h.startNextJob(oldest)
 		h.rouse()
 	}
 }
 
 func (h *Host) checkpointDue(r *replica) bool {
-	if r.condition != running || r.saving || r.log.needed.position == 0 || r.dirty {
+	if r.condition != running || r.saving || r.saveDue || r.log.needed.position == 0 || r.dirty {
 		return false
 	}
 	// Each range has its own period, so that ranges born together drift apart.
@@ -40,6 +43,7 @@ func (h *Host) checkpointDue(r *replica) bool {
 // save checkpoints a replica. Its entries that are not applied yet are written
 // again, so that a range without a majority holds no old file back.
 func (h *Host) save(r *replica) {
+	h.finishJob(r)
 	l, saved, alone := r.log, r.state, !r.saving
 	if alone {
 		l.sinceSave = mark{}
@@ -47,14 +51,15 @@ func (h *Host) save(r *replica) {
 			h.record(l, saved.index)
 		}
 	}
-	r.saving = true
+	r.saving, r.saveDue = true, false
 	h.saving++
-	r.data.Save(saved.encode(), h.whenStored(func() {
+	data, stored := r.data, h.whenStored(func() {
 		h.saving--
 		if alone {
 			r.saving, l.needed, h.disk.freed = false, l.sinceSave, true
 		}
-	}))
+	})
+	h.startJob(r, func() { data.Save(saved.encode(), stored) }, func() {})
 }
 
 // reviewReplicas runs once a second.
@@ -90,4 +95,36 @@ func (h *Host) reviewReplicas() {
 		r.log.trim(r.state.index)
 		retained += r.log.bytes
 	}
+}
+
+type clockSample struct {
+	at    time.Duration
+	stamp topology.Stamp
+}
+
+// horizon returns a stamp that the clock had reached KeepStamps ago. It is taken
+// from the past, not counted back from the present, because the clock may run fast.
+func (h *Host) horizon() topology.Stamp {
+	h.pastClock = append(h.pastClock, clockSample{at: h.now, stamp: h.config.Clock()})
+	oldEnough := func(sample clockSample) bool { return h.now-sample.at >= h.settings.KeepStamps+reviewInterval }
+	for len(h.pastClock) > 1 && oldEnough(h.pastClock[1]) {
+		h.pastClock = h.pastClock[1:]
+	}
+	if !oldEnough(h.pastClock[0]) {
+		return 0
+	}
+	return h.pastClock[0].stamp
+}
+
+// forget raises oldest, unless a reader is in the way.
+func (h *Host) forget(r *replica, horizon topology.Stamp) {
+	oldest := min(horizon, r.state.last)
+	if oldest <= r.state.oldest || r.local == nil || !r.local.pins.TryLock() {
+		return
+	}
+	defer r.local.pins.Unlock()
+	r.state.oldest = oldest
+	r.local.oldest.Store(uint64(oldest))
+	r.forgetDue = true
+	h.markDirty(r)
 }

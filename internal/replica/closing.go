@@ -31,11 +31,6 @@ type waiter struct {
 	done     func()
 }
 
-type clockSample struct {
-	at    time.Duration
-	stamp topology.Stamp
-}
-
 // AwaitClosed asks a range's leader to close a stamp. It calls done once the
 // local replica has closed it, or has changed, or after a second. The caller
 // then looks the replica up again.
@@ -143,30 +138,4 @@ func (h *Host) stampToClose(r *replica) topology.Stamp {
 		return 0
 	}
 	return max(h.config.Clock(), r.asked) + topology.Stamp(h.settings.Lead/h.config.ClockTick)
-}
-
-// horizon returns a stamp that the clock had reached KeepStamps ago. It is taken
-// from the past, not counted back from the present, because the clock may run fast.
-func (h *Host) horizon() topology.Stamp {
-	h.pastClock = append(h.pastClock, clockSample{at: h.now, stamp: h.config.Clock()})
-	oldEnough := func(sample clockSample) bool { return h.now-sample.at >= h.settings.KeepStamps+reviewInterval }
-	for len(h.pastClock) > 1 && oldEnough(h.pastClock[1]) {
-		h.pastClock = h.pastClock[1:]
-	}
-	if !oldEnough(h.pastClock[0]) {
-		return 0
-	}
-	return h.pastClock[0].stamp
-}
-
-// forget raises oldest, unless a reader is in the way.
-func (h *Host) forget(r *replica, horizon topology.Stamp) {
-	oldest := min(horizon, r.state.last)
-	if oldest <= r.state.oldest || r.local == nil || !r.local.pins.TryLock() {
-		return
-	}
-	defer r.local.pins.Unlock()
-	r.state.oldest = oldest
-	r.local.oldest.Store(uint64(oldest))
-	r.data.Forget(oldest)
 }

@@ -116,8 +116,12 @@ func (p *process) runStep() {
 
 func (p *process) After(delay time.Duration, step func()) { p.c.after(delay, func() { p.Post(step) }) }
 
-func (p *process) Go(work func()) {
-	p.c.after(p.node.diskDelay+p.c.upTo(time.Millisecond), func() {
+func (p *process) Go(work func()) { p.runAfter(p.node.diskDelay+p.c.upTo(time.Millisecond), work) }
+
+func (p *process) Compute(work func()) { p.runAfter(p.c.upTo(200*time.Microsecond), work) }
+
+func (p *process) runAfter(delay time.Duration, work func()) {
+	p.c.after(delay, func() {
 		if p.node.process == p {
 			work()
 		}

@@ -74,6 +74,8 @@ type Scheduler interface {
 	After(delay time.Duration, step func())
 	// Go runs work, which may wait for the disk, apart from the steps.
 	Go(work func())
+	// Compute is Go for work that mostly needs a processor.
+	Compute(work func())
 }
 
 // Network carries frames to the Receive of other Hosts. It may lose, repeat and

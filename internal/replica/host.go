@@ -19,8 +19,6 @@ const (
 	idleTickInterval = 250 * time.Millisecond
 	rouseFor         = time.Second
 	reviewInterval   = time.Second
-	// applyBytesPerStep bounds a step, so that a backlog does not delay heartbeats.
-	applyBytesPerStep = 512 << 10
 	// maxInboxBytes bounds the frames that wait for a step. Later ones are dropped.
 	maxInboxBytes = 128 << 20
 )
@@ -239,8 +237,7 @@ func (h *Host) handle(m *message) {
 func (h *Host) addressee(m *message) *replica {
 	r := h.replicas[m.rangeID]
 	if r == nil {
-		// The split that makes it may be committed, and waiting for the next flush.
-		h.advanceDirty()
+		h.applyCommittedSplits()
 		r = h.replicas[m.rangeID]
 	}
 	switch {
@@ -255,6 +252,16 @@ func (h *Host) addressee(m *message) *replica {
 		h.send(m.node, h.lack(r, m.reply(kindAbsent)))
 	}
 	return nil
+}
+
+// applyCommittedSplits makes the ranges that peers may have made already.
+func (h *Host) applyCommittedSplits() {
+	h.advanceDirty()
+	for _, r := range h.ordered {
+		if r.condition == running && r.holdsSplit(r.log.commit) {
+			h.applyNow(r)
+		}
+	}
 }
 
 // lack makes m say what an unusable replica needs. While its votes and log are intact, a

@@ -138,7 +138,7 @@ func (h *Host) muteUntilSynced() {
 // verify ends the start-up checks, once every peer has testified or had time to,
 // and the log has been replayed.
 func (h *Host) verify() {
-	if h.verified || h.muted > 0 || len(h.dirty) > 0 {
+	if h.verified || h.muted > 0 || len(h.dirty) > 0 || slices.ContainsFunc(h.ordered, func(r *replica) bool { return r.job != nil }) {
 		return
 	}
 	if h.now < h.startedAt+witnessWait && slices.ContainsFunc(h.peers, func(p *peer) bool { return !p.testified }) {

@@ -123,6 +123,9 @@ func (h *Host) republish(change func(), replicas ...*replica) {
 	var retired []*Local
 	var waiting []waiter
 	for _, r := range replicas {
+		h.finishJob(r)
+	}
+	for _, r := range replicas {
 		if r.local != nil {
 			r.local.pins.Lock()
 			r.local.retired = true

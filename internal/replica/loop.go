@@ -46,6 +46,9 @@ func (l *Loop) After(delay time.Duration, step func()) {
 // Go implements Scheduler.
 func (*Loop) Go(work func()) { go work() }
 
+// Compute implements Scheduler.
+func (*Loop) Compute(work func()) { go work() }
+
 // Close runs the steps already posted, and drops later ones.
 func (l *Loop) Close() {
 	l.mu.Lock()

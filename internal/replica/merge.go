@@ -208,8 +208,8 @@ func (h *Host) applyMergeStep(r *replica, c *command) bool {
 func (h *Host) absorb(r, right *replica) {
 	s := &r.state
 	// After a restart, the right side may not have replayed its freeze yet.
-	for right != nil && right.condition == running && right.state.index < right.log.commit && !h.stopped {
-		h.advance(right)
+	if right != nil {
+		h.applyNow(right)
 	}
 	if right == nil || right.condition != running || !right.state.frozen || versionOf(right.state.desc) != s.merge.right {
 		h.breakReplica(r, "the range that it merged with is missing here")

@@ -44,9 +44,8 @@ func (h *Host) recover(r *replica, c Recover, done func(error)) {
 	h.abandonWork(r, "an operator is recovering it")
 	r.log.commit = r.log.lastIndex()
 	h.restartRaft(r)
-	for r.condition == running && r.state.index < r.log.lastIndex() && !h.stopped {
-		h.applyEntry(r, r.log.entries[r.state.index-r.log.baseIndex])
-	}
+	h.applyNow(r)
+	h.finishJob(r)
 	if r.condition != running || h.stopped {
 		done(r.refusef(NoReplica, "its own log ends this replica; recover another"))
 		return

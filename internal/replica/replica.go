@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -43,6 +45,14 @@ type replica struct {
 	raft  *raft.RawNode
 	local *Local
 	dirty bool
+
+	// applyTo is the last entry that may be applied. unconfirmed holds Raft's requests to apply,
+	// until they are done.
+	applyTo     uint64
+	unconfirmed []*raftpb.Message
+	job         *dataJob
+	// saveDue and forgetDue ask for those jobs next.
+	saveDue, forgetDue bool
 
 	// leader is 0 if none is known. leading is set on the leader.
 	leader  topology.NodeID
@@ -171,11 +181,13 @@ func (h *Host) finishInstall(r *replica) {
 // restartRaft gives a replica a new Raft group, as a follower with no leader. As
 // after a crash, whatever the old group had not yet handed over is lost.
 func (h *Host) restartRaft(r *replica) {
+	h.finishJob(r)
+	r.applyTo, r.unconfirmed = r.state.index, nil
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: uint64(r.self), Storage: raftStorage{r.log, r.state.members}, Applied: r.state.index,
 		// Only leaders are ticked, once for each round of heartbeats.
 		HeartbeatTick: 1, ElectionTick: 1 << 30,
-		MaxSizePerMsg: 1 << 20, MaxCommittedSizePerReady: applyBytesPerStep / 2,
+		MaxSizePerMsg: 1 << 20, MaxCommittedSizePerReady: math.MaxInt64,
 		MaxInflightMsgs: 512, MaxInflightBytes: 4 << 20,
 		AsyncStorageWrites: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
 		// canAdminister allows one change at a time, and applying it checks it.
@@ -200,21 +212,15 @@ func (h *Host) markDirty(r *replica) {
 	}
 }
 
-// advanceDirty serves the dirty replicas in turn, until they have no work or
-// have applied enough for one step.
+// advanceDirty serves the dirty replicas in turn, until they have no work.
 func (h *Host) advanceDirty() {
 	next := 0
-	for budget := int64(applyBytesPerStep); next < len(h.dirty) && budget > 0 && !h.stopped; {
+	for ; next < len(h.dirty) && !h.stopped; next++ {
 		r := h.dirty[next]
 		if r.condition == running {
 			h.proposeDue(r)
-			budget -= h.advance(r)
+			h.advance(r)
 		}
-		if !h.verified && r.condition == running && r.state.index < r.log.commit {
-			// A replay finishes one range at a time, which keeps its data in the cache.
-			continue
-		}
-		next++
 		if r.dirty = false; r.condition == running && (r.raft.HasReady() || r.urgent && h.canPropose(r)) {
 			h.markDirty(r)
 		}
@@ -224,31 +230,50 @@ func (h *Host) advanceDirty() {
 	h.dirty = h.dirty[:rest]
 }
 
-// advance does one round of a Raft group's work, and returns the bytes applied.
+// advance does one round of a Raft group's work, and goes on applying.
 //
 // Entries count as stored as soon as they are in memory. Only votes and
 // acknowledgements wait for the sync, the leader's own included. So a replica
 // with a slow disk still applies, and serves, what the others have committed.
-func (h *Host) advance(r *replica) (applied int64) {
-	node := r.raft
-	if !node.HasReady() {
-		return 0
+func (h *Host) advance(r *replica) {
+	node, committed := r.raft, r.applyTo
+	var promises []*raftpb.Message
+	if node.HasReady() {
+		promises = h.takeReady(r)
 	}
-	ready := node.Ready()
+	if n := len(r.unconfirmed); n > 0 {
+		committed = lastIndexOf(r.unconfirmed[n-1])
+	}
+	if h.applyThrough(r, committed); r.raft != node {
+		return
+	}
+	for len(r.unconfirmed) > 0 && lastIndexOf(r.unconfirmed[0]) <= r.state.index {
+		for _, m := range r.unconfirmed[0].GetResponses() {
+			h.deliver(r, m)
+		}
+		r.unconfirmed = slices.Delete(r.unconfirmed, 0, 1)
+	}
+	h.deliverPromises(r, promises)
+	r.log.trim(min(r.settled, r.state.index))
+}
+
+func lastIndexOf(m *raftpb.Message) uint64 { return m.GetEntries()[len(m.GetEntries())-1].GetIndex() }
+
+// takeReady stores and sends what Raft has ready. It returns the messages that promise something of the disk.
+func (h *Host) takeReady(r *replica) (promises []*raftpb.Message) {
+	ready := r.raft.Ready()
 	committedMore := ready.GetCommit() > r.log.commit
 	h.store(r, &ready)
 	// Raft reports no change if it forgot its leader and heard from it again.
 	if ready.SoftState != nil || r.leader == 0 {
-		h.setLeader(r, r.nodeOf(topology.ReplicaID(node.BasicStatus().Lead)))
+		h.setLeader(r, r.nodeOf(topology.ReplicaID(r.raft.BasicStatus().Lead)))
 	}
-	var promises []*raftpb.Message
-	var committed *raftpb.Message
 	for _, m := range ready.Messages {
 		switch m.GetType() {
 		case raftpb.MsgStorageAppend:
 			promises = append(promises, m.GetResponses()...)
 		case raftpb.MsgStorageApply:
-			committed = m
+			r.unconfirmed = append(r.unconfirmed, m)
 		case raftpb.MsgVote:
 			promises = append(promises, m)
 		case raftpb.MsgApp:
@@ -259,18 +284,7 @@ func (h *Host) advance(r *replica) (applied int64) {
 			h.deliver(r, m)
 		}
 	}
-	if committed != nil {
-		if h.applyEntries(r, committed.GetEntries()); r.raft != node {
-			return 0
-		}
-		applied = entriesBytes(committed.GetEntries())
-		for _, m := range committed.GetResponses() {
-			h.deliver(r, m)
-		}
-	}
-	h.deliverPromises(r, promises)
-	r.log.trim(min(r.settled, r.state.index))
-	return applied
+	return promises
 }
 
 // store takes a group's new entries and vote into the log. A commit index alone

@@ -171,6 +171,7 @@ func (h *Host) handleSnapshotReply(m *message) {
 
 func (h *Host) handlePull(s *outgoingSnapshot, index uint64) {
 	if s.export == nil {
+		h.finishJob(s.r)
 		s.export, s.chunks = s.r.data.Export(), [][]byte{s.r.state.encode()}
 	}
 	if index == s.pulled || index == s.pulled+1 && s.pulled < s.next() {

@@ -185,6 +185,8 @@ type steps struct{ *server }
 
 func (s steps) Go(work func()) { s.do(s.diskLatency(), work) }
 
+func (s steps) Compute(work func()) { s.do(s.between(0, 500*time.Microsecond), work) }
+
 // clockEnv is the clock.Env of a server.
 type clockEnv struct{ *server }
 

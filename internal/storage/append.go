@@ -44,12 +44,11 @@ type openColumn struct {
 	bytes int
 }
 
-func (a *appender) apply(r *Range, stamp topology.Stamp, encoded []byte) (result command.Result, _ error) {
-	runs := &a.runs
+func (a *appender) apply(stamp topology.Stamp, encoded []byte) (result command.Result, _ error) {
+	r, runs := a.r, &a.runs
 	if runs.Reset(encoded); string(runs.FirstDevice) < string(r.span.Start) || string(runs.LastDevice) >= string(r.span.End) {
 		return command.Result{Status: command.OutOfSpan}, runs.Err()
 	}
-	a.begin(r)
 	defer a.end()
 	r.appends++
 	r.memoryChange = r.store.nextChange()
@@ -78,8 +77,6 @@ func (a *appender) apply(r *Range, stamp topology.Stamp, encoded []byte) (result
 	return result, runs.Err()
 }
 
-func (a *appender) begin(r *Range) { a.r, a.archiver.store = r, r.store }
-
 // end publishes what the command added.
 func (a *appender) end() {
 	a.leaveGroup()
@@ -88,7 +85,6 @@ func (a *appender) end() {
 		r.publish()
 	}
 	a.r.publishedAppends.Store(a.r.appends)
-	a.r = nil
 }
 
 // find returns where the current run's readings go, or nil if its table was dropped.
@@ -236,7 +232,7 @@ func (a *appender) leaveGroup() {
 		open := &a.open[number]
 		a.archiver.target = target{g.line, g.current(), open.table, open.sensor}
 		if a.writer.Publish(open.Column, a.r.horizon, &a.archiver) {
-			a.r.store.swollen[open.Column] = columnOwner{g, open.table}
+			a.r.swollen[open.Column] = columnOwner{g, open.table}
 		}
 		growth += open.Bytes() - open.bytes
 		*open = openColumn{}

@@ -212,9 +212,8 @@ func (p *plant) scanOrders(b *testing.B) {
 	visit := func(batch scan.Batch) error { return batch.ScanRows(ordersTable, func(scan.Rows) bool { return true }) }
 	b.ReportAllocs()
 	for b.Loop() {
-		p.store.change++
 		g := pick(p.random, p.groups.overlapping(p.lineSpan(0)))
-		g.rows.Changed(ordersTable, 7, len(g.current().names), p.stamp, p.store.change)
+		g.rows.Changed(ordersTable, 7, len(g.current().names), p.stamp, p.store.nextChange())
 		p.publish()
 		p.read(b, p.lineSpan(0), visit)
 	}

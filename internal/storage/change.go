@@ -23,9 +23,8 @@ type changer struct {
 
 func (r *Range) applyChange(stamp topology.Stamp, change *command.Change) (command.Result, error) {
 	c := changer{Change: change, r: r, stamp: stamp, number: r.store.nextChange()}
-	r.store.appender.begin(r)
 	result := c.apply()
-	r.store.appender.end()
+	r.appender.end()
 	r.publish()
 	return result, c.err
 }
@@ -273,7 +272,7 @@ func (c *changer) get(id rowID) (chain rows.Chain) {
 // put replaces a row's chain, which differs from the old one at stamps from changed on.
 // It reports false if the row's table was dropped.
 func (c *changer) put(id rowID, chain *rows.Chain, changed topology.Stamp) bool {
-	a := &c.r.store.appender
+	a := c.r.appender
 	if c.err != nil || !c.r.noteTable(id.table) || !a.seek([]byte(id.device)) {
 		return false
 	}

@@ -11,6 +11,7 @@ import (
 	"shoal/internal/machine"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/rows"
+	"shoal/internal/storage/series"
 	"shoal/internal/topology"
 )
 
@@ -49,6 +50,10 @@ type Range struct {
 	unswept bool
 	// lastVacated is the position of the group that vacate looked at last.
 	lastVacated int
+	// swollen holds the columns that keep blocks of a burst, until those are on disk.
+	swollen map[*series.Column]columnOwner
+	// appender is set from beginChange to endChange.
+	appender *appender
 }
 
 var _ machine.Range = (*Range)(nil)
@@ -78,7 +83,7 @@ type contents struct {
 func (s *Store) newRange(id topology.RangeID, span keys.Span, h header, groups index) *Range {
 	r := &Range{
 		store: s, id: id, span: span, header: h, groups: groups, floor: h.oldest,
-		horizon: min(h.oldest, s.pins.lowestStamp(span)), memoryChange: s.nextChange(),
+		horizon: min(h.oldest, s.pins.lowestStamp(span)), memoryChange: s.nextChange(), swollen: map[*series.Column]columnOwner{},
 	}
 	r.history.owner = r
 	r.publishedAppends.Store(h.appends)
@@ -91,7 +96,7 @@ func (r *Range) publish() {
 	r.groupsShared = true
 	r.published.Store(&contents{
 		groups: r.groups, rows: r.rows.Layers(),
-		tables: r.tables, dropped: r.dropped, change: r.store.change,
+		tables: r.tables, dropped: r.dropped, change: r.store.change.Load(),
 	})
 }
 
@@ -124,14 +129,28 @@ func (r *Range) apply(stamp topology.Stamp, encoded []byte) (command.Result, err
 	if err != nil {
 		return command.Result{}, err
 	}
+	r.beginChange()
+	defer r.endChange()
 	if kind == command.Append {
-		return r.store.appender.apply(r, stamp, encoded)
+		return r.appender.apply(stamp, encoded)
 	}
 	change, err := command.DecodeChange(encoded)
 	if err != nil {
 		return command.Result{}, err
 	}
 	return r.applyChange(stamp, change)
+}
+
+// beginChange borrows an appender. Its memory is too large to keep one for every range.
+func (r *Range) beginChange() {
+	r.appender = r.store.appenders.Get().(*appender)
+	r.appender.r = r
+}
+
+func (r *Range) endChange() {
+	r.appender.r = nil
+	r.store.appenders.Put(r.appender)
+	r.appender = nil
 }
 
 // noteTable records that a table is being written, and reports whether it may be.
@@ -159,7 +178,9 @@ func (r *Range) Forget(oldest topology.Stamp) {
 	r.oldest = max(r.oldest, oldest)
 	r.store.pins.raiseFloor(r, r.oldest)
 	r.horizon = min(r.oldest, r.store.pins.lowestStamp(r.span))
-	r.store.shed()
+	r.beginChange()
+	defer r.endChange()
+	r.shed()
 	r.vacate()
 }
 
@@ -170,13 +191,13 @@ type columnOwner struct {
 }
 
 // shed lets a few swollen columns drop the blocks that are on disk by now.
-func (s *Store) shed() {
+func (r *Range) shed() {
 	budget := 64
-	for column, owner := range s.swollen {
+	for column, owner := range r.swollen {
 		before := column.Bytes()
-		if owner.current().table(owner.id) == nil || s.appender.writer.Shed(column) {
+		if owner.current().table(owner.id) == nil || r.appender.writer.Shed(column) {
 			owner.bytes.Add(int64(column.Bytes() - before))
-			delete(s.swollen, column)
+			delete(r.swollen, column)
 		}
 		if budget--; budget == 0 {
 			return
@@ -195,11 +216,13 @@ func (r *Range) Save(state []byte, done func(error)) {
 // Split implements machine.Range.
 func (r *Range) Split(parts []machine.Part, done func(error)) []machine.Range {
 	s, j := r.store, newJob(done)
+	r.beginChange()
+	defer r.endChange()
 	missing := r.retire(j)
 	ranges, rest := make([]machine.Range, len(parts)), r.groups
 	for i, part := range parts {
 		var groups index
-		groups, rest = rest.cut(part.Span.End, &s.appender.writer)
+		groups, rest = rest.cut(part.Span.End, &r.appender.writer)
 		child := s.newRange(part.ID, part.Span, r.header, groups)
 		child.inherit(r)
 		child.pebbleBytes.Store(r.pebbleBytes.Load() * int64(len(groups)) / int64(max(1, len(r.groups))))
@@ -274,6 +297,11 @@ func (r *Range) inherit(from *Range) {
 	used := r.shelves[:1]
 	for _, e := range r.groups {
 		used = union(used, e.shelf)
+	}
+	for column, owner := range from.swollen {
+		if slices.ContainsFunc(r.groups, func(e indexEntry) bool { return e.group == owner.group }) {
+			r.swollen[column] = owner
+		}
 	}
 	r.shelves = used
 	r.publish()

@@ -10,8 +10,8 @@
 //
 // Beside a slow scrub that checks checksums, three kinds of goroutine take part:
 //
-//   - The applier is whichever calls the methods of package machine. It alone changes
-//     memory, and it never changes what it has published: it replaces it.
+//   - A range's applier is whichever calls its methods of package machine. It alone changes
+//     the range's memory, and it never changes what it has published: it replaces it.
 //   - Readers load what was published, without locks. They take one short lock to
 //     open and close a View, whose pin keeps its stamp readable.
 //   - One writer changes the disk, in the order in which it was asked to.
@@ -79,21 +79,18 @@ type Store struct {
 	lastID atomic.Uint64
 	// expired is the time below which archived readings may have been deleted.
 	expired atomic.Int64
-
-	// The rest belongs to the applier.
-
 	// change numbers the changes to memory, across all ranges.
-	change   uint64
-	appender appender
-	// swollen holds the columns that keep blocks of a burst, until those are on disk.
-	swollen map[*series.Column]columnOwner
+	change atomic.Uint64
+	// appenders lends an *appender to each range while it changes.
+	appenders sync.Pool
 }
 
 var _ machine.Store = (*Store)(nil)
 
 // Open opens the store in a folder, and makes it if there is none.
 func Open(options Options) (*Store, error) {
-	s := &Store{options: options, closing: make(chan struct{}), swollen: map[*series.Column]columnOwner{}}
+	s := &Store{options: options, closing: make(chan struct{})}
+	s.appenders.New = func() any { return &appender{archiver: archiver{store: s}} }
 	s.rowCache.LimitBytes, s.blockCache.LimitBytes = rowCacheBytes, blockCacheBytes(runtime.GOMAXPROCS(0))
 	if err := s.openDisk(); err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", options.Dir, classify(err))
@@ -123,10 +120,7 @@ func (s *Store) Create(part machine.Part, done func(error)) machine.Range {
 
 func (s *Store) newShelf() shelf { return shelf(s.lastID.Add(1)) }
 
-func (s *Store) nextChange() uint64 {
-	s.change++
-	return s.change
-}
+func (s *Store) nextChange() uint64 { return s.change.Add(1) }
 
 // DiskBytes returns the size of the store's files as of its last save. It never waits.
 func (s *Store) DiskBytes() int64 { return s.writer.diskBytes.Load() }

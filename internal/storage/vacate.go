@@ -42,7 +42,7 @@ func (r *Range) forgetSensors(span keys.Span, before int64) {
 		g, l := r.groups[i].group, r.groups[i].current()
 		x := expiry{l.below(g.line, span.Start), l.below(g.line, span.End), before}
 		if g.anyColumn(func(c *series.Column) bool { return c.AnySilent(l.slots[x.first:x.end], before) }) {
-			r.replaceGroup(i, g.part(r.occupants(g, x), x, &r.store.appender.writer))
+			r.replaceGroup(i, g.part(r.occupants(g, x), x, &r.appender.writer))
 		}
 	}
 }
@@ -69,7 +69,7 @@ func (r *Range) vacate() {
 		}
 		examined++
 		if kept := r.occupants(g, expiry{}); len(kept) < len(g.current().names) {
-			r.replaceGroup(r.lastVacated, g.part(kept, expiry{}, &r.store.appender.writer))
+			r.replaceGroup(r.lastVacated, g.part(kept, expiry{}, &r.appender.writer))
 			r.publish()
 		}
 	}

@@ -1,0 +1,58 @@
+package replica
+
+import "sync"
+
+// dataJob is work on one replica's data that runs apart from the steps: applying writes,
+// forgetting stamps or starting a save. A replica has one at most. Until it is finished, steps
+// use nothing of the data but its History, and the replica's state describes the data as it was before.
+type dataJob struct {
+	// run does the work once, however many call it. Every call returns when it is done.
+	run func()
+	// finish runs in a step. It starts no other job, and applies nothing.
+	finish func()
+}
+
+func (h *Host) startJob(r *replica, work, finish func()) {
+	job := &dataJob{run: sync.OnceFunc(work), finish: finish}
+	r.job = job
+	h.jobs++
+	h.scheduler.Compute(func() {
+		job.run()
+		h.postAlways(func() {
+			h.jobs--
+			if r.job == job {
+				h.finishJob(r)
+			}
+			h.checkShutdown()
+		})
+	})
+}
+
+// finishJob gives the replica's data back to the steps. If the job is not done, it runs it here or
+// waits for it, which holds up every range. So only rare events call it early.
+func (h *Host) finishJob(r *replica) {
+	job := r.job
+	if job == nil {
+		return
+	}
+	job.run()
+	r.job = nil
+	job.finish()
+	h.markDirty(r)
+}
+
+// startNextJob gives an idle replica its next work. Saving and forgetting go first, so that a
+// range whose writes never pause still gets both.
+func (h *Host) startNextJob(r *replica) {
+	switch {
+	case r.job != nil || h.stopped:
+	case r.saveDue:
+		h.save(r)
+	case r.forgetDue:
+		r.forgetDue = false
+		data, oldest := r.data, r.state.oldest
+		h.startJob(r, func() { data.Forget(oldest) }, func() {})
+	default:
+		h.applyCommitted(r)
+	}
+}
