@@ -69,8 +69,7 @@ type flow struct {
 // Scheduler hands out turns.
 type Scheduler struct {
 	cores, longCores int
-	started          time.Time
-	poller           poller
+	runtime          Runtime
 
 	mu sync.Mutex
 	// running holds the tasks that have a turn, of which long are dear or background ones.
@@ -84,17 +83,14 @@ type Scheduler struct {
 	waiting int
 	// unpolled is the work since the network was last looked at.
 	unpolled time.Duration
-	// watchdog is armed while tasks wait, to end the turns that are past maxHold.
-	watchdog *time.Timer
-	watching bool
 }
 
 // New returns a Scheduler for that many cores.
-func New(cores int) *Scheduler {
-	return &Scheduler{cores: cores, longCores: max(cores-1, 1), started: time.Now()}
+func New(cores int, runtime Runtime) *Scheduler {
+	return &Scheduler{cores: cores, longCores: max(cores-1, 1), runtime: runtime}
 }
 
-func (s *Scheduler) now() time.Duration { return time.Since(s.started) }
+func (s *Scheduler) now() time.Duration { return s.runtime.Now() }
 
 // LongCores returns how many dear tasks can run at once.
 func (s *Scheduler) LongCores() int {
@@ -104,41 +100,21 @@ func (s *Scheduler) LongCores() int {
 	return s.longCores
 }
 
-// Waiting returns how many dear tasks wait for a turn: those of the user, and those of everyone.
-func (s *Scheduler) Waiting(user string) (own, all int) {
-	if s == nil {
-		return 0, 0
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, f := range s.flows {
-		if f.tier != dear && f.tier != dearest {
-			continue
-		}
-		all += len(f.waiting)
-		if f.user == user {
-			own += len(f.waiting)
-		}
-	}
-	return own, all
-}
-
 // exchange ends t's turn, if it has one, and waits for its next in the given tier. It reports
 // false if t's context ended first.
-func (s *Scheduler) exchange(t *Task, worked time.Duration, next tier) bool {
+func (s *Scheduler) exchange(t *Task, worked time.Duration, next tier, indivisible bool) bool {
 	s.mu.Lock()
 	s.leaveLocked(t, worked)
-	t.tier = next
+	t.tier, t.indivisible = next, indivisible
 	if s.waiting == 0 && s.hasRoomLocked(next) {
 		s.seatLocked(t)
 	} else {
 		s.enqueueLocked(t)
 		s.dispatchLocked()
-		s.mu.Unlock()
-		if !s.await(t) {
+		if !s.awaitLocked(t) {
+			s.mu.Unlock()
 			return false
 		}
-		s.mu.Lock()
 	}
 	poll := next >= dear || s.unpolled >= time.Duration(s.cores)*pollInterval
 	if poll {
@@ -147,29 +123,30 @@ func (s *Scheduler) exchange(t *Task, worked time.Duration, next tier) bool {
 	s.mu.Unlock()
 	if poll {
 		// The turn stays taken, so a core runs out of tasks and attends to everything else.
-		s.poller.await()
+		s.runtime.Yield()
 	}
 	return true
 }
 
-func (s *Scheduler) await(t *Task) bool {
-	select {
-	case <-t.turn:
-		return true
-	case <-t.Done():
+// awaitLocked gives up the lock while it waits.
+func (s *Scheduler) awaitLocked(t *Task) bool {
+	for t.queued {
+		s.mu.Unlock()
+		t.signal.Wait(t, maxHold)
+		ended := t.Err() != nil
+		s.mu.Lock()
+		switch {
+		case !t.queued:
+		case ended:
+			f := s.flowLocked(t.flowID())
+			f.waiting = slices.DeleteFunc(f.waiting, func(other *Task) bool { return other == t })
+			s.waiting, t.queued = s.waiting-1, false
+			return false
+		default:
+			s.endLongTurnsLocked()
+		}
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	select {
-	case <-t.turn:
-		s.leaveLocked(t, 0)
-	default:
-		f := s.flowLocked(t.flowID())
-		f.waiting = slices.DeleteFunc(f.waiting, func(other *Task) bool { return other == t })
-		s.waiting--
-	}
-	s.dispatchLocked()
-	return false
+	return true
 }
 
 func (s *Scheduler) leave(t *Task, worked time.Duration) {
@@ -221,23 +198,15 @@ func (s *Scheduler) flowLocked(id flowID) *flow {
 }
 
 func (s *Scheduler) enqueueLocked(t *Task) {
-	if t.turn == nil {
-		t.turn = make(chan struct{}, 1)
+	if t.signal == nil {
+		t.signal = s.runtime.NewSignal()
 	}
 	f := s.flowLocked(t.flowID())
 	if len(f.waiting) == 0 {
 		f.served = max(f.served, s.served)
 	}
 	f.waiting = append(f.waiting, t)
-	s.waiting++
-	switch {
-	case s.watching:
-	case s.watchdog == nil:
-		s.watchdog = time.AfterFunc(maxHold, s.endLongTurns)
-	default:
-		s.watchdog.Reset(maxHold)
-	}
-	s.watching = true
+	s.waiting, t.queued = s.waiting+1, true
 }
 
 // dispatchLocked gives the free cores to the flows that have had the least.
@@ -257,8 +226,8 @@ func (s *Scheduler) dispatchLocked() {
 		s.waiting--
 		s.advanceLocked(next)
 		s.seatLocked(t)
-		t.seatedAt = s.now()
-		t.turn <- struct{}{}
+		t.seatedAt, t.queued = s.now(), false
+		t.signal.Notify()
 	}
 	clear(s.flows)
 	s.flows = s.flows[:0]
@@ -286,18 +255,13 @@ func (s *Scheduler) advanceLocked(next *flow) {
 	}
 }
 
-// endLongTurns frees the cores of tasks that block without having paused.
-func (s *Scheduler) endLongTurns() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+// endLongTurnsLocked frees the cores of tasks that block without having paused.
+func (s *Scheduler) endLongTurnsLocked() {
 	now := s.now()
 	for _, t := range slices.Clone(s.running) {
-		if now-t.seatedAt >= maxHold {
+		if now-t.seatedAt >= maxHold && !t.indivisible {
 			s.leaveLocked(t, 0)
 		}
 	}
 	s.dispatchLocked()
-	if s.watching = s.waiting > 0; s.watching {
-		s.watchdog.Reset(maxHold)
-	}
 }

@@ -46,7 +46,7 @@ func simulate(t *testing.T, test func(ctx context.Context, tasks *sync.WaitGroup
 func TestCheapWorkDoesNotWaitForDear(t *testing.T) {
 	for _, cores := range []int{1, 2, 8} {
 		simulate(t, func(ctx context.Context, tasks *sync.WaitGroup) {
-			s := New(cores)
+			s := New(cores, RealRuntime())
 			var total atomic.Int64
 			for range 20 {
 				tasks.Go(func() { spin(s.Start(ctx, "grafana"), &total) })
@@ -66,7 +66,7 @@ func TestCheapWorkDoesNotWaitForDear(t *testing.T) {
 
 func TestUsersShareEquallyHoweverManyTasksTheyRun(t *testing.T) {
 	simulate(t, func(ctx context.Context, tasks *sync.WaitGroup) {
-		s := New(2)
+		s := New(2, RealRuntime())
 		var many, few, small atomic.Int64
 		start := func(user string, total *atomic.Int64) {
 			task := new(Task)
@@ -95,7 +95,7 @@ func TestUsersShareEquallyHoweverManyTasksTheyRun(t *testing.T) {
 
 func TestBackgroundAndDearWorkKeepAFloorUnderOverload(t *testing.T) {
 	simulate(t, func(ctx context.Context, tasks *sync.WaitGroup) {
-		s := New(2)
+		s := New(2, RealRuntime())
 		var upkeep, report atomic.Int64
 		for range 50 {
 			tasks.Go(func() {
@@ -117,7 +117,7 @@ func TestBackgroundAndDearWorkKeepAFloorUnderOverload(t *testing.T) {
 
 func TestAWaitingTaskEndsWithItsContext(t *testing.T) {
 	simulate(t, func(ctx context.Context, _ *sync.WaitGroup) {
-		s := New(1)
+		s := New(1, RealRuntime())
 		holder := s.Start(ctx, "a")
 		_ = holder.Enter()
 		short, cancel := context.WithTimeout(ctx, time.Millisecond)
@@ -136,7 +136,7 @@ func TestAWaitingTaskEndsWithItsContext(t *testing.T) {
 
 func TestATaskThatBlocksLosesItsCore(t *testing.T) {
 	simulate(t, func(ctx context.Context, _ *sync.WaitGroup) {
-		s := New(1)
+		s := New(1, RealRuntime())
 		blocked := s.Start(ctx, "a")
 		_ = blocked.Enter()
 		if took := finish(s.Start(ctx, "b"), step); took > 2*maxHold {
@@ -148,7 +148,7 @@ func TestATaskThatBlocksLosesItsCore(t *testing.T) {
 
 func TestPausesAreNotWork(t *testing.T) {
 	simulate(t, func(ctx context.Context, _ *sync.WaitGroup) {
-		task := New(1).Start(ctx, "a")
+		task := New(1, RealRuntime()).Start(ctx, "a")
 		finish(task, 4*step)
 		time.Sleep(time.Hour)
 		finish(task, 4*step)
@@ -159,7 +159,7 @@ func TestPausesAreNotWork(t *testing.T) {
 }
 
 func BenchmarkSmallTask(b *testing.B) {
-	s, task := New(2), new(Task)
+	s, task := New(2, RealRuntime()), new(Task)
 	for b.Loop() {
 		task.Reset(b.Context(), s, "grafana", 0)
 		_ = task.Enter()
@@ -168,7 +168,7 @@ func BenchmarkSmallTask(b *testing.B) {
 }
 
 func BenchmarkYield(b *testing.B) {
-	task := New(2).Start(b.Context(), "grafana")
+	task := New(2, RealRuntime()).Start(b.Context(), "grafana")
 	for b.Loop() {
 		_ = task.Yield()
 	}

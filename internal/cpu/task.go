@@ -1,6 +1,7 @@
 package cpu
 
 import (
+	"cmp"
 	"context"
 	"time"
 )
@@ -17,6 +18,9 @@ const (
 // The methods of a nil Task do nothing.
 type Task struct {
 	context.Context
+	// Watcher, if set, is told of each turn that ends in a Yield.
+	Watcher Watcher
+
 	scheduler *Scheduler
 	user      string
 	// worked is the work up to since. The clock runs if active is set.
@@ -25,11 +29,22 @@ type Task struct {
 	// which it last did.
 	turnStart, turnEnd time.Duration
 	active, hasTurn    bool
+	// reported is when Watcher was last told, and failure what it answered.
+	reported time.Duration
+	failure  error
 
 	// Scheduler.mu guards changes of these.
-	tier     tier
-	seatedAt time.Duration
-	turn     chan struct{}
+	tier                tier
+	seatedAt            time.Duration
+	queued, indivisible bool
+	signal              Signal
+}
+
+// Watcher follows a task that runs for more than a turn.
+type Watcher interface {
+	// TurnEnded is given the time since its last call, waits for a core included. An error is
+	// what the task's Yield returns from then on.
+	TurnEnded(elapsed time.Duration) error
 }
 
 // Start returns a paused task that works for a user. Its first turn is free: it takes no lock, and
@@ -50,7 +65,7 @@ func (s *Scheduler) Background(ctx context.Context) *Task {
 // Reset is Start in place, for a request that has already worked that long elsewhere. t must be
 // new or paused.
 func (t *Task) Reset(ctx context.Context, s *Scheduler, user string, worked time.Duration) {
-	*t = Task{Context: ctx, scheduler: s, user: user, worked: worked, turnStart: worked, turnEnd: turnLength, turn: t.turn}
+	*t = Task{Context: ctx, scheduler: s, user: user, worked: worked, turnStart: worked, turnEnd: turnLength, signal: t.signal}
 }
 
 // Fork returns a paused task with t's user and cost so far, for another goroutine.
@@ -82,8 +97,7 @@ func From(ctx context.Context) *Task {
 
 // Yield yields ctx's task, if it has one, and returns ctx's error.
 func Yield(ctx context.Context) error {
-	_ = From(ctx).Yield() // ctx has ended if its task has.
-	return ctx.Err()
+	return cmp.Or(From(ctx).Yield(), ctx.Err())
 }
 
 // Yield lets other tasks run if t's turn is over, and returns its context's error. A loop calls it
@@ -95,8 +109,11 @@ func (t *Task) Yield() error {
 	if t.scheduler != nil {
 		t.tick()
 		if t.worked >= t.turnEnd {
-			t.takeTurn()
+			t.takeTurn(false)
 		}
+	}
+	if t.failure != nil {
+		return t.failure
 	}
 	return t.Err()
 }
@@ -107,6 +124,20 @@ func (t *Task) Enter() error {
 		t.turnEnd = 0
 	}
 	return t.Yield()
+}
+
+// Claim waits for a turn that lasts until the next Yield or Pause, however long that takes. It is
+// for a dear step that cannot yield, and that waits for nothing.
+func (t *Task) Claim() error {
+	if t == nil {
+		return nil
+	}
+	if t.scheduler != nil {
+		t.tick()
+		t.takeTurn(true)
+		t.turnEnd = 0
+	}
+	return t.Err()
 }
 
 // Pause stops t's clock and gives up its core, until the next Yield.
@@ -130,7 +161,14 @@ func (t *Task) User() string {
 	return t.user
 }
 
-// Worked returns how long t had worked at its last Yield or Pause.
+// Tick brings Worked up to date.
+func (t *Task) Tick() {
+	if t != nil && t.active {
+		t.tick()
+	}
+}
+
+// Worked returns how long t had worked at its last Yield, Pause or Tick.
 func (t *Task) Worked() time.Duration {
 	if t == nil {
 		return 0
@@ -142,21 +180,29 @@ func (t *Task) tick() {
 	now := t.scheduler.now()
 	if t.active {
 		t.worked += now - t.since
+	} else {
+		t.reported = now
 	}
 	t.since, t.active = now, true
 }
 
-func (t *Task) takeTurn() {
-	next := t.tier
+func (t *Task) takeTurn(indivisible bool) {
+	next, ended := t.tier, t.worked > t.turnStart
+	if indivisible {
+		next = max(next, dear)
+	}
 	for t.worked >= tiers[next].until {
 		next++
 	}
-	t.hasTurn = t.scheduler.exchange(t, t.worked-t.turnStart, next)
+	t.hasTurn = t.scheduler.exchange(t, t.worked-t.turnStart, next, indivisible)
 	now, length := t.scheduler.now(), turnLength
 	if next == background {
 		length = min(max((now-t.since)/floorRatio, turnLength), maxBackgroundTurn)
 	}
 	t.since, t.turnStart, t.turnEnd = now, t.worked, t.worked+length
+	if ended && t.Watcher != nil && t.failure == nil {
+		t.failure, t.reported = t.Watcher.TurnEnded(now-t.reported), now
+	}
 }
 
 func (t *Task) flowID() flowID { return flowID{t.user, t.tier} }

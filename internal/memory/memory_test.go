@@ -31,7 +31,7 @@ func TestOneUserLeavesRoomForOthersAndForSmallWork(t *testing.T) {
 	}
 	second, _ := fill(b, "panel", 10*mib)
 	small, _ := fill(b, "reports", mib)
-	if len(second) != 16 || len(small) != 80 {
+	if len(second) != 16 || len(small) != 20 {
 		t.Errorf("the second user got %d pieces, and small work %d", len(second), len(small))
 	}
 	tiny := b.Reserve(Queries, "reports")

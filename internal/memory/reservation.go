@@ -3,6 +3,7 @@ package memory
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"shoal/internal/sqlstate"
 )
@@ -32,10 +33,10 @@ const (
 	// stepBytes is the unit in which reservations draw on the budget. Less than one is free, so
 	// small work takes no lock and is never refused.
 	stepBytes = 64 << 10
-	// A reservation of up to smallBytes may use any free memory. A larger one may bring its user
-	// to at most userRatio times what then stays free.
-	smallBytes = 1 << 20
-	userRatio  = 2
+	// A reservation may bring its user to at most userRatio times what then stays free, or to
+	// smallRatio times that if it is of up to smallBytes.
+	smallBytes            = 1 << 20
+	userRatio, smallRatio = 2, 8
 )
 
 // Reservation is the memory of one piece of work. The zero value has no limit. It must not be
@@ -44,6 +45,8 @@ type Reservation struct {
 	budget *Budget
 	user   string
 	use    Use
+	// tally, if set, also counts what is drawn.
+	tally *atomic.Int64
 	// drawn is bytes rounded down to a step.
 	bytes, drawn int64
 }
@@ -52,6 +55,25 @@ type Reservation struct {
 func (b *Budget) Reserve(use Use, user string) Reservation {
 	return Reservation{budget: b, use: use, user: user}
 }
+
+// Owner is a session's way to a budget. It adds up what the session's reservations have drawn.
+// Any goroutine may use it, and a nil Owner has no limit.
+type Owner struct {
+	Budget *Budget
+	User   string
+	tally  atomic.Int64
+}
+
+// Reserve returns an empty reservation.
+func (o *Owner) Reserve(use Use) Reservation {
+	if o == nil {
+		return Reservation{}
+	}
+	return Reservation{budget: o.Budget, use: use, user: o.User, tally: &o.tally}
+}
+
+// Bytes returns what the owner's reservations have drawn.
+func (o *Owner) Bytes() int64 { return o.tally.Load() }
 
 // Bytes returns what r holds.
 func (r *Reservation) Bytes() int64 { return r.bytes }
@@ -109,10 +131,13 @@ func (r *Reservation) resizeLocked(bytes int64) bool {
 	b := r.budget
 	more := bytes - bytes%stepBytes - r.drawn
 	held, free := b.byUser[r.user]+more, b.workLimitLocked()-b.reserved-more
-	if more > 0 && (free < 0 || bytes > smallBytes && held > userRatio*free) {
+	if more > 0 && (held > smallRatio*free || bytes > smallBytes && held > userRatio*free) {
 		return false
 	}
 	r.bytes, r.drawn = bytes, r.drawn+more
+	if r.tally != nil {
+		r.tally.Add(more)
+	}
 	b.reserved += more
 	b.byUse[r.use] += more
 	b.byUser[r.user], b.peak = held, max(b.peak, b.reserved)

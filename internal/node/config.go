@@ -89,7 +89,7 @@ func (c Config) withDefaults() (Config, error) {
 	if c.MemoryBytes != 0 && c.MemoryBytes < memory.MinLimit {
 		return c, fmt.Errorf("a node needs at least %d MiB of memory; give the size with a unit, as in 2GiB", memory.MinLimit>>20)
 	}
-	c.scheduler, c.memory = cpu.New(runtime.GOMAXPROCS(0)), memory.New(c.memoryLimit())
+	c.scheduler, c.memory = cpu.New(runtime.GOMAXPROCS(0), cpu.RealRuntime()), memory.New(c.memoryLimit())
 	c.DeadAfter = cmp.Or(c.DeadAfter, gossip.DefaultDeadAfter)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	if c.FS == nil {

@@ -189,7 +189,7 @@ func (n *Node) startRouting() {
 	meter := new(load.Meter)
 	n.monitor = monitor.New(n.log)
 	n.router = router.New(router.Config{
-		Node: n.ID(), Cores: runtime.GOMAXPROCS(0), Host: n.host, Open: serve.OpenStorage, Directory: n.directory, Clock: n.clock, Catalogs: n.meta,
+		Node: n.ID(), Cores: runtime.GOMAXPROCS(0), CPU: n.config.scheduler, Host: n.host, Open: serve.OpenStorage, Directory: n.directory, Clock: n.clock, Catalogs: n.meta,
 		Executor: exec.NewExecutor(), Meter: meter, Network: lanes{n.transport, transport.RouterKinds}, Scheduler: sched.New(),
 		Nodes: func() int { return len(n.meta.View().Nodes) },
 	})

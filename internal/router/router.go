@@ -5,7 +5,7 @@
 //	readings   saves readings
 //	txn        commits rows
 //	ask        finds replicas, and repeats what did not get through
-//	admission  decides what a node takes on, and when it runs
+//	admission  decides what a node takes on
 //	deadline, protocol, tiling and sched are what those share
 //
 // Invariants:
@@ -27,6 +27,7 @@ import (
 	"context"
 	"time"
 
+	"shoal/internal/cpu"
 	"shoal/internal/directory"
 	"shoal/internal/replica"
 	"shoal/internal/router/admission"
@@ -45,6 +46,8 @@ type Config struct {
 	Node topology.NodeID
 	// Cores is how many cores the node may use.
 	Cores int
+	// CPU shares them out. If it is nil the Router makes its own, on Scheduler.
+	CPU *cpu.Scheduler
 	// Host holds the node's replicas, and Open opens views of their data.
 	Host *replica.Host
 	Open serve.OpenFunc
@@ -82,6 +85,9 @@ func New(config Config) *Router {
 	if config.Copies == nil {
 		config.Copies = onlyReplicas{config.Host}
 	}
+	if config.CPU == nil {
+		config.CPU = cpu.New(config.Cores, config.Scheduler)
+	}
 	r := &Router{admission: admission.New(config.Node, config.Cores, config.Scheduler)}
 	sender := &protocol.Sender{Node: config.Node, Network: config.Network, Loopback: r.Receive}
 	r.Asker = ask.New(ask.Config{
@@ -95,7 +101,7 @@ func New(config Config) *Router {
 	r.Coordinator = txn.New(r.Asker, r.admission, config.Scheduler)
 	r.Writer = readings.New(r.Asker, r.Coordinator, r.admission, config.Scheduler)
 	r.server = serve.New(serve.Config{
-		Node: config.Node, Cores: config.Cores, Host: config.Host, Copies: config.Copies, Open: config.Open, Directory: config.Directory,
+		Node: config.Node, Cores: config.Cores, CPU: config.CPU, Host: config.Host, Copies: config.Copies, Open: config.Open, Directory: config.Directory,
 		Executor: config.Executor, Meter: config.Meter, Scheduler: config.Scheduler, Sender: sender, Admission: r.admission,
 		Asker: r.Asker, Transactions: r.Coordinator,
 	})
@@ -137,7 +143,7 @@ func (r *Router) AwaitTurn(ctx context.Context, textBytes int64) error {
 	return r.admission.AwaitTurn(ctx, textBytes)
 }
 
-// Backlog estimates how long a light read would now wait for its turn on this node.
+// Backlog estimates how long a cheap read would now wait for its turn on this node.
 func (r *Router) Backlog() time.Duration { return r.admission.Backlog() }
 
 // Stats counts what a Router has done since it started.

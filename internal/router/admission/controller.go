@@ -1,4 +1,4 @@
-// Package admission decides which work a node takes on, and when it runs.
+// Package admission decides which work a node takes on.
 //
 // Every queue in it is bounded, and what does not fit gets code 53000. It never affects an
 // answer. Any goroutine may call a Controller.
@@ -13,15 +13,15 @@ import (
 	"shoal/internal/topology"
 )
 
-// Controller decides which work a node takes on, and when it runs.
+// Controller decides which work a node takes on.
 type Controller struct {
 	node      topology.NodeID
 	cores     int
 	scheduler sched.Scheduler
 
-	light, heavy         lane
-	lightGate, heavyGate Gate
-	turnstile            turnstile
+	gate      gate
+	dear      dearReads
+	turnstile turnstile
 	// returns has the times at which refused nodes may ask again, and refusals those at
 	// which this node's clients are told.
 	returns, refusals timetable
@@ -36,24 +36,19 @@ type Controller struct {
 // New returns the Controller of a node that may use so many cores.
 func New(node topology.NodeID, cores int, scheduler sched.Scheduler) *Controller {
 	c := &Controller{node: node, cores: cores, scheduler: scheduler, dismissed: map[topology.NodeID]time.Duration{}}
-	c.turnstile.queue.slots = 1
-	c.light.slots = cores
-	c.heavy.slots = min(max(cores/2, 1), maxHeavySlots)
-	c.lightGate = Gate{slots: cores, least: minServing * cores, most: maxServing * cores}
-	c.heavyGate = Gate{slots: c.heavy.slots, least: maxServingHeavy, most: maxServingHeavy}
+	c.turnstile.queue = make(chan struct{}, 1)
+	c.gate = newGate(cores)
+	c.dear.byUser = map[string]int{}
 	return c
 }
 
 func (c *Controller) now() time.Duration { return c.scheduler.Now() }
 
-// HeavySlots returns how many heavy scans run at once.
-func (c *Controller) HeavySlots() int { return c.heavy.slots }
+// Backlog estimates how long a cheap read would now wait for its turn on this node.
+func (c *Controller) Backlog() time.Duration { return c.gate.backlog() }
 
-// Backlog estimates how long a light read would now wait for its turn on this node.
-func (c *Controller) Backlog() time.Duration { return c.lightGate.backlog() }
-
-// RefusedAfter reports whether the node has refused a light read since the given time.
-func (c *Controller) RefusedAfter(moment time.Duration) bool { return c.lightGate.refusedAfter(moment) }
+// RefusedAfter reports whether the node has refused a cheap read since the given time.
+func (c *Controller) RefusedAfter(moment time.Duration) bool { return c.gate.refusedAfter(moment) }
 
 // BeginRead counts a client's read, unless there are too many. EndRead follows.
 func (c *Controller) BeginRead() error { return c.admitTo(&c.reading) }

@@ -15,15 +15,17 @@ import (
 
 // Limits on what a node takes.
 const (
-	// MaxBacklog is the wait above which a node refuses light reads.
+	// MaxBacklog is the wait above which a node refuses cheap reads.
 	// The estimate is noisy, so it must first have been that high for burstLength, unless it is
 	// four times as high.
 	MaxBacklog  = 250 * time.Millisecond
 	burstLength = 100 * time.Millisecond
 	// Whatever they cost, a core takes at least minServing of them, and at most maxServing.
 	minServing, maxServing = 96, 2048
-	// maxServingHeavy bounds the heavy reads that a node has taken and not answered.
-	maxServingHeavy = 64
+	// A user with fewer than modestShare of them is not the cause of a backlog, and is let in.
+	modestShare = 32
+	// maxSample bounds what one read or one stall adds to the estimate.
+	maxSample = 10 * time.Millisecond
 	// MaxParked bounds the requests that wait for a stamp to be closed.
 	MaxParked = 4096
 	// maxAsking bounds the reads that a node has under way for its clients, and also the writes.
@@ -41,14 +43,15 @@ const (
 	slowRefusals = 5
 )
 
-// Gate counts the reads that a node has taken for one lane and not answered, and
+// gate counts the reads that a node has taken, and has neither answered nor found dear. It
 // refuses those that would wait too long. Any goroutine may use it.
-type Gate struct {
+type gate struct {
 	// slots reads run at once. The limit lies between least and most.
 	slots, least, most int
 
-	mutex sync.Mutex
-	held  int
+	mutex  sync.Mutex
+	held   int
+	byUser map[string]int
 	// work is a moving average of the reads' work, and interval one of the time between their
 	// departures while there is a queue. The first misses what else the cores do, and the second
 	// reads that take turns and end together. A stall adds little to either.
@@ -62,19 +65,23 @@ type Gate struct {
 	queued, refused atomic.Int64
 }
 
-// Enter reports whether there is room for one more. If so, leave follows.
-func (g *Gate) Enter(now time.Duration) bool {
+func newGate(cores int) gate {
+	return gate{slots: cores, least: minServing * cores, most: maxServing * cores, byUser: map[string]int{}}
+}
+
+// enter reports whether there is room for one more. If so, leave or stepAside follows.
+func (g *gate) enter(now time.Duration, user string) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.held >= g.most || g.congestedLocked(now) {
+	if g.held >= g.most || g.congestedLocked(now) && g.byUser[user] >= modestShare {
 		g.refused.Store(int64(now))
 		return false
 	}
-	g.addLocked(1)
+	g.addLocked(user, 1)
 	return true
 }
 
-func (g *Gate) congestedLocked(now time.Duration) bool {
+func (g *gate) congestedLocked(now time.Duration) bool {
 	backlog := g.backlog()
 	if g.held < g.least || backlog < MaxBacklog {
 		g.fullSince = 0
@@ -84,40 +91,41 @@ func (g *Gate) congestedLocked(now time.Duration) bool {
 	return now-g.fullSince >= burstLength || backlog >= 4*MaxBacklog || g.refusedAfter(now-MaxBacklog)
 }
 
-// Leave ends a read that worked for so long.
-func (g *Gate) Leave(now, work time.Duration) {
+// leave ends a read that worked for so long.
+func (g *gate) leave(now, work time.Duration, user string) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.work += (min(work, lightLimit) - g.work) / 128
+	g.work += (min(work, maxSample) - g.work) / 128
 	if g.lastLeft != 0 {
-		g.interval += (min(now-g.lastLeft, lightLimit) - g.interval) / 256
+		g.interval += (min(now-g.lastLeft, maxSample) - g.interval) / 256
 	}
 	if g.lastLeft = 0; g.held > g.slots {
 		g.lastLeft = now
 	}
-	g.addLocked(-1)
+	g.addLocked(user, -1)
 }
 
-// StepAside is leave for a read that has not been served here.
-func (g *Gate) StepAside() {
+// stepAside is leave for a read that has not been served here.
+func (g *gate) stepAside(user string) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.addLocked(-1); g.held < g.slots {
+	if g.addLocked(user, -1); g.held < g.slots {
 		g.lastLeft = 0
 	}
 }
 
-func (g *Gate) addLocked(count int) {
+func (g *gate) addLocked(user string, count int) {
 	g.held += count
+	addTo(g.byUser, user, count)
 	g.queued.Store(int64(max(g.held-g.slots, 0)) * int64(max(g.interval, g.work/time.Duration(g.slots))))
 }
 
 // backlog estimates how long a read that enters now will wait.
-func (g *Gate) backlog() time.Duration { return time.Duration(g.queued.Load()) }
+func (g *gate) backlog() time.Duration { return time.Duration(g.queued.Load()) }
 
 // overhead returns the time between departures that the cores spend on other things than
 // the gate's reads, or 0 if those do not queue.
-func (g *Gate) overhead() time.Duration {
+func (g *gate) overhead() time.Duration {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.held < g.least {
@@ -126,16 +134,23 @@ func (g *Gate) overhead() time.Duration {
 	return g.interval - g.work/time.Duration(g.slots)
 }
 
-func (g *Gate) refusedAfter(moment time.Duration) bool {
+func (g *gate) refusedAfter(moment time.Duration) bool {
 	return g.refused.Load() > int64(max(moment, 0))
 }
 
-// Gate returns the gate for light or for heavy reads.
-func (c *Controller) Gate(heavy bool) *Gate {
-	if heavy {
-		return &c.heavyGate
+// pressed reports whether the gate is halfway to refusing.
+func (g *gate) pressed() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.held >= g.least && g.backlog() >= MaxBacklog/2
+}
+
+func addTo(counts map[string]int, user string, count int) {
+	if count += counts[user]; count == 0 {
+		delete(counts, user)
+	} else {
+		counts[user] = count
 	}
-	return &c.lightGate
 }
 
 // timetable hands out moments that are some gap apart. Any goroutine may use it.
@@ -185,7 +200,7 @@ func Overloaded(node topology.NodeID) *sqlstate.Error {
 func (c *Controller) PaceRefusal(ctx context.Context) {
 	now := c.now()
 	latest := now + min(deadline.GiveUpAfter-deadline.Of(ctx).Age(), time.Second)
-	gap := max(refusalGap/time.Duration(c.cores), c.lightGate.overhead()/3)
+	gap := max(refusalGap/time.Duration(c.cores), c.gate.overhead()/3)
 	if c.refusals.bookedUntil() > now+longRefusal {
 		gap *= slowRefusals
 	}

@@ -4,21 +4,24 @@ import (
 	"testing"
 	"time"
 
+	"shoal/internal/cpu"
+	"shoal/internal/router/sched"
+	"shoal/internal/sqlstate"
 	"shoal/internal/topology"
 )
 
 func TestAGateTakesABurstAndThenBoundsTheWait(t *testing.T) {
 	const cost = time.Millisecond
-	g, now := Gate{slots: 1, least: minServing, most: maxServing}, time.Second
+	g, now := newGate(1), time.Second
 	fill := func() (wait time.Duration) {
-		for g.Enter(now) {
+		for g.enter(now, "") {
 		}
 		return time.Duration(g.held) * cost
 	}
 	serve := func(count int) {
 		for range count {
 			now += cost
-			g.Leave(now, cost/2)
+			g.leave(now, cost/2, "")
 		}
 	}
 	near := func(got, want time.Duration) bool { return got >= want && got < want+want/10 }
@@ -33,25 +36,25 @@ func TestAGateTakesABurstAndThenBoundsTheWait(t *testing.T) {
 }
 
 func TestHiccupsDoNotMakeAGateRefuseAShortQueue(t *testing.T) {
-	g, now := Gate{slots: 3, least: 3 * minServing, most: 3 * maxServing}, time.Second
+	g, now := newGate(3), time.Second
 	for i := range 2000 {
-		if now += 20 * time.Microsecond; !g.Enter(now) {
+		if now += 20 * time.Microsecond; !g.enter(now, "") {
 			t.Fatalf("read %d was refused, with a backlog of %v", i, g.backlog())
 		}
 		if i >= 1000 && i%200 == 0 {
-			now += lightLimit
-			g.Leave(now, lightLimit)
+			now += maxSample
+			g.leave(now, maxSample, "")
 		}
 	}
 }
 
 func TestAStallDoesNotFillAGate(t *testing.T) {
-	g := Gate{slots: 1, least: minServing, most: maxServing}
+	g := newGate(1)
 	for range 2 * minServing {
-		g.Enter(time.Second)
+		g.enter(time.Second, "")
 	}
-	g.Leave(time.Second, 0)
-	if g.Leave(time.Minute, time.Minute); !g.Enter(time.Minute) {
+	g.leave(time.Second, 0, "")
+	if g.leave(time.Minute, time.Minute, ""); !g.enter(time.Minute, "") {
 		t.Errorf("after one long pause the backlog is thought to be %v", g.backlog())
 	}
 }
@@ -63,5 +66,45 @@ func TestRefusedNodesComeBackOneAtATime(t *testing.T) {
 		if first, again := c.Dismiss(node, now), c.Dismiss(node, now); first != want || again != want {
 			t.Fatalf("node %d is to come back at %v and then at %v, want %v", node, first, again, want)
 		}
+	}
+}
+
+func TestOneUsersBacklogDoesNotShutOthersOut(t *testing.T) {
+	g := newGate(1)
+	g.work = time.Millisecond
+	for g.enter(time.Second, "reports") {
+	}
+	if g.held >= maxServing || !g.enter(time.Second, "panel") {
+		t.Errorf("with %d reads of one user, another was refused", g.held)
+	}
+}
+
+func TestDearReadsAreRefusedByUserAndBeforeCheapOnes(t *testing.T) {
+	c := New(1, 1, sched.New())
+	promote := func(user string) (*Ticket, error) {
+		ticket := new(Ticket)
+		if !ticket.Enter(c, user) {
+			t.Fatalf("a read of %s was refused while cheap", user)
+		}
+		return ticket, ticket.Promote(cpu.DearWork)
+	}
+	var first *Ticket
+	for range maxDearOfUser {
+		first, _ = promote("reports")
+	}
+	if _, err := promote("reports"); !sqlstate.Is(err, sqlstate.Overloaded) {
+		t.Errorf("one read too many got %v", err)
+	}
+	first.Leave(time.Second)
+	for _, user := range []string{"reports", "panel"} {
+		if _, err := promote(user); err != nil {
+			t.Errorf("%s: %v", user, err)
+		}
+	}
+	for !c.gate.pressed() {
+		new(Ticket).Enter(c, "grafana")
+	}
+	if _, err := promote("panel"); !sqlstate.Is(err, sqlstate.Overloaded) {
+		t.Errorf("under pressure a dear read got %v", err)
 	}
 }

@@ -23,7 +23,8 @@ const (
 // Otherwise they would all be decoded at once, and their queue would form in Go's run queue
 // and in the ranges' logs, ahead of the entries that readers wait for.
 type turnstile struct {
-	queue lane
+	// queue is full while a request has its turn. Those that wait are served in order.
+	queue chan struct{}
 	// owed is the text that was let in since the last yield. It belongs to the queue's holder.
 	owed int64
 }
@@ -39,8 +40,8 @@ func (c *Controller) AwaitTurn(ctx context.Context, textBytes int64) error {
 	if textBytes >= largeText {
 		limit = deadline.BulkLimit
 	}
-	t.queue.enter(c)
-	defer t.queue.leave(0)
+	t.queue <- struct{}{}
+	defer func() { <-t.queue }()
 	if c.now()-began > limit {
 		return c.Shed()
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"shoal/internal/cluster"
+	"shoal/internal/cpu"
 	"shoal/internal/keys"
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/protocol"
@@ -30,6 +31,7 @@ func (a *Asker) Read(ctx context.Context, read *cluster.Read, consume func(resul
 	defer a.admission.EndRead()
 	stats, err := a.Gather(ctx, &protocol.Query{
 		Task: protocol.TaskQuery, Ordered: read.Ordered, Heavy: read.Heavy,
+		User: cpu.From(ctx).User(), Worked: deadline.Of(ctx).Worked(),
 		Stamp: read.Snapshot.Stamp, Cutoff: read.Snapshot.Cutoff,
 		Extent:   keys.Span{Start: read.Spans[0].Start, End: read.Spans[len(read.Spans)-1].End},
 		Fragment: read.Fragment, Args: read.Args,

@@ -52,6 +52,14 @@ func (d Deadline) Long() bool {
 	return d.request == nil || d.request.Worked.Load() >= int64(LongWork)
 }
 
+// Worked returns how long the request has worked.
+func (d Deadline) Worked() time.Duration {
+	if d.request == nil {
+		return 0
+	}
+	return time.Duration(d.request.Worked.Load())
+}
+
 // Age returns how long ago the request arrived.
 func (d Deadline) Age() time.Duration {
 	if d.request == nil {

@@ -66,6 +66,9 @@ const NoCutoff = math.MinInt64
 type Query struct {
 	Task           Task
 	Ordered, Heavy bool
+	// User is whom the read is for, and Worked what its statement has cost so far.
+	User   string
+	Worked time.Duration
 	// Depth is the number of relays that the read has passed.
 	Depth  uint8
 	Stamp  topology.Stamp
@@ -99,7 +102,7 @@ type ReadRequest struct {
 func (m *ReadRequest) Append(dst []byte) []byte {
 	dst = wire.AppendInt(wire.AppendInt(append(dst, byte(m.Task), m.Depth), int64(m.Age)), int64(m.Park))
 	dst = wire.AppendBool(wire.AppendBool(wire.AppendBool(dst, m.Ordered), m.Heavy), m.Relay)
-	dst = wire.AppendBool(dst, m.Long)
+	dst = wire.AppendInt(wire.AppendBytes(wire.AppendBool(dst, m.Long), m.User), int64(m.Worked))
 	dst = keys.AppendSpan(wire.AppendInt(wire.AppendUint(dst, m.Stamp), m.Cutoff), m.Extent)
 	dst = wire.AppendBytes(wire.AppendBytes(dst, m.Fragment), m.Args)
 	dst = wire.AppendUint(dst, len(m.Pieces))
@@ -115,6 +118,7 @@ func (m *ReadRequest) Decode(body []byte) error {
 	m.Task, m.Depth = Task(in.Byte()), in.Byte()
 	m.Age, m.Park = time.Duration(in.Int()), time.Duration(in.Int())
 	m.Ordered, m.Heavy, m.Relay, m.Long = in.Bool(), in.Bool(), in.Bool(), in.Bool()
+	m.User, m.Worked = in.Text(), time.Duration(in.Int())
 	m.Stamp, m.Cutoff, m.Extent = topology.Stamp(in.Uint()), in.Int(), keys.ReadSpan(&in)
 	m.Fragment, m.Args = in.Bytes(), in.Bytes()
 	m.Pieces = make([]Piece, in.Count())

@@ -9,9 +9,14 @@ import (
 	"shoal/internal/scan"
 )
 
-// scanInParallel divides what was found among the heavy lane's slots.
+// maxParallelism bounds the cores that one read uses at once.
+const maxParallelism = 8
+
+func (srv *Server) parallelism() int { return min(srv.config.CPU.LongCores(), maxParallelism) }
+
+// scanInParallel divides what was found among several cores.
 func (s *serving) scanInParallel(ctx context.Context) {
-	slots := s.server.admission.HeavySlots()
+	slots := s.server.parallelism()
 	spans := s.found
 	if len(spans) < 2*slots {
 		spans = nil

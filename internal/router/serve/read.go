@@ -39,11 +39,11 @@ func (srv *Server) startRead(id servedRequest, body []byte) {
 	if request.Decode(body) != nil {
 		return
 	}
-	gate := srv.admission.Gate(request.Heavy)
-	if !gate.Enter(srv.now()) {
-		var reply protocol.ReadReply
-		srv.turnAway(&reply, id.from, &request)
-		srv.reply(id, reply.Append)
+	s := srv.takeServing(&request.Query)
+	if !s.enter() {
+		srv.turnAway(&s.reply, id.from, &request)
+		srv.reply(id, s.reply.Append)
+		srv.returnServing(s)
 		return
 	}
 	asker := deadline.WithAge(context.Background(), srv.config.Scheduler, request.Age, request.Long)
@@ -51,15 +51,13 @@ func (srv *Server) startRead(id servedRequest, body []byte) {
 	srv.serving.add(id, servedCall{cancel, asker, asker.Worked.Load()})
 	srv.config.Scheduler.Go(func() {
 		defer cancel()
-		s := srv.takeServing(&request.Query)
 		defer srv.returnServing(s)
 		switch {
 		case request.Relay:
 			s.relay(ctx, request.Pieces)
-			gate.StepAside()
-		case s.park(ctx, gate, &request):
+			s.ticket.StepAside()
+		case s.park(ctx, &request):
 			s.serve(ctx, request.Pieces)
-			gate.Leave(srv.now(), s.reply.Work)
 		default:
 			srv.turnAway(&s.reply, id.from, &request)
 		}
@@ -75,9 +73,8 @@ func (srv *Server) startRead(id servedRequest, body []byte) {
 func (srv *Server) ServeInline(ctx context.Context, asked *protocol.Query, pieces []protocol.Piece, use func(*protocol.ReadReply) error) error {
 	s := srv.takeServing(asked)
 	defer srv.returnServing(s)
-	if gate := srv.admission.Gate(asked.Heavy); gate.Enter(srv.now()) {
+	if s.enter() {
 		s.serve(ctx, pieces)
-		gate.Leave(srv.now(), s.reply.Work)
 	} else {
 		s.reply.RefuseAll(pieces, srv.admission.Shed())
 	}
@@ -88,6 +85,7 @@ func (srv *Server) ServeInline(ctx context.Context, asked *protocol.Query, piece
 type serving struct {
 	server *Server
 	query  *protocol.Query
+	ticket admission.Ticket
 	reply  protocol.ReadReply
 	found  []held
 	locals []*replica.Local
@@ -115,7 +113,7 @@ func (srv *Server) returnServing(s *serving) {
 // park waits a little for the local replicas that have not closed the stamp. Meanwhile
 // the read leaves its gate, so that one stuck range does not fill that. It reports whether
 // the read is inside again.
-func (s *serving) park(ctx context.Context, gate *admission.Gate, request *protocol.ReadRequest) bool {
+func (s *serving) park(ctx context.Context, request *protocol.ReadRequest) bool {
 	srv := s.server
 	var behind []*replica.Local
 	for _, asked := range request.Pieces {
@@ -134,15 +132,17 @@ func (s *serving) park(ctx context.Context, gate *admission.Gate, request *proto
 	if srv.parked.Add(1) > admission.MaxParked {
 		return true
 	}
-	gate.StepAside()
+	s.ticket.StepAside()
 	for until := srv.now() + request.Park; len(behind) > 0 && s.awaitSome(ctx, behind, until-srv.now()); {
 		before := len(behind)
 		if behind = slices.DeleteFunc(behind, func(local *replica.Local) bool { return local.Closed() >= s.query.Stamp }); len(behind) == before {
 			break
 		}
 	}
-	return gate.Enter(srv.now())
+	return s.enter()
 }
+
+func (s *serving) enter() bool { return s.ticket.Enter(s.server.admission, s.query.User) }
 
 // awaitSome reports whether the replicas that it waited for answered within limit. It waits
 // for all that are idle, but only a few of those that are closing anyway: each wait costs the
@@ -162,7 +162,7 @@ func (s *serving) awaitSome(ctx context.Context, behind []*replica.Local, limit 
 	return closed.WaitFor(ctx, limit)
 }
 
-// serve fills the reply from the local replicas, as they are now.
+// serve fills the reply from the local replicas, as they are now, and gives up the ticket.
 func (s *serving) serve(ctx context.Context, pieces []protocol.Piece) {
 	s.found = s.found[:0]
 	for _, asked := range pieces {
@@ -173,13 +173,14 @@ func (s *serving) serve(ctx context.Context, pieces []protocol.Piece) {
 		gap := s.reply.Refusals[0].Span
 		s.found = slices.DeleteFunc(s.found, func(next held) bool { return next.span.Start >= gap.End })
 	}
-	if s.query.Heavy && !s.query.Ordered && s.server.admission.HeavySlots() > 1 {
+	if s.query.Heavy && !s.query.Ordered && s.server.parallelism() > 1 {
 		s.scanInParallel(ctx)
 	} else {
 		only := s.scanner(0)
 		only.run(ctx, s.found)
 		only.report(&s.reply)
 	}
+	s.ticket.Leave(s.reply.Work)
 	share := s.server.busy.add(s.server.now(), s.reply.Work) / float64(s.server.config.Cores)
 	s.reply.Busy = uint8(min(share, 1) * math.MaxUint8)
 	s.reply.Backlog = s.server.admission.Backlog()
@@ -215,7 +216,7 @@ func (s *serving) scanner(position int) *scanner {
 	if position == len(s.scans) {
 		s.scans = append(s.scans, new(scanner))
 	}
-	s.scans[position].reset(s.server, s.query)
+	s.scans[position].reset(s)
 	return s.scans[position]
 }
 

@@ -8,10 +8,12 @@ import (
 	"strings"
 	"time"
 
+	"shoal/internal/cpu"
 	"shoal/internal/keys"
 	"shoal/internal/machine"
 	"shoal/internal/replica"
 	"shoal/internal/router/admission"
+	"shoal/internal/router/deadline"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/readings"
 	"shoal/internal/router/txn"
@@ -45,7 +47,8 @@ func OpenStorage(data machine.Range, read storage.Read) (View, error) {
 type scanner struct {
 	server *Server
 	query  *protocol.Query
-	pacer  admission.Pacer
+	ticket *admission.Ticket
+	task   cpu.Task
 	// decisions holds what has been looked up about the intents that were met.
 	decisions map[command.RequestID]command.Decision
 
@@ -66,26 +69,30 @@ type scanner struct {
 type openView struct {
 	View
 	held
-	pacer   *admission.Pacer
+	task    *cpu.Task
 	elapsed time.Duration
 	// err is what the last scan of the view returned.
 	err error
 }
 
 func (v *openView) Batches(visit func(scan.Batch) error) error {
-	began := v.pacer.Worked()
+	began := v.task.Worked()
 	v.err = v.View.Batches(func(batch scan.Batch) error {
-		if err := v.pacer.Pace(); err != nil {
+		if err := v.task.Yield(); err != nil {
 			return err
 		}
 		return visit(batch)
 	})
-	v.elapsed += v.pacer.Worked() - began
+	v.task.Tick()
+	v.elapsed += v.task.Worked() - began
 	return v.err
 }
 
-func (s *scanner) reset(server *Server, asked *protocol.Query) {
-	*s = scanner{server: server, query: asked, end: keys.Max, open: s.open[:0], views: s.views[:0], covered: s.covered[:0], result: s.result[:0]}
+func (s *scanner) reset(of *serving) {
+	*s = scanner{
+		server: of.server, query: of.query, ticket: &of.ticket, task: s.task, end: keys.Max,
+		open: s.open[:0], views: s.views[:0], covered: s.covered[:0], result: s.result[:0],
+	}
 }
 
 // report adds what run did to a reply, which then aliases the scanner.
@@ -168,7 +175,7 @@ func (s *scanner) openViews(spans []held) {
 		}
 		view, err := s.server.openView(next, s.query, s.decisions)
 		if err == nil {
-			s.open = append(s.open, openView{View: view, held: next, pacer: &s.pacer})
+			s.open = append(s.open, openView{View: view, held: next, task: &s.task})
 			s.views = append(s.views, &s.open[len(s.open)-1])
 		} else if !s.blameReplica(err, next.span) {
 			s.failure = sqlstate.From(err)
@@ -205,9 +212,12 @@ func (s *scanner) execute(ctx context.Context) error {
 	if len(s.open) == 0 {
 		return nil
 	}
-	s.pacer.Start(ctx, s.server.admission, s.query.Heavy)
-	resume, err := s.runTask(ctx)
-	s.meter(s.pacer.Stop())
+	s.task.Reset(ctx, s.server.config.CPU, s.query.User, s.query.Worked)
+	s.task.Watcher = s
+	resume, err := s.runTask()
+	s.task.Pause()
+	s.meter(s.task.Worked() - s.query.Worked)
+	s.task.Reset(context.Background(), nil, "", 0)
 	if err != nil {
 		return err
 	}
@@ -222,7 +232,19 @@ func (s *scanner) execute(ctx context.Context) error {
 	return nil
 }
 
-func (s *scanner) runTask(ctx context.Context) (resume keys.Key, err error) {
+// TurnEnded implements cpu.Watcher.
+func (s *scanner) TurnEnded(elapsed time.Duration) error {
+	deadline.Of(&s.task).NoteWork(elapsed)
+	if worked := s.task.Worked() - s.query.Worked; worked >= cpu.DearWork && s.query.Task == protocol.TaskQuery {
+		return s.ticket.Promote(worked)
+	}
+	return nil
+}
+
+func (s *scanner) runTask() (resume keys.Key, err error) {
+	if err := s.task.Enter(); err != nil {
+		return keys.Max, err
+	}
 	// A query that trips over a bug goes on to every replica, and must not stop them all.
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -232,7 +254,7 @@ func (s *scanner) runTask(ctx context.Context) (resume keys.Key, err error) {
 	resume = keys.Max
 	switch asked := s.query; asked.Task {
 	case protocol.TaskQuery:
-		s.result, resume, err = s.server.config.Executor.Execute(ctx, asked.Fragment, asked.Args, s.views, s.result[:0])
+		s.result, resume, err = s.server.config.Executor.Execute(&s.task, asked.Fragment, asked.Args, s.views, s.result[:0])
 	case protocol.TaskSettle:
 		s.result, err = readings.Compare(asked.Args, s.views, s.result[:0])
 	case protocol.TaskDecision:

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"shoal/internal/cpu"
 	"shoal/internal/directory"
 	"shoal/internal/keys"
 	"shoal/internal/replica"
@@ -37,6 +38,7 @@ type Config struct {
 	Executor  Executor
 	Meter     Meter
 	Scheduler sched.Scheduler
+	CPU       *cpu.Scheduler
 	Sender    *protocol.Sender
 	Admission *admission.Controller
 	// Asker reads for a relay, and Transactions looks up the intents that scans meet.
