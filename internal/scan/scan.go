@@ -50,6 +50,9 @@ type Batch interface {
 	// size, until visit returns false. A piece is valid only during its visit, and
 	// may end inside a device.
 	ScanRows(table catalog.TableID, visit func(Rows) bool) error
+	// ScanKeys is ScanRows for a reader that needs only some devices' rows with keys in
+	// some ranges. Both lists are in order. It may visit other rows too.
+	ScanKeys(table catalog.TableID, devices []int32, ranges []KeyRange, visit func(Rows) bool) error
 	// Sensors returns the sensor names of a series table, in order. A sensor's
 	// number is its position here. A device need not have every sensor.
 	Sensors(table catalog.TableID) []string
@@ -76,6 +79,14 @@ type Rows struct {
 	Columns []types.Vector
 	Width   []uint16
 }
+
+// KeyRange is the row keys, as catalog.Table.Key encodes them, from From up to End.
+type KeyRange struct {
+	From, End string
+}
+
+// AfterKeys is above every row key.
+const AfterKeys = "\xff"
 
 // Window is the times from From to To, both included, in Unix microseconds.
 type Window struct {

@@ -89,15 +89,20 @@ func storeChain(batch *pebble.Batch, key, encoded []byte, horizon topology.Stamp
 	if err := chain.Decode(encoded); err != nil {
 		return nil, err
 	}
-	if chain.Prune(horizon); chain.Empty() {
-		remove(batch, key)
-	} else {
-		set(batch, key, chain.Append(nil))
-	}
+	chain.Prune(horizon)
+	writeChain(batch, key, &chain)
 	if !chain.Settled() {
 		set(batch, withKind(kindUnsettled, key), nil)
 	}
 	return &chain, nil
+}
+
+func writeChain(batch *pebble.Batch, key []byte, chain *rows.Chain) {
+	if chain.Empty() {
+		remove(batch, key)
+	} else {
+		set(batch, key, chain.Append(nil))
+	}
 }
 
 // eachUnsettled visits the rows of a span that have a marker. A row's chain may be empty.
@@ -124,7 +129,11 @@ func (s *Store) eachUnsettled(shelves []shelf, span keys.Span, visit func(key, c
 func (s *Store) pruneRows(shelves []shelf, span keys.Span, horizon topology.Stamp) error {
 	batch := s.db.NewBatch()
 	err := s.eachUnsettled(shelves, span, func(key, encoded []byte) error {
-		chain, err := storeChain(batch, key, encoded, horizon)
+		var chain rows.Chain
+		err := chain.Decode(encoded)
+		if err == nil && chain.Prune(horizon) {
+			writeChain(batch, key, &chain)
+		}
 		if err == nil && chain.Settled() {
 			remove(batch, withKind(kindUnsettled, key))
 		}

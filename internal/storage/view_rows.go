@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 
 	"shoal/internal/catalog"
@@ -11,8 +12,11 @@ import (
 )
 
 const (
-	// pieceBytes bounds a group's table in the cache, and a piece of a larger one.
-	pieceBytes = 8 << 20
+	// cachedBytes bounds a group's table in the cache.
+	cachedBytes = 8 << 20
+	// Rows from the disk come in pieces that double in size, so a reader that stops early reads little.
+	firstPieceBytes = 2 << 10
+	pieceBytes      = 128 << 10
 	// A batch with fewer than one in narrowShare of its group's devices is narrow.
 	narrowShare = 4
 )
@@ -88,26 +92,75 @@ func (b *batch) visitCached(t *rows.Table, first, end int, visit func(scan.Rows)
 	return more
 }
 
-// visitStored is visitCached for rows that are read from the disk, a piece at a time.
+// visitStored is visitCached for rows that are read from the disk.
 func (b *batch) visitStored(table catalog.TableID, first, end int, visit func(scan.Rows) bool) (more bool, err error) {
-	for from := []byte(nil); ; {
-		builder := rows.NewBuilder(table, b.end-b.first, b.view.stamp, b.view.known)
-		resume, err := b.addRows(builder, table, first-b.first, end-b.first, from)
-		if err != nil {
-			return false, err
-		}
-		piece := builder.Finish()
-		if err := unknownIntents(piece.Intents); err != nil {
-			return false, err
-		}
-		if from == nil && resume == nil && end-first == len(b.layout.names) {
-			b.group.rows.SetLarge(table, false)
-		}
-		if more = len(piece.Device) == 0 || visit(piece.Rows); !more || resume == nil {
-			return more, nil
-		}
-		from = resume
+	size, more, err := b.visitRuns(table, slices.Values([]keyRun{b.devicesRun(table, first-b.first, end-b.first)}), visit)
+	if more && end-first == len(b.layout.names) {
+		b.group.rows.SetLarge(table, size > cachedBytes)
 	}
+	return more, err
+}
+
+func (b *batch) ScanKeys(table catalog.TableID, devices []int32, ranges []scan.KeyRange, visit func(scan.Rows) bool) error {
+	cache, count := &b.group.rows, len(b.layout.names)
+	cached := cache.Get(table, b.view.stamp, count)
+	if cached != nil && len(cached.Intents) == 0 || len(devices) > 1 && !cache.Large(table) {
+		return b.ScanRows(table, visit)
+	}
+	if err := b.view.checkTable(table); err != nil {
+		return err
+	}
+	size, _, err := b.visitRuns(table, func(yield func(keyRun) bool) {
+		for _, device := range devices {
+			prefix := slices.Clip(b.devicesRun(table, int(device), int(device)+1).from)
+			for _, r := range ranges {
+				if !yield(keyRun{append(prefix, r.From...), append(prefix, r.End...)}) {
+					return
+				}
+			}
+		}
+	}, visit)
+	if err != nil || size < pieceBytes || cached != nil || cache.Large(table) || !cache.NoteMiss() {
+		return err
+	}
+	// Wide ranges keep being read, so the table is worth caching.
+	base, valid := cache.Base(table, count, nil)
+	_, err = b.buildGroup(table, base, valid)
+	return err
+}
+
+// devicesRun returns the keys of the batch's devices from first up to end.
+func (b *batch) devicesRun(table catalog.TableID, first, end int) keyRun {
+	l, names, prefix := b.group.line, b.Devices(), slices.Clip(rowPrefix(b.group.shelf, table))
+	return keyRun{l.appendDevice(prefix, names[first]), appendBound(prefix, l.device(names[end-1]).Next())}
+}
+
+// visitRuns visits stored rows a piece at a time. It returns their size, and false to stop.
+func (b *batch) visitRuns(table catalog.TableID, runs iter.Seq[keyRun], visit func(scan.Rows) bool) (size int, more bool, err error) {
+	newPiece := func() *rows.Builder { return rows.NewBuilder(table, b.end-b.first, b.view.stamp, b.view.known) }
+	builder, limit := newPiece(), firstPieceBytes
+	flush := func() bool {
+		size += builder.Bytes()
+		piece := builder.Finish()
+		err = unknownIntents(piece.Intents)
+		return err == nil && (len(piece.Device) == 0 || visit(piece.Rows))
+	}
+	for run := range runs {
+		for {
+			if run.from, err = b.addRows(builder, table, run, limit); err != nil {
+				return size, false, err
+			}
+			if run.from == nil {
+				break
+			}
+			if !flush() {
+				return size, false, err
+			}
+			builder, limit = newPiece(), min(2*limit, pieceBytes)
+		}
+	}
+	more = flush()
+	return size, more, err
 }
 
 // unknownIntents returns an error that names the intents' requests, if there are any.
@@ -135,7 +188,7 @@ func (b *batch) buildGroup(table catalog.TableID, base *rows.Table, valid []rows
 		end, cached := b.runOf(valid, first, whole.end)
 		if cached {
 			builder.Copy(first, end, valid)
-		} else if resume, err := whole.addRows(builder, table, first, end, nil); err != nil {
+		} else if resume, err := whole.addRows(builder, table, whole.devicesRun(table, first, end), cachedBytes); err != nil {
 			return nil, err
 		} else if resume != nil {
 			b.group.rows.SetLarge(table, true)
@@ -148,20 +201,15 @@ func (b *batch) buildGroup(table catalog.TableID, base *rows.Table, valid []rows
 	return built, nil
 }
 
-// addRows reads the batch's devices from device up to endDevice, from key from on, or from their
-// start if that is nil. If the builder passes pieceBytes, it stops and returns the key at which to resume.
-func (b *batch) addRows(builder *rows.Builder, table catalog.TableID, device, endDevice int, from []byte) (resume []byte, err error) {
+// addRows reads a run of the batch's keys. If the builder passes limit bytes, it stops and
+// returns the key at which to resume.
+func (b *batch) addRows(builder *rows.Builder, table catalog.TableID, run keyRun, limit int) (resume []byte, err error) {
 	if !slices.Contains(b.view.contents.tables, table) {
 		return nil, nil
 	}
-	l, names := b.group.line, b.Devices()[:endDevice]
-	prefix := slices.Clip(rowPrefix(b.group.shelf, table))
-	if from == nil {
-		from = l.appendDevice(prefix, names[device])
-	}
-	end := appendBound(prefix, l.device(names[len(names)-1]).Next())
-	err = b.view.scanChains(from, end, func(key, chain []byte) (bool, error) {
-		if builder.Bytes() > pieceBytes {
+	l, names, device := b.group.line, b.Devices(), 0
+	err = b.view.scanChains(run.from, run.end, func(key, chain []byte) (bool, error) {
+		if builder.Bytes() > limit {
 			resume = bytes.Clone(key)
 			return false, nil
 		}
@@ -175,7 +223,11 @@ func (b *batch) addRows(builder *rows.Builder, table catalog.TableID, device, en
 				return true, nil
 			}
 		}
-		return true, builder.Add(int32(device), chain)
+		spilled, err := builder.Add(int32(device), chain)
+		if spilled {
+			err = b.addSpilled(builder, int32(device), parseRowKey(key))
+		}
+		return true, err
 	})
 	return resume, err
 }

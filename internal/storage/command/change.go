@@ -4,6 +4,7 @@ import (
 	"shoal/internal/catalog"
 	"shoal/internal/cluster"
 	"shoal/internal/keys"
+	"shoal/internal/topology"
 	"shoal/internal/wire"
 )
 
@@ -13,10 +14,13 @@ type Change struct {
 	// Request is for every kind but Insert, DropTable and ForgetSensors. Commit, Decide
 	// and Release go to the range that holds its anchor.
 	Request Request
-	// Mutations is for Commit, Insert and Prepare.
+	// Mutations is for Commit, Insert and Prepare. A Resolve that has some ends only the
+	// intents on their rows.
 	Mutations []cluster.Mutation
 	// Decision is for Resolve. Decide takes only its Outcome.
 	Decision Decision
+	// Limit, unless it is 0, is the most intents that a Decide or Resolve ends.
+	Limit int
 	// Span is for Resolve and ForgetSensors, which are OutOfSpan unless the range covers it.
 	Span keys.Span
 	// Table is for DropTable.
@@ -35,6 +39,9 @@ func (c *Change) Encode(dst []byte) []byte {
 		m := &c.Mutations[i]
 		dst = wire.AppendBytes(wire.AppendBytes(wire.AppendUint(dst, m.Table), m.Device), m.RowKey)
 		dst = appendRow(appendRow(dst, m.Old), m.New)
+	}
+	if c.Kind.hasTrailer() {
+		dst = c.appendTrailer(dst)
 	}
 	if c.Kind == ForgetSensors {
 		dst = wire.AppendInt(dst, c.Before)
@@ -66,8 +73,29 @@ func DecodeChange(command []byte) (*Change, error) {
 			New:    readRow(&in),
 		}
 	}
+	if kind.hasTrailer() && in.Len() > 0 {
+		c.readTrailer(&in)
+	}
 	if kind == ForgetSensors {
 		c.Before = in.Int()
 	}
 	return c, in.Err()
+}
+
+func (k Kind) hasTrailer() bool { return k == Commit || k == Prepare || k == Decide || k == Resolve }
+
+// appendTrailer appends the fields that are zero in a command which ends before them.
+func (c *Change) appendTrailer(dst []byte) []byte {
+	dst = wire.AppendUint(dst, c.Limit)
+	for i := range c.Mutations {
+		dst = wire.AppendBool(wire.AppendUint(dst, c.Mutations[i].Seen), c.Mutations[i].Moves)
+	}
+	return dst
+}
+
+func (c *Change) readTrailer(in *wire.Reader) {
+	c.Limit = int(in.Uint())
+	for i := range c.Mutations {
+		c.Mutations[i].Seen, c.Mutations[i].Moves = topology.Stamp(in.Uint()), in.Bool()
+	}
 }

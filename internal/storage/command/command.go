@@ -65,7 +65,7 @@ func KindOf(command []byte) (Kind, error) {
 // Status is how a command ended.
 type Status uint8
 
-// The statuses. Only Done changes anything.
+// The statuses. Only Done and Unfinished change anything.
 const (
 	// Done means that the command took effect, now or at an earlier attempt.
 	Done Status = iota
@@ -84,6 +84,8 @@ const (
 	// Failed means that this replica's storage is damaged, so it does not know the
 	// outcome that other replicas reached; or that a Change names a key that is no device.
 	Failed
+	// Unfinished means that a Resolve reached its Limit, and that the range has more intents.
+	Unfinished
 )
 
 // Result is what applying a command answers.
@@ -116,6 +118,7 @@ func (r *Result) Encode() []byte {
 		out = wire.AppendUint(out, len(r.Conflicts))
 		for _, conflict := range r.Conflicts {
 			out = appendRow(wire.AppendUint(out, conflict.Mutation), conflict.Newest)
+			out = wire.AppendBool(wire.AppendUint(out, conflict.Stamp), conflict.Moved)
 		}
 	case Blocked:
 		out = r.Blocker.Append(out)
@@ -138,11 +141,13 @@ func DecodeResult(data []byte) (Result, error) {
 		}
 	case Conflicted:
 		for range in.Count() {
-			r.Conflicts = append(r.Conflicts, cluster.Conflict{Mutation: int(in.Uint()), Newest: readRow(&in)})
+			r.Conflicts = append(r.Conflicts, cluster.Conflict{
+				Mutation: int(in.Uint()), Newest: readRow(&in), Stamp: topology.Stamp(in.Uint()), Moved: in.Bool(),
+			})
 		}
 	case Blocked:
 		r.Blocker = ReadRequest(&in)
-	case OutOfSpan, Expired, Failed:
+	case OutOfSpan, Expired, Failed, Unfinished:
 	default:
 		in.Fail()
 	}

@@ -79,18 +79,26 @@ func TestChangesAndResultsComeBack(t *testing.T) {
 	request := Request{ID: RequestID{1, 2}, Anchor: keys.Global, Deadline: 9}
 	row := []types.Value{types.NewText("open"), {}}
 	change := &Change{
-		Kind: Prepare, Request: request, Decision: Decision{Committed, 7}, Span: keys.Prefix("p"), Table: 3,
-		Mutations: []cluster.Mutation{{Table: 4, Device: keys.Global, RowKey: "k", New: row}, {Old: []types.Value{}}},
+		Kind: Prepare, Request: request, Decision: Decision{Committed, 7}, Span: keys.Prefix("p"), Table: 3, Limit: 5,
+		Mutations: []cluster.Mutation{{Table: 4, Device: keys.Global, RowKey: "k", New: row}, {Old: []types.Value{}, Seen: 8, Moves: true}},
 	}
 	if got, err := DecodeChange(change.Encode(nil)); err != nil || !reflect.DeepEqual(got, change) {
 		t.Fatalf("got %+v with error %v", got, err)
 	}
 	for _, result := range []Result{
 		{}, {Skipped: []int{0, 300}}, {Status: Decided, Decision: Decision{Outcome: Aborted}}, {Status: Blocked, Blocker: request},
-		{Status: Conflicted, Conflicts: []cluster.Conflict{{Mutation: 1}, {Mutation: 2, Newest: row}}}, {Status: OutOfSpan},
+		{Status: Conflicted, Conflicts: []cluster.Conflict{{Mutation: 1}, {Mutation: 2, Newest: row, Stamp: 4, Moved: true}}}, {Status: OutOfSpan},
 	} {
 		if got, err := DecodeResult(result.Encode()); err != nil || !reflect.DeepEqual(got, result) {
 			t.Errorf("%+v came back as %+v with error %v", result, got, err)
 		}
+	}
+}
+
+func TestAChangeMayEndBeforeItsTrailer(t *testing.T) {
+	change := &Change{Kind: Commit, Mutations: []cluster.Mutation{{Table: 4, Device: keys.Global, Old: []types.Value{types.NewInt(1)}}}}
+	encoded := change.Encode(nil)
+	if got, err := DecodeChange(encoded[:len(encoded)-len(change.appendTrailer(nil))]); err != nil || !reflect.DeepEqual(got, change) {
+		t.Fatalf("got %+v with error %v", got, err)
 	}
 }

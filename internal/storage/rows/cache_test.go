@@ -12,7 +12,7 @@ func tableAt(t *testing.T, stamp topology.Stamp) *Table {
 	row := types.AppendRow(nil, []types.Value{types.NewInt(1)})
 	chain := Chain{Versions: []Version{{Stamp: 10, Row: row}, {Stamp: 20, Row: row}}}
 	b := NewBuilder(1, 1, stamp, nil)
-	if err := b.Add(0, chain.Append(nil)); err != nil {
+	if _, err := b.Add(0, chain.Append(nil)); err != nil {
 		t.Fatal(err)
 	}
 	return b.Finish()

@@ -2,12 +2,15 @@
 // versions, the overlay of chains that are not on disk yet, and a cache of rows in
 // columns.
 //
-// A row is one key, whose value is its whole Chain. Any copy of a chain that is new
+// A row is one key, whose value is its Chain. Older versions that would make it long are
+// spilled to chains of their own, which never change. Any copy of a chain that is new
 // enough gives the same answer at a reader's stamp, so a reader may combine an older
 // overlay with a newer disk. Each type says which goroutines may use it.
 package rows
 
 import (
+	"slices"
+
 	"shoal/internal/storage/command"
 	"shoal/internal/topology"
 	"shoal/internal/wire"
@@ -20,6 +23,9 @@ type Version struct {
 	Expires topology.Stamp
 	// Row is empty if the row was deleted.
 	Row []byte
+	// Moves says that the row before this one has left for another key. It is stored only
+	// for an intent.
+	Moves bool
 }
 
 func (v *Version) rowAt(stamp topology.Stamp) []byte {
@@ -29,26 +35,43 @@ func (v *Version) rowAt(stamp topology.Stamp) []byte {
 	return v.Row
 }
 
-// Chain is all that is kept of one row. It belongs to one goroutine.
+// Chain is what is kept under one key. It belongs to one goroutine.
 type Chain struct {
 	// Intent is a change that Request may still commit. It exists if Locked is set.
 	Locked  bool
 	Request command.Request
 	Intent  Version
-	// Versions are oldest first.
+	// Versions are oldest first. Spilled says that earlier ones are in other chains.
 	Versions []Version
+	Spilled  bool
+	// Moved is the last stamp at which a row left for another key, or 0 once Prune has passed it.
+	Moved topology.Stamp
 }
+
+// The bits of a chain's first byte.
+const (
+	flagLocked = 1 << iota
+	flagIntentMoves
+	flagSpilled
+	flagMoved
+)
 
 // Decode makes c the chain that Append wrote, or an empty one if data is empty.
 // Its rows alias data.
 func (c *Chain) Decode(data []byte) error {
-	c.Locked, c.Versions = false, c.Versions[:0]
+	*c = Chain{Versions: c.Versions[:0]}
 	if len(data) == 0 {
 		return nil
 	}
 	in := wire.NewReader(data)
-	if c.Locked = in.Bool(); c.Locked {
+	flags := in.Byte()
+	c.Locked, c.Spilled = flags&flagLocked != 0, flags&flagSpilled != 0
+	if c.Locked {
 		c.Request, c.Intent = command.ReadRequest(&in), readVersion(&in)
+		c.Intent.Moves = flags&flagIntentMoves != 0
+	}
+	if flags&flagMoved != 0 {
+		c.Moved = topology.Stamp(in.Uint())
 	}
 	for in.Len() > 0 {
 		c.Versions = append(c.Versions, readVersion(&in))
@@ -58,8 +81,12 @@ func (c *Chain) Decode(data []byte) error {
 
 // Append appends the encoding of c to dst.
 func (c *Chain) Append(dst []byte) []byte {
-	if dst = wire.AppendBool(dst, c.Locked); c.Locked {
+	dst = append(dst, bit(c.Locked, flagLocked)|bit(c.Locked && c.Intent.Moves, flagIntentMoves)|bit(c.Spilled, flagSpilled)|bit(c.Moved != 0, flagMoved))
+	if c.Locked {
 		dst = appendVersion(c.Request.Append(dst), c.Intent)
+	}
+	if c.Moved != 0 {
+		dst = wire.AppendUint(dst, c.Moved)
 	}
 	for _, v := range c.Versions {
 		dst = appendVersion(dst, v)
@@ -67,8 +94,15 @@ func (c *Chain) Append(dst []byte) []byte {
 	return dst
 }
 
+func bit(set bool, flag byte) byte {
+	if set {
+		return flag
+	}
+	return 0
+}
+
 func readVersion(in *wire.Reader) Version {
-	return Version{topology.Stamp(in.Uint()), topology.Stamp(in.Uint()), in.Bytes()}
+	return Version{Stamp: topology.Stamp(in.Uint()), Expires: topology.Stamp(in.Uint()), Row: in.Bytes()}
 }
 
 func appendVersion(dst []byte, v Version) []byte {
@@ -85,32 +119,71 @@ func (c *Chain) At(stamp topology.Stamp) []byte {
 	return nil
 }
 
+// Stamp returns that of the newest version, or 0.
+func (c *Chain) Stamp() topology.Stamp {
+	if len(c.Versions) == 0 {
+		return 0
+	}
+	return c.Versions[len(c.Versions)-1].Stamp
+}
+
 // Add makes v the newest version.
 func (c *Chain) Add(v Version) {
 	if n := len(c.Versions); n > 0 && c.Versions[n-1].Stamp == v.Stamp {
 		c.Versions = c.Versions[:n-1]
 	}
 	c.Versions = append(c.Versions, v)
+	if v.Moves {
+		c.Moved = v.Stamp
+	}
 }
 
 // Resolve ends the intent as decided. An intent that is not older than the commit is a
 // stray repeat of one that was resolved already.
 func (c *Chain) Resolve(decision command.Decision) {
-	if c.Locked = false; decision.Outcome == command.Committed && c.Intent.Stamp < decision.Stamp {
-		c.Add(Version{Stamp: decision.Stamp, Row: c.Intent.Row})
+	if decision.Outcome == command.Committed && c.Intent.Stamp < decision.Stamp {
+		c.Add(Version{Stamp: decision.Stamp, Row: c.Intent.Row, Moves: c.Intent.Moves})
 	}
+	c.Locked = false
 }
 
-// Prune drops the versions that no reader at or above oldest can see.
-func (c *Chain) Prune(oldest topology.Stamp) {
+// spillBytes is the size of the older versions that a change to a row may have to copy.
+const spillBytes = 1 << 10
+
+// Spill takes out all versions but the newest, if they are large. They come back as a chain
+// whose row is deleted at the newest's stamp, so that Prune empties it in time.
+func (c *Chain) Spill() (past Chain, spilled bool) {
+	const versionBytes = 8
+	older, size := c.Versions[:max(len(c.Versions)-1, 0)], 0
+	for i := range older {
+		size += versionBytes + len(older[i].Row)
+	}
+	if size <= spillBytes {
+		return Chain{}, false
+	}
+	past.Versions = append(slices.Clip(older), Version{Stamp: c.Stamp()})
+	c.Versions, c.Spilled = c.Versions[len(older):], true
+	return past, true
+}
+
+// Prune drops the versions that no reader at or above oldest can see, and reports whether
+// there were any.
+func (c *Chain) Prune(oldest topology.Stamp) bool {
+	if c.Moved <= oldest {
+		c.Moved = 0
+	}
+	if len(c.Versions) == 0 || c.Versions[0].Stamp > oldest {
+		return false
+	}
 	first := 0
 	for first+1 < len(c.Versions) && c.Versions[first+1].Stamp <= oldest {
 		first++
 	}
-	if first < len(c.Versions) && c.Versions[first].Stamp <= oldest && c.Versions[first].rowAt(oldest) == nil {
+	if c.Versions[first].rowAt(oldest) == nil {
 		first++
 	}
-	c.Versions = append(c.Versions[:0], c.Versions[first:]...)
+	c.Versions, c.Spilled = append(c.Versions[:0], c.Versions[first:]...), false
+	return first > 0
 }
 
 // Empty reports whether nothing is left of the row.

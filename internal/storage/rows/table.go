@@ -136,11 +136,12 @@ func (b *Builder) Copy(first, end int, valid []Validity) {
 	t.bytes += base.bytes * (to - from) / max(1, len(base.Device))
 }
 
-// Add adds the row that a chain shows, if any.
-func (b *Builder) Add(device int32, chain []byte) error {
+// Add adds the row that a chain shows, if any. If it reports that the version at the builder's
+// stamp was spilled, the caller must add the first spilled chain that ends after that stamp.
+func (b *Builder) Add(device int32, chain []byte) (spilled bool, _ error) {
 	c := &b.chain
 	if err := c.Decode(chain); err != nil {
-		return err
+		return false, err
 	}
 	if c.Locked {
 		b.noteChange(device, c.Intent.Stamp)
@@ -155,12 +156,12 @@ func (b *Builder) Add(device int32, chain []byte) error {
 	}
 	encoded := c.At(b.stamp)
 	if encoded == nil {
-		return nil
+		return c.Spilled && c.Versions[0].Stamp > b.stamp, nil
 	}
 	in := wire.NewReader(encoded)
 	b.row = types.ReadRow(&in, b.row[:0])
 	b.addRow(device)
-	return in.Err()
+	return false, in.Err()
 }
 
 func (b *Builder) noteChange(device int32, stamp topology.Stamp) {
