@@ -68,9 +68,25 @@ func TestBuiltInWorkloadsGetRightAnswers(t *testing.T) {
 	cluster := startCluster(t)
 	for _, name := range workload.Names() {
 		t.Run(name, func(t *testing.T) {
-			result, err := bench.Run(t.Context(), smallRun(t, cluster, name))
+			config := smallRun(t, cluster, name)
+			if config.Workload.Dashboards.QueriesPerSecond == 0 {
+				config.QueryRates = []float64{200}
+			}
+			result, err := bench.Run(t.Context(), config)
 			expectRight(t, result, err)
 		})
+	}
+}
+
+func TestUntidyGatewaysSendTheirBacklogAndGetRightAnswers(t *testing.T) {
+	config := smallRun(t, startCluster(t), "untidy")
+	writes, outage := &config.Workload.Writes, &config.Workload.Outage
+	writes.ScatteredShare, writes.CopyShare, writes.InsertShare, writes.SkewedShare, writes.ResendShare = 1, 0.3, 0.3, 0.8, 0.5
+	outage.From, config.Duration = -outage.Length+time.Second, 5*time.Second
+	result, err := bench.Run(t.Context(), config)
+	// Three lines of 60 devices make eight scattered gateways, and three minutes of them about 34,000 readings.
+	if expectRight(t, result, err); result.CatchUps.Count != 8 || result.CatchUps.Failed > 0 || result.ReadingsPerSecond*5 < 30_000 {
+		t.Error(result)
 	}
 }
 

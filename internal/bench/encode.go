@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -63,15 +64,31 @@ func (e *encoder) encodeRows(f *fleet.Fleet, gateway *fleet.Gateway, after, unti
 	})
 }
 
+// encodeInsert writes readings as one INSERT, and returns their number.
+func (e *encoder) encodeInsert(f *fleet.Fleet, gateway *fleet.Gateway, after, until fleet.Time) int64 {
+	separators := [...]string{",('", "','", "','", "','", "','"}
+	count := e.encode(f, gateway, after, until, separators, func(text []byte, reading fleet.Reading) []byte {
+		text = append(reading.Time.UTC().AppendFormat(text, time.RFC3339Nano), "',"...)
+		return append(appendThousandths(text, reading.Thousandths), ')')
+	})
+	e.text = slices.Replace(e.text, 0, min(1, len(e.text)), []byte("INSERT INTO readings VALUES ")...)
+	return count
+}
+
 // encode starts each line with the four names between the five separators.
 func (e *encoder) encode(f *fleet.Fleet, gateway *fleet.Gateway, after, until fleet.Time,
 	separators [5]string, finish func([]byte, fleet.Reading) []byte) int64 {
 	e.text = e.text[:0]
 	var count int64
-	for device := gateway.First; device < gateway.End; device++ {
-		plantName, lineName, deviceName := f.Names(gateway.Line, device)
+	line := &f.Lines[0]
+	for _, number := range gateway.Devices {
+		device := int(number)
+		if device < line.First || device >= line.End {
+			line = f.LineOf(device)
+		}
+		plantName, lineName, deviceName := f.Names(line, device)
 		for sensor, sensorName := range f.SensorNames {
-			series := f.Series(gateway.Line, device, sensor)
+			series := f.Series(line, device, sensor)
 			e.prefix = e.prefix[:0]
 			for reading := range series.Readings(after, until) {
 				if len(e.prefix) == 0 {

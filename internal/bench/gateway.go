@@ -2,35 +2,37 @@ package bench
 
 import (
 	"context"
-	"fmt"
-	"slices"
-	"sync"
-	"sync/atomic"
+	"math/rand/v2"
 	"time"
-
-	"github.com/dustin/go-humanize"
-	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/bench/check"
 	"shoal/internal/bench/fleet"
 	"shoal/internal/bench/report"
 )
 
-// readingsPerRequest is about the most that a gateway puts in one request.
-const readingsPerRequest = 20_000
+// method is how a gateway writes.
+type method uint8
+
+const (
+	byLineProtocol method = iota
+	byCopy
+	byInsert
+)
 
 // gateway posts the readings of its devices, one request at a time. Each
 // request holds all their readings from where the last one ended.
 type gateway struct {
 	*run
 	*fleet.Gateway
-	index    int
-	encoders *encoders
-	gzip     bool
-	// phase is its offset within each interval.
-	phase fleet.Time
-	// longest is the most time that one request covers.
-	longest fleet.Time
+	index     int
+	encoders  *encoders
+	perSecond float64
+	method    method
+	gzip      bool
+	// skew is how far its clock is ahead. It flushes when that is phase past a multiple of the interval.
+	skew, phase fleet.Time
+	// suffers says that outages affect it.
+	suffers bool
 	stored  fleet.Time
 }
 
@@ -41,143 +43,152 @@ func (r *run) newGateways() []*gateway {
 		if !r.owns(index) {
 			continue
 		}
-		served, interval := &r.fleet.Gateways[index], fleet.Length(writes.Interval)
-		gateways = append(gateways, &gateway{
-			run: r, Gateway: served, index: index, encoders: shared, stored: r.fleet.Origin,
+		served := &r.fleet.Gateways[index]
+		g := &gateway{
+			run: r, Gateway: served, index: index, encoders: shared, perSecond: r.fleet.ReadingsPerSecond(served), stored: r.fleet.Origin,
 			gzip:    spread(len(gateways), writes.GzipShare),
-			phase:   fleet.Time(random.Int64N(int64(interval))),
-			longest: max(2*interval, fleet.Time(readingsPerRequest/r.fleet.ReadingsPerSecond(served))*fleet.Second),
-		})
+			suffers: float64(served.Plant) < r.Workload.Outage.Plants*float64(len(r.fleet.PlantNames)),
+		}
+		if random.Float64() >= writes.RoundShare {
+			g.phase = fleet.Time(random.Int64N(int64(fleet.Length(writes.Interval))))
+		}
+		if random.Float64() < writes.SkewedShare {
+			g.skew = fleet.Time((2*random.Float64() - 1) * float64(fleet.Length(writes.ClockSkew)))
+		}
+		switch draw := random.Float64(); {
+		case draw < writes.CopyShare:
+			g.method = byCopy
+		case draw < writes.CopyShare+writes.InsertShare:
+			g.method = byInsert
+		}
+		gateways = append(gateways, g)
 	}
 	return gateways
 }
 
-// post stores the readings up to until, and returns their number and how many attempts failed.
-func (g *gateway) post(ctx context.Context, until fleet.Time, patience time.Duration) (readings int64, failures int, err error) {
+// timeOf returns how long the gateway's devices take to make that many readings.
+func (g *gateway) timeOf(readings int) fleet.Time {
+	return max(fleet.Time(float64(readings)/g.perSecond*float64(fleet.Second)), fleet.Millisecond)
+}
+
+// encode fills e with the readings up to until. It returns their number, and how to send them.
+func (g *gateway) encode(e *encoder, by method, until fleet.Time) (int64, func(context.Context, int) error) {
+	switch {
+	case by == byInsert:
+		return e.encodeInsert(g.fleet, g.Gateway, g.stored, until), adding(func(ctx context.Context, node int) error {
+			_, err := g.cluster.Query(ctx, node, string(e.text))
+			return err
+		})
+	case by == byCopy || g.Target.Postgres:
+		return e.encodeRows(g.fleet, g.Gateway, g.stored, until), adding(func(ctx context.Context, node int) error {
+			return g.cluster.Copy(ctx, node, "readings", e.text)
+		})
+	}
+	readings, body := e.encodeLines(g.fleet, g.Gateway, g.stored, until), e.text
+	if g.gzip {
+		body = g.encoders.compress(e)
+	}
+	return readings, func(ctx context.Context, node int) error { return g.cluster.Post(ctx, node, body, g.gzip) }
+}
+
+// posted is the outcome of one request.
+type posted struct {
+	readings     int64
+	failures     int
+	acknowledged fleet.Time
+}
+
+// post stores the readings up to until. timeout bounds each attempt.
+func (g *gateway) post(ctx context.Context, by method, until fleet.Time, timeout time.Duration) (p posted, err error) {
 	e := g.encoders.get()
 	defer g.encoders.put(e)
-	var attempt func(context.Context, int) error
-	if g.Target.Postgres {
-		readings = e.encodeRows(g.fleet, g.Gateway, g.stored, until)
-		attempt = adding(func(ctx context.Context, node int) error { return g.cluster.Copy(ctx, node, "readings", e.text) })
-	} else {
-		readings = e.encodeLines(g.fleet, g.Gateway, g.stored, until)
-		body := e.text
-		if g.gzip {
-			body = g.encoders.compress(e)
-		}
-		attempt = func(ctx context.Context, node int) error { return g.cluster.Post(ctx, node, body, g.gzip) }
-	}
+	readings, attempt := g.encode(e, by, until)
 	if readings == 0 {
-		g.stored = until
-		return 0, 0, nil
+		g.stored = max(g.stored, until)
+		return posted{}, nil
 	}
-
 	write := check.Write{Source: g.index, State: int64(until)}
 	g.journal.sending(write)
-	if failures, err = g.insist(ctx, "write readings", patience, attempt); err != nil {
-		return 0, failures, err
+	if p.failures, err = g.insist(ctx, "write readings", timeout, attempt); err != nil {
+		return posted{}, err
 	}
 	g.journal.acknowledged(write)
-	g.stored = until
-	return readings, failures, nil
+	g.stored, p.readings, p.acknowledged = until, readings, g.clock.now()
+	if rand.Float64() < g.Workload.Writes.ResendShare {
+		_, err = g.insist(ctx, "resend readings", timeout, attempt)
+	}
+	return p, err
 }
 
 // live posts once an interval until the run ends. A request that is sent late
 // also stands for those that fell due meanwhile.
 func (g *gateway) live(ctx context.Context) error {
-	interval, outage := fleet.Length(g.Workload.Writes.Interval), g.Workload.Outage
-	suffers := float64(g.Line.Plant) < outage.Plants*float64(len(g.fleet.PlantNames))
-	for due := g.warmUp + g.phase; due < g.end(); due += interval {
+	interval := fleet.Length(g.Workload.Writes.Interval)
+	longest := max(2*interval, g.timeOf(g.Workload.Writes.ReadingsPerRequest))
+	nextDue := func(t fleet.Time) fleet.Time { return t + interval - (t+g.skew-g.phase)%interval }
+	for due := nextDue(g.warmUp); due < g.end(); due += interval {
+		if back, silent := g.outageAt(due); silent {
+			if err := g.catchUp(ctx, back); err != nil {
+				return err
+			}
+			due = nextDue(g.clock.now()) - interval
+			continue
+		}
 		if err := g.clock.sleepUntil(ctx, due); err != nil {
 			return err
 		}
-		longest := g.longest
-		if suffers && due >= g.start {
-			if (due-g.start)%fleet.Length(outage.Every) < fleet.Length(outage.Length) {
-				continue
-			}
-			longest = fleet.Time(outage.CatchUp) * interval
-		}
 		first := due
 		due += max(min(g.clock.now(), g.end()-1)-due, 0) / interval * interval
-		readings, failures, err := g.post(ctx, min(due, g.stored+longest), g.writePatience())
+		p, err := g.postLive(ctx, min(due+g.skew, g.stored+longest))
 		if err != nil {
 			return err
 		}
-		now := g.clock.now()
-		g.recorder.at(now, func(_ *report.Recording, second *report.SecondRecording) { second.Readings += readings })
-		for missed := first; readings > 0 && missed <= due; missed += interval {
+		for missed := first; p.readings > 0 && missed <= due; missed += interval {
 			g.recorder.at(missed, func(_ *report.Recording, second *report.SecondRecording) {
-				second.Writes.Add(g.writeLatency(missed, now, failures))
+				second.Writes.Add(g.writeLatency(missed, p.acknowledged, p.failures))
 			})
 		}
 	}
 	return nil
 }
 
-// preload posts the fleet's history, oldest first, until the gateways are nearly
-// up to date or stop gaining on the present. It returns the number of readings.
-func (r *run) preload(ctx context.Context, gateways []*gateway) (int64, error) {
-	var sent atomic.Int64
-	done := make(chan struct{})
-	var progress sync.WaitGroup
-	progress.Go(func() { r.showPreload(gateways, &sent, done) })
-	defer progress.Wait()
-	defer close(done)
-
-	for lag := fleet.Never; lag > 2*fleet.Second; {
-		target := r.clock.now()
-		if err := r.preloadUntil(ctx, gateways, target, &sent); err != nil {
-			return 0, err
-		}
-		previous := lag
-		if lag = r.clock.now() - target; lag > previous/10*9 {
-			break
-		}
-	}
-	if r.Target.Postgres {
-		if _, err := r.query(ctx, "vacuum", "VACUUM ANALYZE equipment, work_orders, readings"); err != nil {
-			return 0, err
-		}
-	}
-	return sent.Load(), nil
+func (g *gateway) postLive(ctx context.Context, until fleet.Time) (posted, error) {
+	p, err := g.post(ctx, g.method, until, g.writePatience())
+	g.recorder.at(p.acknowledged, func(_ *report.Recording, second *report.SecondRecording) { second.Readings += p.readings })
+	return p, err
 }
 
-func (r *run) preloadUntil(ctx context.Context, gateways []*gateway, target fleet.Time, sent *atomic.Int64) error {
-	for behind := slices.Clone(gateways); len(behind) > 0; {
-		group, groupCtx := errgroup.WithContext(ctx)
-		group.SetLimit(min(8*len(r.nodes.mine), 128))
-		for _, g := range behind {
-			group.Go(func() error {
-				readings, _, err := g.post(groupCtx, min(target, g.stored+g.longest), longPatience)
-				sent.Add(readings)
-				return err
-			})
-		}
-		if err := group.Wait(); err != nil {
+// outageAt reports whether the gateway is cut off at t, and until when.
+func (g *gateway) outageAt(t fleet.Time) (back fleet.Time, silent bool) {
+	outage := g.Workload.Outage
+	since := t - g.start - fleet.Length(outage.From)
+	if !g.suffers || since < 0 {
+		return 0, false
+	}
+	back = t - since%fleet.Length(outage.Every) + fleet.Length(outage.Length)
+	return back, t < back
+}
+
+// catchUp waits for an outage's end, and then sends the backlog until the gateway is up to date or the run ends.
+func (g *gateway) catchUp(ctx context.Context, back fleet.Time) error {
+	interval, speed := fleet.Length(g.Workload.Writes.Interval), g.Workload.Outage.CatchUp
+	step, pause, next := g.timeOf(g.Workload.Writes.ReadingsPerRequest), fleet.Time(0), back
+	if speed > 0 {
+		step, pause, next = fleet.Time(speed)*interval, interval, back+g.phase
+	}
+	for ; g.clock.now() < g.end(); next += pause {
+		if err := g.clock.sleepUntil(ctx, min(next, g.end())); err != nil || next >= g.end() {
 			return err
 		}
-		behind = slices.DeleteFunc(behind, func(g *gateway) bool { return g.stored >= target })
-	}
-	return nil
-}
-
-func (r *run) showPreload(gateways []*gateway, sent *atomic.Int64, done <-chan struct{}) {
-	perSecond := 0.0
-	for _, g := range gateways {
-		perSecond += r.fleet.ReadingsPerSecond(g.Gateway)
-	}
-	ticker, began := time.NewTicker(2*time.Second), time.Now()
-	defer ticker.Stop()
-	for {
-		select {
-		case <-done:
-			return
-		case <-ticker.C:
+		present := g.clock.now() + g.skew
+		if _, err := g.postLive(ctx, min(present, g.stored+step)); err != nil {
+			return err
 		}
-		count, total := float64(sent.Load()), perSecond*(r.clock.now()-r.fleet.Origin).Duration().Seconds()
-		fmt.Fprintf(r.Progress, "preload %3.0f%%  %s readings, %s a second\n", 100*count/max(total, 1),
-			humanize.Comma(int64(count)), humanize.Comma(int64(count/time.Since(began).Seconds())))
+		if g.stored >= present {
+			g.recorder.update(func(recording *report.Recording) { recording.CatchUps.Add((g.clock.now() - back).Duration()) })
+			return nil
+		}
 	}
+	g.recorder.update(func(recording *report.Recording) { recording.CatchUps.Add(report.Failed) })
+	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,7 +32,17 @@ type orderDesk struct {
 // those in (closed, newest] are open.
 type orderBook struct {
 	deleted, closed, newest, firstOrders int
-	busy                                 atomic.Bool
+	// done is closed once the newest change has been acknowledged. It is nil before the first.
+	done chan struct{}
+}
+
+func (b *orderBook) busy() bool {
+	select {
+	case <-b.done:
+		return false
+	default:
+		return b.done != nil
+	}
 }
 
 func newOrderDesk(r *run) *orderDesk {
@@ -53,20 +62,28 @@ func (d *orderDesk) work(ctx context.Context) error {
 		}
 		sql, at := d.drawChange(device, book, due), due
 		write := check.Write{Orders: true, Source: device, State: int64(book.newest - book.closed)}
+		before, done := book.done, make(chan struct{})
+		book.done = done
 		group.Go(func() error {
-			defer book.busy.Store(false)
+			defer close(done)
+			if before != nil {
+				<-before
+			}
 			return d.change(ctx, sql, write, at)
 		})
 	}
 	return group.Wait()
 }
 
-// drawDevice claims a device of this client's, or returns no book if all that it drew were busy.
+// drawDevice draws a device of this client's, or returns no book if all that it drew were busy.
 func (d *orderDesk) drawDevice(due fleet.Time) (int, *orderBook) {
 	for range 16 * d.Team.Size {
 		device := d.random.IntN(d.fleet.Devices())
 		if spot := d.fleet.HotSpotAt(due); spot != nil && d.random.Float64() < d.Workload.WorkOrders.HotShare {
 			device = spot.Devices[d.random.IntN(len(spot.Devices))]
+			if d.Workload.WorkOrders.Queued {
+				device = spot.Draw(d.random)
+			}
 		}
 		if !d.owns(device) {
 			continue
@@ -75,7 +92,7 @@ func (d *orderDesk) drawDevice(due fleet.Time) (int, *orderBook) {
 			total, open := d.fleet.FirstOrders(device)
 			d.books[device] = &orderBook{closed: total - open, newest: total, firstOrders: total}
 		}
-		if book := d.books[device]; book.busy.CompareAndSwap(false, true) {
+		if book := d.books[device]; d.Workload.WorkOrders.Queued || !book.busy() {
 			return device, book
 		}
 	}

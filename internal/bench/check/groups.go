@@ -44,9 +44,9 @@ func newGroups(f *fleet.Fleet, q *Question) groups {
 		g.sensors = g.endSensor - g.firstSensor
 	}
 	if kind.Bucket > 0 {
-		// A gateway sends no reading from the future. The second allows for one
+		// A gateway sends no reading from its own future. The second allows for one
 		// that runs on a machine whose clock is ahead.
-		last := min(q.Until, q.Replied+fleet.Second)
+		last := min(q.Until, q.Replied+fleet.Second+fleet.Length(f.Workload.Writes.ClockSkew))
 		g.bucketWidth = fleet.Length(kind.Bucket)
 		g.firstBucket = q.EarliestEdge / g.bucketWidth * g.bucketWidth
 		g.buckets = int((last-g.firstBucket)/g.bucketWidth) + 1

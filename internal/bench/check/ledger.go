@@ -23,7 +23,7 @@ type Write struct {
 // It is safe for concurrent use.
 type Ledger struct {
 	fleet    *fleet.Fleet
-	locks    []sync.RWMutex // by line
+	locks    []sync.RWMutex // by plant
 	gateways []history
 	orders   []history // by device
 	// horizon precedes the sending of every query that is still to be checked.
@@ -45,7 +45,7 @@ type timedWrite struct {
 func NewLedger(f *fleet.Fleet) *Ledger {
 	l := &Ledger{
 		fleet:    f,
-		locks:    make([]sync.RWMutex, len(f.Lines)),
+		locks:    make([]sync.RWMutex, len(f.PlantNames)),
 		gateways: make([]history, len(f.Gateways)),
 		orders:   make([]history, f.Devices()),
 	}
@@ -61,9 +61,9 @@ func NewLedger(f *fleet.Fleet) *Ledger {
 
 func (l *Ledger) find(write Write) (*history, *sync.RWMutex) {
 	if write.Orders {
-		return &l.orders[write.Source], &l.locks[l.fleet.LineOf(write.Source).Index]
+		return &l.orders[write.Source], &l.locks[l.fleet.LineOf(write.Source).Plant]
 	}
-	return &l.gateways[write.Source], &l.locks[l.fleet.Gateways[write.Source].Line.Index]
+	return &l.gateways[write.Source], &l.locks[l.fleet.Gateways[write.Source].Plant]
 }
 
 // Sent records a write that was not sent before at. It must be called before
@@ -119,18 +119,14 @@ type deviceState struct {
 // The state is reused between calls.
 func (l *Ledger) eachDevice(q *Question, visit func(*deviceState)) {
 	var state deviceState
-	perGateway := l.fleet.Workload.Writes.DevicesPerGateway
 	for device := q.Devices.First; device < q.Devices.End; {
 		state.line = l.fleet.LineOf(device)
-		gateway := state.line.FirstGateway + (device-state.line.First)/perGateway
-		lock := &l.locks[state.line.Index]
+		lock := &l.locks[state.line.Plant]
 		lock.RLock()
-		certain, possible := l.gateways[gateway].visible(q.Sent, q.Replied)
-		state.cuts = append(state.cuts[:0], min(fleet.Time(certain), q.Until))
-		for _, write := range possible {
-			state.cuts = append(state.cuts, min(fleet.Time(write.state), q.Until))
-		}
-		for end := min(q.Devices.End, l.fleet.Gateways[gateway].End); device < end; device++ {
+		for end, gateway := min(q.Devices.End, state.line.End, device+devicesPerLock), -1; device < end; device++ {
+			if own := l.fleet.GatewayOf(device); own != gateway {
+				gateway, state.cuts = own, l.gateways[own].appendCuts(state.cuts[:0], q)
+			}
 			certain, possible := l.orders[device].visible(q.Sent, q.Replied)
 			state.device, state.fewestOpen, state.mostOpen = device, certain, certain
 			for _, write := range possible {
@@ -140,4 +136,17 @@ func (l *Ledger) eachDevice(q *Question, visit func(*deviceState)) {
 		}
 		lock.RUnlock()
 	}
+}
+
+// devicesPerLock bounds how long a check keeps a plant's writers waiting.
+const devicesPerLock = 256
+
+// appendCuts appends the times up to which a question may see a gateway's readings.
+func (h *history) appendCuts(cuts []fleet.Time, q *Question) []fleet.Time {
+	certain, possible := h.visible(q.Sent, q.Replied)
+	cuts = append(cuts, min(fleet.Time(certain), q.Until))
+	for _, write := range possible {
+		cuts = append(cuts, min(fleet.Time(write.state), q.Until))
+	}
+	return cuts
 }

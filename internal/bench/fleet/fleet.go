@@ -53,6 +53,7 @@ type Fleet struct {
 
 	seed, seriesKey uint64
 	models          []uint8 // by device
+	gateways        []int32 // by device
 	hotSpots
 }
 
@@ -67,15 +68,7 @@ type Line struct {
 	// Index counts through the fleet and Number within the plant.
 	Index, Plant, Number int
 	Span
-	// FirstGateway serves the line's first devices; the others follow it.
-	FirstGateway int
-	steps        []Time // by sensor; see Series.step
-}
-
-// Gateway posts the readings of neighbouring devices of one line.
-type Gateway struct {
-	Line *Line
-	Span
+	steps []Time // by sensor; see Series.step
 }
 
 // The streams of random numbers that derive from a seed.
@@ -85,6 +78,7 @@ const (
 	streamOrders
 	streamHotSpots
 	streamPopularity
+	streamGateways
 )
 
 // New lays out a fleet. The tag starts every plant's name, which keeps apart
@@ -104,6 +98,7 @@ func New(w *workload.Workload, seed uint64, tag string, origin Time) *Fleet {
 		longest = max(longest, f.Lines[i].Len())
 	}
 	f.PlantNames = numbered(tag+w.Fleet.PlantPrefix, f.Lines[len(f.Lines)-1].Plant+1, 2)
+	f.layOutGateways()
 	f.LineNames = numbered(w.Fleet.LinePrefix, w.Fleet.LinesPerPlant, 1)
 	f.DeviceNames = numbered(w.Fleet.DevicePrefix, longest, 4)
 	f.ModelNames = numbered("model-", w.Fleet.Models, 2)
@@ -119,7 +114,7 @@ func (f *Fleet) layOutLine(index int, random *rand.Rand) {
 	line := &f.Lines[index]
 	*line = Line{
 		Index: index, Plant: index / w.Fleet.LinesPerPlant, Number: index % w.Fleet.LinesPerPlant,
-		Span: Span{len(f.models), len(f.models) + size}, FirstGateway: len(f.Gateways),
+		Span: Span{len(f.models), len(f.models) + size},
 	}
 	speed := w.Writes.Speed * skewed(w.Writes.RateSkew) * float64(w.HotSpot.WriteFactor)
 	for _, sensor := range f.Sensors {
@@ -128,9 +123,6 @@ func (f *Fleet) layOutLine(index int, random *rand.Rand) {
 	}
 	for range size {
 		f.models = append(f.models, uint8(random.IntN(w.Fleet.Models)))
-	}
-	for first := line.First; first < line.End; first += w.Writes.DevicesPerGateway {
-		f.Gateways = append(f.Gateways, Gateway{line, Span{first, min(first+w.Writes.DevicesPerGateway, line.End)}})
 	}
 }
 
@@ -164,15 +156,6 @@ func (f *Fleet) PlantLines(plant int) []Line {
 // Names returns the key of a device of line.
 func (f *Fleet) Names(line *Line, device int) (plantName, lineName, deviceName string) {
 	return f.PlantNames[line.Plant], f.LineNames[line.Number], f.DeviceNames[device-line.First]
-}
-
-// ReadingsPerSecond is a gateway's rate while none of its devices is hot.
-func (f *Fleet) ReadingsPerSecond(gateway *Gateway) float64 {
-	rate := 0.0
-	for _, step := range gateway.Line.steps {
-		rate += float64(Second) / float64(step)
-	}
-	return rate * float64(gateway.Len()) / float64(f.Workload.HotSpot.WriteFactor)
 }
 
 // FirstOrders returns how many work orders a device starts with. Their ids

@@ -91,7 +91,7 @@ func (f *Fleet) HotSpotAt(t Time) *HotSpot {
 func (f *Fleet) Focus(random *rand.Rand, t Time) int {
 	spec, spot := f.Workload.HotSpot, f.HotSpotAt(t)
 	if spot != nil && random.Float64() < spec.Share*min(1, float64(t-f.start+1)/float64(Length(spec.Ramp)+1)) {
-		return spot.Devices[spot.ranks.draw(random)]
+		return spot.Draw(random)
 	}
 	for {
 		line := &f.Lines[f.lineByRank[f.lineRanks.draw(random)]]
@@ -100,6 +100,9 @@ func (f *Fleet) Focus(random *rand.Rand, t Time) int {
 		}
 	}
 }
+
+// Draw returns one of the devices, by their popularity.
+func (s *HotSpot) Draw(random *rand.Rand) int { return s.Devices[s.ranks.draw(random)] }
 
 // zipf holds the cumulative weights of ranks. Unlike rand.Zipf it allows
 // exponents of one and below.

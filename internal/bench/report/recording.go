@@ -12,6 +12,8 @@ type Recording struct {
 	Seconds []SecondRecording
 
 	OrderChanges Histogram
+	// CatchUps runs from the end of an outage until a gateway is up to date. One that never is has failed.
+	CatchUps Histogram
 	// GeneratorDelay runs from a query's due time until the generator queues
 	// it, and SendDelay until a connection is free to send it.
 	GeneratorDelay, SendDelay Histogram
@@ -88,6 +90,7 @@ func (r *Recording) Merge(other *Recording) {
 		second.Changes += added.Changes
 	}
 	r.OrderChanges.merge(&other.OrderChanges)
+	r.CatchUps.merge(&other.CatchUps)
 	r.GeneratorDelay.merge(&other.GeneratorDelay)
 	r.SendDelay.merge(&other.SendDelay)
 	r.GeneratorCPU += other.GeneratorCPU

@@ -21,6 +21,8 @@ type Report struct {
 	// Writes is the acknowledgement of posted readings.
 	Writes       Latency `json:"writes"`
 	OrderChanges Latency `json:"order_changes"`
+	// CatchUps is how long each gateway took to send its backlog after an outage.
+	CatchUps Latency `json:"catch_ups"`
 
 	Generator Generator `json:"generator"`
 	Store     Store     `json:"store"`
@@ -139,7 +141,7 @@ type Event struct {
 // its disk figures set.
 func New(run Run, kindNames []string, recording *Recording, usage []Usage, store Store) *Report {
 	r := &Report{
-		Run: run, Store: store, OrderChanges: recording.OrderChanges.summary(), Errors: recording.Errors,
+		Run: run, Store: store, OrderChanges: recording.OrderChanges.summary(), CatchUps: recording.CatchUps.summary(), Errors: recording.Errors,
 		WrongAnswers: recording.WrongAnswers, WrongExamples: recording.WrongExamples,
 		AuditedLines: recording.AuditedLines, AuditedReadings: recording.AuditedReadings,
 		Generator: Generator{

@@ -25,6 +25,9 @@ func (r *Report) String() string {
 	}
 	fmt.Fprintf(table, "all queries\t%s\t\t%s\t\n", r.Queries.cells(), known(r.Store.NodesAsked))
 	fmt.Fprintf(table, "write acks\t%s\t\t\t\n", r.Writes.cells())
+	if r.CatchUps.Count > 0 {
+		fmt.Fprintf(table, "backlogs\t%s\t\t\t\n", r.CatchUps.cells())
+	}
 	fmt.Fprintf(table, "order changes\t%s\t\t\t\n\n", r.OrderChanges.cells())
 	_ = table.Flush() // A strings.Builder takes everything.
 

@@ -45,7 +45,7 @@ func Load(name string, overrides ...string) (*Workload, error) {
 	w := &Workload{
 		Name:       name,
 		Fleet:      Fleet{Models: 1, PlantPrefix: "p", LinePrefix: "l", DevicePrefix: "d"},
-		Writes:     Writes{Speed: 1, DevicesPerGateway: 250, Interval: time.Second},
+		Writes:     Writes{Speed: 1, DevicesPerGateway: 250, Interval: time.Second, ReadingsPerRequest: 20_000},
 		HotSpot:    HotSpot{Devices: 1, JumpEvery: time.Minute, WriteFactor: 1},
 		Dashboards: Dashboards{Panels: 1, RoundEvery: 10 * time.Second, RoundSpread: time.Second},
 	}
@@ -112,13 +112,17 @@ func (w *Workload) validate() error {
 		require(plain(f.PlantPrefix) && plain(f.LinePrefix) && plain(f.DevicePrefix), "fleet: a prefix may hold only letters, digits and _./:-"),
 		require(len(w.Sensors) > 0, "there is no [[sensor]]"),
 		require(len(w.Queries) > 0, "there is no [[query]]"),
-		require(writes.Speed > 0 && writes.DevicesPerGateway > 0, "writes: speed and devices_per_gateway must be positive"),
+		require(writes.Speed > 0 && writes.DevicesPerGateway > 0 && writes.ReadingsPerRequest > 0,
+			"writes: speed, devices_per_gateway and readings_per_request must be positive"),
+		require(isShare(writes.ScatteredShare) && isShare(writes.RoundShare) && isShare(writes.SkewedShare) && isShare(writes.ResendShare) &&
+			isShare(writes.CopyShare) && isShare(writes.InsertShare) && isShare(writes.CopyShare+writes.InsertShare),
+			"writes: a share must be from 0 to 1, and so must copy_share and insert_share together"),
 		require(writes.Interval >= 10*time.Millisecond, "writes: interval must be at least 10ms"),
-		require(writes.Jitter >= 0 && writes.Preload >= 0, "writes: jitter and preload must not be negative"),
+		require(writes.Jitter >= 0 && writes.Preload >= 0 && writes.ClockSkew >= 0, "writes: jitter, preload and clock_skew must not be negative"),
 		require(isShare(writes.GzipShare) && isShare(orders.OpenShare) && isShare(orders.HotShare) && isShare(hot.Share) &&
 			isShare(outage.Plants) && isShare(w.Dashboards.PreparedShare) && isShare(w.Dashboards.RoundShare), "a share must be from 0 to 1"),
-		require(outage.Plants == 0 || outage.Length > 0 && outage.Every > outage.Length && outage.CatchUp > 1,
-			"outage: every must exceed length, and catch_up must exceed 1"),
+		require(outage.Plants == 0 || outage.Length > 0 && outage.Every > outage.Length && (outage.CatchUp == 0 || outage.CatchUp > 1),
+			"outage: every must exceed length, and catch_up must be 0 or exceed 1"),
 		require(orders.PerDevice >= 0 && orders.ChangesPerSecond >= 0, "work_orders: per_device and changes_per_second must not be negative"),
 		require(hot.Devices > 0 && hot.WriteFactor > 0, "hot_spot: devices and write_factor must be positive"),
 		require(hot.JumpEvery >= time.Second, "hot_spot: jump_every must be at least 1s"),

@@ -74,16 +74,33 @@ type Writes struct {
 	Interval          time.Duration `toml:"interval"`
 	GzipShare         float64       `toml:"gzip_share"`
 	Preload           time.Duration `toml:"preload"`
+	// ReadingsPerRequest is about the most that a gateway which is behind puts in one request.
+	ReadingsPerRequest int `toml:"readings_per_request"`
+	// In ScatteredShare of the plants, a gateway's devices lie all over the plant, in no order.
+	ScatteredShare float64 `toml:"scattered_share"`
+	// RoundShare of the gateways flush when their clock shows a multiple of Interval.
+	RoundShare float64 `toml:"round_share"`
+	// CopyShare and InsertShare of the gateways write by SQL, and the rest by line protocol.
+	CopyShare   float64 `toml:"copy_share"`
+	InsertShare float64 `toml:"insert_share"`
+	// SkewedShare of the gateways have a clock that is off by up to ClockSkew, either way.
+	SkewedShare float64       `toml:"skewed_share"`
+	ClockSkew   time.Duration `toml:"clock_skew"`
+	// ResendShare of the requests are sent a second time, as if the reply had been lost.
+	ResendShare float64 `toml:"resend_share"`
 }
 
 // Outage makes some plants fall silent and then send their backlog.
 type Outage struct {
 	// Plants is the share of plants that are affected; 0 means no outage.
 	Plants float64 `toml:"plants"`
+	// From is when the first outage starts, counted from the start of measuring. It may be negative.
+	From time.Duration `toml:"from"`
 	// Every is the time from one outage's start to the next one's.
 	Every  time.Duration `toml:"every"`
 	Length time.Duration `toml:"length"`
-	// CatchUp is how many times its usual rate a gateway sends its backlog at.
+	// CatchUp is how many times its usual rate a gateway sends its backlog at. At 0, it
+	// sends as fast as the store takes it.
 	CatchUp int `toml:"catch_up"`
 }
 
@@ -93,6 +110,9 @@ type WorkOrders struct {
 	OpenShare        float64 `toml:"open_share"`
 	ChangesPerSecond float64 `toml:"changes_per_second"`
 	HotShare         float64 `toml:"hot_share"`
+	// Queued draws hot devices by their popularity, and makes a change wait for the earlier ones
+	// to its device. Otherwise a device that is busy is passed over.
+	Queued bool `toml:"queued"`
 }
 
 // HotSpot describes the devices that draw most of the queries.
