@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,8 +21,8 @@ import (
 
 type importFlags struct {
 	importer.Options
-	names                                         map[string]*string
-	zone, dateOrder, decimal, precision, encoding string
+	names                              map[string]*string
+	zone, decimal, precision, encoding string
 }
 
 func newImportCommand() *cobra.Command {
@@ -40,7 +41,7 @@ column for each sensor. It exits with 1 if anything was not saved.`,
 	}
 	command.RunE = addTargetFlags(command).run(f.run)
 	flags := command.Flags()
-	flags.StringVar(&f.Table, "table", "readings", "table that CSV files go to")
+	flags.StringVar(&f.Table, "table", importer.DefaultTable, "table that CSV files go to")
 	for _, name := range []string{"plant", "line", "device", "sensor"} {
 		f.names[name] = flags.String(name, "", "the "+name+" of every row, if the file has no such column")
 	}
@@ -48,7 +49,10 @@ column for each sensor. It exits with 1 if anything was not saved.`,
 	flags.StringToStringVar(&f.Columns, "column", nil, "COLUMN=HEADING, where the file has another name for a column")
 	flags.StringVar(&f.RowNumber, "row-number", "", "column that gets each row's number, such as an id")
 	flags.StringVar(&f.zone, "time-zone", "", "zone of times that name none, such as UTC or Europe/Berlin")
-	flags.StringVar(&f.dateOrder, "date-order", "", "dmy or mdy, for dates such as 01/02/2024")
+	flags.StringVar((*string)(&f.DateOrder), "date-order", "", "dmy, mdy or ymd, for dates such as 01/02/24")
+	flags.StringVar((*string)(&f.RepeatedHour), "repeated-hour", "", "first or second, for times that the clocks show twice, if the order of the rows does not say")
+	flags.StringSliceVar(&f.SensorColumns, "sensor-columns", nil, "headings of the columns that are sensors; the others are left out")
+	flags.StringSliceVar(&f.Ignore, "ignore", nil, "headings of columns to leave out")
 	flags.StringVar(&f.decimal, "decimal", "", "point or comma, for numbers such as 1,234")
 	flags.StringVar(&f.precision, "precision", "ns", "unit of line protocol's timestamps: ns, us, ms or s")
 	flags.StringVar(&f.encoding, "encoding", "", "encoding of a file that is not UTF-8, such as windows-1252")
@@ -63,8 +67,11 @@ func (f *importFlags) parse() (err error) {
 		}
 	}
 	var known bool
-	if f.DateOrder, known = map[string]importer.DateOrder{"": importer.UnknownOrder, "dmy": importer.DayFirst, "mdy": importer.MonthFirst}[f.dateOrder]; !known {
-		return fmt.Errorf("--date-order is dmy or mdy, not %q", f.dateOrder)
+	if !slices.Contains([]importer.DateOrder{importer.UnknownOrder, importer.DayFirst, importer.MonthFirst, importer.YearFirst}, f.DateOrder) {
+		return fmt.Errorf("--date-order is dmy, mdy or ymd, not %q", f.DateOrder)
+	}
+	if !slices.Contains([]importer.RepeatedHour{importer.UnknownHour, importer.FirstHour, importer.SecondHour}, f.RepeatedHour) {
+		return fmt.Errorf("--repeated-hour is first or second, not %q", f.RepeatedHour)
 	}
 	if f.Decimal, known = map[string]byte{"": 0, "point": '.', "comma": ','}[f.decimal]; !known {
 		return fmt.Errorf("--decimal is point or comma, not %q", f.decimal)
@@ -101,6 +108,9 @@ func (f *importFlags) run(command *cobra.Command, target client.Target, paths []
 	for _, line := range append(report.Notes, report.Problems...) {
 		command.PrintErrln(line)
 	}
+	if report.Repeated > 0 {
+		command.PrintErrf("%d more had the sensor, time and value of another reading, and are stored once\n", report.Repeated)
+	}
 	command.PrintErrf("took %v\n", time.Since(started).Round(time.Millisecond))
 	fmt.Fprintf(command.OutOrStdout(), "%d saved, %d rejected, %d malformed\n", report.Saved, report.Rejected, report.Malformed)
 	switch err = cmp.Or(err, finishErr); {
@@ -108,6 +118,8 @@ func (f *importFlags) run(command *cobra.Command, target client.Target, paths []
 		return errors.New("interrupted; more may have been saved than was counted, and readings can safely be imported again")
 	case err == nil && report.Rejected > 0:
 		return errors.New("some readings were late, in conflict or in the future; rejected_readings has them, with the reasons")
+	case err == nil && report.Repeated > 0 && report.TimesRounded:
+		return errors.New("times are stored in microseconds, and readings that are closer together than that were not kept apart")
 	case err == nil && report.Malformed > 0:
 		return errors.New("some of the input could not be read; the rest was saved")
 	}

@@ -19,18 +19,6 @@ import (
 	"shoal/internal/client"
 )
 
-// maxTitleRows is how far down a file its header may be.
-const maxTitleRows = 50
-
-// sheet is a CSV file whose header has been found.
-type sheet struct {
-	delimiter  rune
-	headerLine int
-	headings   []string
-	// sample holds the first rows under the header.
-	sample [][]string
-}
-
 func newCSVReader(text io.Reader, delimiter rune) *csv.Reader {
 	reader := csv.NewReader(text)
 	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
@@ -54,7 +42,7 @@ func (im *Importer) loadCSV(ctx context.Context, table client.Definition, sample
 		return err
 	}
 	s := findSheet(sample, wanted)
-	if s == nil {
+	if s == nil || table.Kind != client.SeriesTable && !slices.ContainsFunc(wanted, func(h headings) bool { return h.find(s.headings) >= 0 }) {
 		return fmt.Errorf("no row near the top names a column of %s; add a header, or name the file's columns with --column, as in --column %s=Heading",
 			table.Name, columns[min(timeColumn, len(columns)-1)].Name)
 	}
@@ -97,7 +85,7 @@ func (s *sheet) readRows(text []byte, linesBefore int, found *problems, take fun
 		}
 		line, _ := reader.FieldPos(0)
 		switch line, cells = linesBefore+line, tidy(cells); {
-		case line <= s.headerLine || len(cells) == 0 || slices.Equal(cells, s.headings):
+		case line <= s.headerLine || len(cells) == 0 || s.isHeader(cells):
 		case len(cells) > len(s.headings):
 			found.add(line, fmt.Sprintf("the row has %d cells, and the header has %d", len(cells), len(s.headings)))
 		default:
@@ -148,58 +136,6 @@ func tidy(cells []string) []string {
 	return cells
 }
 
-func (s *sheet) padded(cells []string) []string {
-	for len(cells) < len(s.headings) {
-		cells = append(cells, "")
-	}
-	return cells
-}
-
-// findSheet takes as the header the row, under any delimiter, that names the most of the
-// wanted columns, and of those the widest. It returns nil if no row names any.
-func findSheet(sample []byte, wanted []headings) *sheet {
-	var best *sheet
-	bestNamed := 0
-	for _, delimiter := range ",;\t|" {
-		reader := newCSVReader(bytes.NewReader(sample), delimiter)
-		for row := 0; ; row++ {
-			cells, err := reader.Read()
-			if errors.Is(err, io.EOF) || row >= maxTitleRows && (best == nil || best.delimiter != delimiter) {
-				break
-			}
-			if cells = tidy(cells); err != nil || len(cells) == 0 {
-				continue
-			}
-			named := 0
-			for i := 0; i < len(wanted) && row < maxTitleRows; i++ {
-				if wanted[i].find(cells) >= 0 {
-					named++
-				}
-			}
-			if named > bestNamed || named > 0 && named == bestNamed && len(cells) > len(best.headings) {
-				line, _ := reader.FieldPos(0)
-				best, bestNamed = &sheet{delimiter: delimiter, headerLine: line, headings: cells}, named
-			} else if best != nil && best.delimiter == delimiter && len(cells) <= len(best.headings) && !slices.Equal(cells, best.headings) {
-				best.sample = append(best.sample, best.padded(cells))
-			}
-		}
-	}
-	return best
-}
-
-// cells returns the sample's cells in some columns, leaving out those that are empty.
-func (s *sheet) cells(columns ...int) []string {
-	var cells []string
-	for _, row := range s.sample {
-		for _, column := range columns {
-			if !isMissing(row[column]) {
-				cells = append(cells, row[column])
-			}
-		}
-	}
-	return cells
-}
-
 // headings is the names that a file may give to one column, best first.
 type headings []string
 
@@ -212,6 +148,9 @@ func (h headings) find(header []string) int {
 	}
 	return -1
 }
+
+// holds reports whether a heading is one of h.
+func (h headings) holds(heading string) bool { return h.find([]string{heading}) >= 0 }
 
 // plain drops a heading's case, spaces and punctuation.
 func plain(heading string) string {

@@ -29,6 +29,9 @@ import (
 // sampleBytes is how much of a file's start decides its dialect.
 const sampleBytes = 1 << 20
 
+// DefaultTable is where CSV goes unless the user names another table.
+const DefaultTable = "readings"
+
 // Options settles what a file does not say itself.
 type Options struct {
 	// Table is where CSV goes. Line protocol names its own tables.
@@ -37,11 +40,14 @@ type Options struct {
 	Constants map[string]string
 	// Columns maps a table's column to the file's heading for it.
 	Columns map[string]string
+	// SensorColumns, if set, lists the headings that are sensors. Ignore lists some to leave out.
+	SensorColumns, Ignore []string
 	// RowNumber names a column that gets each row's number.
 	RowNumber string
 	// Zone is that of times that name none. It is nil if the user gave none.
-	Zone      *types.Zone
-	DateOrder DateOrder
+	Zone         *types.Zone
+	DateOrder    DateOrder
+	RepeatedHour RepeatedHour
 	// Decimal is the decimal mark, or 0 to work it out.
 	Decimal   byte
 	Precision ingest.Precision
@@ -56,6 +62,10 @@ type Report struct {
 	Saved int64
 	// Rejected counts the readings that went to their table's rejected readings.
 	Rejected int64
+	// Repeated counts the readings that had the time and value of an earlier one, and so were
+	// not sent. If TimesRounded, their times may have differed by under a microsecond.
+	Repeated     int64
+	TimesRounded bool
 	// Malformed counts the rows and cells that could not be read. Problems names the first.
 	Malformed int64
 	Problems  []string
@@ -94,7 +104,7 @@ func (p *problems) merge(later problems) {
 
 // New connects to a cluster.
 func New(ctx context.Context, target client.Target, options Options) (*Importer, error) {
-	im := &Importer{target: target, options: options, sender: &sender{target: target, streams: make([]share, max(1, options.Streams))}}
+	im := &Importer{target: target, options: options, sender: &sender{target: target, repeatedHour: options.RepeatedHour, streams: make([]share, max(1, options.Streams))}}
 	return im, target.With(ctx, 0, func(connection *pgx.Conn) (err error) {
 		im.definitions, err = client.Definitions(ctx, connection)
 		return err
@@ -146,6 +156,12 @@ func (im *Importer) load(ctx context.Context, file io.Reader) error {
 		return errors.New("the file is empty")
 	}
 	if lineProtocolLine.Match(sample[:min(len(sample), sampleBytes/16)]) {
+		if len(im.options.Columns)+len(im.options.SensorColumns)+len(im.options.Ignore) > 0 || im.options.Table != DefaultTable {
+			return errors.New("this is line protocol, which names its own tables and has plant, line and device tags; --table, --column, --sensor-columns and --ignore are only for CSV")
+		}
+		if len(im.options.Constants) > 0 {
+			im.note("line protocol names its own sensors, so --plant, --line, --device, --sensor and --set were not applied")
+		}
 		return im.loadLineProtocol(ctx, text)
 	}
 	i := slices.IndexFunc(im.definitions, func(d client.Definition) bool { return d.Name == im.options.Table })
@@ -169,6 +185,7 @@ func (im *Importer) Finish(ctx context.Context) (Report, error) {
 	err := im.sender.finish(ctx)
 	im.report.Saved += im.sender.saved.Load()
 	im.report.Rejected += im.sender.rejected.Load()
+	im.report.Repeated += im.sender.repeated.Load()
 	return im.report, err
 }
 

@@ -2,6 +2,7 @@ package importer_test
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"fmt"
 	"strings"
@@ -27,10 +28,7 @@ func load(t *testing.T, cluster *nodetest.Cluster, file string, options importer
 	}
 	loadErr := loader.Load(t.Context(), "file", strings.NewReader(file))
 	report, err := loader.Finish(t.Context())
-	if err != nil {
-		t.Fatal(err)
-	}
-	return report, loadErr
+	return report, cmp.Or(loadErr, err)
 }
 
 func forDevice(device string) importer.Options {
@@ -84,7 +82,7 @@ func TestAmbiguousFileNamesTheFlagAndSavesNothing(t *testing.T) {
 		"--time-zone":  "time,flow\n2024-01-02 10:00,1\n",
 		"--decimal":    "time;flow\n2024-01-02T10:00:00Z;1,234\n",
 		"--encoding":   "time,Durchflu\xdf\n2024-01-02T10:00:00Z,1\n",
-		"--column":     "Zeit,flow\n2024-01-02T10:00:00Z,1\n",
+		"--column":     "flow,Zeit\n1,2024-01-02T10:00:00Z\n",
 	} {
 		options := forDevice("d")
 		options.Zone = nil
@@ -135,10 +133,10 @@ func TestLongFileKeepsItsRowsAndLineNumbers(t *testing.T) {
 
 func TestBadRowsCostOnlyThemselves(t *testing.T) {
 	cluster := nodetest.Start(t, 1)
-	report, err := load(t, cluster, "time,a,b\n2024-01-01,1,2\nyesterday,3,4\n2024-01-02,NaN,5\n2024-01-03,1,2,3\n2024-01-04,\"7,8\n2024-01-01,9,2\n", forDevice("d"))
+	report, err := load(t, cluster, "time,a,b\n2024-01-01,1,2\nyesterday,3,4\n2024-01-02,Inf,5\n2024-01-03,1,2,3\n2024-01-04,\"7,8\n2024-01-01,9,2\n", forDevice("d"))
 	problems := strings.Join(report.Problems, "\n")
-	if err != nil || report.Saved != 4 || report.Rejected != 1 || report.Malformed != 4 ||
-		!strings.Contains(problems, `line 3: "yesterday" is not a time`) || !strings.Contains(problems, `line 4: a: "NaN"`) || !strings.Contains(problems, "line 5") {
+	if err != nil || report.Saved != 3 || report.Repeated != 1 || report.Rejected != 1 || report.Malformed != 4 ||
+		!strings.Contains(problems, `line 3: "yesterday" is not a time`) || !strings.Contains(problems, `line 4: a: "Inf"`) || !strings.Contains(problems, "line 5") {
 		t.Errorf("readings: got %+v, %v", report, err)
 	}
 

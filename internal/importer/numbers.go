@@ -3,6 +3,7 @@ package importer
 import (
 	"fmt"
 	"math"
+	"math/big"
 	"regexp"
 	"strconv"
 	"strings"
@@ -14,7 +15,7 @@ func isMissing(cell string) bool {
 		return false
 	}
 	switch strings.ToLower(cell) {
-	case "", "-", "na", "n/a", "#n/a", "null", "none":
+	case "", "-", "na", "n/a", "#n/a", "null", "none", "nan":
 		return true
 	}
 	return false
@@ -96,6 +97,17 @@ func (n numberReader) read(cell string) (float64, error) {
 		return 0, nil
 	}
 	return 0, fmt.Errorf("%q is not a finite number", cell)
+}
+
+// checkExact fails for a whole number that is too long for a float64, such as a serial number.
+func checkExact(cell string, value float64) error {
+	if math.Abs(value) < 1<<53 {
+		return nil
+	}
+	if whole, isWhole := new(big.Int).SetString(cell, 10); isWhole && new(big.Float).SetInt(whole).Cmp(big.NewFloat(value)) != 0 {
+		return fmt.Errorf("%s cannot be stored exactly; the nearest number is %.0f", cell, value)
+	}
+	return nil
 }
 
 func looksNumeric(cell string) bool {

@@ -33,11 +33,12 @@ type rowsLoader struct {
 
 // field makes one column's values.
 type field struct {
-	name     string
-	dataType types.Type
-	text     func(cells []string) string
-	times    *timeReader
-	numbers  numberReader
+	name         string
+	dataType     types.Type
+	text         func(cells []string) string
+	times        *timeReader
+	numbers      numberReader
+	repeatedHour RepeatedHour
 }
 
 type pendingRow struct {
@@ -54,7 +55,7 @@ func (im *Importer) newRowsLoader(s *sheet, columns []pgconn.FieldDescription, w
 		if err != nil {
 			return nil, err
 		}
-		f := field{name: column.Name, dataType: types.Type(column.DataTypeOID)}
+		f := field{name: column.Name, dataType: types.Type(column.DataTypeOID), repeatedHour: im.options.RepeatedHour}
 		constant, given := im.options.Constants[column.Name]
 		sample := []string{constant}
 		switch {
@@ -101,7 +102,7 @@ func (f *field) encode(cells []string) (encoded []byte, err error) {
 		return nil, nil
 	case f.times != nil:
 		var at int64
-		if at, err = f.times.read(text); f.dataType == types.Date {
+		if at, err = f.readTime(text); f.dataType == types.Date {
 			days, _ := types.FloorDivide(at, types.Day)
 			value = types.NewDate(days)
 		} else {
@@ -116,6 +117,14 @@ func (f *field) encode(cells []string) (encoded []byte, err error) {
 		return nil, fmt.Errorf("%s: %w", f.name, err)
 	}
 	return types.AppendBinary([]byte{}, f.dataType, value), nil
+}
+
+func (f *field) readTime(text string) (int64, error) {
+	read, err := f.times.read(text)
+	if err != nil {
+		return 0, err
+	}
+	return f.repeatedHour.settle(read)
 }
 
 func (l *rowsLoader) load(ctx context.Context, s *sheet, text io.Reader) error {

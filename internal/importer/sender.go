@@ -34,6 +34,8 @@ type hand struct {
 	// keys holds each reading's key, up to its keyEnd.
 	keys     []byte
 	readings []keyedPoint
+	// repeats marks the readings whose time the clocks showed twice.
+	repeats []repeated
 }
 
 type keyedPoint struct {
@@ -44,32 +46,40 @@ type keyedPoint struct {
 func (d *dealt) reset(streams int) {
 	d.hands, d.count = slices.Grow(d.hands[:0], streams)[:streams], 0
 	for i, h := range d.hands {
-		d.hands[i] = hand{h.keys[:0], h.readings[:0]}
+		d.hands[i] = hand{h.keys[:0], h.readings[:0], h.repeats[:0]}
 	}
 }
 
 // add keeps none of the strings.
 func (d *dealt) add(table string, sensor client.Sensor, point client.Point) {
+	d.addAt(table, sensor, moment{at: point.Time}, point.Value)
+}
+
+func (d *dealt) addAt(table string, sensor client.Sensor, when moment, value float64) {
 	d.key = append(append(d.key[:0], table...), separator...)
 	for _, name := range sensor[:sensorColumn] {
 		d.key = append(append(d.key, name...), separator...)
 	}
 	h := &d.hands[crc32.ChecksumIEEE(d.key)%uint32(len(d.hands))]
 	h.keys = append(append(h.keys, d.key...), sensor[sensorColumn]...)
-	h.readings = append(h.readings, keyedPoint{len(h.keys), point})
+	if when.repeat != 0 {
+		h.repeats = append(h.repeats, repeated{len(h.readings), when.repeat})
+	}
+	h.readings = append(h.readings, keyedPoint{len(h.keys), client.Point{Time: when.at, Value: value}})
 	d.count++
 }
 
 // sender saves one batch of readings while the next is being read. Batches are saved one
 // after the other, so a sensor's readings stay in order.
 type sender struct {
-	target client.Target
+	target       client.Target
+	repeatedHour RepeatedHour
 	// streams holds each connection's share of the batch being filled.
 	streams []share
 	held    int
 
-	sending         errgroup.Group
-	saved, rejected atomic.Int64
+	sending                   errgroup.Group
+	saved, rejected, repeated atomic.Int64
 }
 
 // share is readings by sensor.
@@ -82,8 +92,9 @@ type share struct {
 }
 
 type keyedSeries struct {
-	key    string
-	points []client.Point
+	key     string
+	points  []client.Point
+	repeats []repeated
 }
 
 // add holds the readings of some blocks, and keeps none of their memory.
@@ -103,16 +114,19 @@ func (s *sender) add(ctx context.Context, blocks []*dealt) error {
 		s.held += b.count
 	}
 	if s.held >= SortedReadings {
-		return s.flush(ctx)
+		return s.flush(ctx, false)
 	}
 	return nil
 }
 
 func (s *share) add(h hand) {
 	start := 0
-	for _, reading := range h.readings {
+	for i, reading := range h.readings {
 		s.last = s.find(h.keys[start:reading.keyEnd])
 		series := &s.series[s.last]
+		if len(h.repeats) > 0 && h.repeats[0].position == i {
+			series.repeats, h.repeats = append(series.repeats, repeated{len(series.points), h.repeats[0].repeat}), h.repeats[1:]
+		}
 		series.points, start = append(series.points, reading.Point), reading.keyEnd
 	}
 }
@@ -134,15 +148,29 @@ func (s *share) find(key []byte) int {
 	return len(s.series) - 1
 }
 
-func (s *sender) flush(ctx context.Context) error {
+// flush starts to send what is held. None of it is sent if a time is in doubt.
+func (s *sender) flush(ctx context.Context, ended bool) error {
 	streams := s.streams
 	s.streams, s.held = make([]share, len(streams)), 0
 	if err := s.sending.Wait(); err != nil {
 		return err
 	}
 	for nth, own := range streams {
+		for i := range own.series {
+			open, err := own.series[i].settleRepeats(s.repeatedHour, ended)
+			if err != nil {
+				s.streams = make([]share, len(streams))
+				return err
+			}
+			if next := &s.streams[nth]; len(open.points) > 0 {
+				position := next.find([]byte(open.key))
+				next.series[position] = open
+			}
+		}
+	}
+	for nth, own := range streams {
 		s.sending.Go(func() error {
-			for table, series := range own.sorted() {
+			for table, series := range own.sorted(&s.repeated) {
 				// Streams start at different places, and so keep different ranges busy.
 				first := len(series) * nth / len(streams)
 				if err := s.send(ctx, nth, table, slices.Concat(series[first:], series[:first])); err != nil {
@@ -156,12 +184,16 @@ func (s *sender) flush(ctx context.Context) error {
 }
 
 // sorted returns each table's series in the cluster's order, which it saves fastest.
-func (s *share) sorted() map[string][]client.Series {
+// It leaves out, and counts, the readings that repeat the one before.
+func (s *share) sorted(repeats *atomic.Int64) map[string][]client.Series {
 	slices.SortFunc(s.series, func(a, b keyedSeries) int { return cmp.Compare(a.key, b.key) })
 	tables := map[string][]client.Series{}
 	for _, each := range s.series {
 		// Of two readings with one time, the first in the file is the one that is kept.
 		slices.SortStableFunc(each.points, client.Point.Compare)
+		held := len(each.points)
+		each.points = slices.Compact(each.points)
+		repeats.Add(int64(held - len(each.points)))
 		names := strings.Split(each.key, separator)
 		tables[names[0]] = append(tables[names[0]], client.Series{Sensor: client.Sensor(names[1:]), Points: each.points})
 	}
@@ -184,7 +216,7 @@ func (s *sender) send(ctx context.Context, nth int, table string, series []clien
 }
 
 func (s *sender) finish(ctx context.Context) error {
-	if err := s.flush(ctx); err != nil {
+	if err := s.flush(ctx, true); err != nil {
 		return err
 	}
 	return s.sending.Wait()

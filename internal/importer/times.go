@@ -6,105 +6,128 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"time"
 
 	"shoal/internal/types"
 )
 
-// DateOrder says how to read a date such as 01/02/2024.
-type DateOrder uint8
-
-// The orders. With UnknownOrder, the file has to show which it uses.
-const (
-	UnknownOrder DateOrder = iota
-	DayFirst
-	MonthFirst
-)
-
 var (
-	// yearLast matches two small numbers and a year, and keeps what follows.
-	yearLast = regexp.MustCompile(`^(\d{1,2})([./-]) ?(\d{1,2})[./-] ?(\d{4}|\d\d)\b,?(.*)$`)
-	// unixTime matches seconds from 1973 on, or the same in ms, µs or ns.
+	// unixTime matches seconds, or the same in ms, µs or ns.
 	unixTime = regexp.MustCompile(`^(\d{9,10})((?:\d{3}){0,3})(?:[.,](\d*))?$`)
-	// compactTime matches 202403131000, with or without seconds. As Unix
-	// milliseconds, that would be in 1976.
-	compactTime   = regexp.MustCompile(`^((?:19|20)\d\d)(\d\d)(\d\d)(\d\d)(\d\d)(\d\d)?$`)
-	commaFraction = regexp.MustCompile(`(:\d\d),(\d)`)
+	// longCompact matches 2024031310, with or without minutes, seconds and milliseconds.
+	longCompact = regexp.MustCompile(`^((?:19[7-9]|20\d)\d)(0[1-9]|1[0-2])([0-2]\d|3[01])[ T_]?([01]\d|2[0-3])(?:([0-5]\d)(?:([0-5]\d)\.?(\d{3})?)?)?$`)
+	// spreadsheetDay matches the years from 1982 to 2064.
+	spreadsheetDay = regexp.MustCompile(`^[345]\d{4}([.,]\d+)?$`)
+	commaFraction  = regexp.MustCompile(`(:\d\d),(\d)`)
+	// finerThanMicros matches a time whose digits go past what is stored.
+	finerThanMicros = regexp.MustCompile(`[.,]\d{6}0*[1-9]|^\d{16}0{0,2}[1-9]\d{0,2}$`)
+	timeOfDay       = regexp.MustCompile(`^\d{1,2}:\d\d(:\d\d([.,]\d+)?)?( ?[AaPp][Mm])?$`)
 )
+
+// moment is what a cell's time means, in Unix microseconds.
+type moment struct {
+	at int64
+	// repeat is how much earlier the zone's clocks showed the same time, or 0.
+	repeat int64
+}
 
 // timeReader reads the times of one column.
 type timeReader struct {
 	// zone is nil if every time must name its own.
-	zone  *types.Zone
-	order DateOrder
+	zone   *types.Zone
+	orders []DateOrder
+	// unix says that a cell of digits is a Unix time, and no date written without separators.
+	unix bool
 	// Rows often repeat the time of the one before.
 	lastText string
-	lastTime int64
+	last     moment
+	// The zone's offset is the same within a day of any time from steadyFrom to steadyUntil.
+	steadyFrom, steadyUntil int64
 }
 
 // newTimeReader fails if the sample's times could be read in two ways.
 func newTimeReader(sample []string, options *Options) (*timeReader, error) {
-	r := &timeReader{zone: options.Zone, order: options.DateOrder}
-	ambiguous := ""
+	r := &timeReader{zone: options.Zone, orders: []DateOrder{options.DateOrder}, unix: options.DateOrder == UnknownOrder && areUnixTimes(sample)}
+	if options.DateOrder == UnknownOrder {
+		var dates []shortDate
+		for _, text := range sample {
+			if date, short := parseShortDate(text); short && !r.unix {
+				dates = append(dates, date)
+			}
+		}
+		r.orders = likeliestOrders(dates)
+	}
 	for _, text := range sample {
-		date := yearLast.FindStringSubmatch(text)
-		if date == nil || r.order != UnknownOrder {
-			continue
-		}
-		first, _ := strconv.Atoi(date[1])
-		second, _ := strconv.Atoi(date[3])
-		switch {
-		case second > 12:
-			r.order = MonthFirst
-		case first > 12 || date[2] == ".":
-			r.order = DayFirst
-		case first != second:
-			ambiguous = text
-		}
-	}
-	if r.order == UnknownOrder && ambiguous != "" {
-		return nil, orderError(ambiguous)
-	}
-	for _, text := range sample[:min(len(sample), maxTitleRows)] {
-		if _, err := r.read(text); errors.Is(err, errNoZone) {
+		if _, err := r.read(text); errors.As(err, new(doubt)) {
 			return nil, err
 		}
 	}
 	return r, nil
 }
 
-// spreadsheetDay matches the years from 1982 to 2064.
-var spreadsheetDay = regexp.MustCompile(`^[345]\d{4}([.,]\d+)?$`)
-
-var errNoZone = errors.New("names no time zone; say which it is in, as in --time-zone UTC or --time-zone Europe/Berlin")
-
-func orderError(text string) error {
-	return fmt.Errorf("%q could have the day or the month first; say which with --date-order dmy or --date-order mdy", text)
+// areUnixTimes reports whether most of the cells that are numbers make better Unix times
+// than dates. Twelve digits are Unix milliseconds only before September 2001, and ten
+// that are a Unix time in the future are an hour or a minute written without separators.
+func areUnixTimes(sample []string) bool {
+	lead := 0
+	for _, text := range sample {
+		number := unixTime.FindStringSubmatch(text)
+		if number == nil {
+			continue
+		}
+		seconds, _ := strconv.ParseInt(number[1], 10, 64)
+		date, short := parseShortDate(text)
+		isDate := longCompact.MatchString(text) || short && len(date.plausibleOrders()) > 0
+		if isDate && (len(text) == 12 || !hasCome(time.Unix(seconds, 0))) {
+			lead--
+		} else {
+			lead++
+		}
+	}
+	return lead > 0
 }
 
-// read returns a time in Unix microseconds.
-func (r *timeReader) read(text string) (int64, error) {
+// looksLikeTime reports whether a cell is a time under some choice of flags. A number
+// counts only if it would be one of this century that has come.
+func looksLikeTime(text string) bool {
+	reader, err := newTimeReader([]string{text}, &Options{Zone: types.FixedZone(0)})
+	if err != nil {
+		return !looksNumeric(text)
+	}
+	read, err := reader.read(text)
+	day := time.UnixMicro(read.at)
+	return err == nil && (!looksNumeric(text) || len(text) >= 8 && day.Year() >= 2000 && hasCome(day))
+}
+
+func (r *timeReader) read(text string) (moment, error) {
 	if text == r.lastText && text != "" {
-		return r.lastTime, nil
+		return r.last, nil
 	}
-	at, err := r.parse(text)
+	read, err := r.parse(text)
 	if err == nil {
-		r.lastText, r.lastTime = text, at
+		r.lastText, r.last = text, read
 	}
-	return at, err
+	return read, err
 }
 
-func (r *timeReader) parse(text string) (int64, error) {
+func (r *timeReader) parse(text string) (moment, error) {
 	spelled := text
 	if isISO := len(text) >= 10 && text[4] == '-' && text[7] == '-'; !isISO {
 		var err error
-		if part := compactTime.FindStringSubmatch(text); part != nil {
-			spelled = strings.Join(part[1:4], "-") + " " + strings.TrimSuffix(strings.Join(part[4:], ":"), ":")
-		} else if number := unixTime.FindStringSubmatch(text); number != nil {
-			return strconv.ParseInt(number[1]+(number[2] + number[3] + "000000")[:6], 10, 64)
-		} else if spreadsheetDay.MatchString(text) {
-			return 0, fmt.Errorf("%q looks like a spreadsheet's count of days; format the column as a date, and export it again", text)
-		} else if spelled, err = r.putYearFirst(text); err != nil {
-			return 0, err
+		number, compact := unixTime.FindStringSubmatch(text), longCompact.FindStringSubmatch(text)
+		date, short := parseShortDate(text)
+		switch {
+		case number != nil && (r.unix || compact == nil && !short):
+			at, err := strconv.ParseInt(number[1]+(number[2] + number[3] + "000000")[:6], 10, 64)
+			return moment{at: at}, err
+		case compact != nil && (!short || len(r.orders) > 1 || !r.readsAs(date)):
+			spelled = fmt.Sprintf("%s-%s-%s %s:%02s:%02s.%03s", compact[1], compact[2], compact[3], compact[4], compact[5], compact[6], compact[7])
+		case spreadsheetDay.MatchString(text):
+			return moment{}, fmt.Errorf("%q looks like a spreadsheet's count of days; format the column as a date, and export it again", text)
+		case short:
+			if spelled, err = date.spell(text, r.orders); err != nil {
+				return moment{}, err
+			}
 		}
 	}
 	if strings.Contains(spelled, ",") {
@@ -112,32 +135,42 @@ func (r *timeReader) parse(text string) (int64, error) {
 	}
 	value, err := types.ParseText(types.Timestamptz, spelled, r.zone)
 	if err != nil || !strings.ContainsAny(text, "0123456789") {
-		return 0, fmt.Errorf("%q is not a time", text)
+		return moment{}, fmt.Errorf("%q is not a time", text)
 	}
-	if r.zone == nil && !strings.HasSuffix(spelled, "Z") {
-		// A time that names its zone means the same wherever it is read.
-		if elsewhere, _ := types.ParseText(types.Timestamptz, spelled, types.FixedZone(types.Hour)); elsewhere != value {
-			return 0, fmt.Errorf("%q %w", text, errNoZone)
-		}
+	if strings.HasSuffix(spelled, "Z") || r.zone != nil && r.isSteady(value.Int()) {
+		return moment{at: value.Int()}, nil
 	}
-	return value.Int(), nil
+	return r.place(text, spelled, value.Int())
 }
 
-func (r *timeReader) putYearFirst(text string) (string, error) {
-	date := yearLast.FindStringSubmatch(text)
-	if date == nil {
-		return text, nil
+func (r *timeReader) readsAs(date shortDate) bool {
+	_, valid := date.day(r.orders[0])
+	return valid
+}
+
+// isSteady reports whether the zone's clocks do not change within a day of at.
+func (r *timeReader) isSteady(at int64) bool {
+	if at < r.steadyFrom || at >= r.steadyUntil {
+		_, until := r.zone.Period(at - types.Day)
+		r.steadyFrom, r.steadyUntil = at, until-types.Day
 	}
-	day, month, year := date[1], date[3], date[4]
-	if r.order == UnknownOrder && strings.TrimLeft(day, "0") != strings.TrimLeft(month, "0") {
-		return "", orderError(text)
+	return at < r.steadyUntil
+}
+
+// place checks a time whose meaning may depend on a zone that is unknown, or whose clocks are changing.
+func (r *timeReader) place(text, spelled string, at int64) (moment, error) {
+	shown, _ := types.ParseText(types.Timestamptz, spelled, types.FixedZone(0))
+	elsewhere, _ := types.ParseText(types.Timestamptz, spelled, types.FixedZone(types.Hour))
+	switch wall := shown.Int(); {
+	case elsewhere == shown: // It names its zone.
+	case r.zone == nil:
+		return moment{}, doubt{fmt.Errorf("%q names no time zone; say which it is in, as in --time-zone UTC or --time-zone Europe/Berlin", text)}
+	case r.zone.ToLocal(at) != wall:
+		return moment{}, doubt{fmt.Errorf("the clocks of %s skip %q; if the file's clock ignores summer time, give its offset, as in --time-zone Etc/GMT-1 for UTC+1", r.zone.Name(), text)}
+	default:
+		if earlier := wall - r.zone.Offset(at-types.Day); r.zone.ToLocal(earlier) == wall {
+			return moment{at, at - earlier}, nil
+		}
 	}
-	if r.order == MonthFirst {
-		day, month = month, day
-	}
-	if len(year) == 2 {
-		// As in PostgreSQL, two digits mean 1970 to 2069.
-		year = map[bool]string{true: "19", false: "20"}[year >= "70"] + year
-	}
-	return year + "-" + month + "-" + day + date[5], nil
+	return moment{at: at}, nil
 }
