@@ -57,6 +57,9 @@ func AppendBinary(dst []byte, t Type, v Value) []byte {
 		if t == Char && v.text == "" {
 			return append(dst, 0)
 		}
+		if t == UUID {
+			return appendBinaryUUID(dst, v)
+		}
 		return append(dst, v.text...)
 	}
 }
@@ -163,6 +166,11 @@ func readBinary(r *wire.Reader, t Type) (Value, error) {
 	case KindArray:
 		return readBinaryArray(r, t.Elem())
 	case KindText:
+		if t == UUID {
+			var data [UUIDBytes]byte
+			copy(data[:], r.Take(UUIDBytes))
+			return NewUUID(data), nil
+		}
 		text := string(r.Take(r.Len()))
 		if t == Bytea {
 			return NewText(text), nil

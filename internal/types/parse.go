@@ -38,6 +38,9 @@ func ParseText(t Type, input string, zone *Zone) (Value, error) {
 		if t == Bytea {
 			return parseBytea(input)
 		}
+		if t == UUID {
+			return parseUUID(input)
+		}
 		return parseString(t, input)
 	case KindArray:
 		return parseArray(t.Elem(), input, zone)

@@ -38,6 +38,7 @@ const (
 	Regclass     Type = 2205
 	Regtype      Type = 2206
 	Void         Type = 2278
+	UUID         Type = 2950
 	Regnamespace Type = 4089
 )
 
@@ -65,6 +66,7 @@ const (
 	NumericArray      Type = 1231
 	RegclassArray     Type = 2210
 	RegtypeArray      Type = 2211
+	UUIDArray         Type = 2951
 	RegnamespaceArray Type = 4090
 )
 
@@ -135,6 +137,7 @@ var scalars = [...]description{
 	{Void, "void", "void", KindText, 4, PseudoCategory, 0, 0},
 	{AnyElement, "anyelement", "anyelement", KindNull, 4, PseudoCategory, 0, 0},
 	{AnyNonArray, "anynonarray", "anynonarray", KindNull, 4, PseudoCategory, 0, 0},
+	{UUID, "uuid", "uuid", KindText, UUIDBytes, UserCategory, UUIDArray, 0},
 	{Regnamespace, "regnamespace", "regnamespace", KindText, 4, NumberCategory, RegnamespaceArray, 0},
 }
 

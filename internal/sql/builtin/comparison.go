@@ -20,7 +20,7 @@ var (
 func comparisons() []*definition {
 	// Any two types of a family compare with no cast.
 	families := [][]types.Type{
-		integerTypes, floatTypes, {types.Numeric}, {types.Bool}, {types.Text, types.Name}, {types.Char}, {types.Bytea}, {types.OID},
+		integerTypes, floatTypes, {types.Numeric}, {types.Bool}, {types.Text, types.Name}, {types.Char}, {types.Bytea}, {types.UUID}, {types.OID},
 		{types.Date}, {types.Time}, {types.Timestamp}, {types.Timestamptz}, {types.Interval}, {types.AnyArray},
 	}
 	all := []*definition{

@@ -23,6 +23,7 @@ var samples = map[types.Type]string{
 	types.Float4:  "0|1.5|-2.5|0.1|3e38|1e-40|NaN|Infinity",
 	types.Float8:  "0|-0|1|0.5|2.5|-3.5|0.1|59.9999999|1711792800.5|1e300|-1e300|1e-300|NaN|Infinity|-Infinity",
 	types.Numeric: "0|0.000|1|-1|2.5|-0.75|10|0.9999|9999.5|10000|123456.789012|0.00001234|9223372036854775807|-9223372036854775808|1e40|1e-40|NaN|Infinity|-Infinity",
+	types.UUID:    "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11|{0A00-0000000000000000000000000001}",
 	types.Text:    textSamples, types.Name: "|a|UTF8", types.Bpchar: "a |a|", types.Varchar: "a |abc|1", types.Char: "a|b", types.Bytea: `|\x00ff|abc`,
 	types.Date:        "2024-02-29|2024-03-31|1969-12-31|0001-01-01 BC|2000-01-01|infinity|-infinity",
 	types.Time:        "00:00|24:00|13:14:15.678",
