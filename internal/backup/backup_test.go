@@ -164,7 +164,7 @@ func TestBadBackupOrUsedClusterIsRefusedBeforeAnyWrite(t *testing.T) {
 		}
 		_, err := backup.Restore(t.Context(), target, dir, backup.Options{})
 		definitions, _ := client.Definitions(t.Context(), connection)
-		if err == nil || !strings.Contains(err.Error(), cause) || len(definitions) != 4 {
+		if err == nil || !strings.Contains(err.Error(), cause) || len(definitions) != 6 {
 			t.Errorf("want %q, got %v and %d definitions", cause, err, len(definitions))
 		}
 	}

@@ -5,7 +5,7 @@
 package catalog
 
 import (
-	"math"
+	"maps"
 	"slices"
 	"time"
 
@@ -22,6 +22,10 @@ type Catalog struct {
 	Users       map[string]*User
 	Tokens      map[string]*Token
 	Settings    Settings
+	// Retentions has those of the tables in which anything expires, or has expired.
+	Retentions map[TableID]Retention
+	// Events says what the edit under way has done to readings. It is not stored.
+	Events []Event `json:"-"`
 }
 
 // TableID names a table's data. It is never reused.
@@ -52,6 +56,8 @@ type Table struct {
 	// turns away. Its columns are plant, line, device, sensor, timestamp, value,
 	// reason and received_at, and the first six are its primary key.
 	Rejected TableID
+	// Text is the series table that keeps the strings which are sent to one of numbers, or 0.
+	Text TableID
 }
 
 // The positions of a series table's columns.
@@ -167,21 +173,7 @@ type Token struct {
 type Settings struct {
 	Balancing bool
 	Lead      time.Duration
-	// Retention is 0 while nothing expires.
-	Retention time.Duration
 	MaxFuture time.Duration
-	// Expired is the cutoff that earlier retentions reached, in Unix microseconds.
-	// Readings below it may be gone, so a longer retention does not bring them back.
-	Expired int64
-}
-
-// Cutoff returns the time below which readings have expired at the given time, or
-// math.MinInt64. Both are in Unix microseconds.
-func (s Settings) Cutoff(now int64) int64 {
-	if s.Retention == 0 {
-		return s.Expired
-	}
-	return max(s.Expired, now-s.Retention.Microseconds())
 }
 
 // New returns a catalog with no tables or users, and the default settings.
@@ -205,6 +197,7 @@ func (c *Catalog) NewID() TableID {
 // Clone returns a copy that can be edited.
 func (c *Catalog) Clone() *Catalog {
 	clone := *c
+	clone.Retentions = maps.Clone(c.Retentions)
 	clone.Tables, clone.Views = cloneEntries(c.Tables), cloneEntries(c.Views)
 	clone.Users, clone.Tokens = cloneEntries(c.Users), cloneEntries(c.Tokens)
 	for _, table := range clone.Tables {
@@ -233,5 +226,5 @@ func (c *Catalog) TableByID(id TableID) *Table {
 
 // DefaultSettings returns the settings of a new cluster.
 func DefaultSettings() Settings {
-	return Settings{Balancing: true, Lead: 75 * time.Millisecond, MaxFuture: 5 * time.Minute, Expired: math.MinInt64}
+	return Settings{Balancing: true, Lead: 75 * time.Millisecond, MaxFuture: 5 * time.Minute}
 }

@@ -38,7 +38,7 @@ func TestRequestsOfGrafana(t *testing.T) {
 	for _, request := range []struct{ name, query, want string }{
 		{"version", "SELECT current_setting('server_version_num')::int/100 >= 1000 as version", "t"},
 		{"TimescaleDB", "SELECT extversion FROM pg_extension WHERE extname = 'timescaledb'", ""},
-		{"tables", tablePicker + " LIMIT 8", `"Spare parts"; equipment; presses; readings; rejected_readings; work_orders; shoal.definitions; shoal.events`},
+		{"tables", tablePicker + " LIMIT 8", `"Spare parts"; equipment; presses; readings; rejected_readings; rejected_text_readings; text_readings; work_orders`},
 		{"columns", columnPicker("presses"), pressColumns},
 		{"columns with a schema", columnPicker("public.presses"), pressColumns},
 		{"variable", "SELECT DISTINCT device FROM readings WHERE plant = 'p01' ORDER BY 1", "d1; d2"},

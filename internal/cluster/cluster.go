@@ -19,10 +19,19 @@ type Snapshot struct {
 	Stamp topology.Stamp
 	// Now is cluster wall time, in Unix microseconds.
 	Now int64
-	// Cutoff is the time below which readings have expired. Views hide them.
-	Cutoff int64
+	// SafeNow is a time that the wall clocks of a majority of keepers have reached.
+	// Retention goes by it, so one fast clock expires nothing early.
+	SafeNow int64
 	// Catalog holds every change acknowledged before the snapshot was asked for.
 	Catalog *catalog.Catalog
+}
+
+// Cutoff returns the time below which a table's readings are hidden, or catalog.NoCutoff.
+func (s Snapshot) Cutoff(table catalog.TableID) int64 {
+	if s.Catalog == nil {
+		return catalog.NoCutoff
+	}
+	return s.Catalog.Retention(table).Cutoff(s.SafeNow)
 }
 
 // SnapshotFunc returns a snapshot that has already been asked for, waiting for it if need be.
@@ -91,6 +100,36 @@ type Reading struct {
 	Table catalog.TableID
 	// Line is the caller's own number for the reading, for use in messages.
 	Line int32
+	// Detail is nil for an ordinary number. Readings may share one.
+	Detail *Detail
+}
+
+// Detail is what few readings have.
+type Detail struct {
+	// Text takes the place of Value if IsText is set, as it must be in a table of text.
+	Text   string
+	IsText bool
+	// Reject, if set, sends the reading straight to its table's rejected readings.
+	Reject RejectReason
+}
+
+// MaxTextBytes bounds the value of a text reading.
+const MaxTextBytes = 64 << 10
+
+// Text returns the reading's value, if that is text.
+func (r *Reading) Text() (text string, isText bool) {
+	if r.Detail == nil {
+		return "", false
+	}
+	return r.Detail.Text, r.Detail.IsText
+}
+
+// Datum returns the reading's value as its table's column holds it.
+func (r *Reading) Datum() types.Value {
+	if text, isText := r.Text(); isText {
+		return types.NewText(text)
+	}
+	return types.NewFloat(r.Value)
 }
 
 // Rejection is a reading that was kept in its table's rejected readings instead.
@@ -108,6 +147,10 @@ const (
 	RejectedConflict RejectReason = "conflict"
 	RejectedFuture   RejectReason = "future"
 	RejectedExpired  RejectReason = "expired"
+	// RejectedBad is for a reading that its sender marked as bad.
+	RejectedBad RejectReason = "bad"
+	// RejectedInexact is for one whose value or time would change if it were stored.
+	RejectedInexact RejectReason = "inexact"
 )
 
 // Mutation changes one row. A Save has at most one for each row.

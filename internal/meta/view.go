@@ -10,7 +10,6 @@
 package meta
 
 import (
-	"encoding/json"
 	"fmt"
 	"slices"
 
@@ -141,8 +140,8 @@ func (v *View) setCatalog(encoded []byte, revision uint64) error {
 }
 
 func decodeCatalog(encoded []byte) (*catalog.Catalog, error) {
-	decoded := new(catalog.Catalog)
-	if err := json.Unmarshal(encoded, decoded); err != nil {
+	decoded, err := catalog.Decode(encoded)
+	if err != nil {
 		return nil, fmt.Errorf("cannot read the catalog: %w", err)
 	}
 	return decoded, nil

@@ -221,7 +221,7 @@ func (n *Node) startServers() error {
 	}
 	n.onClose(clients.Close)
 	n.engine = sql.NewEngine(sql.Config{
-		Reader: n.router, Writer: n.router, Schema: timelySchema{n.meta, n.router}, Admin: n.balancer,
+		Reader: n.router, Writer: n.router, Schema: timelySchema{n.meta, n.router}, Admin: n.balancer, Record: n.meta.Record,
 		Observe: func(o sql.Observation) {
 			n.monitor.Observe(monitor.Statement{Shape: o.Shape, User: o.User, Duration: o.Duration, Writes: o.Writes, Err: o.Err})
 		},

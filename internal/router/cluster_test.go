@@ -109,7 +109,7 @@ func TestConcurrentTransfersKeepTheirTotal(t *testing.T) {
 
 func TestAReadingThatAnEarlierRetentionHidesIsRejected(t *testing.T) {
 	conn := nodetest.Start(t, 1).Connect(0)
-	run(t, conn, `ALTER SYSTEM SET shoal.retention = '1h'`, `ALTER SYSTEM RESET shoal.retention`)
+	run(t, conn, `ALTER SYSTEM SET shoal.retention = '1h'`, `SELECT shoal.free_expired('readings')`, `ALTER SYSTEM RESET shoal.retention`)
 	if _, err := conn.Exec(t.Context(), `INSERT INTO readings VALUES ('p', 'l', 'd', 's', now() - interval '1 day', 1), ('p', 'l', 'd', 's', now(), 2)`); err == nil {
 		t.Error("a reading that no query can see was acknowledged")
 	}

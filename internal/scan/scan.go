@@ -67,6 +67,9 @@ type Batch interface {
 	// run is oldest first, and is valid only during its visit. Runs come oldest
 	// first, or newest first if backward is set.
 	Readings(table catalog.TableID, sensor int, device int32, window Window, backward bool, visit func(times []int64, values []float64) bool) error
+	// Texts appends the texts that some values of one device's sensor stand for. In a table of
+	// text, values are codes: only the first and last of a Summary mean anything.
+	Texts(table catalog.TableID, sensor int, device int32, codes []float64, dst []string) ([]string, error)
 }
 
 // Rows is a batch's rows of one table, in columns.

@@ -22,7 +22,7 @@ func (r *storedRange) Apply(stamp topology.Stamp, encoded []byte) []byte {
 	}
 	r.last = stamp
 	var result command.Result
-	if kind, _ := command.KindOf(encoded); kind == command.Append {
+	if kind, _ := command.KindOf(encoded); kind == command.Write {
 		result = r.appendReadings(encoded)
 	} else if change, err := command.DecodeChange(encoded); err == nil {
 		result = r.change(change)
@@ -34,7 +34,9 @@ func (r *storedRange) Apply(stamp topology.Stamp, encoded []byte) []byte {
 
 func (r *storedRange) appendReadings(encoded []byte) (result command.Result) {
 	var runs command.Runs
-	runs.Reset(encoded)
+	var envelope command.Envelope
+	_ = envelope.Reset(encoded) // The runs of a damaged one fail.
+	runs.Reset(envelope.Append)
 	if !r.span.Contains(keys.Key(runs.FirstDevice)) || !r.span.Contains(keys.Key(runs.LastDevice)) {
 		return command.Result{Status: command.OutOfSpan}
 	}

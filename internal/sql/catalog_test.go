@@ -10,7 +10,6 @@ import (
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/sqlstate"
-	"shoal/internal/types"
 )
 
 func TestDefinitionsRecreateTheCatalog(t *testing.T) {
@@ -35,20 +34,7 @@ func TestDefinitionsRecreateTheCatalog(t *testing.T) {
 	} {
 		expect(t, restored, text, original.Must(text).String())
 	}
-	expect(t, restored, "SELECT kind, count(*) FROM shoal.definitions GROUP BY 1 ORDER BY 1", "rejected|2\nrows|4\nseries|2\nsetting|1\nview|3")
-}
-
-func TestExpiredReadingsStayExpired(t *testing.T) {
-	c := sqltest.New(t)
-	if cutoff := c.Catalog().Settings.Cutoff(c.Now()); cutoff != types.MinusInfinity {
-		t.Errorf("a new cluster's cutoff is %d", cutoff)
-	}
-	c.Session(t).Must("ALTER SYSTEM SET shoal.retention = '1 hour'")
-	reached := c.Catalog().Settings.Cutoff(c.Now())
-	c.Session(t).Must("ALTER SYSTEM SET shoal.retention = '30 days'; ALTER SYSTEM RESET ALL")
-	if cutoff := c.Catalog().Settings.Cutoff(c.Now() + types.Day); cutoff < reached || cutoff > c.Now()-types.Hour {
-		t.Errorf("the cutoff went from %d to %d", reached, cutoff)
-	}
+	expect(t, restored, "SELECT kind, count(*) FROM shoal.definitions GROUP BY 1 ORDER BY 1", "rejected|4\nretention|1\nrows|4\nseries|2\ntext|2\nview|3")
 }
 
 // lagging is a node whose own catalog never changes. Its clock fails while err is set.

@@ -83,30 +83,6 @@ func (x *execution) queryRow(query plan.Node) (row []types.Value, err error) {
 	return row, err
 }
 
-// planTruncate plans a DELETE for each table.
-func (p *planner) planTruncate(node *pg.TruncateStmt) error {
-	var deletes []func(*execution) (string, error)
-	for _, table := range node.Relations {
-		if _, err := p.planQuery(&pg.Node{Node: &pg.Node_DeleteStmt{DeleteStmt: &pg.DeleteStmt{Relation: table.GetRangeVar()}}}); err != nil {
-			return err
-		}
-		deletes = append(deletes, p.run)
-	}
-	p.run = func(x *execution) (string, error) {
-		last := x.last
-		defer func() { x.last = last }()
-		// Several tables are emptied together, when the transaction commits.
-		x.last = last && len(deletes) == 1
-		for _, run := range deletes {
-			if _, err := run(x); err != nil {
-				return "", err
-			}
-		}
-		return "TRUNCATE TABLE", nil
-	}
-	return nil
-}
-
 func (p *planner) planPrepare(node *pg.PrepareStmt) error {
 	var declared []types.Type
 	for _, name := range node.Argtypes {

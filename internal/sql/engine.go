@@ -33,6 +33,8 @@ type Config struct {
 	Writer cluster.Writer
 	Schema cluster.Schema
 	Admin  cluster.Admin
+	// Record, if set, adds events to the cluster's log.
+	Record func(...cluster.Event)
 	// Observe, if set, is called after each statement, on the goroutine that ran it.
 	Observe func(Observation)
 }
@@ -62,7 +64,13 @@ type Engine struct {
 }
 
 // NewEngine returns an engine with an empty plan cache.
-func NewEngine(config Config) *Engine { return &Engine{config: config} }
+func NewEngine(config Config) *Engine {
+	if config.Record == nil {
+		config.Record = func(...cluster.Event) {}
+	}
+	config.Schema = recordingSchema{config.Schema, config.Record}
+	return &Engine{config: config}
+}
 
 // NewCatalog returns the catalog of a new cluster: its tables, and no users yet.
 func NewCatalog() (*catalog.Catalog, error) { return define.NewCatalog() }

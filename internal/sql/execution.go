@@ -294,6 +294,12 @@ func (x *execution) ChangeCatalog(edit func(*catalog.Catalog) error) error {
 	return x.config().Schema.ChangeCatalog(x.ctx, edit)
 }
 
+// SafeNow implements system.Session.
+func (x *execution) SafeNow() (int64, error) {
+	snapshot, err := x.config().Reader.Snapshot(x.ctx)
+	return snapshot.SafeNow, err
+}
+
 // Catalog implements builtin.Session.
 func (x *execution) Catalog() *catalog.Catalog { return x.catalog }
 
@@ -328,14 +334,14 @@ func (x *execution) Settings() iter.Seq2[string, string] {
 				return
 			}
 		}
-		settings.Cluster(x.catalog.Settings)(yield)
+		settings.Cluster(x.catalog)(yield)
 	}
 }
 
 // Setting implements builtin.Session.
 func (x *execution) Setting(name string) (value string, ok bool) {
 	if strings.HasPrefix(name, settings.ClusterPrefix) {
-		return settings.GetCluster(x.catalog.Settings, name)
+		return settings.GetCluster(x.catalog, name)
 	}
 	return x.session.settings.current.Get(name)
 }

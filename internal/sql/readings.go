@@ -20,6 +20,9 @@ import (
 // readingsBatch is how many of a statement's readings are sorted and saved together.
 const readingsBatch = 250_000
 
+// batchTextBytes ends a batch of long texts sooner.
+const batchTextBytes = 16 << 20
+
 // readingsOutcome counts what became of some readings.
 type readingsOutcome struct {
 	saved, rejected, malformed int
@@ -81,6 +84,11 @@ type loader struct {
 	// device is the key that belongs to names.
 	names  [catalog.DeviceKeyLength]types.Value
 	device keys.Key
+	// text is the last text, which repeats share. textBytes is its length until add counts it.
+	text      *cluster.Detail
+	textBytes int
+	// batchText is the length of the batch's texts.
+	batchText int
 
 	batch  []cluster.Reading
 	stream cluster.ReadingStream
@@ -109,17 +117,31 @@ func (l *loader) reading(row []types.Value, line int) (cluster.Reading, error) {
 	if names := [catalog.DeviceKeyLength]types.Value(row); names != l.names {
 		l.names, l.device = names, keys.Device(names[0].Text(), names[1].Text(), names[2].Text())
 	}
-	return cluster.Reading{
+	reading := cluster.Reading{
 		Table: l.table.ID, Line: int32(line), Device: l.device,
-		Sensor: row[catalog.SensorColumn].Text(), Time: row[catalog.TimeColumn].Int(), Value: row[catalog.ValueColumn].Float(),
-	}, nil
+		Sensor: row[catalog.SensorColumn].Text(), Time: row[catalog.TimeColumn].Int(),
+	}
+	if !l.table.HoldsText() {
+		reading.Value = row[catalog.ValueColumn].Float()
+		return reading, nil
+	}
+	switch text := row[catalog.ValueColumn].Text(); {
+	case len(text) > cluster.MaxTextBytes:
+		return cluster.Reading{}, sqlstate.Errorf(sqlstate.PastLimit, "a text reading has %d bytes; the limit is %d", len(text), cluster.MaxTextBytes)
+	case l.text == nil || l.text.Text != text:
+		l.text, l.textBytes = &cluster.Detail{Text: text, IsText: true}, len(text)
+	}
+	reading.Detail = l.text
+	return reading, nil
 }
 
 func (l *loader) add(reading cluster.Reading) error {
 	l.x.rows++
+	textBytes := l.textBytes
+	l.textBytes = 0
 	// A stream uses its two batches again and again.
-	if !l.alone || l.x.rows <= 2*readingsBatch {
-		if err := l.x.session.charge(readingBytes + len(reading.Device) + len(reading.Sensor)); err != nil {
+	if !l.alone || l.x.rows <= 2*readingsBatch && (l.stream == nil || textBytes == 0) {
+		if err := l.x.session.charge(readingBytes + len(reading.Device) + len(reading.Sensor) + textBytes); err != nil {
 			return err
 		}
 	}
@@ -127,7 +149,8 @@ func (l *loader) add(reading cluster.Reading) error {
 		l.x.session.transaction.writes.addReading(reading)
 		return nil
 	}
-	if len(l.batch) == readingsBatch {
+	if l.batchText += textBytes; len(l.batch) == readingsBatch || l.batchText > batchTextBytes {
+		l.batchText = 0
 		if err := l.startSaving(); err != nil {
 			return err
 		}

@@ -147,7 +147,7 @@ func (w *writeSet) changes(table *catalog.Table) (changes exec.Changes) {
 			plant, line, device := r.Device.Names()
 			rows = append(rows, []types.Value{
 				types.NewText(plant), types.NewText(line), types.NewText(device),
-				types.NewText(r.Sensor), types.NewTimestamp(r.Time), types.NewFloat(r.Value),
+				types.NewText(r.Sensor), types.NewTimestamp(r.Time), r.Datum(),
 			})
 		}
 	}

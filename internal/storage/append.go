@@ -19,6 +19,7 @@ import (
 // devices, columns and readings that are new. It belongs to the applier, and reuses its
 // memory from command to command.
 type appender struct {
+	envelope command.Envelope
 	runs     command.Runs
 	writer   series.Writer
 	archiver archiver
@@ -46,7 +47,10 @@ type openColumn struct {
 
 func (a *appender) apply(stamp topology.Stamp, encoded []byte) (result command.Result, _ error) {
 	r, runs := a.r, &a.runs
-	if runs.Reset(encoded); string(runs.FirstDevice) < string(r.span.Start) || string(runs.LastDevice) >= string(r.span.End) {
+	if err := a.envelope.Reset(encoded); err != nil {
+		return result, err
+	}
+	if runs.Reset(a.envelope.Append); string(runs.FirstDevice) < string(r.span.Start) || string(runs.LastDevice) >= string(r.span.End) {
 		return command.Result{Status: command.OutOfSpan}, runs.Err()
 	}
 	defer a.end()
@@ -70,6 +74,12 @@ func (a *appender) apply(stamp topology.Stamp, encoded []byte) (result command.R
 		if column == nil {
 			continue
 		}
+		if len(a.envelope.TextTables) > 0 && a.envelope.HoldsText(a.runTable()) {
+			fresh, _ := slices.BinarySearch(runs.Times, column.Newest(slot)+1)
+			if err := a.encodeTexts(sensorSlot{column, slot}, runs.Times[fresh:], runs.Values[fresh:]); err != nil {
+				return result, err
+			}
+		}
 		sensors := column.Sensors()
 		a.writer.Append(column, slot, runs.Times, runs.Values, stamp, skip)
 		a.newSensors += int64(column.Sensors() - sensors)
@@ -81,7 +91,7 @@ func (a *appender) apply(stamp topology.Stamp, encoded []byte) (result command.R
 func (a *appender) end() {
 	a.leaveGroup()
 	a.archiver.flush()
-	if r := a.r; !r.groupsShared || len(r.tables) != len(r.published.Load().tables) {
+	if r := a.r; !r.groupsShared || r.hiddenChanged || len(r.tables) != len(r.published.Load().tables) {
 		r.publish()
 	}
 	a.r.publishedAppends.Store(a.r.appends)

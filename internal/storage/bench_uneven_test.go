@@ -106,7 +106,7 @@ func BenchmarkForgetSensors(b *testing.B) {
 		}
 		b.StartTimer()
 		for _, span := range p.SmallSpans() {
-			p.forgetSensors(span, epoch+1)
+			p.forgetSensors(readingsTable, span, epoch+1)
 		}
 		p.publish()
 	}

@@ -53,7 +53,7 @@ func (c *changer) apply() command.Result {
 		if !c.r.span.Covers(c.Span) {
 			return status(command.OutOfSpan)
 		}
-		c.r.forgetSensors(c.Span, c.Before)
+		c.note(c.r.forgetSensors(c.Table, c.Span, c.Before))
 		return status(command.Done)
 	}
 	if !c.r.span.Contains(c.Request.Anchor) {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"os"
 	"sync"
 	"time"
@@ -47,7 +46,7 @@ func (s *Store) openDisk() error {
 	if err := s.loadChain(); err != nil {
 		return errors.Join(err, db.Close())
 	}
-	if err := errors.Join(durable.SyncDir(fs, s.options.Dir), durable.SyncDir(fs, fs.PathDir(s.options.Dir)), s.loadSettings(), s.Err()); err != nil {
+	if err := errors.Join(durable.SyncDir(fs, s.options.Dir), durable.SyncDir(fs, fs.PathDir(s.options.Dir)), s.loadSettings(), s.loadExpired(), s.Err()); err != nil {
 		return errors.Join(err, db.Close())
 	}
 	return nil
@@ -85,22 +84,17 @@ func (s *Store) pebbleOptions() *pebble.Options {
 
 // loadSettings reads the store's own record, and writes it if the store is new.
 func (s *Store) loadSettings() error {
-	s.expired.Store(math.MinInt64)
 	record, err := s.get([]byte{kindStore})
 	if err != nil {
 		return err
 	}
 	if record == nil {
 		batch := s.db.NewBatch()
-		s.setSettings(batch)
+		set(batch, []byte{kindStore}, []byte{formatVersion})
 		return s.commit(batch, pebble.Sync)
 	}
 	in := wire.NewReader(record)
-	if err := checkFormat("the data folder", in.Byte()); err != nil {
-		return err
-	}
-	s.expired.Store(in.Int())
-	return in.Err()
+	return checkFormat("the data folder", in.Byte())
 }
 
 // get returns a copy of a key's value, or nil if there is none.

@@ -2,10 +2,8 @@ package storage
 
 import (
 	"context"
-	"math"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -33,8 +31,8 @@ func TestExpirySparesWhatANewPieceIsGivenMeanwhile(t *testing.T) {
 		left, right = splitAt(r, deviceB)
 		appendReadings(right, 2, steady(deviceB, cutoff, kept))
 		check(t, save(right))
-	})}, cutoff, time.Hour))
+	})}, readingsTable, cutoff))
 	pieces := reopen(t, fs, left, right)
 	expectCount(t, pieces[0], 2, cutoff, kept)
-	expectCount(t, pieces[1], 2, math.MinInt64, kept)
+	expectCount(t, pieces[1], 2, cutoff, kept)
 }

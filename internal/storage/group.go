@@ -82,6 +82,8 @@ type group struct {
 	draft *layout
 	// occupied says that every device is known to hold something.
 	occupied bool
+	// dictionaries holds the newest of each text sensor that has been written.
+	dictionaries map[sensorSlot]*dictionary
 }
 
 // layout lists a group's devices and columns. It is immutable once published.
@@ -149,7 +151,7 @@ func (g *group) addColumn(table catalog.TableID, sensor string, column *series.C
 }
 
 func (g *group) dropTable(table catalog.TableID) {
-	g.occupied = false
+	g.occupied, g.dictionaries = false, nil
 	t := g.current().table(table)
 	if t == nil {
 		return
@@ -176,8 +178,10 @@ func (g *group) sparse() bool {
 
 func (g *group) full() bool { return len(g.current().names) == scan.MaxBatchDevices }
 
-func (g *group) anyColumn(test func(*series.Column) bool) bool {
-	return slices.ContainsFunc(g.current().tables, func(t seriesTable) bool { return slices.ContainsFunc(t.columns, test) })
+func (g *group) anyColumn(test func(catalog.TableID, *series.Column) bool) bool {
+	return slices.ContainsFunc(g.current().tables, func(t seriesTable) bool {
+		return slices.ContainsFunc(t.columns, func(c *series.Column) bool { return test(t.id, c) })
+	})
 }
 
 // part returns a new group with some of g's devices, or nil for none. It leaves out the
@@ -187,12 +191,16 @@ func (g *group) part(names []string, x expiry, w *series.Writer) *group {
 		return nil
 	}
 	l, part, selection := g.current(), newGroup(g.line, g.shelf), make([]series.Selected, len(names))
+	positions := make([]int, len(names))
 	for i, name := range names {
 		position, _ := slices.BinarySearch(l.names, name)
-		selection[i] = series.Selected{Slot: l.slots[position], Since: x.of(position)}
+		positions[i] = position
 		part.addDevice(i, name)
 	}
 	for _, t := range l.tables {
+		for i, position := range positions {
+			selection[i] = series.Selected{Slot: l.slots[position], Since: x.of(t.id, position)}
+		}
 		for i, column := range t.columns {
 			if selected := w.Select(column, selection); selected != nil {
 				part.addColumn(t.id, t.sensors[i], selected)

@@ -178,7 +178,7 @@ func (h *history) eachBlock(g gap, visit func(key []byte, at *pebble.Iterator) (
 	return nil
 }
 
-// A piece is the gap that was asked for, the key at which to go on (or none), the time
+// A piece is the gap that was asked for, the key at which to go on (or none), the times
 // below which the peer's blocks have expired, and then keys and blocks.
 func (h *history) Serve(want []byte) ([]byte, error) {
 	in, err := openChunk(want)
@@ -208,7 +208,7 @@ func (h *history) Serve(want []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	piece := wire.AppendInt(wire.AppendBytes(g.append(startChunk(nil)), next), h.owner.store.expired.Load())
+	piece := h.owner.store.expired.Load().append(wire.AppendBytes(g.append(startChunk(nil)), next))
 	return finishChunk(append(piece, blocks...)), nil
 }
 
@@ -249,7 +249,7 @@ func (h *history) Fill(piece []byte) error {
 		return err
 	}
 	j := newJob(nil)
-	asked, next, expired := readGap(&in), bytes.Clone(in.Bytes()), in.Int()
+	asked, next, expired := readGap(&in), bytes.Clone(in.Bytes()), readExpiredTimes(&in)
 	for in.Len() > 0 {
 		key, value := in.Bytes(), in.Bytes()
 		if len(key) < blockPrefixLength+timeLength || key[0] != kindBlock {

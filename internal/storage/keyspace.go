@@ -21,6 +21,7 @@ const (
 	kindRange     = 'b'
 	kindMissing   = 'c'
 	kindCommit    = 'd'
+	kindExpired   = 'e'
 	kindUnsettled = 'q'
 	kindRow       = 'r'
 	kindBlock     = 't'
@@ -47,6 +48,11 @@ const requestTable catalog.TableID = math.MaxUint32
 // rollupTable returns the number under which a series table's rollups are kept. To all
 // but their reader and writer, they are the blocks of another table.
 func rollupTable(table catalog.TableID) catalog.TableID { return table | 1<<31 }
+
+// blockTables lists the numbers under which a series table keeps blocks.
+func blockTables(table catalog.TableID) []catalog.TableID {
+	return []catalog.TableID{table, rollupTable(table)}
+}
 
 // shelf sets apart one copy of some devices' rows. A snapshot is received onto a new
 // shelf, so that installing it moves no rows.

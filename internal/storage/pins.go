@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"math"
 	"sync"
 	"sync/atomic"
 
@@ -10,7 +9,7 @@ import (
 )
 
 // pin is one use of the store from outside the applier. It keeps the disk open, and
-// keeps the span readable at a stamp and from a cutoff on.
+// keeps the span readable at a stamp.
 type pin struct {
 	span   keys.Span
 	stamp  topology.Stamp
@@ -21,8 +20,8 @@ type pin struct {
 	position int
 }
 
-// diskPin returns a pin that needs no stamps and holds back no retention.
-func diskPin(span keys.Span) *pin { return &pin{span: span, stamp: noStamp, cutoff: math.MaxInt64} }
+// diskPin returns a pin that needs no stamps.
+func diskPin(span keys.Span) *pin { return &pin{span: span, stamp: noStamp} }
 
 // pins is the set of open pins. Pins go by span, so they outlast splits and merges.
 type pins struct {

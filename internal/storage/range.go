@@ -46,6 +46,8 @@ type Range struct {
 	horizon topology.Stamp
 	// memoryChange is the number of the last change to what a checkpoint holds.
 	memoryChange uint64
+	// hiddenChanged says that readers lack a change to hidden rows.
+	hiddenChanged bool
 	// unswept says that the disk may hold data of dropped tables.
 	unswept bool
 	// lastVacated is the position of the group that vacate looked at last.
@@ -93,7 +95,7 @@ func (s *Store) newRange(id topology.RangeID, span keys.Span, h header, groups i
 
 // publish shows readers the range as the applier has it.
 func (r *Range) publish() {
-	r.groupsShared = true
+	r.groupsShared, r.hiddenChanged = true, false
 	r.published.Store(&contents{
 		groups: r.groups, rows: r.rows.Layers(),
 		tables: r.tables, dropped: r.dropped, change: r.store.change.Load(),
@@ -131,7 +133,7 @@ func (r *Range) apply(stamp topology.Stamp, encoded []byte) (command.Result, err
 	}
 	r.beginChange()
 	defer r.endChange()
-	if kind == command.Append {
+	if kind == command.Append || kind == command.Write {
 		return r.appender.apply(stamp, encoded)
 	}
 	change, err := command.DecodeChange(encoded)

@@ -4,82 +4,135 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"maps"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"shoal/internal/catalog"
 	"shoal/internal/wire"
 )
 
-// ExpiryStep returns how much time's readings are deleted at once, at most. A step rewrites one
-// partition. If it would be longer than one, partitions go whole instead, each in its turn.
-func ExpiryStep(retention time.Duration) time.Duration { return retention / 16 }
+// ExpiryStep returns how much time's readings are deleted at once. A step rewrites one
+// partition. If it would be longer than one, partitions go whole instead.
+func ExpiryStep(retention time.Duration) time.Duration {
+	return min(retention/16, time.Microsecond<<partitionShift)
+}
 
-// Expire frees the disk that archived readings before cutoff take, once there are enough
-// of them. From then on views hide those readings, whatever cutoff they are given. It
-// goes by time and not by range, so splits and moves do not concern it. It may take long.
-// Any one goroutine may call it, and calling it often is cheap.
-func (s *Store) Expire(ctx context.Context, cutoff int64, retention time.Duration) error {
+// ExpiryPoint rounds a cutoff down to where a step of a retention ends.
+func ExpiryPoint(cutoff int64, retention time.Duration) int64 {
+	step := max(ExpiryStep(retention).Microseconds(), 1)
+	return cutoff - (cutoff%step+step)%step
+}
+
+// expiredTimes holds, for each series table that has one, the time below which its readings may
+// have been deleted. It is immutable once published.
+type expiredTimes map[catalog.TableID]int64
+
+func (x expiredTimes) of(table catalog.TableID) int64 {
+	if time, ok := x[table]; ok {
+		return time
+	}
+	return math.MinInt64
+}
+
+func (x expiredTimes) append(dst []byte) []byte {
+	dst = wire.AppendUint(dst, len(x))
+	for _, table := range slices.Sorted(maps.Keys(x)) {
+		dst = wire.AppendInt(wire.AppendUint(dst, table), x[table])
+	}
+	return dst
+}
+
+func readExpiredTimes(in *wire.Reader) expiredTimes {
+	x := expiredTimes{}
+	for range in.Count() {
+		table := catalog.TableID(in.Uint())
+		x[table] = in.Int()
+	}
+	return x
+}
+
+// Expire frees the disk that a series table's archived readings before cutoff take. From then
+// on, a view that asks for earlier times fails with ErrTooOld. It goes by time and not by
+// range, so splits and moves do not concern it. It may take long. Any one goroutine may call it.
+func (s *Store) Expire(ctx context.Context, table catalog.TableID, cutoff int64) error {
 	p := diskPin(everything)
 	if err := s.pins.add(p, nil); err != nil {
 		return err
 	}
 	defer s.pins.remove(p)
-	// Statements that are running, or about to, have slightly earlier cutoffs.
-	step := ExpiryStep(retention).Microseconds()
-	cutoff -= min(step, time.Minute.Microseconds())
-	s.pins.each(everything, func(view *pin) { cutoff = min(cutoff, view.cutoff) })
-	if step >= 1<<partitionShift {
-		cutoff, step = partitionStart(cutoff), 1<<partitionShift
+	j := newJob(nil)
+	s.raiseExpired(j, expiredTimes{table: cutoff})
+	err := s.writer.submit(j)()
+	for _, id := range blockTables(table) {
+		if err == nil {
+			err = s.expireBlocks(ctx, appendTablePrefix(nil, id), cutoff)
+		}
 	}
-	if cutoff <= s.expired.Load() || uint64(cutoff-s.expired.Load()) < uint64(step) {
+	return err
+}
+
+// raiseExpired makes views refuse the readings before some times, and has j save that.
+func (s *Store) raiseExpired(j *job, times expiredTimes) {
+	for {
+		old, risen := s.expired.Load(), false
+		next := maps.Clone(*old)
+		for table, time := range times {
+			if time > next.of(table) {
+				next[table], risen = time, true
+			}
+		}
+		if !risen || s.expired.CompareAndSwap(old, &next) {
+			break
+		}
+	}
+	j.fills = append(j.fills, func(batch *pebble.Batch) error {
+		set(batch, []byte{kindExpired}, s.expired.Load().append(nil))
 		return nil
-	}
-	j := newJob(nil)
-	s.raiseExpired(j, cutoff)
-	// A view that opened in the last instant may count on what is about to go.
-	s.pins.each(everything, func(view *pin) {
-		if view.cutoff < cutoff {
-			view.revoked.Store(true)
-		}
-	})
-	if err := s.writer.submit(j)(); err != nil {
-		return err
-	}
-	return s.eachPrefix([]byte{kindBlock}, tablePrefixLength, func(_ *pebble.Iterator, table []byte) error {
-		return s.expireTable(ctx, table, cutoff)
 	})
 }
 
-// Expired returns the time below which readings are gone, or math.MinInt64.
-func (s *Store) Expired() int64 { return s.expired.Load() }
-
-// raiseExpired makes new views hide the readings before a time, and has j save that.
-func (s *Store) raiseExpired(j *job, time int64) {
-	for old := s.expired.Load(); old < time; old = s.expired.Load() {
-		if s.expired.CompareAndSwap(old, time) {
-			j.fills = append(j.fills, func(batch *pebble.Batch) error {
-				s.setSettings(batch)
-				return nil
-			})
-		}
+func (s *Store) loadExpired() error {
+	times := expiredTimes{}
+	record, err := s.get([]byte{kindExpired})
+	in := wire.NewReader(record)
+	if record != nil {
+		times = readExpiredTimes(&in)
 	}
+	s.expired.Store(&times)
+	return errors.Join(err, in.Err())
 }
 
-func (s *Store) setSettings(batch *pebble.Batch) {
-	set(batch, []byte{kindStore}, wire.AppendInt([]byte{formatVersion}, s.expired.Load()))
+// checkUnexpired fails if the times that the view last asked of a table may have been deleted.
+// A deletion is announced first, so an iterator that was opened before the check is whole.
+func (v *View) checkUnexpired(table catalog.TableID) error {
+	if v.from < v.store.expired.Load().of(table) {
+		return ErrTooOld
+	}
+	return nil
 }
 
-// expireTable drops the partitions before the cutoff's, and that one's blocks that end
+// expireBlocks drops the partitions before the cutoff's, and that one's blocks that end
 // before it.
-func (s *Store) expireTable(ctx context.Context, table []byte, cutoff int64) error {
-	partition := binary.BigEndian.AppendUint32(table[:len(table):len(table)], partitionOf(cutoff))
-	j := newJob(nil)
-	err := j.batch.DeleteRange(table, partition, nil)
+func (s *Store) expireBlocks(ctx context.Context, table []byte, cutoff int64) error {
+	partition := binary.BigEndian.AppendUint32(slices.Clip(table), partitionOf(cutoff))
 	end := prefixEnd(partition)
 	if cutoff == partitionStart(cutoff) {
 		end = partition
 	}
+	found := false
+	err := s.iterate(table, end, func(iterator *pebble.Iterator) error {
+		found = iterator.First()
+		return nil
+	})
+	if !found {
+		return err
+	}
+	j := newJob(nil)
+	err = j.batch.DeleteRange(table, partition, nil)
 	err = errors.Join(err, s.each(partition, end, func(key, _ []byte) error {
 		if blockTime(key) < cutoff {
 			remove(j.batch, key)

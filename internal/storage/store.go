@@ -76,9 +76,8 @@ type Store struct {
 	blockCache series.Cache
 	failure    atomic.Pointer[error]
 	// lastID is the highest number that a shelf or checkpoint file has.
-	lastID atomic.Uint64
-	// expired is the time below which archived readings may have been deleted.
-	expired atomic.Int64
+	lastID  atomic.Uint64
+	expired atomic.Pointer[expiredTimes]
 	// change numbers the changes to memory, across all ranges.
 	change atomic.Uint64
 	// appenders lends an *appender to each range while it changes.

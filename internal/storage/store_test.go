@@ -129,20 +129,23 @@ func TestExpiryFreesTheDiskAcrossASplit(t *testing.T) {
 
 	running := must(r.Open(Read{Span: everything, Stamp: 1, Cutoff: epoch}))
 	left, right := splitAt(r, deviceB)
-	check(t, s.Expire(t.Context(), cutoff, time.Hour))
+	check(t, s.Expire(t.Context(), readingsTable+1, cutoff))
 	if got := must(countReadings(running)); got != 2*count {
-		t.Fatalf("a running scan saw %d readings", got)
+		t.Fatalf("another table's expiry left %d readings", got)
+	}
+	check(t, s.Expire(t.Context(), readingsTable, cutoff))
+	if got, err := countReadings(running); !errors.Is(err, ErrTooOld) {
+		t.Fatalf("a running scan of deleted times gave %d readings and the error %v", got, err)
 	}
 	running.Close()
-
-	check(t, s.Expire(t.Context(), cutoff, time.Hour))
 	if after := s.db.Metrics().Total().TablesSize; after > before/10 {
 		t.Fatalf("the disk went from %d to %d bytes", before, after)
 	}
 	for _, r := range reopen(t, fs, left, right) {
 		expectCount(t, r, 1, cutoff, kept)
-		// Expiry stays a minute behind the cutoff, and shows nothing ragged before that.
-		expectCount(t, r, 1, math.MinInt64, kept+12)
+		if got, err := countFrom(r, 1, cutoff-1); !errors.Is(err, ErrTooOld) {
+			t.Fatalf("after a restart, a scan of deleted times gave %d readings and the error %v", got, err)
+		}
 	}
 }
 
@@ -440,8 +443,8 @@ func TestLongRetentionDropsWholePartitionsAndRewritesNone(t *testing.T) {
 	check(t, save(r))
 	s := r.store
 	before := keysOnDisk(s, kindBlock)
-	check(t, s.Expire(t.Context(), epoch+2*day, 30*24*time.Hour))
-	expired := s.Expired()
+	expired := ExpiryPoint(epoch+2*day, 30*24*time.Hour)
+	check(t, s.Expire(t.Context(), readingsTable, expired))
 	if partitionOf(expired-1) == partitionOf(expired) || expired < epoch+day || keysOnDisk(s, kindBlock) > before*3/4 {
 		t.Fatalf("%d of %d blocks are left, from %d on", keysOnDisk(s, kindBlock), before, expired)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"shoal/internal/catalog"
 	"shoal/internal/keys"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
@@ -16,16 +17,20 @@ import (
 // every device that has no sensor.
 const mostExamined = 2
 
-// expiry says that a group's devices from position first up to end lose the sensors whose
+// expiry says that a group's devices from position first up to end lose a table's sensors whose
 // readings are all before a time. In the zero expiry, none does.
 type expiry struct {
 	first, end int
 	before     int64
+	// table is 0 for all tables.
+	table catalog.TableID
 }
 
+func (x expiry) covers(table catalog.TableID) bool { return x.table == 0 || x.table == table }
+
 // of returns the time from which a sensor of the device at a position needs a reading to stay.
-func (x expiry) of(position int) int64 {
-	if position < x.first || position >= x.end {
+func (x expiry) of(table catalog.TableID, position int) int64 {
+	if !x.covers(table) || position < x.first || position >= x.end {
 		return math.MinInt64
 	}
 	return x.before
@@ -37,14 +42,44 @@ func (x expiry) of(position int) int64 {
 // It must be a command. A sensor that comes back starts a new block, and all replicas have
 // to cut blocks alike. A reading that the sensor would have refused as late is older than
 // that time too, so no snapshot shows it.
-func (r *Range) forgetSensors(span keys.Span, before int64) {
+func (r *Range) forgetSensors(table catalog.TableID, span keys.Span, before int64) error {
+	if table != 0 && before > r.store.expired.Load().of(table) {
+		j := newJob(nil)
+		r.store.raiseExpired(j, expiredTimes{table: before})
+		r.store.writer.add(j)
+	}
 	for i, first := locate(r.groups, span.End), max(0, locate(r.groups, span.Start)); i >= first; i-- {
 		g, l := r.groups[i].group, r.groups[i].current()
-		x := expiry{l.below(g.line, span.Start), l.below(g.line, span.End), before}
-		if g.anyColumn(func(c *series.Column) bool { return c.AnySilent(l.slots[x.first:x.end], before) }) {
+		x := expiry{l.below(g.line, span.Start), l.below(g.line, span.End), before, table}
+		err := r.sweepHidden(g, table, x.first, x.end, func(device int, sensor string, row []byte) bool {
+			return !l.has(table, sensor, device, before) || dictionaryExpired(row, before)
+		})
+		if err != nil {
+			return err
+		}
+		if g.anyColumn(func(id catalog.TableID, c *series.Column) bool {
+			return x.covers(id) && c.AnySilent(l.slots[x.first:x.end], before)
+		}) {
 			r.replaceGroup(i, g.part(r.occupants(g, x), x, &r.appender.writer))
 		}
 	}
+	return nil
+}
+
+// find returns the column of a table's sensor, or nil.
+func (l *layout) find(table catalog.TableID, sensor string) *series.Column {
+	if t := l.table(table); t != nil {
+		if i, found := slices.BinarySearch(t.sensors, sensor); found {
+			return t.columns[i]
+		}
+	}
+	return nil
+}
+
+// has reports whether a sensor of the device at a position has a reading from a time on.
+func (l *layout) has(table catalog.TableID, sensor string, position int, since int64) bool {
+	column := l.find(table, sensor)
+	return column != nil && column.Has(l.slots[position], since)
 }
 
 // SmallSpans cuts the range's span into pieces of a few groups. Forgetting the sensors of one
@@ -82,7 +117,7 @@ func (r *Range) occupants(g *group, x expiry) (kept []string) {
 	g.occupied = true
 	err := r.store.iterate(nil, nil, func(disk *pebble.Iterator) (err error) {
 		for i, name := range l.names {
-			found := g.anyColumn(func(c *series.Column) bool { return c.Has(l.slots[i], x.of(i)) })
+			found := g.anyColumn(func(table catalog.TableID, c *series.Column) bool { return c.Has(l.slots[i], x.of(table, i)) })
 			for k := 0; !found && err == nil && k < len(r.tables); k++ {
 				prefix, device := slices.Clip(rowPrefix(g.shelf, r.tables[k])), g.line.device(name)
 				scanErr := overlay.Scan(disk, append(prefix, device...), appendBound(prefix, device.Next()), func(_, encoded []byte) bool {

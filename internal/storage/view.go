@@ -40,11 +40,13 @@ type View struct {
 	known    map[command.RequestID]command.Decision
 	// hasHistory says that the range holds all its archived blocks.
 	hasHistory bool
-	// expired is the store's when the view was opened.
-	expired int64
+	cutoff     int64
+	// from is the start of the window that was read last.
+	from int64
 
 	reader series.Reader
 	blocks blockCursor
+	texts  textReader
 	wanted []series.Slot
 	// spareBatches and spareRows are scratch memory. Visits nest, so there may be
 	// several in use.
@@ -65,7 +67,7 @@ func (r *Range) Open(read Read) (*View, error) {
 		return nil, err
 	}
 	v.store, v.known, v.hasHistory, v.blocks.view = s, read.Known, r.history.Complete(), v
-	v.contents, v.expired = r.published.Load(), s.expired.Load()
+	v.contents = r.published.Load()
 	if err := s.Err(); err != nil {
 		v.Close()
 		return nil, err
@@ -77,6 +79,7 @@ func (r *Range) Open(read Read) (*View, error) {
 func (v *View) Close() {
 	v.reader.Release()
 	v.blocks.release()
+	v.texts = textReader{}
 	v.store.pins.remove(&v.pin)
 	v.store, v.contents, v.known, v.blocks.target = nil, nil, nil, target{}
 	views.Put(v)
@@ -209,16 +212,17 @@ func (b *batch) slot(device int32) series.Slot { return b.layout.slots[b.first:b
 
 // read points the view's reader at a column, and narrows the window to what has not
 // expired.
-func (b *batch) read(table catalog.TableID, sensor int, window *scan.Window) *series.Reader {
+func (b *batch) read(table catalog.TableID, sensor int, window *scan.Window) (*series.Reader, error) {
 	v, t := b.view, b.layout.table(table)
-	window.From = max(window.From, v.cutoff, v.expired)
+	window.From = max(window.From, v.cutoff)
+	v.from = window.From
 	if b.end-b.first == 1 {
 		b.prefetchDevice(t.columns[sensor:], window.From)
 	}
 	b.reading.columns, b.reading.table, b.reading.sensor = b.reading.columns+1, table, sensor
 	v.blocks.target = target{b.group.line, b.layout, table, t.sensors[sensor]}
 	v.reader.Reset(t.columns[sensor], v.stamp, &v.blocks, &v.store.blockCache)
-	return &v.reader
+	return &v.reader, v.checkUnexpired(table)
 }
 
 func (b *batch) Summarize(table catalog.TableID, sensor int, devices []int32, window scan.Window, need scan.Need, out []scan.Summary) error {
@@ -227,16 +231,25 @@ func (b *batch) Summarize(table catalog.TableID, sensor int, devices []int32, wi
 	for _, device := range devices {
 		v.wanted = append(v.wanted, b.slot(device))
 	}
-	reader := b.read(table, sensor, &window)
+	reader, err := b.read(table, sensor, &window)
+	if err != nil {
+		return err
+	}
 	return reader.Summarize(v.wanted, window, need, out)
 }
 
 func (b *batch) SummarizeBuckets(table catalog.TableID, sensor int, device int32, window scan.Window, origin, width int64, need scan.Need, visit func(int64, *scan.Summary)) error {
-	reader := b.read(table, sensor, &window)
+	reader, err := b.read(table, sensor, &window)
+	if err != nil {
+		return err
+	}
 	return reader.Buckets(b.slot(device), window, origin, width, need, visit)
 }
 
 func (b *batch) Readings(table catalog.TableID, sensor int, device int32, window scan.Window, backward bool, visit func([]int64, []float64) bool) error {
-	reader := b.read(table, sensor, &window)
+	reader, err := b.read(table, sensor, &window)
+	if err != nil {
+		return err
+	}
 	return reader.Readings(b.slot(device), window, backward, visit)
 }

@@ -66,6 +66,9 @@ func (c *blockCursor) Seek(slot series.Slot, window scan.Window, newest int64, b
 		}
 		c.iterator, c.commits = iterator, commits
 	}
+	if err := c.view.checkUnexpired(c.table); err != nil {
+		return err
+	}
 	c.name, c.window, c.lastPartition, c.state = c.layout.nameOf(slot), window, partitionOf(newest), startForward
 	if backward {
 		c.state = startBackward

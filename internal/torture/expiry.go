@@ -20,7 +20,8 @@ const (
 	expiringStep  = 100 * time.Millisecond
 )
 
-// learnRetention also refuses one under which the run's own readings would expire.
+// learnRetention gives the run's tables the cluster's retention. It refuses one under which their
+// readings would expire.
 func (a *arena) learnRetention(ctx context.Context) error {
 	rows, err := a.insist(ctx, "SELECT extract(epoch FROM current_setting('shoal.retention')::interval)")
 	if err != nil {
@@ -29,6 +30,11 @@ func (a *arena) learnRetention(ctx context.Context) error {
 	a.retention = time.Duration(integer(rows[0][0])) * time.Second
 	if needed := archiveAge + a.Duration + time.Hour; a.retention != 0 && a.retention < needed {
 		return fmt.Errorf("shoal.retention is %v, and this run needs at least %v", a.retention, needed)
+	}
+	for _, table := range []string{"torture_readings", "torture_probes", "torture_archive"} {
+		if _, err := a.insist(ctx, fmt.Sprintf("ALTER TABLE %s SET (retention = '%d seconds')", table, a.retention/time.Second)); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -43,7 +43,7 @@ public class WithJDBC {
     expect(column(metadata.getCatalogs(), "TABLE_CAT"), List.of("shoal"));
     expect(column(metadata.getSchemas(), "TABLE_SCHEM").contains("public"), true);
     expect(column(metadata.getTables(null, "public", "%e%s", new String[] {"TABLE", "VIEW"}), "TABLE_NAME"),
-        List.of("Spare parts", "readings", "rejected_readings", "work_orders", "presses"));
+        List.of("Spare parts", "readings", "rejected_readings", "rejected_text_readings", "text_readings", "work_orders", "presses"));
     expect(column(metadata.getColumns(null, "public", "readings", "%"), "TYPE_NAME"),
         List.of("text", "text", "text", "text", "timestamptz", "float8"));
     expect(column(metadata.getColumns(null, "public", "Spare parts", "price"), "COLUMN_SIZE"), List.of("8"));

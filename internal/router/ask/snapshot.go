@@ -37,8 +37,7 @@ func (a *Asker) SnapshotAt(ctx context.Context, reading clock.Reading) (cluster.
 	if err != nil {
 		return cluster.Snapshot{}, err
 	}
-	cutoff := current.Settings.Cutoff(reading.SafeWall)
-	return cluster.Snapshot{Stamp: reading.Stamp, Now: reading.Wall, Cutoff: cutoff, Catalog: current}, nil
+	return cluster.Snapshot{Stamp: reading.Stamp, Now: reading.Wall, SafeNow: reading.SafeWall, Catalog: current}, nil
 }
 
 // within takes a step that needs a majority of the clock or of the meta range, within

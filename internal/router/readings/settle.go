@@ -41,7 +41,7 @@ func (s *readingStream) settle(ctx context.Context, skipped []cluster.Reading, r
 		reasons := slices.Repeat([]cluster.RejectReason{cluster.RejectedLate}, len(readings))
 		asked := protocol.Query{
 			Task: protocol.TaskSettle, Stamp: stamp, Cutoff: protocol.NoCutoff,
-			Extent: spanOf(readings), Args: command.EncodeReadings(nil, readings),
+			Extent: spanOf(readings), Args: command.EncodeWrite(nil, command.Terms{}, readings),
 		}
 		_, err := w.asker.Gather(ctx, &asked, w.narrowSpans(readings), func(served protocol.Part) error {
 			return readComparisons(served.Result, reasons)
@@ -87,14 +87,14 @@ func readComparisons(result []byte, reasons []cluster.RejectReason) error {
 	return in.Err()
 }
 
-// Compare appends, for each reading of an Append command whose time the
+// Compare appends, for each reading of a Write command whose time the
 // views hold, its position and whether the value is the same.
 func Compare(encoded []byte, views []scan.View, out []byte) ([]byte, error) {
-	if _, err := command.KindOf(encoded); err != nil {
+	c := comparer{out: out}
+	if err := c.envelope.Reset(encoded); err != nil {
 		return nil, err
 	}
-	c := comparer{out: out}
-	c.runs.Reset(encoded)
+	c.runs.Reset(c.envelope.Append)
 	c.more = c.runs.Next()
 	for _, view := range views {
 		if err := view.Batches(c.compareBatch); err != nil {
@@ -106,10 +106,12 @@ func Compare(encoded []byte, views []scan.View, out []byte) ([]byte, error) {
 
 // comparer walks an Append and the batches of some views side by side.
 type comparer struct {
-	runs command.Runs
-	more bool
+	envelope command.Envelope
+	runs     command.Runs
+	more     bool
 	// position is that of the current run's first reading.
 	position int
+	texts    []string
 	out      []byte
 }
 
@@ -139,7 +141,8 @@ func (c *comparer) compareRun(batch scan.Batch, device int32) error {
 	}
 	times, next := c.runs.Times, 0
 	window := scan.Window{From: times[0], To: times[len(times)-1]}
-	return batch.Readings(named.Table, sensor, device, window, false, func(storedTimes []int64, stored []float64) bool {
+	var failure error
+	err := batch.Readings(named.Table, sensor, device, window, false, func(storedTimes []int64, stored []float64) bool {
 		for ; next < len(times); next++ {
 			i, found := slices.BinarySearch(storedTimes, times[next])
 			if i == len(storedTimes) {
@@ -147,11 +150,19 @@ func (c *comparer) compareRun(batch scan.Batch, device int32) error {
 			}
 			if found {
 				same := math.Float64bits(stored[i]) == math.Float64bits(c.runs.Values[next])
+				if c.envelope.HoldsText(named.Table) {
+					if c.texts, failure = batch.Texts(named.Table, sensor, device, stored[i:i+1], c.texts[:0]); failure != nil {
+						return false
+					}
+					sent, _ := c.envelope.Text(c.runs.Values[next])
+					same = c.texts[0] == string(sent)
+				}
 				c.out = wire.AppendBool(wire.AppendUint(c.out, c.position+next), same)
 			}
 		}
 		return next < len(times)
 	})
+	return cmp.Or(err, failure)
 }
 
 // keepRejected stores rejected readings in their tables' rejected readings, unless
@@ -190,7 +201,7 @@ func rejectedRow(table *catalog.Table, reading rejectedReading, now int64) clust
 	plant, line, device := reading.Device.Names()
 	row := table.Widen([]types.Value{
 		types.NewText(plant), types.NewText(line), types.NewText(device), types.NewText(reading.Sensor),
-		types.NewTimestamp(reading.Time), types.NewFloat(reading.Value),
+		types.NewTimestamp(reading.Time), reading.Datum(),
 		types.NewText(string(reading.reason)), types.NewTimestamp(now),
 	})
 	_, rowKey := table.Key(row)

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"sort"
 
+	"shoal/internal/catalog"
 	"shoal/internal/cluster"
 	"shoal/internal/keys"
 	"shoal/internal/router/ask"
 	"shoal/internal/router/deadline"
-	"shoal/internal/router/protocol"
 	"shoal/internal/storage/command"
 	"shoal/internal/topology"
 )
@@ -18,7 +18,7 @@ import (
 const (
 	// chunkReadings and chunkBytes bound a chunk: the readings of one device and one
 	// request that become visible together. Each reading counts as readingBytes, and
-	// each sensor as its name.
+	// each sensor and text as its length.
 	chunkReadings = 100_000
 	chunkBytes    = 4 << 20
 	readingBytes  = 24
@@ -90,11 +90,11 @@ func (s *readingStream) write(ctx context.Context, readings []cluster.Reading) (
 	if err != nil {
 		return nil, err
 	}
-	readings, rejected := setAsideUntimely(readings, snapshot)
+	readings, rejected := setAside(readings, snapshot)
 	sortForAppend(readings)
 	var skipped []cluster.Reading
 	for len(readings) > 0 {
-		wave := appends{}
+		wave := appends{terms: command.Terms{Since: snapshot.Stamp}}
 		wave.readings, readings = firstChunks(readings)
 		if err := s.log(ctx, &wave, snapshot.Stamp, spanOf(wave.readings)); err != nil {
 			return nil, err
@@ -117,21 +117,22 @@ func (s *readingStream) log(ctx context.Context, work ask.Commands, floor topolo
 	return err
 }
 
-// setAsideUntimely moves out of readings those that are too far ahead, and those that
-// the retention would keep but that an earlier, shorter one hides for good.
-func setAsideUntimely(readings []cluster.Reading, snapshot cluster.Snapshot) (timely []cluster.Reading, rejected []rejectedReading) {
-	settings := snapshot.Catalog.Settings
-	newest, retained := snapshot.Now+settings.MaxFuture.Microseconds(), int64(protocol.NoCutoff)
-	if settings.Retention > 0 {
-		retained = snapshot.Now - settings.Retention.Microseconds()
-	}
-	count := 0
+// setAside moves out of readings those that must not be appended: the ones that come marked,
+// are too far ahead, or would be hidden at once.
+func setAside(readings []cluster.Reading, snapshot cluster.Snapshot) (timely []cluster.Reading, rejected []rejectedReading) {
+	newest := snapshot.Now + snapshot.Catalog.Settings.MaxFuture.Microseconds()
+	count, table, cutoff := 0, catalog.TableID(0), catalog.NoCutoff
 	for i := range readings {
-		switch time := readings[i].Time; {
-		case time > newest:
-			rejected = append(rejected, rejectedReading{readings[i], cluster.RejectedFuture})
-		case time < settings.Expired && time >= retained:
-			rejected = append(rejected, rejectedReading{readings[i], cluster.RejectedExpired})
+		if readings[i].Table != table {
+			table, cutoff = readings[i].Table, snapshot.Cutoff(readings[i].Table)
+		}
+		switch r := &readings[i]; {
+		case r.Detail != nil && r.Detail.Reject != "":
+			rejected = append(rejected, rejectedReading{*r, r.Detail.Reject})
+		case r.Time > newest:
+			rejected = append(rejected, rejectedReading{*r, cluster.RejectedFuture})
+		case r.Time < cutoff:
+			rejected = append(rejected, rejectedReading{*r, cluster.RejectedExpired})
 		default:
 			if count != i {
 				readings[count], readings[i] = readings[i], readings[count]
@@ -181,6 +182,9 @@ func measureChunk(sorted []cluster.Reading) (length, size int) {
 		if size += readingBytes; length == 0 || sorted[length].Sensor != sorted[length-1].Sensor {
 			size += len(sorted[length].Sensor)
 		}
+		if text, isText := sorted[length].Text(); isText && (length == 0 || sorted[length].Detail != sorted[length-1].Detail) {
+			size += len(text)
+		}
 		length++
 	}
 	return length, size
@@ -211,6 +215,7 @@ func firstChunks(sorted []cluster.Reading) (first, rest []cluster.Reading) {
 
 // appends is the commands that add one chunk for each of some devices.
 type appends struct {
+	terms    command.Terms
 	readings []cluster.Reading
 	// skipped holds the readings that were not newer than their sensor's newest.
 	skipped []cluster.Reading
@@ -234,7 +239,7 @@ func (a *appends) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) 
 		length, size := measureChunk(rest[count:])
 		count, total = count+length, total+size
 	}
-	return command.EncodeReadings(dst, rest[:count]), spanOf(rest[:count]), count
+	return command.EncodeWrite(dst, a.terms, rest[:count]), spanOf(rest[:count]), count
 }
 
 func (a *appends) Applied(covered keys.Span, result *command.Result, _ topology.Stamp) error {

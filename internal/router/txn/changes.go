@@ -153,10 +153,10 @@ func (co *Coordinator) DropTable(ctx context.Context, table catalog.TableID) err
 	return co.broadcast(ctx, command.Change{Kind: command.DropTable, Table: table}, keys.Span{Start: keys.Min, End: keys.Max})
 }
 
-// ForgetSensors has the ranges of a span free the sensors whose readings are all older than
+// ForgetSensors has the ranges of a span free a table's sensors whose readings are all older than
 // a time, which no snapshot's cutoff may be below.
-func (co *Coordinator) ForgetSensors(ctx context.Context, span keys.Span, before int64) error {
-	return co.broadcast(ctx, command.Change{Kind: command.ForgetSensors, Before: before}, span)
+func (co *Coordinator) ForgetSensors(ctx context.Context, table catalog.TableID, span keys.Span, before int64) error {
+	return co.broadcast(ctx, command.Change{Kind: command.ForgetSensors, Table: table, Before: before}, span)
 }
 
 func (co *Coordinator) broadcast(ctx context.Context, change command.Change, span keys.Span) error {

@@ -16,7 +16,6 @@ import (
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/plan"
-	"shoal/internal/sql/settings"
 	"shoal/internal/sqlstate"
 	"shoal/internal/types"
 )
@@ -94,7 +93,7 @@ func (s *Statement) Apply(c *catalog.Catalog) (notices []string, err error) {
 	case *pg.Node_GrantRoleStmt:
 		err = e.grant(node.GrantRoleStmt)
 	case *pg.Node_AlterSystemStmt:
-		err = settings.AlterSystem(&c.Settings, node.AlterSystemStmt.Setstmt, s.Now())
+		err = e.alterSystem(node.AlterSystemStmt.Setstmt)
 	default:
 		err = sqlstate.NotSupported("%s", parse.Describe(s.Tree))
 	}
@@ -144,7 +143,7 @@ func checkNewRelation(node *pg.RangeVar) error {
 	return nil
 }
 
-// builtInTables are those of a new cluster. Creating readings also creates rejected_readings.
+// builtInTables are those of a new cluster. Creating readings also creates its companions.
 var builtInTables = [...]string{
 	`CREATE TABLE equipment (plant text, line text, device text, model text, vendor text, installed_at timestamptz,
 		PRIMARY KEY (plant, line, device))`,

@@ -16,9 +16,7 @@ import (
 )
 
 const (
-	maxColumns     = 1000
-	maxNameBytes   = 63
-	rejectedPrefix = "rejected_"
+	maxColumns = 1000
 
 	// The bits of TableLikeClause.Options that matter here.
 	likeDefaults = 1 << 3
@@ -55,9 +53,11 @@ func (e *editor) createTable(node *pg.CreateStmt) error {
 	}
 	e.catalog.Tables[d.Name] = d.Table
 	if d.Kind == catalog.SeriesTable {
-		return e.createRejected(d.Table)
+		if err := e.createCompanions(d.Table); err != nil {
+			return err
+		}
 	}
-	return nil
+	return e.setFirstOptions(d.Table, node.Options)
 }
 
 func (e *editor) addElement(d *draft, element *pg.Node) error {
@@ -208,8 +208,8 @@ func (d *draft) chooseKind(options []*pg.Node) (err error) {
 	appendOnly := d.looksLikeReadings()
 	for _, item := range options {
 		option := item.GetDefElem()
-		if option.Defname != "append_only" {
-			return sqlstate.NotSupported("the storage parameter %s", option.Defname)
+		if option.Defname != appendOnlyOption {
+			continue
 		}
 		if appendOnly, err = parse.Flag(option); err != nil {
 			return err
@@ -228,35 +228,6 @@ func (d *draft) chooseKind(options []*pg.Node) (err error) {
 	return nil
 }
 
-// createRejected creates the table for the readings that a series table turns away.
-func (e *editor) createRejected(series *catalog.Table) error {
-	rejected := &catalog.Table{ID: e.catalog.NewID(), Name: rejectedPrefix + series.Name, PrimaryKey: []int{0, 1, 2, 3, 4, 5}}
-	if len(rejected.Name) > maxNameBytes {
-		return sqlstate.Errorf(pgerrcode.NameTooLong, "the name of a table of readings can have at most %d bytes", maxNameBytes-len(rejectedPrefix))
-	}
-	if e.exists(rejected.Name) {
-		return errExists(rejected.Name)
-	}
-	extra := []catalog.Column{{Name: "reason", Type: types.Text}, {Name: "received_at", Type: types.Timestamptz}}
-	for _, c := range slices.Concat(series.Columns, extra) {
-		if err := addColumn(rejected, catalog.Column{Name: c.Name, Type: c.Type, NotNull: c.NotNull}); err != nil {
-			return err
-		}
-	}
-	series.Rejected, e.catalog.Tables[rejected.Name] = rejected.ID, rejected
-	return nil
-}
-
-// seriesOf returns the series table whose rejected readings a table keeps, or nil.
-func (e *editor) seriesOf(table *catalog.Table) *catalog.Table {
-	for _, other := range e.catalog.Tables {
-		if other.Rejected == table.ID {
-			return other
-		}
-	}
-	return nil
-}
-
 func (e *editor) alterTable(node *pg.AlterTableStmt) error {
 	if node.Objtype != pg.ObjectType_OBJECT_TABLE {
 		return sqlstate.NotSupported("ALTER %s", words(node.Objtype, "OBJECT_"))
@@ -266,11 +237,16 @@ func (e *editor) alterTable(node *pg.AlterTableStmt) error {
 		return e.skipIf(node.MissingOk, errNoRelation(node.Relation.Relname))
 	}
 	for _, item := range node.Cmds {
-		command := item.GetAlterTableCmd()
-		if command.Subtype != pg.AlterTableType_AT_AddColumn {
-			return sqlstate.NotSupported("ALTER TABLE other than ADD COLUMN (%s)", words(command.Subtype, "AT_"))
+		var err error
+		switch command := item.GetAlterTableCmd(); command.Subtype {
+		case pg.AlterTableType_AT_AddColumn:
+			err = e.addLateColumn(table, command)
+		case pg.AlterTableType_AT_SetRelOptions, pg.AlterTableType_AT_ResetRelOptions:
+			err = e.alterOptions(table, command)
+		default:
+			err = sqlstate.NotSupported("ALTER TABLE other than ADD COLUMN, SET (...) and RESET (...) (%s)", words(command.Subtype, "AT_"))
 		}
-		if err := e.addLateColumn(table, command); err != nil {
+		if err != nil {
 			return err
 		}
 	}
@@ -282,7 +258,7 @@ func (e *editor) addLateColumn(table *catalog.Table, command *pg.AlterTableCmd) 
 	switch {
 	case err != nil:
 		return err
-	case table.Kind == catalog.SeriesTable || e.seriesOf(table) != nil:
+	case e.holdsReadings(table):
 		return sqlstate.NotSupported("adding a column to a table of readings")
 	case isKey:
 		return sqlstate.NotSupported("adding a primary key")

@@ -76,12 +76,15 @@ func (e *editor) dropWithDependents(dropped []string, cascade bool) error {
 	for i := 0; i < len(dropped); i++ {
 		name := dropped[i]
 		if table := e.catalog.Tables[name]; table != nil {
-			if series := e.seriesOf(table); series != nil && !slices.Contains(dropped, series.Name) {
+			if series := e.catalog.Owner(table); series != nil && !slices.Contains(dropped, series.Name) {
 				return sqlstate.Errorf(pgerrcode.DependentObjectsStillExist, "cannot drop table %s because table %s requires it", name, series.Name)
 			}
-			if rejected := e.catalog.TableByID(table.Rejected); rejected != nil {
-				dropped = append(dropped, rejected.Name)
+			for _, id := range [...]catalog.TableID{table.Rejected, table.Text} {
+				if companion := e.catalog.TableByID(id); companion != nil {
+					dropped = append(dropped, companion.Name)
+				}
 			}
+			delete(e.catalog.Retentions, table.ID)
 		}
 		for _, view := range slices.Sorted(maps.Keys(e.catalog.Views)) {
 			if _, uses := e.catalog.Views[view].Uses[name]; !uses || slices.Contains(dropped, view) {

@@ -27,7 +27,8 @@ type replica struct {
 	// readings counts the rows that scans of readings have returned.
 	readings int
 	// tables holds the encoded rows of the Shipped nodes.
-	tables [][]byte
+	tables  [][]byte
+	cutoffs cutoffs
 	page
 }
 

@@ -136,7 +136,7 @@ func (t *fragmentTree) readArgs(ctx context.Context, args []byte, budget *Budget
 		return err
 	}
 	t.begin(ctx, &t.functions, t.params[:0], int(r.Uint()), budget)
-	t.failures = nil
+	t.failures, t.state.cutoffs = nil, readCutoffs(&r, t.state.cutoffs[:0])
 	for index := range r.Count() {
 		if t.params = append(t.params, types.ReadValue(&r)); !r.Bool() {
 			continue

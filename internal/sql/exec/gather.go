@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"shoal/internal/catalog"
 	"shoal/internal/cluster"
 	"shoal/internal/keys"
 	"shoal/internal/sql/exec/column"
@@ -105,6 +106,7 @@ type gather struct {
 	decoder
 	node     *plan.Gather
 	fragment []byte
+	scanned  []catalog.TableID
 	args     operands
 	tables   []operator
 	encoders []*encoder
@@ -124,7 +126,7 @@ type gather struct {
 
 func (b builder) gather(n *plan.Gather) operator {
 	g := &gather{
-		x: b.x, decoder: decoder{newOutputs(n.Output())}, node: n, fragment: n.Fragment.Encode(),
+		x: b.x, decoder: decoder{newOutputs(n.Output())}, node: n, fragment: n.Fragment.Encode(), scanned: tablesOf(n.Fragment),
 		args: b.operands(n.Args, sources{}), tables: plan.Map(n.Tables, b.operator),
 		boxes: b.boxFinder(n.Spans), since: b.operands(n.Since, sources{}),
 	}
@@ -213,10 +215,10 @@ func (g *gather) aim(read *cluster.Read) error {
 }
 
 // encodeArgs returns the rows to skip (one byte, for none), the functions' Env, the memory
-// limit, the parameters, each with its error if it has one, and the tables.
+// limit, the cutoffs, the parameters, each with its error if it has one, and the tables.
 func (g *gather) encodeArgs() ([]byte, error) {
 	g.encoded = wire.AppendUint(g.x.functions.Append(wire.AppendUint(g.encoded[:0], 0)), g.x.env.MemoryLimit)
-	g.encoded = wire.AppendUint(g.encoded, len(g.args.list))
+	g.encoded = wire.AppendUint(appendCutoffs(g.encoded, g.scanned, g.x.env.Snapshot), len(g.args.list))
 	for _, arg := range g.args.list {
 		value, err := arg.value()
 		if g.encoded = wire.AppendBool(types.AppendValue(g.encoded, value), err != nil); err == nil {

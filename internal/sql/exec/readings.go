@@ -38,7 +38,9 @@ func (b builder) readingScan(n *plan.ReadingScan) operator {
 		case n.Time:
 			s.byTime = b.contest
 		case n.Value:
-			s.byValue = b.contest
+			if n.Value.Type != types.Text {
+				s.byValue = b.contest
+			}
 		}
 	}
 	return s
@@ -104,6 +106,11 @@ func (s *readingScan) read(device, sensor int32) error {
 		}
 		s.owners = column.Extended(s.owners, len(times.Ints), device)
 		s.labelRows(sensor)
+		if values := s.own.vectors[1]; values.Kind == types.KindText {
+			if err := s.decodeTexts(values, sensor); err != nil {
+				return err
+			}
+		}
 		if !s.paused {
 			break
 		}

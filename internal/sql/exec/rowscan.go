@@ -3,6 +3,7 @@ package exec
 import (
 	"slices"
 
+	"shoal/internal/catalog"
 	"shoal/internal/scan"
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
@@ -59,7 +60,11 @@ func (s *rowScan) run(next sink) (err error) {
 		return err
 	}
 	s.next, s.err = next, nil
-	if err := s.x.replica.batch.ScanRows(s.node.Table, s.visit); err != nil {
+	visit := s.visit
+	if cutoff := s.x.replica.cutoffs.of(s.node.Table); cutoff != catalog.NoCutoff {
+		visit = func(piece scan.Rows) bool { return visitUnexpired(piece, cutoff, s.visit) }
+	}
+	if err := s.x.replica.batch.ScanRows(s.node.Table, visit); err != nil {
 		return err
 	}
 	return s.err

@@ -62,6 +62,10 @@ func (s *seriesScan) begin(next sink) (ok bool, err error) {
 	if ok, err := s.bounds.settle(); !ok {
 		return false, err
 	}
+	window := &s.bounds.window
+	if window.From = max(window.From, s.x.replica.cutoffs.of(s.table)); window.From > window.To {
+		return false, nil
+	}
 	names := s.x.replica.batch.Sensors(s.table)
 	s.names.vectors[0].Strings = names
 	s.sensors, err = s.sensorFilter.filter(rows{n: len(names)})
@@ -99,4 +103,17 @@ func (s *seriesScan) take() (rows, error) {
 	s.key.fill(s.owners)
 	s.x.replica.readings += len(s.owners)
 	return rows{n: len(s.owners)}, s.x.ctx.Err()
+}
+
+// decodeTexts turns the codes that have gathered in a text column's Floats into its last strings.
+func (s *seriesScan) decodeTexts(v *types.Vector, sensor int32) (err error) {
+	owners := s.owners[len(s.owners)-len(v.Floats):]
+	for from, to := 0, 0; from < len(owners) && err == nil; from = to {
+		for to < len(owners) && owners[to] == owners[from] {
+			to++
+		}
+		v.Strings, err = s.x.replica.batch.Texts(s.table, int(sensor), owners[from], v.Floats[from:to], v.Strings)
+	}
+	v.Floats = v.Floats[:0]
+	return err
 }

@@ -186,6 +186,11 @@ func (s *summaryScan) add(summaries []scan.Summary, sensor int32) (kept int, err
 		kept = len(summaries)
 		s.sets[0].append(summaries)
 	}
+	for _, v := range s.stats.vectors {
+		if v.Kind == types.KindText && err == nil {
+			err = s.decodeTexts(v, sensor)
+		}
+	}
 	if s.labelRows(sensor); err != nil || len(s.owners) < batchRows {
 		return kept, err
 	}

@@ -134,6 +134,10 @@ func addBounds(bounds *plan.Bounds, condition plan.Expr, scan *plan.ReadingScan)
 		bounds.Times = plan.Conjoin(bounds.Times, times)
 		return true
 	}
+	if scan.Value.Type == types.Text {
+		// Storage holds codes, which are not in the order of their texts.
+		return false
+	}
 	value := comparisonOn(condition, scan.Value, scan.Output())
 	if opposite := comparisonOn(negate(condition), scan.Value, scan.Output()); value == nil && opposite != nil {
 		value = &plan.Compare{Op: opposite.Op.Negated(), Left: opposite.Left, Right: opposite.Right}

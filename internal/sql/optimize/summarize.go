@@ -199,6 +199,10 @@ func statOf(c plan.AggregateCall, scan *plan.ReadingScan) (plan.StatKind, bool) 
 	switch {
 	case len(c.Args) == 0:
 		return plan.CountStat, true
+	case isColumn(c.Args[0], scan.Value) && scan.Value.Type == types.Text:
+		if c.Filter == nil {
+			kinds = map[plan.AggregateFunc]plan.StatKind{plan.First: plan.FirstStat, plan.Last: plan.LastStat}
+		}
 	case isColumn(c.Args[0], scan.Value):
 		kinds = map[plan.AggregateFunc]plan.StatKind{
 			plan.Sum: plan.SumStat, plan.Spread: plan.SpreadStat, plan.Min: plan.MinStat,

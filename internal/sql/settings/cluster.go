@@ -15,22 +15,22 @@ import (
 const ClusterPrefix = "shoal."
 
 const (
-	maxLead      = 500 * time.Millisecond
-	minRetention = time.Second
-	century      = 36525 * 24 * time.Hour
+	maxLead = 500 * time.Millisecond
+	century = 36525 * 24 * time.Hour
 )
 
 // Cluster yields the name and value of each cluster setting.
-func Cluster(s catalog.Settings) iter.Seq2[string, string] {
+func Cluster(c *catalog.Catalog) iter.Seq2[string, string] {
+	s := c.Settings
 	return func(yield func(name, value string) bool) {
 		_ = yield("shoal.balancing", onOff(s.Balancing)) && yield("shoal.lead", formatDuration(s.Lead)) &&
-			yield("shoal.max_future", formatDuration(s.MaxFuture)) && yield("shoal.retention", formatDuration(s.Retention))
+			yield("shoal.max_future", formatDuration(s.MaxFuture)) && yield(RetentionSetting, formatDuration(readingsRetention(c)))
 	}
 }
 
 // GetCluster returns the value of a cluster setting.
-func GetCluster(s catalog.Settings, name string) (value string, ok bool) {
-	for candidate, value := range Cluster(s) {
+func GetCluster(c *catalog.Catalog, name string) (value string, ok bool) {
+	for candidate, value := range Cluster(c) {
 		if candidate == name {
 			return value, true
 		}
@@ -39,16 +39,16 @@ func GetCluster(s catalog.Settings, name string) (value string, ok bool) {
 }
 
 // AlterSystem carries out ALTER SYSTEM, at a cluster time in Unix microseconds.
-func AlterSystem(s *catalog.Settings, node *pg.VariableSetStmt, now int64) (err error) {
-	defer func(expired int64) { s.Expired = expired }(s.Cutoff(now))
+func AlterSystem(c *catalog.Catalog, node *pg.VariableSetStmt, now int64) (err error) {
+	s := &c.Settings
 	name, value := strings.ToLower(node.Name), Text(node)
 	switch node.Kind {
 	case pg.VariableSetKind_VAR_RESET_ALL:
 		*s = catalog.DefaultSettings()
-		return nil
+		return setReadingsRetention(c, "0", now)
 	case pg.VariableSetKind_VAR_SET_VALUE:
 	default:
-		value, _ = GetCluster(catalog.DefaultSettings(), name)
+		value, _ = GetCluster(catalog.New(), name)
 	}
 	switch name {
 	case "shoal.balancing":
@@ -57,9 +57,8 @@ func AlterSystem(s *catalog.Settings, node *pg.VariableSetStmt, now int64) (err 
 		s.Lead, err = parseDuration(value, "ms", 0, maxLead)
 	case "shoal.max_future":
 		s.MaxFuture, err = parseDuration(value, "", 0, century)
-	case "shoal.retention":
-		// Data is lost if "30" was meant as days, so a unit is required.
-		s.Retention, err = parseDuration(value, "", minRetention, century)
+	case RetentionSetting:
+		return setReadingsRetention(c, value, now)
 	default:
 		if _, known := parameters[name]; known {
 			return sqlstate.NotSupported("ALTER SYSTEM for the session parameter %s", name)

@@ -21,7 +21,6 @@ import (
 	"shoal/internal/sqlstate"
 	"shoal/internal/storage/storagetest"
 	"shoal/internal/topology"
-	"shoal/internal/types"
 )
 
 // Admin is the name of a new Cluster's one user.
@@ -107,7 +106,7 @@ func (c *Cluster) Snapshot(context.Context) (cluster.Snapshot, error) {
 	c.Snapshots.Add(1)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return cluster.Snapshot{Stamp: c.store.Stamp(), Now: c.Now(), Cutoff: types.MinusInfinity, Catalog: c.Catalog()}, nil
+	return cluster.Snapshot{Stamp: c.store.Stamp(), Now: c.Now(), SafeNow: c.Now(), Catalog: c.Catalog()}, nil
 }
 
 // Read implements cluster.Reader. Ranges answer in reverse order unless the read is ordered.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"shoal/internal/catalog"
 	"shoal/internal/sql/pgcatalog"
@@ -38,14 +39,15 @@ func listDefinitions(c *catalog.Catalog) (list []definition) {
 	add := func(kind, name, statement string) {
 		list = append(list, definition{int64(len(list) + 1), kind, name, statement})
 	}
-	rejected := map[catalog.TableID]bool{}
-	for _, table := range slices.SortedFunc(maps.Values(c.Tables), func(a, b *catalog.Table) int { return cmp.Compare(a.ID, b.ID) }) {
+	tables := tablesInOrder(c)
+	for _, table := range tables {
 		switch {
-		case rejected[table.ID]:
-			add("rejected", table.Name, "")
+		case table.HoldsText():
+			add("text", table.Name, "")
 		case table.Kind == catalog.SeriesTable:
-			rejected[table.Rejected] = true
 			add("series", table.Name, createTable(table))
+		case c.Owner(table) != nil:
+			add("rejected", table.Name, "")
 		default:
 			add("rows", table.Name, createTable(table))
 		}
@@ -62,12 +64,31 @@ func listDefinitions(c *catalog.Catalog) (list []definition) {
 		}
 	}
 	addViews(slices.Sorted(maps.Keys(c.Views)))
-	for name, value := range settings.Cluster(c.Settings) {
-		if usual, _ := settings.GetCluster(catalog.DefaultSettings(), name); value != usual {
+	for name, value := range settings.Cluster(c) {
+		if usual, _ := settings.GetCluster(catalog.New(), name); value != usual && name != settings.RetentionSetting {
 			add("setting", name, fmt.Sprintf("ALTER SYSTEM SET %s = '%s'", name, value))
 		}
 	}
+	for _, table := range tables {
+		var inherited time.Duration
+		if owner := c.Owner(table); owner != nil {
+			inherited = c.Retention(owner.ID).Period
+		}
+		if period := c.Retention(table.ID).Period; period != inherited {
+			add("retention", table.Name, fmt.Sprintf("ALTER TABLE %s SET (retention = '%s')", pgcatalog.QuoteIdentifier(table.Name), settings.FormatRetention(period)))
+		}
+	}
 	return list
+}
+
+// tablesInOrder lists the tables by id, except that companions follow their owners.
+func tablesInOrder(c *catalog.Catalog) (tables []*catalog.Table) {
+	for _, table := range slices.SortedFunc(maps.Values(c.Tables), func(a, b *catalog.Table) int { return cmp.Compare(a.ID, b.ID) }) {
+		if c.Owner(table) == nil {
+			tables = append(tables, c.Family(table)...)
+		}
+	}
+	return tables
 }
 
 // viewQuery returns a view's query. It hides from any star the columns that were added

@@ -40,6 +40,9 @@ func ResolveFunction(name string, args []types.Type, argNames []string) (*builti
 	case "drain":
 		run = drain
 		overload(types.Bool, id)
+	case "free_expired":
+		run = freeExpired
+		overload(types.Timestamptz, text)
 	case "create_token":
 		run = createToken
 		overload(text, text, text)

@@ -28,6 +28,8 @@ type Session interface {
 	Context() context.Context
 	Catalog() *catalog.Catalog
 	Admin() cluster.Admin
+	// SafeNow returns the time that retention goes by.
+	SafeNow() (int64, error)
 	// ChangeCatalog commits a change by itself.
 	ChangeCatalog(edit func(*catalog.Catalog) error) error
 }
@@ -56,7 +58,7 @@ func Columns() map[string][]catalog.Column {
 
 var views = sync.OnceValue(func() map[string]*View {
 	return map[string]*View{
-		"ranges": ranges(), "nodes": nodes(), "events": events(), "definitions": definitions(),
+		"ranges": ranges(), "nodes": nodes(), "events": events(), "definitions": definitions(), "retention": retentions(),
 		"users":  accounts(func(c *catalog.Catalog) map[string]*catalog.User { return c.Users }, func(u *catalog.User) catalog.Role { return u.Role }),
 		"tokens": accounts(func(c *catalog.Catalog) map[string]*catalog.Token { return c.Tokens }, func(t *catalog.Token) catalog.Role { return t.Role }),
 	}

@@ -22,7 +22,7 @@ const formatVersion = 1
 // Kind says what a command does. The numbers are part of the stored format.
 type Kind uint8
 
-// The kinds of command. All but Append are a Change.
+// The kinds of command. All but Append and Write are a Change.
 const (
 	// Append adds each reading that is newer than its sensor's newest.
 	Append Kind = iota + 1
@@ -42,9 +42,11 @@ const (
 	Release
 	// DropTable deletes the range's data of Table, and ignores later writes to it.
 	DropTable
-	// ForgetSensors frees the sensors in Span whose readings are all older than Before,
-	// which no snapshot's cutoff may be below.
+	// ForgetSensors frees Table's sensors in Span whose readings are all older than Before,
+	// which no snapshot's cutoff may be below. Table 0 stands for all.
 	ForgetSensors
+	// Write is an Append in an Envelope.
+	Write
 )
 
 // KindOf returns the kind of an encoded command.
@@ -56,7 +58,7 @@ func KindOf(command []byte) (Kind, error) {
 		return 0, fmt.Errorf("storage command has format %d, and this program knows only %d", command[0], formatVersion)
 	}
 	kind := Kind(command[1])
-	if kind < Append || kind > ForgetSensors {
+	if kind < Append || kind > Write {
 		return 0, fmt.Errorf("storage command of unknown kind %d", kind)
 	}
 	return kind, nil

@@ -55,7 +55,7 @@ func (s *Store) Append(readings []cluster.Reading) (skipped []cluster.Reading) {
 	slices.SortStableFunc(readings, func(a, b cluster.Reading) int {
 		return cmp.Or(cmp.Compare(a.Device, b.Device), cmp.Compare(a.Table, b.Table), cmp.Compare(a.Sensor, b.Sensor), cmp.Compare(a.Time, b.Time))
 	})
-	for _, position := range s.apply(command.EncodeReadings(nil, readings)).Skipped {
+	for _, position := range s.apply(command.EncodeWrite(nil, command.Terms{Since: s.stamp}, readings)).Skipped {
 		skipped = append(skipped, readings[position])
 	}
 	return skipped

@@ -1,0 +1,114 @@
+package catalog
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// ReadingsTable is the table whose retention shoal.retention is.
+	ReadingsTable = "readings"
+	// UndoPeriod is how long the readings that a shorter retention hides stay on disk.
+	UndoPeriod = 24 * time.Hour
+	// NoCutoff is the cutoff of a table in which nothing has expired.
+	NoCutoff int64 = math.MinInt64
+)
+
+// Retention says when a table's readings expire. Its times are in Unix microseconds.
+//
+// It gives two cutoffs. Queries hide what lies below Cutoff, which follows the clock and
+// falls when Period grows. Only what lies below Freed may be deleted. Freed <= Cutoff always.
+type Retention struct {
+	// Period is 0 while nothing more expires.
+	Period time.Duration
+	// Freed never falls.
+	Freed int64
+	// Before UndoUntil, freeing goes by Previous: the longest period that was recently in force.
+	Previous  time.Duration
+	UndoUntil int64
+	// Inherited marks what an earlier release's cluster-wide retention left. That release
+	// deleted up to Cutoff, and did not record it in Freed.
+	Inherited bool `json:",omitempty"`
+}
+
+// Cutoff returns the time below which readings are hidden.
+func (r Retention) Cutoff(now int64) int64 { return r.cutoffFor(r.Period, now) }
+
+// Freeable returns how far Freed may advance without an operator's command.
+func (r Retention) Freeable(now int64) int64 { return r.cutoffFor(r.keptPeriod(now), now) }
+
+func (r Retention) keptPeriod(now int64) time.Duration {
+	if now < r.UndoUntil {
+		return r.Previous
+	}
+	return r.Period
+}
+
+func (r Retention) cutoffFor(period time.Duration, now int64) int64 {
+	if period == 0 {
+		return r.Freed
+	}
+	return max(r.Freed, now-period.Microseconds())
+}
+
+// Shorter reports whether period a keeps less than period b. A period of 0 keeps everything.
+func Shorter(a, b time.Duration) bool { return a != 0 && (b == 0 || a < b) }
+
+// WithPeriod returns r with another period. A shorter one can be undone for UndoPeriod.
+func (r Retention) WithPeriod(period time.Duration, now int64) Retention {
+	if r.Inherited {
+		r = r.FreedUpToCutoff(now)
+	}
+	switch kept := r.keptPeriod(now); {
+	case !Shorter(period, kept):
+		r.Previous, r.UndoUntil = 0, 0
+	case Shorter(period, r.Period):
+		r.Previous, r.UndoUntil = kept, now+UndoPeriod.Microseconds()
+	}
+	r.Period = period
+	return r
+}
+
+// FreedUpToCutoff returns r with all that it hides given up for good.
+func (r Retention) FreedUpToCutoff(now int64) Retention {
+	return Retention{Period: r.Period, Freed: r.Cutoff(now)}
+}
+
+// Retention returns that of a table.
+func (c *Catalog) Retention(table TableID) Retention {
+	if r, ok := c.Retentions[table]; ok {
+		return r
+	}
+	return Retention{Freed: NoCutoff}
+}
+
+// SetRetention replaces that of a table.
+func (c *Catalog) SetRetention(table TableID, r Retention) {
+	switch {
+	case r == Retention{Freed: NoCutoff}:
+		delete(c.Retentions, table)
+	case c.Retentions == nil:
+		c.Retentions = map[TableID]Retention{table: r}
+	default:
+		c.Retentions[table] = r
+	}
+}
+
+// SetPeriod gives a table and its companions a retention period.
+func (c *Catalog) SetPeriod(table *Table, period time.Duration, now int64) {
+	for _, member := range c.Family(table) {
+		c.SetRetention(member.ID, c.Retention(member.ID).WithPeriod(period, now))
+	}
+}
+
+// Event is an entry for the cluster's log of events.
+type Event struct {
+	Kind, Reason string
+}
+
+// Note has an event logged if the edit under way is committed.
+func (c *Catalog) Note(kind, format string, args ...any) {
+	c.Events = append(slices.Clip(c.Events), Event{kind, fmt.Sprintf(format, args...)})
+}

@@ -1,0 +1,60 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"maps"
+	"slices"
+	"time"
+)
+
+// upgradedID marks the ids of the tables that Decode adds. They come from their owners'
+// ids, so that all versions of an old catalog agree on them.
+const upgradedID TableID = 1 << 27
+
+// Issued reports whether the catalog or an earlier version gave out an id.
+func (c *Catalog) Issued(id TableID) bool { return id&^upgradedID < c.NextTableID }
+
+// Decode reads a catalog's JSON. It upgrades that of meta format 2, in which one retention
+// held for all series tables, and none had a companion for text.
+func Decode(encoded []byte) (*Catalog, error) {
+	c := new(Catalog)
+	if err := json.Unmarshal(encoded, c); err != nil {
+		return nil, err
+	}
+	if !bytes.Contains(encoded, []byte(`"Expired":`)) {
+		return c, nil
+	}
+	var old struct {
+		Settings struct {
+			Retention time.Duration
+			Expired   *int64
+		}
+	}
+	if err := json.Unmarshal(encoded, &old); err != nil || old.Settings.Expired == nil {
+		return c, err
+	}
+	period := old.Settings.Retention
+	for _, table := range slices.SortedFunc(maps.Values(c.Tables), func(a, b *Table) int { return cmp.Compare(a.ID, b.ID) }) {
+		if table.Kind != SeriesTable {
+			continue
+		}
+		c.SetRetention(table.ID, Retention{Period: period, Freed: *old.Settings.Expired, Inherited: period != 0})
+		if c.CanAddText(table) {
+			c.AddText(table, table.ID|upgradedID, table.Rejected|upgradedID)
+		}
+	}
+	return c, nil
+}
+
+// Adopt records what an inherited retention has deleted. Only ReadingsTable keeps the period,
+// and passes it on to its companions.
+func (c *Catalog) Adopt(table *Table, now int64) {
+	r := c.Retention(table.ID).FreedUpToCutoff(now)
+	if table.Name != ReadingsTable {
+		r.Period = 0
+	}
+	c.SetRetention(table.ID, r)
+	c.SetPeriod(table, r.Period, now)
+}

@@ -1,0 +1,128 @@
+package define
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"shoal/internal/catalog"
+	"shoal/internal/sql/parse"
+	"shoal/internal/sql/settings"
+	"shoal/internal/sqlstate"
+)
+
+// The storage parameters.
+const (
+	appendOnlyOption = "append_only"
+	retentionOption  = "retention"
+)
+
+// createCompanions creates the tables for the readings that a series table turns away, and
+// for the strings that are sent to it.
+func (e *editor) createCompanions(series *catalog.Table) error {
+	name := catalog.RejectedPrefix + series.Name
+	if len(name) > catalog.MaxNameBytes {
+		return sqlstate.Errorf(pgerrcode.NameTooLong, "the name of a table of readings can have at most %d bytes", catalog.MaxNameBytes-len(catalog.RejectedPrefix))
+	}
+	if e.exists(name) {
+		return errExists(name)
+	}
+	e.catalog.AddRejected(series, e.catalog.NewID())
+	for _, added := range e.catalog.Tables[name].Columns[catalog.ReasonColumn:] {
+		if position(series, added.Name) >= 0 {
+			return sqlstate.Errorf(pgerrcode.DuplicateColumn, "a table of readings cannot have a column %q, because %s adds one", added.Name, name)
+		}
+	}
+	if e.catalog.CanAddText(series) {
+		e.catalog.AddText(series, e.catalog.NewID(), e.catalog.NewID())
+	} else {
+		e.notices = append(e.notices, fmt.Sprintf("%s takes no string fields, because the name %s%s%[1]s is too long or %[3]s%[1]s is in use",
+			series.Name, catalog.RejectedPrefix, catalog.TextPrefix))
+	}
+	return nil
+}
+
+// holdsReadings reports whether a table is a series table or keeps one's rejected readings.
+func (e *editor) holdsReadings(table *catalog.Table) bool {
+	return table.Kind == catalog.SeriesTable || e.catalog.Owner(table) != nil
+}
+
+// setFirstOptions applies the storage parameters of CREATE TABLE.
+func (e *editor) setFirstOptions(table *catalog.Table, options []*pg.Node) error {
+	for _, item := range options {
+		if option := item.GetDefElem(); option.Defname != appendOnlyOption {
+			if err := e.setOption(table, option, false); err != nil {
+				return err
+			}
+		}
+	}
+	// A new table has no readings for a longer retention to bring back.
+	for _, member := range e.catalog.Family(table) {
+		e.catalog.SetRetention(member.ID, catalog.Retention{Period: e.catalog.Retention(member.ID).Period, Freed: catalog.NoCutoff})
+	}
+	return nil
+}
+
+// alterOptions carries out ALTER TABLE's SET (...) and RESET (...).
+func (e *editor) alterOptions(table *catalog.Table, command *pg.AlterTableCmd) error {
+	before := e.catalog.Retention(table.ID).Period
+	for _, item := range command.Def.GetList().GetItems() {
+		if err := e.setOption(table, item.GetDefElem(), command.Subtype == pg.AlterTableType_AT_ResetRelOptions); err != nil {
+			return err
+		}
+	}
+	e.noteRetention(table, before)
+	return nil
+}
+
+func (e *editor) setOption(table *catalog.Table, option *pg.DefElem, reset bool) (err error) {
+	switch {
+	case option.Defname == appendOnlyOption:
+		return sqlstate.NotSupported("changing %s", appendOnlyOption)
+	case option.Defname != retentionOption || option.Defnamespace != "":
+		return sqlstate.NotSupported("the storage parameter %s", option.Defname)
+	case !e.holdsReadings(table):
+		return sqlstate.Errorf(pgerrcode.WrongObjectType, "only a table of readings can have %s, and %q holds rows", option.Defname, table.Name)
+	}
+	var period time.Duration
+	if !reset {
+		if period, err = settings.ParseRetention(retentionOption, parse.Word(option.Arg)); err != nil {
+			return err
+		}
+	}
+	e.catalog.SetPeriod(table, period, e.Now())
+	return nil
+}
+
+func (e *editor) alterSystem(node *pg.VariableSetStmt) error {
+	readings := e.catalog.Tables[catalog.ReadingsTable]
+	if readings != nil {
+		defer e.noteRetention(readings, e.catalog.Retention(readings.ID).Period)
+	}
+	return settings.AlterSystem(e.catalog, node, e.Now())
+}
+
+// noteRetention logs a change of a table's retention, and says how to undo one that hides readings.
+func (e *editor) noteRetention(table *catalog.Table, before time.Duration) {
+	period := e.catalog.Retention(table.ID).Period
+	if period != before {
+		e.catalog.Note("retention", "the retention of %s changed from %s to %s", table.Name, settings.DescribeDuration(before), settings.DescribeDuration(period))
+	}
+	if catalog.Shorter(period, before) {
+		e.notices = append(e.notices, fmt.Sprintf("readings of %s that are older than %s are now hidden; for one day a longer retention brings them back; "+
+			"to free their disk space sooner, run SELECT shoal.free_expired('%[1]s')", table.Name, settings.DescribeDuration(period)))
+	}
+}
+
+// Truncate empties a table that holds readings, at once and whatever its size.
+func Truncate(c *catalog.Catalog, name string) error {
+	table := c.Tables[name]
+	if table == nil || table.Kind != catalog.SeriesTable && c.Owner(table) == nil {
+		return errNoRelation(name)
+	}
+	c.Empty(table)
+	c.Note("truncate", "%s was emptied", name)
+	return nil
+}

@@ -1,0 +1,89 @@
+package exec
+
+import (
+	"slices"
+
+	"shoal/internal/catalog"
+	"shoal/internal/cluster"
+	"shoal/internal/scan"
+	"shoal/internal/sql/plan"
+	"shoal/internal/types"
+	"shoal/internal/wire"
+)
+
+// The receiving node works out each table's cutoff once, and sends it with the fragment. So all
+// the replicas of one query hide the same readings.
+
+// tableCutoff is the time below which a table's readings are hidden.
+type tableCutoff struct {
+	table  catalog.TableID
+	before int64
+}
+
+type cutoffs []tableCutoff
+
+func (c cutoffs) of(table catalog.TableID) int64 {
+	for _, known := range c {
+		if known.table == table {
+			return known.before
+		}
+	}
+	return catalog.NoCutoff
+}
+
+// tablesOf lists the tables that a fragment scans.
+func tablesOf(f plan.Fragment) (tables []catalog.TableID) {
+	plan.Visitor{Node: func(n plan.Node) {
+		switch n := n.(type) {
+		case *plan.RowScan:
+			tables = append(tables, n.Table)
+		case *plan.ReadingScan:
+			tables = append(tables, n.Table)
+		case *plan.SummaryScan:
+			tables = append(tables, n.Table)
+		}
+	}}.WalkNode(f.Root)
+	slices.Sort(tables)
+	return slices.Compact(tables)
+}
+
+// appendCutoffs appends the cutoffs of those tables that have one, and then the id 0.
+func appendCutoffs(dst []byte, tables []catalog.TableID, snapshot cluster.Snapshot) []byte {
+	for _, table := range tables {
+		if before := snapshot.Cutoff(table); before != catalog.NoCutoff {
+			dst = wire.AppendInt(wire.AppendUint(dst, table), before)
+		}
+	}
+	return wire.AppendUint(dst, 0)
+}
+
+func readCutoffs(r *wire.Reader, dst cutoffs) cutoffs {
+	for table := r.Uint(); table != 0; table = r.Uint() {
+		dst = append(dst, tableCutoff{catalog.TableID(table), r.Int()})
+	}
+	return dst
+}
+
+// visitUnexpired visits the runs of a piece's rejected readings that arrived at or after a
+// cutoff, and returns false to stop. No other table of rows can have a cutoff.
+func visitUnexpired(piece scan.Rows, cutoff int64, visit func(scan.Rows) bool) bool {
+	received := &piece.Columns[catalog.ReceivedColumn]
+	expired := func(row int) bool {
+		at := received.Get(row)
+		return !at.IsNull() && at.Int() < cutoff
+	}
+	for from, to := 0, 0; from < len(piece.Device); from = to + 1 {
+		for to = from; to < len(piece.Device) && !expired(to); {
+			to++
+		}
+		if from == to {
+			continue
+		}
+		run := piece
+		run.Device, run.Columns = piece.Device[from:to], plan.Map(piece.Columns, func(v types.Vector) types.Vector { return v.Slice(from, to) })
+		if !visit(run) {
+			return false
+		}
+	}
+	return true
+}

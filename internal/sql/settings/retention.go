@@ -1,0 +1,60 @@
+package settings
+
+import (
+	"fmt"
+	"regexp"
+	"time"
+
+	"shoal/internal/catalog"
+)
+
+// RetentionSetting names the retention of catalog.ReadingsTable.
+const RetentionSetting = "shoal.retention"
+
+// minutesOrMonths finds the unit "m", which is minutes here and months in other stores. After
+// "P", as in ISO 8601, its place says which.
+var minutesOrMonths = regexp.MustCompile(`(?i)^[^p]*[\d.]\s*m([^a-z]|$)`)
+
+// ParseRetention reads the value of the parameter with the given name. Data is at stake if
+// "30" was meant as days or "6M" as months, so both are refused.
+func ParseRetention(name, value string) (time.Duration, error) {
+	if minutesOrMonths.MatchString(value) {
+		return 0, explain(name, fmt.Errorf("the unit of %q is ambiguous; write 'months' or 'minutes'", value))
+	}
+	period, err := parseDuration(value, "", time.Second, century)
+	if err != nil {
+		return 0, explain(name, err)
+	}
+	return period, nil
+}
+
+// FormatRetention returns a value that ParseRetention reads.
+func FormatRetention(period time.Duration) string { return formatDuration(period) }
+
+// DescribeDuration is FormatRetention for messages.
+func DescribeDuration(period time.Duration) string {
+	if period == 0 {
+		return "for ever"
+	}
+	return formatDuration(period)
+}
+
+func readingsRetention(c *catalog.Catalog) time.Duration {
+	if table := c.Tables[catalog.ReadingsTable]; table != nil {
+		return c.Retention(table.ID).Period
+	}
+	return 0
+}
+
+func setReadingsRetention(c *catalog.Catalog, value string, now int64) error {
+	period, err := ParseRetention(RetentionSetting, value)
+	switch table := c.Tables[catalog.ReadingsTable]; {
+	case err != nil:
+		return err
+	case table != nil && table.Kind == catalog.SeriesTable:
+		c.SetPeriod(table, period, now)
+	case period != 0:
+		return explain(RetentionSetting, fmt.Errorf("no table of readings is named %q; use ALTER TABLE ... SET (retention = ...)", catalog.ReadingsTable))
+	}
+	return nil
+}

@@ -1,0 +1,79 @@
+package system
+
+import (
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/catalog"
+	"shoal/internal/sql/settings"
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+// freeExpired gives up the readings that a table and its companions hide, so that nodes
+// delete them. It returns the table's new freed cutoff.
+func freeExpired(s Session, args []types.Value) (types.Value, error) {
+	name, freed := args[0].Text(), catalog.NoCutoff
+	now, err := s.SafeNow()
+	if err != nil {
+		return types.Null(), err
+	}
+	err = s.ChangeCatalog(func(c *catalog.Catalog) error {
+		table := c.Tables[name]
+		if table == nil {
+			return sqlstate.Errorf(pgerrcode.UndefinedTable, "relation %q does not exist", name)
+		}
+		if c.Retention(table.ID).Period == 0 {
+			return sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "table %q has no retention, so it hides nothing that could be freed", name)
+		}
+		for _, member := range c.Family(table) {
+			c.SetRetention(member.ID, c.Retention(member.ID).FreedUpToCutoff(now))
+		}
+		freed = c.Retention(table.ID).Freed
+		c.Note("retention", "the readings of %s before %s were freed by command", name, time.UnixMicro(freed).UTC().Format(time.RFC3339))
+		return nil
+	})
+	return types.NewTimestamp(freed), err
+}
+
+// tableRetention is a row of shoal.retention.
+type tableRetention struct {
+	catalog.Retention
+	table string
+	now   int64
+}
+
+func retentions() *View {
+	moment := func(name string, get func(tableRetention) int64) field[tableRetention] {
+		return field[tableRetention]{name, types.Timestamptz, func(r tableRetention) types.Value {
+			if at := get(r); at != catalog.NoCutoff {
+				return types.NewTimestamp(at)
+			}
+			return types.Null()
+		}}
+	}
+	return newView(catalog.ReadRole, listRetentions,
+		text("table_name", func(r tableRetention) string { return r.table }),
+		text("retention", func(r tableRetention) string { return settings.FormatRetention(r.Period) }),
+		moment("hidden_before", func(r tableRetention) int64 { return r.Cutoff(r.now) }),
+		moment("freed_before", func(r tableRetention) int64 { return r.Freed }),
+		moment("undo_until", func(r tableRetention) int64 {
+			if r.now >= r.UndoUntil {
+				return catalog.NoCutoff
+			}
+			return r.UndoUntil
+		}),
+	)
+}
+
+func listRetentions(s Session) (list []tableRetention, _ error) {
+	now, err := s.SafeNow()
+	c := s.Catalog()
+	for _, table := range tablesInOrder(c) {
+		if table.Kind == catalog.SeriesTable || c.Owner(table) != nil {
+			list = append(list, tableRetention{c.Retention(table.ID), table.Name, now})
+		}
+	}
+	return list, err
+}

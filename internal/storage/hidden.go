@@ -1,0 +1,63 @@
+package storage
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"shoal/internal/catalog"
+	"shoal/internal/storage/rows"
+	"shoal/internal/wire"
+)
+
+// A series table keeps what it knows of a sensor, beside its readings, in hidden rows. Being rows,
+// they are saved, split and sent with their range. Their keys start with the sensor's name.
+
+// sensorPrefix returns what the keys of one sensor's hidden rows in a table share.
+func (g *group) sensorPrefix(table catalog.TableID, device, sensor string) []byte {
+	return slices.Clip(wire.AppendBytes(g.line.appendDevice(rowPrefix(g.shelf, table), device), sensor))
+}
+
+// scanHidden shows the applier the chains from key from up to end, while visit returns true.
+func (r *Range) scanHidden(from, end []byte, visit func(key []byte, chain *rows.Chain) bool) error {
+	overlay := r.rows.Layers().Overlay()
+	var chain rows.Chain
+	return r.store.iterate(nil, nil, func(disk *pebble.Iterator) (err error) {
+		scanErr := overlay.Scan(disk, from, end, func(key, encoded []byte) bool {
+			err = chain.Decode(encoded)
+			return err == nil && (chain.Empty() || visit(key, &chain))
+		})
+		return errors.Join(err, scanErr)
+	})
+}
+
+// setHidden replaces a hidden row of a group for readers at every stamp. An empty row deletes it.
+func (r *Range) setHidden(g *group, key, row []byte) {
+	var chain rows.Chain
+	if len(row) > 0 {
+		chain.Versions = []rows.Version{{Row: row}}
+	}
+	g.occupied, r.hiddenChanged = false, true
+	r.rows.Set(string(key), chain.Append(nil))
+}
+
+// sweepHidden deletes those hidden rows of a table and of some of a group's devices that are no
+// longer needed. The devices are numbered by their position in the group.
+func (r *Range) sweepHidden(g *group, table catalog.TableID, first, end int, needless func(device int, sensor string, row []byte) bool) error {
+	if first >= end || !slices.Contains(r.tables, table) {
+		return nil
+	}
+	names, prefix := g.current().names, slices.Clip(rowPrefix(g.shelf, table))
+	from, to := g.line.appendDevice(prefix, names[first]), appendBound(prefix, g.line.device(names[end-1]).Next())
+	return r.scanHidden(from, to, func(key []byte, chain *rows.Chain) bool {
+		id := parseRowKey(key)
+		name, _ := nameIn(g.line, id.device)
+		device, _ := slices.BinarySearch(names, string(name))
+		in := wire.NewReader([]byte(id.key))
+		if needless(device, in.Text(), chain.At(noStamp)) {
+			r.setHidden(g, key, nil)
+		}
+		return true
+	})
+}
