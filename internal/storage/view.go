@@ -40,7 +40,6 @@ type View struct {
 	known    map[command.RequestID]command.Decision
 	// hasHistory says that the range holds all its archived blocks.
 	hasHistory bool
-	cutoff     int64
 	// from is the start of the window that was read last.
 	from int64
 
