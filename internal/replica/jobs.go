@@ -1,6 +1,11 @@
 package replica
 
-import "sync"
+import (
+	"sync"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 // dataJob is work on one replica's data that runs apart from the steps: applying writes,
 // forgetting stamps or starting a save. A replica has one at most. Until it is finished, steps
@@ -38,6 +43,7 @@ func (h *Host) finishJob(r *replica) {
 	job.run()
 	r.job = nil
 	job.finish()
+	r.confirmApplied()
 	h.markDirty(r)
 }
 
@@ -54,5 +60,19 @@ func (h *Host) startNextJob(r *replica) {
 		h.startJob(r, func() { data.Forget(oldest) }, func() {})
 	default:
 		h.applyCommitted(r)
+		r.confirmApplied()
 	}
+}
+
+// confirmApplied tells Raft at once how far the log is applied. The log may be trimmed up to there, and
+// Raft reads all later entries before it campaigns.
+func (r *replica) confirmApplied() {
+	if r.raft == nil || r.state.index <= r.raft.BasicStatus().Applied {
+		return
+	}
+	// A local message cannot fail.
+	_ = r.raft.Step(&raftpb.Message{
+		Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), To: new(uint64(r.self)),
+		Entries: []*raftpb.Entry{{Index: new(r.state.index)}},
+	})
 }
