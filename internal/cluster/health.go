@@ -53,6 +53,8 @@ func CheckReplicated(up, keepers []topology.NodeID, ranges []RangeVotes) error {
 type WeakRange struct {
 	Range   *topology.Range
 	Problem string
+	// Refusing says that it has no majority.
+	Refusing bool
 }
 
 // WeakRanges returns the ranges that need attention.
@@ -75,11 +77,11 @@ func WeakRanges(ranges []RangeStatus, nodes []NodeStatus) []WeakRange {
 		wanted := max(voters, WantedVoters)
 		switch {
 		case 2*live <= voters:
-			weak = append(weak, WeakRange{r.Range, fmt.Sprintf("no majority: %d of %d voters are live", live, voters)})
+			weak = append(weak, WeakRange{r.Range, fmt.Sprintf("no majority: %d of %d voters are live", live, voters), true})
 		case r.Leader == 0:
-			weak = append(weak, WeakRange{r.Range, "no leader"})
+			weak = append(weak, WeakRange{r.Range, "no leader", false})
 		case live < wanted:
-			weak = append(weak, WeakRange{r.Range, fmt.Sprintf("%d of %d voters are live", live, wanted)})
+			weak = append(weak, WeakRange{r.Range, fmt.Sprintf("%d of %d voters are live", live, wanted), false})
 		}
 	}
 	return weak

@@ -2,6 +2,7 @@ package console_test
 
 import (
 	"context"
+	"errors"
 	"os"
 	"os/exec"
 	"strings"
@@ -35,6 +36,18 @@ func shows(id, words string) action {
 		chromedp.WithPollingArgs(id, words), chromedp.WithPollingInterval(50*time.Millisecond), chromedp.WithPollingTimeout(time.Minute))
 	return chromedp.Func(func(ctx context.Context, tab *chromedp.Target) error {
 		_, err := poll(ctx, tab)
+		for reloads := 0; err != nil && reloads < 10 && !errors.Is(err, chromedp.ErrPollingTimeout); reloads++ {
+			time.Sleep(100 * time.Millisecond) // Logging in or out loads the page anew, which ends a poll.
+			_, err = poll(ctx, tab)
+		}
+		return err
+	})
+}
+
+// do runs a script in the page.
+func do(script string) action {
+	return chromedp.Func(func(ctx context.Context, tab *chromedp.Target) error {
+		_, err := chromedp.Evaluate[bool]("{"+script+"}; true")(ctx, tab)
 		return err
 	})
 }
@@ -59,8 +72,11 @@ func TestConsoleInABrowser(t *testing.T) {
 	logIn := func(password string) action {
 		return chromedp.Steps(chromedp.SendKeys("#password", password), chromedp.Click("#login button"))
 	}
+	crash := func(slot int) action {
+		return chromedp.Func(func(context.Context, *chromedp.Target) error { cluster.Crash(slot); return nil })
+	}
 	query := func(text string) action {
-		return chromedp.Steps(chromedp.SetValue("#sql", text), chromedp.Click("#sql-form button"))
+		return chromedp.Steps(chromedp.SetValue("#sql", text), chromedp.Click("#sql-run"))
 	}
 	for _, step := range []struct {
 		name    string
@@ -71,7 +87,21 @@ func TestConsoleInABrowser(t *testing.T) {
 		{"names", []action{shows("events", markup), shows("rejected", markup)}},
 		{"error", []action{query("SELECT nothing"), shows("sql-status", "42703")}},
 		{"chart", []action{query("SELECT ts, device, value FROM readings"), shows("sql-status", "SELECT 100"), shows("sql-chart", markup+" value")}},
-		{"lost node", []action{chromedp.Func(func(context.Context, *chromedp.Target) error { cluster.Crash(2); return nil }), shows("weak", "2 of 3 voters")}},
+		{"user and counts", []action{shows("who", "admin"), shows("rejected-reasons", ": 1")}},
+		{"one name twice", []action{query("SELECT ts, avg(value), avg(-value) FROM readings GROUP BY 1"), shows("sql-chart", "avg (column 3)")}},
+		{"many series", []action{query("SELECT now(), n::text, n FROM generate_series(1, 20) n"), shows("sql-chart", "16 of 20")}},
+		{"long result", []action{query("INSERT INTO equipment SELECT 'p', 'l', n::text FROM generate_series(1, 10001) n RETURNING device"), shows("sql-status", "first 10000 rows")}},
+		{"after a long result", []action{query("SELECT * FROM equipment; SELECT count(*) FROM equipment"), shows("sql-result", "10001")}},
+		{"double click", []action{
+			chromedp.SetValue("#sql", "UPDATE equipment SET model = concat(model, 'x') WHERE device = '1' RETURNING model"),
+			do(`const form = document.getElementById("sql-form"); form.requestSubmit(); form.requestSubmit()`), shows("sql-status", "UPDATE 1"),
+			query("SELECT '[' || model || ']' FROM equipment WHERE device = '1'"), shows("sql-result", "[x]")}},
+		{"login ends", []action{do(`sessionStorage.authorization = "Token revoked"`), chromedp.WaitVisible("#login"), shows("login-problem", "no longer valid"),
+			do(`if (document.body.textContent.includes("[x]")) throw new Error("the last result is still there")`),
+			logIn(cluster.Keys.Admin.Password), shows("totals", "3 of 3")}},
+		{"lost node", []action{crash(2), shows("weak", "2 of 3 voters"), shows("problem", "do not answer: 1")}},
+		{"lost majority", []action{crash(0), shows("problem", "no majority")}},
+		{"lost page", []action{crash(1), shows("problem", "What is shown is from")}},
 	} {
 		if err := chromedp.Do(browser, step.actions...); err != nil {
 			t.Fatalf("%s: %v", step.name, err)

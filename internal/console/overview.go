@@ -22,16 +22,18 @@ const (
 // Overview is everything on the page but the SQL box. Times are Unix seconds, and
 // spans are positions in Spans.
 type Overview struct {
-	Now      float64      `json:"now"`
-	HeatStep float64      `json:"heatStep"`
-	Spans    []span       `json:"spans"`
-	Heat     [][3]float64 `json:"heat"` // Time, span and load.
-	Events   []event      `json:"events"`
-	Nodes    []node       `json:"nodes"`
-	Ranges   []int        `json:"ranges"`
-	Weak     []weakRange  `json:"weak"`
-	Devices  []ranked     `json:"devices"`
-	Queries  []ranked     `json:"queries"`
+	Now      float64 `json:"now"`
+	HeatStep float64 `json:"heatStep"`
+	// HeatCompleteFrom is the time before which a node that has since died or restarted may have led any range.
+	HeatCompleteFrom float64      `json:"heatCompleteFrom"`
+	Spans            []span       `json:"spans"`
+	Heat             [][3]float64 `json:"heat"` // Time, span and load.
+	Events           []event      `json:"events"`
+	Nodes            []node       `json:"nodes"`
+	Ranges           []int        `json:"ranges"`
+	Weak             []weakRange  `json:"weak"`
+	Devices          []ranked     `json:"devices"`
+	Queries          []ranked     `json:"queries"`
 	// Problem says why a part is missing, if one is.
 	Problem string `json:"problem"`
 
@@ -66,6 +68,8 @@ type weakRange struct {
 	Range   topology.RangeID `json:"range"`
 	Span    int              `json:"span"`
 	Problem string           `json:"problem"`
+	// Refusing says that the range answers nothing.
+	Refusing bool `json:"refusing"`
 }
 
 type ranked struct {
@@ -87,7 +91,7 @@ func (c *Console) Overview(ctx context.Context, since time.Time) *Overview {
 		o.Ranges = append(o.Ranges, o.position(r.Range.Span))
 	}
 	for _, weak := range cluster.WeakRanges(ranges, nodes) {
-		o.Weak = append(o.Weak, weakRange{weak.Range.ID, o.position(weak.Range.Span), weak.Problem})
+		o.Weak = append(o.Weak, weakRange{weak.Range.ID, o.position(weak.Range.Span), weak.Problem, weak.Refusing})
 	}
 
 	activity := c.Observer.Activity(ctx, since)
@@ -110,10 +114,32 @@ func (c *Console) Overview(ctx context.Context, since time.Time) *Overview {
 			o.Events = append(o.Events, event{seconds(e.At), e.Kind, e.Range, o.position(e.Span), e.Reason})
 		}
 	}
+	o.HeatCompleteFrom = min(o.Now, max(seconds(activity.RecordedFrom), lastLoss(nodes, events)))
 	if err := errors.Join(nodesErr, rangesErr, eventsErr); err != nil {
 		o.Problem = err.Error()
 	}
 	return o
+}
+
+// lastLoss returns when the last of the nodes that do not answer stopped leading ranges,
+// or infinity if one of them still may.
+func lastLoss(nodes []cluster.NodeStatus, events []cluster.Event) (last float64) {
+	gone := map[topology.NodeID]float64{}
+	for _, e := range events {
+		if e.Kind == cluster.EventNodeDead {
+			gone[e.Node] = seconds(e.At)
+		}
+	}
+	for _, n := range nodes {
+		at, recorded := gone[n.ID]
+		switch {
+		case n.State == cluster.NodeDead && recorded:
+			last = max(last, at)
+		case n.State == cluster.NodeDead || n.State == cluster.NodeSuspect:
+			return math.Inf(1)
+		}
+	}
+	return last
 }
 
 func (o *Overview) position(s keys.Span) int {

@@ -2,7 +2,9 @@ package console
 
 import (
 	"context"
+	"errors"
 	"io"
+	"strings"
 
 	"shoal/internal/auth"
 	"shoal/internal/sql"
@@ -36,7 +38,7 @@ type column struct {
 
 // Query runs statements with the caller's own role, in a session that lasts one call.
 func (c *Console) Query(ctx context.Context, caller auth.Identity, text string) *Result {
-	sink := new(resultSink)
+	sink := &resultSink{mayAbandon: !strings.Contains(strings.TrimRight(text, "; \t\r\n"), ";")}
 	var err error
 	if caller.Token {
 		sink.session, err = c.Engine.NewTokenSession(caller.Name)
@@ -46,6 +48,9 @@ func (c *Console) Query(ctx context.Context, caller auth.Identity, text string) 
 	if err == nil {
 		defer sink.session.Close()
 		err = sink.session.Run(ctx, text, sink)
+	}
+	if errors.Is(err, sql.ErrAbandoned) {
+		err = nil // The statement's changes stand.
 	}
 	if err == nil && sink.session.Status() != sql.Idle {
 		err = sqlstate.NotSupported("a transaction that outlasts one run, which has now been rolled back,")
@@ -64,6 +69,8 @@ type resultSink struct {
 	bytes   int
 	// open is set from a result's columns to its end.
 	open bool
+	// mayAbandon says that no later statement would be lost by ending this one early.
+	mayAbandon bool
 }
 
 func (s *resultSink) Columns(columns []sql.Column) error {
@@ -78,7 +85,10 @@ func (s *resultSink) Rows(rows [][]types.Value) error {
 	for _, row := range rows {
 		if len(s.result.Rows) == maxRows || s.bytes > maxResultBytes {
 			s.result.Truncated = true
-			return sql.ErrAbandoned
+			if s.mayAbandon {
+				return sql.ErrAbandoned
+			}
+			return nil
 		}
 		texts := make([]*string, len(s.columns))
 		for i, each := range s.columns {

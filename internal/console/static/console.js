@@ -1,26 +1,23 @@
 // Logs in, polls the node, and fills the page.
 
-import { Unauthorized, fetchOverview, hasCredentials, logIn, logOut, runSQL } from "./api.js";
+import { fetchOverview, hasCredentials, logIn, logOut, logOutReason, runSQL } from "./api.js";
 import { HeatMap } from "./heatmap.js";
+import { RejectedList } from "./rejected.js";
 import { startSQLBox } from "./sqlbox.js";
 import { element, formatNumber, formatTime, lineChart, showTable } from "./widgets.js";
 
 const KEPT_POINTS = 450;
-const REJECTED_EVERY_MS = 15_000;
 // Each poll asks for a little of the past again, since nodes record at their own times.
 const OVERLAP_SECONDS = 10;
-const REJECTED_SQL = `SELECT received_at, reason, plant, line, device, sensor, ts, value
-  FROM rejected_readings ORDER BY received_at DESC LIMIT 20`;
 
 const byID = (id) => document.getElementById(id);
 const main = document.querySelector("main");
 const heatMap = new HeatMap(byID("heat"), byID("heat-detail"));
+const rejected = new RejectedList({ reasons: byID("rejected-reasons"), filter: byID("rejected-filter"), table: byID("rejected") });
 const history = [];
-let charts, nodes = [], since = 0, rejectedAt = -Infinity;
+let charts, nodes = [], since = 0, updatedAt;
 
 function showLogin(problem) {
-  logOut();
-  main.hidden = true;
   byID("login").hidden = false;
   byID("login-problem").textContent = problem;
 }
@@ -29,8 +26,10 @@ async function poll() {
   try {
     if (!document.hidden) await refresh();
   } catch (failure) {
-    if (failure instanceof Unauthorized) return showLogin(failure.message);
-    byID(main.hidden ? "login-problem" : "problem").textContent = `This node does not answer: ${failure.message}`;
+    const age = updatedAt ? ` What is shown is from ${formatTime(updatedAt)} UTC.` : "";
+    byID(main.hidden ? "login-problem" : "problem").textContent = `This node does not answer: ${failure.message}.${age}`;
+    byID("login").hidden = !main.hidden;
+    main.classList.add("stale");
   }
   // An overview asks every node, so a large cluster is asked less often.
   setTimeout(poll, Math.max(2000, 10 * nodes.length));
@@ -41,17 +40,31 @@ async function refresh() {
   since = overview.now - OVERLAP_SECONDS;
   byID("login").hidden = true;
   main.hidden = false;
-  byID("problem").textContent = overview.problem;
+  main.classList.remove("stale");
+  updatedAt = overview.now;
   nodes = (overview.nodes ?? []).filter(({ state }) => state !== "removed");
+  showProblems(overview);
   heatMap.update(overview);
   showTotals(overview);
   showNodes();
   showLists(overview);
-  if (performance.now() - rejectedAt > REJECTED_EVERY_MS) {
-    rejectedAt = performance.now();
-    const { columns, rows, error } = await runSQL(REJECTED_SQL);
-    showTable(byID("rejected"), (columns ?? []).map(({ name }) => name), rows ?? [], error || "None.");
-  }
+  rejected.refreshIfDue();
+  if (!byID("who").textContent) showUser();
+}
+
+async function showUser() {
+  const { rows } = await runSQL("SELECT current_user").catch(() => ({}));
+  byID("who").textContent = rows ? `Logged in as ${rows[0][0]}` : "";
+}
+
+function showProblems({ problem, weak }) {
+  const refusing = (weak ?? []).filter((range) => range.refusing).length;
+  const down = nodes.filter(({ state }) => state === "dead" || state === "suspect").length;
+  byID("problem").textContent = [
+    refusing && `Ranges with no majority, which refuse reads and writes: ${refusing}.`,
+    down && `Nodes that do not answer: ${down}.`,
+    problem,
+  ].filter(Boolean).join(" ");
 }
 
 function showTotals(overview) {
@@ -102,17 +115,17 @@ function showLists({ spans, weak, devices, queries }) {
     (weak ?? []).map(({ range, span, problem }) => [String(range), spans[span].startLabel, spans[span].endLabel, problem]));
   showTable(byID("devices"), ["CPU ms/s", "Device"], ranking(devices));
   showTable(byID("queries"), ["Running ms/s", "Statement"], ranking(queries));
-  showTable(byID("events"), ["Time", "Kind", "Range", "Reason"],
-    [...heatMap.events.values()].sort((a, b) => b.at - a.at).map(({ at, kind, range, reason }) => [formatTime(at), kind, String(range), reason]));
+  showTable(byID("events"), ["Time (UTC)", "Kind", "Range", "Keys", "Reason"],
+    [...heatMap.events.values()].sort((a, b) => b.at - a.at).map(({ at, kind, range, span, reason }) =>
+      [formatTime(at), kind, range ? String(range) : "", span.start < span.end ? `${span.startLabel} to ${span.endLabel}` : "", reason]));
 }
 
 byID("login").addEventListener("submit", (submit) => {
   submit.preventDefault();
   logIn(byID("user").value, byID("password").value);
-  byID("password").value = "";
-  poll();
+  location.reload();
 });
-byID("logout").addEventListener("click", () => { logOut(); location.reload(); });
+byID("logout").addEventListener("click", () => logOut());
 byID("node-filter").addEventListener("input", showNodes);
-startSQLBox({ form: byID("sql-form"), text: byID("sql"), status: byID("sql-status"), chartParent: byID("sql-chart"), table: byID("sql-result") });
-if (hasCredentials()) poll(); else showLogin("");
+startSQLBox({ form: byID("sql-form"), stop: byID("sql-stop"), text: byID("sql"), status: byID("sql-status"), chartParent: byID("sql-chart"), table: byID("sql-result") });
+if (hasCredentials()) poll(); else showLogin(logOutReason());

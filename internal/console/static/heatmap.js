@@ -4,13 +4,16 @@ import { formatNumber, formatTime } from "./widgets.js";
 
 const LONGEST_SECONDS = 15 * 60;
 const SHORTEST_SECONDS = 60;
-const LEFT = 130, BOTTOM = 18, LABEL_HEIGHT = 16;
+const LEFT = 130, BOTTOM = 40, LABEL_HEIGHT = 16, TIME_WIDTH = 110;
+const NO_RECORD = "#8a929c";
 const FIRST_DEVICE = "02";
 const MARKS = { split: "▼", move: "●", add_read_replica: "+", merge: "▲" };
 
 export class HeatMap {
   cells = new Map();
   events = new Map();
+  // gaps holds the times for which some load may have gone unrecorded.
+  gaps = [];
 
   constructor(canvas, detail) {
     this.canvas = canvas;
@@ -27,6 +30,10 @@ export class HeatMap {
       for (const [key, { at }] of kept) if (at < now - LONGEST_SECONDS) kept.delete(key);
     }
     this.step = overview.heatStep;
+    // What this page has fetched while every node answered stays complete.
+    if (!(overview.heatCompleteFrom <= this.fetchedUntil)) this.gaps.push([this.fetchedUntil ?? 0, overview.heatCompleteFrom]);
+    this.gaps = this.gaps.filter(([, to]) => to > now - LONGEST_SECONDS);
+    this.fetchedUntil = now;
     this.layOut(now, (overview.ranges ?? []).map((i) => spans[i]));
     this.draw();
   }
@@ -57,6 +64,11 @@ export class HeatMap {
     pen.scale(devicePixelRatio, devicePixelRatio);
     pen.fillStyle = colour(0);
     pen.fillRect(LEFT, 0, width - LEFT, height - BOTTOM);
+    pen.fillStyle = NO_RECORD;
+    for (const [from, to] of this.gaps) {
+      const left = Math.floor(this.x(Math.max(from, this.from)));
+      pen.fillRect(left, 0, Math.max(0, Math.ceil(this.x(to)) - left), height - BOTTOM);
+    }
 
     // The top hundredth is all one colour, so that a short bulk load does not dim the rest.
     this.shown.sort((a, b) => a.load - b.load);
@@ -71,10 +83,12 @@ export class HeatMap {
     for (const { event, x, y } of this.marks) pen.fillText(MARKS[event.kind], x, y);
 
     pen.fillStyle = "#66707e";
-    for (let tenth = 1; tenth < 10; tenth += 2) {
-      const at = this.from + ((this.to - this.from) * tenth) / 10;
-      pen.fillText(formatTime(at), this.x(at), height - BOTTOM / 2 + 2);
+    const ticks = Math.max(1, Math.floor((width - LEFT) / TIME_WIDTH));
+    for (let tick = 0.5; tick < ticks; tick++) {
+      const at = this.from + ((this.to - this.from) * tick) / ticks;
+      pen.fillText(formatTime(at), this.x(at), height - BOTTOM + 10);
     }
+    drawScale(pen, height - 8, hottest);
     Object.assign(pen, { textAlign: "right", textBaseline: "top" });
     let free = 0;
     for (const key of this.boundaries.slice(0, -1)) {
@@ -89,9 +103,26 @@ export class HeatMap {
     if (mark) return `${formatTime(mark.event.at)} ${mark.event.kind} of range ${mark.event.range}: ${mark.event.reason}`;
     const cell = this.shown?.findLast(({ at, span }) =>
       x >= this.x(at) && x < this.x(at + this.step) && y >= this.y(span.start) && y < this.y(span.end));
+    if (!cell && this.gaps.some(([from, to]) => x >= this.x(from) && x < this.x(to))) {
+      return "No record: a node that may have led these keys has died or started since.";
+    }
     if (!cell) return "No load here.";
     return `${formatTime(cell.at)} ${cell.span.startLabel} to ${cell.span.endLabel}: ${formatNumber(cell.load)} ms of CPU a second`;
   }
+}
+
+function drawScale(pen, y, hottest) {
+  const ink = pen.fillStyle;
+  for (let x = 0; x < 80; x++) {
+    pen.fillStyle = colour(x / 79);
+    pen.fillRect(12 + x, y - 5, 1, 10);
+  }
+  pen.fillStyle = NO_RECORD;
+  pen.fillRect(230, y - 5, 10, 10);
+  Object.assign(pen, { fillStyle: ink, textAlign: "left" });
+  pen.fillText("0", 2, y);
+  pen.fillText(`${formatNumber(hottest)} ms of CPU a second`, 96, y, 128);
+  pen.fillText("No record", 244, y);
 }
 
 // colour runs from dark blue through red to amber, and brightens all the way.

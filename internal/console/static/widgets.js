@@ -1,16 +1,22 @@
 // Tables and line charts. Everything that they are given goes on the page as text.
 
 const COLOURS = ["#0b6e99", "#d9730d", "#4d8b31", "#ad1a72", "#6940a5", "#937264", "#0f7b6c", "#e03e3e"];
-const MAX_TABLE_ROWS = 200;
+export const MAX_TABLE_ROWS = 200;
 
 export function element(tag, text, className = "") {
   return Object.assign(document.createElement(tag), { textContent: text, className });
 }
 
 export const formatNumber = (n) => n.toLocaleString("en", { maximumFractionDigits: Math.abs(n) < 10 ? 1 : 0 });
-export const formatTime = (seconds) => new Date(seconds * 1000).toLocaleTimeString("en-GB");
+export const formatTime = (seconds) => new Date(seconds * 1000).toLocaleTimeString("en-GB", { timeZone: "UTC" });
 
+// formatValue keeps the digits that tell a chart's values apart, however small they are.
+const formatValue = (n) => (n === null || n === undefined ? "" : String(Number(n.toPrecision(12))));
+
+// showTable leaves a table alone while text in it is selected.
 export function showTable(parent, headings, rows, whenEmpty = "None.") {
+  const selection = getSelection();
+  if (!selection.isCollapsed && parent.contains(selection.anchorNode)) return undefined;
   if (!rows.length) return parent.replaceChildren(element("p", whenEmpty, "empty"));
   const alignment = (value) => (typeof value === "number" ? "number" : "");
   const table = document.createElement("table");
@@ -33,7 +39,7 @@ function timeLabels(_chart, ticks, _axis, _space, step) {
   const date = step < 30 * DAY_SECONDS ? { day: "numeric", month: "short" } : { month: "short", year: "numeric" };
   return ticks.map((tick) => {
     const time = formatTime(tick);
-    if (step >= DAY_SECONDS || time === "00:00:00") return new Date(tick * 1000).toLocaleDateString("en-GB", date);
+    if (step >= DAY_SECONDS || time === "00:00:00") return new Date(tick * 1000).toLocaleDateString("en-GB", { ...date, timeZone: "UTC" });
     return step < 60 ? time : time.slice(0, 5);
   });
 }
@@ -42,11 +48,15 @@ function timeLabels(_chart, ticks, _axis, _space, step) {
 export function lineChart(parent, labels, { twoScales = false, fromZero = true } = {}) {
   const scaleOf = (i) => (twoScales && i === 1 ? "right" : "y");
   const scale = fromZero ? { range: (_chart, _min, max) => [0, (max || 1) * 1.1] } : {};
-  const axis = (i) => ({ scale: scaleOf(i), size: 70, ...(twoScales && { stroke: COLOURS[i] }) });
+  const axis = (i) => ({ scale: scaleOf(i), size: 80, values: (_chart, ticks) => ticks.map(formatValue), ...(twoScales && { stroke: COLOURS[i] }) });
   const size = () => ({ width: parent.clientWidth, height: 170 });
   const chart = new uPlot({
     ...size(),
-    series: [{}, ...labels.map((label, i) => ({ label, stroke: COLOURS[i % COLOURS.length], scale: scaleOf(i), spanGaps: true }))],
+    tzDate: (seconds) => uPlot.tzDate(new Date(seconds * 1000), "Etc/UTC"),
+    series: [
+      { label: "Time (UTC)", value: (_chart, seconds) => (seconds === null ? "" : new Date(seconds * 1000).toISOString()) },
+      ...labels.map((label, i) => ({ label, stroke: COLOURS[i % COLOURS.length], scale: scaleOf(i), value: (_chart, n) => formatValue(n) })),
+    ],
     scales: { y: scale, right: scale },
     axes: [{ values: timeLabels, space: 80 }, axis(0), ...(twoScales ? [{ ...axis(1), side: 1, grid: { show: false } }] : [])],
   }, [[], ...labels.map(() => [])], parent);
