@@ -36,6 +36,9 @@ type gap struct {
 type history struct {
 	owner    *Range
 	complete atomic.Bool
+	// partFrom, if set, is the time from which a range that is not complete has every block.
+	partFrom atomic.Pointer[int64]
+	misses   misses
 	// flushed is a count of appends whose old blocks have all gone to the archive.
 	flushed atomic.Uint64
 
@@ -217,7 +220,7 @@ func (h *history) Serve(want []byte) ([]byte, error) {
 func (h *history) prepare(g gap) error {
 	r := h.owner
 	appends := r.publishedAppends.Load()
-	if !h.Complete() || appends < g.appends || !r.span.Covers(g.span) {
+	if h.heldFrom() > g.since || appends < g.appends || !r.span.Covers(g.span) {
 		return scan.ErrHistoryMissing
 	}
 	if h.flushed.Load() >= g.appends {
@@ -279,6 +282,9 @@ func (h *history) advance(j *job, asked gap, next []byte) (wait func() error, er
 		return nil, errors.New("the piece of history is not the one that is wanted now")
 	}
 	if j.durable = len(next) == 0; j.durable {
+		if h.owner.store.options.Volatile {
+			j.onWritten = append(j.onWritten, func() { h.partFrom.Store(&asked.since) })
+		}
 		h.gaps = h.gaps[1:]
 		h.save(j)
 	} else {

@@ -295,6 +295,7 @@ func (r *Range) discard(j *job) []gap {
 func (r *Range) inherit(from *Range) {
 	r.rows.Inherit(&from.rows)
 	r.intents.inherit(&from.intents, r.span)
+	r.history.partFrom.Store(from.history.partFrom.Load())
 	r.unswept = r.unswept || from.unswept
 	used := r.shelves[:1]
 	for _, e := range r.groups {

@@ -55,6 +55,9 @@ type Options struct {
 	// Failed, if set, is called once, on any goroutine, when the store finds damage or
 	// cannot write. From then on, saves and new reads fail. It must not block.
 	Failed func(error)
+	// Volatile makes a store for data that no restart needs, in a folder that must be empty. It
+	// syncs nothing, and its saves write only rows.
+	Volatile bool
 }
 
 // rowCacheBytes bounds the rows that a node keeps ready for queries.
@@ -88,6 +91,9 @@ var _ machine.Store = (*Store)(nil)
 
 // Open opens the store in a folder, and makes it if there is none.
 func Open(options Options) (*Store, error) {
+	if options.Volatile {
+		options.FS = unsyncedFS{options.FS}
+	}
 	s := &Store{options: options, closing: make(chan struct{})}
 	s.appenders.New = func() any { return &appender{archiver: archiver{store: s}} }
 	s.rowCache.LimitBytes, s.blockCache.LimitBytes = rowCacheBytes, blockCacheBytes(runtime.GOMAXPROCS(0))
@@ -95,7 +101,9 @@ func Open(options Options) (*Store, error) {
 		return nil, fmt.Errorf("open storage in %s: %w", options.Dir, classify(err))
 	}
 	s.writer.start(s)
-	s.scrubbing.Go(s.scrub)
+	if !options.Volatile {
+		s.scrubbing.Go(s.scrub)
+	}
 	return s, nil
 }
 

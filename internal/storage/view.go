@@ -38,8 +38,9 @@ type View struct {
 	store    *Store
 	contents *contents
 	known    map[command.RequestID]command.Decision
-	// hasHistory says that the range holds all its archived blocks.
-	hasHistory bool
+	// The range's history holds every archived reading from historyFrom on.
+	history     *history
+	historyFrom int64
 	// from is the start of the window that was read last.
 	from int64
 
@@ -65,7 +66,8 @@ func (r *Range) Open(read Read) (*View, error) {
 	if err := s.pins.add(&v.pin, r); err != nil {
 		return nil, err
 	}
-	v.store, v.known, v.hasHistory, v.blocks.view = s, read.Known, r.history.Complete(), v
+	v.store, v.known, v.blocks.view = s, read.Known, v
+	v.history, v.historyFrom = &r.history, r.history.heldFrom()
 	v.contents = r.published.Load()
 	if err := s.Err(); err != nil {
 		v.Close()
@@ -81,6 +83,7 @@ func (v *View) Close() {
 	v.texts = textReader{}
 	v.store.pins.remove(&v.pin)
 	v.store, v.contents, v.known, v.blocks.target = nil, nil, nil, target{}
+	v.history = nil
 	views.Put(v)
 }
 

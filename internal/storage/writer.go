@@ -164,6 +164,9 @@ func (w *writer) write(jobs []*job) error {
 			durability = pebble.Sync
 		}
 	}
+	if w.store.options.Volatile {
+		clear(final)
+	}
 	obsolete, err := w.writeRecords(batch, final)
 	if err == nil {
 		err = w.store.commit(batch, durability)
