@@ -65,6 +65,12 @@ type NodeLoad struct {
 	QueryP99Millis   float64
 	// WorkMillisPerSecond is the part of the CPU time that moves with replicas.
 	WorkMillisPerSecond float64
+	// RoutingMillisPerSecond estimates the time that goes to taking requests to replicas, as a hub does.
+	RoutingMillisPerSecond float64
+	// Hub is set if other nodes hand their requests to this one. HubsWanted is how many such
+	// nodes there are to be, and is 0 except from the one node that decides it.
+	Hub        bool
+	HubsWanted int
 	// Weight measures the data of the node's voters, in the balancer's unit.
 	Weight      int64
 	MemoryBytes int64

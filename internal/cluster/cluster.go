@@ -24,6 +24,8 @@ type Snapshot struct {
 	SafeNow int64
 	// Catalog holds every change acknowledged before the snapshot was asked for.
 	Catalog *catalog.Catalog
+	// Guess is set, and Stamp is not, in a snapshot from a Guesser.
+	Guess *Guess
 }
 
 // Cutoff returns the time below which a table's readings are hidden, or catalog.NoCutoff.

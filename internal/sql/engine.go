@@ -33,6 +33,8 @@ type Config struct {
 	Writer cluster.Writer
 	Schema cluster.Schema
 	Admin  cluster.Admin
+	// Guesser, if set, lets queries start before they have a snapshot.
+	Guesser cluster.Guesser
 	// Record, if set, adds events to the cluster's log.
 	Record func(...cluster.Event)
 	// Observe, if set, is called after each statement, on the goroutine that ran it.

@@ -45,6 +45,9 @@ type execution struct {
 	// input is the rows of bind.InputTable.
 	input [][]types.Value
 
+	// unsentColumns are held back until a guessed snapshot is confirmed.
+	unsentColumns []Column
+
 	runEnv exec.Env
 	// rows counts those returned or changed.
 	rows int64
@@ -115,6 +118,12 @@ func (x *execution) execute(p *Prepared, args []types.Value) error {
 
 func (x *execution) planAndRun(p *Prepared, args []types.Value) (tag string, err error) {
 	defer contain(&err)
+	if x.guess(p) {
+		tag, err = x.runGuessed(p, args)
+		if !errors.Is(err, cluster.ErrWrongGuess) {
+			return tag, err
+		}
+	}
 	if err := x.plan(p); err != nil {
 		return "", err
 	}
@@ -266,6 +275,9 @@ func (x *execution) observe(p *Prepared, err error) {
 
 // emit sends rows of the result.
 func (x *execution) emit(rows [][]types.Value) error {
+	if err := x.confirm(); err != nil {
+		return err
+	}
 	x.rows += int64(len(rows))
 	return x.sink.Rows(rows)
 }

@@ -30,6 +30,8 @@ type statement struct {
 	needs   bind.Needs
 	// readsTime makes the statement read the clock, since the node's own idea of the time may lag.
 	readsTime bool
+	// onlyReads is set for a query that may start under a guessed snapshot.
+	onlyReads bool
 	// endsTransaction is set if the statement may run in a failed transaction.
 	endsTransaction bool
 	// borrowedColumns is set for EXECUTE and FETCH, whose columns are another statement's.
@@ -100,6 +102,8 @@ type planner struct {
 	varied []int
 	// mayHoldSecret keeps the statement out of the cache.
 	mayHoldSecret bool
+	// hasEffects is set if the query calls a function that changes its session, or sleeps.
+	hasEffects bool
 }
 
 func (p *planner) plan(tree *pg.Node) error {
@@ -132,7 +136,8 @@ func (p *planner) plan(tree *pg.Node) error {
 		return p.planTruncate(node.TruncateStmt)
 	default:
 		if define.Tag(tree) == "" {
-			_, err := p.planQuery(tree)
+			query, err := p.planQuery(tree)
+			p.onlyReads = err == nil && p.change == nil && p.role == catalog.ReadRole && len(query.tables) > 0 && !query.virtual && !p.hasEffects
 			return err
 		}
 		p.needs, p.mayHoldSecret = bind.NeedsData, true
@@ -155,6 +160,7 @@ func (p *planner) planQuery(tree *pg.Node) (*program, error) {
 	p.size, p.readsTime = p.size+bound.Size, bound.ReadsTime
 	p.columns = plan.Map(bound.Result, func(c catalog.Column) Column { return Column{c.Name, c.Type} })
 	query := newProgram(bound.Query)
+	p.hasEffects = hasEffects(bound.Query)
 	if bound.Change == nil {
 		p.run = func(x *execution) (string, error) {
 			err := x.query(query, x.emit)

@@ -1,0 +1,79 @@
+package sql
+
+import (
+	"cmp"
+	"errors"
+
+	"shoal/internal/cluster"
+	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/plan"
+	"shoal/internal/sql/settings"
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+// hasEffects reports whether a query calls a function that may change its session, or sleep.
+func hasEffects(query plan.Node) (found bool) {
+	plan.Visitor{Expr: func(e plan.Expr) {
+		call, isCall := e.(*plan.Call)
+		found = found || (isCall && call.Func.NeedsSession && call.Func.Volatility == builtin.Volatile)
+	}}.WalkNode(query)
+	return found
+}
+
+// guess plans p under a guessed snapshot, and reports whether it may run under that.
+func (x *execution) guess(p *Prepared) bool {
+	s, guesser := x.session, x.config().Guesser
+	t, level := &s.transaction, s.settings.current.Isolation
+	if guesser == nil || s.recent.prefetched != nil || s.recent.taken.Catalog != nil {
+		return false
+	}
+	if t.failed || t.catalog != nil || t.hasWork() || level == settings.RepeatableRead || level == settings.Serializable {
+		return false
+	}
+	snapshot, ok := guesser.Guess(x.ctx)
+	if !ok {
+		return false
+	}
+	if x.catalog = snapshot.Catalog; x.replan(p) != nil || !p.statement.onlyReads {
+		return false
+	}
+	x.snapshot = snapshot
+	return true
+}
+
+// runGuessed runs a statement for which guess was true. After cluster.ErrWrongGuess, the client
+// has been told nothing and the statement can start again.
+func (x *execution) runGuessed(p *Prepared, args []types.Value) (tag string, err error) {
+	started := x.session.transaction.started
+	if !p.described {
+		x.unsentColumns = p.statement.columns
+	}
+	tag, err = x.run(p, args)
+	// Any other error may be due to the guess.
+	if !errors.Is(err, cluster.ErrWrongGuess) && !isClusterError(err) {
+		err = cmp.Or(x.confirm(), err)
+	}
+	if errors.Is(err, cluster.ErrWrongGuess) {
+		x.snapshot, x.unsentColumns, x.session.transaction.started = cluster.Snapshot{}, nil, started
+	}
+	return tag, err
+}
+
+func isClusterError(err error) bool {
+	return sqlstate.Is(err, sqlstate.Unavailable) || sqlstate.Is(err, sqlstate.Overloaded) || sqlstate.Is(err, sqlstate.Canceled)
+}
+
+// confirm comes before anything that a statement under a guessed snapshot tells its client.
+func (x *execution) confirm() error {
+	if x.snapshot.Unconfirmed() {
+		if err := x.config().Guesser.Confirm(x.ctx, &x.snapshot); err != nil {
+			return err
+		}
+	}
+	columns := x.unsentColumns
+	if x.unsentColumns = nil; columns == nil {
+		return nil
+	}
+	return x.sink.Columns(columns)
+}
