@@ -5,22 +5,27 @@ import (
 	"shoal/internal/wire"
 )
 
-// gist is the part of a load that decides where replicas go.
+// gist is the part of a load that decides where replicas go, and how many hubs there are.
 type gist struct {
-	replicas     int32
-	work, weight float32
+	replicas, hubsWanted  int32
+	hub                   bool
+	work, weight, routing float32
 }
 
 // Smaller changes than these, or than a quarter, are not news.
 const leastWork, leastWeight = 10, 1
 
 func gistOf(load *cluster.NodeLoad) gist {
-	return gist{int32(load.Replicas), float32(load.WorkMillisPerSecond), float32(load.Weight)}
+	return gist{
+		int32(load.Replicas), int32(load.HubsWanted), load.Hub,
+		float32(load.WorkMillisPerSecond), float32(load.Weight), float32(load.RoutingMillisPerSecond),
+	}
 }
 
 func (g gist) differs(other gist) bool {
 	apart := func(a, b, least float32) bool { return max(a-b, b-a) > max(least, max(a, b)/4) }
-	return g.replicas != other.replicas || apart(g.work, other.work, leastWork) || apart(g.weight, other.weight, leastWeight)
+	return g.replicas != other.replicas || g.hubsWanted != other.hubsWanted || g.hub != other.hub ||
+		apart(g.routing, other.routing, leastWork) || apart(g.work, other.work, leastWork) || apart(g.weight, other.weight, leastWeight)
 }
 
 func appendLoad(dst []byte, load cluster.NodeLoad) []byte {
@@ -30,7 +35,7 @@ func appendLoad(dst []byte, load cluster.NodeLoad) []byte {
 	for _, figure := range [...]float64{load.CPUMillisPerSecond, load.CPUSeconds, load.WorkMillisPerSecond, load.QueriesPerSecond, load.WritesPerSecond, load.QueryP99Millis} {
 		dst = wire.AppendFloat(dst, figure)
 	}
-	return dst
+	return wire.AppendUint(wire.AppendBool(wire.AppendFloat(dst, load.RoutingMillisPerSecond), load.Hub), load.HubsWanted)
 }
 
 func readLoad(in *wire.Reader) cluster.NodeLoad {
@@ -39,5 +44,6 @@ func readLoad(in *wire.Reader) cluster.NodeLoad {
 		MemoryBytes: in.Int(), DiskBytes: in.Int(), Sensors: in.Int(), Weight: in.Int(),
 		CPUMillisPerSecond: in.Float(), CPUSeconds: in.Float(), WorkMillisPerSecond: in.Float(),
 		QueriesPerSecond: in.Float(), WritesPerSecond: in.Float(), QueryP99Millis: in.Float(),
+		RoutingMillisPerSecond: in.Float(), Hub: in.Bool(), HubsWanted: int(in.Uint()),
 	}
 }

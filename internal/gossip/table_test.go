@@ -225,6 +225,10 @@ func TestSidesOfAPartitionMeetAgain(t *testing.T) {
 func TestEveryFieldOfALoadTravels(t *testing.T) {
 	var sent cluster.NodeLoad
 	for i, fields := 0, reflect.ValueOf(&sent).Elem(); i < fields.NumField(); i++ {
+		if fields.Field(i).Kind() == reflect.Bool {
+			fields.Field(i).SetBool(true)
+			continue
+		}
 		fields.Field(i).Set(reflect.ValueOf(i + 1).Convert(fields.Field(i).Type()))
 	}
 	in := wire.NewReader(appendLoad(nil, sent))
