@@ -15,22 +15,42 @@ import (
 	"shoal/internal/wait"
 )
 
-const sweepInterval = 5 * time.Second
+const (
+	sweepInterval     = 5 * time.Second
+	abandonedInterval = time.Minute
+)
 
 // sweep gives back what is no longer needed: replicas that their ranges have dropped,
 // readings that have expired, sensors that have no others, and the data of dropped tables.
 func (n *Node) sweep(ctx context.Context) {
 	droppedAt := map[catalog.TableID]time.Time{}
-	expiry := newExpirer(n)
+	expiry, finishedAt := newExpirer(n), time.Now()
 	for wait.Sleep(ctx, sweepInterval) {
 		status, err := n.host.Status(ctx)
 		if err == nil && len(status.Ranges) > 0 {
 			err = errors.Join(n.checkLeaderless(ctx, status.Ranges), expiry.run(ctx, status.Ranges), n.dropTables(ctx, status.Ranges, droppedAt))
 		}
+		if err == nil && time.Since(finishedAt) > abandonedInterval {
+			finishedAt, err = time.Now(), n.finishAbandoned(ctx, status.Ranges)
+		}
 		if err != nil && ctx.Err() == nil {
 			n.log.Info("cleaning up is put off", "error", err)
 		}
 	}
+}
+
+// finishAbandoned tidies up after the commits, recorded in the led ranges, whose coordinators stopped.
+func (n *Node) finishAbandoned(ctx context.Context, ranges []replica.RangeStatus) error {
+	snapshot, err := n.router.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	for _, r := range ranges {
+		if data, ok := r.Data.(*storage.Range); ok && r.Leader == n.ID() {
+			err = errors.Join(err, n.router.FinishAbandoned(ctx, snapshot.Stamp, data.Unreleased))
+		}
+	}
+	return err
 }
 
 // checkLeaderless shows the host what the directory says of its replicas that have no leader.

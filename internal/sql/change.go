@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -151,15 +152,41 @@ func (c *change) proposeByKey(x *execution, emit func([][]types.Value) error) er
 }
 
 func (c *change) changeRows(x *execution) error {
-	batch := c.newBatch(x, c.Kind)
-	if err := c.propose(x, batch.add); err != nil {
-		return err
+	changes, err := c.proposeAndWrite(x)
+	for starts := 1; errors.Is(err, errStartAgain); starts++ {
+		if starts == maxStarts {
+			return errConflict()
+		}
+		if err = c.takeNewSnapshot(x); err == nil {
+			changes, err = c.proposeAndWrite(x)
+		}
+		err = blameContention(x.ctx, err)
 	}
-	changes, err := c.write(x, batch.changes)
 	if x.rows += int64(len(changes)); err != nil || !c.returns {
 		return err
 	}
 	return x.sink.Rows(plan.Map(changes, func(r rowChange) []types.Value { return r.returning }))
+}
+
+func (c *change) proposeAndWrite(x *execution) ([]rowChange, error) {
+	batch := c.newBatch(x, c.Kind)
+	if err := c.propose(x, batch.add); err != nil {
+		return nil, err
+	}
+	return c.write(x, batch.changes)
+}
+
+// takeNewSnapshot lets a statement that is a whole transaction start again with the same plan.
+func (c *change) takeNewSnapshot(x *execution) (err error) {
+	if x.snapshot, err = x.config().Reader.Snapshot(x.ctx); err != nil {
+		return err
+	}
+	for _, table := range c.query.tables {
+		if err := cluster.CheckTable(x.snapshot.Catalog, table.ID); err != nil {
+			return err
+		}
+	}
+	return x.session.charge(-x.session.transaction.heldBytes)
 }
 
 // changeBatch collects the output of a query in the form that bind.Change describes.
@@ -234,11 +261,7 @@ func (c *change) write(x *execution, proposed []rowChange) ([]rowChange, error) 
 	if x.alone() {
 		return c.commit(x, proposed)
 	}
-	stored, err := c.findTaken(x, proposed)
-	if err != nil {
-		return nil, err
-	}
-	changes, err := c.revise(x, proposed, stored)
+	changes, stored, err := c.atSnapshot(x, proposed)
 	if err != nil {
 		return nil, err
 	}
@@ -246,19 +269,40 @@ func (c *change) write(x *execution, proposed []rowChange) ([]rowChange, error) 
 	return changes, cmp.Or(c.addTo(x, &t.writes, changes), t.remember(step{c, x, proposed, stored, changes}))
 }
 
-// commit saves the changes of a statement that is a whole transaction. It assumes
-// that new keys are free and that old rows are still the newest.
+// commit saves the changes of a statement that is a whole transaction. It assumes that old rows
+// are still the newest, and that an INSERT's keys are free.
 func (c *change) commit(x *execution, proposed []rowChange) (changes []rowChange, err error) {
-	x.session.recent = sharedSnapshot{}
-	err = x.session.engine.saveRows(x.ctx, func(newest storedRows) (_ []cluster.Mutation, err error) {
-		if changes, err = c.revise(x, proposed, newest); err != nil {
+	if c.Kind == bind.Update {
+		if _, _, err := c.atSnapshot(x, proposed); err != nil {
 			return nil, err
 		}
+	}
+	x.session.recent = sharedSnapshot{}
+	err = x.session.engine.saveRows(x.ctx, func(newest storedRows, moved bool) (_ []cluster.Mutation, err error) {
+		// A statement that names one key acts on whichever row has it.
+		if moved && c.Kind != bind.Insert && c.key == nil {
+			return nil, errStartAgain
+		}
 		var writes writeSet
-		err = c.addTo(x, &writes, changes)
+		if changes, err = c.revise(x, proposed, newest); err == nil {
+			err = c.addTo(x, &writes, changes)
+		}
+		// A conflict need not show every row that has changed, so only a snapshot can prove a duplicate.
+		if c.Kind == bind.Update && len(newest) > 0 && sqlstate.Is(err, pgerrcode.UniqueViolation) {
+			return nil, errStartAgain
+		}
 		return writes.mutations(), err
 	})
 	return changes, err
+}
+
+// atSnapshot returns what the statement does to the rows that its transaction sees, and what
+// lies under its new keys.
+func (c *change) atSnapshot(x *execution, proposed []rowChange) (changes []rowChange, taken storedRows, err error) {
+	if taken, err = c.findTaken(x, proposed); err == nil {
+		changes, err = c.revise(x, proposed, taken)
+	}
+	return changes, taken, err
 }
 
 // addTo frees the old keys before it takes the new, so rows can swap keys.
@@ -267,10 +311,11 @@ func (c *change) addTo(x *execution, writes *writeSet, changes []rowChange) erro
 		if r.old == nil {
 			continue
 		}
-		if r.moves() {
-			r.new = nil
+		m := cluster.Mutation{Old: r.old, Seen: x.snapshot.Stamp, New: r.new, Moves: r.moves()}
+		if m.Moves {
+			m.New = nil
 		}
-		writes.setRow(r.oldID, r.old, r.new)
+		writes.setRow(r.oldID, m)
 	}
 	for _, r := range changes {
 		if !r.moves() {
@@ -279,7 +324,7 @@ func (c *change) addTo(x *execution, writes *writeSet, changes []rowChange) erro
 		if taken, _ := writes.row(r.newID); taken != nil {
 			return c.errDuplicate(x, r.new)
 		}
-		writes.setRow(r.newID, nil, r.new)
+		writes.setRow(r.newID, cluster.Mutation{New: r.new})
 	}
 	return nil
 }

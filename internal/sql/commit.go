@@ -1,59 +1,108 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"shoal/internal/cluster"
 	"shoal/internal/sqlstate"
 	"shoal/internal/topology"
 )
 
-// maxAttempts bounds how often changes are worked out again after conflicts.
-const maxAttempts = 1000
+const (
+	// maxAttempts bounds how often changes are worked out again after conflicts, and maxStarts
+	// how often a statement reads its rows anew.
+	maxAttempts = 1000
+	maxStarts   = 50
+)
+
+// errStartAgain means that the newest rows do not say what a statement should do, and that
+// a new snapshot will.
+var errStartAgain = errors.New("the statement must start again")
+
+// workFunc returns the changes to make, given the newest versions of some rows. moved says
+// that a row which they were first worked out from may have another key by now.
+type workFunc func(newest storedRows, moved bool) ([]cluster.Mutation, error)
 
 // saveRows commits what work makes of the newest rows. At first none are known, and each
 // conflict adds those that were not as work assumed.
-func (e *Engine) saveRows(ctx context.Context, work func(newest storedRows) ([]cluster.Mutation, error)) error {
+func (e *Engine) saveRows(ctx context.Context, work workFunc) error {
 	stamp, saved, err := e.attemptRows(ctx, work)
 	if stamp == 0 || sqlstate.Is(err, sqlstate.OutcomeUnknown) {
-		return err
+		return blameContention(ctx, err)
 	}
 	// Even a refusal may rest on rows that are not visible yet.
-	switch late := e.config.Writer.AwaitVisible(ctx, stamp); {
-	case late == nil:
-		return err
-	case saved:
-		return partly("the rows were saved", late)
-	default:
-		return late
+	late := e.config.Writer.AwaitVisible(ctx, stamp)
+	if saved && lostTimeToOthers(ctx, late) {
+		late = e.config.Writer.AwaitVisible(cluster.WithArrival(ctx, arrival(time.Now())), stamp)
 	}
+	if saved && late != nil {
+		return partly("the rows were saved", late)
+	}
+	return blameContention(ctx, cmp.Or(late, err))
+}
+
+// arrival is a cluster.Arrival for work that has no statement's deadline.
+type arrival time.Time
+
+func (a arrival) Age() time.Duration { return time.Since(time.Time(a)) }
+
+// lostTimeToOthers reports whether err ends a request that other transactions have held up.
+func lostTimeToOthers(ctx context.Context, err error) bool {
+	request := cluster.TimesheetOf(ctx)
+	return sqlstate.Is(err, sqlstate.Overloaded) && request != nil && request.Contended.Load()
+}
+
+// blameContention makes a conflict of such an error, since clients know to retry those.
+func blameContention(ctx context.Context, err error) error {
+	if !lostTimeToOthers(ctx, err) {
+		return err
+	}
+	return sqlstate.Errorf(sqlstate.Conflict, "could not commit before other transactions, and then %v", err)
 }
 
 // attemptRows is saveRows without the wait. It returns the highest stamp that it met.
-func (e *Engine) attemptRows(ctx context.Context, work func(storedRows) ([]cluster.Mutation, error)) (highest topology.Stamp, saved bool, _ error) {
-	newest := storedRows{}
-	mutations, err := work(newest)
+func (e *Engine) attemptRows(ctx context.Context, work workFunc) (highest topology.Stamp, saved bool, _ error) {
+	newest, stamps := storedRows{}, map[rowID]topology.Stamp{}
+	mutations, err := work(newest, false)
 	if err != nil || len(mutations) == 0 {
 		return 0, false, err
 	}
 	defer e.turns.take(ctx, mutations)()
 	for range maxAttempts {
+		expectVersions(mutations, stamps)
 		stamp, err := e.config.Writer.Save(ctx, mutations)
 		conflict, ok := errors.AsType[*cluster.ConflictError](err)
 		if !ok {
 			return max(highest, stamp), err == nil, err
 		}
 		highest = max(highest, conflict.Stamp)
+		moved := false
 		for _, found := range conflict.Conflicts {
-			newest[mutationID(&mutations[found.Mutation])] = found.Newest
+			id := mutationID(&mutations[found.Mutation])
+			newest[id], stamps[id], moved = found.Newest, found.Stamp, moved || found.Moved
 		}
-		if mutations, err = work(newest); err != nil || len(mutations) == 0 {
+		if mutations, err = work(newest, moved); err != nil || len(mutations) == 0 {
 			return highest, false, err
 		}
 	}
 	return highest, false, errConflict()
+}
+
+// expectVersions says which version each mutation replaces. A snapshot's stamp names one by
+// itself. A stamp from a conflict is not closed yet, so that row's values are compared too.
+func expectVersions(mutations []cluster.Mutation, conflicts map[rowID]topology.Stamp) {
+	for i := range mutations {
+		m := &mutations[i]
+		if stamp, found := conflicts[mutationID(m)]; found {
+			m.Seen = stamp
+		} else if m.Old != nil && m.Seen != 0 {
+			m.Old = m.Old[:0]
+		}
+	}
 }
 
 func errConflict() error {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -127,8 +128,46 @@ func (s *Session) commit(ctx context.Context) error {
 }
 
 // save stores the catalog's changes, then the rows, and then the readings. Each of
-// the first two is atomic.
+// the first two is atomic. It succeeds only if the tables outlast it.
 func (t *transaction) save(ctx context.Context, e *Engine) error {
+	if cluster.TimesheetOf(ctx) == nil {
+		ctx = cluster.WithArrival(ctx, arrival(time.Now()))
+	}
+	// Each step checks its own tables, but must not start if a later one is bound to fail.
+	if len(t.edits) == 0 && len(t.writes.log) > 0 && len(t.writes.readings) > 0 {
+		if err := t.checkTablesNow(ctx, e); err != nil {
+			return err
+		}
+	}
+	if err := t.saveInSteps(ctx, e); err != nil || len(t.writes.tables) < 2 {
+		return err
+	}
+	// A drop does not wait for commits, so readers may have seen it before the other tables' rows.
+	if err := t.checkTablesNow(ctx, e); err != nil {
+		return partly("the transaction was saved", err)
+	}
+	return nil
+}
+
+func (w *work) checkTablesNow(ctx context.Context, e *Engine) error {
+	snapshot, err := e.config.Reader.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	return w.checkTables(snapshot.Catalog)
+}
+
+// checkTables fails if another session has dropped a table that the work writes to.
+func (w *work) checkTables(c *catalog.Catalog) error {
+	for _, id := range w.writes.tables {
+		if err := cluster.CheckTable(c, id); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *transaction) saveInSteps(ctx context.Context, e *Engine) error {
 	saved := ""
 	if len(t.edits) > 0 {
 		if err := t.saveCatalog(ctx, e.config.Schema); err != nil {
@@ -137,7 +176,7 @@ func (t *transaction) save(ctx context.Context, e *Engine) error {
 		saved = "the transaction's definitions were saved"
 	}
 	if len(t.writes.log) > 0 {
-		err := e.saveRows(ctx, func(newest storedRows) ([]cluster.Mutation, error) { return t.mutations(ctx, newest) })
+		err := e.saveRows(ctx, func(newest storedRows, _ bool) ([]cluster.Mutation, error) { return t.mutations(ctx, newest) })
 		if err != nil {
 			return partly(saved, err)
 		}
@@ -174,6 +213,9 @@ func partly(saved string, err error) error {
 func (w *work) saveCatalog(ctx context.Context, schema cluster.Schema) error {
 	ids := map[catalog.TableID]catalog.TableID{}
 	err := schema.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
+		if err := w.checkTables(c); err != nil {
+			return err
+		}
 		for _, edit := range w.edits {
 			if err := edit(c); err != nil {
 				return err
@@ -182,7 +224,7 @@ func (w *work) saveCatalog(ctx context.Context, schema cluster.Schema) error {
 		for _, id := range w.writes.tables {
 			if own := w.catalog.TableByID(id); own != nil {
 				stored := c.Tables[own.Name]
-				if stored == nil || !sameLayout(own, stored) {
+				if stored == nil || !sameLayout(own, stored) || id < firstPrivateID && stored.ID != id {
 					return errConflict()
 				}
 				ids[id] = stored.ID

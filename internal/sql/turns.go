@@ -40,6 +40,9 @@ func (q *turns) take(ctx context.Context, mutations []cluster.Mutation) (end fun
 		return func() {}
 	}
 	own, earlier := q.join(mutations)
+	if request := cluster.TimesheetOf(ctx); request != nil && len(earlier) > 0 {
+		request.Contended.Store(true)
+	}
 	for _, other := range earlier {
 		select {
 		case <-other.ended:

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"maps"
 	"slices"
 
 	"shoal/internal/catalog"
@@ -61,15 +62,15 @@ func (w *writeSet) row(id rowID) (row []types.Value, changed bool) {
 	return nil, false
 }
 
-// setRow replaces the row old with row. Either is nil if there is none.
-func (w *writeSet) setRow(id rowID, old, row []types.Value) {
+// setRow replaces a row. Of its changes, the first says what must be stored when they are saved.
+func (w *writeSet) setRow(id rowID, m cluster.Mutation) {
 	if i, ok := w.newest[id]; ok {
-		old = w.log[i].Old
+		m.Old, m.Seen, m.Moves = w.log[i].Old, w.log[i].Seen, m.Moves || w.log[i].Moves
 	} else if w.newest == nil {
 		w.newest = map[rowID]int{}
 	}
-	w.newest[id] = len(w.log)
-	w.log = append(w.log, cluster.Mutation{Table: id.table, Device: id.device, RowKey: id.key, Old: old, New: row})
+	m.Table, m.Device, m.RowKey = id.table, id.device, id.key
+	w.newest[id], w.log = len(w.log), append(w.log, m)
 	w.touch(id.table)
 }
 
@@ -85,11 +86,12 @@ func (w *writeSet) touch(table catalog.TableID) {
 	}
 }
 
-// mutations returns the net change of each row.
+// mutations returns the net change of each row. One that was added and deleted again still
+// needs its key to be free, and its table to exist.
 func (w *writeSet) mutations() []cluster.Mutation {
 	net := make([]cluster.Mutation, 0, len(w.newest))
 	for i, m := range w.log {
-		if (m.Old != nil || m.New != nil) && (len(w.log) == len(w.newest) || w.newest[mutationID(&m)] == i) {
+		if len(w.log) == len(w.newest) || w.newest[mutationID(&m)] == i {
 			net = append(net, m)
 		}
 	}
@@ -106,6 +108,7 @@ func (w *writeSet) renumber(ids map[catalog.TableID]catalog.TableID) {
 	for i := range w.readings {
 		w.readings[i].Table = ids[w.readings[i].Table]
 	}
+	w.tables = slices.Sorted(maps.Values(ids))
 	w.undo(w.mark())
 }
 

@@ -44,8 +44,7 @@ func (c *changer) apply() command.Result {
 		if !c.r.span.Covers(c.Span) {
 			return status(command.OutOfSpan)
 		}
-		c.resolve(c.Decision)
-		return status(command.Done)
+		return c.resolveSome()
 	case command.DropTable:
 		c.r.dropTable(c.Table)
 		return status(command.Done)
@@ -156,13 +155,31 @@ func (c *changer) decide(recorded command.Decision) (result command.Result) {
 		result.Decision = command.Decision{Outcome: command.Aborted}
 		c.record(result.Decision, c.Request.Deadline)
 	}
-	c.resolve(result.Decision)
+	c.resolve(result.Decision, c.r.intents.first(c.Request.ID, c.Limit))
 	return result
 }
 
-// resolve ends all of the request's intents in the range.
-func (c *changer) resolve(decision command.Decision) {
-	for _, id := range c.r.intents.take(c.Request.ID) {
+// resolveSome ends the intents on the command's rows, or else the first of the request's.
+func (c *changer) resolveSome() command.Result {
+	if len(c.Mutations) > 0 {
+		for i := range c.Mutations {
+			c.resolve(c.Decision, []rowID{idOf(&c.Mutations[i])})
+		}
+		return status(command.Done)
+	}
+	c.resolve(c.Decision, c.r.intents.first(c.Request.ID, c.Limit))
+	if len(c.r.intents.first(c.Request.ID, 1)) > 0 {
+		return status(command.Unfinished)
+	}
+	return status(command.Done)
+}
+
+// resolve ends the request's intents on some rows.
+func (c *changer) resolve(decision command.Decision, ids []rowID) {
+	for _, id := range ids {
+		if !c.r.intents.remove(c.Request.ID, id) {
+			continue
+		}
 		if chain := c.get(id); chain.Locked {
 			chain.Resolve(decision)
 			c.put(id, &chain, chain.Intent.Stamp)
@@ -192,12 +209,29 @@ func (c *changer) check() ([]rows.Chain, command.Result) {
 			return nil, command.Result{Status: command.Blocked, Blocker: chain.Request}
 		}
 		newest := c.decodeRow(chain.At(c.stamp))
-		if (newest == nil) != (m.Old == nil) || len(m.Old) < len(newest) || !slices.Equal(newest, m.Old[:len(newest)]) {
+		if !expects(m, newest, chain.Stamp()) {
+			// A replica forgets moves as it forgets versions. That can change this answer, but no state.
+			moved := m.Seen != 0 && (chain.Moved > m.Seen || m.Seen < c.r.oldest)
 			result.Status = command.Conflicted
-			result.Conflicts = append(result.Conflicts, cluster.Conflict{Mutation: i, Newest: newest})
+			result.Conflicts = append(result.Conflicts, cluster.Conflict{Mutation: i, Newest: newest, Stamp: chain.Stamp(), Moved: moved})
 		}
 	}
 	return chains, result
+}
+
+// expects reports whether a mutation may replace a row's newest version. The stamp of a deletion
+// plays no part, since each replica prunes it in its own time.
+func expects(m *cluster.Mutation, newest []types.Value, stamp topology.Stamp) bool {
+	switch {
+	case newest == nil || m.Old == nil:
+		return newest == nil && m.Old == nil
+	case m.Seen != 0 && stamp > m.Seen:
+		return false
+	case m.Seen != 0 && len(m.Old) == 0:
+		// A writer that does not know of a column must not drop it.
+		return m.New == nil || len(m.New) >= len(newest)
+	}
+	return len(m.Old) >= len(newest) && slices.Equal(newest, m.Old[:len(newest)])
 }
 
 func (c *changer) inSpan() bool {
@@ -207,7 +241,7 @@ func (c *changer) inSpan() bool {
 func idOf(m *cluster.Mutation) rowID { return rowID{m.Table, m.Device, m.RowKey} }
 
 func (c *changer) version(m *cluster.Mutation) rows.Version {
-	v := rows.Version{Stamp: c.stamp}
+	v := rows.Version{Stamp: c.stamp, Moves: m.Moves}
 	if m.New != nil {
 		v.Row = types.AppendRow(nil, m.New)
 	}
@@ -277,6 +311,9 @@ func (c *changer) put(id rowID, chain *rows.Chain, changed topology.Stamp) bool 
 		return false
 	}
 	chain.Prune(c.r.horizon)
+	if past, spilled := chain.Spill(); spilled && c.r.noteTable(spillTable) {
+		c.r.rows.Set(string(id.spilledAt(chain.Stamp()).diskKey(a.group.shelf)), past.Append(nil))
+	}
 	a.group.occupied = false
 	a.group.rows.Changed(id.table, a.device, len(a.group.current().names), changed, c.number)
 	c.r.rows.Set(string(id.diskKey(a.group.shelf)), chain.Append(nil))

@@ -90,6 +90,9 @@ func (s *readingStream) write(ctx context.Context, readings []cluster.Reading) (
 	if err != nil {
 		return nil, err
 	}
+	if err := cluster.CheckReadings(snapshot.Catalog, readings); err != nil {
+		return nil, err
+	}
 	readings, rejected := setAside(readings, snapshot)
 	sortForAppend(readings)
 	var skipped []cluster.Reading

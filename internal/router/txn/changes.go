@@ -68,10 +68,11 @@ type Changes struct {
 	decision command.Decision
 }
 
-// blockage is another request's intent that stands in the way somewhere in span.
+// blockage is another request's intent that stands in the way of some of the rows in span.
 type blockage struct {
 	request command.Request
 	span    keys.Span
+	rows    []cluster.Mutation
 }
 
 // Span runs from the first of the rows to the last.
@@ -81,14 +82,18 @@ func mutationSpan(sorted []cluster.Mutation) keys.Span {
 	return keys.Span{Start: sorted[0].Device, End: sorted[len(sorted)-1].Device.Next()}
 }
 
-func (c *Changes) position(key keys.Key) int {
-	return sort.Search(len(c.Rows), func(i int) bool { return c.Rows[i].Device >= key })
+func (c *Changes) position(key keys.Key) int { return position(c.Rows, key) }
+
+func position(sorted []cluster.Mutation, key keys.Key) int {
+	return sort.Search(len(sorted), func(i int) bool { return sorted[i].Device >= key })
 }
 
 // First implements ask.Commands.
-func (c *Changes) First(from keys.Key) keys.Key {
-	if i := c.position(from); i < len(c.Rows) {
-		return c.Rows[i].Device
+func (c *Changes) First(from keys.Key) keys.Key { return firstDevice(c.Rows, from) }
+
+func firstDevice(sorted []cluster.Mutation, from keys.Key) keys.Key {
+	if i := position(sorted, from); i < len(sorted) {
+		return sorted[i].Device
 	}
 	return keys.Max
 }
@@ -97,10 +102,6 @@ func (c *Changes) First(from keys.Key) keys.Key {
 func (c *Changes) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) {
 	rows := c.Rows[c.position(within.Start):c.position(within.End)]
 	change := c.Change
-	if change.Kind == command.Resolve {
-		change.Span = mutationSpan(rows)
-		return change.Encode(dst), change.Span, 0
-	}
 	for i, size := 0, 0; i < len(rows) && !c.whole; i++ {
 		if size >= changeBytes && rows[i].Device != rows[i-1].Device {
 			rows = rows[:i]
@@ -121,10 +122,10 @@ func (c *Changes) Applied(covered keys.Span, result *command.Result, _ topology.
 			c.conflicts = append(c.conflicts, conflict)
 		}
 	case command.Blocked:
-		c.Blocked = append(c.Blocked, blockage{result.Blocker, covered})
+		c.Blocked = append(c.Blocked, blockage{result.Blocker, covered, c.Rows[c.position(covered.Start):c.position(covered.End)]})
 	case command.Decided, command.Expired:
 		c.ended = true
-	case command.Done, command.OutOfSpan, command.Failed:
+	case command.Done, command.OutOfSpan, command.Failed, command.Unfinished:
 	}
 	c.decision = result.Decision
 	return nil

@@ -9,7 +9,6 @@ import (
 
 	"shoal/internal/clock"
 	"shoal/internal/cluster"
-	"shoal/internal/keys"
 	"shoal/internal/router/ask"
 	"shoal/internal/router/deadline"
 	"shoal/internal/sqlstate"
@@ -63,13 +62,21 @@ func (co *Coordinator) Save(ctx context.Context, mutations []cluster.Mutation) (
 		return 0, sqlstate.Errorf(sqlstate.PastLimit, "the transaction changes %d MiB of rows, and the limit is %d MiB", size>>20, maxCommitBytes>>20)
 	}
 	ctx = deadline.WithArrival(ctx, co.scheduler, c.large)
-	reading, err := co.asker.ReadClock(ctx)
-	if err != nil {
+	if err := c.checkTables(ctx); err != nil {
 		return 0, err
 	}
-	c.floor = reading.Stamp
-	c.request = command.Request{Anchor: c.rows[0].Device, Deadline: reading.Stamp + clock.Ticks(requestLifetime)}
+	c.request = command.Request{Anchor: c.rows[0].Device, Deadline: c.floor + clock.Ticks(requestLifetime)}
 	return c.attempt(ctx)
+}
+
+// checkTables raises the floor to the clock, and fails if one of the rows' tables is dropped by then.
+func (c *commit) checkTables(ctx context.Context) error {
+	snapshot, err := c.coordinator.asker.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	c.floor = max(c.floor, snapshot.Stamp)
+	return cluster.CheckMutations(snapshot.Catalog, c.rows)
 }
 
 // Commit is Save, followed by the wait until the change is visible.
@@ -215,6 +222,9 @@ func (c *commit) prepare(ctx context.Context) error {
 		}
 		offset += len(wave)
 	}
+	if c.large {
+		return c.checkTables(ctx)
+	}
 	return nil
 }
 
@@ -222,13 +232,12 @@ func (c *commit) prepare(ctx context.Context) error {
 // finished by the next reader or writer of those rows.
 func (c *commit) cleanUp(decision command.Decision) {
 	co, request, floor := c.coordinator, c.request, max(c.floor, decision.Stamp)
-	work := Changes{Change: command.Change{Kind: command.Resolve, Request: request, Decision: decision}, Rows: c.rows}
 	co.inBackground(request.ID, func(ctx context.Context) error {
-		resolve := ask.Write{Commands: &work, Floor: floor, Urgent: true}
-		if err := resolve.Do(ctx, co.asker, work.Span()); err != nil || decision.Outcome != command.Committed {
+		work := resolution{Change: command.Change{Request: request, Decision: decision}, rows: c.rows}
+		highest, err := work.do(ctx, co, mutationSpan(c.rows), floor)
+		if err != nil || decision.Outcome != command.Committed {
 			return err
 		}
-		release := ask.Write{Commands: &broadcast{Change: command.Change{Kind: command.Release, Request: request}}, Floor: resolve.Highest}
-		return release.Do(ctx, co.asker, keys.Point(request.Anchor))
+		return co.release(ctx, request, highest)
 	})
 }

@@ -34,7 +34,7 @@ const (
 // Stamp of any outcome but Committed is that of the entry which found it. With an
 // error, doubtful says whether the proposal may take effect all the same.
 func (co *Coordinator) decide(ctx context.Context, request command.Request, outcome command.Outcome, floor topology.Stamp) (decision command.Decision, doubtful bool, err error) {
-	work := broadcast{Change: command.Change{Kind: command.Decide, Request: request, Decision: command.Decision{Outcome: outcome}}}
+	work := broadcast{Change: command.Change{Kind: command.Decide, Request: request, Decision: command.Decision{Outcome: outcome}, Limit: resolveRows}}
 	// A large commit waits for a slow leader at its last step as it did at the others.
 	p := deadline.Of(ctx)
 	large := p.OfClient() && p.Long()
@@ -46,21 +46,6 @@ func (co *Coordinator) decide(ctx context.Context, request command.Request, outc
 		return work.last.Decision, false, nil
 	}
 	return command.Decision{Outcome: command.Aborted, Stamp: j.Highest}, false, nil
-}
-
-// finish aborts a request unless it has committed, and resolves its intents in span.
-func (co *Coordinator) finish(ctx context.Context, request command.Request, span keys.Span) error {
-	decision, _, err := co.decide(ctx, request, command.Aborted, 0)
-	if err != nil {
-		return err
-	}
-	work := broadcast{Change: command.Change{Kind: command.Resolve, Request: request, Decision: decision}}
-	j := ask.Write{Commands: &work, Urgent: true}
-	if decision.Outcome == command.Committed {
-		// Later versions of the rows must not be stamped below this one.
-		j.Floor = decision.Stamp
-	}
-	return j.Do(ctx, co.asker, span)
 }
 
 // Blockers decides what one write does about the intents in its way. A senior
@@ -90,7 +75,7 @@ func (b *Blockers) Wait(ctx context.Context, co *Coordinator, own *command.Reque
 		if now-b.since[met.request.ID] < blockerTimeout && (own == nil || !isSenior(*own, met.request)) {
 			continue
 		}
-		if err := co.finish(ctx, met.request, met.span); err != nil {
+		if _, err := co.finish(ctx, met.request, met.span, met.rows); err != nil {
 			return err
 		}
 		finished = true
@@ -122,7 +107,10 @@ func (co *Coordinator) LookUp(ctx context.Context, requests []command.Request, s
 			return err
 		}
 		if decision.Outcome != command.Undecided || stamp > request.Deadline {
-			co.inBackground(request.ID, func(ctx context.Context) error { return co.finish(ctx, request, span) })
+			co.inBackground(request.ID, func(ctx context.Context) error {
+				_, err := co.finish(ctx, request, span, nil)
+				return err
+			})
 		}
 		if decision.Outcome != command.Committed {
 			decision = command.Decision{Outcome: command.Aborted}

@@ -160,6 +160,9 @@ func (c *Cluster) Save(_ context.Context, mutations []cluster.Mutation) (topolog
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if err := cluster.CheckMutations(c.Catalog(), mutations); err != nil {
+		return 0, err
+	}
 	err := c.store.Commit(mutations)
 	return c.store.Stamp(), err
 }
@@ -175,6 +178,9 @@ func (c *Cluster) WriteReadings(_ context.Context, readings []cluster.Reading) (
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if err := cluster.CheckReadings(c.Catalog(), readings); err != nil {
+		return nil, err
+	}
 	for _, skipped := range c.store.Append(readings) {
 		rejections = append(rejections, cluster.Rejection{Line: skipped.Line, Reason: cluster.RejectedLate})
 	}

@@ -1,0 +1,108 @@
+package txn
+
+import (
+	"context"
+
+	"shoal/internal/clock"
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+	"shoal/internal/router/ask"
+	"shoal/internal/storage/command"
+	"shoal/internal/topology"
+)
+
+// resolveRows is the most intents that one command ends, which takes about a millisecond.
+const resolveRows = 256
+
+// resolution is the commands that apply a decision to a request's intents.
+type resolution struct {
+	command.Change
+	// rows are sorted. Unless they are nil, only their ranges are asked. If only is set, only
+	// their intents are ended.
+	rows []cluster.Mutation
+	only bool
+	// unfinished holds the ranges that have more intents.
+	unfinished keys.Span
+}
+
+// do ends the intents in a span, a step at a time, and returns the highest stamp that it took.
+func (r *resolution) do(ctx context.Context, co *Coordinator, span keys.Span, floor topology.Stamp) (highest topology.Stamp, _ error) {
+	r.Kind, r.Limit = command.Resolve, resolveRows
+	if r.Decision.Outcome == command.Committed {
+		// Later versions of the rows must not be stamped below this one.
+		floor = max(floor, r.Decision.Stamp)
+	}
+	for !span.Empty() {
+		r.unfinished = keys.Span{Start: keys.Max, End: keys.Min}
+		step := ask.Write{Commands: r, Floor: floor, Urgent: true}
+		if err := step.Do(ctx, co.asker, span); err != nil {
+			return 0, err
+		}
+		span, highest = r.unfinished, max(highest, step.Highest)
+	}
+	return highest, nil
+}
+
+func (r *resolution) First(from keys.Key) keys.Key {
+	if r.rows == nil {
+		return from
+	}
+	return firstDevice(r.rows, from)
+}
+
+func (r *resolution) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) {
+	change := r.Change
+	change.Span = within
+	if r.only {
+		for _, m := range r.rows[position(r.rows, within.Start):position(r.rows, within.End)] {
+			change.Mutations = append(change.Mutations, cluster.Mutation{Table: m.Table, Device: m.Device, RowKey: m.RowKey})
+		}
+	}
+	return change.Encode(dst), within, 0
+}
+
+func (r *resolution) Applied(covered keys.Span, result *command.Result, _ topology.Stamp) error {
+	if result.Status == command.Unfinished {
+		r.unfinished = keys.Span{Start: min(r.unfinished.Start, covered.Start), End: max(r.unfinished.End, covered.End)}
+	}
+	return nil
+}
+
+// finish aborts a request unless it has committed, and resolves its intents in span: those on
+// the given rows, or all if they are nil.
+func (co *Coordinator) finish(ctx context.Context, request command.Request, span keys.Span, rows []cluster.Mutation) (topology.Stamp, error) {
+	decision, _, err := co.decide(ctx, request, command.Aborted, 0)
+	if err != nil {
+		return 0, err
+	}
+	work := resolution{Change: command.Change{Request: request, Decision: decision}, rows: rows, only: rows != nil}
+	return work.do(ctx, co, span, 0)
+}
+
+// release lets a committed request's record expire. floor is the highest stamp of its Resolves.
+func (co *Coordinator) release(ctx context.Context, request command.Request, floor topology.Stamp) error {
+	work := ask.Write{Commands: &broadcast{Change: command.Change{Kind: command.Release, Request: request}}, Floor: floor}
+	return work.Do(ctx, co.asker, keys.Point(request.Anchor))
+}
+
+// FinishAbandoned resolves and releases the commits whose coordinators stopped after deciding.
+// unreleased lists those that a range recorded before a stamp, each with its stamp as its deadline.
+func (co *Coordinator) FinishAbandoned(ctx context.Context, now topology.Stamp, unreleased func(before topology.Stamp) ([]command.Request, error)) error {
+	lifetime := clock.Ticks(requestLifetime)
+	requests, err := unreleased(now - min(now, 2*lifetime))
+	if err != nil {
+		return err
+	}
+	for _, request := range requests {
+		// The record does not say where the intents are, but none is below the anchor.
+		request.Deadline += lifetime
+		highest, err := co.finish(ctx, request, keys.Span{Start: request.Anchor, End: keys.Max}, nil)
+		if err == nil {
+			err = co.release(ctx, request, highest)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
