@@ -2,6 +2,7 @@ package types
 
 import (
 	"math"
+	"regexp"
 	"strings"
 	"time"
 
@@ -35,6 +36,8 @@ type dateTimeFields struct {
 
 const maxWrittenOffset = 16 * Hour
 
+var uncommonDate = regexp.MustCompile(`^\s*([Jj]\d|\d{4}[-./ ]\d{3}\b)|(?i)\b(dst|allballs)\b`)
+
 func parseDateTime(t Type, input string, zone *Zone) (int64, error) {
 	f := dateTimeFields{scanner: scanner{rest: trimSpace(input)}, timeOnly: t == Time}
 	if special, ok := specialDateTime(f.rest); ok && t != Time {
@@ -43,6 +46,9 @@ func parseDateTime(t Type, input string, zone *Zone) (int64, error) {
 	if ok, err := f.scan(); err != nil {
 		return 0, err
 	} else if !ok || t == Time && !f.hasClock || (t != Time || f.count > 0) && !f.hasDate() {
+		if uncommonDate.MatchString(input) {
+			return 0, sqlstate.NotSupported(`a Julian day, a day of the year, DST or allballs in "%s"`, input)
+		}
 		return 0, invalidSyntax(t, input)
 	}
 	timeOfDay, timeOK := f.timeOfDay()
@@ -183,11 +189,11 @@ func (f *dateTimeFields) scanWord() (bool, error) {
 		return true, nil
 	}
 	name := start[:len(word)+len(f.while(func(c byte) bool { return !isSpace(c) }))]
-	if offset, ok := abbreviationOffset(strings.ToLower(name)); ok {
-		return f.setZone(nil, offset), nil
+	if minutes, ok := fixedAbbreviations[strings.ToLower(name)]; ok {
+		return f.setZone(nil, minutes*Minute), nil
 	}
-	zone, err := LoadZone(name)
-	if err != nil && !strings.Contains(name, "/") {
+	zone, err := LoadZoneOrAbbreviation(name)
+	if err != nil && !strings.Contains(name, "/") && !sqlstate.Is(err, sqlstate.Unsupported) {
 		return false, nil
 	}
 	return f.setZone(zone, 0), err

@@ -2,6 +2,7 @@ package types
 
 import (
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -17,7 +18,11 @@ type intervalFields struct {
 	// seen has a bit for each Unit, none of which may come twice.
 	seen     uint32
 	overflow bool
+	// minutesFirst says that 2:30 is two and a half minutes.
+	minutesFirst bool
 }
+
+var uncommonInterval = regexp.MustCompile(`^P(.*T)?-?[\d.]+([-:eT]|$)`)
 
 // quantity is a number whose two parts have the same sign.
 type quantity struct {
@@ -26,14 +31,18 @@ type quantity struct {
 }
 
 // ParseInterval reads an interval in PostgreSQL's or ISO 8601's form. A last number
-// with no unit has the given one.
-func ParseInterval(input string, bare Unit) (Duration, error) {
-	f := intervalFields{scanner: scanner{rest: trimSpace(input)}}
+// with no unit has the finest one. Two numbers around a colon are minutes and seconds if the
+// coarsest is Minutes and the finest Seconds.
+func ParseInterval(input string, coarsest, finest Unit) (Duration, error) {
+	f := intervalFields{scanner: scanner{rest: trimSpace(input)}, minutesFirst: coarsest == Minutes && finest == Seconds}
 	var ok bool
 	if f.skip('P') {
 		ok = f.scanISO()
 	} else {
-		ok = f.scanWords(bare)
+		ok = f.scanWords(finest)
+	}
+	if !ok && uncommonInterval.MatchString(input) {
+		return Duration{}, sqlstate.NotSupported(`ISO 8601's alternative format, or an exponent, in the interval "%s"`, input)
 	}
 	if !ok || f.seen == 0 {
 		return Duration{}, invalidSyntax(Interval, input)
@@ -83,7 +92,11 @@ func (f *intervalFields) scanField(bare Unit) bool {
 	f.while(isSpace)
 	digits := f.digits()
 	if digits != "" && f.skip(':') {
+		start := f.rest
 		c, ok := f.clock(digits)
+		if f.minutesFirst && !strings.ContainsAny(strings.TrimSuffix(start, f.rest), ":.") {
+			c = clock{minutes: c.hours, seconds: c.minutes}
+		}
 		f.overflow = f.overflow || !c.valid()
 		return ok && f.add(quantity{whole: sign * c.total()}, Microseconds) && f.mark(Hours) && f.mark(Minutes) && f.mark(Seconds)
 	}

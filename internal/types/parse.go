@@ -32,7 +32,7 @@ func ParseText(t Type, input string, zone *Zone) (Value, error) {
 		n, err := parseDateTime(t, input, zone)
 		return NewInteger(kind, n), err
 	case KindInterval:
-		d, err := ParseInterval(input, Seconds)
+		d, err := ParseInterval(input, Years, Seconds)
 		return NewInterval(d), err
 	case KindText:
 		if t == Bytea {
@@ -154,6 +154,9 @@ func parseArray(elemType Type, input string, zone *Zone) (Value, error) {
 		return sqlstate.Errorf(pgerrcode.InvalidTextRepresentation, `malformed array literal: "%s"`, input)
 	}
 	s := scanner{rest: trimSpace(input)}
+	if s.peek() == '[' && strings.Contains(input, "]=") {
+		return Value{}, sqlstate.NotSupported("an array with bounds")
+	}
 	if !s.skip('{') {
 		return Value{}, malformed()
 	}

@@ -49,7 +49,7 @@ func UnitNamed(name string) Unit {
 		return Decades
 	case "centuries", "century", "cent", "c":
 		return Centuries
-	case "millennia", "millennium", "mils", "mil":
+	case "millennia", "millennium", "millenniums", "mils", "mil":
 		return Millennia
 	}
 	return 0

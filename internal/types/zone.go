@@ -1,9 +1,11 @@
 package types
 
 import (
+	"cmp"
 	"fmt"
 	"io/fs"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -18,7 +20,8 @@ import (
 // Zone is a time zone. A nil *Zone is UTC. Zones are immutable.
 type Zone struct {
 	name string
-	// location is nil if the offset never changes.
+	// location is nil if the offset never changes. If abbreviation is set too, the zone has
+	// the offset that the abbreviation last had there, and offset before its first use.
 	location     *time.Location
 	offset       int64
 	abbreviation string
@@ -30,6 +33,8 @@ const maxOffset = 7 * Day
 // loadedZones saves reading the database for every query. It maps the database's
 // own names to zones, so it stays small, and no entry ever changes.
 var loadedZones sync.Map
+
+var posixDaylightRule = regexp.MustCompile(`^[A-Za-z]+[+-]?[0-9:]+[A-Za-z]{3}`)
 
 // LoadZone returns the zone with a name from the IANA database, in any letter case,
 // or with a fixed offset in POSIX form, where "UTC+3" is three hours west.
@@ -52,6 +57,9 @@ func LoadZone(name string) (*Zone, error) {
 			}
 		}
 	}
+	if posixDaylightRule.MatchString(name) {
+		return nil, sqlstate.NotSupported(`the POSIX daylight rule in time zone "%s"`, name)
+	}
 	return nil, sqlstate.Errorf(pgerrcode.InvalidParameterValue, `time zone "%s" not recognized`, name)
 }
 
@@ -72,13 +80,30 @@ func ParseZoneSetting(setting string) (*Zone, error) {
 	return LoadZone(setting)
 }
 
-// LoadZoneOrAbbreviation is LoadZone for AT TIME ZONE, which prefers the fixed
-// offset that an abbreviation such as CET stands for.
+// LoadZoneOrAbbreviation is LoadZone for AT TIME ZONE, which prefers the meaning of an
+// abbreviation such as CET.
 func LoadZoneOrAbbreviation(name string) (*Zone, error) {
-	if offset, ok := abbreviationOffset(strings.ToLower(name)); ok {
-		return FixedZone(offset), nil
+	word := strings.ToLower(name)
+	if minutes, ok := fixedAbbreviations[word]; ok {
+		return FixedZone(minutes * Minute), nil
 	}
-	return LoadZone(name)
+	zone, err := LoadZone(cmp.Or(changingAbbreviations[word], name))
+	if word == "msk" && err == nil {
+		zone = &Zone{name: "MSK", location: zone.location, offset: 3 * Hour, abbreviation: "MSK"}
+	}
+	return zone, err
+}
+
+// ParseZone reads a zone as a timestamp's text has it, where "+02" is east of UTC.
+func ParseZone(name string) (*Zone, error) {
+	f := dateTimeFields{scanner: scanner{rest: strings.TrimSuffix(name, ":")}}
+	if c := f.peek(); c != '+' && c != '-' && !isDigit(c) {
+		return LoadZoneOrAbbreviation(name)
+	}
+	if isDigit(f.peek()) || !f.scanOffset() || f.rest != "" || magnitudeOf(f.offset) >= uint64(maxWrittenOffset) {
+		return nil, sqlstate.Errorf(pgerrcode.InvalidParameterValue, `numeric time zone "%s" must be a sign and less than 16 hours`, name)
+	}
+	return FixedZone(f.offset), nil
 }
 
 // FixedZone returns the zone that is always offset microseconds east of UTC.
@@ -115,21 +140,6 @@ func titleCase(name string) string {
 	return strings.NewReplacer("Us/", "US/", "/Utc", "/UTC", "/Gmt", "/GMT", "_Of_", "_of_", "_Es_", "_es_", "-Au-", "-au-").Replace(string(spelling))
 }
 
-var abbreviationMinutes = map[string]int64{
-	"z": 0, "zulu": 0, "ut": 0, "utc": 0, "uct": 0, "gmt": 0, "wet": 0, "bst": 60, "wat": 60,
-	"cet": 60, "cest": 120, "met": 60, "mest": 120, "mez": 60, "mesz": 120, "eet": 120, "eest": 180,
-	"ist": 120, "sast": 120, "eat": 180, "msk": 180, "pkt": 300, "ict": 420, "hkt": 480, "sgt": 480,
-	"awst": 480, "jst": 540, "kst": 540, "acst": 570, "acdt": 630, "aest": 600, "aedt": 660,
-	"nzst": 720, "nzdt": 780, "brt": -180, "nst": -210, "ndt": -150, "ast": -240, "adt": -180,
-	"est": -300, "edt": -240, "cst": -360, "cdt": -300, "mst": -420, "mdt": -360,
-	"pst": -480, "pdt": -420, "akst": -540, "akdt": -480, "hst": -600,
-}
-
-func abbreviationOffset(lowerCase string) (int64, bool) {
-	minutes, ok := abbreviationMinutes[lowerCase]
-	return minutes * Minute, ok
-}
-
 // Name returns the name that SHOW TIME ZONE gives, and that LoadZone accepts.
 func (z *Zone) Name() string {
 	if z == nil {
@@ -151,8 +161,17 @@ func (z *Zone) Offset(instant int64) int64 {
 	if offset, ok := z.Fixed(); ok {
 		return offset
 	}
-	_, seconds := time.UnixMicro(instant).In(z.location).Zone()
-	return int64(seconds) * Second
+	for at := time.UnixMicro(instant).In(z.location); ; {
+		abbreviation, seconds := at.Zone()
+		if z.abbreviation == "" || z.abbreviation == abbreviation {
+			return int64(seconds) * Second
+		}
+		start, _ := at.ZoneBounds()
+		if start.IsZero() {
+			return z.offset
+		}
+		at = start.Add(-time.Second)
+	}
 }
 
 // Period returns z's offset at an instant, and a last instant up to which it holds.
@@ -214,6 +233,10 @@ func (z *Zone) FromLocal(local int64) (int64, error) {
 	offset := z.Offset(local + Day)
 	if z.Offset(local-offset) != offset {
 		offset = z.Offset(local - Day)
+	}
+	if z != nil && z.abbreviation != "" {
+		// An abbreviation has its new meaning even for a time that was skipped.
+		offset = z.Offset(local - offset)
 	}
 	return CheckTimestamp(local - offset)
 }

@@ -108,7 +108,16 @@ func (b *binder) innermostLevel(references []plan.ColumnID, s *scope) *level {
 }
 
 func (b *binder) addAggregate(at int32, owner *level, call plan.AggregateCall, result types.Type) plan.Column {
-	if owner.clause.name == aggregateClause {
+	// An inner aggregate of an enclosing query has left only its column behind.
+	ofOwner := func(e plan.Expr) bool {
+		i := slices.IndexFunc(owner.aggregates, func(inner plan.AggregateCall) bool { return e == plan.Expr(inner.Result) })
+		if i >= 0 {
+			at = b.columns[owner.aggregates[i].Result.ID].at
+		}
+		return i >= 0
+	}
+	inputs := slices.Concat(call.Args, plan.Conjuncts(call.Filter), plan.Map(call.Order, func(key plan.SortKey) plan.Expr { return key.Expr }))
+	if owner.clause.name == aggregateClause || contains(inputs, ofOwner) {
 		b.fail(at, pgerrcode.GroupingError, "aggregate function calls cannot be nested")
 	}
 	if !owner.clause.aggregates {
@@ -124,6 +133,7 @@ func (b *binder) addAggregate(at int32, owner *level, call plan.AggregateCall, r
 		b.failTooManyColumns(at)
 	}
 	call.Result = b.newColumn(result)
+	b.columns[call.Result.ID].at = at
 	owner.aggregates = append(owner.aggregates, call)
 	return call.Result
 }

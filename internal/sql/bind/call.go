@@ -19,7 +19,9 @@ func (b *binder) functionCall(node *pg.FuncCall, s *scope) plan.Expr {
 	at, name := node.Location, lastName(node.Funcname)
 	aggregate, isAggregate := plan.LookupAggregate(name)
 	_, isWindow := plan.LookupWindow(name)
-	switch {
+	switch names := parse.Names(node.Funcname); {
+	case len(names) > 1 && !isSchema(names[len(names)-2]):
+		b.fail(at, pgerrcode.InvalidSchemaName, "schema %q does not exist", names[len(names)-2])
 	case node.FuncVariadic:
 		b.refuse(at, "VARIADIC")
 	case node.Over != nil && (isAggregate || isWindow):

@@ -65,11 +65,15 @@ func (b *binder) typeCast(node *pg.TypeCast, s *scope) plan.Expr {
 	var arg plan.Expr
 	if count := node.Arg.GetAConst().GetSval().GetSval(); wanted == types.Interval && len(modifiers) > 0 && count != "" {
 		// In INTERVAL '10' MINUTE, the modifier gives the unit.
-		duration, err := types.ParseInterval(count, builtin.FinestField(modifiers[0]))
+		coarsest, finest := builtin.IntervalFields(modifiers[0])
+		duration, err := types.ParseInterval(count, coarsest, finest)
 		b.check(parse.Location(node.Arg), err)
 		arg = plan.Const{Value: types.NewInterval(duration), Type: wanted}
 	} else if array := node.Arg.GetAArrayExpr(); array != nil && wanted.Elem() != 0 {
 		elements := plan.Map(b.exprs(array.Elements, s), func(e plan.Expr) plan.Expr {
+			if e.ResultType().Elem() != 0 {
+				b.refuse(at, "an array of more than one dimension")
+			}
 			return b.coerce(at, e, wanted.Elem(), builtin.Explicit)
 		})
 		arg = &plan.Array{Elems: elements, Type: wanted}

@@ -1,6 +1,7 @@
 package bind
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -112,8 +113,8 @@ func (b *binder) gapFillCall(node *pg.FuncCall, s *scope) plan.Expr {
 	if earlier := s.level.gapFill; earlier != nil && !same([]plan.Expr{earlier.bucket, earlier.start, earlier.finish}, []plan.Expr{g.bucket, g.start, g.finish}) {
 		b.refuse(at, "more than one call of %s in a query", gapFillName)
 	}
-	s.level.gapFill = g
-	return g.bucket
+	s.level.gapFill = cmp.Or(s.level.gapFill, g)
+	return s.level.gapFill.bucket
 }
 
 func (b *binder) fillCall(node *pg.FuncCall, s *scope) plan.Expr {
@@ -185,6 +186,9 @@ func (b *binder) interpolateCall(node *pg.FuncCall, s *scope) fill {
 func (b *binder) sample(node *pg.Node, valueType types.Type, s *scope) plan.Sample {
 	if node == nil || node.GetAConst().GetIsnull() {
 		return plan.Sample{}
+	}
+	if cast := node.GetTypeCast(); cast != nil && lastName(cast.TypeName.Names) == "record" {
+		return b.sample(cast.Arg, valueType, s)
 	}
 	at, row, query := parse.Location(node), node, node.GetSubLink().GetSubselect().GetSelectStmt()
 	if node.GetSubLink().GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK && len(query.TargetList) == 1 {

@@ -29,7 +29,7 @@ func (b *binder) groupingSets(node *pg.Node, q *selection) (sets []groupingSet) 
 	list := node.GetGroupingSet()
 	if list == nil {
 		return []groupingSet{plan.Map(b.fields(node), func(key *pg.Node) int {
-			if q.groups = append(q.groups, b.groupKey(key, q)); len(q.groups) > maxColumns {
+			if q.groups = append(q.groups, q.distinguish(b.groupKey(key, q))); len(q.groups) > maxColumns {
 				b.failTooManyColumns(nowhere)
 			}
 			return len(q.groups) - 1
@@ -50,6 +50,25 @@ func (b *binder) groupingSets(node *pg.Node, q *selection) (sets []groupingSet) 
 		b.checkCount(list.Location, len(sets), "grouping sets")
 	}
 	return sets
+}
+
+// distinguish returns the key for an expression, which is the target at a position unless that
+// is negative. Two targets with one expression are two keys, as one set can have just one of them.
+func (q *selection) distinguish(key plan.Expr, position int) plan.Expr {
+	if !slices.ContainsFunc(q.node.GroupClause, func(item *pg.Node) bool { return item.GetGroupingSet() != nil }) {
+		return key
+	}
+	if position < 0 {
+		position = slices.IndexFunc(q.targets, func(target column) bool { return same(target.expr, key) })
+	}
+	if position < 0 || slices.Contains(q.groupedTargets, position) {
+		return key
+	}
+	for slices.ContainsFunc(q.groups, func(other plan.Expr) bool { return same(other, key) }) {
+		key = &plan.Relabel{Arg: key, Type: key.ResultType()}
+	}
+	q.targets[position].expr, q.groupedTargets = key, append(q.groupedTargets, position)
+	return key
 }
 
 // combineSets returns the union of each left set with each right one.

@@ -101,7 +101,7 @@ type columnInfo struct {
 	name  string
 	// key is the primary key of the column's table, if it is of one.
 	key []plan.Column
-	// at is the first use of the column that would have to be grouped.
+	// at is the first use of the column that would have to be grouped, or an aggregate's call.
 	at int32
 }
 

@@ -24,6 +24,8 @@ type selection struct {
 	// groups is the keys of GROUP BY. Without ROLLUP and the like, they make the only set.
 	groups []plan.Expr
 	sets   []groupingSet
+	// groupedTargets holds the positions of the targets that are keys of grouping sets.
+	groupedTargets []int
 	// In order and distinctOn, a Param stands for the target at its index.
 	order      []plan.SortKey
 	distinct   bool
@@ -180,22 +182,23 @@ func (b *binder) flatten(nodes []*pg.Node) []*pg.Node {
 	return slices.Concat(plan.Map(nodes, b.fields)...)
 }
 
-func (b *binder) groupKey(node *pg.Node, q *selection) plan.Expr {
+// groupKey binds an item of GROUP BY. position is that of the target which it names, or -1.
+func (b *binder) groupKey(node *pg.Node, q *selection) (key plan.Expr, position int) {
 	s := q.scope.in(clause{name: "GROUP BY"})
 	// An input column hides an output column of the same name.
 	if _, isInput := b.findColumn(parse.Location(node), s.columns, bareName(node)); isInput {
-		return b.expr(node, s)
+		return b.expr(node, s), -1
 	}
 	i, found := b.findOutput("GROUP BY", node, q.targets[:q.visible])
 	if !found {
-		return b.known(b.expr(node, s))
+		return b.known(b.expr(node, s)), -1
 	}
 	q.targets[i].expr = b.known(q.targets[i].expr)
-	if q.targets[i].source != nil {
+	if q.targets[i].source != nil && (s.level.gapFill == nil || q.targets[i].expr != plan.Expr(s.level.gapFill.bucket)) {
 		// This finds the aggregates, windows and the like that cannot be grouped by.
 		b.expr(q.targets[i].source, s)
 	}
-	return q.targets[i].expr
+	return q.targets[i].expr, i
 }
 
 // aboveWhere adds all that lies between WHERE and the select list: grouping, gap filling,
@@ -205,7 +208,10 @@ func (b *binder) aboveWhere(q *selection) plan.Node {
 	if l.gapFill == nil && len(l.fills) > 0 {
 		b.refuse(l.fills[0].at, "locf or interpolate without %s", gapFillName)
 	}
-	if len(q.node.GroupClause) > 0 || len(l.aggregates) > 0 || len(l.groupingCalls) > 0 || having != nil || l.gapFill != nil {
+	if l.gapFill != nil && len(q.node.GroupClause) == 0 {
+		b.refuse(l.gapFill.at, "%s outside GROUP BY", gapFillName)
+	}
+	if len(q.node.GroupClause) > 0 || len(l.aggregates) > 0 || len(l.groupingCalls) > 0 || having != nil {
 		g := b.newGrouping(l, q.groups)
 		if having != nil {
 			having = g.Expr(having)

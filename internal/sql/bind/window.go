@@ -149,12 +149,12 @@ func (b *binder) frame(definition *pg.WindowDef, order []plan.SortKey, s *scope)
 	case options&frameGroups != 0:
 		frame.Unit = plan.GroupsFrame
 	}
-	frame.Start = b.frameBound(frame.Unit, options, definition.StartOffset, order, s)
-	frame.End = b.frameBound(frame.Unit, options>>1, definition.EndOffset, order, s)
+	frame.Start = b.frameBound(frame.Unit, options, true, definition.StartOffset, order, s)
+	frame.End = b.frameBound(frame.Unit, options>>1, false, definition.EndOffset, order, s)
 	return frame
 }
 
-func (b *binder) frameBound(unit plan.FrameUnit, options int32, offset *pg.Node, order []plan.SortKey, s *scope) plan.Bound {
+func (b *binder) frameBound(unit plan.FrameUnit, options int32, isStart bool, offset *pg.Node, order []plan.SortKey, s *scope) plan.Bound {
 	bound := plan.Bound{Kind: plan.Preceding}
 	switch {
 	case options&startCurrentRow != 0:
@@ -172,12 +172,16 @@ func (b *binder) frameBound(unit plan.FrameUnit, options int32, offset *pg.Node,
 	if len(order) != 1 {
 		b.fail(at, pgerrcode.WindowingError, "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column")
 	}
-	bound.Offset = b.rangeBound(order[0], bound.Kind == plan.Preceding, offset, s)
+	if order[0].Expr.ResultType() == types.Date {
+		// A date and an interval make a timestamp, which sorts in the same order.
+		order[0].Expr = b.coerce(at, order[0].Expr, types.Timestamp, builtin.Implicit)
+	}
+	bound.Offset = b.rangeBound(order[0], bound.Kind == plan.Preceding, isStart, offset, s)
 	return bound
 }
 
 // rangeBound returns the ORDER BY value that lies an offset before or after a row's own.
-func (b *binder) rangeBound(key plan.SortKey, preceding bool, offset *pg.Node, s *scope) plan.Expr {
+func (b *binder) rangeBound(key plan.SortKey, preceding, isStart bool, offset *pg.Node, s *scope) plan.Expr {
 	at, keyType := parse.Location(offset), key.Expr.ResultType()
 	offsetType := types.Interval
 	switch keyType.Kind() {
@@ -196,13 +200,12 @@ func (b *binder) rangeBound(key plan.SortKey, preceding bool, offset *pg.Node, s
 	if !builtin.CanCast(distance.ResultType(), offsetType, builtin.Implicit) {
 		b.refuse(at, "RANGE with offset PRECEDING/FOLLOWING for column type %s and offset type %s", keyType, distance.ResultType())
 	}
-	distance = b.coerce(at, distance, offsetType, builtin.Implicit)
-	if constant, ok := distance.(plan.Const); ok {
-		if constant.Value.IsNull() || types.Compare(constant.Value, b.readAs("0", offsetType).(plan.Const).Value) < 0 {
-			b.fail(at, pgerrcode.InvalidPrecedingOrFollowingSize, "invalid preceding or following size in window function")
-		}
-	}
-	if preceding != key.Descending {
+	distance = b.call(at, builtin.FrameOffsetName, b.coerce(at, distance, offsetType, builtin.Implicit))
+	subtract := preceding != key.Descending
+	switch {
+	case offsetType != types.Interval:
+		return b.call(at, builtin.FrameEdgeName, b.coerce(at, key.Expr, offsetType, builtin.Implicit), distance, boolean(subtract), boolean(isStart != key.Descending))
+	case subtract:
 		return b.operator(at, "-", key.Expr, distance)
 	}
 	return b.operator(at, "+", key.Expr, distance)

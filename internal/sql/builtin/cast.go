@@ -160,15 +160,15 @@ func (e *Env) castToText(from types.Type, v types.Value) string {
 	}
 }
 
-// resolveRelativeDate spells out a leading now, today, yesterday or tomorrow.
+// resolveRelativeDate spells out now, today, yesterday or tomorrow.
 func (e *Env) resolveRelativeDate(text string) string {
-	word, rest, _ := strings.Cut(strings.TrimSpace(text), " ")
-	if strings.EqualFold(word, "now") && rest == "" {
+	if strings.EqualFold(strings.TrimSpace(text), "now") {
 		return types.Format(types.Timestamptz, types.NewTimestamp(e.Now), e.Zone)
 	}
+	folded := lower(text)
 	for i, name := range [...]string{"yesterday", "today", "tomorrow"} {
-		if strings.EqualFold(word, name) {
-			return types.Format(types.Date, types.NewDate(e.today()+int64(i)-1), nil) + " " + rest
+		if before, after, found := strings.Cut(folded, name); found {
+			return types.Format(types.Date, types.NewDate(e.today()+int64(i)-1), nil) + " " + before + after
 		}
 	}
 	return text

@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -30,7 +31,7 @@ func dateFunctions() []*definition {
 			return makeTimestamp(args, env.Zone)
 		}).stable(),
 		rowwise("make_timestamptz("+timestampParameters+", timezone text) timestamptz", func(env *Env, args []types.Value) (types.Value, error) {
-			zone, err := env.zoneNamed(args[6].Text())
+			zone, err := types.ParseZone(args[6].Text())
 			if err != nil {
 				return types.Null(), err
 			}
@@ -58,7 +59,14 @@ func dateFunctions() []*definition {
 		)
 	}
 	for _, t := range []types.Type{types.Timestamp, types.Timestamptz, types.Time} {
-		all = append(all, rowwise(typed("overlaps(%s, %[1]s, %[1]s, %[1]s) bool", t), overlaps).takingNulls())
+		for _, ends := range [][2]types.Type{{t, t}, {t, types.Interval}, {types.Interval, t}, {types.Interval, types.Interval}} {
+			d := rowwise(typed("overlaps(%s, %s, %[1]s, %[3]s) bool", t, ends[0], ends[1]), func(env *Env, args []types.Value) (types.Value, error) {
+				end, err := endOfPeriod(t, args[0], args[1], env.zoneOf(t))
+				otherEnd, otherErr := endOfPeriod(t, args[2], args[3], env.zoneOf(t))
+				return overlaps(args[0], end, args[2], otherEnd), cmp.Or(err, otherErr)
+			})
+			all = append(all, d.takingNulls().stableFor(t))
+		}
 	}
 	return all
 }
@@ -133,9 +141,23 @@ func makeInterval(_ *Env, args []types.Value) (types.Value, error) {
 	return types.NewInterval(d), err
 }
 
+// endOfPeriod returns the end of a period that is given by its start, and its end or length.
+func endOfPeriod(t types.Type, start, end types.Value, zone *types.Zone) (types.Value, error) {
+	switch {
+	case end.Kind() != types.KindInterval:
+		return end, nil
+	case start.IsNull():
+		return start, nil
+	case t == types.Time:
+		return types.NewInteger(t.Kind(), timeOf(start.Int()+end.Interval().Micros%types.Day)), nil
+	}
+	micros, err := types.AddToTimestamp(start.Int(), end.Interval(), zone)
+	return types.NewTimestamp(micros), err
+}
+
 // overlaps reports whether two periods, each given by its ends in either order,
 // share an instant. A period excludes its end, unless that is also its start.
-func overlaps(_ *Env, args []types.Value) (types.Value, error) {
+func overlaps(args ...types.Value) types.Value {
 	// Compare puts NULL last, so an end that is known comes first.
 	ordered := func(a, b types.Value) (start, end types.Value) {
 		if types.Compare(a, b) > 0 {
@@ -150,11 +172,11 @@ func overlaps(_ *Env, args []types.Value) (types.Value, error) {
 	}
 	switch {
 	case laterStart.IsNull() || end.IsNull():
-		return types.Null(), nil
+		return types.Null()
 	case start != laterStart && laterStart.Int() < end.Int():
-		return types.NewBool(true), nil
+		return types.NewBool(true)
 	case laterEnd.IsNull():
-		return types.Null(), nil
+		return types.Null()
 	}
-	return types.NewBool(start == laterStart), nil
+	return types.NewBool(start == laterStart)
 }

@@ -5,26 +5,31 @@ import (
 	"fmt"
 	"math"
 	"regexp"
+	"slices"
 	"strings"
-
-	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/sqlstate"
 	"shoal/internal/types"
 )
 
+// templateKeywords may also be written in small letters. Each comes before those that it starts with.
+const templateKeywords = `HH24|HH12|HH|MI|SSSSS?|SS|MS|US|FF[1-6]|[AP]M|[AP]\.M\.|BC|AD|B\.C\.|A\.D\.|` +
+	`Y,YYY|YYYY|YYY|YY|Y|IYYY|IYY|IY|IW|IDDD|ID|I|MONTH|MON|MM|DAY|DY|DDD|DD|D|WW|W|CC|J|Q|RM|TZH|TZM|TZ|OF|FX`
+
 // templateField matches one piece of a template such as 'FMDDth "of" Month'. Its
-// groups are FM, the keyword, the ordinal suffix, quoted text and a plain character.
-var templateField = regexp.MustCompile(`(?s)^(?:(FM|fm)?(?:TM|tm)?((?i:HH24|HH12|HH|MI|SSSSS?|SS|MS|US|FF[1-6]|[AP]M|[AP]\.M\.|BC|AD|` +
-	`Y,YYY|YYYY|YYY|YY|Y|IYYY|IYY|IY|IW|IDDD|ID|I|MONTH|MON|MM|DAY|DY|DDD|DD|D|WW|W|CC|J|Q|RM|TZH|TZM|TZ|OF|FX))(TH|th)?|"((?:[^"\\]|\\.)*)"?|(?:FM|fm)?(\\"|.))`)
+// groups are the prefix, the keyword, the ordinal suffix, quoted text and a plain character.
+var templateField = regexp.MustCompile(`(?s)^(FM|fm|TM|tm)?(?:(Month|Mon|Day|Dy|` + templateKeywords + `|` + strings.ToLower(templateKeywords) +
+	`)(?:(TH|th)|SP)?|"((?:[^"\\]|\\.)*\\?)"?|(\\"|.)|$)`)
 
 // templatePiece is a keyword of a template, or literal text.
 type templatePiece struct {
 	// keyword is in capitals, and written is as the template has it.
 	keyword, written string
 	ordinal          string
-	unpadded         bool
-	literal          string
+	// unpadded is FM. translated is TM, which leaves out the padding of names.
+	unpadded, translated bool
+	literal              string
+	quoted               bool
 }
 
 var backslashEscape = regexp.MustCompile(`(?s)\\(.)`)
@@ -38,8 +43,13 @@ func parseTemplate(template string) (pieces []templatePiece, _ error) {
 	for template != "" {
 		match := templateField.FindStringSubmatch(template)
 		template = template[len(match[0]):]
+		if strings.HasPrefix(upper(match[2]), "TZ") {
+			// An offset takes no ordinal suffix.
+			match[3] = ""
+		}
 		pieces = append(pieces, templatePiece{
-			keyword: upper(match[2]), written: match[2], ordinal: match[3], unpadded: match[1] != "",
+			keyword: upper(match[2]), written: match[2], ordinal: match[3],
+			unpadded: upper(match[1]) == "FM", translated: upper(match[1]) == "TM", quoted: match[4] != "",
 			literal: backslashEscape.ReplaceAllString(match[4]+match[5], "$1"),
 		})
 	}
@@ -52,14 +62,14 @@ func templateFunctions() []*definition {
 			return env.formatMoment(moment{year: int(d.Months / 12), month: int(d.Months % 12), day: int(d.Days), micros: d.Micros}, template)
 		}),
 		env2("to_timestamp(text, text) timestamptz", func(env *Env, text, template string) (int64, error) {
-			f, date, timeOfDay, err := env.scanTemplate(text, template)
+			date, timeOfDay, zone, err := env.scanTemplate(text, template)
 			if err != nil {
 				return 0, err
 			}
-			return cmp.Or(f.zone(), env.Zone).At(date, timeOfDay)
+			return cmp.Or(zone, env.Zone).At(date, timeOfDay)
 		}).stable(),
 		env2("to_date(text, text) date", func(env *Env, text, template string) (int64, error) {
-			_, date, _, err := env.scanTemplate(text, template)
+			date, _, _, err := env.scanTemplate(text, template)
 			return date, err
 		}),
 	}
@@ -91,6 +101,9 @@ type moment struct {
 	abbreviation string
 }
 
+// dateKeywords mean nothing for an interval.
+var dateKeywords = []string{"MONTH", "MON", "DAY", "DY", "D", "ID", "BC", "AD", "B.C.", "A.D.", "TZ", "TZH", "TZM", "OF"}
+
 func (e *Env) formatMoment(m moment, template string) (types.Value, error) {
 	pieces, err := e.templates.get(template, parseTemplate)
 	if err != nil {
@@ -102,21 +115,29 @@ func (e *Env) formatMoment(m moment, template string) (types.Value, error) {
 			text = append(text, piece.literal...)
 		} else if n, width, ok := m.number(piece.keyword); ok {
 			text = piece.appendNumber(text, n, width)
+		} else if piece.keyword == "Y,YYY" && m.dated {
+			text = templatePiece{ordinal: piece.ordinal}.appendNumber(fmt.Appendf(text, "%d,", m.year/1000), int64(m.year%1000), 3)
 		} else if word, width, ok := m.word(piece.keyword); ok {
 			text = piece.appendWord(text, word, width)
+		} else if slices.Contains(dateKeywords, piece.keyword) {
+			return types.Null(), badDateText(`invalid format specification "%s" for an interval value`, piece.written)
 		} else {
-			return types.Null(), sqlstate.Errorf(pgerrcode.InvalidDatetimeFormat, `invalid format specification "%s" for this value`, piece.written)
+			return types.Null(), sqlstate.NotSupported(`"%s" in a template for an interval`, piece.written)
 		}
 	}
 	return optional(types.NewText(string(text)), template != ""), nil
 }
 
 func (p templatePiece) appendNumber(dst []byte, n int64, width int) []byte {
-	if p.unpadded && p.keyword != "MS" && p.keyword != "US" {
+	if p.unpadded && p.keyword != "MS" && p.keyword != "US" && p.keyword[0] != 'F' {
 		width = 0
 	}
 	if n < 0 {
 		dst, n = append(dst, '-'), -n
+		if p.keyword == "DD" || p.keyword == "MS" || p.keyword == "US" || p.keyword[0] == 'F' {
+			// The sign takes a digit's place.
+			width = max(width-1, 0)
+		}
 	}
 	dst = fmt.Appendf(dst, "%0*d", width, n)
 	if p.ordinal == "" {
@@ -130,8 +151,11 @@ func (p templatePiece) appendNumber(dst []byte, n int64, width int) []byte {
 }
 
 func (p templatePiece) appendWord(dst []byte, word string, width int) []byte {
-	if p.unpadded {
+	if p.unpadded || p.translated && p.keyword != "RM" {
 		width = 0
+	}
+	if p.unpadded && p.keyword == "OF" && word[1] == '0' {
+		word = word[:1] + word[2:]
 	}
 	return fmt.Appendf(dst, "%-*s", width, inCaseOf(p.written, word))
 }
@@ -193,7 +217,7 @@ func (m moment) calendarNumber(keyword string) (n int64, width int, ok bool) {
 	isoYear, isoWeek := day.ISOWeek()
 	switch keyword {
 	case "IYYY", "IYY", "IY", "I":
-		return lastDigits(isoYear, len(keyword))
+		return lastDigits(max(isoYear, 1-isoYear), len(keyword))
 	case "IW":
 		return int64(isoWeek), 2, true
 	case "IDDD":
@@ -229,6 +253,8 @@ func (m moment) word(keyword string) (word string, width int, ok bool) {
 		return map[bool]string{false: "A", true: "P"}[m.micros%types.Day >= 12*types.Hour] + keyword[1:], 0, true
 	case "BC", "AD":
 		word = map[bool]string{false: "AD", true: "BC"}[day.Year() <= 0]
+	case "B.C.", "A.D.":
+		word = map[bool]string{false: "A.D.", true: "B.C."}[day.Year() <= 0]
 	case "MONTH":
 		word, width = day.Month().String(), longestName
 	case "MON":
@@ -239,8 +265,6 @@ func (m moment) word(keyword string) (word string, width int, ok bool) {
 		word = day.Weekday().String()[:shortName]
 	case "RM":
 		word, width = strings.Fields("I II III IV V VI VII VIII IX X XI XII")[day.Month()-1], len("VIII")
-	case "Y,YYY":
-		word = fmt.Sprintf("%d,%03d", m.year/1000, m.year%1000)
 	case "TZ":
 		word = m.abbreviation
 	case "TZH":

@@ -28,7 +28,7 @@ var registry = sync.OnceValue(func() map[string][]*definition {
 	for _, d := range slices.Concat(
 		comparisons(), arithmetic(), modifierFunctions(), dateArithmetic(), dateFunctions(), dateFields(), bucketFunctions(),
 		mathsFunctions(), textFunctions(), quotingFunctions(), likeFunctions(), regexpFunctions(), arrayFunctions(), seriesFunctions(),
-		templateFunctions(), numberTemplateFunctions(), sessionFunctions(), catalogFunctions(), idFunctions(),
+		frameFunctions(), templateFunctions(), numberTemplateFunctions(), sessionFunctions(), catalogFunctions(), idFunctions(),
 	) {
 		byName[d.Name] = append(byName[d.Name], d)
 	}

@@ -28,7 +28,13 @@ type Env struct {
 	objects         *pgcatalog.Objects
 }
 
-type patternKey struct{ pattern, flags string }
+type patternKey struct {
+	pattern, flags string
+	// located says that it matters where a match ends.
+	located bool
+	// continued asks for the pattern as a group after any one character, which is there for anchors to see.
+	continued bool
+}
 
 // memo remembers a few results of a costly function.
 type memo[K comparable, V any] map[K]V

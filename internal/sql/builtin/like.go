@@ -1,18 +1,21 @@
 package builtin
 
 import (
+	"cmp"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/sqlstate"
+	"shoal/internal/types"
 )
 
 func likeFunctions() []*definition {
 	all := []*definition{
 		try2("like_escape(text, text) text", likeEscape),
 		try2(`similar_to_escape(text, text=\) text`, similarToRegexp),
+		env3("substring(text, text, text) text", similarSubstring),
 	}
 	for symbol, fold := range map[string]func(string) string{"~~": same[string], "~~*": lower} {
 		for prefix, wanted := range map[string]bool{"": true, "!": false} {
@@ -94,9 +97,51 @@ func likeEscape(pattern, escape string) (string, error) {
 
 // similarToRegexp rewrites a pattern of SIMILAR TO as a regular expression.
 func similarToRegexp(pattern, escape string) (string, error) {
+	parts, err := similarParts(pattern, escape)
+	return anchored(parts...), err
+}
+
+func anchored(parts ...string) string { return "^(?:" + strings.Join(parts, ")(?:") + ")$" }
+
+// similarSubstring returns what a pattern's second part matches. The first part takes as
+// little as it can, and then the second as much.
+func similarSubstring(env *Env, s, pattern, escape string) (types.Value, error) {
+	parts, err := similarParts(pattern, escape)
+	if err = cmp.Or(err, checkSearch(s, s)); len(parts) == 1 {
+		parts = []string{"", parts[0]}
+	}
+	parts = append(parts, "")
+	matches := func(text string, parts ...string) bool {
+		compiled, problem := env.regexpFor(text, patternKey{pattern: anchored(parts...)})
+		err = cmp.Or(err, problem)
+		return err == nil && compiled.MatchString(text)
+	}
+	cuts := func(at int, before string, after ...string) bool {
+		return (at == len(s) || utf8.RuneStart(s[at])) && matches(s[:at], before) && matches(s[at:], after...)
+	}
+	if !matches(s, parts...) {
+		return types.Null(), err
+	}
+	start := 0
+	for start < len(s) && !cuts(start, parts[0], parts[1:]...) {
+		start++
+	}
+	s = s[start:]
+	end := len(s)
+	for end > 0 && !cuts(end, parts[1], parts[2]) {
+		end--
+	}
+	return types.NewText(s[:end]), err
+}
+
+// similarParts returns regular expressions for the parts of a pattern between its escaped quotes.
+func similarParts(pattern, escape string) ([]string, error) {
+	const separator = "\x00"
 	inBrackets := false
 	body, err := rewritePattern(pattern, escape, func(character string, escaped bool) string {
 		switch {
+		case escaped && character == `"` && !inBrackets:
+			return separator
 		case escaped || character == `\`:
 			return `\` + character
 		case inBrackets || character == "[":
@@ -112,5 +157,8 @@ func similarToRegexp(pattern, escape string) (string, error) {
 		}
 		return character
 	})
-	return "^(?:" + body + ")$", err
+	if strings.Count(body, separator) > 2 {
+		err = sqlstate.Errorf(pgerrcode.InvalidUseOfEscapeCharacter, "SQL regular expression may not contain more than two escape-double-quote separators")
+	}
+	return strings.Split(body, separator), err
 }

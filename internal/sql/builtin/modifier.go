@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"cmp"
 	"math"
 	"strings"
 	"unicode/utf8"
@@ -28,15 +29,14 @@ var intervalFields = []struct {
 	unit types.Unit
 }{{1 << 12, types.Seconds}, {1 << 11, types.Minutes}, {1 << 10, types.Hours}, {1 << 3, types.Days}, {1 << 1, types.Months}, {1 << 2, types.Years}}
 
-// FinestField returns the last unit that an interval's first modifier names. A bare
-// number in a literal such as INTERVAL '5' MINUTE counts that unit.
-func FinestField(modifier int64) types.Unit {
+// IntervalFields returns the first and last unit that an interval's first modifier names.
+func IntervalFields(modifier int64) (coarsest, finest types.Unit) {
 	for _, field := range intervalFields {
 		if modifier&field.bit != 0 {
-			return field.unit
+			coarsest, finest = field.unit, cmp.Or(finest, field.unit)
 		}
 	}
-	return types.Seconds
+	return coarsest, cmp.Or(finest, types.Seconds)
 }
 
 // Constrain returns the function that fits a value to a type with modifiers, such
@@ -142,7 +142,7 @@ func fitTime(t types.Type, v types.Value, decimals, _ int64) (types.Value, error
 
 func fitInterval(_ types.Type, v types.Value, decimals, fields int64) (types.Value, error) {
 	d := v.Interval()
-	if unit := FinestField(fields); unit != types.Seconds {
+	if _, unit := IntervalFields(fields); unit != types.Seconds {
 		d = truncateInterval(unit, d)
 	}
 	d.Micros = roundMicros(d.Micros, decimals)

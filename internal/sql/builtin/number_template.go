@@ -27,7 +27,7 @@ var numberTemplateParts = regexp.MustCompile(`(?i)^(FM)?` + numberAffix + `(FM)?
 
 func parseNumberTemplate(template string) (numberTemplate, error) {
 	part := numberTemplateParts.FindStringSubmatch(template)
-	if part == nil || part[5]+part[7] == "" {
+	if part == nil || !isPlainTemplate(part) {
 		return numberTemplate{}, sqlstate.NotSupported(`the number template "%s"`, template)
 	}
 	return numberTemplate{
@@ -35,6 +35,13 @@ func parseNumberTemplate(template string) (numberTemplate, error) {
 		whole: strings.ReplaceAll(upper(part[5]), "G", ","), hasPoint: part[6] != "", decimals: part[7],
 		unpadded: part[1]+part[3]+part[10] != "", leadingSign: upper(part[4]), trailingSign: upper(part[8]),
 	}, nil
+}
+
+// isPlainTemplate rules out the forms in which PostgreSQL drops or misplaces a part: separators that
+// are not between digits, two signs or one with no digit after it, and anything after a point that has no decimals.
+func isPlainTemplate(part []string) bool {
+	whole, barePoint := part[5], part[6] != "" && part[7] == ""
+	return whole+part[7] != "" && strings.Trim(whole, ",Gg") == whole && (part[4] == "" || part[8] == "" && whole != "") && (!barePoint || part[8]+part[9] == "")
 }
 
 func numberTemplateFunctions() []*definition {
@@ -45,6 +52,10 @@ func numberTemplateFunctions() []*definition {
 				return "", err
 			}
 			number, err := digits(v, len(template.decimals))
+			if _, decimals, _ := strings.Cut(number, "."); !strings.ContainsAny(number, "IN") {
+				// A float gives no more decimals than it is sure of.
+				template.decimals = template.decimals[:len(decimals)]
+			}
 			return template.format(number), err
 		})
 	}
@@ -53,14 +64,16 @@ func numberTemplateFunctions() []*definition {
 		return rounded.String(), err
 	}
 	integer := func(v types.Value, decimals int) (string, error) { return exactly(whole(v.Int()), decimals) }
+	float := func(sureDigits int) func(types.Value, int) (string, error) {
+		return func(v types.Value, decimals int) (string, error) {
+			wholeDigits := len(strings.TrimPrefix(strconv.FormatFloat(v.Float(), 'f', 0, 64), "-"))
+			return strconv.FormatFloat(v.Float(), 'f', min(decimals, max(sureDigits-wholeDigits, 0)), 64), nil
+		}
+	}
 	return []*definition{
 		formatting(types.Int4, integer), formatting(types.Int8, integer),
 		formatting(types.Numeric, func(v types.Value, decimals int) (string, error) { return exactly(v.Numeric(), decimals) }),
-		formatting(types.Float8, func(v types.Value, decimals int) (string, error) {
-			const sureDigits = 15
-			wholeDigits := len(strings.TrimPrefix(strconv.FormatFloat(v.Float(), 'f', 0, 64), "-"))
-			return strconv.FormatFloat(v.Float(), 'f', min(decimals, max(sureDigits-wholeDigits, 0)), 64), nil
-		}),
+		formatting(types.Float4, float(6)), formatting(types.Float8, float(15)),
 	}
 }
 
@@ -69,11 +82,13 @@ func (t numberTemplate) format(number string) string {
 	number, negative := strings.CutPrefix(number, "-")
 	digits, decimals, _ := strings.Cut(number, ".")
 	places := len(t.whole) - strings.Count(t.whole, ",")
-	if digits == "0" && t.hasPoint {
+	if digits == "0" && t.decimals != "" && places > 0 {
 		digits = ""
 	}
+	point := t.decimals != "" && digits != "NaN"
 	switch {
 	case len(digits) > places || strings.Contains(digits, "Inf"):
+		point = t.hasPoint
 		digits, decimals = strings.Repeat("#", places), strings.Repeat("#", len(t.decimals))
 	case t.unpadded:
 		kept := max(len(strings.TrimRight(decimals, "0")), strings.LastIndex(t.decimals, "0")+1)
@@ -83,7 +98,7 @@ func (t numberTemplate) format(number string) string {
 	}
 	body := t.group(digits)
 	padding := strings.Repeat(" ", max(len(t.whole)-len(body), 0))
-	if t.hasPoint {
+	if point {
 		body += "." + decimals
 	}
 	sign := " "

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"regexp"
 	"regexp/syntax"
+	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/jackc/pgerrcode"
 
@@ -20,8 +22,12 @@ func regexpFunctions() []*definition {
 	all := []*definition{
 		splitToArray,
 		unnested("regexp_split_to_table(text, text, text=) text", splitToArray.row),
-		matching("regexp_like(text, text, text=) bool", firstMatch, func(_ string, matches [][]int) types.Value {
-			return types.NewBool(matches != nil)
+		env3("regexp_like(text, text, text=) bool", func(env *Env, s, pattern, flags string) (bool, error) {
+			if strings.Contains(flags, everyMatch) {
+				return false, errGlobal()
+			}
+			compiled, err := env.regexpFor(s, patternKey{pattern: pattern, flags: flags})
+			return err == nil && compiled.MatchString(s), err
 		}),
 		matching("regexp_match(text, text, text=) _text", firstMatch, func(s string, matches [][]int) types.Value {
 			if matches == nil {
@@ -35,22 +41,26 @@ func regexpFunctions() []*definition {
 			}
 			return groups(s, matches[0])[0]
 		}),
-		matching("regexp_substr(text, text) text", firstMatch, func(s string, matches [][]int) types.Value {
-			if matches == nil {
-				return types.Null()
-			}
-			return group(s, matches[0], 0)
-		}),
-		matching("regexp_count(text, text) int4", everyMatch, func(_ string, matches [][]int) types.Value {
-			return types.NewInt(int64(len(matches)))
+		rowwise("regexp_substr(string text, pattern text, start int4=1, n int4=1, flags text=, subexpr int4=0) text", regexpSubstring),
+		rowwise("regexp_count(string text, pattern text, start int4=1, flags text=) int4", func(env *Env, args []types.Value) (types.Value, error) {
+			found, err := env.everyMatchFrom(args[0].Text(), args[1].Text(), args[2].Int(), args[3].Text())
+			return types.NewInt(int64(len(found))), err
 		}),
 		setOf("regexp_matches(text, text, text=) _text", regexpMatches),
-		rowwise("regexp_replace(text, text, text, text=) text", regexpReplace),
+		rowwise("regexp_replace(text, text, text, text=) text", func(env *Env, args []types.Value) (types.Value, error) {
+			return env.replaceMatches(args, 1, 0, args[3].Text())
+		}),
+		rowwise("regexp_replace(text, text, text, int4) text", func(env *Env, args []types.Value) (types.Value, error) {
+			return env.replaceMatches(args, args[3].Int(), 0, firstMatch)
+		}),
+		rowwise("regexp_replace(text, text, text, int4, int4, text=) text", func(env *Env, args []types.Value) (types.Value, error) {
+			return env.replaceMatches(args, args[3].Int(), args[4].Int(), args[5].Text()+everyMatch)
+		}),
 	}
 	for symbol, flags := range map[string]string{"~": "", "~*": "i"} {
 		for prefix, wanted := range map[string]bool{"": true, "!": false} {
 			all = append(all, env2(prefix+symbol+"(text, text) bool", func(env *Env, s, pattern string) (bool, error) {
-				compiled, err := env.regexpFor(s, pattern, flags)
+				compiled, err := env.regexpFor(s, patternKey{pattern: pattern, flags: flags})
 				return err == nil && compiled.MatchString(s) == wanted, err
 			}))
 		}
@@ -59,69 +69,146 @@ func regexpFunctions() []*definition {
 }
 
 var (
-	// regexpToken finds escapes, lookarounds and quantifiers that are not greedy.
-	regexpToken = regexp.MustCompile(`(?s)\\.|\(\?<?[=!]|[*+?}]\?`)
+	// regexpToken finds escapes, bracket expressions, groups that start with a question mark, quantifiers and bars.
+	regexpToken = regexp.MustCompile(`(?s)\\.|\[\^?\]?(?:\[:\w+:\]|\\.|[^\]])*\]|\(\?(?:<?[=!])?|(?:[*+?]|\{\d+,\d*\})\??|\|`)
 	// regexpEscapes holds the escapes that Go spells differently.
 	regexpEscapes = map[string]string{`\y`: `\b`, `\Y`: `\B`, `\Z`: `\z`, `\b`: `\x08`, `\B`: `\\`, `\e`: `\x1b`}
 )
 
 // compileRegexp accepts the part of PostgreSQL's syntax that needs no backtracking.
 func compileRegexp(key patternKey) (*regexp.Regexp, error) {
-	mode, pattern := "(?s)", key.pattern
+	mode := "(?s)"
 	for _, flag := range key.flags {
 		option, ok := map[rune]string{'i': "(?i)", 'c': "(?-i)", 'n': "(?m-s)", 'm': "(?m-s)", 's': "(?s-m)", 'p': "(?-sm)", 'w': "(?sm)"}[flag]
+		if strings.ContainsRune("beqtx", flag) {
+			return nil, sqlstate.NotSupported(`the regular expression option "%c"`, flag)
+		}
 		if !ok && flag != 'g' {
 			return nil, invalidParameter(`invalid regular expression option: "%c"`, flag)
 		}
 		mode += option
 	}
-	greedy, refused := true, ""
-	pattern = regexpToken.ReplaceAllStringFunc(pattern, func(token string) string {
-		switch {
-		case regexpEscapes[token] != "":
-			return regexpEscapes[token]
-		case token[0] == '(' || token[0] == '\\' && strings.Contains("123456789mM", token[1:]):
-			refused = token
-		case token[0] != '\\':
-			greedy = false
-		}
-		return token
-	})
-	if refused != "" {
-		return nil, sqlstate.NotSupported(`"%s" in a regular expression`, refused)
+	pattern, longest, err := translateRegexp(key, strings.LastIndexAny(key.flags, "nmp") > strings.LastIndexAny(key.flags, "sw"))
+	if err != nil {
+		return nil, err
 	}
 	compiled, err := regexp.Compile(mode + pattern)
+	if err == nil && key.continued {
+		compiled, err = regexp.Compile("(?s:.)(" + mode + pattern + ")")
+	}
 	if problem, ok := errors.AsType[*syntax.Error](err); ok {
 		return nil, sqlstate.Errorf(pgerrcode.InvalidRegularExpression, "invalid regular expression: %s", problem.Code)
 	}
-	if err == nil && greedy {
+	if err == nil && longest {
 		compiled.Longest()
 	}
 	return compiled, err
 }
 
-func (e *Env) regexpFor(s, pattern, flags string) (*regexp.Regexp, error) {
-	if err := checkSearch(s, pattern); err != nil {
-		return nil, err
+// translateRegexp returns a pattern in Go's syntax. In PostgreSQL, the first quantifier decides
+// whether the whole match is the longest or the shortest. Go has no way to ask for the shortest,
+// but finds it if nothing in the pattern is greedy, or if it must reach the end.
+func translateRegexp(key patternKey, linewise bool) (pattern string, longest bool, err error) {
+	var greedy []bool
+	pattern = regexpToken.ReplaceAllStringFunc(key.pattern, func(token string) string {
+		switch {
+		case regexpEscapes[token] != "":
+			return regexpEscapes[token]
+		case token[0] == '(' && token != "(?" || token[0] == '\\' && strings.Contains("123456789mM", token[1:]):
+			err = sqlstate.NotSupported(`"%s" in a regular expression`, token)
+		case linewise && strings.HasPrefix(token, "[^") && !strings.ContainsAny(token[2:3], "]-"):
+			return `[^\n` + token[2:]
+		case !strings.ContainsAny(token[:1], `\[(`):
+			greedy = append(greedy, len(token) == 1 || !strings.HasSuffix(token, "?"))
+		}
+		return token
+	})
+	longest = len(greedy) == 0 || greedy[0]
+	if err == nil && key.located && !longest && slices.Contains(greedy, true) && !strings.HasSuffix(pattern, "$") {
+		err = sqlstate.NotSupported("a greedy quantifier or | after a first quantifier that is not greedy, in a regular expression that does not end with $,")
 	}
-	return e.patterns.get(patternKey{pattern, flags}, compileRegexp)
+	return pattern, longest, err
 }
 
-// matches returns the first match's positions, or with the flag g every match's.
-func (e *Env) matches(s, pattern, flags string) ([][]int, error) {
-	compiled, err := e.regexpFor(s, pattern, flags)
-	if err != nil {
+func (e *Env) regexpFor(s string, key patternKey) (*regexp.Regexp, error) {
+	if err := checkSearch(s, key.pattern); err != nil {
 		return nil, err
 	}
-	if !strings.Contains(flags, everyMatch) {
-		return compiled.FindAllStringSubmatchIndex(s, 1), nil
+	return e.patterns.get(key, compileRegexp)
+}
+
+// matchFrom returns the positions of the first match at or after a byte of s, or nil.
+func (e *Env) matchFrom(s, pattern, flags string, from int) ([]int, error) {
+	compiled, err := e.regexpFor(s, patternKey{pattern: pattern, flags: flags, located: true, continued: from > 0})
+	if err != nil || from > len(s) {
+		return nil, err
 	}
-	limit := maxMatches / (1 + compiled.NumSubexp())
-	found := compiled.FindAllStringSubmatchIndex(s, limit+1)
-	if len(found) > limit {
-		return nil, sqlstate.Errorf(sqlstate.PastLimit, "a regular expression matches more than %d times in one string", limit)
+	if from == 0 {
+		return compiled.FindStringSubmatchIndex(s), nil
 	}
-	return found, nil
+	_, size := utf8.DecodeLastRuneInString(s[:from])
+	match := compiled.FindStringSubmatchIndex(s[from-size:])
+	for i, position := range match {
+		if position >= 0 {
+			match[i] += from - size
+		}
+	}
+	return match[min(len(match), 2):], nil
+}
+
+// matches returns the first match's positions, or with the flag g every match's, from a
+// character that is counted from 1. Unlike in Go, an empty match can follow another at once.
+func (e *Env) matches(s, pattern string, start int64, flags string) (found [][]int, _ error) {
+	if start <= 0 {
+		return nil, invalidParameter(`invalid value for parameter "start": %d`, start)
+	}
+	before, _ := cutAtCharacter(s, start-1)
+	from := len(before)
+	if start-1 > characters(s) {
+		from++
+	}
+	for {
+		match, err := e.matchFrom(s, pattern, flags, from)
+		if match == nil {
+			return found, err
+		}
+		if found = append(found, match); !strings.Contains(flags, everyMatch) {
+			return found, nil
+		}
+		if limit := maxMatches / (len(match) / 2); len(found) > limit {
+			return nil, sqlstate.Errorf(sqlstate.PastLimit, "a regular expression matches more than %d times in one string", limit)
+		}
+		if from = match[1]; match[0] == match[1] {
+			from += max(characterSize(s[from:]), 1)
+		}
+	}
+}
+
+func errGlobal() error { return invalidParameter(`this function does not support the "global" option`) }
+
+// everyMatchFrom is matches for a function that itself looks at all of them.
+func (e *Env) everyMatchFrom(s, pattern string, start int64, flags string) ([][]int, error) {
+	if strings.Contains(flags, everyMatch) {
+		return nil, errGlobal()
+	}
+	return e.matches(s, pattern, start, flags+everyMatch)
+}
+
+func regexpSubstring(env *Env, args []types.Value) (types.Value, error) {
+	s, nth, number := args[0].Text(), args[3].Int(), int(args[5].Int())
+	if nth <= 0 || number < 0 {
+		return types.Null(), invalidParameter(`the parameter "n" must be positive, and "subexpr" cannot be negative`)
+	}
+	found, err := env.everyMatchFrom(s, args[1].Text(), args[2].Int(), args[4].Text())
+	if nth > int64(len(found)) {
+		return types.Null(), err
+	}
+	match := found[nth-1]
+	if len(match) == 2 && number == 1 {
+		// A pattern with no groups is its own first.
+		number = 0
+	}
+	return group(s, match, number), nil
 }
 
 const (
@@ -137,9 +224,9 @@ func matching(declaration, extent string, result func(s string, matches [][]int)
 			flags = args[2].Text()
 		}
 		if strings.Contains(flags, everyMatch) {
-			return types.Null(), invalidParameter(`this function does not support the "global" option`)
+			return types.Null(), errGlobal()
 		}
-		found, err := env.matches(args[0].Text(), args[1].Text(), flags+extent)
+		found, err := env.matches(args[0].Text(), args[1].Text(), 1, flags+extent)
 		return result(args[0].Text(), found), err
 	})
 }
@@ -171,16 +258,24 @@ func splitAtMatches(s string, matches [][]int) types.Value {
 }
 
 func regexpMatches(env *Env, args []types.Value, emit func(types.Value) error) error {
-	found, err := env.matches(args[0].Text(), args[1].Text(), args[2].Text())
+	found, err := env.matches(args[0].Text(), args[1].Text(), 1, args[2].Text())
 	for i := 0; i < len(found) && err == nil; i++ {
 		err = emit(types.NewArray(groups(args[0].Text(), found[i])))
 	}
 	return err
 }
 
-func regexpReplace(env *Env, args []types.Value) (types.Value, error) {
+// replaceMatches is regexp_replace, whose first three arguments are in args. If nth is not 0,
+// it replaces only that match.
+func (e *Env) replaceMatches(args []types.Value, start, nth int64, flags string) (types.Value, error) {
+	if nth < 0 {
+		return types.Null(), invalidParameter(`invalid value for parameter "n": %d`, nth)
+	}
 	s, replacement := args[0].Text(), args[2].Text()
-	found, err := env.matches(s, args[1].Text(), args[3].Text())
+	found, err := e.matches(s, args[1].Text(), start, flags)
+	if count := int64(len(found)); nth > 0 {
+		found = found[min(nth-1, count):min(nth, count)]
+	}
 	var result []byte
 	end := 0
 	for _, match := range found {

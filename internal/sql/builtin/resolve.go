@@ -29,15 +29,47 @@ const (
 
 // lacking matches the names of functions of PostgreSQL and TimescaleDB that a user
 // may try. Those that Shoal does not have are unsupported, rather than undefined.
-var lacking = regexp.MustCompile(`json|xml|xpath|uuid|tsquery|tsvector|range|hypertable|chunk|_policy$|^(pg|ts|txid|lo|inet|enum|has|regexp|array|regr|covar|bit|approx)_|` +
-	`^(sha\d+|[gs]et_(bit|byte)|(next|curr|set|last)val|corr|setseed|random_normal|erfc?|factorial|min_scale|trim_array|timeofday|current_time|` +
-	`to_(number|ascii|bin|oct)|date_(add|subtract)|(is_)?normalized?|unistr|convert|point|histogram|time_weight|\w+_agg)$`)
+var lacking = regexp.MustCompile(`json|xml|xpath|uuid|tsquery|tsvector|range|hypertable|chunk|tablespace|columnstore|_(policy|job)$|` +
+	`^(pg|ts|txid|lo|inet|enum|has|regexp|array|regr|covar|bit|approx|numeric|interval|interpolated|time_bucket|bool(and|or)?)_|^(float[48]|int[248]|bool|text)[a-z_]|` +
+	`^(sha\d+|[gs]et_(bit|byte)|(next|curr|set|last)val|corr|setseed|random_normal|erfc?|l?gamma|cotd|factorial|min_scale|trim_array|timeofday|` +
+	`current_(time|query)|to_(number|ascii|bin|oct)|date_(add|subtract)|(is_)?normalized?|unistr|casefold|crc32c?|convert|point|(not)?like|` +
+	`getdatabaseencoding|row_security_active|histogram|time_weight|(gp_)?lttb|asap_smooth|timevector|uddsketch|tdigest|hyperloglog|` +
+	`(i|interpolated_)?(delta|rate)|average|integral|duration_in|num_(changes|resets)|rollup|\w+_agg)$`)
+
+// lackingForms holds the functions and operators that PostgreSQL has for more kinds of argument than Shoal.
+var lackingForms = []struct {
+	names   string
+	matches func(args []types.Type) bool
+}{
+	{"~~ !~~ like_escape btrim ltrim rtrim overlay position substr substring length bit_length string_agg", hasType(types.Bytea)},
+	{"gcd lcm", hasType(types.Numeric)},
+	{"array_agg", func(args []types.Type) bool { return len(args) == 1 && args[0].Elem() != 0 }},
+	{"array_position generate_subscripts has_table_privilege has_schema_privilege has_database_privilege", func(args []types.Type) bool { return len(args) == 3 }},
+	{"parse_ident pg_relation_size pg_get_viewdef timestamptz ~<~ ~<=~ ~>=~ ~>~ @@", func(args []types.Type) bool { return len(args) == 2 }},
+}
+
+func hasType(t types.Type) func([]types.Type) bool {
+	return func(args []types.Type) bool { return slices.Contains(args, t) }
+}
+
+// explain turns the error for a call that nothing matches into a refusal, if PostgreSQL or TimescaleDB has a match.
+func explain(err error, noun, name string, args []types.Type) error {
+	refusal := sqlstate.From(err)
+	for _, form := range lackingForms {
+		if slices.Contains(strings.Fields(form.names), name) && form.matches(args) {
+			refusal = sqlstate.NotSupported("the %s %s", noun, describeCall(name, args))
+		}
+	}
+	refusal.Hint = cmp.Or(advice[name], refusal.Hint)
+	return refusal
+}
 
 // advice replaces the hint for the calls that dashboards most often get wrong.
 var advice = map[string]string{
 	"round":                "To round a float to some decimals, cast it first, as in round(avg(value)::numeric, 2).",
 	"median":               "Use percentile_cont(0.5) WITHIN GROUP (ORDER BY value).",
 	"percentile_agg":       "Use percentile_cont(0.95) WITHIN GROUP (ORDER BY value), which is exact.",
+	"lttb":                 "Keep min(value) and max(value) for each time_bucket, so that spikes survive.",
 	"histogram":            "Group by width_bucket(value, low, high, count).",
 	"create_hypertable":    "Make a table of readings with CREATE TABLE name (LIKE readings INCLUDING ALL).",
 	"add_retention_policy": "Use ALTER SYSTEM SET shoal.retention = '30 days', which holds for all tables of readings.",
@@ -51,12 +83,10 @@ func Resolve(name string, args []types.Type, names ...string) (*Function, error)
 	if err == nil {
 		return f, nil
 	}
-	refusal := sqlstate.From(err)
-	if !Exists(name) && lacking.MatchString(name) {
-		refusal = sqlstate.NotSupported("the function %s", name)
+	if _, isType := types.Named(name); !isType && !Exists(name) && lacking.MatchString(name) {
+		err = sqlstate.NotSupported("the function %s", name)
 	}
-	refusal.Hint = cmp.Or(advice[name], refusal.Hint)
-	return nil, refusal
+	return nil, explain(err, "function", name, args)
 }
 
 // ResolveOperator returns the prefix or infix operator with the given symbol.
@@ -68,12 +98,16 @@ func ResolveOperator(symbol string, args ...types.Type) (*Function, error) {
 			args = both
 		}
 	}
-	return resolve(symbol, args, nil, "operator", func() string {
+	f, err := resolve(symbol, args, nil, "operator", func() string {
 		if len(args) == 1 {
 			return fmt.Sprint(symbol, " ", args[0])
 		}
 		return fmt.Sprint(args[0], " ", symbol, " ", args[1])
 	})
+	if err != nil {
+		return nil, explain(err, "operator", symbol, args)
+	}
+	return f, nil
 }
 
 // Exists reports whether any function has the given name.
@@ -133,7 +167,7 @@ func describeCall(name string, args []types.Type) string {
 
 // Undefined is the error for a call that no function matches.
 func Undefined(name string, args []types.Type) error {
-	return undefined("function", describeCall(name, args))
+	return explain(undefined("function", describeCall(name, args)), "function", name, args)
 }
 
 func undefined(noun, call string) error {

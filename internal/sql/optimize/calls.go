@@ -269,5 +269,5 @@ func simplifyCall(c plan.AggregateCall) plan.AggregateCall {
 }
 
 func ignoresDuplicates(f plan.AggregateFunc) bool {
-	return slices.Contains([]plan.AggregateFunc{plan.Min, plan.Max, plan.BoolAnd, plan.BoolOr, plan.AnyValue, plan.First, plan.Last}, f)
+	return slices.Contains([]plan.AggregateFunc{plan.Min, plan.Max, plan.BoolAnd, plan.BoolOr, plan.BitAnd, plan.BitOr, plan.AnyValue, plan.First, plan.Last}, f)
 }

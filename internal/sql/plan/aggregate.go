@@ -22,6 +22,9 @@ const (
 	Max
 	BoolAnd
 	BoolOr
+	BitAnd
+	BitOr
+	BitXor
 	VarSamp
 	VarPop
 	StddevSamp
@@ -51,6 +54,7 @@ const (
 
 var aggregateNames = [...]string{
 	Count: "count", Sum: "sum", Avg: "avg", Min: "min", Max: "max", BoolAnd: "bool_and", BoolOr: "bool_or",
+	BitAnd: "bit_and", BitOr: "bit_or", BitXor: "bit_xor",
 	VarSamp: "var_samp", VarPop: "var_pop", StddevSamp: "stddev_samp", StddevPop: "stddev_pop",
 	First: "first", Last: "last", AnyValue: "any_value", ArrayAgg: "array_agg", StringAgg: "string_agg",
 	CovarPop: "covar_pop", CovarSamp: "covar_samp", Corr: "corr", RegrSlope: "regr_slope", RegrIntercept: "regr_intercept", RegrR2: "regr_r2",
@@ -155,6 +159,8 @@ func (f AggregateFunc) resolveUnary(arg types.Type) (Signature, bool) {
 		return takes(known, known), known != types.Bool
 	case BoolAnd, BoolOr:
 		return takes(types.Bool, types.Bool), arg == types.Bool || arg == types.Unknown
+	case BitAnd, BitOr, BitXor:
+		return takes(arg, arg), isNumber(arg) && arg.Kind() == types.KindInt
 	case AnyValue, Mode:
 		return takes(known, known), true
 	case ArrayAgg:

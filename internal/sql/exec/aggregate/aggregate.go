@@ -63,6 +63,8 @@ func newStrict(spec Spec) Accumulator {
 			return &floatVariance{function: spec.Func}
 		}
 		return &exactVariance{function: spec.Func}
+	case plan.BitAnd, plan.BitOr, plan.BitXor:
+		return &bitwise{function: spec.Func}
 	case plan.StringAgg:
 		return &joiner{}
 	default:
