@@ -31,7 +31,7 @@ import (
 )
 
 const (
-	format       = 1
+	format       = 2
 	manifestName = "manifest"
 	// maxRecordBytes is above any record that a backup writes.
 	maxRecordBytes = 256 << 20
@@ -43,6 +43,9 @@ type Manifest struct {
 	TakenAt     time.Time           `json:"taken_at"`
 	Definitions []client.Definition `json:"definitions"`
 	Parts       []Part              `json:"parts"`
+	// Withheld, after a restore, holds the statements of the retentions that were not set
+	// because they would hide some of what was restored.
+	Withheld []string `json:"-"`
 }
 
 // Part is a file with some of one table's data.
@@ -50,6 +53,7 @@ type Part struct {
 	File   string `json:"file"`
 	Table  string `json:"table"`
 	Series bool   `json:"series"`
+	Text   bool   `json:"text,omitempty"`
 	Rows   int64  `json:"rows"`
 	Bytes  int64  `json:"bytes"`
 	SHA256 string `json:"sha256"`
@@ -184,13 +188,23 @@ func appendSeries(dst []byte, series client.Series) []byte {
 	for _, point := range series.Points {
 		dst, previous = wire.AppendInt(dst, point.Time-previous), point.Time
 	}
+	if series.Texts == nil {
+		for _, point := range series.Points {
+			dst = wire.AppendFloat(dst, point.Value)
+		}
+		return dst
+	}
+	dst = wire.AppendUint(dst, len(series.Texts))
+	for _, text := range series.Texts {
+		dst = wire.AppendBytes(dst, text)
+	}
 	for _, point := range series.Points {
-		dst = wire.AppendFloat(dst, point.Value)
+		dst = wire.AppendUint(dst, int(point.Value))
 	}
 	return dst
 }
 
-func readSeries(record []byte) (client.Series, error) {
+func readSeries(record []byte, isText bool) (client.Series, error) {
 	in := wire.NewReader(record)
 	series := client.Series{Sensor: client.Sensor{in.Text(), in.Text(), in.Text(), in.Text()}, Points: make([]client.Point, in.Count())}
 	var at int64
@@ -198,8 +212,20 @@ func readSeries(record []byte) (client.Series, error) {
 		at += in.Int()
 		series.Points[i].Time = at
 	}
+	if !isText {
+		for i := range series.Points {
+			series.Points[i].Value = in.Float()
+		}
+		return series, in.Err()
+	}
+	for range in.Count() {
+		series.Texts = append(series.Texts, in.Text())
+	}
 	for i := range series.Points {
-		series.Points[i].Value = in.Float()
+		position := in.Uint()
+		if series.Points[i].Value = float64(position); position >= uint64(len(series.Texts)) {
+			in.Fail()
+		}
 	}
 	return series, in.Err()
 }

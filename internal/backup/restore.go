@@ -14,8 +14,8 @@ import (
 	"shoal/internal/client"
 )
 
-// pointsPerCopy is how many readings a restore sends in one statement.
-const pointsPerCopy = 500_000
+// A restore sends readings in one statement up to either limit.
+const pointsPerCopy, bytesPerCopy = 500_000, 32 << 20
 
 // Restore loads a backup into a cluster that holds no data. It writes nothing unless the
 // whole backup is intact.
@@ -37,11 +37,14 @@ func Restore(ctx context.Context, target client.Target, dir string, options Opti
 	if err != nil {
 		return nil, fmt.Errorf("the restore stopped part way; start again with a new cluster: %w", err)
 	}
-	// Settings come last, so that a retention cannot turn readings away.
-	return manifest, target.With(ctx, 0, func(connection *pgx.Conn) error { return define(ctx, connection, manifest, client.Setting) })
+	// Retentions come last, so that none can turn readings away.
+	return manifest, target.With(ctx, 0, func(connection *pgx.Conn) (err error) {
+		manifest.Withheld, err = restoreRetentions(ctx, connection, manifest)
+		return err
+	})
 }
 
-// replaceSchema gives an empty cluster the backup's tables and views in place of its own.
+// replaceSchema gives an empty cluster the backup's tables, views and settings in place of its own.
 func replaceSchema(ctx context.Context, connection *pgx.Conn, manifest *Manifest) error {
 	existing, err := client.Definitions(ctx, connection)
 	if err != nil {
@@ -51,7 +54,7 @@ func replaceSchema(ctx context.Context, connection *pgx.Conn, manifest *Manifest
 	for _, definition := range slices.Backward(existing) {
 		name := client.Quote(definition.Name)
 		switch definition.Kind {
-		case client.Setting:
+		case client.Setting, client.Retention:
 			continue
 		case client.View:
 			return fmt.Errorf("the cluster has the view %s; restore into a new cluster", name)
@@ -71,18 +74,29 @@ func replaceSchema(ctx context.Context, connection *pgx.Conn, manifest *Manifest
 			return err
 		}
 	}
-	return define(ctx, connection, manifest, client.SeriesTable, client.RowTable, client.View)
-}
-
-func define(ctx context.Context, connection *pgx.Conn, manifest *Manifest, kinds ...string) error {
-	for _, definition := range manifest.Definitions {
-		if slices.Contains(kinds, definition.Kind) {
-			if _, err := connection.Exec(ctx, definition.Statement); err != nil {
-				return fmt.Errorf("%s: %w", definition.Name, err)
-			}
+	for _, definition := range inCreationOrder(manifest.Definitions) {
+		if _, err := connection.Exec(ctx, definition.Statement); err != nil {
+			return fmt.Errorf("%s: %w", definition.Name, err)
 		}
 	}
 	return nil
+}
+
+// inCreationOrder returns the definitions that come before the data. Tables of readings follow
+// all tables with longer names, so that no companion takes a name that the backup uses.
+func inCreationOrder(definitions []client.Definition) (ordered []client.Definition) {
+	for _, kind := range []string{client.RowTable, client.SeriesTable, client.View, client.Setting} {
+		first := len(ordered)
+		for _, definition := range definitions {
+			if definition.Kind == kind && (kind != client.Setting || definition.Name != oldRetention) {
+				ordered = append(ordered, definition)
+			}
+		}
+		if kind == client.SeriesTable {
+			slices.SortStableFunc(ordered[first:], func(a, b client.Definition) int { return len(b.Name) - len(a.Name) })
+		}
+	}
+	return ordered
 }
 
 // restoreTable counts the rows at its end, because a table with no primary key takes a
@@ -118,9 +132,9 @@ func restoreRows(ctx context.Context, target client.Target, nth int, table strin
 
 func restoreSeries(ctx context.Context, target client.Target, nth int, dir string, part Part) error {
 	var batch []client.Series
-	points := 0
+	points, size := 0, 0
 	send := func() error {
-		defer func() { batch, points = nil, 0 }()
+		defer func() { batch, points, size = nil, 0, 0 }()
 		return target.Retry(ctx, nth, func(connection *pgx.Conn) error {
 			rejected, err := client.CopySeries(ctx, connection, part.Table, batch)
 			if rejected > 0 {
@@ -130,12 +144,12 @@ func restoreSeries(ctx context.Context, target client.Target, nth int, dir strin
 		})
 	}
 	err := part.eachRecord(dir, func(record []byte) error {
-		series, err := readSeries(record)
+		series, err := readSeries(record, part.Text)
 		if err != nil {
 			return err
 		}
 		batch = append(batch, series)
-		if points += len(series.Points); points >= pointsPerCopy {
+		if points, size = points+len(series.Points), size+len(record); points >= pointsPerCopy || size >= bytesPerCopy {
 			return send()
 		}
 		return nil

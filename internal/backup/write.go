@@ -39,6 +39,7 @@ type Options struct {
 type line struct {
 	table       string
 	tableOID    uint32
+	isText      bool
 	columns     []string
 	plant, name string
 	// newest maps a device and a sensor to the time of its newest reading.
@@ -69,7 +70,7 @@ func Write(ctx context.Context, target client.Target, dir string, options Option
 	manifest.Parts = append(manifest.Parts, make([]Part, len(lines))...)
 	err = options.each(ctx, len(lines), func(ctx context.Context, i int) error {
 		return target.Retry(ctx, i, func(connection *pgx.Conn) (err error) {
-			part := Part{File: partName(first + i), Table: lines[i].table, Series: true}
+			part := Part{File: partName(first + i), Table: lines[i].table, Series: true, Text: lines[i].isText}
 			manifest.Parts[first+i], err = writePart(dir, part, func(w *partWriter) error { return lines[i].copy(ctx, connection, w) })
 			return err
 		})
@@ -129,8 +130,8 @@ func takeSnapshot(ctx context.Context, connection *pgx.Conn, dir string, manifes
 	}
 	for _, definition := range manifest.Definitions {
 		switch definition.Kind {
-		case client.SeriesTable:
-			found, err := findLines(ctx, connection, definition.Name)
+		case client.SeriesTable, client.TextTable:
+			found, err := findLines(ctx, connection, definition.Name, definition.Kind == client.TextTable)
 			if err != nil {
 				return nil, err
 			}
@@ -168,7 +169,7 @@ func copyRows(ctx context.Context, connection *pgx.Conn, w *partWriter) error {
 	return flush()
 }
 
-func findLines(ctx context.Context, connection *pgx.Conn, table string) ([]*line, error) {
+func findLines(ctx context.Context, connection *pgx.Conn, table string, isText bool) ([]*line, error) {
 	oid, err := tableOID(ctx, connection, table)
 	if err != nil {
 		return nil, err
@@ -187,7 +188,7 @@ func findLines(ctx context.Context, connection *pgx.Conn, table string) ([]*line
 	err = client.CopyOut(ctx, connection, query, func(fields [][]byte) error {
 		name := [2]string{string(fields[0]), string(fields[1])}
 		if byName[name] == nil {
-			byName[name] = &line{table: table, tableOID: oid, columns: columns, plant: name[0], name: name[1], newest: map[[2]string]int64{}}
+			byName[name] = &line{table: table, tableOID: oid, isText: isText, columns: columns, plant: name[0], name: name[1], newest: map[[2]string]int64{}}
 			lines = append(lines, byName[name])
 		}
 		byName[name].newest[[2]string{string(fields[2]), string(fields[3])}] = client.FieldTime(fields[4])
@@ -207,10 +208,11 @@ func (l *line) copy(ctx context.Context, connection *pgx.Conn, w *partWriter) er
 	reached := map[[2]string]int64{}
 	var newest int64
 	var known bool
+	var textBytes int
 	var record []byte
 	flush := func() error {
-		points := series.Points
-		if series.Points = series.Points[:0]; len(points) == 0 {
+		points, texts := series.Points, series.Texts
+		if series.Points, series.Texts, textBytes = series.Points[:0], nil, 0; len(points) == 0 {
 			return nil
 		}
 		sensor := [2]string(series.Sensor[2:])
@@ -218,18 +220,23 @@ func (l *line) copy(ctx context.Context, connection *pgx.Conn, w *partWriter) er
 			return fmt.Errorf("the readings of %q came out of order", series.Sensor)
 		}
 		reached[sensor] = points[len(points)-1].Time
-		record = appendSeries(record[:0], client.Series{Sensor: series.Sensor, Points: points})
+		record = appendSeries(record[:0], client.Series{Sensor: series.Sensor, Points: points, Texts: texts})
 		return w.add(record, len(points))
 	}
 	err := client.CopyOut(ctx, connection, query, func(fields [][]byte) error {
-		if !known || series.Sensor[2] != string(fields[0]) || series.Sensor[3] != string(fields[1]) || len(series.Points) == pointsPerRecord {
+		if !known || series.Sensor[2] != string(fields[0]) || series.Sensor[3] != string(fields[1]) || len(series.Points) == pointsPerRecord || textBytes >= bytesPerRecord {
 			if err := flush(); err != nil {
 				return err
 			}
 			series.Sensor[2], series.Sensor[3] = string(fields[0]), string(fields[1])
 			newest, known = l.newest[[2]string(series.Sensor[2:])]
 		}
-		if at := client.FieldTime(fields[2]); known && at <= newest {
+		switch at, held := client.FieldTime(fields[2]), len(series.Texts); {
+		case !known || at > newest:
+		case l.isText:
+			series.AddText(at, string(fields[3]))
+			textBytes += (len(series.Texts) - held) * len(fields[3])
+		default:
 			series.Points = append(series.Points, client.Point{Time: at, Value: client.FieldFloat(fields[3])})
 		}
 		return nil
@@ -242,7 +249,7 @@ func (l *line) copy(ctx context.Context, connection *pgx.Conn, w *partWriter) er
 	case err != nil:
 		return err
 	case oid != l.tableOID:
-		return fmt.Errorf("the table %q was dropped and made again during the backup", l.table)
+		return fmt.Errorf("the table %q was emptied, or dropped and made again, during the backup", l.table)
 	}
 	return flush()
 }

@@ -50,6 +50,9 @@ func withTransfer(run transfer, verb string, streams int, command *cobra.Command
 		rows, readings, bytes := manifest.Totals()
 		fmt.Fprintf(command.OutOrStdout(), "%s %d rows and %d readings as of %s: %.1f MiB in %v\n", verb, rows, readings,
 			manifest.TakenAt.UTC().Format(time.RFC3339), float64(bytes)/(1<<20), time.Since(started).Round(time.Millisecond))
+		for _, statement := range manifest.Withheld {
+			fmt.Fprintf(command.OutOrStdout(), "a retention would hide some of those readings, so it is NOT set; when you want it, run: %s\n", statement)
+		}
 		return nil
 	})
 	return command

@@ -90,10 +90,12 @@ func Code(err error) sqlstate.Code {
 // The kinds of Definition.
 const (
 	SeriesTable   = "series"
+	TextTable     = "text"
 	RowTable      = "rows"
 	RejectedTable = "rejected"
 	View          = "view"
 	Setting       = "setting"
+	Retention     = "retention"
 )
 
 // Definition is a row of shoal.definitions.

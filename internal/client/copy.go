@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -40,6 +42,19 @@ func (p Point) Compare(other Point) int { return cmp.Compare(p.Time, other.Time)
 type Series struct {
 	Sensor Sensor
 	Points []Point
+	// Texts is nil for numbers. In a table of text, a point's Value is a position in it.
+	Texts []string
+}
+
+// AddText appends a text reading. A text that repeats one of the last few is held once.
+func (s *Series) AddText(time int64, text string) {
+	const recentTexts = 16
+	first := max(len(s.Texts)-recentTexts, 0)
+	position := slices.Index(s.Texts[first:], text)
+	if position < 0 {
+		position, s.Texts = len(s.Texts)-first, append(s.Texts, strings.Clone(text))
+	}
+	s.Points = append(s.Points, Point{time, float64(first + position)})
 }
 
 // CopySeries saves readings with one COPY, and returns how many of them the table turned
@@ -72,7 +87,12 @@ func writeSeries(to io.Writer, series []Series) error {
 		names := len(row)
 		for _, point := range s.Points {
 			row = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(row[:names], numberBytes), uint64(point.Time-postgresEpoch))
-			row = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(row, numberBytes), math.Float64bits(point.Value))
+			if s.Texts == nil {
+				row = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(row, numberBytes), math.Float64bits(point.Value))
+			} else {
+				text := s.Texts[int(point.Value)]
+				row = append(binary.BigEndian.AppendUint32(row, uint32(len(text))), text...)
+			}
 			_, _ = out.Write(row)
 		}
 	}
