@@ -100,15 +100,16 @@ func (a *api) require(role catalog.Role, serve func(http.ResponseWriter, *http.R
 			writeError(w, http.StatusServiceUnavailable, err.Error()+"; nothing was saved")
 			return
 		}
-		identity, known := a.identify(r, judge)
+		sent, offered := credentialsOf(r)
+		identity, known := a.identify(sent, judge)
 		switch {
-		case !current && r.Header.Get("Authorization") != "" && (!known || identity.Role < role):
+		case !current && offered && (!known || identity.Role < role):
 			writeError(w, http.StatusServiceUnavailable, auth.Unconfirmed)
 		case !known:
 			w.Header().Set("WWW-Authenticate", `Token realm="shoal"`)
-			writeError(w, http.StatusUnauthorized, "credentials are missing or wrong; send \"Authorization: Token ...\", or a user and password with Basic")
+			refuseCredentials(w, r, http.StatusUnauthorized, "credentials are missing or wrong; send \"Authorization: Token ...\", or a user and password with Basic")
 		case identity.Role < role:
-			writeError(w, http.StatusForbidden, "these credentials lack the role that this request needs")
+			refuseCredentials(w, r, http.StatusForbidden, "these credentials lack the role that this request needs")
 		default:
 			serve(w, r, caller{identity, judge, time.Since(arrived)})
 		}
@@ -128,21 +129,6 @@ func (a *api) catalogFor(ctx context.Context, role catalog.Role) (judge *catalog
 
 func (a *api) guard(role catalog.Role, serve http.HandlerFunc) http.Handler {
 	return a.require(role, func(w http.ResponseWriter, r *http.Request, _ caller) { serve(w, r) })
-}
-
-func (a *api) identify(r *http.Request, current *catalog.Catalog) (auth.Identity, bool) {
-	if name, password, basic := r.BasicAuth(); basic {
-		// InfluxDB 1 clients have only a password field to put a token in.
-		if identity, ok := auth.CheckToken(current, password); ok {
-			return identity, true
-		}
-		return a.passwords.Check(current, name, password)
-	}
-	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Token") && !strings.EqualFold(scheme, "Bearer") {
-		return auth.Identity{}, false
-	}
-	return auth.CheckToken(current, strings.TrimSpace(secret))
 }
 
 func (a *api) serveReady(w http.ResponseWriter, r *http.Request) {

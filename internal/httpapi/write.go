@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -27,6 +28,8 @@ const (
 	maxPooledBytes = 4 << 20
 	// bodyTimeout bounds how long a slow sender can hold its share of memory.
 	bodyTimeout = 2 * time.Minute
+	// rejectedHeader counts, in a 204, the readings that were kept apart because they came marked as bad.
+	rejectedHeader = "X-Shoal-Rejected"
 )
 
 var (
@@ -53,7 +56,7 @@ type partialWrite struct {
 func (a *api) serveWrite(w http.ResponseWriter, r *http.Request, from caller) {
 	started := time.Now()
 	_ = http.NewResponseController(w).SetReadDeadline(started.Add(bodyTimeout))
-	status, saved, reply := a.write(r, from)
+	status, saved, reply := a.write(r, from, w.Header())
 	if reply == nil {
 		w.WriteHeader(status)
 	} else {
@@ -62,7 +65,7 @@ func (a *api) serveWrite(w http.ResponseWriter, r *http.Request, from caller) {
 	a.Monitor.ObserveWrite(status, saved, time.Since(started))
 }
 
-func (a *api) write(r *http.Request, from caller) (status, saved int, reply any) {
+func (a *api) write(r *http.Request, from caller, header http.Header) (status, saved int, reply any) {
 	fail := func(status int, err error) (int, int, any) { return status, 0, newFailure(status, err.Error()) }
 	precision, err := ingest.ParsePrecision(r.URL.Query().Get("precision"))
 	if err != nil {
@@ -98,7 +101,12 @@ func (a *api) write(r *http.Request, from caller) (status, saved int, reply any)
 		}
 	}
 	saved = len(batch.Readings) - len(rejections)
-	if len(rejections) == 0 && batch.Malformed == 0 {
+	// A sender knows which readings it marked as bad, and some would take a 400 as a reason to stop.
+	unforeseen := func(r cluster.Rejection) bool { return r.Reason != cluster.RejectedBad }
+	if batch.Malformed == 0 && !slices.ContainsFunc(rejections, unforeseen) {
+		if len(rejections) > 0 {
+			header.Set(rejectedHeader, strconv.Itoa(len(rejections)))
+		}
 		return http.StatusNoContent, saved, nil
 	}
 	return http.StatusBadRequest, saved, describePartialWrite(batch, rejections, saved)

@@ -3,19 +3,27 @@ package importer
 import (
 	"context"
 	"io"
+	"strings"
 	"time"
 
 	"shoal/internal/catalog"
 	"shoal/internal/client"
 	"shoal/internal/ingest"
+	"shoal/internal/types"
 )
 
 func (im *Importer) loadLineProtocol(ctx context.Context, text io.Reader) error {
 	tables := &catalog.Catalog{Tables: map[string]*catalog.Table{}}
 	for i, definition := range im.definitions {
 		table := &catalog.Table{ID: catalog.TableID(i), Name: definition.Name}
-		if definition.Kind == client.SeriesTable {
+		switch definition.Kind {
+		case client.SeriesTable:
 			table.Kind = catalog.SeriesTable
+		case client.TextTable:
+			table.Kind, table.Columns = catalog.SeriesTable, []catalog.Column{catalog.ValueColumn: {Type: types.Text}}
+			tables.Tables[strings.TrimPrefix(table.Name, catalog.TextPrefix)].Text = table.ID
+		case client.Setting, client.Retention:
+			continue
 		}
 		tables.Tables[table.Name] = table
 	}
@@ -33,6 +41,14 @@ func (im *Importer) takeBatch(b *block, batch *ingest.Batch) {
 	b.problems.count = int64(batch.Malformed)
 	for _, reading := range batch.Readings {
 		plant, line, device := reading.Device.Names()
-		b.readings.add(im.definitions[reading.Table].Name, client.Sensor{plant, line, device, reading.Sensor}, client.Point{Time: reading.Time, Value: reading.Value})
+		table, sensor := im.definitions[reading.Table].Name, client.Sensor{plant, line, device, reading.Sensor}
+		switch detail := reading.Detail; {
+		case detail == nil:
+			b.readings.add(table, sensor, client.Point{Time: reading.Time, Value: reading.Value})
+		case detail.Reject == "":
+			b.readings.addText(table, sensor, reading.Time, detail.Text)
+		default:
+			b.readings.flawed = append(b.readings.flawed, flawedReading{table, sensor, reading.Time, reading.Value, *detail})
+		}
 	}
 }

@@ -25,9 +25,10 @@ const separator = "\x00"
 // dealt is a block's readings, in file order, by the stream that is to send them. A
 // device always has the same stream.
 type dealt struct {
-	hands []hand
-	count int
-	key   []byte
+	hands  []hand
+	count  int
+	key    []byte
+	flawed []flawedReading
 }
 
 type hand struct {
@@ -36,6 +37,13 @@ type hand struct {
 	readings []keyedPoint
 	// repeats marks the readings whose time the clocks showed twice.
 	repeats []repeated
+	// texts holds the values of the readings that are text.
+	texts []heldText
+}
+
+type heldText struct {
+	position int
+	text     string
 }
 
 type keyedPoint struct {
@@ -44,9 +52,9 @@ type keyedPoint struct {
 }
 
 func (d *dealt) reset(streams int) {
-	d.hands, d.count = slices.Grow(d.hands[:0], streams)[:streams], 0
+	d.hands, d.count, d.flawed = slices.Grow(d.hands[:0], streams)[:streams], 0, nil
 	for i, h := range d.hands {
-		d.hands[i] = hand{h.keys[:0], h.readings[:0], h.repeats[:0]}
+		d.hands[i] = hand{h.keys[:0], h.readings[:0], h.repeats[:0], nil}
 	}
 }
 
@@ -55,7 +63,12 @@ func (d *dealt) add(table string, sensor client.Sensor, point client.Point) {
 	d.addAt(table, sensor, moment{at: point.Time}, point.Value)
 }
 
-func (d *dealt) addAt(table string, sensor client.Sensor, when moment, value float64) {
+func (d *dealt) addText(table string, sensor client.Sensor, time int64, text string) {
+	h := d.addAt(table, sensor, moment{at: time}, 0)
+	h.texts = append(h.texts, heldText{len(h.readings) - 1, text})
+}
+
+func (d *dealt) addAt(table string, sensor client.Sensor, when moment, value float64) *hand {
 	d.key = append(append(d.key[:0], table...), separator...)
 	for _, name := range sensor[:sensorColumn] {
 		d.key = append(append(d.key, name...), separator...)
@@ -67,6 +80,7 @@ func (d *dealt) addAt(table string, sensor client.Sensor, when moment, value flo
 	}
 	h.readings = append(h.readings, keyedPoint{len(h.keys), client.Point{Time: when.at, Value: value}})
 	d.count++
+	return h
 }
 
 // sender saves one batch of readings while the next is being read. Batches are saved one
@@ -77,6 +91,7 @@ type sender struct {
 	// streams holds each connection's share of the batch being filled.
 	streams []share
 	held    int
+	flawed  []flawedReading
 
 	sending                   errgroup.Group
 	saved, rejected, repeated atomic.Int64
@@ -94,6 +109,7 @@ type share struct {
 type keyedSeries struct {
 	key     string
 	points  []client.Point
+	texts   []string
 	repeats []repeated
 }
 
@@ -111,7 +127,7 @@ func (s *sender) add(ctx context.Context, blocks []*dealt) error {
 	}
 	adding.Wait()
 	for _, b := range blocks {
-		s.held += b.count
+		s.held, s.flawed = s.held+b.count+len(b.flawed), append(s.flawed, b.flawed...)
 	}
 	if s.held >= SortedReadings {
 		return s.flush(ctx, false)
@@ -127,7 +143,13 @@ func (s *share) add(h hand) {
 		if len(h.repeats) > 0 && h.repeats[0].position == i {
 			series.repeats, h.repeats = append(series.repeats, repeated{len(series.points), h.repeats[0].repeat}), h.repeats[1:]
 		}
-		series.points, start = append(series.points, reading.Point), reading.keyEnd
+		if start = reading.keyEnd; len(h.texts) == 0 || h.texts[0].position != i {
+			series.points = append(series.points, reading.Point)
+			continue
+		}
+		texts := client.Series{Points: series.points, Texts: series.texts}
+		texts.AddText(reading.Time, h.texts[0].text)
+		series.points, series.texts, h.texts = texts.Points, texts.Texts, h.texts[1:]
 	}
 }
 
@@ -150,8 +172,8 @@ func (s *share) find(key []byte) int {
 
 // flush starts to send what is held. None of it is sent if a time is in doubt.
 func (s *sender) flush(ctx context.Context, ended bool) error {
-	streams := s.streams
-	s.streams, s.held = make([]share, len(streams)), 0
+	streams, flawed := s.streams, s.flawed
+	s.streams, s.held, s.flawed = make([]share, len(streams)), 0, nil
 	if err := s.sending.Wait(); err != nil {
 		return err
 	}
@@ -168,6 +190,7 @@ func (s *sender) flush(ctx context.Context, ended bool) error {
 			}
 		}
 	}
+	s.sending.Go(func() error { return s.sendFlawed(ctx, 0, flawed) })
 	for nth, own := range streams {
 		s.sending.Go(func() error {
 			for table, series := range own.sorted(&s.repeated) {
@@ -195,7 +218,7 @@ func (s *share) sorted(repeats *atomic.Int64) map[string][]client.Series {
 		each.points = slices.Compact(each.points)
 		repeats.Add(int64(held - len(each.points)))
 		names := strings.Split(each.key, separator)
-		tables[names[0]] = append(tables[names[0]], client.Series{Sensor: client.Sensor(names[1:]), Points: each.points})
+		tables[names[0]] = append(tables[names[0]], client.Series{Sensor: client.Sensor(names[1:]), Points: each.points, Texts: each.texts})
 	}
 	return tables
 }

@@ -45,6 +45,9 @@ type Decoder struct {
 	// names holds the batch's device keys and sensor names in one allocation.
 	names   strings.Builder
 	scratch []byte
+	// texts holds the batch's strings, and fineTimes its lines whose times are not whole microseconds.
+	texts     map[string]*cluster.Detail
+	fineTimes []lineTime
 
 	// What the body is decoded with.
 	tables *catalog.Catalog
@@ -58,6 +61,10 @@ type Decoder struct {
 	device    keys.Key
 	sensor    []byte
 	otherTags []tag
+	// intoText says that its table holds text, and markedBad that its quality is bad.
+	intoText, markedBad bool
+	// unkept says why one of its fields is left out.
+	unkept error
 }
 
 type tag struct {
@@ -87,12 +94,14 @@ func (d *Decoder) Decode(body []byte, precision Precision, tables *catalog.Catal
 	} else {
 		d.decodeAny(body)
 	}
+	d.rejectCollisions()
 	return &d.batch
 }
 
 func (d *Decoder) begin(bodyBytes int, precision Precision, tables *catalog.Catalog, now int64) {
 	d.batch = Batch{Readings: d.batch.Readings[:0]}
 	d.tables, d.clock, d.table, d.device = tables, newTimestamps(precision, now), nil, ""
+	d.texts, d.fineTimes = nil, d.fineTimes[:0]
 	d.plain.forget()
 	d.names.Reset()
 	d.names.Grow(bodyBytes / 4)
@@ -168,11 +177,11 @@ func (d *Decoder) decodeEntry(entry tokens, repeated, line int) error {
 	}
 	first := len(d.batch.Readings)
 	err := d.decodeFields(entry, line)
-	at := d.clock.now
+	at, nanos := d.clock.now, int16(0)
 	if err == nil {
 		var text []byte
 		if text, err = entry.TimeBytes(); text != nil {
-			at, err = d.clock.parse(text)
+			at, nanos, err = d.clock.parse(text)
 		}
 	}
 	if err != nil {
@@ -181,6 +190,12 @@ func (d *Decoder) decodeEntry(entry tokens, repeated, line int) error {
 	}
 	for i := first; i < len(d.batch.Readings); i++ {
 		d.batch.Readings[i].Time = at
+	}
+	if nanos != 0 && first < len(d.batch.Readings) {
+		d.fineTimes = append(d.fineTimes, lineTime{len(d.batch.Readings), nanos})
+	}
+	if d.unkept != nil {
+		d.reportMalformed(line, d.unkept)
 	}
 	return nil
 }
@@ -197,7 +212,7 @@ func (d *Decoder) decodeTable(entry tokens) error {
 	case table.Kind != catalog.SeriesTable:
 		return fmt.Errorf("table %q does not hold readings; write to it with SQL", name)
 	}
-	d.table = table
+	d.table, d.intoText = table, table.HoldsText()
 	return nil
 }
 
@@ -230,7 +245,7 @@ func (d *Decoder) explainTagError(err error) error {
 // readTags finds the line's device, and the parts of its sensors' names.
 func (d *Decoder) readTags() error {
 	var named [otherTag][]byte
-	d.otherTags = d.otherTags[:0]
+	d.otherTags, d.markedBad, d.unkept = d.otherTags[:0], false, nil
 	for i := range d.tags {
 		switch t := &d.tags[i]; {
 		case t.role == otherTag:
@@ -268,6 +283,7 @@ func (d *Decoder) sortOtherTags() error {
 			return fmt.Errorf("tag %q is repeated", d.otherTags[i].key)
 		}
 	}
+	d.markedBad = slices.ContainsFunc(d.otherTags, func(t tag) bool { return isQuality(t.key) && isBad(t.value) })
 	d.otherTags = slices.DeleteFunc(d.otherTags, tag.describesDelivery)
 	return nil
 }
@@ -275,38 +291,7 @@ func (d *Decoder) sortOtherTags() error {
 // describesDelivery reports whether a tag says how a reading arrived, and so is
 // no part of which sensor took it.
 func (t tag) describesDelivery() bool {
-	return string(t.key) == "host" || bytes.EqualFold(t.key, []byte("quality"))
-}
-
-func (d *Decoder) decodeFields(entry tokens, line int) error {
-	first := len(d.batch.Readings)
-	for {
-		field, value, err := entry.NextField()
-		if err != nil {
-			return explainFieldError(err)
-		}
-		if field == nil {
-			break
-		}
-		number, ok := asNumber(value)
-		if !ok && string(field) == "value" {
-			return errors.New(`field "value" is a string where a number belongs`)
-		}
-		if !ok {
-			continue
-		}
-		d.scratch = d.appendSensorName(d.scratch[:0], field)
-		if err := keys.CheckNames(d.scratch); err != nil {
-			return err
-		}
-		d.batch.Readings = append(d.batch.Readings, cluster.Reading{
-			Device: d.device, Sensor: d.keep(d.scratch), Value: number, Table: d.table.ID, Line: int32(line),
-		})
-	}
-	if len(d.batch.Readings) == first {
-		return errors.New("every field is a string, where a number or a boolean belongs")
-	}
-	return nil
+	return string(t.key) == "host" || isQuality(t.key)
 }
 
 // explainFieldError says what the library's "unrecognized type" means.
@@ -315,24 +300,6 @@ func explainFieldError(err error) error {
 		syntax.Err = errors.New("a field must be a finite number, a boolean or a quoted string; NaN and Inf are not allowed")
 	}
 	return err
-}
-
-func asNumber(value lineprotocol.Value) (float64, bool) {
-	switch value.Kind() {
-	case lineprotocol.Float:
-		return value.FloatV(), true
-	case lineprotocol.Int:
-		return float64(value.IntV()), true
-	case lineprotocol.Uint:
-		return float64(value.UintV()), true
-	case lineprotocol.Bool:
-		if value.BoolV() {
-			return 1, true
-		}
-		return 0, true
-	default:
-		return 0, false
-	}
 }
 
 // appendSensorName names the sensor of one field. Tags that Shoal has no column

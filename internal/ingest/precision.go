@@ -55,28 +55,29 @@ func newTimestamps(p Precision, now int64) timestamps {
 
 func (t timestamps) isRecent(count int64) bool { return count > t.low && count < t.high }
 
-// parse returns a line's time in Unix microseconds. It refuses a number that is a
-// recent time only in another unit, which would otherwise be saved silently in 1970.
-func (t *timestamps) parse(text []byte) (int64, error) {
+// parse returns a line's time in Unix microseconds, and the nanoseconds beyond that. It refuses a
+// number that is a recent time only in another unit, which would otherwise be saved in 1970.
+func (t *timestamps) parse(text []byte) (micros int64, nanos int16, _ error) {
 	if count := digitsOf(text); count > 0 && t.isRecent(count) {
-		return count * int64(t.precision) / int64(time.Microsecond), nil
+		count *= int64(t.precision)
+		return count / int64(time.Microsecond), int16(count % int64(time.Microsecond)), nil
 	}
 	count, err := strconv.ParseInt(string(text), 10, 64)
 	if err != nil {
-		return 0, fmt.Errorf("timestamp %s is not a 64-bit whole number", text)
+		return 0, 0, fmt.Errorf("timestamp %s is not a 64-bit whole number", text)
 	}
 	if !t.isRecent(count) {
 		for _, name := range [...]string{"s", "ms", "us", "ns"} {
 			if other, _ := ParsePrecision(name); newTimestamps(other, t.now).isRecent(count) {
-				return 0, fmt.Errorf("timestamp %d has the wrong unit: it is a recent time only with precision=%s", count, name)
+				return 0, 0, fmt.Errorf("timestamp %d has the wrong unit: it is a recent time only with precision=%s", count, name)
 			}
 		}
 	}
 	at, ok := t.precision.micros(count)
 	if !ok {
-		return 0, fmt.Errorf("timestamp %d is outside the years 1677 to 2262; check the precision", count)
+		return 0, 0, fmt.Errorf("timestamp %d is outside the years 1677 to 2262; check the precision", count)
 	}
-	return at, nil
+	return at, int16(count*int64(t.precision) - at*int64(time.Microsecond)), nil
 }
 
 // digitsOf is a quicker strconv.ParseInt for up to 19 digits with no sign. For any other

@@ -10,7 +10,12 @@ func ExplainRejection(reason cluster.RejectReason) string {
 	case cluster.RejectedConflict:
 		return "conflict: the sensor has another value at the same time"
 	case cluster.RejectedExpired:
-		return "expired: an earlier, shorter shoal.retention has already expired readings of that time"
+		return "expired: the time is older than the table's retention keeps"
+	case cluster.RejectedBad:
+		return "bad: its sender marked the quality as bad"
+	case cluster.RejectedInexact:
+		return "inexact: it cannot be stored exactly; an integer must fit a double, a sensor's times must differ by a microsecond, " +
+			"and a string must be UTF-8 of at most 64 KiB with no NUL"
 	default:
 		return "future: the time is further ahead of cluster time than shoal.max_future"
 	}
