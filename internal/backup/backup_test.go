@@ -125,7 +125,7 @@ func TestBackupFailsIfATableIsReplacedWhileItsReadingsAreCopied(t *testing.T) {
 		run("DROP TABLE power")
 		run(create)
 	}})
-	if err == nil || !strings.Contains(err.Error(), `"power" was dropped`) {
+	if err == nil || !strings.Contains(err.Error(), `"power" was emptied, or dropped`) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -10,18 +10,21 @@ import (
 
 	"shoal/internal/catalog"
 	"shoal/internal/cluster"
+	"shoal/internal/types"
 )
 
 const (
-	testNow = 1767607200_000000
-	tags    = "readings,plant=p,line=l,device=d"
-	good    = tags + " ok=1 1767607200000000000"
+	textTable = 3
+	testNow   = 1767607200_000000
+	tags      = "readings,plant=p,line=l,device=d"
+	good      = tags + " ok=1 1767607200000000000"
 )
 
 func testCatalog() *catalog.Catalog {
 	return &catalog.Catalog{Tables: map[string]*catalog.Table{
-		"readings":  {ID: 1, Name: "readings", Kind: catalog.SeriesTable},
-		"equipment": {ID: 2, Name: "equipment", Kind: catalog.RowTable},
+		"readings":      {ID: 1, Name: "readings", Kind: catalog.SeriesTable, Text: textTable},
+		"text_readings": {ID: textTable, Name: "text_readings", Kind: catalog.SeriesTable, Columns: []catalog.Column{catalog.ValueColumn: {Type: types.Text}}},
+		"equipment":     {ID: 2, Name: "equipment", Kind: catalog.RowTable},
 	}}
 }
 
@@ -32,11 +35,11 @@ func decode(body string) *Batch {
 func TestLinesBecomeReadings(t *testing.T) {
 	for body, want := range map[string][]string{
 		tags + ",sensor=vibration value=0.42 1767607200000001999": {"1 /p/l/d vibration +1 0.42"},
-		tags + " a=1i,b=2u,c=true,Quality=\"OK (0x0)\"":           {"1 /p/l/d a +0 1", "1 /p/l/d b +0 2", "1 /p/l/d c +0 1"},
+		tags + " a=1i,b=2u,c=true,Quality=\"OK (0x0)\"":           {"1 /p/l/d a +0 1", "1 /p/l/d b +0 2", "1 /p/l/d c +0 1", "1 /p/l/d Quality +0 0"},
 		tags + ",host=gw1,sensor=s value=1,raw=2":                 {"1 /p/l/d s +0 1", "1 /p/l/d s.raw +0 2"},
 		tags + `,id=ns\=3;i\=1001,axis=x v=1`:                     {"1 /p/l/d v,axis=x,id=ns=3;i=1001 +0 1"},
 		"\ufeff# note\r\n\r\n" + tags + " v=1\r\n":                {"3 /p/l/d v +0 1"},
-		tags + " note=\"two\nlines\",v=1\n" + tags + " w=2":       {"1 /p/l/d v +0 1", "3 /p/l/d w +0 2"},
+		tags + " note=\"two\nlines\",v=1\n" + tags + " w=2":       {"1 /p/l/d note +0 0", "1 /p/l/d v +0 1", "3 /p/l/d w +0 2"},
 		`readings,device=Pump\ 1,line=l,plant=Köln v=-1e3`:        {"1 /Köln/l/Pump 1 v +0 -1000"},
 	} {
 		batch := decode(body)
@@ -59,8 +62,7 @@ func TestBadLineCostsOnlyItself(t *testing.T) {
 		tags + `\ v=1 1767607200000000000`:                  "backslash",
 		tags + ",line=m v=1":                                `"line" is repeated`,
 		tags + ",x=1,x=2 v=1":                               `"x" is repeated`,
-		tags + ` value="high"`:                              "string where a number belongs",
-		tags + ` state="on"`:                                "every field is a string",
+		"text_" + tags + " v=1":                             "holds text",
 		tags + ` note="never closed`:                        "closing quote",
 		tags + ` n="` + strings.Repeat("long ", 9000):       "closing quote",
 		tags + " " + strings.Repeat("s", 2000) + "=1":       "the limit is 1024",

@@ -55,6 +55,7 @@ func (n *Node) addMetrics() {
 	counter("shoal_elections_total", "Elections that this node has won.", func() uint64 { return n.status().Elections })
 	counter("shoal_false_alarms_total", "Suspected peers that turned out to be alive.", func() uint64 { return n.status().FalseAlarms })
 	counter("shoal_read_waits_total", "Reads that found their stamp not yet closed.", func() uint64 { return n.status().Waits })
+	counter("shoal_rejected_readings_total", "Readings that were kept in rejected readings, by any protocol.", func() uint64 { return n.router.RejectedReadings() })
 	counter("shoal_router_reads_total", "Reads of ranges.", func() uint64 { return n.router.Stats().Reads })
 	counter("shoal_router_nodes_total", "Nodes that those reads asked.", func() uint64 { return n.router.Stats().Nodes })
 	counter("shoal_router_requests_total", "Requests to read or write sent to other nodes.", func() uint64 { return n.router.Stats().Requests })

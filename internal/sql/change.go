@@ -200,10 +200,15 @@ type changeBatch struct {
 	payer *Session
 	// keyPrefix starts the hidden keys of the rows that the batch inserts.
 	keyPrefix []byte
+	keyLimit  int
 }
 
 func (c *change) newBatch(x *execution, kind bind.ChangeKind) *changeBatch {
-	b := &changeBatch{table: c.Table, kind: kind, seen: map[rowID]bool{}, payer: x.session}
+	b := &changeBatch{table: c.Table, kind: kind, seen: map[rowID]bool{}, payer: x.session, keyLimit: maxKeyBytes}
+	if x.catalog.Owner(c.Table) != nil {
+		// The key of a rejected reading has its value, which can be a long text.
+		b.keyLimit = maxRowBytes
+	}
 	if c.Table.HasHiddenKey() {
 		// Keys that rise with time keep the rows roughly in the order of their insertion.
 		b.keyPrefix = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(x.Clock())), rand.Uint64())
@@ -235,7 +240,7 @@ func (b *changeBatch) add(rows [][]types.Value) error {
 			if err := checkRow(b.table, r.new); err != nil {
 				return err
 			}
-			if r.newID = identify(b.table, r.new); len(r.newID.key) > maxKeyBytes || footprint(r.new) > maxRowBytes {
+			if r.newID = identify(b.table, r.new); len(r.newID.key) > b.keyLimit || footprint(r.new) > maxRowBytes {
 				return sqlstate.Errorf(sqlstate.PastLimit, "a row can take at most %d bytes, and its primary key %d", maxRowBytes, maxKeyBytes)
 			}
 		}

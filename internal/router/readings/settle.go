@@ -194,6 +194,7 @@ func (s *readingStream) keepRejected(ctx context.Context, snapshot cluster.Snaps
 			return nil, err
 		}
 	}
+	s.writer.rejected.Add(uint64(len(rejections)))
 	return rejections, nil
 }
 

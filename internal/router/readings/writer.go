@@ -5,6 +5,8 @@
 package readings
 
 import (
+	"sync/atomic"
+
 	"shoal/internal/router/admission"
 	"shoal/internal/router/ask"
 	"shoal/internal/router/sched"
@@ -17,10 +19,14 @@ type Writer struct {
 	transactions *txn.Coordinator
 	admission    *admission.Controller
 	scheduler    sched.Scheduler
+	rejected     atomic.Uint64
 }
 
 // New returns a Writer that sends its commands through asker. transactions settles the
 // intents that stand in the way of rejected readings.
 func New(asker *ask.Asker, transactions *txn.Coordinator, controller *admission.Controller, scheduler sched.Scheduler) *Writer {
-	return &Writer{asker, transactions, controller, scheduler}
+	return &Writer{asker: asker, transactions: transactions, admission: controller, scheduler: scheduler}
 }
+
+// RejectedReadings counts the readings that the Writer has kept apart.
+func (w *Writer) RejectedReadings() uint64 { return w.rejected.Load() }
