@@ -159,6 +159,7 @@ type User struct {
 	Role Role
 	// Verifier is a SCRAM-SHA-256 verifier in PostgreSQL's text form.
 	Verifier string
+	Timeouts TimeoutSettings `json:",omitzero"`
 }
 
 // Token authorises HTTP requests.
@@ -174,6 +175,7 @@ type Settings struct {
 	Balancing bool
 	Lead      time.Duration
 	MaxFuture time.Duration
+	Timeouts  TimeoutSettings `json:",omitzero"`
 }
 
 // New returns a catalog with no tables or users, and the default settings.

@@ -8,6 +8,7 @@ import (
 
 	"shoal/internal/auth"
 	"shoal/internal/sql"
+	"shoal/internal/sql/activity"
 	"shoal/internal/sqlstate"
 	"shoal/internal/types"
 )
@@ -47,6 +48,9 @@ func (c *Console) Query(ctx context.Context, caller auth.Identity, text string) 
 	}
 	if err == nil {
 		defer sink.session.Close()
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		sink.session.Attach(pageClient(cancel), "")
 		err = sink.session.Run(ctx, text, sink)
 	}
 	if errors.Is(err, sql.ErrAbandoned) {
@@ -61,6 +65,14 @@ func (c *Console) Query(ctx context.Context, caller auth.Identity, text string) 
 	}
 	return &sink.result
 }
+
+// pageClient is the activity.Client of a session that lasts one call, which ends with its request.
+type pageClient context.CancelCauseFunc
+
+func (c pageClient) Cancel(cause error)             { c(cause) }
+func (c pageClient) Terminate(cause error)          { c(cause) }
+func (pageClient) Waiting() (activity.Wait, uint64) { return activity.NotWaiting, 0 }
+func (pageClient) Gone() bool                       { return false }
 
 type resultSink struct {
 	session *sql.Session

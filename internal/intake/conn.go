@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"shoal/internal/cluster"
 	"shoal/internal/nonblock"
 )
@@ -117,6 +119,17 @@ func (c *Conn) shutDown(how int) {
 	if !c.closed {
 		_ = syscall.Shutdown(int(c.fd), how) // It fails only if the stream has ended already.
 	}
+}
+
+// HungUp reports whether the client has ended its side of the stream. Any goroutine may call it.
+func (c *Conn) HungUp() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed {
+		return true
+	}
+	ready, _ := unix.Poll([]unix.PollFd{{Fd: c.fd, Events: unix.POLLRDHUP}}, 0) // After an error the caller asks again.
+	return ready > 0
 }
 
 // Close must be the owner's last call.

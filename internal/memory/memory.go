@@ -65,7 +65,8 @@ type Budget struct {
 	byUse                   [useCount]int64
 	byUser                  map[string]int64
 	caches                  []sizedCache
-	refusals                int64
+	// refusals counts all, and shortages those that other work caused.
+	refusals, shortages int64
 	// freed is closed at the next release, if anyone waits for one.
 	freed chan struct{}
 }
@@ -153,6 +154,22 @@ func (b *Budget) Usage() Usage {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return Usage{Limit: b.limit, Data: b.data, Caches: b.cached, Work: b.byUse, Refusals: b.refusals}
+}
+
+// Shortage returns how often work has been refused because of other work, and the user who holds the most.
+func (b *Budget) Shortage() (count int64, largest string) {
+	if b == nil {
+		return 0, ""
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	var most int64
+	for user, held := range b.byUser {
+		if held > most {
+			largest, most = user, held
+		}
+	}
+	return b.shortages, largest
 }
 
 // ErrFull is the refusal of new sensors by a node whose Pressure is Full.

@@ -169,6 +169,7 @@ func (r *Reservation) refusalLocked(bytes int64) error {
 		err.Hint = "Ask for less at a time, or raise the node's --memory."
 		return err
 	}
+	b.shortages++
 	chief := Use(slices.Index(b.byUse[:], slices.Max(b.byUse[:])))
 	return sqlstate.Errorf(sqlstate.Overloaded, "out of memory: other work holds %s of the node's %s, chiefly for %s, and %s of that is this user's; try again",
 		format(b.reserved-r.drawn), format(b.limit), chief, format(b.byUser[r.user]-r.drawn))

@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"net"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -15,6 +17,7 @@ import (
 
 	"shoal/internal/intake"
 	"shoal/internal/sql"
+	"shoal/internal/sql/activity"
 	"shoal/internal/sqlstate"
 )
 
@@ -27,17 +30,26 @@ const (
 
 // connection is one client.
 type connection struct {
-	server    *Server
-	id        uint32
+	server *Server
+	// id is the session's, and is set once it has begun.
+	id        atomic.Uint32
 	cancelKey [4]byte
 	// raw is the TCP socket, and socket is it or the TLS stream over it.
-	raw    *intake.Conn
-	socket net.Conn
-	in     *pgproto3.Backend
-	peeked pgproto3.FrontendMessage
-	out    []byte
+	raw     *intake.Conn
+	socket  net.Conn
+	in      *pgproto3.Backend
+	peeked  pgproto3.FrontendMessage
+	framing framing
+	out     []byte
+	// reading is what a wait for input is for, and waits tells other goroutines of the current one.
+	reading activity.Wait
+	waits   atomic.Uint64
 	// broken is the failure that leaves the stream unusable, if there was one.
 	broken error
+	// cutShort means that a write failed, perhaps within a message.
+	cutShort bool
+	// refused is set if there was no memory for a message.
+	refused error
 
 	session *sql.Session
 	// statement is the context of every statement until one is cancelled.
@@ -52,10 +64,12 @@ type connection struct {
 	// idle is set while the client is between transactions and has sent nothing.
 	idle    bool
 	closing bool
+	// terminated is why the session must end at once, or nil.
+	terminated error
 }
 
-func newConnection(server *Server, id uint32, socket *intake.Conn) *connection {
-	c := &connection{server: server, id: id, raw: socket, socket: socket, portals: map[string]*portal{}}
+func newConnection(server *Server, socket *intake.Conn) *connection {
+	c := &connection{server: server, reading: activity.ForCommand, raw: socket, socket: socket, portals: map[string]*portal{}}
 	rand.Read(c.cancelKey[:])
 	c.in = pgproto3.NewBackend(c, io.Discard)
 	c.statement, c.cancel = context.WithCancelCause(context.Background())
@@ -79,13 +93,17 @@ func (c *connection) serve() {
 	for err == nil {
 		err = c.serveMessage()
 	}
-	if !errors.Is(err, io.EOF) {
+	c.mu.Lock()
+	err = cmp.Or(c.terminated, err)
+	c.mu.Unlock()
+	if !errors.Is(err, io.EOF) && !c.cutShort {
 		c.sayFarewell(err)
 	}
 }
 
 func (c *connection) endSession() {
 	c.closePortals()
+	c.framing.held.Release()
 	if c.session != nil {
 		c.session.Close()
 	}
@@ -98,7 +116,9 @@ func (c *connection) serveMessage() error {
 	if err != nil {
 		return err
 	}
-	c.beginWork()
+	if err := c.beginWork(); err != nil {
+		return err
+	}
 	switch message := message.(type) {
 	case *pgproto3.Terminate:
 		return io.EOF
@@ -173,6 +193,7 @@ func (c *connection) sendReady() {
 	if status == sql.Idle {
 		c.closePortals()
 	}
+	c.framing.settle()
 	c.session.ReportParameters(func(name, value string) {
 		c.send(&pgproto3.ParameterStatus{Name: name, Value: value})
 	})
@@ -190,19 +211,14 @@ func (c *connection) sendReady() {
 
 // beginWork marks the connection busy. A cancel that came while it was idle is
 // forgotten.
-func (c *connection) beginWork() {
+func (c *connection) beginWork() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.idle = false
 	if c.statement.Err() != nil {
 		c.statement, c.cancel = context.WithCancelCause(context.Background())
 	}
-}
-
-func (c *connection) cancelStatement(cause error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.cancel(cause)
+	return c.terminated
 }
 
 func (c *connection) closeWhenIdle() {
@@ -215,7 +231,7 @@ func (c *connection) closeWhenIdle() {
 }
 
 func (c *connection) cutOff() {
-	c.cancelStatement(shuttingDown())
+	c.Cancel(shuttingDown())
 	c.raw.Break()
 }
 
@@ -225,9 +241,15 @@ func shuttingDown() error {
 
 // Read feeds the protocol library, and tells the session that input has arrived.
 func (c *connection) Read(into []byte) (int, error) {
+	c.beginWait(c.reading)
 	n, err := c.socket.Read(into)
+	c.endWait(c.reading)
 	if prefetched := c.raw.TakeSnapshot(); c.session != nil {
 		c.session.Received(prefetched)
+		if refusal := c.framing.note(into[:n]); refusal != nil {
+			c.refused = refusal
+			return 0, refusal
+		}
 	}
 	return n, err
 }
@@ -247,6 +269,8 @@ func (c *connection) receive() (pgproto3.FrontendMessage, error) {
 	if tooLong, ok := errors.AsType[*pgproto3.ExceededMaxBodyLenErr](err); ok {
 		c.broken = sqlstate.Errorf(sqlstate.PastLimit, "a message has %d bytes, and the limit is %d; load bulk data with COPY",
 			tooLong.ActualBodyLen, tooLong.MaxExpectedBodyLen)
+	} else if c.refused != nil {
+		c.broken = c.refused
 	} else if c.closing {
 		c.broken = shuttingDown()
 	} else {
@@ -273,6 +297,14 @@ func (c *connection) send(message pgproto3.BackendMessage) {
 }
 
 func (c *connection) sendError(severity string, err error) {
+	c.mu.Lock()
+	ending := c.terminated != nil
+	c.mu.Unlock()
+	if ending && severity != "FATAL" {
+		// The farewell says why, and nothing may come before it.
+		c.broken = io.EOF
+		return
+	}
 	c.send(errorResponse(severity, sqlstate.From(err)))
 }
 
@@ -286,8 +318,11 @@ func errorResponse(severity string, err *sqlstate.Error) *pgproto3.ErrorResponse
 
 func (c *connection) flush() error {
 	if c.broken == nil && len(c.out) > 0 {
-		if _, err := c.socket.Write(c.out); err != nil {
-			c.broken = io.EOF
+		c.beginWait(activity.ForRoom)
+		_, err := c.socket.Write(c.out)
+		c.endWait(activity.ForRoom)
+		if err != nil {
+			c.broken, c.cutShort = io.EOF, true
 		}
 	}
 	c.out = c.out[:0]
@@ -301,5 +336,8 @@ func (c *connection) sayFarewell(err error) {
 	c.broken = nil
 	c.sendError("FATAL", err)
 	defer time.AfterFunc(farewellTimeout, c.raw.Break).Stop()
-	_ = c.flush()
+	if c.flush() == nil && c.refused != nil {
+		// Closing with input unread would reset the connection, and the client would lose the error.
+		_, _ = io.CopyN(io.Discard, c.socket, int64(c.framing.left))
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"shoal/internal/sql/activity"
 	"shoal/internal/sqlstate"
 )
 
@@ -35,7 +36,9 @@ func (r *copyReader) Read(into []byte) (int, error) {
 		if r.end != nil {
 			return 0, r.end
 		}
+		r.connection.reading = activity.ForCopyData
 		message, err := r.connection.receive()
+		r.connection.reading = activity.ForCommand
 		switch message := message.(type) {
 		case nil:
 			r.end = err

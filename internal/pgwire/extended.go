@@ -6,6 +6,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"shoal/internal/memory"
 	"shoal/internal/sql"
 	"shoal/internal/sqlstate"
 	"shoal/internal/types"
@@ -19,6 +20,7 @@ const maxPortals = 1000
 type portal struct {
 	statement *sql.Prepared
 	arguments []types.Value
+	held      memory.Reservation
 	sink      resultSink
 	// resume and abandon are set once the portal has run under a row limit. Its
 	// statement then lives in a coroutine, which yields each time it fills the limit.
@@ -68,11 +70,20 @@ func (c *connection) bind(message *pgproto3.Bind) error {
 		return err
 	}
 	c.closePortal(name)
-	c.portals[name] = &portal{
+	p := &portal{
 		statement: statement,
 		arguments: arguments,
+		held:      c.session.Reserve(memory.Statements),
 		sink:      resultSink{connection: c, columns: statement.Columns, formats: message.ResultFormatCodes},
 	}
+	bytes := 0
+	for _, argument := range arguments {
+		bytes += argument.Footprint()
+	}
+	if err := p.held.Resize(int64(bytes)); err != nil {
+		return err
+	}
+	c.portals[name] = p
 	c.send(&pgproto3.BindComplete{})
 	return nil
 }
@@ -182,9 +193,14 @@ func (c *connection) portal(name string) (*portal, error) {
 }
 
 func (c *connection) closePortal(name string) {
-	if p := c.portals[name]; p != nil && p.abandon != nil {
+	p := c.portals[name]
+	if p == nil {
+		return
+	}
+	if p.abandon != nil {
 		p.abandon()
 	}
+	p.held.Release()
 	delete(c.portals, name)
 }
 

@@ -53,7 +53,7 @@ func (s *resultSink) Columns(columns []sql.Column) error {
 func (s *resultSink) Rows(rows [][]types.Value) error {
 	c := s.connection
 	for _, row := range rows {
-		if s.limit > 0 && s.sent == s.limit && !s.suspend(struct{}{}) {
+		if s.limit > 0 && s.sent == s.limit && !c.session.Suspend(s.suspend) {
 			s.abandoned = true
 			return sql.ErrAbandoned
 		}

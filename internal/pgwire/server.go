@@ -55,14 +55,13 @@ type Server struct {
 
 	mu          sync.Mutex
 	listener    net.Listener
-	connections map[uint32]*connection
-	lastID      uint32
+	connections map[*connection]struct{}
 	closing     bool
 }
 
 // NewServer returns a server that is not listening yet.
 func NewServer(config Config) *Server {
-	return &Server{config: config, decoySecret: rand.Text(), connections: map[uint32]*connection{}}
+	return &Server{config: config, decoySecret: rand.Text(), connections: map[*connection]struct{}{}}
 }
 
 // Serve accepts connections until Shutdown, which closes the listener.
@@ -105,14 +104,13 @@ func (s *Server) start(socket *intake.Conn) {
 		socket.Close()
 		return
 	}
-	s.lastID++
-	c := newConnection(s, s.lastID, socket)
-	s.connections[c.id] = c
+	c := newConnection(s, socket)
+	s.connections[c] = struct{}{}
 	s.running.Go(func() {
 		c.serve()
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		delete(s.connections, c.id)
+		delete(s.connections, c)
 	})
 }
 
@@ -142,16 +140,15 @@ func (s *Server) Shutdown(ctx context.Context) {
 func (s *Server) forEachConnection(do func(*connection)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, c := range s.connections {
+	for c := range s.connections {
 		do(c)
 	}
 }
 
 func (s *Server) cancel(request *pgproto3.CancelRequest) {
-	s.mu.Lock()
-	c := s.connections[request.ProcessID]
-	s.mu.Unlock()
-	if c != nil && subtle.ConstantTimeCompare(c.cancelKey[:], request.SecretKey) == 1 {
-		c.cancelStatement(sqlstate.Errorf(pgerrcode.QueryCanceled, "canceling statement due to user request"))
-	}
+	s.forEachConnection(func(c *connection) {
+		if c.id.Load() == request.ProcessID && subtle.ConstantTimeCompare(c.cancelKey[:], request.SecretKey) == 1 {
+			c.Cancel(sqlstate.Errorf(pgerrcode.QueryCanceled, "canceling statement due to user request"))
+		}
+	})
 }

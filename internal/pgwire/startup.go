@@ -11,6 +11,7 @@ import (
 	"github.com/xdg-go/scram"
 
 	"shoal/internal/auth"
+	"shoal/internal/memory"
 	"shoal/internal/sqlstate"
 )
 
@@ -44,9 +45,11 @@ func (c *connection) startUp() error {
 	if c.session, err = c.server.config.Engine.NewSession(user, startup.Parameters); err != nil {
 		return err
 	}
-	c.session.SetProcessID(c.id)
+	c.id.Store(c.session.ProcessID())
+	c.session.Attach(c, c.raw.RemoteAddr().String())
+	c.framing.held = c.session.Reserve(memory.Statements)
 	c.in.SetMaxBodyLen(MaxMessageBytes)
-	c.send(&pgproto3.BackendKeyData{ProcessID: c.id, SecretKey: c.cancelKey[:]})
+	c.send(&pgproto3.BackendKeyData{ProcessID: c.id.Load(), SecretKey: c.cancelKey[:]})
 	c.sendReady()
 	return c.broken
 }

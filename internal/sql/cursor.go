@@ -104,10 +104,12 @@ func (x *execution) declare(name string, columns []Column, query *program) error
 	}
 	c, own := &cursor{name: name, columns: columns, savepoints: len(t.savepoints)}, *x
 	own.ctx, c.cancel = context.WithCancel(context.WithoutCancel(x.ctx))
-	own.env.Session = &own
+	task := x.config().CPU.Start(own.ctx, x.session.user)
+	own.ctx, own.env.Session = task, &own
 	env := own.queryEnv(query)
 	c.next, c.stop = iter.Pull(func(yield func([][]types.Value) bool) {
 		c.err = compiled.Run(own.ctx, env, func(rows [][]types.Value) error {
+			task.Pause()
 			if !yield(rows) {
 				return context.Canceled
 			}

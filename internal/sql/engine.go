@@ -14,17 +14,19 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/catalog"
 	"shoal/internal/cluster"
+	"shoal/internal/cpu"
+	"shoal/internal/memory"
+	"shoal/internal/sql/activity"
 	"shoal/internal/sql/define"
-	"shoal/internal/sql/exec"
 	"shoal/internal/sql/settings"
 	"shoal/internal/sqlstate"
+	"shoal/internal/topology"
 )
 
 // Config is what an Engine runs on.
@@ -37,6 +39,12 @@ type Config struct {
 	Guesser cluster.Guesser
 	// Record, if set, adds events to the cluster's log.
 	Record func(...cluster.Event)
+	// These may be zero. CPU and Memory are what statements share with the rest of the node, and
+	// Peers is the way to the other nodes' sessions.
+	Node   topology.NodeID
+	CPU    *cpu.Scheduler
+	Memory *memory.Budget
+	Peers  *activity.Peers
 	// Observe, if set, is called after each statement, on the goroutine that ran it.
 	Observe func(Observation)
 }
@@ -56,13 +64,10 @@ type Observation struct {
 
 // Engine is what a node's sessions share.
 type Engine struct {
-	config Config
-	cache  planCache
-	turns  turns
-	// budget bounds the memory of all running statements together.
-	budget exec.Budget
-	// writeSteps is the memory of all unsaved changes, in units of writeBytesStep.
-	writeSteps atomic.Int64
+	config   Config
+	cache    planCache
+	turns    turns
+	sessions *activity.Registry
 }
 
 // NewEngine returns an engine with an empty plan cache.
@@ -71,7 +76,8 @@ func NewEngine(config Config) *Engine {
 		config.Record = func(...cluster.Event) {}
 	}
 	config.Schema = recordingSchema{config.Schema, config.Record}
-	return &Engine{config: config}
+	sessions := activity.NewRegistry(activity.Config{Node: config.Node, Catalog: config.Schema.Catalog, Memory: config.Memory, Peers: config.Peers})
+	return &Engine{sessions: sessions, config: config}
 }
 
 // NewCatalog returns the catalog of a new cluster: its tables, and no users yet.
@@ -100,6 +106,7 @@ func (e *Engine) NewSession(user string, parameters map[string]string) (*Session
 		}
 	}
 	s.settings = sessionSettings{s.startup, s.startup}
+	s.enlist()
 	return s, nil
 }
 
@@ -116,6 +123,7 @@ func (e *Engine) NewTokenSession(token string) (*Session, error) {
 		return nil, err
 	}
 	s.isToken = true
+	s.enlist()
 	return s, nil
 }
 
@@ -124,12 +132,10 @@ func (e *Engine) newSession(user string, role roleFunc) (*Session, error) {
 	if initial == 0 {
 		return nil, errRevoked(user)
 	}
-	defaults := settings.Defaults(user, initial == catalog.AdminRole)
-	return &Session{
-		engine: e, user: user, role: role,
-		startup: defaults, settings: sessionSettings{defaults, defaults},
-		statements: map[string]*Prepared{},
-	}, nil
+	s := &Session{engine: e, user: user, role: role, statements: map[string]*Prepared{}, timeoutsVersion: privateVersion}
+	s.startup = settings.Defaults(user, initial == catalog.AdminRole, &s.timeouts)
+	s.settings = sessionSettings{s.startup, s.startup}
+	return s, nil
 }
 
 func errRevoked(user string) error {

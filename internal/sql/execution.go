@@ -13,6 +13,9 @@ import (
 
 	"shoal/internal/catalog"
 	"shoal/internal/cluster"
+	"shoal/internal/cpu"
+	"shoal/internal/memory"
+	"shoal/internal/sql/activity"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/exec"
@@ -48,7 +51,9 @@ type execution struct {
 	// unsentColumns are held back until a guessed snapshot is confirmed.
 	unsentColumns []Column
 
-	runEnv exec.Env
+	// planning is the memory of a large statement's tree and plan.
+	planning memory.Reservation
+	runEnv   exec.Env
 	// rows counts those returned or changed.
 	rows int64
 	// writes is set once the statement has needed more than the right to read.
@@ -69,6 +74,7 @@ func (x *execution) config() *Config { return &x.session.engine.config }
 // describe plans a statement that is being prepared.
 func (x *execution) describe(p *Prepared) (err error) {
 	defer contain(&err)
+	defer x.planning.Release()
 	if err := x.plan(p); err != nil {
 		x.observe(p, err)
 		return err
@@ -93,7 +99,7 @@ func contain(err *error) {
 
 // execute runs a statement, and tells the sink if it succeeds.
 func (x *execution) execute(p *Prepared, args []types.Value) error {
-	if timeout := x.session.settings.current.StatementTimeout; timeout > 0 {
+	if timeout := x.session.settings.current.Timeouts().Statement; timeout > 0 {
 		var cancel context.CancelFunc
 		x.ctx, cancel = context.WithTimeoutCause(x.ctx, timeout, sqlstate.Errorf(sqlstate.Canceled, "canceling statement due to statement timeout"))
 		defer cancel()
@@ -118,6 +124,7 @@ func (x *execution) execute(p *Prepared, args []types.Value) error {
 
 func (x *execution) planAndRun(p *Prepared, args []types.Value) (tag string, err error) {
 	defer contain(&err)
+	defer x.planning.Release()
 	if x.guess(p) {
 		tag, err = x.runGuessed(p, args)
 		if !errors.Is(err, cluster.ErrWrongGuess) {
@@ -189,6 +196,10 @@ func (x *execution) replan(p *Prepared) error {
 	var s *statement
 	var err error
 	if p.rows == nil {
+		if err := x.session.admitPlanning(p.source, &x.planning); err != nil {
+			return err
+		}
+		defer x.session.Pause()
 		s, err = x.session.engine.statement(x.catalog, p.source, declared)
 	} else {
 		var first parse.Statement
@@ -266,7 +277,7 @@ func (x *execution) observe(p *Prepared, err error) {
 		o.Shape = observedShape(p.source)
 	}
 	if err != nil && !errors.Is(err, ErrAbandoned) {
-		if o.Err = err; strings.HasSuffix(o.Shape, passwordWord) {
+		if o.Err = err; strings.HasSuffix(o.Shape, activity.PasswordWord) {
 			o.Err = sqlstate.Errorf(sqlstate.From(err).Code, "the message is withheld, as it may quote a password")
 		}
 	}
@@ -322,7 +333,7 @@ func (*execution) ClusterViews() map[string][]catalog.Column { return system.Col
 func (x *execution) User() string { return x.session.user }
 
 // ProcessID implements builtin.Session.
-func (x *execution) ProcessID() uint32 { return x.session.processID }
+func (x *execution) ProcessID() uint32 { return x.session.ProcessID() }
 
 // Clock implements builtin.Session.
 func (x *execution) Clock() int64 { return x.config().Schema.Now() }
@@ -330,6 +341,7 @@ func (x *execution) Clock() int64 { return x.config().Schema.Now() }
 // Sleep implements builtin.Session.
 func (x *execution) Sleep(d time.Duration) error {
 	x.session.recent = sharedSnapshot{}
+	cpu.From(x.ctx).Pause()
 	select {
 	case <-time.After(d):
 		return nil

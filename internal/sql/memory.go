@@ -1,18 +1,21 @@
 package sql
 
 import (
+	"shoal/internal/memory"
+	"shoal/internal/sql/parse"
 	"shoal/internal/sqlstate"
 	"shoal/internal/types"
 )
 
 const (
-	// maxWriteBytes bounds the memory that one transaction's unsaved changes take, and
-	// maxNodeWriteBytes that of all a node's transactions.
-	maxWriteBytes     = 512 << 20
-	maxNodeWriteBytes = 2 * maxWriteBytes
-	// writeBytesStep is the unit in which a transaction takes from the node's allowance.
-	// Less than one is free, so small writes go on while large ones are refused.
-	writeBytesStep = 256 << 10
+	// maxWriteBytes bounds the memory that one transaction's unsaved changes take.
+	maxWriteBytes = 512 << 20
+
+	// Planning a statement takes up to planningBytes for each byte of its shape, and cannot yield.
+	// From largeShapeBytes on, that is worth asking for first.
+	planningBytes, largeShapeBytes = 400, 8 << 10
+	// preparedBytes is what a prepared statement keeps for each byte of its text.
+	preparedBytes = 4
 
 	// readingBytes and rowBytes are what a reading and a changed row cost, besides values.
 	readingBytes = 100
@@ -24,28 +27,33 @@ const (
 // charge counts memory that the transaction holds until it ends.
 func (s *Session) charge(bytes int) error {
 	t := &s.transaction
-	steps := (t.heldBytes+bytes)/writeBytesStep - t.heldBytes/writeBytesStep
-	if t.heldBytes += bytes; steps == 0 {
-		return nil
-	}
-	total := s.engine.writeSteps.Add(int64(steps))
-	switch {
-	case t.heldBytes > maxWriteBytes:
+	if t.heldBytes += bytes; t.heldBytes > maxWriteBytes {
 		err := sqlstate.Errorf(sqlstate.PastLimit, "a transaction's changes can take at most %d MiB of memory", maxWriteBytes>>20)
 		err.Hint = "Commit in smaller parts. Outside a transaction block, a load of readings can be of any size."
 		return err
-	case total > maxNodeWriteBytes/writeBytesStep:
-		return sqlstate.Errorf(sqlstate.Overloaded, "the node holds too many unsaved changes; try again")
 	}
-	return nil
+	return s.changes.Resize(int64(t.heldBytes))
+}
+
+// admitPlanning gets the memory and the core to parse or plan a text of any size. The caller
+// pauses the session afterwards, and releases held once it has no more use for the plan.
+func (s *Session) admitPlanning(source *parse.Statement, held *memory.Reservation) error {
+	if len(source.Shape) < largeShapeBytes || len(source.Shape) > parse.MaxShapeBytes || s.engine.cache.knows(source.Shape) {
+		return nil
+	}
+	if held.Bytes() == 0 {
+		*held = s.Reserve(memory.Statements)
+	}
+	if err := held.Resize(int64(planningBytes * len(source.Shape))); err != nil {
+		return err
+	}
+	return s.task.Claim()
 }
 
 // endTransaction lets go of all that the transaction holds.
 func (s *Session) endTransaction() {
 	t := &s.transaction
-	if t.heldBytes >= writeBytesStep {
-		s.engine.writeSteps.Add(-int64(t.heldBytes / writeBytesStep))
-	}
+	s.changes.Release()
 	t.closeCursors(everyCursor)
 	*t = transaction{}
 }

@@ -45,6 +45,12 @@ func newProgram(logical plan.Node) *program {
 
 // query runs a program with the statement's arguments, over what its transaction sees.
 func (x *execution) query(p *program, emit func([][]types.Value) error) error {
+	if x.planning.Bytes() > 0 {
+		// Compiling is the second half of planning.
+		if err := x.session.task.Claim(); err != nil {
+			return err
+		}
+	}
 	compiled, err := p.compile()
 	if err != nil {
 		return err
@@ -63,7 +69,7 @@ func (x *execution) queryStored(p *program, args []types.Value, emit func([][]ty
 
 // storedEnv returns an Env that is valid until the next is made.
 func (x *execution) storedEnv(args []types.Value) *exec.Env {
-	x.runEnv = exec.Env{Functions: &x.env, Reader: x.config().Reader, Snapshot: x.snapshot, Params: args, Budget: &x.session.engine.budget}
+	x.runEnv = exec.Env{Functions: &x.env, Reader: x.config().Reader, Snapshot: x.snapshot, Params: args, Memory: &x.session.entry.Memory}
 	return &x.runEnv
 }
 
@@ -94,6 +100,7 @@ func (x *execution) virtualRows(qualified string) ([][]types.Value, error) {
 	}
 	schema, name, _ := strings.Cut(qualified, ".")
 	if schema == system.Schema {
+		x.session.Pause()
 		return system.LookupView(name).Rows(x)
 	}
 	return pgcatalog.Lookup(schema, name).Rows(x), nil

@@ -10,6 +10,7 @@ import (
 
 	"shoal/internal/catalog"
 	"shoal/internal/cluster"
+	"shoal/internal/cpu"
 	"shoal/internal/ingest"
 	"shoal/internal/keys"
 	"shoal/internal/sql/bind"
@@ -97,6 +98,8 @@ type loader struct {
 	done   chan batchResult
 }
 
+const readingsPerYield = 256
+
 type batchResult struct {
 	rejections []cluster.Rejection
 	err        error
@@ -136,7 +139,11 @@ func (l *loader) reading(row []types.Value, line int) (cluster.Reading, error) {
 }
 
 func (l *loader) add(reading cluster.Reading) error {
-	l.x.rows++
+	if l.x.rows++; l.x.rows%readingsPerYield == 0 {
+		if err := cpu.Yield(l.x.ctx); err != nil {
+			return err
+		}
+	}
 	textBytes := l.textBytes
 	l.textBytes = 0
 	// A stream uses its two batches again and again.
@@ -170,8 +177,10 @@ func (l *loader) startSaving() error {
 		l.stream = l.x.config().Writer.StreamReadings()
 	}
 	l.saving, l.batch, l.done = l.batch, slices.Grow(l.saving[:0], readingsBatch), make(chan batchResult, 1)
+	task := cpu.From(l.x.ctx).Fork(l.x.ctx)
 	go func(batch []cluster.Reading, done chan<- batchResult) {
-		rejections, err := l.stream.Write(l.x.ctx, batch)
+		rejections, err := l.stream.Write(task, batch)
+		task.Pause()
 		done <- batchResult{rejections, err}
 	}(l.saving, l.done)
 	return nil
@@ -181,6 +190,7 @@ func (l *loader) awaitSaved() error {
 	if l.done == nil {
 		return nil
 	}
+	l.x.session.Pause()
 	result := <-l.done
 	l.done = nil
 	return l.count(len(l.saving), result)

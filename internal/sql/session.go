@@ -9,7 +9,11 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"shoal/internal/catalog"
 	"shoal/internal/cluster"
+	"shoal/internal/cpu"
+	"shoal/internal/memory"
+	"shoal/internal/sql/activity"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/settings"
 	"shoal/internal/sqlstate"
@@ -25,11 +29,18 @@ const (
 // through its context, and a cause that is a *sqlstate.Error is what the client gets.
 // Every error that its methods return has already failed the transaction.
 type Session struct {
-	engine    *Engine
-	user      string
-	isToken   bool
-	role      roleFunc
-	processID uint32
+	engine  *Engine
+	user    string
+	isToken bool
+	role    roleFunc
+	entry   *activity.Entry
+	// task is that of the statement which is running.
+	task *cpu.Task
+	// changes is the memory of the transaction's writes, and prepared that of statements.
+	changes, prepared memory.Reservation
+	// timeouts are those of the session's user, as of that version of the catalog.
+	timeouts        catalog.Timeouts
+	timeoutsVersion uint64
 
 	// startup is what RESET returns to, and reported what the client was last told.
 	startup, reported *settings.Values
@@ -76,6 +87,12 @@ type Prepared struct {
 // Run runs the statements of a simple-protocol query, up to the first that fails.
 // Unless they say otherwise, they are one transaction.
 func (s *Session) Run(ctx context.Context, text string, sink Sink) error {
+	task := s.begin(ctx, text)
+	defer s.end(task)
+	return s.run(task, text, sink)
+}
+
+func (s *Session) run(ctx context.Context, text string, sink Sink) error {
 	s.CloseStatement("")
 	if err := parse.CheckEncoding(text); err != nil {
 		return s.failed(err)
@@ -103,9 +120,15 @@ func (s *Session) Run(ctx context.Context, text string, sink Sink) error {
 // A long INSERT is only parsed as it runs.
 func (s *Session) checkSyntax(text string, from int) error {
 	var source parse.Statement
+	var held memory.Reservation
+	defer held.Release()
+	defer s.Pause()
 	for from, found := source.Scan(text, from); found; from, found = source.Scan(text, from) {
 		if s.engine.cache.knows(source.Shape) || source.Rows() != nil {
 			continue
+		}
+		if err := s.admitPlanning(&source, &held); err != nil {
+			return err
 		}
 		if _, err := source.Parse(); err != nil {
 			return locate(err, text[:source.Offset])
@@ -137,7 +160,9 @@ func (s *Session) runEmpty(ctx context.Context, sink Sink, last bool) error {
 // Prepare plans a statement and keeps it under a name. The empty name can be used again
 // without closing it. Parameter types that are missing or types.Unknown are inferred.
 func (s *Session) Prepare(ctx context.Context, name, text string, parameterTypes []types.Type) (*Prepared, error) {
-	prepared, err := s.prepare(ctx, name, text, parameterTypes)
+	task := s.begin(ctx, text)
+	defer s.end(task)
+	prepared, err := s.prepare(task, name, text, parameterTypes)
 	return prepared, s.failed(err)
 }
 
@@ -164,6 +189,9 @@ func (s *Session) prepare(ctx context.Context, name, text string, parameterTypes
 			return nil, locate(err, text[:source.Offset])
 		}
 	}
+	if err := s.prepared.Resize(int64(preparedBytes * (s.preparedWeight + p.weight))); err != nil {
+		return nil, err
+	}
 	s.statements[strings.Clone(name)], s.preparedWeight = p, s.preparedWeight+p.weight
 	return p, nil
 }
@@ -180,6 +208,7 @@ func (s *Session) Statement(name string) (*Prepared, error) {
 func (s *Session) CloseStatement(name string) {
 	if p := s.statements[name]; p != nil {
 		s.preparedWeight -= p.weight
+		_ = s.prepared.Resize(min(int64(preparedBytes*s.preparedWeight), s.prepared.Bytes())) // Shrinking cannot fail.
 		delete(s.statements, name)
 	}
 }
@@ -200,7 +229,9 @@ func (s *Session) execute(ctx context.Context, p *Prepared, args []types.Value, 
 	if p.source == nil {
 		return s.runEmpty(ctx, sink, last)
 	}
-	x := s.newExecution(ctx, p.source, sink)
+	task := s.begin(ctx, p.source.Text)
+	defer s.end(task)
+	x := s.newExecution(task, p.source, sink)
 	x.last = last
 	return s.failed(x.execute(p, args))
 }
@@ -210,11 +241,18 @@ func (s *Session) Sync(ctx context.Context) error {
 	if s.transaction.explicit {
 		return nil
 	}
+	if s.transaction.hasWork() {
+		defer func() { s.entry.Update(s.state()) }()
+	}
 	return s.commit(ctx)
 }
 
 // Close rolls back the transaction, which frees its memory and stops its cursors.
-func (s *Session) Close() { s.rollback() }
+func (s *Session) Close() {
+	s.rollback()
+	s.prepared.Release()
+	s.entry.Remove()
+}
 
 // Fail fails the transaction, after an error that the caller raised itself.
 func (s *Session) Fail() {
@@ -223,6 +261,7 @@ func (s *Session) Fail() {
 	} else {
 		s.rollback()
 	}
+	s.entry.Update(s.state())
 }
 
 // failed fails the transaction if err says so, and returns err.
@@ -246,9 +285,6 @@ func (s *Session) Status() TransactionStatus {
 
 // Zone returns the time zone in which the client reads and writes timestamps.
 func (s *Session) Zone() *types.Zone { return s.settings.current.Zone }
-
-// SetProcessID sets the value of pg_backend_pid.
-func (s *Session) SetProcessID(id uint32) { s.processID = id }
 
 // ReportParameters passes on the parameters that clients track: all of them the first
 // time, and then those that have changed.

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"shoal/internal/memory"
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/sqlstate"
@@ -371,6 +372,7 @@ func TestCachedPlansGiveFreshAnswers(t *testing.T) {
 
 func TestUnsavedChangesAreBounded(t *testing.T) {
 	c := sqltest.New(t)
+	c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: c, Schema: c, Memory: memory.New(2300 << 20)})
 	// The rows share one string, so they take far less memory than they are charged for.
 	hold := func(s *sqltest.Session, mebibytes int) error {
 		_, err := s.Run(fmt.Sprintf("BEGIN; INSERT INTO notes SELECT repeat('x', 1 << 19) FROM generate_series(1, %d)", 2*mebibytes))

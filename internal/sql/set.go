@@ -47,7 +47,7 @@ func (x *execution) reset(name string, local bool) error {
 	if name == "session_authorization" || name == "role" {
 		return nil
 	}
-	value, _ := x.session.startup.Get(name)
+	value, _ := x.session.startup.Stored(name)
 	return x.SetSetting(name, value, local)
 }
 

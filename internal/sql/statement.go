@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"shoal/internal/catalog"
+	"shoal/internal/sql/activity"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/define"
 	"shoal/internal/sql/parse"
@@ -79,19 +80,10 @@ func (e *Engine) rowStatement(c *catalog.Catalog, source *parse.Statement, decla
 
 const maxObservedShape = 2000
 
-// observedShape cuts a statement short at PASSWORD, because a mistyped one is no literal.
 func observedShape(source *parse.Statement) string {
 	shape := source.Redacted()
-	shape = strings.ToValidUTF8(shape[:min(len(shape), maxObservedShape)], "")
-	for i := range len(shape) - len(passwordWord) {
-		if strings.EqualFold(shape[i:i+len(passwordWord)], passwordWord) {
-			return shape[:i] + passwordWord
-		}
-	}
-	return strings.Clone(shape)
+	return strings.Clone(activity.WithoutPassword(strings.ToValidUTF8(shape[:min(len(shape), maxObservedShape)], "")))
 }
-
-const passwordWord = "PASSWORD"
 
 // planner builds a statement.
 type planner struct {

@@ -104,7 +104,7 @@ func (b *binder) namedRelation(node *pg.RangeVar, s *scope) relation {
 	if c := s.cte(name); c != nil && schema == "" {
 		return b.useCTE(c)
 	}
-	if view := system.LookupView(name); view != nil && schema == system.Schema {
+	if view := system.LookupView(name); view != nil && system.Holds(schema, name) {
 		if b.require(view.Role, NeedsNothing); view.ShowsCatalog {
 			b.require(view.Role, NeedsCatalog)
 		}

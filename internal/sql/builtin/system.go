@@ -14,6 +14,11 @@ import (
 	"shoal/internal/types"
 )
 
+// Signaler is a Session that can stop another's statement or, with terminate, that session.
+type Signaler interface {
+	Signal(pid uint32, terminate bool) (found bool, err error)
+}
+
 // needingSession marks d as using Env.Session.
 func (d *definition) needingSession(volatility Volatility) *definition {
 	d.NeedsSession, d.Volatility = true, volatility
@@ -54,6 +59,12 @@ func sessionFunctions() []*definition {
 			return value, err
 		}).needingSession(Volatile),
 		env0("pg_backend_pid() int4", func(env *Env) int64 { return int64(int32(env.Session.ProcessID())) }).needingSession(Stable),
+		env1("pg_cancel_backend(int4) bool", func(env *Env, pid int64) (bool, error) {
+			return env.Session.(Signaler).Signal(uint32(pid), false)
+		}).needingSession(Volatile),
+		env1("pg_terminate_backend(int4, int8=0) bool", func(env *Env, pid int64) (bool, error) {
+			return env.Session.(Signaler).Signal(uint32(pid), true)
+		}).needingSession(Volatile),
 		env0("clock_timestamp() timestamptz", func(env *Env) int64 { return env.Session.Clock() }).needingSession(Volatile),
 		env1("pg_sleep(float8) void", func(env *Env, seconds float64) (string, error) {
 			const longest = 1e9

@@ -48,7 +48,7 @@ func Tag(tree *pg.Node) string {
 		return "DROP " + words(node.DropStmt.RemoveType, "OBJECT_")
 	case *pg.Node_CreateRoleStmt:
 		return "CREATE ROLE"
-	case *pg.Node_AlterRoleStmt:
+	case *pg.Node_AlterRoleStmt, *pg.Node_AlterRoleSetStmt:
 		return "ALTER ROLE"
 	case *pg.Node_DropRoleStmt:
 		return "DROP ROLE"
@@ -88,6 +88,8 @@ func (s *Statement) Apply(c *catalog.Catalog) (notices []string, err error) {
 		err = e.createUser(node.CreateRoleStmt)
 	case *pg.Node_AlterRoleStmt:
 		err = e.alterUser(node.AlterRoleStmt)
+	case *pg.Node_AlterRoleSetStmt:
+		err = e.alterUserTimeouts(node.AlterRoleSetStmt)
 	case *pg.Node_DropRoleStmt:
 		err = e.dropUsers(node.DropRoleStmt)
 	case *pg.Node_GrantRoleStmt:

@@ -9,6 +9,7 @@ import (
 	"shoal/internal/auth"
 	"shoal/internal/catalog"
 	"shoal/internal/sql/parse"
+	"shoal/internal/sql/settings"
 	"shoal/internal/sqlstate"
 )
 
@@ -105,6 +106,18 @@ func (e *editor) alterUser(node *pg.AlterRoleStmt) error {
 		}
 	}
 	return nil
+}
+
+// alterUserTimeouts takes ALTER USER ALL to mean the cluster.
+func (e *editor) alterUserTimeouts(node *pg.AlterRoleSetStmt) error {
+	if node.Role == nil {
+		return settings.AlterTimeouts(&e.catalog.Settings.Timeouts, node.Setstmt)
+	}
+	user, missing := e.user(node.Role)
+	if missing != nil {
+		return missing
+	}
+	return settings.AlterTimeouts(&user.Timeouts, node.Setstmt)
 }
 
 func (e *editor) dropUsers(node *pg.DropRoleStmt) error {

@@ -1,6 +1,9 @@
 package exec
 
 import (
+	"cmp"
+	"slices"
+
 	"shoal/internal/sql/exec/aggregate"
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
@@ -47,7 +50,7 @@ func (g *grouper) run(next sink) error {
 		return err
 	}
 	for i, call := range g.calls {
-		if err := call.finish(g.count(), g.vectors[len(g.keys.list)+i]); err != nil {
+		if err := call.finish(g.x, g.count(), g.vectors[len(g.keys.list)+i]); err != nil {
 			return err
 		}
 	}
@@ -225,13 +228,19 @@ func (c *aggregateCall) addChosen(groups []int32, args []*types.Vector) error {
 	return c.state.Add(c.groups, c.chosen)
 }
 
-func (c *aggregateCall) finish(groups int, out *types.Vector) error {
+func (c *aggregateCall) finish(x *execution, groups int, out *types.Vector) error {
 	c.state.Resize(groups)
 	if n := len(c.waitingGroups); n > 0 {
-		c.positions = c.order.order.Sorted(c.order.stored, column.Sequence(c.positions, n), n)
-		if err := c.addChosen(c.waitingGroups, c.waiting); err != nil {
+		sorted, err := c.order.order.Sorted(c.order.stored, column.Sequence(c.positions, n), n, x.yield)
+		if err != nil {
 			return err
 		}
+		for c.positions = range slices.Chunk(sorted, batchRows) {
+			if err := cmp.Or(c.addChosen(c.waitingGroups, c.waiting), x.pace(len(c.positions))); err != nil {
+				return err
+			}
+		}
+		c.positions = sorted
 	}
 	return c.state.Result(out)
 }

@@ -93,7 +93,7 @@ func (e *eachBatch) runBatch(batch scan.Batch) error {
 			r.resume = r.key(rest[0])
 			return &e.done
 		}
-		if err := e.x.ctx.Err(); err != nil {
+		if err := e.x.pace(0); err != nil {
 			return err
 		}
 		n, mark := min(e.step, len(rest)), len(r.out)

@@ -14,6 +14,7 @@ import (
 
 	"shoal/internal/cluster"
 	"shoal/internal/keys"
+	"shoal/internal/memory"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/exec"
@@ -218,7 +219,7 @@ func TestMemoryLimitIsEnforcedOnBothSides(t *testing.T) {
 func TestBudgetRefusesAndRecovers(t *testing.T) {
 	// The rows share one string, so this holds far less than it is charged for.
 	query, env := prepare(t, sqltest.New(t), "SELECT s FROM unnest(ARRAY[repeat('x', 4000)]) s, generate_series(1, 100000) n ORDER BY n")
-	env.Budget = &exec.Budget{}
+	env.Memory = &memory.Owner{Budget: memory.New(3 << 30)}
 	done := errors.New("done")
 	var nest func(depth int) error
 	nest = func(depth int) error {

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"shoal/internal/keys"
+	"shoal/internal/memory"
 	"shoal/internal/scan"
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/plan"
@@ -19,8 +20,10 @@ const maxFragments = 4096
 
 // Executor runs fragments at a replica. It implements scan.Executor.
 type Executor struct {
-	budget Budget
-	mu     sync.RWMutex
+	// Memory may be nil. It is set before the Executor is used.
+	Memory *memory.Budget
+
+	mu sync.RWMutex
 	// fragments is keyed by the encoded form.
 	fragments map[string]*fragment
 }
@@ -60,14 +63,16 @@ func (e *Executor) Execute(ctx context.Context, encoded, args []byte, views []sc
 	state.views, state.out, state.start, state.resume, state.stepRows = views, out, len(out), keys.Max, 0
 	// Every page carries the arguments again, so it should be at least as large.
 	state.full = len(out) + max(pageBytes, len(args))
-	if err = tree.readArgs(ctx, args, &e.budget); err == nil {
+	if err = tree.readArgs(ctx, args); err == nil {
+		user := tree.task.User()
+		tree.operators, tree.results = e.Memory.Reserve(memory.Queries, user), e.Memory.Reserve(memory.Results, user)
 		err = tree.run(f.plan.Single)
 	}
 	if result, resume = state.out, state.resume; len(views) > 0 && resume >= views[len(views)-1].Span().End {
 		resume = keys.Max
 	}
 	clear(state.tables)
-	state.views, state.batch, state.out, tree.ctx = nil, nil, nil, nil
+	state.views, state.batch, state.out, tree.ctx, tree.task = nil, nil, nil, nil, nil
 	if tree.reusable() {
 		f.idle.Put(tree)
 	}
@@ -129,13 +134,13 @@ func newFragmentTree(f plan.Fragment) *fragmentTree {
 }
 
 // readArgs reads what gather.encodeArgs wrote.
-func (t *fragmentTree) readArgs(ctx context.Context, args []byte, budget *Budget) error {
+func (t *fragmentTree) readArgs(ctx context.Context, args []byte) error {
 	r := wire.NewReader(args)
 	t.state.skip = int(r.Uint())
 	if err := t.functions.Read(&r); err != nil {
 		return err
 	}
-	t.begin(ctx, &t.functions, t.params[:0], int(r.Uint()), budget)
+	t.begin(ctx, &t.functions, t.params[:0], int(r.Uint()))
 	t.failures, t.state.cutoffs = nil, readCutoffs(&r, t.state.cutoffs[:0])
 	for index := range r.Count() {
 		if t.params = append(t.params, types.ReadValue(&r)); !r.Bool() {

@@ -20,6 +20,9 @@ import (
 // devices is heavy work.
 const longWindow = 2 * types.Hour
 
+// pagesInFlight is about how many pages a read has in memory at once.
+const pagesInFlight = 3
+
 // A relation crosses the network as any number of batches, each a count of rows and
 // then its columns. So the results of several replicas can simply be joined together.
 
@@ -54,13 +57,14 @@ func (e *encoder) push(r rows) error {
 	}
 	*e.out = out
 	if len(out) < 2*pageBytes {
-		return nil
+		return e.x.results.Resize(max(e.x.results.Bytes(), int64(len(out))))
 	}
 	return e.x.charge(&e.held, len(out))
 }
 
 // decoder pushes the rows that an encoder wrote.
 type decoder struct {
+	x *execution
 	outputs
 }
 
@@ -80,6 +84,9 @@ func (d *decoder) decode(r *wire.Reader, next sink) (interrupted bool, err error
 		if err := next.push(rows{n: n}); err != nil {
 			return false, err
 		}
+		if err := d.x.pace(n); err != nil {
+			return false, err
+		}
 	}
 	return false, r.Err()
 }
@@ -91,7 +98,7 @@ type shipped struct {
 }
 
 func (b builder) shipped(n *plan.Shipped) operator {
-	return &shipped{decoder{newOutputs(n.Columns)}, b.x.replica, n.Index}
+	return &shipped{decoder{b.x, newOutputs(n.Columns)}, b.x.replica, n.Index}
 }
 
 func (s *shipped) run(next sink) error {
@@ -102,7 +109,6 @@ func (s *shipped) run(next sink) error {
 
 // gather is the receiving node's end of a fragment.
 type gather struct {
-	x *execution
 	decoder
 	node     *plan.Gather
 	fragment []byte
@@ -126,7 +132,7 @@ type gather struct {
 
 func (b builder) gather(n *plan.Gather) operator {
 	g := &gather{
-		x: b.x, decoder: decoder{newOutputs(n.Output())}, node: n, fragment: n.Fragment.Encode(), scanned: tablesOf(n.Fragment),
+		decoder: decoder{b.x, newOutputs(n.Output())}, node: n, fragment: n.Fragment.Encode(), scanned: tablesOf(n.Fragment),
 		args: b.operands(n.Args, sources{}), tables: plan.Map(n.Tables, b.operator),
 		boxes: b.boxFinder(n.Spans), since: b.operands(n.Since, sources{}),
 	}
@@ -148,7 +154,7 @@ func (g *gather) run(next sink) (err error) {
 		return err
 	}
 	g.read, g.next = read, next
-	stats, err := g.x.env.Reader.Read(g.x.ctx, read, g.consume)
+	stats, err := g.ask(read, g.consume)
 	g.read = nil
 	g.rounds++
 	g.asked.Ranges += stats.Ranges
@@ -156,7 +162,35 @@ func (g *gather) run(next sink) (err error) {
 	return err
 }
 
+// ask runs a read. The task works only while a page is being consumed.
+func (g *gather) ask(read *cluster.Read, consume func([]byte) error) (cluster.ReadStats, error) {
+	g.x.task.Pause()
+	stats, err := g.x.env.Reader.Read(g.x.ctx, read, consume)
+	if err == nil {
+		err = g.x.yield()
+	}
+	return stats, err
+}
+
+// hold accounts for a page until letGo. A client that stops reading leaves it, and the replies
+// behind it, in memory.
+func (g *gather) hold(page []byte) error {
+	if err := g.x.yield(); err != nil {
+		return err
+	}
+	return g.x.results.Grow(pagesInFlight * int64(len(page)))
+}
+
+func (g *gather) letGo(page []byte) {
+	g.x.task.Pause()
+	_ = g.x.results.Grow(-pagesInFlight * int64(len(page))) // Shrinking cannot fail.
+}
+
 func (g *gather) consumePages(result []byte) error {
+	if err := g.hold(result); err != nil {
+		return err
+	}
+	defer g.letGo(result)
 	for r := wire.NewReader(result); ; {
 		if interrupted, err := g.decode(&r, g.next); err != nil || !interrupted {
 			return err
@@ -174,7 +208,11 @@ func (g *gather) fetch(rest remainder) error {
 		read.Spans, read.Heavy = []keys.Span{keys.Point(rest.device)}, true
 		read.Args = append(wire.AppendUint(nil, rest.skip), read.Args[1:]...)
 		more = false
-		_, err := g.x.env.Reader.Read(g.x.ctx, &read, func(result []byte) error {
+		_, err := g.ask(&read, func(result []byte) error {
+			if err := g.hold(result); err != nil {
+				return err
+			}
+			defer g.letGo(result)
 			r := wire.NewReader(result)
 			interrupted, err := g.decode(&r, g.next)
 			if interrupted {
@@ -189,7 +227,7 @@ func (g *gather) fetch(rest remainder) error {
 	return nil
 }
 
-// aim sets a read's spans and its lane.
+// aim sets a read's spans and whether it is worth spreading.
 func (g *gather) aim(read *cluster.Read) error {
 	if g.node.Global {
 		read.Spans = []keys.Span{keys.Point(keys.Global)}

@@ -52,7 +52,7 @@ func (j *lateralJoin) run(next sink) error {
 
 func (j *lateralJoin) push(r rows) error {
 	for i := range r.n {
-		if err := j.x.ctx.Err(); err != nil {
+		if err := j.x.pace(1); err != nil {
 			return err
 		}
 		j.row, j.matched = r.at(i), false

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"shoal/internal/cpu"
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
@@ -81,7 +82,10 @@ func (s *stop) catch(err error) error {
 
 // execution is what all the operators of one tree share.
 type execution struct {
-	ctx       context.Context
+	ctx context.Context
+	// task is ctx's, and unpaced counts the rows since it last yielded.
+	task      *cpu.Task
+	unpaced   int
 	functions *builtin.Env
 	params    []types.Value
 	// failures holds the errors of a fragment's parameters that could not be computed. They
@@ -97,9 +101,24 @@ type execution struct {
 	replica *replica
 }
 
-func (x *execution) begin(ctx context.Context, functions *builtin.Env, params []types.Value, memoryLimit int, budget *Budget) {
-	x.ctx, x.functions, x.params, x.limit, x.budget = ctx, functions, params, cmp.Or(memoryLimit, DefaultMemoryLimit), budget
+func (x *execution) begin(ctx context.Context, functions *builtin.Env, params []types.Value, memoryLimit int) {
+	x.ctx, x.task, x.functions, x.params, x.limit = ctx, cpu.From(ctx), functions, params, cmp.Or(memoryLimit, DefaultMemoryLimit)
 	x.epoch++
+}
+
+// yield lets other work run, and fails if the run has been canceled or refused.
+func (x *execution) yield() error {
+	x.unpaced = 0
+	return cmp.Or(x.task.Yield(), x.ctx.Err())
+}
+
+// pace notes work on some rows, and yields now and then. Even no rows count for some.
+func (x *execution) pace(rows int) error {
+	const leastRows, yieldRows = 16, 512
+	if x.unpaced += max(rows, leastRows); x.unpaced < yieldRows {
+		return nil
+	}
+	return x.yield()
 }
 
 // recoverBug turns a panic into the statement's error, so that one query's bug does
@@ -210,7 +229,7 @@ func (p *pager) pushAll(x *execution, n int, next sink) error {
 func (x *execution) pushPicked(picked []int32, next sink) error {
 	for len(picked) > 0 {
 		n := min(len(picked), batchRows)
-		if err := x.ctx.Err(); err != nil {
+		if err := x.pace(n); err != nil {
 			return err
 		}
 		if err := next.push(pick(picked[:n])); err != nil {

@@ -18,6 +18,7 @@ import (
 
 	"shoal/internal/catalog"
 	"shoal/internal/cluster"
+	"shoal/internal/memory"
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/optimize"
 	"shoal/internal/sql/plan"
@@ -41,8 +42,8 @@ type Env struct {
 	Changes map[catalog.TableID]Changes
 	// MemoryLimit is in bytes. 0 means DefaultMemoryLimit.
 	MemoryLimit int
-	// Budget is shared by the statements that one node receives. It may be nil.
-	Budget *Budget
+	// Memory is what the run draws on at this node. It may be nil.
+	Memory *memory.Owner
 }
 
 // Changes is what a transaction has done to a table, as rows with all its columns. A
@@ -148,6 +149,7 @@ type queryTree struct {
 	emit    func([][]types.Value) error
 	cells   []types.Value
 	rows    [][]types.Value
+	emitted account
 }
 
 func newQueryTree(root plan.Node, profile map[plan.Node]*measured) *queryTree {
@@ -158,11 +160,16 @@ func newQueryTree(root plan.Node, profile map[plan.Node]*measured) *queryTree {
 }
 
 func (t *queryTree) run(ctx context.Context, env *Env, emit func([][]types.Value) error) error {
-	t.begin(ctx, env.Functions, env.Params, env.MemoryLimit, env.Budget)
+	t.begin(ctx, env.Functions, env.Params, env.MemoryLimit)
+	t.operators, t.results = env.Memory.Reserve(memory.Queries), env.Memory.Reserve(memory.Results)
 	defer t.release()
+	defer t.task.Pause()
 	t.env, t.emit = env, emit
-	err := t.root.run(t)
-	t.ctx, t.functions, t.params, t.env, t.emit = nil, nil, nil, nil, nil
+	err := t.yield()
+	if err == nil {
+		err = t.root.run(t)
+	}
+	t.ctx, t.task, t.functions, t.params, t.env, t.emit = nil, nil, nil, nil, nil, nil
 	return err
 }
 
@@ -174,6 +181,9 @@ func (t *queryTree) push(r rows) error {
 			from := len(t.cells)
 			t.cells = rowOf(t.cells, t.columns, int(r.at(start+i)))
 			t.rows = append(t.rows, slices.Clip(t.cells[from:]))
+		}
+		if err := t.charge(&t.emitted, len(t.cells)*types.Null().Footprint()); err != nil {
+			return err
 		}
 		if err := t.emit(t.rows); err != nil {
 			return err

@@ -33,7 +33,7 @@ func (w *rowWriter) write(row []types.Value) error {
 	if w.n++; w.n < batchRows {
 		return nil
 	}
-	if err := w.x.ctx.Err(); err != nil {
+	if err := w.x.yield(); err != nil {
 		return err
 	}
 	return w.flush()

@@ -102,7 +102,7 @@ func (s *seriesScan) eachSeries(read func(device, sensor int32) error) error {
 func (s *seriesScan) take() (rows, error) {
 	s.key.fill(s.owners)
 	s.x.replica.readings += len(s.owners)
-	return rows{n: len(s.owners)}, s.x.ctx.Err()
+	return rows{n: len(s.owners)}, s.x.pace(len(s.owners))
 }
 
 // decodeTexts turns the codes that have gathered in a text column's Floats into its last strings.

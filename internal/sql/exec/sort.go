@@ -99,12 +99,12 @@ func (s *sorter) load() error {
 	if err := s.input.run(s); err != nil {
 		return err
 	}
-	s.sort()
-	return nil
+	return s.sort()
 }
 
-func (s *sorter) sort() {
-	s.sorted = s.keys.order.Sorted(s.keys.stored, column.Sequence(s.sorted, s.n), s.wanted)
+func (s *sorter) sort() (err error) {
+	s.sorted, err = s.keys.order.Sorted(s.keys.stored, column.Sequence(s.sorted, s.n), s.wanted, s.x.yield)
+	return err
 }
 
 func (s *sorter) push(r rows) error {
@@ -129,14 +129,18 @@ func (s *sorter) push(r rows) error {
 		return err
 	}
 	if s.n > 2*s.wanted+batchRows/4 {
-		s.trim()
+		if err := s.trim(); err != nil {
+			return err
+		}
 	}
 	return s.x.charge(&s.keysHeld, footprint(s.keys.stored))
 }
 
 // trim drops the stored rows that cannot be wanted.
-func (s *sorter) trim() {
-	s.sort()
+func (s *sorter) trim() error {
+	if err := s.sort(); err != nil {
+		return err
+	}
 	for _, vectors := range [][]*types.Vector{s.vectors, s.keys.stored} {
 		for _, v := range vectors {
 			s.scratch.Gather(v, s.sorted)
@@ -144,6 +148,7 @@ func (s *sorter) trim() {
 		}
 	}
 	s.n, s.trimmed = len(s.sorted), true
+	return nil
 }
 
 // distinctOn stores the best row so far for each key.

@@ -135,7 +135,7 @@ func (s *subquery) eval(r rows) (*types.Vector, error) {
 			s.out.Set(i, s.result)
 			continue
 		}
-		if err := s.x.ctx.Err(); err != nil {
+		if err := s.x.pace(1); err != nil {
 			return nil, err
 		}
 		s.outer.set(r.at(i))

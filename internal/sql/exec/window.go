@@ -51,7 +51,7 @@ func (b builder) window(n *plan.Window) operator {
 	keys := plan.Map(n.Partition, func(e plan.Expr) plan.SortKey { return plan.SortKey{Expr: e} })
 	w := &window{x: b.x, sorter: b.sorter(b.operator(n.Input), append(keys, n.Order...)), partitionKeys: len(keys)}
 	w.ordered.from = w.sorter
-	w.keys = plan.Map(w.sorter.keys.stored, func(*types.Vector) *types.Vector { return new(types.Vector) })
+	w.keys = plan.Map(w.sorter.keys.stored, func(key *types.Vector) *types.Vector { return &types.Vector{Kind: key.Kind} })
 	for _, c := range n.Calls {
 		call := &windowCall{WindowCall: c, out: w.results.add(c.Result), one: *newVector(c.Result.Type)}
 		if c.Aggregate != 0 {
@@ -78,9 +78,8 @@ func (w *window) run(next sink) error {
 		return err
 	}
 	n := w.sorter.n
-	w.ordered.set(pick(w.sorter.sorted))
-	for i, key := range w.keys {
-		key.Gather(w.sorter.keys.stored[i], w.sorter.sorted)
+	if err := w.arrange(); err != nil {
+		return err
 	}
 	w.sequence, w.zeros = column.Sequence(w.sequence, n), column.Extended(w.zeros, n, 0)
 	for _, call := range w.calls {
@@ -102,6 +101,20 @@ func (w *window) run(next sink) error {
 		}
 	}
 	return w.pushAll(w.x, n, next)
+}
+
+// arrange copies the columns and the keys in sorted order.
+func (w *window) arrange() error {
+	w.ordered.truncate()
+	truncate(w.keys)
+	for part := range slices.Chunk(w.sorter.sorted, batchRows) {
+		w.ordered.append(pick(part))
+		appendAll(w.keys, w.sorter.keys.stored, part)
+		if err := w.x.pace(len(part)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *windowCall) prepare(n int) (err error) {
@@ -160,6 +173,9 @@ func (w *window) compute(c *windowCall) error {
 			group++
 		}
 		value, err := w.function(c, row, group)
+		if err == nil && row%batchRows == 0 {
+			err = w.x.yield()
+		}
 		if err != nil {
 			return err
 		}
@@ -306,9 +322,9 @@ func (w *window) extend(c *windowCall, from, to int) error {
 		if err := c.aggregate.add(pick(part), w.zeros[:len(part)]); err != nil {
 			return err
 		}
-	}
-	if err := w.x.ctx.Err(); err != nil {
-		return err
+		if err := w.x.pace(len(part)); err != nil {
+			return err
+		}
 	}
 	return c.aggregate.state.Result(&c.one)
 }

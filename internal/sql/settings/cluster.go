@@ -8,7 +8,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"shoal/internal/catalog"
-	"shoal/internal/sqlstate"
 )
 
 // ClusterPrefix starts the name of every cluster setting.
@@ -60,10 +59,7 @@ func AlterSystem(c *catalog.Catalog, node *pg.VariableSetStmt, now int64) (err e
 	case RetentionSetting:
 		return setReadingsRetention(c, value, now)
 	default:
-		if _, known := parameters[name]; known {
-			return sqlstate.NotSupported("ALTER SYSTEM for the session parameter %s", name)
-		}
-		return ErrUnknown(name)
+		return AlterTimeouts(&s.Timeouts, node)
 	}
 	if err != nil {
 		return explain(name, err)

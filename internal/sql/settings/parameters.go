@@ -3,7 +3,6 @@ package settings
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -49,16 +48,16 @@ var parameters = map[string]parameter{
 	"bytea_output":           {initial: "hex", set: only("hex")},
 	"extra_float_digits":     {initial: "1", set: only("1", "2", "3")},
 	"client_min_messages":    {initial: "notice", set: setMessageLevel},
-	"statement_timeout":      {initial: "0", set: setStatementTimeout},
+	statementTimeout:         {initial: inherited, set: setStatementTimeout},
 	TransactionIsolation:     {set: setIsolation},
 	TransactionReadOnly:      {set: setReadOnly},
 	"transaction_deferrable": {initial: "off", set: flag},
 
-	"standard_conforming_strings":         {initial: "on", reported: true, set: only("on", "true")},
-	"default_transaction_isolation":       {initial: readCommitted, set: setIsolation},
-	"default_transaction_read_only":       {initial: "off", reported: true, set: setReadOnly},
-	"default_transaction_deferrable":      {initial: "off", set: flag},
-	"idle_in_transaction_session_timeout": {initial: "0", set: only("0")},
+	"standard_conforming_strings":    {initial: "on", reported: true, set: only("on", "true")},
+	"default_transaction_isolation":  {initial: readCommitted, set: setIsolation},
+	"default_transaction_read_only":  {initial: "off", reported: true, set: setReadOnly},
+	"default_transaction_deferrable": {initial: "off", set: flag},
+	idleTimeout:                      {initial: inherited, set: setIdleTimeout},
 
 	// No value of these can make a difference: Shoal takes no locks, compiles nothing,
 	// has its own planner and no row security, and always waits for a majority.
@@ -154,11 +153,6 @@ func setMessageLevel(v *Values, value string) (string, error) {
 	}
 	v.HidesNotices, v.HidesWarnings = value == "warning" || value == "error", value == "error"
 	return value, nil
-}
-
-func setStatementTimeout(v *Values, value string) (_ string, err error) {
-	v.StatementTimeout, err = parseDuration(value, "ms", 0, math.MaxInt32*time.Millisecond)
-	return formatDuration(v.StatementTimeout), err
 }
 
 // parseDuration reads an interval. A bare number other than 0 counts bareUnit, or is

@@ -9,11 +9,11 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"shoal/internal/catalog"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sqlstate"
 	"shoal/internal/types"
@@ -39,8 +39,8 @@ const (
 // Values is a session's parameters. The fields hold those that statements need,
 // already parsed.
 type Values struct {
-	Zone             *types.Zone
-	StatementTimeout time.Duration
+	Zone        *types.Zone
+	OwnTimeouts catalog.TimeoutSettings
 	// Isolation and ReadOnly are the current transaction's.
 	Isolation string
 	ReadOnly  bool
@@ -49,15 +49,28 @@ type Values struct {
 
 	// changed holds the values that are not defaults, by lower-case name.
 	changed map[string]string
+	// inherited belongs to the session, which keeps it up to date.
+	inherited *catalog.Timeouts
 }
 
 // Defaults returns the parameters that a session starts from.
-func Defaults(user string, isAdmin bool) *Values {
-	return &Values{Isolation: readCommitted, changed: map[string]string{"session_authorization": user, "is_superuser": onOff(isAdmin)}}
+func Defaults(user string, isAdmin bool, inherited *catalog.Timeouts) *Values {
+	return &Values{Isolation: readCommitted, inherited: inherited, changed: map[string]string{"session_authorization": user, "is_superuser": onOff(isAdmin)}}
 }
 
 // Get returns a parameter's value. The name is in lower case.
 func (v *Values) Get(name string) (value string, ok bool) {
+	switch name {
+	case statementTimeout:
+		return formatDuration(v.Timeouts().Statement), true
+	case idleTimeout:
+		return formatDuration(v.Timeouts().IdleInTransaction), true
+	}
+	return v.Stored(name)
+}
+
+// Stored is Get, except that a timeout which is inherited stays so if With is given the value.
+func (v *Values) Stored(name string) (value string, ok bool) {
 	switch name {
 	case TransactionIsolation:
 		return v.Isolation, true

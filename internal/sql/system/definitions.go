@@ -69,6 +69,9 @@ func listDefinitions(c *catalog.Catalog) (list []definition) {
 			add("setting", name, fmt.Sprintf("ALTER SYSTEM SET %s = '%s'", name, value))
 		}
 	}
+	for name, value := range settings.SetTimeouts(c.Settings.Timeouts) {
+		add("setting", name, fmt.Sprintf("ALTER SYSTEM SET %s = '%s'", name, value))
+	}
 	for _, table := range tables {
 		var inherited time.Duration
 		if owner := c.Owner(table); owner != nil {

@@ -14,6 +14,7 @@ import (
 	"shoal/internal/catalog"
 	"shoal/internal/cluster"
 	"shoal/internal/keys"
+	"shoal/internal/sql/activity"
 	"shoal/internal/sql/plan"
 	"shoal/internal/topology"
 	"shoal/internal/types"
@@ -32,6 +33,12 @@ type Session interface {
 	SafeNow() (int64, error)
 	// ChangeCatalog commits a change by itself.
 	ChangeCatalog(edit func(*catalog.Catalog) error) error
+	// Sessions is the way to the cluster's sessions, and Caller who asks for them.
+	Sessions() *activity.Registry
+	Caller() (caller activity.Caller, isAdmin bool)
+	// Clock returns cluster time in Unix microseconds.
+	Clock() int64
+	Warn(message string)
 }
 
 // View is a table whose rows are computed.
@@ -58,7 +65,8 @@ func Columns() map[string][]catalog.Column {
 
 var views = sync.OnceValue(func() map[string]*View {
 	return map[string]*View{
-		"ranges": ranges(), "nodes": nodes(), "events": events(), "definitions": definitions(), "retention": retentions(),
+		ActivityView: sessions(),
+		"ranges":     ranges(), "nodes": nodes(), "events": events(), "definitions": definitions(), "retention": retentions(),
 		"users":  accounts(func(c *catalog.Catalog) map[string]*catalog.User { return c.Users }, func(u *catalog.User) catalog.Role { return u.Role }),
 		"tokens": accounts(func(c *catalog.Catalog) map[string]*catalog.Token { return c.Tokens }, func(t *catalog.Token) catalog.Role { return t.Role }),
 	}

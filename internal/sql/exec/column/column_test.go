@@ -80,7 +80,7 @@ func TestSortedAgreesWithAStableSort(t *testing.T) {
 		}
 		want := Sequence(nil, n)
 		slices.SortStableFunc(want, func(i, j int32) int { return order.Compare(columns, int(i), columns, int(j)) })
-		if got := order.Sorted(columns, Sequence(nil, n), wanted); !slices.Equal(got, want[:min(n, wanted)]) {
+		if got, _ := order.Sorted(columns, Sequence(nil, n), wanted, func() error { return nil }); !slices.Equal(got, want[:min(n, wanted)]) {
 			t.Fatalf("order %v: got %v, want %v", order, got, want)
 		}
 	}

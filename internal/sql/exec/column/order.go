@@ -40,56 +40,78 @@ func (o Order) Compare(a []*types.Vector, i int, b []*types.Vector, j int) int {
 }
 
 // Sorted reorders an ascending list of rows of the given columns, and returns the first of them,
-// up to wanted. Equal rows go by their numbers.
-func (o Order) Sorted(columns []*types.Vector, rows []int32, wanted int) []int32 {
-	compare := func(i, j int32) int {
-		if result := o.Compare(columns, int(i), columns, int(j)); result != 0 {
-			return result
-		}
-		return int(i - j)
-	}
+// up to wanted. Equal rows go by their numbers. A long sort calls yield, and stops at its error.
+func (o Order) Sorted(columns []*types.Vector, rows []int32, wanted int, yield func() error) ([]int32, error) {
 	// Inserting into a short list takes one comparison for most rows.
 	const shortList = 32
+	pace := Pace{Yield: yield}
 	if wanted > shortList || wanted >= len(rows) {
-		o.sort(columns, rows)
-		return rows[:min(wanted, len(rows))]
+		o.sort(columns, rows, &pace)
+		return rows[:min(wanted, len(rows))], pace.Err
 	}
+	compare := func(i, j int32) int { return cmp.Or(o.Compare(columns, int(i), columns, int(j)), int(i-j)) }
 	best := rows[:wanted]
 	slices.SortFunc(best, compare)
 	for _, row := range rows[wanted:] {
-		if compare(row, best[wanted-1]) < 0 {
+		if pace.Step() && compare(row, best[wanted-1]) < 0 {
 			position, _ := slices.BinarySearchFunc(best, row, compare)
 			copy(best[position+1:], best[position:])
 			best[position] = row
 		}
 	}
-	return best
+	return best, pace.Err
+}
+
+// Pace lets a loop that cannot return an error, such as a sort, yield.
+type Pace struct {
+	Yield func() error
+	// Err is Yield's first error.
+	Err   error
+	steps uint
+}
+
+// Step counts one comparison, and reports whether the loop should go on. A sort ends quickly
+// if all its comparisons are equal from then on.
+func (p *Pace) Step() bool {
+	const stepsPerYield = 2048
+	if p.steps++; p.steps%stepsPerYield == 0 && p.Err == nil {
+		p.Err = p.Yield()
+	}
+	return p.Err == nil
 }
 
 // sort orders rows by the first column, and then each run of ties by the others. Rows that
 // are in order already cost one tight pass for each column.
-func (o Order) sort(columns []*types.Vector, rows []int32) {
+func (o Order) sort(columns []*types.Vector, rows []int32, pace *Pace) {
 	if len(o) == 0 || len(rows) < 2 {
 		return
 	}
 	switch first := columns[0]; {
 	case len(first.Nulls) == 0 && first.Kind.Layout() == types.LayoutInts:
-		sortBy(first.Ints, rows, o, columns)
+		sortBy(first.Ints, rows, o, columns, pace)
 	case len(first.Nulls) == 0 && first.Kind == types.KindText:
-		sortBy(first.Strings, rows, o, columns)
+		sortBy(first.Strings, rows, o, columns, pace)
 	default:
-		slices.SortFunc(rows, func(i, j int32) int { return cmp.Or(o.Compare(columns, int(i), columns, int(j)), int(i-j)) })
+		slices.SortFunc(rows, func(i, j int32) int {
+			if !pace.Step() {
+				return 0
+			}
+			return cmp.Or(o.Compare(columns, int(i), columns, int(j)), int(i-j))
+		})
 	}
 }
 
-func sortBy[T int64 | string](values []T, rows []int32, o Order, columns []*types.Vector) {
+func sortBy[T int64 | string](values []T, rows []int32, o Order, columns []*types.Vector, pace *Pace) {
 	descending := o[0].Descending
 	for i, row := range rows[1:] {
-		if before, value := values[rows[i]], values[row]; before != value && (value < before) != descending {
+		if before, value := values[rows[i]], values[row]; !pace.Step() || before != value && (value < before) != descending {
 			slices.SortFunc(rows, func(i, j int32) int {
-				if a, b := values[i], values[j]; a == b {
+				switch a, b := values[i], values[j]; {
+				case !pace.Step():
+					return 0
+				case a == b:
 					return int(i - j)
-				} else if (a < b) != descending {
+				case (a < b) != descending:
 					return -1
 				}
 				return 1
@@ -97,12 +119,12 @@ func sortBy[T int64 | string](values []T, rows []int32, o Order, columns []*type
 			break
 		}
 	}
-	for len(o) > 1 && len(rows) > 1 {
+	for len(o) > 1 && len(rows) > 1 && pace.Step() {
 		n := 1
 		for n < len(rows) && values[rows[n]] == values[rows[0]] {
 			n++
 		}
-		o[1:].sort(columns[1:], rows[:n])
+		o[1:].sort(columns[1:], rows[:n], pace)
 		rows = rows[n:]
 	}
 }

@@ -1,0 +1,51 @@
+package pgwire
+
+import (
+	"time"
+
+	"shoal/internal/sql/activity"
+)
+
+// A connection is an activity.Client.
+
+// Cancel ends the statement that is running.
+func (c *connection) Cancel(cause error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.cancel(cause)
+}
+
+// Terminate ends the connection. A client that is still listening is told why.
+func (c *connection) Terminate(cause error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.terminated != nil {
+		return
+	}
+	c.terminated = cause
+	c.cancel(cause)
+	c.raw.EndInput()
+	time.AfterFunc(farewellTimeout, c.raw.Break)
+}
+
+// waitBits is the part of connection.waits that holds an activity.Wait. The rest counts waits.
+const waitBits = 2
+
+// Waiting says what the connection's goroutine is waiting for.
+func (c *connection) Waiting() (wait activity.Wait, count uint64) {
+	waits := c.waits.Load()
+	return activity.Wait(waits % (1 << waitBits)), waits >> waitBits
+}
+
+// Gone reports whether the client has hung up.
+func (c *connection) Gone() bool { return c.raw.HungUp() }
+
+// beginWait frees the statement's core for as long as the client takes. endWait must follow.
+func (c *connection) beginWait(wait activity.Wait) {
+	if c.session != nil {
+		c.session.Pause()
+	}
+	c.waits.Add(uint64(wait))
+}
+
+func (c *connection) endWait(wait activity.Wait) { c.waits.Add(1<<waitBits - uint64(wait)) }

@@ -1,0 +1,92 @@
+package sql
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/catalog"
+	"shoal/internal/cpu"
+	"shoal/internal/memory"
+	"shoal/internal/sql/activity"
+)
+
+// enlist shows a new session in pg_stat_activity, until it is closed.
+func (s *Session) enlist() {
+	s.entry = s.engine.sessions.Add(activity.Caller{Name: s.user, Token: s.isToken}, func(c *catalog.Catalog) bool { return s.role(c) != 0 })
+	s.changes, s.prepared = s.Reserve(memory.Transactions), s.Reserve(memory.Statements)
+	s.entry.Update(s.state())
+}
+
+// ProcessID returns the value of pg_backend_pid, which is unique in the cluster.
+func (s *Session) ProcessID() uint32 { return s.entry.PID() }
+
+// Attach lets the session be canceled and ended from outside.
+func (s *Session) Attach(client activity.Client, address string) { s.entry.Attach(client, address) }
+
+// Reserve returns an empty reservation that counts as the session's.
+func (s *Session) Reserve(use memory.Use) memory.Reservation { return s.entry.Memory.Reserve(use) }
+
+// Pause gives up the running statement's core. A Sink calls it before it waits for its client.
+func (s *Session) Pause() { s.task.Pause() }
+
+// Suspend is for a Sink that lets other statements run before it returns. It returns what wait does.
+func (s *Session) Suspend(wait func(struct{}) bool) bool {
+	task := s.task
+	task.Pause()
+	defer func() { s.task = task }()
+	return wait(struct{}{})
+}
+
+// begin starts the work on a client's text. end must follow.
+func (s *Session) begin(ctx context.Context, text string) *cpu.Task {
+	if current := s.engine.config.Schema.Catalog(); current.Version != s.timeoutsVersion {
+		s.timeouts, s.timeoutsVersion = current.TimeoutsOf(s.user, s.isToken), current.Version
+	}
+	s.entry.Begin(text, time.Now())
+	s.task = s.engine.config.CPU.Start(ctx, s.user)
+	return s.task
+}
+
+func (s *Session) end(task *cpu.Task) {
+	task.Pause()
+	s.task = nil
+	s.entry.End(s.state(), time.Now())
+}
+
+func (s *Session) state() activity.State {
+	current, t := s.settings.current, &s.transaction
+	state := activity.State{InTransaction: t.explicit || t.hasWork(), Failed: t.failed, IdleTimeout: activity.Inherited}
+	state.Application, _ = current.Stored("application_name")
+	if own := current.OwnTimeouts.IdleInTransaction; own != nil {
+		state.IdleTimeout = *own
+	}
+	return state
+}
+
+// Sessions implements system.Session.
+func (x *execution) Sessions() *activity.Registry {
+	x.session.Pause()
+	return x.session.engine.sessions
+}
+
+// Caller implements system.Session.
+func (x *execution) Caller() (caller activity.Caller, isAdmin bool) {
+	s := x.session
+	return activity.Caller{Name: s.user, Token: s.isToken}, s.role(x.config().Schema.Catalog()) == catalog.AdminRole
+}
+
+// Warn implements system.Session.
+func (x *execution) Warn(message string) { x.warn(pgerrcode.Warning, message) }
+
+// Signal implements builtin.Signaler.
+func (x *execution) Signal(pid uint32, terminate bool) (found bool, err error) {
+	signal := activity.Signal{PID: pid, Terminate: terminate}
+	signal.From, signal.Admin = x.Caller()
+	if found, err = x.Sessions().Send(x.ctx, signal); !found && err == nil {
+		x.Warn(fmt.Sprintf("PID %d is not a PostgreSQL backend process", int32(pid)))
+	}
+	return found, err
+}

@@ -1,0 +1,128 @@
+package activity
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/sqlstate"
+	"shoal/internal/topology"
+)
+
+// Session is a row of pg_stat_activity. Its times are ages, so that no two clocks need agree.
+type Session struct {
+	PID    uint32
+	Node   topology.NodeID
+	Caller Caller
+	State
+	Address string
+	Running bool
+	Wait    Wait
+	// Query is the current statement, or else the last. QueryAge means nothing without one.
+	Query                                    string
+	Age, TransactionAge, QueryAge, ChangeAge time.Duration
+	MemoryBytes                              int64
+}
+
+// listing is the sessions of some nodes.
+type listing struct {
+	Sessions []Session
+	// Silent lists the nodes that did not answer.
+	Silent []topology.NodeID
+}
+
+// List returns the sessions of the cluster in the order of their ids, and the nodes that may
+// have more but did not answer.
+func (r *Registry) List(ctx context.Context) (sessions []Session, silent []topology.NodeID) {
+	all := listing{Sessions: r.listOwn()}
+	if r.config.Peers != nil {
+		others := r.config.Peers.list(ctx, r.config.Node)
+		all = listing{append(all.Sessions, others.Sessions...), others.Silent}
+	}
+	slices.SortFunc(all.Sessions, func(a, b Session) int { return cmp.Compare(a.PID, b.PID) })
+	slices.Sort(all.Silent)
+	return all.Sessions, all.Silent
+}
+
+func (r *Registry) listOwn() (sessions []Session) {
+	r.mu.Lock()
+	entries := slices.Collect(maps.Values(r.entries))
+	r.mu.Unlock()
+	for _, e := range entries {
+		sessions = append(sessions, e.describe())
+	}
+	return sessions
+}
+
+func (e *Entry) describe() Session {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	s := Session{
+		PID: e.pid, Node: e.registry.config.Node, Caller: e.caller, State: e.state, Address: e.address,
+		Running: e.running > 0, Query: WithoutPassword(strings.ToValidUTF8(e.query, "")), MemoryBytes: e.Memory.Bytes(),
+		Age: time.Since(e.started), TransactionAge: time.Since(e.transactionStart), QueryAge: time.Since(e.queryStart), ChangeAge: time.Since(e.changed),
+	}
+	if e.client != nil {
+		s.Wait, _ = e.client.Waiting()
+	}
+	return s
+}
+
+// PasswordWord ends a text that WithoutPassword has cut.
+const PasswordWord = "PASSWORD"
+
+// WithoutPassword cuts a statement short at PASSWORD, because a mistyped one is no literal.
+func WithoutPassword(text string) string {
+	for i := range len(text) - len(PasswordWord) {
+		if strings.EqualFold(text[i:i+len(PasswordWord)], PasswordWord) {
+			return text[:i] + PasswordWord
+		}
+	}
+	return text
+}
+
+// Signal asks a session to stop.
+type Signal struct {
+	PID uint32
+	// Terminate ends the session, and not only its statement.
+	Terminate bool
+	// From may signal its own sessions, and with Admin anyone's.
+	From  Caller
+	Admin bool
+}
+
+// Send delivers a signal, and reports whether there is such a session.
+func (r *Registry) Send(ctx context.Context, signal Signal) (found bool, err error) {
+	if found, err = r.deliver(ctx, signal); found || err != nil || r.config.Peers == nil {
+		return found, err
+	}
+	return r.config.Peers.send(ctx, r.config.Node, signal)
+}
+
+func (r *Registry) deliver(_ context.Context, signal Signal) (found bool, err error) {
+	r.mu.Lock()
+	e := r.entries[signal.PID]
+	r.mu.Unlock()
+	if e == nil {
+		return false, nil
+	}
+	e.mu.Lock()
+	client := e.client
+	e.mu.Unlock()
+	switch {
+	case !signal.Admin && signal.From != e.caller:
+		return false, sqlstate.Errorf(pgerrcode.InsufficientPrivilege, "permission denied: stopping another user's session needs the role admin")
+	case client == nil:
+		return false, nil
+	case signal.Terminate:
+		client.Terminate(sqlstate.Errorf(pgerrcode.AdminShutdown, "terminating connection due to administrator command"))
+	default:
+		client.Cancel(sqlstate.Errorf(sqlstate.Canceled, "canceling statement due to user request"))
+	}
+	return true, nil
+}

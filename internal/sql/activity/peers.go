@@ -1,0 +1,95 @@
+package activity
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"shoal/internal/sqlstate"
+	"shoal/internal/topology"
+	"shoal/internal/transport"
+)
+
+// These share the kinds of the operator's other calls.
+const (
+	kindList = transport.RecoveryKinds + 8 + iota
+	kindSignal
+)
+
+const (
+	// callTimeout bounds a call that a node answers by itself.
+	callTimeout = time.Second
+	// A cluster of more than groupSize nodes is asked through one node of each such group.
+	groupSize = 32
+)
+
+// Peers is the way to the other nodes.
+type Peers struct {
+	Transport *transport.Transport
+	// Nodes returns those that may be up.
+	Nodes func() []topology.NodeID
+}
+
+func (p *Peers) serve(r *Registry) {
+	transport.ServeValues(p.Transport, kindSignal, r.deliver)
+	transport.ServeValues(p.Transport, kindList, func(ctx context.Context, others []topology.NodeID) (listing, error) {
+		all := p.ask(ctx, slices.Collect(slices.Chunk(others, 1)))
+		all.Sessions = append(all.Sessions, r.listOwn()...)
+		return all, nil
+	})
+}
+
+func (p *Peers) list(ctx context.Context, self topology.NodeID) listing {
+	others := slices.DeleteFunc(p.Nodes(), func(id topology.NodeID) bool { return id == self })
+	if len(others) <= groupSize {
+		return p.ask(ctx, slices.Collect(slices.Chunk(others, 1)))
+	}
+	// Groups go by id, so that each keeps using the same connections.
+	groups := map[topology.NodeID][]topology.NodeID{}
+	for _, id := range others {
+		groups[id/groupSize] = append(groups[id/groupSize], id)
+	}
+	return p.ask(ctx, slices.Collect(maps.Values(groups)))
+}
+
+// ask has the first node of each group answer for all of it.
+func (p *Peers) ask(ctx context.Context, groups [][]topology.NodeID) (all listing) {
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for _, group := range groups {
+		calls.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, time.Duration(min(len(group), 2))*callTimeout)
+			defer cancel()
+			part, err := transport.CallValue[listing](ctx, p.Transport, group[0], kindList, group[1:])
+			if err != nil {
+				part = listing{Silent: group}
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			all = listing{append(all.Sessions, part.Sessions...), append(all.Silent, part.Silent...)}
+		})
+	}
+	calls.Wait()
+	return all
+}
+
+func (p *Peers) send(ctx context.Context, self topology.NodeID, signal Signal) (found bool, err error) {
+	bounded, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for _, id := range p.Nodes() {
+		if id == self || uint32(id)%pidNodes != signal.PID/pidsPerNode {
+			continue
+		}
+		found, err = transport.CallValue[bool](bounded, p.Transport, id, kindSignal, signal)
+		if _, coded := errors.AsType[*sqlstate.Error](err); err != nil && !coded && ctx.Err() == nil {
+			err = sqlstate.Errorf(sqlstate.OutcomeUnknown, "node %d, which has process %d, did not answer", id, signal.PID)
+		}
+		if found || err != nil {
+			break
+		}
+	}
+	return found, err
+}

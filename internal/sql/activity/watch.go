@@ -1,0 +1,84 @@
+package activity
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/catalog"
+	"shoal/internal/sqlstate"
+)
+
+// Inherited stands for the timeout that the catalog gives a session's user.
+const Inherited time.Duration = -1
+
+const (
+	// watchInterval is how soon a session that must end is noticed.
+	watchInterval = 100 * time.Millisecond
+	// While work is refused for want of memory, the user who holds the most loses the sessions that
+	// have held at least evictBytes for evictAfter without a move by their client.
+	evictBytes = 1 << 20
+	evictAfter = 5 * time.Second
+)
+
+var (
+	errClientGone = sqlstate.Errorf(sqlstate.Canceled, "canceling statement because the client has gone")
+	errRevoked    = sqlstate.Errorf(pgerrcode.InvalidAuthorizationSpecification, "terminating connection because its credentials have been revoked")
+	errIdle       = sqlstate.Errorf(pgerrcode.IdleInTransactionSessionTimeout, "terminating connection due to idle-in-transaction timeout")
+	errEvicted    = sqlstate.Errorf(pgerrcode.OutOfMemory, "terminating connection because it left results unread while the node ran out of memory")
+)
+
+// watch ends the sessions that must end. It returns once there are none to watch, so that a node
+// without clients sleeps.
+func (r *Registry) watch() {
+	var entries []*Entry
+	shortages, _ := r.config.Memory.Shortage()
+	for {
+		time.Sleep(watchInterval)
+		r.mu.Lock()
+		entries = slices.AppendSeq(entries[:0], maps.Values(r.entries))
+		r.watching = len(entries) > 0
+		r.mu.Unlock()
+		if len(entries) == 0 {
+			return
+		}
+		count, largest := r.config.Memory.Shortage()
+		now, current := time.Now(), r.config.Catalog()
+		for _, e := range entries {
+			e.check(now, current, count != shortages && e.caller.Name == largest)
+		}
+		shortages = count
+		clear(entries)
+	}
+}
+
+func (e *Entry) check(now time.Time, current *catalog.Catalog, evictable bool) {
+	e.mu.Lock()
+	client, state, running, queryStart := e.client, e.state, e.running > 0, e.queryStart
+	e.mu.Unlock()
+	if client == nil || !running && !state.InTransaction {
+		return
+	}
+	wait, count := client.Waiting()
+	if count != e.waits || wait == NotWaiting || e.waitingSince.IsZero() {
+		e.waits, e.waitingSince = count, now
+	}
+	waited, timeout := now.Sub(e.waitingSince), state.IdleTimeout
+	if timeout == Inherited {
+		timeout = current.TimeoutsOf(e.caller.Name, e.caller.Token).IdleInTransaction
+	}
+	switch {
+	case !e.valid(current):
+		client.Terminate(errRevoked)
+	case wait == NotWaiting && now.Sub(queryStart) >= watchInterval && client.Gone():
+		client.Cancel(errClientGone)
+	case wait == ForCopyData:
+		// A load may rightly pause for as long as its source does.
+	case timeout > 0 && waited >= timeout:
+		client.Terminate(errIdle)
+	case evictable && waited >= evictAfter && e.Memory.Bytes() >= evictBytes:
+		client.Terminate(errEvicted)
+	}
+}
