@@ -25,6 +25,7 @@ func (n *Node) addMetrics() {
 	gauge("shoal_replicas", "Replicas on this node.", func() float64 { return float64(n.balancer.Load().Replicas) })
 	gauge("shoal_leaders", "Ranges that this node leads.", func() float64 { return float64(n.balancer.Load().Leaders) })
 	gauge("shoal_sensors", "Sensors in this node's replicas.", func() float64 { return float64(n.balancer.Load().Sensors) })
+	gauge("shoal_index_bytes", "The memory that indexes of busy sensors take.", func() float64 { return float64(n.store.IndexBytes()) })
 	gauge("shoal_disk_bytes", "The size of this node's data, without its log.", func() float64 { return float64(n.store.DiskBytes()) })
 	gauge("shoal_log_memory_bytes", "Raft entries held in memory.", func() float64 { return float64(n.status().LogBytes) })
 	gauge("shoal_ranges_lacking_voters", "Ranges with fewer than three working voters that this node leads, or holds with no leader.", func() float64 { return float64(rangesLackingVoters(n.status())) })

@@ -82,7 +82,9 @@ func (w *world) verifySensor(b scan.Batch, sensor int, at *pin) error {
 	window := w.someWindow(idOf(devices[0]))
 	need := pick(w.random, []scan.Need{scan.NeedSum, scan.NeedEnds, scan.NeedLast, scan.NeedSpread, scan.Need(1 + w.random.IntN(63))})
 	out := make([]scan.Summary, len(devices))
-	// Windows that start close together come to share a digest.
+	classes := classesOf(devices, 1+w.random.IntN(min(4, len(devices))))
+	classWidth := pick(w.random, []int64{0, 7 * second, 60 * second, 3600 * second, 2e4 * second, 1e7 * second})
+	// Windows that start close together come to share pages of the index.
 	for left, window := 1+w.random.IntN(2)*12, window; left > 0; left-- {
 		if err := b.Summarize(readingsTable, sensor, devices, window, need, out); err != nil {
 			return err
@@ -90,6 +92,11 @@ func (w *world) verifySensor(b scan.Batch, sensor int, at *pin) error {
 		for i, device := range devices {
 			times, values := w.model.window(idOf(device), at, window)
 			checkSummary(w.t, out[i], times, values, need)
+		}
+		if left%2 == 0 {
+			if err := w.model.checkClasses(w.t, b, sensor, at, classes, window, classWidth, need); err != nil {
+				return err
+			}
 		}
 		window.From += w.random.Int64N(1 << w.random.IntN(22))
 	}

@@ -32,6 +32,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/machine"
+	"shoal/internal/memory"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
 	"shoal/internal/wire"
@@ -52,6 +53,8 @@ type Options struct {
 	FS     vfs.FS
 	Dir    string
 	Logger *slog.Logger
+	// Memory sizes the caches. It may be nil.
+	Memory *memory.Budget
 	// Failed, if set, is called once, on any goroutine, when the store finds damage or
 	// cannot write. From then on, saves and new reads fail. It must not block.
 	Failed func(error)
@@ -63,21 +66,22 @@ type Options struct {
 // rowCacheBytes bounds the rows that a node keeps ready for queries.
 const rowCacheBytes = 256 << 20
 
-// blockCacheBytes bounds the archived blocks that a node with that many cores keeps in memory.
-func blockCacheBytes(cores int) int { return min(max(96*cores, 128), 1024) << 20 }
+// seriesCacheBytes bounds the archived blocks that a node with that many cores keeps in memory.
+// Its indexes by time may take half as much again.
+func seriesCacheBytes(cores int) int64 { return int64(min(max(96*cores, 128), 1024)) << 20 }
 
 // Store is a node's machine.Store.
 type Store struct {
-	options    Options
-	db         *pebble.DB
-	closing    chan struct{}
-	scrubbing  sync.WaitGroup
-	chain      commitChain
-	writer     writer
-	pins       pins
-	rowCache   rows.Budget
-	blockCache series.Cache
-	failure    atomic.Pointer[error]
+	options   Options
+	db        *pebble.DB
+	closing   chan struct{}
+	scrubbing sync.WaitGroup
+	chain     commitChain
+	writer    writer
+	pins      pins
+	rowCache  rows.Budget
+	caches    series.Caches
+	failure   atomic.Pointer[error]
 	// lastID is the highest number that a shelf or checkpoint file has.
 	lastID  atomic.Uint64
 	expired atomic.Pointer[expiredTimes]
@@ -96,13 +100,16 @@ func Open(options Options) (*Store, error) {
 	}
 	s := &Store{options: options, closing: make(chan struct{})}
 	s.appenders.New = func() any { return &appender{archiver: archiver{store: s}} }
-	s.rowCache.LimitBytes, s.blockCache.LimitBytes = rowCacheBytes, blockCacheBytes(runtime.GOMAXPROCS(0))
+	s.rowCache.LimitBytes = rowCacheBytes
+	options.Memory.AddCache(&s.caches.Blocks, seriesCacheBytes(runtime.GOMAXPROCS(0)))
+	options.Memory.AddCache(&s.caches.Indexes, seriesCacheBytes(runtime.GOMAXPROCS(0))/2)
 	if err := s.openDisk(); err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", options.Dir, classify(err))
 	}
 	s.writer.start(s)
 	if !options.Volatile {
 		s.scrubbing.Go(s.scrub)
+		s.scrubbing.Go(s.sweepIndexes)
 	}
 	return s, nil
 }

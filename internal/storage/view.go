@@ -223,21 +223,16 @@ func (b *batch) read(table catalog.TableID, sensor int, window *scan.Window) (*s
 	}
 	b.reading.columns, b.reading.table, b.reading.sensor = b.reading.columns+1, table, sensor
 	v.blocks.target = target{b.group.line, b.layout, table, t.sensors[sensor]}
-	v.reader.Reset(t.columns[sensor], v.stamp, &v.blocks, &v.store.blockCache)
+	v.reader.Reset(t.columns[sensor], v.stamp, &v.blocks, &v.store.caches)
 	return &v.reader, v.checkUnexpired(table)
 }
 
 func (b *batch) Summarize(table catalog.TableID, sensor int, devices []int32, window scan.Window, need scan.Need, out []scan.Summary) error {
-	v := b.view
-	v.wanted = v.wanted[:0]
-	for _, device := range devices {
-		v.wanted = append(v.wanted, b.slot(device))
-	}
 	reader, err := b.read(table, sensor, &window)
 	if err != nil {
 		return err
 	}
-	return reader.Summarize(v.wanted, window, need, out)
+	return reader.Summarize(b.slotsOf(devices), window, need, out)
 }
 
 func (b *batch) SummarizeBuckets(table catalog.TableID, sensor int, device int32, window scan.Window, origin, width int64, need scan.Need, visit func(int64, *scan.Summary)) error {

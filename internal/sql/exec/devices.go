@@ -24,6 +24,8 @@ type replica struct {
 	names   []string
 	devices []int32
 	all     []int32
+	// classes holds each device's class, for a scan that merges devices.
+	classes [scan.MaxBatchDevices]uint8
 	// readings counts the rows that scans of readings have returned.
 	readings int
 	// tables holds the encoded rows of the Shipped nodes.
@@ -73,7 +75,7 @@ func (b builder) eachBatch(n *plan.EachBatch) operator {
 	e.visit = e.runBatch
 	plan.Visitor{Node: func(n plan.Node) {
 		summary, _ := n.(*plan.SummaryScan)
-		if _, raw := n.(*plan.ReadingScan); raw || summary != nil && summary.Rounding != nil {
+		if _, raw := n.(*plan.ReadingScan); raw || summary != nil && summary.Rounding != nil && !summary.MergesDevices {
 			e.firstStep = 1
 		}
 	}}.WalkNode(n.Input)
@@ -98,6 +100,7 @@ func (e *eachBatch) runBatch(batch scan.Batch) error {
 		}
 		n, mark := min(e.step, len(rest)), len(r.out)
 		r.devices, r.readings, r.stepRows = rest[:n], 0, 0
+		clear(r.classes[:])
 		switch err := e.operator.run(e.next); {
 		case errors.Is(err, errOverfull) && n > 1:
 			r.out, e.step = r.out[:mark], 1

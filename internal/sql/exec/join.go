@@ -53,6 +53,8 @@ type deviceJoin struct {
 	list    []int32
 	// held is the left side, if it runs first.
 	held *heldRows
+	// classifier is nil unless the left side merges devices.
+	classifier *classifier
 }
 
 func (b builder) join(n *plan.Join) operator {
@@ -63,6 +65,9 @@ func (b builder) join(n *plan.Join) operator {
 	var leftKeys, rightKeys, residual []plan.Expr
 	if n.Devices != nil {
 		leftKeys, rightKeys, j.devices = []plan.Expr{n.Devices.Left}, []plan.Expr{n.Devices.Right}, &deviceJoin{}
+		if n.Devices.Classifies {
+			j.devices.classifier = new(classifier)
+		}
 		if n.Devices.LeftFirst {
 			j.devices.held = &heldRows{store: b.store(j.left), input: j.left}
 			j.left = j.devices.held
@@ -144,6 +149,9 @@ func (j *join) runOnDevices() error {
 		if replica.devices = d.marked(all); len(replica.devices) == 0 {
 			return nil
 		}
+	}
+	if d.classifier != nil {
+		d.classifier.classify(j)
 	}
 	return j.left.run(j)
 }
@@ -322,7 +330,7 @@ func (j *join) takePairs() (rows, error) {
 		j.rightPairs.set(pick(j.rightRows))
 	}
 	j.leftRows, j.rightRows = j.leftRows[:0], j.rightRows[:0]
-	return rows{n: n}, j.x.ctx.Err()
+	return rows{n: n}, j.x.pace(n)
 }
 
 func (j *join) pushPairs() error {

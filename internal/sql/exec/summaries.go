@@ -19,6 +19,7 @@ type summaryScan struct {
 	sets    []*statSet
 	need    scan.Need
 	refiner *refiner
+	merger  merger
 	// summaries holds those that have not been copied to stats yet.
 	summaries, refined []scan.Summary
 
@@ -82,8 +83,18 @@ func (s *summaryScan) run(next sink) error {
 	}
 	s.stats.truncate()
 	if s.function != nil {
-		err = s.readBuckets()
-	} else {
+		if s.args, err = s.rounding.values(s.args[:0]); err != nil {
+			return err
+		}
+		s.times.truncate()
+		s.cells = s.cellsFrom(s.bounds.window.From)
+	}
+	switch batch, merges := s.x.replica.batch.(scan.ClassBatch); {
+	case merges && s.node.MergesDevices && !s.bounds.testsReadings():
+		err = s.readMerged(batch)
+	case s.function != nil:
+		err = s.eachSeries(s.readSeries)
+	default:
 		err = s.readWhole()
 	}
 	if err != nil {
@@ -126,15 +137,6 @@ func (s *summaryScan) readDevices(sensor int32, devices []int32) (found int, err
 		}
 	}
 	return s.add(summaries[:found], sensor)
-}
-
-func (s *summaryScan) readBuckets() (err error) {
-	if s.args, err = s.rounding.values(s.args[:0]); err != nil {
-		return err
-	}
-	s.times.truncate()
-	s.cells = s.cellsFrom(s.bounds.window.From)
-	return s.eachSeries(s.readSeries)
 }
 
 // cells cuts the times from from to until so that no cell crosses the edge of a bucket.

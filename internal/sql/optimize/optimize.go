@@ -35,7 +35,7 @@ func Plan(root plan.Node, changed []catalog.TableID) plan.Node {
 	root = prune(push(root, nil))
 	root = everywhere(root, o.chooseScan)
 	root = everywhere(root, o.readLess)
-	return prune(o.distribute(root))
+	return everywhere(prune(o.distribute(root)), mergeDevices)
 }
 
 type optimizer struct {

@@ -187,7 +187,8 @@ func (d *describer) scan(n Node) string {
 		stats := Map(n.Stats, func(s Stat) string {
 			return d.name(s.Column.ID, s.Kind.String()+clause("FILTER", d.expr(Conjoin(s.Filter.Times, s.Filter.Values))))
 		})
-		return map[bool]string{false: "Summarize ", true: "List the sensors of "}[n.AnyDevice] + series + clause("as", strings.Join(stats, ", ")) + clause("by", d.expr(n.Rounding))
+		return map[bool]string{false: "Summarize ", true: "List the sensors of "}[n.AnyDevice] + series + clause("as", strings.Join(stats, ", ")) +
+			clause("by", d.expr(n.Rounding)) + map[bool]string{true: ", merging devices"}[n.MergesDevices]
 	default:
 		return fmt.Sprintf("%T", n)
 	}

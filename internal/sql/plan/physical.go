@@ -144,6 +144,9 @@ type SummaryScan struct {
 	Stats    []Stat
 	// AnyDevice lets the scan leave a sensor once it has a row for some device of the batch.
 	AnyDevice bool
+	// MergesDevices lets one row stand for several devices of the batch, under the number of one
+	// of them. The joins above say which devices they must tell apart.
+	MergesDevices bool
 }
 
 // Stat is a column that comes from a summary.
@@ -181,6 +184,8 @@ type DeviceJoin struct {
 	Left, Right Column
 	// LeftFirst runs the left side first, and holds its rows, because it is the cheaper.
 	LeftFirst bool
+	// Classifies says that the left side's scan merges devices.
+	Classifies bool
 }
 
 // Output implements Node.

@@ -143,28 +143,44 @@ func (b Block) Locate(first, last int64) (i, j int) {
 
 // DecodeTimes fills times with those of the readings from position i on.
 func (b Block) DecodeTimes(i int, times []int64) {
-	unit, period, width, bits := timeUnits[b.unit&3], uint64(b.period), b.timeWidth, b.Payload
-	line := uint64(i)*period - unpack(bits, width, 0)
-	for k := range times {
-		times[k] = b.First + int64((line+unpack(bits, width, i+k))*unit)
-		line += period
+	unit := timeUnits[b.unit&3]
+	line := uint64(b.First) + (uint64(i)*uint64(b.period)-unpack(b.Payload, b.timeWidth, 0))*unit
+	step := uint64(b.period) * unit
+	k := 0
+	if w := uint(b.timeWidth) & 63; b.timeWidth <= loadBits/4 {
+		for mask, packed := uint64(1)<<w-1, b.Payload; k+4 <= len(times); k, line = k+4, line+4*step {
+			word, four := load(packed, uint(i+k)*w), (*[4]int64)(times[k:])
+			four[0], four[1] = int64(line+word&mask*unit), int64(line+step+word>>w&mask*unit)
+			word = word >> w >> w
+			four[2], four[3] = int64(line+2*step+word&mask*unit), int64(line+3*step+word>>w&mask*unit)
+		}
+	}
+	for ; k < len(times); k, line = k+1, line+step {
+		times[k] = int64(line + unpack(b.Payload, b.timeWidth, i+k)*unit)
 	}
 }
 
 // DecodeValues fills values with those of the readings from position i on.
 func (b Block) DecodeValues(i int, values []float64) {
-	step, width, bits := int64(b.step), b.valueWidth, b.valueBits()
+	step, width, packed := int64(b.step), b.valueWidth, b.valueBits()
 	line := b.base + int64(i)*step
 	if !b.scaled() {
 		for k := range values {
-			values[k] = b.unscaledValue(line + int64(unpack(bits, width, i+k)))
+			values[k] = b.unscaledValue(line + int64(unpack(packed, width, i+k)))
 		}
 		return
 	}
-	divisor := powersOfTen[b.scale&MaxDecimals]
-	for k := range values {
-		values[k] = float64(line+int64(unpack(bits, width, i+k))) / divisor
-		line += step
+	divisor, k := powersOfTen[b.scale&MaxDecimals], 0
+	if w := uint(width) & 63; width <= loadBits/4 {
+		for mask := uint64(1)<<w - 1; k+4 <= len(values); k, line = k+4, line+4*step {
+			word, four := load(packed, uint(i+k)*w), (*[4]float64)(values[k:])
+			four[0], four[1] = float64(line+int64(word&mask))/divisor, float64(line+step+int64(word>>w&mask))/divisor
+			word = word >> w >> w
+			four[2], four[3] = float64(line+2*step+int64(word&mask))/divisor, float64(line+3*step+int64(word>>w&mask))/divisor
+		}
+	}
+	for ; k < len(values); k, line = k+1, line+step {
+		values[k] = float64(line+int64(unpack(packed, width, i+k))) / divisor
 	}
 }
 

@@ -15,33 +15,35 @@ const (
 	// runBytes and headerBytes are the sizes of a run and of a block.Header.
 	runBytes, headerBytes = 64, 56
 	// A read of a few sensors fills the cache at one miss in missesPerCopy, since most
-	// single devices are not asked for again. A read of many fills it at once.
-	missesPerCopy = 16
+	// single devices are not asked for again. A read of many fills it sooner, or at once.
+	missesPerCopy, wideMissesPerCopy = 16, 4
 	// mostHits bounds how long past use can keep a column's runs.
 	mostHits = 8 * slots
 )
 
-// Cache keeps the newest archived blocks of the sensors that are read further back than their
-// columns reach, and digests of the tiles that are read often. Neither blocks nor tiles ever
-// change, so nothing in it goes stale. Any goroutine may use it.
-type Cache struct {
-	// LimitBytes bounds the blocks. It must not change once the Cache is in use.
-	LimitBytes int
-	digests    [1 << digestBits]digestEntry
+// Caches is what the readers of all a node's columns share.
+type Caches struct {
+	Blocks  BlockCache
+	Indexes Indexes
+}
 
-	mu        sync.Mutex
-	usedBytes int
+// BlockCache keeps the newest archived blocks of the sensors that are read further back than their
+// columns reach. Blocks never change, so nothing in it goes stale. It implements memory.Cache.
+// Any goroutine may use it.
+type BlockCache struct {
+	mu                    sync.Mutex
+	limitBytes, usedBytes int
 	// queue holds the runSets that are not empty. They are emptied from its front, but one
 	// that has been of use goes to the back. None of them keeps its column alive.
 	queue []*runSet
 }
 
-// runSet is what a Cache keeps of one column.
+// runSet is what a BlockCache keeps of one column.
 type runSet struct {
 	runs [slots]atomic.Pointer[run]
 	// hits counts the reads that it has served. It is halved at each turn in the queue.
 	hits atomic.Int32
-	// Cache.mu guards these.
+	// BlockCache.mu guards these.
 	count, bytes int
 }
 
@@ -91,7 +93,23 @@ func (s *runSet) prefetch(wanted []Slot) {
 	}
 }
 
-func (c *Cache) put(column *Column, slot Slot, r *run) {
+// Bytes returns the size of the blocks that are kept.
+func (c *BlockCache) Bytes() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return int64(c.usedBytes)
+}
+
+// SetLimit bounds Bytes.
+func (c *BlockCache) SetLimit(bytes int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.limitBytes = int(bytes); c.usedBytes > c.limitBytes; {
+		c.turn()
+	}
+}
+
+func (c *BlockCache) put(column *Column, slot Slot, r *run) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	set := column.cached.Load()
@@ -109,13 +127,13 @@ func (c *Cache) put(column *Column, slot Slot, r *run) {
 		set.count++
 	}
 	set.bytes += grown
-	for c.usedBytes += grown; c.usedBytes > c.LimitBytes; {
+	for c.usedBytes += grown; c.usedBytes > c.limitBytes; {
 		c.turn()
 	}
 }
 
 // turn empties the oldest runSet, or sends it to the back.
-func (c *Cache) turn() {
+func (c *BlockCache) turn() {
 	oldest := c.queue[0]
 	c.queue[0], c.queue = nil, c.queue[1:]
 	if hits := oldest.hits.Load(); int(hits) >= oldest.count {

@@ -3,7 +3,7 @@ package series
 import "testing"
 
 func TestCacheStaysWithinItsLimitAndKeepsWhatIsUsed(t *testing.T) {
-	cache, payloads := &Cache{LimitBytes: 8 << 20}, make([]byte, 1000)
+	cache, payloads := &BlockCache{limitBytes: 8 << 20}, make([]byte, 1000)
 	columns := make([]Column, 500)
 	for i := range 2 * len(columns) {
 		for slot := range Slot(slots) {
@@ -21,7 +21,7 @@ func TestCacheStaysWithinItsLimitAndKeepsWhatIsUsed(t *testing.T) {
 			}
 		}
 	}
-	if held != cache.usedBytes || held > cache.LimitBytes || held < cache.LimitBytes-slots*(runBytes+len(payloads)) {
+	if held != cache.usedBytes || held > cache.limitBytes || held < cache.limitBytes-slots*(runBytes+len(payloads)) {
 		t.Errorf("the cache holds %d bytes, and counts %d", held, cache.usedBytes)
 	}
 }

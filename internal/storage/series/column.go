@@ -43,8 +43,10 @@ type Column struct {
 	// newest holds the time of each slot's newest reading.
 	newest  []int64
 	sensors int
-	// cached belongs to a Cache. It is nil until that has kept some of the column's blocks.
+	// cached belongs to a BlockCache. It is nil until that has kept some of the column's blocks.
 	cached atomic.Pointer[runSet]
+	// index belongs to the readers. It is nil until they have built a page of it.
+	index atomic.Pointer[index]
 	// phase staggers block ends and folds between columns.
 	phase uint8
 }
@@ -86,9 +88,10 @@ type tile struct {
 	// is above lastMark.
 	marks    []marks
 	lastMark topology.Stamp
-	// newest is the time of the newest reading, and shift is the tile's sliceShift.
-	newest int64
-	shift  uint8
+	// No reading in the tile or the archive is before oldest, and none is after newest.
+	oldest, newest int64
+	// shift is the tile's stepShift.
+	shift uint8
 }
 
 type point struct {

@@ -3,6 +3,7 @@ package series
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -325,10 +326,13 @@ func (b *tileBuilder) finish(leaving *atomic.Bool, stamps []marks) tile {
 	t := tile{
 		starts: slices.Clone(b.starts), blocks: slices.Clone(b.blocks), payloads: bytes.Clone(b.payloads),
 		archived: slices.Clone(b.archived), rollups: slices.Clone(b.rollups), leaving: leaving, marks: stamps,
-		newest: never, shift: b.sliceShift(),
+		oldest: math.MaxInt64, newest: never, shift: b.stepShift(),
 	}
 	for i := range b.blocks {
-		t.newest = max(t.newest, b.blocks[i].Last)
+		t.oldest, t.newest = min(t.oldest, b.blocks[i].First), max(t.newest, b.blocks[i].Last)
+	}
+	if slices.ContainsFunc(b.archived, func(last int64) bool { return last != never }) {
+		t.oldest = never
 	}
 	if len(stamps) > 0 {
 		t.lastMark = stamps[len(stamps)-1].newest

@@ -2,7 +2,9 @@ package series
 
 import (
 	"bytes"
+	"math"
 
+	"shoal/internal/scan"
 	"shoal/internal/storage/prefetch"
 )
 
@@ -40,7 +42,7 @@ func PrefetchSlot(columns []*Column, slot Slot, from int64) {
 	}
 	for _, c := range columns {
 		s := c.Snapshot()
-		s.prefetchPayloads(slot, from, true)
+		s.prefetchPayloads(slot, scan.Window{From: from, To: math.MaxInt64}, true)
 		for i, logged := 0, s.log.slots[:min(s.filled, mostPrefetchedBytes)]; ; i++ {
 			skipped := bytes.IndexByte(logged[i:], slot)
 			if i += skipped; skipped < 0 {
@@ -54,20 +56,19 @@ func PrefetchSlot(columns []*Column, slot Slot, from int64) {
 // mostPrefetchedBytes bounds one run of memory. The processor follows a longer one by itself.
 const mostPrefetchedBytes = 1024
 
-// prefetchPayloads starts to load the slot's block that straddles a time, and if asked the
-// trailers of the later ones.
-func (t *tile) prefetchPayloads(slot Slot, time int64, trailers bool) {
+// prefetchPayloads starts to load the slot's first block in a window and one that straddles its
+// end, and if asked the trailers of the others.
+func (t *tile) prefetchPayloads(slot Slot, window scan.Window, trailers bool) {
 	recent := t.blocksOf(slot)
-	for len(recent) > 0 && recent[0].Last < time {
+	for len(recent) > 0 && recent[0].Last < window.From {
 		recent = recent[1:]
 	}
-	if len(recent) == 0 {
-		return
-	}
-	edge := t.block(&recent[0]).Payload
-	prefetch.Slice(edge[:min(len(edge), mostPrefetchedBytes)])
-	for k := 1; trailers && k < len(recent); k++ {
-		prefetch.Value(&t.payloads[recent[k].Offset+uint32(recent[k].Size)-1])
+	for k := 0; k < len(recent) && recent[k].First <= window.To; k++ {
+		if payload := t.block(&recent[k]).Payload; k == 0 || recent[k].Last > window.To {
+			prefetch.Slice(payload[:min(len(payload), mostPrefetchedBytes)])
+		} else if trailers {
+			prefetch.Value(&payload[len(payload)-1])
+		}
 	}
 }
 
@@ -80,11 +81,11 @@ func (r *Reader) prefetchLog() {
 }
 
 // prefetchTile is prefetchPayloads for several slots.
-func (r *Reader) prefetchTile(wanted []Slot, time int64, trailers bool) {
+func (r *Reader) prefetchTile(wanted []Slot, window scan.Window, trailers bool) {
 	for _, slot := range wanted {
-		r.tile.prefetchPayloads(slot, time, trailers)
+		r.tile.prefetchPayloads(slot, window, trailers)
 	}
-	if cached := r.column.cached.Load(); cached != nil && len(wanted) > 0 && time <= r.tile.archivedOf(wanted[0]) {
+	if cached := r.column.cached.Load(); cached != nil && len(wanted) > 0 && window.From <= r.tile.archivedOf(wanted[0]) {
 		cached.prefetch(wanted)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"shoal/internal/scan"
 	"shoal/internal/storage/block"
+	"shoal/internal/storage/tally"
 	"shoal/internal/topology"
 )
 
@@ -21,13 +22,15 @@ type History interface {
 	// Rollups appends a slot's rollups that lie wholly in the window, oldest first. Each
 	// takes up where the one before it ends.
 	Rollups(slot Slot, window scan.Window, dst []scan.Summary) ([]scan.Summary, error)
+	// Slots returns how many slots it can seek. The column may have gained more since.
+	Slots() int
 }
 
 // Reader reads one column as of one stamp. It belongs to one goroutine, and must not
 // be used from inside its own visits.
 type Reader struct {
 	history History
-	cache   *Cache
+	caches  *Caches
 	column  *Column
 	tile    *tile
 	// wide says that the call under way reads many slots.
@@ -39,30 +42,28 @@ type Reader struct {
 	limited bool
 	limits  [slots]int64
 
-	// positions maps a slot to 1 + its place in the call's list, or to 0.
-	positions [slots]uint8
-	totals    totals
-	// allSlots and edge are for making a digest.
-	allSlots [slots]Slot
-	edge     []edgeReading
+	frame   frame
+	cells   tally.Table
+	coverer coverer
 	// misses counts the reads that the cache could have spared, and copied is what one of them read.
 	misses  uint
 	copied  run
 	buckets bucketer
 	rollups []scan.Summary
+	placed  []int32
 	times   []int64
 	values  []float64
 }
 
 // Reset points the reader at a column.
-func (r *Reader) Reset(c *Column, stamp topology.Stamp, history History, cache *Cache) {
+func (r *Reader) Reset(c *Column, stamp topology.Stamp, history History, caches *Caches) {
 	s := c.Snapshot()
 	visible := s.filled
 	if topology.Stamp(s.lastStamp.Load()) > stamp {
 		visible, _ = slices.BinarySearch(s.log.stamps[:visible], stamp+1)
 	}
 	r.history, r.tile, r.log = history, &s.tile, s.log.prefix(visible)
-	r.cache, r.column, r.wide = cache, c, false
+	r.caches, r.column, r.wide = caches, c, false
 	if r.limited = s.lastMark > stamp; !r.limited {
 		return
 	}
@@ -79,7 +80,7 @@ func (r *Reader) Reset(c *Column, stamp topology.Stamp, history History, cache *
 }
 
 // Release lets go of the column's memory.
-func (r *Reader) Release() { r.history, r.cache, r.column, r.tile, r.log = nil, nil, nil, nil, log{} }
+func (r *Reader) Release() { r.history, r.caches, r.column, r.tile, r.log = nil, nil, nil, nil, log{} }
 
 // visible narrows a window to what the reader may see of a slot's blocks.
 func (r *Reader) visible(slot Slot, window scan.Window) scan.Window {
@@ -108,7 +109,7 @@ func (r *Reader) blocks(slot Slot, window scan.Window, backward bool, visit bloc
 	window = r.visible(slot, window)
 	older, hasOlder := r.older(slot, window)
 	if hasOlder && !backward {
-		if more, err := r.archivedBlocks(slot, older, false, older != window && r.fitsCache(slot, older), visit); !more {
+		if more, err := r.archivedBlocks(slot, older, false, visit); !more {
 			return false, err
 		}
 	}
@@ -116,7 +117,7 @@ func (r *Reader) blocks(slot Slot, window scan.Window, backward bool, visit bloc
 		return false, nil
 	}
 	if hasOlder && backward {
-		return r.archivedBlocks(slot, older, true, false, visit)
+		return r.archivedBlocks(slot, older, true, visit)
 	}
 	return true, nil
 }
@@ -144,32 +145,52 @@ func (r *Reader) fitsCache(slot Slot, window scan.Window) bool {
 	return blocks < mostRunBytes*3/4/(headerBytes+uint64(h.Size))
 }
 
-// archivedBlocks is blocks for a window that only History holds. If that is likely to be read
-// again, it may go into the cache.
-func (r *Reader) archivedBlocks(slot Slot, window scan.Window, backward, again bool, visit blockVisitor) (bool, error) {
+// archivedBlocks is blocks for a window that only History holds.
+func (r *Reader) archivedBlocks(slot Slot, window scan.Window, backward bool, visit blockVisitor) (bool, error) {
 	cached := r.column.cached.Load()
 	kept := cached.get(slot)
 	if kept != nil && kept.window.From <= window.From && kept.window.To >= window.To {
 		cached.noteHit()
 		return visitBlocks(kept.blocks, kept.payloads, window, backward, visit), nil
 	}
+	if wider, worthwhile := r.worthCaching(slot, window, kept); worthwhile && !backward {
+		r.copied.blocks, r.copied.payloads = r.copied.blocks[:0], r.copied.payloads[:0]
+		fits, err := r.storedBlocks(slot, wider, false, func(b block.Block, _, _ int) bool { return r.copied.add(b) })
+		if err != nil {
+			return false, err
+		} else if fits {
+			kept = &run{wider, slices.Clone(r.copied.blocks), slices.Clone(r.copied.payloads)}
+			r.caches.Blocks.put(r.column, slot, kept)
+			return visitBlocks(kept.blocks, kept.payloads, window, false, visit), nil
+		}
+	}
+	return r.storedBlocks(slot, window, backward, visit)
+}
+
+// worthCaching counts a miss of the cache, and reports whether it should fill it. A run goes on
+// to where memory begins, so that it serves every later window too.
+func (r *Reader) worthCaching(slot Slot, window scan.Window, kept *run) (_ scan.Window, worthwhile bool) {
+	wider, _ := r.older(slot, scan.Window{From: window.From, To: math.MaxInt64})
+	if kept != nil && kept.window.From < wider.From && r.fitsCache(slot, scan.Window{From: kept.window.From, To: wider.To}) {
+		wider.From = kept.window.From
+	}
+	r.misses++
+	// Reading on costs little if the window is a good part of the run.
+	cheap := uint64(window.To-window.From) >= uint64(wider.To-wider.From)/4
+	worthwhile = kept != nil || r.wide && (cheap || r.misses%wideMissesPerCopy == 0) || r.misses%missesPerCopy == 0
+	return wider, worthwhile && r.fitsCache(slot, wider)
+}
+
+// storedBlocks is archivedBlocks without the cache.
+func (r *Reader) storedBlocks(slot Slot, window scan.Window, backward bool, visit blockVisitor) (bool, error) {
 	if err := r.history.Seek(slot, window, r.tile.archived[slot], backward); err != nil {
 		return false, err
 	}
-	r.misses++
-	r.copied.blocks, r.copied.payloads = r.copied.blocks[:0], r.copied.payloads[:0]
-	for copying := again && (kept != nil || r.wide || r.misses%missesPerCopy == 0); ; {
+	for {
 		b, err := r.history.Next()
-		if err != nil {
-			return false, err
+		if err != nil || b.Header == nil {
+			return err == nil, err
 		}
-		if b.Header == nil {
-			if copying {
-				r.cache.put(r.column, slot, &run{window, slices.Clone(r.copied.blocks), slices.Clone(r.copied.payloads)})
-			}
-			return true, nil
-		}
-		copying = copying && r.copied.add(b)
 		if i, j := b.Locate(window.From, window.To); i < j && !visit(b, i, j) {
 			return false, nil
 		}

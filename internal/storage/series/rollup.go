@@ -32,8 +32,8 @@ func rollupEnd(rollup *scan.Summary, b block.Block) int {
 }
 
 // suitsRollups reports whether most rollups lie within one bucket.
-func (b *bucketer) suitsRollups() bool {
-	return b.width%hour == 0 && b.origin%hour == 0 || uint64(b.width) >= rollupWindow
+func suitsRollups(origin, width int64) bool {
+	return width%hour == 0 && origin%hour == 0 || uint64(width) >= rollupWindow
 }
 
 // pieces is blocks, oldest first, except that a rollup for which usable returns true is

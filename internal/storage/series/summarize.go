@@ -17,22 +17,15 @@ const (
 // Summarize sets out[i] to the summary of the readings of wanted[i] in the window.
 // No slot may be wanted twice.
 func (r *Reader) Summarize(wanted []Slot, window scan.Window, need scan.Need, out []scan.Summary) error {
-	out, r.wide = out[:len(wanted)], len(wanted) > fewSlots
-	switch {
-	case len(wanted) <= fewSlots:
-		return r.summarizeFew(wanted, window, need, out)
-	case need&^needTotals == 0:
-		return r.totalMany(wanted, window, need, out)
-	default:
-		return r.summarizeMany(wanted, window, need, out)
+	if out = out[:len(wanted)]; len(wanted) > fewSlots {
+		return r.SummarizeClasses(wanted, nil, len(wanted), window, scan.Buckets{}, need, out)
 	}
-}
-
-func (r *Reader) summarizeFew(wanted []Slot, window scan.Window, need scan.Need, out []scan.Summary) error {
-	if err := r.summarizeTile(wanted, window, need, out); err != nil {
-		return err
-	}
+	r.wide = false
+	clear(out)
 	for i, slot := range wanted {
+		if err := r.summarizeTile(slot, window, need, &out[i]); err != nil {
+			return err
+		}
 		if times, values := r.logged(slot, window); len(times) > 0 {
 			block.AddReadings(&out[i], times, values, need)
 		}
@@ -40,104 +33,24 @@ func (r *Reader) summarizeFew(wanted []Slot, window scan.Window, need scan.Need,
 	return nil
 }
 
-// summarizeMany passes over the log once for all the slots.
-func (r *Reader) summarizeMany(wanted []Slot, window scan.Window, need scan.Need, out []scan.Summary) error {
-	r.prefetchLog()
-	clear(r.positions[:])
-	for i, slot := range wanted {
-		r.positions[slot] = uint8(i + 1)
+// summarizeTile sets s, which must be empty, from a slot's blocks.
+func (r *Reader) summarizeTile(slot Slot, window scan.Window, need scan.Need, s *scan.Summary) error {
+	if need&^needEnds == 0 {
+		return r.findEnds(slot, window, need, s)
 	}
-	if d := r.digest(len(wanted), window, need); d != nil {
-		clear(out)
-		for _, e := range d.since(window.From) {
-			if position := r.positions[e.slot%slots]; position != 0 {
-				block.AddReading(&out[position-1], e.time, e.value, need)
-			}
-		}
-		for i, slot := range wanted {
-			if int(slot) < len(d.rest) && d.rest[slot].Count > 0 {
-				block.Merge(&out[i], &d.rest[slot], need)
-			}
-		}
-	} else if err := r.summarizeTile(wanted, window, need, out); err != nil {
-		return err
+	window = r.visible(slot, window)
+	if _, hasOlder := r.older(slot, window); hasOlder {
+		return r.addBlocks(slot, window, need, s)
 	}
-	points := r.log.points[:len(r.log.slots)]
-	for k, slot := range r.log.slots {
-		if position := r.positions[slot%slots]; position != 0 && points[k].time >= window.From && points[k].time <= window.To {
-			block.AddReading(&out[position-1], points[k].time, points[k].value, need)
+	recent := r.tile.blocksOf(slot)
+	for k := range recent {
+		if h := &recent[k]; h.Last >= window.From && h.First <= window.To {
+			b := r.tile.block(h)
+			i, j := b.Locate(window.From, window.To)
+			b.AddTo(s, i, j, need)
 		}
 	}
 	return nil
-}
-
-// totals is a count and a sum for each slot.
-type totals [slots]total
-
-type total struct {
-	count int64
-	sum   float64
-}
-
-func (t *totals) add(slot Slot, value float64) {
-	t[slot%slots].count++
-	t[slot%slots].sum += value
-}
-
-// totalMany is summarizeMany for a count and a sum, which most dashboards ask for. Adding to
-// the slots that are not wanted is quicker than telling them apart.
-func (r *Reader) totalMany(wanted []Slot, window scan.Window, need scan.Need, out []scan.Summary) error {
-	r.prefetchLog()
-	all := &r.totals
-	if d := r.digest(len(wanted), window, needTotals); d != nil {
-		*all = *d.totals
-		for _, e := range d.since(window.From) {
-			all.add(e.slot, e.value)
-		}
-	} else if err := r.totalTile(wanted, window, need, all); err != nil {
-		return err
-	}
-	points := r.log.points[:len(r.log.slots)]
-	for k, slot := range r.log.slots {
-		if p := points[k]; p.time >= window.From && p.time <= window.To {
-			all.add(slot, p.value)
-		}
-	}
-	for i, slot := range wanted {
-		out[i] = scan.Summary{Count: all[slot%slots].count, Sum: all[slot%slots].sum}
-	}
-	return nil
-}
-
-// summarizeTile is Summarize without the log.
-func (r *Reader) summarizeTile(wanted []Slot, window scan.Window, need scan.Need, out []scan.Summary) (err error) {
-	clear(out)
-	if len(wanted) > fewSlots && need&^needEnds != 0 {
-		r.prefetchTile(wanted, window.From, need&^(needTotals|needEnds) != 0)
-	}
-	for i := 0; i < len(wanted) && err == nil; i++ {
-		switch {
-		case need&^needTotals == 0:
-			var t total
-			t, err = r.total(wanted[i], window, need)
-			out[i].Count, out[i].Sum = t.count, t.sum
-		case need&^needEnds == 0:
-			err = r.findEnds(wanted[i], window, need, &out[i])
-		default:
-			err = r.addBlocks(wanted[i], window, need, &out[i])
-		}
-	}
-	return err
-}
-
-// totalTile is summarizeTile for a count and a sum.
-func (r *Reader) totalTile(wanted []Slot, window scan.Window, need scan.Need, out *totals) (err error) {
-	*out = totals{}
-	r.prefetchTile(wanted, window.From, false)
-	for i := 0; i < len(wanted) && err == nil; i++ {
-		out[wanted[i]], err = r.total(wanted[i], window, need)
-	}
-	return err
 }
 
 func (r *Reader) addBlocks(slot Slot, window scan.Window, need scan.Need, s *scan.Summary) error {
@@ -147,33 +60,6 @@ func (r *Reader) addBlocks(slot Slot, window scan.Window, need scan.Need, s *sca
 		b.AddTo(s, i, j, need)
 		return true
 	})
-}
-
-// total is addBlocks for a count and a sum.
-func (r *Reader) total(slot Slot, window scan.Window, need scan.Need) (t total, err error) {
-	window = r.visible(slot, window)
-	if _, hasOlder := r.older(slot, window); hasOlder {
-		var s scan.Summary
-		err = r.addBlocks(slot, window, need, &s)
-		return total{s.Count, s.Sum}, err
-	}
-	recent := r.tile.blocksOf(slot)
-	for k := range recent {
-		switch h := &recent[k]; {
-		case h.Last < window.From || h.First > window.To:
-		case h.First >= window.From && h.Last <= window.To:
-			t.count += int64(h.Count)
-			t.sum += h.Sum()
-		default:
-			b := r.tile.block(h)
-			i, j := b.Locate(window.From, window.To)
-			t.count += int64(j - i)
-			if need&scan.NeedSum != 0 {
-				t.sum += b.SumRange(i, j)
-			}
-		}
-	}
-	return t, nil
 }
 
 // findEnds reads only the blocks at the ends of the window.
@@ -203,7 +89,7 @@ func (r *Reader) Buckets(slot Slot, window scan.Window, origin, width int64, nee
 		buckets.enter(rollup.FirstTime, visit)
 		block.Merge(&buckets.summary, rollup, need)
 	}
-	if !buckets.suitsRollups() {
+	if !suitsRollups(origin, width) {
 		inOneBucket = nil
 	}
 	err := r.pieces(slot, window, inOneBucket, addRollup, func(b block.Block, i, j int) bool {

@@ -29,8 +29,12 @@ type Store struct {
 }
 
 // New returns an empty store, which is closed when the test ends.
-func New(t testing.TB) *Store {
-	store, err := storage.Open(storage.Options{FS: vfs.NewMem(), Dir: "data", Logger: slog.New(slog.DiscardHandler)})
+func New(t testing.TB, adjust ...func(*storage.Options)) *Store {
+	options := storage.Options{FS: vfs.NewMem(), Dir: "data", Logger: slog.New(slog.DiscardHandler)}
+	for _, change := range adjust {
+		change(&options)
+	}
+	store, err := storage.Open(options)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,0 +1,225 @@
+package series
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"shoal/internal/scan"
+	"shoal/internal/storage/block"
+	"shoal/internal/storage/tally"
+)
+
+// unwanted is the class of a slot that is not read. No real class has its top bit.
+const unwanted = 0xff
+
+// classMap gives each slot a class.
+type classMap struct {
+	of    [slots]uint8
+	count int
+}
+
+// frame gathers the readings of many slots into a cell for each bucket and class.
+type frame struct {
+	cells   *tally.Table
+	need    scan.Need
+	classes classMap
+	// wanted lists the slots that have a class, which lie from lowest to highest. members
+	// pairs them with their classes.
+	wanted          []Slot
+	lowest, highest int
+	members         []tally.Move
+	buckets         scan.Buckets
+	// reciprocal is the largest uint64 divided by the buckets' width, or 0 for just one bucket.
+	reciprocal uint64
+}
+
+// setClasses gives wanted[i] class of[i], or class i if of is nil.
+func (f *frame) setClasses(wanted []Slot, of []uint8, count int) {
+	f.wanted, f.classes.count, f.members = wanted, count, slices.Grow(f.members[:0], len(wanted))[:len(wanted)]
+	for slot := range f.classes.of {
+		f.classes.of[slot] = unwanted
+	}
+	lowest, highest := Slot(slots), Slot(0)
+	for i, slot := range wanted {
+		class := uint8(i)
+		if of != nil {
+			class = of[i]
+		}
+		f.classes.of[slot%slots], f.members[i] = class, tally.Move{From: int32(slot), To: int32(class)}
+		lowest, highest = min(lowest, slot), max(highest, slot)
+	}
+	f.lowest, f.highest = int(lowest), int(highest)
+}
+
+// start empties a table for the frame to fill. The classes must have been set.
+func (f *frame) start(cells *tally.Table, size int, buckets scan.Buckets, need scan.Need) {
+	f.cells, f.need, f.buckets, f.reciprocal = cells, need, buckets, 0
+	if buckets.Width > 0 {
+		f.reciprocal = math.MaxUint64 / uint64(buckets.Width)
+	}
+	cells.Reset(size, need)
+}
+
+// bucketOf returns the number of a time's bucket. It multiplies, which is quicker than dividing.
+func (f *frame) bucketOf(time int64) int {
+	elapsed, width := uint64(time-f.buckets.Start), uint64(f.buckets.Width)
+	bucket, _ := bits.Mul64(elapsed, f.reciprocal)
+	if elapsed-bucket*width > width-1 {
+		bucket++
+	}
+	return int(bucket)
+}
+
+// firstCell returns the cell of class 0 in a time's bucket.
+func (f *frame) firstCell(time int64) int { return f.bucketOf(time) * f.classes.count }
+
+// startOf returns the start of a time's bucket.
+func (f *frame) startOf(time int64) int64 {
+	return f.buckets.Start + int64(f.bucketOf(time))*f.buckets.Width
+}
+
+// SummarizeClasses is scan.ClassBatch.SummarizeClasses. Slot wanted[i] has class of[i], or class i
+// if of is nil.
+func (r *Reader) SummarizeClasses(wanted []Slot, of []uint8, classes int, window scan.Window, buckets scan.Buckets, need scan.Need, out []scan.Summary) error {
+	if r.wide = len(wanted) > fewSlots; buckets.Width > 0 {
+		need |= scan.NeedCount
+	}
+	f := &r.frame
+	f.setClasses(wanted, of, classes)
+	f.start(&r.cells, len(out), buckets, need)
+	r.prefetchLog()
+	if err := r.addTile(f, window); err != nil {
+		return err
+	}
+	r.addLog(f, window)
+	f.cells.Summaries(out)
+	return nil
+}
+
+// scratch returns lists for n readings on their way to cells.
+func (r *Reader) scratch(n int) (cells []int32, times []int64, values []float64) {
+	r.placed, r.times, r.values = slices.Grow(r.placed[:0], n), slices.Grow(r.times[:0], n), slices.Grow(r.values[:0], n)
+	return r.placed[:n], r.times[:n], r.values[:n]
+}
+
+// addLog passes over the log once for all the slots.
+func (r *Reader) addLog(f *frame, window scan.Window) {
+	const chunk = 1024
+	if window.From > window.To {
+		return
+	}
+	cells, times, values := r.scratch(chunk)
+	for from, length := 0, uint64(window.To-window.From); from < len(r.log.slots); from += chunk {
+		logged := r.log.slots[from:min(from+chunk, len(r.log.slots))]
+		points, n := r.log.points[from:][:len(logged)], 0
+		for i, slot := range logged {
+			if p := points[i]; uint64(p.time-window.From) <= length {
+				class := f.classes.of[slot%slots]
+				cells[n], times[n], values[n] = int32(class), p.time, p.value
+				n += int(1 - class>>7)
+			}
+		}
+		f.addToBuckets(cells[:n], times, values)
+	}
+}
+
+// addToBuckets adds readings of the given classes, which it overwrites.
+func (f *frame) addToBuckets(classes []int32, times []int64, values []float64) {
+	if f.buckets.Width > 0 {
+		for i, time := range times[:len(classes)] {
+			classes[i] += int32(f.firstCell(time))
+		}
+	}
+	f.cells.AddReadings(classes, times, values)
+}
+
+// addStep adds a piece of a step page.
+func (r *Reader) addStep(f *frame, p *piece) {
+	owners, held := p.page.slots[p.first:p.end], p.page.values[p.first:p.end]
+	cells, times, values := r.scratch(len(owners))
+	n, base := 0, f.firstCell(p.window.From)
+	if base == f.firstCell(p.window.To) && f.need&needEnds == 0 {
+		for i, slot := range owners {
+			class := f.classes.of[slot%slots]
+			cells[n], values[n] = int32(base)+int32(class), held[i]
+			n += int(1 - class>>7)
+		}
+		f.cells.AddReadings(cells[:n], nil, values)
+		return
+	}
+	for i, offset := range p.page.offsets[p.first:p.end] {
+		class := f.classes.of[owners[i]%slots]
+		cells[n], times[n], values[n] = int32(class), p.key.window.From+int64(offset), held[i]
+		n += int(1 - class>>7)
+	}
+	f.addToBuckets(cells[:n], times, values)
+}
+
+// addBlocksOf is the plain read: it adds each slot's readings in a window from its blocks.
+func (r *Reader) addBlocksOf(f *frame, window scan.Window) error {
+	base := f.firstCell(window.From)
+	oneBucket := base == f.firstCell(window.To)
+	if r.wide && f.need&^needEnds != 0 {
+		r.prefetchTile(f.wanted, window, oneBucket && f.need&^(needTotals|needEnds) != 0)
+	}
+	for _, m := range f.members {
+		var s scan.Summary
+		var err error
+		if oneBucket {
+			err = r.summarizeTile(Slot(m.From), window, f.need, &s)
+			f.cells.AddSummary(base+int(m.To), &s)
+		} else {
+			err = r.addBucketsOf(f, Slot(m.From), int(m.To), window)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Reader) addBucketsOf(f *frame, slot Slot, class int, window scan.Window) error {
+	inOneBucket := func(rollup *scan.Summary) bool { return f.bucketOf(rollup.FirstTime) == f.bucketOf(rollup.LastTime) }
+	if !suitsRollups(f.buckets.Start, f.buckets.Width) {
+		inOneBucket = nil
+	}
+	addRollup := func(rollup *scan.Summary) { f.cells.AddSummary(f.firstCell(rollup.FirstTime)+class, rollup) }
+	return r.pieces(slot, window, inOneBucket, addRollup, func(b block.Block, i, j int) bool {
+		// Summing a bucket from the packed bits costs about as much as decoding manyReadings.
+		const manyReadings = 16
+		if uint64(b.Last-b.First)/uint64(b.Count) > uint64(f.buckets.Width)/manyReadings {
+			cells, times, values := r.scratch(j - i)
+			b.DecodeTimes(i, times)
+			b.DecodeValues(i, values)
+			for k, time := range times {
+				cells[k] = int32(f.firstCell(time) + class)
+			}
+			f.cells.AddReadings(cells, times, values)
+			return true
+		}
+		for i < j {
+			var s scan.Summary
+			time, end := b.Time(i), j
+			if f.bucketOf(time) != f.bucketOf(b.Last) {
+				end = min(j, b.Through(f.startOf(time)+f.buckets.Width-1))
+			}
+			b.AddTo(&s, i, end, f.need)
+			f.cells.AddSummary(f.firstCell(time)+class, &s)
+			i = end
+		}
+		return true
+	})
+}
+
+// Extent is scan.ClassBatch.Extent, for a reader at any stamp.
+func (s Snapshot) Extent() scan.Window {
+	extent := scan.Window{From: s.oldest, To: s.newest}
+	if len(s.blocks) == 0 {
+		extent = scan.Window{From: math.MaxInt64, To: never}
+	}
+	for _, p := range s.log.points[:s.filled] {
+		extent.From, extent.To = min(extent.From, p.time), max(extent.To, p.time)
+	}
+	return extent
+}

@@ -1,0 +1,117 @@
+package series
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// SweepInterval is how often Indexes.Sweep should be called. The other times count these ticks.
+	SweepInterval = time.Second
+	// idleTicks is how long a page outlives its last use, and demandTicks how long a miss counts.
+	idleTicks, demandTicks = 64, 16
+	// A page takes about as long to build as two or three reads without it. So it is built at
+	// the miss numbered leastPrice, or at a later one while memory is short.
+	leastPrice, mostPrice = 3, 192
+	demandBits            = 17
+)
+
+// Indexes decides which pages all the indexes of a node build and keep. It implements
+// memory.Cache. Any goroutine may use it, and its zero value has no room for any page.
+type Indexes struct {
+	limit, bytes atomic.Int64
+	tick         atomic.Uint32
+	// doublings of leastPrice give the current price.
+	doublings atomic.Uint32
+	// demand counts misses, in the lowest byte, of the page whose hash the other bytes are from.
+	// A collision only delays a page or hastens it.
+	demand [1 << demandBits]atomic.Uint32
+
+	mu sync.Mutex
+	// all lists the indexes that may have pages. None of them keeps its column alive.
+	all []*index
+}
+
+// Bytes returns the size of all the pages.
+func (x *Indexes) Bytes() int64 { return x.bytes.Load() }
+
+// SetLimit bounds Bytes, from the next Sweep on if it is too high already.
+func (x *Indexes) SetLimit(bytes int64) { x.limit.Store(bytes) }
+
+// noteMiss counts a miss of the page with that hash. It reports whether the caller, if it is
+// able to, should build the page. Then the count starts over.
+func (x *Indexes) noteMiss(hash uint64, able bool) bool {
+	const countMask = 0xff
+	hash = mix(hash, uint64(x.tick.Load()/demandTicks))
+	entry, tag := &x.demand[hash>>(64-demandBits)], uint32(hash>>8)&^countMask
+	switch old := entry.Load(); {
+	case old&^countMask != tag:
+		entry.Store(tag + 1)
+	case old&countMask+1 < leastPrice<<x.doublings.Load():
+		entry.CompareAndSwap(old, old+1)
+	case able && x.bytes.Load() < x.limit.Load():
+		return entry.CompareAndSwap(old, tag)
+	}
+	return false
+}
+
+func mix(hash, word uint64) uint64 {
+	const golden = 0x9e3779b97f4a7c15
+	hash = (hash ^ word) * golden
+	return (hash ^ hash>>32) * golden
+}
+
+// add keeps a page of a column's tile.
+func (x *Indexes) add(c *Column, t *tile, e pageEntry) {
+	e.used.Store(x.tick.Load())
+	if c.index.Load() == nil {
+		c.index.CompareAndSwap(nil, new(index))
+	}
+	own := c.index.Load()
+	own.add(t, e, x)
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if !own.listed {
+		own.listed, x.all = true, append(x.all, own)
+	}
+}
+
+// Sweep drops the pages that have cooled. It drops more, least recently used first, to leave
+// room for whatever gets hot next. One goroutine at a time may call it.
+func (x *Indexes) Sweep() {
+	x.mu.Lock()
+	all := slices.Clone(x.all)
+	x.mu.Unlock()
+	tick := x.tick.Add(1)
+	var bytesByAge [idleTicks + 1]int64
+	for _, own := range all {
+		if s := own.pages.Load(); s != nil {
+			for _, e := range s.entries {
+				bytesByAge[min(tick-e.used.Load(), idleTicks)] += e.size()
+			}
+		}
+	}
+	// Pages younger than age stay. Those in use right now may take all of the room.
+	age, kept, limit := uint32(0), int64(0), x.limit.Load()
+	for ; age < idleTicks; age++ {
+		if kept += bytesByAge[age]; kept > limit*3/4 && (age > 1 || kept > limit*5/4) {
+			break
+		}
+	}
+	if doublings := x.doublings.Load(); age < demandTicks && leastPrice<<doublings < mostPrice {
+		x.doublings.Store(doublings + 1)
+	} else if age >= demandTicks && doublings > 0 {
+		x.doublings.Store(doublings - 1)
+	}
+	for _, own := range all {
+		own.dropIdle(tick+1-min(age, tick+1), x)
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.all = slices.DeleteFunc(x.all, func(own *index) bool {
+		own.listed = own.pages.Load() != nil
+		return !own.listed
+	})
+}

@@ -1,0 +1,272 @@
+// Package tally summarizes readings into many cells at once, such as one for each device or
+// for each bucket of time.
+//
+// Readings and other cells may be added in any order, and nothing is ever subtracted. Each
+// kind of figure lies in a list of its own, so a query touches only what it needs.
+//
+// A Table belongs to one goroutine while it changes. After that any number may read it.
+package tally
+
+import (
+	"math"
+	"slices"
+	"unsafe"
+
+	"shoal/internal/scan"
+	"shoal/internal/storage/prefetch"
+)
+
+const needEnds = scan.NeedEnds | scan.NeedLast
+
+// Table is a list of cells, each of which summarizes some readings.
+type Table struct {
+	// A list that is not needed is empty. totals is always kept.
+	totals   []total
+	extremes []extremes
+	moments  []moments
+	ends     []ends
+}
+
+type total struct {
+	count int64
+	sum   float64
+}
+
+// extremes holds ranks, which compare without a branch.
+type extremes struct{ least, most int64 }
+
+// moments sums the distances from origin, and their squares. The origin lies among the values,
+// so large and nearly equal ones lose no digits, and merging needs no division.
+type moments struct{ count, origin, distances, squares float64 }
+
+type ends struct {
+	firstTime, lastTime int64
+	first, last         float64
+}
+
+// rank numbers floats in PostgreSQL's order, which has NaN last.
+func rank(value float64) int64 {
+	if value != value {
+		return math.MaxInt64
+	}
+	return flip(int64(math.Float64bits(value)))
+}
+
+func unrank(rank int64) float64 { return math.Float64frombits(uint64(flip(rank))) }
+
+// flip reverses the order of the negative numbers.
+func flip(bits int64) int64 { return bits ^ int64(uint64(bits>>63)>>1) }
+
+// Reset makes the table n empty cells that keep what is needed.
+func (t *Table) Reset(n int, need scan.Need) {
+	t.totals = filled(t.totals, n, true, total{})
+	t.extremes = filled(t.extremes, n, need&scan.NeedExtremes != 0, extremes{math.MaxInt64, math.MinInt64})
+	t.moments = filled(t.moments, n, need&scan.NeedSpread != 0, moments{})
+	t.ends = filled(t.ends, n, need&needEnds != 0, ends{firstTime: math.MaxInt64, lastTime: math.MinInt64})
+}
+
+func filled[T any](list []T, n int, needed bool, empty T) []T {
+	if !needed {
+		return list[:0]
+	}
+	list = slices.Grow(list[:0], n)[:n]
+	for i := range list {
+		list[i] = empty
+	}
+	return list
+}
+
+// Keeps returns all that the table can tell.
+func (t *Table) Keeps() scan.Need {
+	need := scan.NeedCount | scan.NeedSum
+	if len(t.extremes) > 0 {
+		need |= scan.NeedExtremes
+	}
+	if len(t.moments) > 0 {
+		need |= scan.NeedSpread
+	}
+	if len(t.ends) > 0 {
+		need |= needEnds
+	}
+	return need
+}
+
+// Bytes returns the size of the cells.
+func (t *Table) Bytes() int {
+	return size(t.totals) + size(t.extremes) + size(t.moments) + size(t.ends)
+}
+
+func size[T any](list []T) int { return cap(list) * int(unsafe.Sizeof(list[0])) }
+
+// AddReadings adds reading i to cells[i]. A table that keeps no ends needs no times.
+func (t *Table) AddReadings(cells []int32, times []int64, values []float64) {
+	values = values[:len(cells)]
+	if totals, all := t.totals, t.extremes; len(all) == 0 {
+		for i, cell := range cells {
+			sum := &totals[cell]
+			sum.count++
+			sum.sum += values[i]
+		}
+	} else {
+		all = all[:len(totals)]
+		for i, cell := range cells {
+			sum, e, r := &totals[cell], &all[cell], rank(values[i])
+			sum.count++
+			sum.sum += values[i]
+			e.least, e.most = min(e.least, r), max(e.most, r)
+		}
+	}
+	if all := t.moments; len(all) > 0 {
+		for i, cell := range cells {
+			m := &all[cell]
+			if m.count == 0 {
+				m.origin = values[i]
+			}
+			distance := values[i] - m.origin
+			m.count, m.distances, m.squares = m.count+1, m.distances+distance, m.squares+distance*distance
+		}
+	}
+	if len(t.ends) > 0 {
+		for i, cell := range cells {
+			t.ends[cell].merge(&ends{times[i], times[i], values[i], values[i]})
+		}
+	}
+}
+
+// AddSummary adds the readings of a summary to a cell.
+func (t *Table) AddSummary(cell int, s *scan.Summary) {
+	if s.Count == 0 {
+		return
+	}
+	t.totals[cell].count += s.Count
+	t.totals[cell].sum += s.Sum
+	if len(t.extremes) > 0 {
+		e := &t.extremes[cell]
+		e.least, e.most = min(e.least, rank(s.Min)), max(e.most, rank(s.Max))
+	}
+	if len(t.moments) > 0 {
+		count := float64(s.Count)
+		mean := s.Sum / count
+		rounding := math.FMA(-mean, count, s.Sum)
+		t.moments[cell].merge(&moments{count, mean, rounding, s.Spread + rounding*rounding/count})
+	}
+	if len(t.ends) > 0 {
+		t.ends[cell].merge(&ends{s.FirstTime, s.LastTime, s.First, s.Last})
+	}
+}
+
+func (m *moments) merge(other *moments) {
+	switch {
+	case m.count == 0:
+		*m = *other
+	case other.count > 0:
+		gap := other.origin - m.origin
+		shifted := other.distances + other.count*gap
+		m.squares += other.squares + gap*(other.distances+shifted)
+		m.count, m.distances = m.count+other.count, m.distances+shifted
+	}
+}
+
+func (e *ends) merge(other *ends) {
+	if other.firstTime < e.firstTime {
+		e.firstTime, e.first = other.firstTime, other.first
+	}
+	if other.lastTime > e.lastTime {
+		e.lastTime, e.last = other.lastTime, other.last
+	}
+}
+
+// Move names a cell of one table, and the cell of another to which it is added.
+type Move struct{ From, To int32 }
+
+// AddCells adds cells of a table that keeps at least as much, with each move's To counted from
+// base. It ignores moves from past that table's end.
+func (t *Table) AddCells(base int, from *Table, moves []Move) {
+	totals, theirs := t.totals[base:], from.totals
+	for _, m := range moves {
+		if uint(m.From) < uint(len(theirs)) {
+			sum := &totals[m.To]
+			sum.count, sum.sum = sum.count+theirs[m.From].count, sum.sum+theirs[m.From].sum
+		}
+	}
+	if len(t.extremes) > 0 {
+		own, theirs := t.extremes[base:], from.extremes
+		for _, m := range moves {
+			if uint(m.From) < uint(len(theirs)) {
+				e := &own[m.To]
+				e.least, e.most = min(e.least, theirs[m.From].least), max(e.most, theirs[m.From].most)
+			}
+		}
+	}
+	if len(t.moments) > 0 {
+		own, theirs := t.moments[base:], from.moments
+		for _, m := range moves {
+			if uint(m.From) < uint(len(theirs)) {
+				own[m.To].merge(&theirs[m.From])
+			}
+		}
+	}
+	if len(t.ends) > 0 {
+		own, theirs := t.ends[base:], from.ends
+		for _, m := range moves {
+			if uint(m.From) < uint(len(theirs)) {
+				own[m.To].merge(&theirs[m.From])
+			}
+		}
+	}
+}
+
+// AddRun adds the cells from first up to end of a table that keeps at least as much, in order, to
+// those from base on.
+func (t *Table) AddRun(base int, from *Table, first, end int) {
+	for i, theirs := range from.totals[first:end] {
+		sum := &t.totals[base+i]
+		sum.count, sum.sum = sum.count+theirs.count, sum.sum+theirs.sum
+	}
+	for i := 0; i < end-first && len(t.extremes) > 0; i++ {
+		e, theirs := &t.extremes[base+i], from.extremes[first+i]
+		e.least, e.most = min(e.least, theirs.least), max(e.most, theirs.most)
+	}
+	for i := 0; i < end-first && len(t.moments) > 0; i++ {
+		t.moments[base+i].merge(&from.moments[first+i])
+	}
+	for i := 0; i < end-first && len(t.ends) > 0; i++ {
+		t.ends[base+i].merge(&from.ends[first+i])
+	}
+}
+
+// Prefetch starts to load what a table with the given need takes of the cells from first up to end.
+func (t *Table) Prefetch(first, end int, need scan.Need) {
+	end = min(end, len(t.totals))
+	if first >= end {
+		return
+	}
+	prefetch.Slice(t.totals[first:end])
+	if need&scan.NeedExtremes != 0 {
+		prefetch.Slice(t.extremes[first:end])
+	}
+	if need&scan.NeedSpread != 0 {
+		prefetch.Slice(t.moments[first:end])
+	}
+}
+
+// Summaries sets out[i] to cell i.
+func (t *Table) Summaries(out []scan.Summary) {
+	out = out[:len(t.totals)]
+	for i, sum := range t.totals {
+		out[i] = scan.Summary{Count: sum.count, Sum: sum.sum}
+	}
+	for i, e := range t.extremes {
+		out[i].Min, out[i].Max = unrank(e.least), unrank(e.most)
+	}
+	for i, m := range t.moments {
+		out[i].Spread = max(0, m.squares-m.distances*(m.distances/max(m.count, 1)))
+		// Whoever merges spreads takes the means from the sums, and this one has more digits.
+		if sum := math.FMA(m.origin, m.count, m.distances); sum-sum == 0 {
+			out[i].Sum = sum
+		}
+	}
+	for i, e := range t.ends {
+		out[i].FirstTime, out[i].LastTime, out[i].First, out[i].Last = e.firstTime, e.lastTime, e.first, e.last
+	}
+}

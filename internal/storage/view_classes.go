@@ -1,0 +1,53 @@
+package storage
+
+import (
+	"time"
+
+	"shoal/internal/catalog"
+	"shoal/internal/scan"
+	"shoal/internal/storage/series"
+)
+
+var _ scan.ClassBatch = (*batch)(nil)
+
+func (b *batch) Extent(table catalog.TableID, sensor int) scan.Window {
+	return b.layout.table(table).columns[sensor].Snapshot().Extent()
+}
+
+func (b *batch) SummarizeClasses(table catalog.TableID, sensor int, classes scan.Classes, window scan.Window, buckets scan.Buckets, need scan.Need, out []scan.Summary) error {
+	reader, err := b.read(table, sensor, &window)
+	if err != nil {
+		return err
+	}
+	return reader.SummarizeClasses(b.slotsOf(classes.Devices), classes.Of, classes.Count, window, buckets, need, out)
+}
+
+// slotsOf returns a list that is valid until the view's next read.
+func (b *batch) slotsOf(devices []int32) []series.Slot {
+	wanted, all := b.view.wanted[:0], b.layout.slots[b.first:b.end]
+	for _, device := range devices {
+		wanted = append(wanted, all[device])
+	}
+	b.view.wanted = wanted
+	return wanted
+}
+
+// Slots implements series.History.
+func (c *blockCursor) Slots() int { return len(c.layout.slots) }
+
+// IndexBytes returns the size of the indexes by time.
+func (s *Store) IndexBytes() int64 { return s.caches.Indexes.Bytes() }
+
+// sweepIndexes lets the indexes go as they cool, until the store closes.
+func (s *Store) sweepIndexes() {
+	ticker := time.NewTicker(series.SweepInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.closing:
+			return
+		case <-ticker.C:
+			s.caches.Indexes.Sweep()
+		}
+	}
+}
