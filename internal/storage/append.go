@@ -119,11 +119,7 @@ func (a *appender) find() (*series.Column, series.Slot) {
 func (a *appender) openColumn(number int) bool {
 	g, sensor := a.group, a.runs.Sensors[number]
 	open := openColumn{table: sensor.Table}
-	if t := g.current().table(sensor.Table); t != nil {
-		if i, found := search(t.sensors, sensor.Name); found {
-			open.Column, open.sensor = t.columns[i], t.sensors[i]
-		}
-	}
+	open.Column, open.sensor = g.findColumn(sensor.Table, sensor.Name)
 	if open.Column == nil {
 		if a.sparse() {
 			return false

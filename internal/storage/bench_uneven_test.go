@@ -3,6 +3,8 @@ package storage
 import (
 	"fmt"
 	"math"
+	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -111,4 +113,41 @@ func BenchmarkForgetSensors(b *testing.B) {
 		p.publish()
 	}
 	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*len(p.SmallSpans())), "µs/command")
+}
+
+// BenchmarkGateways applies each second's readings as tidy gateways divide a fleet, and as those do
+// whose devices lie all over a plant.
+func BenchmarkGateways(b *testing.B) {
+	const plantDevices = 8 * lineDevices
+	for _, name := range []string{"tidy", "scattered"} {
+		b.Run(name, func(b *testing.B) {
+			p := newPlant(b, *benchLines*lineDevices)
+			p.run(5*time.Minute, time.Minute)
+			for devices := range slices.Chunk(p.devices, plantDevices) {
+				if name == "scattered" {
+					p.random.Shuffle(len(devices), reflect.Swapper(devices))
+				}
+				for served := range slices.Chunk(devices, gatewayDevices) {
+					slices.Sort(served)
+				}
+			}
+			p.applying, p.readings = 0, 0
+			for b.Loop() {
+				p.run(time.Second, time.Second)
+			}
+			b.ReportMetric(float64(p.applying)/float64(p.readings), "ns/reading")
+		})
+	}
+}
+
+// BenchmarkNewSensors gives one device a hundred new sensors in each command.
+func BenchmarkNewSensors(b *testing.B) {
+	p, readings := newPlant(b, 1), make([]cluster.Reading, 100)
+	for b.Loop() {
+		for i := range readings {
+			readings[i] = cluster.Reading{Table: readingsTable, Device: p.devices[0], Sensor: fmt.Sprint(p.random.Uint64()), Time: epoch}
+		}
+		p.Apply(1, command.EncodeReadings(nil, readings))
+	}
+	b.ReportMetric(float64(p.Size().Sensors), "sensors")
 }

@@ -72,12 +72,12 @@ func (e *imageEncoder) appendRecords(chunk []byte, limit int) (_ []byte, more bo
 		switch g := &e.image.groups[e.group]; {
 		case !e.started:
 			chunk, e.started = appendGroup(append(chunk, recordGroup), g), true
-		case e.table == len(g.layout.tables):
+		case e.table == len(g.layout.tables()):
 			e.group, e.table, e.started = e.group+1, 0, false
-		case e.sensor == len(g.layout.tables[e.table].sensors):
+		case e.sensor == len(g.layout.tables()[e.table].sensors):
 			e.table, e.sensor = e.table+1, 0
 		default:
-			t := &g.layout.tables[e.table]
+			t := &g.layout.tables()[e.table]
 			chunk = wire.AppendBytes(wire.AppendUint(append(chunk, recordColumn), t.id), t.sensors[e.sensor])
 			chunk = e.image.columns[e.column].Append(chunk, e.image.oldest)
 			e.sensor, e.column = e.sensor+1, e.column+1

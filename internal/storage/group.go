@@ -80,6 +80,8 @@ type group struct {
 
 	// draft is the next layout, while a command changes it.
 	draft *layout
+	// addedAt holds the positions of some of the layout's added columns, from the first on.
+	addedAt map[sensorKey]int
 	// occupied says that every device is known to hold something.
 	occupied bool
 	// dictionaries holds the newest of each text sensor that has been written.
@@ -89,16 +91,9 @@ type group struct {
 // layout lists a group's devices and columns. It is immutable once published.
 type layout struct {
 	// names are in order, and slots gives each device's slot in the columns.
-	names  []string
-	slots  []series.Slot
-	tables []seriesTable
-}
-
-// seriesTable holds a table's columns, in the order of their sensors.
-type seriesTable struct {
-	id      catalog.TableID
-	sensors []string
-	columns []*series.Column
+	names []string
+	slots []series.Slot
+	columnSet
 }
 
 func newGroup(l *line, s shelf) *group { return &group{line: l, shelf: s, draft: &layout{}} }
@@ -110,11 +105,8 @@ func (g *group) current() *layout { return cmp.Or(g.draft, g.layout.Load()) }
 func (g *group) edit() *layout {
 	if g.draft == nil {
 		old := g.layout.Load()
-		g.draft = &layout{slices.Clone(old.names), slices.Clone(old.slots), slices.Clone(old.tables)}
-		for i := range g.draft.tables {
-			t := &g.draft.tables[i]
-			t.sensors, t.columns = slices.Clone(t.sensors), slices.Clone(t.columns)
-		}
+		g.draft = &layout{names: slices.Clone(old.names), slots: slices.Clone(old.slots)}
+		g.draft.sorted, g.draft.added = old.sorted, old.added
 	}
 	return g.draft
 }
@@ -122,6 +114,9 @@ func (g *group) edit() *layout {
 func (g *group) publish() {
 	if g.draft == nil {
 		return
+	}
+	if g.draft.worthSorting() {
+		g.setTables(g.draft.tables())
 	}
 	// One string behind all the names keeps them in a few cache lines.
 	packed := strings.Join(g.draft.names, "")
@@ -138,18 +133,6 @@ func (g *group) addDevice(position int, name string) {
 	l.names = slices.Insert(l.names, position, name)
 }
 
-func (g *group) addColumn(table catalog.TableID, sensor string, column *series.Column) {
-	l := g.edit()
-	if l.table(table) == nil {
-		l.tables = append(l.tables, seriesTable{id: table})
-	}
-	t := l.table(table)
-	i, _ := slices.BinarySearch(t.sensors, sensor)
-	t.sensors, t.columns = slices.Insert(t.sensors, i, sensor), slices.Insert(t.columns, i, column)
-	g.sensors.Add(int64(column.Sensors()))
-	g.bytes.Add(int64(column.Bytes()))
-}
-
 func (g *group) dropTable(table catalog.TableID) {
 	g.occupied, g.dictionaries = false, nil
 	t := g.current().table(table)
@@ -160,8 +143,7 @@ func (g *group) dropTable(table catalog.TableID) {
 		g.sensors.Add(-int64(column.Sensors()))
 		g.bytes.Add(-int64(column.Bytes()))
 	}
-	l := g.edit()
-	l.tables = slices.DeleteFunc(l.tables, func(t seriesTable) bool { return t.id == table })
+	g.setTables(slices.DeleteFunc(slices.Clone(g.current().tables()), func(t seriesTable) bool { return t.id == table }))
 	g.publish()
 }
 
@@ -169,17 +151,14 @@ func (g *group) dropTable(table catalog.TableID) {
 // scans cost devices times columns, so such a group is better split.
 func (g *group) sparse() bool {
 	const cellsPerSensor, slack = 8, 4096
-	l, columns := g.current(), 0
-	for i := range l.tables {
-		columns += len(l.tables[i].columns)
-	}
-	return len(l.names) > 1 && int64(columns*len(l.names)) > cellsPerSensor*g.sensors.Load()+slack
+	l := g.current()
+	return len(l.names) > 1 && int64(l.columnCount()*len(l.names)) > cellsPerSensor*g.sensors.Load()+slack
 }
 
 func (g *group) full() bool { return len(g.current().names) == scan.MaxBatchDevices }
 
 func (g *group) anyColumn(test func(catalog.TableID, *series.Column) bool) bool {
-	return slices.ContainsFunc(g.current().tables, func(t seriesTable) bool {
+	return slices.ContainsFunc(g.current().tables(), func(t seriesTable) bool {
 		return slices.ContainsFunc(t.columns, func(c *series.Column) bool { return test(t.id, c) })
 	})
 }
@@ -197,7 +176,7 @@ func (g *group) part(names []string, x expiry, w *series.Writer) *group {
 		positions[i] = position
 		part.addDevice(i, name)
 	}
-	for _, t := range l.tables {
+	for _, t := range l.tables() {
 		for i, position := range positions {
 			selection[i] = series.Selected{Slot: l.slots[position], Since: x.of(t.id, position)}
 		}
@@ -209,16 +188,6 @@ func (g *group) part(names []string, x expiry, w *series.Writer) *group {
 	}
 	part.publish()
 	return part
-}
-
-// table returns a series table's columns, or nil.
-func (l *layout) table(id catalog.TableID) *seriesTable {
-	for i := range l.tables {
-		if l.tables[i].id == id {
-			return &l.tables[i]
-		}
-	}
-	return nil
 }
 
 func (l *layout) nameOf(slot series.Slot) string { return l.names[slices.Index(l.slots, slot)] }

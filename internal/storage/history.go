@@ -229,7 +229,7 @@ func (h *history) prepare(g gap) error {
 	var w series.Writer
 	archive := archiver{store: r.store}
 	for _, e := range r.published.Load().groups {
-		for _, t := range e.layout.Load().tables {
+		for _, t := range e.layout.Load().tables() {
 			for i, column := range t.columns {
 				// The layout is loaded after the snapshot, so that it names all of its slots.
 				snapshot := column.Snapshot()

@@ -28,9 +28,9 @@ func missedSince(arriving, held index) int64 {
 			}
 			known = append(known, device)
 		}
-		for i := range l.tables {
-			for sensor := range l.tables[i].sensors {
-				since = min(since, l.tables[i].missedSince(sensor, l.slots, known))
+		for _, t := range l.tables() {
+			for sensor := range t.sensors {
+				since = min(since, t.missedSince(sensor, l.slots, known))
 			}
 		}
 	}

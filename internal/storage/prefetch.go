@@ -17,8 +17,8 @@ func (g *group) prefetchForAppend() {
 	l := g.current()
 	prefetch.Slice(l.names)
 	prefetch.Slice(l.slots)
-	if len(l.tables) > 0 && len(l.tables[0].columns) <= lookAhead {
-		series.PrefetchForAppend(l.tables[0].columns)
+	if len(l.sorted) > 0 && len(l.sorted[0].columns) <= lookAhead {
+		series.PrefetchForAppend(l.sorted[0].columns)
 	}
 	for i := 0; i < len(l.names); i += 8 {
 		prefetch.Text(l.names[i])

@@ -48,7 +48,7 @@ func (r *Range) image(state []byte) *image {
 	for i, e := range r.groups {
 		l := e.current()
 		m.groups[i] = groupImage{e, l}
-		for _, t := range l.tables {
+		for _, t := range l.tables() {
 			for _, column := range t.columns {
 				m.columns = append(m.columns, column.Snapshot())
 			}

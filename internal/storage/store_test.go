@@ -6,6 +6,8 @@ import (
 	"io"
 	"log/slog"
 	"math"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,11 +18,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"shoal/internal/catalog"
 	"shoal/internal/cluster"
 	"shoal/internal/keys"
 	"shoal/internal/machine"
 	"shoal/internal/scan"
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/series"
 	"shoal/internal/topology"
 )
 
@@ -154,7 +158,7 @@ func TestMemoryDoesNotGrowWithHistory(t *testing.T) {
 	appendReadings(r, 1, steady(deviceA, epoch, 200_000))
 	check(t, save(r))
 	r.Forget(1)
-	if bytes := r.groups[0].layout.Load().tables[0].columns[0].Bytes(); bytes > 1500 {
+	if bytes := r.groups[0].layout.Load().tables()[0].columns[0].Bytes(); bytes > 1500 {
 		t.Fatalf("one sensor keeps %d bytes", bytes)
 	}
 	if size := r.Size(); size.Sensors != 1 || size.Bytes-r.pebbleBytes.Load() > 1500 {
@@ -449,4 +453,33 @@ func TestLongRetentionDropsWholePartitionsAndRewritesNone(t *testing.T) {
 		t.Fatalf("%d of %d blocks are left, from %d on", keysOnDisk(s, kindBlock), before, expired)
 	}
 	expectCount(t, r, 1, epoch+2*day, count/2)
+}
+
+func TestSensorsThatJoinManyOthersAreFoundInOrder(t *testing.T) {
+	g, random := newGroup(&line{}, 1), rand.New(rand.NewPCG(1, 2))
+	want := map[catalog.TableID][]string{}
+	for i := range 5000 {
+		table, name := catalog.TableID(1+i%3), fmt.Sprint(random.IntN(4000))
+		column, _ := g.findColumn(table, []byte(name))
+		if known := slices.Contains(want[table], name); known != (column != nil) {
+			t.Fatalf("sensor %q of table %d: known is %v, and its column is %v", name, table, known, column)
+		}
+		if column != nil {
+			continue
+		}
+		before := g.layout.Load()
+		column, want[table] = series.NewColumn(0), append(want[table], name)
+		g.addColumn(table, name, column)
+		if g.publish(); i%97 != 96 {
+			continue
+		}
+		after := g.layout.Load().table(table)
+		position, _ := slices.BinarySearch(after.sensors, name)
+		if !slices.Equal(after.sensors, slices.Sorted(slices.Values(want[table]))) || after.columns[position] != column {
+			t.Fatalf("after %d sensors, table %d lists the wrong ones", i, table)
+		}
+		if slices.Contains(before.table(table).sensors, name) {
+			t.Fatalf("sensor %q shows in a layout from before it came", name)
+		}
+	}
 }

@@ -1,7 +1,6 @@
 package readings
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sort"
@@ -24,12 +23,14 @@ const (
 	readingBytes  = 24
 	// commandBytes is the size from which a command takes no more devices. It keeps
 	// applying one to about a millisecond.
-	commandBytes = 256 << 10
+	commandBytes = 96 << 10
+	// largeReadings is the size from which a request waits for a leader that is only slow.
+	largeReadings = 10_000
 )
 
 // WriteReadings saves readings, as cluster.Writer describes.
 func (w *Writer) WriteReadings(ctx context.Context, readings []cluster.Reading) ([]cluster.Rejection, error) {
-	stream := readingStream{writer: w, large: len(readings)*readingBytes > commandBytes}
+	stream := readingStream{writer: w, large: len(readings) > largeReadings}
 	ctx = deadline.WithArrival(ctx, w.scheduler, stream.large)
 	rejections, err := stream.Write(ctx, readings)
 	if err != nil {
@@ -146,34 +147,6 @@ func setAside(readings []cluster.Reading, snapshot cluster.Snapshot) (timely []c
 	return readings[:count], rejected
 }
 
-// sortForAppend sorts by compareForAppend. Most requests name their devices in order, and then
-// only each device's own readings are compared.
-func sortForAppend(readings []cluster.Reading) {
-	for start, end := 0, 1; end <= len(readings); end++ {
-		if end < len(readings) && readings[end].Device == readings[start].Device {
-			continue
-		}
-		if end < len(readings) && readings[end].Device < readings[start].Device {
-			slices.SortFunc(readings, compareForAppend)
-			return
-		}
-		slices.SortFunc(readings[start:end], compareForAppend)
-		start = end
-	}
-}
-
-// compareForAppend orders readings by sensor and time. Of two with the same time
-// the one on the earlier line comes first, and so is the one that is saved.
-func compareForAppend(a, b cluster.Reading) int {
-	if a.Device != b.Device {
-		return cmp.Compare(a.Device, b.Device)
-	}
-	if a.Table != b.Table || a.Sensor != b.Sensor {
-		return cmp.Or(cmp.Compare(a.Table, b.Table), cmp.Compare(a.Sensor, b.Sensor))
-	}
-	return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Line, b.Line))
-}
-
 func spanOf(sorted []cluster.Reading) keys.Span {
 	return keys.Span{Start: sorted[0].Device, End: sorted[len(sorted)-1].Device.Next()}
 }
@@ -193,9 +166,22 @@ func measureChunk(sorted []cluster.Reading) (length, size int) {
 	return length, size
 }
 
+// fitsOneChunk reports whether the readings would make one chunk even if they were of one device.
+func fitsOneChunk(readings []cluster.Reading) bool {
+	size := 0
+	for i := range readings {
+		text, _ := readings[i].Text()
+		size += readingBytes + len(readings[i].Device) + len(readings[i].Sensor) + len(text)
+	}
+	return len(readings) <= chunkReadings && size < chunkBytes
+}
+
 // firstChunks returns the first chunk of each device, and the rest. A device has
 // one chunk in flight at a time, so that no retry can reorder its readings.
 func firstChunks(sorted []cluster.Reading) (first, rest []cluster.Reading) {
+	if fitsOneChunk(sorted) {
+		return sorted, nil
+	}
 	for start := 0; start < len(sorted); {
 		length, _ := measureChunk(sorted[start:])
 		cut, end := start+length, start+length

@@ -6,6 +6,7 @@ import (
 
 	"shoal/internal/catalog"
 	"shoal/internal/cluster"
+	"shoal/internal/keys"
 	"shoal/internal/storage/block"
 	"shoal/internal/wire"
 )
@@ -25,7 +26,8 @@ type sensorNumbers struct {
 
 func (s *sensorNumbers) number(sensor sensorName) (number int, isNew bool) {
 	for i := range min(s.count, len(s.first)) {
-		if s.first[i] == sensor {
+		// Names that differ nearly always do so in their length or their last byte.
+		if known := &s.first[i]; len(known.name) == len(sensor.name) && lastByte(known.name) == lastByte(sensor.name) && *known == sensor {
 			return i, false
 		}
 	}
@@ -42,6 +44,13 @@ func (s *sensorNumbers) number(sensor sensorName) (number int, isNew bool) {
 	}
 	s.count++
 	return s.count - 1, true
+}
+
+func lastByte(name string) byte {
+	if name == "" {
+		return 0
+	}
+	return name[len(name)-1]
 }
 
 // EncodeReadings appends an Append command to dst. The readings must not be empty,
@@ -62,10 +71,7 @@ func EncodeReadings(dst []byte, readings []cluster.Reading) []byte {
 		for count < len(readings) && sameSensor(head, &readings[count]) {
 			count++
 		}
-		shared := 0
-		for shared < min(len(device), len(head.Device)) && device[shared] == head.Device[shared] {
-			shared++
-		}
+		shared := sharedPrefix(device, head.Device)
 		device = head.Device
 		dst = wire.AppendBytes(wire.AppendUint(dst, shared), device[shared:])
 		number, isNew := sensors.number(sensorName{head.Table, head.Sensor})
@@ -88,6 +94,18 @@ func EncodeReadings(dst []byte, readings []cluster.Reading) []byte {
 		readings = readings[count:]
 	}
 	return dst
+}
+
+func sharedPrefix(a, b keys.Key) (n int) {
+	const word = 8
+	limit := min(len(a), len(b))
+	for n+word <= limit && a[n:n+word] == b[n:n+word] {
+		n += word
+	}
+	for n < limit && a[n] == b[n] {
+		n++
+	}
+	return n
 }
 
 const millisecond = 1000
@@ -179,12 +197,19 @@ func (r *Runs) Next() bool {
 		r.fail()
 		return false
 	}
-	r.Device, r.Sensor = r.Device[:shared], int(sensor)
-	r.Device = append(r.Device, suffix...)
-	r.Times, r.Values = r.Times[:0], r.Values[:0]
+	// Each statement that changes only a slice's length needs no write barrier.
+	r.Sensor = int(sensor)
+	r.Device = r.Device[:shared]
+	for _, c := range suffix {
+		r.Device = append(r.Device, c)
+	}
+	r.Times = r.Times[:0]
+	r.Values = r.Values[:0]
 	for ; count > 0 && r.next <= len(r.encoded); count-- {
 		r.ticks += r.int()
-		r.Times, r.Values = append(r.Times, r.ticks*r.unit), append(r.Values, r.value())
+		value := r.value()
+		r.Times = append(r.Times, r.ticks*r.unit)
+		r.Values = append(r.Values, value)
 	}
 	return r.next <= len(r.encoded)
 }
@@ -207,10 +232,11 @@ func (r *Runs) int() int64 {
 // int, uint and bytes read what package wire appends. Every reading passes through them on
 // every replica, and moving an index costs under half of moving a wire.Reader.
 func (r *Runs) uint() (v uint64) {
-	for shift := uint(0); r.next < len(r.encoded); shift += 7 {
-		b := r.encoded[r.next]
-		r.next++
+	encoded := r.encoded
+	for next, shift := r.next, uint(0); next < len(encoded); next, shift = next+1, shift+7 {
+		b := encoded[next]
 		if v |= uint64(b&0x7f) << (shift & 63); b < 0x80 {
+			r.next = next + 1
 			return v
 		}
 	}

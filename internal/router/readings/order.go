@@ -1,0 +1,95 @@
+package readings
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"sync"
+
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+)
+
+// deviceRun is some neighbouring readings of one device.
+type deviceRun struct {
+	device     keys.Key
+	start, end int32
+}
+
+// sortScratch is the memory of one sort by device.
+type sortScratch struct {
+	runs     []deviceRun
+	readings []cluster.Reading
+}
+
+var sortScratches = sync.Pool{New: func() any { return new(sortScratch) }}
+
+// sortForAppend sorts by compareForAppend. A request mostly names a device's readings together and
+// in order, so it moves whole runs, and then compares each reading only with its neighbour.
+func sortForAppend(readings []cluster.Reading) {
+	if !sortWithinDevices(readings) {
+		sortByDevice(readings)
+		sortWithinDevices(readings)
+	}
+}
+
+// sortWithinDevices gives up, and reports false, if the devices are not in order.
+func sortWithinDevices(readings []cluster.Reading) bool {
+	for start, end, sorted := 0, 1, true; end <= len(readings); end++ {
+		order := -1
+		if end < len(readings) {
+			order = strings.Compare(string(readings[start].Device), string(readings[end].Device))
+		}
+		switch {
+		case order > 0:
+			return false
+		case order == 0:
+			sorted = sorted && compareInDevice(&readings[end-1], &readings[end]) <= 0
+			continue
+		case !sorted:
+			slices.SortFunc(readings[start:end], func(a, b cluster.Reading) int { return compareInDevice(&a, &b) })
+		}
+		start, sorted = end, true
+	}
+	return true
+}
+
+func sortByDevice(readings []cluster.Reading) {
+	s := sortScratches.Get().(*sortScratch)
+	for i := range readings {
+		if i == 0 || readings[i].Device != readings[i-1].Device {
+			s.runs = append(s.runs, deviceRun{device: readings[i].Device, start: int32(i)})
+		}
+		s.runs[len(s.runs)-1].end = int32(i + 1)
+	}
+	slices.SortFunc(s.runs, func(a, b deviceRun) int {
+		return cmp.Or(strings.Compare(string(a.device), string(b.device)), int(a.start-b.start))
+	})
+	s.readings = append(s.readings, readings...)
+	for _, run := range s.runs {
+		readings = readings[copy(readings, s.readings[run.start:run.end]):]
+	}
+	clear(s.runs)
+	clear(s.readings)
+	s.runs, s.readings = s.runs[:0], s.readings[:0]
+	sortScratches.Put(s)
+}
+
+// compareForAppend orders readings by sensor and time. Of two with the same time
+// the one on the earlier line comes first, and so is the one that is saved.
+func compareForAppend(a, b cluster.Reading) int {
+	if a.Device != b.Device {
+		return cmp.Compare(a.Device, b.Device)
+	}
+	return compareInDevice(&a, &b)
+}
+
+func compareInDevice(a, b *cluster.Reading) int {
+	if a.Table != b.Table {
+		return cmp.Compare(a.Table, b.Table)
+	}
+	if order := strings.Compare(a.Sensor, b.Sensor); order != 0 {
+		return order
+	}
+	return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Line, b.Line))
+}
