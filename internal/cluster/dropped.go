@@ -8,7 +8,7 @@ import (
 // CheckTable fails with sqlstate.Conflict if c has dropped a table. Ranges know nothing of
 // the catalog, so every write is checked against one that was read after the write arrived.
 func CheckTable(c *catalog.Catalog, id catalog.TableID) error {
-	if id >= c.NextTableID || c.TableByID(id) != nil {
+	if !c.Issued(id) || c.TableByID(id) != nil {
 		return nil
 	}
 	err := sqlstate.Errorf(sqlstate.Conflict, "a table was dropped or truncated while it was being written")

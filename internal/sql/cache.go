@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"shoal/internal/catalog"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/plan"
@@ -19,13 +20,11 @@ const (
 	maxVariants = 32
 )
 
-// planCache holds the statements that were planned against the newest catalog that
-// it has seen. When it is full, it drops shapes at random.
+// planCache holds the newest plan of each statement. When it is full, it drops shapes at random.
 type planCache struct {
-	mu      sync.RWMutex
-	version uint64
-	shapes  map[string]shapePlans
-	weight  int
+	mu     sync.RWMutex
+	shapes map[string]shapePlans
+	weight int
 }
 
 // shapePlans is what the cache knows of one shape.
@@ -36,22 +35,19 @@ type shapePlans struct {
 	varied []int
 }
 
-func (c *planCache) find(version uint64, source *parse.Statement, declared []types.Type) *statement {
+func (c *planCache) find(current *catalog.Catalog, source *parse.Statement, declared []types.Type) *statement {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	if version != c.version {
-		return nil
-	}
-	return c.shapes[string(source.Shape)].find(source, declared)
-}
-
-func (p shapePlans) find(source *parse.Statement, declared []types.Type) *statement {
-	for _, s := range p.variants {
-		if s.literals.Fit(source.Literals) && slices.Equal(s.declared, declared) {
+	for _, s := range c.shapes[string(source.Shape)].variants {
+		if s.matches(source, declared) && s.fits(current) {
 			return s
 		}
 	}
 	return nil
+}
+
+func (s *statement) matches(source *parse.Statement, declared []types.Type) bool {
+	return s.literals.Fit(source.Literals) && slices.Equal(s.declared, declared)
 }
 
 // knows reports whether some statement of the given shape has been parsed.
@@ -74,10 +70,15 @@ func (c *planCache) add(source *parse.Statement, s *statement) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if s.version > c.version || c.shapes == nil {
-		c.version, c.shapes, c.weight = s.version, map[string]shapePlans{}, 0
+	if c.shapes == nil {
+		c.shapes = map[string]shapePlans{}
 	}
-	if s.version < c.version || c.shapes[string(source.Shape)].find(source, s.declared) != nil {
+	kept := c.shapes[string(source.Shape)].variants
+	if i := slices.IndexFunc(kept, func(other *statement) bool { return other.matches(source, s.declared) }); i >= 0 {
+		if kept[i].version < s.version {
+			c.weight += s.weight - kept[i].weight
+			kept[i] = s
+		}
 		return
 	}
 	for shape, plans := range c.shapes {

@@ -5,7 +5,10 @@ import (
 	"strings"
 	"testing"
 
+	"shoal/internal/sql/define"
 	"shoal/internal/sql/parse"
+	"shoal/internal/sql/plan"
+	"shoal/internal/types"
 )
 
 // countPlans returns how many plans a run of statements needs.
@@ -53,5 +56,54 @@ func TestCacheIsBounded(t *testing.T) {
 	}
 	if weight != e.cache.weight || weight > maxCacheWeight || weight < maxCacheWeight/2 {
 		t.Errorf("the cache holds %d, and counts %d", weight, e.cache.weight)
+	}
+}
+
+func TestPlansOutlastChangesToOtherRelations(t *testing.T) {
+	e := &Engine{}
+	c, err := NewCatalog()
+	if err != nil {
+		t.Fatal(err)
+	}
+	planOf := func(text string) *statement {
+		var source parse.Statement
+		source.Scan(text, 0)
+		s, err := e.statement(c, &source, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return s
+	}
+	change := func(text string) {
+		tree, err := parse.One(text)
+		if c = c.Clone(); err == nil {
+			c.Version++
+			none := func(plan.Node) (types.Value, error) { return types.Null(), nil }
+			_, err = (&define.Statement{Source: &parse.Statement{Text: text}, Tree: tree, Evaluate: none}).Apply(c)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	change("CREATE VIEW inner_view AS SELECT model FROM equipment")
+	change("CREATE VIEW outer_view AS TABLE inner_view")
+	texts := [...]string{"TABLE outer_view", "DELETE FROM work_orders"}
+	for _, step := range []struct {
+		text string
+		kept [len(texts)]bool
+	}{
+		{"CREATE TABLE other (k int)", [...]bool{true, true}},
+		{"CREATE USER guest PASSWORD 'x'", [...]bool{true, true}},
+		{"CREATE OR REPLACE VIEW inner_view AS SELECT vendor AS model FROM equipment", [...]bool{false, true}},
+		{"ALTER TABLE equipment ADD note text", [...]bool{false, true}},
+		{"ALTER TABLE work_orders ADD note text", [...]bool{true, false}},
+	} {
+		before := plan.Map(texts[:], planOf)
+		change(step.text)
+		for i, text := range texts {
+			if after := planOf(text); (after == before[i]) != step.kept[i] || planOf(text) != after {
+				t.Errorf("after %s, keeping the plan of %s should be %v", step.text, text, step.kept[i])
+			}
+		}
 	}
 }

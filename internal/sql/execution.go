@@ -36,6 +36,8 @@ type execution struct {
 	longInsert *parse.Rows
 	sink       Sink
 	started    time.Time
+	// inherited is the part of its deadline that went to preparing the statement.
+	inherited time.Duration
 	// last is set if an implicit transaction ends with this statement.
 	last bool
 
@@ -67,7 +69,18 @@ func (s *Session) newExecution(ctx context.Context, source *parse.Statement, sin
 }
 
 // Age implements cluster.Arrival.
-func (x *execution) Age() time.Duration { return time.Since(x.started) }
+func (x *execution) Age() time.Duration { return x.inherited + time.Since(x.started) }
+
+// continueFrom gives one deadline to the preparing of a statement and to a run that follows at
+// once. Drivers send them as one call, though some wait for a reply in between.
+func (x *execution) continueFrom(p *Prepared) {
+	const atOnce = 250 * time.Millisecond
+	if p.waited > 0 && x.started.Sub(p.describedAt) < atOnce {
+		x.inherited = p.waited
+		cluster.TimesheetOf(x.ctx).Waited.Add(int64(p.waited))
+	}
+	p.waited = 0
+}
 
 func (x *execution) config() *Config { return &x.session.engine.config }
 
@@ -80,6 +93,7 @@ func (x *execution) describe(p *Prepared) (err error) {
 		return err
 	}
 	p.Parameters, p.Columns, p.described = p.statement.parameters, x.columns(p.statement), true
+	p.waited, p.describedAt = time.Duration(cluster.TimesheetOf(x.ctx).Waited.Load()), time.Now()
 	return nil
 }
 
@@ -185,8 +199,7 @@ func (x *execution) takeOwnTime(s *statement) bool {
 }
 
 func (x *execution) replan(p *Prepared) error {
-	old, version := p.statement, x.catalog.Version
-	if old != nil && old.version == version && version != privateVersion {
+	if p.statement != nil && p.statement.fits(x.catalog) {
 		return nil
 	}
 	declared := p.declared

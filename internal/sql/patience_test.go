@@ -2,7 +2,9 @@ package sql_test
 
 import (
 	"context"
+	"slices"
 	"testing"
+	"time"
 
 	"shoal/internal/cluster"
 	"shoal/internal/sql"
@@ -46,5 +48,34 @@ func TestAStatementsStepsShareOnePatience(t *testing.T) {
 	}
 	if len(node.steps) != 1 {
 		t.Errorf("there were %d patiences", len(node.steps))
+	}
+}
+
+// heldUp is a node whose clock keeps each request waiting for a minute. It notes their ages.
+type heldUp struct {
+	*sqltest.Cluster
+	ages *[]time.Duration
+}
+
+func (c heldUp) Snapshot(ctx context.Context) (cluster.Snapshot, error) {
+	request := cluster.TimesheetOf(ctx)
+	*c.ages = append(*c.ages, request.Age().Truncate(time.Minute))
+	request.Waited.Add(int64(time.Minute))
+	return c.Cluster.Snapshot(ctx)
+}
+
+func TestPreparingAndTheFirstRunShareOneDeadline(t *testing.T) {
+	c := sqltest.New(t)
+	node := heldUp{c, new([]time.Duration)}
+	c.Engine = sql.NewEngine(sql.Config{Reader: node, Writer: node, Schema: node, Admin: node})
+	s := c.Session(t)
+	p := prepare(t, s, "TABLE equipment")
+	for range 2 {
+		if err := s.ExecuteAndSync(t.Context(), p, nil, &sqltest.Sink{}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if !slices.Equal(*node.ages, []time.Duration{0, time.Minute, 0}) {
+		t.Errorf("the requests had the ages %v", *node.ages)
 	}
 }

@@ -82,6 +82,9 @@ type Prepared struct {
 	// is told the columns.
 	described bool
 	weight    int
+	// waited is how long the cluster held up the preparing, which ended at describedAt.
+	waited      time.Duration
+	describedAt time.Time
 }
 
 // Run runs the statements of a simple-protocol query, up to the first that fails.
@@ -233,6 +236,7 @@ func (s *Session) execute(ctx context.Context, p *Prepared, args []types.Value, 
 	defer s.end(task)
 	x := s.newExecution(task, p.source, sink)
 	x.last = last
+	x.continueFrom(p)
 	return s.failed(x.execute(p, args))
 }
 

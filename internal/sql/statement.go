@@ -19,10 +19,12 @@ import (
 // statement is what is known of a text before it runs. It is immutable once built.
 type statement struct {
 	// The statement is right for texts of its shape whose literals fit, with these
-	// declared parameter types, under this version of the catalog.
-	literals bind.Literals
-	declared []types.Type
-	version  uint64
+	// declared parameter types, under this version of the catalog. If it has dependencies, it
+	// is also right under any other that agrees on those.
+	literals     bind.Literals
+	declared     []types.Type
+	version      uint64
+	dependencies *dependencies
 
 	parameters []types.Type
 	// columns is nil if there is no result.
@@ -49,7 +51,7 @@ type statement struct {
 
 // statement returns the plan of a text.
 func (e *Engine) statement(c *catalog.Catalog, source *parse.Statement, declared []types.Type) (*statement, error) {
-	if s := e.cache.find(c.Version, source, declared); s != nil {
+	if s := e.cache.find(c, source, declared); s != nil {
 		return s, nil
 	}
 	tree, err := source.Parse()
@@ -71,7 +73,7 @@ func (e *Engine) statement(c *catalog.Catalog, source *parse.Statement, declared
 
 // rowStatement returns the plan of one row of a long INSERT.
 func (e *Engine) rowStatement(c *catalog.Catalog, source *parse.Statement, declared []types.Type) (*statement, error) {
-	if s := e.cache.find(c.Version, source, declared); s != nil {
+	if s := e.cache.find(c, source, declared); s != nil {
 		return s, nil
 	}
 	s, err := e.statement(c, source.Rebuilt(), declared)
@@ -92,6 +94,8 @@ type planner struct {
 	source  *parse.Statement
 	// varied lists the literals that have had too many values to be worth a plan each.
 	varied []int
+	// relations are those that the last query named.
+	relations []string
 	// mayHoldSecret keeps the statement out of the cache.
 	mayHoldSecret bool
 	// hasEffects is set if the query calls a function that changes its session, or sleeps.
@@ -129,6 +133,7 @@ func (p *planner) plan(tree *pg.Node) error {
 	default:
 		if define.Tag(tree) == "" {
 			query, err := p.planQuery(tree)
+			p.dependencies = newDependencies(p.catalog, p.relations)
 			p.onlyReads = err == nil && p.change == nil && p.role == catalog.ReadRole && len(query.tables) > 0 && !query.virtual && !p.hasEffects
 			return err
 		}
@@ -149,6 +154,7 @@ func (p *planner) planQuery(tree *pg.Node) (*program, error) {
 		return nil, err
 	}
 	p.literals, p.parameters, p.role, p.needs = bound.Literals, bound.Parameters, bound.Role, bound.Needs
+	p.relations = bound.Relations
 	p.size, p.readsTime = p.size+bound.Size, bound.ReadsTime
 	p.columns = plan.Map(bound.Result, func(c catalog.Column) Column { return Column{c.Name, c.Type} })
 	query := newProgram(bound.Query)

@@ -12,6 +12,7 @@ package bind
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -54,6 +55,8 @@ type Statement struct {
 	Needs Needs
 	// ReadsTime is set if the result may depend on the present time.
 	ReadsTime bool
+	// Relations names the tables and views that the statement itself names.
+	Relations []string
 	// Size counts the plan's expressions and columns.
 	Size int
 }
@@ -98,7 +101,10 @@ func Bind(c *catalog.Catalog, source *parse.Statement, tree *pg.Node, declared [
 	if i := slices.Index(b.statement.Parameters, types.Unknown); i >= 0 {
 		b.fail(nowhere, pgerrcode.IndeterminateDatatype, "could not determine data type of parameter $%d", i+1)
 	}
-	b.statement.Literals = b.literals.finish()
+	b.statement.Literals, b.statement.Relations = b.literals.finish(), slices.Collect(maps.Keys(b.uses))
+	if change := b.statement.Change; change != nil {
+		b.statement.Relations = append(b.statement.Relations, change.Table.Name)
+	}
 	return b.statement, nil
 }
 

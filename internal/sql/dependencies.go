@@ -1,0 +1,65 @@
+package sql
+
+import (
+	"reflect"
+	"sync/atomic"
+
+	"shoal/internal/catalog"
+)
+
+// dependencies is all that a plan took from its catalog. Any goroutine may use it.
+type dependencies struct {
+	relations map[string]relation
+	// checked is a later version of the catalog that is known to agree.
+	checked atomic.Uint64
+}
+
+// relation is what a name stands for.
+type relation struct {
+	table *catalog.Table
+	view  *catalog.View
+}
+
+func newDependencies(c *catalog.Catalog, names []string) *dependencies {
+	d := &dependencies{relations: map[string]relation{}}
+	for _, name := range names {
+		d.add(c, name)
+	}
+	return d
+}
+
+func (d *dependencies) add(c *catalog.Catalog, name string) {
+	if _, known := d.relations[name]; known {
+		return
+	}
+	r := relation{c.Tables[name], c.Views[name]}
+	d.relations[name] = r
+	if r.view != nil {
+		for used := range r.view.Uses {
+			d.add(c, used)
+		}
+	}
+}
+
+// fits reports whether planning the statement against c would give the same plan.
+func (s *statement) fits(c *catalog.Catalog) bool {
+	d, shared := s.dependencies, c.Version != privateVersion
+	if shared && c.Version == s.version {
+		return true
+	}
+	if d == nil {
+		return false
+	}
+	if checked := d.checked.Load(); checked == c.Version && checked != 0 {
+		return true
+	}
+	for name, r := range d.relations {
+		if !reflect.DeepEqual(r.table, c.Tables[name]) || !reflect.DeepEqual(r.view, c.Views[name]) {
+			return false
+		}
+	}
+	if shared {
+		d.checked.Store(c.Version)
+	}
+	return true
+}
