@@ -26,6 +26,9 @@ type Catalog struct {
 	Retentions map[TableID]Retention
 	// Events says what the edit under way has done to readings. It is not stored.
 	Events []Event `json:"-"`
+
+	// byID holds the tables too, unless the catalog may still be edited.
+	byID map[TableID]*Table
 }
 
 // TableID names a table's data. It is never reused.
@@ -108,15 +111,17 @@ type Column struct {
 	Name string
 	Type types.Type
 	// Modifiers are the numbers in a type such as numeric(10, 2).
-	Modifiers []int64
-	NotNull   bool
+	Modifiers []int64 `json:",omitzero"`
+	NotNull   bool    `json:",omitzero"`
 	// Hidden marks the generated key of a table that was created without one.
 	// Users cannot see or name it.
-	Hidden bool
+	Hidden bool `json:",omitzero"`
 	// Default is the text of an SQL expression, or empty.
-	Default string
+	Default string `json:",omitzero"`
 	// Missing is the value in rows that were stored before the column was added.
-	Missing types.Value
+	Missing types.Value `json:",omitzero"`
+	// Sequence gives the default of a serial or identity column.
+	Sequence *Sequence `json:",omitzero"`
 }
 
 // View is a named query.
@@ -196,14 +201,16 @@ func (c *Catalog) NewID() TableID {
 	return c.NextTableID - 1
 }
 
-// Clone returns a copy that can be edited.
+// Clone returns a copy that can be edited. A table can get more columns, or a new list of them,
+// but those that it has are shared.
 func (c *Catalog) Clone() *Catalog {
 	clone := *c
+	clone.byID = nil
 	clone.Retentions = maps.Clone(c.Retentions)
 	clone.Tables, clone.Views = cloneEntries(c.Tables), cloneEntries(c.Views)
 	clone.Users, clone.Tokens = cloneEntries(c.Users), cloneEntries(c.Tokens)
 	for _, table := range clone.Tables {
-		table.Columns = slices.Clone(table.Columns)
+		table.Columns = slices.Clip(table.Columns)
 	}
 	return &clone
 }
@@ -218,6 +225,9 @@ func cloneEntries[T any](entries map[string]*T) map[string]*T {
 
 // TableByID returns the table with the given id, or nil if it has been dropped.
 func (c *Catalog) TableByID(id TableID) *Table {
+	if c.byID != nil {
+		return c.byID[id]
+	}
 	for _, table := range c.Tables {
 		if table.ID == id {
 			return table

@@ -9,8 +9,8 @@ import (
 	"shoal/internal/sqlstate"
 )
 
-// MaxCatalogBytes bounds the catalog's JSON.
-const MaxCatalogBytes = 4 << 20
+// MaxCatalogBytes bounds the catalog's JSON, which must fit in one command of the log.
+const MaxCatalogBytes = 7 << 20
 
 // catalogRetryPause is how soon a replica that lacked a version is asked again.
 const catalogRetryPause = 5 * time.Millisecond
@@ -56,11 +56,11 @@ func (c *Client) ChangeCatalog(ctx context.Context, edit func(*catalog.Catalog) 
 	}
 	for {
 		base := c.View()
-		encoded, err := editCatalog(base, edit)
+		change, err := editCatalog(base, edit)
 		if err != nil {
 			return err
 		}
-		result, err := c.run(ctx, command{Catalog: encoded})
+		result, err := c.run(ctx, change)
 		if err != nil {
 			return err
 		}
@@ -74,18 +74,20 @@ func (c *Client) ChangeCatalog(ctx context.Context, edit func(*catalog.Catalog) 
 	}
 }
 
-func editCatalog(base *View, edit func(*catalog.Catalog) error) ([]byte, error) {
-	edited, err := decodeCatalog(base.catalogJSON)
-	if err != nil {
-		return nil, err
-	}
+// editCatalog returns the command that stores an edit. That is a patch, until the patches
+// outweigh the catalog that they follow.
+func editCatalog(base *View, edit func(*catalog.Catalog) error) (change command, err error) {
+	edited := base.Catalog.Clone()
 	if err := edit(edited); err != nil {
-		return nil, err
+		return change, err
 	}
 	edited.Version = base.Catalog.Version + 1
-	encoded, err := json.Marshal(edited)
-	if len(encoded) > MaxCatalogBytes {
-		return nil, sqlstate.Errorf(sqlstate.PastLimit, "the catalog of tables, views and users would be larger than %d MiB", MaxCatalogBytes>>20)
+	patch, err := edited.PatchFrom(base.Catalog)
+	if err != nil || base.catalogBytes()+len(patch) <= min(2*len(base.catalogJSON), MaxCatalogBytes) {
+		return command{Patch: patch}, err
 	}
-	return encoded, err
+	if change.Catalog, err = json.Marshal(edited); len(change.Catalog) > MaxCatalogBytes {
+		return command{}, sqlstate.Errorf(sqlstate.PastLimit, "the catalog of tables, views and users would be larger than %d MiB", MaxCatalogBytes>>20)
+	}
+	return change, err
 }

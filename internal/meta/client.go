@@ -26,8 +26,11 @@ import (
 	"shoal/internal/wire"
 )
 
-// savePausePerNode keeps a burst of changes from rewriting a large View for each one.
-const savePausePerNode = 5 * time.Millisecond
+// These pauses keep a burst of changes from rewriting a large View for each one.
+const (
+	savePausePerNode = 5 * time.Millisecond
+	savePausePerByte = 200 * time.Nanosecond
+)
 
 // Config is what a Client needs.
 type Config struct {
@@ -192,7 +195,7 @@ func (c *Client) saveViews(ctx context.Context) {
 				c.logger.Warn("cannot save the view of the cluster", "error", err)
 			}
 			saved = view.Revision
-			wait.Sleep(ctx, time.Duration(len(view.Nodes))*savePausePerNode)
+			wait.Sleep(ctx, time.Duration(len(view.Nodes))*savePausePerNode+time.Duration(view.catalogBytes())*savePausePerByte)
 		}
 		if stopping {
 			return

@@ -32,7 +32,7 @@ func (s *state) restoreView(survivor *delta) *sqlstate.Error {
 		return sqlstate.From(err)
 	}
 	if s.view.Catalog.Version > next.Catalog.Version {
-		next.Catalog, next.catalogJSON = s.view.Catalog, s.view.catalogJSON
+		next.Catalog, next.catalogJSON, next.patches = s.view.Catalog, s.view.catalogJSON, s.view.patches
 	}
 	if s.view.Keepers.Epoch > next.Keepers.Epoch {
 		next.Keepers, next.NextKeepers = s.view.Keepers, s.view.NextKeepers
@@ -71,9 +71,9 @@ func (c *Client) RestartClock(ctx context.Context) error {
 func (c *Client) OvertakeCatalog(ctx context.Context) error {
 	reading, err := c.clock.Read(ctx)
 	for err == nil && c.Catalog().Version < reading.Version {
-		var encoded []byte
-		if encoded, err = editCatalog(c.View(), func(*catalog.Catalog) error { return nil }); err == nil {
-			_, err = c.run(ctx, command{Catalog: encoded})
+		var change command
+		if change, err = editCatalog(c.View(), func(*catalog.Catalog) error { return nil }); err == nil {
+			_, err = c.run(ctx, change)
 		}
 	}
 	return err

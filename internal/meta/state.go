@@ -33,9 +33,9 @@ type command struct {
 	// and one that has been removed stays as it is.
 	Register []Node
 	SetState *stateChange
-	// Catalog is stored if its version is the next.
-	Catalog []byte
-	Keepers *keeperChange
+	// Catalog, or else Patch, is stored if its version is the next.
+	Catalog, Patch []byte
+	Keepers        *keeperChange
 	// AllocateRanges is a number of range ids.
 	AllocateRanges int
 	Ranges         []*topology.Range
@@ -152,8 +152,8 @@ func (s *state) apply(c command) outcome {
 	if c.SetState != nil {
 		result.Refusal = s.setState(*c.SetState)
 	}
-	if c.Catalog != nil {
-		result.Stale, result.Refusal = s.storeCatalog(c.Catalog)
+	if c.Catalog != nil || c.Patch != nil {
+		result.Stale, result.Refusal = s.storeCatalog(c)
 	}
 	if c.Keepers != nil {
 		result.Stale = !s.changeKeepers(*c.Keepers)
@@ -232,10 +232,16 @@ func (s *state) setState(change stateChange) *sqlstate.Error {
 	return nil
 }
 
-func (s *state) storeCatalog(encoded []byte) (stale bool, refusal *sqlstate.Error) {
+func (s *state) storeCatalog(c command) (stale bool, refusal *sqlstate.Error) {
 	next := *s.view
 	next.Revision++
-	if err := next.setCatalog(encoded, next.Revision); err != nil {
+	var err error
+	if c.Catalog != nil {
+		err = next.setCatalog(c.Catalog, next.Revision, nil)
+	} else {
+		err = next.patchCatalog([]patch{{next.Revision, c.Patch}})
+	}
+	if err != nil {
 		return false, sqlstate.From(err)
 	}
 	if next.Catalog.Version != s.view.Catalog.Version+1 {

@@ -204,7 +204,7 @@ func TestStoredCommandStillDecodes(t *testing.T) {
 	if got, err := decodeCommand(entry); err != nil || !reflect.DeepEqual(got, want) {
 		t.Fatalf("decoded %+v, %v", got, err)
 	}
-	entry[0]--
+	entry[0] = oldestFormat - 1
 	if _, err := decodeCommand(entry); err == nil {
 		t.Fatal("a command of an older format was accepted")
 	}

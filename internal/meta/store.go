@@ -19,7 +19,8 @@ import (
 )
 
 // formatVersion covers the saved range, the saved View, and commands in the log.
-const formatVersion = 2
+// It reads those of oldestFormat too, which lack only patches.
+const formatVersion, oldestFormat = 3, 2
 
 const exportChunkBytes = 1 << 20
 
@@ -136,8 +137,8 @@ func (r *metaRange) Apply(_ topology.Stamp, entry []byte) []byte {
 func encodeCommand(c command) []byte { return append([]byte{formatVersion}, wire.Encode(c)...) }
 
 func decodeCommand(entry []byte) (command, error) {
-	if len(entry) == 0 || entry[0] != formatVersion {
-		return command{}, sqlstate.NotSupported("a meta command of any format but version %d", formatVersion)
+	if len(entry) == 0 || entry[0] < oldestFormat || entry[0] > formatVersion {
+		return command{}, sqlstate.NotSupported("a meta command of any format but versions %d to %d", oldestFormat, formatVersion)
 	}
 	return wire.Decode[command](entry[1:])
 }

@@ -12,6 +12,7 @@ package meta
 import (
 	"fmt"
 	"slices"
+	"sort"
 
 	"shoal/internal/catalog"
 	"shoal/internal/clock"
@@ -54,8 +55,16 @@ type View struct {
 	Meta    *topology.Range
 	Catalog *catalog.Catalog
 
+	// The catalog was last stored whole at catalogRevision, and has had some patches since.
 	catalogJSON     []byte
 	catalogRevision uint64
+	patches         []patch
+}
+
+// patch is a change to the catalog, as catalog.PatchFrom gives it.
+type patch struct {
+	Revision uint64
+	JSON     []byte
 }
 
 func emptyView() *View {
@@ -89,6 +98,7 @@ type delta struct {
 	Meta            topology.Range
 	Catalog         []byte
 	CatalogRevision uint64
+	Patches         []patch
 }
 
 // since returns nil if v holds nothing newer than revision.
@@ -103,9 +113,15 @@ func (v *View) since(revision uint64) *delta {
 		}
 	}
 	if v.catalogRevision > revision {
-		d.Catalog, d.CatalogRevision = v.catalogJSON, v.catalogRevision
+		d.Catalog, d.CatalogRevision, d.Patches = v.catalogJSON, v.catalogRevision, v.patches
+	} else {
+		d.Patches = patchesAfter(v.patches, revision)
 	}
 	return d
+}
+
+func patchesAfter(patches []patch, revision uint64) []patch {
+	return patches[sort.Search(len(patches), func(i int) bool { return patches[i].Revision > revision }):]
 }
 
 // with returns v after d, which must be since v's revision or an earlier one.
@@ -122,27 +138,45 @@ func (v *View) with(d *delta) (*View, error) {
 		}
 		next.Nodes[node.ID-1] = node
 	}
+	var err error
 	if d.CatalogRevision > v.catalogRevision {
-		if err := next.setCatalog(d.Catalog, d.CatalogRevision); err != nil {
-			return nil, err
-		}
+		err = next.setCatalog(d.Catalog, d.CatalogRevision, d.Patches)
+	} else if fresh := patchesAfter(d.Patches, v.Revision); len(fresh) > 0 {
+		err = next.patchCatalog(fresh)
+	}
+	if err != nil {
+		return nil, err
 	}
 	return &next, nil
 }
 
-func (v *View) setCatalog(encoded []byte, revision uint64) error {
-	decoded, err := decodeCatalog(encoded)
+func (v *View) setCatalog(encoded []byte, revision uint64, patches []patch) error {
+	decoded, err := catalog.Decode(encoded)
 	if err != nil {
-		return err
+		return fmt.Errorf("cannot read the catalog: %w", err)
 	}
-	v.Catalog, v.catalogJSON, v.catalogRevision = decoded, encoded, revision
+	v.Catalog, v.catalogJSON, v.catalogRevision, v.patches = decoded, encoded, revision, nil
+	return v.patchCatalog(patches)
+}
+
+func (v *View) patchCatalog(patches []patch) error {
+	encoded := make([][]byte, len(patches))
+	for i := range patches {
+		encoded[i] = patches[i].JSON
+	}
+	patched, err := v.Catalog.Patched(encoded...)
+	if err != nil {
+		return fmt.Errorf("cannot read a change to the catalog: %w", err)
+	}
+	v.Catalog, v.patches = patched, slices.Concat(v.patches, patches)
 	return nil
 }
 
-func decodeCatalog(encoded []byte) (*catalog.Catalog, error) {
-	decoded, err := catalog.Decode(encoded)
-	if err != nil {
-		return nil, fmt.Errorf("cannot read the catalog: %w", err)
+// catalogBytes returns the size of the catalog as it is stored.
+func (v *View) catalogBytes() int {
+	size := len(v.catalogJSON)
+	for _, p := range v.patches {
+		size += len(p.JSON)
 	}
-	return decoded, nil
+	return size
 }

@@ -15,16 +15,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"shoal/internal/durable"
-	"shoal/internal/wire"
 )
 
 // formatVersion covers the keys and values in Pebble, checkpoint files, and what
 // replicas send each other.
-const formatVersion = 2
+// Data of oldestFormat is read as it is.
+const formatVersion, oldestFormat = 3, 2
 
 func checkFormat(what string, version byte) error {
-	if version != formatVersion {
-		return fmt.Errorf("%s has format %d, and this program knows only %d; move the data with shoal backup and shoal restore", what, version, formatVersion)
+	if version < oldestFormat || version > formatVersion {
+		return fmt.Errorf("%s has format %d, and this program knows only %d to %d; move the data with shoal backup and shoal restore", what, version, oldestFormat, formatVersion)
 	}
 	return nil
 }
@@ -88,13 +88,15 @@ func (s *Store) loadSettings() error {
 	if err != nil {
 		return err
 	}
-	if record == nil {
-		batch := s.db.NewBatch()
-		set(batch, []byte{kindStore}, []byte{formatVersion})
-		return s.commit(batch, pebble.Sync)
+	if len(record) > 0 {
+		if err := checkFormat("the data folder", record[0]); err != nil || record[0] == formatVersion {
+			return err
+		}
 	}
-	in := wire.NewReader(record)
-	return checkFormat("the data folder", in.Byte())
+	// From here on an older program would misread the folder, so it must refuse it.
+	batch := s.db.NewBatch()
+	set(batch, []byte{kindStore}, append([]byte{formatVersion}, record[min(1, len(record)):]...))
+	return s.commit(batch, pebble.Sync)
 }
 
 // get returns a copy of a key's value, or nil if there is none.

@@ -1,0 +1,36 @@
+package catalog
+
+// SequenceTable holds the counter of each sequence, as a row under keys.Global. No catalog issues its id.
+const SequenceTable TableID = 1 << 28
+
+// Sequence numbers the rows of the column that owns it. It is immutable.
+type Sequence struct {
+	// ID names its counter. It is random, so that a transaction can use a sequence that it has
+	// not committed yet.
+	ID               uint64
+	Name             string
+	Start, Increment int64
+	Identity         Identity
+}
+
+// Identity is pg_attribute.attidentity.
+type Identity string
+
+// The ways in which a column owns a sequence.
+const (
+	Serial            Identity = ""
+	IdentityAlways    Identity = "a"
+	IdentityByDefault Identity = "d"
+)
+
+// SequenceOwner returns the column whose sequence has the given name, or nil.
+func (c *Catalog) SequenceOwner(name string) *Column {
+	for _, table := range c.Tables {
+		for i := range table.Columns {
+			if s := table.Columns[i].Sequence; s != nil && s.Name == name {
+				return &table.Columns[i]
+			}
+		}
+	}
+	return nil
+}
