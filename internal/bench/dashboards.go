@@ -42,6 +42,7 @@ type dashboards struct {
 	connections []*connection
 	verifier    *verifier
 	unsettled   atomic.Int64
+	repeats     repeatBudget
 	// unanswered lists attempts in the order in which they were queued. It is
 	// kept only under faults, by the scheduling goroutine.
 	unanswered []attempt
@@ -138,6 +139,7 @@ func (d *dashboards) schedule(ctx context.Context) error {
 			focus := d.fleet.Focus(random, due)
 			for range panels {
 				d.unsettled.Add(1)
+				d.repeats.earn()
 				d.send(drawQuery(d.fleet, d.kinds, random, focus, due), noNode, now)
 			}
 			d.recorder.at(due, func(recording *report.Recording, _ *report.SecondRecording) {
@@ -189,7 +191,7 @@ func (d *dashboards) resendSilent(now fleet.Time) {
 		case now > a.query.due+fleet.Length(d.Timeout):
 			d.recorder.failedAttempt("query", errTimeout)
 			d.settle(a.query, report.Failed)
-		case a.query.attempts.Load() < maxAttempts:
+		case a.query.attempts.Load() < maxAttempts && d.repeats.spend():
 			d.recorder.update(func(recording *report.Recording) { recording.Resent++ })
 			d.send(a.query, a.node, now)
 		default:
@@ -213,7 +215,8 @@ func (d *dashboards) attemptFailed(q *query, node int, err error) {
 	if client.Code(err) == "" {
 		d.nodes.avoid(node)
 	}
-	if q.failures.Add(1) == 1 {
+	// Leaving a node whose connection broke adds no load.
+	if q.failures.Add(1) == 1 && (client.Code(err) == "" || d.repeats.spend()) {
 		d.recorder.update(func(recording *report.Recording) { recording.Resent++ })
 		d.enqueue(q, node, d.clock.now())
 	}

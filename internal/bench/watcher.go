@@ -22,6 +22,8 @@ type watcher struct {
 	diskBefore map[string]int64
 	usage      []report.Usage
 	jumps      []report.Jump
+	// messages has the rates of those between nodes.
+	messages map[string]float64
 
 	// mutex guards what survey finds, and Progress while measuring.
 	mutex  sync.Mutex
@@ -76,6 +78,9 @@ func (w *watcher) work(ctx context.Context) error {
 	if w.meter != nil {
 		w.meter.usage(ctx)
 		surveying.Go(func() { w.keepSurveying(ctx) })
+		if !w.Target.Postgres {
+			surveying.Go(func() { w.messages = w.countMessages(ctx) })
+		}
 	}
 	for second := 0; w.start+fleet.Time(second)*fleet.Second < w.end(); second++ {
 		began := w.start + fleet.Time(second)*fleet.Second
@@ -186,7 +191,7 @@ func number(text string) float64 {
 }
 
 func (w *watcher) report(ctx context.Context, summary report.Run) *report.Report {
-	store := report.Store{Replicas: min(3, len(w.Target.Nodes))}
+	store := report.Store{Replicas: min(3, len(w.Target.Nodes)), MessagesPerSecond: w.messages}
 	if w.meter != nil {
 		w.survey(ctx)
 		store.DiskParts = w.meter.disk(ctx)

@@ -193,3 +193,19 @@ func (c *Cluster) Post(ctx context.Context, node int, body []byte, gzipped bool)
 	text, _ := io.ReadAll(io.LimitReader(response.Body, 4096)) // The status alone is the answer.
 	return &StatusError{Status: response.StatusCode, RetryAfter: response.Header.Get("Retry-After"), Body: strings.TrimSpace(string(text))}
 }
+
+// Metrics returns a node's metrics, in Prometheus's text format.
+func (c *Cluster) Metrics(ctx context.Context, node int) (string, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.Nodes[node].HTTPURL+"/metrics", nil)
+	if err != nil {
+		return "", err
+	}
+	request.Header.Set("Authorization", "Token "+c.Token)
+	response, err := c.http.Do(request)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	return string(text), err
+}

@@ -100,6 +100,8 @@ type Store struct {
 	// BytesPerReading is for one replica, log included.
 	BytesPerReading float64 `json:"bytes_per_reading"`
 	NodesAsked      float64 `json:"nodes_asked"`
+	// MessagesPerSecond counts those between nodes, by kind.
+	MessagesPerSecond map[string]float64 `json:"messages_per_second,omitempty"`
 }
 
 // Second is one entry of the timeline.

@@ -79,6 +79,9 @@ func (r *Report) storeLines() [][2]string {
 		lines = append(lines, [2]string{"Store", fmt.Sprintf("%.2f cores, %s at most; busiest node %.2f times the mean",
 			s.Cores, size(s.MemoryBytes), s.BusiestOverMean)})
 	}
+	if len(s.MessagesPerSecond) > 0 && r.QueriesPerSecond > 0 {
+		lines = append(lines, [2]string{"Messages", describeMessages(s.MessagesPerSecond, r.QueriesPerSecond)})
+	}
 	if s.BytesPerReading > 0 {
 		disk := fmt.Sprintf("%.2f bytes a reading on one replica; %s in all", s.BytesPerReading, size(s.DiskBytes))
 		for _, name := range slices.Sorted(maps.Keys(s.DiskParts)) {
@@ -132,4 +135,20 @@ func (e Event) String() string {
 // String gives the jump as one line of a live display.
 func (j Jump) String() string {
 	return fmt.Sprintf("%4.0f s   > the hot spot is now %s", j.Second, j.Where)
+}
+
+// replicationKind is the kind of message that carries logs to replicas and followers.
+const replicationKind = "raft"
+
+func describeMessages(perSecond map[string]float64, queriesPerSecond float64) string {
+	var kinds []string
+	others := 0.0
+	for _, kind := range slices.Sorted(maps.Keys(perSecond)) {
+		if kind != replicationKind {
+			others += perSecond[kind]
+			kinds = append(kinds, fmt.Sprintf("%s %.2f", kind, perSecond[kind]/queriesPerSecond))
+		}
+	}
+	return fmt.Sprintf("%.2f a query between nodes (%s), and %.0f a second for replication",
+		others/queriesPerSecond, strings.Join(kinds, ", "), perSecond[replicationKind])
 }
