@@ -304,6 +304,12 @@ func (c *Clock) Stats() Stats {
 	return Stats{c.reader.sent, c.reader.pushes, c.waiters.served, c.waiters.waited}
 }
 
+// Walls returns Reading.Wall and Reading.SafeWall as this node knows them, without waiting.
+func (c *Clock) Walls() (wall, safe int64) {
+	now := c.env.Now()
+	return c.wall.median(now), c.wall.safe(now)
+}
+
 // Wall returns cluster wall time in Unix microseconds, without waiting. It is 0 until the
 // node's first read has succeeded, since the machine's own clock may be wrong.
 func (c *Clock) Wall() int64 { return c.wall.median(c.env.Now()) }

@@ -137,6 +137,12 @@ func (r *Router) Receive(from topology.NodeID, message []byte) {
 	}
 }
 
+// Disconnected reports that the connection to a node broke, or could not be made.
+func (r *Router) Disconnected(node topology.NodeID) {
+	r.Asker.Disconnected(node)
+	r.server.Disconnected(node)
+}
+
 // AwaitTurn returns once the node has time for about that much text of readings, or with
 // code 53000 if it is overloaded.
 func (r *Router) AwaitTurn(ctx context.Context, textBytes int64) error {

@@ -5,7 +5,6 @@
 package admission
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,20 +21,16 @@ type Controller struct {
 	gate      gate
 	dear      dearReads
 	turnstile turnstile
-	// returns has the times at which refused nodes may ask again, and refusals those at
-	// which this node's clients are told.
-	returns, refusals timetable
+	// refusals has the times at which this node's clients are told of theirs.
+	refusals timetable
 	// reading and writing count the reads and the writes that this node's clients have under way.
 	reading, writing atomic.Int64
 	shedCount        atomic.Uint64
-
-	mutex     sync.Mutex
-	dismissed map[topology.NodeID]time.Duration
 }
 
 // New returns the Controller of a node that may use so many cores.
 func New(node topology.NodeID, cores int, scheduler sched.Scheduler) *Controller {
-	c := &Controller{node: node, cores: cores, scheduler: scheduler, dismissed: map[topology.NodeID]time.Duration{}}
+	c := &Controller{node: node, cores: cores, scheduler: scheduler}
 	c.turnstile.queue = make(chan struct{}, 1)
 	c.gate = newGate(cores)
 	c.dear.byUser = map[string]int{}
@@ -64,14 +59,3 @@ func (c *Controller) EndWrite() { c.writing.Add(-1) }
 
 // ShedCount returns how many requests the node has refused because it was overloaded.
 func (c *Controller) ShedCount() uint64 { return c.shedCount.Load() }
-
-// Dismiss returns when a node whose read is being refused may ask again. The requests
-// that it already had on their way get the same answer.
-func (c *Controller) Dismiss(node topology.NodeID, now time.Duration) time.Duration {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.dismissed[node] <= now {
-		c.dismissed[node] = c.returns.book(now+MinRest, now+maxRest, returnGap)
-	}
-	return c.dismissed[node]
-}

@@ -31,10 +31,6 @@ const (
 	// maxAsking bounds the reads that a node has under way for its clients, and also the writes.
 	maxAsking = 8192
 
-	// MinRest to maxRest is how long a node that is refused is told to stay away. Those that were
-	// refused come back returnGap apart, however many they are.
-	MinRest, maxRest = 20 * time.Millisecond, 2 * time.Second
-	returnGap        = 5 * time.Millisecond
 	// A core refuses its clients at most once in refusalGap, and less often as that takes time
 	// from queued reads. Once refusals are held back for longRefusal, clients are asking as fast
 	// as they are answered, and would take the core. The gap is then slowRefusals times as long.

@@ -7,7 +7,6 @@ import (
 	"shoal/internal/cpu"
 	"shoal/internal/router/sched"
 	"shoal/internal/sqlstate"
-	"shoal/internal/topology"
 )
 
 func TestAGateTakesABurstAndThenBoundsTheWait(t *testing.T) {
@@ -56,16 +55,6 @@ func TestAStallDoesNotFillAGate(t *testing.T) {
 	g.leave(time.Second, 0, "")
 	if g.leave(time.Minute, time.Minute, ""); !g.enter(time.Minute, "") {
 		t.Errorf("after one long pause the backlog is thought to be %v", g.backlog())
-	}
-}
-
-func TestRefusedNodesComeBackOneAtATime(t *testing.T) {
-	c, now := New(1, 1, nil), time.Second
-	for node := range topology.NodeID(2000) {
-		want := now + min(MinRest+time.Duration(node)*returnGap, maxRest)
-		if first, again := c.Dismiss(node, now), c.Dismiss(node, now); first != want || again != want {
-			t.Fatalf("node %d is to come back at %v and then at %v, want %v", node, first, again, want)
-		}
 	}
 }
 

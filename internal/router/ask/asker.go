@@ -56,6 +56,8 @@ type Clock interface {
 	Read(ctx context.Context) (clock.Reading, error)
 	// Await returns once some read of the clock has returned at least stamp.
 	Await(ctx context.Context, stamp topology.Stamp) error
+	// Walls returns the wall times of a Reading as this node knows them, or zeros.
+	Walls() (wall, safe int64)
 }
 
 // Catalogs supplies the catalog.
@@ -72,6 +74,9 @@ type Asker struct {
 	admission *admission.Controller
 	sender    *protocol.Sender
 
+	hubs      atomic.Pointer[[]topology.NodeID]
+	budget    budget
+	ranges    rangeTable
 	peers     peers
 	work      workTable
 	calls     callTable
@@ -108,16 +113,46 @@ type Stats struct {
 	Hedges uint64
 	// Stalls counts the requests that a node left without any sign of life.
 	Stalls uint64
+	// Retries counts the requests that repeated a failed one, and Probes the checks on quiet nodes.
+	Retries, Probes uint64
+	// Denied counts the retries, hedges and probes that were put off for lack of budget.
+	Denied uint64
+	// Own counts the node's own reads and writes, of which Forwarded went to a hub. Routed counts
+	// those that this node took to replicas, for itself or for others.
+	Own, Forwarded, Routed uint64
+	// LocalWork is the time for which routed reads scanned this node's own copies.
+	LocalWork time.Duration
 }
 
 type counters struct {
 	reads, nodes, requests, hedges, stalls atomic.Uint64
+	retries, probes, denied                atomic.Uint64
+	own, forwarded, routed                 atomic.Uint64
+	localWork                              atomic.Int64
 }
 
 // Stats returns the Asker's counters.
 func (a *Asker) Stats() Stats {
 	c := &a.counters
-	return Stats{Reads: c.reads.Load(), Nodes: c.nodes.Load(), Requests: c.requests.Load(), Hedges: c.hedges.Load(), Stalls: c.stalls.Load()}
+	return Stats{
+		Reads: c.reads.Load(), Nodes: c.nodes.Load(), Requests: c.requests.Load(), Hedges: c.hedges.Load(), Stalls: c.stalls.Load(),
+		Retries: c.retries.Load(), Probes: c.probes.Load(), Denied: c.denied.Load(),
+		Own: c.own.Load(), Forwarded: c.forwarded.Load(), Routed: c.routed.Load(), LocalWork: time.Duration(c.localWork.Load()),
+	}
 }
 
 func (a *Asker) now() time.Duration { return a.config.Scheduler.Now() }
+
+// repeat reports whether the budget allows one more retry, hedge or probe, and counts it.
+func (a *Asker) repeat(count *atomic.Uint64, now time.Duration, reserve float64) bool {
+	resting := float64(restingBalance)
+	if a.Forwards() {
+		resting = restingWithHubs
+	}
+	if !a.budget.spend(now, resting, reserve) {
+		a.counters.denied.Add(1)
+		return false
+	}
+	count.Add(1)
+	return true
+}

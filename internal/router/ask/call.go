@@ -23,6 +23,8 @@ const (
 	lossCheckInterval = 250 * time.Millisecond
 	// maxStallDoublings bounds how far a fetch's own false alarms stretch stallAfter.
 	maxStallDoublings = 3
+	// cancelAfter is the age from which a light read that nobody waits for is worth a message.
+	cancelAfter = 20 * time.Millisecond
 	// maxHedges is how many of a fetch's calls may be hedged.
 	maxHedges = 4
 )
@@ -32,13 +34,17 @@ type call struct {
 	id    uint64
 	node  topology.NodeID
 	spans []keys.Span
+	// note is that of the first range that was asked for.
+	note *rangeNote
 	// timed calls are light reads. They may be hedged, and measure the node's speed.
 	timed bool
 	// expected is how long such a read usually works.
 	expected time.Duration
+	// park is how long the node may hold the read for its stamp to be closed.
+	park time.Duration
 	// idle is how long the node was asked to wait, during which it is not probed.
 	idle time.Duration
-	// cancelable calls are worth a message to stop them.
+	// cancelable calls are reads.
 	cancelable bool
 	// relayed calls ask the node to pass the read on.
 	relayed bool
@@ -85,13 +91,14 @@ func (e *fetch) receive(work job) error {
 		}
 		answered.heard, answered.unanswered, answered.stalled = word.at, 0, false
 		if word.progress == protocol.CallLong {
-			answered.long = true
+			// A hedge would only double the work.
+			answered.long, answered.hedgeAt = true, 0
 			e.deadline.NoteWork(deadline.LongWork)
 		}
 		if word.reply == nil {
 			continue
 		}
-		e.calls = slices.Delete(e.calls, i, i+1)
+		e.calls, e.answeredAt = slices.Delete(e.calls, i, i+1), word.at
 		e.asker.calls.close(answered.id)
 		if err := work.answer(answered, word.reply); err != nil {
 			return err
@@ -116,6 +123,7 @@ func (e *fetch) send(c *call, kind protocol.Kind, appendBody func([]byte) []byte
 		return
 	}
 	a.counters.requests.Add(1)
+	e.noteAttempt(now)
 	if c.timed {
 		c.hedgeAt = now + c.idle/2 + a.peers.asked(c.node, now) + 2*c.expected
 	}
@@ -141,11 +149,31 @@ func (e *fetch) watchCalls(now time.Duration) {
 			e.probe(c, now)
 		}
 		if c.hedgeAt != 0 && now >= c.hedgeAt {
-			c.hedgeAt = 0
-			if c.hedged = e.hedges < maxHedges && a.peers.spendHedge(); c.hedged {
-				e.hedges++
-				a.counters.hedges.Add(1)
-			}
+			e.hedge(c, now)
+		}
+	}
+}
+
+// hedge lets another node be asked for a late call's keys. Without budget, it tries again later.
+func (e *fetch) hedge(c *call, now time.Duration) {
+	switch {
+	case e.hedges >= maxHedges || (e.hubs != nil && e.hedges >= usualHubs-1):
+		c.hedgeAt = 0
+	case e.asker.repeat(&e.asker.counters.hedges, now, probeReserve):
+		c.hedgeAt, c.hedged = 0, true
+		e.hedges++
+	default:
+		c.hedgeAt = now + max(now-c.sent, maxSleep)
+	}
+}
+
+// noteServed records that a call's result was accepted, which shows its node to be ahead of
+// those that were asked for the same keys before it.
+func (e *fetch) noteServed(served *call) {
+	served.note.servedAt.Store(int64(served.heard))
+	for _, c := range e.calls {
+		if c.hedged && c.sent < served.sent && !e.tiling.Missing.Contains(c.spans[0].Start) {
+			e.asker.peers.avoid(c.node, served.heard)
 		}
 	}
 }
@@ -158,13 +186,13 @@ func (e *fetch) probe(c *call, now time.Duration) {
 	interval := min(max((now-c.sent)/4, probeInterval, 2*delay), maxProbeInterval)
 	c.nextProbe = now + interval
 	quiet := !peers.heardAfter(c.node, now-interval)
-	if quiet && c.unanswered == 0 {
-		c.unanswered = now
-	}
 	lossCheck := min(max(lossCheckInterval, (now-c.sent)/2, 4*delay), protocol.TransitLimit)
-	if (quiet && peers.spendProbe(c.node, now)) || now-max(c.sent, c.probed) >= lossCheck {
+	due := (quiet && peers.probeDue(c.node, now)) || now-max(c.sent, c.probed) >= lossCheck
+	if due && e.asker.probe(c.node, c.id, now) {
 		c.probed = now
-		e.asker.probe(c.node, c.id, now)
+	}
+	if quiet && c.unanswered == 0 && peers.owesEcho(c.node) {
+		c.unanswered = now
 	}
 }
 
@@ -200,11 +228,11 @@ func (e *fetch) abandonCalls() {
 	a := e.asker
 	for _, c := range e.calls {
 		a.calls.close(c.id)
+		now := a.now()
 		if c.timed {
-			now := a.now()
 			a.peers.abandoned(c.node, now, now-c.sent-c.expected)
 		}
-		if c.cancelable {
+		if c.cancelable && (!c.timed || c.node == a.config.Node || now-c.sent >= cancelAfter) {
 			a.sender.Send(c.node, protocol.AppendHeader(nil, protocol.KindCancel, c.id))
 		}
 	}

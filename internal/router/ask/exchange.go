@@ -14,8 +14,14 @@ import (
 func (a *Asker) Disconnected(node topology.NodeID) { a.peers.suspect(node, a.now()) }
 
 // probe asks for a sign of life, and about the call with the given id unless it is 0.
-func (a *Asker) probe(node topology.NodeID, id uint64, now time.Duration) {
+// It reports whether the budget allowed that.
+func (a *Asker) probe(node topology.NodeID, id uint64, now time.Duration) bool {
+	if node != a.config.Node && !a.repeat(&a.counters.probes, now, 0) {
+		return false
+	}
+	a.peers.probed(node, now)
 	a.sender.Send(node, wire.AppendInt(protocol.AppendHeader(nil, protocol.KindProbe, id), int64(now)))
+	return true
 }
 
 // ReceiveReply takes the reply to a call, and keeps body.

@@ -39,10 +39,15 @@ type job interface {
 //
 // It works in rounds. A round asks each replica of a range at most once. When
 // some keys have no replica left, the fetch is stuck, and starts another round
-// after a pause. A fetch belongs to one task.
+// after a pause. Asking again for keys in a later round, or after a node was too busy, is
+// a retry, and needs the node's budget. A fetch belongs to one task.
 type fetch struct {
 	asker    *Asker
 	deadline deadline.Deadline
+	// hubs, unless it is nil, are asked instead of replicas.
+	hubs []topology.NodeID
+	// forOther means that this node is a relay.
+	forOther bool
 	// quietSince is when the fetch first waited since its last result, or 0.
 	quietSince time.Duration
 	tiling     tiling.Tiling
@@ -51,6 +56,13 @@ type fetch struct {
 	box *inbox
 	// passed holds the keys that each node has been asked for in this round.
 	passed []passedKeys
+	// asked holds the keys that some node was asked for in an earlier round.
+	asked tiling.SpanSet
+	// refusedBusy means that the last refusal came from an overloaded node.
+	refusedBusy bool
+	// answeredAt is when any node last replied. A replica that was behind last named a leader at
+	// ledAt, and last knew none that is up at unledAt.
+	answeredAt, ledAt, unledAt time.Duration
 	// nextRound is when the next round starts, or 0 if the fetch is not stuck.
 	nextRound, roundBegan time.Duration
 	// trouble is the oldest missing span that some node failed to serve, and is
@@ -82,6 +94,14 @@ func (e *fetch) reset(asker *Asker, spans []keys.Span, ordered bool) {
 func (e *fetch) run(ctx context.Context, work job) error {
 	defer e.abandonCalls()
 	e.deadline = deadline.Of(ctx)
+	if !e.forOther {
+		e.asker.counters.own.Add(1)
+	}
+	if e.hubs != nil {
+		e.asker.counters.forwarded.Add(1)
+	} else {
+		e.asker.counters.routed.Add(1)
+	}
 	for {
 		if err := e.receive(work); err != nil || e.tiling.Complete() {
 			return err
@@ -91,7 +111,7 @@ func (e *fetch) run(ctx context.Context, work job) error {
 		}
 		now := e.asker.now()
 		e.watchCalls(now)
-		if ended := e.deadline.Ended(); e.inTrouble() && (ended || work.overdue(now)) {
+		if ended := e.deadline.Ended(); e.inTrouble() && (ended || e.cutOff(now) || work.overdue(now)) {
 			return e.deadline.Explain(work.blame())
 		} else if ended {
 			return deadline.OutOfTime()
@@ -190,20 +210,49 @@ func (e *fetch) unpass(node topology.NodeID, spans ...keys.Span) {
 	}
 }
 
-// mayAsk reports whether node is still worth asking for key in this round. A
-// suspect is not: it is probed instead, and cleared as soon as it answers.
-func (e *fetch) mayAsk(node topology.NodeID, key keys.Key, now time.Duration) bool {
-	if passed := e.passedTo(node); passed != nil && passed.Contains(key) {
-		return false
-	}
+func (e *fetch) isPassed(node topology.NodeID, key keys.Key) bool {
+	passed := e.passedTo(node)
+	return passed != nil && passed.Contains(key)
+}
+
+// isDown reports whether node is a suspect. It is then probed, and cleared as soon as it answers.
+func (e *fetch) isDown(node topology.NodeID, now time.Duration) bool {
 	if node == e.asker.config.Node {
-		return true
+		return false
 	}
 	suspected, probeDue := e.asker.peers.checkSuspect(node, now, e.wary)
 	if probeDue {
 		e.asker.probe(node, 0, now)
 	}
-	return !suspected
+	return suspected
+}
+
+// mayAsk reports whether node is still worth asking for key in this round.
+func (e *fetch) mayAsk(node topology.NodeID, key keys.Key, now time.Duration) bool {
+	return !e.isPassed(node, key) && !e.isDown(node, now)
+}
+
+// afford reports whether a request for key may be sent, and pays for it if it is a retry. It is
+// none if the range has served another request since the trouble began.
+func (e *fetch) afford(key keys.Key, note *rangeNote, now time.Duration) bool {
+	recovered := time.Duration(note.servedAt.Load()) > max(e.troubleSince, e.answeredAt)
+	if !e.refusedBusy && (recovered || !e.asked.Contains(key)) {
+		return true
+	}
+	return e.asker.repeat(&e.asker.counters.retries, now, probeReserve)
+}
+
+// noteAttempt adds to the budget for a request that no trouble has caused.
+func (e *fetch) noteAttempt(now time.Duration) {
+	if e.hedges == 0 && !e.inTrouble() {
+		e.asker.budget.earn(now)
+	}
+}
+
+// cutOff reports whether a relay has long heard from no node. The one that it works for may
+// then do better elsewhere.
+func (e *fetch) cutOff(now time.Duration) bool {
+	return e.forOther && now-max(e.troubleSince, e.answeredAt) >= 2*deadline.ElectionTime && e.callFor(e.trouble.Start) == nil
 }
 
 // stuck records that no node is left to ask for span in this round.
@@ -211,7 +260,7 @@ func (e *fetch) stuck(span keys.Span, now time.Duration) {
 	e.noteTrouble(span, now)
 	if e.nextRound == 0 {
 		e.nextRound = max(e.roundBegan+e.backoff(now), now+minPause)
-		if now-e.troubleSince >= refreshAfter {
+		if e.hubs == nil && now-e.troubleSince >= refreshAfter {
 			e.asker.refresh(span)
 		}
 	}
@@ -226,6 +275,11 @@ func (e *fetch) backoff(now time.Duration) time.Duration {
 }
 
 func (e *fetch) startRound(now time.Duration) {
+	for _, passed := range e.passed {
+		for _, span := range passed.keys {
+			e.asked.Add(span)
+		}
+	}
 	e.nextRound, e.roundBegan, e.passed = 0, now, e.passed[:0]
 	for _, c := range e.calls {
 		if !c.stalled {
@@ -254,18 +308,51 @@ func (e *fetch) inTrouble() bool {
 
 // giveUpAt returns when the trouble will have lasted too long.
 func (e *fetch) giveUpAt(now time.Duration) time.Duration {
+	if !e.inTrouble() {
+		return now + e.deadline.LeftForTrouble(0)
+	}
 	return now + e.deadline.LeftForTrouble(now-e.troubleSince)
 }
 
-// unserved returns the error for trouble that no node has given a reason for. Silence
-// from nodes that are known to be overloaded says nothing of their majority.
+// unserved returns the error for trouble that no node has given a reason for. A majority is
+// missing only if nothing shows the nodes to be merely busy or slow.
 func (e *fetch) unserved() *sqlstate.Error {
-	if node := e.asker.strained(e.trouble.Start); node != 0 {
+	if node := e.strained(); node != 0 {
 		return admission.Overloaded(node)
+	}
+	now, c := e.asker.now(), e.callFor(e.trouble.Start)
+	working := c != nil && c.cancelable && c.heard-c.sent > c.park+maxSleep
+	lately := max(now-3*maxPause, 0)
+	if working || (e.ledAt > lately && e.unledAt <= lately) {
+		return deadline.OutOfTime()
+	}
+	if e.hubs != nil {
+		return sqlstate.Errorf(sqlstate.Unavailable, "the range at %s has no majority that this node can reach through its hubs %v", e.trouble, e.hubs)
 	}
 	span := e.trouble
 	if entry, found := e.asker.config.Directory.Lookup(span.Start); found {
 		span = entry.Span
 	}
 	return sqlstate.Errorf(sqlstate.Unavailable, "the range %s has no majority that this node can reach", span)
+}
+
+// strained returns this node, or one that it would ask about the trouble, if that has lately
+// been overloaded, or else 0.
+func (e *fetch) strained() topology.NodeID {
+	a, now := e.asker, e.asker.now()
+	if a.admission.RefusedAfter(now - deadline.GiveUpAfter) {
+		return a.config.Node
+	}
+	nodes := e.hubs
+	if entry, found := a.config.Directory.Lookup(e.trouble.Start); found && nodes == nil {
+		for _, member := range entry.Range.Replicas {
+			nodes = append(nodes, member.Node)
+		}
+	}
+	for _, node := range nodes {
+		if a.peers.congestedAfter(node, now) {
+			return node
+		}
+	}
+	return 0
 }

@@ -31,7 +31,10 @@ func (a *Asker) Locate(span keys.Span) (protocol.Piece, directory.Entry) {
 	if entry.Span.Start > span.Start {
 		span.End = min(span.End, entry.Span.Start)
 	}
-	a.refresh(span)
+	// A node with hubs learns from them, so that the meta range is asked by few.
+	if !a.Forwards() {
+		a.refresh(span)
+	}
 	return protocol.Piece{Span: span}, entry
 }
 

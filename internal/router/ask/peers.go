@@ -12,15 +12,15 @@ import (
 const (
 	// baseCost keeps differences of a few microseconds from deciding a choice.
 	baseCost = time.Millisecond
-	// costPerRequest is charged for each request that a node has not answered yet.
+	// Each request that a node has not answered yet costs its work, and at least costPerRequest.
 	costPerRequest = 200 * time.Microsecond
 	// busyAversion makes a node that is a quarter busier cost about twice as much, so
 	// reads even out the nodes' load before any queue forms.
 	busyAversion = 3
-	// A node that lacked data costs lackingFactor times as much for lackingFor. A new replica
-	// is listed before it has its snapshot, and refuses too quickly to seem slow.
-	lackingFactor = 16
-	lackingFor    = 40 * time.Millisecond
+	// A node that lacked data, or that a hedge outran, is avoided: it costs avoidedFactor times
+	// as much. The time for that doubles while it keeps happening.
+	avoidedFactor              = 16
+	minAvoidance, maxAvoidance = 40 * time.Millisecond, 2 * time.Second
 	// delayHalfLife fades what is known of a node, so that a slow one is tried again.
 	delayHalfLife = 500 * time.Millisecond
 
@@ -34,9 +34,6 @@ const (
 	// A read is hedged after hedgeMultiple times the usual delay, on top of its work.
 	hedgeMultiple = 3
 	minHedgeDelay = 4 * time.Millisecond
-	// Hedges may add one request in requestsPerHedge, and hedgeBurst at once.
-	requestsPerHedge = 20
-	hedgeBurst       = 100
 )
 
 // peers is what this node has seen of the others' speed. Any goroutine may use it.
@@ -47,8 +44,6 @@ type peers struct {
 	usualDelay time.Duration
 	// networkDelay follows the quicker round trips to any node, so one slow node does not raise it.
 	networkDelay time.Duration
-	// hedgeDebt is the number of requests that must be sent to pay for past hedges.
-	hedgeDebt int
 }
 
 type peer struct {
@@ -68,12 +63,10 @@ type peer struct {
 	// suspected holds until the node is heard from again.
 	suspected bool
 	// probedSince is when the first probe since heard was sent, or 0.
-	probedSince, nextProbe time.Duration
-	// The node has asked for no light reads before restUntil.
-	restUntil time.Duration
-	// The node lacked data that it was asked for shortly before lackingUntil.
-	lackingUntil time.Duration
-	window       window
+	probedSince, probedAt time.Duration
+	// The node is avoided for avoidance, until avoidedUntil.
+	avoidance, avoidedUntil time.Duration
+	window                  window
 }
 
 func (p *peer) delayAt(now time.Duration) time.Duration {
@@ -96,7 +89,7 @@ func (p *peers) peerLocked(node topology.NodeID) *peer {
 // cost estimates what a request to node would lose to waiting. A node that has
 // just stalled gets dearer by the moment, long before anyone suspects it. A doubted
 // one costs as if it had just lacked data.
-func (p *peers) cost(node topology.NodeID, now time.Duration, doubted bool) time.Duration {
+func (p *peers) cost(node topology.NodeID, now, work time.Duration, doubted bool) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	seen := p.peerLocked(node)
@@ -104,17 +97,31 @@ func (p *peers) cost(node topology.NodeID, now time.Duration, doubted bool) time
 	if seen.inFlight > 0 {
 		delay = max(delay, now-seen.quietSince)
 	}
-	waiting := baseCost + delay + time.Duration(seen.inFlight)*costPerRequest
-	if doubted || now < seen.lackingUntil {
-		waiting *= lackingFactor
+	waiting := baseCost + delay + time.Duration(seen.inFlight)*max(costPerRequest, work)
+	if doubted || now < seen.avoidedUntil {
+		waiting *= avoidedFactor
 	}
 	return time.Duration(float64(waiting) * math.Exp(busyAversion*seen.busyAt(now)))
 }
 
-func (p *peers) lacked(node topology.NodeID, now time.Duration) {
+func (p *peers) avoid(node topology.NodeID, now time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.peerLocked(node).lackingUntil = now + lackingFor
+	seen := p.peerLocked(node)
+	if now < seen.avoidedUntil {
+		return
+	}
+	if now-seen.avoidedUntil > seen.avoidance {
+		seen.avoidance = 0
+	}
+	seen.avoidance = min(max(2*seen.avoidance, minAvoidance), maxAvoidance)
+	seen.avoidedUntil = now + seen.avoidance
+}
+
+func (p *peers) isAvoided(node topology.NodeID, now time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return now < p.peerLocked(node).avoidedUntil
 }
 
 func (p *peers) delay(node topology.NodeID, now time.Duration) time.Duration {
@@ -160,24 +167,33 @@ func (p *peers) checkSuspect(node topology.NodeID, now time.Duration, wary bool)
 	seen := p.peerLocked(node)
 	owing := seen.owedSince != 0 && now-seen.owedSince > stallAfter+2*seen.delayAt(now)
 	suspected = seen.suspected || owing || (wary && (seen.heard == 0 || now-seen.heard > longQuiet))
-	return suspected, suspected && seen.spendProbe(now)
+	return suspected, suspected && seen.probeDue(now)
 }
 
-// spendProbe reports whether node may be probed now. A thousand nodes that all probed
+// probeDue reports whether node may be probed now. A thousand nodes that all probed
 // a struggling one at will would keep it from recovering.
-func (p *peers) spendProbe(node topology.NodeID, now time.Duration) bool {
+func (p *peers) probeDue(node topology.NodeID, now time.Duration) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.peerLocked(node).spendProbe(now)
+	return p.peerLocked(node).probeDue(now)
 }
 
-func (p *peer) spendProbe(now time.Duration) bool {
-	if now < p.nextProbe {
-		return false
-	}
-	p.probedSince = cmp.Or(p.probedSince, now)
-	p.nextProbe = now + min(max(minProbeGap, (now-p.probedSince)/2, 4*p.delayAt(now)), maxProbeGap)
-	return true
+func (p *peer) probeDue(now time.Duration) bool {
+	return p.probedAt == 0 || now-p.probedAt >= min(max(minProbeGap, (p.probedAt-cmp.Or(p.probedSince, p.probedAt))/2, 4*p.delayAt(now)), maxProbeGap)
+}
+
+func (p *peers) probed(node topology.NodeID, now time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	seen := p.peerLocked(node)
+	seen.probedSince, seen.probedAt = cmp.Or(seen.probedSince, now), now
+}
+
+// owesEcho reports whether node has been probed since it was last heard from.
+func (p *peers) owesEcho(node topology.NodeID) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.peerLocked(node).probedSince != 0
 }
 
 // echoed records the round trip of a probe.
@@ -221,7 +237,6 @@ func (p *peers) asked(node topology.NodeID, now time.Duration) (hedgeDelay time.
 	}
 	seen.inFlight++
 	seen.owedSince = cmp.Or(seen.owedSince, now)
-	p.hedgeDebt = max(p.hedgeDebt-1, 0)
 	return p.hedgeDelayLocked()
 }
 
@@ -234,9 +249,8 @@ func (p *peers) answered(node topology.NodeID, read outcome) {
 	seen.inFlight--
 	seen.quietSince = read.ended
 	seen.sample(read.ended, read.delay, read.backlog)
-	p.sampleNetworkLocked(read.delay)
-	if read.rest > 0 {
-		seen.restUntil = read.ended + read.rest
+	p.sampleNetworkLocked(read.delay - read.waited)
+	if read.refused {
 		return
 	}
 	seen.busy = read.busy
@@ -249,7 +263,7 @@ func (p *peers) full(node topology.NodeID, now time.Duration) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	seen := p.peerLocked(node)
-	return seen.window.full(now, seen.inFlight) || now < seen.restUntil
+	return seen.window.full(now, seen.inFlight)
 }
 
 func (p *peers) congestedAfter(node topology.NodeID, moment time.Duration) bool {
@@ -277,15 +291,4 @@ func (p *peer) sample(now, delay, backlog time.Duration) {
 
 func (p *peers) hedgeDelayLocked() time.Duration {
 	return max(minHedgeDelay, hedgeMultiple*p.usualDelay)
-}
-
-// spendHedge reports whether the budget allows one more hedge.
-func (p *peers) spendHedge() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.hedgeDebt >= hedgeBurst*requestsPerHedge {
-		return false
-	}
-	p.hedgeDebt += requestsPerHedge
-	return true
 }

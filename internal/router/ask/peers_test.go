@@ -10,17 +10,21 @@ import (
 
 func newPeers() *peers { return &peers{nodes: map[topology.NodeID]*peer{}} }
 
-func TestHedgesStayWithinTheirBudget(t *testing.T) {
-	const requests = 10_000
-	p, hedges := newPeers(), 0
-	for range requests {
-		p.asked(1, time.Second)
-		if p.spendHedge() {
-			hedges++
+func TestRepeatsStayWithinTheirBudget(t *testing.T) {
+	const requests, length = 10_000, 10 * time.Second
+	var b budget
+	repeats := 0
+	for i := range time.Duration(requests) {
+		now := i * length / requests
+		if b.earn(now); b.spend(now, restingBalance, probeReserve) {
+			repeats++
 		}
 	}
-	if share := requests / requestsPerHedge; hedges < share || hedges > share+hedgeBurst+1 {
-		t.Errorf("%d late requests got %d hedges", requests, hedges)
+	if share, free := requests/10, restingBalance*int(1+length/budgetMemory); repeats < share || repeats > share+free {
+		t.Errorf("%d requests that all failed were repeated %d times", requests, repeats)
+	}
+	if !b.spend(length, restingBalance, 0) {
+		t.Error("the repeats left nothing for a probe")
 	}
 }
 
@@ -33,10 +37,10 @@ func TestASlowOrSilentNodeCostsMoreForAWhile(t *testing.T) {
 	now += 50 * time.Millisecond
 	p.answered(quick, outcome{ended: now})
 	p.answered(slow, outcome{ended: now, delay: 50 * time.Millisecond})
-	if limit := 2 * p.cost(quick, now, false); p.cost(slow, now, false) <= limit || p.cost(silent, now, false) <= limit {
-		t.Errorf("the costs are %v, %v and %v", p.cost(quick, now, false), p.cost(slow, now, false), p.cost(silent, now, false))
+	if limit := 2 * p.cost(quick, now, 0, false); p.cost(slow, now, 0, false) <= limit || p.cost(silent, now, 0, false) <= limit {
+		t.Errorf("the costs are %v, %v and %v", p.cost(quick, now, 0, false), p.cost(slow, now, 0, false), p.cost(silent, now, 0, false))
 	}
-	if now += 10 * time.Second; p.cost(slow, now, false) >= 2*p.cost(quick, now, false) {
+	if now += 10 * time.Second; p.cost(slow, now, 0, false) >= 2*p.cost(quick, now, 0, false) {
 		t.Error("a node that was slow long ago is never tried again")
 	}
 }
@@ -70,6 +74,7 @@ func TestSuspicionEndsWithAnyAnswer(t *testing.T) {
 	if suspected, probeDue := p.checkSuspect(1, 3*time.Second, false); !suspected || !probeDue {
 		t.Error("a silent node must be suspected and probed")
 	}
+	p.probed(1, 3*time.Second)
 	if _, probeDue := p.checkSuspect(1, 3*time.Second, false); probeDue {
 		t.Error("probes must be paced")
 	}

@@ -8,6 +8,7 @@ import (
 
 	"shoal/internal/directory"
 	"shoal/internal/keys"
+	"shoal/internal/replica"
 	"shoal/internal/router/admission"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/tiling"
@@ -17,13 +18,16 @@ import (
 const (
 	// sharingDiscount divides the cost of a node that a light read asks anyway.
 	sharingDiscount = 4
+	// leaderDiscount divides the cost of the leader of a range that closes on demand. Any other
+	// replica would have to ask it.
+	leaderDiscount = 8
 	// forwardAbove is the backlog from which a node with a replica may ask a quicker one.
 	forwardAbove = 20 * time.Millisecond
 	// The leader of a range with manyReplicas is asked only once others have failed. All its
 	// replicas are behind if it is late, and it has them to feed.
 	manyReplicas = 6
-	// maxRelayDepth bounds the height of the tree of relays.
-	maxRelayDepth = 3
+	// maxRelayDepth bounds the height of the tree of relays, a hub included.
+	maxRelayDepth = 4
 )
 
 // plan says which node is asked for which keys.
@@ -37,6 +41,8 @@ type plan struct {
 type share struct {
 	node   topology.NodeID
 	pieces []protocol.Piece
+	// note is that of the first piece's range.
+	note *rangeNote
 	// mayWait means that a replica is not known to have closed the read's stamp.
 	mayWait bool
 	relay   bool
@@ -64,6 +70,10 @@ func (p *plan) addShare(node topology.NodeID) *share {
 func (j *readJob) assign(spans tiling.SpanSet) {
 	j.plan.shares, j.plan.ranges = j.plan.shares[:0], 0
 	now := j.asker.now()
+	if j.hubs != nil {
+		j.assignHub(spans, now)
+		return
+	}
 	var previous *topology.Range
 	full := false
 	for _, span := range spans {
@@ -85,23 +95,48 @@ func (j *readJob) assign(spans tiling.SpanSet) {
 	}
 }
 
+// assignHub plans one request for all of spans.
+func (j *readJob) assignHub(spans tiling.SpanSet, now time.Duration) {
+	if len(spans) == 0 {
+		return
+	}
+	var hub topology.NodeID
+	hub, j.full = j.chooseHub(spans[0].Start, now, !j.query.Heavy)
+	note := j.asker.ranges.of(nil)
+	if hub == 0 || !j.afford(spans[0].Start, note, now) {
+		j.exhaust(spans[0], nil, now)
+		return
+	}
+	assigned := j.plan.addShare(hub)
+	assigned.relay, assigned.note = true, note
+	for _, span := range spans {
+		assigned.pieces = append(assigned.pieces, protocol.Piece{Span: span})
+	}
+}
+
+// exhaust records that nobody can be asked for span in this round.
+func (j *readJob) exhaust(span keys.Span, described *topology.Range, now time.Duration) {
+	if j.stuck(span, now); j.full != 0 && j.verdict.err == nil {
+		j.verdict.note(j.full, span.Start, admission.Overloaded(j.full))
+	}
+	if v := &j.verdict; v.err != nil && span.Contains(v.key) {
+		v.exhausted, v.seconded = true, v.seconded || (described != nil && len(described.Replicas) == 1)
+	}
+}
+
 // place reports whether it added a piece to the plan.
 func (j *readJob) place(next protocol.Piece, entry directory.Entry, now time.Duration) bool {
 	node, ready := j.choose(next.Span.Start, entry, now)
-	assigned := j.plan.shareOf(node)
+	assigned, note := j.plan.shareOf(node), j.asker.ranges.of(entry.Range)
 	switch {
 	case assigned == nil && j.query.Ordered && len(j.plan.shares) > 0:
 		return false
-	case node == 0:
-		if j.stuck(next.Span, now); j.full != 0 && j.verdict.err == nil {
-			j.verdict.note(j.full, next.Span.Start, admission.Overloaded(j.full))
-		}
-		if v := &j.verdict; v.err != nil && next.Span.Contains(v.key) {
-			v.exhausted, v.seconded = true, v.seconded || (entry.Range != nil && len(entry.Range.Replicas) == 1)
-		}
+	case node == 0 || (assigned == nil && node != j.asker.config.Node && !j.afford(next.Span.Start, note, now)):
+		j.exhaust(next.Span, entry.Range, now)
 		return false
 	case assigned == nil:
 		assigned = j.plan.addShare(node)
+		assigned.note = note
 	}
 	assigned.pieces = append(assigned.pieces, next)
 	assigned.mayWait = assigned.mayWait || !ready
@@ -113,11 +148,16 @@ func (j *readJob) place(next protocol.Piece, entry directory.Entry, now time.Dur
 // nodes. A heavy one spreads over all the replicas.
 func (j *readJob) choose(key keys.Key, entry directory.Entry, now time.Duration) (best topology.NodeID, ready bool) {
 	a, self := j.asker, j.asker.config.Node
-	held, backlog := a.isReady(key, j.query.Stamp), a.admission.Backlog()
+	local, backlog := a.config.Copies.Lookup(key), a.admission.Backlog()
+	held := isReady(local, j.query.Stamp)
 	localReady := held && j.mayAsk(self, key, now)
 	spread := j.query.Heavy && !j.query.Ordered
 	if j.full = 0; localReady && (entry.Range == nil || (!spread && backlog < forwardAbove)) {
 		return self, true
+	}
+	// A local copy that is late gets the next entry as soon as any other could answer.
+	if local != nil && !held && !spread && !a.peers.isAvoided(self, now) && j.mayAsk(self, key, now) {
+		return self, false
 	}
 	if entry.Range == nil {
 		return 0, false
@@ -133,6 +173,7 @@ func (j *readJob) choose(key keys.Key, entry directory.Entry, now time.Duration)
 	if len(entry.Range.Replicas) >= manyReplicas && !j.inTrouble() {
 		spared = entry.Leader()
 	}
+	onDemand, work := a.ranges.of(entry.Range).onDemand.Load(), a.work.of(j.query.Fragment).get()
 	for _, member := range entry.Range.Replicas {
 		if member.Node == best || member.Node == spared || !j.mayAsk(member.Node, key, now) {
 			continue
@@ -142,8 +183,11 @@ func (j *readJob) choose(key keys.Key, entry directory.Entry, now time.Duration)
 			continue
 		}
 		// Chance spreads a hot range's reads over the nodes that are about as quick.
-		cost := a.peers.cost(member.Node, now, j.lacking >= 2 && member.Role != topology.Voter)
+		cost := a.peers.cost(member.Node, now, work, j.lacking >= 2 && member.Role != topology.Voter)
 		cost += time.Duration(a.config.Scheduler.Random() % uint64(cost))
+		if onDemand && member.Node == entry.Leader() {
+			cost /= leaderDiscount
+		}
 		if assigned := j.plan.shareOf(member.Node); assigned != nil && spread {
 			cost *= time.Duration(1 + len(assigned.pieces))
 		} else if assigned != nil {
@@ -156,9 +200,8 @@ func (j *readJob) choose(key keys.Key, entry directory.Entry, now time.Duration)
 	return best, best == self && localReady
 }
 
-// isReady reports whether a local replica holds key and has closed stamp.
-func (a *Asker) isReady(key keys.Key, stamp topology.Stamp) bool {
-	local := a.config.Copies.Lookup(key)
+// isReady reports whether there is a local copy, and it has closed stamp.
+func isReady(local *replica.Local, stamp topology.Stamp) bool {
 	if local == nil {
 		return false
 	}
@@ -189,7 +232,7 @@ func (j *readJob) assignRelays() {
 	fanOut := j.asker.config.FanOut
 	for run := range slices.Chunk(all, (len(all)+fanOut-1)/fanOut) {
 		assigned := j.plan.addShare(run[0].node)
-		assigned.relay = true
+		assigned.relay, assigned.note = true, j.asker.ranges.of(nil)
 		for _, next := range run {
 			assigned.pieces = append(assigned.pieces, next.Piece)
 		}

@@ -9,6 +9,7 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/cpu"
 	"shoal/internal/keys"
+	"shoal/internal/router/admission"
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/tiling"
@@ -16,8 +17,12 @@ import (
 	"shoal/internal/topology"
 )
 
-// minPark is how long the first requests of a read wait for a replica that is behind.
-const minPark = 12 * time.Millisecond
+const (
+	// closeAllowance is how long a range may take to close a stamp before it counts as late.
+	closeAllowance = 12 * time.Millisecond
+	// heavyPark is how long a read that cannot be hedged first waits at a replica that is behind.
+	heavyPark = 50 * time.Millisecond
+)
 
 // Read runs a fragment at replicas, as cluster.Reader describes.
 func (a *Asker) Read(ctx context.Context, read *cluster.Read, consume func(result []byte) error) (cluster.ReadStats, error) {
@@ -29,13 +34,14 @@ func (a *Asker) Read(ctx context.Context, read *cluster.Read, consume func(resul
 		return cluster.ReadStats{}, err
 	}
 	defer a.admission.EndRead()
-	stats, err := a.Gather(ctx, &protocol.Query{
+	asked := protocol.Query{
 		Task: protocol.TaskQuery, Ordered: read.Ordered, Heavy: read.Heavy,
 		User: cpu.From(ctx).User(), Worked: deadline.Of(ctx).Worked(),
 		Stamp: read.Snapshot.Stamp, Cutoff: protocol.NoCutoff,
 		Extent:   keys.Span{Start: read.Spans[0].Start, End: read.Spans[len(read.Spans)-1].End},
 		Fragment: read.Fragment, Args: read.Args,
-	}, read.Spans, func(served protocol.Part) error { return consume(served.Result) })
+	}
+	stats, err := a.gather(ctx, &asked, &read.Snapshot, read.Spans, func(served protocol.Part) error { return consume(served.Result) })
 	if sqlstate.Is(err, sqlstate.Overloaded) {
 		a.admission.PaceRefusal(ctx)
 	}
@@ -46,9 +52,28 @@ func (a *Asker) Read(ctx context.Context, read *cluster.Read, consume func(resul
 
 // Gather has a query run over spans, and hands consume parts that tile them.
 func (a *Asker) Gather(ctx context.Context, asked *protocol.Query, spans []keys.Span, consume func(protocol.Part) error) (cluster.ReadStats, error) {
+	return a.gather(ctx, asked, nil, spans, consume)
+}
+
+// gather takes the query's stamp from snapshot, unless that is nil.
+func (a *Asker) gather(ctx context.Context, asked *protocol.Query, snapshot *cluster.Snapshot, spans []keys.Span, consume func(protocol.Part) error) (cluster.ReadStats, error) {
+	var hubs []topology.NodeID
+	// A relay never asks a hub, so no read makes a loop.
+	if current := a.currentHubs(); asked.Depth == 0 && len(current) > 0 {
+		hubs = current
+	}
+	if snapshot != nil && snapshot.Guess != nil {
+		if hubs == nil {
+			if err := a.Confirm(ctx, snapshot); err != nil {
+				return cluster.ReadStats{}, err
+			}
+		}
+		asked.Stamp = snapshot.Guess.Stamp
+	}
 	j, _ := a.readJobs.Get().(*readJob)
 	j.reset(a, spans, asked.Ordered)
-	j.query, j.consume = *asked, consume
+	j.hubs, j.forOther = hubs, asked.Depth > 0
+	j.query, j.snapshot, j.consume = *asked, snapshot, consume
 	err := j.run(ctx, j)
 	stats := cluster.ReadStats{Ranges: j.ranges, Nodes: len(j.nodes) + j.relayed}
 	*j = readJob{fetch: j.fetch, plan: j.plan, nodes: j.nodes[:0]}
@@ -59,9 +84,11 @@ func (a *Asker) Gather(ctx context.Context, asked *protocol.Query, spans []keys.
 // readJob is the asking side of one read.
 type readJob struct {
 	fetch
-	query   protocol.Query
-	consume func(protocol.Part) error
-	plan    plan
+	query protocol.Query
+	// snapshot is the guess that the first result confirms, if query has no stamp.
+	snapshot *cluster.Snapshot
+	consume  func(protocol.Part) error
+	plan     plan
 	// direct means that a relay has failed, so no more are used.
 	direct  bool
 	verdict verdict
@@ -107,7 +134,9 @@ func (j *readJob) ask(ctx context.Context, unasked tiling.SpanSet) error {
 		return nil
 	}
 	j.again = true
+	j.noteAttempt(j.asker.now())
 	return j.asker.config.ServeInline(ctx, &j.query, inline.pieces, func(reply *protocol.ReadReply) error {
+		j.asker.counters.localWork.Add(int64(reply.Work))
 		return j.absorb(inline.node, j.asker.now(), reply)
 	})
 }
@@ -119,51 +148,102 @@ func (j *readJob) runsInline(assigned *share) bool {
 }
 
 func (j *readJob) sendShare(assigned *share) {
-	light := !j.query.Heavy && !assigned.relay
-	c := &call{node: assigned.node, timed: light, cancelable: !light, relayed: assigned.relay}
+	now := j.asker.now()
+	c := &call{node: assigned.node, note: assigned.note, cancelable: true, relayed: assigned.relay}
+	c.timed = !j.query.Heavy && (!assigned.relay || j.hubs != nil)
 	c.expected = j.asker.work.of(j.query.Fragment).get()
+	if assigned.node == j.asker.config.Node || assigned.note.onDemand.Load() || j.hubs != nil {
+		c.expected += closeAllowance / 2
+	}
 	c.spans = make([]keys.Span, len(assigned.pieces))
 	for i, asked := range assigned.pieces {
 		c.spans[i] = asked.Span
 	}
-	request := protocol.ReadRequest{Query: j.query, Relay: assigned.relay, Pieces: assigned.pieces}
-	now := j.asker.now()
-	c.idle = max(min(j.longPark(now), j.giveUpAt(now)-now), 0)
-	request.Park = max(minPark, c.idle)
-	request.Age, request.Long = j.deadline.Age(), j.deadline.Long()
-	j.send(c, protocol.KindRead, request.Append)
-}
-
-// longPark returns how long a replica that is behind should hold the read, or 0 for minPark.
-// Once two have been behind, the cause is most likely their leader. Asking more replicas
-// then only adds load, and the one that holds the read answers as soon as any could.
-func (j *readJob) longPark(now time.Duration) time.Duration {
-	if !j.inTrouble() || now-j.troubleSince < 2*minPark {
-		return 0
+	// A replica that is behind holds the read. The cause is most likely its leader, and then it
+	// answers as soon as any could. A hedge finds out otherwise.
+	c.park = max(min(maxPause, j.giveUpAt(now)-now), closeAllowance)
+	switch {
+	case j.inTrouble():
+		c.idle = min(2*(now-j.troubleSince), c.park)
+	case !c.timed:
+		c.park = heavyPark
 	}
-	return min(2*(now-j.troubleSince), maxPause)
+	request := protocol.ReadRequest{
+		Query: j.query, Relay: assigned.relay, Pieces: assigned.pieces, Park: c.park, Age: j.deadline.Age(), Long: j.deadline.Long(),
+	}
+	j.send(c, protocol.KindRead, request.Append)
 }
 
 func (j *readJob) answer(answered *call, body []byte) error {
 	var reply protocol.ReadReply
 	err := reply.Decode(body)
 	if answered.timed {
-		j.asker.peers.answered(answered.node, outcome{
-			sent: answered.sent, ended: answered.heard, delay: max(answered.heard-answered.sent-reply.Work, 0),
-			backlog: reply.Backlog, rest: reply.Rest, busy: float64(reply.Busy) / math.MaxUint8,
-		})
-		if len(reply.Parts) > 0 {
-			j.asker.work.of(j.query.Fragment).sample(reply.Work)
-		}
+		j.measure(answered, &reply)
 	}
 	if err != nil {
 		return err
 	}
 	j.deadline.NoteWork(reply.Work)
 	j.unpass(answered.node, answered.spans...)
+	if stamp := reply.Reading.Stamp; stamp != 0 && (len(reply.Parts) > 0 || reply.Failure != nil) {
+		if j.query.Stamp != 0 && j.query.Stamp != stamp {
+			// Another hub has answered first, for another stamp.
+			return nil
+		}
+		if err := j.asker.confirm(j.snapshot, reply.Reading); err != nil {
+			return err
+		}
+		j.query.Stamp = stamp
+	}
 	j.relayed += reply.Relayed
 	j.direct = j.direct || (answered.relayed && len(reply.Refusals) > 0)
-	return j.absorb(answered.node, max(answered.sent, answered.heard-maxPause), &reply)
+	since := max(answered.sent, answered.heard-maxPause)
+	switch {
+	case j.hubs != nil:
+		j.ranges, since = max(j.ranges, reply.Ranges), max(answered.sent, answered.heard-deadline.GiveUpAfter)
+	case !answered.relayed:
+		j.noteWaiting(answered, &reply)
+	}
+	if err := j.absorb(answered.node, since, &reply); err != nil || len(reply.Parts) == 0 {
+		return err
+	}
+	j.noteServed(answered)
+	return nil
+}
+
+// measure learns how quick a node is from its reply to a light read.
+func (j *readJob) measure(answered *call, reply *protocol.ReadReply) {
+	delay := max(answered.heard-answered.sent-reply.Work, 0)
+	j.asker.peers.answered(answered.node, outcome{
+		sent: answered.sent, ended: answered.heard, delay: delay, waited: min(reply.Waited, delay),
+		backlog: reply.Backlog, busy: float64(reply.Busy) / math.MaxUint8,
+		// A node also refuses users who ask too much, and relays pass on others' refusals.
+		refused: slices.ContainsFunc(reply.Refusals, isBusy) && reply.Backlog >= admission.MaxBacklog/2,
+	})
+	if len(reply.Parts) > 0 {
+		j.asker.work.of(j.query.Fragment).sample(reply.Work)
+	}
+}
+
+func isBusy(refused protocol.Refusal) bool {
+	return refused.Lasting != nil && refused.Lasting.Code == sqlstate.Overloaded
+}
+
+// noteWaiting learns from whether a replica had to wait for its stamp to be closed.
+func (j *readJob) noteWaiting(answered *call, reply *protocol.ReadReply) {
+	if len(reply.Refusals) == 0 {
+		answered.note.onDemand.Store(reply.Waited > 0)
+		return
+	}
+	for _, h := range reply.Hints {
+		if reply.Waited > 0 && h.Described.Span.Contains(reply.Refusals[0].Span.Start) {
+			if h.Leader == 0 || j.asker.peers.isSuspect(h.Leader) {
+				j.unledAt = answered.heard
+			} else {
+				j.ledAt = answered.heard
+			}
+		}
+	}
 }
 
 // absorb takes what a node made of a request. Its refusals are trouble since the given time.
@@ -188,17 +268,21 @@ func (j *readJob) absorb(node topology.NodeID, since time.Duration, reply *proto
 	if !j.tiling.Missing.Contains(j.verdict.key) {
 		j.verdict = verdict{}
 	}
-	// A replica that is only behind has held the read for minPark.
-	if slices.ContainsFunc(reply.Refusals, func(refused protocol.Refusal) bool { return refused.Lasting == nil }) && j.asker.now()-since < minPark {
+	j.refusedBusy = slices.ContainsFunc(reply.Refusals, isBusy)
+	if len(reply.Refusals) > 0 && reply.Waited == 0 && reply.Refusals[0].Lasting == nil {
 		j.lacking++
-		j.asker.peers.lacked(node, j.asker.now())
+		j.asker.peers.avoid(node, j.asker.now())
 	}
 	for _, refused := range reply.Refusals {
 		j.pass(node, refused.Span)
 		j.noteTrouble(refused.Span, since)
-		if refused.Lasting == nil {
-			j.transient = true
-		} else if j.tiling.Missing.Contains(refused.Span.Start) {
+		// A relay that reaches no majority may yet, or another may.
+		j.transient = j.transient || refused.Lasting == nil || refused.Lasting.Code == sqlstate.Unavailable
+		if j.hubs != nil {
+			// The hub has done what could be done, so asking another is a retry.
+			j.asked.Add(refused.Span)
+		}
+		if refused.Lasting != nil && j.tiling.Missing.Contains(refused.Span.Start) {
 			j.verdict.note(node, refused.Span.Start, refused.Lasting)
 		}
 	}
@@ -231,21 +315,4 @@ func (j *readJob) blame() error {
 		return j.verdict.err
 	}
 	return j.unserved()
-}
-
-// strained returns this node or a replica of the range at key, if one has lately refused
-// reads, or else 0.
-func (a *Asker) strained(key keys.Key) topology.NodeID {
-	now := a.now()
-	if a.admission.RefusedAfter(now - deadline.GiveUpAfter) {
-		return a.config.Node
-	}
-	if entry, found := a.config.Directory.Lookup(key); found {
-		for _, member := range entry.Range.Replicas {
-			if a.peers.congestedAfter(member.Node, now) {
-				return member.Node
-			}
-		}
-	}
-	return 0
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"shoal/internal/catalog"
 	"shoal/internal/clock"
@@ -24,7 +25,7 @@ type ClockRead = func(context.Context) (clock.Reading, error)
 
 // SnapshotBy is Snapshot with a read of the clock that began after the statement arrived.
 func (a *Asker) SnapshotBy(ctx context.Context, read ClockRead) (cluster.Snapshot, error) {
-	reading, err := within(ctx, a, "the cluster clock", read)
+	reading, err := within(ctx, a, "the cluster clock", majorityLimit, read)
 	if err != nil {
 		return cluster.Snapshot{}, err
 	}
@@ -40,11 +41,14 @@ func (a *Asker) SnapshotAt(ctx context.Context, reading clock.Reading) (cluster.
 	return cluster.Snapshot{Stamp: reading.Stamp, Now: reading.Wall, SafeNow: reading.SafeWall, Catalog: current}, nil
 }
 
+// majorityLimit is how long a step waits for a majority.
+const majorityLimit = deadline.GiveUpAfter + deadline.Grace
+
 // within takes a step that needs a majority of the clock or of the meta range, within
-// the request's deadline.
-func within[T any](ctx context.Context, a *Asker, what string, step func(context.Context) (T, error)) (T, error) {
+// limit and the request's deadline.
+func within[T any](ctx context.Context, a *Asker, what string, limit time.Duration, step func(context.Context) (T, error)) (T, error) {
 	p := deadline.Of(ctx)
-	began, left := a.now(), min(p.Left(), deadline.GiveUpAfter+deadline.Grace)
+	began, left := a.now(), min(p.Left(), limit)
 	bounded, cancel := a.config.Scheduler.WithTimeout(ctx, left)
 	defer cancel()
 	result, err := step(bounded)
@@ -68,22 +72,22 @@ func within[T any](ctx context.Context, a *Asker, what string, step func(context
 	return result, err
 }
 
-// Within runs a change of the catalog, whose steps each have deadline of their own, within the request's.
+// Within runs a change of the catalog, whose steps each have a deadline of their own, within the request's.
 func (a *Asker) Within(ctx context.Context, change func(context.Context) error) error {
-	_, err := within(ctx, a, "the meta range or the cluster clock", func(ctx context.Context) (struct{}, error) { return struct{}{}, change(ctx) })
+	_, err := within(ctx, a, "the meta range or the cluster clock", majorityLimit, func(ctx context.Context) (struct{}, error) { return struct{}{}, change(ctx) })
 	return err
 }
 
 // ReadClock reads the clock within the request's deadline.
 func (a *Asker) ReadClock(ctx context.Context) (clock.Reading, error) {
-	return within(ctx, a, "the cluster clock", a.config.Clock.Read)
+	return within(ctx, a, "the cluster clock", majorityLimit, a.config.Clock.Read)
 }
 
 func (a *Asker) catalogAt(ctx context.Context, version uint64) (*catalog.Catalog, error) {
 	if current := a.config.Catalogs.Catalog(); current.Version >= version {
 		return current, nil
 	}
-	return within(ctx, a, "the meta range", func(ctx context.Context) (*catalog.Catalog, error) {
+	return within(ctx, a, "the meta range", majorityLimit, func(ctx context.Context) (*catalog.Catalog, error) {
 		return a.config.Catalogs.CatalogAt(ctx, version)
 	})
 }

@@ -39,15 +39,19 @@ func (w *window) full(now time.Duration, inFlight int) bool {
 type outcome struct {
 	sent, ended time.Duration
 	// delay is what the read lost to waiting. The rest is the node's own word, as in ReadReply.
-	delay, backlog, rest time.Duration
-	busy                 float64
+	delay, backlog, waited time.Duration
+	busy                   float64
+	// refused means that the node had too long a queue.
+	refused bool
 }
 
 // adjust takes the outcome of one of inFlight reads.
 func (w *window) adjust(read outcome, inFlight int) {
-	late := read.delay >= lateDelay
+	// What the node waited for others says nothing of its own queue.
+	queued := read.delay - read.waited
+	late := queued >= lateDelay
 	// A stall of either node makes one round trip late, but not two.
-	congested := read.rest > 0 || (late && w.lateSince != 0 && read.sent >= w.lateSince)
+	congested := read.refused || (late && w.lateSince != 0 && read.sent >= w.lateSince)
 	if !late {
 		w.lateSince = 0
 	} else if w.lateSince == 0 {
@@ -61,7 +65,7 @@ func (w *window) adjust(read outcome, inFlight int) {
 		w.size = max(w.size*windowCut, 1)
 		w.cutAt, w.until = read.ended, read.ended+windowLife
 	case congested || late || read.ended >= w.until:
-	case max(read.delay, read.backlog) < admission.MaxBacklog/4:
+	case max(queued, read.backlog) < admission.MaxBacklog/4:
 		w.size++
 	default:
 		w.size += 1 / w.size

@@ -3,13 +3,11 @@ package ask
 import (
 	"testing"
 	"time"
-
-	"shoal/internal/router/admission"
 )
 
 func TestAWindowIsCutOnceARoundTripAndThenLapses(t *testing.T) {
 	var w window
-	refused := outcome{sent: time.Second, ended: 2 * time.Second, rest: admission.MinRest}
+	refused := outcome{sent: time.Second, ended: 2 * time.Second, refused: true}
 	for inFlight := 100; inFlight > 90; inFlight-- {
 		w.adjust(refused, inFlight)
 	}

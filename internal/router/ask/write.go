@@ -56,6 +56,9 @@ type Write struct {
 	Highest topology.Stamp
 	// Doubtful means that some command may be applied, now or later, unseen.
 	Doubtful bool
+	// forOther means that the write is another node's, and lastResult is the reply for that.
+	forOther   bool
+	lastResult []byte
 	// timedOut is when a leader last took a command and could not say what became of it.
 	timedOut time.Duration
 	// handedBack is when a leader last returned a command that it had held for long, because
@@ -71,8 +74,12 @@ var ErrSeveralRanges = errors.New("the rows lie in several ranges")
 // Do runs the job over the keys of span.
 func (j *Write) Do(ctx context.Context, a *Asker, span keys.Span) error {
 	j.reset(a, []keys.Span{span}, false)
+	// A large write would hold up a hub's other work.
+	if j.fetch.forOther = j.forOther; !j.forOther && !j.Large && a.Forwards() {
+		j.hubs = a.currentHubs()
+	}
 	// A command that is sent to a dead node leaves its outcome unknown.
-	j.wary = true
+	j.wary = j.hubs == nil
 	err := j.run(ctx, j)
 	j.Doubtful = j.Doubtful || len(j.calls) > 0
 	return err
@@ -100,13 +107,13 @@ func (j *Write) ask(_ context.Context, unasked tiling.SpanSet) error {
 			if j.Whole && within.Span != span {
 				return ErrSeveralRanges
 			}
-			node := j.chooseLeader(span.Start, entry, now)
-			if node == 0 {
+			node, note := j.chooseLeader(span.Start, entry, now), j.asker.ranges.of(entry.Range)
+			if node == 0 || !j.afford(span.Start, note, now) {
 				j.stuck(within.Span, now)
 				span.Start = within.Span.End
 				continue
 			}
-			span.Start = j.sendCommand(node, within).End
+			span.Start = j.sendCommand(node, within, note).End
 			inFlight++
 		}
 	}
@@ -116,7 +123,12 @@ func (j *Write) ask(_ context.Context, unasked tiling.SpanSet) error {
 // chooseLeader returns the likeliest leader that is left in this round, or 0. A
 // member that is not the leader answers with the one that it knows.
 func (j *Write) chooseLeader(key keys.Key, entry directory.Entry, now time.Duration) topology.NodeID {
+	if j.hubs != nil {
+		hub, _ := j.chooseHub(key, now, false)
+		return hub
+	}
 	if entry.Range == nil {
+		j.asker.refresh(keys.Point(key))
 		return 0
 	}
 	if leader := entry.Leader(); leader != 0 && j.mayAsk(leader, key, now) {
@@ -130,12 +142,15 @@ func (j *Write) chooseLeader(key keys.Key, entry directory.Entry, now time.Durat
 	return 0
 }
 
-func (j *Write) sendCommand(node topology.NodeID, within protocol.Piece) keys.Span {
+func (j *Write) sendCommand(node topology.NodeID, within protocol.Piece, note *rangeNote) keys.Span {
 	buffer := j.asker.sender.TakeBuffer()
 	defer j.asker.sender.ReturnBuffer(buffer)
 	request := protocol.WriteRequest{Piece: within, Floor: j.Floor, Urgent: j.Urgent}
+	if j.hubs != nil {
+		request.Relay, request.Age, request.Long = true, j.deadline.Age(), j.deadline.Long()
+	}
 	*buffer, request.Span, request.Count = j.Commands.Encode(*buffer, within.Span)
-	j.send(&call{node: node, spans: []keys.Span{request.Span}}, protocol.KindWrite, func(dst []byte) []byte {
+	j.send(&call{node: node, note: note, spans: []keys.Span{request.Span}}, protocol.KindWrite, func(dst []byte) []byte {
 		return append(request.Append(dst), *buffer...)
 	})
 	return request.Span
@@ -154,6 +169,12 @@ func (j *Write) answer(answered *call, body []byte) error {
 	}
 	j.asker.learn(reply.Hints)
 	span := answered.spans[0]
+	j.Doubtful = j.Doubtful || reply.Doubtful
+	if j.hubs != nil && reply.Reason != nil {
+		j.asker.peers.avoid(answered.node, answered.heard)
+		// The hub has done what could be done, so asking another is a retry.
+		j.asked.Add(span)
+	}
 	switch {
 	case reply.Outcome == protocol.WriteUnknown || result.Status == command.Failed:
 		j.Doubtful, j.timedOut = true, answered.heard
@@ -169,6 +190,8 @@ func (j *Write) answer(answered *call, body []byte) error {
 			j.Doubtful = true
 			return nil
 		}
+		j.noteServed(answered)
+		j.lastResult = reply.Result
 		return j.Commands.Applied(span, &result, reply.Stamp)
 	}
 	if reply.Outcome != protocol.WriteUnknown && reply.Reason == nil && answered.heard-answered.sent >= deadline.ElectionTime {
@@ -209,7 +232,7 @@ func (j *Write) overdue(now time.Duration) bool {
 func (j *Write) overloaded() bool { return j.reason != nil && j.reason.Code == sqlstate.Overloaded }
 
 func (j *Write) blame() error {
-	if j.overloaded() {
+	if j.overloaded() || (j.hubs != nil && j.reason != nil) {
 		return j.reason
 	}
 	return j.unserved()

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"shoal/internal/clock"
 	"shoal/internal/keys"
 	"shoal/internal/sqlstate"
 	"shoal/internal/topology"
@@ -70,7 +71,8 @@ type Query struct {
 	User   string
 	Worked time.Duration
 	// Depth is the number of relays that the read has passed.
-	Depth  uint8
+	Depth uint8
+	// Stamp is 0 if a relay is to read the clock.
 	Stamp  topology.Stamp
 	Cutoff int64
 	// Extent runs from the first key of the whole read to its last.
@@ -160,18 +162,24 @@ type ReadReply struct {
 	Work time.Duration
 	// Busy is the share of its cores that the node spends on reads, in 255ths.
 	Busy uint8
-	// Backlog is how long a light read would now wait at the node. rest is how long the
-	// asker is to send it none.
-	Backlog, Rest time.Duration
-	// Relayed is the number of other nodes that a relay asked.
-	Relayed int
+	// Backlog is how long a light read would now wait at the node.
+	Backlog time.Duration
+	// Waited is how long the node held the read for others: for a range to close the stamp,
+	// or as a relay.
+	Waited time.Duration
+	// Relayed is the number of other nodes that a relay asked, for so many Ranges.
+	Relayed, Ranges int
+	// Reading is what a relay read from the clock, without its SafeWall, if the query had no stamp.
+	Reading clock.Reading
 }
 
 // Append encodes the message.
 func (m *ReadReply) Append(dst []byte) []byte {
 	dst = appendHints(appendError(dst, m.Failure), m.Hints)
 	dst = wire.AppendUint(append(wire.AppendInt(dst, int64(m.Work)), m.Busy), m.Relayed)
-	dst = wire.AppendInt(wire.AppendInt(dst, int64(m.Backlog)), int64(m.Rest))
+	dst = wire.AppendInt(wire.AppendInt(dst, int64(m.Backlog)), int64(m.Waited))
+	dst = wire.AppendUint(wire.AppendUint(dst, m.Ranges), m.Reading.Stamp)
+	dst = wire.AppendInt(wire.AppendUint(dst, m.Reading.Version), m.Reading.Wall)
 	dst = wire.AppendUint(dst, len(m.Refusals))
 	for _, refused := range m.Refusals {
 		dst = appendError(keys.AppendSpan(dst, refused.Span), refused.Lasting)
@@ -192,7 +200,8 @@ func (m *ReadReply) Decode(body []byte) error {
 	in := wire.NewReader(body)
 	m.Failure, m.Hints = readError(&in), readHints(&in)
 	m.Work, m.Busy, m.Relayed = time.Duration(in.Int()), in.Byte(), int(in.Uint())
-	m.Backlog, m.Rest = time.Duration(in.Int()), time.Duration(in.Int())
+	m.Backlog, m.Waited, m.Ranges = time.Duration(in.Int()), time.Duration(in.Int()), int(in.Uint())
+	m.Reading = clock.Reading{Stamp: topology.Stamp(in.Uint()), Version: in.Uint(), Wall: in.Int()}
 	m.Refusals = make([]Refusal, in.Count())
 	for i := range m.Refusals {
 		m.Refusals[i] = Refusal{Span: keys.ReadSpan(&in), Lasting: readError(&in)}
@@ -217,11 +226,15 @@ type WriteRequest struct {
 	Urgent bool
 	// Count is the number of readings or rows in the command.
 	Count int
+	// Relay asks a hub to find the leader. Age and Long then describe the client's request.
+	Relay, Long bool
+	Age         time.Duration
 }
 
 // Append encodes the message.
 func (m *WriteRequest) Append(dst []byte) []byte {
 	dst = wire.AppendUint(keys.AppendSpan(dst, m.Span), m.Generation)
+	dst = wire.AppendInt(wire.AppendBool(wire.AppendBool(dst, m.Relay), m.Long), int64(m.Age))
 	return wire.AppendUint(wire.AppendBool(wire.AppendUint(dst, m.Floor), m.Urgent), m.Count)
 }
 
@@ -229,6 +242,7 @@ func (m *WriteRequest) Append(dst []byte) []byte {
 func (m *WriteRequest) Decode(body []byte) (command []byte, err error) {
 	in := wire.NewReader(body)
 	m.Span, m.Generation = keys.ReadSpan(&in), in.Uint()
+	m.Relay, m.Long, m.Age = in.Bool(), in.Bool(), time.Duration(in.Int())
 	m.Floor, m.Urgent, m.Count = topology.Stamp(in.Uint()), in.Bool(), int(in.Uint())
 	return in.Take(in.Len()), in.Err()
 }
@@ -252,19 +266,21 @@ type WriteReply struct {
 	Hints  []Hint
 	Stamp  topology.Stamp
 	Result []byte
+	// Doubtful means that a hub has sent a copy of the command whose outcome it does not know.
+	Doubtful bool
 }
 
 // Append encodes the message.
 func (m *WriteReply) Append(dst []byte) []byte {
 	dst = appendHints(appendError(append(dst, byte(m.Outcome)), m.Reason), m.Hints)
-	return wire.AppendBytes(wire.AppendUint(dst, m.Stamp), m.Result)
+	return wire.AppendBool(wire.AppendBytes(wire.AppendUint(dst, m.Stamp), m.Result), m.Doubtful)
 }
 
 // Decode reads what Append wrote.
 func (m *WriteReply) Decode(body []byte) error {
 	in := wire.NewReader(body)
 	m.Outcome, m.Reason, m.Hints = WriteOutcome(in.Byte()), readError(&in), readHints(&in)
-	m.Stamp, m.Result = topology.Stamp(in.Uint()), in.Bytes()
+	m.Stamp, m.Result, m.Doubtful = topology.Stamp(in.Uint()), in.Bytes(), in.Bool()
 	return in.Err()
 }
 

@@ -20,6 +20,10 @@ func (srv *Server) startWrite(id servedRequest, body []byte) {
 	if err != nil {
 		return
 	}
+	if request.Relay {
+		srv.relayWrite(id, &request, encoded)
+		return
+	}
 	local := srv.config.Host.Lookup(request.Span.Start)
 	if local == nil {
 		reply := protocol.WriteReply{Outcome: protocol.WriteRefused, Hints: srv.appendCachedHints(nil, request.Span)}

@@ -2,7 +2,6 @@ package serve
 
 import (
 	"context"
-	"errors"
 	"math"
 	"slices"
 	"time"
@@ -14,13 +13,9 @@ import (
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/sched"
-	"shoal/internal/router/tiling"
-	"shoal/internal/topology"
 )
 
 const (
-	// relayBytes is how much a relay gathers before it answers for what it has.
-	relayBytes = 4 << 20
 	// A replica that is behind by up to lateAtMost is taken to be late, and not idle. A read
 	// waits for maxLateAwaited of those at a time.
 	lateAtMost     = time.Second
@@ -40,8 +35,8 @@ func (srv *Server) startRead(id servedRequest, body []byte) {
 		return
 	}
 	s := srv.takeServing(&request.Query)
-	if !s.enter() {
-		srv.turnAway(&s.reply, id.from, &request)
+	if !request.Relay && !s.enter() {
+		s.turnAway(request.Pieces)
 		srv.reply(id, s.reply.Append)
 		srv.returnServing(s)
 		return
@@ -53,13 +48,18 @@ func (srv *Server) startRead(id servedRequest, body []byte) {
 		defer cancel()
 		defer srv.returnServing(s)
 		switch {
+		case ctx.Err() != nil || asker.Age()-request.Age > deadline.EndAfter:
+			// Nobody waits for it any more.
+			cancel()
+			if !request.Relay {
+				s.ticket.StepAside()
+			}
 		case request.Relay:
 			s.relay(ctx, request.Pieces)
-			s.ticket.StepAside()
 		case s.park(ctx, &request):
 			s.serve(ctx, request.Pieces)
-		default:
-			srv.turnAway(&s.reply, id.from, &request)
+		case ctx.Err() == nil:
+			s.turnAway(request.Pieces)
 		}
 		if ctx.Err() != nil {
 			srv.serving.remove(id)
@@ -110,7 +110,7 @@ func (srv *Server) returnServing(s *serving) {
 	}
 }
 
-// park waits a little for the local replicas that have not closed the stamp. Meanwhile
+// park waits for the local replicas that have not closed the stamp. Meanwhile
 // the read leaves its gate, so that one stuck range does not fill that. It reports whether
 // the read is inside again.
 func (s *serving) park(ctx context.Context, request *protocol.ReadRequest) bool {
@@ -133,13 +133,20 @@ func (s *serving) park(ctx context.Context, request *protocol.ReadRequest) bool 
 		return true
 	}
 	s.ticket.StepAside()
-	for until := srv.now() + request.Park; len(behind) > 0 && s.awaitSome(ctx, behind, until-srv.now()); {
+	waitedFor := slices.Clone(behind[:min(len(behind), maxHints)])
+	began := srv.now()
+	for until := began + request.Park; len(behind) > 0 && s.awaitSome(ctx, behind, until-srv.now()); {
 		before := len(behind)
 		if behind = slices.DeleteFunc(behind, func(local *replica.Local) bool { return local.Closed() >= s.query.Stamp }); len(behind) == before {
 			break
 		}
 	}
-	return s.enter()
+	s.reply.Waited = srv.now() - began
+	// The leader closes a stamp soonest, and a range without one has no majority.
+	for _, local := range waitedFor {
+		s.reply.Hints = append(s.reply.Hints, protocol.Hint{Described: local.Range, Leader: local.Leader()})
+	}
+	return ctx.Err() == nil && s.enter()
 }
 
 func (s *serving) enter() bool { return s.ticket.Enter(s.server.admission, s.query.User) }
@@ -220,51 +227,12 @@ func (s *serving) scanner(position int) *scanner {
 	return s.scans[position]
 }
 
-var errRelayFull = errors.New("the relay has gathered enough for one reply")
-
-// relay has the pieces read wherever they are, and answers with one combined result.
-func (s *serving) relay(ctx context.Context, pieces []protocol.Piece) {
-	var asked, covered tiling.SpanSet
-	for _, next := range pieces {
-		asked.Add(next.Span)
-	}
-	var results [][]byte
-	size := 0
-	onward := *s.query
-	onward.Depth++
-	stats, err := s.server.config.Asker.Gather(ctx, &onward, asked, func(served protocol.Part) error {
-		for _, span := range served.Spans {
-			covered.Add(span)
-		}
-		results = append(results, append([]byte(nil), served.Result...))
-		if size += len(served.Result); size >= relayBytes {
-			return errRelayFull
-		}
-		return nil
-	})
-	s.reply.Relayed = max(stats.Nodes-1, 0)
-	var combined []byte
-	if err == nil || errors.Is(err, errRelayFull) {
-		combined, err = s.server.config.Executor.Combine(ctx, onward.Fragment, onward.Args, results, nil)
-	}
-	if err != nil {
-		// The fault may be this node's alone. The asker finds out by asking directly.
-		s.reply.RefuseAll(pieces, nil)
-		return
-	}
-	s.reply.Parts = append(s.reply.Parts, protocol.Part{Spans: covered, Result: combined})
-}
-
-// turnAway fills the reply to a read that found its gate full.
-func (srv *Server) turnAway(reply *protocol.ReadReply, from topology.NodeID, request *protocol.ReadRequest) {
-	reply.RefuseAll(request.Pieces, srv.admission.Shed())
-	// The asker may not know of the read replicas that would take its reads.
-	for _, asked := range request.Pieces {
-		reply.Hints = append(reply.Hints, srv.newerHints(asked)...)
-	}
-	if !request.Heavy {
-		now := srv.now()
-		reply.Backlog = srv.admission.Backlog()
-		reply.Rest = srv.admission.Dismiss(from, now) - now
+// turnAway fills the reply to a read that found the gate full.
+func (s *serving) turnAway(pieces []protocol.Piece) {
+	s.reply.RefuseAll(pieces, s.server.admission.Shed())
+	s.reply.Backlog = s.server.admission.Backlog()
+	// The asker may not know of a split or a move that would take its reads elsewhere.
+	for _, asked := range pieces {
+		s.reply.Hints = append(s.reply.Hints, s.server.newerHints(asked)...)
 	}
 }

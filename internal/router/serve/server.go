@@ -82,7 +82,10 @@ func New(config Config) *Server {
 }
 
 // Close cancels the work that the Server does for other nodes.
-func (srv *Server) Close() { srv.serving.cancelAll() }
+func (srv *Server) Close() { srv.serving.cancelFrom(0) }
+
+// Disconnected cancels the work that the Server does for a node whose link broke.
+func (srv *Server) Disconnected(node topology.NodeID) { srv.serving.cancelFrom(node) }
 
 // Receive takes a request. It neither blocks nor keeps body, and ignores what it cannot read.
 func (srv *Server) Receive(from topology.NodeID, kind protocol.Kind, id uint64, body []byte) {

@@ -96,11 +96,12 @@ func (t *servingTable) cancel(request servedRequest) {
 	}
 }
 
-func (t *servingTable) cancelAll() {
+// cancelFrom cancels the calls of one node, or of all if node is 0.
+func (t *servingTable) cancelFrom(node topology.NodeID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, served := range t.requests {
-		if served.cancel != nil {
+	for request, served := range t.requests {
+		if served.cancel != nil && (node == 0 || request.from == node) {
 			served.cancel()
 		}
 	}

@@ -1,0 +1,130 @@
+package ask
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"shoal/internal/clock"
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+	"shoal/internal/router/deadline"
+	"shoal/internal/topology"
+)
+
+const (
+	// usualHubs is how many of a node's hubs get its requests, and have their links kept open.
+	// The rest stand in for those that are down.
+	usualHubs = 2
+	// keepWarm is how long the link to a usual hub may be idle.
+	keepWarm = 20 * time.Second
+	// guessSlack is how far a guess of the wall time may lie outside the wait for its stamp.
+	guessSlack = 5 * time.Millisecond
+)
+
+// UseHubs makes the node hand its requests to the given nodes, best first, or to none. It
+// is called every second or two, and then keeps their links open.
+func (a *Asker) UseHubs(hubs []topology.NodeID) {
+	hubs = slices.Clone(hubs)
+	a.hubs.Store(&hubs)
+	now, up := a.now(), 0
+	for _, hub := range hubs {
+		suspected := a.peers.isSuspect(hub)
+		if suspected || !a.peers.heardAfter(hub, max(now-keepWarm, 0)) {
+			a.probe(hub, 0, now)
+		}
+		if !suspected {
+			up++
+		}
+		if up == usualHubs {
+			break
+		}
+	}
+}
+
+func (a *Asker) currentHubs() []topology.NodeID {
+	if hubs := a.hubs.Load(); hubs != nil {
+		return *hubs
+	}
+	return nil
+}
+
+// Reaches reports whether any of the nodes is thought to be up. It probes those that are not.
+func (a *Asker) Reaches(nodes []topology.NodeID) bool {
+	if slices.ContainsFunc(nodes, func(node topology.NodeID) bool { return !a.peers.isSuspect(node) }) {
+		return true
+	}
+	for _, node := range nodes {
+		a.probe(node, 0, a.now())
+	}
+	return false
+}
+
+// chooseHub returns the hub to ask for key, or 0 if none is left in this round. It passes
+// over one whose link is not open yet, or that the other has lately outrun. full is a hub
+// that has no room for a bounded request, or 0.
+func (e *fetch) chooseHub(key keys.Key, now time.Duration, bounded bool) (chosen, full topology.NodeID) {
+	peers, considered := &e.asker.peers, 0
+	for _, hub := range e.hubs {
+		if considered == usualHubs {
+			break
+		}
+		if e.isDown(hub, now) {
+			continue
+		}
+		considered++
+		switch {
+		case e.isPassed(hub, key):
+		case bounded && peers.full(hub, now):
+			full = hub
+		case !peers.isAvoided(hub, now) && peers.heardAfter(hub, 0):
+			return hub, 0
+		case chosen == 0:
+			chosen = hub
+		}
+	}
+	return chosen, full
+}
+
+// Guess returns a snapshot with no stamp, as cluster.Guesser describes, if the node has hubs.
+func (a *Asker) Guess(ctx context.Context) (cluster.Snapshot, bool) {
+	wall, safe := a.config.Clock.Walls()
+	if len(a.currentHubs()) == 0 || wall == 0 {
+		return cluster.Snapshot{}, false
+	}
+	guess := &cluster.Guess{At: a.now()}
+	snapshot, err := a.SnapshotAt(ctx, clock.Reading{Wall: wall, SafeWall: safe})
+	snapshot.Guess = guess
+	return snapshot, err == nil
+}
+
+// Forwards reports whether the node has hubs.
+func (a *Asker) Forwards() bool { return len(a.currentHubs()) > 0 }
+
+// Confirm gives a guess its stamp, as cluster.Guesser describes.
+func (a *Asker) Confirm(ctx context.Context, snapshot *cluster.Snapshot) error {
+	if !snapshot.Unconfirmed() {
+		return nil
+	}
+	reading, err := a.ReadClock(ctx)
+	if err != nil {
+		return err
+	}
+	return a.confirm(snapshot, reading)
+}
+
+// confirm takes a read of the clock that began after the guess was made.
+func (a *Asker) confirm(snapshot *cluster.Snapshot, reading clock.Reading) error {
+	behind := time.Duration(reading.Wall-snapshot.Now) * time.Microsecond
+	if reading.Version > snapshot.Catalog.Version || behind < -guessSlack || behind > a.now()-snapshot.Guess.At+guessSlack {
+		return cluster.ErrWrongGuess
+	}
+	snapshot.Guess.Stamp = reading.Stamp
+	return nil
+}
+
+// ReadClockFor reads the clock for a node whose request has arrived. It soon gives up, since
+// that node has other hubs to ask.
+func (a *Asker) ReadClockFor(ctx context.Context) (clock.Reading, error) {
+	return within(ctx, a, "the cluster clock", 2*deadline.ElectionTime, a.config.Clock.Read)
+}

@@ -1,0 +1,45 @@
+package ask
+
+import (
+	"context"
+	"errors"
+
+	"shoal/internal/keys"
+	"shoal/internal/router/protocol"
+	"shoal/internal/sqlstate"
+	"shoal/internal/storage/command"
+	"shoal/internal/topology"
+)
+
+// RelayWrite takes another node's command to its range's leader, and returns the reply for
+// that node. It cannot cut a command, so one that spans ranges is refused for no reason.
+func (a *Asker) RelayWrite(ctx context.Context, request *protocol.WriteRequest, encoded []byte) protocol.WriteReply {
+	if err := a.admission.BeginWrite(); err != nil {
+		return protocol.WriteReply{Outcome: protocol.WriteRefused, Reason: sqlstate.From(err)}
+	}
+	defer a.admission.EndWrite()
+	j := Write{Commands: relayedCommand{request, encoded}, Floor: request.Floor, Urgent: request.Urgent, Whole: true, forOther: true}
+	err := j.Do(ctx, a, request.Span)
+	reply := protocol.WriteReply{Outcome: protocol.WriteRefused, Doubtful: j.Doubtful}
+	switch {
+	case err == nil:
+		reply.Outcome, reply.Stamp, reply.Result = protocol.WriteApplied, j.Highest, j.lastResult
+	case !errors.Is(err, ErrSeveralRanges):
+		reply.Reason = sqlstate.From(err)
+	}
+	return reply
+}
+
+// relayedCommand is the Commands of one command that another node has encoded.
+type relayedCommand struct {
+	request *protocol.WriteRequest
+	encoded []byte
+}
+
+func (relayedCommand) First(from keys.Key) keys.Key { return from }
+
+func (c relayedCommand) Encode(dst []byte, _ keys.Span) ([]byte, keys.Span, int) {
+	return append(dst, c.encoded...), c.request.Span, c.request.Count
+}
+
+func (relayedCommand) Applied(keys.Span, *command.Result, topology.Stamp) error { return nil }

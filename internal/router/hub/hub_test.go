@@ -1,0 +1,136 @@
+package hub
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"shoal/internal/clock"
+	"shoal/internal/cluster"
+	"shoal/internal/topology"
+)
+
+// crowd has two one-core nodes on each machine, in three zones.
+type crowd struct {
+	Cluster
+	loads map[topology.NodeID]cluster.NodeLoad
+}
+
+func newCrowd(size int) *crowd {
+	c := &crowd{loads: map[topology.NodeID]cluster.NodeLoad{}}
+	for id := range topology.NodeID(size) {
+		c.Live, c.loads[id+1] = append(c.Live, id+1), cluster.NodeLoad{Cores: 1}
+	}
+	c.Keepers = clock.FirstSet(1, 3, 5, 7, 9)
+	c.Load = func(id topology.NodeID) cluster.NodeLoad { return c.loads[id] }
+	c.Node = func(id topology.NodeID) topology.Node {
+		machine := (id - 1) / 2
+		return topology.Node{ID: id, Machine: fmt.Sprint("m", machine), Zone: fmt.Sprint("z", machine%3)}
+	}
+	return c
+}
+
+func (c *crowd) plans() map[topology.NodeID]Plan {
+	plans := map[topology.NodeID]Plan{}
+	for _, id := range c.Live {
+		plans[id] = (&Planner{Self: id}).Plan(0, c.Cluster, Traffic{})
+	}
+	return plans
+}
+
+func TestEveryNodeOfASmallClusterIsItsOwnHub(t *testing.T) {
+	for id, plan := range newCrowd(DirectLimit).plans() {
+		if plan.Hubs != nil || plan.Relays != nil {
+			t.Errorf("node %d has the plan %+v", id, plan)
+		}
+	}
+}
+
+func TestHubsShareTheNodesEvenlyAndFailApart(t *testing.T) {
+	for _, size := range []int{DirectLimit + 1, 200, 600} {
+		c := newCrowd(size)
+		plans, users, machines := c.plans(), map[topology.NodeID]int{}, map[string]bool{}
+		for id, plan := range plans {
+			if plan.IsHub {
+				if machine := c.Node(id).Machine; size >= 200 && (machines[machine] || int(id) <= size/2) {
+					t.Errorf("of %d nodes, hub %d shares a machine with another, or with data", size, id)
+				}
+				machines[c.Node(id).Machine] = true
+				continue
+			}
+			distinct := slices.Compact(slices.Sorted(slices.Values(plan.Hubs)))
+			if len(distinct) != perNode || slices.ContainsFunc(plan.Hubs, func(hub topology.NodeID) bool { return !plans[hub].IsHub }) {
+				t.Fatalf("node %d of %d has the hubs %v", id, size, plan.Hubs)
+			}
+			if users[plan.Hubs[0]]++; c.Node(plan.Hubs[0]).Zone == c.Node(plan.Hubs[1]).Zone {
+				t.Errorf("the hubs %v of node %d begin in one zone", plan.Hubs, id)
+			}
+		}
+		for hub, count := range users {
+			if fair := size / leastHubs(size); count > fair+fair/5+1 {
+				t.Errorf("of %d nodes, %d use hub %d", size, count, hub)
+			}
+		}
+	}
+}
+
+func TestOneLossMovesFewNodes(t *testing.T) {
+	c := newCrowd(600)
+	before := c.plans()
+	for _, lost := range []topology.NodeID{100, before[100].Hubs[0]} {
+		c.Live = slices.DeleteFunc(slices.Clone(c.Live), func(id topology.NodeID) bool { return id == lost })
+		after, moved := c.plans(), 0
+		for id, plan := range after {
+			if len(plan.Hubs) > 0 && len(before[id].Hubs) > 0 && !slices.Contains(before[id].Hubs[:2], plan.Hubs[0]) {
+				moved++
+			}
+		}
+		if before = after; moved > 60 {
+			t.Errorf("without node %d, %d nodes need a new link", lost, moved)
+		}
+	}
+}
+
+func TestTheNumberOfHubsFollowsTheLoad(t *testing.T) {
+	c := newCrowd(600)
+	var decider *Planner
+	for id, plan := range c.plans() {
+		if plan.HubsWanted > 0 {
+			decider = &Planner{Self: id}
+		}
+	}
+	wanted := func(now time.Duration, routingCores float64) int {
+		c.loads[1] = cluster.NodeLoad{Cores: 1, RoutingMillisPerSecond: 1000 * routingCores}
+		return decider.Plan(now, c.Cluster, Traffic{}).HubsWanted
+	}
+	idle, busy, lull, after := wanted(0, 0), wanted(time.Second, 36), wanted(2*time.Second, 0), wanted(2*shrinkAfter, 0)
+	if idle != leastHubs(600) || busy < 115 || busy > 125 || lull != busy || after != idle {
+		t.Errorf("there were %d hubs, then %d under load, %d in a lull, and %d long after", idle, busy, lull, after)
+	}
+	c.loads[decider.Self] = cluster.NodeLoad{Cores: 1, HubsWanted: busy}
+	hubs := 0
+	for _, plan := range c.plans() {
+		if plan.IsHub {
+			hubs++
+		}
+	}
+	// The decider itself starts afresh in plans, and is a hub at any number.
+	if hubs != busy {
+		t.Errorf("%d nodes became hubs, and %d were wanted", hubs, busy)
+	}
+}
+
+func TestABusyNodeIsItsOwnHub(t *testing.T) {
+	c, p := newCrowd(200), Planner{Self: 20}
+	var traffic Traffic
+	for second, step := range []struct {
+		rate     uint64
+		forwards bool
+	}{{busyRate / 2, true}, {busyRate, false}, {busyRate / 2, false}, {busyRate / 4, true}} {
+		traffic.Own += step.rate
+		if plan := p.Plan(time.Duration(second+1)*time.Second, c.Cluster, traffic); (plan.Hubs != nil) != step.forwards || len(plan.Relays) == 0 {
+			t.Errorf("at %d requests a second in step %d, the plan is %+v", step.rate, second, plan)
+		}
+	}
+}

@@ -1,0 +1,172 @@
+package hub
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"shoal/internal/clock"
+	"shoal/internal/cluster"
+	"shoal/internal/topology"
+)
+
+const (
+	// requestCost is what a hub is taken to spend on a request besides its scan: four packets
+	// on a small machine.
+	requestCost = 400 * time.Microsecond
+	// usualShare is the part of its cores that a hub should spend on requests. The rest is for
+	// bursts, for the nodes of a hub that fails, and for its copies.
+	usualShare = 0.3
+	// The number of hubs grows at once. It shrinks only after it has been twice too high for
+	// shrinkAfter, since a new hub must first make its links and copies.
+	shrinkAfter = time.Minute
+	// A node with busyRate requests a second of its own repays its own clock reads and copies.
+	// It stays its own hub down to half of that.
+	busyRate = 500
+)
+
+// Cluster is what a node knows of the others.
+type Cluster struct {
+	// Live are the nodes that are up and staying, in order of id.
+	Live    []topology.NodeID
+	Keepers clock.Set
+	Node    func(topology.NodeID) topology.Node
+	Load    func(topology.NodeID) cluster.NodeLoad
+}
+
+// Traffic counts a node's requests since it started.
+type Traffic struct {
+	// Own are those of its own clients. Routed are those that it took to replicas, for anyone.
+	Own, Routed uint64
+	// Work is how long the routed ones scanned its own copies.
+	Work time.Duration
+}
+
+// Plan is one node's place.
+type Plan struct {
+	// Hubs are those to hand requests to, best first. A hub or a busy node has none.
+	Hubs []topology.NodeID
+	// Relays are the nodes to read the clock through while there are no Hubs, or none to ask the keepers.
+	Relays []topology.NodeID
+	// IsHub says that other nodes are meant to use this one.
+	IsHub bool
+	// RoutingMillisPerSecond and HubsWanted are for the node's cluster.NodeLoad.
+	RoutingMillisPerSecond float64
+	HubsWanted             int
+}
+
+// Planner follows a cluster's members and load.
+type Planner struct {
+	Self topology.NodeID
+
+	// traffic is as of measuredAt.
+	traffic    Traffic
+	measuredAt time.Duration
+	routing    float64
+	busy       bool
+
+	// count is the number of hubs. It was last needed at neededAt.
+	count    int
+	neededAt time.Duration
+
+	// ranked is made from live and keepers, and place from ranked and placedCount.
+	live        []topology.NodeID
+	keepers     clock.Set
+	ranked      []topology.Node
+	placedCount int
+	place       Plan
+}
+
+// Plan returns the node's place now.
+func (p *Planner) Plan(now time.Duration, known Cluster, traffic Traffic) Plan {
+	p.measure(now, traffic)
+	if len(known.Live) <= DirectLimit {
+		return Plan{}
+	}
+	if known.Keepers != p.keepers || !slices.Equal(known.Live, p.live) {
+		nodes := make([]topology.Node, len(known.Live))
+		for i, id := range known.Live {
+			nodes[i] = known.Node(id)
+		}
+		p.live, p.keepers, p.ranked, p.placedCount = known.Live, known.Keepers, rank(nodes, known.Keepers), 0
+	}
+	// The first in rank decides the number for all, so that no hub has only a few nodes.
+	decides := p.ranked[0].ID == p.Self
+	if decides {
+		p.recount(now, known)
+	} else if wanted := known.Load(p.ranked[0].ID).HubsWanted; wanted > 0 {
+		p.count, p.neededAt = wanted, now
+	}
+	if count := min(max(p.count, leastHubs(len(p.live))), len(p.live)); count != p.placedCount {
+		p.place, p.placedCount = p.locate(known, count), count
+	}
+	plan := p.place
+	if plan.RoutingMillisPerSecond = p.routing; decides {
+		plan.HubsWanted = p.placedCount
+	}
+	if p.busy {
+		plan.Hubs = nil
+	}
+	return plan
+}
+
+func (p *Planner) measure(now time.Duration, traffic Traffic) {
+	seconds := (now - p.measuredAt).Seconds()
+	if seconds < 1 {
+		return
+	}
+	rate := float64(traffic.Own-p.traffic.Own) / seconds
+	p.busy = rate >= busyRate || (p.busy && rate >= busyRate/2)
+	spent := time.Duration(traffic.Routed-p.traffic.Routed)*requestCost + traffic.Work - p.traffic.Work
+	p.routing, p.traffic, p.measuredAt = spent.Seconds()*1000/seconds, traffic, now
+}
+
+// leastHubs keeps both a hub's nodes and the hubs themselves to about the root of all nodes.
+// That is also the number with which a cluster meets a sudden load. It moves in steps, so
+// that it seldom changes.
+func leastHubs(nodes int) int {
+	return perNode * int(math.Round(1.5*math.Sqrt(float64(nodes))/perNode))
+}
+
+func (p *Planner) recount(now time.Duration, known Cluster) {
+	routing, cores, heard := 0.0, 0, 0
+	for _, id := range known.Live {
+		if load := known.Load(id); load.Cores > 0 {
+			routing, cores, heard = routing+load.RoutingMillisPerSecond/1000, cores+load.Cores, heard+1
+		}
+	}
+	needed := int(routing / usualShare * float64(heard) / float64(max(cores, 1)))
+	switch {
+	case needed > p.count+p.count/4:
+		p.count, p.neededAt = needed, now
+	case 2*needed > p.count:
+		p.neededAt = now
+	case now-p.neededAt >= shrinkAfter:
+		p.count, p.neededAt = needed, now
+	}
+}
+
+func (p *Planner) locate(known Cluster, count int) Plan {
+	hubs := p.ranked[:count]
+	ids := make([]topology.NodeID, count)
+	for i, hub := range hubs {
+		ids[i] = hub.ID
+	}
+	slices.Sort(ids)
+	_, isHub := slices.BinarySearch(ids, p.Self)
+	if isHub {
+		return Plan{IsHub: true, Relays: clock.Relays(p.Self, ids, known.Keepers)}
+	}
+	var others []topology.Node
+	for _, id := range known.Live {
+		if _, taken := slices.BinarySearch(ids, id); !taken {
+			others = append(others, topology.Node{ID: id})
+		}
+	}
+	plan := Plan{Hubs: assign(p.Self, hubs, others)}
+	if !known.Keepers.Contains(p.Self) {
+		// With only two, the clock turns to the keepers if both are silent.
+		plan.Relays = plan.Hubs[:2]
+	}
+	return plan
+}

@@ -1,0 +1,3 @@
+package sim
+
+func (t taskClock) Walls() (wall, safe int64) { return t.clock.Walls() }
