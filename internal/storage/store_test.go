@@ -393,7 +393,7 @@ func TestDiskThatFillsAtAnyWriteLosesNoSave(t *testing.T) {
 }
 
 func TestOtherFormatsAreRefused(t *testing.T) {
-	for version, name := range map[byte]string{1: "format 1", 3: "format 3"} {
+	for version, name := range map[byte]string{1: "format 1", 4: "format 4"} {
 		fs := vfs.NewMem()
 		s := must(openOn(fs, "data"))
 		check(t, errors.Join(s.db.Set([]byte{kindStore}, []byte{version}, pebble.Sync), s.Close()))
