@@ -17,15 +17,16 @@ every machine, and the systemd unit could not found at all, because it mounts `/
 | Probe the other hosts before founding | Two nodes that start together both find nothing |
 | **Nodes only wait; the operator's folder founds, once, over the peer port** | Chosen |
 
-The right to found must exist in exactly one place, and the only thing that there is one of is the operator's folder. A file
-that holds its own inode number tells that folder from its copies, as the Raft log does for restored disks. `founded` is
+The right to found must exist in exactly one place, and the only thing that there is one of is the operator's folder. `founded` is
 created with `O_EXCL` after the TLS handshake, so a mistyped address does not use it up, and before the order is sent, so a lost
 reply cannot lead to a second order. The node receives only hashes.
 
 All nodes now run one command line for life, which also removed the "leave this out the first time" from the unit's settings.
 
 A node that is given the original folder and no `--join` still founds by itself. That is what `shoal local` and the tests do,
-and the claim is the same one. Scripts that founded from a copy break, with a message that names `shoal found`.
+and the claim is the same one. A file that holds its own inode number tells that folder from its copies, as the Raft log does for
+restored disks. At first `shoal found` demanded the original too. That failed at once for a cluster that can be reached only from
+another machine than the one that made the keys, and a command that is typed once is no accident, so the check went. Scripts that founded from a copy break, with a message that names `shoal found`.
 
 ## Health that was falsely good
 

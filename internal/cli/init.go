@@ -69,7 +69,7 @@ func newFoundCommand() *cobra.Command {
 		Use:   "found --keys DIR --peer ADDRESS",
 		Short: "Turn nodes that wait to join into a new cluster",
 		Long: `Has one node found a new cluster. Name one that is in the other nodes' --join.
-Only the folder that shoal init made can do this, and only once.`,
+It needs admin.json, and a keys folder allows it once.`,
 		Example: `  shoal found --keys ./keys --peer db1.example:7402`,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

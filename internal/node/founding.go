@@ -118,9 +118,13 @@ func (n *Node) joinOrFound(ctx context.Context) error {
 	}
 }
 
-// foundAlone founds a cluster on the authority of the node's own keys folder.
+// foundAlone founds a cluster on the authority of the node's own keys folder, which must be no copy.
 func (n *Node) foundAlone() error {
-	if err := n.keys.ClaimFounding(n.peerPort.advertised); err != nil {
+	err := n.keys.CheckOriginal()
+	if err == nil {
+		err = n.keys.ClaimFounding(n.peerPort.advertised)
+	}
+	if err != nil {
 		return fmt.Errorf("the data folder is empty, and there is no --join. Pass --join to add this node to a cluster, "+
 			"or to have it wait for `shoal found`. It cannot found one itself: %w", err)
 	}

@@ -9,17 +9,24 @@ import (
 	"syscall"
 )
 
-// CheckFounding returns nil if the folder may found a cluster. Only the one that Init
-// made may, and only once. Two clusters with one set of keys would look alike to clients,
-// and a copy cannot know what the other copies have done.
+// CheckFounding returns nil if the folder may found a cluster, which it may once. Two
+// clusters with one set of keys would look alike to clients.
 func (k *Keys) CheckFounding() error {
-	saved, _ := os.ReadFile(filepath.Join(k.dir, originalFile)) // A folder without the file is no original.
-	actual, err := inodeOf(filepath.Join(k.dir, originalFile))
 	switch {
 	case exists(filepath.Join(k.dir, foundedFile)):
 		return k.foundedError()
-	case err != nil || string(saved) != actual || k.Admin.Password == "":
-		return fmt.Errorf("%s is not the folder that `shoal init` made, and only that one can found a cluster", k.dir)
+	case k.Admin.Password == "":
+		return fmt.Errorf("%s has no %s, which founding a cluster needs", k.dir, adminFile)
+	}
+	return nil
+}
+
+// CheckOriginal returns nil for the folder that Init made. A copy cannot know whether
+// another has founded the cluster.
+func (k *Keys) CheckOriginal() error {
+	saved, _ := os.ReadFile(filepath.Join(k.dir, originalFile)) // A folder without the file is no original.
+	if actual, err := inodeOf(filepath.Join(k.dir, originalFile)); err != nil || string(saved) != actual {
+		return fmt.Errorf("%s is not the folder that `shoal init` made", k.dir)
 	}
 	return nil
 }
