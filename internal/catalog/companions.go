@@ -6,10 +6,11 @@ import (
 	"shoal/internal/types"
 )
 
+// MaxNameBytes bounds a table's name.
+const MaxNameBytes = 63
+
+// The name of a companion is a prefix and that of its owner.
 const (
-	// MaxNameBytes bounds a table's name.
-	MaxNameBytes = 63
-	// The name of a companion is a prefix and that of its owner.
 	RejectedPrefix = "rejected_"
 	TextPrefix     = "text_"
 )

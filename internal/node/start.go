@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"math/rand/v2"
 	"net"
@@ -239,7 +238,7 @@ func (n *Node) startServers() error {
 	})
 	var listener net.Listener = n.httpPort.open()
 	if config := n.httpPort.secured(n.config.TLS, n.keys.ServerTLS()); config != nil {
-		listener = tls.NewListener(listener, config)
+		listener = httpapi.NewTLSListener(listener, config)
 	}
 	go func() { n.fail(n.httpServer.Serve(listener)) }()
 	return nil

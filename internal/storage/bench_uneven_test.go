@@ -108,7 +108,7 @@ func BenchmarkForgetSensors(b *testing.B) {
 		}
 		b.StartTimer()
 		for _, span := range p.SmallSpans() {
-			p.forgetSensors(readingsTable, span, epoch+1)
+			check(b, p.forgetSensors(readingsTable, span, epoch+1))
 		}
 		p.publish()
 	}

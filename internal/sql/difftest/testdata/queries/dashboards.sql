@@ -33,7 +33,7 @@ SELECT count(*) FROM readings WHERE extract(epoch from ts) >= 1711792800 AND ext
 SELECT count(*) FROM readings WHERE device IN ()
 
 -- The catalogs.
-SELECT table_name, table_type FROM information_schema.tables WHERE table_schema = 'public' AND table_name NOT LIKE '%rejected%'
+SELECT table_name, table_type FROM information_schema.tables WHERE table_schema = 'public' AND table_name NOT LIKE '%rejected%' AND table_name NOT LIKE 'text%'
 SELECT column_name::text, ordinal_position::int, column_default::text, is_nullable::text, data_type::text, character_maximum_length::int, numeric_precision::int, numeric_scale::int, datetime_precision::int, udt_name::text
   FROM information_schema.columns WHERE table_name IN ('models', 'open_orders', 'work_orders')
 SELECT k.column_name::text FROM information_schema.table_constraints c JOIN information_schema.key_column_usage k USING (constraint_name)
