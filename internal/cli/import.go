@@ -117,7 +117,7 @@ func (f *importFlags) run(command *cobra.Command, target client.Target, paths []
 	case err != nil && ctx.Err() != nil:
 		return errors.New("interrupted; more may have been saved than was counted, and readings can safely be imported again")
 	case err == nil && report.Rejected > 0:
-		return errors.New("some readings were late, in conflict or in the future; rejected_readings has them, with the reasons")
+		return errors.New("some readings were late, in conflict, in the future, expired, marked as bad or not exact; rejected_readings and rejected_text_readings have them, with the reasons")
 	case err == nil && report.Repeated > 0 && report.TimesRounded:
 		return errors.New("times are stored in microseconds, and readings that are closer together than that were not kept apart")
 	case err == nil && report.Malformed > 0:

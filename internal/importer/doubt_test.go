@@ -74,8 +74,18 @@ func TestWhatCannotBeKeptIsNotCountedAsSaved(t *testing.T) {
 		t.Errorf("times a nanosecond apart gave %+v, %v", report, err)
 	}
 	report, err = load(t, cluster, "time,count,quality\n2025-03-14,9007199254740993,Good\n2025-03-15,-9999,Bad\n2025-03-16,1,Good\n", forDevice("odd"))
-	if problems := fmt.Sprint(report.Problems); err != nil || report.Saved != 1 || !strings.Contains(problems, "exactly") || !strings.Contains(problems, `"Bad"`) {
-		t.Errorf("got %+v, %v", report, err)
+	rejected := column(t, cluster.Connect(0), "SELECT reason || value::text FROM rejected_readings UNION ALL SELECT reason || value FROM rejected_text_readings ORDER BY 1")
+	if err != nil || report.Saved != 1 || report.Rejected != 2 || rejected != "bad-9999; inexact9007199254740993" {
+		t.Errorf("got %q, %+v, %v", rejected, report, err)
+	}
+	for device, file := range map[string]string{
+		"wide": "time,rpm,state\n2025-03-14,5,RUN\n2025-03-15,0,FAULT\n",
+		"long": "time,tag,value\n2025-03-14,rpm,5\n2025-03-14,state,RUN\n2025-03-15,rpm,0\n2025-03-15,state,FAULT\n",
+	} {
+		report, err = load(t, cluster, file, forDevice(device))
+		if texts := column(t, cluster.Connect(0), "SELECT value FROM text_readings WHERE device = $1 ORDER BY ts", device); err != nil || report.Saved != 4 || texts != "RUN; FAULT" {
+			t.Errorf("%s: got %q, %+v, %v", device, texts, report, err)
+		}
 	}
 
 	var file strings.Builder

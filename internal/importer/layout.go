@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -35,8 +36,12 @@ var (
 	clockParts = []headings{{"hour", "hr", "hh", "hour of day"}, {"minute"}, {"second"}}
 	// qualityHeadings name a column in which a sender marks bad readings.
 	qualityHeadings = headings{"quality", "status code"}
+	// stateHeadings name a column of text that is a sensor.
+	stateHeadings = headings{"status", "state"}
 	// remarkHeading matches the plain heading of text that is about a row, and names nothing.
 	remarkHeading = regexp.MustCompile(`^(note|comment|remark|description|message|status|state|quality|statuscode)s?$`)
+	// numberWithUnit matches a cell such as "1.5 bar", which is a number that cannot be read, and not text.
+	numberWithUnit = regexp.MustCompile(`^[-+]?[\d.,]+ ?\D{1,8}$`)
 	// identifierHeading matches a heading whose numbers may name things, and not measure them.
 	identifierHeading = regexp.MustCompile(`(?i:(^|[^a-z])(id|nr|no|num|number|name|serial))\.?$|[a-z](ID|Id|Nr|No|Number|Name)$|` +
 		`(?i:^(machine|asset|equipment|probe|station|channel|node|site|unit|meter|logger)(id|no|nr)?$)|(?i:^(device|line|plant)(id|no|nr)$)`)
@@ -56,6 +61,8 @@ type layout struct {
 	time, timeOfDay int
 	clockParts      []int
 	values          []int
+	// texts holds the sensors that have text and no number in the sample.
+	texts map[string]bool
 	// quality is -1 if there is no such column.
 	quality int
 	// unused columns are left out. Those in steady had one text for each sensor in the
@@ -91,7 +98,30 @@ func newLayout(s *sheet, options *Options, columns []pgconn.FieldDescription, wa
 	if err := l.findTime(columns[timeColumn].Name); err != nil {
 		return nil, err
 	}
-	return l, l.findValues(positions[valueColumn], columns[valueColumn].Name)
+	if err := l.findValues(positions[valueColumn], columns[valueColumn].Name); err != nil {
+		return nil, err
+	}
+	l.findTexts()
+	return l, nil
+}
+
+func (l *layout) findTexts() {
+	l.texts = map[string]bool{}
+	for _, row := range l.sheet.sample {
+		for _, position := range l.values {
+			sensor := l.sensorName(row, position)
+			if isText, seen := l.texts[sensor]; (isText || !seen) && !isMissing(row[position]) {
+				l.texts[sensor] = !looksNumeric(row[position]) && strings.ContainsFunc(row[position], unicode.IsLetter) && !numberWithUnit.MatchString(row[position])
+			}
+		}
+	}
+}
+
+func (l *layout) sensorName(cells []string, value int) string {
+	if l.wide {
+		return l.sheet.headings[value]
+	}
+	return l.identity(cells)[sensorColumn]
 }
 
 func (l *layout) isTaken(column int) bool {
@@ -195,7 +225,7 @@ func (l *layout) findValues(value int, valueName string) error {
 		case chosen.holds(heading):
 			l.values = append(l.values, i)
 		case l.wide && !hasValue && len(chosen) == 0 && heading != "" && !identifierHeading.MatchString(heading) &&
-			(len(cells) == 0 || slices.ContainsFunc(cells, looksNumeric)):
+			(len(cells) == 0 || slices.ContainsFunc(cells, looksNumeric) || stateHeadings.holds(heading)):
 			l.values = append(l.values, i)
 		case l.wide && hasValue && heading != "" && slices.ContainsFunc(cells, looksNumeric):
 			err = fmt.Errorf("beside %q, the column %[2]q could name the sensor or be one; give --column sensor=%[2]q, --sensor-columns or --ignore %[2]q", s.headings[value], heading)

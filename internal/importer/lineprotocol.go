@@ -46,7 +46,7 @@ func (im *Importer) takeBatch(b *block, batch *ingest.Batch) {
 		case detail == nil:
 			b.readings.add(table, sensor, client.Point{Time: reading.Time, Value: reading.Value})
 		case detail.Reject == "":
-			b.readings.addText(table, sensor, reading.Time, detail.Text)
+			b.readings.addText(table, sensor, moment{at: reading.Time}, detail.Text)
 		default:
 			b.readings.flawed = append(b.readings.flawed, flawedReading{table, sensor, reading.Time, reading.Value, *detail})
 		}

@@ -99,15 +99,13 @@ func (n numberReader) read(cell string) (float64, error) {
 	return 0, fmt.Errorf("%q is not a finite number", cell)
 }
 
-// checkExact fails for a whole number that is too long for a float64, such as a serial number.
-func checkExact(cell string, value float64) error {
+// isExact is false for a whole number that is too long for a float64, such as a serial number.
+func isExact(cell string, value float64) bool {
 	if math.Abs(value) < 1<<53 {
-		return nil
+		return true
 	}
-	if whole, isWhole := new(big.Int).SetString(cell, 10); isWhole && new(big.Float).SetInt(whole).Cmp(big.NewFloat(value)) != 0 {
-		return fmt.Errorf("%s cannot be stored exactly; the nearest number is %.0f", cell, value)
-	}
-	return nil
+	whole, isWhole := new(big.Int).SetString(cell, 10)
+	return !isWhole || new(big.Float).SetInt(whole).Cmp(big.NewFloat(value)) == 0
 }
 
 func looksNumeric(cell string) bool {

@@ -3,21 +3,26 @@ package importer
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"shoal/internal/catalog"
 	"shoal/internal/client"
+	"shoal/internal/cluster"
+	"shoal/internal/ingest"
 	"shoal/internal/keys"
 )
 
 // readingsLoader reads a sheet's rows as readings.
 type readingsLoader struct {
 	*layout
-	times   *timeReader
-	numbers numberReader
+	times    *timeReader
+	numbers  numberReader
+	hasTexts bool
 }
 
 func (im *Importer) newReadingsLoader(s *sheet, columns []pgconn.FieldDescription, wanted []headings) (*readingsLoader, error) {
@@ -25,7 +30,7 @@ func (im *Importer) newReadingsLoader(s *sheet, columns []pgconn.FieldDescriptio
 	if err != nil {
 		return nil, err
 	}
-	l := &readingsLoader{layout: found}
+	l := &readingsLoader{layout: found, hasTexts: slices.Contains(slices.Collect(maps.Values(found.texts)), true)}
 	var times []string
 	for _, row := range s.sample {
 		times = append(times, l.timeText(row))
@@ -71,9 +76,6 @@ func (l *readingsLoader) checkRow(identity client.Sensor, cells []string) error 
 			return otherSensorError(l.sheet.headings[column], usual, cells[column])
 		}
 	}
-	if l.quality >= 0 && strings.HasPrefix(strings.TrimPrefix(strings.ToLower(cells[l.quality]), "status"), "bad") {
-		return fmt.Errorf("its %s is %q", l.sheet.headings[l.quality], cells[l.quality])
-	}
 	return nil
 }
 
@@ -84,20 +86,55 @@ func (l *readingsLoader) take(b *block, times *timeReader, line int, cells []str
 		b.problems.add(line, err)
 		return
 	}
+	bad := l.quality >= 0 && ingest.IsBadQuality(cells[l.quality])
 	for _, position := range l.values {
 		if isMissing(cells[position]) {
 			continue
 		}
-		if l.wide {
-			sensor[sensorColumn] = l.sheet.headings[position]
-		}
-		value, err := l.numbers.read(cells[position])
-		if err = cmp.Or(err, checkExact(cells[position], value), checkNames(sensor)); err != nil {
+		sensor[sensorColumn] = l.sensorName(cells, position)
+		if err := l.takeCell(b, sensor, at, cells[position], bad); err != nil {
 			b.problems.add(line, fmt.Errorf("%s: %w", l.sheet.headings[position], err))
-		} else {
-			b.readings.addAt(l.options.Table, sensor, at, value)
 		}
 	}
+}
+
+func (l *readingsLoader) takeCell(b *block, sensor client.Sensor, at moment, cell string, bad bool) (err error) {
+	if err := checkNames(sensor); err != nil {
+		return err
+	}
+	reading := flawedReading{table: l.options.Table, sensor: sensor, time: at.at}
+	if reading.IsText = l.hasTexts && l.texts[sensor[sensorColumn]]; reading.IsText {
+		err = checkText(cell)
+	} else {
+		reading.value, err = l.numbers.read(cell)
+	}
+	switch {
+	case err != nil:
+		return err
+	case !isExact(cell, reading.value):
+		reading.IsText, reading.Reject = true, cluster.RejectedInexact
+	case bad:
+		reading.Reject = cluster.RejectedBad
+	}
+	if reading.IsText {
+		reading.table, reading.Text = catalog.TextPrefix+reading.table, cell
+	}
+	switch {
+	case reading.Reject != "":
+		b.readings.flawed = append(b.readings.flawed, reading)
+	case reading.IsText:
+		b.readings.addText(reading.table, sensor, at, cell)
+	default:
+		b.readings.addAt(reading.table, sensor, at, reading.value)
+	}
+	return nil
+}
+
+func checkText(text string) error {
+	if len(text) > cluster.MaxTextBytes || !utf8.ValidString(text) || strings.IndexByte(text, 0) >= 0 {
+		return fmt.Errorf("a text reading must be UTF-8 with no NUL, of at most %d bytes", cluster.MaxTextBytes)
+	}
+	return nil
 }
 
 func checkNames(sensor client.Sensor) error {

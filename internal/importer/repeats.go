@@ -49,7 +49,7 @@ func (s *keyedSeries) settleRepeats(fallback RepeatedHour, ended bool) (open key
 			length++
 		}
 		if from+length == len(s.points) && !ended {
-			open = keyedSeries{key: s.key, points: slices.Clone(s.points[from:])}
+			open = keyedSeries{key: s.key, points: slices.Clone(s.points[from:]), texts: slices.Clone(s.texts)}
 			for i := range length {
 				open.repeats = append(open.repeats, repeated{i, marks[i].repeat})
 			}

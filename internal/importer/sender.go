@@ -63,8 +63,8 @@ func (d *dealt) add(table string, sensor client.Sensor, point client.Point) {
 	d.addAt(table, sensor, moment{at: point.Time}, point.Value)
 }
 
-func (d *dealt) addText(table string, sensor client.Sensor, time int64, text string) {
-	h := d.addAt(table, sensor, moment{at: time}, 0)
+func (d *dealt) addText(table string, sensor client.Sensor, when moment, text string) {
+	h := d.addAt(table, sensor, when, 0)
 	h.texts = append(h.texts, heldText{len(h.readings) - 1, text})
 }
 
