@@ -113,7 +113,7 @@ func TestHotLineIsSetApartAndSpread(t *testing.T) {
 	await(cluster, connection, "SELECT count(DISTINCT kind) = 2 FROM shoal.events WHERE kind IN ('split', 'add_read_replica') AND reason LIKE 'load%'")
 }
 
-func TestAReadReplicaFetchesTheHistoryThatItsReadsNeed(t *testing.T) {
+func TestAFollowerFetchesTheHistoryThatItsReadsNeed(t *testing.T) {
 	cluster := nodetest.Start(t, 4)
 	connection := cluster.Connect(0)
 	run(t, connection, `INSERT INTO readings SELECT 'p', 'l2', 'd' || n % 50, 's', now() - n * interval '1 second', 2 FROM generate_series(1, 100000) n`)
@@ -123,7 +123,7 @@ func TestAReadReplicaFetchesTheHistoryThatItsReadsNeed(t *testing.T) {
 		dashboards = append(dashboards, cluster.Connect(i%4))
 	}
 	defer keepAsking(t, wholeDay, dashboards...)()
-	await(cluster, connection, "SELECT count(*) > 0 FROM shoal.events WHERE kind = 'fetch_history'")
+	await(cluster, connection, "SELECT count(*) > 0 FROM shoal.ranges WHERE cardinality(read_replicas) > 0 AND start_key >= '/'")
 	// Each node then answers alone.
 	for _, each := range []*pgx.Conn{connection, cluster.Connect(1), cluster.Connect(2), cluster.Connect(3)} {
 		cluster.Eventually(func(ctx context.Context) error {

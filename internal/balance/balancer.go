@@ -61,8 +61,8 @@ type Config struct {
 	Members func() []gossip.Member
 	Meter   *load.Meter
 	Monitor *monitor.Monitor
-	// Backlog returns how long a read would wait for its turn on this node.
-	Backlog func() time.Duration
+	// Copies returns the ranges that this node follows.
+	Copies func() []*replica.Local
 	// DiskBytes returns the size of the node's data, without waiting.
 	DiskBytes func() int64
 	Log       *slog.Logger
@@ -75,7 +75,7 @@ type Balancer struct {
 	started time.Time
 	jobs    sync.WaitGroup
 	inbox   chan receivedReports
-	surges  chan nodeSurge
+	surges  chan load.Surge
 	// replan wakes the planners between ticks.
 	replan chan struct{}
 
@@ -108,6 +108,9 @@ type ledRange struct {
 	// the replicas of a range in a surge to have as many reads as this one.
 	assumed      rangeLoad
 	assumedUntil time.Duration
+	// recordedFollowers are those that the events tell of.
+	recordedFollowers []topology.NodeID
+	nextFollowerEvent time.Duration
 }
 
 // rangeLoad is a range's reads on all its replicas, and its writes on each.
@@ -129,7 +132,7 @@ func New(config Config) *Balancer {
 	b := &Balancer{
 		Config: config, self: config.Transport.Self(), started: time.Now(),
 		inbox:  make(chan receivedReports, maxQueuedReports),
-		surges: make(chan nodeSurge, load.MaxQueuedSurges),
+		surges: make(chan load.Surge, load.MaxQueuedSurges),
 		replan: make(chan struct{}, 1),
 		random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		held:   map[topology.RangeID]*replicaUsage{},
@@ -167,9 +170,9 @@ func (b *Balancer) Run(ctx context.Context) {
 		case <-timer.C:
 			timer.Reset(b.runTick(ctx))
 		case surge := <-b.Meter.Surges():
-			b.noteSurge(nodeSurge{surge, b.self, b.queueing()})
+			b.noteSurge(surge, true)
 		case surge := <-b.surges:
-			b.noteSurge(surge)
+			b.noteSurge(surge, false)
 		case <-b.replan:
 			if status, err := b.Host.Status(ctx); err == nil {
 				b.mu.Lock()
@@ -210,7 +213,7 @@ func (b *Balancer) runTick(ctx context.Context) time.Duration {
 	for leader, report := range reports {
 		_ = b.Transport.Send(leader, kindReport, report) // The next tick sends another.
 	}
-	if busy || len(usage)+len(reports)+len(b.inbox) > 0 {
+	if busy || len(usage)+len(reports)+len(b.inbox)+len(b.Copies()) > 0 {
 		return tick
 	}
 	return idleTick
@@ -229,6 +232,7 @@ func (b *Balancer) planLocked(ctx context.Context, ranges []replica.RangeStatus)
 		leading[status.Range.ID] = true
 		r := b.ledLocked(status.Range.ID)
 		r.refresh(now, status, b.held[status.Range.ID])
+		b.recordFollowers(now, r)
 		r.planner.Observe(now, &r.state, b.viewLocked())
 		if b.outdated(status.Range) {
 			b.planSoon()

@@ -1,7 +1,6 @@
 package balance
 
 import (
-	"fmt"
 	"runtime"
 	"syscall"
 	"time"
@@ -35,11 +34,11 @@ func (r *rate) add(measured float64) {
 
 // replicaUsage is the load of one local replica.
 type replicaUsage struct {
-	span                                   keys.Span
-	size                                   storage.Size
-	read, write, queries, misses, readings rate
-	// fetching says that a read replica has been told to fetch history.
-	fetching bool
+	span                           keys.Span
+	size                           storage.Size
+	read, write, queries, readings rate
+	// nextReport is set for a follower's copy.
+	nextReport time.Duration
 }
 
 // processMeter measures the whole process.
@@ -77,19 +76,19 @@ func (b *Balancer) measureLocked(ranges []replica.RangeStatus, usage map[topolog
 		held[id] = local
 		own.Replicas++
 		own.WorkMillisPerSecond += local.read.value + local.write.value
-		if member, _ := status.Range.ReplicaOn(b.self); member.Role != topology.ReadReplica {
-			own.Sensors += local.size.Sensors
-			own.Weight += policy.Weight(max(local.size.Sensors, local.size.Devices), local.size.Bytes)
-		} else if !local.fetching && policy.NeedsHistory(local.queries.value, local.misses.value) {
-			b.fetchHistory(status.Range, local)
-		}
+		own.Sensors += local.size.Sensors
+		own.Weight += policy.Weight(max(local.size.Sensors, local.size.Devices), local.size.Bytes)
 		if status.Leader == b.self {
 			own.Leaders++
 		}
 		if status.Leader != 0 && local.queries.value+local.readings.value > 0 {
-			reports[status.Leader] = appendReport(reports[status.Leader], status.Range, local, usage[id])
+			reports[status.Leader] = appendReport(reports[status.Leader], status.Range, local, usage[id], false)
 		}
 	}
+	own.WorkMillisPerSecond += b.measureCopiesLocked(held, reports, func(copied replica.RangeStatus) (*replicaUsage, load.Usage) {
+		id := copied.Range.ID
+		return b.held[id].next(copied, usage[id], elapsed, scale), usage[id]
+	})
 
 	if b.now() < b.remeasured {
 		own.WorkMillisPerSecond = max(own.WorkMillisPerSecond, b.own.WorkMillisPerSecond)
@@ -102,13 +101,6 @@ func (b *Balancer) measureLocked(ranges []replica.RangeStatus, usage map[topolog
 	return reports
 }
 
-func (b *Balancer) fetchHistory(r *topology.Range, local *replicaUsage) {
-	local.fetching = true
-	b.Host.FetchHistory(r.ID)
-	b.record(policy.FetchHistory, r, fmt.Sprintf("load: %.0f of the %.0f reads a second at the read replica on node %d reach back past its readings",
-		local.misses.value, local.queries.value, b.self))
-}
-
 // next returns a replica's usage after one more tick. The receiver is nil for a new
 // replica. One that has split or merged starts afresh too.
 func (u *replicaUsage) next(status replica.RangeStatus, used load.Usage, elapsed time.Duration, scale float64) *replicaUsage {
@@ -119,7 +111,6 @@ func (u *replicaUsage) next(status replica.RangeStatus, used load.Usage, elapsed
 	u.read.add(scale * millisPerSecond(used.ReadTime, elapsed))
 	u.write.add(millisPerSecond(max(0, size.ApplyTime-u.size.ApplyTime), elapsed))
 	u.queries.add(float64(used.Queries) / elapsed.Seconds())
-	u.misses.add(float64(used.Misses) / elapsed.Seconds())
 	u.readings.add(float64(used.Readings) / elapsed.Seconds())
 	u.size = size
 	return u

@@ -136,7 +136,8 @@ func (b *Balancer) sendOrder(ctx context.Context, to topology.NodeID, request or
 type offerReply struct {
 	Leader topology.NodeID
 	Offer  policy.Offer
-	Cool   bool
+	// Cool says that the range may merge, and Followed that it has followers.
+	Cool, Followed bool
 }
 
 func (b *Balancer) serveOffer(_ context.Context, id topology.RangeID) (offerReply, error) {
@@ -149,7 +150,7 @@ func (b *Balancer) serveOffer(_ context.Context, id topology.RangeID) (offerRepl
 	defer b.mu.Unlock()
 	if r := b.led[id]; r != nil && r.state.Range != nil && reply.Leader == b.self {
 		reply.Offer, reply.Cool = r.planner.Offer(b.now(), &r.state, b.viewLocked())
-		reply.Cool = reply.Cool && !r.working()
+		reply.Cool, reply.Followed = reply.Cool && !r.working(), len(r.state.Followers) > 0
 	}
 	reply.Offer.Range = local.Range
 	return reply, nil
@@ -236,7 +237,7 @@ func (b *Balancer) merge(ctx context.Context, left *topology.Range, moveLeft boo
 		if subject.ID != left.ID || subject.Span != left.Span {
 			return errStale
 		}
-		if !byHand && (policy.HasReaders(subject) || policy.HasReaders(other)) {
+		if !byHand && (leftNow.Followed || rightNow.Followed) {
 			// One of them has become hot meanwhile.
 			return nil
 		}

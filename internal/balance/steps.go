@@ -135,9 +135,7 @@ func (b *Balancer) change(ctx context.Context, step policy.Step, byHand bool) (r
 		return replica.Move{From: step.From, To: step.To}, fromTo, nil
 	case policy.AddVoter:
 		return replica.AddVoter{Node: step.To}, fmt.Sprintf("on node %d", step.To), nil
-	case policy.AddReadReplica:
-		return replica.AddReadReplicas(step.Readers), fmt.Sprintf("on nodes %v", step.Readers), nil
-	case policy.DropVoter, policy.DropReadReplica:
+	case policy.DropVoter:
 		return replica.Remove{Node: step.From, Generation: step.Generation}, fmt.Sprintf("from node %d", step.From), nil
 	case policy.TransferLeader:
 		return replica.TransferLeader{To: step.To}, fromTo, nil

@@ -16,8 +16,6 @@ import (
 const (
 	// surgeBacklog is the work, for each core, that a surge adds before it is noticed.
 	surgeBacklog = 8 * time.Millisecond
-	// urgentBacklog is the queue of reads at which a node cannot wait for replicas in turn.
-	urgentBacklog = 20 * time.Millisecond
 	// witnessLife is how long the witnesses' word stands before they are asked again.
 	witnessLife = 100 * time.Millisecond
 )
@@ -28,22 +26,13 @@ type witnessedWork struct {
 	work float64
 }
 
-// nodeSurge is a surge that one replica has seen.
-type nodeSurge struct {
-	load.Surge
-	Node     topology.NodeID
-	Queueing bool
-}
-
-func (b *Balancer) queueing() bool { return b.Backlog() >= urgentBacklog }
-
 func (b *Balancer) setSurge(view *policy.Cluster) {
 	cores := runtime.GOMAXPROCS(0)
 	b.Meter.SetSurge(view.SurgeLoad(cores), time.Duration(cores)*surgeBacklog)
 }
 
 func (b *Balancer) receiveSurge(message transport.Message) {
-	if surge, err := wire.Decode[nodeSurge](message.Payload); err == nil {
+	if surge, err := wire.Decode[load.Surge](message.Payload); err == nil {
 		select {
 		case b.surges <- surge:
 		default: // One that lasts is sent again.
@@ -51,29 +40,26 @@ func (b *Balancer) receiveSurge(message transport.Message) {
 	}
 }
 
-// noteSurge lets a range be spread before any report has come. Routers avoid a leader that
+// noteSurge lets a range be split before any report has come. Routers avoid a leader that
 // is busy, so the other replicas tell it of their surges.
-func (b *Balancer) noteSurge(surge nodeSurge) {
+func (b *Balancer) noteSurge(surge load.Surge, own bool) {
 	local := b.Host.LookupID(surge.Range)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	beforeSplit := func(read load.Sample) bool { return !local.Range.Span.Covers(read.Served) }
-	if local == nil || slices.ContainsFunc(surge.Reads, beforeSplit) || !b.viewLocked().CanAddReaders(local.Range) {
+	if local == nil || slices.ContainsFunc(surge.Reads, beforeSplit) || !b.viewLocked().Balancing {
 		return
 	}
 	now := b.now()
 	if leader := local.Leader(); leader != b.self {
-		if leader != 0 && surge.Node == b.self && now >= b.nextSurgeSent {
+		if leader != 0 && own && now >= b.nextSurgeSent {
 			b.nextSurgeSent = now + tick
 			_ = b.Transport.Send(leader, kindSurge, wire.Encode(surge))
 		}
 		return
 	}
 	// What was measured during a step is from before that step took effect.
-	if r := b.ledLocked(surge.Range); !r.spreading.running && r.planner.Surge(now, local.Range, surge.Node) {
-		if surge.Queueing {
-			r.planner.Urge(now)
-		}
+	if r := b.ledLocked(surge.Range); !r.spreading.running && r.planner.Surge(now) {
 		r.usage.reads = surge.Reads
 		r.assumed, r.assumedUntil = rangeLoad{read: surge.Load * float64(len(local.Range.Replicas))}, now+assumeFor
 		b.planSoon()
@@ -90,9 +76,6 @@ func (b *Balancer) spread(ctx context.Context, r *ledRange) error {
 		work := b.askWork(ctx, witnesses)
 		b.mu.Lock()
 		b.witnessed, b.view = witnessedWork{b.now(), work}, nil
-	}
-	if b.queueing() {
-		r.planner.Urge(b.now())
 	}
 	step, ok := r.planner.Spread(b.now(), &r.state, b.viewLocked())
 	b.mu.Unlock()

@@ -29,7 +29,7 @@ func (b *Balancer) serveSurvey(ctx context.Context, _ bool) ([]sighting, error) 
 		}
 		if r := b.led[local.Range.ID]; r != nil && r.state.Range != nil && local.Leader == b.self {
 			seen.Status.QueriesPerSecond, seen.Status.WritesPerSecond = r.usage.queriesPerSecond, r.usage.readingsPerSecond
-			seen.Status.CPUMillisPerSecond = r.totalLoad()
+			seen.Status.CPUMillisPerSecond, seen.Status.Followers = r.totalLoad(), r.state.Followers
 		}
 		sightings = append(sightings, seen)
 	}

@@ -26,7 +26,9 @@ type Admin interface {
 type RangeStatus struct {
 	Range *topology.Range
 	// Leader is 0 if none is known.
-	Leader             topology.NodeID
+	Leader topology.NodeID
+	// Followers are the nodes that keep a copy for their own reads, in order.
+	Followers          []topology.NodeID
 	QueriesPerSecond   float64
 	WritesPerSecond    float64
 	CPUMillisPerSecond float64

@@ -4,6 +4,7 @@
 package load
 
 import (
+	"maps"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -47,6 +48,8 @@ type Meter struct {
 	ranges map[topology.RangeID]*rangeMeter
 	surges surges
 	recent fading
+	// rangeRecent is each range's ReadLoad.
+	rangeRecent map[topology.RangeID]fading
 }
 
 type rangeMeter struct {
@@ -66,6 +69,10 @@ func (m *Meter) RecordRead(id topology.RangeID, whole, served keys.Span, elapsed
 	now := time.Since(epoch)
 	m.surges.add(now, id, sample, elapsed)
 	m.recent = fading{now, m.recent.at(now) + float64(min(elapsed, costliestRead))}
+	if m.rangeRecent == nil {
+		m.rangeRecent = map[topology.RangeID]fading{}
+	}
+	m.rangeRecent[id] = fading{now, m.rangeRecent[id].at(now) + float64(elapsed)}
 }
 
 // RecordMiss notes that a read, which is recorded as well, failed for lack of history.
@@ -88,6 +95,7 @@ func (m *Meter) Collect() map[topology.RangeID]Usage {
 	ranges := m.ranges
 	m.ranges = nil
 	m.surges.forgetQuiet(time.Since(epoch))
+	maps.DeleteFunc(m.rangeRecent, func(id topology.RangeID, _ fading) bool { return ranges[id] == nil })
 	m.mu.Unlock()
 
 	usage := make(map[topology.RangeID]Usage, len(ranges))

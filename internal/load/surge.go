@@ -62,6 +62,13 @@ func (m *Meter) ReadLoad() float64 {
 	return 1000 * m.recent.at(time.Since(epoch)) / float64(shortestSurge)
 }
 
+// RangeLoad is ReadLoad for one range.
+func (m *Meter) RangeLoad(id topology.RangeID) float64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return 1000 * m.rangeRecent[id].at(time.Since(epoch)) / float64(shortestSurge)
+}
+
 // SetSurge says that a range's reads surge once they have done backlog more work than a
 // load, in milliseconds a second, allows.
 func (m *Meter) SetSurge(load float64, backlog time.Duration) {

@@ -24,6 +24,7 @@ const (
 	metaName     = "meta"
 	logName      = "log"
 	dataName     = "data"
+	copiesName   = "copies"
 	// damagedName holds the entries that were last set aside.
 	damagedName = "damaged"
 	probeName   = "probe"

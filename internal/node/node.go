@@ -20,6 +20,7 @@ import (
 	"shoal/internal/clock"
 	"shoal/internal/cluster"
 	"shoal/internal/directory"
+	"shoal/internal/follow"
 	"shoal/internal/gossip"
 	"shoal/internal/meta"
 	"shoal/internal/monitor"
@@ -64,6 +65,7 @@ type Node struct {
 	directory  *directory.Directory
 	store      *storage.Store
 	host       *replica.Host
+	followers  *follow.Host
 	router     *router.Router
 	monitor    *monitor.Monitor
 	balancer   *balance.Balancer

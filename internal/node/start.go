@@ -48,7 +48,11 @@ func (n *Node) start(ctx context.Context) error {
 	if err := n.startReplicas(); err != nil {
 		return err
 	}
-	n.startRouting()
+	meter := new(load.Meter)
+	if err := n.startFollowers(meter); err != nil {
+		return err
+	}
+	n.startRouting(meter)
 	if n.identity.Founding {
 		if err := n.found(ctx); err != nil {
 			return err
@@ -149,6 +153,7 @@ func (n *Node) startReplicas() (err error) {
 		Scheduler: loop, Network: replicaNetwork{lanes{n.transport, transport.ReplicaKinds}},
 		Clock: n.clock.Estimate, ClockTick: clock.Tick, Seed: rand.Uint64(), Logger: n.log, Tuning: n.config.Tuning,
 		OnChange:  n.rangeChanged,
+		OnEntry:   func(entry replica.Entry) { n.followers.Committed(entry) },
 		OnVerdict: func(epoch replica.Epoch) { n.clock.Vouch(uint64(epoch)) },
 		OnFailure: n.fail,
 	}
@@ -184,20 +189,19 @@ func (n *Node) rangeChanged(update replica.Update) {
 	}
 }
 
-func (n *Node) startRouting() {
-	meter := new(load.Meter)
+func (n *Node) startRouting(meter *load.Meter) {
 	n.monitor = monitor.New(n.log)
 	n.router = router.New(router.Config{
 		Node: n.ID(), Cores: runtime.GOMAXPROCS(0), CPU: n.config.scheduler, Host: n.host, Open: serve.OpenStorage, Directory: n.directory, Clock: n.clock, Catalogs: n.meta,
 		Executor: exec.NewExecutor(), Meter: meter, Network: lanes{n.transport, transport.RouterKinds}, Scheduler: sched.New(),
-		Nodes: func() int { return len(n.meta.View().Nodes) },
+		Copies: n.followers, Nodes: func() int { return len(n.meta.View().Nodes) },
 	})
 	n.onClose(n.router.Close)
 	n.transport.Handle(transport.RouterKinds, func(m transport.Message) { n.router.Receive(m.From, m.Payload) })
 	n.transport.OnDisconnect(n.router.Disconnected)
 	n.balancer = balance.New(balance.Config{
 		Host: n.host, Transport: n.transport, Meta: n.meta, Directory: n.directory, Members: n.gossip.Members,
-		Meter: meter, Backlog: n.router.Backlog, Monitor: n.monitor, DiskBytes: n.store.DiskBytes, Log: n.log,
+		Meter: meter, Copies: n.followers.Copies, Monitor: n.monitor, DiskBytes: n.store.DiskBytes, Log: n.log,
 	})
 	recovery.Serve(n.transport, n.host, n.meta)
 }

@@ -17,6 +17,8 @@ type writesEntry struct {
 	index, term uint64
 	// outcomes has one element for each write, once it is applied.
 	outcomes []writeOutcome
+	// after is the range's stamps from then on.
+	after stamps
 }
 
 type writeOutcome struct {
@@ -35,6 +37,7 @@ func (s *stamps) apply(e *writesEntry, run func(topology.Stamp, []byte) []byte) 
 		e.outcomes[i] = writeOutcome{s.last, run(s.last, w.command)}
 	}
 	s.closed = max(s.closed, e.close)
+	e.after = *s
 }
 
 // applyThrough starts to apply the log up to an entry that is known to be committed.
@@ -100,7 +103,6 @@ func (h *Host) applyWrites(r *replica, entries []writesEntry, touchesData bool) 
 		}
 	}
 	finish := func() {
-		r.state.closed, r.state.last = after.closed, after.last
 		for i := range entries {
 			h.finishWrites(r, &entries[i])
 		}
@@ -120,15 +122,13 @@ func (h *Host) finishWrites(r *replica, e *writesEntry) {
 	proposals := h.takePending(r, e.sequence).proposals
 	if r.state.frozen {
 		h.failAll(proposals, r.refuse(Frozen))
-		return
+	} else {
+		r.state.closed, r.state.last = e.after.closed, e.after.last
+		for i := range proposals {
+			h.answer(&proposals[i], e.outcomes[i].stamp, e.outcomes[i].result, nil)
+		}
 	}
-	for i := range proposals {
-		h.answer(&proposals[i], e.outcomes[i].stamp, e.outcomes[i].result, nil)
-	}
-	if e.close != 0 && r.leading == nil {
-		// If this replica has to take over, it goes on closing without being asked.
-		r.readUntil = max(r.readUntil, h.now+rouseFor)
-	}
+	h.feedWrites(r, e)
 }
 
 func (h *Host) passEntry(r *replica, index, term uint64) {
@@ -140,6 +140,7 @@ func (h *Host) passEntry(r *replica, index, term uint64) {
 func (h *Host) applyOtherEntry(r *replica, entry *raftpb.Entry) {
 	h.passEntry(r, entry.GetIndex(), entry.GetTerm())
 	if len(entry.GetData()) == 0 {
+		h.feedOther(r, nil)
 		// A new leader may administer from here on.
 		if h.usable(r) {
 			h.tickChanges(r)
@@ -158,6 +159,10 @@ func (h *Host) applyOtherEntry(r *replica, entry *raftpb.Entry) {
 		r.leading.administering = false
 	}
 	took := h.applyAdministration(r, &c)
+	if !took {
+		c.cuts = nil
+	}
+	h.feedOther(r, c.cuts)
 	r.changedAt = r.state.index
 	if proposed.applied != nil {
 		proposed.applied(took)
@@ -198,5 +203,7 @@ func (h *Host) publishClosed(r *replica) {
 		return
 	}
 	r.local.closed.Store(uint64(r.state.closed))
+	r.unmetSince = h.now
+	r.lead.applied(h.now, r.state.closed)
 	r.releaseWaiters(func(w waiter) bool { return w.stamp <= r.state.closed })
 }

@@ -15,8 +15,8 @@ const (
 	maxChanges   = 64
 )
 
-// Change is a change to a range: Split, Merge, Move, AddVoter, AddReadReplicas,
-// Remove, TransferLeader or Recover. Once its first entry is committed, the
+// Change is a change to a range: Split, Merge, Move, AddVoter, Remove,
+// TransferLeader or Recover. Once its first entry is committed, the
 // range's leaders see it through, whatever becomes of the caller.
 type Change interface {
 	// plan runs on a leader that can administer. A Busy refusal is tried again

@@ -2,13 +2,12 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"shoal/internal/topology"
 )
 
 // Move replaces the voter on one node with a new one on another. The new replica
-// starts as a learner, or from a read replica that is already there. It answers
+// starts as a learner. It answers
 // recent reads as soon as it has a snapshot, and votes once it has all history.
 type Move struct {
 	From, To topology.NodeID
@@ -18,13 +17,6 @@ type Move struct {
 type AddVoter struct {
 	Node topology.NodeID
 }
-
-// AddReadReplicas adds replicas that answer reads and never vote. It leaves out the nodes
-// that do not answer, unless none does, and is complete once over two thirds are caught up.
-type AddReadReplicas []topology.NodeID
-
-// greetingWait is how long a node that has not been heard from may hold up the others.
-const greetingWait = 100 * time.Millisecond
 
 // Remove removes a node's replica, whatever its role. Removing a learner cancels its Move.
 type Remove struct {
@@ -61,25 +53,22 @@ func (c Move) plan(h *Host, r *replica) (plan, *Refusal) {
 		return plan{outcome: outcome}, nil
 	case c.From != 0 && (from == nil || from.Role != topology.Voter):
 		return plan{}, r.refusef(Invalid, "node %d has no voter", c.From)
-	case to != nil && to.Role != topology.ReadReplica:
+	case to != nil:
 		return plan{}, r.refusef(Invalid, "node %d already has a replica", c.To)
 	case from != nil && (from.leaving || slices.ContainsFunc(next, func(m member) bool { return m.replaces == c.From })):
 		return plan{}, r.refusef(Invalid, "the voter on node %d is already leaving", c.From)
-	case to != nil:
-		to.Role, to.replaces, to.leaving = topology.Learner, c.From, false
-	default:
-		added, refusal := h.newMember(r, c.To, topology.Learner)
-		if refusal != nil {
-			return plan{}, refusal
-		}
-		added.replaces = c.From
-		next = append(next, added)
 	}
+	added, refusal := h.newLearner(r, c.To)
+	if refusal != nil {
+		return plan{}, refusal
+	}
+	added.replaces = c.From
+	next = append(next, added)
 	return plan{command: r.membersCommand(next), outcome: outcome}, nil
 }
 
-// newMember needs a recent frame from the node, which gives its epoch.
-func (h *Host) newMember(r *replica, node topology.NodeID, role topology.Role) (member, *Refusal) {
+// newLearner needs a recent frame from the node, which gives its epoch.
+func (h *Host) newLearner(r *replica, node topology.NodeID) (member, *Refusal) {
 	if node == 0 {
 		return member{}, r.refusef(Invalid, "there is no node 0")
 	}
@@ -88,55 +77,7 @@ func (h *Host) newMember(r *replica, node topology.NodeID, role topology.Role) (
 	if p.suspect || !p.testified || p.seen.epoch == 0 {
 		return member{}, r.refusef(Busy, "node %d does not answer", node)
 	}
-	return member{Replica: topology.Replica{ID: r.state.nextReplica, Node: node, Role: role}, epoch: p.seen.epoch}, nil
-}
-
-func (c AddReadReplicas) plan(h *Host, r *replica) (plan, *Refusal) {
-	if refusal := r.refuseWhileChanging(); refusal != nil {
-		return plan{}, refusal
-	}
-	next, awaited, silent := slices.Clone(r.state.members), false, r.refusef(Invalid, "no node is named")
-	for _, node := range c {
-		if next.on(node) != nil {
-			return plan{}, r.refusef(Invalid, "node %d already has a replica", node)
-		}
-		added, refusal := h.newMember(r, node, topology.ReadReplica)
-		switch {
-		case refusal == nil:
-			added.ID += topology.ReplicaID(len(next) - len(r.state.members))
-			next = append(next, added)
-		case refusal.Reason == Busy:
-			awaited, silent = awaited || h.now < h.peer(node).watchFrom+greetingWait && h.live(node), refusal
-		default:
-			return plan{}, refusal
-		}
-	}
-	readers := next[len(r.state.members):]
-	if awaited || len(readers) == 0 {
-		return plan{}, silent
-	}
-	return plan{command: r.membersCommand(next), outcome: func(desc *topology.Range) (bool, error) {
-		return h.readersCaughtUp(r, desc, readers)
-	}}, nil
-}
-
-// readersCaughtUp is the outcome of adding read replicas. It waits for most of them, since
-// one that is slow must not hold up the next step.
-func (h *Host) readersCaughtUp(r *replica, desc *topology.Range, readers members) (finished bool, err error) {
-	serving, coming := 0, 0
-	for _, reader := range readers {
-		switch m, listed := desc.ReplicaOn(reader.Node); {
-		case !listed || r.leading == nil || h.longDown(m.Node):
-		case r.leading.follower(m.ID).ready:
-			serving++
-		default:
-			coming++
-		}
-	}
-	if serving+coming > 0 {
-		return serving > 2*coming, nil
-	}
-	return true, r.outcomeUnknown("the read replica was added, but was not seen to catch up")
+	return member{Replica: topology.Replica{ID: r.state.nextReplica, Node: node, Role: topology.Learner}, epoch: p.seen.epoch}, nil
 }
 
 func (c Remove) plan(h *Host, r *replica) (plan, *Refusal) {

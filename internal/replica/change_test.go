@@ -15,7 +15,7 @@ func TestPiecesOfASplitInheritWhatWasClosed(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	promised := c.clock() + 10_000
 	c.read(2, testKey(9), promised, func(bool) {})
-	c.run(3 * readLinger)
+	c.run(3 * 3 * time.Second)
 	cuts := []Cut{c.newCut(testKey(3)), c.newCut(testKey(6))}
 	c.mustChange(devices, Split{Cuts: cuts, Manual: true})
 	for i, id := range []topology.RangeID{devices, cuts[0].ID, cuts[1].ID} {
@@ -95,7 +95,7 @@ func TestAMergedRangeKeepsThePromisesOfItsRightSide(t *testing.T) {
 	c.mustChange(right, TransferLeader{2})
 	promised := c.clock() + 10_000
 	c.read(3, testKey(6), promised, func(bool) {})
-	c.run(3 * readLinger)
+	c.run(3 * 3 * time.Second)
 	c.mustChange(devices, Merge{})
 	if w := c.mustWrite(devices, testKey(6)); w.Stamp <= promised {
 		t.Errorf("stamp %d, after the right side closed %d", w.Stamp, promised)
@@ -390,18 +390,6 @@ func TestALeavingVoterStillPullsHistory(t *testing.T) {
 	}
 }
 
-func TestAReadReplicaServesAndCanBePromoted(t *testing.T) {
-	c := newCluster(t, 1, 4, 3)
-	c.mustChange(devices, AddReadReplicas{4})
-	if c.run(time.Second); !c.canRead(4, testKey(1)) || c.replica(4, devices).complete {
-		t.Fatal("the read replica does not answer, or pulled history")
-	}
-	c.mustChange(devices, Move{From: 2, To: 4})
-	if c.check(); c.node(4).store.imports != 1 {
-		t.Error("the promotion took another snapshot")
-	}
-}
-
 func TestARemovalMeantForALearnerSparesTheVoterThatItBecame(t *testing.T) {
 	c := newCluster(t, 1, 4, 3)
 	c.node(1).host.StartChange(devices, Move{From: 2, To: 4}, func(error) {})
@@ -444,7 +432,7 @@ func TestAReplicaWhoseOldPeersHaveAllLeftIsRemovedByTheDirectory(t *testing.T) {
 
 func TestAReplicaThatMissedItsRemovalLearnsOfItWhenRead(t *testing.T) {
 	c := newCluster(t, 1, 4, 3)
-	c.mustChange(devices, AddReadReplicas{4})
+	c.addLearner(devices, 4)
 	c.filter = func(_, to topology.NodeID, messages []message) bool { return to != 4 || len(messages) == 0 }
 	c.mustChange(devices, Remove{Node: 4})
 	c.run(time.Second)
@@ -507,7 +495,7 @@ func TestSenselessChangesAreRefused(t *testing.T) {
 		{Move{From: 3, To: 2}, Invalid},
 		{Move{From: 1, To: 2}, Invalid},
 		{Move{From: 1, To: 9}, Busy},
-		{AddReadReplicas{2}, Invalid},
+		{AddVoter{2}, Invalid},
 		{Remove{Node: 3}, Invalid},
 		{Remove{Node: 2, Generation: 1}, Stale},
 		{TransferLeader{3}, Invalid},
@@ -522,4 +510,31 @@ func TestSenselessChangesAreRefused(t *testing.T) {
 		t.Errorf("removing the last voter gave %v", err)
 	}
 	c.check()
+}
+
+// addLearner gives a node a replica that serves reads, and never has the history to vote.
+func (c *cluster) addLearner(id topology.RangeID, node topology.NodeID) {
+	c.t.Helper()
+	c.node(node).store.pieces = 1 << 30
+	c.node(c.leader(id)).host.StartChange(id, AddVoter{node}, func(error) {})
+	c.await("the learner", 5*time.Second, func() bool { return c.node(node).host.LookupID(id) != nil && c.replica(node, id).leader != 0 })
+}
+
+// addReadReplica is the change with which earlier versions spread reads.
+type addReadReplica topology.NodeID
+
+func (a addReadReplica) plan(h *Host, r *replica) (plan, *Refusal) {
+	added, refusal := h.newLearner(r, topology.NodeID(a))
+	added.Role = topology.ReadReplica
+	return plan{command: r.membersCommand(append(slices.Clone(r.state.members), added))}, refusal
+}
+
+func TestAReadReplicaOfAnEarlierVersionIsRemoved(t *testing.T) {
+	c := newCluster(t, 1, 4, 3)
+	before := c.replica(1, devices).state.desc.Generation
+	c.mustChange(devices, addReadReplica(4))
+	c.mustWrite(devices, testKey(1))
+	if c.check(); c.replica(4, devices) != nil || c.directory[devices].Generation != before+2 || len(c.directory[devices].Replicas) != 3 {
+		t.Fatalf("the range is %+v", c.directory[devices])
+	}
 }

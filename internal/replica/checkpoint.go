@@ -119,12 +119,10 @@ func (h *Host) horizon() topology.Stamp {
 // forget raises oldest, unless a reader is in the way.
 func (h *Host) forget(r *replica, horizon topology.Stamp) {
 	oldest := min(horizon, r.state.last)
-	if oldest <= r.state.oldest || r.local == nil || !r.local.pins.TryLock() {
+	if oldest <= r.state.oldest || r.local == nil || !r.local.RaiseOldest(oldest) {
 		return
 	}
-	defer r.local.pins.Unlock()
 	r.state.oldest = oldest
-	r.local.oldest.Store(uint64(oldest))
 	r.forgetDue = true
 	h.markDirty(r)
 }

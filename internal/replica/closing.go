@@ -8,16 +8,8 @@ import (
 )
 
 const (
-	// readLinger is how long a range goes on closing after its last read.
-	readLinger = 3 * time.Second
-	// remindInterval is how often a follower tells its leader of readers, and
-	// askInterval how often it repeats a request that readers wait for.
-	remindInterval = 500 * time.Millisecond
-	askInterval    = 2 * tickInterval
-	// A range is unhurried only if its lead is at least minUnhurriedLead, and no
-	// reader has had to wait for hurryAfterWait.
-	minUnhurriedLead = 3 * tickInterval
-	hurryAfterWait   = time.Second
+	// reportInterval is how often a replica tells its leader of readers.
+	reportInterval = 8 * tickInterval
 	// parkTimeout bounds AwaitClosed.
 	parkTimeout = time.Second
 	// maxClosingAhead is how many entries may be unapplied before a leader stops
@@ -25,10 +17,23 @@ const (
 	maxClosingAhead = 64
 )
 
+// Demand is what readers have asked of a range since it was last passed on.
+type Demand struct {
+	// Waits counts the Reads that found their stamp not yet closed, though the range closes ahead.
+	Reads, Waits uint64
+	// Stamp is the highest that a reader has waited for.
+	Stamp topology.Stamp
+}
+
+// Add returns the sum of two demands.
+func (d Demand) Add(other Demand) Demand {
+	return Demand{Reads: d.Reads + other.Reads, Waits: d.Waits + other.Waits, Stamp: max(d.Stamp, other.Stamp)}
+}
+
 type waiter struct {
-	stamp    topology.Stamp
-	deadline time.Duration
-	done     func()
+	stamp topology.Stamp
+	since time.Duration
+	done  func()
 }
 
 // AwaitClosed asks a range's leader to close a stamp. It calls done once the
@@ -41,12 +46,21 @@ func (h *Host) AwaitClosed(id topology.RangeID, stamp topology.Stamp, done func(
 			done()
 			return
 		}
-		r.waiters = append(r.waiters, waiter{stamp: stamp, deadline: h.now + parkTimeout, done: done})
+		r.waiters = append(r.waiters, waiter{stamp: stamp, since: h.now, done: done})
 		h.waits++
-		isNews := stamp > r.asked
-		h.noteReader(r, stamp)
-		if isNews {
-			h.askToClose(r)
+		demand := Demand{Stamp: stamp}
+		if h.closesAhead(r) {
+			demand.Waits = 1
+		}
+		h.addDemand(r, demand)
+	})
+}
+
+// AddDemand counts the readers of a range's followers as the local replica's own.
+func (h *Host) AddDemand(id topology.RangeID, demand Demand) {
+	h.post(func() {
+		if r := h.replicas[id]; r != nil && r.local != nil {
+			h.addDemand(r, demand)
 		}
 	})
 }
@@ -61,81 +75,104 @@ func (r *replica) releaseWaiters(ready func(waiter) bool) {
 	})
 }
 
-func (h *Host) noteReader(r *replica, stamp topology.Stamp) {
-	r.asked, r.readUntil = max(r.asked, stamp), h.now+readLinger
-	h.activate(r)
-}
-
-func (h *Host) askToClose(r *replica) {
+// addDemand acts at once on a stamp that nobody has waited for, unless the entry that closes it
+// comes unasked.
+func (h *Host) addDemand(r *replica, demand Demand) {
+	unasked := demand.Stamp > max(r.demand.Stamp, r.state.closed)
+	if !r.unmet() {
+		r.unmetSince = h.now
+	}
+	if r.demand = r.demand.Add(demand); r.unmet() || demand.Reads > 0 {
+		h.activate(r)
+	}
 	switch {
-	case r.leading != nil && len(r.waiters) > 0:
-		h.closeNow(r)
-	case r.leading == nil && r.leader != 0:
-		r.askedAt = h.now
-		h.tell(r, r.leader, message{kind: kindClose, number: uint64(r.asked), flag: len(r.waiters) > 0})
-	}
-}
-
-// closeNow serves a reader that is waiting. If its stamp is in an entry already,
-// that entry, or word of its commit, may be waiting for the next tick.
-func (h *Host) closeNow(r *replica) {
-	if r.asked > r.leading.closing || h.unhurried(r) {
+	case r.leading != nil && r.demand.Stamp > r.leading.closing:
 		h.proposeSoon(r)
-		r.leading.closing = 0
+	case r.leading == nil && unasked && (!h.closesAhead(r) || h.settings.Lead < tickInterval):
+		h.reportDemand(r)
 	}
-	r.leading.hurryUntil = h.now + hurryAfterWait
 }
 
-// unhurried reports whether nobody is waiting for a range's entries: readers are
-// served by older ones, and writers have the lead to wait out. Followers then take
-// their time to sync, and learn of each commit with the next entry.
-func (h *Host) unhurried(r *replica) bool {
-	if r.leading == nil {
-		return r.leaderUnhurried
-	}
-	return h.now >= r.leading.hurryUntil && h.now+tickInterval < r.readUntil && h.settings.Lead >= minUnhurriedLead
-}
+// unmet reports whether some reader has waited for a stamp that is still not closed.
+func (r *replica) unmet() bool { return r.demand.Stamp > r.state.closed }
 
-// hurry sees the next entry through without delay.
-func (h *Host) hurry(r *replica) {
-	r.leading.hurryUntil = max(r.leading.hurryUntil, h.now+tickInterval)
+func (h *Host) reportDemand(r *replica) {
+	if r.leader != 0 {
+		h.tell(r, r.leader, message{kind: kindClose, number: uint64(r.demand.Stamp), index: r.demand.Reads, term: r.demand.Waits})
+		r.demand, r.reportedAt = Demand{Stamp: r.demand.Stamp}, h.now
+	}
 }
 
 func (h *Host) handleClose(r *replica, m *message) {
 	if r.state.members.withID(m.from) == nil {
 		h.sendNews(r, m.node)
 	}
-	if r.leading == nil {
+	switch {
+	case r.leading != nil:
+		h.addDemand(r, Demand{Stamp: topology.Stamp(m.number), Reads: m.index, Waits: m.term})
+	case m.flag:
+		h.noteStall(r, h.now-tickInterval)
+	default:
 		h.send(m.node, m.reply(kindNotLeader))
-		return
 	}
-	if h.noteReader(r, topology.Stamp(m.number)); m.flag {
-		h.closeNow(r)
+}
+
+// noteStall watches a range's members keenly, because readers have been waiting since the given time.
+func (h *Host) noteStall(r *replica, since time.Duration) {
+	r.stalledUntil = h.now + watchLinger
+	h.activate(r)
+	if r.leading == nil && r.leader != 0 {
+		h.watchKeenly(r.leader, since)
 	}
 }
 
 func (h *Host) tickReaders(r *replica) {
-	if len(r.waiters) > 0 {
-		r.releaseWaiters(func(w waiter) bool { return h.now >= w.deadline })
+	r.releaseWaiters(func(w waiter) bool { return h.now >= w.since+parkTimeout })
+	if reads := r.local.TakeReads(); reads > 0 {
+		r.demand.Reads += reads
+		h.activate(r)
+	}
+	stalled := r.unmet() && h.now-r.unmetSince >= tickInterval && (len(r.waiters) > 0 || h.now-r.unmetSince < parkTimeout)
+	if stalled {
+		h.warnVoters(r)
+		h.noteStall(r, h.now-tickInterval)
 	}
 	switch {
-	case len(r.waiters) > 0:
-		h.noteReader(r, 0)
-		if h.now >= r.askedAt+askInterval {
-			h.askToClose(r)
-		}
-	case r.local.read.Load() && (r.leading != nil || h.now >= r.askedAt+remindInterval):
-		r.local.read.Store(false)
-		h.noteReader(r, 0)
-		h.askToClose(r)
+	case r.leading != nil:
+		h.reviewLead(r)
+	case stalled || r.demand.Reads > 0 && h.now >= r.reportedAt+reportInterval:
+		h.reportDemand(r)
 	}
 }
 
-// stampToClose returns what the leader's next entry closes, or 0. A range that
-// nobody reads closes nothing, so its writes are not pushed into the future.
-func (h *Host) stampToClose(r *replica) topology.Stamp {
-	if h.now >= r.readUntil || r.state.frozen || r.log.lastIndex()-r.state.index >= maxClosingAhead {
-		return 0
+// warnVoters has the other voters watch a leader that readers have begun to wait for, so that they
+// are ready to vote if it has failed. Those of a range that closes ahead always do.
+func (h *Host) warnVoters(r *replica) {
+	if r.leading != nil || h.keen(r) {
+		return
 	}
-	return max(h.config.Clock(), r.asked) + topology.Stamp(h.settings.Lead/h.config.ClockTick)
+	for _, m := range r.state.members {
+		if m.Role.Votes() && m.Node != h.node && m.Node != r.leader {
+			h.tell(r, m.Node, message{kind: kindClose, flag: true})
+		}
+	}
+}
+
+// keen reports whether readers depend on a range's members from moment to moment.
+func (h *Host) keen(r *replica) bool { return h.closesAhead(r) || h.now < r.stalledUntil }
+
+// stampToClose returns what the leader's next entry closes, or 0. Only a tick closes ahead, and only
+// a waiting reader closes the present, so writes are pushed no further into the future than readers need.
+func (h *Host) stampToClose(r *replica) topology.Stamp {
+	l := r.leading
+	switch {
+	case r.state.frozen || r.log.lastIndex()-r.state.index >= maxClosingAhead:
+		return 0
+	case h.closesAhead(r) && (l.closeDue || r.demand.Stamp > l.closing):
+		l.closeDue = false
+		return max(h.config.Clock(), r.demand.Stamp) + topology.Stamp(h.lead(r)/h.config.ClockTick)
+	case r.demand.Stamp > l.closing:
+		return max(h.config.Clock(), r.demand.Stamp)
+	}
+	return 0
 }

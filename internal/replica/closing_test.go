@@ -28,6 +28,12 @@ func (c *cluster) keepReading(node topology.NodeID, key keys.Key, duration time.
 	return &longest
 }
 
+// startLead reads a range for as long as it takes to close ahead.
+func (c *cluster) startLead(node topology.NodeID, key keys.Key) {
+	c.keepReading(node, key, time.Second)
+	c.run(time.Second)
+}
+
 func TestAWriteToAnUnreadRangePaysNoLead(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	started := c.now
@@ -54,46 +60,85 @@ func TestReadersFindTheirStampClosedAndWritesLandBeyondIt(t *testing.T) {
 	if !c.canRead(2, testKey(1)) {
 		t.Fatal("the first read failed")
 	}
+	c.startLead(2, testKey(1))
 	longest := c.keepReading(2, testKey(1), 10*time.Second)
 	entries := c.replica(1, devices).state.index
 	for range 50 {
 		closed := c.node(2).host.Lookup(testKey(1)).Closed()
-		if w := c.mustWrite(devices, testKey(1)); w.Stamp <= closed || w.Stamp > c.clock()+16 {
+		if w := c.mustWrite(devices, testKey(1)); w.Stamp <= closed || w.Stamp > c.clock()+25 {
 			t.Fatalf("stamp %d, with %d closed and the clock at %d", w.Stamp, closed, c.clock())
 		}
 		c.run(180 * time.Millisecond)
 	}
-	if entries = c.replica(1, devices).state.index - entries; *longest > 0 || entries > 510 {
+	if entries = c.replica(1, devices).state.index - entries; *longest > 0 || entries > uint64(10*time.Second/tickInterval) {
 		t.Fatalf("a reader waited %v, and 10 s took %d entries", *longest, entries)
 	}
 	c.check()
 }
 
-func TestAnUnhurriedRangeSendsOneAppendAndOneAnswerATick(t *testing.T) {
+// leadOf returns the lead of the range that node 1 leads, or 0.
+func (c *cluster) leadOf() time.Duration {
+	return c.node(1).host.rangeStatus(c.replica(1, devices)).Lead
+}
+
+func TestARangeThatIsSeldomReadClosesOnlyOnDemand(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
-	c.canRead(2, testKey(1))
-	longest := c.keepReading(2, testKey(1), 5*time.Second)
-	c.run(2 * time.Second)
-	before := c.messages
-	if c.run(time.Second); c.messages-before > 2*2*50+4 || *longest > 0 {
-		t.Errorf("a second took %d messages, and a reader waited %v", c.messages-before, *longest)
+	entries := c.replica(1, devices).state.index
+	for range 50 {
+		started := c.now
+		if !c.canRead(2, testKey(1)) || c.now-started > 5*time.Millisecond {
+			t.Fatalf("a read took %v", c.now-started)
+		}
+		c.run(100 * time.Millisecond)
 	}
-	started, over := c.now, false
-	c.node(1).host.Propose(Proposal{Range: devices, Command: mustMarshal(record{}), Urgent: true}, func(topology.Stamp, []byte, error) { over = true })
-	if c.await("an urgent write", time.Second, func() bool { return over }); c.now-started > 4*time.Millisecond {
-		t.Errorf("an urgent write took %v", c.now-started)
+	if entries = c.replica(1, devices).state.index - entries; entries > 50 || c.leadOf() != 0 {
+		t.Errorf("50 reads took %d entries, and the lead is %v", entries, c.leadOf())
 	}
-	c.run(100 * time.Millisecond)
-	over = false
-	c.read(3, testKey(1), c.replica(1, devices).leading.closing, func(answered bool) { over = answered })
-	c.await("a stamp that was on its way", 4*time.Millisecond, func() bool { return over })
+}
+
+func TestTheReadsOfUpdatesStartNoLead(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	for range 1000 {
+		c.canRead(2, testKey(1))
+		floor, stamp := c.clock(), topology.Stamp(0)
+		c.node(1).host.Propose(Proposal{Range: devices, Floor: floor, Command: mustMarshal(record{}), Urgent: true},
+			func(s topology.Stamp, _ []byte, _ error) { stamp = s })
+		if c.await("a write", time.Second, func() bool { return stamp != 0 }); stamp > floor+1 {
+			t.Fatalf("stamp %d for floor %d", stamp, floor)
+		}
+	}
+}
+
+func TestTheLeadFollowsWhatReadersNeedUpToItsLimit(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.keepReading(2, testKey(1), 40*time.Second)
+	c.run(5 * time.Second)
+	short := c.leadOf()
+	if short <= tickInterval || short > tickInterval+5*time.Millisecond {
+		t.Fatalf("on a quick network the lead is %v", short)
+	}
+	for _, delay := range []time.Duration{3 * time.Millisecond, 8 * time.Millisecond, 0} {
+		c.node(2).networkDelay, c.node(3).networkDelay = delay, delay
+		c.node(1).networkDelay = delay
+		c.run(9 * time.Second)
+		waits := c.node(2).host.waits
+		c.run(time.Second)
+		lead, limit := c.leadOf(), DefaultSettings().Lead
+		if waits = c.node(2).host.waits - waits; lead < short+3*delay && lead != limit || lead > min(short+12*delay, limit) || waits > 10 && lead != limit {
+			t.Errorf("with a delay of %v the lead is %v, and %d reads waited in a second", delay, lead, waits)
+		}
+	}
+	c.node(1).host.Configure(Settings{Lead: tickInterval, KeepStamps: time.Minute})
+	if c.run(time.Second); c.leadOf() != tickInterval {
+		t.Errorf("the lead is %v, past its limit", c.leadOf())
+	}
 }
 
 func TestIdleRangesSendNothing(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	c.canRead(2, testKey(1))
 	c.mustWrite(devices, testKey(1))
-	c.run(readLinger + 2*time.Second)
+	c.run(5 * time.Second)
 	before := c.messages
 	if c.run(20 * time.Second); c.messages != before {
 		t.Fatalf("%d messages before the first audit", c.messages-before)

@@ -18,7 +18,7 @@ import (
 	"shoal/internal/wal"
 )
 
-const testClockTick = 5 * time.Millisecond
+const testClockTick = time.Millisecond
 
 // cluster runs Hosts on one goroutine, with simulated time, network and disks.
 type cluster struct {

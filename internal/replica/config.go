@@ -44,6 +44,8 @@ type Config struct {
 	// OnChange reports a local replica whose description or leader has changed.
 	// Like the other hooks it may be nil, runs on the scheduler, and must not block.
 	OnChange func(Update)
+	// OnEntry gets, in order, the entries that a replica applies after Feed or Export.
+	OnEntry func(Entry)
 	// OnVerdict reports the node's epoch once the start-up checks are over, and
 	// again if later evidence shows that the disk has forgotten something. State
 	// that was saved under another epoch may be out of date.
@@ -88,7 +90,7 @@ type Network interface {
 
 // Settings are the cluster settings that a Host follows.
 type Settings struct {
-	// Lead is how far ahead of the clock a range that is being read closes.
+	// Lead is the furthest ahead of the clock that a range closes.
 	Lead time.Duration
 	// KeepStamps is how long a snapshot stays readable.
 	KeepStamps time.Duration

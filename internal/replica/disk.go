@@ -22,9 +22,6 @@ const (
 	// summaryInterval is how often a log that is being written repeats all of the
 	// node's small state, so that older files can go.
 	summaryInterval = 5 * time.Second
-	// syncDelay is how long the entries of unhurried ranges wait to share a sync. It
-	// leaves time for the answer to reach the leader before its next tick.
-	syncDelay = 8 * time.Millisecond
 	// maxUnsyncedBytes bounds the records that wait for a slow disk.
 	maxUnsyncedBytes = 96 << 20
 	maxSpareBytes    = 4 << 20
@@ -42,8 +39,6 @@ type disk struct {
 	gathering, syncing batch
 	next               wal.Position
 	synced             wal.Position
-	// due says that gathering must not wait. Otherwise delayed says that a timer will end its wait.
-	due, delayed bool
 	// total counts the bytes of all batches before next.
 	total int64
 
@@ -68,12 +63,6 @@ func (h *Host) logEnd() mark { return mark{h.disk.next, h.disk.total, h.now} }
 
 // record writes a range's Raft state, with its entries after index.
 func (h *Host) record(l *rangeLog, index uint64) {
-	h.recordLazily(l, index)
-	h.disk.due = true
-}
-
-// recordLazily is record, except that the write may wait syncDelay for others to share it.
-func (h *Host) recordLazily(l *rangeLog, index uint64) {
 	gathering := &h.disk.gathering
 	gathering.records = l.appendRecord(append(gathering.records, recordRange), index)
 	if index < l.lastIndex() {
@@ -135,13 +124,7 @@ func (h *Host) recordSummary() {
 // startWrite hands the gathered records to the disk, unless it is busy.
 func (h *Host) startWrite() {
 	d := &h.disk
-	if len(d.gathering.records) == 0 {
-		return
-	}
-	if !d.due {
-		h.delayWrite()
-	}
-	if !d.due || d.writing {
+	if len(d.gathering.records) == 0 || d.writing {
 		return
 	}
 	if d.summary.position < d.next &&
@@ -150,7 +133,7 @@ func (h *Host) startWrite() {
 	}
 	h.recordTestimony()
 	d.gathering, d.syncing = d.syncing, d.gathering
-	d.writing, d.started, d.due, d.delayed = true, h.now, false, false
+	d.writing, d.started = true, h.now
 	d.next++
 	d.total += int64(len(d.syncing.records))
 
@@ -161,21 +144,6 @@ func (h *Host) startWrite() {
 			err = log.Release(keep)
 		}
 	}, func() { h.finishWrite(err) })
-}
-
-func (h *Host) delayWrite() {
-	d := &h.disk
-	if d.delayed {
-		return
-	}
-	d.delayed = true
-	position := d.next
-	h.scheduler.After(syncDelay, h.step(func() {
-		if d.next == position {
-			d.due = true
-			h.startWrite()
-		}
-	}))
 }
 
 func (h *Host) finishWrite(err error) {

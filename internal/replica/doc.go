@@ -24,7 +24,7 @@
 // time. Exported methods may be called from any goroutine, and only post steps.
 // Callbacks must not block. Readers take no step: they go through Local.
 //
-// Followers are never ticked. Elections start from the liveness of node pairs,
+// Only leaders are ticked. Elections start from the liveness of node pairs,
 // so the Raft library's own random timeouts play no part, and a seeded Scheduler
 // repeats a run exactly.
 package replica

@@ -37,8 +37,8 @@ func (h *Host) setLeader(r *replica, leader topology.NodeID) {
 		h.awaitLeader(r)
 	case leader != 0:
 		r.auditAt = h.now + auditInterval
-		if len(r.waiters) > 0 {
-			h.askToClose(r)
+		if r.unmet() {
+			h.reportDemand(r)
 		}
 	}
 	h.announce(r)
@@ -131,7 +131,7 @@ func (h *Host) admitPreVote(r *replica, m *message) bool {
 	if r.leader != m.node && r.state.members.on(r.leader) != nil {
 		// The candidate may have readers waiting, and be a tick ahead in running out of patience.
 		p := h.peer(r.leader)
-		p.keenUntil = h.now + rouseFor
+		h.watchKeenly(r.leader, h.now)
 		doubted := h.now < p.watchUntil && h.now-max(p.reached, p.watchFrom) > h.silenceLimit(p)-tickInterval
 		if !p.suspect && !doubted && !h.leaderIsFar(r) {
 			h.activate(r)

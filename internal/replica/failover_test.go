@@ -35,7 +35,7 @@ func TestReadersBarelyNoticeALeadersFailure(t *testing.T) {
 			c := newCluster(t, seed, 3, 3)
 			c.canRead(2, testKey(1))
 			longest := c.keepReading(topology.NodeID(2+seed%2), testKey(1), 2*time.Second)
-			// The range is hurried after its first read, and then no longer.
+			// The range has only just begun to close ahead, or has settled on its lead.
 			c.run([]time.Duration{300, 1300, 1300}[seed%3]*time.Millisecond + c.upTo(tickInterval))
 			fault(c)
 			started := c.now
@@ -131,14 +131,14 @@ func TestAForwardedTransferDoesNotBlockTheLeader(t *testing.T) {
 
 func TestALeaderThatIsForgottenAndHeardInOneStepIsKnownAgain(t *testing.T) {
 	c := newCluster(t, 1, 4, 3)
-	c.mustChange(devices, AddReadReplicas{4})
+	c.addLearner(devices, 4)
 	host, r := c.node(4).host, c.replica(4, devices)
 	host.post(func() {
 		host.dropLeader(r)
 		host.stepRaft(r, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(1)), Term: new(r.log.term)})
 	})
 	if c.run(time.Second); !c.canRead(4, testKey(1)) {
-		t.Fatalf("the read replica takes node %d for its leader", r.leader)
+		t.Fatalf("the learner takes node %d for its leader", r.leader)
 	}
 }
 
@@ -198,7 +198,7 @@ func TestADeposedLeaderThatNobodyToldStillVotes(t *testing.T) {
 	c.await("a new leader", time.Second, func() bool { return c.leader(devices) > 1 })
 	c.mustChange(devices, TransferLeader{2})
 	c.mustChange(devices, Move{From: 3, To: 4})
-	c.mustChange(devices, AddReadReplicas{3})
+	c.addLearner(devices, 3)
 	c.crash(2)
 	c.filter = nil
 	c.await("node 4 to lead", 10*time.Second, func() bool { return c.leader(devices) == 4 })
@@ -209,7 +209,7 @@ func TestADeposedLeaderThatNobodyToldStillVotes(t *testing.T) {
 func TestAVoterThatCannotCheckItsLeaderGrantsPreVotes(t *testing.T) {
 	c := newCluster(t, 1, 4, 3)
 	// A shared range keeps node 4 from being suspected later.
-	c.mustChange(topology.GlobalRange, AddReadReplicas{4})
+	c.mustChange(topology.GlobalRange, AddVoter{4})
 	old, stale := c.image(4), c.replica(3, devices)
 	c.isolate(3)
 	c.mustChange(devices, Move{From: 1, To: 4})
@@ -252,7 +252,7 @@ func TestWithoutAMajorityARangeRefuses(t *testing.T) {
 
 func TestHandoverAndCloseLeaveNothingToReplay(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
-	c.canRead(2, testKey(1))
+	c.startLead(2, testKey(1))
 	longest := c.keepReading(2, testKey(1), time.Second)
 	last := c.mustWrite(devices, testKey(1))
 	host, steps := c.node(1).host, 0

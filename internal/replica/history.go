@@ -94,22 +94,11 @@ func (h *Host) tickHistory() {
 	h.background(func() { want = history.Want() }, func() { h.askForHistory(p, want) })
 }
 
-// FetchHistory has a range's local read replica pull all history, which it otherwise does not.
-func (h *Host) FetchHistory(id topology.RangeID) {
-	h.post(func() {
-		if r := h.replicas[id]; r != nil {
-			r.fetching = true
-			h.rouse()
-		}
-	})
-}
-
-// nextToPull prefers a voter, whose range is one replica short until it is complete, and
-// then a learner.
+// nextToPull prefers a voter, whose range is one replica short until it is complete.
 func (h *Host) nextToPull() (next *replica) {
 	for _, r := range h.ordered {
-		if !r.complete && h.now >= r.pullAt && h.usable(r) && (r.fetching || r.state.members.withID(r.self).needsHistory()) &&
-			(next == nil || r.role().Votes() && !next.role().Votes() || r.role() == topology.Learner && next.role() == topology.ReadReplica) {
+		if !r.complete && h.now >= r.pullAt && h.usable(r) && r.state.members.withID(r.self).needsHistory() &&
+			(next == nil || r.role().Votes() && !next.role().Votes()) {
 			next = r
 		}
 	}
@@ -120,7 +109,7 @@ func (p *historyPull) current(h *Host) bool { return h.usable(p.r) && p.r.data =
 
 func (h *Host) askForHistory(p *historyPull, want []byte) {
 	r := p.r
-	sources := slices.DeleteFunc(r.state.members.without(h.node), func(m member) bool { return m.Role == topology.ReadReplica || !h.live(m.Node) })
+	sources := slices.DeleteFunc(r.state.members.without(h.node), func(m member) bool { return !h.live(m.Node) })
 	if want == nil || len(sources) == 0 || !p.current(h) {
 		h.endPull(p, false)
 		return

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// tickInterval paces the entries of ranges that are being read, and heartbeats.
-	tickInterval = 20 * time.Millisecond
+	// tickInterval paces the entries of ranges that close ahead, and heartbeats. A client that
+	// writes to such a range one statement at a time gets one through in each tick.
+	tickInterval = 15 * time.Millisecond
 	// A Host that has had nothing to do for rouseFor ticks every idleTickInterval.
 	idleTickInterval = 250 * time.Millisecond
 	rouseFor         = time.Second
@@ -71,6 +72,10 @@ type Host struct {
 	lag                         lagMeter
 	// pastClock holds one estimate of the clock for each review, oldest first.
 	pastClock []clockSample
+
+	// ledReads sums the reads that call for a lead, over the ranges that this node leads, in this tick
+	// and the one before.
+	ledReads [2]float64
 
 	sending   []*outgoingSnapshot
 	receiving []*incomingSnapshot
@@ -353,6 +358,7 @@ func (h *Host) tick() {
 	h.tickPeers(max(late-tickInterval/4, 0))
 	// A dirty replica is not saved, and a tick makes the leader of every busy range dirty.
 	h.tickCheckpoints()
+	h.ledReads = [2]float64{0, h.ledReads[0]}
 	for _, r := range h.ordered {
 		h.tickReplica(r)
 	}

@@ -176,7 +176,7 @@ func (h *Host) recordIdentity() {
 	for _, r := range id.runs {
 		dst = wire.AppendUint(wire.AppendUint(dst, r.id), r.first)
 	}
-	h.disk.gathering.records, h.disk.due = dst, true
+	h.disk.gathering.records = dst
 	h.flushSoon()
 }
 

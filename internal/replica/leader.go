@@ -26,8 +26,8 @@ type leadership struct {
 	followers map[topology.ReplicaID]*follower
 	// closing is the highest stamp that a proposed entry closes.
 	closing topology.Stamp
-	// hurryUntil is how long somebody is taken to be waiting for entries.
-	hurryUntil time.Duration
+	// closeDue says that a tick has asked for the next entry to close ahead.
+	closeDue bool
 	// administering is set while a change to the range itself is in flight.
 	administering bool
 
@@ -55,8 +55,6 @@ type follower struct {
 	partial bool
 	// absent members need a snapshot, and lost ones a new replica id.
 	absent, lost bool
-	// offerAt is when the leader stops leaving the member's snapshot to another.
-	offerAt time.Duration
 }
 
 func (l *leadership) follower(id topology.ReplicaID) *follower {
@@ -74,7 +72,7 @@ func (h *Host) becomeLeader(r *replica) {
 		term: r.log.term, followers: map[topology.ReplicaID]*follower{}, closing: r.state.closed,
 		roundAt: h.now + tickInterval, appliedAtRound: r.log.lastIndex(), lastAtRound: r.log.lastIndex(), majorityAt: h.now,
 	}
-	r.campaigns, r.leading.hurryUntil = 0, h.now+roundInterval
+	r.campaigns, r.leading.closeDue, r.lead.timed = 0, true, 0
 	h.activate(r)
 	h.proposeSoon(r)
 }
@@ -144,7 +142,7 @@ func (h *Host) heartbeat(r *replica) {
 
 func (h *Host) tickLeader(r *replica) {
 	l := r.leading
-	if h.now < r.readUntil || len(r.queued) > 0 || len(r.pending) > 0 {
+	if h.closesAhead(r) || r.demand.Stamp > l.closing || len(r.queued) > 0 || len(r.pending) > 0 {
 		h.activate(r)
 		h.proposeSoon(r)
 	}
@@ -237,9 +235,13 @@ func (h *Host) handOver(r *replica, suits func(*member) bool) {
 }
 
 func (h *Host) transfer(r *replica, to *member) {
+	if h.closesAhead(r) {
+		// Readers need a longer lead to last through the handover.
+		r.lead.margin, r.leading.closeDue, r.urgent = r.lead.currentMargin()+tickInterval/2, true, true
+		h.proposeDue(r)
+	}
 	r.leading.successor, r.leading.transferAt = to.Node, h.now
 	r.raft.TransferLeader(uint64(to.ID))
-	h.hurry(r)
 	h.activate(r)
 	h.markDirty(r)
 }

@@ -12,7 +12,7 @@ import (
 	"shoal/internal/topology"
 )
 
-// Local is a replica as readers see it. Any change to its description or to the
+// Local is a replica, or a follower's copy, as readers see it. Any change to its description or to the
 // identity of its data retires it, and a new Local takes its place.
 type Local struct {
 	Range *topology.Range
@@ -20,7 +20,7 @@ type Local struct {
 
 	closed, oldest atomic.Uint64
 	leader         atomic.Uint32
-	read           atomic.Bool
+	reads          atomic.Uint64
 	// pins is held for writing while retired is set or oldest is raised.
 	pins    sync.RWMutex
 	retired bool
@@ -50,19 +50,15 @@ func (l *Local) Closed() topology.Stamp { return topology.Stamp(l.closed.Load())
 // Oldest returns the lowest stamp that can be read.
 func (l *Local) Oldest() topology.Stamp { return topology.Stamp(l.oldest.Load()) }
 
-// MarkRead keeps the range closing ahead of the clock for a few seconds.
-func (l *Local) MarkRead() {
-	if !l.read.Load() {
-		l.read.Store(true)
-	}
-}
+// MarkRead does nothing. Pin counts the reads.
+func (l *Local) MarkRead() {}
 
-// Pin marks the range as read, and reports whether it can answer at a stamp. If
+// Pin counts a read, and reports whether the range can answer at a stamp. If
 // it is Readable, the caller opens its view of Data and then calls Unpin. Until
 // then Data is not split, merged, replaced, dropped or told to forget, so a pin
 // must be brief. Several pins at once must be taken in key order.
 func (l *Local) Pin(at topology.Stamp) Readability {
-	l.MarkRead()
+	l.reads.Add(1)
 	l.pins.RLock()
 	var result Readability
 	switch {
@@ -81,6 +77,42 @@ func (l *Local) Pin(at topology.Stamp) Readability {
 
 // Unpin ends a Pin that returned Readable.
 func (l *Local) Unpin() { l.pins.RUnlock() }
+
+// NewLocal shows data that holds every entry up to last. It and the methods below it are for
+// whoever applies the entries.
+func NewLocal(last Entry, data machine.Range) *Local {
+	l := &Local{Range: last.Range, Data: data}
+	l.oldest.Store(uint64(last.Oldest))
+	l.Advance(last)
+	return l
+}
+
+// Advance says that Data now holds every entry up to last.
+func (l *Local) Advance(last Entry) {
+	l.closed.Store(uint64(last.Closed))
+	l.leader.Store(uint32(last.Leader))
+}
+
+// RaiseOldest refuses reads below a stamp from now on. It reports false if a reader is in the way.
+func (l *Local) RaiseOldest(oldest topology.Stamp) bool {
+	if !l.pins.TryLock() {
+		return false
+	}
+	defer l.pins.Unlock()
+	l.oldest.Store(uint64(oldest))
+	return true
+}
+
+// Retire waits for the pins, and runs change before any reader finds the Local Gone.
+func (l *Local) Retire(change func()) {
+	l.pins.Lock()
+	defer l.pins.Unlock()
+	l.retired = true
+	change()
+}
+
+// TakeReads returns the number of reads since the last call.
+func (l *Local) TakeReads() uint64 { return l.reads.Swap(0) }
 
 // localTable is the usable replicas at one moment. It is never changed.
 type localTable struct {
@@ -167,10 +199,7 @@ func (h *Host) buildTable() (fresh []*replica) {
 			continue
 		}
 		if r.local == nil {
-			r.local = &Local{Range: r.state.desc, Data: r.data}
-			r.local.closed.Store(uint64(r.state.closed))
-			r.local.oldest.Store(uint64(r.state.oldest))
-			r.local.leader.Store(uint32(r.leader))
+			r.local = NewLocal(h.lastEntry(r), r.data)
 			fresh = append(fresh, r)
 		}
 		table.byID[r.id] = r.local

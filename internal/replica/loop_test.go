@@ -164,7 +164,7 @@ func BenchmarkUpkeep(b *testing.B) {
 			second := func() {
 				for i := range c.hosts {
 					for _, local := range c.hosts[i].Load().Overlapping(keys.Prefix(), nil) {
-						local.MarkRead()
+						local.reads.Add(100)
 					}
 				}
 				time.Sleep(time.Second)

@@ -51,7 +51,7 @@ func (h *Host) nextMembers(r *replica) members {
 			if m.leaving || lost {
 				next = h.enterJoint(r, 0, m.Node)
 			}
-		case m.leaving || m.Role == topology.Learner && h.longDown(m.Node):
+		case m.leaving || m.Role == topology.ReadReplica || m.Role == topology.Learner && h.longDown(m.Node):
 			next = current.without(m.Node)
 		case lost && h.live(m.Node):
 			next = slices.Clone(current)
@@ -123,7 +123,6 @@ func (h *Host) applyMembers(r *replica, next members) {
 		r.raft.ApplyConfChange(change)
 	}
 	h.republish(func() { r.state = after }, r)
-	h.shareSnapshots(r, previous)
 	for _, m := range previous {
 		if next.withID(m.ID) != nil {
 			continue

@@ -226,7 +226,7 @@ func (h *Host) absorb(r, right *replica) {
 		// Until the store has saved the merge, a restart needs the right side's log.
 		r.data = r.data.Merge(right.data, s.part(), h.whenStored(func() { h.recordTombstone(right.id, mergedAway) }))
 		h.reviewHistory(r)
-		r.readUntil, r.asked = max(r.readUntil, right.readUntil), max(r.asked, right.asked)
+		r.aheadUntil, r.demand = max(r.aheadUntil, right.aheadUntil), r.demand.Add(right.demand)
 		h.remove(right)
 	}, r, right)
 	refusal := &Refusal{Reason: WrongSpan, Range: s.desc, Leader: r.leader}

@@ -34,7 +34,7 @@ const (
 	flagServing frameFlags = 1 << iota
 	// flagDeaf says that the sender has not heard the receiver lately.
 	flagDeaf
-	// flagWatching asks for a frame at every tick.
+	// flagWatching asks for a frame every watchInterval.
 	flagWatching
 	// flagDraining says that the sender wants no leadership.
 	flagDraining
@@ -42,6 +42,8 @@ const (
 	flagUnknownRun
 	// flagSharing says that the receiver is a member of one of the sender's ranges.
 	flagSharing
+	// flagKeen asks for a frame at every tick.
+	flagKeen
 )
 
 // messageKind says what a message means, and which of its fields are used.
@@ -49,7 +51,7 @@ type messageKind uint8
 
 const (
 	// kindRaft carries raft. From a leader, index is the entry that every member
-	// holds, and flag says that the range is unhurried. From a follower, index is the
+	// holds, and flag says that the range closes ahead. From a follower, index is the
 	// last entry applied, and flag says that its history is complete.
 	kindRaft messageKind = iota + 1
 	// kindAbsent says that the sender has no sound data for the replica that was addressed.
@@ -64,8 +66,8 @@ const (
 	kindNotLeader
 	// kindNews has a newer state in payload, of this range or of one that took its keys.
 	kindNews
-	// kindClose tells the leader that the range is being read. flag says that a
-	// reader is waiting, for stamp number at most.
+	// kindClose brings the leader a Demand: stamp number, index reads and term waits. With flag, it
+	// tells another voter that the leader keeps readers waiting.
 	kindClose
 	// kindOffer offers snapshot number, whose state is payload. flag says that the state
 	// is frozen for a merge that was aborted.

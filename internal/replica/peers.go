@@ -22,6 +22,8 @@ const (
 	idlePatience = 3500 * time.Millisecond
 	// suspectInterval paces the frames to a suspect.
 	suspectInterval = 100 * time.Millisecond
+	// watchInterval paces the frames of a peer that is watched, but not keenly.
+	watchInterval = 100 * time.Millisecond
 	// watchLinger is how long one request to be watched lasts.
 	watchLinger = 250 * time.Millisecond
 	// strangerLinger is how long a node that shares no range is remembered.
@@ -50,17 +52,18 @@ type peer struct {
 	// heard is when a frame last came. reached is when one last showed that the peer
 	// is serving, and hears this node. Both skip the time that this node was stalled.
 	heard, reached time.Duration
-	silent         bool
-	suspect        bool
-	suspectedAt    time.Duration
-	timedOut       bool
-	patience       time.Duration
+	// silent says that this node does not hear the peer, and deaf the reverse.
+	silent, deaf bool
+	suspect      bool
+	suspectedAt  time.Duration
+	timedOut     bool
+	patience     time.Duration
 
 	// This node watches the peer from watchFrom to watchUntil, and the peer watches
 	// this node until watchedUntil.
 	watchFrom, watchUntil, watchedUntil time.Duration
-	// keenUntil is how long readers depend on the peer.
-	keenUntil time.Duration
+	// keenUntil is how long this node's readers depend on the peer, and neededUntil the reverse.
+	keenUntil, neededUntil time.Duration
 	// quickest is the shortest round trip since the last review, and distance the
 	// shortest before it. A stall on either side changes neither.
 	quickest, distance time.Duration
@@ -94,7 +97,7 @@ func (h *Host) shares(p *peer) bool { return h.now-p.sharedAt <= idlePatience }
 
 func (h *Host) live(node topology.NodeID) bool { return node == h.node || !h.peer(node).suspect }
 
-// watch asks a node for a frame at every tick, so that its failure shows quickly.
+// watch asks a node for frequent frames, so that its failure shows quickly.
 func (h *Host) watch(node topology.NodeID) {
 	if node == h.node {
 		return
@@ -106,11 +109,26 @@ func (h *Host) watch(node topology.NodeID) {
 	p.watchUntil = h.now + watchLinger
 }
 
-// watchFor watches a member of a range, keenly if the range is being read.
+// watchKeenly asks a node for a frame at every tick. Its silence counts from since, unless it was
+// being asked already.
+func (h *Host) watchKeenly(node topology.NodeID, since time.Duration) {
+	if node == h.node {
+		return
+	}
+	h.watch(node)
+	p := h.peer(node)
+	if h.now >= p.keenUntil {
+		p.watchFrom, p.owed = since, true
+	}
+	p.keenUntil = h.now + watchLinger
+}
+
+// watchFor watches a member of a range, keenly if readers depend on it.
 func (h *Host) watchFor(r *replica, node topology.NodeID) {
-	if h.watch(node); node != h.node && h.now < r.readUntil {
-		p := h.peer(node)
-		p.keenUntil = max(p.keenUntil, h.now+watchLinger)
+	if h.keen(r) {
+		h.watchKeenly(node, h.now)
+	} else {
+		h.watch(node)
 	}
 }
 
@@ -160,7 +178,8 @@ func (h *Host) headerFor(p *peer) header {
 		own:  testimony{epoch: h.identity.epoch, run: h.identity.run(), position: h.disk.synced},
 		seen: p.seen, checked: p.checked, sentAt: h.now, lag: h.lag.current,
 		flags: flagIf(h.verified, flagServing) | flagIf(p.silent, flagDeaf) | flagIf(h.now < p.watchUntil, flagWatching) |
-			flagIf(h.draining, flagDraining) | flagIf(p.unknownRun, flagUnknownRun) | flagIf(h.shares(p), flagSharing),
+			flagIf(h.draining, flagDraining) | flagIf(p.unknownRun, flagUnknownRun) | flagIf(h.shares(p), flagSharing) |
+			flagIf(h.now < p.keenUntil, flagKeen),
 	}
 	if p.echoOffset != 0 {
 		head.echo = h.now + p.echoOffset
@@ -203,6 +222,16 @@ func (h *Host) receiveHeader(p *peer, head *header) bool {
 		p.owed = p.owed || h.now >= p.watchedUntil
 		p.watchedUntil = h.now + watchLinger
 		h.rouse()
+	}
+	deaf := head.flags&flagDeaf != 0
+	if deaf && !p.deaf {
+		// The peer took a while to notice, so its last frames showed less than they seemed to.
+		p.reached -= minPatience / 2
+	}
+	p.deaf = deaf
+	if head.flags&flagKeen != 0 {
+		p.owed = p.owed || h.now >= p.neededUntil
+		p.neededUntil = h.now + watchLinger
 	}
 	if head.flags&(flagServing|flagDeaf|flagUnknownRun) == flagServing {
 		p.reached = h.now
@@ -294,8 +323,10 @@ func (h *Host) tickPeers(stalled time.Duration) {
 		switch {
 		case p.suspect && h.now-p.suspectedAt > falseAlarmWithin && watching:
 			interval = suspectInterval
-		case watching || h.now < p.watchedUntil || !h.verified:
-			interval = 0
+		case h.now < max(p.keenUntil, p.neededUntil) || !h.verified:
+			interval = tickInterval / 2
+		case watching || h.now < p.watchedUntil:
+			interval = watchInterval
 		case !h.shares(p) && h.now-p.claimedAt > idlePatience:
 			continue
 		}

@@ -42,9 +42,8 @@ type Proposal struct {
 	Command []byte
 	// Span, unless it is empty, must lie within the range when the proposal arrives.
 	Span keys.Span
-	// Urgent sends the write at once. Otherwise, if the range is being read, it
-	// leaves at the next tick, which gives it the same stamp. A range with read
-	// replicas ignores it, because each entry costs its leader a packet for every one.
+	// Urgent says that the writer does nothing else until it is answered. Other writes to a range
+	// that closes ahead leave at the next tick, which gives them the same stamp.
 	Urgent bool
 }
 
@@ -125,15 +124,12 @@ func (h *Host) enqueue(request *Proposal, p proposal) {
 	}
 	r.queued = append(r.queued, p)
 	r.queuedBytes += len(p.command)
-	waitsForTick := h.now < r.readUntil && h.settings.Lead >= 2*tickInterval
-	if request.Urgent && !r.hasReadReplicas() || !waitsForTick || r.queuedBytes >= promptBytes {
-		h.hurry(r)
+	if request.Urgent {
+		r.lead.urgentWrites++
+	}
+	if request.Urgent || !h.closesAhead(r) || h.settings.Lead < tickInterval || r.queuedBytes >= promptBytes {
 		h.proposeSoon(r)
 	}
-}
-
-func (r *replica) hasReadReplicas() bool {
-	return slices.ContainsFunc(r.state.members, func(m member) bool { return m.Role == topology.ReadReplica })
 }
 
 // ledReplica returns a range's usable replica, if any, and a refusal unless that
@@ -196,6 +192,7 @@ func (h *Host) proposeDue(r *replica) {
 		return
 	}
 	r.leading.closing = max(r.leading.closing, c.close)
+	r.lead.proposed(h.now, c.close)
 }
 
 // proposeEntry reports whether Raft took the command.
@@ -235,7 +232,6 @@ func (r *replica) canAdminister() bool {
 // administer needs canAdminister. applied may be nil.
 func (h *Host) administer(r *replica, c *command, applied func(tookEffect bool)) bool {
 	h.activate(r)
-	h.hurry(r)
 	r.leading.administering = h.proposeEntry(r, c, pendingEntry{applied: applied})
 	return r.leading.administering
 }
@@ -253,7 +249,6 @@ func (h *Host) popPending(r *replica) pendingEntry {
 	r.pending = slices.Delete(r.pending, 0, 1)
 	h.loggedBytes -= first.bytes
 	if r.queuedBytes >= promptBytes && r.leading != nil {
-		h.hurry(r)
 		h.proposeSoon(r)
 	}
 	return first

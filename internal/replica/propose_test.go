@@ -15,6 +15,7 @@ func TestAFloodOfWritesWaitsOutsideTheLog(t *testing.T) {
 	for _, n := range c.nodes {
 		n.diskDelay = 10 * time.Millisecond
 	}
+	c.startLead(2, testKey(1))
 	longest := c.keepReading(2, testKey(1), time.Second)
 	c.run(200 * time.Millisecond)
 	*longest = 0

@@ -142,11 +142,7 @@ func (c *cluster) randomChange() {
 	case 4:
 		change = TransferLeader{other}
 	case 5:
-		readers := AddReadReplicas{other}
-		if desc.Generation%2 == 0 {
-			readers = append(readers, other%topology.NodeID(len(c.nodes))+1)
-		}
-		change = []Change{readers, AddVoter{other}}[c.random.IntN(2)]
+		change = AddVoter{other}
 	default:
 		change = c.stepTowardMerge(desc)
 	}
@@ -157,9 +153,6 @@ func (c *cluster) randomChange() {
 func (c *cluster) stepTowardMerge(desc *topology.Range) Change {
 	var voters []topology.NodeID
 	for _, m := range desc.Replicas {
-		if m.Role == topology.ReadReplica {
-			return Remove{Node: m.Node}
-		}
 		if m.Role == topology.Voter {
 			voters = append(voters, m.Node)
 		}

@@ -57,8 +57,6 @@ type replica struct {
 	// leader is 0 if none is known. leading is set on the leader.
 	leader  topology.NodeID
 	leading *leadership
-	// leaderUnhurried is what the leader's last message said. See Host.unhurried.
-	leaderUnhurried bool
 	// strangers says where to answer replicas that the description does not list yet.
 	strangers map[topology.ReplicaID]topology.NodeID
 	// settled is the entry that every member holds.
@@ -82,12 +80,15 @@ type replica struct {
 	changes     []*pendingChange
 
 	waiters []waiter
-	// readUntil is when the range stops counting as being read.
-	readUntil time.Duration
-	// asked is the highest stamp that readers need closed, and askedAt is when the
-	// leader was last told of readers.
-	asked   topology.Stamp
-	askedAt time.Duration
+	// demand is what the leader has not taken in yet, since reportedAt. Its Stamp is the highest ever
+	// waited for. While that is not closed, unmetSince is when closed last rose or the wait began.
+	demand                 Demand
+	reportedAt, unmetSince time.Duration
+	lead                   leadControl
+	// The range closes ahead until aheadUntil. Readers have been held up shortly before stalledUntil.
+	aheadUntil, stalledUntil time.Duration
+	// fedUntil is how long entries are passed on for followers.
+	fedUntil time.Duration
 
 	saving        bool
 	unsavedSplits int
@@ -101,8 +102,6 @@ type replica struct {
 	// withheld is the newest acknowledgement that it could not give in full.
 	complete bool
 	withheld *raftpb.Message
-	// fetching is set by FetchHistory.
-	fetching bool
 	// offerAt and pullAt delay a retry of a snapshot and of a history request.
 	offerAt, pullAt time.Duration
 	pullSource      int
@@ -262,7 +261,6 @@ func lastIndexOf(m *raftpb.Message) uint64 { return m.GetEntries()[len(m.GetEntr
 // takeReady stores and sends what Raft has ready. It returns the messages that promise something of the disk.
 func (h *Host) takeReady(r *replica) (promises []*raftpb.Message) {
 	ready := r.raft.Ready()
-	committedMore := ready.GetCommit() > r.log.commit
 	h.store(r, &ready)
 	// Raft reports no change if it forgot its leader and heard from it again.
 	if ready.SoftState != nil || r.leader == 0 {
@@ -276,10 +274,6 @@ func (h *Host) takeReady(r *replica) (promises []*raftpb.Message) {
 			r.unconfirmed = append(r.unconfirmed, m)
 		case raftpb.MsgVote:
 			promises = append(promises, m)
-		case raftpb.MsgApp:
-			if onlyCommits := committedMore && len(m.GetEntries()) == 0; !onlyCommits || !h.unhurried(r) {
-				h.deliver(r, m)
-			}
 		default:
 			h.deliver(r, m)
 		}
@@ -291,9 +285,7 @@ func (h *Host) takeReady(r *replica) (promises []*raftpb.Message) {
 // is not worth a write: it goes with the next one.
 func (h *Host) store(r *replica, ready *raft.Ready) {
 	l := r.log
-	sameVote := true
 	if hard := ready.HardState; !raft.IsEmptyHardState(hard) {
-		sameVote = l.term == hard.GetTerm() && l.vote == hard.GetVote()
 		l.term, l.vote, l.commit = hard.GetTerm(), hard.GetVote(), hard.GetCommit()
 	}
 	after := l.lastIndex()
@@ -302,8 +294,7 @@ func (h *Host) store(r *replica, ready *raft.Ready) {
 		l.replaceAfter(after, ready.Entries)
 	}
 	if ready.MustSync {
-		h.recordLazily(l, after)
-		h.disk.due = h.disk.due || !sameVote || r.leading != nil || !r.leaderUnhurried
+		h.record(l, after)
 	}
 }
 
@@ -349,7 +340,7 @@ func (h *Host) deliver(r *replica, m *raftpb.Message) {
 	}
 	out := message{kind: kindRaft, rangeID: r.id, from: r.self, to: to, index: r.state.index, flag: r.complete, raft: m}
 	if fromLeader(m) {
-		out.index, out.flag = r.settled, h.unhurried(r)
+		out.index, out.flag = r.settled, h.closesAhead(r)
 	}
 	h.send(node, out)
 }
@@ -405,8 +396,11 @@ func (h *Host) handleRaft(r *replica, m *message) {
 		r.noteFollower(m)
 	}
 	if fromLeader(m.raft) && m.raft.GetTerm() >= r.log.term {
-		r.settled, r.leaderUnhurried, r.auditAt = m.index, m.flag, h.now+auditInterval
-		h.disk.due = h.disk.due || !m.flag && len(h.disk.gathering.then) > 0
+		r.settled, r.aheadUntil, r.auditAt = m.index, 0, h.now+auditInterval
+		if m.flag {
+			// If this replica has to take over, it goes on closing without being asked.
+			r.aheadUntil = h.now + rouseFor
+		}
 	}
 	h.stepRaft(r, m.raft)
 }

@@ -85,7 +85,9 @@ func (h *Host) applySplit(r *replica, c *command) {
 		h.reviewHistory(r)
 		for i := 1; i < len(pieces); i++ {
 			child := h.newReplica(pieces[i], data[i])
-			child.readUntil, child.asked, child.activeUntil = r.readUntil, r.asked, r.activeUntil
+			child.aheadUntil, child.demand.Stamp = r.aheadUntil, r.demand.Stamp
+			child.lead = leadControl{margin: r.lead.margin, commitTime: r.lead.commitTime}
+			child.activeUntil, child.fedUntil = r.activeUntil, r.fedUntil
 			h.add(child)
 			h.launch(child)
 			children = append(children, child)

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"slices"
+	"time"
 
 	"shoal/internal/machine"
 	"shoal/internal/topology"
@@ -33,7 +34,9 @@ type RangeStatus struct {
 	Leader                   topology.NodeID
 	Term, Applied, LastIndex uint64
 	Closed                   topology.Stamp
-	Data                     machine.Range
+	// Lead is set on the leader only, while the range closes ahead.
+	Lead time.Duration
+	Data machine.Range
 	// Complete says that the replica holds all history.
 	Complete bool
 	// CatchingUp says that it votes, but is no part of a majority until it is Complete.
@@ -89,11 +92,14 @@ func (h *Host) rangeStatus(r *replica) RangeStatus {
 		Closed: r.state.closed, Data: r.data, Complete: r.complete, CatchingUp: r.role().Votes() && !r.counts(),
 		Lost: r.condition == broken || r.epoch != h.identity.epoch,
 		Busy: r.state.reshaping() || slices.ContainsFunc(r.state.members, func(m member) bool {
-			return m.leaving || m.Role != topology.Voter && m.Role != topology.ReadReplica
+			return m.leaving || m.Role != topology.Voter
 		}),
 	}
 	if r.leading == nil {
 		return status
+	}
+	if h.closesAhead(r) {
+		status.Lead = h.lead(r)
 	}
 	for _, m := range r.state.members {
 		replaced := slices.ContainsFunc(r.state.members, func(other member) bool { return other.replaces == m.Node })

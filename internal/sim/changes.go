@@ -124,22 +124,14 @@ func (c *simulation) randomSplit(span keys.Span) replica.Change {
 
 func (c *simulation) randomMembership(described *topology.Range) (replica.Change, *int) {
 	voter, others, outsiders := pick(c.world, nodesOf(described, true)...), nodesOf(described, false), c.outsiders(described)
-	switch kind := c.random.IntN(7); {
-	case kind > 4 && len(nodesOf(described, true)) > voterCount && c.settled(described, voter):
+	switch kind := c.random.IntN(6); {
+	case kind > 3 && len(nodesOf(described, true)) > voterCount && c.settled(described, voter):
 		return replica.Remove{Node: voter, Generation: described.Generation}, new(int)
-	case kind == 6 && len(outsiders) > 0 && c.chance(0.5):
+	case kind == 5 && len(outsiders) > 0 && c.chance(0.5):
 		return replica.AddVoter{Node: pick(c.world, outsiders...)}, new(int)
 	case kind == 0 && len(others) > 0:
 		return replica.Remove{Node: pick(c.world, others...), Generation: described.Generation}, new(int)
-	case kind == 1 && len(outsiders) > 0:
-		bare := slices.DeleteFunc(outsiders, func(id topology.NodeID) bool { return slices.Contains(others, id) || c.chance(0.3) })
-		return replica.AddReadReplicas(bare), &c.report.ReadReplicas
-	case kind == 2 && len(others) > 0 && c.chance(0.5):
-		if s := c.node(pick(c.world, others...)).server; s != nil {
-			s.host.FetchHistory(described.ID)
-		}
-		return nil, nil
-	case kind > 2 && len(outsiders) > 0:
+	case kind > 1 && len(outsiders) > 0:
 		return replica.Move{From: voter, To: pick(c.world, outsiders...)}, &c.report.Moves
 	default:
 		return replica.TransferLeader{To: voter}, new(int)
@@ -180,11 +172,7 @@ func (c *simulation) align(left, right keys.Key) bool {
 			entry = other
 		}
 		// A Move from node 0 adds a voter.
-		var change replica.Change = replica.Move{From: step.From, To: step.To}
-		if step.Kind == policy.DropReadReplica {
-			change = replica.Remove{Node: step.From, Generation: entry.Range.Generation}
-		}
-		if !c.change(entry, change, 500*time.Millisecond) {
+		if !c.change(entry, replica.Move{From: step.From, To: step.To}, 500*time.Millisecond) {
 			return false
 		}
 		if step.Kind == policy.Move {

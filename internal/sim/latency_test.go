@@ -89,7 +89,7 @@ func TestAHotRangesReadsSpreadOverAllItsReplicas(t *testing.T) {
 		if _, err := s.query(6, 1, 1); err != nil {
 			s.failf("%v", err)
 		}
-		s.change(s.rangeOf(1), replica.AddReadReplicas{4}, time.Second)
+		s.change(s.rangeOf(1), replica.AddVoter{Node: 4}, time.Second)
 		reads := s.startLoad(time.Millisecond, func() error {
 			_, err := s.query(6, 1, 1)
 			return err
@@ -101,5 +101,5 @@ func TestAHotRangesReadsSpreadOverAllItsReplicas(t *testing.T) {
 				t.Errorf("node %d served %d reads, and a fair share is %d", id+1, served, fair)
 			}
 		}
-	})
+	}, withoutFollowers)
 }

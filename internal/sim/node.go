@@ -17,6 +17,7 @@ import (
 	"shoal/internal/catalog"
 	"shoal/internal/clock"
 	"shoal/internal/directory"
+	"shoal/internal/follow"
 	"shoal/internal/keys"
 	"shoal/internal/load"
 	"shoal/internal/replica"
@@ -73,6 +74,7 @@ type server struct {
 	node      *node
 	clock     *clock.Clock
 	host      *replica.Host
+	followers *follow.Host
 	router    *router.Router
 	directory *directory.Directory
 	// views counts the views that the router has opened.
@@ -109,6 +111,7 @@ func (s *server) open() (err error) {
 		Scheduler: steps{s}, Clock: s.clock.Estimate, ClockTick: clock.Tick,
 		Network: replicaPort{port{from: s, receive: func(to *server, from topology.NodeID, frame []byte) { to.host.Receive(from, frame) }}},
 		Seed:    s.random.Uint64(), Logger: s.logger(), Tuning: c.setup.tuning,
+		OnEntry:   func(entry replica.Entry) { s.followers.Committed(entry) },
 		OnVerdict: func(epoch replica.Epoch) { s.clock.Vouch(uint64(epoch)) },
 		OnFailure: func(err error) {
 			if !errors.Is(err, errDiskFailed) {
@@ -124,8 +127,9 @@ func (s *server) open() (err error) {
 		return err
 	}
 	s.host.Configure(c.setup.settings)
+	s.openFollowers()
 	s.router = router.New(router.Config{
-		Node: n.id, Cores: 4, FanOut: c.setup.fanOut, Host: s.host, Open: openView, Directory: s.directory,
+		Node: n.id, Cores: 4, FanOut: c.setup.fanOut, Host: s.host, Copies: s.followers, Open: openView, Directory: s.directory,
 		Clock: taskClock{s}, Catalogs: metaRange{c}, Executor: executor{}, Meter: new(load.Meter), Scheduler: s.scheduler(),
 		Network: routerPort{port{from: s, unique: true, receive: func(to *server, from topology.NodeID, message []byte) { to.router.Receive(from, message) }}},
 	})
@@ -141,6 +145,7 @@ func (c *simulation) crash(n *node, noticed bool) {
 		return
 	}
 	c.logf("node %d crashes (noticed: %v)", n.id, noticed)
+	c.countFollowing(n.server)
 	n.server.kill()
 	n.server.vanished = !noticed && c.chance(0.5)
 	for _, wake := range n.server.callers {
@@ -151,6 +156,7 @@ func (c *simulation) crash(n *node, noticed bool) {
 		if noticed && c.cuts[link{n.id, peer.node.id}] == 0 {
 			peer.do(c.latency(n, peer.node), func() {
 				peer.host.Disconnected(n.id)
+				peer.followers.Disconnected(n.id)
 				peer.router.Disconnected(n.id)
 			})
 		}

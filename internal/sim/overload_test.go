@@ -66,7 +66,7 @@ func TestManyGatewaysCannotBuryARangesHolders(t *testing.T) {
 		if slowest := s.stop(after, 1); slowest > 30*time.Millisecond {
 			t.Errorf("3 s after the flood, a read took %v", slowest)
 		}
-	})
+	}, withoutFollowers)
 }
 
 func TestClientsThatWaitTheirTurnAreNotRefused(t *testing.T) {
@@ -88,12 +88,12 @@ func TestClientsThatWaitTheirTurnAreNotRefused(t *testing.T) {
 	})
 }
 
-// widen gives the first device's range, on nodes 1 to 3, a read replica on each node up to last.
+// widen gives the first device's range, on nodes 1 to 3, a voter on each node up to last.
 func (s *scene) widen(last topology.NodeID) {
 	s.place(1, 1, 2, 3)
 	for node := topology.NodeID(4); node <= last; node++ {
 		s.insist(1, func(r *topology.Range) bool { return len(r.Replicas) >= int(node) },
-			func(*topology.Range) replica.Change { return replica.AddReadReplicas{node} })
+			func(*topology.Range) replica.Change { return replica.AddVoter{Node: node} })
 	}
 }
 
@@ -102,7 +102,7 @@ func TestReadsDoNotWalkThroughReplicasThatWaitForOneLeader(t *testing.T) {
 	stage(t, gateway, func(s *scene) {
 		s.widen(gateway - 1)
 		s.expect("a first read", s.querying(gateway, 1, 1))
-		heal := s.cut(func(from, to topology.NodeID) bool { return max(from, to) <= 3 })
+		heal := s.cut(func(from, to topology.NodeID) bool { return max(from, to) < gateway })
 		s.clients.sleep(200 * time.Millisecond)
 		s.after(300*time.Millisecond, heal)
 		counters := s.node(gateway).server.router
@@ -111,20 +111,6 @@ func TestReadsDoNotWalkThroughReplicasThatWaitForOneLeader(t *testing.T) {
 		after := counters.Stats()
 		if asked := after.Requests - before.Requests - (after.Hedges - before.Hedges); asked > 5 {
 			t.Errorf("a read that waited for 300 ms made %d requests, hedges apart", asked)
-		}
-	})
-}
-
-func TestTheLeaderOfManyReplicasIsSparedOthersReads(t *testing.T) {
-	const gateway = 8
-	stage(t, gateway, func(s *scene) {
-		s.widen(gateway - 1)
-		s.expect("a write", func() error { return s.write(gateway, 1) })
-		s.expect("a first read", s.querying(gateway, 1, 1))
-		reads := s.startLoad(time.Millisecond, s.querying(gateway, 1, 1))
-		s.clients.sleep(time.Second)
-		if s.stop(reads, 1); s.node(1).server.views > len(reads.latencies)/100 {
-			t.Errorf("the leader served %d of %d reads", s.node(1).server.views, len(reads.latencies))
 		}
 	})
 }

@@ -42,7 +42,7 @@ func TestAChainOfOutagesDoesNotPutOffARefusal(t *testing.T) {
 			s.expect("a statement", func() error { return s.statement(gateway, 10_000) }, sqlstate.Unavailable, sqlstate.Overloaded)
 			s.clients.sleep(2 * time.Second)
 		}
-	})
+	}, withoutFollowers)
 }
 
 func TestALongScanOutlastsAnEarlyAndALateOutage(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 
 	"shoal/internal/cluster"
 	"shoal/internal/keys"
-	"shoal/internal/replica"
 	"shoal/internal/router"
 	"shoal/internal/sqlstate"
 	"shoal/internal/topology"
@@ -106,14 +105,15 @@ func TestAWideReadGoesThroughRelays(t *testing.T) {
 func TestOthersFinishACommitWhoseCoordinatorDied(t *testing.T) {
 	const coordinator = 5
 	outcomes := map[bool]int{}
-	for after := time.Duration(0); after < 12*time.Millisecond; after += 500 * time.Microsecond {
+	for after := time.Duration(0); after < 12*time.Millisecond; after += 250 * time.Microsecond {
 		stage(t, 5, func(s *scene) {
 			s.splitAt(4)
 			s.place(1, 1, 2, 3)
 			s.place(4, 4, 3, 2)
 			s.expect("a first read", s.querying(coordinator, 1, 9))
 			s.after(after, func() { s.crash(s.node(coordinator), true) })
-			if err := s.transact(s.node(coordinator).server, 1, 4); !errors.Is(err, errLost) {
+			err := s.transact(s.node(coordinator).server, 1, 4)
+			if err != nil && !errors.Is(err, errLost) {
 				t.Errorf("the commit ended with %v before its node died", err)
 			}
 			s.clients.sleep(200 * time.Millisecond)
@@ -121,7 +121,9 @@ func TestOthersFinishACommitWhoseCoordinatorDied(t *testing.T) {
 			if err := s.querying(1, 1, 9)(); err != nil || s.now-began > 20*time.Millisecond {
 				t.Errorf("a reader of the rows took %v, and ended with %v", s.now-began, err)
 			}
-			outcomes[len(s.believed[4]) > 0]++
+			if err != nil {
+				outcomes[len(s.believed[4]) > 0]++
+			}
 			if err := s.transact(s.node(2).server, 4); err != nil || s.now-began > time.Second {
 				t.Errorf("a writer of the rows took %v, and ended with %v", s.now-began, err)
 			}
@@ -187,10 +189,12 @@ func TestARecentOnlyReplicaIsPassedOverForHistory(t *testing.T) {
 		for len(s.node(1).disk.archive[1][0]) == 0 {
 			s.expect("a write", func() error { return s.write(1, 1) })
 		}
-		s.change(s.rangeOf(1), replica.AddReadReplicas{4}, time.Second)
 		server := s.node(4).server
-		s.expect("a read that starts the lead", s.querying(4, 1, 1))
-		s.clients.sleep(50 * time.Millisecond)
+		reads := s.startLoad(time.Millisecond, s.querying(4, 1, 1))
+		for len(server.followers.Copies()) == 0 {
+			s.clients.sleep(10 * time.Millisecond)
+		}
+		s.stop(reads, 1)
 		for extra, history := range []bool{false, true} {
 			views := server.views
 			op, snapshot, _ := s.takeSnapshot(server)

@@ -23,6 +23,7 @@ import (
 	"shoal/internal/clock"
 	"shoal/internal/cluster"
 	"shoal/internal/directory"
+	"shoal/internal/follow"
 	"shoal/internal/keys"
 	"shoal/internal/replica"
 	"shoal/internal/topology"
@@ -33,12 +34,15 @@ const recoveryLimit = 30 * time.Second
 
 // Report counts what succeeded in a run, and what was inflicted.
 type Report struct {
-	Reads, Writes                       int
-	Splits, Merges, Moves, ReadReplicas int
-	Faults, DiskLosses                  int
+	Reads, Writes         int
+	Splits, Merges, Moves int
+	Faults, DiskLosses    int
 	// CatchUps counts the snapshots that left a replica that had fallen behind without some history,
 	// and RecentOnlyReads the views that were opened on any replica in that state.
 	CatchUps, RecentOnlyReads int
+	// Copies counts the snapshots that followers loaded, and FeederSwitches the times that one went on
+	// from another feeder without.
+	Copies, FeederSwitches int
 	// Fingerprint differs, in all likelihood, between runs that differ at all.
 	Fingerprint uint64
 }
@@ -58,6 +62,7 @@ type setup struct {
 	nodes, keepers, fanOut int
 	settings               replica.Settings
 	tuning                 replica.Tuning
+	following              follow.Tuning
 	length                 time.Duration
 
 	// The pauses are averages, between the steps of one client or between faults.
@@ -68,8 +73,9 @@ type setup struct {
 	weather weather
 	faults  []fault
 	// diskLosses come one after another, each once the cluster has healed.
-	diskLosses               []diskLoss
-	absences, replaceKeepers bool
+	diskLosses                     []diskLoss
+	absences, replaceKeepers       bool
+	hotSpots, followersPullHistory bool
 	// recentReadings, unless it is 0, bounds the readings of a sensor that are not archived.
 	recentReadings int
 }
@@ -77,8 +83,8 @@ type setup struct {
 func drawSetup(w *world) setup {
 	const ms = time.Millisecond
 	s := setup{
-		nodes: pick(w, 3, 4, 5, 5, 6), keepers: 3, fanOut: pick(w, 0, 0, 2), length: 4 * time.Second,
-		settings: replica.Settings{Lead: pick(w, 0, 20*ms, 75*ms, 75*ms, 250*ms), KeepStamps: pick(w, 300*ms, time.Second, 30*time.Second)},
+		nodes: pick(w, 3, 4, 5, 5, 6, 8), keepers: 3, fanOut: pick(w, 0, 0, 2), length: 4 * time.Second,
+		settings: replica.Settings{Lead: drawLead(w), KeepStamps: pick(w, 300*ms, time.Second, 30*time.Second)},
 		tuning: replica.Tuning{
 			CheckpointAge: pick(w, 100*ms, time.Second, time.Minute), CheckpointBytes: pick[int64](w, 4<<10, 1<<20),
 			SegmentBytes: pick[int64](w, 4<<10, 32<<10), RetainBytes: pick[int64](w, 1, 2<<10, 1<<20), HistoryBytesPerSecond: pick[int64](w, 4<<10, 1<<20),
@@ -88,6 +94,7 @@ func drawSetup(w *world) setup {
 		wholeReads: pick(w, 0, 0.3), aimedFaults: pick(w, 0, 0.1, 0.3), slowSaves: pick(w, 0, 0.3),
 		weather:  pick(w, weather{}, weather{straggling: 0.01}, weather{loss: 0.005, duplication: 0.01, straggling: 0.02}),
 		absences: w.chance(0.4), replaceKeepers: w.chance(0.2), recentReadings: pick(w, 0, 4, 4, 16),
+		following: drawFollowing(w), hotSpots: w.chance(0.7), followersPullHistory: w.chance(0.5),
 	}
 	for range pick(w, 0, 0, 0, 1, 1, 3) {
 		s.diskLosses = append(s.diskLosses, pick(w, emptyDisk, oldFiles, oldVolume, oldStore))
@@ -179,6 +186,7 @@ func (c *simulation) play(script func()) (err error) {
 		c.report.Fingerprint, err = c.fingerprint, c.failure
 		c.clients.kill()
 		for _, s := range c.servers() {
+			c.countFollowing(s)
 			s.kill()
 		}
 	}()
@@ -256,6 +264,9 @@ func (c *simulation) torment() {
 	}
 	c.keepDoing(s.faultPause, func() { c.strike(pick(c.world, c.nodes...)) })
 	c.keepDoing(s.length/4, c.repair)
+	if s.hotSpots {
+		c.keepDoing(s.length/20, c.heat)
+	}
 	if s.replaceKeepers {
 		c.keepDoing(s.length/2, c.replaceKeepers)
 	}

@@ -53,7 +53,7 @@ func TestSeeds(t *testing.T) {
 		t.Fatalf("stopped after %d failures", failures)
 	}
 	t.Logf("%d seeds: %+v", *seeds, total)
-	if *seeds >= 100 && min(total.Reads, total.Writes, total.Splits, total.Merges, total.Moves, total.ReadReplicas,
+	if *seeds >= 100 && min(total.Reads, total.Writes, total.Splits, total.Merges, total.Moves, total.Copies, total.FeederSwitches,
 		total.Faults, total.DiskLosses, total.CatchUps, total.RecentOnlyReads) < int(*seeds)/4 {
 		t.Errorf("some kind of event has become too rare to be tested: %+v", total)
 	}
@@ -65,7 +65,8 @@ func (r *Report) add(other Report) {
 	r.Splits += other.Splits
 	r.Merges += other.Merges
 	r.Moves += other.Moves
-	r.ReadReplicas += other.ReadReplicas
+	r.Copies += other.Copies
+	r.FeederSwitches += other.FeederSwitches
 	r.Faults += other.Faults
 	r.DiskLosses += other.DiskLosses
 	r.CatchUps += other.CatchUps

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"maps"
@@ -18,6 +19,8 @@ import (
 // more: changes reach the disk late, and a crash loses those that have not.
 type store struct {
 	server *server
+	// scratch is set in the store of a node's followers. It is their disk, which no restart sees.
+	scratch *disk
 	// busyUntil is when the disk will have done all that it has been given.
 	busyUntil time.Duration
 	live      []*storedRange
@@ -39,7 +42,7 @@ type storedRange struct {
 	retired      bool
 }
 
-func (s *store) disk() *disk { return s.server.node.disk }
+func (s *store) disk() *disk { return cmp.Or(s.scratch, s.server.node.disk) }
 
 func (s *store) add(id topology.RangeID, span keys.Span, data *contents) *storedRange {
 	for _, other := range s.live {

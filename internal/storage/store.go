@@ -109,8 +109,8 @@ func Open(options Options) (*Store, error) {
 	s.writer.start(s)
 	if !options.Volatile {
 		s.scrubbing.Go(s.scrub)
-		s.scrubbing.Go(s.sweepIndexes)
 	}
+	s.scrubbing.Go(s.sweepIndexes)
 	return s, nil
 }
 

@@ -60,7 +60,7 @@ const (
 	Voter Role = iota
 	// Learner is catching up in order to vote, or has been demoted and is leaving.
 	Learner
-	// ReadReplica answers reads and does not vote.
+	// ReadReplica is found only in data that earlier versions stored. A leader removes such a member.
 	ReadReplica
 	// IncomingVoter votes only in the new half of a joint configuration.
 	IncomingVoter

@@ -76,7 +76,7 @@ func assignSeats(nodes []cluster.NodeStatus) map[topology.NodeID]seat {
 func (c *Cluster) home(r *topology.Range) seat {
 	var newest topology.Replica
 	for _, member := range r.Replicas {
-		if member.Role != topology.ReadReplica && member.ID >= newest.ID {
+		if member.ID >= newest.ID {
 			newest = member
 		}
 	}
@@ -96,8 +96,8 @@ func (c *Cluster) worthLeaving(r *Range, to *cluster.NodeStatus) bool {
 	return c.worthMoving(perNode, c.cellWeights[c.home(r.Range).cell], c.cellWeights[c.seats[to.ID].cell])
 }
 
-// followers returns the nodes to which a range's other voters will follow one that moves.
-func (c *Cluster) followers(r *Range, to *cluster.NodeStatus) []topology.NodeID {
+// companions returns the nodes to which a range's other voters will follow one that moves.
+func (c *Cluster) companions(r *Range, to *cluster.NodeStatus) []topology.NodeID {
 	if c.atHome(r.Range)(to) {
 		return nil
 	}

@@ -193,6 +193,5 @@ func (c *Cluster) costliest(ids []topology.NodeID, cost func(*cluster.NodeStatus
 	return worst
 }
 
-func byWork(node *cluster.NodeStatus) float64    { return node.WorkMillisPerSecond }
 func byWeight(node *cluster.NodeStatus) float64  { return float64(node.Weight) }
 func byLeaders(node *cluster.NodeStatus) float64 { return float64(node.Leaders) }

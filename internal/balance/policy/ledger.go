@@ -16,8 +16,8 @@ const (
 )
 
 // claimEcho is how long a finished move takes to show in a node's own figures. A replica's
-// load is gone at the next tick, but a new one's must be measured, and a follower's made.
-var claimEcho = [...]time.Duration{Source: 250 * time.Millisecond, Target: 750 * time.Millisecond, Follower: 2750 * time.Millisecond}
+// load is gone at the next tick, but a new one's must be measured, and a companion's made.
+var claimEcho = [...]time.Duration{Source: 250 * time.Millisecond, Target: 750 * time.Millisecond, Companion: 2750 * time.Millisecond}
 
 // Purpose is what a move is meant to even out.
 type Purpose uint8
@@ -49,7 +49,7 @@ type Side uint8
 // The sides.
 const (
 	Target Side = iota
-	Follower
+	Companion
 	Source
 )
 
@@ -66,8 +66,8 @@ func (s Step) Parties() []Party {
 		return nil
 	}
 	parties := []Party{{s.To, Target}}
-	for _, id := range s.Followers {
-		parties = append(parties, Party{id, Follower})
+	for _, id := range s.Companions {
+		parties = append(parties, Party{id, Companion})
 	}
 	if s.Claim.Purpose != ForRepair {
 		parties = append(parties, Party{s.From, Source})

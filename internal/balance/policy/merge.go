@@ -28,7 +28,7 @@ type Offer struct {
 // Offer returns the range's offer, if it has been cool for long enough to merge.
 func (p *Planner) Offer(now time.Duration, r *Range, c *Cluster) (Offer, bool) {
 	ready := c.Balancing && r.Settled && r.CaughtUp && now-p.coolSince >= CoolAfter &&
-		r.Span.Start >= keys.FirstDevice && !HasReaders(r.Range)
+		r.Span.Start >= keys.FirstDevice && len(r.Followers) == 0
 	return Offer{Range: r.Range, Sensors: r.Sensors, Bytes: r.Bytes, Share: r.share(), CoolFor: now - p.coolSince}, ready
 }
 
@@ -64,14 +64,9 @@ func (c *Cluster) PlanMerge(left, right Offer) (Step, bool) {
 	return Step{Kind: Merge, Range: left.Range.ID, Reason: reason}, true
 }
 
-// Align returns the next step that gives a range the same voters as the model and no
-// read replicas, as a merge requires. It returns false when it has them.
+// Align returns the next step that gives a range the same voters as the model,
+// as a merge requires. It returns false when it has them.
 func (c *Cluster) Align(r, model *topology.Range) (Step, bool) {
-	for _, side := range []*topology.Range{r, model} {
-		if readers := readReplicas(side); len(readers) > 0 {
-			return Step{Kind: DropReadReplica, Range: side.ID, From: readers[0]}, true
-		}
-	}
 	missing := without(voters(model), voters(r))
 	extra := without(voters(r), voters(model))
 	switch {

@@ -1,5 +1,4 @@
-// Package policy decides when a range splits, moves, merges, is repaired, or gains
-// and loses read replicas.
+// Package policy decides when a range splits, moves, merges or is repaired.
 //
 // Decisions depend only on their arguments, so they can be tested and simulated
 // without a cluster. A range's leader keeps one Planner for it. Every node keeps
@@ -23,8 +22,7 @@ const (
 	// HotAfter is how long a range must be hot before anything is done about it.
 	HotAfter = 500 * time.Millisecond
 	// surgeFor is long enough for a split and the step after it.
-	surgeFor  = time.Second
-	urgentFor = 200 * time.Millisecond
+	surgeFor = time.Second
 	// writesHotAfter is longer, because a bulk load passes through a range in about a
 	// second, and cuts made behind it help nothing.
 	writesHotAfter = 1500 * time.Millisecond
@@ -44,16 +42,15 @@ type Kind string
 
 // The kinds of step.
 const (
-	Split           Kind = "split"
-	Merge           Kind = "merge"
-	Move            Kind = "move"
-	AddVoter        Kind = "add_voter"
-	DropVoter       Kind = "drop_voter"
+	Split          Kind = "split"
+	Merge          Kind = "merge"
+	Move           Kind = "move"
+	AddVoter       Kind = "add_voter"
+	DropVoter      Kind = "drop_voter"
+	TransferLeader Kind = "transfer_leader"
+	// These two record that followers have come and gone, which they do of their own accord.
 	AddReadReplica  Kind = "add_read_replica"
 	DropReadReplica Kind = "drop_read_replica"
-	TransferLeader  Kind = "transfer_leader"
-	// FetchHistory is taken by a read replica itself, and not by a Planner.
-	FetchHistory Kind = "fetch_history"
 )
 
 // Step is one change to one range.
@@ -64,12 +61,10 @@ type Step struct {
 	Generation uint64
 	// From loses a replica or the leadership, and To gains it.
 	From, To topology.NodeID
-	// Readers are the nodes that gain a read replica.
-	Readers []topology.NodeID
 	// Cuts are a split's new boundaries, in order.
 	Cuts []keys.Key
-	// Followers are the nodes to which later steps will move the other voters.
-	Followers []topology.NodeID
+	// Companions are the nodes to which later steps will move the other voters.
+	Companions []topology.NodeID
 	// Claim is what the step's Parties must admit first, if anything.
 	Claim  *Claim
 	Reason string
@@ -83,11 +78,11 @@ type Range struct {
 	Settled, CaughtUp bool
 	// Sensors counts a device that has only rows as one.
 	Sensors, Bytes int64
-	// ReadLoad is the sum over the replicas. WriteLoad is what each of them pays.
+	// Followers keep a copy for their own reads. They are in order.
+	Followers []topology.NodeID
+	// ReadLoad is the sum over the replicas and followers. WriteLoad is what each of them pays.
 	ReadLoad, WriteLoad float64
-	// Queries is the number a second, on all the replicas.
-	Queries       float64
-	Reads, Writes []load.Sample
+	Reads, Writes       []load.Sample
 	// Outline lists the range's data in key order. It may be slow.
 	Outline func() []Run
 }
@@ -104,45 +99,37 @@ func Weight(sensors, bytes int64) int64 { return 500 + sensors + bytes>>20 }
 
 func (r *Range) weight() int64 { return Weight(r.Sensors, r.Bytes) }
 
-// share is the load on one replica.
-func (r *Range) share() float64 { return r.shareAmong(len(r.Replicas)) }
+// share is the load on one replica or follower.
+func (r *Range) share() float64 { return r.shareAmong(len(r.Replicas) + len(r.Followers)) }
+
+// heat is the load that one replica would have without followers. They hide a hot range from its
+// replicas, but it is worth cutting all the same: each of them pays for all of it.
+func (r *Range) heat() float64 { return r.shareAmong(len(r.Replicas)) }
 
 func (r *Range) shareAmong(replicas int) float64 {
 	return r.ReadLoad/float64(replicas) + r.WriteLoad
 }
 
-// nodes lists the nodes of the range's read replicas, or else of its other members.
-func nodes(r *topology.Range, readReplicas bool) []topology.NodeID {
-	var ids []topology.NodeID
-	for _, member := range r.Replicas {
-		if (member.Role == topology.ReadReplica) == readReplicas {
-			ids = append(ids, member.Node)
-		}
+// voters lists the nodes of the range's members, those that are on their way in or out included.
+func voters(r *topology.Range) []topology.NodeID {
+	ids := make([]topology.NodeID, len(r.Replicas))
+	for i, member := range r.Replicas {
+		ids[i] = member.Node
 	}
 	return ids
 }
-
-func voters(r *topology.Range) []topology.NodeID       { return nodes(r, false) }
-func readReplicas(r *topology.Range) []topology.NodeID { return nodes(r, true) }
-
-// HasReaders reports whether a range has any read replica.
-func HasReaders(r *topology.Range) bool { return len(readReplicas(r)) > 0 }
 
 // Planner decides for one range, and remembers for how long things have been so.
 type Planner struct {
 	random *rand.Rand
 	// Each is the last time at which its condition was false.
-	hotSince, coolSince, surplusSince, crowdedSince time.Duration
-	// The last surge was on this node, at this time and generation.
-	surgedOn topology.NodeID
-	surgedAt time.Duration
-	surgedIn uint64
+	hotSince, coolSince, crowdedSince time.Duration
 	// The writes that fill a range are no sign of a hot spot.
 	growth, clusterGrowth growth
 	// generation is the range's. reshapedAt is when that last changed, or 0.
-	generation                                                              uint64
-	reshapedAt                                                              time.Duration
-	leadingSince, weighFrom, holdUntil, youngUntil, surgeUntil, urgentUntil time.Duration
+	generation                                                 uint64
+	reshapedAt                                                 time.Duration
+	leadingSince, weighFrom, holdUntil, youngUntil, surgeUntil time.Duration
 }
 
 // growth remembers when a size last rose by a twentieth.
@@ -159,7 +146,7 @@ func (g *growth) observe(now time.Duration, size float64) {
 
 // NewPlanner starts to plan for a range. Times count from any fixed moment.
 func NewPlanner(now time.Duration, random *rand.Rand) *Planner {
-	return &Planner{random: random, hotSince: now, coolSince: now, surplusSince: now, crowdedSince: now, leadingSince: now, weighFrom: now + handOverWait}
+	return &Planner{random: random, hotSince: now, coolSince: now, crowdedSince: now, leadingSince: now, weighFrom: now + handOverWait}
 }
 
 // Piece returns the planner of a piece of the range. It remembers for how long the
@@ -167,27 +154,20 @@ func NewPlanner(now time.Duration, random *rand.Rand) *Planner {
 func (p *Planner) Piece(now time.Duration) *Planner {
 	piece := NewPlanner(now, p.random)
 	piece.hotSince, piece.crowdedSince, piece.weighFrom = p.hotSince, p.crowdedSince, p.weighFrom
-	piece.urgentUntil = p.urgentUntil
 	piece.clusterGrowth, piece.reshapedAt = p.clusterGrowth, now
 	piece.youngUntil, piece.surgeUntil = now+youngFor, p.surgeUntil
 	return piece
 }
 
 // Surge says that the range's reads on one node have just risen above the SurgeLoad, and
-// reports whether they are to be spread at once. If the range has read replicas, that takes
-// a second node: one alone may be serving its own clients, which no other replica would.
-func (p *Planner) Surge(now time.Duration, r *topology.Range, node topology.NodeID) bool {
-	seconded := node != p.surgedOn && now < p.surgedAt+surgeFor && p.surgedIn == r.Generation
-	p.surgedOn, p.surgedAt, p.surgedIn = node, now, r.Generation
-	if HasReaders(r) && !seconded {
+// reports whether that is news.
+func (p *Planner) Surge(now time.Duration) bool {
+	if p.Surging(now) {
 		return false
 	}
 	p.hotSince, p.surgeUntil = min(p.hotSince, now-HotAfter), now+surgeFor
 	return true
 }
-
-// Urge says that reads are queueing at one of the range's replicas.
-func (p *Planner) Urge(now time.Duration) { p.urgentUntil = now + urgentFor }
 
 // Surging reports whether the range is being spread because of a surge.
 func (p *Planner) Surging(now time.Duration) bool { return now < p.surgeUntil }
@@ -202,14 +182,11 @@ func (p *Planner) Held(now time.Duration) bool { return now < p.holdUntil }
 
 // Observe takes in the range's load. It is called at every tick.
 func (p *Planner) Observe(now time.Duration, r *Range, c *Cluster) {
-	if r.share() <= c.fairShare() {
+	if r.heat() <= c.fairShare() {
 		p.hotSince = now
 	}
-	if r.shareAmong(len(voters(r.Range))) > c.fairShare()/2 {
+	if r.heat() > c.fairShare()/2 {
 		p.coolSince = now
-	}
-	if !HasReaders(r.Range) || r.shareAmong(len(r.Replicas)-1) > c.fairShare()/2 || r.isBusyPiece() {
-		p.surplusSince = now
 	}
 	p.clusterGrowth.observe(now, c.weight)
 	if p.growth.observe(now, float64(r.Sensors)); c.overfull(r) {
@@ -228,13 +205,10 @@ func (p *Planner) Observe(now time.Duration, r *Range, c *Cluster) {
 // Spread returns the step that a hot range needs, if any. It may be taken during a move,
 // which can last for minutes.
 func (p *Planner) Spread(now time.Duration, r *Range, c *Cluster) (Step, bool) {
-	switch {
-	case !c.Balancing:
+	if !c.Balancing || now-p.hotSince < HotAfter || r.heat() <= c.fairShare() {
 		return Step{}, false
-	case now-p.hotSince < HotAfter || r.share() <= c.fairShare():
-		return firstStep(now, r, c, p.copyBusyPiece)
 	}
-	return firstStep(now, r, c, p.splitForLoad, p.copyBusyPiece, p.addReadReplica)
+	return firstStep(now, r, c, p.splitForLoad)
 }
 
 // Next returns the most urgent of the range's other steps, if it needs one. It is called
@@ -242,7 +216,7 @@ func (p *Planner) Spread(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 func (p *Planner) Next(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 	rules := []rule{p.repair}
 	if c.Balancing {
-		rules = append(rules, p.splitForSize, p.dropReadReplica)
+		rules = append(rules, p.splitForSize)
 	}
 	switch {
 	case !c.Balancing || !r.Settled || p.Held(now):

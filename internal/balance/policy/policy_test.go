@@ -8,6 +8,7 @@ import (
 
 	"shoal/internal/cluster"
 	"shoal/internal/keys"
+	"shoal/internal/load"
 	"shoal/internal/topology"
 )
 
@@ -31,32 +32,42 @@ func lineOn(line, next string, voters ...topology.NodeID) *topology.Range {
 	return r
 }
 
-func TestASurgeIsSpreadAtOnceIfItStandsOut(t *testing.T) {
+// twoLines is a range whose reads all fall on the first of its two lines.
+func twoLines(readLoad float64) *Range {
+	r := &Range{Range: lineOn("a", "c", 1, 2, 3), Leader: 1, ReadLoad: readLoad, Outline: func() []Run {
+		return []Run{{keys.Device("p", "a", "d"), 10}, {keys.Device("p", "b", "d"), 10}}
+	}}
+	for range load.FewestSamples {
+		r.Reads = append(r.Reads, load.Sample{Served: keys.Prefix("p", "a"), Whole: keys.Prefix("p", "a")})
+	}
+	return r
+}
+
+func TestASurgeIsSetApartAtOnceIfItStandsOut(t *testing.T) {
 	const now = time.Minute
-	c, p := evenCluster(100, 0, 0), NewPlanner(now, rand.New(rand.NewPCG(1, 1)))
-	r := &Range{Range: lineOn("a", "b", 1, 2, 3), Leader: 1, ReadLoad: 600}
+	c, p, r := evenCluster(100, 0, 0), NewPlanner(now, rand.New(rand.NewPCG(1, 1))), twoLines(600)
 	if step, ok := p.Spread(now, r, c); ok {
 		t.Fatalf("before any surge: %+v", step)
 	}
-	p.Surge(now, r.Range, 2)
+	if first, again := p.Surge(now), p.Surge(now); !first || again {
+		t.Errorf("two surges counted %t and %t", first, again)
+	}
 	if step, ok := p.Spread(now, r, c.WithWork(500)); ok {
 		t.Errorf("with every node as busy: %+v", step)
 	}
-	if step, _ := p.Spread(now, r, c); len(step.Readers) != 1 {
-		t.Errorf("with no queue: %+v", step)
+	if step, _ := p.Spread(now, r, c); step.Kind != Split || len(step.Cuts) != 1 {
+		t.Errorf("got %+v", step)
 	}
-	p.Urge(now)
-	step, _ := p.Spread(now, r, c)
-	if len(step.Readers) != 9 {
-		t.Fatalf("got %+v", step)
-	}
+}
 
-	r.Generation++
-	for _, node := range step.Readers {
-		r.Replicas = append(r.Replicas, topology.Replica{Node: node, Role: topology.ReadReplica})
+func TestFollowersDoNotHideAHotLine(t *testing.T) {
+	c, p, r := evenCluster(100, 0, 0), NewPlanner(0, rand.New(rand.NewPCG(1, 1))), twoLines(600)
+	for node := range topology.NodeID(60) {
+		r.Followers = append(r.Followers, 4+node)
 	}
-	if first, again, other := p.Surge(now, r.Range, 1), p.Surge(now, r.Range, 1), p.Surge(now, r.Range, 3); first || again || !other {
-		t.Errorf("with read replicas, surges on one node counted %t and %t, and on a second %t", first, again, other)
+	p.Observe(HotAfter, r, c)
+	if step, _ := p.Spread(HotAfter, r, c); step.Kind != Split || len(step.Cuts) != 1 {
+		t.Errorf("got %+v", step)
 	}
 }
 
@@ -100,12 +111,12 @@ func TestAnEmptyRangeIsNotMovedForSize(t *testing.T) {
 	}
 }
 
-func TestHistoryIsNotMovedForReadsThatHaveReadReplicas(t *testing.T) {
+func TestHistoryIsNotMovedForReadsThatHaveFollowers(t *testing.T) {
 	c := evenCluster(12, 0, 0)
 	c.node(2).WorkMillisPerSecond = 100
 	for bytes, wanted := range map[int64]bool{1 << 20: true, 1 << 30: false} {
 		r := &Range{Range: lineOn("a", "b", 1, 2, 3), Leader: 1, ReadLoad: 40, Bytes: bytes}
-		r.Replicas = append(r.Replicas, topology.Replica{Node: 4, Role: topology.ReadReplica})
+		r.Followers = []topology.NodeID{4}
 		if step, ok := NewPlanner(0, rand.New(rand.NewPCG(1, 1))).moveForLoad(time.Minute, r, c); ok != wanted {
 			t.Errorf("with %d bytes: %+v, %t", bytes, step, ok)
 		}

@@ -12,11 +12,6 @@ import (
 // repair keeps the wanted number of voters on nodes that are staying. It never
 // drops a voter that it cannot replace, since a dead node may yet return.
 func (p *Planner) repair(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
-	for _, id := range readReplicas(r.Range) {
-		if node := c.node(id); isLeaving(node) {
-			return Step{Kind: DropReadReplica, From: id, Reason: leavingReason(node)}, true
-		}
-	}
 	current, wanted := voters(r.Range), c.WantedVoters(r.ID)
 	claim := &Claim{Range: r.ID, Purpose: ForRepair, Weight: r.weight()}
 	for _, id := range current {

@@ -91,21 +91,21 @@ func (p *Planner) splitForSize(now time.Duration, r *Range, c *Cluster) (Step, b
 // splitForLoad parts a hot range's hot lines from the rest, so that only they need
 // copying. It cuts further only where few queries cross.
 func (p *Planner) splitForLoad(now time.Duration, r *Range, c *Cluster) (Step, bool) {
-	passing := r.WriteLoad > r.share()/2 && now-max(p.hotSince, p.growth.at) < writesHotAfter
+	passing := r.WriteLoad > r.heat()/2 && now-max(p.hotSince, p.growth.at) < writesHotAfter
 	if passing || r.Span.Start < keys.FirstDevice || len(r.Reads)+len(r.Writes) < load.FewestSamples {
 		return Step{}, false
 	}
-	heat := newHeat(r)
+	heat := newHeatMap(r)
 	cuts := heat.aroundHotLines()
-	// Pieces help only once they have moved. Readers are quicker in a surge or where there is
+	// Pieces help only once they have moved. Followers are quicker in a surge or where there is
 	// much history to move, and enough where some are spreading the range already.
-	slowToMove := p.Surging(now) || r.Bytes > maxQuickMoveBytes || HasReaders(r.Range)
-	if !slowToMove || r.WriteLoad > c.fairShare()/2 || len(r.Replicas) >= maxReplicas {
+	slowToMove := p.Surging(now) || r.Bytes > maxQuickMoveBytes || len(r.Followers) > 0
+	if !slowToMove || r.WriteLoad > c.fairShare()/2 {
 		// The fair share lags behind a new load, and more pieces than nodes are no use.
-		ways := min(math.Ceil(1.5*r.share()/c.fairShare()), maxWays, float64(len(c.live)))
+		ways := min(math.Ceil(1.5*r.heat()/c.fairShare()), maxWays, float64(len(c.live)))
 		cuts = append(cuts, heat.evenCuts(int(ways))...)
 	}
-	return splitAt(r, cuts, fmt.Sprintf("load: %.0f ms/s on each replica, where %.0f is a fair share", r.share(), c.fairShare()))
+	return splitAt(r, cuts, fmt.Sprintf("load: %.0f ms/s for each replica, where %.0f is a fair share", r.heat(), c.fairShare()))
 }
 
 func splitAt(r *Range, cuts []keys.Key, reason string) (Step, bool) {
@@ -115,9 +115,9 @@ func splitAt(r *Range, cuts []keys.Key, reason string) (Step, bool) {
 	return Step{Kind: Split, Cuts: cuts[:min(len(cuts), maxWays-1)], Reason: reason}, len(cuts) > 0
 }
 
-// heat is where a range's load falls. Its spots are in key order, and their shares
+// heatMap is where a range's load falls. Its spots are in key order, and their shares
 // add up to 1.
-type heat struct {
+type heatMap struct {
 	spots []spot
 	runs  []Run
 	reads []load.Sample
@@ -130,8 +130,8 @@ type spot struct {
 	share float64
 }
 
-func newHeat(r *Range) *heat {
-	h := &heat{runs: r.Outline(), reads: r.Reads, readShare: 1 - r.WriteLoad/r.share()}
+func newHeatMap(r *Range) *heatMap {
+	h := &heatMap{runs: r.Outline(), reads: r.Reads, readShare: 1 - r.WriteLoad/r.heat()}
 	for _, sample := range r.Reads {
 		h.add(sample.Served, h.readShare/float64(len(r.Reads)))
 	}
@@ -143,7 +143,7 @@ func newHeat(r *Range) *heat {
 }
 
 // add puts a sample's share at its start, or spreads it over the data if it is wide.
-func (h *heat) add(span keys.Span, share float64) {
+func (h *heatMap) add(span keys.Span, share float64) {
 	position := func(key keys.Key) int {
 		i, _ := slices.BinarySearchFunc(h.runs, key, func(run Run, key keys.Key) int { return cmp.Compare(run.Start, key) })
 		return i
@@ -159,7 +159,7 @@ func (h *heat) add(span keys.Span, share float64) {
 }
 
 // crossing returns the share of the load that is queries on both sides of a cut.
-func (h *heat) crossing(cut keys.Key) float64 {
+func (h *heatMap) crossing(cut keys.Key) float64 {
 	crossed := 0.0
 	for _, sample := range h.reads {
 		if sample.Whole.Start < cut && cut < sample.Whole.End {
@@ -170,7 +170,7 @@ func (h *heat) crossing(cut keys.Key) float64 {
 }
 
 // aroundHotLines returns the cuts that set apart each line with HotLineShare of the load.
-func (h *heat) aroundHotLines() []keys.Key {
+func (h *heatMap) aroundHotLines() []keys.Key {
 	shares := map[keys.Span]float64{}
 	for _, s := range h.spots {
 		shares[lineOf(s.at)] += s.share
@@ -187,7 +187,7 @@ func (h *heat) aroundHotLines() []keys.Key {
 
 // evenCuts returns up to ways-1 cuts that divide the load about evenly. Near each
 // even point it takes the edge of a line if it can, or else the least crossed device.
-func (h *heat) evenCuts(ways int) []keys.Key {
+func (h *heatMap) evenCuts(ways int) []keys.Key {
 	piece := 1 / float64(ways)
 	type choice struct {
 		cut  keys.Key

@@ -2,7 +2,6 @@ package policy
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -11,8 +10,6 @@ import (
 )
 
 const (
-	// maxReplicas bounds the members that one leader feeds.
-	maxReplicas = 64
 	// maxQuickMoveBytes is the most history that can move within a second or two.
 	maxQuickMoveBytes = 64 << 20
 	// A node must be over its tolerance for crowdedAfter before it sheds a range, which
@@ -28,62 +25,7 @@ const (
 	leaderTolerance = 3
 	// A node is overfull at overfullFactor times the mean weight and one more range.
 	overfullFactor = 1.5
-	// One step multiplies a range's replicas by at most maxGrowth.
-	maxGrowth = 4
 )
-
-// CanAddReaders reports whether any node is left to take a read replica of a range.
-func (c *Cluster) CanAddReaders(r *topology.Range) bool {
-	return c.Balancing && len(r.Replicas) < min(len(c.live), maxReplicas)
-}
-
-// NeedsHistory reports whether a read replica misses enough of its reads, given in numbers a
-// second, to fetch history. A long window costs tens of short ones, so a few in a hundred count.
-func NeedsHistory(reads, misses float64) bool { return misses >= max(5, reads/50) }
-
-// addReadReplica thins out the reads of a hot range that cannot be cut.
-func (p *Planner) addReadReplica(now time.Duration, r *Range, c *Cluster) (Step, bool) {
-	// Copying disturbs the queries of both ends, so few nodes do it at once.
-	why := "no cut would part them"
-	wanted := min(int(math.Ceil(r.ReadLoad/c.fairShare())), len(r.Replicas)*5/4)
-	wanted = max(wanted, len(r.Replicas)+1)
-	switch {
-	case now < p.urgentUntil:
-		// Saturated nodes measure what they serve, which is less than they are asked.
-		why, wanted = "they are queueing", maxGrowth*len(r.Replicas)
-	case p.Surging(now):
-		why = "they rose too fast to wait for moves"
-	}
-	return p.addReaders(r, c, wanted, fmt.Sprintf("load: reads take %.0f ms/s on each of %d replicas, and %s",
-		r.ReadLoad/float64(len(r.Replicas)), len(r.Replicas), why))
-}
-
-// addReaders brings the range as near as it can to the wanted number of replicas.
-func (p *Planner) addReaders(r *Range, c *Cluster, wanted int, reason string) (Step, bool) {
-	candidates, crossed := c.outsiders(r.Range), r.isCrossed()
-	var readers []topology.NodeID
-	// A new replica pays for every write, so it must take on more than that in reads.
-	for count := len(r.Replicas) + 1; count <= min(wanted, maxReplicas) && len(candidates) > 0 && r.ReadLoad/float64(count) >= 2*r.WriteLoad; count++ {
-		to := cheapest(candidates, p.random, byWork)
-		if crossed {
-			to = firstForLine(r, candidates)
-		}
-		readers = append(readers, to.ID)
-		candidates = slices.DeleteFunc(candidates, func(node *cluster.NodeStatus) bool { return node == to })
-	}
-	return Step{Kind: AddReadReplica, Readers: readers, Reason: reason}, len(readers) > 0
-}
-
-func (p *Planner) dropReadReplica(now time.Duration, r *Range, c *Cluster) (Step, bool) {
-	readers := readReplicas(r.Range)
-	if len(readers) == 0 || now-p.surplusSince < CoolAfter {
-		return Step{}, false
-	}
-	return Step{
-		Kind: DropReadReplica, From: c.costliest(readers, byWork).ID,
-		Reason: fmt.Sprintf("cooled: reads have fallen to %.0f ms/s", r.ReadLoad),
-	}, true
-}
 
 // crowdedVoters returns the range's voters that are over their tolerance, where this
 // range is a real part of the cause.
@@ -94,8 +36,7 @@ func (c *Cluster) crowdedVoters(r *Range) []topology.NodeID {
 	})
 }
 
-// moveForLoad takes a range's load off a crowded node: by moving the voter if that
-// is quick or the load is writes, and otherwise by adding a reader elsewhere.
+// moveForLoad takes a range's load off a crowded node, by moving the voter.
 func (p *Planner) moveForLoad(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 	crowded := c.crowdedVoters(r)
 	wait := crowdedAfter
@@ -112,13 +53,8 @@ func (p *Planner) moveForLoad(now time.Duration, r *Range, c *Cluster) (Step, bo
 	from := c.node(crowded[p.random.IntN(len(crowded))])
 	reason := fmt.Sprintf("load: node %d works %.0f ms/s against a mean of %.0f, %.0f of it on this range",
 		from.ID, from.WorkMillisPerSecond, c.work, r.share())
-	if r.Bytes > maxQuickMoveBytes && r.share() > c.fairShare()/2 {
-		if step, ok := p.addReaders(r, c, len(r.Replicas)+1, reason); ok {
-			return step, true
-		}
-	}
-	// Reads that have read replicas to choose from are not worth copying history for.
-	if r.Bytes > maxQuickMoveBytes && HasReaders(r.Range) && r.WriteLoad < r.share()/2 {
+	// Reads that have followers to serve them are not worth copying history for.
+	if r.Bytes > maxQuickMoveBytes && len(r.Followers) > 0 && r.WriteLoad < r.share()/2 {
 		return Step{}, false
 	}
 	// Every node with room counts as equally good, or the pieces of a split would all
@@ -129,7 +65,7 @@ func (p *Planner) moveForLoad(now time.Duration, r *Range, c *Cluster) (Step, bo
 	if to == nil || to.WorkMillisPerSecond+1.5*r.share() > from.WorkMillisPerSecond {
 		return Step{}, false
 	}
-	if _, reader := r.ReplicaOn(to.ID); reader {
+	if slices.Contains(r.Followers, to.ID) {
 		return Step{}, false
 	}
 	claim := &Claim{Range: r.ID, Purpose: ForLoad, Work: r.share(), Weight: r.weight()}
@@ -161,7 +97,7 @@ func (p *Planner) moveForWeight(now time.Duration, r *Range, c *Cluster) (Step, 
 	}
 	// A range that is next to empty, such as the meta range, would even out nothing.
 	if now < p.weighFrom && !c.overfullWith(r, from) || float64(from.Weight) <= c.weight ||
-		!c.worthMoving(weight, from.Weight, 0) || float64(weight-Weight(0, 0)) < c.rangeWeight/10 || HasReaders(r.Range) {
+		!c.worthMoving(weight, from.Weight, 0) || float64(weight-Weight(0, 0)) < c.rangeWeight/10 || len(r.Followers) > 0 {
 		return Step{}, false
 	}
 	atHome := c.atHome(r.Range)
@@ -172,7 +108,7 @@ func (p *Planner) moveForWeight(now time.Duration, r *Range, c *Cluster) (Step, 
 		return Step{}, false
 	}
 	return Step{
-		Kind: Move, From: from.ID, To: to.ID, Followers: c.followers(r, to),
+		Kind: Move, From: from.ID, To: to.ID, Companions: c.companions(r, to),
 		Claim: &Claim{Range: r.ID, Purpose: ForWeight, Work: r.share(), Weight: weight, MeanWeight: c.weight},
 		Reason: fmt.Sprintf("size: node %d holds %d sensors in %d replicas, and node %d holds %d in %d",
 			from.ID, from.Sensors, from.Replicas, to.ID, to.Sensors, to.Replicas),

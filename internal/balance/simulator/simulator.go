@@ -65,6 +65,8 @@ type modelRange struct {
 	finishes time.Duration
 	// merging is set while the range is lining up with its right neighbour.
 	merging bool
+	// Followers come after hotSince, and go after coolSince.
+	hotSince, coolSince time.Duration
 }
 
 // New returns a cluster whose first three nodes hold the whole fleet in one range.
@@ -84,7 +86,7 @@ func New(config Config) *Simulator {
 
 func (s *Simulator) newRange(described *topology.Range, leader topology.NodeID) *modelRange {
 	runs := s.config.Fleet.outline(described.Span)
-	r := &modelRange{planner: policy.NewPlanner(s.Now, s.random)}
+	r := &modelRange{planner: policy.NewPlanner(s.Now, s.random), hotSince: s.Now}
 	r.Range = policy.Range{Range: described, Leader: leader, Settled: true, CaughtUp: true, Outline: func() []policy.Run { return runs }}
 	for _, run := range runs {
 		r.Sensors += run.Sensors
@@ -145,13 +147,9 @@ func (s *Simulator) Imbalance() float64 {
 func (s *Simulator) decide(i int, view *policy.Cluster) {
 	r := s.ranges[i]
 	if r.ReadLoad/float64(len(r.Replicas)) > view.SurgeLoad(1) {
-		for _, member := range r.Replicas {
-			r.planner.Surge(s.Now, r.Range.Range, member.Node)
-		}
+		r.planner.Surge(s.Now)
 	}
-	if s.nodes[r.Leader-1].CPUMillisPerSecond > 1000 {
-		r.planner.Urge(s.Now)
-	}
+	s.follow(r)
 	r.planner.Observe(s.Now, &r.Range, view)
 	if r.step != nil {
 		return
@@ -176,7 +174,7 @@ func (s *Simulator) decide(i int, view *policy.Cluster) {
 	left, leftReady := r.planner.Offer(s.Now, &r.Range, view)
 	right, rightReady := next.planner.Offer(s.Now, &next.Range, view)
 	step, ok := view.PlanMerge(left, right)
-	if r.merging = ok && (r.merging || leftReady && rightReady) && !policy.HasReaders(r.Range.Range) && !policy.HasReaders(next.Range.Range); r.merging {
+	if r.merging = ok && (r.merging || leftReady && rightReady) && len(r.Followers)+len(next.Followers) == 0; r.merging {
 		next.planner.Hold(s.Now)
 		if step.Range == next.ID {
 			r = next
@@ -185,6 +183,29 @@ func (s *Simulator) decide(i int, view *policy.Cluster) {
 		}
 		s.start(r, step, view)
 	}
+}
+
+// follow models package follow for clients on every node: all of them come to follow a hot range.
+func (s *Simulator) follow(r *modelRange) {
+	const hotLoad, coolLoad, followAfter, coolAfter = 60, 30, 2 * Tick, 10 * time.Second
+	if r.ReadLoad/float64(len(r.Replicas)) < hotLoad && len(r.Followers) == 0 {
+		r.hotSince = s.Now
+	}
+	if r.ReadLoad > coolLoad {
+		r.coolSince = s.Now
+	}
+	var followers []topology.NodeID
+	for _, node := range s.nodes {
+		_, member := r.ReplicaOn(node.ID)
+		if member || node.State != cluster.NodeLive || s.Now-r.hotSince < followAfter || s.Now-r.coolSince > coolAfter {
+			continue
+		}
+		if followers = append(followers, node.ID); !slices.Contains(r.Followers, node.ID) {
+			s.Steps[policy.AddReadReplica]++
+			s.BytesCopied += r.Sensors * recentBytesPerSensor
+		}
+	}
+	r.Followers = followers
 }
 
 func (s *Simulator) start(r *modelRange, step policy.Step, view *policy.Cluster) {
@@ -196,12 +217,8 @@ func (s *Simulator) start(r *modelRange, step policy.Step, view *policy.Cluster)
 		}
 	}
 	var copied int64
-	switch step.Kind {
-	case policy.Move, policy.AddVoter:
+	if step.Kind == policy.Move || step.Kind == policy.AddVoter {
 		copied = r.Sensors*recentBytesPerSensor + r.Bytes
-	case policy.AddReadReplica:
-		copied = r.Sensors * recentBytesPerSensor * int64(len(step.Readers))
-	default:
 	}
 	s.Steps[step.Kind]++
 	if s.config.Trace != nil {
@@ -231,6 +248,7 @@ func (s *Simulator) finish(r *modelRange) {
 			piece.Span.End = end
 			pieces = append(pieces, s.newRange(&piece, r.Leader))
 			pieces[len(pieces)-1].planner = r.planner.Piece(s.Now)
+			pieces[len(pieces)-1].Followers, pieces[len(pieces)-1].hotSince = r.Followers, r.hotSince
 			s.lastID++
 			changed.ID, changed.Span.Start = s.lastID, end
 		}
@@ -244,9 +262,6 @@ func (s *Simulator) finish(r *modelRange) {
 		changed.Replicas = slices.DeleteFunc(slices.Clone(changed.Replicas), func(m topology.Replica) bool {
 			return m.Node == step.From || m.Node == step.To
 		})
-		for _, reader := range step.Readers {
-			changed.Replicas = append(changed.Replicas, topology.Replica{Node: reader, Role: topology.ReadReplica})
-		}
 		if step.To != 0 {
 			changed.Replicas = append(changed.Replicas, topology.Replica{ID: topology.ReplicaID(s.Now), Node: step.To})
 		}

@@ -2,13 +2,13 @@ package simulator
 
 import (
 	"fmt"
+	"slices"
 	"sort"
 
 	"shoal/internal/balance/policy"
 	"shoal/internal/cluster"
 	"shoal/internal/keys"
 	"shoal/internal/load"
-	"shoal/internal/topology"
 )
 
 const (
@@ -80,15 +80,16 @@ func (s *Simulator) measure(traffic Traffic) {
 		r.ReadLoad, r.Reads = s.sample(reads[i], r.Span)
 		r.WriteLoad, r.Writes = s.sample(writes[i], r.Span)
 		s.nodes[r.Leader-1].Leaders++
+		share := r.ReadLoad/float64(len(r.Replicas)+len(r.Followers)) + r.WriteLoad
+		holders := slices.Clone(r.Followers)
 		for _, member := range r.Replicas {
-			node := &s.nodes[member.Node-1]
-			share := r.ReadLoad/float64(len(r.Replicas)) + r.WriteLoad
-			node.WorkMillisPerSecond += share
-			node.CPUMillisPerSecond += share
-			if member.Role == topology.Voter {
-				node.Sensors += r.Sensors
-				node.Weight += policy.Weight(r.Sensors, r.Bytes)
-			}
+			holders = append(holders, member.Node)
+			s.nodes[member.Node-1].Sensors += r.Sensors
+			s.nodes[member.Node-1].Weight += policy.Weight(r.Sensors, r.Bytes)
+		}
+		for _, id := range holders {
+			s.nodes[id-1].WorkMillisPerSecond += share
+			s.nodes[id-1].CPUMillisPerSecond += share
 		}
 	}
 }

@@ -112,13 +112,19 @@ func rate[Record any](name string, get func(Record) float64) field[Record] {
 }
 
 func members(name string, has func(topology.Role) bool) field[rangeRow] {
-	return field[rangeRow]{name, types.Int8Array, func(r rangeRow) types.Value {
-		var ids []types.Value
+	return nodeList(name, func(r rangeRow) (nodes []topology.NodeID) {
 		for _, replica := range r.Range.Replicas {
 			if has(replica.Role) {
-				ids = append(ids, types.NewInt(int64(replica.Node)))
+				nodes = append(nodes, replica.Node)
 			}
 		}
+		return nodes
+	})
+}
+
+func nodeList(name string, list func(rangeRow) []topology.NodeID) field[rangeRow] {
+	return field[rangeRow]{name, types.Int8Array, func(r rangeRow) types.Value {
+		ids := plan.Map(list(r), func(node topology.NodeID) types.Value { return types.NewInt(int64(node)) })
 		slices.SortFunc(ids, types.Compare)
 		return types.NewArray(ids)
 	}}
@@ -175,7 +181,7 @@ func ranges() *View {
 		text("end_key", func(r status) string { return r.Range.Span.End.String() }),
 		id("leader", func(r status) topology.NodeID { return r.Leader }),
 		members("voters", topology.Role.Votes),
-		members("read_replicas", func(role topology.Role) bool { return role == topology.ReadReplica }),
+		nodeList("read_replicas", func(r status) []topology.NodeID { return r.Followers }),
 		rate("queries_per_s", func(r status) float64 { return r.QueriesPerSecond }),
 		rate("writes_per_s", func(r status) float64 { return r.WritesPerSecond }),
 		rate("cpu_ms_per_s", func(r status) float64 { return r.CPUMillisPerSecond }),

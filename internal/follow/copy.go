@@ -1,0 +1,229 @@
+package follow
+
+import (
+	"slices"
+	"time"
+
+	"shoal/internal/machine"
+	"shoal/internal/replica"
+)
+
+const (
+	// maxQueuedBytes bounds the entries that wait to be applied. A copy that is further behind is dropped.
+	maxQueuedBytes = 32 << 20
+	// Entries of up to inlineBytes are applied within a step. Up to jobBytes of larger ones make a
+	// job, so that a flood into one range delays no other.
+	inlineBytes = 16 << 10
+	jobBytes    = 256 << 10
+	// saveInterval is how often a copy lets the store tidy its rows away.
+	saveInterval = 30 * time.Second
+	// pieceGrace is how long a piece of a split has to show that it is read.
+	pieceGrace = time.Second
+)
+
+// follower is this node's copy of a range.
+type follower struct {
+	subscription
+	// load is set until data is. local is set from then on, unless an entry is about to change the range.
+	load  *load
+	data  machine.Range
+	local *replica.Local
+	// applied is the last entry that data holds, and queued those that follow it.
+	applied     replica.Entry
+	queued      []queuedEntry
+	queuedBytes int
+	// busy is set while a job uses the data.
+	busy, dropped bool
+
+	waiters []waiter
+	reads   rate
+	savedAt time.Duration
+	history historyPull
+}
+
+type queuedEntry struct {
+	replica.Entry
+	bytes int
+}
+
+// startJob lends a copy's data to background work. finish runs only if the copy is still wanted.
+func (h *Host) startJob(f *feed, work, finish func()) {
+	c := f.follower
+	c.busy = true
+	h.background(h.config.Scheduler.Compute, work, func() {
+		c.busy = false
+		if c.dropped {
+			h.leaving = slices.DeleteFunc(h.leaving, func(other *follower) bool { return other == c })
+			c.release()
+			return
+		}
+		finish()
+		h.advance(f)
+	})
+}
+
+// advance gives an idle copy its next work.
+func (h *Host) advance(f *feed) {
+	c := f.follower
+	if c.load != nil && !c.busy && !c.dropped {
+		h.continueLoad(f)
+		return
+	}
+	for c.data != nil && !c.busy && !c.dropped {
+		if c.local == nil {
+			c.local = replica.NewLocal(c.applied, c.data)
+			h.publishCopies()
+		}
+		switch {
+		case f.exporting:
+			h.startSnapshot(f, c.applied, c.data.Export())
+		case c.applied.Oldest > c.local.Oldest() && c.local.RaiseOldest(c.applied.Oldest):
+			h.startJob(f, func() { c.data.Forget(c.local.Oldest()) }, func() {})
+		case len(c.queued) == 0:
+			return
+		case c.queued[0].Range != c.applied.Range:
+			h.applyChange(f)
+		default:
+			h.applyWrites(f)
+		}
+	}
+}
+
+// take removes entries from the queue, once the data holds them.
+func (c *follower) take(count int) {
+	// A voter that took over as feeder may have forgotten less than the one before.
+	oldest := c.applied.Oldest
+	c.applied = c.queued[count-1].Entry
+	c.applied.Oldest, c.applied.Writes, c.applied.Pieces = max(oldest, c.applied.Oldest), nil, nil
+	for _, e := range c.queued[:count] {
+		c.queuedBytes -= e.bytes
+	}
+	c.queued = slices.Delete(c.queued, 0, count)
+}
+
+func (h *Host) applyWrites(f *feed) {
+	c := f.follower
+	count, size := 0, 0
+	for count < len(c.queued) && size < jobBytes && c.queued[count].Range == c.applied.Range {
+		size += c.queued[count].bytes
+		count++
+	}
+	entries, data := c.queued[:count], c.data
+	work := func() {
+		for i := range entries {
+			for _, w := range entries[i].Writes {
+				data.Apply(w.Stamp, w.Command)
+			}
+		}
+	}
+	finish := func() {
+		c.take(count)
+		c.local.Advance(c.applied)
+		c.releaseWaiters(func(w waiter) bool { return w.stamp <= c.applied.Closed })
+	}
+	if size > inlineBytes {
+		h.startJob(f, work, finish)
+		return
+	}
+	work()
+	finish()
+}
+
+// applyChange applies an entry that gives the range a new description. After a split the node
+// follows every piece, until it is clear which are read.
+func (h *Host) applyChange(f *feed) {
+	c := f.follower
+	e := c.queued[0].Entry
+	for _, piece := range e.Pieces {
+		if early := h.feed(piece.ID); early != nil {
+			h.remove(early)
+		}
+	}
+	c.take(1)
+	e.Oldest = c.applied.Oldest
+	h.retire(c, func() {
+		if len(e.Pieces) > 0 {
+			h.split(f, e)
+		}
+		c.local = replica.NewLocal(c.applied, c.data)
+	})
+}
+
+func (h *Host) split(f *feed, e replica.Entry) {
+	c := f.follower
+	parts := []machine.Part{{ID: f.id, Span: e.Range.Span}}
+	for _, piece := range e.Pieces {
+		parts = append(parts, machine.Part{ID: piece.ID, Span: piece.Span})
+	}
+	data := c.data.Split(parts, func(error) {})
+	unproven := h.now - h.config.Tuning.CoolAfter + pieceGrace
+	c.data, c.reads, f.usedAt = data[0], rate{}, unproven
+	for i, described := range e.Pieces {
+		first := e.FirstOf(described)
+		piece := h.add(&feed{id: described.ID, follower: &follower{
+			subscription: subscription{feeder: c.feeder, depth: c.depth},
+			data:         data[i+1], local: replica.NewLocal(first, data[i+1]), applied: first, savedAt: h.now,
+		}})
+		piece.restartAt(first)
+		piece.usedAt = unproven
+		h.inheritChildren(piece, f)
+	}
+}
+
+// retire hides a copy's Local, runs change while no reader has it pinned, and shows the result.
+func (h *Host) retire(c *follower, change func()) {
+	if local := c.local; local != nil {
+		local.Retire(func() {
+			c.local = nil
+			change()
+			h.publishCopies()
+		})
+	}
+	c.releaseWaiters(func(waiter) bool { return true })
+}
+
+func (h *Host) dropCopy(c *follower) {
+	c.dropped = true
+	h.retire(c, func() {})
+	if c.busy {
+		h.leaving = append(h.leaving, c)
+	} else {
+		c.release()
+	}
+}
+
+func (c *follower) release() {
+	if c.load != nil {
+		c.load.staging.Abort()
+	} else if c.data != nil {
+		c.data.Drop(func(error) {})
+	}
+}
+
+func (h *Host) tickFollower(f *feed) {
+	c, tuning := f.follower, &h.config.Tuning
+	if c.local != nil {
+		reads := c.local.TakeReads()
+		c.demand.Reads += reads
+		if c.reads.add(h.now, reads) >= tuning.FewestReads/2 {
+			f.usedAt = h.now
+		}
+		c.releaseWaiters(func(w waiter) bool { return h.now >= w.deadline })
+	}
+	cooled := h.now-f.usedAt > tuning.CoolAfter && len(f.children) == 0
+	if cooled || h.config.Store.Err() != nil || f.started() && len(h.config.Replicas.Overlapping(f.head.Range.Span, nil)) > 0 {
+		h.remove(f)
+		return
+	}
+	switch h.tickSubscription(f); {
+	case f.removed:
+	case c.load != nil:
+		h.tickLoad(f)
+	case c.data != nil:
+		h.tickHistory(f)
+		if !c.busy && h.now-c.savedAt >= saveInterval {
+			c.savedAt = h.now
+			h.startJob(f, func() { c.data.Save(nil, func(error) {}) }, func() {})
+		}
+	}
+}

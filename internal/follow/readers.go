@@ -1,0 +1,180 @@
+package follow
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"shoal/internal/keys"
+	"shoal/internal/replica"
+	"shoal/internal/topology"
+)
+
+const (
+	// waitTimeout bounds AwaitClosed.
+	waitTimeout = time.Second
+	// askAgainAfter is how long a node whose reads have not doubled leaves a range's voters alone.
+	askAgainAfter = time.Second
+	// forgetInterestAfter is how long a range that is no longer asked for is remembered.
+	forgetInterestAfter = 5 * time.Second
+)
+
+// Copies returns the copies that can be read, in key order. The caller must not change the list.
+func (h *Host) Copies() []*replica.Local { return *h.copies.Load() }
+
+// Lookup returns the replica or else the copy that holds key, or nil.
+func (h *Host) Lookup(key keys.Key) *replica.Local {
+	if local := h.config.Replicas.Lookup(key); local != nil {
+		return local
+	}
+	for _, local := range h.Copies() {
+		if local.Range.Span.Contains(key) {
+			return local
+		}
+	}
+	return nil
+}
+
+// Overlapping appends the replicas and copies that overlap span to dst. They are disjoint, and in key order.
+func (h *Host) Overlapping(span keys.Span, dst []*replica.Local) []*replica.Local {
+	first := len(dst)
+	dst = h.config.Replicas.Overlapping(span, dst)
+	for _, local := range h.Copies() {
+		overlaps := func(other *replica.Local) bool { return other.Range.Span.Overlaps(local.Range.Span) }
+		if local.Range.Span.Overlaps(span) && !slices.ContainsFunc(dst[first:], overlaps) {
+			position, _ := slices.BinarySearchFunc(dst[first:], local, byStartKey)
+			dst = slices.Insert(dst, first+position, local)
+		}
+	}
+	return dst
+}
+
+func byStartKey(a, b *replica.Local) int { return cmp.Compare(a.Range.Span.Start, b.Range.Span.Start) }
+
+// publishCopies shows readers the copies as they are now.
+func (h *Host) publishCopies() {
+	var copies []*replica.Local
+	for _, f := range h.feeds {
+		if f.follower != nil && f.follower.local != nil {
+			copies = append(copies, f.follower.local)
+		}
+	}
+	slices.SortFunc(copies, byStartKey)
+	h.copies.Store(&copies)
+}
+
+type waiter struct {
+	stamp    topology.Stamp
+	deadline time.Duration
+	done     func()
+}
+
+// AwaitClosed is replica.Host.AwaitClosed for a replica or a copy.
+func (h *Host) AwaitClosed(id topology.RangeID, stamp topology.Stamp, done func()) {
+	if h.config.Replicas.LookupID(id) != nil {
+		h.config.Replicas.AwaitClosed(id, stamp, done)
+		return
+	}
+	h.post(func() {
+		f := h.feed(id)
+		if f == nil || f.follower == nil || f.follower.local == nil || f.follower.local.Closed() >= stamp {
+			done()
+			return
+		}
+		f.follower.waiters = append(f.follower.waiters, waiter{stamp, h.now + waitTimeout, done})
+		h.addDemand(f, replica.Demand{Waits: 1, Stamp: stamp})
+	})
+}
+
+func (c *follower) releaseWaiters(ready func(waiter) bool) {
+	c.waiters = slices.DeleteFunc(c.waiters, func(w waiter) bool {
+		if !ready(w) {
+			return false
+		}
+		w.done()
+		return true
+	})
+}
+
+// rate counts events, of which each fades over about a second. In a steady stream it is the
+// number a second.
+type rate struct {
+	value   float64
+	updated time.Duration
+}
+
+func (r *rate) add(now time.Duration, events uint64) float64 {
+	*r = rate{r.value*math.Exp(-max(now-r.updated, 0).Seconds()) + float64(events), now}
+	return r.value
+}
+
+// interests holds how often this node asks other nodes for each range.
+type interests struct {
+	mutex     sync.Mutex
+	ranges    map[topology.RangeID]*interest
+	nextPrune time.Duration
+}
+
+type interest struct {
+	span  keys.Span
+	reads rate
+	// The node subscribes again at retryAt, or once reads has reached retryReads.
+	retryAt    time.Duration
+	retryReads float64
+	// since is when it first did, or 0.
+	since time.Duration
+}
+
+// Asked notes a read that this node takes to a range's replicas, because it holds no copy. A node
+// that keeps asking subscribes.
+func (h *Host) Asked(described *topology.Range) {
+	now := h.config.Scheduler.Now()
+	if wish, due := h.interests.add(now, described, &h.config.Tuning); due {
+		h.post(func() { h.follow(described, wish) })
+	}
+}
+
+// wish is why a node wants a copy.
+type wish struct {
+	reads   float64
+	lasting bool
+}
+
+func (x *interests) add(now time.Duration, described *topology.Range, tuning *Tuning) (_ wish, due bool) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if now >= x.nextPrune {
+		x.nextPrune = now + forgetInterestAfter
+		maps.DeleteFunc(x.ranges, func(_ topology.RangeID, i *interest) bool { return now-i.reads.updated > forgetInterestAfter })
+	}
+	i := x.ranges[described.ID]
+	if i == nil || i.span != described.Span {
+		i = &interest{span: described.Span}
+		x.ranges[described.ID] = i
+	}
+	reads := i.reads.add(now, 1)
+	if reads < tuning.FewestReads {
+		i.since = 0
+		return wish{}, false
+	}
+	if now < i.retryAt && reads < i.retryReads {
+		return wish{}, false
+	}
+	i.since, i.retryAt, i.retryReads = cmp.Or(i.since, now), now+askAgainAfter, 2*reads
+	if reads < tuning.ProfitableReads {
+		i.retryReads = min(i.retryReads, tuning.ProfitableReads)
+	}
+	return wish{reads, now-i.since >= askAgainAfter}, true
+}
+
+// postpone sets the earliest time at which the node subscribes to a range again.
+func (x *interests) postpone(id topology.RangeID, until time.Duration) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if i := x.ranges[id]; i != nil {
+		i.retryAt, i.retryReads = until, math.Inf(1)
+	}
+}
