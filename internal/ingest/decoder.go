@@ -31,12 +31,14 @@ type BadLine struct {
 	Reason string `json:"reason"`
 }
 
-// Batch is a decoded body.
+// Batch is a decoded body, or a piece of one.
 type Batch struct {
 	Readings []cluster.Reading
 	// Malformed counts the bad lines, and FirstMalformed lists the first few.
 	Malformed      int
 	FirstMalformed []BadLine
+	// Last says that no piece of the body follows.
+	Last bool
 }
 
 // Decoder decodes bodies, and reuses its memory. The zero value is ready to use.
@@ -89,12 +91,8 @@ var roleKeys = [otherTag]string{"plant", "line", "device", "sensor"}
 // The batch is valid until the next call.
 func (d *Decoder) Decode(body []byte, precision Precision, tables *catalog.Catalog, now int64) *Batch {
 	d.begin(len(body), precision, tables, now)
-	if body = bytes.TrimPrefix(body, []byte("\ufeff")); isPlain(body) {
-		d.decodePlain(body)
-	} else {
-		d.decodeAny(body)
-	}
-	d.rejectCollisions()
+	d.decodeLines(trimByteOrderMark(body), goOn)
+	d.finish(nil, true)
 	return &d.batch
 }
 
@@ -107,33 +105,60 @@ func (d *Decoder) begin(bodyBytes int, precision Precision, tables *catalog.Cata
 	d.names.Grow(bodyBytes / 4)
 }
 
-func (d *Decoder) decodePlain(body []byte) {
-	number := 0
+func goOn(int, int) bool { return true }
+
+func trimByteOrderMark(body []byte) []byte { return bytes.TrimPrefix(body, []byte("\ufeff")) }
+
+// decodeLines calls next after each line, with its offset and number. It stops if that returns
+// false, and reports whether it came to the end.
+func (d *Decoder) decodeLines(body []byte, next func(offset, number int) bool) bool {
+	if isPlain(body) {
+		return d.decodePlain(body, next)
+	}
+	return d.decodeAny(body, next)
+}
+
+func (d *Decoder) decodePlain(body []byte, next func(offset, number int) bool) bool {
+	offset, number := 0, 0
 	for line := range bytes.Lines(body) {
 		number++
-		text := bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r"))
-		if len(text) == 0 || d.decodeEntry(&d.plain, d.plain.start(text), number) == nil {
-			continue
+		if d.decodePlainLine(line, number); !next(offset, number) {
+			return false
 		}
+		offset += len(line)
+	}
+	return true
+}
+
+func (d *Decoder) decodePlainLine(line []byte, number int) {
+	text := bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r"))
+	if len(text) > 0 && d.decodeEntry(&d.plain, d.plain.start(text), number) != nil {
 		d.plain.forget()
-		if entry := (copiedTokens{Decoder: lineprotocol.NewDecoderWithBytes(line)}); entry.Next() {
-			if err := d.decodeEntry(&entry, 0, number); err != nil {
-				d.reportMalformed(number, err)
-			}
+		d.decodeFirstEntry(line, number)
+	}
+}
+
+// decodeFirstEntry leaves a line to the library.
+func (d *Decoder) decodeFirstEntry(text []byte, number int) {
+	if entry := (copiedTokens{Decoder: lineprotocol.NewDecoderWithBytes(text)}); entry.Next() {
+		if err := d.decodeEntry(&entry, 0, number); err != nil {
+			d.reportMalformed(number, err)
 		}
 	}
 }
 
-func (d *Decoder) decodeAny(body []byte) {
+func (d *Decoder) decodeAny(body []byte, next func(offset, number int) bool) bool {
 	feed := &lineFeed{rest: body}
 	entries := &copiedTokens{Decoder: lineprotocol.NewDecoder(feed)}
 	for entries.Next() {
 		afterFirstLine := *feed
 		err := d.decodeEntry(entries, 0, feed.line)
-		if err == nil {
-			continue
+		if err != nil {
+			d.reportMalformed(afterFirstLine.line, err)
 		}
-		d.reportMalformed(afterFirstLine.line, err)
+		if !next(len(body)-afterFirstLine.restAtLine, afterFirstLine.line) {
+			return false
+		}
 		if _, syntax := errors.AsType[*lineprotocol.DecodeError](err); syntax && feed.line > afterFirstLine.line {
 			// An unclosed quote swallowed later lines. Give them their own turn.
 			*feed = afterFirstLine
@@ -144,6 +169,7 @@ func (d *Decoder) decodeAny(body []byte) {
 			entries.Decoder = lineprotocol.NewDecoder(feed)
 		}
 	}
+	return true
 }
 
 func (d *Decoder) reportMalformed(line int, err error) {
@@ -352,6 +378,8 @@ type lineFeed struct {
 	rest    []byte
 	line    int
 	midLine bool
+	// restAtLine is the length that rest had at the start of that line.
+	restAtLine int
 }
 
 func (f *lineFeed) Read(into []byte) (int, error) {
@@ -359,7 +387,7 @@ func (f *lineFeed) Read(into []byte) (int, error) {
 		return 0, io.EOF
 	}
 	if !f.midLine {
-		f.line++
+		f.line, f.restAtLine = f.line+1, len(f.rest)
 	}
 	chunk := f.rest[:min(len(into), len(f.rest))]
 	end := bytes.IndexByte(chunk, '\n')

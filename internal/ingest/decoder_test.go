@@ -110,10 +110,10 @@ func FuzzPlainLines(f *testing.F) {
 		var quick, library Decoder
 		quick.begin(0, Precision(time.Nanosecond), testCatalog(), testNow)
 		library.begin(0, Precision(time.Nanosecond), testCatalog(), testNow)
-		quick.decodePlain([]byte(body))
+		quick.decodePlain([]byte(body), goOn)
 		for number, line := range slices.Collect(strings.Lines(body)) {
 			first := len(library.batch.Readings)
-			library.decodeAny([]byte(line))
+			library.decodeAny([]byte(line), goOn)
 			for i := first; i < len(library.batch.Readings); i++ {
 				library.batch.Readings[i].Line = int32(number + 1)
 			}

@@ -19,7 +19,7 @@ var badNumber = &cluster.Detail{Reject: cluster.RejectedBad}
 
 // decodeFields appends a reading for each field of the line.
 func (d *Decoder) decodeFields(entry tokens, line int) error {
-	first, quality := len(d.batch.Readings), -1
+	first, quality, nameBytes := len(d.batch.Readings), -1, d.names.Len()
 	for {
 		field, value, err := entry.NextField()
 		if err != nil {
@@ -27,6 +27,9 @@ func (d *Decoder) decodeFields(entry tokens, line int) error {
 		}
 		if field == nil {
 			break
+		}
+		if len(d.batch.Readings)-first == mostReadings || d.names.Len()-nameBytes > mostNameBytes {
+			return fmt.Errorf("the line has over %d fields, or over %d MiB of sensor names; send it as several lines", mostReadings, mostNameBytes>>20)
 		}
 		d.scratch = d.appendSensorName(d.scratch[:0], field)
 		if err := keys.CheckNames(d.scratch); err != nil {

@@ -200,9 +200,7 @@ func (r *Runs) Next() bool {
 	// Each statement that changes only a slice's length needs no write barrier.
 	r.Sensor = int(sensor)
 	r.Device = r.Device[:shared]
-	for _, c := range suffix {
-		r.Device = append(r.Device, c)
-	}
+	r.Device = append(r.Device, suffix...)
 	r.Times = r.Times[:0]
 	r.Values = r.Values[:0]
 	for ; count > 0 && r.next <= len(r.encoded); count-- {
