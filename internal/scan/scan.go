@@ -51,8 +51,9 @@ type Batch interface {
 	// may end inside a device.
 	ScanRows(table catalog.TableID, visit func(Rows) bool) error
 	// ScanKeys is ScanRows for a reader that needs only some devices' rows with keys in
-	// some ranges. Both lists are in order. It may visit other rows too.
-	ScanKeys(table catalog.TableID, devices []int32, ranges []KeyRange, visit func(Rows) bool) error
+	// some ranges. Both lists are in order. It may visit other rows too. If backward is set,
+	// there is one device, and the pieces come last first, each still in key order.
+	ScanKeys(table catalog.TableID, devices []int32, ranges []KeyRange, backward bool, visit func(Rows) bool) error
 	// Sensors returns the sensor names of a series table, in order. A sensor's
 	// number is its position here. A device need not have every sensor.
 	Sensors(table catalog.TableID) []string

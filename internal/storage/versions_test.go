@@ -130,15 +130,20 @@ func TestScanKeysReadsOnlyItsRanges(t *testing.T) {
 	expect(t, r, 1, change(command.Insert, command.Request{}, mutations[4001:]...), command.Done)
 	view := openAt(r, 1)
 	defer view.Close()
-	var got []int64
-	ranges := []scan.KeyRange{{End: "00001"}, {From: "04000", End: "04002"}, {From: "04999", End: scan.AfterKeys}}
-	check(t, view.Batches(func(b scan.Batch) error {
-		return b.ScanKeys(ordersTable, []int32{0}, ranges, func(rows scan.Rows) bool {
-			got = append(got, rows.Columns[0].Ints...)
-			return true
-		})
-	}))
-	if !slices.Equal(got, []int64{1, 4001, 4002, 5000}) {
-		t.Fatalf("the scan visited %v", got)
+	ranges := []scan.KeyRange{{End: "00001"}, {From: "03996", End: "04006"}, {From: "04999", End: scan.AfterKeys}}
+	for _, backward := range []bool{false, true} {
+		var pieces [][]int64
+		check(t, view.Batches(func(b scan.Batch) error {
+			return b.ScanKeys(ordersTable, []int32{0}, ranges, backward, func(rows scan.Rows) bool {
+				pieces = append(pieces, slices.Clone(rows.Columns[0].Ints))
+				return true
+			})
+		}))
+		if backward {
+			slices.Reverse(pieces)
+		}
+		if !slices.Equal(slices.Concat(pieces...), []int64{1, 3997, 3998, 3999, 4000, 4001, 4002, 4003, 4004, 4005, 4006, 5000}) {
+			t.Errorf("the scan visited %v", pieces)
+		}
 	}
 }

@@ -101,34 +101,6 @@ func (b *batch) visitStored(table catalog.TableID, first, end int, visit func(sc
 	return more, err
 }
 
-func (b *batch) ScanKeys(table catalog.TableID, devices []int32, ranges []scan.KeyRange, visit func(scan.Rows) bool) error {
-	cache, count := &b.group.rows, len(b.layout.names)
-	cached := cache.Get(table, b.view.stamp, count)
-	if cached != nil && len(cached.Intents) == 0 || len(devices) > 1 && !cache.Large(table) {
-		return b.ScanRows(table, visit)
-	}
-	if err := b.view.checkTable(table); err != nil {
-		return err
-	}
-	size, _, err := b.visitRuns(table, func(yield func(keyRun) bool) {
-		for _, device := range devices {
-			prefix := slices.Clip(b.devicesRun(table, int(device), int(device)+1).from)
-			for _, r := range ranges {
-				if !yield(keyRun{append(prefix, r.From...), append(prefix, r.End...)}) {
-					return
-				}
-			}
-		}
-	}, visit)
-	if err != nil || size < pieceBytes || cached != nil || cache.Large(table) || !cache.NoteMiss() {
-		return err
-	}
-	// Wide ranges keep being read, so the table is worth caching.
-	base, valid := cache.Base(table, count, nil)
-	_, err = b.buildGroup(table, base, valid)
-	return err
-}
-
 // devicesRun returns the keys of the batch's devices from first up to end.
 func (b *batch) devicesRun(table catalog.TableID, first, end int) keyRun {
 	l, names, prefix := b.group.line, b.Devices(), slices.Clip(rowPrefix(b.group.shelf, table))
@@ -139,12 +111,6 @@ func (b *batch) devicesRun(table catalog.TableID, first, end int) keyRun {
 func (b *batch) visitRuns(table catalog.TableID, runs iter.Seq[keyRun], visit func(scan.Rows) bool) (size int, more bool, err error) {
 	newPiece := func() *rows.Builder { return rows.NewBuilder(table, b.end-b.first, b.view.stamp, b.view.known) }
 	builder, limit := newPiece(), firstPieceBytes
-	flush := func() bool {
-		size += builder.Bytes()
-		piece := builder.Finish()
-		err = unknownIntents(piece.Intents)
-		return err == nil && (len(piece.Device) == 0 || visit(piece.Rows))
-	}
 	for run := range runs {
 		for {
 			if run.from, err = b.addRows(builder, table, run, limit); err != nil {
@@ -153,14 +119,21 @@ func (b *batch) visitRuns(table catalog.TableID, runs iter.Seq[keyRun], visit fu
 			if run.from == nil {
 				break
 			}
-			if !flush() {
+			size += builder.Bytes()
+			if more, err = visitPiece(builder, visit); !more {
 				return size, false, err
 			}
 			builder, limit = newPiece(), min(2*limit, pieceBytes)
 		}
 	}
-	more = flush()
-	return size, more, err
+	more, err = visitPiece(builder, visit)
+	return size + builder.Bytes(), more, err
+}
+
+func visitPiece(builder *rows.Builder, visit func(scan.Rows) bool) (more bool, err error) {
+	piece := builder.Finish()
+	err = unknownIntents(piece.Intents)
+	return err == nil && (len(piece.Device) == 0 || visit(piece.Rows)), err
 }
 
 // unknownIntents returns an error that names the intents' requests, if there are any.

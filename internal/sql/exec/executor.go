@@ -118,6 +118,7 @@ func newFragmentTree(f plan.Fragment) *fragmentTree {
 	b := builder{x: &t.execution}
 	t.root = b.operator(f.Root)
 	t.state.encoder, t.state.repeatable = b.encoder(f.Root, t.root, &t.state.out), isRepeatable(f)
+	t.state.resumable = isResumable(f.Root)
 	t.visitSingle = func(batch scan.Batch) error {
 		if t.state.enter(batch); len(t.state.names) == 0 {
 			return nil
@@ -136,7 +137,7 @@ func newFragmentTree(f plan.Fragment) *fragmentTree {
 // readArgs reads what gather.encodeArgs wrote.
 func (t *fragmentTree) readArgs(ctx context.Context, args []byte) error {
 	r := wire.NewReader(args)
-	t.state.skip = int(r.Uint())
+	t.state.from = readPosition(&r)
 	if err := t.functions.Read(&r); err != nil {
 		return err
 	}

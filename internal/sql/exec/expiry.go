@@ -66,20 +66,26 @@ func readCutoffs(r *wire.Reader, dst cutoffs) cutoffs {
 
 // visitUnexpired visits the runs of a piece's rejected readings that arrived at or after a
 // cutoff, and returns false to stop. No other table of rows can have a cutoff.
-func visitUnexpired(piece scan.Rows, cutoff int64, visit func(scan.Rows) bool) bool {
+func visitUnexpired(piece scan.Rows, cutoff int64, backward bool, visit func(scan.Rows) bool) bool {
 	received := &piece.Columns[catalog.ReceivedColumn]
 	expired := func(row int) bool {
 		at := received.Get(row)
 		return !at.IsNull() && at.Int() < cutoff
 	}
+	var runs [][2]int
 	for from, to := 0, 0; from < len(piece.Device); from = to + 1 {
 		for to = from; to < len(piece.Device) && !expired(to); {
 			to++
 		}
-		if from == to {
-			continue
+		if from < to {
+			runs = append(runs, [2]int{from, to})
 		}
-		run := piece
+	}
+	if backward {
+		slices.Reverse(runs)
+	}
+	for _, bounds := range runs {
+		run, from, to := piece, bounds[0], bounds[1]
 		run.Device, run.Columns = piece.Device[from:to], plan.Map(piece.Columns, func(v types.Vector) types.Vector { return v.Slice(from, to) })
 		if !visit(run) {
 			return false

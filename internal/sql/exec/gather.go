@@ -134,7 +134,7 @@ func (b builder) gather(n *plan.Gather) operator {
 	g := &gather{
 		decoder: decoder{b.x, newOutputs(n.Output())}, node: n, fragment: n.Fragment.Encode(), scanned: tablesOf(n.Fragment),
 		args: b.operands(n.Args, sources{}), tables: plan.Map(n.Tables, b.operator),
-		boxes: b.boxFinder(n.Spans), since: b.operands(n.Since, sources{}),
+		boxes: b.boxFinder(n.Spans, deviceKeys), since: b.operands(n.Since, sources{}),
 	}
 	for i, table := range n.Tables {
 		g.encoders = append(g.encoders, b.encoder(table, g.tables[i], &g.table))
@@ -206,7 +206,7 @@ func (g *gather) fetch(rest remainder) error {
 	for more := true; more; g.rounds++ {
 		read := *g.read
 		read.Spans, read.Heavy = []keys.Span{keys.Point(rest.device)}, true
-		read.Args = append(wire.AppendUint(nil, rest.skip), read.Args[1:]...)
+		read.Args = append(rest.from.append(nil), read.Args[1:]...)
 		more = false
 		_, err := g.ask(&read, func(result []byte) error {
 			if err := g.hold(result); err != nil {
@@ -252,7 +252,7 @@ func (g *gather) aim(read *cluster.Read) error {
 	return err
 }
 
-// encodeArgs returns the rows to skip (one byte, for none), the functions' Env, the memory
+// encodeArgs returns the position to start at (one byte, for the start), the functions' Env, the memory
 // limit, the cutoffs, the parameters, each with its error if it has one, and the tables.
 func (g *gather) encodeArgs() ([]byte, error) {
 	g.encoded = wire.AppendUint(g.x.functions.Append(wire.AppendUint(g.encoded[:0], 0)), g.x.env.MemoryLimit)

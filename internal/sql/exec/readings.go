@@ -2,6 +2,7 @@ package exec
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 
@@ -62,7 +63,7 @@ func (s *readingScan) run(next sink) error {
 	if err := s.eachSeries(s.read); err != nil {
 		return err
 	}
-	_, err = s.flush()
+	_, err = s.flush(position{key: scan.AfterKeys})
 	return err
 }
 
@@ -92,6 +93,13 @@ func (s *readingScan) canPass(device, sensor int32, window scan.Window) (bool, e
 
 func (s *readingScan) read(device, sensor int32) error {
 	window, times := s.bounds.window, s.own.vectors[0]
+	name, from := s.names.vectors[0].Strings[sensor], s.x.replica.from
+	if from.key != "" && name == from.key {
+		window.From = max(window.From, from.time)
+	}
+	if name < from.key || window.From > window.To {
+		return nil
+	}
 	if cutoff, contends := s.byTime.cutoff(); contends {
 		narrowTo(&window, s.byTime.accepts(), cutoff.Int())
 	}
@@ -119,7 +127,7 @@ func (s *readingScan) read(device, sensor int32) error {
 		} else {
 			window.From = last + 1
 		}
-		passed, err := s.flush()
+		passed, err := s.flush(position{key: name, time: window.From})
 		if err != nil {
 			return err
 		}
@@ -152,13 +160,17 @@ func (s *readingScan) addRun(times []int64, values []float64) bool {
 	return !s.paused && s.left > 0
 }
 
-func (s *readingScan) flush() (passed int, err error) {
+// flush pushes the rows that have gathered. next is what follows them.
+func (s *readingScan) flush(next position) (passed int, err error) {
 	r, err := s.take()
 	if err == nil {
 		r, err = s.where.filter(r)
 	}
 	if err == nil {
 		err = pushAny(s.next, r)
+	}
+	if errors.Is(err, errOverfull) {
+		s.x.replica.next = next
 	}
 	s.clear()
 	s.own.truncate()

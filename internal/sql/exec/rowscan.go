@@ -1,6 +1,8 @@
 package exec
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 
 	"shoal/internal/catalog"
@@ -17,8 +19,10 @@ type rowScan struct {
 	filter *deviceFilter
 	key    keyColumns
 	fields []*field
-	// devices is what the current run reads.
+	keys   *rowKeys
+	// devices and ranges are what the current run reads. ranges is nil for all keys.
 	devices []int32
+	ranges  []scan.KeyRange
 	picked  []int32
 	visit   func(scan.Rows) bool
 	next    sink
@@ -32,6 +36,7 @@ type field struct {
 
 func (b builder) rowScan(n *plan.RowScan) operator {
 	s := &rowScan{x: b.x, node: n, filter: b.deviceFilter(n.Devices), key: keyColumns{replica: b.x.replica, set: n.Devices}}
+	s.keys = b.rowKeys(n)
 	s.visit = func(piece scan.Rows) bool {
 		s.err = s.pushPiece(&piece)
 		return s.err == nil
@@ -62,12 +67,18 @@ func (s *rowScan) run(next sink) (err error) {
 	s.next, s.err = next, nil
 	visit := s.visit
 	if cutoff := s.x.replica.cutoffs.of(s.node.Table); cutoff != catalog.NoCutoff {
-		visit = func(piece scan.Rows) bool { return visitUnexpired(piece, cutoff, s.visit) }
+		visit = func(piece scan.Rows) bool { return visitUnexpired(piece, cutoff, s.node.Backward, s.visit) }
 	}
-	if err := s.x.replica.batch.ScanRows(s.node.Table, visit); err != nil {
-		return err
+	if s.ranges = s.keys.find(s.x.replica.from.key); s.ranges == nil && s.node.Backward {
+		s.ranges = allKeys
 	}
-	return s.err
+	switch {
+	case s.ranges == nil:
+		err = s.x.replica.batch.ScanRows(s.node.Table, visit)
+	case len(s.ranges) > 0:
+		err = s.x.replica.batch.ScanKeys(s.node.Table, s.devices, s.ranges, s.node.Backward, visit)
+	}
+	return cmp.Or(err, s.err)
 }
 
 func (s *rowScan) pushPiece(piece *scan.Rows) error {
@@ -77,9 +88,61 @@ func (s *rowScan) pushPiece(piece *scan.Rows) error {
 		from, _ = slices.BinarySearch(piece.Device, first)
 		to, _ = slices.BinarySearch(piece.Device, last+1)
 	}
+	if s.node.Backward {
+		return s.pushBackward(piece, from, to)
+	}
+	// Searching costs more than testing a few rows, but a page must not repeat any.
+	const rowsPerSearch = 128
+	if s.x.replica.from.key == "" && (s.ranges == nil || to-from < rowsPerSearch*len(s.ranges)*len(s.devices)) {
+		return s.push(piece, from, to)
+	}
+	for _, device := range s.devices {
+		next, _ := slices.BinarySearch(piece.Device, device)
+		end, _ := slices.BinarySearch(piece.Device, device+1)
+		for _, r := range s.ranges {
+			start := s.keys.search(piece, next, end, r.From)
+			next = s.keys.search(piece, start, end, r.End)
+			if err := s.push(piece, start, next); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *rowScan) pushBackward(piece *scan.Rows, from, to int) error {
+	const firstRows = 16
+	for _, r := range slices.Backward(s.ranges) {
+		to = s.keys.search(piece, from, to, r.End)
+		for start, n := s.keys.search(piece, from, to, r.From), firstRows; to > start; n = min(2*n, batchRows) {
+			end := to
+			to = max(start, end-n)
+			s.key.fill(piece.Device[to:end])
+			for _, f := range s.fields {
+				f.gather(piece, end-1, to-1, -1)
+			}
+			if err := s.next.push(rows{n: end - to}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// push pushes those of some rows that belong to the scan's devices.
+func (s *rowScan) push(piece *scan.Rows, from, to int) error {
+	err := s.pushOwned(piece, from, to)
+	if errors.Is(err, errOverfull) {
+		s.x.replica.next = position{key: string(s.keys.of(piece, to-1)) + scan.AfterKeys}
+	}
+	return err
+}
+
+func (s *rowScan) pushOwned(piece *scan.Rows, from, to int) error {
 	if from == to {
 		return nil
 	}
+	first, last := s.devices[0], s.devices[len(s.devices)-1]
 	owners := piece.Device[from:to]
 	s.key.fill(owners)
 	for _, f := range s.fields {
@@ -108,9 +171,14 @@ func (f *field) show(piece *scan.Rows, from, to int) {
 		f.out = piece.Columns[f.Position].Slice(from, to)
 		return
 	}
+	f.gather(piece, from, to, 1)
+}
+
+// gather makes f.out a copy of the rows from one up to another, in the direction of step.
+func (f *field) gather(piece *scan.Rows, from, to, step int) {
 	column.Truncate(&f.patched)
-	for row := from; row < to; row++ {
-		if stored && (piece.Width == nil || f.Position < int(piece.Width[row])) {
+	for row := from; row != to; row += step {
+		if f.Position < len(piece.Columns) && (piece.Width == nil || f.Position < int(piece.Width[row])) {
 			f.patched.Append(piece.Columns[f.Position].Get(row))
 		} else {
 			f.patched.Append(f.Missing)

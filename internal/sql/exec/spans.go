@@ -50,7 +50,7 @@ func (r nameRange) intersect(other nameRange) (nameRange, bool) {
 	return r, r.contains(r.low)
 }
 
-// box is the devices whose names each lie in a range.
+// box is the keys whose parts each lie in a range.
 type box [plan.KeyParts]nameRange
 
 func (b box) intersect(other *box) (_ box, ok bool) {
@@ -80,48 +80,63 @@ func (b *box) span() (keys.Span, int) {
 	return span, fixed
 }
 
-// boxFinder works out boxes that hold all the devices of which a condition is true.
+// keySpace is the parts of a key, as strings that order as their values do.
+type keySpace struct {
+	// part returns the position of a column in the key, or a negative number.
+	part func(plan.Column) int
+	name func(types.Value) string
+	// start returns what the names of the strings that start with a prefix start with.
+	start func(prefix string) string
+	// after returns a name above its argument, and at or below all that are.
+	after func(name string) string
+}
+
+var deviceKeys = keySpace{part: plan.Column.KeyPart, name: types.Value.Text, start: func(prefix string) string { return prefix }, after: after}
+
+// boxFinder works out boxes that hold all the keys of which a condition is true.
 type boxFinder struct {
-	// A conjunction or disjunction has children. A test has the rest: its values are names,
-	// an array of names, or the outcome of a test that does not involve the key.
+	// A conjunction or disjunction has children. A test has the rest: its values are those of
+	// one part, or an array of them. If rangeOf is nil, it is the outcome of a test that does
+	// not involve the key.
 	children    []*boxFinder
 	conjunction bool
 	part        int
-	rangeOf     func(name string) nameRange
+	rangeOf     func(types.Value) nameRange
 	values      operands
 	names       []types.Value
 	boxes       []box
 	spare       []box
 }
 
-func (b builder) boxFinder(e plan.Expr) *boxFinder {
+func (b builder) boxFinder(e plan.Expr, space keySpace) *boxFinder {
 	var key plan.Expr
 	var values []plan.Expr
-	f := &boxFinder{rangeOf: func(name string) nameRange { return compared(plan.Equal, name) }}
+	inner := func(e plan.Expr) *boxFinder { return b.boxFinder(e, space) }
+	f := &boxFinder{rangeOf: func(v types.Value) nameRange { return space.compared(plan.Equal, v) }}
 	switch e := e.(type) {
 	case nil, *plan.And:
-		return &boxFinder{children: plan.Map(plan.Conjuncts(e), b.boxFinder), conjunction: true}
+		return &boxFinder{children: plan.Map(plan.Conjuncts(e), inner), conjunction: true}
 	case *plan.Or:
-		return &boxFinder{children: plan.Map(e.Args, b.boxFinder)}
+		return &boxFinder{children: plan.Map(e.Args, inner)}
 	case *plan.Compare:
 		key, values = e.Left, []plan.Expr{e.Right}
-		f.rangeOf = func(name string) nameRange { return compared(e.Op, name) }
+		f.rangeOf = func(v types.Value) nameRange { return space.compared(e.Op, v) }
 	case *plan.Call:
 		if len(e.Args) == 2 {
-			key, values, f.rangeOf = e.Args[0], e.Args[1:], matching
+			key, values, f.rangeOf = e.Args[0], e.Args[1:], space.matching
 		}
 		if e.Func.Name == "starts_with" {
-			f.rangeOf = startingWith
+			f.rangeOf = func(prefix types.Value) nameRange { return space.startingWith(prefix.Text()) }
 		}
 	case *plan.In:
 		key, values = e.Arg, e.List
 	case *plan.Quantified:
 		key, values = e.Arg, []plan.Expr{e.Array}
 	}
-	if column, ok := key.(plan.Column); ok && column.KeyPart() >= 0 {
-		f.part = column.KeyPart()
+	if column, ok := key.(plan.Column); ok && space.part(column) >= 0 {
+		f.part = space.part(column)
 	} else {
-		values = []plan.Expr{e}
+		values, f.rangeOf = []plan.Expr{e}, nil
 	}
 	f.values = b.operands(values, sources{})
 	return f
@@ -154,11 +169,11 @@ func (f *boxFinder) find() (_ []box, err error) {
 		f.names = f.names[0].Elements()
 	}
 	for _, name := range f.names {
-		if name == types.NewBool(true) {
+		if f.rangeOf == nil && name.Bool() {
 			f.boxes = append(f.boxes, box{})
-		} else if name.Kind() == types.KindText {
+		} else if f.rangeOf != nil && !name.IsNull() {
 			f.boxes = append(f.boxes, box{})
-			f.boxes[len(f.boxes)-1][f.part] = f.rangeOf(name.Text())
+			f.boxes[len(f.boxes)-1][f.part] = f.rangeOf(name)
 		}
 	}
 	return f.boxes, nil
@@ -176,29 +191,29 @@ func (f *boxFinder) narrow(boxes []box) {
 	f.boxes, f.spare = f.spare, f.boxes
 }
 
-func startingWith(prefix string) nameRange {
-	// No name in UTF-8 has this byte.
-	return nameRange{low: prefix, high: prefix + "\xff", bounded: true}
+func (k keySpace) startingWith(prefix string) nameRange {
+	// No string in UTF-8 has this byte.
+	return nameRange{low: k.start(prefix), high: k.start(prefix) + "\xff", bounded: true}
 }
 
 // matching returns the names that may be LIKE a pattern.
-func matching(pattern string) nameRange {
-	if end := strings.IndexAny(pattern, `%_\`); end >= 0 {
-		return startingWith(pattern[:end])
+func (k keySpace) matching(pattern types.Value) nameRange {
+	if end := strings.IndexAny(pattern.Text(), `%_\`); end >= 0 {
+		return k.startingWith(pattern.Text()[:end])
 	}
-	return compared(plan.Equal, pattern)
+	return k.compared(plan.Equal, pattern)
 }
 
-func compared(op plan.CompareOp, name string) nameRange {
-	switch op {
+func (k keySpace) compared(op plan.CompareOp, value types.Value) nameRange {
+	switch name := k.name(value); op {
 	case plan.Equal:
 		return nameRange{low: name, exact: true}
 	case plan.Less:
 		return nameRange{high: name, bounded: true}
 	case plan.LessOrEqual:
-		return nameRange{high: after(name), bounded: true}
+		return nameRange{high: k.after(name), bounded: true}
 	case plan.Greater:
-		return nameRange{low: after(name)}
+		return nameRange{low: k.after(name)}
 	case plan.GreaterOrEqual:
 		return nameRange{low: name}
 	default:

@@ -236,6 +236,9 @@ func (p placer) limit(n *plan.Limit) placed {
 	if p.single || count == nil || !isPlain(count) || sorted && !isSelfContained(sort) {
 		return p.above(n, p.finish(p.place(n.Input)))
 	}
+	if limited, ok := p.limitGlobal(n, count); ok {
+		return limited
+	}
 	below := n.Input
 	if sorted {
 		below = sort.Input

@@ -17,8 +17,8 @@ func (o *optimizer) chooseScan(n plan.Node) plan.Node {
 	case *plan.Filter:
 		switch scan := (plan.Rewriter{}).InNode(n.Input).(type) {
 		case *plan.RowScan:
-			if scan.Devices.Columns() == nil {
-				return n
+			if scan.Keys = keysOf(scan, n.Where); scan.Devices.Columns() == nil {
+				return &plan.Filter{Input: scan, Where: n.Where}
 			}
 			return filtered(scan, narrowDevices(&scan.Devices, plan.Conjuncts(n.Where), scan.Output()))
 		case *plan.ReadingScan:
@@ -42,6 +42,9 @@ func (o *optimizer) storedScan(n *plan.Scan) plan.Node {
 		return &plan.ReadingScan{Series: series}
 	}
 	scan := &plan.RowScan{Devices: devices, Table: table.ID}
+	if scan.Key = table.PrimaryKey; table.Kind != catalog.GlobalTable {
+		scan.Key = scan.Key[catalog.DeviceKeyLength:]
+	}
 	for position, c := range n.Columns {
 		if !plan.Has(devices.Key[:], c.ID) {
 			scan.Fields = append(scan.Fields, plan.Field{Column: c, Name: table.Columns[position].Name, Position: position, Missing: table.Columns[position].Missing})
@@ -233,18 +236,8 @@ func spansOf(devices *plan.DeviceSet) plan.Expr {
 			return test
 		}
 		for part, c := range scope {
-			key := plan.KeyColumn(part)
-			if compare := comparisonOn(test, c, scope); compare != nil {
-				return &plan.Compare{Op: compare.Op, Left: key, Right: compare.Right}
-			}
-			if call, ok := test.(*plan.Call); ok && comparesOnly(call, c, scope) {
-				return &plan.Call{Func: call.Func, Args: []plan.Expr{key, call.Args[1]}, Type: call.Type}
-			}
-			if in, ok := test.(*plan.In); ok && isColumn(in.Arg, c) && all(in.List, fixed) {
-				return &plan.In{Arg: key, List: in.List}
-			}
-			if q, ok := test.(*plan.Quantified); ok && q.Func == nil && !q.All && q.Op == plan.Equal && isColumn(q.Arg, c) && fixed(q.Array) {
-				return &plan.Quantified{Arg: key, Array: q.Array}
+			if found := keyTest(test, c, scope, fixed); found != nil {
+				return plan.Substitute(found, map[plan.ColumnID]plan.Expr{c.ID: plan.KeyColumn(part)})
 			}
 		}
 		return nil

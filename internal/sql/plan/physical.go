@@ -87,12 +87,20 @@ type DeviceSet struct {
 	Where, Only Expr
 }
 
-// RowScan is the current batch's rows of a row table, or of a global table.
+// RowScan is the current batch's rows of a row table, or of a global table, in primary key order.
 type RowScan struct {
 	Devices DeviceSet
 	Table   catalog.TableID
 	// Fields are the columns that are not part of the device key.
 	Fields []Field
+	// Key holds the positions of the primary key's columns after the device's.
+	Key []int
+	// Keys is nil, or true of every row that matters. It is an And or Or of tests as in
+	// Gather.Spans, with one of the first KeyParts columns of Key on their left. The scan
+	// may return other rows too.
+	Keys Expr
+	// Backward returns the last key first. The scan then reads at most one device.
+	Backward bool
 }
 
 // Field is a stored column.

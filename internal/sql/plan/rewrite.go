@@ -104,7 +104,6 @@ func (n *Filter) rewrite(r Rewriter) Node    { return &Filter{r.node(n.Input), r
 func (n *Sort) rewrite(r Rewriter) Node      { return &Sort{r.node(n.Input), r.order(n.Keys)} }
 func (n *With) rewrite(r Rewriter) Node      { return &With{n.ID, r.node(n.Definition), r.node(n.Body)} }
 func (n *EachBatch) rewrite(r Rewriter) Node { return &EachBatch{r.node(n.Input)} }
-func (n *RowScan) rewrite(r Rewriter) Node   { return &RowScan{r.devices(n.Devices), n.Table, n.Fields} }
 
 func (n *FunctionScan) rewrite(r Rewriter) Node {
 	return &FunctionScan{n.Func, r.exprs(n.Args), n.Columns}
@@ -166,6 +165,12 @@ func (r Rewriter) InFill(f Fill) Fill {
 func (n *Gather) rewrite(r Rewriter) Node {
 	tables := Map(n.Tables, r.node)
 	return &Gather{n.Fragment, r.exprs(n.Args), tables, r.expr(n.Spans), n.Global, r.exprs(n.Since), n.Ordered}
+}
+
+func (n *RowScan) rewrite(r Rewriter) Node {
+	scan := *n
+	scan.Devices, scan.Keys = r.devices(n.Devices), r.expr(n.Keys)
+	return &scan
 }
 
 func (n *ReadingScan) rewrite(r Rewriter) Node {

@@ -103,6 +103,31 @@ func (o Overlay) Scan(disk *pebble.Iterator, from, end []byte, visit func(key, c
 	}
 }
 
+// Before returns a key from which up to end neither the disk nor any layer has more than count
+// chains. Unless that key is from, one of them has just that many.
+func (o Overlay) Before(disk *pebble.Iterator, from, end []byte, count int) ([]byte, error) {
+	start := string(from)
+	for _, chains := range o {
+		left := count
+		chains.DescendRange(entry{key: string(end)}, entry{key: start}, func(e entry) bool {
+			if e.key != string(end) {
+				left--
+			}
+			if left == 0 {
+				start = e.key
+			}
+			return left > 0
+		})
+	}
+	disk.SetBounds([]byte(start), end)
+	for valid, left := disk.Last(), count; valid; valid = disk.Prev() {
+		if left--; left == 0 {
+			return slices.Clone(disk.Key()), nil
+		}
+	}
+	return []byte(start), disk.Error()
+}
+
 // Changes collects a range's changed chains until the disk holds them. It belongs
 // to one goroutine. The zero Changes is empty.
 type Changes struct {

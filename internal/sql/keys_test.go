@@ -1,0 +1,110 @@
+package sql_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"shoal/internal/sql/sqltest"
+)
+
+// drawKeyTest returns a condition on the key (a int, b text, c numeric).
+func drawKeyTest(random *rand.Rand, depth int) string {
+	if depth > 0 && random.IntN(3) > 0 {
+		return "(" + drawKeyTest(random, depth-1) + []string{" AND ", " AND ", " OR "}[random.IntN(3)] + drawKeyTest(random, depth-1) + ")"
+	}
+	column := []string{"a", "a", "b", "c"}[random.IntN(4)]
+	value := func() string {
+		if random.IntN(20) == 0 {
+			return "NULL"
+		}
+		return map[string]string{
+			"a": fmt.Sprint(random.IntN(24) - 12), "b": "'" + strings.Repeat("x", random.IntN(5)) + "'", "c": fmt.Sprint(random.IntN(6), ".50"),
+		}[column]
+	}
+	switch operator := []string{"=", "=", "<", "<=", ">", ">=", "<>"}[random.IntN(7)]; random.IntN(8) {
+	case 0:
+		return fmt.Sprintf("%s IN (%s, %s, %s)", column, value(), value(), value())
+	case 1:
+		return fmt.Sprintf("a = ANY ('{%d, %d, NULL}')", random.IntN(12), random.IntN(12))
+	case 2:
+		return fmt.Sprintf("b LIKE '%s%s'", strings.Repeat("x", random.IntN(4)), []string{"", "%", "_"}[random.IntN(3)])
+	case 3:
+		return fmt.Sprintf("(a, b) %s (%d, 'xx')", operator, random.IntN(12))
+	default:
+		return column + " " + operator + " " + value()
+	}
+}
+
+func TestReadingByKeyGivesWhatAScanDoes(t *testing.T) {
+	s, random := sqltest.New(t).Session(t), rand.New(rand.NewPCG(1, 0))
+	s.Must(`CREATE TABLE small (n int, c numeric, b text, a int, PRIMARY KEY (a, b, c));
+		CREATE TABLE local (plant text, line text, device text, LIKE small, PRIMARY KEY (plant, line, device, a, b, c));
+		CREATE TABLE plain (LIKE local);
+		INSERT INTO small SELECT 0, c / 2.0, repeat('x', b), a FROM generate_series(-10, 10) a, generate_series(0, 3) b, generate_series(0, 9) c;
+		INSERT INTO local SELECT 'p', 'l', d, small.* FROM small, unnest('{d, e}'::text[]) d;
+		INSERT INTO plain TABLE local`)
+	for round := range 400 {
+		if round%40 == 0 {
+			// Tables are read from the disk after a write, and from the cache after a scan.
+			s.Must(map[bool]string{true: "UPDATE small SET n = 0 WHERE a = 0; UPDATE local SET n = 0 WHERE a = 0", false: "SELECT sum(n) FROM small UNION SELECT sum(n) FROM local"}[round%80 == 0])
+		}
+		order := []string{"a, b, c", "a DESC, b DESC, c DESC", "a, b DESC, c", "c DESC, b DESC, a DESC"}[random.IntN(4)]
+		rest := fmt.Sprintf("%s ORDER BY %s LIMIT %s", drawKeyTest(random, 3), order, []string{"ALL", "1", "30 OFFSET 7"}[random.IntN(3)])
+		want := s.Must("SELECT a, b, c FROM plain WHERE device = 'e' AND " + rest).String()
+		expect(t, s, "SELECT a, b, c FROM small WHERE "+rest, want)
+		expect(t, s, "SELECT a, b, c FROM local WHERE plant = 'p' AND line = 'l' AND device = 'e' AND "+rest, want)
+		if round%40 > 30 {
+			both := "SELECT a, b, c FROM %s WHERE plant = 'p' AND %s"
+			expect(t, s, fmt.Sprintf(both, "local", rest), s.Must(fmt.Sprintf(both, "plain", rest)).String())
+		}
+	}
+}
+
+func TestPagesWithinADeviceFitTogether(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must(`CREATE TABLE wide (k int PRIMARY KEY, note text);
+		INSERT INTO wide SELECT k, repeat('x', 1000) || k FROM generate_series(1, 15000) k;
+		INSERT INTO readings SELECT 'p', 'l', 'd', 's' || n % 3, to_timestamp(n), n FROM generate_series(1, 30000) n`)
+	for query, want := range map[string]int{
+		"SELECT k, note FROM wide WHERE k % 5 > 0":                                            12000,
+		"SELECT k, note FROM wide WHERE k < 7000 OR k > 8000":                                 13999,
+		"SELECT value::int, repeat('x', 500) || value FROM readings WHERE value::int % 5 > 0": 24000,
+	} {
+		rows, seen := s.Must(query).Rows, map[int64]bool{}
+		for _, row := range rows {
+			seen[row[0].Int()] = true
+		}
+		if len(rows) != want || len(seen) != want {
+			t.Errorf("%s gave %d rows with %d keys, want %d", query, len(rows), len(seen), want)
+		}
+		if plan := s.Must("EXPLAIN ANALYZE " + query).String(); !strings.Contains(plan, " rounds") {
+			t.Errorf("the result was one page:\n%s", plan)
+		}
+	}
+}
+
+func BenchmarkByKey(b *testing.B) {
+	s := sqltest.New(b).Session(b)
+	s.Must("CREATE TABLE small (id bigint PRIMARY KEY, priority bigint, summary text)")
+	for part := range 4 {
+		rows := fmt.Sprintf("id, 1, 'order ' || id FROM generate_series(%d, %d) id", part*250_000+1, (part+1)*250_000)
+		s.Must("INSERT INTO small SELECT " + rows)
+		s.Must("INSERT INTO work_orders (plant, line, device, id, priority, summary) SELECT 'p', 'l', 'd', " + rows)
+	}
+	for table, where := range map[string]string{"small": "", "work_orders": "plant = 'p' AND line = 'l' AND device = 'd' AND"} {
+		for name, format := range map[string]string{
+			"lookup":   "SELECT * FROM %s WHERE %s id = %d",
+			"update":   "UPDATE %s SET priority = priority + 1 WHERE %s id = %d",
+			"next 20":  "SELECT * FROM %s WHERE %s id > %d ORDER BY id LIMIT 20",
+			"prior 20": "SELECT * FROM %s WHERE %s id < %d ORDER BY id DESC LIMIT 20",
+		} {
+			b.Run(table+"/"+name, func(b *testing.B) {
+				for b.Loop() {
+					s.Must(fmt.Sprintf(format, table, where, rand.IntN(1_000_000)))
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,90 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"slices"
+
+	"shoal/internal/catalog"
+	"shoal/internal/scan"
+	"shoal/internal/storage/rows"
+)
+
+// ScanKeys uses the cache if that is current, or if many devices are read. Otherwise it seeks,
+// since after any write a large table would have to be read whole to be cached again.
+func (b *batch) ScanKeys(table catalog.TableID, devices []int32, ranges []scan.KeyRange, backward bool, visit func(scan.Rows) bool) error {
+	cache, count := &b.group.rows, len(b.layout.names)
+	if len(devices) > 1 && !cache.Large(table) {
+		return b.ScanRows(table, visit)
+	}
+	if err := b.view.checkTable(table); err != nil {
+		return err
+	}
+	cached := cache.Get(table, b.view.stamp, count)
+	if cached != nil && len(cached.Intents) == 0 {
+		b.visitCached(cached, b.first, b.end, visit)
+		return nil
+	}
+	runs := func(yield func(keyRun) bool) {
+		for _, device := range devices {
+			prefix := slices.Clip(b.devicesRun(table, int(device), int(device)+1).from)
+			for _, r := range ranges {
+				if r.From < r.End && !yield(keyRun{append(prefix, r.From...), append(prefix, r.End...)}) {
+					return
+				}
+			}
+		}
+	}
+	if backward {
+		return b.visitRunsBackward(table, slices.Collect(runs), visit)
+	}
+	size, _, err := b.visitRuns(table, runs, visit)
+	if err != nil || size < pieceBytes || cached != nil || cache.Large(table) || !cache.NoteMiss() {
+		return err
+	}
+	// Wide ranges keep being read, so the table is worth caching.
+	base, valid := cache.Base(table, count, nil)
+	_, err = b.buildGroup(table, base, valid)
+	return err
+}
+
+// visitRunsBackward reads ever longer stretches from the end, each of them forward.
+func (b *batch) visitRunsBackward(table catalog.TableID, runs []keyRun, visit func(scan.Rows) bool) error {
+	const mostRows = 1024
+	count := 2
+	for _, run := range slices.Backward(runs) {
+		for !bytes.Equal(run.from, run.end) {
+			start, err := b.view.keyBefore(run, count)
+			if err != nil {
+				return err
+			}
+			builder := rows.NewBuilder(table, b.end-b.first, b.view.stamp, b.view.known)
+			if _, err := b.addRows(builder, table, keyRun{start, run.end}, math.MaxInt); err != nil {
+				return err
+			}
+			if builder.Bytes() < pieceBytes/2 {
+				count = min(2*count, mostRows)
+			}
+			if more, err := visitPiece(builder, visit); !more {
+				return err
+			}
+			run.end = start
+		}
+	}
+	return nil
+}
+
+// keyBefore returns where about the last count chains of a run start.
+func (v *View) keyBefore(run keyRun, count int) ([]byte, error) {
+	overlay := v.contents.rows.Overlay()
+	iterator, err := v.newIterator(nil)
+	if err != nil {
+		return nil, err
+	}
+	start, err := overlay.Before(iterator, run.from, run.end, count)
+	if err = errors.Join(err, iterator.Close()); err != nil {
+		return nil, v.store.readFailed(err)
+	}
+	return start, nil
+}
