@@ -115,12 +115,11 @@ func (g *Gossip) Live() []topology.NodeID {
 	return live
 }
 
-// Route returns a path to a node over the links that gossip keeps open. It is nil for a
-// neighbour, and in a small cluster.
-func (g *Gossip) Route(to topology.NodeID) []topology.NodeID {
+// Load returns what a node last reported of itself.
+func (g *Gossip) Load(id topology.NodeID) cluster.NodeLoad {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.table.route(to)
+	return g.table.entry(id).load
 }
 
 func (g *Gossip) memberLocked(now time.Duration, view *meta.View, node meta.Node) Member {

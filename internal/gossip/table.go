@@ -64,10 +64,8 @@ type table struct {
 	// entries is indexed by node id.
 	entries    []entry
 	neighbours []topology.NodeID
-	// members are the nodes that were up at the last round. overlay links them, or is nil
-	// until it is needed.
-	members []topology.NodeID
-	overlay *overlay
+	// live counts the nodes that were up at the last round.
+	live int
 	// strangers have spoken to this node since the last round.
 	strangers []topology.NodeID
 	interval  time.Duration
@@ -103,7 +101,6 @@ func (t *table) round(now time.Duration, view *meta.View, load cluster.NodeLoad)
 	own.load, own.beatAt = load, now
 	t.watch(now)
 	t.chooseNeighbours(now, view)
-	t.listMembers(view)
 
 	targets := append(slices.Clone(t.neighbours), t.strangers...)
 	if probed := t.nextProbe(view); probed != 0 {
@@ -143,7 +140,7 @@ func (t *table) chooseNeighbours(now time.Duration, view *meta.View) {
 			others = append(others, node.ID)
 		}
 	}
-	t.interval = meshInterval
+	t.live, t.interval = len(others)+1, meshInterval
 	if len(others) >= meshLimit {
 		others, t.interval = ringNeighbours(t.self, others), ringInterval
 	}
@@ -153,19 +150,6 @@ func (t *table) chooseNeighbours(now time.Duration, view *meta.View) {
 		}
 	}
 	t.neighbours = others
-}
-
-func (t *table) listMembers(view *meta.View) {
-	before := t.members
-	t.members = make([]topology.NodeID, 0, len(view.Nodes))
-	for i := range view.Nodes {
-		if t.up(&view.Nodes[i]) {
-			t.members = append(t.members, view.Nodes[i].ID)
-		}
-	}
-	if !slices.Equal(t.members, before) {
-		t.overlay = nil
-	}
 }
 
 // nextProbe picks a down node to try, so that the sides of a partition meet again.
@@ -181,7 +165,7 @@ func (t *table) nextProbe(view *meta.View) topology.NodeID {
 		}
 	}
 	lot := t.self.Hash(uint32(beat))
-	if len(down) == 0 || lot%uint64(max(len(t.members), 1)) >= uint64(probers*len(down)) {
+	if len(down) == 0 || lot%uint64(t.live) >= uint64(probers*len(down)) {
 		return 0
 	}
 	t.probeCursor++

@@ -2,7 +2,6 @@ package gossip
 
 import (
 	"reflect"
-	"slices"
 	"testing"
 	"time"
 
@@ -148,41 +147,6 @@ func (c *crowd) distances(from, avoided topology.NodeID) map[topology.NodeID]int
 	return hops
 }
 
-func TestRoutesFollowTheLinksThatGossipKeepsOpen(t *testing.T) {
-	c := newCrowd(600)
-	c.tables[7] = nil
-	c.rounds(20)
-	hops, routes, shortest := 0, 0, c.distances(1, 1)
-	for to := topology.NodeID(2); to <= 600; to++ {
-		if to == 7 {
-			continue
-		}
-		path := c.tables[1].route(to)
-		if direct := slices.Contains(c.tables[1].neighbours, to); direct != (path == nil) {
-			t.Fatalf("the path to node %d is %v", to, path)
-		} else if direct {
-			continue
-		}
-		for i, next := range path[1:] {
-			if !slices.Contains(c.tables[path[i]].neighbours, next) || slices.Contains(path[:i+1], next) || path[0] != 1 || path[len(path)-1] != to {
-				t.Fatalf("the path to node %d is %v", to, path)
-			}
-		}
-		// The first hop is drawn at random.
-		if rest := c.distances(path[1], 1)[to]; len(path) != 2+rest {
-			t.Fatalf("the path %v could end %d hops after its first", path, rest)
-		}
-		hops, routes = hops+shortest[to], routes+1
-	}
-	if t.Logf("%.2f hops", float64(hops)/float64(routes)); hops > 4*routes {
-		t.Errorf("the shortest paths to %d nodes have %d hops", routes, hops)
-	}
-	small := newCrowd(directLimit)
-	if small.rounds(1); small.tables[1].route(50) != nil {
-		t.Error("a small cluster takes detours")
-	}
-}
-
 func TestFewOfALargeClusterCallASuspect(t *testing.T) {
 	c, callers := newCrowd(600), 0
 	c.tables[7] = nil
@@ -196,16 +160,6 @@ func TestFewOfALargeClusterCallASuspect(t *testing.T) {
 	}
 	if c.rounds(2 * probeEvery); callers == 0 || callers > 4*probers {
 		t.Errorf("a suspect was called %d times in %d rounds", callers, 2*probeEvery)
-	}
-	lastHops := map[topology.NodeID]bool{}
-	for _, caller := range c.tables[8:] {
-		path := append([]topology.NodeID{caller.self, 7}, caller.route(7)...)
-		if lastHops[path[len(path)-2]] = true; path[len(path)-1] != 7 {
-			t.Fatalf("the path to the suspect is %v", path[2:])
-		}
-	}
-	if len(lastHops) > 2*rings {
-		t.Errorf("%d nodes would dial the suspect", len(lastHops))
 	}
 }
 

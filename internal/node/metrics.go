@@ -45,7 +45,6 @@ func (n *Node) addMetrics() {
 	for subsystem, kind := range map[string]transport.Kind{
 		"clock": transport.ClockKinds, "raft": transport.ReplicaKinds, "router": transport.RouterKinds,
 		"balancer": transport.BalanceKinds, "meta": transport.MetaKinds, "gossip": transport.GossipKinds,
-		"detour": transport.DetourKinds,
 	} {
 		counter("shoal_sent_"+subsystem+"_messages_total", "Messages sent to other nodes.", func() uint64 { return n.transport.Sent(kind) })
 	}
@@ -61,6 +60,11 @@ func (n *Node) addMetrics() {
 	counter("shoal_router_nodes_total", "Nodes that those reads asked.", func() uint64 { return n.router.Stats().Nodes })
 	counter("shoal_router_requests_total", "Requests to read or write sent to other nodes.", func() uint64 { return n.router.Stats().Requests })
 	counter("shoal_router_hedges_total", "Late requests also sent to another replica.", func() uint64 { return n.router.Stats().Hedges })
+	counter("shoal_router_retries_total", "Requests that repeated a failed one.", func() uint64 { return n.router.Stats().Retries })
+	counter("shoal_router_probes_total", "Checks on nodes that were quiet.", func() uint64 { return n.router.Stats().Probes })
+	counter("shoal_router_denied_total", "Retries, hedges and probes put off for lack of budget.", func() uint64 { return n.router.Stats().Denied })
+	counter("shoal_router_forwarded_total", "Reads and writes handed to a hub.", func() uint64 { return n.router.Stats().Forwarded })
+	counter("shoal_router_routed_total", "Reads and writes taken to replicas, for this node or as a hub.", func() uint64 { return n.router.Stats().Routed })
 	counter("shoal_router_stalls_total", "Requests that a node left without a sign of life.", func() uint64 { return n.router.Stats().Stalls })
 	counter("shoal_router_shed_total", "Requests refused because this node was overloaded.", func() uint64 { return n.router.Stats().Shed })
 	counter("shoal_router_unfinished_total", "Commits whose intents were left for others to settle.", func() uint64 { return n.router.Stats().Unfinished })

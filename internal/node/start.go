@@ -53,6 +53,7 @@ func (n *Node) start(ctx context.Context) error {
 		return err
 	}
 	n.startRouting(meter)
+	hubs := n.newHubChooser()
 	if n.identity.Founding {
 		if err := n.found(ctx); err != nil {
 			return err
@@ -60,7 +61,7 @@ func (n *Node) start(ctx context.Context) error {
 	}
 	n.transport.Listen(n.peerPort.open())
 	n.onClose(n.transport.Close)
-	n.startUpkeep(isNew)
+	n.startUpkeep(isNew, hubs)
 	if err := n.startServers(); err != nil {
 		return err
 	}
@@ -100,7 +101,6 @@ func (n *Node) startMembership(isNew bool) (err error) {
 			peer, _ := n.meta.View().Node(id)
 			return peer.PeerAddress
 		},
-		Route: func(id topology.NodeID) []topology.NodeID { return n.gossip.Route(id) },
 		Removed: func(id topology.NodeID) bool {
 			peer, _ := n.meta.View().Node(id)
 			return peer.State == meta.Removed
@@ -125,8 +125,6 @@ func (n *Node) startMembership(isNew bool) (err error) {
 	}
 	n.gossip = gossip.New(gossip.Config{Transport: n.transport, Meta: n.meta, DeadAfter: n.config.DeadAfter})
 	n.directory = directory.New(n.meta)
-	// Otherwise each node of a crowd that is starting would send its first round to the keepers.
-	n.chooseRelays()
 	return nil
 }
 
@@ -208,6 +206,11 @@ func (n *Node) startRouting(meter *load.Meter) {
 
 // prefetch begins a snapshot for a batch of statements.
 func (n *Node) prefetch(ready func()) cluster.SnapshotFunc {
+	if n.router.Forwards() {
+		// A query's hub reads the clock for it.
+		ready()
+		return nil
+	}
 	reading := n.clock.Prefetch(ready)
 	return func(ctx context.Context) (cluster.Snapshot, error) {
 		if answered, ok := reading.Peek(); ok {
@@ -218,13 +221,13 @@ func (n *Node) prefetch(ready func()) cluster.SnapshotFunc {
 }
 
 func (n *Node) startServers() error {
-	clients, err := intake.New(intake.Config{Prefetch: n.prefetch, Beat: n.clock.Pace})
+	clients, err := intake.New(intake.Config{Prefetch: n.prefetch, Beat: n.beat})
 	if err != nil {
 		return err
 	}
 	n.onClose(clients.Close)
 	n.engine = sql.NewEngine(sql.Config{
-		Reader: n.router, Writer: n.router, Schema: timelySchema{n.meta, n.router}, Admin: n.balancer, Record: n.meta.Record,
+		Reader: n.router, Guesser: n.router, Writer: n.router, Schema: timelySchema{n.meta, n.router}, Admin: n.balancer, Record: n.meta.Record,
 		Observe: func(o sql.Observation) {
 			n.monitor.Observe(monitor.Statement{Shape: o.Shape, User: o.User, Duration: o.Duration, Writes: o.Writes, Err: o.Err})
 		},

@@ -5,7 +5,6 @@ import (
 	"runtime"
 	"time"
 
-	"shoal/internal/clock"
 	"shoal/internal/cluster"
 	"shoal/internal/gossip"
 	"shoal/internal/meta"
@@ -20,10 +19,11 @@ const (
 	stewardInterval = 200 * time.Millisecond
 )
 
-func (n *Node) startUpkeep(isNew bool) {
-	n.background(context.Background(), n.meta.Run, n.followView)
+func (n *Node) startUpkeep(isNew bool, hubs *hubChooser) {
+	n.background(context.Background(), n.meta.Run, n.followView, hubs.run)
+	load := func() cluster.NodeLoad { return hubs.addTo(n.load()) }
 	// A node that has failed goes quiet, so that the others take over its work.
-	n.background(n.healthy, n.balancer.Run, n.sweep, n.watchCertificate, func(ctx context.Context) { n.gossip.Run(ctx, n.load) })
+	n.background(n.healthy, n.balancer.Run, n.sweep, n.watchCertificate, func(ctx context.Context) { n.gossip.Run(ctx, load) })
 	if !isNew {
 		n.background(n.healthy, func(ctx context.Context) {
 			if err := n.introduce(ctx); err != nil {
@@ -50,7 +50,6 @@ func (n *Node) followView(ctx context.Context) {
 			settings = wanted
 			n.host.Configure(settings)
 		}
-		n.chooseRelays()
 		n.checkMembership(ctx, view)
 		pause := upkeepInterval
 		if n.leads(topology.MetaRange) {
@@ -68,10 +67,6 @@ func (n *Node) followView(ctx context.Context) {
 		case <-time.After(pause):
 		}
 	}
-}
-
-func (n *Node) chooseRelays() {
-	n.clock.UseRelays(clock.Relays(n.ID(), n.gossip.Live(), n.meta.View().Keepers))
 }
 
 func (n *Node) checkMembership(ctx context.Context, view *meta.View) {

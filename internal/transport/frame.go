@@ -26,8 +26,9 @@ const (
 	headerBytes = 4 + 1 + 1 + 8
 	// minBufferBytes keeps an idle connection small.
 	minBufferBytes = 4 << 10
-	// keptBufferBytes is the largest buffer that a connection holds on to.
-	keptBufferBytes = 2 << 20
+	// keptBufferBytes is the largest buffer that a connection holds on to. The chunks of a
+	// snapshot fit, so that a transfer reuses one buffer.
+	keptBufferBytes = 8 << 20
 )
 
 type frame struct {
@@ -37,10 +38,10 @@ type frame struct {
 	payload []byte
 }
 
-func appendFrame(dst []byte, f frame) []byte {
+func appendHeader(dst []byte, f frame) []byte {
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(len(f.payload)))
 	dst = append(dst, byte(f.form), byte(f.kind))
-	return append(wire.AppendFixed(dst, f.id), f.payload...)
+	return wire.AppendFixed(dst, f.id)
 }
 
 // connection is a TLS session. It has one reader and one writer at a time.

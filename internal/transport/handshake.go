@@ -130,7 +130,7 @@ func (c *connection) writeJSON(value any) error {
 	if err != nil {
 		return err
 	}
-	_, err = c.secure.Write(appendFrame(nil, frame{form: handshakeFrame, payload: encoded}))
+	_, err = c.secure.Write(append(appendHeader(nil, frame{form: handshakeFrame, payload: encoded}), encoded...))
 	return err
 }
 

@@ -12,9 +12,6 @@ import (
 	"shoal/internal/wire"
 )
 
-// maxInlineBytes is the most that a sender encrypts and writes by itself.
-const maxInlineBytes = 128 << 10
-
 // retireGrace lets a message that raced with a link's retirement get through.
 const retireGrace = time.Second
 
@@ -25,10 +22,10 @@ type link struct {
 	// used is set by every frame, and cleared by the check for idleness.
 	used atomic.Bool
 
-	established, saidIdle, heardIdle atomic.Bool
+	saidIdle, heardIdle atomic.Bool
 
 	mu     sync.Mutex
-	queue  []byte
+	queue  queue
 	closed bool
 	// writing says that some goroutine owns the connection's writing side and will
 	// look at the queue again. It is set until the connection exists.
@@ -36,9 +33,8 @@ type link struct {
 	lastID  uint64
 	waiting map[uint64]func([]byte, error)
 
-	// These belong to the owner of the writing side.
+	// connection belongs to the owner of the writing side.
 	connection *connection
-	spare      []byte
 }
 
 func newLink(p *peer, lane lane) *link {
@@ -87,7 +83,7 @@ func (l *link) refusalLocked(f frame) error {
 	switch {
 	case l.closed:
 		return errClosed
-	case len(l.queue) > maxQueuedBytes && f.form != failureFrame:
+	case l.queue.bytes > maxQueuedBytes && f.form != failureFrame:
 		return errQueueFull
 	}
 	return nil
@@ -108,7 +104,8 @@ func (l *link) damage(faults Faults, f frame) bool {
 
 func (l *link) push(f frame) {
 	l.mu.Lock()
-	l.queue = appendFrame(l.queue, f)
+	l.queue.write(appendHeader(make([]byte, 0, headerBytes), f))
+	l.queue.write(f.payload)
 	wasIdle := !l.writing
 	l.writing = true
 	l.mu.Unlock()
@@ -117,31 +114,31 @@ func (l *link) push(f frame) {
 	}
 	// The caller writes one small batch. Anything more is left to a goroutine, so
 	// that no caller waits for the peer or works for other callers for long.
-	if len(f.payload) > maxInlineBytes || l.writeBatch() {
+	if len(f.payload) > chunkBytes || l.writeBatch() {
 		go l.writeAll()
 	}
 }
 
-// writeBatch hands the queue to the socket without blocking. It returns true if
+// writeBatch hands a chunk of the queue to the socket without blocking. It returns true if
 // there is more to do, in which case the caller still owns the writing side.
 func (l *link) writeBatch() bool {
 	l.mu.Lock()
-	batch := l.queue
-	l.queue, l.spare = l.spare[:0], nil
+	batch := l.queue.take()
 	l.mu.Unlock()
-	if _, err := l.connection.secure.Write(batch); err != nil {
-		l.connection.close()
-		return false
-	}
-	if cap(batch) <= keptBufferBytes {
-		l.spare = batch
+	if batch != nil {
+		_, err := l.connection.secure.Write(batch.data)
+		batch.release()
+		if err != nil {
+			l.connection.close()
+			return false
+		}
 	}
 	if !l.connection.socket.flush() {
 		return true
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.writing = len(l.queue) > 0
+	l.writing = l.queue.bytes > 0
 	return l.writing
 }
 
@@ -159,7 +156,6 @@ func (l *link) run(c *connection) {
 	t := l.peer.transport
 	defer context.AfterFunc(t.lifetime, c.close)()
 	l.connection = c
-	l.established.Store(true)
 	go l.writeAll()
 	for {
 		f, err := c.readFrame()
@@ -178,7 +174,7 @@ func (l *link) receive(f frame) {
 	l.used.Store(true)
 	switch f.form {
 	case requestFrame:
-		l.peer.transport.dispatch(f.kind, Message{From: l.peer.id, Payload: f.payload, link: l, id: f.id})
+		l.peer.transport.dispatch(f.kind, Message{From: l.peer.id, Payload: f.payload, link: l, kind: f.kind, id: f.id})
 	case replyFrame:
 		if done := l.take(f.id); done != nil {
 			done(f.payload, nil)
@@ -186,7 +182,7 @@ func (l *link) receive(f frame) {
 	case failureFrame:
 		if done := l.take(f.id); done != nil {
 			in := wire.NewReader(f.payload)
-			done(nil, decodeBreak(sqlstate.Read(&in)))
+			done(nil, sqlstate.Read(&in))
 		}
 	case idleFrame:
 		l.heardIdle.Store(true)
@@ -240,7 +236,7 @@ func (l *link) fail(err error) {
 	l.mu.Lock()
 	l.closed = true
 	waiting := l.waiting
-	l.waiting, l.queue = nil, nil
+	l.waiting, l.queue = nil, queue{}
 	l.mu.Unlock()
 	for _, done := range waiting {
 		done(nil, err)

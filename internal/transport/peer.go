@@ -47,7 +47,6 @@ type peer struct {
 	dialFailure error
 	redialAt    time.Time
 	redialPause time.Duration
-	detours     detours
 }
 
 func (t *Transport) peer(id topology.NodeID) *peer {

@@ -12,7 +12,6 @@ import (
 var (
 	errTooLarge  = fmt.Errorf("%w: %w", ErrNotSent, sqlstate.Errorf(sqlstate.PastLimit, "a message between nodes is larger than %d MiB", MaxPayload>>20))
 	errQueueFull = fmt.Errorf("%w: %w", ErrNotSent, sqlstate.Errorf(sqlstate.Overloaded, "too much data is waiting for the peer"))
-	errBadDetour = sqlstate.NotSupported("a detour with this path or kind")
 	errClosed    = fmt.Errorf("%w: the connection is closed", ErrNotSent)
 )
 
@@ -24,6 +23,7 @@ type Message struct {
 	Payload []byte
 
 	link  *link
+	kind  Kind
 	id    uint64
 	local func([]byte, error)
 }
@@ -34,6 +34,7 @@ func (m Message) Reply(payload []byte) {
 	case m.local != nil:
 		m.local(payload, nil)
 	case m.id != 0:
+		m.link.peer.transport.count(m.kind)
 		if err := m.link.answer(replyFrame, m.id, payload); err != nil {
 			m.Fail(err)
 		}
@@ -46,6 +47,7 @@ func (m Message) Fail(err error) {
 	case m.local != nil:
 		m.local(nil, sqlstate.From(err))
 	case m.id != 0:
+		m.link.peer.transport.count(m.kind)
 		// If this fails the link is broken, which tells the caller too.
 		_ = m.link.answer(failureFrame, m.id, sqlstate.From(err).Append(nil))
 	}

@@ -86,9 +86,6 @@ func (s *socket) writeNow(fd uintptr) (finished bool) {
 		return true
 	}
 	s.unsent, s.sent = s.unsent[:0], 0
-	if cap(s.unsent) > keptBufferBytes {
-		s.unsent = nil
-	}
 	return true
 }
 

@@ -2,7 +2,7 @@
 //
 // Two nodes share at most a few connections: one for each lane, made on first
 // use over mutual TLS and closed when idle. Delivery is at most once, and may be
-// out of order across lanes, across a reconnection, and on a detour.
+// out of order across lanes and across a reconnection.
 //
 // Sending never blocks. The sender that finds a link idle writes to the socket
 // itself, and frames that arrive meanwhile leave together in the next write, so
@@ -40,8 +40,6 @@ const (
 	MetaKinds
 	GossipKinds
 	RecoveryKinds
-	// DetourKinds carries other kinds' messages through further nodes.
-	DetourKinds
 )
 
 // Bulk is added to a kind when sending, to select the lane for large transfers. That
@@ -58,7 +56,7 @@ const (
 	// maxServing bounds the running requests of one kind under Serve.
 	maxServing = 4096
 	// idleTimeout is how long a link may carry nothing. It closes within twice that.
-	idleTimeout = 20 * time.Second
+	idleTimeout = 60 * time.Second
 	// silenceTimeout ends a connection whose peer takes none of the data sent.
 	silenceTimeout = 3 * time.Second
 	connectTimeout = time.Second
@@ -89,10 +87,6 @@ type Config struct {
 	TLS *tls.Config
 	// Resolve returns a node's address, or "" if it is unknown.
 	Resolve func(topology.NodeID) string
-	// Route, if set, returns a path from this node to another over links that are kept
-	// open, both ends included, or nil if there is no need for a detour. Like Resolve,
-	// it is not called before Listen.
-	Route func(topology.NodeID) []topology.NodeID
 	// Removed, if set, says which nodes have left the cluster for good. They are refused.
 	Removed func(topology.NodeID) bool
 	// OnRemoved, if set, is called when a peer refuses this node for that reason.
@@ -121,17 +115,15 @@ type Transport struct {
 	lifetime     context.Context
 	stop         context.CancelFunc
 
-	// mu orders the start of workers against Close, and guards detourDebt.
-	mu         sync.Mutex
-	detourDebt debt
-	workers    sync.WaitGroup
+	// mu orders the start of workers against Close.
+	mu      sync.Mutex
+	workers sync.WaitGroup
 }
 
 // New returns a Transport that holds its messages until Listen is called.
 func New(config Config) *Transport {
 	t := &Transport{config: config, listening: make(chan struct{})}
 	t.lifetime, t.stop = context.WithCancel(context.Background())
-	t.Handle(DetourKinds, t.passOn)
 	return t
 }
 
@@ -188,8 +180,10 @@ func (t *Transport) Connections() int {
 	return count
 }
 
-// Sent counts the messages and requests that the subsystem of a kind has sent to others.
+// Sent counts the messages, requests and replies that the subsystem of a kind has sent to others.
 func (t *Transport) Sent(kind Kind) uint64 { return t.sent[kind/kindsEach].Load() }
+
+func (t *Transport) count(kind Kind) { t.sent[kind&^Bulk/kindsEach].Add(1) }
 
 // Send queues a copy of a one-way message. Its errors wrap ErrNotSent.
 func (t *Transport) Send(to topology.NodeID, kind Kind, payload []byte) error {
@@ -210,15 +204,11 @@ func (t *Transport) Go(to topology.NodeID, kind Kind, payload []byte, done func(
 		t.dispatch(kind&^Bulk, Message{From: to, Payload: payload, local: done})
 		return Pending{}, nil
 	}
-	p, subsystem := t.peer(to), kind&^Bulk/kindsEach
-	if e, taken := p.detour(kind, payload); taken {
-		p, kind, payload = t.peer(e.path[1]), DetourKinds, e.encode()
-	}
-	l, err := p.link(laneOf(kind))
+	l, err := t.peer(to).link(laneOf(kind))
 	if err != nil {
 		return Pending{}, err
 	}
-	t.sent[subsystem].Add(1)
+	t.count(kind)
 	return l.request(kind&^Bulk, payload, done)
 }
 
