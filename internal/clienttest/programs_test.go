@@ -4,16 +4,17 @@ import (
 	"flag"
 	"net/url"
 	"os"
+	"strings"
 	"testing"
 )
 
-var update = flag.Bool("update", false, "rewrite testdata/psql.out")
-
-// These are where Debian's packages put the drivers.
-const (
-	python     = "/usr/bin/python3"
-	jdbcDriver = "/usr/share/java/postgresql.jar"
+var (
+	update = flag.Bool("update", false, "rewrite testdata/psql.out")
+	python = flag.String("python", "/usr/bin/python3", "the interpreter that has the Python clients")
 )
+
+// jdbcDriver is where Debian's package puts it.
+const jdbcDriver = "/usr/share/java/postgresql.jar"
 
 func TestPsql(t *testing.T) {
 	need(t, "psql", "--version")
@@ -24,19 +25,40 @@ func TestPsql(t *testing.T) {
 	}
 	want, err := os.ReadFile(expected)
 	must(t, err)
-	if got != string(want) {
+	if !strings.Contains(run(t, "psql", "--version"), ") 15.") {
+		// Other versions give their lists other titles and columns.
+		_, rest, _ := strings.Cut(string(want), `\d readings`)
+		description, _, _ := strings.Cut(rest, `\d+`)
+		if !strings.Contains(got, description) {
+			t.Errorf("psql does not describe readings as in %s:\n%s", expected, got)
+		}
+	} else if got != string(want) {
 		t.Errorf("psql's output is not that in %s:\n%s", expected, got)
 	}
 }
 
 func TestPsycopg(t *testing.T) {
-	need(t, python, "-c", "import psycopg")
-	run(t, python, "testdata/with_psycopg.py", startCluster(t).SQLURL(0))
+	need(t, *python, "-c", "import psycopg")
+	run(t, *python, "testdata/with_psycopg.py", startCluster(t).SQLURL(0))
 }
 
 func TestPsycopg2(t *testing.T) {
-	need(t, python, "-c", "import psycopg2")
-	run(t, python, "testdata/with_psycopg2.py", startCluster(t).SQLURL(0))
+	need(t, *python, "-c", "import psycopg2")
+	run(t, *python, "testdata/with_psycopg2.py", startCluster(t).SQLURL(0))
+}
+
+func TestPythonPrograms(t *testing.T) {
+	for name, modules := range map[string]string{"sqlalchemy": "sqlalchemy, pandas", "asyncpg": "asyncpg", "pgcli": "pgcli", "odbc": "pyodbc"} {
+		t.Run(name, func(t *testing.T) {
+			need(t, *python, "-c", "import "+modules)
+			run(t, *python, "testdata/with_"+name+".py", startCluster(t).SQLURL(0))
+		})
+	}
+}
+
+func TestTypeORM(t *testing.T) {
+	need(t, "node", "-e", "require('./testdata/node/node_modules/typeorm')")
+	run(t, "node", "testdata/node/with_typeorm.js", startCluster(t).SQLURL(0))
 }
 
 func TestNodePostgres(t *testing.T) {

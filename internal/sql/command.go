@@ -179,6 +179,7 @@ func (x *execution) discard(node *pg.DiscardStmt) (tag string, err error) {
 			return "", sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "DISCARD ALL cannot run inside a transaction block")
 		}
 		s.closeNamedStatements()
+		s.transaction.closeCursors(everyCursor)
 		s.settings = sessionSettings{s.startup, s.startup}
 	}
 	return strings.ReplaceAll(node.Target.String(), "_", " "), nil

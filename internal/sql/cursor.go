@@ -17,16 +17,22 @@ import (
 const (
 	maxCursors = 16
 
-	// The bits of DeclareCursorStmt.Options that ask for BINARY, SCROLL and WITH HOLD.
-	unsupportedCursorOptions = 0x1 | 0x2 | 0x20
+	// The bits of DeclareCursorStmt.Options that ask for BINARY or SCROLL, and for WITH HOLD.
+	unsupportedCursorOptions = 0x1 | 0x2
+	holdOption               = 0x20
+
+	// outlivedTransaction is a cursor's savepoints once no rollback can close it.
+	outlivedTransaction = -1
 )
 
-// cursor is a query that runs as its rows are fetched, until its transaction ends.
+// cursor is a query that runs as its rows are fetched, until its transaction ends. If it is
+// held and that commits, it goes on reading its snapshot until it is closed.
 type cursor struct {
 	name    string
 	columns []Column
 	// savepoints is how many the transaction had at the declaration.
 	savepoints int
+	held       bool
 
 	next   func() ([][]types.Value, bool)
 	stop   func()
@@ -53,6 +59,15 @@ func (t *transaction) closeCursors(matches func(*cursor) bool) {
 	})
 }
 
+// holdCursors lets the cursors WITH HOLD outlive a transaction that has committed.
+func (t *transaction) holdCursors() {
+	for _, c := range t.cursors {
+		if c.held {
+			c.savepoints = outlivedTransaction
+		}
+	}
+}
+
 func everyCursor(*cursor) bool { return true }
 
 func (t *transaction) cursor(name string) *cursor {
@@ -76,33 +91,33 @@ func errNoCursor(name string) error {
 
 func (p *planner) planDeclare(node *pg.DeclareCursorStmt) error {
 	if node.Options&unsupportedCursorOptions != 0 {
-		return sqlstate.NotSupported("a BINARY, SCROLL or WITH HOLD cursor")
+		return sqlstate.NotSupported("a BINARY or SCROLL cursor")
 	}
 	query, err := p.planQuery(node.Query)
 	if err != nil {
 		return err
 	}
-	name, columns := node.Portalname, p.columns
+	name, columns, held := node.Portalname, p.columns, node.Options&holdOption != 0
 	p.columns, p.needs = nil, max(p.needs, bind.NeedsCatalog)
-	p.run = func(x *execution) (string, error) { return "DECLARE CURSOR", x.declare(name, columns, query) }
+	p.run = func(x *execution) (string, error) { return "DECLARE CURSOR", x.declare(name, columns, held, query) }
 	return nil
 }
 
-func (x *execution) declare(name string, columns []Column, query *program) error {
+func (x *execution) declare(name string, columns []Column, held bool, query *program) error {
 	t := &x.session.transaction
 	switch {
-	case !t.explicit:
+	case !t.explicit && !held:
 		return errNoBlock("DECLARE CURSOR")
 	case t.cursor(name) != nil:
 		return sqlstate.Errorf(pgerrcode.DuplicateCursor, "cursor %q already exists", name)
 	case len(t.cursors) == maxCursors:
-		return sqlstate.Errorf(sqlstate.PastLimit, "a transaction can have at most %d open cursors", maxCursors)
+		return sqlstate.Errorf(sqlstate.PastLimit, "a session can have at most %d open cursors", maxCursors)
 	}
 	compiled, err := query.compile()
 	if err != nil {
 		return err
 	}
-	c, own := &cursor{name: name, columns: columns, savepoints: len(t.savepoints)}, *x
+	c, own := &cursor{name: name, columns: columns, savepoints: len(t.savepoints), held: held}, *x
 	own.ctx, c.cancel = context.WithCancel(context.WithoutCancel(x.ctx))
 	task := x.config().CPU.Start(own.ctx, x.session.user)
 	own.ctx, own.env.Session = task, &own

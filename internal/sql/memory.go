@@ -54,8 +54,8 @@ func (s *Session) admitPlanning(source *parse.Statement, held *memory.Reservatio
 func (s *Session) endTransaction() {
 	t := &s.transaction
 	s.changes.Release()
-	t.closeCursors(everyCursor)
-	*t = transaction{}
+	t.closeCursors(func(c *cursor) bool { return c.savepoints != outlivedTransaction })
+	*t = transaction{cursors: t.cursors}
 }
 
 func footprint(row []types.Value) (size int) {

@@ -254,6 +254,7 @@ func (s *Session) Sync(ctx context.Context) error {
 // Close rolls back the transaction, which frees its memory and stops its cursors.
 func (s *Session) Close() {
 	s.rollback()
+	s.transaction.closeCursors(everyCursor)
 	s.prepared.Release()
 	s.entry.Remove()
 }

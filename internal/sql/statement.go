@@ -122,6 +122,9 @@ func (p *planner) plan(tree *pg.Node) error {
 		return p.planFetch(node.FetchStmt)
 	case *pg.Node_ClosePortalStmt:
 		p.run = func(x *execution) (string, error) { return x.closeCursor(node.ClosePortalStmt.Portalname) }
+	case *pg.Node_UnlistenStmt:
+		// Pools send this to reset a session, which never listens.
+		p.run = func(*execution) (string, error) { return "UNLISTEN", nil }
 	case *pg.Node_DeallocateStmt:
 		p.run = func(x *execution) (string, error) { return x.deallocate(node.DeallocateStmt) }
 	case *pg.Node_ExplainStmt:

@@ -123,6 +123,7 @@ func (s *Session) commit(ctx context.Context) error {
 		}
 	}
 	s.settings.current = s.settings.lasting
+	t.holdCursors()
 	s.endTransaction()
 	return nil
 }

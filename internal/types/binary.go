@@ -52,7 +52,7 @@ func AppendBinary(dst []byte, t Type, v Value) []byte {
 	case KindNumeric:
 		return v.Numeric().appendBinary(dst)
 	case KindArray:
-		return appendBinaryArray(dst, t.Elem(), v.Elements())
+		return appendBinaryArray(dst, t.Elem(), t.LowerBound(), v.Elements())
 	default:
 		if t == Char && v.text == "" {
 			return append(dst, 0)
@@ -109,12 +109,12 @@ func (d Decimal) appendBinary(dst []byte) []byte {
 	return dst
 }
 
-func appendBinaryArray(dst []byte, elemType Type, elems []Value) []byte {
+func appendBinaryArray(dst []byte, elemType Type, lowerBound int64, elems []Value) []byte {
 	if len(elems) == 0 {
 		return appendSized(dst, 4, 0, 0, int64(elemType))
 	}
 	hasNullsAt := len(dst) + 7
-	dst = appendSized(dst, 4, 1, 0, int64(elemType), int64(len(elems)), 1)
+	dst = appendSized(dst, 4, 1, 0, int64(elemType), int64(len(elems)), lowerBound)
 	for _, elem := range elems {
 		dst = appendSized(dst, 4, -1)
 		if elem.IsNull() {

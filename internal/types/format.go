@@ -26,6 +26,9 @@ func AppendText(dst []byte, t Type, v Value, zone *Zone) []byte {
 	case KindInterval:
 		return v.Interval().appendText(dst)
 	case KindArray:
+		if t.LowerBound() == 0 {
+			return appendVector(dst, v)
+		}
 		return appendArray(dst, t.Elem(), v, zone)
 	default:
 		if t == Bytea {
@@ -115,6 +118,16 @@ func appendClock(dst []byte, micros uint64) []byte {
 }
 
 var arrayEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
+
+func appendVector(dst []byte, v Value) []byte {
+	for i, elem := range v.Elements() {
+		if i > 0 {
+			dst = append(dst, ' ')
+		}
+		dst = strconv.AppendInt(dst, elem.Int(), 10)
+	}
+	return dst
+}
 
 func appendArray(dst []byte, elemType Type, v Value, zone *Zone) []byte {
 	dst = append(dst, '{')

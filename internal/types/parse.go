@@ -2,6 +2,7 @@ package types
 
 import (
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"strconv"
 	"strings"
@@ -43,6 +44,9 @@ func ParseText(t Type, input string, zone *Zone) (Value, error) {
 		}
 		return parseString(t, input)
 	case KindArray:
+		if t.LowerBound() == 0 {
+			input = "{" + strings.Join(strings.Fields(input), ",") + "}"
+		}
 		return parseArray(t.Elem(), input, zone)
 	default:
 		return Value{}, sqlstate.NotSupported("input of %s", t)
@@ -105,6 +109,8 @@ func parseString(t Type, input string) (Value, error) {
 		return Value{}, err
 	}
 	switch {
+	case t == JSON && !json.Valid([]byte(input)):
+		return Value{}, invalidSyntax(t, input)
 	case t == Name && len(input) > maxNameLength:
 		input = strings.ToValidUTF8(input[:maxNameLength], "")
 	case t == Char && len(input) > 1:

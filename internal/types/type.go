@@ -20,10 +20,13 @@ const (
 	Name         Type = 19
 	Int8         Type = 20
 	Int2         Type = 21
+	Int2Vector   Type = 22 // an array of the catalogs, which starts at 0 and is written "1 2 3"
 	Int4         Type = 23
 	Regproc      Type = 24
 	Text         Type = 25
 	OID          Type = 26
+	OIDVector    Type = 30 // like Int2Vector
+	JSON         Type = 114
 	Float4       Type = 700
 	Float8       Type = 701
 	Unknown      Type = 705 // a quoted literal or parameter with no type yet
@@ -39,11 +42,13 @@ const (
 	Regtype      Type = 2206
 	Void         Type = 2278
 	UUID         Type = 2950
+	Trigger      Type = 2279 // only so that clients can name it
 	Regnamespace Type = 4089
 )
 
 // The array types. Arrays have one dimension, which starts at 1.
 const (
+	JSONArray         Type = 199
 	BoolArray         Type = 1000
 	ByteaArray        Type = 1001
 	CharArray         Type = 1002
@@ -119,6 +124,9 @@ var scalars = [...]description{
 	{Regproc, "regproc", "regproc", KindText, 4, NumberCategory, RegprocArray, 0},
 	{Text, "text", "text", KindText, variableSize, StringCategory, TextArray, 0},
 	{OID, "oid", "oid", KindInt, 4, NumberCategory, OIDArray, 0},
+	{Int2Vector, "int2vector", "int2vector", KindArray, variableSize, ArrayCategory, 0, Int2},
+	{OIDVector, "oidvector", "oidvector", KindArray, variableSize, ArrayCategory, 0, OID},
+	{JSON, "json", "json", KindText, variableSize, UserCategory, JSONArray, 0},
 	{Float4, "float4", "real", KindFloat, 4, NumberCategory, Float4Array, 0},
 	{Float8, "float8", "double precision", KindFloat, 8, NumberCategory, Float8Array, 0},
 	{Unknown, "unknown", "unknown", KindText, -2, UnknownCategory, 0, 0},
@@ -135,6 +143,7 @@ var scalars = [...]description{
 	{Any, "any", `"any"`, KindNull, 4, PseudoCategory, 0, 0},
 	{AnyArray, "anyarray", "anyarray", KindArray, variableSize, PseudoCategory, 0, 0},
 	{Void, "void", "void", KindText, 4, PseudoCategory, 0, 0},
+	{Trigger, "trigger", "trigger", KindNull, 4, PseudoCategory, 0, 0},
 	{AnyElement, "anyelement", "anyelement", KindNull, 4, PseudoCategory, 0, 0},
 	{AnyNonArray, "anynonarray", "anynonarray", KindNull, 4, PseudoCategory, 0, 0},
 	{UUID, "uuid", "uuid", KindText, UUIDBytes, UserCategory, UUIDArray, 0},
@@ -219,3 +228,11 @@ func (t Type) Array() Type { return t.describe().array }
 
 // Elem returns the type of t's elements, or 0 if t is not an array type.
 func (t Type) Elem() Type { return t.describe().elem }
+
+// LowerBound returns the first subscript of an array type.
+func (t Type) LowerBound() int64 {
+	if t == Int2Vector || t == OIDVector {
+		return 0
+	}
+	return 1
+}

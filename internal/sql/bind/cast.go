@@ -52,7 +52,7 @@ func (b *binder) typeName(node *pg.TypeName) (named types.Type, modifiers []int6
 // isMissingType reports whether PostgreSQL has a type that Shoal lacks.
 func isMissingType(name string) bool {
 	return slices.Contains([]string{
-		"json", "jsonb", "jsonpath", "xml", "money", "inet", "cidr", "macaddr", "macaddr8", "bit", "varbit", "timetz",
+		"jsonb", "jsonpath", "xml", "money", "inet", "cidr", "macaddr", "macaddr8", "bit", "varbit", "timetz",
 		"serial", "serial2", "serial4", "serial8", "smallserial", "bigserial", "tsvector", "tsquery", "record",
 		"point", "line", "lseg", "box", "path", "polygon", "circle", "pg_lsn",
 		"int4range", "int8range", "numrange", "tsrange", "tstzrange", "daterange",

@@ -227,7 +227,7 @@ func (b *binder) subscript(node *pg.A_Indirection, s *scope) plan.Expr {
 		return b.argument("a subscript", node, s, types.Int4)
 	}
 	if indices.IsSlice {
-		return b.call(at, builtin.SliceName, array, index(indices.Lidx, 1), index(indices.Uidx, math.MaxInt32))
+		return b.call(at, builtin.SliceName, array, index(indices.Lidx, array.ResultType().LowerBound()), index(indices.Uidx, math.MaxInt32))
 	}
 	return b.call(at, builtin.SubscriptName, array, index(indices.Uidx, 0))
 }

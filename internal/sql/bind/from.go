@@ -189,6 +189,11 @@ func (b *binder) functionInFrom(node *pg.RangeFunction, s *scope) (r relation, n
 		b.refuse(at, "ROWS FROM or a column definition list")
 	}
 	name, _ = columnName(expr)
+	if table := pgcatalog.Lookup("", name); table != nil && call != nil && len(call.Args) == 0 && !node.Ordinality {
+		// PostgreSQL has a function of the same name behind some system views.
+		b.require(catalog.ReadRole, NeedsCatalog)
+		return b.virtual(table.Schema, table.Name, table.Columns), name
+	}
 	var scans []*plan.FunctionScan
 	var scalar plan.Expr
 	if name == "unnest" && len(call.GetArgs()) > 1 {
@@ -221,6 +226,9 @@ func (b *binder) functionInFrom(node *pg.RangeFunction, s *scope) (r relation, n
 	if len(r.columns) == 1 && node.Alias != nil {
 		r.columns[0].name = node.Alias.Aliasname
 	}
+	if len(scans) == 1 {
+		r.columns[0].name = cmp.Or(scans[0].Func.ResultName, r.columns[0].name)
+	}
 	if node.Ordinality {
 		r.columns = append(r.columns, column{name: "ordinality", expr: number})
 	}
@@ -247,6 +255,9 @@ func (b *binder) joinExpr(node *pg.JoinExpr, s *scope) source {
 	if using := usingNames(node, left, right); len(using) > 0 {
 		joined.columns, join.On = b.joinUsing(node.Jointype, using, left.columns, right.columns)
 		if alias := node.JoinUsingAlias; alias != nil {
+			if slices.ContainsFunc(joined.items, func(it item) bool { return it.name == alias.Aliasname }) {
+				b.fail(nowhere, pgerrcode.DuplicateAlias, "table name %q specified more than once", alias.Aliasname)
+			}
 			joined.items = append(joined.items, item{name: alias.Aliasname, columns: joined.columns[:len(using)]})
 		}
 	} else if node.Quals != nil {

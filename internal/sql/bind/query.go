@@ -84,6 +84,9 @@ type cte struct {
 	used  bool
 	// id is set if it is volatile, and so is computed once for all its uses.
 	id int
+	// recursive is set within WITH RECURSIVE. An unfinished query is one that cannot be used yet,
+	// because it is the very one being bound (own) or comes after that.
+	recursive, unfinished, own bool
 }
 
 // with returns the scope in which an optional WITH clause's queries are visible.
@@ -91,12 +94,12 @@ func (b *binder) with(node *pg.WithClause, outer *scope) *scope {
 	if node == nil {
 		return outer
 	}
-	if node.Recursive {
-		b.refuse(node.Location, "WITH RECURSIVE")
-	}
 	var ctes []*cte
-	for _, definition := range node.Ctes {
-		c := &cte{node: definition.GetCommonTableExpr(), scope: &scope{parent: outer, ctes: slices.Clip(ctes)}}
+	for i, definition := range node.Ctes {
+		c := &cte{node: definition.GetCommonTableExpr(), scope: &scope{parent: outer, ctes: slices.Clip(ctes)}, recursive: node.Recursive}
+		if c.recursive {
+			c.scope = recursiveScope(c.scope, node.Ctes[i:])
+		}
 		if c.node.Ctequery.GetSelectStmt() == nil {
 			b.refuse(c.node.Location, "%s in WITH", parse.Describe(c.node.Ctequery))
 		}
@@ -114,6 +117,11 @@ func (b *binder) with(node *pg.WithClause, outer *scope) *scope {
 }
 
 func (b *binder) bindCTE(c *cte) relation {
+	if c.recursive {
+		if r, ok := b.recursiveUnion(c); ok {
+			return r
+		}
+	}
 	r := b.finish(b.query(c.node.Ctequery.GetSelectStmt(), c.scope))
 	r.columns = b.rename(c.node.Location, "WITH query", c.node.Ctename, r.columns, c.node.Aliascolnames)
 	return r
@@ -132,6 +140,8 @@ func (b *binder) useCTE(c *cte) relation {
 	firstUse := !c.used
 	c.used = true
 	switch {
+	case c.unfinished:
+		b.failUnfinished(c)
 	case c.id > 0:
 		columns := plan.Map(typesOf(c.first.exprs()), b.newColumn)
 		return named(&plan.WithScan{ID: c.id, Columns: columns}, plan.Map(c.first.columns, func(c column) string { return c.name }))

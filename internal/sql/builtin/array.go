@@ -25,10 +25,7 @@ func arrayFunctions() []*definition {
 	splitting := rowwise("string_to_array(text, text, text=null) _text", stringToArray).strictIn(0)
 	return []*definition{
 		pure2(SubscriptName+"(anyarray, int4) anyelement", element),
-		try3(SliceName+"(anyarray, int4, int4) anyarray", func(array types.Value, from, to int64) (types.Value, error) {
-			to = max(min(to, length(array)), 0)
-			return newArray(array.Elements()[min(max(from-1, 0), to):to])
-		}),
+		try3(SliceName+"(anyarray, int4, int4) anyarray", slice),
 		pure1("cardinality(anyarray) int4", length),
 		pure1("array_ndims(anyarray) int4", func(array types.Value) types.Value { return optional(types.NewInt(1), array.Len() > 0) }),
 		ofDimension("array_length", length), ofDimension("array_upper", length),
@@ -59,6 +56,11 @@ func element(array types.Value, index int64) types.Value {
 		return types.Null()
 	}
 	return array.Elements()[index-1]
+}
+
+func slice(array types.Value, from, to int64) (types.Value, error) {
+	to = max(min(to, int64(array.Len())), 0)
+	return newArray(array.Elements()[min(max(from-1, 0), to):to])
 }
 
 func newArray(elems []types.Value) (types.Value, error) {

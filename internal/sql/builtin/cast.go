@@ -69,7 +69,7 @@ func castContext(from, to types.Type) Context {
 		return Assignment
 	case isString(from):
 		return Explicit
-	case from.Elem() != 0 && to.Elem() != 0:
+	case from.Elem() != 0 && to.Elem() != 0 && to.LowerBound() == 1:
 		return castContext(from.Elem(), to.Elem())
 	}
 	return never

@@ -28,7 +28,7 @@ var registry = sync.OnceValue(func() map[string][]*definition {
 	for _, d := range slices.Concat(
 		comparisons(), arithmetic(), modifierFunctions(), dateArithmetic(), dateFunctions(), dateFields(), bucketFunctions(),
 		mathsFunctions(), textFunctions(), quotingFunctions(), likeFunctions(), regexpFunctions(), arrayFunctions(), seriesFunctions(),
-		frameFunctions(), templateFunctions(), numberTemplateFunctions(), sessionFunctions(), catalogFunctions(), idFunctions(),
+		frameFunctions(), vectorFunctions(), jsonFunctions(), templateFunctions(), numberTemplateFunctions(), sessionFunctions(), catalogFunctions(), idFunctions(),
 	) {
 		byName[d.Name] = append(byName[d.Name], d)
 	}
@@ -36,11 +36,12 @@ var registry = sync.OnceValue(func() map[string][]*definition {
 })
 
 // declare parses a declaration such as "pad(text, width int4, fill text=*) text" or
-// "greatest(anyelement...) anyelement". The function is strict and immutable.
+// "greatest(anyelement...) anyelement". The result may have a name too. The function is strict and immutable.
 func declare(declaration string) *definition {
 	name, rest, _ := strings.Cut(declaration, "(")
 	list, result, _ := strings.Cut(rest, ") ")
-	d := &definition{Function: Function{Name: name, Result: mustNameType(result), Strict: true}}
+	cut := strings.LastIndex(result, " ")
+	d := &definition{Function: Function{Name: name, Result: mustNameType(result[cut+1:]), ResultName: result[:max(cut, 0)], Strict: true}}
 	list, d.variadic = strings.CutSuffix(list, "...")
 	for _, parameter := range splitList(list) {
 		parameter, fallback, optional := strings.Cut(parameter, "=")

@@ -53,6 +53,8 @@ type Function struct {
 	// Args holds the type to which each argument must be cast before a call.
 	Args   []types.Type
 	Result types.Type
+	// ResultName, if it is not empty, names the function's column in FROM.
+	ResultName string
 	// Strict functions return NULL, or no rows, if any argument is NULL.
 	Strict     bool
 	Volatility Volatility

@@ -104,6 +104,8 @@ func quoteLiteral(s string) string {
 
 var formatSpecifier = regexp.MustCompile(`^(?:(\d+)\$)?(-?)(\d{0,8})([sIL])`)
 
+var starredWidth = regexp.MustCompile(`^(\d+\$)?-?\*`)
+
 func format(env *Env, argTypes []types.Type, args []types.Value) (string, error) {
 	var text []byte
 	for rest, current := args[0].Text(), 0; ; {
@@ -116,6 +118,9 @@ func format(env *Env, argTypes []types.Type, args []types.Value) (string, error)
 			continue
 		}
 		specifier := formatSpecifier.FindStringSubmatch(after)
+		if starredWidth.MatchString(after) {
+			return "", sqlstate.NotSupported("a width of * in format()")
+		}
 		if specifier == nil {
 			return "", invalidParameter("unrecognized format() type specifier")
 		}

@@ -42,6 +42,7 @@ var lackingForms = []struct {
 	matches func(args []types.Type) bool
 }{
 	{"~~ !~~ like_escape btrim ltrim rtrim overlay position substr substring length bit_length string_agg", hasType(types.Bytea)},
+	{"-> ->> #> #>>", hasType(types.JSON)},
 	{"gcd lcm", hasType(types.Numeric)},
 	{"array_agg", func(args []types.Type) bool { return len(args) == 1 && args[0].Elem() != 0 }},
 	{"array_position generate_subscripts has_table_privilege has_schema_privilege has_database_privilege", func(args []types.Type) bool { return len(args) == 3 }},

@@ -70,6 +70,8 @@ func sessionFunctions() []*definition {
 			const longest = 1e9
 			return "", env.Session.Sleep(time.Duration(max(min(seconds, longest), 0) * float64(time.Second)))
 		}).needingSession(Volatile),
+		// Pools call this to reset a session, which never holds a lock.
+		constant("pg_advisory_unlock_all() void", types.NewText("")),
 		constant("pg_is_in_recovery() bool", types.NewBool(false)),
 		constant("pg_my_temp_schema() oid", types.NewInt(0)),
 		constant("pg_client_encoding() name", types.NewText("UTF8")),
@@ -145,6 +147,9 @@ func catalogFunctions() []*definition {
 		}),
 		pure1(FieldPrefix+"x(_int4) int4", func(pair types.Value) types.Value { return element(pair, 1) }),
 		pure1(FieldPrefix+"n(_int4) int4", func(pair types.Value) types.Value { return element(pair, 2) }),
+		constant("pg_collation_is_visible(oid) bool", types.NewBool(true)),
+		// No table is a partition.
+		setOf("pg_partition_ancestors(regclass) relid regclass", func(*Env, []types.Value, func(types.Value) error) error { return nil }),
 		constant("pg_is_other_temp_schema(oid) bool", types.NewBool(false)),
 	}
 	// These describe things that Shoal does not have, or sizes that only shoal.ranges knows.

@@ -180,6 +180,8 @@ func (b builder) bareOperator(n plan.Node) operator {
 		return b.setOp(n)
 	case *plan.With:
 		return b.with(n)
+	case *plan.Recursion:
+		return b.recursion(n)
 	case *plan.WithScan:
 		return b.withScan(n)
 	case *plan.GapFill:

@@ -80,7 +80,7 @@ func (f *flattener) node(n plan.Node) plan.Node {
 		join.Left = sides[0](n.Left)
 		join.Right = sides[1](n.Right)
 		return plan.Rewriter{Expr: f.expr}.InNode(&join)
-	case *plan.SetOp, *plan.GapFill:
+	case *plan.SetOp, *plan.Recursion, *plan.GapFill:
 		return plan.Rewriter{Node: f.exact, Expr: f.expr}.InNode(n)
 	case *plan.With:
 		definition := f.exact(n.Definition)

@@ -64,7 +64,7 @@ func (h *hoister) inNode(n plan.Node) plan.Node {
 
 func canRunAtReplica(n plan.Node) bool {
 	switch n := n.(type) {
-	case *plan.Gather, *plan.With:
+	case *plan.Gather, *plan.With, *plan.Recursion:
 		return false
 	case *plan.FunctionScan:
 		return !n.Func.NeedsSession

@@ -48,7 +48,7 @@ func (u usedColumns) node(n plan.Node) plan.Node {
 	case *plan.With:
 		n.Body, n.Definition = u.node(n.Body), u.exact(n.Definition)
 		return n
-	case *plan.SetOp, *plan.Gather:
+	case *plan.SetOp, *plan.Recursion, *plan.Gather:
 		return plan.Rewriter{Node: u.exact}.InNode(n)
 	default:
 		return plan.Rewriter{Node: u.node}.InNode(n)

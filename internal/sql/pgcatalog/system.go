@@ -23,10 +23,8 @@ func relationTables() []*Table {
 		define(SystemSchema, "pg_attrdef", "oid oid, adrelid oid, adnum int2, adbin text", defaultRows),
 		define(SystemSchema, "pg_index", `indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool=t,
 			indnullsnotdistinct bool=f, indisprimary bool=t, indisexclusion bool=f, indimmediate bool=t, indisclustered bool=f,
-			indisvalid bool=t, indisready bool=t, indislive bool=t, indisreplident bool=f, indkey _int2, indoption _int2={}, indexprs text, indpred text`,
-			eachRelation(indexKind, func(_ *Objects, r *relation) row {
-				return row{"indexrelid": r.oid, "indrelid": r.table.oid, "indnatts": len(r.key), "indnkeyatts": len(r.key), "indkey": types.NewArray(r.key)}
-			})),
+			indisvalid bool=t, indisready bool=t, indislive bool=t, indisreplident bool=f, indcheckxmin bool=f, indkey int2vector,
+			indcollation oidvector, indclass oidvector, indoption int2vector, indexprs text, indpred text`, eachRelation(indexKind, indexRow)),
 		define(SystemSchema, "pg_constraint", `oid oid, conname name, connamespace oid, contype char=p, condeferrable bool=f,
 			condeferred bool=f, convalidated bool=t, conrelid oid, contypid oid=0, conindid oid, conparentid oid=0, confrelid oid=0,
 			confupdtype char=, confdeltype char=, confmatchtype char=, conislocal bool=t, coninhcount int4=0, connoinherit bool=t,
@@ -50,6 +48,31 @@ func relationTables() []*Table {
 			eachRelation(indexKind, func(o *Objects, r *relation) row {
 				return row{"schemaname": r.schema, "tablename": r.table.name, "indexname": r.name, "indexdef": o.IndexDefinition(r.oid, 0)}
 			})),
+	}
+}
+
+func indexRow(_ *Objects, r *relation) row {
+	var collations, classes, options []types.Value
+	for _, c := range r.columns {
+		collations = append(collations, valueOf(collationOf(c.Type)))
+		classes, options = append(classes, valueOf(operatorClassOID(c.Type))), append(options, valueOf(0))
+	}
+	return row{
+		"indexrelid": r.oid, "indrelid": r.table.oid, "indnatts": len(r.key), "indnkeyatts": len(r.key), "indkey": types.NewArray(r.key),
+		"indcollation": types.NewArray(collations), "indclass": types.NewArray(classes), "indoption": types.NewArray(options),
+	}
+}
+
+func operatorClassOID(t types.Type) int64 { return hashedOID(t.CatalogName() + "_ops") }
+
+func operatorClassRows(_ *Objects, _ Session, add func(row)) {
+	for _, t := range types.All() {
+		if t.Category() != types.PseudoCategory && t != types.Unknown {
+			add(row{
+				"oid": operatorClassOID(t), "opcmethod": btreeOID, "opcname": t.CatalogName() + "_ops",
+				"opcnamespace": schemaOIDs[SystemSchema], "opcowner": ownerOID, "opcintype": t,
+			})
+		}
 	}
 }
 
@@ -132,6 +155,8 @@ func clusterTables() []*Table {
 			typdefault text, typacl _text`, typeRows),
 		define(SystemSchema, "pg_am", "oid oid, amname name, amtype char",
 			fixed(row{"oid": heapOID, "amname": "heap", "amtype": "t"}, row{"oid": btreeOID, "amname": "btree", "amtype": "i"})),
+		define(SystemSchema, "pg_opclass", `oid oid, opcmethod oid, opcname name, opcnamespace oid, opcowner oid, opcfamily oid=0,
+			opcintype oid, opcdefault bool=t, opckeytype oid=0`, operatorClassRows),
 		define(SystemSchema, "pg_collation", "oid oid, collname name=default, collnamespace oid, collprovider char=d, collencoding int4=-1",
 			fixed(row{"oid": defaultCollationOID, "collnamespace": schemaOIDs[SystemSchema]})),
 		define(SystemSchema, "pg_database", `oid oid, datname name, datdba oid, encoding int4=6, datlocprovider char=c, datistemplate bool=f,
@@ -193,6 +218,7 @@ func typeRows(_ *Objects, _ Session, add func(row)) {
 func emptyTables() (tables []*Table) {
 	for _, table := range [][2]string{
 		{"pg_auth_members", "roleid oid, member oid, grantor oid, admin_option bool, inherit_option bool, set_option bool"},
+		{"pg_available_extensions", "name name, default_version text, comment text, installed_version text"},
 		{"pg_depend", "classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4, deptype char"},
 		{"pg_description", "objoid oid, classoid oid, objsubid int4, description text"},
 		{"pg_enum", "oid oid, enumtypid oid, enumsortorder float4, enumlabel name"},
@@ -200,7 +226,9 @@ func emptyTables() (tables []*Table) {
 		{"pg_inherits", "inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool"},
 		{"pg_matviews", "schemaname name, matviewname name, matviewowner name, definition text"},
 		{"pg_policy", "oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles _oid, polqual text, polwithcheck text"},
-		{"pg_proc", "oid oid, proname name, pronamespace oid, proowner oid, prokind char, pronargs int2, proretset bool, prorettype oid, proargtypes _oid"},
+		{"pg_proc", `oid oid, proname name, pronamespace oid, proowner oid, prolang oid, provariadic oid, prokind char, prosecdef bool,
+			proisstrict bool, proretset bool, provolatile char, pronargs int2, pronargdefaults int2, prorettype oid, proargtypes oidvector,
+			proallargtypes _oid, proargmodes _char, proargnames _text, proargdefaults text, prosrc text, proconfig _text, proacl _text`},
 		{"pg_publication", "oid oid, pubname name, pubowner oid, puballtables bool"},
 		{"pg_publication_namespace", "oid oid, pnpubid oid, pnnspid oid"},
 		{"pg_publication_rel", "oid oid, prpubid oid, prrelid oid, prqual text, prattrs _int2"},

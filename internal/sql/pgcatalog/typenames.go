@@ -23,13 +23,15 @@ const (
 
 var (
 	typeAliases = map[string]string{"int": "int4", "float": "float8", "decimal": "numeric", "char": "bpchar"}
-	typeNoise   = regexp.MustCompile(`^pg_catalog\.|\s*\(.*\)`)
+	typeNoise   = regexp.MustCompile(`^"?pg_catalog"?\.|\s*\(.*\)`)
 )
 
 func typeID(name string) (int64, error) {
 	bare := typeNoise.ReplaceAllString(strings.ToLower(strings.TrimSpace(name)), "")
 	bare, isArray := strings.CutSuffix(bare, "[]")
-	if alias, ok := typeAliases[bare]; ok {
+	if unquoted := strings.Trim(bare, `"`); unquoted != bare {
+		bare = unquoted
+	} else if alias, ok := typeAliases[bare]; ok {
 		bare = alias
 	}
 	t, ok := types.Named(bare)

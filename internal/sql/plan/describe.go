@@ -132,6 +132,8 @@ func (d *describer) heading(n Node) string {
 		return [...]string{"Append", "Intersect", "Except"}[n.Kind]
 	case *With:
 		return fmt.Sprintf("With CTE %d", n.ID)
+	case *Recursion:
+		return fmt.Sprintf("Recursive CTE %d", n.ID)
 	case *WithScan:
 		return fmt.Sprintf("Scan CTE %d", n.ID)
 	case *GapFill:

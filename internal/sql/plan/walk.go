@@ -142,7 +142,7 @@ func findTraits(walk func(Visitor)) Traits {
 			switch n := n.(type) {
 			case *FunctionScan:
 				call(n.Func)
-			case *With, *WithScan:
+			case *With, *WithScan, *Recursion:
 				traits.Volatile, traits.NeedsSession = true, true
 			case *RowScan, *ReadingScan, *SummaryScan:
 				traits.ReadsBatch = true

@@ -3,7 +3,9 @@ WITH known AS (
   SELECT time_bucket('1 hour', ts) AS hour, avg(value) AS mean FROM readings
   WHERE plant = 'p01' AND line = 'l1' AND device = 'd01' AND sensor = 'temperature' AND ts >= now() - interval '1 day' AND ts < now()
   GROUP BY 1)
-SELECT g.hour AS time, known.mean AS measured, before.mean AS previous,
+SELECT g.hour AS time, known.mean AS measured,
+  (SELECT value FROM readings WHERE plant = 'p01' AND line = 'l1' AND device = 'd01' AND sensor = 'temperature' AND ts < g.hour + interval '1 hour'
+   ORDER BY ts DESC LIMIT 1) AS held,
   coalesce(known.mean, before.mean + (after.mean - before.mean) * date_part('epoch', g.hour - before.hour) / date_part('epoch', after.hour - before.hour)) AS linear
 FROM generate_series(now() - interval '1 day', now() - interval '1 hour', '1 hour') g (hour)
 LEFT JOIN known USING (hour)

@@ -1,0 +1,102 @@
+package exec
+
+import (
+	"maps"
+
+	"shoal/internal/sql/exec/column"
+	"shoal/internal/sql/plan"
+	"shoal/internal/types"
+)
+
+// recursion hands on each turn's rows as they are found, so a LIMIT above it ends an endless one.
+type recursion struct {
+	x *execution
+	outputs
+	initial, step         operator
+	initialCols, stepCols operands
+	// current is the side that is running.
+	current *operands
+	// found collects a turn's rows, and previous holds those of the turn before.
+	found    store
+	previous *withRows
+	// seen is nil for UNION ALL.
+	seen   *column.Table
+	held   account
+	picked []int32
+	next   sink
+}
+
+func (b builder) recursion(n *plan.Recursion) operator {
+	r := &recursion{x: b.x, outputs: newOutputs(n.Columns), initial: b.operator(n.Initial)}
+	r.found = b.store(&r.outputs)
+	columnsOf(&r.found, n.Columns)
+	r.previous = &withRows{stored: b.store(&r.found), ready: true}
+	r.previous.vectors = columnsOf(&r.previous.stored, n.Columns)
+	withs := map[int]*withRows{n.ID: r.previous}
+	maps.Copy(withs, b.withs)
+	b.withs = withs
+	r.step = b.operator(n.Step)
+	r.initialCols, r.stepCols = b.operands(asExprs(n.Initial.Output()), r.initial), b.operands(asExprs(n.Step.Output()), r.step)
+	if !n.All {
+		r.seen = tableFor(asExprs(n.Columns))
+	}
+	return r
+}
+
+func (r *recursion) run(next sink) error {
+	r.next, r.current = next, &r.initialCols
+	r.found.reset()
+	if r.seen != nil {
+		r.seen.Reset()
+	}
+	err := r.initial.run(r)
+	for r.current = &r.stepCols; err == nil && r.found.n > 0; {
+		if err = r.startTurn(); err == nil {
+			err = r.step.run(r)
+		}
+	}
+	return err
+}
+
+func (r *recursion) startTurn() error {
+	n := r.found.n
+	r.previous.stored.reset()
+	if err := r.previous.stored.push(rows{n: n}); err != nil {
+		return err
+	}
+	r.found.reset()
+	return r.x.pace(n)
+}
+
+func (r *recursion) push(batch rows) error {
+	columns, err := r.current.eval(batch)
+	if err != nil {
+		return err
+	}
+	for i, v := range columns {
+		column.Share(r.vectors[i], v)
+	}
+	fresh, err := r.unseen(columns, batch.n)
+	if err != nil || fresh.n == 0 {
+		return err
+	}
+	if err := r.found.push(fresh); err != nil {
+		return err
+	}
+	return r.next.push(fresh)
+}
+
+func (r *recursion) unseen(columns []*types.Vector, n int) (rows, error) {
+	if r.seen == nil {
+		return rows{n: n}, nil
+	}
+	// New rows are numbered in the order in which they come.
+	known := r.seen.Len()
+	r.picked = r.picked[:0]
+	for row, number := range r.seen.Add(columns, n) {
+		if int(number) == known {
+			r.picked, known = append(r.picked, int32(row)), known+1
+		}
+	}
+	return pick(r.picked), r.x.charge(&r.held, r.seen.Footprint())
+}
