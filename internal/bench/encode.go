@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -19,10 +20,16 @@ type encoder struct {
 }
 
 // encoders lends out buffers, and the far larger compressors.
-type encoders struct{ buffers, compressors sync.Pool }
+type encoders struct {
+	buffers, compressors sync.Pool
+	// large has a place for each large request that may be encoded at once. Real gateways have processors
+	// of their own, so a crowd of backlogs must not delay this client's queries.
+	large chan struct{}
+}
 
 func newEncoders() *encoders {
 	return &encoders{
+		large:   make(chan struct{}, max(runtime.GOMAXPROCS(0)/8, 1)),
 		buffers: sync.Pool{New: func() any { return new(encoder) }},
 		compressors: sync.Pool{New: func() any {
 			compressor, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // The level is valid.

@@ -10,6 +10,9 @@ import (
 	"shoal/internal/bench/report"
 )
 
+// largeRequest is the number of readings that take about a millisecond to encode.
+const largeRequest = 5000
+
 // method is how a gateway writes.
 type method uint8
 
@@ -100,9 +103,16 @@ type posted struct {
 
 // post stores the readings up to until. timeout bounds each attempt.
 func (g *gateway) post(ctx context.Context, by method, until fleet.Time, timeout time.Duration) (p posted, err error) {
+	large := g.start != 0 && until-g.stored > g.timeOf(largeRequest)
+	if large {
+		g.encoders.large <- struct{}{}
+	}
 	e := g.encoders.get()
 	defer g.encoders.put(e)
 	readings, attempt := g.encode(e, by, until)
+	if large {
+		<-g.encoders.large
+	}
 	if readings == 0 {
 		g.stored = max(g.stored, until)
 		return posted{}, nil

@@ -16,12 +16,12 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"shoal/internal/auth"
 	"shoal/internal/catalog"
 	"shoal/internal/cluster"
 	"shoal/internal/console"
+	"shoal/internal/cpu"
+	"shoal/internal/memory"
 	"shoal/internal/monitor"
 	"shoal/internal/topology"
 )
@@ -34,9 +34,11 @@ type Config struct {
 	Schema  cluster.Schema
 	Monitor *monitor.Monitor
 	Console *console.Console
-	// AwaitTurn returns once the node has time to decode about that much line protocol, or
-	// why it has none.
-	AwaitTurn func(ctx context.Context, textBytes int64) error
+	CPU     *cpu.Scheduler
+	Memory  *memory.Budget
+	// AwaitTurn returns once the node has room for about that many readings of that age, or why it has
+	// none. They are written under the context that it returns, and then leave is called.
+	AwaitTurn func(ctx context.Context, readings int, age time.Duration) (_ context.Context, leave func(), _ error)
 	// Ready returns why the node should not be sent work, or nil.
 	Ready func(ctx context.Context) error
 	Log   *slog.Logger
@@ -44,24 +46,25 @@ type Config struct {
 
 type api struct {
 	Config
-	passwords auth.PasswordChecker
-	// bodyBytes bounds the line protocol that the node holds at once.
-	bodyBytes *semaphore.Weighted
-	buffers   sync.Pool
+	passwords        auth.PasswordChecker
+	posts, decodings sync.Pool
 }
 
 // caller is an authorised request's sender, and the catalog that vouched for it.
 type caller struct {
 	auth.Identity
-	catalog *catalog.Catalog
-	// waited is how long the catalog took to confirm.
-	waited time.Duration
+	// snapshot has only its Catalog, unless the request is a write.
+	snapshot cluster.Snapshot
+	// waited is how long the catalog took, until it was confirmed.
+	confirmed time.Time
+	waited    time.Duration
 }
 
 // NewServer returns the server of a node's HTTP port. The caller gives it a listener.
 func NewServer(config Config) *http.Server {
-	a := &api{Config: config, bodyBytes: semaphore.NewWeighted(maxHeldBytes)}
-	a.buffers.New = func() any { return new(writeBuffers) }
+	a := &api{Config: config}
+	a.posts.New = func() any { return new(post) }
+	a.decodings.New = func() any { return new(decoding) }
 
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /ping", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
@@ -101,7 +104,7 @@ func (a *api) require(role catalog.Role, serve func(http.ResponseWriter, *http.R
 			return
 		}
 		sent, offered := credentialsOf(r)
-		identity, known := a.identify(sent, judge)
+		identity, known := a.identify(sent, judge.Catalog)
 		switch {
 		case !current && offered && (!known || identity.Role < role):
 			writeError(w, http.StatusServiceUnavailable, auth.Unconfirmed)
@@ -111,20 +114,20 @@ func (a *api) require(role catalog.Role, serve func(http.ResponseWriter, *http.R
 		case identity.Role < role:
 			refuseCredentials(w, r, http.StatusForbidden, "these credentials lack the role that this request needs")
 		default:
-			serve(w, r, caller{identity, judge, time.Since(arrived)})
+			serve(w, r, caller{identity, judge, time.Now(), time.Since(arrived)})
 		}
 	})
 }
 
 // catalogFor returns the catalog to judge a request by. A write needs the newest: an old
 // one could lack its token or table, and the sender would drop the data on that refusal.
-func (a *api) catalogFor(ctx context.Context, role catalog.Role) (judge *catalog.Catalog, current bool, err error) {
+func (a *api) catalogFor(ctx context.Context, role catalog.Role) (judge cluster.Snapshot, current bool, err error) {
 	if role != catalog.WriteRole {
-		judge, current = auth.CurrentCatalog(ctx, a.Reader, a.Schema)
+		judge.Catalog, current = auth.CurrentCatalog(ctx, a.Reader, a.Schema)
 		return judge, current, nil
 	}
-	snapshot, err := a.Reader.Snapshot(ctx)
-	return snapshot.Catalog, true, err
+	judge, err = a.Reader.Snapshot(ctx)
+	return judge, true, err
 }
 
 func (a *api) guard(role catalog.Role, serve http.HandlerFunc) http.Handler {

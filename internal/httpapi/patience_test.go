@@ -38,8 +38,7 @@ func (c slowCatalog) WriteReadings(ctx context.Context, _ []cluster.Reading) ([]
 func TestAWritesWaitForTheCatalogCountsTowardItsPatience(t *testing.T) {
 	node, log := slowCatalog{sqltest.New(t), make(chan time.Duration, 1)}, slog.New(slog.DiscardHandler)
 	token := node.Session(t).Must("SELECT shoal.create_token('gateway', 'write')").String()
-	atOnce := func(context.Context, int64) error { return nil }
-	server := httptest.NewServer(httpapi.NewServer(httpapi.Config{Reader: node, Writer: node, Schema: node, AwaitTurn: atOnce, Monitor: monitor.New(log), Log: log}).Handler)
+	server := httptest.NewServer(httpapi.NewServer(httpapi.Config{Reader: node, Writer: node, Schema: node, Monitor: monitor.New(log), Log: log}).Handler)
 	defer server.Close()
 	if got := send(t, "POST", server.URL+"/write", tags+" s=1", "Authorization", "Token "+token); got.status != http.StatusNoContent {
 		t.Fatalf("got %d %s", got.status, got.body)

@@ -3,45 +3,56 @@ package httpapi
 import (
 	"bytes"
 	"cmp"
-	"errors"
+	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
-	"github.com/klauspost/compress/gzip"
-	"golang.org/x/sync/semaphore"
-
 	"shoal/internal/cluster"
+	"shoal/internal/cpu"
 	"shoal/internal/ingest"
+	"shoal/internal/memory"
 )
 
 const (
-	// MaxBodyBytes bounds a line protocol body, both as sent and after gzip.
-	MaxBodyBytes = 64 << 20
-	// maxHeldBytes bounds all the bodies that a node works on at once.
-	maxHeldBytes = 256 << 20
+	// headBytes is how much of a body is read before the node has room for it.
+	headBytes = 128 << 10
 	// maxPooledBytes is the largest body whose buffers are kept for reuse.
 	maxPooledBytes = 4 << 20
 	// bodyTimeout bounds how long a slow sender can hold its share of memory.
 	bodyTimeout = 2 * time.Minute
+	// snapshotLife is how long the snapshot that authorised a request can also serve its write.
+	snapshotLife = 100 * time.Millisecond
 	// rejectedHeader counts, in a 204, the readings that were kept apart because they came marked as bad.
 	rejectedHeader = "X-Shoal-Rejected"
 )
 
-var (
-	errBodyTooLarge = fmt.Errorf("the body is over the limit of %d MiB; nothing was saved; send it in smaller parts", MaxBodyBytes>>20)
-	errOverloaded   = errors.New("this node is overloaded; send the request again")
-)
-
-// writeBuffers is the memory that one request needs.
-type writeBuffers struct {
-	body    bytes.Buffer
-	gzip    gzip.Reader
+// decoding is a body's text, and the memory to decode it.
+type decoding struct {
+	text    bytes.Buffer
 	decoder ingest.Decoder
+}
+
+// post is one request that writes. It is used again for later ones. One whose body is longer than
+// its head borrows a larger decoding, so that only a few of those exist.
+type post struct {
+	body bodyReader
+	head decoding
+	task cpu.Task
+
+	from      caller
+	precision ingest.Precision
+}
+
+// writeOutcome is what became of a body's readings.
+type writeOutcome struct {
+	saved, rejected, malformed int
+	// unforeseen says that a reading was rejected which its sender had not marked as bad.
+	unforeseen bool
+	// lines holds the first few bad ones, in order.
+	lines []ingest.BadLine
 }
 
 // partialWrite is the body of a 400 for a request whose good lines were saved.
@@ -56,154 +67,151 @@ type partialWrite struct {
 func (a *api) serveWrite(w http.ResponseWriter, r *http.Request, from caller) {
 	started := time.Now()
 	_ = http.NewResponseController(w).SetReadDeadline(started.Add(bodyTimeout))
-	status, saved, reply := a.write(r, from, w.Header())
-	if reply == nil {
+	outcome, failed := a.write(r, from)
+	status := http.StatusNoContent
+	switch {
+	case failed != nil:
+		status = failed.status
+		writeJSON(w, status, newFailure(status, failed.Error()))
+	case outcome.malformed > 0 || outcome.unforeseen:
+		status = http.StatusBadRequest
+		writeJSON(w, status, outcome.describe())
+	default:
+		// A sender knows which readings it marked as bad, and some would take a 400 as a reason to stop.
+		if outcome.rejected > 0 {
+			w.Header().Set(rejectedHeader, strconv.Itoa(outcome.rejected))
+		}
 		w.WriteHeader(status)
-	} else {
-		writeJSON(w, status, reply)
 	}
-	a.Monitor.ObserveWrite(status, saved, time.Since(started))
+	a.Monitor.ObserveWrite(status, outcome.saved, time.Since(started))
 }
 
-func (a *api) write(r *http.Request, from caller, header http.Header) (status, saved int, reply any) {
-	fail := func(status int, err error) (int, int, any) { return status, 0, newFailure(status, err.Error()) }
+func (a *api) write(r *http.Request, from caller) (writeOutcome, *statusError) {
 	precision, err := ingest.ParsePrecision(r.URL.Query().Get("precision"))
 	if err != nil {
-		return fail(http.StatusBadRequest, err)
+		return writeOutcome{}, &statusError{http.StatusBadRequest, err}
 	}
-
-	queued := time.Now()
-	if err := a.AwaitTurn(r.Context(), textBytes(r)); err != nil {
-		return fail(http.StatusServiceUnavailable, fmt.Errorf("%w; nothing was saved", err))
+	p := a.posts.Get().(*post)
+	defer a.posts.Put(p)
+	defer p.body.memory.Release()
+	p.from, p.precision = from, precision
+	// Posts have a share of the cores apart from the same user's queries.
+	p.task.Reset(r.Context(), a.CPU, from.Name+"\x00posts", 0)
+	if failed := p.body.open(r, &p.task, a.Memory.Reserve(memory.Posts, from.Name)); failed != nil {
+		return writeOutcome{}, failed
 	}
-	from.waited += time.Since(queued)
-
-	buffers := a.buffers.Get().(*writeBuffers)
-	held := &heldReader{budget: a.bodyBytes}
-	defer func() {
-		a.bodyBytes.Release(held.bytes)
-		if held.bytes <= maxPooledBytes {
-			a.buffers.Put(buffers)
-		}
-	}()
-	if status, err := buffers.readBody(r, held); err != nil {
-		return fail(status, err)
+	p.head.text.Reset()
+	switch ended, failed := p.body.fill(&p.head.text, headBytes); {
+	case failed != nil:
+		return writeOutcome{}, failed
+	case ended:
+		return a.save(r.Context(), p, &p.head)
 	}
-
-	// The snapshot that authorised the request has told the node the cluster's time.
-	batch := buffers.decoder.Decode(buffers.body.Bytes(), precision, from.catalog, a.Schema.Now())
-	var rejections []cluster.Rejection
-	if len(batch.Readings) > 0 {
-		// The waits for the catalog and for a turn count toward the request's patience. A slow upload does not.
-		ctx := cluster.WithArrival(r.Context(), arrival(time.Now().Add(-from.waited)))
-		if rejections, err = a.Writer.WriteReadings(ctx, batch.Readings); err != nil {
-			return fail(http.StatusServiceUnavailable, fmt.Errorf("%w; sending the whole request again is safe", err))
-		}
-	}
-	saved = len(batch.Readings) - len(rejections)
-	// A sender knows which readings it marked as bad, and some would take a 400 as a reason to stop.
-	unforeseen := func(r cluster.Rejection) bool { return r.Reason != cluster.RejectedBad }
-	if batch.Malformed == 0 && !slices.ContainsFunc(rejections, unforeseen) {
-		if len(rejections) > 0 {
-			header.Set(rejectedHeader, strconv.Itoa(len(rejections)))
-		}
-		return http.StatusNoContent, saved, nil
-	}
-	return http.StatusBadRequest, saved, describePartialWrite(batch, rejections, saved)
+	return a.writeLarge(r, p)
 }
 
-// textBytes guesses the length of a request's text before it is read.
-func textBytes(r *http.Request) int64 {
-	const usualBytes, gzipRatio = 128 << 10, 10
+// writeLarge leaves the rest of a body with its sender until the node has room for it.
+func (a *api) writeLarge(r *http.Request, p *post) (writeOutcome, *statusError) {
+	now := a.Schema.Now()
+	newest := p.head.decoder.NewestOfFirstLines(p.head.text.Bytes(), p.precision, p.from.snapshot.Catalog, now)
+	ctx, leave, err := a.AwaitTurn(r.Context(), guessReadings(r), time.UnixMicro(now).Sub(time.UnixMicro(newest)))
+	if err != nil {
+		return writeOutcome{}, &statusError{http.StatusServiceUnavailable, fmt.Errorf("%w; nothing was saved", err)}
+	}
+	defer leave()
+	whole := a.decodings.Get().(*decoding)
+	defer func() {
+		if whole.text.Len() <= maxPooledBytes {
+			a.decodings.Put(whole)
+		}
+	}()
+	whole.text.Reset()
+	whole.text.Write(p.head.text.Bytes())
+	if _, failed := p.body.fill(&whole.text, MaxBodyBytes+1); failed != nil {
+		return writeOutcome{}, failed
+	}
+	return a.save(ctx, p, whole)
+}
+
+// guessReadings estimates the readings of a large body that has not been read, or of its first piece.
+func guessReadings(r *http.Request) int {
+	const lineBytes, gzipRatio, usual, most = 80, 10, 10_000, 100_000
 	switch {
 	case r.ContentLength < 0:
-		return usualBytes
+		return usual
 	case r.Header.Get("Content-Encoding") != "":
-		return min(r.ContentLength, MaxBodyBytes) * gzipRatio
+		return min(int(r.ContentLength)*gzipRatio/lineBytes, most)
 	}
-	return r.ContentLength
+	return min(int(r.ContentLength)/lineBytes, most)
+}
+
+// save decodes a body and writes its readings.
+func (a *api) save(ctx context.Context, p *post, d *decoding) (writeOutcome, *statusError) {
+	outcome, err := a.savePieces(ctx, p, d)
+	if err != nil {
+		return writeOutcome{}, &statusError{http.StatusServiceUnavailable, fmt.Errorf("%w; sending the whole request again is safe", err)}
+	}
+	return outcome, nil
+}
+
+func (a *api) savePieces(ctx context.Context, p *post, d *decoding) (outcome writeOutcome, err error) {
+	// Gateways that flush together then queue behind each other, and not ahead of queries.
+	_ = p.task.Enter() // If the sender has gone, the pieces end early.
+	var stream cluster.ReadingStream
+	// The snapshot that authorised the request has told the node the cluster's time.
+	for piece := range d.decoder.Pieces(&p.task, d.text.Bytes(), p.precision, p.from.snapshot.Catalog, a.Schema.Now()) {
+		var rejections []cluster.Rejection
+		if stream == nil && !piece.Last {
+			stream = a.Writer.StreamReadings()
+		}
+		if stream != nil {
+			rejections, err = stream.Write(ctx, piece.Readings)
+		} else if len(piece.Readings) > 0 {
+			rejections, err = a.Writer.WriteReadings(p.from.writing(ctx), piece.Readings)
+		}
+		if outcome.add(piece, rejections); err == nil && piece.Last && stream != nil {
+			err = stream.Finish(ctx)
+		}
+		if err != nil || piece.Last {
+			return outcome, err
+		}
+	}
+	return outcome, p.task.Err()
+}
+
+// writing returns the context of the caller's write. The wait for the catalog counts toward its deadline,
+// and a slow upload does not.
+func (c caller) writing(ctx context.Context) context.Context {
+	now := time.Now()
+	if now.Sub(c.confirmed) < snapshotLife {
+		ctx = cluster.WithSnapshot(ctx, &c.snapshot)
+	}
+	return cluster.WithArrival(ctx, arrival(now.Add(-c.waited)))
 }
 
 type arrival time.Time
 
 func (a arrival) Age() time.Duration { return time.Since(time.Time(a)) }
 
-// readBody fills b.body with the request's text, charging it to held.
-func (b *writeBuffers) readBody(r *http.Request, held *heldReader) (status int, err error) {
-	if r.ContentLength > MaxBodyBytes {
-		return http.StatusRequestEntityTooLarge, errBodyTooLarge
-	}
-	sent := &failureWatch{source: r.Body}
-	held.source = sent
-	switch encoding := strings.ToLower(r.Header.Get("Content-Encoding")); encoding {
-	case "", "identity":
-	case "gzip", "x-gzip":
-		held.source, err = &b.gzip, b.gzip.Reset(sent)
-	default:
-		return http.StatusUnsupportedMediaType, fmt.Errorf("the encoding %q is not supported; use gzip or none", encoding)
-	}
-	b.body.Reset()
-	if err == nil {
-		_, err = b.body.ReadFrom(held)
-	}
-	switch {
-	case err == nil:
-		return http.StatusOK, nil
-	case errors.Is(err, errBodyTooLarge):
-		return http.StatusRequestEntityTooLarge, err
-	case errors.Is(err, errOverloaded):
-		return http.StatusServiceUnavailable, err
-	case sent.failed:
-		return http.StatusServiceUnavailable, fmt.Errorf("the body did not arrive whole (%w); send it again", err)
-	default:
-		return http.StatusBadRequest, fmt.Errorf("the gzip stream is broken (%w); nothing was saved", err)
-	}
-}
-
-// heldReader charges what it reads to the node's budget, and stops at MaxBodyBytes.
-type heldReader struct {
-	source io.Reader
-	budget *semaphore.Weighted
-	bytes  int64
-}
-
-func (h *heldReader) Read(into []byte) (int, error) {
-	n, err := h.source.Read(into)
-	switch {
-	case h.bytes+int64(n) > MaxBodyBytes:
-		return 0, errBodyTooLarge
-	case !h.budget.TryAcquire(int64(n)):
-		return 0, errOverloaded
-	}
-	h.bytes += int64(n)
-	return n, err
-}
-
-// failureWatch tells a failure of the network, which is worth a retry, from bad data.
-type failureWatch struct {
-	source io.Reader
-	failed bool
-}
-
-func (f *failureWatch) Read(into []byte) (int, error) {
-	n, err := f.source.Read(into)
-	f.failed = err != nil && !errors.Is(err, io.EOF)
-	return n, err
-}
-
-func describePartialWrite(batch *ingest.Batch, rejections []cluster.Rejection, saved int) partialWrite {
+func (o *writeOutcome) add(piece *ingest.Batch, rejections []cluster.Rejection) {
+	o.saved, o.rejected = o.saved+len(piece.Readings)-len(rejections), o.rejected+len(rejections)
+	o.unforeseen = o.unforeseen || slices.ContainsFunc(rejections, func(r cluster.Rejection) bool { return r.Reason != cluster.RejectedBad })
 	slices.SortFunc(rejections, func(a, b cluster.Rejection) int { return cmp.Compare(a.Line, b.Line) })
-	lines := batch.FirstMalformed
 	for _, rejection := range rejections[:min(len(rejections), ingest.MaxListedLines)] {
-		lines = append(lines, ingest.BadLine{Line: int(rejection.Line), Reason: ingest.ExplainRejection(rejection.Reason)})
+		o.lines = append(o.lines, ingest.BadLine{Line: int(rejection.Line), Reason: ingest.ExplainRejection(rejection.Reason)})
 	}
-	slices.SortStableFunc(lines, func(a, b ingest.BadLine) int { return cmp.Compare(a.Line, b.Line) })
-	lines = lines[:min(len(lines), ingest.MaxListedLines)]
+	if piece.Last {
+		o.malformed, o.lines = piece.Malformed, slices.Concat(piece.FirstMalformed, o.lines)
+	}
+	slices.SortStableFunc(o.lines, func(a, b ingest.BadLine) int { return cmp.Compare(a.Line, b.Line) })
+	o.lines = o.lines[:min(len(o.lines), ingest.MaxListedLines)]
+}
 
+func (o *writeOutcome) describe() partialWrite {
 	message := fmt.Sprintf("partial write: %d readings saved, %d kept in rejected_readings, %d lines malformed; line %d: %s",
-		saved, len(rejections), batch.Malformed, lines[0].Line, lines[0].Reason)
+		o.saved, o.rejected, o.malformed, o.lines[0].Line, o.lines[0].Reason)
 	return partialWrite{
 		failure: newFailure(http.StatusBadRequest, message),
-		Saved:   saved, Rejected: len(rejections), Malformed: batch.Malformed, Lines: lines,
+		Saved:   o.saved, Rejected: o.rejected, Malformed: o.malformed, Lines: o.lines,
 	}
 }

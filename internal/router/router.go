@@ -143,12 +143,6 @@ func (r *Router) Disconnected(node topology.NodeID) {
 	r.server.Disconnected(node)
 }
 
-// AwaitTurn returns once the node has time for about that much text of readings, or with
-// code 53000 if it is overloaded.
-func (r *Router) AwaitTurn(ctx context.Context, textBytes int64) error {
-	return r.admission.AwaitTurn(ctx, textBytes)
-}
-
 // Backlog estimates how long a cheap read would now wait for its turn on this node.
 func (r *Router) Backlog() time.Duration { return r.admission.Backlog() }
 

@@ -18,20 +18,21 @@ type Controller struct {
 	cores     int
 	scheduler sched.Scheduler
 
-	gate      gate
-	dear      dearReads
-	turnstile turnstile
+	gate                  gate
+	dear                  dearReads
+	liveDoor, backlogDoor door
 	// refusals has the times at which this node's clients are told of theirs.
 	refusals timetable
 	// reading and writing count the reads and the writes that this node's clients have under way.
 	reading, writing atomic.Int64
-	shedCount        atomic.Uint64
+	// reads counts all those that clients have begun.
+	reads     atomic.Uint64
+	shedCount atomic.Uint64
 }
 
 // New returns the Controller of a node that may use so many cores.
 func New(node topology.NodeID, cores int, scheduler sched.Scheduler) *Controller {
 	c := &Controller{node: node, cores: cores, scheduler: scheduler}
-	c.turnstile.queue = make(chan struct{}, 1)
 	c.gate = newGate(cores)
 	c.dear.byUser = map[string]int{}
 	return c
@@ -46,7 +47,10 @@ func (c *Controller) Backlog() time.Duration { return c.gate.backlog() }
 func (c *Controller) RefusedAfter(moment time.Duration) bool { return c.gate.refusedAfter(moment) }
 
 // BeginRead counts a client's read, unless there are too many. EndRead follows.
-func (c *Controller) BeginRead() error { return c.admitTo(&c.reading) }
+func (c *Controller) BeginRead() error {
+	c.reads.Add(1)
+	return c.admitTo(&c.reading)
+}
 
 // EndRead undoes BeginRead.
 func (c *Controller) EndRead() { c.reading.Add(-1) }

@@ -87,12 +87,21 @@ func (s *readingStream) write(ctx context.Context, readings []cluster.Reading) (
 		return nil, err
 	}
 	defer w.admission.EndWrite()
-	snapshot, err := w.asker.Snapshot(ctx)
+	snapshot, err := w.snapshot(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if err := cluster.CheckReadings(snapshot.Catalog, readings); err != nil {
 		return nil, err
+	}
+	pass, err := w.passFor(ctx, readings, snapshot.Now)
+	if err != nil {
+		return nil, err
+	}
+	defer pass.Leave()
+	if pass.Waited() {
+		// Its time in the queue says nothing against any range.
+		ctx, s.large = deadline.WithArrival(ctx, w.scheduler, true), true
 	}
 	readings, rejected := setAside(readings, snapshot)
 	sortForAppend(readings)

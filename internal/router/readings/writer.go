@@ -5,8 +5,11 @@
 package readings
 
 import (
+	"context"
 	"sync/atomic"
+	"time"
 
+	"shoal/internal/cluster"
 	"shoal/internal/router/admission"
 	"shoal/internal/router/ask"
 	"shoal/internal/router/sched"
@@ -30,3 +33,31 @@ func New(asker *ask.Asker, transactions *txn.Coordinator, controller *admission.
 
 // RejectedReadings counts the readings that the Writer has kept apart.
 func (w *Writer) RejectedReadings() uint64 { return w.rejected.Load() }
+
+type passKey struct{}
+
+// AwaitTurn lets a caller wait for its turn before it has decoded its readings, which are about that many
+// and that old. The first write under the returned context then does not wait again. leave must be called.
+func (w *Writer) AwaitTurn(ctx context.Context, readings int, age time.Duration) (_ context.Context, leave func(), _ error) {
+	pass, err := w.admission.AwaitPass(ctx, readings, age)
+	return context.WithValue(ctx, passKey{}, pass), pass.Leave, err
+}
+
+// passFor returns the caller's own pass, or waits for one.
+func (w *Writer) passFor(ctx context.Context, readings []cluster.Reading, now int64) (*admission.Pass, error) {
+	if pass, _ := ctx.Value(passKey{}).(*admission.Pass); pass.Valid() {
+		return pass, nil
+	}
+	newest := readings[0].Time
+	for i := range readings {
+		newest = max(newest, readings[i].Time)
+	}
+	return w.admission.AwaitPass(ctx, len(readings), time.UnixMicro(now).Sub(time.UnixMicro(newest)))
+}
+
+func (w *Writer) snapshot(ctx context.Context) (cluster.Snapshot, error) {
+	if offered := cluster.SnapshotOf(ctx); offered != nil {
+		return *offered, nil
+	}
+	return w.asker.Snapshot(ctx)
+}

@@ -1,0 +1,196 @@
+package admission
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"shoal/internal/router/deadline"
+	"shoal/internal/router/sched"
+)
+
+const (
+	// backlogAge is how old a request's readings must be to count as a backlog.
+	backlogAge = 15 * time.Second
+	// smallReadings is the size up to which live requests never wait.
+	smallReadings = 2_000
+	// A door lets in wideReadings for each core at once. That for backlogs lets in narrowReadings
+	// while the node answers queries.
+	wideReadings, narrowReadings = 32_000, 8_000
+	// A backlog's place then stays empty for up to mostRest times as long as it was taken. It is that
+	// long from busyReads a second on each core.
+	mostRest, busyReads = 3, 100
+	// A pass lasts leaseTime, and leasePerReading more for each. So a slow sender, or a range
+	// that does not answer, holds up others only briefly.
+	leaseTime, leasePerReading = 250 * time.Millisecond, 2 * time.Microsecond
+	// readRateInterval is how often the rate of reads is measured.
+	readRateInterval = 250 * time.Millisecond
+)
+
+// door bounds the readings that are between their decoding and their ranges' logs. Requests wait
+// before it in order, with next to nothing spent on them. Otherwise their queue would form in
+// memory, in Go's run queue and in the logs, ahead of the entries that readers wait for.
+type door struct {
+	mutex sync.Mutex
+	// inside holds the passes that count, and readings is their sum. None ends before nextEnd.
+	inside   []*Pass
+	readings int
+	nextEnd  time.Duration
+	// waiting is oldest first. The first one watches the time.
+	waiting []*Pass
+
+	// readRate is for each core, from when the node had begun readsThen reads until measuredAt.
+	readRate   float64
+	readsThen  uint64
+	measuredAt time.Duration
+}
+
+// Pass is a request's place inside a door. The methods of a nil Pass do nothing.
+type Pass struct {
+	controller *Controller
+	door       *door
+	readings   int
+	signal     sched.Signal
+	// left belongs to the request's goroutine.
+	left bool
+
+	// door.mutex guards the rest. position is in door.inside, or -1.
+	admitted      bool
+	position      int
+	entered, ends time.Duration
+}
+
+// AwaitPass returns once the node has room for that many readings, the newest of which has the given
+// age. It returns code 53000 if that takes too long. The caller must Leave once they are logged.
+func (c *Controller) AwaitPass(ctx context.Context, readings int, age time.Duration) (*Pass, error) {
+	d := &c.backlogDoor
+	if age < backlogAge {
+		if d = &c.liveDoor; readings <= smallReadings {
+			return nil, nil
+		}
+	}
+	p, giveUp := &Pass{controller: c, door: d, readings: readings, position: -1}, c.now()+deadline.BulkLimit
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if len(d.waiting) >= maxWaiting {
+		return nil, c.Shed()
+	}
+	d.waiting = append(d.waiting, p)
+	for c.admitLocked(d); !p.admitted; c.admitLocked(d) {
+		now, wake := c.now(), giveUp
+		if ctx.Err() != nil || now >= giveUp {
+			d.waiting = slices.DeleteFunc(d.waiting, func(other *Pass) bool { return other == p })
+			d.wakeFirstLocked()
+			if ctx.Err() != nil {
+				return nil, ctx.Err()
+			}
+			return nil, c.Shed()
+		}
+		if d.waiting[0] == p {
+			wake = min(wake, d.nextEnd)
+		}
+		if p.signal == nil {
+			p.signal = c.scheduler.NewSignal()
+		}
+		d.mutex.Unlock()
+		p.signal.Wait(ctx, wake-now)
+		d.mutex.Lock()
+	}
+	return p, nil
+}
+
+// maxWaiting bounds the requests before a door.
+const maxWaiting = 4096
+
+// Waited reports whether the request had to queue.
+func (p *Pass) Waited() bool { return p != nil && p.signal != nil }
+
+// Valid reports whether the request is still inside.
+func (p *Pass) Valid() bool { return p != nil && !p.left }
+
+// Leave ends the pass. Only the first call counts.
+func (p *Pass) Leave() {
+	if !p.Valid() {
+		return
+	}
+	c, d := p.controller, p.door
+	p.left = true
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if p.position < 0 {
+		return
+	}
+	// A busy cluster takes longer over a request, so the rest grows just when queries need it to.
+	if rest := mostRest * min(d.readRate/busyReads, 1); rest > 0 {
+		now := c.now()
+		if p.ends = now + time.Duration(rest*float64(now-p.entered)); p.ends < d.nextEnd {
+			d.nextEnd = p.ends
+			d.wakeFirstLocked()
+		}
+		return
+	}
+	d.removeLocked(p)
+	c.admitLocked(d)
+}
+
+// admitLocked lets in the requests that there is room for. One is let in alone whatever its size.
+func (c *Controller) admitLocked(d *door) {
+	now, count := c.now(), 0
+	d.expireLocked(now)
+	room := wideReadings * c.cores
+	if d == &c.backlogDoor && c.measureReadsLocked(d, now) > 0 {
+		room = narrowReadings * c.cores
+	}
+	for _, p := range d.waiting {
+		if len(d.inside) > 0 && d.readings+p.readings > room {
+			break
+		}
+		p.admitted, p.position, p.entered = true, len(d.inside), now
+		p.ends = now + leaseTime + time.Duration(p.readings)*leasePerReading
+		d.inside, d.readings, d.nextEnd = append(d.inside, p), d.readings+p.readings, min(d.nextEnd, p.ends)
+		if count++; p.signal != nil {
+			p.signal.Notify()
+		}
+	}
+	if count > 0 {
+		clear(d.waiting[:count])
+		d.waiting = d.waiting[count:]
+		d.wakeFirstLocked()
+	}
+}
+
+func (c *Controller) measureReadsLocked(d *door, now time.Duration) float64 {
+	if now-d.measuredAt >= readRateInterval {
+		reads := c.reads.Load()
+		d.readRate = float64(reads-d.readsThen) / (now - d.measuredAt).Seconds() / float64(c.cores)
+		d.readsThen, d.measuredAt = reads, now
+	}
+	return d.readRate
+}
+
+func (d *door) expireLocked(now time.Duration) {
+	if now < d.nextEnd {
+		return
+	}
+	d.nextEnd = now + leaseTime
+	for i := len(d.inside) - 1; i >= 0; i-- {
+		if p := d.inside[i]; now >= p.ends {
+			d.removeLocked(p)
+		} else {
+			d.nextEnd = min(d.nextEnd, p.ends)
+		}
+	}
+}
+
+func (d *door) removeLocked(p *Pass) {
+	last := d.inside[len(d.inside)-1]
+	d.inside[p.position], last.position = last, p.position
+	d.inside, d.readings, p.position = d.inside[:len(d.inside)-1], d.readings-p.readings, -1
+}
+
+func (d *door) wakeFirstLocked() {
+	if len(d.waiting) > 0 && d.waiting[0].signal != nil {
+		d.waiting[0].signal.Notify()
+	}
+}

@@ -1,0 +1,107 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"shoal/internal/router/sched"
+	"shoal/internal/sqlstate"
+)
+
+// flood has 100 senders send requests that take 10 ms each, for a second. It returns how many were
+// let in, and the most that were inside at once.
+func flood(t *testing.T, c *Controller, readings int, age time.Duration) (admitted, mostInside int64) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	var inside int64
+	var mutex sync.Mutex
+	var senders sync.WaitGroup
+	for range 100 {
+		senders.Go(func() {
+			for ctx.Err() == nil {
+				pass, err := c.AwaitPass(ctx, readings, age)
+				if err != nil {
+					return
+				}
+				mutex.Lock()
+				admitted, inside, mostInside = admitted+1, inside+1, max(mostInside, inside+1)
+				mutex.Unlock()
+				time.Sleep(10 * time.Millisecond)
+				mutex.Lock()
+				inside--
+				mutex.Unlock()
+				pass.Leave()
+			}
+		})
+	}
+	senders.Wait()
+	return admitted, mostInside
+}
+
+func TestOnlyBacklogsGiveWayToQueries(t *testing.T) {
+	for name, test := range map[string]struct {
+		readings          int
+		age               time.Duration
+		queried           bool
+		admitted, atATime int64
+	}{
+		"a backlog alone":          {narrowReadings, time.Minute, false, 400, 4},
+		"a backlog beside queries": {narrowReadings, time.Minute, true, 25, 1},
+		"small pieces of one":      {narrowReadings / 10, time.Minute, true, 250, 10},
+		"large live requests":      {narrowReadings, time.Second, true, 400, 4},
+		"small live requests":      {smallReadings, time.Second, true, 10_000, 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := New(1, 1, sched.New())
+				var stopped atomic.Bool
+				go func() {
+					for ; test.queried && !stopped.Load(); time.Sleep(time.Millisecond) {
+						_ = c.BeginRead()
+						c.EndRead()
+					}
+				}()
+				time.Sleep(time.Second)
+				admitted, atATime := flood(t, c, test.readings, test.age)
+				if admitted < test.admitted || admitted > test.admitted+2*test.atATime || atATime != test.atATime {
+					t.Errorf("%d requests were let in, %d at a time; want %d and %d", admitted, atATime, test.admitted, test.atATime)
+				}
+				stopped.Store(true)
+				time.Sleep(time.Second)
+			})
+		})
+	}
+}
+
+func TestRequestsThatNeverLeaveHoldUpOthersOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, began := New(1, 1, sched.New()), time.Now()
+		var refused atomic.Int64
+		var senders sync.WaitGroup
+		for range 200 {
+			senders.Go(func() {
+				if _, err := c.AwaitPass(t.Context(), wideReadings, time.Hour); sqlstate.Is(err, sqlstate.Overloaded) {
+					refused.Add(1)
+				}
+			})
+		}
+		synctest.Wait()
+		if _, err := c.AwaitPass(t.Context(), wideReadings, 0); err != nil || time.Since(began) > 0 {
+			t.Errorf("a live request got %v after %v", err, time.Since(began))
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := c.AwaitPass(ctx, 1, time.Hour); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("a request whose client left got %v", err)
+		}
+		// A lease of 314 ms lets 96 of them in within 30 s.
+		if senders.Wait(); refused.Load() != 104 {
+			t.Errorf("%d requests were refused", refused.Load())
+		}
+	})
+}
