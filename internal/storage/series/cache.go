@@ -6,7 +6,6 @@ import (
 
 	"shoal/internal/scan"
 	"shoal/internal/storage/block"
-	"shoal/internal/storage/prefetch"
 )
 
 const (
@@ -75,21 +74,6 @@ func (s *runSet) get(slot Slot) *run {
 func (s *runSet) noteHit() {
 	if s.hits.Load() < mostHits {
 		s.hits.Add(1)
-	}
-}
-
-// prefetch starts to load the headers and the oldest block of some slots' runs.
-func (s *runSet) prefetch(wanted []Slot) {
-	for _, slot := range wanted {
-		if kept := s.get(slot); kept != nil {
-			prefetch.Value(kept)
-		}
-	}
-	for _, slot := range wanted {
-		if kept := s.get(slot); kept != nil {
-			prefetch.Slice(kept.blocks[:min(len(kept.blocks), mostPrefetchedBytes/headerBytes)])
-			prefetch.Slice(kept.payloads[:min(len(kept.payloads), mostPrefetchedBytes/2)])
-		}
 	}
 }
 

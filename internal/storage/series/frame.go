@@ -1,6 +1,7 @@
 package series
 
 import (
+	"bytes"
 	"math"
 	"math/bits"
 	"slices"
@@ -13,6 +14,8 @@ import (
 // unwanted is the class of a slot that is not read. No real class has its top bit.
 const unwanted = 0xff
 
+var noClasses = [slots]uint8(bytes.Repeat([]byte{unwanted}, slots))
+
 // classMap gives each slot a class.
 type classMap struct {
 	of    [slots]uint8
@@ -24,11 +27,9 @@ type frame struct {
 	cells   *tally.Table
 	need    scan.Need
 	classes classMap
-	// wanted lists the slots that have a class, which lie from lowest to highest. members
-	// pairs them with their classes.
-	wanted          []Slot
-	lowest, highest int
+	// members pairs the slots that have a class with it. They lie from lowest to highest.
 	members         []tally.Move
+	lowest, highest int
 	buckets         scan.Buckets
 	// reciprocal is the largest uint64 divided by the buckets' width, or 0 for just one bucket.
 	reciprocal uint64
@@ -36,10 +37,8 @@ type frame struct {
 
 // setClasses gives wanted[i] class of[i], or class i if of is nil.
 func (f *frame) setClasses(wanted []Slot, of []uint8, count int) {
-	f.wanted, f.classes.count, f.members = wanted, count, slices.Grow(f.members[:0], len(wanted))[:len(wanted)]
-	for slot := range f.classes.of {
-		f.classes.of[slot] = unwanted
-	}
+	f.classes.count, f.members = count, slices.Grow(f.members[:0], len(wanted))[:len(wanted)]
+	f.classes.of = noClasses
 	lowest, highest := Slot(slots), Slot(0)
 	for i, slot := range wanted {
 		class := uint8(i)
@@ -134,36 +133,24 @@ func (f *frame) addToBuckets(classes []int32, times []int64, values []float64) {
 	f.cells.AddReadings(classes, times, values)
 }
 
-// addStep adds a piece of a step page.
-func (r *Reader) addStep(f *frame, p *piece) {
-	owners, held := p.page.slots[p.first:p.end], p.page.values[p.first:p.end]
-	cells, times, values := r.scratch(len(owners))
-	n, base := 0, f.firstCell(p.window.From)
-	if base == f.firstCell(p.window.To) && f.need&needEnds == 0 {
-		for i, slot := range owners {
-			class := f.classes.of[slot%slots]
-			cells[n], values[n] = int32(base)+int32(class), held[i]
-			n += int(1 - class>>7)
-		}
-		f.cells.AddReadings(cells[:n], nil, values)
-		return
-	}
-	for i, offset := range p.page.offsets[p.first:p.end] {
-		class := f.classes.of[owners[i]%slots]
-		cells[n], times[n], values[n] = int32(class), p.key.window.From+int64(offset), held[i]
-		n += int(1 - class>>7)
-	}
-	f.addToBuckets(cells[:n], times, values)
-}
-
 // addBlocksOf is the plain read: it adds each slot's readings in a window from its blocks.
 func (r *Reader) addBlocksOf(f *frame, window scan.Window) error {
-	base := f.firstCell(window.From)
-	oneBucket := base == f.firstCell(window.To)
-	if r.wide && f.need&^needEnds != 0 {
-		r.prefetchTile(f.wanted, window, oneBucket && f.need&^(needTotals|needEnds) != 0)
+	if window.From > window.To {
+		return nil
 	}
-	for _, m := range f.members {
+	base := f.firstCell(window.From)
+	oneBucket, parts := base == f.firstCell(window.To), wholeBlocks
+	switch {
+	case !oneBucket:
+	case f.need&^needEnds == 0:
+		parts = headers
+	case f.need&^(needTotals|needEnds) == 0:
+		parts = edges
+	default:
+		parts = edgesAndTrailers
+	}
+	for i, m := range f.members {
+		r.prefetchAhead(f.members, i, window, parts)
 		var s scan.Summary
 		var err error
 		if oneBucket {

@@ -1,7 +1,7 @@
 package series
 
 import (
-	"cmp"
+	"iter"
 	"math/bits"
 	"slices"
 	"sync"
@@ -25,7 +25,7 @@ type index struct {
 	listed bool
 }
 
-// pageSet is the pages that are right for one tile. It is immutable.
+// pageSet is the pages that are right for one tile. It only ever gains pages.
 type pageSet struct {
 	// tile points into the tile, at a part that is small enough to outlive it.
 	tile *uint32
@@ -33,14 +33,11 @@ type pageSet struct {
 	newest []int64
 	// shift is a tile's stepShift. It stays while the sensors' rates are much the same.
 	shift uint8
-	// entries are in the order of their keys.
-	entries []pageEntry
-	bytes   int64
-}
-
-type pageEntry struct {
-	pageKey
-	*page
+	// table is a hash table with linear probing. Its length is a power of two.
+	table []atomic.Pointer[page]
+	// count and bytes measure the pages. index.mu guards them.
+	count int
+	bytes int64
 }
 
 // pageKey says what a page holds of the readings in a window.
@@ -59,33 +56,37 @@ const (
 	slotPage = 0
 )
 
-func (k *pageKey) compare(other *pageKey) int {
-	switch {
-	case k.window.From != other.window.From:
-		return cmp.Compare(k.window.From, other.window.From)
-	case k.window.To != other.window.To:
-		return cmp.Compare(k.window.To, other.window.To)
-	case k.width != other.width:
-		return cmp.Compare(k.width, other.width)
-	}
-	return cmp.Compare(k.classes, other.classes)
+func (k *pageKey) hash() uint64 {
+	return mix(mix(uint64(k.window.From), k.classes), uint64(k.window.To^k.width))
 }
 
+// stepBins is how many equal parts of its time a step page keeps apart.
+const stepBins = 64
+
+// page is immutable, except for used.
 type page struct {
+	pageKey
 	// used is the tick of Indexes in which the page was last read.
 	used atomic.Uint32
-	// A step page's readings are in time order, and their offsets count from its start.
-	offsets []uint32
-	slots   []Slot
-	values  []float64
 	// cells has a cell for each slot, or else for each bucket and each of the classes.
 	cells   tally.Table
 	classes *classMap
+	// A step page has the readings of bin b from position bins[b] up to bins[b+1]. Their offsets
+	// count from its start.
+	offsets []uint32
+	slots   []Slot
+	values  []float64
+	bins    [stepBins + 1]uint16
 }
 
 func (p *page) size() int64 {
-	const overhead, readingBytes = 384, 13
+	const overhead, readingBytes = 512, 13
 	return int64(overhead + readingBytes*len(p.values) + p.cells.Bytes())
+}
+
+// binOf returns the bin of a time in a step page.
+func (p *page) binOf(time int64) int {
+	return int((time - p.window.From) * stepBins >> bits.Len64(uint64(p.window.To-p.window.From)))
 }
 
 const (
@@ -93,8 +94,6 @@ const (
 	stepReadings = 8
 	// maxStepShift lets an offset fit in 32 bits.
 	maxStepShift = 32
-	// maxPages bounds the cost of copying a pageSet.
-	maxPages = 4096
 )
 
 // stepShift returns the logarithm of the width of step that suits the tile's rate of readings.
@@ -112,22 +111,41 @@ func (t *tile) stepShift() uint8 {
 	return uint8(bits.Len64(uint64(min(stepReadings*max(sensors, 1)/rate, 1<<maxStepShift))|1) - 1)
 }
 
-// search returns where a key is or belongs. s may be nil.
-func (s *pageSet) search(key *pageKey) (position int, found bool) {
-	if s == nil {
-		return 0, false
-	}
-	low, high := 0, len(s.entries)
-	for low < high {
-		if middle := (low + high) / 2; s.entries[middle].compare(key) < 0 {
-			low = middle + 1
-		} else {
-			high = middle
-		}
-	}
-	return low, low < len(s.entries) && s.entries[low].pageKey == *key
+// home returns where the search for a key with that hash starts.
+func (s *pageSet) home(hash uint64) *atomic.Pointer[page] {
+	return &s.table[hash>>32&uint64(len(s.table)-1)]
 }
 
+// place returns where the page with a key is or belongs, and that page or nil.
+func (s *pageSet) place(key *pageKey, hash uint64) (*atomic.Pointer[page], *page) {
+	for ; ; hash += 1 << 32 {
+		if p := s.home(hash).Load(); p == nil || p.pageKey == *key {
+			return s.home(hash), p
+		}
+	}
+}
+
+// put adds a page, in place of any with its key. The table must have room.
+func (s *pageSet) put(p *page) {
+	place, old := s.place(&p.pageKey, p.hash())
+	if old != nil {
+		s.count, s.bytes = s.count-1, s.bytes-old.size()
+	}
+	s.count, s.bytes = s.count+1, s.bytes+p.size()
+	place.Store(p)
+}
+
+func (s *pageSet) all() iter.Seq[*page] {
+	return func(yield func(*page) bool) {
+		for i := range s.table {
+			if p := s.table[i].Load(); p != nil && !yield(p) {
+				return
+			}
+		}
+	}
+}
+
+// newPageSet returns a set with no table.
 func newPageSet(t *tile) *pageSet {
 	s := &pageSet{tile: &t.starts[0], newest: make([]int64, len(t.archived)), shift: t.shift}
 	for slot := range s.newest {
@@ -139,14 +157,20 @@ func newPageSet(t *tile) *pageSet {
 	return s
 }
 
-// with returns a set for the same tile that has other entries.
-func (s *pageSet) with(entries []pageEntry) *pageSet {
-	next := &pageSet{tile: s.tile, newest: s.newest, shift: s.shift, entries: entries}
-	for _, e := range entries {
-		next.bytes += e.size()
+// fill gives the set the pages of another that are to be kept, and room for more.
+func (s *pageSet) fill(from *pageSet, keep func(*page) bool) *pageSet {
+	const leastRoom = 15
+	s.table = make([]atomic.Pointer[page], 4<<bits.Len(uint(max(from.count, leastRoom)/2)))
+	for p := range from.all() {
+		if keep(p) {
+			s.put(p)
+		}
 	}
-	return next
+	return s
 }
+
+// blank returns a set for the same tile with no table.
+func (s *pageSet) blank() *pageSet { return &pageSet{tile: s.tile, newest: s.newest, shift: s.shift} }
 
 // advance returns the set for a later tile, without the pages whose windows have gained readings.
 // It returns nil for an earlier tile.
@@ -168,12 +192,12 @@ func (s *pageSet) advance(t *tile) *pageSet {
 		}
 	}
 	if max(s.shift, t.shift)-min(s.shift, t.shift) > 1 {
-		return next
+		return next.fill(s, func(*page) bool { return false })
 	}
 	next.shift = s.shift
-	return next.with(slices.DeleteFunc(slices.Clone(s.entries), func(e pageEntry) bool {
-		return slices.ContainsFunc(gains, func(gain scan.Window) bool { return gain.From <= e.window.To && gain.To >= e.window.From })
-	}))
+	return next.fill(s, func(p *page) bool {
+		return !slices.ContainsFunc(gains, func(gain scan.Window) bool { return gain.From <= p.window.To && gain.To >= p.window.From })
+	})
 }
 
 // firstAfter returns a time at or before that of a slot's first reading after another time.
@@ -206,38 +230,38 @@ func (x *index) pagesFor(t *tile, all *Indexes) *pageSet {
 }
 
 // add keeps a page that was built from a tile, unless the index is for another one by now.
-func (x *index) add(t *tile, e pageEntry, all *Indexes) {
+func (x *index) add(t *tile, p *page, all *Indexes) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	s := x.pages.Load()
-	if s == nil {
-		s = newPageSet(t)
-	}
-	if s.tile != &t.starts[0] {
+	s, every := x.pages.Load(), func(*page) bool { return true }
+	switch {
+	case s == nil:
+		s = newPageSet(t).fill(new(pageSet), every)
+		x.pages.Store(s)
+	case s.tile != &t.starts[0]:
 		return
+	case 2*s.count >= len(s.table):
+		s = s.blank().fill(s, every)
+		x.pages.Store(s)
 	}
-	position, found := s.search(&e.pageKey)
-	rest := s.entries[position:]
-	if found {
-		rest = rest[1:]
-	}
-	x.replace(s.with(slices.Concat(s.entries[:position], []pageEntry{e}, rest)), all)
+	before := s.bytes
+	s.put(p)
+	all.bytes.Add(s.bytes - before)
 }
 
 // dropIdle drops the pages that were last read before a tick.
 func (x *index) dropIdle(tick uint32, all *Indexes) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	idle := func(e pageEntry) bool { return e.used.Load() < tick }
-	if s := x.pages.Load(); s != nil && (len(s.entries) == 0 || slices.ContainsFunc(s.entries, idle)) {
-		x.replace(s.with(slices.DeleteFunc(slices.Clone(s.entries), idle)), all)
+	if s := x.pages.Load(); s != nil {
+		x.replace(s.blank().fill(s, func(p *page) bool { return p.used.Load() >= tick }), all)
 	}
 }
 
 // replace needs x.mu.
 func (x *index) replace(s *pageSet, all *Indexes) {
 	growth := s.bytes
-	if len(s.entries) == 0 {
+	if s.count == 0 {
 		s = nil
 	}
 	if old := x.pages.Swap(s); old != nil {

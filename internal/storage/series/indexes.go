@@ -15,6 +15,7 @@ const (
 	// A page takes about as long to build as two or three reads without it. So it is built at
 	// the miss numbered leastPrice, or at a later one while memory is short.
 	leastPrice, mostPrice = 3, 192
+	countMask             = 0xff
 	demandBits            = 17
 )
 
@@ -40,12 +41,16 @@ func (x *Indexes) Bytes() int64 { return x.bytes.Load() }
 // SetLimit bounds Bytes, from the next Sweep on if it is too high already.
 func (x *Indexes) SetLimit(bytes int64) { x.limit.Store(bytes) }
 
+// demandFor returns where the misses of the page with that hash are counted, and the tag of its count.
+func (x *Indexes) demandFor(hash uint64) (entry *atomic.Uint32, tag uint32) {
+	hash = mix(hash, uint64(x.tick.Load()/demandTicks))
+	return &x.demand[hash>>(64-demandBits)], uint32(hash>>8) &^ countMask
+}
+
 // noteMiss counts a miss of the page with that hash. It reports whether the caller, if it is
 // able to, should build the page. Then the count starts over.
 func (x *Indexes) noteMiss(hash uint64, able bool) bool {
-	const countMask = 0xff
-	hash = mix(hash, uint64(x.tick.Load()/demandTicks))
-	entry, tag := &x.demand[hash>>(64-demandBits)], uint32(hash>>8)&^countMask
+	entry, tag := x.demandFor(hash)
 	switch old := entry.Load(); {
 	case old&^countMask != tag:
 		entry.Store(tag + 1)
@@ -64,13 +69,13 @@ func mix(hash, word uint64) uint64 {
 }
 
 // add keeps a page of a column's tile.
-func (x *Indexes) add(c *Column, t *tile, e pageEntry) {
-	e.used.Store(x.tick.Load())
+func (x *Indexes) add(c *Column, t *tile, p *page) {
+	p.used.Store(x.tick.Load())
 	if c.index.Load() == nil {
 		c.index.CompareAndSwap(nil, new(index))
 	}
 	own := c.index.Load()
-	own.add(t, e, x)
+	own.add(t, p, x)
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if !own.listed {
@@ -86,10 +91,12 @@ func (x *Indexes) Sweep() {
 	x.mu.Unlock()
 	tick := x.tick.Add(1)
 	var bytesByAge [idleTicks + 1]int64
-	for _, own := range all {
+	oldest := make([]uint32, len(all))
+	for i, own := range all {
 		if s := own.pages.Load(); s != nil {
-			for _, e := range s.entries {
-				bytesByAge[min(tick-e.used.Load(), idleTicks)] += e.size()
+			for p := range s.all() {
+				age := min(tick-p.used.Load(), idleTicks)
+				bytesByAge[age], oldest[i] = bytesByAge[age]+p.size(), max(oldest[i], age)
 			}
 		}
 	}
@@ -105,8 +112,10 @@ func (x *Indexes) Sweep() {
 	} else if age >= demandTicks && doublings > 0 {
 		x.doublings.Store(doublings - 1)
 	}
-	for _, own := range all {
-		own.dropIdle(tick+1-min(age, tick+1), x)
+	for i, own := range all {
+		if oldest[i] >= age {
+			own.dropIdle(tick+1-min(age, tick+1), x)
+		}
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()

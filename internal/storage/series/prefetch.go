@@ -5,11 +5,18 @@ import (
 	"math"
 
 	"shoal/internal/scan"
+	"shoal/internal/storage/block"
 	"shoal/internal/storage/prefetch"
+	"shoal/internal/storage/tally"
 )
 
 // Prefetch starts to load what Reader.Reset needs. Any goroutine may call it.
-func (c *Column) Prefetch() { prefetch.Value(c.shared.Load()) }
+func (c *Column) Prefetch() {
+	prefetch.Value(c.shared.Load())
+	if own := c.index.Load(); own != nil {
+		prefetch.Value(own.pages.Load())
+	}
+}
 
 // PrefetchForAppend starts to load what Writer.Append and Publish use of some columns.
 func PrefetchForAppend(columns []*Column) {
@@ -33,7 +40,7 @@ func PrefetchForAppend(columns []*Column) {
 // Each pass needs what the one before it loaded. Any goroutine may call it.
 func PrefetchSlot(columns []*Column, slot Slot, from int64) {
 	for _, c := range columns {
-		c.Prefetch()
+		prefetch.Value(c.shared.Load())
 	}
 	for _, c := range columns {
 		s := c.Snapshot()
@@ -42,7 +49,7 @@ func PrefetchSlot(columns []*Column, slot Slot, from int64) {
 	}
 	for _, c := range columns {
 		s := c.Snapshot()
-		s.prefetchPayloads(slot, scan.Window{From: from, To: math.MaxInt64}, true)
+		prefetchPayloads(s.blocksOf(slot), s.payloads, scan.Window{From: from, To: math.MaxInt64}, edgesAndTrailers)
 		for i, logged := 0, s.log.slots[:min(s.filled, mostPrefetchedBytes)]; ; i++ {
 			skipped := bytes.IndexByte(logged[i:], slot)
 			if i += skipped; skipped < 0 {
@@ -56,18 +63,26 @@ func PrefetchSlot(columns []*Column, slot Slot, from int64) {
 // mostPrefetchedBytes bounds one run of memory. The processor follows a longer one by itself.
 const mostPrefetchedBytes = 1024
 
-// prefetchPayloads starts to load the slot's first block in a window and one that straddles its
-// end, and if asked the trailers of the others.
-func (t *tile) prefetchPayloads(slot Slot, window scan.Window, trailers bool) {
-	recent := t.blocksOf(slot)
-	for len(recent) > 0 && recent[0].Last < window.From {
-		recent = recent[1:]
-	}
-	for k := 0; k < len(recent) && recent[k].First <= window.To; k++ {
-		if payload := t.block(&recent[k]).Payload; k == 0 || recent[k].Last > window.To {
-			prefetch.Slice(payload[:min(len(payload), mostPrefetchedBytes)])
-		} else if trailers {
-			prefetch.Value(&payload[len(payload)-1])
+// blockParts says what a read uses of the blocks in its window.
+type blockParts uint8
+
+const (
+	headers blockParts = iota
+	// edges are the blocks that straddle an end of the window.
+	edges
+	edgesAndTrailers
+	wholeBlocks
+)
+
+// prefetchPayloads starts to load parts of one sensor's blocks.
+func prefetchPayloads(blocks []block.Header, payloads []byte, window scan.Window, parts blockParts) {
+	for k := 0; k < len(blocks) && blocks[k].First <= window.To && parts != headers; k++ {
+		switch h := &blocks[k]; {
+		case h.Last < window.From:
+		case parts == wholeBlocks || h.First < window.From || h.Last > window.To:
+			prefetch.Slice(payloads[h.Offset:][:min(h.Size, mostPrefetchedBytes)])
+		case parts == edgesAndTrailers:
+			prefetch.Value(&payloads[h.Offset+uint32(h.Size)-1])
 		}
 	}
 }
@@ -80,12 +95,43 @@ func (r *Reader) prefetchLog() {
 	prefetch.Slice(log.points)
 }
 
-// prefetchTile is prefetchPayloads for several slots.
-func (r *Reader) prefetchTile(wanted []Slot, window scan.Window, trailers bool) {
-	for _, slot := range wanted {
-		r.tile.prefetchPayloads(slot, window, trailers)
+// prefetchAhead is called before each of some slots is read, in order. It starts to load later ones,
+// a few slots ahead for each link of the chain that leads to their readings.
+func (r *Reader) prefetchAhead(members []tally.Move, position int, window scan.Window, parts blockParts) {
+	const lead = 4
+	t, cached := r.tile, r.column.cached.Load()
+	if position == 0 {
+		prefetch.Slice(t.starts)
+		prefetch.Slice(t.archived)
 	}
-	if cached := r.column.cached.Load(); cached != nil && len(wanted) > 0 && window.From <= r.tile.archivedOf(wanted[0]) {
-		cached.prefetch(wanted)
+	ahead := func(links int) []tally.Move {
+		end := min(position+links*lead+1, len(members))
+		if position == 0 {
+			return members[:end]
+		}
+		return members[min(position+links*lead, end):end]
+	}
+	kept := func(m tally.Move) *run {
+		if cached == nil || window.From > t.archivedOf(Slot(m.From)) {
+			return nil
+		}
+		return cached.get(Slot(m.From))
+	}
+	for _, m := range ahead(3) {
+		if blocks := kept(m); blocks != nil {
+			prefetch.Value(blocks)
+		}
+	}
+	for _, m := range ahead(2) {
+		prefetch.Slice(t.blocksOf(Slot(m.From)))
+		if run := kept(m); run != nil {
+			prefetch.Slice(run.blocks[:min(len(run.blocks), 2*mostPrefetchedBytes/headerBytes)])
+		}
+	}
+	for _, m := range ahead(1) {
+		prefetchPayloads(t.blocksOf(Slot(m.From)), t.payloads, window, parts)
+		if run := kept(m); run != nil {
+			prefetchPayloads(run.blocks, run.payloads, window, parts)
+		}
 	}
 }

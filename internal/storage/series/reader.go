@@ -45,6 +45,7 @@ type Reader struct {
 	frame   frame
 	cells   tally.Table
 	coverer coverer
+	builder pageBuilder
 	// misses counts the reads that the cache could have spared, and copied is what one of them read.
 	misses  uint
 	copied  run

@@ -101,20 +101,23 @@ func size[T any](list []T) int { return cap(list) * int(unsafe.Sizeof(list[0])) 
 // AddReadings adds reading i to cells[i]. A table that keeps no ends needs no times.
 func (t *Table) AddReadings(cells []int32, times []int64, values []float64) {
 	values = values[:len(cells)]
-	if totals, all := t.totals, t.extremes; len(all) == 0 {
-		for i, cell := range cells {
-			sum := &totals[cell]
-			sum.count++
-			sum.sum += values[i]
+	// A run of readings for one cell is added up in registers.
+	for i := 0; i < len(cells) && len(t.extremes) == 0; {
+		cell, first, sum := cells[i], i, values[i]
+		for i++; i < len(cells) && cells[i] == cell; i++ {
+			sum += values[i]
 		}
-	} else {
-		all = all[:len(totals)]
-		for i, cell := range cells {
-			sum, e, r := &totals[cell], &all[cell], rank(values[i])
-			sum.count++
-			sum.sum += values[i]
-			e.least, e.most = min(e.least, r), max(e.most, r)
+		t.totals[cell].add(total{int64(i - first), sum})
+	}
+	for i := 0; i < len(cells) && len(t.extremes) > 0; {
+		cell, first, sum, least := cells[i], i, values[i], rank(values[i])
+		most := least
+		for i++; i < len(cells) && cells[i] == cell; i++ {
+			r := rank(values[i])
+			sum, least, most = sum+values[i], min(least, r), max(most, r)
 		}
+		t.totals[cell].add(total{int64(i - first), sum})
+		t.extremes[cell].merge(extremes{least, most})
 	}
 	if all := t.moments; len(all) > 0 {
 		for i, cell := range cells {
@@ -138,11 +141,9 @@ func (t *Table) AddSummary(cell int, s *scan.Summary) {
 	if s.Count == 0 {
 		return
 	}
-	t.totals[cell].count += s.Count
-	t.totals[cell].sum += s.Sum
+	t.totals[cell].add(total{s.Count, s.Sum})
 	if len(t.extremes) > 0 {
-		e := &t.extremes[cell]
-		e.least, e.most = min(e.least, rank(s.Min)), max(e.most, rank(s.Max))
+		t.extremes[cell].merge(extremes{rank(s.Min), rank(s.Max)})
 	}
 	if len(t.moments) > 0 {
 		count := float64(s.Count)
@@ -153,6 +154,12 @@ func (t *Table) AddSummary(cell int, s *scan.Summary) {
 	if len(t.ends) > 0 {
 		t.ends[cell].merge(&ends{s.FirstTime, s.LastTime, s.First, s.Last})
 	}
+}
+
+func (t *total) add(other total) { t.count, t.sum = t.count+other.count, t.sum+other.sum }
+
+func (e *extremes) merge(other extremes) {
+	e.least, e.most = min(e.least, other.least), max(e.most, other.most)
 }
 
 func (m *moments) merge(other *moments) {
@@ -185,16 +192,14 @@ func (t *Table) AddCells(base int, from *Table, moves []Move) {
 	totals, theirs := t.totals[base:], from.totals
 	for _, m := range moves {
 		if uint(m.From) < uint(len(theirs)) {
-			sum := &totals[m.To]
-			sum.count, sum.sum = sum.count+theirs[m.From].count, sum.sum+theirs[m.From].sum
+			totals[m.To].add(theirs[m.From])
 		}
 	}
 	if len(t.extremes) > 0 {
 		own, theirs := t.extremes[base:], from.extremes
 		for _, m := range moves {
 			if uint(m.From) < uint(len(theirs)) {
-				e := &own[m.To]
-				e.least, e.most = min(e.least, theirs[m.From].least), max(e.most, theirs[m.From].most)
+				own[m.To].merge(theirs[m.From])
 			}
 		}
 	}
@@ -220,12 +225,10 @@ func (t *Table) AddCells(base int, from *Table, moves []Move) {
 // those from base on.
 func (t *Table) AddRun(base int, from *Table, first, end int) {
 	for i, theirs := range from.totals[first:end] {
-		sum := &t.totals[base+i]
-		sum.count, sum.sum = sum.count+theirs.count, sum.sum+theirs.sum
+		t.totals[base+i].add(theirs)
 	}
 	for i := 0; i < end-first && len(t.extremes) > 0; i++ {
-		e, theirs := &t.extremes[base+i], from.extremes[first+i]
-		e.least, e.most = min(e.least, theirs.least), max(e.most, theirs.most)
+		t.extremes[base+i].merge(from.extremes[first+i])
 	}
 	for i := 0; i < end-first && len(t.moments) > 0; i++ {
 		t.moments[base+i].merge(&from.moments[first+i])
