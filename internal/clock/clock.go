@@ -24,7 +24,7 @@ import (
 )
 
 // Tick is about how long the clock takes to advance by one.
-const Tick = 5 * time.Millisecond
+const Tick = time.Millisecond
 
 // never is a deadline that does not come.
 const never = time.Duration(1<<63 - 1)

@@ -133,8 +133,8 @@ func TestClockKeepsRealSpeedUnderLoad(t *testing.T) {
 	w := newWorld(t, 1, 6, 1, 2, 3, 4, 5)
 	first := w.mustRead(6)
 	w.readSteadily(5 * time.Second)
-	if advanced := w.mustRead(6).Stamp - first.Stamp; advanced < 995 || advanced > 1005 {
-		t.Errorf("the clock advanced by %d in 1000 ticks", advanced)
+	if advanced := w.mustRead(6).Stamp - first.Stamp; advanced < Ticks(4975*time.Millisecond) || advanced > Ticks(5025*time.Millisecond) {
+		t.Errorf("the clock advanced by %d in 5 s", advanced)
 	}
 	rounds := 6 * int(5*time.Second/pace)
 	t.Logf("%.2f messages a round", float64(w.sent)/float64(rounds))
@@ -209,8 +209,8 @@ func TestRestartedKeeperDoesNotMakeTheClockJump(t *testing.T) {
 		w.node(1).start()
 	}
 	w.readSteadily(2900 * time.Millisecond)
-	if advanced := w.mustRead(2).Stamp - last; advanced > 1005 || !w.node(1).clock.Ready() {
-		t.Errorf("the clock advanced by %d in 1000 ticks; ready: %v", advanced, w.node(1).clock.Ready())
+	if advanced := w.mustRead(2).Stamp - last; advanced > Ticks(5025*time.Millisecond) || !w.node(1).clock.Ready() {
+		t.Errorf("the clock advanced by %d in 5 s; ready: %v", advanced, w.node(1).clock.Ready())
 	}
 }
 

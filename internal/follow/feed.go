@@ -17,7 +17,7 @@ const (
 	// maxHops bounds the nodes that one subscription is passed through.
 	maxHops = 8
 	// hotLoad is the milliseconds a second of reads at which a voter is glad of any follower.
-	hotLoad = 60
+	hotLoad = 100
 	// smallBytes is above a line's snapshot. A larger range is copied only for more reads, and only
 	// if they last: its hot line is usually cut out first.
 	smallBytes = 12 << 20
@@ -88,10 +88,15 @@ func (h *Host) extend(f *feed, e replica.Entry, encoded []byte) {
 	if e.Range.Span != f.head.Range.Span {
 		f.snapshot = nil
 	}
+	// No reader gains from an entry that closes nothing, so it can leave with the next tick's.
+	canWait := e.Ahead && e.Closed == f.head.Closed && e.Range == f.head.Range
 	e.Writes, e.Pieces = nil, nil
 	f.head, f.recent, f.recentBytes = e, append(f.recent, keptEntry{e.Term, encoded, h.now}), f.recentBytes+len(encoded)
 	for _, c := range f.children {
-		h.send(c.node, message{kind: kindEntry, rangeID: f.id, payload: encoded})
+		h.queue(c.node, message{kind: kindEntry, rangeID: f.id, payload: encoded})
+	}
+	if !canWait {
+		h.flushSoon()
 	}
 	for len(f.recent) > 0 && (f.recentBytes > maxKeptBytes || h.now-f.recent[0].at > h.config.Tuning.KeepEntries && !f.exporting) {
 		f.base, f.recentBytes = entryID{f.base.index + 1, f.recent[0].term}, f.recentBytes-len(f.recent[0].encoded)
@@ -228,10 +233,12 @@ func (f *feed) improvesOn(m *message) bool {
 }
 
 // redirect sends a subscriber on if this node has followers enough, and reports whether it did.
-// A leader leaves snapshots to the other voters, since every copy is late if it is.
+// A leader leaves snapshots to the other voters, since every copy is late if it is. A voter that lacks
+// a follower's last entry may be new, and another may have it.
 func (h *Host) redirect(f *feed, m *message) bool {
 	var others []topology.NodeID
-	if f.follower == nil && f.head.Leader == h.config.Node && m.index == 0 && m.hops == 0 {
+	needsSnapshot := m.index == 0 || !f.holds(entryID{m.index, m.term})
+	if f.follower == nil && m.hops == 0 && needsSnapshot && (m.index != 0 || f.head.Leader == h.config.Node) {
 		others = votersExcept(f.head.Range, h.config.Node)
 	}
 	// A follower that has no feeder is level with all others while the range is quiet.

@@ -26,7 +26,7 @@ type Host struct {
 	copies     atomic.Pointer[[]*replica.Local]
 	interests  interests
 	inboxBytes atomic.Int64
-	counters   struct{ snapshots, switches atomic.Uint64 }
+	counters   struct{ snapshots, switches, waits atomic.Uint64 }
 
 	// The rest belongs to the scheduler's steps.
 	now    time.Duration
@@ -40,9 +40,9 @@ type Host struct {
 	scratch []byte
 	// jobs counts the background work that has not reported back, and servingHistory the part
 	// of it that reads history for other nodes.
-	jobs, servingHistory int
-	ticking, stopped     bool
-	onIdle               func()
+	jobs, servingHistory          int
+	flushPosted, ticking, stopped bool
+	onIdle                        func()
 }
 
 // frame is the messages that leave for one node at the end of a step.
@@ -86,11 +86,13 @@ type Stats struct {
 	// Snapshots counts the copies that were loaded, and Switches the times that one went on from
 	// another feeder without a snapshot.
 	Snapshots, Switches uint64
+	// Waits counts the reads that found their stamp not yet closed in a copy.
+	Waits uint64
 }
 
 // Stats returns the Host's counters.
 func (h *Host) Stats() Stats {
-	return Stats{Snapshots: h.counters.snapshots.Load(), Switches: h.counters.switches.Load()}
+	return Stats{Snapshots: h.counters.snapshots.Load(), Switches: h.counters.switches.Load(), Waits: h.counters.waits.Load()}
 }
 
 // post queues a step, which runs even if the Host has stopped. There are no feeds then.
@@ -162,11 +164,22 @@ func (h *Host) handle(m *message) {
 
 // send queues a message behind the steps already posted, so that they share a frame for each node.
 func (h *Host) send(to topology.NodeID, m message) {
+	h.queue(to, m)
+	h.flushSoon()
+}
+
+func (h *Host) flushSoon() {
+	if !h.flushPosted && len(h.outbox) > 0 {
+		h.flushPosted = true
+		h.post(h.flush)
+	}
+}
+
+// queue is send for a message that can wait for another, or for the next tick.
+func (h *Host) queue(to topology.NodeID, m message) {
 	i := slices.IndexFunc(h.outbox, func(queued frame) bool { return queued.to == to })
 	if i < 0 {
-		if i = len(h.outbox); i == 0 {
-			h.post(h.flush)
-		}
+		i = len(h.outbox)
 		// The slot may still have the memory of an earlier frame.
 		h.outbox = slices.Grow(h.outbox, 1)[:i+1]
 		h.outbox[i] = frame{to, h.outbox[i].data[:0]}
@@ -182,7 +195,7 @@ func (h *Host) flush() {
 			h.outbox[i].data = nil
 		}
 	}
-	h.outbox = h.outbox[:0]
+	h.outbox, h.flushPosted = h.outbox[:0], false
 }
 
 func (h *Host) sendBulk(to topology.NodeID, m message) {
@@ -240,6 +253,7 @@ func (h *Host) tick() {
 			h.tickFollower(f)
 		}
 	}
+	h.flushSoon()
 	if len(h.feeds) == 0 {
 		h.ticking, h.scratch = false, nil
 		return

@@ -85,7 +85,12 @@ func (h *Host) AwaitClosed(id topology.RangeID, stamp topology.Stamp, done func(
 			return
 		}
 		f.follower.waiters = append(f.follower.waiters, waiter{stamp, h.now + waitTimeout, done})
-		h.addDemand(f, replica.Demand{Waits: 1, Stamp: stamp})
+		h.counters.waits.Add(1)
+		demand := replica.Demand{Stamp: stamp}
+		if f.head.Ahead {
+			demand.Waits = 1
+		}
+		h.addDemand(f, demand)
 	})
 }
 

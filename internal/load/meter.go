@@ -68,11 +68,11 @@ func (m *Meter) RecordRead(id topology.RangeID, whole, served keys.Span, elapsed
 	r.reads.add(sample, int64(elapsed))
 	now := time.Since(epoch)
 	m.surges.add(now, id, sample, elapsed)
-	m.recent = fading{now, m.recent.at(now) + float64(min(elapsed, costliestRead))}
+	m.recent = fading{now, m.recent.at(now, shortestSurge) + float64(min(elapsed, costliestRead))}
 	if m.rangeRecent == nil {
 		m.rangeRecent = map[topology.RangeID]fading{}
 	}
-	m.rangeRecent[id] = fading{now, m.rangeRecent[id].at(now) + float64(elapsed)}
+	m.rangeRecent[id] = fading{now, m.rangeRecent[id].at(now, rangeLoadOver) + float64(min(elapsed, 2*costliestRead))}
 }
 
 // RecordMiss notes that a read, which is recorded as well, failed for lack of history.

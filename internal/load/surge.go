@@ -13,6 +13,7 @@ const (
 	// than costliestRead. So neither one page of panels, nor one long query, nor a stall makes one.
 	shortestSurge = 30 * time.Millisecond
 	costliestRead = 2 * time.Millisecond
+	rangeLoadOver = 250 * time.Millisecond
 	// MaxQueuedSurges bounds those that wait to be taken. One that lasts is found again.
 	MaxQueuedSurges = 16
 )
@@ -50,8 +51,8 @@ type fading struct {
 	sum     float64
 }
 
-func (f fading) at(now time.Duration) float64 {
-	return f.sum * math.Exp(-float64(now-f.updated)/float64(shortestSurge))
+func (f fading) at(now, over time.Duration) float64 {
+	return f.sum * math.Exp(-float64(now-f.updated)/float64(over))
 }
 
 // ReadLoad returns the milliseconds a second that all reads took, over about as long as a
@@ -59,14 +60,14 @@ func (f fading) at(now time.Duration) float64 {
 func (m *Meter) ReadLoad() float64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return 1000 * m.recent.at(time.Since(epoch)) / float64(shortestSurge)
+	return 1000 * m.recent.at(time.Since(epoch), shortestSurge) / float64(shortestSurge)
 }
 
-// RangeLoad is ReadLoad for one range.
+// RangeLoad is ReadLoad for one range, over a time that a few long reads do not fill.
 func (m *Meter) RangeLoad(id topology.RangeID) float64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return 1000 * m.rangeRecent[id].at(time.Since(epoch)) / float64(shortestSurge)
+	return 1000 * m.rangeRecent[id].at(time.Since(epoch), rangeLoadOver) / float64(rangeLoadOver)
 }
 
 // SetSurge says that a range's reads surge once they have done backlog more work than a

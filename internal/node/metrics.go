@@ -24,6 +24,8 @@ func (n *Node) addMetrics() {
 	})
 	gauge("shoal_replicas", "Replicas on this node.", func() float64 { return float64(n.balancer.Load().Replicas) })
 	gauge("shoal_leaders", "Ranges that this node leads.", func() float64 { return float64(n.balancer.Load().Leaders) })
+	gauge("shoal_followed_ranges", "Hot ranges of which this node keeps a copy.", func() float64 { return float64(len(n.followers.Copies())) })
+	gauge("shoal_lead_seconds", "The longest lead among the ranges that this node leads.", func() float64 { return longestLead(n.status()).Seconds() })
 	gauge("shoal_sensors", "Sensors in this node's replicas.", func() float64 { return float64(n.balancer.Load().Sensors) })
 	gauge("shoal_index_bytes", "The memory that indexes of busy sensors take.", func() float64 { return float64(n.store.IndexBytes()) })
 	gauge("shoal_disk_bytes", "The size of this node's data, without its log.", func() float64 { return float64(n.store.DiskBytes()) })
@@ -54,7 +56,9 @@ func (n *Node) addMetrics() {
 	n.monitor.Counter("shoal_clock_wait_seconds_total", "The time that those reads took.", func() float64 { return n.clock.Stats().Waited.Seconds() })
 	counter("shoal_elections_total", "Elections that this node has won.", func() uint64 { return n.status().Elections })
 	counter("shoal_false_alarms_total", "Suspected peers that turned out to be alive.", func() uint64 { return n.status().FalseAlarms })
-	counter("shoal_read_waits_total", "Reads that found their stamp not yet closed.", func() uint64 { return n.status().Waits })
+	counter("shoal_read_waits_total", "Reads that found their stamp not yet closed.", func() uint64 { return n.status().Waits + n.followers.Stats().Waits })
+	counter("shoal_follower_snapshots_total", "Copies of hot ranges that this node has loaded.", func() uint64 { return n.followers.Stats().Snapshots })
+	counter("shoal_follower_switches_total", "Times that a copy went on from another feeder.", func() uint64 { return n.followers.Stats().Switches })
 	counter("shoal_rejected_readings_total", "Readings that were kept in rejected readings, by any protocol.", func() uint64 { return n.router.RejectedReadings() })
 	counter("shoal_router_reads_total", "Reads of ranges.", func() uint64 { return n.router.Stats().Reads })
 	counter("shoal_router_nodes_total", "Nodes that those reads asked.", func() uint64 { return n.router.Stats().Nodes })
@@ -68,6 +72,13 @@ func (n *Node) addMetrics() {
 	counter("shoal_router_stalls_total", "Requests that a node left without a sign of life.", func() uint64 { return n.router.Stats().Stalls })
 	counter("shoal_router_shed_total", "Requests refused because this node was overloaded.", func() uint64 { return n.router.Stats().Shed })
 	counter("shoal_router_unfinished_total", "Commits whose intents were left for others to settle.", func() uint64 { return n.router.Stats().Unfinished })
+}
+
+func longestLead(status replica.Status) (longest time.Duration) {
+	for _, r := range status.Ranges {
+		longest = max(longest, r.Lead)
+	}
+	return longest
 }
 
 // status is zero once the host has stopped.
