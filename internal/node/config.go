@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/cpu"
+	"shoal/internal/durable/reserve"
 	"shoal/internal/fault"
 	"shoal/internal/gossip"
 	"shoal/internal/memory"
@@ -71,6 +72,7 @@ type Config struct {
 	// All of a node's parts share these. withDefaults makes them anew for each start.
 	scheduler *cpu.Scheduler
 	memory    *memory.Budget
+	reserve   *reserve.Disk
 }
 
 func (c Config) withDefaults() (Config, error) {
@@ -95,6 +97,7 @@ func (c Config) withDefaults() (Config, error) {
 	if c.FS == nil {
 		c.FS, c.Identify = vfs.Default, wal.IdentifyFile
 	}
+	c.reserve = reserve.Open(c.FS, c.FS.PathJoin(c.Dir, reserveName))
 	return c, nil
 }
 
@@ -105,12 +108,12 @@ func (c Config) memoryLimit() int64 {
 	return memory.DefaultLimit()
 }
 
-// disk returns FS with its faults.
+// disk returns FS with its reserve and its faults.
 func (c Config) disk() vfs.FS {
 	if c.Faults != nil {
-		return c.Faults.Disk(c.FS)
+		return c.Faults.Disk(c.reserve)
 	}
-	return c.FS
+	return c.reserve
 }
 
 func (c Config) wallClock() func() time.Time {

@@ -1,0 +1,173 @@
+// Package reserve keeps some of a disk back for when it is full.
+//
+// Reads need small writes: the clock's keepers save their bounds, and ranges log that they have
+// closed. So a Disk holds files of allocated space, and when a write finds no room it deletes one and
+// tries again. It says that it is full before that, and until the files are back, so that the node
+// can turn new data away and leave the space to those writes.
+//
+// Only calls that are safe to repeat are repeated. A sync that fails is never retried or hidden.
+//
+// Any goroutine may call a Disk, except that only one calls Tend.
+package reserve
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// The space is in pieces, so that whatever else fills the disk gets little of it. They double
+	// from firstPieceBytes to largestPieceBytes.
+	firstPieceBytes, largestPieceBytes = 256 << 10, 8 << 20
+	// The reserve is at most one part in maxShare of the disk.
+	maxShare = 16
+	// A disk is full with less than one part in lowShare free, or lowBytes if that is less.
+	lowShare, lowBytes = 20, 1 << 30
+)
+
+// Disk is a file system with a reserve.
+type Disk struct {
+	vfs.FS
+	dir  string
+	full atomic.Bool
+
+	mu sync.Mutex
+	// pieces counts the files, which are numbered from 0. drawn means that some have been used up.
+	pieces int
+	drawn  bool
+}
+
+// Open returns fs with the reserve that dir holds. It writes nothing.
+func Open(fs vfs.FS, dir string) *Disk {
+	names, _ := fs.List(dir) // The folder is made with the first piece.
+	return &Disk{FS: fs, dir: dir, pieces: len(names)}
+}
+
+// Full reports whether the disk should be given no new data.
+func (d *Disk) Full() bool { return d.full.Load() }
+
+func pieceBytes(piece int) int64 { return min(int64(firstPieceBytes)<<min(piece, 10), largestPieceBytes) }
+
+func (d *Disk) path(piece int) string { return d.PathJoin(d.dir, fmt.Sprint(piece)) }
+
+// Tend grows the reserve to about the given size if there is room, and brings Full up to date.
+// A file system that cannot allocate ahead has no reserve, and one that cannot be measured is never full.
+func (d *Disk) Tend(wantedBytes int64) {
+	usage, err := d.GetDiskUsage(d.PathDir(d.dir))
+	if err != nil {
+		return
+	}
+	free, total := int64(usage.AvailBytes), int64(usage.TotalBytes)
+	low := min(total/lowShare, lowBytes)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	lacking := min(wantedBytes, total/maxShare)
+	for piece := range d.pieces {
+		lacking -= pieceBytes(piece)
+	}
+	for size := pieceBytes(d.pieces); lacking > 0 && free-size >= low && d.allocate(d.pieces) == nil; size = pieceBytes(d.pieces) {
+		d.pieces, lacking, free = d.pieces+1, lacking-size, free-size
+	}
+	d.drawn = d.drawn && lacking > 0
+	d.full.Store(free < low || d.drawn)
+}
+
+func (d *Disk) allocate(piece int) error {
+	if err := d.FS.MkdirAll(d.dir, 0o700); err != nil {
+		return err
+	}
+	file, err := d.FS.Create(d.path(piece), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(file.Preallocate(0, pieceBytes(piece)), file.Close()); err != nil {
+		return errors.Join(err, d.Remove(d.path(piece)))
+	}
+	return nil
+}
+
+// retry runs a call until it finds room, or the reserve is used up.
+func (d *Disk) retry(call func() error) error {
+	for {
+		if err := call(); err == nil || !IsFull(err) || !d.draw() {
+			return err
+		}
+	}
+}
+
+// draw frees a piece, and reports whether there was one.
+func (d *Disk) draw() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.full.Store(true)
+	if d.pieces == 0 {
+		return false
+	}
+	d.pieces, d.drawn = d.pieces-1, true
+	_ = d.Remove(d.path(d.pieces)) // If it is gone already, the next one is tried.
+	return true
+}
+
+// IsFull reports whether an error means that a disk or a quota is full.
+func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+func (d *Disk) open(open func() (vfs.File, error)) (opened vfs.File, err error) {
+	err = d.retry(func() (err error) {
+		opened, err = open()
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return file{opened, d}, nil
+}
+
+// Create implements vfs.FS.
+func (d *Disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return d.open(func() (vfs.File, error) { return d.FS.Create(name, category) })
+}
+
+// OpenReadWrite implements vfs.FS.
+func (d *Disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return d.open(func() (vfs.File, error) { return d.FS.OpenReadWrite(name, category, options...) })
+}
+
+// ReuseForWrite implements vfs.FS.
+func (d *Disk) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return d.open(func() (vfs.File, error) { return d.FS.ReuseForWrite(from, to, category) })
+}
+
+// Rename implements vfs.FS.
+func (d *Disk) Rename(from, to string) error {
+	return d.retry(func() error { return d.FS.Rename(from, to) })
+}
+
+// Unwrap implements vfs.FS.
+func (d *Disk) Unwrap() vfs.FS { return d.FS }
+
+type file struct {
+	vfs.File
+	disk *Disk
+}
+
+func (f file) Write(data []byte) (written int, err error) {
+	err = f.disk.retry(func() error {
+		n, err := f.File.Write(data[written:])
+		written += n
+		return err
+	})
+	return written, err
+}
+
+func (f file) WriteAt(data []byte, offset int64) (written int, err error) {
+	err = f.disk.retry(func() (err error) {
+		written, err = f.File.WriteAt(data, offset)
+		return err
+	})
+	return written, err
+}

@@ -1,0 +1,40 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"shoal/internal/cluster"
+	"shoal/internal/sql/activity"
+	"shoal/internal/topology"
+	"shoal/internal/wait"
+)
+
+const (
+	reserveName = "reserve"
+	// reserveInterval is how often the disk's free space is measured.
+	reserveInterval = time.Second
+	// The log needs logReserveBytes to go on and be cut. In a large cluster, which may share one disk,
+	// nodes with little data divide sharedReserveBytes instead.
+	logReserveBytes, sharedReserveBytes = 64 << 20, 2 << 30
+	maxReserveBytes                     = 1 << 30
+)
+
+// tendReserve keeps back room for the log and the clock, and for a checkpoint or a compaction.
+func (n *Node) tendReserve(ctx context.Context) {
+	for running := true; running && n.Err() == nil; running = wait.Sleep(ctx, reserveInterval) {
+		data, nodes := n.store.DiskBytes(), int64(max(len(n.meta.View().Nodes), 1))
+		n.config.reserve.Tend(min(min(max(sharedReserveBytes/nodes, 4*data), logReserveBytes)+data/16, maxReserveBytes))
+	}
+}
+
+func (n *Node) sessionPeers() *activity.Peers {
+	return &activity.Peers{Transport: n.transport, Nodes: func() (nodes []topology.NodeID) {
+		for _, member := range n.gossip.Members() {
+			if member.State != cluster.NodeDead && member.State != cluster.NodeRemoved {
+				nodes = append(nodes, member.ID)
+			}
+		}
+		return nodes
+	}}
+}
