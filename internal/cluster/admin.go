@@ -80,6 +80,8 @@ type NodeLoad struct {
 	Sensors     int64
 	Replicas    int
 	Leaders     int
+	// A node with MemoryFull takes no new sensors, and one with DiskFull has no room for new data.
+	MemoryFull, DiskFull bool
 }
 
 // Event is a row of shoal.events.

@@ -7,9 +7,9 @@ import (
 
 // gist is the part of a load that decides where replicas go, and how many hubs there are.
 type gist struct {
-	replicas, hubsWanted  int32
-	hub                   bool
-	work, weight, routing float32
+	replicas, hubsWanted      int32
+	hub, memoryFull, diskFull bool
+	work, weight, routing     float32
 }
 
 // Smaller changes than these, or than a quarter, are not news.
@@ -17,7 +17,7 @@ const leastWork, leastWeight = 10, 1
 
 func gistOf(load *cluster.NodeLoad) gist {
 	return gist{
-		int32(load.Replicas), int32(load.HubsWanted), load.Hub,
+		int32(load.Replicas), int32(load.HubsWanted), load.Hub, load.MemoryFull, load.DiskFull,
 		float32(load.WorkMillisPerSecond), float32(load.Weight), float32(load.RoutingMillisPerSecond),
 	}
 }
@@ -25,6 +25,7 @@ func gistOf(load *cluster.NodeLoad) gist {
 func (g gist) differs(other gist) bool {
 	apart := func(a, b, least float32) bool { return max(a-b, b-a) > max(least, max(a, b)/4) }
 	return g.replicas != other.replicas || g.hubsWanted != other.hubsWanted || g.hub != other.hub ||
+		g.memoryFull != other.memoryFull || g.diskFull != other.diskFull ||
 		apart(g.routing, other.routing, leastWork) || apart(g.work, other.work, leastWork) || apart(g.weight, other.weight, leastWeight)
 }
 
@@ -35,6 +36,7 @@ func appendLoad(dst []byte, load cluster.NodeLoad) []byte {
 	for _, figure := range [...]float64{load.CPUMillisPerSecond, load.CPUSeconds, load.WorkMillisPerSecond, load.QueriesPerSecond, load.WritesPerSecond, load.QueryP99Millis} {
 		dst = wire.AppendFloat(dst, figure)
 	}
+	dst = wire.AppendBool(wire.AppendBool(dst, load.MemoryFull), load.DiskFull)
 	return wire.AppendUint(wire.AppendBool(wire.AppendFloat(dst, load.RoutingMillisPerSecond), load.Hub), load.HubsWanted)
 }
 
@@ -44,6 +46,7 @@ func readLoad(in *wire.Reader) cluster.NodeLoad {
 		MemoryBytes: in.Int(), DiskBytes: in.Int(), Sensors: in.Int(), Weight: in.Int(),
 		CPUMillisPerSecond: in.Float(), CPUSeconds: in.Float(), WorkMillisPerSecond: in.Float(),
 		QueriesPerSecond: in.Float(), WritesPerSecond: in.Float(), QueryP99Millis: in.Float(),
+		MemoryFull: in.Bool(), DiskFull: in.Bool(),
 		RoutingMillisPerSecond: in.Float(), Hub: in.Bool(), HubsWanted: int(in.Uint()),
 	}
 }

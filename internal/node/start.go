@@ -53,6 +53,7 @@ func (n *Node) start(ctx context.Context) error {
 		return err
 	}
 	n.startRouting(meter)
+	n.startEngine()
 	hubs := n.newHubChooser()
 	if n.identity.Founding {
 		if err := n.found(ctx); err != nil {
@@ -130,7 +131,7 @@ func (n *Node) startMembership(isNew bool) (err error) {
 
 func (n *Node) startReplicas() (err error) {
 	var opened atomic.Pointer[replica.Host]
-	n.store, err = storage.Open(storage.Options{FS: n.folder.fs, Dir: n.folder.path(dataName), Logger: n.log, Failed: func(err error) {
+	n.store, err = storage.Open(storage.Options{Memory: n.config.memory, FS: n.folder.fs, Dir: n.folder.path(dataName), Logger: n.log, Failed: func(err error) {
 		n.fail(err)
 		if host := opened.Load(); host != nil {
 			host.Fail(err)
@@ -189,9 +190,11 @@ func (n *Node) rangeChanged(update replica.Update) {
 
 func (n *Node) startRouting(meter *load.Meter) {
 	n.monitor = monitor.New(n.log)
+	executor := exec.NewExecutor()
+	executor.Memory = n.config.memory
 	n.router = router.New(router.Config{
 		Node: n.ID(), Cores: runtime.GOMAXPROCS(0), CPU: n.config.scheduler, Host: n.host, Open: serve.OpenStorage, Directory: n.directory, Clock: n.clock, Catalogs: n.meta,
-		Executor: exec.NewExecutor(), Meter: meter, Network: lanes{n.transport, transport.RouterKinds}, Scheduler: sched.New(),
+		Executor: executor, Meter: meter, Network: lanes{n.transport, transport.RouterKinds}, Scheduler: sched.New(),
 		Copies: n.followers, Nodes: func() int { return len(n.meta.View().Nodes) },
 	})
 	n.onClose(n.router.Close)
@@ -220,18 +223,22 @@ func (n *Node) prefetch(ready func()) cluster.SnapshotFunc {
 	}
 }
 
+func (n *Node) startEngine() {
+	n.engine = sql.NewEngine(sql.Config{
+		Reader: n.router, Guesser: n.router, Writer: n.router, Schema: timelySchema{n.meta, n.router}, Admin: n.balancer, Record: n.meta.Record,
+		Node: n.ID(), CPU: n.config.scheduler, Memory: n.config.memory, Peers: n.sessionPeers(),
+		Observe: func(o sql.Observation) {
+			n.monitor.Observe(monitor.Statement{Shape: o.Shape, User: o.User, Duration: o.Duration, Writes: o.Writes, Err: o.Err})
+		},
+	})
+}
+
 func (n *Node) startServers() error {
 	clients, err := intake.New(intake.Config{Prefetch: n.prefetch, Beat: n.beat})
 	if err != nil {
 		return err
 	}
 	n.onClose(clients.Close)
-	n.engine = sql.NewEngine(sql.Config{
-		Reader: n.router, Guesser: n.router, Writer: n.router, Schema: timelySchema{n.meta, n.router}, Admin: n.balancer, Record: n.meta.Record,
-		Observe: func(o sql.Observation) {
-			n.monitor.Observe(monitor.Statement{Shape: o.Shape, User: o.User, Duration: o.Duration, Writes: o.Writes, Err: o.Err})
-		},
-	})
 	n.sqlServer = pgwire.NewServer(pgwire.Config{
 		Intake: clients, Engine: n.engine, Reader: n.router, Schema: n.meta, TLS: n.sqlPort.secured(n.config.TLS, n.keys.ServerTLS()), Log: n.log,
 	})

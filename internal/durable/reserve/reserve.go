@@ -51,7 +51,9 @@ func Open(fs vfs.FS, dir string) *Disk {
 // Full reports whether the disk should be given no new data.
 func (d *Disk) Full() bool { return d.full.Load() }
 
-func pieceBytes(piece int) int64 { return min(int64(firstPieceBytes)<<min(piece, 10), largestPieceBytes) }
+func pieceBytes(piece int) int64 {
+	return min(int64(firstPieceBytes)<<min(piece, 10), largestPieceBytes)
+}
 
 func (d *Disk) path(piece int) string { return d.PathJoin(d.dir, fmt.Sprint(piece)) }
 
@@ -78,7 +80,7 @@ func (d *Disk) Tend(wantedBytes int64) {
 }
 
 func (d *Disk) allocate(piece int) error {
-	if err := d.FS.MkdirAll(d.dir, 0o700); err != nil {
+	if err := d.MkdirAll(d.dir, 0o700); err != nil {
 		return err
 	}
 	file, err := d.FS.Create(d.path(piece), vfs.WriteCategoryUnspecified)
