@@ -31,6 +31,8 @@ const (
 	recordColumn
 	recordRow
 	recordEnd
+	// recordReference stands for a chunk of an older checkpoint file, and ends its own.
+	recordReference
 )
 
 func checksum(data []byte) uint32 { return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)) }
@@ -60,6 +62,8 @@ func openChunk(chunk []byte) (wire.Reader, error) {
 // imageEncoder writes an image's groups, each followed by its columns.
 type imageEncoder struct {
 	image *image
+	// byGroup ends a chunk with each group.
+	byGroup bool
 	// The next record is that of the group, unless started is set. Then it is that of one
 	// of its table's sensors, which is image.columns[column].
 	group, table, sensor, column int
@@ -74,6 +78,9 @@ func (e *imageEncoder) appendRecords(chunk []byte, limit int) (_ []byte, more bo
 			chunk, e.started = appendGroup(append(chunk, recordGroup), g), true
 		case e.table == len(g.layout.tables()):
 			e.group, e.table, e.started = e.group+1, 0, false
+			if e.byGroup {
+				limit = 0
+			}
 		case e.sensor == len(g.layout.tables()[e.table].sensors):
 			e.table, e.sensor = e.table+1, 0
 		default:

@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"runtime"
 	"slices"
 	"strings"
@@ -26,6 +24,7 @@ type savedRange struct {
 	file uint64
 	header
 	groups index
+	files  map[uint64]fileUse
 }
 
 // Recover implements machine.Store.
@@ -47,7 +46,7 @@ func (s *Store) recover() ([]machine.Recovered, error) {
 	for _, record := range saved {
 		loading.Go(func() (err error) {
 			if record.file != 0 {
-				record.groups, err = s.readCheckpoint(s.checkpointPath(record.file))
+				record.groups, record.files, err = s.readCheckpoint(record.file)
 			}
 			return err
 		})
@@ -84,58 +83,10 @@ func (s *Store) readRecords() (saved []*savedRange, err error) {
 	return saved, err
 }
 
-func (s *Store) readCheckpoint(path string) (index, error) {
-	groups, err := s.decodeCheckpoint(path)
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("%w: it is missing or cut short", ErrDamaged)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("checkpoint %s: %w", path, err)
-	}
-	return groups, nil
-}
-
-func (s *Store) decodeCheckpoint(path string) (index, error) {
-	file, err := s.options.FS.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	var decoder imageDecoder
-	for chunk := make([]byte, chunkHeaderLength); ; {
-		if _, err := io.ReadFull(file, chunk[:chunkHeaderLength]); err != nil {
-			return nil, err
-		}
-		length := chunkLength(chunk)
-		if length < chunkHeaderLength || int64(length) > info.Size() {
-			return nil, wire.ErrMalformed
-		}
-		chunk = slices.Grow(chunk[:chunkHeaderLength], length)[:length]
-		if _, err := io.ReadFull(file, chunk[chunkHeaderLength:]); err != nil {
-			return nil, err
-		}
-		in, err := openChunk(chunk)
-		for err == nil && in.Len() > 0 {
-			kind := in.Byte()
-			if kind == recordEnd {
-				return decoder.finish(), nil
-			}
-			decoder.readRecord(kind, &in)
-		}
-		if err = errors.Join(err, in.Err()); err != nil {
-			return nil, err
-		}
-	}
-}
-
 // revive makes a range from its record.
 func (s *Store) revive(record *savedRange) (*Range, error) {
 	r := s.newRange(record.ID, record.Span, record.header, record.groups)
-	s.writer.checkpoints[r.id] = checkpoint{record.file, r.memoryChange, r.Size().Bytes}
+	s.writer.checkpoints[r.id] = checkpoint{file: record.file, change: r.memoryChange, files: record.files}
 	if err := errors.Join(s.deleteTables(r.header, r.span), r.history.load(), r.measure(r.shelves)); err != nil {
 		return nil, err
 	}
@@ -156,9 +107,14 @@ func (s *Store) revive(record *savedRange) (*Range, error) {
 func (s *Store) deleteOrphans(saved []*savedRange) error {
 	files := s.options.FS
 	names, err := files.List(s.checkpointDir())
+	needed := map[string]bool{}
+	for _, r := range saved {
+		for file := range r.files {
+			needed[s.checkpointPath(file)] = true
+		}
+	}
 	for _, name := range names {
-		path := files.PathJoin(s.checkpointDir(), name)
-		if !slices.ContainsFunc(saved, func(r *savedRange) bool { return path == s.checkpointPath(r.file) }) {
+		if path := files.PathJoin(s.checkpointDir(), name); !needed[path] {
 			err = errors.Join(err, files.Remove(path))
 		}
 	}

@@ -3,10 +3,8 @@ package storage
 import (
 	"bytes"
 	"errors"
-	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/catalog"
 	"shoal/internal/keys"
@@ -33,13 +31,6 @@ type image struct {
 type groupImage struct {
 	indexEntry
 	layout *layout
-}
-
-// checkpoint is a range's checkpoint file, or 0 if it has no devices.
-type checkpoint struct {
-	file   uint64
-	change uint64
-	bytes  int64
 }
 
 func (r *Range) image(state []byte) *image {
@@ -190,34 +181,6 @@ func (s *Store) deleteTables(h header, span keys.Span) (err error) {
 		}
 	}
 	return err
-}
-
-func (s *Store) checkpointDir() string { return s.options.FS.PathJoin(s.options.Dir, "recent") }
-
-func (s *Store) checkpointPath(file uint64) string {
-	return s.options.FS.PathJoin(s.checkpointDir(), fmt.Sprintf("%016x", file))
-}
-
-// writeCheckpoint writes an image's groups to a new file, and syncs it.
-func (w *writer) writeCheckpoint(m *image) (checkpoint, error) {
-	if len(m.groups) == 0 {
-		return checkpoint{change: m.change}, nil
-	}
-	c := checkpoint{file: w.store.lastID.Add(1), change: m.change}
-	file, err := w.store.options.FS.Create(w.store.checkpointPath(c.file), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return checkpoint{}, err
-	}
-	// Writing back as it goes keeps the last sync short, and with it those of the Raft log.
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: chunkBytes})
-	for encoder, more := (imageEncoder{image: m}), true; more && err == nil; {
-		if w.buffer, more = encoder.appendRecords(startChunk(w.buffer), chunkBytes); !more {
-			w.buffer = append(w.buffer, recordEnd)
-		}
-		_, err = file.Write(finishChunk(w.buffer))
-		c.bytes += int64(len(w.buffer))
-	}
-	return c, errors.Join(err, file.Sync(), file.Close())
 }
 
 func (m *image) appendRecord(dst []byte, file uint64) []byte {

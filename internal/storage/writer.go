@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"hash/maphash"
 	"maps"
 	"slices"
 	"sync"
@@ -59,14 +60,16 @@ type writer struct {
 	backlogBytes int
 	stopped      bool
 
-	// checkpoints holds the file that each range's record names. It belongs to the
+	// checkpoints holds what each range's record names. It belongs to the
 	// writer's goroutine, once Recover has filled it.
 	checkpoints map[topology.RangeID]checkpoint
 	buffer      []byte
+	seed        maphash.Seed
 }
 
 func (w *writer) start(s *Store) {
 	w.store, w.changed.L, w.checkpoints = s, &w.mu, map[topology.RangeID]checkpoint{}
+	w.seed = maphash.MakeSeed()
 	w.running.Go(w.run)
 }
 
@@ -199,7 +202,7 @@ func (w *writer) write(jobs []*job) error {
 func (w *writer) measure() {
 	total := int64(w.store.db.Metrics().DiskSpaceUsage())
 	for _, c := range w.checkpoints {
-		total += c.bytes
+		total += c.bytes()
 	}
 	w.diskBytes.Store(total)
 }
@@ -215,15 +218,17 @@ func (w *writer) writeRecords(batch *pebble.Batch, final map[topology.RangeID]*i
 			delete(w.checkpoints, id)
 		} else {
 			if saved.change != old.change {
-				if w.checkpoints[id], err = w.writeCheckpoint(saved); err != nil {
+				if w.checkpoints[id], err = w.writeCheckpoint(saved, old); err != nil {
 					return nil, err
 				}
 				created = created || w.checkpoints[id].file != 0
 			}
 			set(batch, rangeKey(kindRange, id), saved.appendRecord(nil, w.checkpoints[id].file))
 		}
-		if old.file != 0 && old.file != w.checkpoints[id].file {
-			obsolete = append(obsolete, old.file)
+		for _, file := range slices.Sorted(maps.Keys(old.files)) {
+			if _, needed := w.checkpoints[id].files[file]; !needed {
+				obsolete = append(obsolete, file)
+			}
 		}
 	}
 	if created {
