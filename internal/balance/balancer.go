@@ -65,7 +65,9 @@ type Config struct {
 	Copies func() []*replica.Local
 	// DiskBytes returns the size of the node's data, without waiting.
 	DiskBytes func() int64
-	Log       *slog.Logger
+	// Fill returns cluster.NodeLoad's, without waiting.
+	Fill func() float64
+	Log  *slog.Logger
 }
 
 // Balancer is one node's part in balancing. It implements cluster.Admin.
@@ -85,6 +87,7 @@ type Balancer struct {
 	view          *policy.Cluster
 	own           cluster.NodeLoad
 	process       processMeter
+	machine       machineMeter
 	ledger        policy.Ledger
 	held          map[topology.RangeID]*replicaUsage
 	led           map[topology.RangeID]*ledRange

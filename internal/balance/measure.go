@@ -96,7 +96,7 @@ func (b *Balancer) measureLocked(ranges []replica.RangeStatus, usage map[topolog
 	recent := b.Monitor.Recent()
 	own.QueriesPerSecond, own.WritesPerSecond = recent.StatementsPerSecond, recent.ReadingsPerSecond
 	own.QueryP99Millis = 1000 * recent.P99.Seconds()
-	own.DiskBytes = b.DiskBytes()
+	own.DiskBytes, own.Fill, own.MachineBusy = b.DiskBytes(), b.Fill(), b.machine.busy(b.now())
 	b.held, b.own = held, own
 	return reports
 }

@@ -73,6 +73,9 @@ type NodeLoad struct {
 	// nodes there are to be, and is 0 except from the one node that decides it.
 	Hub        bool
 	HubsWanted int
+	// MachineBusy is the share of time for which the node's cores are in use by anything, and
+	// Fill that of its memory or disk, whichever is fuller, that its own data takes. Both run to 1.
+	MachineBusy, Fill float64
 	// Weight measures the data of the node's voters, in the balancer's unit.
 	Weight      int64
 	MemoryBytes int64

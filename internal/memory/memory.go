@@ -172,6 +172,9 @@ func (b *Budget) Shortage() (count int64, largest string) {
 	return b.shortages, largest
 }
 
+// Fill returns how near the node's data has brought it to Full, which is at 1.
+func (u Usage) Fill() float64 { return float64(u.Data) / float64(max(1, u.Limit/100*fullPercent)) }
+
 // ErrFull is the refusal of new sensors by a node whose Pressure is Full.
 func ErrFull(node uint64) *sqlstate.Error {
 	err := sqlstate.Errorf(pgerrcode.OutOfMemory, "node %d has no memory for new sensors", node)

@@ -38,3 +38,13 @@ func (n *Node) sessionPeers() *activity.Peers {
 		return nodes
 	}}
 }
+
+// fill returns the share of its room in memory or on disk, whichever is more, that the node's data takes.
+func (n *Node) fill() float64 {
+	fill := n.config.memory.Usage().Fill()
+	if usage, err := n.folder.fs.GetDiskUsage(n.folder.dir); err == nil {
+		data := float64(n.store.DiskBytes())
+		fill = max(fill, data/max(1, data+float64(usage.AvailBytes)))
+	}
+	return fill
+}

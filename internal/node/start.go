@@ -202,7 +202,7 @@ func (n *Node) startRouting(meter *load.Meter) {
 	n.transport.OnDisconnect(n.router.Disconnected)
 	n.balancer = balance.New(balance.Config{
 		Host: n.host, Transport: n.transport, Meta: n.meta, Directory: n.directory, Members: n.gossip.Members,
-		Meter: meter, Copies: n.followers.Copies, Monitor: n.monitor, DiskBytes: n.store.DiskBytes, Log: n.log,
+		Meter: meter, Copies: n.followers.Copies, Monitor: n.monitor, DiskBytes: n.store.DiskBytes, Fill: n.fill, Log: n.log,
 	})
 	recovery.Serve(n.transport, n.host, n.meta)
 }

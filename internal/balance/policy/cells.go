@@ -53,7 +53,7 @@ func assignSeats(nodes []cluster.NodeStatus) map[topology.NodeID]seat {
 	}
 	perZone := (cellMachines + len(inZone) - 1) / max(1, len(inZone))
 	count := len(machines) / max(1, perZone*len(inZone))
-	if count < 2 {
+	if count < 2 && (count < 1 || len(nodes) < poolSlack*cellMachines) {
 		return nil
 	}
 	slices.SortStableFunc(order, func(a, b ranked) int { return cmp.Compare(a.rank, b.rank) })
@@ -102,7 +102,7 @@ func (c *Cluster) companions(r *Range, to *cluster.NodeStatus) []topology.NodeID
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(c.seats[to.ID].crew), func(id topology.NodeID) bool {
-		return id == to.ID || c.node(id).State != cluster.NodeLive
+		return id == to.ID || !slices.Contains(c.pool, c.node(id))
 	})
 }
 

@@ -25,13 +25,17 @@ type Cluster struct {
 	Balancing bool
 	nodes     map[topology.NodeID]*cluster.NodeStatus
 	live      []*cluster.NodeStatus
-	machines  int
-	zones     int
-	// seats is nil in a cluster that is all one cell. cellWeights are means over live nodes.
+	// pool is those of them that are given voters.
+	pool     []*cluster.NodeStatus
+	machines int
+	zones    int
+	// seats is nil in a cluster that is all one cell. cellWeights are means over the pool.
 	seats       map[topology.NodeID]seat
 	cellWeights map[cell]int64
-	// These are means over the live nodes.
+	// These are means over the pool. The weight is that of all data, as if it were all there.
 	cpu, work, weight float64
+	// busy is the median MachineBusy of the pool.
+	busy float64
 	// rangeWeight is the mean over the ranges.
 	rangeWeight float64
 }
@@ -52,20 +56,23 @@ func NewCluster(nodes []cluster.NodeStatus, balancing bool) *Cluster {
 	}
 	c.machines, c.zones = len(machines), len(zones)
 	c.seats, c.cellWeights = assignSeats(nodes), map[cell]int64{}
-	cellSizes, ranges := map[cell]int64{}, 0
+	c.pool = choosePool(c.live, c.seats)
+	c.busy = quantileBusy(c.pool, 0.5)
+	cellSizes, ranges, count := map[cell]int64{}, 0, float64(len(c.pool))
 	for _, node := range c.live {
 		ranges += node.Leaders
-		cellSizes[c.seats[node.ID].cell]++
-	}
-	for _, node := range c.live {
-		in := c.seats[node.ID].cell
-		c.cellWeights[in] += node.Weight / cellSizes[in]
-		count := float64(len(c.live))
-		c.cpu += node.CPUMillisPerSecond / count
-		c.work += node.WorkMillisPerSecond / count
 		c.weight += float64(node.Weight) / count
 	}
-	c.rangeWeight = c.weight * float64(len(c.live)) / float64(cluster.WantedVoters*max(ranges, 1))
+	for _, node := range c.pool {
+		cellSizes[c.seats[node.ID].cell]++
+	}
+	for _, node := range c.pool {
+		in := c.seats[node.ID].cell
+		c.cellWeights[in] += node.Weight / cellSizes[in]
+		c.cpu += node.CPUMillisPerSecond / count
+		c.work += node.WorkMillisPerSecond / count
+	}
+	c.rangeWeight = c.weight * count / float64(cluster.WantedVoters*max(ranges, 1))
 	return c
 }
 
@@ -77,7 +84,7 @@ func (c *Cluster) WithWork(work float64) *Cluster {
 	return &raised
 }
 
-// Witnesses draws a few live nodes that hold no replica of a range.
+// Witnesses draws a few nodes of the pool that hold no replica of a range.
 func (c *Cluster) Witnesses(r *topology.Range, random *rand.Rand) []topology.NodeID {
 	outsiders := c.outsiders(r)
 	var ids []topology.NodeID
@@ -88,7 +95,7 @@ func (c *Cluster) Witnesses(r *topology.Range, random *rand.Rand) []topology.Nod
 }
 
 func (c *Cluster) outsiders(r *topology.Range) []*cluster.NodeStatus {
-	return slices.DeleteFunc(slices.Clone(c.live), func(node *cluster.NodeStatus) bool {
+	return slices.DeleteFunc(slices.Clone(c.pool), func(node *cluster.NodeStatus) bool {
 		_, member := r.ReplicaOn(node.ID)
 		return member
 	})
@@ -110,7 +117,7 @@ func (c *Cluster) node(id topology.NodeID) *cluster.NodeStatus {
 // even out pieces of that size, and cannot even out larger ones.
 func (c *Cluster) fairShare() float64 {
 	// In a large cluster that is mostly idle, the mean would spread any load absurdly thin.
-	return max(min(max(2*float64(len(c.live)), leastFairShare), 5*leastFairShare), c.work/2)
+	return max(min(max(2*float64(len(c.pool)), leastFairShare), 5*leastFairShare), c.work/2)
 }
 
 // SurgeLoad is the load of one replica that is too much to wait and see, on a node with
@@ -141,7 +148,7 @@ func (c *Cluster) SharesMachine(id topology.NodeID, others []topology.NodeID) bo
 	})
 }
 
-// placeVoter picks a node for a voter that replaces the one on from, or is an extra
+// placeVoter picks a node of the pool for a voter that replaces the one on from, or is an extra
 // one if from is 0. It keeps machines apart, then zones, then takes the lowest cost among
 // the nodes that are allowed.
 func (c *Cluster) placeVoter(r *Range, from topology.NodeID, random *rand.Rand, cost func(*cluster.NodeStatus) float64, allowed func(*cluster.NodeStatus) bool) *cluster.NodeStatus {
@@ -151,7 +158,7 @@ func (c *Cluster) placeVoter(r *Range, from topology.NodeID, random *rand.Rand, 
 	if from != 0 && !isLeaving(c.node(from)) {
 		fewestInZone = c.inZone(c.node(from).Zone, staying)
 	}
-	for _, node := range c.live {
+	for _, node := range c.pool {
 		if node.ID == from || c.SharesMachine(node.ID, staying) {
 			continue
 		}

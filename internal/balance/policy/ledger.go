@@ -13,6 +13,8 @@ const (
 	maxArrivals = 4
 	// claimLife frees a claim whose leader never released it.
 	claimLife = time.Minute
+	// reliefEcho is how long a move takes to show in a machine's CPU or a node's memory.
+	reliefEcho = 5 * time.Second
 )
 
 // claimEcho is how long a finished move takes to show in a node's own figures. A replica's
@@ -28,6 +30,7 @@ const (
 	ForLoad
 	ForWeight
 	ForLeaders
+	ForRelief
 )
 
 // Claim is the load that a step would take from one node to another.
@@ -91,12 +94,15 @@ type ledgerEntry struct {
 // the claims before it, and records the claim if so.
 func (l *Ledger) Admit(now time.Duration, claim *Claim, side Side, own cluster.NodeLoad, c *Cluster) bool {
 	maps.DeleteFunc(l.entries, func(id topology.RangeID, e ledgerEntry) bool { return e.expires <= now || id == claim.Range })
-	work, weight, arrivals, leaderMoves := own.WorkMillisPerSecond, own.Weight, 0, 0
+	work, weight, arrivals, leaderMoves, reliefs := own.WorkMillisPerSecond, own.Weight, 0, 0, 0
 	for _, e := range l.entries {
 		if e.side == Source {
 			work, weight = work-e.Work, weight-e.Weight
 		} else {
 			work, weight = work+e.Work, weight+e.Weight
+		}
+		if e.Purpose == ForRelief {
+			reliefs++
 		}
 		if e.Purpose == ForLeaders {
 			leaderMoves++
@@ -113,6 +119,9 @@ func (l *Ledger) Admit(now time.Duration, claim *Claim, side Side, own cluster.N
 	case arriving && arrivals >= maxArrivals:
 	case claim.Purpose == ForRepair:
 		helps = true
+	case claim.Purpose == ForRelief:
+		self := &cluster.NodeStatus{NodeLoad: own}
+		helps = reliefs == 0 && (arriving && c.isRoomy(self) || !arriving && c.isStrained(self))
 	case claim.Purpose == ForLoad && arriving:
 		// Where most nodes are idle, any range takes one of them past the mean.
 		helps = work+claim.Work/2 <= c.work || work == 0
@@ -146,5 +155,8 @@ func (l *Ledger) Release(now time.Duration, id topology.RangeID, side Side, take
 		return
 	}
 	entry.released, entry.expires = true, now+claimEcho[side]
+	if entry.Purpose == ForRelief {
+		entry.expires = now + reliefEcho
+	}
 	l.entries[id] = entry
 }

@@ -44,7 +44,7 @@ func (c *Cluster) PlanMerge(left, right Offer) (Step, bool) {
 	// it would be cut again.
 	cut := right.Range.Span.Start
 	inLine := cut != lineOf(cut).Start
-	limit := c.maxSensors(c.weight)
+	limit := maxSensors(c.weight)
 	if sensors > limit*9/10 && (!inLine || sensors > mostMaxSensors) {
 		return Step{}, false
 	}

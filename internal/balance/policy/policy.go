@@ -224,7 +224,7 @@ func (p *Planner) Next(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 		// The members of such a range may well lag until it has left them.
 		rules = append(rules, p.moveHome, p.moveForWeight, p.moveForZones, p.moveForLoad)
 	case r.CaughtUp:
-		rules = append(rules, p.moveForZones, p.moveHome, p.moveForLoad, p.moveForWeight, p.moveLeader)
+		rules = append(rules, p.moveForZones, p.moveHome, p.moveForRelief, p.moveForLoad, p.moveForWeight, p.moveToPool, p.moveLeader)
 	}
 	return firstStep(now, r, c, rules...)
 }

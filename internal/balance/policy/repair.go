@@ -39,12 +39,16 @@ func (p *Planner) repair(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
 	return Step{}, false
 }
 
-// placeForRepair picks a node in the range's home if it can, and any other if not.
+// placeForRepair picks a roomy node in the range's home if it can, then a roomy one, and then any.
 func (p *Planner) placeForRepair(r *Range, from topology.NodeID, c *Cluster) *cluster.NodeStatus {
-	if to := c.placeVoter(r, from, p.random, byWeight, c.atHome(r.Range)); to != nil {
-		return to
+	atHome := c.atHome(r.Range)
+	roomyAtHome := func(node *cluster.NodeStatus) bool { return atHome(node) && c.isRoomy(node) }
+	for _, allowed := range []func(*cluster.NodeStatus) bool{roomyAtHome, c.isRoomy, anywhere} {
+		if to := c.placeVoter(r, from, p.random, byWeight, allowed); to != nil {
+			return to
+		}
 	}
-	return c.placeVoter(r, from, p.random, byWeight, anywhere)
+	return nil
 }
 
 func leavingReason(node *cluster.NodeStatus) string {

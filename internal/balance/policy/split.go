@@ -16,9 +16,6 @@ const (
 	// Fewer ranges mean fewer Raft entries, and smaller ones even out better.
 	fewestMaxSensors = 16_000
 	mostMaxSensors   = 60_000
-	// sparseMaxSensors replaces the lower of them in a large cluster that is nearly empty,
-	// so that each line can have nodes of its own.
-	sparseMaxSensors = 2_000
 	// filledAfter is how long after the nodes' holdings last grew they set the limit.
 	filledAfter = 3 * time.Second
 	// maxBytes is above a large line's month of history.
@@ -35,12 +32,8 @@ const (
 
 // maxSensors is the size at which a range is split between its lines, on a node of
 // the given weight.
-func (c *Cluster) maxSensors(weight float64) int64 {
-	fewest := int64(fewestMaxSensors)
-	if c.seats != nil {
-		fewest = min(max(int64(2*c.weight), sparseMaxSensors), fewest)
-	}
-	return min(max(int64(weight/6), fewest), mostMaxSensors)
+func maxSensors(weight float64) int64 {
+	return min(max(int64(weight/6), fewestMaxSensors), mostMaxSensors)
 }
 
 // lineOf returns the span of the line that a key is in.
@@ -56,7 +49,7 @@ func (p *Planner) splitForSize(now time.Duration, r *Range, c *Cluster) (Step, b
 	// made small only on a node that has most of it, and must pass it on.
 	limit, own := int64(mostMaxSensors), float64(c.node(r.Leader).Weight)
 	if now-p.clusterGrowth.at >= filledAfter || own > 2.5*c.weight {
-		limit = c.maxSensors(max(c.weight, own))
+		limit = maxSensors(max(c.weight, own))
 	}
 	if r.Sensors <= limit && r.Bytes <= maxBytes || r.Span.Start < keys.FirstDevice {
 		return Step{}, false
@@ -102,7 +95,7 @@ func (p *Planner) splitForLoad(now time.Duration, r *Range, c *Cluster) (Step, b
 	slowToMove := p.Surging(now) || r.Bytes > maxQuickMoveBytes || len(r.Followers) > 0
 	if !slowToMove || r.WriteLoad > c.fairShare()/2 {
 		// The fair share lags behind a new load, and more pieces than nodes are no use.
-		ways := min(math.Ceil(1.5*r.heat()/c.fairShare()), maxWays, float64(len(c.live)))
+		ways := min(math.Ceil(1.5*r.heat()/c.fairShare()), maxWays, float64(len(c.pool)))
 		cuts = append(cuts, heat.evenCuts(int(ways))...)
 	}
 	return splitAt(r, cuts, fmt.Sprintf("load: %.0f ms/s for each replica, where %.0f is a fair share", r.heat(), c.fairShare()))

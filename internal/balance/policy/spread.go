@@ -61,7 +61,7 @@ func (p *Planner) moveForLoad(now time.Duration, r *Range, c *Cluster) (Step, bo
 	// make for the same one.
 	to := c.placeVoter(r, from.ID, p.random, func(node *cluster.NodeStatus) float64 {
 		return max(node.WorkMillisPerSecond, c.work-r.share())
-	}, anywhere)
+	}, c.isRoomy)
 	if to == nil || to.WorkMillisPerSecond+1.5*r.share() > from.WorkMillisPerSecond {
 		return Step{}, false
 	}
@@ -82,10 +82,9 @@ func (c *Cluster) overfullWith(r *Range, node *cluster.NodeStatus) bool {
 	return float64(node.Weight) > overfullFactor*(c.weight+float64(r.weight()))
 }
 
-// hasRoom reports whether a range's load can go to another node without moveForLoad
-// sending it back.
+// hasRoom reports whether a range can go to another node without its load or size sending it back.
 func (c *Cluster) hasRoom(r *Range, from, to *cluster.NodeStatus) bool {
-	return to.WorkMillisPerSecond+r.share() <= max(c.work+c.workTolerance(), from.WorkMillisPerSecond, r.share())
+	return c.isRoomy(to) && to.WorkMillisPerSecond+r.share() <= max(c.work+c.workTolerance(), from.WorkMillisPerSecond, r.share())
 }
 
 // moveForWeight evens out data. An overfull leader moves its own voter first, which hands

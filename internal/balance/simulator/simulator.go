@@ -24,6 +24,8 @@ const (
 	Tick = 250 * time.Millisecond
 	// gossipTicks is how old the node loads are that leaders see.
 	gossipTicks = 4
+	// busyMemory is the time over which a machine's CPU is averaged.
+	busyMemory = 20 * time.Second
 	// mergeTicks is how often a cool range looks at its neighbour.
 	mergeTicks = 20
 	// recentBytesPerSensor is what a new replica needs before it serves.
@@ -47,10 +49,11 @@ type Simulator struct {
 	Steps       map[policy.Kind]int
 	BytesCopied int64
 
-	config  Config
-	random  *rand.Rand
-	nodes   []cluster.NodeStatus
-	ledgers []policy.Ledger
+	config   Config
+	random   *rand.Rand
+	nodes    []cluster.NodeStatus
+	ledgers  []policy.Ledger
+	meanBusy []float64
 	// views holds the nodes' recent loads, oldest first.
 	views  []*policy.Cluster
 	ranges []*modelRange
@@ -73,7 +76,7 @@ type modelRange struct {
 func New(config Config) *Simulator {
 	s := &Simulator{
 		Steps: map[policy.Kind]int{}, config: config, random: rand.New(rand.NewPCG(config.Seed, 0)),
-		ledgers: make([]policy.Ledger, config.Nodes), lastID: topology.FirstDeviceRange,
+		ledgers: make([]policy.Ledger, config.Nodes), meanBusy: make([]float64, config.Nodes), lastID: topology.FirstDeviceRange,
 	}
 	for i := range config.Nodes {
 		node := topology.Node{ID: topology.NodeID(i + 1), Machine: fmt.Sprint(i), Zone: fmt.Sprint(i % max(1, config.Zones))}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"shoal/internal/balance/policy"
+	"shoal/internal/cluster"
 	"shoal/internal/topology"
 )
 
@@ -153,9 +154,9 @@ func TestSteadyAndFlappingTrafficMoveNothing(t *testing.T) {
 }
 
 func TestNewClusterSpreadsAndRepairsAcrossZones(t *testing.T) {
-	s := New(Config{Seed: 4, Nodes: 30, Zones: 3, Fleet: fleet})
+	s := New(Config{Seed: 4, Nodes: 18, Zones: 3, Fleet: fleet})
 	s.Run(time.Minute, background())
-	mean := int64(3 * fleet.Lines * fleet.DevicesPerLine * fleet.SensorsPerDevice / 30)
+	mean := int64(3 * fleet.Lines * fleet.DevicesPerLine * fleet.SensorsPerDevice / 18)
 	for _, node := range s.Nodes() {
 		if node.Sensors < mean*2/3 || node.Sensors > mean*4/3 {
 			t.Errorf("node %d holds %d sensors, and the mean is %d", node.ID, node.Sensors, mean)
@@ -214,9 +215,9 @@ func TestLargeClusterKeepsFewPeersAndSettles(t *testing.T) {
 
 // Every range of a first load is hot beside the mean of a cluster that is still idle.
 func TestFirstLoadSpreadsOverAnIdleCluster(t *testing.T) {
-	for name, shape := range map[string]struct{ nodes, lines, wantHolders int }{
-		"large fleet": {100, 1200, 100},
-		"small fleet": {600, 32, 90},
+	for name, shape := range map[string]struct{ nodes, lines, leastHolders, mostHolders int }{
+		"large fleet": {100, 1200, 100, 100},
+		"small fleet": {600, 32, 9, 18},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -234,9 +235,55 @@ func TestFirstLoadSpreadsOverAnIdleCluster(t *testing.T) {
 				heaviest, total, holders = max(heaviest, node.Sensors), total+node.Sensors, holders+int(min(node.Sensors, 1))
 			}
 			t.Logf("%d ranges on %d nodes, the heaviest with %d of %d sensors, steps %v", len(s.Ranges()), holders, heaviest, total, s.Steps)
-			if holders < shape.wantHolders || heaviest > 2*total/int64(holders) || len(s.Ranges()) > shape.lines+2 {
+			if holders < shape.leastHolders || holders > shape.mostHolders || heaviest > 2*total/int64(holders) || len(s.Ranges()) > shape.lines+2 {
 				t.Errorf("the load has not spread in whole lines")
 			}
 		})
+	}
+}
+
+func holders(s *Simulator) (count int) {
+	for _, node := range s.Nodes() {
+		if node.Sensors > 0 && node.State == cluster.NodeLive {
+			count++
+		}
+	}
+	return count
+}
+
+func TestPoolFollowsSizeAndLoad(t *testing.T) {
+	s := New(Config{Seed: 8, Nodes: 600, Zones: 3, Fleet: fleet, Trace: tracer(t)})
+	s.Run(2*time.Minute, Traffic{})
+	bySize := holders(s)
+	var heavy Traffic
+	for line := range fleet.Lines {
+		heavy.Writes = append(heavy.Writes, Flow{fleet.Line(line), 150})
+	}
+	s.Run(5*time.Minute, heavy)
+	byLoad, busiest := holders(s), 0.0
+	for _, node := range s.Nodes() {
+		busiest = max(busiest, node.MachineBusy)
+	}
+	s.Run(10*time.Minute, Traffic{})
+	t.Logf("%d holders by size, %d under load with the busiest at %.2f, and %d afterwards; steps %v", bySize, byLoad, busiest, holders(s), s.Steps)
+	if bySize < 18 || bySize > 27 || byLoad < 100 || byLoad > 200 || busiest > 0.7 || holders(s) > 90 {
+		t.Error("the pool did not follow")
+	}
+}
+
+func TestVotersLeaveAMachineThatOthersKeepBusy(t *testing.T) {
+	s := warmedUp(Config{Seed: 9, Nodes: 12, Fleet: fleet, Trace: tracer(t)}, background())
+	traffic := background()
+	traffic.Neighbours = map[topology.NodeID]float64{4: 900}
+	s.Run(4*time.Minute, traffic)
+	if left := s.Nodes()[3].Sensors; left > 0 {
+		t.Errorf("the busy machine still holds %d sensors", left)
+	}
+	clear(s.Steps)
+	if s.Run(4*time.Minute, traffic); s.Steps[policy.Move] > 0 {
+		t.Errorf("voters went on moving: %v", s.Steps)
+	}
+	if s.Run(4*time.Minute, background()); s.Nodes()[3].Sensors == 0 {
+		t.Error("the machine got no data back once it was quiet")
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/keys"
 	"shoal/internal/load"
+	"shoal/internal/topology"
 )
 
 const (
@@ -62,6 +63,8 @@ type Traffic struct {
 	Writes []Flow
 	// Overhead is each node's work that no placement changes, such as parsing.
 	Overhead float64
+	// Neighbours is what else runs on some nodes' machines.
+	Neighbours map[topology.NodeID]float64
 }
 
 // Flow is the requests over one span.
@@ -73,7 +76,7 @@ type Flow struct {
 // measure works out every range's and node's load for one tick.
 func (s *Simulator) measure(traffic Traffic) {
 	for i := range s.nodes {
-		s.nodes[i].NodeLoad = cluster.NodeLoad{CPUMillisPerSecond: traffic.Overhead}
+		s.nodes[i].NodeLoad = cluster.NodeLoad{Cores: 1, CPUMillisPerSecond: traffic.Overhead}
 	}
 	reads, writes := s.divide(traffic.Reads), s.divide(traffic.Writes)
 	for i, r := range s.ranges {
@@ -84,6 +87,7 @@ func (s *Simulator) measure(traffic Traffic) {
 		holders := slices.Clone(r.Followers)
 		for _, member := range r.Replicas {
 			holders = append(holders, member.Node)
+			s.nodes[member.Node-1].Replicas++
 			s.nodes[member.Node-1].Sensors += r.Sensors
 			s.nodes[member.Node-1].Weight += policy.Weight(r.Sensors, r.Bytes)
 		}
@@ -91,6 +95,12 @@ func (s *Simulator) measure(traffic Traffic) {
 			s.nodes[id-1].WorkMillisPerSecond += share
 			s.nodes[id-1].CPUMillisPerSecond += share
 		}
+	}
+	for i := range s.nodes {
+		node := &s.nodes[i]
+		busy := min(1, (node.CPUMillisPerSecond+traffic.Neighbours[node.ID])/1000)
+		s.meanBusy[i] += (busy - s.meanBusy[i]) * Tick.Seconds() / busyMemory.Seconds()
+		node.MachineBusy = min(busy, s.meanBusy[i])
 	}
 }
 

@@ -1,0 +1,54 @@
+package balance
+
+import (
+	"math"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// machineInterval is how often the machine's CPU is read.
+	machineInterval = 2 * time.Second
+	// busyMemory is the time over which it is averaged. Voters move too slowly to help with a burst.
+	busyMemory = 20 * time.Second
+)
+
+// machineMeter measures the cores that this process may run on, whoever uses them: the
+// kernel for packets, other nodes, other programs, or a virtual machine's host.
+type machineMeter struct {
+	measuredAt  time.Duration
+	idle, total float64
+	// last and mean are shares of the cores' time.
+	last, mean float64
+}
+
+// busy returns a share that rises slowly and falls at once. It is 0 on a system with no /proc.
+func (m *machineMeter) busy(now time.Duration) float64 {
+	if elapsed := now - m.measuredAt; elapsed >= machineInterval {
+		idle, total := coreSeconds()
+		if m.total > 0 && total > m.total {
+			m.last = 1 - (idle-m.idle)/(total-m.total)
+			m.mean += (m.last - m.mean) * -math.Expm1(-elapsed.Seconds()/busyMemory.Seconds())
+		}
+		m.measuredAt, m.idle, m.total = now, idle, total
+	}
+	return min(m.last, m.mean)
+}
+
+func coreSeconds() (idle, total float64) {
+	var allowed unix.CPUSet
+	proc, err := procfs.NewDefaultFS()
+	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
+		return 0, 0
+	}
+	stat, _ := proc.Stat() // It then lists no cores.
+	for core, spent := range stat.CPU {
+		if allowed.IsSet(int(core)) {
+			idle += spent.Idle + spent.Iowait
+			total += spent.Idle + spent.Iowait + spent.User + spent.Nice + spent.System + spent.IRQ + spent.SoftIRQ + spent.Steal
+		}
+	}
+	return idle, total
+}
