@@ -116,7 +116,7 @@ func (s *Scheduler) exchange(t *Task, worked time.Duration, next tier, indivisib
 			return false
 		}
 	}
-	poll := next >= dear || s.unpolled >= time.Duration(s.cores)*pollInterval
+	poll := next > cheap || s.unpolled >= time.Duration(s.cores)*pollInterval
 	if poll {
 		s.unpolled = 0
 	}

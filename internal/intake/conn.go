@@ -16,6 +16,9 @@ import (
 
 // Conn is a TCP connection that waits through an Intake. It is a net.Conn with no deadlines.
 type Conn struct {
+	// Waiter, if set, is told when a call has to wait for the client.
+	Waiter Waiter
+
 	intake        *Intake
 	fd            int32
 	local, remote net.Addr
@@ -37,6 +40,13 @@ type Conn struct {
 
 	// talkedIn belongs to the Intake's tempo.
 	talkedIn uint64
+}
+
+// Waiter follows a Conn's waits, on the Conn's goroutine.
+type Waiter interface {
+	// BeginWait comes before a wait for input, or else for room to write. EndWait follows.
+	BeginWait(forInput bool)
+	EndWait()
 }
 
 // Read returns the client's next input, at the next beat unless it continues a large message.
@@ -83,6 +93,10 @@ func (c *Conn) Write(data []byte) (int, error) {
 
 // await waits until the Intake has read into the buffer or, if that is nil, found room to write.
 func (c *Conn) await(into []byte) error {
+	if c.Waiter != nil {
+		c.Waiter.BeginWait(into != nil)
+		defer c.Waiter.EndWait()
+	}
 	c.mu.Lock()
 	c.into = into
 	err := c.intake.watcher.watchOnce(c.fd, into != nil, c.watched)

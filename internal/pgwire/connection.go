@@ -24,6 +24,8 @@ import (
 const (
 	// flushBytes is how much output may gather before it is sent.
 	flushBytes = 32 << 10
+	// pieceBytes is how much of a large message is read or copied at once.
+	pieceBytes = 128 << 10
 	// farewellTimeout bounds the sending of a connection's last error.
 	farewellTimeout = time.Second
 )
@@ -241,9 +243,12 @@ func shuttingDown() error {
 
 // Read feeds the protocol library, and tells the session that input has arrived.
 func (c *connection) Read(into []byte) (int, error) {
-	c.beginWait(c.reading)
+	if len(into) > pieceBytes {
+		// Only a large message has so large a buffer.
+		into = into[:pieceBytes]
+		defer c.session.TakeTurn(c.statement)()
+	}
 	n, err := c.socket.Read(into)
-	c.endWait(c.reading)
 	if prefetched := c.raw.TakeSnapshot(); c.session != nil {
 		c.session.Received(prefetched)
 		if refusal := c.framing.note(into[:n]); refusal != nil {
@@ -318,10 +323,7 @@ func errorResponse(severity string, err *sqlstate.Error) *pgproto3.ErrorResponse
 
 func (c *connection) flush() error {
 	if c.broken == nil && len(c.out) > 0 {
-		c.beginWait(activity.ForRoom)
-		_, err := c.socket.Write(c.out)
-		c.endWait(activity.ForRoom)
-		if err != nil {
+		if _, err := c.socket.Write(c.out); err != nil {
 			c.broken, c.cutShort = io.EOF, true
 		}
 	}

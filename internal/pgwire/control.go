@@ -6,7 +6,7 @@ import (
 	"shoal/internal/sql/activity"
 )
 
-// A connection is an activity.Client.
+// A connection is an activity.Client, and an intake.Waiter once it has a session.
 
 // Cancel ends the statement that is running.
 func (c *connection) Cancel(cause error) {
@@ -40,12 +40,15 @@ func (c *connection) Waiting() (wait activity.Wait, count uint64) {
 // Gone reports whether the client has hung up.
 func (c *connection) Gone() bool { return c.raw.HungUp() }
 
-// beginWait frees the statement's core for as long as the client takes. endWait must follow.
-func (c *connection) beginWait(wait activity.Wait) {
-	if c.session != nil {
-		c.session.Pause()
+// BeginWait frees the statement's core for as long as the client takes.
+func (c *connection) BeginWait(forInput bool) {
+	c.session.Pause()
+	wait := activity.ForRoom
+	if forInput {
+		wait = c.reading
 	}
 	c.waits.Add(uint64(wait))
 }
 
-func (c *connection) endWait(wait activity.Wait) { c.waits.Add(1<<waitBits - uint64(wait)) }
+// EndWait counts the wait.
+func (c *connection) EndWait() { c.waits.Store((c.waits.Load()>>waitBits + 1) << waitBits) }

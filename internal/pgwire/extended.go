@@ -2,6 +2,8 @@ package pgwire
 
 import (
 	"iter"
+	"slices"
+	"strings"
 
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -97,13 +99,28 @@ func (c *connection) decodeArguments(parameters []types.Type, message *pgproto3.
 		case formats(message.ParameterFormatCodes).of(i) == pgproto3.BinaryFormat:
 			arguments[i], err = types.ParseBinary(parameters[i], encoded)
 		default:
-			arguments[i], err = types.ParseText(parameters[i], string(encoded), c.session.Zone())
+			arguments[i], err = types.ParseText(parameters[i], c.text(encoded), c.session.Zone())
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
 	return arguments, nil
+}
+
+// text copies an argument. A large one goes in pieces, as the runtime cannot interrupt a copy.
+func (c *connection) text(encoded []byte) string {
+	if len(encoded) <= pieceBytes {
+		return string(encoded)
+	}
+	var text strings.Builder
+	text.Grow(len(encoded))
+	for piece := range slices.Chunk(encoded, pieceBytes) {
+		endTurn := c.session.TakeTurn(c.statement)
+		text.Write(piece)
+		endTurn()
+	}
+	return text.String()
 }
 
 func (c *connection) describe(message *pgproto3.Describe) error {

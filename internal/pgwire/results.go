@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"strings"
@@ -59,8 +60,11 @@ func (s *resultSink) Rows(rows [][]types.Value) error {
 		}
 		s.sent++
 		c.out = s.appendRow(c.out, row)
-		if len(c.out) >= flushBytes && c.flush() != nil {
-			break
+		if len(c.out) < flushBytes {
+			continue
+		}
+		if err := cmp.Or(c.flush(), c.session.Yield()); err != nil {
+			return err
 		}
 	}
 	return c.broken

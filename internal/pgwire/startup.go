@@ -47,7 +47,7 @@ func (c *connection) startUp() error {
 	}
 	c.id.Store(c.session.ProcessID())
 	c.session.Attach(c, c.raw.RemoteAddr().String())
-	c.framing.held = c.session.Reserve(memory.Statements)
+	c.raw.Waiter, c.framing.held = c, c.session.Reserve(memory.Statements)
 	c.in.SetMaxBodyLen(MaxMessageBytes)
 	c.send(&pgproto3.BackendKeyData{ProcessID: c.id.Load(), SecretKey: c.cancelKey[:]})
 	c.sendReady()

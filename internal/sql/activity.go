@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -8,9 +9,12 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/catalog"
+	"shoal/internal/cluster"
 	"shoal/internal/cpu"
 	"shoal/internal/memory"
 	"shoal/internal/sql/activity"
+	"shoal/internal/sql/parse"
+	"shoal/internal/topology"
 )
 
 // enlist shows a new session in pg_stat_activity, until it is closed.
@@ -32,12 +36,43 @@ func (s *Session) Reserve(use memory.Use) memory.Reservation { return s.entry.Me
 // Pause gives up the running statement's core. A Sink calls it before it waits for its client.
 func (s *Session) Pause() { s.task.Pause() }
 
+// Yield lets other work run if the running statement has had its turn.
+func (s *Session) Yield() error { return s.task.Yield() }
+
+// TakeTurn waits until the node has time for a piece of a large input, and returns what ends the turn.
+func (s *Session) TakeTurn(ctx context.Context) (end func()) {
+	// After a cancel the input is still read, and the statement fails by itself.
+	if s.task != nil {
+		_ = s.task.Yield()
+		return func() {}
+	}
+	s.task = s.engine.config.CPU.Start(ctx, s.user)
+	_ = s.task.Claim()
+	return func() {
+		s.task.Pause()
+		s.task = nil
+	}
+}
+
 // Suspend is for a Sink that lets other statements run before it returns. It returns what wait does.
 func (s *Session) Suspend(wait func(struct{}) bool) bool {
 	task := s.task
 	task.Pause()
+	s.task = nil
 	defer func() { s.task = task }()
 	return wait(struct{}{})
+}
+
+// scan finds a text's first statement. A long text waits for its turn.
+func (s *Session) scan(text string, source *parse.Statement) (next int, found bool, err error) {
+	if len(text) >= largeTextBytes {
+		defer s.Pause()
+		err = s.task.Claim()
+	}
+	if err = cmp.Or(err, parse.CheckEncoding(text)); err == nil {
+		next, found = source.Scan(text, 0)
+	}
+	return next, found, err
 }
 
 // begin starts the work on a client's text. end must follow.
@@ -89,4 +124,22 @@ func (x *execution) Signal(pid uint32, terminate bool) (found bool, err error) {
 		x.Warn(fmt.Sprintf("PID %d is not a PostgreSQL backend process", int32(pid)))
 	}
 	return found, err
+}
+
+// pausingWriter frees a statement's core while its writes wait for other nodes.
+type pausingWriter struct{ cluster.Writer }
+
+func (w pausingWriter) WriteReadings(ctx context.Context, readings []cluster.Reading) ([]cluster.Rejection, error) {
+	cpu.From(ctx).Pause()
+	return w.Writer.WriteReadings(ctx, readings)
+}
+
+func (w pausingWriter) Save(ctx context.Context, mutations []cluster.Mutation) (topology.Stamp, error) {
+	cpu.From(ctx).Pause()
+	return w.Writer.Save(ctx, mutations)
+}
+
+func (w pausingWriter) AwaitVisible(ctx context.Context, stamp topology.Stamp) error {
+	cpu.From(ctx).Pause()
+	return w.Writer.AwaitVisible(ctx, stamp)
 }

@@ -75,7 +75,7 @@ func NewEngine(config Config) *Engine {
 	if config.Record == nil {
 		config.Record = func(...cluster.Event) {}
 	}
-	config.Schema = recordingSchema{config.Schema, config.Record}
+	config.Schema, config.Writer = recordingSchema{config.Schema, config.Record}, pausingWriter{config.Writer}
 	sessions := activity.NewRegistry(activity.Config{Node: config.Node, Catalog: config.Schema.Catalog, Memory: config.Memory, Peers: config.Peers})
 	return &Engine{sessions: sessions, config: config}
 }

@@ -14,6 +14,8 @@ const (
 	// Planning a statement takes up to planningBytes for each byte of its shape, and cannot yield.
 	// From largeShapeBytes on, that is worth asking for first.
 	planningBytes, largeShapeBytes = 400, 8 << 10
+	// largeTextBytes takes about a turn to scan.
+	largeTextBytes = 128 << 10
 	// preparedBytes is what a prepared statement keeps for each byte of its text.
 	preparedBytes = 4
 

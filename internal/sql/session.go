@@ -97,12 +97,12 @@ func (s *Session) Run(ctx context.Context, text string, sink Sink) error {
 
 func (s *Session) run(ctx context.Context, text string, sink Sink) error {
 	s.CloseStatement("")
-	if err := parse.CheckEncoding(text); err != nil {
-		return s.failed(err)
-	}
 	source := &s.scanned
 	defer source.Release()
-	next, found := source.Scan(text, 0)
+	next, found, err := s.scan(text, source)
+	if err != nil {
+		return s.failed(err)
+	}
 	if !found {
 		return s.runEmpty(ctx, sink, true)
 	}
@@ -175,15 +175,16 @@ func (s *Session) prepare(ctx context.Context, name, text string, parameterTypes
 	} else if s.statements[name] != nil {
 		return nil, sqlstate.Errorf(pgerrcode.DuplicatePreparedStatement, "prepared statement %q already exists", name)
 	}
-	if err := parse.CheckEncoding(text); err != nil {
-		return nil, err
-	}
 	p, source := &Prepared{weight: len(name) + len(text), declared: slices.Clone(parameterTypes)}, &parse.Statement{}
 	if len(s.statements) >= maxPreparedStatements || name != "" && s.preparedWeight+p.weight > maxPreparedWeight {
 		return nil, sqlstate.Errorf(sqlstate.PastLimit, "a session can have %d prepared statements, of %d bytes in all", maxPreparedStatements, maxPreparedWeight)
 	}
 	source.Grow(len(text))
-	if next, found := source.Scan(text, 0); found {
+	next, found, err := s.scan(text, source)
+	if err != nil {
+		return nil, err
+	}
+	if found {
 		if parse.SkipEmpty(text, next) < len(text) {
 			return nil, sqlstate.Errorf(pgerrcode.SyntaxError, "cannot insert multiple commands into a prepared statement")
 		}

@@ -56,8 +56,16 @@ func (s *store) selfJoin(where string) string {
 		WHERE a.plant = 'p' AND a.sensor = 's0' AND b.sensor = 's1' AND abs(extract(epoch from a.ts - b.ts)) < 5 AND ` + where
 }
 
-// abandonCrossJoins reports the cores that the nodes still use once the clients have gone.
+// abandonCrossJoins reports how many more cores the nodes use once the clients have gone than before they came.
 func abandonCrossJoins(ctx context.Context, t *trial) {
+	coresUsed := func() float64 {
+		wait.Sleep(ctx, time.Second)
+		_, before := t.usage()
+		wait.Sleep(ctx, time.Second)
+		_, after := t.usage()
+		return (after - before).Seconds()
+	}
+	usual := coresUsed()
 	timed(func(ctx context.Context, t *trial) {
 		t.sessions(ctx, 1, anyNode, func(_ int, c *pgx.Conn) error {
 			c.PgConn().Frontend().Send(&pgproto3.Query{String: `SELECT count(*) FROM readings a, readings b
@@ -67,11 +75,7 @@ func abandonCrossJoins(ctx context.Context, t *trial) {
 			return err
 		})
 	})(ctx, t)
-	wait.Sleep(ctx, time.Second)
-	_, before := t.usage()
-	wait.Sleep(ctx, time.Second)
-	_, after := t.usage()
-	t.b.ReportMetric((after - before).Seconds(), "cores-after")
+	t.b.ReportMetric(coresUsed()-usual, "cores-left")
 }
 
 // reportsBesideAPanel reports the median time of another user's query, which is not small.

@@ -1,11 +1,11 @@
 package exec
 
 import (
-	"math"
 	"slices"
 
 	"shoal/internal/scan"
 	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
 	"shoal/internal/types"
 )
@@ -109,14 +109,7 @@ func narrowTo(w *scan.Window, accepts builtin.Comparison, at int64) {
 }
 
 // rank numbers floats in the order of types.CompareFloats.
-func rank(f float64) int64 {
-	if math.IsNaN(f) {
-		return latest
-	}
-	bits := int64(math.Float64bits(f))
-	sign := bits >> 63
-	return (bits&math.MaxInt64 ^ sign) - sign
-}
+func rank(f float64) int64 { return column.Rank(f) }
 
 func (b *bounds) hasCurves() bool {
 	return slices.ContainsFunc(b.times, func(edge bound) bool { return edge.curve != nil })

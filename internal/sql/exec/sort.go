@@ -124,6 +124,7 @@ func (s *sorter) push(r rows) error {
 			return nil
 		}
 	}
+	s.makeRoom(s.keys.stored, r.n)
 	appendAll(s.keys.stored, keys, positions)
 	if err := s.store.push(r); err != nil {
 		return err
@@ -133,7 +134,7 @@ func (s *sorter) push(r rows) error {
 			return err
 		}
 	}
-	return s.x.charge(&s.keysHeld, footprint(s.keys.stored))
+	return s.x.charge(&s.keysHeld, footprint(s.keys.stored)+column.SortBytes*s.n)
 }
 
 // trim drops the stored rows that cannot be wanted.

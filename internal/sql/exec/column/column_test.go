@@ -1,6 +1,7 @@
 package column
 
 import (
+	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -70,8 +71,11 @@ func TestTableNumbersKeysAsAMapDoes(t *testing.T) {
 
 func TestSortedAgreesWithAStableSort(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 2))
-	for range 300 {
+	for i := range 300 {
 		n, wanted := random.IntN(120), 1+random.IntN(100)
+		if i%10 == 0 {
+			n, wanted = 2*longList, 2*longList
+		}
 		columns := randomColumns(random, n)
 		random.Shuffle(len(columns), func(i, j int) { columns[i], columns[j] = columns[j], columns[i] })
 		order := make(Order, random.IntN(len(columns)+1))
@@ -82,6 +86,23 @@ func TestSortedAgreesWithAStableSort(t *testing.T) {
 		slices.SortStableFunc(want, func(i, j int32) int { return order.Compare(columns, int(i), columns, int(j)) })
 		if got, _ := order.Sorted(columns, Sequence(nil, n), wanted, func() error { return nil }); !slices.Equal(got, want[:min(n, wanted)]) {
 			t.Fatalf("order %v: got %v, want %v", order, got, want)
+		}
+	}
+}
+
+func TestALongSortYieldsAndStopsAtAnError(t *testing.T) {
+	const n = 2 * longList
+	stopped := errors.New("stopped")
+	for _, v := range randomColumns(rand.New(rand.NewPCG(4, 4)), n) {
+		yields := 0
+		_, err := Order{{}}.Sorted([]*types.Vector{v}, Sequence(nil, n), n, func() error {
+			if yields++; yields == 20 {
+				return stopped
+			}
+			return nil
+		})
+		if !errors.Is(err, stopped) || yields != 20 {
+			t.Errorf("kind %v: got %v after %d yields", v.Kind, err, yields)
 		}
 	}
 }

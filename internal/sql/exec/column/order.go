@@ -2,6 +2,7 @@ package column
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 
@@ -87,6 +88,10 @@ func (o Order) sort(columns []*types.Vector, rows []int32, pace *Pace) {
 		return
 	}
 	switch first := columns[0]; {
+	case len(rows) >= longList && len(first.Nulls) == 0 && first.Kind.Layout() == types.LayoutInts:
+		sortLong(func(row int32) int64 { return first.Ints[row] }, rows, o, columns, pace)
+	case len(rows) >= longList && len(first.Nulls) == 0 && first.Kind.Layout() == types.LayoutFloats:
+		sortLong(func(row int32) int64 { return Rank(first.Floats[row]) }, rows, o, columns, pace)
 	case len(first.Nulls) == 0 && first.Kind.Layout() == types.LayoutInts:
 		sortBy(first.Ints, rows, o, columns, pace)
 	case len(first.Nulls) == 0 && first.Kind == types.KindText:
@@ -98,6 +103,52 @@ func (o Order) sort(columns []*types.Vector, rows []int32, pace *Pace) {
 			}
 			return cmp.Or(o.Compare(columns, int(i), columns, int(j)), int(i-j))
 		})
+	}
+}
+
+const (
+	// From longList rows on, the values no longer fit the processor's caches.
+	longList = 1 << 15
+	// SortBytes is what sorting a long list takes for each row.
+	SortBytes = 16
+)
+
+// Rank maps floats to integers in PostgreSQL's order.
+func Rank(f float64) int64 {
+	if math.IsNaN(f) {
+		return types.Infinity - 1
+	}
+	bits := int64(math.Float64bits(f))
+	sign := bits >> 63
+	return (bits&math.MaxInt64 ^ sign) - sign
+}
+
+// sortLong is sortBy with each key beside its row, which spares a cache miss in each comparison.
+func sortLong(keyOf func(row int32) int64, rows []int32, o Order, columns []*types.Vector, pace *Pace) {
+	type keyed struct {
+		key int64
+		row int32
+	}
+	list := make([]keyed, len(rows))
+	for i := 0; i < len(rows) && pace.Step(); i++ {
+		if list[i] = (keyed{keyOf(rows[i]), rows[i]}); o[0].Descending {
+			list[i].key = ^list[i].key
+		}
+	}
+	slices.SortFunc(list, func(a, b keyed) int {
+		switch {
+		case !pace.Step():
+			return 0
+		case a.key != b.key:
+			return cmp.Compare(a.key, b.key)
+		}
+		return int(a.row - b.row)
+	})
+	for start, end := 0, 0; start < len(list) && pace.Err == nil; start = end {
+		for ; end < len(list) && list[end].key == list[start].key && pace.Step(); end++ {
+			rows[end] = list[end].row
+		}
+		o[1:].sort(columns[1:], rows[start:end], pace)
 	}
 }
 

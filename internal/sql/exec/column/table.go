@@ -95,7 +95,9 @@ func (t *Table) look(keys []*types.Vector, n int, add bool) []int32 {
 }
 
 func (t *Table) probe(add bool) {
-	t.added = t.added[:0]
+	if t.added = t.added[:0]; add {
+		t.hashes = grown(t.hashes, len(t.batch), nil)
+	}
 	numbers, number := t.numbers[:len(t.batch)], int32(Absent)
 	for row, hash := range t.batch {
 		// A sensor's readings come together.

@@ -26,11 +26,46 @@ func Extended[T any](s []T, n int, item T) []T {
 	if n <= old {
 		return s
 	}
-	s = slices.Grow(s, n-old)[:n]
+	s = grown(s, n-old, nil)[:n]
 	for i := old; i < n; i++ {
 		s[i] = item
 	}
 	return s
+}
+
+// pieceLength is how much of a long slice is copied at once.
+const pieceLength = 1 << 14
+
+// grown is slices.Grow, except that it copies a long slice in pieces. The runtime cannot interrupt
+// a copy, so one of many megabytes holds up the collector, and with it every goroutine.
+func grown[T any](s []T, more int, between func()) []T {
+	if len(s)+more <= cap(s) {
+		return s
+	}
+	if len(s) <= pieceLength {
+		return slices.Grow(s, more)
+	}
+	larger := make([]T, 0, len(s)+max(more, len(s)/2))
+	for piece := range slices.Chunk(s, pieceLength) {
+		if larger = append(larger, piece...); between != nil {
+			between()
+		}
+	}
+	return larger
+}
+
+// MakeRoom lets v take that many more rows without a long copy. It calls between during its own.
+func MakeRoom(v *types.Vector, more int, between func()) {
+	switch v.Kind.Layout() {
+	case types.LayoutInts:
+		v.Ints = grown(v.Ints, more, between)
+	case types.LayoutFloats:
+		v.Floats = grown(v.Floats, more, between)
+	case types.LayoutStrings:
+		v.Strings = grown(v.Strings, more, between)
+	default:
+		v.Values = grown(v.Values, more, between)
+	}
 }
 
 // Sequence returns s holding the numbers from 0 up to n.
@@ -104,10 +139,10 @@ func Append(v, source *types.Vector, rows []int32) {
 
 func appendRows[T any](dst, source []T, rows []int32) []T {
 	if rows == nil {
-		return append(dst, source...)
+		return append(grown(dst, len(source), nil), source...)
 	}
 	old := len(dst)
-	dst = slices.Grow(dst, len(rows))[:old+len(rows)]
+	dst = grown(dst, len(rows), nil)[:old+len(rows)]
 	added := dst[old:]
 	for i, row := range rows {
 		added[i] = source[row]
