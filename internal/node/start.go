@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -146,11 +147,14 @@ func (n *Node) startReplicas() (err error) {
 	loop := replica.NewLoop()
 	n.onClose(loop.Close)
 
+	tuning := replica.DefaultTuning()
+	// A restart reads the log into memory. The more of it there may be, the less often a flood has everything saved again.
+	tuning.CheckpointBytes = max(tuning.CheckpointBytes, n.config.memory.Share(5, 1<<30))
 	config := replica.Config{
 		Node: n.ID(), Store: ranges, FS: n.folder.fs, Dir: n.folder.path(logName), Identify: n.config.Identify,
 		TrustFiles: n.config.TrustFiles, Bootstrap: n.identity.Founding,
 		Scheduler: loop, Network: replicaNetwork{lanes{n.transport, transport.ReplicaKinds}},
-		Clock: n.clock.Estimate, ClockTick: clock.Tick, Seed: rand.Uint64(), Logger: n.log, Tuning: n.config.Tuning,
+		Clock: n.clock.Estimate, ClockTick: clock.Tick, Seed: rand.Uint64(), Logger: n.log, Tuning: cmp.Or(n.config.Tuning, tuning),
 		OnChange:  n.rangeChanged,
 		OnEntry:   func(entry replica.Entry) { n.followers.Committed(entry) },
 		OnVerdict: func(epoch replica.Epoch) { n.clock.Vouch(uint64(epoch)) },
@@ -247,7 +251,7 @@ func (n *Node) startServers() error {
 
 	n.httpServer = httpapi.NewServer(httpapi.Config{
 		Node: n.ID(), Reader: n.router, Writer: n.router, Schema: n.meta, Monitor: n.monitor, Log: n.log,
-		AwaitTurn: n.router.AwaitTurn, Ready: n.Ready,
+		CPU: n.config.scheduler, Memory: n.config.memory, AwaitTurn: n.router.AwaitTurn, Ready: n.Ready,
 		Console: &console.Console{Engine: n.engine, Admin: n.balancer, Observer: n.balancer, Schema: n.meta, Monitor: n.monitor},
 	})
 	var listener net.Listener = n.httpPort.open()
