@@ -50,9 +50,6 @@ func (l *Local) Closed() topology.Stamp { return topology.Stamp(l.closed.Load())
 // Oldest returns the lowest stamp that can be read.
 func (l *Local) Oldest() topology.Stamp { return topology.Stamp(l.oldest.Load()) }
 
-// MarkRead does nothing. Pin counts the reads.
-func (l *Local) MarkRead() {}
-
 // Pin counts a read, and reports whether the range can answer at a stamp. If
 // it is Readable, the caller opens its view of Data and then calls Unpin. Until
 // then Data is not split, merged, replaced, dropped or told to forget, so a pin

@@ -182,7 +182,7 @@ func (e *fetch) noteServed(served *call) {
 // to a node that is alive can only have been lost, which is rare, and is checked seldom.
 func (e *fetch) probe(c *call, now time.Duration) {
 	peers := &e.asker.peers
-	delay := peers.delay(c.node, now)
+	delay := peers.roundTrip(c.node, now)
 	interval := min(max((now-c.sent)/4, probeInterval, 2*delay), maxProbeInterval)
 	c.nextProbe = now + interval
 	quiet := !peers.heardAfter(c.node, now-interval)
@@ -211,7 +211,7 @@ func (e *fetch) stall(c *call) {
 // stallsAt counts from a probe, not from the call, so that a node which was itself
 // paused blames nobody. It allows for the probe's wait for its turn, and its round trip.
 func (e *fetch) stallsAt(c *call, now time.Duration) time.Duration {
-	return c.unanswered + min(stallAfter<<min(e.stalls, maxStallDoublings)+6*e.asker.peers.delay(c.node, now), maxStallAfter)
+	return c.unanswered + min(stallAfter<<min(e.stalls, maxStallDoublings)+6*e.asker.peers.roundTrip(c.node, now), maxStallAfter)
 }
 
 // callFor returns the oldest call for key that has not stalled, or nil.
@@ -235,5 +235,13 @@ func (e *fetch) abandonCalls() {
 		if c.cancelable && (!c.timed || c.node == a.config.Node || now-c.sent >= cancelAfter) {
 			a.sender.Send(c.node, protocol.AppendHeader(nil, protocol.KindCancel, c.id))
 		}
+	}
+}
+
+// noteOverlap takes the spans of a result that was dropped because some had been counted. Its node
+// is known to be ahead for the rest, so late calls for those are not waited for.
+func (e *fetch) noteOverlap(spans tiling.SpanSet) {
+	for _, c := range e.calls {
+		c.hedged = c.hedged || (c.timed && slices.ContainsFunc(c.spans, func(span keys.Span) bool { return spans.Contains(span.Start) }))
 	}
 }

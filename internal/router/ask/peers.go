@@ -50,6 +50,8 @@ type peer struct {
 	// delay is a moving average, as of sampled, of the part of a round trip that
 	// was not the work itself: the network, queues, and waiting for a stamp to close.
 	delay, sampled time.Duration
+	// roundTrip is the same for the network and the node's queues alone.
+	roundTrip time.Duration
 	// busy is the share of its cores that the node spent on reads, as of sampled.
 	busy     float64
 	inFlight int
@@ -73,6 +75,10 @@ func (p *peer) delayAt(now time.Duration) time.Duration {
 	return p.delay >> (max(now-p.sampled, 0) / delayHalfLife)
 }
 
+func (p *peer) roundTripAt(now time.Duration) time.Duration {
+	return p.roundTrip >> (max(now-p.sampled, 0) / delayHalfLife)
+}
+
 func (p *peer) busyAt(now time.Duration) float64 {
 	return p.busy / float64(1+max(now-p.sampled, 0)/delayHalfLife)
 }
@@ -87,9 +93,8 @@ func (p *peers) peerLocked(node topology.NodeID) *peer {
 }
 
 // cost estimates what a request to node would lose to waiting. A node that has
-// just stalled gets dearer by the moment, long before anyone suspects it. A doubted
-// one costs as if it had just lacked data.
-func (p *peers) cost(node topology.NodeID, now, work time.Duration, doubted bool) time.Duration {
+// just stalled gets dearer by the moment, long before anyone suspects it.
+func (p *peers) cost(node topology.NodeID, now, work time.Duration) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	seen := p.peerLocked(node)
@@ -98,7 +103,7 @@ func (p *peers) cost(node topology.NodeID, now, work time.Duration, doubted bool
 		delay = max(delay, now-seen.quietSince)
 	}
 	waiting := baseCost + delay + time.Duration(seen.inFlight)*max(costPerRequest, work)
-	if doubted || now < seen.avoidedUntil {
+	if now < seen.avoidedUntil {
 		waiting *= avoidedFactor
 	}
 	return time.Duration(float64(waiting) * math.Exp(busyAversion*seen.busyAt(now)))
@@ -124,10 +129,10 @@ func (p *peers) isAvoided(node topology.NodeID, now time.Duration) bool {
 	return now < p.peerLocked(node).avoidedUntil
 }
 
-func (p *peers) delay(node topology.NodeID, now time.Duration) time.Duration {
+func (p *peers) roundTrip(node topology.NodeID, now time.Duration) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.peerLocked(node).delayAt(now)
+	return p.peerLocked(node).roundTripAt(now)
 }
 
 func (p *peers) heard(node topology.NodeID, now time.Duration) {
@@ -165,7 +170,7 @@ func (p *peers) checkSuspect(node topology.NodeID, now time.Duration, wary bool)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	seen := p.peerLocked(node)
-	owing := seen.owedSince != 0 && now-seen.owedSince > stallAfter+2*seen.delayAt(now)
+	owing := seen.owedSince != 0 && now-seen.owedSince > stallAfter+2*seen.roundTripAt(now)
 	suspected = seen.suspected || owing || (wary && (seen.heard == 0 || now-seen.heard > longQuiet))
 	return suspected, suspected && seen.probeDue(now)
 }
@@ -179,7 +184,7 @@ func (p *peers) probeDue(node topology.NodeID, now time.Duration) bool {
 }
 
 func (p *peer) probeDue(now time.Duration) bool {
-	return p.probedAt == 0 || now-p.probedAt >= min(max(minProbeGap, (p.probedAt-cmp.Or(p.probedSince, p.probedAt))/2, 4*p.delayAt(now)), maxProbeGap)
+	return p.probedAt == 0 || now-p.probedAt >= min(max(minProbeGap, (p.probedAt-cmp.Or(p.probedSince, p.probedAt))/2, 4*p.roundTripAt(now)), maxProbeGap)
 }
 
 func (p *peers) probed(node topology.NodeID, now time.Duration) {
@@ -201,7 +206,7 @@ func (p *peers) echoed(node topology.NodeID, now, roundTrip, backlog time.Durati
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	roundTrip = min(max(roundTrip, 0), maxEcho)
-	p.peerLocked(node).sample(now, roundTrip, backlog)
+	p.peerLocked(node).sample(now, roundTrip, roundTrip, backlog)
 	p.sampleNetworkLocked(roundTrip)
 }
 
@@ -213,17 +218,18 @@ func (p *peers) sampleNetworkLocked(delay time.Duration) {
 	}
 }
 
-// expect returns the delay of a node that is about to be called. One that has not been
+// expect returns the round trip of a node that is about to be called. One that has not been
 // measured lately is taken to be like the others. In a large cluster that is most of them,
 // and a slow network would otherwise make each call stall, and be probed, and be repeated.
 func (p *peers) expect(node topology.NodeID, now time.Duration) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	seen := p.peerLocked(node)
-	if (seen.sampled == 0 || now-seen.sampled > delayHalfLife) && seen.delayAt(now) < p.networkDelay {
-		seen.delay, seen.busy, seen.sampled = p.networkDelay, seen.busyAt(now), now
+	if (seen.sampled == 0 || now-seen.sampled > delayHalfLife) && seen.roundTripAt(now) < p.networkDelay {
+		seen.delay, seen.roundTrip = max(seen.delayAt(now), p.networkDelay), p.networkDelay
+		seen.busy, seen.sampled = seen.busyAt(now), now
 	}
-	return seen.delayAt(now)
+	return seen.roundTripAt(now)
 }
 
 // asked records that a light read was sent to node, and returns how long it may
@@ -248,7 +254,7 @@ func (p *peers) answered(node topology.NodeID, read outcome) {
 	seen.window.adjust(read, seen.inFlight)
 	seen.inFlight--
 	seen.quietSince = read.ended
-	seen.sample(read.ended, read.delay, read.backlog)
+	seen.sample(read.ended, read.delay, read.delay-read.waited, read.backlog)
 	p.sampleNetworkLocked(read.delay - read.waited)
 	if read.refused {
 		return
@@ -279,13 +285,14 @@ func (p *peers) abandoned(node topology.NodeID, now, waited time.Duration) {
 	seen := p.peerLocked(node)
 	seen.inFlight--
 	if waited > seen.delayAt(now) {
-		seen.sample(now, waited, 0)
+		seen.sample(now, waited, seen.roundTripAt(now), 0)
 	}
 }
 
 // sample takes a delay, and the node's own word of how long a read would wait there.
-func (p *peer) sample(now, delay, backlog time.Duration) {
-	known := p.delayAt(now)
+func (p *peer) sample(now, delay, roundTrip, backlog time.Duration) {
+	known, knownTrip := p.delayAt(now), p.roundTripAt(now)
+	p.roundTrip = max(knownTrip+(roundTrip-knownTrip)/4, backlog)
 	p.delay, p.busy, p.sampled = max(known+(delay-known)/4, backlog), p.busyAt(now), now
 }
 

@@ -37,10 +37,10 @@ func TestASlowOrSilentNodeCostsMoreForAWhile(t *testing.T) {
 	now += 50 * time.Millisecond
 	p.answered(quick, outcome{ended: now})
 	p.answered(slow, outcome{ended: now, delay: 50 * time.Millisecond})
-	if limit := 2 * p.cost(quick, now, 0, false); p.cost(slow, now, 0, false) <= limit || p.cost(silent, now, 0, false) <= limit {
-		t.Errorf("the costs are %v, %v and %v", p.cost(quick, now, 0, false), p.cost(slow, now, 0, false), p.cost(silent, now, 0, false))
+	if limit := 2 * p.cost(quick, now, 0); p.cost(slow, now, 0) <= limit || p.cost(silent, now, 0) <= limit {
+		t.Errorf("the costs are %v, %v and %v", p.cost(quick, now, 0), p.cost(slow, now, 0), p.cost(silent, now, 0))
 	}
-	if now += 10 * time.Second; p.cost(slow, now, 0, false) >= 2*p.cost(quick, now, 0, false) {
+	if now += 10 * time.Second; p.cost(slow, now, 0) >= 2*p.cost(quick, now, 0) {
 		t.Error("a node that was slow long ago is never tried again")
 	}
 }

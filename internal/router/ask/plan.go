@@ -8,7 +8,6 @@ import (
 
 	"shoal/internal/directory"
 	"shoal/internal/keys"
-	"shoal/internal/replica"
 	"shoal/internal/router/admission"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/tiling"
@@ -23,9 +22,6 @@ const (
 	leaderDiscount = 8
 	// forwardAbove is the backlog from which a node with a replica may ask a quicker one.
 	forwardAbove = 20 * time.Millisecond
-	// The leader of a range with manyReplicas is asked only once others have failed. All its
-	// replicas are behind if it is late, and it has them to feed.
-	manyReplicas = 6
 	// maxRelayDepth bounds the height of the tree of relays, a hub included.
 	maxRelayDepth = 4
 )
@@ -143,39 +139,42 @@ func (j *readJob) place(next protocol.Piece, entry directory.Entry, now time.Dur
 	return true
 }
 
-// choose returns the node to ask for key, or 0 if none is left, and whether it is
-// known to be ready. A light read takes the local replica, or else few and quick
-// nodes. A heavy one spreads over all the replicas.
+// choose returns the node to ask for key, or 0 if none is left, and whether it is known to be
+// ready. A read takes the local copy, unless that has a long queue or others have outrun it.
+// A heavy read spreads over all the replicas instead, unless the node follows the range.
 func (j *readJob) choose(key keys.Key, entry directory.Entry, now time.Duration) (best topology.NodeID, ready bool) {
 	a, self := j.asker, j.asker.config.Node
 	local, backlog := a.config.Copies.Lookup(key), a.admission.Backlog()
-	held := isReady(local, j.query.Stamp)
-	localReady := held && j.mayAsk(self, key, now)
-	spread := j.query.Heavy && !j.query.Ordered
-	if j.full = 0; localReady && (entry.Range == nil || (!spread && backlog < forwardAbove)) {
-		return self, true
-	}
-	// A local copy that is late gets the next entry as soon as any other could answer.
-	if local != nil && !held && !spread && !a.peers.isAvoided(self, now) && j.mayAsk(self, key, now) {
-		return self, false
-	}
-	if entry.Range == nil {
-		return 0, false
-	}
-	lowest := time.Duration(math.MaxInt64)
-	if held && !spread && backlog >= forwardAbove && (localReady || j.verdict.overloaded()) {
-		// Forwarding costs both nodes, so busy ones do not pass reads among themselves.
-		if lowest = backlog / sharingDiscount; localReady {
+	spread, limit := j.query.Heavy && !j.query.Ordered, time.Duration(math.MaxInt64)
+	j.full = 0
+	if local != nil {
+		_, isMember := local.Range.ReplicaOn(self)
+		spread, ready = spread && isMember && entry.Range != nil, local.Closed() >= j.query.Stamp
+		// A copy that is late gets the next entry as soon as any other could answer.
+		if !spread && j.mayAsk(self, key, now) && (ready || entry.Range == nil || !a.peers.isAvoided(self, now)) {
 			best = self
 		}
+		if best == self && backlog < forwardAbove {
+			return self, ready
+		}
+		if ready && !spread && backlog >= forwardAbove && (best == self || j.verdict.overloaded()) {
+			// Forwarding costs both nodes, so busy ones do not pass reads among themselves.
+			limit = backlog / sharingDiscount
+		}
 	}
-	var spared topology.NodeID
-	if len(entry.Range.Replicas) >= manyReplicas && !j.inTrouble() {
-		spared = entry.Leader()
+	best = cmp.Or(j.cheapest(key, entry, best, spread, limit, now), best)
+	return best, ready && best == self
+}
+
+// cheapest returns the replica, other than except, that costs least and under limit, or 0.
+func (j *readJob) cheapest(key keys.Key, entry directory.Entry, except topology.NodeID, spread bool, limit, now time.Duration) (best topology.NodeID) {
+	if entry.Range == nil {
+		return 0
 	}
+	a := j.asker
 	onDemand, work := a.ranges.of(entry.Range).onDemand.Load(), a.work.of(j.query.Fragment).get()
 	for _, member := range entry.Range.Replicas {
-		if member.Node == best || member.Node == spared || !j.mayAsk(member.Node, key, now) {
+		if member.Node == except || !j.mayAsk(member.Node, key, now) {
 			continue
 		}
 		if !j.query.Heavy && a.peers.full(member.Node, now) {
@@ -183,7 +182,7 @@ func (j *readJob) choose(key keys.Key, entry directory.Entry, now time.Duration)
 			continue
 		}
 		// Chance spreads a hot range's reads over the nodes that are about as quick.
-		cost := a.peers.cost(member.Node, now, work, j.lacking >= 2 && member.Role != topology.Voter)
+		cost := a.peers.cost(member.Node, now, work)
 		cost += time.Duration(a.config.Scheduler.Random() % uint64(cost))
 		if onDemand && member.Node == entry.Leader() {
 			cost /= leaderDiscount
@@ -193,20 +192,11 @@ func (j *readJob) choose(key keys.Key, entry directory.Entry, now time.Duration)
 		} else if assigned != nil {
 			cost /= sharingDiscount
 		}
-		if cost < lowest {
-			best, lowest = member.Node, cost
+		if cost < limit {
+			best, limit = member.Node, cost
 		}
 	}
-	return best, best == self && localReady
-}
-
-// isReady reports whether there is a local copy, and it has closed stamp.
-func isReady(local *replica.Local, stamp topology.Stamp) bool {
-	if local == nil {
-		return false
-	}
-	local.MarkRead()
-	return local.Closed() >= stamp
+	return best
 }
 
 func (j *readJob) needsRelays() bool {

@@ -94,8 +94,6 @@ type readJob struct {
 	verdict verdict
 	// transient means that some refusal was not lasting.
 	transient bool
-	// lacking counts the nodes that lacked data. After two, the read turns to voters.
-	lacking int
 	// full is a replica of the last range planned that has no room for the read, or 0.
 	full topology.NodeID
 
@@ -254,6 +252,7 @@ func (j *readJob) absorb(node topology.NodeID, since time.Duration, reply *proto
 	j.asker.learn(reply.Hints)
 	for _, served := range reply.Parts {
 		if !j.accept(served.Spans) {
+			j.noteOverlap(served.Spans)
 			continue
 		}
 		began := j.asker.now()
@@ -270,7 +269,6 @@ func (j *readJob) absorb(node topology.NodeID, since time.Duration, reply *proto
 	}
 	j.refusedBusy = slices.ContainsFunc(reply.Refusals, isBusy)
 	if len(reply.Refusals) > 0 && reply.Waited == 0 && reply.Refusals[0].Lasting == nil {
-		j.lacking++
 		j.asker.peers.avoid(node, j.asker.now())
 	}
 	for _, refused := range reply.Refusals {

@@ -120,7 +120,6 @@ func (s *serving) park(ctx context.Context, request *protocol.ReadRequest) bool 
 		s.locals = srv.config.Copies.Overlapping(asked.Span, s.locals[:0])
 		for _, local := range s.locals {
 			if local.Closed() < s.query.Stamp && (len(behind) == 0 || behind[len(behind)-1] != local) {
-				local.MarkRead()
 				behind = append(behind, local)
 			}
 		}
