@@ -41,6 +41,9 @@ func ParseInterval(input string, coarsest, finest Unit) (Duration, error) {
 	} else {
 		ok = f.scanWords(finest)
 	}
+	if strings.EqualFold(strings.TrimLeft(trimSpace(input), "+-"), "infinity") {
+		return Duration{}, sqlstate.NotSupported("an infinite interval")
+	}
 	if !ok && uncommonInterval.MatchString(input) {
 		return Duration{}, sqlstate.NotSupported(`ISO 8601's alternative format, or an exponent, in the interval "%s"`, input)
 	}

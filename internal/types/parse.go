@@ -113,6 +113,8 @@ func parseString(t Type, input string) (Value, error) {
 		return Value{}, invalidSyntax(t, input)
 	case t == Name && len(input) > maxNameLength:
 		input = strings.ToValidUTF8(input[:maxNameLength], "")
+	case t == Char && len(input) == len(`\000`) && input[0] == '\\':
+		return Value{}, sqlstate.NotSupported(`an octal escape in a "char"`)
 	case t == Char && len(input) > 1:
 		input = strings.ToValidUTF8(input[:1], "")
 	}

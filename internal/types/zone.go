@@ -3,14 +3,12 @@ package types
 import (
 	"cmp"
 	"fmt"
-	"io/fs"
 	"math"
 	"regexp"
+	"sort"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
-	_ "time/tzdata" // so that zones work on a machine that has no zone files
 
 	"github.com/jackc/pgerrcode"
 
@@ -30,10 +28,6 @@ type Zone struct {
 // maxOffset bounds a fixed zone's distance from UTC.
 const maxOffset = 7 * Day
 
-// loadedZones saves reading the database for every query. It maps the database's
-// own names to zones, so it stays small, and no entry ever changes.
-var loadedZones sync.Map
-
 var posixDaylightRule = regexp.MustCompile(`^[A-Za-z]+[+-]?[0-9:]+[A-Za-z]{3}`)
 
 // LoadZone returns the zone with a name from the IANA database, in any letter case,
@@ -42,20 +36,11 @@ func LoadZone(name string) (*Zone, error) {
 	if strings.EqualFold(name, "UTC") {
 		return nil, nil //nolint:nilnil // nil is UTC
 	}
-	if zone, ok := loadedZones.Load(name); ok {
-		return zone.(*Zone), nil
+	if load := namedZones()[strings.ToLower(name)]; load != nil {
+		return load(), nil
 	}
 	if zone, ok := parsePOSIXZone(name); ok {
 		return zone, nil
-	}
-	// The time package reads two names as the machine's own zone.
-	if fs.ValidPath(name) && !strings.EqualFold(name, "Local") && name != "localtime" {
-		for _, spelling := range []string{name, titleCase(name), strings.ToUpper(name)} {
-			if location, err := time.LoadLocation(strings.Clone(spelling)); err == nil {
-				zone, _ := loadedZones.LoadOrStore(location.String(), newZone(location))
-				return zone.(*Zone), nil
-			}
-		}
 	}
 	if posixDaylightRule.MatchString(name) {
 		return nil, sqlstate.NotSupported(`the POSIX daylight rule in time zone "%s"`, name)
@@ -129,17 +114,6 @@ func parsePOSIXZone(name string) (*Zone, bool) {
 	return &Zone{name: strings.ToUpper(name), offset: -sign * c.total(), abbreviation: abbreviation}, true
 }
 
-// titleCase spells a name as the IANA database spells nearly all of its own.
-func titleCase(name string) string {
-	spelling := []byte(strings.ToLower(name))
-	for i, c := range spelling {
-		if isLetter(c) && (i == 0 || !isLetter(spelling[i-1])) {
-			spelling[i] = c - 'a' + 'A'
-		}
-	}
-	return strings.NewReplacer("Us/", "US/", "/Utc", "/UTC", "/Gmt", "/GMT", "_Of_", "_of_", "_Es_", "_es_", "-Au-", "-au-").Replace(string(spelling))
-}
-
 // Name returns the name that SHOW TIME ZONE gives, and that LoadZone accepts.
 func (z *Zone) Name() string {
 	if z == nil {
@@ -201,7 +175,12 @@ func (z *Zone) PeriodStart(instant int64) (offset, since int64) {
 	if start.IsZero() || instant >= endDate*Day {
 		return z.Offset(instant), MinusInfinity
 	}
-	return z.Offset(instant), start.UnixMicro()
+	offset, since = z.Offset(instant), start.UnixMicro()
+	if z.Offset(since) != offset {
+		// Just after a zone adopts a yearly rule, ZoneBounds applies it to the time before as well.
+		since += Second * int64(sort.Search(int((instant-since)/Second), func(i int) bool { return z.Offset(since+int64(i)*Second) == offset }))
+	}
+	return offset, since
 }
 
 // Abbreviation returns z's short name at a finite instant, such as CEST.

@@ -59,16 +59,49 @@ func (q *selection) distinguish(key plan.Expr, position int) plan.Expr {
 		return key
 	}
 	if position < 0 {
-		position = slices.IndexFunc(q.targets, func(target column) bool { return same(target.expr, key) })
+		position = slices.IndexFunc(q.targets, func(target column) bool { return same(unwrapped(target.expr), unwrapped(key)) })
 	}
-	if position < 0 || slices.Contains(q.groupedTargets, position) {
+	if position < 0 {
+		return key
+	}
+	if key = q.targets[position].expr; slices.Contains(q.groupedTargets, position) {
 		return key
 	}
 	for slices.ContainsFunc(q.groups, func(other plan.Expr) bool { return same(other, key) }) {
+		q.doubledKeys = append(q.doubledKeys, key)
 		key = &plan.Relabel{Arg: key, Type: key.ResultType()}
 	}
 	q.targets[position].expr, q.groupedTargets = key, append(q.groupedTargets, position)
 	return key
+}
+
+// unwrapped undoes what distinguish did to a key.
+func unwrapped(key plan.Expr) plan.Expr {
+	if wrapper, ok := key.(*plan.Relabel); ok && wrapper.Type == wrapper.Arg.ResultType() {
+		return unwrapped(wrapper.Arg)
+	}
+	return key
+}
+
+// checkDoubledKeys refuses any other use of an expression that is two keys, as it could mean either.
+func (b *binder) checkDoubledKeys(q *selection) {
+	uses := plan.Conjuncts(q.having)
+	for position, target := range q.targets {
+		if !slices.Contains(q.groupedTargets, position) {
+			uses = append(uses, target.expr)
+		}
+	}
+	for _, call := range q.scope.level.groupingCalls {
+		uses = append(uses, call.args...)
+	}
+	for _, window := range q.scope.level.windows {
+		uses = append(uses, plan.Exprs(window)...)
+	}
+	for _, key := range q.doubledKeys {
+		if contains(uses, func(e plan.Expr) bool { return same(e, key) }) {
+			b.refuse(nowhere, "a further use of an expression that grouping sets have under two names")
+		}
+	}
 }
 
 // combineSets returns the union of each left set with each right one.

@@ -25,7 +25,9 @@ type selection struct {
 	groups []plan.Expr
 	sets   []groupingSet
 	// groupedTargets holds the positions of the targets that are keys of grouping sets.
+	// doubledKeys holds the expressions that several of them share.
 	groupedTargets []int
+	doubledKeys    []plan.Expr
 	// In order and distinctOn, a Param stands for the target at its index.
 	order      []plan.SortKey
 	distinct   bool
@@ -70,19 +72,40 @@ func (b *binder) clauses(node *pg.SelectStmt, outer *scope) *selection {
 
 func (b *binder) selectQuery(node *pg.SelectStmt, outer *scope) relation {
 	q := b.clauses(node, outer)
+	if len(q.doubledKeys) > 0 {
+		b.checkDoubledKeys(q)
+	}
+	b.checkSetsBeforeDistinct(q)
 	input := b.projectTargets(b.aboveWhere(q), q)
 	if q.distinct {
 		input = b.distinct(input, q)
 	}
-	resolve := func(e plan.Expr) plan.Expr { return q.targets[e.(plan.Param).Index].expr }
 	for i := range q.order {
-		q.order[i].Expr = resolve(q.order[i].Expr)
+		q.order[i].Expr = q.target(q.order[i].Expr)
 	}
 	if len(q.distinctOn) > 0 {
-		input = b.distinctOn(input, node, plan.Map(q.distinctOn, resolve), q.order)
+		input = b.distinctOn(input, node, plan.Map(q.distinctOn, q.target), q.order)
 	}
 	return relation{b.sortAndLimit(input, q.order, node, q.scope), q.targets[:q.visible]}
 }
+
+// checkSetsBeforeDistinct refuses the case in which PostgreSQL runs set-returning functions only
+// for the rows that DISTINCT ON keeps.
+func (b *binder) checkSetsBeforeDistinct(q *selection) {
+	sets := q.scope.level.sets
+	if len(sets) == 0 || len(q.distinctOn) == 0 || len(q.order) == 0 {
+		return
+	}
+	keys := slices.Concat(q.distinctOn, plan.Map(q.order, func(key plan.SortKey) plan.Expr { return key.Expr }))
+	if !contains(plan.Map(keys, q.target), func(e plan.Expr) bool {
+		return slices.ContainsFunc(sets, func(set *plan.FunctionScan) bool { return e == plan.Expr(set.Columns[0]) })
+	}) {
+		b.refuse(nowhere, "DISTINCT ON with a set-returning function that it does not sort by")
+	}
+}
+
+// target returns the target that an item of order or distinctOn stands for.
+func (q *selection) target(item plan.Expr) plan.Expr { return q.targets[item.(plan.Param).Index].expr }
 
 func filter(input plan.Node, where plan.Expr) plan.Node {
 	if where == nil {

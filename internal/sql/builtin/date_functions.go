@@ -50,6 +50,7 @@ func dateFunctions() []*definition {
 				}
 				return atTimeZone(t, micros, zone)
 			}),
+			env1(typed("timezone(%s) %s", t, other), func(env *Env, micros int64) (int64, error) { return atTimeZone(t, micros, env.Zone) }).stable(),
 			try2(typed("timezone(interval, %s) %s", t, other), func(offset types.Duration, micros int64) (int64, error) {
 				if offset.Months != 0 || offset.Days != 0 || max(offset.Micros, -offset.Micros) > types.Day {
 					return 0, invalidParameter("an interval time zone must be at most 24 hours, with no months or days")

@@ -145,6 +145,10 @@ func fitInterval(_ types.Type, v types.Value, decimals, fields int64) (types.Val
 	if _, unit := IntervalFields(fields); unit != types.Seconds {
 		d = truncateInterval(unit, d)
 	}
-	d.Micros = roundMicros(d.Micros, decimals)
+	rounded := roundMicros(d.Micros, decimals)
+	if rounded != 0 && (rounded < 0) != (d.Micros < 0) {
+		return v, types.OutOfRange(types.Interval)
+	}
+	d.Micros = rounded
 	return types.NewInterval(d), nil
 }

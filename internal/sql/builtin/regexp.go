@@ -127,6 +127,9 @@ func translateRegexp(key patternKey, linewise bool) (pattern string, longest boo
 	if err == nil && key.located && !longest && slices.Contains(greedy, true) && !strings.HasSuffix(pattern, "$") {
 		err = sqlstate.NotSupported("a greedy quantifier or | after a first quantifier that is not greedy, in a regular expression that does not end with $,")
 	}
+	if err == nil && key.located && slices.Contains(greedy, false) && strings.Contains(pattern, "{1,1}") {
+		err = sqlstate.NotSupported("{1,1} to change whether a part of a regular expression is greedy")
+	}
 	return pattern, longest, err
 }
 

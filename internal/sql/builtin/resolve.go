@@ -41,8 +41,10 @@ var lackingForms = []struct {
 	names   string
 	matches func(args []types.Type) bool
 }{
-	{"~~ !~~ like_escape btrim ltrim rtrim overlay position substr substring length bit_length string_agg", hasType(types.Bytea)},
+	{"~~ !~~ like_escape btrim ltrim rtrim overlay position substr substring length bit_length reverse string_agg", hasType(types.Bytea)},
 	{"-> ->> #> #>>", hasType(types.JSON)},
+	{"generate_series", func(args []types.Type) bool { return len(args) == 4 }},
+	{"random", func(args []types.Type) bool { return len(args) == 2 }},
 	{"gcd lcm", hasType(types.Numeric)},
 	{"array_agg", func(args []types.Type) bool { return len(args) == 1 && args[0].Elem() != 0 }},
 	{"array_position generate_subscripts has_table_privilege has_schema_privilege has_database_privilege", func(args []types.Type) bool { return len(args) == 3 }},
