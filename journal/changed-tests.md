@@ -49,3 +49,8 @@ method that an interface had gained. It passed, with 2,000 seeds and no late ref
 | `storage`'s fixture | Format 1 is refused, and no longer opens. Blocks and rollups must equal the fixture's byte for byte | Stricter for format 2. Old folders need a backup and a restore |
 | `nodetest`, waiting for replicas | It also waits for the meta range's five voters, and each cluster has its own loopback address | The same: no limit or fault changed |
 | `gossip` `TestRoutesFollowTheLinksThatGossipKeepsOpen` | Its limit of 5 hops on average failed by chance, since the first hop is drawn at random. Now each path must be the shortest after that hop, and the mean distance at most 4 | Stricter on each path. The mean no longer depends on chance |
+
+## A slow disk in `TestRandomFaults` also slows applying
+
+Ranges are now applied apart from the loop, so that is a new thing which can be late. Half of the slow-disk faults also delay
+every apply by a quarter as much. No check, limit or seed changed, and the test was not failing.

@@ -40,12 +40,6 @@ func (s *stamps) apply(e *writesEntry, run func(topology.Stamp, []byte) []byte) 
 	e.after = *s
 }
 
-// applyThrough starts to apply the log up to an entry that is known to be committed.
-func (h *Host) applyThrough(r *replica, index uint64) {
-	r.applyTo = max(r.applyTo, index)
-	h.startNextJob(r)
-}
-
 // applyNow applies all that the replica knows to be committed, within this step.
 func (h *Host) applyNow(r *replica) {
 	for r.condition == running && r.state.index < r.log.commit && !h.stopped {

@@ -55,10 +55,10 @@ type testNode struct {
 	process *process
 	store   *testStore
 	testDisk
-	diskDelay, networkDelay time.Duration
-	pausedUntil             time.Duration
-	trustFiles              bool
-	verdicts                []Epoch
+	diskDelay, networkDelay, computeDelay time.Duration
+	pausedUntil                           time.Duration
+	trustFiles                            bool
+	verdicts                              []Epoch
 }
 
 type testDisk struct {
@@ -118,7 +118,9 @@ func (p *process) After(delay time.Duration, step func()) { p.c.after(delay, fun
 
 func (p *process) Go(work func()) { p.runAfter(p.node.diskDelay+p.c.upTo(time.Millisecond), work) }
 
-func (p *process) Compute(work func()) { p.runAfter(p.c.upTo(200*time.Microsecond), work) }
+func (p *process) Compute(work func()) {
+	p.runAfter(p.node.computeDelay+p.c.upTo(200*time.Microsecond), work)
+}
 
 func (p *process) runAfter(delay time.Duration, work func()) {
 	p.c.after(delay, func() {

@@ -142,7 +142,7 @@ func (h *Host) heartbeat(r *replica) {
 
 func (h *Host) tickLeader(r *replica) {
 	l := r.leading
-	if h.closesAhead(r) || r.demand.Stamp > l.closing || len(r.queued) > 0 || len(r.pending) > 0 {
+	if h.closesAhead(r) || r.demand.Stamp > l.closing || r.queued.bytes > 0 || len(r.pending) > 0 {
 		h.activate(r)
 		h.proposeSoon(r)
 	}

@@ -234,6 +234,7 @@ func (h *Host) receiveHeader(p *peer, head *header) bool {
 		p.neededUntil = h.now + watchLinger
 	}
 	if head.flags&(flagServing|flagDeaf|flagUnknownRun) == flagServing {
+		h.learnFromSilence(p)
 		p.reached = h.now
 		h.clearSuspicion(p)
 	}
@@ -260,6 +261,15 @@ func (h *Host) witness(p *peer, head *header) bool {
 		p.timedOut = false
 	}
 	return true
+}
+
+// learnFromSilence stretches the time limit of a peer that has nearly run out of it. A load that makes
+// frames late builds up, so this spares most false alarms, each of which moves all the peer's leadership.
+func (h *Host) learnFromSilence(p *peer) {
+	silence := h.now - max(p.reached, p.watchFrom) - p.distance
+	if !p.suspect && h.now < p.keenUntil && silence <= p.patience {
+		p.patience = min(max(p.patience, silence*3/2), maxPatience)
+	}
 }
 
 func (h *Host) suspect(p *peer) {

@@ -29,6 +29,8 @@ const (
 	// maxLoggedBytes bounds the writes that a node has proposed and not applied, beyond one
 	// entry for each range. The others wait outside the log, where entries that close pass them.
 	maxLoggedBytes = 1 << 20
+	// appliedPerMillisecond is about how many bytes of readings a core applies in that time.
+	appliedPerMillisecond = 48 << 10
 	// maxUnapplied bounds the entries that a leader runs ahead of its majority.
 	maxUnapplied = 512
 )
@@ -60,8 +62,9 @@ type pendingEntry struct {
 	deadline       time.Duration
 	// An entry holds either proposals or one administrative command.
 	proposals []proposal
-	bytes     int
-	applied   func(tookEffect bool)
+	// largeBytes is the part of bytes that is in large writes.
+	bytes, largeBytes int
+	applied           func(tookEffect bool)
 }
 
 func (w write) cost() int64 { return int64(len(w.command)) + proposalOverheadBytes }
@@ -122,12 +125,11 @@ func (h *Host) enqueue(request *Proposal, p proposal) {
 		h.answer(&p, 0, nil, refusal)
 		return
 	}
-	r.queued = append(r.queued, p)
-	r.queuedBytes += len(p.command)
+	r.queued.add(p)
 	if request.Urgent {
 		r.lead.urgentWrites++
 	}
-	if request.Urgent || !h.closesAhead(r) || h.settings.Lead < tickInterval || r.queuedBytes >= promptBytes {
+	if request.Urgent || !h.closesAhead(r) || h.settings.Lead < tickInterval || r.queued.bytes >= promptBytes {
 		h.proposeSoon(r)
 	}
 }
@@ -169,30 +171,56 @@ func (h *Host) proposeDue(r *replica) {
 	if !r.urgent || !h.canPropose(r) {
 		return
 	}
-	count, size := 0, 0
-	room := len(r.pending) == 0 || h.loggedBytes < maxLoggedBytes
-	for room && count < len(r.queued) && (count == 0 || size+len(r.queued[count].command) <= maxEntryBytes) {
-		size += len(r.queued[count].command)
-		count++
-	}
-	proposals := r.queued[:count:count]
-	r.queued, r.queuedBytes = r.queued[count:], r.queuedBytes-size
-	if r.urgent = room && len(r.queued) > 0; len(r.queued) == 0 {
-		r.queued = nil
-	}
-	c := command{kind: commandWrites, close: h.stampToClose(r), writes: make([]write, count)}
-	if count == 0 && c.close <= r.leading.closing {
+	entry := h.takeWrites(r)
+	proposals := entry.proposals
+	r.urgent = len(proposals) > 0 && r.queued.bytes > 0
+	c := command{kind: commandWrites, close: h.stampToClose(r), writes: make([]write, len(proposals))}
+	if len(proposals) == 0 && c.close <= r.leading.closing {
 		return
 	}
 	for i := range proposals {
 		c.writes[i] = proposals[i].write
 	}
-	if !h.proposeEntry(r, &c, pendingEntry{proposals: proposals, bytes: size}) {
+	if !h.proposeEntry(r, &c, entry) {
 		h.failAll(proposals, &Refusal{Reason: NotLeader, Range: r.state.desc})
 		return
 	}
 	r.leading.closing = max(r.leading.closing, c.close)
 	r.lead.proposed(h.now, c.close)
+}
+
+// takeWrites takes the writes of the next entry from the queue. Small ones go first, and a range
+// always has room for one large one, so neither kind can keep the other out.
+func (h *Host) takeWrites(r *replica) (entry pendingEntry) {
+	q, room, largePending := &r.queued, len(r.pending) == 0 || h.loggedBytes < maxLoggedBytes, 0
+	for i := range r.pending {
+		largePending += r.pending[i].largeBytes
+	}
+	fits := func(p proposal) bool {
+		return room && (entry.bytes == 0 || entry.bytes+len(p.command) <= maxEntryBytes)
+	}
+	for len(q.small) > 0 && fits(q.small[0]) {
+		entry.add(q.take(&q.small))
+	}
+	for len(q.large) > 0 {
+		ahead := largePending + entry.largeBytes
+		if ahead > 0 && (!fits(q.large[0]) || h.closesAhead(r) && ahead >= r.bytesBeforeClosing()) {
+			break
+		}
+		entry.largeBytes += len(q.large[0].command)
+		entry.add(q.take(&q.large))
+	}
+	return entry
+}
+
+// bytesBeforeClosing bounds the large writes that a range which closes ahead has proposed and not applied,
+// beyond the first. Its readers' next stamp waits for them, which takes a part of the lead's margin.
+func (r *replica) bytesBeforeClosing() int {
+	return int(r.lead.currentMargin() * appliedPerMillisecond / time.Millisecond / 4)
+}
+
+func (e *pendingEntry) add(p proposal) {
+	e.proposals, e.bytes = append(e.proposals, p), e.bytes+len(p.command)
 }
 
 // proposeEntry reports whether Raft took the command.
@@ -212,8 +240,8 @@ func (h *Host) proposeEntry(r *replica, c *command, pending pendingEntry) bool {
 	}
 	if len(pending.proposals) > 0 || pending.applied != nil {
 		pending.term, pending.sequence, pending.deadline = r.leading.term, c.sequence, h.now+proposalTimeout
-		if len(pending.proposals) > 0 {
-			pending.deadline = pending.proposals[0].deadline
+		for i := range pending.proposals {
+			pending.deadline = min(pending.deadline, pending.proposals[i].deadline)
 		}
 		r.pending = append(r.pending, pending)
 		h.loggedBytes += pending.bytes
@@ -248,7 +276,7 @@ func (h *Host) popPending(r *replica) pendingEntry {
 	first := r.pending[0]
 	r.pending = slices.Delete(r.pending, 0, 1)
 	h.loggedBytes -= first.bytes
-	if r.queuedBytes >= promptBytes && r.leading != nil {
+	if (r.queued.bytes >= promptBytes || len(r.queued.large) > 0) && r.leading != nil {
 		h.proposeSoon(r)
 	}
 	return first
@@ -270,14 +298,14 @@ func (h *Host) expireProposals(r *replica) {
 	for len(r.pending) > 0 && h.now >= r.pending[0].deadline {
 		h.failAll(h.popPending(r).proposals, r.outcomeUnknown("no majority answered in time"))
 	}
-	if len(r.queued) > 0 && h.now >= r.queued[0].deadline {
-		h.failQueued(r, r.refuse(Overloaded))
+	if late := r.queued.takeLate(h.now); len(late) > 0 {
+		h.failAll(late, r.refuse(Overloaded))
 	}
 }
 
 func (h *Host) failQueued(r *replica, refusal *Refusal) {
-	h.failAll(r.queued, refusal)
-	r.queued, r.queuedBytes, r.urgent = nil, 0, false
+	h.failAll(slices.Concat(r.queued.small, r.queued.large), refusal)
+	r.queued, r.urgent = writeQueue{}, false
 }
 
 // failProposals refuses what was never proposed, and gives the rest the other error.

@@ -197,7 +197,9 @@ func (c *cluster) randomFault() {
 		n.pausedUntil = max(n.pausedUntil, c.now+length)
 	case 6:
 		n.diskDelay = c.upTo(500 * time.Millisecond)
-		c.after(length, func() { n.diskDelay = 0 })
+		// Applying may have to read the disk, or may not.
+		n.computeDelay = n.diskDelay / 4 * (n.diskDelay % 2)
+		c.after(length, func() { n.diskDelay, n.computeDelay = 0, 0 })
 	case 7:
 		n.networkDelay = c.upTo(100 * time.Millisecond)
 		c.after(length, func() { n.networkDelay = 0 })

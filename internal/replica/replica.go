@@ -6,7 +6,6 @@ import (
 	"io"
 	"log"
 	"math"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -46,11 +45,9 @@ type replica struct {
 	local *Local
 	dirty bool
 
-	// applyTo is the last entry that may be applied. unconfirmed holds Raft's requests to apply,
-	// until they are done.
-	applyTo     uint64
-	unconfirmed []*raftpb.Message
-	job         *dataJob
+	// applyTo is the last entry that may be applied.
+	applyTo uint64
+	job     *dataJob
 	// saveDue and forgetDue ask for those jobs next.
 	saveDue, forgetDue bool
 
@@ -72,12 +69,11 @@ type replica struct {
 	campaigns                int
 
 	// queued waits to be proposed, and pending to be applied, in order.
-	queued      []proposal
-	queuedBytes int
-	urgent      bool
-	pending     []pendingEntry
-	sequence    uint64
-	changes     []*pendingChange
+	queued   writeQueue
+	urgent   bool
+	pending  []pendingEntry
+	sequence uint64
+	changes  []*pendingChange
 
 	waiters []waiter
 	// demand is what the leader has not taken in yet, since reportedAt. Its Stamp is the highest ever
@@ -181,7 +177,7 @@ func (h *Host) finishInstall(r *replica) {
 // after a crash, whatever the old group had not yet handed over is lost.
 func (h *Host) restartRaft(r *replica) {
 	h.finishJob(r)
-	r.applyTo, r.unconfirmed = r.state.index, nil
+	r.applyTo = r.state.index
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: uint64(r.self), Storage: raftStorage{r.log, r.state.members}, Applied: r.state.index,
 		// Only leaders are ticked, once for each round of heartbeats.
@@ -235,28 +231,17 @@ func (h *Host) advanceDirty() {
 // acknowledgements wait for the sync, the leader's own included. So a replica
 // with a slow disk still applies, and serves, what the others have committed.
 func (h *Host) advance(r *replica) {
-	node, committed := r.raft, r.applyTo
+	node := r.raft
 	var promises []*raftpb.Message
 	if node.HasReady() {
 		promises = h.takeReady(r)
 	}
-	if n := len(r.unconfirmed); n > 0 {
-		committed = lastIndexOf(r.unconfirmed[n-1])
-	}
-	if h.applyThrough(r, committed); r.raft != node {
+	if h.startNextJob(r); r.raft != node {
 		return
-	}
-	for len(r.unconfirmed) > 0 && lastIndexOf(r.unconfirmed[0]) <= r.state.index {
-		for _, m := range r.unconfirmed[0].GetResponses() {
-			h.deliver(r, m)
-		}
-		r.unconfirmed = slices.Delete(r.unconfirmed, 0, 1)
 	}
 	h.deliverPromises(r, promises)
 	r.log.trim(min(r.settled, r.state.index))
 }
-
-func lastIndexOf(m *raftpb.Message) uint64 { return m.GetEntries()[len(m.GetEntries())-1].GetIndex() }
 
 // takeReady stores and sends what Raft has ready. It returns the messages that promise something of the disk.
 func (h *Host) takeReady(r *replica) (promises []*raftpb.Message) {
@@ -271,7 +256,7 @@ func (h *Host) takeReady(r *replica) (promises []*raftpb.Message) {
 		case raftpb.MsgStorageAppend:
 			promises = append(promises, m.GetResponses()...)
 		case raftpb.MsgStorageApply:
-			r.unconfirmed = append(r.unconfirmed, m)
+			r.applyTo = m.GetEntries()[len(m.GetEntries())-1].GetIndex()
 		case raftpb.MsgVote:
 			promises = append(promises, m)
 		default:
