@@ -44,7 +44,8 @@ type View struct {
 	// from is the start of the window that was read last.
 	from int64
 
-	reader series.Reader
+	// reader is set while Batches runs. The views of one query then use the same memory in turn.
+	reader *series.Reader
 	blocks blockCursor
 	texts  textReader
 	wanted []series.Slot
@@ -56,7 +57,10 @@ type View struct {
 
 var _ scan.View = (*View)(nil)
 
-var views = sync.Pool{New: func() any { return new(View) }}
+var (
+	views   = sync.Pool{New: func() any { return new(View) }}
+	readers = sync.Pool{New: func() any { return new(series.Reader) }}
+)
 
 // Open returns a view, which the caller must close. It fails with ErrRetired or
 // ErrTooOld. Any goroutine may call it.
@@ -78,7 +82,6 @@ func (r *Range) Open(read Read) (*View, error) {
 
 // Close ends the view. It must be called once, and nothing may be used after it.
 func (v *View) Close() {
-	v.reader.Release()
 	v.blocks.release()
 	v.texts = textReader{}
 	v.store.pins.remove(&v.pin)
@@ -92,8 +95,12 @@ func (v *View) Span() keys.Span { return v.span }
 
 // Batches implements scan.View.
 func (v *View) Batches(visit func(scan.Batch) error) error {
-	b := take(&v.spareBatches)
+	b, outer := take(&v.spareBatches), v.reader
+	v.reader = readers.Get().(*series.Reader)
 	defer func() {
+		v.reader.Release()
+		readers.Put(v.reader)
+		v.reader = outer
 		*b = batch{}
 		v.spareBatches = append(v.spareBatches, b)
 	}()
@@ -224,7 +231,7 @@ func (b *batch) read(table catalog.TableID, sensor int, window *scan.Window) (*s
 	b.reading.columns, b.reading.table, b.reading.sensor = b.reading.columns+1, table, sensor
 	v.blocks.target = target{b.group.line, b.layout, table, t.sensors[sensor]}
 	v.reader.Reset(t.columns[sensor], v.stamp, &v.blocks, &v.store.caches)
-	return &v.reader, v.checkUnexpired(table)
+	return v.reader, v.checkUnexpired(table)
 }
 
 func (b *batch) Summarize(table catalog.TableID, sensor int, devices []int32, window scan.Window, need scan.Need, out []scan.Summary) error {

@@ -21,6 +21,33 @@ const (
 	narrowShare = 4
 )
 
+var _ scan.DerivingBatch = (*batch)(nil)
+
+// wholeTable returns the cached table if it has exactly the batch's rows, or nil.
+func (b *batch) wholeTable(table catalog.TableID) *rows.Table {
+	if b.first > 0 || b.end < len(b.layout.names) || b.view.checkTable(table) != nil {
+		return nil
+	}
+	b.reading.rows = true
+	if t := b.group.rows.Get(table, b.view.stamp, b.end); t != nil && len(t.Intents) == 0 {
+		return t
+	}
+	return nil
+}
+
+func (b *batch) Derived(table catalog.TableID, key scan.DerivedKey) (value any, wanted bool) {
+	if t := b.wholeTable(table); t != nil {
+		return t.Derived(key)
+	}
+	return nil, false
+}
+
+func (b *batch) KeepDerived(table catalog.TableID, key scan.DerivedKey, value any, bytes int) {
+	if t := b.wholeTable(table); t != nil {
+		b.view.store.rowCache.KeepDerived(&b.group.rows, t, key, value, bytes)
+	}
+}
+
 func (b *batch) ScanRows(table catalog.TableID, visit func(scan.Rows) bool) error {
 	if err := b.view.checkTable(table); err != nil {
 		return err

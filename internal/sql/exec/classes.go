@@ -5,6 +5,7 @@ import (
 
 	"shoal/internal/scan"
 	"shoal/internal/sql/exec/column"
+	"shoal/internal/sql/plan"
 	"shoal/internal/types"
 )
 
@@ -24,36 +25,38 @@ type classifier struct {
 	used       []uint16
 }
 
+// number gives equal stored rows equal numbers. It returns none if a device has several rows, or
+// if they have numerics or floats, which can be equal and yet look different.
+func (c *classifier) number(j *join) []int32 {
+	stored := j.stored.vectors
+	if len(stored) == 0 || j.repeats || slices.ContainsFunc(stored, func(v *types.Vector) bool {
+		return v.Kind.Layout() != types.LayoutInts && v.Kind.Layout() != types.LayoutStrings
+	}) {
+		return nil
+	}
+	if c.rows == nil {
+		c.rows = column.NewTable(plan.Map(stored, func(v *types.Vector) types.Kind { return v.Kind })...)
+	}
+	c.rows.Reset()
+	return c.rows.Add(stored, j.stored.n)
+}
+
 // classify needs the join to have been built.
 func (c *classifier) classify(j *join) {
-	replica, stored := j.x.replica, j.stored.vectors
-	// Numerics and floats can be equal and yet look different.
-	inexact := slices.ContainsFunc(stored, func(v *types.Vector) bool {
-		return v.Kind.Layout() != types.LayoutInts && v.Kind.Layout() != types.LayoutStrings
-	})
-	if !j.filtersLeft() && (j.repeats || inexact) {
+	replica, numbers := j.x.replica, j.distinct
+	switch {
+	case len(numbers) > 0:
+	case !j.filtersLeft() && (j.repeats || len(j.stored.vectors) > 0 && j.rows > 0):
 		for i, device := range replica.devices {
 			replica.classes[device] = uint8(i)
 		}
 		return
-	}
-	var numbers []int32
-	if len(stored) > 0 {
-		if c.rows == nil {
-			kinds := make([]types.Kind, len(stored))
-			for i, v := range stored {
-				kinds[i] = v.Kind
-			}
-			c.rows = column.NewTable(kinds...)
-		}
-		c.rows.Reset()
-		numbers = c.rows.Add(stored, j.stored.n)
-	} else if j.needsMatch() {
+	case j.needsMatch():
 		return
 	}
 	for _, device := range replica.devices {
 		pair := uint16(replica.classes[device]) * (scan.MaxBatchDevices + 1)
-		if row := j.heads[device]; row != none && numbers != nil {
+		if row := j.heads[device]; row != none && len(numbers) > 0 {
 			pair += uint16(numbers[row]) + 1
 		} else if row != none {
 			pair++

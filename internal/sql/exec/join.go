@@ -29,11 +29,9 @@ type join struct {
 	table   *column.Table
 	held    account
 	numbers []int32
-	// heads holds the first stored row for each key's number, and links each row's next.
-	// While the rows are being stored, links holds their numbers.
-	heads, links []int32
-	// repeats says that some chain has more than one row.
-	repeats bool
+	// chains may be shared with other queries. own is the memory in which the join builds its own.
+	chains
+	own chains
 
 	devices *deviceJoin
 
@@ -46,6 +44,18 @@ type join struct {
 	next                           sink
 }
 
+// chains links the stored rows that have equal keys.
+type chains struct {
+	rows int
+	// heads holds the first stored row for each key's number, and links each row's next.
+	// While the rows are being stored, links holds their numbers.
+	heads, links []int32
+	// repeats says that some chain has more than one row.
+	repeats bool
+	// distinct is for a classifier. It gives equal rows equal numbers, or is empty.
+	distinct []int32
+}
+
 // deviceJoin lets the side that runs first narrow the devices that the other reads.
 type deviceJoin struct {
 	// present marks the devices that the first side returned.
@@ -55,6 +65,8 @@ type deviceJoin struct {
 	held *heldRows
 	// classifier is nil unless the left side merges devices.
 	classifier *classifier
+	// shared is nil if each query must build its own right side.
+	shared *sharedSide
 }
 
 func (b builder) join(n *plan.Join) operator {
@@ -85,6 +97,8 @@ func (b builder) join(n *plan.Join) operator {
 	j.leftKeys, j.rightKeys = b.operands(leftKeys, j.left), b.operands(rightKeys, j.right)
 	if len(leftKeys) > int(truth(n.Devices != nil)) {
 		j.table = tableFor(rightKeys)
+	} else if n.Devices != nil {
+		j.devices.shared = newSharedSide(n)
 	}
 	j.stored = b.store(j.right)
 	j.leftPairs.from, j.rightPairs.from = j.left, &j.stored
@@ -137,16 +151,16 @@ func (j *join) runOnDevices() error {
 		}
 		d.mark(d.held.numbers.Ints)
 		replica.devices = d.marked(all)
-		if err := j.build(); err != nil {
+		if err := j.buildOnDevices(); err != nil {
 			return err
 		}
 		return d.held.run(j)
 	}
-	if err := j.build(); err != nil {
+	if err := j.buildOnDevices(); err != nil {
 		return err
 	}
 	if j.needsMatch() {
-		if replica.devices = d.marked(all); len(replica.devices) == 0 {
+		if replica.devices = j.matched(all); len(replica.devices) == 0 {
 			return nil
 		}
 	}
@@ -154,6 +168,21 @@ func (j *join) runOnDevices() error {
 		d.classifier.classify(j)
 	}
 	return j.left.run(j)
+}
+
+// matched returns the devices for which the right side has rows.
+func (j *join) matched(all []int32) []int32 {
+	d := j.devices
+	if j.table != nil {
+		return d.marked(all)
+	}
+	list, heads, n := column.Resized(d.list, len(all)), j.heads, 0
+	for _, device := range all {
+		list[n] = device
+		n += int(truth(heads[device] != none))
+	}
+	d.list = list[:n]
+	return d.list
 }
 
 func (d *deviceJoin) mark(numbers []int64) {
@@ -179,7 +208,7 @@ type joinBuild join
 
 func (j *join) build() error {
 	j.stored.reset()
-	j.links = j.links[:0]
+	j.chains = chains{heads: j.own.heads, links: j.own.links[:0]}
 	count := 1
 	if j.table != nil {
 		j.table.Reset()
@@ -198,6 +227,10 @@ func (j *join) build() error {
 		j.repeats = j.repeats || j.heads[number] != none
 		j.links[row], j.heads[number] = j.heads[number], int32(row)
 	}
+	j.rows, j.own = j.stored.n, j.chains
+	if j.devices != nil && j.devices.classifier != nil {
+		j.distinct = j.devices.classifier.number(j)
+	}
 	if j.kind == plan.LeftJoin || j.kind == plan.FullJoin {
 		// Unmatched left rows are paired with this one, which is in no chain.
 		j.stored.appendNulls(1)
@@ -211,7 +244,7 @@ func (b *joinBuild) push(r rows) error {
 	if err != nil {
 		return err
 	}
-	if j.devices != nil && j.devices.held == nil && j.needsMatch() {
+	if j.devices != nil && j.table != nil && j.devices.held == nil && j.needsMatch() {
 		j.devices.mark(keys[0].Ints)
 	}
 	if j.table == nil {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"shoal/internal/bench/workload"
-	"shoal/internal/keys"
 	"shoal/internal/memory"
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/storage"
@@ -27,10 +26,10 @@ func pasted(q *workload.Query, random *rand.Rand, line int) string {
 }
 
 // BenchmarkLine times the queries of two workloads, from text to rows, on lines of 2,140 devices:
-// a hot one, seven in turn with no room for an index, and a hot one in 200 ranges.
+// a hot one, and seven in turn with no room for an index.
 func BenchmarkLine(b *testing.B) {
 	const devices, lines = 2140, 7
-	for _, state := range []string{"hot", "cold", "cut"} {
+	for _, state := range []string{"hot", "cold"} {
 		b.Run(state, func(b *testing.B) {
 			random, turns, budget := rand.New(rand.NewPCG(1, 2)), 1, (*memory.Budget)(nil)
 			if state == "cold" {
@@ -38,9 +37,6 @@ func BenchmarkLine(b *testing.B) {
 			}
 			c := sqltest.New(b, func(o *storage.Options) { o.Memory = budget })
 			loadPlant(b, c, c, devices, 200, 200, 200, 200, 200, 200, 200)
-			for i := 0; state == "cut" && i < 200; i++ {
-				c.Cut(keys.Device("p01", "l0", fmt.Sprintf("d%04d", i*devices/200)))
-			}
 			s := c.Session(b)
 			for _, name := range []string{"control-room", "veltra"} {
 				w, err := workload.Load(name)

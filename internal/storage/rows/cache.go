@@ -157,8 +157,8 @@ func (c *Cache) catchUp(t *Table, number uint64) bool {
 }
 
 // put keeps t, which was read after the change of that number, unless it cannot catch up or
-// a newer one is kept. It returns the size of all that is kept.
-func (c *Cache) put(t *Table, number uint64) (bytes int) {
+// a newer one is kept.
+func (c *Cache) put(t *Table, number uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	tables := c.all()
@@ -167,9 +167,12 @@ func (c *Cache) put(t *Table, number uint64) (bytes int) {
 		tables = append(slices.DeleteFunc(slices.Clone(tables), func(kept *Table) bool { return kept.id == t.id }), t)
 		c.tables.Store(&tables)
 	}
-	for _, kept := range tables {
+}
+
+func (c *Cache) bytes() (bytes int) {
+	for _, kept := range c.all() {
 		const overheadBytes = 3 << 10
-		bytes += overheadBytes + kept.bytes
+		bytes += overheadBytes + kept.bytes + kept.derived.bytes()
 	}
 	return bytes
 }
@@ -197,7 +200,13 @@ type charge struct {
 func (b *Budget) Put(c *Cache, t *Table, number uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	bytes := c.put(t, number)
+	c.put(t, number)
+	b.chargeLocked(c)
+}
+
+// chargeLocked counts what c holds now, and makes room for it.
+func (b *Budget) chargeLocked(c *Cache) {
+	bytes := c.bytes()
 	if bytes == 0 {
 		return
 	}

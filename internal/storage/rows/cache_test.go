@@ -3,6 +3,7 @@ package rows
 import (
 	"testing"
 
+	"shoal/internal/scan"
 	"shoal/internal/topology"
 	"shoal/internal/types"
 )
@@ -60,8 +61,29 @@ func TestTableThatAChangeOvertookIsKeptUpToThatChange(t *testing.T) {
 	}
 }
 
+func TestDerivedValuesAreKeptOnceAskedTwiceAndCharged(t *testing.T) {
+	budget, cache, table := Budget{LimitBytes: 1 << 20}, new(Cache), tableAt(t, 25)
+	budget.Put(cache, table, 0)
+	key, before := scan.DerivedKey{Plan: t, Args: "open", Hash: 7}, budget.usedBytes
+	if _, wanted := table.Derived(key); wanted {
+		t.Error("a key is wanted at first sight")
+	}
+	if _, wanted := table.Derived(key); !wanted {
+		t.Error("a key that came again is not wanted")
+	}
+	budget.KeepDerived(cache, table, key, "value", 1000)
+	if value, _ := table.Derived(key); value != "value" || budget.usedBytes != before+1000 {
+		t.Errorf("got %v, at a charge of %d", value, budget.usedBytes-before)
+	}
+	if value, _ := table.Derived(scan.DerivedKey{Plan: t, Args: "closed", Hash: 7}); value != nil {
+		t.Errorf("another key with the same hash found %v", value)
+	}
+}
+
 func TestBudgetKeepsWhatIsInUse(t *testing.T) {
-	budget, caches := Budget{LimitBytes: 4 * new(Cache).put(tableAt(t, 25), 0)}, make([]Cache, 50)
+	var one Cache
+	one.put(tableAt(t, 25), 0)
+	budget, caches := Budget{LimitBytes: 4 * one.bytes()}, make([]Cache, 50)
 	for i := range caches {
 		budget.Put(&caches[i], tableAt(t, 25), 0)
 		if caches[0].Get(1, 25, 1) == nil {

@@ -29,7 +29,8 @@ type Table struct {
 	from  topology.Stamp
 	until atomic.Uint64
 	// valid says the same of each device. Once the table is in a Cache, that cache's lock guards it.
-	valid []Validity
+	valid   []Validity
+	derived derivedSet
 }
 
 // Validity is the stamps at which a table shows one device rightly: from from up to, and not

@@ -1,0 +1,130 @@
+package exec
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"shoal/internal/catalog"
+	"shoal/internal/scan"
+	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/exec/column"
+	"shoal/internal/sql/plan"
+	"shoal/internal/types"
+)
+
+// sharedSide lets all the queries of one plan share the right side of a join by device. Storage
+// keeps it beside a batch's rows, so a change costs one query the work for one batch.
+type sharedSide struct {
+	node  *plan.Join
+	table catalog.TableID
+	// params lists the parameters that the side uses. key holds their values in epoch.
+	params  []int
+	key     scan.DerivedKey
+	epoch   uint64
+	encoded []byte
+}
+
+// builtSide is a join's right side for all of a batch's devices. It is immutable.
+type builtSide struct {
+	vectors []types.Vector
+	chains
+}
+
+var sideSeed = maphash.MakeSeed()
+
+// newSharedSide returns nil unless the right side depends only on one table's rows and on parameters.
+func newSharedSide(n *plan.Join) *sharedSide {
+	s, scans := &sharedSide{node: n}, 0
+	traits := plan.NodeTraits(n.Right)
+	pure := len(traits.Free) == 0 && !traits.Volatile && !traits.HasSubquery
+	plan.Visitor{
+		Node: func(n plan.Node) {
+			switch n := n.(type) {
+			case *plan.RowScan:
+				s.table, scans = n.Table, scans+1
+			case *plan.Filter, *plan.Project, *plan.Aggregate, *plan.DistinctOn:
+			default:
+				pure = false
+			}
+		},
+		Expr: func(e plan.Expr) {
+			switch e := e.(type) {
+			case plan.Param:
+				s.params = append(s.params, e.Index)
+			case *plan.Call:
+				pure = pure && e.Func.Volatility == builtin.Immutable
+			case *plan.Quantified:
+				pure = pure && (e.Func == nil || e.Func.Volatility == builtin.Immutable)
+			}
+		},
+	}.WalkNode(n.Right)
+	if !pure || scans != 1 {
+		return nil
+	}
+	return s
+}
+
+// source returns the current batch, with s.key set, or nil if the side cannot be shared in this run.
+func (s *sharedSide) source(x *execution) scan.DerivingBatch {
+	r := x.replica
+	if s == nil || len(r.names) < 2 || x.failures != nil || r.from.key != "" || r.cutoffs.of(s.table) != catalog.NoCutoff {
+		return nil
+	}
+	if s.epoch != x.epoch {
+		s.epoch, s.encoded = x.epoch, s.encoded[:0]
+		for _, index := range s.params {
+			s.encoded = types.AppendValue(s.encoded, x.params[index])
+		}
+		if s.key.Plan == nil || s.key.Args != string(s.encoded) {
+			s.key = scan.DerivedKey{Plan: s.node, Args: string(s.encoded)}
+			s.key.Hash = uint32(maphash.Comparable(sideSeed, s.key))
+		}
+	}
+	batch, _ := r.batch.(scan.DerivingBatch)
+	return batch
+}
+
+// buildOnDevices is build, but from a side that other queries have built where there is one.
+func (j *join) buildOnDevices() error {
+	shared, replica := j.devices.shared, j.x.replica
+	batch := shared.source(j.x)
+	if batch == nil {
+		return j.build()
+	}
+	value, wanted := batch.Derived(shared.table, shared.key)
+	if side, ok := value.(*builtSide); ok {
+		j.chains = side.chains
+		j.stored.show(side.vectors, side.rows)
+		return nil
+	}
+	if !wanted {
+		return j.build()
+	}
+	devices := replica.devices
+	replica.devices = replica.all
+	err := j.build()
+	if replica.devices = devices; err != nil {
+		// The cause may be a row of a device that this query does not read.
+		return j.build()
+	}
+	side := &builtSide{vectors: make([]types.Vector, len(j.stored.vectors)), chains: j.chains}
+	side.heads, side.links, side.distinct = slices.Clone(j.heads), slices.Clone(j.links), slices.Clone(j.distinct)
+	for i, v := range j.stored.vectors {
+		side.vectors[i].Kind = v.Kind
+		column.Append(&side.vectors[i], v, nil)
+	}
+	const overhead = 512
+	batch.KeepDerived(shared.table, shared.key, side, overhead+footprint(j.stored.vectors)+4*(len(j.heads)+len(j.links)+len(j.distinct)))
+	return nil
+}
+
+// show makes the store hold n rows of other vectors, without copying them, until it is reset.
+func (s *store) show(vectors []types.Vector, n int) {
+	for i, v := range s.vectors {
+		if i == len(s.spare) {
+			s.spare = append(s.spare, *v)
+		}
+		column.Share(v, &vectors[i])
+	}
+	s.n = n
+}

@@ -1,0 +1,71 @@
+package rows
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+
+	"shoal/internal/scan"
+)
+
+const (
+	// A table keeps up to derivedValues of at most mostDerivedBytes.
+	derivedValues, mostDerivedBytes = 16, 32 << 10
+	// rememberedMisses is how many keys a table can tell that it has missed before.
+	rememberedMisses = 16
+)
+
+// derivedSet is what queries have computed from a table's rows. A value is kept once its key has
+// been missed twice, so keys that never come again displace nothing. The hashes are only hints.
+type derivedSet struct {
+	hashes [derivedValues]atomic.Uint32
+	values [derivedValues]atomic.Pointer[derived]
+	missed [rememberedMisses]atomic.Uint32
+}
+
+type derived struct {
+	key   scan.DerivedKey
+	value any
+	bytes int
+}
+
+// Derived is scan.DerivingBatch.Derived.
+func (t *Table) Derived(key scan.DerivedKey) (value any, wanted bool) {
+	set := &t.derived
+	for i := range set.hashes {
+		if set.hashes[i].Load() != key.Hash {
+			continue
+		}
+		if d := set.values[i].Load(); d != nil && d.key == key {
+			return d.value, false
+		}
+	}
+	return nil, set.missed[key.Hash%rememberedMisses].Swap(key.Hash) == key.Hash
+}
+
+// KeepDerived is scan.DerivingBatch.KeepDerived, for a table in c.
+func (b *Budget) KeepDerived(c *Cache, t *Table, key scan.DerivedKey, value any, bytes int) {
+	if bytes > mostDerivedBytes {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	set, place := &t.derived, rand.IntN(derivedValues)
+	for i := range set.values {
+		if d := set.values[i].Load(); d == nil || d.key == key {
+			place = i
+			break
+		}
+	}
+	set.values[place].Store(&derived{key, value, bytes})
+	set.hashes[place].Store(key.Hash)
+	b.chargeLocked(c)
+}
+
+func (s *derivedSet) bytes() (bytes int) {
+	for i := range s.values {
+		if d := s.values[i].Load(); d != nil {
+			bytes += d.bytes
+		}
+	}
+	return bytes
+}
