@@ -71,6 +71,9 @@ type Export interface {
 	Close()
 }
 
+// Urgent is an Export that takes only the time which clients leave, unless it is hurried.
+type Urgent interface{ Hurry() }
+
 // Import is a Raft snapshot being received.
 type Import interface {
 	// Add stages a chunk. It may be called from another goroutine.

@@ -75,6 +75,9 @@ type Config struct {
 	reserve   *reserve.Disk
 }
 
+// retainPercent of a node's memory may keep log entries for replicas that lag.
+const retainPercent = 5
+
 func (c Config) withDefaults() (Config, error) {
 	if c.Dir == "" || c.KeysDir == "" {
 		return c, errors.New("a node needs a data folder and a keys folder")
@@ -92,6 +95,10 @@ func (c Config) withDefaults() (Config, error) {
 		return c, fmt.Errorf("a node needs at least %d MiB of memory; give the size with a unit, as in 2GiB", memory.MinLimit>>20)
 	}
 	c.scheduler, c.memory = cpu.New(runtime.GOMAXPROCS(0), cpu.RealRuntime()), memory.New(c.memoryLimit())
+	if c.Tuning == (replica.Tuning{}) {
+		c.Tuning = replica.DefaultTuning()
+		c.Tuning.RetainBytes = c.memory.Share(retainPercent, c.Tuning.RetainBytes)
+	}
 	c.DeadAfter = cmp.Or(c.DeadAfter, gossip.DefaultDeadAfter)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	if c.FS == nil {

@@ -16,7 +16,7 @@ import (
 const followKind = transport.ReplicaKinds + 1
 
 func (n *Node) startFollowers(meter *load.Meter) error {
-	copies := &copyStore{options: storage.Options{FS: n.folder.fs, Dir: n.folder.path(copiesName), Logger: n.log, Memory: n.config.memory, Volatile: true}}
+	copies := &copyStore{options: storage.Options{FS: n.folder.fs, Dir: n.folder.path(copiesName), Logger: n.log, CPU: n.config.scheduler, Memory: n.config.memory, Volatile: true}}
 	if err := copies.clear(); err != nil {
 		return err
 	}

@@ -132,7 +132,7 @@ func (n *Node) startMembership(isNew bool) (err error) {
 
 func (n *Node) startReplicas() (err error) {
 	var opened atomic.Pointer[replica.Host]
-	n.store, err = storage.Open(storage.Options{Memory: n.config.memory, FS: n.folder.fs, Dir: n.folder.path(dataName), Logger: n.log, Failed: func(err error) {
+	n.store, err = storage.Open(storage.Options{CPU: n.config.scheduler, Memory: n.config.memory, FS: n.folder.fs, Dir: n.folder.path(dataName), Logger: n.log, Failed: func(err error) {
 		n.fail(err)
 		if host := opened.Load(); host != nil {
 			host.Fail(err)

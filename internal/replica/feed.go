@@ -63,7 +63,11 @@ func (h *Host) Export(id topology.RangeID, done func(last Entry, export machine.
 			return
 		}
 		r.fedUntil = h.now + FeedFor
-		done(h.lastEntry(r), r.data.Export())
+		export := r.data.Export()
+		if urgent, paced := export.(machine.Urgent); paced {
+			urgent.Hurry()
+		}
+		done(h.lastEntry(r), export)
 	})
 }
 

@@ -80,7 +80,9 @@ func (w *writer) writeCheckpoint(m *image, old checkpoint) (checkpoint, error) {
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: chunkBytes})
 	// The first error of out sticks until Flush.
 	out, written, kept := bufio.NewWriterSize(file, 64<<10), int64(0), old.worthKeeping()
+	task := w.store.upkeep()
 	for encoder, more := (imageEncoder{image: m, byGroup: true}), true; more; {
+		w.pace(task)
 		w.buffer, more = encoder.appendRecords(startChunk(w.buffer), chunkBytes)
 		chunk := finishChunk(w.buffer)
 		id := chunkID{maphash.Bytes(w.seed, chunk), [chunkHeaderLength]byte(chunk)}
@@ -94,6 +96,7 @@ func (w *writer) writeCheckpoint(m *image, old checkpoint) (checkpoint, error) {
 		_, _ = out.Write(chunk)
 		c.chunks[id], written = place, written+int64(len(chunk))
 	}
+	task.Pause()
 	end := finishChunk(append(startChunk(w.buffer), recordEnd))
 	_, _ = out.Write(end)
 	written += int64(len(end))

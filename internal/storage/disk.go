@@ -54,9 +54,9 @@ func (s *Store) openDisk() error {
 
 func (s *Store) pebbleOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                          freezingFS{s.options.FS, s, new(sync.Map)},
+		FS:                          freezingFS{pacedFS{s.options.FS, s}, s, new(sync.Map)},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
-		CacheSize:                   64 << 20,
+		CacheSize:                   s.options.Memory.Share(3, 64<<20),
 		MemTableSize:                8 << 20,
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       64,

@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
+	"shoal/internal/cpu"
 	"shoal/internal/keys"
 	"shoal/internal/machine"
 	"shoal/internal/scan"
@@ -98,7 +99,7 @@ func (h *history) load() error {
 
 func (h *history) Complete() bool { return h.complete.Load() }
 
-// A want is a gap, the key before which to stop (or none), and hashes of the keys to skip.
+// A want is whether it is urgent, a gap, the key before which to stop (or none), and hashes of the keys to skip.
 func (h *history) Want() []byte {
 	h.mu.Lock()
 	gaps := h.gaps
@@ -108,7 +109,9 @@ func (h *history) Want() []byte {
 	}
 	g, s := gaps[0], h.owner.store
 	var stop, listed []byte
-	err := h.eachBlock(g, func(key []byte, _ *pebble.Iterator) (bool, error) {
+	task := s.transfer(s.options.Volatile)
+	defer task.Pause()
+	err := h.eachBlock(task, g, func(key []byte, _ *pebble.Iterator) (bool, error) {
 		if len(listed) == 8*maxListed {
 			stop = bytes.Clone(key)
 			return false, nil
@@ -121,7 +124,7 @@ func (h *history) Want() []byte {
 		s.options.Logger.Debug("cannot list a range's history", "range", h.owner.id, "error", err)
 		stop, listed = nil, nil
 	}
-	return finishChunk(append(wire.AppendBytes(g.append(startChunk(nil)), stop), listed...))
+	return finishChunk(append(wire.AppendBytes(g.append(wire.AppendBool(startChunk(nil), s.options.Volatile)), stop), listed...))
 }
 
 // appendExtent appends all but from.
@@ -142,7 +145,7 @@ func readGap(in *wire.Reader) gap {
 }
 
 // eachBlock visits the keys of a gap's blocks while visit returns true.
-func (h *history) eachBlock(g gap, visit func(key []byte, at *pebble.Iterator) (bool, error)) error {
+func (h *history) eachBlock(task *cpu.Task, g gap, visit func(key []byte, at *pebble.Iterator) (bool, error)) error {
 	s, p := h.owner.store, diskPin(g.span)
 	if err := s.pins.add(p, h.owner); err != nil {
 		return err
@@ -162,6 +165,7 @@ func (h *history) eachBlock(g gap, visit func(key []byte, at *pebble.Iterator) (
 			start, end := bounds(prefix, g.span)
 			wanted := blockPartition(prefix) >= partitionOf(g.since)
 			for valid = iterator.SeekGE(start); wanted && valid && bytes.Compare(iterator.Key(), end) < 0; {
+				yield(task)
 				if key := iterator.Key(); blockTime(key) < g.since {
 					later = appendTime(append(later[:0], key[:len(key)-timeLength]...), g.since)
 					valid = iterator.SeekGE(later)
@@ -188,16 +192,17 @@ func (h *history) Serve(want []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	g, stop := readGap(&in), in.Bytes()
+	task, g, stop := h.owner.store.transfer(in.Bool()), readGap(&in), in.Bytes()
+	defer task.Pause()
 	skip := make(map[uint64]bool, in.Len()/8)
 	for in.Len() > 0 {
 		skip[in.Fixed()] = true
 	}
-	if err := errors.Join(in.Err(), h.prepare(g)); err != nil {
+	if err := errors.Join(in.Err(), h.prepare(task, g)); err != nil {
 		return nil, err
 	}
 	var next, blocks []byte
-	err = h.eachBlock(g, func(key []byte, at *pebble.Iterator) (bool, error) {
+	err = h.eachBlock(task, g, func(key []byte, at *pebble.Iterator) (bool, error) {
 		if len(blocks) >= chunkBytes || len(stop) > 0 && bytes.Compare(key, stop) >= 0 {
 			next = bytes.Clone(key)
 			return false, nil
@@ -217,7 +222,7 @@ func (h *history) Serve(want []byte) ([]byte, error) {
 
 // prepare makes sure that the disk has every block that a gap needs. Replicas fold at
 // different moments, so some that the peer has archived may still be in memory here.
-func (h *history) prepare(g gap) error {
+func (h *history) prepare(task *cpu.Task, g gap) error {
 	r := h.owner
 	appends := r.publishedAppends.Load()
 	if h.heldFrom() > g.since || appends < g.appends || !r.span.Covers(g.span) {
@@ -237,8 +242,12 @@ func (h *history) prepare(g gap) error {
 				w.Flush(snapshot, e.line.phase(t.sensors[i]), &archive)
 			}
 		}
+		// A flush may wait for the writer, which may wait for this core.
+		task.Pause()
 		archive.flush()
+		yield(task)
 	}
+	task.Pause()
 	if err := r.store.writer.submit(newJob(nil))(); err != nil {
 		return err
 	}
@@ -251,7 +260,9 @@ func (h *history) Fill(piece []byte) error {
 	if err != nil {
 		return err
 	}
-	j := newJob(nil)
+	j, task := newJob(nil), h.owner.store.transfer(h.owner.store.options.Volatile)
+	enter(task)
+	defer task.Pause()
 	asked, next, expired := readGap(&in), bytes.Clone(in.Bytes()), readExpiredTimes(&in)
 	for in.Len() > 0 {
 		key, value := in.Bytes(), in.Bytes()
@@ -263,6 +274,7 @@ func (h *history) Fill(piece []byte) error {
 	if err := in.Err(); err != nil {
 		return err
 	}
+	task.Pause()
 	h.owner.store.raiseExpired(j, expired)
 	wait, err := h.advance(j, asked, next)
 	if err != nil {

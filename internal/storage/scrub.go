@@ -37,6 +37,8 @@ func (s *Store) scrub() {
 
 // scrubStep reads from a key on, and returns where the next step starts, or nil at the end.
 func (s *Store) scrubStep(from []byte) (next []byte, err error) {
+	task := s.upkeep()
+	defer task.Pause()
 	err = s.iterate(from, nil, func(iterator *pebble.Iterator) error {
 		// Stepping over a value loads its block, which checks the checksum.
 		for valid, read := iterator.First(), 0; valid; valid = iterator.Next() {
@@ -44,6 +46,7 @@ func (s *Store) scrubStep(from []byte) (next []byte, err error) {
 				next = bytes.Clone(iterator.Key())
 				break
 			}
+			yield(task)
 			value, err := iterator.ValueAndErr()
 			if err != nil {
 				return err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"shoal/internal/cpu"
 	"shoal/internal/keys"
 	"shoal/internal/machine"
 	"shoal/internal/storage/rows"
@@ -18,6 +19,7 @@ import (
 // export sends a range's header, its groups and then its rows.
 type export struct {
 	store   *Store
+	task    *cpu.Task
 	pin     *pin
 	encoder imageEncoder
 	overlay rows.Overlay
@@ -34,7 +36,7 @@ type keyRun struct{ from, end []byte }
 // Export implements machine.Range.
 func (r *Range) Export() machine.Export {
 	s := r.store
-	e := &export{store: s, pin: diskPin(r.span), encoder: imageEncoder{image: r.image(nil)}, overlay: r.rows.Layers().Overlay()}
+	e := &export{store: s, task: s.transfer(s.options.Volatile), pin: diskPin(r.span), encoder: imageEncoder{image: r.image(nil)}, overlay: r.rows.Layers().Overlay()}
 	for _, shelf := range r.shelves {
 		for _, table := range r.tables {
 			from, end := bounds(rowPrefix(shelf, table), r.span)
@@ -52,10 +54,15 @@ func (r *Range) Export() machine.Export {
 	return e
 }
 
+// Hurry implements machine.Urgent.
+func (e *export) Hurry() { e.task = e.store.transfer(true) }
+
 func (e *export) Next() ([]byte, error) {
 	if e.err != nil {
 		return nil, e.err
 	}
+	enter(e.task)
+	defer e.task.Pause()
 	chunk := startChunk(nil)
 	if m := e.encoder.image; !e.started {
 		chunk, e.started = m.appendHeader(keys.AppendSpan(append(chunk, recordHeader), m.span)), true
@@ -115,7 +122,10 @@ func (s *Store) Import(id topology.RangeID, span keys.Span) machine.Import {
 }
 
 func (m *snapshotImport) Add(chunk []byte) error {
+	task := m.store.transfer(m.store.options.Volatile)
+	enter(task)
 	wait, err := m.stage(chunk)
+	task.Pause()
 	if err != nil {
 		return err
 	}

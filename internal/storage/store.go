@@ -31,6 +31,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shoal/internal/cpu"
 	"shoal/internal/machine"
 	"shoal/internal/memory"
 	"shoal/internal/storage/rows"
@@ -53,7 +54,8 @@ type Options struct {
 	FS     vfs.FS
 	Dir    string
 	Logger *slog.Logger
-	// Memory sizes the caches. It may be nil.
+	// CPU paces checkpoints, compactions and transfers, and Memory sizes the caches. Either may be nil.
+	CPU    *cpu.Scheduler
 	Memory *memory.Budget
 	// Failed, if set, is called once, on any goroutine, when the store finds damage or
 	// cannot write. From then on, saves and new reads fail. It must not block.

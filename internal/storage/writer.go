@@ -10,13 +10,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"shoal/internal/cpu"
 	"shoal/internal/durable"
 	"shoal/internal/topology"
 )
 
-// maxBacklogBytes bounds the batches that wait for the writer. Past it, adding another
-// waits.
-const maxBacklogBytes = 256 << 20
+// The batches that wait for the writer may take backlogPercent of the node's memory, up to
+// maxBacklogBytes. Past that, adding another waits.
+const backlogPercent, maxBacklogBytes = 5, 256 << 20
 
 // job is one atomic change to the disk.
 type job struct {
@@ -50,9 +51,10 @@ func (j *job) sweep(deletion func() error) { j.after, j.barrier = append(j.after
 type writer struct {
 	store *Store
 	// commits counts the commits. It rises before their jobs' onWritten run.
-	commits   atomic.Uint64
-	diskBytes atomic.Int64
-	running   sync.WaitGroup
+	commits    atomic.Uint64
+	diskBytes  atomic.Int64
+	running    sync.WaitGroup
+	maxBacklog int
 
 	mu           sync.Mutex
 	changed      sync.Cond
@@ -70,7 +72,20 @@ type writer struct {
 func (w *writer) start(s *Store) {
 	w.store, w.changed.L, w.checkpoints = s, &w.mu, map[topology.RangeID]checkpoint{}
 	w.seed = maphash.MakeSeed()
+	w.maxBacklog = int(s.options.Memory.Share(backlogPercent, maxBacklogBytes))
 	w.running.Go(w.run)
+}
+
+// pace yields, unless so much waits for the writer that the applier soon would.
+func (w *writer) pace(task *cpu.Task) {
+	w.mu.Lock()
+	pressed := w.backlogBytes > w.maxBacklog/4
+	w.mu.Unlock()
+	if pressed {
+		task.Pause()
+	} else {
+		yield(task)
+	}
 }
 
 // stop waits for the jobs so far. Later ones fail.
@@ -85,7 +100,7 @@ func (w *writer) stop() {
 // add queues a job. Only archived blocks come fast enough to need holding back.
 func (w *writer) add(j *job) {
 	w.mu.Lock()
-	for j.done == nil && w.backlogBytes > maxBacklogBytes {
+	for j.done == nil && w.backlogBytes > w.maxBacklog {
 		w.changed.Wait()
 	}
 	stopped := w.stopped
