@@ -102,7 +102,7 @@ func Open(options Options) (*Store, error) {
 	}
 	s := &Store{options: options, closing: make(chan struct{})}
 	s.appenders.New = func() any { return &appender{archiver: archiver{store: s}} }
-	s.rowCache.LimitBytes = rowCacheBytes
+	options.Memory.AddCache(&s.rowCache, rowCacheBytes)
 	options.Memory.AddCache(&s.caches.Blocks, seriesCacheBytes(runtime.GOMAXPROCS(0)))
 	options.Memory.AddCache(&s.caches.Indexes, seriesCacheBytes(runtime.GOMAXPROCS(0))/2)
 	if err := s.openDisk(); err != nil {

@@ -177,13 +177,10 @@ func (c *Cache) bytes() (bytes int) {
 	return bytes
 }
 
-// Budget bounds the memory of many caches. Any goroutine may call it.
+// Budget bounds the memory of many caches. It implements memory.Cache. Any goroutine may call it.
 type Budget struct {
-	// LimitBytes must not change once the budget is in use.
-	LimitBytes int
-
-	mu        sync.Mutex
-	usedBytes int
+	mu                    sync.Mutex
+	limitBytes, usedBytes int
 	// queue holds the caches that are charged. They are emptied from its front, but
 	// one that was used since its last turn goes to the back.
 	queue []*charge
@@ -216,7 +213,26 @@ func (b *Budget) chargeLocked(c *Cache) {
 	}
 	b.usedBytes += bytes - c.charge.bytes
 	c.charge.bytes = bytes
-	for spared := 0; b.usedBytes > b.LimitBytes; {
+	b.makeRoomLocked()
+}
+
+// Bytes returns about how much the caches hold.
+func (b *Budget) Bytes() int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return int64(b.usedBytes)
+}
+
+// SetLimit bounds Bytes.
+func (b *Budget) SetLimit(bytes int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.limitBytes = int(bytes)
+	b.makeRoomLocked()
+}
+
+func (b *Budget) makeRoomLocked() {
+	for spared := 0; b.usedBytes > b.limitBytes; {
 		oldest := b.queue[0]
 		b.queue[0], b.queue = nil, b.queue[1:]
 		if cache := oldest.cache.Value(); cache != nil {

@@ -20,7 +20,7 @@ func tableAt(t *testing.T, stamp topology.Stamp) *Table {
 }
 
 func TestCachedTableServesOnlyItsStamps(t *testing.T) {
-	budget, cache := Budget{LimitBytes: 1 << 20}, new(Cache)
+	budget, cache := Budget{limitBytes: 1 << 20}, new(Cache)
 	expect := func(first, end topology.Stamp) {
 		t.Helper()
 		for stamp := range topology.Stamp(40) {
@@ -42,7 +42,7 @@ func TestCachedTableServesOnlyItsStamps(t *testing.T) {
 // A busy node's readers are always overtaken by a change. If their tables were never kept, each
 // would have more to read than the last.
 func TestTableThatAChangeOvertookIsKeptUpToThatChange(t *testing.T) {
-	budget, cache, kept := Budget{LimitBytes: 1 << 20}, new(Cache), 0
+	budget, cache, kept := Budget{limitBytes: 1 << 20}, new(Cache), 0
 	const readers = 3 * maxRecent
 	for number := range uint64(readers) {
 		stamp := topology.Stamp(100 + 10*number)
@@ -62,7 +62,7 @@ func TestTableThatAChangeOvertookIsKeptUpToThatChange(t *testing.T) {
 }
 
 func TestDerivedValuesAreKeptOnceAskedTwiceAndCharged(t *testing.T) {
-	budget, cache, table := Budget{LimitBytes: 1 << 20}, new(Cache), tableAt(t, 25)
+	budget, cache, table := Budget{limitBytes: 1 << 20}, new(Cache), tableAt(t, 25)
 	budget.Put(cache, table, 0)
 	key, before := scan.DerivedKey{Plan: t, Args: "open", Hash: 7}, budget.usedBytes
 	if _, wanted := table.Derived(key); wanted {
@@ -83,7 +83,7 @@ func TestDerivedValuesAreKeptOnceAskedTwiceAndCharged(t *testing.T) {
 func TestBudgetKeepsWhatIsInUse(t *testing.T) {
 	var one Cache
 	one.put(tableAt(t, 25), 0)
-	budget, caches := Budget{LimitBytes: 4 * one.bytes()}, make([]Cache, 50)
+	budget, caches := Budget{limitBytes: 4 * one.bytes()}, make([]Cache, 50)
 	for i := range caches {
 		budget.Put(&caches[i], tableAt(t, 25), 0)
 		if caches[0].Get(1, 25, 1) == nil {
