@@ -14,7 +14,8 @@ import (
 	"shoal/internal/bench/report"
 )
 
-// postgresSchema gives PostgreSQL what a new Shoal cluster has.
+// postgresSchema gives PostgreSQL what a new Shoal cluster has, and the indexes that its owner would
+// add: by them, a query of one device or of one line's sensor reads only an index.
 const postgresSchema = `
 CREATE TABLE IF NOT EXISTS equipment (
   plant text COLLATE "C", line text COLLATE "C", device text COLLATE "C", model text COLLATE "C",
@@ -25,6 +26,8 @@ CREATE TABLE IF NOT EXISTS work_orders (
 CREATE TABLE IF NOT EXISTS readings (
   plant text COLLATE "C", line text COLLATE "C", device text COLLATE "C", sensor text COLLATE "C",
   ts timestamptz, value double precision, PRIMARY KEY (plant, line, device, sensor, ts) INCLUDE (value));
+CREATE INDEX IF NOT EXISTS readings_by_line ON readings (plant, line, sensor, ts) INCLUDE (device, value);
+CREATE INDEX IF NOT EXISTS open_orders ON work_orders (plant, line, device) WHERE status = 'open';
 CREATE OR REPLACE FUNCTION time_bucket(width interval, ts timestamptz) RETURNS timestamptz
   LANGUAGE sql IMMUTABLE PARALLEL SAFE RETURN date_bin(width, ts, timestamptz '2000-01-03 00:00:00+00')`
 
