@@ -82,7 +82,10 @@ func (r *Reservation) Bytes() int64 { return r.bytes }
 func (r *Reservation) Grow(bytes int64) error { return r.Resize(r.bytes + bytes) }
 
 // Release gives everything back. r can be used again.
-func (r *Reservation) Release() { _ = r.Resize(0) } // Shrinking cannot fail.
+func (r *Reservation) Release() { r.Shrink(0) }
+
+// Shrink makes r hold at most that many bytes.
+func (r *Reservation) Shrink(bytes int64) { _ = r.Resize(min(bytes, r.bytes)) } // Only growing fails.
 
 // Resize makes r hold that many bytes, or leaves it as it was. The error has the code Overloaded
 // if other work is in the way, and PastLimit if the node could never give that much.

@@ -99,6 +99,7 @@ func (n *Node) startMembership(isNew bool) (err error) {
 		Identity: transport.Identity{Cluster: n.identity.Cluster, Node: n.ID(), Address: n.peerPort.advertised},
 		TLS:      n.keys.PeerTLS(),
 		Logger:   n.log,
+		Memory:   n.config.memory,
 		Resolve: func(id topology.NodeID) string {
 			peer, _ := n.meta.View().Node(id)
 			return peer.PeerAddress

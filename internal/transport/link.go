@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"shoal/internal/memory"
 	"shoal/internal/sqlstate"
 	"shoal/internal/wire"
 )
@@ -24,8 +25,10 @@ type link struct {
 
 	saidIdle, heardIdle atomic.Bool
 
-	mu     sync.Mutex
-	queue  queue
+	mu    sync.Mutex
+	queue queue
+	// held is the memory of queue, except for frames that are never refused.
+	held   memory.Reservation
 	closed bool
 	// writing says that some goroutine owns the connection's writing side and will
 	// look at the queue again. It is set until the connection exists.
@@ -39,6 +42,7 @@ type link struct {
 
 func newLink(p *peer, lane lane) *link {
 	l := &link{peer: p, lane: lane, writing: true, waiting: map[uint64]func([]byte, error){}}
+	l.held = p.transport.config.Memory.Reserve(memory.Peers, "")
 	l.used.Store(true)
 	return l
 }
@@ -83,7 +87,8 @@ func (l *link) refusalLocked(f frame) error {
 	switch {
 	case l.closed:
 		return errClosed
-	case l.queue.bytes > maxQueuedBytes && f.form != failureFrame:
+	case f.form == failureFrame:
+	case l.queue.bytes > maxQueuedBytes, l.held.Resize(int64(l.queue.bytes+len(f.payload))) != nil:
 		return errQueueFull
 	}
 	return nil
@@ -124,6 +129,7 @@ func (l *link) push(f frame) {
 func (l *link) writeBatch() bool {
 	l.mu.Lock()
 	batch := l.queue.take()
+	l.held.Shrink(int64(l.queue.bytes))
 	l.mu.Unlock()
 	if batch != nil {
 		_, err := l.connection.secure.Write(batch.data)
@@ -237,6 +243,7 @@ func (l *link) fail(err error) {
 	l.closed = true
 	waiting := l.waiting
 	l.waiting, l.queue = nil, queue{}
+	l.held.Release()
 	l.mu.Unlock()
 	for _, done := range waiting {
 		done(nil, err)

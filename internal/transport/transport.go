@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"shoal/internal/memory"
 	"shoal/internal/topology"
 )
 
@@ -92,6 +93,8 @@ type Config struct {
 	// OnRemoved, if set, is called when a peer refuses this node for that reason.
 	OnRemoved func()
 	Logger    *slog.Logger
+	// Memory is what the queues draw on. It may be nil.
+	Memory *memory.Budget
 	// Faults is nil outside of fault tests.
 	Faults Faults
 }

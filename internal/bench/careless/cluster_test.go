@@ -46,14 +46,14 @@ type store struct {
 	manifest local.Manifest
 	dir      string
 	deaths   atomic.Int64
-	// logins bounds those under way, whose hashing would keep this process from timing its queries.
-	logins chan struct{}
+	// busy bounds the logins and bodies being worked on, which would keep this process from timing its queries.
+	busy chan struct{}
 	// end is the time of the fleet's newest readings.
 	end time.Time
 }
 
 func startStore(b *testing.B) *store {
-	s := &store{logins: make(chan struct{}, 4), end: time.Now().Truncate(time.Second)}
+	s := &store{busy: make(chan struct{}, 4), end: time.Now().Truncate(time.Second)}
 	config := local.Config{
 		Program: *program, Nodes: nodes, MemoryPerNode: *memoryMiB << 20,
 		ExtraArgs: func(int, local.Addresses) []string { return []string{"--cores", fmt.Sprint(*cores)} },
@@ -154,8 +154,8 @@ func (s *store) connect(ctx context.Context, user string, node int) (*pgx.Conn, 
 	if user != "" {
 		address.User = url.UserPassword(user, user)
 	}
-	s.logins <- struct{}{}
-	defer func() { <-s.logins }()
+	s.busy <- struct{}{}
+	defer func() { <-s.busy }()
 	return pgx.Connect(ctx, address.String())
 }
 

@@ -95,7 +95,7 @@ func reportsBesideAPanel(ctx context.Context, t *trial) {
 			t.b.ReportMetric(took[len(took)/2].Seconds()*1000, unit)
 		}
 	}
-	measure("panel-alone-ms", 9)
+	measure("panel-alone-ms", 50)
 	var reports sync.WaitGroup
 	reports.Go(func() {
 		repeating(20, func(*trial, int) string { return "SELECT line, sensor, avg(sqrt(value)) FROM readings GROUP BY 1, 2" })(ctx, t)
@@ -137,13 +137,12 @@ func holdPortals(ctx context.Context, t *trial) {
 }
 
 func sendLongLists(ctx context.Context, t *trial) {
-	t.sessions(ctx, 20, oneNode, func(i int, c *pgx.Conn) error {
-		list := []byte("0")
-		for item := range 300_000 + i {
-			list = fmt.Appendf(list, ",%d", item)
-		}
-		return run(ctx, c, "SELECT count(*) FROM work_orders WHERE id IN ("+string(list)+")")
-	})
+	list := []byte("SELECT count(*) FROM work_orders WHERE id IN (0")
+	for item := range 300_000 {
+		list = fmt.Appendf(list, ",%d", item)
+	}
+	start := string(list)
+	t.sessions(ctx, 20, oneNode, func(i int, c *pgx.Conn) error { return run(ctx, c, start+strings.Repeat(",1", i)+")") })
 }
 
 // holdCursors leaves cursors over a sort open, beside another user's sorts, which must all succeed.
@@ -235,10 +234,12 @@ func createTables(ctx context.Context, t *trial) {
 // postLarge sends posts of 61 MiB to one node, with readings from that far from now.
 func (t *trial) postLarge(ctx context.Context, posts int, offset time.Duration) {
 	t.crowd(ctx, posts, func(i int) error {
-		var body []byte
+		body := make([]byte, 0, 62<<20)
+		t.busy <- struct{}{}
 		for n := 0; len(body) < 61<<20; n++ {
 			body = fmt.Appendf(body, "readings,plant=q,line=l%d,device=d%d a=1,b=2,c=3,d=4,e=5 %d\n", i, n%100, t.end.Add(offset).Unix()+int64(n/100))
 		}
+		<-t.busy
 		return t.post(ctx, 0, body)
 	})
 }
