@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"shoal/internal/durable"
+	"shoal/internal/memory"
 	"shoal/internal/storage"
 	"shoal/internal/transport"
 	"shoal/internal/wait"
@@ -28,6 +29,7 @@ func Run(ctx context.Context, config Config) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go tuneCollector(ctx, config.memoryLimit)
+	go memory.KeepHugePages(ctx)
 	for {
 		err := runOnce(ctx, config)
 		switch damaged := damagedEntries(err); {
