@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/jackc/pgerrcode"
 
@@ -91,7 +92,9 @@ type loader struct {
 	// batchText is the length of the batch's texts.
 	batchText int
 
+	// batch starts out in first, which is borrowed.
 	batch  []cluster.Reading
+	first  *firstBatch
 	stream cluster.ReadingStream
 	// saving is the batch that is being saved. Its result arrives on done, unless that is nil.
 	saving []cluster.Reading
@@ -99,6 +102,11 @@ type loader struct {
 }
 
 const readingsPerYield = 256
+
+// firstBatch holds all the readings of a gateway's usual statement.
+type firstBatch [512]cluster.Reading
+
+var firstBatches = sync.Pool{New: func() any { return new(firstBatch) }}
 
 type batchResult struct {
 	rejections []cluster.Rejection
@@ -161,6 +169,10 @@ func (l *loader) add(reading cluster.Reading) error {
 		if err := l.startSaving(); err != nil {
 			return err
 		}
+	}
+	if l.batch == nil {
+		l.first = firstBatches.Get().(*firstBatch)
+		l.batch = l.first[:0]
 	}
 	if len(l.batch) == cap(l.batch) {
 		l.batch = slices.Grow(l.batch, min(3*len(l.batch), readingsBatch-len(l.batch)))
@@ -226,6 +238,10 @@ func (l *loader) finish(failure error, noun string) error {
 		var result batchResult
 		result.rejections, result.err = l.x.config().Writer.WriteReadings(l.x.ctx, l.batch)
 		failure = l.count(len(l.batch), result)
+	}
+	if l.first != nil {
+		clear(l.first[:min(l.x.rows, int64(len(l.first)))])
+		firstBatches.Put(l.first)
 	}
 	if written := l.outcome.saved + l.outcome.rejected + l.skipped; failure != nil && written > 0 {
 		return partly(fmt.Sprintf("at least the first %d readings were written", written), failure)

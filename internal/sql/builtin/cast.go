@@ -162,6 +162,10 @@ func (e *Env) castToText(from types.Type, v types.Value) string {
 
 // resolveRelativeDate spells out now, today, yesterday or tomorrow.
 func (e *Env) resolveRelativeDate(text string) string {
+	// Each of the words has one of these letters, and the usual timestamp has neither.
+	if !strings.ContainsAny(text, "oOyY") {
+		return text
+	}
 	if strings.EqualFold(strings.TrimSpace(text), "now") {
 		return types.Format(types.Timestamptz, types.NewTimestamp(e.Now), e.Zone)
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/jackc/pgerrcode"
 
@@ -54,7 +55,6 @@ type Decoder struct {
 	// rest is the input that has been read and not decoded. It is a string, so that
 	// values can share its memory.
 	rest  string
-	chunk []byte
 	ended bool
 	// line is where the last record began, and nextLine where the next will.
 	line, nextLine int
@@ -157,19 +157,24 @@ func (d *Decoder) discardRest() error {
 	return io.EOF
 }
 
+// spareChunks lets a small COPY allocate no more than its input.
+var spareChunks = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
+
 // fill reads more input, at least doubling what is at hand unless the input ends.
 func (d *Decoder) fill() error {
 	if len(d.rest) > MaxRecordBytes {
 		return sqlstate.Errorf(sqlstate.PastLimit, "COPY line %d is longer than %d bytes", d.line, MaxRecordBytes)
 	}
 	size := max(chunkBytes, len(d.rest))
-	d.chunk = slices.Grow(d.chunk[:0], size)
-	for len(d.chunk) < size && !d.ended {
-		n, err := d.input.Read(d.chunk[len(d.chunk):size])
-		if d.chunk, d.ended = d.chunk[:len(d.chunk)+n], errors.Is(err, io.EOF); err != nil && !d.ended {
+	spare := spareChunks.Get().(*[chunkBytes]byte)
+	defer spareChunks.Put(spare)
+	chunk := slices.Grow(spare[:0], size)
+	for len(chunk) < size && !d.ended {
+		n, err := d.input.Read(chunk[len(chunk):size])
+		if chunk, d.ended = chunk[:len(chunk)+n], errors.Is(err, io.EOF); err != nil && !d.ended {
 			return err
 		}
 	}
-	d.rest += string(d.chunk)
+	d.rest += string(chunk)
 	return nil
 }

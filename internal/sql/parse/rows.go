@@ -49,7 +49,11 @@ func (s *Statement) Rows() *Rows {
 		if items == 0 || width != 0 && items != width {
 			return nil
 		}
-		if r.rows, width = append(r.rows, c.cut()), items; !c.at(",") {
+		if width == 0 {
+			r.rows = make([]piece, 0, len(s.Literals)/items)
+		}
+		r.rows, width = append(r.rows, c.cut()), items
+		if !c.at(",") {
 			break
 		}
 		c.skipToken()

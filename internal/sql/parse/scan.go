@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 )
 
 // Statement is one statement of a text. Scan reuses its slices.
@@ -49,9 +50,11 @@ const (
 	emptyLineComment  = "--"
 	emptyBlockComment = "/**/"
 
-	typicalLiterals = 8
-	maxKeptLiterals = 128
-	maxKeptShape    = 16 << 10
+	typicalLiterals  = 8
+	maxKeptLiterals  = 128
+	maxKeptShape     = 16 << 10
+	maxSpareLiterals = 16 << 10
+	maxSpareShape    = 256 << 10
 )
 
 // Value returns the text that a literal which is not Opaque stands for.
@@ -75,8 +78,24 @@ func (s *Statement) Grow(length int) {
 func (s *Statement) Release() {
 	clear(s.Literals[:cap(s.Literals)])
 	if s.Text = ""; cap(s.Shape) > maxKeptShape || cap(s.Literals) > maxKeptLiterals {
+		if cap(s.Shape) <= maxSpareShape && cap(s.Literals) <= maxSpareLiterals {
+			spareStatements.Put(&Statement{Shape: s.Shape[:0], Literals: s.Literals[:0]})
+		}
 		*s = Statement{}
 	}
+}
+
+// spareStatements holds slices that are too large for a session to keep. A gateway's INSERT needs them every time.
+var spareStatements sync.Pool
+
+// addLiteral borrows larger slices once the statement has outgrown the usual ones.
+func (s *Statement) addLiteral(literal Literal) {
+	if len(s.Literals) == maxKeptLiterals/2 && cap(s.Literals) <= maxKeptLiterals {
+		if spare, ok := spareStatements.Get().(*Statement); ok {
+			s.Shape, s.Literals = append(spare.Shape, s.Shape...), append(spare.Literals, s.Literals...)
+		}
+	}
+	s.Literals = append(s.Literals, literal)
 }
 
 // Redacted returns the statement with a question mark for each literal.
@@ -119,7 +138,7 @@ func (s *Statement) Scan(text string, from int) (next int, found bool) {
 				start, kind = s.classifyNumber(text, start, end, kind)
 			}
 			s.Shape = append(s.Shape, literalMark, byte(kind))
-			s.Literals = append(s.Literals, Literal{Kind: kind, Start: start, Source: text[start:end]})
+			s.addLiteral(Literal{Kind: kind, Start: start, Source: text[start:end]})
 		}
 		copied = end
 	}

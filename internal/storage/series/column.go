@@ -109,7 +109,10 @@ type log struct {
 func (l log) prefix(n int) log { return log{l.slots[:n], l.points[:n], l.stamps[:n]} }
 
 func (l *log) add(slot Slot, p point, stamp topology.Stamp) {
-	l.slots, l.points, l.stamps = append(l.slots, slot), append(l.points, p), append(l.stamps, stamp)
+	// A statement that changes only a slice's length needs no write barrier.
+	l.slots = append(l.slots, slot)
+	l.points = append(l.points, p)
+	l.stamps = append(l.stamps, stamp)
 }
 
 func (t *tile) blocksOf(slot Slot) []block.Header {
