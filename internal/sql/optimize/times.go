@@ -104,8 +104,9 @@ func (r *rounder) add(e plan.Expr) (ok bool) {
 		r.call, r.unit, r.zone = e, unit, zone
 		return true
 	case unit != 0 && (r.call == nil || r.unit != 0 && same(zone, r.zone)):
-		if r.call == nil || unit < r.unit {
-			r.call, r.unit, r.zone = truncation(min(unit, types.Days), zone, r.scan.Time), unit, zone
+		// Weeks and months do not nest, so nothing longer than a day serves two expressions.
+		if unit = min(unit, types.Days); r.call == nil || unit < r.unit && !same(r.call, e) {
+			r.call, r.unit, r.zone = truncation(unit, zone, r.scan.Time), unit, zone
 		}
 		return true
 	case isRounding(e, r.scan) && (r.call == nil || same(r.call, e)):
@@ -145,7 +146,7 @@ func (r *rounder) clockUnit(e plan.Expr) (unit types.Unit, zone plan.Expr) {
 	if unit < types.Minutes || !isColumn(time, r.scan.Time) {
 		return 0, nil
 	}
-	return min(unit, types.Days), zone
+	return unit, zone
 }
 
 // fieldUnit returns the unit of the field that a call extracts, or 0.

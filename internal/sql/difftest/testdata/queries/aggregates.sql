@@ -90,3 +90,6 @@ SELECT * FROM (SELECT plant, line, device, value, row_number() OVER (PARTITION B
 SELECT * FROM (SELECT device, ts, lag(ts) OVER (PARTITION BY plant, line, device ORDER BY ts) AS previous FROM readings WHERE sensor = 'running') steps WHERE ts > '2024-04-01 20:00Z'
 SELECT row_number() FROM readings
 SELECT 1 FROM readings WHERE rank() OVER () = 1
+SELECT plant, bit_or(value::int), bit_and(value::int), bit_xor(value::int), bit_xor(DISTINCT value::int) FROM readings WHERE sensor = 'parts' GROUP BY 1
+SELECT model, bit_xor(value::int8) FROM readings JOIN equipment USING (plant, line, device) JOIN work_orders USING (plant, line, device) WHERE sensor = 'parts' GROUP BY 1
+SELECT device, ts, count(*) OVER (PARTITION BY plant, line, device ORDER BY value RANGE BETWEEN 2 PRECEDING AND 'inf' FOLLOWING) FROM readings WHERE sensor = 'running'

@@ -82,3 +82,9 @@ SELECT sensor, max(value) FROM (SELECT * FROM readings UNION ALL SELECT * FROM m
 SELECT 1, 2 UNION SELECT 1
 SELECT 1 UNION SELECT model FROM models
 VALUES (1, 'a', NULL), (2.5, NULL, NULL) ORDER BY 1 DESC
+WITH RECURSIVE d(name) AS (SELECT min(device) FROM readings UNION ALL SELECT (SELECT min(device) FROM readings WHERE device > name) FROM d WHERE name IS NOT NULL) SELECT * FROM d
+WITH RECURSIVE t(at) AS (SELECT timestamptz '2024-03-30Z' UNION
+  SELECT ts FROM t JOIN readings ON ts > at AND ts < at + interval '3 hours' WHERE (plant, line, device, sensor) = ('p01', 'l1', 'd01', 'running')) SELECT count(*), max(at) FROM t
+SELECT plant, line, device, (WITH RECURSIVE n(i) AS (SELECT 0::int8 UNION SELECT priority FROM n JOIN work_orders w ON priority = i + 1
+  WHERE (w.plant, w.line, w.device) = (e.plant, e.line, e.device)) SELECT max(i) FROM n) FROM equipment e
+WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 4) SELECT i, count(*) FROM n JOIN readings ON value > i * 20 GROUP BY 1

@@ -112,3 +112,8 @@ SELECT * FROM generate_series(timestamp '2024-01-31', '2024-05-01', '1 mon')
 SELECT day::date FROM generate_series(date '2024-03-30', date '2024-04-01', interval '1 day') AS day
 SELECT * FROM generate_series(1, 2, 0)
 SELECT count(*), sum(n) FROM generate_series(1, 100000) n
+SELECT date_trunc('week', ts), count(*), max(ts) FROM readings WHERE extract(dow FROM ts) = 0 GROUP BY 1
+SELECT date_trunc('week', ts), ts::date, count(*) FROM readings GROUP BY 1, 2
+SELECT date_trunc('week', ts), count(*) FILTER (WHERE extract(day FROM ts) = 31) FROM readings GROUP BY 1
+SELECT day, n, avg(n) OVER (ORDER BY day RANGE interval '1 day' PRECEDING) FROM (SELECT ts::date AS day, count(*) AS n FROM readings GROUP BY 1) d
+SELECT device, count(*) FROM readings WHERE (ts, interval '1 hour') OVERLAPS (timestamptz '2024-03-31 01:00Z', interval '8 hours') GROUP BY 1
