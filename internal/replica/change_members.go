@@ -72,9 +72,9 @@ func (h *Host) newLearner(r *replica, node topology.NodeID) (member, *Refusal) {
 	if node == 0 {
 		return member{}, r.refusef(Invalid, "there is no node 0")
 	}
-	h.watch(node)
-	p := h.peer(node)
-	if p.suspect || !p.testified || p.seen.epoch == 0 {
+	h.liveness.watch(node)
+	p := h.liveness.peer(node)
+	if p.suspect || !p.reported || p.seen.epoch == 0 {
 		return member{}, r.refusef(Busy, "node %d does not answer", node)
 	}
 	return member{Replica: topology.Replica{ID: r.state.nextReplica, Node: node, Role: topology.Learner}, epoch: p.seen.epoch}, nil

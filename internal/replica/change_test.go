@@ -451,7 +451,7 @@ func TestAnOldSnapshotCannotReviveARemovedReplica(t *testing.T) {
 	c.restore(3, c.image(3), false)
 	c.settle()
 	c.node(1).host.send(3, offer)
-	if c.run(100 * time.Millisecond); len(c.node(3).host.receiving) != 0 {
+	if c.run(100 * time.Millisecond); len(c.node(3).host.receiver.active) != 0 {
 		t.Fatal("the offer was accepted")
 	}
 }

@@ -26,7 +26,7 @@ func (h *Host) tickCheckpoints() {
 	if oldest != nil {
 		oldest.saveDue = true
 		h.startNextJob(oldest)
-		h.rouse()
+		h.tickQuickly()
 	}
 }
 

@@ -122,7 +122,7 @@ func (h *Host) noteStall(r *replica, since time.Duration) {
 	r.stalledUntil = h.now + watchLinger
 	h.activate(r)
 	if r.leading == nil && r.leader != 0 {
-		h.watchKeenly(r.leader, since)
+		h.liveness.watchKeenly(r.leader, since)
 	}
 }
 

@@ -342,7 +342,7 @@ func (c *cluster) String() string {
 			fmt.Fprintf(&out, "node %d is down\n", n.id)
 			continue
 		}
-		fmt.Fprintf(&out, "node %d: verified %t, %d epochs\n", n.id, n.host.verified, len(slices.Compact(slices.Clone(n.verdicts))))
+		fmt.Fprintf(&out, "node %d: verified %t, %d epochs\n", n.id, n.host.identity.verified, len(slices.Compact(slices.Clone(n.verdicts))))
 		for _, r := range n.host.ordered {
 			s := &r.state
 			fmt.Fprintf(&out, "  range %d/%d %s generation %d condition %d usable %t complete %t leader %d applied %d frozen %t merge %v members",

@@ -15,7 +15,7 @@ import (
 const (
 	recordRange byte = iota + 1
 	recordIdentity
-	recordTestimony
+	recordSyncPoint
 )
 
 const (
@@ -57,6 +57,14 @@ type batch struct {
 
 func (d *disk) backlogged() bool {
 	return len(d.gathering.records)+len(d.syncing.records) > maxUnsyncedBytes
+}
+
+// syncingFor returns how long the write under way has lasted, or 0.
+func (d *disk) syncingFor(now time.Duration) time.Duration {
+	if !d.writing {
+		return 0
+	}
+	return now - d.started
 }
 
 func (h *Host) logEnd() mark { return mark{h.disk.next, h.disk.total, h.now} }
@@ -101,7 +109,7 @@ func (h *Host) recordSummary() {
 	d := &h.disk
 	d.summary, d.keep, d.freed = h.logEnd(), d.next, false
 	h.recordIdentity()
-	for _, p := range h.peers {
+	for _, p := range h.liveness.peers {
 		p.unrecorded = true
 	}
 	for _, id := range slices.Sorted(maps.Keys(h.logs)) {
@@ -131,7 +139,7 @@ func (h *Host) startWrite() {
 		(h.now-d.summary.time >= summaryInterval || d.total-d.summary.bytes >= h.tuning.SegmentBytes) {
 		h.recordSummary()
 	}
-	h.recordTestimony()
+	h.recordSyncPoints()
 	d.gathering, d.syncing = d.syncing, d.gathering
 	d.writing, d.started = true, h.now
 	d.next++
@@ -156,7 +164,7 @@ func (h *Host) finishWrite(err error) {
 	d := &h.disk
 	written := d.syncing
 	d.writing, d.syncing, d.synced = false, batch{}, d.next-1
-	h.lag.noteSync(h.now - d.started)
+	h.liveness.lag.noteSync(h.now - d.started)
 	for _, step := range written.then {
 		step()
 	}
@@ -181,10 +189,10 @@ func (h *Host) replayBatch(records []byte) error {
 			}
 			h.logs[id].replayRecord(&in)
 		case recordIdentity:
-			h.identity = readIdentity(&in)
-		case recordTestimony:
-			p := h.peer(topology.NodeID(in.Uint()))
-			p.seen = readTestimony(&in)
+			h.identity.identity = readIdentity(&in)
+		case recordSyncPoint:
+			p := h.liveness.peer(topology.NodeID(in.Uint()))
+			p.seen = readSyncPoint(&in)
 		default:
 			return fmt.Errorf("this program does not know records of kind %d; run a newer shoal", kind)
 		}

@@ -3,6 +3,10 @@
 // splits, merges and changes of members. Commands and data are opaque to it; see
 // package machine. docs/replication.md describes the protocols.
 //
+// A Host has parts with a job of their own: liveness judges its peers, diskIdentity finds out
+// whether its disk has forgotten anything, and snapshotSender, snapshotReceiver and
+// historyTransfer let members catch up.
+//
 // # Invariants
 //
 //   - A write is stamped max(floor+1, last, closed+1) when its entry is applied, and
@@ -23,6 +27,9 @@
 // All protocol state belongs to the steps of a Scheduler, which run one at a
 // time. Exported methods may be called from any goroutine, and only post steps.
 // Callbacks must not block. Readers take no step: they go through Local.
+//
+// Writes are applied apart from the steps, in jobs. A replica has one at a time, and those of
+// different replicas run side by side.
 //
 // Only leaders are ticked. Elections start from the liveness of node pairs,
 // so the Raft library's own random timeouts play no part, and a seeded Scheduler

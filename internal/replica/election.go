@@ -28,7 +28,7 @@ func (h *Host) setLeader(r *replica, leader topology.NodeID) {
 	} else if leader == r.leader {
 		return
 	}
-	hadLiveLeader := r.leader != 0 && h.live(r.leader)
+	hadLiveLeader := r.leader != 0 && h.liveness.live(r.leader)
 	r.leader = leader
 	switch {
 	case leader == h.node:
@@ -57,7 +57,7 @@ func (h *Host) turn(r *replica) time.Duration {
 		switch {
 		case m == self:
 			passed = true
-		case !m.Role.Votes() || !h.live(m.Node) || h.unfitToLead(m):
+		case !m.Role.Votes() || !h.liveness.live(m.Node) || h.unfitToLead(m):
 		case !passed || !r.complete || h.unfitToLead(self):
 			ahead += turnInterval
 		}
@@ -70,10 +70,10 @@ func (h *Host) turn(r *replica) time.Duration {
 func (h *Host) awaitLeader(r *replica) {
 	r.campaigns, r.campaignAt = 0, h.now
 	if r.isOnlyVoter() {
-		h.rouse()
+		h.tickQuickly()
 		return
 	}
-	r.campaignAt += electionTime + 2*h.lag.current + h.turn(r)
+	r.campaignAt += electionTime + 2*h.liveness.lag.current + h.turn(r)
 }
 
 // dropLeader gives up on a follower's leader, and campaigns if it is first in turn.
@@ -86,7 +86,7 @@ func (h *Host) dropLeader(r *replica) {
 	h.markDirty(r)
 	r.leader = 0
 	h.announce(r)
-	h.rouse()
+	h.tickQuickly()
 	if r.campaigns, r.campaignAt = 0, h.now+h.turn(r); r.campaignAt == h.now {
 		h.campaign(r)
 	}
@@ -94,7 +94,7 @@ func (h *Host) dropLeader(r *replica) {
 
 // yieldToElection lets an election that is under way finish.
 func (h *Host) yieldToElection(r *replica) {
-	r.campaignAt = max(r.campaignAt, h.now+electionTime/2+2*h.lag.current+h.jitter(turnInterval))
+	r.campaignAt = max(r.campaignAt, h.now+electionTime/2+2*h.liveness.lag.current+h.jitter(turnInterval))
 }
 
 func (h *Host) jitter(limit time.Duration) time.Duration {
@@ -129,10 +129,10 @@ func (h *Host) admitPreVote(r *replica, m *message) bool {
 	}
 	// A leader that this replica's members lack cannot be asked whether it still leads.
 	if r.leader != m.node && r.state.members.on(r.leader) != nil {
-		// The candidate may have readers waiting, and be a tick ahead in running out of patience.
-		p := h.peer(r.leader)
-		h.watchKeenly(r.leader, h.now)
-		doubted := h.now < p.watchUntil && h.now-max(p.reached, p.watchFrom) > h.silenceLimit(p)-tickInterval
+		// The candidate may have readers waiting, and be a tick ahead in timing out.
+		p := h.liveness.peer(r.leader)
+		h.liveness.watchKeenly(r.leader, h.now)
+		doubted := h.now < p.watchUntil && h.now-max(p.reached, p.watchFrom) > h.liveness.silenceLimit(p)-tickInterval
 		if !p.suspect && !doubted && !h.leaderIsFar(r) {
 			h.activate(r)
 			h.checkLeader(r)
@@ -167,7 +167,7 @@ func (h *Host) tickFollower(r *replica) {
 		if active {
 			h.watchFor(r, r.leader)
 		}
-		if h.live(r.leader) {
+		if h.liveness.live(r.leader) {
 			if active && h.now >= r.campaignAt && h.leaderIsFar(r) {
 				h.campaign(r)
 			} else if h.now >= r.auditAt {
@@ -187,5 +187,45 @@ func (h *Host) tickFollower(r *replica) {
 func (h *Host) watchMembers(r *replica) {
 	for _, m := range r.state.members {
 		h.watchFor(r, m.Node)
+	}
+}
+
+// watchFor watches a member of a range, keenly if readers depend on it.
+func (h *Host) watchFor(r *replica, node topology.NodeID) {
+	if h.keen(r) {
+		h.liveness.watchKeenly(node, h.now)
+	} else {
+		h.liveness.watch(node)
+	}
+}
+
+// peerSuspected gives up on a node as leader, and as a follower that takes entries as they come.
+func (h *Host) peerSuspected(node topology.NodeID) {
+	h.tickQuickly()
+	for _, r := range h.ordered {
+		m := r.state.members.on(node)
+		switch {
+		case !h.usable(r):
+		case r.leader == node:
+			h.dropLeader(r)
+		case r.leading != nil && m != nil:
+			r.raft.ReportUnreachable(uint64(m.ID))
+		}
+	}
+}
+
+func (h *Host) peerReturned(node topology.NodeID) {
+	h.tickQuickly()
+	for _, r := range h.ordered {
+		switch {
+		case !h.usable(r) || r.state.members.on(node) == nil:
+		case r.leading != nil:
+			h.heartbeat(r)
+		case r.leader == 0:
+			h.awaitLeader(r)
+		default:
+			// The leader may have changed while the two were apart.
+			r.auditAt = min(r.auditAt, h.now+idleInterval)
+		}
 	}
 }

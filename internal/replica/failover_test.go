@@ -215,14 +215,14 @@ func TestAVoterThatCannotCheckItsLeaderGrantsPreVotes(t *testing.T) {
 	c.mustChange(devices, Move{From: 1, To: 4})
 	// A peer that is suspected already is not suspected again when it restarts. And after
 	// many campaigns, node 3's next is far enough off.
-	c.run(2 * idlePatience)
+	c.run(2 * idleSilenceTimeout)
 	c.await("a campaign", 3*time.Second, func() bool { return stale.campaignedAt == c.now })
 	delete(c.cut, [2]topology.NodeID{4, 3})
 	c.node(4).host.heartbeat(c.replica(4, devices))
 	c.await("node 3 to follow node 4", time.Second, func() bool { return stale.leader == 4 })
 	c.restore(4, old, true)
 	delete(c.cut, [2]topology.NodeID{3, 4})
-	c.await("node 3 to trust node 4", time.Second, func() bool { return c.node(3).host.live(4) && stale.leader == 4 })
+	c.await("node 3 to trust node 4", time.Second, func() bool { return c.node(3).host.liveness.live(4) && stale.leader == 4 })
 	clear(c.cut)
 	c.await("node 2 to lead", 5*time.Second, func() bool { return c.leader(devices) == 2 })
 	c.check()

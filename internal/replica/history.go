@@ -22,9 +22,10 @@ const (
 	maxServing = 4
 )
 
-// historyState paces the older readings that snapshots leave out. A node pulls
+// historyTransfer pulls and serves the older readings that snapshots leave out. A node pulls
 // one piece at a time, for all its ranges together.
-type historyState struct {
+type historyTransfer struct {
+	host *Host
 	pull *historyPull
 	// nextAt is when the next piece may be asked for.
 	nextAt  time.Duration
@@ -71,31 +72,33 @@ func (m *member) needsHistory() bool {
 	return m.Role.Votes() || m.Role == topology.Learner && !m.leaving
 }
 
-func (h *Host) tickHistory() {
-	if p := h.history.pull; p != nil {
-		h.rouse()
+func (t *historyTransfer) tick() {
+	h := t.host
+	if p := t.pull; p != nil {
+		h.tickQuickly()
 		if p.deadline == 0 {
 			return
 		}
-		if h.watch(p.source); h.now >= p.deadline || !h.live(p.source) {
-			h.endPull(p, false)
+		if h.liveness.watch(p.source); h.now >= p.deadline || !h.liveness.live(p.source) {
+			t.endPull(p, false)
 		}
 		return
 	}
-	r := h.nextToPull()
-	if r == nil || h.now < h.history.nextAt {
+	r := t.nextToPull()
+	if r == nil || h.now < t.nextAt {
 		return
 	}
 	p := &historyPull{number: h.random.Uint64(), r: r, data: r.data}
-	h.history.pull = p
-	h.rouse()
+	t.pull = p
+	h.tickQuickly()
 	var want []byte
 	history := p.data.History()
-	h.background(func() { want = history.Want() }, func() { h.askForHistory(p, want) })
+	h.background(func() { want = history.Want() }, func() { t.ask(p, want) })
 }
 
 // nextToPull prefers a voter, whose range is one replica short until it is complete.
-func (h *Host) nextToPull() (next *replica) {
+func (t *historyTransfer) nextToPull() (next *replica) {
+	h := t.host
 	for _, r := range h.ordered {
 		if !r.complete && h.now >= r.pullAt && h.usable(r) && r.state.members.withID(r.self).needsHistory() &&
 			(next == nil || r.role().Votes() && !next.role().Votes()) {
@@ -107,44 +110,47 @@ func (h *Host) nextToPull() (next *replica) {
 
 func (p *historyPull) current(h *Host) bool { return h.usable(p.r) && p.r.data == p.data }
 
-func (h *Host) askForHistory(p *historyPull, want []byte) {
+func (t *historyTransfer) ask(p *historyPull, want []byte) {
+	h := t.host
 	r := p.r
-	sources := slices.DeleteFunc(r.state.members.without(h.node), func(m member) bool { return !h.live(m.Node) })
+	sources := slices.DeleteFunc(r.state.members.without(h.node), func(m member) bool { return !h.liveness.live(m.Node) })
 	if want == nil || len(sources) == 0 || !p.current(h) {
-		h.endPull(p, false)
+		t.endPull(p, false)
 		return
 	}
 	p.source, p.deadline = sources[(r.pullSource+int(r.id))%len(sources)].Node, h.now+historyTimeout
 	h.tell(r, p.source, message{kind: kindWantHistory, number: p.number, payload: append(keys.AppendSpan(nil, r.state.desc.Span), want...)})
 }
 
-// serveHistory goes by span, because the two nodes may be on different sides of a split or merge.
-func (h *Host) serveHistory(m *message) {
+// serve goes by span, because the two nodes may be on different sides of a split or merge.
+func (t *historyTransfer) serve(m *message) {
+	h := t.host
 	node, answer, in := m.node, m.reply(kindHistory), wire.NewReader(m.payload)
 	var sources []machine.History
 	for _, local := range h.Overlapping(keys.ReadSpan(&in), nil) {
 		sources = append(sources, local.Data.History())
 	}
-	if len(sources) == 0 || h.history.serving >= maxServing {
+	if len(sources) == 0 || t.serving >= maxServing {
 		h.send(node, answer)
 		return
 	}
 	want := m.payload[len(m.payload)-in.Len():]
-	h.history.serving++
+	t.serving++
 	h.background(func() {
 		for i := 0; i < len(sources) && !answer.flag; i++ {
 			piece, err := sources[i].Serve(want)
 			answer.payload, answer.flag = piece, err == nil
 		}
 	}, func() {
-		if h.history.serving--; !h.stopped {
+		if t.serving--; !h.stopped {
 			h.sendBulk(node, answer)
 		}
 	})
 }
 
-func (h *Host) handleHistory(m *message) {
-	p := h.history.pull
+func (t *historyTransfer) handleAnswer(m *message) {
+	h := t.host
+	p := t.pull
 	if p == nil || p.number != m.number || p.deadline == 0 {
 		return
 	}
@@ -154,25 +160,26 @@ func (h *Host) handleHistory(m *message) {
 		h.probe(p.r, m.node)
 	}
 	if !m.flag || !p.current(h) {
-		h.endPull(p, false)
+		t.endPull(p, false)
 		return
 	}
 	piece, history := m.payload, p.data.History()
 	// Up to a tick of unused time carries over, since pulls may resume only on ticks.
-	h.history.nextAt = max(h.history.nextAt, h.now-tickInterval) + time.Duration(len(piece))*time.Second/time.Duration(h.tuning.HistoryBytesPerSecond)
+	t.nextAt = max(t.nextAt, h.now-tickInterval) + time.Duration(len(piece))*time.Second/time.Duration(h.tuning.HistoryBytesPerSecond)
 	p.deadline = 0
 	var err error
 	h.background(func() { err = history.Fill(piece) }, func() {
 		if err != nil && p.current(h) {
 			h.logger.Warn("could not store a piece of history", "range", p.r.id, "error", err)
 		}
-		h.endPull(p, err == nil)
+		t.endPull(p, err == nil)
 	})
 }
 
-func (h *Host) endPull(p *historyPull, progressed bool) {
+func (t *historyTransfer) endPull(p *historyPull, progressed bool) {
+	h := t.host
 	r := p.r
-	h.history.pull = nil
+	t.pull = nil
 	if !h.usable(r) {
 		return
 	}
@@ -180,5 +187,5 @@ func (h *Host) endPull(p *historyPull, progressed bool) {
 		r.pullAt = h.now + historyBackoff
 		r.pullSource++
 	}
-	h.tickHistory()
+	t.tick()
 }

@@ -16,9 +16,9 @@ const (
 	// tickInterval paces the entries of ranges that close ahead, and heartbeats. A client that
 	// writes to such a range one statement at a time gets one through in each tick.
 	tickInterval = 15 * time.Millisecond
-	// A Host that has had nothing to do for rouseFor ticks every idleTickInterval.
+	// A Host that has had nothing to do for quickTicksFor ticks every idleTickInterval.
 	idleTickInterval = 250 * time.Millisecond
-	rouseFor         = time.Second
+	quickTicksFor    = time.Second
 	reviewInterval   = time.Second
 	// maxInboxBytes bounds the frames that wait for a step. Later ones are dropped.
 	maxInboxBytes = 128 << 20
@@ -44,20 +44,18 @@ type Host struct {
 	random   *rand.Rand
 	settings Settings
 
-	// ordered is sorted by range id. It and peers are replaced, never changed in
-	// place, so a loop over them survives additions and removals.
+	// ordered is sorted by range id. It is replaced, never changed in place, so a loop over it
+	// survives additions and removals.
 	replicas map[topology.RangeID]*replica
 	ordered  []*replica
-	peers    []*peer
 	logs     map[topology.RangeID]*rangeLog
 	disk     disk
 
-	identity identity
-	// epochIsNew says that the epoch began in this run.
-	epochIsNew bool
-	verified   bool
-	muted      int
-	startedAt  time.Duration
+	identity diskIdentity
+	liveness liveness
+	sender   snapshotSender
+	receiver snapshotReceiver
+	history  historyTransfer
 
 	// dirty lists the replicas whose Raft group may have work.
 	dirty       []*replica
@@ -69,7 +67,6 @@ type Host struct {
 
 	// tickAt is when the next tick is due. Timers set for another time do nothing.
 	tickAt, reviewAt, busyUntil time.Duration
-	lag                         lagMeter
 	// pastClock holds one estimate of the clock for each review, oldest first.
 	pastClock []clockSample
 
@@ -77,10 +74,7 @@ type Host struct {
 	// and the one before.
 	ledReads [2]float64
 
-	sending   []*outgoingSnapshot
-	receiving []*incomingSnapshot
-	history   historyState
-	saving    int
+	saving int
 	// jobs counts the background work that has not reported back.
 	jobs int
 
@@ -88,7 +82,7 @@ type Host struct {
 	// shutdown holds conditions that Handover and Close wait for.
 	shutdown []func() (met bool)
 
-	elections, falseAlarms, waits uint64
+	elections, waits uint64
 }
 
 // Open reads the log and the store, and starts the Host.
@@ -104,6 +98,9 @@ func Open(config Config) (*Host, error) {
 	if h.logger == nil {
 		h.logger = slog.New(slog.DiscardHandler)
 	}
+	h.identity = diskIdentity{random: h.random, logger: h.logger}
+	h.liveness = liveness{node: h.node, now: &h.now, onSuspected: h.peerSuspected, onReturned: h.peerReturned}
+	h.sender.host, h.receiver.host, h.history.host = h, h, h
 	h.table.Store(&localTable{})
 	h.flushStep = h.step(h.flush)
 
@@ -115,7 +112,7 @@ func Open(config Config) (*Host, error) {
 	}
 	if findings.Damage != nil {
 		h.logger.Error("the log is damaged and was set aside; this node's replicas will be rebuilt from peers", "error", findings.Damage)
-		h.identity, h.peers = identity{}, nil
+		h.identity.identity, h.liveness.peers = identity{}, nil
 		clear(h.logs)
 	}
 	h.disk.log, h.disk.next, h.disk.synced = log, log.Next(), log.Next()-1
@@ -188,7 +185,7 @@ func (h *Host) Receive(from topology.NodeID, frame []byte) {
 	h.inboxBytes.Add(size)
 	h.post(func() {
 		h.inboxBytes.Add(-size)
-		if h.receiveHeader(h.peer(from), &head) {
+		if h.receiveHeader(h.liveness.peer(from), &head) {
 			for i := 0; i < len(messages) && !h.stopped; i++ {
 				h.handle(&messages[i])
 			}
@@ -200,8 +197,8 @@ func (h *Host) Receive(from topology.NodeID, frame []byte) {
 // Disconnected reports that the connection to a node broke, or could not be made.
 func (h *Host) Disconnected(node topology.NodeID) {
 	h.post(func() {
-		if i, known := h.findPeer(node); known {
-			h.suspect(h.peers[i])
+		if i, known := h.liveness.findPeer(node); known {
+			h.liveness.suspect(h.liveness.peers[i])
 		}
 	})
 }
@@ -215,15 +212,15 @@ func (h *Host) Configure(settings Settings) {
 func (h *Host) handle(m *message) {
 	switch m.kind {
 	case kindOffer:
-		h.handleOffer(m)
+		h.receiver.handleOffer(m)
 	case kindChunk:
-		h.handleChunk(m)
+		h.receiver.handleChunk(m)
 	case kindPull, kindDecline, kindInstalled:
-		h.handleSnapshotReply(m)
+		h.sender.handleReply(m)
 	case kindWantHistory:
-		h.serveHistory(m)
+		h.history.serve(m)
 	case kindHistory:
-		h.handleHistory(m)
+		h.history.handleAnswer(m)
 	case kindProbe:
 		h.handleProbe(m)
 	case kindNews:
@@ -314,7 +311,7 @@ func (h *Host) flush() {
 	}
 	h.verify()
 	h.startWrite()
-	for _, p := range h.peers {
+	for _, p := range h.liveness.peers {
 		if p.owed || len(p.outbox) > 0 {
 			h.sendFrame(p)
 		}
@@ -324,9 +321,9 @@ func (h *Host) flush() {
 	}
 }
 
-// rouse keeps the ticks quick for a while.
-func (h *Host) rouse() {
-	h.busyUntil = h.now + rouseFor
+// tickQuickly keeps the ticks quick for a while.
+func (h *Host) tickQuickly() {
+	h.busyUntil = h.now + quickTicksFor
 	if h.tickAt > h.now+tickInterval {
 		h.scheduleTick(h.now + tickInterval)
 	}
@@ -350,20 +347,21 @@ func (h *Host) tick() {
 	h.scheduleTick(next)
 	if h.now >= h.reviewAt {
 		h.reviewAt = h.now + reviewInterval
-		h.reviewPeers()
+		h.liveness.review(h.ordered)
 		h.reviewReplicas()
 	}
-	h.tickLag()
+	h.liveness.tickLag(h.disk.syncingFor(h.now))
 	// A timer is always a little late. More than that is a stall.
-	h.tickPeers(max(late-tickInterval/4, 0))
+	h.liveness.tick(max(late-tickInterval/4, 0), !h.identity.verified)
 	// A dirty replica is not saved, and a tick makes the leader of every busy range dirty.
 	h.tickCheckpoints()
 	h.ledReads = [2]float64{0, h.ledReads[0]}
 	for _, r := range h.ordered {
 		h.tickReplica(r)
 	}
-	h.tickSnapshots()
-	h.tickHistory()
+	h.sender.tick()
+	h.receiver.tick()
+	h.history.tick()
 	h.checkShutdown()
 	h.flushSoon()
 }

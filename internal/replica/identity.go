@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -14,9 +16,9 @@ import (
 type Epoch uint64
 
 const (
-	// witnessWait is how long a restarted node waits for peers that do not answer.
-	witnessWait = 500 * time.Millisecond
-	maxRuns     = 256
+	// peerReportWait is how long a restarted node waits for peers that do not answer.
+	peerReportWait = 500 * time.Millisecond
+	maxRuns        = 256
 )
 
 // runID names one start of a node. Its upper half counts the starts, and its
@@ -42,8 +44,23 @@ type identity struct {
 	runs []run
 }
 
-// testimony is the furthest that a node has been seen to sync its log.
-type testimony struct {
+// diskIdentity finds out whether a node's disk has forgotten anything.
+type diskIdentity struct {
+	identity
+	random *rand.Rand
+	logger *slog.Logger
+
+	// epochIsNew says that the epoch began in this run.
+	epochIsNew bool
+	// verified is set once the checks that began at startedAt are over.
+	verified  bool
+	startedAt time.Duration
+	// unsynced counts the changes to identity that are not durable yet. No frame leaves meanwhile.
+	unsynced int
+}
+
+// syncPoint is the furthest that a node has been seen to sync its log.
+type syncPoint struct {
 	epoch    Epoch
 	run      runID
 	position wal.Position
@@ -53,7 +70,7 @@ func (id *identity) run() runID { return id.runs[len(id.runs)-1].id }
 
 // remembers reports whether the disk holds what a peer saw it sync in the
 // current epoch.
-func (id *identity) remembers(seen testimony) bool {
+func (id *identity) remembers(seen syncPoint) bool {
 	for i, r := range id.runs {
 		if r.id == seen.run {
 			return i == len(id.runs)-1 || seen.position < id.runs[i+1].first
@@ -63,110 +80,38 @@ func (id *identity) remembers(seen testimony) bool {
 }
 
 // startRun adds this start to the identity, and judges the files.
-func (h *Host) startRun(findings wal.Findings) {
-	id := &h.identity
+// Its first batch is at the given position.
+func (id *diskIdentity) startRun(findings wal.Findings, trusted bool, first wal.Position) {
 	var number uint64
 	if len(id.runs) > 0 {
 		number = id.run().number()
 	}
-	id.runs = append(id.runs, run{id: runID((number+1)<<32 | uint64(h.random.Uint32())), first: h.disk.next})
+	id.runs = append(id.runs, run{id: runID((number+1)<<32 | uint64(id.random.Uint32())), first: first})
 	id.runs = id.runs[max(0, len(id.runs)-maxRuns):]
 
-	switch trusted := h.config.TrustFiles; {
+	switch {
 	case id.epoch == 0:
-		h.startEpoch()
+		id.startEpoch()
 	case trusted && id.moved != 0:
 		id.past = append(slices.DeleteFunc(id.past, func(e Epoch) bool { return e == id.moved }), id.epoch)
 		id.epoch, id.moved = id.moved, 0
 	case !trusted && findings.Copied:
-		h.logger.Warn("the data folder is a copy, and may be out of date; its replicas will be rebuilt from peers. " +
+		id.logger.Warn("the data folder is a copy, and may be out of date; its replicas will be rebuilt from peers. " +
 			"If it was moved whole while the node was stopped, restart with --trust-files")
 		moved := id.epoch
-		h.startEpoch()
+		id.startEpoch()
 		id.moved = moved
 	}
 }
 
-func (h *Host) startEpoch() {
-	id := &h.identity
+func (id *diskIdentity) startEpoch() {
 	if id.epoch != 0 {
 		id.past = append(id.past, id.epoch)
 	}
-	id.epoch, id.moved, h.epochIsNew = Epoch(h.random.Uint64()|1), 0, true
+	id.epoch, id.moved, id.epochIsNew = Epoch(id.random.Uint64()|1), 0, true
 }
 
-// checkTestimony compares what a peer remembers of this node with the disk.
-func (h *Host) checkTestimony(seen testimony) {
-	switch id := &h.identity; {
-	case seen.epoch == 0 || slices.Contains(id.past, seen.epoch):
-	case seen.epoch == id.epoch && id.remembers(seen):
-	case h.epochIsNew:
-		// Whatever the peer saw came before this epoch.
-		id.past = append(id.past, seen.epoch)
-		h.recordIdentity()
-	default:
-		h.disown("a peer saw this node save more than its disk holds")
-		h.checkTestimony(seen)
-	}
-}
-
-// disown starts a new epoch, because the disk has forgotten something. The
-// replicas keep their data until their ranges replace them.
-func (h *Host) disown(evidence string) {
-	h.logger.Warn("the data folder is out of date; its replicas will be rebuilt from peers", "evidence", evidence)
-	h.startEpoch()
-	h.recordIdentity()
-	h.muteUntilSynced()
-	h.refreshTable()
-	for _, r := range h.ordered {
-		if r.condition == running {
-			h.abandonWork(r, "this node's disk is out of date")
-			h.restartRaft(r)
-		}
-	}
-	if h.verified {
-		h.afterSync(h.reportVerdict)
-	}
-}
-
-// muteUntilSynced holds back all frames until the identity that they carry is durable.
-func (h *Host) muteUntilSynced() {
-	h.muted++
-	h.afterSync(func() { h.muted-- })
-}
-
-// verify ends the start-up checks, once every peer has testified or had time to,
-// and the log has been replayed.
-func (h *Host) verify() {
-	if h.verified || h.muted > 0 || len(h.dirty) > 0 || slices.ContainsFunc(h.ordered, func(r *replica) bool { return r.job != nil }) {
-		return
-	}
-	if h.now < h.startedAt+witnessWait && slices.ContainsFunc(h.peers, func(p *peer) bool { return !p.testified }) {
-		return
-	}
-	h.verified = true
-	h.reportVerdict()
-	h.refreshTable()
-	for _, p := range h.peers {
-		p.owed = true
-	}
-	for _, r := range h.ordered {
-		h.awaitLeader(r)
-	}
-	if h.config.Bootstrap {
-		h.bootstrap()
-	}
-	h.rouse()
-}
-
-func (h *Host) reportVerdict() {
-	if h.config.OnVerdict != nil {
-		h.config.OnVerdict(h.identity.epoch)
-	}
-}
-
-func (h *Host) recordIdentity() {
-	id, dst := &h.identity, append(h.disk.gathering.records, recordIdentity)
+func (id *identity) append(dst []byte) []byte {
 	dst = wire.AppendFixed(wire.AppendFixed(dst, uint64(id.epoch)), uint64(id.moved))
 	dst = wire.AppendUint(dst, len(id.past))
 	for _, epoch := range id.past {
@@ -176,8 +121,7 @@ func (h *Host) recordIdentity() {
 	for _, r := range id.runs {
 		dst = wire.AppendUint(wire.AppendUint(dst, r.id), r.first)
 	}
-	h.disk.gathering.records = dst
-	h.flushSoon()
+	return dst
 }
 
 func readIdentity(in *wire.Reader) identity {
@@ -192,23 +136,10 @@ func readIdentity(in *wire.Reader) identity {
 	return id
 }
 
-// recordTestimony adds what is new about the peers to a batch that is being
-// written anyway. Writing for its sake would give the peers news in turn.
-func (h *Host) recordTestimony() {
-	dst := h.disk.gathering.records
-	for _, p := range h.peers {
-		if p.unrecorded {
-			dst = p.seen.append(wire.AppendUint(append(dst, recordTestimony), p.node))
-			p.unrecorded = false
-		}
-	}
-	h.disk.gathering.records = dst
-}
-
-func (t testimony) append(dst []byte) []byte {
+func (t syncPoint) append(dst []byte) []byte {
 	return wire.AppendUint(wire.AppendUint(wire.AppendFixed(dst, uint64(t.epoch)), t.run), t.position)
 }
 
-func readTestimony(in *wire.Reader) testimony {
-	return testimony{epoch: Epoch(in.Fixed()), run: runID(in.Uint()), position: wal.Position(in.Uint())}
+func readSyncPoint(in *wire.Reader) syncPoint {
+	return syncPoint{epoch: Epoch(in.Fixed()), run: runID(in.Uint()), position: wal.Position(in.Uint())}
 }

@@ -37,55 +37,56 @@ func (m *lagMeter) noteRoundTrip(took time.Duration) { m.roundTrip = lowest(m.ro
 
 func (m *lagMeter) noteSync(took time.Duration) { m.sync = lowest(m.sync, took) }
 
-func (h *Host) tickLag() {
-	m := &h.lag
-	if h.now < m.ends {
-		return
-	}
-	if m.sync == 0 && h.disk.writing {
-		m.sync = h.now - h.disk.started
-	}
-	latest := m.roundTrip + m.sync
-	*m = lagMeter{current: min(latest, m.previous), previous: latest, ends: h.now + lagWindow}
-}
-
 func slowerThan(lag, other time.Duration) bool { return lag > slowLag && lag > slowFactor*other }
 
+// unfitToLead reports whether a node should lead only if no other can.
+func (h *Host) unfitToLead(m *member) bool {
+	if m.Node == h.node {
+		return h.draining || h.liveness.slow()
+	}
+	p := h.liveness.peer(m.Node)
+	return p.draining || slowerThan(p.lag, h.liveness.lag.current)
+}
+
+func (p *peer) roundTrip() time.Duration { return slices.Min(p.roundTrips[:]) }
+
+// leaderIsFar reports whether a follower could do better than its leader. The
+// leader would find that out by itself, but only over its slow links.
+func (h *Host) leaderIsFar(r *replica) bool {
+	return h.liveness.isFar(r, r.leader) && r.role().Votes() && !h.unfitToLead(r.state.members.withID(r.self))
+}
+
+// tickLag takes the time that the sync under way has lasted, or 0.
+func (l *liveness) tickLag(syncing time.Duration) {
+	m := &l.lag
+	if *l.now < m.ends {
+		return
+	}
+	if m.sync == 0 {
+		m.sync = syncing
+	}
+	latest := m.roundTrip + m.sync
+	*m = lagMeter{current: min(latest, m.previous), previous: latest, ends: *l.now + lagWindow}
+}
+
 // slow reports whether this node is much slower than some live peer.
-func (h *Host) slow() bool {
-	if h.lag.current <= slowLag {
+func (l *liveness) slow() bool {
+	if l.lag.current <= slowLag {
 		return false
 	}
-	for _, p := range h.peers {
-		if !p.suspect && p.lag != 0 && slowerThan(h.lag.current, p.lag) {
+	for _, p := range l.peers {
+		if !p.suspect && p.lag != 0 && slowerThan(l.lag.current, p.lag) {
 			return true
 		}
 	}
 	return false
 }
 
-// unfitToLead reports whether a node should lead only if no other can.
-func (h *Host) unfitToLead(m *member) bool {
-	if m.Node == h.node {
-		return h.draining || h.slow()
-	}
-	p := h.peer(m.Node)
-	return p.draining || slowerThan(p.lag, h.lag.current)
-}
-
-func (p *peer) roundTrip() time.Duration { return slices.Min(p.roundTrips[:]) }
-
 // isFar reports whether a node is much further from this one than a majority of a
 // range's voters are.
-func (h *Host) isFar(r *replica, node topology.NodeID) bool {
-	far := h.peer(node).roundTrip()
+func (l *liveness) isFar(r *replica, node topology.NodeID) bool {
+	far := l.peer(node).roundTrip()
 	return far > 2*slowLag && r.state.members.majority(func(m *member) bool {
-		return m.Node == h.node || h.live(m.Node) && h.peer(m.Node).roundTrips[0] != 0 && slowerThan(far, h.peer(m.Node).roundTrip())
+		return m.Node == l.node || l.live(m.Node) && l.peer(m.Node).roundTrips[0] != 0 && slowerThan(far, l.peer(m.Node).roundTrip())
 	})
-}
-
-// leaderIsFar reports whether a follower could do better than its leader. The
-// leader would find that out by itself, but only over its slow links.
-func (h *Host) leaderIsFar(r *replica) bool {
-	return h.isFar(r, r.leader) && r.role().Votes() && !h.unfitToLead(r.state.members.withID(r.self))
 }

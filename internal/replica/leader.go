@@ -16,8 +16,8 @@ const (
 	transferTimeout = 200 * time.Millisecond
 	// transferBackoff separates the attempts that a leader makes of its own accord.
 	transferBackoff = 500 * time.Millisecond
-	// abdicateAfter is how long a leader goes on without a majority.
-	abdicateAfter = 2 * time.Second
+	// stepDownAfter is how long a leader goes on without a majority.
+	stepDownAfter = 2 * time.Second
 )
 
 // leadership is what a replica knows only while it leads, in one term.
@@ -104,16 +104,16 @@ func (h *Host) handleMissing(r *replica, m *message) {
 	}
 	// A range with no leader may need that member's vote to get one.
 	if m.kind == kindAbsent && (r.leading != nil || r.leader == 0 && missing.Role.Votes() && r.campaigns > 2) {
-		h.offerSnapshot(r, missing)
+		h.sender.offer(r, missing)
 	}
 }
 
 // responsive reports whether a member can be expected to vote and take entries.
 func (h *Host) responsive(r *replica, m *member) bool {
 	if m.Node == h.node || r.leading == nil {
-		return h.live(m.Node)
+		return h.liveness.live(m.Node)
 	}
-	return h.live(m.Node) && !r.leading.follower(m.ID).lost
+	return h.liveness.live(m.Node) && !r.leading.follower(m.ID).lost
 }
 
 // hasMajority reports whether the range can commit, as far as this replica knows.
@@ -126,8 +126,8 @@ func (h *Host) hasMajority(r *replica) bool {
 	})
 }
 
-// sound reports whether a member is caught up and holds the whole history.
-func (h *Host) sound(r *replica, m *member) bool {
+// caughtUp reports whether a member is caught up and holds the whole history.
+func (h *Host) caughtUp(r *replica, m *member) bool {
 	if m.Node == h.node {
 		return r.complete
 	}
@@ -149,7 +149,7 @@ func (h *Host) tickLeader(r *replica) {
 	if h.now < r.activeUntil {
 		h.watchMembers(r)
 	}
-	if l.successor != 0 && h.now >= l.transferAt+transferTimeout+2*h.lag.current {
+	if l.successor != 0 && h.now >= l.transferAt+transferTimeout+2*h.liveness.lag.current {
 		// Naming the leader itself cancels a transfer.
 		l.successor = 0
 		r.raft.TransferLeader(uint64(r.self))
@@ -159,15 +159,15 @@ func (h *Host) tickLeader(r *replica) {
 		h.reviewFollowers(r)
 		if r.state.members.majority(func(m *member) bool { return h.responsive(r, m) && !l.follower(m.ID).absent }) {
 			l.majorityAt = h.now
-		} else if h.now >= l.majorityAt+abdicateAfter {
+		} else if h.now >= l.majorityAt+stepDownAfter {
 			h.restartRaft(r)
 			return
 		}
 		h.pursueChanges(r)
 		if h.draining || !r.complete {
 			h.handOver(r, func(*member) bool { return true })
-		} else if h.slow() {
-			h.handOver(r, func(m *member) bool { return slowerThan(h.lag.current, h.peer(m.Node).lag) })
+		} else if h.liveness.slow() {
+			h.handOver(r, func(m *member) bool { return slowerThan(h.liveness.lag.current, h.liveness.peer(m.Node).lag) })
 		}
 	}
 }
@@ -190,12 +190,12 @@ func (h *Host) reviewFollowers(r *replica) {
 			return
 		}
 		r.settled = min(r.settled, f.match)
-		if !h.live(m.Node) {
+		if !h.liveness.live(m.Node) {
 			return
 		}
 		lagging = lagging || !f.ready || f.match < l.lastAtRound || f.partial && m.needsHistory()
 		if progress.Next <= r.log.baseIndex {
-			h.offerSnapshot(r, m)
+			h.sender.offer(r, m)
 		}
 	})
 	r.log.trim(min(r.settled, r.state.index))
@@ -204,7 +204,7 @@ func (h *Host) reviewFollowers(r *replica) {
 	}
 	if lagging {
 		h.heartbeat(r)
-		h.rouse()
+		h.tickQuickly()
 	}
 	l.roundAt, l.appliedAtRound, l.lastAtRound = h.now+roundInterval, r.state.index, r.log.lastIndex()
 }
@@ -212,7 +212,7 @@ func (h *Host) reviewFollowers(r *replica) {
 // canLead reports whether a member could take over at once.
 func (h *Host) canLead(r *replica, m *member) bool {
 	return m.Node != h.node && (m.Role == topology.Voter || m.Role == topology.IncomingVoter) && !m.leaving &&
-		h.sound(r, m) && r.leading.follower(m.ID).applied >= r.changedAt && !h.unfitToLead(m) && !h.isFar(r, m.Node)
+		h.caughtUp(r, m) && r.leading.follower(m.ID).applied >= r.changedAt && !h.unfitToLead(m) && !h.liveness.isFar(r, m.Node)
 }
 
 // handOver transfers leadership to a member that suits, an incoming voter first.

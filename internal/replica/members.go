@@ -53,10 +53,10 @@ func (h *Host) nextMembers(r *replica) members {
 			}
 		case m.leaving || m.Role == topology.ReadReplica || m.Role == topology.Learner && h.longDown(m.Node):
 			next = current.without(m.Node)
-		case lost && h.live(m.Node):
+		case lost && h.liveness.live(m.Node):
 			next = slices.Clone(current)
-			next[i].ID, next[i].epoch = r.state.nextReplica, h.peer(m.Node).seen.epoch
-		case m.Role == topology.Learner && h.sound(r, m):
+			next[i].ID, next[i].epoch = r.state.nextReplica, h.liveness.peer(m.Node).seen.epoch
+		case m.Role == topology.Learner && h.caughtUp(r, m):
 			next = h.enterJoint(r, m.Node, m.replaces)
 		}
 		if next != nil {
@@ -67,11 +67,11 @@ func (h *Host) nextMembers(r *replica) members {
 }
 
 func (h *Host) longDown(node topology.NodeID) bool {
-	return !h.live(node) && h.now-h.peer(node).suspectedAt > learnerTimeout
+	return !h.liveness.live(node) && h.now-h.liveness.peer(node).suspectedAt > learnerTimeout
 }
 
 // enterJoint promotes one node's member and demotes another's. Either may be 0.
-// It returns nil unless a majority of the new voters are sound.
+// It returns nil unless a majority of the new voters are caught up.
 func (h *Host) enterJoint(r *replica, promote, demote topology.NodeID) members {
 	next := slices.Clone(r.state.members)
 	if m := next.on(promote); m != nil {
@@ -83,7 +83,7 @@ func (h *Host) enterJoint(r *replica, promote, demote topology.NodeID) members {
 			m.Role = topology.OutgoingVoter
 		}
 	}
-	if !next.majorityExcept(topology.OutgoingVoter, func(m *member) bool { return h.sound(r, m) }) {
+	if !next.majorityExcept(topology.OutgoingVoter, func(m *member) bool { return h.caughtUp(r, m) }) {
 		return nil
 	}
 	return next

@@ -74,7 +74,7 @@ func (Merge) plan(h *Host, r *replica) (plan, *Refusal) {
 		}
 	}
 	for i := range r.state.members {
-		if m := &r.state.members[i]; !h.sound(r, m) || h.unfitToLead(m) {
+		if m := &r.state.members[i]; !h.caughtUp(r, m) || h.unfitToLead(m) {
 			return plan{}, r.refusef(Busy, "node %d is down, slow or behind", m.Node)
 		}
 	}

@@ -18,8 +18,8 @@ const frameVersion = 1
 type header struct {
 	flags frameFlags
 	// own is how far the sender has synced, and seen is how far it saw the receiver sync.
-	own, seen testimony
-	// checked is the run in the receiver's testimony that the sender has checked itself against.
+	own, seen syncPoint
+	// checked is the run in which the receiver last saw the sender sync, once the sender has checked its disk against that.
 	checked runID
 	// sentAt is on the sender's timer. echo is the newest sentAt that it has from the
 	// receiver, plus the time since that came, or 0.
@@ -144,7 +144,7 @@ func decodeFrame(from topology.NodeID, frame []byte) (header, []message, error) 
 	}
 	micros := func() time.Duration { return time.Duration(in.Int()) * time.Microsecond }
 	head := header{
-		flags: frameFlags(in.Byte()), own: readTestimony(&in), seen: readTestimony(&in),
+		flags: frameFlags(in.Byte()), own: readSyncPoint(&in), seen: readSyncPoint(&in),
 		checked: runID(in.Uint()), sentAt: micros(), echo: micros(), lag: micros(),
 	}
 	messages := make([]message, 0, min(in.Len()/16, 256))

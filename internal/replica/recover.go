@@ -28,11 +28,11 @@ func (Recover) plan(_ *Host, r *replica) (plan, *Refusal) {
 }
 
 func (h *Host) recover(r *replica, c Recover, done func(error)) {
-	if r.condition != running || !h.verified {
+	if r.condition != running || !h.identity.verified {
 		done(r.refusef(NoReplica, "its replica here is damaged, or not ready"))
 		return
 	}
-	if h.usable(r) && r.leader != 0 && h.live(r.leader) && h.hasMajority(r) {
+	if h.usable(r) && r.leader != 0 && h.liveness.live(r.leader) && h.hasMajority(r) {
 		_, refusal := c.plan(h, r)
 		done(refusal)
 		return
@@ -50,12 +50,12 @@ func (h *Host) recover(r *replica, c Recover, done func(error)) {
 		done(r.refusef(NoReplica, "its own log ends this replica; recover another"))
 		return
 	}
-	h.rebirth(r, c, done)
+	h.restartAsOnlyVoter(r, c, done)
 }
 
-// rebirth gives the replica a new id, so that no message from the old group
+// restartAsOnlyVoter gives the replica a new id, so that no message from the old group
 // reaches it.
-func (h *Host) rebirth(r *replica, c Recover, done func(error)) {
+func (h *Host) restartAsOnlyVoter(r *replica, c Recover, done func(error)) {
 	s := r.state
 	generation := s.desc.Generation
 	for _, known := range c.Known {
@@ -66,16 +66,16 @@ func (h *Host) rebirth(r *replica, c Recover, done func(error)) {
 	s.desc.Generation = generation + recoveryGap
 	s.term = max(s.term, r.log.term)
 
-	reborn := h.newReplica(s, r.data)
+	recovered := h.newReplica(s, r.data)
 	h.republish(func() {
 		h.remove(r)
-		h.add(reborn)
+		h.add(recovered)
 	}, r)
 	h.logger.Warn("an operator made this node the only voter of a range", "range", r.id, "span", s.desc.Span, "last_entry", s.index)
-	reborn.changes = []*pendingChange{{phase: following, done: done, plan: plan{
-		outcome: func(*topology.Range) (bool, error) { return reborn.leading != nil, nil },
+	recovered.changes = []*pendingChange{{phase: following, done: done, plan: plan{
+		outcome: func(*topology.Range) (bool, error) { return recovered.leading != nil, nil },
 	}}}
-	r.data.Save(s.encode(), h.whenStored(func() { h.finishInstall(reborn) }))
+	r.data.Save(s.encode(), h.whenStored(func() { h.finishInstall(recovered) }))
 }
 
 // overtakenBy returns a newer range that holds some of the keys that the replica

@@ -54,8 +54,8 @@ type replica struct {
 	// leader is 0 if none is known. leading is set on the leader.
 	leader  topology.NodeID
 	leading *leadership
-	// strangers says where to answer replicas that the description does not list yet.
-	strangers map[topology.ReplicaID]topology.NodeID
+	// unlisted says where to answer replicas that the description does not list yet.
+	unlisted map[topology.ReplicaID]topology.NodeID
 	// settled is the entry that every member holds.
 	settled uint64
 	// changedAt is the last entry that changed the description.
@@ -90,8 +90,8 @@ type replica struct {
 	unsavedSplits int
 	// abortedAt is the last generation at which the left neighbour asked for a thaw.
 	abortedAt uint64
-	// doomedAt is when the range was first known to be merged away, or 0.
-	doomedAt time.Duration
+	// mergedAwayAt is when the range was first known to be merged away, or 0.
+	mergedAwayAt time.Duration
 	// discardUpTo is the replica id for the tombstone of a replica that is dropping.
 	discardUpTo topology.ReplicaID
 	// complete says that the replica durably holds all history. While it does not,
@@ -113,7 +113,7 @@ func (h *Host) newReplica(s state, data machine.Range) *replica {
 
 // usable reports whether a replica may vote, acknowledge and answer.
 func (h *Host) usable(r *replica) bool {
-	return r.condition == running && r.epoch == h.identity.epoch && h.verified && !h.stopped
+	return r.condition == running && r.epoch == h.identity.epoch && h.identity.verified && !h.stopped
 }
 
 func (r *replica) role() topology.Role { return r.state.members.withID(r.self).Role }
@@ -232,19 +232,19 @@ func (h *Host) advanceDirty() {
 // with a slow disk still applies, and serves, what the others have committed.
 func (h *Host) advance(r *replica) {
 	node := r.raft
-	var promises []*raftpb.Message
+	var responses []*raftpb.Message
 	if node.HasReady() {
-		promises = h.takeReady(r)
+		responses = h.takeReady(r)
 	}
 	if h.startNextJob(r); r.raft != node {
 		return
 	}
-	h.deliverPromises(r, promises)
+	h.deliverAfterSync(r, responses)
 	r.log.trim(min(r.settled, r.state.index))
 }
 
-// takeReady stores and sends what Raft has ready. It returns the messages that promise something of the disk.
-func (h *Host) takeReady(r *replica) (promises []*raftpb.Message) {
+// takeReady stores and sends what Raft has ready. It returns the messages that may have to wait for a sync.
+func (h *Host) takeReady(r *replica) (responses []*raftpb.Message) {
 	ready := r.raft.Ready()
 	h.store(r, &ready)
 	// Raft reports no change if it forgot its leader and heard from it again.
@@ -254,16 +254,16 @@ func (h *Host) takeReady(r *replica) (promises []*raftpb.Message) {
 	for _, m := range ready.Messages {
 		switch m.GetType() {
 		case raftpb.MsgStorageAppend:
-			promises = append(promises, m.GetResponses()...)
+			responses = append(responses, m.GetResponses()...)
 		case raftpb.MsgStorageApply:
 			r.applyTo = m.GetEntries()[len(m.GetEntries())-1].GetIndex()
 		case raftpb.MsgVote:
-			promises = append(promises, m)
+			responses = append(responses, m)
 		default:
 			h.deliver(r, m)
 		}
 	}
-	return promises
+	return responses
 }
 
 // store takes a group's new entries and vote into the log. A commit index alone
@@ -283,9 +283,9 @@ func (h *Host) store(r *replica, ready *raft.Ready) {
 	}
 }
 
-func (h *Host) deliverPromises(r *replica, promises []*raftpb.Message) {
-	held := promises[:0]
-	for _, m := range promises {
+func (h *Host) deliverAfterSync(r *replica, responses []*raftpb.Message) {
+	held := responses[:0]
+	for _, m := range responses {
 		kind := m.GetType()
 		if kind == raftpb.MsgVote || (kind == raftpb.MsgPreVoteResp || kind == raftpb.MsgVoteResp) && !m.GetReject() && m.GetTo() != uint64(r.self) {
 			h.yieldToElection(r)
@@ -344,7 +344,7 @@ func (r *replica) nodeOf(id topology.ReplicaID) topology.NodeID {
 	if m := r.state.members.withID(id); m != nil {
 		return m.Node
 	}
-	return r.strangers[id]
+	return r.unlisted[id]
 }
 
 // tell sends a message to the member on the given node, if there is one.
@@ -357,10 +357,10 @@ func (h *Host) tell(r *replica, node topology.NodeID, m message) {
 
 func (h *Host) handleRaft(r *replica, m *message) {
 	if r.state.members.withID(m.from) == nil {
-		if r.strangers == nil {
-			r.strangers = map[topology.ReplicaID]topology.NodeID{}
+		if r.unlisted == nil {
+			r.unlisted = map[topology.ReplicaID]topology.NodeID{}
 		}
-		r.strangers[m.from] = m.node
+		r.unlisted[m.from] = m.node
 	}
 	switch kind := m.raft.GetType(); {
 	case kind == raftpb.MsgTransferLeader:
@@ -370,7 +370,7 @@ func (h *Host) handleRaft(r *replica, m *message) {
 	case kind == raftpb.MsgPreVote && !h.admitPreVote(r, m):
 		return
 	case kind == raftpb.MsgHeartbeat && m.raft.GetTerm() >= r.log.term && m.raft.GetCommit() > r.log.lastIndex():
-		h.disown("a leader knows of entries that this node acknowledged and no longer has")
+		h.markDiskStale("a leader knows of entries that this node acknowledged and no longer has")
 		return
 	case kind == raftpb.MsgApp && len(m.raft.GetEntries()) > 0:
 		if h.disk.backlogged() {
@@ -384,7 +384,7 @@ func (h *Host) handleRaft(r *replica, m *message) {
 		r.settled, r.aheadUntil, r.auditAt = m.index, 0, h.now+auditInterval
 		if m.flag {
 			// If this replica has to take over, it goes on closing without being asked.
-			r.aheadUntil = h.now + rouseFor
+			r.aheadUntil = h.now + quickTicksFor
 		}
 	}
 	h.stepRaft(r, m.raft)
@@ -392,14 +392,14 @@ func (h *Host) handleRaft(r *replica, m *message) {
 
 // activate makes a range's leader and followers watch each other for a while.
 func (h *Host) activate(r *replica) {
-	r.activeUntil = h.now + rouseFor
-	h.rouse()
+	r.activeUntil = h.now + quickTicksFor
+	h.tickQuickly()
 }
 
 func (h *Host) tickReplica(r *replica) {
 	h.tickChanges(r)
 	if !h.usable(r) {
-		if h.verified && (r.condition == running || r.condition == broken) && h.now >= r.probedAt+idleInterval {
+		if h.identity.verified && (r.condition == running || r.condition == broken) && h.now >= r.probedAt+idleInterval {
 			h.probeAll(r)
 		}
 		return

@@ -19,7 +19,7 @@ func (h *Host) StartHandover(done func(error)) {
 		h.draining = true
 		h.awaitShutdown(func() bool {
 			if !h.stopped && slices.ContainsFunc(h.ordered, h.canHandOver) {
-				h.rouse()
+				h.tickQuickly()
 				return false
 			}
 			done(nil)
@@ -34,7 +34,7 @@ func (h *Host) canHandOver(r *replica) bool {
 		return len(r.pending) > 0
 	}
 	return slices.ContainsFunc(r.state.members, func(m member) bool {
-		return m.Node != h.node && m.Role.Votes() && h.responsive(r, &m) && !h.peer(m.Node).draining
+		return m.Node != h.node && m.Role.Votes() && h.responsive(r, &m) && !h.liveness.peer(m.Node).draining
 	})
 }
 
@@ -128,11 +128,11 @@ func (h *Host) stop(why string) {
 	for _, r := range h.ordered {
 		h.abandonWork(r, why)
 	}
-	for _, s := range h.sending {
-		h.endSending(s)
+	for _, s := range h.sender.active {
+		h.sender.end(s)
 	}
-	for _, s := range h.receiving {
-		h.endReceiving(s)
+	for _, s := range h.receiver.active {
+		h.receiver.end(s)
 	}
 }
 

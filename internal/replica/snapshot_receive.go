@@ -8,6 +8,13 @@ import (
 	"shoal/internal/topology"
 )
 
+// snapshotReceiver decides which snapshots a node takes, pulls them, and installs them.
+type snapshotReceiver struct {
+	host *Host
+	// active is replaced, never changed in place.
+	active []*incomingSnapshot
+}
+
 // incomingSnapshot is the receiving end of an outgoingSnapshot.
 //
 // A snapshot is applied state, so it is committed whoever sends it. Raft never
@@ -24,32 +31,34 @@ type incomingSnapshot struct {
 	heardAt, pulledAt time.Duration
 }
 
-func (h *Host) handleOffer(m *message) {
-	i := slices.IndexFunc(h.receiving, func(s *incomingSnapshot) bool { return s.offer.rangeID == m.rangeID })
-	if i >= 0 && h.receiving[i].offer.number == m.number {
+func (rcv *snapshotReceiver) handleOffer(m *message) {
+	h := rcv.host
+	i := slices.IndexFunc(rcv.active, func(s *incomingSnapshot) bool { return s.offer.rangeID == m.rangeID })
+	if i >= 0 && rcv.active[i].offer.number == m.number {
 		return
 	}
-	if i >= 0 && !h.receiving[i].busy && h.now >= h.receiving[i].heardAt+2*repeatAfter {
+	if i >= 0 && !rcv.active[i].busy && h.now >= rcv.active[i].heardAt+2*repeatAfter {
 		// Its sender has gone quiet, and another has taken over.
-		h.endReceiving(h.receiving[i])
+		rcv.end(rcv.active[i])
 		i = -1
 	}
 	offered, err := decodeState(m.payload)
-	if err != nil || i >= 0 || len(h.receiving) >= maxSnapshots {
+	if err != nil || i >= 0 || len(rcv.active) >= maxSnapshots {
 		h.send(m.node, m.reply(kindDecline))
 		return
 	}
-	if _, wanted := h.admit(m, &offered); wanted {
+	if _, wanted := rcv.admit(m, &offered); wanted {
 		s := &incomingSnapshot{offer: *m, heardAt: h.now}
-		h.receiving = append(slices.Clip(h.receiving), s)
-		h.pull(s)
-		h.rouse()
+		rcv.active = append(slices.Clip(rcv.active), s)
+		rcv.pull(s)
+		h.tickQuickly()
 	}
 }
 
 // admit reports whether a snapshot should be installed, and in place of which
 // replicas. If it should not, admit answers the sender.
-func (h *Host) admit(offer *message, s *state) (replaces []*replica, wanted bool) {
+func (rcv *snapshotReceiver) admit(offer *message, s *state) (replaces []*replica, wanted bool) {
+	h := rcv.host
 	h.learnSplits(s.lineage)
 	self, r, l := s.members.on(h.node), h.replicas[s.desc.ID], h.logs[s.desc.ID]
 	answer := func(kinds ...messageKind) ([]*replica, bool) {
@@ -65,7 +74,7 @@ func (h *Host) admit(offer *message, s *state) (replaces []*replica, wanted bool
 		return answer(kindDecline, kindLost)
 	}
 	if r != nil && r.self == self.ID && r.condition == running && (s.index <= r.log.commit || r.log.matches(s.index, s.term)) {
-		h.confirmInstalled(offer, s.index)
+		rcv.confirmInstalled(offer, s.index)
 		return nil, false
 	}
 	if l != nil && l.replica == self.ID && l.baseIndex > s.index {
@@ -81,7 +90,7 @@ func (h *Host) admit(offer *message, s *state) (replaces []*replica, wanted bool
 			continue
 		}
 		if other.condition != running && other.condition != broken || other.holdsSplit(other.log.commit) ||
-			other != r && !h.supersedes(s.desc, other) {
+			other != r && !rcv.supersedes(s.desc, other) {
 			return answer(kindDecline)
 		}
 		replaces = append(replaces, other)
@@ -93,7 +102,8 @@ func (h *Host) admit(offer *message, s *state) (replaces []*replica, wanted bool
 // supersedes reports whether a snapshot may replace a replica of another range.
 // One that merely overlaps it has a split still to apply, which will make the
 // very replica that the snapshot is for.
-func (h *Host) supersedes(desc *topology.Range, other *replica) bool {
+func (rcv *snapshotReceiver) supersedes(desc *topology.Range, other *replica) bool {
+	h := rcv.host
 	if other.mergedInto(desc) {
 		return desc.Span.Start < other.state.desc.Span.Start || !h.awaitedByLeft(other, desc)
 	}
@@ -103,78 +113,80 @@ func (h *Host) supersedes(desc *topology.Range, other *replica) bool {
 	return false
 }
 
-func (h *Host) confirmInstalled(offer *message, index uint64) {
+func (rcv *snapshotReceiver) confirmInstalled(offer *message, index uint64) {
 	node, installed := offer.node, offer.reply(kindInstalled)
 	installed.index = index
-	h.afterSync(func() { h.send(node, installed) })
+	rcv.host.afterSync(func() { rcv.host.send(node, installed) })
 }
 
 // pull also tells the sender that a busy receiver is still there.
-func (h *Host) pull(s *incomingSnapshot) {
-	s.pulledAt = h.now
+func (rcv *snapshotReceiver) pull(s *incomingSnapshot) {
+	s.pulledAt = rcv.host.now
 	request := s.offer.reply(kindPull)
 	if request.index = s.next; s.busy {
 		request.index = ^uint64(0)
 	}
-	h.send(s.offer.node, request)
+	rcv.host.send(s.offer.node, request)
 }
 
-func (h *Host) handleChunk(m *message) {
-	i := slices.IndexFunc(h.receiving, func(s *incomingSnapshot) bool { return s.offer.number == m.number })
-	if i < 0 || h.receiving[i].busy || h.receiving[i].next != m.index {
+func (rcv *snapshotReceiver) handleChunk(m *message) {
+	h := rcv.host
+	i := slices.IndexFunc(rcv.active, func(s *incomingSnapshot) bool { return s.offer.number == m.number })
+	if i < 0 || rcv.active[i].busy || rcv.active[i].next != m.index {
 		return
 	}
-	s := h.receiving[i]
+	s := rcv.active[i]
 	s.heardAt = h.now
 	s.next++
 	switch {
 	case m.index == 0:
 		var err error
 		if s.state, err = decodeState(m.payload); err != nil {
-			h.failReceiving(s, err)
+			rcv.fail(s, err)
 			return
 		}
 		s.staged = h.config.Store.Import(s.state.desc.ID, s.state.desc.Span)
-		h.pull(s)
+		rcv.pull(s)
 	case m.flag:
-		h.install(s)
+		rcv.install(s)
 	default:
 		var err error
 		chunk := m.payload
 		s.busy = true
-		h.background(func() { err = s.staged.Add(chunk) }, func() { h.finishAdd(s, err) })
+		h.background(func() { err = s.staged.Add(chunk) }, func() { rcv.finishAdd(s, err) })
 	}
 }
 
-func (h *Host) finishAdd(s *incomingSnapshot, err error) {
-	s.busy, s.heardAt = false, h.now
+func (rcv *snapshotReceiver) finishAdd(s *incomingSnapshot, err error) {
+	s.busy, s.heardAt = false, rcv.host.now
 	switch {
-	case !slices.Contains(h.receiving, s):
+	case !slices.Contains(rcv.active, s):
 		s.staged.Abort()
 	case err != nil:
-		h.failReceiving(s, err)
+		rcv.fail(s, err)
 	default:
-		h.pull(s)
+		rcv.pull(s)
 	}
 }
 
-func (h *Host) failReceiving(s *incomingSnapshot, err error) {
-	h.logger.Warn("could not take a snapshot", "range", s.offer.rangeID, "from", s.offer.node, "error", err)
-	h.send(s.offer.node, s.offer.reply(kindDecline))
-	h.endReceiving(s)
+func (rcv *snapshotReceiver) fail(s *incomingSnapshot, err error) {
+	rcv.host.logger.Warn("could not take a snapshot", "range", s.offer.rangeID, "from", s.offer.node, "error", err)
+	rcv.host.send(s.offer.node, s.offer.reply(kindDecline))
+	rcv.end(s)
 }
 
-func (h *Host) endReceiving(s *incomingSnapshot) {
-	h.receiving = slices.DeleteFunc(slices.Clone(h.receiving), func(other *incomingSnapshot) bool { return other == s })
+func (rcv *snapshotReceiver) end(s *incomingSnapshot) {
+	rcv.active = slices.DeleteFunc(slices.Clone(rcv.active), func(other *incomingSnapshot) bool { return other == s })
 	if s.staged != nil && !s.busy {
 		s.staged.Abort()
 	}
 }
 
-func (h *Host) install(s *incomingSnapshot) {
-	replaces, wanted := h.admit(&s.offer, &s.state)
+func (rcv *snapshotReceiver) install(s *incomingSnapshot) {
+	h := rcv.host
+	replaces, wanted := rcv.admit(&s.offer, &s.state)
 	if !wanted {
-		h.endReceiving(s)
+		rcv.end(s)
 		return
 	}
 	r := h.newReplica(s.state, nil)
@@ -185,8 +197,8 @@ func (h *Host) install(s *incomingSnapshot) {
 			}
 		}
 		h.finishInstall(r)
-		h.confirmInstalled(&s.offer, s.state.index)
-		h.endReceiving(s)
+		rcv.confirmInstalled(&s.offer, s.state.index)
+		rcv.end(s)
 	})
 	h.republish(func() {
 		data := make([]machine.Range, len(replaces))
@@ -200,5 +212,18 @@ func (h *Host) install(s *incomingSnapshot) {
 	s.staged, s.busy = nil, true
 	for _, old := range replaces {
 		h.abandonWork(old, "its replica on this node fell behind")
+	}
+}
+
+func (rcv *snapshotReceiver) tick() {
+	h := rcv.host
+	for _, s := range rcv.active {
+		h.tickQuickly()
+		switch {
+		case !s.busy && h.now >= s.heardAt+snapshotTimeout:
+			rcv.end(s)
+		case h.now >= s.pulledAt+repeatAfter:
+			rcv.pull(s)
+		}
 	}
 }

@@ -23,6 +23,13 @@ const (
 	offerBackoff = 100 * time.Millisecond
 )
 
+// snapshotSender sends snapshots to the members that cannot catch up from the log.
+type snapshotSender struct {
+	host *Host
+	// active is replaced, never changed in place.
+	active []*outgoingSnapshot
+}
+
 // outgoingSnapshot is a replica's state on its way to another member, which pulls one chunk at a
 // time. Chunk 0 is the state, and the rest is data. Nothing is exported until the first pull.
 type outgoingSnapshot struct {
@@ -41,46 +48,48 @@ type outgoingSnapshot struct {
 	heardAt, offeredAt time.Duration
 }
 
-// offerSnapshot needs r to be complete, so that the member has somebody to pull history from even
+// offer needs r to be complete, so that the member has somebody to pull history from even
 // after several disks have been damaged.
-func (h *Host) offerSnapshot(r *replica, to *member) {
-	underWay := slices.ContainsFunc(h.sending, func(s *outgoingSnapshot) bool { return s.r == r && s.to.Node == to.Node })
-	if underWay || !r.complete || h.now < r.offerAt || len(h.sending) >= maxSnapshots {
+func (snd *snapshotSender) offer(r *replica, to *member) {
+	h := snd.host
+	underWay := slices.ContainsFunc(snd.active, func(s *outgoingSnapshot) bool { return s.r == r && s.to.Node == to.Node })
+	if underWay || !r.complete || h.now < r.offerAt || len(snd.active) >= maxSnapshots {
 		return
 	}
 	s := &outgoingSnapshot{r: r, number: h.random.Uint64(), to: to.Replica, heardAt: h.now}
-	h.sending = append(slices.Clip(h.sending), s)
-	h.sendOffer(s)
-	h.rouse()
+	snd.active = append(slices.Clip(snd.active), s)
+	snd.sendOffer(s)
+	h.tickQuickly()
 }
 
-func (h *Host) sendOffer(s *outgoingSnapshot) {
-	s.offeredAt = h.now
+func (snd *snapshotSender) sendOffer(s *outgoingSnapshot) {
+	s.offeredAt = snd.host.now
 	offer := s.message(kindOffer, s.r.state.encode())
 	offer.flag = s.r.state.frozen && s.r.knowsOfAbort()
-	h.send(s.to.Node, offer)
+	snd.host.send(s.to.Node, offer)
 }
 
 func (s *outgoingSnapshot) message(kind messageKind, payload []byte) message {
 	return message{kind: kind, rangeID: s.r.id, from: s.r.self, to: s.to.ID, number: s.number, payload: payload}
 }
 
-func (h *Host) handleSnapshotReply(m *message) {
-	i := slices.IndexFunc(h.sending, func(s *outgoingSnapshot) bool { return s.number == m.number })
+func (snd *snapshotSender) handleReply(m *message) {
+	h := snd.host
+	i := slices.IndexFunc(snd.active, func(s *outgoingSnapshot) bool { return s.number == m.number })
 	if i < 0 {
 		if r := h.replicas[m.rangeID]; m.kind == kindInstalled && r != nil && h.usable(r) && r.leading != nil {
 			h.heartbeat(r)
 		}
 		return
 	}
-	s := h.sending[i]
+	s := snd.active[i]
 	r := s.r
 	if m.kind == kindPull && h.usable(r) && r.complete {
 		s.heardAt = h.now
-		h.handlePull(s, m.index)
+		snd.handlePull(s, m.index)
 		return
 	}
-	h.endSending(s)
+	snd.end(s)
 	switch {
 	case m.kind != kindInstalled:
 		r.offerAt = h.now + offerBackoff
@@ -95,9 +104,9 @@ func (h *Host) handleSnapshotReply(m *message) {
 	}
 }
 
-func (h *Host) handlePull(s *outgoingSnapshot, index uint64) {
+func (snd *snapshotSender) handlePull(s *outgoingSnapshot, index uint64) {
 	if s.export == nil {
-		h.finishJob(s.r)
+		snd.host.finishJob(s.r)
 		s.export, s.chunks = s.r.data.Export(), [][]byte{s.r.state.encode()}
 	}
 	if index == s.pulled+1 && len(s.chunks) > 0 {
@@ -105,16 +114,16 @@ func (h *Host) handlePull(s *outgoingSnapshot, index uint64) {
 	}
 	if index == s.pulled {
 		s.waiting = true
-		h.serveChunk(s)
+		snd.serveChunk(s)
 	}
 }
 
 // serveChunk answers the pull if it can, and keeps one chunk ahead of the receiver.
-func (h *Host) serveChunk(s *outgoingSnapshot) {
+func (snd *snapshotSender) serveChunk(s *outgoingSnapshot) {
 	if s.waiting && len(s.chunks) > 0 {
 		chunk := s.message(kindChunk, s.chunks[0])
 		chunk.index, chunk.flag, s.waiting = s.pulled, s.ended && len(s.chunks) == 1, false
-		h.sendBulk(s.to.Node, chunk)
+		snd.host.sendBulk(s.to.Node, chunk)
 	}
 	if s.busy || s.ended || len(s.chunks) > 1 {
 		return
@@ -122,48 +131,40 @@ func (h *Host) serveChunk(s *outgoingSnapshot) {
 	var data []byte
 	var err error
 	s.busy = true
-	h.background(func() { data, err = s.export.Next() }, func() { h.finishChunk(s, data, err) })
+	snd.host.background(func() { data, err = s.export.Next() }, func() { snd.finishChunk(s, data, err) })
 }
 
-func (h *Host) finishChunk(s *outgoingSnapshot, data []byte, err error) {
+func (snd *snapshotSender) finishChunk(s *outgoingSnapshot, data []byte, err error) {
 	s.busy = false
 	switch {
-	case !slices.Contains(h.sending, s):
+	case !slices.Contains(snd.active, s):
 		s.export.Close()
 	case err != nil && !errors.Is(err, io.EOF):
-		h.logger.Warn("could not read a snapshot", "range", s.r.id, "error", err)
-		s.r.offerAt = h.now + offerBackoff
-		h.endSending(s)
+		snd.host.logger.Warn("could not read a snapshot", "range", s.r.id, "error", err)
+		s.r.offerAt = snd.host.now + offerBackoff
+		snd.end(s)
 	default:
 		s.chunks, s.ended = append(s.chunks, data), err != nil
-		h.serveChunk(s)
+		snd.serveChunk(s)
 	}
 }
 
-func (h *Host) endSending(s *outgoingSnapshot) {
-	h.sending = slices.DeleteFunc(slices.Clone(h.sending), func(other *outgoingSnapshot) bool { return other == s })
+func (snd *snapshotSender) end(s *outgoingSnapshot) {
+	snd.active = slices.DeleteFunc(slices.Clone(snd.active), func(other *outgoingSnapshot) bool { return other == s })
 	if s.export != nil && !s.busy {
 		s.export.Close()
 	}
 }
 
-func (h *Host) tickSnapshots() {
-	for _, s := range h.sending {
-		h.rouse()
+func (snd *snapshotSender) tick() {
+	h := snd.host
+	for _, s := range snd.active {
+		h.tickQuickly()
 		switch {
 		case !h.usable(s.r) || !s.r.complete || s.r.state.members.withID(s.to.ID) == nil || h.now >= s.heardAt+snapshotTimeout:
-			h.endSending(s)
+			snd.end(s)
 		case s.export == nil && h.now >= s.offeredAt+repeatAfter:
-			h.sendOffer(s)
-		}
-	}
-	for _, s := range h.receiving {
-		h.rouse()
-		switch {
-		case !s.busy && h.now >= s.heardAt+snapshotTimeout:
-			h.endReceiving(s)
-		case h.now >= s.pulledAt+repeatAfter:
-			h.pull(s)
+			snd.sendOffer(s)
 		}
 	}
 }

@@ -68,13 +68,13 @@ func (r *replica) mergedInto(desc *topology.Range) bool {
 // given mergeGrace, unless it holds a split: it may be of the majority for that one.
 func (h *Host) awaitedByLeft(r *replica, newer *topology.Range) bool {
 	start := r.state.desc.Span.Start
-	if r.doomedAt == 0 {
-		r.doomedAt = h.now
+	if r.mergedAwayAt == 0 {
+		r.mergedAwayAt = h.now
 	}
 	return slices.ContainsFunc(h.ordered, func(left *replica) bool {
 		desc := left.state.desc
 		return left.condition == running && !desc.Span.Empty() && desc.Span.End == start && desc.Generation < newer.Generation &&
-			(newer.Span.Start < start || h.now < r.doomedAt+mergeGrace || left.holdsSplit(left.log.lastIndex()))
+			(newer.Span.Start < start || h.now < r.mergedAwayAt+mergeGrace || left.holdsSplit(left.log.lastIndex()))
 	})
 }
 

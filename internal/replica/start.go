@@ -30,19 +30,19 @@ func (h *Host) readStore() ([]*replica, error) {
 }
 
 func (h *Host) start(findings wal.Findings, saved []*replica) {
-	h.startedAt = h.now
-	h.startRun(findings)
+	h.identity.startedAt = h.now
+	h.identity.startRun(findings, h.config.TrustFiles, h.disk.next)
 	for _, r := range saved {
 		h.add(r)
 	}
 	for _, r := range h.ordered {
 		h.launch(r)
 	}
-	h.reviewPeers()
+	h.liveness.review(h.ordered)
 	h.recordSummary()
 	h.muteUntilSynced()
 	h.scheduleTick(h.now + tickInterval)
-	h.rouse()
+	h.tickQuickly()
 }
 
 // bootstrap creates the ranges of a new cluster.

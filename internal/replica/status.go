@@ -70,9 +70,9 @@ func (h *Host) Status(ctx context.Context) (Status, error) {
 // Inspect is Status with a callback.
 func (h *Host) Inspect(done func(Status)) {
 	h.postAlways(func() {
-		status := Status{Slow: h.slow(), Elections: h.elections, FalseAlarms: h.falseAlarms, Waits: h.waits}
-		for _, p := range h.peers {
-			if p.suspect && h.shares(p) {
+		status := Status{Slow: h.liveness.slow(), Elections: h.elections, FalseAlarms: h.liveness.falseAlarms, Waits: h.waits}
+		for _, p := range h.liveness.peers {
+			if p.suspect && h.liveness.shares(p) {
 				status.Suspects = append(status.Suspects, p.node)
 			}
 		}
