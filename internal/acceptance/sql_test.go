@@ -25,6 +25,7 @@ func TestAcrossCuts(t *testing.T) {
 	t.Run("rejected readings", c.rejectedReadings)
 	t.Run("transfers", c.transfers)
 	t.Run("snapshots outlast changes of shape", c.snapshots)
+	t.Run("corrections", c.corrections)
 	t.Run("retention", c.retention)
 }
 

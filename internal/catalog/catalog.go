@@ -61,6 +61,8 @@ type Table struct {
 	Rejected TableID
 	// Text is the series table that keeps the strings which are sent to one of numbers, or 0.
 	Text TableID
+	// Backfill lets an admin add readings to a series table behind their sensors' newest.
+	Backfill bool `json:",omitempty"`
 }
 
 // The positions of a series table's columns.

@@ -56,6 +56,7 @@ column for each sensor. It exits with 1 if anything was not saved.`,
 	flags.StringVar(&f.decimal, "decimal", "", "point or comma, for numbers such as 1,234")
 	flags.StringVar(&f.precision, "precision", "ns", "unit of line protocol's timestamps: ns, us, ms or s")
 	flags.StringVar(&f.encoding, "encoding", "", "encoding of a file that is not UTF-8, such as windows-1252")
+	flags.BoolVar(&f.Backfill, "backfill", false, "save readings that are older than their sensor's newest; needs ALTER TABLE ... SET (backfill = on)")
 	flags.IntVar(&f.Streams, "streams", 6, "connections that send readings")
 	return command
 }
@@ -117,7 +118,7 @@ func (f *importFlags) run(command *cobra.Command, target client.Target, paths []
 	case err != nil && ctx.Err() != nil:
 		return errors.New("interrupted; more may have been saved than was counted, and readings can safely be imported again")
 	case err == nil && report.Rejected > 0:
-		return errors.New("some readings were late, in conflict, in the future, expired, marked as bad or not exact; rejected_readings and rejected_text_readings have them, with the reasons")
+		return errors.New("some readings were late, in conflict, in the future, expired, marked as bad or not exact; rejected_readings and rejected_text_readings have them, with the reasons; --backfill saves late ones")
 	case err == nil && report.Repeated > 0 && report.TimesRounded:
 		return errors.New("times are stored in microseconds, and readings that are closer together than that were not kept apart")
 	case err == nil && report.Malformed > 0:

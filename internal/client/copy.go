@@ -59,11 +59,15 @@ func (s *Series) AddText(time int64, text string) {
 
 // CopySeries saves readings with one COPY, and returns how many of them the table turned
 // away into its rejected readings.
-func CopySeries(ctx context.Context, connection *pgx.Conn, table string, series []Series) (rejected int, err error) {
+func CopySeries(ctx context.Context, connection *pgx.Conn, table string, series []Series, backfill bool) (rejected int, err error) {
+	options := "FORMAT binary"
+	if backfill {
+		options += ", BACKFILL"
+	}
 	reader, writer := io.Pipe()
 	defer reader.Close()
 	go func() { writer.CloseWithError(writeSeries(writer, series)) }()
-	_, err = connection.PgConn().CopyFrom(ctx, reader, fmt.Sprintf("COPY %s FROM STDIN (FORMAT binary)", Quote(table)))
+	_, err = connection.PgConn().CopyFrom(ctx, reader, fmt.Sprintf("COPY %s FROM STDIN (%s)", Quote(table), options))
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && !isPassing(err) {
 		var saved int
 		if _, other := fmt.Sscanf(failure.Message, "%d readings were saved, %d rejected and 0 malformed", &saved, &rejected); other == nil {

@@ -72,6 +72,7 @@ type ReadStats struct {
 // Writer saves data. A call that returns no error has made its data durable on
 // majorities, and visible to every later snapshot.
 type Writer interface {
+	Corrector
 	// WriteReadings may reorder readings, and keeps none of their strings. After an
 	// error it is safe to send them all again.
 	WriteReadings(ctx context.Context, readings []Reading) ([]Rejection, error)

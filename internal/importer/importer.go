@@ -55,6 +55,8 @@ type Options struct {
 	Encoding encoding.Encoding
 	// Streams is how many connections send readings.
 	Streams int
+	// Backfill saves readings that are older than their sensors' newest.
+	Backfill bool
 }
 
 // Report counts what became of the input.
@@ -104,7 +106,7 @@ func (p *problems) merge(later problems) {
 
 // New connects to a cluster.
 func New(ctx context.Context, target client.Target, options Options) (*Importer, error) {
-	im := &Importer{target: target, options: options, sender: &sender{target: target, repeatedHour: options.RepeatedHour, streams: make([]share, max(1, options.Streams))}}
+	im := &Importer{target: target, options: options, sender: &sender{target: target, repeatedHour: options.RepeatedHour, backfill: options.Backfill, streams: make([]share, max(1, options.Streams))}}
 	return im, target.With(ctx, 0, func(connection *pgx.Conn) (err error) {
 		im.definitions, err = client.Definitions(ctx, connection)
 		return err

@@ -71,6 +71,9 @@ type Batch interface {
 	// Texts appends the texts that some values of one device's sensor stand for. In a table of
 	// text, values are codes: only the first and last of a Summary mean anything.
 	Texts(table catalog.TableID, sensor int, device int32, codes []float64, dst []string) ([]string, error)
+	// Tombstones returns those that delete one device's readings of a sensor in some windows, which
+	// are in order. Times before cutoff are neither read nor deleted.
+	Tombstones(table catalog.TableID, sensor int, device int32, windows []Window, cutoff int64) ([]Tombstone, error)
 }
 
 // Rows is a batch's rows of one table, in columns.

@@ -75,10 +75,13 @@ func (c *change) run(x *execution) (tag string, err error) {
 	if err := x.checkWritable(string(c.Kind)); err != nil {
 		return "", err
 	}
-	if c.Table.Kind == catalog.SeriesTable {
-		err = c.insertReadings(x)
-	} else {
+	switch {
+	case c.Table.Kind != catalog.SeriesTable:
 		err = c.changeRows(x)
+	case c.Kind == bind.Delete:
+		err = c.deleteReadings(x)
+	default:
+		err = c.insertReadings(x)
 	}
 	if c.Kind == bind.Insert {
 		return countTag("INSERT 0", x.rows), err

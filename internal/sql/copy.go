@@ -22,14 +22,21 @@ func (p *planner) planCopy(node *pg.CopyStmt) error {
 	if !node.IsFrom {
 		return p.planCopyOut(node)
 	}
+	node, backfills, err := takeBackfillOption(node)
+	if err != nil {
+		return err
+	}
 	load, err := bind.CopyFrom(p.catalog, p.source, node)
 	if err != nil {
 		return err
 	}
 	table := load.Change.Table
 	layout, err := copyformat.NewLayout(node, plan.Map(load.Positions, func(position int) catalog.Column { return table.Columns[position] }))
-	in := &copyIn{change: newChange(load.Change, newProgram(load.Query), false), load: load, layout: layout}
+	in := &copyIn{change: newChange(load.Change, newProgram(load.Query), false), load: load, layout: layout, backfills: backfills}
 	p.role, p.needs, p.run = load.Role, load.Needs, in.run
+	if backfills && err == nil {
+		p.role, err = catalog.AdminRole, checkBackfill(table)
+	}
 	return err
 }
 
@@ -107,13 +114,17 @@ func (x *execution) divert(run func(*execution) (string, error), take func(row [
 // copyIn is the plan of a COPY FROM.
 type copyIn struct {
 	*change
-	load   *bind.Load
-	layout *copyformat.Layout
+	load      *bind.Load
+	layout    *copyformat.Layout
+	backfills bool
 }
 
 func (c *copyIn) run(x *execution) (tag string, err error) {
 	if err := x.checkWritable("COPY FROM"); err != nil {
 		return "", err
+	}
+	if c.backfills && !x.alone() {
+		return "", errInTransaction("COPY with BACKFILL")
 	}
 	input, err := x.sink.CopyIn(c.layout.Format == copyformat.Binary, len(c.layout.Columns))
 	if err != nil {
@@ -152,6 +163,10 @@ func (c *copyIn) copyRows(x *execution, decoder *copyformat.Decoder) error {
 // roll them back anyway.
 func (c *copyIn) copyReadings(x *execution, decoder *copyformat.Decoder) error {
 	l := newLoader(x, c.Table)
+	if c.backfills {
+		l.stream = x.config().Writer.BackfillReadings()
+		defer func() { x.recordBackfill(c.Table, l.outcome.saved) }()
+	}
 	skip := func(malformed *copyformat.LineError) error {
 		if !l.alone {
 			return malformed

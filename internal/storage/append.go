@@ -1,12 +1,14 @@
 package storage
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"shoal/internal/catalog"
+	"shoal/internal/cluster"
 	"shoal/internal/keys"
 	"shoal/internal/scan"
 	"shoal/internal/storage/block"
@@ -35,6 +37,8 @@ type appender struct {
 	used []int
 	// newSensors counts those that group.sensors lacks so far.
 	newSensors int64
+	// layered holds the readings that are to go to further layers.
+	layered []cluster.Reading
 }
 
 type openColumn struct {
@@ -45,21 +49,42 @@ type openColumn struct {
 	bytes int
 }
 
-func (a *appender) apply(stamp topology.Stamp, encoded []byte) (result command.Result, _ error) {
-	r, runs := a.r, &a.runs
-	if err := a.envelope.Reset(encoded); err != nil {
+// apply carries out a Write or an Append.
+func (a *appender) apply(stamp topology.Stamp, encoded []byte) (result command.Result, err error) {
+	r, runs, e := a.r, &a.runs, &a.envelope
+	if err := e.Reset(encoded); err != nil {
 		return result, err
 	}
-	if runs.Reset(a.envelope.Append); string(runs.FirstDevice) < string(r.span.Start) || string(runs.LastDevice) >= string(r.span.End) {
-		return command.Result{Status: command.OutOfSpan}, runs.Err()
+	for _, body := range [...][]byte{e.Late, e.Append} {
+		if len(body) == 0 {
+			continue
+		}
+		if runs.Reset(body); string(runs.FirstDevice) < string(r.span.Start) || string(runs.LastDevice) >= string(r.span.End) {
+			return command.Result{Status: command.OutOfSpan}, runs.Err()
+		}
 	}
 	defer a.end()
 	r.appends++
 	r.memoryChange = r.store.nextChange()
-	position := 0
+	late := 0
+	if len(e.Late) > 0 {
+		late, err = a.applyLate(stamp, &result)
+	}
+	if len(e.Append) > 0 && err == nil {
+		err = a.appendRuns(e.Append, stamp, late, &result)
+	}
+	return result, cmp.Or(err, a.appendLayered(stamp))
+}
+
+// appendRuns adds the readings of an Append, whose first is at a position in the command.
+func (a *appender) appendRuns(encoded []byte, stamp topology.Stamp, position int, result *command.Result) (err error) {
+	// Each Append has its own numbers for sensors.
+	a.leaveGroup()
+	runs, corrected := &a.runs, slices.ContainsFunc(a.r.tables, isLayerTable)
 	var prefetched *group
-	skip := func(i int) { result.Skipped = append(result.Skipped, position+i) }
-	for ; runs.Next(); position += len(runs.Times) {
+	resumed := 0
+	skip := func(i int) { result.Skipped = append(result.Skipped, position+resumed+i) }
+	for runs.Reset(encoded); runs.Next(); position, resumed = position+len(runs.Times), 0 {
 		if !a.seek(runs.Device) {
 			for i := range runs.Times {
 				skip(i)
@@ -74,17 +99,22 @@ func (a *appender) apply(stamp topology.Stamp, encoded []byte) (result command.R
 		if column == nil {
 			continue
 		}
+		if corrected && a.isBehindCorrected(column, slot) {
+			if resumed, err = a.resume(sensorSlot{column, slot}, stamp, skip); err != nil {
+				return err
+			}
+		}
 		if len(a.envelope.TextTables) > 0 && a.envelope.HoldsText(a.runTable()) {
-			fresh, _ := slices.BinarySearch(runs.Times, column.Newest(slot)+1)
-			if err := a.encodeTexts(sensorSlot{column, slot}, runs.Times[fresh:], runs.Values[fresh:]); err != nil {
-				return result, err
+			fresh, _ := slices.BinarySearch(runs.Times[resumed:], column.Newest(slot)+1)
+			if err := a.encodeTexts(sensorSlot{column, slot}, runs.Times[resumed+fresh:], runs.Values[resumed+fresh:]); err != nil {
+				return err
 			}
 		}
 		sensors := column.Sensors()
-		a.writer.Append(column, slot, runs.Times, runs.Values, stamp, skip)
+		a.writer.Append(column, slot, runs.Times[resumed:], runs.Values[resumed:], stamp, skip)
 		a.newSensors += int64(column.Sensors() - sensors)
 	}
-	return result, runs.Err()
+	return runs.Err()
 }
 
 // end publishes what the command added.

@@ -75,6 +75,10 @@ type group struct {
 	// sensors counts the pairs of device and column that have readings, and bytes
 	// measures the columns.
 	sensors, bytes atomic.Int64
+	// corrections is what readers have decoded of them, and correctedAt the number of the
+	// last change to them.
+	corrections atomic.Pointer[[]*groupCorrections]
+	correctedAt atomic.Uint64
 
 	// The rest belongs to the applier.
 

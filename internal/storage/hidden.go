@@ -61,3 +61,14 @@ func (r *Range) sweepHidden(g *group, table catalog.TableID, first, end int, nee
 		return true
 	})
 }
+
+// getHidden returns a hidden row for the applier, or nil.
+func (r *Range) getHidden(key []byte) (row []byte, err error) {
+	encoded, changed := r.rows.Get(string(key))
+	if !changed {
+		encoded, err = r.store.get(key)
+	}
+	var chain rows.Chain
+	err = errors.Join(err, chain.Decode(encoded))
+	return chain.At(noStamp), err
+}

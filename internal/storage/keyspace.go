@@ -51,7 +51,7 @@ func rollupTable(table catalog.TableID) catalog.TableID { return table | 1<<31 }
 
 // blockTables lists the numbers under which a series table keeps blocks.
 func blockTables(table catalog.TableID) []catalog.TableID {
-	return []catalog.TableID{table, rollupTable(table)}
+	return []catalog.TableID{table, rollupTable(table), layerTable(table), rollupTable(layerTable(table))}
 }
 
 // shelf sets apart one copy of some devices' rows. A snapshot is received onto a new

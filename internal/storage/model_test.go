@@ -32,7 +32,8 @@ type sensorID struct {
 type stampedReading struct {
 	time  int64
 	value float64
-	stamp topology.Stamp
+	// deleted is 0 until it is.
+	stamp, deleted topology.Stamp
 }
 
 type stampedRow struct {
@@ -50,7 +51,7 @@ func (m *model) append(stamp topology.Stamp, readings []cluster.Reading) (skippe
 		if all := m.readings[id]; len(all) > m.forgotten[id] && r.Time <= all[len(all)-1].time {
 			skipped = append(skipped, i)
 		} else {
-			m.readings[id] = append(all, stampedReading{r.Time, r.Value, stamp})
+			m.readings[id] = append(all, stampedReading{r.Time, r.Value, stamp, 0})
 		}
 	}
 	return skipped
@@ -82,7 +83,7 @@ func (m *model) row(id rowID, stamp topology.Stamp) (row []types.Value) {
 
 func (m *model) window(id sensorID, at *pin, window scan.Window) (times []int64, values []float64) {
 	for _, r := range m.readings[id] {
-		if r.stamp <= at.stamp && r.time >= max(at.cutoff, window.From) && r.time <= window.To {
+		if r.stamp <= at.stamp && (r.deleted == 0 || r.deleted > at.stamp) && r.time >= max(at.cutoff, window.From) && r.time <= window.To {
 			times, values = append(times, r.time), append(values, r.value)
 		}
 	}

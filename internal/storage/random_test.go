@@ -84,6 +84,9 @@ type world struct {
 	// prepared holds the transactions whose intents remain, and known their decisions.
 	prepared []command.Change
 	known    map[command.RequestID]command.Decision
+	// corrections holds the entries that may be repeated. Views below purged may be refused.
+	corrections []entry
+	purged      topology.Stamp
 }
 
 func newWorld(t *testing.T, seed uint64) *world {

@@ -48,7 +48,7 @@ func (w *world) verify(view *View) {
 		}
 		return err
 	}))
-	if errors.Is(err, ErrRetired) && view.revoked.Load() {
+	if errors.Is(err, ErrRetired) && view.revoked.Load() || errors.Is(err, ErrTooOld) && view.stamp < w.purged {
 		return
 	}
 	check(w.t, err)

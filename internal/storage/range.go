@@ -34,6 +34,9 @@ type Range struct {
 	// pebbleBytes estimates the range's rows and archived blocks, as of its last save.
 	pebbleBytes atomic.Int64
 
+	// purged belongs to the caller of Purge.
+	purged map[*group]purgeMark
+
 	// The rest belongs to the applier.
 
 	header
@@ -78,6 +81,8 @@ type contents struct {
 	groups          index
 	rows            rows.Layers
 	tables, dropped []catalog.TableID
+	// corrected says that some table has had a deletion or a backfill.
+	corrected bool
 	// change is the number of the last change that it includes.
 	change uint64
 }
@@ -99,6 +104,7 @@ func (r *Range) publish() {
 	r.published.Store(&contents{
 		groups: r.groups, rows: r.rows.Layers(),
 		tables: r.tables, dropped: r.dropped, change: r.store.change.Load(),
+		corrected: slices.ContainsFunc(r.tables, isLayerTable),
 	})
 }
 
@@ -135,6 +141,9 @@ func (r *Range) apply(stamp topology.Stamp, encoded []byte) (command.Result, err
 	defer r.endChange()
 	if kind == command.Append || kind == command.Write {
 		return r.appender.apply(stamp, encoded)
+	}
+	if kind == command.Delete {
+		return r.appender.applyDeletion(stamp, encoded)
 	}
 	change, err := command.DecodeChange(encoded)
 	if err != nil {
@@ -312,6 +321,9 @@ func (r *Range) inherit(from *Range) {
 
 // dropTable forgets a table. The next save deletes it from the disk.
 func (r *Range) dropTable(table catalog.TableID) {
+	if !isLayerTable(table) && slices.Contains(r.tables, layerTable(table)) {
+		defer r.dropTable(layerTable(table))
+	}
 	r.dropped = union(r.dropped, table)
 	r.tables = slices.DeleteFunc(slices.Clone(r.tables), func(other catalog.TableID) bool { return other == table })
 	r.intents.dropTable(table)
@@ -325,7 +337,7 @@ func (r *Range) dropTable(table catalog.TableID) {
 
 // Tables lists the tables that the range may hold data of.
 func (r *Range) Tables() []catalog.TableID {
-	return slices.DeleteFunc(slices.Clone(r.published.Load().tables), func(t catalog.TableID) bool { return t == requestTable })
+	return slices.DeleteFunc(slices.Clone(r.published.Load().tables), func(t catalog.TableID) bool { return t == requestTable || isLayerTable(t) })
 }
 
 // Size is how large and how busy a range is.

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"shoal/internal/catalog"
+	"shoal/internal/topology"
 	"shoal/internal/wire"
 )
 
@@ -28,7 +29,8 @@ func ExpiryPoint(cutoff int64, retention time.Duration) int64 {
 }
 
 // expiredTimes holds, for each series table that has one, the time below which its readings may
-// have been deleted. It is immutable once published.
+// have been deleted. Under its layerTable is the stamp of the newest deletion that has been
+// purged. It is immutable once published.
 type expiredTimes map[catalog.TableID]int64
 
 func (x expiredTimes) of(table catalog.TableID) int64 {
@@ -106,10 +108,11 @@ func (s *Store) loadExpired() error {
 	return errors.Join(err, in.Err())
 }
 
-// checkUnexpired fails if the times that the view last asked of a table may have been deleted.
-// A deletion is announced first, so an iterator that was opened before the check is whole.
+// checkUnexpired fails if the times that the view last asked of a table may have been deleted,
+// or purged after its stamp. A deletion is announced first, so an iterator that was opened before the check is whole.
 func (v *View) checkUnexpired(table catalog.TableID) error {
-	if v.from < v.store.expired.Load().of(table) {
+	expired, table := *v.store.expired.Load(), layerOwner(table)
+	if len(expired) > 0 && (v.from < expired.of(table) || v.stamp < topology.Stamp(expired[layerTable(table)])) {
 		return ErrTooOld
 	}
 	return nil

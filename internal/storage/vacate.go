@@ -26,7 +26,9 @@ type expiry struct {
 	table catalog.TableID
 }
 
-func (x expiry) covers(table catalog.TableID) bool { return x.table == 0 || x.table == table }
+func (x expiry) covers(table catalog.TableID) bool {
+	return x.table == 0 || x.table == layerOwner(table)
+}
 
 // of returns the time from which a sensor of the device at a position needs a reading to stay.
 func (x expiry) of(table catalog.TableID, position int) int64 {
@@ -54,6 +56,9 @@ func (r *Range) forgetSensors(table catalog.TableID, span keys.Span, before int6
 		err := r.sweepHidden(g, table, x.first, x.end, func(device int, sensor string, row []byte) bool {
 			return !l.has(table, sensor, device, before) || dictionaryExpired(row, before)
 		})
+		err = errors.Join(err, r.sweepHidden(g, layerTable(table), x.first, x.end, func(_ int, _ string, row []byte) bool {
+			return correctionsExpired(row, before)
+		}))
 		if err != nil {
 			return err
 		}

@@ -235,6 +235,38 @@ func (b *batch) read(table catalog.TableID, sensor int, window *scan.Window) (*s
 }
 
 func (b *batch) Summarize(table catalog.TableID, sensor int, devices []int32, window scan.Window, need scan.Need, out []scan.Summary) error {
+	switch column, err := b.correctedColumn(table, sensor, window); {
+	case err != nil:
+		return err
+	case column != nil:
+		return b.summarizeCorrected(column, table, sensor, devices, window, need, out)
+	}
+	return b.summarizePlain(table, sensor, devices, window, need, out)
+}
+
+func (b *batch) SummarizeBuckets(table catalog.TableID, sensor int, device int32, window scan.Window, origin, width int64, need scan.Need, visit func(int64, *scan.Summary)) error {
+	switch layers, err := b.correctedSensor(table, sensor, device, window); {
+	case err != nil:
+		return err
+	case layers != nil:
+		return b.bucketLayers(layers, device, window, origin, width, need, visit)
+	}
+	return b.bucketPlain(table, sensor, device, window, origin, width, need, visit)
+}
+
+func (b *batch) Readings(table catalog.TableID, sensor int, device int32, window scan.Window, backward bool, visit func([]int64, []float64) bool) error {
+	switch layers, err := b.correctedSensor(table, sensor, device, window); {
+	case err != nil:
+		return err
+	case layers != nil:
+		return b.readLayers(layers, device, window, backward, visit)
+	}
+	return b.readPlain(table, sensor, device, window, backward, visit)
+}
+
+// The plain reads take a column as it is stored, without its corrections.
+
+func (b *batch) summarizePlain(table catalog.TableID, sensor int, devices []int32, window scan.Window, need scan.Need, out []scan.Summary) error {
 	reader, err := b.read(table, sensor, &window)
 	if err != nil {
 		return err
@@ -242,7 +274,7 @@ func (b *batch) Summarize(table catalog.TableID, sensor int, devices []int32, wi
 	return reader.Summarize(b.slotsOf(devices), window, need, out)
 }
 
-func (b *batch) SummarizeBuckets(table catalog.TableID, sensor int, device int32, window scan.Window, origin, width int64, need scan.Need, visit func(int64, *scan.Summary)) error {
+func (b *batch) bucketPlain(table catalog.TableID, sensor int, device int32, window scan.Window, origin, width int64, need scan.Need, visit func(int64, *scan.Summary)) error {
 	reader, err := b.read(table, sensor, &window)
 	if err != nil {
 		return err
@@ -250,7 +282,7 @@ func (b *batch) SummarizeBuckets(table catalog.TableID, sensor int, device int32
 	return reader.Buckets(b.slot(device), window, origin, width, need, visit)
 }
 
-func (b *batch) Readings(table catalog.TableID, sensor int, device int32, window scan.Window, backward bool, visit func([]int64, []float64) bool) error {
+func (b *batch) readPlain(table catalog.TableID, sensor int, device int32, window scan.Window, backward bool, visit func([]int64, []float64) bool) error {
 	reader, err := b.read(table, sensor, &window)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"math"
 	"time"
 
 	"shoal/internal/catalog"
@@ -11,10 +12,24 @@ import (
 var _ scan.ClassBatch = (*batch)(nil)
 
 func (b *batch) Extent(table catalog.TableID, sensor int) scan.Window {
-	return b.layout.table(table).columns[sensor].Snapshot().Extent()
+	extent := b.layout.table(table).columns[sensor].Snapshot().Extent()
+	if b.view.contents.corrected && b.layout.table(layerTable(table)) != nil {
+		extent.From = math.MinInt64
+	}
+	return extent
 }
 
 func (b *batch) SummarizeClasses(table catalog.TableID, sensor int, classes scan.Classes, window scan.Window, buckets scan.Buckets, need scan.Need, out []scan.Summary) error {
+	switch column, err := b.correctedColumn(table, sensor, window); {
+	case err != nil:
+		return err
+	case column != nil:
+		return b.classifyCorrected(column, table, sensor, classes, window, buckets, need, out)
+	}
+	return b.classifyPlain(table, sensor, classes, window, buckets, need, out)
+}
+
+func (b *batch) classifyPlain(table catalog.TableID, sensor int, classes scan.Classes, window scan.Window, buckets scan.Buckets, need scan.Need, out []scan.Summary) error {
 	reader, err := b.read(table, sensor, &window)
 	if err != nil {
 		return err

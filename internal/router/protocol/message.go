@@ -58,6 +58,8 @@ const (
 	TaskSettle
 	// TaskDecision looks up the record of a request to change rows.
 	TaskDecision
+	// TaskLocate finds the tombstones that would delete some readings.
+	TaskLocate
 )
 
 // NoCutoff is the Cutoff of a snapshot in which nothing has expired.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sort"
 
 	"shoal/internal/catalog"
 	"shoal/internal/cluster"
@@ -27,68 +28,101 @@ type rejectedReading struct {
 	reason cluster.RejectReason
 }
 
-// settle appends to rejected the skipped readings that are not repeats. A sensor
-// had something as new by the highest stamp, so what it holds at their times is final.
+// verdict is how a reading stands to those that its sensor has.
+type verdict uint8
+
+const (
+	// vacant means that none has its time.
+	vacant verdict = iota
+	sameValue
+	otherValue
+	// beforeNewest is vacant, with a newer reading. Only a backfill is told the difference.
+	beforeNewest
+)
+
+// settle appends to rejected the skipped readings that are not repeats. A sensor had
+// something as new by the highest stamp, so no ordinary write changes what it holds at their times.
 func (s *readingStream) settle(ctx context.Context, skipped []cluster.Reading, rejected []rejectedReading) ([]rejectedReading, error) {
-	w, stamp := s.writer, s.highest
+	slices.SortFunc(skipped, compareForAppend)
+	verdicts, err := s.compare(ctx, command.Terms{}, skipped)
+	for i, v := range verdicts {
+		switch v {
+		case vacant:
+			rejected = append(rejected, rejectedReading{skipped[i], cluster.RejectedLate})
+		case otherValue:
+			rejected = append(rejected, rejectedReading{skipped[i], cluster.RejectedConflict})
+		}
+	}
+	return rejected, err
+}
+
+// compare judges sorted readings as of the highest stamp, or that of a backfill's check.
+func (s *readingStream) compare(ctx context.Context, terms command.Terms, sorted []cluster.Reading) ([]verdict, error) {
+	w, stamp := s.writer, max(s.highest, terms.Checked)
 	// A read above the clock would make the ranges close further ahead than their lead.
 	if err := w.asker.AwaitVisible(ctx, stamp); err != nil {
 		return nil, err
 	}
-	slices.SortFunc(skipped, compareForAppend)
-	for readings := range slices.Chunk(skipped, settleReadings) {
-		// A reading is late unless a replica finds its time.
-		reasons := slices.Repeat([]cluster.RejectReason{cluster.RejectedLate}, len(readings))
+	verdicts := make([]verdict, len(sorted))
+	for first := 0; first < len(sorted); {
+		readings := sorted[first : first+comparedTogether(sorted[first:])]
 		asked := protocol.Query{
 			Task: protocol.TaskSettle, Stamp: stamp, Cutoff: protocol.NoCutoff,
-			Extent: spanOf(readings), Args: command.EncodeWrite(nil, command.Terms{}, readings),
+			Extent: spanOf(readings), Args: command.EncodeWrite(nil, terms, readings),
 		}
-		_, err := w.asker.Gather(ctx, &asked, w.narrowSpans(readings), func(served protocol.Part) error {
-			return readComparisons(served.Result, reasons)
+		spans := w.spansHolding(len(readings), func(i int) keys.Key { return readings[i].Device })
+		_, err := w.asker.Gather(ctx, &asked, spans, func(served protocol.Part) error {
+			return readVerdicts(served.Result, verdicts[first:first+len(readings)])
 		})
 		if err != nil {
 			return nil, err
 		}
-		for i, reason := range reasons {
-			if reason != "" {
-				rejected = append(rejected, rejectedReading{readings[i], reason})
-			}
-		}
+		first += len(readings)
 	}
-	return rejected, nil
+	return verdicts, nil
 }
 
-// narrowSpans returns spans that hold the readings' devices, and that leave out
+// comparedTogether returns how many of some readings one read compares.
+func comparedTogether(sorted []cluster.Reading) (count int) {
+	for size := 0; count < min(len(sorted), settleReadings) && size < chunkBytes; count++ {
+		text, _ := sorted[count].Text()
+		size += len(text)
+	}
+	return count
+}
+
+// spansHolding returns spans that hold some devices, which are in order, and that leave out
 // the ranges which hold none of them.
-func (w *Writer) narrowSpans(sorted []cluster.Reading) (spans []keys.Span) {
-	for len(sorted) > 0 {
-		within, _ := w.asker.Locate(keys.Span{Start: sorted[0].Device, End: keys.Max})
-		rest := readingsFrom(sorted, within.Span.End)
-		spans = append(spans, spanOf(sorted[:len(sorted)-len(rest)]))
-		sorted = rest
+func (w *Writer) spansHolding(count int, device func(int) keys.Key) (spans []keys.Span) {
+	for first := 0; first < count; {
+		within, _ := w.asker.Locate(keys.Span{Start: device(first), End: keys.Max})
+		end := sort.Search(count, func(i int) bool { return device(i) >= within.Span.End })
+		spans, first = append(spans, keys.Span{Start: device(first), End: device(end - 1).Next()}), end
 	}
 	return spans
 }
 
-// readComparisons applies what Compare wrote. A repeat gets no reason.
-func readComparisons(result []byte, reasons []cluster.RejectReason) error {
+// readVerdicts applies what Compare wrote.
+func readVerdicts(result []byte, verdicts []verdict) error {
 	in := wire.NewReader(result)
 	for in.Len() > 0 {
-		position, same := in.Uint(), in.Bool()
-		switch {
-		case position >= uint64(len(reasons)):
-			in.Fail()
-		case same:
-			reasons[position] = ""
-		default:
-			reasons[position] = cluster.RejectedConflict
+		first, count, v := in.Uint(), in.Uint(), verdict(in.Byte())
+		if first > uint64(len(verdicts)) || count > uint64(len(verdicts))-first {
+			return wire.ErrMalformed
+		}
+		for i := range count {
+			verdicts[first+i] = v
 		}
 	}
 	return in.Err()
 }
 
-// Compare appends, for each reading of a Write command whose time the
-// views hold, its position and whether the value is the same.
+func appendVerdict(dst []byte, first, count int, v verdict) []byte {
+	return append(wire.AppendUint(wire.AppendUint(dst, first), count), byte(v))
+}
+
+// Compare appends the verdicts on those readings of a Write command that are not vacant in the
+// views. Of two for one reading, the later stands.
 func Compare(encoded []byte, views []scan.View, out []byte) ([]byte, error) {
 	c := comparer{out: out}
 	if err := c.envelope.Reset(encoded); err != nil {
@@ -140,6 +174,15 @@ func (c *comparer) compareRun(batch scan.Batch, device int32) error {
 		return nil
 	}
 	times, next := c.runs.Times, 0
+	if c.envelope.Checked != 0 {
+		var newest [1]scan.Summary
+		err := batch.Summarize(named.Table, sensor, []int32{device}, scan.Window{From: times[0], To: math.MaxInt64 - 1}, scan.NeedLast, newest[:])
+		if err != nil || newest[0].Count == 0 {
+			return err
+		}
+		older, _ := slices.BinarySearch(times, newest[0].LastTime)
+		c.out = appendVerdict(c.out, c.position, older, beforeNewest)
+	}
 	window := scan.Window{From: times[0], To: times[len(times)-1]}
 	var failure error
 	err := batch.Readings(named.Table, sensor, device, window, false, func(storedTimes []int64, stored []float64) bool {
@@ -157,7 +200,11 @@ func (c *comparer) compareRun(batch scan.Batch, device int32) error {
 					sent, _ := c.envelope.Text(c.runs.Values[next])
 					same = c.texts[0] == string(sent)
 				}
-				c.out = wire.AppendBool(wire.AppendUint(c.out, c.position+next), same)
+				v := otherValue
+				if same {
+					v = sameValue
+				}
+				c.out = appendVerdict(c.out, c.position+next, 1, v)
 			}
 		}
 		return next < len(times)

@@ -51,6 +51,8 @@ func (w *Writer) StreamReadings() cluster.ReadingStream {
 type readingStream struct {
 	writer      *Writer
 	large, bulk bool
+	// backfills says that old readings are saved, not rejected.
+	backfills bool
 	// highest is the highest stamp that any batch got.
 	highest topology.Stamp
 	// doubtful means that something may have been saved without a stamp to show for it.
@@ -105,6 +107,12 @@ func (s *readingStream) write(ctx context.Context, readings []cluster.Reading) (
 	}
 	readings, rejected := setAside(readings, snapshot)
 	sortForAppend(readings)
+	if s.backfills {
+		if rejected, err = s.backfill(ctx, snapshot.Stamp, readings, rejected); err != nil {
+			return nil, err
+		}
+		return s.keepRejected(ctx, snapshot, rejected)
+	}
 	var skipped []cluster.Reading
 	for len(readings) > 0 {
 		wave := appends{terms: command.Terms{Since: snapshot.Stamp}}

@@ -257,6 +257,8 @@ func (s *scanner) runTask() (resume keys.Key, err error) {
 		s.result, resume, err = s.server.config.Executor.Execute(&s.task, asked.Fragment, asked.Args, s.views, s.result[:0])
 	case protocol.TaskSettle:
 		s.result, err = readings.Compare(asked.Args, s.views, s.result[:0])
+	case protocol.TaskLocate:
+		s.result, err = readings.Locate(asked.Args, s.views, s.result[:0])
 	case protocol.TaskDecision:
 		s.result, err = txn.ReadDecision(asked.Args, s.open[0].Decision, s.result[:0])
 	default:

@@ -292,17 +292,18 @@ func (b *binder) assignments(input plan.Node, nodes []*pg.Node, table *catalog.T
 
 // matches is the rows that an UPDATE or DELETE is to change.
 type matches struct {
-	node  plan.Node
-	scan  *plan.Scan
-	scope *scope
+	node      plan.Node
+	scan      *plan.Scan
+	scope     *scope
+	condition plan.Expr
 	// others names the columns of FROM or USING.
 	others namespace
 }
 
 func (b *binder) match(kind ChangeKind, target *pg.RangeVar, with *pg.WithClause, from []*pg.Node, where *pg.Node) matches {
 	table := b.target(target)
-	if table.Kind == catalog.SeriesTable {
-		b.failWithHint(target.Location, pgerrcode.FeatureNotSupported, "Readings only append. They expire after shoal.retention.",
+	if table.Kind == catalog.SeriesTable && kind == Update {
+		b.failWithHint(target.Location, pgerrcode.FeatureNotSupported, "Delete the readings, and backfill the right ones.",
 			"%s on the table of readings %q is not supported", kind, table.Name)
 	}
 	s, r := newScope(b.with(with, &scope{}), namespace{}, clause{}), b.scan(table)
@@ -311,7 +312,7 @@ func (b *binder) match(kind ChangeKind, target *pg.RangeVar, with *pg.WithClause
 	s.namespace = all.namespace
 	condition, scan := b.condition(where, s.in(conditionClause("WHERE"))), r.node.(*plan.Scan)
 	b.statement.Change = &Change{Kind: kind, Table: table, Key: b.namedKey(condition, scan)}
-	return matches{node: filter(all.node, condition), scan: scan, scope: s, others: namespace{all.items[1:], all.columns[len(own.columns):]}}
+	return matches{node: filter(all.node, condition), scan: scan, scope: s, condition: condition, others: namespace{all.items[1:], all.columns[len(own.columns):]}}
 }
 
 // namedKey returns a query for a row with the only key that a condition allows, or nil.
@@ -344,6 +345,10 @@ func (b *binder) update(node *pg.UpdateStmt) {
 
 func (b *binder) delete(node *pg.DeleteStmt) {
 	m := b.match(Delete, node.Relation, node.WithClause, node.UsingClause, node.WhereClause)
+	if m.scan.Table.Kind == catalog.SeriesTable {
+		b.deleteReadings(node, m)
+		return
+	}
 	returning := b.returning(node.ReturningList, node.Relation, m.scan.Table, m.scan.Columns, m.others, m.scope.parent)
 	b.finishChange(m, b.withReturning(m.node, m.scan.Columns, returning))
 }

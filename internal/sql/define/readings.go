@@ -17,6 +17,7 @@ import (
 const (
 	appendOnlyOption = "append_only"
 	retentionOption  = "retention"
+	backfillOption   = "backfill"
 )
 
 // createCompanions creates the tables for the readings that a series table turns away, and
@@ -67,13 +68,16 @@ func (e *editor) setFirstOptions(table *catalog.Table, options []*pg.Node) error
 
 // alterOptions carries out ALTER TABLE's SET (...) and RESET (...).
 func (e *editor) alterOptions(table *catalog.Table, command *pg.AlterTableCmd) error {
-	before := e.catalog.Retention(table.ID).Period
+	before, tookBackfill := e.catalog.Retention(table.ID).Period, table.Backfill
 	for _, item := range command.Def.GetList().GetItems() {
 		if err := e.setOption(table, item.GetDefElem(), command.Subtype == pg.AlterTableType_AT_ResetRelOptions); err != nil {
 			return err
 		}
 	}
 	e.noteRetention(table, before)
+	if table.Backfill != tookBackfill {
+		e.catalog.Note("backfill", "backfill of %s was set to %t", table.Name, table.Backfill)
+	}
 	return nil
 }
 
@@ -81,10 +85,16 @@ func (e *editor) setOption(table *catalog.Table, option *pg.DefElem, reset bool)
 	switch {
 	case option.Defname == appendOnlyOption:
 		return sqlstate.NotSupported("changing %s", appendOnlyOption)
-	case option.Defname != retentionOption || option.Defnamespace != "":
+	case option.Defname != retentionOption && option.Defname != backfillOption || option.Defnamespace != "":
 		return sqlstate.NotSupported("the storage parameter %s", option.Defname)
-	case !e.holdsReadings(table):
+	case !e.holdsReadings(table) || option.Defname == backfillOption && table.Kind != catalog.SeriesTable:
 		return sqlstate.Errorf(pgerrcode.WrongObjectType, "only a table of readings can have %s, and %q holds rows", option.Defname, table.Name)
+	case option.Defname == backfillOption:
+		allowed, err := parse.Flag(option)
+		for _, member := range e.catalog.Family(table) {
+			member.Backfill = allowed && !reset && member.Kind == catalog.SeriesTable
+		}
+		return err
 	}
 	var period time.Duration
 	if !reset {

@@ -143,6 +143,7 @@ func TestAnswersMatchPostgres(t *testing.T) {
 				must(t, err)
 			}
 		}},
+		{"deleted and backfilled", func() { correctAndRestore(t, cluster.SQLURL(0)) }},
 		{"read back from disk", func() {
 			for slot := range nodes {
 				cluster.Stop(slot)

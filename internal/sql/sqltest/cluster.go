@@ -191,6 +191,14 @@ func (c *Cluster) WriteReadings(_ context.Context, readings []cluster.Reading) (
 // StreamReadings implements cluster.Writer.
 func (c *Cluster) StreamReadings() cluster.ReadingStream { return stream{c} }
 
+// DeleteReadings implements cluster.Corrector, and refuses.
+func (*Cluster) DeleteReadings(context.Context, cluster.Snapshot, catalog.TableID, []cluster.Erasure) error {
+	return sqlstate.NotSupported("deleting readings in a cluster for tests")
+}
+
+// BackfillReadings implements cluster.Corrector, but rejects late readings as any write does.
+func (c *Cluster) BackfillReadings() cluster.ReadingStream { return stream{c} }
+
 type stream struct{ cluster *Cluster }
 
 func (s stream) Write(ctx context.Context, readings []cluster.Reading) ([]cluster.Rejection, error) {

@@ -74,8 +74,12 @@ func listDefinitions(c *catalog.Catalog) (list []definition) {
 	}
 	for _, table := range tables {
 		var inherited time.Duration
+		inheritsBackfill := false
 		if owner := c.Owner(table); owner != nil {
-			inherited = c.Retention(owner.ID).Period
+			inherited, inheritsBackfill = c.Retention(owner.ID).Period, owner.Backfill && table.HoldsText()
+		}
+		if table.Backfill != inheritsBackfill {
+			add("setting", table.Name+".backfill", fmt.Sprintf("ALTER TABLE %s SET (backfill = %t)", pgcatalog.QuoteIdentifier(table.Name), table.Backfill))
 		}
 		if period := c.Retention(table.ID).Period; period != inherited {
 			add("retention", table.Name, fmt.Sprintf("ALTER TABLE %s SET (retention = '%s')", pgcatalog.QuoteIdentifier(table.Name), settings.FormatRetention(period)))

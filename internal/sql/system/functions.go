@@ -40,6 +40,9 @@ func ResolveFunction(name string, args []types.Type, argNames []string) (*builti
 	case "drain":
 		run = drain
 		overload(types.Bool, id)
+	case "backfill":
+		run = backfill
+		overload(types.Int8, text, text)
 	case "free_expired":
 		run = freeExpired
 		overload(types.Timestamptz, text)
@@ -82,6 +85,11 @@ func move(s Session, args []types.Value) (types.Value, error) {
 
 func drain(s Session, args []types.Value) (types.Value, error) {
 	return types.NewBool(true), s.Admin().Drain(s.Context(), nodeID(args[0]))
+}
+
+func backfill(s Session, args []types.Value) (types.Value, error) {
+	moved, err := s.MoveRejected(args[0].Text(), args[1].Text())
+	return types.NewInt(moved), err
 }
 
 // nodeID returns 0, which is no node's id, for a number that is out of range.

@@ -29,6 +29,9 @@ type Session interface {
 	Context() context.Context
 	Catalog() *catalog.Catalog
 	Admin() cluster.Admin
+	// MoveRejected backfills the rejected readings of a table that pass a condition, and returns
+	// how many of them it saved and removed.
+	MoveRejected(table, condition string) (int64, error)
 	// SafeNow returns the time that retention goes by.
 	SafeNow() (int64, error)
 	// ChangeCatalog commits a change by itself.

@@ -22,7 +22,7 @@ const formatVersion = 1
 // Kind says what a command does. The numbers are part of the stored format.
 type Kind uint8
 
-// The kinds of command. All but Append and Write are a Change.
+// The kinds of command. All but Append, Write and Delete are a Change.
 const (
 	// Append adds each reading that is newer than its sensor's newest.
 	Append Kind = iota + 1
@@ -47,6 +47,8 @@ const (
 	ForgetSensors
 	// Write is an Append in an Envelope.
 	Write
+	// Delete adds the tombstones of a Deletion.
+	Delete
 )
 
 // KindOf returns the kind of an encoded command.
@@ -58,7 +60,7 @@ func KindOf(command []byte) (Kind, error) {
 		return 0, fmt.Errorf("storage command has format %d, and this program knows only %d", command[0], formatVersion)
 	}
 	kind := Kind(command[1])
-	if kind < Append || kind > Write {
+	if kind < Append || kind > Delete {
 		return 0, fmt.Errorf("storage command of unknown kind %d", kind)
 	}
 	return kind, nil

@@ -21,34 +21,59 @@ type Terms struct {
 // EncodeWrite appends a Write command to dst. The readings are as for EncodeReadings. It
 // overwrites the Value of those that are text.
 func EncodeWrite(dst []byte, terms Terms, readings []cluster.Reading) []byte {
-	var tables []catalog.TableID
-	var texts []byte
-	var positions map[string]int
+	return EncodeBackfill(dst, terms, nil, readings)
+}
+
+// EncodeBackfill is EncodeWrite with some late readings, each of which was older than its sensor's
+// newest at terms.Checked. Either list may be empty. A Result counts the late ones first.
+func EncodeBackfill(dst []byte, terms Terms, late, ahead []cluster.Reading) []byte {
+	var texts textList
+	texts.add(late)
+	texts.add(ahead)
+	dst = wire.AppendUint(wire.AppendUint(append(dst, formatVersion, byte(Write)), terms.Since), terms.Checked)
+	dst = wire.AppendUint(dst, len(texts.tables))
+	for _, table := range texts.tables {
+		dst = wire.AppendUint(dst, table)
+	}
+	dst = append(wire.AppendUint(dst, len(texts.positions)), texts.encoded...)
+	var encodedLate []byte
+	if len(late) > 0 {
+		encodedLate = EncodeReadings(nil, late)
+	}
+	if dst = wire.AppendBytes(dst, encodedLate); len(ahead) == 0 {
+		return dst
+	}
+	return EncodeReadings(dst, ahead)
+}
+
+// textList holds each of a command's texts once.
+type textList struct {
+	tables    []catalog.TableID
+	positions map[string]int
+	encoded   []byte
+}
+
+// add gives each reading that is text its position in the list as its Value.
+func (l *textList) add(readings []cluster.Reading) {
 	for i := range readings {
 		r := &readings[i]
 		text, isText := r.Text()
 		if !isText {
 			continue
 		}
-		if positions == nil {
-			positions = map[string]int{}
+		if l.positions == nil {
+			l.positions = map[string]int{}
 		}
-		if !slices.Contains(tables, r.Table) {
-			tables = append(tables, r.Table)
+		if !slices.Contains(l.tables, r.Table) {
+			l.tables = append(l.tables, r.Table)
 		}
-		position, known := positions[text]
+		position, known := l.positions[text]
 		if !known {
-			position, texts = len(positions), wire.AppendBytes(texts, text)
-			positions[text] = position
+			position, l.encoded = len(l.positions), wire.AppendBytes(l.encoded, text)
+			l.positions[text] = position
 		}
 		r.Value = float64(position)
 	}
-	dst = wire.AppendUint(wire.AppendUint(append(dst, formatVersion, byte(Write)), terms.Since), terms.Checked)
-	dst = wire.AppendUint(dst, len(tables))
-	for _, table := range tables {
-		dst = wire.AppendUint(dst, table)
-	}
-	return EncodeReadings(append(wire.AppendUint(dst, len(positions)), texts...), readings)
 }
 
 // Envelope is a decoded Write. It aliases the command, and reuses its memory.
@@ -57,8 +82,8 @@ type Envelope struct {
 	// In the readings of TextTables, a value is a position in Texts.
 	TextTables []catalog.TableID
 	Texts      [][]byte
-	// Append is the command that holds the readings.
-	Append []byte
+	// Late and Append are the Append commands that hold the readings, or are empty.
+	Late, Append []byte
 }
 
 // Reset decodes a Write, or an Append as a Write that says nothing more.
@@ -75,6 +100,7 @@ func (e *Envelope) Reset(command []byte) error {
 	for range in.Count() {
 		e.Texts = append(e.Texts, in.Bytes())
 	}
+	e.Late = in.Bytes()
 	e.Append = in.Take(in.Len())
 	return in.Err()
 }

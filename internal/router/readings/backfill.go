@@ -1,0 +1,148 @@
+package readings
+
+import (
+	"context"
+	"slices"
+
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+	"shoal/internal/storage/command"
+	"shoal/internal/topology"
+)
+
+// backfillTries is how many rounds in a row may save nothing. A round loses to another
+// correction of the same sensors, or finds that they have no layer left.
+const backfillTries = 5
+
+// BackfillReadings starts a bulk load of old readings, as cluster.Corrector describes.
+func (w *Writer) BackfillReadings() cluster.ReadingStream {
+	return &readingStream{writer: w, large: true, bulk: true, backfills: true}
+}
+
+// backfill saves sorted readings wherever their times are vacant, and appends the others to
+// rejected unless they are repeats. A replica need not hold the history to tell, when it applies
+// a command. So the times are checked first, and a command acts only if that check still stands.
+func (s *readingStream) backfill(ctx context.Context, since topology.Stamp, sorted []cluster.Reading, rejected []rejectedReading) ([]rejectedReading, error) {
+	for tries := 0; len(sorted) > 0 && tries < backfillTries; tries++ {
+		wave := backfills{terms: command.Terms{Since: since, Checked: max(since, s.highest)}}
+		verdicts, err := s.compare(ctx, wave.terms, sorted)
+		if err != nil {
+			return nil, err
+		}
+		var rest []cluster.Reading
+		for i, r := range sorted {
+			switch {
+			case verdicts[i] == sameValue:
+			case verdicts[i] == otherValue:
+				rejected = append(rejected, rejectedReading{r, cluster.RejectedConflict})
+			case i > 0 && sameInstant(&sorted[i-1], &r):
+				// The next round compares it with the one before.
+				rest = append(rest, r)
+			case verdicts[i] == beforeNewest:
+				wave.late = append(wave.late, r)
+			default:
+				wave.ahead = append(wave.ahead, r)
+			}
+		}
+		rest = append(rest, wave.limit()...)
+		if sent := len(wave.late) + len(wave.ahead); sent > 0 {
+			if err := s.log(ctx, &wave, wave.terms.Checked, wave.span()); err != nil {
+				return nil, err
+			}
+			if len(wave.skipped) < sent {
+				tries = -1
+			}
+		}
+		sorted = append(rest, wave.skipped...)
+		slices.SortFunc(sorted, compareForAppend)
+	}
+	for _, r := range sorted {
+		rejected = append(rejected, rejectedReading{r, cluster.RejectedLate})
+	}
+	return rejected, nil
+}
+
+func sameInstant(a, b *cluster.Reading) bool {
+	return a.Time == b.Time && a.Sensor == b.Sensor && a.Device == b.Device && a.Table == b.Table
+}
+
+// backfills is the commands of one round of a backfill. A device's readings all go in one.
+type backfills struct {
+	terms command.Terms
+	// late holds the readings that are older than their sensor's newest, and ahead the others.
+	late, ahead []cluster.Reading
+	skipped     []cluster.Reading
+}
+
+// limit keeps at most a chunk of each device from either list, and returns the rest. Two chunks
+// fit in a command unless both are mostly text, and then the second waits.
+func (b *backfills) limit() (rest []cluster.Reading) {
+	b.late, rest = firstChunks(b.late)
+	ahead, aheadRest := firstChunks(b.ahead)
+	b.ahead = nil
+	for len(ahead) > 0 {
+		device := keys.Point(ahead[0].Device)
+		own := readingsIn(ahead, device)
+		if chunkSize(own)+chunkSize(readingsIn(b.late, device)) > 3*chunkBytes/2 {
+			aheadRest = append(aheadRest, own...)
+		} else {
+			b.ahead = append(b.ahead, own...)
+		}
+		ahead = ahead[len(own):]
+	}
+	return append(rest, aheadRest...)
+}
+
+func readingsIn(sorted []cluster.Reading, span keys.Span) []cluster.Reading {
+	sorted = readingsFrom(sorted, span.Start)
+	return sorted[:len(sorted)-len(readingsFrom(sorted, span.End))]
+}
+
+func chunkSize(sorted []cluster.Reading) (size int) {
+	if len(sorted) > 0 {
+		_, size = measureChunk(sorted)
+	}
+	return size
+}
+
+func (b *backfills) span() keys.Span {
+	span := keys.Span{Start: b.First(keys.Min)}
+	for _, list := range [...][]cluster.Reading{b.late, b.ahead} {
+		if len(list) > 0 {
+			span.End = max(span.End, spanOf(list).End)
+		}
+	}
+	return span
+}
+
+func (b *backfills) First(from keys.Key) keys.Key {
+	first := keys.Max
+	for _, list := range [...][]cluster.Reading{b.late, b.ahead} {
+		if rest := readingsFrom(list, from); len(rest) > 0 {
+			first = min(first, rest[0].Device)
+		}
+	}
+	return first
+}
+
+func (b *backfills) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) {
+	covered := keys.Span{Start: within.Start}
+	for next, size := within.Start, 0; next < within.End && size < commandBytes; next = b.First(covered.End) {
+		size += chunkSize(readingsIn(b.late, keys.Point(next))) + chunkSize(readingsIn(b.ahead, keys.Point(next)))
+		covered.End = next.Next()
+	}
+	late, ahead := readingsIn(b.late, covered), readingsIn(b.ahead, covered)
+	return command.EncodeBackfill(dst, b.terms, late, ahead), covered, len(late) + len(ahead)
+}
+
+func (b *backfills) Applied(covered keys.Span, result *command.Result, _ topology.Stamp) error {
+	late, ahead := readingsIn(b.late, covered), readingsIn(b.ahead, covered)
+	for _, position := range result.Skipped {
+		if position < len(late) {
+			b.skipped = append(b.skipped, late[position])
+		} else {
+			b.skipped = append(b.skipped, ahead[position-len(late)])
+		}
+	}
+	return nil
+}

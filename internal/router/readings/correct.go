@@ -1,0 +1,186 @@
+package readings
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sort"
+
+	"shoal/internal/catalog"
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+	"shoal/internal/router/ask"
+	"shoal/internal/router/deadline"
+	"shoal/internal/router/protocol"
+	"shoal/internal/scan"
+	"shoal/internal/sqlstate"
+	"shoal/internal/storage/command"
+	"shoal/internal/topology"
+	"shoal/internal/wire"
+)
+
+const (
+	// maxDeviceTombstones bounds the separate runs of readings that one statement deletes from a
+	// device. They go in one command, and every later read of their times steps around them.
+	maxDeviceTombstones = 100_000
+	// locateWindows is about how many windows one read turns into tombstones.
+	locateWindows = 100_000
+	// tombstoneBytes is what a tombstone counts toward commandBytes.
+	tombstoneBytes = 24
+)
+
+// DeleteReadings removes readings, as cluster.Corrector describes.
+func (w *Writer) DeleteReadings(ctx context.Context, snapshot cluster.Snapshot, table catalog.TableID, doomed []cluster.Erasure) error {
+	if err := w.admission.BeginWrite(); err != nil {
+		return err
+	}
+	defer w.admission.EndWrite()
+	work := deletions{command.Deletion{Table: table}}
+	for len(doomed) > 0 {
+		count, windows := 0, 0
+		for ; count < len(doomed) && windows < locateWindows; count++ {
+			windows += len(doomed[count].Windows)
+		}
+		found, err := w.locate(deadline.WithArrival(ctx, w.scheduler, true), snapshot, table, doomed[:count])
+		if err != nil {
+			return err
+		}
+		work.Sensors, doomed = append(work.Sensors, found...), doomed[count:]
+	}
+	if len(work.Sensors) == 0 {
+		return nil
+	}
+	slices.SortStableFunc(work.Sensors, func(a, b command.SensorTombstones) int { return cmp.Compare(a.Device, b.Device) })
+	if err := work.checkSize(); err != nil {
+		return err
+	}
+	s := readingStream{writer: w, large: true, bulk: true}
+	ctx = deadline.WithArrival(ctx, w.scheduler, true)
+	if err := s.log(ctx, &work, snapshot.Stamp, tombstoneSpan(work.Sensors)); err != nil {
+		if s.highest != 0 || s.doubtful {
+			return ask.Unknown("the readings of only some devices are known to be deleted; running the statement again is safe", err)
+		}
+		return err
+	}
+	if err := w.asker.AwaitVisible(ctx, s.highest); err != nil {
+		return ask.Unknown("the readings are deleted, but that is not known to be visible", err)
+	}
+	return nil
+}
+
+// locate has replicas work out the tombstones that remove what a snapshot shows in some windows.
+func (w *Writer) locate(ctx context.Context, snapshot cluster.Snapshot, table catalog.TableID, doomed []cluster.Erasure) (found []command.SensorTombstones, _ error) {
+	request := command.Deletion{Table: table, Sensors: make([]command.SensorTombstones, len(doomed))}
+	for i, e := range doomed {
+		request.Sensors[i] = command.SensorTombstones{Device: e.Device, Sensor: e.Sensor}
+		for _, window := range e.Windows {
+			request.Sensors[i].Tombstones = append(request.Sensors[i].Tombstones, scan.Tombstone{Window: window})
+		}
+	}
+	span := tombstoneSpan(request.Sensors)
+	asked := protocol.Query{
+		Task: protocol.TaskLocate, Stamp: snapshot.Stamp, Heavy: true,
+		Extent: span, Args: request.Encode(wire.AppendInt(nil, snapshot.Cutoff(table))),
+	}
+	spans := w.spansHolding(len(doomed), func(i int) keys.Key { return doomed[i].Device })
+	_, err := w.asker.Gather(ctx, &asked, spans, func(served protocol.Part) error {
+		in := wire.NewReader(served.Result)
+		for in.Len() > 0 {
+			found = append(found, command.ReadSensorTombstones(&in))
+		}
+		return in.Err()
+	})
+	return found, err
+}
+
+// Locate is a replica's part in DeleteReadings. It appends the tombstones of those sensors of a
+// request that the views hold.
+func Locate(args []byte, views []scan.View, out []byte) ([]byte, error) {
+	in := wire.NewReader(args)
+	cutoff, encoded := in.Int(), in.Take(in.Len())
+	if _, err := command.KindOf(encoded); err != nil {
+		return nil, err
+	}
+	request, err := command.DecodeDeletion(encoded)
+	visit := func(batch scan.Batch) (err error) {
+		plant, line := batch.Line()
+		for device, name := range batch.Devices() {
+			key := keys.Device(plant, line, name)
+			for _, s := range tombstonesIn(request.Sensors, keys.Point(key)) {
+				sensor, exists := slices.BinarySearch(batch.Sensors(request.Table), s.Sensor)
+				if !exists || len(s.Tombstones) == 0 {
+					continue
+				}
+				windows := make([]scan.Window, len(s.Tombstones))
+				for i, t := range s.Tombstones {
+					windows[i] = t.Window
+				}
+				if s.Tombstones, err = batch.Tombstones(request.Table, sensor, int32(device), windows, cutoff); err != nil {
+					return err
+				}
+				out = s.Append(out)
+			}
+		}
+		return nil
+	}
+	for i := 0; i < len(views) && err == nil; i++ {
+		err = views[i].Batches(visit)
+	}
+	return out, err
+}
+
+func tombstoneSpan(sorted []command.SensorTombstones) keys.Span {
+	return keys.Span{Start: sorted[0].Device, End: sorted[len(sorted)-1].Device.Next()}
+}
+
+func tombstonesIn(sorted []command.SensorTombstones, span keys.Span) []command.SensorTombstones {
+	position := func(key keys.Key) int {
+		return sort.Search(len(sorted), func(i int) bool { return sorted[i].Device >= key })
+	}
+	return sorted[position(span.Start):position(span.End)]
+}
+
+// deletions is the commands of one DeleteReadings. A device's tombstones all go in one.
+type deletions struct{ command.Deletion }
+
+func sensorBytes(s *command.SensorTombstones) int {
+	return len(s.Device) + len(s.Sensor) + tombstoneBytes*len(s.Tombstones)
+}
+
+func (d *deletions) checkSize() error {
+	size := 0
+	for i := range d.Sensors {
+		s := &d.Sensors[i]
+		if i > 0 && s.Device != d.Sensors[i-1].Device {
+			size = 0
+		}
+		if size += sensorBytes(s); size > maxDeviceTombstones*tombstoneBytes {
+			err := sqlstate.Errorf(sqlstate.PastLimit, "one statement can delete about %d separate runs of readings from a device, and %s has more; nothing was deleted",
+				maxDeviceTombstones, s.Device)
+			err.Hint = "Delete fewer sensors or a shorter time in each statement."
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *deletions) First(from keys.Key) keys.Key {
+	if rest := tombstonesIn(d.Sensors, keys.Span{Start: from, End: keys.Max}); len(rest) > 0 {
+		return rest[0].Device
+	}
+	return keys.Max
+}
+
+func (d *deletions) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) {
+	part := command.Deletion{Table: d.Table, Sensors: tombstonesIn(d.Sensors, within)}
+	for i, size := 0, 0; i < len(part.Sensors); i++ {
+		if size >= commandBytes/4 && part.Sensors[i].Device != part.Sensors[i-1].Device {
+			part.Sensors = part.Sensors[:i]
+			break
+		}
+		size += sensorBytes(&part.Sensors[i])
+	}
+	return part.Encode(dst), tombstoneSpan(part.Sensors), len(part.Sensors)
+}
+
+func (*deletions) Applied(keys.Span, *command.Result, topology.Stamp) error { return nil }

@@ -1,0 +1,150 @@
+package sql
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"shoal/internal/catalog"
+	"shoal/internal/cluster"
+	"shoal/internal/sql/parse"
+	"shoal/internal/sql/pgcatalog"
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+// A move of rejected readings takes them in batches, up to either limit.
+const moveRows, moveBytes = 20_000, 16 << 20
+
+// takeBackfillOption returns a COPY without its option BACKFILL, and that option's value.
+func takeBackfillOption(node *pg.CopyStmt) (_ *pg.CopyStmt, backfills bool, err error) {
+	i := slices.IndexFunc(node.Options, func(item *pg.Node) bool { return item.GetDefElem().GetDefname() == "backfill" })
+	if i < 0 {
+		return node, false, nil
+	}
+	backfills, err = parse.Flag(node.Options[i].GetDefElem())
+	node = proto.CloneOf(node)
+	node.Options = slices.Delete(node.Options, i, i+1)
+	return node, backfills, err
+}
+
+func checkBackfill(table *catalog.Table) error {
+	switch {
+	case table.Kind != catalog.SeriesTable:
+		return sqlstate.Errorf(pgerrcode.WrongObjectType, "only a table of readings can be backfilled, and %q holds rows", table.Name)
+	case !table.Backfill:
+		err := sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "table %q takes no backfill until ALTER TABLE %s SET (backfill = on)",
+			table.Name, pgcatalog.QuoteIdentifier(table.Name))
+		err.Hint = "A backfill makes readings appear behind newer ones, so a reader that follows a sensor by time can miss them."
+		return err
+	}
+	return nil
+}
+
+func (x *execution) recordBackfill(table *catalog.Table, readings int) {
+	if readings > 0 {
+		x.config().Record(cluster.Event{Kind: "backfill", Reason: fmt.Sprintf("%s backfilled %d readings into %s", x.session.user, readings, table.Name)})
+	}
+}
+
+// MoveRejected implements system.Session.
+func (x *execution) MoveRejected(name, condition string) (moved int64, _ error) {
+	rejected := x.catalog.Tables[name]
+	if rejected != nil && rejected.Kind == catalog.SeriesTable {
+		rejected = x.catalog.TableByID(rejected.Rejected)
+	}
+	if rejected == nil || x.catalog.Owner(rejected) == nil {
+		return 0, sqlstate.Errorf(pgerrcode.UndefinedTable, "no table of readings, or of rejected readings, is named %q", name)
+	}
+	m := &mover{x: x, from: rejected, loader: newLoader(x, x.catalog.Owner(rejected))}
+	if err := cmp.Or(x.checkWritable("shoal.backfill"), checkBackfill(m.loader.table)); err != nil {
+		return 0, err
+	}
+	x.session.recent = sharedSnapshot{}
+	err := x.runNested(fmt.Sprintf("SELECT * FROM %s WHERE (%s\n)", pgcatalog.QuoteIdentifier(rejected.Name), condition), m.add)
+	if err == nil {
+		err = m.flush()
+	}
+	x.recordBackfill(m.loader.table, m.moved)
+	switch {
+	case err != nil && m.moved > 0:
+		return 0, partly(fmt.Sprintf("%d readings were moved", m.moved), err)
+	case err == nil && m.left > 0:
+		x.notice("%d readings stay in %s: they conflict with stored ones, have expired or are too far in the future", m.left, rejected.Name)
+	}
+	return int64(m.moved), err
+}
+
+// runNested runs a query's text under the statement's snapshot.
+func (x *execution) runNested(text string, take func(row []types.Value) error) error {
+	p := &Prepared{source: &parse.Statement{}}
+	if next, _ := p.source.Scan(text, 0); parse.SkipEmpty(text, next) < len(text) {
+		return sqlstate.Errorf(pgerrcode.SyntaxError, "a condition cannot hold another statement")
+	}
+	inner := &execution{session: x.session, ctx: x.ctx, source: p.source, started: x.started, snapshot: x.snapshot, catalog: x.catalog}
+	defer inner.planning.Release()
+	inner.sink = divertedSink{x.sink, take}
+	if err := inner.replan(p); err != nil {
+		return withoutPosition(err)
+	}
+	_, err := inner.run(p, nil)
+	return withoutPosition(err)
+}
+
+// mover saves rejected readings, and then removes the rows of those that are saved.
+type mover struct {
+	x      *execution
+	from   *catalog.Table
+	loader *loader
+	// The batch is rows, and readings whose Line is a position in that.
+	rows        [][]types.Value
+	readings    []cluster.Reading
+	bytes       int
+	moved, left int
+}
+
+func (m *mover) add(row []types.Value) error {
+	reading, err := m.loader.reading(row, len(m.rows))
+	if err != nil {
+		return err
+	}
+	m.rows, m.readings, m.bytes = append(m.rows, slices.Clone(row)), append(m.readings, reading), m.bytes+footprint(row)
+	if len(m.rows) < moveRows && m.bytes < moveBytes {
+		return nil
+	}
+	return m.flush()
+}
+
+func (m *mover) flush() error {
+	defer func() { m.rows, m.readings, m.bytes = nil, nil, 0 }()
+	stream := m.x.config().Writer.BackfillReadings()
+	rejections, err := stream.Write(m.x.ctx, m.readings)
+	if err == nil {
+		err = stream.Finish(m.x.ctx)
+	}
+	if err != nil || len(m.rows) == 0 {
+		return err
+	}
+	for _, r := range rejections {
+		m.rows[r.Line] = nil
+	}
+	m.moved, m.left = m.moved+len(m.rows)-len(rejections), m.left+len(rejections)
+	ctx := cluster.WithArrival(m.x.ctx, arrival(time.Now()))
+	return m.x.session.engine.saveRows(ctx, func(changed storedRows, _ bool) (removals []cluster.Mutation, _ error) {
+		for _, row := range m.rows {
+			if row == nil {
+				continue
+			}
+			id := identify(m.from, row)
+			if _, lost := changed[id]; !lost {
+				removals = append(removals, cluster.Mutation{Table: m.from.ID, Device: id.device, RowKey: id.key, Old: row})
+			}
+		}
+		return removals, nil
+	})
+}

@@ -1,0 +1,64 @@
+package command
+
+import (
+	"shoal/internal/catalog"
+	"shoal/internal/keys"
+	"shoal/internal/scan"
+	"shoal/internal/wire"
+)
+
+// Deletion is the body of a Delete.
+type Deletion struct {
+	Table catalog.TableID
+	// Sensors are in the order of their devices.
+	Sensors []SensorTombstones
+}
+
+// SensorTombstones is what a Delete removes of one sensor.
+type SensorTombstones struct {
+	Device     keys.Key
+	Sensor     string
+	Tombstones []scan.Tombstone
+}
+
+// Encode appends a Delete command to dst.
+func (d *Deletion) Encode(dst []byte) []byte {
+	dst = wire.AppendUint(append(dst, formatVersion, byte(Delete)), d.Table)
+	for i := range d.Sensors {
+		dst = d.Sensors[i].Append(dst)
+	}
+	return dst
+}
+
+// DecodeDeletion reads what Deletion.Encode wrote. The result shares no memory with it.
+func DecodeDeletion(command []byte) (*Deletion, error) {
+	in := wire.NewReader(command[2:])
+	d := &Deletion{Table: catalog.TableID(in.Uint())}
+	for in.Len() > 0 {
+		d.Sensors = append(d.Sensors, ReadSensorTombstones(&in))
+	}
+	return d, in.Err()
+}
+
+// Append appends the encoding of s to dst.
+func (s *SensorTombstones) Append(dst []byte) []byte {
+	dst = wire.AppendUint(wire.AppendBytes(wire.AppendBytes(dst, s.Device), s.Sensor), len(s.Tombstones))
+	var time int64
+	for _, t := range s.Tombstones {
+		dst, time = wire.AppendInt(wire.AppendInt(wire.AppendUint(dst, t.Layer), t.From-time), t.To-t.From), t.To
+	}
+	return dst
+}
+
+// ReadSensorTombstones reads what SensorTombstones.Append wrote.
+func ReadSensorTombstones(in *wire.Reader) SensorTombstones {
+	s := SensorTombstones{Device: keys.Key(in.Text()), Sensor: in.Text(), Tombstones: make([]scan.Tombstone, in.Count())}
+	var time int64
+	for i := range s.Tombstones {
+		t := &s.Tombstones[i]
+		t.Layer, t.From = int(uint16(in.Uint())), time+in.Int()
+		t.To = t.From + in.Int()
+		time = t.To
+	}
+	return s
+}

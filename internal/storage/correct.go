@@ -1,0 +1,228 @@
+package storage
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"shoal/internal/catalog"
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+	"shoal/internal/storage/command"
+	"shoal/internal/storage/series"
+	"shoal/internal/topology"
+)
+
+// correctedSensor is a sensor of the appender's current device, with its corrections.
+type correctedSensor struct {
+	*corrections
+	table catalog.TableID
+	name  string
+	key   []byte
+}
+
+func (a *appender) loadCorrections(table catalog.TableID, sensor string) (s correctedSensor, err error) {
+	s = correctedSensor{table: table, name: sensor, key: a.group.sensorPrefix(layerTable(table), a.group.current().names[a.device], sensor)}
+	var row []byte
+	if slices.Contains(a.r.tables, layerTable(table)) {
+		if row, err = a.r.getHidden(s.key); err != nil {
+			return s, err
+		}
+	}
+	s.corrections, err = decodeCorrections(row)
+	return s, err
+}
+
+func (a *appender) saveCorrections(s correctedSensor, stamp topology.Stamp) {
+	s.changed = stamp
+	a.r.noteTable(layerTable(s.table))
+	a.r.setHidden(a.group, s.key, s.encode())
+	a.group.correctedAt.Store(a.r.store.nextChange())
+}
+
+// newestIn returns the time of the newest reading that a layer ever took, or math.MinInt64.
+func (a *appender) newestIn(s correctedSensor, layer int) int64 {
+	table, name := s.table, s.name
+	if layer > 0 {
+		table, name = layerTable(table), layerName(name, layer)
+	}
+	if column, _ := a.group.findColumn(table, []byte(name)); column != nil {
+		return column.Newest(a.group.current().slots[a.device])
+	}
+	return math.MinInt64
+}
+
+// newestLeft returns a time at or after that of every reading that is not deleted. A tombstone
+// reaches back to the reading before it, so this is the newest one's, unless that has expired.
+func (a *appender) newestLeft(s correctedSensor) int64 {
+	newest := int64(math.MinInt64)
+	for layer := range s.layers {
+		time := a.newestIn(s, layer)
+		if w, dead := s.dead(layer, noStamp).covering(time); dead {
+			time = w.From - 1
+		}
+		newest = max(newest, time)
+	}
+	return newest
+}
+
+// applyDeletion carries out a Delete.
+func (a *appender) applyDeletion(stamp topology.Stamp, encoded []byte) (command.Result, error) {
+	d, err := command.DecodeDeletion(encoded)
+	if err != nil {
+		return command.Result{}, err
+	}
+	if slices.ContainsFunc(d.Sensors, func(s command.SensorTombstones) bool { return !a.r.span.Contains(s.Device) }) {
+		return status(command.OutOfSpan), nil
+	}
+	defer a.end()
+	for _, named := range d.Sensors {
+		// The sensor may have expired meanwhile, or its table been dropped.
+		if _, found := a.enter([]byte(named.Device)); !found || !slices.Contains(a.r.tables, d.Table) {
+			continue
+		}
+		s, err := a.loadCorrections(d.Table, named.Sensor)
+		if err != nil {
+			return command.Result{}, err
+		}
+		if a.addTombstones(s, named, stamp) {
+			s.compact(a.r.horizon)
+			s.deleted = stamp
+			a.saveCorrections(s, stamp)
+		}
+	}
+	return status(command.Done), nil
+}
+
+// addTombstones reports whether any was new.
+func (a *appender) addTombstones(s correctedSensor, named command.SensorTombstones, stamp topology.Stamp) (added bool) {
+	layer, newest := -1, int64(0)
+	var dead deadTimes
+	for _, t := range named.Tombstones {
+		if t.Layer >= len(s.layers) {
+			continue
+		}
+		if t.Layer != layer {
+			layer, newest, dead = t.Layer, a.newestIn(s, t.Layer), s.dead(t.Layer, noStamp)
+		}
+		if w, covered := dead.covering(t.From); t.To > newest || covered && w.To >= t.To {
+			continue
+		}
+		s.layers[layer], s.latest, added = append(s.layers[layer], tombstone{t.Window, stamp}), max(s.latest, t.To), true
+	}
+	return added
+}
+
+// resume takes the current run's readings that are not newer than layer 0's newest, and yet are
+// newer than all that deletions have left. It skips the others, and returns how many there were
+// of both kinds.
+func (a *appender) resume(sensor sensorSlot, stamp topology.Stamp, skip func(int)) (int, error) {
+	times := a.runs.Times
+	behind, _ := slices.BinarySearch(times, sensor.column.Newest(sensor.slot)+1)
+	s, err := a.loadCorrections(a.runTable(), string(a.runs.Sensors[a.runs.Sensor].Name))
+	if err != nil {
+		return 0, err
+	}
+	left := int64(math.MaxInt64)
+	if s.deleted != 0 && s.deleted <= a.envelope.Since {
+		left = a.newestLeft(s)
+	}
+	return behind, a.addToLayer(s, sensor, behind, left, stamp, skip)
+}
+
+// applyLate carries out the part of a backfill whose readings are older than their sensors' newest.
+// It skips the sensors that have been corrected since those times were found vacant.
+func (a *appender) applyLate(stamp topology.Stamp, result *command.Result) (count int, _ error) {
+	runs := &a.runs
+	skip := func(i int) { result.Skipped = append(result.Skipped, count+i) }
+	for runs.Reset(a.envelope.Late); runs.Next(); count += len(runs.Times) {
+		var sensor sensorSlot
+		named := runs.Sensors[runs.Sensor]
+		if _, found := a.enter(runs.Device); found {
+			sensor.column, _ = a.group.findColumn(named.Table, named.Name)
+			sensor.slot = a.group.current().slots[a.device]
+		}
+		if sensor.column == nil || sensor.column.Newest(sensor.slot) < runs.Times[len(runs.Times)-1] {
+			for i := range runs.Times {
+				skip(i)
+			}
+			continue
+		}
+		s, err := a.loadCorrections(named.Table, string(named.Name))
+		if err != nil {
+			return 0, err
+		}
+		after := int64(math.MinInt64)
+		if s.changed > a.envelope.Checked || s.deleted > a.envelope.Since {
+			after = math.MaxInt64
+		}
+		if err := a.addToLayer(s, sensor, len(runs.Times), after, stamp, skip); err != nil {
+			return 0, err
+		}
+	}
+	return count, cmp.Or(runs.Err(), a.appendLayered(stamp))
+}
+
+// addToLayer sets aside for a further layer those of the current run's first count readings that
+// come after a time and after each other. It skips the rest.
+func (a *appender) addToLayer(s correctedSensor, sensor sensorSlot, count int, after int64, stamp topology.Stamp, skip func(int)) error {
+	times, values := a.runs.Times[:count], a.runs.Values[:count]
+	layer, taken := 0, 0
+	for i, time := range times {
+		if time > after && layer == 0 {
+			layer = a.chooseLayer(s, time)
+		}
+		if time <= after || layer >= maxLayers {
+			skip(i)
+			continue
+		}
+		times[taken], values[taken], after = time, values[i], time
+		taken++
+	}
+	if taken == 0 {
+		return nil
+	}
+	if a.envelope.HoldsText(s.table) {
+		if err := a.encodeTexts(sensor, times[:taken], values[:taken]); err != nil {
+			return err
+		}
+	}
+	reading := cluster.Reading{Device: keys.Key(a.runs.Device), Sensor: layerName(s.name, layer), Table: layerTable(s.table)}
+	for i := range taken {
+		reading.Time, reading.Value = times[i], values[i]
+		a.layered = append(a.layered, reading)
+	}
+	if layer == len(s.layers) {
+		s.layers = append(s.layers, nil)
+	}
+	s.latest = max(s.latest, after)
+	a.saveCorrections(s, stamp)
+	return nil
+}
+
+// chooseLayer returns the further layer whose newest reading is nearest before a time, or a new one.
+func (a *appender) chooseLayer(s correctedSensor, time int64) int {
+	chosen, nearest := len(s.layers), int64(math.MinInt64)
+	for layer := len(s.layers) - 1; layer > 0; layer-- {
+		if newest := a.newestIn(s, layer); newest < time && newest >= nearest {
+			chosen, nearest = layer, newest
+		}
+	}
+	return chosen
+}
+
+// appendLayered adds what addToLayer has set aside. To the appender, a layer is a sensor.
+func (a *appender) appendLayered(stamp topology.Stamp) error {
+	if len(a.layered) == 0 {
+		return nil
+	}
+	encoded := command.EncodeReadings(nil, a.layered)
+	a.layered = nil
+	return a.appendRuns(encoded, stamp, 0, new(command.Result))
+}
+
+// isBehindCorrected reports whether the current run starts no later than its sensor's newest
+// reading, in a table from which something may have been deleted.
+func (a *appender) isBehindCorrected(column *series.Column, slot series.Slot) bool {
+	return a.runs.Times[0] <= column.Newest(slot) && !isLayerTable(a.runTable()) && slices.Contains(a.r.tables, layerTable(a.runTable()))
+}

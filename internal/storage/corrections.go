@@ -1,0 +1,188 @@
+package storage
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+	"sort"
+
+	"shoal/internal/catalog"
+	"shoal/internal/scan"
+	"shoal/internal/topology"
+	"shoal/internal/wire"
+)
+
+// Blocks never change, so corrections lie over them. A sensor's own column is its layer 0. A
+// reading that is not newer than that layer's newest goes to a further layer: an ordinary column
+// of a hidden table, with all of a column's stamps, history and expiry. A deletion leaves
+// tombstones on each layer that it touches.
+//
+// Invariants: no layer has a reading that is newer than layer 0's newest, and no two readings that
+// tombstones leave have the same time.
+
+// maxLayers bounds a sensor's layers. Each load that goes back before the last one needs another.
+const maxLayers = 1024
+
+// layerTable returns the number under which a series table keeps its further layers, and its
+// corrections as hidden rows.
+func layerTable(table catalog.TableID) catalog.TableID { return table | layerBit }
+
+const layerBit = 1 << 29
+
+// isLayerTable tells a layerTable from users' tables, and from the store's own above it.
+func isLayerTable(table catalog.TableID) bool { return table/layerBit == 1 }
+
+// layerOwner undoes layerTable, and returns any other table as it is.
+func layerOwner(table catalog.TableID) catalog.TableID {
+	if isLayerTable(table) {
+		return table - layerBit
+	}
+	return table
+}
+
+// layerName returns the name of the column that holds a layer. No sensor's name has a NUL.
+func layerName(sensor string, layer int) string {
+	return string(binary.BigEndian.AppendUint16(append([]byte(sensor), 0), uint16(layer)))
+}
+
+// corrections is a sensor's hidden row. Its tombstones carry their stamps, so one version serves
+// every reader.
+type corrections struct {
+	// changed is the stamp of the last deletion or write to a further layer, and deleted that of
+	// the last deletion.
+	changed, deleted topology.Stamp
+	// latest is the newest time that is in a tombstone or a further layer.
+	latest int64
+	// layers holds each layer's tombstones, and has at least one entry.
+	layers [][]tombstone
+}
+
+type tombstone struct {
+	scan.Window
+	stamp topology.Stamp
+}
+
+func newCorrections() *corrections {
+	return &corrections{latest: math.MinInt64, layers: make([][]tombstone, 1)}
+}
+
+func (c *corrections) encode() []byte {
+	row := wire.AppendUint(wire.AppendUint(wire.AppendInt(nil, c.latest), c.changed), c.deleted)
+	for _, tombstones := range c.layers {
+		row = wire.AppendUint(row, len(tombstones))
+		var time int64
+		for _, t := range tombstones {
+			row, time = wire.AppendUint(wire.AppendInt(wire.AppendInt(row, t.From-time), t.To-t.From), t.stamp), t.To
+		}
+	}
+	return row
+}
+
+// decodeCorrections reads a row, which is nil for a sensor that has none.
+func decodeCorrections(row []byte) (*corrections, error) {
+	if row == nil {
+		return newCorrections(), nil
+	}
+	in := wire.NewReader(row)
+	c := &corrections{latest: in.Int(), changed: topology.Stamp(in.Uint()), deleted: topology.Stamp(in.Uint())}
+	for in.Len() > 0 {
+		tombstones := make([]tombstone, in.Count())
+		var time int64
+		for i := range tombstones {
+			t := &tombstones[i]
+			t.From = time + in.Int()
+			t.To = t.From + in.Int()
+			t.stamp, time = topology.Stamp(in.Uint()), t.To
+		}
+		c.layers = append(c.layers, tombstones)
+	}
+	if len(c.layers) == 0 {
+		in.Fail()
+	}
+	return c, in.Err()
+}
+
+// correctionsExpired reports whether a row concerns only readings before a time.
+func correctionsExpired(row []byte, before int64) bool {
+	in := wire.NewReader(row)
+	return in.Int() < before
+}
+
+// dead returns the times that are deleted from a layer as of a stamp.
+func (c *corrections) dead(layer int, stamp topology.Stamp) (all deadTimes) {
+	for _, t := range c.layers[layer] {
+		if t.stamp <= stamp {
+			all = append(all, t.Window)
+		}
+	}
+	slices.SortFunc(all, func(a, b scan.Window) int { return cmp.Compare(a.From, b.From) })
+	merged := all[:0]
+	for _, w := range all {
+		if last := len(merged) - 1; last >= 0 && w.From <= merged[last].To+1 {
+			merged[last].To = max(merged[last].To, w.To)
+		} else {
+			merged = append(merged, w)
+		}
+	}
+	return merged
+}
+
+// compact joins the tombstones that every reader at or above oldest sees.
+func (c *corrections) compact(oldest topology.Stamp) {
+	for layer, tombstones := range c.layers {
+		var kept []tombstone
+		var stamp topology.Stamp
+		for _, t := range tombstones {
+			if t.stamp > oldest {
+				kept = append(kept, t)
+			} else {
+				stamp = max(stamp, t.stamp)
+			}
+		}
+		for _, w := range c.dead(layer, oldest) {
+			kept = append(kept, tombstone{w, stamp})
+		}
+		c.layers[layer] = kept
+	}
+}
+
+// deadTimes is windows in order, with a gap between any two.
+type deadTimes []scan.Window
+
+// covering returns the window that holds a time, if one does.
+func (d deadTimes) covering(time int64) (scan.Window, bool) {
+	if i := d.firstReaching(time); i < len(d) && d[i].From <= time {
+		return d[i], true
+	}
+	return scan.Window{}, false
+}
+
+func (d deadTimes) firstReaching(time int64) int {
+	return sort.Search(len(d), func(i int) bool { return d[i].To >= time })
+}
+
+// nextLive returns the first stretch of rest that is not dead, or its last if backward is set, and
+// takes that off rest. It reports false if there is none.
+func (d deadTimes) nextLive(rest *scan.Window, backward bool) (live scan.Window, found bool) {
+	live, *rest = *rest, noTimes
+	if backward {
+		if w, dead := d.covering(live.To); dead {
+			live.To = w.From - 1
+		}
+		if i := d.firstReaching(live.To) - 1; i >= 0 && d[i].To >= live.From {
+			*rest, live.From = scan.Window{From: live.From, To: d[i].From - 1}, d[i].To+1
+		}
+	} else {
+		if w, dead := d.covering(live.From); dead {
+			live.From = w.To + 1
+		}
+		if i := d.firstReaching(live.From); i < len(d) && d[i].From <= live.To {
+			*rest, live.To = scan.Window{From: d[i].To + 1, To: live.To}, d[i].From-1
+		}
+	}
+	return live, live.From <= live.To
+}
+
+// noTimes is an empty window. No reading or tombstone reaches either of its ends.
+var noTimes = scan.Window{From: math.MaxInt64, To: math.MinInt64}

@@ -1,0 +1,200 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+	"shoal/internal/scan"
+	"shoal/internal/storage/command"
+	"shoal/internal/topology"
+)
+
+// TestRandomHistoriesWithCorrections adds deletions and backfills that were worked out at older
+// stamps, writes that resume after a deletion, repeats of all those, purges and expiry.
+func TestRandomHistoriesWithCorrections(t *testing.T) {
+	runHistories(t, func(w *world) {
+		if w.step(); len(w.model.readings) == 0 {
+			return
+		}
+		id := w.someSensor()
+		switch roll := w.random.IntN(100); {
+		case roll < 30:
+			w.deleteSome(id)
+		case roll < 60:
+			w.backfillSome(id)
+		case roll < 80:
+			w.resume(id)
+		case roll < 90 && len(w.corrections) > 0:
+			again := pick(w.random, w.corrections)
+			again.stamp = w.stamp + 1
+			w.propose(again)
+		case roll < 97:
+			w.purged = max(w.purged, w.stamp-min(w.stamp, topology.Stamp(w.random.IntN(30))))
+			for _, r := range pick(w.random, w.nodes).ranges {
+				check(w.t, r.Purge(t.Context(), w.purged))
+			}
+		default:
+			w.expire()
+		}
+		n := pick(w.random, w.nodes)
+		r := n.ranges[n.find(id.device)]
+		w.verify(must(r.Open(Read{Span: keys.Point(id.device), Stamp: w.recentStamp(r), Cutoff: w.cutoff, Known: maps.Clone(w.known)})))
+	})
+}
+
+// someSensor prefers a few sensors, and those with many readings, so that corrections pile up.
+func (w *world) someSensor() sensorID {
+	ids := slices.SortedFunc(maps.Keys(w.model.readings), func(a, b sensorID) int {
+		return cmp.Or(len(w.model.readings[b])-len(w.model.readings[a]), cmp.Compare(a.device, b.device), cmp.Compare(a.sensor, b.sensor))
+	})
+	return pick(w.random, ids[:min(len(ids), 1<<w.random.IntN(6))])
+}
+
+func (w *world) recentStamp(r *Range) topology.Stamp {
+	return max(r.oldest, w.purged, w.stamp-min(w.stamp, topology.Stamp(w.random.IntN(2)*w.random.IntN(10))))
+}
+
+func (w *world) correct(id sensorID, encoded []byte) command.Result {
+	e := entry{stamp: w.stamp + 1, key: id.device, command: encoded}
+	w.corrections = append(w.corrections, e)
+	return w.propose(e)
+}
+
+// tombstonesOf has a range work out a sensor's tombstones at a stamp.
+func tombstonesOf(r *Range, id sensorID, stamp topology.Stamp, cutoff int64, windows ...scan.Window) *command.Deletion {
+	found := command.SensorTombstones{Device: id.device, Sensor: id.sensor}
+	view := must(r.Open(Read{Span: keys.Point(id.device), Stamp: stamp, Cutoff: cutoff}))
+	defer view.Close()
+	must(0, view.Batches(func(b scan.Batch) (err error) {
+		if sensor, exists := slices.BinarySearch(b.Sensors(id.table), id.sensor); exists {
+			found.Tombstones, err = b.Tombstones(id.table, sensor, 0, windows, cutoff)
+		}
+		return err
+	}))
+	return &command.Deletion{Table: id.table, Sensors: []command.SensorTombstones{found}}
+}
+
+func (w *world) deleteSome(id sensorID) {
+	n := pick(w.random, w.nodes)
+	r := n.ranges[n.find(id.device)]
+	at := &pin{stamp: w.recentStamp(r), cutoff: w.cutoff}
+	times, _ := w.model.window(id, at, allTime)
+	var windows []scan.Window
+	for first := w.random.IntN(len(times) + 1); first < len(times) && len(windows) < 5; {
+		last := min(first+w.random.IntN(1<<w.random.IntN(12)), len(times)-1)
+		windows, first = append(windows, scan.Window{From: times[first], To: times[last]}), last+1+w.random.IntN(1<<w.random.IntN(12))
+	}
+	if len(windows) == 0 {
+		return
+	}
+	w.correct(id, tombstonesOf(r, id, at.stamp, w.cutoff, windows...).Encode(nil))
+	for i := range w.model.readings[id] {
+		reading := &w.model.readings[id][i]
+		doomed := slices.ContainsFunc(windows, func(window scan.Window) bool { return window.From <= reading.time && reading.time <= window.To })
+		if doomed && reading.stamp <= at.stamp && reading.deleted == 0 {
+			reading.deleted = w.stamp + 1
+		}
+	}
+}
+
+// insert adds readings to the model at their times, which must be vacant.
+func (w *world) insert(id sensorID, readings []cluster.Reading) {
+	all := w.model.readings[id]
+	for _, r := range readings {
+		if slices.ContainsFunc(all, func(other stampedReading) bool { return other.time == r.Time && other.deleted == 0 }) {
+			w.t.Fatalf("%v took a second reading at %d", id, r.Time)
+		}
+		position, _ := slices.BinarySearchFunc(all, r.Time, func(other stampedReading, time int64) int { return cmp.Compare(other.time, time) })
+		all = slices.Insert(all, position, stampedReading{time: r.Time, value: r.Value, stamp: w.stamp + 1})
+	}
+	w.model.readings[id] = all
+}
+
+func (w *world) backfillSome(id sensorID) {
+	w.stamp++
+	checked := w.stamp - min(w.stamp-1, topology.Stamp(w.random.IntN(2)*w.random.IntN(10)))
+	times, _ := w.model.window(id, &pin{stamp: checked, cutoff: w.cutoff}, allTime)
+	if len(times) == 0 {
+		return
+	}
+	var late []cluster.Reading
+	// Some times are those of deleted readings.
+	time, step := pick(w.random, w.model.readings[id]).time-int64(w.random.IntN(2))*1000*second, int64(1)<<w.random.IntN(26)
+	for left := 1 << w.random.IntN(11); left > 0 && time < times[len(times)-1]; left, time = left-1, time+step {
+		if _, taken := slices.BinarySearch(times, time); !taken && time >= w.cutoff {
+			late = append(late, cluster.Reading{Table: id.table, Device: id.device, Sensor: id.sensor, Time: time, Value: float64(w.random.IntN(100))})
+		}
+	}
+	if len(late) == 0 {
+		return
+	}
+	switch skipped := len(w.correct(id, command.EncodeBackfill(nil, command.Terms{Since: checked, Checked: checked}, late, nil)).Skipped); {
+	case skipped == 0:
+		w.insert(id, late)
+	case skipped < len(late) || checked == w.stamp:
+		w.t.Fatalf("a backfill that was checked %d stamps ago skipped %d of %d readings", w.stamp-checked, skipped, len(late))
+	}
+}
+
+// resume writes a reading at the time of the newest that is left, and some after it.
+func (w *world) resume(id sensorID) {
+	w.stamp++
+	times, _ := w.model.window(id, &pin{stamp: w.stamp, cutoff: w.cutoff}, allTime)
+	if len(times) == 0 {
+		return
+	}
+	var readings []cluster.Reading
+	for time, left := times[len(times)-1], 2+w.random.IntN(20); left > 0; time, left = time+1<<w.random.IntN(30), left-1 {
+		readings = append(readings, cluster.Reading{Table: id.table, Device: id.device, Sensor: id.sensor, Time: time, Value: float64(left)})
+	}
+	if skipped := w.correct(id, command.EncodeWrite(nil, command.Terms{Since: w.stamp}, readings)).Skipped; !slices.Equal(skipped, []int{0}) {
+		w.t.Fatalf("of the readings from %v's newest on, %v were skipped", id, skipped)
+	}
+	w.insert(id, readings[1:])
+}
+
+func TestPurgeFreesTheDiskAndRefusesOlderSnapshots(t *testing.T) {
+	const count = 100_000
+	fs := vfs.NewCrashableMem()
+	r := newWhole(t, fs)
+	live := steady(deviceA, epoch+count*5*second, 10)
+	appendReadings(r, 1, live)
+	r.Apply(2, command.EncodeBackfill(nil, command.Terms{Since: 1, Checked: 1}, steady(deviceA, epoch, count), nil))
+	appendReadings(r, 2, steady(deviceB, epoch, count))
+	check(t, save(r))
+	check(t, r.store.db.Flush())
+	before := r.store.db.Metrics().Total().TablesSize
+	for _, device := range []keys.Key{deviceA, deviceB} {
+		r.Apply(3, tombstonesOf(r, sensorID{readingsTable, device, live[0].Sensor}, 2, math.MinInt64, scan.Window{From: epoch + 1, To: live[0].Time - 1}).Encode(nil))
+	}
+	check(t, r.Purge(t.Context(), 2))
+	expectCount(t, r, 2, math.MinInt64, 2*count+10)
+	check(t, r.Purge(t.Context(), 3))
+	if after := r.store.db.Metrics().Total().TablesSize; after > before/10 {
+		t.Errorf("the disk went from %d to %d bytes", before, after)
+	}
+	r = reopen(t, fs, r)[0]
+	expectCount(t, r, 3, math.MinInt64, 12)
+	if got, err := countFrom(r, 2, math.MinInt64); !errors.Is(err, ErrTooOld) {
+		t.Errorf("a snapshot from before the deletion gave %d readings and the error %v", got, err)
+	}
+}
+
+func TestPurgeLeavesTheRecordsOfCommitsAlone(t *testing.T) {
+	r := newWhole(t, vfs.NewMem())
+	readings := steady(deviceA, epoch, 2)
+	appendReadings(r, 1, readings)
+	r.Apply(2, tombstonesOf(r, sensorID{readingsTable, deviceA, readings[0].Sensor}, 1, math.MinInt64, scan.Window{From: epoch, To: epoch}).Encode(nil))
+	abort := command.Change{Kind: command.Decide, Request: command.Request{ID: command.RequestID{200}, Anchor: deviceA, Deadline: 9}}
+	r.Apply(3, abort.Encode(nil))
+	check(t, r.Purge(t.Context(), 3))
+	expectCount(t, r, 3, math.MinInt64, 1)
+}

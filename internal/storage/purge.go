@@ -1,0 +1,174 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"shoal/internal/catalog"
+	"shoal/internal/cpu"
+	"shoal/internal/scan"
+	"shoal/internal/storage/series"
+	"shoal/internal/topology"
+)
+
+// Corrected reports whether anything has been deleted from the range, or backfilled into it.
+func (r *Range) Corrected() bool { return r.published.Load().corrected }
+
+// Purge frees the archived blocks that hold only readings which were deleted at or below a stamp.
+// From then on, a view of their table below that deletion fails with ErrTooOld. Each replica purges
+// by itself. It may take long. Any one goroutine may call it, and calling it often is cheap.
+func (r *Range) Purge(ctx context.Context, through topology.Stamp) error {
+	if !r.Corrected() || !r.history.Complete() {
+		return nil
+	}
+	v, err := r.Open(Read{Span: r.span, Stamp: noStamp, Cutoff: math.MinInt64})
+	if err != nil {
+		return err
+	}
+	defer v.Close()
+	p := purger{view: v, through: through, done: r.purged, next: map[*group]purgeMark{}, job: newJob(nil)}
+	if err := v.Batches(func(b scan.Batch) error { return p.purgeGroup(ctx, b.(*batch)) }); err != nil {
+		return err
+	}
+	if r.purged = p.next; len(p.prefixes) == 0 {
+		return nil
+	}
+	err = r.store.writer.submit(p.job)()
+	v.blocks.release()
+	for prefix := range p.prefixes {
+		if from, end := bounds([]byte(prefix), r.span); err == nil {
+			err = r.store.db.Compact(ctx, from, end, false)
+		}
+	}
+	return err
+}
+
+// purgeMark says how far a group has been purged.
+type purgeMark struct {
+	// through is the highest stamp of a deletion that has been.
+	through topology.Stamp
+	// settled is set if no other waited, as of the change correctedAt.
+	settled     bool
+	correctedAt uint64
+}
+
+// purger is one run of Purge.
+type purger struct {
+	view       *View
+	through    topology.Stamp
+	done, next map[*group]purgeMark
+	job        *job
+	// prefixes holds those of the partitions that have lost blocks.
+	prefixes map[string]bool
+}
+
+func (p *purger) purgeGroup(ctx context.Context, b *batch) error {
+	old, correctedAt := p.done[b.group], b.group.correctedAt.Load()
+	if p.next[b.group] = old; old.settled && old.correctedAt == correctedAt {
+		return nil
+	}
+	mark := purgeMark{old.through, correctedAt <= p.view.contents.change, correctedAt}
+	for _, layers := range p.view.contents.tables {
+		if !isLayerTable(layers) {
+			continue
+		}
+		table := layerOwner(layers)
+		all, err := b.correctionsOf(table)
+		if err != nil {
+			return err
+		}
+		for sensor, name := range b.Sensors(table) {
+			if all == nil || all.sensors[name] == nil {
+				continue
+			}
+			for device := range int32(len(b.Devices())) {
+				if err := p.purgeSensor(ctx, b, all.sensors[name], table, sensor, device, old.through, &mark); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	p.next[b.group] = mark
+	return nil
+}
+
+// purgeSensor acts if the sensor has a deletion that is due and is above done.
+func (p *purger) purgeSensor(ctx context.Context, b *batch, column *columnCorrections, table catalog.TableID, sensor int, device int32, done topology.Stamp, mark *purgeMark) error {
+	s := column.bySlot[b.slot(device)]
+	if s == nil {
+		return nil
+	}
+	var due topology.Stamp
+	for _, tombstones := range s.layers {
+		for _, t := range tombstones {
+			if t.stamp <= p.through {
+				due = max(due, t.stamp)
+			}
+		}
+	}
+	if mark.through, mark.settled = max(mark.through, due), mark.settled && s.deleted <= p.through; due <= done {
+		return nil
+	}
+	store := p.view.store
+	if store.expired.Load().of(layerTable(table)) < int64(due) {
+		store.raiseExpired(p.job, expiredTimes{layerTable(table): int64(due)})
+	}
+	for _, l := range b.layersOf(column, table, sensor, device, scan.Window{From: math.MinInt64}) {
+		blocks := target{b.group.line, b.layout, l.table, b.Sensors(l.table)[l.sensor]}
+		for _, dead := range s.dead(l.number, p.through) {
+			dead.From = max(dead.From, store.expired.Load().of(table))
+			if err := p.purgeWindow(ctx, blocks, b.slot(device), dead); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// purgeWindow deletes a layer's blocks that lie in a window, and its rollups that end there.
+func (p *purger) purgeWindow(ctx context.Context, blocks target, slot series.Slot, dead scan.Window) error {
+	c := &p.view.blocks
+	p.view.from = dead.From
+	for _, kept := range [...]target{blocks, blocks.rollups()} {
+		c.target = blocks
+		if err := c.Seek(slot, dead, dead.To, false); err != nil {
+			return err
+		}
+		// Only the first block can start before the window.
+		c.target = kept
+		for first := kept.table == blocks.table; c.step() && blockTime(c.iterator.Key()) <= dead.To; first = false {
+			if first {
+				if b, err := c.decode(); err != nil {
+					return p.view.store.readFailed(err)
+				} else if b.First < dead.From {
+					continue
+				}
+			}
+			p.remove(c.iterator.Key())
+		}
+		if err := errors.Join(c.iterator.Error(), p.flushIfFull(), cpu.Yield(ctx)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *purger) remove(key []byte) {
+	if p.prefixes == nil {
+		p.prefixes = map[string]bool{}
+	}
+	if prefix := key[:blockPrefixLength]; !p.prefixes[string(prefix)] {
+		p.prefixes[string(prefix)] = true
+	}
+	remove(p.job.batch, key)
+}
+
+func (p *purger) flushIfFull() error {
+	if p.job.batch.Len() < chunkBytes {
+		return nil
+	}
+	full := p.job
+	full.durable, p.job = false, newJob(nil)
+	return p.view.store.writer.submit(full)()
+}

@@ -1,0 +1,275 @@
+package storage
+
+import (
+	"cmp"
+	"slices"
+
+	"shoal/internal/catalog"
+	"shoal/internal/scan"
+	"shoal/internal/storage/block"
+)
+
+// A corrected sensor is read a live stretch of a layer at a time. So a block or rollup that
+// holds a deleted reading is never taken whole, and none that is all deleted is needed.
+
+// mergeSummaries adds other to s. Their readings may be interleaved.
+func mergeSummaries(s, other *scan.Summary, need scan.Need) {
+	if other.Count == 0 {
+		return
+	}
+	before := *s
+	if block.Merge(s, other, need); before.Count == 0 {
+		return
+	}
+	if other.FirstTime < before.FirstTime {
+		s.FirstTime, s.First = other.FirstTime, other.First
+	}
+	if other.LastTime < before.LastTime {
+		s.LastTime, s.Last = before.LastTime, before.Last
+	}
+}
+
+// summarizeLayers is Summarize for one corrected sensor.
+func (b *batch) summarizeLayers(layers []layer, device int32, window scan.Window, need scan.Need) (total scan.Summary, _ error) {
+	var part [1]scan.Summary
+	for _, l := range layers {
+		rest := window
+		if need == scan.NeedLast && total.Count > 0 {
+			rest.From = total.LastTime
+		}
+		for live, ok := l.dead.nextLive(&rest, true); ok; live, ok = l.dead.nextLive(&rest, true) {
+			if err := b.summarizePlain(l.table, l.sensor, []int32{device}, live, need, part[:]); err != nil {
+				return total, err
+			}
+			if mergeSummaries(&total, &part[0], need); need == scan.NeedLast && part[0].Count > 0 {
+				break
+			}
+		}
+	}
+	return total, nil
+}
+
+// summarizeCorrected is Summarize for a column that has corrections.
+func (b *batch) summarizeCorrected(column *columnCorrections, table catalog.TableID, sensor int, devices []int32, window scan.Window, need scan.Need, out []scan.Summary) (err error) {
+	var plain []int32
+	var positions []int
+	for i, device := range devices {
+		if layers := b.layersOf(column, table, sensor, device, window); layers == nil {
+			plain, positions = append(plain, device), append(positions, i)
+		} else if out[i], err = b.summarizeLayers(layers, device, window, need); err != nil {
+			return err
+		}
+	}
+	summaries := make([]scan.Summary, len(plain))
+	err = b.summarizePlain(table, sensor, plain, window, need, summaries)
+	for i, position := range positions {
+		out[position] = summaries[i]
+	}
+	return err
+}
+
+// bucketLayers is SummarizeBuckets for a corrected sensor.
+func (b *batch) bucketLayers(layers []layer, device int32, window scan.Window, origin, width int64, need scan.Need, visit func(int64, *scan.Summary)) error {
+	type bucket struct {
+		start int64
+		scan.Summary
+	}
+	var parts []bucket
+	collect := func(start int64, s *scan.Summary) { parts = append(parts, bucket{start, *s}) }
+	for _, l := range layers {
+		rest := window
+		for live, ok := l.dead.nextLive(&rest, false); ok; live, ok = l.dead.nextLive(&rest, false) {
+			if err := b.bucketPlain(l.table, l.sensor, device, live, origin, width, need, collect); err != nil {
+				return err
+			}
+		}
+	}
+	slices.SortStableFunc(parts, func(a, b bucket) int { return cmp.Compare(a.start, b.start) })
+	for len(parts) > 0 {
+		whole := &parts[0]
+		for parts = parts[1:]; len(parts) > 0 && parts[0].start == whole.start; parts = parts[1:] {
+			mergeSummaries(&whole.Summary, &parts[0].Summary, need)
+		}
+		visit(whole.start, &whole.Summary)
+	}
+	return nil
+}
+
+// classifyCorrected is SummarizeClasses for a column that has corrections.
+func (b *batch) classifyCorrected(column *columnCorrections, table catalog.TableID, sensor int, classes scan.Classes, window scan.Window, buckets scan.Buckets, need scan.Need, out []scan.Summary) error {
+	plain := scan.Classes{Count: classes.Count}
+	layers := make([][]layer, len(classes.Devices))
+	for i, device := range classes.Devices {
+		if layers[i] = b.layersOf(column, table, sensor, device, window); layers[i] == nil {
+			plain.Devices, plain.Of = append(plain.Devices, device), append(plain.Of, classes.Of[i])
+		}
+	}
+	var err error
+	if clear(out); len(plain.Devices) > 0 {
+		err = b.classifyPlain(table, sensor, plain, window, buckets, need, out)
+	}
+	for i, device := range classes.Devices {
+		switch cells := out[classes.Of[i]:]; {
+		case layers[i] == nil || err != nil:
+		case buckets.Width == 0:
+			var whole scan.Summary
+			whole, err = b.summarizeLayers(layers[i], device, window, need)
+			mergeSummaries(&cells[0], &whole, need)
+		default:
+			err = b.bucketLayers(layers[i], device, window, buckets.Start, buckets.Width, need|scan.NeedCount, func(start int64, s *scan.Summary) {
+				mergeSummaries(&cells[uint64(start-buckets.Start)/uint64(buckets.Width)*uint64(classes.Count)], s, need)
+			})
+		}
+	}
+	return err
+}
+
+// layerCursor steps through a layer's readings, a run at a time.
+type layerCursor struct {
+	layer
+	// live is what remains of the current stretch, and rest of the window after that.
+	live, rest scan.Window
+	times      []int64
+	values     []float64
+}
+
+// refill gives the cursor its next run, or leaves it empty at the end.
+func (c *layerCursor) refill(b *batch, device int32, backward bool) error {
+	keep := func(times []int64, values []float64) bool {
+		c.times, c.values = append(c.times, times...), append(c.values, values...)
+		return len(times) == 0
+	}
+	for more := true; more; c.live, more = c.dead.nextLive(&c.rest, backward) {
+		if c.live.From > c.live.To {
+			continue
+		}
+		if err := b.readPlain(c.table, c.sensor, device, c.live, backward, keep); err != nil {
+			return err
+		}
+		switch {
+		case len(c.times) == 0:
+			continue
+		case backward:
+			c.live.To = c.times[0] - 1
+		default:
+			c.live.From = c.times[len(c.times)-1] + 1
+		}
+		break
+	}
+	return nil
+}
+
+// head returns the time that the cursor is at, negated if backward so that the lowest is next.
+func (c *layerCursor) head(backward bool) int64 {
+	if backward {
+		return -c.times[len(c.times)-1]
+	}
+	return c.times[0]
+}
+
+// take removes and returns the cursor's readings whose heads are at most limit.
+func (c *layerCursor) take(limit int64, backward bool) (times []int64, values []float64) {
+	if backward {
+		cut, _ := slices.BinarySearch(c.times, -limit)
+		times, values, c.times, c.values = c.times[cut:], c.values[cut:], c.times[:cut], c.values[:cut]
+	} else {
+		cut, _ := slices.BinarySearch(c.times, limit+1)
+		times, values, c.times, c.values = c.times[:cut], c.values[:cut], c.times[cut:], c.values[cut:]
+	}
+	return times, values
+}
+
+// readLayers is Readings for a corrected sensor.
+func (b *batch) readLayers(layers []layer, device int32, window scan.Window, backward bool, visit func([]int64, []float64) bool) error {
+	cursors := make([]*layerCursor, len(layers))
+	for i, l := range layers {
+		cursors[i] = &layerCursor{layer: l, live: noTimes, rest: window}
+	}
+	for {
+		for _, c := range cursors {
+			if len(c.times) > 0 {
+				continue
+			}
+			if err := c.refill(b, device, backward); err != nil {
+				return err
+			}
+		}
+		if cursors = slices.DeleteFunc(cursors, func(c *layerCursor) bool { return len(c.times) == 0 }); len(cursors) == 0 {
+			return nil
+		}
+		slices.SortFunc(cursors, func(a, b *layerCursor) int { return cmp.Compare(a.head(backward), b.head(backward)) })
+		limit := noTimes.From - 1
+		if len(cursors) > 1 {
+			limit = cursors[1].head(backward)
+		}
+		if !visit(cursors[0].take(limit, backward)) {
+			return nil
+		}
+	}
+}
+
+func (b *batch) Tombstones(table catalog.TableID, sensor int, device int32, windows []scan.Window, cutoff int64) (tombstones []scan.Tombstone, _ error) {
+	hull := scan.Window{From: windows[0].From, To: windows[len(windows)-1].To}
+	cutoff = max(cutoff, noTimes.To+1)
+	layers, err := b.correctedSensor(table, sensor, device, scan.Window{From: cutoff, To: hull.To})
+	if err != nil {
+		return nil, err
+	}
+	if layers == nil {
+		layers = []layer{{table: table, sensor: sensor}}
+	}
+	for i, l := range layers {
+		one := layers[i : i+1]
+		before, err := b.summarizeLayers(one, device, scan.Window{From: cutoff, To: hull.From - 1}, scan.NeedLast)
+		if err != nil {
+			return nil, err
+		}
+		finder := tombstoneFinder{windows: windows, next: scan.Tombstone{Layer: l.number, Window: scan.Window{From: cutoff, To: cutoff - 1}}}
+		if before.Count > 0 {
+			finder.spare(before.LastTime)
+		}
+		if len(windows) > 1 {
+			err = b.readLayers(one, device, hull, false, finder.add)
+		} else if last, failed := b.summarizeLayers(one, device, hull, scan.NeedLast); last.Count > 0 {
+			finder.next.To = last.LastTime
+		} else {
+			err = failed
+		}
+		if err != nil {
+			return nil, err
+		}
+		finder.spare(hull.To)
+		tombstones = append(tombstones, finder.found...)
+	}
+	return tombstones, nil
+}
+
+// tombstoneFinder is shown a layer's readings in order. It makes a tombstone of each run of
+// those that lie in the windows, from just after the reading before the run.
+type tombstoneFinder struct {
+	windows []scan.Window
+	next    scan.Tombstone
+	found   []scan.Tombstone
+}
+
+func (f *tombstoneFinder) add(times []int64, _ []float64) bool {
+	for _, time := range times {
+		for f.windows[0].To < time {
+			f.windows = f.windows[1:]
+		}
+		if f.windows[0].From <= time {
+			f.next.To = time
+		} else {
+			f.spare(time)
+		}
+	}
+	return true
+}
+
+// spare ends the current run, and starts the next after a time.
+func (f *tombstoneFinder) spare(time int64) {
+	if f.next.From <= f.next.To {
+		f.found = append(f.found, f.next)
+	}
+	f.next.Window = scan.Window{From: time + 1, To: time}
+}
