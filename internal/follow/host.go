@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"shoal/internal/replica"
 	"shoal/internal/topology"
 )
 
@@ -23,7 +22,7 @@ type Host struct {
 	config Config
 
 	// Any goroutine may use these.
-	copies     atomic.Pointer[[]*replica.Local]
+	copies     atomic.Pointer[copyTable]
 	interests  interests
 	inboxBytes atomic.Int64
 	counters   struct{ snapshots, switches, waits atomic.Uint64 }
@@ -57,7 +56,7 @@ func New(config Config) *Host {
 		config.Tuning = DefaultTuning()
 	}
 	h := &Host{config: config, random: rand.New(rand.NewPCG(config.Seed, uint64(config.Node)))}
-	h.copies.Store(new([]*replica.Local))
+	h.copies.Store(new(copyTable))
 	h.interests.ranges = map[topology.RangeID]*interest{}
 	return h
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -22,34 +23,65 @@ const (
 	forgetInterestAfter = 5 * time.Second
 )
 
+// copyTable is the copies that can be read at one moment. It is never changed.
+type copyTable struct {
+	// all is in the order of their first keys. Around a split or a merge, some overlap.
+	all []*replica.Local
+	// reach[i] is the highest end among all[:i+1].
+	reach []keys.Key
+}
+
+func newCopyTable(copies []*replica.Local) *copyTable {
+	slices.SortFunc(copies, byStartKey)
+	t, reach := &copyTable{all: copies}, keys.Min
+	for _, local := range copies {
+		reach = max(reach, local.Range.Span.End)
+		t.reach = append(t.reach, reach)
+	}
+	return t
+}
+
+// from returns the copies from the first that ends after key.
+func (t *copyTable) from(key keys.Key) []*replica.Local {
+	return t.all[sort.Search(len(t.reach), func(i int) bool { return t.reach[i] > key }):]
+}
+
+// addOverlapping adds to replicas[first:], which are disjoint and in key order, the copies that
+// overlap span and nothing that is in the list already.
+func (t *copyTable) addOverlapping(span keys.Span, replicas []*replica.Local, first int) []*replica.Local {
+	position := first
+	for _, local := range t.from(span.Start) {
+		own := local.Range.Span
+		if own.Start >= span.End {
+			break
+		}
+		for position < len(replicas) && replicas[position].Range.Span.End <= own.Start {
+			position++
+		}
+		if own.End > span.Start && (position == len(replicas) || replicas[position].Range.Span.Start >= own.End) {
+			replicas = slices.Insert(replicas, position, local)
+		}
+	}
+	return replicas
+}
+
 // Copies returns the copies that can be read, in key order. The caller must not change the list.
-func (h *Host) Copies() []*replica.Local { return *h.copies.Load() }
+func (h *Host) Copies() []*replica.Local { return h.copies.Load().all }
 
 // Lookup returns the replica or else the copy that holds key, or nil.
 func (h *Host) Lookup(key keys.Key) *replica.Local {
 	if local := h.config.Replicas.Lookup(key); local != nil {
 		return local
 	}
-	for _, local := range h.Copies() {
-		if local.Range.Span.Contains(key) {
-			return local
-		}
+	if rest := h.copies.Load().from(key); len(rest) > 0 && rest[0].Range.Span.Start <= key {
+		return rest[0]
 	}
 	return nil
 }
 
 // Overlapping appends the replicas and copies that overlap span to dst. They are disjoint, and in key order.
 func (h *Host) Overlapping(span keys.Span, dst []*replica.Local) []*replica.Local {
-	first := len(dst)
-	dst = h.config.Replicas.Overlapping(span, dst)
-	for _, local := range h.Copies() {
-		overlaps := func(other *replica.Local) bool { return other.Range.Span.Overlaps(local.Range.Span) }
-		if local.Range.Span.Overlaps(span) && !slices.ContainsFunc(dst[first:], overlaps) {
-			position, _ := slices.BinarySearchFunc(dst[first:], local, byStartKey)
-			dst = slices.Insert(dst, first+position, local)
-		}
-	}
-	return dst
+	return h.copies.Load().addOverlapping(span, h.config.Replicas.Overlapping(span, dst), len(dst))
 }
 
 func byStartKey(a, b *replica.Local) int { return cmp.Compare(a.Range.Span.Start, b.Range.Span.Start) }
@@ -62,8 +94,7 @@ func (h *Host) publishCopies() {
 			copies = append(copies, f.follower.local)
 		}
 	}
-	slices.SortFunc(copies, byStartKey)
-	h.copies.Store(&copies)
+	h.copies.Store(newCopyTable(copies))
 }
 
 type waiter struct {
