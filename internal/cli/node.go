@@ -81,6 +81,8 @@ func (o *nodeOptions) run(command *cobra.Command) error {
 	if o.logJSON {
 		o.config.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), logging))
 	}
+	// The stack of a statement that panics goes to the default logger.
+	slog.SetDefault(o.config.Logger)
 	if o.faultsFile != "" {
 		o.config.Faults = new(fault.Injector)
 		if err := o.config.Faults.Follow(command.Context(), o.faultsFile); err != nil {

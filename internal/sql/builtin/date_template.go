@@ -128,13 +128,17 @@ func (e *Env) formatMoment(m moment, template string) (types.Value, error) {
 	return optional(types.NewText(string(text)), template != ""), nil
 }
 
+func (p templatePiece) isFraction() bool {
+	return p.keyword == "MS" || p.keyword == "US" || strings.HasPrefix(p.keyword, "FF")
+}
+
 func (p templatePiece) appendNumber(dst []byte, n int64, width int) []byte {
-	if p.unpadded && p.keyword != "MS" && p.keyword != "US" && p.keyword[0] != 'F' {
+	if p.unpadded && !p.isFraction() && p.keyword != "TZM" {
 		width = 0
 	}
 	if n < 0 {
 		dst, n = append(dst, '-'), -n
-		if p.keyword == "DD" || p.keyword == "MS" || p.keyword == "US" || p.keyword[0] == 'F' {
+		if p.keyword == "DD" || p.isFraction() {
 			// The sign takes a digit's place.
 			width = max(width-1, 0)
 		}
