@@ -56,8 +56,10 @@ The receiving node's own work for one query, without the read and the socket:
 | Parse, bind and execute, unnamed | 4.4 µs |
 | A new shape | 770 to 950 µs |
 
-A full cache holds about 45 MB. Any change to the catalog empties it, which is simpler than tracking dependencies and costs
-under a millisecond for each shape in use.
+A full cache holds about 45 MB. At first any change to the catalog emptied it, which seemed cheap at under a millisecond a
+shape. Under steady `CREATE`, `DROP` and user changes that was a tenth of a node's CPU. A query's plan now lists the definitions
+that it was bound to, and compares them once for each new version. Comparing definitions, and not a version number in each table,
+means that no future kind of `ALTER` can forget to raise one. Other statements are still planned again.
 
 ## Long INSERTs
 

@@ -35,4 +35,17 @@ answers within 20 ms.
 All ranges are prepared at once, so two commits can block each other. Preparing in key order would avoid
 that, for one round a range. Instead the older commit aborts the younger at once, and the younger waits.
 There is no sweeper for abandoned intents: whoever meets one finishes it. A record whose coordinator died
-after the decision is never released, which leaks some tens of bytes.
+after the decision was at first never released. Now the anchor's leader looks for such records once a minute. A record does not
+say where its intents are, so it resolves from the anchor to the end of the keys. Storing the span would spare that broadcast,
+but it happens once for each commit that a dying node had under way, and records that had already leaked have no span.
+
+## Resolving in steps
+
+One `Resolve` ended all of a range's intents, so 500,000 rows stalled the range's other work for 1.2 s. A limit on the command
+needs every replica to choose the same intents, and the index was a list in the order of arrival, which a restart changes. It is now
+a B-tree. Sorting the list once would itself have stalled the range (reasoned). A writer that meets an intent resolves only its own rows.
+Otherwise the client that has just committed a million rows would wait for all of them before it could update one.
+
+On three local nodes of a busy machine, beside 300 small queries a second on the same range: inserting 500,000 rows took 3.5 to 4.6 s,
+and the small queries' p99 was 10 to 15 ms. Deleting a million took 9.9 s, with a p99 of 2.3 ms. The slowest was 54 ms, as
+it was with no large commit at all.
