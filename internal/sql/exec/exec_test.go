@@ -340,34 +340,6 @@ func TestExplainAnalyzeCountsRowsAndRounds(t *testing.T) {
 	}
 }
 
-// combiner answers a read with one result, as a node in the middle of a wide fan-out does.
-type combiner struct{ cluster.Reader }
-
-func (c combiner) Read(ctx context.Context, read *cluster.Read, consume func([]byte) error) (cluster.ReadStats, error) {
-	var results [][]byte
-	stats, err := c.Reader.Read(ctx, read, func(result []byte) error {
-		results = append(results, slices.Clone(result))
-		return nil
-	})
-	combined, combineErr := exec.NewExecutor().Combine(ctx, read.Fragment, read.Args, results, nil)
-	return stats, errors.Join(err, combineErr, consume(combined))
-}
-
-func TestCombinedResultsGiveTheSameAnswer(t *testing.T) {
-	c := sqltest.New(t)
-	loadPlant(t, c, c, 4, 2, 2, 2)
-	c.Cut(keys.Prefix("p01", "l1").Start, keys.Prefix("p01", "l2").Start)
-	query, env := prepare(t, c, "SELECT count(*) FROM readings")
-	env.Reader = combiner{c}
-	var got int64
-	if err := query.Run(t.Context(), env, func(rows [][]types.Value) error {
-		got = rows[0][0].Int()
-		return nil
-	}); err != nil || got != 3*4*5*2 {
-		t.Errorf("%d readings, error %v", got, err)
-	}
-}
-
 func TestAnswers(t *testing.T) {
 	s := sqltest.New(t).Session(t)
 	const pairs = " FROM (VALUES (1, 0), (2, 1), (6, 2), (NULL, 3), (7, NULL)) pairs (y, x)"

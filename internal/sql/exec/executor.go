@@ -32,6 +32,8 @@ type Executor struct {
 type fragment struct {
 	plan plan.Fragment
 	idle sync.Pool
+	// merger returns what newMerger does.
+	merger func() *fragment
 }
 
 // fragmentTree is the operators that run a fragment.
@@ -55,6 +57,11 @@ func (e *Executor) Execute(ctx context.Context, encoded, args []byte, views []sc
 	if err != nil {
 		return nil, keys.Max, err
 	}
+	return e.execute(ctx, f, args, views, nil, out)
+}
+
+// execute runs a fragment. If table is not nil, it takes the place of the shipped tables in args.
+func (e *Executor) execute(ctx context.Context, f *fragment, args []byte, views []scan.View, table, out []byte) (result []byte, resume keys.Key, err error) {
 	tree, ok := f.idle.Get().(*fragmentTree)
 	if !ok {
 		tree = newFragmentTree(f.plan)
@@ -64,6 +71,9 @@ func (e *Executor) Execute(ctx context.Context, encoded, args []byte, views []sc
 	// Every page carries the arguments again, so it should be at least as large.
 	state.full = len(out) + max(pageBytes, len(args))
 	if err = tree.readArgs(ctx, args); err == nil {
+		if table != nil {
+			state.tables = append(state.tables[:0], table)
+		}
 		user := tree.task.User()
 		tree.operators, tree.results = e.Memory.Reserve(memory.Queries, user), e.Memory.Reserve(memory.Results, user)
 		err = tree.run(f.plan.Single)
@@ -79,15 +89,6 @@ func (e *Executor) Execute(ctx context.Context, encoded, args []byte, views []sc
 	return result, resume, err
 }
 
-// Combine appends to out one partial result that stands for those of several disjoint
-// sets of spans.
-func (*Executor) Combine(_ context.Context, _, _ []byte, results [][]byte, out []byte) ([]byte, error) {
-	for _, result := range results {
-		out = append(out, result...)
-	}
-	return out, nil
-}
-
 func (e *Executor) lookup(encoded []byte) (*fragment, error) {
 	e.mu.RLock()
 	f := e.fragments[string(encoded)]
@@ -99,7 +100,7 @@ func (e *Executor) lookup(encoded []byte) (*fragment, error) {
 	if err != nil {
 		return nil, err
 	}
-	f = &fragment{plan: decoded}
+	f = &fragment{plan: decoded, merger: sync.OnceValue(func() *fragment { return newMerger(decoded) })}
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for evicted := range e.fragments {
