@@ -305,7 +305,7 @@ func TestASlowKeeperDoesNotHoldBackARestartedNodesTime(t *testing.T) {
 
 func TestRelaysBoundEveryNodesLoad(t *testing.T) {
 	keepers := FirstSet(1, 5, 9, 13, 17)
-	for _, size := range []int{directLimit, 100, 2000, 5000} {
+	for _, size := range []int{fanIn, 100, 2000, 5000} {
 		var live []topology.NodeID
 		for id := range size {
 			live = append(live, topology.NodeID(id+1))
@@ -323,7 +323,7 @@ func TestRelaysBoundEveryNodesLoad(t *testing.T) {
 			askers[relays[0]]++
 		}
 		for id, count := range askers {
-			if count > directLimit || id != 0 && count > fanIn {
+			if count > fanIn {
 				t.Errorf("of %d nodes, %d ask node %d", size, count, id)
 			}
 		}

@@ -116,7 +116,7 @@ func (r *reader) pace() time.Duration {
 	case belowRelay && r.quick:
 		stretched, least = r.typical/2, quickPace
 	case belowRelay:
-		stretched = r.typical
+		stretched, least = r.typical, 2*pace
 	case isRelay && r.quick:
 		least = quickPace
 	case isRelay:

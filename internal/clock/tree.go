@@ -8,30 +8,30 @@ import (
 )
 
 const (
-	// directLimit is the size up to which every node asks the keepers itself.
-	directLimit = fanIn
-	// In a larger cluster topRelays nodes ask the keepers. At most fanIn ask each relay,
-	// and meanFanIn on average. The room between the two keeps a change from spreading.
-	topRelays = 10
+	// From minTop to maxTop nodes ask the keepers, as few as will do, since their rounds cost
+	// the most messages.
+	minTop, maxTop = 3, 10
+	// At most fanIn nodes ask each relay, and meanFanIn on average. The room between the two
+	// keeps a change from spreading.
 	fanIn     = 16
 	meanFanIn = 14
 )
 
 // Relays returns the nodes through which self should read the clock, or none, given
-// the live nodes in ascending order. They form a tree, in which no node is the first
+// all the nodes that read it for others, in ascending order. They form a tree, in which no node is the first
 // relay of more than fanIn others.
 //
 // A node's relays have lower ids than it has, so nodes that disagree about who is live
 // still form no cycle. Each node of a level in turn takes the first relay with room from
 // an order of its own, so a node that comes or goes changes the relays of only a few others.
-func Relays(self topology.NodeID, live []topology.NodeID, keepers Set) []topology.NodeID {
-	if len(live) <= directLimit || keepers.Contains(self) {
+func Relays(self topology.NodeID, readers []topology.NodeID, keepers Set) []topology.NodeID {
+	if keepers.Contains(self) {
 		return nil
 	}
-	readers := slices.DeleteFunc(slices.Clone(live), keepers.Contains)
+	readers = slices.DeleteFunc(slices.Clone(readers), keepers.Contains)
 	position, _ := slices.BinarySearch(readers, self)
 	// The level above position is readers[above:level].
-	above, level := 0, topRelays
+	above, level := 0, min(max(len(readers)/meanFanIn+1, minTop), maxTop)
 	if position < level {
 		return nil
 	}

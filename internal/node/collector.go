@@ -17,6 +17,9 @@ const (
 	// mostly readings, which cost nothing to scan, so it grows by only minPercent.
 	maxSlackBytes = 256 << 20
 	minPercent    = 25
+	// A node that allocates little collects quietFactor times less often, as long as that takes
+	// no more than quietSlackBytes. A collection costs it as much as hundreds of queries.
+	quietFactor, quietSlackBytes = 8, 16 << 20
 	// heapPercent of the node's memory is for Go. The rest is the program's text, Pebble's cache
 	// and the SQL parser.
 	heapPercent = 85
@@ -51,6 +54,6 @@ func tuneCollector(ctx context.Context, memoryLimit func() int64) {
 }
 
 func collectorPercent(liveBytes, recentBytes uint64) uint64 {
-	slack := min(recentBytes, maxSlackBytes)
+	slack := max(min(recentBytes, maxSlackBytes), min(quietFactor*recentBytes, quietSlackBytes))
 	return max(100*slack/max(liveBytes, 4<<20), minPercent)
 }
