@@ -74,6 +74,8 @@ type Asker struct {
 	admission *admission.Controller
 	sender    *protocol.Sender
 
+	// visible is some stamp that a hub has seen the clock reach.
+	visible   atomic.Uint64
 	hubs      atomic.Pointer[[]topology.NodeID]
 	budget    budget
 	ranges    rangeTable

@@ -323,7 +323,7 @@ func (e *fetch) unserved() *sqlstate.Error {
 	now, c := e.asker.now(), e.callFor(e.trouble.Start)
 	working := c != nil && c.cancelable && c.heard-c.sent > c.park+maxSleep
 	lately := max(now-3*maxPause, 0)
-	if working || (e.ledAt > lately && e.unledAt <= lately) {
+	if working || (e.ledAt > lately && e.unledAt <= lately && !e.suspectsMajority()) {
 		return deadline.OutOfTime()
 	}
 	if e.hubs != nil {
@@ -355,4 +355,24 @@ func (e *fetch) strained() topology.NodeID {
 		}
 	}
 	return 0
+}
+
+// suspectsMajority reports whether most voters of the range in trouble are silent. Its leader
+// may not have noticed.
+func (e *fetch) suspectsMajority() bool {
+	entry, found := e.asker.config.Directory.Lookup(e.trouble.Start)
+	if !found {
+		return false
+	}
+	lead := 0
+	for _, member := range entry.Range.Replicas {
+		switch {
+		case !member.Role.Votes():
+		case e.asker.peers.isSuspect(member.Node):
+			lead--
+		default:
+			lead++
+		}
+	}
+	return lead <= 0
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"shoal/internal/keys"
+	"shoal/internal/router/deadline"
 	"shoal/internal/router/protocol"
 	"shoal/internal/sqlstate"
 	"shoal/internal/storage/command"
@@ -24,6 +25,13 @@ func (a *Asker) RelayWrite(ctx context.Context, request *protocol.WriteRequest, 
 	switch {
 	case err == nil:
 		reply.Outcome, reply.Stamp, reply.Result = protocol.WriteApplied, j.Highest, j.lastResult
+		// An urgent command may be one step of many. Any other is followed by the commit wait,
+		// which shares this node's rounds of the clock.
+		if !request.Urgent {
+			bounded, cancel := a.config.Scheduler.WithTimeout(ctx, deadline.ElectionTime/2)
+			defer cancel()
+			reply.Visible = a.config.Clock.Await(bounded, reply.Stamp) == nil
+		}
 	case !errors.Is(err, ErrSeveralRanges):
 		reply.Reason = sqlstate.From(err)
 	}

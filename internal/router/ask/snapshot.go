@@ -94,6 +94,9 @@ func (a *Asker) catalogAt(ctx context.Context, version uint64) (*catalog.Catalog
 
 // AwaitVisible returns once every later snapshot is at or above stamp.
 func (a *Asker) AwaitVisible(ctx context.Context, stamp topology.Stamp) error {
+	if uint64(stamp) <= a.visible.Load() {
+		return nil
+	}
 	ctx = deadline.WithArrival(ctx, a.config.Scheduler, false)
 	p, began := deadline.Of(ctx), a.now()
 	for {

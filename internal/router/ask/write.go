@@ -191,6 +191,9 @@ func (j *Write) answer(answered *call, body []byte) error {
 			return nil
 		}
 		j.noteServed(answered)
+		if reply.Visible && uint64(reply.Stamp) > j.asker.visible.Load() {
+			j.asker.visible.Store(uint64(reply.Stamp))
+		}
 		j.lastResult = reply.Result
 		return j.Commands.Applied(span, &result, reply.Stamp)
 	}

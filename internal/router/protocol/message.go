@@ -270,19 +270,21 @@ type WriteReply struct {
 	Result []byte
 	// Doubtful means that a hub has sent a copy of the command whose outcome it does not know.
 	Doubtful bool
+	// Visible means that a hub has seen the clock reach Stamp.
+	Visible bool
 }
 
 // Append encodes the message.
 func (m *WriteReply) Append(dst []byte) []byte {
 	dst = appendHints(appendError(append(dst, byte(m.Outcome)), m.Reason), m.Hints)
-	return wire.AppendBool(wire.AppendBytes(wire.AppendUint(dst, m.Stamp), m.Result), m.Doubtful)
+	return wire.AppendBool(wire.AppendBool(wire.AppendBytes(wire.AppendUint(dst, m.Stamp), m.Result), m.Doubtful), m.Visible)
 }
 
 // Decode reads what Append wrote.
 func (m *WriteReply) Decode(body []byte) error {
 	in := wire.NewReader(body)
 	m.Outcome, m.Reason, m.Hints = WriteOutcome(in.Byte()), readError(&in), readHints(&in)
-	m.Stamp, m.Result, m.Doubtful = topology.Stamp(in.Uint()), in.Bytes(), in.Bool()
+	m.Stamp, m.Result, m.Doubtful, m.Visible = topology.Stamp(in.Uint()), in.Bytes(), in.Bool(), in.Bool()
 	return in.Err()
 }
 
