@@ -264,6 +264,9 @@ func (c *simulation) read(s *server, op *operation, read *cluster.Read, asked qu
 		return err
 	})
 	c.logf("%v of %v through node %d: %v", op, read.Spans, s.node.id, err)
+	if errors.Is(err, cluster.ErrWrongGuess) && answers == nil {
+		return stats, err
+	}
 	if c.judge(err) != acknowledged {
 		return stats, err
 	}
@@ -300,6 +303,12 @@ func (c *simulation) observe(op *operation, found answer, asked question) {
 // readAtRandom runs one or two queries on one snapshot, sometimes long after taking it.
 func (c *simulation) readAtRandom() {
 	s := c.anyServer()
+	if c.setup.hubs && c.chance(0.7) {
+		reads := []*cluster.Read{c.randomRead(), c.randomRead()}
+		if guessed, _ := c.readOnAGuess(s, reads[:pick(c.world, 1, 2)]...); guessed {
+			return
+		}
+	}
 	op, snapshot, err := c.takeSnapshot(s)
 	if c.judge(err) != acknowledged {
 		return
@@ -309,9 +318,14 @@ func (c *simulation) readAtRandom() {
 			c.clients.sleep(c.between(0, 400*time.Millisecond))
 			s = c.anyServer()
 		}
-		read := &cluster.Read{Snapshot: snapshot, Spans: c.randomSpans(), Ordered: c.chance(0.2), Heavy: c.chance(0.2)}
+		read := c.randomRead()
+		read.Snapshot = snapshot
 		_, _ = c.read(s, op, read, question{history: c.chance(0.5), rows: c.chance(0.7), page: pick[byte](c.world, 1, 3, deviceCount, deviceCount)})
 	}
+}
+
+func (c *simulation) randomRead() *cluster.Read {
+	return &cluster.Read{Spans: c.randomSpans(), Ordered: c.chance(0.2), Heavy: c.chance(0.2)}
 }
 
 // randomSpans returns spans whose bounds fall on, before and after the possible cuts.

@@ -14,7 +14,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"shoal/internal/catalog"
 	"shoal/internal/clock"
 	"shoal/internal/directory"
 	"shoal/internal/follow"
@@ -130,7 +129,7 @@ func (s *server) open() (err error) {
 	s.openFollowers()
 	s.router = router.New(router.Config{
 		Node: n.id, Cores: 4, FanOut: c.setup.fanOut, Host: s.host, Copies: s.followers, Open: openView, Directory: s.directory,
-		Clock: taskClock{s}, Catalogs: metaRange{c}, Executor: executor{}, Meter: new(load.Meter), Scheduler: s.scheduler(),
+		Clock: taskClock{s}, Catalogs: &ownCatalog{c, c.catalog}, Executor: executor{}, Meter: new(load.Meter), Scheduler: s.scheduler(),
 		Network: routerPort{port{from: s, unique: true, receive: func(to *server, from topology.NodeID, message []byte) { to.router.Receive(from, message) }}},
 	})
 	s.After(observeInterval, s.observe)
@@ -252,15 +251,8 @@ func (t taskClock) wait(ctx context.Context, start func(func(clock.Reading, erro
 	return reading, err
 }
 
-// metaRange stands in for the meta range, which gives the router nothing but hints
-// and the catalog.
+// metaRange stands in for the meta range, which gives the router nothing but hints.
 type metaRange struct{ cluster *simulation }
-
-func (m metaRange) Catalog() *catalog.Catalog { return m.cluster.catalog }
-
-func (m metaRange) CatalogAt(context.Context, uint64) (*catalog.Catalog, error) {
-	return m.cluster.catalog, nil
-}
 
 func (m metaRange) Ranges(_ context.Context, span keys.Span, limit int) (ranges []*topology.Range, _ error) {
 	if m.cluster.metaOutages > 0 {

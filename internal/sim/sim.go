@@ -43,6 +43,8 @@ type Report struct {
 	// Copies counts the snapshots that followers loaded, and FeederSwitches the times that one went on
 	// from another feeder without.
 	Copies, FeederSwitches int
+	// HubReads counts the reads that took their stamp from a hub, and WrongGuesses those that had to start again.
+	HubReads, WrongGuesses int
 	// Fingerprint differs, in all likelihood, between runs that differ at all.
 	Fingerprint uint64
 }
@@ -76,6 +78,8 @@ type setup struct {
 	diskLosses                     []diskLoss
 	absences, replaceKeepers       bool
 	hotSpots, followersPullHistory bool
+	// hubs has nodes work through others, while the catalog changes.
+	hubs bool
 	// recentReadings, unless it is 0, bounds the readings of a sensor that are not archived.
 	recentReadings int
 }
@@ -106,6 +110,7 @@ func drawSetup(w *world) setup {
 	if s.nodes >= clock.MaxKeepers && w.chance(0.5) {
 		s.keepers = clock.MaxKeepers
 	}
+	s.hubs = w.chance(0.5)
 	for len(s.faults) == 0 {
 		s.faults = slices.DeleteFunc(allFaults(), func(fault) bool { return w.chance(0.5) })
 	}
@@ -142,6 +147,9 @@ type simulation struct {
 	keepers        clock.Set
 	lastRange      topology.RangeID
 	metaOutages    int
+
+	// announced is the newest version of the catalog that some read of the clock has returned.
+	announced uint64
 
 	record record
 	// believed is the longest that any client has seen each device's row.
@@ -267,6 +275,10 @@ func (c *simulation) torment() {
 	if s.hotSpots {
 		c.keepDoing(s.length/20, c.heat)
 	}
+	if s.hubs {
+		c.keepDoing(s.length/8, c.chooseHubs)
+		c.keepDoing(s.length/8, c.changeCatalog)
+	}
 	if s.replaceKeepers {
 		c.keepDoing(s.length/2, c.replaceKeepers)
 	}
@@ -277,6 +289,7 @@ func (c *simulation) torment() {
 	c.loseDisks()
 	c.clients.sleep(began + s.length - c.now)
 	c.windDown()
+	c.dropHubs()
 }
 
 // windDown blocks the calling client until the faults and the other clients have ended.

@@ -54,7 +54,7 @@ func TestSeeds(t *testing.T) {
 	}
 	t.Logf("%d seeds: %+v", *seeds, total)
 	if *seeds >= 100 && min(total.Reads, total.Writes, total.Splits, total.Merges, total.Moves, total.Copies, total.FeederSwitches,
-		total.Faults, total.DiskLosses, total.CatchUps, total.RecentOnlyReads) < int(*seeds)/4 {
+		total.Faults, total.DiskLosses, total.CatchUps, total.RecentOnlyReads, total.HubReads, total.WrongGuesses) < int(*seeds)/4 {
 		t.Errorf("some kind of event has become too rare to be tested: %+v", total)
 	}
 }
@@ -71,6 +71,8 @@ func (r *Report) add(other Report) {
 	r.DiskLosses += other.DiskLosses
 	r.CatchUps += other.CatchUps
 	r.RecentOnlyReads += other.RecentOnlyReads
+	r.HubReads += other.HubReads
+	r.WrongGuesses += other.WrongGuesses
 	r.Fingerprint ^= other.Fingerprint
 }
 
