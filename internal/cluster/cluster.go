@@ -141,6 +141,16 @@ type Rejection struct {
 	Reason RejectReason
 }
 
+// CountRefused returns how many of the rejections were not kept.
+func CountRefused(rejections []Rejection) (count int) {
+	for _, r := range rejections {
+		if r.Reason == RejectedNoRoom {
+			count++
+		}
+	}
+	return count
+}
+
 // RejectReason is the text of rejected_readings.reason.
 type RejectReason string
 
@@ -150,6 +160,8 @@ const (
 	RejectedConflict RejectReason = "conflict"
 	RejectedFuture   RejectReason = "future"
 	RejectedExpired  RejectReason = "expired"
+	// RejectedNoRoom is for a reading of a new sensor, which a node had no memory for. It is not kept at all.
+	RejectedNoRoom RejectReason = "memory"
 	// RejectedBad is for a reading that its sender marked as bad.
 	RejectedBad RejectReason = "bad"
 	// RejectedInexact is for one whose value or time would change if it were stored.

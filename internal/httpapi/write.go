@@ -48,7 +48,8 @@ type post struct {
 
 // writeOutcome is what became of a body's readings.
 type writeOutcome struct {
-	saved, rejected, malformed int
+	// refused counts the readings that were not kept anywhere.
+	saved, rejected, refused, malformed int
 	// unforeseen says that a reading was rejected which its sender had not marked as bad.
 	unforeseen bool
 	// lines holds the first few bad ones, in order.
@@ -60,6 +61,7 @@ type partialWrite struct {
 	failure
 	Saved     int              `json:"saved"`
 	Rejected  int              `json:"rejected"`
+	Refused   int              `json:"refused,omitempty"`
 	Malformed int              `json:"malformed"`
 	Lines     []ingest.BadLine `json:"lines"`
 }
@@ -194,7 +196,8 @@ type arrival time.Time
 func (a arrival) Age() time.Duration { return time.Since(time.Time(a)) }
 
 func (o *writeOutcome) add(piece *ingest.Batch, rejections []cluster.Rejection) {
-	o.saved, o.rejected = o.saved+len(piece.Readings)-len(rejections), o.rejected+len(rejections)
+	refused := cluster.CountRefused(rejections)
+	o.saved, o.rejected, o.refused = o.saved+len(piece.Readings)-len(rejections), o.rejected+len(rejections)-refused, o.refused+refused
 	o.unforeseen = o.unforeseen || slices.ContainsFunc(rejections, func(r cluster.Rejection) bool { return r.Reason != cluster.RejectedBad })
 	slices.SortFunc(rejections, func(a, b cluster.Rejection) int { return cmp.Compare(a.Line, b.Line) })
 	for _, rejection := range rejections[:min(len(rejections), ingest.MaxListedLines)] {
@@ -210,8 +213,11 @@ func (o *writeOutcome) add(piece *ingest.Batch, rejections []cluster.Rejection) 
 func (o *writeOutcome) describe() partialWrite {
 	message := fmt.Sprintf("partial write: %d readings saved, %d kept in rejected_readings, %d lines malformed; line %d: %s",
 		o.saved, o.rejected, o.malformed, o.lines[0].Line, o.lines[0].Reason)
+	if o.refused > 0 {
+		message += fmt.Sprintf("; %d readings of new sensors were refused for want of memory", o.refused)
+	}
 	return partialWrite{
 		failure: newFailure(http.StatusBadRequest, message),
-		Saved:   o.saved, Rejected: o.rejected, Malformed: o.malformed, Lines: o.lines,
+		Saved:   o.saved, Rejected: o.rejected, Refused: o.refused, Malformed: o.malformed, Lines: o.lines,
 	}
 }

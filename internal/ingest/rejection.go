@@ -11,6 +11,9 @@ func ExplainRejection(reason cluster.RejectReason) string {
 		return "conflict: the sensor has another value at the same time"
 	case cluster.RejectedExpired:
 		return "expired: the time is older than the table's retention keeps"
+	case cluster.RejectedNoRoom:
+		return "out of memory: the sensor is new, and a node that would hold it has no memory for more; the reading was not kept; " +
+			"check that names do not change with each reading, or add nodes"
 	case cluster.RejectedBad:
 		return "bad: its sender marked the quality as bad"
 	case cluster.RejectedInexact:

@@ -29,6 +29,13 @@ func (n *Node) addMetrics() {
 	gauge("shoal_sensors", "Sensors in this node's replicas.", func() float64 { return float64(n.balancer.Load().Sensors) })
 	gauge("shoal_index_bytes", "The memory that indexes of busy sensors take.", func() float64 { return float64(n.store.IndexBytes()) })
 	gauge("shoal_disk_bytes", "The size of this node's data, without its log.", func() float64 { return float64(n.store.DiskBytes()) })
+	n.addMemoryMetrics()
+	gauge("shoal_disk_full", "1 while this node's disk has no room for new data.", func() float64 {
+		if n.config.reserve.Full() {
+			return 1
+		}
+		return 0
+	})
 	gauge("shoal_log_memory_bytes", "Raft entries held in memory.", func() float64 { return float64(n.status().LogBytes) })
 	gauge("shoal_ranges_lacking_voters", "Ranges with fewer than three working voters that this node leads, or holds with no leader.", func() float64 { return float64(rangesLackingVoters(n.status())) })
 	gauge("shoal_ranges_unavailable", "Ranges on this node that have no leader or no majority.", func() float64 { return float64(len(unavailableRanges(n.status()))) })
@@ -79,6 +86,20 @@ func longestLead(status replica.Status) (longest time.Duration) {
 		longest = max(longest, r.Lead)
 	}
 	return longest
+}
+
+func (n *Node) addMemoryMetrics() {
+	gauge, usage := n.monitor.Gauge, n.config.memory.Usage
+	gauge("shoal_memory_limit_bytes", "This node's memory budget.", func() float64 { return float64(usage().Limit) })
+	gauge("shoal_memory_data_bytes", "The part of it that sensors and logs take. At half, new sensors are refused.", func() float64 { return float64(usage().Data) })
+	gauge("shoal_memory_cache_bytes", "The part that caches take.", func() float64 { return float64(usage().Caches) })
+	gauge("shoal_memory_work_bytes", "The part that statements, posts and queues have reserved.", func() (sum float64) {
+		for _, bytes := range usage().Work {
+			sum += float64(bytes)
+		}
+		return sum
+	})
+	n.monitor.Counter("shoal_memory_refusals_total", "Reservations of memory that were refused.", func() float64 { return float64(usage().Refusals) })
 }
 
 // status is zero once the host has stopped.

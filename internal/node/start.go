@@ -14,6 +14,7 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/console"
 	"shoal/internal/directory"
+	"shoal/internal/durable/reserve"
 	"shoal/internal/gossip"
 	"shoal/internal/httpapi"
 	"shoal/internal/intake"
@@ -195,11 +196,11 @@ func (n *Node) rangeChanged(update replica.Update) {
 
 func (n *Node) startRouting(meter *load.Meter) {
 	n.monitor = monitor.New(n.log)
-	executor := exec.NewExecutor()
+	room, executor := n.newRoom(), exec.NewExecutor()
 	executor.Memory = n.config.memory
 	n.router = router.New(router.Config{
 		Node: n.ID(), Cores: runtime.GOMAXPROCS(0), CPU: n.config.scheduler, Host: n.host, Open: serve.OpenStorage, Directory: n.directory, Clock: n.clock, Catalogs: n.meta,
-		Executor: executor, Meter: meter, Network: lanes{n.transport, transport.RouterKinds}, Scheduler: sched.New(),
+		Executor: executor, Room: room.of, Meter: meter, Network: lanes{n.transport, transport.RouterKinds}, Scheduler: sched.New(),
 		Copies: n.followers, Nodes: func() int { return len(n.meta.View().Nodes) },
 	})
 	n.onClose(n.router.Close)
@@ -209,6 +210,7 @@ func (n *Node) startRouting(meter *load.Meter) {
 		Host: n.host, Transport: n.transport, Meta: n.meta, Directory: n.directory, Members: n.gossip.Members,
 		Meter: meter, Copies: n.followers.Copies, Monitor: n.monitor, DiskBytes: n.store.DiskBytes, Fill: n.fill, Log: n.log,
 	})
+	n.background(n.healthy, room.run)
 	recovery.Serve(n.transport, n.host, n.meta)
 }
 
@@ -232,6 +234,7 @@ func (n *Node) startEngine() {
 	n.engine = sql.NewEngine(sql.Config{
 		Reader: n.router, Guesser: n.router, Writer: n.router, Schema: timelySchema{n.meta, n.router}, Admin: n.balancer, Record: n.meta.Record,
 		Node: n.ID(), CPU: n.config.scheduler, Memory: n.config.memory, Peers: n.sessionPeers(),
+		DiskFull: func() bool { return reserve.IsFull(n.Err()) },
 		Observe: func(o sql.Observation) {
 			n.monitor.Observe(monitor.Statement{Shape: o.Shape, User: o.User, Duration: o.Duration, Writes: o.Writes, Err: o.Err})
 		},

@@ -7,7 +7,6 @@ import (
 
 	"shoal/internal/cluster"
 	"shoal/internal/gossip"
-	"shoal/internal/memory"
 	"shoal/internal/meta"
 	"shoal/internal/replica"
 	"shoal/internal/topology"
@@ -37,7 +36,8 @@ func (n *Node) startUpkeep(isNew bool, hubs *hubChooser) {
 func (n *Node) load() cluster.NodeLoad {
 	load := n.balancer.Load()
 	load.Cores = runtime.GOMAXPROCS(0)
-	load.MemoryFull, load.DiskFull = n.config.memory.Pressure() == memory.Full, n.config.reserve.Full()
+	lacks := n.ownShortage()
+	load.MemoryFull, load.DiskFull = lacks.Memory, lacks.Disk
 	return load
 }
 

@@ -58,6 +58,8 @@ type Config struct {
 	Clock     ask.Clock
 	Catalogs  ask.Catalogs
 	Executor  serve.Executor
+	// Room may be nil.
+	Room      serve.Room
 	Meter     serve.Meter
 	Network   protocol.Network
 	Scheduler sched.Scheduler
@@ -102,7 +104,7 @@ func New(config Config) *Router {
 	r.Writer = readings.New(r.Asker, r.Coordinator, r.admission, config.Scheduler)
 	r.server = serve.New(serve.Config{
 		Node: config.Node, Cores: config.Cores, CPU: config.CPU, Host: config.Host, Copies: config.Copies, Open: config.Open, Directory: config.Directory,
-		Executor: config.Executor, Meter: config.Meter, Scheduler: config.Scheduler, Sender: sender, Admission: r.admission,
+		Executor: config.Executor, Meter: config.Meter, Room: config.Room, Scheduler: config.Scheduler, Sender: sender, Admission: r.admission,
 		Asker: r.Asker, Transactions: r.Coordinator,
 	})
 	return r

@@ -45,6 +45,8 @@ type Config struct {
 	CPU    *cpu.Scheduler
 	Memory *memory.Budget
 	Peers  *activity.Peers
+	// DiskFull, if set, reports whether this node has stopped for want of space.
+	DiskFull func() bool
 	// Observe, if set, is called after each statement, on the goroutine that ran it.
 	Observe func(Observation)
 }

@@ -28,6 +28,8 @@ const batchTextBytes = 16 << 20
 // readingsOutcome counts what became of some readings.
 type readingsOutcome struct {
 	saved, rejected, malformed int
+	// refused counts the rejected readings that were not kept.
+	refused int
 	// problems holds the first few of each kind.
 	problems []problem
 	// code is that of the first malformed line.
@@ -46,6 +48,7 @@ func (o *readingsOutcome) add(written int, rejections []cluster.Rejection) {
 		o.problems = append(o.problems, problem{int(r.Line), ingest.ExplainRejection(r.Reason)})
 	}
 	o.saved, o.rejected = o.saved+written-len(rejections), o.rejected+len(rejections)
+	o.refused += cluster.CountRefused(rejections)
 }
 
 func (o *readingsOutcome) addMalformed(line int, cause *sqlstate.Error) {
@@ -68,6 +71,9 @@ func (o *readingsOutcome) err(noun string) error {
 		"%d readings were saved, %d rejected and %d malformed; %s", o.saved, o.rejected, o.malformed, lines[0])
 	if err.Detail = strings.Join(lines[1:], "\n"); o.rejected > 0 {
 		err.Hint = "Rejected readings are kept in rejected_readings, or in the table of that kind that belongs to yours."
+	}
+	if o.refused > 0 {
+		err.Code, err.Hint = pgerrcode.OutOfMemory, fmt.Sprintf("%d of the rejected readings were of new sensors, and were not kept anywhere.", o.refused)
 	}
 	return err
 }

@@ -275,6 +275,9 @@ func (s *Session) failed(err error) error {
 	if err != nil && !errors.Is(err, ErrAbandoned) {
 		s.Fail()
 	}
+	if full := s.engine.config.DiskFull; sqlstate.Is(err, sqlstate.Unavailable) && full != nil && full() {
+		return sqlstate.Errorf(sqlstate.Unavailable, "this node's disk is full, and its reserve is used up; %v", err)
+	}
 	return err
 }
 

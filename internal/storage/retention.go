@@ -134,20 +134,22 @@ func (s *Store) expireBlocks(ctx context.Context, table []byte, cutoff int64) er
 	if !found {
 		return err
 	}
-	j := newJob(nil)
+	j, task := newJob(nil), s.options.CPU.Background(ctx)
 	err = j.batch.DeleteRange(table, partition, nil)
 	err = errors.Join(err, s.each(partition, end, func(key, _ []byte) error {
 		if blockTime(key) < cutoff {
 			remove(j.batch, key)
 		}
 		if j.batch.Len() < chunkBytes {
-			return ctx.Err()
+			return task.Yield()
 		}
+		task.Pause()
 		j.durable = false
 		wait := s.writer.submit(j)
 		j = newJob(nil)
 		return wait()
 	}))
+	task.Pause()
 	if err = errors.Join(err, s.writer.submit(j)()); err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"shoal/internal/keys"
 	"shoal/internal/router/ask"
 	"shoal/internal/router/deadline"
+	"shoal/internal/sqlstate"
 	"shoal/internal/storage/command"
 	"shoal/internal/topology"
 )
@@ -114,21 +115,29 @@ func (s *readingStream) write(ctx context.Context, readings []cluster.Reading) (
 		return s.keepRejected(ctx, snapshot, rejected)
 	}
 	var skipped []cluster.Reading
+	var refused []cluster.Rejection
 	for len(readings) > 0 {
 		wave := appends{terms: command.Terms{Since: snapshot.Stamp}}
 		wave.readings, readings = firstChunks(readings)
 		if err := s.log(ctx, &wave, snapshot.Stamp, spanOf(wave.readings)); err != nil {
 			return nil, err
 		}
-		skipped = append(skipped, wave.skipped...)
+		skipped, refused = append(skipped, wave.skipped...), append(refused, wave.refused...)
+	}
+	if len(refused) > 0 && s.doubtful {
+		return nil, errRefusedInDoubt
 	}
 	if len(skipped) > 0 {
 		if rejected, err = s.settle(ctx, skipped, rejected); err != nil {
 			return nil, err
 		}
 	}
-	return s.keepRejected(ctx, snapshot, rejected)
+	kept, err := s.keepRejected(ctx, snapshot, rejected)
+	return append(kept, refused...), err
 }
+
+// An earlier attempt may have saved what a later one refused.
+var errRefusedInDoubt = sqlstate.Errorf(sqlstate.Overloaded, "a node has no memory for new sensors")
 
 // log gets commands logged, and keeps track of what they may have saved.
 func (s *readingStream) log(ctx context.Context, work ask.Commands, floor topology.Stamp, span keys.Span) error {
@@ -225,6 +234,8 @@ type appends struct {
 	readings []cluster.Reading
 	// skipped holds the readings that were not newer than their sensor's newest.
 	skipped []cluster.Reading
+	// refused holds those of new sensors that a leader had no room for.
+	refused []cluster.Rejection
 }
 
 func readingsFrom(sorted []cluster.Reading, key keys.Key) []cluster.Reading {
@@ -252,6 +263,9 @@ func (a *appends) Applied(covered keys.Span, result *command.Result, _ topology.
 	sent := readingsFrom(a.readings, covered.Start)
 	for _, position := range result.Skipped {
 		a.skipped = append(a.skipped, sent[position])
+	}
+	for _, position := range result.Refused {
+		a.refused = append(a.refused, cluster.Rejection{Line: sent[position].Line, Reason: cluster.RejectedNoRoom})
 	}
 	return nil
 }

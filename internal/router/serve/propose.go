@@ -7,6 +7,7 @@ import (
 	"shoal/internal/replica"
 	"shoal/internal/router/protocol"
 	"shoal/internal/sqlstate"
+	"shoal/internal/storage/command"
 	"shoal/internal/topology"
 )
 
@@ -30,10 +31,19 @@ func (srv *Server) startWrite(id servedRequest, body []byte) {
 		srv.reply(id, reply.Append)
 		return
 	}
+	allowed, refusal := srv.screen(local, encoded)
+	if allowed.command == nil || refusal != nil {
+		reply := protocol.WriteReply{Outcome: protocol.WriteRefused, Reason: refusal}
+		if refusal == nil {
+			reply = protocol.WriteReply{Result: allowed.answer(new(command.Result).Encode())}
+		}
+		srv.reply(id, reply.Append)
+		return
+	}
 	srv.serving.add(id, servedCall{})
-	proposal := replica.Proposal{Range: local.Range.ID, Floor: request.Floor, Command: encoded, Span: request.Span, Urgent: request.Urgent}
+	proposal := replica.Proposal{Range: local.Range.ID, Floor: request.Floor, Command: allowed.command, Span: request.Span, Urgent: request.Urgent}
 	srv.config.Host.Propose(proposal, func(stamp topology.Stamp, result []byte, err error) {
-		reply := protocol.WriteReply{Stamp: stamp, Result: result, Hints: srv.newerHints(request.Piece)}
+		reply := protocol.WriteReply{Stamp: stamp, Result: allowed.answer(result), Hints: srv.newerHints(request.Piece)}
 		if refused, certain := errors.AsType[*replica.Refusal](err); certain {
 			refuseWrite(&reply, refused)
 		} else if err != nil {

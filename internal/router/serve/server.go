@@ -36,6 +36,8 @@ type Config struct {
 	Open      OpenFunc
 	Directory *directory.Directory
 	Executor  Executor
+	// Room may be nil.
+	Room      Room
 	Meter     Meter
 	Scheduler sched.Scheduler
 	CPU       *cpu.Scheduler

@@ -98,6 +98,8 @@ type Result struct {
 	// Skipped holds the positions of the readings that an Append did not add, or of
 	// the rows that an Insert did not, in rising order.
 	Skipped []int
+	// Refused holds those of the readings that were taken out before the command was logged.
+	Refused []int
 	// Conflicts goes with Conflicted.
 	Conflicts []cluster.Conflict
 	// Blocker goes with Blocked.
@@ -111,13 +113,10 @@ func (r *Result) Encode() []byte {
 	out := []byte{byte(r.Status)}
 	switch r.Status {
 	case Done, Decided:
-		if len(r.Skipped) == 0 && r.Decision.Outcome == Undecided {
+		if len(r.Skipped)+len(r.Refused) == 0 && r.Decision.Outcome == Undecided {
 			break
 		}
-		out = wire.AppendUint(r.Decision.Append(out), len(r.Skipped))
-		for _, position := range r.Skipped {
-			out = wire.AppendUint(out, position)
-		}
+		out = appendPositions(appendPositions(r.Decision.Append(out), r.Skipped), r.Refused)
 	case Conflicted:
 		out = wire.AppendUint(out, len(r.Conflicts))
 		for _, conflict := range r.Conflicts {
@@ -139,10 +138,7 @@ func DecodeResult(data []byte) (Result, error) {
 		if in.Len() == 0 {
 			break
 		}
-		r.Decision = ReadDecision(&in)
-		for range in.Count() {
-			r.Skipped = append(r.Skipped, int(in.Uint()))
-		}
+		r.Decision, r.Skipped, r.Refused = ReadDecision(&in), readPositions(&in), readPositions(&in)
 	case Conflicted:
 		for range in.Count() {
 			r.Conflicts = append(r.Conflicts, cluster.Conflict{
@@ -156,6 +152,21 @@ func DecodeResult(data []byte) (Result, error) {
 		in.Fail()
 	}
 	return r, in.Err()
+}
+
+func appendPositions(dst []byte, positions []int) []byte {
+	dst = wire.AppendUint(dst, len(positions))
+	for _, position := range positions {
+		dst = wire.AppendUint(dst, position)
+	}
+	return dst
+}
+
+func readPositions(in *wire.Reader) (positions []int) {
+	for range in.Count() {
+		positions = append(positions, int(in.Uint()))
+	}
+	return positions
 }
 
 // RequestID names one attempt to change rows. It is never reused.

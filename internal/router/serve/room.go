@@ -1,0 +1,117 @@
+package serve
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/catalog"
+	"shoal/internal/cluster"
+	"shoal/internal/memory"
+	"shoal/internal/replica"
+	"shoal/internal/sqlstate"
+	"shoal/internal/storage/command"
+	"shoal/internal/topology"
+)
+
+// Room says which nodes are short of what. Any goroutine may call it, and it does not block.
+type Room func(topology.NodeID) Shortage
+
+// Shortage is what a node lacks. It may be out of date.
+type Shortage struct{ Memory, Disk, Down bool }
+
+// knower is the data of a range that can tell new sensors from known ones.
+type knower interface {
+	Knows(device []byte, table catalog.TableID, sensor string) bool
+}
+
+// screened is a command that a range's voters have room for.
+type screened struct {
+	// command is nil if nothing is left. removed holds the positions of the readings that were taken out.
+	command []byte
+	removed []int
+}
+
+// screen keeps from a range's log what its voters have no room for. The log's entries are applied
+// whatever they take, so this is the only place to refuse them.
+func (srv *Server) screen(local *replica.Local, encoded []byte) (screened, *sqlstate.Error) {
+	whole := screened{command: encoded}
+	if srv.config.Room == nil || local.Leader() != srv.config.Node {
+		return whole, nil
+	}
+	noMemory, noDisk := srv.shortages(local.Range)
+	data, canTell := local.Data.(knower)
+	if !canTell || noDisk == nil && noMemory == 0 {
+		return whole, nil
+	}
+	// A malformed command goes on to apply, which answers for it.
+	switch kind, _ := command.KindOf(encoded); kind {
+	case command.Append, command.Write:
+		if noDisk != nil {
+			return whole, errDiskFull(noDisk)
+		}
+		switch left, removed, err := command.Filter(encoded, data.Knows); {
+		case err == nil:
+			return screened{left, removed}, nil
+		case errors.Is(err, command.ErrIndivisible):
+			return whole, memory.ErrFull(uint64(noMemory))
+		}
+	case command.Commit, command.Prepare, command.Insert:
+		addsRow := func(m cluster.Mutation) bool { return m.New != nil }
+		addsDevice := func(m cluster.Mutation) bool { return addsRow(m) && !data.Knows([]byte(m.Device), 0, "") }
+		switch change, err := command.DecodeChange(encoded); {
+		case err != nil:
+		case noDisk != nil && slices.ContainsFunc(change.Mutations, addsRow):
+			return whole, errDiskFull(noDisk)
+		case noMemory != 0 && slices.ContainsFunc(change.Mutations, addsDevice):
+			return whole, memory.ErrFull(uint64(noMemory))
+		}
+	default:
+	}
+	return whole, nil
+}
+
+// shortages returns a voter that has no memory for new sensors, or 0, and those whose disks are full
+// if the range has no majority without them. One full disk only costs the range that replica.
+func (srv *Server) shortages(r *topology.Range) (noMemory topology.NodeID, noDisk []topology.NodeID) {
+	voters, sound := 0, 0
+	for _, member := range r.Replicas {
+		if !member.Role.Votes() {
+			continue
+		}
+		voters++
+		lacks := srv.config.Room(member.Node)
+		if lacks.Memory {
+			noMemory = member.Node
+		}
+		if lacks.Disk {
+			noDisk = append(noDisk, member.Node)
+		} else if !lacks.Down {
+			sound++
+		}
+	}
+	if 2*sound > voters {
+		noDisk = nil
+	}
+	return noMemory, noDisk
+}
+
+func errDiskFull(nodes []topology.NodeID) *sqlstate.Error {
+	err := sqlstate.Errorf(pgerrcode.DiskFull, "the disks of nodes %v are full, so they take no new data", nodes)
+	err.Hint = "Free space by a shorter retention and shoal.free_expired, DROP TABLE, TRUNCATE or DELETE; or enlarge the disks, or add nodes."
+	return err
+}
+
+// answer makes the result of the screened command stand for the whole.
+func (s screened) answer(encoded []byte) []byte {
+	if len(s.removed) == 0 {
+		return encoded
+	}
+	result, err := command.DecodeResult(encoded)
+	if err != nil || result.Status != command.Done {
+		return encoded
+	}
+	result.Unfilter(s.removed)
+	return result.Encode()
+}
