@@ -2,6 +2,7 @@ package torture
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -133,6 +134,28 @@ func (l *lap) storm(ctx context.Context) error {
 // troubleOneAtATime leaves every range its majority, while ranges split, move and merge.
 // The other nodes may then take their time, but must not refuse.
 func (l *lap) troubleOneAtATime(ctx context.Context) error {
+	return l.troubleEach(ctx, func() ([]*node, error) { return l.nodes, nil })
+}
+
+// troubleHubs is troubleOneAtATime for the nodes that the others hand their requests to.
+func (l *lap) troubleHubs(ctx context.Context) error {
+	return l.troubleEach(ctx, func() (hubs []*node, err error) {
+		err = eventually(ctx, "find a hub", func() error {
+			rows, err := l.insist(ctx, "SELECT node_id FROM shoal.nodes WHERE hub AND state = 'live'")
+			hubs = slices.DeleteFunc(slices.Clone(l.nodes), func(n *node) bool {
+				return !slices.ContainsFunc(rows, func(row []string) bool { return integer(row[0]) == int64(n.id()) })
+			})
+			if err == nil && len(hubs) == 0 {
+				return errors.New("shoal.nodes shows none")
+			}
+			return err
+		})
+		return hubs, err
+	})
+}
+
+// troubleEach draws each fault's node from candidates.
+func (l *lap) troubleEach(ctx context.Context, candidates func() ([]*node, error)) error {
 	limited, cancel := context.WithTimeout(ctx, min(lapLength, l.Duration))
 	var shuffling sync.WaitGroup
 	defer shuffling.Wait()
@@ -143,7 +166,11 @@ func (l *lap) troubleOneAtATime(ctx context.Context) error {
 	h := hand{&storm{lap: l}, l.random}
 	deck := []fault{hand.kill, hand.terminate, hand.pause, hand.isolate, hand.slowNetwork, hand.slowDisk, hand.drain}
 	for h.wait(limited, 0, time.Second) {
-		n := l.nodes[h.random.IntN(len(l.nodes))]
+		nodes, err := candidates()
+		if err != nil {
+			return err
+		}
+		n := nodes[h.random.IntN(len(nodes))]
 		n.troubled.toggle()
 		deck[h.random.IntN(len(deck))](h, ctx, n)
 		if err := n.awaitReady(ctx, recoveryTime); err != nil {

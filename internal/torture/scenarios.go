@@ -40,6 +40,8 @@ func scenarios() []scenario {
 		{name: "wall-clock", nodes: 3, prepare: (*arena).cutPlants, script: (*lap).stepEachClock},
 		{name: "backup", nodes: 4, prepare: (*arena).cutPlants, script: (*lap).backUpAndRestore},
 		{name: "minority", script: (*lap).troubleOneAtATime, endless: true},
+		// Only a cluster of more than 16 nodes has hubs.
+		{name: "hubs", nodes: 19, script: (*lap).troubleHubs, endless: true},
 		// Here an outage is often long enough for repair to begin, and the node then returns.
 		{name: "repair", args: []string{"--dead-after", "1s"}, script: (*lap).storm, endless: true},
 		{name: "random", script: (*lap).storm, endless: true},

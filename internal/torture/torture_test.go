@@ -15,7 +15,7 @@ func TestMain(m *testing.M) { clitest.Main(m) }
 func TestPromisesHold(t *testing.T) {
 	for _, scenario := range torture.Scenarios() {
 		t.Run(scenario, func(t *testing.T) {
-			if scenario != "overload" { // It would starve the others.
+			if scenario != "overload" && scenario != "hubs" { // Either would starve the others.
 				t.Parallel()
 			}
 			// A test machine may be busy, so only `shoal torture` holds errors to their 2 s.

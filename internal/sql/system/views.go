@@ -214,6 +214,7 @@ func nodes() *View {
 		text("sql_address", func(n status) string { return n.SQLAddress }),
 		text("http_address", func(n status) string { return n.HTTPAddress }),
 		text("peer_address", func(n status) string { return n.PeerAddress }),
+		field[status]{"hub", types.Bool, func(n status) types.Value { return types.NewBool(n.Hub) }},
 	)
 }
 
