@@ -232,6 +232,14 @@ func (c *Clock) Prefetch(ready func()) *wait.Future[Reading] {
 	return reading
 }
 
+// Hurry says that all the node's clients are waiting for answers. A pause between rounds
+// would then gather no more reads, so for a short while there is none.
+func (c *Clock) Hurry() {
+	c.lock()
+	defer c.unlock()
+	c.reader.hurryUntil = c.now + hurryFor
+}
+
 // Pace returns the usual time between the rounds of a busy node.
 func (c *Clock) Pace() time.Duration {
 	c.mu.Lock()

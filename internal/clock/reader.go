@@ -19,6 +19,8 @@ const (
 	// promptGrace is how much longer other reads wait after a prompt round, since the next
 	// prompt one is then about due, and they can share it.
 	promptGrace = 1500 * time.Microsecond
+	// hurryFor is how long a call of Hurry lasts.
+	hurryFor = 20 * time.Millisecond
 	// hedgeAfter is how long a round may take before the next one asks every keeper.
 	hedgeAfter = 2 * time.Millisecond
 	// maxHedgeAfter bounds that time on a slow network.
@@ -58,6 +60,8 @@ type reader struct {
 	// prompt says that round needed was asked for by a caller that paces itself, and
 	// lastWasPrompt says so of round sent.
 	prompt, lastWasPrompt bool
+	// Until hurryUntil, a round goes out as soon as the last has been answered.
+	hurryUntil time.Duration
 	// lastWasWide says whether round sent went to every source.
 	lastWasWide bool
 
@@ -128,7 +132,7 @@ func (r *reader) pace() time.Duration {
 // pacedAt returns when the next round may be sent.
 func (r *reader) pacedAt() time.Duration {
 	switch {
-	case r.prompt && r.served >= r.sent:
+	case (r.prompt || r.sentAt < r.hurryUntil) && r.served >= r.sent:
 		return r.sentAt
 	case r.lastWasPrompt && !r.prompt:
 		return r.sentAt + r.pace() + promptGrace

@@ -28,6 +28,8 @@ type Config struct {
 	Prefetch func(ready func()) cluster.SnapshotFunc
 	// Beat returns the time from one batch to the next.
 	Beat func() time.Duration
+	// Hurry, if set, is called before a batch that finds nearly all clients waiting for answers.
+	Hurry func()
 }
 
 // Intake watches a set of connections.
@@ -132,6 +134,9 @@ func (in *Intake) take(ready []int32) *batch {
 func (in *Intake) start(b *batch, hurry bool) (answered chan struct{}) {
 	if hurry {
 		answered = make(chan struct{})
+	}
+	if hurry && in.config.Hurry != nil {
+		in.config.Hurry()
 	}
 	// The answer may come before Prefetch has returned, so whichever is later releases.
 	var steps atomic.Int32

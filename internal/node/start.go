@@ -242,7 +242,7 @@ func (n *Node) startEngine() {
 }
 
 func (n *Node) startServers() error {
-	clients, err := intake.New(intake.Config{Prefetch: n.prefetch, Beat: n.beat})
+	clients, err := intake.New(intake.Config{Prefetch: n.prefetch, Beat: n.beat, Hurry: n.clock.Hurry})
 	if err != nil {
 		return err
 	}

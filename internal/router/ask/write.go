@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"shoal/internal/directory"
 	"shoal/internal/keys"
 	"shoal/internal/router/deadline"
@@ -179,7 +181,7 @@ func (j *Write) answer(answered *call, body []byte) error {
 	case reply.Outcome == protocol.WriteUnknown || result.Status == command.Failed:
 		j.Doubtful, j.timedOut = true, answered.heard
 	case reply.Outcome == protocol.WriteRefused:
-		if j.reason = cmp.Or(reply.Reason, j.reason); reply.Reason != nil && reply.Reason.Code == sqlstate.PastLimit {
+		if j.reason = cmp.Or(reply.Reason, j.reason); reply.Reason != nil && isFinal(reply.Reason) {
 			return reply.Reason
 		}
 	case result.Status == command.OutOfSpan:
@@ -205,6 +207,11 @@ func (j *Write) answer(answered *call, body []byte) error {
 		j.unpass(answered.node, span)
 	}
 	return nil
+}
+
+// isFinal reports whether a refusal will outlast the request, wherever it is tried.
+func isFinal(reason *sqlstate.Error) bool {
+	return reason.Code == sqlstate.PastLimit || reason.Code == pgerrcode.DiskFull || reason.Code == pgerrcode.OutOfMemory
 }
 
 // reachesPast reports whether hints show that span was cut by a split. Its leader
