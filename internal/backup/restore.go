@@ -39,6 +39,9 @@ func Restore(ctx context.Context, target client.Target, dir string, options Opti
 	}
 	// Retentions come last, so that none can turn readings away.
 	return manifest, target.With(ctx, 0, func(connection *pgx.Conn) (err error) {
+		if err := define(ctx, connection, manifest.Definitions, client.Sequence); err != nil {
+			return err
+		}
 		manifest.Withheld, err = restoreRetentions(ctx, connection, manifest)
 		return err
 	})
@@ -54,7 +57,7 @@ func replaceSchema(ctx context.Context, connection *pgx.Conn, manifest *Manifest
 	for _, definition := range slices.Backward(existing) {
 		name := client.Quote(definition.Name)
 		switch definition.Kind {
-		case client.Setting, client.Retention:
+		case client.Setting, client.Retention, client.Sequence:
 			continue
 		case client.View:
 			return fmt.Errorf("the cluster has the view %s; restore into a new cluster", name)
@@ -74,7 +77,15 @@ func replaceSchema(ctx context.Context, connection *pgx.Conn, manifest *Manifest
 			return err
 		}
 	}
-	for _, definition := range inCreationOrder(manifest.Definitions) {
+	return define(ctx, connection, inCreationOrder(manifest.Definitions), client.RowTable, client.SeriesTable, client.View, client.Setting)
+}
+
+// define runs the definitions of some kinds.
+func define(ctx context.Context, connection *pgx.Conn, definitions []client.Definition, kinds ...string) error {
+	for _, definition := range definitions {
+		if !slices.Contains(kinds, definition.Kind) {
+			continue
+		}
 		if _, err := connection.Exec(ctx, definition.Statement); err != nil {
 			return fmt.Errorf("%s: %w", definition.Name, err)
 		}

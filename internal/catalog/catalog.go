@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"shoal/internal/keys"
+	"shoal/internal/topology"
 	"shoal/internal/types"
 )
 
@@ -24,6 +25,8 @@ type Catalog struct {
 	Settings    Settings
 	// Retentions has those of the tables in which anything expires, or has expired.
 	Retentions map[TableID]Retention
+	// Holds has the oldest snapshot of each node that has had one in use for long.
+	Holds map[topology.NodeID]Hold `json:",omitempty"`
 	// Events says what the edit under way has done to readings. It is not stored.
 	Events []Event `json:"-"`
 
@@ -208,7 +211,7 @@ func (c *Catalog) NewID() TableID {
 func (c *Catalog) Clone() *Catalog {
 	clone := *c
 	clone.byID = nil
-	clone.Retentions = maps.Clone(c.Retentions)
+	clone.Retentions, clone.Holds = maps.Clone(c.Retentions), maps.Clone(c.Holds)
 	clone.Tables, clone.Views = cloneEntries(c.Tables), cloneEntries(c.Views)
 	clone.Users, clone.Tokens = cloneEntries(c.Users), cloneEntries(c.Tokens)
 	for _, table := range clone.Tables {

@@ -94,6 +94,7 @@ const (
 	RowTable      = "rows"
 	RejectedTable = "rejected"
 	View          = "view"
+	Sequence      = "sequence"
 	Setting       = "setting"
 	Retention     = "retention"
 )

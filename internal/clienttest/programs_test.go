@@ -48,7 +48,9 @@ func TestPsycopg2(t *testing.T) {
 }
 
 func TestPythonPrograms(t *testing.T) {
-	for name, modules := range map[string]string{"sqlalchemy": "sqlalchemy, pandas", "asyncpg": "asyncpg", "pgcli": "pgcli", "odbc": "pyodbc"} {
+	for name, modules := range map[string]string{
+		"sqlalchemy": "sqlalchemy, pandas", "sqlalchemy_ids": "sqlalchemy", "django": "django", "asyncpg": "asyncpg", "pgcli": "pgcli", "odbc": "pyodbc",
+	} {
 		t.Run(name, func(t *testing.T) {
 			need(t, *python, "-c", "import "+modules)
 			run(t, *python, "testdata/with_"+name+".py", startCluster(t).SQLURL(0))
@@ -56,14 +58,13 @@ func TestPythonPrograms(t *testing.T) {
 	}
 }
 
-func TestTypeORM(t *testing.T) {
-	need(t, "node", "-e", "require('./testdata/node/node_modules/typeorm')")
-	run(t, "node", "testdata/node/with_typeorm.js", startCluster(t).SQLURL(0))
-}
-
-func TestNodePostgres(t *testing.T) {
-	need(t, "node", "-e", "require('./testdata/node/node_modules/pg')")
-	run(t, "node", "testdata/node/with_pg.js", startCluster(t).SQLURL(0))
+func TestNodePrograms(t *testing.T) {
+	for _, name := range []string{"pg", "typeorm", "knex", "sequelize"} {
+		t.Run(name, func(t *testing.T) {
+			need(t, "node", "-e", "require('./testdata/node/node_modules/"+name+"')")
+			run(t, "node", "testdata/node/with_"+name+".js", startCluster(t).SQLURL(0))
+		})
+	}
 }
 
 func TestJDBC(t *testing.T) {

@@ -85,6 +85,7 @@ func dueRetentions(c *catalog.Catalog, now int64) map[catalog.TableID]catalog.Re
 // expireBlocks frees the disk up to each freed cutoff, once the snapshots that may lie below it
 // have ended.
 func (e *expirer) expireBlocks(ctx context.Context) (err error) {
+	kept, _ := e.node.keptSnapshots()
 	retentions, now := e.node.meta.Catalog().Retentions, time.Now()
 	maps.DeleteFunc(e.waiting, func(id catalog.TableID, _ dueCutoff) bool { _, exists := retentions[id]; return !exists })
 	maps.DeleteFunc(e.reached, func(id catalog.TableID, _ int64) bool { _, exists := retentions[id]; return !exists })
@@ -93,8 +94,8 @@ func (e *expirer) expireBlocks(ctx context.Context) (err error) {
 		reached, hasReached := e.reached[id]
 		switch {
 		case !isWaiting && r.Freed != catalog.NoCutoff && (!hasReached || r.Freed > reached):
-			e.waiting[id] = dueCutoff{r.Freed, now.Add(replica.DefaultSettings().KeepStamps + stagger(r.Period, e.node.ID()))}
-		case isWaiting && now.After(next.due):
+			e.waiting[id] = dueCutoff{r.Freed, now.Add(stagger(r.Period, e.node.ID()))}
+		case isWaiting && now.After(next.due.Add(kept)):
 			if failed := e.node.store.Expire(ctx, id, next.cutoff); failed != nil {
 				err = errors.Join(err, failed)
 				continue

@@ -78,6 +78,7 @@ func (n *Node) checkLeaderless(ctx context.Context, ranges []replica.RangeStatus
 // dropTables deletes tables that the led ranges hold, once the catalog has lacked them
 // for longer than any snapshot lasts. droppedAt says when each was first missed.
 func (n *Node) dropTables(ctx context.Context, ranges []replica.RangeStatus, droppedAt map[catalog.TableID]time.Time) error {
+	kept, _ := n.keptSnapshots()
 	current, dropped := n.meta.Catalog(), map[catalog.TableID]bool{}
 	for _, r := range ranges {
 		if data, ok := r.Data.(*storage.Range); ok && r.Leader == n.ID() {
@@ -95,7 +96,7 @@ func (n *Node) dropTables(ctx context.Context, ranges []replica.RangeStatus, dro
 		switch {
 		case dropped[id] && !seen:
 			droppedAt[id] = time.Now()
-		case seen && time.Since(since) > 2*replica.DefaultSettings().KeepStamps:
+		case seen && time.Since(since) > kept+replica.DefaultSettings().KeepStamps:
 			return n.router.DropTable(ctx, id)
 		}
 	}

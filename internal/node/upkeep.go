@@ -23,7 +23,7 @@ func (n *Node) startUpkeep(isNew bool, hubs *hubChooser) {
 	n.background(context.Background(), n.meta.Run, n.followView, hubs.run)
 	load := func() cluster.NodeLoad { return hubs.addTo(n.load()) }
 	// A node that has failed goes quiet, so that the others take over its work.
-	n.background(n.healthy, n.balancer.Run, n.sweep, n.watchCertificate, func(ctx context.Context) { n.gossip.Run(ctx, load) })
+	n.background(n.healthy, n.balancer.Run, n.sweep, n.publishHolds, n.watchCertificate, func(ctx context.Context) { n.gossip.Run(ctx, load) })
 	if !isNew {
 		n.background(n.healthy, func(ctx context.Context) {
 			if err := n.introduce(ctx); err != nil {
@@ -48,6 +48,7 @@ func (n *Node) followView(ctx context.Context) {
 	for {
 		view, changed := n.meta.Watch()
 		wanted := replica.DefaultSettings()
+		_, wanted.Held = n.keptSnapshots()
 		if wanted.Lead = view.Catalog.Settings.Lead; wanted != settings {
 			settings = wanted
 			n.host.Configure(settings)

@@ -102,7 +102,7 @@ type clockSample struct {
 	stamp topology.Stamp
 }
 
-// horizon returns a stamp that the clock had reached KeepStamps ago. It is taken
+// horizon returns a stamp that the clock had reached KeepStamps ago, or a held one. It is taken
 // from the past, not counted back from the present, because the clock may run fast.
 func (h *Host) horizon() topology.Stamp {
 	h.pastClock = append(h.pastClock, clockSample{at: h.now, stamp: h.config.Clock()})
@@ -112,6 +112,9 @@ func (h *Host) horizon() topology.Stamp {
 	}
 	if !oldEnough(h.pastClock[0]) {
 		return 0
+	}
+	if held := h.settings.Held; held != 0 {
+		return min(h.pastClock[0].stamp, held)
 	}
 	return h.pastClock[0].stamp
 }

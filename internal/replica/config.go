@@ -94,6 +94,8 @@ type Settings struct {
 	Lead time.Duration
 	// KeepStamps is how long a snapshot stays readable.
 	KeepStamps time.Duration
+	// Held, unless it is 0, is a stamp that stays readable however old it is.
+	Held topology.Stamp
 }
 
 // MaxLead caps Settings.Lead.

@@ -132,6 +132,7 @@ func (x *execution) declare(name string, columns []Column, held bool, query *pro
 		})
 	})
 	t.cursors = append(t.cursors, c)
+	x.session.hold(x.snapshot)
 	return nil
 }
 

@@ -14,6 +14,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -66,8 +67,12 @@ type Observation struct {
 
 // Engine is what a node's sessions share.
 type Engine struct {
-	config   Config
-	cache    planCache
+	config Config
+	cache  planCache
+	// counters holds a *counter for the id of each sequence that has been used.
+	counters sync.Map
+	// holds has the *hold of each session as a key.
+	holds    sync.Map
 	turns    turns
 	sessions *activity.Registry
 }

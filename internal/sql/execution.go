@@ -50,6 +50,9 @@ type execution struct {
 	// input is the rows of bind.InputTable.
 	input [][]types.Value
 
+	// allotments holds the sequences that the statement has used, by name.
+	allotments map[string]*allotment
+
 	// unsentColumns are held back until a guessed snapshot is confirmed.
 	unsentColumns []Column
 
@@ -58,6 +61,8 @@ type execution struct {
 	runEnv   exec.Env
 	// rows counts those returned or changed.
 	rows int64
+	// streams is set once the result is long enough to hold the snapshot.
+	streams bool
 	// writes is set once the statement has needed more than the right to read.
 	writes bool
 }
@@ -120,7 +125,10 @@ func (x *execution) execute(p *Prepared, args []types.Value) error {
 	}
 	t := &x.session.transaction
 	unsaved := t.hasWork()
+	x.session.held.noteWork()
+	defer x.endHold()
 	tag, err := x.planAndRun(p, args)
+	x.returnUnused()
 	if x.last && (err == nil || errors.Is(err, ErrAbandoned)) {
 		err = cmp.Or(x.session.Sync(x.ctx), err)
 	}
@@ -303,6 +311,9 @@ func (x *execution) emit(rows [][]types.Value) error {
 		return err
 	}
 	x.rows += int64(len(rows))
+	x.holdForResult()
+	x.session.held.noteIdle()
+	defer x.session.held.noteWork()
 	return x.sink.Rows(rows)
 }
 

@@ -58,6 +58,7 @@ func (s *Session) endTransaction() {
 	s.changes.Release()
 	t.closeCursors(func(c *cursor) bool { return c.savepoints != outlivedTransaction })
 	*t = transaction{cursors: t.cursors}
+	s.releaseUnused()
 }
 
 func footprint(row []types.Value) (size int) {

@@ -47,6 +47,11 @@ type Session struct {
 	settings          sessionSettings
 	transaction       transaction
 
+	taken takenValues
+	// held is nil unless a snapshot is in lasting use. streaming counts the long results under way.
+	held      *hold
+	streaming int
+
 	statements     map[string]*Prepared
 	preparedWeight int
 	scanned        parse.Statement
@@ -256,6 +261,7 @@ func (s *Session) Sync(ctx context.Context) error {
 func (s *Session) Close() {
 	s.rollback()
 	s.transaction.closeCursors(everyCursor)
+	s.releaseUnused()
 	s.prepared.Release()
 	s.entry.Remove()
 }

@@ -79,6 +79,7 @@ func (s *Session) join(snapshot cluster.Snapshot) {
 		t.queried = true
 		if level := s.settings.current.Isolation; level == settings.RepeatableRead || level == settings.Serializable {
 			t.snapshot = snapshot
+			s.hold(snapshot)
 		}
 	}
 }

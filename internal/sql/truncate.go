@@ -30,6 +30,9 @@ func (p *planner) planTruncate(node *pg.TruncateStmt) error {
 		if _, err := p.planQuery(&pg.Node{Node: &pg.Node_DeleteStmt{DeleteStmt: &pg.DeleteStmt{Relation: name}}}); err != nil {
 			return err
 		}
+		if node.RestartSeqs && define.HasSequence(table) {
+			p.run = func(x *execution) (string, error) { return "", x.emptyBy(define.Restart(table.Name)) }
+		}
 		deletes = append(deletes, p.run)
 	}
 	if len(emptied) > 0 {
@@ -52,16 +55,19 @@ func (p *planner) planTruncate(node *pg.TruncateStmt) error {
 }
 
 func (x *execution) truncate(names []string) error {
-	if err := x.checkWritable("TRUNCATE"); err != nil {
-		return err
-	}
-	edit := func(c *catalog.Catalog) error {
+	return x.emptyBy(func(c *catalog.Catalog) error {
 		for _, name := range names {
 			if err := define.Truncate(c, name); err != nil {
 				return err
 			}
 		}
 		return nil
+	})
+}
+
+func (x *execution) emptyBy(edit func(*catalog.Catalog) error) error {
+	if err := x.checkWritable("TRUNCATE"); err != nil {
+		return err
 	}
 	if x.alone() {
 		return x.ChangeCatalog(edit)

@@ -102,6 +102,9 @@ func (b *binder) targetPositions(table *catalog.Table, nodes []*pg.Node) (positi
 }
 
 func (b *binder) defaultValue(c catalog.Column) (e plan.Expr) {
+	if c.Sequence != nil {
+		return b.assign(nowhere, b.nextValue(c.Sequence), c)
+	}
 	if c.Default == "" {
 		return plan.Const{Type: c.Type}
 	}
@@ -125,6 +128,7 @@ func (b *binder) insert(node *pg.InsertStmt) {
 	change := &Change{Kind: Insert, Table: table}
 	outer := b.with(node.WithClause, &scope{})
 	positions := b.targetPositions(table, node.Cols)
+	b.checkOverriding(node, table, positions)
 	checkWidth := func(items []*pg.Node) {
 		if width := len(items); width > len(positions) {
 			b.fail(parse.Location(items[len(positions)]), pgerrcode.SyntaxError, "INSERT has more expressions than target columns")
@@ -284,6 +288,9 @@ func (b *binder) assignments(input plan.Node, nodes []*pg.Node, table *catalog.T
 			}
 			value = fields[multiple.Colno-1]
 		}
+		if c := table.Columns[position]; isAlwaysGenerated(c) && value.GetSetToDefault() == nil {
+			b.fail(nowhere, pgerrcode.GeneratedAlways, "column %q can only be updated to DEFAULT", c.Name)
+		}
 		row[position], assigned[position] = b.storedValue(value, table.Columns[position], s), true
 	}
 	projections := plan.Map(row, b.project)
@@ -395,7 +402,7 @@ func CopyFrom(c *catalog.Catalog, source *parse.Statement, node *pg.CopyStmt) (_
 		input.Columns, given = append(input.Columns, value), append(given, b.assign(nowhere, value, table.Columns[position]))
 	}
 	for position, c := range table.Columns {
-		load.Direct = load.Direct && len(c.Modifiers) == 0 && (c.Default == "" || slices.Contains(load.Positions, position))
+		load.Direct = load.Direct && len(c.Modifiers) == 0 && (c.Default == "" && c.Sequence == nil || slices.Contains(load.Positions, position))
 	}
 	load.Query, load.Change = b.completeRows(input, table, load.Positions, given), &Change{Kind: Insert, Table: table}
 	return load, nil

@@ -72,6 +72,7 @@ func (e *Env) zoneOf(t types.Type) *types.Zone {
 // Session is the connection that a statement came from.
 type Session interface {
 	pgcatalog.Session
+	Sequences
 	// Setting returns what SHOW would. The name is in lower case.
 	Setting(name string) (value string, ok bool)
 	// SetSetting does what SET, or SET LOCAL, would.

@@ -31,7 +31,7 @@ const (
 // may try. Those that Shoal does not have are unsupported, rather than undefined.
 var lacking = regexp.MustCompile(`json|xml|xpath|uuid|tsquery|tsvector|range|hypertable|chunk|tablespace|columnstore|_(policy|job)$|` +
 	`^(pg|ts|txid|lo|inet|enum|has|regexp|array|regr|covar|bit|approx|numeric|interval|interpolated|time_bucket|bool(and|or)?)_|^(float[48]|int[248]|bool|text)[a-z_]|` +
-	`^(sha\d+|[gs]et_(bit|byte)|(next|curr|set|last)val|corr|setseed|random_normal|erfc?|l?gamma|cotd|factorial|min_scale|trim_array|timeofday|` +
+	`^(sha\d+|[gs]et_(bit|byte)|corr|setseed|random_normal|erfc?|l?gamma|cotd|factorial|min_scale|trim_array|timeofday|` +
 	`current_(time|query)|to_(number|ascii|bin|oct)|date_(add|subtract)|(is_)?normalized?|unistr|casefold|crc32c?|convert|point|(not)?like|` +
 	`getdatabaseencoding|row_security_active|histogram|time_weight|(gp_)?lttb|asap_smooth|timevector|uddsketch|tdigest|hyperloglog|` +
 	`(i|interpolated_)?(delta|rate)|average|integral|duration_in|num_(changes|resets)|rollup|\w+_agg)$`)

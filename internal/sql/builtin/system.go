@@ -157,7 +157,7 @@ func catalogFunctions() []*definition {
 		"obj_description(oid, name=) text", "col_description(oid, int4) text", "shobj_description(oid, name) text",
 		"pg_function_is_visible(oid) bool", "pg_get_function_result(oid) text", "pg_get_function_arguments(oid) text",
 		"pg_get_ruledef(oid, bool=f) text", "pg_get_triggerdef(oid, bool=f) text", "pg_get_statisticsobjdef_columns(oid) text",
-		"pg_get_partkeydef(oid) text", "pg_get_serial_sequence(text, text) text",
+		"pg_get_partkeydef(oid) text",
 		"pg_table_size(regclass) int8", "pg_relation_size(regclass) int8", "pg_total_relation_size(regclass) int8", "pg_database_size(name) int8",
 	} {
 		all = append(all, constant(declaration, types.Null()))

@@ -33,6 +33,9 @@ type Statement struct {
 	Now func() int64
 	// Evaluate returns the one value of a query that reads no table.
 	Evaluate func(plan.Node) (types.Value, error)
+
+	// firstSequenceID is drawn once, so that every Apply gives the same sequences.
+	firstSequenceID uint64
 }
 
 // Tag returns the command tag of a tree that changes the catalog, or else "".

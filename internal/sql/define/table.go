@@ -1,6 +1,7 @@
 package define
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -20,6 +21,7 @@ const (
 
 	// The bits of TableLikeClause.Options that matter here.
 	likeDefaults = 1 << 3
+	likeIdentity = 1 << 5
 	likeIndexes  = 1 << 6
 )
 
@@ -52,6 +54,7 @@ func (e *editor) createTable(node *pg.CreateStmt) error {
 		return err
 	}
 	e.catalog.Tables[d.Name] = d.Table
+	e.nameSequences(d.Table)
 	if d.Kind == catalog.SeriesTable {
 		if err := e.createCompanions(d.Table); err != nil {
 			return err
@@ -94,6 +97,7 @@ func (e *editor) column(node *pg.ColumnDef) (c catalog.Column, isKey bool, err e
 	}
 	var value *pg.Node
 	notNull := false
+	typeName, sequence := serial(node.TypeName)
 	for _, item := range node.Constraints {
 		switch constraint := item.GetConstraint(); constraint.Contype {
 		case pg.ConstrType_CONSTR_NULL:
@@ -103,13 +107,17 @@ func (e *editor) column(node *pg.ColumnDef) (c catalog.Column, isKey bool, err e
 			value = constraint.RawExpr
 		case pg.ConstrType_CONSTR_PRIMARY:
 			isKey = true
+		case pg.ConstrType_CONSTR_IDENTITY:
+			if sequence, err = identity(constraint); err != nil {
+				return c, false, err
+			}
 		default:
 			return c, false, errConstraint(constraint)
 		}
 	}
-	c, err = bind.Column(e.Source, node.Colname, node.TypeName, value)
-	c.NotNull = notNull
-	return c, isKey, err
+	c, err = bind.Column(e.Source, node.Colname, typeName, value)
+	c.NotNull, c.Sequence = notNull || sequence != nil, sequence
+	return c, isKey, cmp.Or(err, checkSequence(c))
 }
 
 func position(table *catalog.Table, name string) int {
@@ -138,6 +146,9 @@ func (e *editor) like(d *draft, node *pg.TableLikeClause) error {
 		}
 		if c.Missing = types.Null(); node.Options&likeDefaults == 0 {
 			c.Default = ""
+		}
+		if s := c.Sequence; s != nil && c.Default == "" && (s.Identity == catalog.Serial || node.Options&likeIdentity == 0) {
+			c.Sequence = nil
 		}
 		if err := addColumn(d.Table, c); err != nil {
 			return err
@@ -260,6 +271,8 @@ func (e *editor) addLateColumn(table *catalog.Table, command *pg.AlterTableCmd) 
 		return err
 	case e.holdsReadings(table):
 		return sqlstate.NotSupported("adding a column to a table of readings")
+	case c.Sequence != nil:
+		return sqlstate.NotSupported("adding a serial or identity column")
 	case isKey:
 		return sqlstate.NotSupported("adding a primary key")
 	case position(table, c.Name) >= 0:

@@ -44,7 +44,7 @@ func yesOrNo(yes bool) string {
 func tableRows(o *Objects, _ Session, add func(row)) {
 	tableTypes := map[relationKind]string{tableKind: "BASE TABLE", viewKind: "VIEW"}
 	for _, r := range o.relations {
-		if r.kind != indexKind {
+		if r.kind == tableKind || r.kind == viewKind {
 			add(row{"table_schema": r.schema, "table_name": r.name, "table_type": tableTypes[r.kind], "is_insertable_into": yesOrNo(r.kind == tableKind)})
 		}
 	}
@@ -61,6 +61,9 @@ func columnRows(o *Objects, _ Session, add func(row)) {
 		}
 		if c.Default != "" {
 			fields["column_default"] = c.Default
+		}
+		if identityOf(c) != "" {
+			fields["is_identity"] = yesOrNo(true)
 		}
 		describeType(fields, c)
 		add(fields)

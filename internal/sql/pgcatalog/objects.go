@@ -38,12 +38,13 @@ var schemaOIDs = map[string]int64{SystemSchema: 11, PublicSchema: 2200, Informat
 type relationKind = string
 
 const (
-	tableKind relationKind = "r"
-	viewKind  relationKind = "v"
-	indexKind relationKind = "i"
+	tableKind    relationKind = "r"
+	viewKind     relationKind = "v"
+	indexKind    relationKind = "i"
+	sequenceKind relationKind = "S"
 )
 
-// relation is a table, a view or the index of a primary key.
+// relation is a table, a view, a sequence or the index of a primary key.
 type relation struct {
 	oid          int64
 	schema, name string
@@ -90,6 +91,11 @@ func (o *Objects) addTable(definition *catalog.Table) {
 	table := &relation{oid: userOID(definition.ID), schema: PublicSchema, name: definition.Name, kind: tableKind}
 	table.columns = slices.DeleteFunc(slices.Clone(definition.Columns), func(c catalog.Column) bool { return c.Hidden })
 	o.relations = append(o.relations, table)
+	for _, c := range table.columns {
+		if s := c.Sequence; s != nil {
+			o.relations = append(o.relations, &relation{oid: hashedOID(PublicSchema + "." + s.Name), schema: PublicSchema, name: s.Name, kind: sequenceKind})
+		}
+	}
 	index := &relation{oid: table.oid + 1, schema: PublicSchema, name: table.name + "_pkey", kind: indexKind, table: table}
 	for _, position := range definition.PrimaryKey {
 		column := definition.Columns[position]

@@ -119,11 +119,19 @@ func storageOf(t types.Type) string {
 	return "p"
 }
 
+func identityOf(c catalog.Column) string {
+	if c.Sequence == nil {
+		return ""
+	}
+	return string(c.Sequence.Identity)
+}
+
 func attributeRows(o *Objects, _ Session, add func(row)) {
 	o.eachColumn(func(r *relation, number int, c catalog.Column) {
 		add(row{
 			"attrelid": r.oid, "attname": c.Name, "atttypid": c.Type, "attlen": int(c.Type.Size()), "attnum": number, "atttypmod": modifierOf(c),
-			"attstorage": storageOf(c.Type), "attnotnull": c.NotNull, "atthasdef": c.Default != "", "attcollation": collationOf(c.Type),
+			"attstorage": storageOf(c.Type), "attnotnull": c.NotNull, "atthasdef": c.Default != "", "attidentity": identityOf(c),
+			"attcollation": collationOf(c.Type),
 		})
 	})
 }

@@ -181,7 +181,7 @@ func (d *describer) scan(n Node) string {
 		for _, field := range n.Fields {
 			d.names[field.Column.ID] = field.Name
 		}
-		return "Scan " + d.devices(n.Devices)
+		return "Scan " + d.devices(n.Devices) + clause("by key", d.expr(n.Keys)) + map[bool]string{true: " backward"}[n.Backward]
 	case *ReadingScan:
 		return "Scan " + d.series(n.Series, n.Where) + clause(map[bool]string{false: "oldest", true: "newest"}[n.Backward], d.expr(n.Limit))
 	case *SummaryScan:

@@ -64,6 +64,13 @@ func listDefinitions(c *catalog.Catalog) (list []definition) {
 		}
 	}
 	addViews(slices.Sorted(maps.Keys(c.Views)))
+	for _, table := range tables {
+		for _, column := range table.Columns {
+			if column.Sequence != nil {
+				add("sequence", column.Sequence.Name, resumeSequence(table, column))
+			}
+		}
+	}
 	for name, value := range settings.Cluster(c) {
 		if usual, _ := settings.GetCluster(catalog.New(), name); value != usual && name != settings.RetentionSetting {
 			add("setting", name, fmt.Sprintf("ALTER SYSTEM SET %s = '%s'", name, value))
@@ -96,6 +103,14 @@ func tablesInOrder(c *catalog.Catalog) (tables []*catalog.Table) {
 		}
 	}
 	return tables
+}
+
+// resumeSequence returns the statement that makes a column's sequence go on after the table's rows.
+func resumeSequence(table *catalog.Table, c catalog.Column) string {
+	literal := func(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
+	from, column := pgcatalog.QuoteIdentifier(table.Name), pgcatalog.QuoteIdentifier(c.Name)
+	return fmt.Sprintf("SELECT setval(pg_get_serial_sequence(%s, %s), max(%s)) FROM %s HAVING max(%[3]s) >= %[5]d",
+		literal(from), literal(c.Name), column, from, c.Sequence.Start)
 }
 
 // viewQuery returns a view's query. It hides from any star the columns that were added
@@ -140,7 +155,13 @@ func createTable(table *catalog.Table) string {
 		if c.NotNull {
 			element += " NOT NULL"
 		}
-		if c.Default != "" {
+		switch s := c.Sequence; {
+		case s != nil && s.Identity == catalog.Serial:
+			element = fmt.Sprintf("%s serial%d", pgcatalog.QuoteIdentifier(c.Name), c.Type.Size())
+		case s != nil:
+			when := map[catalog.Identity]string{catalog.IdentityAlways: "ALWAYS", catalog.IdentityByDefault: "BY DEFAULT"}[s.Identity]
+			element += fmt.Sprintf(" GENERATED %s AS IDENTITY (START %d INCREMENT %d)", when, s.Start, s.Increment)
+		case c.Default != "":
 			element += " DEFAULT (" + c.Default + ")"
 		}
 		elements = append(elements, element)

@@ -1,0 +1,54 @@
+package sql_test
+
+import (
+	"testing"
+	"time"
+
+	"shoal/internal/sql/sqltest"
+	"shoal/internal/types"
+)
+
+// watchedSink calls a function while it has rows to send.
+type watchedSink struct {
+	sqltest.Sink
+	during func()
+}
+
+func (s *watchedSink) Rows([][]types.Value) error {
+	s.during()
+	return nil
+}
+
+func TestSnapshotsAreHeldWhileTheyAreInUse(t *testing.T) {
+	c := sqltest.New(t)
+	s := c.Session(t)
+	s.Must("CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 500)")
+	check := func(when string, later time.Duration, want bool) {
+		t.Helper()
+		if held := c.Engine.OldestSnapshot(time.Now().Add(later)).Stamp != 0; held != want {
+			t.Errorf("%s and %v later, holding a snapshot should be %v", when, later, want)
+		}
+	}
+	for query, held := range map[string]bool{"TABLE t": true, "TABLE t LIMIT 1": false} {
+		if err := s.Session.Run(t.Context(), query, &watchedSink{during: func() {
+			check("during "+query, time.Minute, held)
+			check("during "+query, 10*time.Minute, false)
+		}}); err != nil {
+			t.Fatal(err)
+		}
+		check("after "+query, 0, false)
+	}
+	for text, held := range map[string]bool{
+		"BEGIN; TABLE t": false, "BEGIN; DECLARE c CURSOR FOR TABLE t": true, "BEGIN; DECLARE c CURSOR FOR TABLE t; CLOSE c": false,
+		"BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t LIMIT 1": true,
+	} {
+		s.Must(text)
+		check("after "+text, time.Minute, held)
+		check("after "+text, 10*time.Minute, false)
+		s.Must("COMMIT")
+		check("after a commit", 0, false)
+	}
+	s.Must("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t")
+	s.Close()
+	check("after the session", 0, false)
+}

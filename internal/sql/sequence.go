@@ -1,0 +1,244 @@
+package sql
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"math"
+	"sync"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/catalog"
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+	"shoal/internal/sql/pgcatalog"
+	"shoal/internal/sqlstate"
+	"shoal/internal/types"
+)
+
+// A sequence's counter is a row that holds its next value. It changes by compare-and-set, outside
+// any transaction, and no query reads it. So taking values costs one round of Raft, with no wait
+// until that is visible. No node keeps values for later, so they rise in the order of the calls.
+
+// counter is a node's way to one sequence's row. Any goroutine may use it.
+type counter struct {
+	sequence *catalog.Sequence
+	// saving is held while the row is changed. It guards stored, the row as it was last seen.
+	saving sync.Mutex
+	stored []types.Value
+
+	mu sync.Mutex
+	// open gathers the sessions that will share the next change.
+	open *draw
+}
+
+// draw is a run of values that some sessions take together.
+type draw struct {
+	count int64
+	// first and err may be read once done is closed.
+	done  chan struct{}
+	first int64
+	err   error
+}
+
+func (e *Engine) counter(s *catalog.Sequence) *counter {
+	c, _ := e.counters.LoadOrStore(s.ID, &counter{sequence: s})
+	return c.(*counter)
+}
+
+// change replaces the next value with what to makes of it. The caller holds saving.
+func (c *counter) change(ctx context.Context, w cluster.Writer, to func(next int64) int64) error {
+	m := cluster.Mutation{Table: catalog.SequenceTable, Device: keys.Global, RowKey: string(binary.BigEndian.AppendUint64(nil, c.sequence.ID))}
+	for range maxAttempts {
+		next := c.sequence.Start
+		if m.Old = c.stored; m.Old != nil {
+			next = m.Old[0].Int()
+		}
+		m.New = []types.Value{types.NewInt(to(next))}
+		_, err := w.Save(ctx, []cluster.Mutation{m})
+		conflict, lost := errors.AsType[*cluster.ConflictError](err)
+		switch {
+		case err == nil:
+			c.stored = m.New
+			return nil
+		case lost:
+			c.stored = conflict.Conflicts[0].Newest
+		case sqlstate.Is(err, sqlstate.OutcomeUnknown):
+			// At worst some values are skipped. The statement has written nothing.
+			return sqlstate.Errorf(sqlstate.Conflict, "could not change the sequence %q: %v", c.sequence.Name, err)
+		default:
+			return err
+		}
+	}
+	return errConflict()
+}
+
+// after returns the value that is count steps on, or math.MaxInt64, which is never given out.
+func (c *counter) after(value, count int64) int64 {
+	if count > (math.MaxInt64-value)/c.sequence.Increment {
+		return math.MaxInt64
+	}
+	return value + count*c.sequence.Increment
+}
+
+// take returns the first of count new values.
+func (c *counter) take(ctx context.Context, w cluster.Writer, count int64) (int64, error) {
+	c.mu.Lock()
+	leads := c.open == nil
+	if leads {
+		c.open = &draw{done: make(chan struct{})}
+	}
+	d, offset := c.open, c.open.count
+	d.count += count
+	c.mu.Unlock()
+	if leads {
+		c.carryOut(context.WithoutCancel(ctx), w, d)
+	}
+	<-d.done
+	return c.after(d.first, offset), d.err
+}
+
+func (c *counter) carryOut(ctx context.Context, w cluster.Writer, d *draw) {
+	defer close(d.done)
+	c.saving.Lock()
+	defer c.saving.Unlock()
+	c.mu.Lock()
+	c.open = nil
+	c.mu.Unlock()
+	d.err = c.change(ctx, w, func(next int64) int64 {
+		d.first = next
+		return c.after(next, d.count)
+	})
+}
+
+// allotment is the values of one sequence that a statement has taken and not used: from next up to end.
+type allotment struct {
+	*counter
+	next, end int64
+	// most is the highest that fits the column, and size the number that was last taken.
+	most, size int64
+}
+
+// takenValues is what currval and lastval answer from.
+type takenValues struct {
+	bySequence map[uint64]int64
+	last       *catalog.Sequence
+}
+
+func (t *takenValues) note(s *catalog.Sequence, value int64) {
+	if t.bySequence == nil {
+		t.bySequence = map[uint64]int64{}
+	}
+	t.bySequence[s.ID] = value
+}
+
+func (x *execution) sequenceOwner(name string) (*catalog.Column, error) {
+	if names, ok := pgcatalog.SplitIdentifier(name); ok {
+		if owner := x.catalog.SequenceOwner(names[len(names)-1]); owner != nil {
+			return owner, nil
+		}
+	}
+	return nil, sqlstate.Errorf(pgerrcode.WrongObjectType, "%q is not a sequence", name)
+}
+
+// allotment returns the statement's own of a sequence that it may change.
+func (x *execution) allotment(function, name string) (*allotment, error) {
+	if a := x.allotments[name]; a != nil {
+		return a, nil
+	}
+	owner, err := x.sequenceOwner(name)
+	if err == nil {
+		err = cmp.Or(x.authorize(catalog.WriteRole), x.checkWritable(function))
+	}
+	if err != nil {
+		return nil, err
+	}
+	if x.allotments == nil {
+		x.allotments = map[string]*allotment{}
+	}
+	most := min(int64(math.MaxInt64)>>(64-8*owner.Type.Size()), math.MaxInt64-1)
+	x.allotments[name] = &allotment{counter: x.session.engine.counter(owner.Sequence), most: most}
+	return x.allotments[name], nil
+}
+
+// NextValue implements builtin.Session. A statement takes twice as many values each time.
+func (x *execution) NextValue(name string) (value int64, err error) {
+	const mostAtOnce = 1 << 16
+	a, err := x.allotment("nextval()", name)
+	if err != nil {
+		return 0, err
+	}
+	if a.next == a.end {
+		x.session.Pause()
+		a.size = min(max(2*a.size, 1), mostAtOnce)
+		first, err := a.take(x.ctx, x.config().Writer, a.size)
+		if err != nil {
+			return 0, err
+		}
+		a.next, a.end = first, a.after(first, a.size)
+	}
+	if a.next > a.most {
+		return 0, sqlstate.Errorf(pgerrcode.SequenceGeneratorLimitExceeded, "nextval: reached maximum value of sequence %q (%d)", a.sequence.Name, a.most)
+	}
+	value, a.next = a.next, a.after(a.next, 1)
+	x.session.taken.note(a.sequence, value)
+	x.session.taken.last = a.sequence
+	return value, nil
+}
+
+// returnUnused gives back the values that the statement did not use, if nobody has taken later ones.
+func (x *execution) returnUnused() {
+	for _, a := range x.allotments {
+		if a.next == a.end || !a.saving.TryLock() {
+			continue
+		}
+		// A failure only leaves a gap.
+		_ = a.change(x.ctx, x.config().Writer, func(next int64) int64 {
+			if next == a.end {
+				return a.next
+			}
+			return next
+		})
+		a.saving.Unlock()
+	}
+	x.allotments = nil
+}
+
+// CurrentValue implements builtin.Session.
+func (x *execution) CurrentValue(name string) (int64, error) {
+	sequence, what := x.session.taken.last, "lastval"
+	if name != "" {
+		owner, err := x.sequenceOwner(name)
+		if err != nil {
+			return 0, err
+		}
+		sequence, what = owner.Sequence, "currval of sequence \""+owner.Sequence.Name+"\""
+	}
+	if sequence != nil {
+		if value, taken := x.session.taken.bySequence[sequence.ID]; taken {
+			return value, nil
+		}
+	}
+	return 0, sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "%s is not yet defined in this session", what)
+}
+
+// SetValue implements builtin.Session.
+func (x *execution) SetValue(name string, value int64, used bool) error {
+	a, err := x.allotment("setval()", name)
+	if err != nil {
+		return err
+	}
+	if value < 1 || value > a.most {
+		return sqlstate.Errorf(pgerrcode.NumericValueOutOfRange, "setval: value %d is out of bounds for sequence %q (1..%d)", value, a.sequence.Name, a.most)
+	}
+	if a.next = a.end; used {
+		x.session.taken.note(a.sequence, value)
+		value = a.after(value, 1)
+	}
+	x.session.Pause()
+	a.saving.Lock()
+	defer a.saving.Unlock()
+	return a.change(x.ctx, x.config().Writer, func(int64) int64 { return value })
+}
