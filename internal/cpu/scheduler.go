@@ -56,6 +56,8 @@ const DearWork = 16 * time.Millisecond
 type flowID struct {
 	user string
 	tier tier
+	// claims is set for the tasks that wait to take a step which cannot yield.
+	claims bool
 }
 
 // flow is the tasks of one user and tier that wait for a turn, oldest first.
@@ -72,9 +74,10 @@ type Scheduler struct {
 	runtime          Runtime
 
 	mu sync.Mutex
-	// running holds the tasks that have a turn, of which long are dear or background ones.
-	running []*Task
-	long    int
+	// running holds the tasks that have a turn, of which long are dear or background ones. claimed counts
+	// the steps that cannot yield, which are not in running.
+	running       []*Task
+	long, claimed int
 	// flows holds those that wait, or are ahead of served. It is empty while nothing waits.
 	flows []*flow
 	// served is that of the flow that went last. A flow that was idle starts from it.
@@ -106,7 +109,7 @@ func (s *Scheduler) exchange(t *Task, worked time.Duration, next tier, indivisib
 	s.mu.Lock()
 	s.leaveLocked(t, worked)
 	t.tier, t.indivisible = next, indivisible
-	if s.waiting == 0 && s.hasRoomLocked(next) {
+	if s.waiting == 0 && s.hasRoomLocked(t.flowID()) {
 		s.seatLocked(t)
 	} else {
 		s.enqueueLocked(t)
@@ -162,7 +165,9 @@ func (s *Scheduler) leaveLocked(t *Task, worked time.Duration) {
 	if s.waiting > 0 {
 		s.flowLocked(t.flowID()).served += min(worked, maxHold) / tiers[t.tier].weight
 	}
-	if i := slices.Index(s.running, t); i >= 0 {
+	if t.indivisible && t.hasTurn {
+		s.claimed--
+	} else if i := slices.Index(s.running, t); i >= 0 {
 		s.running = slices.Delete(s.running, i, i+1)
 		if t.tier >= dear {
 			s.long--
@@ -171,15 +176,22 @@ func (s *Scheduler) leaveLocked(t *Task, worked time.Duration) {
 }
 
 // hasRoomLocked does not count long tasks against a short one: they give way within a turn, and
-// it would gain nothing by waiting for that here.
-func (s *Scheduler) hasRoomLocked(wanted tier) bool {
-	if wanted < dear {
+// it would gain nothing by waiting for that here. Steps that cannot yield keep only each other waiting.
+func (s *Scheduler) hasRoomLocked(wanted flowID) bool {
+	switch {
+	case wanted.claims:
+		return s.claimed < s.longCores && len(s.running)-s.long < s.cores
+	case wanted.tier < dear:
 		return len(s.running)-s.long < s.cores
 	}
 	return s.long < s.longCores && len(s.running) < s.cores
 }
 
 func (s *Scheduler) seatLocked(t *Task) {
+	if t.indivisible {
+		s.claimed++
+		return
+	}
 	s.running, t.seatedAt = append(s.running, t), t.since
 	if t.tier >= dear {
 		s.long++
@@ -214,7 +226,7 @@ func (s *Scheduler) dispatchLocked() {
 	for s.waiting > 0 {
 		var next *flow
 		for _, f := range s.flows {
-			if len(f.waiting) > 0 && s.hasRoomLocked(f.tier) && (next == nil || f.served < next.served) {
+			if len(f.waiting) > 0 && s.hasRoomLocked(f.flowID) && (next == nil || f.served < next.served) {
 				next = f
 			}
 		}
@@ -259,7 +271,7 @@ func (s *Scheduler) advanceLocked(next *flow) {
 func (s *Scheduler) endLongTurnsLocked() {
 	now := s.now()
 	for _, t := range slices.Clone(s.running) {
-		if now-t.seatedAt >= maxHold && !t.indivisible {
+		if now-t.seatedAt >= maxHold {
 			s.leaveLocked(t, 0)
 		}
 	}

@@ -146,6 +146,40 @@ func TestATaskThatBlocksLosesItsCore(t *testing.T) {
 	})
 }
 
+func TestAStepThatCannotYieldKeepsOnlyItsLikeWaiting(t *testing.T) {
+	simulate(t, func(ctx context.Context, tasks *sync.WaitGroup) {
+		s, began := New(2, RealRuntime()), time.Now()
+		for range 3 {
+			tasks.Go(func() {
+				task := s.Start(ctx, "a")
+				_ = task.Claim()
+				time.Sleep(time.Second)
+				task.Pause()
+			})
+		}
+		time.Sleep(step)
+		if took := finish(s.Start(ctx, "a"), 10*DearWork); took != 10*DearWork {
+			t.Errorf("dear work took %v", took)
+		}
+		if tasks.Wait(); time.Since(began) != 3*time.Second || s.claimed != 0 {
+			t.Errorf("three steps took %v, and left %d claims", time.Since(began), s.claimed)
+		}
+	})
+}
+
+func TestOneStallDoesNotMakeATaskDear(t *testing.T) {
+	simulate(t, func(ctx context.Context, _ *sync.WaitGroup) {
+		task := New(2, RealRuntime()).Start(ctx, "a")
+		defer task.Pause()
+		for _, want := range []bool{false, false, true} {
+			if _ = task.Yield(); task.Dear() != want {
+				t.Errorf("after %v, dear is %t", task.Worked(), !want)
+			}
+			time.Sleep(5 * DearWork)
+		}
+	})
+}
+
 func TestPausesAreNotWork(t *testing.T) {
 	simulate(t, func(ctx context.Context, _ *sync.WaitGroup) {
 		task := New(1, RealRuntime()).Start(ctx, "a")

@@ -66,6 +66,9 @@ func (s *Scheduler) Background(ctx context.Context) *Task {
 // new or paused.
 func (t *Task) Reset(ctx context.Context, s *Scheduler, user string, worked time.Duration) {
 	*t = Task{Context: ctx, scheduler: s, user: user, worked: worked, turnStart: worked, turnEnd: turnLength, signal: t.signal}
+	for worked >= tiers[t.tier].until {
+		t.tier++
+	}
 }
 
 // Fork returns a paused task with t's user and cost so far, for another goroutine.
@@ -161,6 +164,9 @@ func (t *Task) User() string {
 	return t.user
 }
 
+// Dear reports whether t has proved to be dear.
+func (t *Task) Dear() bool { return t.tier >= dear }
+
 // Tick brings Worked up to date.
 func (t *Task) Tick() {
 	if t != nil && t.active {
@@ -191,7 +197,8 @@ func (t *Task) takeTurn(indivisible bool) {
 	if indivisible {
 		next = max(next, dear)
 	}
-	for t.worked >= tiers[next].until {
+	// One long turn may have been the machine's stall, so it costs only one tier.
+	if t.worked >= tiers[next].until {
 		next++
 	}
 	t.hasTurn = t.scheduler.exchange(t, t.worked-t.turnStart, next, indivisible)
@@ -205,4 +212,4 @@ func (t *Task) takeTurn(indivisible bool) {
 	}
 }
 
-func (t *Task) flowID() flowID { return flowID{t.user, t.tier} }
+func (t *Task) flowID() flowID { return flowID{t.user, t.tier, t.indivisible} }

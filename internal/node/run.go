@@ -57,7 +57,6 @@ func runOnce(ctx context.Context, config Config) error {
 	measuring, stop := context.WithCancel(ctx)
 	defer stop()
 	go n.config.memory.Run(measuring, config.memoryLimit)
-	go n.tendReserve(measuring)
 	select {
 	case <-ctx.Done():
 		return n.Close()

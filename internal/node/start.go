@@ -210,7 +210,7 @@ func (n *Node) startRouting(meter *load.Meter) {
 		Host: n.host, Transport: n.transport, Meta: n.meta, Directory: n.directory, Members: n.gossip.Members,
 		Meter: meter, Copies: n.followers.Copies, Monitor: n.monitor, DiskBytes: n.store.DiskBytes, Fill: n.fill, Log: n.log,
 	})
-	n.background(n.healthy, room.run)
+	n.background(n.healthy, room.run, n.tendReserve)
 	recovery.Serve(n.transport, n.host, n.meta)
 }
 

@@ -46,8 +46,9 @@ func (s *Session) TakeTurn(ctx context.Context) (end func()) {
 		_ = s.task.Yield()
 		return func() {}
 	}
-	s.task = s.engine.config.CPU.Start(ctx, s.user)
-	_ = s.task.Claim()
+	s.task = new(cpu.Task)
+	s.task.Reset(ctx, s.engine.config.CPU, s.user, cpu.DearWork)
+	_ = s.task.Enter()
 	return func() {
 		s.task.Pause()
 		s.task = nil

@@ -158,6 +158,11 @@ func (c *Cluster) RollBackVolume(i int, disk *vfs.MemFS) { c.slots[i].disk = dis
 // SetFaults replaces a slot's faults, which outlast restarts.
 func (c *Cluster) SetFaults(i int, plan fault.Plan) { c.slots[i].config.Faults.Set(plan) }
 
+// SetFreeDisk makes a slot's disk say that it has that many bytes left of a gibibyte.
+func (c *Cluster) SetFreeDisk(i int, bytes uint64) {
+	c.slots[i].disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: bytes, TotalBytes: 1 << 30, UsedBytes: 1<<30 - bytes})
+}
+
 // Node returns a slot's node, or nil while it is down.
 func (c *Cluster) Node(i int) *node.Node { return c.slots[i].node }
 
