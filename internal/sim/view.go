@@ -38,6 +38,7 @@ func openView(data machine.Range, read storage.Read) (serve.View, error) {
 
 func (v *view) Span() keys.Span { return v.read.Span }
 func (*view) Close()            {}
+func (*view) Precede(scan.View) {}
 
 func (v *view) Decision(request command.Request) (command.Decision, error) {
 	return v.contents.decision(request, v.read.Stamp), nil

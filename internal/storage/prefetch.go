@@ -33,19 +33,61 @@ type reading struct {
 	table   catalog.TableID
 	sensor  int
 	rows    bool
+	// derived holds the keys of the first values that were found beside rows.
+	derived      [2]derivedRead
+	derivedCount int
 }
 
-// prefetch starts to load the way to the same data in other groups. Each group's is a chain of
-// about six cache misses, and in this short loop the chains overlap.
-func (r reading) prefetch(groups index) {
-	groups = groups[:min(len(groups), lookAhead)]
+type derivedRead struct {
+	table catalog.TableID
+	hash  uint32
+}
+
+// prefetchAfter starts to load the same data in the groups from a position on, and in the views
+// after this one.
+func (v *View) prefetchAfter(groups index, position int, r *reading) {
+	var room [lookAhead]*group
+	ahead := room[:0]
+	for view := v; len(ahead) < lookAhead; position = 0 {
+		for ; position < len(groups) && len(ahead) < lookAhead; position++ {
+			ahead = append(ahead, groups[position].group)
+		}
+		// A view that is wholly prefetched need not look further, unless it is the last such.
+		if view.prefetched = position; view.next == nil || len(ahead) == lookAhead {
+			break
+		}
+		view.prefetched++
+		view = view.next
+		groups = view.groups()
+	}
+	r.prefetch(ahead)
+}
+
+// prefetch goes down the way to the data a few links at a time. Each group's is a chain of a dozen
+// cache misses, and in these short loops the chains overlap.
+func (r *reading) prefetch(groups []*group) {
+	var room [lookAhead]*series.Column
+	columns := room[:0]
+	for _, g := range groups {
+		prefetch.Value(g)
+	}
 	for i := 0; r.columns > 0 && i < len(groups); i++ {
-		if t := groups[i].layout.Load().table(r.table); t != nil && r.sensor < len(t.columns) {
-			t.columns[r.sensor].Prefetch()
+		l := groups[i].layout.Load()
+		if t := l.table(r.table); t != nil && r.sensor < len(t.columns) {
+			columns = append(columns, t.columns[r.sensor])
+			prefetch.Value(t.columns[r.sensor])
+			prefetch.Slice(l.slots)
+			prefetch.Slice(t.sensors[:min(len(t.sensors), lookAhead)])
 		}
 	}
 	for i := 0; r.rows && i < len(groups); i++ {
 		groups[i].rows.Prefetch()
+	}
+	series.PrefetchForRead(columns)
+	for _, read := range r.derived[:r.derivedCount] {
+		for _, g := range groups {
+			g.rows.PrefetchDerived(read.table, read.hash)
+		}
 	}
 }
 

@@ -44,6 +44,12 @@ type View struct {
 	// from is the start of the window that was read last.
 	from int64
 
+	// whole says that the span is all of the range's. next is the view that will be read after this one, if
+	// known, and prefetched counts the groups from this view's first that have been prefetched.
+	whole      bool
+	next       *View
+	prefetched int
+
 	// reader is set while Batches runs. The views of one query then use the same memory in turn.
 	reader *series.Reader
 	blocks blockCursor
@@ -72,7 +78,7 @@ func (r *Range) Open(read Read) (*View, error) {
 	}
 	v.store, v.known, v.blocks.view = s, read.Known, v
 	v.history, v.historyFrom = &r.history, r.history.heldFrom()
-	v.contents = r.published.Load()
+	v.contents, v.whole, v.prefetched = r.published.Load(), read.Span == r.span, 0
 	if err := s.Err(); err != nil {
 		v.Close()
 		return nil, err
@@ -86,8 +92,20 @@ func (v *View) Close() {
 	v.texts = textReader{}
 	v.store.pins.remove(&v.pin)
 	v.store, v.contents, v.known, v.blocks.target = nil, nil, nil, target{}
-	v.history = nil
+	v.history, v.next = nil, nil
 	views.Put(v)
+}
+
+// Precede is a hint that another view is read after this one, by the same goroutine. That view
+// must stay open for as long as this one is read.
+func (v *View) Precede(next scan.View) { v.next, _ = next.(*View) }
+
+// groups returns those that may have devices in the view's span.
+func (v *View) groups() index {
+	if v.whole {
+		return v.contents.groups
+	}
+	return v.contents.groups.overlapping(v.span)
 }
 
 // Span implements scan.View.
@@ -104,14 +122,14 @@ func (v *View) Batches(visit func(scan.Batch) error) error {
 		*b = batch{}
 		v.spareBatches = append(v.spareBatches, b)
 	}()
-	groups := v.contents.groups.overlapping(v.span)
+	groups := v.groups()
 	for i, e := range groups {
 		l := e.layout.Load()
 		*b = batch{view: v, group: e.group, layout: l, end: len(l.names)}
-		if i == 0 {
+		if i == 0 && !v.whole {
 			b.first = l.below(e.line, v.span.Start)
 		}
-		if i == len(groups)-1 {
+		if i == len(groups)-1 && !v.whole {
 			b.end = l.below(e.line, v.span.End)
 		}
 		if b.first >= b.end {
@@ -120,8 +138,8 @@ func (v *View) Batches(visit func(scan.Batch) error) error {
 		if err := visit(b); err != nil {
 			return err
 		}
-		if i%lookAhead == 0 {
-			b.reading.prefetch(groups[i+1:])
+		if i+1 >= v.prefetched {
+			v.prefetchAfter(groups, i+1, &b.reading)
 		}
 	}
 	// Dropping a table also takes its columns from under the view.

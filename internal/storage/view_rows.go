@@ -35,14 +35,18 @@ func (b *batch) wholeTable(table catalog.TableID) *rows.Table {
 	return nil
 }
 
-func (b *batch) Derived(table catalog.TableID, key scan.DerivedKey) (value any, wanted bool) {
+func (b *batch) Derived(table catalog.TableID, key scan.DerivedKey) (value scan.DerivedValue, wanted bool) {
 	if t := b.wholeTable(table); t != nil {
+		if r := &b.reading; r.derivedCount < len(r.derived) {
+			r.derived[r.derivedCount] = derivedRead{table, key.Hash}
+			r.derivedCount++
+		}
 		return t.Derived(key)
 	}
 	return nil, false
 }
 
-func (b *batch) KeepDerived(table catalog.TableID, key scan.DerivedKey, value any, bytes int) {
+func (b *batch) KeepDerived(table catalog.TableID, key scan.DerivedKey, value scan.DerivedValue, bytes int) {
 	if t := b.wholeTable(table); t != nil {
 		b.view.store.rowCache.KeepDerived(&b.group.rows, t, key, value, bytes)
 	}

@@ -28,6 +28,8 @@ type View interface {
 	scan.View
 	// Decision returns the record of a request whose anchor lies in the span.
 	Decision(request command.Request) (command.Decision, error)
+	// Precede is a hint that another view is read next, which stays open as long as this one.
+	Precede(next scan.View)
 	Close()
 }
 
@@ -175,6 +177,9 @@ func (s *scanner) openViews(spans []held) {
 		}
 		view, err := s.server.openView(next, s.query, s.decisions)
 		if err == nil {
+			if len(s.open) > 0 {
+				s.open[len(s.open)-1].Precede(view)
+			}
 			s.open = append(s.open, openView{View: view, held: next, task: &s.task})
 			s.views = append(s.views, &s.open[len(s.open)-1])
 		} else if !s.blameReplica(err, next.span) {

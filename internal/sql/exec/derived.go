@@ -3,12 +3,14 @@ package exec
 import (
 	"hash/maphash"
 	"slices"
+	"unique"
 
 	"shoal/internal/catalog"
 	"shoal/internal/scan"
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
+	"shoal/internal/storage/prefetch"
 	"shoal/internal/types"
 )
 
@@ -28,6 +30,42 @@ type sharedSide struct {
 type builtSide struct {
 	vectors []types.Vector
 	chains
+	// names keeps the vectors' short strings canonical. All batches then share their bytes, which
+	// stay in the processor's cache and compare by address.
+	names []unique.Handle[string]
+}
+
+func newBuiltSide(j *join) (side *builtSide, bytes int) {
+	const overhead, longestName = 512, 64
+	side = &builtSide{vectors: make([]types.Vector, len(j.stored.vectors)), chains: j.chains}
+	numbers := slices.Concat(j.heads, j.links, j.distinct)
+	side.heads, side.links, side.distinct = numbers[:len(j.heads)], numbers[len(j.heads):][:len(j.links)], numbers[len(j.heads)+len(j.links):]
+	for i, v := range j.stored.vectors {
+		own := &side.vectors[i]
+		own.Kind = v.Kind
+		column.Append(own, v, nil)
+		for row := 0; row < len(own.Strings) && j.rows <= scan.MaxBatchDevices; row++ {
+			if len(own.Strings[row]) <= longestName {
+				name := unique.Make(own.Strings[row])
+				if own.Strings[row] = name.Value(); !slices.Contains(side.names, name) {
+					side.names = append(side.names, name)
+				}
+			}
+		}
+	}
+	return side, overhead + footprint(j.stored.vectors) + 4*len(numbers) + 2*longestName*len(side.names)
+}
+
+// Prefetch implements scan.DerivedValue.
+func (s *builtSide) Prefetch() {
+	const mostRows = 2 * scan.MaxBatchDevices
+	prefetch.Slice(s.heads)
+	prefetch.Slice(s.distinct)
+	for i := range s.vectors {
+		v := &s.vectors[i]
+		prefetch.Slice(v.Ints[:min(len(v.Ints), mostRows)])
+		prefetch.Slice(v.Strings[:min(len(v.Strings), mostRows)])
+	}
 }
 
 var sideSeed = maphash.MakeSeed()
@@ -107,14 +145,8 @@ func (j *join) buildOnDevices() error {
 		// The cause may be a row of a device that this query does not read.
 		return j.build()
 	}
-	side := &builtSide{vectors: make([]types.Vector, len(j.stored.vectors)), chains: j.chains}
-	side.heads, side.links, side.distinct = slices.Clone(j.heads), slices.Clone(j.links), slices.Clone(j.distinct)
-	for i, v := range j.stored.vectors {
-		side.vectors[i].Kind = v.Kind
-		column.Append(&side.vectors[i], v, nil)
-	}
-	const overhead = 512
-	batch.KeepDerived(shared.table, shared.key, side, overhead+footprint(j.stored.vectors)+4*(len(j.heads)+len(j.links)+len(j.distinct)))
+	side, bytes := newBuiltSide(j)
+	batch.KeepDerived(shared.table, shared.key, side, bytes)
 	return nil
 }
 

@@ -61,6 +61,10 @@ func TestTableThatAChangeOvertookIsKeptUpToThatChange(t *testing.T) {
 	}
 }
 
+type someValue struct{}
+
+func (someValue) Prefetch() {}
+
 func TestDerivedValuesAreKeptOnceAskedTwiceAndCharged(t *testing.T) {
 	budget, cache, table := Budget{limitBytes: 1 << 20}, new(Cache), tableAt(t, 25)
 	budget.Put(cache, table, 0)
@@ -71,8 +75,8 @@ func TestDerivedValuesAreKeptOnceAskedTwiceAndCharged(t *testing.T) {
 	if _, wanted := table.Derived(key); !wanted {
 		t.Error("a key that came again is not wanted")
 	}
-	budget.KeepDerived(cache, table, key, "value", 1000)
-	if value, _ := table.Derived(key); value != "value" || budget.usedBytes != before+1000 {
+	budget.KeepDerived(cache, table, key, someValue{}, 1000)
+	if value, _ := table.Derived(key); value != (someValue{}) || budget.usedBytes != before+1000 {
 		t.Errorf("got %v, at a charge of %d", value, budget.usedBytes-before)
 	}
 	if value, _ := table.Derived(scan.DerivedKey{Plan: t, Args: "closed", Hash: 7}); value != nil {

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 
+	"shoal/internal/catalog"
 	"shoal/internal/scan"
 )
 
@@ -24,12 +25,12 @@ type derivedSet struct {
 
 type derived struct {
 	key   scan.DerivedKey
-	value any
+	value scan.DerivedValue
 	bytes int
 }
 
 // Derived is scan.DerivingBatch.Derived.
-func (t *Table) Derived(key scan.DerivedKey) (value any, wanted bool) {
+func (t *Table) Derived(key scan.DerivedKey) (value scan.DerivedValue, wanted bool) {
 	set := &t.derived
 	for i := range set.hashes {
 		if set.hashes[i].Load() != key.Hash {
@@ -42,8 +43,20 @@ func (t *Table) Derived(key scan.DerivedKey) (value any, wanted bool) {
 	return nil, set.missed[key.Hash%rememberedMisses].Swap(key.Hash) == key.Hash
 }
 
+// PrefetchDerived starts to load a table's value whose key has that hash.
+func (c *Cache) PrefetchDerived(id catalog.TableID, hash uint32) {
+	for _, t := range c.all() {
+		for i := 0; t.id == id && i < derivedValues; i++ {
+			if d := t.derived.values[i].Load(); d != nil && t.derived.hashes[i].Load() == hash {
+				d.value.Prefetch()
+				return
+			}
+		}
+	}
+}
+
 // KeepDerived is scan.DerivingBatch.KeepDerived, for a table in c.
-func (b *Budget) KeepDerived(c *Cache, t *Table, key scan.DerivedKey, value any, bytes int) {
+func (b *Budget) KeepDerived(c *Cache, t *Table, key scan.DerivedKey, value scan.DerivedValue, bytes int) {
 	if bytes > mostDerivedBytes {
 		return
 	}

@@ -10,11 +10,20 @@ import (
 	"shoal/internal/storage/tally"
 )
 
-// Prefetch starts to load what Reader.Reset needs. Any goroutine may call it.
-func (c *Column) Prefetch() {
-	prefetch.Value(c.shared.Load())
-	if own := c.index.Load(); own != nil {
-		prefetch.Value(own.pages.Load())
+// PrefetchForRead starts to load what a read of many slots needs first. Any goroutine may call it.
+func PrefetchForRead(columns []*Column) {
+	for _, c := range columns {
+		prefetch.Value(c.shared.Load())
+		if own := c.index.Load(); own != nil {
+			prefetch.Value(own.pages.Load())
+		}
+	}
+	for _, c := range columns {
+		if own := c.index.Load(); own != nil {
+			if pages := own.pages.Load(); pages != nil {
+				prefetch.Slice(pages.table[:min(len(pages.table), mostPrefetchedBytes/8)])
+			}
+		}
 	}
 }
 
