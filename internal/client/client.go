@@ -31,13 +31,23 @@ func (t Target) Connect(ctx context.Context, nth int) (*pgx.Conn, error) {
 	for i := range t {
 		once, cancel := context.WithTimeout(ctx, connectTimeout)
 		var connection *pgx.Conn
-		connection, err = pgx.Connect(once, t[(nth+i)%len(t)])
+		connection, err = connect(once, t[(nth+i)%len(t)])
 		cancel()
 		if err == nil {
 			return connection, nil
 		}
 	}
 	return nil, err
+}
+
+// connect turns off the cluster's timeouts, which are not meant for a backup, an import or a drain.
+func connect(ctx context.Context, url string) (*pgx.Conn, error) {
+	config, err := pgx.ParseConfig(url)
+	if err != nil {
+		return nil, err
+	}
+	config.RuntimeParams["statement_timeout"], config.RuntimeParams["idle_in_transaction_session_timeout"] = "0", "0"
+	return pgx.ConnectConfig(ctx, config)
 }
 
 // With runs work on a connection of its own.

@@ -7,6 +7,8 @@ import (
 	"path"
 	"strconv"
 	"strings"
+	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,10 +22,27 @@ const (
 	rlimitPercent = 75
 )
 
-// DefaultLimit returns what the process holds, and half of what its machine and its cgroups can
-// still spare. So a node that is alone can grow to nearly all of them, and nodes that share them
-// need not know of each other. It changes as they do.
-func DefaultLimit() int64 {
+// Finding the default limit reads a dozen files. One that the process is far from is kept for longer.
+const nearLimitLife, farLimitLife = time.Second, 10 * time.Second
+
+// DefaultLimit returns a function that any goroutine may call. It gives what the process holds, and
+// half of what its machine and its cgroups can still spare. So a node that is alone can grow to nearly
+// all of them, and nodes that share them need not know of each other.
+func DefaultLimit() func() int64 {
+	var mu sync.Mutex
+	var limit int64
+	var found time.Time
+	return func() int64 {
+		mu.Lock()
+		defer mu.Unlock()
+		if age := time.Since(found); age >= farLimitLife || age >= nearLimitLife && takeSample().mapped > limit/4 {
+			limit, found = findLimit(), time.Now()
+		}
+		return limit
+	}
+}
+
+func findLimit() int64 {
 	limit := limitUnder(os.DirFS("/"))
 	for _, resource := range []int{unix.RLIMIT_DATA, unix.RLIMIT_AS} {
 		var set unix.Rlimit

@@ -70,9 +70,10 @@ type Config struct {
 	Tuning replica.Tuning
 
 	// All of a node's parts share these. withDefaults makes them anew for each start.
-	scheduler *cpu.Scheduler
-	memory    *memory.Budget
-	reserve   *reserve.Disk
+	scheduler   *cpu.Scheduler
+	memory      *memory.Budget
+	memoryLimit func() int64
+	reserve     *reserve.Disk
 }
 
 // retainPercent of a node's memory may keep log entries for replicas that lag.
@@ -94,6 +95,9 @@ func (c Config) withDefaults() (Config, error) {
 	if c.MemoryBytes != 0 && c.MemoryBytes < memory.MinLimit {
 		return c, fmt.Errorf("a node needs at least %d MiB of memory; give the size with a unit, as in 2GiB", memory.MinLimit>>20)
 	}
+	if c.memoryLimit = memory.DefaultLimit(); c.MemoryBytes != 0 {
+		c.memoryLimit = func() int64 { return c.MemoryBytes }
+	}
 	c.scheduler, c.memory = cpu.New(runtime.GOMAXPROCS(0), cpu.RealRuntime()), memory.New(c.memoryLimit())
 	if c.Tuning == (replica.Tuning{}) {
 		c.Tuning = replica.DefaultTuning()
@@ -106,13 +110,6 @@ func (c Config) withDefaults() (Config, error) {
 	}
 	c.reserve = reserve.Open(c.FS, c.FS.PathJoin(c.Dir, reserveName))
 	return c, nil
-}
-
-func (c Config) memoryLimit() int64 {
-	if c.MemoryBytes != 0 {
-		return c.MemoryBytes
-	}
-	return memory.DefaultLimit()
 }
 
 // disk returns FS with its reserve and its faults.

@@ -240,7 +240,7 @@ func (s *scanner) execute(ctx context.Context) error {
 // TurnEnded implements cpu.Watcher.
 func (s *scanner) TurnEnded(elapsed time.Duration) error {
 	deadline.Of(&s.task).NoteWork(elapsed)
-	if worked := s.task.Worked() - s.query.Worked; worked >= cpu.DearWork && s.query.Task == protocol.TaskQuery {
+	if worked := s.task.Worked() - s.query.Worked; worked >= cpu.DearWork && s.task.Dear() && s.query.Task == protocol.TaskQuery {
 		return s.ticket.Promote(worked)
 	}
 	return nil

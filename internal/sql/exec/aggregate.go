@@ -100,7 +100,7 @@ type aggregateCall struct {
 }
 
 func (b builder) aggregateCall(c plan.AggregateCall, from source) *aggregateCall {
-	spec := aggregate.Spec{Func: c.Func, Result: c.Result.Type}
+	spec := aggregate.Spec{Func: c.Func, Result: c.Result.Type, Yield: b.x.yield}
 	if c.Func.OrderedSet() {
 		spec.Descending = c.Order[0].Descending
 		c.Args, c.Order = append([]plan.Expr{c.Order[0].Expr}, c.Args...), nil

@@ -139,6 +139,10 @@ func (s *readingScan) read(device, sensor int32) error {
 }
 
 func (s *readingScan) addRun(times []int64, values []float64) bool {
+	// A filter may pass none of a long history.
+	if s.err = s.x.pace(len(times) / 8); s.err != nil {
+		return false
+	}
 	if times, values, s.err = s.bounds.keep(times, values); s.err != nil {
 		return false
 	}

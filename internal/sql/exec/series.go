@@ -1,6 +1,8 @@
 package exec
 
 import (
+	"cmp"
+
 	"shoal/internal/catalog"
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
@@ -90,7 +92,7 @@ func (s *seriesScan) labelRows(sensor int32) {
 func (s *seriesScan) eachSeries(read func(device, sensor int32) error) error {
 	for _, device := range s.devices {
 		for i := range s.sensors.n {
-			if err := read(device, s.sensors.at(i)); err != nil {
+			if err := cmp.Or(read(device, s.sensors.at(i)), s.x.pace(1)); err != nil {
 				return err
 			}
 		}

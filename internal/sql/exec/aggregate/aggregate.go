@@ -31,6 +31,8 @@ type Spec struct {
 	Result types.Type
 	// Descending is the direction of WITHIN GROUP.
 	Descending bool
+	// Yield is called while a Result takes long. Its error is that Result's.
+	Yield func() error
 }
 
 // New returns an accumulator with no groups.

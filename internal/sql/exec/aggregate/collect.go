@@ -1,12 +1,14 @@
 package aggregate
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
 
+	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
 	"shoal/internal/sqlstate"
 	"shoal/internal/types"
@@ -58,12 +60,14 @@ type collection struct {
 	fraction types.Value
 	// Unless sorted is set, at finds each float as it is asked for.
 	descending, sorted bool
+	pace               *column.Pace
 }
 
 // collector is array_agg and the ordered-set aggregates.
 type collector struct {
 	states[collection]
 	spec  Spec
+	pace  column.Pace
 	bytes int
 }
 
@@ -82,10 +86,10 @@ func (c *collector) Add(groups []int32, args []*types.Vector) error {
 			all.fraction = args[1].Get(row)
 		}
 		if asFloats {
-			all.floats = append(all.floats, items.Floats[row])
+			all.floats = append(column.Grown(all.floats, 1), items.Floats[row])
 			c.bytes += 8
 		} else {
-			all.values = append(all.values, items.Get(row))
+			all.values = append(column.Grown(all.values, 1), items.Get(row))
 			c.bytes += items.Get(row).Footprint()
 		}
 	}
@@ -95,9 +99,15 @@ func (c *collector) Add(groups []int32, args []*types.Vector) error {
 func (c *collector) Footprint() int { return 80*len(c.states) + c.bytes }
 
 func (c *collector) Result(out *types.Vector) error {
+	c.pace = column.Pace{Yield: c.spec.Yield}
+	err := c.results(out)
+	return cmp.Or(c.pace.Err, err)
+}
+
+func (c *collector) results(out *types.Vector) error {
 	return results(out, c.states, func(all *collection) (types.Value, error) {
-		switch {
-		case all.len() == 0:
+		switch all.pace = &c.pace; {
+		case all.len() == 0 || !c.pace.Step():
 			return types.Null(), nil
 		case c.spec.Func == plan.ArrayAgg:
 			return types.NewArray(all.values), nil
@@ -134,23 +144,32 @@ func (c *collection) at(i int) types.Value {
 		return c.values[i]
 	}
 	if !c.sorted {
-		selectFloat(c.floats, i)
+		selectFloat(c.floats, i, c.pace)
 	}
 	return types.NewFloat(c.floats[i])
 }
 
 func (c *collection) sort() {
-	slices.SortFunc(c.floats, types.CompareFloats)
-	slices.SortFunc(c.values, types.Compare)
+	sortPaced(c.floats, types.CompareFloats, c.pace)
+	sortPaced(c.values, types.Compare, c.pace)
 	c.sorted = true
+}
+
+func sortPaced[T any](items []T, compare func(a, b T) int, pace *column.Pace) {
+	slices.SortFunc(items, func(a, b T) int {
+		if !pace.Step() {
+			return 0
+		}
+		return compare(a, b)
+	})
 }
 
 // selectFloat moves to values[k] what sorting would put there, by Hoare's method. No value
 // may be NaN.
-func selectFloat(values []float64, k int) {
-	for low, high := 0, len(values)-1; low < high; {
+func selectFloat(values []float64, k int, pace *column.Pace) {
+	for low, high := 0, len(values)-1; low < high && pace.Err == nil; {
 		pivot, i, j := values[low+rand.IntN(high-low+1)], low, high
-		for i <= j {
+		for i <= j && pace.Step() {
 			for values[i] < pivot {
 				i++
 			}
@@ -173,7 +192,7 @@ func selectFloat(values []float64, k int) {
 
 func (c *collection) mode() types.Value {
 	best, bestCount := 0, 0
-	for start, end := 0, 0; start < c.len(); start = end {
+	for start, end := 0, 0; start < c.len() && c.pace.Step(); start = end {
 		for end < c.len() && types.Equal(c.at(start), c.at(end)) {
 			end++
 		}

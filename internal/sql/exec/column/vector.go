@@ -36,6 +36,14 @@ func Extended[T any](s []T, n int, item T) []T {
 // pieceLength is how much of a long slice is copied at once.
 const pieceLength = 1 << 14
 
+// Grown is slices.Grow for a slice that may be long.
+func Grown[T any](s []T, more int) []T {
+	if len(s)+more <= cap(s) {
+		return s
+	}
+	return grown(s, more, nil)
+}
+
 // grown is slices.Grow, except that it copies a long slice in pieces. The runtime cannot interrupt
 // a copy, so one of many megabytes holds up the collector, and with it every goroutine.
 func grown[T any](s []T, more int, between func()) []T {
