@@ -44,8 +44,8 @@ type call struct {
 	park time.Duration
 	// idle is how long the node was asked to wait, during which it is not probed.
 	idle time.Duration
-	// cancelable calls are reads.
-	cancelable bool
+	// isRead means that the call can be canceled.
+	isRead bool
 	// relayed calls ask the node to pass the read on.
 	relayed bool
 	// large means that the request took the bulk lane.
@@ -111,7 +111,12 @@ func (e *fetch) receive(work job) error {
 func (e *fetch) send(c *call, kind protocol.Kind, appendBody func([]byte) []byte) {
 	a, now := e.asker, e.asker.now()
 	c.id, c.sent, c.heard = a.calls.open(e.inbox()), now, now
-	c.nextProbe = now + c.idle + min(max(probeInterval, 2*a.peers.expect(c.node, now)), maxProbeInterval)
+	usual := a.peers.expect(c.node, now)
+	if e.hubs != nil {
+		// A hub has others to wait for, and a quiet node hears little else from it.
+		usual = max(usual, a.peers.hedgeDelay())
+	}
+	c.nextProbe = now + c.idle + min(max(probeInterval, 2*usual), maxProbeInterval)
 	e.pass(c.node, c.spans...)
 	buffer := a.sender.TakeBuffer()
 	defer a.sender.ReturnBuffer(buffer)
@@ -232,7 +237,7 @@ func (e *fetch) abandonCalls() {
 		if c.timed {
 			a.peers.abandoned(c.node, now, now-c.sent-c.expected)
 		}
-		if c.cancelable && (!c.timed || c.node == a.config.Node || now-c.sent >= cancelAfter) {
+		if c.isRead && (!c.timed || c.node == a.config.Node || now-c.sent >= cancelAfter) {
 			a.sender.Send(c.node, protocol.AppendHeader(nil, protocol.KindCancel, c.id))
 		}
 	}

@@ -6,10 +6,8 @@ import (
 	"time"
 
 	"shoal/internal/keys"
-	"shoal/internal/router/admission"
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/tiling"
-	"shoal/internal/sqlstate"
 	"shoal/internal/topology"
 )
 
@@ -61,7 +59,7 @@ type fetch struct {
 	// refusedBusy means that the last refusal came from an overloaded node.
 	refusedBusy bool
 	// answeredAt is when any node last replied. A replica that was behind last named a leader at
-	// ledAt, and last knew none that is up at unledAt.
+	// ledAt. At unledAt the range last seemed to have none, or no majority.
 	answeredAt, ledAt, unledAt time.Duration
 	// nextRound is when the next round starts, or 0 if the fetch is not stuck.
 	nextRound, roundBegan time.Duration
@@ -111,6 +109,9 @@ func (e *fetch) run(ctx context.Context, work job) error {
 		}
 		now := e.asker.now()
 		e.watchCalls(now)
+		if e.inTrouble() {
+			e.watchVoters(now)
+		}
 		if ended := e.deadline.Ended(); e.inTrouble() && (ended || e.cutOff(now) || work.overdue(now)) {
 			return e.deadline.Explain(work.blame())
 		} else if ended {
@@ -312,67 +313,4 @@ func (e *fetch) giveUpAt(now time.Duration) time.Duration {
 		return now + e.deadline.LeftForTrouble(0)
 	}
 	return now + e.deadline.LeftForTrouble(now-e.troubleSince)
-}
-
-// unserved returns the error for trouble that no node has given a reason for. A majority is
-// missing only if nothing shows the nodes to be merely busy or slow.
-func (e *fetch) unserved() *sqlstate.Error {
-	if node := e.strained(); node != 0 {
-		return admission.Overloaded(node)
-	}
-	now, c := e.asker.now(), e.callFor(e.trouble.Start)
-	working := c != nil && c.cancelable && c.heard-c.sent > c.park+maxSleep
-	lately := max(now-3*maxPause, 0)
-	if working || (e.ledAt > lately && e.unledAt <= lately && !e.suspectsMajority()) {
-		return deadline.OutOfTime()
-	}
-	if e.hubs != nil {
-		return sqlstate.Errorf(sqlstate.Unavailable, "the range at %s has no majority that this node can reach through its hubs %v", e.trouble, e.hubs)
-	}
-	span := e.trouble
-	if entry, found := e.asker.config.Directory.Lookup(span.Start); found {
-		span = entry.Span
-	}
-	return sqlstate.Errorf(sqlstate.Unavailable, "the range %s has no majority that this node can reach", span)
-}
-
-// strained returns this node, or one that it would ask about the trouble, if that has lately
-// been overloaded, or else 0.
-func (e *fetch) strained() topology.NodeID {
-	a, now := e.asker, e.asker.now()
-	if a.admission.RefusedAfter(now - deadline.GiveUpAfter) {
-		return a.config.Node
-	}
-	nodes := e.hubs
-	if entry, found := a.config.Directory.Lookup(e.trouble.Start); found && nodes == nil {
-		for _, member := range entry.Range.Replicas {
-			nodes = append(nodes, member.Node)
-		}
-	}
-	for _, node := range nodes {
-		if a.peers.congestedAfter(node, now) {
-			return node
-		}
-	}
-	return 0
-}
-
-// suspectsMajority reports whether most voters of the range in trouble are silent. Its leader
-// may not have noticed.
-func (e *fetch) suspectsMajority() bool {
-	entry, found := e.asker.config.Directory.Lookup(e.trouble.Start)
-	if !found {
-		return false
-	}
-	lead := 0
-	for _, member := range entry.Range.Replicas {
-		switch {
-		case !member.Role.Votes():
-		case e.asker.peers.isSuspect(member.Node):
-			lead--
-		default:
-			lead++
-		}
-	}
-	return lead <= 0
 }

@@ -69,7 +69,7 @@ func (e *fetch) chooseHub(key keys.Key, now time.Duration, bounded bool) (chosen
 		if considered == usualHubs {
 			break
 		}
-		if e.isDown(hub, now) {
+		if peers.isSuspect(hub) && e.isDown(hub, now) {
 			continue
 		}
 		considered++

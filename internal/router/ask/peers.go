@@ -296,6 +296,12 @@ func (p *peer) sample(now, delay, roundTrip, backlog time.Duration) {
 	p.delay, p.busy, p.sampled = max(known+(delay-known)/4, backlog), p.busyAt(now), now
 }
 
+func (p *peers) hedgeDelay() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.hedgeDelayLocked()
+}
+
 func (p *peers) hedgeDelayLocked() time.Duration {
 	return max(minHedgeDelay, hedgeMultiple*p.usualDelay)
 }

@@ -147,7 +147,7 @@ func (j *readJob) runsInline(assigned *share) bool {
 
 func (j *readJob) sendShare(assigned *share) {
 	now := j.asker.now()
-	c := &call{node: assigned.node, note: assigned.note, cancelable: true, relayed: assigned.relay}
+	c := &call{node: assigned.node, note: assigned.note, isRead: true, relayed: assigned.relay}
 	c.timed = !j.query.Heavy && (!assigned.relay || j.hubs != nil)
 	c.expected = j.asker.work.of(j.query.Fragment).get()
 	if assigned.node == j.asker.config.Node || assigned.note.onDemand.Load() || j.hubs != nil {
