@@ -25,7 +25,7 @@ type expirer struct {
 	forgotten map[rangeTable]int64
 }
 
-type forgetFunc func(ctx context.Context, table catalog.TableID, span keys.Span, before int64) error
+type forgetFunc func(ctx context.Context, table *catalog.Table, span keys.Span, before int64) error
 
 type dueCutoff struct {
 	cutoff int64
@@ -42,7 +42,7 @@ func newExpirer(n *Node) *expirer {
 }
 
 func (e *expirer) run(ctx context.Context, ranges []replica.RangeStatus) error {
-	return errors.Join(e.node.advanceFreed(ctx), e.expireBlocks(ctx), e.forgetSensors(ctx, ranges, e.node.router.ForgetSensors))
+	return errors.Join(e.node.advanceFreed(ctx), e.expireBlocks(ctx), e.forgetSensors(ctx, ranges, e.node.router.ForgetExpired))
 }
 
 // advanceFreed has the meta range's leader commit the freed cutoffs that are due.
@@ -114,7 +114,8 @@ func stagger(retention time.Duration, node topology.NodeID) time.Duration {
 	return time.Duration(share * float64(min(storage.ExpiryStep(retention), 2*time.Minute)))
 }
 
-// forgetSensors has the led ranges free the sensors whose readings have all expired. A range
+// forgetSensors has the led ranges free the sensors whose readings have all expired, and their
+// expired rejected readings. A range
 // that fails, or that this node comes to lead, has its turn at the next call.
 func (e *expirer) forgetSensors(ctx context.Context, ranges []replica.RangeStatus, forget forgetFunc) (err error) {
 	current, before := e.node.meta.Catalog(), e.forgotten
@@ -127,13 +128,13 @@ func (e *expirer) forgetSensors(ctx context.Context, ranges []replica.RangeStatu
 		for _, id := range data.Tables() {
 			key, table := rangeTable{r.Range.ID, id}, current.TableByID(id)
 			cutoff, expired := e.reached[id]
-			if !expired || table == nil || table.Kind != catalog.SeriesTable {
+			if !expired || table == nil {
 				continue
 			}
 			var failed error
 			if done, known := before[key]; !known || done < cutoff {
 				for spans := data.SmallSpans(); len(spans) > 0 && failed == nil; spans = spans[1:] {
-					failed = forget(ctx, id, spans[0], cutoff)
+					failed = forget(ctx, table, spans[0], cutoff)
 				}
 			}
 			if err = errors.Join(err, failed); failed == nil {

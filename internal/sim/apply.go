@@ -24,6 +24,8 @@ func (r *storedRange) Apply(stamp topology.Stamp, encoded []byte) []byte {
 	var result command.Result
 	if kind, _ := command.KindOf(encoded); kind == command.Write {
 		result = r.appendReadings(encoded)
+	} else if kind == command.Reject {
+		result = r.change(asInsert(encoded))
 	} else if change, err := command.DecodeChange(encoded); err == nil {
 		result = r.change(change)
 	} else {
@@ -60,6 +62,25 @@ func (r *storedRange) appendReadings(encoded []byte) (result command.Result) {
 		}
 	}
 	return result
+}
+
+// asInsert returns the change that does what a Reject does.
+func asInsert(encoded []byte) *command.Change {
+	var runs command.Runs
+	var envelope command.Envelope
+	terms, _ := command.DecodeRejection(encoded, &envelope) // A damaged one has no runs.
+	insert := &command.Change{Kind: command.Insert}
+	for runs.Reset(envelope.Append); runs.Next(); {
+		device, named := keys.Key(runs.Device), runs.Sensors[runs.Sensor]
+		for i, time := range runs.Times {
+			value := envelope.Datum(&runs, runs.Values[i])
+			insert.Mutations = append(insert.Mutations, cluster.Mutation{
+				Table: named.Table, Device: device, RowKey: string(command.AppendRejectedKey(nil, string(named.Name), time, value)),
+				New: terms.Row(device, string(named.Name), time, value),
+			})
+		}
+	}
+	return insert
 }
 
 func (r *storedRange) change(c *command.Change) command.Result {

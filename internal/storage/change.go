@@ -48,11 +48,15 @@ func (c *changer) apply() command.Result {
 	case command.DropTable:
 		c.r.dropTable(c.Table)
 		return status(command.Done)
-	case command.ForgetSensors:
+	case command.ForgetSensors, command.ForgetRejected:
 		if !c.r.span.Covers(c.Span) {
 			return status(command.OutOfSpan)
 		}
-		c.note(c.r.forgetSensors(c.Table, c.Span, c.Before))
+		if c.Kind == command.ForgetRejected {
+			c.forgetRejected()
+		} else {
+			c.note(c.r.forgetSensors(c.Table, c.Span, c.Before))
+		}
 		return status(command.Done)
 	}
 	if !c.r.span.Contains(c.Request.Anchor) {
@@ -213,7 +217,12 @@ func (c *changer) check() ([]rows.Chain, command.Result) {
 			// A replica forgets moves as it forgets versions. That can change this answer, but no state.
 			moved := m.Seen != 0 && (chain.Moved > m.Seen || m.Seen < c.r.oldest)
 			result.Status = command.Conflicted
-			result.Conflicts = append(result.Conflicts, cluster.Conflict{Mutation: i, Newest: newest, Stamp: chain.Stamp(), Moved: moved})
+			conflict := cluster.Conflict{Mutation: i, Newest: newest, Moved: moved}
+			if newest != nil {
+				// Replicas forget the stamp of a deletion at different moments.
+				conflict.Stamp = chain.Stamp()
+			}
+			result.Conflicts = append(result.Conflicts, conflict)
 		}
 	}
 	return chains, result
@@ -293,6 +302,9 @@ func (c *changer) get(id rowID) (chain rows.Chain) {
 		return chain
 	}
 	key := id.diskKey(g.shelf)
+	if hasPacks(c.r.tables, id.table) {
+		c.note(c.r.unpackAround(key))
+	}
 	encoded, ok := c.r.rows.Get(string(key))
 	if !ok {
 		var err error

@@ -19,17 +19,20 @@ func (g *group) sensorPrefix(table catalog.TableID, device, sensor string) []byt
 	return slices.Clip(wire.AppendBytes(g.line.appendDevice(rowPrefix(g.shelf, table), device), sensor))
 }
 
-// scanHidden shows the applier the chains from key from up to end, while visit returns true.
-func (r *Range) scanHidden(from, end []byte, visit func(key []byte, chain *rows.Chain) bool) error {
+// scanRaw shows the applier the chains from key from up to end, while visit returns true.
+func (r *Range) scanRaw(from, end []byte, visit func(key, chain []byte) bool) error {
 	overlay := r.rows.Layers().Overlay()
+	return r.store.iterate(nil, nil, func(disk *pebble.Iterator) error { return overlay.Scan(disk, from, end, visit) })
+}
+
+// scanHidden is scanRaw for the chains that are not empty, decoded.
+func (r *Range) scanHidden(from, end []byte, visit func(key []byte, chain *rows.Chain) bool) (err error) {
 	var chain rows.Chain
-	return r.store.iterate(nil, nil, func(disk *pebble.Iterator) (err error) {
-		scanErr := overlay.Scan(disk, from, end, func(key, encoded []byte) bool {
-			err = chain.Decode(encoded)
-			return err == nil && (chain.Empty() || visit(key, &chain))
-		})
-		return errors.Join(err, scanErr)
+	scanErr := r.scanRaw(from, end, func(key, encoded []byte) bool {
+		err = chain.Decode(encoded)
+		return err == nil && (chain.Empty() || visit(key, &chain))
 	})
+	return errors.Join(err, scanErr)
 }
 
 // setHidden replaces a hidden row of a group for readers at every stamp. An empty row deletes it.
@@ -48,8 +51,8 @@ func (r *Range) sweepHidden(g *group, table catalog.TableID, first, end int, nee
 	if first >= end || !slices.Contains(r.tables, table) {
 		return nil
 	}
-	names, prefix := g.current().names, slices.Clip(rowPrefix(g.shelf, table))
-	from, to := g.line.appendDevice(prefix, names[first]), appendBound(prefix, g.line.device(names[end-1]).Next())
+	names := g.current().names
+	from, to := g.deviceRows(table, names[first], names[end-1])
 	return r.scanHidden(from, to, func(key []byte, chain *rows.Chain) bool {
 		id := parseRowKey(key)
 		name, _ := nameIn(g.line, id.device)

@@ -87,6 +87,8 @@ type world struct {
 	// corrections holds the entries that may be repeated. Views below purged may be refused.
 	corrections []entry
 	purged      topology.Stamp
+	// rejectedBefore is the cutoff of rejected readings.
+	rejectedBefore int64
 }
 
 func newWorld(t *testing.T, seed uint64) *world {

@@ -139,11 +139,13 @@ func (r *Range) apply(stamp topology.Stamp, encoded []byte) (command.Result, err
 	}
 	r.beginChange()
 	defer r.endChange()
-	if kind == command.Append || kind == command.Write {
+	switch kind {
+	case command.Append, command.Write:
 		return r.appender.apply(stamp, encoded)
-	}
-	if kind == command.Delete {
+	case command.Delete:
 		return r.appender.applyDeletion(stamp, encoded)
+	case command.Reject:
+		return r.applyRejection(stamp, encoded)
 	}
 	change, err := command.DecodeChange(encoded)
 	if err != nil {
@@ -325,7 +327,9 @@ func (r *Range) dropTable(table catalog.TableID) {
 		defer r.dropTable(layerTable(table))
 	}
 	r.dropped = union(r.dropped, table)
-	r.tables = slices.DeleteFunc(slices.Clone(r.tables), func(other catalog.TableID) bool { return other == table })
+	r.tables = slices.DeleteFunc(slices.Clone(r.tables), func(other catalog.TableID) bool {
+		return other == table || isPackMarker(other) && other == packMarker(table)
+	})
 	r.intents.dropTable(table)
 	r.unswept, r.memoryChange = true, r.store.nextChange()
 	r.publish()
@@ -337,7 +341,7 @@ func (r *Range) dropTable(table catalog.TableID) {
 
 // Tables lists the tables that the range may hold data of.
 func (r *Range) Tables() []catalog.TableID {
-	return slices.DeleteFunc(slices.Clone(r.published.Load().tables), func(t catalog.TableID) bool { return t == requestTable || isLayerTable(t) })
+	return slices.DeleteFunc(slices.Clone(r.published.Load().tables), func(t catalog.TableID) bool { return t == requestTable || isLayerTable(t) || isPackMarker(t) })
 }
 
 // Size is how large and how busy a range is.

@@ -192,6 +192,14 @@ func (v *View) newIterator(options *pebble.IterOptions) (*pebble.Iterator, error
 
 // scanChains visits the rows' chains from key from up to end, while visit returns true.
 func (v *View) scanChains(from, end []byte, visit func(key, chain []byte) (bool, error)) error {
+	if hasPacks(v.contents.tables, tableOfRow(from)) {
+		return v.scanPacked(from, end, visit)
+	}
+	return v.scanStored(from, end, visit)
+}
+
+// scanStored is scanChains, except that it shows a pack as it is.
+func (v *View) scanStored(from, end []byte, visit func(key, chain []byte) (bool, error)) error {
 	overlay := v.contents.rows.Overlay()
 	iterator, err := v.newIterator(nil)
 	if err != nil {

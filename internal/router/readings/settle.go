@@ -7,26 +7,16 @@ import (
 	"slices"
 	"sort"
 
-	"shoal/internal/catalog"
 	"shoal/internal/cluster"
 	"shoal/internal/keys"
 	"shoal/internal/router/protocol"
-	"shoal/internal/router/txn"
 	"shoal/internal/scan"
 	"shoal/internal/storage/command"
-	"shoal/internal/topology"
-	"shoal/internal/types"
 	"shoal/internal/wire"
 )
 
 // settleReadings is how many skipped readings one read compares.
 const settleReadings = 50_000
-
-// rejectedReading is a reading that cannot join its sensor's others.
-type rejectedReading struct {
-	cluster.Reading
-	reason cluster.RejectReason
-}
 
 // verdict is how a reading stands to those that its sensor has.
 type verdict uint8
@@ -210,62 +200,4 @@ func (c *comparer) compareRun(batch scan.Batch, device int32) error {
 		return next < len(times)
 	})
 	return cmp.Or(err, failure)
-}
-
-// keepRejected stores rejected readings in their tables' rejected readings, unless
-// they are there already.
-func (s *readingStream) keepRejected(ctx context.Context, snapshot cluster.Snapshot, rejected []rejectedReading) ([]cluster.Rejection, error) {
-	if len(rejected) == 0 {
-		return nil, nil
-	}
-	rejections := make([]cluster.Rejection, len(rejected))
-	var rows []cluster.Mutation
-	keptIn := map[catalog.TableID]*catalog.Table{}
-	for _, table := range snapshot.Catalog.Tables {
-		if table.Kind == catalog.SeriesTable {
-			keptIn[table.ID] = snapshot.Catalog.TableByID(table.Rejected)
-		}
-	}
-	for i, reading := range rejected {
-		rejections[i] = cluster.Rejection{Line: reading.Line, Reason: reading.reason}
-		// A table that has been dropped meanwhile keeps nothing.
-		if table := keptIn[reading.Table]; table != nil {
-			rows = append(rows, rejectedRow(table, reading, snapshot.Now))
-		}
-	}
-	slices.SortFunc(rejections, func(a, b cluster.Rejection) int { return cmp.Compare(a.Line, b.Line) })
-	slices.SortFunc(rows, txn.CompareMutations)
-	rows = slices.CompactFunc(rows, func(a, b cluster.Mutation) bool { return txn.CompareMutations(a, b) == 0 })
-	for _, wave := range txn.MutationWaves(rows) {
-		if err := s.insert(ctx, wave, snapshot.Stamp); err != nil {
-			return nil, err
-		}
-	}
-	s.writer.rejected.Add(uint64(len(rejections)))
-	return rejections, nil
-}
-
-func rejectedRow(table *catalog.Table, reading rejectedReading, now int64) cluster.Mutation {
-	plant, line, device := reading.Device.Names()
-	row := table.Widen([]types.Value{
-		types.NewText(plant), types.NewText(line), types.NewText(device), types.NewText(reading.Sensor),
-		types.NewTimestamp(reading.Time), reading.Datum(),
-		types.NewText(string(reading.reason)), types.NewTimestamp(now),
-	})
-	_, rowKey := table.Key(row)
-	return cluster.Mutation{Table: table.ID, Device: reading.Device, RowKey: rowKey, New: row}
-}
-
-// insert adds the rows that do not exist yet.
-func (s *readingStream) insert(ctx context.Context, rows []cluster.Mutation, floor topology.Stamp) error {
-	var blockers txn.Blockers
-	for {
-		work := txn.Changes{Change: command.Change{Kind: command.Insert}, Rows: rows}
-		if err := s.log(ctx, &work, floor, work.Span()); err != nil || len(work.Blocked) == 0 {
-			return err
-		}
-		if err := blockers.Wait(ctx, s.writer.transactions, nil, work.Blocked); err != nil {
-			return err
-		}
-	}
 }

@@ -250,13 +250,19 @@ func (a *appends) First(from keys.Key) keys.Key {
 }
 
 func (a *appends) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) {
+	sent := a.leading(within)
+	return command.EncodeWrite(dst, a.terms, sent), spanOf(sent), len(sent)
+}
+
+// leading returns the readings of one command, from the start of a span.
+func (a *appends) leading(within keys.Span) []cluster.Reading {
 	rest := readingsFrom(a.readings, within.Start)
 	count := 0
 	for total := 0; count < len(rest) && rest[count].Device < within.End && total < commandBytes; {
 		length, size := measureChunk(rest[count:])
 		count, total = count+length, total+size
 	}
-	return command.EncodeWrite(dst, a.terms, rest[:count]), spanOf(rest[:count]), count
+	return rest[:count]
 }
 
 func (a *appends) Applied(covered keys.Span, result *command.Result, _ topology.Stamp) error {

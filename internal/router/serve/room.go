@@ -57,6 +57,14 @@ func (srv *Server) screen(local *replica.Local, encoded []byte) (screened, *sqls
 		case errors.Is(err, command.ErrIndivisible):
 			return whole, memory.ErrFull(uint64(noMemory))
 		}
+	case command.Reject:
+		if noDisk != nil {
+			return whole, errDiskFull(noDisk)
+		}
+		var envelope command.Envelope
+		if _, err := command.DecodeRejection(encoded, &envelope); err == nil && addsDevices(envelope.Append, data) {
+			return whole, memory.ErrFull(uint64(noMemory))
+		}
 	case command.Commit, command.Prepare, command.Insert:
 		addsRow := func(m cluster.Mutation) bool { return m.New != nil }
 		addsDevice := func(m cluster.Mutation) bool { return addsRow(m) && !data.Knows([]byte(m.Device), 0, "") }
@@ -70,6 +78,16 @@ func (srv *Server) screen(local *replica.Local, encoded []byte) (screened, *sqls
 	default:
 	}
 	return whole, nil
+}
+
+func addsDevices(readings []byte, data knower) bool {
+	var runs command.Runs
+	for runs.Reset(readings); runs.Next(); {
+		if !data.Knows(runs.Device, 0, "") {
+			return true
+		}
+	}
+	return false
 }
 
 // shortages returns a voter that has no memory for new sensors, or 0, and those whose disks are full

@@ -22,8 +22,8 @@ const (
 	rowBytes    = 64
 )
 
-// CompareMutations orders rows by device, table and key.
-func CompareMutations(a, b cluster.Mutation) int {
+// compareMutations orders rows by device, table and key.
+func compareMutations(a, b cluster.Mutation) int {
 	return cmp.Or(cmp.Compare(a.Device, b.Device), cmp.Compare(a.Table, b.Table), cmp.Compare(a.RowKey, b.RowKey))
 }
 
@@ -33,9 +33,9 @@ func mutationBytes(m *cluster.Mutation) int {
 	return rowBytes + len(m.Device) + len(m.RowKey) + len(types.AppendRow(types.AppendRow(scratch[:0], m.Old), m.New))
 }
 
-// MutationWaves cuts sorted rows into runs in which no device has much more than
+// mutationWaves cuts sorted rows into runs in which no device has much more than
 // one command holds.
-func MutationWaves(sorted []cluster.Mutation) (waves [][]cluster.Mutation) {
+func mutationWaves(sorted []cluster.Mutation) (waves [][]cluster.Mutation) {
 	start, size := 0, 0
 	for i := range sorted {
 		if i > 0 && sorted[i].Device != sorted[i-1].Device {
@@ -62,17 +62,22 @@ type Changes struct {
 
 	// conflicts are numbered by their position in rows.
 	conflicts []cluster.Conflict
-	Blocked   []blockage
+	Blocked   []Blockage
 	// ended means that the request was found decided or expired.
 	ended    bool
 	decision command.Decision
 }
 
-// blockage is another request's intent that stands in the way of some of the rows in span.
-type blockage struct {
+// Blockage is another request's intent that stands in the way of some of the rows in span.
+type Blockage struct {
 	request command.Request
 	span    keys.Span
 	rows    []cluster.Mutation
+}
+
+// BlockedBy returns the Blockage of a write that does not list its rows.
+func BlockedBy(request command.Request, span keys.Span) Blockage {
+	return Blockage{request: request, span: span}
 }
 
 // Span runs from the first of the rows to the last.
@@ -122,7 +127,7 @@ func (c *Changes) Applied(covered keys.Span, result *command.Result, _ topology.
 			c.conflicts = append(c.conflicts, conflict)
 		}
 	case command.Blocked:
-		c.Blocked = append(c.Blocked, blockage{result.Blocker, covered, c.Rows[c.position(covered.Start):c.position(covered.End)]})
+		c.Blocked = append(c.Blocked, Blockage{result.Blocker, covered, c.Rows[c.position(covered.Start):c.position(covered.End)]})
 	case command.Decided, command.Expired:
 		c.ended = true
 	case command.Done, command.OutOfSpan, command.Failed, command.Unfinished:
@@ -154,10 +159,14 @@ func (co *Coordinator) DropTable(ctx context.Context, table catalog.TableID) err
 	return co.broadcast(ctx, command.Change{Kind: command.DropTable, Table: table}, keys.Span{Start: keys.Min, End: keys.Max})
 }
 
-// ForgetSensors has the ranges of a span free a table's sensors whose readings are all older than
-// a time, which no snapshot's cutoff may be below.
-func (co *Coordinator) ForgetSensors(ctx context.Context, table catalog.TableID, span keys.Span, before int64) error {
-	return co.broadcast(ctx, command.Change{Kind: command.ForgetSensors, Table: table, Before: before}, span)
+// ForgetExpired has the ranges of a span free a table's sensors whose readings are all older than
+// a time, or its rejected readings that arrived before it. No snapshot's cutoff may be below that time.
+func (co *Coordinator) ForgetExpired(ctx context.Context, table *catalog.Table, span keys.Span, before int64) error {
+	change := command.Change{Kind: command.ForgetRejected, Table: table.ID, Before: before}
+	if table.Kind == catalog.SeriesTable {
+		change.Kind = command.ForgetSensors
+	}
+	return co.broadcast(ctx, change, span)
 }
 
 func (co *Coordinator) broadcast(ctx context.Context, change command.Change, span keys.Span) error {

@@ -96,7 +96,7 @@ func newCommit(co *Coordinator, mutations []cluster.Mutation) (c *commit, size i
 	for i := range c.order {
 		c.order[i] = i
 	}
-	slices.SortFunc(c.order, func(a, b int) int { return CompareMutations(mutations[a], mutations[b]) })
+	slices.SortFunc(c.order, func(a, b int) int { return compareMutations(mutations[a], mutations[b]) })
 	for i, position := range c.order {
 		c.rows[i] = mutations[position]
 		size += mutationBytes(&c.rows[i])
@@ -201,7 +201,7 @@ func (c *commit) withIntents(ctx context.Context) (topology.Stamp, error) {
 // prepare leaves an intent on every row.
 func (c *commit) prepare(ctx context.Context) error {
 	offset := 0
-	for _, wave := range MutationWaves(c.rows) {
+	for _, wave := range mutationWaves(c.rows) {
 		for {
 			work := Changes{Change: command.Change{Kind: command.Prepare, Request: c.request}, Rows: wave}
 			_, err := c.log(ctx, &work)

@@ -58,7 +58,7 @@ type Blockers struct {
 }
 
 // Wait returns when it is worth trying again. own is nil for a write that has no request.
-func (b *Blockers) Wait(ctx context.Context, co *Coordinator, own *command.Request, blocked []blockage) error {
+func (b *Blockers) Wait(ctx context.Context, co *Coordinator, own *command.Request, blocked []Blockage) error {
 	now := co.scheduler.Now()
 	deadline.Of(ctx).NoteContention()
 	if b.since == nil {

@@ -23,9 +23,9 @@ type Change struct {
 	Limit int
 	// Span is for Resolve and ForgetSensors, which are OutOfSpan unless the range covers it.
 	Span keys.Span
-	// Table is for DropTable.
+	// Table is for DropTable and the kinds that forget.
 	Table catalog.TableID
-	// Before is for ForgetSensors.
+	// Before is for the kinds that forget.
 	Before int64
 }
 
@@ -43,7 +43,7 @@ func (c *Change) Encode(dst []byte) []byte {
 	if c.Kind.hasTrailer() {
 		dst = c.appendTrailer(dst)
 	}
-	if c.Kind == ForgetSensors {
+	if c.Kind.forgets() {
 		dst = wire.AppendInt(dst, c.Before)
 	}
 	return dst
@@ -76,11 +76,13 @@ func DecodeChange(command []byte) (*Change, error) {
 	if kind.hasTrailer() && in.Len() > 0 {
 		c.readTrailer(&in)
 	}
-	if kind == ForgetSensors {
+	if kind.forgets() {
 		c.Before = in.Int()
 	}
 	return c, in.Err()
 }
+
+func (k Kind) forgets() bool { return k == ForgetSensors || k == ForgetRejected }
 
 func (k Kind) hasTrailer() bool { return k == Commit || k == Prepare || k == Decide || k == Resolve }
 

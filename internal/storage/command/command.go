@@ -22,7 +22,7 @@ const formatVersion = 1
 // Kind says what a command does. The numbers are part of the stored format.
 type Kind uint8
 
-// The kinds of command. All but Append, Write and Delete are a Change.
+// The kinds of command. All but Append, Write, Delete and Reject are a Change.
 const (
 	// Append adds each reading that is newer than its sensor's newest.
 	Append Kind = iota + 1
@@ -49,6 +49,11 @@ const (
 	Write
 	// Delete adds the tombstones of a Deletion.
 	Delete
+	// Reject adds the rows of some rejected readings, except those that exist. It may add some
+	// and be Blocked.
+	Reject
+	// ForgetRejected is ForgetSensors for the rejected readings that arrived before Before.
+	ForgetRejected
 )
 
 // KindOf returns the kind of an encoded command.
@@ -60,7 +65,7 @@ func KindOf(command []byte) (Kind, error) {
 		return 0, fmt.Errorf("storage command has format %d, and this program knows only %d", command[0], formatVersion)
 	}
 	kind := Kind(command[1])
-	if kind < Append || kind > Delete {
+	if kind < Append || kind > ForgetRejected {
 		return 0, fmt.Errorf("storage command of unknown kind %d", kind)
 	}
 	return kind, nil
@@ -69,7 +74,7 @@ func KindOf(command []byte) (Kind, error) {
 // Status is how a command ended.
 type Status uint8
 
-// The statuses. Only Done and Unfinished change anything.
+// The statuses. Only Done and Unfinished change anything, except as a Kind says.
 const (
 	// Done means that the command took effect, now or at an earlier attempt.
 	Done Status = iota

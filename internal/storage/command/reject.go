@@ -1,0 +1,54 @@
+package command
+
+import (
+	"shoal/internal/cluster"
+	"shoal/internal/keys"
+	"shoal/internal/types"
+	"shoal/internal/wire"
+)
+
+// Rejection is what a Reject says of all its readings. Their tables are those of rejected readings.
+type Rejection struct {
+	Reason cluster.RejectReason
+	// Received is when they arrived. A row that arrived before Cutoff is hidden, and is replaced.
+	Received, Cutoff int64
+}
+
+// Encode appends a Reject command to dst. The readings are as for EncodeWrite.
+func (r Rejection) Encode(dst []byte, readings []cluster.Reading) []byte {
+	dst = wire.AppendInt(wire.AppendInt(wire.AppendBytes(append(dst, formatVersion, byte(Reject)), r.Reason), r.Received), r.Cutoff)
+	return EncodeWrite(dst, Terms{}, readings)
+}
+
+// DecodeRejection reads a Reject, and resets readings to those that it holds.
+func DecodeRejection(command []byte, readings *Envelope) (Rejection, error) {
+	in := wire.NewReader(command[2:])
+	r := Rejection{cluster.RejectReason(in.Text()), in.Int(), in.Int()}
+	if err := in.Err(); err != nil {
+		return r, err
+	}
+	return r, readings.Reset(in.Take(in.Len()))
+}
+
+// Row returns the row of one reading.
+func (r Rejection) Row(device keys.Key, sensor string, time int64, value types.Value) []types.Value {
+	plant, line, name := device.Names()
+	return []types.Value{
+		types.NewText(plant), types.NewText(line), types.NewText(name), types.NewText(sensor),
+		types.NewTimestamp(time), value, types.NewText(string(r.Reason)), types.NewTimestamp(r.Received),
+	}
+}
+
+// AppendRejectedKey appends the row key of a rejected reading, as catalog.Table.Key makes it.
+func AppendRejectedKey(dst []byte, sensor string, time int64, value types.Value) []byte {
+	return types.AppendKey(types.AppendKey(types.AppendKey(dst, types.NewText(sensor)), types.NewTimestamp(time)), value)
+}
+
+// Datum returns a value of the current run as its table's column holds it.
+func (e *Envelope) Datum(runs *Runs, value float64) types.Value {
+	if !e.HoldsText(runs.Sensors[runs.Sensor].Table) {
+		return types.NewFloat(value)
+	}
+	text, _ := e.Text(value)
+	return types.NewText(string(text))
+}
