@@ -1,0 +1,32 @@
+# Deleting and backfilling
+
+**Problem.** Everything under a series assumes that it only gains newer readings: marks, rollups, the index by time, cached blocks, and replicas that
+archive the same blocks under the same keys. And a replica may apply commands while it has no history at all.
+
+**Options.** Only the last was built.
+
+| Design | Against it |
+| --- | --- |
+| Rewrite the blocks | Needs history in apply, and versions of blocks for older snapshots. Peers could send each other different blocks under one key |
+| Patches as rows | Exact for free, but rows travel in every snapshot. A backfilled month of one line would put 10 GB before each new follower |
+| Patches as stamped blocks | Needs its own memory stage, history bookkeeping, rollups and compaction |
+| **Late readings as further series ("layers"), and tombstones on each layer** | Chosen |
+
+A layer is a sensor to all the code below the view, so backfill runs at the speed of ingest and nothing below changed. Choosing a layer is patience
+sorting: history that is loaded oldest first takes one. The costs are a sensor's memory for each layer, and that nothing folds layers together.
+
+**No duplicates without history.** Summaries of layers can be added only if no time is in two of them. The writer checks at a stamp, and the command
+acts only if the sensor's corrections have not changed since. Readings that were *ahead* of the sensor at the check go by the ordinary rule in the same command,
+because a live write can take their time without being a correction.
+
+**Tombstones need no such check.** The first sketch had them on the sensor, guarded as backfills are. But a sensor that is catching up after a deletion
+changes its corrections with every write, and would have starved the next `DELETE`. On a layer, and ending at a reading that exists, a tombstone is
+final the moment it is computed. It also reaches back to the reading before it, which tells apply where the sensor may resume.
+
+**Repeats.** A delayed copy of an old append would refill the times that a deletion had freed. So writes now carry their snapshot's stamp.
+
+**TRUNCATE** gives the table a new id, and the old one goes as a dropped table does.
+
+**A bug that the model missed.** The purger looked for the layers of every table in a range, and the id for the records of commits is its own
+"layer table", having all bits set. It decoded those as corrections and stopped the store. The random histories passed; the differential test and the
+acceptance test failed, because they run the sweeper beside commits.
