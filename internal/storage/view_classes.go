@@ -50,6 +50,9 @@ func (b *batch) slotsOf(devices []int32) []series.Slot {
 // Slots implements series.History.
 func (c *blockCursor) Slots() int { return len(c.layout.slots) }
 
+// HeldFrom implements series.History.
+func (c *blockCursor) HeldFrom() int64 { return c.view.historyFrom }
+
 // IndexBytes returns the size of the indexes by time.
 func (s *Store) IndexBytes() int64 { return s.caches.Indexes.Bytes() }
 

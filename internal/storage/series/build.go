@@ -2,6 +2,7 @@ package series
 
 import (
 	"math/bits"
+	"slices"
 
 	"shoal/internal/scan"
 	"shoal/internal/storage/block"
@@ -22,6 +23,10 @@ type pageBuilder struct {
 // of the page's window. The read that wanted the page may not need that part, and reports the
 // error if it does.
 func (r *Reader) build(wanting *frame, key pageKey, need scan.Need) *page {
+	if from := key.window.From; from < r.history.HeldFrom() && slices.ContainsFunc(r.tile.archived, func(last int64) bool { return last >= from }) {
+		// Trying would have a follower pull history that no query has asked for.
+		return nil
+	}
 	r.coverer.builds--
 	p, whole := &page{pageKey: key}, false
 	if key.width == stepPage {

@@ -1,6 +1,7 @@
 package series
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -12,7 +13,7 @@ const (
 	// mostRunBytes has room for a shift of a sensor that reports every five seconds.
 	mostRunBytes = 32 << 10
 	// runBytes and headerBytes are the sizes of a run and of a block.Header.
-	runBytes, headerBytes = 64, 56
+	runBytes, headerBytes = 80, 56
 	// A read of a few sensors fills the cache at one miss in missesPerCopy, since most
 	// single devices are not asked for again. A read of many fills it sooner, or at once.
 	missesPerCopy, wideMissesPerCopy = 16, 4
@@ -51,6 +52,35 @@ type run struct {
 	window   scan.Window
 	blocks   []block.Header
 	payloads []byte
+	// first is where the first block starts, and perBlock the mean time from one's start to the next's.
+	first    int64
+	perBlock uint64
+}
+
+func newRun(window scan.Window, from *run) *run {
+	r := &run{window: window, blocks: slices.Clone(from.blocks), payloads: slices.Clone(from.payloads), perBlock: 1}
+	if n := len(r.blocks); n > 0 {
+		r.first = r.blocks[0].First
+		r.perBlock = uint64(r.blocks[n-1].Last-r.first)/uint64(n) + 1
+	}
+	return r
+}
+
+// near guesses which block holds a time, without looking at any. It may return their number.
+func (r *run) near(time int64) int {
+	return int(min(uint64(max(time, r.first)-r.first)/r.perBlock, uint64(len(r.blocks))))
+}
+
+// from returns the blocks from the first that ends at or after a time.
+func (r *run) from(time int64) []block.Header {
+	i := r.near(time)
+	for i > 0 && r.blocks[i-1].Last >= time {
+		i--
+	}
+	for i < len(r.blocks) && r.blocks[i].Last < time {
+		i++
+	}
+	return r.blocks[i:]
 }
 
 func (r *run) bytes() int { return runBytes + headerBytes*len(r.blocks) + len(r.payloads) }

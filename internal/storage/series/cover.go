@@ -21,7 +21,7 @@ const (
 	// A bucket page spans bucketPageSteps or more, unless it would pass bucketPageCells.
 	bucketPageSteps, bucketPageCells = 4, 2048
 	// buildsPerRead keeps one read from paying for a whole index.
-	buildsPerRead = 4
+	buildsPerRead = 2
 	// Times and widths beyond farthest are not indexed, so that their sums cannot overflow.
 	farthest = 1 << 60
 )
@@ -177,9 +177,7 @@ func (r *Reader) addPieces(f *frame, first int) error {
 			r.coverWidest(f, p.window)
 			err = r.addPieces(f, end)
 		default:
-			for i+1 < end && c.pieces[i+1].page == nil && (c.pieces[i+1].key.width <= 0 || c.pages == nil) {
-				i++
-			}
+			i = c.lastPlain(i, end)
 			err = r.addBlocksOf(f, scan.Window{From: p.window.From, To: c.pieces[i].window.To})
 		}
 		if err != nil {
@@ -187,6 +185,21 @@ func (r *Reader) addPieces(f *frame, first int) error {
 		}
 	}
 	return nil
+}
+
+// lastPlain returns the last piece before end to read plainly together with a missing one. Each
+// plain read visits every slot, so one goes across pages that hold less than a block of each.
+func (c *coverer) lastPlain(missing, end int) int {
+	const stepsPerBlock = minCount / stepReadings
+	for i := missing + 1; i < end; i++ {
+		switch p := &c.pieces[i]; {
+		case p.key.width > 0 && c.pages != nil, p.page != nil && p.window.To-c.pieces[missing].window.To > stepsPerBlock<<c.shift:
+			return missing
+		case p.page == nil:
+			missing = i
+		}
+	}
+	return missing
 }
 
 // findPages gives the pieces from a position on their pages. It builds those that are in demand.

@@ -134,13 +134,13 @@ func (r *Reader) prefetchAhead(members []tally.Move, position int, window scan.W
 	for _, m := range ahead(2) {
 		prefetch.Slice(t.blocksOf(Slot(m.From)))
 		if run := kept(m); run != nil {
-			prefetch.Slice(run.blocks[:min(len(run.blocks), 2*mostPrefetchedBytes/headerBytes)])
+			prefetch.Slice(run.blocks[max(run.near(window.From)-1, 0):min(run.near(window.To)+2, len(run.blocks))])
 		}
 	}
 	for _, m := range ahead(1) {
 		prefetchPayloads(t.blocksOf(Slot(m.From)), t.payloads, window, parts)
 		if run := kept(m); run != nil {
-			prefetchPayloads(run.blocks, run.payloads, window, parts)
+			prefetchPayloads(run.from(window.From), run.payloads, window, parts)
 		}
 	}
 }

@@ -24,6 +24,8 @@ type History interface {
 	Rollups(slot Slot, window scan.Window, dst []scan.Summary) ([]scan.Summary, error)
 	// Slots returns how many slots it can seek. The column may have gained more since.
 	Slots() int
+	// HeldFrom returns the time before which Seek fails.
+	HeldFrom() int64
 }
 
 // Reader reads one column as of one stamp. It belongs to one goroutine, and must not
@@ -128,7 +130,9 @@ func visitBlocks(headers []block.Header, payloads []byte, window scan.Window, ba
 		if backward {
 			k = len(headers) - 1 - k
 		}
-		if h := &headers[k]; h.Last >= window.From && h.First <= window.To {
+		if h := &headers[k]; h.First > window.To && !backward {
+			break
+		} else if h.Last >= window.From && h.First <= window.To {
 			b := h.In(payloads)
 			if i, j := b.Locate(window.From, window.To); i < j && !visit(b, i, j) {
 				return false
@@ -152,7 +156,7 @@ func (r *Reader) archivedBlocks(slot Slot, window scan.Window, backward bool, vi
 	kept := cached.get(slot)
 	if kept != nil && kept.window.From <= window.From && kept.window.To >= window.To {
 		cached.noteHit()
-		return visitBlocks(kept.blocks, kept.payloads, window, backward, visit), nil
+		return visitBlocks(kept.from(window.From), kept.payloads, window, backward, visit), nil
 	}
 	if wider, worthwhile := r.worthCaching(slot, window, kept); worthwhile && !backward {
 		r.copied.blocks, r.copied.payloads = r.copied.blocks[:0], r.copied.payloads[:0]
@@ -160,26 +164,36 @@ func (r *Reader) archivedBlocks(slot Slot, window scan.Window, backward bool, vi
 		if err != nil {
 			return false, err
 		} else if fits {
-			kept = &run{wider, slices.Clone(r.copied.blocks), slices.Clone(r.copied.payloads)}
+			kept = newRun(wider, &r.copied)
 			r.caches.Blocks.put(r.column, slot, kept)
-			return visitBlocks(kept.blocks, kept.payloads, window, false, visit), nil
+			return visitBlocks(kept.from(window.From), kept.payloads, window, false, visit), nil
 		}
 	}
 	return r.storedBlocks(slot, window, backward, visit)
 }
 
-// worthCaching counts a miss of the cache, and reports whether it should fill it. A run goes on
-// to where memory begins, so that it serves every later window too.
+// worthCaching counts a miss of the cache, and returns the window with which it should fill it. A
+// run goes on to where memory begins, so that it serves every later window too.
 func (r *Reader) worthCaching(slot Slot, window scan.Window, kept *run) (_ scan.Window, worthwhile bool) {
 	wider, _ := r.older(slot, scan.Window{From: window.From, To: math.MaxInt64})
-	if kept != nil && kept.window.From < wider.From && r.fitsCache(slot, scan.Window{From: kept.window.From, To: wider.To}) {
-		wider.From = kept.window.From
-	}
 	r.misses++
 	// Reading on costs little if the window is a good part of the run.
 	cheap := uint64(window.To-window.From) >= uint64(wider.To-wider.From)/4
 	worthwhile = kept != nil || r.wide && (cheap || r.misses%wideMissesPerCopy == 0) || r.misses%missesPerCopy == 0
-	return wider, worthwhile && r.fitsCache(slot, wider)
+	if !worthwhile || !r.fitsCache(slot, wider) {
+		return wider, false
+	}
+	if kept != nil {
+		// Windows start at various times. A run that proved too short doubles, so it is seldom read again.
+		longer := scan.Window{From: kept.window.From, To: wider.To}
+		if wider.From < kept.window.From {
+			longer.From -= kept.window.To - kept.window.From
+		}
+		if longer.From = max(longer.From, r.history.HeldFrom()); longer.From < wider.From && r.fitsCache(slot, longer) {
+			wider = longer
+		}
+	}
+	return wider, true
 }
 
 // storedBlocks is archivedBlocks without the cache.
