@@ -128,6 +128,29 @@ func TestSlidingWindowsStayExactThroughFoldsAndOldStamps(t *testing.T) {
 	}
 }
 
+func TestFastSensorsStayExactWhileTheirLogGrows(t *testing.T) {
+	const period = second / 100
+	l := &busyLine{Range: newWhole(t, vfs.NewMem()), model: newModel(), end: epoch}
+	report := func(count int64) {
+		var readings []cluster.Reading
+		for i := range 10 * count {
+			device := keys.Device("p", "l", fmt.Sprint(i/count))
+			readings = append(readings, cluster.Reading{Table: readingsTable, Device: device, Sensor: "s", Time: l.end + i%count*period + i/count, Value: float64(i * i % 1009)})
+		}
+		l.stamp, l.end = l.stamp+1, l.end+count*period
+		appendReadings(l.Range, l.stamp, readings)
+		l.model.append(l.stamp, readings)
+	}
+	report(14_000)
+	for range 14 {
+		report(60)
+		for i := range int64(16) {
+			window := scan.Window{From: l.end - (1+i%3*7)*second + i, To: l.end - i%2*second}
+			check(t, l.compare(t, l.stamp-topology.Stamp(i/14), window, []scan.Need{scan.NeedSum, ^scan.Need(0)}[i/8]))
+		}
+	}
+}
+
 func TestIndexGoesWhenItCoolsOrMemoryIsShort(t *testing.T) {
 	l := &busyLine{Range: newWhole(t, vfs.NewMem()), model: newModel(), end: epoch}
 	l.report(2000)

@@ -1,6 +1,7 @@
 package series
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 
@@ -23,17 +24,22 @@ type pageBuilder struct {
 // of the page's window. The read that wanted the page may not need that part, and reports the
 // error if it does.
 func (r *Reader) build(wanting *frame, key pageKey, need scan.Need) *page {
-	if from := key.window.From; from < r.history.HeldFrom() && slices.ContainsFunc(r.tile.archived, func(last int64) bool { return last >= from }) {
+	if need |= needTotals; need&needEnds != 0 {
+		need |= needEnds
+	}
+	p, whole := &page{pageKey: key}, true
+	switch from := key.window.From; {
+	case key.width == logPage:
+		r.buildLog(p, need)
+	case from < r.history.HeldFrom() && slices.ContainsFunc(r.tile.archived, func(last int64) bool { return last >= from }):
 		// Trying would have a follower pull history that no query has asked for.
 		return nil
-	}
-	r.coverer.builds--
-	p, whole := &page{pageKey: key}, false
-	if key.width == stepPage {
+	case key.width == stepPage:
 		whole = r.buildStep(p)
-	} else {
+	default:
 		whole = r.buildCells(p, wanting, need) == nil
 	}
+	r.coverer.builds--
 	if !whole {
 		return nil
 	}
@@ -44,14 +50,11 @@ func (r *Reader) build(wanting *frame, key pageKey, need scan.Need) *page {
 // buildCells sums up whatever shorter pages there are, and reads the blocks for the rest.
 func (r *Reader) buildCells(p *page, wanting *frame, need scan.Need) error {
 	c, f := &r.coverer, &r.builder.frame
-	if need |= needTotals; need&needEnds != 0 {
-		need |= needEnds
-	}
 	c.building = true
 	defer func() { c.building, f.cells = false, nil }()
 	first, window := len(c.pieces), scan.Window{From: p.window.From, To: min(p.window.To, r.tile.newest)}
 	if length := p.window.To - p.window.From + 1; p.width == slotPage {
-		f.setClasses(r.allSlots(), nil, len(r.tile.archived))
+		f.setClasses(r.firstSlots(len(r.tile.archived)), nil, len(r.tile.archived))
 		f.start(&p.cells, f.classes.count, scan.Buckets{}, need)
 		r.cover(f, window, bits.TrailingZeros64(uint64(length>>c.shift))/levelShift-1)
 	} else {
@@ -63,8 +66,21 @@ func (r *Reader) buildCells(p *page, wanting *frame, need scan.Need) error {
 	return r.addPieces(f, first)
 }
 
-func (r *Reader) allSlots() []Slot {
-	all := r.builder.allSlots[:len(r.tile.archived)]
+func (r *Reader) buildLog(p *page, need scan.Need) {
+	f, chunk := &r.builder.frame, int(p.window.From)
+	count := int(slices.Max(r.log.slots[chunk*logChunk:][:logChunk])) + 1
+	p.extent = scan.Window{From: math.MaxInt64, To: never}
+	for _, reading := range r.log.points[chunk*logChunk:][:logChunk] {
+		p.extent = scan.Window{From: min(p.extent.From, reading.time), To: max(p.extent.To, reading.time)}
+	}
+	f.setClasses(r.firstSlots(count), nil, count)
+	f.start(&p.cells, count, scan.Buckets{}, need)
+	r.addChunk(f, chunk, p.extent)
+	f.cells = nil
+}
+
+func (r *Reader) firstSlots(count int) []Slot {
+	all := r.builder.allSlots[:count]
 	for i := range all {
 		all[i] = Slot(i)
 	}
@@ -75,7 +91,7 @@ func (r *Reader) allSlots() []Slot {
 func (r *Reader) buildStep(p *page) bool {
 	b := &r.builder
 	b.slots, b.points = b.slots[:0], b.points[:0]
-	b.frame.setClasses(r.allSlots(), nil, len(r.tile.archived))
+	b.frame.setClasses(r.firstSlots(len(r.tile.archived)), nil, len(r.tile.archived))
 	for i, m := range b.frame.members {
 		r.prefetchAhead(b.frame.members, i, p.window, wholeBlocks)
 		whole, _ := r.blocks(Slot(m.From), p.window, false, func(held block.Block, i, j int) bool {

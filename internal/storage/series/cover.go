@@ -50,6 +50,25 @@ type coverer struct {
 
 var hashSeed = maphash.MakeSeed()
 
+// openIndex prepares to cover a window. Only a read of many slots uses the index.
+func (r *Reader) openIndex() {
+	c, t := &r.coverer, r.tile
+	*c = coverer{shift: t.shift, seed: maphash.Comparable(hashSeed, r.column), pieces: c.pieces[:0]}
+	if !r.wide || len(t.blocks) == 0 {
+		return
+	}
+	if own := r.column.index.Load(); own != nil {
+		c.pages = own.pagesFor(t, &r.caches.Indexes)
+	}
+	if c.pages != nil {
+		c.shift = c.pages.shift
+	}
+	// A page holds every slot, and all that the tile has.
+	if !r.limited && len(t.archived) <= r.history.Slots() {
+		c.builds = buildsPerRead
+	}
+}
+
 // addTile adds the readings in a window that have left the log.
 func (r *Reader) addTile(f *frame, window scan.Window) error {
 	t := r.tile
@@ -65,21 +84,8 @@ func (r *Reader) addTile(f *frame, window scan.Window) error {
 		indexed.From < -farthest || t.newest > farthest || f.buckets.Width > farthest {
 		return r.addBlocksOf(f, window)
 	}
-	c := &r.coverer
-	*c = coverer{shift: t.shift, seed: maphash.Comparable(hashSeed, r.column), pieces: c.pieces[:0]}
-	if own := r.column.index.Load(); own != nil {
-		c.pages = own.pagesFor(t, &r.caches.Indexes)
-	}
-	if c.pages != nil {
-		c.shift = c.pages.shift
-	}
-	// A page holds every slot, and all that the tile has.
-	if !r.limited && len(t.archived) <= r.history.Slots() {
-		c.builds = buildsPerRead
-	}
 	r.coverBuckets(f, indexed)
-	err := r.addPieces(f, 0)
-	if c.pages = nil; err != nil {
+	if err := r.addPieces(f, 0); err != nil {
 		return err
 	}
 	return r.addBlocksOf(f, scan.Window{From: indexed.To + 1, To: window.To})
@@ -250,7 +256,7 @@ func (p *page) part(f *frame, window scan.Window) (first, end int) {
 	switch p.width {
 	case stepPage:
 		return int(p.bins[p.binOf(window.From)]), int(p.bins[p.binOf(window.To)+1])
-	case slotPage:
+	case slotPage, logPage:
 		return f.lowest, f.highest + 1
 	}
 	return int((window.From-p.window.From)/p.width) * f.classes.count, int((window.To-p.window.From)/p.width+1) * f.classes.count

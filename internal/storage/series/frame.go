@@ -88,6 +88,8 @@ func (r *Reader) SummarizeClasses(wanted []Slot, of []uint8, classes int, window
 	f.setClasses(wanted, of, classes)
 	f.start(&r.cells, len(out), buckets, need)
 	r.prefetchLog()
+	r.openIndex()
+	defer func() { r.coverer.pages = nil }()
 	if err := r.addTile(f, window); err != nil {
 		return err
 	}
@@ -102,25 +104,48 @@ func (r *Reader) scratch(n int) (cells []int32, times []int64, values []float64)
 	return r.placed[:n], r.times[:n], r.values[:n]
 }
 
-// addLog passes over the log once for all the slots.
+// logChunk is how many entries of the log are read, or indexed, at once.
+const logChunk = 1024
+
+// addLog passes over the log once for all the slots. Fast sensors make it long, and then its full
+// chunks have pages.
 func (r *Reader) addLog(f *frame, window scan.Window) {
-	const chunk = 1024
+	c, full := &r.coverer, len(r.log.slots)/logChunk
 	if window.From > window.To {
 		return
 	}
-	cells, times, values := r.scratch(chunk)
-	for from, length := 0, uint64(window.To-window.From); from < len(r.log.slots); from += chunk {
-		logged := r.log.slots[from:min(from+chunk, len(r.log.slots))]
-		points, n := r.log.points[from:][:len(logged)], 0
-		for i, slot := range logged {
-			if p := points[i]; uint64(p.time-window.From) <= length {
-				class := f.classes.of[slot%slots]
-				cells[n], times[n], values[n] = int32(class), p.time, p.value
-				n += int(1 - class>>7)
-			}
-		}
-		f.addToBuckets(cells[:n], times, values)
+	for chunk := range int64(full) {
+		r.list(window, pageKey{window: scan.Window{From: chunk, To: chunk}, width: logPage})
 	}
+	r.findPages(f, 0)
+	for chunk, piece := range c.pieces {
+		switch p := piece.page; {
+		case p == nil:
+			r.addChunk(f, chunk, window)
+		case p.extent.To < window.From || p.extent.From > window.To:
+		case p.extent.From >= window.From && p.extent.To <= window.To && f.bucketOf(p.extent.From) == f.bucketOf(p.extent.To):
+			f.cells.AddCells(f.firstCell(p.extent.From), &p.cells, f.members)
+		default:
+			r.addChunk(f, chunk, window)
+		}
+	}
+	clear(c.pieces)
+	c.pieces = c.pieces[:0]
+	r.addChunk(f, full, window)
+}
+
+func (r *Reader) addChunk(f *frame, chunk int, window scan.Window) {
+	logged := r.log.slots[chunk*logChunk : min((chunk+1)*logChunk, len(r.log.slots))]
+	points, length, n := r.log.points[chunk*logChunk:][:len(logged)], uint64(window.To-window.From), 0
+	cells, times, values := r.scratch(len(logged))
+	for i, slot := range logged {
+		if p := points[i]; uint64(p.time-window.From) <= length {
+			class := f.classes.of[slot%slots]
+			cells[n], times[n], values[n] = int32(class), p.time, p.value
+			n += int(1 - class>>7)
+		}
+	}
+	f.addToBuckets(cells[:n], times, values)
 }
 
 // addToBuckets adds readings of the given classes, which it overwrites.

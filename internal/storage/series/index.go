@@ -11,7 +11,7 @@ import (
 	"shoal/internal/storage/tally"
 )
 
-// index rearranges by time those of a column's readings that have left its log. A plain read
+// index rearranges a column's readings by time. A plain read
 // finds each slot's readings in blocks of its own, where an index has all slots side by side.
 //
 // It is a set of immutable pages, each for a fixed stretch of time. Readers build the pages that
@@ -43,13 +43,15 @@ type pageSet struct {
 // pageKey says what a page holds of the readings in a window.
 type pageKey struct {
 	window scan.Window
-	// width is that of its buckets, or else one of the two constants. classes is a hash of
+	// width is that of its buckets, or else one of the constants. classes is a hash of
 	// how the buckets divide the slots.
 	width   int64
 	classes uint64
 }
 
 const (
+	// A log page has a cell for each slot in a chunk of the log. Its window is the chunk's position.
+	logPage = -2
 	// A step page has the readings themselves, for the edges of windows.
 	stepPage = -1
 	// A slot page has a cell for each slot.
@@ -71,6 +73,8 @@ type page struct {
 	// cells has a cell for each slot, or else for each bucket and each of the classes.
 	cells   tally.Table
 	classes *classMap
+	// extent is a log page's earliest and latest time.
+	extent scan.Window
 	// A step page has the readings of bin b from position bins[b] up to bins[b+1]. Their offsets
 	// count from its start.
 	offsets []uint32
@@ -196,7 +200,7 @@ func (s *pageSet) advance(t *tile) *pageSet {
 	}
 	next.shift = s.shift
 	return next.fill(s, func(p *page) bool {
-		return !slices.ContainsFunc(gains, func(gain scan.Window) bool { return gain.From <= p.window.To && gain.To >= p.window.From })
+		return p.width != logPage && !slices.ContainsFunc(gains, func(gain scan.Window) bool { return gain.From <= p.window.To && gain.To >= p.window.From })
 	})
 }
 
