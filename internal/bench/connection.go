@@ -111,6 +111,7 @@ func (c *connection) ask(ctx context.Context, q *query) error {
 	}
 	replied := c.clock.now()
 	c.queues[c.node].lastReply.Store(int64(replied))
+	c.nodes.trust(c.node)
 	if replied < deadline {
 		c.settle(q, (replied - q.due).Duration())
 	} else if !q.settled.Load() {

@@ -23,7 +23,7 @@ type nodes struct {
 }
 
 const (
-	// avoidFor is how long a silent node gets no requests in a run with faults.
+	// avoidFor is how long a silent node gets no requests in a run with faults, unless it answers sooner.
 	avoidFor = 2 * fleet.Second
 	// fewestNodes is how many nodes a client uses at least, if there are as many.
 	fewestNodes = 8
@@ -45,6 +45,14 @@ func newNodes(clock clock, count int, t *team.Team) *nodes {
 }
 
 func (n *nodes) avoid(node int) { n.avoidedUntil[node].Store(int64(n.clock.now() + avoidFor)) }
+
+// trust ends the avoidance of a node that has answered. Otherwise a short stall of the whole cluster
+// would leave the one node that is really gone no more avoided than the others.
+func (n *nodes) trust(node int) {
+	if n.avoidedUntil[node].Load() != 0 {
+		n.avoidedUntil[node].Store(0)
+	}
+}
 
 // pick draws a node, if possible one that is neither except nor avoided.
 func (n *nodes) pick(now fleet.Time, except int) int {

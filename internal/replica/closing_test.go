@@ -96,6 +96,16 @@ func TestARangeThatIsSeldomReadClosesOnlyOnDemand(t *testing.T) {
 	}
 }
 
+func TestClosingAheadTakesAnAppendAnAnswerAndACommitATick(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.keepReading(1, testKey(1), 3*time.Second)
+	c.run(time.Second)
+	before := c.messages
+	if c.run(100 * tickInterval); c.messages-before > 2*3*101 {
+		t.Errorf("100 ticks took %d messages", c.messages-before)
+	}
+}
+
 func TestTheReadsOfUpdatesStartNoLead(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	for range 1000 {

@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"io"
 	"log"
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -56,6 +58,8 @@ type replica struct {
 	leading *leadership
 	// unlisted says where to answer replicas that the description does not list yet.
 	unlisted map[topology.ReplicaID]topology.NodeID
+	// spareAnswer, unless it is 0, is the index of an acknowledgement that the leader has not asked for.
+	spareAnswer uint64
 	// settled is the entry that every member holds.
 	settled uint64
 	// changedAt is the last entry that changed the description.
@@ -246,6 +250,7 @@ func (h *Host) advance(r *replica) {
 // takeReady stores and sends what Raft has ready. It returns the messages that may have to wait for a sync.
 func (h *Host) takeReady(r *replica) (responses []*raftpb.Message) {
 	ready := r.raft.Ready()
+	committedMore := ready.GetCommit() > r.log.commit
 	h.store(r, &ready)
 	// Raft reports no change if it forgot its leader and heard from it again.
 	if ready.SoftState != nil || r.leader == 0 {
@@ -260,7 +265,25 @@ func (h *Host) takeReady(r *replica) (responses []*raftpb.Message) {
 		case raftpb.MsgVote:
 			responses = append(responses, m)
 		default:
+			if m.GetType() == raftpb.MsgApp && len(m.GetEntries()) == 0 && committedMore && h.closesAhead(r) {
+				m.Context = onlyCommits
+			}
 			h.deliver(r, m)
+		}
+	}
+	return r.dropSpareAnswer(responses)
+}
+
+// onlyCommits marks an append that brings nothing but a commit index, in a range whose next entry
+// comes within a tick. The answer to that one will do for both.
+var onlyCommits = []byte{1}
+
+func (r *replica) dropSpareAnswer(responses []*raftpb.Message) []*raftpb.Message {
+	spare := r.spareAnswer
+	r.spareAnswer = 0
+	for i, m := range responses {
+		if spare != 0 && m.GetType() == raftpb.MsgAppResp && !m.GetReject() && m.GetIndex() == spare {
+			return slices.Delete(responses, i, i+1)
 		}
 	}
 	return responses
@@ -377,6 +400,8 @@ func (h *Host) handleRaft(r *replica, m *message) {
 			return
 		}
 		h.activate(r)
+	case kind == raftpb.MsgApp && bytes.Equal(m.raft.GetContext(), onlyCommits):
+		r.spareAnswer = m.raft.GetIndex()
 	case kind == raftpb.MsgAppResp || kind == raftpb.MsgHeartbeatResp:
 		r.noteFollower(m)
 	}
