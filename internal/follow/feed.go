@@ -38,7 +38,7 @@ type feed struct {
 	children []*child
 	// nextChild is the one that the next subscriber is sent on to.
 	nextChild int
-	// waiting holds the subscriptions that need the feed to start, or a snapshot to begin.
+	// waiting holds the subscriptions that need the feed to start or to catch up, or a snapshot to begin.
 	waiting []*message
 	// snapshot, unless it is nil, is what new followers start from.
 	snapshot  *snapshot
@@ -169,8 +169,10 @@ func (h *Host) subscribe(f *feed, m *message) {
 	f.removeChild(m.from)
 	f.waiting = slices.DeleteFunc(f.waiting, func(other *message) bool { return other.from == m.from })
 	switch {
-	case !f.started():
+	case !f.started(), m.index != 0 && m.demand.Stamp == 0 && !f.improvesOn(m):
 		f.waiting = append(f.waiting, m)
+	case f.follower == nil && !votes(f.head.Range, h.config.Node):
+		h.send(m.from, message{kind: kindGone, rangeID: f.id})
 	case m.index == 0 && m.hops == 0 && !h.worthCopying(f, m), h.now < f.tooLargeUntil:
 		h.send(m.from, message{kind: kindDecline, rangeID: f.id, flag: h.now < f.tooLargeUntil})
 	case m.index != 0 && !f.improvesOn(m):
@@ -254,6 +256,11 @@ func (h *Host) redirect(f *feed, m *message) bool {
 	f.nextChild++
 	h.send(m.from, message{kind: kindRedirect, rangeID: f.id, node: others[f.nextChild%len(others)], hops: m.hops})
 	return true
+}
+
+func votes(described *topology.Range, node topology.NodeID) bool {
+	member, listed := described.ReplicaOn(node)
+	return listed && member.Role.Votes()
 }
 
 func votersExcept(described *topology.Range, except topology.NodeID) (nodes []topology.NodeID) {

@@ -26,6 +26,11 @@ func (h *Host) Committed(e replica.Entry) {
 			added.restartAt(e.FirstOf(piece))
 			h.inheritChildren(added, f)
 		}
+		if !votes(e.Range, h.config.Node) {
+			// The replica is on its way out, and its followers had better move while it still has every entry.
+			h.dismissChildren(f)
+		}
+		h.admitWaiting(f)
 	})
 }
 

@@ -188,6 +188,7 @@ func (h *Host) handleEntry(f *feed, encoded []byte) {
 	if e.Closed >= c.demand.Stamp {
 		c.lateSince, c.searchSince = 0, 0
 	}
+	h.admitWaiting(f)
 	h.advance(f)
 }
 
