@@ -50,6 +50,10 @@ type arena struct {
 	// retention is the cluster's, or 0 if nothing expires.
 	retention time.Duration
 	archive   archive
+	tracks    []*track
+	serials   serials
+	// hold belongs to the client that keeps a snapshot.
+	hold hold
 
 	// These belong to the goroutine that runs the laps.
 	random *rand.Rand
@@ -64,6 +68,7 @@ type arena struct {
 
 func newArena(config Config, dir string, nodes int) (*arena, error) {
 	a := &arena{Config: config, dir: dir, began: time.Now(), tally: newTally(), random: rand.New(rand.NewPCG(config.Seed, 0)), past: newPast(), kinds: map[string]int{}}
+	a.serials.seen = map[int64]bool{}
 	for index := range nodes {
 		a.nodes = append(a.nodes, &node{arena: a, index: index, faultsFile: filepath.Join(dir, fmt.Sprintf("faults-%d.json", index+1))})
 	}
@@ -106,6 +111,7 @@ func (a *arena) close() {
 		kill(a.nodes...)
 		a.cluster.Stop()
 	}
+	a.hold.end(context.Background())
 	if a.clients != nil {
 		a.clients.Close()
 	}

@@ -31,7 +31,7 @@ func (a *arena) learnRetention(ctx context.Context) error {
 	if needed := archiveAge + a.Duration + time.Hour; a.retention != 0 && a.retention < needed {
 		return fmt.Errorf("shoal.retention is %v, and this run needs at least %v", a.retention, needed)
 	}
-	for _, table := range []string{"torture_readings", "torture_probes", "torture_archive"} {
+	for _, table := range []string{"torture_readings", "torture_probes", "torture_archive", "torture_tracks"} {
 		if _, err := a.insist(ctx, fmt.Sprintf("ALTER TABLE %s SET (retention = '%d seconds')", table, a.retention/time.Second)); err != nil {
 			return err
 		}

@@ -78,9 +78,9 @@ func (g *gateway) write(ctx context.Context) {
 }
 
 // mayRetry pauses, and reports whether a request is still worth repeating.
-func (g *gateway) mayRetry(ctx context.Context, sent time.Duration, lastReply string) bool {
-	if g.ending.Err() != nil && g.now()-sent > 2*recoveryTime {
-		g.violated("a healed cluster does not take readings: %s", lastReply)
+func (l *lap) mayRetry(ctx context.Context, sent time.Duration, lastReply string) bool {
+	if l.ending.Err() != nil && l.now()-sent > 2*recoveryTime {
+		l.violated("a healed cluster does not take readings: %s", lastReply)
 		return false
 	}
 	return wait.Sleep(ctx, 50*time.Millisecond)

@@ -75,7 +75,7 @@ type lap struct {
 
 const (
 	likeReadings = "(plant text, line text, device text, sensor text, ts timestamptz, value double precision, PRIMARY KEY (plant, line, device, sensor, ts))"
-	dropTables   = "DROP TABLE IF EXISTS torture_readings, torture_probes, torture_archive, torture_marks, torture_small"
+	dropTables   = "DROP TABLE IF EXISTS torture_readings, torture_probes, torture_archive, torture_marks, torture_small, torture_tracks, torture_kinds, torture_serials"
 )
 
 // createTables makes the tables that outlast the laps, and fills the archive.
@@ -85,6 +85,9 @@ func (a *arena) createTables(ctx context.Context) error {
 		"CREATE TABLE torture_readings " + likeReadings,
 		"CREATE TABLE torture_probes " + likeReadings,
 		"CREATE TABLE torture_archive " + likeReadings,
+		"CREATE TABLE torture_tracks " + likeReadings + " WITH (backfill = on)",
+		"CREATE TABLE torture_kinds (plant text, line text, device text, kind text, PRIMARY KEY (plant, line, device))",
+		"CREATE TABLE torture_serials (plant text, line text, device text, id bigserial, PRIMARY KEY (plant, line, device, id))",
 		`CREATE TABLE torture_marks (plant text, line text, device text, lap bigint, slot bigint, n bigint, total bigint, trail text,
 			PRIMARY KEY (plant, line, device, lap))`,
 		"CREATE TABLE torture_small (lap bigint PRIMARY KEY, n bigint, total bigint, trail text)",
@@ -97,7 +100,7 @@ func (a *arena) createTables(ctx context.Context) error {
 		return err
 	}
 	a.archive.start = time.Now().Truncate(time.Second).Add(-archiveAge)
-	return a.extendArchive(ctx)
+	return errors.Join(a.extendArchive(ctx), a.createTracks(ctx))
 }
 
 // table names one of the tables that last for this lap only.
@@ -110,12 +113,14 @@ func (l *lap) createOwnTables(ctx context.Context) error {
 		CREATE TABLE IF NOT EXISTS %s (plant text, line text, device text, id bigint, part bigint, filler text, PRIMARY KEY (plant, line, device, id, part));
 		CREATE TABLE IF NOT EXISTS %s (plant text, line text, device text, PRIMARY KEY (plant, line, device));
 		CREATE TABLE IF NOT EXISTS %s (name text PRIMARY KEY);
-		CREATE TABLE IF NOT EXISTS %s %s`, l.table("bulk"), l.table(shapes[0]), l.table(shapes[1]), l.table(backlogList), likeReadings))
+		CREATE TABLE IF NOT EXISTS %s (plant text, line text, device text, n bigint, total bigint, trail text, PRIMARY KEY (plant, line, device));
+		CREATE TABLE IF NOT EXISTS %s %s`, l.table("bulk"), l.table(shapes[0]), l.table(shapes[1]), l.table(wandererList), l.table(backlogList), likeReadings))
 	return err
 }
 
 func (l *lap) dropOwnTables(ctx context.Context) error {
-	_, err := l.insist(ctx, fmt.Sprintf("DROP TABLE IF EXISTS %s, %s, %s, %s", l.table("bulk"), l.table(shapes[0]), l.table(shapes[1]), l.table(backlogList)))
+	_, err := l.insist(ctx, fmt.Sprintf("DROP TABLE IF EXISTS %s, %s, %s, %s, %s",
+		l.table("bulk"), l.table(shapes[0]), l.table(shapes[1]), l.table(wandererList), l.table(backlogList)))
 	return err
 }
 
@@ -142,7 +147,19 @@ func (l *lap) startClients(ctx context.Context) *sync.WaitGroup {
 	start(1, time.Second, l.listArchive)
 	start(1, time.Second, l.addColumns)
 	start(1, 100*time.Millisecond, l.readShapes)
-	start(1, time.Second, l.tellStory)
+	start(1, time.Second, func(ctx context.Context) {
+		l.tellStory(ctx, (*story).ofRows, (*story).ofReadings, (*story).ofUser, (*story).ofToken)
+	})
+	start(1, time.Second, func(ctx context.Context) { l.tellStory(ctx, (*story).ofRetention, (*story).ofLateCommit) })
+	start(2, 200*time.Millisecond, l.writeWanderer)
+	start(1, 100*time.Millisecond, l.readWanderer)
+	start(2, 200*time.Millisecond, l.takeSerial)
+	for _, t := range l.tracks {
+		start(1, 100*time.Millisecond, func(ctx context.Context) { l.revise(ctx, t) })
+	}
+	start(2, 40*time.Millisecond, l.surveySomewhere)
+	start(2, 100*time.Millisecond, l.crowd)
+	start(1, 200*time.Millisecond, l.readHeld)
 	return clients
 }
 
@@ -152,7 +169,7 @@ func (a *arena) runLap(ctx context.Context, script func(*lap, context.Context) e
 	ending, end := context.WithCancel(ctx)
 	defer end()
 	l := &lap{arena: a, number: a.past.laps, since: timestamp(time.Now()), ending: ending}
-	if err := errors.Join(l.createOwnTables(ctx), l.insertMarks(ctx), l.writeExpiring(ctx)); err != nil {
+	if err := errors.Join(l.createOwnTables(ctx), l.insertMarks(ctx), l.insertWanderer(ctx), l.writeExpiring(ctx)); err != nil {
 		return err
 	}
 

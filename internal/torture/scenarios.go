@@ -17,6 +17,7 @@ import (
 
 	"shoal/internal/bench/client"
 	"shoal/internal/torture/history"
+	"shoal/internal/torture/model"
 	"shoal/internal/wait"
 )
 
@@ -292,7 +293,15 @@ func (l *lap) backUpAndRestore(ctx context.Context) error {
 		return err
 	}
 	backup, restoredDir := filepath.Join(l.dir, "backup"), filepath.Join(l.dir, "restored")
+	var oldest []*model.Version
+	for _, t := range l.tracks {
+		oldest = append(oldest, t.history.Oldest())
+	}
 	operation, err := l.backUp(ctx, backup)
+	var candidates []model.Candidates
+	for _, version := range oldest {
+		candidates = append(candidates, version.Onward())
+	}
 	if err = errors.Join(err, os.Mkdir(restoredDir, 0o700)); err != nil {
 		return err
 	}
@@ -309,6 +318,9 @@ func (l *lap) backUpAndRestore(ctx context.Context) error {
 	}
 	err = restored.anyNode().withSession(ctx, func(s session) (err error) {
 		operation.Saw, err = l.see(ctx, s, lookAtAll())
+		for i, t := range l.tracks {
+			err = errors.Join(err, t.wholeSurvey().ask(ctx, s, func() model.Candidates { return candidates[i] }))
+		}
 		return err
 	})
 	l.note(operation)

@@ -38,10 +38,10 @@ const (
 	unauthorized = "HTTP 401"
 )
 
-func (l *lap) tellStory(ctx context.Context) {
+func (l *lap) tellStory(ctx context.Context, stories ...func(*story, context.Context)) {
 	id := l.lastID.Add(1)
 	s := &story{lap: l, name: l.table(fmt.Sprint("story", id))}
-	[]func(context.Context){s.ofRows, s.ofReadings, s.ofUser, s.ofToken}[id%4](ctx)
+	stories[id%int64(len(stories))](s, ctx)
 	if !s.over {
 		l.tally.add("stories told")
 	}
@@ -126,6 +126,62 @@ func (s *story) ofReadings(ctx context.Context) {
 	s.post(ctx, s.clients, line(2), noRows)
 	s.run(ctx, "SELECT value FROM @", "[[2]]")
 	s.run(ctx, "DROP TABLE @", noRows)
+}
+
+// ofRetention hides readings by a shorter retention, brings them back, frees them and empties their tables.
+func (s *story) ofRetention(ctx context.Context) {
+	now := time.Now()
+	lines := func(hoursAgo time.Duration) (text string) {
+		for _, d := range []device{firstPlant, secondPlant, thirdPlant} {
+			text += fmt.Sprintf("%s,plant=%s,line=l1,device=d1 s=1,state=\"on\" %d\n", s.name, d.plant(), now.Add(-hoursAgo*time.Hour).UnixNano())
+		}
+		return text
+	}
+	const counts = "SELECT (SELECT count(*) FROM @), (SELECT count(*) FROM text_@ WHERE value = 'on')"
+	defer s.tidy(ctx, "DROP TABLE IF EXISTS @")
+	s.run(ctx, "CREATE TABLE @ "+likeReadings+" WITH (retention = '10 hours')", noRows)
+	s.post(ctx, s.clients, lines(5)+lines(3)+lines(1), noRows)
+	s.run(ctx, counts, "[[9 9]]")
+	s.run(ctx, "ALTER TABLE @ SET (retention = '2 hours')", noRows)
+	s.run(ctx, counts, "[[3 3]]")
+	s.run(ctx, "ALTER TABLE @ SET (retention = '4 hours')", noRows)
+	s.run(ctx, counts, "[[6 6]]")
+	s.run(ctx, "SELECT shoal.free_expired('@') IS NOT NULL", "[[t]]")
+	s.run(ctx, "ALTER TABLE @ RESET (retention)", noRows)
+	s.run(ctx, counts, "[[6 6]]")
+	s.run(ctx, "TRUNCATE @, text_@", noRows)
+	s.run(ctx, counts, "[[0 0]]")
+	s.post(ctx, s.clients, lines(6), noRows)
+	s.run(ctx, counts, "[[3 3]]")
+	s.run(ctx, "DROP TABLE @", noRows)
+}
+
+// ofLateCommit replaces a table under a transaction that has written to it. Nothing of that may be saved.
+func (s *story) ofLateCommit(ctx context.Context) {
+	const columns = " (plant text, line text, device text, PRIMARY KEY (plant, line, device))"
+	defer s.tidy(ctx, "DROP TABLE IF EXISTS @, @_kept")
+	s.run(ctx, "CREATE TABLE @"+columns+"; CREATE TABLE @_kept"+columns, noRows)
+	n := s.anyNode()
+	conn, err := s.clients.Connect(ctx, n.index)
+	if s.over = s.over || err != nil; err != nil {
+		return
+	}
+	defer conn.Close(ctx)
+	if s.over {
+		return
+	}
+	open := session{n, conn}
+	_, err = open.run(ctx, fmt.Sprintf("BEGIN; INSERT INTO %[1]s VALUES (%[2]s); INSERT INTO %[1]s_kept VALUES (%[3]s)", s.name, firstPlant.key(), thirdPlant.key()))
+	s.over = err != nil
+	s.run(ctx, "DROP TABLE @; CREATE TABLE @"+columns, noRows)
+	if s.over {
+		return
+	}
+	if _, err := open.run(ctx, "COMMIT"); err == nil {
+		s.violated("%v committed a write to a table that had been replaced:\n  %s", n, strings.Join(s.told, "\n  "))
+	}
+	s.run(ctx, "SELECT * FROM @ UNION ALL SELECT * FROM @_kept", noRows)
+	s.run(ctx, "DROP TABLE @, @_kept", noRows)
 }
 
 // ofUser keeps the user's sessions open while its role changes.

@@ -33,7 +33,9 @@ func (l *lap) check(ctx context.Context) error {
 		}
 	}
 	l.record.Final = map[string][]int64{}
-	for _, step := range []func(context.Context) error{l.checkPastReadings, l.fetchReadings, l.fetchMarks, l.fetchBulks, l.fetchBacklogs, l.fetchShapes, l.checkRejected, l.auditArchive} {
+	for _, step := range []func(context.Context) error{
+		l.checkPastReadings, l.fetchReadings, l.fetchMarks, l.fetchBulks, l.fetchBacklogs, l.fetchShapes, l.fetchWanderer, l.checkRejected, l.auditArchive, l.auditTracks,
+	} {
 		if err := step(ctx); err != nil {
 			return err
 		}
