@@ -34,7 +34,7 @@ func (c *Client) CatalogAt(ctx context.Context, version uint64) (*catalog.Catalo
 		if view.Catalog.Version >= version {
 			return view.Catalog, nil
 		}
-		c.syncFrom(0)
+		trySend(c.outdated, struct{}{})
 		select {
 		case <-changed:
 		case <-time.After(catalogRetryPause):

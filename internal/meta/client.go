@@ -56,8 +56,10 @@ type Client struct {
 	// admitting is held while a party is registered.
 	admitting sync.Mutex
 
-	// sources holds the node to sync from next, or 0 for the meta range.
-	sources chan topology.NodeID
+	// newerPeer holds the peer to sync from next, and outdated is signalled to sync from the meta
+	// range. Neither waits for the other, since only a peer can help a View that lacks the meta range.
+	newerPeer chan topology.NodeID
+	outdated  chan struct{}
 	// pending is signalled when there is something to publish.
 	pending chan struct{}
 	// flushing is the lock of batch, which is sent under one id until it is taken.
@@ -81,7 +83,7 @@ func versionedFile(fs vfs.FS, path string) durable.File {
 func NewClient(config Config) (*Client, error) {
 	c := &Client{
 		transport: config.Transport, clock: config.Clock, file: versionedFile(config.FS, config.Path), logger: config.Logger,
-		sources: make(chan topology.NodeID, 1), pending: make(chan struct{}, 1), flushing: make(chan struct{}, 1),
+		newerPeer: make(chan topology.NodeID, 1), outdated: make(chan struct{}, 1), pending: make(chan struct{}, 1), flushing: make(chan struct{}, 1),
 		changed: make(chan struct{}), unpublished: map[topology.RangeID]*topology.Range{},
 	}
 	c.view.Store(emptyView())
@@ -105,7 +107,8 @@ func NewClient(config Config) (*Client, error) {
 // Run syncs, publishes and saves in the background until ctx ends.
 func (c *Client) Run(ctx context.Context) {
 	var workers sync.WaitGroup
-	workers.Go(func() { c.syncViews(ctx) })
+	workers.Go(func() { c.syncFromPeers(ctx) })
+	workers.Go(func() { c.syncFromMetaRange(ctx) })
 	workers.Go(func() { c.publishPending(ctx) })
 	c.saveViews(ctx)
 	workers.Wait()
@@ -148,7 +151,7 @@ func (c *Client) offer(next *View) {
 // Heard tells the Client of a peer's revision, so that it can catch up from that peer.
 func (c *Client) Heard(peer topology.NodeID, revision uint64) {
 	if revision > c.View().Revision {
-		c.syncFrom(peer)
+		trySend(c.newerPeer, peer)
 	}
 }
 
@@ -158,30 +161,38 @@ func (c *Client) Sync(ctx context.Context, peer topology.NodeID) error {
 	return err
 }
 
-func (c *Client) syncFrom(source topology.NodeID) {
+// trySend drops the value if the queue is full.
+func trySend[T any](queue chan<- T, value T) {
 	select {
-	case c.sources <- source:
+	case queue <- value:
 	default:
 	}
 }
 
-func (c *Client) syncViews(ctx context.Context) {
+func (c *Client) syncFromPeers(ctx context.Context) {
 	for {
-		var err error
 		select {
 		case <-ctx.Done():
 			return
-		case source := <-c.sources:
-			if source == 0 {
-				_, err = c.ask(ctx, request{})
-			} else {
-				brief, cancel := context.WithTimeout(ctx, 2*writeHedgeAfter)
-				err = c.Sync(brief, source)
-				cancel()
+		case peer := <-c.newerPeer:
+			brief, cancel := context.WithTimeout(ctx, 2*writeHedgeAfter)
+			if err := c.Sync(brief, peer); err != nil {
+				c.logger.Debug("cannot update the view of the cluster", "peer", peer, "error", err)
 			}
+			cancel()
 		}
-		if err != nil {
-			c.logger.Debug("cannot update the view of the cluster", "error", err)
+	}
+}
+
+func (c *Client) syncFromMetaRange(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.outdated:
+			if _, err := c.ask(ctx, request{}); err != nil {
+				c.logger.Debug("cannot update the view of the cluster", "error", err)
+			}
 		}
 	}
 }

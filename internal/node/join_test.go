@@ -6,9 +6,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shoal/internal/fault"
 	"shoal/internal/meta"
 	"shoal/internal/node/nodetest"
 	"shoal/internal/topology"
@@ -59,4 +61,28 @@ func TestCrowdJoinsThroughOneNodeAtTheFirstTry(t *testing.T) {
 			t.Fatalf("the crowd got ids %v", ids)
 		}
 	}
+}
+
+func TestANodeThatLostItsViewGetsAnotherWhileClientsWaitForIt(t *testing.T) {
+	const last = 6 // It has no replica of the meta range.
+	c := nodetest.Start(t, last)
+	c.AwaitReplication()
+	c.Add()
+	version := c.Node(0).Meta().Catalog().Version
+	c.Stop(last)
+	disk := c.CopyDisk(last)
+	if err := disk.Remove(disk.PathJoin("node", "view")); err != nil {
+		t.Fatal(err)
+	}
+	c.RollBackVolume(last, disk)
+	c.SetFaults(last, fault.Plan{Isolate: true})
+	c.Restart(last)
+	time.AfterFunc(200*time.Millisecond, func() { c.SetFaults(last, fault.Plan{}) })
+	var err error
+	for range 5 {
+		if _, err = c.Node(last).Meta().CatalogAt(t.Context(), max(version, 1)); err == nil {
+			return
+		}
+	}
+	t.Error(err)
 }
