@@ -78,7 +78,9 @@ func (h *Host) advance(f *feed) {
 		case f.exporting:
 			h.startSnapshot(f, c.applied, c.data.Export())
 		case c.applied.Oldest > c.local.Oldest() && c.local.RaiseOldest(c.applied.Oldest):
-			h.startJob(f, func() { c.data.Forget(c.local.Oldest()) }, func() {})
+			// A copy that is dropped loses its Local at once, even during a job.
+			oldest := c.local.Oldest()
+			h.startJob(f, func() { c.data.Forget(oldest) }, func() {})
 		case len(c.queued) == 0:
 			return
 		case c.queued[0].Range != c.applied.Range:
