@@ -121,9 +121,13 @@ func (l *lap) revise(ctx context.Context, t *track) {
 		return
 	}
 	r := &revision{lap: l, track: t, before: *t.history.Newest(), devices: rand.Perm(model.Devices)[:1+rand.IntN(4)]}
-	switch draw := rand.IntN(10); {
-	case !t.corrected || draw < 4:
+	draw := rand.IntN(10)
+	if !t.corrected || draw < 4 || !l.correcting.TryRLock() {
 		r.extend(ctx)
+		return
+	}
+	defer l.correcting.RUnlock()
+	switch {
 	case draw < 7:
 		r.erase(ctx)
 	case draw < 9:

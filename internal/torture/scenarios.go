@@ -293,11 +293,13 @@ func (l *lap) backUpAndRestore(ctx context.Context) error {
 		return err
 	}
 	backup, restoredDir := filepath.Join(l.dir, "backup"), filepath.Join(l.dir, "restored")
+	l.correcting.Lock()
 	var oldest []*model.Version
 	for _, t := range l.tracks {
 		oldest = append(oldest, t.history.Oldest())
 	}
 	operation, err := l.backUp(ctx, backup)
+	l.correcting.Unlock()
 	var candidates []model.Candidates
 	for _, version := range oldest {
 		candidates = append(candidates, version.Onward())
