@@ -233,7 +233,7 @@ func (n *Node) prefetch(ready func()) cluster.SnapshotFunc {
 func (n *Node) startEngine() {
 	n.engine = sql.NewEngine(sql.Config{
 		Reader: n.router, Guesser: n.router, Writer: n.router, Schema: timelySchema{n.meta, n.router}, Admin: n.balancer, Record: n.meta.Record,
-		Node: n.ID(), CPU: n.config.scheduler, Memory: n.config.memory, Peers: n.sessionPeers(),
+		Node: n.ID(), CPU: n.config.scheduler, Memory: n.config.memory, Peers: n.sessionPeers(), AwaitTurn: n.router.AwaitTurn,
 		DiskFull: func() bool { return reserve.IsFull(n.Err()) },
 		Observe: func(o sql.Observation) {
 			n.monitor.Observe(monitor.Statement{Shape: o.Shape, User: o.User, Duration: o.Duration, Writes: o.Writes, Err: o.Err})

@@ -53,22 +53,23 @@ func (h *Host) Feed(id topology.RangeID, done func(last Entry, found bool)) {
 
 // Export is Feed with a snapshot as of the last entry, which is nil if the node has no usable replica.
 func (h *Host) Export(id topology.RangeID, done func(last Entry, export machine.Export)) {
-	h.postAlways(func() {
-		r := h.replicas[id]
-		if r != nil {
-			h.finishJob(r)
-		}
-		if r == nil || !h.usable(r) {
-			done(Entry{}, nil)
-			return
-		}
+	h.postAlways(func() { h.export(id, done) })
+}
+
+func (h *Host) export(id topology.RangeID, done func(last Entry, export machine.Export)) {
+	switch r := h.replicas[id]; {
+	case r == nil || !h.usable(r):
+		done(Entry{}, nil)
+	case r.job != nil:
+		h.betweenJobs(r, func() { h.export(id, done) })
+	default:
 		r.fedUntil = h.now + FeedFor
 		export := r.data.Export()
 		if urgent, paced := export.(machine.Urgent); paced {
 			urgent.Hurry()
 		}
 		done(h.lastEntry(r), export)
-	})
+	}
 }
 
 func (h *Host) lastEntry(r *replica) Entry {

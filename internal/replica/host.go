@@ -239,8 +239,15 @@ func (h *Host) handle(m *message) {
 func (h *Host) addressee(m *message) *replica {
 	r := h.replicas[m.rangeID]
 	if r == nil {
-		h.applyCommittedSplits()
+		// The split that makes it may be committed, and waiting for the next flush or for a job.
+		h.advanceDirty()
 		r = h.replicas[m.rangeID]
+	}
+	if r == nil {
+		if parent := h.splittingInto(m.rangeID); parent != nil {
+			h.retryAfterJob(parent, m)
+			return nil
+		}
 	}
 	switch {
 	case r != nil && r.self == m.to && h.usable(r):
@@ -256,14 +263,20 @@ func (h *Host) addressee(m *message) *replica {
 	return nil
 }
 
-// applyCommittedSplits makes the ranges that peers may have made already.
-func (h *Host) applyCommittedSplits() {
-	h.advanceDirty()
+// splittingInto returns the replica that will make a range once it has applied the writes before that, or nil.
+func (h *Host) splittingInto(id topology.RangeID) *replica {
 	for _, r := range h.ordered {
-		if r.condition == running && r.holdsSplit(r.log.commit) {
-			h.applyNow(r)
+		if r.job != nil && r.condition == running && slices.ContainsFunc(r.unappliedCuts(r.log.commit), func(cut Cut) bool { return cut.ID == id }) {
+			return r
 		}
 	}
+	return nil
+}
+
+// retryAfterJob handles a message again once the replica's job has ended.
+func (h *Host) retryAfterJob(r *replica, m *message) {
+	later := *m
+	h.betweenJobs(r, h.step(func() { h.handle(&later) }))
 }
 
 // lack makes m say what an unusable replica needs. While its votes and log are intact, a

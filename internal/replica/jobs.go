@@ -15,6 +15,8 @@ type dataJob struct {
 	run func()
 	// finish runs in a step. It starts no other job, and applies nothing.
 	finish func()
+	// then holds the steps that wait for the job. They run even if the Host has stopped.
+	then []func()
 }
 
 func (h *Host) startJob(r *replica, work, finish func()) {
@@ -28,9 +30,21 @@ func (h *Host) startJob(r *replica, work, finish func()) {
 			if r.job == job {
 				h.finishJob(r)
 			}
+			for _, step := range job.then {
+				h.betweenJobs(r, step)
+			}
 			h.checkShutdown()
 		})
 	})
+}
+
+// betweenJobs runs a step that needs the replica's data, at once or as soon as its job has ended.
+func (h *Host) betweenJobs(r *replica, step func()) {
+	if r == nil || r.job == nil {
+		step()
+	} else {
+		r.job.then = append(r.job.then, step)
+	}
 }
 
 // finishJob gives the replica's data back to the steps. If the job is not done, it runs it here or

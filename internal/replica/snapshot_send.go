@@ -86,7 +86,11 @@ func (snd *snapshotSender) handleReply(m *message) {
 	r := s.r
 	if m.kind == kindPull && h.usable(r) && r.complete {
 		s.heardAt = h.now
-		snd.handlePull(s, m.index)
+		if s.export == nil && r.job != nil {
+			h.retryAfterJob(r, m)
+		} else {
+			snd.handlePull(s, m.index)
+		}
 		return
 	}
 	snd.end(s)
@@ -106,7 +110,6 @@ func (snd *snapshotSender) handleReply(m *message) {
 
 func (snd *snapshotSender) handlePull(s *outgoingSnapshot, index uint64) {
 	if s.export == nil {
-		snd.host.finishJob(s.r)
 		s.export, s.chunks = s.r.data.Export(), [][]byte{s.r.state.encode()}
 	}
 	if index == s.pulled+1 && len(s.chunks) > 0 {

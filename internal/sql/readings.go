@@ -2,10 +2,12 @@ package sql
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 
@@ -98,6 +100,10 @@ type loader struct {
 	// batchText is the length of the batch's texts.
 	batchText int
 
+	// turn is the context to write in, and leave gives up the statement's place at the node's door.
+	turn  context.Context
+	leave func()
+
 	// batch starts out in first, which is borrowed.
 	batch  []cluster.Reading
 	first  *firstBatch
@@ -107,7 +113,7 @@ type loader struct {
 	done   chan batchResult
 }
 
-const readingsPerYield = 256
+const readingsPerYield, readingsBeforeTurn = 256, 2048
 
 // firstBatch holds all the readings of a gateway's usual statement.
 type firstBatch [512]cluster.Reading
@@ -120,7 +126,7 @@ type batchResult struct {
 }
 
 func newLoader(x *execution, table *catalog.Table) *loader {
-	return &loader{x: x, table: table, alone: x.alone()}
+	return &loader{x: x, table: table, alone: x.alone(), turn: x.ctx, leave: func() {}}
 }
 
 // reading checks a row and converts it.
@@ -176,6 +182,11 @@ func (l *loader) add(reading cluster.Reading) error {
 			return err
 		}
 	}
+	if l.x.rows == readingsBeforeTurn {
+		if err := l.awaitTurn(reading.Time); err != nil {
+			return err
+		}
+	}
 	if l.batch == nil {
 		l.first = firstBatches.Get().(*firstBatch)
 		l.batch = l.first[:0]
@@ -187,11 +198,28 @@ func (l *loader) add(reading cluster.Reading) error {
 	return nil
 }
 
+// awaitTurn leaves the rest of a large statement's input with its sender until the node has room for it.
+func (l *loader) awaitTurn(newest int64) (err error) {
+	const guessedReadings = 20_000
+	await := l.x.config().AwaitTurn
+	if await == nil || l.stream != nil {
+		return nil
+	}
+	for i := range l.batch {
+		newest = max(newest, l.batch[i].Time)
+	}
+	l.x.session.Pause()
+	l.turn, l.leave, err = await(l.x.ctx, guessedReadings, time.UnixMicro(l.x.snapshot.Now).Sub(time.UnixMicro(newest)))
+	return err
+}
+
 func (l *loader) startSaving() error {
 	if err := l.awaitSaved(); err != nil {
 		return err
 	}
 	if l.stream == nil {
+		// Each batch of a stream waits for a turn of its own.
+		l.leave()
 		l.stream = l.x.config().Writer.StreamReadings()
 	}
 	l.saving, l.batch, l.done = l.batch, slices.Grow(l.saving[:0], readingsBatch), make(chan batchResult, 1)
@@ -242,9 +270,10 @@ func (l *loader) finish(failure error, noun string) error {
 		failure = cmp.Or(failure, l.stream.Finish(l.x.ctx))
 	case failure == nil && len(l.batch) > 0:
 		var result batchResult
-		result.rejections, result.err = l.x.config().Writer.WriteReadings(l.x.ctx, l.batch)
+		result.rejections, result.err = l.x.config().Writer.WriteReadings(l.turn, l.batch)
 		failure = l.count(len(l.batch), result)
 	}
+	l.leave()
 	if l.first != nil {
 		clear(l.first[:min(l.x.rows, int64(len(l.first)))])
 		firstBatches.Put(l.first)

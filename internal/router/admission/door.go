@@ -17,10 +17,12 @@ const (
 	smallReadings = 2_000
 	// A door lets in wideReadings for each core at once. That for backlogs lets in narrowReadings
 	// while the node answers queries.
-	wideReadings, narrowReadings = 32_000, 8_000
+	wideReadings, narrowReadings = 32_000, 3_000
 	// A backlog's place then stays empty for up to mostRest times as long as it was taken. It is that
 	// long from busyReads a second on each core.
-	mostRest, busyReads = 3, 100
+	mostRest, busyReads = 7, 100
+	// The rest is never over restPerReading for each that the door has room for, so a backlog ends on a busy cluster too.
+	restPerReading = 10 * time.Microsecond
 	// A pass lasts leaseTime, and leasePerReading more for each. So a slow sender, or a range
 	// that does not answer, holds up others only briefly.
 	leaseTime, leasePerReading = 250 * time.Millisecond, 2 * time.Microsecond
@@ -124,7 +126,9 @@ func (p *Pass) Leave() {
 	// A busy cluster takes longer over a request, so the rest grows just when queries need it to.
 	if rest := mostRest * min(d.readRate/busyReads, 1); rest > 0 {
 		now := c.now()
-		if p.ends = now + time.Duration(rest*float64(now-p.entered)); p.ends < d.nextEnd {
+		longest := time.Duration(max(narrowReadings*c.cores, p.readings)) * restPerReading
+		p.ends = now + min(time.Duration(rest*float64(now-p.entered)), longest)
+		if p.ends < d.nextEnd {
 			d.nextEnd = p.ends
 			d.wakeFirstLocked()
 		}

@@ -50,10 +50,10 @@ func TestOnlyBacklogsGiveWayToQueries(t *testing.T) {
 		queried           bool
 		admitted, atATime int64
 	}{
-		"a backlog alone":          {narrowReadings, time.Minute, false, 400, 4},
-		"a backlog beside queries": {narrowReadings, time.Minute, true, 25, 1},
+		"a backlog alone":          {wideReadings / 4, time.Minute, false, 400, 4},
+		"a backlog beside queries": {wideReadings / 4, time.Minute, true, 13, 1},
 		"small pieces of one":      {narrowReadings / 10, time.Minute, true, 250, 10},
-		"large live requests":      {narrowReadings, time.Second, true, 400, 4},
+		"large live requests":      {wideReadings / 4, time.Second, true, 400, 4},
 		"small live requests":      {smallReadings, time.Second, true, 10_000, 100},
 	} {
 		t.Run(name, func(t *testing.T) {
