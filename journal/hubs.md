@@ -1,0 +1,53 @@
+# Why a larger cluster served less, and hubs
+
+## The problem
+
+The load that 6 nodes carried on 7 cores collapsed on 200 nodes of one machine (1,000 queries/s at p99 492 ms), and on 300
+one-core machines (4,000 at p99 244 ms). The first design for size was [detours](detours.md): every node did its own clock reads and
+called replicas itself, over gossip's links. That bounded connections, and nothing else.
+
+| Cause | Evidence at `da6b425` |
+| --- | --- |
+| A message took about six hops | A node forwarded 383 messages a second for 4.4 reads of its own |
+| Trouble multiplied them | A read made 6.6 requests. See [the budget](repeat-budget.md) |
+| Every node read the clock for its own few queries | 15 ms of a p50 of 22 |
+| Nothing could be batched or cached | No node asked for any range often enough to repay a copy of it |
+
+Removing detours alone changed nothing: 4,000 queries/s had p99 48 ms without them and 50 with, through 30 nodes. A prototype
+with no database behind it held 66,000 a second at p99 28 ms on the same machines, once quiet nodes handed their work to hubs.
+
+## What to hand over
+
+| Option | For | Against |
+| --- | --- | --- |
+| The statement's text | One round trip even for a plan of several steps | The hub needs the session's settings, user and prepared statements, and pays for parsing and merging. Cancelling and memory limits would need a second form. The simulation, which has no SQL, could not cover it |
+| The fragment, after a clock read through the hub | No change above the router | Two round trips and four messages before any replica is asked |
+| The fragment with no stamp, under a guessed catalog and time | One round trip. The hub is the relay that wide reads already had, and needs no catalog | The statement must be able to start again, and must tell its client nothing before the reply |
+
+The third was built (`a8fe106`). The second is what it falls back on for anything but a plain query, so both run. The first was only reasoned about.
+
+The risk of a guess is a wrong answer, so the simulation draws hubs at random and lets catalogs lag. It catches a hub that reuses an
+earlier clock read at seed 3, a missing check of the catalog's version at seed 2, and results from two hubs at two stamps at seed 236.
+
+## How many, and which
+
+Each node could have computed the number from gossip's loads. But those differ by seconds from node to node, and a node that counts one
+hub too many would use a hub that nobody else does, with no copies and cold links. So the first hub in rank decides, and the others copy.
+
+Load is counted as requests and scan time, and not as the hubs' CPU. A hub pays for its copies whatever its traffic, so a rule on CPU
+would add hubs for ever. Plain rendezvous hashing would give the busiest of 120 hubs about twice its share of 600 nodes, so the load of
+each is bounded.
+
+## What was wrong at first
+
+| Seen | Cause | Change |
+| --- | --- | --- |
+| On 200 nodes at 5,000 queries/s, 5.3 of 9.0 messages a query were the clock's | Ten hubs asked the keepers 500 times a second, and 29% of rounds needed a push | Three ask the keepers, and small hubs send half as many rounds. A hub does the commit wait of a post |
+| Quiet nodes sent 45,000 probes for 118,000 requests on a busy machine | A quiet node hears nothing else from its hub, so every read of 30 ms looked like silence | The first probe waits twice the hedge's delay |
+| A ninth of a quiet node's CPU went to the collector | It collected a heap of a few megabytes every 2 s | It may grow by 16 MiB |
+
+## Not done
+
+The clock still has its own two messages for a relay, with its own hedge and its own test of silence. It uses the same tree of hubs. Sending
+rounds as ordinary router calls would remove one hedger and one failure detector, but would put two more goroutine switches at each level of every
+query's path, and the router's hedge comes later than the clock's 6 ms. It was not built.
