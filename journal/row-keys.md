@@ -9,6 +9,8 @@ the same for row keys. The ranges only narrow the scan, and the filter above sta
 | Question | Choice |
 | --- | --- |
 | Cache or disk? | The cache if it is current, by binary search. Otherwise the disk. Building the cache first would make each lookup after a write read 8 MiB |
+| When to cache again? | At first only after wide reads. But an as-of join reads a few rows for every reading, and would then have sought on disk for ever. Now seeks add up, and a table is cached once they have cost as much as reading it |
+| Joins? | If one side is bounded by the statement itself, its keys are worked out first, as a subquery. There are no statistics to say when that pays otherwise |
 | Values from an outer row? | Not used. An as-of join would seek for every reading, where it now scans a few cached rows (reasoned) |
 | Backward? | Without a reverse merge of the disk and the unsaved layers. Each source says where its last n keys start, and the latest of those starts an ordinary forward scan |
 | Size of a piece from disk | It was 8 MiB, which a `LIMIT 20` had to wait for. It now doubles from 2 KiB |
@@ -21,6 +23,9 @@ the same for row keys. The ranges only narrow the scan, and the filter above sta
 | Update | 46 µs | 63 µs |
 | The next 20 | 57 µs | 155 µs |
 | The 20 before | 80 µs | 153 µs |
+
+A first version put that subquery inside a fragment that had no batch to read, and silently found no rows. A hand-written case caught it,
+so random joins and subqueries are now compared with the same tables without keys (20,000 once, and 600 in the suite).
 
 Through pgbench on three local nodes, a lookup took 0.40 ms.
 

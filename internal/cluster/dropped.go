@@ -1,14 +1,16 @@
 package cluster
 
 import (
+	"slices"
+
 	"shoal/internal/catalog"
 	"shoal/internal/sqlstate"
 )
 
-// CheckTable fails with sqlstate.Conflict if c has dropped a table. Ranges know nothing of
-// the catalog, so every write is checked against one that was read after the write arrived.
-func CheckTable(c *catalog.Catalog, id catalog.TableID) error {
-	if !c.Issued(id) || c.TableByID(id) != nil {
+// CheckTables fails with sqlstate.Conflict if c has dropped one of the tables. Ranges know nothing
+// of the catalog, so every write is checked against one that was read after the write arrived.
+func CheckTables(c *catalog.Catalog, tables ...catalog.TableID) error {
+	if !slices.ContainsFunc(tables, func(id catalog.TableID) bool { return c.Issued(id) && c.TableByID(id) == nil }) {
 		return nil
 	}
 	err := sqlstate.Errorf(sqlstate.Conflict, "a table was dropped or truncated while it was being written")
@@ -16,24 +18,22 @@ func CheckTable(c *catalog.Catalog, id catalog.TableID) error {
 	return err
 }
 
-// CheckReadings is CheckTable for the tables of some readings.
-func CheckReadings(c *catalog.Catalog, readings []Reading) error {
-	return checkTables(c, len(readings), func(i int) catalog.TableID { return readings[i].Table })
-}
-
-// CheckMutations is CheckTable for the tables of some mutations.
-func CheckMutations(c *catalog.Catalog, mutations []Mutation) error {
-	return checkTables(c, len(mutations), func(i int) catalog.TableID { return mutations[i].Table })
-}
-
-func checkTables(c *catalog.Catalog, count int, table func(int) catalog.TableID) error {
-	for i := range count {
-		if i > 0 && table(i) == table(i-1) {
-			continue
-		}
-		if err := CheckTable(c, table(i)); err != nil {
-			return err
+// TablesOf adds to tables those of some readings.
+func TablesOf(tables []catalog.TableID, readings []Reading) []catalog.TableID {
+	for i := range readings {
+		if !slices.Contains(tables, readings[i].Table) {
+			tables = append(tables, readings[i].Table)
 		}
 	}
-	return nil
+	return tables
+}
+
+// TablesChangedBy lists the tables of some mutations.
+func TablesChangedBy(mutations []Mutation) (tables []catalog.TableID) {
+	for i := range mutations {
+		if !slices.Contains(tables, mutations[i].Table) {
+			tables = append(tables, mutations[i].Table)
+		}
+	}
+	return tables
 }

@@ -13,6 +13,7 @@ import (
 
 	"shoal/internal/catalog"
 	"shoal/internal/cluster"
+	"shoal/internal/cpu"
 	"shoal/internal/keys"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/exec"
@@ -168,10 +169,10 @@ func (c *change) changeRows(x *execution) error {
 	if x.rows += int64(len(changes)); err != nil || !c.returns {
 		return err
 	}
-	return x.sink.Rows(plan.Map(changes, func(r rowChange) []types.Value { return r.returning }))
+	return x.sink.Rows(plan.Map(changes, func(r *rowChange) []types.Value { return r.returning }))
 }
 
-func (c *change) proposeAndWrite(x *execution) ([]rowChange, error) {
+func (c *change) proposeAndWrite(x *execution) ([]*rowChange, error) {
 	batch := c.newBatch(x, c.Kind)
 	if err := c.propose(x, batch.add); err != nil {
 		return nil, err
@@ -185,7 +186,7 @@ func (c *change) takeNewSnapshot(x *execution) (err error) {
 		return err
 	}
 	for _, table := range c.query.tables {
-		if err := cluster.CheckTable(x.snapshot.Catalog, table.ID); err != nil {
+		if err := cluster.CheckTables(x.snapshot.Catalog, table.ID); err != nil {
 			return err
 		}
 	}
@@ -196,7 +197,7 @@ func (c *change) takeNewSnapshot(x *execution) (err error) {
 type changeBatch struct {
 	table   *catalog.Table
 	kind    bind.ChangeKind
-	changes []rowChange
+	changes []*rowChange
 	// seen holds the old rows so far. A join may return one several times.
 	seen map[rowID]bool
 	// payer is charged for the rows. It is nil if they replace rows that it has paid for.
@@ -227,7 +228,7 @@ func (b *changeBatch) add(rows [][]types.Value) error {
 				return err
 			}
 		}
-		r := rowChange{returning: slices.Clone(row)}
+		r := &rowChange{returning: slices.Clone(row)}
 		if b.kind != bind.Insert {
 			r.old, r.returning = r.returning[:width:width], r.returning[width:]
 			if r.oldID = identify(b.table, r.old); b.seen[r.oldID] {
@@ -265,7 +266,7 @@ func checkRow(table *catalog.Table, row []types.Value) error {
 }
 
 // write saves changes, or adds them to the transaction. It returns those that were made.
-func (c *change) write(x *execution, proposed []rowChange) ([]rowChange, error) {
+func (c *change) write(x *execution, proposed []*rowChange) ([]*rowChange, error) {
 	if x.alone() {
 		return c.commit(x, proposed)
 	}
@@ -279,7 +280,7 @@ func (c *change) write(x *execution, proposed []rowChange) ([]rowChange, error) 
 
 // commit saves the changes of a statement that is a whole transaction. It assumes that old rows
 // are still the newest, and that an INSERT's keys are free.
-func (c *change) commit(x *execution, proposed []rowChange) (changes []rowChange, err error) {
+func (c *change) commit(x *execution, proposed []*rowChange) (changes []*rowChange, err error) {
 	if c.Kind == bind.Update {
 		if _, _, err := c.atSnapshot(x, proposed); err != nil {
 			return nil, err
@@ -306,7 +307,7 @@ func (c *change) commit(x *execution, proposed []rowChange) (changes []rowChange
 
 // atSnapshot returns what the statement does to the rows that its transaction sees, and what
 // lies under its new keys.
-func (c *change) atSnapshot(x *execution, proposed []rowChange) (changes []rowChange, taken storedRows, err error) {
+func (c *change) atSnapshot(x *execution, proposed []*rowChange) (changes []*rowChange, taken storedRows, err error) {
 	if taken, err = c.findTaken(x, proposed); err == nil {
 		changes, err = c.revise(x, proposed, taken)
 	}
@@ -314,8 +315,13 @@ func (c *change) atSnapshot(x *execution, proposed []rowChange) (changes []rowCh
 }
 
 // addTo frees the old keys before it takes the new, so rows can swap keys.
-func (c *change) addTo(x *execution, writes *writeSet, changes []rowChange) error {
+func (c *change) addTo(x *execution, writes *writeSet, changes []*rowChange) error {
+	writes.log = slices.Grow(writes.log, len(changes))
+	task := cpu.From(x.ctx)
 	for _, r := range changes {
+		if err := task.Yield(); err != nil {
+			return err
+		}
 		if r.old == nil {
 			continue
 		}
@@ -326,6 +332,9 @@ func (c *change) addTo(x *execution, writes *writeSet, changes []rowChange) erro
 		writes.setRow(r.oldID, m)
 	}
 	for _, r := range changes {
+		if err := task.Yield(); err != nil {
+			return err
+		}
 		if !r.moves() {
 			continue
 		}
@@ -349,7 +358,7 @@ func (c *change) errDuplicate(x *execution, row []types.Value) error {
 }
 
 // revise returns what the statement does, given what is known to be stored.
-func (c *change) revise(x *execution, proposed []rowChange, stored storedRows) ([]rowChange, error) {
+func (c *change) revise(x *execution, proposed []*rowChange, stored storedRows) ([]*rowChange, error) {
 	for id, row := range stored {
 		if len(row) > len(c.Table.Columns) {
 			// A column has been added since the statement was planned.
@@ -364,7 +373,7 @@ func (c *change) revise(x *execution, proposed []rowChange, stored storedRows) (
 	if len(stored) == 0 {
 		return proposed, nil
 	}
-	var changes []rowChange
+	var changes []*rowChange
 	var newest [][]types.Value
 	for _, r := range proposed {
 		if row, known := stored[r.oldID]; !known || slices.Equal(row, r.old) {
@@ -386,11 +395,11 @@ func (c *change) revise(x *execution, proposed []rowChange, stored storedRows) (
 	return changes, err
 }
 
-func (c *change) reviseInsert(x *execution, proposed []rowChange, stored storedRows) ([]rowChange, error) {
+func (c *change) reviseInsert(x *execution, proposed []*rowChange, stored storedRows) ([]*rowChange, error) {
 	if len(stored) == 0 && c.OnConflict == bind.ConflictFails {
 		return proposed, nil
 	}
-	var changes []rowChange
+	var changes []*rowChange
 	var pairs [][]types.Value
 	seen := make(map[rowID]bool, len(proposed))
 	for _, r := range proposed {
@@ -408,14 +417,14 @@ func (c *change) reviseInsert(x *execution, proposed []rowChange, stored storedR
 	}
 	inserted := len(changes)
 	changes, err := c.withRevisions(x, changes, bind.Update, pairs)
-	if slices.ContainsFunc(changes[inserted:], func(r rowChange) bool { return r.moves() }) {
+	if slices.ContainsFunc(changes[inserted:], func(r *rowChange) bool { return r.moves() }) {
 		return nil, sqlstate.NotSupported("changing the primary key in ON CONFLICT DO UPDATE")
 	}
 	return changes, err
 }
 
 // withRevisions appends to changes those that the revision makes of its input.
-func (c *change) withRevisions(x *execution, changes []rowChange, kind bind.ChangeKind, input [][]types.Value) ([]rowChange, error) {
+func (c *change) withRevisions(x *execution, changes []*rowChange, kind bind.ChangeKind, input [][]types.Value) ([]*rowChange, error) {
 	if len(input) == 0 {
 		return changes, nil
 	}
@@ -427,7 +436,7 @@ func (c *change) withRevisions(x *execution, changes []rowChange, kind bind.Chan
 
 // findTaken returns the rows that the transaction sees under the changes' new keys.
 // It leaves out the keys of the changes' own old rows.
-func (c *change) findTaken(x *execution, changes []rowChange) (storedRows, error) {
+func (c *change) findTaken(x *execution, changes []*rowChange) (storedRows, error) {
 	stored := storedRows{}
 	if c.Table.HasHiddenKey() {
 		return stored, nil
@@ -435,7 +444,11 @@ func (c *change) findTaken(x *execution, changes []rowChange) (storedRows, error
 	key, fixed := c.Table.PrimaryKey, fixedKeyParts(c.Table)
 	wanted := map[rowID]bool{}
 	lines := map[[catalog.DeviceKeyLength - 1]types.Value][][]types.Value{}
+	task := cpu.From(x.ctx)
 	for _, r := range changes {
+		if err := task.Yield(); err != nil {
+			return nil, err
+		}
 		if !r.moves() {
 			continue
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"shoal/internal/cluster"
+	"shoal/internal/cpu"
 	"shoal/internal/sqlstate"
 	"shoal/internal/topology"
 )
@@ -71,6 +72,7 @@ func (e *Engine) attemptRows(ctx context.Context, work workFunc) (highest topolo
 	if err != nil || len(mutations) == 0 {
 		return 0, false, err
 	}
+	cpu.From(ctx).Pause()
 	defer e.turns.take(ctx, mutations)()
 	for range maxAttempts {
 		expectVersions(mutations, stamps)
@@ -115,10 +117,10 @@ func errConflict() error {
 type step struct {
 	change    *change
 	execution *execution
-	proposed  []rowChange
+	proposed  []*rowChange
 	// taken is what the statement found under its new keys, and made what it did.
 	taken storedRows
-	made  []rowChange
+	made  []*rowChange
 }
 
 // mutations returns the transaction's changes to rows. If other writers came first, it
@@ -157,7 +159,7 @@ func (s *step) repeat(ctx context.Context, writes *writeSet, newest storedRows) 
 	}
 	x.ctx = ctx
 	changes, err := c.revise(x, s.proposed, known)
-	sameResult := func(a, b rowChange) bool { return a.newID == b.newID && slices.Equal(a.returning, b.returning) }
+	sameResult := func(a, b *rowChange) bool { return a.newID == b.newID && slices.Equal(a.returning, b.returning) }
 	return err == nil && slices.EqualFunc(changes, s.made, sameResult) && c.addTo(x, writes, changes) == nil
 }
 

@@ -3,6 +3,7 @@ package sql_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -61,6 +62,95 @@ func TestReadingByKeyGivesWhatAScanDoes(t *testing.T) {
 		}
 	}
 }
+
+// drawKeyQuery returns a query on the tables s (k, n) and r (plant, line, device, k, n).
+func drawKeyQuery(random *rand.Rand) string {
+	aliases := 0
+	pick := func(choices ...string) string { return choices[random.IntN(len(choices))] }
+	source := func() (from, where, alias string) {
+		aliases++
+		alias = fmt.Sprint("t", aliases)
+		switch random.IntN(4) {
+		case 0:
+			return fmt.Sprintf("(VALUES (%d, 2), (3, NULL), (3, 40)) %s(k, n)", random.IntN(9), alias), "true", alias
+		case 1:
+			return "s " + alias, "true", alias
+		}
+		return "r " + alias, fmt.Sprintf(pick("true", "%[1]s.plant = 'p' AND %[1]s.line = 'l' AND %[1]s.device = 'd'", "(%[1]s.plant, %[1]s.line, %[1]s.device) = ('p', 'l', 'e')")+"%.0[1]s", alias), alias
+	}
+	var value, condition func(outer string, depth int) string
+	value = func(outer string, depth int) string {
+		if depth == 0 || random.IntN(2) == 0 {
+			return pick(fmt.Sprint(random.IntN(9)), fmt.Sprint(random.IntN(9)), outer)
+		}
+		from, where, alias := source()
+		where += " AND " + condition(alias, depth-1) + pick("", " AND "+alias+".k <= "+outer)
+		return fmt.Sprintf(pick("(SELECT max(%s.k) FROM %s WHERE %s)", "(SELECT min(%s.k) FROM %s WHERE %s)", "(SELECT %s.k FROM %s WHERE %s ORDER BY 1 DESC LIMIT 1)"), alias, from, where)
+	}
+	condition = func(alias string, depth int) string {
+		return alias + ".k " + pick("=", "=", "=", ">", "<=") + " " + value(alias+".n", depth)
+	}
+	left, leftWhere, a := source()
+	right, rightWhere, b := source()
+	on := fmt.Sprintf("%s AND %s.k = %s.%s", rightWhere, b, a, pick("k", "n", "n + 1"))
+	where := leftWhere + " AND " + condition(a, 2)
+	if random.IntN(3) == 0 {
+		return fmt.Sprintf("SELECT %s.k, %[1]s.n FROM %s WHERE %s AND %s (SELECT FROM %s WHERE %s) ORDER BY 1, 2", a, left, where, pick("EXISTS", "NOT EXISTS"), right, on)
+	}
+	return fmt.Sprintf("SELECT %s.k, %[1]s.n, %s.n, %s FROM %s %s JOIN %s ON %s WHERE %s ORDER BY 1, 2, 3, 4", a, b, value(a+".n", 1), left, pick("", "LEFT", "RIGHT"), right, on, where)
+}
+
+func TestJoinsAndSubqueriesByKeyGiveWhatScansDo(t *testing.T) {
+	keyed, plain, random := sqltest.New(t).Session(t), sqltest.New(t).Session(t), rand.New(rand.NewPCG(2, 0))
+	keyed.Must("CREATE TABLE s (k int PRIMARY KEY, n int); CREATE TABLE r (plant text, line text, device text, k int, n int, PRIMARY KEY (plant, line, device, k))")
+	plain.Must("CREATE TABLE s (k int, n int); CREATE TABLE r (plant text, line text, device text, k int, n int)")
+	for _, s := range []*sqltest.Session{keyed, plain} {
+		s.Must(`INSERT INTO s SELECT k, nullif(k * 5 % 7, 4) FROM generate_series(1, 7) k;
+			INSERT INTO r SELECT 'p', 'l', d, k + ascii(d) % 2, n FROM s, unnest('{d, e, f}'::text[]) d`)
+	}
+	for round := range 600 {
+		if round == 450 {
+			for _, s := range []*sqltest.Session{keyed, plain} {
+				s.Must("BEGIN; UPDATE s SET k = 8 WHERE k = 2; DELETE FROM r WHERE k = 7")
+			}
+		}
+		query := drawKeyQuery(random)
+		expect(t, keyed, query, plain.Must(query).String())
+	}
+}
+
+func TestPlansThatReadByKey(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must(`CREATE TABLE t (k int PRIMARY KEY, n int); INSERT INTO t SELECT k, 10 - k FROM generate_series(1, 9) k;
+		CREATE TABLE codes (c char(3) PRIMARY KEY); INSERT INTO codes VALUES ('a'), ('ab'), ('b');
+		INSERT INTO work_orders (plant, line, device, id, priority) SELECT 'p', 'l', d, k, n FROM t, unnest('{d, e}'::text[]) d`)
+	const orders = "work_orders w WHERE w.plant = 'p' AND w.line = 'l' AND w.device = 'd'"
+	for query, want := range map[string]string{
+		"SELECT c FROM codes WHERE c IN ('a ', 'b')":                                         "a  \nb  ",
+		"SELECT n FROM t WHERE k = (SELECT max(k) FROM t)":                                   "1",
+		"SELECT min(k) FROM t WHERE k > 3":                                                   "4",
+		"SELECT max(k) FROM t WHERE k < 0":                                                   "NULL",
+		"SELECT b.n FROM t a JOIN t b ON b.k = a.n WHERE a.k = 2":                            "2",
+		"SELECT b.n FROM t a LEFT JOIN t b ON b.k = a.n + 5 WHERE a.k = 2":                   "NULL",
+		"SELECT k FROM t WHERE k IN (SELECT unnest('{3, 30}'::int[]))":                       "3",
+		"SELECT v FROM (VALUES (1), (50)) l(v) WHERE NOT EXISTS (SELECT FROM t WHERE k = v)": "50",
+		"UPDATE t SET n = t.n FROM (VALUES (1), (50)) l(v) WHERE k = v RETURNING k":          "1",
+		"SELECT max(id) FROM " + orders:                                                      "9",
+		"SELECT priority FROM " + orders + " AND id = (SELECT max(id) FROM " + orders + ")":  "1",
+		"SELECT n FROM t, " + orders + " AND id = 4 AND k = priority":                        "4",
+		"SELECT priority FROM t, " + orders + " AND k = 4 AND id = n":                        "4",
+		"SELECT count(*) FROM work_orders JOIN (VALUES (1), (2)) l(v) ON id = v":             "4",
+	} {
+		expect(t, s, query, want)
+		for line := range strings.Lines(s.Must("EXPLAIN " + query).String()) {
+			if scansTable.MatchString(line) && !strings.Contains(line, "by key") && !strings.Contains(line, "backward") {
+				t.Errorf("%s has %s", query, line)
+			}
+		}
+	}
+}
+
+var scansTable = regexp.MustCompile(`Scan (t|codes|work_orders)\b`)
 
 func TestPagesWithinADeviceFitTogether(t *testing.T) {
 	s := sqltest.New(t).Session(t)

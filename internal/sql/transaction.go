@@ -151,22 +151,13 @@ func (t *transaction) save(ctx context.Context, e *Engine) error {
 	return nil
 }
 
+// checkTablesNow fails if another session has dropped a table that the work writes to.
 func (w *work) checkTablesNow(ctx context.Context, e *Engine) error {
 	snapshot, err := e.config.Reader.Snapshot(ctx)
 	if err != nil {
 		return err
 	}
-	return w.checkTables(snapshot.Catalog)
-}
-
-// checkTables fails if another session has dropped a table that the work writes to.
-func (w *work) checkTables(c *catalog.Catalog) error {
-	for _, id := range w.writes.tables {
-		if err := cluster.CheckTable(c, id); err != nil {
-			return err
-		}
-	}
-	return nil
+	return cluster.CheckTables(snapshot.Catalog, w.writes.tables...)
 }
 
 func (t *transaction) saveInSteps(ctx context.Context, e *Engine) error {
@@ -215,7 +206,7 @@ func partly(saved string, err error) error {
 func (w *work) saveCatalog(ctx context.Context, schema cluster.Schema) error {
 	ids := map[catalog.TableID]catalog.TableID{}
 	err := schema.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
-		if err := w.checkTables(c); err != nil {
+		if err := cluster.CheckTables(c, w.writes.tables...); err != nil {
 			return err
 		}
 		for _, edit := range w.edits {

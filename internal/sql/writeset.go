@@ -87,11 +87,14 @@ func (w *writeSet) touch(table catalog.TableID) {
 }
 
 // mutations returns the net change of each row. One that was added and deleted again still
-// needs its key to be free, and its table to exist.
+// needs its key to be free, and its table to exist. The result may share the log's memory.
 func (w *writeSet) mutations() []cluster.Mutation {
+	if len(w.log) == len(w.newest) {
+		return w.log
+	}
 	net := make([]cluster.Mutation, 0, len(w.newest))
 	for i, m := range w.log {
-		if len(w.log) == len(w.newest) || w.newest[mutationID(&m)] == i {
+		if w.newest[mutationID(&m)] == i {
 			net = append(net, m)
 		}
 	}

@@ -1,7 +1,10 @@
 package storage
 
 import (
+	"bytes"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"shoal/internal/cluster"
 	"shoal/internal/storage/command"
@@ -17,6 +20,9 @@ type changer struct {
 	r      *Range
 	stamp  topology.Stamp
 	number uint64
+	// stored is nil until a row is read, and is open until close. sealed holds what it may lack.
+	stored *pebble.Iterator
+	sealed rows.Overlay
 	// err is the first failure. Once it is set, what the changer does no longer matters.
 	err error
 }
@@ -24,9 +30,16 @@ type changer struct {
 func (r *Range) applyChange(stamp topology.Stamp, change *command.Change) (command.Result, error) {
 	c := changer{Change: change, r: r, stamp: stamp, number: r.store.nextChange()}
 	result := c.apply()
+	c.close()
 	r.appender.end()
 	r.publish()
 	return result, c.err
+}
+
+func (c *changer) close() {
+	if c.stored != nil {
+		c.note(c.stored.Close())
+	}
 }
 
 func status(s command.Status) command.Result { return command.Result{Status: s} }
@@ -305,14 +318,31 @@ func (c *changer) get(id rowID) (chain rows.Chain) {
 	if hasPacks(c.r.tables, id.table) {
 		c.note(c.r.unpackAround(key))
 	}
-	encoded, ok := c.r.rows.Get(string(key))
-	if !ok {
-		var err error
-		encoded, err = c.r.store.get(key)
-		c.note(err)
-	}
-	c.note(chain.Decode(encoded))
+	c.note(chain.Decode(c.load(key)))
 	return chain
+}
+
+// load returns an encoded chain. A command's keys mostly rise, so one iterator finds them all
+// several times sooner than a lookup for each.
+func (c *changer) load(key []byte) []byte {
+	if c.stored == nil {
+		var err error
+		c.sealed = c.r.rows.Sealed()
+		if c.stored, err = c.r.store.db.NewIter(nil); err != nil {
+			c.note(err)
+			return nil
+		}
+	}
+	if encoded, ok := c.r.rows.GetOver(c.sealed, string(key)); ok {
+		return encoded
+	}
+	if !c.stored.SeekPrefixGE(key) || !bytes.Equal(c.stored.Key(), key) {
+		c.note(c.stored.Error())
+		return nil
+	}
+	encoded, err := c.stored.ValueAndErr()
+	c.note(err)
+	return bytes.Clone(encoded)
 }
 
 // put replaces a row's chain, which differs from the old one at stamps from changed on.

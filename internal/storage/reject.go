@@ -60,6 +60,7 @@ func (r *Range) applyRejection(stamp topology.Stamp, encoded []byte) (_ command.
 			j.startRun(&runs, &a.envelope)
 			j.addRun()
 		}
+		j.close()
 		return errors.Join(j.err, runs.Err())
 	})
 	a.end()

@@ -147,3 +147,19 @@ func TestScanKeysReadsOnlyItsRanges(t *testing.T) {
 		}
 	}
 }
+
+func TestATableThatKeepsBeingSoughtIsCached(t *testing.T) {
+	r := newWhole(t, vfs.NewMem())
+	expect(t, r, 1, change(command.Insert, command.Request{}, numberedRows(5000)...), command.Done)
+	view := openAt(r, 1)
+	defer view.Close()
+	lookups := 0
+	for ; r.groups[0].rows.Get(ordersTable, 1, 1) == nil && lookups < 10_000; lookups++ {
+		check(t, view.Batches(func(b scan.Batch) error {
+			return b.ScanKeys(ordersTable, []int32{0}, []scan.KeyRange{{From: "00007", End: "00008"}}, true, func(scan.Rows) bool { return true })
+		}))
+	}
+	if lookups < 100 || lookups > 1000 {
+		t.Errorf("the table was cached after %d lookups", lookups)
+	}
+}

@@ -21,11 +21,25 @@ func (b *batch) ScanKeys(table catalog.TableID, devices []int32, ranges []scan.K
 	if err := b.view.checkTable(table); err != nil {
 		return err
 	}
-	cached := cache.Get(table, b.view.stamp, count)
-	if cached != nil && len(cached.Intents) == 0 {
-		b.visitCached(cached, b.first, b.end, visit)
+	var scratch [scan.MaxBatchDevices]rows.Validity
+	base, valid := cache.Base(table, count, scratch[:0])
+	if only := b.first + int(devices[0]); len(devices) == 1 && base != nil && valid[only].Holds(b.view.stamp) {
+		b.visitCached(base, only, only+1, visit)
 		return nil
 	}
+	size, err := b.seekKeys(table, devices, ranges, backward, visit)
+	if err != nil || cache.Large(table) || base != nil && base.NewerThan(b.view.stamp) {
+		return err
+	}
+	const seekBytes = 512
+	if worth := cache.NoteSeeks(size + seekBytes*len(devices)*len(ranges)); worth > 0 {
+		_, err = b.buildGroup(table, base, valid, min(worth, cachedBytes))
+	}
+	return err
+}
+
+// seekKeys returns the size of the rows that it read.
+func (b *batch) seekKeys(table catalog.TableID, devices []int32, ranges []scan.KeyRange, backward bool, visit func(scan.Rows) bool) (size int, err error) {
 	runs := func(yield func(keyRun) bool) {
 		for _, device := range devices {
 			prefix := slices.Clip(b.devicesRun(table, int(device), int(device)+1).from)
@@ -39,40 +53,34 @@ func (b *batch) ScanKeys(table catalog.TableID, devices []int32, ranges []scan.K
 	if backward {
 		return b.visitRunsBackward(table, slices.Collect(runs), visit)
 	}
-	size, _, err := b.visitRuns(table, runs, visit)
-	if err != nil || size < pieceBytes || cached != nil || cache.Large(table) || !cache.NoteMiss() {
-		return err
-	}
-	// Wide ranges keep being read, so the table is worth caching.
-	base, valid := cache.Base(table, count, nil)
-	_, err = b.buildGroup(table, base, valid)
-	return err
+	size, _, err = b.visitRuns(table, runs, visit)
+	return size, err
 }
 
 // visitRunsBackward reads ever longer stretches from the end, each of them forward.
-func (b *batch) visitRunsBackward(table catalog.TableID, runs []keyRun, visit func(scan.Rows) bool) error {
+func (b *batch) visitRunsBackward(table catalog.TableID, runs []keyRun, visit func(scan.Rows) bool) (size int, _ error) {
 	const mostRows = 1024
 	count := 2
 	for _, run := range slices.Backward(runs) {
 		for !bytes.Equal(run.from, run.end) {
 			start, err := b.view.keyBefore(run, count)
 			if err != nil {
-				return err
+				return size, err
 			}
 			builder := rows.NewBuilder(table, b.end-b.first, b.view.stamp, b.view.known)
 			if _, err := b.addRows(builder, table, keyRun{start, run.end}, math.MaxInt); err != nil {
-				return err
+				return size, err
 			}
-			if builder.Bytes() < pieceBytes/2 {
+			if size += builder.Bytes(); builder.Bytes() < pieceBytes/2 {
 				count = min(2*count, mostRows)
 			}
 			if more, err := visitPiece(builder, visit); !more {
-				return err
+				return size, err
 			}
 			run.end = start
 		}
 	}
-	return nil
+	return size, nil
 }
 
 // keyBefore returns where about the last count chains of a run start.

@@ -65,7 +65,7 @@ func (b *batch) ScanRows(table catalog.TableID, visit func(scan.Rows) bool) erro
 	var scratch [scan.MaxBatchDevices]rows.Validity
 	base, valid := cache.Base(table, devices, scratch[:0])
 	if b.shouldBuild(table, base, valid) {
-		built, err := b.buildGroup(table, base, valid)
+		built, err := b.buildGroup(table, base, valid, cachedBytes)
 		if err != nil {
 			return err
 		}
@@ -179,9 +179,9 @@ func unknownIntents(intents []rows.Intent) error {
 	return &command.IntentError{Requests: requests}
 }
 
-// buildGroup caches and returns the whole group's table, or nil if that is too large. It reads
+// buildGroup caches and returns the whole group's table, or nil if that passes limit bytes. It reads
 // only the devices that base, which may be nil, does not show rightly.
-func (b *batch) buildGroup(table catalog.TableID, base *rows.Table, valid []rows.Validity) (*rows.Table, error) {
+func (b *batch) buildGroup(table catalog.TableID, base *rows.Table, valid []rows.Validity, limit int) (*rows.Table, error) {
 	v := b.view
 	whole := batch{view: v, group: b.group, layout: b.layout, end: len(b.layout.names)}
 	builder := rows.NewBuilder(table, whole.end, v.stamp, nil)
@@ -192,10 +192,10 @@ func (b *batch) buildGroup(table catalog.TableID, base *rows.Table, valid []rows
 		end, cached := b.runOf(valid, first, whole.end)
 		if cached {
 			builder.Copy(first, end, valid)
-		} else if resume, err := whole.addRows(builder, table, whole.devicesRun(table, first, end), cachedBytes); err != nil {
+		} else if resume, err := whole.addRows(builder, table, whole.devicesRun(table, first, end), limit); err != nil {
 			return nil, err
 		} else if resume != nil {
-			b.group.rows.SetLarge(table, true)
+			b.group.rows.SetLarge(table, limit == cachedBytes)
 			return nil, nil
 		}
 		first = end

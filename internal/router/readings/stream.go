@@ -54,6 +54,8 @@ type readingStream struct {
 	large, bulk bool
 	// backfills says that old readings are saved, not rejected.
 	backfills bool
+	// tables lists those that have been written.
+	tables []catalog.TableID
 	// highest is the highest stamp that any batch got.
 	highest topology.Stamp
 	// doubtful means that something may have been saved without a stamp to show for it.
@@ -81,6 +83,10 @@ func (s *readingStream) Finish(ctx context.Context) error {
 	if err := s.writer.asker.AwaitVisible(ctx, s.highest); err != nil {
 		return ask.Unknown("the readings are saved, but are not known to be visible", err)
 	}
+	// A write may have queued for long since it was checked.
+	if err := cluster.CheckTables(s.writer.asker.NewestCatalog(), s.tables...); err != nil {
+		return ask.Unknown("only some of the readings are known to be kept", err)
+	}
 	return nil
 }
 
@@ -94,7 +100,8 @@ func (s *readingStream) write(ctx context.Context, readings []cluster.Reading) (
 	if err != nil {
 		return nil, err
 	}
-	if err := cluster.CheckReadings(snapshot.Catalog, readings); err != nil {
+	s.tables = cluster.TablesOf(s.tables, readings)
+	if err := cluster.CheckTables(w.asker.NewestCatalog(), s.tables...); err != nil {
 		return nil, err
 	}
 	pass, err := w.passFor(ctx, readings, snapshot.Now)

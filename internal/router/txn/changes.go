@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"context"
+	"iter"
 	"sort"
 
 	"shoal/internal/catalog"
@@ -33,23 +34,20 @@ func mutationBytes(m *cluster.Mutation) int {
 	return rowBytes + len(m.Device) + len(m.RowKey) + len(types.AppendRow(types.AppendRow(scratch[:0], m.Old), m.New))
 }
 
-// mutationWaves cuts sorted rows into runs in which no device has much more than
-// one command holds.
-func mutationWaves(sorted []cluster.Mutation) (waves [][]cluster.Mutation) {
-	start, size := 0, 0
-	for i := range sorted {
-		if i > 0 && sorted[i].Device != sorted[i-1].Device {
-			size = 0
+// waves cuts rows into runs of about one command's size. A write sends one at a time, so that
+// what else a range has to apply never waits behind more than that.
+func waves(rows []cluster.Mutation) iter.Seq[[]cluster.Mutation] {
+	return func(yield func([]cluster.Mutation) bool) {
+		for start, size, i := 0, 0, 0; i < len(rows); i++ {
+			if size += mutationBytes(&rows[i]); size < changeBytes && i+1 < len(rows) {
+				continue
+			}
+			if !yield(rows[start : i+1]) {
+				return
+			}
+			start, size = i+1, 0
 		}
-		if size >= changeBytes {
-			waves, start, size = append(waves, sorted[start:i]), i, 0
-		}
-		size += mutationBytes(&sorted[i])
 	}
-	if start < len(sorted) {
-		waves = append(waves, sorted[start:])
-	}
-	return waves
 }
 
 // Changes is the commands that take one Change to the ranges of some rows.
@@ -107,13 +105,6 @@ func firstDevice(sorted []cluster.Mutation, from keys.Key) keys.Key {
 func (c *Changes) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) {
 	rows := c.Rows[c.position(within.Start):c.position(within.End)]
 	change := c.Change
-	for i, size := 0, 0; i < len(rows) && !c.whole; i++ {
-		if size >= changeBytes && rows[i].Device != rows[i-1].Device {
-			rows = rows[:i]
-			break
-		}
-		size += mutationBytes(&rows[i])
-	}
 	change.Mutations = rows
 	return change.Encode(dst), mutationSpan(rows), len(rows)
 }

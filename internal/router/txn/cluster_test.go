@@ -3,8 +3,11 @@ package txn_test
 import (
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -76,5 +79,36 @@ func TestRowsOfALargeCommitCanBeChangedAtOnce(t *testing.T) {
 	run(t, conn, "DELETE FROM t WHERE n = 0")
 	if left := count(t, conn, "t"); left != 1 {
 		t.Errorf("%d rows are left", left)
+	}
+}
+
+func TestAPostToATableThatIsDroppedDuringItsUploadIsRefused(t *testing.T) {
+	const create = "CREATE TABLE power (LIKE readings INCLUDING ALL)"
+	c := nodetest.Start(t, 1)
+	conn := c.Connect(0)
+	run(t, conn, create)
+	body, upload := io.Pipe()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, c.HTTPURL(0)+"/api/v2/write", body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	request.Header.Set("Authorization", "Token "+c.Keys.Admin.Token)
+	// The body is asked for only once the node has taken its catalog.
+	request.Header.Set("Expect", "100-continue")
+	go func() {
+		_, err := io.WriteString(upload, "power,plant=p,line=l,device=d watts=1\n")
+		if err == nil {
+			_, err = conn.Exec(t.Context(), "DROP TABLE power; "+create)
+		}
+		upload.CloseWithError(err)
+	}()
+	response, err := (&http.Client{Transport: &http.Transport{ExpectContinueTimeout: time.Minute}}).Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	saved := count(t, c.Connect(0), "power") == 1
+	if want := map[bool]int{true: http.StatusNoContent, false: http.StatusServiceUnavailable}[saved]; response.StatusCode != want {
+		t.Errorf("the post got %s, and saved is %v", response.Status, saved)
 	}
 }

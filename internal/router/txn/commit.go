@@ -7,8 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"shoal/internal/catalog"
 	"shoal/internal/clock"
 	"shoal/internal/cluster"
+	"shoal/internal/cpu"
 	"shoal/internal/router/ask"
 	"shoal/internal/router/deadline"
 	"shoal/internal/sqlstate"
@@ -40,6 +42,7 @@ type commit struct {
 	// rows are sorted. order holds their positions in the caller's list.
 	rows    []cluster.Mutation
 	order   []int
+	tables  []catalog.TableID
 	request command.Request
 	// floor is at or above the clock at the start, and every stamp seen since.
 	floor    topology.Stamp
@@ -57,7 +60,7 @@ func (co *Coordinator) Save(ctx context.Context, mutations []cluster.Mutation) (
 		return 0, err
 	}
 	defer co.admission.EndWrite()
-	c, size := newCommit(co, mutations)
+	c, size := newCommit(cpu.From(ctx), co, mutations)
 	if size > maxCommitBytes {
 		return 0, sqlstate.Errorf(sqlstate.PastLimit, "the transaction changes %d MiB of rows, and the limit is %d MiB", size>>20, maxCommitBytes>>20)
 	}
@@ -76,7 +79,7 @@ func (c *commit) checkTables(ctx context.Context) error {
 		return err
 	}
 	c.floor = max(c.floor, snapshot.Stamp)
-	return cluster.CheckMutations(snapshot.Catalog, c.rows)
+	return cluster.CheckTables(snapshot.Catalog, c.tables...)
 }
 
 // Commit is Save, followed by the wait until the change is visible.
@@ -91,13 +94,27 @@ func (co *Coordinator) Commit(ctx context.Context, mutations []cluster.Mutation)
 	return nil
 }
 
-func newCommit(co *Coordinator, mutations []cluster.Mutation) (c *commit, size int) {
-	c = &commit{coordinator: co, rows: make([]cluster.Mutation, len(mutations)), order: make([]int, len(mutations))}
+// newCommit yields the task as it sorts the rows, and leaves it paused. If the task is canceled,
+// the commit's next step fails.
+func newCommit(task *cpu.Task, co *Coordinator, mutations []cluster.Mutation) (c *commit, size int) {
+	const stepsPerYield = 1024
+	defer task.Pause()
+	steps := 0
+	step := func() {
+		if steps++; steps%stepsPerYield == 0 {
+			_ = task.Yield()
+		}
+	}
+	c = &commit{coordinator: co, rows: make([]cluster.Mutation, len(mutations)), order: make([]int, len(mutations)), tables: cluster.TablesChangedBy(mutations)}
 	for i := range c.order {
 		c.order[i] = i
 	}
-	slices.SortFunc(c.order, func(a, b int) int { return compareMutations(mutations[a], mutations[b]) })
+	slices.SortFunc(c.order, func(a, b int) int {
+		step()
+		return compareMutations(mutations[a], mutations[b])
+	})
 	for i, position := range c.order {
+		step()
 		c.rows[i] = mutations[position]
 		size += mutationBytes(&c.rows[i])
 	}
@@ -201,7 +218,7 @@ func (c *commit) withIntents(ctx context.Context) (topology.Stamp, error) {
 // prepare leaves an intent on every row.
 func (c *commit) prepare(ctx context.Context) error {
 	offset := 0
-	for _, wave := range mutationWaves(c.rows) {
+	for wave := range waves(c.rows) {
 		for {
 			work := Changes{Change: command.Change{Kind: command.Prepare, Request: c.request}, Rows: wave}
 			_, err := c.log(ctx, &work)

@@ -113,7 +113,7 @@ func (p placer) place(n plan.Node) placed {
 	}
 	switch n := n.(type) {
 	case *plan.RowScan:
-		return placed{node: p.global(n)}
+		return placed{node: p.global(p.withKeys(n))}
 	case *plan.Join:
 		return p.join(n)
 	case *plan.Limit:
@@ -137,6 +137,10 @@ func isGlobalScan(n plan.Node) bool {
 	return ok && devicesOf(n) == nil
 }
 
+// withKeys places the subqueries that give a small table's keys. They run before its scan and
+// apart from it, so they are no part of a fragment that holds all else.
+func (p placer) withKeys(scan plan.Node) plan.Node { return placer{o: p.o}.above(scan).node }
+
 func (p placer) global(rows plan.Node) plan.Node {
 	gather, _ := p.gather(plan.Fragment{Root: &plan.EachBatch{Input: rows}}, nil)
 	gather.Global = true
@@ -151,7 +155,7 @@ func (p placer) filterGlobal(n *plan.Filter) placed {
 		traits := plan.ExprTraits(e)
 		return isPlain(e) && !traits.NeedsSession && usesOnly(e, own, traits.Free)
 	})
-	rows := p.global(filtered(n.Input, early))
+	rows := p.global(filtered(p.withKeys(n.Input), early))
 	if len(late) == 0 {
 		return placed{node: rows}
 	}

@@ -34,7 +34,7 @@ func Plan(root plan.Node, changed []catalog.TableID) plan.Node {
 	root = everywhere(flatten(root), decorrelate)
 	root = prune(push(root, nil))
 	root = everywhere(root, o.chooseScan)
-	root = everywhere(root, func(n plan.Node) plan.Node { return o.readLess(dropKeySort(n)) })
+	root = everywhere(root, func(n plan.Node) plan.Node { return o.readLess(o.useKeys(n)) })
 	return everywhere(prune(o.distribute(root)), mergeDevices)
 }
 

@@ -1,9 +1,12 @@
 package optimize
 
 import (
+	"cmp"
 	"slices"
 
+	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/plan"
+	"shoal/internal/types"
 )
 
 // keyColumns returns the scan's columns that lead the rest of its primary key.
@@ -22,14 +25,11 @@ func keyColumns(scan *plan.RowScan) (columns []plan.Column) {
 // It takes only values that hold for the whole statement, so that no outer row costs a seek.
 func keysOf(scan *plan.RowScan, where plan.Expr) plan.Expr {
 	columns, scope := keyColumns(scan), scan.Output()
-	fixed := func(e plan.Expr) bool {
-		traits := plan.ExprTraits(e)
-		return traits.Constant() && !traits.HasSubquery
-	}
+	fixed := func(e plan.Expr) bool { return isSettled(plan.ExprTraits(e)) }
 	leads := false
 	keys := weaken(where, func(test plan.Expr) plan.Expr {
 		for part, c := range columns[:min(len(columns), plan.KeyParts)] {
-			if found := keyTest(test, c, scope, fixed); found != nil && c.Type.Elem() == 0 {
+			if found := cmp.Or(keyTest(test, c, scope, fixed), paddedKeyTest(test, c, fixed)); found != nil && c.Type.Elem() == 0 {
 				leads = leads || part == 0
 				return found
 			}
@@ -40,6 +40,18 @@ func keysOf(scan *plan.RowScan, where plan.Expr) plan.Expr {
 		return nil
 	}
 	return keys
+}
+
+func isSettled(traits plan.Traits) bool { return len(traits.Free) == 0 && !traits.Volatile }
+
+// paddedKeyTest is keyTest for equality on a char(n), which is stored with spaces that are not compared.
+func paddedKeyTest(test plan.Expr, c plan.Column, fixed func(plan.Expr) bool) plan.Expr {
+	args := callArgs(test, "=")
+	if len(args) != 2 || c.Type != types.Bpchar || !isColumn(args[0], c) || args[1].ResultType() != types.Bpchar || !fixed(args[1]) {
+		return nil
+	}
+	f := must(builtin.Resolve("starts_with", []types.Type{types.Text, types.Text}))
+	return &plan.Call{Func: f, Args: []plan.Expr{c, cast(args[1], types.Text)}, Type: f.Result}
 }
 
 // keyTest returns a test with c on its left, if it compares c with fixed values.
@@ -64,6 +76,95 @@ func keyTest(test plan.Expr, c plan.Column, scope []plan.Column, fixed func(plan
 	return nil
 }
 
+// filteredRows returns the scan of rows that n is or filters, or nil.
+func filteredRows(n plan.Node) (_ *plan.RowScan, where plan.Expr) {
+	if filter, ok := n.(*plan.Filter); ok {
+		n, where = filter.Input, filter.Where
+	}
+	scan, _ := n.(*plan.RowScan)
+	return scan, where
+}
+
+// useKeys lets the node above a scan of rows read less of it.
+func (o *optimizer) useKeys(n plan.Node) plan.Node {
+	switch n := n.(type) {
+	case *plan.Aggregate:
+		return limitExtreme(n)
+	case *plan.Join:
+		if n.Lateral || n.Kind == plan.FullJoin {
+			return n
+		}
+		left := n.Left
+		if n.Kind == plan.InnerJoin || n.Kind == plan.SemiJoin {
+			left = o.seekMatches(n.Left, n.Right, n.On)
+		}
+		return withInputs(n, left, o.seekMatches(n.Right, n.Left, n.On))
+	}
+	return dropKeySort(n)
+}
+
+// limitExtreme reads only the first or the last row for the minimum or maximum of a key.
+func limitExtreme(n *plan.Aggregate) plan.Node {
+	if len(n.Groups) > 0 || len(n.Calls) != 1 || n.Calls[0].Filter != nil || n.Calls[0].Func != plan.Min && n.Calls[0].Func != plan.Max {
+		return n
+	}
+	sort := &plan.Sort{Input: n.Input, Keys: []plan.SortKey{{Expr: n.Calls[0].Args[0], Descending: n.Calls[0].Func == plan.Max}}}
+	if ordered := dropKeySort(sort); ordered != plan.Node(sort) {
+		return withInputs(n, &plan.Limit{Input: ordered, Count: bigint(1)})
+	}
+	return n
+}
+
+// seekMatches narrows one side of a join to the keys that the other side has, if that has few rows.
+// The other side is then computed twice.
+func (o *optimizer) seekMatches(side, other plan.Node, on plan.Expr) plan.Node {
+	scan, where := filteredRows(side)
+	if scan == nil || scan.Keys != nil || !isFew(other) || !isSettled(plan.NodeTraits(other)) {
+		return side
+	}
+	columns := keyColumns(scan)
+	if len(columns) == 0 {
+		return side
+	}
+	for _, value := range pins(on, columns[0], scan.Output()) {
+		if array := value.ResultType().Array(); array != 0 && isPlain(value) && usesOnly(value, other.Output(), plan.ExprTraits(value).Free) {
+			values := &plan.Project{Input: other, Columns: []plan.Projection{{ID: o.newColumn(value.ResultType()).ID, Expr: value}}}
+			narrowed := *scan
+			narrowed.Keys = &plan.Quantified{Op: plan.Equal, Arg: columns[0], Array: &plan.Subquery{Kind: plan.ArraySubquery, Input: values, Type: array}}
+			return filtered(&narrowed, plan.Conjuncts(where))
+		}
+	}
+	return side
+}
+
+// isFew reports whether the statement itself bounds how many rows n has.
+func isFew(n plan.Node) bool {
+	switch n := n.(type) {
+	case *plan.Values:
+		return true
+	case *plan.FunctionScan:
+		return n.Func.Name == "unnest" && all(n.Args, isPlain)
+	case *plan.Project:
+		return isFew(n.Input)
+	case *plan.Join:
+		return isFew(n.Left) && isFew(n.Right) && slices.ContainsFunc(plan.Inputs(n), func(side plan.Node) bool {
+			values, ok := side.(*plan.Values)
+			return ok && len(values.Rows) == 1
+		})
+	}
+	scan, where := filteredRows(n)
+	if scan == nil || len(keyColumns(scan)) < len(scan.Key) {
+		return false
+	}
+	key := keyColumns(scan)
+	if devices := devicesOf(scan); devices != nil {
+		key = append(key, devices.Key[:]...)
+	}
+	return all(key, func(c plan.Column) bool {
+		return len(pins(plan.Conjoin(scan.Devices.Where, where), c, scan.Output())) > 0
+	})
+}
+
 // dropKeySort removes a sort of one device's rows, or of a small table's, into the order that
 // they are stored in or its opposite. A limit above it then ends the scan.
 func dropKeySort(n plan.Node) plan.Node {
@@ -71,12 +172,8 @@ func dropKeySort(n plan.Node) plan.Node {
 	if !ok {
 		return n
 	}
-	input, where := sort.Input, plan.Expr(nil)
-	if filter, ok := input.(*plan.Filter); ok {
-		input, where = filter.Input, filter.Where
-	}
-	scan, ok := input.(*plan.RowScan)
-	if !ok {
+	scan, where := filteredRows(sort.Input)
+	if scan == nil {
 		return n
 	}
 	isPinned := func(c plan.Column) bool {
@@ -106,11 +203,9 @@ func (p placer) limitGlobal(n *plan.Limit, count plan.Expr) (_ placed, ok bool) 
 	if sort, ok := rows.(*plan.Sort); ok {
 		rows = sort.Input
 	}
-	if filter, ok := rows.(*plan.Filter); ok {
-		rows = filter.Input
-	}
+	scan, _ := filteredRows(rows)
 	first := &plan.Limit{Input: n.Input, Count: count}
-	if traits := plan.NodeTraits(first); !isGlobalScan(rows) || len(traits.Free) > 0 || traits.Volatile || traits.HasSubquery || traits.NeedsSession {
+	if traits := plan.NodeTraits(first); scan == nil || devicesOf(scan) != nil || !isSettled(traits) || traits.HasSubquery || traits.NeedsSession {
 		return placed{}, false
 	}
 	return p.above(n, p.global(first)), true

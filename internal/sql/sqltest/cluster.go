@@ -161,7 +161,7 @@ func (c *Cluster) Save(_ context.Context, mutations []cluster.Mutation) (topolog
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err := cluster.CheckMutations(c.Catalog(), mutations); err != nil {
+	if err := cluster.CheckTables(c.Catalog(), cluster.TablesChangedBy(mutations)...); err != nil {
 		return 0, err
 	}
 	err := c.store.Commit(mutations)
@@ -179,7 +179,7 @@ func (c *Cluster) WriteReadings(_ context.Context, readings []cluster.Reading) (
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err := cluster.CheckReadings(c.Catalog(), readings); err != nil {
+	if err := cluster.CheckTables(c.Catalog(), cluster.TablesOf(nil, readings)...); err != nil {
 		return nil, err
 	}
 	for _, skipped := range c.store.Append(readings) {

@@ -1,6 +1,7 @@
 package rows
 
 import (
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,8 @@ type Cache struct {
 	tables atomic.Pointer[[]*Table]
 	used   atomic.Bool
 	misses atomic.Uint32
+	// sought is the cost of the reads by key that have gone to the disk since a table was last kept.
+	sought atomic.Int64
 
 	// mu is taken after Budget.mu.
 	mu sync.Mutex
@@ -108,6 +111,21 @@ func (c *Cache) NoteMiss() bool {
 	return c.misses.Add(1)%missesPerBuild == 0
 }
 
+// NoteSeeks counts the cost of a read by key that went to the disk, in bytes. Each time that the
+// total has grown fourfold it returns that, as the most that is worth reading to cache the table.
+// So caching a table that keeps changing never costs much more than seeking in it.
+func (c *Cache) NoteSeeks(bytes int) (worth int) {
+	const least = 8 << 10
+	after := c.sought.Add(int64(bytes))
+	if bits.Len64(uint64(after/least))&^1 == bits.Len64(uint64(max(after-int64(bytes), 0)/least))&^1 {
+		return 0
+	}
+	if after > 1<<30 {
+		c.sought.Store(0)
+	}
+	return int(after)
+}
+
 // Changed notes that a table is different from a stamp on, in one of the group's devices.
 // Change numbers rise. It must be called before readers can see the change.
 func (c *Cache) Changed(id catalog.TableID, device, devices int, stamp topology.Stamp, number uint64) {
@@ -161,6 +179,7 @@ func (c *Cache) catchUp(t *Table, number uint64) bool {
 func (c *Cache) put(t *Table, number uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.sought.Store(0)
 	tables := c.all()
 	newer := func(kept *Table) bool { return kept.id == t.id && kept.until.Load() > t.until.Load() }
 	if c.catchUp(t, number) && !slices.ContainsFunc(tables, newer) {

@@ -136,13 +136,19 @@ type Changes struct {
 }
 
 // Get returns a row's chain, if the disk may lack it.
-func (c *Changes) Get(key string) ([]byte, bool) {
+func (c *Changes) Get(key string) ([]byte, bool) { return c.GetOver(c.Sealed(), key) }
+
+// Sealed takes hold of the chains that are on their way to the disk.
+func (c *Changes) Sealed() Overlay { return c.sealed.Overlay() }
+
+// GetOver is Get for a disk as it was at some time after Sealed was called.
+func (c *Changes) GetOver(sealed Overlay, key string) ([]byte, bool) {
 	if c.newest != nil {
 		if e, ok := c.newest.Get(entry{key: key}); ok {
 			return e.chain, true
 		}
 	}
-	for _, chains := range c.sealed.Overlay() {
+	for _, chains := range sealed {
 		if e, ok := chains.Get(entry{key: key}); ok {
 			return e.chain, true
 		}

@@ -5,7 +5,7 @@ import { DataSource, EntitySchema, In } from "typeorm";
 const Tool = new EntitySchema({
   name: "Tool",
   columns: {
-    id: { type: "int", primary: true },
+    id: { type: "int", primary: true, generated: true },
     name: { type: "varchar", length: 20 },
     wear: { type: "double precision", default: 0 },
     fitted: { type: "timestamptz", nullable: true },
@@ -21,7 +21,7 @@ assert.equal((await runner.getTable("Spare parts")).findColumnByName("code").len
 await runner.release();
 
 const tools = source.getRepository(Tool);
-const drill = await tools.save({ id: 1, name: "drill" });
+const drill = await tools.save({ name: "drill" });
 await tools.increment({ id: drill.id }, "wear", 1.5);
 assert.deepEqual(await tools.findBy({ name: In(["drill", "saw"]) }), [{ id: drill.id, name: "drill", wear: 1.5, fitted: null }]);
 await source.destroy();
