@@ -50,6 +50,7 @@ type arena struct {
 	// retention is the cluster's, or 0 if nothing expires.
 	retention time.Duration
 	archive   archive
+	fleeting  fleeting
 	tracks    []*track
 	serials   serials
 	// hold belongs to the client that keeps a snapshot.

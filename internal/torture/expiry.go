@@ -32,7 +32,14 @@ func (a *arena) learnRetention(ctx context.Context) error {
 		return fmt.Errorf("shoal.retention is %v, and this run needs at least %v", a.retention, needed)
 	}
 	for _, table := range []string{"torture_readings", "torture_probes", "torture_archive", "torture_tracks"} {
+		if a.retention == 0 {
+			break
+		}
 		if _, err := a.insist(ctx, fmt.Sprintf("ALTER TABLE %s SET (retention = '%d seconds')", table, a.retention/time.Second)); err != nil {
+			return err
+		}
+		// Otherwise nodes would delete nothing for a day, and a wrong cutoff could do no harm.
+		if _, err := a.insist(ctx, fmt.Sprintf("SELECT shoal.free_expired('%s')", table)); err != nil {
 			return err
 		}
 	}

@@ -77,7 +77,7 @@ type lap struct {
 
 const (
 	likeReadings = "(plant text, line text, device text, sensor text, ts timestamptz, value double precision, PRIMARY KEY (plant, line, device, sensor, ts))"
-	dropTables   = "DROP TABLE IF EXISTS torture_readings, torture_probes, torture_archive, torture_marks, torture_small, torture_tracks, torture_kinds, torture_serials"
+	dropTables   = "DROP TABLE IF EXISTS torture_readings, torture_probes, torture_archive, torture_marks, torture_small, torture_tracks, torture_kinds, torture_serials, torture_fleeting"
 )
 
 // createTables makes the tables that outlast the laps, and fills the archive.
@@ -88,6 +88,7 @@ func (a *arena) createTables(ctx context.Context) error {
 		"CREATE TABLE torture_probes " + likeReadings,
 		"CREATE TABLE torture_archive " + likeReadings,
 		"CREATE TABLE torture_tracks " + likeReadings + " WITH (backfill = on)",
+		fmt.Sprintf("CREATE TABLE torture_fleeting %s WITH (retention = '%g seconds')", likeReadings, fleetingRetention.Seconds()),
 		"CREATE TABLE torture_kinds (plant text, line text, device text, kind text, PRIMARY KEY (plant, line, device))",
 		"CREATE TABLE torture_serials (plant text, line text, device text, id bigserial, PRIMARY KEY (plant, line, device, id))",
 		`CREATE TABLE torture_marks (plant text, line text, device text, lap bigint, slot bigint, n bigint, total bigint, trail text,
@@ -101,7 +102,8 @@ func (a *arena) createTables(ctx context.Context) error {
 	if err := a.learnRetention(ctx); err != nil {
 		return err
 	}
-	a.archive.start = time.Now().Truncate(time.Second).Add(-archiveAge)
+	a.fleeting.start = time.Now().Truncate(time.Second)
+	a.archive.start = a.fleeting.start.Add(-archiveAge)
 	return errors.Join(a.extendArchive(ctx), a.createTracks(ctx))
 }
 
@@ -141,6 +143,8 @@ func (l *lap) startClients(ctx context.Context) *sync.WaitGroup {
 	start(10, 40*time.Millisecond, l.readSomewhere)
 	start(1, 50*time.Millisecond, l.readClock)
 	start(1, 100*time.Millisecond, l.readExpiring)
+	start(1, 2*fleetingStep, l.writeFleeting)
+	start(1, 100*time.Millisecond, l.readFleeting)
 	start(1, 2*time.Second, l.writeBulk)
 	start(1, time.Second, l.readBulk)
 	start(1, 2*time.Second, l.writeBacklog)

@@ -117,6 +117,9 @@ func (l *lap) storm(ctx context.Context) error {
 	defer cancel()
 	deck, s := faults(), &storm{lap: l}
 	var working sync.WaitGroup
+	if l.number%4 == 3 {
+		working.Go(func() { l.varyLead(limited) })
+	}
 	// Some laps are gentle, so that slow changes such as moves get through.
 	for range 1 + (l.number+1)%hands {
 		h := hand{s, rand.New(rand.NewPCG(l.random.Uint64(), 0))}
@@ -129,6 +132,14 @@ func (l *lap) storm(ctx context.Context) error {
 	l.shuffle(limited)
 	working.Wait()
 	return ctx.Err()
+}
+
+// varyLead keeps changing the limit of the lead, until ctx ends.
+func (l *lap) varyLead(ctx context.Context) {
+	for wait.Sleep(ctx, rand.N(3*time.Second)) {
+		// It may fail; session.run has judged how.
+		_, _ = l.anyNode().query(ctx, fmt.Sprintf("ALTER SYSTEM SET shoal.lead = '%dms'", 50*rand.IntN(6)))
+	}
 }
 
 // troubleOneAtATime leaves every range its majority, while ranges split, move and merge.
