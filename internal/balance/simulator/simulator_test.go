@@ -3,6 +3,7 @@ package simulator
 import (
 	"cmp"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -154,11 +155,21 @@ func TestSteadyAndFlappingTrafficMoveNothing(t *testing.T) {
 }
 
 func TestNewClusterSpreadsAndRepairsAcrossZones(t *testing.T) {
-	s := New(Config{Seed: 4, Nodes: 18, Zones: 3, Fleet: fleet})
+	// The fleet needs all of the first cluster, and only a pool of the second.
+	for _, nodes := range []int{18, 30} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) { spreadAndRepair(t, nodes) })
+	}
+}
+
+func spreadAndRepair(t *testing.T, nodes int) {
+	s := New(Config{Seed: 4, Nodes: nodes, Zones: 3, Fleet: fleet})
 	s.Run(time.Minute, background())
-	mean := int64(3 * fleet.Lines * fleet.DevicesPerLine * fleet.SensorsPerDevice / 18)
+	if holders(s) < 18 {
+		t.Fatalf("only %d nodes hold data", holders(s))
+	}
+	mean := int64(3 * fleet.Lines * fleet.DevicesPerLine * fleet.SensorsPerDevice / holders(s))
 	for _, node := range s.Nodes() {
-		if node.Sensors < mean*2/3 || node.Sensors > mean*4/3 {
+		if node.Sensors > 0 && node.Sensors < mean*2/3 || node.Sensors > mean*4/3 {
 			t.Errorf("node %d holds %d sensors, and the mean is %d", node.ID, node.Sensors, mean)
 		}
 	}
