@@ -61,7 +61,7 @@ func (p *plant) run(while, step time.Duration) {
 	var readings []cluster.Reading
 	var encoded []byte
 	for end := p.now + while.Microseconds(); p.now < end; p.now += step.Microseconds() {
-		p.stamp++
+		p.stamp += topology.Stamp(step.Milliseconds())
 		for first := 0; first < len(p.devices); first += gatewayDevices {
 			readings = readings[:0]
 			for device := first; device < min(first+gatewayDevices, len(p.devices)); device++ {
@@ -72,7 +72,7 @@ func (p *plant) run(while, step time.Duration) {
 			p.Apply(p.stamp, encoded)
 			p.applying, p.readings = p.applying+time.Since(start), p.readings+len(readings)
 		}
-		p.Forget(p.stamp - min(p.stamp, topology.Stamp(30*time.Second/step)))
+		p.Forget(p.stamp - min(p.stamp, 30_000))
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"shoal/internal/keys"
 	"shoal/internal/scan"
 	"shoal/internal/storage/command"
+	"shoal/internal/topology"
 )
 
 // shape describes a fleet that is unlike the usual one.
@@ -86,7 +87,7 @@ func (s shape) report(p *plant, readings []cluster.Reading) {
 		readings[i].Time = p.now + int64(i%s.burst)*s.period.Microseconds()/int64(s.burst)
 		readings[i].Value = math.Round(50000+1000*p.random.Float64()) / 1000
 	}
-	p.stamp, p.now = p.stamp+1, p.now+s.period.Microseconds()
+	p.stamp, p.now = p.stamp+topology.Stamp(s.period.Milliseconds()), p.now+s.period.Microseconds()
 	for first := 0; first < len(readings); first += commandReadings {
 		encoded := command.EncodeReadings(nil, readings[first:min(first+commandReadings, len(readings))])
 		start := time.Now()
@@ -94,7 +95,7 @@ func (s shape) report(p *plant, readings []cluster.Reading) {
 		p.applying += time.Since(start)
 	}
 	p.readings += len(readings)
-	p.Forget(p.stamp - min(p.stamp, 6))
+	p.Forget(p.stamp - min(p.stamp, 30_000))
 }
 
 // BenchmarkForgetSensors measures a range in which every group loses a device.

@@ -156,7 +156,7 @@ func restore(phase uint8, t tile, tail log) *Column {
 	for i, slot := range tail.slots {
 		c.advance(slot, tail.points[i].time)
 	}
-	c.install(t, tail)
+	c.install(t, tail, 1)
 	return c
 }
 
@@ -189,8 +189,8 @@ func (c *Column) AnySilent(among []Slot, since int64) bool {
 	return slices.ContainsFunc(among, func(slot Slot) bool { return c.Has(slot, never) && !c.Has(slot, since) })
 }
 
-// install shares a tile, with a new log that starts with tail.
-func (c *Column) install(t tile, tail log) {
+// install shares a tile, with a new log that starts with tail, and is stretch times the usual length.
+func (c *Column) install(t tile, tail log, stretch int) {
 	// A longer log makes folds rarer and reads slower.
 	const perSensor, tileShare = 7, 32
 	held := 0
@@ -201,7 +201,7 @@ func (c *Column) install(t tile, tail log) {
 			}
 		}
 	}
-	capacity := max(perSensor*c.sensors, held/tileShare)
+	capacity := max(stretch*perSensor*c.sensors, held/tileShare)
 	capacity = max(capacity*(192+int(c.phase)/2)/256, len(tail.slots))
 	v := &version{tile: t, log: log{make([]Slot, capacity), make([]point, capacity), make([]topology.Stamp, capacity)}}
 	copy(v.log.slots, tail.slots)

@@ -79,11 +79,29 @@ func (w *Writer) Publish(c *Column, oldest topology.Stamp, archive Archive) (swo
 	}
 	t := w.fold(&v.tile, c.log, c.phase, oldest, archive)
 	swollen = t.leaving != nil && len(c.log.slots) > 2*c.capacity
+	stretch := c.nextStretch()
 	if len(w.spare) < mostSpares && cap(c.log.points) <= mostSpareEntries {
 		w.spare = append(w.spare, c.log.prefix(0))
 	}
-	c.install(t, log{})
+	c.install(t, log{}, stretch)
 	return swollen
+}
+
+// nextStretch gives a longer log to a column whose backlog comes in small pieces, unless it is much read.
+// A fold copies the whole tile, and such a column would do little else. The first fold at the usual pace
+// shortens the log again.
+func (c *Column) nextStretch() int {
+	// A stamp lasts about a millisecond. No content depends on that.
+	const stretch, catchingUp, microsPerStamp = 3, 3, 1000
+	last := len(c.log.slots) - 1
+	if last < 0 {
+		return 1
+	}
+	covered, took := c.log.points[last].time-c.log.points[0].time, int64(c.log.stamps[last]-c.log.stamps[0])*microsPerStamp
+	if took > 0 && covered > catchingUp*took && last < 2*c.capacity && c.index.Load() == nil {
+		return stretch
+	}
+	return 1
 }
 
 // Shed drops the blocks that the archive has written. It returns false if it is too
