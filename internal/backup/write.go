@@ -57,9 +57,12 @@ func Write(ctx context.Context, target client.Target, dir string, options Option
 	}
 	var manifest Manifest
 	var lines []*line
+	var versions map[string]int64
 	err := target.Retry(ctx, 0, func(connection *pgx.Conn) (err error) {
 		manifest = Manifest{}
-		lines, err = takeSnapshot(ctx, connection, dir, &manifest)
+		if lines, err = takeSnapshot(ctx, connection, dir, &manifest); err == nil {
+			versions, err = correctionVersions(ctx, connection)
+		}
 		return err
 	})
 	if err != nil {
@@ -75,6 +78,9 @@ func Write(ctx context.Context, target client.Target, dir string, options Option
 			return err
 		})
 	})
+	if err == nil {
+		err = target.Retry(ctx, 0, func(connection *pgx.Conn) error { return checkUncorrected(ctx, connection, versions) })
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -83,6 +89,32 @@ func Write(ctx context.Context, target client.Target, dir string, options Option
 		return nil, err
 	}
 	return &manifest, errors.Join(manifestFile(dir).Write(text), durable.SyncDir(vfs.Default, filepath.Join(dir, "..")))
+}
+
+// ErrCorrected means that a backup was given up, because what it copied may be no snapshot.
+var ErrCorrected = errors.New("readings were deleted or backfilled during the backup; take it again")
+
+func correctionVersions(ctx context.Context, connection *pgx.Conn) (map[string]int64, error) {
+	var table string
+	var version int64
+	versions := map[string]int64{}
+	rows, _ := connection.Query(ctx, "SELECT table_name, version FROM shoal.corrections")
+	_, err := pgx.ForEachRow(rows, []any{&table, &version}, func() error {
+		versions[table] = version
+		return nil
+	})
+	return versions, err
+}
+
+// checkUncorrected confirms that readings have only been appended since the snapshot.
+func checkUncorrected(ctx context.Context, connection *pgx.Conn, atSnapshot map[string]int64) error {
+	now, err := correctionVersions(ctx, connection)
+	for table, version := range atSnapshot {
+		if now[table] > version {
+			return fmt.Errorf("table %q: %w", table, ErrCorrected)
+		}
+	}
+	return err
 }
 
 // each runs count jobs, Streams at a time, until one fails.

@@ -113,7 +113,9 @@ type Detail struct {
 	Text   string
 	IsText bool
 	// Reject, if set, sends the reading straight to its table's rejected readings.
+	// Why tells its sender more than the reason does.
 	Reject RejectReason
+	Why    string
 }
 
 // MaxTextBytes bounds the value of a text reading.
@@ -139,6 +141,8 @@ func (r *Reading) Datum() types.Value {
 type Rejection struct {
 	Line   int32
 	Reason RejectReason
+	// Why is that of the reading's Detail.
+	Why string
 }
 
 // CountRefused returns how many of the rejections were not kept.

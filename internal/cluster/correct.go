@@ -6,6 +6,7 @@ import (
 	"shoal/internal/catalog"
 	"shoal/internal/keys"
 	"shoal/internal/scan"
+	"shoal/internal/topology"
 )
 
 // Corrector changes the past of sensors. Its calls are not atomic across devices, and are safe
@@ -18,6 +19,9 @@ type Corrector interface {
 	// BackfillReadings is Writer.StreamReadings, except that a reading is saved wherever its
 	// time is vacant.
 	BackfillReadings() ReadingStream
+	// LastCorrections returns, for the tables that have had a deletion or a backfill, a stamp that
+	// each further one raises. None is above the given one.
+	LastCorrections(ctx context.Context, stamp topology.Stamp) (map[catalog.TableID]topology.Stamp, error)
 }
 
 // Erasure is times of one sensor.

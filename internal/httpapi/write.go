@@ -201,7 +201,7 @@ func (o *writeOutcome) add(piece *ingest.Batch, rejections []cluster.Rejection) 
 	o.unforeseen = o.unforeseen || slices.ContainsFunc(rejections, func(r cluster.Rejection) bool { return r.Reason != cluster.RejectedBad })
 	slices.SortFunc(rejections, func(a, b cluster.Rejection) int { return cmp.Compare(a.Line, b.Line) })
 	for _, rejection := range rejections[:min(len(rejections), ingest.MaxListedLines)] {
-		o.lines = append(o.lines, ingest.BadLine{Line: int(rejection.Line), Reason: ingest.ExplainRejection(rejection.Reason)})
+		o.lines = append(o.lines, ingest.BadLine{Line: int(rejection.Line), Reason: ingest.ExplainRejection(rejection)})
 	}
 	if piece.Last {
 		o.malformed, o.lines = piece.Malformed, slices.Concat(piece.FirstMalformed, o.lines)

@@ -58,7 +58,7 @@ func (d *Decoder) decodeFields(entry tokens, line int) error {
 	for i := first; d.markedBad && i < len(d.batch.Readings); i++ {
 		// The quality itself stays, to say what was wrong.
 		if i != quality {
-			d.reject(&d.batch.Readings[i], cluster.RejectedBad)
+			Reject(&d.batch.Readings[i], cluster.RejectedBad, "")
 		}
 	}
 	return nil
@@ -67,8 +67,8 @@ func (d *Decoder) decodeFields(entry tokens, line int) error {
 // setValue gives a reading a value that is not a float. One that storing would change is
 // rejected, as text that is as near to it as text can be.
 func (d *Decoder) setValue(reading *cluster.Reading, value lineprotocol.Value) {
-	inexact := func(text string) {
-		reading.Detail = &cluster.Detail{Text: text, IsText: true, Reject: cluster.RejectedInexact}
+	inexact := func(text, why string) {
+		reading.Detail = &cluster.Detail{Text: text, IsText: true, Reject: cluster.RejectedInexact, Why: why}
 	}
 	switch value.Kind() {
 	case lineprotocol.Bool:
@@ -77,11 +77,11 @@ func (d *Decoder) setValue(reading *cluster.Reading, value lineprotocol.Value) {
 		}
 	case lineprotocol.Int:
 		if reading.Value = float64(value.IntV()); reading.Value >= math.MaxInt64 || int64(reading.Value) != value.IntV() {
-			inexact(strconv.FormatInt(value.IntV(), 10))
+			inexact(strconv.FormatInt(value.IntV(), 10), IntegerTooLong)
 		}
 	case lineprotocol.Uint:
 		if reading.Value = float64(value.UintV()); reading.Value >= math.MaxUint64 || uint64(reading.Value) != value.UintV() {
-			inexact(strconv.FormatUint(value.UintV(), 10))
+			inexact(strconv.FormatUint(value.UintV(), 10), IntegerTooLong)
 		}
 	default:
 		sent := value.BytesV()
@@ -89,8 +89,11 @@ func (d *Decoder) setValue(reading *cluster.Reading, value lineprotocol.Value) {
 			return
 		}
 		text := storable(string(sent))
-		if text != string(sent) {
-			inexact(text)
+		if len(sent) > cluster.MaxTextBytes {
+			inexact(text, textTooLong)
+			return
+		} else if text != string(sent) {
+			inexact(text, textUnstorable)
 			return
 		}
 		if d.texts == nil {
@@ -111,15 +114,15 @@ func storable(text string) string {
 	return text
 }
 
-// reject marks a reading, unless it is marked already. Its Detail may be shared.
-func (d *Decoder) reject(reading *cluster.Reading, reason cluster.RejectReason) {
+// Reject marks a reading, unless it is marked already. Its Detail may be shared.
+func Reject(reading *cluster.Reading, reason cluster.RejectReason, why string) {
 	switch old := reading.Detail; {
 	case old == nil && reason == cluster.RejectedBad:
 		reading.Detail = badNumber
 	case old == nil:
-		reading.Detail = &cluster.Detail{Reject: reason}
+		reading.Detail = &cluster.Detail{Reject: reason, Why: why}
 	case old.Reject == "":
-		reading.Detail = &cluster.Detail{Text: old.Text, IsText: old.IsText, Reject: reason}
+		reading.Detail = &cluster.Detail{Text: old.Text, IsText: old.IsText, Reject: reason, Why: why}
 	}
 }
 
@@ -190,7 +193,7 @@ func (d *Decoder) rejectCollisions() {
 		if seen, ok := first[key]; !ok {
 			first[key] = nanos
 		} else if seen != nanos {
-			d.reject(r, cluster.RejectedInexact)
+			Reject(r, cluster.RejectedInexact, TimesTooClose)
 		}
 	})
 }

@@ -3,8 +3,8 @@ package ingest
 import "shoal/internal/cluster"
 
 // ExplainRejection says to a sender why its reading was kept apart.
-func ExplainRejection(reason cluster.RejectReason) string {
-	switch reason {
+func ExplainRejection(rejection cluster.Rejection) string {
+	switch rejection.Reason {
 	case cluster.RejectedLate:
 		return "late: the sensor already has a newer reading"
 	case cluster.RejectedConflict:
@@ -17,9 +17,16 @@ func ExplainRejection(reason cluster.RejectReason) string {
 	case cluster.RejectedBad:
 		return "bad: its sender marked the quality as bad"
 	case cluster.RejectedInexact:
-		return "inexact: it cannot be stored exactly; an integer must fit a double, a sensor's times must differ by a microsecond, " +
-			"and a string must be UTF-8 of at most 64 KiB with no NUL"
+		return "inexact: it cannot be stored exactly, because " + rejection.Why
 	default:
 		return "future: the time is further ahead of cluster time than shoal.max_future"
 	}
 }
+
+// Why a reading is inexact.
+const (
+	IntegerTooLong = "the integer has more digits than a double precision holds"
+	TimesTooClose  = "times are stored in microseconds, and the sensor has another reading in the same one"
+	textTooLong    = "the string is longer than 64 KiB"
+	textUnstorable = "the string has a NUL, or is not UTF-8"
+)

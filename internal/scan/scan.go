@@ -12,6 +12,7 @@ import (
 
 	"shoal/internal/catalog"
 	"shoal/internal/keys"
+	"shoal/internal/topology"
 	"shoal/internal/types"
 )
 
@@ -74,6 +75,9 @@ type Batch interface {
 	// Tombstones returns those that delete one device's readings of a sensor in some windows, which
 	// are in order. Times before cutoff are neither read nor deleted.
 	Tombstones(table catalog.TableID, sensor int, device int32, windows []Window, cutoff int64) ([]Tombstone, error)
+	// LastCorrections raises each table's entry to the stamp of its last deletion or backfill in
+	// the batch or near it. That may be above the view's.
+	LastCorrections(into map[catalog.TableID]topology.Stamp) error
 }
 
 // Rows is a batch's rows of one table, in columns.

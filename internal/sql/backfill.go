@@ -15,6 +15,7 @@ import (
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sqlstate"
+	"shoal/internal/topology"
 	"shoal/internal/types"
 )
 
@@ -50,6 +51,17 @@ func (x *execution) recordBackfill(table *catalog.Table, readings int) {
 	if readings > 0 {
 		x.config().Record(cluster.Event{Kind: "backfill", Reason: fmt.Sprintf("%s backfilled %d readings into %s", x.session.user, readings, table.Name)})
 	}
+}
+
+// LastCorrections implements system.Session.
+func (x *execution) LastCorrections() (_ map[catalog.TableID]topology.Stamp, err error) {
+	snapshot := x.snapshot
+	if snapshot.Stamp == 0 {
+		if snapshot, err = x.config().Reader.Snapshot(x.ctx); err != nil {
+			return nil, err
+		}
+	}
+	return x.config().Writer.LastCorrections(x.ctx, snapshot.Stamp)
 }
 
 // MoveRejected implements system.Session.

@@ -144,7 +144,7 @@ func (c *copyIn) run(x *execution) (tag string, err error) {
 
 func (c *copyIn) copyRows(x *execution, decoder *copyformat.Decoder) error {
 	batch, one := c.newBatch(x, bind.Insert), make([][]types.Value, 1)
-	err := c.decode(x, decoder, func(malformed *copyformat.LineError) error { return malformed }, func(row []types.Value, line int) error {
+	err := c.decode(x, decoder, func() {}, func(malformed *copyformat.LineError) error { return malformed }, func(row []types.Value, line int) error {
 		one[0] = row
 		if err := batch.add(one); err != nil {
 			return &copyformat.LineError{Line: line, Cause: sqlstate.From(err)}
@@ -174,7 +174,13 @@ func (c *copyIn) copyReadings(x *execution, decoder *copyformat.Decoder) error {
 		l.outcome.addMalformed(malformed.Line, malformed.Cause)
 		return nil
 	}
-	return l.finish(c.decode(x, decoder, skip, func(row []types.Value, line int) error {
+	time, value := slices.Index(c.load.Positions, catalog.TimeColumn), slices.Index(c.load.Positions, catalog.ValueColumn)
+	inspect := func() {
+		if time >= 0 && value >= 0 {
+			l.rounded.noteRow(decoder.Text(time), decoder.Text(value), len(x.input) == 0)
+		}
+	}
+	return l.finish(c.decode(x, decoder, inspect, skip, func(row []types.Value, line int) error {
 		reading, err := l.reading(row, line)
 		if err != nil {
 			return skip(&copyformat.LineError{Line: line, Cause: sqlstate.From(err)})
@@ -183,12 +189,16 @@ func (c *copyIn) copyReadings(x *execution, decoder *copyformat.Decoder) error {
 	}), "line")
 }
 
-// decode passes each line of the input, as a whole row of the table, to take.
-func (c *copyIn) decode(x *execution, decoder *copyformat.Decoder, skip func(*copyformat.LineError) error, take func(row []types.Value, line int) error) error {
+// decode passes each line of the input, as a whole row of the table, to take. It calls
+// inspect while the decoder is on the line.
+func (c *copyIn) decode(x *execution, decoder *copyformat.Decoder, inspect func(), skip func(*copyformat.LineError) error, take func(row []types.Value, line int) error) error {
 	fields, row := make([]types.Value, len(c.load.Positions)), make([]types.Value, len(c.Table.Columns))
 	var lines []int
 	for count := 1; ; count++ {
 		err := decoder.Next(fields)
+		if err == nil {
+			inspect()
+		}
 		switch {
 		case err == nil && c.load.Direct:
 			for i, position := range c.load.Positions {

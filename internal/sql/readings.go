@@ -47,7 +47,7 @@ type problem struct {
 func (o *readingsOutcome) add(written int, rejections []cluster.Rejection) {
 	slices.SortFunc(rejections, func(a, b cluster.Rejection) int { return cmp.Compare(a.Line, b.Line) })
 	for _, r := range rejections[:min(len(rejections), max(ingest.MaxListedLines-o.rejected, 0))] {
-		o.problems = append(o.problems, problem{int(r.Line), ingest.ExplainRejection(r.Reason)})
+		o.problems = append(o.problems, problem{int(r.Line), ingest.ExplainRejection(r)})
 	}
 	o.saved, o.rejected = o.saved+written-len(rejections), o.rejected+len(rejections)
 	o.refused += cluster.CountRefused(rejections)
@@ -90,6 +90,7 @@ type loader struct {
 	repeatsAllowed bool
 	outcome        readingsOutcome
 	skipped        int
+	rounded        roundings
 
 	// device is the key that belongs to names.
 	names  [catalog.DeviceKeyLength]types.Value
@@ -146,7 +147,7 @@ func (l *loader) reading(row []types.Value, line int) (cluster.Reading, error) {
 	}
 	if !l.table.HoldsText() {
 		reading.Value = row[catalog.ValueColumn].Float()
-		return reading, nil
+		return l.rounded.check(reading)
 	}
 	switch text := row[catalog.ValueColumn].Text(); {
 	case len(text) > cluster.MaxTextBytes:
@@ -155,7 +156,7 @@ func (l *loader) reading(row []types.Value, line int) (cluster.Reading, error) {
 		l.text, l.textBytes = &cluster.Detail{Text: text, IsText: true}, len(text)
 	}
 	reading.Detail = l.text
-	return reading, nil
+	return l.rounded.check(reading)
 }
 
 func (l *loader) add(reading cluster.Reading) error {
@@ -289,6 +290,7 @@ func (l *loader) finish(failure error, noun string) error {
 
 func (c *change) insertReadings(x *execution) error {
 	l := newLoader(x, c.Table)
+	l.rounded.note(x.source.Text)
 	l.repeatsAllowed = c.OnConflict == bind.DoNothing
 	var returning [][]types.Value
 	err := c.propose(x, func(rows [][]types.Value) error {

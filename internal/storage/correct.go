@@ -153,6 +153,7 @@ func (a *appender) applyLate(stamp topology.Stamp, result *command.Result) (coun
 			return 0, err
 		}
 		after := int64(math.MinInt64)
+		s.backfilled = stamp
 		if s.changed > a.envelope.Checked || s.deleted > a.envelope.Since {
 			after = math.MaxInt64
 		}

@@ -49,9 +49,9 @@ func layerName(sensor string, layer int) string {
 // corrections is a sensor's hidden row. Its tombstones carry their stamps, so one version serves
 // every reader.
 type corrections struct {
-	// changed is the stamp of the last deletion or write to a further layer, and deleted that of
-	// the last deletion.
-	changed, deleted topology.Stamp
+	// changed is the stamp of the last deletion or write to a further layer, deleted that of
+	// the last deletion, and backfilled that of the last backfill.
+	changed, deleted, backfilled topology.Stamp
 	// latest is the newest time that is in a tombstone or a further layer.
 	latest int64
 	// layers holds each layer's tombstones, and has at least one entry.
@@ -68,7 +68,7 @@ func newCorrections() *corrections {
 }
 
 func (c *corrections) encode() []byte {
-	row := wire.AppendUint(wire.AppendUint(wire.AppendInt(nil, c.latest), c.changed), c.deleted)
+	row := wire.AppendUint(wire.AppendUint(wire.AppendUint(wire.AppendInt(nil, c.latest), c.changed), c.deleted), c.backfilled)
 	for _, tombstones := range c.layers {
 		row = wire.AppendUint(row, len(tombstones))
 		var time int64
@@ -85,7 +85,7 @@ func decodeCorrections(row []byte) (*corrections, error) {
 		return newCorrections(), nil
 	}
 	in := wire.NewReader(row)
-	c := &corrections{latest: in.Int(), changed: topology.Stamp(in.Uint()), deleted: topology.Stamp(in.Uint())}
+	c := &corrections{latest: in.Int(), changed: topology.Stamp(in.Uint()), deleted: topology.Stamp(in.Uint()), backfilled: topology.Stamp(in.Uint())}
 	for in.Len() > 0 {
 		tombstones := make([]tombstone, in.Count())
 		var time int64

@@ -10,6 +10,7 @@ import (
 	"shoal/internal/scan"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
+	"shoal/internal/topology"
 	"shoal/internal/wire"
 )
 
@@ -18,6 +19,8 @@ type groupCorrections struct {
 	table catalog.TableID
 	// builtAt is the number of the last change that it is sure to include.
 	builtAt uint64
+	// last is the stamp of the last deletion or backfill.
+	last    topology.Stamp
 	sensors map[string]*columnCorrections
 }
 
@@ -75,10 +78,24 @@ func (b *batch) loadCorrections(table catalog.TableID) (*groupCorrections, error
 			s.allDead = append(s.allDead, c.dead(layer, noStamp))
 		}
 		sensor := in.Text()
+		built.last = max(built.last, c.deleted, c.backfilled)
 		column := cmp.Or(built.sensors[sensor], &columnCorrections{math.MinInt64, map[series.Slot]*sensorCorrections{}})
 		built.sensors[sensor], column.latest, column.bySlot[b.layout.slots[device]] = column, max(column.latest, c.latest), s
 		return true, in.Err()
 	})
+}
+
+func (b *batch) LastCorrections(into map[catalog.TableID]topology.Stamp) error {
+	for _, layers := range b.view.contents.tables {
+		if table := layerOwner(layers); table != layers {
+			all, err := b.correctionsOf(table)
+			if err != nil {
+				return err
+			}
+			into[table] = max(into[table], all.last)
+		}
+	}
+	return nil
 }
 
 // correctedColumn returns a column's corrections, or nil if none concerns a window.

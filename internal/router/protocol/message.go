@@ -60,6 +60,8 @@ const (
 	TaskDecision
 	// TaskLocate finds the tombstones that would delete some readings.
 	TaskLocate
+	// TaskLastCorrections finds when each table last had a deletion or a backfill.
+	TaskLastCorrections
 )
 
 // NoCutoff is the Cutoff of a snapshot in which nothing has expired.

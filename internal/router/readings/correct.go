@@ -129,6 +129,33 @@ func Locate(args []byte, views []scan.View, out []byte) ([]byte, error) {
 	return out, err
 }
 
+// LastCorrections asks every range, as cluster.Corrector describes.
+func (w *Writer) LastCorrections(ctx context.Context, stamp topology.Stamp) (map[catalog.TableID]topology.Stamp, error) {
+	last, fleet := map[catalog.TableID]topology.Stamp{}, keys.Prefix()
+	asked := protocol.Query{Task: protocol.TaskLastCorrections, Stamp: stamp, Heavy: true, Extent: fleet}
+	_, err := w.asker.Gather(ctx, &asked, []keys.Span{fleet}, func(served protocol.Part) error {
+		in := wire.NewReader(served.Result)
+		for in.Len() > 0 {
+			table := catalog.TableID(in.Uint())
+			last[table] = max(last[table], min(topology.Stamp(in.Uint()), stamp))
+		}
+		return in.Err()
+	})
+	return last, err
+}
+
+// FindLastCorrections is a replica's part in LastCorrections.
+func FindLastCorrections(views []scan.View, out []byte) (_ []byte, err error) {
+	last := map[catalog.TableID]topology.Stamp{}
+	for i := 0; i < len(views) && err == nil; i++ {
+		err = views[i].Batches(func(batch scan.Batch) error { return batch.LastCorrections(last) })
+	}
+	for table, stamp := range last {
+		out = wire.AppendUint(wire.AppendUint(out, table), stamp)
+	}
+	return out, err
+}
+
 func tombstoneSpan(sorted []command.SensorTombstones) keys.Span {
 	return keys.Span{Start: sorted[0].Device, End: sorted[len(sorted)-1].Device.Next()}
 }

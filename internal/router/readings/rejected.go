@@ -34,6 +34,9 @@ func (s *readingStream) keepRejected(ctx context.Context, snapshot cluster.Snaps
 	rejections := make([]cluster.Rejection, len(rejected))
 	for i, r := range rejected {
 		rejections[i] = cluster.Rejection{Line: r.Line, Reason: r.reason}
+		if r.Detail != nil {
+			rejections[i].Why = r.Detail.Why
+		}
 		position := slices.Index(kinds, kind{r.Table, r.reason})
 		if position < 0 {
 			position, kinds, readings = len(kinds), append(kinds, kind{r.Table, r.reason}), append(readings, nil)

@@ -75,7 +75,7 @@ var advice = map[string]string{
 	"lttb":                 "Keep min(value) and max(value) for each time_bucket, so that spikes survive.",
 	"histogram":            "Group by width_bucket(value, low, high, count).",
 	"create_hypertable":    "Make a table of readings with CREATE TABLE name (LIKE readings INCLUDING ALL).",
-	"add_retention_policy": "Use ALTER SYSTEM SET shoal.retention = '30 days', which holds for all tables of readings.",
+	"add_retention_policy": "Use ALTER TABLE ... SET (retention = '30 days'). For the table readings, that is also the setting shoal.retention.",
 }
 
 // Resolve returns the function that a call means. The name has no schema. If the

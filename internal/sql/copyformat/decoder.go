@@ -92,6 +92,14 @@ func NewDecoder(input io.Reader, layout *Layout, zone *types.Zone) (*Decoder, er
 // Line returns the line on which the last row began. In the binary format, it counts rows.
 func (d *Decoder) Line() int { return d.line }
 
+// Text returns a field of the last row as it was written, or "" in the binary format.
+func (d *Decoder) Text(column int) string {
+	if d.Format == Binary {
+		return ""
+	}
+	return d.fields[column].text
+}
+
 // Next reads a value for each column into row. It returns io.EOF once the input has
 // ended, and a *LineError for a row that is malformed.
 func (d *Decoder) Next(row []types.Value) error {

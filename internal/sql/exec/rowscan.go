@@ -38,7 +38,9 @@ func (b builder) rowScan(n *plan.RowScan) operator {
 	s := &rowScan{x: b.x, node: n, filter: b.deviceFilter(n.Devices), key: keyColumns{replica: b.x.replica, set: n.Devices}}
 	s.keys = b.rowKeys(n)
 	s.visit = func(piece scan.Rows) bool {
-		s.err = s.pushPiece(&piece)
+		if s.err = s.pushPiece(&piece); s.err == nil {
+			s.err = s.x.pace(len(piece.Device))
+		}
 		return s.err == nil
 	}
 	return s

@@ -77,3 +77,26 @@ func listRetentions(s Session) (list []tableRetention, _ error) {
 	}
 	return list, err
 }
+
+// tableCorrection is a row of shoal.corrections.
+type tableCorrection struct {
+	table   string
+	version int64
+}
+
+func corrections() *View {
+	view := newView(catalog.ReadRole, func(s Session) (list []tableCorrection, _ error) {
+		last, err := s.LastCorrections()
+		for _, table := range tablesInOrder(s.Catalog()) {
+			if table.Kind == catalog.SeriesTable {
+				list = append(list, tableCorrection{table.Name, int64(last[table.ID])})
+			}
+		}
+		return list, err
+	},
+		text("table_name", func(c tableCorrection) string { return c.table }),
+		count("version", func(c tableCorrection) int64 { return c.version }),
+	)
+	view.ShowsCatalog = true
+	return view
+}

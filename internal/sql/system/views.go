@@ -32,6 +32,8 @@ type Session interface {
 	// MoveRejected backfills the rejected readings of a table that pass a condition, and returns
 	// how many of them it saved and removed.
 	MoveRejected(table, condition string) (int64, error)
+	// LastCorrections is that of cluster.Corrector, at the statement's snapshot.
+	LastCorrections() (map[catalog.TableID]topology.Stamp, error)
 	// SafeNow returns the time that retention goes by.
 	SafeNow() (int64, error)
 	// ChangeCatalog commits a change by itself.
@@ -69,7 +71,7 @@ func Columns() map[string][]catalog.Column {
 var views = sync.OnceValue(func() map[string]*View {
 	return map[string]*View{
 		ActivityView: sessions(),
-		"ranges":     ranges(), "nodes": nodes(), "events": events(), "definitions": definitions(), "retention": retentions(),
+		"ranges":     ranges(), "nodes": nodes(), "events": events(), "definitions": definitions(), "retention": retentions(), "corrections": corrections(),
 		"users":  accounts(func(c *catalog.Catalog) map[string]*catalog.User { return c.Users }, func(u *catalog.User) catalog.Role { return u.Role }),
 		"tokens": accounts(func(c *catalog.Catalog) map[string]*catalog.Token { return c.Tokens }, func(t *catalog.Token) catalog.Role { return t.Role }),
 	}

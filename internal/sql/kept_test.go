@@ -1,0 +1,79 @@
+package sql_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"shoal/internal/node/nodetest"
+)
+
+// keptStep is a statement, with its COPY input if it has one, and part of its error or its whole result.
+type keptStep struct {
+	statement, input, want string
+}
+
+func runKeptSteps(t *testing.T, connection *pgx.Conn, steps []keptStep) {
+	t.Helper()
+	for _, step := range steps {
+		var rows []string
+		var err error
+		if step.input != "" {
+			_, err = connection.PgConn().CopyFrom(t.Context(), strings.NewReader(step.input), step.statement)
+		} else {
+			results, failed := connection.PgConn().Exec(t.Context(), step.statement).ReadAll()
+			for i := 0; failed == nil && i < len(results[len(results)-1].Rows); i++ {
+				var fields []string
+				for _, field := range results[len(results)-1].Rows[i] {
+					fields = append(fields, string(field))
+				}
+				rows = append(rows, strings.Join(fields, " "))
+			}
+			err = failed
+		}
+		if got := strings.Join(rows, "; "); err == nil && got != step.want || err != nil && (step.want == "" || !strings.Contains(err.Error(), step.want)) {
+			t.Errorf("%s gave %q and %v, want %q", step.statement, got, err, step.want)
+		}
+	}
+}
+
+func TestSQLReportsWhatItCannotStoreExactly(t *testing.T) {
+	const insert, copyIn = "INSERT INTO readings VALUES ", "COPY readings FROM STDIN (FORMAT csv)"
+	runKeptSteps(t, nodetest.Start(t, 1).Connect(0), []keptStep{
+		{insert + "('p', 'l', 'a', 's', '2024-01-01', -9007199254740993)", "", "9007199254740993 cannot be stored exactly"},
+		{insert + "('p', 'l', 'a', 's', '2024-01-01', 9007199254740992), ('p', 'l', 'a', 't', '2024-01-01', 9007199254740993.0)", "", ""},
+		{insert + "('p', 'l', 'b', 's', '2024-01-01 00:00:00.0000001', 1), ('p', 'l', 'b', 's', '2024-01-01 00:00:00.0000002', 1)", "", "1 readings were saved, 1 rejected and 0 malformed; row 2: inexact"},
+		{insert + "('p', 'l', 'c', 's', '2024-01-01 00:00:00.1234567', 0.12345678901234567), ('p', 'l', 'c', 's', '2024-01-01 00:00:01.1234567', 1)", "", ""},
+		{copyIn, "p,l,d,s,2024-01-01,9007199254740993\np,l,d,s,2024-01-02,9007199254740992\n", "1 readings were saved, 0 rejected and 1 malformed; line 1: the value"},
+		{copyIn, "p,l,e,s,2024-01-01T00:00:00Z,1\np,l,e,s,2024-01-01T00:00:00.000000001Z,1\n", "1 readings were saved, 1 rejected"},
+		{"SELECT device, count(*) FROM readings GROUP BY 1 ORDER BY 1", "", "a 2; b 1; c 2; d 1; e 1"},
+	})
+}
+
+func TestRetentionBelongsToATableAndCanBeUndone(t *testing.T) {
+	const counts = "SELECT (SELECT count(*) FROM readings), (SELECT count(*) FROM text_readings), (SELECT count(*) FROM calibrations), (SELECT count(*) FROM rejected_readings)"
+	const old = " VALUES ('p', 'l', 'd', 's', now() - interval '90 days', '1')"
+	runKeptSteps(t, nodetest.Start(t, 1).Connect(0), []keptStep{
+		{"CREATE TABLE calibrations (LIKE readings INCLUDING ALL)", "", ""},
+		{"INSERT INTO readings" + old + "; INSERT INTO text_readings" + old + "; INSERT INTO calibrations" + old, "", ""},
+		{"INSERT INTO rejected_readings VALUES ('p', 'l', 'd', 's', now(), 1, 'late', now() - interval '90 days')", "", ""},
+		{"ALTER SYSTEM SET shoal.retention = '6M'", "", "ambiguous"},
+		{"ALTER TABLE readings SET (retention = '1y 6 m')", "", "ambiguous"},
+		{"ALTER TABLE readings SET (retention = 30)", "", "needs a unit"},
+		{"ALTER TABLE equipment SET (retention = '1 day')", "", "holds rows"},
+		{"SELECT shoal.free_expired('readings')", "", "has no retention"},
+		{"ALTER SYSTEM SET shoal.retention = '6 min'", "", ""},
+		{counts, "", "0 0 1 0"},
+		{"INSERT INTO readings VALUES ('p', 'l', 'e', 's', now() - interval '1 day', 1)", "", "0 readings were saved, 1 rejected and 0 malformed; row 1: expired"},
+		{"ALTER TABLE readings SET (retention = 'P6M')", "", ""},
+		{counts, "", "1 1 1 2"},
+		{"SHOW shoal.retention", "", "180d"},
+		{"ALTER TABLE readings SET (retention = '30 days')", "", ""},
+		{"SELECT table_name FROM shoal.retention WHERE undo_until > now() + interval '23 hours' AND freed_before IS NULL", "", "readings; rejected_readings; text_readings; rejected_text_readings"},
+		{"SELECT shoal.free_expired('readings') < now() - interval '29 days'", "", "t"},
+		{"ALTER SYSTEM RESET ALL", "", ""},
+		{counts, "", "0 0 1 1"},
+		{"SELECT pg_sleep(1); SELECT count(*) FROM shoal.events WHERE kind = 'retention'", "", "5"},
+	})
+}

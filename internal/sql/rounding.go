@@ -1,0 +1,93 @@
+package sql
+
+import (
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/cluster"
+	"shoal/internal/ingest"
+	"shoal/internal/sqlstate"
+)
+
+// roundings remembers what a statement's text says more exactly than readings can hold. The
+// types round as PostgreSQL's do, so only the text can tell.
+type roundings struct {
+	// integers maps a double to the integer that was rounded to it.
+	integers map[float64]string
+	// seen holds the recent readings' sensors and times, once some time has had over six decimals.
+	seen map[cluster.Reading]bool
+	last cluster.Reading
+}
+
+const (
+	exactDigits  = 15
+	timeDecimals = 6
+)
+
+// note looks through some text for long integers, and for seconds with too many decimals.
+func (r *roundings) note(text string) {
+	for start, end := 0, 0; start < len(text); start = end + 1 {
+		for end = start; end < len(text) && text[end]-'0' <= 9; {
+			end++
+		}
+		if end-start <= timeDecimals {
+			continue
+		}
+		digits, isFraction := text[start:end], start > 0 && text[start-1] == '.'
+		switch {
+		case isFraction && start >= len(":00.") && text[start-len(":00.")] == ':':
+			if r.seen == nil && strings.Trim(digits[timeDecimals:], "0") != "" {
+				r.seen = map[cluster.Reading]bool{r.last: true}
+			}
+		case !isFraction && len(digits) > exactDigits && (end == len(text) || !strings.ContainsRune(".eE", rune(text[end]))):
+			r.noteInteger(digits)
+		}
+	}
+}
+
+// noteInteger leaves alone one that is too long for 64 bits, which is no count or serial number.
+func (r *roundings) noteInteger(digits string) {
+	integer, err := strconv.ParseUint(digits, 10, 64)
+	if rounded := float64(integer); err == nil && strconv.FormatFloat(rounded, 'f', 0, 64) != strconv.FormatUint(integer, 10) {
+		if r.integers == nil {
+			r.integers = map[float64]string{}
+		}
+		r.integers[rounded] = strings.Clone(digits)
+	}
+}
+
+// noteRow is note for two fields of a COPY. settled says that all earlier rows have been checked.
+func (r *roundings) noteRow(time, value string, settled bool) {
+	if settled && len(r.integers) > 0 {
+		clear(r.integers)
+	}
+	if r.seen == nil && len(time) > len("2006-01-02 15:04:05.000000") {
+		r.note(time[strings.IndexByte(time, ':')+1:])
+	}
+	if len(value) > exactDigits {
+		r.note(value)
+	}
+}
+
+// check refuses a reading whose value was rounded, and marks one that rounding may have merged
+// with an earlier one.
+func (r *roundings) check(reading cluster.Reading) (cluster.Reading, error) {
+	if digits, rounded := r.integers[max(reading.Value, -reading.Value)]; rounded {
+		err := sqlstate.Errorf(pgerrcode.NumericValueOutOfRange, "the value %s cannot be stored exactly, because %s", digits, ingest.IntegerTooLong)
+		err.Hint = "Save it as a text reading, or write it with a decimal point to have it rounded."
+		return reading, err
+	}
+	r.last = cluster.Reading{Device: reading.Device, Sensor: reading.Sensor, Time: reading.Time}
+	if r.seen == nil {
+		return reading, nil
+	}
+	if r.seen[r.last] {
+		ingest.Reject(&reading, cluster.RejectedInexact, ingest.TimesTooClose)
+	} else if len(r.seen) >= readingsBatch {
+		clear(r.seen)
+	}
+	r.seen[r.last] = true
+	return reading, nil
+}
