@@ -18,6 +18,10 @@ type Config struct {
 	Store Store
 	// ReadLoad returns the milliseconds a second that a range's reads now take on this node.
 	ReadLoad func(topology.RangeID) float64
+	// Backlog returns how long a read would now wait for its turn on this node.
+	Backlog func() time.Duration
+	// Crowded reports whether the node is short of memory.
+	Crowded func() bool
 
 	Scheduler replica.Scheduler
 	Network   replica.Network
@@ -34,8 +38,10 @@ type Store interface {
 	Import(described *topology.Range) (machine.Import, error)
 	// Err returns the failure after which the copies cannot be kept, if any.
 	Err() error
-	// SnapshotBytes estimates the size of a replica's or a copy's snapshot.
-	SnapshotBytes(data machine.Range) int64
+	// Reset empties a store that has failed. None of its data is in use.
+	Reset()
+	// Size estimates a replica's or a copy's snapshot, and what it has on disk beside that.
+	Size(data machine.Range) (snapshotBytes, diskBytes int64)
 	// NeedsHistory reports whether a copy's reads keep reaching back past its readings. Its
 	// History then wants the part that they need.
 	NeedsHistory(data machine.Range) bool
@@ -54,9 +60,15 @@ type Tuning struct {
 	KeepEntries time.Duration
 	// MaxBytes bounds the snapshots of all a node's copies together.
 	MaxBytes int64
+	// MaxHistoryBytes bounds the history that one copy pulls. It also archives what it applies, and
+	// nothing expires in it, so at two to three times that size it is dropped, and loaded anew.
+	MaxHistoryBytes int64
 }
 
 // DefaultTuning returns the sizes for a real node.
 func DefaultTuning() Tuning {
-	return Tuning{FanOut: 6, ProfitableReads: 100, FewestReads: 24, CoolAfter: 10 * time.Second, KeepEntries: 2 * time.Second, MaxBytes: 256 << 20}
+	return Tuning{
+		FanOut: 6, ProfitableReads: 100, FewestReads: 24, CoolAfter: 10 * time.Second, KeepEntries: 2 * time.Second,
+		MaxBytes: 256 << 20, MaxHistoryBytes: 512 << 20,
+	}
 }

@@ -24,7 +24,7 @@ const (
 // follower is this node's copy of a range.
 type follower struct {
 	subscription
-	// load is set until data is. local is set from then on, unless an entry is about to change the range.
+	// load is set until data is. local is set from then on, and has no data if it is set before.
 	load  *load
 	data  machine.Range
 	local *replica.Local
@@ -70,10 +70,6 @@ func (h *Host) advance(f *feed) {
 		return
 	}
 	for c.data != nil && !c.busy && !c.dropped {
-		if c.local == nil {
-			c.local = replica.NewLocal(c.applied, c.data)
-			h.publishCopies()
-		}
 		switch {
 		case f.exporting:
 			h.startSnapshot(f, c.applied, c.data.Export())
@@ -103,6 +99,14 @@ func (c *follower) take(count int) {
 	c.queued = slices.Delete(c.queued, 0, count)
 }
 
+func applyEntries(data machine.Range, entries []queuedEntry) {
+	for i := range entries {
+		for _, w := range entries[i].Writes {
+			data.Apply(w.Stamp, w.Command)
+		}
+	}
+}
+
 func (h *Host) applyWrites(f *feed) {
 	c := f.follower
 	count, size := 0, 0
@@ -111,13 +115,7 @@ func (h *Host) applyWrites(f *feed) {
 		count++
 	}
 	entries, data := c.queued[:count], c.data
-	work := func() {
-		for i := range entries {
-			for _, w := range entries[i].Writes {
-				data.Apply(w.Stamp, w.Command)
-			}
-		}
-	}
+	work := func() { applyEntries(data, entries) }
 	finish := func() {
 		c.take(count)
 		c.local.Advance(c.applied)
@@ -143,7 +141,7 @@ func (h *Host) applyChange(f *feed) {
 	}
 	c.take(1)
 	e.Oldest = c.applied.Oldest
-	h.retire(c, func() {
+	h.republish(c, func() {
 		if len(e.Pieces) > 0 {
 			h.split(f, e)
 		}
@@ -172,21 +170,24 @@ func (h *Host) split(f *feed, e replica.Entry) {
 	}
 }
 
-// retire hides a copy's Local, runs change while no reader has it pinned, and shows the result.
-func (h *Host) retire(c *follower, change func()) {
-	if local := c.local; local != nil {
-		local.Retire(func() {
-			c.local = nil
-			change()
-			h.publishCopies()
-		})
+// republish runs change while no reader has the copy pinned, and shows readers the Local that it sets, if any.
+func (h *Host) republish(c *follower, change func()) {
+	publish := func() {
+		c.local = nil
+		change()
+		h.publishCopies()
+	}
+	if c.local == nil {
+		publish()
+	} else {
+		c.local.Retire(publish)
 	}
 	c.releaseWaiters(func(waiter) bool { return true })
 }
 
 func (h *Host) dropCopy(c *follower) {
 	c.dropped = true
-	h.retire(c, func() {})
+	h.republish(c, func() {})
 	if c.busy {
 		h.leaving = append(h.leaving, c)
 	} else {
@@ -203,21 +204,21 @@ func (c *follower) release() {
 }
 
 func (h *Host) tickFollower(f *feed) {
-	c, tuning := f.follower, &h.config.Tuning
+	c := f.follower
 	if c.local != nil {
 		reads := c.local.TakeReads()
 		c.demand.Reads += reads
-		if c.reads.add(h.now, reads) >= tuning.FewestReads/2 {
+		if c.reads.add(h.now, reads) >= h.config.Tuning.FewestReads/2 {
 			f.usedAt = h.now
 		}
 		c.releaseWaiters(func(w waiter) bool { return h.now >= w.deadline })
 	}
-	cooled := h.now-f.usedAt > tuning.CoolAfter && len(f.children) == 0
-	if cooled || h.config.Store.Err() != nil || f.started() && len(h.config.Replicas.Overlapping(f.head.Range.Span, nil)) > 0 {
+	if h.unwanted(f) {
 		h.remove(f)
 		return
 	}
-	switch h.tickSubscription(f); {
+	h.tickSubscription(f)
+	switch {
 	case f.removed:
 	case c.load != nil:
 		h.tickLoad(f)
@@ -228,4 +229,22 @@ func (h *Host) tickFollower(f *feed) {
 			h.startJob(f, func() { c.data.Save(nil, func(error) {}) }, func() {})
 		}
 	}
+}
+
+// unwanted reports whether a copy has cooled, grown too large, lost its store or been overtaken by a replica.
+func (h *Host) unwanted(f *feed) bool {
+	tuning, idle := &h.config.Tuning, h.now-f.usedAt
+	cooled := idle > tuning.CoolAfter || idle > pieceGrace && h.config.Crowded()
+	// The nodes of a tree grow alike, and must not all start again at once.
+	diskLimit := 2*tuning.MaxHistoryBytes + int64(h.config.Node.Hash(0)%uint64(tuning.MaxHistoryBytes))
+	return cooled && len(f.children) == 0 || h.diskBytes(f.follower) > diskLimit || h.config.Store.Err() != nil ||
+		f.started() && len(h.config.Replicas.Overlapping(f.head.Range.Span, nil)) > 0
+}
+
+func (h *Host) diskBytes(c *follower) int64 {
+	if c.data == nil {
+		return 0
+	}
+	_, bytes := h.config.Store.Size(c.data)
+	return bytes
 }

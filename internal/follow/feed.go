@@ -221,7 +221,8 @@ func (h *Host) worthCopying(f *feed, m *message) bool {
 	if data == nil || m.number != f.head.Range.Generation || !f.head.Ahead {
 		return false
 	}
-	size := max(float64(h.config.Store.SnapshotBytes(data))/smallBytes, 1)
+	bytes, _ := h.config.Store.Size(data)
+	size := max(float64(bytes)/smallBytes, 1)
 	return (size == 1 || m.flag) && (float64(m.demand.Reads) >= size*h.config.Tuning.ProfitableReads || h.config.ReadLoad(f.id) >= hotLoad)
 }
 

@@ -27,12 +27,14 @@ type historyPull struct {
 	working  bool
 	nextAt   time.Duration
 	failures int
+	// bytes is the size of all pieces so far.
+	bytes int64
 }
 
 func (h *Host) tickHistory(f *feed) {
 	c := f.follower
 	p := &c.history
-	if p.working || h.now < p.nextAt || !h.config.Store.NeedsHistory(c.data) {
+	if p.working || h.now < p.nextAt || p.bytes > h.config.Tuning.MaxHistoryBytes || !h.config.Store.NeedsHistory(c.data) {
 		return
 	}
 	if p.number != 0 {
@@ -90,7 +92,7 @@ func (h *Host) handleHistory(f *feed, m *message) {
 		p.failures++
 		return
 	}
-	p.working = true
+	p.working, p.bytes = true, p.bytes+int64(len(m.payload))
 	var err error
 	history := c.data.History()
 	h.background(h.config.Scheduler.Go, func() { err = history.Fill(m.payload) }, func() {

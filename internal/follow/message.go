@@ -60,12 +60,14 @@ type message struct {
 	node                topology.NodeID
 	hops                int
 	flag                bool
-	demand              replica.Demand
-	payload             []byte
+	// urgent goes with the messages of a snapshot that readers should wait for.
+	urgent  bool
+	demand  replica.Demand
+	payload []byte
 }
 
 func (m *message) append(dst []byte) []byte {
-	dst = wire.AppendBool(append(dst, byte(m.kind)), m.flag)
+	dst = wire.AppendBool(wire.AppendBool(append(dst, byte(m.kind)), m.flag), m.urgent)
 	for _, v := range [...]uint64{
 		uint64(m.rangeID), m.index, m.term, m.number, uint64(m.node), uint64(m.hops), m.demand.Reads, m.demand.Waits, uint64(m.demand.Stamp),
 	} {
@@ -79,7 +81,7 @@ func decodeFrame(from topology.NodeID, data []byte) (messages []message, _ error
 	in := wire.NewReader(data)
 	for in.Len() > 0 {
 		messages = append(messages, message{
-			kind: messageKind(in.Byte()), flag: in.Bool(), from: from, rangeID: topology.RangeID(in.Uint()),
+			kind: messageKind(in.Byte()), flag: in.Bool(), urgent: in.Bool(), from: from, rangeID: topology.RangeID(in.Uint()),
 			index: in.Uint(), term: in.Uint(), number: in.Uint(), node: topology.NodeID(in.Uint()), hops: int(in.Uint()),
 			demand:  replica.Demand{Reads: in.Uint(), Waits: in.Uint(), Stamp: topology.Stamp(in.Uint())},
 			payload: in.Bytes(),

@@ -65,8 +65,10 @@ func (t *copyTable) addOverlapping(span keys.Span, replicas []*replica.Local, fi
 	return replicas
 }
 
-// Copies returns the copies that can be read, in key order. The caller must not change the list.
-func (h *Host) Copies() []*replica.Local { return h.copies.Load().all }
+// Copies returns the copies that have been loaded, in key order.
+func (h *Host) Copies() []*replica.Local {
+	return slices.DeleteFunc(slices.Clone(h.copies.Load().all), func(local *replica.Local) bool { return local.Data == nil })
+}
 
 // Lookup returns the replica or else the copy that holds key, or nil.
 func (h *Host) Lookup(key keys.Key) *replica.Local {
@@ -118,7 +120,7 @@ func (h *Host) AwaitClosed(id topology.RangeID, stamp topology.Stamp, done func(
 		f.follower.waiters = append(f.follower.waiters, waiter{stamp, h.now + waitTimeout, done})
 		h.counters.waits.Add(1)
 		demand := replica.Demand{Stamp: stamp}
-		if f.head.Ahead {
+		if f.head.Ahead && f.follower.load == nil {
 			demand.Waits = 1
 		}
 		h.addDemand(f, demand)

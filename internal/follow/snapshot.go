@@ -20,6 +20,9 @@ const (
 	// how long before it gives up.
 	pullTimeout = 250 * time.Millisecond
 	loadTimeout = 2 * time.Second
+	// urgentBacklog is the queue of reads at which a voter is of less use to readers than a copy that is
+	// still loading.
+	urgentBacklog = 10 * time.Millisecond
 	// tooLargeFor is how long a range whose snapshot was too large is left alone.
 	tooLargeFor = time.Minute
 )
@@ -34,6 +37,8 @@ type snapshot struct {
 	bytes  int64
 	// whole says that the last chunk, which is empty, is there.
 	whole bool
+	// urgent says that the voter which made it was overloaded.
+	urgent bool
 }
 
 func (s *snapshot) entry() entryID { return entryID{s.of.Index, s.of.Term} }
@@ -41,10 +46,22 @@ func (s *snapshot) entry() entryID { return entryID{s.of.Index, s.of.Term} }
 // addChunk passes a chunk on to the followers that wait for it.
 func (h *Host) addChunk(f *feed, s *snapshot, chunk []byte, last bool) {
 	s.chunks, s.bytes, s.whole = append(s.chunks, chunk), s.bytes+int64(len(chunk)), last
+	h.reviewUrgency(f, s)
 	for _, c := range f.children {
 		if c.snapshot == s {
 			h.sendChunks(f, c)
 		}
+	}
+}
+
+// reviewUrgency makes a follower's readers wait for an urgent snapshot, by showing them a copy that has
+// closed nothing. Their requests would only be refused, and slow the voter that has to make it.
+func (h *Host) reviewUrgency(f *feed, s *snapshot) {
+	switch c := f.follower; {
+	case c == nil:
+		s.urgent = s.urgent || h.config.Backlog() >= urgentBacklog
+	case s.urgent && c.local == nil && !c.dropped:
+		h.republish(c, func() { c.local = replica.NewLocal(replica.Entry{Range: s.of.Range}, nil) })
 	}
 }
 
@@ -124,7 +141,8 @@ func (h *Host) makeChunk(f *feed, s *snapshot, export machine.Export) {
 func (h *Host) offerSnapshot(f *feed, c *child) {
 	s := f.snapshot
 	c.snapshot, c.pulled = s, -chunksInFlight
-	h.send(c.node, message{kind: kindOffer, rangeID: f.id, number: s.number, hops: f.depth(), payload: encodeEntry(&s.of, nil)})
+	h.reviewUrgency(f, s)
+	h.send(c.node, message{kind: kindOffer, rangeID: f.id, number: s.number, hops: f.depth(), urgent: s.urgent, payload: encodeEntry(&s.of, nil)})
 	h.sendEntriesAfter(f, c, s.of.Index)
 }
 
@@ -148,7 +166,7 @@ func (h *Host) sendChunks(f *feed, c *child) {
 	for s := c.snapshot; c.sent < min(len(s.chunks), c.pulled+chunksInFlight); c.sent++ {
 		h.sendBulk(c.node, message{
 			kind: kindChunk, rangeID: f.id, number: s.number, index: uint64(c.sent),
-			flag: s.whole && c.sent == len(s.chunks)-1, payload: s.chunks[c.sent],
+			flag: s.whole && c.sent == len(s.chunks)-1, urgent: s.urgent, payload: s.chunks[c.sent],
 		})
 	}
 }
@@ -176,8 +194,9 @@ func (h *Host) acceptOffer(f *feed, m *message) {
 		h.remove(f)
 		return
 	}
+	// Copies share the blocks of their store, so even a split that is still to be applied is in the way.
 	for _, other := range h.feeds {
-		if other != f && other.follower != nil && other.started() && other.head.Range.Span.Overlaps(of.Range.Span) {
+		if other != f && other.follower != nil && other.started() && other.follower.applied.Range.Span.Overlaps(of.Range.Span) {
 			h.remove(other)
 		}
 	}
@@ -186,8 +205,9 @@ func (h *Host) acceptOffer(f *feed, m *message) {
 	old := f.follower
 	h.dropCopy(old)
 	f.restartAt(of)
-	f.exporting, f.usedAt, f.snapshot = false, h.now, &snapshot{number: m.number, of: of, began: h.now}
+	f.exporting, f.usedAt, f.snapshot = false, h.now, &snapshot{number: m.number, of: of, began: h.now, urgent: m.urgent}
 	f.follower = &follower{subscription: old.subscription, applied: of, load: &load{snapshot: f.snapshot, staging: staging, chunkAt: h.now}}
+	h.reviewUrgency(f, f.snapshot)
 	h.pull(f, false)
 	h.admitWaiting(f)
 }
@@ -203,7 +223,7 @@ func (h *Host) handleChunk(f *feed, m *message) {
 	if l == nil || l.whole || l.number != m.number || m.index != uint64(len(l.chunks)) {
 		return
 	}
-	l.chunkAt = h.now
+	l.chunkAt, l.urgent = h.now, l.urgent || m.urgent
 	h.addChunk(f, l.snapshot, m.payload, m.flag)
 	h.pull(f, false)
 	h.advance(f)
@@ -235,7 +255,13 @@ func (h *Host) continueLoad(f *feed) {
 	case l.whole && !slices.ContainsFunc(h.leaving, inTheWay):
 		c.data, c.load, c.savedAt = l.staging.Install(nil, nil, func(error) {}), nil, h.now
 		h.counters.snapshots.Add(1)
-		h.config.Logger.Debug("follows a range", "range", f.id, "feeder", c.feeder, "bytes", l.bytes, "took", h.now-l.began)
+		h.config.Logger.Info("follows a range", "range", f.id, "feeder", c.feeder, "depth", c.depth, "bytes", l.bytes, "took", h.now-l.began)
+		// The entries that came meanwhile go first, so that readers do not find the new copy late.
+		for len(c.queued) > 0 && c.queuedBytes <= jobBytes && c.queued[0].Range == c.applied.Range {
+			applyEntries(c.data, c.queued[:1])
+			c.take(1)
+		}
+		h.republish(c, func() { c.local = replica.NewLocal(c.applied, c.data) })
 		h.advance(f)
 	}
 }

@@ -50,15 +50,24 @@ func (h *Host) follow(described *topology.Range, why wish) {
 	if f := h.feed(described.ID); f != nil && !f.started() && f.follower != nil {
 		f.follower.wish = why
 	}
-	var held int64
-	for _, local := range h.Copies() {
-		held += h.config.Store.SnapshotBytes(local.Data)
+	if h.config.Store.Err() != nil && h.jobs == 0 && !slices.ContainsFunc(h.feeds, func(f *feed) bool { return f.follower != nil }) {
+		h.config.Store.Reset()
 	}
 	_, member := described.ReplicaOn(h.config.Node)
-	if h.stopped || member || h.feed(described.ID) != nil || held >= h.config.Tuning.MaxBytes/2 || h.config.Store.Err() != nil {
+	if h.stopped || member || h.feed(described.ID) != nil || !h.hasRoom() {
 		return
 	}
 	h.search(h.add(&feed{id: described.ID, follower: &follower{subscription: subscription{wanted: described, wish: why}}}))
+}
+
+// hasRoom leaves half of MaxBytes for the next snapshot.
+func (h *Host) hasRoom() bool {
+	var held int64
+	for _, local := range h.Copies() {
+		bytes, _ := h.config.Store.Size(local.Data)
+		held += bytes
+	}
+	return held < h.config.Tuning.MaxBytes/2 && h.config.Store.Err() == nil && !h.config.Crowded()
 }
 
 // search asks the next of the range's voters for a place in the tree.

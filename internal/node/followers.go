@@ -2,10 +2,12 @@ package node
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"shoal/internal/follow"
 	"shoal/internal/load"
 	"shoal/internal/machine"
+	"shoal/internal/memory"
 	"shoal/internal/replica"
 	"shoal/internal/storage"
 	"shoal/internal/topology"
@@ -20,13 +22,18 @@ func (n *Node) startFollowers(meter *load.Meter) error {
 	if err := copies.clear(); err != nil {
 		return err
 	}
-	n.closers = append(n.closers, copies.close)
+	n.closers = append(n.closers, func() error {
+		copies.Reset()
+		return copies.clear()
+	})
 	loop := replica.NewLoop()
 	n.onClose(loop.Close)
 	tuning := follow.DefaultTuning()
 	tuning.MaxBytes = n.config.memory.Share(copiesPercent, tuning.MaxBytes)
 	n.followers = follow.New(follow.Config{
 		Node: n.ID(), Replicas: n.host, Store: copies, ReadLoad: meter.RangeLoad,
+		Backlog:   func() time.Duration { return n.router.Backlog() },
+		Crowded:   func() bool { return n.config.memory.Pressure() >= memory.Crowded },
 		Scheduler: loop, Network: replicaNetwork{lanes{n.transport, followKind}}, Seed: rand.Uint64(), Logger: n.log, Tuning: tuning,
 	})
 	n.onClose(func() {
@@ -51,17 +58,19 @@ type copyStore struct {
 
 func (c *copyStore) clear() error { return c.options.FS.RemoveAll(c.options.Dir) }
 
-func (c *copyStore) close() error {
-	if c.store == nil {
-		return nil
+func (c *copyStore) Reset() {
+	if c.store != nil {
+		// Nothing in it is needed again, whatever state it was left in.
+		_ = c.store.Close()
+		c.store = nil
 	}
-	// Nothing in it is needed again, whatever state it was left in.
-	_ = c.store.Close()
-	return c.clear()
 }
 
 func (c *copyStore) Import(described *topology.Range) (_ machine.Import, err error) {
 	if c.store == nil {
+		if err := c.clear(); err != nil {
+			return nil, err
+		}
 		if c.store, err = storage.Open(c.options); err != nil {
 			return nil, err
 		}
@@ -76,8 +85,8 @@ func (c *copyStore) Err() error {
 	return c.store.Err()
 }
 
-func (*copyStore) SnapshotBytes(data machine.Range) int64 {
-	return data.(*storage.Range).SnapshotBytes()
+func (*copyStore) Size(data machine.Range) (snapshotBytes, diskBytes int64) {
+	return data.(*storage.Range).SizeByPlace()
 }
 
 func (*copyStore) NeedsHistory(data machine.Range) bool { return data.(*storage.Range).NeedsHistory() }

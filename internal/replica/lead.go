@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// Closing ahead costs an entry a tick, and closing on demand one for each read. But the ranges that
-	// a node leads share each tick's frames and syncs, so once they have aheadAloneReads a second
-	// together, aheadSharedReads are enough for one more.
+	// Closing ahead costs an entry a tick, and closing on demand one for each read and write. But the ranges that
+	// a node leads share each tick's frames and syncs, so once they have aheadAloneReads of those
+	// a second together, aheadSharedReads are enough for one more.
 	aheadAloneReads  = float64(time.Second / tickInterval)
 	aheadSharedReads = aheadAloneReads / 10
 	// readsPerUrgentWrite is how many reads it takes to make up for a write that waits out the lead.
@@ -23,7 +23,7 @@ const (
 	// growAbove has waited, and shrinks if fewer than one in shrinkBelow have.
 	marginInterval         = 250 * time.Millisecond
 	marginReads            = 50
-	growAbove, shrinkBelow = 50, 200
+	growAbove, shrinkBelow = 100, 400
 	minMargin              = 3 * time.Millisecond
 	// It is never under commitsInMargin times what an entry takes to commit: one may have to wait for
 	// the sync of the one before.
@@ -34,10 +34,10 @@ const (
 // margin for the entry to reach every replica and follower. The margin is as short as lets nearly
 // all readers find their stamp closed. Only a leader updates it.
 type leadControl struct {
-	// reads and urgentWrites count events that fade over about a second, as of updatedAt.
-	reads, urgentWrites float64
-	updatedAt           time.Duration
-	margin              time.Duration
+	// These count events that fade over about a second, as of updatedAt.
+	reads, urgentWrites, otherWrites float64
+	updatedAt                        time.Duration
+	margin                           time.Duration
 	// commitTime is a moving average over entries that close. The one being timed closes timed, and
 	// was proposed at timedFrom.
 	commitTime, timedFrom time.Duration
@@ -79,9 +79,12 @@ func (h *Host) reviewLead(r *replica) {
 	c, demand := &r.lead, r.demand
 	r.demand = Demand{Stamp: demand.Stamp}
 	fade := math.Exp(-(h.now - c.updatedAt).Seconds())
-	c.reads, c.urgentWrites, c.updatedAt = c.reads*fade+float64(demand.Reads), c.urgentWrites*fade, h.now
+	c.reads, c.updatedAt = c.reads*fade+float64(demand.Reads), h.now
+	c.urgentWrites, c.otherWrites = c.urgentWrites*fade, c.otherWrites*fade
 	if surplus := c.reads - readsPerUrgentWrite*c.urgentWrites; surplus >= aheadSharedReads {
-		if h.ledReads[0] += surplus; max(h.ledReads[0], h.ledReads[1]) >= aheadAloneReads {
+		// Writes alone never start a lead, however many would share a tick.
+		h.ledReads[0] += surplus + min(c.otherWrites, surplus)
+		if max(h.ledReads[0], h.ledReads[1]) >= aheadAloneReads {
 			r.aheadUntil = max(r.aheadUntil, h.now+aheadLinger)
 		}
 	}

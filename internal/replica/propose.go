@@ -128,6 +128,8 @@ func (h *Host) enqueue(request *Proposal, p proposal) {
 	r.queued.add(p)
 	if request.Urgent {
 		r.lead.urgentWrites++
+	} else {
+		r.lead.otherWrites++
 	}
 	if request.Urgent || !h.closesAhead(r) || h.settings.Lead < tickInterval || r.queued.bytes >= promptBytes {
 		h.proposeSoon(r)

@@ -13,7 +13,14 @@ func (s *server) openFollowers() {
 	receive := func(to *server, from topology.NodeID, frame []byte) { to.followers.Receive(from, frame) }
 	s.followers = follow.New(follow.Config{
 		Node: s.node.id, Replicas: s.host, Store: copyStore{&store{server: s, scratch: newDisk()}},
-		ReadLoad:  func(topology.RangeID) float64 { return 0 },
+		ReadLoad: func(topology.RangeID) float64 { return 0 },
+		Backlog: func() time.Duration {
+			if s.cluster.setup.hotSpots && s.chance(0.2) {
+				return time.Second
+			}
+			return s.router.Backlog()
+		},
+		Crowded:   func() bool { return false },
 		Scheduler: steps{s}, Network: replicaPort{port{from: s, receive: receive}},
 		Seed: s.random.Uint64(), Logger: s.logger(), Tuning: s.cluster.setup.following,
 	})
@@ -27,7 +34,8 @@ func (c copyStore) Import(described *topology.Range) (machine.Import, error) {
 }
 
 func (copyStore) Err() error                        { return nil }
-func (copyStore) SnapshotBytes(machine.Range) int64 { return 1 }
+func (copyStore) Reset()                            {}
+func (copyStore) Size(machine.Range) (int64, int64) { return 1, 0 }
 
 func (c copyStore) NeedsHistory(data machine.Range) bool {
 	return c.store.server.cluster.setup.followersPullHistory && !data.History().Complete()

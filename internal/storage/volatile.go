@@ -17,8 +17,11 @@ const (
 	historyGrid = int64(15 * time.Minute / time.Microsecond)
 )
 
-// SnapshotBytes estimates the size of an Export, without its rows. Any goroutine may call it.
-func (r *Range) SnapshotBytes() int64 { return r.Size().Bytes - r.pebbleBytes.Load() }
+// SizeByPlace divides Size's bytes into recent readings, and the rows and history on disk. Any goroutine may call it.
+func (r *Range) SizeByPlace() (recentBytes, diskBytes int64) {
+	diskBytes = r.pebbleBytes.Load()
+	return r.Size().Bytes - diskBytes, diskBytes
+}
 
 // misses holds the last reads that reached back past a range's history. Any goroutine may use it.
 type misses struct {
