@@ -30,3 +30,7 @@ final the moment it is computed. It also reaches back to the reading before it, 
 **A bug that the model missed.** The purger looked for the layers of every table in a range, and the id for the records of commits is its own
 "layer table", having all bits set. It decoded those as corrections and stopped the store. The random histories passed; the differential test and the
 acceptance test failed, because they run the sweeper beside commits.
+
+**Backups.** They copy each sensor up to its newest at the snapshot, long after it, and the first version only documented that a correction could show in part. A torture run
+showed a sensor in a state that never existed. A counter in the catalog would miss a correction that spans the backup's end, so the ranges are asked instead
+(`shoal.corrections`), and the backup fails if the answer has risen.

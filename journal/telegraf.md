@@ -17,5 +17,6 @@ What its source and the runs showed:
 - Go's server answers plain HTTP on a TLS port with 400, which the other output drops. The node now answers 503 before the handshake.
 - The agent rounds times to its interval by default, so a source that changes faster gives conflicts. The sample sets `precision`.
 - The polling OPC UA input logs a bad node and sends nothing for it, so these runs did not cover bad quality. The tests send its status text by hand.
+- `host` is left out of names so that a replaced gateway continues its sensors, but then two gateways with one copied configuration merge theirs. The sample puts a fixed `hostname` in the name.
 - The server could have kept measurements apart itself, by taking any unknown one as a sensor of `readings`. A mistyped table would then be saved silently
   in the wrong place, so a processor in the configuration does it.
