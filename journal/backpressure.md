@@ -76,6 +76,6 @@ the entries that close, so no replica could answer. With 2,000 `veltra` queries 
 A lane around the decoding was the first idea, but a body is inflated while it is read, and a slow sender would have held the
 lane. The turnstile holds nothing. It only starts the next posts when the scheduler has run out of work, so the queue forms
 before any is spent on them. The leader's bound covers the case in which the gateways are idle and the holder is not.
-The two were only measured together.
+The two were only measured together. [Doors](doors.md) have since replaced the turnstile.
 
 The designs that lost here were tried in a working tree, and are not in the history.

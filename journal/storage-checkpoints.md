@@ -25,6 +25,18 @@ With 1.2 million sensors in one range, on a shared machine: a save wrote 740 byt
 the background, and recovery loaded it in 1.5 s. The applier's share is one pointer and one length for
 each of 9,600 columns.
 
+## Writing only what changed
+
+A range with one busy line rewrote all its quiet ones at every save. Each group now starts a chunk, and a chunk that an older file of the range holds is replaced by a reference.
+
+| Option | Verdict |
+| --- | --- |
+| Files of the readings since the last save | That is the Raft log again, and a restart would have to fold them. Not built |
+| A dirty mark on each group | Every way to change a column must remember it, and one that forgets loses data. Not built |
+| Encode every group, and compare hashes | Chosen. It saves the writing and the sync, and not the encoding |
+
+A file is given up once half of it is unused, and a checkpoint names at most eight, so the waste stays in proportion. It gains nothing for `veltra`, where every group changes every few seconds.
+
 ## The log's syncs
 
 Appending to the Raft log took 0.24 of 6.6 cores under `veltra`. A sync of a file that has grown must commit the file system's
