@@ -46,6 +46,8 @@ type trial struct {
 	latencies []time.Duration
 	// outcomes counts how the careless requests ended, and failures what must not happen.
 	outcomes, failures map[string]int
+	// figures repeats the metrics, which a benchmark that fails does not print.
+	figures []byte
 }
 
 func BenchmarkCareless(b *testing.B) {
@@ -98,12 +100,12 @@ func (t *trial) measure(l load) {
 	observers.Wait()
 
 	slices.Sort(t.latencies)
-	for unit, share := range map[string]float64{"p50-ms": 0.5, "p99-ms": 0.99, "max-ms": 1} {
-		if n := len(t.latencies); n > 0 {
-			t.b.ReportMetric(t.latencies[int(share*float64(n-1))].Seconds()*1000, unit)
-		}
+	if n := len(t.latencies); n > 0 {
+		t.report(t.latencies[(n-1)*99/100].Seconds()*1000, "p99-ms")
+		t.report(t.latencies[n-1].Seconds()*1000, "max-ms")
 	}
-	t.b.ReportMetric(float64(peakBytes>>20), "peak-MiB")
+	t.report(float64(peakBytes>>20), "MiB")
+	t.b.Logf("measured %s%.0f s", t.figures, t.b.Elapsed().Seconds())
 	if t.deaths.Load() > 0 || *memoryMiB > 0 && peakBytes>>20 > *memoryMiB {
 		t.check(fmt.Errorf("%d nodes died, and one took %d MiB", t.deaths.Load(), peakBytes>>20))
 	}
@@ -140,6 +142,12 @@ func (t *trial) probe(ctx context.Context, c *pgx.Conn) error {
 			t.check(fmt.Errorf("a small query failed: %w", err))
 		}
 	}
+}
+
+// report is for the goroutine that runs the load.
+func (t *trial) report(value float64, unit string) {
+	t.b.ReportMetric(value, unit)
+	t.figures = fmt.Appendf(t.figures, "%.4g %s, ", value, unit)
 }
 
 // check fails the trial unless err is nil.

@@ -75,7 +75,7 @@ func abandonCrossJoins(ctx context.Context, t *trial) {
 			return err
 		})
 	})(ctx, t)
-	t.b.ReportMetric(coresUsed()-usual, "cores-left")
+	t.report(coresUsed()-usual, "cores-left")
 }
 
 // reportsBesideAPanel reports the median time of another user's query, which is not small.
@@ -92,7 +92,7 @@ func reportsBesideAPanel(ctx context.Context, t *trial) {
 			return err
 		}))
 		if slices.Sort(took); len(took) > 0 {
-			t.b.ReportMetric(took[len(took)/2].Seconds()*1000, unit)
+			t.report(took[len(took)/2].Seconds()*1000, unit)
 		}
 	}
 	measure("panel-alone-ms", 50)
@@ -228,7 +228,7 @@ func createTables(ctx context.Context, t *trial) {
 		}
 		return nil
 	}))
-	t.b.ReportMetric(float64(created), "tables")
+	t.report(float64(created), "tables")
 }
 
 // postLarge sends posts of 61 MiB to one node, with readings from that far from now.
@@ -259,6 +259,6 @@ func (t *trial) postNames(ctx context.Context, names int, format string) {
 			refusals++
 		}
 	}
-	t.b.ReportMetric(float64(sent-refusals*perPost), "names")
+	t.report(float64(sent-refusals*perPost), "names")
 	t.check(t.post(ctx, 0, fmt.Appendf(nil, "readings,plant=p,line=l0,device=d00 s1=1 %d\n", t.end.Unix()+1)))
 }

@@ -58,7 +58,9 @@ func (e *Entry) check(now time.Time, current *catalog.Catalog, evictable bool) {
 	e.mu.Lock()
 	client, state, running, queryStart := e.client, e.state, e.running > 0, e.queryStart
 	e.mu.Unlock()
-	if client == nil || !running && !state.InTransaction {
+	// A cursor WITH HOLD keeps its memory between transactions.
+	busy, large := running || state.InTransaction, e.Memory.Bytes() >= evictBytes
+	if client == nil || !busy && !large {
 		return
 	}
 	wait, count := client.Waiting()
@@ -76,9 +78,9 @@ func (e *Entry) check(now time.Time, current *catalog.Catalog, evictable bool) {
 		client.Cancel(errClientGone)
 	case wait == ForCopyData:
 		// A load may rightly pause for as long as its source does.
-	case timeout > 0 && waited >= timeout:
+	case busy && timeout > 0 && waited >= timeout:
 		client.Terminate(errIdle)
-	case evictable && waited >= evictAfter && e.Memory.Bytes() >= evictBytes:
+	case evictable && large && waited >= evictAfter:
 		client.Terminate(errEvicted)
 	}
 }
