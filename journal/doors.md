@@ -21,13 +21,15 @@ before most of a body is read, so the queue is in the senders' sockets.
 
 While a node answers queries, a backlog's place stays empty for a multiple of the time that it was taken. A busy cluster is slower, so the rest grows by itself. A cap on it keeps the backlog moving.
 
+As first built, a fleet that always delivers a minute late would have been capped for good, on an idle cluster too. I found that by arithmetic, and not in a run. The rest now fades once requests have queued for 15 s.
+
 | `untidy`, 6 nodes on 32 idle cores, single runs | Backlog in after | Query p99, worst 10 s |
 | --- | --- | --- |
 | 8,000 readings a core, rest 3 times | 6.3 s | 33 ms |
 | 3,000 a core, rest 3 times, and a lead that shrinks more slowly | 8.3 s | 38 ms |
 | The same, with no flushes on round times | 6.7 s | 21 ms |
 
-Slowing the backlog helped less than I expected. The worst second was always its first, when nothing had passed the door yet but `COPY` and `INSERT`, which were decoded before it. They now wait after their first rows.
+Slowing the backlog helped less than I expected. The worst second was mostly its first. `COPY` and `INSERT` were then decoded before the door, so they now wait after their first rows.
 
 ## Huge posts
 

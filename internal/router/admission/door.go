@@ -23,6 +23,9 @@ const (
 	mostRest, busyReads = 7, 100
 	// The rest is never over restPerReading for each that the door has room for, so a backlog ends on a busy cluster too.
 	restPerReading = 10 * time.Microsecond
+	// From easeFrom to easeUntil of queueing, the rest falls to leastRest times. Senders whose readings
+	// are always late, as when they flush once a minute, would otherwise fall further and further behind.
+	easeFrom, easeUntil, leastRest = 15 * time.Second, 45 * time.Second, 1
 	// A pass lasts leaseTime, and leasePerReading more for each. So a slow sender, or a range
 	// that does not answer, holds up others only briefly.
 	leaseTime, leasePerReading = 250 * time.Millisecond, 2 * time.Microsecond
@@ -41,6 +44,10 @@ type door struct {
 	nextEnd  time.Duration
 	// waiting is oldest first. The first one watches the time.
 	waiting []*Pass
+
+	// queueing rises with time while requests wait, and otherwise falls. queued says which, since queuedAt.
+	queueing, queuedAt time.Duration
+	queued             bool
 
 	// readRate is for each core, from when the node had begun readsThen reads until measuredAt.
 	readRate   float64
@@ -83,6 +90,7 @@ func (c *Controller) AwaitPass(ctx context.Context, readings int, age time.Durat
 		now, wake := c.now(), giveUp
 		if ctx.Err() != nil || now >= giveUp {
 			d.waiting = slices.DeleteFunc(d.waiting, func(other *Pass) bool { return other == p })
+			d.noteQueueLocked(now)
 			d.wakeFirstLocked()
 			if ctx.Err() != nil {
 				return nil, ctx.Err()
@@ -124,7 +132,7 @@ func (p *Pass) Leave() {
 		return
 	}
 	// A busy cluster takes longer over a request, so the rest grows just when queries need it to.
-	if rest := mostRest * min(d.readRate/busyReads, 1); rest > 0 {
+	if rest := d.restLocked(); rest > 0 {
 		now := c.now()
 		longest := time.Duration(max(narrowReadings*c.cores, p.readings)) * restPerReading
 		p.ends = now + min(time.Duration(rest*float64(now-p.entered)), longest)
@@ -136,6 +144,21 @@ func (p *Pass) Leave() {
 	}
 	d.removeLocked(p)
 	c.admitLocked(d)
+}
+
+// restLocked returns how many times as long as it was taken a place stays empty.
+func (d *door) restLocked() float64 {
+	eased := float64(max(d.queueing-easeFrom, 0)) / float64(easeUntil-easeFrom)
+	return (mostRest - (mostRest-leastRest)*eased) * min(d.readRate/busyReads, 1)
+}
+
+func (d *door) noteQueueLocked(now time.Duration) {
+	if d.queued {
+		d.queueing = min(d.queueing+now-d.queuedAt, easeUntil)
+	} else {
+		d.queueing = max(d.queueing-(now-d.queuedAt), 0)
+	}
+	d.queued, d.queuedAt = len(d.waiting) > 0, now
 }
 
 // admitLocked lets in the requests that there is room for. One is let in alone whatever its size.
@@ -162,6 +185,7 @@ func (c *Controller) admitLocked(d *door) {
 		d.waiting = d.waiting[count:]
 		d.wakeFirstLocked()
 	}
+	d.noteQueueLocked(now)
 }
 
 func (c *Controller) measureReadsLocked(d *door, now time.Duration) float64 {

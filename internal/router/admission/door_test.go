@@ -43,6 +43,40 @@ func flood(t *testing.T, c *Controller, readings int, age time.Duration) (admitt
 	return admitted, mostInside
 }
 
+// keepQuerying makes the node busy with reads until stop is called.
+func keepQuerying(c *Controller) (stop func()) {
+	var stopped atomic.Bool
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		for ; !stopped.Load(); time.Sleep(time.Millisecond) {
+			_ = c.BeginRead()
+			c.EndRead()
+		}
+	})
+	time.Sleep(time.Second)
+	return func() {
+		stopped.Store(true)
+		reader.Wait()
+	}
+}
+
+func TestABacklogThatDoesNotEndIsHeldBackLess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := New(1, 1, sched.New())
+		defer keepQuerying(c)()
+		var perSecond []int64
+		for range 50 {
+			admitted, _ := flood(t, c, wideReadings/4, time.Minute)
+			perSecond = append(perSecond, admitted)
+		}
+		time.Sleep(time.Minute)
+		later, _ := flood(t, c, wideReadings/4, time.Minute)
+		if perSecond[14] > 14 || perSecond[49] < 49 || later > 14 {
+			t.Errorf("requests in each second: %v; and after a pause, %d", perSecond, later)
+		}
+	})
+}
+
 func TestOnlyBacklogsGiveWayToQueries(t *testing.T) {
 	for name, test := range map[string]struct {
 		readings          int
@@ -59,20 +93,13 @@ func TestOnlyBacklogsGiveWayToQueries(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := New(1, 1, sched.New())
-				var stopped atomic.Bool
-				go func() {
-					for ; test.queried && !stopped.Load(); time.Sleep(time.Millisecond) {
-						_ = c.BeginRead()
-						c.EndRead()
-					}
-				}()
-				time.Sleep(time.Second)
+				if test.queried {
+					defer keepQuerying(c)()
+				}
 				admitted, atATime := flood(t, c, test.readings, test.age)
 				if admitted < test.admitted || admitted > test.admitted+2*test.atATime || atATime != test.atATime {
 					t.Errorf("%d requests were let in, %d at a time; want %d and %d", admitted, atATime, test.admitted, test.atATime)
 				}
-				stopped.Store(true)
-				time.Sleep(time.Second)
 			})
 		})
 	}
