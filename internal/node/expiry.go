@@ -17,7 +17,7 @@ import (
 // expirer deletes what has expired. It acts only on freed cutoffs, which are committed and never
 // fall, so an old copy of the catalog or a wrong clock cannot make it delete too much.
 type expirer struct {
-	node *Node
+	node topology.NodeID
 	// waiting holds the cutoff that each table is to reach next, and reached the last that it did.
 	waiting map[catalog.TableID]dueCutoff
 	reached map[catalog.TableID]int64
@@ -25,7 +25,10 @@ type expirer struct {
 	forgotten map[rangeTable]int64
 }
 
-type forgetFunc func(ctx context.Context, table *catalog.Table, span keys.Span, before int64) error
+type (
+	expireFunc func(ctx context.Context, table catalog.TableID, cutoff int64) error
+	forgetFunc func(ctx context.Context, table *catalog.Table, span keys.Span, before int64) error
+)
 
 type dueCutoff struct {
 	cutoff int64
@@ -37,12 +40,15 @@ type rangeTable struct {
 	table catalog.TableID
 }
 
-func newExpirer(n *Node) *expirer {
-	return &expirer{node: n, waiting: map[catalog.TableID]dueCutoff{}, reached: map[catalog.TableID]int64{}}
+func newExpirer(node topology.NodeID) *expirer {
+	return &expirer{node: node, waiting: map[catalog.TableID]dueCutoff{}, reached: map[catalog.TableID]int64{}}
 }
 
-func (e *expirer) run(ctx context.Context, ranges []replica.RangeStatus) error {
-	return errors.Join(e.node.advanceFreed(ctx), e.expireBlocks(ctx), e.forgetSensors(ctx, ranges, e.node.router.ForgetExpired))
+func (n *Node) expire(ctx context.Context, e *expirer, ranges []replica.RangeStatus) error {
+	err := n.advanceFreed(ctx)
+	current := n.meta.Catalog()
+	kept, _ := n.keptSnapshots()
+	return errors.Join(err, e.expireBlocks(ctx, current, time.Now(), kept, n.store.Expire), e.forgetSensors(ctx, current, ranges, n.router.ForgetExpired))
 }
 
 // advanceFreed has the meta range's leader commit the freed cutoffs that are due.
@@ -83,10 +89,9 @@ func dueRetentions(c *catalog.Catalog, now int64) map[catalog.TableID]catalog.Re
 }
 
 // expireBlocks frees the disk up to each freed cutoff, once the snapshots that may lie below it
-// have ended.
-func (e *expirer) expireBlocks(ctx context.Context) (err error) {
-	kept, _ := e.node.keptSnapshots()
-	retentions, now := e.node.meta.Catalog().Retentions, time.Now()
+// have ended. A snapshot lasts for kept.
+func (e *expirer) expireBlocks(ctx context.Context, current *catalog.Catalog, now time.Time, kept time.Duration, expire expireFunc) (err error) {
+	retentions := current.Retentions
 	maps.DeleteFunc(e.waiting, func(id catalog.TableID, _ dueCutoff) bool { _, exists := retentions[id]; return !exists })
 	maps.DeleteFunc(e.reached, func(id catalog.TableID, _ int64) bool { _, exists := retentions[id]; return !exists })
 	for id, r := range retentions {
@@ -94,9 +99,9 @@ func (e *expirer) expireBlocks(ctx context.Context) (err error) {
 		reached, hasReached := e.reached[id]
 		switch {
 		case !isWaiting && r.Freed != catalog.NoCutoff && (!hasReached || r.Freed > reached):
-			e.waiting[id] = dueCutoff{r.Freed, now.Add(stagger(r.Period, e.node.ID()))}
+			e.waiting[id] = dueCutoff{r.Freed, now.Add(stagger(r.Period, e.node))}
 		case isWaiting && now.After(next.due.Add(kept)):
-			if failed := e.node.store.Expire(ctx, id, next.cutoff); failed != nil {
+			if failed := expire(ctx, id, next.cutoff); failed != nil {
 				err = errors.Join(err, failed)
 				continue
 			}
@@ -115,14 +120,14 @@ func stagger(retention time.Duration, node topology.NodeID) time.Duration {
 }
 
 // forgetSensors has the led ranges free the sensors whose readings have all expired, and their
-// expired rejected readings. A range
-// that fails, or that this node comes to lead, has its turn at the next call.
-func (e *expirer) forgetSensors(ctx context.Context, ranges []replica.RangeStatus, forget forgetFunc) (err error) {
-	current, before := e.node.meta.Catalog(), e.forgotten
+// expired rejected readings. A range that fails, or that this node comes to lead, has its turn at
+// the next call.
+func (e *expirer) forgetSensors(ctx context.Context, current *catalog.Catalog, ranges []replica.RangeStatus, forget forgetFunc) (err error) {
+	before := e.forgotten
 	e.forgotten = map[rangeTable]int64{}
 	for _, r := range ranges {
 		data, ok := r.Data.(*storage.Range)
-		if !ok || r.Leader != e.node.ID() {
+		if !ok || r.Leader != e.node {
 			continue
 		}
 		for _, id := range data.Tables() {

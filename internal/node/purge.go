@@ -26,7 +26,7 @@ func (p *purger) run(ctx context.Context, ranges []replica.RangeStatus) (err err
 			corrected = append(corrected, data)
 		}
 	}
-	if len(corrected) == 0 || p.stamp != 0 && time.Since(p.at) < replica.DefaultSettings().KeepStamps {
+	if kept, _ := p.node.keptSnapshots(); len(corrected) == 0 || p.stamp != 0 && time.Since(p.at) < kept {
 		return nil
 	}
 	through := p.stamp

@@ -24,12 +24,12 @@ const (
 // readings that have expired or been deleted, sensors that have no others, and the data of dropped tables.
 func (n *Node) sweep(ctx context.Context) {
 	droppedAt := map[catalog.TableID]time.Time{}
-	expiry, finishedAt := newExpirer(n), time.Now()
+	expiry, finishedAt := newExpirer(n.ID()), time.Now()
 	deleted := purger{node: n}
 	for wait.Sleep(ctx, sweepInterval) {
 		status, err := n.host.Status(ctx)
 		if err == nil && len(status.Ranges) > 0 {
-			err = errors.Join(n.checkLeaderless(ctx, status.Ranges), expiry.run(ctx, status.Ranges),
+			err = errors.Join(n.checkLeaderless(ctx, status.Ranges), n.expire(ctx, expiry, status.Ranges),
 				deleted.run(ctx, status.Ranges), n.dropTables(ctx, status.Ranges, droppedAt))
 		}
 		if err == nil && time.Since(finishedAt) > abandonedInterval {

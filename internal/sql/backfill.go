@@ -134,10 +134,14 @@ func (m *mover) add(row []types.Value) error {
 
 func (m *mover) flush() error {
 	defer func() { m.rows, m.readings, m.bytes = nil, nil, 0 }()
-	stream := m.x.config().Writer.BackfillReadings()
-	rejections, err := stream.Write(m.x.ctx, m.readings)
+	ctx, stream := m.x.ctx, m.x.config().Writer.BackfillReadings()
+	if m.moved+m.left > 0 {
+		// Each further batch has a deadline of its own.
+		ctx = cluster.WithArrival(ctx, arrival(time.Now()))
+	}
+	rejections, err := stream.Write(ctx, m.readings)
 	if err == nil {
-		err = stream.Finish(m.x.ctx)
+		err = stream.Finish(ctx)
 	}
 	if err != nil || len(m.rows) == 0 {
 		return err
@@ -146,7 +150,6 @@ func (m *mover) flush() error {
 		m.rows[r.Line] = nil
 	}
 	m.moved, m.left = m.moved+len(m.rows)-len(rejections), m.left+len(rejections)
-	ctx := cluster.WithArrival(m.x.ctx, arrival(time.Now()))
 	return m.x.session.engine.saveRows(ctx, func(changed storedRows, _ bool) (removals []cluster.Mutation, _ error) {
 		for _, row := range m.rows {
 			if row == nil {

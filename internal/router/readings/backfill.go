@@ -14,9 +14,10 @@ import (
 // correction of the same sensors, or finds that they have no layer left.
 const backfillTries = 5
 
-// BackfillReadings starts a bulk load of old readings, as cluster.Corrector describes.
+// BackfillReadings starts a load of old readings, as cluster.Corrector describes. It keeps its
+// caller's deadline until it has had a large batch.
 func (w *Writer) BackfillReadings() cluster.ReadingStream {
-	return &readingStream{writer: w, large: true, bulk: true, backfills: true}
+	return &readingStream{writer: w, backfills: true}
 }
 
 // backfill saves sorted readings wherever their times are vacant, and appends the others to

@@ -35,13 +35,17 @@ func (w *Writer) DeleteReadings(ctx context.Context, snapshot cluster.Snapshot, 
 		return err
 	}
 	defer w.admission.EndWrite()
-	work := deletions{command.Deletion{Table: table}}
+	work, all := deletions{command.Deletion{Table: table}}, 0
+	for _, e := range doomed {
+		all += len(e.Windows)
+	}
+	large := all > largeReadings
 	for len(doomed) > 0 {
 		count, windows := 0, 0
 		for ; count < len(doomed) && windows < locateWindows; count++ {
 			windows += len(doomed[count].Windows)
 		}
-		found, err := w.locate(deadline.WithArrival(ctx, w.scheduler, true), snapshot, table, doomed[:count])
+		found, err := w.locate(deadline.WithArrival(ctx, w.scheduler, large), snapshot, table, doomed[:count])
 		if err != nil {
 			return err
 		}
@@ -54,8 +58,8 @@ func (w *Writer) DeleteReadings(ctx context.Context, snapshot cluster.Snapshot, 
 	if err := work.checkSize(); err != nil {
 		return err
 	}
-	s := readingStream{writer: w, large: true, bulk: true}
-	ctx = deadline.WithArrival(ctx, w.scheduler, true)
+	s := readingStream{writer: w, large: large, bulk: large}
+	ctx = deadline.WithArrival(ctx, w.scheduler, large)
 	if err := s.log(ctx, &work, snapshot.Stamp, tombstoneSpan(work.Sensors)); err != nil {
 		if s.highest != 0 || s.doubtful {
 			return ask.Unknown("the readings of only some devices are known to be deleted; running the statement again is safe", err)

@@ -66,9 +66,10 @@ func (s *readingStream) Write(ctx context.Context, readings []cluster.Reading) (
 	if len(readings) == 0 {
 		return nil, nil
 	}
-	if s.bulk {
-		ctx = deadline.WithArrival(ctx, s.writer.scheduler, true)
+	if s.backfills && len(readings) > largeReadings {
+		s.large, s.bulk = true, true
 	}
+	ctx = deadline.WithArrival(ctx, s.writer.scheduler, s.bulk)
 	rejections, err := s.write(ctx, readings)
 	if err != nil && (s.highest != 0 || s.doubtful) {
 		return nil, ask.Unknown("only some of the readings are known to be saved", err)
