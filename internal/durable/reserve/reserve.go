@@ -57,7 +57,7 @@ func pieceBytes(piece int) int64 {
 
 func (d *Disk) path(piece int) string { return d.PathJoin(d.dir, fmt.Sprint(piece)) }
 
-// Tend grows the reserve to about the given size if there is room, and brings Full up to date.
+// Tend brings the reserve to about the given size if there is room, and Full up to date.
 // A file system that cannot allocate ahead has no reserve, and one that cannot be measured is never full.
 func (d *Disk) Tend(wantedBytes int64) {
 	usage, err := d.GetDiskUsage(d.PathDir(d.dir))
@@ -74,6 +74,11 @@ func (d *Disk) Tend(wantedBytes int64) {
 	}
 	for size := pieceBytes(d.pieces); lacking > 0 && free-size >= low && d.allocate(d.pieces) == nil; size = pieceBytes(d.pieces) {
 		d.pieces, lacking, free = d.pieces+1, lacking-size, free-size
+	}
+	// One piece too many is kept, so that a size which wavers does not make and delete it again and again.
+	for d.pieces > 1 && lacking+pieceBytes(d.pieces-1)+pieceBytes(d.pieces-2) <= 0 && d.Remove(d.path(d.pieces-1)) == nil {
+		d.pieces--
+		lacking += pieceBytes(d.pieces)
 	}
 	d.drawn = d.drawn && lacking > 0
 	d.full.Store(free < low || d.drawn)

@@ -100,3 +100,12 @@ func TestADiskIsFullBeforeAWriteFails(t *testing.T) {
 		t.Errorf("full is %t, with %d pieces", d.Full(), d.pieces)
 	}
 }
+
+func TestAReserveThatIsTooLargeShrinks(t *testing.T) {
+	small := &smallDisk{vfs.NewMem(), 1000 * mib, map[string]int64{}}
+	d := Open(small, "reserve")
+	d.Tend(60 * mib)
+	if d.Tend(mib); small.free() < 996*mib || small.free() > 999*mib {
+		t.Errorf("%d bytes are free", small.free())
+	}
+}
