@@ -59,7 +59,8 @@ func fixedKeyParts(table *catalog.Table) int {
 	return catalog.DeviceKeyLength - 1
 }
 
-// rowChange is what a statement does to one row. Either old or new may be nil.
+// rowChange is what a statement does to one row. Either old or new may be nil, and
+// old may be empty.
 type rowChange struct {
 	old, new     []types.Value
 	oldID, newID rowID
@@ -198,8 +199,10 @@ type changeBatch struct {
 	table   *catalog.Table
 	kind    bind.ChangeKind
 	changes []*rowChange
-	// seen holds the old rows so far. A join may return one several times.
+	// seen holds the old rows so far, if a join may return one several times.
 	seen map[rowID]bool
+	// keepsOld is unset if only the old rows' keys and versions matter.
+	keepsOld bool
 	// payer is charged for the rows. It is nil if they replace rows that it has paid for.
 	payer *Session
 	// keyPrefix starts the hidden keys of the rows that the batch inserts.
@@ -208,7 +211,10 @@ type changeBatch struct {
 }
 
 func (c *change) newBatch(x *execution, kind bind.ChangeKind) *changeBatch {
-	b := &changeBatch{table: c.Table, kind: kind, seen: map[rowID]bool{}, payer: x.session, keyLimit: maxKeyBytes}
+	b := &changeBatch{table: c.Table, kind: kind, keepsOld: !x.alone(), payer: x.session, keyLimit: maxKeyBytes}
+	if c.Joins {
+		b.seen = map[rowID]bool{}
+	}
 	if x.catalog.Owner(c.Table) != nil {
 		// The key of a rejected reading has its value, which can be a long text.
 		b.keyLimit = maxRowBytes
@@ -223,19 +229,24 @@ func (c *change) newBatch(x *execution, kind bind.ChangeKind) *changeBatch {
 func (b *changeBatch) add(rows [][]types.Value) error {
 	width := len(b.table.Columns)
 	for _, row := range rows {
+		r := new(rowChange)
+		if b.kind != bind.Insert {
+			if r.oldID = identify(b.table, row); b.seen[r.oldID] {
+				continue
+			} else if b.seen != nil {
+				b.seen[r.oldID] = true
+			}
+			if r.old = []types.Value{}; b.keepsOld {
+				r.old = slices.Clone(row[:width])
+			}
+			row = row[width:]
+		}
 		if b.payer != nil {
-			if err := b.payer.charge(rowBytes + footprint(row)); err != nil {
+			if err := b.payer.charge(rowBytes + len(r.oldID.key) + footprint(r.old) + footprint(row)); err != nil {
 				return err
 			}
 		}
-		r := &rowChange{returning: slices.Clone(row)}
-		if b.kind != bind.Insert {
-			r.old, r.returning = r.returning[:width:width], r.returning[width:]
-			if r.oldID = identify(b.table, r.old); b.seen[r.oldID] {
-				continue
-			}
-			b.seen[r.oldID] = true
-		}
+		r.returning = slices.Clone(row)
 		if b.kind != bind.Delete {
 			r.new, r.returning = r.returning[:width:width], r.returning[width:]
 			if b.kind == bind.Insert && b.keyPrefix != nil {
@@ -287,22 +298,38 @@ func (c *change) commit(x *execution, proposed []*rowChange) (changes []*rowChan
 		}
 	}
 	x.session.recent = sharedSnapshot{}
-	err = x.session.engine.saveRows(x.ctx, func(newest storedRows, moved bool) (_ []cluster.Mutation, err error) {
+	err = x.session.engine.saveRows(x.ctx, func(newest storedRows, moved bool) (mutations []cluster.Mutation, err error) {
 		// A statement that names one key acts on whichever row has it.
 		if moved && c.Kind != bind.Insert && c.key == nil {
 			return nil, errStartAgain
 		}
-		var writes writeSet
 		if changes, err = c.revise(x, proposed, newest); err == nil {
-			err = c.addTo(x, &writes, changes)
+			mutations, err = c.mutations(x, changes)
 		}
 		// A conflict need not show every row that has changed, so only a snapshot can prove a duplicate.
 		if c.Kind == bind.Update && len(newest) > 0 && sqlstate.Is(err, pgerrcode.UniqueViolation) {
 			return nil, errStartAgain
 		}
-		return writes.mutations(), err
+		return mutations, err
 	})
 	return changes, err
+}
+
+// mutations returns the net change of each row. Unless a change takes a key, no two concern one row.
+func (c *change) mutations(x *execution, changes []*rowChange) ([]cluster.Mutation, error) {
+	var writes writeSet
+	if slices.ContainsFunc(changes, (*rowChange).moves) {
+		err := c.addTo(x, &writes, changes)
+		return writes.mutations(), err
+	}
+	mutations, task := make([]cluster.Mutation, len(changes)), cpu.From(x.ctx)
+	for i, r := range changes {
+		if err := task.Yield(); err != nil {
+			return nil, err
+		}
+		mutations[i] = cluster.Mutation{Table: r.oldID.table, Device: r.oldID.device, RowKey: r.oldID.key, Old: r.old, Seen: x.snapshot.Stamp, New: r.new}
+	}
+	return mutations, nil
 }
 
 // atSnapshot returns what the statement does to the rows that its transaction sees, and what
@@ -376,7 +403,7 @@ func (c *change) revise(x *execution, proposed []*rowChange, stored storedRows) 
 	var changes []*rowChange
 	var newest [][]types.Value
 	for _, r := range proposed {
-		if row, known := stored[r.oldID]; !known || slices.Equal(row, r.old) {
+		if row, known := stored[r.oldID]; !known || row != nil && slices.Equal(row, r.old) {
 			changes = append(changes, r)
 		} else if row != nil {
 			newest = append(newest, row)
@@ -429,7 +456,7 @@ func (c *change) withRevisions(x *execution, changes []*rowChange, kind bind.Cha
 		return changes, nil
 	}
 	batch := c.newBatch(x, kind)
-	x.input, batch.changes, batch.payer = input, changes, nil
+	x.input, batch.changes, batch.payer, batch.keepsOld = input, changes, nil, true
 	err := x.query(c.revision, batch.add)
 	return batch.changes, err
 }

@@ -164,7 +164,7 @@ func TestIntentsFollowTheirRows(t *testing.T) {
 	left = recovered[0]
 	peer := newWhole(t, vfs.NewMem())
 	right = stage(t, recovered[1].Export(), peer.store, right.id, right.span).Install(nil, []machine.Range{peer}, ignore).(*Range)
-	if got := right.intents.all(); len(got) != 1 || got[0].request != txn.ID || got[0].device != deviceB {
+	if got := right.intents.first(txn.ID, 0); len(right.intents.requests) != 1 || len(got) != 1 || got[0].device != deviceB {
 		t.Fatalf("intents are %+v", got)
 	}
 	if got := expect(t, right, 7, change(command.Commit, request(2, deviceB), mutation(deviceB, 2, 4)), command.Blocked); got.Blocker != txn {
@@ -192,7 +192,7 @@ func TestIntentsFollowTheirRows(t *testing.T) {
 	expect(t, right, 21, decide(command.Resolve, txn, command.Committed, 10), command.Done)
 	expectRows(t, right, 20, nil, 3)
 	expectRows(t, right, 9, nil, 2)
-	if len(left.intents.all())+len(right.intents.all()) != 0 {
+	if len(left.intents.requests)+len(right.intents.requests) != 0 {
 		t.Fatal("intents remain")
 	}
 
@@ -257,7 +257,7 @@ func TestDroppedTablesLeaveTheDisk(t *testing.T) {
 	appendReadings(r, 3, steady(deviceA, 2*epoch, 2000))
 	expect(t, r, 3, change(command.Insert, command.Request{}, mutation(deviceA, 0, 1)), command.Done)
 	check(t, save(r))
-	if size, keys := r.Size(), keysOnDisk(r.store, kindRow)+keysOnDisk(r.store, kindBlock); size.Sensors != 0 || keys != 0 || len(r.Tables())+len(r.intents.all()) != 0 {
+	if size, keys := r.Size(), keysOnDisk(r.store, kindRow)+keysOnDisk(r.store, kindBlock); size.Sensors != 0 || keys != 0 || len(r.Tables())+len(r.intents.requests) != 0 {
 		t.Fatalf("%+v, %d keys and tables %v remain", size, keys, r.Tables())
 	}
 	if _, err := numbers(r, 1, nil); !sqlstate.Is(err, pgerrcode.UndefinedTable) {

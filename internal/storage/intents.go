@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"math"
@@ -20,72 +19,73 @@ import (
 // this index is rebuilt from them. It is ordered, so that all replicas resolve the same part
 // of a large request at each step. The zero value is empty.
 type intents struct {
-	locks *btree.BTreeG[lock]
+	requests map[command.RequestID]*btree.BTreeG[rowID]
 }
 
-type lock struct {
-	request command.RequestID
-	rowID
+func (id rowID) less(other rowID) bool {
+	return cmp.Or(cmp.Compare(id.device, other.device), cmp.Compare(id.table, other.table), cmp.Compare(id.key, other.key)) < 0
 }
 
-func (a lock) less(b lock) bool {
-	if a.request != b.request {
-		return bytes.Compare(a.request[:], b.request[:]) < 0
+func (x *intents) set(id command.RequestID, locked *btree.BTreeG[rowID]) {
+	if x.requests == nil {
+		x.requests = map[command.RequestID]*btree.BTreeG[rowID]{}
 	}
-	return cmp.Or(cmp.Compare(a.device, b.device), cmp.Compare(a.table, b.table), cmp.Compare(a.key, b.key)) < 0
+	x.requests[id] = locked
 }
 
 func (x *intents) add(id command.RequestID, row rowID) {
 	const degree = 16
-	if x.locks == nil {
-		x.locks = btree.NewG(degree, lock.less)
+	if x.requests[id] == nil {
+		x.set(id, btree.NewG(degree, rowID.less))
 	}
-	x.locks.ReplaceOrInsert(lock{id, row})
+	x.requests[id].ReplaceOrInsert(row)
 }
 
 // remove reports whether the request had locked the row.
 func (x *intents) remove(id command.RequestID, row rowID) (found bool) {
-	if x.locks != nil {
-		_, found = x.locks.Delete(lock{id, row})
+	locked := x.requests[id]
+	if locked == nil {
+		return false
+	}
+	if _, found = locked.Delete(row); locked.Len() == 0 {
+		delete(x.requests, id)
 	}
 	return found
 }
 
 // first returns a request's first rows, or all of them if limit is 0.
-func (x *intents) first(id command.RequestID, limit int) (locked []rowID) {
-	if x.locks != nil {
-		x.locks.AscendGreaterOrEqual(lock{request: id}, func(l lock) bool {
-			if l.request == id {
-				locked = append(locked, l.rowID)
-			}
-			return l.request == id && len(locked) != limit
+func (x *intents) first(id command.RequestID, limit int) (ids []rowID) {
+	if locked := x.requests[id]; locked != nil {
+		locked.Ascend(func(row rowID) bool {
+			ids = append(ids, row)
+			return len(ids) != limit
 		})
 	}
-	return locked
+	return ids
 }
 
-func (x *intents) all() (locks []lock) {
-	if x.locks != nil {
-		x.locks.Ascend(func(l lock) bool {
-			locks = append(locks, l)
+// inherit takes a request's rows at no cost if they are all in the span, as one device's are.
+func (x *intents) inherit(from *intents, span keys.Span) {
+	for id, locked := range from.requests {
+		lowest, _ := locked.Min()
+		highest, _ := locked.Max()
+		if x.requests[id] == nil && span.Contains(lowest.device) && span.Contains(highest.device) {
+			x.set(id, locked.Clone())
+			continue
+		}
+		locked.AscendRange(rowID{device: span.Start}, rowID{device: span.End}, func(row rowID) bool {
+			x.add(id, row)
 			return true
 		})
-	}
-	return locks
-}
-
-func (x *intents) inherit(from *intents, span keys.Span) {
-	for _, l := range from.all() {
-		if span.Contains(l.device) {
-			x.add(l.request, l.rowID)
-		}
 	}
 }
 
 func (x *intents) dropTable(table catalog.TableID) {
-	for _, l := range x.all() {
-		if l.table == table {
-			x.locks.Delete(l)
+	for id := range x.requests {
+		for _, row := range x.first(id, 0) {
+			if row.table == table {
+				x.remove(id, row)
+			}
 		}
 	}
 }

@@ -51,6 +51,8 @@ type Change struct {
 	// Key is set if an UPDATE or DELETE names one row by its whole key, and reads no other.
 	// It gives a row that has that key.
 	Key plan.Node
+	// Joins is set if the query may return one old row several times.
+	Joins bool
 }
 
 const defaultClause = "DEFAULT expressions"
@@ -318,7 +320,7 @@ func (b *binder) match(kind ChangeKind, target *pg.RangeVar, with *pg.WithClause
 	all := b.fromClause(from, &own, s)
 	s.namespace = all.namespace
 	condition, scan := b.condition(where, s.in(conditionClause("WHERE"))), r.node.(*plan.Scan)
-	b.statement.Change = &Change{Kind: kind, Table: table, Key: b.namedKey(condition, scan)}
+	b.statement.Change = &Change{Kind: kind, Table: table, Key: b.namedKey(condition, scan), Joins: len(from) > 0}
 	return matches{node: filter(all.node, condition), scan: scan, scope: s, condition: condition, others: namespace{all.items[1:], all.columns[len(own.columns):]}}
 }
 

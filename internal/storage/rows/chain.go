@@ -81,7 +81,15 @@ func (c *Chain) Decode(data []byte) error {
 
 // Append appends the encoding of c to dst.
 func (c *Chain) Append(dst []byte) []byte {
-	dst = append(dst, bit(c.Locked, flagLocked)|bit(c.Locked && c.Intent.Moves, flagIntentMoves)|bit(c.Spilled, flagSpilled)|bit(c.Moved != 0, flagMoved))
+	const headerBytes, versionBytes = 64, 12
+	size := 1
+	if c.Locked {
+		size += headerBytes + len(c.Intent.Row)
+	}
+	for i := range c.Versions {
+		size += versionBytes + len(c.Versions[i].Row)
+	}
+	dst = append(slices.Grow(dst, size), bit(c.Locked, flagLocked)|bit(c.Locked && c.Intent.Moves, flagIntentMoves)|bit(c.Spilled, flagSpilled)|bit(c.Moved != 0, flagMoved))
 	if c.Locked {
 		dst = appendVersion(c.Request.Append(dst), c.Intent)
 	}
