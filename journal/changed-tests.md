@@ -54,3 +54,42 @@ method that an interface had gained. It passed, with 2,000 seeds and no late ref
 
 Ranges are now applied apart from the loop, so that is a new thing which can be late. Half of the slow-disk faults also delay
 every apply by a quarter as much. No check, limit or seed changed, and the test was not failing.
+
+The check of that change: a slow disk now does more, and the random draws are the same. Stricter.
+
+## Followers, hubs, the adaptive lead and retention by table
+
+Every change to a fault test since `da6b425` was read, in `sim`, `replica`, `torture`, `node`, `router`, `clock`, `gossip`, `balance`, `meta`, `transport` and `storage`.
+
+### Weaker, and restored
+
+| Test | What had been lost | Now |
+| --- | --- | --- |
+| `torture`, retention | Its tables got their retention by `ALTER TABLE`, after which nothing is freed for a day. So no node deleted anything, and `wall-clock` could do no harm | It calls `shoal.free_expired`, and also keeps a table whose readings last 8 s |
+| `simulator` `TestNewClusterSpreadsAndRepairsAcrossZones` | 18 nodes instead of 30, since data now stays in a pool. Repair with nodes outside the pool was not tested | Both sizes |
+| `node` `TestExpiryWaitsForEarlierSnapshots` | Deleted with the code that it tested, and its successor's wait had no test | A test of that name covers the new wait |
+
+### As strict, or stricter
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `sim` `TestAChainOfOutagesDoesNotPutOffARefusal` | Followers are off | The same. With them on, the statement finishes on a copy before the second outage, so nothing is tested |
+| `sim` `TestManyGatewaysCannotBuryARangesHolders`, `TestAHotRangesReadsSpreadOverAllItsReplicas` | Followers are off | The same: the scenes never had a balancer, so their replicas were fixed. With followers on, the first answers 4.4 times what its holders can, and a read 3 s after the flood took 30.4 ms against its limit of 30 |
+| `sim` `TestOthersFinishACommitWhoseCoordinatorDied` | A commit may succeed before its node dies, and there are twice as many moments of death | The same. Only the commits that were cut short count toward "both sides of the decision" |
+| `sim`, scenes with read replicas | They use further voters, or a follower | The same limits |
+| `sim` `TestSeeds` | No read replicas. Hot spots, followers, hubs, catalog changes and clusters of 8 are added, with floors on how often each happens. A wrong guess is excused only if it gave no answer | Stricter |
+| `sim/remove-safeguards` | Five more removals | Stricter |
+| `replica`, the test clock | It ticks every 1 ms, not 5 | Stricter: a write may land 25 ms ahead, and could land 80 |
+| `replica` `TestReadersFindTheirStampClosedAndWritesLandBeyondIt`, `TestAFloodOfWritesWaitsOutsideTheLog`, `TestHandoverAndCloseLeaveNothingToReplay` | A second of reads comes first, as one read no longer starts a lead. The bound on entries follows the tick | The same: no reader may wait |
+| `replica` `TestReadersBarelyNoticeALeadersFailure` | Only a comment | The same limits, with a shorter lead |
+| `replica`, scenes with a read replica | They use a learner that never completes, or a voter | The same |
+| `replica` `TestRandomFaults` | Each addition is of a voter | The same for what exists |
+| `clock` | Limits are in time, not ticks. No node may have more than 16 askers, the keepers included | The same, and stricter |
+| `ask` `TestRepeatsStayWithinTheirBudget` | A tenth of the requests, where hedges had a twentieth | A changed design: the budget now pays for retries and probes too, which had none. `sim` `TestALostMajorityMultipliesNoMessages` bounds the sum |
+| `ask` `TestAReplyClearsASuspect` | It no longer checks that a peer's request clears nothing | Requests now go to another package, which cannot reach the suspects |
+| `storage`, expiry | A scan of freed times gets an error, where it was kept whole | As strict: neither is a partial answer. The wait moved to the node |
+| `storage` `TestRandomHistories` | A view below a purged deletion may be refused. Deletions, backfills and classes are added | Stricter |
+| `simulator` `TestFirstLoadSpreadsOverAnIdleCluster` | A small fleet must stay on 9 to 18 of 600 nodes, and had to reach 90 | A changed goal, and no fault test. The bound on the heaviest node stays |
+
+Deleted with what they tested: adding read replicas and sharing their snapshots (`replica`, `sim`, `policy`), detours (`transport`, `gossip`), the
+heavy lane and the turnstile (`router`), and the unhurried range's count of messages. `sim`'s tests of followers and hubs, `cpu` and `admission` cover their successors.

@@ -69,7 +69,7 @@ type lap struct {
 	columnsSent int
 	// backlogEnd, in Unix microseconds, belongs to the client that sends backlogs.
 	backlogEnd int64
-	// correcting is shared by deletions and backfills. A backup takes it, as it is no snapshot of those.
+	// correcting is shared by deletions and backfills. A backup takes it, as they would fail it.
 	correcting sync.RWMutex
 	// troubleGoesOn says that nodes may still be out of reach when the record is checked.
 	troubleGoesOn bool

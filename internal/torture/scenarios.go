@@ -293,13 +293,11 @@ func (l *lap) backUpAndRestore(ctx context.Context) error {
 		return err
 	}
 	backup, restoredDir := filepath.Join(l.dir, "backup"), filepath.Join(l.dir, "restored")
-	l.correcting.Lock()
 	var oldest []*model.Version
 	for _, t := range l.tracks {
 		oldest = append(oldest, t.history.Oldest())
 	}
 	operation, err := l.backUp(ctx, backup)
-	l.correcting.Unlock()
 	var candidates []model.Candidates
 	for _, version := range oldest {
 		candidates = append(candidates, version.Onward())
@@ -329,12 +327,23 @@ func (l *lap) backUpAndRestore(ctx context.Context) error {
 	return errors.Join(err, restored.verdict())
 }
 
-// backUp starts again if it is told that a story's table was dropped under it.
+// backUp starts again if it is told that a story's table was dropped under it, or that readings
+// were corrected meanwhile. After the latter it holds corrections back.
 func (l *lap) backUp(ctx context.Context, dir string) (operation history.Operation, err error) {
+	overtaken := false
 	gaveUp := eventually(ctx, "back up between two drops of a table", func() error {
+		if overtaken {
+			l.correcting.Lock()
+			defer l.correcting.Unlock()
+		}
 		operation = history.Operation{Sent: l.now(), Outcome: history.Done, Note: "the backup"}
 		err = l.command(ctx, "backup", "--cluster", l.dir, dir)
 		operation.Replied = l.now()
+		if err != nil && !overtaken && strings.Contains(err.Error(), "deleted or backfilled during the backup") {
+			overtaken = true
+			l.tally.add("backups overtaken by a correction")
+			return errors.Join(err, os.RemoveAll(dir))
+		}
 		if err != nil && strings.Contains(err.Error(), "torture_story") {
 			return errors.Join(err, os.RemoveAll(dir))
 		}
