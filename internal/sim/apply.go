@@ -24,6 +24,8 @@ func (r *storedRange) Apply(stamp topology.Stamp, encoded []byte) []byte {
 	var result command.Result
 	if kind, _ := command.KindOf(encoded); kind == command.Write {
 		result = r.appendReadings(encoded)
+	} else if kind == command.Delete {
+		result = r.deleteCorrected(encoded)
 	} else if kind == command.Reject {
 		result = r.change(asInsert(encoded))
 	} else if change, err := command.DecodeChange(encoded); err == nil {
@@ -38,6 +40,9 @@ func (r *storedRange) appendReadings(encoded []byte) (result command.Result) {
 	var runs command.Runs
 	var envelope command.Envelope
 	_ = envelope.Reset(encoded) // The runs of a damaged one fail.
+	if writesCorrected(&envelope) {
+		return r.writeCorrected(&envelope)
+	}
 	runs.Reset(envelope.Append)
 	if !r.span.Contains(keys.Key(runs.FirstDevice)) || !r.span.Contains(keys.Key(runs.LastDevice)) {
 		return command.Result{Status: command.OutOfSpan}

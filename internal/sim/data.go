@@ -23,6 +23,7 @@ const (
 	readingTable
 	rejectedTable
 	listTable
+	correctedTable
 )
 
 func sensorNames() []string { return []string{"a", "b"} }
@@ -57,6 +58,7 @@ func newCatalog() *catalog.Catalog {
 	rejected := &catalog.Table{ID: rejectedTable, Name: "rejected", PrimaryKey: []int{0, 1, 2, 3, 4, 5}, Columns: make([]catalog.Column, 8)}
 	tables.Tables[rejected.Name] = rejected
 	tables.Tables["readings"] = &catalog.Table{ID: readingTable, Name: "readings", Kind: catalog.SeriesTable, Rejected: rejectedTable}
+	tables.Tables["corrected"] = &catalog.Table{ID: correctedTable, Name: "corrected", Kind: catalog.SeriesTable, Rejected: rejectedTable}
 	return tables
 }
 
@@ -65,8 +67,9 @@ func newCatalog() *catalog.Catalog {
 type contents [deviceCount]device
 
 type device struct {
-	sensors [sensorCount]series
-	rows    []row
+	sensors   [sensorCount]series
+	corrected correctedSensor
+	rows      []row
 	// appends counts those of the ranges that have held the device.
 	appends int
 	// origin is the snapshot that the device last came in.

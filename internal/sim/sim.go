@@ -45,6 +45,8 @@ type Report struct {
 	Copies, FeederSwitches int
 	// HubReads counts the reads that took their stamp from a hub, and WrongGuesses those that had to start again.
 	HubReads, WrongGuesses int
+	// Corrections counts the acknowledged changes of correctedTable.
+	Corrections int
 	// Fingerprint differs, in all likelihood, between runs that differ at all.
 	Fingerprint uint64
 }
@@ -80,6 +82,8 @@ type setup struct {
 	hotSpots, followersPullHistory bool
 	// hubs has nodes work through others, while the catalog changes.
 	hubs bool
+	// corrections adds a client that deletes and backfills. No seed draws it.
+	corrections bool
 	// recentReadings, unless it is 0, bounds the readings of a sensor that are not archived.
 	recentReadings int
 }
@@ -272,6 +276,9 @@ func (c *simulation) torment() {
 	}
 	c.keepDoing(s.faultPause, func() { c.strike(pick(c.world, c.nodes...)) })
 	c.keepDoing(s.length/4, c.repair)
+	if s.corrections {
+		c.startCorrecting()
+	}
 	if s.hotSpots {
 		c.keepDoing(s.length/20, c.heat)
 	}

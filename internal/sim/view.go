@@ -78,7 +78,11 @@ func (b *batch) Devices() []string {
 
 func (*batch) Sensors(catalog.TableID) []string { return sensorNames() }
 
-func (b *batch) Readings(_ catalog.TableID, sensor int, _ int32, _ scan.Window, _ bool, visit func([]int64, []float64) bool) error {
+func (b *batch) Readings(table catalog.TableID, sensor int, _ int32, window scan.Window, _ bool, visit func([]int64, []float64) bool) error {
+	if table == correctedTable {
+		visit(b.correctedReadings(window))
+		return nil
+	}
 	readings, err := b.visible(sensor, true)
 	times, values := make([]int64, len(readings)), make([]float64, len(readings))
 	for i, r := range readings {
@@ -173,6 +177,10 @@ type executor struct{}
 var errPageFull = errors.New("the page is full")
 
 func (executor) Execute(_ context.Context, fragment, _ []byte, views []scan.View, out []byte) ([]byte, keys.Key, error) {
+	if string(fragment) == correctedQuestion {
+		out, err := answerCorrected(views, out)
+		return out, keys.Max, err
+	}
 	in := wire.NewReader(fragment)
 	asked, resume := question{in.Bool(), in.Bool(), in.Byte()}, keys.Max
 	for _, v := range views {
