@@ -80,8 +80,8 @@ func (r *reading) prefetch(groups []*group) {
 			prefetch.Slice(t.sensors[:min(len(t.sensors), lookAhead)])
 		}
 	}
-	for i := 0; r.rows && i < len(groups); i++ {
-		groups[i].rows.Prefetch()
+	for i := 0; (r.rows || r.derivedCount > 0) && i < len(groups); i++ {
+		groups[i].rows.Prefetch(r.rows)
 	}
 	series.PrefetchForRead(columns)
 	for _, read := range r.derived[:r.derivedCount] {

@@ -50,22 +50,26 @@ type View struct {
 	next       *View
 	prefetched int
 
-	// reader is set while Batches runs. The views of one query then use the same memory in turn.
-	reader *series.Reader
+	// scratch is set while Batches runs. The views of one query then use the same memory in turn.
+	*scratch
 	blocks blockCursor
 	texts  textReader
+}
+
+// scratch is the memory of one call of Batches.
+type scratch struct {
+	batch  batch
+	reader series.Reader
 	wanted []series.Slot
-	// spareBatches and spareRows are scratch memory. Visits nest, so there may be
-	// several in use.
-	spareBatches []*batch
-	spareRows    []*scan.Rows
+	// Visits of rows nest, so several of spareRows may be in use.
+	spareRows []*scan.Rows
 }
 
 var _ scan.View = (*View)(nil)
 
 var (
-	views   = sync.Pool{New: func() any { return new(View) }}
-	readers = sync.Pool{New: func() any { return new(series.Reader) }}
+	views     = sync.Pool{New: func() any { return new(View) }}
+	scratches = sync.Pool{New: func() any { return new(scratch) }}
 )
 
 // Open returns a view, which the caller must close. It fails with ErrRetired or
@@ -113,14 +117,14 @@ func (v *View) Span() keys.Span { return v.span }
 
 // Batches implements scan.View.
 func (v *View) Batches(visit func(scan.Batch) error) error {
-	b, outer := take(&v.spareBatches), v.reader
-	v.reader = readers.Get().(*series.Reader)
+	outer := v.scratch
+	v.scratch = scratches.Get().(*scratch)
+	b := &v.batch
 	defer func() {
 		v.reader.Release()
-		readers.Put(v.reader)
-		v.reader = outer
 		*b = batch{}
-		v.spareBatches = append(v.spareBatches, b)
+		scratches.Put(v.scratch)
+		v.scratch = outer
 	}()
 	groups := v.groups()
 	for i, e := range groups {
@@ -257,7 +261,7 @@ func (b *batch) read(table catalog.TableID, sensor int, window *scan.Window) (*s
 	b.reading.columns, b.reading.table, b.reading.sensor = b.reading.columns+1, table, sensor
 	v.blocks.target = target{b.group.line, b.layout, table, t.sensors[sensor]}
 	v.reader.Reset(t.columns[sensor], v.stamp, &v.blocks, &v.store.caches)
-	return v.reader, v.checkUnexpired(table)
+	return &v.reader, v.checkUnexpired(table)
 }
 
 func (b *batch) Summarize(table catalog.TableID, sensor int, devices []int32, window scan.Window, need scan.Need, out []scan.Summary) error {

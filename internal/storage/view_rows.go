@@ -28,7 +28,6 @@ func (b *batch) wholeTable(table catalog.TableID) *rows.Table {
 	if b.first > 0 || b.end < len(b.layout.names) || b.view.checkTable(table) != nil {
 		return nil
 	}
-	b.reading.rows = true
 	if t := b.group.rows.Get(table, b.view.stamp, b.end); t != nil && len(t.Intents) == 0 {
 		return t
 	}

@@ -24,6 +24,9 @@ type tallies struct {
 }
 
 func (c *Checker) checkBounds(t *table) error {
+	if kind := t.q.Kind; t.buckets > 1 && !kind.OnlyOpenOrders && !kind.Has(workload.ColumnOpenOrders) && !kind.Has(workload.ColumnLastTime) {
+		return c.checkChartBounds(t)
+	}
 	needLastTime := t.q.Kind.Has(workload.ColumnLastTime)
 	least := tallies{t, make([]tally, t.count()), needLastTime}
 	most := tallies{t, make([]tally, t.count()), needLastTime}
@@ -43,6 +46,34 @@ func (c *Checker) checkBounds(t *table) error {
 	})
 	for group := range t.rowOf {
 		if err := t.checkRow(group, &least.byGroup[group], &most.byGroup[group]); err != nil {
+			return fmt.Errorf("%s %w", t.describe(group), err)
+		}
+	}
+	return nil
+}
+
+// checkChartBounds is checkBounds for buckets in which only counts have bounds. It counts the
+// certain readings once, and the few doubtful ones at both ends apart.
+func (c *Checker) checkChartBounds(t *table) error {
+	certain, doubtful := make([]int64, t.count()), make([]int64, t.count())
+	horizon := t.firstBucket + fleet.Time(t.buckets)*t.bucketWidth - 1
+	c.ledger.eachDevice(t.q, func(state *deviceState) {
+		first := t.blockOf(state.line, state.device) * t.blockSize()
+		sure, possible := min(state.cuts[0], horizon), min(state.cuts[len(state.cuts)-1], horizon)
+		for sensor := t.firstSensor; sensor < t.endSensor; sensor++ {
+			series, group := c.fleet.Series(state.line, state.device, sensor), first+t.offset(sensor, 0)
+			count := func(after, until fleet.Time, counts []int64) {
+				if after < until {
+					series.CountBuckets(after, until, t.firstBucket, t.bucketWidth, counts[group:][:t.buckets])
+				}
+			}
+			count(t.q.EarliestEdge, min(t.q.LatestEdge, possible), doubtful)
+			count(t.q.LatestEdge, sure, certain)
+			count(max(t.q.LatestEdge, sure), possible, doubtful)
+		}
+	})
+	for group := range t.rowOf {
+		if err := t.checkRow(group, &tally{count: certain[group]}, &tally{count: certain[group] + doubtful[group]}); err != nil {
 			return fmt.Errorf("%s %w", t.describe(group), err)
 		}
 	}

@@ -54,6 +54,15 @@ func TestWindowsAgreeWithTheWholeSeries(t *testing.T) {
 			for range 200 {
 				after, until := all[random.IntN(len(all))].Time-Time(random.IntN(2)), all[random.IntN(len(all))].Time+Time(random.IntN(3)-1)
 				want := slices.DeleteFunc(slices.Clone(all), func(r Reading) bool { return r.Time <= after || r.Time > until })
+				width := Time(1+random.IntN(40_000)) * Millisecond
+				first := after - Time(random.Int64N(int64(2*width)))
+				counts, wantCounts := make([]int64, max(until-first, 0)/width+1), make([]int64, max(until-first, 0)/width+1)
+				for _, r := range want {
+					wantCounts[(r.Time-first)/width]++
+				}
+				if series.CountBuckets(after, until, first, width, counts); !slices.Equal(counts, wantCounts) {
+					t.Fatalf("%s: device %d in (%d, %d] has buckets %v; want %v", name, device, after, until, counts, wantCounts)
+				}
 				got := slices.Collect(series.Readings(after, until))
 				if !slices.Equal(got, want) || series.Count(after, until) != int64(len(want)) ||
 					len(want) > 0 && series.Newest(until) != want[len(want)-1].Time {

@@ -90,6 +90,31 @@ func (s *Series) Count(after, until Time) int64 {
 	return count
 }
 
+// CountBuckets adds to counts[i] the readings that Count counts from first+i*width on, and before
+// the next such time. No reading that is counted may be before first, or past the last bucket.
+func (s *Series) CountBuckets(after, until, first, width Time, counts []int64) {
+	bucket := max(after-first, 0) / width
+	last := first + (bucket+1)*width - 1
+	if last < until && s.stride == 1 && last >= s.start {
+		// This is slotAfter for one bucket's end after another, without dividing.
+		slot, into := int64((last-s.start)/s.step), (last-s.start)%s.step
+		slots, rest := int64(width/s.step), width%s.step
+		for counted := s.slotAfter(after); last < until; bucket, after, last = bucket+1, last, last+width {
+			next := slot + 1
+			if into < s.jitter && s.timeOf(slot, mix(s.key+uint64(slot))) > last {
+				next = slot
+			}
+			counts[bucket], counted = counts[bucket]+next-counted, next
+			if slot, into = slot+slots, into+rest; into >= s.step {
+				slot, into = slot+1, into-s.step
+			}
+		}
+	}
+	for ; after < until; bucket, after, last = bucket+1, last, last+width {
+		counts[bucket] += s.Count(after, min(last, until))
+	}
+}
+
 // Newest returns the time of the last reading that is no later than until.
 // There must be one.
 func (s *Series) Newest(until Time) Time {

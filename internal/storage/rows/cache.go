@@ -78,11 +78,12 @@ func (c *Cache) Get(id catalog.TableID, stamp topology.Stamp, devices int) *Tabl
 	return nil
 }
 
-// Prefetch starts to load the tables, short of their columns' contents.
-func (c *Cache) Prefetch() {
+// Prefetch starts to load the tables, and if asked the headers of their columns.
+func (c *Cache) Prefetch(columns bool) {
 	for _, t := range c.all() {
-		prefetch.Value(t)
-		prefetch.Slice(t.Columns)
+		if prefetch.Value(t); columns {
+			prefetch.Slice(t.Columns)
+		}
 	}
 }
 

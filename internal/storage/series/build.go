@@ -53,14 +53,18 @@ func (r *Reader) buildCells(p *page, wanting *frame, need scan.Need) error {
 	c.building = true
 	defer func() { c.building, f.cells = false, nil }()
 	first, window := len(c.pieces), scan.Window{From: p.window.From, To: min(p.window.To, r.tile.newest)}
-	if length := p.window.To - p.window.From + 1; p.width == slotPage {
-		f.setClasses(r.firstSlots(len(r.tile.archived)), nil, len(r.tile.archived))
-		f.start(&p.cells, f.classes.count, scan.Buckets{}, need)
-		r.cover(f, window, bits.TrailingZeros64(uint64(length>>c.shift))/levelShift-1)
-	} else {
+	if p.width > 0 {
 		f.classes, f.lowest, f.highest = wanting.classes, wanting.lowest, wanting.highest
 		f.members, p.classes = append(f.members[:0], wanting.members...), new(wanting.classes)
-		f.start(&p.cells, int(length/p.width)*f.classes.count, scan.Buckets{Start: p.window.From, Width: p.width}, need)
+		buckets := int((p.window.To - p.window.From + 1) / p.width)
+		f.start(&p.cells, buckets*f.classes.count, scan.Buckets{Start: p.window.From, Width: p.width}, need)
+	} else {
+		f.setClasses(r.firstSlots(len(r.tile.archived)), nil, len(r.tile.archived))
+		f.start(&p.cells, f.classes.count, scan.Buckets{}, need)
+	}
+	if p.width == slotPage {
+		r.cover(f, window, bits.TrailingZeros64(uint64(p.window.To-p.window.From+1)>>c.shift)/levelShift-1)
+	} else {
 		r.coverWidest(f, window)
 	}
 	return r.addPieces(f, first)

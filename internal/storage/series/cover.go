@@ -2,6 +2,7 @@ package series
 
 import (
 	"hash/maphash"
+	"math"
 	"math/bits"
 
 	"shoal/internal/scan"
@@ -94,6 +95,12 @@ func (r *Reader) addTile(f *frame, window scan.Window) error {
 // coverBuckets lists the pieces of a window that lies within the tile's times.
 func (r *Reader) coverBuckets(f *frame, window scan.Window) {
 	width := f.buckets.Width
+	if step := int64(1) << r.coverer.shift; width == 0 && window.To == r.tile.newest && window.To-window.From >= step {
+		tail := (window.From + step - 1) & -step
+		r.coverWidest(f, scan.Window{From: window.From, To: tail - 1})
+		r.list(scan.Window{From: tail, To: window.To}, pageKey{window: scan.Window{From: tail, To: math.MaxInt64}, width: tailPage})
+		return
+	}
 	first, end := f.startOf(window.From+width-1), f.startOf(window.To+1)
 	if window.To == r.tile.newest {
 		end = f.startOf(window.To + width)
@@ -179,7 +186,7 @@ func (r *Reader) addPieces(f *frame, first int) error {
 		switch {
 		case p.page != nil:
 			r.addPage(f, p.page, p.window)
-		case p.key.width > 0 && c.pages != nil:
+		case c.divides(&p):
 			r.coverWidest(f, p.window)
 			err = r.addPieces(f, end)
 		default:
@@ -193,13 +200,18 @@ func (r *Reader) addPieces(f *frame, first int) error {
 	return nil
 }
 
+// divides reports whether shorter pages may stand in for a piece's, should that be missing.
+func (c *coverer) divides(p *piece) bool {
+	return c.pages != nil && (p.key.width > 0 || p.key.width == tailPage)
+}
+
 // lastPlain returns the last piece before end to read plainly together with a missing one. Each
 // plain read visits every slot, so one goes across pages that hold less than a block of each.
 func (c *coverer) lastPlain(missing, end int) int {
 	const stepsPerBlock = minCount / stepReadings
 	for i := missing + 1; i < end; i++ {
 		switch p := &c.pieces[i]; {
-		case p.key.width > 0 && c.pages != nil, p.page != nil && p.window.To-c.pieces[missing].window.To > stepsPerBlock<<c.shift:
+		case c.divides(p), p.page != nil && p.window.To-c.pieces[missing].window.To > stepsPerBlock<<c.shift:
 			return missing
 		case p.page == nil:
 			missing = i
@@ -256,7 +268,7 @@ func (p *page) part(f *frame, window scan.Window) (first, end int) {
 	switch p.width {
 	case stepPage:
 		return int(p.bins[p.binOf(window.From)]), int(p.bins[p.binOf(window.To)+1])
-	case slotPage, logPage:
+	case slotPage, tailPage, logPage:
 		return f.lowest, f.highest + 1
 	}
 	return int((window.From-p.window.From)/p.width) * f.classes.count, int((window.To-p.window.From)/p.width+1) * f.classes.count
@@ -276,7 +288,7 @@ func (p *page) prefetch(f *frame, window scan.Window) {
 // addPage adds the readings in a part of a page's window.
 func (r *Reader) addPage(f *frame, p *page, window scan.Window) {
 	switch first, end := p.part(f, window); p.width {
-	case slotPage:
+	case slotPage, tailPage:
 		f.cells.AddCells(f.firstCell(window.From), &p.cells, f.members)
 	case stepPage:
 		offsets, owners, held := p.offsets[first:end], p.slots[first:end], p.values[first:end]

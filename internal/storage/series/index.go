@@ -50,6 +50,9 @@ type pageKey struct {
 }
 
 const (
+	// A tail page is a slot page for all that the tile has from the start of a step on. Most windows
+	// run to the present, and one of these stands for several slot pages.
+	tailPage = -3
 	// A log page has a cell for each slot in a chunk of the log. Its window is the chunk's position.
 	logPage = -2
 	// A step page has the readings themselves, for the edges of windows.
