@@ -218,7 +218,8 @@ func (a *appender) appendLayered(stamp topology.Stamp) error {
 		return nil
 	}
 	encoded := command.EncodeReadings(nil, a.layered)
-	a.layered = nil
+	clear(a.layered)
+	a.layered = a.layered[:0]
 	return a.appendRuns(encoded, stamp, 0, new(command.Result))
 }
 

@@ -30,13 +30,16 @@ func (s *readingStream) backfill(ctx context.Context, since topology.Stamp, sort
 		if err != nil {
 			return nil, err
 		}
+		// The late ones, which are nearly all, are gathered in place.
 		var rest []cluster.Reading
+		var previous cluster.Reading
+		wave.late = sorted[:0]
 		for i, r := range sorted {
 			switch {
 			case verdicts[i] == sameValue:
 			case verdicts[i] == otherValue:
 				rejected = append(rejected, rejectedReading{r, cluster.RejectedConflict})
-			case i > 0 && sameInstant(&sorted[i-1], &r):
+			case sameInstant(&previous, &r):
 				// The next round compares it with the one before.
 				rest = append(rest, r)
 			case verdicts[i] == beforeNewest:
@@ -44,6 +47,7 @@ func (s *readingStream) backfill(ctx context.Context, since topology.Stamp, sort
 			default:
 				wave.ahead = append(wave.ahead, r)
 			}
+			previous = r
 		}
 		rest = append(rest, wave.limit()...)
 		if sent := len(wave.late) + len(wave.ahead); sent > 0 {
