@@ -397,6 +397,21 @@ func TestBusyRelayAsksDistantKeepersLessOftenThanAReader(t *testing.T) {
 	}
 }
 
+func TestKeepersThatSeldomAgreeAreNotAskedWithoutEnd(t *testing.T) {
+	const reads = 100
+	w := newWorld(t, 14, 6, 1, 2, 3, 4, 5)
+	w.maxDelay = 8 * Tick
+	w.mustRead(6)
+	before := w.node(6).clock.Stats().Rounds
+	for range reads {
+		w.mustRead(6)
+		w.run(100 * time.Millisecond)
+	}
+	if rounds := w.node(6).clock.Stats().Rounds - before; rounds > 3*reads {
+		t.Errorf("%d reads took %d rounds", reads, rounds)
+	}
+}
+
 func TestDeepNodeNeverTurnsToTheKeepers(t *testing.T) {
 	w := newWorld(t, 12, 7, 1, 2, 3)
 	w.node(7).clock.UseRelays([]topology.NodeID{4, 5, 6})

@@ -73,8 +73,8 @@ type reader struct {
 	target          value
 	// pushed is the value that round sent carried.
 	pushed value
-	// pushNow sends a round without regard to pace.
-	pushNow bool
+	// pushNow sends a round without regard to pace. lastWasPush says that round sent was such.
+	pushNow, lastWasPush bool
 
 	// relays, if any, are asked instead of the keepers, relays[relay] by preference.
 	relays []topology.NodeID
@@ -218,6 +218,7 @@ func (c *Clock) sendRound() {
 	}
 	r.sent++
 	r.prompt, r.lastWasPrompt = false, r.prompt || r.pushNow && r.lastWasPrompt
+	r.lastWasPush = r.pushNow
 	r.sentAt, r.pushNow, r.lastWasWide = c.now, false, waited >= c.hedgeDelay()
 	ask := message{question: question{c.seed, r.sent, c.now}}
 	if len(r.relays) > 0 && !c.askRelays(ask, waited) {
@@ -294,7 +295,8 @@ func (c *Clock) settle() {
 			target.raise(a.value)
 		}
 	}
-	if held.covers(target) {
+	// Only a read needs the highest answer. Any other round can take what a majority holds.
+	if held.covers(target) || !c.waiters.readsAwait(round) {
 		c.serve(round, held)
 		r.pushing = 0
 		return
@@ -303,7 +305,13 @@ func (c *Clock) settle() {
 		r.pushing, r.target = round, target
 		r.pushes++
 	}
-	r.pushNow = !r.pushed.covers(r.target)
+	if r.pushed.covers(r.target) {
+		return
+	}
+	// Where keepers seldom agree, pushes would follow each other with no pause.
+	if r.pushNow = !r.lastWasPush || r.sentAt < r.hurryUntil; !r.pushNow {
+		r.needed = r.sent + 1
+	}
 }
 
 // nthHighest returns the n-th highest key, counting from 1.

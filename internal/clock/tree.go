@@ -10,7 +10,7 @@ import (
 const (
 	// From minTop to maxTop nodes ask the keepers, as few as will do, since their rounds cost
 	// the most messages.
-	minTop, maxTop = 3, 10
+	minTop, maxTop = 2, 10
 	// At most fanIn nodes ask each relay, and meanFanIn on average. The room between the two
 	// keeps a change from spreading.
 	fanIn     = 16

@@ -60,6 +60,9 @@ func (f finished) run() {
 
 func (w *waiters) none() bool { return len(w.reads)+len(w.stamps) == 0 }
 
+// readsAwait reports whether some read began before the given round was sent.
+func (w *waiters) readsAwait(round uint64) bool { return len(w.reads) > 0 && w.reads[0].round <= round }
+
 func (w *waiters) finish(callback func()) { w.finished.others = append(w.finished.others, callback) }
 
 func (w *waiters) takeFinished() finished {

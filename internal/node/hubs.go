@@ -52,7 +52,7 @@ func (h *hubChooser) choose() {
 	case !n.router.Reaches(plan.Hubs):
 		// Gossip may think them up, but this node does better alone.
 		plan.Hubs = nil
-	case !view.Keepers.Contains(n.ID()):
+	default:
 		plan.Relays = plan.Hubs
 	}
 	h.plan.Store(&plan)
