@@ -213,8 +213,8 @@ func (h *Host) tickFollower(f *feed) {
 		}
 		c.releaseWaiters(func(w waiter) bool { return h.now >= w.deadline })
 	}
-	if h.unwanted(f) {
-		h.remove(f)
+	if reason := h.unwanted(f); reason != "" {
+		h.giveUp(f, reason)
 		return
 	}
 	h.tickSubscription(f)
@@ -231,14 +231,30 @@ func (h *Host) tickFollower(f *feed) {
 	}
 }
 
-// unwanted reports whether a copy has cooled, grown too large, lost its store or been overtaken by a replica.
-func (h *Host) unwanted(f *feed) bool {
+// unwanted returns why a copy should go, or "".
+func (h *Host) unwanted(f *feed) string {
 	tuning, idle := &h.config.Tuning, h.now-f.usedAt
-	cooled := idle > tuning.CoolAfter || idle > pieceGrace && h.config.Crowded()
 	// The nodes of a tree grow alike, and must not all start again at once.
 	diskLimit := 2*tuning.MaxHistoryBytes + int64(h.config.Node.Hash(0)%uint64(tuning.MaxHistoryBytes))
-	return cooled && len(f.children) == 0 || h.diskBytes(f.follower) > diskLimit || h.config.Store.Err() != nil ||
-		f.started() && len(h.config.Replicas.Overlapping(f.head.Range.Span, nil)) > 0
+	switch {
+	case len(f.children) == 0 && (idle > tuning.CoolAfter || idle > pieceGrace && h.config.Crowded()):
+		return "it has cooled"
+	case h.diskBytes(f.follower) > diskLimit:
+		return "its history has grown too large"
+	case h.config.Store.Err() != nil:
+		return "its store has failed"
+	case f.started() && len(h.config.Replicas.Overlapping(f.head.Range.Span, nil)) > 0:
+		return "the node has a replica now"
+	}
+	return ""
+}
+
+// giveUp ends a follower.
+func (h *Host) giveUp(f *feed, reason string) {
+	if f.started() {
+		h.config.Logger.Info("drops the copy of a range", "range", f.id, "reason", reason)
+	}
+	h.remove(f)
 }
 
 func (h *Host) diskBytes(c *follower) int64 {

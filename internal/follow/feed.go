@@ -166,6 +166,10 @@ func (h *Host) handleSubscriber(f *feed, m *message) {
 }
 
 func (h *Host) subscribe(f *feed, m *message) {
+	if c := f.child(m.from); c != nil && (c.snapshot != nil && c.pulled >= 0 || m.demand.Stamp != 0) {
+		// The subscription was under way twice, and the follower is being fed already.
+		return
+	}
 	f.removeChild(m.from)
 	f.waiting = slices.DeleteFunc(f.waiting, func(other *message) bool { return other.from == m.from })
 	switch {
@@ -181,6 +185,8 @@ func (h *Host) subscribe(f *feed, m *message) {
 	case m.index != 0 && f.holds(entryID{m.index, m.term}):
 		h.send(m.from, message{kind: kindResume, rangeID: f.id, index: m.index, hops: f.depth()})
 		h.sendEntriesAfter(f, h.addChild(f, m.from), m.index)
+	case m.demand.Stamp != 0 && !m.flag:
+		// A follower that is only late is not worth a snapshot.
 	case f.snapshot != nil && f.holds(f.snapshot.entry()):
 		h.offerSnapshot(f, h.addChild(f, m.from))
 	default:

@@ -271,7 +271,7 @@ func (h *Host) tickLoad(f *feed) {
 	case l.whole:
 		h.advance(f)
 	case h.now-l.chunkAt > loadTimeout:
-		h.remove(f)
+		h.giveUp(f, "the snapshot stalled")
 	case h.now-l.pulledAt > pullTimeout:
 		h.pull(f, true)
 	}

@@ -16,11 +16,17 @@ const (
 	// askInterval paces what a follower sends because it is behind, while entries come unasked.
 	askInterval = 20 * time.Millisecond
 	// A follower looks for another feeder once readers have waited for lateAfter, for each hop that it
-	// is from a voter. So the top of a stalled subtree moves first, and the rest need not.
-	lateAfter = 25 * time.Millisecond
-	// The pause between its attempts doubles from minSearchPause. After searchTimeout it gives up.
-	minSearchPause = 40 * time.Millisecond
-	searchTimeout  = 2 * time.Second
+	// is from a voter. So the top of a stalled subtree moves first, and the rest need not. That time
+	// doubles with each search, up to maxDoublings, until the follower has been calmFor without one.
+	lateAfter    = 25 * time.Millisecond
+	maxDoublings = 7
+	calmFor      = 5 * time.Second
+	// The pause between the attempts of one search doubles from minSearchPause, and for a new follower,
+	// each of whose attempts may cost a snapshot, from firstSearchPause.
+	minSearchPause   = 40 * time.Millisecond
+	firstSearchPause = 250 * time.Millisecond
+	// A follower gives up once it has searched for searchTimeout with no entry.
+	searchTimeout = 2 * time.Second
 )
 
 // subscription is a follower's place in the tree.
@@ -37,6 +43,10 @@ type subscription struct {
 	searchSince, searchAt time.Duration
 	attempts, firstVoter  int
 	candidate, former     topology.NodeID
+
+	// switches counts the recent searches for a quicker feeder, of which the last began at switchedAt.
+	switches   int
+	switchedAt time.Duration
 
 	// demand is what the feeder has not been told yet. Its Stamp is the highest ever waited for.
 	demand replica.Demand
@@ -88,7 +98,11 @@ func (h *Host) search(f *feed) {
 		c.searchSince, c.attempts, c.firstVoter = h.now, 0, h.random.IntN(len(voters))
 	}
 	h.askCandidate(f, voters[(c.firstVoter+c.attempts)%len(voters)], 0)
-	c.searchAt = h.now + minSearchPause<<min(c.attempts, 4)
+	pause := minSearchPause
+	if !f.started() {
+		pause = firstSearchPause
+	}
+	c.searchAt = h.now + pause<<min(c.attempts, 4)
 	c.attempts++
 }
 
@@ -99,7 +113,7 @@ func (h *Host) askCandidate(f *feed, node topology.NodeID, hops int) {
 	case !f.started():
 		m.number, m.flag, m.demand.Reads = c.wanted.Generation, c.wish.lasting, uint64(c.wish.reads)
 	case c.feeder != 0:
-		m.node, m.demand.Stamp = c.feeder, c.demand.Stamp
+		m.node, m.demand.Stamp, m.flag = c.feeder, c.demand.Stamp, h.now-c.entryAt > searchTimeout/4
 	}
 	c.candidate = node
 	h.send(node, m)
@@ -111,14 +125,14 @@ func (h *Host) loseFeeder(f *feed) {
 	switch {
 	case c.load != nil && !c.load.whole:
 		h.interests.postpone(f.id, h.now)
-		h.remove(f)
+		h.giveUp(f, "its feeder was lost during the snapshot")
 	case c.feeder != 0:
 		c.former, c.feeder, c.searchSince = c.feeder, 0, 0
 		h.search(f)
 	case c.attempts < 4:
 		h.search(f)
 	default:
-		h.remove(f)
+		h.giveUp(f, "no voter has the range")
 	}
 }
 
@@ -144,7 +158,8 @@ func (h *Host) handleFromFeeder(f *feed, m *message) {
 		c = f.follower
 	}
 	fed := c != nil && c.feeder == m.from
-	searching := c != nil && c.searchSince != 0
+	// An entry ends a search, but its last attempt may yet find a quicker feeder.
+	searching := c != nil && c.candidate != 0
 	switch {
 	case m.kind == kindHistory && c != nil:
 		h.handleHistory(f, m)
@@ -152,7 +167,7 @@ func (h *Host) handleFromFeeder(f *feed, m *message) {
 		h.handleEntry(f, m.payload)
 	case m.kind == kindChunk && fed:
 		h.handleChunk(f, m)
-	case m.kind == kindOffer && searching:
+	case m.kind == kindOffer && searching && !fed:
 		h.acceptOffer(f, m)
 	case m.kind == kindResume && searching && f.started() && m.index <= f.head.Index:
 		if m.from != c.feeder && c.former+c.feeder != 0 {
@@ -163,11 +178,11 @@ func (h *Host) handleFromFeeder(f *feed, m *message) {
 		h.askCandidate(f, m.node, m.hops+1)
 	case m.kind == kindGone && (fed || searching && c.feeder == 0 && c.candidate == m.from):
 		h.loseFeeder(f)
-	case m.kind == kindDecline && (fed || searching && c.feeder == 0):
+	case m.kind == kindDecline && (fed && c.load != nil || searching && c.feeder == 0):
 		if m.flag {
 			h.interests.postpone(f.id, h.now+tooLargeFor)
 		}
-		h.remove(f)
+		h.giveUp(f, "the feeder declined")
 	case (m.kind == kindOffer || m.kind == kindResume) && !fed:
 		h.send(m.from, message{kind: kindLeave, rangeID: m.rangeID})
 	}
@@ -191,12 +206,13 @@ func (h *Host) handleEntry(f *feed, encoded []byte) {
 	c.entryAt, c.queued, c.queuedBytes = h.now, append(c.queued, queuedEntry{e, len(encoded)}), c.queuedBytes+len(encoded)
 	if merged || split && c.load != nil || c.queuedBytes > maxQueuedBytes {
 		h.interests.postpone(f.id, h.now)
-		h.remove(f)
+		h.giveUp(f, "the range merged, split during the snapshot, or is written too fast")
 		return
 	}
 	if e.Closed >= c.demand.Stamp {
-		c.lateSince, c.searchSince = 0, 0
+		c.lateSince = 0
 	}
+	c.searchSince = 0
 	h.admitWaiting(f)
 	h.advance(f)
 }
@@ -233,7 +249,16 @@ func (h *Host) checkLate(f *feed) {
 	if c.lateSince == 0 {
 		c.lateSince = h.now
 	}
-	if h.now-c.lateSince >= time.Duration(c.depth)*lateAfter && (c.searchSince == 0 || h.now >= c.searchAt) {
+	if h.now-c.switchedAt > calmFor {
+		c.switches = 0
+	}
+	switch {
+	case c.searchSince != 0:
+		if h.now >= c.searchAt {
+			h.search(f)
+		}
+	case h.now-c.lateSince >= time.Duration(c.depth)*lateAfter<<c.switches:
+		c.switches, c.switchedAt, c.lateSince = min(c.switches+1, maxDoublings), h.now, h.now
 		h.search(f)
 	}
 }
@@ -242,7 +267,7 @@ func (h *Host) tickSubscription(f *feed) {
 	c := f.follower
 	switch {
 	case c.searchSince != 0 && h.now-c.searchSince > searchTimeout:
-		h.remove(f)
+		h.giveUp(f, "no feeder has newer entries")
 		return
 	case c.feeder == 0 && h.now >= c.searchAt:
 		h.search(f)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -103,6 +104,33 @@ func TestClosingAheadTakesAnAppendAnAnswerAndACommitATick(t *testing.T) {
 	before := c.messages
 	if c.run(100 * tickInterval); c.messages-before > 2*3*101 {
 		t.Errorf("100 ticks took %d messages", c.messages-before)
+	}
+}
+
+func TestANodeThatLeadsManyReadRangesClosesEachLessOften(t *testing.T) {
+	const ranges = 3 * closesPerTick
+	c := newCluster(t, 1, 3, 3)
+	key := func(i int) keys.Key { return keys.Device("p", "l", fmt.Sprintf("d%03d", i)) }
+	var split Split
+	for i := 1; i < ranges; i++ {
+		split.Cuts = append(split.Cuts, c.newCut(key(i)))
+	}
+	c.mustChange(devices, split)
+	c.run(time.Second)
+	for i := range ranges {
+		c.keepReading(2, key(i), 2*time.Second)
+	}
+	entries := func() (sum uint64) {
+		for _, r := range c.node(1).host.ordered {
+			sum += r.state.index
+		}
+		return sum
+	}
+	c.run(time.Second)
+	before, waits := entries(), c.node(2).host.waits
+	c.run(60 * tickInterval)
+	if made, waited := entries()-before, c.node(2).host.waits-waits; made > 61*closesPerTick || waited > 0 {
+		t.Errorf("60 ticks made %d entries, and %d reads waited", made, waited)
 	}
 }
 

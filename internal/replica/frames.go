@@ -40,7 +40,7 @@ func (h *Host) sendFrame(p *peer) {
 func (h *Host) headerFor(p *peer) header {
 	head := header{
 		own:  syncPoint{epoch: h.identity.epoch, run: h.identity.run(), position: h.disk.synced},
-		seen: p.seen, checked: p.checked, sentAt: h.now, lag: h.liveness.lag.current,
+		seen: p.seen, checked: p.checked, sentAt: h.now, lag: h.liveness.lag.current, allowed: h.liveness.silenceLimit(p),
 		flags: flagIf(h.identity.verified, flagServing) | flagIf(p.silent, flagDeaf) | flagIf(h.now < p.watchUntil, flagWatching) |
 			flagIf(h.draining, flagDraining) | flagIf(p.unknownRun, flagUnknownRun) | flagIf(h.liveness.shares(p), flagSharing) |
 			flagIf(h.now < p.keenUntil, flagKeen),

@@ -70,9 +70,8 @@ type Host struct {
 	// pastClock holds one estimate of the clock for each review, oldest first.
 	pastClock []clockSample
 
-	// ledReads sums the reads that call for a lead, over the ranges that this node leads, in this tick
-	// and the one before.
-	ledReads [2]float64
+	// led is of this tick so far, and ledBefore of the last.
+	led, ledBefore ledRanges
 
 	saving int
 	// jobs counts the background work that has not reported back.
@@ -368,7 +367,7 @@ func (h *Host) tick() {
 	h.liveness.tick(max(late-tickInterval/4, 0), !h.identity.verified)
 	// A dirty replica is not saved, and a tick makes the leader of every busy range dirty.
 	h.tickCheckpoints()
-	h.ledReads = [2]float64{0, h.ledReads[0]}
+	h.led, h.ledBefore = ledRanges{tick: h.led.tick + 1}, h.led
 	for _, r := range h.ordered {
 		h.tickReplica(r)
 	}

@@ -142,9 +142,13 @@ func (h *Host) heartbeat(r *replica) {
 
 func (h *Host) tickLeader(r *replica) {
 	l := r.leading
-	if h.closesAhead(r) || r.demand.Stamp > l.closing || r.queued.bytes > 0 || len(r.pending) > 0 {
+	ahead, writing := h.closesAhead(r), r.queued.bytes > 0 || len(r.pending) > 0
+	if ahead || writing || r.demand.Stamp > l.closing {
 		h.activate(r)
-		h.proposeSoon(r)
+		// Writes get the same stamp if they wait for the next entry that closes.
+		if !ahead || l.closeDue || r.demand.Stamp > l.closing || r.queued.bytes >= promptBytes {
+			h.proposeSoon(r)
+		}
 	}
 	if h.now < r.activeUntil {
 		h.watchMembers(r)

@@ -77,6 +77,8 @@ type peer struct {
 	watchFrom, watchUntil, watchedUntil time.Duration
 	// keenUntil is how long this node's readers depend on the peer, and neededUntil the reverse.
 	keenUntil, neededUntil time.Duration
+	// allowed is how long the peer lets this node be silent.
+	allowed time.Duration
 	// quickest is the shortest round trip since the last review, and distance the
 	// shortest before it. A stall on either side changes neither.
 	quickest, distance time.Duration
@@ -122,7 +124,7 @@ func (l *liveness) watch(node topology.NodeID) {
 	p.watchUntil = *l.now + watchLinger
 }
 
-// watchKeenly asks a node for a frame at every tick. Its silence counts from since, unless it was
+// watchKeenly asks a node for frames so often that a short silence counts. Its silence counts from since, unless it was
 // being asked already.
 func (l *liveness) watchKeenly(node topology.NodeID, since time.Duration) {
 	if node == l.node {
@@ -172,7 +174,7 @@ func (l *liveness) hear(p *peer, head *header, echoIsOurs bool) {
 	p.deaf = deaf
 	if head.flags&flagKeen != 0 {
 		p.owed = p.owed || *l.now >= p.neededUntil
-		p.neededUntil = *l.now + watchLinger
+		p.neededUntil, p.allowed = *l.now+watchLinger, head.allowed
 	}
 	if head.flags&(flagServing|flagDeaf|flagUnknownRun) == flagServing {
 		l.learnFromSilence(p)
@@ -229,8 +231,11 @@ func (l *liveness) tick(stalled time.Duration, starting bool) {
 		switch {
 		case p.suspect && *l.now-p.suspectedAt > falseAlarmWithin && watching:
 			interval = suspectInterval
-		case *l.now < max(p.keenUntil, p.neededUntil) || starting:
+		case starting:
 			interval = tickInterval / 2
+		case *l.now < p.neededUntil:
+			// A frame leaves at the first tick after that, which is before half the allowance has passed.
+			interval = min(max(p.allowed/2-3*tickInterval/2, tickInterval/2), watchInterval)
 		case watching || *l.now < p.watchedUntil:
 			interval = watchInterval
 		case !l.shares(p) && *l.now-p.claimedAt > idleSilenceTimeout:

@@ -25,6 +25,8 @@ type header struct {
 	// receiver, plus the time since that came, or 0.
 	sentAt, echo time.Duration
 	lag          time.Duration
+	// allowed is how long the sender lets the receiver be silent.
+	allowed time.Duration
 }
 
 type frameFlags uint8
@@ -42,7 +44,7 @@ const (
 	flagUnknownRun
 	// flagSharing says that the receiver is a member of one of the sender's ranges.
 	flagSharing
-	// flagKeen asks for a frame at every tick.
+	// flagKeen asks for frames well within allowed.
 	flagKeen
 )
 
@@ -115,7 +117,7 @@ func (m *message) reply(kind messageKind) message {
 func (h *header) append(dst []byte) []byte {
 	dst = h.seen.append(h.own.append(append(dst, frameVersion, byte(h.flags))))
 	dst = wire.AppendUint(dst, h.checked)
-	for _, d := range [...]time.Duration{h.sentAt, h.echo, h.lag} {
+	for _, d := range [...]time.Duration{h.sentAt, h.echo, h.lag, h.allowed} {
 		dst = wire.AppendInt(dst, d.Microseconds())
 	}
 	return dst
@@ -145,7 +147,7 @@ func decodeFrame(from topology.NodeID, frame []byte) (header, []message, error) 
 	micros := func() time.Duration { return time.Duration(in.Int()) * time.Microsecond }
 	head := header{
 		flags: frameFlags(in.Byte()), own: readSyncPoint(&in), seen: readSyncPoint(&in),
-		checked: runID(in.Uint()), sentAt: micros(), echo: micros(), lag: micros(),
+		checked: runID(in.Uint()), sentAt: micros(), echo: micros(), lag: micros(), allowed: micros(),
 	}
 	messages := make([]message, 0, min(in.Len()/16, 256))
 	for in.Len() > 0 {

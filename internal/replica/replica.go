@@ -265,17 +265,21 @@ func (h *Host) takeReady(r *replica) (responses []*raftpb.Message) {
 		case raftpb.MsgVote:
 			responses = append(responses, m)
 		default:
-			if m.GetType() == raftpb.MsgApp && len(m.GetEntries()) == 0 && committedMore && h.closesAhead(r) {
+			bare := m.GetType() == raftpb.MsgApp && len(m.GetEntries()) == 0 && committedMore && h.closesAhead(r) && r.leading != nil
+			if bare {
 				m.Context = onlyCommits
 			}
-			h.deliver(r, m)
+			// No reader gains from word of a commit that closes nothing.
+			if !bare || r.leading.closing > r.state.closed || r.leading.administering {
+				h.deliver(r, m)
+			}
 		}
 	}
 	return r.dropSpareAnswer(responses)
 }
 
 // onlyCommits marks an append that brings nothing but a commit index, in a range whose next entry
-// comes within a tick. The answer to that one will do for both.
+// comes soon. The answer to that one will do for both.
 var onlyCommits = []byte{1}
 
 func (r *replica) dropSpareAnswer(responses []*raftpb.Message) []*raftpb.Message {

@@ -165,3 +165,30 @@ func withoutFollowers(s *setup) {
 	s.following = follow.DefaultTuning()
 	s.following.FewestReads = math.Inf(1)
 }
+
+func TestASlowNetworkDoesNotMakeFollowersChurn(t *testing.T) {
+	stageCrowd(t, func(c *crowd) {
+		counts := func() (snapshots, switches uint64) {
+			for _, s := range c.servers() {
+				stats := s.followers.Stats()
+				snapshots, switches = snapshots+stats.Snapshots, switches+stats.Switches
+			}
+			return snapshots, switches
+		}
+		snapshotsBefore, _ := counts()
+		for range 100 {
+			for _, n := range c.nodes {
+				n.networkDelay = c.between(5*time.Millisecond, 25*time.Millisecond)
+			}
+			c.clients.sleep(100 * time.Millisecond)
+		}
+		snapshots, switches := counts()
+		t.Logf("%d snapshots and %d switches", snapshots-snapshotsBefore, switches)
+		if snapshots > snapshotsBefore || int(switches) > 4*len(c.reads) {
+			t.Error("in 10 s, no follower may load a snapshot, nor change its feeder often")
+		}
+		for _, n := range c.nodes {
+			n.networkDelay = 0
+		}
+	})
+}
