@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"shoal/internal/catalog"
+	"shoal/internal/memory"
 	"shoal/internal/scan"
 	"shoal/internal/storage/series"
 )
@@ -53,8 +54,8 @@ func (c *blockCursor) Slots() int { return len(c.layout.slots) }
 // HeldFrom implements series.History.
 func (c *blockCursor) HeldFrom() int64 { return c.view.historyFrom }
 
-// IndexBytes returns the size of the indexes by time.
-func (s *Store) IndexBytes() int64 { return s.caches.Indexes.Bytes() }
+// Indexes returns the cache that holds the indexes by time.
+func (s *Store) Indexes() memory.Cache { return &s.caches.Indexes }
 
 // sweepIndexes lets the indexes go as they cool, until the store closes.
 func (s *Store) sweepIndexes() {

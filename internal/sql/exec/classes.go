@@ -163,7 +163,9 @@ func (s *summaryScan) readCells(batch scan.ClassBatch, sensor int32, window scan
 	for bucket := range count {
 		for class, owner := range firsts {
 			if cell := bucket*len(firsts) + class; cells[cell].Count != 0 {
-				cells[found], s.owners = cells[cell], append(s.owners, owner)
+				if s.owners = append(s.owners, owner); found < cell {
+					cells[found] = cells[cell]
+				}
 				found++
 			}
 		}

@@ -8,9 +8,7 @@ import (
 	"time"
 
 	"shoal/internal/bench/workload"
-	"shoal/internal/memory"
 	"shoal/internal/sql/sqltest"
-	"shoal/internal/storage"
 )
 
 // pasted returns a workload's query on a line of plant p01, with a window of its own.
@@ -31,11 +29,11 @@ func BenchmarkLine(b *testing.B) {
 	const devices, lines = 2140, 7
 	for _, state := range []string{"hot", "cold"} {
 		b.Run(state, func(b *testing.B) {
-			random, turns, budget := rand.New(rand.NewPCG(1, 2)), 1, (*memory.Budget)(nil)
+			c, random, turns := sqltest.New(b), rand.New(rand.NewPCG(1, 2)), 1
 			if state == "cold" {
-				turns, budget = lines, memory.New(0)
+				turns = lines
+				c.DisableIndexes()
 			}
-			c := sqltest.New(b, func(o *storage.Options) { o.Memory = budget })
 			loadPlant(b, c, c, devices, 200, 200, 200, 200, 200, 200, 200)
 			s := c.Session(b)
 			for _, name := range []string{"control-room", "veltra"} {

@@ -19,7 +19,6 @@ import (
 	"shoal/internal/sql"
 	"shoal/internal/sql/exec"
 	"shoal/internal/sqlstate"
-	"shoal/internal/storage"
 	"shoal/internal/storage/storagetest"
 	"shoal/internal/topology"
 )
@@ -47,13 +46,13 @@ type Cluster struct {
 }
 
 // New returns a cluster with empty tables, and one range for all the devices.
-func New(t testing.TB, adjust ...func(*storage.Options)) *Cluster {
+func New(t testing.TB) *Cluster {
 	first, err := sql.NewCatalog()
 	if err != nil {
 		t.Fatal(err)
 	}
 	first.Users[Admin] = &catalog.User{Name: Admin, Role: catalog.AdminRole}
-	c := &Cluster{executor: exec.NewExecutor(), store: storagetest.New(t, adjust...), starts: []keys.Key{keys.Min, keys.FirstDevice}}
+	c := &Cluster{executor: exec.NewExecutor(), store: storagetest.New(t), starts: []keys.Key{keys.Min, keys.FirstDevice}}
 	c.catalog.Store(first)
 	c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: c, Schema: c, Admin: c, Observe: func(o sql.Observation) {
 		if c.Observe != nil {
@@ -62,6 +61,9 @@ func New(t testing.TB, adjust ...func(*storage.Options)) *Cluster {
 	}})
 	return c
 }
+
+// DisableIndexes keeps storage from indexing any readings by time.
+func (c *Cluster) DisableIndexes() { c.store.Indexes.SetLimit(0) }
 
 // Cut makes each key the start of a range. Every range answers a read by itself.
 func (c *Cluster) Cut(starts ...keys.Key) {

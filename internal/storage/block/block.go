@@ -132,6 +132,28 @@ func (b Block) Through(t int64) int {
 	return high
 }
 
+// ThroughNear is Through for a caller that can guess the result, give or take one.
+func (b Block) ThroughNear(t int64, guess int) int {
+	if t >= b.Last || t < b.First || guess < 1 || guess >= int(b.Count) {
+		return b.Through(t)
+	}
+	unit, period, width := timeUnits[b.unit&3], uint64(b.period), b.timeWidth
+	origin, elapsed := unpack(b.Payload, width, 0), uint64(t-b.First)
+	reached := func(i int) bool { return (uint64(i)*period+unpack(b.Payload, width, i)-origin)*unit <= elapsed }
+	// The first reading is at or before t and the last is after it, so neither is ever passed.
+	switch {
+	case reached(guess):
+		if !reached(guess + 1) {
+			return guess + 1
+		}
+	case reached(guess - 1):
+		return guess
+	case reached(guess - 2):
+		return guess - 1
+	}
+	return b.Through(t)
+}
+
 // Locate returns the positions of the readings whose times are from first to last:
 // from i up to, and not including, j.
 func (b Block) Locate(first, last int64) (i, j int) {

@@ -83,6 +83,9 @@ func TestEveryReadingComesBackBitForBit(t *testing.T) {
 			if got, want := b.Through(probe), sort.Search(count, func(k int) bool { return times[k] > probe }); got != want {
 				t.Fatalf("%d readings of %+v are through %d, want %d", got, b.Header, probe, want)
 			}
+			if guess := i + random.IntN(7) - 3; b.ThroughNear(probe, guess) != b.Through(probe) {
+				t.Fatalf("a guess of %d misleads %+v about %d", guess, b.Header, probe)
+			}
 		}
 	}
 }

@@ -302,7 +302,7 @@ func (r *Reader) addPage(f *frame, p *page, window scan.Window) {
 			}
 			n += int(1 - class>>7)
 		}
-		f.addToBuckets(cells[:n], times, values)
+		f.addToBuckets(window, cells[:n], times, values)
 	default:
 		f.cells.AddRun(f.firstCell(window.From), &p.cells, first, end)
 	}

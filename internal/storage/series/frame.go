@@ -145,12 +145,16 @@ func (r *Reader) addChunk(f *frame, chunk int, window scan.Window) {
 			n += int(1 - class>>7)
 		}
 	}
-	f.addToBuckets(cells[:n], times, values)
+	f.addToBuckets(window, cells[:n], times, values)
 }
 
-// addToBuckets adds readings of the given classes, which it overwrites.
-func (f *frame) addToBuckets(classes []int32, times []int64, values []float64) {
-	if f.buckets.Width > 0 {
+// addToBuckets adds readings from a window. It overwrites their classes.
+func (f *frame) addToBuckets(window scan.Window, classes []int32, times []int64, values []float64) {
+	if first := f.firstCell(window.From); first == f.firstCell(window.To) {
+		for i := 0; first > 0 && i < len(classes); i++ {
+			classes[i] += int32(first)
+		}
+	} else {
 		for i, time := range times[:len(classes)] {
 			classes[i] += int32(f.firstCell(time))
 		}
@@ -197,9 +201,12 @@ func (r *Reader) addBucketsOf(f *frame, slot Slot, class int, window scan.Window
 		inOneBucket = nil
 	}
 	addRollup := func(rollup *scan.Summary) { f.cells.AddSummary(f.firstCell(rollup.FirstTime)+class, rollup) }
+	// Summing a bucket from the packed bits costs about as much as decoding manyReadings.
+	manyReadings := uint64(14)
+	if f.need&^needTotals == 0 {
+		manyReadings = 7
+	}
 	return r.pieces(slot, window, inOneBucket, addRollup, func(b block.Block, i, j int) bool {
-		// Summing a bucket from the packed bits costs about as much as decoding manyReadings.
-		const manyReadings = 16
 		if uint64(b.Last-b.First)/uint64(b.Count) > uint64(f.buckets.Width)/manyReadings {
 			cells, times, values := r.scratch(j - i)
 			b.DecodeTimes(i, times)
@@ -210,18 +217,31 @@ func (r *Reader) addBucketsOf(f *frame, slot Slot, class int, window scan.Window
 			f.cells.AddReadings(cells, times, values)
 			return true
 		}
-		for i < j {
-			var s scan.Summary
-			time, end := b.Time(i), j
-			if f.bucketOf(time) != f.bucketOf(b.Last) {
-				end = min(j, b.Through(f.startOf(time)+f.buckets.Width-1))
-			}
-			b.AddTo(&s, i, end, f.need)
-			f.cells.AddSummary(f.firstCell(time)+class, &s)
-			i = end
-		}
+		f.addPacked(b, i, j, class)
 		return true
 	})
+}
+
+// addPacked adds a block's readings from position i up to j, a bucket at a time.
+func (f *frame) addPacked(b block.Block, i, j, class int) {
+	final, width := f.bucketOf(b.Time(j-1)), f.buckets.Width
+	for bucket, length := f.bucketOf(b.Time(i)), 0; i < j; bucket++ {
+		end := j
+		if bucket < final {
+			end = b.ThroughNear(f.buckets.Start+int64(bucket+1)*width-1, i+length)
+		}
+		switch cell := bucket*f.classes.count + class; {
+		case end == i:
+			bucket = f.bucketOf(b.Time(i)) - 1
+		case f.need&^needTotals == 0:
+			f.cells.AddTotal(cell, end-i, b.SumRange(i, end))
+		default:
+			var s scan.Summary
+			b.AddTo(&s, i, end, f.need)
+			f.cells.AddSummary(cell, &s)
+		}
+		i, length = end, end-i
+	}
 }
 
 // Extent is scan.ClassBatch.Extent, for a reader at any stamp.

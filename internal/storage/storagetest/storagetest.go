@@ -15,6 +15,7 @@ import (
 	"shoal/internal/cluster"
 	"shoal/internal/keys"
 	"shoal/internal/machine"
+	"shoal/internal/memory"
 	"shoal/internal/scan"
 	"shoal/internal/storage"
 	"shoal/internal/storage/command"
@@ -23,18 +24,17 @@ import (
 
 // Store is one range that holds every key. Each write gets the next stamp.
 type Store struct {
+	// Indexes holds the indexes by time.
+	Indexes memory.Cache
+
 	t     testing.TB
 	data  *storage.Range
 	stamp topology.Stamp
 }
 
 // New returns an empty store, which is closed when the test ends.
-func New(t testing.TB, adjust ...func(*storage.Options)) *Store {
-	options := storage.Options{FS: vfs.NewMem(), Dir: "data", Logger: slog.New(slog.DiscardHandler)}
-	for _, change := range adjust {
-		change(&options)
-	}
-	store, err := storage.Open(options)
+func New(t testing.TB) *Store {
+	store, err := storage.Open(storage.Options{FS: vfs.NewMem(), Dir: "data", Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -44,7 +44,7 @@ func New(t testing.TB, adjust ...func(*storage.Options)) *Store {
 		}
 	})
 	whole := machine.Part{ID: topology.FirstDeviceRange, Span: keys.Span{Start: keys.Min, End: keys.Max}}
-	return &Store{t: t, data: store.Create(whole, func(error) {}).(*storage.Range)}
+	return &Store{Indexes: store.Indexes(), t: t, data: store.Create(whole, func(error) {}).(*storage.Range)}
 }
 
 // Stamp returns that of the last write.

@@ -136,6 +136,9 @@ func (t *Table) AddReadings(cells []int32, times []int64, values []float64) {
 	}
 }
 
+// AddTotal adds some readings to a cell of a table that keeps only counts and sums.
+func (t *Table) AddTotal(cell, count int, sum float64) { t.totals[cell].add(total{int64(count), sum}) }
+
 // AddSummary adds the readings of a summary to a cell.
 func (t *Table) AddSummary(cell int, s *scan.Summary) {
 	if s.Count == 0 {

@@ -1,0 +1,23 @@
+# Huge pages after all
+
+## The problem
+
+After the index, profiles were flat, and a query that took 12 µs in a benchmark took 30 or more in a cluster. The time was in first touches of memory. Following pointers
+through 1 GiB took 530 to 610 ns a step in that virtual machine, and 300 to 370 with huge pages. Go does not ask for them, and most distributions give them only on request.
+
+An [earlier try](storage-memory.md#digests) had found no gain, from one run of each. Runs differ by more than the effect, so this time three nodes of one cluster had huge pages and three did not.
+
+## Options
+
+`veltra --scale 0.4`, CPU seconds in 15 s for each node:
+
+| Option | In huge pages | All | Serving SQL | Resident |
+| --- | --- | --- | --- | --- |
+| None | 0 | 12.5, 12.3, 12.6 | 4.7, 4.9, 4.6 | 0.8 GiB |
+| `MADV_HUGEPAGE` on the heap, once a second | 10% at most | Not compared | | |
+| `MADV_COLLAPSE` on all of the heap | 89% | 11.7, 11.3, 11.5 | 3.8, 3.8, 3.7 | 8% more |
+
+The advice alone comes too late: Go maps new heap afresh and touches it at once. It would also make a page fault wait for a whole huge page, which took 3 to 8 ms there.
+
+So a background goroutine collapses memory, one huge page at a time. It takes only stretches that are seven eighths resident, so it does not bring back what Go has
+given up. That last rule, and the pace, were not measured apart. Collapsing took about 1.5% of the store's CPU while heaps were still growing.
