@@ -2,6 +2,7 @@ package storage
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/cluster"
+	"shoal/internal/cpu"
 	"shoal/internal/keys"
 	"shoal/internal/machine"
 	"shoal/internal/scan"
@@ -175,6 +177,25 @@ func TestIndexGoesWhenItCoolsOrMemoryIsShort(t *testing.T) {
 	}
 	if indexes.Bytes() != 0 {
 		t.Errorf("%d bytes outlive their use", indexes.Bytes())
+	}
+}
+
+func TestALongReadOfHistoryEndsWithItsTask(t *testing.T) {
+	l := &busyLine{Range: newWhole(t, vfs.NewMem()), model: newModel(), end: epoch}
+	l.report(2000)
+	check(t, save(l.Range))
+	l.Forget(l.stamp)
+	ctx, cancel := context.WithCancel(t.Context())
+	task := cpu.New(1, cpu.RealRuntime()).Background(ctx)
+	defer task.Pause()
+	view := must(l.Open(Read{Span: l.span, Stamp: l.stamp, Cutoff: math.MinInt64, Task: task}))
+	defer view.Close()
+	cancel()
+	err := view.Batches(func(b scan.Batch) error {
+		return b.Summarize(readingsTable, 0, allDevices(b), scan.Window{From: epoch, To: l.end}, scan.NeedSum, make([]scan.Summary, 10))
+	})
+	if !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
 	}
 }
 

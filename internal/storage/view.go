@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/catalog"
+	"shoal/internal/cpu"
 	"shoal/internal/keys"
 	"shoal/internal/scan"
 	"shoal/internal/sqlstate"
@@ -29,6 +30,8 @@ type Read struct {
 	// Known holds the decisions of requests, as of Stamp. Reading rows fails with a
 	// *command.IntentError if they have an intent of any other request.
 	Known map[command.RequestID]command.Decision
+	// Task, if set, yields between archived blocks, of which one read may need any number.
+	Task *cpu.Task
 }
 
 // View is a scan.View of one range. It stays right while the range is written, saved,
@@ -37,6 +40,7 @@ type View struct {
 	pin
 	store    *Store
 	contents *contents
+	task     *cpu.Task
 	known    map[command.RequestID]command.Decision
 	// The range's history holds every archived reading from historyFrom on.
 	history     *history
@@ -80,7 +84,7 @@ func (r *Range) Open(read Read) (*View, error) {
 	if err := s.pins.add(&v.pin, r); err != nil {
 		return nil, err
 	}
-	v.store, v.known, v.blocks.view = s, read.Known, v
+	v.store, v.known, v.task, v.blocks.view = s, read.Known, read.Task, v
 	v.history, v.historyFrom = &r.history, r.history.heldFrom()
 	v.contents, v.whole, v.prefetched = r.published.Load(), read.Span == r.span, 0
 	if err := s.Err(); err != nil {
@@ -96,7 +100,7 @@ func (v *View) Close() {
 	v.texts = textReader{}
 	v.store.pins.remove(&v.pin)
 	v.store, v.contents, v.known, v.blocks.target = nil, nil, nil, target{}
-	v.history, v.next = nil, nil
+	v.history, v.next, v.task = nil, nil, nil
 	views.Put(v)
 }
 

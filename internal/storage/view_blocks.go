@@ -79,6 +79,9 @@ func (c *blockCursor) Seek(slot series.Slot, window scan.Window, newest int64, b
 
 // Next implements series.History.
 func (c *blockCursor) Next() (block.Block, error) {
+	if err := c.view.task.Yield(); err != nil {
+		return block.Block{}, err
+	}
 	for c.state != finished {
 		state := c.state
 		found := c.step()

@@ -44,7 +44,7 @@ func (s *serving) scanInParallel(ctx context.Context) {
 
 // appendLines appends whole, cut where each of its lines begins.
 func (s *serving) appendLines(spans []held, whole held) []held {
-	view, err := s.server.openView(whole, s.query, nil)
+	view, err := s.server.openView(whole, s.query, nil, nil)
 	if err != nil {
 		return append(spans, whole)
 	}

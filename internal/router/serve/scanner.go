@@ -175,7 +175,7 @@ func (s *scanner) openViews(spans []held) {
 		if next.span.Start >= s.end {
 			return
 		}
-		view, err := s.server.openView(next, s.query, s.decisions)
+		view, err := s.server.openView(next, s.query, s.decisions, &s.task)
 		if err == nil {
 			if len(s.open) > 0 {
 				s.open[len(s.open)-1].Precede(view)
@@ -190,11 +190,11 @@ func (s *scanner) openViews(spans []held) {
 
 var errBehind = errors.New("the replica has not closed the stamp")
 
-func (srv *Server) openView(at held, asked *protocol.Query, decisions map[command.RequestID]command.Decision) (View, error) {
+func (srv *Server) openView(at held, asked *protocol.Query, decisions map[command.RequestID]command.Decision, task *cpu.Task) (View, error) {
 	switch at.local.Pin(asked.Stamp) {
 	case replica.Readable:
 		defer at.local.Unpin()
-		return srv.config.Open(at.local.Data, storage.Read{Span: at.span, Stamp: asked.Stamp, Cutoff: asked.Cutoff, Known: decisions})
+		return srv.config.Open(at.local.Data, storage.Read{Span: at.span, Stamp: asked.Stamp, Cutoff: asked.Cutoff, Known: decisions, Task: task})
 	case replica.Behind:
 		return nil, errBehind
 	case replica.TooOld:
