@@ -32,6 +32,8 @@ type Conn struct {
 	// being used once it is closed.
 	mu     sync.Mutex
 	closed bool
+	// inputEnded says that this side has shut down reading, which the socket reports as a hang-up.
+	inputEnded bool
 	// into is nil while the wait is for room to write.
 	into     []byte
 	count    int
@@ -131,18 +133,24 @@ func (c *Conn) shutDown(how int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.closed {
+		c.inputEnded = true
 		_ = syscall.Shutdown(int(c.fd), how) // It fails only if the stream has ended already.
 	}
 }
 
-// HungUp reports whether the client has ended its side of the stream. Any goroutine may call it.
+// HungUp reports whether the client has ended its side of the stream. After EndInput it can tell
+// only of a stream that is broken. Any goroutine may call it.
 func (c *Conn) HungUp() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.closed {
 		return true
 	}
-	ready, _ := unix.Poll([]unix.PollFd{{Fd: c.fd, Events: unix.POLLRDHUP}}, 0) // After an error the caller asks again.
+	watched := unix.PollFd{Fd: c.fd, Events: unix.POLLRDHUP}
+	if c.inputEnded {
+		watched.Events = 0
+	}
+	ready, _ := unix.Poll([]unix.PollFd{watched}, 0) // After an error the caller asks again.
 	return ready > 0
 }
 

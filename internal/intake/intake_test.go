@@ -151,3 +151,13 @@ func TestOnlyClientsThatWaitForEachAnswerAreHurried(t *testing.T) {
 		}
 	}
 }
+
+func TestEndingInputIsNotTheClientsHangUp(t *testing.T) {
+	_, server := connect(t, start(t, new(atomic.Uint64), true))
+	if server.EndInput(); server.HungUp() {
+		t.Error("a client that is still listening counts as gone")
+	}
+	if server.Break(); !server.HungUp() {
+		t.Error("a broken stream does not")
+	}
+}
