@@ -49,3 +49,10 @@ Otherwise the client that has just committed a million rows would wait for all o
 On three local nodes of a busy machine, beside 300 small queries a second on the same range: inserting 500,000 rows took 3.5 to 4.6 s,
 and the small queries' p99 was 10 to 15 ms. Deleting a million took 9.9 s, with a p99 of 2.3 ms. The slowest was 54 ms, as
 it was with no large commit at all.
+
+That was with about ten cores a node. With two (`BenchmarkCareless/LargeCommits`), others' p99 was still 0.9 s, so the steps were not the whole
+cause. We then made the statement yield while it gathers and sorts its rows, sent one command at a time, read a command's rows
+through one iterator, and stopped keeping old values. The million-row `DELETE` then fitted a node of 2 GiB, but p99 stayed between 0.6 and 1.7 s
+on a heavily shared machine. The likely cause is the collector: the rows are a gigabyte of small objects with pointers, in the statement, the unsaved
+chains and the index of intents, and each cycle marks for 0.5 to 1 s of CPU, about once a second. The cure would be to keep them as
+encoded bytes. It was not built.
