@@ -291,19 +291,34 @@ func (r *Reader) addPage(f *frame, p *page, window scan.Window) {
 	case slotPage, tailPage:
 		f.cells.AddCells(f.firstCell(window.From), &p.cells, f.members)
 	case stepPage:
-		offsets, owners, held := p.offsets[first:end], p.slots[first:end], p.values[first:end]
-		cells, times, values := r.scratch(len(offsets))
-		n, from, length := 0, uint32(window.From-p.window.From), uint32(window.To-window.From)
-		for i, offset := range offsets {
-			class := f.classes.of[owners[i]%slots]
-			cells[n], times[n], values[n] = int32(class), p.window.From+int64(offset), held[i]
-			if offset-from > length {
-				class = unwanted
+		// Between its first bin and its last, a window has every reading.
+		from, to := int(p.bins[p.binOf(window.From)+1]), int(p.bins[p.binOf(window.To)])
+		if from < to && f.need&needEnds == 0 && f.firstCell(window.From) == f.firstCell(window.To) {
+			if cells, _, _ := r.scratch(to - from); f.place(p.slots[from:to], f.firstCell(window.From), cells) {
+				f.cells.AddReadings(cells, nil, p.values[from:to])
+				r.addStep(f, p, first, from, window)
+				first = to
 			}
-			n += int(1 - class>>7)
 		}
-		f.addToBuckets(window, cells[:n], times, values)
+		r.addStep(f, p, first, end, window)
 	default:
 		f.cells.AddRun(f.firstCell(window.From), &p.cells, first, end)
 	}
+}
+
+// addStep adds those of a step page's readings, from position first up to end, that are wanted.
+func (r *Reader) addStep(f *frame, p *page, first, end int, window scan.Window) {
+	offsets, owners, held := p.offsets[first:end], p.slots[first:end], p.values[first:end]
+	cells, times, values := r.scratch(len(offsets))
+	start, classOf := p.window.From, &f.classes.of
+	n, from, length := 0, uint32(window.From-start), uint32(window.To-window.From)
+	for i, offset := range offsets {
+		class := classOf[owners[i]%slots]
+		cells[n], times[n], values[n] = int32(class), start+int64(offset), held[i]
+		if offset-from > length {
+			class = unwanted
+		}
+		n += int(1 - class>>7)
+	}
+	f.addToBuckets(window, cells[:n], times, values)
 }

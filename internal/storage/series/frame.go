@@ -138,6 +138,16 @@ func (r *Reader) addChunk(f *frame, chunk int, window scan.Window) {
 	logged := r.log.slots[chunk*logChunk : min((chunk+1)*logChunk, len(r.log.slots))]
 	points, length, n := r.log.points[chunk*logChunk:][:len(logged)], uint64(window.To-window.From), 0
 	cells, times, values := r.scratch(len(logged))
+	if f.place(logged, 0, cells) {
+		var latest uint64
+		for i, p := range points {
+			times[i], values[i], latest = p.time, p.value, max(latest, uint64(p.time-window.From))
+		}
+		if latest <= length {
+			f.addToBuckets(window, cells, times, values)
+			return
+		}
+	}
 	for i, slot := range logged {
 		if p := points[i]; uint64(p.time-window.From) <= length {
 			class := f.classes.of[slot%slots]
@@ -146,6 +156,21 @@ func (r *Reader) addChunk(f *frame, chunk int, window scan.Window) {
 		}
 	}
 	f.addToBuckets(window, cells[:n], times, values)
+}
+
+// place sets each of cells to base plus the class of that one of some slots, and reports whether
+// all have a class. That is far quicker than leaving some out, so it gives up at once if the wanted slots have gaps.
+func (f *frame) place(owners []Slot, base int, cells []int32) bool {
+	if f.lowest > 0 || len(f.members) <= f.highest {
+		return false
+	}
+	var all uint8
+	classOf, cells := &f.classes.of, cells[:len(owners)]
+	for i, slot := range owners {
+		class := classOf[slot%slots]
+		cells[i], all = int32(base)+int32(class), all|class
+	}
+	return all != unwanted
 }
 
 // addToBuckets adds readings from a window. It overwrites their classes.
