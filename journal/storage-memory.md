@@ -78,6 +78,8 @@ The log fell to 0.9 GiB.
 
 ## Digests
 
+They have since given way to [an index by time](time-index.md), and [huge pages](huge-pages.md) proved to help after all.
+
 With the rest of a query made cheaper, summaries were a tenth of the store's CPU, at about 100 ns a device. The profile
 was all loads: headers, then times to find the edge, then values, in a different place for each device.
 

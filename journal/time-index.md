@@ -45,7 +45,13 @@ on any traffic, and needs no memory for cold sensors beyond one table of counter
 `BenchmarkLine`, from text to rows, for a line of 2,140 devices with a window of its own each time. The machine was fully loaded by other work, so
 these are upper bounds. They are CPU time.
 
-@TABLE@
+| Query of `control-room` | Hot, ms | With no index, ms |
+| --- | --- | --- |
+| `line_chart` | 0.15 | 1.62 |
+| `model_chart` | 0.24 | 1.42 |
+| `line_by_model` | 0.13 | 0.54 |
+| `line_coldest` | 0.11 | 0.50 |
+| `plant_chart` (seven lines) | 0.68 | 6.43 |
 
 ## What the benchmark hid
 
