@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strconv"
@@ -73,7 +74,10 @@ func (a *api) serveWrite(w http.ResponseWriter, r *http.Request, from caller) {
 	status := http.StatusNoContent
 	switch {
 	case failed != nil:
-		status = failed.status
+		if status = failed.status; status == http.StatusServiceUnavailable {
+			// A client that is still sending would see a broken connection in place of the reason.
+			_, _ = io.CopyN(io.Discard, r.Body, MaxBodyBytes)
+		}
 		writeJSON(w, status, newFailure(status, failed.Error()))
 	case outcome.malformed > 0 || outcome.unforeseen:
 		status = http.StatusBadRequest
