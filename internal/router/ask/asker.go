@@ -77,6 +77,7 @@ type Asker struct {
 	// visible is some stamp that a hub has seen the clock reach.
 	visible   atomic.Uint64
 	hubs      atomic.Pointer[[]topology.NodeID]
+	outage    outage
 	budget    budget
 	ranges    rangeTable
 	peers     peers

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"shoal/internal/catalog"
@@ -25,7 +26,7 @@ type ClockRead = func(context.Context) (clock.Reading, error)
 
 // SnapshotBy is Snapshot with a read of the clock that began after the statement arrived.
 func (a *Asker) SnapshotBy(ctx context.Context, read ClockRead) (cluster.Snapshot, error) {
-	reading, err := within(ctx, a, "the cluster clock", majorityLimit, read)
+	reading, err := a.readClock(ctx, read)
 	if err != nil {
 		return cluster.Snapshot{}, err
 	}
@@ -80,7 +81,54 @@ func (a *Asker) Within(ctx context.Context, change func(context.Context) error) 
 
 // ReadClock reads the clock within the request's deadline.
 func (a *Asker) ReadClock(ctx context.Context) (clock.Reading, error) {
-	return within(ctx, a, "the cluster clock", majorityLimit, a.config.Clock.Read)
+	return a.readClock(ctx, a.config.Clock.Read)
+}
+
+// Once a read has waited outageAfter in vain, others wait only outageWait.
+const outageAfter, outageWait = time.Second, 10 * time.Millisecond
+
+// outage is a node's knowledge that the clock has no majority.
+type outage struct {
+	// probes counts the reads that wait in full, and lastFailure is when one last did so in vain, or 0.
+	probes      atomic.Int32
+	lastFailure atomic.Int64
+}
+
+// readClock refuses quickly once the clock is known to have no majority. Otherwise clients with few
+// connections would queue seconds of requests, and be slow long after it had returned. One read at a
+// time still waits in full, so that a clock which answers slowly is heard.
+func (a *Asker) readClock(ctx context.Context, read ClockRead) (clock.Reading, error) {
+	o, began := &a.outage, a.now()
+	failed := time.Duration(o.lastFailure.Load())
+	if failed != 0 && began-failed < 2*majorityLimit {
+		if o.probes.Add(1) > 1 {
+			o.probes.Add(-1)
+			return a.readClockBriefly(ctx, read)
+		}
+		defer o.probes.Add(-1)
+	}
+	reading, err := within(ctx, a, "the cluster clock", majorityLimit, read)
+	switch took := a.now() - began; {
+	case err == nil && o.lastFailure.Load() != 0:
+		o.lastFailure.Store(0)
+	case sqlstate.Is(err, sqlstate.Unavailable) && took >= outageAfter && took <= majorityLimit+deadline.ElectionTime:
+		// A longer wait was this node's own stall.
+		o.lastFailure.Store(int64(a.now()))
+	}
+	return reading, err
+}
+
+func (a *Asker) readClockBriefly(ctx context.Context, read ClockRead) (clock.Reading, error) {
+	bounded, cancel := a.config.Scheduler.WithTimeout(ctx, outageWait)
+	defer cancel()
+	reading, err := read(bounded)
+	switch {
+	case err == nil:
+		a.outage.lastFailure.Store(0)
+	case ctx.Err() == nil && bounded.Err() != nil:
+		err = sqlstate.Errorf(sqlstate.Unavailable, "the cluster clock has no majority that this node can reach, so no span from (min) to max can be read or written")
+	}
+	return reading, err
 }
 
 func (a *Asker) catalogAt(ctx context.Context, version uint64) (*catalog.Catalog, error) {
