@@ -86,11 +86,15 @@ type Scheduler struct {
 	waiting int
 	// unpolled is the work since the network was last looked at.
 	unpolled time.Duration
+	// scannedAt is when a cheap task last entered, and upkeptAt when a background one last ended a turn.
+	scannedAt, upkeptAt time.Duration
+	// restUntil is when transfers have rested for the work that they did.
+	restUntil time.Duration
 }
 
 // New returns a Scheduler for that many cores.
 func New(cores int, runtime Runtime) *Scheduler {
-	return &Scheduler{cores: cores, longCores: max(cores-1, 1), runtime: runtime}
+	return &Scheduler{cores: cores, longCores: max(cores-1, 1), runtime: runtime, scannedAt: -activeFor}
 }
 
 func (s *Scheduler) now() time.Duration { return s.runtime.Now() }
@@ -109,6 +113,9 @@ func (s *Scheduler) exchange(t *Task, worked time.Duration, next tier, indivisib
 	s.mu.Lock()
 	s.leaveLocked(t, worked)
 	t.tier, t.indivisible = next, indivisible
+	if next == cheap && t.worked == 0 {
+		s.scannedAt = t.since
+	}
 	if s.waiting == 0 && s.hasRoomLocked(t.flowID()) {
 		s.seatLocked(t)
 	} else {
@@ -161,7 +168,9 @@ func (s *Scheduler) leave(t *Task, worked time.Duration) {
 
 // leaveLocked charges t's flow for some work, and frees t's core if it has one.
 func (s *Scheduler) leaveLocked(t *Task, worked time.Duration) {
-	s.unpolled += worked
+	if s.unpolled += worked; t.tier == background && worked > 0 {
+		s.upkeptAt = t.since
+	}
 	if s.waiting > 0 {
 		s.flowLocked(t.flowID()).served += min(worked, maxHold) / tiers[t.tier].weight
 	}

@@ -6,13 +6,6 @@ import (
 	"time"
 )
 
-const (
-	// A background task works for at least 1/floorRatio of the time that it waited, in turns of
-	// up to maxBackgroundTurn. So it goes on even while work that is no Task fills the cores.
-	floorRatio        = 4
-	maxBackgroundTurn = 4 * time.Millisecond
-)
-
 // Task is one goroutine's work, and the context that it runs under. Its clock runs from a Yield
 // to the next Pause. It must be paused before it waits for anything but the disk, and when it ends.
 // The methods of a nil Task do nothing.
@@ -29,6 +22,9 @@ type Task struct {
 	// which it last did.
 	turnStart, turnEnd time.Duration
 	active, hasTurn    bool
+	// rests is set for a transfer, and owed is its work up to its last Pause.
+	rests bool
+	owed  time.Duration
 	// reported is when Watcher was last told, and failure what it answered.
 	reported time.Duration
 	failure  error
@@ -52,13 +48,6 @@ type Watcher interface {
 func (s *Scheduler) Start(ctx context.Context, user string) *Task {
 	t := new(Task)
 	t.Reset(ctx, s, user, 0)
-	return t
-}
-
-// Background returns a paused task that takes what clients leave, and never less than a floor.
-func (s *Scheduler) Background(ctx context.Context) *Task {
-	t := s.Start(ctx, "")
-	t.tier = background
 	return t
 }
 
@@ -124,7 +113,9 @@ func (t *Task) Yield() error {
 // Enter is Yield with no free turn, for work that comes in crowds. Its queue then forms here.
 func (t *Task) Enter() error {
 	if t != nil && !t.hasTurn {
-		t.turnEnd = 0
+		if t.turnEnd = 0; t.rests && t.scheduler != nil {
+			t.scheduler.rest(t)
+		}
 	}
 	return t.Yield()
 }
@@ -149,7 +140,10 @@ func (t *Task) Pause() {
 		return
 	}
 	t.tick()
-	t.active = false
+	if t.active = false; t.rests {
+		t.scheduler.owe(t.since, t.worked-t.owed)
+		t.owed = t.worked
+	}
 	if t.hasTurn {
 		t.scheduler.leave(t, t.worked-t.turnStart)
 		t.hasTurn, t.turnStart, t.turnEnd = false, t.worked, 0
@@ -204,7 +198,7 @@ func (t *Task) takeTurn(indivisible bool) {
 	t.hasTurn = t.scheduler.exchange(t, t.worked-t.turnStart, next, indivisible)
 	now, length := t.scheduler.now(), turnLength
 	if next == background {
-		length = min(max((now-t.since)/floorRatio, turnLength), maxBackgroundTurn)
+		length = t.scheduler.backgroundTurn(now, t.since)
 	}
 	t.since, t.turnStart, t.turnEnd = now, t.worked, t.worked+length
 	if ended && t.Watcher != nil && t.failure == nil {

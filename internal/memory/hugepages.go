@@ -16,7 +16,8 @@ import (
 const (
 	hugePageBytes = 2 << 20
 	// Collapsing holds up whoever uses that memory, so there is a pause after each huge page.
-	collapsePause = 5 * time.Millisecond
+	// It is at least restRatio times the work, as the heap grows fastest when the node is busiest.
+	collapsePause, restRatio = 5 * time.Millisecond, 20
 	// A pass over all memory is made every passInterval, and after forgetPasses they check anew
 	// for huge pages that were split and filled again in between.
 	passInterval = 2 * time.Second
@@ -45,8 +46,9 @@ func KeepHugePages(ctx context.Context) {
 		for _, start := range full {
 			// It fails on old kernels and when no huge page is free, which only costs speed.
 			if next[start] = true; !tried[start] {
+				began := time.Now()
 				_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, hugePageBytes, unix.MADV_COLLAPSE)
-				if !wait.Sleep(ctx, collapsePause) {
+				if !wait.Sleep(ctx, max(collapsePause, restRatio*time.Since(began))) {
 					return
 				}
 			}

@@ -193,6 +193,7 @@ func (h *history) Serve(want []byte) ([]byte, error) {
 		return nil, err
 	}
 	task, g, stop := h.owner.store.transfer(in.Bool()), readGap(&in), in.Bytes()
+	enter(task)
 	defer task.Pause()
 	skip := make(map[uint64]bool, in.Len()/8)
 	for in.Len() > 0 {

@@ -17,7 +17,7 @@ func (s *Store) transfer(urgent bool) *cpu.Task {
 	if urgent {
 		return s.options.CPU.Start(context.Background(), "")
 	}
-	return s.upkeep()
+	return s.options.CPU.Transfer(context.Background())
 }
 
 // yield is for a task that nothing cancels.
