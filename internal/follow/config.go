@@ -51,10 +51,10 @@ type Store interface {
 type Tuning struct {
 	// FanOut is the most followers of one range that a node feeds.
 	FanOut int
-	// A node follows a range once it asks ProfitableReads times a second, from where a copy
+	// A node follows a range of one line once it asks ProfitableReads times a second, from where a copy
 	// costs less than the messages that it saves. If the range is hot, FewestReads are enough.
 	ProfitableReads, FewestReads float64
-	// CoolAfter is how long a copy stays once its reads have fallen below half of FewestReads.
+	// CoolAfter is how long a copy stays once its reads have fallen below two thirds of FewestReads.
 	CoolAfter time.Duration
 	// KeepEntries is how long a feeder keeps entries for followers that come to it from another.
 	KeepEntries time.Duration
@@ -68,7 +68,7 @@ type Tuning struct {
 // DefaultTuning returns the sizes for a real node.
 func DefaultTuning() Tuning {
 	return Tuning{
-		FanOut: 6, ProfitableReads: 100, FewestReads: 24, CoolAfter: 10 * time.Second, KeepEntries: 2 * time.Second,
+		FanOut: 6, ProfitableReads: 50, FewestReads: 12, CoolAfter: 10 * time.Second, KeepEntries: 5 * time.Second,
 		MaxBytes: 256 << 20, MaxHistoryBytes: 512 << 20,
 	}
 }

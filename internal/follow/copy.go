@@ -208,7 +208,7 @@ func (h *Host) tickFollower(f *feed) {
 	if c.local != nil {
 		reads := c.local.TakeReads()
 		c.demand.Reads += reads
-		if c.reads.add(h.now, reads) >= h.config.Tuning.FewestReads/2 {
+		if c.reads.add(h.now, reads) >= h.config.Tuning.FewestReads*2/3 {
 			f.usedAt = h.now
 		}
 		c.releaseWaiters(func(w waiter) bool { return h.now >= w.deadline })

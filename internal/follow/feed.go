@@ -11,16 +11,16 @@ import (
 
 const (
 	// childTimeout is how long a follower is fed without a report.
-	childTimeout = 2 * time.Second
+	childTimeout = 5 * time.Second
 	// maxKeptBytes bounds a feed's recent entries.
 	maxKeptBytes = 8 << 20
 	// maxHops bounds the nodes that one subscription is passed through.
 	maxHops = 8
 	// hotLoad is the milliseconds a second of reads at which a voter is glad of any follower.
 	hotLoad = 100
-	// smallBytes is above a line's snapshot. A larger range is copied only for more reads, and only
-	// if they last: its hot line is usually cut out first.
-	smallBytes = 12 << 20
+	// lineBytes is about a line's snapshot. A larger range is copied only for more reads, and from twice
+	// that size only if they last: its hot line is usually cut out first.
+	lineBytes = 6 << 20
 )
 
 // feed is one range's entries as they pass through this node, from its replica or from its feeder.
@@ -228,8 +228,8 @@ func (h *Host) worthCopying(f *feed, m *message) bool {
 		return false
 	}
 	bytes, _ := h.config.Store.Size(data)
-	size := max(float64(bytes)/smallBytes, 1)
-	return (size == 1 || m.flag) && (float64(m.demand.Reads) >= size*h.config.Tuning.ProfitableReads || h.config.ReadLoad(f.id) >= hotLoad)
+	size := max(float64(bytes)/lineBytes, 1)
+	return (size <= 2 || m.flag) && (float64(m.demand.Reads) >= size*h.config.Tuning.ProfitableReads || h.config.ReadLoad(f.id) >= hotLoad)
 }
 
 // improvesOn reports whether a follower would gain by taking its entries from this feed. A replica

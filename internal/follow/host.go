@@ -140,8 +140,12 @@ func (h *Host) Disconnected(node topology.NodeID) {
 	h.post(func() {
 		for _, f := range h.feeds {
 			f.removeChild(node)
-			if c := f.follower; c != nil && (c.feeder == node || c.feeder == 0 && c.candidate == node) {
+			switch c := f.follower; {
+			case c == nil:
+			case c.feeder == node:
 				h.loseFeeder(f)
+			case c.feeder == 0 && c.candidate == node && c.attempts < maxDenials:
+				h.search(f)
 			}
 		}
 	})

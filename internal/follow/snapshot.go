@@ -19,7 +19,7 @@ const (
 	// pullTimeout is how long a follower waits for a chunk before it asks again, and loadTimeout
 	// how long before it gives up.
 	pullTimeout = 250 * time.Millisecond
-	loadTimeout = 2 * time.Second
+	loadTimeout = 5 * time.Second
 	// urgentBacklog is the queue of reads at which a voter is of less use to readers than a copy that is
 	// still loading.
 	urgentBacklog = 10 * time.Millisecond

@@ -25,8 +25,12 @@ const (
 	// each of whose attempts may cost a snapshot, from firstSearchPause.
 	minSearchPause   = 40 * time.Millisecond
 	firstSearchPause = 250 * time.Millisecond
-	// A follower gives up once it has searched for searchTimeout with no entry.
-	searchTimeout = 2 * time.Second
+	// A follower that is only late takes a snapshot once it has had no entry for stalledAfter.
+	stalledAfter = 500 * time.Millisecond
+	// It gives up after maxDenials voters have said that they lack the range, or after searchTimeout with
+	// no entry. That is long: a range that is too busy to close is in no state to make new snapshots.
+	maxDenials    = 4
+	searchTimeout = 15 * time.Second
 )
 
 // subscription is a follower's place in the tree.
@@ -40,9 +44,9 @@ type subscription struct {
 
 	// searchSince is when the follower began to look for a feeder, or 0. It has made attempts since,
 	// the last of them at candidate, and makes the next at searchAt.
-	searchSince, searchAt time.Duration
-	attempts, firstVoter  int
-	candidate, former     topology.NodeID
+	searchSince, searchAt         time.Duration
+	attempts, denials, firstVoter int
+	candidate, former             topology.NodeID
 
 	// switches counts the recent searches for a quicker feeder, of which the last began at switchedAt.
 	switches   int
@@ -95,7 +99,7 @@ func (h *Host) search(f *feed) {
 		return
 	}
 	if c.searchSince == 0 {
-		c.searchSince, c.attempts, c.firstVoter = h.now, 0, h.random.IntN(len(voters))
+		c.searchSince, c.attempts, c.denials, c.firstVoter = h.now, 0, 0, h.random.IntN(len(voters))
 	}
 	h.askCandidate(f, voters[(c.firstVoter+c.attempts)%len(voters)], 0)
 	pause := minSearchPause
@@ -113,26 +117,32 @@ func (h *Host) askCandidate(f *feed, node topology.NodeID, hops int) {
 	case !f.started():
 		m.number, m.flag, m.demand.Reads = c.wanted.Generation, c.wish.lasting, uint64(c.wish.reads)
 	case c.feeder != 0:
-		m.node, m.demand.Stamp, m.flag = c.feeder, c.demand.Stamp, h.now-c.entryAt > searchTimeout/4
+		m.node, m.demand.Stamp, m.flag = c.feeder, c.demand.Stamp, h.now-c.entryAt > stalledAfter
 	}
 	c.candidate = node
 	h.send(node, m)
 }
 
-// loseFeeder goes on without the feeder, or without the candidate if there is none.
 func (h *Host) loseFeeder(f *feed) {
 	c := f.follower
-	switch {
-	case c.load != nil && !c.load.whole:
+	if c.load != nil && !c.load.whole {
 		h.interests.postpone(f.id, h.now)
 		h.giveUp(f, "its feeder was lost during the snapshot")
-	case c.feeder != 0:
-		c.former, c.feeder, c.searchSince = c.feeder, 0, 0
-		h.search(f)
-	case c.attempts < 4:
-		h.search(f)
-	default:
+		return
+	}
+	c.former, c.feeder, c.searchSince = c.feeder, 0, 0
+	h.search(f)
+}
+
+// handleDenial takes a candidate's word that it has nothing to feed.
+func (h *Host) handleDenial(f *feed) {
+	c := f.follower
+	c.denials, c.candidate = c.denials+1, 0
+	switch {
+	case c.denials >= maxDenials:
 		h.giveUp(f, "no voter has the range")
+	case c.feeder == 0:
+		h.search(f)
 	}
 }
 
@@ -176,8 +186,10 @@ func (h *Host) handleFromFeeder(f *feed, m *message) {
 		h.adoptFeeder(f, m)
 	case m.kind == kindRedirect && searching && c.candidate == m.from && m.node != h.config.Node:
 		h.askCandidate(f, m.node, m.hops+1)
-	case m.kind == kindGone && (fed || searching && c.feeder == 0 && c.candidate == m.from):
+	case m.kind == kindGone && fed:
 		h.loseFeeder(f)
+	case m.kind == kindGone && searching && c.candidate == m.from:
+		h.handleDenial(f)
 	case m.kind == kindDecline && (fed && c.load != nil || searching && c.feeder == 0):
 		if m.flag {
 			h.interests.postpone(f.id, h.now+tooLargeFor)
