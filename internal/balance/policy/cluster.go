@@ -32,9 +32,10 @@ type Cluster struct {
 	// seats is nil in a cluster that is all one cell. cellWeights are means over the pool.
 	seats       map[topology.NodeID]seat
 	cellWeights map[cell]int64
-	// These are means over the pool. The weight is that of all data, as if it were all there.
+	// cpu and work are means over the part of the pool that is in use. weight is what each
+	// node would hold if all data were on as few as it needs.
 	cpu, work, weight float64
-	// busy is the median MachineBusy of the pool.
+	// busy is the MachineBusy of a quiet machine.
 	busy float64
 	// rangeWeight is the mean over the ranges.
 	rangeWeight float64
@@ -56,13 +57,17 @@ func NewCluster(nodes []cluster.NodeStatus, balancing bool) *Cluster {
 	}
 	c.machines, c.zones = len(machines), len(zones)
 	c.seats, c.cellWeights = assignSeats(nodes), map[cell]int64{}
-	c.pool = choosePool(c.live, c.seats)
-	c.busy = quantileBusy(c.pool, 0.5)
-	cellSizes, ranges, count := map[cell]int64{}, 0, float64(len(c.pool))
+	needed := measureNeed(c.live)
+	c.pool, c.busy = choosePool(c.live, c.seats, needed.forLoad, poolSlack), quantileBusy(c.live, quietQuantile)
+	cellSizes, ranges, holders, forData := map[cell]int64{}, 0, 0.0, float64(len(choosePool(c.live, c.seats, needed.forData, 1)))
 	for _, node := range c.live {
 		ranges += node.Leaders
-		c.weight += float64(node.Weight) / count
+		c.weight += float64(node.Weight) / forData
+		if holdsData(node) {
+			holders++
+		}
 	}
+	count := min(max(holders, forData), float64(len(c.pool)))
 	for _, node := range c.pool {
 		cellSizes[c.seats[node.ID].cell]++
 	}
@@ -72,7 +77,7 @@ func NewCluster(nodes []cluster.NodeStatus, balancing bool) *Cluster {
 		c.cpu += node.CPUMillisPerSecond / count
 		c.work += node.WorkMillisPerSecond / count
 	}
-	c.rangeWeight = c.weight * count / float64(cluster.WantedVoters*max(ranges, 1))
+	c.rangeWeight = c.weight * forData / float64(cluster.WantedVoters*max(ranges, 1))
 	return c
 }
 

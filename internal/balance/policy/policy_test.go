@@ -122,3 +122,21 @@ func TestHistoryIsNotMovedForReadsThatHaveFollowers(t *testing.T) {
 		}
 	}
 }
+
+func TestALineIsNotCutIntoMorePiecesThanItsQueriesCanAfford(t *testing.T) {
+	r := &Range{Range: lineOn("a", "b", 1, 2, 3), Leader: 1, ReadLoad: 5000}
+	var runs []Run
+	for i := range 180 {
+		device := keys.Prefix("p", "a", fmt.Sprintf("d%03d", i))
+		runs, r.Reads = append(runs, Run{device.Start, 5}), append(r.Reads, load.Sample{Served: device, Whole: device})
+	}
+	for range 20 {
+		r.Reads = append(r.Reads, load.Sample{Served: r.Span, Whole: r.Span})
+	}
+	r.Outline = func() []Run { return runs }
+	c, p := evenCluster(600, 100_000, 2), NewPlanner(0, rand.New(rand.NewPCG(1, 1)))
+	// A tenth of the load crosses every cut.
+	if step, _ := p.Spread(time.Minute, r, c); len(step.Cuts) < 1 || len(step.Cuts) > 3 {
+		t.Errorf("the line was cut in %d places", len(step.Cuts))
+	}
+}

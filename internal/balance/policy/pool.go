@@ -15,12 +15,15 @@ import (
 // Each node that holds data costs packets, syncs and wake-ups of its own, whatever it
 // holds, so the other nodes stay spare.
 //
+// Data is evened out only over as many nodes as its size needs. The cells that load adds take
+// ranges one by one from nodes that are strained: moves are load too, and must not call for more moves.
+//
 // The pool is a function of the nodes' loads alone. Leaders therefore agree on it as far as
 // gossip lets them, and no one has to decide it.
 
 const (
 	// sensorsPerCore is what a node of the pool should hold. One core loads or copies that many in a second or two.
-	sensorsPerCore = 120_000
+	sensorsPerCore = 100_000
 	// A node of the pool should use these shares of its machine's CPU, and of its memory
 	// or disk. Both leave room to lose one zone of three, and for a hot spot.
 	wantedBusy, wantedFill = 0.35, 0.35
@@ -29,22 +32,29 @@ const (
 
 	// A node gives ranges away from the first of each pair, and takes none from the second.
 	strainedFill, roomyFill = 0.8, 0.65
-	strainedBusy, roomyBusy = 0.7, 0.5
-	// For CPU that also takes a lead over the pool's median machine, since it only helps to
+	strainedBusy, roomyBusy = 0.65, 0.5
+	// For CPU that also takes a lead over the quiet machines, since it only helps to
 	// move to one that is less busy.
 	strainedLead, roomyLead = 0.25, 0.12
+	// quietQuantile picks the quiet machine.
+	quietQuantile = 0.25
 )
 
-// nodesNeeded returns how many nodes like the present holders their data and load call for.
-func nodesNeeded(live []*cluster.NodeStatus) (needed float64) {
+// need is how many nodes like the present holders their data calls for, and their data and load together.
+type need struct{ forData, forLoad float64 }
+
+func measureNeed(live []*cluster.NodeStatus) need {
 	// Load that every machine has is not the holders' doing, and no more of them would lessen it.
-	usual := quantileBusy(live, 0.1)
+	usual := quantileBusy(live, quietQuantile)
+	var n need
 	for _, node := range live {
 		if holdsData(node) {
-			needed += max(float64(node.Weight)/float64(sensorsPerCore*max(node.Cores, 1)), node.Fill/wantedFill, (node.MachineBusy-usual)/wantedBusy)
+			forData := max(float64(node.Weight)/float64(sensorsPerCore*max(node.Cores, 1)), node.Fill/wantedFill)
+			n.forData += forData
+			n.forLoad += max(forData, (node.MachineBusy-usual)/wantedBusy)
 		}
 	}
-	return max(needed, cellMachines)
+	return need{max(n.forData, cellMachines), max(n.forLoad, cellMachines)}
 }
 
 func holdsData(node *cluster.NodeStatus) bool { return node.Weight > int64(node.Replicas)*Weight(0, 0) }
@@ -62,9 +72,9 @@ func quantileBusy(nodes []*cluster.NodeStatus, quantile float64) float64 {
 }
 
 // choosePool takes cells in order, and every machine's first node before any machine's
-// second. If some are left over, the machines of the clock's keepers stay spare too.
-func choosePool(live []*cluster.NodeStatus, seats map[topology.NodeID]seat) []*cluster.NodeStatus {
-	needed := nodesNeeded(live)
+// second. If some are left over, the machines of the clock's keepers stay spare too. It goes on
+// taking cells that hold data up to slack times the need.
+func choosePool(live []*cluster.NodeStatus, seats map[topology.NodeID]seat, needed, slack float64) []*cluster.NodeStatus {
 	if seats == nil || needed >= float64(len(live)) {
 		return live
 	}
@@ -81,7 +91,7 @@ func choosePool(live []*cluster.NodeStatus, seats map[topology.NodeID]seat) []*c
 	var pool []*cluster.NodeStatus
 	earlier, machines := 0.0, map[string]bool{}
 	for _, in := range slices.SortedFunc(maps.Keys(cells), func(a, b cell) int { return cmp.Or(a.layer-b.layer, a.nth-b.nth) }) {
-		if earlier < needed || earlier < poolSlack*needed && slices.ContainsFunc(cells[in], holdsData) {
+		if earlier < needed || earlier < slack*needed && slices.ContainsFunc(cells[in], holdsData) {
 			pool = append(pool, cells[in]...)
 		}
 		earlier += float64(len(cells[in]))

@@ -28,6 +28,9 @@ const (
 	// allowed more, as the queries that cross it are wide already.
 	mostCrossingBetweenLines = 0.5
 	mostCrossingInLine       = 0.15
+	// mostCrossingInAll bounds the sum of those shares over a split's cuts inside lines. Each crossing
+	// is one more range for a query to read, and one more for every hub to follow.
+	mostCrossingInAll = 0.3
 )
 
 // maxSensors is the size at which a range is split between its lines, on a node of
@@ -94,9 +97,13 @@ func (p *Planner) splitForLoad(now time.Duration, r *Range, c *Cluster) (Step, b
 	// much history to move, and enough where some are spreading the range already.
 	slowToMove := p.Surging(now) || r.Bytes > maxQuickMoveBytes || len(r.Followers) > 0
 	if !slowToMove || r.WriteLoad > c.fairShare()/2 {
+		toPart := r.heat()
+		if slowToMove {
+			toPart = 2 * r.WriteLoad
+		}
 		// The fair share lags behind a new load, and more pieces than nodes are no use.
-		ways := min(math.Ceil(1.5*r.heat()/c.fairShare()), maxWays, float64(len(c.pool)))
-		cuts = append(cuts, heat.evenCuts(int(ways))...)
+		ways := min(math.Ceil(1.5*toPart/c.fairShare()), maxWays, float64(len(c.pool)))
+		cuts = append(cuts, heat.affordableCuts(int(ways))...)
 	}
 	return splitAt(r, cuts, fmt.Sprintf("load: %.0f ms/s for each replica, where %.0f is a fair share", r.heat(), c.fairShare()))
 }
@@ -176,6 +183,21 @@ func (h *heatMap) aroundHotLines() []keys.Key {
 		}
 	}
 	return cuts
+}
+
+// affordableCuts is evenCuts, in as many of the ways as the queries that cross them allow.
+func (h *heatMap) affordableCuts(ways int) []keys.Key {
+	for ; ; ways = ways * 2 / 3 {
+		cuts, crossing := h.evenCuts(ways), 0.0
+		for _, cut := range cuts {
+			if cut != lineOf(cut).Start {
+				crossing += h.crossing(cut)
+			}
+		}
+		if crossing <= mostCrossingInAll {
+			return cuts
+		}
+	}
 }
 
 // evenCuts returns up to ways-1 cuts that divide the load about evenly. Near each

@@ -268,7 +268,7 @@ func TestPoolFollowsSizeAndLoad(t *testing.T) {
 	bySize := holders(s)
 	var heavy Traffic
 	for line := range fleet.Lines {
-		heavy.Writes = append(heavy.Writes, Flow{fleet.Line(line), 150})
+		heavy.Writes = append(heavy.Writes, Flow{fleet.Line(line), 250})
 	}
 	s.Run(5*time.Minute, heavy)
 	byLoad, busiest := holders(s), 0.0
@@ -277,7 +277,7 @@ func TestPoolFollowsSizeAndLoad(t *testing.T) {
 	}
 	s.Run(10*time.Minute, Traffic{})
 	t.Logf("%d holders by size, %d under load with the busiest at %.2f, and %d afterwards; steps %v", bySize, byLoad, busiest, holders(s), s.Steps)
-	if bySize < 18 || bySize > 27 || byLoad < 100 || byLoad > 200 || busiest > 0.7 || holders(s) > 90 {
+	if bySize < 18 || bySize > 27 || byLoad < 100 || byLoad > 200 || busiest > 0.7 || holders(s) > 4*bySize {
 		t.Error("the pool did not follow")
 	}
 }
