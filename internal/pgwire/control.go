@@ -38,12 +38,7 @@ func (c *connection) Waiting() (wait activity.Wait, count uint64) {
 }
 
 // Gone reports whether the client has hung up.
-func (c *connection) Gone() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	// A node that is stopping ends the input itself, which looks the same.
-	return !c.closing && c.raw.HungUp()
-}
+func (c *connection) Gone() bool { return c.raw.HungUp() }
 
 // BeginWait frees the statement's core for as long as the client takes.
 func (c *connection) BeginWait(forInput bool) {
