@@ -41,6 +41,10 @@ func (c *cluster) corrections(t *testing.T) {
 	s.must(insert("text_fixes", "a", 25, "STOP"))
 	other.expect("IDLE|STOP|IDLE RUN STOP", "SELECT first(value, ts), last(value, ts), (SELECT string_agg(value, ' ' ORDER BY ts) FROM text_fixes) FROM text_fixes")
 
+	s.must("INSERT INTO fixes VALUES ('p', 'l', 'old', 's', '1960-01-01', 1), ('p', 'l', 'old', 's', '1961-01-01', 2)")
+	s.must("DELETE FROM fixes WHERE device = 'old'")
+	other.expect("0", "SELECT count(*) FROM fixes WHERE device = 'old'")
+
 	s.must("BEGIN")
 	s.refuse("25001", "DELETE FROM fixes")
 	s.must("ROLLBACK")

@@ -97,9 +97,12 @@ func (e *expirer) expireBlocks(ctx context.Context, current *catalog.Catalog, no
 	for id, r := range retentions {
 		next, isWaiting := e.waiting[id]
 		reached, hasReached := e.reached[id]
+		newest := dueCutoff{r.Freed, now.Add(stagger(r.Period, e.node))}
 		switch {
-		case !isWaiting && r.Freed != catalog.NoCutoff && (!hasReached || r.Freed > reached):
-			e.waiting[id] = dueCutoff{r.Freed, now.Add(stagger(r.Period, e.node))}
+		case !isWaiting && r.Freed != catalog.NoCutoff && (!hasReached || r.Freed > reached),
+			// A shorter retention does not queue behind a step of the longer one.
+			isWaiting && newest.cutoff > next.cutoff && newest.due.Before(next.due):
+			e.waiting[id] = newest
 		case isWaiting && now.After(next.due.Add(kept)):
 			if failed := expire(ctx, id, next.cutoff); failed != nil {
 				err = errors.Join(err, failed)

@@ -49,7 +49,7 @@ func countReadings(local *Local) (count int, err error) {
 	if local == nil {
 		return 0, storage.ErrRetired
 	}
-	view, err := local.Data.(*storage.Range).Open(storage.Read{Span: local.Range.Span, Stamp: never, Cutoff: math.MinInt64})
+	view, err := local.Data.(*storage.Range).Open(storage.Read{Span: local.Range.Span, Stamp: never})
 	if err != nil {
 		return 0, err
 	}

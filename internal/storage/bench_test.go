@@ -93,7 +93,7 @@ func (p *plant) appendDue(readings []cluster.Reading, device int, until int64) [
 func (p *plant) lineSpan(line int) keys.Span { return keys.Prefix("p01", fmt.Sprintf("l%03d", line)) }
 
 func (p *plant) read(b *testing.B, span keys.Span, visit func(scan.Batch) error) {
-	view := must(p.Open(Read{Span: span, Stamp: p.stamp, Cutoff: math.MinInt64}))
+	view := must(p.Open(Read{Span: span, Stamp: p.stamp}))
 	check(b, view.Batches(visit))
 	view.Close()
 }

@@ -60,7 +60,7 @@ func expect(t *testing.T, r *Range, stamp topology.Stamp, c command.Change, want
 }
 
 func numbers(r *Range, stamp topology.Stamp, known map[command.RequestID]command.Decision) (all []int64, err error) {
-	view := must(r.Open(Read{Span: r.span, Stamp: stamp, Cutoff: math.MinInt64, Known: known}))
+	view := must(r.Open(Read{Span: r.span, Stamp: stamp, Known: known}))
 	defer view.Close()
 	rows, err := readTable(view, ordersTable)
 	for _, row := range rows {

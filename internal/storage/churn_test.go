@@ -51,7 +51,7 @@ func readChurn(t *testing.T, r *Range, stamp int64) bool {
 		first = rand.N(end)
 		end = first + 1 + rand.N(min(end-first, 12))
 	}
-	view, err := r.Open(Read{Span: keys.Span{Start: first.key(), End: end.key()}, Stamp: topology.Stamp(stamp), Cutoff: churnTime(stamp - churnKept + 1)})
+	view, err := r.Open(Read{Span: keys.Span{Start: first.key(), End: end.key()}, Stamp: topology.Stamp(stamp)})
 	if err != nil {
 		return false
 	}
@@ -68,7 +68,7 @@ func readChurn(t *testing.T, r *Range, stamp int64) bool {
 			wantRows = append(wantRows, deviceRow{d.key(), row})
 		}
 	}
-	count, countErr := countReadings(view)
+	count, countErr := countSince(view, churnTime(stamp-churnKept+1))
 	rows, rowsErr := readTable(view, ordersTable)
 	if err := errors.Join(countErr, rowsErr); err != nil || count != wantCount || !sameRows(rows, wantRows) {
 		t.Errorf("devices %d to %d at %d show %d readings and %v, with error %v; want %d and %v", first, end, stamp, count, rows, err, wantCount, wantRows)

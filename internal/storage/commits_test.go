@@ -3,7 +3,6 @@ package storage
 import (
 	"errors"
 	"io"
-	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -54,7 +53,7 @@ func countStored(fs vfs.FS, at topology.Stamp) (int64, error) {
 	if err != nil || len(recovered) == 0 {
 		return 0, err
 	}
-	view := must(recovered[0].Data.(*Range).Open(Read{Span: everything, Stamp: at, Cutoff: math.MinInt64}))
+	view := must(recovered[0].Data.(*Range).Open(Read{Span: everything, Stamp: at}))
 	defer view.Close()
 	return countReadings(view)
 }

@@ -46,7 +46,7 @@ func TestRandomHistoriesWithCorrections(t *testing.T) {
 		}
 		n := pick(w.random, w.nodes)
 		r := n.ranges[n.find(id.device)]
-		w.verify(must(r.Open(Read{Span: keys.Point(id.device), Stamp: w.recentStamp(r), Cutoff: w.cutoff, Known: maps.Clone(w.known)})))
+		w.verify(must(r.Open(Read{Span: keys.Point(id.device), Stamp: w.recentStamp(r), Known: maps.Clone(w.known)})))
 	})
 }
 
@@ -71,7 +71,7 @@ func (w *world) correct(id sensorID, encoded []byte) command.Result {
 // tombstonesOf has a range work out a sensor's tombstones at a stamp.
 func tombstonesOf(r *Range, id sensorID, stamp topology.Stamp, cutoff int64, windows ...scan.Window) *command.Deletion {
 	found := command.SensorTombstones{Device: id.device, Sensor: id.sensor}
-	view := must(r.Open(Read{Span: keys.Point(id.device), Stamp: stamp, Cutoff: cutoff}))
+	view := must(r.Open(Read{Span: keys.Point(id.device), Stamp: stamp}))
 	defer view.Close()
 	must(0, view.Batches(func(b scan.Batch) (err error) {
 		if sensor, exists := slices.BinarySearch(b.Sensors(id.table), id.sensor); exists {
@@ -85,8 +85,8 @@ func tombstonesOf(r *Range, id sensorID, stamp topology.Stamp, cutoff int64, win
 func (w *world) deleteSome(id sensorID) {
 	n := pick(w.random, w.nodes)
 	r := n.ranges[n.find(id.device)]
-	at := &pin{stamp: w.recentStamp(r), cutoff: w.cutoff}
-	times, _ := w.model.window(id, at, allTime)
+	at := &pin{stamp: w.recentStamp(r)}
+	times, _ := w.model.window(id, at, w.unexpired())
 	var windows []scan.Window
 	for first := w.random.IntN(len(times) + 1); first < len(times) && len(windows) < 5; {
 		last := min(first+w.random.IntN(1<<w.random.IntN(12)), len(times)-1)
@@ -121,7 +121,7 @@ func (w *world) insert(id sensorID, readings []cluster.Reading) {
 func (w *world) backfillSome(id sensorID) {
 	w.stamp++
 	checked := w.stamp - min(w.stamp-1, topology.Stamp(w.random.IntN(2)*w.random.IntN(10)))
-	times, _ := w.model.window(id, &pin{stamp: checked, cutoff: w.cutoff}, allTime)
+	times, _ := w.model.window(id, &pin{stamp: checked}, w.unexpired())
 	if len(times) == 0 {
 		return
 	}
@@ -147,7 +147,7 @@ func (w *world) backfillSome(id sensorID) {
 // resume writes a reading at the time of the newest that is left, and some after it.
 func (w *world) resume(id sensorID) {
 	w.stamp++
-	times, _ := w.model.window(id, &pin{stamp: w.stamp, cutoff: w.cutoff}, allTime)
+	times, _ := w.model.window(id, &pin{stamp: w.stamp}, w.unexpired())
 	if len(times) == 0 {
 		return
 	}

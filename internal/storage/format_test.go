@@ -99,7 +99,7 @@ func TestFixtureStillOpens(t *testing.T) {
 	for _, reading := range fixtureReadings() {
 		times, values = append(times, reading.Time), append(values, reading.Value)
 	}
-	view := must(r.Open(Read{Span: keys.Point(deviceA), Stamp: 4, Cutoff: math.MinInt64}))
+	view := must(r.Open(Read{Span: keys.Point(deviceA), Stamp: 4}))
 	defer view.Close()
 	check(t, view.Batches(func(b scan.Batch) error {
 		summary := make([]scan.Summary, 1)

@@ -75,7 +75,7 @@ func appendReadings(r *Range, stamp topology.Stamp, readings []cluster.Reading) 
 }
 
 func openAt(r *Range, stamp topology.Stamp) *View {
-	return must(r.Open(Read{Span: r.span, Stamp: stamp, Cutoff: math.MinInt64}))
+	return must(r.Open(Read{Span: r.span, Stamp: stamp}))
 }
 
 // stage sends an export to a store.
@@ -104,11 +104,13 @@ func pull(t testing.TB, r, peer *Range) (bytes int) {
 }
 
 // countReadings counts all that a view shows of readingsTable.
-func countReadings(view *View) (count int64, err error) {
+func countReadings(view *View) (int64, error) { return countSince(view, allTime.From) }
+
+func countSince(view *View, from int64) (count int64, err error) {
 	err = view.Batches(func(b scan.Batch) error {
 		devices, out := allDevices(b), make([]scan.Summary, len(b.Devices()))
 		for sensor := range b.Sensors(readingsTable) {
-			if err := b.Summarize(readingsTable, sensor, devices, allTime, scan.NeedCount, out); err != nil {
+			if err := b.Summarize(readingsTable, sensor, devices, scan.Window{From: from, To: allTime.To}, scan.NeedCount, out); err != nil {
 				return err
 			}
 			for i := range out {

@@ -188,7 +188,7 @@ func TestALongReadOfHistoryEndsWithItsTask(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	task := cpu.New(1, cpu.RealRuntime()).Background(ctx)
 	defer task.Pause()
-	view := must(l.Open(Read{Span: l.span, Stamp: l.stamp, Cutoff: math.MinInt64, Task: task}))
+	view := must(l.Open(Read{Span: l.span, Stamp: l.stamp, Task: task}))
 	defer view.Close()
 	cancel()
 	err := view.Batches(func(b scan.Batch) error {

@@ -3,7 +3,6 @@ package storage
 import (
 	"cmp"
 	"errors"
-	"math"
 	"slices"
 
 	"github.com/google/btree"
@@ -93,7 +92,7 @@ func (x *intents) dropTable(table catalog.TableID) {
 // Unreleased returns the requests that Decide committed before a stamp, and whose records
 // nobody has released. Their Deadline is the commit's stamp. Any goroutine may call it.
 func (r *Range) Unreleased(before topology.Stamp) (requests []command.Request, err error) {
-	v, err := r.Open(Read{Span: r.span, Stamp: noStamp, Cutoff: math.MaxInt64})
+	v, err := r.Open(Read{Span: r.span, Stamp: noStamp})
 	if err != nil {
 		return nil, err
 	}

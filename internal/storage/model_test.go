@@ -83,7 +83,7 @@ func (m *model) row(id rowID, stamp topology.Stamp) (row []types.Value) {
 
 func (m *model) window(id sensorID, at *pin, window scan.Window) (times []int64, values []float64) {
 	for _, r := range m.readings[id] {
-		if r.stamp <= at.stamp && (r.deleted == 0 || r.deleted > at.stamp) && r.time >= max(at.cutoff, window.From) && r.time <= window.To {
+		if r.stamp <= at.stamp && (r.deleted == 0 || r.deleted > at.stamp) && r.time >= window.From && r.time <= window.To {
 			times, values = append(times, r.time), append(values, r.value)
 		}
 	}

@@ -11,9 +11,8 @@ import (
 // pin is one use of the store from outside the applier. It keeps the disk open, and
 // keeps the span readable at a stamp.
 type pin struct {
-	span   keys.Span
-	stamp  topology.Stamp
-	cutoff int64
+	span  keys.Span
+	stamp topology.Stamp
 	// revoked is set before the span's data is deleted. An iterator that was opened
 	// while it was clear sees all of that data.
 	revoked  atomic.Bool

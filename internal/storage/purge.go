@@ -22,7 +22,7 @@ func (r *Range) Purge(ctx context.Context, through topology.Stamp) error {
 	if !r.Corrected() || !r.history.Complete() {
 		return nil
 	}
-	v, err := r.Open(Read{Span: r.span, Stamp: noStamp, Cutoff: math.MinInt64})
+	v, err := r.Open(Read{Span: r.span, Stamp: noStamp})
 	if err != nil {
 		return err
 	}

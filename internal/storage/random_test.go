@@ -47,7 +47,7 @@ func runHistories(t *testing.T, step func(*world)) {
 			for _, n := range w.nodes {
 				w.crash(n)
 				for _, r := range n.ranges {
-					w.verify(must(r.Open(Read{Span: r.span, Stamp: w.stamp, Cutoff: w.cutoff, Known: w.known})))
+					w.verify(must(r.Open(Read{Span: r.span, Stamp: w.stamp, Known: w.known})))
 				}
 			}
 		})

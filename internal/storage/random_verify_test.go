@@ -26,7 +26,7 @@ func (w *world) somePart(span keys.Span) keys.Span {
 func (w *world) openSome(r *Range) *View {
 	span := w.somePart(r.span)
 	stamp := max(r.oldest, w.stamp-min(w.stamp, topology.Stamp(w.random.IntN(2)*w.random.IntN(40))))
-	return must(r.Open(Read{Span: span, Stamp: stamp, Cutoff: w.cutoff, Known: maps.Clone(w.known)}))
+	return must(r.Open(Read{Span: span, Stamp: stamp, Known: maps.Clone(w.known)}))
 }
 
 func (w *world) verifyRows(view *View) error {
@@ -41,7 +41,7 @@ func (w *world) verifyRows(view *View) error {
 func (w *world) verify(view *View) {
 	defer view.Close()
 	err := w.verifyRows(view)
-	count, countErr := countReadings(view)
+	count, countErr := countSince(view, w.cutoff)
 	err = cmp.Or(err, countErr, view.Batches(func(b scan.Batch) (err error) {
 		for sensor := range b.Sensors(readingsTable) {
 			err = cmp.Or(err, w.verifySensor(b, sensor, &view.pin))
@@ -54,7 +54,7 @@ func (w *world) verify(view *View) {
 	check(w.t, err)
 	for id := range w.model.readings {
 		if view.span.Contains(id.device) {
-			times, _ := w.model.window(id, &view.pin, allTime)
+			times, _ := w.model.window(id, &view.pin, w.unexpired())
 			count -= int64(len(times))
 		}
 	}
@@ -63,13 +63,16 @@ func (w *world) verify(view *View) {
 	}
 }
 
+// unexpired is the times that a query may still ask for.
+func (w *world) unexpired() scan.Window { return scan.Window{From: w.cutoff, To: allTime.To} }
+
 func (w *world) someWindow(id sensorID) scan.Window {
 	all := w.model.readings[id]
 	if len(all) == 0 || w.random.IntN(4) == 0 {
-		return allTime
+		return w.unexpired()
 	}
 	a, b := pick(w.random, all).time+w.random.Int64N(3)-1, pick(w.random, all).time+w.random.Int64N(3)-1
-	return scan.Window{From: min(a, b), To: pick(w.random, []int64{max(a, b), math.MaxInt64})}
+	return scan.Window{From: max(min(a, b), w.cutoff), To: pick(w.random, []int64{max(a, b), math.MaxInt64})}
 }
 
 func (w *world) verifySensor(b scan.Batch, sensor int, at *pin) error {

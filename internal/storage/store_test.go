@@ -38,12 +38,12 @@ func steady(device keys.Key, from int64, count int) []cluster.Reading {
 }
 
 func countFrom(r *Range, stamp topology.Stamp, cutoff int64) (int64, error) {
-	view, err := r.Open(Read{Span: r.span, Stamp: stamp, Cutoff: cutoff})
+	view, err := r.Open(Read{Span: r.span, Stamp: stamp})
 	if err != nil {
 		return 0, err
 	}
 	defer view.Close()
-	return countReadings(view)
+	return countSince(view, cutoff)
 }
 
 func expectCount(t *testing.T, r *Range, stamp topology.Stamp, cutoff, want int64) {
@@ -131,7 +131,7 @@ func TestExpiryFreesTheDiskAcrossASplit(t *testing.T) {
 	check(t, r.store.db.Flush())
 	s, before, cutoff := r.store, r.store.db.Metrics().Total().TablesSize, epoch+(count-kept)*5*second
 
-	running := must(r.Open(Read{Span: everything, Stamp: 1, Cutoff: epoch}))
+	running := must(r.Open(Read{Span: everything, Stamp: 1}))
 	left, right := splitAt(r, deviceB)
 	check(t, s.Expire(t.Context(), readingsTable+1, cutoff))
 	if got := must(countReadings(running)); got != 2*count {
@@ -234,7 +234,7 @@ func TestReadersRaceTheApplier(t *testing.T) {
 		readers.Go(func() {
 			for stamp := uint64(0); stamp < stamps && !t.Failed(); {
 				stamp = closed.Load()
-				view, err := current.Load().Open(Read{Span: everything, Stamp: topology.Stamp(stamp), Cutoff: math.MinInt64})
+				view, err := current.Load().Open(Read{Span: everything, Stamp: topology.Stamp(stamp)})
 				if err != nil {
 					continue
 				}

@@ -26,7 +26,7 @@ func writeTexts(r *Range, stamp topology.Stamp, device keys.Key, first int, text
 
 func expectTexts(t *testing.T, r *Range, stamp topology.Stamp, device keys.Key, from int, want []string) {
 	t.Helper()
-	view := must(r.Open(Read{Span: keys.Point(device), Stamp: stamp, Cutoff: math.MinInt64}))
+	view := must(r.Open(Read{Span: keys.Point(device), Stamp: stamp}))
 	defer view.Close()
 	var got []string
 	check(t, view.Batches(func(b scan.Batch) error {

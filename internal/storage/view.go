@@ -25,8 +25,6 @@ type Read struct {
 	Span keys.Span
 	// Stamp must be closed: the range has applied every write at or below it.
 	Stamp topology.Stamp
-	// Cutoff hides the readings before that time. math.MinInt64 hides none.
-	Cutoff int64
 	// Known holds the decisions of requests, as of Stamp. Reading rows fails with a
 	// *command.IntentError if they have an intent of any other request.
 	Known map[command.RequestID]command.Decision
@@ -80,7 +78,7 @@ var (
 // ErrTooOld. Any goroutine may call it.
 func (r *Range) Open(read Read) (*View, error) {
 	s, v := r.store, views.Get().(*View)
-	v.span, v.stamp, v.cutoff = read.Span, read.Stamp, read.Cutoff
+	v.span, v.stamp = read.Span, read.Stamp
 	if err := s.pins.add(&v.pin, r); err != nil {
 		return nil, err
 	}
@@ -253,11 +251,9 @@ func (b *batch) Sensors(table catalog.TableID) []string {
 
 func (b *batch) slot(device int32) series.Slot { return b.layout.slots[b.first:b.end][device] }
 
-// read points the view's reader at a column, and narrows the window to what has not
-// expired.
-func (b *batch) read(table catalog.TableID, sensor int, window *scan.Window) (*series.Reader, error) {
+// read points the view's reader at a column. It fails if some of the window has expired.
+func (b *batch) read(table catalog.TableID, sensor int, window scan.Window) (*series.Reader, error) {
 	v, t := b.view, b.layout.table(table)
-	window.From = max(window.From, v.cutoff)
 	v.from = window.From
 	if b.end-b.first == 1 {
 		b.prefetchDevice(t.columns[sensor:], window.From)
@@ -301,7 +297,7 @@ func (b *batch) Readings(table catalog.TableID, sensor int, device int32, window
 // The plain reads take a column as it is stored, without its corrections.
 
 func (b *batch) summarizePlain(table catalog.TableID, sensor int, devices []int32, window scan.Window, need scan.Need, out []scan.Summary) error {
-	reader, err := b.read(table, sensor, &window)
+	reader, err := b.read(table, sensor, window)
 	if err != nil {
 		return err
 	}
@@ -309,7 +305,7 @@ func (b *batch) summarizePlain(table catalog.TableID, sensor int, devices []int3
 }
 
 func (b *batch) bucketPlain(table catalog.TableID, sensor int, device int32, window scan.Window, origin, width int64, need scan.Need, visit func(int64, *scan.Summary)) error {
-	reader, err := b.read(table, sensor, &window)
+	reader, err := b.read(table, sensor, window)
 	if err != nil {
 		return err
 	}
@@ -317,7 +313,7 @@ func (b *batch) bucketPlain(table catalog.TableID, sensor int, device int32, win
 }
 
 func (b *batch) readPlain(table catalog.TableID, sensor int, device int32, window scan.Window, backward bool, visit func([]int64, []float64) bool) error {
-	reader, err := b.read(table, sensor, &window)
+	reader, err := b.read(table, sensor, window)
 	if err != nil {
 		return err
 	}

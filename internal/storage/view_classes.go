@@ -31,7 +31,7 @@ func (b *batch) SummarizeClasses(table catalog.TableID, sensor int, classes scan
 }
 
 func (b *batch) classifyPlain(table catalog.TableID, sensor int, classes scan.Classes, window scan.Window, buckets scan.Buckets, need scan.Need, out []scan.Summary) error {
-	reader, err := b.read(table, sensor, &window)
+	reader, err := b.read(table, sensor, window)
 	if err != nil {
 		return err
 	}

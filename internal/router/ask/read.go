@@ -37,7 +37,7 @@ func (a *Asker) Read(ctx context.Context, read *cluster.Read, consume func(resul
 	asked := protocol.Query{
 		Task: protocol.TaskQuery, Ordered: read.Ordered, Heavy: read.Heavy,
 		User: cpu.From(ctx).User(), Worked: deadline.Of(ctx).Worked(),
-		Stamp: read.Snapshot.Stamp, Cutoff: protocol.NoCutoff,
+		Stamp:    read.Snapshot.Stamp,
 		Extent:   keys.Span{Start: read.Spans[0].Start, End: read.Spans[len(read.Spans)-1].End},
 		Fragment: read.Fragment, Args: read.Args,
 	}

@@ -4,7 +4,6 @@
 package protocol
 
 import (
-	"math"
 	"strings"
 	"time"
 
@@ -64,9 +63,6 @@ const (
 	TaskLastCorrections
 )
 
-// NoCutoff is the Cutoff of a snapshot in which nothing has expired.
-const NoCutoff = math.MinInt64
-
 // Query is the part of a read that is the same for every node.
 type Query struct {
 	Task           Task
@@ -77,8 +73,7 @@ type Query struct {
 	// Depth is the number of relays that the read has passed.
 	Depth uint8
 	// Stamp is 0 if a relay is to read the clock.
-	Stamp  topology.Stamp
-	Cutoff int64
+	Stamp topology.Stamp
 	// Extent runs from the first key of the whole read to its last.
 	Extent         keys.Span
 	Fragment, Args []byte
@@ -109,7 +104,7 @@ func (m *ReadRequest) Append(dst []byte) []byte {
 	dst = wire.AppendInt(wire.AppendInt(append(dst, byte(m.Task), m.Depth), int64(m.Age)), int64(m.Park))
 	dst = wire.AppendBool(wire.AppendBool(wire.AppendBool(dst, m.Ordered), m.Heavy), m.Relay)
 	dst = wire.AppendInt(wire.AppendBytes(wire.AppendBool(dst, m.Long), m.User), int64(m.Worked))
-	dst = keys.AppendSpan(wire.AppendInt(wire.AppendUint(dst, m.Stamp), m.Cutoff), m.Extent)
+	dst = keys.AppendSpan(wire.AppendUint(dst, m.Stamp), m.Extent)
 	dst = wire.AppendBytes(wire.AppendBytes(dst, m.Fragment), m.Args)
 	dst = wire.AppendUint(dst, len(m.Pieces))
 	for _, asked := range m.Pieces {
@@ -125,7 +120,7 @@ func (m *ReadRequest) Decode(body []byte) error {
 	m.Age, m.Park = time.Duration(in.Int()), time.Duration(in.Int())
 	m.Ordered, m.Heavy, m.Relay, m.Long = in.Bool(), in.Bool(), in.Bool(), in.Bool()
 	m.User, m.Worked = in.Text(), time.Duration(in.Int())
-	m.Stamp, m.Cutoff, m.Extent = topology.Stamp(in.Uint()), in.Int(), keys.ReadSpan(&in)
+	m.Stamp, m.Extent = topology.Stamp(in.Uint()), keys.ReadSpan(&in)
 	m.Fragment, m.Args = in.Bytes(), in.Bytes()
 	m.Pieces = make([]Piece, in.Count())
 	for i := range m.Pieces {

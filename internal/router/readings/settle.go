@@ -57,7 +57,7 @@ func (s *readingStream) compare(ctx context.Context, terms command.Terms, sorted
 	for first := 0; first < len(sorted); {
 		readings := sorted[first : first+comparedTogether(sorted[first:])]
 		asked := protocol.Query{
-			Task: protocol.TaskSettle, Stamp: stamp, Cutoff: protocol.NoCutoff,
+			Task: protocol.TaskSettle, Stamp: stamp,
 			Extent: spanOf(readings), Args: command.EncodeWrite(nil, terms, readings),
 		}
 		spans := w.spansHolding(len(readings), func(i int) keys.Key { return readings[i].Device })

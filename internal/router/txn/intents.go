@@ -97,7 +97,7 @@ func (co *Coordinator) LookUp(ctx context.Context, requests []command.Request, s
 	for _, request := range requests {
 		var decision command.Decision
 		anchor := keys.Point(request.Anchor)
-		asked := protocol.Query{Task: protocol.TaskDecision, Stamp: stamp, Cutoff: protocol.NoCutoff, Extent: anchor, Args: request.Append(nil)}
+		asked := protocol.Query{Task: protocol.TaskDecision, Stamp: stamp, Extent: anchor, Args: request.Append(nil)}
 		_, err := co.asker.Gather(ctx, &asked, []keys.Span{anchor}, func(served protocol.Part) error {
 			in := wire.NewReader(served.Result)
 			decision = command.ReadDecision(&in)

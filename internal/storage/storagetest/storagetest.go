@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"log/slog"
-	"math"
 	"slices"
 	"testing"
 
@@ -92,7 +91,7 @@ func (s *Store) apply(encoded []byte) command.Result {
 func (s *Store) Read(stamp topology.Stamp, spans []keys.Span, use func([]scan.View) error) error {
 	views := make([]scan.View, len(spans))
 	for i, span := range spans {
-		view, err := s.data.Open(storage.Read{Span: span, Stamp: stamp, Cutoff: math.MinInt64})
+		view, err := s.data.Open(storage.Read{Span: span, Stamp: stamp})
 		if err != nil {
 			return err
 		}
