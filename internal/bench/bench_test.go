@@ -138,7 +138,7 @@ func TestAnAcknowledgedWriteThatIsLostVoidsTheRun(t *testing.T) {
 	var lying atomic.Bool
 	proxy := httputil.NewSingleHostReverseProxy(node)
 	liar := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		if lying.CompareAndSwap(true, false) {
+		if request.Method == http.MethodPost && lying.CompareAndSwap(true, false) {
 			w.WriteHeader(http.StatusNoContent)
 		} else {
 			proxy.ServeHTTP(w, request)

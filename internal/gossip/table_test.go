@@ -134,19 +134,6 @@ func TestChangedLoadCrossesALargeClusterInSeconds(t *testing.T) {
 	}
 }
 
-// distances returns the fewest hops from one node to each other, without passing avoided.
-func (c *crowd) distances(from, avoided topology.NodeID) map[topology.NodeID]int {
-	hops := map[topology.NodeID]int{avoided: 0, from: 0}
-	for queue := []topology.NodeID{from}; len(queue) > 0; queue = queue[1:] {
-		for _, next := range c.tables[queue[0]].neighbours {
-			if _, seen := hops[next]; !seen {
-				hops[next], queue = hops[queue[0]]+1, append(queue, next)
-			}
-		}
-	}
-	return hops
-}
-
 func TestFewOfALargeClusterCallASuspect(t *testing.T) {
 	c, callers := newCrowd(600), 0
 	c.tables[7] = nil
