@@ -1,0 +1,38 @@
+# Packing data on a pool of nodes
+
+## The problem
+
+On 300 one-core machines, `da6b425` spread Veltra's data over all 600 nodes. A node with two replicas and almost no reads took 7% of a
+core, nothing was batched, and every node that asked for a range needed a link to its holders. The balancer also saw only the time of
+scans and applies: machines were saturated by packets while their nodes reported a fifth of a core.
+
+## Who decides the size of the pool
+
+| Option | Verdict |
+| --- | --- |
+| The meta range's leader commits a number | Not built. It is one more thing to fail over, and placement would stall without the meta range |
+| Open one more cell whenever the open ones are too full | Not built. Gossip is seconds old in a first load, so it either crawls or overshoots |
+| Every leader computes it from gossip: the sum of each holder's need, then cells in joining order | Chosen. It has no state, and a factor of four between growing and shrinking stands in for memory |
+
+The machine's CPU comes from `/proc/stat`, for the cores that the process may use. A local cluster is why it counts only what a holder has beyond the quiet
+machines: there, 200 "machines" all report the same host at 60%, and the plain figure would have opened every cell.
+
+## What the first run on 287 machines showed
+
+The first version (`61e1d0f`) had one pool for everything, and evened data out over it. In the model it settled: 27 holders by size, and 126 under load.
+On real machines it ran away.
+
+| Step | Seen |
+| --- | --- |
+| Holders were 45 to 55% busy, much of it with Raft packets that do not depend on how much a node holds | The need grew, to 144 holders |
+| The mean weight fell, so nearly every range was worth moving, and its other two voters followed | 1,122 moves in 70 s |
+| Moves take CPU | The need grew again |
+
+The wrong guess was that load divides by the number of holders. So `3e89795` evens data out only over the cells that size and space
+need. Cells that load opens take ranges one at a time, from a machine that is strained.
+
+The same run cut the hot line into 55 pieces, and answers stopped for 12 s. Each cut passed the rule that at most 15% of the load may cross it,
+because the index by time had made line queries cheap. But every such query then needed 55 ranges, and every hub 55 copies. The
+crossings of one split's cuts are now bounded in sum, and a range that has followers is cut only as far as its writes need.
+
+100,000 sensors for a core is a judgement, between the 120,000 that a prototype of the message pattern ran with and the load that these holders showed.
