@@ -205,8 +205,11 @@ func (p *Planner) Observe(now time.Duration, r *Range, c *Cluster) {
 // Spread returns the step that a hot range needs, if any. It may be taken during a move,
 // which can last for minutes.
 func (p *Planner) Spread(now time.Duration, r *Range, c *Cluster) (Step, bool) {
-	if !c.Balancing || now-p.hotSince < HotAfter || r.heat() <= c.fairShare() {
+	switch {
+	case !c.Balancing:
 		return Step{}, false
+	case now-p.hotSince < HotAfter || r.heat() <= c.fairShare():
+		return firstStep(now, r, c, splitForFollowers)
 	}
 	return firstStep(now, r, c, p.splitForLoad)
 }

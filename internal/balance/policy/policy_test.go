@@ -3,6 +3,7 @@ package policy
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -68,6 +69,23 @@ func TestFollowersDoNotHideAHotLine(t *testing.T) {
 	p.Observe(HotAfter, r, c)
 	if step, _ := p.Spread(HotAfter, r, c); step.Kind != Split || len(step.Cuts) != 1 {
 		t.Errorf("got %+v", step)
+	}
+}
+
+func TestTheLineThatFollowersReadIsSetApartFromACoolRange(t *testing.T) {
+	c, p, r := evenCluster(100, 0, 0), NewPlanner(0, rand.New(rand.NewPCG(1, 1))), twoLines(30)
+	r.Reads = slices.Repeat(r.Reads, 4)
+	if step, ok := p.Spread(time.Minute, r, c); ok {
+		t.Errorf("with no followers: %+v", step)
+	}
+	r.Followers = []topology.NodeID{4}
+	if step, _ := p.Spread(time.Minute, r, c); step.Kind != Split || len(step.Cuts) != 1 {
+		t.Errorf("with a follower: %+v", step)
+	}
+	other := load.Sample{Served: keys.Prefix("p", "b"), Whole: keys.Prefix("p", "b")}
+	r.Reads = append(r.Reads, slices.Repeat([]load.Sample{other}, len(r.Reads))...)
+	if step, ok := p.Spread(time.Minute, r, c); ok {
+		t.Errorf("with both lines read alike: %+v", step)
 	}
 }
 

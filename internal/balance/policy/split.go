@@ -22,6 +22,8 @@ const (
 	maxBytes = 32 << 30
 	// HotLineShare is the part of a range's load for which a line is set apart.
 	HotLineShare = 0.25
+	// followedLineShare is that part of the reads of a range that is followed, but not hot.
+	followedLineShare = 0.7
 	// maxWays bounds the pieces of one split.
 	maxWays = 64
 	// These bound the share of the reads' cost that a cut may cross. A line's edge is
@@ -92,7 +94,7 @@ func (p *Planner) splitForLoad(now time.Duration, r *Range, c *Cluster) (Step, b
 		return Step{}, false
 	}
 	heat := newHeatMap(r)
-	cuts := heat.aroundHotLines()
+	cuts := heat.aroundLines(HotLineShare)
 	// Pieces help only once they have moved. Followers are quicker in a surge or where there is
 	// much history to move, and enough where some are spreading the range already.
 	slowToMove := p.Surging(now) || r.Bytes > maxQuickMoveBytes || len(r.Followers) > 0
@@ -106,6 +108,16 @@ func (p *Planner) splitForLoad(now time.Duration, r *Range, c *Cluster) (Step, b
 		cuts = append(cuts, heat.affordableCuts(int(ways))...)
 	}
 	return splitAt(r, cuts, fmt.Sprintf("load: %.0f ms/s for each replica, where %.0f is a fair share", r.heat(), c.fairShare()))
+}
+
+// splitForFollowers sets apart the one line that a range's followers mostly read, though the range is not
+// hot. Each of them holds and applies all of it.
+func splitForFollowers(_ time.Duration, r *Range, _ *Cluster) (Step, bool) {
+	if len(r.Followers) == 0 || r.Span.Start < keys.FirstDevice || len(r.Reads) < 4*load.FewestSamples || r.ReadLoad == 0 {
+		return Step{}, false
+	}
+	heat := newHeatMap(&Range{Range: r.Range, ReadLoad: r.ReadLoad, Reads: r.Reads, Outline: r.Outline})
+	return splitAt(r, heat.aroundLines(followedLineShare), fmt.Sprintf("load: its %d followers mostly read one of its lines", len(r.Followers)))
 }
 
 func splitAt(r *Range, cuts []keys.Key, reason string) (Step, bool) {
@@ -169,8 +181,8 @@ func (h *heatMap) crossing(cut keys.Key) float64 {
 	return crossed
 }
 
-// aroundHotLines returns the cuts that set apart each line with HotLineShare of the load.
-func (h *heatMap) aroundHotLines() []keys.Key {
+// aroundLines returns the cuts that set apart each line with a given share of the load.
+func (h *heatMap) aroundLines(share float64) []keys.Key {
 	shares := map[keys.Span]float64{}
 	for _, s := range h.spots {
 		shares[lineOf(s.at)] += s.share
@@ -178,7 +190,7 @@ func (h *heatMap) aroundHotLines() []keys.Key {
 	var cuts []keys.Key
 	for i := 1; i < len(h.runs); i++ {
 		before, line := lineOf(h.runs[i-1].Start), lineOf(h.runs[i].Start)
-		if before != line && max(shares[before], shares[line]) >= HotLineShare && h.crossing(line.Start) <= mostCrossingBetweenLines {
+		if before != line && max(shares[before], shares[line]) >= share && h.crossing(line.Start) <= mostCrossingBetweenLines {
 			cuts = append(cuts, line.Start)
 		}
 	}
