@@ -65,10 +65,12 @@ func newDashboards(r *run) *dashboards {
 		run: r, kinds: newKinds(r.Workload.Queries),
 		queues: make([]nodeQueue, len(r.Target.Nodes)), verifier: newVerifier(r),
 	}
-	// By default there are enough for every query to take 25 ms, and for a page of panels.
+	// By default there are enough for every query to take 25 ms, and for a page of panels. A node
+	// with few of them needs spares for chance bursts.
 	total := r.Connections
 	if total <= 0 {
-		total = max(int(slices.Max(r.QueryRates)*0.025)/r.Team.Size, 4*len(r.nodes.mine), 2*spec.Panels)
+		inFlight, nodes := slices.Max(r.QueryRates)*0.025/float64(r.Team.Size), float64(len(r.nodes.mine))
+		total = max(int(inFlight), int(nodes*min(3+3*inFlight/nodes, 16)), 4*len(r.nodes.mine), 2*spec.Panels)
 	}
 	for _, node := range r.nodes.mine {
 		d.queues[node].queries = make(chan *query, maxQueued/len(r.nodes.mine))

@@ -2,8 +2,6 @@ package clock
 
 import (
 	"fmt"
-	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -300,78 +298,6 @@ func TestASlowKeeperDoesNotHoldBackARestartedNodesTime(t *testing.T) {
 	w.mustRead(1)
 	if got := w.node(1).clock.Wall() - epochMicros - w.now.Microseconds(); got < -1000 || got > 1000 {
 		t.Errorf("cluster time is off by %d µs", got)
-	}
-}
-
-func TestRelaysBoundEveryNodesLoad(t *testing.T) {
-	keepers := FirstSet(1, 5, 9, 13, 17)
-	for _, size := range []int{fanIn, 100, 2000, 5000} {
-		var live []topology.NodeID
-		for id := range size {
-			live = append(live, topology.NodeID(id+1))
-		}
-		askers := map[topology.NodeID]int{}
-		for _, id := range live {
-			relays := Relays(id, live, keepers)
-			if len(relays) == 0 {
-				askers[0]++
-				continue
-			}
-			if relays[0] >= id || relays[1] >= id || relays[0] == relays[1] {
-				t.Fatalf("node %d of %d has relays %v", id, size, relays)
-			}
-			askers[relays[0]]++
-		}
-		for id, count := range askers {
-			if count > fanIn {
-				t.Errorf("of %d nodes, %d ask node %d", size, count, id)
-			}
-		}
-	}
-}
-
-func TestRelaysStayBoundedWhileNodesAreDown(t *testing.T) {
-	keepers, random := FirstSet(1, 5, 9, 13, 17), rand.New(rand.NewPCG(1, 0))
-	for _, down := range []float64{0.01, 0.33, 0.9} {
-		var live []topology.NodeID
-		for id := range topology.NodeID(2500) {
-			if random.Float64() >= down {
-				live = append(live, id+1)
-			}
-		}
-		askers := map[topology.NodeID]int{}
-		for _, id := range live {
-			relays := Relays(id, live, keepers)
-			for i, relay := range relays {
-				if _, isLive := slices.BinarySearch(live, relay); !isLive || relay >= id || slices.Index(relays, relay) < i {
-					t.Fatalf("with %v down, node %d has relays %v", down, id, relays)
-				}
-			}
-			askers[append(relays, 0)[0]]++
-		}
-		for id, count := range askers {
-			if count > fanIn {
-				t.Errorf("with %v down, %d ask node %d", down, count, id)
-			}
-		}
-	}
-}
-
-func TestOneLossChangesFewRelays(t *testing.T) {
-	var live []topology.NodeID
-	for id := range topology.NodeID(1000) {
-		live = append(live, id+1)
-	}
-	changed, fewer := 0, slices.Delete(slices.Clone(live), 99, 100)
-	for _, id := range fewer {
-		// Only the usual relays have connections.
-		before, after := Relays(id, live, FirstSet(1, 2, 3)), Relays(id, fewer, FirstSet(1, 2, 3))
-		if !slices.Equal(before[:min(len(before), usualRelays)], after[:min(len(after), usualRelays)]) {
-			changed++
-		}
-	}
-	if changed > 2*fanIn {
-		t.Errorf("%d nodes changed their relays", changed)
 	}
 }
 

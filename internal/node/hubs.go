@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -46,24 +47,29 @@ func (h *hubChooser) choose() {
 			node, _ := view.Node(id)
 			return node.Node
 		},
-	}, hub.Traffic{Own: stats.Own, Routed: stats.Routed, Work: stats.LocalWork})
-	switch {
-	case plan.Hubs == nil:
-	case !n.router.Reaches(plan.Hubs):
+	}, hub.Traffic{Own: stats.Own, Routed: stats.Routed, Work: stats.LocalWork, Cores: h.coresInUse()})
+	if plan.Hubs != nil && !n.router.Reaches(plan.Hubs) {
 		// Gossip may think them up, but this node does better alone.
-		plan.Hubs = nil
-	default:
-		plan.Relays = plan.Hubs
+		plan = plan.Alone()
 	}
 	h.plan.Store(&plan)
 	n.router.UseHubs(plan.Hubs)
 	n.clock.UseRelays(plan.Relays)
 }
 
+// coresInUse counts the kernel's work on packets too, if no other node could be its cause.
+func (h *hubChooser) coresInUse() float64 {
+	load := h.node.balancer.Load()
+	if cores := runtime.GOMAXPROCS(0); cores >= runtime.NumCPU() {
+		return load.MachineBusy * float64(cores)
+	}
+	return load.CPUMillisPerSecond / 1000
+}
+
 // addTo adds to a load what the other nodes need in order to count hubs.
 func (h *hubChooser) addTo(load cluster.NodeLoad) cluster.NodeLoad {
 	plan := h.plan.Load()
-	load.RoutingMillisPerSecond, load.HubsWanted, load.Hub = plan.RoutingMillisPerSecond, plan.HubsWanted, plan.IsHub
+	load.RoutingMillisPerSecond, load.HubsWanted, load.Hub = plan.RoutingMillisPerSecond, plan.HubsWanted, plan.IsHub || plan.IsRelay
 	return load
 }
 

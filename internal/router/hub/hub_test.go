@@ -11,7 +11,7 @@ import (
 	"shoal/internal/topology"
 )
 
-// crowd has two one-core nodes on each machine, in three zones.
+// crowd has two nodes on each machine, in three zones.
 type crowd struct {
 	Cluster
 	loads map[topology.NodeID]cluster.NodeLoad
@@ -20,7 +20,7 @@ type crowd struct {
 func newCrowd(size int) *crowd {
 	c := &crowd{loads: map[topology.NodeID]cluster.NodeLoad{}}
 	for id := range topology.NodeID(size) {
-		c.Live, c.loads[id+1] = append(c.Live, id+1), cluster.NodeLoad{Cores: 1}
+		c.Live, c.loads[id+1] = append(c.Live, id+1), cluster.NodeLoad{Cores: 2}
 	}
 	c.Keepers = clock.FirstSet(1, 3, 5, 7, 9)
 	c.Load = func(id topology.NodeID) cluster.NodeLoad { return c.loads[id] }
@@ -68,7 +68,7 @@ func TestHubsShareTheNodesEvenlyAndFailApart(t *testing.T) {
 			}
 		}
 		for hub, count := range users {
-			if fair := size / leastHubs(size); count > fair+fair/5+1 {
+			if fair := size / len(users); count > fair+fair/5+1 {
 				t.Errorf("of %d nodes, %d use hub %d", size, count, hub)
 			}
 		}
@@ -95,6 +95,9 @@ func TestOneLossMovesFewNodes(t *testing.T) {
 func TestTheNumberOfHubsFollowsTheLoad(t *testing.T) {
 	c := newCrowd(600)
 	var decider *Planner
+	for id := range c.loads {
+		c.loads[id] = cluster.NodeLoad{Cores: 1}
+	}
 	for id, plan := range c.plans() {
 		if plan.HubsWanted > 0 {
 			decider = &Planner{Self: id}
@@ -105,13 +108,13 @@ func TestTheNumberOfHubsFollowsTheLoad(t *testing.T) {
 		return decider.Plan(now, c.Cluster, Traffic{}).HubsWanted
 	}
 	idle, busy, lull, after := wanted(0, 0), wanted(time.Second, 36), wanted(2*time.Second, 0), wanted(2*shrinkAfter, 0)
-	if idle != leastHubs(600) || busy < 115 || busy > 125 || lull != busy || after != idle {
+	if idle != 2*leastHubs(600) || busy < 140 || busy > 150 || lull != busy || after != idle {
 		t.Errorf("there were %d hubs, then %d under load, %d in a lull, and %d long after", idle, busy, lull, after)
 	}
 	c.loads[decider.Self] = cluster.NodeLoad{Cores: 1, HubsWanted: busy}
 	hubs := 0
 	for _, plan := range c.plans() {
-		if plan.IsHub {
+		if plan.IsHub || plan.IsRelay {
 			hubs++
 		}
 	}
@@ -131,6 +134,30 @@ func TestABusyNodeIsItsOwnHub(t *testing.T) {
 		traffic.Own += step.rate
 		if plan := p.Plan(time.Duration(second+1)*time.Second, c.Cluster, traffic); (plan.Hubs != nil) != step.forwards || len(plan.Relays) == 0 {
 			t.Errorf("at %d requests a second in step %d, the plan is %+v", step.rate, second, plan)
+		}
+	}
+}
+
+func TestRelaysBoundTheClocksLoadAndFormNoCycle(t *testing.T) {
+	for _, count := range []int{8, 48, 120, 400} {
+		c := newCrowd(800)
+		c.Live = slices.DeleteFunc(c.Live, func(id topology.NodeID) bool { return id%7 == 0 })
+		c.Load = func(topology.NodeID) cluster.NodeLoad { return cluster.NodeLoad{Cores: 2, HubsWanted: count} }
+		plans, askers := c.plans(), map[topology.NodeID]int{}
+		for id, plan := range plans {
+			if plan.IsHub || plan.IsRelay {
+				askers[append(slices.Clone(plan.Relays), 0)[0]]++
+			}
+			for at, hops := id, 0; len(plans[at].Relays) > 0; hops++ {
+				if at = plans[at].Relays[hops%2]; hops > 2 || !slices.Contains(c.Live, at) {
+					t.Fatalf("with %d hubs, node %d does not reach the keepers in three hops", count, id)
+				}
+			}
+		}
+		for id, asked := range askers {
+			if asked > 18 || (id == 0 && asked > maxRoots) || plans[id].IsHub {
+				t.Errorf("with %d hubs, %d nodes ask node %d", count, asked, id)
+			}
 		}
 	}
 }

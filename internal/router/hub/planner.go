@@ -1,6 +1,7 @@
 package hub
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -14,9 +15,15 @@ const (
 	// requestCost is what a hub is taken to spend on a request besides its scan: four packets
 	// on a small machine.
 	requestCost = 400 * time.Microsecond
+	// A hub that uses more is believed, up to maxCostFactor times as much. Beyond that it
+	// is busy for other reasons, and more hubs would not help.
+	maxCostFactor = 3
+	// One in relayEvery of the chosen nodes relays the clock for the hubs, and is no hub itself.
+	// Up to maxRoots of those ask the keepers. If there are more, they form two levels.
+	relayEvery, maxRoots = 12, 8
 	// usualShare is the part of its cores that a hub should spend on requests. The rest is for
 	// bursts, for the nodes of a hub that fails, and for its copies.
-	usualShare = 0.3
+	usualShare = 0.25
 	// The number of hubs grows at once. It shrinks only after it has been twice too high for
 	// shrinkAfter, since a new hub must first make its links and copies.
 	shrinkAfter = time.Minute
@@ -40,16 +47,18 @@ type Traffic struct {
 	Own, Routed uint64
 	// Work is how long the routed ones scanned its own copies.
 	Work time.Duration
+	// Cores is how many cores are in use just now, by the node or by a machine that is its own.
+	Cores float64
 }
 
 // Plan is one node's place.
 type Plan struct {
 	// Hubs are those to hand requests to, best first. A hub or a busy node has none.
 	Hubs []topology.NodeID
-	// Relays are the nodes to read the clock through while there are no Hubs, or none to ask the keepers.
+	// Relays are the nodes to read the clock through, or none to ask the keepers.
 	Relays []topology.NodeID
-	// IsHub says that other nodes are meant to use this one.
-	IsHub bool
+	// IsHub says that other nodes are meant to use this one, and IsRelay that hubs read the clock through it.
+	IsHub, IsRelay bool
 	// RoutingMillisPerSecond and HubsWanted are for the node's cluster.NodeLoad.
 	RoutingMillisPerSecond float64
 	HubsWanted             int
@@ -98,16 +107,23 @@ func (p *Planner) Plan(now time.Duration, known Cluster, traffic Traffic) Plan {
 		p.count, p.neededAt = wanted, now
 	}
 	if count := min(max(p.count, leastHubs(len(p.live))), len(p.live)); count != p.placedCount {
-		p.place, p.placedCount = p.locate(known, count), count
+		p.place, p.placedCount = p.locate(count), count
 	}
 	plan := p.place
 	if plan.RoutingMillisPerSecond = p.routing; decides {
 		plan.HubsWanted = p.placedCount
 	}
 	if p.busy {
-		plan.Hubs = nil
+		return plan.Alone()
 	}
 	return plan
+}
+
+// Alone returns the plan of a node that takes its own requests to the replicas.
+func (p Plan) Alone() Plan {
+	// With only two relays, the clock turns to the keepers if both are silent.
+	p.Hubs, p.Relays = nil, p.Relays[:min(len(p.Relays), 2)]
+	return p
 }
 
 func (p *Planner) measure(now time.Duration, traffic Traffic) {
@@ -118,6 +134,9 @@ func (p *Planner) measure(now time.Duration, traffic Traffic) {
 	rate := float64(traffic.Own-p.traffic.Own) / seconds
 	p.busy = rate >= busyRate || (p.busy && rate >= busyRate/2)
 	spent := time.Duration(traffic.Routed-p.traffic.Routed)*requestCost + traffic.Work - p.traffic.Work
+	if p.place.IsHub {
+		spent = min(max(time.Duration(traffic.Cores*float64(now-p.measuredAt)), spent), maxCostFactor*spent)
+	}
 	p.routing, p.traffic, p.measuredAt = spent.Seconds()*1000/seconds, traffic, now
 }
 
@@ -136,8 +155,12 @@ func (p *Planner) recount(now time.Duration, known Cluster) {
 		}
 	}
 	needed := int(routing / usualShare * float64(heard) / float64(max(cores, 1)))
+	if cores < 2*heard {
+		// A hub with one core has no room for a sudden load.
+		needed = max(needed, 2*leastHubs(len(known.Live)))
+	}
 	switch {
-	case needed > p.count+p.count/4:
+	case needed > p.count+p.count/5:
 		p.count, p.neededAt = needed, now
 	case 2*needed > p.count:
 		p.neededAt = now
@@ -146,27 +169,37 @@ func (p *Planner) recount(now time.Duration, known Cluster) {
 	}
 }
 
-func (p *Planner) locate(known Cluster, count int) Plan {
-	hubs := p.ranked[:count]
-	ids := make([]topology.NodeID, count)
-	for i, hub := range hubs {
-		ids[i] = hub.ID
-	}
-	slices.Sort(ids)
-	_, isHub := slices.BinarySearch(ids, p.Self)
-	if isHub {
-		return Plan{IsHub: true, Relays: clock.Relays(p.Self, ids, known.Keepers)}
-	}
-	var others []topology.Node
-	for _, id := range known.Live {
-		if _, taken := slices.BinarySearch(ids, id); !taken {
-			others = append(others, topology.Node{ID: id})
+// locate gives roles to the first count nodes in rank. Those keep their roles as count grows.
+func (p *Planner) locate(count int) Plan {
+	var relays, hubs []topology.Node
+	for i, node := range p.ranked[:count] {
+		if i%relayEvery == 0 || i == 1 {
+			relays = append(relays, node)
+		} else {
+			hubs = append(hubs, node)
 		}
 	}
+	var roots []topology.Node
+	if len(relays) > maxRoots {
+		top := min(max(len(relays)/maxRoots, 2), maxRoots)
+		roots, relays = relays[:top], relays[top:]
+	}
+	isSelf := func(node topology.Node) bool { return node.ID == p.Self }
+	if slices.ContainsFunc(hubs, isSelf) {
+		return Plan{IsHub: true, Relays: assign(p.Self, relays, hubs)}.Alone()
+	}
+	others := slices.Concat(roots, relays, p.ranked[count:])
+	slices.SortFunc(others, func(a, b topology.Node) int { return cmp.Compare(a.ID, b.ID) })
 	plan := Plan{Hubs: assign(p.Self, hubs, others)}
-	if !known.Keepers.Contains(p.Self) {
-		// With only two, the clock turns to the keepers if both are silent.
-		plan.Relays = plan.Hubs[:2]
+	switch {
+	case slices.ContainsFunc(roots, isSelf):
+		plan.IsRelay = true
+	case !slices.ContainsFunc(relays, isSelf):
+		plan.Relays = plan.Hubs
+	case roots != nil:
+		plan.IsRelay, plan.Relays = true, assign(p.Self, roots, relays)[:2]
+	default:
+		plan.IsRelay = true
 	}
 	return plan
 }
