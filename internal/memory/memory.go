@@ -177,8 +177,8 @@ func (u Usage) Fill() float64 { return float64(u.Data) / float64(max(1, u.Limit/
 
 // ErrFull is the refusal of new sensors by a node whose Pressure is Full.
 func ErrFull(node uint64) *sqlstate.Error {
-	err := sqlstate.Errorf(pgerrcode.OutOfMemory, "node %d has no memory for new sensors", node)
-	err.Hint = "Check that device and sensor names do not change with each reading. Otherwise add nodes, or raise --memory."
+	err := sqlstate.Errorf(pgerrcode.OutOfMemory, "node %d has no memory for new sensors, new devices or large changes of rows", node)
+	err.Hint = "Check that device and sensor names do not change with each reading, or commit less at a time. Otherwise add nodes, or raise --memory."
 	return err
 }
 

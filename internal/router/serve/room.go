@@ -21,6 +21,9 @@ type Room func(topology.NodeID) Shortage
 // Shortage is what a node lacks. It may be out of date.
 type Shortage struct{ Memory, Disk, Down bool }
 
+// Changed rows stay in memory until their range is saved, so a full node takes only commands below largeChangeBytes.
+const largeChangeBytes = 16 << 10
+
 // knower is the data of a range that can tell new sensors from known ones.
 type knower interface {
 	Knows(device []byte, table catalog.TableID, sensor string) bool
@@ -67,12 +70,14 @@ func (srv *Server) screen(local *replica.Local, encoded []byte) (screened, *sqls
 		}
 	case command.Commit, command.Prepare, command.Insert:
 		addsRow := func(m cluster.Mutation) bool { return m.New != nil }
-		addsDevice := func(m cluster.Mutation) bool { return addsRow(m) && !data.Knows([]byte(m.Device), 0, "") }
+		takesMemory := func(m cluster.Mutation) bool {
+			return addsRow(m) && (len(encoded) >= largeChangeBytes || !data.Knows([]byte(m.Device), 0, ""))
+		}
 		switch change, err := command.DecodeChange(encoded); {
 		case err != nil:
 		case noDisk != nil && slices.ContainsFunc(change.Mutations, addsRow):
 			return whole, errDiskFull(noDisk)
-		case noMemory != 0 && slices.ContainsFunc(change.Mutations, addsDevice):
+		case noMemory != 0 && slices.ContainsFunc(change.Mutations, takesMemory):
 			return whole, memory.ErrFull(uint64(noMemory))
 		}
 	default:
