@@ -25,10 +25,10 @@ type Cluster struct {
 	Balancing bool
 	nodes     map[topology.NodeID]*cluster.NodeStatus
 	live      []*cluster.NodeStatus
-	// pool is those of them that are given voters.
-	pool     []*cluster.NodeStatus
-	machines int
-	zones    int
+	// pool is those of them that are given voters, and core the part over which data is evened out.
+	pool, core []*cluster.NodeStatus
+	machines   int
+	zones      int
 	// seats is nil in a cluster that is all one cell. cellWeights are means over the pool.
 	seats       map[topology.NodeID]seat
 	cellWeights map[cell]int64
@@ -59,7 +59,8 @@ func NewCluster(nodes []cluster.NodeStatus, balancing bool) *Cluster {
 	c.seats, c.cellWeights = assignSeats(nodes), map[cell]int64{}
 	needed := measureNeed(c.live)
 	c.pool, c.busy = choosePool(c.live, c.seats, needed.forLoad, poolSlack), quantileBusy(c.live, quietQuantile)
-	cellSizes, ranges, holders, forData := map[cell]int64{}, 0, 0.0, float64(len(choosePool(c.live, c.seats, needed.forData, 1)))
+	c.core = choosePool(c.live, c.seats, needed.forData, 1)
+	cellSizes, ranges, holders, forData := map[cell]int64{}, 0, 0.0, float64(len(c.core))
 	for _, node := range c.live {
 		ranges += node.Leaders
 		c.weight += float64(node.Weight) / forData

@@ -101,7 +101,7 @@ func (p *Planner) moveForWeight(now time.Duration, r *Range, c *Cluster) (Step, 
 	}
 	atHome := c.atHome(r.Range)
 	to := c.placeVoter(r, from.ID, p.random, byWeight, func(node *cluster.NodeStatus) bool {
-		return (atHome(node) || c.worthLeaving(r, node)) && c.hasRoom(r, from, node)
+		return (atHome(node) || c.worthLeaving(r, node) && slices.Contains(c.core, node)) && c.hasRoom(r, from, node)
 	})
 	if to == nil || !c.worthMoving(weight, from.Weight, to.Weight) {
 		return Step{}, false
