@@ -39,6 +39,9 @@ The reply is a 400, not a 503. Telegraf sends a batch again until it gets anythi
 
 With 2 GiB a node, names are refused from 3.7 million on, at 1.3 GiB resident. Under `ulimit -d 2097152` with no `--memory`, from 2.5 million. No node died in either.
 
+Ten commits of 500,000 rows at once still took a node to 2.2 GiB. They had reserved their memory while there was little data, and their own intents then became data, up
+to the mark. So a node is also full when data and work together pass what they share, and a full node refuses large changes of rows.
+
 Idle sensors do not leave memory. One takes 270 to 520 bytes, of which its name and newest time would have to stay, so spilling the rest would put the refusal off about fourfold. For that, every reader and the
 applier would need a path that reads the disk and can fail, and recovery would have to spill as it loads. I judged that not worth the risk.
 

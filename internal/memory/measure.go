@@ -77,7 +77,8 @@ func (b *Budget) update(limit, live int64, fresh bool) {
 	b.limit, b.cached, b.peak, b.sampled = limit, cached, b.reserved, b.reserved
 	pressure := Roomy
 	switch {
-	case b.data > b.shareLocked(fullPercent):
+	// Work that got its memory while there was less data keeps it.
+	case b.data > b.shareLocked(fullPercent), b.data+b.reserved > b.shareLocked(livePercent):
 		pressure = Full
 	case b.data > b.shareLocked(crowdedPercent):
 		pressure = Crowded

@@ -96,3 +96,18 @@ func TestGrowingDataShrinksCachesAndThenFillsTheNode(t *testing.T) {
 		r.Release()
 	}
 }
+
+func TestDataCannotGrowIntoWhatWorkHolds(t *testing.T) {
+	b := New(1000 * mib)
+	r := b.Reserve(Transactions, "loader")
+	if err := r.Resize(450 * mib); err != nil {
+		t.Fatal(err)
+	}
+	if b.update(1000*mib, (450+300)*mib, true); b.Pressure() != Full {
+		t.Errorf("beside the work, the pressure is %d", b.Pressure())
+	}
+	r.Release()
+	if b.update(1000*mib, 0, false); b.Pressure() != Roomy {
+		t.Errorf("after it, the pressure is %d", b.Pressure())
+	}
+}
