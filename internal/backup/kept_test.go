@@ -118,3 +118,15 @@ func TestABackupThatACorrectionOvertakesFails(t *testing.T) {
 		}
 	}
 }
+
+func TestTheBackupsOwnSettingsDoNotStopItsRestore(t *testing.T) {
+	for setting, want := range map[string]string{"RESET shoal.max_future": "5min", "SET shoal.max_future = '1 hour'": "1h"} {
+		source := nodetest.Start(t, 1)
+		mustRun(t, source.Connect(0), "ALTER SYSTEM SET shoal.max_future = '30 days'",
+			"INSERT INTO readings VALUES ('p', 'l', 'd', 'forecast', now() + interval '20 days', 1)", "ALTER SYSTEM "+setting)
+		_, restored := copyCluster(t, source, func() {})
+		if got := valueOf(t, restored, "SELECT count(*) || ' ' || current_setting('shoal.max_future') FROM readings"); got != "1 "+want {
+			t.Errorf("after %s, the count and the limit are %s", setting, got)
+		}
+	}
+}

@@ -24,7 +24,16 @@ func Restore(ctx context.Context, target client.Target, dir string, options Opti
 	if err != nil {
 		return nil, err
 	}
-	if err := target.With(ctx, 0, func(connection *pgx.Conn) error { return replaceSchema(ctx, connection, manifest) }); err != nil {
+	var maxFuture string
+	err = target.With(ctx, 0, func(connection *pgx.Conn) (err error) {
+		if err := replaceSchema(ctx, connection, manifest); err != nil {
+			return err
+		}
+		// The backup's readings were accepted under whatever limit held at the time.
+		maxFuture, err = swapMaxFuture(ctx, connection, longestMaxFuture)
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
 	err = options.each(ctx, len(manifest.Parts), func(ctx context.Context, i int) error {
@@ -37,17 +46,34 @@ func Restore(ctx context.Context, target client.Target, dir string, options Opti
 	if err != nil {
 		return nil, fmt.Errorf("the restore stopped part way; start again with a new cluster: %w", err)
 	}
-	// Retentions come last, so that none can turn readings away.
+	// Retentions and settings come last, so that none can turn readings away or end a statement.
 	return manifest, target.With(ctx, 0, func(connection *pgx.Conn) (err error) {
+		if _, err := swapMaxFuture(ctx, connection, maxFuture); err != nil {
+			return err
+		}
 		if err := define(ctx, connection, manifest.Definitions, client.Sequence); err != nil {
 			return err
 		}
-		manifest.Withheld, err = restoreRetentions(ctx, connection, manifest)
-		return err
+		if manifest.Withheld, err = restoreRetentions(ctx, connection, manifest); err != nil {
+			return err
+		}
+		settings := slices.DeleteFunc(slices.Clone(manifest.Definitions), func(d client.Definition) bool { return d.Name == oldRetention })
+		return define(ctx, connection, settings, client.Setting)
 	})
 }
 
-// replaceSchema gives an empty cluster the backup's tables, views and settings in place of its own.
+const longestMaxFuture = "36525d"
+
+// swapMaxFuture sets shoal.max_future, and returns the value that it had.
+func swapMaxFuture(ctx context.Context, connection *pgx.Conn, value string) (old string, err error) {
+	if err := connection.QueryRow(ctx, "SHOW shoal.max_future").Scan(&old); err != nil {
+		return "", err
+	}
+	_, err = connection.Exec(ctx, "ALTER SYSTEM SET shoal.max_future = '"+value+"'")
+	return old, err
+}
+
+// replaceSchema gives an empty cluster the backup's tables and views in place of its own.
 func replaceSchema(ctx context.Context, connection *pgx.Conn, manifest *Manifest) error {
 	existing, err := client.Definitions(ctx, connection)
 	if err != nil {
@@ -77,7 +103,7 @@ func replaceSchema(ctx context.Context, connection *pgx.Conn, manifest *Manifest
 			return err
 		}
 	}
-	return define(ctx, connection, inCreationOrder(manifest.Definitions), client.RowTable, client.SeriesTable, client.View, client.Setting)
+	return define(ctx, connection, inCreationOrder(manifest.Definitions), client.RowTable, client.SeriesTable, client.View)
 }
 
 // define runs the definitions of some kinds.
@@ -96,10 +122,10 @@ func define(ctx context.Context, connection *pgx.Conn, definitions []client.Defi
 // inCreationOrder returns the definitions that come before the data. Tables of readings follow
 // all tables with longer names, so that no companion takes a name that the backup uses.
 func inCreationOrder(definitions []client.Definition) (ordered []client.Definition) {
-	for _, kind := range []string{client.RowTable, client.SeriesTable, client.View, client.Setting} {
+	for _, kind := range []string{client.RowTable, client.SeriesTable, client.View} {
 		first := len(ordered)
 		for _, definition := range definitions {
-			if definition.Kind == kind && (kind != client.Setting || definition.Name != oldRetention) {
+			if definition.Kind == kind {
 				ordered = append(ordered, definition)
 			}
 		}
@@ -149,7 +175,7 @@ func restoreSeries(ctx context.Context, target client.Target, nth int, dir strin
 		return target.Retry(ctx, nth, func(connection *pgx.Conn) error {
 			rejected, err := client.CopySeries(ctx, connection, part.Table, batch, false)
 			if rejected > 0 {
-				return fmt.Errorf("%d readings were rejected: something else writes to the cluster, or its clocks are behind the backup's", rejected)
+				return fmt.Errorf("%d readings were rejected: something else writes to the cluster", rejected)
 			}
 			return err
 		})
