@@ -32,6 +32,9 @@ func (b *binder) functionCall(node *pg.FuncCall, s *scope) plan.Expr {
 		b.refuse(at, "%s as a hypothetical-set aggregate", name)
 	case isWindow:
 		b.fail(at, pgerrcode.WrongObjectType, "window function %s requires an OVER clause", name)
+	case name == "nextval" && s.level.clause.name == defaultClause:
+		// Neither DROP TABLE nor a restore would know that a second column draws on the sequence.
+		b.refuse(at, "nextval in a default, in place of a serial or identity column,")
 	case name == gapFillName:
 		return b.gapFillCall(node, s)
 	case name == "locf" || name == "interpolate":

@@ -11,6 +11,9 @@ import (
 	"shoal/internal/types"
 )
 
+// A pattern sees the spaces that pad a character(n), which a cast to text would drop.
+var matchSignatures = []string{"(text, text) bool", "(bpchar, text) bool"}
+
 func likeFunctions() []*definition {
 	all := []*definition{
 		try2("like_escape(text, text) text", likeEscape),
@@ -19,10 +22,12 @@ func likeFunctions() []*definition {
 	}
 	for symbol, fold := range map[string]func(string) string{"~~": same[string], "~~*": lower} {
 		for prefix, wanted := range map[string]bool{"": true, "!": false} {
-			all = append(all, try2(prefix+symbol+"(text, text) bool", func(s, pattern string) (bool, error) {
-				matched, err := like(fold(s), fold(pattern))
-				return matched == wanted, err
-			}))
+			for _, signature := range matchSignatures {
+				all = append(all, try2(prefix+symbol+signature, func(s, pattern string) (bool, error) {
+					matched, err := like(fold(s), fold(pattern))
+					return matched == wanted, err
+				}))
+			}
 		}
 	}
 	return all

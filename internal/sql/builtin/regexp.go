@@ -59,10 +59,12 @@ func regexpFunctions() []*definition {
 	}
 	for symbol, flags := range map[string]string{"~": "", "~*": "i"} {
 		for prefix, wanted := range map[string]bool{"": true, "!": false} {
-			all = append(all, env2(prefix+symbol+"(text, text) bool", func(env *Env, s, pattern string) (bool, error) {
-				compiled, err := env.regexpFor(s, patternKey{pattern: pattern, flags: flags})
-				return err == nil && compiled.MatchString(s) == wanted, err
-			}))
+			for _, signature := range matchSignatures {
+				all = append(all, env2(prefix+symbol+signature, func(env *Env, s, pattern string) (bool, error) {
+					compiled, err := env.regexpFor(s, patternKey{pattern: pattern, flags: flags})
+					return err == nil && compiled.MatchString(s) == wanted, err
+				}))
+			}
 		}
 	}
 	return all
