@@ -44,6 +44,9 @@ func withTransfer(run transfer, verb string, streams int, command *cobra.Command
 			_ = bar.Set(done)
 		}})
 		bar.Close()
+		if err != nil && command.Context().Err() != nil {
+			return fmt.Errorf("interrupted; the %s is incomplete, so discard it and start again", command.Name())
+		}
 		if err != nil {
 			return err
 		}

@@ -141,7 +141,7 @@ func (n *Node) reportDeaths(ctx context.Context, dead *deathWatch) {
 		event := cluster.Event{Node: member.ID, Reason: fmt.Sprintf("node %d on machine %s ", member.ID, member.Machine)}
 		switch {
 		case member.State == cluster.NodeDead && !(*dead)[member.ID]:
-			event.Kind, event.Reason = cluster.EventNodeDead, event.Reason+"has fallen silent, and its replicas are rebuilt elsewhere"
+			event.Kind, event.Reason = cluster.EventNodeDead, event.Reason+"has fallen silent, and its replicas are rebuilt wherever another machine can take them"
 		case member.State == cluster.NodeLive && (*dead)[member.ID]:
 			event.Kind, event.Reason = cluster.EventNodeReturned, event.Reason+"answers again"
 		default:

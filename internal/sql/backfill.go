@@ -66,7 +66,7 @@ func (x *execution) LastCorrections() (_ map[catalog.TableID]topology.Stamp, err
 
 // MoveRejected implements system.Session.
 func (x *execution) MoveRejected(name, condition string) (moved int64, _ error) {
-	rejected := x.catalog.Tables[name]
+	rejected := pgcatalog.FindTable(x.catalog, name)
 	if rejected != nil && rejected.Kind == catalog.SeriesTable {
 		rejected = x.catalog.TableByID(rejected.Rejected)
 	}

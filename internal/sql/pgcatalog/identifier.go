@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	pgquery "github.com/pganalyze/pg_query_go/v6"
+
+	"shoal/internal/catalog"
 )
 
 var (
@@ -23,6 +25,18 @@ func QuoteIdentifier(name string) string {
 		}
 	}
 	return `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
+}
+
+// FindTable returns the table that a function's argument names, as it is stored or as SQL writes it, or nil.
+func FindTable(c *catalog.Catalog, name string) *catalog.Table {
+	if table := c.Tables[name]; table != nil {
+		return table
+	}
+	names, ok := SplitIdentifier(name)
+	if !ok || len(names) > 2 || len(names) == 2 && names[0] != PublicSchema {
+		return nil
+	}
+	return c.Tables[names[len(names)-1]]
 }
 
 // SplitIdentifier returns the names in a dotted name such as public."My table".

@@ -6,6 +6,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/catalog"
+	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/settings"
 	"shoal/internal/sqlstate"
 	"shoal/internal/types"
@@ -20,7 +21,7 @@ func freeExpired(s Session, args []types.Value) (types.Value, error) {
 		return types.Null(), err
 	}
 	err = s.ChangeCatalog(func(c *catalog.Catalog) error {
-		table := c.Tables[name]
+		table := pgcatalog.FindTable(c, name)
 		if table == nil {
 			return sqlstate.Errorf(pgerrcode.UndefinedTable, "relation %q does not exist", name)
 		}
@@ -31,7 +32,7 @@ func freeExpired(s Session, args []types.Value) (types.Value, error) {
 			c.SetRetention(member.ID, c.Retention(member.ID).FreedUpToCutoff(now))
 		}
 		freed = c.Retention(table.ID).Freed
-		c.Note("retention", "the readings of %s before %s were freed by command", name, time.UnixMicro(freed).UTC().Format(time.RFC3339))
+		c.Note("retention", "the readings of %s before %s were freed by command", table.Name, time.UnixMicro(freed).UTC().Format(time.RFC3339))
 		return nil
 	})
 	return types.NewTimestamp(freed), err
