@@ -51,6 +51,7 @@ column for each sensor. It exits with 1 if anything was not saved.`,
 	flags.StringVar(&f.zone, "time-zone", "", "zone of times that name none, such as UTC or Europe/Berlin")
 	flags.StringVar((*string)(&f.DateOrder), "date-order", "", "dmy, mdy or ymd, for dates such as 01/02/24")
 	flags.StringVar((*string)(&f.RepeatedHour), "repeated-hour", "", "first or second, for times that the clocks show twice, if the order of the rows does not say")
+	flags.StringVar((*string)(&f.Epoch), "epoch", "", "unix, or windows for 100 ns since 1601: what times that are numbers count from")
 	flags.StringSliceVar(&f.SensorColumns, "sensor-columns", nil, "headings of the columns that are sensors; the others are left out")
 	flags.StringSliceVar(&f.Ignore, "ignore", nil, "headings of columns to leave out")
 	flags.StringVar(&f.decimal, "decimal", "", "point or comma, for numbers such as 1,234")
@@ -73,6 +74,9 @@ func (f *importFlags) parse() (err error) {
 	}
 	if !slices.Contains([]importer.RepeatedHour{importer.UnknownHour, importer.FirstHour, importer.SecondHour}, f.RepeatedHour) {
 		return fmt.Errorf("--repeated-hour is first or second, not %q", f.RepeatedHour)
+	}
+	if !slices.Contains([]importer.Epoch{importer.UnknownEpoch, importer.UnixEpoch, importer.WindowsEpoch}, f.Epoch) {
+		return fmt.Errorf("--epoch is unix or windows, not %q", f.Epoch)
 	}
 	if f.Decimal, known = map[string]byte{"": 0, "point": '.', "comma": ','}[f.decimal]; !known {
 		return fmt.Errorf("--decimal is point or comma, not %q", f.decimal)

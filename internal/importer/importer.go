@@ -48,6 +48,7 @@ type Options struct {
 	Zone         *types.Zone
 	DateOrder    DateOrder
 	RepeatedHour RepeatedHour
+	Epoch        Epoch
 	// Decimal is the decimal mark, or 0 to work it out.
 	Decimal   byte
 	Precision ingest.Precision

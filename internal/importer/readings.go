@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -23,6 +24,8 @@ type readingsLoader struct {
 	times    *timeReader
 	numbers  numberReader
 	hasTexts bool
+	// classicQuality says that the qualities are the codes of OPC DA, in which 192 is good and 0 is bad.
+	classicQuality bool
 }
 
 func (im *Importer) newReadingsLoader(s *sheet, columns []pgconn.FieldDescription, wanted []headings) (*readingsLoader, error) {
@@ -31,6 +34,7 @@ func (im *Importer) newReadingsLoader(s *sheet, columns []pgconn.FieldDescriptio
 		return nil, err
 	}
 	l := &readingsLoader{layout: found, hasTexts: slices.Contains(slices.Collect(maps.Values(found.texts)), true)}
+	l.classicQuality = l.quality >= 0 && slices.Contains(s.cells(l.quality), "192")
 	var times []string
 	for _, row := range s.sample {
 		times = append(times, l.timeText(row))
@@ -86,7 +90,7 @@ func (l *readingsLoader) take(b *block, times *timeReader, line int, cells []str
 		b.problems.add(line, err)
 		return
 	}
-	bad := l.quality >= 0 && ingest.IsBadQuality(cells[l.quality])
+	bad := l.quality >= 0 && l.isBad(cells[l.quality])
 	for _, position := range l.values {
 		if isMissing(cells[position]) {
 			continue
@@ -96,6 +100,16 @@ func (l *readingsLoader) take(b *block, times *timeReader, line int, cells []str
 			b.problems.add(line, fmt.Errorf("%s: %w", l.sheet.headings[position], err))
 		}
 	}
+}
+
+func (l *readingsLoader) isBad(quality string) bool {
+	const goodOrUncertain = 0xC0
+	if l.classicQuality {
+		if code, err := strconv.ParseUint(quality, 10, 16); err == nil {
+			return code&goodOrUncertain == 0
+		}
+	}
+	return ingest.IsBadQuality(quality)
 }
 
 func (l *readingsLoader) takeCell(b *block, sensor client.Sensor, at moment, cell string, bad bool) (err error) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 )
 
 const (
@@ -63,7 +64,7 @@ func findSheet(sample []byte, wanted []headings) *sheet {
 					score += 2
 				}
 			}
-			if score == 0 && len(row.cells) > 1 && i+1 < len(rows) && looksLikeTime(rows[i+1].cells[0]) && !strings.ContainsFunc(row.cells[0], unicode.IsDigit) {
+			if score == 0 && len(row.cells) > 1 && i+1 < len(rows) && looksLikeTime(rows[i+1].cells[0]) && couldHeadTimes(row.cells[0]) {
 				score = 1
 			}
 			if score > bestScore || score > 0 && score == bestScore && len(row.cells) > len(best.headings) {
@@ -84,6 +85,12 @@ func findSheet(sample []byte, wanted []headings) *sheet {
 		}
 	}
 	return best
+}
+
+// couldHeadTimes tells a heading such as "Time (UTC+2)" from a time, even one that cannot be read.
+func couldHeadTimes(cell string) bool {
+	first, _ := utf8.DecodeRuneInString(cell)
+	return !strings.ContainsFunc(cell, unicode.IsDigit) || unicode.IsLetter(first) && !looksLikeTime(cell)
 }
 
 // nameRowNumbers adds a first heading if the rows have one cell more than the header, and

@@ -24,6 +24,20 @@ var (
 	timeOfDay       = regexp.MustCompile(`^\d{1,2}:\d\d(:\d\d([.,]\d+)?)?( ?[AaPp][Mm])?$`)
 )
 
+// Epoch says what a time that is a number counts from. It is also the flag's text.
+type Epoch string
+
+// The epochs. With UnknownEpoch, a number is a Unix time unless that would be before September 2001,
+// which is where the counts of other systems fall.
+const (
+	UnknownEpoch Epoch = ""
+	UnixEpoch    Epoch = "unix"
+	// WindowsEpoch counts 100 ns from 1601, as FILETIME and OPC UA do.
+	WindowsEpoch Epoch = "windows"
+)
+
+const microsFrom1601To1970 = 11_644_473_600_000_000
+
 // moment is what a cell's time means, in Unix microseconds.
 type moment struct {
 	at int64
@@ -36,6 +50,7 @@ type timeReader struct {
 	// zone is nil if every time must name its own.
 	zone   *types.Zone
 	orders []DateOrder
+	epoch  Epoch
 	// unix says that a cell of digits is a Unix time, and no date written without separators.
 	unix bool
 	// Rows often repeat the time of the one before.
@@ -47,7 +62,8 @@ type timeReader struct {
 
 // newTimeReader fails if the sample's times could be read in two ways.
 func newTimeReader(sample []string, options *Options) (*timeReader, error) {
-	r := &timeReader{zone: options.Zone, orders: []DateOrder{options.DateOrder}, unix: options.DateOrder == UnknownOrder && areUnixTimes(sample)}
+	r := &timeReader{zone: options.Zone, orders: []DateOrder{options.DateOrder}, epoch: options.Epoch}
+	r.unix = options.Epoch != UnknownEpoch || options.DateOrder == UnknownOrder && areUnixTimes(sample)
 	if options.DateOrder == UnknownOrder {
 		var dates []shortDate
 		for _, text := range sample {
@@ -118,8 +134,7 @@ func (r *timeReader) parse(text string) (moment, error) {
 		date, short := parseShortDate(text)
 		switch {
 		case number != nil && (r.unix || compact == nil && !short):
-			at, err := strconv.ParseInt(number[1]+(number[2] + number[3] + "000000")[:6], 10, 64)
-			return moment{at: at}, err
+			return r.count(text, number[1], number[2]+number[3])
 		case compact != nil && (!short || len(r.orders) > 1 || !r.readsAs(date)):
 			spelled = fmt.Sprintf("%s-%s-%s %s:%02s:%02s.%03s", compact[1], compact[2], compact[3], compact[4], compact[5], compact[6], compact[7])
 		case spreadsheetDay.MatchString(text):
@@ -141,6 +156,23 @@ func (r *timeReader) parse(text string) (moment, error) {
 		return moment{at: value.Int()}, nil
 	}
 	return r.place(text, spelled, value.Int())
+}
+
+// count reads a number. As a Unix time, it has those digits of whole seconds and of their fraction.
+func (r *timeReader) count(text, seconds, fraction string) (moment, error) {
+	if r.epoch == WindowsEpoch {
+		ticks, err := strconv.ParseInt(text, 10, 64)
+		if err != nil || ticks/10 < microsFrom1601To1970 {
+			return moment{}, fmt.Errorf("%q is not a count of 100 ns from 1601 to a time after 1970", text)
+		}
+		return moment{at: ticks/10 - microsFrom1601To1970}, nil
+	}
+	at, err := strconv.ParseInt(seconds+(fraction + "000000")[:6], 10, 64)
+	if r.epoch == UnknownEpoch && len(seconds) < 10 {
+		return moment{}, doubt{fmt.Errorf("%q is in %d as a Unix time, so it may count from another start; give --epoch unix if that year is right, "+
+			"or --epoch windows for 100 ns since 1601", text, time.UnixMicro(at).UTC().Year())}
+	}
+	return moment{at: at}, err
 }
 
 func (r *timeReader) readsAs(date shortDate) bool {
