@@ -34,3 +34,8 @@ acceptance test failed, because they run the sweeper beside commits.
 **Backups.** They copy each sensor up to its newest at the snapshot, long after it, and the first version only documented that a correction could show in part. A torture run
 showed a sensor in a state that never existed. A counter in the catalog would miss a correction that spans the backup's end, so the ranges are asked instead
 (`shoal.corrections`), and the backup fails if the answer has risen.
+
+**Speed, on a busy shared machine.** Three idle nodes backfill 22.5M readings in 8.6 s and delete them in 0.16 s. Under a quarter of `veltra`
+(`scripts/bench-backfill 3 --scale 0.25 --duration 110s --set 'writes.preload="2m"'`) backfill made 0.79M readings/s, and the median second's p99 rose from
+10 ms to 57 ms. An ordinary import of that size did as much harm, so the cause is probably bulk writing. Sending two commands at a time made the import
+half as long again with no clear gain, and was dropped. At full `veltra` the machine was overloaded before the backfill began, so that figure is still owed.

@@ -19,3 +19,6 @@ Reading a catalog must not depend on the time or on which old version a node has
 
 **Restores.** Extending the period by the backup's age would keep the disk bounded, but the readings would vanish a moment later. Leaving the
 retention off and printing its statement is the only choice under which "restored 1001 readings" stays true.
+
+**Freeing, by hand.** Three nodes held 24M expired readings in 115 MB. After two `free_expired` calls 8 s apart, two nodes had freed their share at 140 s and 220 s.
+The third had not when the run ended at 240 s. A node takes one step at a time, each after its own delay, so two calls in a row can take twice as long as one.
