@@ -1,9 +1,11 @@
 package follow
 
 import (
+	"hash/crc32"
 	"slices"
 	"time"
 
+	"shoal/internal/keys"
 	"shoal/internal/machine"
 	"shoal/internal/replica"
 	"shoal/internal/topology"
@@ -18,6 +20,9 @@ const (
 	maxHops = 8
 	// hotLoad is the milliseconds a second of reads at which a voter is glad of any follower.
 	hotLoad = 100
+	// crowd is how many nodes that follow a range, or ask to, show that it is hot. Its voters' own reads
+	// may not: they are few once copies serve, and while nodes hold theirs back.
+	crowd = 6
 	// lineBytes is about a line's snapshot. A larger range is copied only for more reads, and from twice
 	// that size only if they last: its hot line is usually cut out first.
 	lineBytes = 6 << 20
@@ -36,6 +41,8 @@ type feed struct {
 	recentBytes int
 
 	children []*child
+	// suitors counts subscriptions, and the reminders of those that other voters feed.
+	suitors rate
 	// nextChild is the one that the next subscriber is sent on to.
 	nextChild int
 	// waiting holds the subscriptions that need the feed to start or to catch up, or a snapshot to begin.
@@ -65,9 +72,10 @@ type child struct {
 	heardAt time.Duration
 	// due is the feed's head at the child's last report. By the next, it should have that entry.
 	due uint64
-	// snapshot is set while the child loads it. It has pulled chunks, and has been sent sent.
+	// snapshot is set while the child loads it. It has pulled chunks, and has been sent sent, the last at sentAt.
 	snapshot     *snapshot
 	pulled, sent int
+	sentAt       time.Duration
 }
 
 func (f *feed) started() bool { return f.head.Range != nil }
@@ -155,13 +163,15 @@ func (h *Host) handleSubscriber(f *feed, m *message) {
 		f = h.add(&feed{id: m.rangeID})
 		h.renew(f)
 	}
+	if f != nil && f.follower == nil && (m.kind == kindStandby || m.index == 0 && m.hops == 0) {
+		f.usedAt = h.now
+		f.suitors.add(h.now, 1)
+	}
 	switch {
 	case f == nil && m.kind == kindSubscribe:
 		h.send(m.from, message{kind: kindGone, rangeID: m.rangeID})
 	case f != nil && m.kind == kindSubscribe:
 		h.subscribe(f, m)
-	case f != nil && f.follower == nil:
-		f.usedAt = h.now
 	}
 }
 
@@ -221,16 +231,22 @@ func (h *Host) admitWaiting(f *feed) {
 }
 
 // worthCopying reports whether a new follower would save more than it costs. It would always be
-// behind if the range did not close ahead.
+// behind if the range did not close ahead, which only a crowd makes up for.
 func (h *Host) worthCopying(f *feed, m *message) bool {
 	data := h.data(f)
-	if data == nil || m.number != f.head.Range.Generation || !f.head.Ahead {
+	if data == nil || m.number != spanDigest(f.head.Range.Span) {
 		return false
 	}
 	bytes, _ := h.config.Store.Size(data)
 	size := max(float64(bytes)/lineBytes, 1)
-	return (size <= 2 || m.flag) && (float64(m.demand.Reads) >= size*h.config.Tuning.ProfitableReads || h.config.ReadLoad(f.id) >= hotLoad)
+	load := h.config.ReadLoad(f.id)
+	hot := load >= hotLoad || load >= hotLoad/4 && h.config.Backlog() >= urgentBacklog
+	crowded := f.suitors.add(h.now, 0)+float64(len(f.children)) >= crowd
+	return (size <= 2 || m.flag) && (crowded || f.head.Ahead && (hot || float64(m.demand.Reads) >= size*h.config.Tuning.ProfitableReads))
 }
+
+// spanDigest lets a voter tell that a subscriber has not heard of a split or a merge.
+func spanDigest(span keys.Span) uint64 { return uint64(crc32.ChecksumIEEE(keys.AppendSpan(nil, span))) }
 
 // improvesOn reports whether a follower would gain by taking its entries from this feed. A replica
 // is never below it in the tree, so one that is level will do if the follower has no feeder.

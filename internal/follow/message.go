@@ -12,7 +12,8 @@ type messageKind uint8
 // From a follower.
 const (
 	// kindSubscribe asks for the entries after index and term, of a feeder that has closed
-	// demand.Stamp. If that is not 0, only flag says that a snapshot will do instead. If index is 0, it asks for a snapshot of generation number: demand.Reads is then
+	// demand.Stamp. If that is not 0, only flag says that a snapshot will do instead. If index is 0,
+	// it asks for a snapshot of the span whose digest is number: demand.Reads is then
 	// how often a second the sender asks, and flag says that it has done so for a while. node is
 	// a feeder that is not to be suggested, and hops counts the nodes that were asked before.
 	kindSubscribe messageKind = iota + 1

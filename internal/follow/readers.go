@@ -25,7 +25,7 @@ const (
 
 // copyTable is the copies that can be read at one moment. It is never changed.
 type copyTable struct {
-	// all is in the order of their first keys. Around a split or a merge, some overlap.
+	// all is in the order of their first keys.
 	all []*replica.Local
 	// reach[i] is the highest end among all[:i+1].
 	reach []keys.Key
@@ -168,9 +168,17 @@ type interest struct {
 
 // Asked notes a read that this node takes to a range's replicas, because it holds no copy. A node
 // that keeps asking subscribes.
-func (h *Host) Asked(described *topology.Range) {
+func (h *Host) Asked(described *topology.Range) { h.noteReads(described, 1) }
+
+// Late notes that such a read was held back or refused as busy. Two are enough to subscribe: clients
+// whose connections all wait send no more reads to count.
+func (h *Host) Late(described *topology.Range) {
+	h.noteReads(described, uint64(h.config.Tuning.FewestReads*2/3))
+}
+
+func (h *Host) noteReads(described *topology.Range, reads uint64) {
 	now := h.config.Scheduler.Now()
-	if wish, due := h.interests.add(now, described, &h.config.Tuning); due {
+	if wish, due := h.interests.add(now, described, reads, &h.config.Tuning); due {
 		h.post(func() { h.follow(described, wish) })
 	}
 }
@@ -181,7 +189,7 @@ type wish struct {
 	lasting bool
 }
 
-func (x *interests) add(now time.Duration, described *topology.Range, tuning *Tuning) (_ wish, due bool) {
+func (x *interests) add(now time.Duration, described *topology.Range, added uint64, tuning *Tuning) (_ wish, due bool) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if now >= x.nextPrune {
@@ -193,7 +201,7 @@ func (x *interests) add(now time.Duration, described *topology.Range, tuning *Tu
 		i = &interest{span: described.Span}
 		x.ranges[described.ID] = i
 	}
-	reads := i.reads.add(now, 1)
+	reads := i.reads.add(now, added)
 	if reads < tuning.FewestReads {
 		i.since = 0
 		return wish{}, false

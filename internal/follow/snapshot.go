@@ -15,7 +15,12 @@ const (
 	// more than sending it.
 	snapshotShared = time.Second
 	// chunksInFlight bounds those that a follower has been sent and has not confirmed.
-	chunksInFlight = 4
+	chunksInFlight = 12
+	// chunksPerJob are made in one go, since each step of an overloaded voter waits behind its readers.
+	chunksPerJob = 8
+	// resendAfter is how long chunks count as on their way. They are far more often slow than lost, and
+	// sending them again slows them further.
+	resendAfter = time.Second
 	// pullTimeout is how long a follower waits for a chunk before it asks again, and loadTimeout
 	// how long before it gives up.
 	pullTimeout = 250 * time.Millisecond
@@ -95,7 +100,7 @@ func (h *Host) startSnapshot(f *feed, of replica.Entry, export machine.Export) {
 	if export != nil && !f.removed && f.holds(s.entry()) {
 		f.snapshot = s
 		h.admitWaiting(f)
-		h.makeChunk(f, s, export)
+		h.makeChunks(f, s, export)
 		return
 	}
 	if export != nil {
@@ -107,19 +112,32 @@ func (h *Host) startSnapshot(f *feed, of replica.Entry, export machine.Export) {
 	f.waiting = nil
 }
 
-func (h *Host) makeChunk(f *feed, s *snapshot, export machine.Export) {
-	var chunk []byte
+func nextChunks(export machine.Export) (chunks [][]byte, _ error) {
+	for range chunksPerJob {
+		chunk, err := export.Next()
+		if err != nil {
+			return chunks, err
+		}
+		chunks = append(chunks, chunk)
+	}
+	return chunks, nil
+}
+
+func (h *Host) makeChunks(f *feed, s *snapshot, export machine.Export) {
+	var chunks [][]byte
 	var err error
-	h.background(h.config.Scheduler.Go, func() { chunk, err = export.Next() }, func() {
-		loading := func(c *child) bool { return c.snapshot == s }
-		ended, tooLarge := errors.Is(err, io.EOF), s.bytes > h.config.Tuning.MaxBytes/2
-		if err == nil && !tooLarge && slices.ContainsFunc(f.children, loading) {
+	h.background(h.config.Scheduler.Go, func() { chunks, err = nextChunks(export) }, func() {
+		for _, chunk := range chunks {
 			h.addChunk(f, s, chunk, false)
-			h.makeChunk(f, s, export)
+		}
+		loading := func(c *child) bool { return c.snapshot == s }
+		tooLarge := s.bytes > h.config.Tuning.MaxBytes/2
+		if err == nil && !tooLarge && slices.ContainsFunc(f.children, loading) {
+			h.makeChunks(f, s, export)
 			return
 		}
 		export.Close()
-		if ended {
+		if errors.Is(err, io.EOF) && !tooLarge {
 			h.addChunk(f, s, nil, true)
 			return
 		}
@@ -152,7 +170,7 @@ func (h *Host) handlePull(f *feed, c *child, m *message) {
 		return
 	}
 	c.pulled = max(c.pulled, int(m.index))
-	if m.flag {
+	if m.flag && h.now-c.sentAt >= resendAfter {
 		c.sent = c.pulled
 	}
 	if s.whole && c.pulled == len(s.chunks) {
@@ -164,6 +182,7 @@ func (h *Host) handlePull(f *feed, c *child, m *message) {
 
 func (h *Host) sendChunks(f *feed, c *child) {
 	for s := c.snapshot; c.sent < min(len(s.chunks), c.pulled+chunksInFlight); c.sent++ {
+		c.sentAt = h.now
 		h.sendBulk(c.node, message{
 			kind: kindChunk, rangeID: f.id, number: s.number, index: uint64(c.sent),
 			flag: s.whole && c.sent == len(s.chunks)-1, urgent: s.urgent, payload: s.chunks[c.sent],
@@ -176,7 +195,9 @@ type load struct {
 	*snapshot
 	staging machine.Import
 	// staged counts the chunks that staging has.
-	staged            int
+	staged int
+	// early holds the chunks that have overtaken another, by their index.
+	early             map[uint64]*message
 	chunkAt, pulledAt time.Duration
 }
 
@@ -206,7 +227,7 @@ func (h *Host) acceptOffer(f *feed, m *message) {
 	h.dropCopy(old)
 	f.restartAt(of)
 	f.exporting, f.usedAt, f.snapshot = false, h.now, &snapshot{number: m.number, of: of, began: h.now, urgent: m.urgent}
-	f.follower = &follower{subscription: old.subscription, applied: of, load: &load{snapshot: f.snapshot, staging: staging, chunkAt: h.now}}
+	f.follower = &follower{subscription: old.subscription, applied: of, load: &load{snapshot: f.snapshot, staging: staging, early: map[uint64]*message{}, chunkAt: h.now}}
 	h.reviewUrgency(f, f.snapshot)
 	h.pull(f, false)
 	h.admitWaiting(f)
@@ -220,11 +241,18 @@ func (h *Host) pull(f *feed, again bool) {
 
 func (h *Host) handleChunk(f *feed, m *message) {
 	l := f.follower.load
-	if l == nil || l.whole || l.number != m.number || m.index != uint64(len(l.chunks)) {
+	if l == nil || l.whole || l.number != m.number || m.index-uint64(len(l.chunks)) >= chunksInFlight {
 		return
 	}
 	l.chunkAt, l.urgent = h.now, l.urgent || m.urgent
-	h.addChunk(f, l.snapshot, m.payload, m.flag)
+	if m.index > uint64(len(l.chunks)) {
+		l.early[m.index] = m
+		return
+	}
+	for ; m != nil; m = l.early[uint64(len(l.chunks))] {
+		delete(l.early, m.index)
+		h.addChunk(f, l.snapshot, m.payload, m.flag)
+	}
 	h.pull(f, false)
 	h.advance(f)
 }

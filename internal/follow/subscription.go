@@ -115,7 +115,7 @@ func (h *Host) askCandidate(f *feed, node topology.NodeID, hops int) {
 	m := message{kind: kindSubscribe, rangeID: f.id, hops: hops, node: c.former, index: f.head.Index, term: f.head.Term}
 	switch {
 	case !f.started():
-		m.number, m.flag, m.demand.Reads = c.wanted.Generation, c.wish.lasting, uint64(c.wish.reads)
+		m.number, m.flag, m.demand.Reads = spanDigest(c.wanted.Span), c.wish.lasting, uint64(c.wish.reads)
 	case c.feeder != 0:
 		m.node, m.demand.Stamp, m.flag = c.feeder, c.demand.Stamp, h.now-c.entryAt > stalledAfter
 	}

@@ -192,3 +192,25 @@ func TestASlowNetworkDoesNotMakeFollowersChurn(t *testing.T) {
 		}
 	})
 }
+
+// When a hot spot jumps, every connection soon waits for the voters, and few reads reach anyone.
+func TestACrowdWhoseReadsAreStuckFollows(t *testing.T) {
+	const nodes = 40
+	stage(t, nodes, func(s *scene) {
+		s.place(1, 1, 2, 3)
+		described, followers := s.rangeOf(1).Range, 0
+		for range 5 {
+			for _, server := range s.servers() {
+				server.followers.Late(described)
+			}
+			s.clients.sleep(30 * time.Millisecond)
+		}
+		s.clients.sleep(300 * time.Millisecond)
+		for _, server := range s.servers() {
+			followers += len(server.followers.Copies())
+		}
+		if followers != nodes-voterCount {
+			t.Errorf("only %d of %d nodes follow", followers, nodes)
+		}
+	}, func(s *setup) { s.following = follow.DefaultTuning() })
+}

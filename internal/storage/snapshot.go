@@ -54,8 +54,9 @@ func (r *Range) Export() machine.Export {
 	return e
 }
 
-// Hurry implements machine.Urgent.
-func (e *export) Hurry() { e.task = e.store.transfer(true) }
+// Hurry implements machine.Urgent. The export then takes no turns: it would queue behind the very reads
+// that it is to relieve.
+func (e *export) Hurry() { e.task = nil }
 
 func (e *export) Next() ([]byte, error) {
 	if e.err != nil {
