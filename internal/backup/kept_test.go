@@ -130,3 +130,12 @@ func TestTheBackupsOwnSettingsDoNotStopItsRestore(t *testing.T) {
 		}
 	}
 }
+
+func TestAViewMayHaveTheNameOfACompanion(t *testing.T) {
+	source := nodetest.Start(t, 1)
+	mustRun(t, source.Connect(0), "CREATE VIEW text_power AS SELECT 0::bigint AS n", "CREATE TABLE power (LIKE readings INCLUDING ALL)",
+		"CREATE OR REPLACE VIEW text_power AS SELECT count(*) AS n FROM power", "INSERT INTO power VALUES ('p', 'l', 'd', 's', now(), 1)")
+	if _, restored := copyCluster(t, source, func() {}); valueOf(t, restored, "TABLE text_power") != "1" {
+		t.Error("the view is lost")
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 
+	"shoal/internal/catalog"
 	"shoal/internal/client"
 )
 
@@ -119,21 +120,23 @@ func define(ctx context.Context, connection *pgx.Conn, definitions []client.Defi
 	return nil
 }
 
-// inCreationOrder returns the definitions that come before the data. Tables of readings follow
-// all tables with longer names, so that no companion takes a name that the backup uses.
-func inCreationOrder(definitions []client.Definition) (ordered []client.Definition) {
-	for _, kind := range []string{client.RowTable, client.SeriesTable, client.View} {
-		first := len(ordered)
-		for _, definition := range definitions {
-			if definition.Kind == kind {
-				ordered = append(ordered, definition)
-			}
-		}
-		if kind == client.SeriesTable {
-			slices.SortStableFunc(ordered[first:], func(a, b client.Definition) int { return len(b.Name) - len(a.Name) })
+// inCreationOrder returns the definitions that come before the data. No companion for text may take
+// a name that the backup uses. So tables of readings follow all tables with longer names, and
+// a placeholder keeps the name of a view, which may need those tables, until they exist.
+func inCreationOrder(definitions []client.Definition) []client.Definition {
+	byKind := map[string][]client.Definition{}
+	var placeholders, drops []client.Definition
+	for _, d := range definitions {
+		byKind[d.Kind] = append(byKind[d.Kind], d)
+		if d.Kind == client.View && strings.Contains(d.Name, catalog.TextPrefix) {
+			d.Statement = "CREATE VIEW " + client.Quote(d.Name) + " AS SELECT 1"
+			placeholders = append(placeholders, d)
+			d.Statement = "DROP VIEW " + client.Quote(d.Name)
+			drops = append(drops, d)
 		}
 	}
-	return ordered
+	slices.SortStableFunc(byKind[client.SeriesTable], func(a, b client.Definition) int { return len(b.Name) - len(a.Name) })
+	return slices.Concat(byKind[client.RowTable], placeholders, byKind[client.SeriesTable], drops, byKind[client.View])
 }
 
 // restoreTable counts the rows at its end, because a table with no primary key takes a
