@@ -31,7 +31,13 @@ With a month's retention the partition is tens of gigabytes, and it is no longer
 
 A full-scale soak of 62 minutes at `66ebbac` had a flat p99 and flat folders ([performance.md](../docs/performance.md#an-hour-long-soak)).
 Memory rose from 9.3 to 14.1 GiB in the first 24 minutes, as the 15 minutes of readings and then the caches filled, and by 0.5 GiB in the next 38.
-Whether that creep ends is not known.
+
+A later soak looked for that creep: six nodes at scale 0.1 for 62 minutes, on a busy machine, with a collection and a heap profile of each node every two minutes. From minute 20 to 60 the live heaps
+grew by 1.4 MiB a minute in all, on 1.2 GiB. That is about the same share as before.
+
+Two profiles cannot show it, as their sampling error is 20 MiB. A line fitted through all 21 for each function gives about 0.8 MiB a minute to followers' copies, and 0.5 to what queries
+allocate and keep, which is the caches. Nothing else passes 0.05. Both are bounded, by shares of the [memory budget](memory-budget.md), and neither had reached its bound. So I found no leak,
+but memory is not flat after an hour either. The first soak had no followers, so its creep was probably the caches. That is an inference: it was not profiled.
 
 ## Why the disk held 4.5 bytes a reading
 
