@@ -29,3 +29,5 @@ each range was a chain of two dozen cache misses, so prefetching now goes on fro
 
 Joining neighbouring ranges' batches was not built. By the profile it would save only the operators' share, about a third of a query, while
 the nodes that lead the 200 ranges are busy closing and feeding them.
+
+With those ranges closing less often as well, `STEP=10 scripts/bench-stalls` had a p99 of 74 and 262 ms in its two steps with stalls, in one run. Before that change it had 3,490 and 741. The target is 100.

@@ -72,7 +72,27 @@ A cell keeps its squares about one of its own values, so merging needs no divisi
 summary took the rounded mean as that value, and left out the square of the rounding. The accuracy test caught it: 1.2e-10 off on integers near 1e12,
 where PostgreSQL is 1.1e-15 off.
 
+## On a cluster
+
+Six nodes on a 32-core host with nothing else in the machine, one run each. The hosts were of the slow kind: the second withheld about two cores. Latencies are in ms.
+
+| Workload | Host | p99 | Worst 10 s | Cores |
+| --- | --- | --- | --- | --- |
+| `control-room`, 20,000 queries/s | First, at `291aa8c` | 13 | 22 | 12.1 |
+| The same, with `dashboards.round_share=0.2` | First | 151 | 266 | 11.6 |
+| `veltra` | First | 7.5 | 8.0 | 11.3 |
+| `control-room` | Second, after the last change | 40 | 59 | 13.9 |
+| `shift-review` | Second | 8% failed | | 21.8 |
+
+No answer was wrong, and every target of 10 ms on 10 cores was missed. In the first run, everything under `storage` took under a third of the CPU, applying readings included.
+Messages, wake-ups and Raft took more, and no function of the engine was above 2%. The round second brings 56,000 queries, which was about all that the host could serve.
+
 ## Not solved
 
-Blocks on disk lie by device, so the first read of a line's history is a seek for each device, about 20 ms a sensor name. Many cold lines with windows of hours
-therefore depend on the cache of blocks, as [before](long-windows.md). The index only helps once a line is read again and again.
+`shift-review` was written after the tuning, and it collapses from a cold start. It was behind for 40 s, and then had a p99 of 10 to 13 ms a second until the next jump, which cost up to 131.
+A profile of those first seconds has three causes, none of them fixed:
+
+- Blocks on disk lie by device, so the first read of a line's history is a seek for each device. That was 14% of the CPU, as [before](long-windows.md).
+- Followers pull history in several widening rounds, and each round lists every block that they hold already. That was 19%.
+- With windows of hours, each edge comes up seldom, so the index takes thousands of reads to fill, and until then they are plain ones. Building sixteen neighbouring steps
+  from one decoded block would warm it sooner. That was only reasoned.
