@@ -48,3 +48,15 @@ export is a small part of that, so a smaller snapshot would help there only by i
 
 While copies load, a jump's reads have nowhere to go but three voters, which also have to make the snapshot. So a voter that has a queue marks its snapshot urgent, and the subscribers' reads then wait for
 their own copies. The gain of that was not measured alone.
+
+## A jump that took 24 s
+
+In the second run on 287 machines, with 110 hubs, a steady hot spot was served, and one jump was not for 24 s. Every rule for starting a tree had assumed a cluster that still worked.
+
+| In the logs | Cause | Change |
+| --- | --- | --- |
+| About 15 hubs subscribed in the first 20 s | Once every client's connection waited, a hub saw fewer than 12 reads a second | Two late reads subscribe |
+| Voters declined | Probably a voter that sheds reads measures little load | Six nodes that ask, or follow, are proof enough |
+| A voter's snapshot of 2.5 MB took 4 to 12 s, and a follower's under 0.2 s | Probably the export's turns behind reads, and a megabyte sent again to each child whenever a chunk was 250 ms late | The export takes no turns, makes 2 MiB in a step, and is sent again only after a second |
+
+These changes were tested in the simulation, which has no CPU to run out of.

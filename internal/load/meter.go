@@ -34,12 +34,11 @@ type Sample struct {
 
 // Usage is a range's work on one node between two collections.
 type Usage struct {
-	// Misses are those of the Queries that needed history which the replica lacks.
-	Queries, Misses int64
-	ReadTime        time.Duration
-	Readings        int64
-	Reads           []Sample
-	Writes          []Sample
+	Queries  int64
+	ReadTime time.Duration
+	Readings int64
+	Reads    []Sample
+	Writes   []Sample
 }
 
 // Meter gathers Usage, and looks out for surges. The zero value is ready to use.
@@ -53,8 +52,8 @@ type Meter struct {
 }
 
 type rangeMeter struct {
-	queries, misses int64
-	reads, writes   sampler
+	queries       int64
+	reads, writes sampler
 }
 
 // RecordRead notes that a query over whole spent elapsed on the served part of a range.
@@ -73,13 +72,6 @@ func (m *Meter) RecordRead(id topology.RangeID, whole, served keys.Span, elapsed
 		m.rangeRecent = map[topology.RangeID]fading{}
 	}
 	m.rangeRecent[id] = fading{now, m.rangeRecent[id].at(now, rangeLoadOver) + float64(min(elapsed, 2*costliestRead))}
-}
-
-// RecordMiss notes that a read, which is recorded as well, failed for lack of history.
-func (m *Meter) RecordMiss(id topology.RangeID) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.rangeLocked(id).misses++
 }
 
 // RecordWrite notes that the range's leader accepted readings for the devices in span.
@@ -102,7 +94,6 @@ func (m *Meter) Collect() map[topology.RangeID]Usage {
 	for id, r := range ranges {
 		usage[id] = Usage{
 			Queries:  r.queries,
-			Misses:   r.misses,
 			ReadTime: time.Duration(r.reads.total),
 			Readings: r.writes.total,
 			Reads:    r.reads.samples,

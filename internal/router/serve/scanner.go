@@ -283,9 +283,6 @@ func (s *scanner) meter(total time.Duration) {
 	shared := max(total, 0) / time.Duration(len(s.open))
 	for i := range s.open {
 		view := &s.open[i]
-		if errors.Is(view.err, scan.ErrHistoryMissing) {
-			s.server.config.Meter.RecordMiss(view.local.Range.ID)
-		}
 		s.server.config.Meter.RecordRead(view.local.Range.ID, s.query.Extent, view.span, view.elapsed+shared)
 	}
 }

@@ -58,7 +58,6 @@ type Executor interface {
 // Meter is told what each range costs this node.
 type Meter interface {
 	RecordRead(id topology.RangeID, whole, served keys.Span, elapsed time.Duration)
-	RecordMiss(id topology.RangeID)
 	RecordWrite(id topology.RangeID, span keys.Span, readings int)
 }
 
