@@ -19,7 +19,10 @@ func (a *Asker) RelayWrite(ctx context.Context, request *protocol.WriteRequest, 
 		return protocol.WriteReply{Outcome: protocol.WriteRefused, Reason: sqlstate.From(err)}
 	}
 	defer a.admission.EndWrite()
-	j := Write{Commands: relayedCommand{request, encoded}, Floor: request.Floor, Urgent: request.Urgent, Whole: true, forOther: true}
+	j := Write{
+		Commands: relayedCommand{request, encoded}, Floor: request.Floor, Urgent: request.Urgent,
+		Large: request.Large, Patient: request.Patient, Whole: true, forOther: true,
+	}
 	err := j.Do(ctx, a, request.Span)
 	reply := protocol.WriteReply{Outcome: protocol.WriteRefused, Doubtful: j.Doubtful}
 	switch {

@@ -76,8 +76,7 @@ var ErrSeveralRanges = errors.New("the rows lie in several ranges")
 // Do runs the job over the keys of span.
 func (j *Write) Do(ctx context.Context, a *Asker, span keys.Span) error {
 	j.reset(a, []keys.Span{span}, false)
-	// A large write would hold up a hub's other work.
-	if j.fetch.forOther = j.forOther; !j.forOther && !j.Large && a.Forwards() {
+	if j.fetch.forOther = j.forOther; !j.forOther && a.Forwards() {
 		j.hubs = a.currentHubs()
 	}
 	// A command that is sent to a dead node leaves its outcome unknown.
@@ -150,6 +149,7 @@ func (j *Write) sendCommand(node topology.NodeID, within protocol.Piece, note *r
 	request := protocol.WriteRequest{Piece: within, Floor: j.Floor, Urgent: j.Urgent}
 	if j.hubs != nil {
 		request.Relay, request.Age, request.Long = true, j.deadline.Age(), j.deadline.Long()
+		request.Large, request.Patient = j.Large, j.Patient
 	}
 	*buffer, request.Span, request.Count = j.Commands.Encode(*buffer, within.Span)
 	j.send(&call{node: node, note: note, spans: []keys.Span{request.Span}}, protocol.KindWrite, func(dst []byte) []byte {

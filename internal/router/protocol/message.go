@@ -225,15 +225,17 @@ type WriteRequest struct {
 	Urgent bool
 	// Count is the number of readings or rows in the command.
 	Count int
-	// Relay asks a hub to find the leader. Age and Long then describe the client's request.
-	Relay, Long bool
-	Age         time.Duration
+	// Relay asks a hub to find the leader. The others then describe the client's request,
+	// as ask.Write does.
+	Relay, Long, Large, Patient bool
+	Age                         time.Duration
 }
 
 // Append encodes the message.
 func (m *WriteRequest) Append(dst []byte) []byte {
 	dst = wire.AppendUint(keys.AppendSpan(dst, m.Span), m.Generation)
 	dst = wire.AppendInt(wire.AppendBool(wire.AppendBool(dst, m.Relay), m.Long), int64(m.Age))
+	dst = wire.AppendBool(wire.AppendBool(dst, m.Large), m.Patient)
 	return wire.AppendUint(wire.AppendBool(wire.AppendUint(dst, m.Floor), m.Urgent), m.Count)
 }
 
@@ -242,6 +244,7 @@ func (m *WriteRequest) Decode(body []byte) (command []byte, err error) {
 	in := wire.NewReader(body)
 	m.Span, m.Generation = keys.ReadSpan(&in), in.Uint()
 	m.Relay, m.Long, m.Age = in.Bool(), in.Bool(), time.Duration(in.Int())
+	m.Large, m.Patient = in.Bool(), in.Bool()
 	m.Floor, m.Urgent, m.Count = topology.Stamp(in.Uint()), in.Bool(), int(in.Uint())
 	return in.Take(in.Len()), in.Err()
 }
