@@ -130,6 +130,8 @@ func (j *readJob) place(next protocol.Piece, entry directory.Entry, now time.Dur
 	case node == 0 || (assigned == nil && node != j.asker.config.Node && !j.afford(next.Span.Start, note, now)):
 		j.exhaust(next.Span, entry.Range, now)
 		return false
+	case assigned == nil && node != j.asker.config.Node && j.holdsBack(note, now):
+		return false
 	case assigned == nil:
 		assigned = j.plan.addShare(node)
 		assigned.note = note
@@ -138,6 +140,21 @@ func (j *readJob) place(next protocol.Piece, entry directory.Entry, now time.Dur
 	assigned.mayWait = assigned.mayWait || !ready
 	return true
 }
+
+// holdsBack reports whether a relay should wait before it first asks for a range.
+func (j *readJob) holdsBack(note *rangeNote, now time.Duration) bool {
+	if !j.forOther || j.query.Heavy || j.hedges > 0 || j.inTrouble() || (j.heldSince != 0 && now-j.heldSince >= maxHold) {
+		return false
+	}
+	if note.pacer.admit(now, j.lateAfter()+j.asker.work.of(j.query.Fragment).get(), j.heldSince != 0) {
+		return false
+	}
+	j.heldSince = cmp.Or(j.heldSince, now)
+	return true
+}
+
+// lateAfter returns the delay from which a range counts as late.
+func (j *readJob) lateAfter() time.Duration { return max(lateGap, j.asker.peers.hedgeDelay()) }
 
 // choose returns the node to ask for key, or 0 if none is left, and whether it is known to be
 // ready. A read takes the local copy, unless that has a long queue or others have outrun it.

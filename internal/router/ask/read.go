@@ -94,6 +94,8 @@ type readJob struct {
 	verdict verdict
 	// transient means that some refusal was not lasting.
 	transient bool
+	// heldSince is when a pacer first held the read back, or 0.
+	heldSince time.Duration
 	// full is a replica of the last range planned that has no room for the read, or 0.
 	full topology.NodeID
 
@@ -231,7 +233,14 @@ func isBusy(refused protocol.Refusal) bool {
 func (j *readJob) noteWaiting(answered *call, reply *protocol.ReadReply) {
 	if len(reply.Refusals) == 0 {
 		answered.note.onDemand.Store(reply.Waited > 0)
+		if answered.heard-answered.sent-reply.Work <= j.lateAfter() {
+			answered.note.pacer.answeredQuickly()
+		}
 		return
+	}
+	if reply.Waited >= maxPause {
+		// No other replica is known to be ahead, so asking one is a retry.
+		j.asked.Add(reply.Refusals[0].Span)
 	}
 	for _, h := range reply.Hints {
 		if reply.Waited > 0 && h.Described.Span.Contains(reply.Refusals[0].Span.Start) {
