@@ -32,6 +32,8 @@ func (e *fetch) unserved() *sqlstate.Error {
 		return admission.Overloaded(a.config.Node)
 	case congested >= 0:
 		return admission.Overloaded(nodes[congested])
+	case e.cutOff(now):
+		// This tells the node that it works for to ask another relay.
 	case e.hubs != nil && e.callFor(e.trouble.Start) != nil, e.hubs == nil && found && e.isOnlySlow(entry, now):
 		return deadline.OutOfTime()
 	}

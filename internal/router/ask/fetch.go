@@ -67,6 +67,8 @@ type fetch struct {
 	// empty if there is none. troubleUntil is when the last trouble ended.
 	trouble                    keys.Span
 	troubleSince, troubleUntil time.Duration
+	// resumedAt is when a slow client last let the fetch go on. No new trouble is older.
+	resumedAt time.Duration
 	// wary means that a node which has long been quiet counts as a suspect.
 	wary bool
 	// again means that the job has made progress without a call, and has more to ask.
@@ -293,6 +295,7 @@ func (e *fetch) noteTrouble(span keys.Span, since time.Duration) {
 	if e.inTrouble() {
 		return
 	}
+	since = max(since, e.resumedAt)
 	// When one of several ranges recovers late, the others have been failing all along.
 	if e.troubleUntil-e.troubleSince < deadline.ElectionTime || since-e.troubleUntil > deadline.ElectionTime {
 		e.troubleSince = since

@@ -8,6 +8,7 @@ import (
 
 	"shoal/internal/directory"
 	"shoal/internal/keys"
+	"shoal/internal/replica"
 	"shoal/internal/router/admission"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/tiling"
@@ -41,7 +42,9 @@ type share struct {
 	note *rangeNote
 	// mayWait means that a replica is not known to have closed the read's stamp.
 	mayWait bool
-	relay   bool
+	// onCopy means that a relay waits for its own follower of the range.
+	onCopy bool
+	relay  bool
 }
 
 // shareOf returns nil if the plan has nothing for node.
@@ -138,6 +141,7 @@ func (j *readJob) place(next protocol.Piece, entry directory.Entry, now time.Dur
 	}
 	assigned.pieces = append(assigned.pieces, next)
 	assigned.mayWait = assigned.mayWait || !ready
+	assigned.onCopy = assigned.onCopy || (!ready && node == j.asker.config.Node && j.staysOn(j.asker.config.Copies.Lookup(next.Span.Start)))
 	return true
 }
 
@@ -168,10 +172,10 @@ func (j *readJob) choose(key keys.Key, entry directory.Entry, now time.Duration)
 		_, isMember := local.Range.ReplicaOn(self)
 		spread, ready = spread && isMember && entry.Range != nil, local.Closed() >= j.query.Stamp
 		// A copy that is late gets the next entry as soon as any other could answer.
-		if !spread && j.mayAsk(self, key, now) && (ready || entry.Range == nil || !a.peers.isAvoided(self, now)) {
+		if !spread && j.mayAsk(self, key, now) && (ready || entry.Range == nil || j.staysOn(local) || !a.peers.isAvoided(self, now)) {
 			best = self
 		}
-		if best == self && backlog < forwardAbove {
+		if best == self && (backlog < forwardAbove || j.staysOn(local)) {
 			return self, ready
 		}
 		if ready && !spread && backlog >= forwardAbove && (best == self || j.verdict.overloaded()) {
@@ -181,6 +185,16 @@ func (j *readJob) choose(key keys.Key, entry directory.Entry, now time.Duration)
 	}
 	best = cmp.Or(j.cheapest(key, entry, best, spread, limit, now), best)
 	return best, ready && best == self
+}
+
+// staysOn reports whether local is a hub's follower, which is not left merely for being late. All hubs
+// would otherwise turn to the voters together. The read's own node hedges to another hub instead.
+func (j *readJob) staysOn(local *replica.Local) bool {
+	if local == nil || !j.forOther {
+		return false
+	}
+	_, isMember := local.Range.ReplicaOn(j.asker.config.Node)
+	return !isMember
 }
 
 // cheapest returns the replica, other than except, that costs least and under limit, or 0.

@@ -163,6 +163,8 @@ func (j *readJob) sendShare(assigned *share) {
 	// answers as soon as any could. A hedge finds out otherwise.
 	c.park = max(min(maxPause, j.giveUpAt(now)-now), closeAllowance)
 	switch {
+	case assigned.onCopy && !j.inTrouble():
+		c.timed, c.park = false, max(min(maxHold, j.giveUpAt(now)-now), closeAllowance)
 	case j.inTrouble():
 		c.idle = min(2*(now-j.troubleSince), c.park)
 	case !c.timed:
@@ -271,6 +273,9 @@ func (j *readJob) absorb(node topology.NodeID, since time.Duration, reply *proto
 		// A slow client is no range's fault.
 		took := j.asker.now() - began
 		j.troubleSince += took
+		if took > deadline.PromptAnswer {
+			j.resumedAt = began + took
+		}
 		j.deadline.NoteWork(took)
 	}
 	if !j.tiling.Missing.Contains(j.verdict.key) {

@@ -108,7 +108,7 @@ func TestTheNumberOfHubsFollowsTheLoad(t *testing.T) {
 		return decider.Plan(now, c.Cluster, Traffic{}).HubsWanted
 	}
 	idle, busy, lull, after := wanted(0, 0), wanted(time.Second, 36), wanted(2*time.Second, 0), wanted(2*shrinkAfter, 0)
-	if idle != 2*leastHubs(600) || busy < 140 || busy > 150 || lull != busy || after != idle {
+	if idle != 2*leastHubs(600) || busy < 100 || busy > 105 || lull != busy || after != idle {
 		t.Errorf("there were %d hubs, then %d under load, %d in a lull, and %d long after", idle, busy, lull, after)
 	}
 	c.loads[decider.Self] = cluster.NodeLoad{Cores: 1, HubsWanted: busy}

@@ -23,7 +23,7 @@ const (
 	relayEvery, maxRoots = 12, 8
 	// usualShare is the part of its cores that a hub should spend on requests. The rest is for
 	// bursts, for the nodes of a hub that fails, and for its copies.
-	usualShare = 0.25
+	usualShare = 0.35
 	// The number of hubs grows at once. It shrinks only after it has been twice too high for
 	// shrinkAfter, since a new hub must first make its links and copies.
 	shrinkAfter = time.Minute
