@@ -24,7 +24,7 @@ const (
 	// usualShare is the part of its cores that a hub should spend on requests. The rest is for
 	// bursts, for the nodes of a hub that fails, and for its copies.
 	usualShare = 0.35
-	// The number of hubs grows at once. It shrinks only after it has been twice too high for
+	// The number of hubs grows at once. It shrinks only after it has been a third too high for
 	// shrinkAfter, since a new hub must first make its links and copies.
 	shrinkAfter = time.Minute
 	// A node with busyRate requests a second of its own repays its own clock reads and copies.
@@ -162,7 +162,7 @@ func (p *Planner) recount(now time.Duration, known Cluster) {
 	switch {
 	case needed > p.count+p.count/5:
 		p.count, p.neededAt = needed, now
-	case 2*needed > p.count:
+	case 4*needed > 3*p.count:
 		p.neededAt = now
 	case now-p.neededAt >= shrinkAfter:
 		p.count, p.neededAt = needed, now
