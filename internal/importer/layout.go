@@ -32,6 +32,8 @@ func usualHeadings(column int) headings {
 var (
 	// sensorBesideValue names the sensor only in a file with a value column and nothing else.
 	sensorBesideValue = headings{"name", "signal", "channel", "parameter", "variable", "point"}
+	// dateHeadings name the columns of a date that comes in three parts.
+	dateHeadings = headings{"year", "month", "day"}
 	// clockParts complete a date, in order.
 	clockParts = []headings{{"hour", "hr", "hh", "hour of day"}, {"minute"}, {"second"}}
 	// qualityHeadings name a column in which a sender marks bad readings.
@@ -60,7 +62,9 @@ type layout struct {
 	// the time of day, or by those of clockParts.
 	time, timeOfDay int
 	clockParts      []int
-	values          []int
+	// dateParts holds the columns of dateHeadings if those give the date. time is then the first.
+	dateParts []int
+	values    []int
 	// texts holds the sensors that have text and no number in the sample.
 	texts map[string]bool
 	// quality is -1 if there is no such column.
@@ -126,13 +130,18 @@ func (l *layout) sensorName(cells []string, value int) string {
 
 func (l *layout) isTaken(column int) bool {
 	return slices.Contains(l.names[:], column) || column == l.time || column == l.timeOfDay || slices.Contains(l.clockParts, column) ||
-		column == l.quality || slices.Contains(l.values, column) || headings(l.options.Ignore).holds(l.sheet.headings[column])
+		slices.Contains(l.dateParts, column) || column == l.quality || slices.Contains(l.values, column) || headings(l.options.Ignore).holds(l.sheet.headings[column])
 }
 
 func (l *layout) findTime(timeName string) error {
 	s := l.sheet
 	if l.time < 0 && !l.isTaken(0) && s.mostly(0, looksLikeTime) {
 		l.time = 0
+	}
+	if parts := findDateParts(s.headings); parts != nil && (l.time < 0 || s.mostly(l.time, timeOfDay.MatchString)) {
+		l.time, l.dateParts = parts[0], parts
+		s.skipUnits(l.time)
+		return l.completeDate()
 	}
 	if l.time < 0 {
 		return fmt.Errorf("no column of %q is a time; name it with --column %s=Heading", s.headings, timeName)
@@ -150,6 +159,18 @@ func (l *layout) findTime(timeName string) error {
 		return nil
 	}
 	return l.completeDate()
+}
+
+// findDateParts returns the positions of dateHeadings in a row, or nil unless it has them all.
+func findDateParts(row []string) (positions []int) {
+	for _, heading := range dateHeadings {
+		position := headings{heading}.find(row)
+		if position < 0 {
+			return nil
+		}
+		positions = append(positions, position)
+	}
+	return positions
 }
 
 // completeDate finds the time of day for a column that has only dates.
@@ -178,11 +199,15 @@ func (l *layout) completeDate() error {
 }
 
 func (l *layout) timeText(cells []string) string {
+	date := cells[l.time]
+	if l.dateParts != nil {
+		date = fmt.Sprintf("%s-%02s-%02s", date, cells[l.dateParts[1]], cells[l.dateParts[2]])
+	}
 	switch {
 	case l.timeOfDay >= 0:
-		return cells[l.time] + " " + cells[l.timeOfDay]
+		return date + " " + cells[l.timeOfDay]
 	case len(l.clockParts) == 0:
-		return cells[l.time]
+		return date
 	}
 	parts := []string{"00", "00", "00"}
 	for i, position := range l.clockParts {
@@ -191,7 +216,7 @@ func (l *layout) timeText(cells []string) string {
 			parts[i] = "??"
 		}
 	}
-	return cells[l.time] + " " + strings.Join(parts, ":")
+	return date + " " + strings.Join(parts, ":")
 }
 
 // identity returns the names that a row gives. In a wide sheet the sensor's is empty.

@@ -67,6 +67,9 @@ func findSheet(sample []byte, wanted []headings) *sheet {
 			if score == 0 && len(row.cells) > 1 && i+1 < len(rows) && looksLikeTime(rows[i+1].cells[0]) && couldHeadTimes(row.cells[0]) {
 				score = 1
 			}
+			if score == 0 && findDateParts(row.cells) != nil {
+				score = 1
+			}
 			if score > bestScore || score > 0 && score == bestScore && len(row.cells) > len(best.headings) {
 				best, bestScore = &sheet{delimiter: delimiter, headerLine: row.line, headings: row.cells}, score
 			}
