@@ -122,9 +122,9 @@ func (f *importFlags) run(command *cobra.Command, target client.Target, paths []
 	case err != nil && ctx.Err() != nil:
 		return errors.New("interrupted; more may have been saved than was counted, and readings can safely be imported again")
 	case err == nil && report.Malformed > 0 && report.Rejected > 0:
-		return errors.New("some of the input could not be read, and is kept nowhere; also, " + someRejected)
+		return fmt.Errorf("some of the input could not be read, and is kept nowhere; also, "+someRejected, f.Table)
 	case err == nil && report.Rejected > 0:
-		return errors.New(someRejected)
+		return fmt.Errorf(someRejected, f.Table)
 	case err == nil && report.Repeated > 0 && report.TimesRounded:
 		return errors.New("times are stored in microseconds, and readings that are closer together than that were not kept apart")
 	case err == nil && report.Malformed > 0:
@@ -134,7 +134,7 @@ func (f *importFlags) run(command *cobra.Command, target client.Target, paths []
 }
 
 const someRejected = "some readings were late, in conflict, in the future, expired, marked as bad or not exact; " +
-	"rejected_readings and rejected_text_readings have them, with the reasons; --backfill saves late ones"
+	"rejected_%[1]s and rejected_text_%[1]s have them, with the reasons; --backfill saves late ones"
 
 func importFile(ctx context.Context, loader *importer.Importer, path string) error {
 	file, size := os.Stdin, int64(-1)

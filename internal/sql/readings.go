@@ -72,7 +72,7 @@ func (o *readingsOutcome) err(noun string) error {
 	err := sqlstate.Errorf(cmp.Or(o.code, pgerrcode.IntegrityConstraintViolation),
 		"%d readings were saved, %d rejected and %d malformed; %s", o.saved, o.rejected, o.malformed, lines[0])
 	if err.Detail = strings.Join(lines[1:], "\n"); o.rejected > 0 {
-		err.Hint = "Rejected readings are kept in the table whose name is rejected_ and that of their own table."
+		err.Hint = "A table T keeps its rejected readings in rejected_T."
 	}
 	if o.refused > 0 {
 		err.Code, err.Hint = pgerrcode.OutOfMemory, fmt.Sprintf("%d of the rejected readings were of new sensors, and were not kept anywhere.", o.refused)

@@ -139,6 +139,9 @@ func (b *binder) failUndefinedTable(node *pg.RangeVar) {
 	if strings.HasPrefix(strings.TrimPrefix(name, pgcatalog.SystemSchema+"."), "pg_") {
 		b.refuse(node.Location, "the system table %q", name)
 	}
+	if b.catalog != nil && b.catalog.SequenceOwner(node.Relname) != nil {
+		b.refuse(node.Location, "using the sequence %q as a table", node.Relname)
+	}
 	b.fail(node.Location, pgerrcode.UndefinedTable, "relation %q does not exist", name)
 }
 
