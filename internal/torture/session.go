@@ -91,7 +91,8 @@ func (s session) list(ctx context.Context, sql string) ([][]string, error) {
 			_, err = s.run(ctx, "COMMIT")
 			return rows, err
 		}
-		wait.Sleep(ctx, rand.N(300*time.Millisecond))
+		// Some pauses outlast a request's deadline, to which they must not count.
+		wait.Sleep(ctx, rand.N([]time.Duration{300, 300, 300, 2000}[rand.IntN(4)]*time.Millisecond))
 	}
 }
 
