@@ -63,6 +63,12 @@ func keep[T any](u usedColumns, items []T, column func(T) plan.Column) []T {
 func (u usedColumns) trim(n plan.Node) plan.Node {
 	switch n := (plan.Rewriter{}).InNode(n).(type) {
 	case *plan.Project:
+		for _, p := range n.Columns {
+			// Such a call may be there for its effect.
+			if traits := plan.ExprTraits(p.Expr); traits.Volatile && traits.NeedsSession {
+				u[p.ID] = true
+			}
+		}
 		n.Columns = keep(u, n.Columns, plan.Projection.Column)
 		return n
 	case *plan.Aggregate:
