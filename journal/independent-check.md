@@ -35,9 +35,20 @@ The list is from the README, and from `promises`, `writing`, `sql`, `operations`
 | 24 | A backup is one snapshot with every write acknowledged before it, or it fails | `backup` |
 | 25 | Draining or stopping a node fails no query on the others | `minority` |
 | 26 | Under overload the store answers rightly or refuses, and is as fast as before within 10 s | `overload`; `scripts/bench-overload` for the speed |
+| 27 | Followers, hubs and the index by time change no answer | The tracks, under a crowd of readers; the record on over 16 nodes; `hubs` |
+| 28 | A `DELETE` or backfill shows at once for each device, survives faults, and is not undone. A sensor then takes readings after those that remain | The tracks |
+| 29 | `shoal.backfill` moves exactly the chosen rejected readings. Text readings behave as numbers do | The tracks |
+| 30 | A snapshot that is in use lasts beyond 30 s or fails with `72000`, and later corrections do not change it. A savepoint survives a refusal | One transaction, for 50 s at a time |
+| 31 | A shorter retention hides readings, and a longer one brings back those that are not freed. `TRUNCATE` empties a table of readings at once | Stories; a table whose readings last 8 s |
+| 32 | A statement finds a row once while its key changes | The record: one row wanders over all ranges |
+| 33 | A commit to a table that was replaced meanwhile saves nothing | Stories |
+| 34 | Serial values rise and never repeat | Every value taken |
+| 35 | A backup that a correction overtakes fails | `backup` |
+| 36 | The released version's data opens whole, after a kill too | The released `shoal torture --cluster`, recording across the upgrade |
 
-Promised, and not checked here under faults: `shoal recover`, `shoal import`, savepoints, the count in the `40003` of a load
-of over 250,000 readings, the rejections `future` and `expired`, `/ready`, zones, and the refusal of another format version.
+Promised, and not checked here under faults: `shoal recover`, `shoal import`, the count in the `40003` of a load of over 250,000 readings,
+the rejections `future`, `inexact` and `bad`, `/ready`, zones, the refusal of another format version, the disk's reserve and `53100`, the refusal of
+new sensors, and stopping a statement.
 
 ## Method
 
@@ -45,6 +56,10 @@ Every write appends a unique id to one or more lists: a sensor's readings, or a 
 each list's length and sum. The last read of a lap gives the lists' order, so strict serializability is decided in
 linear time, by giving each operation the earliest moment that the data allows. A general linearizability checker
 would have to search, and a lap has 10,000 operations or more from 50 clients. That was reasoned, not tried.
+
+Deletions are not appends, so they need another checker. A *track* is one sensor name of 16 devices with one writer, which notes each state before it asks
+for it. An answer must be right for some state between the last one acknowledged before the query and the last one asked for before its reply. A request whose
+outcome was unknown can arrive again at any time, so the times that it touched are never changed again.
 
 A killed process keeps its page cache, so one machine cannot show a missing fsync. With `--url`, the same clients record a
 cluster on separate machines, whose power, network and system clocks are broken from outside.
@@ -60,13 +75,15 @@ The safeguards were removed one at a time with the replacements in `internal/sim
 | The old-disk check by files; by peers | Caught by `old-disk`; by `old-volume` |
 | Inheritance at a split; the maximum at a merge | **Missed** in about 8 minutes each. Only the simulation catches these |
 | The fsync | **Missed**, as it must be |
+| Dropping the index's outdated pages; a snapshot's view of later tombstones; the freshness of decoded corrections | Each caught within 6 s |
+| A follower's check that a stamp is closed | Caught in the first lap of `minority` |
 
 At first the check by peers was missed too, because the check by files caught every copy before it. That is why
 `old-volume` exists.
 
 ## What it found
 
-No run here lost, doubled or reordered a write, or showed a stale or inconsistent snapshot.
+No run here lost, doubled or reordered a write, and no query showed a stale or inconsistent snapshot.
 
 | Found at | By | Fault | Fixed in |
 | --- | --- | --- | --- |
@@ -91,7 +108,47 @@ No run here lost, doubled or reordered a write, or showed a stale or inconsisten
 - Once, at `010cd06`, a node ended while it was paused, with nothing in its log. A paused process can only be
   killed from outside, and the machine was shared. The log now has each process's exit status; it has not recurred.
 
-## The final check
+## The check of followers, hubs and corrections
+
+Most of the system was replaced after `da6b425`, so the check was repeated while that went on. The old clients found nothing wrong in the answers, but they
+never deleted, and never read one range often enough for a follower or an index. Items 27 to 36 were added for that.
+
+| Found at | By | Fault | Fix |
+| --- | --- | --- | --- |
+| `33b3e4c` | Simulation, seed 2271 | **A crash.** A follower's copy was dropped while its job was forgetting stamps | The job no longer reads the copy's state |
+| `33b3e4c` | `random` on 20 nodes | **A node that never served again.** Its `view` file was damaged. Waiting clients kept the one place in the queue of syncs filled with requests to the meta range, which it could not find, so gossip's offer of a peer was always dropped | Two queues. `node` `TestANodeThatLostItsViewGetsAnotherWhileClientsWaitForIt` |
+| Before `11a4360` | `backup` | **A backup that was no snapshot.** It copies readings later, up to each sensor's newest time at the snapshot, which is right only if they are just appended | It fails if a correction overtakes it, `d2458e4` |
+| Before `11a4360` | A story | A function of `shoal` in a subquery's unused column was not called, and the statement succeeded | The optimizer keeps calls that have effects |
+| `11a4360` | `random`, with the race detector | A small `DELETE` or backfill was refused after up to 3.2 s, as each step started a bulk load's deadline | Only large ones do, `d2458e4` |
+| `870823b` | `random`, once in 253,001 operations | `57014`, "the client has gone", to a client that was listening. A stopping node ends the input of idle connections, which the socket reports as a hang-up | `intake` `TestEndingInputIsNotTheClientsHangUp` |
+| `3e89795` | `minority` | A cursor got `53000` or `58000` from a healthy cluster. Its client's pause counted as the trouble of a range that had just split or moved | `sim` `TestAClientsPauseIsNotTakenForARangesTrouble` |
+| `3e89795` | `hubs` | A post got 503 after its hub was cut off for 100 ms. The hub called that overload, so the next was not asked | `sim` `TestAHubThatHearsNoReplicaPassesAWriteOn` |
+
+The cursor's fault had shown earlier, under the race detector, among a dozen refusals that starvation explained. I put it down to starvation too, wrongly: a refusal after
+14 ms cannot be lateness. For `57014` I first looked for an error shared between connections, and only then read the node's log, which showed it stopping.
+
+These ran on one 32-core machine that other work kept at a load of 40 to 280, with no priority. Every run that was begun is listed, but for short trials of new clients.
+
+| Commit | Run | Seed | Operations | Result |
+| --- | --- | --- | --- | --- |
+| `33b3e4c` | Every scenario, with the old clients | 329589596 | | Passed |
+| `33b3e4c` | `random`, 20 nodes | 497510514 | 62,708 | **Failed**: the damaged view |
+| `33b3e4c` | Simulation | 1 to 3,000 | | **Failed**: the crash |
+| Before `11a4360` | `random`, 6 nodes, 3 min; `kill-all`, `backup`, `minority` | 157529549; 442256169 | | **Failed** in `backup` only |
+| `11a4360` | Simulation | 3,001 to 7,000 | | Passed |
+| `11a4360` | `random`, 18 nodes | 406353479 | 40,890 | Nine laps passed. I then deleted its folders by mistake |
+| `11a4360`, `870823b` | `random`, then `minority`, with the race detector | 506102244, 563435404 | | No race and no wrong answer. **Failed** on refusals: the corrections, the cursor, and starved nodes |
+| `a9d518b` | `minority`, `hubs`, `repair`, 2 min each; `random` with 256 MiB a node | 836363375; 879714560 | | Passed |
+| `870823b` | `random`, 6 nodes, 12 min | 852199656 | 253,001, and 89,352 answers about tracks | **Failed**: the one `57014` |
+| `d4720e7` | `random`, 20 nodes, 5 min | 758234147 | 95,654, and 26,572 | Passed |
+| `d4720e7`, `7b32e21` | `remove-safeguards` | | | All 17 were caught, once one's file name was corrected |
+| `e50d42c` | Simulation | 10,001 to 13,000 | | Passed |
+| `e50d42c` | Beside `untidy`, then `backlog`, at a fifth of full scale, under 33 kills, pauses and stops | | 124,391, with 155 million readings audited | Passed |
+| `da6b425` to about `ced5fc6`, and to `e50d42c` | The upgrade under load: after a kill, then after a stop | | 35,543 and 53,572 | Passed |
+| `3e89795` | Every scenario | 702506973 | 169,237 | **Failed** in `minority` and `hubs`: the last two faults above |
+| `164ace9` | `minority` with longer pauses of cursors; then with the fix | | | **Failed** five times in four laps; passed five laps |
+
+## The check of the first release
 
 Each run had virtual machines of eight cores to itself. Two changes came after `afd6f46`: `a83b3a8` in how a local cluster picks its ports,
 and `8a68b69` in the pace of the clock's rounds. The runs at both had the stricter checker of `c441767`. The 30 minutes, the large clusters and the
