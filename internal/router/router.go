@@ -114,6 +114,7 @@ func New(config Config) *Router {
 type onlyReplicas struct{ *replica.Host }
 
 func (onlyReplicas) Asked(*topology.Range) {}
+func (onlyReplicas) Late(*topology.Range)  {}
 
 // Close cancels the work that the Router does for other nodes and in the background.
 func (r *Router) Close() {

@@ -49,6 +49,8 @@ type Copies interface {
 	AwaitClosed(id topology.RangeID, stamp topology.Stamp, done func())
 	// Asked reports a read of a range of which the node has no copy. It must not block.
 	Asked(described *topology.Range)
+	// Late reports that such a read was held back, or refused by a busy replica.
+	Late(described *topology.Range)
 }
 
 // Clock is the cluster clock.

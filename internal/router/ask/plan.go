@@ -134,6 +134,7 @@ func (j *readJob) place(next protocol.Piece, entry directory.Entry, now time.Dur
 		j.exhaust(next.Span, entry.Range, now)
 		return false
 	case assigned == nil && node != j.asker.config.Node && j.holdsBack(note, now):
+		j.noteLate(next.Span.Start)
 		return false
 	case assigned == nil:
 		assigned = j.plan.addShare(node)
@@ -155,6 +156,18 @@ func (j *readJob) holdsBack(note *rangeNote, now time.Duration) bool {
 	}
 	j.heldSince = cmp.Or(j.heldSince, now)
 	return true
+}
+
+// noteLate asks, once for a read, for a copy of a range whose replicas cannot keep up.
+func (j *readJob) noteLate(key keys.Key) {
+	config := &j.asker.config
+	if j.toldLate || j.hubs != nil || config.Copies.Lookup(key) != nil {
+		return
+	}
+	if entry, found := config.Directory.Lookup(key); found {
+		j.toldLate = true
+		config.Copies.Late(entry.Range)
+	}
 }
 
 // lateAfter returns the delay from which a range counts as late.

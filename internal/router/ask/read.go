@@ -96,6 +96,7 @@ type readJob struct {
 	transient bool
 	// heldSince is when a pacer first held the read back, or 0.
 	heldSince time.Duration
+	toldLate  bool
 	// full is a replica of the last range planned that has no room for the read, or 0.
 	full topology.NodeID
 
@@ -282,6 +283,9 @@ func (j *readJob) absorb(node topology.NodeID, since time.Duration, reply *proto
 		j.verdict = verdict{}
 	}
 	j.refusedBusy = slices.ContainsFunc(reply.Refusals, isBusy)
+	if j.refusedBusy && reply.Backlog >= admission.MaxBacklog/2 {
+		j.noteLate(reply.Refusals[0].Span.Start)
+	}
 	if len(reply.Refusals) > 0 && reply.Waited == 0 && reply.Refusals[0].Lasting == nil {
 		j.asker.peers.avoid(node, j.asker.now())
 	}

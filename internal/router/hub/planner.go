@@ -20,7 +20,7 @@ const (
 	maxCostFactor = 3
 	// One in relayEvery of the chosen nodes relays the clock for the hubs, and is no hub itself.
 	// Up to maxRoots of those ask the keepers. If there are more, they form two levels.
-	relayEvery, maxRoots = 12, 8
+	relayEvery, maxRoots = 12, 10
 	// usualShare is the part of its cores that a hub should spend on requests. The rest is for
 	// bursts, for the nodes of a hub that fails, and for its copies.
 	usualShare = 0.35
