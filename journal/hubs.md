@@ -42,9 +42,29 @@ each is bounded.
 
 | Seen | Cause | Change |
 | --- | --- | --- |
-| On 200 nodes at 5,000 queries/s, 5.3 of 9.0 messages a query were the clock's | Ten hubs asked the keepers 500 times a second, and 29% of rounds needed a push | Three ask the keepers, and small hubs send half as many rounds. A hub does the commit wait of a post |
+| On 200 nodes at 5,000 queries/s, 5.3 of 9.0 messages a query were the clock's | Ten hubs asked the keepers 500 times a second, and 29% of rounds needed a push | Fewer ask the keepers, and small hubs send half as many rounds. A hub does the commit wait of a post |
 | Quiet nodes sent 45,000 probes for 118,000 requests on a busy machine | A quiet node hears nothing else from its hub, so every read of 30 ms looked like silence | The first probe waits twice the hedge's delay |
 | A ninth of a quiet node's CPU went to the collector | It collected a heap of a few megabytes every 2 s | It may grow by 16 MiB |
+
+## On 574 nodes of 287 one-core machines
+
+Full `veltra`, with clients on every node, one run each. A packet costs such a machine about 100 µs at each end.
+
+| Run | Seen | Cause | Change |
+| --- | --- | --- | --- |
+| On 24 machines | A keeper sent 500 rounds a second for 18 reads | With a tick of 1 ms the answers to each push disagreed, and started another, though no read waited | Push only for a read, and not twice in a row |
+| 1 | 13,900 of 20,000 queries/s; clock reads of 100 ms | The three hubs that asked the keepers served 1,700 reads a second each. A request cost a hub 1.3 ms of its machine, of which its process showed a third | Relays that are no hubs. Count hubs by their machines' load |
+| 2 | p50 28 ms and p99 55 while steady. A jump took 24 s to pass | A hundred hubs sent three voters 16,000 reads a second. Refusing costs a voter as much as answering, so no gate or window helped. Hubs whose copies were late went back to the voters | The pacer; a hub stays on its copy; a held read asks for a copy |
+| 3 | Worse: 140 hubs with 100 reads a second each | Aiming at a quarter busy counted each hub's fixed costs, and put hubs on the machines of data | Aim at 35% |
+| 4 | p50 20 to 28 ms, p99 about 50 while steady, 5.0 messages a query. A jump took 3 to 6 s | | |
+
+The wrong guess was that windows, which work on refusals, would protect the voters. They do where scans are the cost. Here packets are.
+
+## On one machine
+
+Hubs do not make 200 processes on one 32-core machine as cheap as 6. Each query wakes a sleeping process at least four times, and 44% of a quiet
+node's time is system calls and 34% Go's scheduler. One thread a node saved too little to matter. On a machine where 6 nodes need 11 cores, 200 were
+saturated at 24 cores before they reached the full load, and so were 1,000.
 
 ## Not done
 
