@@ -34,7 +34,7 @@ busy machine. Execution traces found each cause, where profiles showed nothing.
 | --- | --- | --- | --- |
 | Four large sorts | 85 | I blamed the collector's marking. It was `append`: copying 48 MB into fresh pages took 240 ms and cannot be interrupted, and the collector spun on the other core waiting for it. Long slices now grow in pieces | 3 |
 | 80 portals of 32 MiB | 58 | The same, in reading a message and making a string of it | 5 |
-| 1,000 stalled readers | 1,563 | I paused a statement before every write, in case it blocked. So encoding and the system call, which are most of its work, ran outside any turn. It now pauses only when the socket is full. The benchmark's own logins had also held up its timing | 17 |
+| 1,000 stalled readers | 1,563 | I paused a statement before every write, in case it blocked. So encoding and the system call, which are most of its work, ran outside any turn. It now pauses only when the socket is full. The benchmark's own logins had also held up its timing | 17 once, but 800 to 1,700 in later runs. A thousand new scans hold both cores in the short tiers, and fresh pages stretch their turns to 15 ms |
 | 20 `IN` lists of 300,000 | 750 | Planning cannot yield, so it held the one core for dear work. A small query that the machine stalled for 16 ms counted as dear, and waited for it. Such steps now wait only for each other, and a turn costs at most one tier | Still 500 to 900: the plan takes one core, and collecting its tree much of the other |
 
 The sorts also took 30 s, in cache misses: each comparison went through a row number. With keys beside the rows they take 4.
@@ -53,10 +53,10 @@ which it is. Pebble has no hook in a compaction, so its writes yield. A checkpoi
 
 Taking only what is left was not enough. With `scripts/bench-zone` at full scale, repair still took p99 to 1.8 s for 12 s. In profiles of a smaller run, exporting and importing were 5% of the
 nodes' time, and the burst's cost lay outside any task: collapsing the new memory into huge pages took 10%, and collections 4%. Each of eight transfers also claimed the floor for itself, for the time that it had
-waited for the others. Now they share one floor, rest beside queries, and huge pages take 2%. What that does to p99 has not been measured on a quiet machine.
+waited for the others. Now they share one floor, rest beside queries, and huge pages take 2%. What that does to p99 has not been measured on a quiet machine. Two runs on a busy one, with one core a node, still had about 15 s of p99 up to 0.9 and 1.5 s during repair.
 
 When a lost majority returned, latency fell by half a second each second, for 10 s. The nodes were not slow. Each refusal had taken 1.5 s, so the client's 500 connections had queued 5 s of queries,
-which took that long to work off. A node that has seen the clock without a majority for a second now refuses in 10 ms. One read at a time still waits in full, or a clock with a longer round trip would never be heard again.
+which took that long to work off. A node that has seen the clock without a majority for a second now refuses in 10 ms. One read at a time still waits in full, or a clock with a longer round trip would never be heard again. In one run at scale 0.3, p99 was then 100 ms in the fifth second, and 37 in the sixth.
 
 ## Timeouts
 

@@ -162,6 +162,7 @@ func (t *trial) check(err error) {
 // note records how a careless request ended. It may be refused, but must be told why.
 func (t *trial) note(ctx context.Context, err error) {
 	outcome := client.Code(err)
+	deadline, limited := ctx.Deadline()
 	posted, isHTTP := errors.AsType[*httpError](err)
 	switch {
 	case err == nil:
@@ -169,7 +170,8 @@ func (t *trial) note(ctx context.Context, err error) {
 	case isHTTP && (posted.status == http.StatusBadRequest || posted.status == http.StatusServiceUnavailable):
 		outcome = fmt.Sprint(posted.status)
 	case outcome == sqlstate.Overloaded, outcome == sqlstate.PastLimit, outcome == pgerrcode.OutOfMemory:
-	case ctx.Err() != nil:
+	// A dial can meet the deadline just before its context does.
+	case ctx.Err() != nil, limited && !time.Now().Before(deadline):
 		outcome = "left"
 	default:
 		t.check(fmt.Errorf("the careless client got: %w", err))
