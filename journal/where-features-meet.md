@@ -6,8 +6,8 @@ meets who combines them.
 **Method.** A three-node cluster and PostgreSQL 15 got the same random statements: 15,000 on keys of 16 types, compared with values of other
 types, and 2,800 that mixed backfills, deletes, splits and merges with queries of numbers and text. Awkward schemas were then backed up and restored, from this release and from 0.1.0.
 
-**What differed.** Readings and corrections never did. The keys showed that `LIKE` dropped the padding of a `char(n)`. Two differences remain:
-such a key sorts with its padding, which shows only for control characters, and a `timestamp` in a skipped hour, where PostgreSQL's index misses rows.
+**What differed.** Readings and corrections never did. The keys showed that `LIKE` dropped the padding of a `char(n)`. Two small
+[differences](../docs/functions.md#differences-from-postgresql) of that type remain. In another, a `timestamp` key in a skipped hour, PostgreSQL's index missed rows that its own scan finds.
 
 Most faults were in the restore, because it replays definitions under rules that had changed since they were made.
 
