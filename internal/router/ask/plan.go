@@ -116,6 +116,7 @@ func (j *readJob) assignHub(spans tiling.SpanSet, now time.Duration) {
 // exhaust records that nobody can be asked for span in this round.
 func (j *readJob) exhaust(span keys.Span, described *topology.Range, now time.Duration) {
 	if j.stuck(span, now); j.full != 0 && j.verdict.err == nil {
+		j.noteLate(span.Start)
 		j.verdict.note(j.full, span.Start, admission.Overloaded(j.full))
 	}
 	if v := &j.verdict; v.err != nil && span.Contains(v.key) {
