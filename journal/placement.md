@@ -35,4 +35,14 @@ The same run cut the hot line into 55 pieces, and answers stopped for 12 s. Each
 because the index by time had made line queries cheap. But every such query then needed 55 ranges, and every hub 55 copies. The
 crossings of one split's cuts are now bounded in sum, and a range that has followers is cut only as far as its writes need.
 
-100,000 sensors for a core is a judgement, between the 120,000 that a prototype of the message pattern ran with and the load that these holders showed.
+## How much a core should hold
+
+| Sensors a core | Relief from | Seen on 287 machines |
+| --- | --- | --- |
+| 120,000, as a prototype of the message pattern had | 70% busy | The runaway above |
+| 100,000 | 65% | 80 holders were 60 to 70% busy. Relief and its companions made 480 moves in 55 s, and p99 spiked to 300 to 700 ms between jumps |
+| 70,000 | 75% | Chosen; docs/sizing.md has the result |
+
+A move to a spare machine is dearer than its bytes: every hub must then open a link to it. So it is better to start with enough holders, and to
+relieve only a machine that is really short. In the second run, moving the hot range's own voters stopped its answers for six seconds, so a range with more
+followers than voters now stays where it is.

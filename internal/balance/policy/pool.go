@@ -23,7 +23,7 @@ import (
 
 const (
 	// sensorsPerCore is what a node of the pool should hold. One core loads or copies that many in a second or two.
-	sensorsPerCore = 100_000
+	sensorsPerCore = 70_000
 	// A node of the pool should use these shares of its machine's CPU, and of its memory
 	// or disk. Both leave room to lose one zone of three, and for a hot spot.
 	wantedBusy, wantedFill = 0.35, 0.35
@@ -32,7 +32,7 @@ const (
 
 	// A node gives ranges away from the first of each pair, and takes none from the second.
 	strainedFill, roomyFill = 0.8, 0.65
-	strainedBusy, roomyBusy = 0.65, 0.5
+	strainedBusy, roomyBusy = 0.75, 0.5
 	// For CPU that also takes a lead over the quiet machines, since it only helps to
 	// move to one that is less busy.
 	strainedLead, roomyLead = 0.25, 0.12
