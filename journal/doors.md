@@ -50,3 +50,18 @@ No part of the profile stood out: applying 35%, the HTTP handler 37%, checkpoint
 | Sorting moves runs of one device, and compares by pointer | Scattered requests spent 4% of all CPU sorting 64-byte readings |
 | `COPY` and `INSERT` borrow their buffers | Each statement allocated several times its text |
 | The log may grow with the node's memory before ranges are saved | At 4 million readings a second, 256 MiB is six seconds |
+
+## Where it ended
+
+`6148cfd` against `da6b425`, in turn, on 32 virtual cores. The host kept those waiting for 33 to 118 s in all during each run with `untidy`, so the tails are partly its own.
+
+| | `da6b425` | `6148cfd`, three runs |
+| --- | --- | --- |
+| `flood`, million readings a second | 2.45, 2.22, 2.47 | 3.08, 3.00, 3.34 |
+| `untidy`, query p99 in the worst 10 s, ms | 1,130 (one run) | 71, 144, 47 |
+| Backlog in after, s | 3.7 | 19, 15, 14 |
+| False alarms | 80 | 1, 1, 1 |
+| Cores, and GiB | 13.4 and 7.9 | 13.7 to 14.6, and 10.4 to 10.8 |
+
+The aims were 4 million readings a second, 10 ms and 12 cores, and all three are missed. A usual second has p99 of 12 to 20 ms, where `da6b425` had 9 to 20 behind its longer lead. The worst seconds now
+fall outside the backlog as often as in it, so a slower door would not help. I did not find their cause. The slowest pace (rest 7 times) was not shown to beat the earlier ones, whose runs had a calmer host.
