@@ -56,7 +56,9 @@ Full `veltra`, with clients on every node, one run each. A packet costs such a m
 | 1 | 13,900 of 20,000 queries/s; clock reads of 100 ms | The three hubs that asked the keepers served 1,700 reads a second each. A request cost a hub 1.3 ms of its machine, of which its process showed a third | Relays that are no hubs. Count hubs by their machines' load |
 | 2 | p50 28 ms and p99 55 while steady. A jump took 24 s to pass | A hundred hubs sent three voters 16,000 reads a second. Refusing costs a voter as much as answering, so no gate or window helped. Hubs whose copies were late went back to the voters | The pacer; a hub stays on its copy; a held read asks for a copy |
 | 3 | Worse: 140 hubs with 100 reads a second each | Aiming at a quarter busy counted each hub's fixed costs, and put hubs on the machines of data | Aim at 35% |
-| 4 | p50 20 to 28 ms, p99 about 50 while steady, 5.0 messages a query. A jump took 3 to 6 s | | |
+| 4 | p50 20 to 28 ms, p99 about 50 while steady, 5.0 messages a query. A jump took 3 to 6 s | Once all clients waited, a hub saw too few reads to subscribe | A held or refused read subscribes at once, and waits for the copy |
+| 5, 6 | A jump takes 3 to 5 s, and about 1% of all queries fail. Run 6 turned balancing off after the warm-up, and from second 10 had no bad second between jumps. Run 5 had four | Not proved. Each run made over 400 moves | |
+| 7 | With no jump, 40,000 queries/s were answered at p50 35 ms and p99 1.5 s. Of 60,000, 48,000 were. Latency was normal 6 s after the excess. 4.1 messages a query | Not found. There were 1,061 moves | |
 
 The wrong guess was that windows, which work on refusals, would protect the voters. They do where scans are the cost. Here packets are.
 
