@@ -103,3 +103,18 @@ machine would then move leadership, so I did not build that.
 On one-core machines a packet costs about 200 µs, and a holder of eight replicas sent 450 to 1,300 Raft messages a second. A line cut into 200 ranges saturated its leaders too. In both cases
 the margin is long already, so a tick of 15 ms gains writers little. Such a node now closes at every second or third tick, all its ranges together, and heartbeats slow down with the watcher's timeout.
 In the next run, on 287 machines, holders of six replicas sent 250 to 550. The two runs differ in much else.
+
+## At the end of the round
+
+`scripts/bench-lead 75ms --set 'writes.preload="2m"' --warm-up 3s` on the bench box, at ccad130. Its host kept the first run's cores waiting for 306 s, and the others' for under 8.
+
+| | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Query p99, seconds 2 to 10 | 19.1 ms | 7.8 | 7.4 |
+| Write p99, seconds 2 to 10 | 82 ms | 51 | 46 |
+| Write p99, seconds 20 to 25 | 38 to 45 ms | 29 to 31 | 27 to 29 |
+| Cores | 14.1 | 12.5 | 13.2 |
+| One client's INSERTs a second: idle, and on the hot line | 311, 37 | 400, 65 | 416, 65 |
+| Worst second's query p99: leader paused, and killed | 58, 60 ms | 75, 59 | 67, 43 |
+
+Write p99 starts at about 80 ms and takes 15 s to settle. The cause was not looked for: a margin that shrinks slowly after the preload would explain it.
