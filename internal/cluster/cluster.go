@@ -20,7 +20,7 @@ type Snapshot struct {
 	// Now is cluster wall time, in Unix microseconds.
 	Now int64
 	// SafeNow is a time that the wall clocks of a majority of keepers have reached.
-	// Retention goes by it, so one fast clock expires nothing early.
+	// Freeing goes by it, so one fast clock destroys nothing. One slow clock can set it far back.
 	SafeNow int64
 	// Catalog holds every change acknowledged before the snapshot was asked for.
 	Catalog *catalog.Catalog
@@ -33,7 +33,7 @@ func (s Snapshot) Cutoff(table catalog.TableID) int64 {
 	if s.Catalog == nil {
 		return catalog.NoCutoff
 	}
-	return s.Catalog.Retention(table).Cutoff(s.SafeNow)
+	return s.Catalog.Retention(table).Cutoff(s.Now)
 }
 
 // SnapshotFunc returns a snapshot that has already been asked for, waiting for it if need be.

@@ -34,7 +34,7 @@ type Session interface {
 	MoveRejected(table, condition string) (int64, error)
 	// LastCorrections is that of cluster.Corrector, at the statement's snapshot.
 	LastCorrections() (map[catalog.TableID]topology.Stamp, error)
-	// SafeNow returns the time that retention goes by.
+	// SafeNow returns the time that freeing goes by.
 	SafeNow() (int64, error)
 	// ChangeCatalog commits a change by itself.
 	ChangeCatalog(edit func(*catalog.Catalog) error) error
