@@ -112,3 +112,6 @@ is comparable only between runs of one client, and a client that gives up on a n
 | `simulator` `TestPoolFollowsSizeAndLoad` | Each line's writes went from 150 to 250, and the pool may shrink to four times its size by data, 108, where it had to reach 90 | Weaker, though no fault test. The policy now keeps more nodes: the old form leaves 99 and fails, and the new one leaves 93 |
 | `admission` `TestOnlyBacklogsGiveWayToQueries` | Other sizes, and a slower pace for a backlog beside queries | Follows a changed constant. No fault test |
 | `torture`, cursors | A quarter of the pauses last up to 2 s | Stricter |
+| `simulator` `TestPoolFollowsSizeAndLoad`, again | The pool by size is 31 to 40 nodes, so the bound after load is up to 160 | Weaker again, with a changed goal. No fault test |
+| `storage`, reads without a cutoff | The cutoff moved from the view into each window, and the model's with it | The same times are compared |
+| `clock`'s three tests of relays | They went with `clock.Relays`. `hub` `TestRelaysBoundTheClocksLoadAndFormNoCycle` covers the new choice | Weaker in reach: 18 askers for 16, and a seventh of 800 nodes down, where up to nine tenths of 2,500 were. They test a pure function, and cause no fault |

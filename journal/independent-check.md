@@ -123,6 +123,7 @@ never deleted, and never read one range often enough for a follower or an index.
 | `870823b` | `random`, once in 253,001 operations | `57014`, "the client has gone", to a client that was listening. A stopping node ends the input of idle connections, which the socket reports as a hang-up | `intake` `TestEndingInputIsNotTheClientsHangUp` |
 | `3e89795` | `minority` | A cursor got `53000` or `58000` from a healthy cluster. Its client's pause counted as the trouble of a range that had just split or moved | `sim` `TestAClientsPauseIsNotTakenForARangesTrouble` |
 | `3e89795` | `hubs` | A post got 503 after its hub was cut off for 100 ms. The hub called that overload, so the next was not asked | `sim` `TestAHubThatHearsNoReplicaPassesAWriteOn` |
+| `6fb034a` | `repair`, `random` | **A wrong answer.** After a restart of all, with one keeper's clock hours behind and a bare majority heard, queries showed readings that had expired up to 5 s before. They were hidden by the time that a majority had reached | They are hidden by cluster time, and only freed by the other. `cluster` `TestASlowKeeperBringsNoExpiredReadingsBack` |
 
 The cursor's fault had shown earlier, under the race detector, among a dozen refusals that starvation explained. I put it down to starvation too, wrongly: a refusal after
 14 ms cannot be lateness. For `57014` I first looked for an error shared between connections, and only then read the node's log, which showed it stopping.
@@ -145,8 +146,12 @@ These ran on one 32-core machine that other work kept at a load of 40 to 280, wi
 | `e50d42c` | Simulation | 10,001 to 13,000 | | Passed |
 | `e50d42c` | Beside `untidy`, then `backlog`, at a fifth of full scale, under 33 kills, pauses and stops | | 124,391, with 155 million readings audited | Passed |
 | `da6b425` to about `ced5fc6`, and to `e50d42c` | The upgrade under load: after a kill, then after a stop | | 35,543 and 53,572 | Passed |
-| `3e89795` | Every scenario | 702506973 | 169,237 | **Failed** in `minority` and `hubs`: the last two faults above |
+| `3e89795` | Every scenario | 702506973 | 169,237 | **Failed** in `minority` and `hubs`: the cursor and the hub |
 | `164ace9` | `minority` with longer pauses of cursors; then with the fix | | | **Failed** five times in four laps; passed five laps |
+| `aab48f0` | `minority` and `hubs`, 150 s each | 510580041 | 154,038 | Passed |
+| `f7751c9` | Simulation | 20,001 to 23,000 | | Passed |
+| `6fb034a` | `random`, 20 nodes, 6 min | 800892774 | 107,576 | Passed |
+| `6fb034a` | Every scenario | 121805191 | 155,896 | **Failed** in `repair` and `random`, once each: the expired readings |
 
 ## The check of the first release
 
