@@ -46,3 +46,16 @@ crossings of one split's cuts are now bounded in sum, and a range that has follo
 A move to a spare machine is dearer than its bytes: every hub must then open a link to it. So it is better to start with enough holders, and to
 relieve only a machine that is really short. In the second run, moving the hot range's own voters stopped its answers for six seconds, so a range with more
 followers than voters now stays where it is.
+
+## Many nodes on one machine
+
+With 200 local nodes of two threads each on 32 cores, under full `veltra`:
+
+| Capacity counted by | Holders | Their cores | Result at 20,000 queries/s |
+| --- | --- | --- | --- |
+| The node's threads | 71 | 13 (at 10,000/s) | Collapsed: 4,300 answered a second |
+| The machine's cores, up to four for each thread | 27 | 7.2 | All answered, but with the machine saturated and p99 of 200 to 570 ms |
+| The same, with one thread for each node | 35 | 9.2 | p99 of 700 to 840 ms |
+
+A holder cost about 0.15 of a core whatever it held. The guess that idle threads were spinning was wrong, as the last row shows. What
+is left is wake-ups: 153 nodes with no data took 8 cores, or 0.4 ms for each query that they passed on, a third of it in system calls.

@@ -24,12 +24,13 @@ type machineMeter struct {
 	last, mean float64
 }
 
-// busy returns a share that rises slowly and falls at once. It is 0 on a system with no /proc.
-func (m *machineMeter) busy(now time.Duration) float64 {
+// busy returns a share that rises slowly and falls at once. It is at least the share of its own
+// cores that the node uses, and 0 on a system with no /proc.
+func (m *machineMeter) busy(now time.Duration, own float64) float64 {
 	if elapsed := now - m.measuredAt; elapsed >= machineInterval {
 		idle, total := coreSeconds()
 		if m.total > 0 && total > m.total {
-			m.last = 1 - (idle-m.idle)/(total-m.total)
+			m.last = max(1-(idle-m.idle)/(total-m.total), min(own, 1))
 			m.mean += (m.last - m.mean) * -math.Expm1(-elapsed.Seconds()/busyMemory.Seconds())
 		}
 		m.measuredAt, m.idle, m.total = now, idle, total

@@ -96,7 +96,7 @@ func (b *Balancer) measureLocked(ranges []replica.RangeStatus, usage map[topolog
 	recent := b.Monitor.Recent()
 	own.QueriesPerSecond, own.WritesPerSecond = recent.StatementsPerSecond, recent.ReadingsPerSecond
 	own.QueryP99Millis = 1000 * recent.P99.Seconds()
-	own.DiskBytes, own.Fill, own.MachineBusy = b.DiskBytes(), b.Fill(), b.machine.busy(b.now())
+	own.DiskBytes, own.Fill, own.MachineBusy = b.DiskBytes(), b.Fill(), b.machine.busy(b.now(), own.CPUMillisPerSecond/float64(1000*own.Cores))
 	b.held, b.own = held, own
 	return reports
 }
@@ -132,7 +132,7 @@ func (p *processMeter) measure(elapsed time.Duration) cluster.NodeLoad {
 	p.cpuTime = cpuTime
 	p.measuredAt += elapsed
 	return cluster.NodeLoad{
-		Cores: runtime.GOMAXPROCS(0), CPUMillisPerSecond: p.cpu.value, CPUSeconds: cpuTime.Seconds(), MemoryBytes: residentBytes(),
+		Cores: runtime.GOMAXPROCS(0), MachineCores: runtime.NumCPU(), CPUMillisPerSecond: p.cpu.value, CPUSeconds: cpuTime.Seconds(), MemoryBytes: residentBytes(),
 	}
 }
 

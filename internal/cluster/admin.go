@@ -57,7 +57,8 @@ type NodeStatus struct {
 
 // NodeLoad is what a node reports of itself.
 type NodeLoad struct {
-	Cores int
+	// Cores is how many the node uses at once, and MachineCores how many it may run on.
+	Cores, MachineCores int
 	// CPUMillisPerSecond and CPUSeconds are the whole process's.
 	CPUMillisPerSecond float64
 	CPUSeconds         float64
@@ -73,7 +74,7 @@ type NodeLoad struct {
 	// nodes there are to be, and is 0 except from the one node that decides it.
 	Hub        bool
 	HubsWanted int
-	// MachineBusy is the share of time for which the node's cores are in use by anything, and
+	// MachineBusy is the share of time for which the machine's cores, or the node's own if that is more, are in use, and
 	// Fill that of its memory or disk, whichever is fuller, that its own data takes. Both run to 1.
 	MachineBusy, Fill float64
 	// Weight measures the data of the node's voters, in the balancer's unit.

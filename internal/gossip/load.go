@@ -36,7 +36,7 @@ func (g gist) differs(other gist) bool {
 }
 
 func appendLoad(dst []byte, load cluster.NodeLoad) []byte {
-	for _, count := range [...]int64{int64(load.Cores), int64(load.Replicas), int64(load.Leaders), load.MemoryBytes, load.DiskBytes, load.Sensors, load.Weight} {
+	for _, count := range [...]int64{int64(load.Cores), int64(load.MachineCores), int64(load.Replicas), int64(load.Leaders), load.MemoryBytes, load.DiskBytes, load.Sensors, load.Weight} {
 		dst = wire.AppendInt(dst, count)
 	}
 	for _, figure := range [...]float64{load.CPUMillisPerSecond, load.CPUSeconds, load.WorkMillisPerSecond, load.QueriesPerSecond, load.WritesPerSecond, load.QueryP99Millis, load.MachineBusy, load.Fill} {
@@ -48,7 +48,7 @@ func appendLoad(dst []byte, load cluster.NodeLoad) []byte {
 
 func readLoad(in *wire.Reader) cluster.NodeLoad {
 	return cluster.NodeLoad{
-		Cores: int(in.Int()), Replicas: int(in.Int()), Leaders: int(in.Int()),
+		Cores: int(in.Int()), MachineCores: int(in.Int()), Replicas: int(in.Int()), Leaders: int(in.Int()),
 		MemoryBytes: in.Int(), DiskBytes: in.Int(), Sensors: in.Int(), Weight: in.Int(),
 		CPUMillisPerSecond: in.Float(), CPUSeconds: in.Float(), WorkMillisPerSecond: in.Float(),
 		QueriesPerSecond: in.Float(), WritesPerSecond: in.Float(), QueryP99Millis: in.Float(), MachineBusy: in.Float(), Fill: in.Float(),

@@ -24,6 +24,8 @@ import (
 const (
 	// sensorsPerCore is what a node of the pool should hold. One core loads or copies that many in a second or two.
 	sensorsPerCore = 70_000
+	// coresPerThread is how many of its machine's cores each of a node's own can keep in use.
+	coresPerThread = 4
 	// A node of the pool should use these shares of its machine's CPU, and of its memory
 	// or disk. Both leave room to lose one zone of three, and for a hot spot.
 	wantedBusy, wantedFill = 0.35, 0.35
@@ -49,12 +51,18 @@ func measureNeed(live []*cluster.NodeStatus) need {
 	var n need
 	for _, node := range live {
 		if holdsData(node) {
-			forData := max(float64(node.Weight)/float64(sensorsPerCore*max(node.Cores, 1)), node.Fill/wantedFill)
+			forData := max(float64(node.Weight)/float64(sensorsPerCore*usefulCores(node)), node.Fill/wantedFill)
 			n.forData += forData
 			n.forLoad += max(forData, (node.MachineBusy-usual)/wantedBusy)
 		}
 	}
 	return need{max(n.forData, cellMachines), max(n.forLoad, cellMachines)}
+}
+
+// usefulCores counts the machine's cores beyond the node's own too. Most of what a holder costs
+// is the kernel's, for packets, syncs and wake-ups, and is not bound to the node's threads.
+func usefulCores(node *cluster.NodeStatus) int {
+	return max(1, node.Cores, min(node.MachineCores, coresPerThread*node.Cores))
 }
 
 func holdsData(node *cluster.NodeStatus) bool { return node.Weight > int64(node.Replicas)*Weight(0, 0) }
