@@ -5,24 +5,22 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 )
 
-// readLayers returns each package's row in the architecture page's table, top first.
+// readLayers returns each layer's row in the architecture page's table, top first.
 func readLayers(t *testing.T) map[string]int {
 	page, err := os.ReadFile("../../docs/architecture.md")
 	if err != nil {
 		t.Fatal(err)
 	}
 	_, table, _ := strings.Cut(string(page), "| Layer |")
+	table, _, _ = strings.Cut(table, "\n\n")
 	layers := map[string]int{}
 	for row, line := range strings.Split(table, "\n")[2:] {
 		if cells := strings.Split(line, "|"); len(cells) > 2 {
-			for _, name := range regexp.MustCompile(`\w+`).FindAllString(cells[2], -1) {
-				layers[name] = row
-			}
+			layers[strings.Trim(cells[1], " `")] = row
 		}
 	}
 	return layers

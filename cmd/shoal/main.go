@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"shoal/internal/cli"
+	"shoal/internal/tools/cli"
 )
 
 func main() { os.Exit(cli.Run(os.Args[1:])) }

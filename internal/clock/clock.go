@@ -19,8 +19,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"shoal/internal/topology"
-	"shoal/internal/wait"
+	"shoal/internal/system/wait"
+	"shoal/internal/values/topology"
 )
 
 // Tick is about how long the clock takes to advance by one.

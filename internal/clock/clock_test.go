@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"shoal/internal/sqlstate"
-	"shoal/internal/topology"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 )
 
 // schedule is a random run in which every read is checked against those that finished

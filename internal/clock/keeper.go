@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"shoal/internal/topology"
-	"shoal/internal/wire"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
 )
 
 const (

@@ -3,8 +3,8 @@ package clock
 import (
 	"time"
 
-	"shoal/internal/topology"
-	"shoal/internal/wire"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
 )
 
 // value is the pair of counters that keepers hold. Neither ever falls.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"shoal/internal/topology"
+	"shoal/internal/values/topology"
 )
 
 const (

@@ -3,8 +3,8 @@ package clock
 import (
 	"slices"
 
-	"shoal/internal/topology"
-	"shoal/internal/wire"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
 )
 
 // MaxKeepers is the size of the largest set.

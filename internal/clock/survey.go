@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"shoal/internal/topology"
-	"shoal/internal/wait"
+	"shoal/internal/system/wait"
+	"shoal/internal/values/topology"
 )
 
 var errSuperseded = errors.New("the clock keepers have changed")

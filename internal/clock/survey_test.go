@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"shoal/internal/topology"
+	"shoal/internal/values/topology"
 )
 
 // replaceBy seals the keepers through node 1, and starts others.

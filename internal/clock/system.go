@@ -10,9 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"shoal/internal/durable"
-	"shoal/internal/topology"
-	"shoal/internal/transport"
+	"shoal/internal/network/transport"
+	"shoal/internal/system/durable"
+	"shoal/internal/values/topology"
 )
 
 const recordVersion = 1

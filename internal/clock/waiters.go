@@ -5,8 +5,8 @@ import (
 	"sort"
 	"time"
 
-	"shoal/internal/sqlstate"
-	"shoal/internal/topology"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 )
 
 // patience is how long a caller waits for a majority.

@@ -9,7 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
-	"shoal/internal/node/nodetest"
+	"shoal/internal/server/node/nodetest"
 )
 
 // These tests run the router between the real SQL engine and the real storage.

@@ -27,18 +27,18 @@ import (
 	"context"
 	"time"
 
-	"shoal/internal/cpu"
-	"shoal/internal/directory"
-	"shoal/internal/replica"
+	"shoal/internal/replication/replica"
 	"shoal/internal/router/admission"
 	"shoal/internal/router/ask"
+	"shoal/internal/router/directory"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/readings"
 	"shoal/internal/router/sched"
 	"shoal/internal/router/serve"
 	"shoal/internal/router/txn"
-	"shoal/internal/topology"
-	"shoal/internal/wire"
+	"shoal/internal/system/cpu"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
 )
 
 // Config is what a Router needs from the node around it.
@@ -73,7 +73,7 @@ type Config struct {
 // DefaultFanOut is the FanOut of a real node.
 const DefaultFanOut = 32
 
-// Router implements cluster.Reader and cluster.Writer.
+// Router implements backend.Reader and cluster.Writer.
 type Router struct {
 	*ask.Asker
 	*txn.Coordinator

@@ -8,13 +8,13 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
-	"shoal/internal/cpu"
-	"shoal/internal/memory"
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql/activity"
 	"shoal/internal/sql/parse"
-	"shoal/internal/topology"
+	"shoal/internal/system/cpu"
+	"shoal/internal/system/memory"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/topology"
 )
 
 // enlist shows a new session in pg_stat_activity, until it is closed.
@@ -128,14 +128,14 @@ func (x *execution) Signal(pid uint32, terminate bool) (found bool, err error) {
 }
 
 // pausingWriter frees a statement's core while its writes wait for other nodes.
-type pausingWriter struct{ cluster.Writer }
+type pausingWriter struct{ backend.Writer }
 
-func (w pausingWriter) WriteReadings(ctx context.Context, readings []cluster.Reading) ([]cluster.Rejection, error) {
+func (w pausingWriter) WriteReadings(ctx context.Context, readings []backend.Reading) ([]backend.Rejection, error) {
 	cpu.From(ctx).Pause()
 	return w.Writer.WriteReadings(ctx, readings)
 }
 
-func (w pausingWriter) Save(ctx context.Context, mutations []cluster.Mutation) (topology.Stamp, error) {
+func (w pausingWriter) Save(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
 	cpu.From(ctx).Pause()
 	return w.Writer.Save(ctx, mutations)
 }

@@ -10,13 +10,13 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/pgcatalog"
-	"shoal/internal/sqlstate"
-	"shoal/internal/topology"
-	"shoal/internal/types"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/types"
 )
 
 // A move of rejected readings takes them in batches, up to either limit.
@@ -49,7 +49,7 @@ func checkBackfill(table *catalog.Table) error {
 
 func (x *execution) recordBackfill(table *catalog.Table, readings int) {
 	if readings > 0 {
-		x.config().Record(cluster.Event{Kind: "backfill", Reason: fmt.Sprintf("%s backfilled %d readings into %s", x.session.user, readings, table.Name)})
+		x.config().Record(backend.Event{Kind: "backfill", Reason: fmt.Sprintf("%s backfilled %d readings into %s", x.session.user, readings, table.Name)})
 	}
 }
 
@@ -115,7 +115,7 @@ type mover struct {
 	loader *loader
 	// The batch is rows, and readings whose Line is a position in that.
 	rows        [][]types.Value
-	readings    []cluster.Reading
+	readings    []backend.Reading
 	bytes       int
 	moved, left int
 }
@@ -137,7 +137,7 @@ func (m *mover) flush() error {
 	ctx, stream := m.x.ctx, m.x.config().Writer.BackfillReadings()
 	if m.moved+m.left > 0 {
 		// Each further batch has a deadline of its own.
-		ctx = cluster.WithArrival(ctx, arrival(time.Now()))
+		ctx = backend.WithArrival(ctx, arrival(time.Now()))
 	}
 	rejections, err := stream.Write(ctx, m.readings)
 	if err == nil {
@@ -150,14 +150,14 @@ func (m *mover) flush() error {
 		m.rows[r.Line] = nil
 	}
 	m.moved, m.left = m.moved+len(m.rows)-len(rejections), m.left+len(rejections)
-	return m.x.session.engine.saveRows(ctx, func(changed storedRows, _ bool) (removals []cluster.Mutation, _ error) {
+	return m.x.session.engine.saveRows(ctx, func(changed storedRows, _ bool) (removals []backend.Mutation, _ error) {
 		for _, row := range m.rows {
 			if row == nil {
 				continue
 			}
 			id := identify(m.from, row)
 			if _, lost := changed[id]; !lost {
-				removals = append(removals, cluster.Mutation{Table: m.from.ID, Device: id.device, RowKey: id.key, Old: row})
+				removals = append(removals, backend.Mutation{Table: m.from.ID, Device: id.device, RowKey: id.key, Old: row})
 			}
 		}
 		return removals, nil

@@ -7,26 +7,26 @@ import (
 	"testing"
 	"time"
 
-	"shoal/internal/cluster"
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // hollow reads and writes nothing, which leaves only the receiving node's own work.
 type hollow struct{ *sqltest.Cluster }
 
-func (hollow) Read(context.Context, *cluster.Read, func([]byte) error) (cluster.ReadStats, error) {
-	return cluster.ReadStats{}, nil
+func (hollow) Read(context.Context, *backend.Read, func([]byte) error) (backend.ReadStats, error) {
+	return backend.ReadStats{}, nil
 }
 
-func (hollow) WriteReadings(context.Context, []cluster.Reading) ([]cluster.Rejection, error) {
+func (hollow) WriteReadings(context.Context, []backend.Reading) ([]backend.Rejection, error) {
 	return nil, nil
 }
 
-func (h hollow) StreamReadings() cluster.ReadingStream { return h }
+func (h hollow) StreamReadings() backend.ReadingStream { return h }
 
-func (hollow) Write(context.Context, []cluster.Reading) ([]cluster.Rejection, error) { return nil, nil }
+func (hollow) Write(context.Context, []backend.Reading) ([]backend.Rejection, error) { return nil, nil }
 
 func (hollow) Finish(context.Context) error { return nil }
 

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"sync"
 
-	"shoal/internal/catalog"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/types"
 )
 
 // A statement's plan takes some tens of bytes of memory for each byte of its weight.

@@ -8,7 +8,7 @@ import (
 	"shoal/internal/sql/define"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // countPlans returns how many plans a run of statements needs.

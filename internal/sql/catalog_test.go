@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
-	"shoal/internal/sqlstate"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
 )
 
 func TestDefinitionsRecreateTheCatalog(t *testing.T) {
@@ -46,9 +46,9 @@ type lagging struct {
 
 func (l *lagging) Catalog() *catalog.Catalog { return l.own }
 
-func (l *lagging) Snapshot(ctx context.Context) (cluster.Snapshot, error) {
+func (l *lagging) Snapshot(ctx context.Context) (backend.Snapshot, error) {
 	if l.err != nil {
-		return cluster.Snapshot{}, l.err
+		return backend.Snapshot{}, l.err
 	}
 	return l.Cluster.Snapshot(ctx)
 }

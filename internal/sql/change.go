@@ -11,16 +11,16 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
-	"shoal/internal/cpu"
-	"shoal/internal/keys"
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/exec"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/plan"
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/system/cpu"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 const (
@@ -187,7 +187,7 @@ func (c *change) takeNewSnapshot(x *execution) (err error) {
 		return err
 	}
 	for _, table := range c.query.tables {
-		if err := cluster.CheckTables(x.snapshot.Catalog, table.ID); err != nil {
+		if err := backend.CheckTables(x.snapshot.Catalog, table.ID); err != nil {
 			return err
 		}
 	}
@@ -298,7 +298,7 @@ func (c *change) commit(x *execution, proposed []*rowChange) (changes []*rowChan
 		}
 	}
 	x.session.recent = sharedSnapshot{}
-	err = x.session.engine.saveRows(x.ctx, func(newest storedRows, moved bool) (mutations []cluster.Mutation, err error) {
+	err = x.session.engine.saveRows(x.ctx, func(newest storedRows, moved bool) (mutations []backend.Mutation, err error) {
 		// A statement that names one key acts on whichever row has it.
 		if moved && c.Kind != bind.Insert && c.key == nil {
 			return nil, errStartAgain
@@ -316,18 +316,18 @@ func (c *change) commit(x *execution, proposed []*rowChange) (changes []*rowChan
 }
 
 // mutations returns the net change of each row. Unless a change takes a key, no two concern one row.
-func (c *change) mutations(x *execution, changes []*rowChange) ([]cluster.Mutation, error) {
+func (c *change) mutations(x *execution, changes []*rowChange) ([]backend.Mutation, error) {
 	var writes writeSet
 	if slices.ContainsFunc(changes, (*rowChange).moves) {
 		err := c.addTo(x, &writes, changes)
 		return writes.mutations(), err
 	}
-	mutations, task := make([]cluster.Mutation, len(changes)), cpu.From(x.ctx)
+	mutations, task := make([]backend.Mutation, len(changes)), cpu.From(x.ctx)
 	for i, r := range changes {
 		if err := task.Yield(); err != nil {
 			return nil, err
 		}
-		mutations[i] = cluster.Mutation{Table: r.oldID.table, Device: r.oldID.device, RowKey: r.oldID.key, Old: r.old, Seen: x.snapshot.Stamp, New: r.new}
+		mutations[i] = backend.Mutation{Table: r.oldID.table, Device: r.oldID.device, RowKey: r.oldID.key, Old: r.old, Seen: x.snapshot.Stamp, New: r.new}
 	}
 	return mutations, nil
 }
@@ -352,7 +352,7 @@ func (c *change) addTo(x *execution, writes *writeSet, changes []*rowChange) err
 		if r.old == nil {
 			continue
 		}
-		m := cluster.Mutation{Old: r.old, Seen: x.snapshot.Stamp, New: r.new, Moves: r.moves()}
+		m := backend.Mutation{Old: r.old, Seen: x.snapshot.Stamp, New: r.new, Moves: r.moves()}
 		if m.Moves {
 			m.New = nil
 		}
@@ -368,7 +368,7 @@ func (c *change) addTo(x *execution, writes *writeSet, changes []*rowChange) err
 		if taken, _ := writes.row(r.newID); taken != nil {
 			return c.errDuplicate(x, r.new)
 		}
-		writes.setRow(r.newID, cluster.Mutation{New: r.new})
+		writes.setRow(r.newID, backend.Mutation{New: r.new})
 	}
 	return nil
 }

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"shoal/internal/cluster"
-	"shoal/internal/cpu"
-	"shoal/internal/sqlstate"
-	"shoal/internal/topology"
+	"shoal/internal/contract/backend"
+	"shoal/internal/system/cpu"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 )
 
 const (
@@ -26,7 +26,7 @@ var errStartAgain = errors.New("the statement must start again")
 
 // workFunc returns the changes to make, given the newest versions of some rows. moved says
 // that a row which they were first worked out from may have another key by now.
-type workFunc func(newest storedRows, moved bool) ([]cluster.Mutation, error)
+type workFunc func(newest storedRows, moved bool) ([]backend.Mutation, error)
 
 // saveRows commits what work makes of the newest rows. At first none are known, and each
 // conflict adds those that were not as work assumed.
@@ -38,7 +38,7 @@ func (e *Engine) saveRows(ctx context.Context, work workFunc) error {
 	// Even a refusal may rest on rows that are not visible yet.
 	late := e.config.Writer.AwaitVisible(ctx, stamp)
 	if saved && lostTimeToOthers(ctx, late) {
-		late = e.config.Writer.AwaitVisible(cluster.WithArrival(ctx, arrival(time.Now())), stamp)
+		late = e.config.Writer.AwaitVisible(backend.WithArrival(ctx, arrival(time.Now())), stamp)
 	}
 	if saved && late != nil {
 		return partly("the rows were saved", late)
@@ -46,14 +46,14 @@ func (e *Engine) saveRows(ctx context.Context, work workFunc) error {
 	return blameContention(ctx, cmp.Or(late, err))
 }
 
-// arrival is a cluster.Arrival for work that has no statement's deadline.
+// arrival is a backend.Arrival for work that has no statement's deadline.
 type arrival time.Time
 
 func (a arrival) Age() time.Duration { return time.Since(time.Time(a)) }
 
 // lostTimeToOthers reports whether err ends a request that other transactions have held up.
 func lostTimeToOthers(ctx context.Context, err error) bool {
-	request := cluster.TimesheetOf(ctx)
+	request := backend.TimesheetOf(ctx)
 	return sqlstate.Is(err, sqlstate.Overloaded) && request != nil && request.Contended.Load()
 }
 
@@ -77,7 +77,7 @@ func (e *Engine) attemptRows(ctx context.Context, work workFunc) (highest topolo
 	for range maxAttempts {
 		expectVersions(mutations, stamps)
 		stamp, err := e.config.Writer.Save(ctx, mutations)
-		conflict, ok := errors.AsType[*cluster.ConflictError](err)
+		conflict, ok := errors.AsType[*backend.ConflictError](err)
 		if !ok {
 			return max(highest, stamp), err == nil, err
 		}
@@ -96,7 +96,7 @@ func (e *Engine) attemptRows(ctx context.Context, work workFunc) (highest topolo
 
 // expectVersions says which version each mutation replaces. A snapshot's stamp names one by
 // itself. A stamp from a conflict is not closed yet, so that row's values are compared too.
-func expectVersions(mutations []cluster.Mutation, conflicts map[rowID]topology.Stamp) {
+func expectVersions(mutations []backend.Mutation, conflicts map[rowID]topology.Stamp) {
 	for i := range mutations {
 		m := &mutations[i]
 		if stamp, found := conflicts[mutationID(m)]; found {
@@ -127,7 +127,7 @@ type step struct {
 // runs the statements again on the newest rows. That is only done if those rows are all
 // that the transaction read, and only stands if the client would have been told the
 // same, so the transaction is then as if it had run alone at its commit.
-func (t *transaction) mutations(ctx context.Context, newest storedRows) ([]cluster.Mutation, error) {
+func (t *transaction) mutations(ctx context.Context, newest storedRows) ([]backend.Mutation, error) {
 	if len(newest) == 0 {
 		return t.writes.mutations(), nil
 	}

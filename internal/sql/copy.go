@@ -7,12 +7,12 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"shoal/internal/catalog"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/copyformat"
 	"shoal/internal/sql/plan"
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 // copyRows is how many rows are decoded before they get their defaults together.

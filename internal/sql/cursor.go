@@ -10,8 +10,8 @@ import (
 
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/plan"
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 const (

@@ -7,12 +7,12 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
-	"shoal/internal/scan"
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 // What a DELETE on readings is charged for a sensor and for a window, with their tombstones.
@@ -45,7 +45,7 @@ func (c *change) deleteReadings(x *execution) error {
 			extent = "deleted up to"
 		}
 		span := keys.Span{Start: doomed.list[0].Device, End: doomed.list[len(doomed.list)-1].Device.Next()}
-		x.config().Record(cluster.Event{Kind: "delete", Span: span,
+		x.config().Record(backend.Event{Kind: "delete", Span: span,
 			Reason: fmt.Sprintf("%s %s %d readings of %d sensors from %s", x.session.user, extent, x.rows, len(doomed.list), c.Table.Name)})
 	}
 	return err
@@ -56,7 +56,7 @@ type sensorNames [catalog.TimeColumn]types.Value
 // erasures collects the rows of a DELETE's query, and counts their readings in x.rows.
 type erasures struct {
 	x         *execution
-	list      []cluster.Erasure
+	list      []backend.Erasure
 	positions map[sensorNames]int
 }
 
@@ -65,7 +65,7 @@ func (e *erasures) add(rows [][]types.Value) error {
 		names, bytes := sensorNames(row), windowBytes
 		position, known := e.positions[names]
 		if !known {
-			added := cluster.Erasure{Device: keys.Device(row[0].Text(), row[1].Text(), row[2].Text()), Sensor: row[catalog.SensorColumn].Text()}
+			added := backend.Erasure{Device: keys.Device(row[0].Text(), row[1].Text(), row[2].Text()), Sensor: row[catalog.SensorColumn].Text()}
 			position, e.list, bytes = len(e.list), append(e.list, added), bytes+erasureBytes+len(added.Device)+len(added.Sensor)
 			e.positions[names] = position
 		}
@@ -86,7 +86,7 @@ func (e *erasures) add(rows [][]types.Value) error {
 
 // sort orders the sensors and their windows. A join may have returned one reading several times.
 func (e *erasures) sort() {
-	slices.SortFunc(e.list, func(a, b cluster.Erasure) int { return cmp.Compare(a.Device, b.Device) })
+	slices.SortFunc(e.list, func(a, b backend.Erasure) int { return cmp.Compare(a.Device, b.Device) })
 	for i := range e.list {
 		windows := e.list[i].Windows
 		slices.SortFunc(windows, func(a, b scan.Window) int { return cmp.Compare(a.From, b.From) })

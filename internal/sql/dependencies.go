@@ -4,7 +4,7 @@ import (
 	"reflect"
 	"sync/atomic"
 
-	"shoal/internal/catalog"
+	"shoal/internal/values/catalog"
 )
 
 // dependencies is all that a plan took from its catalog. Any goroutine may use it.

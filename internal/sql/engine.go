@@ -1,5 +1,5 @@
 // Package sql runs statements for clients' sessions, over the interfaces of
-// package cluster.
+// package backend.
 //
 // A statement is scanned, its plan is found by its shape, and it reads the cluster
 // clock once. A transaction's changes stay in its session until it commits, so
@@ -20,30 +20,30 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
-	"shoal/internal/cpu"
-	"shoal/internal/memory"
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql/activity"
 	"shoal/internal/sql/define"
 	"shoal/internal/sql/settings"
-	"shoal/internal/sqlstate"
-	"shoal/internal/topology"
+	"shoal/internal/system/cpu"
+	"shoal/internal/system/memory"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 )
 
 // Config is what an Engine runs on.
 type Config struct {
-	Reader cluster.Reader
-	Writer cluster.Writer
-	Schema cluster.Schema
-	Admin  cluster.Admin
+	Reader backend.Reader
+	Writer backend.Writer
+	Schema backend.Schema
+	Admin  backend.Admin
 	// Guesser, if set, lets queries start before they have a snapshot.
-	Guesser cluster.Guesser
+	Guesser backend.Guesser
 	// AwaitTurn, if set, returns once the node has room for about that many readings of that age. They are
 	// written under the context that it returns, and then leave is called.
 	AwaitTurn func(ctx context.Context, readings int, age time.Duration) (_ context.Context, leave func(), _ error)
 	// Record, if set, adds events to the cluster's log.
-	Record func(...cluster.Event)
+	Record func(...backend.Event)
 	// These may be zero. CPU and Memory are what statements share with the rest of the node, and
 	// Peers is the way to the other nodes' sessions.
 	Node   topology.NodeID
@@ -84,7 +84,7 @@ type Engine struct {
 // NewEngine returns an engine with an empty plan cache.
 func NewEngine(config Config) *Engine {
 	if config.Record == nil {
-		config.Record = func(...cluster.Event) {}
+		config.Record = func(...backend.Event) {}
 	}
 	config.Schema, config.Writer = recordingSchema{config.Schema, config.Record}, pausingWriter{config.Writer}
 	sessions := activity.NewRegistry(activity.Config{Node: config.Node, Catalog: config.Schema.Catalog, Memory: config.Memory, Peers: config.Peers})

@@ -3,14 +3,14 @@ package sql
 import (
 	"context"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/catalog"
 )
 
 // recordingSchema logs the events that a committed edit of the catalog has noted.
 type recordingSchema struct {
-	cluster.Schema
-	record func(...cluster.Event)
+	backend.Schema
+	record func(...backend.Event)
 }
 
 func (s recordingSchema) ChangeCatalog(ctx context.Context, edit func(*catalog.Catalog) error) error {
@@ -24,7 +24,7 @@ func (s recordingSchema) ChangeCatalog(ctx context.Context, edit func(*catalog.C
 		return err
 	}
 	for _, event := range events {
-		s.record(cluster.Event{Kind: event.Kind, Reason: event.Reason})
+		s.record(backend.Event{Kind: event.Kind, Reason: event.Reason})
 	}
 	return nil
 }

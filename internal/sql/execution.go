@@ -11,10 +11,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
-	"shoal/internal/cpu"
-	"shoal/internal/memory"
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql/activity"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/builtin"
@@ -22,8 +19,11 @@ import (
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/settings"
 	"shoal/internal/sql/system"
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/system/cpu"
+	"shoal/internal/system/memory"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 // execution is one run of one statement. It is the builtin.Session and the
@@ -41,7 +41,7 @@ type execution struct {
 	// last is set if an implicit transaction ends with this statement.
 	last bool
 
-	snapshot cluster.Snapshot
+	snapshot backend.Snapshot
 	// catalog includes the transaction's own changes.
 	catalog *catalog.Catalog
 	env     builtin.Env
@@ -69,11 +69,11 @@ type execution struct {
 
 func (s *Session) newExecution(ctx context.Context, source *parse.Statement, sink Sink) *execution {
 	x := &execution{session: s, source: source, sink: sink, started: time.Now()}
-	x.ctx = cluster.WithArrival(ctx, x)
+	x.ctx = backend.WithArrival(ctx, x)
 	return x
 }
 
-// Age implements cluster.Arrival.
+// Age implements backend.Arrival.
 func (x *execution) Age() time.Duration { return x.inherited + time.Since(x.started) }
 
 // continueFrom gives one deadline to the preparing of a statement and to a run that follows at
@@ -82,7 +82,7 @@ func (x *execution) continueFrom(p *Prepared) {
 	const atOnce = 250 * time.Millisecond
 	if p.waited > 0 && x.started.Sub(p.describedAt) < atOnce {
 		x.inherited = p.waited
-		cluster.TimesheetOf(x.ctx).Waited.Add(int64(p.waited))
+		backend.TimesheetOf(x.ctx).Waited.Add(int64(p.waited))
 	}
 	p.waited = 0
 }
@@ -98,7 +98,7 @@ func (x *execution) describe(p *Prepared) (err error) {
 		return err
 	}
 	p.Parameters, p.Columns, p.described = p.statement.parameters, x.columns(p.statement), true
-	p.waited, p.describedAt = time.Duration(cluster.TimesheetOf(x.ctx).Waited.Load()), time.Now()
+	p.waited, p.describedAt = time.Duration(backend.TimesheetOf(x.ctx).Waited.Load()), time.Now()
 	return nil
 }
 
@@ -149,7 +149,7 @@ func (x *execution) planAndRun(p *Prepared, args []types.Value) (tag string, err
 	defer x.planning.Release()
 	if x.guess(p) {
 		tag, err = x.runGuessed(p, args)
-		if !errors.Is(err, cluster.ErrWrongGuess) {
+		if !errors.Is(err, backend.ErrWrongGuess) {
 			return tag, err
 		}
 	}
@@ -333,7 +333,7 @@ func (x *execution) warn(code sqlstate.Code, message string) {
 func (x *execution) Context() context.Context { return x.ctx }
 
 // Admin implements system.Session.
-func (x *execution) Admin() cluster.Admin { return x.config().Admin }
+func (x *execution) Admin() backend.Admin { return x.config().Admin }
 
 // ChangeCatalog implements system.Session.
 func (x *execution) ChangeCatalog(edit func(*catalog.Catalog) error) error {

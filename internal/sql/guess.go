@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"errors"
 
-	"shoal/internal/cluster"
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/plan"
 	"shoal/internal/sql/settings"
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 // hasEffects reports whether a query calls a function that may change its session, or sleep.
@@ -42,7 +42,7 @@ func (x *execution) guess(p *Prepared) bool {
 	return true
 }
 
-// runGuessed runs a statement for which guess was true. After cluster.ErrWrongGuess, the client
+// runGuessed runs a statement for which guess was true. After backend.ErrWrongGuess, the client
 // has been told nothing and the statement can start again.
 func (x *execution) runGuessed(p *Prepared, args []types.Value) (tag string, err error) {
 	started := x.session.transaction.started
@@ -51,11 +51,11 @@ func (x *execution) runGuessed(p *Prepared, args []types.Value) (tag string, err
 	}
 	tag, err = x.run(p, args)
 	// Any other error may be due to the guess.
-	if !errors.Is(err, cluster.ErrWrongGuess) && !isClusterError(err) {
+	if !errors.Is(err, backend.ErrWrongGuess) && !isClusterError(err) {
 		err = cmp.Or(x.confirm(), err)
 	}
-	if errors.Is(err, cluster.ErrWrongGuess) {
-		x.snapshot, x.unsentColumns, x.session.transaction.started = cluster.Snapshot{}, nil, started
+	if errors.Is(err, backend.ErrWrongGuess) {
+		x.snapshot, x.unsentColumns, x.session.transaction.started = backend.Snapshot{}, nil, started
 	}
 	return tag, err
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"shoal/internal/sql/sqltest"
-	"shoal/internal/sqlstate"
+	"shoal/internal/values/sqlstate"
 )
 
 func TestHabitsFromOtherStoresAreToldWhatToDo(t *testing.T) {

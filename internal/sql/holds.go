@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"shoal/internal/cluster"
+	"shoal/internal/contract/backend"
 )
 
 const (
@@ -18,7 +18,7 @@ const (
 
 // hold is the oldest snapshot that a session will go on reading.
 type hold struct {
-	snapshot cluster.Snapshot
+	snapshot backend.Snapshot
 	since    time.Time
 	// idleFrom is when, counting from since, the session last began to wait for its client.
 	// It is 0 while the session works.
@@ -26,7 +26,7 @@ type hold struct {
 }
 
 // hold keeps a snapshot, unless the session keeps an older one already.
-func (s *Session) hold(snapshot cluster.Snapshot) {
+func (s *Session) hold(snapshot backend.Snapshot) {
 	if s.held == nil && snapshot.Stamp != 0 {
 		s.held = &hold{snapshot: snapshot, since: time.Now()}
 		s.engine.holds.Store(s.held, nil)
@@ -72,7 +72,7 @@ func (x *execution) endHold() {
 
 // OldestSnapshot returns the oldest snapshot that a session is still making progress with.
 // Its Stamp is 0 if there is none. Any goroutine may call it.
-func (e *Engine) OldestSnapshot(now time.Time) (oldest cluster.Snapshot) {
+func (e *Engine) OldestSnapshot(now time.Time) (oldest backend.Snapshot) {
 	for key := range e.holds.Range {
 		h := key.(*hold)
 		age, idleFrom := now.Sub(h.since), time.Duration(h.idleFrom.Load())

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"shoal/internal/sql/sqltest"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // watchedSink calls a function while it has rows to send.

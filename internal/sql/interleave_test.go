@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"shoal/internal/sql/sqltest"
-	"shoal/internal/sqlstate"
+	"shoal/internal/values/sqlstate"
 )
 
 var interleavings = flag.Int("interleavings", 25, "how many seeds of interleaved sessions to run")

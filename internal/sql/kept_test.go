@@ -6,7 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"shoal/internal/node/nodetest"
+	"shoal/internal/server/node/nodetest"
 )
 
 // keptStep is a statement, with its COPY input if it has one, and part of its error or its whole result.

@@ -1,10 +1,10 @@
 package sql
 
 import (
-	"shoal/internal/memory"
 	"shoal/internal/sql/parse"
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/system/memory"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 const (

@@ -6,36 +6,36 @@ import (
 	"testing"
 	"time"
 
-	"shoal/internal/cluster"
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
-	"shoal/internal/topology"
+	"shoal/internal/values/topology"
 )
 
 // timed counts the steps that were taken under each request's patience.
 type timed struct {
 	*sqltest.Cluster
-	steps map[*cluster.Timesheet]int
+	steps map[*backend.Timesheet]int
 }
 
-func (c timed) Snapshot(ctx context.Context) (cluster.Snapshot, error) {
-	c.steps[cluster.TimesheetOf(ctx)]++
+func (c timed) Snapshot(ctx context.Context) (backend.Snapshot, error) {
+	c.steps[backend.TimesheetOf(ctx)]++
 	return c.Cluster.Snapshot(ctx)
 }
 
-func (c timed) Read(ctx context.Context, read *cluster.Read, consume func([]byte) error) (cluster.ReadStats, error) {
-	c.steps[cluster.TimesheetOf(ctx)]++
+func (c timed) Read(ctx context.Context, read *backend.Read, consume func([]byte) error) (backend.ReadStats, error) {
+	c.steps[backend.TimesheetOf(ctx)]++
 	return c.Cluster.Read(ctx, read, consume)
 }
 
-func (c timed) Save(ctx context.Context, mutations []cluster.Mutation) (topology.Stamp, error) {
-	c.steps[cluster.TimesheetOf(ctx)]++
+func (c timed) Save(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
+	c.steps[backend.TimesheetOf(ctx)]++
 	return c.Cluster.Save(ctx, mutations)
 }
 
 func TestAStatementsStepsShareOnePatience(t *testing.T) {
 	c := sqltest.New(t)
-	node := timed{c, map[*cluster.Timesheet]int{}}
+	node := timed{c, map[*backend.Timesheet]int{}}
 	c.Engine = sql.NewEngine(sql.Config{Reader: node, Writer: node, Schema: node, Admin: node})
 	s := c.Session(t)
 	s.Must("INSERT INTO equipment (plant, line, device) VALUES ('p', 'l', 'd')")
@@ -57,8 +57,8 @@ type heldUp struct {
 	ages *[]time.Duration
 }
 
-func (c heldUp) Snapshot(ctx context.Context) (cluster.Snapshot, error) {
-	request := cluster.TimesheetOf(ctx)
+func (c heldUp) Snapshot(ctx context.Context) (backend.Snapshot, error) {
+	request := backend.TimesheetOf(ctx)
 	*c.ages = append(*c.ages, request.Age().Truncate(time.Minute))
 	request.Waited.Add(int64(time.Minute))
 	return c.Cluster.Snapshot(ctx)

@@ -4,11 +4,11 @@ import (
 	"context"
 	"testing"
 
-	"shoal/internal/cluster"
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
-	"shoal/internal/sqlstate"
-	"shoal/internal/topology"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 )
 
 func TestCommitFailsIfATableWasDropped(t *testing.T) {
@@ -41,10 +41,10 @@ func TestCopyFailsIfItsTableWasDropped(t *testing.T) {
 // meddling is a node whose commits go through save.
 type meddling struct {
 	*sqltest.Cluster
-	save func(context.Context, []cluster.Mutation) (topology.Stamp, error)
+	save func(context.Context, []backend.Mutation) (topology.Stamp, error)
 }
 
-func (m meddling) Save(ctx context.Context, mutations []cluster.Mutation) (topology.Stamp, error) {
+func (m meddling) Save(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
 	return m.save(ctx, mutations)
 }
 
@@ -58,7 +58,7 @@ func (m meddling) session(t *testing.T) *sqltest.Session {
 func TestCommitThatADropOvertakesIsNoSuccess(t *testing.T) {
 	c := sqltest.New(t)
 	c.Session(t).Must("CREATE TABLE t (k int); CREATE TABLE u (k int)")
-	_, err := meddling{c, func(ctx context.Context, mutations []cluster.Mutation) (topology.Stamp, error) {
+	_, err := meddling{c, func(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
 		defer c.Session(t).Must("DROP TABLE t")
 		return c.Save(ctx, mutations)
 	}}.session(t).Run("INSERT INTO t VALUES (1); INSERT INTO u VALUES (1)")
@@ -88,10 +88,10 @@ func TestPartOfAConflictProvesNoDuplicate(t *testing.T) {
 	c := sqltest.New(t)
 	c.Session(t).Must("CREATE TABLE m (k int PRIMARY KEY); INSERT INTO m VALUES (1)")
 	once(t, c, "UPDATE m SET k = 2")
-	s := meddling{c, func(ctx context.Context, mutations []cluster.Mutation) (topology.Stamp, error) {
+	s := meddling{c, func(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
 		_, _ = c.Save(ctx, nil)
 		stamp, err := c.Save(ctx, mutations[1:])
-		err.(*cluster.ConflictError).Conflicts[0].Mutation = 1 //nolint:errorlint // the test's own
+		err.(*backend.ConflictError).Conflicts[0].Mutation = 1 //nolint:errorlint // the test's own
 		return stamp, err
 	}}.session(t)
 	expect(t, s, "UPDATE m SET k = 2 WHERE k = 1 RETURNING k", "")
@@ -115,8 +115,8 @@ func TestTimeLostToOtherTransactionsIsAConflict(t *testing.T) {
 	c := sqltest.New(t)
 	c.Session(t).Must("CREATE TABLE m (k int PRIMARY KEY)")
 	for contended, code := range map[bool]sqlstate.Code{true: sqlstate.Conflict, false: sqlstate.Overloaded} {
-		_, err := meddling{c, func(ctx context.Context, _ []cluster.Mutation) (topology.Stamp, error) {
-			cluster.TimesheetOf(ctx).Contended.Store(contended)
+		_, err := meddling{c, func(ctx context.Context, _ []backend.Mutation) (topology.Stamp, error) {
+			backend.TimesheetOf(ctx).Contended.Store(contended)
 			return 0, sqlstate.Errorf(sqlstate.Overloaded, "too slow")
 		}}.session(t).Run("INSERT INTO m VALUES (1)")
 		expectCode(t, err, code)

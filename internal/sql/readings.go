@@ -11,14 +11,13 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
-	"shoal/internal/cpu"
-	"shoal/internal/ingest"
-	"shoal/internal/keys"
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql/bind"
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/system/cpu"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 // readingsBatch is how many of a statement's readings are sorted and saved together.
@@ -44,17 +43,17 @@ type problem struct {
 }
 
 // add counts readings that have been written, some of them as rejected.
-func (o *readingsOutcome) add(written int, rejections []cluster.Rejection) {
-	slices.SortFunc(rejections, func(a, b cluster.Rejection) int { return cmp.Compare(a.Line, b.Line) })
-	for _, r := range rejections[:min(len(rejections), max(ingest.MaxListedLines-o.rejected, 0))] {
-		o.problems = append(o.problems, problem{int(r.Line), ingest.ExplainRejection(r)})
+func (o *readingsOutcome) add(written int, rejections []backend.Rejection) {
+	slices.SortFunc(rejections, func(a, b backend.Rejection) int { return cmp.Compare(a.Line, b.Line) })
+	for _, r := range rejections[:min(len(rejections), max(backend.MaxListedLines-o.rejected, 0))] {
+		o.problems = append(o.problems, problem{int(r.Line), r.Explain()})
 	}
 	o.saved, o.rejected = o.saved+written-len(rejections), o.rejected+len(rejections)
-	o.refused += cluster.CountRefused(rejections)
+	o.refused += backend.CountRefused(rejections)
 }
 
 func (o *readingsOutcome) addMalformed(line int, cause *sqlstate.Error) {
-	if o.malformed++; o.malformed <= ingest.MaxListedLines {
+	if o.malformed++; o.malformed <= backend.MaxListedLines {
 		o.problems, o.code = append(o.problems, problem{line, cause.Message}), cmp.Or(o.code, cause.Code)
 	}
 }
@@ -66,7 +65,7 @@ func (o *readingsOutcome) err(noun string) error {
 	}
 	slices.SortFunc(o.problems, func(a, b problem) int { return cmp.Compare(a.line, b.line) })
 	var lines []string
-	for _, p := range o.problems[:min(len(o.problems), ingest.MaxListedLines)] {
+	for _, p := range o.problems[:min(len(o.problems), backend.MaxListedLines)] {
 		lines = append(lines, fmt.Sprintf("%s %d: %s", noun, p.line, p.reason))
 	}
 	err := sqlstate.Errorf(cmp.Or(o.code, pgerrcode.IntegrityConstraintViolation),
@@ -96,7 +95,7 @@ type loader struct {
 	names  [catalog.DeviceKeyLength]types.Value
 	device keys.Key
 	// text is the last text, which repeats share. textBytes is its length until add counts it.
-	text      *cluster.Detail
+	text      *backend.Detail
 	textBytes int
 	// batchText is the length of the batch's texts.
 	batchText int
@@ -106,23 +105,23 @@ type loader struct {
 	leave func()
 
 	// batch starts out in first, which is borrowed.
-	batch  []cluster.Reading
+	batch  []backend.Reading
 	first  *firstBatch
-	stream cluster.ReadingStream
+	stream backend.ReadingStream
 	// saving is the batch that is being saved. Its result arrives on done, unless that is nil.
-	saving []cluster.Reading
+	saving []backend.Reading
 	done   chan batchResult
 }
 
 const readingsPerYield, readingsBeforeTurn = 256, 2048
 
 // firstBatch holds all the readings of a gateway's usual statement.
-type firstBatch [512]cluster.Reading
+type firstBatch [512]backend.Reading
 
 var firstBatches = sync.Pool{New: func() any { return new(firstBatch) }}
 
 type batchResult struct {
-	rejections []cluster.Rejection
+	rejections []backend.Rejection
 	err        error
 }
 
@@ -131,17 +130,17 @@ func newLoader(x *execution, table *catalog.Table) *loader {
 }
 
 // reading checks a row and converts it.
-func (l *loader) reading(row []types.Value, line int) (cluster.Reading, error) {
+func (l *loader) reading(row []types.Value, line int) (backend.Reading, error) {
 	if err := cmp.Or(checkRow(l.table, row), keys.CheckNames(row[catalog.SensorColumn].Text())); err != nil {
-		return cluster.Reading{}, err
+		return backend.Reading{}, err
 	}
 	if !types.IsFinite(row[catalog.TimeColumn].Int()) {
-		return cluster.Reading{}, sqlstate.Errorf(pgerrcode.DatetimeFieldOverflow, "a reading's time must be finite")
+		return backend.Reading{}, sqlstate.Errorf(pgerrcode.DatetimeFieldOverflow, "a reading's time must be finite")
 	}
 	if names := [catalog.DeviceKeyLength]types.Value(row); names != l.names {
 		l.names, l.device = names, keys.Device(names[0].Text(), names[1].Text(), names[2].Text())
 	}
-	reading := cluster.Reading{
+	reading := backend.Reading{
 		Table: l.table.ID, Line: int32(line), Device: l.device,
 		Sensor: row[catalog.SensorColumn].Text(), Time: row[catalog.TimeColumn].Int(),
 	}
@@ -150,16 +149,16 @@ func (l *loader) reading(row []types.Value, line int) (cluster.Reading, error) {
 		return l.rounded.check(reading)
 	}
 	switch text := row[catalog.ValueColumn].Text(); {
-	case len(text) > cluster.MaxTextBytes:
-		return cluster.Reading{}, sqlstate.Errorf(sqlstate.PastLimit, "a text reading has %d bytes; the limit is %d", len(text), cluster.MaxTextBytes)
+	case len(text) > backend.MaxTextBytes:
+		return backend.Reading{}, sqlstate.Errorf(sqlstate.PastLimit, "a text reading has %d bytes; the limit is %d", len(text), backend.MaxTextBytes)
 	case l.text == nil || l.text.Text != text:
-		l.text, l.textBytes = &cluster.Detail{Text: text, IsText: true}, len(text)
+		l.text, l.textBytes = &backend.Detail{Text: text, IsText: true}, len(text)
 	}
 	reading.Detail = l.text
 	return l.rounded.check(reading)
 }
 
-func (l *loader) add(reading cluster.Reading) error {
+func (l *loader) add(reading backend.Reading) error {
 	if l.x.rows++; l.x.rows%readingsPerYield == 0 {
 		if err := cpu.Yield(l.x.ctx); err != nil {
 			return err
@@ -225,7 +224,7 @@ func (l *loader) startSaving() error {
 	}
 	l.saving, l.batch, l.done = l.batch, slices.Grow(l.saving[:0], readingsBatch), make(chan batchResult, 1)
 	task := cpu.From(l.x.ctx).Fork(l.x.ctx)
-	go func(batch []cluster.Reading, done chan<- batchResult) {
+	go func(batch []backend.Reading, done chan<- batchResult) {
 		rejections, err := l.stream.Write(task, batch)
 		task.Pause()
 		done <- batchResult{rejections, err}
@@ -248,7 +247,7 @@ func (l *loader) count(written int, result batchResult) error {
 		return result.err
 	}
 	if all := len(result.rejections); l.repeatsAllowed {
-		result.rejections = slices.DeleteFunc(result.rejections, func(r cluster.Rejection) bool { return r.Reason == cluster.RejectedConflict })
+		result.rejections = slices.DeleteFunc(result.rejections, func(r backend.Rejection) bool { return r.Reason == backend.RejectedConflict })
 		skipped := all - len(result.rejections)
 		written, l.skipped = written-skipped, l.skipped+skipped
 	}

@@ -6,9 +6,8 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/cluster"
-	"shoal/internal/ingest"
-	"shoal/internal/sqlstate"
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/sqlstate"
 )
 
 // roundings remembers what a statement's text says more exactly than readings can hold. The
@@ -17,8 +16,8 @@ type roundings struct {
 	// integers maps a double to the integer that was rounded to it.
 	integers map[float64]string
 	// seen holds the recent readings' sensors and times, once some time has had over six decimals.
-	seen map[cluster.Reading]bool
-	last cluster.Reading
+	seen map[backend.Reading]bool
+	last backend.Reading
 }
 
 const (
@@ -39,7 +38,7 @@ func (r *roundings) note(text string) {
 		switch {
 		case isFraction && start >= len(":00.") && text[start-len(":00.")] == ':':
 			if r.seen == nil && strings.Trim(digits[timeDecimals:], "0") != "" {
-				r.seen = map[cluster.Reading]bool{r.last: true}
+				r.seen = map[backend.Reading]bool{r.last: true}
 			}
 		case !isFraction && len(digits) > exactDigits && (end == len(text) || !strings.ContainsRune(".eE", rune(text[end]))):
 			r.noteInteger(digits)
@@ -73,18 +72,18 @@ func (r *roundings) noteRow(time, value string, settled bool) {
 
 // check refuses a reading whose value was rounded, and marks one that rounding may have merged
 // with an earlier one.
-func (r *roundings) check(reading cluster.Reading) (cluster.Reading, error) {
+func (r *roundings) check(reading backend.Reading) (backend.Reading, error) {
 	if digits, rounded := r.integers[max(reading.Value, -reading.Value)]; rounded {
-		err := sqlstate.Errorf(pgerrcode.NumericValueOutOfRange, "the value %s cannot be stored exactly, because %s", digits, ingest.IntegerTooLong)
+		err := sqlstate.Errorf(pgerrcode.NumericValueOutOfRange, "the value %s cannot be stored exactly, because %s", digits, backend.IntegerTooLong)
 		err.Hint = "Save it as a text reading, or write it with a decimal point to have it rounded."
 		return reading, err
 	}
-	r.last = cluster.Reading{Device: reading.Device, Sensor: reading.Sensor, Time: reading.Time}
+	r.last = backend.Reading{Device: reading.Device, Sensor: reading.Sensor, Time: reading.Time}
 	if r.seen == nil {
 		return reading, nil
 	}
 	if r.seen[r.last] {
-		ingest.Reject(&reading, cluster.RejectedInexact, ingest.TimesTooClose)
+		backend.Reject(&reading, backend.RejectedInexact, backend.TimesTooClose)
 	} else if len(r.seen) >= readingsBatch {
 		clear(r.seen)
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"shoal/internal/sql/sqltest"
-	"shoal/internal/sqlstate"
+	"shoal/internal/values/sqlstate"
 )
 
 var (

@@ -10,12 +10,12 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql/pgcatalog"
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 // A sequence's counter is a row that holds its next value. It changes by compare-and-set, outside
@@ -49,16 +49,16 @@ func (e *Engine) counter(s *catalog.Sequence) *counter {
 }
 
 // change replaces the next value with what to makes of it. The caller holds saving.
-func (c *counter) change(ctx context.Context, w cluster.Writer, to func(next int64) int64) error {
-	m := cluster.Mutation{Table: catalog.SequenceTable, Device: keys.Global, RowKey: string(binary.BigEndian.AppendUint64(nil, c.sequence.ID))}
+func (c *counter) change(ctx context.Context, w backend.Writer, to func(next int64) int64) error {
+	m := backend.Mutation{Table: catalog.SequenceTable, Device: keys.Global, RowKey: string(binary.BigEndian.AppendUint64(nil, c.sequence.ID))}
 	for range maxAttempts {
 		next := c.sequence.Start
 		if m.Old = c.stored; m.Old != nil {
 			next = m.Old[0].Int()
 		}
 		m.New = []types.Value{types.NewInt(to(next))}
-		_, err := w.Save(ctx, []cluster.Mutation{m})
-		conflict, lost := errors.AsType[*cluster.ConflictError](err)
+		_, err := w.Save(ctx, []backend.Mutation{m})
+		conflict, lost := errors.AsType[*backend.ConflictError](err)
 		switch {
 		case err == nil:
 			c.stored = m.New
@@ -84,7 +84,7 @@ func (c *counter) after(value, count int64) int64 {
 }
 
 // take returns the first of count new values.
-func (c *counter) take(ctx context.Context, w cluster.Writer, count int64) (int64, error) {
+func (c *counter) take(ctx context.Context, w backend.Writer, count int64) (int64, error) {
 	c.mu.Lock()
 	leads := c.open == nil
 	if leads {
@@ -100,7 +100,7 @@ func (c *counter) take(ctx context.Context, w cluster.Writer, count int64) (int6
 	return c.after(d.first, offset), d.err
 }
 
-func (c *counter) carryOut(ctx context.Context, w cluster.Writer, d *draw) {
+func (c *counter) carryOut(ctx context.Context, w backend.Writer, d *draw) {
 	defer close(d.done)
 	c.saving.Lock()
 	defer c.saving.Unlock()

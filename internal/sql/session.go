@@ -9,15 +9,15 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
-	"shoal/internal/cpu"
-	"shoal/internal/memory"
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql/activity"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/settings"
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/system/cpu"
+	"shoal/internal/system/memory"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 const (
@@ -65,8 +65,8 @@ type Session struct {
 // sharedSnapshot is a snapshot that several statements may use while it is young.
 type sharedSnapshot struct {
 	// taken has no Catalog until it is known. prefetched, unless it is nil, will give it.
-	taken      cluster.Snapshot
-	prefetched cluster.SnapshotFunc
+	taken      backend.Snapshot
+	prefetched backend.SnapshotFunc
 	since      time.Time
 }
 
@@ -314,7 +314,7 @@ func (s *Session) ReportParameters(report func(name, value string)) {
 // must do so after every read from the client. Statements that had all arrived before
 // a snapshot was asked for can then share it. If prefetched is not nil, it is such a
 // snapshot, and no statement has run since it was asked for.
-func (s *Session) Received(prefetched cluster.SnapshotFunc) {
+func (s *Session) Received(prefetched backend.SnapshotFunc) {
 	s.pipelined, s.recent = true, sharedSnapshot{prefetched: prefetched, since: time.Now()}
 }
 
@@ -322,7 +322,7 @@ func (s *Session) Received(prefetched cluster.SnapshotFunc) {
 const maxSharedAge = 20 * time.Millisecond
 
 // snapshot returns the snapshot for a statement that started at the given time.
-func (s *Session) snapshot(ctx context.Context, started time.Time) (cluster.Snapshot, error) {
+func (s *Session) snapshot(ctx context.Context, started time.Time) (backend.Snapshot, error) {
 	if s.transaction.snapshot.Catalog != nil {
 		return s.transaction.snapshot, nil
 	}

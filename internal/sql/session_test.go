@@ -13,11 +13,11 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"shoal/internal/memory"
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/system/memory"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 func expect(t *testing.T, s *sqltest.Session, text, want string) {

@@ -9,8 +9,8 @@ import (
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/settings"
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 // sessionSettings are a session's parameters. Those that last lack what SET LOCAL did.

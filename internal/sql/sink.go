@@ -4,8 +4,8 @@ import (
 	"errors"
 	"io"
 
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 // Column describes one column of a result.

@@ -7,13 +7,13 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"shoal/internal/catalog"
 	"shoal/internal/sql/activity"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/define"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/types"
 )
 
 // statement is what is known of a text before it runs. It is immutable once built.

@@ -10,10 +10,10 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql/settings"
-	"shoal/internal/sqlstate"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
 )
 
 const maxSavepoints = 1000
@@ -27,7 +27,7 @@ type transaction struct {
 	// queried is set once a statement has taken a snapshot. The first is kept in
 	// snapshot if the isolation level asks for that.
 	queried  bool
-	snapshot cluster.Snapshot
+	snapshot backend.Snapshot
 	// settingsBefore is what a rollback restores.
 	settingsBefore *settings.Values
 	savepoints     []savepoint
@@ -69,7 +69,7 @@ type savepoint struct {
 
 // join makes a statement part of the transaction, and starts one if none is open.
 // The snapshot has only a time if the statement needs no more.
-func (s *Session) join(snapshot cluster.Snapshot) {
+func (s *Session) join(snapshot backend.Snapshot) {
 	t := &s.transaction
 	if !t.open {
 		t.open, t.settingsBefore = true, s.settings.lasting
@@ -132,8 +132,8 @@ func (s *Session) commit(ctx context.Context) error {
 // save stores the catalog's changes, then the rows, and then the readings. Each of
 // the first two is atomic. It succeeds only if the tables outlast it.
 func (t *transaction) save(ctx context.Context, e *Engine) error {
-	if cluster.TimesheetOf(ctx) == nil {
-		ctx = cluster.WithArrival(ctx, arrival(time.Now()))
+	if backend.TimesheetOf(ctx) == nil {
+		ctx = backend.WithArrival(ctx, arrival(time.Now()))
 	}
 	// Each step checks its own tables, but must not start if a later one is bound to fail.
 	if len(t.edits) == 0 && len(t.writes.log) > 0 && len(t.writes.readings) > 0 {
@@ -157,7 +157,7 @@ func (w *work) checkTablesNow(ctx context.Context, e *Engine) error {
 	if err != nil {
 		return err
 	}
-	return cluster.CheckTables(snapshot.Catalog, w.writes.tables...)
+	return backend.CheckTables(snapshot.Catalog, w.writes.tables...)
 }
 
 func (t *transaction) saveInSteps(ctx context.Context, e *Engine) error {
@@ -169,7 +169,7 @@ func (t *transaction) saveInSteps(ctx context.Context, e *Engine) error {
 		saved = "the transaction's definitions were saved"
 	}
 	if len(t.writes.log) > 0 {
-		err := e.saveRows(ctx, func(newest storedRows, _ bool) ([]cluster.Mutation, error) { return t.mutations(ctx, newest) })
+		err := e.saveRows(ctx, func(newest storedRows, _ bool) ([]backend.Mutation, error) { return t.mutations(ctx, newest) })
 		if err != nil {
 			return partly(saved, err)
 		}
@@ -203,10 +203,10 @@ func partly(saved string, err error) error {
 
 // saveCatalog applies the edits to the newest catalog, and gives the writes to new
 // tables the ids that those get.
-func (w *work) saveCatalog(ctx context.Context, schema cluster.Schema) error {
+func (w *work) saveCatalog(ctx context.Context, schema backend.Schema) error {
 	ids := map[catalog.TableID]catalog.TableID{}
 	err := schema.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
-		if err := cluster.CheckTables(c, w.writes.tables...); err != nil {
+		if err := backend.CheckTables(c, w.writes.tables...); err != nil {
 			return err
 		}
 		for _, edit := range w.edits {

@@ -5,10 +5,10 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"shoal/internal/catalog"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/define"
 	"shoal/internal/sql/pgcatalog"
+	"shoal/internal/values/catalog"
 )
 
 // planTruncate empties tables of readings, and of rejected readings, by a change to the catalog.

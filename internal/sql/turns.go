@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"shoal/internal/cluster"
+	"shoal/internal/contract/backend"
 )
 
 const (
@@ -35,12 +35,12 @@ type turn struct {
 }
 
 // take waits for the earlier commits to any of the rows, and returns what ends the turn.
-func (q *turns) take(ctx context.Context, mutations []cluster.Mutation) (end func()) {
+func (q *turns) take(ctx context.Context, mutations []backend.Mutation) (end func()) {
 	if len(mutations) > maxTurnRows {
 		return func() {}
 	}
 	own, earlier := q.join(mutations)
-	if request := cluster.TimesheetOf(ctx); request != nil && len(earlier) > 0 {
+	if request := backend.TimesheetOf(ctx); request != nil && len(earlier) > 0 {
 		request.Contended.Store(true)
 	}
 	for _, other := range earlier {
@@ -62,7 +62,7 @@ func (q *turns) take(ctx context.Context, mutations []cluster.Mutation) (end fun
 	}
 }
 
-func (q *turns) join(mutations []cluster.Mutation) (own *turn, earlier []*turn) {
+func (q *turns) join(mutations []backend.Mutation) (own *turn, earlier []*turn) {
 	own = &turn{ended: make(chan struct{})}
 	q.mu.Lock()
 	defer q.mu.Unlock()

@@ -4,11 +4,11 @@ import (
 	"maps"
 	"slices"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql/exec"
-	"shoal/internal/types"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/types"
 )
 
 // rowID names a row.
@@ -23,16 +23,16 @@ func identify(table *catalog.Table, row []types.Value) rowID {
 	return rowID{table.ID, device, key}
 }
 
-func mutationID(m *cluster.Mutation) rowID { return rowID{m.Table, m.Device, m.RowKey} }
+func mutationID(m *backend.Mutation) rowID { return rowID{m.Table, m.Device, m.RowKey} }
 
 // writeSet is changes that have not been saved. It only appends, so that it can be
 // cut back to a savepoint. The zero value is empty.
 type writeSet struct {
 	// log holds every change to a row. Each has the Old of the row's first.
-	log []cluster.Mutation
+	log []backend.Mutation
 	// newest holds the position in log of each row's last change.
 	newest   map[rowID]int
-	readings []cluster.Reading
+	readings []backend.Reading
 	// tables lists the tables that are written to.
 	tables []catalog.TableID
 }
@@ -63,7 +63,7 @@ func (w *writeSet) row(id rowID) (row []types.Value, changed bool) {
 }
 
 // setRow replaces a row. Of its changes, the first says what must be stored when they are saved.
-func (w *writeSet) setRow(id rowID, m cluster.Mutation) {
+func (w *writeSet) setRow(id rowID, m backend.Mutation) {
 	if i, ok := w.newest[id]; ok {
 		m.Old, m.Seen, m.Moves = w.log[i].Old, w.log[i].Seen, m.Moves || w.log[i].Moves
 	} else if w.newest == nil {
@@ -74,7 +74,7 @@ func (w *writeSet) setRow(id rowID, m cluster.Mutation) {
 	w.touch(id.table)
 }
 
-func (w *writeSet) addReading(reading cluster.Reading) {
+func (w *writeSet) addReading(reading backend.Reading) {
 	reading.Line = int32(len(w.readings) + 1)
 	w.readings = append(w.readings, reading)
 	w.touch(reading.Table)
@@ -88,11 +88,11 @@ func (w *writeSet) touch(table catalog.TableID) {
 
 // mutations returns the net change of each row. One that was added and deleted again still
 // needs its key to be free, and its table to exist. The result may share the log's memory.
-func (w *writeSet) mutations() []cluster.Mutation {
+func (w *writeSet) mutations() []backend.Mutation {
 	if len(w.log) == len(w.newest) {
 		return w.log
 	}
-	net := make([]cluster.Mutation, 0, len(w.newest))
+	net := make([]backend.Mutation, 0, len(w.newest))
 	for i, m := range w.log {
 		if w.newest[mutationID(&m)] == i {
 			net = append(net, m)
@@ -103,11 +103,11 @@ func (w *writeSet) mutations() []cluster.Mutation {
 
 // renumber changes the tables' ids, and drops the changes to tables that get none.
 func (w *writeSet) renumber(ids map[catalog.TableID]catalog.TableID) {
-	w.log = slices.DeleteFunc(w.mutations(), func(m cluster.Mutation) bool { return ids[m.Table] == 0 })
+	w.log = slices.DeleteFunc(w.mutations(), func(m backend.Mutation) bool { return ids[m.Table] == 0 })
 	for i := range w.log {
 		w.log[i].Table = ids[w.log[i].Table]
 	}
-	w.readings = slices.DeleteFunc(w.readings, func(r cluster.Reading) bool { return ids[r.Table] == 0 })
+	w.readings = slices.DeleteFunc(w.readings, func(r backend.Reading) bool { return ids[r.Table] == 0 })
 	for i := range w.readings {
 		w.readings[i].Table = ids[w.readings[i].Table]
 	}
@@ -115,7 +115,7 @@ func (w *writeSet) renumber(ids map[catalog.TableID]catalog.TableID) {
 	w.undo(w.mark())
 }
 
-func withMutation(changes exec.Changes, table *catalog.Table, m *cluster.Mutation) exec.Changes {
+func withMutation(changes exec.Changes, table *catalog.Table, m *backend.Mutation) exec.Changes {
 	switch {
 	case m.New != nil:
 		// A new row also hides one that another transaction has stored under its key since.
@@ -146,9 +146,9 @@ func (w *writeSet) changes(table *catalog.Table) (changes exec.Changes) {
 		return changes
 	}
 	var rows [][]types.Value
-	seen := map[cluster.Reading]bool{}
+	seen := map[backend.Reading]bool{}
 	for _, r := range w.readings {
-		if key := (cluster.Reading{Device: r.Device, Sensor: r.Sensor, Time: r.Time}); r.Table == table.ID && !seen[key] {
+		if key := (backend.Reading{Device: r.Device, Sensor: r.Sensor, Time: r.Time}); r.Table == table.ID && !seen[key] {
 			seen[key] = true
 			plant, line, device := r.Device.Names()
 			rows = append(rows, []types.Value{

@@ -7,14 +7,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
-	"shoal/internal/scan"
+	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/series"
-	"shoal/internal/topology"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 // appender moves through a range's groups as a command names devices, and adds the
@@ -38,7 +38,7 @@ type appender struct {
 	// newSensors counts those that group.sensors lacks so far.
 	newSensors int64
 	// layered holds the readings that are to go to further layers.
-	layered []cluster.Reading
+	layered []backend.Reading
 }
 
 type openColumn struct {

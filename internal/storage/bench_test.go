@@ -13,13 +13,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
-	"shoal/internal/machine"
-	"shoal/internal/scan"
+	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
+	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
-	"shoal/internal/topology"
-	"shoal/internal/types"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/types"
 )
 
 var benchLines = flag.Int("lines", 16, "how many lines of 1,500 devices the benchmarks load")
@@ -48,7 +48,7 @@ type plant struct {
 
 func newPlant(b *testing.B, devices int) *plant {
 	p := &plant{dir: b.TempDir(), random: rand.New(rand.NewPCG(1, 2)), now: epoch}
-	p.Range = must(openOn(vfs.Default, p.dir)).Create(machine.Part{ID: 1, Span: everything}, ignore).(*Range)
+	p.Range = must(openOn(vfs.Default, p.dir)).Create(statemachine.Part{ID: 1, Span: everything}, ignore).(*Range)
 	b.Cleanup(func() { check(b, p.store.Close()) })
 	for i := range devices {
 		p.devices = append(p.devices, keys.Device("p01", fmt.Sprintf("l%03d", i/lineDevices), fmt.Sprintf("d%04d", i%lineDevices)))
@@ -58,7 +58,7 @@ func newPlant(b *testing.B, devices int) *plant {
 
 // run has each gateway send one command for every step of a while.
 func (p *plant) run(while, step time.Duration) {
-	var readings []cluster.Reading
+	var readings []backend.Reading
 	var encoded []byte
 	for end := p.now + while.Microseconds(); p.now < end; p.now += step.Microseconds() {
 		p.stamp += topology.Stamp(step.Milliseconds())
@@ -76,12 +76,12 @@ func (p *plant) run(while, step time.Duration) {
 	}
 }
 
-func (p *plant) appendDue(readings []cluster.Reading, device int, until int64) []cluster.Reading {
+func (p *plant) appendDue(readings []backend.Reading, device int, until int64) []backend.Reading {
 	for i, sensor := range benchSensors {
 		phase := int64(device*len(benchSensors)+i) * 2654435761 % 4800 * 1000
 		for due := (p.now-phase+period-1)/period*period + phase; due < until; due += period {
 			value := 50 + 2*math.Sin(float64(due/second+phase)/1000) + p.random.Float64() - 0.5
-			readings = append(readings, cluster.Reading{
+			readings = append(readings, backend.Reading{
 				Table: readingsTable, Device: p.devices[device], Sensor: sensor,
 				Time: due + p.random.Int64N(41)*1000, Value: math.Round(value*1000) / 1000,
 			})
@@ -200,9 +200,9 @@ func (p *plant) scanOrders(b *testing.B) {
 			types.NewText(plant), types.NewText(line), types.NewText(name), types.NewInt(int64(id)),
 			types.NewText("open"), types.NewInt(2), types.NewTimestamp(p.now), types.NewText(fmt.Sprint("inspect ", name, id)),
 		}
-		m := cluster.Mutation{Table: ordersTable, Device: device, RowKey: fmt.Sprint(id), New: row}
+		m := backend.Mutation{Table: ordersTable, Device: device, RowKey: fmt.Sprint(id), New: row}
 		p.stamp++
-		p.Apply(p.stamp, (&command.Change{Kind: command.Insert, Mutations: []cluster.Mutation{m}}).Encode(nil))
+		p.Apply(p.stamp, (&command.Change{Kind: command.Insert, Mutations: []backend.Mutation{m}}).Encode(nil))
 	}
 	for i := range 2 * lineDevices {
 		put(p.devices[i/2], i)

@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
-	"shoal/internal/scan"
+	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
-	"shoal/internal/topology"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 // shape describes a fleet that is unlike the usual one.
@@ -41,7 +41,7 @@ func BenchmarkUneven(b *testing.B) {
 
 func (s shape) measure(b *testing.B) {
 	p := newPlant(b, 0)
-	var readings []cluster.Reading
+	var readings []backend.Reading
 	for device := range s.devices {
 		key := keys.Device("p", fmt.Sprintf("%05d", device/s.perLine), fmt.Sprintf("%06d", device))
 		for sensor := range s.sensors {
@@ -50,7 +50,7 @@ func (s shape) measure(b *testing.B) {
 				name = fmt.Sprint(device, name)
 			}
 			for range s.burst {
-				readings = append(readings, cluster.Reading{Table: readingsTable, Device: key, Sensor: name})
+				readings = append(readings, backend.Reading{Table: readingsTable, Device: key, Sensor: name})
 			}
 		}
 	}
@@ -81,7 +81,7 @@ func (s shape) measure(b *testing.B) {
 }
 
 // report applies one period's readings.
-func (s shape) report(p *plant, readings []cluster.Reading) {
+func (s shape) report(p *plant, readings []backend.Reading) {
 	const commandReadings = 1000
 	for i := range readings {
 		readings[i].Time = p.now + int64(i%s.burst)*s.period.Microseconds()/int64(s.burst)
@@ -143,10 +143,10 @@ func BenchmarkGateways(b *testing.B) {
 
 // BenchmarkNewSensors gives one device a hundred new sensors in each command.
 func BenchmarkNewSensors(b *testing.B) {
-	p, readings := newPlant(b, 1), make([]cluster.Reading, 100)
+	p, readings := newPlant(b, 1), make([]backend.Reading, 100)
 	for b.Loop() {
 		for i := range readings {
-			readings[i] = cluster.Reading{Table: readingsTable, Device: p.devices[0], Sensor: fmt.Sprint(p.random.Uint64()), Time: epoch}
+			readings[i] = backend.Reading{Table: readingsTable, Device: p.devices[0], Sensor: fmt.Sprint(p.random.Uint64()), Time: epoch}
 		}
 		p.Apply(1, command.EncodeReadings(nil, readings))
 	}

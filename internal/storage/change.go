@@ -6,12 +6,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"shoal/internal/cluster"
+	"shoal/internal/contract/backend"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/rows"
-	"shoal/internal/topology"
-	"shoal/internal/types"
-	"shoal/internal/wire"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/types"
+	"shoal/internal/values/wire"
 )
 
 // changer applies one command.Change.
@@ -45,7 +45,7 @@ func (c *changer) close() {
 func status(s command.Status) command.Result { return command.Result{Status: s} }
 
 func (c *changer) apply() command.Result {
-	if slices.ContainsFunc(c.Mutations, func(m cluster.Mutation) bool { return !isDevice(m.Device) }) {
+	if slices.ContainsFunc(c.Mutations, func(m backend.Mutation) bool { return !isDevice(m.Device) }) {
 		return status(command.Failed)
 	}
 	switch c.Kind {
@@ -230,7 +230,7 @@ func (c *changer) check() ([]rows.Chain, command.Result) {
 			// A replica forgets moves as it forgets versions. That can change this answer, but no state.
 			moved := m.Seen != 0 && (chain.Moved > m.Seen || m.Seen < c.r.oldest)
 			result.Status = command.Conflicted
-			conflict := cluster.Conflict{Mutation: i, Newest: newest, Moved: moved}
+			conflict := backend.Conflict{Mutation: i, Newest: newest, Moved: moved}
 			if newest != nil {
 				// Replicas forget the stamp of a deletion at different moments.
 				conflict.Stamp = chain.Stamp()
@@ -243,7 +243,7 @@ func (c *changer) check() ([]rows.Chain, command.Result) {
 
 // expects reports whether a mutation may replace a row's newest version. The stamp of a deletion
 // plays no part, since each replica prunes it in its own time.
-func expects(m *cluster.Mutation, newest []types.Value, stamp topology.Stamp) bool {
+func expects(m *backend.Mutation, newest []types.Value, stamp topology.Stamp) bool {
 	switch {
 	case newest == nil || m.Old == nil:
 		return newest == nil && m.Old == nil
@@ -257,12 +257,12 @@ func expects(m *cluster.Mutation, newest []types.Value, stamp topology.Stamp) bo
 }
 
 func (c *changer) inSpan() bool {
-	return !slices.ContainsFunc(c.Mutations, func(m cluster.Mutation) bool { return !c.r.span.Contains(m.Device) })
+	return !slices.ContainsFunc(c.Mutations, func(m backend.Mutation) bool { return !c.r.span.Contains(m.Device) })
 }
 
-func idOf(m *cluster.Mutation) rowID { return rowID{m.Table, m.Device, m.RowKey} }
+func idOf(m *backend.Mutation) rowID { return rowID{m.Table, m.Device, m.RowKey} }
 
-func (c *changer) version(m *cluster.Mutation) rows.Version {
+func (c *changer) version(m *backend.Mutation) rows.Version {
 	v := rows.Version{Stamp: c.stamp, Moves: m.Moves}
 	if m.New != nil {
 		v.Row = types.AppendRow(nil, m.New)

@@ -11,14 +11,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
-	"shoal/internal/machine"
-	"shoal/internal/scan"
-	"shoal/internal/sqlstate"
+	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
+	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
-	"shoal/internal/topology"
-	"shoal/internal/types"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/types"
 )
 
 var (
@@ -38,11 +38,11 @@ func rowOf(n int64) []types.Value {
 	return []types.Value{types.NewInt(n)}
 }
 
-func mutation(device keys.Key, from, to int64) cluster.Mutation {
-	return cluster.Mutation{Table: ordersTable, Device: device, RowKey: "k", Old: rowOf(from), New: rowOf(to)}
+func mutation(device keys.Key, from, to int64) backend.Mutation {
+	return backend.Mutation{Table: ordersTable, Device: device, RowKey: "k", Old: rowOf(from), New: rowOf(to)}
 }
 
-func change(kind command.Kind, r command.Request, mutations ...cluster.Mutation) command.Change {
+func change(kind command.Kind, r command.Request, mutations ...backend.Mutation) command.Change {
 	return command.Change{Kind: kind, Request: r, Mutations: mutations}
 }
 
@@ -77,7 +77,7 @@ func expectRows(t *testing.T, r *Range, stamp topology.Stamp, known map[command.
 }
 
 func splitAt(r *Range, cut keys.Key) (left, right *Range) {
-	parts := r.Split([]machine.Part{{ID: r.id, Span: keys.Span{Start: r.span.Start, End: cut}}, {ID: r.id + 1, Span: keys.Span{Start: cut, End: r.span.End}}}, ignore)
+	parts := r.Split([]statemachine.Part{{ID: r.id, Span: keys.Span{Start: r.span.Start, End: cut}}, {ID: r.id + 1, Span: keys.Span{Start: cut, End: r.span.End}}}, ignore)
 	return parts[0].(*Range), parts[1].(*Range)
 }
 
@@ -134,14 +134,14 @@ func TestConflictChangesNothing(t *testing.T) {
 
 func TestCommandsOutsideTheSpanChangeNothing(t *testing.T) {
 	left, _ := splitAt(newWhole(t, vfs.NewMem()), deviceB)
-	both := []cluster.Mutation{mutation(deviceA, 0, 1), mutation(deviceB, 0, 2)}
+	both := []backend.Mutation{mutation(deviceA, 0, 1), mutation(deviceB, 0, 2)}
 	for _, kind := range []command.Kind{command.Commit, command.Insert, command.Prepare} {
 		expect(t, left, 1, change(kind, request(1, deviceA), both...), command.OutOfSpan)
 	}
 	for _, kind := range []command.Kind{command.Decide, command.Resolve, command.Release} {
 		expect(t, left, 1, decide(kind, request(1, deviceB), command.Committed, 1), command.OutOfSpan)
 	}
-	if got := appendReadings(left, 1, []cluster.Reading{{Device: deviceA}, {Device: deviceB}}); got.Status != command.OutOfSpan {
+	if got := appendReadings(left, 1, []backend.Reading{{Device: deviceA}, {Device: deviceB}}); got.Status != command.OutOfSpan {
 		t.Fatalf("append answered %+v", got)
 	}
 	if runs := left.Outline(); len(runs) != 0 {
@@ -163,7 +163,7 @@ func TestIntentsFollowTheirRows(t *testing.T) {
 	recovered := reopen(t, fs, left, right)
 	left = recovered[0]
 	peer := newWhole(t, vfs.NewMem())
-	right = stage(t, recovered[1].Export(), peer.store, right.id, right.span).Install(nil, []machine.Range{peer}, ignore).(*Range)
+	right = stage(t, recovered[1].Export(), peer.store, right.id, right.span).Install(nil, []statemachine.Range{peer}, ignore).(*Range)
 	if got := right.intents.first(txn.ID, 0); len(right.intents.requests) != 1 || len(got) != 1 || got[0].device != deviceB {
 		t.Fatalf("intents are %+v", got)
 	}
@@ -253,7 +253,7 @@ func TestDroppedTablesLeaveTheDisk(t *testing.T) {
 	for _, table := range left.Tables() {
 		expect(t, left, 2, command.Change{Kind: command.DropTable, Table: table}, command.Done)
 	}
-	r = left.Merge(right, machine.Part{ID: 1, Span: everything}, ignore).(*Range)
+	r = left.Merge(right, statemachine.Part{ID: 1, Span: everything}, ignore).(*Range)
 	appendReadings(r, 3, steady(deviceA, 2*epoch, 2000))
 	expect(t, r, 3, change(command.Insert, command.Request{}, mutation(deviceA, 0, 1)), command.Done)
 	check(t, save(r))
@@ -270,7 +270,7 @@ func TestLargeTableStreamsAndStaysOutOfMemory(t *testing.T) {
 	r := newWhole(t, vfs.NewMem())
 	for i := range count {
 		row := []types.Value{types.NewInt(int64(i)), types.NewText(fmt.Sprint(i, strings.Repeat("x", rowBytes)))}
-		m := cluster.Mutation{Table: ordersTable, Device: []keys.Key{deviceA, deviceB}[2*i/count], RowKey: fmt.Sprintf("%05d", i), New: row}
+		m := backend.Mutation{Table: ordersTable, Device: []keys.Key{deviceA, deviceB}[2*i/count], RowKey: fmt.Sprintf("%05d", i), New: row}
 		expect(t, r, 1, change(command.Insert, command.Request{}, m), command.Done)
 		if i == count*3/4 {
 			check(t, save(r))

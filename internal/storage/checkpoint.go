@@ -13,7 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"shoal/internal/wire"
+	"shoal/internal/values/wire"
 )
 
 // maxOlderFiles bounds the files that a checkpoint refers to, beside its own.

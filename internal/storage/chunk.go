@@ -6,11 +6,11 @@ import (
 	"hash/crc32"
 	"slices"
 
-	"shoal/internal/catalog"
-	"shoal/internal/keys"
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/series"
-	"shoal/internal/wire"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/wire"
 )
 
 // Checkpoint files, snapshots and pieces of history are all made of chunks. A chunk is a

@@ -10,11 +10,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
-	"shoal/internal/machine"
+	"shoal/internal/contract/backend"
+	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
-	"shoal/internal/topology"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 // churner is a device that is in use for churnPhase stamps and then gone for as long. What
@@ -96,7 +96,7 @@ func TestReadersRaceTheFreeingOfSensorsAndDevices(t *testing.T) {
 	for now := int64(1); now <= stamps; now++ {
 		stamp := topology.Stamp(now)
 		commit := command.Change{Kind: command.Commit, Request: command.Request{ID: command.RequestID{byte(now), byte(now >> 8)}, Anchor: keys.Device("p", "m", "anchor"), Deadline: stamp}}
-		var readings []cluster.Reading
+		var readings []backend.Reading
 		for d := range churner(churners) {
 			if d.reports(now) {
 				readings = append(readings, steady(d.key(), churnTime(now), churnReadings)...)
@@ -114,7 +114,7 @@ func TestReadersRaceTheFreeingOfSensorsAndDevices(t *testing.T) {
 		switch r.Forget(stamp - min(stamp, readable)); {
 		case now%23 == 0:
 			left, right := splitAt(r, churner(now%churners).key())
-			r = left.Merge(right, machine.Part{ID: 1, Span: everything}, ignore).(*Range)
+			r = left.Merge(right, statemachine.Part{ID: 1, Span: everything}, ignore).(*Range)
 			current.Store(r)
 		case now%5 == 0:
 			check(t, save(r))

@@ -9,8 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"shoal/internal/machine"
-	"shoal/internal/topology"
+	"shoal/internal/contract/statemachine"
+	"shoal/internal/values/topology"
 )
 
 // Pebble takes damage in its manifest for a torn tail, and opens an older set of tables
@@ -19,7 +19,7 @@ func TestDamagedManifestNeverLosesReadingsSilently(t *testing.T) {
 	const rounds, each = 4, 3000
 	intact := vfs.NewMem()
 	s := must(openOn(intact, "data"))
-	r, readings := s.Create(machine.Part{ID: 1, Span: everything}, ignore).(*Range), steady(deviceA, epoch, rounds*each)
+	r, readings := s.Create(statemachine.Part{ID: 1, Span: everything}, ignore).(*Range), steady(deviceA, epoch, rounds*each)
 	for round := range rounds {
 		check(t, s.db.Flush())
 		appendReadings(r, topology.Stamp(round+1), readings[round*each:][:each])

@@ -5,12 +5,12 @@ import (
 	"math"
 	"slices"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
+	"shoal/internal/contract/backend"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/series"
-	"shoal/internal/topology"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 // correctedSensor is a sensor of the appender's current device, with its corrections.
@@ -188,7 +188,7 @@ func (a *appender) addToLayer(s correctedSensor, sensor sensorSlot, count int, a
 			return err
 		}
 	}
-	reading := cluster.Reading{Device: keys.Key(a.runs.Device), Sensor: layerName(s.name, layer), Table: layerTable(s.table)}
+	reading := backend.Reading{Device: keys.Key(a.runs.Device), Sensor: layerName(s.name, layer), Table: layerTable(s.table)}
 	for i := range taken {
 		reading.Time, reading.Value = times[i], values[i]
 		a.layered = append(a.layered, reading)

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"sort"
 
-	"shoal/internal/catalog"
-	"shoal/internal/scan"
-	"shoal/internal/topology"
-	"shoal/internal/wire"
+	"shoal/internal/contract/scan"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
 )
 
 // Blocks never change, so corrections lie over them. A sensor's own column is its layer 0. A

@@ -10,11 +10,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
-	"shoal/internal/scan"
+	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
-	"shoal/internal/topology"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 // TestRandomHistoriesWithCorrections adds deletions and backfills that were worked out at older
@@ -106,7 +106,7 @@ func (w *world) deleteSome(id sensorID) {
 }
 
 // insert adds readings to the model at their times, which must be vacant.
-func (w *world) insert(id sensorID, readings []cluster.Reading) {
+func (w *world) insert(id sensorID, readings []backend.Reading) {
 	all := w.model.readings[id]
 	for _, r := range readings {
 		if slices.ContainsFunc(all, func(other stampedReading) bool { return other.time == r.Time && other.deleted == 0 }) {
@@ -125,12 +125,12 @@ func (w *world) backfillSome(id sensorID) {
 	if len(times) == 0 {
 		return
 	}
-	var late []cluster.Reading
+	var late []backend.Reading
 	// Some times are those of deleted readings.
 	time, step := pick(w.random, w.model.readings[id]).time-int64(w.random.IntN(2))*1000*second, int64(1)<<w.random.IntN(26)
 	for left := 1 << w.random.IntN(11); left > 0 && time < times[len(times)-1]; left, time = left-1, time+step {
 		if _, taken := slices.BinarySearch(times, time); !taken && time >= w.cutoff {
-			late = append(late, cluster.Reading{Table: id.table, Device: id.device, Sensor: id.sensor, Time: time, Value: float64(w.random.IntN(100))})
+			late = append(late, backend.Reading{Table: id.table, Device: id.device, Sensor: id.sensor, Time: time, Value: float64(w.random.IntN(100))})
 		}
 	}
 	if len(late) == 0 {
@@ -151,9 +151,9 @@ func (w *world) resume(id sensorID) {
 	if len(times) == 0 {
 		return
 	}
-	var readings []cluster.Reading
+	var readings []backend.Reading
 	for time, left := times[len(times)-1], 2+w.random.IntN(20); left > 0; time, left = time+1<<w.random.IntN(30), left-1 {
-		readings = append(readings, cluster.Reading{Table: id.table, Device: id.device, Sensor: id.sensor, Time: time, Value: float64(left)})
+		readings = append(readings, backend.Reading{Table: id.table, Device: id.device, Sensor: id.sensor, Time: time, Value: float64(left)})
 	}
 	if skipped := w.correct(id, command.EncodeWrite(nil, command.Terms{Since: w.stamp}, readings)).Skipped; !slices.Equal(skipped, []int{0}) {
 		w.t.Fatalf("of the readings from %v's newest on, %v were skipped", id, skipped)

@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
-	"shoal/internal/durable"
+	"shoal/internal/system/durable"
 )
 
 // formatVersion covers the keys and values in Pebble, checkpoint files, and what

@@ -10,12 +10,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
-	"shoal/internal/machine"
-	"shoal/internal/scan"
+	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
+	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
-	"shoal/internal/wire"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/wire"
 )
 
 var writeFixture = flag.Bool("write-fixture", false, "write the fixture of the current format, into a folder that does not exist yet")
@@ -23,7 +23,7 @@ var writeFixture = flag.Bool("write-fixture", false, "write the fixture of the c
 const fixtureDir = "testdata/format-2"
 
 // fixtureReadings are enough for archived blocks and a rollup, in both kinds of block.
-func fixtureReadings() []cluster.Reading {
+func fixtureReadings() []backend.Reading {
 	readings := steady(deviceA, epoch, 3000)
 	for i := range readings {
 		readings[i].Value /= 1000
@@ -35,7 +35,7 @@ func fixtureReadings() []cluster.Reading {
 // makeFixture writes a store with a saved range, and returns the commands that follow the save.
 func makeFixture(t *testing.T, fs vfs.FS) []byte {
 	s, readings := must(openOn(fs, fixtureDir+"/store")), fixtureReadings()
-	r := s.Create(machine.Part{ID: 7, Span: everything}, ignore).(*Range)
+	r := s.Create(statemachine.Part{ID: 7, Span: everything}, ignore).(*Range)
 	appendReadings(r, 1, readings[:2800])
 	appendReadings(r, 2, readings[2800:2802])
 	expect(t, r, 2, change(command.Commit, request(1, keys.Global), mutation(keys.Global, 0, 1), mutation(deviceB, 0, 2)), command.Done)

@@ -8,11 +8,11 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"shoal/internal/catalog"
-	"shoal/internal/keys"
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
 )
 
 // line is what the keys of a group's devices share. keys.Global is a line of its own,

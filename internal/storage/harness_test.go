@@ -9,13 +9,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
-	"shoal/internal/machine"
-	"shoal/internal/scan"
+	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
+	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
-	"shoal/internal/topology"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 const (
@@ -51,7 +51,7 @@ func newWhole(t testing.TB, fs vfs.FS) *Range {
 	s := must(openOn(fs, "data"))
 	t.Cleanup(func() { _ = s.Close() })
 	var r *Range
-	check(t, await(func(done func(error)) { r = s.Create(machine.Part{ID: 1, Span: everything}, done).(*Range) }))
+	check(t, await(func(done func(error)) { r = s.Create(statemachine.Part{ID: 1, Span: everything}, done).(*Range) }))
 	return r
 }
 
@@ -70,7 +70,7 @@ func apply(r *Range, stamp topology.Stamp, encoded []byte) command.Result {
 	return must(command.DecodeResult(r.Apply(stamp, encoded)))
 }
 
-func appendReadings(r *Range, stamp topology.Stamp, readings []cluster.Reading) command.Result {
+func appendReadings(r *Range, stamp topology.Stamp, readings []backend.Reading) command.Result {
 	return apply(r, stamp, command.EncodeReadings(nil, readings))
 }
 
@@ -79,7 +79,7 @@ func openAt(r *Range, stamp topology.Stamp) *View {
 }
 
 // stage sends an export to a store.
-func stage(t testing.TB, from machine.Export, to *Store, id topology.RangeID, span keys.Span) machine.Import {
+func stage(t testing.TB, from statemachine.Export, to *Store, id topology.RangeID, span keys.Span) statemachine.Import {
 	defer from.Close()
 	staged := to.Import(id, span)
 	for {

@@ -6,9 +6,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"shoal/internal/catalog"
 	"shoal/internal/storage/rows"
-	"shoal/internal/wire"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/wire"
 )
 
 // A series table keeps what it knows of a sensor, beside its readings, in hidden rows. Being rows,

@@ -10,12 +10,12 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
-	"shoal/internal/cpu"
-	"shoal/internal/keys"
-	"shoal/internal/machine"
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
+	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/series"
-	"shoal/internal/wire"
+	"shoal/internal/system/cpu"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/wire"
 )
 
 // maxListed bounds the blocks that one want says its range has.
@@ -32,7 +32,7 @@ type gap struct {
 	from []byte
 }
 
-// history is a range's machine.History. Replicas archive the same blocks under the same
+// history is a range's statemachine.History. Replicas archive the same blocks under the same
 // keys, so a range asks for a run of keys and names those in it that it has.
 type history struct {
 	owner    *Range
@@ -49,8 +49,8 @@ type history struct {
 	ended bool
 }
 
-// History implements machine.Range.
-func (r *Range) History() machine.History { return &r.history }
+// History implements statemachine.Range.
+func (r *Range) History() statemachine.History { return &r.history }
 
 // begin gives a new range its share of some gaps, and has j save them. If wasComplete is
 // false, the blocks that closed earlier gaps may not be durable before j is.

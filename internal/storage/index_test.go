@@ -11,12 +11,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"shoal/internal/cluster"
-	"shoal/internal/cpu"
-	"shoal/internal/keys"
-	"shoal/internal/machine"
-	"shoal/internal/scan"
-	"shoal/internal/topology"
+	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
+	"shoal/internal/contract/statemachine"
+	"shoal/internal/system/cpu"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 // busyLine is a range with one group, which is read often enough to be indexed.
@@ -29,7 +29,7 @@ type busyLine struct {
 }
 
 func (l *busyLine) report(count int) {
-	var readings []cluster.Reading
+	var readings []backend.Reading
 	for device := range int64(10) {
 		readings = append(readings, steady(keys.Device("p", "l", fmt.Sprint(device)), l.end+device*second/3, count)...)
 	}
@@ -134,10 +134,10 @@ func TestFastSensorsStayExactWhileTheirLogGrows(t *testing.T) {
 	const period = second / 100
 	l := &busyLine{Range: newWhole(t, vfs.NewMem()), model: newModel(), end: epoch}
 	report := func(count int64) {
-		var readings []cluster.Reading
+		var readings []backend.Reading
 		for i := range 10 * count {
 			device := keys.Device("p", "l", fmt.Sprint(i/count))
-			readings = append(readings, cluster.Reading{Table: readingsTable, Device: device, Sensor: "s", Time: l.end + i%count*period + i/count, Value: float64(i * i % 1009)})
+			readings = append(readings, backend.Reading{Table: readingsTable, Device: device, Sensor: "s", Time: l.end + i%count*period + i/count, Value: float64(i * i % 1009)})
 		}
 		l.stamp, l.end = l.stamp+1, l.end+count*period
 		appendReadings(l.Range, l.stamp, readings)
@@ -203,7 +203,7 @@ func TestWindowJustWithinMemoryNeedsNoHistory(t *testing.T) {
 	l := &busyLine{Range: newWhole(t, vfs.NewMem()), model: newModel(), end: epoch}
 	l.report(500)
 	empty := newWhole(t, vfs.NewMem())
-	l.Range = stage(t, l.Export(), empty.store, 1, everything).Install(nil, []machine.Range{empty}, ignore).(*Range)
+	l.Range = stage(t, l.Export(), empty.store, 1, everything).Install(nil, []statemachine.Range{empty}, ignore).(*Range)
 	window := scan.Window{From: epoch, To: math.MaxInt64}
 	for errors.Is(l.compare(t, l.stamp, window, scan.NeedSum), scan.ErrHistoryMissing) {
 		window.From += second

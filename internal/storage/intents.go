@@ -7,11 +7,11 @@ import (
 
 	"github.com/google/btree"
 
-	"shoal/internal/catalog"
-	"shoal/internal/keys"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/rows"
-	"shoal/internal/topology"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 // intents finds the rows that each request has locked. The rows' chains are the truth, and

@@ -9,10 +9,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"shoal/internal/catalog"
-	"shoal/internal/keys"
-	"shoal/internal/topology"
-	"shoal/internal/wire"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
 )
 
 // The first byte of each key in Pebble. docs/formats/storage.md has the rest.

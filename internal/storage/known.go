@@ -1,6 +1,6 @@
 package storage
 
-import "shoal/internal/catalog"
+import "shoal/internal/values/catalog"
 
 // Knows reports whether a device is in memory, with a column for a sensor of a series table. An empty
 // sensor asks only for the device. Neighbouring devices share their columns, so a name that one of

@@ -8,10 +8,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"shoal/internal/keys"
-	"shoal/internal/machine"
+	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
-	"shoal/internal/topology"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 func TestRangeThatLeftTheNodeLeavesItsMemory(t *testing.T) {
@@ -22,7 +22,7 @@ func TestRangeThatLeftTheNodeLeavesItsMemory(t *testing.T) {
 	old := weak.Make(r.groups[0].current().tables()[0].columns[0])
 
 	staged := stage(t, r.Export(), r.store, 1, everything)
-	check(t, await(func(done func(error)) { r = staged.Install(nil, []machine.Range{r}, done).(*Range) }))
+	check(t, await(func(done func(error)) { r = staged.Install(nil, []statemachine.Range{r}, done).(*Range) }))
 	check(t, save(r))
 	runtime.GC()
 	if old.Value() != nil {
@@ -119,7 +119,7 @@ func TestSensorThatComesBackIsAlikeOnAllReplicas(t *testing.T) {
 		}
 	}
 	appendReadings(source, 4, steady(deviceA, cutoff+(count-100)*5*second, count))
-	r := stage(t, source.Export(), behind.store, 1, everything).Install(nil, []machine.Range{behind}, ignore).(*Range)
+	r := stage(t, source.Export(), behind.store, 1, everything).Install(nil, []statemachine.Range{behind}, ignore).(*Range)
 	pull(t, r, source)
 	expectCount(t, r, 4, cutoff, 2*count-100+1)
 }

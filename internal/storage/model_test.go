@@ -7,12 +7,12 @@ import (
 	"slices"
 	"testing"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
-	"shoal/internal/scan"
-	"shoal/internal/topology"
-	"shoal/internal/types"
+	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/types"
 )
 
 // model is the naive store that the real one is compared with. It forgets nothing.
@@ -45,7 +45,7 @@ func newModel() *model {
 	return &model{readings: map[sensorID][]stampedReading{}, rows: map[rowID][]stampedRow{}, forgotten: map[sensorID]int{}}
 }
 
-func (m *model) append(stamp topology.Stamp, readings []cluster.Reading) (skipped []int) {
+func (m *model) append(stamp topology.Stamp, readings []backend.Reading) (skipped []int) {
 	for i, r := range readings {
 		id := sensorID{r.Table, r.Device, r.Sensor}
 		if all := m.readings[id]; len(all) > m.forgotten[id] && r.Time <= all[len(all)-1].time {
@@ -65,7 +65,7 @@ func (m *model) forget(span keys.Span, before int64) {
 	}
 }
 
-func (m *model) commit(stamp topology.Stamp, mutations []cluster.Mutation) {
+func (m *model) commit(stamp topology.Stamp, mutations []backend.Mutation) {
 	for i := range mutations {
 		id := idOf(&mutations[i])
 		m.rows[id] = append(m.rows[id], stampedRow{mutations[i].New, stamp})

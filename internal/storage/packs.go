@@ -6,13 +6,13 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
+	"shoal/internal/contract/backend"
 	"shoal/internal/storage/block"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/rows"
-	"shoal/internal/types"
-	"shoal/internal/wire"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/types"
+	"shoal/internal/values/wire"
 )
 
 // Rejected readings are rows to their users, and come in floods. So neighbouring rows of one sensor
@@ -62,7 +62,7 @@ func (p *pack) encode(encoder *block.Encoder) []byte {
 
 func (p *pack) decode(row []byte) error {
 	in := wire.NewReader(row[1:])
-	p.Received, p.Reason, p.sensor, p.texts = in.Int(), cluster.RejectReason(in.Text()), in.Text(), p.texts[:0]
+	p.Received, p.Reason, p.sensor, p.texts = in.Int(), backend.RejectReason(in.Text()), in.Text(), p.texts[:0]
 	for range in.Count() {
 		p.texts = append(p.texts, in.Text())
 	}

@@ -4,8 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"shoal/internal/keys"
-	"shoal/internal/topology"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 // pin is one use of the store from outside the applier. It keeps the disk open, and

@@ -1,9 +1,9 @@
 package storage
 
 import (
-	"shoal/internal/catalog"
 	"shoal/internal/storage/prefetch"
 	"shoal/internal/storage/series"
+	"shoal/internal/values/catalog"
 )
 
 // lookAhead is how many groups, or columns of one device, are prefetched at once.

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"math"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cpu"
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/series"
-	"shoal/internal/topology"
+	"shoal/internal/system/cpu"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/topology"
 )
 
 // Corrected reports whether anything has been deleted from the range, or backfilled into it.

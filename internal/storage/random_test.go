@@ -11,12 +11,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
-	"shoal/internal/machine"
+	"shoal/internal/contract/backend"
+	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
-	"shoal/internal/topology"
-	"shoal/internal/types"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/types"
 )
 
 var seeds = flag.Int("seeds", 8, "how many random histories to compare with the model")
@@ -60,7 +60,7 @@ type entry struct {
 	stamp   topology.Stamp
 	key     keys.Key
 	command []byte
-	parts   []machine.Part
+	parts   []statemachine.Part
 }
 
 type node struct {
@@ -103,7 +103,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 		n := &node{fs: vfs.NewCrashableMem()}
 		n.store = must(openOn(n.fs, "data"))
 		check(t, await(func(done func(error)) {
-			n.ranges = []*Range{n.store.Create(machine.Part{ID: 1, Span: everything, State: w.state()}, done).(*Range)}
+			n.ranges = []*Range{n.store.Create(statemachine.Part{ID: 1, Span: everything, State: w.state()}, done).(*Range)}
 		}))
 		w.nodes = append(w.nodes, n)
 	}
@@ -215,7 +215,7 @@ func (w *world) someDevices(span keys.Span, most int) (devices []keys.Key) {
 }
 
 func (w *world) appendSome(span keys.Span) {
-	var readings []cluster.Reading
+	var readings []backend.Reading
 	for _, device := range w.someDevices(span, len(w.devices)/4+3) {
 		for range 1 + w.random.IntN(2) {
 			readings = w.appendRun(readings, sensorID{readingsTable, device, pick(w.random, []string{"a", "bb", "c"})})
@@ -232,7 +232,7 @@ func (w *world) appendSome(span keys.Span) {
 }
 
 // appendRun makes readings of a steady sensor, a fast one, or one with long gaps.
-func (w *world) appendRun(readings []cluster.Reading, id sensorID) []cluster.Reading {
+func (w *world) appendRun(readings []backend.Reading, id sensorID) []backend.Reading {
 	time, count := epoch, 1+w.random.IntN(3)
 	if all := w.model.readings[id]; len(all) > 0 {
 		time = all[len(all)-1].time - int64(w.random.IntN(8)/7)*5*second
@@ -251,7 +251,7 @@ func (w *world) appendRun(readings []cluster.Reading, id sensorID) []cluster.Rea
 		default:
 			time += second << w.random.IntN(14)
 		}
-		readings = append(readings, cluster.Reading{Table: id.table, Device: id.device, Sensor: id.sensor, Time: time, Value: value})
+		readings = append(readings, backend.Reading{Table: id.table, Device: id.device, Sensor: id.sensor, Time: time, Value: value})
 	}
 	return readings
 }
@@ -278,7 +278,7 @@ func (w *world) commitSome(span keys.Span) {
 	binary.BigEndian.PutUint64(change.Request.ID[:], uint64(len(w.log)))
 	want := command.Done
 	for _, device := range devices {
-		m := cluster.Mutation{Table: ordersTable, Device: device, RowKey: pick(w.random, []string{"", "\x00", "k", "\xff"})}
+		m := backend.Mutation{Table: ordersTable, Device: device, RowKey: pick(w.random, []string{"", "\x00", "k", "\xff"})}
 		m.Old = w.model.row(idOf(&m), stamp)
 		if w.random.IntN(4) > 0 {
 			m.New = []types.Value{types.NewInt(int64(len(w.log))), pick(w.random, []types.Value{{}, types.NewText("open")}), types.NewFloat(1)}
@@ -309,9 +309,9 @@ func (w *world) commitSome(span keys.Span) {
 	}
 }
 
-func (w *world) locked(m cluster.Mutation) bool {
+func (w *world) locked(m backend.Mutation) bool {
 	return slices.ContainsFunc(w.prepared, func(c command.Change) bool {
-		return slices.ContainsFunc(c.Mutations, func(other cluster.Mutation) bool { return idOf(&other) == idOf(&m) })
+		return slices.ContainsFunc(c.Mutations, func(other backend.Mutation) bool { return idOf(&other) == idOf(&m) })
 	})
 }
 
@@ -359,10 +359,10 @@ func (w *world) split(span keys.Span) {
 	if cuts = slices.Compact(cuts); len(cuts) == 2 || len(w.nodes[0].ranges) > 4 {
 		return
 	}
-	parts := make([]machine.Part, len(cuts)-1)
+	parts := make([]statemachine.Part, len(cuts)-1)
 	for i := range parts {
 		w.lastID++
-		parts[i] = machine.Part{ID: w.lastID, Span: keys.Span{Start: cuts[i], End: cuts[i+1]}}
+		parts[i] = statemachine.Part{ID: w.lastID, Span: keys.Span{Start: cuts[i], End: cuts[i+1]}}
 	}
 	parts[0].ID = w.nodes[0].ranges[w.nodes[0].find(span.Start)].id
 	w.propose(entry{key: span.Start, parts: parts})
@@ -372,7 +372,7 @@ func (w *world) merge() {
 	if ranges := w.nodes[0].ranges; len(ranges) > 1 {
 		i := w.random.IntN(len(ranges) - 1)
 		span := keys.Span{Start: ranges[i].span.Start, End: ranges[i+1].span.End}
-		w.propose(entry{key: span.Start, parts: []machine.Part{{ID: ranges[i].id, Span: span}}})
+		w.propose(entry{key: span.Start, parts: []statemachine.Part{{ID: ranges[i].id, Span: span}}})
 	}
 }
 
@@ -402,7 +402,7 @@ func (w *world) snapshot(n *node, r *Range) {
 		staged.Abort()
 		return
 	}
-	replaces := []machine.Range{r}
+	replaces := []statemachine.Range{r}
 	if w.random.IntN(2) == 0 {
 		r.Drop(ignore)
 		replaces = nil

@@ -7,9 +7,9 @@ import (
 	"math"
 	"slices"
 
-	"shoal/internal/keys"
-	"shoal/internal/scan"
-	"shoal/internal/topology"
+	"shoal/internal/contract/scan"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 func (w *world) somePart(span keys.Span) keys.Span {

@@ -6,16 +6,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"shoal/internal/catalog"
-	"shoal/internal/keys"
-	"shoal/internal/machine"
+	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
-	"shoal/internal/topology"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
-// Range is one replica's data. Beside the methods of machine.Range, it has some for
+// Range is one replica's data. Beside the methods of statemachine.Range, it has some for
 // readers, which any goroutine may call.
 type Range struct {
 	store     *Store
@@ -61,7 +61,7 @@ type Range struct {
 	appender *appender
 }
 
-var _ machine.Range = (*Range)(nil)
+var _ statemachine.Range = (*Range)(nil)
 
 // header is the small part of a range's state. Its lists are replaced, not changed.
 type header struct {
@@ -116,7 +116,7 @@ func (r *Range) editGroups() index {
 	return r.groups
 }
 
-// Apply implements machine.Range.
+// Apply implements statemachine.Range.
 func (r *Range) Apply(stamp topology.Stamp, encoded []byte) []byte {
 	start := time.Now()
 	result, err := r.apply(stamp, encoded)
@@ -185,7 +185,7 @@ func union[T comparable](list []T, items ...T) []T {
 	return list
 }
 
-// Forget implements machine.Range. It is also the store's moment to let go of blocks
+// Forget implements statemachine.Range. It is also the store's moment to let go of blocks
 // that have reached the disk, and of devices that hold nothing.
 func (r *Range) Forget(oldest topology.Stamp) {
 	r.oldest = max(r.oldest, oldest)
@@ -218,7 +218,7 @@ func (r *Range) shed() {
 	}
 }
 
-// Save implements machine.Range.
+// Save implements statemachine.Range.
 func (r *Range) Save(state []byte, done func(error)) {
 	j := newJob(done)
 	r.sealRows(j)
@@ -226,13 +226,13 @@ func (r *Range) Save(state []byte, done func(error)) {
 	r.store.writer.add(j)
 }
 
-// Split implements machine.Range.
-func (r *Range) Split(parts []machine.Part, done func(error)) []machine.Range {
+// Split implements statemachine.Range.
+func (r *Range) Split(parts []statemachine.Part, done func(error)) []statemachine.Range {
 	s, j := r.store, newJob(done)
 	r.beginChange()
 	defer r.endChange()
 	missing := r.retire(j)
-	ranges, rest := make([]machine.Range, len(parts)), r.groups
+	ranges, rest := make([]statemachine.Range, len(parts)), r.groups
 	for i, part := range parts {
 		var groups index
 		groups, rest = rest.cut(part.Span.End, &r.appender.writer)
@@ -247,8 +247,8 @@ func (r *Range) Split(parts []machine.Part, done func(error)) []machine.Range {
 	return ranges
 }
 
-// Merge implements machine.Range.
-func (r *Range) Merge(neighbour machine.Range, part machine.Part, done func(error)) machine.Range {
+// Merge implements statemachine.Range.
+func (r *Range) Merge(neighbour statemachine.Range, part statemachine.Part, done func(error)) statemachine.Range {
 	s, j, right := r.store, newJob(done), neighbour.(*Range)
 	missing := slices.Concat(r.retire(j), right.retire(j))
 	merged := s.newRange(part.ID, part.Span, header{
@@ -274,7 +274,7 @@ func (r *Range) Merge(neighbour machine.Range, part machine.Part, done func(erro
 	return merged
 }
 
-// Drop implements machine.Range.
+// Drop implements statemachine.Range.
 func (r *Range) Drop(done func(error)) {
 	j := newJob(done)
 	r.discard(j)

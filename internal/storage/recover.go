@@ -11,24 +11,24 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
-	"shoal/internal/keys"
-	"shoal/internal/machine"
+	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/rows"
-	"shoal/internal/topology"
-	"shoal/internal/wire"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
 )
 
 // savedRange is a range's record, with its checkpoint once that is loaded.
 type savedRange struct {
-	machine.Part
+	statemachine.Part
 	file uint64
 	header
 	groups index
 	files  map[uint64]fileUse
 }
 
-// Recover implements machine.Store.
-func (s *Store) Recover() ([]machine.Recovered, error) {
+// Recover implements statemachine.Store.
+func (s *Store) Recover() ([]statemachine.Recovered, error) {
 	recovered, err := s.recover()
 	if err != nil {
 		return nil, fmt.Errorf("recover storage in %s: %w", s.options.Dir, classify(err))
@@ -36,7 +36,7 @@ func (s *Store) Recover() ([]machine.Recovered, error) {
 	return recovered, nil
 }
 
-func (s *Store) recover() ([]machine.Recovered, error) {
+func (s *Store) recover() ([]statemachine.Recovered, error) {
 	saved, err := s.readRecords()
 	if err != nil {
 		return nil, err
@@ -54,13 +54,13 @@ func (s *Store) recover() ([]machine.Recovered, error) {
 	if err := errors.Join(loading.Wait(), s.deleteOrphans(saved)); err != nil {
 		return nil, err
 	}
-	recovered := make([]machine.Recovered, len(saved))
+	recovered := make([]statemachine.Recovered, len(saved))
 	for i, record := range saved {
 		r, err := s.revive(record)
 		if err != nil {
 			return nil, err
 		}
-		recovered[i] = machine.Recovered{Part: record.Part, Data: r}
+		recovered[i] = statemachine.Recovered{Part: record.Part, Data: r}
 	}
 	s.writer.measure()
 	return recovered, nil
@@ -71,7 +71,7 @@ func (s *Store) readRecords() (saved []*savedRange, err error) {
 	err = s.each([]byte{kindRange}, []byte{kindRange + 1}, func(key, value []byte) error {
 		in := wire.NewReader(value)
 		id := topology.RangeID(binary.BigEndian.Uint64(key[1:]))
-		record := &savedRange{Part: machine.Part{ID: id, Span: keys.ReadSpan(&in), State: slices.Clone(in.Bytes())}}
+		record := &savedRange{Part: statemachine.Part{ID: id, Span: keys.ReadSpan(&in), State: slices.Clone(in.Bytes())}}
 		if record.file, record.header = in.Uint(), readHeader(&in); len(record.shelves) == 0 {
 			return wire.ErrMalformed
 		}

@@ -7,14 +7,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"shoal/internal/catalog"
-	"shoal/internal/keys"
 	"shoal/internal/storage/block"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/rows"
-	"shoal/internal/topology"
-	"shoal/internal/types"
-	"shoal/internal/wire"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/types"
+	"shoal/internal/values/wire"
 )
 
 // rejecter applies one Reject.

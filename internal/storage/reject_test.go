@@ -9,12 +9,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
-	"shoal/internal/scan"
+	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
-	"shoal/internal/topology"
-	"shoal/internal/types"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/types"
 )
 
 const rejectedTable = 77
@@ -48,10 +48,10 @@ func received(row []types.Value) int64 { return row[len(row)-1].Int() }
 func (w *world) rejectSome(device keys.Key) {
 	terms := command.Rejection{Reason: "late", Received: int64(w.stamp), Cutoff: w.rejectedBefore + w.random.Int64N(20)}
 	sensor := pick(w.random, []string{"a", "ab", "b"})
-	var readings []cluster.Reading
+	var readings []backend.Reading
 	time, step := epoch+w.random.Int64N(600), w.random.Int64N(4)
 	for range 1 << w.random.IntN(10) {
-		r := cluster.Reading{Table: rejectedTable, Device: device, Sensor: sensor, Time: time, Value: float64(w.random.IntN(20) / 19)}
+		r := backend.Reading{Table: rejectedTable, Device: device, Sensor: sensor, Time: time, Value: float64(w.random.IntN(20) / 19)}
 		readings, time = append(readings, r), time+step
 	}
 	w.propose(entry{stamp: w.stamp + 1, key: device, command: terms.Encode(nil, readings)})
@@ -66,13 +66,13 @@ func (w *world) rejectSome(device keys.Key) {
 // changeRejected deletes a row if it exists, and otherwise inserts it.
 func (w *world) changeRejected(device keys.Key) {
 	time, value := epoch+w.random.Int64N(900), types.NewFloat(0)
-	m := cluster.Mutation{Table: rejectedTable, Device: device, RowKey: string(command.AppendRejectedKey(nil, "a", time, value))}
+	m := backend.Mutation{Table: rejectedTable, Device: device, RowKey: string(command.AppendRejectedKey(nil, "a", time, value))}
 	if m.Old = w.model.row(idOf(&m), w.stamp+1); m.Old == nil {
 		m.New = command.Rejection{Reason: "by hand", Received: int64(w.stamp)}.Row(device, "a", time, value)
 	}
 	request := command.Request{Anchor: device, Deadline: w.stamp + 1}
 	binary.BigEndian.PutUint64(request.ID[:], w.random.Uint64())
-	commit := command.Change{Kind: command.Commit, Request: request, Mutations: []cluster.Mutation{m}}
+	commit := command.Change{Kind: command.Commit, Request: request, Mutations: []backend.Mutation{m}}
 	if result := w.propose(entry{stamp: w.stamp + 1, key: device, command: commit.Encode(nil)}); result.Status != command.Done {
 		w.t.Fatalf("a change of %v answered %+v", m.Old, result)
 	}
@@ -139,7 +139,7 @@ func (w *world) verifyRejected(view *View) {
 
 func TestRejectedReadingsTakeAboutAsMuchDiskAsReadings(t *testing.T) {
 	const count = 100_000
-	size := func(encode func([]cluster.Reading) []byte) uint64 {
+	size := func(encode func([]backend.Reading) []byte) uint64 {
 		r := newWhole(t, vfs.NewMem())
 		for stamp := range topology.Stamp(2) {
 			r.Apply(stamp+1, encode(steady(deviceA, epoch, count)))
@@ -148,8 +148,8 @@ func TestRejectedReadingsTakeAboutAsMuchDiskAsReadings(t *testing.T) {
 		check(t, r.store.db.Flush())
 		return uint64(r.store.db.Metrics().Total().TablesSize)
 	}
-	kept := size(func(readings []cluster.Reading) []byte { return command.EncodeReadings(nil, readings) })
-	rejected := size(func(readings []cluster.Reading) []byte {
+	kept := size(func(readings []backend.Reading) []byte { return command.EncodeReadings(nil, readings) })
+	rejected := size(func(readings []backend.Reading) []byte {
 		return command.Rejection{Reason: "future"}.Encode(nil, readings)
 	})
 	if rejected > kept*3/2 {

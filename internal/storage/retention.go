@@ -11,9 +11,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"shoal/internal/catalog"
-	"shoal/internal/topology"
-	"shoal/internal/wire"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
 )
 
 // ExpiryStep returns how much time's readings are deleted at once. A step rewrites one

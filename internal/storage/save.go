@@ -6,12 +6,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"shoal/internal/catalog"
-	"shoal/internal/keys"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
-	"shoal/internal/topology"
-	"shoal/internal/wire"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
 )
 
 // image is a range's memory at one moment. It shares everything with the range, and

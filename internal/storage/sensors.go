@@ -6,8 +6,8 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"shoal/internal/catalog"
 	"shoal/internal/storage/series"
+	"shoal/internal/values/catalog"
 )
 
 // seriesTable holds a table's columns, in the order of their sensors. It is immutable.

@@ -8,12 +8,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"shoal/internal/cpu"
-	"shoal/internal/keys"
-	"shoal/internal/machine"
+	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/rows"
-	"shoal/internal/topology"
-	"shoal/internal/wire"
+	"shoal/internal/system/cpu"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
 )
 
 // export sends a range's header, its groups and then its rows.
@@ -33,8 +33,8 @@ type export struct {
 
 type keyRun struct{ from, end []byte }
 
-// Export implements machine.Range.
-func (r *Range) Export() machine.Export {
+// Export implements statemachine.Range.
+func (r *Range) Export() statemachine.Export {
 	s := r.store
 	e := &export{store: s, task: s.transfer(s.options.Volatile), pin: diskPin(r.span), encoder: imageEncoder{image: r.image(nil)}, overlay: r.rows.Layers().Overlay()}
 	for _, shelf := range r.shelves {
@@ -54,7 +54,7 @@ func (r *Range) Export() machine.Export {
 	return e
 }
 
-// Hurry implements machine.Urgent. The export then takes no turns: it would queue behind the very reads
+// Hurry implements statemachine.Urgent. The export then takes no turns: it would queue behind the very reads
 // that it is to relieve.
 func (e *export) Hurry() { e.task = nil }
 
@@ -117,8 +117,8 @@ type snapshotImport struct {
 	whole, ended bool
 }
 
-// Import implements machine.Store.
-func (s *Store) Import(id topology.RangeID, span keys.Span) machine.Import {
+// Import implements statemachine.Store.
+func (s *Store) Import(id topology.RangeID, span keys.Span) statemachine.Import {
 	return &snapshotImport{store: s, id: id, span: span, shelf: s.newShelf()}
 }
 
@@ -175,7 +175,7 @@ func (m *snapshotImport) stageRow(batch *pebble.Batch, key, encoded []byte) erro
 	return err
 }
 
-func (m *snapshotImport) Install(state []byte, replaces []machine.Range, done func(error)) machine.Range {
+func (m *snapshotImport) Install(state []byte, replaces []statemachine.Range, done func(error)) statemachine.Range {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	s, j := m.store, newJob(done)

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 
 	"shoal/internal/storage/rows"
-	"shoal/internal/topology"
-	"shoal/internal/wire"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
 )
 
 // spillTable is the row table that holds the older versions that rows have spilled.

@@ -1,4 +1,4 @@
-// Package storage holds the data of a node's ranges. It implements machine.Store for
+// Package storage holds the data of a node's ranges. It implements statemachine.Store for
 // the replicas that write it, and scan.View for the queries that read it.
 //
 // A range is a sorted list of groups, each of up to 128 neighbouring devices of one
@@ -10,7 +10,7 @@
 //
 // Beside a slow scrub that checks checksums, three kinds of goroutine take part:
 //
-//   - A range's applier is whichever calls its methods of package machine. It alone changes
+//   - A range's applier is whichever calls its methods of package statemachine. It alone changes
 //     the range's memory, and it never changes what it has published: it replaces it.
 //   - Readers load what was published, without locks. They take one short lock to
 //     open and close a View, whose pin keeps its stamp readable.
@@ -31,12 +31,12 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"shoal/internal/cpu"
-	"shoal/internal/machine"
-	"shoal/internal/memory"
+	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
-	"shoal/internal/wire"
+	"shoal/internal/system/cpu"
+	"shoal/internal/system/memory"
+	"shoal/internal/values/wire"
 )
 
 var (
@@ -72,7 +72,7 @@ const rowCacheBytes = 256 << 20
 // Its indexes by time may take half as much again.
 func seriesCacheBytes(cores int) int64 { return int64(min(max(96*cores, 128), 1024)) << 20 }
 
-// Store is a node's machine.Store.
+// Store is a node's statemachine.Store.
 type Store struct {
 	options   Options
 	db        *pebble.DB
@@ -93,7 +93,7 @@ type Store struct {
 	appenders sync.Pool
 }
 
-var _ machine.Store = (*Store)(nil)
+var _ statemachine.Store = (*Store)(nil)
 
 // Open opens the store in a folder, and makes it if there is none.
 func Open(options Options) (*Store, error) {
@@ -126,8 +126,8 @@ func (s *Store) Close() error {
 	return s.db.Close()
 }
 
-// Create implements machine.Store.
-func (s *Store) Create(part machine.Part, done func(error)) machine.Range {
+// Create implements statemachine.Store.
+func (s *Store) Create(part statemachine.Part, done func(error)) statemachine.Range {
 	r := s.newRange(part.ID, part.Span, header{shelves: []shelf{s.newShelf()}}, nil)
 	r.history.complete.Store(true)
 	r.Save(part.State, done)

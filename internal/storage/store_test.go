@@ -18,21 +18,21 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
-	"shoal/internal/machine"
-	"shoal/internal/scan"
+	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
+	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/series"
-	"shoal/internal/topology"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 // steady returns readings that are 5 s apart, from a time on.
-func steady(device keys.Key, from int64, count int) []cluster.Reading {
-	readings := make([]cluster.Reading, count)
+func steady(device keys.Key, from int64, count int) []backend.Reading {
+	readings := make([]backend.Reading, count)
 	for i := range readings {
-		readings[i] = cluster.Reading{Table: readingsTable, Device: device, Sensor: "s", Time: from + int64(i)*5*second, Value: float64(i * 7919 % 100003)}
+		readings[i] = backend.Reading{Table: readingsTable, Device: device, Sensor: "s", Time: from + int64(i)*5*second, Value: float64(i * 7919 % 100003)}
 	}
 	return readings
 }
@@ -58,7 +58,7 @@ func TestNewReplicaServesRecentWindowsFirst(t *testing.T) {
 	source, fs := newWhole(t, vfs.NewMem()), vfs.NewCrashableMem()
 	appendReadings(source, 1, steady(deviceA, epoch, count))
 	old := newWhole(t, fs)
-	r := stage(t, source.Export(), old.store, 1, everything).Install(nil, []machine.Range{old}, ignore).(*Range)
+	r := stage(t, source.Export(), old.store, 1, everything).Install(nil, []statemachine.Range{old}, ignore).(*Range)
 	check(t, r.History().Fill(must(source.History().Serve(r.History().Want()))))
 
 	r = reopen(t, fs, r)[0]
@@ -78,9 +78,9 @@ func TestNewReplicaServesRecentWindowsFirst(t *testing.T) {
 	expectCount(t, left, 1, math.MinInt64, count)
 
 	// A replica that fell behind fetches little more than what it missed.
-	r = left.Merge(right, machine.Part{ID: 1, Span: everything}, ignore).(*Range)
+	r = left.Merge(right, statemachine.Part{ID: 1, Span: everything}, ignore).(*Range)
 	appendReadings(source, 2, steady(deviceA, epoch+count*5*second, 1000))
-	r = stage(t, source.Export(), r.store, 1, everything).Install(nil, []machine.Range{r}, ignore).(*Range)
+	r = stage(t, source.Export(), r.store, 1, everything).Install(nil, []statemachine.Range{r}, ignore).(*Range)
 	if bytes := pull(t, r, source); bytes > 5000 {
 		t.Fatalf("catching up on 1,000 readings took %d bytes", bytes)
 	}
@@ -92,7 +92,7 @@ func TestAReplicaThatFellBehindLooksOnlyAtBlocksThatAreNewToIt(t *testing.T) {
 	source, r := newWhole(t, vfs.NewMem()), newWhole(t, vfs.NewMem())
 	catchUp := func() (wantBytes int) {
 		check(t, await(func(done func(error)) {
-			r = stage(t, source.Export(), r.store, 1, everything).Install(nil, []machine.Range{r}, done).(*Range)
+			r = stage(t, source.Export(), r.store, 1, everything).Install(nil, []statemachine.Range{r}, done).(*Range)
 		}))
 		return len(r.History().Want())
 	}
@@ -114,7 +114,7 @@ func TestAReplicaThatFellBehindLooksOnlyAtBlocksThatAreNewToIt(t *testing.T) {
 	expectCount(t, r, 2, math.MinInt64, count+2000+2*more)
 
 	// A silent sensor wakes, and then a new one arrives with old readings.
-	for i, readings := range [][]cluster.Reading{steady(deviceB, epoch+2000*5*second, more), steady(keys.Device("p", "l", "new"), 0, more)} {
+	for i, readings := range [][]backend.Reading{steady(deviceB, epoch+2000*5*second, more), steady(keys.Device("p", "l", "new"), 0, more)} {
 		appendReadings(source, 3, readings)
 		catchUp()
 		pull(t, r, source)
@@ -183,9 +183,9 @@ func TestGroupsFitUnevenFleets(t *testing.T) {
 			if fleet.descending {
 				device = fleet.devices - device
 			}
-			readings := make([]cluster.Reading, fleet.sensors)
+			readings := make([]backend.Reading, fleet.sensors)
 			for i := range readings {
-				readings[i] = cluster.Reading{Table: readingsTable, Device: keys.Device("p", "l", fmt.Sprintf("%04d", device)), Sensor: fmt.Sprint(i)}
+				readings[i] = backend.Reading{Table: readingsTable, Device: keys.Device("p", "l", fmt.Sprintf("%04d", device)), Sensor: fmt.Sprint(i)}
 				if fleet.unique {
 					readings[i].Sensor += fmt.Sprint("/", device)
 				}
@@ -260,13 +260,13 @@ func TestReadersRaceTheApplier(t *testing.T) {
 			commit.Mutations = append(commit.Mutations, mutation(device, int64(stamp-1), int64(stamp)))
 		}
 		// A device of its own at every stamp keeps changing the groups.
-		apply(r, stamp, (&command.Change{Kind: command.Insert, Mutations: []cluster.Mutation{{Table: 9, Device: keys.Device("p", "l", fmt.Sprint(stamp%40, "-", stamp))}}}).Encode(nil))
+		apply(r, stamp, (&command.Change{Kind: command.Insert, Mutations: []backend.Mutation{{Table: 9, Device: keys.Device("p", "l", fmt.Sprint(stamp%40, "-", stamp))}}}).Encode(nil))
 		apply(r, stamp, commit.Encode(nil))
 		closed.Store(uint64(stamp))
 		switch r.Forget(stamp - 1); {
 		case stamp%23 == 0:
 			left, right := splitAt(r, keys.Device("p", "l", fmt.Sprint(stamp%devices)))
-			r = left.Merge(right, machine.Part{ID: 1, Span: everything}, ignore).(*Range)
+			r = left.Merge(right, statemachine.Part{ID: 1, Span: everything}, ignore).(*Range)
 			current.Store(r)
 		case stamp%5 == 0:
 			r.Save(nil, ignore)
@@ -291,7 +291,7 @@ func TestDamageIsReportedAndNeverServed(t *testing.T) {
 	for _, files := range [][2]string{{"data/recent", ""}, {"data/pebble", ".sst"}} {
 		fs := vfs.NewMem()
 		s := must(openOn(fs, "data"))
-		r := s.Create(machine.Part{ID: 1, Span: everything}, ignore).(*Range)
+		r := s.Create(statemachine.Part{ID: 1, Span: everything}, ignore).(*Range)
 		appendReadings(r, 1, steady(deviceA, epoch, 100_000))
 		check(t, save(r))
 		check(t, errors.Join(s.db.Flush(), s.Close()))
@@ -299,7 +299,7 @@ func TestDamageIsReportedAndNeverServed(t *testing.T) {
 
 		s, err := openOn(fs, "data")
 		if err == nil {
-			var recovered []machine.Recovered
+			var recovered []statemachine.Recovered
 			if recovered, err = s.Recover(); err == nil {
 				view := openAt(recovered[0].Data.(*Range), 1)
 				err = view.Batches(func(b scan.Batch) error {
@@ -338,7 +338,7 @@ func TestFailingDiskSavesNothing(t *testing.T) {
 			return nil
 		}))
 		s := must(Open(Options{FS: fs, Dir: "data", Logger: slog.New(slog.DiscardHandler), Failed: func(error) { reports.Add(1) }}))
-		r := s.Create(machine.Part{ID: 1, Span: everything}, ignore).(*Range)
+		r := s.Create(statemachine.Part{ID: 1, Span: everything}, ignore).(*Range)
 		check(t, save(r))
 		failing.Store(true)
 		appendReadings(r, 1, steady(deviceA, epoch, 10))
@@ -367,7 +367,7 @@ func TestDiskThatFillsAtAnyWriteLosesNoSave(t *testing.T) {
 		}))
 		saved := int64(0)
 		if s, err := openOn(full, "data"); err == nil {
-			r := s.Create(machine.Part{ID: 1, Span: everything}, ignore).(*Range)
+			r := s.Create(statemachine.Part{ID: 1, Span: everything}, ignore).(*Range)
 			for round := range 3 {
 				appendReadings(r, 1, steady(deviceA, epoch+int64(round)*count*5*second, count))
 				if save(r) != nil {
@@ -410,7 +410,7 @@ func TestOtherFormatsAreRefused(t *testing.T) {
 func TestScrubFindsDamageThatNoQueryReads(t *testing.T) {
 	fs := vfs.NewMem()
 	s := must(openOn(fs, "data"))
-	r := s.Create(machine.Part{ID: 1, Span: everything}, ignore).(*Range)
+	r := s.Create(statemachine.Part{ID: 1, Span: everything}, ignore).(*Range)
 	appendReadings(r, 1, steady(deviceA, epoch, 100_000))
 	check(t, errors.Join(save(r), s.db.Flush()))
 	if next, err := s.scrubStep(nil); next != nil || err != nil {
@@ -433,7 +433,7 @@ func TestPeerServesBlocksThatItHasNotArchivedYet(t *testing.T) {
 		appendReadings(r, 1, readings[:cut])
 		appendReadings(r, 1, readings[cut:])
 	}
-	r := stage(t, source.Export(), old.store, 1, everything).Install(nil, []machine.Range{old}, ignore).(*Range)
+	r := stage(t, source.Export(), old.store, 1, everything).Install(nil, []statemachine.Range{old}, ignore).(*Range)
 	pull(t, r, peer)
 	expectCount(t, r, 1, math.MinInt64, 401)
 }

@@ -6,10 +6,10 @@ import (
 	"math"
 	"slices"
 
-	"shoal/internal/catalog"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
-	"shoal/internal/wire"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/wire"
 )
 
 // A text reading is stored as a number, its code, so it has all the properties of any other.

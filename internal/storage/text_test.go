@@ -8,18 +8,18 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
-	"shoal/internal/scan"
+	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
-	"shoal/internal/topology"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 // writeTexts gives a device a text every five seconds, from the one with the number first on.
 func writeTexts(r *Range, stamp topology.Stamp, device keys.Key, first int, texts []string) {
 	readings := steady(device, epoch+int64(first)*5*second, len(texts))
 	for i, text := range texts {
-		readings[i].Detail = &cluster.Detail{Text: text, IsText: true}
+		readings[i].Detail = &backend.Detail{Text: text, IsText: true}
 	}
 	r.Apply(stamp, command.EncodeWrite(nil, command.Terms{Since: stamp - 1}, readings))
 }

@@ -5,7 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"shoal/internal/cpu"
+	"shoal/internal/system/cpu"
 )
 
 // upkeep returns a task for work that no client waits for.

@@ -7,10 +7,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"shoal/internal/catalog"
-	"shoal/internal/keys"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
 )
 
 // mostExamined bounds the groups that one call of vacate looks into. Each costs a seek for

@@ -8,16 +8,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"shoal/internal/cluster"
-	"shoal/internal/machine"
-	"shoal/internal/scan"
+	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
+	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
-	"shoal/internal/topology"
-	"shoal/internal/types"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/types"
 )
 
 // seenAt is a mutation of deviceA's row, as it was at a stamp.
-func seenAt(stamp topology.Stamp, to int64) cluster.Mutation {
+func seenAt(stamp topology.Stamp, to int64) backend.Mutation {
 	m := mutation(deviceA, 0, to)
 	m.Old, m.Seen = []types.Value{}, stamp
 	return m
@@ -51,7 +51,7 @@ func TestAnUpdateCopiesFewOlderVersions(t *testing.T) {
 		const last = 300
 		var old []types.Value
 		for stamp := topology.Stamp(1); stamp <= last; stamp++ {
-			m := cluster.Mutation{Table: ordersTable, Device: deviceA, RowKey: "k", Old: old}
+			m := backend.Mutation{Table: ordersTable, Device: deviceA, RowKey: "k", Old: old}
 			if stamp%7 != 0 {
 				m.New = append(rowOf(int64(stamp)), types.NewText(strings.Repeat("x", padding)))
 			}
@@ -67,7 +67,7 @@ func TestAnUpdateCopiesFewOlderVersions(t *testing.T) {
 			t.Errorf("a row of %d bytes had a chain of %d", padding, longest)
 		}
 		peer := newWhole(t, vfs.NewMem())
-		copied := stage(t, r.Export(), peer.store, r.id, r.span).Install(nil, []machine.Range{peer}, ignore).(*Range)
+		copied := stage(t, r.Export(), peer.store, r.id, r.span).Install(nil, []statemachine.Range{peer}, ignore).(*Range)
 		for _, replica := range []*Range{r, copied, reopen(t, fs, r)[0]} {
 			for stamp := range topology.Stamp(last + 1) {
 				if stamp%7 == 0 {
@@ -85,9 +85,9 @@ func TestAnUpdateCopiesFewOlderVersions(t *testing.T) {
 	}
 }
 
-func numberedRows(count int) (mutations []cluster.Mutation) {
+func numberedRows(count int) (mutations []backend.Mutation) {
 	for i := range count {
-		mutations = append(mutations, cluster.Mutation{Table: ordersTable, Device: deviceB, RowKey: fmt.Sprintf("%05d", i), New: rowOf(int64(i + 1))})
+		mutations = append(mutations, backend.Mutation{Table: ordersTable, Device: deviceB, RowKey: fmt.Sprintf("%05d", i), New: rowOf(int64(i + 1))})
 	}
 	return mutations
 }

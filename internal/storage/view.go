@@ -8,15 +8,15 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cpu"
-	"shoal/internal/keys"
-	"shoal/internal/scan"
-	"shoal/internal/sqlstate"
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
-	"shoal/internal/topology"
+	"shoal/internal/system/cpu"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 )
 
 // Read says what a View shows.

@@ -6,10 +6,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
 	"shoal/internal/storage/series"
-	"shoal/internal/wire"
+	"shoal/internal/values/wire"
 )
 
 // blockCursor is a view's series.History. A block's key ends with the time of its last

@@ -4,10 +4,10 @@ import (
 	"math"
 	"time"
 
-	"shoal/internal/catalog"
-	"shoal/internal/memory"
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/series"
+	"shoal/internal/system/memory"
+	"shoal/internal/values/catalog"
 )
 
 var _ scan.ClassBatch = (*batch)(nil)

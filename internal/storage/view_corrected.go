@@ -6,12 +6,12 @@ import (
 	"math"
 	"slices"
 
-	"shoal/internal/catalog"
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
-	"shoal/internal/topology"
-	"shoal/internal/wire"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
 )
 
 // groupCorrections is a group's corrections in one table, decoded for readers. It is immutable.

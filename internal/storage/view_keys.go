@@ -6,9 +6,9 @@ import (
 	"math"
 	"slices"
 
-	"shoal/internal/catalog"
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/rows"
+	"shoal/internal/values/catalog"
 )
 
 // ScanKeys uses the cache if that is current, or if many devices are read. Otherwise it seeks,

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
-	"shoal/internal/catalog"
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
+	"shoal/internal/values/catalog"
 )
 
 // A corrected sensor is read a live stretch of a layer at a time. So a block or rollup that

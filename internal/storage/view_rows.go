@@ -5,10 +5,10 @@ import (
 	"iter"
 	"slices"
 
-	"shoal/internal/catalog"
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/rows"
+	"shoal/internal/values/catalog"
 )
 
 const (

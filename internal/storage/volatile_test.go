@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 )
 
 // copyOf returns a copy of a range in a new volatile store.

@@ -10,9 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"shoal/internal/cpu"
-	"shoal/internal/durable"
-	"shoal/internal/topology"
+	"shoal/internal/system/cpu"
+	"shoal/internal/system/durable"
+	"shoal/internal/values/topology"
 )
 
 // The batches that wait for the writer may take backlogPercent of the node's memory, up to

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"shoal/internal/router/sched"
-	"shoal/internal/topology"
+	"shoal/internal/values/topology"
 )
 
 // Controller decides which work a node takes on.

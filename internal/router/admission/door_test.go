@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"shoal/internal/router/sched"
-	"shoal/internal/sqlstate"
+	"shoal/internal/values/sqlstate"
 )
 
 // flood has 100 senders send requests that take 10 ms each, for a second. It returns how many were

@@ -9,8 +9,8 @@ import (
 
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/sched"
-	"shoal/internal/sqlstate"
-	"shoal/internal/topology"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 )
 
 // Limits on what a node takes.

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"shoal/internal/cpu"
 	"shoal/internal/router/sched"
-	"shoal/internal/sqlstate"
+	"shoal/internal/system/cpu"
+	"shoal/internal/values/sqlstate"
 )
 
 func TestAGateTakesABurstAndThenBoundsTheWait(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"shoal/internal/sqlstate"
+	"shoal/internal/values/sqlstate"
 )
 
 // A node runs at most maxDear dear reads at once, and maxDearOfUser for one user.

@@ -11,15 +11,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"shoal/internal/catalog"
 	"shoal/internal/clock"
-	"shoal/internal/directory"
-	"shoal/internal/keys"
-	"shoal/internal/replica"
+	"shoal/internal/replication/replica"
 	"shoal/internal/router/admission"
+	"shoal/internal/router/directory"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/sched"
-	"shoal/internal/topology"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 // Config is what an Asker needs from the node around it.

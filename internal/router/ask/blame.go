@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"shoal/internal/directory"
 	"shoal/internal/router/admission"
 	"shoal/internal/router/deadline"
-	"shoal/internal/sqlstate"
-	"shoal/internal/topology"
+	"shoal/internal/router/directory"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 )
 
 // evidenceLife is how long an answer says something about a range's majority.

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"shoal/internal/keys"
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/tiling"
-	"shoal/internal/topology"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/sched"
-	"shoal/internal/topology"
-	"shoal/internal/wire"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
 )
 
 // Disconnected reports that the connection to a node broke, or could not be made.

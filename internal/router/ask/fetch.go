@@ -5,10 +5,10 @@ import (
 	"context"
 	"time"
 
-	"shoal/internal/keys"
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/tiling"
-	"shoal/internal/topology"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 const (

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"shoal/internal/clock"
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
+	"shoal/internal/contract/backend"
 	"shoal/internal/router/deadline"
-	"shoal/internal/topology"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 const (
@@ -86,13 +86,13 @@ func (e *fetch) chooseHub(key keys.Key, now time.Duration, bounded bool) (chosen
 	return chosen, full
 }
 
-// Guess returns a snapshot with no stamp, as cluster.Guesser describes, if the node has hubs.
-func (a *Asker) Guess(ctx context.Context) (cluster.Snapshot, bool) {
+// Guess returns a snapshot with no stamp, as backend.Guesser describes, if the node has hubs.
+func (a *Asker) Guess(ctx context.Context) (backend.Snapshot, bool) {
 	wall, safe := a.config.Clock.Walls()
 	if len(a.currentHubs()) == 0 || wall == 0 {
-		return cluster.Snapshot{}, false
+		return backend.Snapshot{}, false
 	}
-	guess := &cluster.Guess{At: a.now()}
+	guess := &backend.Guess{At: a.now()}
 	snapshot, err := a.SnapshotAt(ctx, clock.Reading{Wall: wall, SafeWall: safe})
 	snapshot.Guess = guess
 	return snapshot, err == nil
@@ -101,8 +101,8 @@ func (a *Asker) Guess(ctx context.Context) (cluster.Snapshot, bool) {
 // Forwards reports whether the node has hubs.
 func (a *Asker) Forwards() bool { return len(a.currentHubs()) > 0 }
 
-// Confirm gives a guess its stamp, as cluster.Guesser describes.
-func (a *Asker) Confirm(ctx context.Context, snapshot *cluster.Snapshot) error {
+// Confirm gives a guess its stamp, as backend.Guesser describes.
+func (a *Asker) Confirm(ctx context.Context, snapshot *backend.Snapshot) error {
 	if !snapshot.Unconfirmed() {
 		return nil
 	}
@@ -114,10 +114,10 @@ func (a *Asker) Confirm(ctx context.Context, snapshot *cluster.Snapshot) error {
 }
 
 // confirm takes a read of the clock that began after the guess was made.
-func (a *Asker) confirm(snapshot *cluster.Snapshot, reading clock.Reading) error {
+func (a *Asker) confirm(snapshot *backend.Snapshot, reading clock.Reading) error {
 	behind := time.Duration(reading.Wall-snapshot.Now) * time.Microsecond
 	if reading.Version > snapshot.Catalog.Version || behind < -guessSlack || behind > a.now()-snapshot.Guess.At+guessSlack {
-		return cluster.ErrWrongGuess
+		return backend.ErrWrongGuess
 	}
 	snapshot.Guess.Stamp = reading.Stamp
 	return nil

@@ -4,11 +4,11 @@ import (
 	"sync"
 	"time"
 
-	"shoal/internal/directory"
-	"shoal/internal/keys"
+	"shoal/internal/router/directory"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/sched"
 	"shoal/internal/router/tiling"
+	"shoal/internal/values/keys"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"shoal/internal/topology"
+	"shoal/internal/values/topology"
 )
 
 const (

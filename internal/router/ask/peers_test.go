@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"shoal/internal/router/sched"
-	"shoal/internal/topology"
+	"shoal/internal/values/topology"
 )
 
 func newPeers() *peers { return &peers{nodes: map[topology.NodeID]*peer{}} }

@@ -6,13 +6,13 @@ import (
 	"slices"
 	"time"
 
-	"shoal/internal/directory"
-	"shoal/internal/keys"
-	"shoal/internal/replica"
+	"shoal/internal/replication/replica"
 	"shoal/internal/router/admission"
+	"shoal/internal/router/directory"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/tiling"
-	"shoal/internal/topology"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 const (

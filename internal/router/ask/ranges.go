@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"shoal/internal/topology"
+	"shoal/internal/values/topology"
 )
 
 // rangeTable remembers how ranges last answered. Ranges that share a slot only blur it.

@@ -6,15 +6,15 @@ import (
 	"slices"
 	"time"
 
-	"shoal/internal/cluster"
-	"shoal/internal/cpu"
-	"shoal/internal/keys"
+	"shoal/internal/contract/backend"
 	"shoal/internal/router/admission"
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/tiling"
-	"shoal/internal/sqlstate"
-	"shoal/internal/topology"
+	"shoal/internal/system/cpu"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 )
 
 const (
@@ -24,14 +24,14 @@ const (
 	heavyPark = 50 * time.Millisecond
 )
 
-// Read runs a fragment at replicas, as cluster.Reader describes.
-func (a *Asker) Read(ctx context.Context, read *cluster.Read, consume func(result []byte) error) (cluster.ReadStats, error) {
+// Read runs a fragment at replicas, as backend.Reader describes.
+func (a *Asker) Read(ctx context.Context, read *backend.Read, consume func(result []byte) error) (backend.ReadStats, error) {
 	if len(read.Spans) == 0 {
-		return cluster.ReadStats{}, nil
+		return backend.ReadStats{}, nil
 	}
 	if err := a.admission.BeginRead(); err != nil {
 		a.admission.PaceRefusal(ctx)
-		return cluster.ReadStats{}, err
+		return backend.ReadStats{}, err
 	}
 	defer a.admission.EndRead()
 	asked := protocol.Query{
@@ -51,12 +51,12 @@ func (a *Asker) Read(ctx context.Context, read *cluster.Read, consume func(resul
 }
 
 // Gather has a query run over spans, and hands consume parts that tile them.
-func (a *Asker) Gather(ctx context.Context, asked *protocol.Query, spans []keys.Span, consume func(protocol.Part) error) (cluster.ReadStats, error) {
+func (a *Asker) Gather(ctx context.Context, asked *protocol.Query, spans []keys.Span, consume func(protocol.Part) error) (backend.ReadStats, error) {
 	return a.gather(ctx, asked, nil, spans, consume)
 }
 
 // gather takes the query's stamp from snapshot, unless that is nil.
-func (a *Asker) gather(ctx context.Context, asked *protocol.Query, snapshot *cluster.Snapshot, spans []keys.Span, consume func(protocol.Part) error) (cluster.ReadStats, error) {
+func (a *Asker) gather(ctx context.Context, asked *protocol.Query, snapshot *backend.Snapshot, spans []keys.Span, consume func(protocol.Part) error) (backend.ReadStats, error) {
 	var hubs []topology.NodeID
 	// A relay never asks a hub, so no read makes a loop.
 	if current := a.currentHubs(); asked.Depth == 0 && len(current) > 0 {
@@ -65,7 +65,7 @@ func (a *Asker) gather(ctx context.Context, asked *protocol.Query, snapshot *clu
 	if snapshot != nil && snapshot.Guess != nil {
 		if hubs == nil {
 			if err := a.Confirm(ctx, snapshot); err != nil {
-				return cluster.ReadStats{}, err
+				return backend.ReadStats{}, err
 			}
 		}
 		asked.Stamp = snapshot.Guess.Stamp
@@ -75,7 +75,7 @@ func (a *Asker) gather(ctx context.Context, asked *protocol.Query, snapshot *clu
 	j.hubs, j.forOther = hubs, asked.Depth > 0
 	j.query, j.snapshot, j.consume = *asked, snapshot, consume
 	err := j.run(ctx, j)
-	stats := cluster.ReadStats{Ranges: j.ranges, Nodes: len(j.nodes) + j.relayed}
+	stats := backend.ReadStats{Ranges: j.ranges, Nodes: len(j.nodes) + j.relayed}
 	*j = readJob{fetch: j.fetch, plan: j.plan, nodes: j.nodes[:0]}
 	a.readJobs.Put(j)
 	return stats, err
@@ -86,7 +86,7 @@ type readJob struct {
 	fetch
 	query protocol.Query
 	// snapshot is the guess that the first result confirms, if query has no stamp.
-	snapshot *cluster.Snapshot
+	snapshot *backend.Snapshot
 	consume  func(protocol.Part) error
 	plan     plan
 	// direct means that a relay has failed, so no more are used.

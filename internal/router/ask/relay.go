@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 
-	"shoal/internal/keys"
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/protocol"
-	"shoal/internal/sqlstate"
 	"shoal/internal/storage/command"
-	"shoal/internal/topology"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 )
 
 // RelayWrite takes another node's command to its range's leader, and returns the reply for

@@ -7,17 +7,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"shoal/internal/catalog"
 	"shoal/internal/clock"
-	"shoal/internal/cluster"
-	"shoal/internal/replica"
+	"shoal/internal/contract/backend"
+	"shoal/internal/replication/replica"
 	"shoal/internal/router/deadline"
-	"shoal/internal/sqlstate"
-	"shoal/internal/topology"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 )
 
 // Snapshot fixes what a statement that has already arrived will see.
-func (a *Asker) Snapshot(ctx context.Context) (cluster.Snapshot, error) {
+func (a *Asker) Snapshot(ctx context.Context) (backend.Snapshot, error) {
 	return a.SnapshotBy(ctx, a.config.Clock.Read)
 }
 
@@ -25,21 +25,21 @@ func (a *Asker) Snapshot(ctx context.Context) (cluster.Snapshot, error) {
 type ClockRead = func(context.Context) (clock.Reading, error)
 
 // SnapshotBy is Snapshot with a read of the clock that began after the statement arrived.
-func (a *Asker) SnapshotBy(ctx context.Context, read ClockRead) (cluster.Snapshot, error) {
+func (a *Asker) SnapshotBy(ctx context.Context, read ClockRead) (backend.Snapshot, error) {
 	reading, err := a.readClock(ctx, read)
 	if err != nil {
-		return cluster.Snapshot{}, err
+		return backend.Snapshot{}, err
 	}
 	return a.SnapshotAt(ctx, reading)
 }
 
 // SnapshotAt is SnapshotBy with a read that has already been answered.
-func (a *Asker) SnapshotAt(ctx context.Context, reading clock.Reading) (cluster.Snapshot, error) {
+func (a *Asker) SnapshotAt(ctx context.Context, reading clock.Reading) (backend.Snapshot, error) {
 	current, err := a.catalogAt(ctx, reading.Version)
 	if err != nil {
-		return cluster.Snapshot{}, err
+		return backend.Snapshot{}, err
 	}
-	return cluster.Snapshot{Stamp: reading.Stamp, Now: reading.Wall, SafeNow: reading.SafeWall, Catalog: current}, nil
+	return backend.Snapshot{Stamp: reading.Stamp, Now: reading.Wall, SafeNow: reading.SafeWall, Catalog: current}, nil
 }
 
 // majorityLimit is how long a step waits for a majority.

@@ -12,8 +12,8 @@ import (
 	"shoal/internal/router/admission"
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/sched"
-	"shoal/internal/sqlstate"
-	"shoal/internal/wait"
+	"shoal/internal/system/wait"
+	"shoal/internal/values/sqlstate"
 )
 
 func TestAChangeOfTheCatalogEndsInTimeAndKeepsItsDoubt(t *testing.T) {

@@ -1,10 +1,10 @@
 package ask
 
 import (
-	"shoal/internal/keys"
 	"shoal/internal/router/protocol"
-	"shoal/internal/sqlstate"
-	"shoal/internal/topology"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 )
 
 // verdict is a lasting refusal of a key that a read still lacks. The zero value is none.

@@ -9,14 +9,14 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/directory"
-	"shoal/internal/keys"
 	"shoal/internal/router/deadline"
+	"shoal/internal/router/directory"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/tiling"
-	"shoal/internal/sqlstate"
 	"shoal/internal/storage/command"
-	"shoal/internal/topology"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 )
 
 const (

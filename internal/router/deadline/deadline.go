@@ -1,6 +1,6 @@
 // Package deadline says how long a request may still wait, over all its steps.
 //
-// A Deadline is a view of the request's cluster.Timesheet. Any goroutine may use it.
+// A Deadline is a view of the request's backend.Timesheet. Any goroutine may use it.
 package deadline
 
 import (
@@ -8,9 +8,9 @@ import (
 	"math"
 	"time"
 
-	"shoal/internal/cluster"
+	"shoal/internal/contract/backend"
 	"shoal/internal/router/sched"
-	"shoal/internal/sqlstate"
+	"shoal/internal/values/sqlstate"
 )
 
 const (
@@ -39,10 +39,10 @@ const (
 
 // Deadline says how long a request may still wait. The node's own work has no request,
 // and counts as long.
-type Deadline struct{ request *cluster.Timesheet }
+type Deadline struct{ request *backend.Timesheet }
 
 // Of returns the deadline of the request that ctx belongs to.
-func Of(ctx context.Context) Deadline { return Deadline{cluster.TimesheetOf(ctx)} }
+func Of(ctx context.Context) Deadline { return Deadline{backend.TimesheetOf(ctx)} }
 
 // OfClient reports whether there is a request.
 func (d Deadline) OfClient() bool { return d.request != nil }
@@ -133,7 +133,7 @@ func OutOfTime() *sqlstate.Error {
 	return sqlstate.Errorf(sqlstate.Overloaded, "the cluster is answering too slowly; try again")
 }
 
-// arrival is a cluster.Arrival by the Scheduler's timer.
+// arrival is a backend.Arrival by the Scheduler's timer.
 type arrival struct {
 	scheduler sched.Scheduler
 	at        time.Duration
@@ -142,8 +142,8 @@ type arrival struct {
 func (a *arrival) Age() time.Duration { return a.scheduler.Now() - a.at }
 
 // WithAge returns a context whose request arrived that long ago, and has waited ever since.
-func WithAge(ctx context.Context, s sched.Scheduler, age time.Duration, long bool) *cluster.Timesheet {
-	request := cluster.WithArrival(ctx, &arrival{s, s.Now() - age})
+func WithAge(ctx context.Context, s sched.Scheduler, age time.Duration, long bool) *backend.Timesheet {
+	request := backend.WithArrival(ctx, &arrival{s, s.Now() - age})
 	if long {
 		request.Worked.Store(int64(LongWork))
 	}
@@ -153,7 +153,7 @@ func WithAge(ctx context.Context, s sched.Scheduler, age time.Duration, long boo
 // WithArrival makes the steps of one call share their deadline, if its caller has not.
 // A large write is long, and starts afresh: its statement may have spent the time making it.
 func WithArrival(ctx context.Context, s sched.Scheduler, large bool) context.Context {
-	if !large && cluster.TimesheetOf(ctx) != nil {
+	if !large && backend.TimesheetOf(ctx) != nil {
 		return ctx
 	}
 	return WithAge(ctx, s, 0, large)

@@ -11,7 +11,7 @@ import (
 	"slices"
 
 	"shoal/internal/clock"
-	"shoal/internal/topology"
+	"shoal/internal/values/topology"
 )
 
 const (

@@ -7,23 +7,23 @@ import (
 	"time"
 
 	"shoal/internal/clock"
-	"shoal/internal/cluster"
-	"shoal/internal/topology"
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/topology"
 )
 
 // crowd has two nodes on each machine, in three zones.
 type crowd struct {
 	Cluster
-	loads map[topology.NodeID]cluster.NodeLoad
+	loads map[topology.NodeID]backend.NodeLoad
 }
 
 func newCrowd(size int) *crowd {
-	c := &crowd{loads: map[topology.NodeID]cluster.NodeLoad{}}
+	c := &crowd{loads: map[topology.NodeID]backend.NodeLoad{}}
 	for id := range topology.NodeID(size) {
-		c.Live, c.loads[id+1] = append(c.Live, id+1), cluster.NodeLoad{Cores: 2}
+		c.Live, c.loads[id+1] = append(c.Live, id+1), backend.NodeLoad{Cores: 2}
 	}
 	c.Keepers = clock.FirstSet(1, 3, 5, 7, 9)
-	c.Load = func(id topology.NodeID) cluster.NodeLoad { return c.loads[id] }
+	c.Load = func(id topology.NodeID) backend.NodeLoad { return c.loads[id] }
 	c.Node = func(id topology.NodeID) topology.Node {
 		machine := (id - 1) / 2
 		return topology.Node{ID: id, Machine: fmt.Sprint("m", machine), Zone: fmt.Sprint("z", machine%3)}
@@ -96,7 +96,7 @@ func TestTheNumberOfHubsFollowsTheLoad(t *testing.T) {
 	c := newCrowd(600)
 	var decider *Planner
 	for id := range c.loads {
-		c.loads[id] = cluster.NodeLoad{Cores: 1}
+		c.loads[id] = backend.NodeLoad{Cores: 1}
 	}
 	for id, plan := range c.plans() {
 		if plan.HubsWanted > 0 {
@@ -104,14 +104,14 @@ func TestTheNumberOfHubsFollowsTheLoad(t *testing.T) {
 		}
 	}
 	wanted := func(now time.Duration, routingCores float64) int {
-		c.loads[1] = cluster.NodeLoad{Cores: 1, RoutingMillisPerSecond: 1000 * routingCores}
+		c.loads[1] = backend.NodeLoad{Cores: 1, RoutingMillisPerSecond: 1000 * routingCores}
 		return decider.Plan(now, c.Cluster, Traffic{}).HubsWanted
 	}
 	idle, busy, lull, after := wanted(0, 0), wanted(time.Second, 36), wanted(2*time.Second, 0), wanted(2*shrinkAfter, 0)
 	if idle != 2*leastHubs(600) || busy < 100 || busy > 105 || lull != busy || after != idle {
 		t.Errorf("there were %d hubs, then %d under load, %d in a lull, and %d long after", idle, busy, lull, after)
 	}
-	c.loads[decider.Self] = cluster.NodeLoad{Cores: 1, HubsWanted: busy}
+	c.loads[decider.Self] = backend.NodeLoad{Cores: 1, HubsWanted: busy}
 	hubs := 0
 	for _, plan := range c.plans() {
 		if plan.IsHub || plan.IsRelay {
@@ -142,7 +142,7 @@ func TestRelaysBoundTheClocksLoadAndFormNoCycle(t *testing.T) {
 	for _, count := range []int{8, 48, 120, 400} {
 		c := newCrowd(800)
 		c.Live = slices.DeleteFunc(c.Live, func(id topology.NodeID) bool { return id%7 == 0 })
-		c.Load = func(topology.NodeID) cluster.NodeLoad { return cluster.NodeLoad{Cores: 2, HubsWanted: count} }
+		c.Load = func(topology.NodeID) backend.NodeLoad { return backend.NodeLoad{Cores: 2, HubsWanted: count} }
 		plans, askers := c.plans(), map[topology.NodeID]int{}
 		for id, plan := range plans {
 			if plan.IsHub || plan.IsRelay {

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"shoal/internal/clock"
-	"shoal/internal/cluster"
-	"shoal/internal/topology"
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/topology"
 )
 
 const (
@@ -38,7 +38,7 @@ type Cluster struct {
 	Live    []topology.NodeID
 	Keepers clock.Set
 	Node    func(topology.NodeID) topology.Node
-	Load    func(topology.NodeID) cluster.NodeLoad
+	Load    func(topology.NodeID) backend.NodeLoad
 }
 
 // Traffic counts a node's requests since it started.
@@ -59,7 +59,7 @@ type Plan struct {
 	Relays []topology.NodeID
 	// IsHub says that other nodes are meant to use this one, and IsRelay that hubs read the clock through it.
 	IsHub, IsRelay bool
-	// RoutingMillisPerSecond and HubsWanted are for the node's cluster.NodeLoad.
+	// RoutingMillisPerSecond and HubsWanted are for the node's backend.NodeLoad.
 	RoutingMillisPerSecond float64
 	HubsWanted             int
 }

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"shoal/internal/clock"
-	"shoal/internal/keys"
-	"shoal/internal/sqlstate"
-	"shoal/internal/topology"
-	"shoal/internal/wire"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
 )
 
 // Kind is the first byte of a message. The id of a call follows it.

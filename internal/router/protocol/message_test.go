@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"shoal/internal/clock"
-	"shoal/internal/keys"
-	"shoal/internal/sqlstate"
-	"shoal/internal/topology"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 )
 
 // FuzzMessages checks that whatever decodes without error encodes to something that

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"shoal/internal/topology"
+	"shoal/internal/values/topology"
 )
 
 // Network carries messages to the Receive of other Routers. It may lose, delay

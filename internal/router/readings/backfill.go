@@ -4,26 +4,26 @@ import (
 	"context"
 	"slices"
 
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
+	"shoal/internal/contract/backend"
 	"shoal/internal/storage/command"
-	"shoal/internal/topology"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 // backfillTries is how many rounds in a row may save nothing. A round loses to another
 // correction of the same sensors, or finds that they have no layer left.
 const backfillTries = 5
 
-// BackfillReadings starts a load of old readings, as cluster.Corrector describes. It keeps its
+// BackfillReadings starts a load of old readings, as backend.Corrector describes. It keeps its
 // caller's deadline until it has had a large batch.
-func (w *Writer) BackfillReadings() cluster.ReadingStream {
+func (w *Writer) BackfillReadings() backend.ReadingStream {
 	return &readingStream{writer: w, backfills: true}
 }
 
 // backfill saves sorted readings wherever their times are vacant, and appends the others to
 // rejected unless they are repeats. A replica need not hold the history to tell, when it applies
 // a command. So the times are checked first, and a command acts only if that check still stands.
-func (s *readingStream) backfill(ctx context.Context, since topology.Stamp, sorted []cluster.Reading, rejected []rejectedReading) ([]rejectedReading, error) {
+func (s *readingStream) backfill(ctx context.Context, since topology.Stamp, sorted []backend.Reading, rejected []rejectedReading) ([]rejectedReading, error) {
 	for tries := 0; len(sorted) > 0 && tries < backfillTries; tries++ {
 		wave := backfills{terms: command.Terms{Since: since, Checked: max(since, s.highest)}}
 		verdicts, err := s.compare(ctx, wave.terms, sorted)
@@ -31,14 +31,14 @@ func (s *readingStream) backfill(ctx context.Context, since topology.Stamp, sort
 			return nil, err
 		}
 		// The late ones, which are nearly all, are gathered in place.
-		var rest []cluster.Reading
-		var previous cluster.Reading
+		var rest []backend.Reading
+		var previous backend.Reading
 		wave.late = sorted[:0]
 		for i, r := range sorted {
 			switch {
 			case verdicts[i] == sameValue:
 			case verdicts[i] == otherValue:
-				rejected = append(rejected, rejectedReading{r, cluster.RejectedConflict})
+				rejected = append(rejected, rejectedReading{r, backend.RejectedConflict})
 			case sameInstant(&previous, &r):
 				// The next round compares it with the one before.
 				rest = append(rest, r)
@@ -62,12 +62,12 @@ func (s *readingStream) backfill(ctx context.Context, since topology.Stamp, sort
 		slices.SortFunc(sorted, compareForAppend)
 	}
 	for _, r := range sorted {
-		rejected = append(rejected, rejectedReading{r, cluster.RejectedLate})
+		rejected = append(rejected, rejectedReading{r, backend.RejectedLate})
 	}
 	return rejected, nil
 }
 
-func sameInstant(a, b *cluster.Reading) bool {
+func sameInstant(a, b *backend.Reading) bool {
 	return a.Time == b.Time && a.Sensor == b.Sensor && a.Device == b.Device && a.Table == b.Table
 }
 
@@ -75,13 +75,13 @@ func sameInstant(a, b *cluster.Reading) bool {
 type backfills struct {
 	terms command.Terms
 	// late holds the readings that are older than their sensor's newest, and ahead the others.
-	late, ahead []cluster.Reading
-	skipped     []cluster.Reading
+	late, ahead []backend.Reading
+	skipped     []backend.Reading
 }
 
 // limit keeps at most a chunk of each device from either list, and returns the rest. Two chunks
 // fit in a command unless both are mostly text, and then the second waits.
-func (b *backfills) limit() (rest []cluster.Reading) {
+func (b *backfills) limit() (rest []backend.Reading) {
 	b.late, rest = firstChunks(b.late)
 	ahead, aheadRest := firstChunks(b.ahead)
 	b.ahead = nil
@@ -98,12 +98,12 @@ func (b *backfills) limit() (rest []cluster.Reading) {
 	return append(rest, aheadRest...)
 }
 
-func readingsIn(sorted []cluster.Reading, span keys.Span) []cluster.Reading {
+func readingsIn(sorted []backend.Reading, span keys.Span) []backend.Reading {
 	sorted = readingsFrom(sorted, span.Start)
 	return sorted[:len(sorted)-len(readingsFrom(sorted, span.End))]
 }
 
-func chunkSize(sorted []cluster.Reading) (size int) {
+func chunkSize(sorted []backend.Reading) (size int) {
 	if len(sorted) > 0 {
 		_, size = measureChunk(sorted)
 	}
@@ -112,7 +112,7 @@ func chunkSize(sorted []cluster.Reading) (size int) {
 
 func (b *backfills) span() keys.Span {
 	span := keys.Span{Start: b.First(keys.Min)}
-	for _, list := range [...][]cluster.Reading{b.late, b.ahead} {
+	for _, list := range [...][]backend.Reading{b.late, b.ahead} {
 		if len(list) > 0 {
 			span.End = max(span.End, spanOf(list).End)
 		}
@@ -122,7 +122,7 @@ func (b *backfills) span() keys.Span {
 
 func (b *backfills) First(from keys.Key) keys.Key {
 	first := keys.Max
-	for _, list := range [...][]cluster.Reading{b.late, b.ahead} {
+	for _, list := range [...][]backend.Reading{b.late, b.ahead} {
 		if rest := readingsFrom(list, from); len(rest) > 0 {
 			first = min(first, rest[0].Device)
 		}

@@ -6,17 +6,17 @@ import (
 	"slices"
 	"sort"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
+	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
 	"shoal/internal/router/ask"
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/protocol"
-	"shoal/internal/scan"
-	"shoal/internal/sqlstate"
 	"shoal/internal/storage/command"
-	"shoal/internal/topology"
-	"shoal/internal/wire"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
 )
 
 const (
@@ -29,8 +29,8 @@ const (
 	tombstoneBytes = 24
 )
 
-// DeleteReadings removes readings, as cluster.Corrector describes.
-func (w *Writer) DeleteReadings(ctx context.Context, snapshot cluster.Snapshot, table catalog.TableID, doomed []cluster.Erasure) error {
+// DeleteReadings removes readings, as backend.Corrector describes.
+func (w *Writer) DeleteReadings(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID, doomed []backend.Erasure) error {
 	if err := w.admission.BeginWrite(); err != nil {
 		return err
 	}
@@ -73,7 +73,7 @@ func (w *Writer) DeleteReadings(ctx context.Context, snapshot cluster.Snapshot, 
 }
 
 // locate has replicas work out the tombstones that remove what a snapshot shows in some windows.
-func (w *Writer) locate(ctx context.Context, snapshot cluster.Snapshot, table catalog.TableID, doomed []cluster.Erasure) (found []command.SensorTombstones, _ error) {
+func (w *Writer) locate(ctx context.Context, snapshot backend.Snapshot, table catalog.TableID, doomed []backend.Erasure) (found []command.SensorTombstones, _ error) {
 	request := command.Deletion{Table: table, Sensors: make([]command.SensorTombstones, len(doomed))}
 	for i, e := range doomed {
 		request.Sensors[i] = command.SensorTombstones{Device: e.Device, Sensor: e.Sensor}
@@ -133,7 +133,7 @@ func Locate(args []byte, views []scan.View, out []byte) ([]byte, error) {
 	return out, err
 }
 
-// LastCorrections asks every range, as cluster.Corrector describes.
+// LastCorrections asks every range, as backend.Corrector describes.
 func (w *Writer) LastCorrections(ctx context.Context, stamp topology.Stamp) (map[catalog.TableID]topology.Stamp, error) {
 	last, fleet := map[catalog.TableID]topology.Stamp{}, keys.Prefix()
 	asked := protocol.Query{Task: protocol.TaskLastCorrections, Stamp: stamp, Heavy: true, Extent: fleet}

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"sync"
 
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/keys"
 )
 
 // deviceRun is some neighbouring readings of one device.
@@ -19,14 +19,14 @@ type deviceRun struct {
 // sortScratch is the memory of one sort by device.
 type sortScratch struct {
 	runs     []deviceRun
-	readings []cluster.Reading
+	readings []backend.Reading
 }
 
 var sortScratches = sync.Pool{New: func() any { return new(sortScratch) }}
 
 // sortForAppend sorts by compareForAppend. A request mostly names a device's readings together and
 // in order, so it moves whole runs, and then compares each reading only with its neighbour.
-func sortForAppend(readings []cluster.Reading) {
+func sortForAppend(readings []backend.Reading) {
 	if !sortWithinDevices(readings) {
 		sortByDevice(readings)
 		sortWithinDevices(readings)
@@ -34,7 +34,7 @@ func sortForAppend(readings []cluster.Reading) {
 }
 
 // sortWithinDevices gives up, and reports false, if the devices are not in order.
-func sortWithinDevices(readings []cluster.Reading) bool {
+func sortWithinDevices(readings []backend.Reading) bool {
 	for start, end, sorted := 0, 1, true; end <= len(readings); end++ {
 		order := -1
 		if end < len(readings) {
@@ -47,14 +47,14 @@ func sortWithinDevices(readings []cluster.Reading) bool {
 			sorted = sorted && compareInDevice(&readings[end-1], &readings[end]) <= 0
 			continue
 		case !sorted:
-			slices.SortFunc(readings[start:end], func(a, b cluster.Reading) int { return compareInDevice(&a, &b) })
+			slices.SortFunc(readings[start:end], func(a, b backend.Reading) int { return compareInDevice(&a, &b) })
 		}
 		start, sorted = end, true
 	}
 	return true
 }
 
-func sortByDevice(readings []cluster.Reading) {
+func sortByDevice(readings []backend.Reading) {
 	s := sortScratches.Get().(*sortScratch)
 	for i := range readings {
 		if i == 0 || readings[i].Device != readings[i-1].Device {
@@ -77,14 +77,14 @@ func sortByDevice(readings []cluster.Reading) {
 
 // compareForAppend orders readings by sensor and time. Of two with the same time
 // the one on the earlier line comes first, and so is the one that is saved.
-func compareForAppend(a, b cluster.Reading) int {
+func compareForAppend(a, b backend.Reading) int {
 	if a.Device != b.Device {
 		return cmp.Compare(a.Device, b.Device)
 	}
 	return compareInDevice(&a, &b)
 }
 
-func compareInDevice(a, b *cluster.Reading) int {
+func compareInDevice(a, b *backend.Reading) int {
 	if a.Table != b.Table {
 		return cmp.Compare(a.Table, b.Table)
 	}

@@ -5,35 +5,35 @@ import (
 	"context"
 	"slices"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
+	"shoal/internal/contract/backend"
 	"shoal/internal/router/txn"
 	"shoal/internal/storage/command"
-	"shoal/internal/topology"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 // rejectedReading is a reading that cannot join its sensor's others.
 type rejectedReading struct {
-	cluster.Reading
-	reason cluster.RejectReason
+	backend.Reading
+	reason backend.RejectReason
 }
 
 // keepRejected stores rejected readings in their tables' rejected readings, unless
 // they are there already.
-func (s *readingStream) keepRejected(ctx context.Context, snapshot cluster.Snapshot, rejected []rejectedReading) ([]cluster.Rejection, error) {
+func (s *readingStream) keepRejected(ctx context.Context, snapshot backend.Snapshot, rejected []rejectedReading) ([]backend.Rejection, error) {
 	if len(rejected) == 0 {
 		return nil, nil
 	}
 	type kind struct {
 		table  catalog.TableID
-		reason cluster.RejectReason
+		reason backend.RejectReason
 	}
 	var kinds []kind
-	var readings [][]cluster.Reading
-	rejections := make([]cluster.Rejection, len(rejected))
+	var readings [][]backend.Reading
+	rejections := make([]backend.Rejection, len(rejected))
 	for i, r := range rejected {
-		rejections[i] = cluster.Rejection{Line: r.Line, Reason: r.reason}
+		rejections[i] = backend.Rejection{Line: r.Line, Reason: r.reason}
 		if r.Detail != nil {
 			rejections[i].Why = r.Detail.Why
 		}
@@ -53,13 +53,13 @@ func (s *readingStream) keepRejected(ctx context.Context, snapshot cluster.Snaps
 			return nil, err
 		}
 	}
-	slices.SortFunc(rejections, func(a, b cluster.Rejection) int { return cmp.Compare(a.Line, b.Line) })
+	slices.SortFunc(rejections, func(a, b backend.Rejection) int { return cmp.Compare(a.Line, b.Line) })
 	s.writer.rejected.Add(uint64(len(rejections)))
 	return rejections, nil
 }
 
 // reject adds the rows that do not exist yet.
-func (s *readingStream) reject(ctx context.Context, terms command.Rejection, readings []cluster.Reading, floor topology.Stamp) error {
+func (s *readingStream) reject(ctx context.Context, terms command.Rejection, readings []backend.Reading, floor topology.Stamp) error {
 	var blockers txn.Blockers
 	sortForAppend(readings)
 	for wave, rest := firstChunks(readings); len(wave) > 0; {

@@ -7,12 +7,12 @@ import (
 	"slices"
 	"sort"
 
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
+	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
 	"shoal/internal/router/protocol"
-	"shoal/internal/scan"
 	"shoal/internal/storage/command"
-	"shoal/internal/wire"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/wire"
 )
 
 // settleReadings is how many skipped readings one read compares.
@@ -32,22 +32,22 @@ const (
 
 // settle appends to rejected the skipped readings that are not repeats. A sensor had
 // something as new by the highest stamp, so no ordinary write changes what it holds at their times.
-func (s *readingStream) settle(ctx context.Context, skipped []cluster.Reading, rejected []rejectedReading) ([]rejectedReading, error) {
+func (s *readingStream) settle(ctx context.Context, skipped []backend.Reading, rejected []rejectedReading) ([]rejectedReading, error) {
 	slices.SortFunc(skipped, compareForAppend)
 	verdicts, err := s.compare(ctx, command.Terms{}, skipped)
 	for i, v := range verdicts {
 		switch v {
 		case vacant:
-			rejected = append(rejected, rejectedReading{skipped[i], cluster.RejectedLate})
+			rejected = append(rejected, rejectedReading{skipped[i], backend.RejectedLate})
 		case otherValue:
-			rejected = append(rejected, rejectedReading{skipped[i], cluster.RejectedConflict})
+			rejected = append(rejected, rejectedReading{skipped[i], backend.RejectedConflict})
 		}
 	}
 	return rejected, err
 }
 
 // compare judges sorted readings as of the highest stamp, or that of a backfill's check.
-func (s *readingStream) compare(ctx context.Context, terms command.Terms, sorted []cluster.Reading) ([]verdict, error) {
+func (s *readingStream) compare(ctx context.Context, terms command.Terms, sorted []backend.Reading) ([]verdict, error) {
 	w, stamp := s.writer, max(s.highest, terms.Checked)
 	// A read above the clock would make the ranges close further ahead than their lead.
 	if err := w.asker.AwaitVisible(ctx, stamp); err != nil {
@@ -73,7 +73,7 @@ func (s *readingStream) compare(ctx context.Context, terms command.Terms, sorted
 }
 
 // comparedTogether returns how many of some readings one read compares.
-func comparedTogether(sorted []cluster.Reading) (count int) {
+func comparedTogether(sorted []backend.Reading) (count int) {
 	for size := 0; count < min(len(sorted), settleReadings) && size < chunkBytes; count++ {
 		text, _ := sorted[count].Text()
 		size += len(text)

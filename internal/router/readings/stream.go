@@ -5,14 +5,14 @@ import (
 	"slices"
 	"sort"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
+	"shoal/internal/contract/backend"
 	"shoal/internal/router/ask"
 	"shoal/internal/router/deadline"
-	"shoal/internal/sqlstate"
 	"shoal/internal/storage/command"
-	"shoal/internal/topology"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 )
 
 const (
@@ -29,8 +29,8 @@ const (
 	largeReadings = 10_000
 )
 
-// WriteReadings saves readings, as cluster.Writer describes.
-func (w *Writer) WriteReadings(ctx context.Context, readings []cluster.Reading) ([]cluster.Rejection, error) {
+// WriteReadings saves readings, as backend.Writer describes.
+func (w *Writer) WriteReadings(ctx context.Context, readings []backend.Reading) ([]backend.Rejection, error) {
 	stream := readingStream{writer: w, large: len(readings) > largeReadings}
 	ctx = deadline.WithArrival(ctx, w.scheduler, stream.large)
 	rejections, err := stream.Write(ctx, readings)
@@ -43,8 +43,8 @@ func (w *Writer) WriteReadings(ctx context.Context, readings []cluster.Reading) 
 	return rejections, nil
 }
 
-// StreamReadings starts a bulk load, as cluster.Writer describes.
-func (w *Writer) StreamReadings() cluster.ReadingStream {
+// StreamReadings starts a bulk load, as backend.Writer describes.
+func (w *Writer) StreamReadings() backend.ReadingStream {
 	return &readingStream{writer: w, large: true, bulk: true}
 }
 
@@ -62,7 +62,7 @@ type readingStream struct {
 	doubtful bool
 }
 
-func (s *readingStream) Write(ctx context.Context, readings []cluster.Reading) ([]cluster.Rejection, error) {
+func (s *readingStream) Write(ctx context.Context, readings []backend.Reading) ([]backend.Rejection, error) {
 	if len(readings) == 0 {
 		return nil, nil
 	}
@@ -85,13 +85,13 @@ func (s *readingStream) Finish(ctx context.Context) error {
 		return ask.Unknown("the readings are saved, but are not known to be visible", err)
 	}
 	// A write may have queued for long since it was checked.
-	if err := cluster.CheckTables(s.writer.asker.NewestCatalog(), s.tables...); err != nil {
+	if err := backend.CheckTables(s.writer.asker.NewestCatalog(), s.tables...); err != nil {
 		return ask.Unknown("only some of the readings are known to be kept", err)
 	}
 	return nil
 }
 
-func (s *readingStream) write(ctx context.Context, readings []cluster.Reading) ([]cluster.Rejection, error) {
+func (s *readingStream) write(ctx context.Context, readings []backend.Reading) ([]backend.Rejection, error) {
 	w := s.writer
 	if err := w.admission.BeginWrite(); err != nil {
 		return nil, err
@@ -101,8 +101,8 @@ func (s *readingStream) write(ctx context.Context, readings []cluster.Reading) (
 	if err != nil {
 		return nil, err
 	}
-	s.tables = cluster.TablesOf(s.tables, readings)
-	if err := cluster.CheckTables(w.asker.NewestCatalog(), s.tables...); err != nil {
+	s.tables = backend.TablesOf(s.tables, readings)
+	if err := backend.CheckTables(w.asker.NewestCatalog(), s.tables...); err != nil {
 		return nil, err
 	}
 	pass, err := w.passFor(ctx, readings, snapshot.Now)
@@ -122,8 +122,8 @@ func (s *readingStream) write(ctx context.Context, readings []cluster.Reading) (
 		}
 		return s.keepRejected(ctx, snapshot, rejected)
 	}
-	var skipped []cluster.Reading
-	var refused []cluster.Rejection
+	var skipped []backend.Reading
+	var refused []backend.Rejection
 	for len(readings) > 0 {
 		wave := appends{terms: command.Terms{Since: snapshot.Stamp}}
 		wave.readings, readings = firstChunks(readings)
@@ -157,7 +157,7 @@ func (s *readingStream) log(ctx context.Context, work ask.Commands, floor topolo
 
 // setAside moves out of readings those that must not be appended: the ones that come marked,
 // are too far ahead, or would be hidden at once.
-func setAside(readings []cluster.Reading, snapshot cluster.Snapshot) (timely []cluster.Reading, rejected []rejectedReading) {
+func setAside(readings []backend.Reading, snapshot backend.Snapshot) (timely []backend.Reading, rejected []rejectedReading) {
 	newest := snapshot.Now + snapshot.Catalog.Settings.MaxFuture.Microseconds()
 	count, table, cutoff := 0, catalog.TableID(0), catalog.NoCutoff
 	for i := range readings {
@@ -168,9 +168,9 @@ func setAside(readings []cluster.Reading, snapshot cluster.Snapshot) (timely []c
 		case r.Detail != nil && r.Detail.Reject != "":
 			rejected = append(rejected, rejectedReading{*r, r.Detail.Reject})
 		case r.Time > newest:
-			rejected = append(rejected, rejectedReading{*r, cluster.RejectedFuture})
+			rejected = append(rejected, rejectedReading{*r, backend.RejectedFuture})
 		case r.Time < cutoff:
-			rejected = append(rejected, rejectedReading{*r, cluster.RejectedExpired})
+			rejected = append(rejected, rejectedReading{*r, backend.RejectedExpired})
 		default:
 			if count != i {
 				readings[count], readings[i] = readings[i], readings[count]
@@ -181,12 +181,12 @@ func setAside(readings []cluster.Reading, snapshot cluster.Snapshot) (timely []c
 	return readings[:count], rejected
 }
 
-func spanOf(sorted []cluster.Reading) keys.Span {
+func spanOf(sorted []backend.Reading) keys.Span {
 	return keys.Span{Start: sorted[0].Device, End: sorted[len(sorted)-1].Device.Next()}
 }
 
 // measureChunk returns the length and size of the first chunk of the first device.
-func measureChunk(sorted []cluster.Reading) (length, size int) {
+func measureChunk(sorted []backend.Reading) (length, size int) {
 	size = len(sorted[0].Device)
 	for length < min(len(sorted), chunkReadings) && size < chunkBytes && sorted[length].Device == sorted[0].Device {
 		if size += readingBytes; length == 0 || sorted[length].Sensor != sorted[length-1].Sensor {
@@ -201,7 +201,7 @@ func measureChunk(sorted []cluster.Reading) (length, size int) {
 }
 
 // fitsOneChunk reports whether the readings would make one chunk even if they were of one device.
-func fitsOneChunk(readings []cluster.Reading) bool {
+func fitsOneChunk(readings []backend.Reading) bool {
 	size := 0
 	for i := range readings {
 		text, _ := readings[i].Text()
@@ -212,7 +212,7 @@ func fitsOneChunk(readings []cluster.Reading) bool {
 
 // firstChunks returns the first chunk of each device, and the rest. A device has
 // one chunk in flight at a time, so that no retry can reorder its readings.
-func firstChunks(sorted []cluster.Reading) (first, rest []cluster.Reading) {
+func firstChunks(sorted []backend.Reading) (first, rest []backend.Reading) {
 	if fitsOneChunk(sorted) {
 		return sorted, nil
 	}
@@ -239,14 +239,14 @@ func firstChunks(sorted []cluster.Reading) (first, rest []cluster.Reading) {
 // appends is the commands that add one chunk for each of some devices.
 type appends struct {
 	terms    command.Terms
-	readings []cluster.Reading
+	readings []backend.Reading
 	// skipped holds the readings that were not newer than their sensor's newest.
-	skipped []cluster.Reading
+	skipped []backend.Reading
 	// refused holds those of new sensors that a leader had no room for.
-	refused []cluster.Rejection
+	refused []backend.Rejection
 }
 
-func readingsFrom(sorted []cluster.Reading, key keys.Key) []cluster.Reading {
+func readingsFrom(sorted []backend.Reading, key keys.Key) []backend.Reading {
 	return sorted[sort.Search(len(sorted), func(i int) bool { return sorted[i].Device >= key }):]
 }
 
@@ -263,7 +263,7 @@ func (a *appends) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) 
 }
 
 // leading returns the readings of one command, from the start of a span.
-func (a *appends) leading(within keys.Span) []cluster.Reading {
+func (a *appends) leading(within keys.Span) []backend.Reading {
 	rest := readingsFrom(a.readings, within.Start)
 	count := 0
 	for total := 0; count < len(rest) && rest[count].Device < within.End && total < commandBytes; {
@@ -279,7 +279,7 @@ func (a *appends) Applied(covered keys.Span, result *command.Result, _ topology.
 		a.skipped = append(a.skipped, sent[position])
 	}
 	for _, position := range result.Refused {
-		a.refused = append(a.refused, cluster.Rejection{Line: sent[position].Line, Reason: cluster.RejectedNoRoom})
+		a.refused = append(a.refused, backend.Rejection{Line: sent[position].Line, Reason: backend.RejectedNoRoom})
 	}
 	return nil
 }

@@ -5,23 +5,23 @@ import (
 	"slices"
 	"testing"
 
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/keys"
 )
 
 func deviceKey(n int) keys.Key { return keys.Key([]byte{byte('a' + n)}) }
 
 func TestADeviceHasOneChunkInEachWave(t *testing.T) {
-	var all []cluster.Reading
+	var all []backend.Reading
 	for device, count := range []int{3, 2*chunkReadings + 1, chunkReadings, chunkReadings + 5} {
 		for time := range int64(count) {
-			all = append(all, cluster.Reading{Device: deviceKey(device), Sensor: "s", Time: time})
+			all = append(all, backend.Reading{Device: deviceKey(device), Sensor: "s", Time: time})
 		}
 	}
 	want := [][]int{{3, chunkReadings, chunkReadings, chunkReadings}, {0, chunkReadings, 0, 5}, {0, 1, 0, 0}}
 	next := map[keys.Key]int64{}
 	for wave, counts := range want {
-		var first []cluster.Reading
+		var first []backend.Reading
 		first, all = firstChunks(all)
 		got := make([]int, len(counts))
 		for _, reading := range first {
@@ -43,10 +43,10 @@ func TestADeviceHasOneChunkInEachWave(t *testing.T) {
 func TestReadingsAreSortedWhateverTheirOrder(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for round := range 200 {
-		readings := make([]cluster.Reading, round%20)
+		readings := make([]backend.Reading, round%20)
 		for i := range readings {
 			device := i/3 + random.IntN(1+round%2*2)
-			readings[i] = cluster.Reading{Device: deviceKey(device), Sensor: string(deviceKey(random.IntN(2))), Time: random.Int64N(3), Line: int32(i)}
+			readings[i] = backend.Reading{Device: deviceKey(device), Sensor: string(deviceKey(random.IntN(2))), Time: random.Int64N(3), Line: int32(i)}
 		}
 		want := slices.SortedFunc(slices.Values(readings), compareForAppend)
 		if sortForAppend(readings); !slices.Equal(readings, want) {

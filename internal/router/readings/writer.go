@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"shoal/internal/cluster"
+	"shoal/internal/contract/backend"
 	"shoal/internal/router/admission"
 	"shoal/internal/router/ask"
 	"shoal/internal/router/sched"
@@ -44,7 +44,7 @@ func (w *Writer) AwaitTurn(ctx context.Context, readings int, age time.Duration)
 }
 
 // passFor returns the caller's own pass, or waits for one.
-func (w *Writer) passFor(ctx context.Context, readings []cluster.Reading, now int64) (*admission.Pass, error) {
+func (w *Writer) passFor(ctx context.Context, readings []backend.Reading, now int64) (*admission.Pass, error) {
 	if pass, _ := ctx.Value(passKey{}).(*admission.Pass); pass.Valid() {
 		return pass, nil
 	}
@@ -55,8 +55,8 @@ func (w *Writer) passFor(ctx context.Context, readings []cluster.Reading, now in
 	return w.admission.AwaitPass(ctx, len(readings), time.UnixMicro(now).Sub(time.UnixMicro(newest)))
 }
 
-func (w *Writer) snapshot(ctx context.Context) (cluster.Snapshot, error) {
-	if offered := cluster.SnapshotOf(ctx); offered != nil {
+func (w *Writer) snapshot(ctx context.Context) (backend.Snapshot, error) {
+	if offered := backend.SnapshotOf(ctx); offered != nil {
 		return *offered, nil
 	}
 	return w.asker.Snapshot(ctx)

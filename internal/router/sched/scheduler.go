@@ -9,7 +9,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"shoal/internal/cpu"
+	"shoal/internal/system/cpu"
 )
 
 // Scheduler is the router's only source of time, chance, concurrency and

@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"shoal/internal/keys"
+	"shoal/internal/contract/scan"
 	"shoal/internal/router/sched"
-	"shoal/internal/scan"
+	"shoal/internal/values/keys"
 )
 
 // maxParallelism bounds the cores that one read uses at once.

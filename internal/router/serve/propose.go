@@ -3,12 +3,12 @@ package serve
 import (
 	"errors"
 
-	"shoal/internal/keys"
-	"shoal/internal/replica"
+	"shoal/internal/replication/replica"
 	"shoal/internal/router/protocol"
-	"shoal/internal/sqlstate"
 	"shoal/internal/storage/command"
-	"shoal/internal/topology"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 )
 
 // maxHints bounds what a reply says about keys that the node does not hold.

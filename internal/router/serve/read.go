@@ -7,12 +7,12 @@ import (
 	"time"
 
 	"shoal/internal/clock"
-	"shoal/internal/keys"
-	"shoal/internal/replica"
+	"shoal/internal/replication/replica"
 	"shoal/internal/router/admission"
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/sched"
+	"shoal/internal/values/keys"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/tiling"
-	"shoal/internal/sqlstate"
+	"shoal/internal/values/sqlstate"
 )
 
 // relayBytes is how much a relay gathers before it answers for what it has.

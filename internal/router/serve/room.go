@@ -6,13 +6,13 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
-	"shoal/internal/memory"
-	"shoal/internal/replica"
-	"shoal/internal/sqlstate"
+	"shoal/internal/contract/backend"
+	"shoal/internal/replication/replica"
 	"shoal/internal/storage/command"
-	"shoal/internal/topology"
+	"shoal/internal/system/memory"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 )
 
 // Room says which nodes are short of what. Any goroutine may call it, and it does not block.
@@ -69,8 +69,8 @@ func (srv *Server) screen(local *replica.Local, encoded []byte) (screened, *sqls
 			return whole, memory.ErrFull(uint64(noMemory))
 		}
 	case command.Commit, command.Prepare, command.Insert:
-		addsRow := func(m cluster.Mutation) bool { return m.New != nil }
-		takesMemory := func(m cluster.Mutation) bool {
+		addsRow := func(m backend.Mutation) bool { return m.New != nil }
+		takesMemory := func(m backend.Mutation) bool {
 			return addsRow(m) && (len(encoded) >= largeChangeBytes || !data.Knows([]byte(m.Device), 0, ""))
 		}
 		switch change, err := command.DecodeChange(encoded); {

@@ -8,19 +8,19 @@ import (
 	"strings"
 	"time"
 
-	"shoal/internal/cpu"
-	"shoal/internal/keys"
-	"shoal/internal/machine"
-	"shoal/internal/replica"
+	"shoal/internal/contract/scan"
+	"shoal/internal/contract/statemachine"
+	"shoal/internal/replication/replica"
 	"shoal/internal/router/admission"
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/readings"
 	"shoal/internal/router/txn"
-	"shoal/internal/scan"
-	"shoal/internal/sqlstate"
 	"shoal/internal/storage"
 	"shoal/internal/storage/command"
+	"shoal/internal/system/cpu"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
 )
 
 // View is a scan.View that stays right until it is closed, whatever happens to its replica.
@@ -34,10 +34,10 @@ type View interface {
 }
 
 // OpenFunc opens a view of a replica's data.
-type OpenFunc func(data machine.Range, read storage.Read) (View, error)
+type OpenFunc func(data statemachine.Range, read storage.Read) (View, error)
 
 // OpenStorage is the OpenFunc for the ranges of a storage.Store.
-func OpenStorage(data machine.Range, read storage.Read) (View, error) {
+func OpenStorage(data statemachine.Range, read storage.Read) (View, error) {
 	stored, ok := data.(*storage.Range)
 	if !ok {
 		return nil, fmt.Errorf("%s is held in a %T, which cannot be queried", read.Span, data)

@@ -11,18 +11,18 @@ import (
 	"sync/atomic"
 	"time"
 
-	"shoal/internal/cpu"
-	"shoal/internal/directory"
-	"shoal/internal/keys"
-	"shoal/internal/replica"
+	"shoal/internal/contract/scan"
+	"shoal/internal/replication/replica"
 	"shoal/internal/router/admission"
 	"shoal/internal/router/ask"
+	"shoal/internal/router/directory"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/sched"
 	"shoal/internal/router/txn"
-	"shoal/internal/scan"
-	"shoal/internal/topology"
-	"shoal/internal/wire"
+	"shoal/internal/system/cpu"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
 )
 
 // Config is what a Server needs from the node around it.

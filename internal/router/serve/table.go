@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"shoal/internal/cluster"
+	"shoal/internal/contract/backend"
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/protocol"
-	"shoal/internal/topology"
+	"shoal/internal/values/topology"
 )
 
 // reply ends the serving of a request.
@@ -34,7 +34,7 @@ type servedRequest struct {
 type servedCall struct {
 	cancel context.CancelFunc
 	// request had worked for earlier when the call came.
-	request *cluster.Timesheet
+	request *backend.Timesheet
 	earlier int64
 }
 

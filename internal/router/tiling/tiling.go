@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sort"
 
-	"shoal/internal/keys"
+	"shoal/internal/values/keys"
 )
 
 // SpanSet is a set of keys. Its spans are in key order, are not empty, and

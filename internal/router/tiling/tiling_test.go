@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"shoal/internal/keys"
+	"shoal/internal/values/keys"
 )
 
 const keyCount = 16

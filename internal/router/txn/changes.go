@@ -6,13 +6,13 @@ import (
 	"iter"
 	"sort"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
+	"shoal/internal/contract/backend"
 	"shoal/internal/router/ask"
 	"shoal/internal/storage/command"
-	"shoal/internal/topology"
-	"shoal/internal/types"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/types"
 )
 
 const (
@@ -24,20 +24,20 @@ const (
 )
 
 // compareMutations orders rows by device, table and key.
-func compareMutations(a, b cluster.Mutation) int {
+func compareMutations(a, b backend.Mutation) int {
 	return cmp.Or(cmp.Compare(a.Device, b.Device), cmp.Compare(a.Table, b.Table), cmp.Compare(a.RowKey, b.RowKey))
 }
 
 // mutationBytes returns what a mutation counts toward changeBytes.
-func mutationBytes(m *cluster.Mutation) int {
+func mutationBytes(m *backend.Mutation) int {
 	var scratch [256]byte
 	return rowBytes + len(m.Device) + len(m.RowKey) + len(types.AppendRow(types.AppendRow(scratch[:0], m.Old), m.New))
 }
 
 // waves cuts rows into runs of about one command's size. A write sends one at a time, so that
 // what else a range has to apply never waits behind more than that.
-func waves(rows []cluster.Mutation) iter.Seq[[]cluster.Mutation] {
-	return func(yield func([]cluster.Mutation) bool) {
+func waves(rows []backend.Mutation) iter.Seq[[]backend.Mutation] {
+	return func(yield func([]backend.Mutation) bool) {
 		for start, size, i := 0, 0, 0; i < len(rows); i++ {
 			if size += mutationBytes(&rows[i]); size < changeBytes && i+1 < len(rows) {
 				continue
@@ -54,12 +54,12 @@ func waves(rows []cluster.Mutation) iter.Seq[[]cluster.Mutation] {
 type Changes struct {
 	command.Change
 	// Rows are sorted, and make one wave.
-	Rows []cluster.Mutation
+	Rows []backend.Mutation
 	// whole puts all the rows in one command.
 	whole bool
 
 	// conflicts are numbered by their position in rows.
-	conflicts []cluster.Conflict
+	conflicts []backend.Conflict
 	Blocked   []Blockage
 	// ended means that the request was found decided or expired.
 	ended    bool
@@ -70,7 +70,7 @@ type Changes struct {
 type Blockage struct {
 	request command.Request
 	span    keys.Span
-	rows    []cluster.Mutation
+	rows    []backend.Mutation
 }
 
 // BlockedBy returns the Blockage of a write that does not list its rows.
@@ -81,20 +81,20 @@ func BlockedBy(request command.Request, span keys.Span) Blockage {
 // Span runs from the first of the rows to the last.
 func (c *Changes) Span() keys.Span { return mutationSpan(c.Rows) }
 
-func mutationSpan(sorted []cluster.Mutation) keys.Span {
+func mutationSpan(sorted []backend.Mutation) keys.Span {
 	return keys.Span{Start: sorted[0].Device, End: sorted[len(sorted)-1].Device.Next()}
 }
 
 func (c *Changes) position(key keys.Key) int { return position(c.Rows, key) }
 
-func position(sorted []cluster.Mutation, key keys.Key) int {
+func position(sorted []backend.Mutation, key keys.Key) int {
 	return sort.Search(len(sorted), func(i int) bool { return sorted[i].Device >= key })
 }
 
 // First implements ask.Commands.
 func (c *Changes) First(from keys.Key) keys.Key { return firstDevice(c.Rows, from) }
 
-func firstDevice(sorted []cluster.Mutation, from keys.Key) keys.Key {
+func firstDevice(sorted []backend.Mutation, from keys.Key) keys.Key {
 	if i := position(sorted, from); i < len(sorted) {
 		return sorted[i].Device
 	}

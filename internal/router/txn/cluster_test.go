@@ -13,8 +13,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
-	"shoal/internal/node/nodetest"
-	"shoal/internal/sqlstate"
+	"shoal/internal/server/node/nodetest"
+	"shoal/internal/values/sqlstate"
 )
 
 func run(t *testing.T, conn *pgx.Conn, statements ...string) {

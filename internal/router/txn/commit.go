@@ -7,15 +7,15 @@ import (
 	"slices"
 	"time"
 
-	"shoal/internal/catalog"
 	"shoal/internal/clock"
-	"shoal/internal/cluster"
-	"shoal/internal/cpu"
+	"shoal/internal/contract/backend"
 	"shoal/internal/router/ask"
 	"shoal/internal/router/deadline"
-	"shoal/internal/sqlstate"
 	"shoal/internal/storage/command"
-	"shoal/internal/topology"
+	"shoal/internal/system/cpu"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 )
 
 const (
@@ -40,7 +40,7 @@ var errRestart = errors.New("the attempt to commit was aborted")
 type commit struct {
 	coordinator *Coordinator
 	// rows are sorted. order holds their positions in the caller's list.
-	rows    []cluster.Mutation
+	rows    []backend.Mutation
 	order   []int
 	tables  []catalog.TableID
 	request command.Request
@@ -51,8 +51,8 @@ type commit struct {
 	large bool
 }
 
-// Save applies all the mutations or none, as cluster.Writer describes.
-func (co *Coordinator) Save(ctx context.Context, mutations []cluster.Mutation) (topology.Stamp, error) {
+// Save applies all the mutations or none, as backend.Writer describes.
+func (co *Coordinator) Save(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
 	if len(mutations) == 0 {
 		return 0, nil
 	}
@@ -79,11 +79,11 @@ func (c *commit) checkTables(ctx context.Context) error {
 		return err
 	}
 	c.floor = max(c.floor, snapshot.Stamp)
-	return cluster.CheckTables(snapshot.Catalog, c.tables...)
+	return backend.CheckTables(snapshot.Catalog, c.tables...)
 }
 
 // Commit is Save, followed by the wait until the change is visible.
-func (co *Coordinator) Commit(ctx context.Context, mutations []cluster.Mutation) error {
+func (co *Coordinator) Commit(ctx context.Context, mutations []backend.Mutation) error {
 	stamp, err := co.Save(ctx, mutations)
 	if err != nil || len(mutations) == 0 {
 		return err
@@ -96,7 +96,7 @@ func (co *Coordinator) Commit(ctx context.Context, mutations []cluster.Mutation)
 
 // newCommit yields the task as it sorts the rows, and leaves it paused. If the task is canceled,
 // the commit's next step fails.
-func newCommit(task *cpu.Task, co *Coordinator, mutations []cluster.Mutation) (c *commit, size int) {
+func newCommit(task *cpu.Task, co *Coordinator, mutations []backend.Mutation) (c *commit, size int) {
 	const stepsPerYield = 1024
 	defer task.Pause()
 	steps := 0
@@ -105,7 +105,7 @@ func newCommit(task *cpu.Task, co *Coordinator, mutations []cluster.Mutation) (c
 			_ = task.Yield()
 		}
 	}
-	c = &commit{coordinator: co, rows: make([]cluster.Mutation, len(mutations)), order: make([]int, len(mutations)), tables: cluster.TablesChangedBy(mutations)}
+	c = &commit{coordinator: co, rows: make([]backend.Mutation, len(mutations)), order: make([]int, len(mutations)), tables: backend.TablesChangedBy(mutations)}
 	for i := range c.order {
 		c.order[i] = i
 	}
@@ -134,7 +134,7 @@ func (c *commit) attempt(ctx context.Context) (stamp topology.Stamp, err error) 
 		} else {
 			stamp, err = c.withIntents(ctx)
 		}
-		if _, lost := errors.AsType[*cluster.ConflictError](err); lost {
+		if _, lost := errors.AsType[*backend.ConflictError](err); lost {
 			deadline.Of(ctx).NoteContention()
 		}
 		if !errors.Is(err, errRestart) {
@@ -186,12 +186,12 @@ func (c *commit) inOneRange(ctx context.Context) (topology.Stamp, error) {
 }
 
 // conflictError reports conflicts in the wave of rows that starts at offset.
-func (c *commit) conflictError(conflicts []cluster.Conflict, offset int) error {
+func (c *commit) conflictError(conflicts []backend.Conflict, offset int) error {
 	for i := range conflicts {
 		conflicts[i].Mutation = c.order[offset+conflicts[i].Mutation]
 	}
-	slices.SortFunc(conflicts, func(a, b cluster.Conflict) int { return a.Mutation - b.Mutation })
-	return &cluster.ConflictError{Conflicts: conflicts, Stamp: c.floor}
+	slices.SortFunc(conflicts, func(a, b backend.Conflict) int { return a.Mutation - b.Mutation })
+	return &backend.ConflictError{Conflicts: conflicts, Stamp: c.floor}
 }
 
 func (c *commit) withIntents(ctx context.Context) (topology.Stamp, error) {

@@ -7,15 +7,15 @@ import (
 	"sync"
 	"time"
 
-	"shoal/internal/keys"
 	"shoal/internal/router/ask"
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/sched"
-	"shoal/internal/sqlstate"
 	"shoal/internal/storage/command"
-	"shoal/internal/topology"
-	"shoal/internal/wire"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
 )
 
 const (

@@ -4,11 +4,11 @@ import (
 	"context"
 
 	"shoal/internal/clock"
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
+	"shoal/internal/contract/backend"
 	"shoal/internal/router/ask"
 	"shoal/internal/storage/command"
-	"shoal/internal/topology"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 // resolveRows is the most intents that one command ends, which takes about a millisecond.
@@ -19,7 +19,7 @@ type resolution struct {
 	command.Change
 	// rows are sorted. Unless they are nil, only their ranges are asked. If only is set, only
 	// their intents are ended.
-	rows []cluster.Mutation
+	rows []backend.Mutation
 	only bool
 	// unfinished holds the ranges that have more intents.
 	unfinished keys.Span
@@ -55,7 +55,7 @@ func (r *resolution) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, in
 	change.Span = within
 	if r.only {
 		for _, m := range r.rows[position(r.rows, within.Start):position(r.rows, within.End)] {
-			change.Mutations = append(change.Mutations, cluster.Mutation{Table: m.Table, Device: m.Device, RowKey: m.RowKey})
+			change.Mutations = append(change.Mutations, backend.Mutation{Table: m.Table, Device: m.Device, RowKey: m.RowKey})
 		}
 	}
 	return change.Encode(dst), within, 0
@@ -70,7 +70,7 @@ func (r *resolution) Applied(covered keys.Span, result *command.Result, _ topolo
 
 // finish aborts a request unless it has committed, and resolves its intents in span: those on
 // the given rows, or all if they are nil.
-func (co *Coordinator) finish(ctx context.Context, request command.Request, span keys.Span, rows []cluster.Mutation) (topology.Stamp, error) {
+func (co *Coordinator) finish(ctx context.Context, request command.Request, span keys.Span, rows []backend.Mutation) (topology.Stamp, error) {
 	decision, _, err := co.decide(ctx, request, command.Aborted, 0)
 	if err != nil {
 		return 0, err

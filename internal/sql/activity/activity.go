@@ -11,9 +11,9 @@ import (
 	"sync"
 	"time"
 
-	"shoal/internal/catalog"
-	"shoal/internal/memory"
-	"shoal/internal/topology"
+	"shoal/internal/system/memory"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/topology"
 )
 
 const (

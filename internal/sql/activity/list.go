@@ -10,8 +10,8 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/sqlstate"
-	"shoal/internal/topology"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 )
 
 // Session is a row of pg_stat_activity. Its times are ages, so that no two clocks need agree.

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"shoal/internal/sqlstate"
-	"shoal/internal/topology"
-	"shoal/internal/transport"
+	"shoal/internal/network/transport"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 )
 
 // These share the kinds of the operator's other calls.

@@ -11,7 +11,7 @@ import (
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // expr binds a scalar expression. The result may be pending.

@@ -11,7 +11,7 @@ import (
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 const gapFillName = "time_bucket_gapfill"

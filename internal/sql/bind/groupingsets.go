@@ -8,7 +8,7 @@ import (
 
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // maxGroupingArguments is how many bits the result of GROUPING has.

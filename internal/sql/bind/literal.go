@@ -12,8 +12,8 @@ import (
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/plan"
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 // Literals says what a plan assumes of its statement's literals, and how the

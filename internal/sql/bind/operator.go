@@ -8,7 +8,7 @@ import (
 
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 func (b *binder) operation(node *pg.A_Expr, s *scope) plan.Expr {

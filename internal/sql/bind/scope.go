@@ -10,7 +10,7 @@ import (
 
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // column is a name for a value.

@@ -6,11 +6,11 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"shoal/internal/catalog"
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/types"
 )
 
 func (b *binder) nextValue(s *catalog.Sequence) plan.Expr {

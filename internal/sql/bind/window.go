@@ -9,7 +9,7 @@ import (
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // The bits of WindowDef.FrameOptions. Each bit for a frame's end is the one after

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 func arrayFunctions() []*definition {

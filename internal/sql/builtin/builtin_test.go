@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
-	"shoal/internal/wire"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
+	"shoal/internal/values/wire"
 )
 
 func berlin(t testing.TB) *types.Zone {

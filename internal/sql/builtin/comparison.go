@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"strings"
 
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 var comparisonSymbols = map[string]Comparison{

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"strings"
 
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 // templateKeywords may also be written in small letters. Each comes before those that it starts with.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"sync"
 
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // definition is one overload, whose signature may have pseudo-types.

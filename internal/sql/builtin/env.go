@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"shoal/internal/sql/pgcatalog"
-	"shoal/internal/types"
-	"shoal/internal/wire"
+	"shoal/internal/values/types"
+	"shoal/internal/values/wire"
 )
 
 // Env is what functions know besides their arguments. The zero Env is in UTC.

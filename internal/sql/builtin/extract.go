@@ -5,8 +5,8 @@ import (
 	"strings"
 	"time"
 
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 const julianDayOfEpoch = 2440588

@@ -9,8 +9,8 @@ package builtin
 import (
 	"slices"
 
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 // Volatility says when a function's result may be reused.

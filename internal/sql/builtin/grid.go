@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // The zones shift by 30 minutes to a whole day, at midnight and at odd times, and up to four times a year.

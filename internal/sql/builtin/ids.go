@@ -4,7 +4,7 @@ import (
 	"crypto/rand"
 
 	"shoal/internal/sql/pgcatalog"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // idFunctions returns the functions that make keys for new rows.

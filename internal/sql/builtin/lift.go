@@ -1,6 +1,6 @@
 package builtin
 
-import "shoal/internal/types"
+import "shoal/internal/values/types"
 
 // This file turns plain Go functions into definitions. The number in a name counts
 // the arguments. A pure function cannot fail, a try function can, and an env

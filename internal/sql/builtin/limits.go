@@ -1,6 +1,6 @@
 package builtin
 
-import "shoal/internal/sqlstate"
+import "shoal/internal/values/sqlstate"
 
 // A call cannot be canceled, and its memory is counted only once it has returned,
 // so these bound what one call may take.

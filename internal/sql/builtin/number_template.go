@@ -5,8 +5,8 @@ import (
 	"strconv"
 	"strings"
 
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 // numberTemplate is a template such as 'FM9G990D00" kg"', cut into its parts.

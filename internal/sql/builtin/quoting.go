@@ -13,8 +13,8 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/sql/pgcatalog"
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 // quotingFunctions write values inside other text, or in another encoding.

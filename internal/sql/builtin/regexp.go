@@ -10,8 +10,8 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 // maxMatches bounds the matches in one string, whose positions are all held at once.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 const textSamples = `|a|abc|Hello, wörld|  pad |%|_b%|a\|,|(a|b*|^(.)(.*)$|\2\1|g|hour|day|week|month|epoch|year|second|Europe/Berlin|UTC+3|` +

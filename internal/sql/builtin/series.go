@@ -1,6 +1,6 @@
 package builtin
 
-import "shoal/internal/types"
+import "shoal/internal/values/types"
 
 // setOf defines a set-returning function.
 func setOf(declaration string, set setFunc) *definition {

@@ -3,7 +3,7 @@ package builtin
 import (
 	"slices"
 
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // Signature is the types of one overload. They may be pseudo-types: all the

@@ -8,10 +8,10 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/catalog"
 	"shoal/internal/sql/pgcatalog"
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 // Signaler is a Session that can stop another's statement or, with terminate, that session.

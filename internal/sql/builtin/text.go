@@ -8,8 +8,8 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 func textFunctions() []*definition {

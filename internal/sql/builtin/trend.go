@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // Trend is how a function's result follows one of its arguments.

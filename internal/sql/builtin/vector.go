@@ -3,7 +3,7 @@ package builtin
 import (
 	"slices"
 
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // vectorFunctions are the functions of arrays that deal in subscripts, for the catalogs' arrays that start at 0.

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"testing"
 
-	"shoal/internal/catalog"
 	"shoal/internal/sql/parse"
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 var optionSets = []string{"FORMAT text", "FORMAT binary", "FORMAT csv", `FORMAT csv, HEADER match, DELIMITER ';', ESCAPE '\', NULL 'NA'`}

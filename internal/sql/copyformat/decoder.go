@@ -10,9 +10,9 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/catalog"
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 const (

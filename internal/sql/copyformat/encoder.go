@@ -7,7 +7,7 @@ import (
 	"math"
 	"strings"
 
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // The characters that the text format writes as a backslash and a letter, and those letters.

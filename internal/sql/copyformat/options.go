@@ -12,9 +12,9 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"shoal/internal/catalog"
 	"shoal/internal/sql/parse"
-	"shoal/internal/sqlstate"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
 )
 
 // Format is the value of the option FORMAT.

@@ -11,11 +11,11 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"shoal/internal/catalog"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/pgcatalog"
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 var serialTypes = map[string]string{

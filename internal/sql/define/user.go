@@ -6,11 +6,11 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"shoal/internal/auth"
-	"shoal/internal/catalog"
+	"shoal/internal/sql/auth"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/settings"
-	"shoal/internal/sqlstate"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
 )
 
 func (s *Statement) userName(node *pg.RoleSpec) string {

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"shoal/internal/keys"
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/values/keys"
 )
 
 // exactVariance returns the population variance of values, rounded once.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"shoal/internal/node/nodetest"
+	"shoal/internal/server/node/nodetest"
 )
 
 const (

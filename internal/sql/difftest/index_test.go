@@ -13,7 +13,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"shoal/internal/node/nodetest"
+	"shoal/internal/server/node/nodetest"
 )
 
 // busyLine is a line with enough devices, and enough queries, for storage to index it by time.

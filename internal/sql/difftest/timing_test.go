@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"shoal/internal/node/nodetest"
+	"shoal/internal/server/node/nodetest"
 )
 
 // BenchmarkDashboards times the cookbook and the TSBS shapes over the simple protocol,

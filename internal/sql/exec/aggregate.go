@@ -7,7 +7,7 @@ import (
 	"shoal/internal/sql/exec/aggregate"
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // grouper is the operator for plan.Aggregate.

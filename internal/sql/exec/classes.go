@@ -3,10 +3,10 @@ package exec
 import (
 	"slices"
 
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // Devices are of one class if the joins above a scan pair them with equal rows. A scan that merges

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"shoal/internal/sql/plan"
-	"shoal/internal/wire"
+	"shoal/internal/values/wire"
 )
 
 // Combine appends to out one partial result that stands for those of several disjoint

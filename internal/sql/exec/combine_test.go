@@ -7,21 +7,21 @@ import (
 	"slices"
 	"testing"
 
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql/exec"
 	"shoal/internal/sql/sqltest"
-	"shoal/internal/types"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/types"
 )
 
 // combiner answers a read as a relay does whose own sources are relays.
 type combiner struct {
-	cluster.Reader
+	backend.Reader
 	// taken and given count bytes.
 	taken, given int
 }
 
-func (c *combiner) Read(ctx context.Context, read *cluster.Read, consume func([]byte) error) (cluster.ReadStats, error) {
+func (c *combiner) Read(ctx context.Context, read *backend.Read, consume func([]byte) error) (backend.ReadStats, error) {
 	var combined []byte
 	stats, err := c.Reader.Read(ctx, read, func(result []byte) (err error) {
 		c.taken += len(result)
@@ -48,7 +48,7 @@ func TestCombinedResultsGiveTheSameAnswer(t *testing.T) {
 	} {
 		relay := &combiner{Reader: c}
 		var answers [2][]types.Value
-		for i, reader := range []cluster.Reader{c, relay} {
+		for i, reader := range []backend.Reader{c, relay} {
 			query, env := prepare(t, c, text)
 			env.Reader = reader
 			if err := query.Run(t.Context(), env, func(rows [][]types.Value) error {

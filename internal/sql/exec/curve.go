@@ -3,10 +3,10 @@ package exec
 import (
 	"slices"
 
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // curve is a chain of functions of a reading's time, each of which follows the one before. So a

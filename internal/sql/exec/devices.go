@@ -5,11 +5,11 @@ import (
 	"errors"
 	"slices"
 
-	"shoal/internal/keys"
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/types"
 )
 
 // stepReadings is about how many readings an EachBatch lets its input see in one run.

@@ -12,17 +12,17 @@ import (
 	"testing"
 	"time"
 
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
-	"shoal/internal/memory"
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/exec"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/plan"
 	"shoal/internal/sql/sqltest"
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/system/memory"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 // prepare compiles a query, and returns it with an Env for running it on c.
@@ -54,12 +54,12 @@ func ignore([][]types.Value) error { return nil }
 
 // recorder notes the reads that pass through it, and the sizes of their results.
 type recorder struct {
-	cluster.Reader
-	reads []*cluster.Read
+	backend.Reader
+	reads []*backend.Read
 	sizes []int
 }
 
-func (r *recorder) Read(ctx context.Context, read *cluster.Read, consume func([]byte) error) (cluster.ReadStats, error) {
+func (r *recorder) Read(ctx context.Context, read *backend.Read, consume func([]byte) error) (backend.ReadStats, error) {
 	r.reads = append(r.reads, read)
 	return r.Reader.Read(ctx, read, func(result []byte) error {
 		r.sizes = append(r.sizes, len(result))

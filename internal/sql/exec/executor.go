@@ -5,14 +5,14 @@ import (
 	"errors"
 	"sync"
 
-	"shoal/internal/keys"
-	"shoal/internal/memory"
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/plan"
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
-	"shoal/internal/wire"
+	"shoal/internal/system/memory"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
+	"shoal/internal/values/wire"
 )
 
 // maxFragments bounds the fragments that an Executor remembers.

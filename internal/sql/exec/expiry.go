@@ -3,12 +3,12 @@ package exec
 import (
 	"slices"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
-	"shoal/internal/scan"
+	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
-	"shoal/internal/wire"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/types"
+	"shoal/internal/values/wire"
 )
 
 // The receiving node works out each table's cutoff once, and sends it with the fragment. So all
@@ -48,7 +48,7 @@ func tablesOf(f plan.Fragment) (tables []catalog.TableID) {
 }
 
 // appendCutoffs appends the cutoffs of those tables that have one, and then the id 0.
-func appendCutoffs(dst []byte, tables []catalog.TableID, snapshot cluster.Snapshot) []byte {
+func appendCutoffs(dst []byte, tables []catalog.TableID, snapshot backend.Snapshot) []byte {
 	for _, table := range tables {
 		if before := snapshot.Cutoff(table); before != catalog.NoCutoff {
 			dst = wire.AppendInt(wire.AppendUint(dst, table), before)

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // Explain describes how the query runs, a line at a time. With analyze it also runs it,

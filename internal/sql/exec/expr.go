@@ -6,7 +6,7 @@ import (
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // evaluator computes an expression.

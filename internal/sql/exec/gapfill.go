@@ -9,8 +9,8 @@ import (
 
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 // gapFill sorts its input by group and bucket, and writes it out with the gaps filled.

@@ -6,14 +6,14 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
-	"shoal/internal/wire"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
+	"shoal/internal/values/wire"
 )
 
 // longWindow is the age of the oldest reading asked for, past which reading many
@@ -123,10 +123,10 @@ type gather struct {
 	table, encoded []byte
 	consume        func([]byte) error
 	// read is that of the current run.
-	read *cluster.Read
+	read *backend.Read
 	next sink
 	// asked and rounds are totals for EXPLAIN ANALYZE.
-	asked  cluster.ReadStats
+	asked  backend.ReadStats
 	rounds int
 }
 
@@ -146,7 +146,7 @@ func (b builder) gather(n *plan.Gather) operator {
 
 func (g *gather) run(next sink) (err error) {
 	// The router may keep a read for a request that lost a race, so it is not reused.
-	read := &cluster.Read{Snapshot: g.x.env.Snapshot, Fragment: g.fragment, Ordered: g.node.Ordered}
+	read := &backend.Read{Snapshot: g.x.env.Snapshot, Fragment: g.fragment, Ordered: g.node.Ordered}
 	if err := g.aim(read); err != nil || len(read.Spans) == 0 {
 		return err
 	}
@@ -163,7 +163,7 @@ func (g *gather) run(next sink) (err error) {
 }
 
 // ask runs a read. The task works only while a page is being consumed.
-func (g *gather) ask(read *cluster.Read, consume func([]byte) error) (cluster.ReadStats, error) {
+func (g *gather) ask(read *backend.Read, consume func([]byte) error) (backend.ReadStats, error) {
 	g.x.task.Pause()
 	stats, err := g.x.env.Reader.Read(g.x.ctx, read, consume)
 	if err == nil {
@@ -228,7 +228,7 @@ func (g *gather) fetch(rest remainder) error {
 }
 
 // aim sets a read's spans and whether it is worth spreading.
-func (g *gather) aim(read *cluster.Read) error {
+func (g *gather) aim(read *backend.Read) error {
 	if g.node.Global {
 		read.Spans = []keys.Span{keys.Point(keys.Global)}
 		return nil

@@ -3,7 +3,7 @@ package exec
 import (
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // lateralJoin runs its right side once for each left row, and keeps their order.

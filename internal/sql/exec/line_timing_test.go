@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"shoal/internal/bench/workload"
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/tools/bench/workload"
 )
 
 // pasted returns a workload's query on a line of plant p01, with a window of its own.

@@ -3,7 +3,7 @@ package exec
 import (
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // subset is some of the rows for which an expression is being evaluated, so that its

@@ -1,8 +1,8 @@
 package exec
 
 import (
-	"shoal/internal/memory"
-	"shoal/internal/sqlstate"
+	"shoal/internal/system/memory"
+	"shoal/internal/values/sqlstate"
 )
 
 const (

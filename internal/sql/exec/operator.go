@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 
-	"shoal/internal/cpu"
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/system/cpu"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 // batchRows is about how many rows an operator hands on at once.

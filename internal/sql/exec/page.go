@@ -3,10 +3,10 @@ package exec
 import (
 	"errors"
 
-	"shoal/internal/keys"
 	"shoal/internal/sql/plan"
-	"shoal/internal/sqlstate"
-	"shoal/internal/wire"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/wire"
 )
 
 // A fragment's result comes in pages. One normally ends between devices, and the router

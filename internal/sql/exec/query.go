@@ -16,14 +16,14 @@ import (
 	"slices"
 	"sync"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
-	"shoal/internal/memory"
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/optimize"
 	"shoal/internal/sql/plan"
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/system/memory"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 // maxNesting bounds the work of optimizing, which tries each subquery in several places.
@@ -33,8 +33,8 @@ const maxNesting = 10
 type Env struct {
 	Functions *builtin.Env
 	// Reader and Snapshot are needed only if the query reads tables.
-	Reader   cluster.Reader
-	Snapshot cluster.Snapshot
+	Reader   backend.Reader
+	Snapshot backend.Snapshot
 	Params   []types.Value
 	// Virtual returns the rows of a plan.Virtual.
 	Virtual func(name string) ([][]types.Value, error)

@@ -6,10 +6,10 @@ import (
 	"math"
 	"slices"
 
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // readingScan pushes only between visits of storage, because what it pushes to may

@@ -5,7 +5,7 @@ import (
 
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // recursion hands on each turn's rows as they are found, so a LIMIT above it ends an endless one.

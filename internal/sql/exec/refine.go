@@ -1,10 +1,10 @@
 package exec
 
 import (
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 	"shoal/internal/sql/plan"
 	"shoal/internal/storage/block"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // statSet is the columns of a summaryScan that have the same conditions of their own, or none.

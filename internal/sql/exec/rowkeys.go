@@ -6,9 +6,9 @@ import (
 	"sort"
 	"strings"
 
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 var allKeys = []scan.KeyRange{{End: scan.AfterKeys}}

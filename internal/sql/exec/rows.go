@@ -5,7 +5,7 @@ import (
 
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // rowWriter turns rows that come one at a time into batches.

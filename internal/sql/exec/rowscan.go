@@ -5,11 +5,11 @@ import (
 	"errors"
 	"slices"
 
-	"shoal/internal/catalog"
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/types"
 )
 
 // rowScan's vectors share the memory of storage.

@@ -3,10 +3,10 @@ package exec
 import (
 	"cmp"
 
-	"shoal/internal/catalog"
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/types"
 )
 
 // seriesScan is what the scans of readings and of summaries share.

@@ -3,7 +3,7 @@ package exec
 import (
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // setOp is UNION ALL, INTERSECT or EXCEPT. The optimizer turns UNION into an aggregate.

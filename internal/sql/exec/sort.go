@@ -6,7 +6,7 @@ import (
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // sortKeys holds the values by which stored rows are ordered.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"strings"
 
-	"shoal/internal/keys"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/types"
 )
 
 // maxBoxes bounds the product of two lists of alternatives. Past it, the second is

@@ -5,8 +5,8 @@ import (
 
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 // binding shows one row of an enclosing query to the query inside it.

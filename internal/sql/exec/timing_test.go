@@ -11,25 +11,25 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
-	"shoal/internal/node/nodetest"
+	"shoal/internal/contract/backend"
+	"shoal/internal/server/node/nodetest"
 	"shoal/internal/sql/sqltest"
-	"shoal/internal/types"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/types"
 )
 
 // loadPlant fills plant p01 with lines of devices that have five sensors, and for each
 // line the given number of readings of each sensor, 4.8 s apart and up to now.
-func loadPlant(t testing.TB, c cluster.Writer, schema cluster.Schema, devices int, samples ...int) {
+func loadPlant(t testing.TB, c backend.Writer, schema backend.Schema, devices int, samples ...int) {
 	const period = 4800 * types.Millisecond
 	random, tables, now := rand.New(rand.NewPCG(1, 1)), schema.Catalog().Tables, schema.Now()
 	for line, samples := range samples {
-		var rows []cluster.Mutation
+		var rows []backend.Mutation
 		put := func(table string, row ...types.Value) {
 			device, rowKey := tables[table].Key(row)
-			rows = append(rows, cluster.Mutation{Table: tables[table].ID, Device: device, RowKey: rowKey, New: row})
+			rows = append(rows, backend.Mutation{Table: tables[table].ID, Device: device, RowKey: rowKey, New: row})
 		}
-		var readings []cluster.Reading
+		var readings []backend.Reading
 		for device := range devices {
 			names := []types.Value{types.NewText("p01"), types.NewText(fmt.Sprint("l", line)), types.NewText(fmt.Sprintf("d%04d", device))}
 			put("equipment", append(names[:3:3], types.NewText(fmt.Sprint("model-", random.IntN(12))), types.NewText("vendor"), types.NewTimestamp(0))...)
@@ -41,7 +41,7 @@ func loadPlant(t testing.TB, c cluster.Writer, schema cluster.Schema, devices in
 			for _, sensor := range []string{"current", "flow", "pressure", "temperature", "vibration"} {
 				first := now - int64(samples)*period + random.Int64N(4800)*types.Millisecond
 				for i := range int64(samples) {
-					readings = append(readings, cluster.Reading{Device: key, Table: tables["readings"].ID, Sensor: sensor, Time: first + i*period, Value: float64(random.IntN(1000)) / 1000})
+					readings = append(readings, backend.Reading{Device: key, Table: tables["readings"].ID, Sensor: sensor, Time: first + i*period, Value: float64(random.IntN(1000)) / 1000})
 				}
 			}
 			if len(readings) < 100_000 && device < devices-1 {

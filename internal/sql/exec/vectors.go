@@ -3,7 +3,7 @@ package exec
 import (
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 func newVector(t types.Type) *types.Vector { return &types.Vector{Kind: t.Kind()} }

@@ -6,7 +6,7 @@ import (
 
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // A constant is moved out of an aggregate only within these sizes. A larger factor could

@@ -3,8 +3,8 @@ package optimize
 import (
 	"slices"
 
-	"shoal/internal/catalog"
 	"shoal/internal/sql/plan"
+	"shoal/internal/values/catalog"
 )
 
 // decorrelate turns EXISTS and IN conditions into semi and anti joins, and lateral joins

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // groupEpochBuckets handles a group that uses floor(extract(epoch FROM t) / n), as Grafana's

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	"shoal/internal/keys"
 	"shoal/internal/sql/sqltest"
-	"shoal/internal/types"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/types"
 )
 
 // fleet returns a session on a small fleet in which some devices lack equipment rows,

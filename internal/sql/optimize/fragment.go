@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // gather makes a fragment self-contained: what it needs from the receiving node becomes its

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // mergeDevices lets the summary scan under a replica's aggregate add up the devices that nothing

@@ -11,10 +11,10 @@ import (
 	"reflect"
 	"slices"
 
-	"shoal/internal/catalog"
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/types"
 )
 
 // Plan optimizes a logical plan. The result has the same columns by position. Scans of

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // canSplit reports whether a call can be computed from results for parts of its group.

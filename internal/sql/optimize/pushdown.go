@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // push returns the rows of n that meet the conditions, with those and n's own tested as

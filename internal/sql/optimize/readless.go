@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // readLess makes scans of readings return only what the node above can use: summaries,

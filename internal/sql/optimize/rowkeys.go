@@ -6,7 +6,7 @@ import (
 
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // keyColumns returns the scan's columns that lead the rest of its primary key.

@@ -3,9 +3,9 @@ package optimize
 import (
 	"slices"
 
-	"shoal/internal/catalog"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/types"
 )
 
 // chooseScan replaces scans with those that storage has, and hands them the conditions

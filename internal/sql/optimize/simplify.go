@@ -5,7 +5,7 @@ import (
 
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // simplifyNode puts a node and its expressions in the forms that later rules look for.

@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // reduceAggregate aggregates readings before they are joined, from summaries if it can.

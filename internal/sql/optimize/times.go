@@ -7,7 +7,7 @@ import (
 
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // timeBounds returns a condition in the form of Series.Times, or nil if it has none.

@@ -22,7 +22,7 @@ import (
 	"github.com/pganalyze/pg_query_go/v6/parser"
 	"google.golang.org/protobuf/proto"
 
-	"shoal/internal/sqlstate"
+	"shoal/internal/values/sqlstate"
 )
 
 const (

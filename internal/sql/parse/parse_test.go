@@ -7,7 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"shoal/internal/sqlstate"
+	"shoal/internal/values/sqlstate"
 )
 
 func scanAll(text string) (statements []Statement) {

@@ -9,7 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"shoal/internal/sqlstate"
+	"shoal/internal/values/sqlstate"
 )
 
 // inner returns the message that a node wraps.

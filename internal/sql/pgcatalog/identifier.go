@@ -6,7 +6,7 @@ import (
 
 	pgquery "github.com/pganalyze/pg_query_go/v6"
 
-	"shoal/internal/catalog"
+	"shoal/internal/values/catalog"
 )
 
 var (

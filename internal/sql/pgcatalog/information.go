@@ -1,8 +1,8 @@
 package pgcatalog
 
 import (
-	"shoal/internal/catalog"
-	"shoal/internal/types"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/types"
 )
 
 const (

@@ -14,8 +14,8 @@ import (
 	"strings"
 	"sync"
 
-	"shoal/internal/catalog"
-	"shoal/internal/types"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/types"
 )
 
 // The names of the cluster's one database, and of its schemas.

@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"shoal/internal/catalog"
-	"shoal/internal/types"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/types"
 )
 
 // relationTables describe tables, views, their columns and their keys.

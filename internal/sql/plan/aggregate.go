@@ -3,7 +3,7 @@ package plan
 import (
 	"slices"
 
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // AggregateFunc names an aggregate function.

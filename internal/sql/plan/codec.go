@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"shoal/internal/sql/builtin"
-	"shoal/internal/types"
-	"shoal/internal/wire"
+	"shoal/internal/values/types"
+	"shoal/internal/values/wire"
 )
 
 // fragmentVersion must rise whenever a type in wireTypes, or the list itself, changes.

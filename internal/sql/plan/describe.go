@@ -6,7 +6,7 @@ import (
 	"unicode"
 
 	"shoal/internal/sql/builtin"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // Describe returns the lines of EXPLAIN for an optimized plan. What note returns for a

@@ -2,7 +2,7 @@ package plan
 
 import (
 	"shoal/internal/sql/builtin"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // Expr is a scalar expression. Column, Const and Param are values; the rest are

@@ -14,8 +14,8 @@ package plan
 import (
 	"slices"
 
-	"shoal/internal/catalog"
 	"shoal/internal/sql/builtin"
+	"shoal/internal/values/catalog"
 )
 
 // Node is a relation. Only Sort gives rows an order. Project, Filter and Limit

@@ -1,8 +1,8 @@
 package plan
 
 import (
-	"shoal/internal/catalog"
-	"shoal/internal/types"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/types"
 )
 
 // Changed is the rows of a table that the statement's own transaction has added,

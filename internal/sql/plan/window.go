@@ -3,7 +3,7 @@ package plan
 import (
 	"slices"
 
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // WindowFunc names a function that can only be called with OVER.

@@ -7,7 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"shoal/internal/catalog"
+	"shoal/internal/values/catalog"
 )
 
 // ClusterPrefix starts the name of every cluster setting.

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 // parameter is the definition of a session parameter.

@@ -5,7 +5,7 @@ import (
 	"regexp"
 	"time"
 
-	"shoal/internal/catalog"
+	"shoal/internal/values/catalog"
 )
 
 // RetentionSetting names the retention of catalog.ReadingsTable.

@@ -8,8 +8,8 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"shoal/internal/catalog"
-	"shoal/internal/sqlstate"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
 )
 
 // The timeouts are the session parameters that a cluster and a user can have defaults for.

@@ -12,21 +12,21 @@ import (
 	"testing"
 	"time"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
-	"shoal/internal/scan"
+	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
 	"shoal/internal/sql"
 	"shoal/internal/sql/exec"
-	"shoal/internal/sqlstate"
 	"shoal/internal/storage/storagetest"
-	"shoal/internal/topology"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 )
 
 // Admin is the name of a new Cluster's one user.
 const Admin = "admin"
 
-// Cluster implements the interfaces of package cluster.
+// Cluster implements the interfaces of package backend.
 type Cluster struct {
 	Engine *sql.Engine
 	// Snapshots counts the reads of the clock.
@@ -81,10 +81,10 @@ func (c *Cluster) spans() (spans []keys.Span) {
 	return spans
 }
 
-// Catalog implements cluster.Schema.
+// Catalog implements backend.Schema.
 func (c *Cluster) Catalog() *catalog.Catalog { return c.catalog.Load() }
 
-// ChangeCatalog implements cluster.Schema.
+// ChangeCatalog implements backend.Schema.
 func (c *Cluster) ChangeCatalog(_ context.Context, edit func(*catalog.Catalog) error) error {
 	if err := c.beforeWrite(); err != nil {
 		return err
@@ -101,19 +101,19 @@ func (c *Cluster) ChangeCatalog(_ context.Context, edit func(*catalog.Catalog) e
 	}
 }
 
-// Now implements cluster.Schema.
+// Now implements backend.Schema.
 func (*Cluster) Now() int64 { return time.Now().UnixMicro() }
 
-// Snapshot implements cluster.Reader.
-func (c *Cluster) Snapshot(context.Context) (cluster.Snapshot, error) {
+// Snapshot implements backend.Reader.
+func (c *Cluster) Snapshot(context.Context) (backend.Snapshot, error) {
 	c.Snapshots.Add(1)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return cluster.Snapshot{Stamp: c.store.Stamp(), Now: c.Now(), SafeNow: c.Now(), Catalog: c.Catalog()}, nil
+	return backend.Snapshot{Stamp: c.store.Stamp(), Now: c.Now(), SafeNow: c.Now(), Catalog: c.Catalog()}, nil
 }
 
-// Read implements cluster.Reader. Ranges answer in reverse order unless the read is ordered.
-func (c *Cluster) Read(ctx context.Context, read *cluster.Read, consume func([]byte) error) (stats cluster.ReadStats, err error) {
+// Read implements backend.Reader. Ranges answer in reverse order unless the read is ordered.
+func (c *Cluster) Read(ctx context.Context, read *backend.Read, consume func([]byte) error) (stats backend.ReadStats, err error) {
 	ranges := c.spans()
 	if !read.Ordered {
 		slices.Reverse(ranges)
@@ -156,91 +156,91 @@ func (c *Cluster) beforeWrite() error {
 	return c.BeforeWrite()
 }
 
-// Save implements cluster.Writer.
-func (c *Cluster) Save(_ context.Context, mutations []cluster.Mutation) (topology.Stamp, error) {
+// Save implements backend.Writer.
+func (c *Cluster) Save(_ context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
 	if err := c.beforeWrite(); err != nil {
 		return 0, err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err := cluster.CheckTables(c.Catalog(), cluster.TablesChangedBy(mutations)...); err != nil {
+	if err := backend.CheckTables(c.Catalog(), backend.TablesChangedBy(mutations)...); err != nil {
 		return 0, err
 	}
 	err := c.store.Commit(mutations)
 	return c.store.Stamp(), err
 }
 
-// AwaitVisible implements cluster.Writer. Every write is visible at once.
+// AwaitVisible implements backend.Writer. Every write is visible at once.
 func (*Cluster) AwaitVisible(context.Context, topology.Stamp) error { return nil }
 
-// WriteReadings implements cluster.Writer. It rejects as late every reading that is
+// WriteReadings implements backend.Writer. It rejects as late every reading that is
 // not newer than its sensor's newest, and does not keep those.
-func (c *Cluster) WriteReadings(_ context.Context, readings []cluster.Reading) (rejections []cluster.Rejection, _ error) {
+func (c *Cluster) WriteReadings(_ context.Context, readings []backend.Reading) (rejections []backend.Rejection, _ error) {
 	if err := c.beforeWrite(); err != nil {
 		return nil, err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err := cluster.CheckTables(c.Catalog(), cluster.TablesOf(nil, readings)...); err != nil {
+	if err := backend.CheckTables(c.Catalog(), backend.TablesOf(nil, readings)...); err != nil {
 		return nil, err
 	}
 	for _, skipped := range c.store.Append(readings) {
-		rejections = append(rejections, cluster.Rejection{Line: skipped.Line, Reason: cluster.RejectedLate})
+		rejections = append(rejections, backend.Rejection{Line: skipped.Line, Reason: backend.RejectedLate})
 	}
 	return rejections, nil
 }
 
-// StreamReadings implements cluster.Writer.
-func (c *Cluster) StreamReadings() cluster.ReadingStream { return stream{c} }
+// StreamReadings implements backend.Writer.
+func (c *Cluster) StreamReadings() backend.ReadingStream { return stream{c} }
 
-// DeleteReadings implements cluster.Corrector, and refuses.
-func (*Cluster) DeleteReadings(context.Context, cluster.Snapshot, catalog.TableID, []cluster.Erasure) error {
+// DeleteReadings implements backend.Corrector, and refuses.
+func (*Cluster) DeleteReadings(context.Context, backend.Snapshot, catalog.TableID, []backend.Erasure) error {
 	return sqlstate.NotSupported("deleting readings in a cluster for tests")
 }
 
-// BackfillReadings implements cluster.Corrector, but rejects late readings as any write does.
-func (c *Cluster) BackfillReadings() cluster.ReadingStream { return stream{c} }
+// BackfillReadings implements backend.Corrector, but rejects late readings as any write does.
+func (c *Cluster) BackfillReadings() backend.ReadingStream { return stream{c} }
 
 type stream struct{ cluster *Cluster }
 
-func (s stream) Write(ctx context.Context, readings []cluster.Reading) ([]cluster.Rejection, error) {
+func (s stream) Write(ctx context.Context, readings []backend.Reading) ([]backend.Rejection, error) {
 	return s.cluster.WriteReadings(ctx, readings)
 }
 
 func (stream) Finish(context.Context) error { return nil }
 
-// Ranges implements cluster.Admin. A range's id is its position, from 1.
-func (c *Cluster) Ranges(context.Context) (ranges []cluster.RangeStatus, _ error) {
+// Ranges implements backend.Admin. A range's id is its position, from 1.
+func (c *Cluster) Ranges(context.Context) (ranges []backend.RangeStatus, _ error) {
 	for i, span := range c.spans() {
 		r := &topology.Range{ID: topology.RangeID(i + 1), Span: span, Replicas: []topology.Replica{{ID: 1, Node: 1}}}
-		ranges = append(ranges, cluster.RangeStatus{Range: r, Leader: 1})
+		ranges = append(ranges, backend.RangeStatus{Range: r, Leader: 1})
 	}
 	return ranges, nil
 }
 
-// Nodes implements cluster.Admin.
-func (*Cluster) Nodes(context.Context) ([]cluster.NodeStatus, error) {
-	return []cluster.NodeStatus{{Node: topology.Node{ID: 1}, State: cluster.NodeLive}}, nil
+// Nodes implements backend.Admin.
+func (*Cluster) Nodes(context.Context) ([]backend.NodeStatus, error) {
+	return []backend.NodeStatus{{Node: topology.Node{ID: 1}, State: backend.NodeLive}}, nil
 }
 
-// Events implements cluster.Admin.
-func (*Cluster) Events(context.Context) ([]cluster.Event, error) { return nil, nil }
+// Events implements backend.Admin.
+func (*Cluster) Events(context.Context) ([]backend.Event, error) { return nil, nil }
 
-// Split implements cluster.Admin.
+// Split implements backend.Admin.
 func (c *Cluster) Split(_ context.Context, at keys.Key) (topology.RangeID, error) {
 	c.Cut(at)
 	return topology.RangeID(1 + slices.IndexFunc(c.spans(), func(s keys.Span) bool { return s.Start == at })), nil
 }
 
-// Merge implements cluster.Admin, and refuses.
+// Merge implements backend.Admin, and refuses.
 func (*Cluster) Merge(context.Context, topology.RangeID) error { return errOneNode() }
 
-// Move implements cluster.Admin, and refuses.
+// Move implements backend.Admin, and refuses.
 func (*Cluster) Move(context.Context, topology.RangeID, topology.NodeID, topology.NodeID) error {
 	return errOneNode()
 }
 
-// Drain implements cluster.Admin, and refuses.
+// Drain implements backend.Admin, and refuses.
 func (*Cluster) Drain(context.Context, topology.NodeID) error { return errOneNode() }
 
 func errOneNode() error { return sqlstate.NotSupported("moving data in a cluster for tests") }

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"shoal/internal/sql"
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 // Session is a session of a test.

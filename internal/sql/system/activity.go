@@ -5,10 +5,10 @@ import (
 	"net/netip"
 	"time"
 
-	"shoal/internal/catalog"
 	"shoal/internal/sql/activity"
 	"shoal/internal/sql/pgcatalog"
-	"shoal/internal/types"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/types"
 )
 
 // ActivityView is the view that is also found under its name in pg_catalog.

@@ -8,11 +8,11 @@ import (
 	"strings"
 	"time"
 
-	"shoal/internal/catalog"
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/plan"
 	"shoal/internal/sql/settings"
-	"shoal/internal/types"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/types"
 )
 
 // definition is a row of shoal.definitions. Run in order, the statements recreate a

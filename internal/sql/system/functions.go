@@ -5,13 +5,13 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/auth"
-	"shoal/internal/catalog"
-	"shoal/internal/keys"
+	"shoal/internal/sql/auth"
 	"shoal/internal/sql/builtin"
-	"shoal/internal/sqlstate"
-	"shoal/internal/topology"
-	"shoal/internal/types"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/types"
 )
 
 // ResolveFunction returns the function that a call means. Only an admin may run it.

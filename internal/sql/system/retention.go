@@ -5,11 +5,11 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
-	"shoal/internal/catalog"
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/settings"
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 // freeExpired gives up the readings that a table and its companions hide, so that nodes

@@ -11,13 +11,13 @@ import (
 	"slices"
 	"sync"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql/activity"
 	"shoal/internal/sql/plan"
-	"shoal/internal/topology"
-	"shoal/internal/types"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/types"
 )
 
 // Schema is the name of the schema.
@@ -28,11 +28,11 @@ const Schema = "shoal"
 type Session interface {
 	Context() context.Context
 	Catalog() *catalog.Catalog
-	Admin() cluster.Admin
+	Admin() backend.Admin
 	// MoveRejected backfills the rejected readings of a table that pass a condition, and returns
 	// how many of them it saved and removed.
 	MoveRejected(table, condition string) (int64, error)
-	// LastCorrections is that of cluster.Corrector, at the statement's snapshot.
+	// LastCorrections is that of backend.Corrector, at the statement's snapshot.
 	LastCorrections() (map[catalog.TableID]topology.Stamp, error)
 	// SafeNow returns the time that freeing goes by.
 	SafeNow() (int64, error)
@@ -153,7 +153,7 @@ func newView[Record any](role catalog.Role, list func(Session) ([]Record, error)
 }
 
 type rangeRow struct {
-	cluster.RangeStatus
+	backend.RangeStatus
 	problem string
 }
 
@@ -164,10 +164,10 @@ func listRanges(s Session) ([]rangeRow, error) {
 	}
 	nodes, err := s.Admin().Nodes(s.Context())
 	problems := map[topology.RangeID]string{}
-	for _, weak := range cluster.WeakRanges(all, nodes) {
+	for _, weak := range backend.WeakRanges(all, nodes) {
 		problems[weak.Range.ID] = weak.Problem
 	}
-	return plan.Map(all, func(r cluster.RangeStatus) rangeRow { return rangeRow{r, problems[r.Range.ID]} }), err
+	return plan.Map(all, func(r backend.RangeStatus) rangeRow { return rangeRow{r, problems[r.Range.ID]} }), err
 }
 
 // startKey gives the meta range, which holds no keys, a start of its own before all others.
@@ -197,7 +197,7 @@ func ranges() *View {
 }
 
 func nodes() *View {
-	type status = cluster.NodeStatus
+	type status = backend.NodeStatus
 	return newView(catalog.ReadRole, func(s Session) ([]status, error) { return s.Admin().Nodes(s.Context()) },
 		id("node_id", func(n status) topology.NodeID { return n.ID }),
 		text("machine", func(n status) string { return n.Machine }),
@@ -221,7 +221,7 @@ func nodes() *View {
 }
 
 func events() *View {
-	type event = cluster.Event
+	type event = backend.Event
 	return newView(catalog.ReadRole, func(s Session) ([]event, error) { return s.Admin().Events(s.Context()) },
 		field[event]{"at", types.Timestamptz, func(e event) types.Value { return types.NewTimestamp(e.At.UnixMicro()) }},
 		text("kind", func(e event) string { return e.Kind }),

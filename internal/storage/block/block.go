@@ -12,7 +12,7 @@ package block
 import (
 	"math"
 
-	"shoal/internal/wire"
+	"shoal/internal/values/wire"
 )
 
 // MaxCount is the most readings that a block holds.

@@ -8,8 +8,8 @@ import (
 	"sort"
 	"testing"
 
-	"shoal/internal/scan"
-	"shoal/internal/wire"
+	"shoal/internal/contract/scan"
+	"shoal/internal/values/wire"
 )
 
 const needAll = scan.NeedSum | scan.NeedSpread | scan.NeedExtremes | scan.NeedEnds

@@ -5,8 +5,8 @@ import (
 	"math/bits"
 	"slices"
 
-	"shoal/internal/scan"
-	"shoal/internal/wire"
+	"shoal/internal/contract/scan"
+	"shoal/internal/values/wire"
 )
 
 // Encoder makes blocks. The zero Encoder is ready.

@@ -3,8 +3,8 @@ package block
 import (
 	"math"
 
-	"shoal/internal/scan"
-	"shoal/internal/wire"
+	"shoal/internal/contract/scan"
+	"shoal/internal/values/wire"
 )
 
 // needEnds is either way of asking for the readings at the ends.

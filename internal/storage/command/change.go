@@ -1,11 +1,11 @@
 package command
 
 import (
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
-	"shoal/internal/topology"
-	"shoal/internal/wire"
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
 )
 
 // Change is any command but an Append. Sending one twice is harmless.
@@ -16,7 +16,7 @@ type Change struct {
 	Request Request
 	// Mutations is for Commit, Insert and Prepare. A Resolve that has some ends only the
 	// intents on their rows.
-	Mutations []cluster.Mutation
+	Mutations []backend.Mutation
 	// Decision is for Resolve. Decide takes only its Outcome.
 	Decision Decision
 	// Limit, unless it is 0, is the most intents that a Decide or Resolve ends.
@@ -63,9 +63,9 @@ func DecodeChange(command []byte) (*Change, error) {
 		Span:     keys.ReadSpan(&in),
 		Table:    catalog.TableID(in.Uint()),
 	}
-	c.Mutations = make([]cluster.Mutation, in.Count())
+	c.Mutations = make([]backend.Mutation, in.Count())
 	for i := range c.Mutations {
-		c.Mutations[i] = cluster.Mutation{
+		c.Mutations[i] = backend.Mutation{
 			Table:  catalog.TableID(in.Uint()),
 			Device: keys.Key(in.Text()),
 			RowKey: in.Text(),

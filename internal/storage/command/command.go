@@ -9,11 +9,11 @@ package command
 import (
 	"fmt"
 
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
-	"shoal/internal/topology"
-	"shoal/internal/types"
-	"shoal/internal/wire"
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/types"
+	"shoal/internal/values/wire"
 )
 
 // formatVersion is the first byte of every command.
@@ -106,7 +106,7 @@ type Result struct {
 	// Refused holds those of the readings that were taken out before the command was logged.
 	Refused []int
 	// Conflicts goes with Conflicted.
-	Conflicts []cluster.Conflict
+	Conflicts []backend.Conflict
 	// Blocker goes with Blocked.
 	Blocker Request
 	// Decision is the request's record, after a Commit or Decide and with Decided.
@@ -146,7 +146,7 @@ func DecodeResult(data []byte) (Result, error) {
 		r.Decision, r.Skipped, r.Refused = ReadDecision(&in), readPositions(&in), readPositions(&in)
 	case Conflicted:
 		for range in.Count() {
-			r.Conflicts = append(r.Conflicts, cluster.Conflict{
+			r.Conflicts = append(r.Conflicts, backend.Conflict{
 				Mutation: int(in.Uint()), Newest: readRow(&in), Stamp: topology.Stamp(in.Uint()), Moved: in.Bool(),
 			})
 		}

@@ -7,18 +7,18 @@ import (
 	"slices"
 	"testing"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
-	"shoal/internal/types"
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/types"
 )
 
-func decodeReadings(command []byte) (readings []cluster.Reading, err error) {
+func decodeReadings(command []byte) (readings []backend.Reading, err error) {
 	var runs Runs
 	for runs.Reset(command); runs.Next(); {
 		sensor := runs.Sensors[runs.Sensor]
 		for i, time := range runs.Times {
-			readings = append(readings, cluster.Reading{
+			readings = append(readings, backend.Reading{
 				Device: keys.Key(runs.Device), Table: sensor.Table, Sensor: string(sensor.Name), Time: time, Value: runs.Values[i],
 			})
 		}
@@ -27,9 +27,9 @@ func decodeReadings(command []byte) (readings []cluster.Reading, err error) {
 }
 
 func TestReadingsComeBackInOrder(t *testing.T) {
-	var readings []cluster.Reading
+	var readings []backend.Reading
 	for i := range 600 {
-		readings = append(readings, cluster.Reading{
+		readings = append(readings, backend.Reading{
 			Device: keys.Device("p", fmt.Sprint(i/200), fmt.Sprintf("%03d", i/50)), Table: catalog.TableID(i / 2 % 2),
 			Sensor: fmt.Sprint(i / 2 % 23), Time: []int64{math.MinInt64, math.MaxInt64, int64(i)}[i%3], Value: float64(i) / 7,
 		})
@@ -45,12 +45,12 @@ func TestReadingsComeBackInOrder(t *testing.T) {
 
 func TestValuesComeBackBitForBit(t *testing.T) {
 	values := []float64{0, 60.123, -0.001, 1e-14, 1e-15, 7, math.Copysign(0, -1), math.NaN(), math.Inf(-1), 1e15, -1e300, math.Pi, 1 << 50, 2.5}
-	var readings []cluster.Reading
+	var readings []backend.Reading
 	for i, value := range values {
-		readings = append(readings, cluster.Reading{Device: keys.Global, Time: int64(i-3) * 1000, Value: value})
+		readings = append(readings, backend.Reading{Device: keys.Global, Time: int64(i-3) * 1000, Value: value})
 	}
 	got, err := decodeReadings(EncodeReadings(nil, readings))
-	same := func(a, b cluster.Reading) bool {
+	same := func(a, b backend.Reading) bool {
 		return a.Time == b.Time && math.Float64bits(a.Value) == math.Float64bits(b.Value)
 	}
 	if err != nil || !slices.EqualFunc(got, readings, same) {
@@ -59,9 +59,9 @@ func TestValuesComeBackBitForBit(t *testing.T) {
 }
 
 func BenchmarkRuns(b *testing.B) {
-	readings := make([]cluster.Reading, 260)
+	readings := make([]backend.Reading, 260)
 	for i := range readings {
-		readings[i] = cluster.Reading{Device: keys.Device("p01", "l1", fmt.Sprintf("d%04d", i)), Sensor: fmt.Sprint(i % 5), Time: int64(i * 7919 % 1000 * 1000), Value: float64(i*7919%100000) / 1000}
+		readings[i] = backend.Reading{Device: keys.Device("p01", "l1", fmt.Sprintf("d%04d", i)), Sensor: fmt.Sprint(i % 5), Time: int64(i * 7919 % 1000 * 1000), Value: float64(i*7919%100000) / 1000}
 	}
 	command := EncodeReadings(nil, readings)
 	var runs Runs
@@ -80,14 +80,14 @@ func TestChangesAndResultsComeBack(t *testing.T) {
 	row := []types.Value{types.NewText("open"), {}}
 	change := &Change{
 		Kind: Prepare, Request: request, Decision: Decision{Committed, 7}, Span: keys.Prefix("p"), Table: 3, Limit: 5,
-		Mutations: []cluster.Mutation{{Table: 4, Device: keys.Global, RowKey: "k", New: row}, {Old: []types.Value{}, Seen: 8, Moves: true}},
+		Mutations: []backend.Mutation{{Table: 4, Device: keys.Global, RowKey: "k", New: row}, {Old: []types.Value{}, Seen: 8, Moves: true}},
 	}
 	if got, err := DecodeChange(change.Encode(nil)); err != nil || !reflect.DeepEqual(got, change) {
 		t.Fatalf("got %+v with error %v", got, err)
 	}
 	for _, result := range []Result{
 		{}, {Skipped: []int{0, 300}}, {Status: Decided, Decision: Decision{Outcome: Aborted}}, {Status: Blocked, Blocker: request},
-		{Status: Conflicted, Conflicts: []cluster.Conflict{{Mutation: 1}, {Mutation: 2, Newest: row, Stamp: 4, Moved: true}}}, {Status: OutOfSpan},
+		{Status: Conflicted, Conflicts: []backend.Conflict{{Mutation: 1}, {Mutation: 2, Newest: row, Stamp: 4, Moved: true}}}, {Status: OutOfSpan},
 	} {
 		if got, err := DecodeResult(result.Encode()); err != nil || !reflect.DeepEqual(got, result) {
 			t.Errorf("%+v came back as %+v with error %v", result, got, err)
@@ -96,7 +96,7 @@ func TestChangesAndResultsComeBack(t *testing.T) {
 }
 
 func TestAChangeMayEndBeforeItsTrailer(t *testing.T) {
-	change := &Change{Kind: Commit, Mutations: []cluster.Mutation{{Table: 4, Device: keys.Global, Old: []types.Value{types.NewInt(1)}}}}
+	change := &Change{Kind: Commit, Mutations: []backend.Mutation{{Table: 4, Device: keys.Global, Old: []types.Value{types.NewInt(1)}}}}
 	encoded := change.Encode(nil)
 	if got, err := DecodeChange(encoded[:len(encoded)-len(change.appendTrailer(nil))]); err != nil || !reflect.DeepEqual(got, change) {
 		t.Fatalf("got %+v with error %v", got, err)

@@ -1,10 +1,10 @@
 package command
 
 import (
-	"shoal/internal/catalog"
-	"shoal/internal/keys"
-	"shoal/internal/scan"
-	"shoal/internal/wire"
+	"shoal/internal/contract/scan"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/wire"
 )
 
 // Deletion is the body of a Delete.

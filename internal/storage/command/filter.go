@@ -4,9 +4,9 @@ import (
 	"errors"
 	"slices"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
 )
 
 // ErrIndivisible means that a backfill has readings which Filter would take out.
@@ -23,7 +23,7 @@ func Filter(command []byte, keep func(device []byte, table catalog.TableID, sens
 		return command, nil, nil
 	}
 	var runs Runs
-	var kept []cluster.Reading
+	var kept []backend.Reading
 	var device keys.Key
 	var names []string
 	runs.Reset(envelope.Append)
@@ -38,7 +38,7 @@ func Filter(command []byte, keep func(device []byte, table catalog.TableID, sens
 		wanted := keep(runs.Device, table, names[runs.Sensor])
 		for i, time := range runs.Times {
 			if wanted {
-				kept = append(kept, cluster.Reading{Device: device, Table: table, Sensor: names[runs.Sensor], Time: time, Value: runs.Values[i]})
+				kept = append(kept, backend.Reading{Device: device, Table: table, Sensor: names[runs.Sensor], Time: time, Value: runs.Values[i]})
 			} else {
 				removed = append(removed, len(kept)+len(removed))
 			}

@@ -5,17 +5,17 @@ import (
 	"slices"
 	"testing"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
 )
 
 func TestFilterLeavesWhatEncodingTheRestWouldGive(t *testing.T) {
-	var all, known []cluster.Reading
+	var all, known []backend.Reading
 	for _, device := range []string{"a", "b"} {
 		for _, sensor := range []string{"new", "old", "other"} {
 			for time := range int64(2) {
-				r := cluster.Reading{Device: keys.Device("p", "l", device), Table: 1, Sensor: sensor, Time: 1000 * time, Value: 1.5}
+				r := backend.Reading{Device: keys.Device("p", "l", device), Table: 1, Sensor: sensor, Time: 1000 * time, Value: 1.5}
 				if all = append(all, r); sensor != "new" {
 					known = append(known, r)
 				}

@@ -4,11 +4,11 @@ import (
 	"encoding/binary"
 	"math"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
+	"shoal/internal/contract/backend"
 	"shoal/internal/storage/block"
-	"shoal/internal/wire"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/wire"
 )
 
 // sensorName is a sensor of a series table.
@@ -56,7 +56,7 @@ func lastByte(name string) byte {
 // EncodeReadings appends an Append command to dst. The readings must not be empty,
 // and must be sorted by device. Each sensor's are applied in the order given, and
 // cost least when they are side by side.
-func EncodeReadings(dst []byte, readings []cluster.Reading) []byte {
+func EncodeReadings(dst []byte, readings []backend.Reading) []byte {
 	dst = append(dst, formatVersion, byte(Append))
 	dst = wire.AppendBytes(dst, readings[0].Device)
 	dst = wire.AppendBytes(dst, readings[len(readings)-1].Device)
@@ -110,7 +110,7 @@ func sharedPrefix(a, b keys.Key) (n int) {
 
 const millisecond = 1000
 
-func timeUnit(readings []cluster.Reading) int64 {
+func timeUnit(readings []backend.Reading) int64 {
 	for i := range readings {
 		if readings[i].Time%millisecond != 0 {
 			return 1
@@ -142,7 +142,7 @@ func appendValue(dst []byte, value float64, decimals uint8) ([]byte, uint8) {
 	return dst, min(decimals, mostToKeep)
 }
 
-func sameSensor(a, b *cluster.Reading) bool {
+func sameSensor(a, b *backend.Reading) bool {
 	return a.Device == b.Device && a.Sensor == b.Sensor && a.Table == b.Table
 }
 

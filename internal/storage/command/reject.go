@@ -1,21 +1,21 @@
 package command
 
 import (
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
-	"shoal/internal/types"
-	"shoal/internal/wire"
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/types"
+	"shoal/internal/values/wire"
 )
 
 // Rejection is what a Reject says of all its readings. Their tables are those of rejected readings.
 type Rejection struct {
-	Reason cluster.RejectReason
+	Reason backend.RejectReason
 	// Received is when they arrived. A row that arrived before Cutoff is hidden, and is replaced.
 	Received, Cutoff int64
 }
 
 // Encode appends a Reject command to dst. The readings are as for EncodeWrite.
-func (r Rejection) Encode(dst []byte, readings []cluster.Reading) []byte {
+func (r Rejection) Encode(dst []byte, readings []backend.Reading) []byte {
 	dst = wire.AppendInt(wire.AppendInt(wire.AppendBytes(append(dst, formatVersion, byte(Reject)), r.Reason), r.Received), r.Cutoff)
 	return EncodeWrite(dst, Terms{}, readings)
 }
@@ -23,7 +23,7 @@ func (r Rejection) Encode(dst []byte, readings []cluster.Reading) []byte {
 // DecodeRejection reads a Reject, and resets readings to those that it holds.
 func DecodeRejection(command []byte, readings *Envelope) (Rejection, error) {
 	in := wire.NewReader(command[2:])
-	r := Rejection{cluster.RejectReason(in.Text()), in.Int(), in.Int()}
+	r := Rejection{backend.RejectReason(in.Text()), in.Int(), in.Int()}
 	if err := in.Err(); err != nil {
 		return r, err
 	}

@@ -3,10 +3,10 @@ package command
 import (
 	"slices"
 
-	"shoal/internal/catalog"
-	"shoal/internal/cluster"
-	"shoal/internal/topology"
-	"shoal/internal/wire"
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
 )
 
 // Terms is what a Write says beside its readings.
@@ -20,13 +20,13 @@ type Terms struct {
 
 // EncodeWrite appends a Write command to dst. The readings are as for EncodeReadings. It
 // overwrites the Value of those that are text.
-func EncodeWrite(dst []byte, terms Terms, readings []cluster.Reading) []byte {
+func EncodeWrite(dst []byte, terms Terms, readings []backend.Reading) []byte {
 	return EncodeBackfill(dst, terms, nil, readings)
 }
 
 // EncodeBackfill is EncodeWrite with some late readings, each of which was older than its sensor's
 // newest at terms.Checked. Either list may be empty. A Result counts the late ones first.
-func EncodeBackfill(dst []byte, terms Terms, late, ahead []cluster.Reading) []byte {
+func EncodeBackfill(dst []byte, terms Terms, late, ahead []backend.Reading) []byte {
 	var texts textList
 	texts.add(late)
 	texts.add(ahead)
@@ -54,7 +54,7 @@ type textList struct {
 }
 
 // add gives each reading that is text its position in the list as its Value.
-func (l *textList) add(readings []cluster.Reading) {
+func (l *textList) add(readings []backend.Reading) {
 	for i := range readings {
 		r := &readings[i]
 		text, isText := r.Text()

@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"weak"
 
-	"shoal/internal/catalog"
 	"shoal/internal/storage/prefetch"
-	"shoal/internal/topology"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/topology"
 )
 
 // Cache keeps the newest Table of each row table for one group of devices. Readers

@@ -3,9 +3,9 @@ package rows
 import (
 	"testing"
 
-	"shoal/internal/scan"
-	"shoal/internal/topology"
-	"shoal/internal/types"
+	"shoal/internal/contract/scan"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/types"
 )
 
 // tableAt builds a table of one row that changed at stamps 10 and 20.

@@ -12,8 +12,8 @@ import (
 	"slices"
 
 	"shoal/internal/storage/command"
-	"shoal/internal/topology"
-	"shoal/internal/wire"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
 )
 
 // Version is a row from one stamp on.

@@ -4,8 +4,8 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 
-	"shoal/internal/catalog"
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
+	"shoal/internal/values/catalog"
 )
 
 const (

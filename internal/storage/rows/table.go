@@ -5,13 +5,13 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"shoal/internal/catalog"
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/prefetch"
-	"shoal/internal/topology"
-	"shoal/internal/types"
-	"shoal/internal/wire"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/types"
+	"shoal/internal/values/wire"
 )
 
 // Table is the rows of some devices at one stamp, in columns. Once built, any

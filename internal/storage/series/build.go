@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
 )
 

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
 )
 

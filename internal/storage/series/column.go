@@ -17,9 +17,9 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
-	"shoal/internal/topology"
+	"shoal/internal/values/topology"
 )
 
 // Slot numbers a device within a column. It is below scan.MaxBatchDevices.

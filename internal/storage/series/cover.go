@@ -5,7 +5,7 @@ import (
 	"math"
 	"math/bits"
 
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/prefetch"
 )
 

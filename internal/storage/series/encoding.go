@@ -3,10 +3,10 @@ package series
 import (
 	"bytes"
 
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
-	"shoal/internal/topology"
-	"shoal/internal/wire"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
 )
 
 // Append appends the snapshot's stored form, for readers at or above oldest. It

@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
-	"shoal/internal/topology"
+	"shoal/internal/values/topology"
 )
 
 // The rules for where a block ends and when it is archived. They are part of the

@@ -6,7 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
 	"shoal/internal/storage/tally"
 )

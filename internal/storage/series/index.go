@@ -7,7 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/tally"
 )
 

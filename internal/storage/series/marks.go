@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"iter"
 
-	"shoal/internal/topology"
-	"shoal/internal/wire"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
 )
 
 // marks keeps the stamps of readings that one fold took from the log. A reader below

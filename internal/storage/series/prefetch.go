@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"math"
 
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
 	"shoal/internal/storage/prefetch"
 	"shoal/internal/storage/tally"

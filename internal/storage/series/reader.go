@@ -5,10 +5,10 @@ import (
 	"math"
 	"slices"
 
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
 	"shoal/internal/storage/tally"
-	"shoal/internal/topology"
+	"shoal/internal/values/topology"
 )
 
 // History is a cursor over the archived blocks of the column that is being read.

@@ -3,7 +3,7 @@ package series
 import (
 	"time"
 
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
 )
 

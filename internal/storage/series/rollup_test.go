@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
-	"shoal/internal/wire"
+	"shoal/internal/values/wire"
 )
 
 // rollupArchive keeps only rollups, which it passes through their stored form.

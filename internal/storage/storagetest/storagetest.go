@@ -11,14 +11,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"shoal/internal/cluster"
-	"shoal/internal/keys"
-	"shoal/internal/machine"
-	"shoal/internal/memory"
-	"shoal/internal/scan"
+	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
+	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage"
 	"shoal/internal/storage/command"
-	"shoal/internal/topology"
+	"shoal/internal/system/memory"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 // Store is one range that holds every key. Each write gets the next stamp.
@@ -42,7 +42,7 @@ func New(t testing.TB) *Store {
 			t.Error(err)
 		}
 	})
-	whole := machine.Part{ID: topology.FirstDeviceRange, Span: keys.Span{Start: keys.Min, End: keys.Max}}
+	whole := statemachine.Part{ID: topology.FirstDeviceRange, Span: keys.Span{Start: keys.Min, End: keys.Max}}
 	return &Store{Indexes: store.Indexes(), t: t, data: store.Create(whole, func(error) {}).(*storage.Range)}
 }
 
@@ -51,11 +51,11 @@ func (s *Store) Stamp() topology.Stamp { return s.stamp }
 
 // Append sorts readings and adds them. It returns those that were not newer than their
 // sensor's newest.
-func (s *Store) Append(readings []cluster.Reading) (skipped []cluster.Reading) {
+func (s *Store) Append(readings []backend.Reading) (skipped []backend.Reading) {
 	if len(readings) == 0 {
 		return nil
 	}
-	slices.SortStableFunc(readings, func(a, b cluster.Reading) int {
+	slices.SortStableFunc(readings, func(a, b backend.Reading) int {
 		return cmp.Or(cmp.Compare(a.Device, b.Device), cmp.Compare(a.Table, b.Table), cmp.Compare(a.Sensor, b.Sensor), cmp.Compare(a.Time, b.Time))
 	})
 	for _, position := range s.apply(command.EncodeWrite(nil, command.Terms{Since: s.stamp}, readings)).Skipped {
@@ -64,8 +64,8 @@ func (s *Store) Append(readings []cluster.Reading) (skipped []cluster.Reading) {
 	return skipped
 }
 
-// Commit is cluster.Writer.Commit.
-func (s *Store) Commit(mutations []cluster.Mutation) error {
+// Commit is backend.Writer.Commit.
+func (s *Store) Commit(mutations []backend.Mutation) error {
 	if len(mutations) == 0 {
 		return nil
 	}
@@ -73,7 +73,7 @@ func (s *Store) Commit(mutations []cluster.Mutation) error {
 	binary.BigEndian.PutUint64(request.ID[:], uint64(s.stamp))
 	change := command.Change{Kind: command.Commit, Request: request, Mutations: mutations}
 	if result := s.apply(change.Encode(nil)); result.Status == command.Conflicted {
-		return &cluster.ConflictError{Conflicts: result.Conflicts, Stamp: s.stamp}
+		return &backend.ConflictError{Conflicts: result.Conflicts, Stamp: s.stamp}
 	}
 	return nil
 }

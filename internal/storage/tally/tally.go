@@ -12,7 +12,7 @@ import (
 	"slices"
 	"unsafe"
 
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 	"shoal/internal/storage/prefetch"
 )
 

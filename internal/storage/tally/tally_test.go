@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"shoal/internal/scan"
+	"shoal/internal/contract/scan"
 )
 
 // summarized adds values to one cell by way of several others, as an index does.

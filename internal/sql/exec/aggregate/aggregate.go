@@ -9,7 +9,7 @@ package aggregate
 import (
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // Accumulator holds the state of one function for every group.

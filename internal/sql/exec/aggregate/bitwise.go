@@ -2,7 +2,7 @@ package aggregate
 
 import (
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // bitwise combines the bits of integers.

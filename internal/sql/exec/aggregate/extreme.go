@@ -3,7 +3,7 @@ package aggregate
 import (
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // extreme returns the first argument of the row in which the argument at position by

@@ -4,7 +4,7 @@ import (
 	"math"
 
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // pairMoments holds the sums of x and y, and of the products of their distances from their means.

@@ -6,8 +6,8 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/sql/plan"
-	"shoal/internal/sqlstate"
-	"shoal/internal/types"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 func newSum(spec Spec) Accumulator {

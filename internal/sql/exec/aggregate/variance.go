@@ -4,7 +4,7 @@ import (
 	"math"
 
 	"shoal/internal/sql/plan"
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // degreesOfFreedom returns what a variance of count values is divided by.

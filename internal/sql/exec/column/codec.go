@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 
-	"shoal/internal/types"
-	"shoal/internal/wire"
+	"shoal/internal/values/types"
+	"shoal/internal/values/wire"
 )
 
 // Encode appends v's rows. The reader must know their kind and number.

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"shoal/internal/types"
-	"shoal/internal/wire"
+	"shoal/internal/values/types"
+	"shoal/internal/values/wire"
 )
 
 // randomColumns returns a column of each layout, with many ties. Some have NULLs.

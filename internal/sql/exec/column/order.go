@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // Direction is how one column of an order runs.

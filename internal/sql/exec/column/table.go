@@ -7,7 +7,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // Absent is the number that Table.Find gives to a key that the table lacks.

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // BenchmarkTable groups batches of rows by a line and a model, and readings by their device.

@@ -9,7 +9,7 @@ package column
 import (
 	"slices"
 
-	"shoal/internal/types"
+	"shoal/internal/values/types"
 )
 
 // Resized returns s with length n and arbitrary contents.

@@ -1,0 +1,136 @@
+package backend
+
+import (
+	"context"
+	"time"
+
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+// Admin shows and changes where data lives. A change returns once it is done.
+type Admin interface {
+	Ranges(ctx context.Context) ([]RangeStatus, error)
+	Nodes(ctx context.Context) ([]NodeStatus, error)
+	Events(ctx context.Context) ([]Event, error)
+	// Split makes at the start of a range, and returns that range.
+	Split(ctx context.Context, at keys.Key) (topology.RangeID, error)
+	// Merge joins a range and its right neighbour.
+	Merge(ctx context.Context, left topology.RangeID) error
+	Move(ctx context.Context, id topology.RangeID, from, to topology.NodeID) error
+	// Drain moves everything off a node and removes it from the cluster.
+	Drain(ctx context.Context, node topology.NodeID) error
+}
+
+// RangeStatus is a row of shoal.ranges. Its rates cover all the replicas.
+type RangeStatus struct {
+	Range *topology.Range
+	// Leader is 0 if none is known.
+	Leader topology.NodeID
+	// Followers are the nodes that keep a copy for their own reads, in order.
+	Followers          []topology.NodeID
+	QueriesPerSecond   float64
+	WritesPerSecond    float64
+	CPUMillisPerSecond float64
+	Bytes              int64
+}
+
+// NodeState is the text of shoal.nodes.state.
+type NodeState string
+
+// The states of a node.
+const (
+	NodeLive     NodeState = "live"
+	NodeSuspect  NodeState = "suspect"
+	NodeDead     NodeState = "dead"
+	NodeDraining NodeState = "draining"
+	NodeRemoved  NodeState = "removed"
+)
+
+// NodeStatus is a row of shoal.nodes.
+type NodeStatus struct {
+	topology.Node
+	State  NodeState
+	Keeper bool
+	NodeLoad
+}
+
+// NodeLoad is what a node reports of itself.
+type NodeLoad struct {
+	// Cores is how many the node uses at once, and MachineCores how many it may run on.
+	Cores, MachineCores int
+	// CPUMillisPerSecond and CPUSeconds are the whole process's.
+	CPUMillisPerSecond float64
+	CPUSeconds         float64
+	// These count what the node's own clients send.
+	QueriesPerSecond float64
+	WritesPerSecond  float64
+	QueryP99Millis   float64
+	// WorkMillisPerSecond is the part of the CPU time that moves with replicas.
+	WorkMillisPerSecond float64
+	// RoutingMillisPerSecond estimates the time that goes to taking requests to replicas, as a hub does.
+	RoutingMillisPerSecond float64
+	// Hub is set if other nodes hand their requests to this one. HubsWanted is how many such
+	// nodes there are to be, and is 0 except from the one node that decides it.
+	Hub        bool
+	HubsWanted int
+	// MachineBusy is the share of time for which the machine's cores, or the node's own if that is more, are in use, and
+	// Fill that of its memory or disk, whichever is fuller, that its own data takes. Both run to 1.
+	MachineBusy, Fill float64
+	// Weight measures the data of the node's voters, in the balancer's unit.
+	Weight      int64
+	MemoryBytes int64
+	DiskBytes   int64
+	Sensors     int64
+	Replicas    int
+	Leaders     int
+	// A node with MemoryFull takes no new sensors, and one with DiskFull has no room for new data.
+	MemoryFull, DiskFull bool
+}
+
+// Event is a row of shoal.events.
+type Event struct {
+	At     time.Time
+	Kind   string
+	Range  topology.RangeID
+	Span   keys.Span
+	Node   topology.NodeID
+	Reason string
+}
+
+// The kinds of event that tell of a node's life.
+const (
+	EventNodeDead     = "node_dead"
+	EventNodeReturned = "node_returned"
+)
+
+// Observer shows where load has been.
+type Observer interface {
+	// Activity gathers what the nodes that answer remember from since on.
+	Activity(ctx context.Context, since time.Time) Activity
+}
+
+// HeatStep is the time between a range's heat cells.
+const HeatStep = 2 * time.Second
+
+// Activity is recent load over the key space.
+type Activity struct {
+	Heat []HeatCell
+	// RecordedFrom is when the last of the nodes that answered started. Earlier heat may be missing.
+	RecordedFrom time.Time
+	// Devices lists those whose own queries cost the most, hottest first.
+	Devices []HotDevice
+}
+
+// HeatCell is a range's load at one time.
+type HeatCell struct {
+	At                 time.Time
+	Span               keys.Span
+	CPUMillisPerSecond float64
+}
+
+// HotDevice is an estimate, from samples, of the load that names one device.
+type HotDevice struct {
+	Device             keys.Key
+	CPUMillisPerSecond float64
+}

@@ -1,0 +1,49 @@
+package backend
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+// Arrival is a client's request that is under way.
+type Arrival interface {
+	// Age returns how long ago the request arrived.
+	Age() time.Duration
+}
+
+// Timesheet is the context of an Arrival, in which the router records where its time went.
+type Timesheet struct {
+	context.Context
+	Arrival
+	// Waited is how long the cluster has kept the request waiting, and Worked how long
+	// its scans have run, in nanoseconds.
+	Waited, Worked atomic.Int64
+	// Contended means that another transaction has been in the request's way.
+	Contended atomic.Bool
+}
+
+type timesheetKey struct{}
+
+// Value implements context.Context.
+func (t *Timesheet) Value(key any) any {
+	if key == (timesheetKey{}) {
+		return t
+	}
+	return t.Context.Value(key)
+}
+
+// WithArrival makes all the calls under a context share one request's patience with
+// whatever has no majority, so that together they fail within two seconds. A call
+// without it has that patience to itself. The request's age so far counts as waiting.
+func WithArrival(ctx context.Context, request Arrival) *Timesheet {
+	t := &Timesheet{Context: ctx, Arrival: request}
+	t.Waited.Store(int64(request.Age()))
+	return t
+}
+
+// TimesheetOf returns nil if ctx belongs to no request.
+func TimesheetOf(ctx context.Context) *Timesheet {
+	t, _ := ctx.Value(timesheetKey{}).(*Timesheet)
+	return t
+}

@@ -1,0 +1,223 @@
+// Package backend is the contract between the client-facing layers and the
+// cluster beneath them. Any goroutine may call its interfaces. Their errors
+// carry a sqlstate code.
+package backend
+
+import (
+	"context"
+
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/types"
+)
+
+// Snapshot is everything that fixes a statement's answer.
+type Snapshot struct {
+	// Stamp is at or above that of every write acknowledged before the snapshot
+	// was asked for.
+	Stamp topology.Stamp
+	// Now is cluster wall time, in Unix microseconds.
+	Now int64
+	// SafeNow is a time that the wall clocks of a majority of keepers have reached.
+	// Freeing goes by it, so one fast clock destroys nothing. One slow clock can set it far back.
+	SafeNow int64
+	// Catalog holds every change acknowledged before the snapshot was asked for.
+	Catalog *catalog.Catalog
+	// Guess is set, and Stamp is not, in a snapshot from a Guesser.
+	Guess *Guess
+}
+
+// Cutoff returns the time below which a table's readings are hidden, or catalog.NoCutoff.
+func (s Snapshot) Cutoff(table catalog.TableID) int64 {
+	if s.Catalog == nil {
+		return catalog.NoCutoff
+	}
+	return s.Catalog.Retention(table).Cutoff(s.Now)
+}
+
+// SnapshotFunc returns a snapshot that has already been asked for, waiting for it if need be.
+type SnapshotFunc func(ctx context.Context) (Snapshot, error)
+
+// Reader runs queries.
+type Reader interface {
+	Snapshot(ctx context.Context) (Snapshot, error)
+	// Read runs a fragment at replicas, and hands each partial result to consume on
+	// the calling goroutine. If it returns nil, the results covered every key of
+	// the spans exactly once. An error from consume ends the read and is returned.
+	// The result is valid only during that call.
+	Read(ctx context.Context, read *Read, consume func(result []byte) error) (ReadStats, error)
+}
+
+// Read is a fragment to run over some spans.
+type Read struct {
+	Snapshot Snapshot
+	// Spans are disjoint and in key order.
+	Spans []keys.Span
+	// Fragment and Args go to scan.Executor. Fragment is the same for every run of
+	// a plan.
+	Fragment, Args []byte
+	// Ordered asks for results in key order, with few in flight, so that a large
+	// answer streams.
+	Ordered bool
+	// Heavy puts the work in the lane that cannot starve small queries.
+	Heavy bool
+}
+
+// ReadStats says what a Read asked.
+type ReadStats struct {
+	Ranges, Nodes int
+}
+
+// Writer saves data. A call that returns no error has made its data durable on
+// majorities, and visible to every later snapshot.
+type Writer interface {
+	Corrector
+	// WriteReadings may reorder readings, and keeps none of their strings. After an
+	// error it is safe to send them all again.
+	WriteReadings(ctx context.Context, readings []Reading) ([]Rejection, error)
+	// StreamReadings starts a bulk load, which waits out the lead only at its end.
+	StreamReadings() ReadingStream
+	// Save applies all the mutations or none. It returns a *ConflictError if a row is not
+	// as its mutation expects. The caller must await the stamp before it reports success.
+	Save(ctx context.Context, mutations []Mutation) (topology.Stamp, error)
+	// AwaitVisible returns once every later snapshot is at or above stamp.
+	AwaitVisible(ctx context.Context, stamp topology.Stamp) error
+}
+
+// ReadingStream saves batches in order. It belongs to one goroutine.
+type ReadingStream interface {
+	// Write is Writer.WriteReadings, except that the readings may not be visible yet.
+	Write(ctx context.Context, readings []Reading) ([]Rejection, error)
+	// Finish returns once everything written is visible.
+	Finish(ctx context.Context) error
+}
+
+// Reading is one value of one sensor.
+type Reading struct {
+	Device keys.Key
+	Sensor string
+	// Time is in Unix microseconds.
+	Time  int64
+	Value float64
+	Table catalog.TableID
+	// Line is the caller's own number for the reading, for use in messages.
+	Line int32
+	// Detail is nil for an ordinary number. Readings may share one.
+	Detail *Detail
+}
+
+// Detail is what few readings have.
+type Detail struct {
+	// Text takes the place of Value if IsText is set, as it must be in a table of text.
+	Text   string
+	IsText bool
+	// Reject, if set, sends the reading straight to its table's rejected readings.
+	// Why tells its sender more than the reason does.
+	Reject RejectReason
+	Why    string
+}
+
+// MaxTextBytes bounds the value of a text reading.
+const MaxTextBytes = 64 << 10
+
+// Text returns the reading's value, if that is text.
+func (r *Reading) Text() (text string, isText bool) {
+	if r.Detail == nil {
+		return "", false
+	}
+	return r.Detail.Text, r.Detail.IsText
+}
+
+// Datum returns the reading's value as its table's column holds it.
+func (r *Reading) Datum() types.Value {
+	if text, isText := r.Text(); isText {
+		return types.NewText(text)
+	}
+	return types.NewFloat(r.Value)
+}
+
+// Rejection is a reading that was kept in its table's rejected readings instead.
+type Rejection struct {
+	Line   int32
+	Reason RejectReason
+	// Why is that of the reading's Detail.
+	Why string
+}
+
+// CountRefused returns how many of the rejections were not kept.
+func CountRefused(rejections []Rejection) (count int) {
+	for _, r := range rejections {
+		if r.Reason == RejectedNoRoom {
+			count++
+		}
+	}
+	return count
+}
+
+// RejectReason is the text of rejected_readings.reason.
+type RejectReason string
+
+// The reasons why a reading cannot join its sensor's others.
+const (
+	RejectedLate     RejectReason = "late"
+	RejectedConflict RejectReason = "conflict"
+	RejectedFuture   RejectReason = "future"
+	RejectedExpired  RejectReason = "expired"
+	// RejectedNoRoom is for a reading of a new sensor, which a node had no memory for. It is not kept at all.
+	RejectedNoRoom RejectReason = "memory"
+	// RejectedBad is for a reading that its sender marked as bad.
+	RejectedBad RejectReason = "bad"
+	// RejectedInexact is for one whose value or time would change if it were stored.
+	RejectedInexact RejectReason = "inexact"
+)
+
+// Mutation changes one row. A Save has at most one for each row.
+type Mutation struct {
+	Table  catalog.TableID
+	Device keys.Key
+	// RowKey is the rest of the primary key, in an encoding that keeps its order.
+	RowKey string
+	// Old is what the row's newest version must be, visible or not, or nil if there
+	// must be none. Only the columns that the stored row has are compared. With Seen it
+	// may be empty, and then no value is.
+	Old []types.Value
+	// Seen, unless it is 0, is a stamp above which an old row must have no version.
+	Seen topology.Stamp
+	// New holds all the table's columns, or is nil to delete the row.
+	New []types.Value
+	// Moves says that the old row lives on under another key.
+	Moves bool
+}
+
+// ConflictError lists the mutations that found another row than they expected.
+// Nothing was written. The caller may work out its changes again from the newest
+// rows and commit at once. Before it reports anything that it learned from those
+// rows without a later commit, it must await Stamp.
+type ConflictError struct {
+	Conflicts []Conflict
+	Stamp     topology.Stamp
+}
+
+// Conflict is the newest version of one mutation's row, or nil if there is none.
+type Conflict struct {
+	Mutation int
+	Newest   []types.Value
+	// Stamp is that of Newest.
+	Stamp topology.Stamp
+	// Moved says that the row which the mutation has Seen may be under another key by now.
+	Moved bool
+}
+
+func (*ConflictError) Error() string { return "a row was changed by another transaction" }
+
+// Schema holds the catalog and cluster time.
+type Schema interface {
+	// Catalog returns the newest catalog that this node has, without waiting.
+	Catalog() *catalog.Catalog
+	// ChangeCatalog lets edit change a deep copy of the newest catalog, and stores
+	// it as the next version. edit may run more than once.
+	ChangeCatalog(ctx context.Context, edit func(*catalog.Catalog) error) error
+	// Now returns cluster wall time in Unix microseconds, without waiting.
+	Now() int64
+}

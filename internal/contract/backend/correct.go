@@ -1,0 +1,33 @@
+package backend
+
+import (
+	"context"
+
+	"shoal/internal/contract/scan"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+// Corrector changes the past of sensors. Its calls are not atomic across devices, and are safe
+// to repeat.
+type Corrector interface {
+	// DeleteReadings removes what a snapshot shows of a series table in some windows, and nothing
+	// that was written after it. doomed is in the order of its devices. Each device loses its
+	// readings at one stamp, and all have once the call returns no error.
+	DeleteReadings(ctx context.Context, snapshot Snapshot, table catalog.TableID, doomed []Erasure) error
+	// BackfillReadings is Writer.StreamReadings, except that a reading is saved wherever its
+	// time is vacant.
+	BackfillReadings() ReadingStream
+	// LastCorrections returns, for the tables that have had a deletion or a backfill, a stamp that
+	// each further one raises. None is above the given one.
+	LastCorrections(ctx context.Context, stamp topology.Stamp) (map[catalog.TableID]topology.Stamp, error)
+}
+
+// Erasure is times of one sensor.
+type Erasure struct {
+	Device keys.Key
+	Sensor string
+	// Windows are in order, and do not overlap. There is at least one.
+	Windows []scan.Window
+}

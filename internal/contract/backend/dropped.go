@@ -1,0 +1,39 @@
+package backend
+
+import (
+	"slices"
+
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
+)
+
+// CheckTables fails with sqlstate.Conflict if c has dropped one of the tables. Ranges know nothing
+// of the catalog, so every write is checked against one that was read after the write arrived.
+func CheckTables(c *catalog.Catalog, tables ...catalog.TableID) error {
+	if !slices.ContainsFunc(tables, func(id catalog.TableID) bool { return c.Issued(id) && c.TableByID(id) == nil }) {
+		return nil
+	}
+	err := sqlstate.Errorf(sqlstate.Conflict, "a table was dropped or truncated while it was being written")
+	err.Hint = "The write might succeed if retried."
+	return err
+}
+
+// TablesOf adds to tables those of some readings.
+func TablesOf(tables []catalog.TableID, readings []Reading) []catalog.TableID {
+	for i := range readings {
+		if !slices.Contains(tables, readings[i].Table) {
+			tables = append(tables, readings[i].Table)
+		}
+	}
+	return tables
+}
+
+// TablesChangedBy lists the tables of some mutations.
+func TablesChangedBy(mutations []Mutation) (tables []catalog.TableID) {
+	for i := range mutations {
+		if !slices.Contains(tables, mutations[i].Table) {
+			tables = append(tables, mutations[i].Table)
+		}
+	}
+	return tables
+}

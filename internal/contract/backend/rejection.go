@@ -1,0 +1,48 @@
+package backend
+
+// MaxListedLines is how many bad lines or rows a reply names. The rest are only counted.
+const MaxListedLines = 10
+
+// Explain says to a sender why its reading was kept apart.
+func (rejection Rejection) Explain() string {
+	switch rejection.Reason {
+	case RejectedLate:
+		return "late: the sensor already has a newer reading"
+	case RejectedConflict:
+		return "conflict: the sensor has another value at the same time"
+	case RejectedExpired:
+		return "expired: the time is older than the table's retention keeps"
+	case RejectedNoRoom:
+		return "out of memory: the sensor is new, and a node that would hold it has no memory for more; the reading was not kept; " +
+			"check that names do not change with each reading, or add nodes"
+	case RejectedBad:
+		return "bad: its sender marked the quality as bad"
+	case RejectedInexact:
+		return "inexact: it cannot be stored exactly, because " + rejection.Why
+	default:
+		return "future: the time is further ahead of cluster time than shoal.max_future"
+	}
+}
+
+// Why a reading is inexact.
+const (
+	IntegerTooLong = "the integer has more digits than a double precision holds"
+	TimesTooClose  = "times are stored in microseconds, and the sensor has another reading in the same one"
+	TextTooLong    = "the string is longer than 64 KiB"
+	TextUnstorable = "the string has a NUL, or is not UTF-8"
+)
+
+// badNumber is shared by the numbers that their sender marked as bad.
+var badNumber = &Detail{Reject: RejectedBad}
+
+// Reject marks a reading, unless it is marked already. Its Detail may be shared.
+func Reject(reading *Reading, reason RejectReason, why string) {
+	switch old := reading.Detail; {
+	case old == nil && reason == RejectedBad:
+		reading.Detail = badNumber
+	case old == nil:
+		reading.Detail = &Detail{Reject: reason, Why: why}
+	case old.Reject == "":
+		reading.Detail = &Detail{Text: old.Text, IsText: old.IsText, Reject: reason, Why: why}
+	}
+}

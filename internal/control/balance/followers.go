@@ -1,0 +1,65 @@
+package balance
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"shoal/internal/control/balance/policy"
+	"shoal/internal/replication/replica"
+	"shoal/internal/router/rangeload"
+	"shoal/internal/values/topology"
+)
+
+const (
+	// A range may have hundreds of followers, so each reports less often than a replica, and with fewer samples.
+	copyReportInterval = 3*tick - tick/2
+	copySamples        = 4
+	// followerEventInterval bounds how often a range records who has begun or ceased to follow it.
+	followerEventInterval = 2 * time.Second
+)
+
+// measureCopiesLocked adds the node's follower copies to held and to reports, and returns their work.
+func (b *Balancer) measureCopiesLocked(held map[topology.RangeID]*replicaUsage, reports map[topology.NodeID][]byte,
+	next func(replica.RangeStatus) (*replicaUsage, rangeload.Usage)) (work float64) {
+	for _, local := range b.Copies() {
+		if held[local.Range.ID] != nil {
+			continue
+		}
+		measured, used := next(replica.RangeStatus{Range: local.Range, Data: local.Data})
+		held[local.Range.ID] = measured
+		work += measured.read.value + measured.write.value
+		if leader := local.Leader(); leader != 0 && b.now() >= measured.nextReport {
+			measured.nextReport = b.now() + copyReportInterval
+			used.Reads = used.Reads[:min(len(used.Reads), copySamples)]
+			reports[leader] = appendReport(reports[leader], local.Range, measured, used, true)
+		}
+	}
+	return work
+}
+
+// recordFollowers puts changes to a led range's followers among the events.
+func (b *Balancer) recordFollowers(now time.Duration, r *ledRange) {
+	current := r.state.Followers
+	if now < r.nextFollowerEvent || slices.Equal(current, r.recordedFollowers) {
+		return
+	}
+	missingFrom := func(nodes, among []topology.NodeID) []topology.NodeID {
+		return slices.DeleteFunc(slices.Clone(among), func(node topology.NodeID) bool { return slices.Contains(nodes, node) })
+	}
+	if added := missingFrom(r.recordedFollowers, current); len(added) > 0 {
+		b.record(policy.AddReadReplica, r.state.Range, fmt.Sprintf("load: %s kept asking for the range, which now has %d followers", nameNodes(added), len(current)))
+	}
+	if dropped := missingFrom(current, r.recordedFollowers); len(dropped) > 0 {
+		b.record(policy.DropReadReplica, r.state.Range, fmt.Sprintf("cooled: %s stopped following the range, which now has %d followers", nameNodes(dropped), len(current)))
+	}
+	r.recordedFollowers, r.nextFollowerEvent = current, now+followerEventInterval
+}
+
+func nameNodes(nodes []topology.NodeID) string {
+	const mostNamed = 8
+	if len(nodes) > mostNamed {
+		return fmt.Sprintf("%d nodes", len(nodes))
+	}
+	return fmt.Sprintf("nodes %v", nodes)
+}

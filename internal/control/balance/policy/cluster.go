@@ -1,0 +1,210 @@
+package policy
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/topology"
+)
+
+const (
+	// leastFairShare keeps a quiet cluster still. It is several times the cost of
+	// keeping one more replica up to date.
+	leastFairShare = 8.0
+	// LeastSampledLoad is the load below which no rule looks at a range's samples.
+	LeastSampledLoad = leastFairShare / 2
+	// maxCandidates bounds the nodes weighed for one placement, so that leaders in a
+	// large cluster do not all pick the same one.
+	maxCandidates = 16
+	maxWitnesses  = 6
+)
+
+// Cluster is the nodes as one of them sees them. It is immutable.
+type Cluster struct {
+	Balancing bool
+	nodes     map[topology.NodeID]*backend.NodeStatus
+	live      []*backend.NodeStatus
+	// pool is those of them that are given voters, and core the part over which data is evened out.
+	pool, core []*backend.NodeStatus
+	machines   int
+	zones      int
+	// seats is nil in a cluster that is all one cell. cellWeights are means over the pool.
+	seats       map[topology.NodeID]seat
+	cellWeights map[cell]int64
+	// cpu and work are means over the part of the pool that is in use. weight is what each
+	// node would hold if all data were on as few as it needs.
+	cpu, work, weight float64
+	// busy is the MachineBusy of a quiet machine.
+	busy float64
+	// rangeWeight is the mean over the ranges.
+	rangeWeight float64
+}
+
+// NewCluster summarises the nodes, which it keeps.
+func NewCluster(nodes []backend.NodeStatus, balancing bool) *Cluster {
+	c := &Cluster{Balancing: balancing, nodes: make(map[topology.NodeID]*backend.NodeStatus, len(nodes))}
+	machines, zones := map[string]bool{}, map[string]bool{}
+	for i := range nodes {
+		node := &nodes[i]
+		c.nodes[node.ID] = node
+		if !isLeaving(node) {
+			machines[node.Machine], zones[node.Zone] = true, true
+		}
+		if node.State == backend.NodeLive {
+			c.live = append(c.live, node)
+		}
+	}
+	c.machines, c.zones = len(machines), len(zones)
+	c.seats, c.cellWeights = assignSeats(nodes), map[cell]int64{}
+	needed := measureNeed(c.live)
+	c.pool, c.busy = choosePool(c.live, c.seats, needed.forLoad, poolSlack), quantileBusy(c.live, quietQuantile)
+	c.core = choosePool(c.live, c.seats, needed.forData, 1)
+	cellSizes, ranges, holders, forData := map[cell]int64{}, 0, 0.0, float64(len(c.core))
+	for _, node := range c.live {
+		ranges += node.Leaders
+		c.weight += float64(node.Weight) / forData
+		if holdsData(node) {
+			holders++
+		}
+	}
+	count := min(max(holders, forData), float64(len(c.pool)))
+	for _, node := range c.pool {
+		cellSizes[c.seats[node.ID].cell]++
+	}
+	for _, node := range c.pool {
+		in := c.seats[node.ID].cell
+		c.cellWeights[in] += node.Weight / cellSizes[in]
+		c.cpu += node.CPUMillisPerSecond / count
+		c.work += node.WorkMillisPerSecond / count
+	}
+	c.rangeWeight = c.weight * forData / float64(backend.WantedVoters*max(ranges, 1))
+	return c
+}
+
+// WithWork returns the cluster with its mean work raised to what some nodes have just
+// reported. When all load rises at once, gossip is too slow to show that no range stands out.
+func (c *Cluster) WithWork(work float64) *Cluster {
+	raised := *c
+	raised.work = max(c.work, work)
+	return &raised
+}
+
+// Witnesses draws a few nodes of the pool that hold no replica of a range.
+func (c *Cluster) Witnesses(r *topology.Range, random *rand.Rand) []topology.NodeID {
+	outsiders := c.outsiders(r)
+	var ids []topology.NodeID
+	for _, i := range random.Perm(len(outsiders))[:min(len(outsiders), maxWitnesses)] {
+		ids = append(ids, outsiders[i].ID)
+	}
+	return ids
+}
+
+func (c *Cluster) outsiders(r *topology.Range) []*backend.NodeStatus {
+	return slices.DeleteFunc(slices.Clone(c.pool), func(node *backend.NodeStatus) bool {
+		_, member := r.ReplicaOn(node.ID)
+		return member
+	})
+}
+
+func isLeaving(node *backend.NodeStatus) bool {
+	return node.State != backend.NodeLive && node.State != backend.NodeSuspect
+}
+
+// node returns a node's status. One that is not known yet is taken as suspect.
+func (c *Cluster) node(id topology.NodeID) *backend.NodeStatus {
+	if node := c.nodes[id]; node != nil {
+		return node
+	}
+	return &backend.NodeStatus{Node: topology.Node{ID: id}, State: backend.NodeSuspect}
+}
+
+// fairShare is the most load that one replica should put on its node. Moves can
+// even out pieces of that size, and cannot even out larger ones.
+func (c *Cluster) fairShare() float64 {
+	// In a large cluster that is mostly idle, the mean would spread any load absurdly thin.
+	return max(min(max(2*float64(len(c.pool)), leastFairShare), 5*leastFairShare), c.work/2)
+}
+
+// SurgeLoad is the load of one replica that is too much to wait and see, on a node with
+// so many cores.
+func (c *Cluster) SurgeLoad(cores int) float64 { return max(1.5*c.fairShare(), 50*float64(cores)) }
+
+// workTolerance is how far above the mean a node's work may be.
+func (c *Cluster) workTolerance() float64 { return max(2*leastFairShare, 0.15*c.cpu) }
+
+// WantedVoters is how many voters a range should have.
+func (c *Cluster) WantedVoters(id topology.RangeID) int { return backend.VotersFor(id, c.machines) }
+
+// inZone counts the nodes among ids that are in a zone.
+func (c *Cluster) inZone(zone string, ids []topology.NodeID) int {
+	count := 0
+	for _, id := range ids {
+		if c.node(id).Zone == zone {
+			count++
+		}
+	}
+	return count
+}
+
+// SharesMachine reports whether a node is on the machine of any of the others.
+func (c *Cluster) SharesMachine(id topology.NodeID, others []topology.NodeID) bool {
+	return slices.ContainsFunc(others, func(other topology.NodeID) bool {
+		return c.node(other).Machine == c.node(id).Machine
+	})
+}
+
+// placeVoter picks a node of the pool for a voter that replaces the one on from, or is an extra
+// one if from is 0. It keeps machines apart, then zones, then takes the lowest cost among
+// the nodes that are allowed.
+func (c *Cluster) placeVoter(r *Range, from topology.NodeID, random *rand.Rand, cost func(*backend.NodeStatus) float64, allowed func(*backend.NodeStatus) bool) *backend.NodeStatus {
+	staying := slices.DeleteFunc(voters(r.Range), func(id topology.NodeID) bool { return id == from })
+	var candidates []*backend.NodeStatus
+	fewestInZone := len(staying)
+	if from != 0 && !isLeaving(c.node(from)) {
+		fewestInZone = c.inZone(c.node(from).Zone, staying)
+	}
+	for _, node := range c.pool {
+		if node.ID == from || c.SharesMachine(node.ID, staying) {
+			continue
+		}
+		inZone := c.inZone(node.Zone, staying)
+		if inZone < fewestInZone {
+			candidates, fewestInZone = candidates[:0], inZone
+		}
+		if inZone == fewestInZone {
+			candidates = append(candidates, node)
+		}
+	}
+	return cheapest(slices.DeleteFunc(candidates, func(node *backend.NodeStatus) bool { return !allowed(node) }), random, cost)
+}
+
+func anywhere(*backend.NodeStatus) bool { return true }
+
+// cheapest returns a cheap one of the candidates, or nil if there is none. Costs are
+// blurred a little, so that near-equals are picked about equally often.
+func cheapest(candidates []*backend.NodeStatus, random *rand.Rand, cost func(*backend.NodeStatus) float64) *backend.NodeStatus {
+	random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	var best *backend.NodeStatus
+	var bestCost float64
+	for _, node := range candidates[:min(len(candidates), maxCandidates)] {
+		if blurred := cost(node) * (1 + 0.1*random.Float64()); best == nil || blurred < bestCost {
+			best, bestCost = node, blurred
+		}
+	}
+	return best
+}
+
+// costliest returns the one of some nodes with the highest cost. There must be one.
+func (c *Cluster) costliest(ids []topology.NodeID, cost func(*backend.NodeStatus) float64) *backend.NodeStatus {
+	worst := c.node(ids[0])
+	for _, id := range ids[1:] {
+		if node := c.node(id); cost(node) > cost(worst) {
+			worst = node
+		}
+	}
+	return worst
+}
+
+func byWeight(node *backend.NodeStatus) float64  { return float64(node.Weight) }
+func byLeaders(node *backend.NodeStatus) float64 { return float64(node.Leaders) }

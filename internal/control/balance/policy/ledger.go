@@ -1,0 +1,162 @@
+package policy
+
+import (
+	"maps"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/topology"
+)
+
+const (
+	// maxArrivals bounds the voters that a node builds at once, which paces repair.
+	maxArrivals = 4
+	// claimLife frees a claim whose leader never released it.
+	claimLife = time.Minute
+	// reliefEcho is how long a move takes to show in a machine's CPU or a node's memory.
+	reliefEcho = 5 * time.Second
+)
+
+// claimEcho is how long a finished move takes to show in a node's own figures. A replica's
+// load is gone at the next tick, but a new one's must be measured, and a companion's made.
+var claimEcho = [...]time.Duration{Source: 250 * time.Millisecond, Target: 750 * time.Millisecond, Companion: 2750 * time.Millisecond}
+
+// Purpose is what a move is meant to even out.
+type Purpose uint8
+
+// The purposes.
+const (
+	ForRepair Purpose = iota
+	ForLoad
+	ForWeight
+	ForLeaders
+	ForRelief
+)
+
+// Claim is the load that a step would take from one node to another.
+type Claim struct {
+	Range   topology.RangeID
+	Purpose Purpose
+	Work    float64
+	Weight  int64
+	// MeanWeight is the leader's. In a large cluster, others may not have heard of new data yet.
+	MeanWeight float64
+	// TargetWeight is filled in by the heaviest node that would gain the load, for the
+	// source to compare with its own.
+	TargetWeight int64
+}
+
+// Side is a node's part in a step.
+type Side uint8
+
+// The sides.
+const (
+	Target Side = iota
+	Companion
+	Source
+)
+
+// Party is a node that must admit a step.
+type Party struct {
+	Node topology.NodeID
+	Side Side
+}
+
+// Parties lists the nodes that are asked for a step's claim, in order. Repair does not ask
+// the node that is being replaced.
+func (s Step) Parties() []Party {
+	if s.Claim == nil {
+		return nil
+	}
+	parties := []Party{{s.To, Target}}
+	for _, id := range s.Companions {
+		parties = append(parties, Party{id, Companion})
+	}
+	if s.Claim.Purpose != ForRepair {
+		parties = append(parties, Party{s.From, Source})
+	}
+	return parties
+}
+
+// Ledger holds the claims that a node has admitted. The zero value is empty.
+type Ledger struct {
+	entries map[topology.RangeID]ledgerEntry
+}
+
+type ledgerEntry struct {
+	Claim
+	side     Side
+	released bool
+	expires  time.Duration
+}
+
+// Admit reports whether the step still helps, given the node's own newest load and
+// the claims before it, and records the claim if so.
+func (l *Ledger) Admit(now time.Duration, claim *Claim, side Side, own backend.NodeLoad, c *Cluster) bool {
+	maps.DeleteFunc(l.entries, func(id topology.RangeID, e ledgerEntry) bool { return e.expires <= now || id == claim.Range })
+	work, weight, arrivals, leaderMoves, reliefs := own.WorkMillisPerSecond, own.Weight, 0, 0, 0
+	for _, e := range l.entries {
+		if e.side == Source {
+			work, weight = work-e.Work, weight-e.Weight
+		} else {
+			work, weight = work+e.Work, weight+e.Weight
+		}
+		if e.Purpose == ForRelief {
+			reliefs++
+		}
+		if e.Purpose == ForLeaders {
+			leaderMoves++
+		} else if e.side == Target && !e.released {
+			arrivals++
+		}
+	}
+
+	var helps bool
+	arriving := side != Source
+	switch {
+	case claim.Purpose == ForLeaders:
+		helps = leaderMoves == 0
+	case arriving && arrivals >= maxArrivals:
+	case claim.Purpose == ForRepair:
+		helps = true
+	case claim.Purpose == ForRelief:
+		self := &backend.NodeStatus{NodeLoad: own}
+		helps = reliefs == 0 && (arriving && c.isRoomy(self) || !arriving && c.isStrained(self))
+	case claim.Purpose == ForLoad && arriving:
+		// Where most nodes are idle, any range takes one of them past the mean.
+		helps = work+claim.Work/2 <= c.work || work == 0
+	case claim.Purpose == ForLoad:
+		helps = work-claim.Work/2 > c.work && work > c.work+c.workTolerance()/2
+	case arriving:
+		helps, claim.TargetWeight = float64(weight) < max(c.weight, claim.MeanWeight), max(claim.TargetWeight, weight)
+	default:
+		helps = c.worthMoving(claim.Weight, weight, claim.TargetWeight)
+	}
+	if !helps {
+		return false
+	}
+	if l.entries == nil {
+		l.entries = map[topology.RangeID]ledgerEntry{}
+	}
+	l.entries[claim.Range] = ledgerEntry{Claim: *claim, side: side, expires: now + claimLife}
+	return true
+}
+
+// Release ends a range's claim. If the step was taken, the claim counts for a little
+// longer, until the node's own figures show it.
+func (l *Ledger) Release(now time.Duration, id topology.RangeID, side Side, taken bool) {
+	entry, ok := l.entries[id]
+	if entry.side != side {
+		// The voter has followed already, under a claim of its own.
+		return
+	}
+	if !ok || !taken {
+		delete(l.entries, id)
+		return
+	}
+	entry.released, entry.expires = true, now+claimEcho[side]
+	if entry.Purpose == ForRelief {
+		entry.expires = now + reliefEcho
+	}
+	l.entries[id] = entry
+}

@@ -1,0 +1,162 @@
+package policy
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/topology"
+)
+
+// A large cluster keeps its voters on a pool of as many cells as its data and load need.
+// Each node that holds data costs packets, syncs and wake-ups of its own, whatever it
+// holds, so the other nodes stay spare.
+//
+// Data is evened out only over as many nodes as its size needs. The cells that load adds take
+// ranges one by one from nodes that are strained: moves are load too, and must not call for more moves.
+//
+// The pool is a function of the nodes' loads alone. Leaders therefore agree on it as far as
+// gossip lets them, and no one has to decide it.
+
+const (
+	// sensorsPerCore is what a node of the pool should hold. One core loads or copies that many in a second or two.
+	sensorsPerCore = 70_000
+	// coresPerThread is how many of its machine's cores each of a node's own can keep in use.
+	coresPerThread = 4
+	// A node of the pool should use these shares of its machine's CPU, and of its memory
+	// or disk. Both leave room to lose one zone of three, and for a hot spot.
+	wantedBusy, wantedFill = 0.35, 0.35
+	// A cell that holds data stays in the pool until the pool is this many times too large.
+	poolSlack = 4
+
+	// A node gives ranges away from the first of each pair, and takes none from the second.
+	strainedFill, roomyFill = 0.8, 0.65
+	strainedBusy, roomyBusy = 0.75, 0.5
+	// For CPU that also takes a lead over the quiet machines, since it only helps to
+	// move to one that is less busy.
+	strainedLead, roomyLead = 0.25, 0.12
+	// quietQuantile picks the quiet machine.
+	quietQuantile = 0.25
+)
+
+// need is how many nodes like the present holders their data calls for, and their data and load together.
+type need struct{ forData, forLoad float64 }
+
+func measureNeed(live []*backend.NodeStatus) need {
+	// Load that every machine has is not the holders' doing, and no more of them would lessen it.
+	usual := quantileBusy(live, quietQuantile)
+	var n need
+	for _, node := range live {
+		if holdsData(node) {
+			forData := max(float64(node.Weight)/float64(sensorsPerCore*usefulCores(node)), node.Fill/wantedFill)
+			n.forData += forData
+			n.forLoad += max(forData, (node.MachineBusy-usual)/wantedBusy)
+		}
+	}
+	return need{max(n.forData, cellMachines), max(n.forLoad, cellMachines)}
+}
+
+// usefulCores counts the machine's cores beyond the node's own too. Most of what a holder costs
+// is the kernel's, for packets, syncs and wake-ups, and is not bound to the node's threads.
+func usefulCores(node *backend.NodeStatus) int {
+	return max(1, node.Cores, min(node.MachineCores, coresPerThread*node.Cores))
+}
+
+func holdsData(node *backend.NodeStatus) bool { return node.Weight > int64(node.Replicas)*Weight(0, 0) }
+
+func quantileBusy(nodes []*backend.NodeStatus, quantile float64) float64 {
+	if len(nodes) == 0 {
+		return 0
+	}
+	busy := make([]float64, len(nodes))
+	for i, node := range nodes {
+		busy[i] = node.MachineBusy
+	}
+	slices.Sort(busy)
+	return busy[int(quantile*float64(len(busy)))]
+}
+
+// choosePool takes cells in order, and every machine's first node before any machine's
+// second. If some are left over, the machines of the clock's keepers stay spare too. It goes on
+// taking cells that hold data up to slack times the need.
+func choosePool(live []*backend.NodeStatus, seats map[topology.NodeID]seat, needed, slack float64) []*backend.NodeStatus {
+	if seats == nil || needed >= float64(len(live)) {
+		return live
+	}
+	keepsClock := map[string]bool{}
+	for _, node := range live {
+		keepsClock[node.Machine] = keepsClock[node.Machine] || node.Keeper
+	}
+	cells := map[cell][]*backend.NodeStatus{}
+	for _, node := range live {
+		if in := seats[node.ID].cell; !keepsClock[node.Machine] {
+			cells[in] = append(cells[in], node)
+		}
+	}
+	var pool []*backend.NodeStatus
+	earlier, machines := 0.0, map[string]bool{}
+	for _, in := range slices.SortedFunc(maps.Keys(cells), func(a, b cell) int { return cmp.Or(a.layer-b.layer, a.nth-b.nth) }) {
+		if earlier < needed || earlier < slack*needed && slices.ContainsFunc(cells[in], holdsData) {
+			pool = append(pool, cells[in]...)
+		}
+		earlier += float64(len(cells[in]))
+	}
+	for _, node := range pool {
+		machines[node.Machine] = true
+	}
+	if earlier < needed || len(machines) < cellMachines {
+		return live
+	}
+	return pool
+}
+
+// isStrained reports whether a node should give voters away.
+func (c *Cluster) isStrained(node *backend.NodeStatus) bool {
+	return node.Fill >= strainedFill || node.MachineBusy >= max(strainedBusy, c.busy+strainedLead)
+}
+
+// isRoomy reports whether a node can take voters without becoming strained.
+func (c *Cluster) isRoomy(node *backend.NodeStatus) bool {
+	return node.Fill < roomyFill && node.MachineBusy < max(roomyBusy, c.busy+roomyLead)
+}
+
+// moveForRelief takes a voter off a node that is short of memory or disk, or whose machine
+// is busy, whatever the cause. Only lack of space is worth copying much history.
+func (p *Planner) moveForRelief(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
+	for _, id := range voters(r.Range) {
+		from := c.node(id)
+		if !c.isStrained(from) || r.Sensors == 0 || from.Fill < strainedFill && r.Bytes > maxQuickMoveBytes {
+			continue
+		}
+		if to := c.placeVoter(r, id, p.random, byWeight, c.isRoomy); to != nil {
+			return Step{
+				Kind: Move, From: id, To: to.ID, Claim: &Claim{Range: r.ID, Purpose: ForRelief, Work: r.share(), Weight: r.weight()},
+				Reason: fmt.Sprintf("load: node %d's machine is %.0f%% busy, and its memory or disk %.0f%% full", id, 100*from.MachineBusy, 100*from.Fill),
+			}, true
+		}
+	}
+	return Step{}, false
+}
+
+// moveToPool brings in a small, cool range from nodes that are no longer needed. It waits until
+// the cluster's data has stopped growing, since gossip understates the need until then.
+func (p *Planner) moveToPool(now time.Duration, r *Range, c *Cluster) (Step, bool) {
+	if r.ID == topology.MetaRange || r.Bytes > maxQuickMoveBytes || now-max(p.coolSince, p.clusterGrowth.at) < CoolAfter {
+		return Step{}, false
+	}
+	for _, id := range voters(r.Range) {
+		if slices.Contains(c.pool, c.node(id)) {
+			continue
+		}
+		if to := p.placeForRepair(r, id, c); to != nil && slices.Contains(c.pool, to) && c.isRoomy(to) {
+			return Step{
+				Kind: Move, From: id, To: to.ID, Claim: &Claim{Range: r.ID, Purpose: ForRepair, Weight: r.weight()},
+				Reason: fmt.Sprintf("packing: the data needs %d nodes, and node %d is not one of them", len(c.pool), id),
+			}, true
+		}
+	}
+	return Step{}, false
+}

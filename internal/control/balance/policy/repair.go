@@ -1,0 +1,77 @@
+package policy
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/topology"
+)
+
+// repair keeps the wanted number of voters on nodes that are staying. It never
+// drops a voter that it cannot replace, since a dead node may yet return.
+func (p *Planner) repair(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
+	current, wanted := voters(r.Range), c.WantedVoters(r.ID)
+	claim := &Claim{Range: r.ID, Purpose: ForRepair, Weight: r.weight()}
+	for _, id := range current {
+		node := c.node(id)
+		if !isLeaving(node) {
+			continue
+		}
+		if to := p.placeForRepair(r, id, c); to != nil {
+			return Step{Kind: Move, From: id, To: to.ID, Claim: claim, Reason: leavingReason(node)}, true
+		}
+		if len(current) > wanted {
+			return Step{Kind: DropVoter, From: id, Reason: leavingReason(node)}, true
+		}
+	}
+	reason := fmt.Sprintf("repair: the range has %d of %d voters", len(current), wanted)
+	if len(current) < wanted {
+		if to := p.placeForRepair(r, 0, c); to != nil {
+			return Step{Kind: AddVoter, To: to.ID, Claim: claim, Reason: reason}, true
+		}
+	}
+	if len(current) > wanted && r.Settled && r.CaughtUp {
+		followers := slices.DeleteFunc(current, func(id topology.NodeID) bool { return id == r.Leader })
+		return Step{Kind: DropVoter, From: c.costliest(followers, byWeight).ID, Reason: reason}, true
+	}
+	return Step{}, false
+}
+
+// placeForRepair picks a roomy node in the range's home if it can, then a roomy one, and then any.
+func (p *Planner) placeForRepair(r *Range, from topology.NodeID, c *Cluster) *backend.NodeStatus {
+	atHome := c.atHome(r.Range)
+	roomyAtHome := func(node *backend.NodeStatus) bool { return atHome(node) && c.isRoomy(node) }
+	for _, allowed := range []func(*backend.NodeStatus) bool{roomyAtHome, c.isRoomy, anywhere} {
+		if to := c.placeVoter(r, from, p.random, byWeight, allowed); to != nil {
+			return to
+		}
+	}
+	return nil
+}
+
+func leavingReason(node *backend.NodeStatus) string {
+	return fmt.Sprintf("repair: node %d is %s", node.ID, node.State)
+}
+
+// moveForZones spreads voters over zones that had no live node when they were placed.
+func (p *Planner) moveForZones(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
+	current := voters(r.Range)
+	mostInZone := (len(current) + c.zones - 1) / max(c.zones, 1)
+	for _, id := range current {
+		zone := c.node(id).Zone
+		together := c.inZone(zone, current)
+		if together <= mostInZone {
+			continue
+		}
+		if to := p.placeForRepair(r, id, c); to != nil && c.inZone(to.Zone, current) < together-1 {
+			return Step{
+				Kind: Move, From: id, To: to.ID,
+				Claim:  &Claim{Range: r.ID, Purpose: ForRepair, Weight: r.weight()},
+				Reason: fmt.Sprintf("zones: %d voters are in zone %q", together, zone),
+			}, true
+		}
+	}
+	return Step{}, false
+}

@@ -1,0 +1,268 @@
+package gossip
+
+import (
+	"slices"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/control/meta"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
+)
+
+const (
+	// A cluster of up to meshLimit live nodes beats from each to all, and more often.
+	meshLimit    = 16
+	meshInterval = 500 * time.Millisecond
+	ringInterval = time.Second
+	// missedBeats in a row make a neighbour suspect. False alarms add up to maxLeniency.
+	missedBeats = 3
+	maxLeniency = 12 * time.Second
+	// introduction is the extra time that a new neighbour gets, to learn that it is one.
+	introduction = 2 * time.Second
+	// A suspect stays a neighbour for keepSuspect, so that a blip opens no connections.
+	keepSuspect = 8 * time.Second
+	// probeEvery is the number of rounds between tries of nodes that are down.
+	// About probers nodes then try each, since one that is only slow would be buried by all.
+	probeEvery, probers = 4, 16
+	// newsRounds is how many rounds repeat a change of liveness.
+	newsRounds = 2
+	// These bound what one message says of other nodes.
+	maxNews         = 1024
+	maxDown         = 64
+	maxChangedLoads = 128
+	maxLoads        = 16
+	// maxStrangers bounds the nodes, other than neighbours, that a round answers.
+	maxStrangers = 8
+
+	// maxNodeID bounds the table against a damaged message.
+	maxNodeID = 1 << 20
+)
+
+// entry is what is known of one node. Of two entries, the one with the higher beat is
+// newer, and at the same beat the one that is down. So any later beat clears a
+// suspicion, and only the node itself can make one.
+type entry struct {
+	beat uint64
+	down bool
+	load backend.NodeLoad
+	// told is the load that this node last passed on.
+	told gist
+	// beatAt is about when the node sent load.
+	beatAt time.Duration
+	// heardAt is when beat last rose, or when this node began to watch.
+	heardAt, downAt time.Duration
+	// accused says that this node raised the suspicion.
+	accused bool
+	// news is how many more rounds will mention the entry.
+	news int
+}
+
+// table is the gossip protocol, with time passed in and messages passed out.
+type table struct {
+	self topology.NodeID
+	// entries is indexed by node id.
+	entries    []entry
+	neighbours []topology.NodeID
+	// live counts the nodes that were up at the last round.
+	live int
+	// strangers have spoken to this node since the last round.
+	strangers []topology.NodeID
+	interval  time.Duration
+	roundAt   time.Duration
+	leniency  time.Duration
+	// The cursors rotate through the loads and suspicions to pass on, and the nodes to try.
+	changedCursor, loadCursor, downCursor, probeCursor int
+}
+
+func newTable(self topology.NodeID) table { return table{self: self, interval: meshInterval} }
+
+// entry returns a pointer that is valid until the next call.
+func (t *table) entry(id topology.NodeID) *entry {
+	if missing := int(id) + 1 - len(t.entries); missing > 0 {
+		t.entries = append(t.entries, make([]entry, missing)...)
+	}
+	return &t.entries[id]
+}
+
+func (t *table) up(node *meta.Node) bool {
+	return node.State != meta.Removed && !node.Displaced && !t.entry(node.ID).down
+}
+
+func (t *table) justDown(now time.Duration, id topology.NodeID) bool {
+	e := t.entry(id)
+	return e.down && now-e.downAt < keepSuspect
+}
+
+// round beats once, and returns the message and the nodes to send it to.
+func (t *table) round(now time.Duration, view *meta.View, load backend.NodeLoad) ([]topology.NodeID, []byte) {
+	own := t.entry(t.self)
+	own.beat++
+	own.load, own.beatAt = load, now
+	t.watch(now)
+	t.chooseNeighbours(now, view)
+
+	targets := append(slices.Clone(t.neighbours), t.strangers...)
+	if probed := t.nextProbe(view); probed != 0 {
+		targets = append(targets, probed)
+	}
+	t.strangers = t.strangers[:0]
+	slices.Sort(targets)
+	return slices.Compact(targets), t.message(now, view.Revision)
+}
+
+// watch suspects silent neighbours. A node that was itself stalled blames nobody.
+func (t *table) watch(now time.Duration) {
+	stalled := now-t.roundAt > 2*t.interval
+	t.roundAt, t.leniency = now, t.leniency-t.leniency/16
+	for _, id := range t.neighbours {
+		switch e := t.entry(id); {
+		case stalled:
+			e.heardAt = now
+		case !e.down && now-e.heardAt > missedBeats*t.interval+t.leniency:
+			e.down, e.downAt, e.news, e.accused = true, now, newsRounds, true
+		}
+	}
+}
+
+func (t *table) chooseNeighbours(now time.Duration, view *meta.View) {
+	down := 0
+	for _, id := range t.neighbours {
+		if t.entry(id).down {
+			down++
+		}
+	}
+	// A node that is close to being cut off looks for new neighbours at once.
+	patient := 3*down < 2*len(t.neighbours)
+	others := make([]topology.NodeID, 0, len(view.Nodes))
+	for i := range view.Nodes {
+		if node := &view.Nodes[i]; node.ID != t.self && (t.up(node) || patient && t.justDown(now, node.ID)) {
+			others = append(others, node.ID)
+		}
+	}
+	t.live, t.interval = len(others)+1, meshInterval
+	if len(others) >= meshLimit {
+		others, t.interval = ringNeighbours(t.self, others), ringInterval
+	}
+	for _, id := range others {
+		if !slices.Contains(t.neighbours, id) {
+			t.entry(id).heardAt = now + introduction
+		}
+	}
+	t.neighbours = others
+}
+
+// nextProbe picks a down node to try, so that the sides of a partition meet again.
+func (t *table) nextProbe(view *meta.View) topology.NodeID {
+	beat := t.entry(t.self).beat
+	if beat%probeEvery != 0 {
+		return 0
+	}
+	var down []topology.NodeID
+	for i := range view.Nodes {
+		if node := &view.Nodes[i]; node.State != meta.Removed && !node.Displaced && t.entry(node.ID).down {
+			down = append(down, node.ID)
+		}
+	}
+	lot := t.self.Hash(uint32(beat))
+	if len(down) == 0 || lot%uint64(t.live) >= uint64(probers*len(down)) {
+		return 0
+	}
+	t.probeCursor++
+	return down[(int(t.self)+t.probeCursor)%len(down)]
+}
+
+// message holds the sender's entry, the news, and some other entries in turn.
+func (t *table) message(now time.Duration, revision uint64) []byte {
+	dst := t.appendEntry(wire.AppendUint(nil, revision), now, t.self, true)
+	told := 0
+	for id := 1; id < len(t.entries) && told < maxNews; id++ {
+		if e := &t.entries[id]; e.news > 0 {
+			e.news--
+			told++
+			dst = t.appendEntry(dst, now, topology.NodeID(id), false)
+		}
+	}
+	// Repeating suspicions corrects whichever side has missed some news.
+	for looked, repeated := 0, 0; looked < len(t.entries) && repeated < maxDown; looked++ {
+		if t.downCursor = (t.downCursor + 1) % len(t.entries); t.entries[t.downCursor].down {
+			repeated++
+			dst = t.appendEntry(dst, now, topology.NodeID(t.downCursor), false)
+		}
+	}
+	// Their turn would bring loads across a large cluster only in minutes.
+	for looked, changed := 0, 0; looked < len(t.entries) && changed < maxChangedLoads; looked++ {
+		t.changedCursor = (t.changedCursor + 1) % len(t.entries)
+		if e := &t.entries[t.changedCursor]; e.told.differs(gistOf(&e.load)) {
+			changed++
+			dst = t.appendEntry(dst, now, topology.NodeID(t.changedCursor), true)
+		}
+	}
+	for range min(maxLoads, len(t.entries)) {
+		t.loadCursor = (t.loadCursor + 1) % len(t.entries)
+		if e := &t.entries[t.loadCursor]; e.load.Cores > 0 {
+			dst = t.appendEntry(dst, now, topology.NodeID(t.loadCursor), true)
+		}
+	}
+	return dst
+}
+
+func (t *table) appendEntry(dst []byte, now time.Duration, id topology.NodeID, withLoad bool) []byte {
+	e := t.entry(id)
+	dst = wire.AppendBool(wire.AppendUint(wire.AppendUint(dst, id), e.beat), e.down)
+	if dst = wire.AppendBool(dst, withLoad); withLoad {
+		e.told = gistOf(&e.load)
+		dst = appendLoad(wire.AppendInt(dst, (now-e.beatAt).Milliseconds()), e.load)
+	}
+	return dst
+}
+
+// receive merges a message, and returns the revision of its sender's View.
+func (t *table) receive(now time.Duration, from topology.NodeID, message []byte) uint64 {
+	if !slices.Contains(t.neighbours, from) && !slices.Contains(t.strangers, from) && len(t.strangers) < maxStrangers {
+		t.strangers = append(t.strangers, from)
+	}
+	in := wire.NewReader(message)
+	revision := in.Uint()
+	for in.Len() > 0 {
+		id, heard := topology.NodeID(in.Uint()), entry{beat: in.Uint(), down: in.Bool()}
+		if in.Bool() {
+			heard.beatAt = now - time.Duration(in.Int())*time.Millisecond
+			heard.load = readLoad(&in)
+		}
+		if in.Err() == nil && id != 0 && id < maxNodeID {
+			t.merge(now, id, heard)
+		}
+	}
+	return revision
+}
+
+func (t *table) merge(now time.Duration, id topology.NodeID, heard entry) {
+	e := t.entry(id)
+	if id == t.self {
+		// This is how a node that restarted overtakes its earlier beats.
+		e.beat = max(e.beat, heard.beat)
+		return
+	}
+	if heard.down != e.down {
+		// One side has yet to hear, and it may be the sender.
+		e.news = newsRounds
+	}
+	if heard.beat < e.beat || heard.beat == e.beat && e.down {
+		return
+	}
+	if heard.beat > e.beat {
+		e.heardAt = now
+	}
+	if heard.down && !e.down {
+		e.downAt = now
+	}
+	if e.accused && !heard.down && t.justDown(now, id) {
+		t.leniency = min(2*t.leniency+time.Second, maxLeniency)
+	}
+	e.accused = e.accused && heard.down
+	if heard.load.Cores > 0 && (heard.beat > e.beat || e.load.Cores == 0) {
+		e.load, e.beatAt = heard.load, heard.beatAt
+	}
+	e.beat, e.down = heard.beat, heard.down
+}

@@ -1,0 +1,179 @@
+package gossip
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/control/meta"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
+)
+
+// crowd runs tables in step. A nil table is a node that is down.
+type crowd struct {
+	view     meta.View
+	tables   []*table
+	now      time.Duration
+	replicas map[topology.NodeID]int
+	// blocked says whether messages from one node to another are lost.
+	blocked func(from, to topology.NodeID) bool
+	// mostMessages and mostBytes are the most that any node sent in the last round.
+	mostMessages, mostBytes int
+}
+
+func newCrowd(size int) *crowd {
+	c := &crowd{tables: make([]*table, size+1), blocked: func(_, _ topology.NodeID) bool { return false }}
+	for i := range size {
+		id := topology.NodeID(i + 1)
+		c.view.Nodes = append(c.view.Nodes, meta.Node{Node: topology.Node{ID: id}})
+		c.start(id)
+	}
+	return c
+}
+
+func (c *crowd) start(id topology.NodeID) {
+	started := newTable(id)
+	c.tables[id] = &started
+}
+
+func (c *crowd) rounds(n int) {
+	interval := meshInterval
+	if len(c.view.Nodes) > meshLimit {
+		interval = ringInterval
+	}
+	for range n {
+		c.now += interval
+		c.mostMessages, c.mostBytes = 0, 0
+		for _, sender := range c.tables {
+			if sender == nil {
+				continue
+			}
+			targets, message := sender.round(c.now, &c.view, backend.NodeLoad{Cores: 1, CPUSeconds: c.now.Seconds(), Replicas: c.replicas[sender.self]})
+			c.mostMessages, c.mostBytes = max(c.mostMessages, len(targets)), max(c.mostBytes, len(targets)*len(message))
+			for _, target := range targets {
+				if c.tables[target] != nil && !c.blocked(sender.self, target) {
+					c.tables[target].receive(c.now, sender.self, message)
+				}
+			}
+		}
+	}
+}
+
+// expectTruth checks that every node that is up knows exactly which are down.
+func (c *crowd) expectTruth(t *testing.T, when string) {
+	t.Helper()
+	for _, observer := range c.tables {
+		for id := 1; observer != nil && id < len(c.tables); id++ {
+			if down := observer.entry(topology.NodeID(id)).down; down != (c.tables[id] == nil) {
+				t.Fatalf("%s, node %d has node %d as down: %v", when, observer.self, id, down)
+			}
+		}
+	}
+}
+
+func TestSmallClusterIsFreshAfterOneRound(t *testing.T) {
+	c := newCrowd(6)
+	c.rounds(20)
+	if got := c.tables[1].entry(6).load.CPUSeconds; got != c.now.Seconds() {
+		t.Errorf("the load is from %v s at %v", got, c.now)
+	}
+	c.tables[3] = nil
+	c.rounds(missedBeats + 1)
+	c.expectTruth(t, "after a crash")
+	c.start(3)
+	c.rounds(3)
+	c.expectTruth(t, "after a restart")
+}
+
+func TestOneBrokenLinkCondemnsNobodyForLong(t *testing.T) {
+	c := newCrowd(5)
+	c.blocked = func(from, to topology.NodeID) bool { return from == 2 && to == 1 }
+	c.rounds(20)
+	c.expectTruth(t, "with one link broken")
+}
+
+func TestLargeClusterLearnsOfAZoneAtConstantCost(t *testing.T) {
+	var cost [2][2]int
+	for i, size := range []int{100, 1000} {
+		c := newCrowd(size)
+		c.rounds(25)
+		cost[i] = [2]int{c.mostMessages, c.mostBytes}
+		for id := 3; id <= size; id += 3 {
+			c.tables[id] = nil
+		}
+		c.rounds(20)
+		c.expectTruth(t, "after a third has crashed")
+		for id := 3; id <= size; id += 3 {
+			c.start(topology.NodeID(id))
+		}
+		c.rounds(20)
+		c.expectTruth(t, "after they have restarted")
+	}
+	t.Logf("most messages and bytes a round: %v", cost)
+	if cost[1][0] > 2*rings || 2*cost[1][1] > 3*cost[0][1] {
+		t.Errorf("the cost grew from %v to %v", cost[0], cost[1])
+	}
+}
+
+func TestChangedLoadCrossesALargeClusterInSeconds(t *testing.T) {
+	c := newCrowd(1000)
+	c.rounds(5)
+	c.replicas = map[topology.NodeID]int{}
+	for id := range topology.NodeID(100) {
+		c.replicas[10*id+1] = 3
+	}
+	c.rounds(8)
+	for _, observer := range c.tables[1:] {
+		for id, replicas := range c.replicas {
+			if got := observer.entry(id).load.Replicas; got != replicas {
+				t.Fatalf("node %d thinks that node %d has %d replicas", observer.self, id, got)
+			}
+		}
+	}
+}
+
+func TestFewOfALargeClusterCallASuspect(t *testing.T) {
+	c, callers := newCrowd(600), 0
+	c.tables[7] = nil
+	c.rounds(20)
+	c.start(7)
+	c.blocked = func(from, to topology.NodeID) bool {
+		if to == 7 {
+			callers++
+		}
+		return from == 7 || to == 7
+	}
+	if c.rounds(2 * probeEvery); callers == 0 || callers > 4*probers {
+		t.Errorf("a suspect was called %d times in %d rounds", callers, 2*probeEvery)
+	}
+}
+
+func TestSidesOfAPartitionMeetAgain(t *testing.T) {
+	c := newCrowd(60)
+	c.rounds(5)
+	c.blocked = func(from, to topology.NodeID) bool { return from%2 != to%2 }
+	c.rounds(30)
+	if !c.tables[1].entry(2).down {
+		t.Fatal("the other side is not down")
+	}
+	c.blocked = func(_, _ topology.NodeID) bool { return false }
+	c.rounds(15)
+	c.expectTruth(t, "after healing")
+}
+
+func TestEveryFieldOfALoadTravels(t *testing.T) {
+	var sent backend.NodeLoad
+	for i, fields := 0, reflect.ValueOf(&sent).Elem(); i < fields.NumField(); i++ {
+		if fields.Field(i).Kind() == reflect.Bool {
+			fields.Field(i).SetBool(true)
+			continue
+		}
+		fields.Field(i).Set(reflect.ValueOf(i + 1).Convert(fields.Field(i).Type()))
+	}
+	in := wire.NewReader(appendLoad(nil, sent))
+	if got := readLoad(&in); got != sent {
+		t.Errorf("sent %+v, got %+v", sent, got)
+	}
+}

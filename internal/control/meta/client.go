@@ -1,0 +1,320 @@
+package meta
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/clock"
+	"shoal/internal/contract/backend"
+	"shoal/internal/network/transport"
+	"shoal/internal/system/durable"
+	"shoal/internal/system/wait"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
+)
+
+// These pauses keep a burst of changes from rewriting a large View for each one.
+const (
+	savePausePerNode = 5 * time.Millisecond
+	savePausePerByte = 200 * time.Nanosecond
+)
+
+// Config is what a Client needs.
+type Config struct {
+	Transport *transport.Transport
+	Clock     *clock.Clock
+	// FS and Path say where the View is kept, so that a node that restarts can find
+	// its peers before the meta range has a majority.
+	FS     vfs.FS
+	Path   string
+	Logger *slog.Logger
+}
+
+// Client is a node's access to the meta range. It implements backend.Schema.
+type Client struct {
+	transport *transport.Transport
+	clock     *clock.Clock
+	file      durable.File
+	logger    *slog.Logger
+	view      atomic.Pointer[View]
+	// leader and reader are the nodes to ask first for a command and for a read, or 0.
+	leader, reader atomic.Uint32
+
+	// admitting is held while a party is registered.
+	admitting sync.Mutex
+
+	// newerPeer holds the peer to sync from next, and outdated is signalled to sync from the meta
+	// range. Neither waits for the other, since only a peer can help a View that lacks the meta range.
+	newerPeer chan topology.NodeID
+	outdated  chan struct{}
+	// pending is signalled when there is something to publish.
+	pending chan struct{}
+	// flushing is the lock of batch, which is sent under one id until it is taken.
+	flushing chan struct{}
+	batch    *command
+
+	mu sync.Mutex
+	// changed is closed and replaced with the View.
+	changed     chan struct{}
+	unpublished map[topology.RangeID]*topology.Range
+	unrecorded  []backend.Event
+	// nextParty gathers the nodes that ask to join meanwhile.
+	nextParty *party
+}
+
+func versionedFile(fs vfs.FS, path string) durable.File {
+	return durable.File{FS: fs, Path: path, Version: formatVersion}
+}
+
+// NewClient returns a Client with the View that was last saved, if there is one.
+func NewClient(config Config) (*Client, error) {
+	c := &Client{
+		transport: config.Transport, clock: config.Clock, file: versionedFile(config.FS, config.Path), logger: config.Logger,
+		newerPeer: make(chan topology.NodeID, 1), outdated: make(chan struct{}, 1), pending: make(chan struct{}, 1), flushing: make(chan struct{}, 1),
+		changed: make(chan struct{}), unpublished: map[topology.RangeID]*topology.Range{},
+	}
+	c.view.Store(emptyView())
+	encoded, err := c.file.Read()
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, durable.ErrDamaged) {
+		// The first peer to gossip with this node supplies another.
+		return c, nil
+	} else if err != nil {
+		return nil, err
+	}
+	saved, err := wire.Decode[delta](encoded)
+	if err == nil {
+		err = c.absorb(&saved)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", config.Path, err)
+	}
+	return c, nil
+}
+
+// Run syncs, publishes and saves in the background until ctx ends.
+func (c *Client) Run(ctx context.Context) {
+	var workers sync.WaitGroup
+	workers.Go(func() { c.syncFromPeers(ctx) })
+	workers.Go(func() { c.syncFromMetaRange(ctx) })
+	workers.Go(func() { c.publishPending(ctx) })
+	c.saveViews(ctx)
+	workers.Wait()
+}
+
+// View returns the newest View that this node has.
+func (c *Client) View() *View { return c.view.Load() }
+
+// Watch returns the newest View, and a channel that is closed once there is a newer.
+func (c *Client) Watch() (*View, <-chan struct{}) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.View(), c.changed
+}
+
+func (c *Client) absorb(d *delta) error {
+	next, err := c.View().with(d)
+	if err == nil {
+		c.offer(next)
+	}
+	return err
+}
+
+// offer adopts a View if it is newer than the node's own.
+func (c *Client) offer(next *View) {
+	c.mu.Lock()
+	if next.Revision <= c.View().Revision {
+		c.mu.Unlock()
+		return
+	}
+	c.view.Store(next)
+	close(c.changed)
+	c.changed = make(chan struct{})
+	c.mu.Unlock()
+	c.clock.Adopt(next.Keepers)
+	// Whoever made the change may have died before announcing it.
+	c.clock.Raise(0, next.Catalog.Version)
+}
+
+// Heard tells the Client of a peer's revision, so that it can catch up from that peer.
+func (c *Client) Heard(peer topology.NodeID, revision uint64) {
+	if revision > c.View().Revision {
+		trySend(c.newerPeer, peer)
+	}
+}
+
+// Sync brings the View up to a peer's.
+func (c *Client) Sync(ctx context.Context, peer topology.NodeID) error {
+	_, err := c.call(ctx, peer, kindSync, request{})
+	return err
+}
+
+// trySend drops the value if the queue is full.
+func trySend[T any](queue chan<- T, value T) {
+	select {
+	case queue <- value:
+	default:
+	}
+}
+
+func (c *Client) syncFromPeers(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case peer := <-c.newerPeer:
+			brief, cancel := context.WithTimeout(ctx, 2*writeHedgeAfter)
+			if err := c.Sync(brief, peer); err != nil {
+				c.logger.Debug("cannot update the view of the cluster", "peer", peer, "error", err)
+			}
+			cancel()
+		}
+	}
+}
+
+func (c *Client) syncFromMetaRange(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.outdated:
+			if _, err := c.ask(ctx, request{}); err != nil {
+				c.logger.Debug("cannot update the view of the cluster", "error", err)
+			}
+		}
+	}
+}
+
+func (c *Client) saveViews(ctx context.Context) {
+	for saved := uint64(0); ; {
+		stopping := ctx.Err() != nil
+		view, changed := c.Watch()
+		if view.Revision > saved {
+			if err := c.file.Write(wire.Encode(view.since(0))); err != nil {
+				c.logger.Warn("cannot save the view of the cluster", "error", err)
+			}
+			saved = view.Revision
+			wait.Sleep(ctx, time.Duration(len(view.Nodes))*savePausePerNode+time.Duration(view.catalogBytes())*savePausePerByte)
+		}
+		if stopping {
+			return
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		}
+	}
+}
+
+// Ranges returns, in key order, up to limit ranges that overlap span. They are a
+// hint, and may overlap each other, in which case the higher generation is newer.
+func (c *Client) Ranges(ctx context.Context, span keys.Span, limit int) ([]*topology.Range, error) {
+	answer, err := c.ask(ctx, request{Span: span, Limit: limit})
+	return answer.Ranges, err
+}
+
+// Events returns the newest events, oldest first.
+func (c *Client) Events(ctx context.Context) ([]backend.Event, error) {
+	answer, err := c.ask(ctx, request{Events: true})
+	return answer.Events, err
+}
+
+// AllocateRangeIDs reserves n consecutive range ids, and returns the first.
+func (c *Client) AllocateRangeIDs(ctx context.Context, n int) (topology.RangeID, error) {
+	result, err := c.run(ctx, command{AllocateRanges: n})
+	return result.FirstRange, err
+}
+
+// Publish puts ranges in the directory, in the background.
+func (c *Client) Publish(ranges ...*topology.Range) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, described := range ranges {
+		if queued := c.unpublished[described.ID]; queued == nil || queued.Generation < described.Generation {
+			c.unpublished[described.ID] = described
+		}
+	}
+	c.signalPending()
+}
+
+// Record adds events to the log, in the background. One without a time gets Now.
+func (c *Client) Record(events ...backend.Event) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, event := range events {
+		if event.At.IsZero() {
+			event.At = c.now()
+		}
+		c.unrecorded = keepLast(append(c.unrecorded, event), MaxEvents)
+	}
+	c.signalPending()
+}
+
+// now dates an event, for which this machine's clock is better than nothing.
+func (c *Client) now() time.Time {
+	return time.UnixMicro(cmp.Or(c.Now(), time.Now().UnixMicro())).UTC()
+}
+
+func (c *Client) signalPending() {
+	select {
+	case c.pending <- struct{}{}:
+	default:
+	}
+}
+
+// Flush returns once what Publish and Record were given is in the meta range.
+func (c *Client) Flush(ctx context.Context) error {
+	select {
+	case c.flushing <- struct{}{}:
+		defer func() { <-c.flushing }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for c.batch != nil || c.takeBatch() {
+		if _, err := c.run(ctx, *c.batch); err != nil {
+			return err
+		}
+		c.batch = nil
+	}
+	return nil
+}
+
+// takeBatch reports whether there was anything to take.
+func (c *Client) takeBatch() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.unpublished)+len(c.unrecorded) == 0 {
+		return false
+	}
+	c.batch = &command{ID: rand.Uint64(), Ranges: slices.Collect(maps.Values(c.unpublished)), Events: c.unrecorded}
+	clear(c.unpublished)
+	c.unrecorded = nil
+	return true
+}
+
+func (c *Client) publishPending(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.pending:
+		}
+		if err := c.Flush(ctx); err != nil {
+			c.logger.Debug("cannot publish to the meta range", "error", err)
+			wait.Sleep(ctx, retryPause)
+			c.signalPending()
+		}
+	}
+}

@@ -1,0 +1,82 @@
+package meta
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"shoal/internal/clock"
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/topology"
+)
+
+// ChooseKeepers returns, in ascending order, the nodes that should keep the clock: one,
+// three or five, as the machines allow, and spread over the zones. A keeper stays
+// unless it is dead or draining, or another node would spread them better.
+func ChooseKeepers(current clock.Set, nodes []backend.NodeStatus) []topology.NodeID {
+	machines := map[string]bool{}
+	var candidates []backend.NodeStatus
+	for _, node := range nodes {
+		leaving := node.State == backend.NodeDraining || node.State == backend.NodeRemoved
+		if node.State == backend.NodeLive || current.Contains(node.ID) && !leaving {
+			candidates, machines[node.Machine] = append(candidates, node), true
+		}
+	}
+	if len(machines) == 0 {
+		return current.Nodes()
+	}
+	var chosen []topology.NodeID
+	inZone := map[string]int{}
+	for range backend.KeepersFor(len(machines)) {
+		best := slices.MinFunc(candidates, func(a, b backend.NodeStatus) int {
+			return cmp.Or(
+				trueLast(a.State == backend.NodeDead, b.State == backend.NodeDead),
+				cmp.Compare(inZone[a.Zone], inZone[b.Zone]),
+				trueLast(!current.Contains(a.ID), !current.Contains(b.ID)),
+				cmp.Compare(a.ID, b.ID))
+		})
+		chosen = append(chosen, best.ID)
+		inZone[best.Zone]++
+		candidates = slices.DeleteFunc(candidates, func(node backend.NodeStatus) bool { return node.Machine == best.Machine })
+	}
+	slices.Sort(chosen)
+	return chosen
+}
+
+func trueLast(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
+	}
+	return -1
+}
+
+// TendKeepers replaces the keepers if ChooseKeepers says so, or finishes a replacement
+// that another node began. It is safe for several nodes to call it at once.
+func (c *Client) TendKeepers(ctx context.Context, nodes []backend.NodeStatus) error {
+	view := c.View()
+	old, wanted := view.Keepers, ChooseKeepers(view.Keepers, nodes)
+	if old.Epoch == 0 || view.NextKeepers == nil && slices.Equal(wanted, old.Nodes()) {
+		return nil
+	}
+	// A read shows that the old set can be sealed, and wakes this node's links to it.
+	if view.NextKeepers == nil {
+		if _, err := c.clock.Read(ctx); err != nil {
+			return err
+		}
+	}
+	if result, err := c.run(ctx, command{Keepers: &keeperChange{Epoch: old.Epoch, Intent: wanted}}); err != nil || result.Stale {
+		return err
+	}
+	handoff, err := c.clock.Seal(ctx, old)
+	if err != nil {
+		return err
+	}
+	event := backend.Event{At: c.now(), Kind: "keepers", Reason: fmt.Sprintf("the clock's keepers changed from nodes %v to %v", old.Nodes(), wanted)}
+	_, err = c.run(ctx, command{Keepers: &keeperChange{Epoch: old.Epoch, Handoff: handoff}, Events: []backend.Event{event}})
+	c.clock.Spread(old)
+	return err
+}

@@ -1,0 +1,83 @@
+package meta
+
+import (
+	"context"
+	"errors"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/network/transport"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+const (
+	// kindAsk carries a request to a replica of the meta range.
+	kindAsk = transport.MetaKinds + iota
+	// kindSync asks any node for what its View has beyond a revision.
+	kindSync
+	// kindJoin asks any node to register the sender, which has no id yet.
+	kindJoin
+)
+
+// ErrRefused means that a Log certainly did not write the command.
+var ErrRefused = errors.New("the meta range did not take the command")
+
+// Log is this node's way into the meta range's Raft group.
+type Log interface {
+	// Append commits and applies a command, and returns its result.
+	Append(ctx context.Context, command []byte) ([]byte, error)
+	// Leader returns the node that the local replica takes to lead, or 0.
+	Leader() topology.NodeID
+}
+
+// request asks for a command to be run, for part of the directory, for the events,
+// or for none of them. Every reply also brings the asker's View up to date.
+type request struct {
+	Revision uint64
+	Command  []byte
+	Span     keys.Span
+	Limit    int
+	Events   bool
+}
+
+type reply struct {
+	View   *delta
+	Leader topology.NodeID
+	// Declined says that this node did nothing, and that another should be asked.
+	Declined bool
+	Outcome  []byte
+	Ranges   []*topology.Range
+	Events   []backend.Event
+}
+
+// Serve makes the node answer its peers' Clients.
+func Serve(client *Client, store *Store, log Log) {
+	transport.ServeValues(client.transport, kindAsk, func(ctx context.Context, r request) (reply, error) {
+		answer, err := answerRequest(ctx, store.current.Load(), log, r)
+		answer.View, answer.Leader = client.View().since(r.Revision), log.Leader()
+		return answer, err
+	})
+	transport.ServeValues(client.transport, kindSync, func(_ context.Context, r request) (reply, error) {
+		return reply{View: client.View().since(r.Revision)}, nil
+	})
+	transport.ServeValues(client.transport, kindJoin, client.admit)
+}
+
+func answerRequest(ctx context.Context, local *state, log Log, r request) (reply, error) {
+	switch {
+	case local == nil:
+		return reply{Declined: true}, nil
+	case r.Command != nil:
+		if _, err := decodeCommand(r.Command); err != nil {
+			return reply{}, err
+		}
+		result, err := log.Append(ctx, r.Command)
+		if errors.Is(err, ErrRefused) {
+			return reply{Declined: true}, nil
+		}
+		return reply{Outcome: result}, err
+	case r.Events:
+		return reply{Events: local.currentEvents()}, nil
+	}
+	return reply{Ranges: local.ranges(r.Span, r.Limit)}, nil
+}

@@ -1,0 +1,176 @@
+package pki
+
+import (
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/json"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/system/durable"
+)
+
+const (
+	validYears = 20
+	// backdateYears keeps a node whose wall clock is far behind in the cluster.
+	backdateYears = 10
+)
+
+// ErrExists means that Init found a cluster's keys already in the folder.
+var ErrExists = errors.New("the folder already holds a cluster's keys")
+
+// Init makes a new cluster's keys and first credentials in dir. The certificate is
+// valid for loopback and for hosts, which are the names and addresses by which
+// clients reach the nodes. Certificates that are already in dir are kept. The part that
+// nodes need is copied to the folder NodeFolder inside it.
+func Init(dir string, hosts []string) (*Keys, error) {
+	if exists(filepath.Join(dir, adminFile)) {
+		return nil, fmt.Errorf("%s: %w; use them, or name an empty folder", dir, ErrExists)
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	if !exists(filepath.Join(dir, authorityFile)) {
+		if err := makeCertificates(dir, hosts); err != nil {
+			return nil, err
+		}
+	}
+	if err := errors.Join(markOriginal(dir), copyFiles(dir, filepath.Join(dir, NodeFolder), nodeFiles...)); err != nil {
+		return nil, err
+	}
+	admin, err := json.MarshalIndent(Credentials{User: "admin", Password: rand.Text(), Token: rand.Text()}, "", "  ")
+	if err != nil {
+		return nil, err
+	}
+	if err := writeSecret(filepath.Join(dir, adminFile), append(admin, '\n')); err != nil {
+		return nil, err
+	}
+	return Load(dir)
+}
+
+// Certify makes the folder out for the nodes at hosts, with a new certificate from the
+// authority in dir.
+func Certify(dir, out string, hosts []string) error {
+	authority, err := loadPair(dir, authorityFile, authorityKeyFile)
+	if err != nil {
+		return fmt.Errorf("%w; name the folder that `shoal init` made, or issue the certificate with your own authority", err)
+	}
+	if exists(filepath.Join(out, nodeKeyFile)) {
+		return fmt.Errorf("%s holds a node's keys already; name a new folder", out)
+	}
+	if err := copyFiles(dir, out, authorityFile); err != nil {
+		return err
+	}
+	return issue(out, hosts, authority.Leaf, authority.PrivateKey)
+}
+
+// copyFiles copies those of the named files that exist.
+func copyFiles(from, to string, names ...string) error {
+	if err := os.MkdirAll(to, 0o700); err != nil {
+		return err
+	}
+	for _, name := range names {
+		data, err := os.ReadFile(filepath.Join(from, name))
+		if err == nil {
+			err = writeSecret(filepath.Join(to, name), data)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+func makeCertificates(dir string, hosts []string) error {
+	authority := template("Shoal cluster " + rand.Text())
+	authority.IsCA, authority.KeyUsage = true, x509.KeyUsageCertSign
+	authorityKey, err := makeKey(filepath.Join(dir, authorityKeyFile))
+	if err != nil {
+		return err
+	}
+	authorityDER, err := x509.CreateCertificate(rand.Reader, authority, authority, authorityKey.Public(), authorityKey)
+	if err != nil {
+		return err
+	}
+	if authority, err = x509.ParseCertificate(authorityDER); err != nil {
+		return err
+	}
+	if err := issue(dir, hosts, authority, authorityKey); err != nil {
+		return err
+	}
+	// The authority comes last, because its presence tells Init that the rest is there.
+	return writePEM(filepath.Join(dir, authorityFile), "CERTIFICATE", authorityDER)
+}
+
+// issue writes a node's certificate and key to dir.
+func issue(dir string, hosts []string, authority *x509.Certificate, authorityKey crypto.PrivateKey) error {
+	node := template("Shoal node")
+	node.KeyUsage = x509.KeyUsageDigitalSignature
+	node.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth}
+	for _, host := range append([]string{"localhost", "127.0.0.1", "::1"}, hosts...) {
+		if ip := net.ParseIP(host); ip != nil {
+			node.IPAddresses = append(node.IPAddresses, ip)
+		} else {
+			node.DNSNames = append(node.DNSNames, host)
+		}
+	}
+	nodeKey, err := makeKey(filepath.Join(dir, nodeKeyFile))
+	if err != nil {
+		return err
+	}
+	nodeDER, err := x509.CreateCertificate(rand.Reader, node, authority, nodeKey.Public(), authorityKey)
+	if err != nil {
+		return err
+	}
+	return writePEM(filepath.Join(dir, nodeCertFile), "CERTIFICATE", nodeDER)
+}
+
+func template(name string) *x509.Certificate {
+	now := time.Now()
+	return &x509.Certificate{
+		Subject:               pkix.Name{CommonName: name},
+		NotBefore:             now.AddDate(-backdateYears, 0, 0),
+		NotAfter:              now.AddDate(validYears, 0, 0),
+		BasicConstraintsValid: true,
+	}
+}
+
+func makeKey(path string) (*ecdsa.PrivateKey, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return nil, err
+	}
+	return key, writePEM(path, "PRIVATE KEY", encoded)
+}
+
+func writePEM(path, kind string, encoded []byte) error {
+	return writeSecret(path, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: encoded}))
+}
+
+func writeSecret(path string, data []byte) error { return write(path, os.O_TRUNC, data) }
+
+// write durably writes a file that only its owner can read.
+func write(path string, flag int, data []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_SYNC|flag, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	return errors.Join(err, file.Close(), durable.SyncDir(vfs.Default, filepath.Dir(path)))
+}

@@ -1,0 +1,170 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"shoal/internal/values/topology"
+)
+
+type lane uint8
+
+const (
+	quickLane lane = iota
+	bulkLane
+	laneCount
+)
+
+func laneOf(kind Kind) lane {
+	if kind&Bulk != 0 {
+		return bulkLane
+	}
+	return quickLane
+}
+
+// The pause after a failed dial doubles between these bounds. A peer that comes
+// back ends the pause by dialling us.
+const (
+	minRedialPause = 10 * time.Millisecond
+	maxRedialPause = 250 * time.Millisecond
+)
+
+// peer holds the links on which this node sends to another. When two nodes dial
+// each other at once, each sends on its own link and still reads the other.
+type peer struct {
+	transport *Transport
+	id        topology.NodeID
+	// links are read without mu, and written with it.
+	links [laneCount]atomic.Pointer[link]
+
+	mu sync.Mutex
+	// address is from the peer's last handshake. It is forgotten when it fails.
+	address     string
+	dialFailure error
+	redialAt    time.Time
+	redialPause time.Duration
+}
+
+func (t *Transport) peer(id topology.NodeID) *peer {
+	p, ok := t.peers.Load(id)
+	if !ok {
+		p, _ = t.peers.LoadOrStore(id, &peer{transport: t, id: id})
+	}
+	return p.(*peer)
+}
+
+func (t *Transport) eachLink(visit func(*link)) {
+	for _, p := range t.peers.Range {
+		for lane := range laneCount {
+			if l := p.(*peer).links[lane].Load(); l != nil {
+				visit(l)
+			}
+		}
+	}
+}
+
+// link returns the lane's link, which queues frames while it is being dialled.
+func (p *peer) link(lane lane) (*link, error) {
+	if l := p.links[lane].Load(); l != nil {
+		return l, nil
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if l := p.links[lane].Load(); l != nil {
+		return l, nil
+	}
+	if time.Now().Before(p.redialAt) {
+		return nil, p.dialFailure
+	}
+	l, address := newLink(p, lane), p.address
+	if !p.transport.spawn(func() { p.dial(l, address) }) {
+		return nil, errClosed
+	}
+	p.links[lane].Store(l)
+	return l, nil
+}
+
+func (p *peer) dial(l *link, address string) {
+	t := p.transport
+	select {
+	case <-t.listening:
+	case <-t.lifetime.Done():
+	}
+	if address == "" {
+		address = t.config.Resolve(p.id)
+	}
+	c, err := t.connect(t.lifetime, address, p.id, l.lane)
+	if err != nil {
+		err = fmt.Errorf("%w: cannot reach node %d at %q: %w", ErrNotSent, p.id, address, err)
+		t.config.Logger.Debug("dial failed", "error", err)
+		p.mu.Lock()
+		p.redialPause = min(max(2*p.redialPause, minRedialPause), maxRedialPause)
+		p.address, p.dialFailure, p.redialAt = "", err, time.Now().Add(p.redialPause)
+		p.mu.Unlock()
+		l.fail(err)
+		return
+	}
+	p.reached(address)
+	l.run(c)
+}
+
+func (p *peer) reached(address string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.address, p.redialAt, p.redialPause = address, time.Time{}, 0
+}
+
+// replace changes the link of a lane if it is still old.
+func (p *peer) replace(lane lane, old, next *link) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.links[lane].CompareAndSwap(old, next)
+}
+
+func (t *Transport) accept(socket net.Conn) {
+	c, greeting, err := t.welcome(socket)
+	if err != nil {
+		t.config.Logger.Debug("refused a peer", "address", socket.RemoteAddr(), "error", err)
+		return
+	}
+	if greeting.Node == 0 {
+		newLink(&peer{transport: t}, greeting.Lane).run(c)
+		return
+	}
+	p := t.peer(greeting.Node)
+	p.reached(greeting.Address)
+	l := newLink(p, greeting.Lane)
+	p.replace(l.lane, nil, l)
+	l.run(c)
+}
+
+// Introduce tells whichever node is at address where this one is, and learns the same
+// of it. It is how nodes find each other when all their addresses have changed.
+func (t *Transport) Introduce(ctx context.Context, address string) error {
+	c, err := t.connect(ctx, address, 0, bulkLane)
+	if err != nil {
+		return err
+	}
+	c.close()
+	t.peer(c.peer).reached(address)
+	return nil
+}
+
+// CallAddress sends one request to whichever node is at address, over a
+// connection of its own. It is how a node that has no id yet joins.
+func (t *Transport) CallAddress(ctx context.Context, address string, kind Kind, payload []byte) ([]byte, error) {
+	c, err := t.connect(ctx, address, 0, quickLane)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s: %w", ErrNotSent, address, err)
+	}
+	defer c.close()
+	l := newLink(&peer{transport: t}, quickLane)
+	if !t.spawn(func() { l.run(c) }) {
+		return nil, errClosed
+	}
+	return await(ctx, func(done func([]byte, error)) (Pending, error) { return l.request(kind, payload, done) })
+}

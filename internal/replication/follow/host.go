@@ -1,0 +1,265 @@
+package follow
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"shoal/internal/values/topology"
+)
+
+const (
+	// A node with no copy, and no follower to feed, does not tick.
+	tickInterval = 50 * time.Millisecond
+	// maxInboxBytes bounds the frames that wait for a step. Later ones are dropped.
+	maxInboxBytes = 64 << 20
+)
+
+// Host runs a node's followers, and feeds those of other nodes.
+type Host struct {
+	config Config
+
+	// Any goroutine may use these.
+	copies     atomic.Pointer[copyTable]
+	interests  interests
+	inboxBytes atomic.Int64
+	counters   struct{ snapshots, switches, waits atomic.Uint64 }
+
+	// The rest belongs to the scheduler's steps.
+	now    time.Duration
+	random *rand.Rand
+	// feeds is sorted by range id. It is replaced, never changed in place, so a loop over it
+	// survives additions and removals.
+	feeds []*feed
+	// leaving holds the dropped copies whose data a job still uses.
+	leaving []*follower
+	outbox  []frame
+	scratch []byte
+	// jobs counts the background work that has not reported back, and servingHistory the part
+	// of it that reads history for other nodes.
+	jobs, servingHistory          int
+	flushPosted, ticking, stopped bool
+	onIdle                        func()
+}
+
+// frame is the messages that leave for one node at the end of a step.
+type frame struct {
+	to   topology.NodeID
+	data []byte
+}
+
+// New returns a Host that is ready for Receive.
+func New(config Config) *Host {
+	if config.Tuning == (Tuning{}) {
+		config.Tuning = DefaultTuning()
+	}
+	h := &Host{config: config, random: rand.New(rand.NewPCG(config.Seed, uint64(config.Node)))}
+	h.copies.Store(new(copyTable))
+	h.interests.ranges = map[topology.RangeID]*interest{}
+	return h
+}
+
+// Stop drops every copy, and calls done once the Host no longer uses any store.
+func (h *Host) Stop(done func()) {
+	h.config.Scheduler.Post(func() {
+		for _, f := range h.feeds {
+			h.remove(f)
+		}
+		h.flush()
+		h.stopped, h.onIdle = true, done
+		h.checkIdle()
+	})
+}
+
+func (h *Host) checkIdle() {
+	if done := h.onIdle; done != nil && h.jobs == 0 {
+		h.onIdle = nil
+		done()
+	}
+}
+
+// Stats counts what a Host has done since it started.
+type Stats struct {
+	// Snapshots counts the copies that were loaded, and Switches the times that one went on from
+	// another feeder without a snapshot.
+	Snapshots, Switches uint64
+	// Waits counts the reads that found their stamp not yet closed in a copy.
+	Waits uint64
+}
+
+// Stats returns the Host's counters.
+func (h *Host) Stats() Stats {
+	return Stats{Snapshots: h.counters.snapshots.Load(), Switches: h.counters.switches.Load(), Waits: h.counters.waits.Load()}
+}
+
+// post queues a step, which runs even if the Host has stopped. There are no feeds then.
+func (h *Host) post(step func()) {
+	h.config.Scheduler.Post(func() {
+		h.now = h.config.Scheduler.Now()
+		step()
+	})
+}
+
+// background runs work apart from the steps, by one of the Scheduler's methods, and then a step.
+func (h *Host) background(start func(func()), work, then func()) {
+	h.jobs++
+	start(func() {
+		work()
+		h.post(func() {
+			h.jobs--
+			then()
+			h.checkIdle()
+		})
+	})
+}
+
+// Receive takes a frame from another Host. It does not keep the frame.
+func (h *Host) Receive(from topology.NodeID, data []byte) {
+	size := int64(len(data))
+	if h.inboxBytes.Load()+size > maxInboxBytes {
+		return
+	}
+	messages, err := decodeFrame(from, slices.Clone(data))
+	if err != nil {
+		h.config.Logger.Error("dropped a frame for followers", "from", from, "error", err)
+		return
+	}
+	h.inboxBytes.Add(size)
+	h.post(func() {
+		h.inboxBytes.Add(-size)
+		for i := 0; i < len(messages) && !h.stopped; i++ {
+			h.handle(&messages[i])
+		}
+	})
+}
+
+// Disconnected reports that the connection to a node broke, or could not be made.
+func (h *Host) Disconnected(node topology.NodeID) {
+	h.post(func() {
+		for _, f := range h.feeds {
+			f.removeChild(node)
+			switch c := f.follower; {
+			case c == nil:
+			case c.feeder == node:
+				h.loseFeeder(f)
+			case c.feeder == 0 && c.candidate == node && c.attempts < maxDenials:
+				h.search(f)
+			}
+		}
+	})
+}
+
+func (h *Host) handle(m *message) {
+	f := h.feed(m.rangeID)
+	switch m.kind {
+	case kindSubscribe, kindStandby:
+		h.handleSubscriber(f, m)
+	case kindWantHistory:
+		h.serveHistory(f, m)
+	case kindReport, kindPull, kindLeave:
+		h.handleFromChild(f, m)
+	default:
+		h.handleFromFeeder(f, m)
+	}
+}
+
+// send queues a message behind the steps already posted, so that they share a frame for each node.
+func (h *Host) send(to topology.NodeID, m message) {
+	h.queue(to, m)
+	h.flushSoon()
+}
+
+func (h *Host) flushSoon() {
+	if !h.flushPosted && len(h.outbox) > 0 {
+		h.flushPosted = true
+		h.post(h.flush)
+	}
+}
+
+// queue is send for a message that can wait for another, or for the next tick.
+func (h *Host) queue(to topology.NodeID, m message) {
+	i := slices.IndexFunc(h.outbox, func(queued frame) bool { return queued.to == to })
+	if i < 0 {
+		i = len(h.outbox)
+		// The slot may still have the memory of an earlier frame.
+		h.outbox = slices.Grow(h.outbox, 1)[:i+1]
+		h.outbox[i] = frame{to, h.outbox[i].data[:0]}
+	}
+	h.outbox[i].data = m.append(h.outbox[i].data)
+}
+
+func (h *Host) flush() {
+	const maxSpareBytes = 64 << 10
+	for i, queued := range h.outbox {
+		h.config.Network.Send(queued.to, queued.data)
+		if cap(queued.data) > maxSpareBytes {
+			h.outbox[i].data = nil
+		}
+	}
+	h.outbox, h.flushPosted = h.outbox[:0], false
+}
+
+func (h *Host) sendBulk(to topology.NodeID, m message) {
+	h.scratch = m.append(h.scratch[:0])
+	h.config.Network.SendBulk(to, h.scratch)
+}
+
+func (h *Host) find(id topology.RangeID) (int, bool) {
+	return slices.BinarySearchFunc(h.feeds, id, func(f *feed, id topology.RangeID) int { return cmp.Compare(f.id, id) })
+}
+
+// feed returns a range's feed, or nil.
+func (h *Host) feed(id topology.RangeID) *feed {
+	if i, found := h.find(id); found {
+		return h.feeds[i]
+	}
+	return nil
+}
+
+// add starts a feed, in place of any other of its range.
+func (h *Host) add(f *feed) *feed {
+	if old := h.feed(f.id); old != nil {
+		h.remove(old)
+	}
+	i, _ := h.find(f.id)
+	f.usedAt, h.feeds = h.now, slices.Insert(slices.Clone(h.feeds), i, f)
+	if !h.ticking {
+		h.ticking = true
+		h.config.Scheduler.After(tickInterval, h.tick)
+	}
+	return f
+}
+
+// remove ends a feed. Its followers look for other feeders.
+func (h *Host) remove(f *feed) {
+	f.removed = true
+	h.feeds = slices.DeleteFunc(slices.Clone(h.feeds), func(other *feed) bool { return other == f })
+	h.dismissChildren(f)
+	for _, m := range f.waiting {
+		h.send(m.from, message{kind: kindGone, rangeID: f.id})
+	}
+	f.waiting, f.snapshot = nil, nil
+	if f.follower != nil {
+		h.tellFeeder(f, message{kind: kindLeave})
+		h.dropCopy(f.follower)
+	}
+}
+
+func (h *Host) tick() {
+	h.now = h.config.Scheduler.Now()
+	for _, f := range h.feeds {
+		if h.tickChildren(f); f.follower == nil {
+			h.tickReplicaFeed(f)
+		} else {
+			h.tickFollower(f)
+		}
+	}
+	h.flushSoon()
+	if len(h.feeds) == 0 {
+		h.ticking, h.scratch = false, nil
+		return
+	}
+	h.config.Scheduler.After(tickInterval, h.tick)
+}

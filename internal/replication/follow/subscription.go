@@ -1,0 +1,301 @@
+package follow
+
+import (
+	"slices"
+	"time"
+
+	"shoal/internal/replication/replica"
+	"shoal/internal/values/topology"
+)
+
+const (
+	// reportInterval is how often a follower tells its feeder of its readers.
+	reportInterval = 250 * time.Millisecond
+	// standbyInterval is how often a follower that a voter feeds reminds the other voters.
+	standbyInterval = time.Second
+	// askInterval paces what a follower sends because it is behind, while entries come unasked.
+	askInterval = 20 * time.Millisecond
+	// A follower looks for another feeder once readers have waited for lateAfter, for each hop that it
+	// is from a voter. So the top of a stalled subtree moves first, and the rest need not. That time
+	// doubles with each search, up to maxDoublings, until the follower has been calmFor without one.
+	lateAfter    = 25 * time.Millisecond
+	maxDoublings = 7
+	calmFor      = 5 * time.Second
+	// The pause between the attempts of one search doubles from minSearchPause, and for a new follower,
+	// each of whose attempts may cost a snapshot, from firstSearchPause.
+	minSearchPause   = 40 * time.Millisecond
+	firstSearchPause = 250 * time.Millisecond
+	// A follower that is only late takes a snapshot once it has had no entry for stalledAfter.
+	stalledAfter = 500 * time.Millisecond
+	// It gives up after maxDenials voters have said that they lack the range, or after searchTimeout with
+	// no entry. That is long: a range that is too busy to close is in no state to make new snapshots.
+	maxDenials    = 4
+	searchTimeout = 15 * time.Second
+)
+
+// subscription is a follower's place in the tree.
+type subscription struct {
+	// feeder is 0 while there is none.
+	feeder topology.NodeID
+	depth  int
+	// wanted and wish say why the node subscribed. They count only until the feed has started.
+	wanted *topology.Range
+	wish   wish
+
+	// searchSince is when the follower began to look for a feeder, or 0. It has made attempts since,
+	// the last of them at candidate, and makes the next at searchAt.
+	searchSince, searchAt         time.Duration
+	attempts, denials, firstVoter int
+	candidate, former             topology.NodeID
+
+	// switches counts the recent searches for a quicker feeder, of which the last began at switchedAt.
+	switches   int
+	switchedAt time.Duration
+
+	// demand is what the feeder has not been told yet. Its Stamp is the highest ever waited for.
+	demand replica.Demand
+	// lateSince is when that stamp was first not closed, or 0.
+	lateSince                      time.Duration
+	reportedAt, standbyAt, entryAt time.Duration
+}
+
+// follow subscribes to a range, unless the node has a copy of it or no room for one.
+func (h *Host) follow(described *topology.Range, why wish) {
+	if f := h.feed(described.ID); f != nil && !f.started() && f.follower != nil {
+		f.follower.wish = why
+	}
+	if h.config.Store.Err() != nil && h.jobs == 0 && !slices.ContainsFunc(h.feeds, func(f *feed) bool { return f.follower != nil }) {
+		h.config.Store.Reset()
+	}
+	_, member := described.ReplicaOn(h.config.Node)
+	if h.stopped || member || h.feed(described.ID) != nil || !h.hasRoom() {
+		return
+	}
+	h.search(h.add(&feed{id: described.ID, follower: &follower{subscription: subscription{wanted: described, wish: why}}}))
+}
+
+// hasRoom leaves half of MaxBytes for the next snapshot.
+func (h *Host) hasRoom() bool {
+	var held int64
+	for _, local := range h.Copies() {
+		bytes, _ := h.config.Store.Size(local.Data)
+		held += bytes
+	}
+	return held < h.config.Tuning.MaxBytes/2 && h.config.Store.Err() == nil && !h.config.Crowded()
+}
+
+// search asks the next of the range's voters for a place in the tree.
+func (h *Host) search(f *feed) {
+	c, described := f.follower, f.head.Range
+	if described == nil {
+		described = c.wanted
+	}
+	voters := votersExcept(described, h.config.Node)
+	if len(voters) > 1 {
+		voters = slices.DeleteFunc(voters, func(node topology.NodeID) bool { return node == c.feeder })
+	}
+	if len(voters) == 0 {
+		h.remove(f)
+		return
+	}
+	if c.searchSince == 0 {
+		c.searchSince, c.attempts, c.denials, c.firstVoter = h.now, 0, 0, h.random.IntN(len(voters))
+	}
+	h.askCandidate(f, voters[(c.firstVoter+c.attempts)%len(voters)], 0)
+	pause := minSearchPause
+	if !f.started() {
+		pause = firstSearchPause
+	}
+	c.searchAt = h.now + pause<<min(c.attempts, 4)
+	c.attempts++
+}
+
+func (h *Host) askCandidate(f *feed, node topology.NodeID, hops int) {
+	c := f.follower
+	m := message{kind: kindSubscribe, rangeID: f.id, hops: hops, node: c.former, index: f.head.Index, term: f.head.Term}
+	switch {
+	case !f.started():
+		m.number, m.flag, m.demand.Reads = spanDigest(c.wanted.Span), c.wish.lasting, uint64(c.wish.reads)
+	case c.feeder != 0:
+		m.node, m.demand.Stamp, m.flag = c.feeder, c.demand.Stamp, h.now-c.entryAt > stalledAfter
+	}
+	c.candidate = node
+	h.send(node, m)
+}
+
+func (h *Host) loseFeeder(f *feed) {
+	c := f.follower
+	if c.load != nil && !c.load.whole {
+		h.interests.postpone(f.id, h.now)
+		h.giveUp(f, "its feeder was lost during the snapshot")
+		return
+	}
+	c.former, c.feeder, c.searchSince = c.feeder, 0, 0
+	h.search(f)
+}
+
+// handleDenial takes a candidate's word that it has nothing to feed.
+func (h *Host) handleDenial(f *feed) {
+	c := f.follower
+	c.denials, c.candidate = c.denials+1, 0
+	switch {
+	case c.denials >= maxDenials:
+		h.giveUp(f, "no voter has the range")
+	case c.feeder == 0:
+		h.search(f)
+	}
+}
+
+func (h *Host) tellFeeder(f *feed, m message) {
+	if m.rangeID = f.id; f.follower.feeder != 0 {
+		h.send(f.follower.feeder, m)
+	}
+}
+
+// adoptFeeder ends the search at the sender of m.
+func (h *Host) adoptFeeder(f *feed, m *message) {
+	c := f.follower
+	if c.feeder != m.from {
+		h.tellFeeder(f, message{kind: kindLeave})
+	}
+	f.removeChild(m.from)
+	c.feeder, c.depth, c.searchSince, c.lateSince, c.candidate = m.from, m.hops+1, 0, 0, 0
+}
+
+func (h *Host) handleFromFeeder(f *feed, m *message) {
+	var c *follower
+	if f != nil {
+		c = f.follower
+	}
+	fed := c != nil && c.feeder == m.from
+	// An entry ends a search, but its last attempt may yet find a quicker feeder.
+	searching := c != nil && c.candidate != 0
+	switch {
+	case m.kind == kindHistory && c != nil:
+		h.handleHistory(f, m)
+	case m.kind == kindEntry && fed:
+		h.handleEntry(f, m.payload)
+	case m.kind == kindChunk && fed:
+		h.handleChunk(f, m)
+	case m.kind == kindOffer && searching && !fed:
+		h.acceptOffer(f, m)
+	case m.kind == kindResume && searching && f.started() && m.index <= f.head.Index:
+		if m.from != c.feeder && c.former+c.feeder != 0 {
+			h.counters.switches.Add(1)
+		}
+		h.adoptFeeder(f, m)
+	case m.kind == kindRedirect && searching && c.candidate == m.from && m.node != h.config.Node:
+		h.askCandidate(f, m.node, m.hops+1)
+	case m.kind == kindGone && fed:
+		h.loseFeeder(f)
+	case m.kind == kindGone && searching && c.candidate == m.from:
+		h.handleDenial(f)
+	case m.kind == kindDecline && (fed && c.load != nil || searching && c.feeder == 0):
+		if m.flag {
+			h.interests.postpone(f.id, h.now+tooLargeFor)
+		}
+		h.giveUp(f, "the feeder declined")
+	case (m.kind == kindOffer || m.kind == kindResume) && !fed:
+		h.send(m.from, message{kind: kindLeave, rangeID: m.rangeID})
+	}
+}
+
+// handleEntry passes an entry on before it applies it.
+func (h *Host) handleEntry(f *feed, encoded []byte) {
+	c := f.follower
+	e, err := decodeEntry(encoded, f.head.Range)
+	switch {
+	case err != nil || e.Index <= f.head.Index:
+		return
+	case e.Index > f.head.Index+1:
+		if h.now-c.reportedAt >= askInterval {
+			h.report(f, true)
+		}
+		return
+	}
+	merged, split := e.Range.Span.End > f.head.Range.Span.End, len(e.Pieces) > 0
+	h.extend(f, e, encoded)
+	c.entryAt, c.queued, c.queuedBytes = h.now, append(c.queued, queuedEntry{e, len(encoded)}), c.queuedBytes+len(encoded)
+	if merged || split && c.load != nil || c.queuedBytes > maxQueuedBytes {
+		h.interests.postpone(f.id, h.now)
+		h.giveUp(f, "the range merged, split during the snapshot, or is written too fast")
+		return
+	}
+	if e.Closed >= c.demand.Stamp {
+		c.lateSince = 0
+	}
+	c.searchSince = 0
+	h.admitWaiting(f)
+	h.advance(f)
+}
+
+// addDemand passes what readers have asked toward the range's leader. A reader that waits is
+// reported at once only if the entry that it needs would not come anyway.
+func (h *Host) addDemand(f *feed, demand replica.Demand) {
+	c := f.follower
+	if c == nil {
+		h.config.Replicas.AddDemand(f.id, demand)
+		return
+	}
+	unasked := demand.Stamp > max(c.demand.Stamp, f.head.Closed)
+	c.demand = c.demand.Add(demand)
+	if unasked && (!f.head.Ahead || h.now-max(c.entryAt, c.reportedAt) >= askInterval) {
+		h.report(f, false)
+	}
+	h.checkLate(f)
+}
+
+func (h *Host) report(f *feed, gap bool) {
+	c := f.follower
+	h.tellFeeder(f, message{kind: kindReport, index: f.head.Index, flag: gap, demand: c.demand})
+	c.demand, c.reportedAt = replica.Demand{Stamp: c.demand.Stamp}, h.now
+}
+
+// checkLate is all the failure detection there is. Whether its feeder is dead, cut off or slow, a
+// follower whose readers wait moves to one that has what they need.
+func (h *Host) checkLate(f *feed) {
+	c := f.follower
+	if c.demand.Stamp <= f.head.Closed || c.load != nil {
+		return
+	}
+	if c.lateSince == 0 {
+		c.lateSince = h.now
+	}
+	if h.now-c.switchedAt > calmFor {
+		c.switches = 0
+	}
+	switch {
+	case c.searchSince != 0:
+		if h.now >= c.searchAt {
+			h.search(f)
+		}
+	case h.now-c.lateSince >= time.Duration(c.depth)*lateAfter<<c.switches:
+		c.switches, c.switchedAt, c.lateSince = min(c.switches+1, maxDoublings), h.now, h.now
+		h.search(f)
+	}
+}
+
+func (h *Host) tickSubscription(f *feed) {
+	c := f.follower
+	switch {
+	case c.searchSince != 0 && h.now-c.searchSince > searchTimeout:
+		h.giveUp(f, "no feeder has newer entries")
+		return
+	case c.feeder == 0 && h.now >= c.searchAt:
+		h.search(f)
+	case c.feeder != 0:
+		h.checkLate(f)
+	}
+	if f.removed || c.feeder == 0 {
+		return
+	}
+	if h.now-c.reportedAt >= reportInterval {
+		h.report(f, false)
+	}
+	if c.depth == 1 && h.now >= c.standbyAt {
+		c.standbyAt = h.now + standbyInterval
+		for _, voter := range votersExcept(f.head.Range, c.feeder) {
+			h.send(voter, message{kind: kindStandby, rangeID: f.id})
+		}
+	}
+}

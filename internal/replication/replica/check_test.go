@@ -1,0 +1,219 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+// history is what a cluster's clients sent and got.
+type history struct {
+	writes []*writeResult
+	reads  []readResult
+}
+
+type writeResult struct {
+	record
+	floor topology.Stamp
+	over  bool
+	// applied is false if the write was refused, or its key was outside the range.
+	applied bool
+	err     error
+}
+
+type readResult struct {
+	span    keys.Span
+	at      topology.Stamp
+	records []record
+}
+
+// propose sends a write to one node's replica of a range.
+func (c *cluster) propose(node topology.NodeID, id topology.RangeID, key keys.Key) *writeResult {
+	c.nextValue++
+	w := &writeResult{record: record{Key: key, Value: c.nextValue}, floor: c.clock()}
+	c.history.writes = append(c.history.writes, w)
+	c.node(node).host.Propose(Proposal{Range: id, Floor: w.floor, Command: mustMarshal(w.record)}, func(stamp topology.Stamp, result []byte, err error) {
+		if w.over {
+			c.t.Errorf("write %d was answered twice", w.Value)
+		}
+		w.over, w.Stamp, w.applied, w.err = true, stamp, result != nil, err
+	})
+	return w
+}
+
+func (c *cluster) finish(w *writeResult) *writeResult {
+	c.t.Helper()
+	c.await("a write's answer", 2*time.Second, func() bool { return w.over })
+	return w
+}
+
+func (c *cluster) mustWrite(id topology.RangeID, key keys.Key) *writeResult {
+	c.t.Helper()
+	w := c.finish(c.propose(c.awaitLeader(id), id, key))
+	if !w.applied {
+		c.t.Fatalf("writing to range %d: %v\n%s", id, w.err, c)
+	}
+	return w
+}
+
+// tryRead reads the whole of a node's replica of a key, if it can at once.
+func (c *cluster) tryRead(node topology.NodeID, key keys.Key, at topology.Stamp) (*Local, Readability) {
+	local := c.node(node).host.Lookup(key)
+	if local == nil {
+		return nil, Gone
+	}
+	result := local.Pin(at)
+	if result == Readable {
+		span := local.Range.Span
+		c.history.reads = append(c.history.reads, readResult{span, at, within(local.Data.(*testRange).use().records, span, at)})
+		local.Unpin()
+	}
+	return local, result
+}
+
+// read waits once for the stamp to close, as a router does.
+func (c *cluster) read(node topology.NodeID, key keys.Key, at topology.Stamp, done func(answered bool)) {
+	local, result := c.tryRead(node, key, at)
+	if result != Behind {
+		done(result == Readable)
+		return
+	}
+	host := c.node(node).host
+	host.AwaitClosed(local.Range.ID, at, func() {
+		c.after(0, func() {
+			if c.node(node).host == host {
+				_, result = c.tryRead(node, key, at)
+			}
+			done(result == Readable)
+		})
+	})
+}
+
+// canRead reports whether a fresh read is answered.
+func (c *cluster) canRead(node topology.NodeID, key keys.Key) (answered bool) {
+	c.t.Helper()
+	over := false
+	c.read(node, key, c.clock(), func(result bool) { over, answered = true, result })
+	c.await("a read's answer", 2*time.Second, func() bool { return over })
+	return answered
+}
+
+// unsettled says what keeps the cluster from being at rest: every range led, its
+// changes over, and its members, and only they, holding the same state.
+func (c *cluster) unsettled() string {
+	var spans []keys.Span
+	for _, n := range c.nodes {
+		if n.host == nil {
+			continue
+		}
+		for _, r := range n.host.ordered {
+			leader := c.leader(r.id)
+			if leader == 0 || !n.host.usable(r) {
+				return fmt.Sprintf("range %d has no leader, or is unusable on node %d", r.id, n.id)
+			}
+			led := c.replica(leader, r.id)
+			if r.state.index != led.log.lastIndex() || r.leader != leader || n.host.rangeStatus(r).Busy || len(r.changes) > 0 {
+				return fmt.Sprintf("range %d is behind or busy on node %d", r.id, n.id)
+			}
+			for _, m := range r.state.members {
+				if other := c.replica(m.Node, r.id); c.node(m.Node).host != nil && (other == nil || m.Role.Votes() && !other.complete) {
+					return fmt.Sprintf("range %d is not all there on node %d", r.id, m.Node)
+				}
+			}
+			if r == led && r.id != topology.MetaRange {
+				spans = append(spans, r.state.desc.Span)
+			}
+		}
+	}
+	slices.SortFunc(spans, func(a, b keys.Span) int { return cmp.Compare(a.Start, b.Start) })
+	end := keys.Min
+	for _, span := range append(spans, keys.Span{Start: keys.Max}) {
+		if span.Start != end {
+			return fmt.Sprintf("the ranges do not tile at %s", end)
+		}
+		end = span.End
+	}
+	return ""
+}
+
+// settle lets the cluster come to rest, passing on the directory as a node does.
+func (c *cluster) settle() {
+	c.t.Helper()
+	for deadline := c.now + time.Minute; c.unsettled() != ""; c.run(100 * time.Millisecond) {
+		if c.now > deadline {
+			c.t.Fatalf("%s\n%s", c.unsettled(), c)
+		}
+		if c.now > deadline-50*time.Second {
+			c.spreadDirectory()
+		}
+	}
+}
+
+func (c *cluster) spreadDirectory() {
+	for _, id := range slices.Sorted(maps.Keys(c.directory)) {
+		for _, n := range c.nodes {
+			if n.host != nil {
+				n.host.Observe(c.directory[id])
+			}
+		}
+	}
+}
+
+func sorted(records []record) []record {
+	return slices.SortedFunc(slices.Values(records), func(a, b record) int { return cmp.Compare(a.Value, b.Value) })
+}
+
+// check settles the cluster, and compares its data with the history.
+func (c *cluster) check() {
+	c.t.Helper()
+	c.settle()
+	var final []record
+	for _, n := range c.nodes {
+		if n.host == nil {
+			continue
+		}
+		for _, r := range n.host.ordered {
+			records, led := r.data.(*testRange).records, c.replica(c.leader(r.id), r.id)
+			if !slices.Equal(records, led.data.(*testRange).records) {
+				c.t.Fatalf("range %d differs on node %d", r.id, n.id)
+			}
+			if r == led {
+				final = append(final, records...)
+			}
+		}
+	}
+	final = sorted(final)
+	c.checkWrites(final)
+	for _, read := range c.history.reads {
+		if want := within(final, read.span, read.at); !slices.Equal(sorted(read.records), want) {
+			c.t.Fatalf("a read of %s at %d saw %d writes, but %d have such stamps", read.span, read.at, len(read.records), len(want))
+		}
+	}
+}
+
+func (c *cluster) checkWrites(final []record) {
+	c.t.Helper()
+	stored := map[int]record{}
+	for _, r := range final {
+		if _, twice := stored[r.Value]; twice {
+			c.t.Fatalf("write %d was applied twice", r.Value)
+		}
+		stored[r.Value] = r
+	}
+	for _, w := range c.history.writes {
+		r, found := stored[w.Value]
+		switch {
+		case w.applied && r != w.record:
+			c.t.Fatalf("acknowledged write %+v is stored as %+v", w.record, r)
+		case found && r.Stamp <= w.floor:
+			c.t.Fatalf("write %+v is not above its floor %d", r, w.floor)
+		case found && w.over && !w.applied && (w.err == nil || reasonOf(w.err) != 0):
+			c.t.Fatalf("write %+v was refused (%v), and yet is stored", r, w.err)
+		}
+	}
+}

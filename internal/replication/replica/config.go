@@ -1,0 +1,133 @@
+package replica
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/wal"
+	"shoal/internal/values/topology"
+)
+
+// Config is what a Host needs from the node around it.
+type Config struct {
+	Node topology.NodeID
+	// Store holds every range, the meta range included.
+	Store statemachine.Store
+	// FS and Dir say where the log is kept.
+	FS  vfs.FS
+	Dir string
+	// Identify tells restored files from those that the node wrote. It is
+	// wal.IdentifyFile on a real disk, and nil where files have no identity.
+	Identify wal.IdentifyFunc
+	// TrustFiles is the operator's word that the folder was moved or copied whole
+	// while the node was stopped, and is not an older copy.
+	TrustFiles bool
+	// Bootstrap creates the ranges of a new cluster, with this node as their only
+	// voter, unless the node has had them before.
+	Bootstrap bool
+
+	Scheduler Scheduler
+	Network   Network
+	// Clock estimates the cluster clock without waiting. A wrong estimate costs
+	// time only. ClockTick is how long the clock takes to advance by one.
+	Clock     func() topology.Stamp
+	ClockTick time.Duration
+	// Seed must differ at every start.
+	Seed   uint64
+	Logger *slog.Logger
+	// Tuning is DefaultTuning if it is zero.
+	Tuning Tuning
+
+	// OnChange reports a local replica whose description or leader has changed.
+	// Like the other hooks it may be nil, runs on the scheduler, and must not block.
+	OnChange func(Update)
+	// OnEntry gets, in order, the entries that a replica applies after Feed or Export.
+	OnEntry func(Entry)
+	// OnVerdict reports the node's epoch once the start-up checks are over, and
+	// again if later evidence shows that the disk has forgotten something. State
+	// that was saved under another epoch may be out of date.
+	OnVerdict func(Epoch)
+	// OnFailure reports the disk error that stopped the Host. From then on the Host
+	// refuses all work, and is silent toward its peers.
+	OnFailure func(error)
+}
+
+// Update is a range as one of its replicas now sees it.
+type Update struct {
+	Range *topology.Range
+	// Leader is 0 if none is known.
+	Leader topology.NodeID
+	Term   uint64
+}
+
+// Scheduler is the Host's only source of time and concurrency. Loop is the one
+// for a real process. One that runs a single function at a time, in an order
+// drawn from a seed, makes the Host repeatable.
+type Scheduler interface {
+	// Now returns monotonic time since some fixed moment.
+	Now() time.Duration
+	// Post queues a step. Steps run one at a time, in order, and never inside Post.
+	// Any goroutine may call it.
+	Post(step func())
+	// After posts a step once delay has passed.
+	After(delay time.Duration, step func())
+	// Go runs work, which may wait for the disk, apart from the steps.
+	Go(work func())
+	// Compute is Go for work that mostly needs a processor.
+	Compute(work func())
+}
+
+// Network carries frames to the Receive of other Hosts. It may lose, repeat and
+// reorder them. Its methods must not block, nor keep the frame.
+type Network interface {
+	Send(to topology.NodeID, frame []byte)
+	// SendBulk is for large frames, which must not delay the others.
+	SendBulk(to topology.NodeID, frame []byte)
+}
+
+// Settings are the cluster settings that a Host follows.
+type Settings struct {
+	// Lead is the furthest ahead of the clock that a range closes.
+	Lead time.Duration
+	// KeepStamps is how long a snapshot stays readable.
+	KeepStamps time.Duration
+	// Held, unless it is 0, is a stamp that stays readable however old it is.
+	Held topology.Stamp
+}
+
+// MaxLead caps Settings.Lead.
+const MaxLead = time.Second
+
+// DefaultSettings returns the settings of a new cluster.
+func DefaultSettings() Settings {
+	return Settings{Lead: 75 * time.Millisecond, KeepStamps: 30 * time.Second}
+}
+
+// Tuning holds the sizes that tests shrink in order to reach rare states.
+type Tuning struct {
+	// CheckpointAge and CheckpointBytes bound what a restart replays: a range is
+	// saved when its oldest unsaved entry is that old, or that far back in the log.
+	CheckpointAge   time.Duration
+	CheckpointBytes int64
+	// SegmentBytes is the size of a log file.
+	SegmentBytes int64
+	// RetainBytes bounds the entries kept in memory for members that lag. A member
+	// that needs older ones is sent a snapshot.
+	RetainBytes int64
+	// HistoryBytesPerSecond paces the history that a node pulls.
+	HistoryBytesPerSecond int64
+}
+
+// DefaultTuning returns the sizes for a real node.
+func DefaultTuning() Tuning {
+	return Tuning{
+		CheckpointAge:         40 * time.Second,
+		CheckpointBytes:       256 << 20,
+		SegmentBytes:          16 << 20,
+		RetainBytes:           192 << 20,
+		HistoryBytesPerSecond: 48 << 20,
+	}
+}

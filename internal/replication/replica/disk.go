@@ -1,0 +1,201 @@
+package replica
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"shoal/internal/storage/wal"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
+)
+
+// The kinds of record in a batch of the node's log.
+const (
+	recordRange byte = iota + 1
+	recordIdentity
+	recordSyncPoint
+)
+
+const (
+	// summaryInterval is how often a log that is being written repeats all of the
+	// node's small state, so that older files can go.
+	summaryInterval = 5 * time.Second
+	// maxUnsyncedBytes bounds the records that wait for a slow disk.
+	maxUnsyncedBytes = 96 << 20
+	maxSpareBytes    = 4 << 20
+)
+
+// disk is the Host's side of the node's log. While one batch is being synced,
+// the records of all ranges gather in the next.
+type disk struct {
+	// log belongs to the background write while writing is set.
+	log     *wal.Log
+	writing bool
+	started time.Duration
+
+	// gathering will be written at position next, and syncing is just before it.
+	gathering, syncing batch
+	next               wal.Position
+	synced             wal.Position
+	// total counts the bytes of all batches before next.
+	total int64
+
+	summary mark
+	// keep is the oldest position that a restart needs.
+	// freed says that a checkpoint has raised it since the last summary.
+	keep  wal.Position
+	freed bool
+}
+
+type batch struct {
+	records []byte
+	// then runs once the records are durable.
+	then []func()
+}
+
+func (d *disk) backlogged() bool {
+	return len(d.gathering.records)+len(d.syncing.records) > maxUnsyncedBytes
+}
+
+// syncingFor returns how long the write under way has lasted, or 0.
+func (d *disk) syncingFor(now time.Duration) time.Duration {
+	if !d.writing {
+		return 0
+	}
+	return now - d.started
+}
+
+func (h *Host) logEnd() mark { return mark{h.disk.next, h.disk.total, h.now} }
+
+// record writes a range's Raft state, with its entries after index.
+func (h *Host) record(l *rangeLog, index uint64) {
+	gathering := &h.disk.gathering
+	gathering.records = l.appendRecord(append(gathering.records, recordRange), index)
+	if index < l.lastIndex() {
+		if l.needed.position == 0 {
+			l.needed = h.logEnd()
+		}
+		if l.sinceSave.position == 0 {
+			l.sinceSave = h.logEnd()
+		}
+	}
+	h.flushSoon()
+}
+
+// recordTombstone gives up a replica id, and all lower ones, for good.
+func (h *Host) recordTombstone(id topology.RangeID, replica topology.ReplicaID) {
+	tombstone := &rangeLog{id: id, replica: replica, removed: true}
+	h.logs[id] = tombstone
+	h.record(tombstone, 0)
+}
+
+// afterSync runs step once everything recorded so far is durable.
+func (h *Host) afterSync(step func()) {
+	switch d := &h.disk; {
+	case len(d.gathering.records) > 0:
+		d.gathering.then = append(d.gathering.then, step)
+	case d.writing:
+		d.syncing.then = append(d.syncing.then, step)
+	default:
+		step()
+	}
+}
+
+// recordSummary repeats everything but entries, and works out which files are no
+// longer needed. It moves old entries forward if no checkpoint will free them.
+func (h *Host) recordSummary() {
+	d := &h.disk
+	d.summary, d.keep, d.freed = h.logEnd(), d.next, false
+	h.recordIdentity()
+	for _, p := range h.liveness.peers {
+		p.unrecorded = true
+	}
+	for _, id := range slices.Sorted(maps.Keys(h.logs)) {
+		l := h.logs[id]
+		from := l.lastIndex()
+		if l.idle && h.now-l.needed.time >= h.tuning.CheckpointAge {
+			// Only a split can still use the committed entries. Anything else needs a snapshot.
+			if l.baseIndex > initialIndex {
+				l.trim(min(l.commit, from))
+			}
+			from, l.needed = l.baseIndex, mark{}
+		}
+		h.record(l, from)
+		if l.needed.position != 0 {
+			d.keep = min(d.keep, l.needed.position)
+		}
+	}
+}
+
+// startWrite hands the gathered records to the disk, unless it is busy.
+func (h *Host) startWrite() {
+	d := &h.disk
+	if len(d.gathering.records) == 0 || d.writing {
+		return
+	}
+	if d.summary.position < d.next &&
+		(h.now-d.summary.time >= summaryInterval || d.total-d.summary.bytes >= h.tuning.SegmentBytes) {
+		h.recordSummary()
+	}
+	h.recordSyncPoints()
+	d.gathering, d.syncing = d.syncing, d.gathering
+	d.writing, d.started = true, h.now
+	d.next++
+	d.total += int64(len(d.syncing.records))
+
+	log, records, keep := d.log, d.syncing.records, d.keep
+	var err error
+	h.background(func() {
+		if err = log.Append(records); err == nil {
+			err = log.Release(keep)
+		}
+	}, func() { h.finishWrite(err) })
+}
+
+func (h *Host) finishWrite(err error) {
+	if err != nil {
+		h.fail(err)
+	}
+	if h.stopped {
+		return
+	}
+	d := &h.disk
+	written := d.syncing
+	d.writing, d.syncing, d.synced = false, batch{}, d.next-1
+	h.liveness.lag.noteSync(h.now - d.started)
+	for _, step := range written.then {
+		step()
+	}
+	if cap(written.records) <= maxSpareBytes {
+		clear(written.then)
+		d.syncing = batch{records: written.records[:0], then: written.then[:0]}
+	}
+	h.flushSoon()
+}
+
+// replayBatch reads one batch of an earlier run.
+func (h *Host) replayBatch(records []byte) error {
+	h.disk.total += int64(len(records))
+	in := wire.NewReader(records)
+	for in.Len() > 0 {
+		switch kind := in.Byte(); kind {
+		case recordRange:
+			id := topology.RangeID(in.Uint())
+			if h.logs[id] == nil {
+				// Its entries may be anywhere in the files. The next checkpoint frees them.
+				h.logs[id] = &rangeLog{id: id, idle: true, needed: mark{position: 1, time: h.now - h.tuning.CheckpointAge/2}}
+			}
+			h.logs[id].replayRecord(&in)
+		case recordIdentity:
+			h.identity.identity = readIdentity(&in)
+		case recordSyncPoint:
+			p := h.liveness.peer(topology.NodeID(in.Uint()))
+			p.seen = readSyncPoint(&in)
+		default:
+			return fmt.Errorf("this program does not know records of kind %d; run a newer shoal", kind)
+		}
+	}
+	return in.Err()
+}

@@ -1,0 +1,37 @@
+// Package replica hosts a node's replicas: one Raft group for each range, over
+// one shared log. It stamps writes, closes stamps for readers, and carries out
+// splits, merges and changes of members. Commands and data are opaque to it; see
+// package statemachine. docs/replication.md describes the protocols.
+//
+// A Host has parts with a job of their own: liveness judges its peers, diskIdentity finds out
+// whether its disk has forgotten anything, and snapshotSender, snapshotReceiver and
+// historyTransfer let members catch up.
+//
+// # Invariants
+//
+//   - A write is stamped max(floor+1, last, closed+1) when its entry is applied, and
+//     only an applied entry raises closed. So a replica with closed >= T holds every
+//     write to its span that will ever be stamped at or below T.
+//   - No vote or acknowledgement leaves a node before the log has synced it.
+//   - A replica that lacks history helps to commit nothing. So the newest committed
+//     entry is always on a majority that holds everything, and whoever else needs a
+//     snapshot can give up what it has.
+//   - A replica comes into being only with data, by a split or a snapshot. It never
+//     comes back under an id that the node has given up, or holds under an older Epoch.
+//   - A range keeps its start key for life, and the generation of whichever range
+//     covers a key only rises.
+//   - The spans of a node's replicas never overlap.
+//
+// # Concurrency
+//
+// All protocol state belongs to the steps of a Scheduler, which run one at a
+// time. Exported methods may be called from any goroutine, and only post steps.
+// Callbacks must not block. Readers take no step: they go through Local.
+//
+// Writes are applied apart from the steps, in jobs. A replica has one at a time, and those of
+// different replicas run side by side.
+//
+// Only leaders are ticked. Elections start from the liveness of node pairs,
+// so the Raft library's own random timeouts play no part, and a seeded Scheduler
+// repeats a run exactly.
+package replica

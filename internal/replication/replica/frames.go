@@ -1,0 +1,99 @@
+package replica
+
+import "shoal/internal/values/topology"
+
+// fullFrameBytes is the size at which a frame leaves before the step ends.
+const fullFrameBytes = 1 << 20
+
+// send queues a message for the node's next frame.
+func (h *Host) send(node topology.NodeID, m message) {
+	if node == h.node {
+		m.node = node
+		h.post(func() { h.handle(&m) })
+		return
+	}
+	p := h.liveness.peer(node)
+	if p.outbox = m.append(p.outbox); len(p.outbox) >= fullFrameBytes {
+		h.sendFrame(p)
+	}
+	h.flushSoon()
+}
+
+func (h *Host) sendBulk(node topology.NodeID, m message) {
+	if h.identity.unsynced == 0 {
+		head := h.headerFor(h.liveness.peer(node))
+		h.scratch = m.append(head.append(h.scratch[:0]))
+		h.config.Network.SendBulk(node, h.scratch)
+	}
+}
+
+func (h *Host) sendFrame(p *peer) {
+	if h.identity.unsynced == 0 {
+		head := h.headerFor(p)
+		h.scratch = append(head.append(h.scratch[:0]), p.outbox...)
+		h.config.Network.Send(p.node, h.scratch)
+		p.owed, p.sentAt = false, h.now
+	}
+	p.outbox = p.outbox[:0]
+}
+
+func (h *Host) headerFor(p *peer) header {
+	head := header{
+		own:  syncPoint{epoch: h.identity.epoch, run: h.identity.run(), position: h.disk.synced},
+		seen: p.seen, checked: p.checked, sentAt: h.now, lag: h.liveness.lag.current, allowed: h.liveness.silenceLimit(p),
+		flags: flagIf(h.identity.verified, flagServing) | flagIf(p.silent, flagDeaf) | flagIf(h.now < p.watchUntil, flagWatching) |
+			flagIf(h.draining, flagDraining) | flagIf(p.unknownRun, flagUnknownRun) | flagIf(h.liveness.shares(p), flagSharing) |
+			flagIf(h.now < p.keenUntil, flagKeen),
+	}
+	if p.echoOffset != 0 {
+		head.echo = h.now + p.echoOffset
+	}
+	return head
+}
+
+func flagIf(condition bool, flag frameFlags) frameFlags {
+	if condition {
+		return flag
+	}
+	return 0
+}
+
+// receiveHeader reports whether the frame's messages may be acted on. They may
+// not until each side has checked its disk against what the other remembers.
+func (h *Host) receiveHeader(p *peer, head *header) bool {
+	h.checkSyncPoint(head.seen)
+	if !p.reported || head.flags&flagUnknownRun != 0 {
+		p.owed = true
+	}
+	p.reported, p.checked = true, head.seen.run
+	if !h.observeSync(p, head) {
+		return false
+	}
+	h.liveness.hear(p, head, head.seen.run == h.identity.run())
+	if head.flags&flagWatching != 0 {
+		h.tickQuickly()
+	}
+	return h.identity.verified
+}
+
+// observeSync updates this node's sync point for the peer, unless that would erase evidence that
+// the peer has not seen.
+func (h *Host) observeSync(p *peer, head *header) bool {
+	own, first := head.own, p.seen.run == 0
+	switch {
+	case own.run == p.seen.run && own.position <= p.seen.position:
+		p.unknownRun = false
+		return own.epoch == p.seen.epoch
+	case own.run != p.seen.run && !first && head.checked != p.seen.run:
+		p.owed, p.unknownRun = p.owed || !p.unknownRun || head.checked == 0, true
+		return false
+	}
+	restarted := !first && (own.run != p.seen.run || own.epoch != p.seen.epoch)
+	p.owed = p.owed || p.unknownRun
+	p.seen, p.unrecorded, p.unknownRun = own, true, false
+	if restarted {
+		h.liveness.suspect(p)
+		p.timedOut = false
+	}
+	return true
+}

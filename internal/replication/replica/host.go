@@ -1,0 +1,392 @@
+package replica
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"shoal/internal/storage/wal"
+	"shoal/internal/values/topology"
+)
+
+const (
+	// tickInterval paces the entries of ranges that close ahead, and heartbeats. A client that
+	// writes to such a range one statement at a time gets one through in each tick.
+	tickInterval = 15 * time.Millisecond
+	// A Host that has had nothing to do for quickTicksFor ticks every idleTickInterval.
+	idleTickInterval = 250 * time.Millisecond
+	quickTicksFor    = time.Second
+	reviewInterval   = time.Second
+	// maxInboxBytes bounds the frames that wait for a step. Later ones are dropped.
+	maxInboxBytes = 128 << 20
+)
+
+// Host runs all of a node's replicas.
+type Host struct {
+	config    Config
+	tuning    Tuning
+	node      topology.NodeID
+	scheduler Scheduler
+	logger    *slog.Logger
+
+	// Any goroutine may use these.
+	table         atomic.Pointer[localTable]
+	inboxBytes    atomic.Int64
+	proposedBytes atomic.Int64
+	failure       atomic.Pointer[error]
+	refusing      atomic.Bool
+
+	// The rest belongs to the scheduler's steps.
+	now      time.Duration
+	random   *rand.Rand
+	settings Settings
+
+	// ordered is sorted by range id. It is replaced, never changed in place, so a loop over it
+	// survives additions and removals.
+	replicas map[topology.RangeID]*replica
+	ordered  []*replica
+	logs     map[topology.RangeID]*rangeLog
+	disk     disk
+
+	identity diskIdentity
+	liveness liveness
+	sender   snapshotSender
+	receiver snapshotReceiver
+	history  historyTransfer
+
+	// dirty lists the replicas whose Raft group may have work.
+	dirty       []*replica
+	flushPosted bool
+	flushStep   func()
+	scratch     []byte
+	// loggedBytes is the sum over all replicas' pending entries.
+	loggedBytes int
+
+	// tickAt is when the next tick is due. Timers set for another time do nothing.
+	tickAt, reviewAt, busyUntil time.Duration
+	// pastClock holds one estimate of the clock for each review, oldest first.
+	pastClock []clockSample
+
+	// led is of this tick so far, and ledBefore of the last.
+	led, ledBefore ledRanges
+
+	saving int
+	// jobs counts the background work that has not reported back.
+	jobs int
+
+	draining, stopped bool
+	// shutdown holds conditions that Handover and Close wait for.
+	shutdown []func() (met bool)
+
+	elections, waits uint64
+}
+
+// Open reads the log and the store, and starts the Host.
+func Open(config Config) (*Host, error) {
+	h := &Host{
+		config: config, tuning: config.Tuning, node: config.Node, scheduler: config.Scheduler, logger: config.Logger,
+		now: config.Scheduler.Now(), random: rand.New(rand.NewPCG(config.Seed, uint64(config.Node))), settings: DefaultSettings(),
+		replicas: map[topology.RangeID]*replica{}, logs: map[topology.RangeID]*rangeLog{},
+	}
+	if h.tuning == (Tuning{}) {
+		h.tuning = DefaultTuning()
+	}
+	if h.logger == nil {
+		h.logger = slog.New(slog.DiscardHandler)
+	}
+	h.identity = diskIdentity{random: h.random, logger: h.logger}
+	h.liveness = liveness{node: h.node, now: &h.now, onSuspected: h.peerSuspected, onReturned: h.peerReturned}
+	h.sender.host, h.receiver.host, h.history.host = h, h, h
+	h.table.Store(&localTable{})
+	h.flushStep = h.step(h.flush)
+
+	log, findings, err := wal.Open(wal.Options{
+		FS: config.FS, Dir: config.Dir, SegmentBytes: h.tuning.SegmentBytes, Salt: h.random.Uint32(), Identify: config.Identify,
+	}, h.replayBatch)
+	if err != nil {
+		return nil, err
+	}
+	if findings.Damage != nil {
+		h.logger.Error("the log is damaged and was set aside; this node's replicas will be rebuilt from peers", "error", findings.Damage)
+		h.identity.identity, h.liveness.peers = identity{}, nil
+		clear(h.logs)
+	}
+	h.disk.log, h.disk.next, h.disk.synced = log, log.Next(), log.Next()-1
+	saved, err := h.readStore()
+	if err != nil {
+		return nil, err
+	}
+	h.post(func() { h.start(findings, saved) })
+	return h, nil
+}
+
+// step wraps a function that uses protocol state. It is skipped once the Host has stopped.
+func (h *Host) step(f func()) func() {
+	return func() {
+		if h.now = h.scheduler.Now(); !h.stopped {
+			f()
+		}
+	}
+}
+
+func (h *Host) post(f func()) { h.scheduler.Post(h.step(f)) }
+
+// postAlways is post for a function that owes its caller an answer.
+func (h *Host) postAlways(f func()) {
+	h.scheduler.Post(func() {
+		h.now = h.scheduler.Now()
+		f()
+	})
+}
+
+// background runs work apart from the steps, and then runs then as a step, even
+// if the Host has stopped.
+func (h *Host) background(work, then func()) {
+	h.jobs++
+	h.scheduler.Go(func() {
+		work()
+		h.postAlways(func() {
+			h.jobs--
+			then()
+			h.checkShutdown()
+		})
+	})
+}
+
+// whenStored returns the done function for a call to the store.
+func (h *Host) whenStored(then func()) func(error) {
+	return func(err error) {
+		h.post(func() {
+			if err != nil {
+				h.fail(fmt.Errorf("saving a range: %w", err))
+				return
+			}
+			then()
+			h.checkShutdown()
+		})
+	}
+}
+
+// Receive takes a frame from another Host. It does not keep the frame.
+func (h *Host) Receive(from topology.NodeID, frame []byte) {
+	size := int64(len(frame))
+	if h.inboxBytes.Load()+size > maxInboxBytes {
+		return
+	}
+	head, messages, err := decodeFrame(from, frame)
+	if err != nil {
+		h.logger.Error("dropped a frame", "from", from, "error", err)
+		return
+	}
+	h.inboxBytes.Add(size)
+	h.post(func() {
+		h.inboxBytes.Add(-size)
+		if h.receiveHeader(h.liveness.peer(from), &head) {
+			for i := 0; i < len(messages) && !h.stopped; i++ {
+				h.handle(&messages[i])
+			}
+		}
+		h.flushSoon()
+	})
+}
+
+// Disconnected reports that the connection to a node broke, or could not be made.
+func (h *Host) Disconnected(node topology.NodeID) {
+	h.post(func() {
+		if i, known := h.liveness.findPeer(node); known {
+			h.liveness.suspect(h.liveness.peers[i])
+		}
+	})
+}
+
+// Configure changes the settings. The lead is capped at MaxLead.
+func (h *Host) Configure(settings Settings) {
+	settings.Lead = min(max(settings.Lead, 0), MaxLead)
+	h.post(func() { h.settings = settings })
+}
+
+func (h *Host) handle(m *message) {
+	switch m.kind {
+	case kindOffer:
+		h.receiver.handleOffer(m)
+	case kindChunk:
+		h.receiver.handleChunk(m)
+	case kindPull, kindDecline, kindInstalled:
+		h.sender.handleReply(m)
+	case kindWantHistory:
+		h.history.serve(m)
+	case kindHistory:
+		h.history.handleAnswer(m)
+	case kindProbe:
+		h.handleProbe(m)
+	case kindNews:
+		h.handleNews(m)
+	case kindMergeStep:
+		h.handleMergeStep(m)
+	default:
+		if r := h.addressee(m); r != nil {
+			h.handleAtReplica(r, m)
+		}
+	}
+}
+
+// addressee returns the usable replica that m is for. If there is none, it tells
+// the sender why.
+func (h *Host) addressee(m *message) *replica {
+	r := h.replicas[m.rangeID]
+	if r == nil {
+		// The split that makes it may be committed, and waiting for the next flush or for a job.
+		h.advanceDirty()
+		r = h.replicas[m.rangeID]
+	}
+	if r == nil {
+		if parent := h.splittingInto(m.rangeID); parent != nil {
+			h.retryAfterJob(parent, m)
+			return nil
+		}
+	}
+	switch {
+	case r != nil && r.self == m.to && h.usable(r):
+		return r
+	case m.kind != kindRaft && m.kind != kindClose && m.kind != kindProbe:
+	case r == nil || r.self < m.to:
+		h.send(m.node, m.reply(kindAbsent))
+	case r.self > m.to && m.to != 0:
+		h.send(m.node, m.reply(kindLost))
+	case r.self == m.to && (r.condition == broken || r.condition == running):
+		h.send(m.node, h.lack(r, m.reply(kindAbsent)))
+	}
+	return nil
+}
+
+// splittingInto returns the replica that will make a range once it has applied the writes before that, or nil.
+func (h *Host) splittingInto(id topology.RangeID) *replica {
+	for _, r := range h.ordered {
+		if r.job != nil && r.condition == running && slices.ContainsFunc(r.unappliedCuts(r.log.commit), func(cut Cut) bool { return cut.ID == id }) {
+			return r
+		}
+	}
+	return nil
+}
+
+// retryAfterJob handles a message again once the replica's job has ended.
+func (h *Host) retryAfterJob(r *replica, m *message) {
+	later := *m
+	h.betweenJobs(r, h.step(func() { h.handle(&later) }))
+}
+
+// lack makes m say what an unusable replica needs. While its votes and log are intact, a
+// snapshot is enough, and a range with no leader can send one.
+func (h *Host) lack(r *replica, m message) message {
+	if m.kind = kindLost; r.epoch == h.identity.epoch {
+		m.kind = kindAbsent
+	}
+	if l := r.log; m.kind == kindAbsent && l.baseIndex <= l.commit && l.commit <= l.lastIndex() {
+		m.index, m.term = l.commit, l.termAt(l.commit)
+	}
+	return m
+}
+
+func (h *Host) handleAtReplica(r *replica, m *message) {
+	switch m.kind {
+	case kindRaft:
+		h.handleRaft(r, m)
+	case kindClose:
+		h.handleClose(r, m)
+	case kindAbsent, kindLost:
+		h.handleMissing(r, m)
+	case kindNotLeader:
+		if r.leader == m.node {
+			h.dropLeader(r)
+		}
+	case kindMergeReport:
+		h.handleMergeReport(r, m)
+	}
+}
+
+// flushSoon queues a flush behind the steps already posted, so that they share
+// one sync and one frame for each peer.
+func (h *Host) flushSoon() {
+	if !h.flushPosted {
+		h.flushPosted = true
+		h.scheduler.Post(h.flushStep)
+	}
+}
+
+func (h *Host) flush() {
+	h.advanceDirty()
+	if h.stopped {
+		return
+	}
+	h.verify()
+	h.startWrite()
+	for _, p := range h.liveness.peers {
+		if p.owed || len(p.outbox) > 0 {
+			h.sendFrame(p)
+		}
+	}
+	if h.flushPosted = false; len(h.dirty) > 0 {
+		h.flushSoon()
+	}
+}
+
+// tickQuickly keeps the ticks quick for a while.
+func (h *Host) tickQuickly() {
+	h.busyUntil = h.now + quickTicksFor
+	if h.tickAt > h.now+tickInterval {
+		h.scheduleTick(h.now + tickInterval)
+	}
+}
+
+func (h *Host) scheduleTick(at time.Duration) {
+	h.tickAt = at
+	h.scheduler.After(at-h.now, h.step(func() {
+		if h.tickAt == at {
+			h.tick()
+		}
+	}))
+}
+
+func (h *Host) tick() {
+	late := max(h.now-h.tickAt, 0)
+	next := h.now + idleTickInterval
+	if h.now < h.busyUntil {
+		next = h.now + tickInterval - min(late, tickInterval/2)
+	}
+	h.scheduleTick(next)
+	if h.now >= h.reviewAt {
+		h.reviewAt = h.now + reviewInterval
+		h.liveness.review(h.ordered)
+		h.reviewReplicas()
+	}
+	h.liveness.tickLag(h.disk.syncingFor(h.now))
+	// A timer is always a little late. More than that is a stall.
+	h.liveness.tick(max(late-tickInterval/4, 0), !h.identity.verified)
+	// A dirty replica is not saved, and a tick makes the leader of every busy range dirty.
+	h.tickCheckpoints()
+	h.led, h.ledBefore = ledRanges{tick: h.led.tick + 1}, h.led
+	for _, r := range h.ordered {
+		h.tickReplica(r)
+	}
+	h.sender.tick()
+	h.receiver.tick()
+	h.history.tick()
+	h.checkShutdown()
+	h.flushSoon()
+}
+
+func (h *Host) add(r *replica) {
+	h.replicas[r.id] = r
+	i, _ := slices.BinarySearchFunc(h.ordered, r, byRangeID)
+	h.ordered = slices.Insert(slices.Clone(h.ordered), i, r)
+}
+
+// remove forgets a replica whose data the store has dropped or passed on.
+func (h *Host) remove(r *replica) {
+	r.condition, r.raft, r.leading = gone, nil, nil
+	delete(h.replicas, r.id)
+	h.ordered = slices.DeleteFunc(slices.Clone(h.ordered), func(other *replica) bool { return other == r })
+}

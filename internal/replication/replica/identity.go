@@ -1,0 +1,145 @@
+package replica
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"shoal/internal/storage/wal"
+	"shoal/internal/values/wire"
+)
+
+// Epoch names a stretch of a disk's life in which it forgot nothing. Each member
+// of a range is tied to the epoch in which it was added. So starting a new epoch
+// disowns all of a node's replicas at once, even those that it has forgotten.
+type Epoch uint64
+
+const (
+	// peerReportWait is how long a restarted node waits for peers that do not answer.
+	peerReportWait = 500 * time.Millisecond
+	maxRuns        = 256
+)
+
+// runID names one start of a node. Its upper half counts the starts, and its
+// lower half is random, so that a copy of the disk cannot repeat it.
+type runID uint64
+
+func (r runID) number() uint64 { return uint64(r >> 32) }
+
+type run struct {
+	id    runID
+	first wal.Position
+}
+
+// identity is a disk's account of its own past.
+type identity struct {
+	epoch Epoch
+	// past lists the epochs that are known to be over.
+	past []Epoch
+	// moved is the epoch that ended only because the files were copies. It is 0
+	// once the current epoch has a replica.
+	moved Epoch
+	// runs lists the newest starts, the current one last.
+	runs []run
+}
+
+// diskIdentity finds out whether a node's disk has forgotten anything.
+type diskIdentity struct {
+	identity
+	random *rand.Rand
+	logger *slog.Logger
+
+	// epochIsNew says that the epoch began in this run.
+	epochIsNew bool
+	// verified is set once the checks that began at startedAt are over.
+	verified  bool
+	startedAt time.Duration
+	// unsynced counts the changes to identity that are not durable yet. No frame leaves meanwhile.
+	unsynced int
+}
+
+// syncPoint is the furthest that a node has been seen to sync its log.
+type syncPoint struct {
+	epoch    Epoch
+	run      runID
+	position wal.Position
+}
+
+func (id *identity) run() runID { return id.runs[len(id.runs)-1].id }
+
+// remembers reports whether the disk holds what a peer saw it sync in the
+// current epoch.
+func (id *identity) remembers(seen syncPoint) bool {
+	for i, r := range id.runs {
+		if r.id == seen.run {
+			return i == len(id.runs)-1 || seen.position < id.runs[i+1].first
+		}
+	}
+	return seen.run.number() < id.runs[0].id.number()
+}
+
+// startRun adds this start to the identity, and judges the files.
+// Its first batch is at the given position.
+func (id *diskIdentity) startRun(findings wal.Findings, trusted bool, first wal.Position) {
+	var number uint64
+	if len(id.runs) > 0 {
+		number = id.run().number()
+	}
+	id.runs = append(id.runs, run{id: runID((number+1)<<32 | uint64(id.random.Uint32())), first: first})
+	id.runs = id.runs[max(0, len(id.runs)-maxRuns):]
+
+	switch {
+	case id.epoch == 0:
+		id.startEpoch()
+	case trusted && id.moved != 0:
+		id.past = append(slices.DeleteFunc(id.past, func(e Epoch) bool { return e == id.moved }), id.epoch)
+		id.epoch, id.moved = id.moved, 0
+	case !trusted && findings.Copied:
+		id.logger.Warn("the data folder is a copy, and may be out of date; its replicas will be rebuilt from peers. " +
+			"If it was moved whole while the node was stopped, restart with --trust-files")
+		moved := id.epoch
+		id.startEpoch()
+		id.moved = moved
+	}
+}
+
+func (id *diskIdentity) startEpoch() {
+	if id.epoch != 0 {
+		id.past = append(id.past, id.epoch)
+	}
+	id.epoch, id.moved, id.epochIsNew = Epoch(id.random.Uint64()|1), 0, true
+}
+
+func (id *identity) append(dst []byte) []byte {
+	dst = wire.AppendFixed(wire.AppendFixed(dst, uint64(id.epoch)), uint64(id.moved))
+	dst = wire.AppendUint(dst, len(id.past))
+	for _, epoch := range id.past {
+		dst = wire.AppendFixed(dst, uint64(epoch))
+	}
+	dst = wire.AppendUint(dst, len(id.runs))
+	for _, r := range id.runs {
+		dst = wire.AppendUint(wire.AppendUint(dst, r.id), r.first)
+	}
+	return dst
+}
+
+func readIdentity(in *wire.Reader) identity {
+	id := identity{epoch: Epoch(in.Fixed()), moved: Epoch(in.Fixed()), past: make([]Epoch, in.Count())}
+	for i := range id.past {
+		id.past[i] = Epoch(in.Fixed())
+	}
+	id.runs = make([]run, in.Count())
+	for i := range id.runs {
+		id.runs[i] = run{id: runID(in.Uint()), first: wal.Position(in.Uint())}
+	}
+	return id
+}
+
+func (t syncPoint) append(dst []byte) []byte {
+	return wire.AppendUint(wire.AppendUint(wire.AppendFixed(dst, uint64(t.epoch)), t.run), t.position)
+}
+
+func readSyncPoint(in *wire.Reader) syncPoint {
+	return syncPoint{epoch: Epoch(in.Fixed()), run: runID(in.Uint()), position: wal.Position(in.Uint())}
+}

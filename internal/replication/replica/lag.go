@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"shoal/internal/values/topology"
+)
+
+const (
+	lagWindow = 400 * time.Millisecond
+	// A node is slow if its lag is above slowLag, and slowFactor times another's.
+	slowLag    = 20 * time.Millisecond
+	slowFactor = 3
+)
+
+// lagMeter measures how slow this node is: its quickest round trip to any peer
+// plus its quickest sync, over two windows. Taking the quickest ignores spikes, and
+// peers that are slow themselves.
+type lagMeter struct {
+	current time.Duration
+	// previous is the last window alone.
+	previous time.Duration
+	// roundTrip and sync are the lowest of the window that ends at ends, or 0.
+	roundTrip, sync time.Duration
+	ends            time.Duration
+}
+
+func lowest(known, sample time.Duration) time.Duration {
+	if sample = max(sample, 1); known == 0 || sample < known {
+		return sample
+	}
+	return known
+}
+
+func (m *lagMeter) noteRoundTrip(took time.Duration) { m.roundTrip = lowest(m.roundTrip, took) }
+
+func (m *lagMeter) noteSync(took time.Duration) { m.sync = lowest(m.sync, took) }
+
+func slowerThan(lag, other time.Duration) bool { return lag > slowLag && lag > slowFactor*other }
+
+// unfitToLead reports whether a node should lead only if no other can.
+func (h *Host) unfitToLead(m *member) bool {
+	if m.Node == h.node {
+		return h.draining || h.liveness.slow()
+	}
+	p := h.liveness.peer(m.Node)
+	return p.draining || slowerThan(p.lag, h.liveness.lag.current)
+}
+
+func (p *peer) roundTrip() time.Duration { return slices.Min(p.roundTrips[:]) }
+
+// leaderIsFar reports whether a follower could do better than its leader. The
+// leader would find that out by itself, but only over its slow links.
+func (h *Host) leaderIsFar(r *replica) bool {
+	return h.liveness.isFar(r, r.leader) && r.role().Votes() && !h.unfitToLead(r.state.members.withID(r.self))
+}
+
+// tickLag takes the time that the sync under way has lasted, or 0.
+func (l *liveness) tickLag(syncing time.Duration) {
+	m := &l.lag
+	if *l.now < m.ends {
+		return
+	}
+	if m.sync == 0 {
+		m.sync = syncing
+	}
+	latest := m.roundTrip + m.sync
+	*m = lagMeter{current: min(latest, m.previous), previous: latest, ends: *l.now + lagWindow}
+}
+
+// slow reports whether this node is much slower than some live peer.
+func (l *liveness) slow() bool {
+	if l.lag.current <= slowLag {
+		return false
+	}
+	for _, p := range l.peers {
+		if !p.suspect && p.lag != 0 && slowerThan(l.lag.current, p.lag) {
+			return true
+		}
+	}
+	return false
+}
+
+// isFar reports whether a node is much further from this one than a majority of a
+// range's voters are.
+func (l *liveness) isFar(r *replica, node topology.NodeID) bool {
+	far := l.peer(node).roundTrip()
+	return far > 2*slowLag && r.state.members.majority(func(m *member) bool {
+		return m.Node == l.node || l.live(m.Node) && l.peer(m.Node).roundTrips[0] != 0 && slowerThan(far, l.peer(m.Node).roundTrip())
+	})
+}

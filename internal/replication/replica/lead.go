@@ -1,0 +1,149 @@
+package replica
+
+import (
+	"math"
+	"time"
+
+	"shoal/internal/values/topology"
+)
+
+const (
+	// Closing ahead costs an entry a tick, and closing on demand one for each read and write. But the ranges that
+	// a node leads share each tick's frames and syncs, so once they have aheadAloneReads of those
+	// a second together, aheadSharedReads are enough for one more.
+	aheadAloneReads  = float64(time.Second / tickInterval)
+	aheadSharedReads = aheadAloneReads / 10
+	// readsPerUrgentWrite is how many reads it takes to make up for a write that waits out the lead.
+	// So the reads of an UPDATE, or of a short transaction, never start one.
+	readsPerUrgentWrite = 3
+	// aheadLinger is how long a range goes on closing ahead once its reads no longer call for it.
+	aheadLinger = 500 * time.Millisecond
+
+	// A node's ranges close for up to maxPeriod ticks at once, and so send that many fewer frames, if more
+	// than closesPerTick close ahead, or if their margins average slowMargin, which makes writes slow anyway.
+	closesPerTick = 32
+	slowMargin    = 20 * time.Millisecond
+	maxPeriod     = 3
+	// A range that has a short margin and waitedForWrites urgent writes a second closes at every tick.
+	waitedForWrites = 5
+
+	// The margin is reviewed after marginInterval and marginReads. It grows if more than one read in
+	// growAbove has waited, and shrinks if fewer than one in shrinkBelow have.
+	marginInterval         = 250 * time.Millisecond
+	marginReads            = 50
+	growAbove, shrinkBelow = 100, 400
+	minMargin              = 3 * time.Millisecond
+	// It is never under commitsInMargin times what an entry takes to commit: one may have to wait for
+	// the sync of the one before.
+	commitsInMargin = 2.5
+)
+
+// leadControl chooses a range's lead: none if it is seldom read, and otherwise the time until it
+// next closes and a margin for the entry to reach every replica and follower. The margin is as short as lets nearly
+// all readers find their stamp closed. Only a leader updates it.
+type leadControl struct {
+	// These count events that fade over about a second, as of updatedAt.
+	reads, urgentWrites, otherWrites float64
+	updatedAt                        time.Duration
+	// skips is how many ticks pass before the one that closes next.
+	skips  int
+	margin time.Duration
+	// commitTime is a moving average over entries that close. The one being timed closes timed, and
+	// was proposed at timedFrom.
+	commitTime, timedFrom time.Duration
+	timed                 topology.Stamp
+	// window is the demand since windowFrom.
+	window     Demand
+	windowFrom time.Duration
+}
+
+// ledRanges sums up, over one tick, the ranges that a node leads.
+type ledRanges struct {
+	tick uint64
+	// reads counts what calls for a lead, and ahead the ranges that have one, whose margins are summed.
+	reads   float64
+	ahead   int
+	margins time.Duration
+}
+
+// closesAhead is what the range's leader has decided, as far as this replica knows.
+func (h *Host) closesAhead(r *replica) bool { return h.now < r.aheadUntil }
+
+// lead is how far ahead of the clock a range that closes ahead does so.
+func (h *Host) lead(r *replica) time.Duration {
+	return min(time.Duration(1+r.lead.skips)*tickInterval+r.lead.currentMargin(), h.settings.Lead)
+}
+
+func (c *leadControl) currentMargin() time.Duration {
+	return max(c.margin, minMargin, time.Duration(commitsInMargin*float64(c.commitTime)))
+}
+
+func (c *leadControl) proposed(now time.Duration, closes topology.Stamp) {
+	if c.timed == 0 {
+		c.timed, c.timedFrom = closes, now
+	}
+}
+
+func (c *leadControl) applied(now time.Duration, closed topology.Stamp) {
+	if c.timed == 0 || closed < c.timed {
+		return
+	}
+	// One stall says little about the next entry.
+	took := min(now-c.timedFrom, 2*c.commitTime+tickInterval)
+	c.commitTime, c.timed = c.commitTime+(took-c.commitTime)/8, 0
+}
+
+// reviewLead takes in a leader's demand at every tick.
+func (h *Host) reviewLead(r *replica) {
+	c, demand := &r.lead, r.demand
+	r.demand = Demand{Stamp: demand.Stamp}
+	fade := math.Exp(-(h.now - c.updatedAt).Seconds())
+	c.reads, c.updatedAt = c.reads*fade+float64(demand.Reads), h.now
+	c.urgentWrites, c.otherWrites = c.urgentWrites*fade, c.otherWrites*fade
+	if surplus := c.reads - readsPerUrgentWrite*c.urgentWrites; surplus >= aheadSharedReads {
+		// Writes alone never start a lead, however many would share a tick.
+		h.led.reads += surplus + min(c.otherWrites, surplus)
+		if max(h.led.reads, h.ledBefore.reads) >= aheadAloneReads {
+			r.aheadUntil = max(r.aheadUntil, h.now+aheadLinger)
+		}
+	}
+	if !h.closesAhead(r) {
+		c.window, c.windowFrom, c.margin, c.skips = Demand{}, h.now, 0, 0
+		return
+	}
+	h.led.ahead, h.led.margins = h.led.ahead+1, h.led.margins+c.currentMargin()
+	c.skips--
+	if c.skips < 0 {
+		r.leading.closeDue, c.skips = true, h.ticksToSkip(r)
+	}
+	if c.window = c.window.Add(demand); h.now-c.windowFrom >= marginInterval && c.window.Reads+c.window.Waits >= marginReads {
+		c.margin = min(c.nextMargin(), h.settings.Lead-tickInterval)
+		c.window, c.windowFrom = Demand{}, h.now
+	}
+}
+
+// ticksToSkip makes the ranges of a node close at the same ticks, so that they share frames and syncs.
+func (h *Host) ticksToSkip(r *replica) int {
+	led, limit := &h.ledBefore, h.settings.Lead
+	period := (led.ahead + closesPerTick - 1) / closesPerTick
+	if margin := led.margins / time.Duration(max(led.ahead, 1)); margin >= slowMargin {
+		period = max(period, 2, int((limit-margin)/tickInterval))
+	}
+	period = min(period, maxPeriod, int(limit*2/3/tickInterval))
+	if period <= 1 || r.lead.urgentWrites >= waitedForWrites && r.lead.currentMargin() < slowMargin {
+		return 0
+	}
+	return period - 1 - int(led.tick%uint64(period))
+}
+
+func (c *leadControl) nextMargin() time.Duration {
+	switch window := c.window; {
+	case window.Waits*4 > window.Reads:
+		return 2 * c.currentMargin()
+	case window.Waits*growAbove > window.Reads:
+		return c.currentMargin() * 5 / 4
+	case window.Waits*shrinkBelow < window.Reads:
+		return c.margin * 7 / 8
+	}
+	return c.margin
+}

@@ -1,0 +1,251 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"shoal/internal/values/topology"
+)
+
+const (
+	// roundInterval is how often a leader looks for members that have fallen behind.
+	roundInterval = 100 * time.Millisecond
+	// transferTimeout bounds the pause in writes while leadership is handed over.
+	transferTimeout = 200 * time.Millisecond
+	// transferBackoff separates the attempts that a leader makes of its own accord.
+	transferBackoff = 500 * time.Millisecond
+	// stepDownAfter is how long a leader goes on without a majority.
+	stepDownAfter = 2 * time.Second
+)
+
+// leadership is what a replica knows only while it leads, in one term.
+type leadership struct {
+	term      uint64
+	followers map[topology.ReplicaID]*follower
+	// closing is the highest stamp that a proposed entry closes.
+	closing topology.Stamp
+	// closeDue says that a tick has asked for the next entry to close ahead.
+	closeDue bool
+	// administering is set while a change to the range itself is in flight.
+	administering bool
+
+	// appliedAtRound and lastAtRound are from the last round, which ended at
+	// roundAt-roundInterval. A member that has not reached them since is behind.
+	roundAt                     time.Duration
+	appliedAtRound, lastAtRound uint64
+	majorityAt                  time.Duration
+
+	// successor is the node that leadership is being handed to, since transferAt.
+	successor  topology.NodeID
+	transferAt time.Duration
+	// outgoingSince is when the leader found itself on the way out of a joint
+	// configuration, or 0.
+	outgoingSince time.Duration
+	merge         mergeProgress
+}
+
+// follower is what a leader knows of another member.
+type follower struct {
+	match, applied uint64
+	// ready says that the member is taking entries as they come.
+	ready bool
+	// partial says that the member has reported a lack of history.
+	partial bool
+	// absent members need a snapshot, and lost ones a new replica id.
+	absent, lost bool
+}
+
+func (l *leadership) follower(id topology.ReplicaID) *follower {
+	f := l.followers[id]
+	if f == nil {
+		f = &follower{}
+		l.followers[id] = f
+	}
+	return f
+}
+
+func (h *Host) becomeLeader(r *replica) {
+	h.elections++
+	r.leading = &leadership{
+		term: r.log.term, followers: map[topology.ReplicaID]*follower{}, closing: r.state.closed,
+		roundAt: h.now + tickInterval, appliedAtRound: r.log.lastIndex(), lastAtRound: r.log.lastIndex(), majorityAt: h.now,
+	}
+	r.campaigns, r.leading.closeDue, r.lead.timed = 0, true, 0
+	h.activate(r)
+	h.proposeSoon(r)
+}
+
+func (r *replica) noteFollower(m *message) {
+	if r.leading != nil && r.state.members.withID(m.from) != nil {
+		f := r.leading.follower(m.from)
+		f.applied, f.partial, f.absent = m.index, !m.flag, false
+	}
+}
+
+// handleMissing acts on word that a member does not have its replica.
+func (h *Host) handleMissing(r *replica, m *message) {
+	if r.leader == m.node {
+		h.dropLeader(r)
+	}
+	// A snapshot from before that entry may be of no use to the member.
+	if h.hearOfCommit(r, m.index, m.term); !h.usable(r) {
+		return
+	}
+	missing := r.state.members.withID(m.from)
+	if missing == nil {
+		return
+	}
+	if r.leading != nil {
+		f := r.leading.follower(m.from)
+		f.absent, f.lost, f.ready = m.kind == kindAbsent, f.lost || m.kind == kindLost, false
+		r.raft.ReportUnreachable(uint64(m.from))
+	}
+	// A range with no leader may need that member's vote to get one.
+	if m.kind == kindAbsent && (r.leading != nil || r.leader == 0 && missing.Role.Votes() && r.campaigns > 2) {
+		h.sender.offer(r, missing)
+	}
+}
+
+// responsive reports whether a member can be expected to vote and take entries.
+func (h *Host) responsive(r *replica, m *member) bool {
+	if m.Node == h.node || r.leading == nil {
+		return h.liveness.live(m.Node)
+	}
+	return h.liveness.live(m.Node) && !r.leading.follower(m.ID).lost
+}
+
+// hasMajority reports whether the range can commit, as far as this replica knows.
+func (h *Host) hasMajority(r *replica) bool {
+	return r.state.members.majority(func(m *member) bool {
+		if m.ID == r.self {
+			return r.counts()
+		}
+		return h.responsive(r, m) && (r.leading == nil || !r.leading.follower(m.ID).partial)
+	})
+}
+
+// caughtUp reports whether a member is caught up and holds the whole history.
+func (h *Host) caughtUp(r *replica, m *member) bool {
+	if m.Node == h.node {
+		return r.complete
+	}
+	f := r.leading.follower(m.ID)
+	return h.responsive(r, m) && f.ready && !f.partial
+}
+
+func (h *Host) heartbeat(r *replica) {
+	r.raft.Tick()
+	h.markDirty(r)
+}
+
+func (h *Host) tickLeader(r *replica) {
+	l := r.leading
+	ahead, writing := h.closesAhead(r), r.queued.bytes > 0 || len(r.pending) > 0
+	if ahead || writing || r.demand.Stamp > l.closing {
+		h.activate(r)
+		// Writes get the same stamp if they wait for the next entry that closes.
+		if !ahead || l.closeDue || r.demand.Stamp > l.closing || r.queued.bytes >= promptBytes {
+			h.proposeSoon(r)
+		}
+	}
+	if h.now < r.activeUntil {
+		h.watchMembers(r)
+	}
+	if l.successor != 0 && h.now >= l.transferAt+transferTimeout+2*h.liveness.lag.current {
+		// Naming the leader itself cancels a transfer.
+		l.successor = 0
+		r.raft.TransferLeader(uint64(r.self))
+		h.proposeSoon(r)
+	}
+	if h.now >= l.roundAt || len(r.changes) > 0 || h.draining {
+		h.reviewFollowers(r)
+		if r.state.members.majority(func(m *member) bool { return h.responsive(r, m) && !l.follower(m.ID).absent }) {
+			l.majorityAt = h.now
+		} else if h.now >= l.majorityAt+stepDownAfter {
+			h.restartRaft(r)
+			return
+		}
+		h.pursueChanges(r)
+		if h.draining || !r.complete {
+			h.handOver(r, func(*member) bool { return true })
+		} else if h.liveness.slow() {
+			h.handOver(r, func(m *member) bool { return slowerThan(h.liveness.lag.current, h.liveness.peer(m.Node).lag) })
+		}
+	}
+}
+
+// reviewFollowers sends heartbeats or snapshots to members that have fallen
+// behind. Raft resends entries only in answer to a heartbeat, and a range whose
+// members are all up to date sends none.
+func (h *Host) reviewFollowers(r *replica) {
+	l, lagging := r.leading, false
+	r.settled = r.log.lastIndex()
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		m := r.state.members.withID(topology.ReplicaID(id))
+		if m.Node == h.node {
+			return
+		}
+		f := l.follower(m.ID)
+		f.match = progress.Match
+		f.ready = progress.State == tracker.StateReplicate && f.applied >= l.appliedAtRound && !f.absent
+		if f.lost {
+			return
+		}
+		r.settled = min(r.settled, f.match)
+		if !h.liveness.live(m.Node) {
+			return
+		}
+		lagging = lagging || !f.ready || f.match < l.lastAtRound || f.partial && m.needsHistory()
+		if progress.Next <= r.log.baseIndex {
+			h.sender.offer(r, m)
+		}
+	})
+	r.log.trim(min(r.settled, r.state.index))
+	if h.now < l.roundAt {
+		return
+	}
+	if lagging {
+		h.heartbeat(r)
+		h.tickQuickly()
+	}
+	l.roundAt, l.appliedAtRound, l.lastAtRound = h.now+roundInterval, r.state.index, r.log.lastIndex()
+}
+
+// canLead reports whether a member could take over at once.
+func (h *Host) canLead(r *replica, m *member) bool {
+	return m.Node != h.node && (m.Role == topology.Voter || m.Role == topology.IncomingVoter) && !m.leaving &&
+		h.caughtUp(r, m) && r.leading.follower(m.ID).applied >= r.changedAt && !h.unfitToLead(m) && !h.liveness.isFar(r, m.Node)
+}
+
+// handOver transfers leadership to a member that suits, an incoming voter first.
+func (h *Host) handOver(r *replica, suits func(*member) bool) {
+	l := r.leading
+	if !r.canAdminister() || l.transferAt != 0 && h.now < l.transferAt+transferBackoff {
+		return
+	}
+	var best *member
+	count := uint64(len(r.state.members))
+	for i := range count {
+		m := &r.state.members[(i+uint64(r.id))%count]
+		if h.canLead(r, m) && suits(m) && (best == nil || m.Role == topology.IncomingVoter) {
+			best = m
+		}
+	}
+	if best != nil {
+		h.transfer(r, best)
+	}
+}
+
+func (h *Host) transfer(r *replica, to *member) {
+	if h.closesAhead(r) {
+		// Readers need a longer lead to last through the handover.
+		r.lead.margin, r.leading.closeDue, r.urgent = r.lead.currentMargin()+tickInterval/2, true, true
+		h.proposeDue(r)
+	}
+	r.leading.successor, r.leading.transferAt = to.Node, h.now
+	r.raft.TransferLeader(uint64(to.ID))
+	h.activate(r)
+	h.markDirty(r)
+}

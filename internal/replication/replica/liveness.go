@@ -1,0 +1,267 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"shoal/internal/values/topology"
+)
+
+const (
+	// minSilenceTimeout is how long a watched peer may be silent. False alarms stretch it.
+	minSilenceTimeout = 60 * time.Millisecond
+	maxSilenceTimeout = time.Second
+	// writeSilenceTimeout applies while no shared range is being read. Writers can wait, and a
+	// bulk load is when links are most congested.
+	writeSilenceTimeout = 400 * time.Millisecond
+	// falseAlarmWithin is how soon a suspect must return for the alarm to count as false.
+	falseAlarmWithin = 2 * time.Second
+	// Peers that share only idle ranges exchange a frame every idleInterval.
+	idleInterval       = time.Second
+	idleSilenceTimeout = 3500 * time.Millisecond
+	// suspectInterval paces the frames to a suspect.
+	suspectInterval = 100 * time.Millisecond
+	// watchInterval paces the frames of a peer that is watched, but not keenly.
+	watchInterval = 100 * time.Millisecond
+	// watchLinger is how long one request to be watched lasts.
+	watchLinger = 250 * time.Millisecond
+	// unsharedLinger is how long a node that shares no range is remembered.
+	unsharedLinger = time.Minute
+)
+
+// liveness judges which of the nodes that share ranges with this one are up, and which are slow. It
+// also decides when each is owed a frame. It knows nothing of Raft.
+type liveness struct {
+	node topology.NodeID
+	// now is the time of the current step.
+	now *time.Duration
+	// onSuspected and onReturned report each change of its mind.
+	onSuspected, onReturned func(topology.NodeID)
+
+	// peers is sorted by node. It is replaced, never changed in place.
+	peers       []*peer
+	lag         lagMeter
+	falseAlarms uint64
+}
+
+// peer is another node. Liveness goes by node pair, not by range.
+type peer struct {
+	node topology.NodeID
+	// outbox holds the messages of the next frame. owed sends it even if it is empty.
+	outbox []byte
+	owed   bool
+	sentAt time.Duration
+
+	// seen is the furthest that this node has seen the peer sync.
+	seen       syncPoint
+	unrecorded bool
+	// unknownRun is set while the peer has restarted and not yet checked seen.
+	unknownRun bool
+	// checked is the run in the peer's sync point for this node.
+	checked  runID
+	reported bool
+
+	// heard is when a frame last came. reached is when one last showed that the peer
+	// is serving, and hears this node. Both skip the time that this node was stalled.
+	heard, reached time.Duration
+	// silent says that this node does not hear the peer, and deaf the reverse.
+	silent, deaf bool
+	suspect      bool
+	suspectedAt  time.Duration
+	timedOut     bool
+	timeout      time.Duration
+
+	// This node watches the peer from watchFrom to watchUntil, and the peer watches
+	// this node until watchedUntil.
+	watchFrom, watchUntil, watchedUntil time.Duration
+	// keenUntil is how long this node's readers depend on the peer, and neededUntil the reverse.
+	keenUntil, neededUntil time.Duration
+	// allowed is how long the peer lets this node be silent.
+	allowed time.Duration
+	// quickest is the shortest round trip since the last review, and distance the
+	// shortest before it. A stall on either side changes neither.
+	quickest, distance time.Duration
+	// sharedAt is when the peer was last found among the members of a local range.
+	// claimedAt is when it last said the same of this node, which may not know it yet.
+	sharedAt, claimedAt time.Duration
+
+	// echoOffset turns this node's time into the echo for the peer.
+	echoOffset time.Duration
+	// roundTrips holds the newest few, or 0 where there have been fewer.
+	roundTrips [3]time.Duration
+	lag        time.Duration
+	draining   bool
+}
+
+func (l *liveness) findPeer(node topology.NodeID) (int, bool) {
+	return slices.BinarySearchFunc(l.peers, node, func(p *peer, node topology.NodeID) int { return cmp.Compare(p.node, node) })
+}
+
+// peer returns the state of another node, which starts out trusted.
+func (l *liveness) peer(node topology.NodeID) *peer {
+	i, found := l.findPeer(node)
+	if !found {
+		p := &peer{node: node, heard: *l.now, reached: *l.now, sharedAt: *l.now, timeout: minSilenceTimeout, owed: true}
+		l.peers = slices.Insert(slices.Clone(l.peers), i, p)
+	}
+	return l.peers[i]
+}
+
+func (l *liveness) shares(p *peer) bool { return *l.now-p.sharedAt <= idleSilenceTimeout }
+
+func (l *liveness) live(node topology.NodeID) bool { return node == l.node || !l.peer(node).suspect }
+
+// watch asks a node for frequent frames, so that its failure shows quickly.
+func (l *liveness) watch(node topology.NodeID) {
+	if node == l.node {
+		return
+	}
+	p := l.peer(node)
+	if *l.now >= p.watchUntil {
+		p.watchFrom, p.owed = *l.now, true
+	}
+	p.watchUntil = *l.now + watchLinger
+}
+
+// watchKeenly asks a node for frames so often that a short silence counts. Its silence counts from since, unless it was
+// being asked already.
+func (l *liveness) watchKeenly(node topology.NodeID, since time.Duration) {
+	if node == l.node {
+		return
+	}
+	l.watch(node)
+	p := l.peer(node)
+	if *l.now >= p.keenUntil {
+		p.watchFrom, p.owed = since, true
+	}
+	p.keenUntil = *l.now + watchLinger
+}
+
+// silenceLimit is how long a watched peer may be silent.
+func (l *liveness) silenceLimit(p *peer) time.Duration {
+	limit := min(p.timeout+p.distance, maxSilenceTimeout)
+	if *l.now >= p.keenUntil {
+		return max(limit, writeSilenceTimeout)
+	}
+	return limit
+}
+
+// hear takes in the header of a frame. echoIsOurs says that its echo is of a time in this run.
+func (l *liveness) hear(p *peer, head *header, echoIsOurs bool) {
+	if p.silent {
+		p.silent, p.owed = false, true
+	}
+	p.heard, p.echoOffset = *l.now, head.sentAt-*l.now
+	p.lag, p.draining = head.lag, head.flags&flagDraining != 0
+	if head.echo != 0 && echoIsOurs {
+		l.lag.noteRoundTrip(*l.now - head.echo)
+		p.roundTrips = [...]time.Duration{p.roundTrips[1], p.roundTrips[2], *l.now - head.echo}
+		p.quickest = lowest(p.quickest, *l.now-head.echo)
+	}
+	if head.flags&flagSharing != 0 {
+		p.claimedAt = *l.now
+	}
+	if head.flags&flagWatching != 0 {
+		p.owed = p.owed || *l.now >= p.watchedUntil
+		p.watchedUntil = *l.now + watchLinger
+	}
+	deaf := head.flags&flagDeaf != 0
+	if deaf && !p.deaf {
+		// The peer took a while to notice, so its last frames showed less than they seemed to.
+		p.reached -= minSilenceTimeout / 2
+	}
+	p.deaf = deaf
+	if head.flags&flagKeen != 0 {
+		p.owed = p.owed || *l.now >= p.neededUntil
+		p.neededUntil, p.allowed = *l.now+watchLinger, head.allowed
+	}
+	if head.flags&(flagServing|flagDeaf|flagUnknownRun) == flagServing {
+		l.learnFromSilence(p)
+		p.reached = *l.now
+		l.clearSuspicion(p)
+	}
+}
+
+// learnFromSilence stretches the time limit of a peer that has nearly run out of it. A load that makes
+// frames late builds up, so this spares most false alarms, each of which moves all the peer's leadership.
+func (l *liveness) learnFromSilence(p *peer) {
+	silence := *l.now - max(p.reached, p.watchFrom) - p.distance
+	if !p.suspect && *l.now < p.keenUntil && silence <= p.timeout {
+		p.timeout = min(max(p.timeout, silence*3/2), maxSilenceTimeout)
+	}
+}
+
+func (l *liveness) suspect(p *peer) {
+	if p.suspect {
+		return
+	}
+	p.suspect, p.suspectedAt, p.timedOut = true, *l.now, false
+	l.onSuspected(p.node)
+}
+
+func (l *liveness) clearSuspicion(p *peer) {
+	if !p.suspect {
+		return
+	}
+	p.suspect = false
+	if p.timedOut && *l.now-p.suspectedAt < falseAlarmWithin {
+		l.falseAlarms++
+		p.timeout = min(p.timeout*3/2, maxSilenceTimeout)
+	}
+	l.onReturned(p.node)
+}
+
+// tick judges the peers' silence, and decides who is owed a frame. A node
+// that was itself stalled does not count that time against anyone.
+func (l *liveness) tick(stalled time.Duration, starting bool) {
+	for _, p := range l.peers {
+		p.heard, p.reached = min(p.heard+stalled, *l.now), min(p.reached+stalled, *l.now)
+		p.watchFrom = min(p.watchFrom+stalled, *l.now)
+		watching := *l.now < p.watchUntil
+		overdue := func(since time.Duration) bool {
+			return *l.now-since > idleSilenceTimeout || watching && *l.now-max(since, p.watchFrom) > l.silenceLimit(p)
+		}
+		p.silent = p.silent || overdue(p.heard)
+		if !p.suspect && overdue(p.reached) {
+			l.suspect(p)
+			p.timedOut = l.shares(p)
+		}
+		interval := idleInterval
+		switch {
+		case p.suspect && *l.now-p.suspectedAt > falseAlarmWithin && watching:
+			interval = suspectInterval
+		case starting:
+			interval = tickInterval / 2
+		case *l.now < p.neededUntil:
+			// A frame leaves at the first tick after that, which is before half the allowance has passed.
+			interval = min(max(p.allowed/2-3*tickInterval/2, tickInterval/2), watchInterval)
+		case watching || *l.now < p.watchedUntil:
+			interval = watchInterval
+		case !l.shares(p) && *l.now-p.claimedAt > idleSilenceTimeout:
+			continue
+		}
+		p.owed = p.owed || *l.now-p.sentAt >= interval
+	}
+}
+
+// review runs once a second, with the node's replicas.
+func (l *liveness) review(replicas []*replica) {
+	for _, r := range replicas {
+		for _, m := range r.state.members {
+			if m.Node != l.node {
+				l.peer(m.Node).sharedAt = *l.now
+			}
+		}
+	}
+	l.peers = slices.DeleteFunc(slices.Clone(l.peers), func(p *peer) bool {
+		return *l.now-max(p.sharedAt, p.heard, p.watchUntil) > unsharedLinger
+	})
+	for _, p := range l.peers {
+		p.timeout -= (p.timeout - minSilenceTimeout) / 8
+		p.distance, p.quickest = p.quickest, 0
+		if cap(p.outbox) > maxSpareBytes && len(p.outbox) == 0 {
+			p.outbox = nil
+		}
+	}
+}

@@ -1,0 +1,220 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"shoal/internal/contract/statemachine"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+// Local is a replica, or a follower's copy, as readers see it. Any change to its description or to the
+// identity of its data retires it, and a new Local takes its place.
+type Local struct {
+	Range *topology.Range
+	Data  statemachine.Range
+
+	closed, oldest atomic.Uint64
+	leader         atomic.Uint32
+	reads          atomic.Uint64
+	// pins is held for writing while retired is set or oldest is raised.
+	pins    sync.RWMutex
+	retired bool
+}
+
+// Readability says whether a Local can answer at a stamp.
+type Readability uint8
+
+// The results of Local.Pin.
+const (
+	// Readable means that Data holds exactly the span's writes up to the stamp.
+	Readable Readability = iota
+	// Behind means that the stamp is not closed yet. See Host.AwaitClosed.
+	Behind
+	// TooOld means that the replica no longer keeps the stamps that the read needs.
+	TooOld
+	// Gone means that the Local is retired, and must be looked up again.
+	Gone
+)
+
+// Leader returns the range's leader, or 0 if none is known.
+func (l *Local) Leader() topology.NodeID { return topology.NodeID(l.leader.Load()) }
+
+// Closed returns the stamp at or below which no write is still to be applied.
+func (l *Local) Closed() topology.Stamp { return topology.Stamp(l.closed.Load()) }
+
+// Oldest returns the lowest stamp that can be read.
+func (l *Local) Oldest() topology.Stamp { return topology.Stamp(l.oldest.Load()) }
+
+// Pin counts a read, and reports whether the range can answer at a stamp. If
+// it is Readable, the caller opens its view of Data and then calls Unpin. Until
+// then Data is not split, merged, replaced, dropped or told to forget, so a pin
+// must be brief. Several pins at once must be taken in key order.
+func (l *Local) Pin(at topology.Stamp) Readability {
+	l.reads.Add(1)
+	l.pins.RLock()
+	var result Readability
+	switch {
+	case l.retired:
+		result = Gone
+	case at > l.Closed():
+		result = Behind
+	case at < l.Oldest():
+		result = TooOld
+	default:
+		return Readable
+	}
+	l.pins.RUnlock()
+	return result
+}
+
+// Unpin ends a Pin that returned Readable.
+func (l *Local) Unpin() { l.pins.RUnlock() }
+
+// NewLocal shows data that holds every entry up to last. It and the methods below it are for
+// whoever applies the entries.
+func NewLocal(last Entry, data statemachine.Range) *Local {
+	l := &Local{Range: last.Range, Data: data}
+	l.oldest.Store(uint64(last.Oldest))
+	l.Advance(last)
+	return l
+}
+
+// Advance says that Data now holds every entry up to last.
+func (l *Local) Advance(last Entry) {
+	l.closed.Store(uint64(last.Closed))
+	l.leader.Store(uint32(last.Leader))
+}
+
+// RaiseOldest refuses reads below a stamp from now on. It reports false if a reader is in the way.
+func (l *Local) RaiseOldest(oldest topology.Stamp) bool {
+	if !l.pins.TryLock() {
+		return false
+	}
+	defer l.pins.Unlock()
+	l.oldest.Store(uint64(oldest))
+	return true
+}
+
+// Retire waits for the pins, and runs change before any reader finds the Local Gone.
+func (l *Local) Retire(change func()) {
+	l.pins.Lock()
+	defer l.pins.Unlock()
+	l.retired = true
+	change()
+}
+
+// TakeReads returns the number of reads since the last call.
+func (l *Local) TakeReads() uint64 { return l.reads.Swap(0) }
+
+// localTable is the usable replicas at one moment. It is never changed.
+type localTable struct {
+	// bySpan is in key order, and leaves out the meta range.
+	bySpan []*Local
+	byID   map[topology.RangeID]*Local
+}
+
+// from returns the replicas that end after key.
+func (t *localTable) from(key keys.Key) []*Local {
+	return t.bySpan[sort.Search(len(t.bySpan), func(i int) bool { return t.bySpan[i].Range.Span.End > key }):]
+}
+
+// Lookup returns the usable replica that holds key, or nil.
+func (h *Host) Lookup(key keys.Key) *Local {
+	if rest := h.table.Load().from(key); len(rest) > 0 && rest[0].Range.Span.Start <= key {
+		return rest[0]
+	}
+	return nil
+}
+
+// LookupID returns the usable replica of a range, or nil.
+func (h *Host) LookupID(id topology.RangeID) *Local { return h.table.Load().byID[id] }
+
+// Overlapping appends the usable replicas that overlap span to dst, in key order.
+func (h *Host) Overlapping(span keys.Span, dst []*Local) []*Local {
+	for _, local := range h.table.Load().from(span.Start) {
+		if !local.Range.Span.Overlaps(span) {
+			break
+		}
+		dst = append(dst, local)
+	}
+	return dst
+}
+
+// republish runs change while no reader has the given replicas pinned, and then
+// shows readers the result. They must be in key order. Readers that arrive
+// meanwhile wait, and then find the new table in place.
+func (h *Host) republish(change func(), replicas ...*replica) {
+	var retired []*Local
+	var waiting []waiter
+	for _, r := range replicas {
+		h.finishJob(r)
+	}
+	for _, r := range replicas {
+		if r.local != nil {
+			r.local.pins.Lock()
+			r.local.retired = true
+			retired = append(retired, r.local)
+		}
+		waiting = append(waiting, r.waiters...)
+		r.local, r.waiters = nil, nil
+	}
+	change()
+	fresh := h.buildTable()
+	for _, local := range retired {
+		local.pins.Unlock()
+	}
+	for _, r := range fresh {
+		h.announce(r)
+	}
+	for _, w := range waiting {
+		w.done()
+	}
+}
+
+// refreshTable hides every replica that is no longer usable, and shows every one
+// that has become so.
+func (h *Host) refreshTable() {
+	stale := slices.DeleteFunc(slices.Clone(h.ordered), func(r *replica) bool { return r.local == nil || h.usable(r) })
+	slices.SortFunc(stale, byStartKey)
+	h.republish(func() {}, stale...)
+}
+
+func byStartKey(a, b *replica) int {
+	return cmp.Compare(a.state.desc.Span.Start, b.state.desc.Span.Start)
+}
+
+// buildTable returns the replicas that were given a new Local.
+func (h *Host) buildTable() (fresh []*replica) {
+	table := &localTable{byID: make(map[topology.RangeID]*Local, len(h.ordered))}
+	for _, r := range h.ordered {
+		if !h.usable(r) {
+			continue
+		}
+		if r.local == nil {
+			r.local = NewLocal(h.lastEntry(r), r.data)
+			fresh = append(fresh, r)
+		}
+		table.byID[r.id] = r.local
+		if !r.state.desc.Span.Empty() {
+			table.bySpan = append(table.bySpan, r.local)
+		}
+	}
+	slices.SortFunc(table.bySpan, func(a, b *Local) int { return cmp.Compare(a.Range.Span.Start, b.Range.Span.Start) })
+	h.table.Store(table)
+	return fresh
+}
+
+func (h *Host) announce(r *replica) {
+	if r.local == nil {
+		return
+	}
+	r.local.leader.Store(uint32(r.leader))
+	if h.config.OnChange != nil {
+		h.config.OnChange(Update{Range: r.state.desc, Leader: r.leader, Term: r.log.term})
+	}
+}

@@ -1,0 +1,168 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"shoal/internal/values/topology"
+)
+
+const (
+	// learnerTimeout is how long a learner's node may be down before it is dropped.
+	learnerTimeout = 10 * time.Second
+	// outgoingTimeout is how long a leader that is being demoted looks for a successor.
+	outgoingTimeout = time.Second
+)
+
+// pursueChanges takes the next step of whatever change the range's state
+// describes. The state alone decides, so a new leader goes on where the last one
+// stopped, and no range stays in a joint configuration.
+func (h *Host) pursueChanges(r *replica) {
+	if !r.canAdminister() || !h.hasMajority(r) {
+		return
+	}
+	if r.state.reshaping() {
+		h.pursueMerge(r)
+	} else if next := h.nextMembers(r); next != nil {
+		h.administer(r, r.membersCommand(next), nil)
+	}
+}
+
+func (r *replica) membersCommand(next members) *command {
+	return &command{kind: commandMembers, generation: r.state.desc.Generation, members: next}
+}
+
+// nextMembers returns the members after the next step, or nil if there is none
+// to take yet. Voters come and go only through a joint configuration.
+func (h *Host) nextMembers(r *replica) members {
+	current := r.state.members
+	if current.joint() {
+		return h.leaveJoint(r)
+	}
+	r.leading.outgoingSince = 0
+	for i := range current {
+		m := &current[i]
+		lost := r.leading.follower(m.ID).lost
+		var next members
+		switch {
+		case m.Role == topology.Voter:
+			if m.leaving || lost {
+				next = h.enterJoint(r, 0, m.Node)
+			}
+		case m.leaving || m.Role == topology.ReadReplica || m.Role == topology.Learner && h.longDown(m.Node):
+			next = current.without(m.Node)
+		case lost && h.liveness.live(m.Node):
+			next = slices.Clone(current)
+			next[i].ID, next[i].epoch = r.state.nextReplica, h.liveness.peer(m.Node).seen.epoch
+		case m.Role == topology.Learner && h.caughtUp(r, m):
+			next = h.enterJoint(r, m.Node, m.replaces)
+		}
+		if next != nil {
+			return next
+		}
+	}
+	return nil
+}
+
+func (h *Host) longDown(node topology.NodeID) bool {
+	return !h.liveness.live(node) && h.now-h.liveness.peer(node).suspectedAt > learnerTimeout
+}
+
+// enterJoint promotes one node's member and demotes another's. Either may be 0.
+// It returns nil unless a majority of the new voters are caught up.
+func (h *Host) enterJoint(r *replica, promote, demote topology.NodeID) members {
+	next := slices.Clone(r.state.members)
+	if m := next.on(promote); m != nil {
+		m.Role, m.replaces = topology.IncomingVoter, 0
+	}
+	if m := next.on(demote); m != nil {
+		m.leaving = m.leaving || promote != 0
+		if m.Role == topology.Voter {
+			m.Role = topology.OutgoingVoter
+		}
+	}
+	if !next.majorityExcept(topology.OutgoingVoter, func(m *member) bool { return h.caughtUp(r, m) }) {
+		return nil
+	}
+	return next
+}
+
+func (h *Host) leaveJoint(r *replica) members {
+	if l := r.leading; r.role() == topology.OutgoingVoter {
+		if l.outgoingSince == 0 {
+			l.outgoingSince = h.now
+		}
+		if h.now < l.outgoingSince+outgoingTimeout {
+			h.handOver(r, func(*member) bool { return true })
+			return nil
+		}
+	}
+	next := slices.Clone(r.state.members)
+	for i := range next {
+		switch next[i].Role {
+		case topology.IncomingVoter:
+			next[i].Role = topology.Voter
+		case topology.OutgoingVoter:
+			next[i].Role = topology.Learner
+		}
+	}
+	return next
+}
+
+func (h *Host) applyMembers(r *replica, next members) {
+	previous, after := r.state.members, r.state
+	after.setMembers(next)
+	if next.withID(r.self) == nil {
+		// The state must never be saved with another replica's id for this node.
+		h.retire(r, after.desc)
+		return
+	}
+	for _, change := range confChanges(previous, next) {
+		r.raft.ApplyConfChange(change)
+	}
+	h.republish(func() { r.state = after }, r)
+	for _, m := range previous {
+		if next.withID(m.ID) != nil {
+			continue
+		}
+		if r.leading != nil {
+			delete(r.leading.followers, m.ID)
+			h.sendNews(r, m.Node)
+		} else if r.leader == m.Node {
+			h.dropLeader(r)
+		}
+	}
+}
+
+// confChanges tells Raft of one step from previous to next.
+func confChanges(previous, next members) []*raftpb.ConfChangeV2 {
+	if previous.joint() {
+		return []*raftpb.ConfChangeV2{{}}
+	}
+	single := func(kind raftpb.ConfChangeType, id topology.ReplicaID) []*raftpb.ConfChangeSingle {
+		return []*raftpb.ConfChangeSingle{{Type: kind.Enum(), NodeId: new(uint64(id))}}
+	}
+	var changes []*raftpb.ConfChangeV2
+	for _, m := range previous {
+		if next.withID(m.ID) == nil {
+			changes = append(changes, &raftpb.ConfChangeV2{Changes: single(raftpb.ConfChangeRemoveNode, m.ID)})
+		}
+	}
+	joint := &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum()}
+	for _, m := range next {
+		switch {
+		case previous.withID(m.ID) == nil:
+			changes = append(changes, &raftpb.ConfChangeV2{Changes: single(raftpb.ConfChangeAddLearnerNode, m.ID)})
+		case m.Role == topology.IncomingVoter:
+			joint.Changes = append(joint.Changes, single(raftpb.ConfChangeAddNode, m.ID)...)
+		case m.Role == topology.OutgoingVoter:
+			joint.Changes = append(joint.Changes, single(raftpb.ConfChangeAddLearnerNode, m.ID)...)
+		}
+	}
+	if len(joint.Changes) > 0 {
+		changes = append(changes, joint)
+	}
+	return changes
+}

@@ -1,0 +1,184 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
+)
+
+const frameVersion = 1
+
+// header starts every frame. A frame with nothing after it is a heartbeat for
+// all the ranges that two nodes share.
+type header struct {
+	flags frameFlags
+	// own is how far the sender has synced, and seen is how far it saw the receiver sync.
+	own, seen syncPoint
+	// checked is the run in which the receiver last saw the sender sync, once the sender has checked its disk against that.
+	checked runID
+	// sentAt is on the sender's timer. echo is the newest sentAt that it has from the
+	// receiver, plus the time since that came, or 0.
+	sentAt, echo time.Duration
+	lag          time.Duration
+	// allowed is how long the sender lets the receiver be silent.
+	allowed time.Duration
+}
+
+type frameFlags uint8
+
+const (
+	// flagServing says that the sender has passed its start-up checks.
+	flagServing frameFlags = 1 << iota
+	// flagDeaf says that the sender has not heard the receiver lately.
+	flagDeaf
+	// flagWatching asks for a frame every watchInterval.
+	flagWatching
+	// flagDraining says that the sender wants no leadership.
+	flagDraining
+	// flagUnknownRun says that the sender ignores the receiver until it has checked seen.
+	flagUnknownRun
+	// flagSharing says that the receiver is a member of one of the sender's ranges.
+	flagSharing
+	// flagKeen asks for frames well within allowed.
+	flagKeen
+)
+
+// messageKind says what a message means, and which of its fields are used.
+type messageKind uint8
+
+const (
+	// kindRaft carries raft. From a leader, index is the entry that every member
+	// holds, and flag says that the range closes ahead. From a follower, index is the
+	// last entry applied, and flag says that its history is complete.
+	kindRaft messageKind = iota + 1
+	// kindAbsent says that the sender has no sound data for the replica that was addressed.
+	// If it has a log, index and term name an entry that is committed.
+	kindAbsent
+	// kindLost says that the sender cannot act as that replica ever again.
+	kindLost
+	// kindProbe asks for news of the range, whose generation is number and whose
+	// start key is payload. flag says that the sender takes the receiver for its leader.
+	kindProbe
+	// kindNotLeader says that the sender does not lead the range.
+	kindNotLeader
+	// kindNews has a newer state in payload, of this range or of one that took its keys.
+	kindNews
+	// kindClose brings the leader a Demand: stamp number, index reads and term waits. With flag, it
+	// tells another voter that the leader keeps readers waiting.
+	kindClose
+	// kindOffer offers snapshot number, whose state is payload. flag says that the state
+	// is frozen for a merge that was aborted.
+	kindOffer
+	// kindPull asks for chunk index of snapshot number.
+	kindPull
+	// kindChunk is chunk index of snapshot number. flag marks the end.
+	kindChunk
+	// kindDecline ends snapshot number without success.
+	kindDecline
+	// kindInstalled ends snapshot number: the sender durably holds the log up to index.
+	kindInstalled
+	// kindWantHistory is request number, for any replica on the node that can answer it.
+	// payload is the asking range's span, and then what the piece is to hold.
+	kindWantHistory
+	// kindHistory answers request number. flag says that payload is the piece.
+	kindHistory
+	// kindMergeStep tells the range at generation number to freeze for a merge into
+	// range index, or to thaw if flag is set.
+	kindMergeStep
+	// kindMergeReport tells the range how its right neighbour, range index at
+	// generation number, stands. term is a mergeReport.
+	kindMergeReport
+)
+
+// message goes from one replica of a range to another.
+type message struct {
+	kind     messageKind
+	rangeID  topology.RangeID
+	from, to topology.ReplicaID
+	// node is the sender. It is not encoded.
+	node topology.NodeID
+
+	index, term, number uint64
+	flag                bool
+	payload             []byte
+	raft                *raftpb.Message
+}
+
+// reply returns a message to the sender of m.
+func (m *message) reply(kind messageKind) message {
+	return message{kind: kind, rangeID: m.rangeID, from: m.to, to: m.from, number: m.number}
+}
+
+func (h *header) append(dst []byte) []byte {
+	dst = h.seen.append(h.own.append(append(dst, frameVersion, byte(h.flags))))
+	dst = wire.AppendUint(dst, h.checked)
+	for _, d := range [...]time.Duration{h.sentAt, h.echo, h.lag, h.allowed} {
+		dst = wire.AppendInt(dst, d.Microseconds())
+	}
+	return dst
+}
+
+func (m *message) append(dst []byte) []byte {
+	dst = wire.AppendUint(append(dst, byte(m.kind)), m.rangeID)
+	dst = wire.AppendUint(wire.AppendUint(dst, m.from), m.to)
+	dst = wire.AppendBool(wire.AppendUint(dst, m.index), m.flag)
+	if m.kind != kindRaft {
+		return wire.AppendBytes(wire.AppendUint(wire.AppendUint(dst, m.term), m.number), m.payload)
+	}
+	r := m.raft
+	dst = wire.AppendBool(append(dst, byte(r.GetType())), r.GetReject())
+	for _, v := range [...]uint64{r.GetTerm(), r.GetLogTerm(), r.GetIndex(), r.GetCommit(), r.GetRejectHint()} {
+		dst = wire.AppendUint(dst, v)
+	}
+	return appendEntries(wire.AppendBytes(dst, r.GetContext()), r.GetEntries())
+}
+
+// decodeFrame returns a frame's header and copies of its messages.
+func decodeFrame(from topology.NodeID, frame []byte) (header, []message, error) {
+	in := wire.NewReader(frame)
+	if version := in.Byte(); version != frameVersion {
+		return header{}, nil, fmt.Errorf("the frame has format %d, and this program knows only format %d", version, frameVersion)
+	}
+	micros := func() time.Duration { return time.Duration(in.Int()) * time.Microsecond }
+	head := header{
+		flags: frameFlags(in.Byte()), own: readSyncPoint(&in), seen: readSyncPoint(&in),
+		checked: runID(in.Uint()), sentAt: micros(), echo: micros(), lag: micros(), allowed: micros(),
+	}
+	messages := make([]message, 0, min(in.Len()/16, 256))
+	for in.Len() > 0 {
+		m := message{
+			kind: messageKind(in.Byte()), rangeID: topology.RangeID(in.Uint()),
+			from: topology.ReplicaID(in.Uint()), to: topology.ReplicaID(in.Uint()),
+			node: from, index: in.Uint(), flag: in.Bool(),
+		}
+		if m.kind == kindRaft {
+			m.raft = readRaftMessage(&in, m.from, m.to)
+		} else {
+			m.term, m.number, m.payload = in.Uint(), in.Uint(), bytes.Clone(in.Bytes())
+		}
+		messages = append(messages, m)
+	}
+	return head, messages, in.Err()
+}
+
+func readRaftMessage(in *wire.Reader, from, to topology.ReplicaID) *raftpb.Message {
+	// One allocation holds the message and the fields that it points to.
+	m := &struct {
+		raftpb.Message
+		kind                                         raftpb.MessageType
+		reject                                       bool
+		from, to, term, logTerm, index, commit, hint uint64
+	}{
+		kind: raftpb.MessageType(in.Byte()), reject: in.Bool(), from: uint64(from), to: uint64(to),
+		term: in.Uint(), logTerm: in.Uint(), index: in.Uint(), commit: in.Uint(), hint: in.Uint(),
+	}
+	m.Type, m.Reject, m.From, m.To = &m.kind, &m.reject, &m.from, &m.to
+	m.Term, m.LogTerm, m.Index, m.Commit, m.RejectHint = &m.term, &m.logTerm, &m.index, &m.commit, &m.hint
+	m.Context, m.Entries = bytes.Clone(in.Bytes()), readEntries(in, m.index)
+	return &m.Message
+}

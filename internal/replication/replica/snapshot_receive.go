@@ -1,0 +1,229 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"shoal/internal/contract/statemachine"
+	"shoal/internal/values/topology"
+)
+
+// snapshotReceiver decides which snapshots a node takes, pulls them, and installs them.
+type snapshotReceiver struct {
+	host *Host
+	// active is replaced, never changed in place.
+	active []*incomingSnapshot
+}
+
+// incomingSnapshot is the receiving end of an outgoingSnapshot.
+//
+// A snapshot is applied state, so it is committed whoever sends it. Raft never
+// sees one: the replica gets a new Raft group, just as at a restart.
+type incomingSnapshot struct {
+	// offer says who sends it, and under which number.
+	offer message
+	// next is the chunk to pull. state and staged are set by chunk 0.
+	next   uint64
+	state  state
+	staged statemachine.Import
+	// busy is set while the store adds a chunk or saves the result.
+	busy              bool
+	heardAt, pulledAt time.Duration
+}
+
+func (rcv *snapshotReceiver) handleOffer(m *message) {
+	h := rcv.host
+	i := slices.IndexFunc(rcv.active, func(s *incomingSnapshot) bool { return s.offer.rangeID == m.rangeID })
+	if i >= 0 && rcv.active[i].offer.number == m.number {
+		return
+	}
+	if i >= 0 && !rcv.active[i].busy && h.now >= rcv.active[i].heardAt+2*repeatAfter {
+		// Its sender has gone quiet, and another has taken over.
+		rcv.end(rcv.active[i])
+		i = -1
+	}
+	offered, err := decodeState(m.payload)
+	if err != nil || i >= 0 || len(rcv.active) >= maxSnapshots {
+		h.send(m.node, m.reply(kindDecline))
+		return
+	}
+	if _, wanted := rcv.admit(m, &offered); wanted {
+		s := &incomingSnapshot{offer: *m, heardAt: h.now}
+		rcv.active = append(slices.Clip(rcv.active), s)
+		rcv.pull(s)
+		h.tickQuickly()
+	}
+}
+
+// admit reports whether a snapshot should be installed, and in place of which
+// replicas. If it should not, admit answers the sender.
+func (rcv *snapshotReceiver) admit(offer *message, s *state) (replaces []*replica, wanted bool) {
+	h := rcv.host
+	h.learnSplits(s.lineage)
+	self, r, l := s.members.on(h.node), h.replicas[s.desc.ID], h.logs[s.desc.ID]
+	answer := func(kinds ...messageKind) ([]*replica, bool) {
+		for _, kind := range kinds {
+			h.send(offer.node, offer.reply(kind))
+		}
+		return nil, false
+	}
+	if self == nil || self.ID != offer.to || l.bars(self.ID) || r != nil && (r.self > self.ID || r.condition == installing) {
+		return answer(kindDecline)
+	}
+	if self.epoch != h.identity.epoch {
+		return answer(kindDecline, kindLost)
+	}
+	if r != nil && r.self == self.ID && r.condition == running && (s.index <= r.log.commit || r.log.matches(s.index, s.term)) {
+		rcv.confirmInstalled(offer, s.index)
+		return nil, false
+	}
+	if l != nil && l.replica == self.ID && l.baseIndex > s.index {
+		// Entries that this node acknowledged would be lost. A newer snapshot will do.
+		return answer(kindDecline)
+	}
+	if r != nil && r.condition == running && r.state.frozen && r.state.desc.Generation == s.desc.Generation && !offer.flag {
+		// The left side may count on this node to hold all of the merged range's history.
+		return answer(kindDecline)
+	}
+	for _, other := range h.ordered {
+		if other != r && !other.state.desc.Span.Overlaps(s.desc.Span) {
+			continue
+		}
+		if other.condition != running && other.condition != broken || other.holdsSplit(other.log.commit) ||
+			other != r && !rcv.supersedes(s.desc, other) {
+			return answer(kindDecline)
+		}
+		replaces = append(replaces, other)
+	}
+	slices.SortFunc(replaces, byStartKey)
+	return replaces, true
+}
+
+// supersedes reports whether a snapshot may replace a replica of another range.
+// One that merely overlaps it has a split still to apply, which will make the
+// very replica that the snapshot is for.
+func (rcv *snapshotReceiver) supersedes(desc *topology.Range, other *replica) bool {
+	h := rcv.host
+	if other.mergedInto(desc) {
+		return desc.Span.Start < other.state.desc.Span.Start || !h.awaitedByLeft(other, desc)
+	}
+	if h.now >= other.probedAt+idleInterval {
+		h.probeAll(other)
+	}
+	return false
+}
+
+func (rcv *snapshotReceiver) confirmInstalled(offer *message, index uint64) {
+	node, installed := offer.node, offer.reply(kindInstalled)
+	installed.index = index
+	rcv.host.afterSync(func() { rcv.host.send(node, installed) })
+}
+
+// pull also tells the sender that a busy receiver is still there.
+func (rcv *snapshotReceiver) pull(s *incomingSnapshot) {
+	s.pulledAt = rcv.host.now
+	request := s.offer.reply(kindPull)
+	if request.index = s.next; s.busy {
+		request.index = ^uint64(0)
+	}
+	rcv.host.send(s.offer.node, request)
+}
+
+func (rcv *snapshotReceiver) handleChunk(m *message) {
+	h := rcv.host
+	i := slices.IndexFunc(rcv.active, func(s *incomingSnapshot) bool { return s.offer.number == m.number })
+	if i < 0 || rcv.active[i].busy || rcv.active[i].next != m.index {
+		return
+	}
+	s := rcv.active[i]
+	s.heardAt = h.now
+	s.next++
+	switch {
+	case m.index == 0:
+		var err error
+		if s.state, err = decodeState(m.payload); err != nil {
+			rcv.fail(s, err)
+			return
+		}
+		s.staged = h.config.Store.Import(s.state.desc.ID, s.state.desc.Span)
+		rcv.pull(s)
+	case m.flag:
+		rcv.install(s)
+	default:
+		var err error
+		chunk := m.payload
+		s.busy = true
+		h.background(func() { err = s.staged.Add(chunk) }, func() { rcv.finishAdd(s, err) })
+	}
+}
+
+func (rcv *snapshotReceiver) finishAdd(s *incomingSnapshot, err error) {
+	s.busy, s.heardAt = false, rcv.host.now
+	switch {
+	case !slices.Contains(rcv.active, s):
+		s.staged.Abort()
+	case err != nil:
+		rcv.fail(s, err)
+	default:
+		rcv.pull(s)
+	}
+}
+
+func (rcv *snapshotReceiver) fail(s *incomingSnapshot, err error) {
+	rcv.host.logger.Warn("could not take a snapshot", "range", s.offer.rangeID, "from", s.offer.node, "error", err)
+	rcv.host.send(s.offer.node, s.offer.reply(kindDecline))
+	rcv.end(s)
+}
+
+func (rcv *snapshotReceiver) end(s *incomingSnapshot) {
+	rcv.active = slices.DeleteFunc(slices.Clone(rcv.active), func(other *incomingSnapshot) bool { return other == s })
+	if s.staged != nil && !s.busy {
+		s.staged.Abort()
+	}
+}
+
+func (rcv *snapshotReceiver) install(s *incomingSnapshot) {
+	h := rcv.host
+	replaces, wanted := rcv.admit(&s.offer, &s.state)
+	if !wanted {
+		rcv.end(s)
+		return
+	}
+	r := h.newReplica(s.state, nil)
+	stored := h.whenStored(func() {
+		for _, old := range replaces {
+			if old.id != r.id {
+				h.recordTombstone(old.id, mergedAway)
+			}
+		}
+		h.finishInstall(r)
+		rcv.confirmInstalled(&s.offer, s.state.index)
+		rcv.end(s)
+	})
+	h.republish(func() {
+		data := make([]statemachine.Range, len(replaces))
+		for i, old := range replaces {
+			data[i] = old.data
+			h.remove(old)
+		}
+		r.data = s.staged.Install(s.state.encode(), data, stored)
+		h.add(r)
+	}, replaces...)
+	s.staged, s.busy = nil, true
+	for _, old := range replaces {
+		h.abandonWork(old, "its replica on this node fell behind")
+	}
+}
+
+func (rcv *snapshotReceiver) tick() {
+	h := rcv.host
+	for _, s := range rcv.active {
+		h.tickQuickly()
+		switch {
+		case !s.busy && h.now >= s.heardAt+snapshotTimeout:
+			rcv.end(s)
+		case h.now >= s.pulledAt+repeatAfter:
+			rcv.pull(s)
+		}
+	}
+}

@@ -1,0 +1,186 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+const (
+	// auditInterval is how long a follower may hear nothing before it asks whether
+	// it still belongs to its range.
+	auditInterval = 30 * time.Second
+	mergeGrace    = 2 * time.Second
+)
+
+// Observe takes a description that some range once had, such as the directory's.
+// If it proves that a local replica was removed or merged away, that replica is
+// deleted. It is needed only when none of the replica's old peers can say so.
+func (h *Host) Observe(desc *topology.Range) {
+	h.post(func() {
+		for _, r := range h.ordered {
+			switch {
+			case !h.endedBy(r, desc):
+			case !r.holdsSplit(r.log.lastIndex()):
+				h.end(r, desc)
+			default:
+				// Only a replica's lineage can say whether that split was committed.
+				for _, m := range desc.Replicas {
+					h.send(m.Node, r.probeMessage())
+				}
+			}
+		}
+	})
+}
+
+// endedBy reports whether a description proves that r was removed or merged away.
+func (h *Host) endedBy(r *replica, desc *topology.Range) bool {
+	if r.condition != running && r.condition != broken || desc.Generation <= r.state.desc.Generation {
+		return false
+	}
+	if r.id != desc.ID {
+		return r.mergedInto(desc) && !h.awaitedByLeft(r, desc)
+	}
+	m, listed := desc.ReplicaOn(h.node)
+	return !listed || m.ID != r.self
+}
+
+func (h *Host) end(r *replica, desc *topology.Range) {
+	if r.id == desc.ID {
+		h.retire(r, desc)
+	} else {
+		h.discard(r, mergedAway)
+	}
+}
+
+// mergedInto reports whether another range, described later, covers the start
+// key. A range keeps that key for as long as it exists.
+func (r *replica) mergedInto(desc *topology.Range) bool {
+	own := r.state.desc
+	return desc.ID != r.id && desc.Generation > own.Generation && !own.Span.Empty() && desc.Span.Contains(own.Span.Start)
+}
+
+// awaitedByLeft reports whether the local left neighbour may have yet to apply the
+// merge that took r, and so needs its data. If the newer range starts where r does,
+// there has been a split since, and the neighbour may be past both. Then it is
+// given mergeGrace, unless it holds a split: it may be of the majority for that one.
+func (h *Host) awaitedByLeft(r *replica, newer *topology.Range) bool {
+	start := r.state.desc.Span.Start
+	if r.mergedAwayAt == 0 {
+		r.mergedAwayAt = h.now
+	}
+	return slices.ContainsFunc(h.ordered, func(left *replica) bool {
+		desc := left.state.desc
+		return left.condition == running && !desc.Span.Empty() && desc.Span.End == start && desc.Generation < newer.Generation &&
+			(newer.Span.Start < start || h.now < r.mergedAwayAt+mergeGrace || left.holdsSplit(left.log.lastIndex()))
+	})
+}
+
+// retire ends a replica that a newer description does not list.
+func (h *Host) retire(r *replica, desc *topology.Range) {
+	for _, c := range r.changes {
+		c.follow(desc)
+	}
+	if _, replaced := desc.ReplicaOn(h.node); !replaced {
+		h.discard(r, r.self)
+	} else if r.condition == running {
+		// The snapshot for its successor keeps the history that is here already.
+		h.breakReplica(r, "the range has given this node a new replica")
+	}
+}
+
+// discard deletes a replica. Its tombstone is durable before its data goes, so
+// that an old snapshot cannot bring it back without its votes.
+func (h *Host) discard(r *replica, upTo topology.ReplicaID) {
+	h.halt(r, dropping, "its replica on this node was removed")
+	r.discardUpTo = upTo
+	h.continueDiscard(r)
+}
+
+// continueDiscard waits for the replica's splits to be saved. Until then, what a
+// restart would delete for the tombstone includes the other pieces.
+func (h *Host) continueDiscard(r *replica) {
+	if r.condition == dropping && r.unsavedSplits == 0 {
+		h.recordTombstone(r.id, r.discardUpTo)
+		h.afterSync(func() { h.dropData(r) })
+	}
+}
+
+func (h *Host) dropData(r *replica) {
+	h.remove(r)
+	r.data.Drop(h.whenStored(func() {}))
+}
+
+func (h *Host) probeAll(r *replica) {
+	r.probedAt = h.now
+	for _, m := range r.state.members {
+		if m.Node != h.node {
+			h.probe(r, m.Node)
+		}
+	}
+}
+
+func (h *Host) probe(r *replica, node topology.NodeID) {
+	r.probedAt = h.now
+	if !h.usable(r) {
+		// The leader of an idle range would not find out by itself.
+		h.tell(r, node, h.lack(r, message{}))
+	}
+	question := r.probeMessage()
+	question.flag = node == r.leader
+	h.tell(r, node, question)
+}
+
+func (r *replica) probeMessage() message {
+	desc := r.state.desc
+	return message{kind: kindProbe, rangeID: r.id, from: r.self, number: desc.Generation, payload: []byte(desc.Span.Start)}
+}
+
+func (h *Host) handleProbe(m *message) {
+	holder := h.replicas[m.rangeID]
+	if local := h.Lookup(keys.Key(m.payload)); holder == nil && local != nil && m.rangeID != topology.MetaRange {
+		holder = h.replicas[local.Range.ID]
+	}
+	if holder != nil && holder.condition == running && holder.state.desc.Generation > m.number {
+		h.sendNews(holder, m.node)
+	}
+	switch r := h.addressee(m); {
+	case r == nil:
+	case r.leading != nil:
+		h.heartbeat(r)
+	case m.flag:
+		h.send(m.node, m.reply(kindNotLeader))
+	}
+}
+
+func (h *Host) sendNews(r *replica, node topology.NodeID) {
+	h.send(node, message{kind: kindNews, rangeID: r.id, payload: r.state.encode()})
+}
+
+func (h *Host) handleNews(m *message) {
+	news, err := decodeState(m.payload)
+	if err != nil {
+		return
+	}
+	h.learnSplits(news.lineage)
+	for _, r := range h.ordered {
+		// One that has a split to apply first will ask again.
+		if h.endedBy(r, news.desc) && !r.holdsSplit(r.log.commit) {
+			h.end(r, news.desc)
+		}
+	}
+	if r := h.replicas[m.rangeID]; r != nil {
+		h.hearOfCommit(r, news.index, news.term)
+	}
+}
+
+// hearOfCommit is learnCommit for a replica that no leader will tell. It may hold a change of
+// members without knowing that it is the one to campaign. Or it leads, and commits nothing
+// until a peer has pulled history that it can serve only after that entry.
+func (h *Host) hearOfCommit(r *replica, index, term uint64) {
+	if r.leader == 0 || r.leading != nil {
+		h.learnCommit(r, index, term)
+	}
+}

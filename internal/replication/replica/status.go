@@ -1,0 +1,114 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"shoal/internal/contract/statemachine"
+	"shoal/internal/system/wait"
+	"shoal/internal/values/topology"
+)
+
+// Status is a Host at one moment.
+type Status struct {
+	// Ranges is in order of id.
+	Ranges []RangeStatus
+	// Slow says that this node's disk or network is much slower than a peer's.
+	Slow bool
+	// Suspects lists the members of local ranges that do not answer.
+	Suspects []topology.NodeID
+	// Elections counts those that this node has won, and FalseAlarms the suspects
+	// that turned out to be alive.
+	Elections, FalseAlarms uint64
+	// Waits counts the reads that found their stamp not yet closed.
+	Waits uint64
+	// LogBytes is the size of the entries in memory.
+	LogBytes int64
+}
+
+// RangeStatus is one local replica.
+type RangeStatus struct {
+	Range *topology.Range
+	// Leader is 0 if none is known.
+	Leader                   topology.NodeID
+	Term, Applied, LastIndex uint64
+	Closed                   topology.Stamp
+	// Lead is set on the leader only, while the range closes ahead.
+	Lead time.Duration
+	Data statemachine.Range
+	// Complete says that the replica holds all history.
+	Complete bool
+	// CatchingUp says that it votes, but is no part of a majority until it is Complete.
+	CatchingUp bool
+	// Lost says that the replica cannot go on, or is on a disk that forgot, and waits
+	// to be replaced.
+	Lost bool
+	// Busy says that a merge or a change of members is under way.
+	Busy bool
+	// Members is set on the leader only.
+	Members []MemberStatus
+}
+
+// MemberStatus is a member as its leader sees it.
+type MemberStatus struct {
+	topology.Replica
+	// Behind counts the entries that it has not acknowledged.
+	Behind uint64
+	// Live says that its node answers and has the replica's disk, Ready that it takes
+	// entries as they come, and Complete that it holds all history.
+	Live, Ready, Complete bool
+	// Leaving says that it is being removed, or that a learner is to replace it.
+	Leaving bool
+}
+
+// Status returns the Host's status.
+func (h *Host) Status(ctx context.Context) (Status, error) {
+	return wait.For(ctx, func(done func(Status, error)) { h.Inspect(func(s Status) { done(s, nil) }) })
+}
+
+// Inspect is Status with a callback.
+func (h *Host) Inspect(done func(Status)) {
+	h.postAlways(func() {
+		status := Status{Slow: h.liveness.slow(), Elections: h.elections, FalseAlarms: h.liveness.falseAlarms, Waits: h.waits}
+		for _, p := range h.liveness.peers {
+			if p.suspect && h.liveness.shares(p) {
+				status.Suspects = append(status.Suspects, p.node)
+			}
+		}
+		for _, r := range h.ordered {
+			if !h.stopped && (r.condition == running || r.condition == broken) {
+				status.Ranges = append(status.Ranges, h.rangeStatus(r))
+				status.LogBytes += r.log.bytes
+			}
+		}
+		done(status)
+	})
+}
+
+func (h *Host) rangeStatus(r *replica) RangeStatus {
+	status := RangeStatus{
+		Range: r.state.desc, Leader: r.leader, Term: r.log.term, Applied: r.state.index, LastIndex: r.log.lastIndex(),
+		Closed: r.state.closed, Data: r.data, Complete: r.complete, CatchingUp: r.role().Votes() && !r.counts(),
+		Lost: r.condition == broken || r.epoch != h.identity.epoch,
+		Busy: r.state.reshaping() || slices.ContainsFunc(r.state.members, func(m member) bool {
+			return m.leaving || m.Role != topology.Voter
+		}),
+	}
+	if r.leading == nil {
+		return status
+	}
+	if h.closesAhead(r) {
+		status.Lead = h.lead(r)
+	}
+	for _, m := range r.state.members {
+		replaced := slices.ContainsFunc(r.state.members, func(other member) bool { return other.replaces == m.Node })
+		seen := MemberStatus{Replica: m.Replica, Live: h.responsive(r, &m), Ready: true, Complete: r.complete, Leaving: m.leaving || replaced}
+		if m.Node != h.node {
+			f := r.leading.follower(m.ID)
+			seen.Behind, seen.Ready, seen.Complete = r.log.lastIndex()-f.match, f.ready && seen.Live, f.applied > 0 && !f.partial
+		}
+		status.Members = append(status.Members, seen)
+	}
+	return status
+}

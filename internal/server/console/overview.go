@@ -1,0 +1,151 @@
+package console
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"math"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/system/monitor"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+const (
+	listedQueries = 10
+	// eventsWait keeps the page live while the meta range has no replica that answers.
+	eventsWait = time.Second
+)
+
+// Overview is everything on the page but the SQL box. Times are Unix seconds, and
+// spans are positions in Spans.
+type Overview struct {
+	Now      float64 `json:"now"`
+	HeatStep float64 `json:"heatStep"`
+	// HeatCompleteFrom is the time before which a node that has since died or restarted may have led any range.
+	HeatCompleteFrom float64      `json:"heatCompleteFrom"`
+	Spans            []span       `json:"spans"`
+	Heat             [][3]float64 `json:"heat"` // Time, span and load.
+	Events           []event      `json:"events"`
+	Nodes            []node       `json:"nodes"`
+	Ranges           []int        `json:"ranges"`
+	Weak             []weakRange  `json:"weak"`
+	Devices          []ranked     `json:"devices"`
+	Queries          []ranked     `json:"queries"`
+	// Problem says why a part is missing, if one is.
+	Problem string `json:"problem"`
+
+	positions map[keys.Span]int
+}
+
+// span has its keys in hexadecimal, which sorts as they do, and as users read them.
+type span struct {
+	Start      string `json:"start"`
+	End        string `json:"end"`
+	StartLabel string `json:"startLabel"`
+	EndLabel   string `json:"endLabel"`
+}
+
+type event struct {
+	At     float64          `json:"at"`
+	Kind   string           `json:"kind"`
+	Range  topology.RangeID `json:"range"`
+	Span   int              `json:"span"`
+	Reason string           `json:"reason"`
+}
+
+type node struct {
+	ID      topology.NodeID   `json:"id"`
+	Machine string            `json:"machine"`
+	Zone    string            `json:"zone"`
+	State   backend.NodeState `json:"state"`
+	Load    backend.NodeLoad  `json:"load"`
+}
+
+type weakRange struct {
+	Range   topology.RangeID `json:"range"`
+	Span    int              `json:"span"`
+	Problem string           `json:"problem"`
+	// Refusing says that the range answers nothing.
+	Refusing bool `json:"refusing"`
+}
+
+type ranked struct {
+	Name            string  `json:"name"`
+	MillisPerSecond float64 `json:"millisPerSecond"`
+}
+
+func seconds(t time.Time) float64 { return float64(t.UnixMilli()) / 1000 }
+
+// Overview returns the cluster's state, and its heat and events from since on.
+func (c *Console) Overview(ctx context.Context, since time.Time) *Overview {
+	o := &Overview{Now: seconds(time.UnixMicro(c.Schema.Now())), HeatStep: backend.HeatStep.Seconds(), positions: map[keys.Span]int{}}
+	nodes, nodesErr := c.Admin.Nodes(ctx)
+	for _, n := range nodes {
+		o.Nodes = append(o.Nodes, node{n.ID, n.Machine, n.Zone, n.State, n.NodeLoad})
+	}
+	ranges, rangesErr := c.Admin.Ranges(ctx)
+	for _, r := range ranges {
+		o.Ranges = append(o.Ranges, o.position(r.Range.Span))
+	}
+	for _, weak := range backend.WeakRanges(ranges, nodes) {
+		o.Weak = append(o.Weak, weakRange{weak.Range.ID, o.position(weak.Range.Span), weak.Problem, weak.Refusing})
+	}
+
+	activity := c.Observer.Activity(ctx, since)
+	for _, cell := range activity.Heat {
+		o.Heat = append(o.Heat, [3]float64{seconds(cell.At), float64(o.position(cell.Span)), math.Round(10*cell.CPUMillisPerSecond) / 10})
+	}
+	for _, device := range activity.Devices {
+		o.Devices = append(o.Devices, ranked{device.Device.String(), device.CPUMillisPerSecond})
+	}
+	shapes := c.Monitor.Recent().Shapes
+	for _, shape := range shapes[:min(len(shapes), listedQueries)] {
+		o.Queries = append(o.Queries, ranked{shape.Text, 1000 * shape.Total.Seconds() / monitor.Window.Seconds()})
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, eventsWait)
+	defer cancel()
+	events, eventsErr := c.Admin.Events(ctx)
+	for _, e := range events {
+		if !e.At.Before(since) {
+			o.Events = append(o.Events, event{seconds(e.At), e.Kind, e.Range, o.position(e.Span), e.Reason})
+		}
+	}
+	o.HeatCompleteFrom = min(o.Now, max(seconds(activity.RecordedFrom), lastLoss(nodes, events)))
+	if err := errors.Join(nodesErr, rangesErr, eventsErr); err != nil {
+		o.Problem = err.Error()
+	}
+	return o
+}
+
+// lastLoss returns when the last of the nodes that do not answer stopped leading ranges,
+// or infinity if one of them still may.
+func lastLoss(nodes []backend.NodeStatus, events []backend.Event) (last float64) {
+	gone := map[topology.NodeID]float64{}
+	for _, e := range events {
+		if e.Kind == backend.EventNodeDead {
+			gone[e.Node] = seconds(e.At)
+		}
+	}
+	for _, n := range nodes {
+		at, recorded := gone[n.ID]
+		switch {
+		case n.State == backend.NodeDead && recorded:
+			last = max(last, at)
+		case n.State == backend.NodeDead || n.State == backend.NodeSuspect:
+			return math.Inf(1)
+		}
+	}
+	return last
+}
+
+func (o *Overview) position(s keys.Span) int {
+	if _, listed := o.positions[s]; !listed {
+		o.positions[s] = len(o.Spans)
+		o.Spans = append(o.Spans, span{hex.EncodeToString([]byte(s.Start)), hex.EncodeToString([]byte(s.End)), s.Start.String(), s.End.String()})
+	}
+	return o.positions[s]
+}

@@ -1,0 +1,188 @@
+// Package httpapi serves a node's HTTP port: line protocol, health, metrics,
+// profiles and the console.
+//
+// Only the health checks and the console's static files are served without
+// credentials. Status codes and wording are chosen for Telegraf, which drops a
+// batch on 4xx and sends it again on 503.
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+	"sync"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/server/console"
+	"shoal/internal/sql/auth"
+	"shoal/internal/system/cpu"
+	"shoal/internal/system/memory"
+	"shoal/internal/system/monitor"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/topology"
+)
+
+// Config is what the API needs.
+type Config struct {
+	Node    topology.NodeID
+	Reader  backend.Reader
+	Writer  backend.Writer
+	Schema  backend.Schema
+	Monitor *monitor.Monitor
+	Console *console.Console
+	CPU     *cpu.Scheduler
+	Memory  *memory.Budget
+	// AwaitTurn returns once the node has room for about that many readings of that age, or why it has
+	// none. They are written under the context that it returns, and then leave is called.
+	AwaitTurn func(ctx context.Context, readings int, age time.Duration) (_ context.Context, leave func(), _ error)
+	// Ready returns why the node should not be sent work, or nil.
+	Ready func(ctx context.Context) error
+	Log   *slog.Logger
+}
+
+type api struct {
+	Config
+	passwords        auth.PasswordChecker
+	posts, decodings sync.Pool
+}
+
+// caller is an authorised request's sender, and the catalog that vouched for it.
+type caller struct {
+	auth.Identity
+	// snapshot has only its Catalog, unless the request is a write.
+	snapshot backend.Snapshot
+	// waited is how long the catalog took, until it was confirmed.
+	confirmed time.Time
+	waited    time.Duration
+}
+
+// NewServer returns the server of a node's HTTP port. The caller gives it a listener.
+func NewServer(config Config) *http.Server {
+	a := &api{Config: config}
+	a.posts.New = func() any { return new(post) }
+	a.decodings.New = func() any { return new(decoding) }
+
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /ping", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
+	mux.HandleFunc("GET /health", func(w http.ResponseWriter, _ *http.Request) {
+		writeJSON(w, http.StatusOK, map[string]string{"name": "shoal", "status": "pass"})
+	})
+	mux.HandleFunc("GET /ready", a.serveReady)
+	mux.Handle("POST /api/v2/write", a.require(catalog.WriteRole, a.serveWrite))
+	mux.Handle("POST /write", a.require(catalog.WriteRole, a.serveWrite))
+	mux.Handle("/query", a.require(catalog.ReadRole, serveInfluxQuery))
+	mux.Handle("GET /metrics", a.guard(catalog.ReadRole, config.Monitor.Metrics().ServeHTTP))
+	mux.Handle("GET /debug/pprof/", a.guard(catalog.AdminRole, pprof.Index))
+	mux.Handle("GET /debug/pprof/profile", a.guard(catalog.AdminRole, pprof.Profile))
+	mux.Handle("GET /debug/pprof/trace", a.guard(catalog.AdminRole, pprof.Trace))
+	mux.Handle("GET /console/overview", a.guard(catalog.ReadRole, a.serveOverview))
+	mux.Handle("POST /console/sql", a.require(catalog.ReadRole, a.serveConsoleSQL))
+	mux.Handle("GET /console/", http.StripPrefix("/console", console.Page()))
+	mux.Handle("GET /{$}", http.RedirectHandler("console/", http.StatusFound))
+
+	return &http.Server{
+		// A browser may remember Basic credentials, so other sites' requests are refused.
+		Handler:           http.NewCrossOriginProtection().Handler(mux),
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       5 * time.Minute,
+		MaxHeaderBytes:    64 << 10,
+		ErrorLog:          slog.NewLogLogger(config.Log.Handler(), slog.LevelWarn),
+	}
+}
+
+// require runs serve only for a caller who has the role.
+func (a *api) require(role catalog.Role, serve func(http.ResponseWriter, *http.Request, caller)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		arrived := time.Now()
+		judge, current, err := a.catalogFor(r.Context(), role)
+		if err != nil {
+			writeError(w, http.StatusServiceUnavailable, err.Error()+"; nothing was saved")
+			return
+		}
+		sent, offered := credentialsOf(r)
+		identity, known := a.identify(sent, judge.Catalog)
+		switch {
+		case !current && offered && (!known || identity.Role < role):
+			writeError(w, http.StatusServiceUnavailable, auth.Unconfirmed)
+		case !known:
+			w.Header().Set("WWW-Authenticate", `Token realm="shoal"`)
+			refuseCredentials(w, r, http.StatusUnauthorized, "credentials are missing or wrong; send \"Authorization: Token ...\", or a user and password with Basic")
+		case identity.Role < role:
+			refuseCredentials(w, r, http.StatusForbidden, "these credentials lack the role that this request needs")
+		default:
+			serve(w, r, caller{identity, judge, time.Now(), time.Since(arrived)})
+		}
+	})
+}
+
+// catalogFor returns the catalog to judge a request by. A write needs the newest: an old
+// one could lack its token or table, and the sender would drop the data on that refusal.
+func (a *api) catalogFor(ctx context.Context, role catalog.Role) (judge backend.Snapshot, current bool, err error) {
+	if role != catalog.WriteRole {
+		judge.Catalog, current = auth.CurrentCatalog(ctx, a.Reader, a.Schema)
+		return judge, current, nil
+	}
+	judge, err = a.Reader.Snapshot(ctx)
+	return judge, true, err
+}
+
+func (a *api) guard(role catalog.Role, serve http.HandlerFunc) http.Handler {
+	return a.require(role, func(w http.ResponseWriter, r *http.Request, _ caller) { serve(w, r) })
+}
+
+func (a *api) serveReady(w http.ResponseWriter, r *http.Request) {
+	if err := a.Ready(r.Context()); err != nil {
+		writeError(w, http.StatusServiceUnavailable, err.Error())
+		return
+	}
+	writeJSON(w, http.StatusOK, map[string]any{"status": "ready", "node_id": a.Node})
+}
+
+// serveInfluxQuery accepts the CREATE DATABASE that InfluxDB 1 clients start with.
+// A cluster is one database, so there is nothing to make.
+func serveInfluxQuery(w http.ResponseWriter, r *http.Request, _ caller) {
+	words := strings.Fields(strings.ToUpper(r.FormValue("q")))
+	if len(words) < 3 || words[0] != "CREATE" || words[1] != "DATABASE" {
+		writeError(w, http.StatusBadRequest, "InfluxQL is not supported; query with SQL on the PostgreSQL port")
+		return
+	}
+	writeJSON(w, http.StatusOK, json.RawMessage(`{"results":[{"statement_id":0}]}`))
+}
+
+// failure is an error's body. InfluxDB 1 clients read Error, and later ones Code
+// and Message.
+type failure struct {
+	Code    string `json:"code"`
+	Message string `json:"message"`
+	Error   string `json:"error"`
+}
+
+func newFailure(status int, message string) failure {
+	code := map[int]string{
+		http.StatusBadRequest:            "invalid",
+		http.StatusUnauthorized:          "unauthorized",
+		http.StatusForbidden:             "forbidden",
+		http.StatusRequestEntityTooLarge: "request too large",
+		http.StatusUnsupportedMediaType:  "unsupported media type",
+		http.StatusServiceUnavailable:    "unavailable",
+	}[status]
+	return failure{Code: code, Message: message, Error: message}
+}
+
+func writeError(w http.ResponseWriter, status int, message string) {
+	writeJSON(w, status, newFailure(status, message))
+}
+
+func writeJSON(w http.ResponseWriter, status int, body any) {
+	if status == http.StatusServiceUnavailable {
+		w.Header().Set("Retry-After", "1")
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(body) // Fails only if the client has gone.
+}

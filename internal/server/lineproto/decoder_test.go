@@ -1,0 +1,139 @@
+package lineproto
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/types"
+)
+
+const (
+	textTable = 3
+	testNow   = 1767607200_000000
+	tags      = "readings,plant=p,line=l,device=d"
+	good      = tags + " ok=1 1767607200000000000"
+)
+
+func testCatalog() *catalog.Catalog {
+	return &catalog.Catalog{Tables: map[string]*catalog.Table{
+		"readings":      {ID: 1, Name: "readings", Kind: catalog.SeriesTable, Text: textTable},
+		"text_readings": {ID: textTable, Name: "text_readings", Kind: catalog.SeriesTable, Columns: []catalog.Column{catalog.ValueColumn: {Type: types.Text}}},
+		"equipment":     {ID: 2, Name: "equipment", Kind: catalog.RowTable},
+	}}
+}
+
+func decode(body string) *Batch {
+	return new(Decoder).Decode([]byte(body), Precision(time.Nanosecond), testCatalog(), testNow)
+}
+
+func TestLinesBecomeReadings(t *testing.T) {
+	for body, want := range map[string][]string{
+		tags + ",sensor=vibration value=0.42 1767607200000001999": {"1 /p/l/d vibration +1 0.42"},
+		tags + " a=1i,b=2u,c=true,Quality=\"OK (0x0)\"":           {"1 /p/l/d a +0 1", "1 /p/l/d b +0 2", "1 /p/l/d c +0 1", "1 /p/l/d Quality +0 0"},
+		tags + ",host=gw1,sensor=s value=1,raw=2":                 {"1 /p/l/d s +0 1", "1 /p/l/d s.raw +0 2"},
+		tags + `,id=ns\=3;i\=1001,axis=x v=1`:                     {"1 /p/l/d v,axis=x,id=ns=3;i=1001 +0 1"},
+		"\ufeff# note\r\n\r\n" + tags + " v=1\r\n":                {"3 /p/l/d v +0 1"},
+		tags + " note=\"two\nlines\",v=1\n" + tags + " w=2":       {"1 /p/l/d note +0 0", "1 /p/l/d v +0 1", "3 /p/l/d w +0 2"},
+		`readings,device=Pump\ 1,line=l,plant=Köln v=-1e3`:        {"1 /Köln/l/Pump 1 v +0 -1000"},
+	} {
+		batch := decode(body)
+		var got []string
+		for _, r := range batch.Readings {
+			got = append(got, fmt.Sprintf("%d %s %s %+d %v", r.Line, r.Device, r.Sensor, r.Time-testNow, r.Value))
+		}
+		if !slices.Equal(got, want) || batch.Malformed != 0 {
+			t.Errorf("%q gave %q and %v, want %q", body, got, batch.FirstMalformed, want)
+		}
+	}
+}
+
+func TestBadLineCostsOnlyItself(t *testing.T) {
+	for line, cause := range map[string]string{
+		tags + " v=1 1767607200":                            "precision=s",
+		tags + " v=1 1767607200000":                         "precision=ms",
+		tags + " v=1 99999999999999999999":                  "64-bit",
+		tags + " a=1,v=NaN":                                 "NaN",
+		tags + `\ v=1 1767607200000000000`:                  "backslash",
+		tags + ",line=m v=1":                                `"line" is repeated`,
+		tags + ",x=1,x=2 v=1":                               `"x" is repeated`,
+		"text_" + tags + " v=1":                             "holds text",
+		tags + ` note="never closed`:                        "closing quote",
+		tags + ` n="` + strings.Repeat("long ", 9000):       "closing quote",
+		tags + " " + strings.Repeat("s", 2000) + "=1":       "the limit is 1024",
+		"readings,plant=p,line=l v=1":                       `"device" is missing`,
+		"cpu,plant=p,line=l,device=d v=1":                   `no table is named "cpu"`,
+		"equipment,plant=p,line=l,device=d v=1":             "does not hold readings",
+		tags:                                                "column",
+		"readings,plant=p,line=l,device=d\x00 v=1":          "column",
+		"readings,plant=p,line=l,device=\xff v=1":           "utf-8",
+		tags + " v=1 1767607200000000000 and a second time": "after timestamp",
+	} {
+		batch := decode(good + "\n" + line + "\n" + good + "\n")
+		if batch.Malformed != 1 || batch.FirstMalformed[0].Line != 2 || !strings.Contains(batch.FirstMalformed[0].Reason, cause) {
+			t.Errorf("%.80q gave %v, want %q on line 2", line, batch.FirstMalformed, cause)
+		}
+		if len(batch.Readings) != 2 || batch.Readings[1].Line != 3 {
+			t.Errorf("%.80q left readings %v", line, batch.Readings)
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add(good + "\n" + tags + `,a\ b=c s="x\"",v=1i`)
+	f.Fuzz(func(t *testing.T, body string) {
+		lines := strings.Count(body, "\n") + 1
+		for _, r := range decode(body).Readings {
+			if strings.Count(string(r.Device)+r.Sensor, "\x00") != 3 || r.Line < 1 || int(r.Line) > lines {
+				t.Errorf("impossible reading %+v", r)
+			}
+		}
+	})
+}
+
+// FuzzPlainLines checks that the quick tokenizer changes nothing.
+func FuzzPlainLines(f *testing.F) {
+	f.Add(good + "\r\n\n # note\n" + tags + ",sensor=s,x=é value=-1.5e3,b=t,c=2i,d=3u\n" + tags + " v=1 +5\n" + tags + " v=1, 5\n" + tags + "  v=1  5 ")
+	f.Add(strings.Join([]string{
+		tags + ",sensor=s value=-0.0", tags + ",sensor=s value=1.", tags + ",sensor=st value=123456.78901234", tags + "2,sensor=s v=.5,w=1.2.3",
+		tags + ",line=m v=1", tags + ",line=m v=2", tags, tags + " v=-", tags + " v=007", "equipment" + tags[8:] + " v=1", good, good,
+	}, "\n"))
+	f.Fuzz(func(t *testing.T, body string) {
+		if !isPlain([]byte(body)) {
+			return
+		}
+		var quick, library Decoder
+		quick.begin(0, Precision(time.Nanosecond), testCatalog(), testNow)
+		library.begin(0, Precision(time.Nanosecond), testCatalog(), testNow)
+		quick.decodePlain([]byte(body), goOn)
+		for number, line := range slices.Collect(strings.Lines(body)) {
+			first := len(library.batch.Readings)
+			library.decodeAny([]byte(line), goOn)
+			for i := first; i < len(library.batch.Readings); i++ {
+				library.batch.Readings[i].Line = int32(number + 1)
+			}
+		}
+		same := func(a, b backend.Reading) bool { return a == b && math.Signbit(a.Value) == math.Signbit(b.Value) }
+		if !slices.EqualFunc(quick.batch.Readings, library.batch.Readings, same) || (quick.batch.Malformed == 0) != (library.batch.Malformed == 0) {
+			t.Errorf("got %+v, and from the library %+v", quick.batch, library.batch)
+		}
+	})
+}
+
+func BenchmarkDecode(b *testing.B) {
+	var body []byte
+	for i := range 260 {
+		body = fmt.Appendf(body, "readings,plant=p01,line=l3,device=d%04d,sensor=vibration value=%.3f 1767607200123000000\n", i, float64(i)/7)
+	}
+	decoder, tables := new(Decoder), testCatalog()
+	b.ReportAllocs()
+	for b.Loop() {
+		decoder.Decode(body, Precision(time.Nanosecond), tables, testNow)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/260, "ns/line")
+}

@@ -1,0 +1,139 @@
+package lineproto
+
+import (
+	"bytes"
+	"cmp"
+	"hash/maphash"
+	"iter"
+	"slices"
+
+	"shoal/internal/system/cpu"
+	"shoal/internal/values/catalog"
+)
+
+const (
+	// A piece is full at mostReadings, or at mostNameBytes of names. It ends sooner, at the end
+	// of a device, once it has usualReadings.
+	usualReadings, mostReadings = 20_000, 100_000
+	mostNameBytes               = 8 << 20
+	// wholeBytes is the longest body that is first tried as one piece.
+	wholeBytes = 8 << 20
+	// yieldLines is how many lines are decoded between yields.
+	yieldLines = 256
+)
+
+// lineEntry is a line that has readings. They all have one device and one time.
+type lineEntry struct {
+	time int64
+	// device numbers the devices in the order of their first lines.
+	device         int32
+	offset, number int32
+}
+
+// Pieces is Decode in bounded memory, as the task's work. Most bodies are one piece. Of a larger one,
+// each device's readings come in the order of their times, and together if they fit one piece. So saving
+// the pieces in turn equals saving the whole. Each has all the malformed lines, and is valid until
+// the next. The task is paused meanwhile. If its context ends, so do the pieces, with none being Last.
+func (d *Decoder) Pieces(task *cpu.Task, body []byte, precision Precision, tables *catalog.Catalog, now int64) iter.Seq[*Batch] {
+	return func(yield func(*Batch) bool) {
+		defer task.Pause()
+		body = trimByteOrderMark(body)
+		d.begin(min(len(body), wholeBytes), precision, tables, now)
+		fits := func(_, number int) bool { return !d.full() && (number%yieldLines != 0 || task.Yield() == nil) }
+		if len(body) <= wholeBytes && d.decodeLines(body, fits) {
+			d.finish(task, true)
+			yield(&d.batch)
+			return
+		}
+		d.begin(0, precision, tables, now)
+		entries, whole := d.survey(task, body)
+		totals, plain := d.batch, isPlain(body)
+		for whole && task.Yield() == nil {
+			d.begin(usualReadings*64, precision, tables, now)
+			entries = d.decodePiece(task, body, plain, entries)
+			d.batch.Malformed, d.batch.FirstMalformed = totals.Malformed, totals.FirstMalformed
+			if d.finish(task, len(entries) == 0); !yield(&d.batch) || d.batch.Last {
+				return
+			}
+		}
+	}
+}
+
+func (d *Decoder) full() bool {
+	return len(d.batch.Readings) > mostReadings || d.names.Len() > mostNameBytes
+}
+
+func (d *Decoder) finish(task *cpu.Task, last bool) {
+	d.rejectCollisions()
+	d.batch.Last = last
+	task.Pause()
+}
+
+// survey judges all the lines, and returns the good ones by device and time. It keeps no reading.
+func (d *Decoder) survey(task *cpu.Task, body []byte) (entries []lineEntry, whole bool) {
+	devices, seed := map[uint64]int32{}, maphash.MakeSeed()
+	whole = d.decodeLines(body, func(offset, number int) bool {
+		if len(d.batch.Readings) > 0 {
+			// Two devices with one hash would be sorted as one, which keeps each in order.
+			hash := maphash.String(seed, string(d.device))
+			device, known := devices[hash]
+			if !known {
+				device = int32(len(devices))
+				devices[hash] = device
+			}
+			entries = append(entries, lineEntry{d.batch.Readings[0].Time, device, int32(offset), int32(number)})
+		}
+		if d.batch.Readings, d.fineTimes, d.texts = d.batch.Readings[:0], d.fineTimes[:0], nil; d.names.Len() > 64<<10 {
+			d.names.Reset()
+		}
+		return task.Yield() == nil
+	})
+	comparisons := 0
+	slices.SortFunc(entries, func(a, b lineEntry) int {
+		if comparisons++; comparisons%(16*yieldLines) == 0 {
+			_ = task.Yield() // The caller's next yield fails too.
+		}
+		return cmp.Or(cmp.Compare(a.device, b.device), cmp.Compare(a.time, b.time), cmp.Compare(a.number, b.number))
+	})
+	return entries, whole
+}
+
+// decodePiece decodes the first few entries again, and returns the rest.
+func (d *Decoder) decodePiece(task *cpu.Task, body []byte, plain bool, entries []lineEntry) []lineEntry {
+	deviceStart := 0
+	for i, entry := range entries {
+		count := len(d.batch.Readings)
+		if i > 0 && entry.device != entries[i-1].device {
+			if deviceStart = count; count >= usualReadings {
+				return entries[i:]
+			}
+		}
+		if count-deviceStart >= mostReadings || d.names.Len() > mostNameBytes {
+			return entries[i:]
+		}
+		if rest := body[entry.offset:]; plain {
+			line, _, _ := bytes.Cut(rest, []byte("\n"))
+			d.decodePlainLine(line, int(entry.number))
+		} else {
+			d.decodeFirstEntry(rest, int(entry.number))
+		}
+		_ = task.Yield() // The caller's next yield fails too.
+	}
+	return nil
+}
+
+// NewestOfFirstLines returns the newest time among the first lines of a body that may be cut short.
+// It returns now if they have none.
+func (d *Decoder) NewestOfFirstLines(head []byte, precision Precision, tables *catalog.Catalog, now int64) int64 {
+	const sampleBytes = 4 << 10
+	head = head[:min(len(head), sampleBytes)]
+	readings := d.Decode(head[:bytes.LastIndexByte(head, '\n')+1], precision, tables, now).Readings
+	if len(readings) == 0 {
+		return now
+	}
+	newest := readings[0].Time
+	for i := range readings {
+		newest = max(newest, readings[i].Time)
+	}
+	return newest
+}

@@ -1,0 +1,96 @@
+package lineproto
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"time"
+)
+
+// Precision is the unit of a body's timestamps.
+type Precision time.Duration
+
+// ParsePrecision reads the precision parameter of either InfluxDB API.
+func ParsePrecision(name string) (Precision, error) {
+	switch name {
+	case "", "n", "ns":
+		return Precision(time.Nanosecond), nil
+	case "u", "us", "µ", "µs":
+		return Precision(time.Microsecond), nil
+	case "ms":
+		return Precision(time.Millisecond), nil
+	case "s":
+		return Precision(time.Second), nil
+	case "m":
+		return Precision(time.Minute), nil
+	case "h":
+		return Precision(time.Hour), nil
+	}
+	return 0, fmt.Errorf("precision %q is not one of ns, us, ms, s, m and h", name)
+}
+
+// micros converts a count of p to microseconds, rounding down. It fails outside
+// line protocol's years, 1677 to 2262.
+func (p Precision) micros(count int64) (int64, bool) {
+	unit := int64(p)
+	if count > math.MaxInt64/unit || count < math.MinInt64/unit {
+		return 0, false
+	}
+	return time.Unix(0, count*unit).UnixMicro(), true
+}
+
+// timestamps reads those of one body.
+type timestamps struct {
+	precision Precision
+	// now is in Unix microseconds. Counts between low and high are from 15 years before it to
+	// a year after.
+	now, low, high int64
+}
+
+func newTimestamps(p Precision, now int64) timestamps {
+	const year = 365 * 24 * time.Hour
+	at := time.UnixMicro(now)
+	return timestamps{p, now, at.Add(-15*year).UnixNano() / int64(p), at.Add(year).UnixNano() / int64(p)}
+}
+
+func (t timestamps) isRecent(count int64) bool { return count > t.low && count < t.high }
+
+// parse returns a line's time in Unix microseconds, and the nanoseconds beyond that. It refuses a
+// number that is a recent time only in another unit, which would otherwise be saved in 1970.
+func (t *timestamps) parse(text []byte) (micros int64, nanos int16, _ error) {
+	if count := digitsOf(text); count > 0 && t.isRecent(count) {
+		count *= int64(t.precision)
+		return count / int64(time.Microsecond), int16(count % int64(time.Microsecond)), nil
+	}
+	count, err := strconv.ParseInt(string(text), 10, 64)
+	if err != nil {
+		return 0, 0, fmt.Errorf("timestamp %s is not a 64-bit whole number", text)
+	}
+	if !t.isRecent(count) {
+		for _, name := range [...]string{"s", "ms", "us", "ns"} {
+			if other, _ := ParsePrecision(name); newTimestamps(other, t.now).isRecent(count) {
+				return 0, 0, fmt.Errorf("timestamp %d has the wrong unit: it is a recent time only with precision=%s", count, name)
+			}
+		}
+	}
+	at, ok := t.precision.micros(count)
+	if !ok {
+		return 0, 0, fmt.Errorf("timestamp %d is outside the years 1677 to 2262; check the precision", count)
+	}
+	return at, int16(count*int64(t.precision) - at*int64(time.Microsecond)), nil
+}
+
+// digitsOf is a quicker strconv.ParseInt for up to 19 digits with no sign. For any other
+// text, or a number that is too large, it returns one below zero.
+func digitsOf(text []byte) (number int64) {
+	for _, c := range text {
+		if c-'0' > 9 {
+			return -1
+		}
+		number = number*10 + int64(c-'0')
+	}
+	if len(text) > 19 {
+		return -1
+	}
+	return number
+}

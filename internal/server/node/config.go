@@ -1,0 +1,128 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/control/gossip"
+	"shoal/internal/replication/replica"
+	"shoal/internal/storage/wal"
+	"shoal/internal/system/cpu"
+	"shoal/internal/system/durable/reserve"
+	"shoal/internal/system/fault"
+	"shoal/internal/system/memory"
+)
+
+// Addresses are a node's three ports, each as host:port.
+type Addresses struct {
+	Peer, SQL, HTTP string
+}
+
+// TLSMode says when the SQL and HTTP ports use TLS. The peer port always does.
+type TLSMode string
+
+// The modes of TLS.
+const (
+	// TLSAuto requires TLS on a port unless it listens only on loopback.
+	TLSAuto TLSMode = "auto"
+	TLSOn   TLSMode = "on"
+	TLSOff  TLSMode = "off"
+)
+
+// Config describes a node. Only Dir, KeysDir and Listen are required.
+type Config struct {
+	// Dir is the data folder. If it is empty, the node joins the cluster through Join,
+	// or founds one if there is no Join.
+	Dir     string
+	KeysDir string
+	// Listen may use port 0.
+	Listen Addresses
+	// Advertise is where others reach the node. An address that is left empty is the one
+	// listened on, with the machine's name in place of a wildcard. One with no port
+	// takes the port listened on.
+	Advertise Addresses
+	// Join holds peer addresses of any of the cluster's nodes, and may include this one's.
+	Join []string
+	// Machine is the host name by default.
+	Machine, Zone string
+	TLS           TLSMode
+	// TrustFiles is the operator's word that Dir was moved whole, and is not an old copy.
+	TrustFiles bool
+	// DeadAfter is how long a node is silent before its work is given to others.
+	DeadAfter time.Duration
+	// MemoryBytes is the node's budget. If it is 0, the budget follows what the machine has free.
+	MemoryBytes int64
+	Logger      *slog.Logger
+
+	// FS holds Dir, and Identify tells its files from copies. Both are the real disk's
+	// if FS is nil.
+	FS       vfs.FS
+	Identify wal.IdentifyFunc
+	// Faults is nil outside of fault tests.
+	Faults *fault.Injector
+	Tuning replica.Tuning
+
+	// All of a node's parts share these. withDefaults makes them anew for each start.
+	scheduler   *cpu.Scheduler
+	memory      *memory.Budget
+	memoryLimit func() int64
+	reserve     *reserve.Disk
+}
+
+// retainPercent of a node's memory may keep log entries for replicas that lag.
+const retainPercent = 5
+
+func (c Config) withDefaults() (Config, error) {
+	if c.Dir == "" || c.KeysDir == "" {
+		return c, errors.New("a node needs a data folder and a keys folder")
+	}
+	if c.TLS = cmp.Or(c.TLS, TLSAuto); c.TLS != TLSAuto && c.TLS != TLSOn && c.TLS != TLSOff {
+		return c, fmt.Errorf("TLS mode %q is not one of %s, %s and %s", c.TLS, TLSAuto, TLSOn, TLSOff)
+	}
+	if c.Machine == "" {
+		var err error
+		if c.Machine, err = os.Hostname(); err != nil {
+			return c, err
+		}
+	}
+	if c.MemoryBytes != 0 && c.MemoryBytes < memory.MinLimit {
+		return c, fmt.Errorf("a node needs at least %d MiB of memory; give the size with a unit, as in 2GiB", memory.MinLimit>>20)
+	}
+	if c.memoryLimit = memory.DefaultLimit(); c.MemoryBytes != 0 {
+		c.memoryLimit = func() int64 { return c.MemoryBytes }
+	}
+	c.scheduler, c.memory = cpu.New(runtime.GOMAXPROCS(0), cpu.RealRuntime()), memory.New(c.memoryLimit())
+	if c.Tuning == (replica.Tuning{}) {
+		c.Tuning = replica.DefaultTuning()
+		c.Tuning.RetainBytes = c.memory.Share(retainPercent, c.Tuning.RetainBytes)
+	}
+	c.DeadAfter = cmp.Or(c.DeadAfter, gossip.DefaultDeadAfter)
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	if c.FS == nil {
+		c.FS, c.Identify = vfs.Default, wal.IdentifyFile
+	}
+	c.reserve = reserve.Open(c.FS, c.FS.PathJoin(c.Dir, reserveName))
+	return c, nil
+}
+
+// disk returns FS with its reserve and its faults.
+func (c Config) disk() vfs.FS {
+	if c.Faults != nil {
+		return c.Faults.Disk(c.reserve)
+	}
+	return c.reserve
+}
+
+func (c Config) wallClock() func() time.Time {
+	if c.Faults != nil {
+		return c.Faults.Wall
+	}
+	return time.Now
+}

@@ -1,0 +1,95 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/contract/statemachine"
+	"shoal/internal/replication/replica"
+	"shoal/internal/storage"
+	"shoal/internal/storage/command"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+func TestNodesExpireAtDifferentMoments(t *testing.T) {
+	var delays []time.Duration
+	for node := range topology.NodeID(6) {
+		delay := stagger(25*time.Minute, node+1)
+		for _, other := range delays {
+			if (delay - other).Abs() < 8*time.Second {
+				t.Errorf("node %d expires within 8 s of another", node+1)
+			}
+		}
+		delays = append(delays, delay)
+	}
+}
+
+func expiringCatalog(freed int64) *catalog.Catalog {
+	return &catalog.Catalog{
+		Tables:     map[string]*catalog.Table{"readings": {ID: 1, Kind: catalog.SeriesTable}},
+		Retentions: map[catalog.TableID]catalog.Retention{1: {Period: time.Second, Freed: freed}},
+	}
+}
+
+func TestExpiryWaitsForEarlierSnapshots(t *testing.T) {
+	const kept, held = 30 * time.Second, time.Hour
+	e, start := newExpirer(1), time.Now()
+	for _, step := range []struct {
+		after, kept time.Duration
+		freed, want int64
+		failure     error
+	}{
+		{0, kept, 100, 0, nil},
+		{kept - time.Second, kept, 200, 0, nil},
+		{kept + time.Second, kept, 300, 100, errors.ErrUnsupported},
+		{kept + 2*time.Second, kept, 300, 100, nil},
+		{2 * kept, kept, 300, 0, nil},
+		{4 * kept, held, 300, 0, nil},
+		{5 * kept, kept, 400, 300, nil},
+	} {
+		var got int64
+		err := e.expireBlocks(t.Context(), expiringCatalog(step.freed), start.Add(step.after), step.kept, func(_ context.Context, _ catalog.TableID, cutoff int64) error {
+			got = cutoff
+			return step.failure
+		})
+		if got != step.want || !errors.Is(err, step.failure) {
+			t.Fatalf("after %v the disk is freed up to %d, not %d, with the error %v", step.after, got, step.want, err)
+		}
+	}
+}
+
+func TestForgettingIsDoneOnlyOnceItHasSucceeded(t *testing.T) {
+	store, err := storage.Open(storage.Options{FS: vfs.NewMem(), Dir: "data", Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer store.Close()
+	data := store.Create(statemachine.Part{ID: 5, Span: keys.Prefix()}, func(error) {})
+	data.Apply(1, command.EncodeReadings(nil, []backend.Reading{{Table: 1, Device: keys.Device("p", "l", "d"), Sensor: "s"}}))
+	e := newExpirer(1)
+	e.reached[1] = 100
+	for i, step := range []struct {
+		leader  topology.NodeID
+		failure error
+		asks    bool
+	}{{2, nil, false}, {1, errors.ErrUnsupported, true}, {1, nil, true}, {1, nil, false}} {
+		asked := false
+		var status replica.RangeStatus
+		status.Range, status.Leader, status.Data = &topology.Range{ID: 5}, step.leader, data
+		err := e.forgetSensors(t.Context(), expiringCatalog(100), []replica.RangeStatus{status}, func(context.Context, *catalog.Table, keys.Span, int64) error {
+			asked = true
+			return step.failure
+		})
+		if asked != step.asks || !errors.Is(err, step.failure) {
+			t.Fatalf("in step %d the range is asked: %v, with the error %v", i, asked, err)
+		}
+	}
+}

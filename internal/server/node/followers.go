@@ -1,0 +1,94 @@
+package node
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"shoal/internal/contract/statemachine"
+	"shoal/internal/network/transport"
+	"shoal/internal/replication/follow"
+	"shoal/internal/replication/replica"
+	"shoal/internal/router/rangeload"
+	"shoal/internal/storage"
+	"shoal/internal/system/memory"
+	"shoal/internal/values/topology"
+)
+
+// followKind is the transport's kind for the frames of followers.
+const followKind = transport.ReplicaKinds + 1
+
+func (n *Node) startFollowers(meter *rangeload.Meter) error {
+	copies := &copyStore{options: storage.Options{FS: n.folder.fs, Dir: n.folder.path(copiesName), Logger: n.log, CPU: n.config.scheduler, Memory: n.config.memory, Volatile: true}}
+	if err := copies.clear(); err != nil {
+		return err
+	}
+	n.closers = append(n.closers, func() error {
+		copies.Reset()
+		return copies.clear()
+	})
+	loop := replica.NewLoop()
+	n.onClose(loop.Close)
+	tuning := follow.DefaultTuning()
+	tuning.MaxBytes = n.config.memory.Share(copiesPercent, tuning.MaxBytes)
+	n.followers = follow.New(follow.Config{
+		Node: n.ID(), Replicas: n.host, Store: copies, ReadLoad: meter.RangeLoad,
+		Backlog:   func() time.Duration { return n.router.Backlog() },
+		Crowded:   func() bool { return n.config.memory.Pressure() >= memory.Crowded },
+		Scheduler: loop, Network: replicaNetwork{lanes{n.transport, followKind}}, Seed: rand.Uint64(), Logger: n.log, Tuning: tuning,
+	})
+	n.onClose(func() {
+		stopped := make(chan struct{})
+		n.followers.Stop(func() { close(stopped) })
+		<-stopped
+	})
+	n.transport.Handle(followKind, func(m transport.Message) { n.followers.Receive(m.From, m.Payload) })
+	n.transport.OnDisconnect(n.followers.Disconnected)
+	return nil
+}
+
+// copiesPercent is the share of a node's memory that the snapshots of its copies may take.
+const copiesPercent = 10
+
+// copyStore implements follow.Store. It opens its store for the first copy, since most nodes of a
+// large cluster never have one.
+type copyStore struct {
+	options storage.Options
+	store   *storage.Store
+}
+
+func (c *copyStore) clear() error { return c.options.FS.RemoveAll(c.options.Dir) }
+
+func (c *copyStore) Reset() {
+	if c.store != nil {
+		// Nothing in it is needed again, whatever state it was left in.
+		_ = c.store.Close()
+		c.store = nil
+	}
+}
+
+func (c *copyStore) Import(described *topology.Range) (_ statemachine.Import, err error) {
+	if c.store == nil {
+		if err := c.clear(); err != nil {
+			return nil, err
+		}
+		if c.store, err = storage.Open(c.options); err != nil {
+			return nil, err
+		}
+	}
+	return c.store.Import(described.ID, described.Span), nil
+}
+
+func (c *copyStore) Err() error {
+	if c.store == nil {
+		return nil
+	}
+	return c.store.Err()
+}
+
+func (*copyStore) Size(data statemachine.Range) (snapshotBytes, diskBytes int64) {
+	return data.(*storage.Range).SizeByPlace()
+}
+
+func (*copyStore) NeedsHistory(data statemachine.Range) bool {
+	return data.(*storage.Range).NeedsHistory()
+}

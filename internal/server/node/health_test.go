@@ -1,0 +1,82 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"shoal/internal/server/node/nodetest"
+	"shoal/internal/system/fault"
+	"shoal/internal/values/topology"
+)
+
+// awaitMetric waits until a node's metrics have a line.
+func awaitMetric(t *testing.T, c *nodetest.Cluster, slot int, line string) {
+	t.Helper()
+	c.Eventually(func(ctx context.Context) error {
+		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, c.HTTPURL(slot)+"/metrics", nil)
+		request.Header.Set("Authorization", "Token "+c.Keys.Admin.Token)
+		reply, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return err
+		}
+		defer reply.Body.Close()
+		if text, _ := io.ReadAll(reply.Body); !strings.Contains(string(text), "\n"+line) {
+			return fmt.Errorf("the metrics lack %q", line)
+		}
+		return nil
+	})
+}
+
+func TestSingleCopiesLackVoters(t *testing.T) {
+	awaitMetric(t, nodetest.Start(t, 1), 0, "shoal_ranges_lacking_voters 3\n")
+}
+
+func TestNodeIsNotReadyWhileItsRangeHasNoMajority(t *testing.T) {
+	c := nodetest.Start(t, 5)
+	if _, err := c.Connect(0).Exec(t.Context(), "ALTER SYSTEM SET shoal.balancing = off"); err != nil {
+		t.Fatal(err)
+	}
+	var voters []topology.NodeID
+	if err := c.Connect(0).QueryRow(t.Context(), "SELECT voters FROM shoal.ranges WHERE range_id = $1", topology.FirstDeviceRange).Scan(&voters); err != nil {
+		t.Fatal(err)
+	}
+	survivor := int(voters[0]) - 1
+	c.Crash(int(voters[1])-1, int(voters[2])-1)
+	c.Eventually(func(ctx context.Context) error {
+		if err := c.Node(survivor).Ready(ctx); err == nil || !strings.Contains(err.Error(), "has no majority that this node can reach") {
+			return fmt.Errorf("Ready gave %w", err)
+		}
+		return nil
+	})
+	c.Restart(int(voters[1]) - 1)
+	c.Eventually(c.Node(survivor).Ready)
+}
+
+func TestDeathAndReturnAreEvents(t *testing.T) {
+	c := nodetest.Start(t, 3, quickRepair)
+	connection := c.Connect(0)
+	await := func(query string) {
+		t.Helper()
+		c.Eventually(func(ctx context.Context) error { return connection.QueryRow(ctx, query).Scan(new(int)) })
+	}
+	await("SELECT 1 FROM shoal.nodes WHERE node_id = 3 AND replicas > 0")
+	c.Crash(2)
+	await("SELECT 1 FROM shoal.events WHERE kind = 'node_dead' AND reason LIKE 'node 3 %'")
+	await("SELECT 1 FROM shoal.nodes WHERE node_id = 3 AND state = 'dead' AND replicas = 0 AND cpu_ms_per_s = 0")
+	c.Restart(2)
+	await("SELECT 1 FROM shoal.events WHERE kind = 'node_returned' AND reason LIKE 'node 3 %'")
+}
+
+func TestExpiredCertificateIsNamed(t *testing.T) {
+	c := nodetest.Start(t, 3)
+	c.SetFaults(2, fault.Plan{WallOffsetMillis: (21 * 365 * 24 * time.Hour).Milliseconds()})
+	if err := c.Node(2).Ready(t.Context()); err == nil || !strings.Contains(err.Error(), ".crt expired") {
+		t.Errorf("Ready gave %v", err)
+	}
+	awaitMetric(t, c, 2, "shoal_certificate_expiry_seconds -")
+}

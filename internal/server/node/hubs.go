@@ -1,0 +1,83 @@
+package node
+
+import (
+	"context"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/router/hub"
+	"shoal/internal/system/wait"
+	"shoal/internal/values/topology"
+)
+
+// hubInterval is how often a node looks at which hubs it should use.
+const hubInterval = time.Second
+
+// hubChooser tells a node's router and clock which other nodes to go through.
+type hubChooser struct {
+	node    *Node
+	planner hub.Planner
+	started time.Time
+	// plan is the newest. Any goroutine may read it.
+	plan atomic.Pointer[hub.Plan]
+}
+
+// newHubChooser makes its first choice at once. Otherwise each node of a crowd that is starting
+// would send its first round to the keepers.
+func (n *Node) newHubChooser() *hubChooser {
+	h := &hubChooser{node: n, planner: hub.Planner{Self: n.ID()}, started: time.Now()}
+	h.choose()
+	return h
+}
+
+func (h *hubChooser) run(ctx context.Context) {
+	for wait.Sleep(ctx, hubInterval) {
+		h.choose()
+	}
+}
+
+func (h *hubChooser) choose() {
+	n := h.node
+	live, view, stats := n.gossip.Live(), n.meta.View(), n.router.Stats()
+	plan := h.planner.Plan(time.Since(h.started), hub.Cluster{
+		Live: live, Keepers: view.Keepers, Load: n.gossip.Load,
+		Node: func(id topology.NodeID) topology.Node {
+			node, _ := view.Node(id)
+			return node.Node
+		},
+	}, hub.Traffic{Own: stats.Own, Routed: stats.Routed, Work: stats.LocalWork, Cores: h.coresInUse()})
+	if plan.Hubs != nil && !n.router.Reaches(plan.Hubs) {
+		// Gossip may think them up, but this node does better alone.
+		plan = plan.Alone()
+	}
+	h.plan.Store(&plan)
+	n.router.UseHubs(plan.Hubs)
+	n.clock.UseRelays(plan.Relays)
+}
+
+// coresInUse counts the kernel's work on packets too, if no other node could be its cause.
+func (h *hubChooser) coresInUse() float64 {
+	load := h.node.balancer.Load()
+	if cores := runtime.GOMAXPROCS(0); cores >= runtime.NumCPU() {
+		return load.MachineBusy * float64(cores)
+	}
+	return load.CPUMillisPerSecond / 1000
+}
+
+// addTo adds to a load what the other nodes need in order to count hubs.
+func (h *hubChooser) addTo(load backend.NodeLoad) backend.NodeLoad {
+	plan := h.plan.Load()
+	load.RoutingMillisPerSecond, load.HubsWanted, load.Hub = plan.RoutingMillisPerSecond, plan.HubsWanted, plan.IsHub || plan.IsRelay
+	return load
+}
+
+// beat returns the time between two batches of statements. A node with hubs has no round of
+// the clock to wait for.
+func (n *Node) beat() time.Duration {
+	if n.router.Forwards() {
+		return 0
+	}
+	return n.clock.Pace()
+}

@@ -1,0 +1,100 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"shoal/internal/router/hub"
+	"shoal/internal/server/node/nodetest"
+)
+
+// startWithHubs returns a cluster, and the slots of its hubs and of the nodes that use them.
+func startWithHubs(t *testing.T) (c *nodetest.Cluster, hubs, quiet []int) {
+	const nodes = hub.DirectLimit + 4
+	c = nodetest.Start(t, nodes)
+	c.Eventually(func(context.Context) error {
+		hubs, quiet = nil, nil
+		for slot := range nodes {
+			if c.Node(slot).Router().Forwards() {
+				quiet = append(quiet, slot)
+			} else {
+				hubs = append(hubs, slot)
+			}
+		}
+		if len(hubs) > nodes/2 {
+			return fmt.Errorf("%d nodes have no hubs", len(hubs))
+		}
+		return nil
+	})
+	return c, hubs, quiet
+}
+
+func TestQuietNodesWorkThroughHubs(t *testing.T) {
+	c, hubs, quiet := startWithHubs(t)
+	writer, reader := c.Connect(quiet[len(quiet)-1]), c.Connect(quiet[len(quiet)-2])
+	exec := func(statement string) {
+		t.Helper()
+		if _, err := writer.Exec(t.Context(), statement); err != nil {
+			t.Fatalf("%s: %v", statement, err)
+		}
+	}
+	ask := func(query string) ([]string, error) {
+		rows, _ := reader.Query(t.Context(), query, pgx.QueryExecModeSimpleProtocol)
+		return pgx.CollectRows(rows, func(row pgx.CollectableRow) (string, error) {
+			values, err := row.Values()
+			return fmt.Sprint(values), err
+		})
+	}
+	expect := func(query string, want ...string) {
+		t.Helper()
+		if got, err := ask(query); err != nil || !slices.Equal(got, want) {
+			t.Fatalf("%s\ngave %v and %v, want %v", query, got, err, want)
+		}
+	}
+	exec(`SELECT shoal.split('p', 'l1', 'd')`)
+	written := 0
+	writeAndRead := func() {
+		t.Helper()
+		written++
+		exec(fmt.Sprintf(`INSERT INTO readings SELECT 'p', 'l' || n, 'd', 's', to_timestamp(1700000000 + %d), 1 FROM generate_series(0, 1) n`, written))
+		expect(`SELECT count(*) FROM readings`, fmt.Sprintf("[%d]", 2*written))
+	}
+	for range 5 {
+		writeAndRead()
+	}
+	if stats := c.Node(quiet[len(quiet)-2]).Router().Stats(); stats.Forwarded < 5 {
+		t.Errorf("a quiet node's queries did not go to a hub: %+v", stats)
+	}
+
+	// The reader hears of each change of the catalog only from the read that its hub makes.
+	exec(`CREATE TABLE shifts (id int PRIMARY KEY)`)
+	exec(`INSERT INTO shifts VALUES (1)`)
+	for i := range 5 {
+		exec(fmt.Sprintf(`ALTER TABLE shifts ADD COLUMN c%d int`, i))
+		row := append([]any{1}, make([]any, i+1)...)
+		expect(`SELECT * FROM shifts`, fmt.Sprint(row))
+		exec(fmt.Sprintf(`CREATE OR REPLACE VIEW early AS SELECT %d AS n UNION ALL SELECT id FROM shifts`, i))
+		expect(`SELECT n FROM early LIMIT 1`, fmt.Sprintf("[%d]", i))
+	}
+	exec(`DROP VIEW early`)
+	exec(`DROP TABLE shifts`)
+	_, err := ask(`SELECT * FROM shifts`)
+	if coded, ok := errors.AsType[*pgconn.PgError](err); !ok || coded.Code != pgerrcode.UndefinedTable {
+		t.Errorf("a query of a dropped table ended with %v", err)
+	}
+
+	c.AwaitReplication()
+	for _, slot := range hubs[len(hubs)-3:] {
+		c.Crash(slot)
+		writeAndRead()
+		c.Restart(slot)
+		c.AwaitReplication()
+	}
+}

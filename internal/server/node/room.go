@@ -1,0 +1,61 @@
+package node
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/router/serve"
+	"shoal/internal/system/memory"
+	"shoal/internal/system/wait"
+	"shoal/internal/values/topology"
+)
+
+// roomInterval is how soon a leader acts on what gossip says of its voters' room.
+const roomInterval = 250 * time.Millisecond
+
+// room is what a leader knows of the nodes' memory and disks.
+type room struct {
+	node *Node
+	// others holds the nodes that lack anything.
+	others atomic.Pointer[map[topology.NodeID]serve.Shortage]
+}
+
+func (n *Node) ownShortage() serve.Shortage {
+	return serve.Shortage{Memory: n.config.memory.Pressure() == memory.Full, Disk: n.config.reserve.Full()}
+}
+
+func (n *Node) newRoom() *room {
+	r := &room{node: n}
+	r.others.Store(new(map[topology.NodeID]serve.Shortage))
+	return r
+}
+
+func (r *room) of(id topology.NodeID) serve.Shortage {
+	if id == r.node.ID() {
+		return r.node.ownShortage()
+	}
+	return (*r.others.Load())[id]
+}
+
+func (r *room) run(ctx context.Context) {
+	for pause := roomInterval; wait.Sleep(ctx, pause); {
+		// A node with no replicas proposes nothing, and thousands of them may share a machine.
+		if pause = upkeepInterval; r.node.balancer.Load().Replicas == 0 {
+			continue
+		}
+		pause = roomInterval
+		others := map[topology.NodeID]serve.Shortage{}
+		for _, member := range r.node.gossip.Members() {
+			lacks := serve.Shortage{Down: true}
+			if member.State == backend.NodeLive || member.State == backend.NodeDraining {
+				lacks = serve.Shortage{Memory: member.MemoryFull, Disk: member.DiskFull}
+			}
+			if lacks != (serve.Shortage{}) {
+				others[member.ID] = lacks
+			}
+		}
+		r.others.Store(&others)
+	}
+}

@@ -1,0 +1,43 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/tools/client"
+)
+
+func TestFullDisksRefuseNewDataAndNothingElse(t *testing.T) {
+	s := startSessions(t, 3)
+	s.must(s.admin, "INSERT INTO equipment (plant, line, device) VALUES ('p', 'l', 'a'), ('p', 'l', 'b')")
+	saved := 0
+	// awaitCode inserts readings until one gets the code.
+	awaitCode := func(want string) {
+		t.Helper()
+		s.Eventually(func(ctx context.Context) error {
+			_, err := s.admin.Exec(ctx, "INSERT INTO readings VALUES ('p', 'l', 'a', 's', to_timestamp($1), 1)", saved)
+			if err == nil {
+				saved++
+			}
+			if client.Code(err) != want {
+				return fmt.Errorf("got %w, want code %q", err, want)
+			}
+			return nil
+		})
+	}
+
+	s.SetFreeDisk(0, 1)
+	s.SetFreeDisk(1, 1)
+	awaitCode(pgerrcode.DiskFull)
+	s.expect(s.admin, "UPDATE equipment SET model = 'm'", pgerrcode.DiskFull)
+	s.must(s.admin, "DELETE FROM equipment WHERE device = 'b'")
+	s.must(s.admin, "ALTER SYSTEM SET shoal.retention = '90 years'")
+	s.await(s.admin, "1", "SELECT count(*) FROM equipment")
+
+	s.SetFreeDisk(1, 1<<29)
+	awaitCode("")
+	s.await(s.admin, fmt.Sprint(saved), "SELECT count(*) FROM readings")
+}

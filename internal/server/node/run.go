@@ -1,0 +1,98 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"shoal/internal/network/transport"
+	"shoal/internal/storage"
+	"shoal/internal/system/durable"
+	"shoal/internal/system/memory"
+	"shoal/internal/system/wait"
+)
+
+// probeInterval is how often a node whose disk has failed tries it again.
+const probeInterval = 2 * time.Second
+
+// Run is a node's whole process. It tunes the garbage collector, starts the node,
+// and stops the node gracefully when ctx ends.
+//
+// Damaged files are set aside and rebuilt from peers. After a failed write, the node
+// only passes on its clients' work until the disk takes data again. In both cases it
+// then restarts in place.
+func Run(ctx context.Context, config Config) error {
+	config, err := config.withDefaults()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go tuneCollector(ctx, config.memoryLimit)
+	go memory.KeepHugePages(ctx)
+	for {
+		err := runOnce(ctx, config)
+		switch damaged := damagedEntries(err); {
+		case ctx.Err() != nil && errors.Is(err, ctx.Err()):
+			return nil
+		case errors.Is(err, errDiskRecovered):
+		case damaged != nil && ctx.Err() == nil:
+			if err := quarantine(config, damaged, err); err != nil {
+				return err
+			}
+		default:
+			return err
+		}
+	}
+}
+
+var errDiskRecovered = errors.New("the disk takes writes again")
+
+func runOnce(ctx context.Context, config Config) error {
+	n, err := Start(ctx, config)
+	if err != nil {
+		return err
+	}
+	// The heap is the process's, so only a node that has the process to itself can measure it.
+	measuring, stop := context.WithCancel(ctx)
+	defer stop()
+	go n.config.memory.Run(measuring, config.memoryLimit)
+	select {
+	case <-ctx.Done():
+		return n.Close()
+	case <-n.Failed():
+	}
+	failure := n.Err()
+	if damagedEntries(failure) != nil || errors.Is(failure, ErrRemoved) || errors.Is(failure, transport.ErrWrongCluster) {
+		_ = n.Close() // It can only repeat the failure.
+		return failure
+	}
+	n.log.Error("this node's replicas have stopped; they restart once the disk takes writes again", "error", failure)
+	defer n.Close() // It can only repeat the failure.
+	for wait.Sleep(ctx, probeInterval) {
+		if n.folder.probe() == nil {
+			return errDiskRecovered
+		}
+	}
+	return failure
+}
+
+// damagedEntries returns the entries of the data folder that err makes useless.
+func damagedEntries(err error) []string {
+	switch {
+	case errors.Is(err, storage.ErrDamaged):
+		return []string{dataName}
+	case errors.Is(err, durable.ErrDamaged):
+		return []string{dataName, metaName, logName, clockName, viewName, identityName}
+	}
+	return nil
+}
+
+func quarantine(config Config, names []string, cause error) error {
+	f, err := openFolder(config.disk(), config.Dir)
+	if err != nil {
+		return err
+	}
+	config.Logger.Error("setting damaged files aside; their data is rebuilt from other nodes", "folder", f.path(damagedName), "error", cause)
+	return errors.Join(f.setAside(names...), f.lock.Close())
+}

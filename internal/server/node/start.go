@@ -1,0 +1,267 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"runtime"
+	"sync/atomic"
+
+	"shoal/internal/clock"
+	"shoal/internal/contract/backend"
+	"shoal/internal/control/balance"
+	"shoal/internal/control/gossip"
+	"shoal/internal/control/meta"
+	"shoal/internal/control/recovery"
+	"shoal/internal/network/pki"
+	"shoal/internal/network/transport"
+	"shoal/internal/replication/replica"
+	"shoal/internal/router"
+	"shoal/internal/router/directory"
+	"shoal/internal/router/rangeload"
+	"shoal/internal/router/sched"
+	"shoal/internal/router/serve"
+	"shoal/internal/server/console"
+	"shoal/internal/server/httpapi"
+	"shoal/internal/server/pgwire"
+	"shoal/internal/server/poller"
+	"shoal/internal/sql"
+	"shoal/internal/sql/exec"
+	"shoal/internal/storage"
+	"shoal/internal/system/durable/reserve"
+	"shoal/internal/system/monitor"
+	"shoal/internal/values/topology"
+)
+
+func (n *Node) start(ctx context.Context) error {
+	if err := n.claimResources(); err != nil {
+		return err
+	}
+	isNew, err := n.establish(ctx)
+	if err != nil {
+		return err
+	}
+	n.log = n.log.With("node", n.ID())
+	if err := n.startMembership(isNew); err != nil {
+		return err
+	}
+	if err := n.startReplicas(); err != nil {
+		return err
+	}
+	meter := new(rangeload.Meter)
+	if err := n.startFollowers(meter); err != nil {
+		return err
+	}
+	n.startRouting(meter)
+	n.startEngine()
+	hubs := n.newHubChooser()
+	if n.identity.Founding {
+		if err := n.found(ctx); err != nil {
+			return err
+		}
+	}
+	n.transport.Listen(n.peerPort.open())
+	n.onClose(n.transport.Close)
+	n.startUpkeep(isNew, hubs)
+	if err := n.startServers(); err != nil {
+		return err
+	}
+	n.log.Info("started", "cluster", n.identity.Cluster, "peer", n.peerPort.advertised, "sql", n.sqlPort.advertised, "http", n.httpPort.advertised)
+	return nil
+}
+
+// claimResources takes whatever may be missing or in use, before anything is changed.
+func (n *Node) claimResources() (err error) {
+	if n.keys, err = pki.Load(n.config.KeysDir); err != nil {
+		return err
+	}
+	if n.folder, err = openFolder(n.config.disk(), n.config.Dir); err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.folder.lock.Close)
+	claim := func(purpose, address, advertised string) *port {
+		claimed, listenErr := listen(purpose, address, advertised)
+		if err = errors.Join(err, listenErr); listenErr == nil {
+			n.onClose(func() { _ = claimed.Close() }) // Its server may have closed it.
+		}
+		return claimed
+	}
+	n.peerPort = claim("peer", n.config.Listen.Peer, n.config.Advertise.Peer)
+	n.sqlPort = claim("SQL", n.config.Listen.SQL, n.config.Advertise.SQL)
+	n.httpPort = claim("HTTP", n.config.Listen.HTTP, n.config.Advertise.HTTP)
+	return err
+}
+
+// startMembership starts the parts that know who is in the cluster, and what time it is.
+func (n *Node) startMembership(isNew bool) (err error) {
+	network := transport.Config{
+		Identity: transport.Identity{Cluster: n.identity.Cluster, Node: n.ID(), Address: n.peerPort.advertised},
+		TLS:      n.keys.PeerTLS(),
+		Logger:   n.log,
+		Memory:   n.config.memory,
+		Resolve: func(id topology.NodeID) string {
+			peer, _ := n.meta.View().Node(id)
+			return peer.PeerAddress
+		},
+		Removed: func(id topology.NodeID) bool {
+			peer, _ := n.meta.View().Node(id)
+			return peer.State == meta.Removed
+		},
+		OnRemoved: func() { n.fail(ErrRemoved) },
+	}
+	if n.config.Faults != nil {
+		network.Faults = n.config.Faults
+	}
+	n.transport = transport.New(network)
+	n.clock, err = clock.Open(clock.SystemConfig{
+		Transport: n.transport, FS: n.folder.fs, Path: n.folder.path(clockName), NewNode: isNew,
+		Wall: n.config.wallClock(), Failed: n.fail,
+	})
+	if err != nil {
+		return err
+	}
+	n.onClose(n.clock.Close)
+	n.meta, err = meta.NewClient(meta.Config{Transport: n.transport, Clock: n.clock.Clock, FS: n.folder.fs, Path: n.folder.path(viewName), Logger: n.log})
+	if err != nil {
+		return err
+	}
+	n.gossip = gossip.New(gossip.Config{Transport: n.transport, Meta: n.meta, DeadAfter: n.config.DeadAfter})
+	n.directory = directory.New(n.meta)
+	return nil
+}
+
+func (n *Node) startReplicas() (err error) {
+	var opened atomic.Pointer[replica.Host]
+	n.store, err = storage.Open(storage.Options{CPU: n.config.scheduler, Memory: n.config.memory, FS: n.folder.fs, Dir: n.folder.path(dataName), Logger: n.log, Failed: func(err error) {
+		n.fail(err)
+		if host := opened.Load(); host != nil {
+			host.Fail(err)
+		}
+	}})
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.store.Close)
+	ranges := meta.NewStore(n.store, n.folder.fs, n.folder.path(metaName), n.meta)
+	n.onClose(ranges.Close)
+	loop := replica.NewLoop()
+	n.onClose(loop.Close)
+
+	tuning := replica.DefaultTuning()
+	// A restart reads the log into memory. The more of it there may be, the less often a flood has everything saved again.
+	tuning.CheckpointBytes = max(tuning.CheckpointBytes, n.config.memory.Share(5, 1<<30))
+	config := replica.Config{
+		Node: n.ID(), Store: ranges, FS: n.folder.fs, Dir: n.folder.path(logName), Identify: n.config.Identify,
+		TrustFiles: n.config.TrustFiles, Bootstrap: n.identity.Founding,
+		Scheduler: loop, Network: replicaNetwork{lanes{n.transport, transport.ReplicaKinds}},
+		Clock: n.clock.Estimate, ClockTick: clock.Tick, Seed: rand.Uint64(), Logger: n.log, Tuning: cmp.Or(n.config.Tuning, tuning),
+		OnChange:  n.rangeChanged,
+		OnEntry:   func(entry replica.Entry) { n.followers.Committed(entry) },
+		OnVerdict: func(epoch replica.Epoch) { n.clock.Vouch(uint64(epoch)) },
+		OnFailure: n.fail,
+	}
+	if n.host, err = replica.Open(config); err != nil {
+		return err
+	}
+	opened.Store(n.host)
+	if err := n.store.Err(); err != nil {
+		n.host.Fail(err)
+	}
+	n.closers = append(n.closers, func() error {
+		ctx, cancel := context.WithTimeout(context.Background(), saveGrace)
+		defer cancel()
+		return n.host.Close(ctx)
+	})
+	n.transport.Handle(transport.ReplicaKinds, func(m transport.Message) { n.host.Receive(m.From, m.Payload) })
+	n.transport.OnDisconnect(n.host.Disconnected)
+	meta.Serve(n.meta, ranges, metaLog{n.host})
+	return nil
+}
+
+func (n *Node) rangeChanged(update replica.Update) {
+	n.directory.Learn(update.Range, update.Leader)
+	if update.Leader != n.ID() {
+		return
+	}
+	n.meta.Publish(update.Range)
+	if update.Range.ID == topology.MetaRange {
+		select {
+		case n.metaLeadership <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (n *Node) startRouting(meter *rangeload.Meter) {
+	n.monitor = monitor.New(n.log)
+	room, executor := n.newRoom(), exec.NewExecutor()
+	executor.Memory = n.config.memory
+	n.router = router.New(router.Config{
+		Node: n.ID(), Cores: runtime.GOMAXPROCS(0), CPU: n.config.scheduler, Host: n.host, Open: serve.OpenStorage, Directory: n.directory, Clock: n.clock, Catalogs: n.meta,
+		Executor: executor, Room: room.of, Meter: meter, Network: lanes{n.transport, transport.RouterKinds}, Scheduler: sched.New(),
+		Copies: n.followers, Nodes: func() int { return len(n.meta.View().Nodes) },
+	})
+	n.onClose(n.router.Close)
+	n.transport.Handle(transport.RouterKinds, func(m transport.Message) { n.router.Receive(m.From, m.Payload) })
+	n.transport.OnDisconnect(n.router.Disconnected)
+	n.balancer = balance.New(balance.Config{
+		Host: n.host, Transport: n.transport, Meta: n.meta, Directory: n.directory, Members: n.gossip.Members,
+		Meter: meter, Copies: n.followers.Copies, Monitor: n.monitor, DiskBytes: n.store.DiskBytes, Fill: n.fill, Log: n.log,
+	})
+	n.background(n.healthy, room.run, n.tendReserve)
+	recovery.Serve(n.transport, n.host, n.meta)
+}
+
+// prefetch begins a snapshot for a batch of statements.
+func (n *Node) prefetch(ready func()) backend.SnapshotFunc {
+	if n.router.Forwards() {
+		// A query's hub reads the clock for it.
+		ready()
+		return nil
+	}
+	reading := n.clock.Prefetch(ready)
+	return func(ctx context.Context) (backend.Snapshot, error) {
+		if answered, ok := reading.Peek(); ok {
+			return n.router.SnapshotAt(ctx, answered)
+		}
+		return n.router.SnapshotBy(ctx, reading.Get)
+	}
+}
+
+func (n *Node) startEngine() {
+	n.engine = sql.NewEngine(sql.Config{
+		Reader: n.router, Guesser: n.router, Writer: n.router, Schema: timelySchema{n.meta, n.router}, Admin: n.balancer, Record: n.meta.Record,
+		Node: n.ID(), CPU: n.config.scheduler, Memory: n.config.memory, Peers: n.sessionPeers(), AwaitTurn: n.router.AwaitTurn,
+		DiskFull: func() bool { return reserve.IsFull(n.Err()) },
+		Observe: func(o sql.Observation) {
+			n.monitor.Observe(monitor.Statement{Shape: o.Shape, User: o.User, Duration: o.Duration, Writes: o.Writes, Err: o.Err})
+		},
+	})
+}
+
+func (n *Node) startServers() error {
+	clients, err := poller.New(poller.Config{Prefetch: n.prefetch, Beat: n.beat, Hurry: n.clock.Hurry})
+	if err != nil {
+		return err
+	}
+	n.onClose(clients.Close)
+	n.sqlServer = pgwire.NewServer(pgwire.Config{
+		Intake: clients, Engine: n.engine, Reader: n.router, Schema: n.meta, TLS: n.sqlPort.secured(n.config.TLS, n.keys.ServerTLS()), Log: n.log,
+	})
+	n.addMetrics()
+	go n.sqlServer.Serve(n.sqlPort.open())
+
+	n.httpServer = httpapi.NewServer(httpapi.Config{
+		Node: n.ID(), Reader: n.router, Writer: n.router, Schema: n.meta, Monitor: n.monitor, Log: n.log,
+		CPU: n.config.scheduler, Memory: n.config.memory, AwaitTurn: n.router.AwaitTurn, Ready: n.Ready,
+		Console: &console.Console{Engine: n.engine, Admin: n.balancer, Observer: n.balancer, Schema: n.meta, Monitor: n.monitor},
+	})
+	var listener net.Listener = n.httpPort.open()
+	if config := n.httpPort.secured(n.config.TLS, n.keys.ServerTLS()); config != nil {
+		listener = httpapi.NewTLSListener(listener, config)
+	}
+	go func() { n.fail(n.httpServer.Serve(listener)) }()
+	return nil
+}

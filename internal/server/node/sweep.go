@@ -1,0 +1,104 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"shoal/internal/replication/replica"
+	"shoal/internal/storage"
+	"shoal/internal/system/wait"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+const (
+	sweepInterval     = 5 * time.Second
+	abandonedInterval = time.Minute
+)
+
+// sweep gives back what is no longer needed: replicas that their ranges have dropped,
+// readings that have expired or been deleted, sensors that have no others, and the data of dropped tables.
+func (n *Node) sweep(ctx context.Context) {
+	droppedAt := map[catalog.TableID]time.Time{}
+	expiry, finishedAt := newExpirer(n.ID()), time.Now()
+	deleted := purger{node: n}
+	for wait.Sleep(ctx, sweepInterval) {
+		status, err := n.host.Status(ctx)
+		if err == nil && len(status.Ranges) > 0 {
+			err = errors.Join(n.checkLeaderless(ctx, status.Ranges), n.expire(ctx, expiry, status.Ranges),
+				deleted.run(ctx, status.Ranges), n.dropTables(ctx, status.Ranges, droppedAt))
+		}
+		if err == nil && time.Since(finishedAt) > abandonedInterval {
+			finishedAt, err = time.Now(), n.finishAbandoned(ctx, status.Ranges)
+		}
+		if err != nil && ctx.Err() == nil {
+			n.log.Info("cleaning up is put off", "error", err)
+		}
+	}
+}
+
+// finishAbandoned tidies up after the commits, recorded in the led ranges, whose coordinators stopped.
+func (n *Node) finishAbandoned(ctx context.Context, ranges []replica.RangeStatus) error {
+	snapshot, err := n.router.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	for _, r := range ranges {
+		if data, ok := r.Data.(*storage.Range); ok && r.Leader == n.ID() {
+			err = errors.Join(err, n.router.FinishAbandoned(ctx, snapshot.Stamp, data.Unreleased))
+		}
+	}
+	return err
+}
+
+// checkLeaderless shows the host what the directory says of its replicas that have no leader.
+func (n *Node) checkLeaderless(ctx context.Context, ranges []replica.RangeStatus) error {
+	for _, r := range ranges {
+		switch {
+		case r.Leader != 0:
+		case r.Range.ID == topology.MetaRange:
+			n.host.Observe(n.meta.View().Meta)
+		default:
+			known, err := n.meta.Ranges(ctx, keys.Point(r.Range.Span.Start), 1)
+			if err != nil {
+				return err
+			}
+			for _, described := range known {
+				n.host.Observe(described)
+			}
+		}
+	}
+	return nil
+}
+
+// dropTables deletes tables that the led ranges hold, once the catalog has lacked them
+// for longer than any snapshot lasts. droppedAt says when each was first missed.
+func (n *Node) dropTables(ctx context.Context, ranges []replica.RangeStatus, droppedAt map[catalog.TableID]time.Time) error {
+	kept, _ := n.keptSnapshots()
+	current, dropped := n.meta.Catalog(), map[catalog.TableID]bool{}
+	for _, r := range ranges {
+		if data, ok := r.Data.(*storage.Range); ok && r.Leader == n.ID() {
+			for _, id := range data.Tables() {
+				dropped[id] = current.Issued(id)
+			}
+		}
+	}
+	for _, table := range current.Tables {
+		dropped[table.ID] = false
+	}
+	maps.DeleteFunc(droppedAt, func(id catalog.TableID, _ time.Time) bool { return !dropped[id] })
+	for _, id := range slices.Sorted(maps.Keys(dropped)) {
+		since, seen := droppedAt[id]
+		switch {
+		case dropped[id] && !seen:
+			droppedAt[id] = time.Now()
+		case seen && time.Since(since) > kept+replica.DefaultSettings().KeepStamps:
+			return n.router.DropTable(ctx, id)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,100 @@
+package node
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/control/gossip"
+	"shoal/internal/control/meta"
+	"shoal/internal/replication/replica"
+	"shoal/internal/values/topology"
+)
+
+const (
+	// A node looks at its place in the cluster this often, and at every change of the
+	// View. The meta range's leader also watches the keepers, more often.
+	upkeepInterval  = 2 * time.Second
+	stewardInterval = 200 * time.Millisecond
+)
+
+func (n *Node) startUpkeep(isNew bool, hubs *hubChooser) {
+	n.background(context.Background(), n.meta.Run, n.followView, hubs.run)
+	load := func() backend.NodeLoad { return hubs.addTo(n.load()) }
+	// A node that has failed goes quiet, so that the others take over its work.
+	n.background(n.healthy, n.balancer.Run, n.sweep, n.publishHolds, n.watchCertificate, func(ctx context.Context) { n.gossip.Run(ctx, load) })
+	if !isNew {
+		n.background(n.healthy, func(ctx context.Context) {
+			if err := n.introduce(ctx); err != nil {
+				n.fail(err)
+			}
+		})
+	}
+}
+
+func (n *Node) load() backend.NodeLoad {
+	load := n.balancer.Load()
+	load.Cores = runtime.GOMAXPROCS(0)
+	lacks := n.ownShortage()
+	load.MemoryFull, load.DiskFull = lacks.Memory, lacks.Disk
+	return load
+}
+
+// followView keeps the node's parts in step with what the meta range says.
+func (n *Node) followView(ctx context.Context) {
+	var settings replica.Settings
+	var deaths deathWatch
+	for {
+		view, changed := n.meta.Watch()
+		wanted := replica.DefaultSettings()
+		_, wanted.Held = n.keptSnapshots()
+		if wanted.Lead = view.Catalog.Settings.Lead; wanted != settings {
+			settings = wanted
+			n.host.Configure(settings)
+		}
+		n.checkMembership(ctx, view)
+		pause := upkeepInterval
+		if n.leads(topology.MetaRange) {
+			n.tendKeepers(ctx)
+			n.reportDeaths(ctx, &deaths)
+			pause = stewardInterval
+		} else {
+			deaths = nil
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		case <-n.metaLeadership:
+		case <-time.After(pause):
+		}
+	}
+}
+
+func (n *Node) checkMembership(ctx context.Context, view *meta.View) {
+	recorded, known := view.Node(n.ID())
+	switch actual := n.description(); {
+	case !known:
+	case recorded.State == meta.Removed:
+		n.fail(ErrRemoved)
+	case recorded.Node != actual.Node || recorded.Displaced:
+		if err := n.meta.Register(ctx, actual); err != nil {
+			n.log.Warn("cannot record this node's new addresses yet", "error", err)
+		}
+	}
+}
+
+func (n *Node) tendKeepers(ctx context.Context) {
+	var nodes []backend.NodeStatus
+	for _, member := range n.gossip.Members() {
+		// A node that has joined may not have started yet.
+		if member.State == backend.NodeLive && member.LoadAge == gossip.Unheard {
+			member.State = backend.NodeSuspect
+		}
+		nodes = append(nodes, member.NodeStatus)
+	}
+	if err := n.meta.TendKeepers(ctx, nodes); err != nil && ctx.Err() == nil {
+		n.log.Warn("cannot replace the clock's keepers yet", "error", err)
+	}
+}

@@ -1,0 +1,345 @@
+package pgwire
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"net"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"shoal/internal/server/poller"
+	"shoal/internal/sql"
+	"shoal/internal/sql/activity"
+	"shoal/internal/values/sqlstate"
+)
+
+const (
+	// flushBytes is how much output may gather before it is sent.
+	flushBytes = 32 << 10
+	// pieceBytes is how much of a large message is read or copied at once.
+	pieceBytes = 128 << 10
+	// farewellTimeout bounds the sending of a connection's last error.
+	farewellTimeout = time.Second
+)
+
+// connection is one client.
+type connection struct {
+	server *Server
+	// id is the session's, and is set once it has begun.
+	id        atomic.Uint32
+	cancelKey [4]byte
+	// raw is the TCP socket, and socket is it or the TLS stream over it.
+	raw     *poller.Conn
+	socket  net.Conn
+	in      *pgproto3.Backend
+	peeked  pgproto3.FrontendMessage
+	framing framing
+	out     []byte
+	// reading is what a wait for input is for, and waits tells other goroutines of the current one.
+	reading activity.Wait
+	waits   atomic.Uint64
+	// broken is the failure that leaves the stream unusable, if there was one.
+	broken error
+	// cutShort means that a write failed, perhaps within a message.
+	cutShort bool
+	// refused is set if there was no memory for a message.
+	refused error
+
+	session *sql.Session
+	// statement is the context of every statement until one is cancelled.
+	statement context.Context
+	simple    resultSink
+	portals   map[string]*portal
+	// skipping is set from an error in the extended protocol until the next Sync.
+	skipping bool
+
+	mu     sync.Mutex
+	cancel context.CancelCauseFunc
+	// idle is set while the client is between transactions and has sent nothing.
+	idle    bool
+	closing bool
+	// terminated is why the session must end at once, or nil.
+	terminated error
+}
+
+func newConnection(server *Server, socket *poller.Conn) *connection {
+	c := &connection{server: server, reading: activity.ForCommand, raw: socket, socket: socket, portals: map[string]*portal{}}
+	rand.Read(c.cancelKey[:])
+	c.in = pgproto3.NewBackend(c, io.Discard)
+	c.statement, c.cancel = context.WithCancelCause(context.Background())
+	c.simple.connection = c
+	return c
+}
+
+func (c *connection) serve() {
+	defer c.raw.Close()
+	defer func() {
+		// A bug that one statement reaches must not take the node's replicas down.
+		if cause := recover(); cause != nil {
+			c.server.config.Log.Error("a statement crashed", "panic", cause, "stack", string(debug.Stack()))
+			c.out = c.out[:0]
+			c.sayFarewell(sqlstate.Errorf(sqlstate.Internal, "internal error: %v", cause))
+		}
+	}()
+	defer c.endSession()
+
+	err := c.startUp()
+	for err == nil {
+		err = c.serveMessage()
+	}
+	c.mu.Lock()
+	err = cmp.Or(c.terminated, err)
+	c.mu.Unlock()
+	if !errors.Is(err, io.EOF) && !c.cutShort {
+		c.sayFarewell(err)
+	}
+}
+
+func (c *connection) endSession() {
+	c.closePortals()
+	c.framing.held.Release()
+	if c.session != nil {
+		c.session.Close()
+	}
+}
+
+// serveMessage handles one message. An error ends the connection, and io.EOF does
+// so silently.
+func (c *connection) serveMessage() error {
+	message, err := c.receive()
+	if err != nil {
+		return err
+	}
+	if err := c.beginWork(); err != nil {
+		return err
+	}
+	switch message := message.(type) {
+	case *pgproto3.Terminate:
+		return io.EOF
+	case *pgproto3.Sync:
+		c.sync()
+	case *pgproto3.CopyData, *pgproto3.CopyDone, *pgproto3.CopyFail:
+		// These trail a COPY that has failed already.
+	default:
+		if !c.skipping {
+			c.dispatch(message)
+		}
+	}
+	if len(c.out) >= flushBytes {
+		return c.flush()
+	}
+	return c.broken
+}
+
+func (c *connection) dispatch(message pgproto3.FrontendMessage) {
+	var err error
+	switch message := message.(type) {
+	case *pgproto3.Query:
+		c.runSimple(message.String)
+	case *pgproto3.Parse:
+		err = c.parse(message)
+	case *pgproto3.Bind:
+		err = c.bind(message)
+	case *pgproto3.Describe:
+		err = c.describe(message)
+	case *pgproto3.Execute:
+		inBlock := c.session.Status() != sql.Idle
+		if err = c.execute(message); inBlock && c.session.Status() == sql.Idle {
+			c.closePortals()
+		}
+	case *pgproto3.Close:
+		c.closeObject(message)
+	case *pgproto3.Flush:
+		err = c.flush()
+	default:
+		c.broken = sqlstate.Errorf(pgerrcode.ProtocolViolation, "message %T is not supported here", message)
+	}
+	if err != nil {
+		c.session.Fail()
+		c.sendError("ERROR", err)
+		c.skipping = true
+		// The client may be waiting on a Flush, which is about to be skipped.
+		_ = c.flush()
+	}
+}
+
+func (c *connection) runSimple(text string) {
+	c.closePortal("")
+	if err := c.session.Run(c.statement, text, &c.simple); err != nil {
+		c.sendError("ERROR", err)
+	}
+	c.sendReady()
+}
+
+func (c *connection) sync() {
+	c.skipping = false
+	if c.session.Status() == sql.Idle {
+		c.closePortals()
+	}
+	if err := c.session.Sync(c.statement); err != nil {
+		c.sendError("ERROR", err)
+	}
+	c.sendReady()
+}
+
+func (c *connection) sendReady() {
+	status := c.session.Status()
+	if status == sql.Idle {
+		c.closePortals()
+	}
+	c.framing.settle()
+	c.session.ReportParameters(func(name, value string) {
+		c.send(&pgproto3.ParameterStatus{Name: name, Value: value})
+	})
+	c.out, _ = (&pgproto3.ReadyForQuery{TxStatus: byte(status)}).Encode(c.out)
+	if c.flush() != nil || status != sql.Idle {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.idle = true
+	if c.closing {
+		c.broken = shuttingDown()
+	}
+}
+
+// beginWork marks the connection busy. A cancel that came while it was idle is
+// forgotten.
+func (c *connection) beginWork() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.idle = false
+	if c.statement.Err() != nil {
+		c.statement, c.cancel = context.WithCancelCause(context.Background())
+	}
+	return c.terminated
+}
+
+func (c *connection) closeWhenIdle() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.closing = true
+	if c.idle {
+		c.raw.EndInput()
+	}
+}
+
+func (c *connection) cutOff() {
+	c.Cancel(shuttingDown())
+	c.raw.Break()
+}
+
+func shuttingDown() error {
+	return sqlstate.Errorf(pgerrcode.AdminShutdown, "this node is stopping; connect to another")
+}
+
+// Read feeds the protocol library, and tells the session that input has arrived.
+func (c *connection) Read(into []byte) (int, error) {
+	if len(into) > pieceBytes {
+		// Only a large message has so large a buffer.
+		into = into[:pieceBytes]
+		defer c.session.TakeTurn(c.statement)()
+	}
+	n, err := c.socket.Read(into)
+	if prefetched := c.raw.TakeSnapshot(); c.session != nil {
+		c.session.Received(prefetched)
+		if refusal := c.framing.note(into[:n]); refusal != nil {
+			c.refused = refusal
+			return 0, refusal
+		}
+	}
+	return n, err
+}
+
+// receive returns the next message, which is valid until the next call.
+func (c *connection) receive() (pgproto3.FrontendMessage, error) {
+	if message := c.peeked; message != nil {
+		c.peeked = nil
+		return message, nil
+	}
+	message, err := c.in.Receive()
+	if err == nil {
+		return message, nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if tooLong, ok := errors.AsType[*pgproto3.ExceededMaxBodyLenErr](err); ok {
+		c.broken = sqlstate.Errorf(sqlstate.PastLimit, "a message has %d bytes, and the limit is %d; load bulk data with COPY",
+			tooLong.ActualBodyLen, tooLong.MaxExpectedBodyLen)
+	} else if c.refused != nil {
+		c.broken = c.refused
+	} else if c.closing {
+		c.broken = shuttingDown()
+	} else {
+		c.broken = sqlstate.Errorf(pgerrcode.ProtocolViolation, "cannot read a message: %v", err)
+	}
+	return nil, c.broken
+}
+
+// syncIsNext looks at the next message. A client that wants a reply to Execute must
+// follow it with Sync or Flush, so this cannot hold one up.
+func (c *connection) syncIsNext() bool {
+	c.peeked, _ = c.receive() // A failure is kept in broken.
+	_, sync := c.peeked.(*pgproto3.Sync)
+	return sync
+}
+
+func (c *connection) send(message pgproto3.BackendMessage) {
+	out, err := message.Encode(c.out)
+	if err != nil {
+		c.broken = err
+		return
+	}
+	c.out = out
+}
+
+func (c *connection) sendError(severity string, err error) {
+	c.mu.Lock()
+	ending := c.terminated != nil
+	c.mu.Unlock()
+	if ending && severity != "FATAL" {
+		// The farewell says why, and nothing may come before it.
+		c.broken = io.EOF
+		return
+	}
+	c.send(errorResponse(severity, sqlstate.From(err)))
+}
+
+func errorResponse(severity string, err *sqlstate.Error) *pgproto3.ErrorResponse {
+	return &pgproto3.ErrorResponse{
+		Severity: severity, SeverityUnlocalized: severity, Code: err.Code,
+		Message: withoutNUL(err.Message), Detail: withoutNUL(err.Detail), Hint: withoutNUL(err.Hint),
+		Position: int32(err.Position),
+	}
+}
+
+func (c *connection) flush() error {
+	if c.broken == nil && len(c.out) > 0 {
+		if _, err := c.socket.Write(c.out); err != nil {
+			c.broken, c.cutShort = io.EOF, true
+		}
+	}
+	c.out = c.out[:0]
+	if cap(c.out) > 4*flushBytes {
+		c.out = nil
+	}
+	return c.broken
+}
+
+func (c *connection) sayFarewell(err error) {
+	c.broken = nil
+	c.sendError("FATAL", err)
+	defer time.AfterFunc(farewellTimeout, c.raw.Break).Stop()
+	if c.flush() == nil && c.refused != nil {
+		// Closing with input unread would reset the connection, and the client would lose the error.
+		_, _ = io.CopyN(io.Discard, c.socket, int64(c.framing.left))
+	}
+}

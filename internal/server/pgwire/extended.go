@@ -1,0 +1,228 @@
+package pgwire
+
+import (
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"shoal/internal/sql"
+	"shoal/internal/system/memory"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
+)
+
+// maxPortals bounds the portals that one transaction holds open.
+const maxPortals = 1000
+
+// portal is a prepared statement with its arguments. It lasts until its
+// transaction ends.
+type portal struct {
+	statement *sql.Prepared
+	arguments []types.Value
+	held      memory.Reservation
+	sink      resultSink
+	// resume and abandon are set once the portal has run under a row limit. Its
+	// statement then lives in a coroutine, which yields each time it fills the limit.
+	resume  func() (struct{}, bool)
+	abandon func()
+	outcome error
+	done    bool
+}
+
+func (c *connection) parse(message *pgproto3.Parse) error {
+	parameters := make([]types.Type, len(message.ParameterOIDs))
+	for i, oid := range message.ParameterOIDs {
+		if parameters[i] = types.Type(oid); oid == 0 {
+			parameters[i] = types.Unknown
+		}
+		if !parameters[i].Valid() {
+			return sqlstate.NotSupported("the type with OID %d, given for parameter $%d,", oid, i+1)
+		}
+	}
+	if _, err := c.session.Prepare(c.statement, message.Name, message.Query, parameters); err != nil {
+		return err
+	}
+	c.send(&pgproto3.ParseComplete{})
+	return nil
+}
+
+func (c *connection) bind(message *pgproto3.Bind) error {
+	statement, err := c.session.Statement(message.PreparedStatement)
+	if err != nil {
+		return err
+	}
+	name := message.DestinationPortal
+	switch {
+	case len(message.Parameters) != len(statement.Parameters):
+		return sqlstate.Errorf(pgerrcode.ProtocolViolation, "bind message supplies %d parameters, but prepared statement %q requires %d",
+			len(message.Parameters), message.PreparedStatement, len(statement.Parameters))
+	case !formats(message.ParameterFormatCodes).fit(len(statement.Parameters)),
+		statement.Columns != nil && !formats(message.ResultFormatCodes).fit(len(statement.Columns)):
+		return sqlstate.Errorf(pgerrcode.ProtocolViolation, "bind message has format codes that do not fit the statement")
+	case name != "" && c.portals[name] != nil:
+		return sqlstate.Errorf(pgerrcode.DuplicateCursor, "cursor %q already exists", name)
+	case len(c.portals) >= maxPortals:
+		return sqlstate.Errorf(sqlstate.PastLimit, "a transaction may hold %d open portals", maxPortals)
+	}
+	arguments, err := c.decodeArguments(statement.Parameters, message)
+	if err != nil {
+		return err
+	}
+	c.closePortal(name)
+	p := &portal{
+		statement: statement,
+		arguments: arguments,
+		held:      c.session.Reserve(memory.Statements),
+		sink:      resultSink{connection: c, columns: statement.Columns, formats: message.ResultFormatCodes},
+	}
+	bytes := 0
+	for _, argument := range arguments {
+		bytes += argument.Footprint()
+	}
+	if err := p.held.Resize(int64(bytes)); err != nil {
+		return err
+	}
+	c.portals[name] = p
+	c.send(&pgproto3.BindComplete{})
+	return nil
+}
+
+func (c *connection) decodeArguments(parameters []types.Type, message *pgproto3.Bind) ([]types.Value, error) {
+	arguments := make([]types.Value, len(parameters))
+	for i, encoded := range message.Parameters {
+		var err error
+		switch {
+		case encoded == nil:
+		case formats(message.ParameterFormatCodes).of(i) == pgproto3.BinaryFormat:
+			arguments[i], err = types.ParseBinary(parameters[i], encoded)
+		default:
+			arguments[i], err = types.ParseText(parameters[i], c.text(encoded), c.session.Zone())
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return arguments, nil
+}
+
+// text copies an argument. A large one goes in pieces, as the runtime cannot interrupt a copy.
+func (c *connection) text(encoded []byte) string {
+	if len(encoded) <= pieceBytes {
+		return string(encoded)
+	}
+	var text strings.Builder
+	text.Grow(len(encoded))
+	for piece := range slices.Chunk(encoded, pieceBytes) {
+		endTurn := c.session.TakeTurn(c.statement)
+		text.Write(piece)
+		endTurn()
+	}
+	return text.String()
+}
+
+func (c *connection) describe(message *pgproto3.Describe) error {
+	if message.ObjectType == 'P' {
+		return c.describePortal(message.Name)
+	}
+	statement, err := c.session.Statement(message.Name)
+	if err != nil {
+		return err
+	}
+	oids := make([]uint32, len(statement.Parameters))
+	for i, parameter := range statement.Parameters {
+		oids[i] = uint32(parameter)
+	}
+	c.send(&pgproto3.ParameterDescription{ParameterOIDs: oids})
+	c.sendDescription(statement.Columns, nil)
+	return nil
+}
+
+// describePortal describes a portal, or a cursor that DECLARE made.
+func (c *connection) describePortal(name string) error {
+	if columns := c.session.CursorColumns(name); columns != nil {
+		c.sendDescription(columns, nil)
+		return nil
+	}
+	p, err := c.portal(name)
+	if err == nil {
+		c.sendDescription(p.statement.Columns, p.sink.formats)
+	}
+	return err
+}
+
+func (c *connection) execute(message *pgproto3.Execute) error {
+	name, limit := message.Portal, int(message.MaxRows)
+	p, err := c.portal(name)
+	if err != nil {
+		return err
+	}
+	if p.done {
+		if p.statement.Columns == nil {
+			return sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "portal %q cannot be run", name)
+		}
+		return p.sink.Complete("SELECT 0")
+	}
+	if p.resume != nil && c.session.Status() == sql.FailedTransaction {
+		return sqlstate.Errorf(pgerrcode.InFailedSQLTransaction, "portal %q cannot go on in a transaction that has failed", name)
+	}
+	if limit == 0 && p.resume == nil || p.statement.Columns == nil {
+		p.done = true
+		if c.syncIsNext() {
+			return c.session.ExecuteAndSync(c.statement, p.statement, p.arguments, &p.sink)
+		}
+		if c.broken != nil {
+			return c.broken
+		}
+		return c.session.Execute(c.statement, p.statement, p.arguments, &p.sink)
+	}
+	if p.resume == nil {
+		p.resume, p.abandon = iter.Pull(func(suspend func(struct{}) bool) {
+			p.sink.suspend = suspend
+			p.outcome = c.session.Execute(c.statement, p.statement, p.arguments, &p.sink)
+		})
+	}
+	p.sink.limit, p.sink.sent = limit, 0
+	if _, suspended := p.resume(); suspended {
+		c.send(&pgproto3.PortalSuspended{})
+		return nil
+	}
+	p.done = true
+	return p.outcome
+}
+
+func (c *connection) closeObject(message *pgproto3.Close) {
+	if message.ObjectType == 'P' {
+		c.closePortal(message.Name)
+	} else {
+		c.session.CloseStatement(message.Name)
+	}
+	c.send(&pgproto3.CloseComplete{})
+}
+
+func (c *connection) portal(name string) (*portal, error) {
+	if p := c.portals[name]; p != nil {
+		return p, nil
+	}
+	return nil, sqlstate.Errorf(pgerrcode.InvalidCursorName, "portal %q does not exist", name)
+}
+
+func (c *connection) closePortal(name string) {
+	p := c.portals[name]
+	if p == nil {
+		return
+	}
+	if p.abandon != nil {
+		p.abandon()
+	}
+	p.held.Release()
+	delete(c.portals, name)
+}
+
+func (c *connection) closePortals() {
+	for name := range c.portals {
+		c.closePortal(name)
+	}
+}

@@ -1,0 +1,126 @@
+package pgwire
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"shoal/internal/sql"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
+)
+
+// formats is a Bind message's format codes: none for all text, one for all
+// columns, or one for each.
+type formats []int16
+
+func (f formats) of(column int) int16 {
+	if len(f) == 0 {
+		return pgproto3.TextFormat
+	}
+	return f[min(column, len(f)-1)]
+}
+
+func (f formats) fit(columns int) bool {
+	for _, code := range f {
+		if code != pgproto3.TextFormat && code != pgproto3.BinaryFormat {
+			return false
+		}
+	}
+	return len(f) <= 1 || len(f) == columns
+}
+
+// resultSink writes a statement's results to its connection.
+type resultSink struct {
+	connection *connection
+	columns    []sql.Column
+	formats    formats
+	// Once sent reaches a limit above zero, suspend is called. It returns false if
+	// the portal was closed instead of resumed.
+	limit, sent int
+	suspend     func(struct{}) bool
+	abandoned   bool
+}
+
+func (s *resultSink) Columns(columns []sql.Column) error {
+	s.columns = columns
+	s.connection.sendDescription(columns, nil)
+	return nil
+}
+
+func (s *resultSink) Rows(rows [][]types.Value) error {
+	c := s.connection
+	for _, row := range rows {
+		if s.limit > 0 && s.sent == s.limit && !c.session.Suspend(s.suspend) {
+			s.abandoned = true
+			return sql.ErrAbandoned
+		}
+		s.sent++
+		c.out = s.appendRow(c.out, row)
+		if len(c.out) < flushBytes {
+			continue
+		}
+		if err := cmp.Or(c.flush(), c.session.Yield()); err != nil {
+			return err
+		}
+	}
+	return c.broken
+}
+
+// appendRow writes a DataRow in place, to spare a buffer for each cell.
+func (s *resultSink) appendRow(out []byte, row []types.Value) []byte {
+	zone := s.connection.session.Zone()
+	message := len(out) + 1
+	out = binary.BigEndian.AppendUint16(append(out, 'D', 0, 0, 0, 0), uint16(len(s.columns)))
+	for i, column := range s.columns {
+		cell := len(out)
+		out = binary.BigEndian.AppendUint32(out, math.MaxUint32) // The length of NULL.
+		if row[i].IsNull() {
+			continue
+		}
+		if s.formats.of(i) == pgproto3.BinaryFormat {
+			out = types.AppendBinary(out, column.Type, row[i])
+		} else {
+			out = types.AppendText(out, column.Type, row[i], zone)
+		}
+		binary.BigEndian.PutUint32(out[cell:], uint32(len(out)-cell-4))
+	}
+	binary.BigEndian.PutUint32(out[message:], uint32(len(out)-message))
+	return out
+}
+
+func (s *resultSink) Complete(tag string) error {
+	switch {
+	case s.abandoned:
+	case tag == "":
+		s.connection.send(&pgproto3.EmptyQueryResponse{})
+	default:
+		s.connection.out, _ = (&pgproto3.CommandComplete{CommandTag: []byte(tag)}).Encode(s.connection.out)
+	}
+	return s.connection.broken
+}
+
+func (s *resultSink) Notice(severity string, notice *sqlstate.Error) {
+	s.connection.send((*pgproto3.NoticeResponse)(errorResponse(severity, notice)))
+}
+
+func (c *connection) sendDescription(columns []sql.Column, f formats) {
+	if columns == nil {
+		c.send(&pgproto3.NoData{})
+		return
+	}
+	fields := make([]pgproto3.FieldDescription, len(columns))
+	for i, column := range columns {
+		fields[i] = pgproto3.FieldDescription{
+			Name: []byte(column.Name), DataTypeOID: uint32(column.Type), DataTypeSize: column.Type.Size(),
+			TypeModifier: -1, Format: f.of(i),
+		}
+	}
+	c.send(&pgproto3.RowDescription{Fields: fields})
+}
+
+// withoutNUL keeps quoted input from ending a field of a message early.
+func withoutNUL(text string) string { return strings.ReplaceAll(text, "\x00", `\0`) }

@@ -1,0 +1,154 @@
+// Package pgwire serves SQL sessions over the PostgreSQL protocol.
+//
+// Each connection has one goroutine, which reads messages, runs them and writes
+// the replies. Other goroutines touch a connection only to cancel its statement
+// or to end it. No statement runs before SCRAM has succeeded.
+package pgwire
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/subtle"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/server/poller"
+	"shoal/internal/sql"
+	"shoal/internal/values/sqlstate"
+)
+
+const (
+	// MaxConnections bounds a node's open connections.
+	MaxConnections = 10_000
+	// MaxMessageBytes bounds one message, and so one statement or parameter list.
+	MaxMessageBytes = 64 << 20
+
+	acceptRetryDelay = 50 * time.Millisecond
+)
+
+// Config is what a Server needs.
+type Config struct {
+	// Intake must be open until Shutdown has returned.
+	Intake *poller.Intake
+	Engine *sql.Engine
+	Reader backend.Reader
+	Schema backend.Schema
+	// TLS, if set, is required of every client.
+	TLS *tls.Config
+	Log *slog.Logger
+}
+
+// Server accepts connections.
+type Server struct {
+	config Config
+	// decoySecret makes the salt of a user who does not exist as steady as a real one.
+	decoySecret string
+	running     sync.WaitGroup
+
+	mu          sync.Mutex
+	listener    net.Listener
+	connections map[*connection]struct{}
+	closing     bool
+}
+
+// NewServer returns a server that is not listening yet.
+func NewServer(config Config) *Server {
+	return &Server{config: config, decoySecret: rand.Text(), connections: map[*connection]struct{}{}}
+}
+
+// Serve accepts connections until Shutdown, which closes the listener.
+func (s *Server) Serve(listener *net.TCPListener) {
+	s.mu.Lock()
+	s.listener = listener
+	if s.closing {
+		listener.Close()
+	}
+	s.mu.Unlock()
+	for {
+		err := s.accept(listener)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			s.config.Log.Warn("cannot accept an SQL connection", "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+func (s *Server) accept(listener *net.TCPListener) error {
+	accepted, err := listener.AcceptTCP()
+	if err != nil {
+		return err
+	}
+	socket, err := s.config.Intake.Adopt(accepted)
+	if err == nil {
+		s.start(socket)
+	}
+	return err
+}
+
+func (s *Server) start(socket *poller.Conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// Twice the limit leaves room to tell clients why they are refused.
+	if s.closing || len(s.connections) >= 2*MaxConnections {
+		socket.Close()
+		return
+	}
+	c := newConnection(s, socket)
+	s.connections[c] = struct{}{}
+	s.running.Go(func() {
+		c.serve()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.connections, c)
+	})
+}
+
+// Connections returns the number of open connections.
+func (s *Server) Connections() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.connections)
+}
+
+// Shutdown stops accepting, and ends each connection once it is between
+// transactions. When ctx ends, it cuts off the rest.
+func (s *Server) Shutdown(ctx context.Context) {
+	s.mu.Lock()
+	s.closing = true
+	if s.listener != nil {
+		s.listener.Close()
+	}
+	s.mu.Unlock()
+
+	s.forEachConnection((*connection).closeWhenIdle)
+	stop := context.AfterFunc(ctx, func() { s.forEachConnection((*connection).cutOff) })
+	defer stop()
+	s.running.Wait()
+}
+
+func (s *Server) forEachConnection(do func(*connection)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for c := range s.connections {
+		do(c)
+	}
+}
+
+func (s *Server) cancel(request *pgproto3.CancelRequest) {
+	s.forEachConnection(func(c *connection) {
+		if c.id.Load() == request.ProcessID && subtle.ConstantTimeCompare(c.cancelKey[:], request.SecretKey) == 1 {
+			c.Cancel(sqlstate.Errorf(pgerrcode.QueryCanceled, "canceling statement due to user request"))
+		}
+	})
+}

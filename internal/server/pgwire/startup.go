@@ -1,0 +1,154 @@
+package pgwire
+
+import (
+	"crypto/tls"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/xdg-go/scram"
+
+	"shoal/internal/sql/auth"
+	"shoal/internal/system/memory"
+	"shoal/internal/values/sqlstate"
+)
+
+const (
+	loginTimeout = 30 * time.Second
+	// maxLoginMessageBytes keeps a stranger from making the node allocate much.
+	maxLoginMessageBytes = 10_000
+	scramMechanism       = "SCRAM-SHA-256"
+)
+
+// startUp takes a connection from its first byte to its first ReadyForQuery.
+func (c *connection) startUp() error {
+	defer time.AfterFunc(loginTimeout, c.raw.Break).Stop()
+	startup, err := c.receiveStartup()
+	if err != nil {
+		return err
+	}
+	user := startup.Parameters["user"]
+	switch {
+	case c.server.config.TLS != nil && c.socket == c.raw:
+		return sqlstate.Errorf(pgerrcode.InvalidAuthorizationSpecification, "this node requires TLS; connect with sslmode=require or stronger")
+	case user == "":
+		return sqlstate.Errorf(pgerrcode.InvalidAuthorizationSpecification, "the start-up message names no user")
+	case c.server.Connections() > MaxConnections:
+		return sqlstate.Errorf(pgerrcode.TooManyConnections, "this node has its limit of %d connections; connect to another", MaxConnections)
+	}
+	c.negotiateVersion(startup)
+	if err := c.authenticate(user); err != nil {
+		return err
+	}
+	if c.session, err = c.server.config.Engine.NewSession(user, startup.Parameters); err != nil {
+		return err
+	}
+	c.id.Store(c.session.ProcessID())
+	c.session.Attach(c, c.raw.RemoteAddr().String())
+	c.raw.Waiter, c.framing.held = c, c.session.Reserve(memory.Statements)
+	c.in.SetMaxBodyLen(MaxMessageBytes)
+	c.send(&pgproto3.BackendKeyData{ProcessID: c.id.Load(), SecretKey: c.cancelKey[:]})
+	c.sendReady()
+	return c.broken
+}
+
+// receiveStartup answers the requests that may come before the start-up message.
+func (c *connection) receiveStartup() (*pgproto3.StartupMessage, error) {
+	for c.broken == nil {
+		message, err := c.in.ReceiveStartupMessage()
+		if err != nil {
+			return nil, sqlstate.Errorf(pgerrcode.ProtocolViolation, "this port speaks the PostgreSQL protocol: %v", err)
+		}
+		switch message := message.(type) {
+		case *pgproto3.StartupMessage:
+			return message, nil
+		case *pgproto3.CancelRequest:
+			c.server.cancel(message)
+			return nil, io.EOF
+		case *pgproto3.SSLRequest:
+			if c.server.config.TLS != nil && c.socket == c.raw {
+				c.out = append(c.out, 'S')
+				_ = c.flush()
+				c.socket = tls.Server(c.raw, c.server.config.TLS)
+				// A new reader drops any plain bytes that followed the request.
+				c.in = pgproto3.NewBackend(c, io.Discard)
+				continue
+			}
+		}
+		c.out = append(c.out, 'N')
+		_ = c.flush()
+	}
+	return nil, c.broken
+}
+
+// negotiateVersion tells a newer client that only protocol 3.0 is spoken.
+func (c *connection) negotiateVersion(startup *pgproto3.StartupMessage) {
+	var extensions []string
+	for name := range startup.Parameters {
+		if strings.HasPrefix(name, "_pq_.") {
+			extensions = append(extensions, name)
+			delete(startup.Parameters, name)
+		}
+	}
+	if startup.ProtocolVersion != pgproto3.ProtocolVersion30 || len(extensions) > 0 {
+		// libpq reads this field as the whole version, as PostgreSQL sends it.
+		c.send(&pgproto3.NegotiateProtocolVersion{NewestMinorProtocol: pgproto3.ProtocolVersion30, UnrecognizedOptions: extensions})
+	}
+}
+
+func (c *connection) authenticate(name string) error {
+	refusal := sqlstate.Errorf(pgerrcode.InvalidPassword, "password authentication failed for user %q", name)
+	known, current := auth.CurrentCatalog(c.statement, c.server.config.Reader, c.server.config.Schema)
+	if !current {
+		refusal = sqlstate.Errorf(pgerrcode.CannotConnectNow, auth.Unconfirmed)
+	}
+	verifier := ""
+	if user := known.Users[name]; user != nil {
+		verifier = user.Verifier
+	}
+	stored, err := auth.ParseVerifier(verifier)
+	if err != nil {
+		stored = auth.Decoy(c.server.decoySecret, name)
+	}
+	server, err := scram.SHA256.NewServer(func(string) (scram.StoredCredentials, error) { return stored, nil })
+	if err != nil {
+		return err
+	}
+	conversation := server.NewConversation()
+	c.in.SetMaxBodyLen(maxLoginMessageBytes)
+
+	message, err := c.challenge(pgproto3.AuthTypeSASL, &pgproto3.AuthenticationSASL{AuthMechanisms: []string{scramMechanism}})
+	first, ok := message.(*pgproto3.SASLInitialResponse)
+	if err != nil || !ok || first.AuthMechanism != scramMechanism {
+		return refusal
+	}
+	reply, err := conversation.Step(string(first.Data))
+	if err != nil {
+		return refusal
+	}
+	message, err = c.challenge(pgproto3.AuthTypeSASLContinue, &pgproto3.AuthenticationSASLContinue{Data: []byte(reply)})
+	proof, ok := message.(*pgproto3.SASLResponse)
+	if err != nil || !ok {
+		return refusal
+	}
+	if reply, err = conversation.Step(string(proof.Data)); err != nil || !conversation.Valid() {
+		c.server.config.Log.Warn("a login failed", "user", name, "client", c.raw.RemoteAddr())
+		return refusal
+	}
+	c.send(&pgproto3.AuthenticationSASLFinal{Data: []byte(reply)})
+	c.send(&pgproto3.AuthenticationOk{})
+	return nil
+}
+
+func (c *connection) challenge(step uint32, message pgproto3.BackendMessage) (pgproto3.FrontendMessage, error) {
+	c.send(message)
+	if err := c.flush(); err != nil {
+		return nil, err
+	}
+	if err := c.in.SetAuthType(step); err != nil {
+		return nil, err
+	}
+	return c.receive()
+}

@@ -1,0 +1,182 @@
+package poller
+
+import (
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/system/cpu"
+)
+
+// Conn is a TCP connection that waits through an Intake. It is a net.Conn with no deadlines.
+type Conn struct {
+	// Waiter, if set, is told when a call has to wait for the client.
+	Waiter Waiter
+
+	intake        *Intake
+	fd            int32
+	local, remote net.Addr
+	// watched says that the watcher has been told of fd.
+	watched bool
+	// brimming says that the last read filled its buffer, so that more has probably arrived.
+	brimming bool
+	woken    chan struct{}
+
+	// mu hands the fields below to the Intake while the connection waits, and keeps fd from
+	// being used once it is closed.
+	mu     sync.Mutex
+	closed bool
+	// inputEnded says that this side has shut down reading, which the socket reports as a hang-up.
+	inputEnded bool
+	// into is nil while the wait is for room to write.
+	into     []byte
+	count    int
+	err      error
+	snapshot backend.SnapshotFunc
+
+	// talkedIn belongs to the Intake's tempo.
+	talkedIn uint64
+}
+
+// Waiter follows a Conn's waits, on the Conn's goroutine.
+type Waiter interface {
+	// BeginWait comes before a wait for input, or else for room to write. EndWait follows.
+	BeginWait(forInput bool)
+	EndWait()
+}
+
+// Read returns the client's next input, at the next beat unless it continues a large message.
+func (c *Conn) Read(into []byte) (int, error) {
+	if len(into) == 0 {
+		return 0, nil
+	}
+	c.snapshot, c.err = nil, syscall.EAGAIN
+	if c.brimming {
+		c.count, c.err = cpu.ReadNow(uintptr(c.fd), into)
+	}
+	for errors.Is(c.err, syscall.EAGAIN) {
+		if err := c.await(into); err != nil {
+			return 0, err
+		}
+	}
+	if c.brimming = c.count == len(into); c.count == 0 && c.err == nil {
+		return 0, io.EOF
+	}
+	return c.count, c.err
+}
+
+// TakeSnapshot returns, once, a snapshot that was asked for after everything that Read has
+// returned so far had arrived. It returns nil if there is none.
+func (c *Conn) TakeSnapshot() backend.SnapshotFunc {
+	snapshot := c.snapshot
+	c.snapshot = nil
+	return snapshot
+}
+
+func (c *Conn) Write(data []byte) (int, error) {
+	for sent := 0; ; {
+		n, err := cpu.WriteNow(uintptr(c.fd), data[sent:])
+		if sent += n; !errors.Is(err, syscall.EAGAIN) {
+			return sent, err
+		}
+		err = c.await(nil)
+		// This one was asked for in the middle of a statement.
+		if c.snapshot = nil; err != nil {
+			return sent, err
+		}
+	}
+}
+
+// await waits until the Intake has read into the buffer or, if that is nil, found room to write.
+func (c *Conn) await(into []byte) error {
+	if c.Waiter != nil {
+		c.Waiter.BeginWait(into != nil)
+		defer c.Waiter.EndWait()
+	}
+	c.mu.Lock()
+	c.into = into
+	err := c.intake.watcher.watchOnce(c.fd, into != nil, c.watched)
+	if err == nil {
+		c.watched = true
+		c.intake.engaged.Add(-1)
+	}
+	c.mu.Unlock()
+	if err == nil {
+		<-c.woken
+	}
+	return err
+}
+
+// fill is the Intake's part of await.
+func (c *Conn) fill() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.intake.engaged.Add(1)
+	if c.into != nil {
+		c.count, c.err = cpu.ReadNow(uintptr(c.fd), c.into)
+	}
+}
+
+// EndInput makes Read return io.EOF in place of waiting. Any goroutine may call it.
+func (c *Conn) EndInput() { c.shutDown(syscall.SHUT_RD) }
+
+// Break ends the stream both ways, so that no call waits. Any goroutine may call it.
+func (c *Conn) Break() { c.shutDown(syscall.SHUT_RDWR) }
+
+func (c *Conn) shutDown(how int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.closed {
+		c.inputEnded = true
+		_ = syscall.Shutdown(int(c.fd), how) // It fails only if the stream has ended already.
+	}
+}
+
+// HungUp reports whether the client has ended its side of the stream. After EndInput it can tell
+// only of a stream that is broken. Any goroutine may call it.
+func (c *Conn) HungUp() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed {
+		return true
+	}
+	watched := unix.PollFd{Fd: c.fd, Events: unix.POLLRDHUP}
+	if c.inputEnded {
+		watched.Events = 0
+	}
+	ready, _ := unix.Poll([]unix.PollFd{watched}, 0) // After an error the caller asks again.
+	return ready > 0
+}
+
+// Close must be the owner's last call.
+func (c *Conn) Close() error {
+	c.intake.engaged.Add(-1)
+	c.intake.mu.Lock()
+	delete(c.intake.conns, c.fd)
+	c.intake.mu.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.closed = true
+	return syscall.Close(int(c.fd))
+}
+
+// LocalAddr implements net.Conn.
+func (c *Conn) LocalAddr() net.Addr { return c.local }
+
+// RemoteAddr implements net.Conn.
+func (c *Conn) RemoteAddr() net.Addr { return c.remote }
+
+// SetDeadline is not supported. Use Break.
+func (*Conn) SetDeadline(time.Time) error { return errors.ErrUnsupported }
+
+// SetReadDeadline is not supported. Use EndInput.
+func (*Conn) SetReadDeadline(time.Time) error { return errors.ErrUnsupported }
+
+// SetWriteDeadline is not supported. Use Break.
+func (*Conn) SetWriteDeadline(time.Time) error { return errors.ErrUnsupported }

@@ -1,0 +1,157 @@
+// Package poller reads a node's client connections in batches, one for each round of the
+// cluster clock.
+//
+// A statement cannot run before a clock read that began after it arrived, and those are
+// paced. So nothing is gained by waking a thread when a request arrives. Once a beat, one
+// goroutine reads every connection that has input, asks for one snapshot, and wakes their
+// goroutines when the clock has answered.
+//
+// A batch's snapshot is asked for after all its input was read, and while none of its
+// connections was running a statement.
+//
+// Any goroutine may call an Intake. A Conn belongs to one goroutine, except where it says otherwise.
+package poller
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"shoal/internal/contract/backend"
+)
+
+// Config says what an Intake keeps time with.
+type Config struct {
+	// Prefetch begins to take a snapshot, and calls ready when the clock has answered.
+	// Neither may block.
+	Prefetch func(ready func()) backend.SnapshotFunc
+	// Beat returns the time from one batch to the next.
+	Beat func() time.Duration
+	// Hurry, if set, is called before a batch that finds nearly all clients waiting for answers.
+	Hurry func()
+}
+
+// Intake watches a set of connections.
+type Intake struct {
+	config  Config
+	watcher *watcher
+	ended   chan struct{}
+	// engaged counts the connections that are not waiting for their clients.
+	engaged atomic.Int64
+
+	mu sync.Mutex
+	// conns is keyed by descriptor.
+	conns map[int32]*Conn
+}
+
+// New starts an Intake.
+func New(config Config) (*Intake, error) {
+	watcher, err := newWatcher()
+	if err != nil {
+		return nil, err
+	}
+	in := &Intake{config: config, watcher: watcher, ended: make(chan struct{}), conns: map[int32]*Conn{}}
+	go in.run()
+	return in, nil
+}
+
+// Close stops the Intake. Its connections must have been closed.
+func (in *Intake) Close() {
+	in.watcher.stop()
+	<-in.ended
+	in.watcher.close()
+}
+
+// Adopt takes a socket away from Go's network poller. It closes socket, also if it fails.
+func (in *Intake) Adopt(socket *net.TCPConn) (*Conn, error) {
+	defer socket.Close()
+	fd, err := duplicate(socket)
+	if err != nil {
+		return nil, err
+	}
+	c := &Conn{intake: in, fd: fd, local: socket.LocalAddr(), remote: socket.RemoteAddr(), woken: make(chan struct{}, 1)}
+	in.engaged.Add(1)
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.conns[fd] = c
+	return c, nil
+}
+
+// batch is the connections that one beat found ready.
+type batch struct {
+	conns    []*Conn
+	released atomic.Bool
+}
+
+// release wakes the connections, once.
+func (b *batch) release() {
+	if !b.released.Swap(true) {
+		for _, c := range b.conns {
+			c.woken <- struct{}{}
+		}
+	}
+}
+
+func (in *Intake) run() {
+	defer close(in.ended)
+	var tempo tempo
+	beat := time.NewTimer(0)
+	for {
+		ready, open := in.watcher.next()
+		if !open {
+			return
+		}
+		next := in.take(ready)
+		hurry := tempo.note(time.Now(), next.conns, int(in.engaged.Load()))
+		beat.Reset(in.config.Beat())
+		answered := in.start(next, hurry)
+		select {
+		case <-answered:
+		case <-beat.C:
+			// A statement waits for a slow clock by itself, so that it can be canceled.
+			next.release()
+		}
+	}
+}
+
+// take does the reads that the given descriptors' connections are waiting for.
+func (in *Intake) take(ready []int32) *batch {
+	taken := &batch{conns: make([]*Conn, len(ready))}
+	in.mu.Lock()
+	for i, fd := range ready {
+		taken.conns[i] = in.conns[fd]
+	}
+	in.mu.Unlock()
+	for _, c := range taken.conns {
+		c.fill()
+	}
+	return taken
+}
+
+// start asks for a batch's snapshot. If hurry is set, it returns a channel that is closed
+// once the batch has been released.
+func (in *Intake) start(b *batch, hurry bool) (answered chan struct{}) {
+	if hurry {
+		answered = make(chan struct{})
+	}
+	if hurry && in.config.Hurry != nil {
+		in.config.Hurry()
+	}
+	// The answer may come before Prefetch has returned, so whichever is later releases.
+	var steps atomic.Int32
+	step := func() {
+		if steps.Add(1) < 2 {
+			return
+		}
+		if b.release(); hurry {
+			close(answered)
+		}
+	}
+	snapshot := in.config.Prefetch(step)
+	for _, c := range b.conns {
+		c.snapshot = snapshot
+	}
+	step()
+	return answered
+}

@@ -1,0 +1,163 @@
+package poller
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/topology"
+)
+
+// start returns an Intake whose snapshots show the counter as it was when they were asked for.
+func start(t *testing.T, counter *atomic.Uint64, clockAnswers bool) *Intake {
+	in, err := New(Config{
+		Beat: func() time.Duration { return time.Millisecond },
+		Prefetch: func(ready func()) backend.SnapshotFunc {
+			stamp := topology.Stamp(counter.Load())
+			if clockAnswers {
+				go ready()
+			}
+			return func(context.Context) (backend.Snapshot, error) { return backend.Snapshot{Stamp: stamp}, nil }
+		},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(in.Close)
+	return in
+}
+
+func connect(t *testing.T, in *Intake) (client net.Conn, server *Conn) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	if client, err = net.Dial("tcp", listener.Addr().String()); err != nil {
+		t.Fatal(err)
+	}
+	accepted, err := listener.AcceptTCP()
+	if err == nil {
+		server, err = in.Adopt(accepted)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _, _ = client.Close(), server.Close() })
+	return client, server
+}
+
+func TestASnapshotIsAskedForAfterItsInput(t *testing.T) {
+	for _, clockAnswers := range []bool{true, false} {
+		var counter, prefetched atomic.Uint64
+		in := start(t, &counter, clockAnswers)
+		var running sync.WaitGroup
+		for range 8 {
+			client, server := connect(t, in)
+			running.Go(func() {
+				for i := range 2000 {
+					_, _ = client.Write(binary.LittleEndian.AppendUint64(nil, counter.Add(1)))
+					if i%10 == 0 {
+						time.Sleep(time.Millisecond)
+					}
+				}
+				client.Close()
+			})
+			running.Go(func() {
+				buffer := make([]byte, 128)
+				for n, err := server.Read(buffer); err == nil; n, err = server.Read(buffer) {
+					if take := server.TakeSnapshot(); take != nil {
+						prefetched.Add(1)
+						snapshot, _ := take(t.Context())
+						if sent := binary.LittleEndian.Uint64(buffer[n-8:]); uint64(snapshot.Stamp) < sent {
+							t.Errorf("input sent at %d came with a snapshot of %d", sent, snapshot.Stamp)
+						}
+					}
+				}
+			})
+		}
+		if running.Wait(); prefetched.Load() == 0 {
+			t.Error("no input came with a snapshot")
+		}
+	}
+}
+
+func TestLargeTransfersArriveWhole(t *testing.T) {
+	client, server := connect(t, start(t, new(atomic.Uint64), true))
+	sent := make([]byte, 24<<20)
+	rand.Read(sent)
+	echoed := make(chan error, 1)
+	go func() {
+		received := make([]byte, len(sent))
+		_, readErr := io.ReadFull(server, received)
+		server.TakeSnapshot()
+		_, writeErr := server.Write(received)
+		if server.TakeSnapshot() != nil {
+			writeErr = errors.New("a wait for room left a snapshot behind")
+		}
+		echoed <- errors.Join(readErr, writeErr)
+	}()
+	received := make([]byte, len(sent))
+	_, writeErr := client.Write(sent)
+	_, readErr := io.ReadFull(client, received)
+	if err := errors.Join(writeErr, readErr, <-echoed); err != nil || !bytes.Equal(sent, received) {
+		t.Errorf("the echo differs, with error %v", err)
+	}
+}
+
+func TestWaitsCanBeEnded(t *testing.T) {
+	_, server := connect(t, start(t, new(atomic.Uint64), true))
+	time.AfterFunc(10*time.Millisecond, server.EndInput)
+	if _, err := server.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Errorf("a read after the end of input gave %v", err)
+	}
+	time.AfterFunc(10*time.Millisecond, server.Break)
+	if _, err := server.Write(make([]byte, 64<<20)); err == nil {
+		t.Error("a write that nobody read succeeded on a broken stream")
+	}
+}
+
+func TestOnlyClientsThatWaitForEachAnswerAreHurried(t *testing.T) {
+	conns := make([]*Conn, 40)
+	for i := range conns {
+		conns[i] = new(Conn)
+	}
+	for name, c := range map[string]struct {
+		batch func(beat int) []*Conn
+		hurry bool
+	}{
+		"one client":             {func(int) []*Conn { return conns[:1] }, true},
+		"one and a passer-by":    {func(beat int) []*Conn { return conns[min(beat%100, 1):][:1] }, true},
+		"all at every beat":      {func(int) []*Conn { return conns }, true},
+		"a pool in rotation":     {func(beat int) []*Conn { return conns[beat%5*8:][:8] }, false},
+		"a pool that is a stack": {func(beat int) []*Conn { return conns[:16-beat%4*4] }, false},
+	} {
+		var tempo tempo
+		now := time.Unix(1, 0)
+		for beat := range 1000 {
+			now = now.Add(2 * time.Millisecond)
+			if batch := c.batch(beat); tempo.note(now, batch, len(batch)) != c.hurry && beat >= fullBeats {
+				t.Fatalf("%s: at beat %d, hurry is not %v", name, beat, c.hurry)
+			}
+		}
+	}
+}
+
+func TestEndingInputIsNotTheClientsHangUp(t *testing.T) {
+	_, server := connect(t, start(t, new(atomic.Uint64), true))
+	if server.EndInput(); server.HungUp() {
+		t.Error("a client that is still listening counts as gone")
+	}
+	if server.Break(); !server.HungUp() {
+		t.Error("a broken stream does not")
+	}
+}

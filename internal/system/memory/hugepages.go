@@ -1,0 +1,84 @@
+package memory
+
+import (
+	"context"
+	"os"
+	"strings"
+	"time"
+	"unsafe"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"shoal/internal/system/wait"
+)
+
+const (
+	hugePageBytes = 2 << 20
+	// Collapsing holds up whoever uses that memory, so there is a pause after each huge page.
+	// It is at least restRatio times the work, as the heap grows fastest when the node is busiest.
+	collapsePause, restRatio = 5 * time.Millisecond, 20
+	// A pass over all memory is made every passInterval, and after forgetPasses they check anew
+	// for huge pages that were split and filled again in between.
+	passInterval = 2 * time.Second
+	forgetPasses = 256
+)
+
+// KeepHugePages moves the process's memory into huge pages until ctx ends. A query touches many
+// places once each, and in a virtual machine much of that time goes on translating addresses.
+//
+// It is for a kernel that gives huge pages only on request. It takes only stretches that are
+// resident already, so memory hardly grows and no allocation waits for a huge page.
+func KeepHugePages(ctx context.Context) {
+	if !strings.Contains(read(os.DirFS("/"), "sys/kernel/mm/transparent_hugepage/enabled"), "[madvise]") {
+		return
+	}
+	tried := map[uintptr]bool{}
+	for pass := 1; wait.Sleep(ctx, passInterval); pass++ {
+		if pass%forgetPasses == 0 {
+			clear(tried)
+		}
+		full, err := residentStretches()
+		if err != nil {
+			return
+		}
+		next := make(map[uintptr]bool, len(full))
+		for _, start := range full {
+			// It fails on old kernels and when no huge page is free, which only costs speed.
+			if next[start] = true; !tried[start] {
+				began := time.Now()
+				_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, hugePageBytes, unix.MADV_COLLAPSE)
+				if !wait.Sleep(ctx, max(collapsePause, restRatio*time.Since(began))) {
+					return
+				}
+			}
+		}
+		tried = next
+	}
+}
+
+// residentStretches returns where a huge page could replace small ones that are nearly all in use.
+func residentStretches() (starts []uintptr, _ error) {
+	self, err := procfs.Self()
+	if err != nil {
+		return nil, err
+	}
+	mappings, err := self.ProcMaps()
+	resident := make([]byte, max(hugePageBytes/os.Getpagesize(), 1))
+	for _, m := range mappings {
+		if m.Inode != 0 || !m.Perms.Write || !m.Perms.Private {
+			continue
+		}
+		for start := (m.StartAddr + hugePageBytes - 1) &^ (hugePageBytes - 1); start+hugePageBytes <= m.EndAddr; start += hugePageBytes {
+			_, _, failure := unix.Syscall(unix.SYS_MINCORE, start, hugePageBytes, uintptr(unsafe.Pointer(&resident[0])))
+			count := 0
+			for _, state := range resident {
+				count += int(state & 1)
+			}
+			if failure == 0 && count >= len(resident)*7/8 {
+				starts = append(starts, start)
+			}
+		}
+	}
+	return starts, err
+}

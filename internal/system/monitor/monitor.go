@@ -1,0 +1,216 @@
+// Package monitor counts what a node's clients ask of it: Prometheus metrics,
+// recent rates and latency, the costliest statements, and the slow-query log.
+// Any goroutine may use a Monitor. It keeps statements only by shape, so it never
+// holds a literal or a secret.
+package monitor
+
+import (
+	"cmp"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"shoal/internal/values/sqlstate"
+)
+
+const (
+	// SlowStatement is how long a statement must take to be logged.
+	SlowStatement = 500 * time.Millisecond
+	// maxSlowLogs bounds the slow statements logged in one window, so that an outage
+	// does not also fill the disk.
+	maxSlowLogs = 20
+	// Window is the period that recent figures cover.
+	Window = 2 * time.Second
+	// maxShapes bounds the statement shapes counted in one window.
+	maxShapes = 500
+	// maxLatencies bounds the latencies kept in one window. Newer ones replace older.
+	maxLatencies = 4096
+)
+
+// Monitor gathers one node's figures.
+type Monitor struct {
+	log              *slog.Logger
+	registry         *prometheus.Registry
+	queries, changes prometheus.Histogram
+	statementErrors  *prometheus.CounterVec
+	writes           prometheus.Histogram
+	writeReplies     *prometheus.CounterVec
+	readings         prometheus.Counter
+
+	mu      sync.Mutex
+	current tally
+	recent  Recent
+}
+
+// tally is the window in progress.
+type tally struct {
+	started    time.Time
+	statements int
+	readings   int
+	slowLogs   int
+	latencies  []time.Duration
+	shapes     map[string]*Shape
+}
+
+// Recent describes the last whole window.
+type Recent struct {
+	StatementsPerSecond float64
+	ReadingsPerSecond   float64
+	P50, P99            time.Duration
+	// Shapes lists the statements that took the most time in all, costliest first.
+	Shapes []Shape
+}
+
+// Shape is the runs of one statement, whatever its literals.
+type Shape struct {
+	Text  string
+	Runs  int
+	Total time.Duration
+}
+
+// New returns a Monitor that logs slow statements to log.
+func New(log *slog.Logger) *Monitor {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	factory := promauto.With(registry)
+	buckets := []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 10}
+	return &Monitor{
+		log:      log,
+		registry: registry,
+		current:  tally{started: time.Now(), shapes: map[string]*Shape{}},
+		queries: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "shoal_query_duration_seconds", Help: "Time to run an SQL query.", Buckets: buckets}),
+		changes: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "shoal_change_duration_seconds", Help: "Time to run an SQL statement that writes.", Buckets: buckets}),
+		statementErrors: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "shoal_statement_errors_total", Help: "SQL statements that failed."}, []string{"sqlstate"}),
+		writes: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "shoal_write_duration_seconds", Help: "Time to answer a line protocol request.", Buckets: buckets}),
+		writeReplies: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "shoal_write_requests_total", Help: "Line protocol requests answered."}, []string{"status"}),
+		readings: factory.NewCounter(prometheus.CounterOpts{
+			Name: "shoal_readings_saved_total", Help: "Readings acknowledged over line protocol."}),
+	}
+}
+
+// Gauge adds a metric whose value is read at each scrape.
+func (m *Monitor) Gauge(name, help string, read func() float64) {
+	promauto.With(m.registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read)
+}
+
+// Counter is Gauge for a value that only rises.
+func (m *Monitor) Counter(name, help string, read func() float64) {
+	promauto.With(m.registry).NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, read)
+}
+
+// Metrics serves the metrics in Prometheus's format.
+func (m *Monitor) Metrics() http.Handler {
+	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{})
+}
+
+// Statement is one run of an SQL statement.
+type Statement struct {
+	Shape, User string
+	Duration    time.Duration
+	// Writes keeps the statement, which waits out the lead, out of the latency of queries.
+	Writes bool
+	Err    error
+}
+
+// Observe counts one SQL statement.
+func (m *Monitor) Observe(s Statement) {
+	if s.Writes {
+		m.changes.Observe(s.Duration.Seconds())
+	} else {
+		m.queries.Observe(s.Duration.Seconds())
+	}
+	if s.Err != nil {
+		m.statementErrors.WithLabelValues(sqlstate.From(s.Err).Code).Inc()
+	}
+	if m.countStatement(s) {
+		m.log.Warn("slow statement", "statement", s.Shape, "user", s.User, "duration", s.Duration, "failed", s.Err != nil)
+	}
+}
+
+func (m *Monitor) countStatement(s Statement) (logAsSlow bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	t, text, elapsed := &m.current, s.Shape, s.Duration
+	switch {
+	case s.Writes:
+	case len(t.latencies) < maxLatencies:
+		t.latencies = append(t.latencies, elapsed)
+	default:
+		t.latencies[t.statements%maxLatencies] = elapsed
+	}
+	t.statements++
+	shape := t.shapes[text]
+	if shape == nil && len(t.shapes) < maxShapes {
+		shape = &Shape{Text: text}
+		t.shapes[text] = shape
+	}
+	if shape != nil {
+		shape.Runs++
+		shape.Total += elapsed
+	}
+	if elapsed < SlowStatement {
+		return false
+	}
+	t.slowLogs++
+	return t.slowLogs <= maxSlowLogs
+}
+
+// ObserveWrite counts one line protocol request.
+func (m *Monitor) ObserveWrite(status, saved int, elapsed time.Duration) {
+	m.writes.Observe(elapsed.Seconds())
+	m.writeReplies.WithLabelValues(strconv.Itoa(status)).Inc()
+	m.readings.Add(float64(saved))
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.current.readings += saved
+}
+
+// Recent returns the figures of the last whole window. Calling it is what ends
+// windows, so the node calls it about once a second.
+func (m *Monitor) Recent() Recent {
+	m.mu.Lock()
+	ended, recent := m.current, m.recent
+	elapsed := time.Since(ended.started)
+	if elapsed >= Window {
+		m.current = tally{started: time.Now(), shapes: map[string]*Shape{}}
+	}
+	m.mu.Unlock()
+	if elapsed < Window {
+		return recent
+	}
+
+	recent = ended.summarize(elapsed)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.recent = recent
+	return recent
+}
+
+func (t *tally) summarize(elapsed time.Duration) Recent {
+	recent := Recent{
+		StatementsPerSecond: float64(t.statements) / elapsed.Seconds(),
+		ReadingsPerSecond:   float64(t.readings) / elapsed.Seconds(),
+	}
+	if n := len(t.latencies); n > 0 {
+		slices.Sort(t.latencies)
+		recent.P50, recent.P99 = t.latencies[n/2], t.latencies[n*99/100]
+	}
+	for _, shape := range t.shapes {
+		recent.Shapes = append(recent.Shapes, *shape)
+	}
+	slices.SortFunc(recent.Shapes, func(a, b Shape) int { return cmp.Compare(b.Total, a.Total) })
+	return recent
+}

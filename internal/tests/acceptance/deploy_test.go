@@ -1,0 +1,93 @@
+package acceptance
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"shoal/internal/tools/cli/clitest"
+)
+
+// shoal runs a command to its end, and returns what it printed.
+func shoal(t *testing.T, args ...string) (string, error) {
+	output, err := exec.CommandContext(t.Context(), clitest.Program(t), args...).CombinedOutput()
+	return string(output), err
+}
+
+func mustShoal(t *testing.T, args ...string) string {
+	t.Helper()
+	output, err := shoal(t, args...)
+	if err != nil {
+		t.Fatalf("shoal %s: %v: %s", args, err, output)
+	}
+	return output
+}
+
+// TestDeploymentAsDocumented follows docs/deploy.md, with a loopback address for each machine.
+func TestDeploymentAsDocumented(t *testing.T) {
+	dir, network := t.TempDir(), fmt.Sprintf("127.%d.%d.", 1+rand.N(254), rand.N(256))
+	path := func(name string) string { return filepath.Join(dir, name) }
+	hosts := []string{network + "1", network + "2", network + "3"}
+	mustShoal(t, "init", "--keys", path("keys"), "--hosts", hosts[0]+","+hosts[1])
+	mustShoal(t, "certify", "--keys", path("keys"), "--hosts", hosts[2], "--out", path("late"))
+	for _, folder := range []string{"keys/nodes", "late"} {
+		if files, _ := filepath.Glob(path(folder + "/*")); strings.ReplaceAll(strings.Join(files, " "), path(folder)+"/", "") != "ca.crt node.crt node.key" {
+			t.Errorf("the machines are given %v", files)
+		}
+	}
+	node := func(i int, keys string) []string {
+		return []string{"node", "--keys", path(keys), "--dir", path(hosts[i]), "--machine", hosts[i], "--tls", "on", "--cores", "2",
+			"--sql", hosts[i] + ":7400", "--http", hosts[i] + ":7401", "--peer", hosts[i] + ":7402"}
+	}
+	refuseToFound := func(keys string) {
+		t.Helper()
+		if output, err := shoal(t, node(0, keys)...); err == nil || !strings.Contains(output, "--join") {
+			t.Fatalf("a node with %s and no --join printed %q, %v", keys, output, err)
+		}
+	}
+	check(t, os.CopyFS(path("copy"), os.DirFS(path("keys"))))
+	refuseToFound("keys/nodes")
+	refuseToFound("copy")
+
+	var nodes []*exec.Cmd
+	for i, keys := range []string{"keys/nodes", "keys/nodes", "late"} {
+		nodes = append(nodes, start(t, exec.Command(clitest.Program(t), append(node(i, keys), "--join", strings.Join(hosts, ":7402,")+":7402")...)))
+	}
+	eventually(t, func() error {
+		_, err := shoal(t, "found", "--keys", path("keys"), "--peer", hosts[1]+":7402")
+		return err
+	})
+	if output, err := shoal(t, "found", "--keys", path("keys"), "--peer", hosts[0]+":7402"); err == nil || !strings.Contains(output, "already been founded") {
+		t.Errorf("founding again printed %q, %v", output, err)
+	}
+
+	var admin struct{ Password string }
+	saved, err := os.ReadFile(path("keys/admin.json"))
+	check(t, err)
+	check(t, json.Unmarshal(saved, &admin))
+	eventually(t, func() error {
+		connection, err := pgx.Connect(t.Context(), fmt.Sprintf("postgres://admin:%s@%s/shoal?sslmode=verify-full&sslrootcert=%s",
+			admin.Password, net.JoinHostPort(hosts[2], "7400"), path("keys/ca.crt")))
+		if err != nil {
+			return err
+		}
+		defer connection.Close(t.Context())
+		return connection.QueryRow(t.Context(), "SELECT 1 FROM shoal.nodes WHERE state = 'live' HAVING count(*) = 3").Scan(new(int))
+	})
+
+	check(t, nodes[0].Process.Signal(syscall.SIGHUP))
+	if err := nodes[0].Wait(); err != nil {
+		t.Errorf("SIGHUP did not stop the node cleanly: %v", err)
+	}
+	check(t, os.RemoveAll(path(hosts[0])))
+	refuseToFound("keys")
+}

@@ -1,0 +1,245 @@
+package sim
+
+import (
+	"slices"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/storage/command"
+	"shoal/internal/storage/rows"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/types"
+	"shoal/internal/values/wire"
+)
+
+// Apply models the commands as package command describes them.
+func (r *storedRange) Apply(stamp topology.Stamp, encoded []byte) []byte {
+	r.use()
+	server := r.store.server
+	if stamp < r.last {
+		server.failf("node %d applies stamp %d after %d in range %d", server.node.id, stamp, r.last, r.id)
+	}
+	r.last = stamp
+	var result command.Result
+	if kind, _ := command.KindOf(encoded); kind == command.Write {
+		result = r.appendReadings(encoded)
+	} else if kind == command.Delete {
+		result = r.deleteCorrected(encoded)
+	} else if kind == command.Reject {
+		result = r.change(asInsert(encoded))
+	} else if change, err := command.DecodeChange(encoded); err == nil {
+		result = r.change(change)
+	} else {
+		server.failf("node %d applies a damaged command: %v", server.node.id, err)
+	}
+	return result.Encode()
+}
+
+func (r *storedRange) appendReadings(encoded []byte) (result command.Result) {
+	var runs command.Runs
+	var envelope command.Envelope
+	_ = envelope.Reset(encoded) // The runs of a damaged one fail.
+	if writesCorrected(&envelope) {
+		return r.writeCorrected(&envelope)
+	}
+	runs.Reset(envelope.Append)
+	if !r.span.Contains(keys.Key(runs.FirstDevice)) || !r.span.Contains(keys.Key(runs.LastDevice)) {
+		return command.Result{Status: command.OutOfSpan}
+	}
+	for _, device := range devicesIn(r.span) {
+		r.contents[device].appends++
+	}
+	for position := 0; runs.Next(); {
+		device, sensor := deviceNumber(keys.Key(runs.Device)), slices.Index(sensorNames(), string(runs.Sensors[runs.Sensor].Name))
+		held := &r.contents[device].sensors[sensor]
+		for i, time := range runs.Times {
+			if len(held.recent) > 0 && time <= held.recent[len(held.recent)-1].time {
+				result.Skipped = append(result.Skipped, position)
+			} else {
+				held.recent = append(slices.Clip(held.recent), reading{time, runs.Values[i], r.last})
+				r.store.server.cluster.noteStamp(int(runs.Values[i]), r.last)
+			}
+			position++
+		}
+		if limit := r.store.server.cluster.setup.recentReadings; limit > 0 {
+			r.archive(device, sensor, len(held.recent)-limit)
+		}
+	}
+	return result
+}
+
+// asInsert returns the change that does what a Reject does.
+func asInsert(encoded []byte) *command.Change {
+	var runs command.Runs
+	var envelope command.Envelope
+	terms, _ := command.DecodeRejection(encoded, &envelope) // A damaged one has no runs.
+	insert := &command.Change{Kind: command.Insert}
+	for runs.Reset(envelope.Append); runs.Next(); {
+		device, named := keys.Key(runs.Device), runs.Sensors[runs.Sensor]
+		for i, time := range runs.Times {
+			value := envelope.Datum(&runs, runs.Values[i])
+			insert.Mutations = append(insert.Mutations, backend.Mutation{
+				Table: named.Table, Device: device, RowKey: string(command.AppendRejectedKey(nil, string(named.Name), time, value)),
+				New: terms.Row(device, string(named.Name), time, value),
+			})
+		}
+	}
+	return insert
+}
+
+func (r *storedRange) change(c *command.Change) command.Result {
+	needed := []keys.Span{keys.Point(c.Request.Anchor)}
+	switch c.Kind {
+	case command.Insert, command.Prepare:
+		needed = nil
+	case command.Resolve:
+		needed[0] = c.Span
+	}
+	for _, m := range c.Mutations {
+		needed = append(needed, keys.Point(m.Device))
+	}
+	if slices.ContainsFunc(needed, func(span keys.Span) bool { return !r.span.Covers(span) }) {
+		return command.Result{Status: command.OutOfSpan}
+	}
+	switch c.Kind {
+	case command.Insert:
+		for _, m := range c.Mutations {
+			if chain := r.contents.chain(m.Device, m.Table, m.RowKey); chain.At(r.last) == nil {
+				chain.Add(rows.Version{Stamp: r.last, Row: types.AppendRow(nil, m.New)})
+				r.put(m.Device, m.Table, m.RowKey, chain)
+			}
+		}
+	case command.Commit, command.Prepare:
+		return r.mutate(c)
+	case command.Decide:
+		return r.decide(c)
+	case command.Resolve:
+		r.resolve(c.Request, c.Decision)
+	case command.Release:
+		if recorded := r.contents.decision(c.Request, r.last); recorded.Outcome == command.Committed {
+			r.record(c.Request, recorded, max(c.Request.Deadline, r.last))
+		}
+	}
+	return command.Result{}
+}
+
+func (r *storedRange) mutate(c *command.Change) (result command.Result) {
+	if result.Decision = r.contents.decision(c.Request, r.last); result.Decision.Outcome != command.Undecided {
+		if c.Kind == command.Prepare || result.Decision.Outcome == command.Aborted {
+			result.Status = command.Decided
+		}
+		return result
+	}
+	if result = r.check(c); result.Status != command.Done {
+		return result
+	}
+	for _, m := range c.Mutations {
+		chain := r.contents.chain(m.Device, m.Table, m.RowKey)
+		version := rows.Version{Stamp: r.last, Row: types.AppendRow(nil, m.New)}
+		if c.Kind == command.Commit {
+			chain.Add(version)
+		} else if !chain.Locked {
+			chain.Locked, chain.Request, chain.Intent = true, c.Request, version
+		}
+		r.put(m.Device, m.Table, m.RowKey, chain)
+	}
+	if c.Kind == command.Commit {
+		result.Decision = command.Decision{Outcome: command.Committed, Stamp: r.last}
+		r.record(c.Request, result.Decision, c.Request.Deadline)
+	}
+	return result
+}
+
+func (r *storedRange) check(c *command.Change) (result command.Result) {
+	if r.last > c.Request.Deadline {
+		return command.Result{Status: command.Expired}
+	}
+	for i, m := range c.Mutations {
+		chain := r.contents.chain(m.Device, m.Table, m.RowKey)
+		if chain.Locked && chain.Request.ID != c.Request.ID {
+			return command.Result{Status: command.Blocked, Blocker: chain.Request}
+		}
+		if newest := decodeRow(chain.At(r.last)); !chain.Locked && !slices.Equal(newest, m.Old) {
+			result.Status = command.Conflicted
+			result.Conflicts = append(result.Conflicts, backend.Conflict{Mutation: i, Newest: newest})
+		}
+	}
+	return result
+}
+
+func (r *storedRange) decide(c *command.Change) (result command.Result) {
+	switch result.Decision = r.contents.decision(c.Request, r.last); {
+	case result.Decision.Outcome != command.Undecided:
+	case r.last > c.Request.Deadline:
+		result.Status = command.Expired
+	case c.Decision.Outcome == command.Committed:
+		result.Decision = command.Decision{Outcome: command.Committed, Stamp: r.last}
+		r.record(c.Request, result.Decision, 0)
+	default:
+		result.Decision = command.Decision{Outcome: command.Aborted}
+		r.record(c.Request, result.Decision, c.Request.Deadline)
+	}
+	r.resolve(c.Request, result.Decision)
+	return result
+}
+
+func (r *storedRange) resolve(request command.Request, decision command.Decision) {
+	for _, device := range devicesIn(r.span) {
+		if chain := r.contents.chain(deviceKey(device), listTable, ""); chain.Locked && chain.Request.ID == request.ID {
+			chain.Resolve(decision)
+			r.put(deviceKey(device), listTable, "", chain)
+		}
+	}
+}
+
+func (r *storedRange) record(request command.Request, decision command.Decision, expires topology.Stamp) {
+	key := string(request.ID[:])
+	chain := r.contents.chain(request.Anchor, recordTable, key)
+	chain.Add(rows.Version{Stamp: r.last, Expires: expires, Row: decision.Append(nil)})
+	r.put(request.Anchor, recordTable, key, chain)
+}
+
+func (c *contents) decision(request command.Request, stamp topology.Stamp) command.Decision {
+	in := wire.NewReader(c.chain(request.Anchor, recordTable, string(request.ID[:])).At(stamp))
+	return command.ReadDecision(&in)
+}
+
+func (d *device) find(table catalog.TableID, key string) int {
+	return slices.IndexFunc(d.rows, func(stored row) bool { return stored.table == table && stored.key == key })
+}
+
+func (c *contents) chain(device keys.Key, table catalog.TableID, key string) *rows.Chain {
+	var chain rows.Chain
+	held := &c[deviceNumber(device)]
+	if i := held.find(table, key); i >= 0 {
+		if err := chain.Decode(held.rows[i].chain); err != nil {
+			panic(err)
+		}
+	}
+	return &chain
+}
+
+func (r *storedRange) put(device keys.Key, table catalog.TableID, key string, chain *rows.Chain) {
+	if table == listTable && len(chain.Versions) > 0 {
+		newest := chain.Versions[len(chain.Versions)-1]
+		ids := listOf(decodeRow(newest.Row))
+		r.store.server.cluster.noteStamp(ids[len(ids)-1], newest.Stamp)
+	}
+	chain.Prune(r.oldest)
+	held, stored := &r.contents[deviceNumber(device)], row{table, key, chain.Append(nil)}
+	held.rows = slices.Clone(held.rows)
+	if i := held.find(table, key); i >= 0 {
+		held.rows[i] = stored
+	} else {
+		held.rows = append(held.rows, stored)
+	}
+}
+
+func decodeRow(encoded []byte) []types.Value {
+	if encoded == nil {
+		return nil
+	}
+	in := wire.NewReader(encoded)
+	return types.ReadRow(&in, nil)
+}

@@ -1,0 +1,252 @@
+package sim
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
+	"shoal/internal/router"
+	"shoal/internal/storage/command"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
+)
+
+// Each device has one sensor in correctedTable, with few times, which one client deletes,
+// backfills and writes again and again.
+const correctedTimes = 12
+
+// correctedSensor is the model of one. Every reading is a layer by itself.
+type correctedSensor struct {
+	readings []correctedReading
+	// changed and deleted are as in the real store.
+	changed, deleted topology.Stamp
+}
+
+type correctedReading struct {
+	reading
+	deleted topology.Stamp
+}
+
+func (r *correctedReading) shownAt(stamp topology.Stamp) bool {
+	return r.stamp <= stamp && (r.deleted == 0 || r.deleted > stamp)
+}
+
+// newest returns the time of the newest reading there ever was, and of the newest that is left.
+func (s *correctedSensor) newest() (ever, left int64) {
+	for _, r := range s.readings {
+		if ever = max(ever, r.time); r.deleted == 0 {
+			left = max(left, r.time)
+		}
+	}
+	return ever, left
+}
+
+// writesCorrected reports whether a Write is for correctedTable.
+func writesCorrected(envelope *command.Envelope) bool {
+	var runs command.Runs
+	runs.Reset(envelope.Append)
+	return len(envelope.Late) > 0 || runs.Next() && runs.Sensors[0].Table == correctedTable
+}
+
+// writeCorrected follows the rules of docs/formats/commands.md.
+func (r *storedRange) writeCorrected(envelope *command.Envelope) (result command.Result) {
+	var runs command.Runs
+	bodies := slices.DeleteFunc([][]byte{envelope.Late, envelope.Append}, func(body []byte) bool { return len(body) == 0 })
+	for _, body := range bodies {
+		if runs.Reset(body); !r.span.Contains(keys.Key(runs.FirstDevice)) || !r.span.Contains(keys.Key(runs.LastDevice)) {
+			return command.Result{Status: command.OutOfSpan}
+		}
+	}
+	position := 0
+	for i, body := range bodies {
+		isLate := i == 0 && len(envelope.Late) > 0
+		for runs.Reset(body); runs.Next(); {
+			s := &r.contents[deviceNumber(keys.Key(runs.Device))].corrected
+			undoesNothing, stillChecked := s.deleted <= envelope.Since, s.changed <= envelope.Checked
+			for k, time := range runs.Times {
+				ever, left := s.newest()
+				if isLate && undoesNothing && stillChecked || !isLate && (time > ever || time > left && undoesNothing) {
+					if s.readings = append(slices.Clip(s.readings), correctedReading{reading: reading{time, runs.Values[k], r.last}}); time <= ever {
+						s.changed = r.last
+					}
+				} else {
+					result.Skipped = append(result.Skipped, position)
+				}
+				position++
+			}
+		}
+	}
+	return result
+}
+
+func (r *storedRange) deleteCorrected(encoded []byte) command.Result {
+	deletion, err := command.DecodeDeletion(encoded)
+	if err != nil || slices.ContainsFunc(deletion.Sensors, func(s command.SensorTombstones) bool { return !r.span.Contains(s.Device) }) {
+		return command.Result{Status: command.OutOfSpan}
+	}
+	for _, named := range deletion.Sensors {
+		s := &r.contents[deviceNumber(named.Device)].corrected
+		s.readings = slices.Clone(s.readings)
+		for _, t := range named.Tombstones {
+			if doomed := &s.readings[t.Layer]; doomed.deleted == 0 {
+				doomed.deleted, s.deleted, s.changed = r.last, r.last, r.last
+			}
+		}
+	}
+	return command.Result{}
+}
+
+// correctedReadings returns what the view shows of the batch's sensor in a window, oldest first.
+func (b *batch) correctedReadings(window scan.Window) (times []int64, values []float64) {
+	for _, r := range b.contents[b.device].corrected.readings {
+		if r.shownAt(b.read.Stamp) && r.time >= window.From && r.time <= window.To {
+			i, _ := slices.BinarySearch(times, r.time)
+			times, values = slices.Insert(times, i, r.time), slices.Insert(values, i, r.value)
+		}
+	}
+	return times, values
+}
+
+// Summarize gives a backfill the time of the sensor's newest reading.
+func (b *batch) Summarize(_ catalog.TableID, _ int, _ []int32, window scan.Window, _ scan.Need, out []scan.Summary) error {
+	if times, _ := b.correctedReadings(window); len(times) > 0 {
+		out[0] = scan.Summary{Count: 1, LastTime: times[len(times)-1]}
+	}
+	return nil
+}
+
+func (b *batch) Tombstones(_ catalog.TableID, _ int, _ int32, windows []scan.Window, _ int64) (found []scan.Tombstone, _ error) {
+	for layer, r := range b.contents[b.device].corrected.readings {
+		if r.shownAt(b.read.Stamp) && slices.ContainsFunc(windows, func(w scan.Window) bool { return w.From <= r.time && r.time <= w.To }) {
+			found = append(found, scan.Tombstone{Layer: layer, Window: scan.Window{From: r.time, To: r.time}})
+		}
+	}
+	return found, nil
+}
+
+// correctedQuestion is the fragment that asks for every device's corrected sensor.
+const correctedQuestion = "corrected"
+
+func answerCorrected(views []scan.View, out []byte) (_ []byte, err error) {
+	for i := 0; i < len(views) && err == nil; i++ {
+		err = views[i].Batches(func(visited scan.Batch) error {
+			b := visited.(*batch)
+			times, values := b.correctedReadings(scan.Window{To: math.MaxInt64})
+			out = wire.AppendUint(append(out, byte(b.device)), len(times))
+			for k, time := range times {
+				out = wire.AppendFloat(wire.AppendInt(out, time), values[k])
+			}
+			return nil
+		})
+	}
+	return out, err
+}
+
+// sensorState maps a sensor's times to their values.
+type sensorState map[int64]float64
+
+// corrector is the only client that changes correctedTable. It repeats each change until that is
+// acknowledged, so what the attempts before leave in flight must never undo a later one.
+type corrector struct {
+	*simulation
+	// states holds each device's after every change that was begun. The first settled were acknowledged.
+	states  [][deviceCount]sensorState
+	settled int
+}
+
+func (c *simulation) startCorrecting() {
+	client := &corrector{simulation: c, states: make([][deviceCount]sensorState, 1), settled: 1}
+	c.keepDoing(c.setup.writePause, client.correct)
+	c.keepDoing(c.setup.readPause, client.check)
+}
+
+func (c *corrector) correct() {
+	next, value := c.states[len(c.states)-1], float64(len(c.states))
+	kind := pick(c.world, "deletes", "backfills", "backfills", "writes")
+	var doomed []backend.Erasure
+	var readings []backend.Reading
+	for device := 1 + c.random.IntN(deviceCount-1); device < deviceCount; device += 1 + c.random.IntN(4) {
+		state, from := sensorState{}, 1+c.random.Int64N(correctedTimes)
+		maps.Copy(state, next[device])
+		if next[device] = state; kind == "writes" {
+			from = 1 + slices.Max(append(slices.Collect(maps.Keys(state)), 0))
+		}
+		window := scan.Window{From: from, To: min(from+c.random.Int64N(5), correctedTimes)}
+		for time := window.From; time <= window.To; time++ {
+			if _, taken := state[time]; kind == "deletes" {
+				delete(state, time)
+			} else if !taken {
+				state[time], readings = value, append(readings, backend.Reading{Table: correctedTable, Device: deviceKey(device), Sensor: sensorNames()[0], Time: time, Value: value})
+			}
+		}
+		doomed = append(doomed, backend.Erasure{Device: deviceKey(device), Sensor: sensorNames()[0], Windows: []scan.Window{window}})
+	}
+	c.states = append(c.states, next)
+	for !c.windingDown {
+		s := c.anyServer()
+		err := c.call(s, func(ctx context.Context, r *router.Router) error {
+			return c.attempt(ctx, r, kind, doomed, slices.Clone(readings))
+		})
+		if c.logf("%s %v through node %d: %v", kind, doomed, s.node.id, err); c.judge(err) == acknowledged {
+			c.settled = len(c.states)
+			c.report.Corrections++
+			return
+		}
+	}
+}
+
+func (c *corrector) attempt(ctx context.Context, r *router.Router, kind string, doomed []backend.Erasure, readings []backend.Reading) (err error) {
+	var rejections []backend.Rejection
+	switch kind {
+	case "deletes":
+		var snapshot backend.Snapshot
+		if snapshot, err = r.Snapshot(ctx); err == nil {
+			err = r.DeleteReadings(ctx, snapshot, correctedTable, doomed)
+		}
+	case "backfills":
+		stream := r.BackfillReadings()
+		if rejections, err = stream.Write(ctx, readings); err == nil {
+			err = stream.Finish(ctx)
+		}
+	default:
+		rejections, err = r.WriteReadings(ctx, readings)
+	}
+	if len(rejections) > 0 {
+		c.failf("a client that %s %v got the rejections %v", kind, doomed, rejections)
+	}
+	return err
+}
+
+// check demands that each device is as some change left it, and none that came before the last acknowledged.
+func (c *corrector) check() {
+	oldest, s := c.settled-1, c.anyServer()
+	var result []byte
+	err := c.call(s, func(ctx context.Context, r *router.Router) error {
+		snapshot, err := r.Snapshot(ctx)
+		if err == nil {
+			_, err = r.Read(ctx, &backend.Read{Snapshot: snapshot, Spans: []keys.Span{keys.Prefix()}, Fragment: []byte(correctedQuestion)}, func(part []byte) error {
+				result = append(result, part...)
+				return nil
+			})
+		}
+		return err
+	})
+	if c.judge(err) != acknowledged {
+		return
+	}
+	for in := wire.NewReader(result); in.Len() > 0; {
+		device, count, found := int(in.Byte()), in.Count(), sensorState{}
+		for range count {
+			time := in.Int()
+			found[time] = in.Float()
+		}
+		if len(found) < count || !slices.ContainsFunc(c.states[oldest:], func(state [deviceCount]sensorState) bool { return maps.Equal(state[device], found) }) {
+			c.failf("node %d shows %d corrected readings of device %d, %v, after %v was acknowledged", s.node.id, count, device, found, c.states[oldest][device])
+		}
+	}
+}

@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"fmt"
+	"os"
+	"sync/atomic"
+	"testing"
+)
+
+// TestCorrections runs the seeds' faults beside a client that deletes and backfills.
+func TestCorrections(t *testing.T) {
+	var corrections atomic.Uint64
+	count := max(*seeds/2, 1)
+	t.Cleanup(func() {
+		if t.Logf("%d corrections were acknowledged", corrections.Load()); corrections.Load() < count {
+			t.Error("corrections have become too rare to be tested")
+		}
+	})
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := newSimulation(seed, nil)
+			if *narrate {
+				c.trace = os.Stdout
+			}
+			c.setup = drawSetup(c.world)
+			c.setup.corrections = true
+			if err := c.play(c.torment); err != nil {
+				t.Errorf("%v\nreplay: go test ./internal/tests/sim -run TestCorrections -seeds 1 -seed %d -narrate", err, seed)
+			}
+			corrections.Add(uint64(c.report.Corrections))
+		})
+	}
+}

@@ -1,0 +1,221 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"shoal/internal/values/topology"
+)
+
+// fate is what a client was told of its write.
+type fate uint8
+
+const (
+	// refused means that every attempt was said to have written nothing.
+	refused fate = iota
+	doubtful
+	acknowledged
+)
+
+// operation is a read or a write, as its client saw it.
+type operation struct {
+	id int
+	// began and ended are positions in the order of all beginnings and ends. An
+	// operation that may take effect at any later time has an ended of 0.
+	began, ended int
+	at           time.Duration
+
+	// A write appends its id to some objects, all at once.
+	writes []object
+	fate   fate
+
+	// A read finds some objects, all at once.
+	found []observation
+	// stamp is that of a read's snapshot, or the one with which replicas applied a
+	// write. It is 0 if there is none.
+	stamp topology.Stamp
+}
+
+// observation is what a read found of one object.
+type observation struct {
+	object object
+	ids    []int
+	// onlyLast means that the read asked only for the end of the list.
+	onlyLast bool
+}
+
+func (o *operation) String() string {
+	if o.writes != nil {
+		return fmt.Sprintf("write %d (begun at %v, stamp %d)", o.id, o.at, o.stamp)
+	}
+	return fmt.Sprintf("read %d (begun at %v, stamp %d)", o.id, o.at, o.stamp)
+}
+
+// record is everything that the clients did.
+type record struct {
+	// operations are indexed by id.
+	operations []*operation
+	moments    int
+}
+
+func (r *record) moment() int {
+	r.moments++
+	return r.moments
+}
+
+func (r *record) begin(now time.Duration, writes ...object) *operation {
+	begun := &operation{id: len(r.operations), began: r.moment(), at: now, writes: writes}
+	r.operations = append(r.operations, begun)
+	return begun
+}
+
+// check returns an error unless the record is strictly serializable. final is a
+// read of every object whole, begun after all else. Lists only grow, so it gives
+// the order of each object's writes, and the check is a search for a cycle among
+// the orders that the record implies. It uses no stamps.
+func (r *record) check(final *operation) error {
+	g := precedence{record: r, next: make([][]int, len(r.operations)+r.moments+1)}
+	orders := map[object][]int{}
+	for _, whole := range final.found {
+		orders[whole.object] = whole.ids
+		if err := r.checkOrder(whole); err != nil {
+			return err
+		}
+		for i := 1; i < len(whole.ids); i++ {
+			g.add(whole.ids[i-1], whole.ids[i])
+		}
+	}
+	for _, op := range r.operations {
+		if err := op.checkFate(orders); err != nil {
+			return err
+		}
+		for _, seen := range op.found {
+			order := orders[seen.object]
+			length, ok := seen.lengthIn(order)
+			if !ok {
+				return fmt.Errorf("%v found %v in %v, whose writes were %v", op, seen.ids, seen.object, order)
+			}
+			if length > 0 {
+				g.add(order[length-1], op.id)
+			}
+			if length < len(order) {
+				g.add(op.id, order[length])
+			}
+		}
+	}
+	g.addRealTime()
+	return g.checkAcyclic()
+}
+
+// checkOrder checks that a list holds only writes to its object, and none twice.
+func (r *record) checkOrder(whole observation) error {
+	for i, id := range whole.ids {
+		if id >= len(r.operations) || !slices.Contains(r.operations[id].writes, whole.object) || slices.Contains(whole.ids[:i], id) {
+			return fmt.Errorf("%v ended as %v, which holds %d wrongly or twice", whole.object, whole.ids, id)
+		}
+	}
+	return nil
+}
+
+// checkFate checks that a write took effect whole or not at all, as its client was told.
+func (o *operation) checkFate(orders map[object][]int) error {
+	present := 0
+	for _, written := range o.writes {
+		if slices.Contains(orders[written], o.id) {
+			present++
+		}
+	}
+	switch {
+	case present > 0 && present < len(o.writes):
+		return fmt.Errorf("%v took effect on only some of %v", o, o.writes)
+	case present > 0 && o.fate == refused:
+		return fmt.Errorf("%v to %v was refused, and took effect", o, o.writes)
+	case present == 0 && o.fate == acknowledged:
+		return fmt.Errorf("%v to %v was acknowledged, and is lost", o, o.writes)
+	}
+	return nil
+}
+
+// lengthIn returns how long the prefix of order is that the read saw, if it saw one.
+func (o observation) lengthIn(order []int) (int, bool) {
+	if o.onlyLast && len(o.ids) == 1 {
+		position := slices.Index(order, o.ids[0])
+		return position + 1, position >= 0
+	}
+	return len(o.ids), len(o.ids) <= len(order) && slices.Equal(o.ids, order[:len(o.ids)])
+}
+
+// checkStamps returns an error unless every snapshot showed exactly the writes that
+// were stamped at or below it. It catches a broken rule before any client could.
+func (r *record) checkStamps(final *operation) error {
+	orders := map[object][]int{}
+	for _, whole := range final.found {
+		orders[whole.object] = whole.ids
+	}
+	for _, op := range r.operations {
+		for _, seen := range op.found {
+			length, _ := seen.lengthIn(orders[seen.object])
+			for position, id := range orders[seen.object] {
+				if write := r.operations[id]; op.stamp != 0 && (position < length) != (write.stamp <= op.stamp) {
+					return fmt.Errorf("%v found %v in %v, which is wrong for %v", op, seen.ids, seen.object, write)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// precedence is a graph of what must come before what. Its first vertices are the
+// operations, and the rest are the moments.
+type precedence struct {
+	*record
+	next [][]int
+}
+
+func (g *precedence) add(before, after int) { g.next[before] = append(g.next[before], after) }
+
+func (g *precedence) addRealTime() {
+	first := len(g.operations)
+	for moment := range g.moments {
+		g.add(first+moment, first+moment+1)
+	}
+	for _, op := range g.operations {
+		g.add(first+op.began, op.id)
+		if op.ended != 0 {
+			g.add(op.id, first+op.ended)
+		}
+	}
+}
+
+func (g *precedence) checkAcyclic() error {
+	var path []int
+	onPath, cleared := make([]bool, len(g.next)), make([]bool, len(g.next))
+	var reachesCycle func(vertex int) bool
+	reachesCycle = func(vertex int) bool {
+		if onPath[vertex] {
+			path = path[slices.Index(path, vertex):]
+			return true
+		}
+		if cleared[vertex] {
+			return false
+		}
+		path, onPath[vertex] = append(path, vertex), true
+		if slices.ContainsFunc(g.next[vertex], reachesCycle) {
+			return true
+		}
+		path, onPath[vertex], cleared[vertex] = path[:len(path)-1], false, true
+		return false
+	}
+	if !reachesCycle(len(g.operations)) {
+		return nil
+	}
+	var names []string
+	for _, vertex := range path {
+		if vertex < len(g.operations) {
+			names = append(names, g.operations[vertex].String())
+		}
+	}
+	return fmt.Errorf("no serial order fits, since each of these must come before the next, and the last before the first: %s", strings.Join(names, ", "))
+}

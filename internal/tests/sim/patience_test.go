@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/router"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
+)
+
+// statement reads the first device many times, as one request.
+func (s *scene) statement(through topology.NodeID, steps int) error {
+	return s.call(s.node(through).server, func(ctx context.Context, r *router.Router) error {
+		snapshot, err := r.Snapshot(ctx)
+		if err != nil {
+			return err
+		}
+		for range steps {
+			read := &backend.Read{Snapshot: snapshot, Spans: []keys.Span{keys.Point(deviceKey(1))}, Fragment: question{page: 1}.encode()}
+			if _, err := r.Read(ctx, read, func([]byte) error { return nil }); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func TestAChainOfOutagesDoesNotPutOffARefusal(t *testing.T) {
+	const gateway = 4
+	stage(t, gateway, func(s *scene) {
+		s.place(1, 1, 2, 3)
+		for second := 1700 * time.Millisecond; second < 2000*time.Millisecond; second += 50 * time.Millisecond {
+			s.expect("a read between faults", s.querying(gateway, 1, 1))
+			s.after(1300*time.Millisecond, s.isolate(s.node(gateway)))
+			s.after(second, func() { s.after(time.Second, s.isolate(s.node(gateway))) })
+			s.expect("a statement", func() error { return s.statement(gateway, 10_000) }, sqlstate.Unavailable, sqlstate.Overloaded)
+			s.clients.sleep(2 * time.Second)
+		}
+	}, withoutFollowers)
+}
+
+func TestALongScanOutlastsAnEarlyAndALateOutage(t *testing.T) {
+	const gateway = 4
+	stage(t, gateway, func(s *scene) {
+		s.place(1, 1, 2, 3)
+		s.expect("a first read", s.querying(gateway, 1, 9))
+		server := s.node(gateway).server
+		op, snapshot, _ := s.takeSnapshot(server)
+		for _, n := range s.nodes {
+			n.scanDelay = 300 * time.Millisecond
+			defer func() { n.scanDelay = 0 }()
+		}
+		s.after(600*time.Millisecond, s.isolate(s.node(gateway)))
+		s.after(2500*time.Millisecond, func() { s.after(600*time.Millisecond, s.isolate(s.node(gateway))) })
+		began := s.now
+		read := &backend.Read{Snapshot: snapshot, Spans: []keys.Span{keys.Prefix()}, Heavy: true, Ordered: true}
+		if _, err := s.read(server, op, read, question{page: deviceCount}); err != nil || s.now-began < 3*time.Second {
+			t.Errorf("the scan ended after %v with %v", s.now-began, err)
+		}
+	})
+}
+
+func TestOneReplicasInternalErrorIsNotTheClients(t *testing.T) {
+	const gateway = 4
+	stage(t, 5, func(s *scene) {
+		s.place(1, 1, 2, 3)
+		s.expect("a first read", s.querying(gateway, 1, 1))
+		read := func() error { return s.statement(gateway, 1) }
+		s.node(1).damaged = true
+		heal := s.cut(func(from, to topology.NodeID) bool { return from == gateway && (to == 2 || to == 3) })
+		s.node(gateway).server.router.Disconnected(2)
+		s.node(gateway).server.router.Disconnected(3)
+		s.expect("a read with the sound replicas out of reach", read, sqlstate.Unavailable)
+		s.after(100*time.Millisecond, heal)
+		s.expect("a read as they come back", read)
+		s.node(2).damaged, s.node(3).damaged = true, true
+		s.expect("a read that fails everywhere", read, sqlstate.Internal)
+		for _, n := range s.nodes {
+			n.damaged = false
+		}
+	})
+}
+
+func TestABulkLoadFollowsALeaderThatIsDeposedWhileHoldingIt(t *testing.T) {
+	stage(t, 5, func(s *scene) {
+		others := s.others(s.keepers.Keepers[0])
+		gateway, voters := others[0], others[1:]
+		s.place(1, voters...)
+		s.expect("a first write", func() error { return s.write(gateway, 1) })
+		s.clients.sleep(3 * time.Second)
+		s.after(700*time.Millisecond, s.cut(func(from, to topology.NodeID) bool { return from == gateway && slices.Contains(voters, to) }))
+		s.after(700*time.Millisecond, func() {
+			s.after(1300*time.Millisecond, s.cut(func(from, to topology.NodeID) bool {
+				return (from == voters[0] || to == voters[0]) && slices.Contains(voters, from) && slices.Contains(voters, to)
+			}))
+		})
+		s.after(1200*time.Millisecond, func() {
+			s.clients.Go(func() { s.expect("a read that starts an election", s.querying(voters[1], 1, 1)) })
+		})
+		ops, readings := s.newRequest([]int{1})
+		err := s.call(s.node(gateway).server, func(ctx context.Context, r *router.Router) error {
+			stream := r.StreamReadings()
+			_, err := stream.Write(ctx, readings)
+			return errors.Join(err, stream.Finish(ctx))
+		})
+		if s.conclude(ops[0], s.judge(err)); err != nil {
+			t.Error(err)
+		}
+	}, func(s *setup) { s.keepers = 1 })
+}

@@ -1,0 +1,130 @@
+package check
+
+import (
+	"fmt"
+	"math"
+
+	"shoal/internal/tools/bench/fleet"
+	"shoal/internal/tools/bench/workload"
+)
+
+// tally is the part of a group that bounds are kept for.
+type tally struct {
+	count, openOrders int64
+	lastTime          fleet.Time
+	// lastDevice, counted from 1, added its orders most recently.
+	lastDevice int
+}
+
+// tallies sums one extreme of what a query could have seen.
+type tallies struct {
+	*table
+	byGroup      []tally
+	needLastTime bool
+}
+
+func (c *Checker) checkBounds(t *table) error {
+	if kind := t.q.Kind; t.buckets > 1 && !kind.OnlyOpenOrders && !kind.Has(workload.ColumnOpenOrders) && !kind.Has(workload.ColumnLastTime) {
+		return c.checkChartBounds(t)
+	}
+	needLastTime := t.q.Kind.Has(workload.ColumnLastTime)
+	least := tallies{t, make([]tally, t.count()), needLastTime}
+	most := tallies{t, make([]tally, t.count()), needLastTime}
+	onlyOpen := t.q.Kind.OnlyOpenOrders
+	c.ledger.eachDevice(t.q, func(state *deviceState) {
+		if onlyOpen && state.mostOpen == 0 {
+			return
+		}
+		first := t.blockOf(state.line, state.device) * t.blockSize()
+		for sensor := t.firstSensor; sensor < t.endSensor; sensor++ {
+			series, group := c.fleet.Series(state.line, state.device, sensor), first+t.offset(sensor, 0)
+			most.add(group, &series, t.q.EarliestEdge, state.cuts[len(state.cuts)-1], state.device, state.mostOpen)
+			if !onlyOpen || state.fewestOpen > 0 {
+				least.add(group, &series, t.q.LatestEdge, state.cuts[0], state.device, state.fewestOpen)
+			}
+		}
+	})
+	for group := range t.rowOf {
+		if err := t.checkRow(group, &least.byGroup[group], &most.byGroup[group]); err != nil {
+			return fmt.Errorf("%s %w", t.describe(group), err)
+		}
+	}
+	return nil
+}
+
+// checkChartBounds is checkBounds for buckets in which only counts have bounds. It counts the
+// certain readings once, and the few doubtful ones at both ends apart.
+func (c *Checker) checkChartBounds(t *table) error {
+	certain, doubtful := make([]int64, t.count()), make([]int64, t.count())
+	horizon := t.firstBucket + fleet.Time(t.buckets)*t.bucketWidth - 1
+	c.ledger.eachDevice(t.q, func(state *deviceState) {
+		first := t.blockOf(state.line, state.device) * t.blockSize()
+		sure, possible := min(state.cuts[0], horizon), min(state.cuts[len(state.cuts)-1], horizon)
+		for sensor := t.firstSensor; sensor < t.endSensor; sensor++ {
+			series, group := c.fleet.Series(state.line, state.device, sensor), first+t.offset(sensor, 0)
+			count := func(after, until fleet.Time, counts []int64) {
+				if after < until {
+					series.CountBuckets(after, until, t.firstBucket, t.bucketWidth, counts[group:][:t.buckets])
+				}
+			}
+			count(t.q.EarliestEdge, min(t.q.LatestEdge, possible), doubtful)
+			count(t.q.LatestEdge, sure, certain)
+			count(max(t.q.LatestEdge, sure), possible, doubtful)
+		}
+	})
+	for group := range t.rowOf {
+		if err := t.checkRow(group, &tally{count: certain[group]}, &tally{count: certain[group] + doubtful[group]}); err != nil {
+			return fmt.Errorf("%s %w", t.describe(group), err)
+		}
+	}
+	return nil
+}
+
+// add adds a series' readings to the buckets that start at group.
+func (s *tallies) add(group int, series *fleet.Series, after, until fleet.Time, device int, openOrders int64) {
+	for bucket := range s.buckets {
+		end := until
+		if bucket < s.buckets-1 {
+			end = min(until, s.firstBucket+fleet.Time(bucket+1)*s.bucketWidth-1)
+		}
+		if count := series.Count(after, end); count > 0 {
+			sum := &s.byGroup[group+bucket]
+			sum.count += count
+			if sum.lastDevice != device+1 {
+				sum.lastDevice, sum.openOrders = device+1, sum.openOrders+openOrders
+			}
+			if s.needLastTime {
+				sum.lastTime = max(sum.lastTime, series.Newest(end))
+			}
+		}
+		after = max(after, end)
+	}
+}
+
+func (t *table) checkRow(group int, least, most *tally) error {
+	switch present := t.rowOf[group] != 0; {
+	case !present && (least.count > 0 && !t.full() || t.count() == 1 && t.ungrouped()):
+		return fmt.Errorf("is missing; it has at least %d readings", least.count)
+	case !present:
+		return nil
+	case most.count == 0 && !t.ungrouped():
+		return fmt.Errorf("cannot have any readings")
+	}
+	for i, value := range t.row(int(t.rowOf[group])) {
+		var low, high int64
+		switch t.columns[i] {
+		case workload.ColumnCount:
+			low, high = least.count, most.count
+		case workload.ColumnOpenOrders:
+			low, high = least.openOrders, most.openOrders
+		case workload.ColumnLastTime:
+			low, high = int64(least.lastTime), int64(most.lastTime)
+		default:
+			continue
+		}
+		if math.IsNaN(value) && least.count > 0 || value < float64(low) || value > float64(high) {
+			return fmt.Errorf("has %s %.0f; want from %d to %d", t.columns[i], value, low, high)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,81 @@
+package bench
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"shoal/internal/tools/bench/fleet"
+	"shoal/internal/tools/bench/workload"
+)
+
+// clock is the wall time at its creation plus monotonic time, so it never steps.
+type clock struct{ base time.Time }
+
+func newClock() clock { return clock{time.Now()} }
+
+func (c clock) now() fleet.Time {
+	return fleet.Time(c.base.UnixMicro()) + fleet.Length(time.Since(c.base))
+}
+
+// deadline converts t for use with timers.
+func (c clock) deadline(t fleet.Time) time.Time {
+	return c.base.Add((t - fleet.Time(c.base.UnixMicro())).Duration())
+}
+
+func (c clock) sleepUntil(ctx context.Context, t fleet.Time) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(time.Until(c.deadline(t))):
+	}
+	return ctx.Err()
+}
+
+// poisson is the times of random arrivals. It keeps fractions of a microsecond,
+// which matter to the rate when arrivals are close together.
+type poisson struct {
+	random  *rand.Rand
+	first   fleet.Time
+	elapsed float64
+	// perSecond gives the rate at a time.
+	perSecond func(fleet.Time) float64
+}
+
+func newPoisson(random *rand.Rand, first fleet.Time, perSecond func(fleet.Time) float64) *poisson {
+	return &poisson{random: random, first: first, perSecond: perSecond}
+}
+
+// next returns the next arrival. At a rate of zero that is later than any run.
+func (p *poisson) next() fleet.Time {
+	p.elapsed += p.random.ExpFloat64() * float64(fleet.Second) / p.perSecond(p.first+fleet.Time(p.elapsed))
+	p.elapsed = min(p.elapsed, float64(fleet.Never/2))
+	return p.first + fleet.Time(p.elapsed)
+}
+
+// onRoundTimes moves an arrival within its period of the clock, so that evenly spread arrivals
+// bunch as the dashboards say. It keeps their order.
+func onRoundTimes(t fleet.Time, d workload.Dashboards) fleet.Time {
+	if d.RoundShare == 0 {
+		return t
+	}
+	into := t % fleet.Length(d.RoundEvery)
+	every, spread := float64(fleet.Length(d.RoundEvery)), float64(fleet.Length(d.RoundSpread))
+	// The arrivals of the period's first part go into the burst.
+	part := d.RoundShare*every + (1-d.RoundShare)*spread
+	if float64(into) < part {
+		return t - into + fleet.Time(float64(into)*spread/part)
+	}
+	return t - into + fleet.Time(spread+(float64(into)-part)/(1-d.RoundShare))
+}
+
+// The streams of random numbers that each client derives from the seed.
+const (
+	streamQueries = iota
+	streamExplained
+	streamOrders
+	streamGateways
+)
+
+func (r *run) newRandom(stream uint64) *rand.Rand {
+	return rand.New(rand.NewPCG(r.Seed, uint64(r.Team.Index+1)<<32|stream))
+}

@@ -1,0 +1,154 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"shoal/internal/tools/bench/check"
+	"shoal/internal/tools/bench/fleet"
+	"shoal/internal/tools/bench/report"
+)
+
+// connection sends one node's queued queries, one at a time.
+type connection struct {
+	*dashboards
+	node     int
+	prepared bool
+
+	// conn is nil while there is no connection.
+	conn       *pgconn.PgConn
+	statements []*pgconn.StatementDescription // by kind
+	expires    fleet.Time
+	text       []byte
+	values     [][]byte
+}
+
+func (c *connection) dial(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, max(c.Timeout, 5*time.Second))
+	defer cancel()
+	conn, err := c.cluster.Connect(ctx, c.node)
+	if err != nil {
+		return err
+	}
+	c.conn, c.statements, c.expires = conn, nil, fleet.Never
+	if life := c.Workload.Dashboards.ConnectionLife; life > 0 {
+		c.expires = c.clock.now() + fleet.Time(rand.ExpFloat64()*float64(fleet.Length(life)))
+	}
+	for _, k := range c.kinds {
+		if !c.prepared {
+			break
+		}
+		statement, err := conn.Prepare(ctx, fmt.Sprint("kind", k.index), k.preparedSQL, nil)
+		if err != nil {
+			c.hangUp()
+			return fmt.Errorf("prepare the %s query: %w", k.Name, err)
+		}
+		c.statements = append(c.statements, statement)
+	}
+	return nil
+}
+
+func (c *connection) hangUp() {
+	if c.conn != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		_ = c.conn.Close(ctx) // Nothing more is wanted from it.
+		c.conn = nil
+	}
+}
+
+func (c *connection) serve(ctx context.Context) {
+	// Each connection gets its own context, so that they do not all contend for one channel.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for {
+		var q *query
+		select {
+		case <-ctx.Done():
+			return
+		case q = <-c.queues[c.node].queries:
+		}
+		if q.settled.Load() {
+			continue
+		}
+		if err := c.ask(ctx, q); err != nil {
+			c.attemptFailed(q, c.node, err)
+		}
+		if c.conn != nil && (c.conn.IsClosed() || c.clock.now() > c.expires) {
+			c.hangUp()
+			if err := c.dial(ctx); err != nil && ctx.Err() == nil {
+				c.recorder.failedAttempt("connect", err)
+			}
+		}
+	}
+}
+
+func (c *connection) ask(ctx context.Context, q *query) error {
+	deadline := q.due + fleet.Length(c.Timeout)
+	if c.clock.now() >= deadline {
+		return errTimeout
+	}
+	if c.conn == nil {
+		if err := c.dial(ctx); err != nil {
+			return err
+		}
+	}
+	// A deadline on the socket costs less than a context for each query. It is a
+	// whole timeout away, or a backlog would break every connection in turn.
+	if err := c.conn.Conn().SetDeadline(time.Now().Add(c.Timeout)); err != nil {
+		c.hangUp()
+		return err
+	}
+	a := c.verifier.newAnswer()
+	sent := c.clock.now()
+	if err := c.exchange(q, &a.rows); err != nil {
+		return err
+	}
+	replied := c.clock.now()
+	c.queues[c.node].lastReply.Store(int64(replied))
+	c.nodes.trust(c.node)
+	if replied < deadline {
+		c.settle(q, (replied - q.due).Duration())
+	} else if !q.settled.Load() {
+		c.recorder.failedAttempt("query", errTimeout)
+		c.settle(q, report.Failed)
+	}
+	c.recorder.at(q.due, func(recording *report.Recording, _ *report.SecondRecording) {
+		recording.SendDelay.Add((sent - q.due).Duration())
+	})
+	a.query, a.node, a.prepared = q, c.node, c.prepared
+	a.question = q.question(c.prepared, sent, replied, fleet.Length(c.ClockSlack))
+	c.verifier.answers <- a
+	return nil
+}
+
+func (c *connection) exchange(q *query, rows *check.Answer) error {
+	read := func(result *pgconn.ResultReader) error {
+		for result.NextRow() {
+			rows.AddRow(result.Values())
+		}
+		_, err := result.Close()
+		return err
+	}
+	if c.prepared {
+		c.text, c.values = c.text[:0], c.values[:0]
+		for _, argument := range q.kind.parameters {
+			start := len(c.text)
+			c.text = q.appendArgument(c.text, c.fleet, argument)
+			c.values = append(c.values, c.text[start:])
+		}
+		return read(c.conn.ExecStatement(context.Background(), c.statements[q.kind.index], c.values, nil, nil))
+	}
+	c.text = q.appendPasted(c.text[:0], c.fleet)
+	results := c.conn.Exec(context.Background(), string(c.text))
+	var err error
+	if results.NextResult() {
+		err = read(results.ResultReader())
+	}
+	return cmp.Or(results.Close(), err)
+}

@@ -1,0 +1,258 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"shoal/internal/tools/bench/client"
+	"shoal/internal/tools/bench/fleet"
+	"shoal/internal/tools/bench/report"
+)
+
+const (
+	// resendAfter is the silence after which a query goes to another node under faults.
+	resendAfter = 30 * fleet.Millisecond
+	// maxAttempts bounds how many copies of one query are on their way.
+	maxAttempts = 3
+	// maxQueued bounds the queries that wait for one client's connections.
+	maxQueued = 1 << 18
+)
+
+var (
+	errQueueFull = errors.New("too many queries wait for a connection")
+	errTimeout   = fmt.Errorf("no answer in time: %w", context.DeadlineExceeded)
+)
+
+// dashboards sends this client's queries. One goroutine keeps the schedule, and
+// queues each query for a node. Each connection has a goroutine of its own.
+type dashboards struct {
+	*run
+	kinds       []*kind
+	queues      []nodeQueue // by node
+	connections []*connection
+	verifier    *verifier
+	unsettled   atomic.Int64
+	repeats     repeatBudget
+	// unanswered lists attempts in the order in which they were queued. It is
+	// kept only under faults, by the scheduling goroutine.
+	unanswered []attempt
+}
+
+type nodeQueue struct {
+	queries   chan *query
+	lastReply atomic.Int64
+}
+
+type attempt struct {
+	query  *query
+	node   int
+	queued fleet.Time
+}
+
+func newDashboards(r *run) *dashboards {
+	spec := r.fleet.Workload.Dashboards
+	d := &dashboards{
+		run: r, kinds: newKinds(r.Workload.Queries),
+		queues: make([]nodeQueue, len(r.Target.Nodes)), verifier: newVerifier(r),
+	}
+	// By default there are enough for every query to take 25 ms, and for a page of panels. A node
+	// with few of them needs spares for chance bursts.
+	total := r.Connections
+	if total <= 0 {
+		inFlight, nodes := slices.Max(r.QueryRates)*0.025/float64(r.Team.Size), float64(len(r.nodes.mine))
+		total = max(int(inFlight), int(nodes*min(3+3*inFlight/nodes, 16)), 4*len(r.nodes.mine), 2*spec.Panels)
+	}
+	for _, node := range r.nodes.mine {
+		d.queues[node].queries = make(chan *query, maxQueued/len(r.nodes.mine))
+		for range (total + len(r.nodes.mine) - 1) / len(r.nodes.mine) {
+			d.connections = append(d.connections, &connection{dashboards: d, node: node, prepared: spread(len(d.connections), spec.PreparedShare)})
+		}
+	}
+	return d
+}
+
+// spread is true for a share of the numbers, evenly spaced.
+func spread(number int, share float64) bool {
+	return math.Floor(float64(number+1)*share) > math.Floor(float64(number)*share)
+}
+
+func (d *dashboards) connect(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(16)
+	for _, c := range d.connections {
+		group.Go(func() error {
+			if err := c.dial(ctx); err != nil && (!d.Faults || !client.Temporary(err)) {
+				return err
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (d *dashboards) close() {
+	for _, c := range d.connections {
+		c.hangUp()
+	}
+}
+
+// work returns once every query has ended and every answer has been checked.
+func (d *dashboards) work(ctx context.Context) error {
+	var verifying, sending sync.WaitGroup
+	verifying.Go(func() { d.verifier.work(ctx) })
+	serving, stopServing := context.WithCancel(ctx)
+	for _, c := range d.connections {
+		sending.Go(func() { c.serve(serving) })
+	}
+	sending.Go(func() { d.explain(serving) })
+
+	err := d.schedule(ctx)
+	stopServing()
+	sending.Wait()
+	close(d.verifier.answers)
+	verifying.Wait()
+	return err
+}
+
+// schedule returns once every query has been settled.
+func (d *dashboards) schedule(ctx context.Context) error {
+	random, panels := d.newRandom(streamQueries), d.Workload.Dashboards.Panels
+	arrivals := newPoisson(random, d.warmUp, func(t fleet.Time) float64 { return d.queryRate(t) / float64(panels) })
+	next := func() fleet.Time {
+		for {
+			if due := onRoundTimes(arrivals.next(), d.Workload.Dashboards); due >= d.warmUp {
+				return due
+			}
+		}
+	}
+	for due := next(); due < d.end() || d.unsettled.Load() > 0; {
+		now := d.clock.now()
+		for ; due <= now && due < d.end(); due = next() {
+			focus := d.fleet.Focus(random, due)
+			for range panels {
+				d.unsettled.Add(1)
+				d.repeats.earn()
+				d.send(drawQuery(d.fleet, d.kinds, random, focus, due), noNode, now)
+			}
+			d.recorder.at(due, func(recording *report.Recording, _ *report.SecondRecording) {
+				recording.GeneratorDelay.Add((d.clock.now() - due).Duration())
+			})
+		}
+		d.resendSilent(now)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		time.Sleep(time.Until(d.clock.deadline(min(due, now+2*fleet.Millisecond))))
+		if due >= d.end() {
+			due = fleet.Never
+		}
+	}
+	return nil
+}
+
+func (d *dashboards) send(q *query, except int, now fleet.Time) {
+	node := d.enqueue(q, except, now)
+	if d.Faults {
+		d.unanswered = append(d.unanswered, attempt{q, node, now})
+	}
+}
+
+func (d *dashboards) enqueue(q *query, except int, now fleet.Time) int {
+	node := d.nodes.pick(now, except)
+	q.attempts.Add(1)
+	select {
+	case d.queues[node].queries <- q:
+	default:
+		d.attemptFailed(q, node, errQueueFull)
+	}
+	return node
+}
+
+// resendSilent repeats the queries that have had no answer for resendAfter.
+func (d *dashboards) resendSilent(now fleet.Time) {
+	for len(d.unanswered) > 0 && d.unanswered[0].queued+resendAfter <= now {
+		a := d.unanswered[0]
+		d.unanswered = d.unanswered[1:]
+		if a.query.settled.Load() {
+			continue
+		}
+		if fleet.Time(d.queues[a.node].lastReply.Load()) < now-resendAfter/2 {
+			d.nodes.avoid(a.node)
+		}
+		switch {
+		case now > a.query.due+fleet.Length(d.Timeout):
+			d.recorder.failedAttempt("query", errTimeout)
+			d.settle(a.query, report.Failed)
+		case a.query.attempts.Load() < maxAttempts && d.repeats.spend():
+			d.recorder.update(func(recording *report.Recording) { recording.Resent++ })
+			d.send(a.query, a.node, now)
+		default:
+			d.unanswered = append(d.unanswered, attempt{a.query, a.node, now})
+		}
+	}
+}
+
+// attemptFailed fails the query, unless the run has faults. Then its first
+// error sends it again at once, and resendSilent paces any further attempts.
+func (d *dashboards) attemptFailed(q *query, node int, err error) {
+	q.attempts.Add(-1)
+	if q.settled.Load() {
+		return
+	}
+	d.recorder.failedAttempt("query", err)
+	if !d.Faults {
+		d.settle(q, report.Failed)
+		return
+	}
+	if client.Code(err) == "" {
+		d.nodes.avoid(node)
+	}
+	// Leaving a node whose connection broke adds no load.
+	if q.failures.Add(1) == 1 && (client.Code(err) == "" || d.repeats.spend()) {
+		d.recorder.update(func(recording *report.Recording) { recording.Resent++ })
+		d.enqueue(q, node, d.clock.now())
+	}
+}
+
+// settle records the query's latency, if this is its first outcome.
+func (d *dashboards) settle(q *query, latency time.Duration) {
+	if q.settled.CompareAndSwap(false, true) {
+		d.recorder.query(q.kind.index, q.due, latency)
+		d.unsettled.Add(-1)
+	}
+}
+
+// explain samples, from the same mix, how many nodes a query asks.
+func (d *dashboards) explain(ctx context.Context) {
+	if d.Target.Postgres {
+		return
+	}
+	random, asked := d.newRandom(streamExplained), regexp.MustCompile(`(\d+) nodes?\b`)
+	arrivals := newPoisson(random, d.start, func(t fleet.Time) float64 { return min(10/float64(d.Team.Size), d.queryRate(t)/100) })
+	for due := arrivals.next(); due < d.end() && d.clock.sleepUntil(ctx, due) == nil; due = arrivals.next() {
+		q := drawQuery(d.fleet, d.kinds, random, d.fleet.Focus(random, due), due)
+		limited, cancel := context.WithTimeout(ctx, d.Timeout)
+		plan, err := d.cluster.Query(limited, d.nodes.pick(due, noNode), string(q.appendPasted([]byte("EXPLAIN ANALYZE "), d.fleet)))
+		cancel()
+		if err != nil && ctx.Err() == nil {
+			d.recorder.failedAttempt("explain", err)
+		}
+		if match := asked.FindStringSubmatch(fmt.Sprint(plan.Rows)); match != nil {
+			nodes, _ := strconv.ParseInt(match[1], 10, 64) // It is all digits.
+			d.recorder.update(func(recording *report.Recording) {
+				kind := &recording.Kinds[q.kind.index]
+				kind.Explained, kind.NodesAsked, kind.MostNodesAsked = kind.Explained+1, kind.NodesAsked+nodes, max(kind.MostNodesAsked, nodes)
+			})
+		}
+	}
+}

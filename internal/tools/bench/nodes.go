@@ -1,0 +1,128 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/tools/bench/client"
+	"shoal/internal/tools/bench/fleet"
+	"shoal/internal/tools/bench/team"
+)
+
+// nodes chooses the node for each request. It is safe for concurrent use.
+type nodes struct {
+	clock clock
+	// mine lists the nodes that this client uses.
+	mine         []int
+	avoidedUntil []atomic.Int64
+}
+
+const (
+	// avoidFor is how long a silent node gets no requests in a run with faults, unless it answers sooner.
+	avoidFor = 2 * fleet.Second
+	// fewestNodes is how many nodes a client uses at least, if there are as many.
+	fewestNodes = 8
+	noNode      = -1
+)
+
+// newNodes divides a large cluster evenly among the clients, so that the
+// number of connections does not grow with both.
+func newNodes(clock clock, count int, t *team.Team) *nodes {
+	parts := max(1, min(t.Size, count/fewestNodes))
+	for t.Size%parts != 0 {
+		parts--
+	}
+	n := &nodes{clock: clock, avoidedUntil: make([]atomic.Int64, count)}
+	for node := t.Index % parts; node < count; node += parts {
+		n.mine = append(n.mine, node)
+	}
+	return n
+}
+
+func (n *nodes) avoid(node int) { n.avoidedUntil[node].Store(int64(n.clock.now() + avoidFor)) }
+
+// trust ends the avoidance of a node that has answered. Otherwise a short stall of the whole cluster
+// would leave the one node that is really gone no more avoided than the others.
+func (n *nodes) trust(node int) {
+	if n.avoidedUntil[node].Load() != 0 {
+		n.avoidedUntil[node].Store(0)
+	}
+}
+
+// pick draws a node, if possible one that is neither except nor avoided.
+func (n *nodes) pick(now fleet.Time, except int) int {
+	for range 4 * len(n.mine) {
+		if node := n.mine[rand.IntN(len(n.mine))]; node != except && fleet.Time(n.avoidedUntil[node].Load()) <= now {
+			return node
+		}
+	}
+	return n.mine[rand.IntN(len(n.mine))]
+}
+
+// Patience with one attempt. That for a write under faults doubles with each.
+const (
+	faultyWritePatience = 400 * time.Millisecond
+	longPatience        = 30 * time.Second
+)
+
+// writePatience is the patience with a write of the measured load.
+func (r *run) writePatience() time.Duration {
+	if r.Faults {
+		return faultyWritePatience
+	}
+	return longPatience
+}
+
+// insist repeats a request on other nodes until it succeeds, and returns how
+// many attempts failed. The request must be safe to repeat.
+func (r *run) insist(ctx context.Context, what string, patience time.Duration, attempt func(ctx context.Context, node int) error) (int, error) {
+	giveUp, node := time.Now().Add(settleTime), noNode
+	for failures := 0; ; failures++ {
+		node = r.nodes.pick(r.clock.now(), node)
+		attemptCtx, cancel := context.WithTimeout(ctx, min(patience<<min(failures, 4), longPatience))
+		err := attempt(attemptCtx, node)
+		cancel()
+		if err == nil || ctx.Err() != nil {
+			return failures, ctx.Err()
+		}
+		if !client.Temporary(err) || time.Now().After(giveUp) {
+			return failures, fmt.Errorf("%s: %w", what, err)
+		}
+		r.recorder.failedAttempt(what, err)
+		if r.Faults && client.Class(err) == "connection" {
+			r.nodes.avoid(node)
+		}
+		pause := 10 * fleet.Millisecond << min(failures, 6)
+		if err := r.clock.sleepUntil(ctx, r.clock.now()+pause); err != nil {
+			return failures, err
+		}
+	}
+}
+
+// query is insist for a statement that changes nothing or is safe to repeat.
+func (r *run) query(ctx context.Context, what, sql string) (result client.Result, err error) {
+	_, err = r.insist(ctx, what, longPatience, func(ctx context.Context, node int) (err error) {
+		result, err = r.cluster.Query(ctx, node, sql)
+		return err
+	})
+	return result, err
+}
+
+// adding wraps an attempt that adds rows atomically. Once it has been tried, a
+// duplicate key means that an earlier attempt succeeded unseen.
+func adding(attempt func(ctx context.Context, node int) error) func(context.Context, int) error {
+	tried := false
+	return func(ctx context.Context, node int) error {
+		err := attempt(ctx, node)
+		if tried && client.Code(err) == pgerrcode.UniqueViolation {
+			return nil
+		}
+		tried = true
+		return err
+	}
+}

@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/spf13/cobra"
+
+	"shoal/internal/tools/client"
+)
+
+func newDrainCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "drain NODE_ID",
+		Short: "Move everything off a node, and remove it from the cluster",
+		Long: `Moves a node's replicas and duties to other nodes while the cluster goes on serving, and
+then removes it for good. The node stops by itself. If this command is interrupted the
+moves go on, and running it again finishes the removal. It also removes a dead node.`,
+		Example: `  shoal drain --cluster ./cluster 4`,
+		Args:    cobra.ExactArgs(1),
+	}
+	command.RunE = addTargetFlags(command).run(func(command *cobra.Command, target client.Target, args []string) error {
+		id, err := strconv.ParseUint(args[0], 10, 32)
+		if err != nil {
+			return fmt.Errorf("%q is not a node id; `shoal status` lists them", args[0])
+		}
+		if err := drain(command.Context(), target, id); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "node %d has been drained and removed; its folder can be deleted\n", id)
+		return nil
+	})
+	return command
+}
+
+func drain(ctx context.Context, target client.Target, id uint64) error {
+	return target.Retry(ctx, 0, func(connection *pgx.Conn) error {
+		_, err := connection.Exec(ctx, "SELECT shoal.drain($1)", id)
+		return err
+	})
+}

@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"shoal/internal/control/gossip"
+	"shoal/internal/server/node"
+	"shoal/internal/system/fault"
+)
+
+type nodeOptions struct {
+	config           node.Config
+	cores, firstCore int
+	logLevel         slog.Level
+	logJSON          bool
+	faultsFile       string
+}
+
+func newNodeCommand() *cobra.Command {
+	var options nodeOptions
+	command := &cobra.Command{
+		Use:   "node --keys DIR --dir DIR",
+		Short: "Run one node",
+		Long: `Runs one node until SIGINT or SIGTERM, when it hands over its work and stops.
+
+With an empty data folder, the node joins the cluster through any of the --join
+addresses. Without --join it founds the cluster, which a keys folder allows once.`,
+		Example: `  shoal node --keys ./keys --dir /var/lib/shoal --peer :7402 --sql :7400 --http :7401
+  shoal node --keys ./keys --dir /var/lib/shoal --peer :7402 --sql :7400 --http :7401 \
+    --join db1.example:7402,db2.example:7402 --zone hall-b`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return options.run(command) },
+	}
+	options.addFlags(command.Flags())
+	requireFlags(command, "keys", "dir")
+	return command
+}
+
+func (o *nodeOptions) addFlags(flags *pflag.FlagSet) {
+	c := &o.config
+	flags.StringVar(&c.KeysDir, "keys", "", "folder made by shoal init")
+	flags.StringVar(&c.Dir, "dir", "", "this node's data folder")
+	flags.StringSliceVar(&c.Join, "join", nil, "peer addresses of any of the cluster's nodes")
+	flags.StringVar(&c.Listen.SQL, "sql", "127.0.0.1:7400", "address to serve SQL on")
+	flags.StringVar(&c.Listen.HTTP, "http", "127.0.0.1:7401", "address to serve HTTP on")
+	flags.StringVar(&c.Listen.Peer, "peer", "127.0.0.1:7402", "address to serve other nodes on")
+	flags.StringVar(&c.Advertise.SQL, "advertise-sql", "", "host or host:port by which clients reach --sql")
+	flags.StringVar(&c.Advertise.HTTP, "advertise-http", "", "host or host:port by which clients reach --http")
+	flags.StringVar(&c.Advertise.Peer, "advertise-peer", "", "host or host:port by which other nodes reach --peer")
+	flags.StringVar(&c.Machine, "machine", "", "name shared by the nodes of one machine (default: the host name)")
+	flags.StringVar(&c.Zone, "zone", "", "name shared by the machines that can fail together")
+	flags.StringVar((*string)(&c.TLS), "tls", string(node.TLSAuto), "TLS for SQL and HTTP: auto (unless on loopback), on or off")
+	flags.DurationVar(&c.DeadAfter, "dead-after", gossip.DefaultDeadAfter, "how long a node is silent before its replicas are rebuilt elsewhere")
+	flags.BoolVar(&c.TrustFiles, "trust-files", false, "the data folder was moved whole while the node was stopped, and is not an older copy")
+	flags.IntVar(&o.cores, "cores", 0, "cores to use (default: all)")
+	flags.Var((*byteSize)(&c.MemoryBytes), "memory", "memory to use, such as 8GiB (default: follows what the machine or cgroup has free)")
+	flags.IntVar(&o.firstCore, "first-core", -1, "pin the node to --cores cores, from this one")
+	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	flags.BoolVar(&o.logJSON, "log-json", false, "log JSON lines instead of text")
+	flags.StringVar(&o.faultsFile, "faults-file", "", "file through which shoal torture damages this node")
+	cobra.CheckErr(flags.MarkHidden("faults-file"))
+}
+
+func (o *nodeOptions) run(command *cobra.Command) error {
+	if o.cores > 0 {
+		runtime.GOMAXPROCS(o.cores)
+	}
+	if o.firstCore >= 0 {
+		if err := pinToCores(o.firstCore, runtime.GOMAXPROCS(0)); err != nil {
+			return err
+		}
+	}
+	logging := &slog.HandlerOptions{Level: o.logLevel}
+	o.config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), logging))
+	if o.logJSON {
+		o.config.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), logging))
+	}
+	// The stack of a statement that panics goes to the default logger.
+	slog.SetDefault(o.config.Logger)
+	if o.faultsFile != "" {
+		o.config.Faults = new(fault.Injector)
+		if err := o.config.Faults.Follow(command.Context(), o.faultsFile); err != nil {
+			return err
+		}
+	}
+	err := node.Run(command.Context(), o.config)
+	if errors.Is(err, node.ErrRemoved) {
+		fmt.Fprintln(command.ErrOrStderr(), err)
+		return nil
+	}
+	return err
+}

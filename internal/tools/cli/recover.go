@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"shoal/internal/control/recovery"
+	"shoal/internal/network/pki"
+	"shoal/internal/network/transport"
+	"shoal/internal/values/topology"
+)
+
+func newRecoverCommand() *cobra.Command {
+	var (
+		keysDir, address string
+		lost             []uint
+		order            recovery.Order
+	)
+	command := &cobra.Command{
+		Use:   "recover --keys DIR --peer ADDRESS --lost IDS",
+		Short: "Bring back ranges whose majority is gone for good, at the risk of losing writes",
+		Long: `Removes nodes that will never return, and restarts each range that they leave without
+a majority from its best surviving replica. Acknowledged writes that had not reached
+that replica are lost, and a transaction across ranges may be left half applied.
+
+Start every node that can still be started first. Without --apply this only shows the plan.`,
+		Example: `  shoal recover --keys ./keys --peer db1.example:7402 --lost 2,3
+  shoal recover --keys ./keys --peer db1.example:7402 --lost 2,3 --apply`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			keys, err := pki.Load(keysDir)
+			if err != nil {
+				return err
+			}
+			for _, id := range lost {
+				order.Lost = append(order.Lost, topology.NodeID(id))
+			}
+			network := transport.New(transport.Config{TLS: keys.PeerTLS(), Logger: slog.Default()})
+			defer network.Close()
+			plan, err := recovery.Send(command.Context(), network, address, order)
+			if err == nil {
+				printPlan(command.OutOrStdout(), plan, order.Apply)
+			}
+			return err
+		},
+	}
+	command.Flags().StringVar(&keysDir, "keys", "", "the cluster's keys folder")
+	command.Flags().StringVar(&address, "peer", "", "peer address of any surviving node")
+	command.Flags().UintSliceVar(&lost, "lost", nil, "ids of the nodes that are gone for good")
+	command.Flags().BoolVar(&order.Apply, "apply", false, "carry the plan out")
+	requireFlags(command, "keys", "peer")
+	return command
+}
+
+func printPlan(out io.Writer, plan recovery.Plan, applied bool) {
+	fmt.Fprintf(out, "Nodes %v are removed, and can never rejoin.\n", plan.Lost)
+	if plan.RestartClock {
+		fmt.Fprintln(out, "The clock restarts with new keepers, which loses nothing.")
+	}
+	if plan.MetaGone {
+		fmt.Fprintln(out, "No replica of the meta range survives, so only a backup can bring the cluster back.")
+	}
+	for _, survivor := range plan.Revive {
+		what := "writes to " + survivor.Range.Span.String()
+		if survivor.Range.ID == topology.MetaRange {
+			what = "changes to tables, users and settings"
+		}
+		fmt.Fprintf(out, "Range %d restarts from node %d. The newest %s may be lost: those after log entry %d.\n", survivor.Range.ID, survivor.Node, what, survivor.LastIndex)
+		if !survivor.Complete {
+			fmt.Fprintln(out, "  That replica also lacks some older readings.")
+		}
+		if survivor.OutOfDate {
+			fmt.Fprintln(out, "  That replica is an old copy, so it lacks everything since the copy was made.")
+		}
+	}
+	for _, span := range plan.Gone {
+		fmt.Fprintf(out, "No replica of %s survives. It stays unavailable until a backup is restored into a new cluster.\n", span)
+	}
+	if !applied {
+		fmt.Fprintln(out, "Nothing has changed. Run this again with --apply to go ahead.")
+	}
+}

@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strconv"
+	"text/tabwriter"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/spf13/cobra"
+
+	"shoal/internal/tools/client"
+)
+
+const (
+	nodesQuery = `SELECT node_id AS node, machine, zone, state, round(cpu_ms_per_s)::bigint AS "cpu ms/s",
+		round(queries_per_s)::bigint AS "queries/s", round(writes_per_s)::bigint AS "readings/s", replicas, leaders, sensors,
+		memory_bytes / 1048576 AS "memory MiB", disk_bytes / 1048576 AS "disk MiB"
+		FROM shoal.nodes WHERE state <> 'removed' ORDER BY node_id`
+	hottestQuery = `SELECT range_id AS range, start_key AS "from", end_key AS "to", leader, voters, read_replicas AS "read replicas",
+		round(queries_per_s)::bigint AS "queries/s", round(cpu_ms_per_s)::bigint AS "cpu ms/s"
+		FROM shoal.ranges ORDER BY cpu_ms_per_s DESC, range_id LIMIT 5`
+	weakQuery = `SELECT range_id AS range, start_key AS "from", end_key AS "to", voters, problem
+		FROM shoal.ranges WHERE problem IS NOT NULL ORDER BY range_id`
+)
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "status",
+		Short:   "Show a cluster's nodes, its hottest ranges, and those that lack replicas",
+		Long:    "Shows a cluster's nodes, its hottest ranges, and those that lack replicas. It works while\nmajorities are down, and exits with 1 only if no node answers.",
+		Example: `  shoal status --cluster ./cluster`,
+		Args:    cobra.NoArgs,
+	}
+	command.RunE = addTargetFlags(command).run(func(command *cobra.Command, target client.Target, _ []string) error {
+		return target.With(command.Context(), 0, func(connection *pgx.Conn) error {
+			for _, section := range [][2]string{{"Nodes", nodesQuery}, {"Hottest ranges", hottestQuery}, {"Ranges that lack replicas", weakQuery}} {
+				if err := printSection(command.Context(), command.OutOrStdout(), connection, section[0], section[1]); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	})
+	return command
+}
+
+func printSection(ctx context.Context, out io.Writer, connection *pgx.Conn, title, query string) error {
+	result := connection.PgConn().ExecParams(ctx, query, nil, nil, nil, nil).Read()
+	if result.Err != nil {
+		return result.Err
+	}
+	if len(result.Rows) == 0 {
+		_, err := fmt.Fprintf(out, "%s: none\n", title)
+		return err
+	}
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "%s:\n", title)
+	for _, field := range result.FieldDescriptions {
+		fmt.Fprintf(table, "\t%s", field.Name)
+	}
+	for _, row := range result.Rows {
+		fmt.Fprintln(table)
+		for _, cell := range row {
+			// Quoting keeps a name's control characters from reaching the terminal.
+			quoted := strconv.QuoteToGraphic(string(cell))
+			fmt.Fprintf(table, "\t%s", quoted[1:len(quoted)-1])
+		}
+	}
+	fmt.Fprint(table, "\n\n")
+	return table.Flush()
+}

@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"shoal/internal/tools/bench"
+	"shoal/internal/tools/bench/client"
+	"shoal/internal/tools/local"
+)
+
+// storeFlags name a cluster for the commands that use all its nodes, by SQL and by HTTP.
+type storeFlags struct {
+	*targetFlags
+	token, caFile string
+	httpURLs      []string
+}
+
+func addStoreFlags(command *cobra.Command) *storeFlags {
+	o, flags := &storeFlags{targetFlags: addTargetFlags(command)}, command.Flags()
+	flags.StringArrayVar(&o.httpURLs, "http-url", nil, "the HTTP `URL` of each --url; without any, all nodes are looked up")
+	flags.StringVar(&o.token, "token", "", "a `token` that may write")
+	flags.StringVar(&o.caFile, "ca", "", "a `file` with the certificate that signed the nodes' own")
+	return o
+}
+
+func (o *storeFlags) given() bool { return o.dir != "" || len(o.urls) > 0 }
+
+func (o *storeFlags) nodes(ctx context.Context) (client.Target, []bench.Process, error) {
+	target := client.Target{Token: o.token, CAFile: o.caFile}
+	switch {
+	case o.dir != "":
+		manifest, err := local.ReadManifest(o.dir)
+		if err != nil {
+			return target, nil, err
+		}
+		target, processes := bench.TargetOf(bench.Running(manifest))
+		return target, processes, nil
+	case o.token == "":
+		return target, nil, errors.New("--url needs --token, with which the gateways write")
+	case len(o.httpURLs) == 0:
+		target.Nodes = []client.Node{{SQLURL: o.urls[0]}}
+		var err error
+		target.Nodes, err = client.Discover(ctx, target)
+		return target, nil, err
+	case len(o.httpURLs) != len(o.urls):
+		return target, nil, errors.New("give one --http-url for each --url, or none")
+	}
+	for i, url := range o.urls {
+		target.Nodes = append(target.Nodes, client.Node{SQLURL: url, HTTPURL: strings.TrimSuffix(o.httpURLs[i], "/")})
+	}
+	return target, nil, nil
+}

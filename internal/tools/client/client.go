@@ -1,0 +1,136 @@
+// Package client is how the operator's commands reach a cluster: as ordinary SQL
+// clients, with no more rights than their user has.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"shoal/internal/values/sqlstate"
+)
+
+const (
+	connectTimeout = 3 * time.Second
+	retryPause     = 250 * time.Millisecond
+	// retryFor outlasts a failover, or a spell of overload.
+	retryFor = time.Minute
+)
+
+// Target is the SQL URLs of some of a cluster's nodes.
+type Target []string
+
+// Connect connects to the first node that answers, starting with the nth.
+func (t Target) Connect(ctx context.Context, nth int) (*pgx.Conn, error) {
+	var err error
+	for i := range t {
+		once, cancel := context.WithTimeout(ctx, connectTimeout)
+		var connection *pgx.Conn
+		connection, err = connect(once, t[(nth+i)%len(t)])
+		cancel()
+		if err == nil {
+			return connection, nil
+		}
+	}
+	return nil, err
+}
+
+// connect turns off the cluster's timeouts, which are not meant for a backup, an import or a drain.
+func connect(ctx context.Context, url string) (*pgx.Conn, error) {
+	config, err := pgx.ParseConfig(url)
+	if err != nil {
+		return nil, err
+	}
+	config.RuntimeParams["statement_timeout"], config.RuntimeParams["idle_in_transaction_session_timeout"] = "0", "0"
+	return pgx.ConnectConfig(ctx, config)
+}
+
+// With runs work on a connection of its own.
+func (t Target) With(ctx context.Context, nth int, work func(*pgx.Conn) error) error {
+	connection, err := t.Connect(ctx, nth)
+	if err != nil {
+		return err
+	}
+	defer connection.Close(ctx)
+	return work(connection)
+}
+
+// Retry is With for work that is safe to repeat. It tries again, on the next node,
+// while the cluster is overloaded or is getting over a failure.
+func (t Target) Retry(ctx context.Context, nth int, work func(*pgx.Conn) error) error {
+	for deadline := time.Now().Add(retryFor); ; nth++ {
+		lost := false
+		err := t.With(ctx, nth, func(connection *pgx.Conn) error {
+			err := work(connection)
+			lost = err != nil && connection.IsClosed()
+			return err
+		})
+		if !lost && !isPassing(err) || time.Now().After(deadline) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(retryPause):
+		}
+	}
+}
+
+func isPassing(err error) bool {
+	switch Code(err) {
+	case sqlstate.Unavailable, sqlstate.OutcomeUnknown, sqlstate.Overloaded, pgerrcode.AdminShutdown:
+		return true
+	}
+	return false
+}
+
+// Code returns the SQLSTATE of a server's error, or "" for any other error.
+func Code(err error) sqlstate.Code {
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return failure.Code
+	}
+	return ""
+}
+
+// The kinds of Definition.
+const (
+	SeriesTable   = "series"
+	TextTable     = "text"
+	RowTable      = "rows"
+	RejectedTable = "rejected"
+	View          = "view"
+	Sequence      = "sequence"
+	Setting       = "setting"
+	Retention     = "retention"
+)
+
+// Definition is a row of shoal.definitions.
+type Definition struct {
+	Kind      string `json:"kind"`
+	Name      string `json:"name"`
+	Statement string `json:"statement,omitempty"`
+}
+
+// Definitions lists the cluster's tables, views and settings, in an order in which they
+// can be made again.
+func Definitions(ctx context.Context, connection *pgx.Conn) ([]Definition, error) {
+	rows, _ := connection.Query(ctx, `SELECT kind, name, coalesce(statement, '') FROM shoal.definitions ORDER BY position`)
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[Definition])
+}
+
+// Columns describes a table's columns.
+func Columns(ctx context.Context, connection *pgx.Conn, table string) ([]pgconn.FieldDescription, error) {
+	statement, err := connection.PgConn().Prepare(ctx, "", fmt.Sprintf("SELECT * FROM %s", Quote(table)), nil)
+	if err != nil {
+		return nil, err
+	}
+	return statement.Fields, nil
+}
+
+// Quote returns a name as an SQL identifier.
+func Quote(name string) string { return pgx.Identifier{name}.Sanitize() }

@@ -1,0 +1,199 @@
+package importer
+
+import (
+	"bytes"
+	"context"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"shoal/internal/tools/client"
+)
+
+func newCSVReader(text io.Reader, delimiter rune) *csv.Reader {
+	reader := csv.NewReader(text)
+	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
+	return reader
+}
+
+func (im *Importer) loadCSV(ctx context.Context, table client.Definition, sample []byte, text io.Reader) error {
+	if !utf8.Valid(sample) {
+		return errors.New("the file is not UTF-8; name its encoding, such as --encoding windows-1252")
+	}
+	var columns []pgconn.FieldDescription
+	err := im.target.With(ctx, 0, func(connection *pgx.Conn) (err error) {
+		columns, err = client.Columns(ctx, connection, table.Name)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	wanted, err := im.options.headingsOf(columns, table.Kind == client.SeriesTable)
+	if err != nil {
+		return err
+	}
+	s := findSheet(sample, wanted)
+	if s == nil || table.Kind != client.SeriesTable && !slices.ContainsFunc(wanted, func(h headings) bool { return h.find(s.headings) >= 0 }) {
+		return fmt.Errorf("no row near the top names a column of %s; add a header, or name the file's columns with --column, as in --column %s=Heading",
+			table.Name, columns[min(timeColumn, len(columns)-1)].Name)
+	}
+	if table.Kind == client.SeriesTable {
+		loader, err := im.newReadingsLoader(s, columns, wanted)
+		if err != nil {
+			return err
+		}
+		return im.loadBlocks(ctx, text, format{s.wholeRows, loader.newDecoder})
+	}
+	loader, err := im.newRowsLoader(s, columns, wanted)
+	if err != nil {
+		return err
+	}
+	return errors.Join(loader.load(ctx, s, text), loader.finish(ctx))
+}
+
+// readRows passes on the rows under the header, each as long as it is.
+func (s *sheet) readRows(text []byte, linesBefore int, found *problems, take func(line int, cells []string) error) error {
+	reader := newCSVReader(bytes.NewReader(text), s.delimiter)
+	for {
+		reader.ReuseRecord = true
+		cells, err := reader.Read()
+		if err != nil {
+			bad, ok := errors.AsType[*csv.ParseError](err)
+			if !ok {
+				return nil // The text has ended.
+			}
+			if linesBefore+bad.StartLine > s.headerLine {
+				found.add(linesBefore+bad.StartLine, bad.Err)
+			}
+			if bad.Line > bad.StartLine {
+				// An unclosed quote swallowed later lines. Give them their own turn.
+				for range bad.StartLine {
+					_, text, _ = bytes.Cut(text, []byte("\n"))
+				}
+				reader, linesBefore = newCSVReader(bytes.NewReader(text), s.delimiter), linesBefore+bad.StartLine
+			}
+			continue
+		}
+		line, _ := reader.FieldPos(0)
+		switch line, cells = linesBefore+line, tidy(cells); {
+		case line <= s.headerLine || len(cells) == 0 || s.isHeader(cells):
+		case len(cells) > len(s.headings):
+			found.add(line, fmt.Sprintf("the row has %d cells, and the header has %d", len(cells), len(s.headings)))
+		default:
+			if err := take(line, s.padded(cells)); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// wholeRows returns the length of the whole rows at the start of text. Only a quoted cell
+// can hold a line break, and only a parser can tell which quotes start one.
+func (s *sheet) wholeRows(text []byte) int {
+	text = text[:wholeLines(text)]
+	if !bytes.Contains(text, []byte(`"`)) {
+		return len(text)
+	}
+	// A line that ends inside a cell has an odd number of quotes, or follows one that has.
+	start := 0
+	for line := range bytes.Lines(text) {
+		if bytes.Count(line, []byte(`"`))%2 == 1 {
+			break
+		}
+		start += len(line)
+	}
+	reader := newCSVReader(bytes.NewReader(text[start:]), s.delimiter)
+	reader.ReuseRecord = true
+	for {
+		end := start + int(reader.InputOffset())
+		_, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			return len(text)
+		}
+		if end > 0 && errors.Is(err, csv.ErrQuote) && start+int(reader.InputOffset()) == len(text) {
+			return end
+		}
+	}
+}
+
+// tidy trims each cell, and drops the empty ones at the end.
+func tidy(cells []string) []string {
+	for i := range cells {
+		cells[i] = strings.TrimSpace(cells[i])
+	}
+	for len(cells) > 0 && cells[len(cells)-1] == "" {
+		cells = cells[:len(cells)-1]
+	}
+	return cells
+}
+
+// headings is the names that a file may give to one column, best first.
+type headings []string
+
+// find returns the position of the column in a header, or -1.
+func (h headings) find(header []string) int {
+	for _, name := range h {
+		if i := slices.IndexFunc(header, func(cell string) bool { return plain(cell) == plain(name) }); i >= 0 {
+			return i
+		}
+	}
+	return -1
+}
+
+// holds reports whether a heading is one of h.
+func (h headings) holds(heading string) bool { return h.find([]string{heading}) >= 0 }
+
+// plain drops a heading's case, spaces and punctuation.
+func plain(heading string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsLetter(r) || unicode.IsDigit(r) {
+			return unicode.ToLower(r)
+		}
+		return -1
+	}, heading)
+}
+
+// headingsOf returns the headings to look for, for each of a table's columns.
+func (o *Options) headingsOf(columns []pgconn.FieldDescription, series bool) ([]headings, error) {
+	named := slices.Concat(slices.Collect(maps.Keys(o.Columns)), slices.Collect(maps.Keys(o.Constants)))
+	if o.RowNumber != "" {
+		named = append(named, o.RowNumber)
+	}
+	for _, name := range named {
+		if !slices.ContainsFunc(columns, func(column pgconn.FieldDescription) bool { return column.Name == name }) {
+			return nil, fmt.Errorf("a flag names the column %q, which the table %s does not have", name, o.Table)
+		}
+	}
+	wanted := make([]headings, len(columns))
+	for i, column := range columns {
+		if heading, given := o.Columns[column.Name]; given {
+			wanted[i] = headings{heading}
+		} else if wanted[i] = (headings{column.Name}); series {
+			wanted[i] = append(wanted[i], usualHeadings(i)...)
+		}
+	}
+	return wanted, nil
+}
+
+// locate returns where a table's column is in the sheet, or -1. It is an error for the
+// user to name a heading that is not there, or to give a value for a column that is.
+func (o *Options) locate(s *sheet, column string, wanted headings) (int, error) {
+	position := wanted.find(s.headings)
+	_, constant := o.Constants[column]
+	if heading, given := o.Columns[column]; given && position < 0 {
+		return 0, fmt.Errorf("no column is headed %q; the header is %q", heading, s.headings)
+	}
+	if constant && position >= 0 {
+		return 0, fmt.Errorf("the file has its own %s, in the column %q; leave out the flag that sets it", column, s.headings[position])
+	}
+	return position, nil
+}

@@ -1,0 +1,64 @@
+package importer
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/tools/client"
+	"shoal/internal/values/catalog"
+)
+
+// flawedReading is one that goes straight to its table's rejected readings.
+type flawedReading struct {
+	table  string
+	sensor client.Sensor
+	time   int64
+	value  float64
+	backend.Detail
+}
+
+// sendFlawed keeps readings in their tables' rejected readings, once however often they are sent.
+func (s *sender) sendFlawed(ctx context.Context, nth int, readings []flawedReading) error {
+	const perStatement = 5000
+	byTable := map[string][]flawedReading{}
+	for _, r := range readings {
+		byTable[r.table] = append(byTable[r.table], r)
+	}
+	for _, table := range slices.Sorted(maps.Keys(byTable)) {
+		for part := range slices.Chunk(byTable[table], perStatement) {
+			if err := s.target.Retry(ctx, nth, func(connection *pgx.Conn) error { return insertFlawed(ctx, connection, part) }); err != nil {
+				return err
+			}
+			s.rejected.Add(int64(len(part)))
+		}
+	}
+	return nil
+}
+
+func insertFlawed(ctx context.Context, connection *pgx.Conn, readings []flawedReading) error {
+	var names [len(client.Sensor{})][]string
+	var times []time.Time
+	var numbers []float64
+	var texts, reasons []string
+	for _, r := range readings {
+		for i, name := range r.sensor {
+			names[i] = append(names[i], name)
+		}
+		times, numbers = append(times, time.UnixMicro(r.time)), append(numbers, r.value)
+		texts, reasons = append(texts, r.Text), append(reasons, string(r.Reject))
+	}
+	valueType, values := "float8", any(numbers)
+	if readings[0].IsText {
+		valueType, values = "text", texts
+	}
+	statement := fmt.Sprintf(`INSERT INTO %s SELECT unnest($1::text[]), unnest($2::text[]), unnest($3::text[]), unnest($4::text[]),
+		unnest($5::timestamptz[]), unnest($6::%s[]), unnest($7::text[]), now() ON CONFLICT DO NOTHING`, client.Quote(catalog.RejectedPrefix+readings[0].table), valueType)
+	_, err := connection.Exec(ctx, statement, names[0], names[1], names[2], names[3], times, values, reasons)
+	return err
+}

@@ -1,0 +1,194 @@
+package importer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"shoal/internal/tools/client"
+	"shoal/internal/values/types"
+)
+
+// rowsPerCopy is how many rows are saved in one transaction.
+const rowsPerCopy = 5000
+
+// rowsLoader reads a sheet into a table that is not a series table.
+type rowsLoader struct {
+	*Importer
+	fields    []field
+	statement string
+	rowNumber int
+
+	rows    []pendingRow
+	refused int
+}
+
+// field makes one column's values.
+type field struct {
+	name         string
+	dataType     types.Type
+	text         func(cells []string) string
+	times        *timeReader
+	numbers      numberReader
+	repeatedHour RepeatedHour
+}
+
+type pendingRow struct {
+	line    int
+	encoded []byte
+}
+
+func (im *Importer) newRowsLoader(s *sheet, columns []pgconn.FieldDescription, wanted []headings) (*rowsLoader, error) {
+	l := &rowsLoader{Importer: im}
+	unused := slices.Clone(s.headings)
+	var names []string
+	for i, column := range columns {
+		position, err := im.options.locate(s, column.Name, wanted[i])
+		if err != nil {
+			return nil, err
+		}
+		f := field{name: column.Name, dataType: types.Type(column.DataTypeOID), repeatedHour: im.options.RepeatedHour}
+		constant, given := im.options.Constants[column.Name]
+		sample := []string{constant}
+		switch {
+		case column.Name == im.options.RowNumber:
+			f.text = func([]string) string { return strconv.Itoa(l.rowNumber) }
+		case position >= 0:
+			f.text, sample, unused[position] = func(cells []string) string { return cells[position] }, s.cells(position), ""
+		case given:
+			f.text = func([]string) string { return constant }
+		default:
+			continue
+		}
+		if err := f.learn(sample, s.delimiter, im.options); err != nil {
+			return nil, fmt.Errorf("%s: %w", column.Name, err)
+		}
+		l.fields, names = append(l.fields, f), append(names, client.Quote(column.Name))
+	}
+	if unused = slices.DeleteFunc(unused, func(heading string) bool { return heading == "" }); len(unused) > 0 {
+		im.note("left out the columns %q", unused)
+	}
+	l.statement = fmt.Sprintf("COPY %s (%s) FROM STDIN (FORMAT binary)", client.Quote(im.options.Table), strings.Join(names, ", "))
+	return l, nil
+}
+
+func (f *field) learn(sample []string, delimiter rune, options Options) (err error) {
+	switch {
+	case f.dataType == types.Timestamp || f.dataType == types.Date:
+		options.Zone = types.FixedZone(0) // These hold the time as it is written.
+		fallthrough
+	case f.dataType == types.Timestamptz:
+		f.times, err = newTimeReader(sample, &options)
+	case f.dataType.Category() == types.NumberCategory:
+		f.numbers, err = newNumberReader(sample, delimiter, options.Decimal)
+	}
+	return err
+}
+
+// encode returns a cell in COPY's binary format, or nil for NULL.
+func (f *field) encode(cells []string) (encoded []byte, err error) {
+	text := f.text(cells)
+	var value types.Value
+	switch {
+	case text == "" || isMissing(text) && f.dataType.Category() != types.StringCategory:
+		return nil, nil
+	case f.times != nil:
+		var at int64
+		if at, err = f.readTime(text); f.dataType == types.Date {
+			days, _ := types.FloorDivide(at, types.Day)
+			value = types.NewDate(days)
+		} else {
+			value = types.NewTimestamp(at)
+		}
+	case f.dataType.Category() == types.NumberCategory:
+		value, err = types.ParseText(f.dataType, f.numbers.normalize(text), nil)
+	default:
+		value, err = types.ParseText(f.dataType, text, nil)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", f.name, err)
+	}
+	return types.AppendBinary([]byte{}, f.dataType, value), nil
+}
+
+func (f *field) readTime(text string) (int64, error) {
+	read, err := f.times.read(text)
+	if err != nil {
+		return 0, err
+	}
+	return f.repeatedHour.settle(read)
+}
+
+func (l *rowsLoader) load(ctx context.Context, s *sheet, text io.Reader) error {
+	reader, buffer := blockReader{source: text, cut: s.wholeRows}, make([]byte, blockBytes)
+	take := func(line int, cells []string) error { return l.take(ctx, line, cells) }
+	for {
+		linesBefore := reader.lines
+		rows, readErr := reader.next(buffer)
+		if err := s.readRows(rows, linesBefore, &l.problems, take); err != nil || errors.Is(readErr, io.EOF) {
+			return err
+		}
+		if readErr != nil {
+			return readErr
+		}
+	}
+}
+
+func (l *rowsLoader) take(ctx context.Context, line int, cells []string) error {
+	l.rowNumber++
+	encoded := make([][]byte, len(l.fields))
+	for i := range l.fields {
+		var err error
+		if encoded[i], err = l.fields[i].encode(cells); err != nil {
+			l.problems.add(line, err)
+			return nil
+		}
+	}
+	if l.rows = append(l.rows, pendingRow{line, client.AppendCopyRow(nil, encoded)}); len(l.rows) == rowsPerCopy {
+		return l.finish(ctx)
+	}
+	return nil
+}
+
+func (l *rowsLoader) finish(ctx context.Context) error {
+	rows := l.rows
+	if l.rows = nil; len(rows) == 0 {
+		return nil
+	}
+	return l.target.With(ctx, 0, func(connection *pgx.Conn) error { return l.save(ctx, connection, rows) })
+}
+
+// save writes rows. If the table refuses them, it halves them until it has found the
+// ones at fault, and gives up on a file that has many.
+func (l *rowsLoader) save(ctx context.Context, connection *pgx.Conn, rows []pendingRow) error {
+	const mostRefusedRows, constraintClass = 20, "23"
+	body := bytes.NewBufferString(client.CopyHeader)
+	for _, row := range rows {
+		body.Write(row.encoded)
+	}
+	body.WriteString(client.CopyTrailer)
+	_, err := connection.PgConn().CopyFrom(ctx, body, l.statement)
+	switch {
+	case err == nil:
+		l.report.Saved += int64(len(rows))
+		return nil
+	case !strings.HasPrefix(client.Code(err), constraintClass) || l.refused == mostRefusedRows:
+		return fmt.Errorf("stopped at line %d: %w", rows[0].line, err)
+	case len(rows) == 1:
+		l.refused++
+		l.problems.add(rows[0].line, err)
+		return nil
+	}
+	if err := l.save(ctx, connection, rows[:len(rows)/2]); err != nil {
+		return err
+	}
+	return l.save(ctx, connection, rows[len(rows)/2:])
+}

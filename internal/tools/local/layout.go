@@ -1,0 +1,166 @@
+package local
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/network/pki"
+	"shoal/internal/system/durable"
+)
+
+const (
+	layoutName   = "layout"
+	logsDir      = "logs"
+	portsPerNode = 3
+	// joinAddresses is how many nodes each one can join through.
+	joinAddresses = 7
+	// Free ports are sought below the range for outgoing connections, one of which could take
+	// a port while its node is down. That starts at 32,768, or on some machines at 16,384.
+	lowestFreePort, highestFreePort = 8_000, 16_384
+	freePortTries                   = 50
+)
+
+// Addresses are where one node listens.
+type Addresses struct {
+	SQL, HTTP, Peer string
+}
+
+// layout is where a cluster's nodes go. Its exported fields are saved, so that a
+// reopened cluster is where it was.
+type layout struct {
+	BasePort int `json:"base_port"`
+	Nodes    int `json:"nodes"`
+	config   Config
+	claims   []net.PacketConn
+}
+
+const layoutFormat = 1
+
+func newLayout(config Config) (*layout, error) {
+	l := &layout{BasePort: config.BasePort, config: config}
+	file := durable.File{FS: vfs.Default, Path: filepath.Join(config.Dir, layoutName), Version: layoutFormat}
+	saved, err := file.Read()
+	if err == nil {
+		err = json.Unmarshal(saved, l)
+	}
+	switch {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return nil, err
+	case config.Nodes < l.Nodes:
+		return nil, fmt.Errorf("the cluster in %s has %d nodes; reopen it with --nodes %d or more", config.Dir, l.Nodes, l.Nodes)
+	}
+	l.Nodes = config.Nodes
+	if err := l.findPorts(); err != nil {
+		return nil, err
+	}
+	text, err := json.Marshal(l)
+	if err != nil {
+		return nil, err
+	}
+	return l, file.Write(text)
+}
+
+func (l *layout) findPorts() error {
+	if l.BasePort != 0 {
+		return l.checkPorts()
+	}
+	for range freePortTries {
+		l.BasePort = lowestFreePort + rand.IntN(max(1, highestFreePort-lowestFreePort-l.Nodes*portsPerNode))
+		if l.claimPorts() && l.checkPorts() == nil {
+			return nil
+		}
+		l.releasePorts()
+	}
+	return fmt.Errorf("found no %d free ports in a row; choose them with --base-port", l.Nodes*portsPerNode)
+}
+
+// claimPorts holds the UDP ports with the same numbers. That keeps other clusters which
+// seek free ports away while a node is starting or is down.
+func (l *layout) claimPorts() bool {
+	for port := l.BasePort; port < l.BasePort+l.Nodes*portsPerNode; port++ {
+		claim, err := net.ListenPacket("udp", loopback(port))
+		if err != nil {
+			return false
+		}
+		l.claims = append(l.claims, claim)
+	}
+	return true
+}
+
+func (l *layout) releasePorts() {
+	for _, claim := range l.claims {
+		claim.Close()
+	}
+	l.claims = nil
+}
+
+func (l *layout) checkPorts() error {
+	// A child that is forked meanwhile would hold a listener until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	for port := l.BasePort; port < l.BasePort+l.Nodes*portsPerNode; port++ {
+		listener, err := net.Listen("tcp", loopback(port))
+		if err != nil {
+			return fmt.Errorf("%w; stop what uses port %d, or give a new cluster another --base-port", err, port)
+		}
+		listener.Close()
+	}
+	return nil
+}
+
+func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
+
+func (l *layout) keysDir() string { return filepath.Join(l.config.Dir, "keys") }
+
+func (l *layout) addresses(index int) Addresses {
+	first := l.BasePort + index*portsPerNode
+	return Addresses{SQL: loopback(first), HTTP: loopback(first + 1), Peer: loopback(first + 2)}
+}
+
+func (l *layout) node(index int, admin pki.Credentials) Node {
+	name, addresses := fmt.Sprint("node", index+1), l.addresses(index)
+	node := Node{
+		Dir:     filepath.Join(l.config.Dir, name),
+		Log:     filepath.Join(l.config.Dir, logsDir, name+".log"),
+		HTTPURL: "http://" + addresses.HTTP,
+		SQLURL:  (&url.URL{Scheme: "postgres", User: url.UserPassword(admin.User, admin.Password), Host: addresses.SQL, Path: "/shoal"}).String(),
+	}
+	node.Argv = []string{
+		l.config.Program, "node", "--dir", node.Dir, "--keys", l.keysDir(), "--machine", name,
+		"--sql", addresses.SQL, "--http", addresses.HTTP, "--peer", addresses.Peer,
+	}
+	if bytes := l.config.MemoryPerNode; bytes > 0 {
+		node.Argv = append(node.Argv, "--memory", strconv.FormatInt(bytes, 10))
+	}
+	if cores := l.config.CoresPerNode; cores > 0 {
+		node.Argv = append(node.Argv, "--cores", strconv.Itoa(cores), "--first-core", strconv.Itoa(index*cores))
+	} else if os.Getenv("SHOAL_CORES") == "" {
+		// Threads beyond a node's share of the machine would only spin and take memory.
+		node.Argv = append(node.Argv, "--cores", strconv.Itoa(max(2, (runtime.NumCPU()+l.Nodes-1)/l.Nodes)))
+	}
+	if l.config.ExtraArgs != nil {
+		node.Argv = append(node.Argv, l.config.ExtraArgs(index, addresses)...)
+	}
+	var peers []string
+	for other := range min(l.Nodes, joinAddresses) {
+		peers = append(peers, l.addresses(other).Peer)
+	}
+	node.Argv = append(node.Argv, "--join", strings.Join(peers, ","))
+	return node
+}
+
+// foundingArgv is a node's argv without --join, which comes last.
+func foundingArgv(node Node) []string { return node.Argv[:len(node.Argv)-2] }

@@ -1,0 +1,169 @@
+package torture
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"shoal/internal/system/wait"
+	"shoal/internal/tools/bench/client"
+	"shoal/internal/tools/torture/history"
+)
+
+// silenceFactor times Patience is how long a client waits for any reply.
+const silenceFactor = 5
+
+// snapshotLife is how long a snapshot is promised to last.
+const snapshotLife = 30 * time.Second
+
+// session is a connection on which every reply is held to what errors promise.
+type session struct {
+	node *node
+	conn *pgconn.PgConn
+}
+
+func (n *node) withSession(ctx context.Context, use func(session) error) error {
+	return n.withSessionOf(ctx, n.arena.clients, use)
+}
+
+func (n *node) withSessionOf(ctx context.Context, clients *client.Cluster, use func(session) error) error {
+	ctx, cancel := context.WithTimeout(ctx, silenceFactor*n.arena.Patience)
+	defer cancel()
+	return clients.With(ctx, n.index, func(conn *pgconn.PgConn) error { return use(session{n, conn}) })
+}
+
+// run sends a statement. It may fail as documented, or with one of the expected SQLSTATEs.
+func (s session) run(ctx context.Context, sql string, expected ...string) (result client.Result, err error) {
+	err = s.judge(ctx, sql, func(ctx context.Context) error {
+		result, err = client.Run(ctx, s.conn, sql)
+		return err
+	}, expected...)
+	return result, err
+}
+
+// judge holds a request on the session to the promised times and errors.
+func (s session) judge(ctx context.Context, what string, request func(context.Context) error, expected ...string) error {
+	err := s.node.timed(ctx, what, request)
+	s.node.expectDocumented(err, what, expected...)
+	return err
+}
+
+func (n *node) expectDocumented(err error, what string, expected ...string) {
+	if !client.Temporary(err) && !slices.Contains(expected, client.Code(err)) {
+		n.arena.violated("%v gave an undocumented error: %v, for: %s", n, err, what)
+	}
+}
+
+func (s session) copy(ctx context.Context, table, csv string) error {
+	_, err := s.conn.CopyFrom(ctx, strings.NewReader(csv), "COPY "+table+" FROM STDIN (FORMAT csv)")
+	return err
+}
+
+// list returns a long result: at once, or through a cursor with pauses in which ranges can change.
+func (s session) list(ctx context.Context, sql string) ([][]string, error) {
+	if rand.IntN(2) == 0 {
+		result, err := s.run(ctx, sql)
+		return result.Rows, err
+	}
+	const rowsPerFetch = 4000
+	began := time.Now()
+	if _, err := s.run(ctx, "BEGIN; DECLARE listing CURSOR FOR "+sql); err != nil {
+		return nil, err
+	}
+	var rows [][]string
+	for {
+		result, err := s.run(ctx, fmt.Sprintf("FETCH %d FROM listing -- %s", rowsPerFetch, sql), pgerrcode.SnapshotTooOld)
+		if age := time.Since(began); client.Code(err) == pgerrcode.SnapshotTooOld && age < snapshotLife {
+			s.node.arena.violated("%v lost a cursor's snapshot after only %v: %v", s.node, age, err)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if rows = append(rows, result.Rows...); len(result.Rows) < rowsPerFetch {
+			_, err = s.run(ctx, "COMMIT")
+			return rows, err
+		}
+		// Some pauses outlast a request's deadline, to which they must not count.
+		wait.Sleep(ctx, rand.N([]time.Duration{300, 300, 300, 2000}[rand.IntN(4)]*time.Millisecond))
+	}
+}
+
+// query is one statement in a session of its own.
+func (n *node) query(ctx context.Context, sql string, expected ...string) (result client.Result, err error) {
+	err = n.withSession(ctx, func(s session) error {
+		result, err = s.run(ctx, sql, expected...)
+		return err
+	})
+	return result, err
+}
+
+// post sends line protocol.
+func (n *node) post(ctx context.Context, body string) error {
+	return n.postWith(ctx, n.arena.clients, body)
+}
+
+func (n *node) postWith(ctx context.Context, clients *client.Cluster, body string) error {
+	err := n.timed(ctx, "a post of readings", func(ctx context.Context) error {
+		return clients.Post(ctx, n.index, []byte(body), false)
+	})
+	if reply, ok := errors.AsType[*client.StatusError](err); ok && reply.Status == http.StatusServiceUnavailable && reply.RetryAfter == "" {
+		n.arena.violated("%v answered 503 without Retry-After", n)
+	}
+	return err
+}
+
+func status(err error) int {
+	if reply, ok := errors.AsType[*client.StatusError](err); ok {
+		return reply.Status
+	}
+	return 0
+}
+
+// timed checks that a node which was not paused meanwhile replied at all, and
+// that it told of a missing majority in time, and only if one could be missing.
+func (n *node) timed(ctx context.Context, what string, request func(context.Context) error) error {
+	a := n.arena
+	limited, cancel := context.WithTimeout(ctx, silenceFactor*a.Patience)
+	defer cancel()
+	wasPaused, wasTroubled, wasFlooded, sent := n.paused.watch(), n.troubled.watch(), a.flooded.watch(), time.Now()
+	err := request(limited)
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	a.tally.add(client.Class(err))
+	took := time.Since(sent)
+	// A request that runs out of time can end with any of these, so all are held to the same limits.
+	refused := slices.Contains([]string{pgerrcode.SystemError, pgerrcode.InsufficientResources}, client.Code(err)) || status(err) == http.StatusServiceUnavailable
+	inDoubt := client.Code(err) == pgerrcode.StatementCompletionUnknown
+	switch {
+	case wasPaused():
+	case limited.Err() != nil:
+		a.violated("%v gave no reply within %v to: %s", n, took, what)
+	case wasFlooded():
+	case (refused || inDoubt) && took > a.Patience:
+		a.violated("%v took %v to refuse (%v): %s", n, took.Round(time.Microsecond), err, what)
+	case refused && a.majorityKept.Load() && !wasTroubled():
+		a.violated("every range has its majority, yet after %v %v refused (%v): %s", took, n, err, what)
+	}
+	return err
+}
+
+// outcomeOf says what the reply to a statement that commits promises.
+func outcomeOf(err error) history.Outcome {
+	refusals := []string{pgerrcode.SystemError, pgerrcode.SerializationFailure, pgerrcode.InsufficientResources, pgerrcode.UniqueViolation}
+	switch {
+	case err == nil:
+		return history.Done
+	case errors.Is(err, client.ErrNotSent) || slices.Contains(refusals, client.Code(err)):
+		return history.Refused
+	}
+	return history.Unknown
+}

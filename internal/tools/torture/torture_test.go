@@ -1,0 +1,31 @@
+package torture_test
+
+import (
+	"math/rand/v2"
+	"os"
+	"testing"
+	"time"
+
+	"shoal/internal/tools/cli/clitest"
+	"shoal/internal/tools/torture"
+)
+
+func TestMain(m *testing.M) { clitest.Main(m) }
+
+func TestPromisesHold(t *testing.T) {
+	for _, scenario := range torture.Scenarios() {
+		t.Run(scenario, func(t *testing.T) {
+			if scenario != "overload" && scenario != "hubs" { // Either would starve the others.
+				t.Parallel()
+			}
+			// A test machine may be busy, so only `shoal torture` holds errors to their 2 s.
+			err := torture.Run(t.Context(), torture.Config{
+				Program: clitest.Program(t), Dir: os.TempDir(), Scenarios: []string{scenario}, Seed: rand.Uint64N(1_000_000_000),
+				Nodes: 4, Duration: 10 * time.Second, Patience: 4 * torture.PromisedPatience, Output: t.Output(),
+			})
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}

@@ -1,0 +1,247 @@
+// Package catalog describes a cluster's tables, views, users and settings.
+//
+// A published Catalog is immutable, and any goroutine may read it. A change
+// edits a copy, which the meta range stores as JSON under the next version.
+package catalog
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/types"
+)
+
+// Catalog is one version of everything that statements are planned against.
+type Catalog struct {
+	Version     uint64
+	NextTableID TableID
+	Tables      map[string]*Table
+	Views       map[string]*View
+	Users       map[string]*User
+	Tokens      map[string]*Token
+	Settings    Settings
+	// Retentions has those of the tables in which anything expires, or has expired.
+	Retentions map[TableID]Retention
+	// Holds has the oldest snapshot of each node that has had one in use for long.
+	Holds map[topology.NodeID]Hold `json:",omitempty"`
+	// Events says what the edit under way has done to readings. It is not stored.
+	Events []Event `json:"-"`
+
+	// byID holds the tables too, unless the catalog may still be edited.
+	byID map[TableID]*Table
+}
+
+// TableID names a table's data. It is never reused.
+type TableID uint32
+
+// TableKind says how a table is stored.
+type TableKind uint8
+
+const (
+	// RowTable has a primary key that starts with plant, line and device.
+	RowTable TableKind = iota
+	// SeriesTable has exactly the columns plant, line, device, a sensor, a
+	// timestamp and a value, in that order, and only appends.
+	SeriesTable
+	// GlobalTable has no device key. Its rows lie under keys.Global.
+	GlobalTable
+)
+
+// Table is a table's definition.
+type Table struct {
+	ID      TableID
+	Name    string
+	Kind    TableKind
+	Columns []Column
+	// PrimaryKey holds positions in Columns.
+	PrimaryKey []int
+	// Rejected is the row table that keeps the readings which a series table
+	// turns away. Its columns are plant, line, device, sensor, timestamp, value,
+	// reason and received_at, and the first six are its primary key.
+	Rejected TableID
+	// Text is the series table that keeps the strings which are sent to one of numbers, or 0.
+	Text TableID
+	// Backfill lets an admin add readings to a series table behind their sensors' newest.
+	Backfill bool `json:",omitempty"`
+}
+
+// The positions of a series table's columns.
+const (
+	PlantColumn = iota
+	LineColumn
+	DeviceColumn
+	SensorColumn
+	TimeColumn
+	ValueColumn
+)
+
+// DeviceKeyLength is the number of columns in a device key.
+const DeviceKeyLength = 3
+
+// Key returns where a row lies: its device, and the rest of its primary key in an
+// encoding that keeps its order. No column of the key may be NULL.
+func (t *Table) Key(row []types.Value) (device keys.Key, rowKey string) {
+	device, rest := keys.Global, t.PrimaryKey
+	if t.Kind != GlobalTable {
+		device = keys.Device(row[rest[0]].Text(), row[rest[1]].Text(), row[rest[2]].Text())
+		rest = rest[DeviceKeyLength:]
+	}
+	encoded := make([]byte, 0, 64)
+	for _, position := range rest {
+		encoded = types.AppendKey(encoded, row[position])
+	}
+	return device, string(encoded)
+}
+
+// KeyName returns the name of the primary key's constraint.
+func (t *Table) KeyName() string { return t.Name + "_pkey" }
+
+// HasHiddenKey reports whether the table was created without a primary key.
+func (t *Table) HasHiddenKey() bool { return t.Columns[t.PrimaryKey[0]].Hidden }
+
+// Widen returns a stored row with the columns that were added after it was stored.
+func (t *Table) Widen(row []types.Value) []types.Value {
+	row = slices.Clip(row)
+	for len(row) < len(t.Columns) {
+		row = append(row, t.Columns[len(row)].Missing)
+	}
+	return row
+}
+
+// Column is a column's definition.
+type Column struct {
+	Name string
+	Type types.Type
+	// Modifiers are the numbers in a type such as numeric(10, 2).
+	Modifiers []int64 `json:",omitzero"`
+	NotNull   bool    `json:",omitzero"`
+	// Hidden marks the generated key of a table that was created without one.
+	// Users cannot see or name it.
+	Hidden bool `json:",omitzero"`
+	// Default is the text of an SQL expression, or empty.
+	Default string `json:",omitzero"`
+	// Missing is the value in rows that were stored before the column was added.
+	Missing types.Value `json:",omitzero"`
+	// Sequence gives the default of a serial or identity column.
+	Sequence *Sequence `json:",omitzero"`
+}
+
+// View is a named query.
+type View struct {
+	// ID comes from the same counter as the tables'.
+	ID      TableID
+	Name    string
+	Query   string
+	Columns []Column
+	// Uses names the tables and views that Query reads. Each has the number of
+	// columns that it had when the view was made, which is all that the view sees.
+	Uses map[string]int
+}
+
+// Role is what a user or token may do. Each role includes those before it.
+type Role uint8
+
+// The roles, weakest first.
+const (
+	ReadRole Role = iota + 1
+	WriteRole
+	AdminRole
+)
+
+var roleNames = [...]string{ReadRole: "read", WriteRole: "write", AdminRole: "admin"}
+
+func (r Role) String() string { return roleNames[r] }
+
+// ParseRole returns the role with the given name.
+func ParseRole(name string) (Role, bool) {
+	position := slices.Index(roleNames[:], name)
+	return Role(max(position, 0)), position > 0
+}
+
+// User can log in over SQL, and over HTTP with Basic.
+type User struct {
+	// ID tells the user from an earlier one of the same name.
+	ID   TableID
+	Name string
+	Role Role
+	// Verifier is a SCRAM-SHA-256 verifier in PostgreSQL's text form.
+	Verifier string
+	Timeouts TimeoutSettings `json:",omitzero"`
+}
+
+// Token authorises HTTP requests.
+type Token struct {
+	Name string
+	Role Role
+	// Hash is the SHA-256 of the secret, in hexadecimal.
+	Hash string
+}
+
+// Settings are the cluster's settings.
+type Settings struct {
+	Balancing bool
+	Lead      time.Duration
+	MaxFuture time.Duration
+	Timeouts  TimeoutSettings `json:",omitzero"`
+}
+
+// New returns a catalog with no tables or users, and the default settings.
+func New() *Catalog {
+	return &Catalog{
+		NextTableID: 1,
+		Tables:      map[string]*Table{},
+		Views:       map[string]*View{},
+		Users:       map[string]*User{},
+		Tokens:      map[string]*Token{},
+		Settings:    DefaultSettings(),
+	}
+}
+
+// NewID returns an id that no table, view or user has had.
+func (c *Catalog) NewID() TableID {
+	c.NextTableID++
+	return c.NextTableID - 1
+}
+
+// Clone returns a copy that can be edited. A table can get more columns, or a new list of them,
+// but those that it has are shared.
+func (c *Catalog) Clone() *Catalog {
+	clone := *c
+	clone.byID = nil
+	clone.Retentions, clone.Holds = maps.Clone(c.Retentions), maps.Clone(c.Holds)
+	clone.Tables, clone.Views = cloneEntries(c.Tables), cloneEntries(c.Views)
+	clone.Users, clone.Tokens = cloneEntries(c.Users), cloneEntries(c.Tokens)
+	for _, table := range clone.Tables {
+		table.Columns = slices.Clip(table.Columns)
+	}
+	return &clone
+}
+
+func cloneEntries[T any](entries map[string]*T) map[string]*T {
+	clone := make(map[string]*T, len(entries))
+	for name, entry := range entries {
+		clone[name] = new(*entry)
+	}
+	return clone
+}
+
+// TableByID returns the table with the given id, or nil if it has been dropped.
+func (c *Catalog) TableByID(id TableID) *Table {
+	if c.byID != nil {
+		return c.byID[id]
+	}
+	for _, table := range c.Tables {
+		if table.ID == id {
+			return table
+		}
+	}
+	return nil
+}
+
+// DefaultSettings returns the settings of a new cluster.
+func DefaultSettings() Settings {
+	return Settings{Balancing: true, Lead: 75 * time.Millisecond, MaxFuture: 5 * time.Minute}
+}

@@ -1,0 +1,93 @@
+package catalog
+
+import (
+	"slices"
+
+	"shoal/internal/values/types"
+)
+
+// MaxNameBytes bounds a table's name.
+const MaxNameBytes = 63
+
+// The name of a companion is a prefix and that of its owner.
+const (
+	RejectedPrefix = "rejected_"
+	TextPrefix     = "text_"
+)
+
+// The positions of the columns that a table of rejected readings adds to those of its owner.
+const (
+	ReasonColumn = iota + ValueColumn + 1
+	ReceivedColumn
+)
+
+// HoldsText reports whether a series table's values are text.
+func (t *Table) HoldsText() bool {
+	return t.Kind == SeriesTable && len(t.Columns) > ValueColumn && t.Columns[ValueColumn].Type == types.Text
+}
+
+// Family returns a table, and then its companions and theirs.
+func (c *Catalog) Family(table *Table) []*Table {
+	family := []*Table{table}
+	for _, id := range [...]TableID{table.Rejected, table.Text} {
+		if id != 0 {
+			family = append(family, c.Family(c.TableByID(id))...)
+		}
+	}
+	return family
+}
+
+// Owner returns the series table that a table is a companion of, or nil.
+func (c *Catalog) Owner(table *Table) *Table {
+	for _, prefix := range [...]string{RejectedPrefix, TextPrefix} {
+		owner := c.Tables[table.Name[min(len(prefix), len(table.Name)):]]
+		if owner != nil && table.ID != 0 && (owner.Rejected == table.ID || owner.Text == table.ID) {
+			return owner
+		}
+	}
+	return nil
+}
+
+// AddRejected creates the table for the readings that a series table turns away.
+func (c *Catalog) AddRejected(series *Table, id TableID) {
+	rejected := &Table{ID: id, Name: RejectedPrefix + series.Name, PrimaryKey: []int{0, 1, 2, 3, 4, 5}}
+	for _, column := range series.Columns {
+		rejected.Columns = append(rejected.Columns, Column{Name: column.Name, Type: column.Type, NotNull: column.NotNull})
+	}
+	rejected.Columns = append(rejected.Columns, Column{Name: "reason", Type: types.Text}, Column{Name: "received_at", Type: types.Timestamptz})
+	series.Rejected, c.Tables[rejected.Name] = id, rejected
+}
+
+// CanAddText reports whether the names that AddText needs are free, and short enough.
+func (c *Catalog) CanAddText(series *Table) bool {
+	names := []string{TextPrefix + series.Name, RejectedPrefix + TextPrefix + series.Name}
+	return !slices.ContainsFunc(names, func(name string) bool {
+		return len(name) > MaxNameBytes || c.Tables[name] != nil || c.Views[name] != nil
+	})
+}
+
+// AddText creates the series table for the strings that are sent to one of numbers.
+func (c *Catalog) AddText(series *Table, id, rejectedID TableID) {
+	text := &Table{ID: id, Name: TextPrefix + series.Name, Kind: SeriesTable, Columns: slices.Clone(series.Columns), PrimaryKey: series.PrimaryKey}
+	text.Columns[ValueColumn] = Column{Name: series.Columns[ValueColumn].Name, Type: types.Text, NotNull: true}
+	series.Text, c.Tables[text.Name] = id, text
+	c.AddRejected(text, rejectedID)
+}
+
+// Empty gives a table a new id, under which nothing is stored. Nodes delete the old id's
+// data as they do a dropped table's.
+func (c *Catalog) Empty(table *Table) {
+	old, id := table.ID, c.NewID()
+	switch owner := c.Owner(table); {
+	case owner == nil:
+	case owner.Text == old:
+		owner.Text = id
+	default:
+		owner.Rejected = id
+	}
+	retention := c.Retention(old)
+	retention.Freed, retention.Inherited = NoCutoff, false
+	delete(c.Retentions, old)
+	c.SetRetention(id, retention)
+	table.ID = id
+}

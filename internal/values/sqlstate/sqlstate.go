@@ -1,0 +1,95 @@
+// Package sqlstate defines the errors that clients see. Every layer uses it, so
+// an error keeps its code from the replica that raised it to the client.
+package sqlstate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime/debug"
+
+	"shoal/internal/values/wire"
+)
+
+// Code is a PostgreSQL SQLSTATE. Codes that mean what they mean in PostgreSQL
+// come from github.com/jackc/pgerrcode.
+type Code = string
+
+// The codes to which Shoal gives a meaning of its own.
+const (
+	// Unavailable means that a range or the clock has no majority. For a write,
+	// nothing was or will be written.
+	Unavailable Code = "58000"
+	// OutcomeUnknown means that a write may or may not take effect.
+	OutcomeUnknown Code = "40003"
+	// Conflict means that a transaction lost a conflict and wrote nothing.
+	Conflict Code = "40001"
+	// Overloaded means that the work was refused and can be tried again.
+	Overloaded Code = "53000"
+	// PastLimit means that the input is past a documented limit.
+	PastLimit Code = "54000"
+	// Unsupported means that Shoal does not have the named feature.
+	Unsupported Code = "0A000"
+	// SnapshotTooOld means that no replica keeps the snapshot's stamps any more.
+	SnapshotTooOld Code = "72000"
+	// Canceled means that the client or a timeout ended the statement.
+	Canceled Code = "57014"
+	// Internal is the code of an error that was given none.
+	Internal Code = "XX000"
+)
+
+// Error is an error with a code.
+type Error struct {
+	Code    Code
+	Message string
+	Detail  string
+	Hint    string
+	// Position counts characters of the statement from 1. It is 0 if unknown.
+	Position int
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Append encodes all but the position, for another node.
+func (e *Error) Append(dst []byte) []byte {
+	for _, field := range []string{e.Code, e.Message, e.Detail, e.Hint} {
+		dst = wire.AppendBytes(dst, field)
+	}
+	return dst
+}
+
+// Read decodes what Append wrote.
+func Read(in *wire.Reader) *Error {
+	return &Error{Code: in.Text(), Message: in.Text(), Detail: in.Text(), Hint: in.Text()}
+}
+
+// Errorf returns an error with the given code.
+func Errorf(code Code, format string, args ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// NotSupported refuses a feature by name.
+func NotSupported(format string, args ...any) *Error {
+	return Errorf(Unsupported, format+" is not supported", args...)
+}
+
+// FromPanic returns the error for a recovered panic. The stack goes to the node's log, and never to a client.
+func FromPanic(cause any) *Error {
+	slog.Error("a statement crashed", "panic", cause, "stack", string(debug.Stack()))
+	return &Error{Code: Internal, Message: fmt.Sprint("internal error: ", cause), Hint: "This is a bug in Shoal. The node's log has the details."}
+}
+
+// From returns the form in which a client sees err, which must not be nil.
+func From(err error) *Error {
+	if coded, ok := errors.AsType[*Error](err); ok {
+		return coded
+	}
+	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+		return Errorf(Canceled, "canceling statement: %v", err)
+	}
+	return Errorf(Internal, "%v", err)
+}
+
+// Is reports whether err has the given code.
+func Is(err error, code Code) bool { return err != nil && From(err).Code == code }

@@ -1,0 +1,120 @@
+package types
+
+import (
+	"encoding/base64"
+
+	"shoal/internal/values/wire"
+)
+
+// AppendValue appends v's kind and exact contents.
+func AppendValue(dst []byte, v Value) []byte {
+	dst = append(dst, byte(v.Kind()))
+	switch v.Kind() {
+	case KindNull:
+		return dst
+	case KindFloat:
+		return wire.AppendFixed(dst, uint64(v.word))
+	case KindText:
+		return wire.AppendBytes(dst, v.text)
+	case KindNumeric:
+		d := v.Numeric()
+		dst = wire.AppendUint(wire.AppendInt(dst, int64(d.form)), d.Scale())
+		if d.form == formSmall {
+			return wire.AppendInt(dst, d.small)
+		}
+		return wire.AppendBytes(dst, d.magnitude)
+	case KindInterval:
+		d := v.Interval()
+		return wire.AppendInt(wire.AppendInt(wire.AppendInt(dst, int64(d.Months)), int64(d.Days)), d.Micros)
+	case KindArray:
+		return append(wire.AppendUint(dst, v.Len()), v.text...)
+	default:
+		return wire.AppendInt(dst, v.word)
+	}
+}
+
+// ReadValue reads what AppendValue wrote. The result shares no memory with the input.
+func ReadValue(r *wire.Reader) Value {
+	kind := Kind(r.Byte())
+	if kind != KindArray {
+		return readScalar(r, kind)
+	}
+	elems := make([]Value, r.Count())
+	for i := range elems {
+		elems[i] = readScalar(r, Kind(r.Byte()))
+	}
+	return NewArray(elems)
+}
+
+func readScalar(r *wire.Reader, kind Kind) Value {
+	switch kind {
+	case KindNull:
+		return Value{}
+	case KindBool, KindInt, KindDate, KindTime, KindTimestamp:
+		return NewInteger(kind, r.Int())
+	case KindFloat:
+		return NewFloat(r.Float())
+	case KindText:
+		return NewText(r.Text())
+	case KindNumeric:
+		return NewNumeric(readDecimal(r))
+	case KindInterval:
+		return NewInterval(Duration{Months: int32(r.Int()), Days: int32(r.Int()), Micros: r.Int()})
+	default:
+		r.Fail()
+		return Value{}
+	}
+}
+
+func readDecimal(r *wire.Reader) Decimal {
+	form, scale := decimalForm(r.Int()), r.Uint()
+	if form < formMinusInfinity || form > formNaN || scale > maxDecimalScale {
+		r.Fail()
+		return Decimal{}
+	}
+	if form == formSmall {
+		return NewDecimal(r.Int(), int(scale))
+	}
+	return Decimal{magnitude: r.Text(), form: form, scale: int32(scale)}
+}
+
+// AppendRow appends a list of values after their count.
+func AppendRow(dst []byte, row []Value) []byte {
+	dst = wire.AppendUint(dst, len(row))
+	for _, v := range row {
+		dst = AppendValue(dst, v)
+	}
+	return dst
+}
+
+// ReadRow reads what AppendRow wrote, and appends the values to dst.
+func ReadRow(r *wire.Reader, dst []Value) []Value {
+	for range r.Count() {
+		dst = append(dst, ReadValue(r))
+	}
+	return dst
+}
+
+// MarshalBinary lets encoding/gob carry values.
+func (v Value) MarshalBinary() ([]byte, error) { return AppendValue(nil, v), nil }
+
+// UnmarshalBinary reads what MarshalBinary wrote.
+func (v *Value) UnmarshalBinary(data []byte) error {
+	r := wire.NewReader(data)
+	*v = ReadValue(&r)
+	return r.Err()
+}
+
+// MarshalText lets encoding/json carry values, as AppendValue's bytes in Base64.
+func (v Value) MarshalText() ([]byte, error) {
+	return base64.StdEncoding.AppendEncode(nil, AppendValue(nil, v)), nil
+}
+
+// UnmarshalText reads what MarshalText wrote.
+func (v *Value) UnmarshalText(text []byte) error {
+	data, err := base64.StdEncoding.AppendDecode(nil, text)
+	if err != nil {
+		return err
+	}
+	return v.UnmarshalBinary(data)
+}
