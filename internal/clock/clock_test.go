@@ -100,7 +100,8 @@ func TestReadsNeverGoBack(t *testing.T) {
 			// Once the faults end, so must any sealing that was begun.
 			s.loss = 0
 			for _, n := range s.nodes {
-				if n.cutOff = false; n.clock == nil {
+				n.cutOff = false
+				if n.clock == nil {
 					n.start()
 				}
 			}
@@ -108,7 +109,8 @@ func TestReadsNeverGoBack(t *testing.T) {
 			s.run(10 * time.Second)
 			before := s.reads
 			s.startRead(s.nodes[0])
-			if s.run(time.Second); s.reads == before {
+			s.run(time.Second)
+			if s.reads == before {
 				t.Fatal("the clock did not come back")
 			}
 		})
@@ -176,7 +178,8 @@ func TestNoMajorityIsAnErrorWithinTwoSeconds(t *testing.T) {
 	if _, took, err := w.read(1); !sqlstate.Is(err, sqlstate.Unavailable) || took > 2*time.Second {
 		t.Errorf("read gave %v after %v", err, took)
 	}
-	if w.run(200 * time.Millisecond); !sqlstate.Is(awaitErr, sqlstate.Unavailable) {
+	w.run(200 * time.Millisecond)
+	if !sqlstate.Is(awaitErr, sqlstate.Unavailable) {
 		t.Errorf("the commit wait gave %v", awaitErr)
 	}
 }
@@ -271,7 +274,8 @@ func TestRestartedKeeperDoesNotBelieveItsOwnWallClock(t *testing.T) {
 		}
 		w.readSteadily(200 * time.Millisecond)
 		w.node(1).wallError, w.node(3).cutOff = step, true
-		if restart(w.node(1)); w.node(1).clock.Wall() != 0 {
+		restart(w.node(1))
+		if w.node(1).clock.Wall() != 0 {
 			t.Error("a node that has heard from nobody claims to know the time")
 		}
 		w.run(2 * time.Second)
@@ -308,7 +312,8 @@ func TestSlowKeepersAreNotAskedByEveryone(t *testing.T) {
 	w.run(10 * time.Millisecond)
 	w.node(1).cutOff, w.node(2).cutOff = true, true
 	w.after(300*time.Millisecond, func() { w.node(1).cutOff = false })
-	if w.mustRead(6); w.node(3).askers[6] {
+	w.mustRead(6)
+	if w.node(3).askers[6] {
 		t.Error("a node with live relays asked a keeper")
 	}
 }
@@ -354,7 +359,7 @@ func TestReadsOutliveTheirRelays(t *testing.T) {
 	w := newWorld(t, 9, 6, 1, 2, 3)
 	w.node(6).clock.UseRelays([]topology.NodeID{4, 5})
 	w.readSteadily(100 * time.Millisecond)
-	for id, limit := range []time.Duration{relayHedgeAfter + 3*pace, relayPatience*relayHedgeAfter + 3*pace} {
+	for id, limit := range []time.Duration{relayHedgeAfter + 3*pace, relaySilenceLimit*relayHedgeAfter + 3*pace} {
 		w.run(10 * time.Millisecond)
 		w.node(topology.NodeID(4 + id)).cutOff = true
 		if slowest := w.readSteadily(200 * time.Millisecond); slowest > limit {

@@ -157,8 +157,8 @@ func (c *Clock) read(done func(Reading, error)) {
 func (c *Clock) tendReader() time.Duration {
 	r := &c.reader
 	c.waiters.serveStamps(r.reached.stamp)
-	if r.served < r.needed && c.now-r.waitingSince >= patience {
-		c.waiters.expire(c.now - patience)
+	if r.served < r.needed && c.now-r.waitingSince >= majorityTimeout {
+		c.waiters.expire(c.now - majorityTimeout)
 		if c.waiters.none() {
 			r.needed = r.served
 		}
@@ -262,7 +262,8 @@ func (c *Clock) onKeeperAnswer(from topology.NodeID, m message) {
 		return
 	}
 	served := r.served
-	if c.settle(); r.served > served {
+	c.settle()
+	if r.served > served {
 		r.time(c.now - m.sentAt)
 	}
 }
@@ -291,7 +292,8 @@ func (c *Clock) settle() {
 	}
 	var target value
 	for i, a := range answers {
-		if r.quickest[i] = a.round >= round; r.quickest[i] {
+		r.quickest[i] = a.round >= round
+		if r.quickest[i] {
 			target.raise(a.value)
 		}
 	}
@@ -309,7 +311,8 @@ func (c *Clock) settle() {
 		return
 	}
 	// Where keepers seldom agree, pushes would follow each other with no pause.
-	if r.pushNow = !r.lastWasPush || r.sentAt < r.hurryUntil; !r.pushNow {
+	r.pushNow = !r.lastWasPush || r.sentAt < r.hurryUntil
+	if !r.pushNow {
 		r.needed = r.sent + 1
 	}
 }

@@ -10,14 +10,14 @@ import (
 const (
 	// relayHedgeAfter allows for the relay's own pace.
 	relayHedgeAfter = 3 * pace
-	// A node asks usualRelays at most, until they have been silent for relayPatience hedge
+	// A node asks usualRelays at most, until they have been silent for relaySilenceLimit hedge
 	// delays, or have not answered for maxRelayWait. In the first level it then asks the
 	// keepers. Deeper ones have deepRelays to ask instead, because thousands of nodes that
 	// turn to the keepers at once keep them from ever answering.
-	usualRelays   = 2
-	deepRelays    = 5
-	relayPatience = 4
-	maxRelayWait  = 700 * time.Millisecond
+	usualRelays       = 2
+	deepRelays        = 5
+	relaySilenceLimit = 4
+	maxRelayWait      = 700 * time.Millisecond
 )
 
 // UseRelays makes the node read through the given nodes, or from the keepers if
@@ -50,7 +50,7 @@ func (c *Clock) askRelays(ask message, waited time.Duration) (askKeepers bool) {
 // relaysFailed says whether a caller that has waited so long should look further.
 func (c *Clock) relaysFailed(waited time.Duration) bool {
 	silence := min(waited, c.now-c.reader.relaysSilentSince)
-	return !c.waiters.none() && (silence >= relayPatience*c.hedgeDelay() || waited >= maxRelayWait)
+	return !c.waiters.none() && (silence >= relaySilenceLimit*c.hedgeDelay() || waited >= maxRelayWait)
 }
 
 // relay reads on behalf of another node, as it would for a query that just arrived.

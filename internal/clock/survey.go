@@ -63,7 +63,7 @@ func (c *Clock) tendSurveys() time.Duration {
 	if k.vouched && k.wanted.forgetful && c.recovery.round == 0 {
 		c.recovery = c.newSurvey()
 	}
-	if c.sealing.round != 0 && c.now >= c.sealing.startedAt+patience {
+	if c.sealing.round != 0 && c.now >= c.sealing.startedAt+majorityTimeout {
 		c.endSealing(Handoff{}, errNoMajority)
 	}
 	return min(c.pursue(&c.recovery, askReport), c.pursue(&c.sealing, askSeal))

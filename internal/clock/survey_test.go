@@ -11,13 +11,14 @@ import (
 func (w *world) replaceBy(keepers ...topology.NodeID) (replaced bool) {
 	old, n := w.set, w.node(1)
 	n.clock.SealFunc(old, func(handoff Handoff, err error) {
-		if replaced = err == nil; replaced {
+		replaced = err == nil
+		if replaced {
 			w.set = old.Next(handoff, keepers)
 			n.clock.Adopt(w.set)
 			n.clock.Spread(old)
 		}
 	})
-	w.run(2 * patience)
+	w.run(2 * majorityTimeout)
 	return replaced
 }
 
@@ -32,7 +33,8 @@ func TestANodeThatForgotLongAgoCountsAtOnceAsANewKeeper(t *testing.T) {
 	late.crash()
 	w.replaceBy(1, 2, 4)
 	w.node(2).crash()
-	if late.start(); !w.replaceBy(1, 3, 4) {
+	late.start()
+	if !w.replaceBy(1, 3, 4) {
 		t.Fatal("the keepers cannot be replaced")
 	}
 	w.mustRead(1)
@@ -53,7 +55,8 @@ func TestANodeThatForgotBeingAKeeperStaysAbsent(t *testing.T) {
 	w.node(3).crash()
 	w.node(5).crash()
 	n.clock.Adopt(second)
-	if w.run(5 * time.Second); n.clock.Ready() {
+	w.run(5 * time.Second)
+	if n.clock.Ready() {
 		t.Fatal("it answers without having caught up")
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// patience is how long a caller waits for a majority.
-const patience = 1500 * time.Millisecond
+// majorityTimeout is how long a caller waits for a majority.
+const majorityTimeout = 1500 * time.Millisecond
 
 var errNoMajority = &sqlstate.Error{
 	Code:    sqlstate.Unavailable,

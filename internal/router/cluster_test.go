@@ -59,7 +59,8 @@ func TestLargeWritesOfReadingsAreSavedOnce(t *testing.T) {
 
 	rows, _ := conn.Query(t.Context(), `SELECT value FROM readings WHERE plant = 'p'`)
 	values, err := pgx.CollectRows(rows, pgx.RowTo[float64])
-	if slices.Sort(values); err != nil || len(slices.Compact(values)) != 239_999 {
+	slices.Sort(values)
+	if err != nil || len(slices.Compact(values)) != 239_999 {
 		t.Errorf("a result of many pages has %d rows, and ended with %v", len(values), err)
 	}
 }

@@ -70,7 +70,8 @@ func (s *Session) scan(text string, source *parse.Statement) (next int, found bo
 		defer s.Pause()
 		err = s.task.Claim()
 	}
-	if err = cmp.Or(err, parse.CheckEncoding(text)); err == nil {
+	err = cmp.Or(err, parse.CheckEncoding(text))
+	if err == nil {
 		next, found = source.Scan(text, 0)
 	}
 	return next, found, err
@@ -121,7 +122,8 @@ func (x *execution) Warn(message string) { x.warn(pgerrcode.Warning, message) }
 func (x *execution) Signal(pid uint32, terminate bool) (found bool, err error) {
 	signal := activity.Signal{PID: pid, Terminate: terminate}
 	signal.From, signal.Admin = x.Caller()
-	if found, err = x.Sessions().Send(x.ctx, signal); !found && err == nil {
+	found, err = x.Sessions().Send(x.ctx, signal)
+	if !found && err == nil {
 		x.Warn(fmt.Sprintf("PID %d is not a PostgreSQL backend process", int32(pid)))
 	}
 	return found, err

@@ -76,7 +76,8 @@ func TestPlansOutlastChangesToOtherRelations(t *testing.T) {
 	}
 	change := func(text string) {
 		tree, err := parse.One(text)
-		if c = c.Clone(); err == nil {
+		c = c.Clone()
+		if err == nil {
 			c.Version++
 			none := func(plan.Node) (types.Value, error) { return types.Null(), nil }
 			_, err = (&define.Statement{Source: &parse.Statement{Text: text}, Tree: tree, Evaluate: none}).Apply(c)

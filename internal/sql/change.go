@@ -150,7 +150,8 @@ func (c *change) proposeByKey(x *execution, emit func([][]types.Value) error) er
 		return err
 	}
 	env := x.storedEnv(x.args)
-	if env.Virtual = x.virtualRows; len(changes.Added)+len(changes.Removed) > 0 {
+	env.Virtual = x.virtualRows
+	if len(changes.Added)+len(changes.Removed) > 0 {
 		env.Changes = map[catalog.TableID]exec.Changes{c.Table.ID: changes}
 	}
 	return compiled.Run(x.ctx, env, emit)
@@ -162,12 +163,14 @@ func (c *change) changeRows(x *execution) error {
 		if starts == maxStarts {
 			return errConflict()
 		}
-		if err = c.takeNewSnapshot(x); err == nil {
+		err = c.takeNewSnapshot(x)
+		if err == nil {
 			changes, err = c.proposeAndWrite(x)
 		}
 		err = blameContention(x.ctx, err)
 	}
-	if x.rows += int64(len(changes)); err != nil || !c.returns {
+	x.rows += int64(len(changes))
+	if err != nil || !c.returns {
 		return err
 	}
 	return x.sink.Rows(plan.Map(changes, func(r *rowChange) []types.Value { return r.returning }))
@@ -231,12 +234,14 @@ func (b *changeBatch) add(rows [][]types.Value) error {
 	for _, row := range rows {
 		r := new(rowChange)
 		if b.kind != bind.Insert {
-			if r.oldID = identify(b.table, row); b.seen[r.oldID] {
+			r.oldID = identify(b.table, row)
+			if b.seen[r.oldID] {
 				continue
 			} else if b.seen != nil {
 				b.seen[r.oldID] = true
 			}
-			if r.old = []types.Value{}; b.keepsOld {
+			r.old = []types.Value{}
+			if b.keepsOld {
 				r.old = slices.Clone(row[:width])
 			}
 			row = row[width:]
@@ -255,7 +260,8 @@ func (b *changeBatch) add(rows [][]types.Value) error {
 			if err := checkRow(b.table, r.new); err != nil {
 				return err
 			}
-			if r.newID = identify(b.table, r.new); len(r.newID.key) > b.keyLimit || footprint(r.new) > maxRowBytes {
+			r.newID = identify(b.table, r.new)
+			if len(r.newID.key) > b.keyLimit || footprint(r.new) > maxRowBytes {
 				return sqlstate.Errorf(sqlstate.PastLimit, "a row can take at most %d bytes, and its primary key %d", maxRowBytes, maxKeyBytes)
 			}
 		}
@@ -303,7 +309,8 @@ func (c *change) commit(x *execution, proposed []*rowChange) (changes []*rowChan
 		if moved && c.Kind != bind.Insert && c.key == nil {
 			return nil, errStartAgain
 		}
-		if changes, err = c.revise(x, proposed, newest); err == nil {
+		changes, err = c.revise(x, proposed, newest)
+		if err == nil {
 			mutations, err = c.mutations(x, changes)
 		}
 		// A conflict need not show every row that has changed, so only a snapshot can prove a duplicate.
@@ -335,7 +342,8 @@ func (c *change) mutations(x *execution, changes []*rowChange) ([]backend.Mutati
 // atSnapshot returns what the statement does to the rows that its transaction sees, and what
 // lies under its new keys.
 func (c *change) atSnapshot(x *execution, proposed []*rowChange) (changes []*rowChange, taken storedRows, err error) {
-	if taken, err = c.findTaken(x, proposed); err == nil {
+	taken, err = c.findTaken(x, proposed)
+	if err == nil {
 		changes, err = c.revise(x, proposed, taken)
 	}
 	return changes, taken, err

@@ -87,7 +87,8 @@ func (e *Engine) attemptRows(ctx context.Context, work workFunc) (highest topolo
 			id := mutationID(&mutations[found.Mutation])
 			newest[id], stamps[id], moved = found.Newest, found.Stamp, moved || found.Moved
 		}
-		if mutations, err = work(newest, moved); err != nil || len(mutations) == 0 {
+		mutations, err = work(newest, moved)
+		if err != nil || len(mutations) == 0 {
 			return highest, false, err
 		}
 	}
@@ -166,7 +167,8 @@ func (s *step) repeat(ctx context.Context, writes *writeSet, newest storedRows) 
 // remember keeps a statement for repeat, unless the transaction cannot be repeated.
 func (t *transaction) remember(s step) error {
 	// A row that the statement looked at and left alone is not checked at the commit.
-	if t.rigid = t.rigid || len(s.made) == 0 || len(s.made) != len(s.proposed); t.rigid {
+	t.rigid = t.rigid || len(s.made) == 0 || len(s.made) != len(s.proposed)
+	if t.rigid {
 		t.steps = nil
 		return nil
 	}

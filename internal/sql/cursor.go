@@ -163,7 +163,8 @@ func (x *execution) fetch(node *pg.FetchStmt) error {
 	for x.rows < node.HowMany {
 		if len(c.unread) == 0 {
 			var more bool
-			if c.unread, more = c.next(); !more {
+			c.unread, more = c.next()
+			if !more {
 				return c.err
 			}
 		}

@@ -157,7 +157,8 @@ func errRevoked(user string) error {
 func startupSettings(parameters map[string]string) (list []string) {
 	const escapedSpace = "\x00"
 	for word := range strings.FieldsSeq(strings.ReplaceAll(parameters["options"], `\ `, escapedSpace)) {
-		if word = strings.TrimPrefix(strings.TrimPrefix(word, "--"), "-c"); word != "" {
+		word = strings.TrimPrefix(strings.TrimPrefix(word, "--"), "-c")
+		if word != "" {
 			name, value, _ := strings.Cut(strings.ReplaceAll(word, escapedSpace, " "), "=")
 			list = append(list, strings.ReplaceAll(name, "-", "_")+"="+value)
 		}

@@ -138,7 +138,8 @@ func (x *execution) execute(p *Prepared, args []types.Value) error {
 			err = cause
 		}
 	}
-	if x.observe(p, err); err != nil {
+	x.observe(p, err)
+	if err != nil {
 		return err
 	}
 	return x.sink.Complete(tag)
@@ -252,7 +253,8 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 	}
 	x.env.Now, x.env.StatementStart = x.session.transaction.started, x.snapshot.Now
 	x.env.Zone, x.env.Session = x.session.Zone(), x
-	if x.source, x.longInsert = p.source, p.rows; p.rows != nil {
+	x.source, x.longInsert = p.source, p.rows
+	if p.rows != nil {
 		return s.run(x)
 	}
 	x.args = append(make([]types.Value, 0, len(args)+len(x.source.Literals)), args...)
@@ -298,7 +300,8 @@ func (x *execution) observe(p *Prepared, err error) {
 		o.Shape = observedShape(p.source)
 	}
 	if err != nil && !errors.Is(err, ErrAbandoned) {
-		if o.Err = err; strings.HasSuffix(o.Shape, activity.PasswordWord) {
+		o.Err = err
+		if strings.HasSuffix(o.Shape, activity.PasswordWord) {
 			o.Err = sqlstate.Errorf(sqlstate.From(err).Code, "the message is withheld, as it may quote a password")
 		}
 	}

@@ -35,7 +35,8 @@ func (x *execution) guess(p *Prepared) bool {
 	if !ok {
 		return false
 	}
-	if x.catalog = snapshot.Catalog; x.replan(p) != nil || !p.statement.onlyReads {
+	x.catalog = snapshot.Catalog
+	if x.replan(p) != nil || !p.statement.onlyReads {
 		return false
 	}
 	x.snapshot = snapshot
@@ -72,7 +73,8 @@ func (x *execution) confirm() error {
 		}
 	}
 	columns := x.unsentColumns
-	if x.unsentColumns = nil; columns == nil {
+	x.unsentColumns = nil
+	if columns == nil {
 		return nil
 	}
 	return x.sink.Columns(columns)

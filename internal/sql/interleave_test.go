@@ -63,7 +63,8 @@ func drawOperation(random *rand.Rand, step int) operation {
 	o := operation{table: []string{"small", "local", "small", "local", "series"}[random.IntN(5)], inserts: -1}
 	kind, key, other, tag := random.IntN(21), random.IntN(modelKeys), random.IntN(modelKeys), random.IntN(2)
 	where, ofDevice := fmt.Sprint("tag = ", tag), map[string]string{"local": "plant = 'p' AND line = 'l' AND device = 'd' AND "}[o.table]
-	if o.matches = func(_ int, row modelRow) bool { return row.tag == tag }; kind < 8 || random.IntN(2) == 0 {
+	o.matches = func(_ int, row modelRow) bool { return row.tag == tag }
+	if kind < 8 || random.IntN(2) == 0 {
 		where, o.matches = fmt.Sprint(ofDevice, "k = ", key), func(k int, _ modelRow) bool { return k == key }
 	}
 	update := func(set string, change func(int, modelRow) (int, modelRow)) {
@@ -118,7 +119,8 @@ func (m *serialModel) apply(o operation, told []string) string {
 		if told != nil && !slices.Contains(told, shown) {
 			continue
 		}
-		if delete(after, k); to >= 0 {
+		delete(after, k)
+		if to >= 0 {
 			made[to] = changed
 		}
 		reported, touched = append(reported, shown), append(touched, k)
@@ -214,7 +216,8 @@ func (x *interleaving) race(s *sqltest.Session) {
 	contents, first, second := x.contents(), x.model.clone(), x.model.clone()
 	switch {
 	case raced && rival.recreates && !own.recreates:
-		if x.model.apply(rival, nil); told != sqlstate.Conflict {
+		x.model.apply(rival, nil)
+		if told != sqlstate.Conflict {
 			x.fail("a write to a dropped table was told %q", told)
 		}
 	case (!raced || first.apply(rival, nil) == rivalTold) && first.apply(own, nil) == told && first.contents() == contents:

@@ -29,7 +29,8 @@ const (
 // charge counts memory that the transaction holds until it ends.
 func (s *Session) charge(bytes int) error {
 	t := &s.transaction
-	if t.heldBytes += bytes; t.heldBytes > maxWriteBytes {
+	t.heldBytes += bytes
+	if t.heldBytes > maxWriteBytes {
 		err := sqlstate.Errorf(sqlstate.PastLimit, "a transaction's changes can take at most %d MiB of memory", maxWriteBytes>>20)
 		err.Hint = "Commit in smaller parts. Outside a transaction block, a load of readings can be of any size."
 		return err

@@ -53,7 +53,8 @@ func (o *readingsOutcome) add(written int, rejections []backend.Rejection) {
 }
 
 func (o *readingsOutcome) addMalformed(line int, cause *sqlstate.Error) {
-	if o.malformed++; o.malformed <= backend.MaxListedLines {
+	o.malformed++
+	if o.malformed <= backend.MaxListedLines {
 		o.problems, o.code = append(o.problems, problem{line, cause.Message}), cmp.Or(o.code, cause.Code)
 	}
 }
@@ -70,7 +71,8 @@ func (o *readingsOutcome) err(noun string) error {
 	}
 	err := sqlstate.Errorf(cmp.Or(o.code, pgerrcode.IntegrityConstraintViolation),
 		"%d readings were saved, %d rejected and %d malformed; %s", o.saved, o.rejected, o.malformed, lines[0])
-	if err.Detail = strings.Join(lines[1:], "\n"); o.rejected > 0 {
+	err.Detail = strings.Join(lines[1:], "\n")
+	if o.rejected > 0 {
 		err.Hint = "A table T keeps its rejected readings in rejected_T."
 	}
 	if o.refused > 0 {
@@ -159,7 +161,8 @@ func (l *loader) reading(row []types.Value, line int) (backend.Reading, error) {
 }
 
 func (l *loader) add(reading backend.Reading) error {
-	if l.x.rows++; l.x.rows%readingsPerYield == 0 {
+	l.x.rows++
+	if l.x.rows%readingsPerYield == 0 {
 		if err := cpu.Yield(l.x.ctx); err != nil {
 			return err
 		}
@@ -176,7 +179,8 @@ func (l *loader) add(reading backend.Reading) error {
 		l.x.session.transaction.writes.addReading(reading)
 		return nil
 	}
-	if l.batchText += textBytes; len(l.batch) == readingsBatch || l.batchText > batchTextBytes {
+	l.batchText += textBytes
+	if len(l.batch) == readingsBatch || l.batchText > batchTextBytes {
 		l.batchText = 0
 		if err := l.startSaving(); err != nil {
 			return err
@@ -281,7 +285,8 @@ func (l *loader) finish(failure error, noun string) error {
 	if written := l.outcome.saved + l.outcome.rejected + l.skipped; failure != nil && written > 0 {
 		return partly(fmt.Sprintf("at least the first %d readings were written", written), failure)
 	}
-	if l.x.rows -= int64(l.skipped); l.skipped > 0 {
+	l.x.rows -= int64(l.skipped)
+	if l.skipped > 0 {
 		l.x.notice("%d readings had the time of another with a different value, and were kept as rejected", l.skipped)
 	}
 	return cmp.Or(failure, l.outcome.err(noun))
@@ -308,7 +313,8 @@ func (c *change) insertReadings(x *execution) error {
 		}
 		return nil
 	})
-	if err = l.finish(err, "row"); err != nil || !c.returns {
+	err = l.finish(err, "row")
+	if err != nil || !c.returns {
 		return err
 	}
 	return x.sink.Rows(returning)

@@ -127,7 +127,8 @@ func askPostgres(t *testing.T, connection *pgconn.PgConn, s *step) (rows string,
 		var results []*pgconn.Result
 		results, err = connection.Exec(t.Context(), s.text).ReadAll()
 		for _, result := range results {
-			if tags = append(tags, result.CommandTag.String()); len(result.FieldDescriptions) > 0 {
+			tags = append(tags, result.CommandTag.String())
+			if len(result.FieldDescriptions) > 0 {
 				out.Reset()
 			}
 			for _, row := range result.Rows {
@@ -160,7 +161,8 @@ func TestScripts(t *testing.T) {
 			var lines []string
 			for _, s := range readScript(t, path) {
 				got := run(s)
-				if lines = slices.Concat(lines, s.source, got); !rewrites && !slices.Equal(got, s.want) {
+				lines = slices.Concat(lines, s.source, got)
+				if !rewrites && !slices.Equal(got, s.want) {
 					t.Errorf("MISMATCH %s\n got %q\nwant %q", s.text, got, s.want)
 				}
 			}

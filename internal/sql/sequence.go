@@ -53,7 +53,8 @@ func (c *counter) change(ctx context.Context, w backend.Writer, to func(next int
 	m := backend.Mutation{Table: catalog.SequenceTable, Device: keys.Global, RowKey: string(binary.BigEndian.AppendUint64(nil, c.sequence.ID))}
 	for range maxAttempts {
 		next := c.sequence.Start
-		if m.Old = c.stored; m.Old != nil {
+		m.Old = c.stored
+		if m.Old != nil {
 			next = m.Old[0].Int()
 		}
 		m.New = []types.Value{types.NewInt(to(next))}
@@ -233,7 +234,8 @@ func (x *execution) SetValue(name string, value int64, used bool) error {
 	if value < 1 || value > a.most {
 		return sqlstate.Errorf(pgerrcode.NumericValueOutOfRange, "setval: value %d is out of bounds for sequence %q (1..%d)", value, a.sequence.Name, a.most)
 	}
-	if a.next = a.end; used {
+	a.next = a.end
+	if used {
 		x.session.taken.note(a.sequence, value)
 		value = a.after(value, 1)
 	}

@@ -337,7 +337,8 @@ func (s *Session) snapshot(ctx context.Context, started time.Time) (backend.Snap
 		take = s.engine.config.Reader.Snapshot
 	}
 	snapshot, err := take(ctx)
-	if s.recent = (sharedSnapshot{}); err == nil && s.pipelined {
+	s.recent = (sharedSnapshot{})
+	if err == nil && s.pipelined {
 		s.recent = sharedSnapshot{taken: snapshot, since: time.Now()}
 	}
 	return snapshot, err

@@ -159,7 +159,8 @@ func TestConcurrentTransfersNeverOverdraw(t *testing.T) {
 			for range 100 {
 				debit, err := s.Run(fmt.Sprintf("BEGIN; UPDATE accounts SET balance = balance - %d WHERE id = %d AND balance >= %[1]d", amount, from))
 				if err == nil && debit.Tags[1] == "UPDATE 1" {
-					if _, err = s.Run(fmt.Sprintf("UPDATE accounts SET balance = balance + %d WHERE id = %d; COMMIT", amount, to)); err == nil {
+					_, err = s.Run(fmt.Sprintf("UPDATE accounts SET balance = balance + %d WHERE id = %d; COMMIT", amount, to))
+					if err == nil {
 						balances[from].Add(int64(-amount))
 						balances[to].Add(int64(amount))
 					}
@@ -209,7 +210,8 @@ func TestClockReads(t *testing.T) {
 		"TABLE equipment; TABLE readings":                                        2,
 	} {
 		c.Snapshots.Store(0)
-		if s.Must(text); c.Snapshots.Load() != want {
+		s.Must(text)
+		if c.Snapshots.Load() != want {
 			t.Errorf("%s read the clock %d times, want %d", text, c.Snapshots.Load(), want)
 		}
 	}
@@ -262,7 +264,8 @@ func TestBulkLoadThatFailsPartWaySaysSo(t *testing.T) {
 	c := sqltest.New(t)
 	s, writes := c.Session(t), 0
 	c.BeforeWrite = func() error {
-		if writes++; writes > 1 {
+		writes++
+		if writes > 1 {
 			return sqlstate.Errorf(sqlstate.Unavailable, "no majority")
 		}
 		return nil
@@ -325,12 +328,14 @@ func TestStartupParametersAreReported(t *testing.T) {
 	}
 	reported := map[string]string{}
 	report := func(name, value string) { reported[name] = value }
-	if session.ReportParameters(report); reported["TimeZone"] != "Asia/Tokyo" || reported["application_name"] != "my app" {
+	session.ReportParameters(report)
+	if reported["TimeZone"] != "Asia/Tokyo" || reported["application_name"] != "my app" {
 		t.Errorf("got %v", reported)
 	}
 	clear(reported)
 	err = session.Run(t.Context(), "SET TIME ZONE 'UTC'; SET application_name = 'x'; RESET application_name", &sqltest.Sink{})
-	if session.ReportParameters(report); err != nil || fmt.Sprint(reported) != "map[TimeZone:UTC]" {
+	session.ReportParameters(report)
+	if err != nil || fmt.Sprint(reported) != "map[TimeZone:UTC]" {
 		t.Errorf("got %v and %v", reported, err)
 	}
 }
@@ -388,7 +393,8 @@ func TestUnsavedChangesAreBounded(t *testing.T) {
 	expectCode(t, hold(third, 100), sqlstate.Overloaded)
 	c.Session(t).Must("INSERT INTO notes VALUES ('small')")
 	first.Close()
-	if third.Must("ROLLBACK"); hold(third, 100) != nil {
+	third.Must("ROLLBACK")
+	if hold(third, 100) != nil {
 		t.Error("a closed session's memory was not freed")
 	}
 }

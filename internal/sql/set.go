@@ -65,7 +65,8 @@ func (x *execution) setCharacteristics(prefix string, options []*pg.Node) error 
 // SetSetting implements builtin.Session.
 func (x *execution) SetSetting(name, value string, local bool) error {
 	s := &x.session.settings
-	if name = strings.ToLower(name); name == "role" || name == "session_authorization" {
+	name = strings.ToLower(name)
+	if name == "role" || name == "session_authorization" {
 		return sqlstate.NotSupported("SET ROLE or SET SESSION AUTHORIZATION")
 	}
 	current, err := s.current.With(name, value)

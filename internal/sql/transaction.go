@@ -184,7 +184,8 @@ func (t *transaction) saveInSteps(ctx context.Context, e *Engine) error {
 		return partly(saved, err)
 	}
 	outcome.add(len(t.writes.readings), rejections)
-	if err = outcome.err("reading"); err != nil && saved != "" {
+	err = outcome.err("reading")
+	if err != nil && saved != "" {
 		// The client must not take this for a rollback, and run the transaction again.
 		told := sqlstate.From(err)
 		told.Message = saved + "; " + told.Message

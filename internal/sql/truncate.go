@@ -22,7 +22,8 @@ func (p *planner) planTruncate(node *pg.TruncateStmt) error {
 		table := p.catalog.Tables[name.Relname]
 		if table != nil && cmp.Or(name.Schemaname, pgcatalog.PublicSchema) == pgcatalog.PublicSchema &&
 			(table.Kind == catalog.SeriesTable || p.catalog.Owner(table) != nil) {
-			if emptied = append(emptied, table.Name); table.Kind == catalog.SeriesTable {
+			emptied = append(emptied, table.Name)
+			if table.Kind == catalog.SeriesTable {
 				role = catalog.AdminRole
 			}
 			continue

@@ -59,7 +59,8 @@ func (a *appender) apply(stamp topology.Stamp, encoded []byte) (result command.R
 		if len(body) == 0 {
 			continue
 		}
-		if runs.Reset(body); string(runs.FirstDevice) < string(r.span.Start) || string(runs.LastDevice) >= string(r.span.End) {
+		runs.Reset(body)
+		if string(runs.FirstDevice) < string(r.span.Start) || string(runs.LastDevice) >= string(r.span.End) {
 			return command.Result{Status: command.OutOfSpan}, runs.Err()
 		}
 	}
@@ -208,7 +209,8 @@ func (a *appender) enter(device []byte) (inGroup, found bool) {
 		position = locate(groups, device)
 	}
 	var name []byte
-	if a.position = position; position >= 0 {
+	a.position = position
+	if position >= 0 {
 		name, inGroup = nameIn(groups[position].line, device)
 	}
 	if !inGroup {

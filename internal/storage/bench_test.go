@@ -117,7 +117,8 @@ func (p *plant) summarize(b *testing.B, lines int, length time.Duration, need sc
 	for b.Loop() {
 		window.To = p.now - p.random.Int64N(second)
 		window.From = window.To - length.Microseconds() - p.random.Int64N(10*second)
-		if p.read(b, spans[turn%lines], visit); lines > 1 {
+		p.read(b, spans[turn%lines], visit)
+		if lines > 1 {
 			turn++
 		}
 	}

@@ -118,7 +118,8 @@ func (c *changer) insert() (result command.Result) {
 	}
 	chains := make([]rows.Chain, len(c.Mutations))
 	for i := range c.Mutations {
-		if chains[i] = c.get(idOf(&c.Mutations[i])); chains[i].Locked {
+		chains[i] = c.get(idOf(&c.Mutations[i]))
+		if chains[i].Locked {
 			return command.Result{Status: command.Blocked, Blocker: chains[i].Request}
 		}
 	}
@@ -219,7 +220,8 @@ func (c *changer) check() ([]rows.Chain, command.Result) {
 		if slices.Contains(c.r.dropped, m.Table) {
 			continue
 		}
-		if *chain = c.get(idOf(m)); chain.Locked {
+		*chain = c.get(idOf(m))
+		if chain.Locked {
 			if c.Kind == command.Prepare && chain.Request.ID == c.Request.ID {
 				continue
 			}

@@ -281,7 +281,8 @@ func TestLargeTableStreamsAndStaysOutOfMemory(t *testing.T) {
 	check(t, view.Batches(func(b scan.Batch) error {
 		return b.ScanRows(ordersTable, func(rows scan.Rows) bool {
 			for _, n := range rows.Columns[0].Ints {
-				if next++; n != next-1 {
+				next++
+				if n != next-1 {
 					t.Fatalf("row %d came in place of %d", n, next-1)
 				}
 			}

@@ -111,7 +111,8 @@ func TestReadersRaceTheFreeingOfSensorsAndDevices(t *testing.T) {
 			forgetSensors(t, r, stamp, churnTime(now-churnKept-readable))
 		}
 		closed.Store(now)
-		switch r.Forget(stamp - min(stamp, readable)); {
+		r.Forget(stamp - min(stamp, readable))
+		switch {
 		case now%23 == 0:
 			left, right := splitAt(r, churner(now%churners).key())
 			r = left.Merge(right, statemachine.Part{ID: 1, Span: everything}, ignore).(*Range)
@@ -121,7 +122,8 @@ func TestReadersRaceTheFreeingOfSensorsAndDevices(t *testing.T) {
 		}
 		freed = freed || now > 2*churnPhase && devicesOf(r) < churners
 	}
-	if readers.Wait(); !freed || reads.Load() == 0 {
+	readers.Wait()
+	if !freed || reads.Load() == 0 {
 		t.Errorf("there were %d reads, and devices were freed: %v", reads.Load(), freed)
 	}
 }

@@ -21,7 +21,8 @@ import (
 // stamps, writes that resume after a deletion, repeats of all those, purges and expiry.
 func TestRandomHistoriesWithCorrections(t *testing.T) {
 	runHistories(t, func(w *world) {
-		if w.step(); len(w.model.readings) == 0 {
+		w.step()
+		if len(w.model.readings) == 0 {
 			return
 		}
 		id := w.someSensor()

@@ -42,7 +42,8 @@ func lineOf(device keys.Key) (*line, string) {
 func (l *line) global() bool { return l.prefix == string(keys.Global) }
 
 func (l *line) appendDevice(dst []byte, name string) []byte {
-	if dst = append(dst, l.prefix...); l.global() {
+	dst = append(dst, l.prefix...)
+	if l.global() {
 		return dst
 	}
 	return append(append(dst, name...), 0)

@@ -56,7 +56,8 @@ func (r *Range) History() statemachine.History { return &r.history }
 // false, the blocks that closed earlier gaps may not be durable before j is.
 func (h *history) begin(j *job, gaps []gap, wasComplete bool) {
 	for _, g := range gaps {
-		if g.span = g.span.Intersect(h.owner.span); !g.span.Empty() {
+		g.span = g.span.Intersect(h.owner.span)
+		if !g.span.Empty() {
 			h.gaps = append(h.gaps, g)
 		}
 	}
@@ -294,7 +295,8 @@ func (h *history) advance(j *job, asked gap, next []byte) (wait func() error, er
 	if len(h.gaps) == 0 || !bytes.Equal(h.gaps[0].append(nil), asked.append(nil)) {
 		return nil, errors.New("the piece of history is not the one that is wanted now")
 	}
-	if j.durable = len(next) == 0; j.durable {
+	j.durable = len(next) == 0
+	if j.durable {
 		if h.owner.store.options.Volatile {
 			j.onWritten = append(j.onWritten, func() { h.partFrom.Store(&asked.since) })
 		}

@@ -169,7 +169,8 @@ func TestIndexGoesWhenItCoolsOrMemoryIsShort(t *testing.T) {
 	}
 	indexes.SetLimit(full / 4)
 	indexes.Sweep()
-	if heat(); indexes.Bytes() > full/3 {
+	heat()
+	if indexes.Bytes() > full/3 {
 		t.Errorf("the index takes %d bytes, with a limit of %d", indexes.Bytes(), full/4)
 	}
 	for range 100 {

@@ -46,7 +46,8 @@ func (x *intents) remove(id command.RequestID, row rowID) (found bool) {
 	if locked == nil {
 		return false
 	}
-	if _, found = locked.Delete(row); locked.Len() == 0 {
+	_, found = locked.Delete(row)
+	if locked.Len() == 0 {
 		delete(x.requests, id)
 	}
 	return found

@@ -91,7 +91,8 @@ func TestDeviceStaysWhileAnySnapshotSeesItsRows(t *testing.T) {
 	expectRows(t, r, 2, nil, 1, 2)
 
 	settle(t, r, 3)
-	if r = reopen(t, fs, r)[0]; devicesOf(r) != 1 {
+	r = reopen(t, fs, r)[0]
+	if devicesOf(r) != 1 {
 		t.Fatalf("%d devices are in memory, want 1", devicesOf(r))
 	}
 	expect(t, r, 4, change(command.Commit, deletion, mutation(deviceA, 1, 0)), command.Done)

@@ -105,13 +105,15 @@ func (u *unpacker) each(packKey, from []byte, visit func(key, chain []byte) bool
 	prefix := bytes.Clone(packKey[:rowPrefixLength+len(device)])
 	row := u.Row(device, u.sensor, 0, types.Null())
 	for i, time := range u.times {
-		if u.key = command.AppendRejectedKey(append(u.key[:0], prefix...), u.sensor, time, u.value(i)); bytes.Compare(u.key, from) < 0 {
+		u.key = command.AppendRejectedKey(append(u.key[:0], prefix...), u.sensor, time, u.value(i))
+		if bytes.Compare(u.key, from) < 0 {
 			continue
 		}
 		row[catalog.TimeColumn], row[catalog.ValueColumn] = types.NewTimestamp(time), u.value(i)
 		u.row = types.AppendRow(u.row[:0], row)
 		u.chain.Versions[0].Row = u.row
-		if u.encoded = u.chain.Append(u.encoded[:0]); !visit(u.key, u.encoded) {
+		u.encoded = u.chain.Append(u.encoded[:0])
+		if !visit(u.key, u.encoded) {
 			return
 		}
 	}
@@ -130,7 +132,8 @@ func (v *View) scanPacked(from, end []byte, visit func(key, chain []byte) (bool,
 	next := bytes.Clone(from)
 	return v.scanStored(from, prefixEnd(from[:rowPrefixLength]), func(key, chain []byte) (more bool, err error) {
 		show := func(key, chain []byte) bool {
-			if more = bytes.Compare(key, end) < 0; more {
+			more = bytes.Compare(key, end) < 0
+			if more {
 				next = append(append(next[:0], key...), 0)
 				more, err = visit(key, chain)
 			}
@@ -153,12 +156,14 @@ func (r *Range) unpackAround(key []byte) (err error) {
 	deviceEnd := prefixEnd(key[:rowPrefixLength+len(parseRowKey(key).device)])
 	scanErr := r.scanRaw(key, deviceEnd, func(packKey, chain []byte) bool {
 		var packed bool
-		if packed, err = u.load(chain); !packed || err != nil {
+		packed, err = u.load(chain)
+		if !packed || err != nil {
 			return false
 		}
 		reaches := false
 		u.each(packKey, nil, func(rowKey, row []byte) bool {
-			if reaches = reaches || bytes.Compare(rowKey, key) <= 0; reaches {
+			reaches = reaches || bytes.Compare(rowKey, key) <= 0
+			if reaches {
 				r.rows.Set(string(rowKey), bytes.Clone(row))
 			}
 			return reaches

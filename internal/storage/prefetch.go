@@ -53,7 +53,8 @@ func (v *View) prefetchAfter(groups index, position int, r *reading) {
 			ahead = append(ahead, groups[position].group)
 		}
 		// A view that is wholly prefetched need not look further, unless it is the last such.
-		if view.prefetched = position; view.next == nil || len(ahead) == lookAhead {
+		view.prefetched = position
+		if view.next == nil || len(ahead) == lookAhead {
 			break
 		}
 		view.prefetched++

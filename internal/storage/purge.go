@@ -31,7 +31,8 @@ func (r *Range) Purge(ctx context.Context, through topology.Stamp) error {
 	if err := v.Batches(func(b scan.Batch) error { return p.purgeGroup(ctx, b.(*batch)) }); err != nil {
 		return err
 	}
-	if r.purged = p.next; len(p.prefixes) == 0 {
+	r.purged = p.next
+	if len(p.prefixes) == 0 {
 		return nil
 	}
 	err = r.store.writer.submit(p.job)()
@@ -65,7 +66,8 @@ type purger struct {
 
 func (p *purger) purgeGroup(ctx context.Context, b *batch) error {
 	old, correctedAt := p.done[b.group], b.group.correctedAt.Load()
-	if p.next[b.group] = old; old.settled && old.correctedAt == correctedAt {
+	p.next[b.group] = old
+	if old.settled && old.correctedAt == correctedAt {
 		return nil
 	}
 	mark := purgeMark{old.through, correctedAt <= p.view.contents.change, correctedAt}
@@ -107,7 +109,8 @@ func (p *purger) purgeSensor(ctx context.Context, b *batch, column *columnCorrec
 			}
 		}
 	}
-	if mark.through, mark.settled = max(mark.through, due), mark.settled && s.deleted <= p.through; due <= done {
+	mark.through, mark.settled = max(mark.through, due), mark.settled && s.deleted <= p.through
+	if due <= done {
 		return nil
 	}
 	store := p.view.store

@@ -29,7 +29,8 @@ func TestRandomHistories(t *testing.T) { runHistories(t, (*world).step) }
 // TestRandomHistoriesWithExpiry adds a cutoff that rises, and the freeing of what is behind it.
 func TestRandomHistoriesWithExpiry(t *testing.T) {
 	runHistories(t, func(w *world) {
-		if w.step(); w.random.IntN(10) == 0 {
+		w.step()
+		if w.random.IntN(10) == 0 {
 			w.expire()
 		}
 	})
@@ -326,7 +327,8 @@ func (w *world) advanceTransaction() {
 	decision := w.known[txn.Request.ID]
 	if decision.Outcome == command.Undecided {
 		decision = pick(w.random, []command.Decision{{Outcome: command.Aborted}, {Outcome: command.Committed, Stamp: w.stamp + 1}})
-		if w.known[txn.Request.ID] = decision; decision.Outcome == command.Committed {
+		w.known[txn.Request.ID] = decision
+		if decision.Outcome == command.Committed {
 			w.model.commit(decision.Stamp, txn.Mutations)
 		}
 		return
@@ -356,7 +358,8 @@ func (w *world) split(span keys.Span) {
 		}
 	}
 	slices.Sort(cuts)
-	if cuts = slices.Compact(cuts); len(cuts) == 2 || len(w.nodes[0].ranges) > 4 {
+	cuts = slices.Compact(cuts)
+	if len(cuts) == 2 || len(w.nodes[0].ranges) > 4 {
 		return
 	}
 	parts := make([]statemachine.Part, len(cuts)-1)

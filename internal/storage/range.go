@@ -212,7 +212,8 @@ func (r *Range) shed() {
 			owner.bytes.Add(int64(column.Bytes() - before))
 			delete(r.swollen, column)
 		}
-		if budget--; budget == 0 {
+		budget--
+		if budget == 0 {
 			return
 		}
 	}

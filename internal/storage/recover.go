@@ -72,7 +72,8 @@ func (s *Store) readRecords() (saved []*savedRange, err error) {
 		in := wire.NewReader(value)
 		id := topology.RangeID(binary.BigEndian.Uint64(key[1:]))
 		record := &savedRange{Part: statemachine.Part{ID: id, Span: keys.ReadSpan(&in), State: slices.Clone(in.Bytes())}}
-		if record.file, record.header = in.Uint(), readHeader(&in); len(record.shelves) == 0 {
+		record.file, record.header = in.Uint(), readHeader(&in)
+		if len(record.shelves) == 0 {
 			return wire.ErrMalformed
 		}
 		s.lastID.Store(max(s.lastID.Load(), record.file, uint64(slices.Max(record.shelves))))

@@ -52,7 +52,8 @@ func (r *Range) applyRejection(stamp topology.Stamp, encoded []byte) (_ command.
 		return command.Result{}, err
 	}
 	var runs command.Runs
-	if runs.Reset(a.envelope.Append); !r.span.Contains(keys.Key(runs.FirstDevice)) || !r.span.Contains(keys.Key(runs.LastDevice)) {
+	runs.Reset(a.envelope.Append)
+	if !r.span.Contains(keys.Key(runs.FirstDevice)) || !r.span.Contains(keys.Key(runs.LastDevice)) {
 		return status(command.OutOfSpan), runs.Err()
 	}
 	err = r.store.iterate(nil, nil, func(disk *pebble.Iterator) error {
@@ -98,7 +99,8 @@ func (j *rejecter) addRun() {
 			between := j.addToPack
 			meet := func(key []byte, shown bool) bool {
 				until(key[len(prefix):], between)
-				if j.endPack(); len(rest) > 0 && bytes.Equal(rest[0].key, key[len(prefix):]) {
+				j.endPack()
+				if len(rest) > 0 && bytes.Equal(rest[0].key, key[len(prefix):]) {
 					if !shown {
 						single(rest[0])
 					}
@@ -108,7 +110,8 @@ func (j *rejecter) addRun() {
 				return len(rest) > 0
 			}
 			packed, err := j.unpacker.load(chain)
-			if j.note(err); packed && err == nil {
+			j.note(err)
+			if packed && err == nil {
 				j.unpacker.each(key, nil, func(key, _ []byte) bool { return meet(key, j.unpacker.Received >= j.Cutoff) })
 			} else {
 				meet(key, false)

@@ -67,7 +67,8 @@ func (w *world) rejectSome(device keys.Key) {
 func (w *world) changeRejected(device keys.Key) {
 	time, value := epoch+w.random.Int64N(900), types.NewFloat(0)
 	m := backend.Mutation{Table: rejectedTable, Device: device, RowKey: string(command.AppendRejectedKey(nil, "a", time, value))}
-	if m.Old = w.model.row(idOf(&m), w.stamp+1); m.Old == nil {
+	m.Old = w.model.row(idOf(&m), w.stamp+1)
+	if m.Old == nil {
 		m.New = command.Rejection{Reason: "by hand", Received: int64(w.stamp)}.Row(device, "a", time, value)
 	}
 	request := command.Request{Anchor: device, Deadline: w.stamp + 1}
@@ -99,7 +100,8 @@ func (w *world) verifyRejected(view *View) {
 	}
 	check(w.t, err)
 	want := slices.DeleteFunc(w.model.table(rejectedTable, view.span, view.stamp), expired)
-	if got = slices.DeleteFunc(got, expired); !sameRows(got, want) {
+	got = slices.DeleteFunc(got, expired)
+	if !sameRows(got, want) {
 		w.t.Fatalf("%v at %d has %d rejected readings, want %d", view.span, view.stamp, len(got), len(want))
 	}
 	from := epoch + w.random.Int64N(900)

@@ -29,7 +29,8 @@ func (s *Store) scrub() {
 		if err != nil {
 			s.options.Logger.Warn("cannot scrub stored data", "error", err)
 		}
-		if from, pause = next, scrubInterval; next == nil {
+		from, pause = next, scrubInterval
+		if next == nil {
 			pause = scrubRest
 		}
 	}

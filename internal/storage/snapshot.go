@@ -43,11 +43,13 @@ func (r *Range) Export() statemachine.Export {
 			e.runs = append(e.runs, keyRun{from, end})
 		}
 	}
-	if e.err = s.Err(); e.err == nil {
+	e.err = s.Err()
+	if e.err == nil {
 		e.err = s.pins.add(e.pin, r)
 	}
 	if e.err == nil {
-		if e.disk, e.err = s.db.NewIter(nil); e.err != nil {
+		e.disk, e.err = s.db.NewIter(nil)
+		if e.err != nil {
 			s.pins.remove(e.pin)
 		}
 	}
@@ -72,7 +74,8 @@ func (e *export) Next() ([]byte, error) {
 	for !more && len(e.runs) > 0 {
 		run := &e.runs[0]
 		err := e.overlay.Scan(e.disk, run.from, run.end, func(key, chain []byte) bool {
-			if more = len(chunk) >= exportChunkBytes; more {
+			more = len(chunk) >= exportChunkBytes
+			if more {
 				run.from = slices.Clone(key)
 			} else {
 				chunk = wire.AppendBytes(wire.AppendBytes(append(chunk, recordRow), key[shelfPrefixLength:]), chain)
@@ -179,7 +182,8 @@ func (m *snapshotImport) Install(state []byte, replaces []statemachine.Range, do
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	s, j := m.store, newJob(done)
-	if m.ended = true; !m.whole {
+	m.ended = true
+	if !m.whole {
 		_ = s.fail(errors.New("an unfinished snapshot was installed"))
 	}
 	groups, since := m.decoder.finish(), int64(nothingMissed)

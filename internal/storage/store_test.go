@@ -99,7 +99,8 @@ func TestAReplicaThatFellBehindLooksOnlyAtBlocksThatAreNewToIt(t *testing.T) {
 	for _, both := range []*Range{source, r} {
 		appendReadings(both, 1, append(steady(deviceA, epoch, count), steady(deviceB, epoch, 2000)...))
 	}
-	if catchUp(); !r.History().Complete() {
+	catchUp()
+	if !r.History().Complete() {
 		t.Fatal("a replica that missed nothing lacks history")
 	}
 
@@ -263,7 +264,8 @@ func TestReadersRaceTheApplier(t *testing.T) {
 		apply(r, stamp, (&command.Change{Kind: command.Insert, Mutations: []backend.Mutation{{Table: 9, Device: keys.Device("p", "l", fmt.Sprint(stamp%40, "-", stamp))}}}).Encode(nil))
 		apply(r, stamp, commit.Encode(nil))
 		closed.Store(uint64(stamp))
-		switch r.Forget(stamp - 1); {
+		r.Forget(stamp - 1)
+		switch {
 		case stamp%23 == 0:
 			left, right := splitAt(r, keys.Device("p", "l", fmt.Sprint(stamp%devices)))
 			r = left.Merge(right, statemachine.Part{ID: 1, Span: everything}, ignore).(*Range)
@@ -300,7 +302,8 @@ func TestDamageIsReportedAndNeverServed(t *testing.T) {
 		s, err := openOn(fs, "data")
 		if err == nil {
 			var recovered []statemachine.Recovered
-			if recovered, err = s.Recover(); err == nil {
+			recovered, err = s.Recover()
+			if err == nil {
 				view := openAt(recovered[0].Data.(*Range), 1)
 				err = view.Batches(func(b scan.Batch) error {
 					return b.Readings(readingsTable, 0, 0, allTime, false, func([]int64, []float64) bool { return true })
@@ -383,7 +386,8 @@ func TestDiskThatFillsAtAnyWriteLosesNoSave(t *testing.T) {
 		for _, part := range must(s.Recover()) {
 			found += must(countFrom(part.Data.(*Range), 1, math.MinInt64))
 		}
-		if check(t, s.Close()); found < saved || found%count != 0 {
+		check(t, s.Close())
+		if found < saved || found%count != 0 {
 			t.Fatalf("with room for %d writes, %d readings were saved and %d found", allowed, saved, found)
 		}
 		if writes.Load() <= allowed {
@@ -470,7 +474,8 @@ func TestSensorsThatJoinManyOthersAreFoundInOrder(t *testing.T) {
 		before := g.layout.Load()
 		column, want[table] = series.NewColumn(0), append(want[table], name)
 		g.addColumn(table, name, column)
-		if g.publish(); i%97 != 96 {
+		g.publish()
+		if i%97 != 96 {
 			continue
 		}
 		after := g.layout.Load().table(table)

@@ -117,7 +117,8 @@ func (a *appender) saveDictionary(d *dictionary) {
 // newestDictionary returns that of the current run's sensor, which the group keeps at hand.
 func (a *appender) newestDictionary(sensor sensorSlot) (d *dictionary, err error) {
 	g := a.group
-	if d = g.dictionaries[sensor]; d != nil {
+	d = g.dictionaries[sensor]
+	if d != nil {
 		return d, nil
 	}
 	if g.dictionaries == nil {
@@ -177,7 +178,8 @@ func (v *View) loadDictionary(prefix []byte, code int64) error {
 		}
 		return false, last.decode(key, chain.At(noStamp))
 	})
-	if err = cmp.Or(err, v.checkUnexpired(last.table)); err == nil && !last.holds(code) {
+	err = cmp.Or(err, v.checkUnexpired(last.table))
+	if err == nil && !last.holds(code) {
 		return v.store.readFailed(wire.ErrMalformed)
 	}
 	return err

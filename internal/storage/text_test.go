@@ -94,7 +94,8 @@ func TestRepeatedTextsTakeNextToNoDisk(t *testing.T) {
 		check(t, save(r))
 		check(t, r.store.db.Flush())
 		bytes := float64(r.store.db.Metrics().Total().TablesSize) / count
-		if t.Logf("%s: %.2f bytes a reading", name, bytes); bytes > test.mostBytes {
+		t.Logf("%s: %.2f bytes a reading", name, bytes)
+		if bytes > test.mostBytes {
 			t.Fail()
 		}
 	}

@@ -150,7 +150,8 @@ func (r *Range) occupants(g *group, x expiry) (kept []string) {
 // replaceGroup puts a group, or none if it is nil, in the place of the one at a position.
 // Readers that hold the old one go on with it.
 func (r *Range) replaceGroup(position int, g *group) {
-	if r.editGroups()[position].group = g; g == nil {
+	r.editGroups()[position].group = g
+	if g == nil {
 		r.groups = slices.Delete(r.groups, position, position+1)
 	}
 	r.memoryChange = r.store.nextChange()

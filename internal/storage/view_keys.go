@@ -71,7 +71,8 @@ func (b *batch) visitRunsBackward(table catalog.TableID, runs []keyRun, visit fu
 			if _, err := b.addRows(builder, table, keyRun{start, run.end}, math.MaxInt); err != nil {
 				return size, err
 			}
-			if size += builder.Bytes(); builder.Bytes() < pieceBytes/2 {
+			size += builder.Bytes()
+			if builder.Bytes() < pieceBytes/2 {
 				count = min(2*count, mostRows)
 			}
 			if more, err := visitPiece(builder, visit); !more {

@@ -18,7 +18,8 @@ func mergeSummaries(s, other *scan.Summary, need scan.Need) {
 		return
 	}
 	before := *s
-	if block.Merge(s, other, need); before.Count == 0 {
+	block.Merge(s, other, need)
+	if before.Count == 0 {
 		return
 	}
 	if other.FirstTime < before.FirstTime {
@@ -41,7 +42,8 @@ func (b *batch) summarizeLayers(layers []layer, device int32, window scan.Window
 			if err := b.summarizePlain(l.table, l.sensor, []int32{device}, live, need, part[:]); err != nil {
 				return total, err
 			}
-			if mergeSummaries(&total, &part[0], need); need == scan.NeedLast && part[0].Count > 0 {
+			mergeSummaries(&total, &part[0], need)
+			if need == scan.NeedLast && part[0].Count > 0 {
 				break
 			}
 		}
@@ -100,12 +102,14 @@ func (b *batch) classifyCorrected(column *columnCorrections, table catalog.Table
 	plain := scan.Classes{Count: classes.Count}
 	layers := make([][]layer, len(classes.Devices))
 	for i, device := range classes.Devices {
-		if layers[i] = b.layersOf(column, table, sensor, device, window); layers[i] == nil {
+		layers[i] = b.layersOf(column, table, sensor, device, window)
+		if layers[i] == nil {
 			plain.Devices, plain.Of = append(plain.Devices, device), append(plain.Of, classes.Of[i])
 		}
 	}
 	var err error
-	if clear(out); len(plain.Devices) > 0 {
+	clear(out)
+	if len(plain.Devices) > 0 {
 		err = b.classifyPlain(table, sensor, plain, window, buckets, need, out)
 	}
 	for i, device := range classes.Devices {
@@ -194,7 +198,8 @@ func (b *batch) readLayers(layers []layer, device int32, window scan.Window, bac
 				return err
 			}
 		}
-		if cursors = slices.DeleteFunc(cursors, func(c *layerCursor) bool { return len(c.times) == 0 }); len(cursors) == 0 {
+		cursors = slices.DeleteFunc(cursors, func(c *layerCursor) bool { return len(c.times) == 0 })
+		if len(cursors) == 0 {
 			return nil
 		}
 		slices.SortFunc(cursors, func(a, b *layerCursor) int { return cmp.Compare(a.head(backward), b.head(backward)) })

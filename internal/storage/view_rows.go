@@ -150,7 +150,8 @@ func (b *batch) visitRuns(table catalog.TableID, runs iter.Seq[keyRun], visit fu
 				break
 			}
 			size += builder.Bytes()
-			if more, err = visitPiece(builder, visit); !more {
+			more, err = visitPiece(builder, visit)
+			if !more {
 				return size, false, err
 			}
 			builder, limit = newPiece(), min(2*limit, pieceBytes)

@@ -42,7 +42,8 @@ func TestACopyPullsOnlyTheHistoryThatItsReadsKeepMissing(t *testing.T) {
 	}
 
 	first := copyOf(t, source, vfs.NewMem(), "copies")
-	if miss(first, math.MinInt64, 1); first.NeedsHistory() {
+	miss(first, math.MinInt64, 1)
+	if first.NeedsHistory() {
 		t.Fatal("one long window makes the copy want history")
 	}
 	miss(first, back(hour), missesToWant-1)
@@ -56,7 +57,8 @@ func TestACopyPullsOnlyTheHistoryThatItsReadsKeepMissing(t *testing.T) {
 	pullNeeded(next, first)
 	next, _ = splitAt(next, deviceB)
 	expectCount(t, next, 1, back(hour), hour)
-	if miss(next, back(24*hour), missesToWant); !next.NeedsHistory() {
+	miss(next, back(24*hour), missesToWant)
+	if !next.NeedsHistory() {
 		t.Fatal("the copy does not want a day")
 	}
 	if _, err := first.History().Serve(next.History().Want()); err == nil {

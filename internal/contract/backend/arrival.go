@@ -33,9 +33,9 @@ func (t *Timesheet) Value(key any) any {
 	return t.Context.Value(key)
 }
 
-// WithArrival makes all the calls under a context share one request's patience with
+// WithArrival makes all the calls under a context share one request's deadline for
 // whatever has no majority, so that together they fail within two seconds. A call
-// without it has that patience to itself. The request's age so far counts as waiting.
+// without it has that deadline to itself. The request's age so far counts as waiting.
 func WithArrival(ctx context.Context, request Arrival) *Timesheet {
 	t := &Timesheet{Context: ctx, Arrival: request}
 	t.Waited.Store(int64(request.Age()))

@@ -273,7 +273,8 @@ func (b *Balancer) nodesLocked() []backend.NodeStatus {
 	members := b.Members()
 	nodes := make([]backend.NodeStatus, len(members))
 	for i, member := range members {
-		if nodes[i] = member.NodeStatus; member.ID == b.self {
+		nodes[i] = member.NodeStatus
+		if member.ID == b.self {
 			nodes[i].NodeLoad = b.own
 		}
 	}

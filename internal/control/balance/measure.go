@@ -27,7 +27,8 @@ func (r *rate) add(measured float64) {
 	a, b := r.earlier[0], r.earlier[1]
 	median := max(min(a, b), min(max(a, b), measured))
 	r.earlier = [2]float64{b, measured}
-	if r.value = (r.value + median) / 2; r.value < 0.001 {
+	r.value = (r.value + median) / 2
+	if r.value < 0.001 {
 		r.value = 0
 	}
 }

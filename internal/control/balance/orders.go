@@ -106,7 +106,8 @@ func (b *Balancer) command(ctx context.Context, r *topology.Range, step policy.S
 		case b.now()-lastSawLeader > leaderWait:
 			return sqlstate.Errorf(sqlstate.Unavailable, "range %d, which holds %s, has no leader", r.ID, r.Span)
 		default:
-			if leader = answer.Leader; leader != 0 && attempt < len(r.Replicas) {
+			leader = answer.Leader
+			if leader != 0 && attempt < len(r.Replicas) {
 				continue
 			}
 		}
@@ -253,7 +254,8 @@ func (b *Balancer) merge(ctx context.Context, left *topology.Range, moveLeft boo
 		} else if step.Range == other.ID {
 			subject = other
 		}
-		if step.Reason = reason; unaligned {
+		step.Reason = reason
+		if unaligned {
 			step.Reason += ", and must be on the same nodes to merge"
 		}
 		switch err := b.command(ctx, subject, step, byHand); {

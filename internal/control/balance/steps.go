@@ -35,7 +35,8 @@ func (b *Balancer) takeStep(ctx context.Context, r *ledRange, step policy.Step) 
 	for try := 1; !b.claim(ctx, step); try++ {
 		b.mu.Lock()
 		next, ok := r.planner.Next(b.now(), &r.state, b.viewLocked())
-		if ok = ok && try < policy.Tries; !ok && step.Claim.Purpose != policy.ForLoad {
+		ok = ok && try < policy.Tries
+		if !ok && step.Claim.Purpose != policy.ForLoad {
 			r.tending.next = b.now() + retryAfter
 		}
 		b.mu.Unlock()

@@ -133,10 +133,10 @@ func (t *table) chooseNeighbours(now time.Duration, view *meta.View) {
 		}
 	}
 	// A node that is close to being cut off looks for new neighbours at once.
-	patient := 3*down < 2*len(t.neighbours)
+	keepSuspects := 3*down < 2*len(t.neighbours)
 	others := make([]topology.NodeID, 0, len(view.Nodes))
 	for i := range view.Nodes {
-		if node := &view.Nodes[i]; node.ID != t.self && (t.up(node) || patient && t.justDown(now, node.ID)) {
+		if node := &view.Nodes[i]; node.ID != t.self && (t.up(node) || keepSuspects && t.justDown(now, node.ID)) {
 			others = append(others, node.ID)
 		}
 	}
@@ -185,7 +185,8 @@ func (t *table) message(now time.Duration, revision uint64) []byte {
 	}
 	// Repeating suspicions corrects whichever side has missed some news.
 	for looked, repeated := 0, 0; looked < len(t.entries) && repeated < maxDown; looked++ {
-		if t.downCursor = (t.downCursor + 1) % len(t.entries); t.entries[t.downCursor].down {
+		t.downCursor = (t.downCursor + 1) % len(t.entries)
+		if t.entries[t.downCursor].down {
 			repeated++
 			dst = t.appendEntry(dst, now, topology.NodeID(t.downCursor), false)
 		}
@@ -210,7 +211,8 @@ func (t *table) message(now time.Duration, revision uint64) []byte {
 func (t *table) appendEntry(dst []byte, now time.Duration, id topology.NodeID, withLoad bool) []byte {
 	e := t.entry(id)
 	dst = wire.AppendBool(wire.AppendUint(wire.AppendUint(dst, id), e.beat), e.down)
-	if dst = wire.AppendBool(dst, withLoad); withLoad {
+	dst = wire.AppendBool(dst, withLoad)
+	if withLoad {
 		e.told = gistOf(&e.load)
 		dst = appendLoad(wire.AppendInt(dst, (now-e.beatAt).Milliseconds()), e.load)
 	}

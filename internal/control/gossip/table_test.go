@@ -145,7 +145,8 @@ func TestFewOfALargeClusterCallASuspect(t *testing.T) {
 		}
 		return from == 7 || to == 7
 	}
-	if c.rounds(2 * probeEvery); callers == 0 || callers > 4*probers {
+	c.rounds(2 * probeEvery)
+	if callers == 0 || callers > 4*probers {
 		t.Errorf("a suspect was called %d times in %d rounds", callers, 2*probeEvery)
 	}
 }

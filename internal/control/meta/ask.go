@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// patience is how long a caller waits for the meta range.
-	patience = 1800 * time.Millisecond
+	// callTimeout is how long a caller waits for the meta range.
+	callTimeout = 1800 * time.Millisecond
 	// A silent replica is given this long before the next is asked as well, and each
 	// further one twice as long as the last.
 	readHedgeAfter  = 50 * time.Millisecond
@@ -41,7 +41,7 @@ type attempt struct {
 // ask puts a request to the meta range's replicas, the likeliest first, until one
 // serves it. A command may reach several, since its id makes it take effect once.
 func (c *Client) ask(ctx context.Context, r request) (reply, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, patience, errUnavailable)
+	ctx, cancel := context.WithTimeoutCause(ctx, callTimeout, errUnavailable)
 	defer cancel()
 	hedgeAfter, first := readHedgeAfter, &c.reader
 	if r.Command != nil {

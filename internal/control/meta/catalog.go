@@ -27,7 +27,7 @@ func (c *Client) CatalogAt(ctx context.Context, version uint64) (*catalog.Catalo
 	if current := c.Catalog(); current.Version >= version {
 		return current, nil
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, patience, errUnavailable)
+	ctx, cancel := context.WithTimeoutCause(ctx, callTimeout, errUnavailable)
 	defer cancel()
 	for {
 		view, changed := c.Watch()
@@ -86,7 +86,8 @@ func editCatalog(base *View, edit func(*catalog.Catalog) error) (change command,
 	if err != nil || base.catalogBytes()+len(patch) <= min(2*len(base.catalogJSON), MaxCatalogBytes) {
 		return command{Patch: patch}, err
 	}
-	if change.Catalog, err = json.Marshal(edited); len(change.Catalog) > MaxCatalogBytes {
+	change.Catalog, err = json.Marshal(edited)
+	if len(change.Catalog) > MaxCatalogBytes {
 		return command{}, sqlstate.Errorf(sqlstate.PastLimit, "the catalog of tables, views and users would be larger than %d MiB", MaxCatalogBytes>>20)
 	}
 	return change, err

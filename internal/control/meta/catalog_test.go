@@ -44,7 +44,8 @@ func TestChangesToALargeCatalogAreSmall(t *testing.T) {
 			if result := s.apply(change); err != nil || edit(want) != nil || result.Stale || result.Refusal != nil {
 				t.Fatalf("change %d gave %+v and %v", i, result, err)
 			}
-			if change.ID += 1000; !s.apply(change).Stale {
+			change.ID += 1000
+			if !s.apply(change).Stale {
 				t.Fatal("a change was stored twice")
 			}
 			want.Version++

@@ -16,10 +16,10 @@ import (
 )
 
 const (
-	// A node that is asked tries for admitPatience, because a crowd that was sent away
+	// A node that is asked tries for admitTimeout, because a crowd that was sent away
 	// would come back, with a new handshake each. The asker allows for that.
-	admitPatience = 8 * time.Second
-	joinPatience  = 3 * admitPatience
+	admitTimeout = 8 * time.Second
+	joinTimeout  = 3 * admitTimeout
 	// A party gathers for longer in a larger cluster, whose View costs more to send.
 	gatherPerNode = 250 * time.Microsecond
 	// The first partyGuides of a party are sent the View. Each node then passes it to
@@ -55,7 +55,7 @@ type party struct {
 // Join registers a new node through the one at address, and saves the cluster's View
 // at path for NewClient. Joining again with the same Folder gives the same id.
 func Join(ctx context.Context, t *transport.Transport, address string, self Node, fs vfs.FS, path string) (Admission, error) {
-	asking, cancel := context.WithTimeout(ctx, joinPatience)
+	asking, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
 	answer, err := transport.CallValueAt[welcome](asking, t, address, kindJoin, self)
 	if err == nil && answer.View == nil {
@@ -70,7 +70,7 @@ func Join(ctx context.Context, t *transport.Transport, address string, self Node
 // askGuides gives each guide in turn an equal time to start.
 func askGuides(ctx context.Context, t *transport.Transport, guides []string) (*delta, error) {
 	for _, address := range guides {
-		ctx, cancel := context.WithTimeout(ctx, admitPatience)
+		ctx, cancel := context.WithTimeout(ctx, admitTimeout)
 		defer cancel()
 		for wait.Sleep(ctx, guidePause) {
 			if answer, err := transport.CallValueAt[reply](ctx, t, address, kindSync, request{}); err == nil && answer.View != nil {
@@ -90,10 +90,12 @@ func (c *Client) admit(ctx context.Context, node Node) (welcome, error) {
 	if place == 0 {
 		c.register(ctx, joined)
 	}
-	if <-joined.done; joined.err != nil {
+	<-joined.done
+	if joined.err != nil {
 		return welcome{}, joined.err
 	}
-	if node, _ = joined.view.ownerOf(node.Folder); node.State == Removed {
+	node, _ = joined.view.ownerOf(node.Folder)
+	if node.State == Removed {
 		return welcome{}, errRemoved(node.ID)
 	}
 	c.Record(backend.Event{Kind: "join", Node: node.ID, Reason: fmt.Sprintf("started at %s on machine %s", node.PeerAddress, node.Machine)})
@@ -127,11 +129,12 @@ func (c *Client) register(ctx context.Context, next *party) {
 	c.nextParty = nil
 	c.mu.Unlock()
 
-	ctx, cancel := context.WithTimeout(ctx, admitPatience)
+	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
 	defer cancel()
 	registration := command{ID: rand.Uint64(), Register: next.nodes}
 	for {
-		if _, next.err = c.run(ctx, registration); next.err == nil || !wait.Sleep(ctx, retryPause) {
+		_, next.err = c.run(ctx, registration)
+		if next.err == nil || !wait.Sleep(ctx, retryPause) {
 			next.view = c.View()
 			return
 		}

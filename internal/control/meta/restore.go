@@ -72,7 +72,8 @@ func (c *Client) OvertakeCatalog(ctx context.Context) error {
 	reading, err := c.clock.Read(ctx)
 	for err == nil && c.Catalog().Version < reading.Version {
 		var change command
-		if change, err = editCatalog(c.View(), func(*catalog.Catalog) error { return nil }); err == nil {
+		change, err = editCatalog(c.View(), func(*catalog.Catalog) error { return nil })
+		if err == nil {
 			_, err = c.run(ctx, change)
 		}
 	}

@@ -58,7 +58,8 @@ func makePlan(view *meta.View, lost []topology.NodeID, copies []Copy) Plan {
 			plan.Gone = append(plan.Gone, keys.Span{Start: covered, End: entry.Span.Start})
 		}
 		// What a newer range has partly replaced is a leftover, and cannot be revived.
-		if current[entry.Range.ID] = entry.Span == entry.Range.Span; !current[entry.Range.ID] {
+		current[entry.Range.ID] = entry.Span == entry.Range.Span
+		if !current[entry.Range.ID] {
 			plan.Gone = append(plan.Gone, entry.Span)
 		}
 		covered, plan.known = entry.Span.End, append(plan.known, entry.Range)

@@ -120,7 +120,8 @@ func (s service) survey(ctx context.Context, lost []topology.NodeID) (*meta.View
 			held, err := s.ask(ctx, node, slices.Contains(lost, node.ID))
 			mu.Lock()
 			defer mu.Unlock()
-			if copies = append(copies, held.Copies...); held.Revision > newest.Revision {
+			copies = append(copies, held.Copies...)
+			if held.Revision > newest.Revision {
 				newest = held
 			}
 			return err

@@ -56,7 +56,8 @@ func TestOneNodeOfThreeBringsTheClusterBack(t *testing.T) {
 	run(2, "INSERT INTO work_orders (plant, line, device, id) VALUES ('p', 'l', 'd', 2)")
 
 	c.Restart(0)
-	if <-c.Node(0).Failed(); !errors.Is(c.Node(0).Err(), node.ErrRemoved) {
+	<-c.Node(0).Failed()
+	if !errors.Is(c.Node(0).Err(), node.ErrRemoved) {
 		t.Fatalf("a lost node that returned ended with %v", c.Node(0).Err())
 	}
 	c.Crash(0)

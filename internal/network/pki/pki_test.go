@@ -61,7 +61,8 @@ func TestOneOfManyClaimsAtOnceFounds(t *testing.T) {
 			}
 		})
 	}
-	if claims.Wait(); granted.Load() != 1 {
+	claims.Wait()
+	if granted.Load() != 1 {
 		t.Errorf("%d claims were granted", granted.Load())
 	}
 }

@@ -116,7 +116,8 @@ func (t *Transport) handshake(ctx context.Context, raw net.Conn, side func(net.C
 	s, err := newSocket(raw.(*net.TCPConn))
 	if err == nil {
 		c := &connection{socket: s, secure: side(s, t.config.TLS)}
-		if err = greet(c); err == nil {
+		err = greet(c)
+		if err == nil {
 			s.gather()
 			return c, nil
 		}

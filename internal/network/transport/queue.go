@@ -46,7 +46,8 @@ func (q *queue) take() *chunk {
 		return nil
 	}
 	q.bytes -= len(taken.data)
-	if q.first = taken.next; q.first == nil {
+	q.first = taken.next
+	if q.first == nil {
 		q.last = nil
 	}
 	return taken

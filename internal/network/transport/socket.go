@@ -79,7 +79,8 @@ func (s *socket) writeNow(fd uintptr) (finished bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	n, err := cpu.WriteNow(fd, s.unsent[s.sent:])
-	if s.sent += n; errors.Is(err, syscall.EAGAIN) {
+	s.sent += n
+	if errors.Is(err, syscall.EAGAIN) {
 		return false
 	} else if err != nil {
 		s.writeErr = err

@@ -150,7 +150,8 @@ func TestStalledBulkLaneIsBoundedAndDelaysNothing(t *testing.T) {
 	sender, payload := n.start(1), make([]byte, 1<<20)
 	var err error
 	for sent := 0; err == nil; sent += len(payload) {
-		if err = sender.Send(2, kindOther|Bulk, payload); sent > 4*maxQueuedBytes {
+		err = sender.Send(2, kindOther|Bulk, payload)
+		if sent > 4*maxQueuedBytes {
 			t.Fatal("the queue has no bound")
 		}
 	}

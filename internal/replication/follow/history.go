@@ -96,7 +96,8 @@ func (h *Host) handleHistory(f *feed, m *message) {
 	var err error
 	history := c.data.History()
 	h.background(h.config.Scheduler.Go, func() { err = history.Fill(m.payload) }, func() {
-		if p.working = false; err == nil && !c.dropped {
+		p.working = false
+		if err == nil && !c.dropped {
 			p.nextAt = h.now
 			h.tickHistory(f)
 		}

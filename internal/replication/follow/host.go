@@ -250,7 +250,8 @@ func (h *Host) remove(f *feed) {
 func (h *Host) tick() {
 	h.now = h.config.Scheduler.Now()
 	for _, f := range h.feeds {
-		if h.tickChildren(f); f.follower == nil {
+		h.tickChildren(f)
+		if f.follower == nil {
 			h.tickReplicaFeed(f)
 		} else {
 			h.tickFollower(f)

@@ -275,7 +275,8 @@ func (h *Host) continueLoad(f *feed) {
 				err = l.staging.Add(chunks[i])
 			}
 		}, func() {
-			if l.staged += len(chunks); err != nil {
+			l.staged += len(chunks)
+			if err != nil {
 				h.config.Logger.Warn("cannot load a copy of a hot range", "range", f.id, "error", err)
 				h.remove(f)
 			}

@@ -147,7 +147,8 @@ func (h *Host) handleDenial(f *feed) {
 }
 
 func (h *Host) tellFeeder(f *feed, m message) {
-	if m.rangeID = f.id; f.follower.feeder != 0 {
+	m.rangeID = f.id
+	if f.follower.feeder != 0 {
 		h.send(f.follower.feeder, m)
 	}
 }

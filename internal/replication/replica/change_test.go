@@ -23,7 +23,8 @@ func TestPiecesOfASplitInheritWhatWasClosed(t *testing.T) {
 			t.Errorf("piece %+v gave stamp %d, with %d closed", c.directory[id], w.Stamp, promised)
 		}
 	}
-	if c.check(); c.node(2).store.imports != 3 {
+	c.check()
+	if c.node(2).store.imports != 3 {
 		t.Error("the split took a snapshot")
 	}
 }
@@ -35,11 +36,13 @@ func TestANodeThatIsSlowToSplitNeedsNoSnapshot(t *testing.T) {
 	}
 	right := c.split(devices, testKey(5))
 	c.mustWrite(right, testKey(6))
-	if c.run(2 * time.Second); c.canRead(3, testKey(6)) {
+	c.run(2 * time.Second)
+	if c.canRead(3, testKey(6)) {
 		t.Error("the unsplit replica answered a fresh read")
 	}
 	c.filter = nil
-	if c.check(); c.node(3).store.imports != 3 {
+	c.check()
+	if c.node(3).store.imports != 3 {
 		t.Error("the split took a snapshot")
 	}
 }
@@ -84,7 +87,8 @@ func TestARemovalWaitsForItsSplitToBeSaved(t *testing.T) {
 	c.crash(1)
 	c.crash(3)
 	c.restore(2, c.image(2), false)
-	if c.run(time.Second); c.replica(2, right) == nil {
+	c.run(time.Second)
+	if c.replica(2, right) == nil {
 		t.Fatalf("node 2 lost the right piece\n%s", c)
 	}
 }
@@ -100,7 +104,8 @@ func TestAMergedRangeKeepsThePromisesOfItsRightSide(t *testing.T) {
 	if w := c.mustWrite(devices, testKey(6)); w.Stamp <= promised {
 		t.Errorf("stamp %d, after the right side closed %d", w.Stamp, promised)
 	}
-	if c.check(); c.replica(2, right) != nil {
+	c.check()
+	if c.replica(2, right) != nil {
 		t.Error("the right side is still there")
 	}
 }
@@ -162,7 +167,8 @@ func TestAMergedAwayReplicaWaitsForItsLeftNeighbour(t *testing.T) {
 	c.await("the merge", time.Second, func() bool { return c.replica(1, right) == nil })
 	c.split(devices, testKey(3))
 	c.spreadDirectory()
-	if c.run(5 * time.Second); c.replica(3, right) == nil {
+	c.run(5 * time.Second)
+	if c.replica(3, right) == nil {
 		t.Fatal("the right side was dropped")
 	}
 	c.filter = nil
@@ -256,7 +262,8 @@ func TestASlowDiskDoesNotKeepARangeFrozen(t *testing.T) {
 		c.node(1).host.StartChange(devices, Merge{}, func(error) {})
 		var frozen time.Duration
 		for range 400 {
-			if c.run(10 * time.Millisecond); c.replica(1, right) != nil && c.replica(1, right).state.frozen {
+			c.run(10 * time.Millisecond)
+			if c.replica(1, right) != nil && c.replica(1, right).state.frozen {
 				frozen += 10 * time.Millisecond
 			}
 		}
@@ -328,15 +335,18 @@ func TestANewReplicaServesBeforeItHasHistoryAndVotesAfter(t *testing.T) {
 	c.node(4).store.pieces = 600
 	done := false
 	c.node(1).host.StartChange(devices, Move{From: 1, To: 4}, func(err error) { done = err == nil })
-	if c.run(200 * time.Millisecond); !c.canRead(4, testKey(1)) {
+	c.run(200 * time.Millisecond)
+	if !c.canRead(4, testKey(1)) {
 		t.Fatal("the learner does not answer")
 	}
 	// 600 pieces of 5 bytes take 2.9 s at the test's pace.
-	if c.run(2 * time.Second); c.replica(4, devices).role() != topology.Learner {
+	c.run(2 * time.Second)
+	if c.replica(4, devices).role() != topology.Learner {
 		t.Fatal("the learner was promoted without its history, or the pull was not paced")
 	}
 	c.await("the move", 3*time.Second, func() bool { return done })
-	if c.check(); c.leader(devices) != 4 || c.replica(1, devices) != nil || len(c.node(1).saved) != 2 {
+	c.check()
+	if c.leader(devices) != 4 || c.replica(1, devices) != nil || len(c.node(1).saved) != 2 {
 		t.Fatalf("node 1 did not pass everything to node 4\n%s", c)
 	}
 }
@@ -354,7 +364,8 @@ func TestOnlyAReplicaWithAllHistorySendsSnapshots(t *testing.T) {
 	}
 	c.run(2 * time.Second)
 	c.start(3)
-	if c.run(5 * time.Second); !c.replica(3, devices).complete {
+	c.run(5 * time.Second)
+	if !c.replica(3, devices).complete {
 		t.Fatal("the last complete replica was overwritten")
 	}
 }
@@ -409,7 +420,8 @@ func TestALearnerOnADeadNodeIsDropped(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 	c.start(4)
-	if c.check(); c.replica(4, devices) != nil {
+	c.check()
+	if c.replica(4, devices) != nil {
 		t.Fatal("the learner was not deleted when its node returned")
 	}
 }
@@ -421,11 +433,13 @@ func TestAReplicaWhoseOldPeersHaveAllLeftIsRemovedByTheDirectory(t *testing.T) {
 		c.mustChange(devices, move)
 	}
 	c.start(3)
-	if c.run(5 * time.Second); c.replica(3, devices) == nil || c.canRead(3, testKey(1)) {
+	c.run(5 * time.Second)
+	if c.replica(3, devices) == nil || c.canRead(3, testKey(1)) {
 		t.Fatal("the stale replica is gone already, or answers")
 	}
 	c.spreadDirectory()
-	if c.run(time.Second); c.replica(3, devices) != nil {
+	c.run(time.Second)
+	if c.replica(3, devices) != nil {
 		t.Fatal("the stale replica is still there")
 	}
 }
@@ -451,7 +465,8 @@ func TestAnOldSnapshotCannotReviveARemovedReplica(t *testing.T) {
 	c.restore(3, c.image(3), false)
 	c.settle()
 	c.node(1).host.send(3, offer)
-	if c.run(100 * time.Millisecond); len(c.node(3).host.receiver.active) != 0 {
+	c.run(100 * time.Millisecond)
+	if len(c.node(3).host.receiver.active) != 0 {
 		t.Fatal("the offer was accepted")
 	}
 }
@@ -534,7 +549,8 @@ func TestAReadReplicaOfAnEarlierVersionIsRemoved(t *testing.T) {
 	before := c.replica(1, devices).state.desc.Generation
 	c.mustChange(devices, addReadReplica(4))
 	c.mustWrite(devices, testKey(1))
-	if c.check(); c.replica(4, devices) != nil || c.directory[devices].Generation != before+2 || len(c.directory[devices].Replicas) != 3 {
+	c.check()
+	if c.replica(4, devices) != nil || c.directory[devices].Generation != before+2 || len(c.directory[devices].Replicas) != 3 {
 		t.Fatalf("the range is %+v", c.directory[devices])
 	}
 }

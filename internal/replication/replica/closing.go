@@ -82,7 +82,8 @@ func (h *Host) addDemand(r *replica, demand Demand) {
 	if !r.unmet() {
 		r.unmetSince = h.now
 	}
-	if r.demand = r.demand.Add(demand); r.unmet() || demand.Reads > 0 {
+	r.demand = r.demand.Add(demand)
+	if r.unmet() || demand.Reads > 0 {
 		h.activate(r)
 	}
 	switch {

@@ -20,7 +20,8 @@ func (c *cluster) keepReading(node topology.NodeID, key keys.Key, duration time.
 		c.after(at, func() {
 			started := c.now
 			c.read(node, key, c.clock(), func(answered bool) {
-				if longest = max(longest, c.now-started); !answered {
+				longest = max(longest, c.now-started)
+				if !answered {
 					longest = time.Hour
 				}
 			})
@@ -48,7 +49,8 @@ func TestStampsNeverFall(t *testing.T) {
 	first := c.mustWrite(devices, testKey(1))
 	var stamp topology.Stamp
 	c.node(1).host.Propose(Proposal{Range: devices, Floor: 1, Command: mustMarshal(record{})}, func(s topology.Stamp, _ []byte, _ error) { stamp = s })
-	if c.run(time.Second); stamp != first.Stamp {
+	c.run(time.Second)
+	if stamp != first.Stamp {
 		t.Fatalf("a write with an old floor got stamp %d after %d", stamp, first.Stamp)
 	}
 }
@@ -71,7 +73,8 @@ func TestReadersFindTheirStampClosedAndWritesLandBeyondIt(t *testing.T) {
 		}
 		c.run(180 * time.Millisecond)
 	}
-	if entries = c.replica(1, devices).state.index - entries; *longest > 0 || entries > uint64(10*time.Second/tickInterval) {
+	entries = c.replica(1, devices).state.index - entries
+	if *longest > 0 || entries > uint64(10*time.Second/tickInterval) {
 		t.Fatalf("a reader waited %v, and 10 s took %d entries", *longest, entries)
 	}
 	c.check()
@@ -92,7 +95,8 @@ func TestARangeThatIsSeldomReadClosesOnlyOnDemand(t *testing.T) {
 		}
 		c.run(100 * time.Millisecond)
 	}
-	if entries = c.replica(1, devices).state.index - entries; entries > 50 || c.leadOf() != 0 {
+	entries = c.replica(1, devices).state.index - entries
+	if entries > 50 || c.leadOf() != 0 {
 		t.Errorf("50 reads took %d entries, and the lead is %v", entries, c.leadOf())
 	}
 }
@@ -102,7 +106,8 @@ func TestClosingAheadTakesAnAppendAnAnswerAndACommitATick(t *testing.T) {
 	c.keepReading(1, testKey(1), 3*time.Second)
 	c.run(time.Second)
 	before := c.messages
-	if c.run(100 * tickInterval); c.messages-before > 2*3*101 {
+	c.run(100 * tickInterval)
+	if c.messages-before > 2*3*101 {
 		t.Errorf("100 ticks took %d messages", c.messages-before)
 	}
 }
@@ -141,7 +146,8 @@ func TestTheReadsOfUpdatesStartNoLead(t *testing.T) {
 		floor, stamp := c.clock(), topology.Stamp(0)
 		c.node(1).host.Propose(Proposal{Range: devices, Floor: floor, Command: mustMarshal(record{}), Urgent: true},
 			func(s topology.Stamp, _ []byte, _ error) { stamp = s })
-		if c.await("a write", time.Second, func() bool { return stamp != 0 }); stamp > floor+1 {
+		c.await("a write", time.Second, func() bool { return stamp != 0 })
+		if stamp > floor+1 {
 			t.Fatalf("stamp %d for floor %d", stamp, floor)
 		}
 	}
@@ -162,12 +168,14 @@ func TestTheLeadFollowsWhatReadersNeedUpToItsLimit(t *testing.T) {
 		waits := c.node(2).host.waits
 		c.run(time.Second)
 		lead, limit := c.leadOf(), DefaultSettings().Lead
-		if waits = c.node(2).host.waits - waits; lead < short+3*delay && lead != limit || lead > min(short+12*delay, limit) || waits > 10 && lead != limit {
+		waits = c.node(2).host.waits - waits
+		if lead < short+3*delay && lead != limit || lead > min(short+12*delay, limit) || waits > 10 && lead != limit {
 			t.Errorf("with a delay of %v the lead is %v, and %d reads waited in a second", delay, lead, waits)
 		}
 	}
 	c.node(1).host.Configure(Settings{Lead: tickInterval, KeepStamps: time.Minute})
-	if c.run(time.Second); c.leadOf() != tickInterval {
+	c.run(time.Second)
+	if c.leadOf() != tickInterval {
 		t.Errorf("the lead is %v, past its limit", c.leadOf())
 	}
 }
@@ -178,12 +186,14 @@ func TestIdleRangesSendNothing(t *testing.T) {
 	c.mustWrite(devices, testKey(1))
 	c.run(5 * time.Second)
 	before := c.messages
-	if c.run(20 * time.Second); c.messages != before {
+	c.run(20 * time.Second)
+	if c.messages != before {
 		t.Fatalf("%d messages before the first audit", c.messages-before)
 	}
 	// By now the last checkpoint has truncated the log.
 	synced := c.node(1).host.disk.synced
-	if c.run(time.Minute); c.node(1).host.disk.synced != synced {
+	c.run(time.Minute)
+	if c.node(1).host.disk.synced != synced {
 		t.Fatalf("%d syncs", c.node(1).host.disk.synced-synced)
 	}
 }
@@ -198,7 +208,8 @@ func TestWithNoLeadEveryReadStillCloses(t *testing.T) {
 	if w := c.mustWrite(devices, testKey(1)); w.Stamp > w.floor+2 {
 		t.Errorf("stamp %d for floor %d", w.Stamp, w.floor)
 	}
-	if c.run(time.Second); *longest > 5*time.Millisecond {
+	c.run(time.Second)
+	if *longest > 5*time.Millisecond {
 		t.Errorf("a reader waited %v", *longest)
 	}
 }
@@ -261,7 +272,8 @@ func TestAFullQueueRefusesAndRecovers(t *testing.T) {
 	if refused != 7 {
 		t.Errorf("%d writes were refused at once", refused)
 	}
-	if c.run(time.Second); accepted != 63 || c.node(1).host.proposedBytes.Load() != 0 {
+	c.run(time.Second)
+	if accepted != 63 || c.node(1).host.proposedBytes.Load() != 0 {
 		t.Errorf("%d writes were accepted, and %d bytes still count", accepted, c.node(1).host.proposedBytes.Load())
 	}
 }

@@ -148,7 +148,8 @@ func (h *Host) startWrite() {
 	log, records, keep := d.log, d.syncing.records, d.keep
 	var err error
 	h.background(func() {
-		if err = log.Append(records); err == nil {
+		err = log.Append(records)
+		if err == nil {
 			err = log.Release(keep)
 		}
 	}, func() { h.finishWrite(err) })

@@ -15,7 +15,8 @@ import (
 // restore restarts a node from an image. copied gives its files a new identity.
 func (c *cluster) restore(id topology.NodeID, image testDisk, copied bool) {
 	c.crash(id)
-	if c.node(id).testDisk = image; copied {
+	c.node(id).testDisk = image
+	if copied {
 		c.node(id).inode++
 	}
 	c.start(id)
@@ -119,7 +120,8 @@ func TestAReturningVoterCatchesUpFromTheLogOrASnapshot(t *testing.T) {
 			c.run(20 * time.Millisecond)
 		}
 		c.start(3)
-		if c.check(); c.node(3).store.imports != wantImports {
+		c.check()
+		if c.node(3).store.imports != wantImports {
 			t.Errorf("retaining %d bytes took %d snapshots", retain, c.node(3).store.imports)
 		}
 	}
@@ -139,7 +141,8 @@ func TestAnOldCopyCannotOutvoteAnAcknowledgedWrite(t *testing.T) {
 	clear(c.cut)
 	c.mustHaveNoLeader(devices)
 	c.restore(2, c.image(2), false)
-	if c.mustHaveNoLeader(devices); c.canRead(2, testKey(1)) || c.canRead(3, testKey(1)) {
+	c.mustHaveNoLeader(devices)
+	if c.canRead(2, testKey(1)) || c.canRead(3, testKey(1)) {
 		t.Fatal("a read was answered")
 	}
 	c.start(1)
@@ -178,7 +181,8 @@ func TestAnOldCopyDisownsRangesThatItNeverHeardOf(t *testing.T) {
 	c.mustChange(devices, Move{From: 2, To: 4})
 	id := c.replica(4, devices).self
 	c.restore(4, old, true)
-	if c.check(); c.replica(4, devices).self == id {
+	c.check()
+	if c.replica(4, devices).self == id {
 		t.Fatal("the replica came back under its old id")
 	}
 }
@@ -230,14 +234,16 @@ func TestDamageIsHealedFromPeers(t *testing.T) {
 			c.restore(1, image, false)
 		case name == "range":
 			c.node(1).host.breakReplica(c.replica(1, devices), "a test says so")
-			if c.run(0); c.node(1).host.Lookup(testKey(1)) != nil {
+			c.run(0)
+			if c.node(1).host.Lookup(testKey(1)) != nil {
 				t.Error("a damaged replica is still served")
 			}
 		default:
 			image.saved = early.saved
 			c.restore(1, image, false)
 		}
-		if c.check(); c.node(1).store.imports == 0 || c.replica(1, devices).role() != topology.Voter {
+		c.check()
+		if c.node(1).store.imports == 0 || c.replica(1, devices).role() != topology.Voter {
 			t.Errorf("%s: not rebuilt\n%s", name, c)
 		}
 	}
@@ -266,7 +272,8 @@ func TestABrokenReplicaTellsItsPeerWhatIsCommitted(t *testing.T) {
 	c.run(2 * reviewInterval)
 	c.crash(1)
 	c.node(3).host.breakReplica(c.replica(3, devices), "a test says so")
-	if c.lose = nil; c.replica(2, devices).state.index >= c.replica(3, devices).log.baseIndex {
+	c.lose = nil
+	if c.replica(2, devices).state.index >= c.replica(3, devices).log.baseIndex {
 		t.Fatalf("node 2 is not behind\n%s", c)
 	}
 	c.check()
@@ -291,7 +298,8 @@ func TestAFullDiskStopsTheHostAndNotTheRange(t *testing.T) {
 func TestAnOperatorRecoversARangeFromOneSurvivor(t *testing.T) {
 	c := newCluster(t, 1, 5, 3)
 	c.mustWrite(devices, testKey(1))
-	if c.settle(); reasonOf(c.changeAt(3, devices, Recover{})) != Invalid {
+	c.settle()
+	if reasonOf(c.changeAt(3, devices, Recover{})) != Invalid {
 		t.Fatal("a healthy range was recovered")
 	}
 	c.crash(1)
@@ -311,7 +319,8 @@ func TestAnOperatorRecoversARangeFromOneSurvivor(t *testing.T) {
 	c.mustWrite(devices, testKey(2))
 	c.restore(3, c.image(3), false)
 	c.start(1)
-	if c.check(); len(c.node(1).host.ordered) != 0 {
+	c.check()
+	if len(c.node(1).host.ordered) != 0 {
 		t.Fatalf("a node from before the recovery kept its replicas\n%s", c)
 	}
 }

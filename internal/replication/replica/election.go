@@ -87,7 +87,8 @@ func (h *Host) dropLeader(r *replica) {
 	r.leader = 0
 	h.announce(r)
 	h.tickQuickly()
-	if r.campaigns, r.campaignAt = 0, h.now+h.turn(r); r.campaignAt == h.now {
+	r.campaigns, r.campaignAt = 0, h.now+h.turn(r)
+	if r.campaignAt == h.now {
 		h.campaign(r)
 	}
 }

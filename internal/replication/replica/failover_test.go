@@ -66,7 +66,8 @@ func TestAnIdleRangeFailsOverForItsFirstRead(t *testing.T) {
 	c.run(5 * time.Second)
 	c.crash(1)
 	longest := c.keepReading(2, testKey(1), time.Millisecond)
-	if c.run(2 * time.Second); *longest > 300*time.Millisecond {
+	c.run(2 * time.Second)
+	if *longest > 300*time.Millisecond {
 		t.Fatalf("the reader waited %v", *longest)
 	}
 }
@@ -78,7 +79,8 @@ func TestOneFollowersTroubleDeposesNobody(t *testing.T) {
 	c.node(3).pausedUntil = c.now + 700*time.Millisecond
 	c.run(2 * time.Second)
 	c.cut[[2]topology.NodeID{1, 3}] = true
-	if c.run(2 * time.Second); c.elections() != before {
+	c.run(2 * time.Second)
+	if c.elections() != before {
 		t.Fatalf("%d elections", c.elections()-before)
 	}
 }
@@ -137,7 +139,8 @@ func TestALeaderThatIsForgottenAndHeardInOneStepIsKnownAgain(t *testing.T) {
 		host.dropLeader(r)
 		host.stepRaft(r, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(1)), Term: new(r.log.term)})
 	})
-	if c.run(time.Second); !c.canRead(4, testKey(1)) {
+	c.run(time.Second)
+	if !c.canRead(4, testKey(1)) {
 		t.Fatalf("the learner takes node %d for its leader", r.leader)
 	}
 }
@@ -158,7 +161,8 @@ func TestLeadershipLeavesASlowNode(t *testing.T) {
 		}
 		t.Logf("slow %s: a reader waited at most %v meanwhile", name, *longest)
 		*longest = 0
-		if c.run(5 * time.Second); *longest > 0 || c.leader(devices) == 1 {
+		c.run(5 * time.Second)
+		if *longest > 0 || c.leader(devices) == 1 {
 			t.Errorf("%s: readers still wait %v", name, *longest)
 		}
 	}
@@ -181,7 +185,8 @@ func TestFollowersReplaceAFarLeaderOnce(t *testing.T) {
 	}
 	c.run(2 * time.Second)
 	settled := c.elections()
-	if c.run(5 * time.Second); c.elections() != settled {
+	c.run(5 * time.Second)
+	if c.elections() != settled {
 		t.Fatalf("with every node far from the others, %d elections were followed by %d more", settled-before, c.elections()-settled)
 	}
 }
@@ -267,7 +272,8 @@ func TestHandoverAndCloseLeaveNothingToReplay(t *testing.T) {
 	if w := c.finish(c.propose(1, devices, testKey(1))); reasonOf(w.err) != Stopped {
 		t.Errorf("a write after Close gave %v", w.err)
 	}
-	if c.run(time.Second); *longest > 0 || c.leader(topology.MetaRange) <= 1 {
+	c.run(time.Second)
+	if *longest > 0 || c.leader(topology.MetaRange) <= 1 {
 		t.Errorf("a reader waited %v, and node %d leads the meta range", *longest, c.leader(topology.MetaRange))
 	}
 }

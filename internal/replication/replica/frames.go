@@ -13,7 +13,8 @@ func (h *Host) send(node topology.NodeID, m message) {
 		return
 	}
 	p := h.liveness.peer(node)
-	if p.outbox = m.append(p.outbox); len(p.outbox) >= fullFrameBytes {
+	p.outbox = m.append(p.outbox)
+	if len(p.outbox) >= fullFrameBytes {
 		h.sendFrame(p)
 	}
 	h.flushSoon()

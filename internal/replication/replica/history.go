@@ -61,7 +61,8 @@ func (r *replica) limitAcknowledgement(m *raftpb.Message) *raftpb.Message {
 
 // reviewHistory notes whether a running replica holds all history.
 func (h *Host) reviewHistory(r *replica) {
-	if r.complete = r.data.History().Complete(); r.complete && r.withheld != nil {
+	r.complete = r.data.History().Complete()
+	if r.complete && r.withheld != nil {
 		h.deliver(r, r.withheld)
 		r.withheld = nil
 	}
@@ -79,7 +80,8 @@ func (t *historyTransfer) tick() {
 		if p.deadline == 0 {
 			return
 		}
-		if h.liveness.watch(p.source); h.now >= p.deadline || !h.liveness.live(p.source) {
+		h.liveness.watch(p.source)
+		if h.now >= p.deadline || !h.liveness.live(p.source) {
 			t.endPull(p, false)
 		}
 		return
@@ -142,7 +144,8 @@ func (t *historyTransfer) serve(m *message) {
 			answer.payload, answer.flag = piece, err == nil
 		}
 	}, func() {
-		if t.serving--; !h.stopped {
+		t.serving--
+		if !h.stopped {
 			h.sendBulk(node, answer)
 		}
 	})
@@ -183,7 +186,8 @@ func (t *historyTransfer) endPull(p *historyPull, progressed bool) {
 	if !h.usable(r) {
 		return
 	}
-	if h.reviewHistory(r); !progressed {
+	h.reviewHistory(r)
+	if !progressed {
 		r.pullAt = h.now + historyBackoff
 		r.pullSource++
 	}

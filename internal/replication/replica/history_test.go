@@ -63,7 +63,8 @@ func TestAVoterThatLacksHistoryCanBeElected(t *testing.T) {
 	c.finish(c.propose(1, devices, testKey(1)))
 	c.crash(1)
 	clear(c.cut)
-	if c.await("a leader", 5*time.Second, func() bool { return c.leader(devices) != 0 }); c.leader(devices) != 3 {
+	c.await("a leader", 5*time.Second, func() bool { return c.leader(devices) != 0 })
+	if c.leader(devices) != 3 {
 		t.Fatalf("node %d leads", c.leader(devices))
 	}
 	c.lose = nil
@@ -140,7 +141,8 @@ func TestHistoryComesFromAPeerThatHasNotSplitYet(t *testing.T) {
 	c.crash(1)
 	r := c.replica(3, right)
 	r.data.(*testRange).missing, r.complete = 1, false
-	if c.await("the history", 5*time.Second, func() bool { return r.complete }); c.replica(2, right) != nil {
+	c.await("the history", 5*time.Second, func() bool { return r.complete })
+	if c.replica(2, right) != nil {
 		t.Fatal("node 2 has split")
 	}
 }

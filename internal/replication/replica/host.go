@@ -126,7 +126,8 @@ func Open(config Config) (*Host, error) {
 // step wraps a function that uses protocol state. It is skipped once the Host has stopped.
 func (h *Host) step(f func()) func() {
 	return func() {
-		if h.now = h.scheduler.Now(); !h.stopped {
+		h.now = h.scheduler.Now()
+		if !h.stopped {
 			f()
 		}
 	}
@@ -281,7 +282,8 @@ func (h *Host) retryAfterJob(r *replica, m *message) {
 // lack makes m say what an unusable replica needs. While its votes and log are intact, a
 // snapshot is enough, and a range with no leader can send one.
 func (h *Host) lack(r *replica, m message) message {
-	if m.kind = kindLost; r.epoch == h.identity.epoch {
+	m.kind = kindLost
+	if r.epoch == h.identity.epoch {
 		m.kind = kindAbsent
 	}
 	if l := r.log; m.kind == kindAbsent && l.baseIndex <= l.commit && l.commit <= l.lastIndex() {
@@ -328,7 +330,8 @@ func (h *Host) flush() {
 			h.sendFrame(p)
 		}
 	}
-	if h.flushPosted = false; len(h.dirty) > 0 {
+	h.flushPosted = false
+	if len(h.dirty) > 0 {
 		h.flushSoon()
 	}
 }

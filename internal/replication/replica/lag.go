@@ -27,7 +27,8 @@ type lagMeter struct {
 }
 
 func lowest(known, sample time.Duration) time.Duration {
-	if sample = max(sample, 1); known == 0 || sample < known {
+	sample = max(sample, 1)
+	if known == 0 || sample < known {
 		return sample
 	}
 	return known

@@ -116,7 +116,8 @@ func (h *Host) reviewLead(r *replica) {
 	if c.skips < 0 {
 		r.leading.closeDue, c.skips = true, h.ticksToSkip(r)
 	}
-	if c.window = c.window.Add(demand); h.now-c.windowFrom >= marginInterval && c.window.Reads+c.window.Waits >= marginReads {
+	c.window = c.window.Add(demand)
+	if h.now-c.windowFrom >= marginInterval && c.window.Reads+c.window.Waits >= marginReads {
 		c.margin = min(c.nextMargin(), h.settings.Lead-tickInterval)
 		c.window, c.windowFrom = Demand{}, h.now
 	}

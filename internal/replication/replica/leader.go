@@ -90,7 +90,8 @@ func (h *Host) handleMissing(r *replica, m *message) {
 		h.dropLeader(r)
 	}
 	// A snapshot from before that entry may be of no use to the member.
-	if h.hearOfCommit(r, m.index, m.term); !h.usable(r) {
+	h.hearOfCommit(r, m.index, m.term)
+	if !h.usable(r) {
 		return
 	}
 	missing := r.state.members.withID(m.from)

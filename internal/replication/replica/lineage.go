@@ -65,7 +65,8 @@ func (h *Host) learnCommit(r *replica, index, term uint64) {
 	if r.condition != running || index <= r.state.index {
 		return
 	}
-	if h.advance(r); r.condition == running && index > r.log.commit && r.log.matches(index, term) {
+	h.advance(r)
+	if r.condition == running && index > r.log.commit && r.log.matches(index, term) {
 		r.log.commit = index
 		h.restartRaft(r)
 	}

@@ -92,7 +92,8 @@ func (c *liveCluster) atLeader(operation func(*Host) error) {
 	var err error
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 		for i := range c.hosts {
-			if err = operation(c.hosts[i].Load()); err == nil {
+			err = operation(c.hosts[i].Load())
+			if err == nil {
 				return
 			}
 		}
@@ -128,7 +129,8 @@ func TestReadersRaceSplitsAndMerges(t *testing.T) {
 					if local.Range.Span.Start != end {
 						t.Errorf("the table has a gap or an overlap at %s", end)
 					}
-					if end = local.Range.Span.End; local.Pin(0) == Readable {
+					end = local.Range.Span.End
+					if local.Pin(0) == Readable {
 						if data := local.Data.(*testRange); data.ended || data.span != local.Range.Span {
 							t.Errorf("range %d was pinned with the wrong data", local.Range.ID)
 						}
@@ -197,7 +199,8 @@ func (c *liveCluster) spread(ranges int) {
 				c.change(first.ID, AddVoter{voter})
 			}
 		}
-		if c.change(first.ID, TransferLeader{node(0)}); !voters[1] {
+		c.change(first.ID, TransferLeader{node(0)})
+		if !voters[1] {
 			c.change(first.ID, Remove{Node: 1})
 		}
 		var cuts []Cut

@@ -22,7 +22,8 @@ func TestAFloodOfWritesWaitsOutsideTheLog(t *testing.T) {
 	large, saved := append(mustMarshal(record{}), bytes.Repeat([]byte{' '}, maxEntryBytes)...), 0
 	for range writes {
 		c.node(leader).host.Propose(Proposal{Range: devices, Floor: c.clock(), Command: large}, func(_ topology.Stamp, _ []byte, err error) {
-			if saved++; err != nil {
+			saved++
+			if err != nil {
 				t.Error(err)
 			}
 		})
@@ -48,7 +49,8 @@ func TestSmallWritesPassAFloodOfLargeOnes(t *testing.T) {
 		host.Propose(Proposal{Range: devices, Floor: c.clock(), Command: large}, func(topology.Stamp, []byte, error) { saved++ })
 	}
 	host.Propose(Proposal{Range: devices, Floor: c.clock(), Command: mustMarshal(record{})}, func(_ topology.Stamp, _ []byte, err error) {
-		if savedBefore = saved; err != nil {
+		savedBefore = saved
+		if err != nil {
 			t.Error(err)
 		}
 	})

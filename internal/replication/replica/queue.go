@@ -15,7 +15,8 @@ type writeQueue struct {
 }
 
 func (q *writeQueue) add(p proposal) {
-	if q.bytes += len(p.command) + 1; len(p.command) < largeWriteBytes {
+	q.bytes += len(p.command) + 1
+	if len(p.command) < largeWriteBytes {
 		q.small = append(q.small, p)
 	} else {
 		q.large = append(q.large, p)

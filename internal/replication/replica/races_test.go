@@ -108,7 +108,8 @@ func TestAPieceKeepsItsVoteAndEntriesWhenItsSplitIsReplayed(t *testing.T) {
 	c.mustWrite(right, testKey(6))
 	before := *c.replica(2, right).log
 	c.crash(1)
-	if c.restore(2, c.image(2), false); len(c.node(2).saved) != 3 {
+	c.restore(2, c.image(2), false)
+	if len(c.node(2).saved) != 3 {
 		t.Fatal("the split was saved")
 	}
 	c.await("the split's replay", time.Second, func() bool { return c.replica(2, right) != nil })
@@ -124,7 +125,8 @@ func TestAPieceThatDoesNotExistYetCastsNoVote(t *testing.T) {
 	cut, asked := c.newCut(testKey(5)), false
 	c.lose = func(from, to topology.NodeID, m message) bool {
 		if m.rangeID == cut.ID && m.kind == kindRaft {
-			if asked = asked || to == 3 && m.raft.GetType() == raftpb.MsgPreVote; from == 3 {
+			asked = asked || to == 3 && m.raft.GetType() == raftpb.MsgPreVote
+			if from == 3 {
 				t.Errorf("node 3 sent %v", m.raft.GetType())
 			}
 		}
@@ -132,7 +134,8 @@ func TestAPieceThatDoesNotExistYetCastsNoVote(t *testing.T) {
 		return to == 3 && (m.rangeID == devices || m.kind == kindOffer) || to == 2 && m.rangeID == cut.ID
 	}
 	c.mustChange(devices, Split{Cuts: []Cut{cut}})
-	if c.mustHaveNoLeader(cut.ID); !asked || c.node(3).host.logs[cut.ID] != nil {
+	c.mustHaveNoLeader(cut.ID)
+	if !asked || c.node(3).host.logs[cut.ID] != nil {
 		t.Fatalf("node 3 was not asked, or has state for the piece\n%s", c)
 	}
 	c.lose = nil
@@ -154,7 +157,8 @@ func TestLeadershipIsNotGivenToAVoterThatAwaitsASnapshotOrItsHistory(t *testing.
 			t.Errorf("the transfer gave %v", err)
 		}
 		c.node(1).host.StartHandover(func(error) {})
-		if c.run(time.Second); c.leader(devices) != 2 || *longest > tickInterval {
+		c.run(time.Second)
+		if c.leader(devices) != 2 || *longest > tickInterval {
 			t.Errorf("node %d leads, and a reader waited %v", c.leader(devices), *longest)
 		}
 		c.lose = nil
@@ -170,7 +174,8 @@ func TestTheNextLeaderLeavesAJointConfiguration(t *testing.T) {
 	c.await("the joint configuration", time.Second, joint)
 	c.crash(1)
 	c.await("the end of the move", 2*time.Second, func() bool { return c.replica(2, devices) == nil && c.leader(devices) != 0 })
-	if c.check(); c.replica(4, devices).role() != topology.Voter {
+	c.check()
+	if c.replica(4, devices).role() != topology.Voter {
 		t.Fatalf("node 4 does not vote\n%s", c)
 	}
 }

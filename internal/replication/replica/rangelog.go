@@ -170,7 +170,8 @@ func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error
 	entries := s.log.entries[low-s.log.baseIndex-1 : high-s.log.baseIndex-1]
 	var total uint64
 	for i, entry := range entries {
-		if total += uint64(len(entry.GetData())) + entryOverheadBytes; total > maxBytes && i > 0 {
+		total += uint64(len(entry.GetData())) + entryOverheadBytes
+		if total > maxBytes && i > 0 {
 			return entries[:i:i], nil
 		}
 	}

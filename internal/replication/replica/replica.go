@@ -142,7 +142,8 @@ func (h *Host) attachLog(r *replica) {
 		l.term, l.vote = r.state.term, 0
 	}
 	l.commit = min(max(l.commit, r.state.index), l.lastIndex())
-	if l.idle = false; l.lastIndex() == r.state.index {
+	l.idle = false
+	if l.lastIndex() == r.state.index {
 		l.needed = mark{}
 	}
 	r.log = l
@@ -220,7 +221,8 @@ func (h *Host) advanceDirty() {
 			h.proposeDue(r)
 			h.advance(r)
 		}
-		if r.dirty = false; r.condition == running && (r.raft.HasReady() || r.urgent && h.canPropose(r)) {
+		r.dirty = false
+		if r.condition == running && (r.raft.HasReady() || r.urgent && h.canPropose(r)) {
 			h.markDirty(r)
 		}
 	}
@@ -240,7 +242,8 @@ func (h *Host) advance(r *replica) {
 	if node.HasReady() {
 		responses = h.takeReady(r)
 	}
-	if h.startNextJob(r); r.raft != node {
+	h.startNextJob(r)
+	if r.raft != node {
 		return
 	}
 	h.deliverAfterSync(r, responses)

@@ -123,7 +123,8 @@ func (rcv *snapshotReceiver) confirmInstalled(offer *message, index uint64) {
 func (rcv *snapshotReceiver) pull(s *incomingSnapshot) {
 	s.pulledAt = rcv.host.now
 	request := s.offer.reply(kindPull)
-	if request.index = s.next; s.busy {
+	request.index = s.next
+	if s.busy {
 		request.index = ^uint64(0)
 	}
 	rcv.host.send(s.offer.node, request)

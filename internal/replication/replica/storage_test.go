@@ -116,7 +116,8 @@ func TestRealStorageKeepsAllHistoryWhenADiskIsLostDuringCatchUp(t *testing.T) {
 		})
 	}
 	cutOff(0, false)
-	if catchUp(3); c.status(3).Complete {
+	catchUp(3)
+	if c.status(3).Complete {
 		t.Fatal("node 3 needed no history")
 	}
 	cutOff(2, false)

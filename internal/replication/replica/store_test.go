@@ -240,7 +240,8 @@ func (i *testImport) Install(state []byte, replaces []statemachine.Range, done f
 	}
 	i.store.imports++
 	r := i.store.open(i.id, i.span, i.records, i.store.pieces)
-	if r.newest = newestOf(i.records); i.span.Empty() {
+	r.newest = newestOf(i.records)
+	if i.span.Empty() {
 		r.missing = 0
 	}
 	i.store.write(done, removed, []*testRange{r}, state)

@@ -75,7 +75,8 @@ type Pass struct {
 func (c *Controller) AwaitPass(ctx context.Context, readings int, age time.Duration) (*Pass, error) {
 	d := &c.backlogDoor
 	if age < backlogAge {
-		if d = &c.liveDoor; readings <= smallReadings {
+		d = &c.liveDoor
+		if readings <= smallReadings {
 			return nil, nil
 		}
 	}
@@ -176,7 +177,8 @@ func (c *Controller) admitLocked(d *door) {
 		p.admitted, p.position, p.entered = true, len(d.inside), now
 		p.ends = now + leaseTime + time.Duration(p.readings)*leasePerReading
 		d.inside, d.readings, d.nextEnd = append(d.inside, p), d.readings+p.readings, min(d.nextEnd, p.ends)
-		if count++; p.signal != nil {
+		count++
+		if p.signal != nil {
 			p.signal.Notify()
 		}
 	}

@@ -127,7 +127,8 @@ func TestRequestsThatNeverLeaveHoldUpOthersOnlyBriefly(t *testing.T) {
 			t.Errorf("a request whose client left got %v", err)
 		}
 		// A lease of 314 ms lets 96 of them in within 30 s.
-		if senders.Wait(); refused.Load() != 104 {
+		senders.Wait()
+		if refused.Load() != 104 {
 			t.Errorf("%d requests were refused", refused.Load())
 		}
 	})

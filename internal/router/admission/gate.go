@@ -95,7 +95,8 @@ func (g *gate) leave(now, work time.Duration, user string) {
 	if g.lastLeft != 0 {
 		g.interval += (min(now-g.lastLeft, maxSample) - g.interval) / 256
 	}
-	if g.lastLeft = 0; g.held > g.slots {
+	g.lastLeft = 0
+	if g.held > g.slots {
 		g.lastLeft = now
 	}
 	g.addLocked(user, -1)
@@ -105,7 +106,8 @@ func (g *gate) leave(now, work time.Duration, user string) {
 func (g *gate) stepAside(user string) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.addLocked(user, -1); g.held < g.slots {
+	g.addLocked(user, -1)
+	if g.held < g.slots {
 		g.lastLeft = 0
 	}
 }
@@ -142,7 +144,8 @@ func (g *gate) pressed() bool {
 }
 
 func addTo(counts map[string]int, user string, count int) {
-	if count += counts[user]; count == 0 {
+	count += counts[user]
+	if count == 0 {
 		delete(counts, user)
 	} else {
 		counts[user] = count

@@ -37,7 +37,8 @@ func TestAGateTakesABurstAndThenBoundsTheWait(t *testing.T) {
 func TestHiccupsDoNotMakeAGateRefuseAShortQueue(t *testing.T) {
 	g, now := newGate(3), time.Second
 	for i := range 2000 {
-		if now += 20 * time.Microsecond; !g.enter(now, "") {
+		now += 20 * time.Microsecond
+		if !g.enter(now, "") {
 			t.Fatalf("read %d was refused, with a backlog of %v", i, g.backlog())
 		}
 		if i >= 1000 && i%200 == 0 {
@@ -53,7 +54,8 @@ func TestAStallDoesNotFillAGate(t *testing.T) {
 		g.enter(time.Second, "")
 	}
 	g.leave(time.Second, 0, "")
-	if g.leave(time.Minute, time.Minute, ""); !g.enter(time.Minute, "") {
+	g.leave(time.Minute, time.Minute, "")
+	if !g.enter(time.Minute, "") {
 		t.Errorf("after one long pause the backlog is thought to be %v", g.backlog())
 	}
 }

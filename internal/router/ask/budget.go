@@ -46,7 +46,8 @@ func (b *budget) earn(now time.Duration) {
 func (b *budget) spend(now time.Duration, resting, reserve float64) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.driftLocked(now); resting+b.surplus < reserve+1 {
+	b.driftLocked(now)
+	if resting+b.surplus < reserve+1 {
 		return false
 	}
 	b.surplus--

@@ -16,7 +16,8 @@ func TestRepeatsStayWithinTheirBudget(t *testing.T) {
 	repeats := 0
 	for i := range time.Duration(requests) {
 		now := i * length / requests
-		if b.earn(now); b.spend(now, restingBalance, probeReserve) {
+		b.earn(now)
+		if b.spend(now, restingBalance, probeReserve) {
 			repeats++
 		}
 	}
@@ -40,7 +41,8 @@ func TestASlowOrSilentNodeCostsMoreForAWhile(t *testing.T) {
 	if limit := 2 * p.cost(quick, now, 0); p.cost(slow, now, 0) <= limit || p.cost(silent, now, 0) <= limit {
 		t.Errorf("the costs are %v, %v and %v", p.cost(quick, now, 0), p.cost(slow, now, 0), p.cost(silent, now, 0))
 	}
-	if now += 10 * time.Second; p.cost(slow, now, 0) >= 2*p.cost(quick, now, 0) {
+	now += 10 * time.Second
+	if p.cost(slow, now, 0) >= 2*p.cost(quick, now, 0) {
 		t.Error("a node that was slow long ago is never tried again")
 	}
 }
@@ -67,7 +69,8 @@ func TestAStrangerIsExpectedToBeAsSlowAsMostNodes(t *testing.T) {
 func TestSuspicionEndsWithAnyAnswer(t *testing.T) {
 	p := newPeers()
 	p.heard(1, 2*time.Second)
-	if p.suspect(1, time.Second); p.isSuspect(1) {
+	p.suspect(1, time.Second)
+	if p.isSuspect(1) {
 		t.Error("one lost call made a suspect of a node that has spoken since")
 	}
 	p.suspect(1, 3*time.Second)
@@ -78,7 +81,8 @@ func TestSuspicionEndsWithAnyAnswer(t *testing.T) {
 	if _, probeDue := p.checkSuspect(1, 3*time.Second, false); probeDue {
 		t.Error("probes must be paced")
 	}
-	if p.heard(1, 4*time.Second); p.isSuspect(1) {
+	p.heard(1, 4*time.Second)
+	if p.isSuspect(1) {
 		t.Error("a node that answered is still suspected")
 	}
 }
@@ -95,10 +99,12 @@ func TestANodeIsAvoidedEvenIfHedgesEndedAllItsCalls(t *testing.T) {
 func TestAReplyClearsASuspect(t *testing.T) {
 	a := New(Config{Node: 1, Scheduler: sched.New()})
 	defer a.Close()
-	if a.Disconnected(2); !a.peers.isSuspect(2) {
+	a.Disconnected(2)
+	if !a.peers.isSuspect(2) {
 		t.Error("a node whose link broke is not suspected")
 	}
-	if a.ReceiveReply(2, 7, nil); a.peers.isSuspect(2) {
+	a.ReceiveReply(2, 7, nil)
+	if a.peers.isSuspect(2) {
 		t.Error("a reply did not clear the node")
 	}
 }

@@ -115,7 +115,8 @@ func (j *readJob) assignHub(spans tiling.SpanSet, now time.Duration) {
 
 // exhaust records that nobody can be asked for span in this round.
 func (j *readJob) exhaust(span keys.Span, described *topology.Range, now time.Duration) {
-	if j.stuck(span, now); j.full != 0 && j.verdict.err == nil {
+	j.stuck(span, now)
+	if j.full != 0 && j.verdict.err == nil {
 		j.noteLate(span.Start)
 		j.verdict.note(j.full, span.Start, admission.Overloaded(j.full))
 	}

@@ -157,7 +157,8 @@ func (a *Asker) AwaitVisible(ctx context.Context, stamp topology.Stamp) error {
 			return err
 		}
 		// The wait may rightly last a whole lead, but not for a clock that has stopped.
-		if p.NoteWait(min(limit, a.now()-began-replica.MaxLead)); p.Ended() {
+		p.NoteWait(min(limit, a.now()-began-replica.MaxLead))
+		if p.Ended() {
 			return deadline.OutOfTime()
 		}
 		if _, err := a.ReadClock(ctx); err != nil || ctx.Err() != nil {

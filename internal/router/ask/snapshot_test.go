@@ -56,13 +56,15 @@ func TestALastingOutageIsRefusedQuicklyUntilEvenASlowClockAnswers(t *testing.T) 
 					if _, err := a.readClock(t.Context(), slowClock); !sqlstate.Is(err, sqlstate.Unavailable) {
 						continue
 					}
-					if refused.Add(1); began.Sub(back) > 10*outageWait {
+					refused.Add(1)
+					if began.Sub(back) > 10*outageWait {
 						refusedLate.Add(1)
 					}
 				}
 			})
 		}
-		if clients.Wait(); refused.Load() < 2000 || refusedLate.Load() > 0 {
+		clients.Wait()
+		if refused.Load() < 2000 || refusedLate.Load() > 0 {
 			t.Errorf("%d reads were refused, %d of them after the clock was back", refused.Load(), refusedLate.Load())
 		}
 	})

@@ -27,7 +27,8 @@ func TestOnlyTwoLateRoundTripsMakeAWindow(t *testing.T) {
 	if w.full(2*time.Second, 1000) {
 		t.Error("one stall made a window")
 	}
-	if w.adjust(outcome{sent: 2 * time.Second, ended: 3 * time.Second, delay: time.Second}, 10); !w.full(3*time.Second, 10) {
+	w.adjust(outcome{sent: 2 * time.Second, ended: 3 * time.Second, delay: time.Second}, 10)
+	if !w.full(3*time.Second, 10) {
 		t.Error("a queue that no gate sees made no window")
 	}
 }

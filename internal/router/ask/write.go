@@ -47,9 +47,9 @@ type Write struct {
 	Floor    topology.Stamp
 	// Urgent commands do not wait for their range's next tick.
 	Urgent bool
-	// Large writes wait for a leader that is only slow, and patient ones also wait
+	// Large writes wait for a leader that is only slow, and bulk ones also wait
 	// out an overload.
-	Large, Patient bool
+	Large, Bulk bool
 	// Whole means that the commands cannot be cut, so the write ends with
 	// ErrSeveralRanges unless one range holds them.
 	Whole bool
@@ -76,7 +76,8 @@ var ErrSeveralRanges = errors.New("the rows lie in several ranges")
 // Do runs the job over the keys of span.
 func (j *Write) Do(ctx context.Context, a *Asker, span keys.Span) error {
 	j.reset(a, []keys.Span{span}, false)
-	if j.fetch.forOther = j.forOther; !j.forOther && a.Forwards() {
+	j.fetch.forOther = j.forOther
+	if !j.forOther && a.Forwards() {
 		j.hubs = a.currentHubs()
 	}
 	// A command that is sent to a dead node leaves its outcome unknown.
@@ -101,7 +102,8 @@ func (j *Write) ask(_ context.Context, unasked tiling.SpanSet) error {
 		for inFlight < maxCommandsInFlight {
 			idle := span.Intersect(keys.Span{End: j.Commands.First(span.Start)})
 			j.tiling.Missing.Remove(idle)
-			if span.Start = max(span.Start, idle.End); span.Empty() {
+			span.Start = max(span.Start, idle.End)
+			if span.Empty() {
 				break
 			}
 			within, entry := j.asker.Locate(span)
@@ -149,7 +151,7 @@ func (j *Write) sendCommand(node topology.NodeID, within protocol.Piece, note *r
 	request := protocol.WriteRequest{Piece: within, Floor: j.Floor, Urgent: j.Urgent}
 	if j.hubs != nil {
 		request.Relay, request.Age, request.Long = true, j.deadline.Age(), j.deadline.Long()
-		request.Large, request.Patient = j.Large, j.Patient
+		request.Large, request.Bulk = j.Large, j.Bulk
 	}
 	*buffer, request.Span, request.Count = j.Commands.Encode(*buffer, within.Span)
 	j.send(&call{node: node, note: note, spans: []keys.Span{request.Span}}, protocol.KindWrite, func(dst []byte) []byte {
@@ -181,7 +183,8 @@ func (j *Write) answer(answered *call, body []byte) error {
 	case reply.Outcome == protocol.WriteUnknown || result.Status == command.Failed:
 		j.Doubtful, j.timedOut = true, answered.heard
 	case reply.Outcome == protocol.WriteRefused:
-		if j.reason = cmp.Or(reply.Reason, j.reason); reply.Reason != nil && isFinal(reply.Reason) {
+		j.reason = cmp.Or(reply.Reason, j.reason)
+		if reply.Reason != nil && isFinal(reply.Reason) {
 			return reply.Reason
 		}
 	case result.Status == command.OutOfSpan:
@@ -229,7 +232,7 @@ func (j *Write) overdue(now time.Duration) bool {
 	// The time that it took is no evidence against its successor.
 	slow = slow || (j.handedBack != 0 && now-j.handedBack < deadline.GiveUpAfter)
 	switch {
-	case (j.Large && slow) || (j.Patient && overloaded):
+	case (j.Large && slow) || (j.Bulk && overloaded):
 		limit = j.troubleSince + deadline.BulkLimit
 	case working:
 		limit += deadline.Grace

@@ -156,7 +156,8 @@ func (d *Directory) insert(described *topology.Range) {
 	old := *d.entries.Load()
 	entries := make([]Entry, 0, len(old)+2)
 	keep := func(entry Entry, within keys.Span) {
-		if entry.Span = entry.Span.Intersect(within); !entry.Span.Empty() {
+		entry.Span = entry.Span.Intersect(within)
+		if !entry.Span.Empty() {
 			entries = append(entries, entry)
 		}
 	}

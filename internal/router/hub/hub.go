@@ -90,7 +90,8 @@ func assign(self topology.NodeID, hubs, others []topology.Node) []topology.NodeI
 	var chosen []int
 	for _, node := range others {
 		first := lowest(node.ID, func(hub int) int { return used[hub] / room })
-		if used[first]++; node.ID == self {
+		used[first]++
+		if node.ID == self {
 			chosen = append(chosen, first)
 			break
 		}

@@ -63,7 +63,8 @@ func TestHubsShareTheNodesEvenlyAndFailApart(t *testing.T) {
 			if len(distinct) != perNode || slices.ContainsFunc(plan.Hubs, func(hub topology.NodeID) bool { return !plans[hub].IsHub }) {
 				t.Fatalf("node %d of %d has the hubs %v", id, size, plan.Hubs)
 			}
-			if users[plan.Hubs[0]]++; c.Node(plan.Hubs[0]).Zone == c.Node(plan.Hubs[1]).Zone {
+			users[plan.Hubs[0]]++
+			if c.Node(plan.Hubs[0]).Zone == c.Node(plan.Hubs[1]).Zone {
 				t.Errorf("the hubs %v of node %d begin in one zone", plan.Hubs, id)
 			}
 		}
@@ -86,7 +87,8 @@ func TestOneLossMovesFewNodes(t *testing.T) {
 				moved++
 			}
 		}
-		if before = after; moved > 60 {
+		before = after
+		if moved > 60 {
 			t.Errorf("without node %d, %d nodes need a new link", lost, moved)
 		}
 	}
@@ -149,7 +151,8 @@ func TestRelaysBoundTheClocksLoadAndFormNoCycle(t *testing.T) {
 				askers[append(slices.Clone(plan.Relays), 0)[0]]++
 			}
 			for at, hops := id, 0; len(plans[at].Relays) > 0; hops++ {
-				if at = plans[at].Relays[hops%2]; hops > 2 || !slices.Contains(c.Live, at) {
+				at = plans[at].Relays[hops%2]
+				if hops > 2 || !slices.Contains(c.Live, at) {
 					t.Fatalf("with %d hubs, node %d does not reach the keepers in three hops", count, id)
 				}
 			}

@@ -110,7 +110,8 @@ func (p *Planner) Plan(now time.Duration, known Cluster, traffic Traffic) Plan {
 		p.place, p.placedCount = p.locate(count), count
 	}
 	plan := p.place
-	if plan.RoutingMillisPerSecond = p.routing; decides {
+	plan.RoutingMillisPerSecond = p.routing
+	if decides {
 		plan.HubsWanted = p.placedCount
 	}
 	if p.busy {

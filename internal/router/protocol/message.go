@@ -227,15 +227,15 @@ type WriteRequest struct {
 	Count int
 	// Relay asks a hub to find the leader. The others then describe the client's request,
 	// as ask.Write does.
-	Relay, Long, Large, Patient bool
-	Age                         time.Duration
+	Relay, Long, Large, Bulk bool
+	Age                      time.Duration
 }
 
 // Append encodes the message.
 func (m *WriteRequest) Append(dst []byte) []byte {
 	dst = wire.AppendUint(keys.AppendSpan(dst, m.Span), m.Generation)
 	dst = wire.AppendInt(wire.AppendBool(wire.AppendBool(dst, m.Relay), m.Long), int64(m.Age))
-	dst = wire.AppendBool(wire.AppendBool(dst, m.Large), m.Patient)
+	dst = wire.AppendBool(wire.AppendBool(dst, m.Large), m.Bulk)
 	return wire.AppendUint(wire.AppendBool(wire.AppendUint(dst, m.Floor), m.Urgent), m.Count)
 }
 
@@ -244,7 +244,7 @@ func (m *WriteRequest) Decode(body []byte) (command []byte, err error) {
 	in := wire.NewReader(body)
 	m.Span, m.Generation = keys.ReadSpan(&in), in.Uint()
 	m.Relay, m.Long, m.Age = in.Bool(), in.Bool(), time.Duration(in.Int())
-	m.Large, m.Patient = in.Bool(), in.Bool()
+	m.Large, m.Bulk = in.Bool(), in.Bool()
 	m.Floor, m.Urgent, m.Count = topology.Stamp(in.Uint()), in.Bool(), int(in.Uint())
 	return in.Take(in.Len()), in.Err()
 }
@@ -305,7 +305,8 @@ func readHints(in *wire.Reader) []Hint {
 }
 
 func appendError(dst []byte, err *sqlstate.Error) []byte {
-	if dst = wire.AppendBool(dst, err != nil); err == nil {
+	dst = wire.AppendBool(dst, err != nil)
+	if err == nil {
 		return dst
 	}
 	return err.Append(dst)

@@ -107,7 +107,8 @@ func (s *surges) add(now time.Duration, id topology.RangeID, sample Sample, cost
 		s.ranges[id] = b
 	}
 	cost = min(cost, costliestRead)
-	if b.left = s.leftAt(now, b); b.left <= 0 {
+	b.left = s.leftAt(now, b)
+	if b.left <= 0 {
 		*b = backlog{since: now - cost}
 	}
 	b.updated, b.work, b.left = now, b.work+cost, b.left+cost

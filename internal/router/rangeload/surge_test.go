@@ -24,7 +24,8 @@ func TestOnlyALastingRiseIsASurge(t *testing.T) {
 		var noticed time.Duration
 		for i := 1; i <= reads.count && noticed == 0; i++ {
 			now := time.Duration(i) * reads.gap
-			if m.surges.add(now, 7, Sample{}, reads.cost); len(m.Surges()) == 0 {
+			m.surges.add(now, 7, Sample{}, reads.cost)
+			if len(m.Surges()) == 0 {
 				continue
 			}
 			noticed = now

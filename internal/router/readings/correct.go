@@ -185,7 +185,8 @@ func (d *deletions) checkSize() error {
 		if i > 0 && s.Device != d.Sensors[i-1].Device {
 			size = 0
 		}
-		if size += sensorBytes(s); size > maxDeviceTombstones*tombstoneBytes {
+		size += sensorBytes(s)
+		if size > maxDeviceTombstones*tombstoneBytes {
 			err := sqlstate.Errorf(sqlstate.PastLimit, "one statement can delete about %d separate runs of readings from a device, and %s has more; nothing was deleted",
 				maxDeviceTombstones, s.Device)
 			err.Hint = "Delete fewer sensors or a shorter time in each statement."

@@ -184,7 +184,8 @@ func (c *comparer) compareRun(batch scan.Batch, device int32) error {
 			if found {
 				same := math.Float64bits(stored[i]) == math.Float64bits(c.runs.Values[next])
 				if c.envelope.HoldsText(named.Table) {
-					if c.texts, failure = batch.Texts(named.Table, sensor, device, stored[i:i+1], c.texts[:0]); failure != nil {
+					c.texts, failure = batch.Texts(named.Table, sensor, device, stored[i:i+1], c.texts[:0])
+					if failure != nil {
 						return false
 					}
 					sent, _ := c.envelope.Text(c.runs.Values[next])

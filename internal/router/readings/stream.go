@@ -149,7 +149,7 @@ var errRefusedInDoubt = sqlstate.Errorf(sqlstate.Overloaded, "a node has no memo
 
 // log gets commands logged, and keeps track of what they may have saved.
 func (s *readingStream) log(ctx context.Context, work ask.Commands, floor topology.Stamp, span keys.Span) error {
-	j := ask.Write{Commands: work, Floor: floor, Urgent: s.bulk, Large: s.large, Patient: s.bulk}
+	j := ask.Write{Commands: work, Floor: floor, Urgent: s.bulk, Large: s.large, Bulk: s.bulk}
 	err := j.Do(ctx, s.writer.asker, span)
 	s.highest, s.doubtful = max(s.highest, j.Highest), s.doubtful || j.Doubtful
 	return err
@@ -189,7 +189,8 @@ func spanOf(sorted []backend.Reading) keys.Span {
 func measureChunk(sorted []backend.Reading) (length, size int) {
 	size = len(sorted[0].Device)
 	for length < min(len(sorted), chunkReadings) && size < chunkBytes && sorted[length].Device == sorted[0].Device {
-		if size += readingBytes; length == 0 || sorted[length].Sensor != sorted[length-1].Sensor {
+		size += readingBytes
+		if length == 0 || sorted[length].Sensor != sorted[length-1].Sensor {
 			size += len(sorted[length].Sensor)
 		}
 		if text, isText := sorted[length].Text(); isText && (length == 0 || sorted[length].Detail != sorted[length-1].Detail) {

@@ -49,7 +49,8 @@ func TestReadingsAreSortedWhateverTheirOrder(t *testing.T) {
 			readings[i] = backend.Reading{Device: deviceKey(device), Sensor: string(deviceKey(random.IntN(2))), Time: random.Int64N(3), Line: int32(i)}
 		}
 		want := slices.SortedFunc(slices.Values(readings), compareForAppend)
-		if sortForAppend(readings); !slices.Equal(readings, want) {
+		sortForAppend(readings)
+		if !slices.Equal(readings, want) {
 			t.Fatalf("got %v, want %v", readings, want)
 		}
 	}

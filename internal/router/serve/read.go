@@ -136,7 +136,8 @@ func (s *serving) park(ctx context.Context, request *protocol.ReadRequest) bool 
 	began := srv.now()
 	for until := began + request.Park; len(behind) > 0 && s.awaitSome(ctx, behind, until-srv.now()); {
 		before := len(behind)
-		if behind = slices.DeleteFunc(behind, func(local *replica.Local) bool { return local.Closed() >= s.query.Stamp }); len(behind) == before {
+		behind = slices.DeleteFunc(behind, func(local *replica.Local) bool { return local.Closed() >= s.query.Stamp })
+		if len(behind) == before {
 			break
 		}
 	}
@@ -157,7 +158,8 @@ func (s *serving) awaitSome(ctx context.Context, behind []*replica.Local, limit 
 	closed, late := sched.NewLatch(s.server.config.Scheduler, 1), 0
 	for _, local := range behind {
 		if local.Closed()+clock.Ticks(lateAtMost) >= s.query.Stamp {
-			if late++; late > maxLateAwaited {
+			late++
+			if late > maxLateAwaited {
 				continue
 			}
 		}

@@ -34,7 +34,8 @@ func (s *serving) relay(ctx context.Context, pieces []protocol.Piece) {
 	}
 	// The query's own error is the same everywhere. Any other may be this node's alone.
 	coded := sqlstate.From(err)
-	if s.reply.Parts = nil; coded.Code == sqlstate.Overloaded || protocol.IsInternal(coded) || strings.HasPrefix(coded.Code, systemClass) {
+	s.reply.Parts = nil
+	if coded.Code == sqlstate.Overloaded || protocol.IsInternal(coded) || strings.HasPrefix(coded.Code, systemClass) {
 		s.reply.RefuseAll(pieces, coded)
 	} else {
 		s.reply.Failure = coded
@@ -60,7 +61,8 @@ func (s *serving) gather(ctx context.Context, pieces []protocol.Piece) (err erro
 	stats, err := config.Asker.Gather(ctx, &onward, asked, func(served protocol.Part) error {
 		s.reply.Parts = append(s.reply.Parts, protocol.Part{Spans: append(tiling.SpanSet(nil), served.Spans...), Result: bytes.Clone(served.Result)})
 		// The asker of an ordered read may want no more than its first page.
-		if size += len(served.Result); size >= relayBytes || onward.Ordered {
+		size += len(served.Result)
+		if size >= relayBytes || onward.Ordered {
 			return errRelayFull
 		}
 		return nil

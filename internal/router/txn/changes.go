@@ -39,7 +39,8 @@ func mutationBytes(m *backend.Mutation) int {
 func waves(rows []backend.Mutation) iter.Seq[[]backend.Mutation] {
 	return func(yield func([]backend.Mutation) bool) {
 		for start, size, i := 0, 0, 0; i < len(rows); i++ {
-			if size += mutationBytes(&rows[i]); size < changeBytes && i+1 < len(rows) {
+			size += mutationBytes(&rows[i])
+			if size < changeBytes && i+1 < len(rows) {
 				continue
 			}
 			if !yield(rows[start : i+1]) {

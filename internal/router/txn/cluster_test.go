@@ -67,7 +67,8 @@ func TestOneOfThreeClientsMovesARowToAnotherRange(t *testing.T) {
 			})
 		}
 		err := group.Wait()
-		if slices.Sort(moved); err != nil || !slices.Equal(moved, []int64{0, 0, 1}) {
+		slices.Sort(moved)
+		if err != nil || !slices.Equal(moved, []int64{0, 0, 1}) {
 			t.Fatalf("in round %d the clients moved %v rows, with the error %v", round, moved, err)
 		}
 	}

@@ -101,7 +101,8 @@ func newCommit(task *cpu.Task, co *Coordinator, mutations []backend.Mutation) (c
 	defer task.Pause()
 	steps := 0
 	step := func() {
-		if steps++; steps%stepsPerYield == 0 {
+		steps++
+		if steps%stepsPerYield == 0 {
 			_ = task.Yield()
 		}
 	}
@@ -146,7 +147,7 @@ func (c *commit) attempt(ctx context.Context) (stamp topology.Stamp, err error) 
 
 // log gets commands logged, and raises the floor past them.
 func (c *commit) log(ctx context.Context, work *Changes) (doubtful bool, err error) {
-	j := ask.Write{Commands: work, Floor: c.floor, Urgent: true, Large: c.large, Patient: c.large, Whole: work.whole}
+	j := ask.Write{Commands: work, Floor: c.floor, Urgent: true, Large: c.large, Bulk: c.large, Whole: work.whole}
 	err = j.Do(ctx, c.coordinator.asker, work.Span())
 	c.floor = max(c.floor, j.Highest)
 	return j.Doubtful, err
@@ -165,7 +166,8 @@ func (c *commit) inOneRange(ctx context.Context) (topology.Stamp, error) {
 		if decision.Outcome == command.Committed {
 			return decision.Stamp, nil
 		}
-		if doubtful = fenceErr != nil || decision.Stamp > c.request.Deadline; doubtful {
+		doubtful = fenceErr != nil || decision.Stamp > c.request.Deadline
+		if doubtful {
 			err = errors.Join(fenceErr, errors.New("its record could not be found in time"))
 		}
 	}

@@ -38,7 +38,7 @@ func (co *Coordinator) decide(ctx context.Context, request command.Request, outc
 	// A large commit waits for a slow leader at its last step as it did at the others.
 	p := deadline.Of(ctx)
 	large := p.OfClient() && p.Long()
-	j := ask.Write{Commands: &work, Floor: floor, Urgent: true, Large: large, Patient: large}
+	j := ask.Write{Commands: &work, Floor: floor, Urgent: true, Large: large, Bulk: large}
 	if err := j.Do(ctx, co.asker, keys.Point(request.Anchor)); err != nil {
 		return command.Decision{}, j.Doubtful, err
 	}

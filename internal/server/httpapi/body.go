@@ -79,7 +79,8 @@ func (b *bodyReader) fill(buffer *bytes.Buffer, limit int) (ended bool, _ *statu
 
 func (b *bodyReader) Read(into []byte) (int, error) {
 	n, err := b.text.Read(into)
-	if b.length += int64(n); b.length > MaxBodyBytes {
+	b.length += int64(n)
+	if b.length > MaxBodyBytes {
 		return 0, errBodyTooLarge
 	}
 	if refusal := b.memory.Resize(bytesPerBodyByte * b.length); refusal != nil {

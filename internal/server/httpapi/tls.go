@@ -41,7 +41,8 @@ func (c *handshakeConn) Read(into []byte) (int, error) {
 	if c.checked || n == 0 {
 		return n, err
 	}
-	if c.checked = true; into[0] == handshakeRecord {
+	c.checked = true
+	if into[0] == handshakeRecord {
 		return n, err
 	}
 	// Closing with the request unread would reset the connection, and lose the reply.

@@ -74,7 +74,8 @@ func (a *api) serveWrite(w http.ResponseWriter, r *http.Request, from caller) {
 	status := http.StatusNoContent
 	switch {
 	case failed != nil:
-		if status = failed.status; status == http.StatusServiceUnavailable {
+		status = failed.status
+		if status == http.StatusServiceUnavailable {
 			// A client that is still sending would see a broken connection in place of the reason.
 			_, _ = io.CopyN(io.Discard, r.Body, MaxBodyBytes)
 		}
@@ -175,7 +176,8 @@ func (a *api) savePieces(ctx context.Context, p *post, d *decoding) (outcome wri
 		} else if len(piece.Readings) > 0 {
 			rejections, err = a.Writer.WriteReadings(p.from.writing(ctx), piece.Readings)
 		}
-		if outcome.add(piece, rejections); err == nil && piece.Last && stream != nil {
+		outcome.add(piece, rejections)
+		if err == nil && piece.Last && stream != nil {
 			err = stream.Finish(ctx)
 		}
 		if err != nil || piece.Last {

@@ -119,7 +119,8 @@ func (d *Decoder) decodePlain(body []byte, next func(offset, number int) bool) b
 	offset, number := 0, 0
 	for line := range bytes.Lines(body) {
 		number++
-		if d.decodePlainLine(line, number); !next(offset, number) {
+		d.decodePlainLine(line, number)
+		if !next(offset, number) {
 			return false
 		}
 		offset += len(line)
@@ -187,7 +188,8 @@ func (d *Decoder) reportMalformed(line int, err error) {
 // decodeEntry appends one line's readings, or none of them. Its first repeated tokens are
 // those of the line before, and entry is past them.
 func (d *Decoder) decodeEntry(entry tokens, repeated, line int) error {
-	if d.tags = d.tags[:max(repeated-1, 0)]; repeated == 0 {
+	d.tags = d.tags[:max(repeated-1, 0)]
+	if repeated == 0 {
 		if err := d.decodeTable(entry); err != nil {
 			return err
 		}
@@ -203,7 +205,8 @@ func (d *Decoder) decodeEntry(entry tokens, repeated, line int) error {
 	at, nanos := d.clock.now, int16(0)
 	if err == nil {
 		var text []byte
-		if text, err = entry.TimeBytes(); text != nil {
+		text, err = entry.TimeBytes()
+		if text != nil {
 			at, nanos, err = d.clock.parse(text)
 		}
 	}
@@ -290,7 +293,8 @@ func (d *Decoder) readTags() error {
 		}
 	}
 	d.sensor = named[sensorTag]
-	if d.scratch = keys.AppendDevice(d.scratch[:0], named[plantTag], named[lineTag], named[deviceTag]); string(d.device) != string(d.scratch) {
+	d.scratch = keys.AppendDevice(d.scratch[:0], named[plantTag], named[lineTag], named[deviceTag])
+	if string(d.device) != string(d.scratch) {
 		if err := keys.CheckNames(named[:sensorTag]...); err != nil {
 			return err
 		}
@@ -361,7 +365,8 @@ func (c *copiedTokens) Measurement() ([]byte, error) {
 }
 
 func (c *copiedTokens) NextTag() (key, value []byte, err error) {
-	if key, value, err = c.Decoder.NextTag(); key == nil {
+	key, value, err = c.Decoder.NextTag()
+	if key == nil {
 		return nil, nil, err
 	}
 	start := len(c.text)
@@ -388,7 +393,8 @@ func (f *lineFeed) Read(into []byte) (int, error) {
 	}
 	chunk := f.rest[:min(len(into), len(f.rest))]
 	end := bytes.IndexByte(chunk, '\n')
-	if f.midLine = end < 0; !f.midLine {
+	f.midLine = end < 0
+	if !f.midLine {
 		chunk = chunk[:end+1]
 	}
 	f.rest = f.rest[len(chunk):]

@@ -45,7 +45,8 @@ func (d *Decoder) decodeFields(entry tokens, line int) error {
 			if d.intoText {
 				return fmt.Errorf("field %q is not a string, and table %q holds text", field, d.table.Name)
 			}
-			if reading.Table = d.table.Text; reading.Table == 0 {
+			reading.Table = d.table.Text
+			if reading.Table == 0 {
 				d.unkept = fmt.Errorf("field %q is not kept, because table %q has no companion for text", field, d.table.Name)
 				continue
 			}
@@ -73,16 +74,19 @@ func (d *Decoder) setValue(reading *backend.Reading, value lineprotocol.Value) {
 			reading.Value = 1
 		}
 	case lineprotocol.Int:
-		if reading.Value = float64(value.IntV()); reading.Value >= math.MaxInt64 || int64(reading.Value) != value.IntV() {
+		reading.Value = float64(value.IntV())
+		if reading.Value >= math.MaxInt64 || int64(reading.Value) != value.IntV() {
 			inexact(strconv.FormatInt(value.IntV(), 10), backend.IntegerTooLong)
 		}
 	case lineprotocol.Uint:
-		if reading.Value = float64(value.UintV()); reading.Value >= math.MaxUint64 || uint64(reading.Value) != value.UintV() {
+		reading.Value = float64(value.UintV())
+		if reading.Value >= math.MaxUint64 || uint64(reading.Value) != value.UintV() {
 			inexact(strconv.FormatUint(value.UintV(), 10), backend.IntegerTooLong)
 		}
 	default:
 		sent := value.BytesV()
-		if reading.Detail = d.texts[string(sent)]; reading.Detail != nil {
+		reading.Detail = d.texts[string(sent)]
+		if reading.Detail != nil {
 			return
 		}
 		text := storable(string(sent))

@@ -52,7 +52,8 @@ func (d *Decoder) Pieces(task *cpu.Task, body []byte, precision Precision, table
 			d.begin(usualReadings*64, precision, tables, now)
 			entries = d.decodePiece(task, body, plain, entries)
 			d.batch.Malformed, d.batch.FirstMalformed = totals.Malformed, totals.FirstMalformed
-			if d.finish(task, len(entries) == 0); !yield(&d.batch) || d.batch.Last {
+			d.finish(task, len(entries) == 0)
+			if !yield(&d.batch) || d.batch.Last {
 				return
 			}
 		}
@@ -83,14 +84,16 @@ func (d *Decoder) survey(task *cpu.Task, body []byte) (entries []lineEntry, whol
 			}
 			entries = append(entries, lineEntry{d.batch.Readings[0].Time, device, int32(offset), int32(number)})
 		}
-		if d.batch.Readings, d.fineTimes, d.texts = d.batch.Readings[:0], d.fineTimes[:0], nil; d.names.Len() > 64<<10 {
+		d.batch.Readings, d.fineTimes, d.texts = d.batch.Readings[:0], d.fineTimes[:0], nil
+		if d.names.Len() > 64<<10 {
 			d.names.Reset()
 		}
 		return task.Yield() == nil
 	})
 	comparisons := 0
 	slices.SortFunc(entries, func(a, b lineEntry) int {
-		if comparisons++; comparisons%(16*yieldLines) == 0 {
+		comparisons++
+		if comparisons%(16*yieldLines) == 0 {
 			_ = task.Yield() // The caller's next yield fails too.
 		}
 		return cmp.Or(cmp.Compare(a.device, b.device), cmp.Compare(a.time, b.time), cmp.Compare(a.number, b.number))
@@ -104,7 +107,8 @@ func (d *Decoder) decodePiece(task *cpu.Task, body []byte, plain bool, entries [
 	for i, entry := range entries {
 		count := len(d.batch.Readings)
 		if i > 0 && entry.device != entries[i-1].device {
-			if deviceStart = count; count >= usualReadings {
+			deviceStart = count
+			if count >= usualReadings {
 				return entries[i:]
 			}
 		}

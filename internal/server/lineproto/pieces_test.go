@@ -39,7 +39,8 @@ func TestPiecesOfAHugeBodyAddUpToItInOrder(t *testing.T) {
 					if r.Time < newest[r.Device] {
 						t.Fatalf("line %d comes after a newer one of its device", r.Line)
 					}
-					if newest[r.Device] = r.Time; i == 0 || r.Device != piece.Readings[i-1].Device {
+					newest[r.Device] = r.Time
+					if i == 0 || r.Device != piece.Readings[i-1].Device {
 						pieces[r.Device]++
 					}
 				}

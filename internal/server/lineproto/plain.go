@@ -92,10 +92,12 @@ func (l *plainLine) next() []byte {
 }
 
 func (l *plainLine) pair() (key, value []byte, err error) {
-	if key = l.next(); len(key) == 0 || l.ended != '=' {
+	key = l.next()
+	if len(key) == 0 || l.ended != '=' {
 		return nil, nil, errUnusual
 	}
-	if value = l.next(); len(value) == 0 || l.ended != ',' && l.ended != ' ' && l.ended != 0 {
+	value = l.next()
+	if len(value) == 0 || l.ended != ',' && l.ended != ' ' && l.ended != 0 {
 		return nil, nil, errUnusual
 	}
 	return key, value, nil
@@ -177,7 +179,8 @@ func shortDecimal(text []byte) (value float64, ok bool) {
 	if len(text) == 0 || len(text) > mostDigits {
 		return 0, false
 	}
-	if value = block.Unscale(digits, uint8(len(text)-1-point)); negative {
+	value = block.Unscale(digits, uint8(len(text)-1-point))
+	if negative {
 		value = -value
 	}
 	return value, true

@@ -83,7 +83,8 @@ func (c Config) withDefaults() (Config, error) {
 	if c.Dir == "" || c.KeysDir == "" {
 		return c, errors.New("a node needs a data folder and a keys folder")
 	}
-	if c.TLS = cmp.Or(c.TLS, TLSAuto); c.TLS != TLSAuto && c.TLS != TLSOn && c.TLS != TLSOff {
+	c.TLS = cmp.Or(c.TLS, TLSAuto)
+	if c.TLS != TLSAuto && c.TLS != TLSOn && c.TLS != TLSOff {
 		return c, fmt.Errorf("TLS mode %q is not one of %s, %s and %s", c.TLS, TLSAuto, TLSOn, TLSOff)
 	}
 	if c.Machine == "" {
@@ -95,7 +96,8 @@ func (c Config) withDefaults() (Config, error) {
 	if c.MemoryBytes != 0 && c.MemoryBytes < memory.MinLimit {
 		return c, fmt.Errorf("a node needs at least %d MiB of memory; give the size with a unit, as in 2GiB", memory.MinLimit>>20)
 	}
-	if c.memoryLimit = memory.DefaultLimit(); c.MemoryBytes != 0 {
+	c.memoryLimit = memory.DefaultLimit()
+	if c.MemoryBytes != 0 {
 		c.memoryLimit = func() int64 { return c.MemoryBytes }
 	}
 	c.scheduler, c.memory = cpu.New(runtime.GOMAXPROCS(0), cpu.RealRuntime()), memory.New(c.memoryLimit())

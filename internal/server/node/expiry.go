@@ -145,7 +145,8 @@ func (e *expirer) forgetSensors(ctx context.Context, current *catalog.Catalog, r
 					failed = forget(ctx, table, spans[0], cutoff)
 				}
 			}
-			if err = errors.Join(err, failed); failed == nil {
+			err = errors.Join(err, failed)
+			if failed == nil {
 				e.forgotten[key] = cutoff
 			}
 		}

@@ -29,7 +29,8 @@ const (
 // establish reads the node's identity, or gets one by joining or founding a cluster.
 // It reports whether the identity is new.
 func (n *Node) establish(ctx context.Context) (isNew bool, err error) {
-	if n.identity, err = n.folder.identity(); err != nil || n.identity.Node != 0 {
+	n.identity, err = n.folder.identity()
+	if err != nil || n.identity.Node != 0 {
 		return false, err
 	}
 	if len(n.config.Join) == 0 {
@@ -63,7 +64,8 @@ func (n *Node) join(ctx context.Context) (meta.Admission, error) {
 		if err == nil || errors.Is(err, transport.ErrRefused) {
 			return admission, err
 		}
-		if pause = min(pause, maxJoinPause); !crowded {
+		pause = min(pause, maxJoinPause)
+		if !crowded {
 			pause = min(pause, quickJoinPause)
 		}
 		if pause >= quickJoinPause {

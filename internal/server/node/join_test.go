@@ -47,7 +47,8 @@ func TestCrowdJoinsThroughOneNodeAtTheFirstTry(t *testing.T) {
 			self := meta.Node{Folder: strings.Repeat("f", i+1), Node: topology.Node{PeerAddress: strings.Replace(seed, ":", ":0", 1)}}
 			disk := vfs.NewMem()
 			admission, err := meta.Join(t.Context(), network, seed, self, disk, "view")
-			if ids[i] = admission.Node; err != nil {
+			ids[i] = admission.Node
+			if err != nil {
 				t.Error(err)
 			} else if view, err := disk.Stat("view"); err != nil || view.Size() < int64(i) {
 				t.Errorf("node %d saved no view that holds it: %v", admission.Node, err)
@@ -80,7 +81,8 @@ func TestANodeThatLostItsViewGetsAnotherWhileClientsWaitForIt(t *testing.T) {
 	time.AfterFunc(200*time.Millisecond, func() { c.SetFaults(last, fault.Plan{}) })
 	var err error
 	for range 5 {
-		if _, err = c.Node(last).Meta().CatalogAt(t.Context(), max(version, 1)); err == nil {
+		_, err = c.Node(last).Meta().CatalogAt(t.Context(), max(version, 1))
+		if err == nil {
 			return
 		}
 	}

@@ -42,7 +42,8 @@ func (r *room) of(id topology.NodeID) serve.Shortage {
 func (r *room) run(ctx context.Context) {
 	for pause := roomInterval; wait.Sleep(ctx, pause); {
 		// A node with no replicas proposes nothing, and thousands of them may share a machine.
-		if pause = upkeepInterval; r.node.balancer.Load().Replicas == 0 {
+		pause = upkeepInterval
+		if r.node.balancer.Load().Replicas == 0 {
 			continue
 		}
 		pause = roomInterval

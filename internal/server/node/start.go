@@ -83,7 +83,8 @@ func (n *Node) claimResources() (err error) {
 	n.closers = append(n.closers, n.folder.lock.Close)
 	claim := func(purpose, address, advertised string) *port {
 		claimed, listenErr := listen(purpose, address, advertised)
-		if err = errors.Join(err, listenErr); listenErr == nil {
+		err = errors.Join(err, listenErr)
+		if listenErr == nil {
 			n.onClose(func() { _ = claimed.Close() }) // Its server may have closed it.
 		}
 		return claimed

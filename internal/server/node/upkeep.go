@@ -49,7 +49,8 @@ func (n *Node) followView(ctx context.Context) {
 		view, changed := n.meta.Watch()
 		wanted := replica.DefaultSettings()
 		_, wanted.Held = n.keptSnapshots()
-		if wanted.Lead = view.Catalog.Settings.Lead; wanted != settings {
+		wanted.Lead = view.Catalog.Settings.Lead
+		if wanted != settings {
 			settings = wanted
 			n.host.Configure(settings)
 		}

@@ -152,7 +152,8 @@ func (c *connection) dispatch(message pgproto3.FrontendMessage) {
 		err = c.describe(message)
 	case *pgproto3.Execute:
 		inBlock := c.session.Status() != sql.Idle
-		if err = c.execute(message); inBlock && c.session.Status() == sql.Idle {
+		err = c.execute(message)
+		if inBlock && c.session.Status() == sql.Idle {
 			c.closePortals()
 		}
 	case *pgproto3.Close:

@@ -35,7 +35,8 @@ type portal struct {
 func (c *connection) parse(message *pgproto3.Parse) error {
 	parameters := make([]types.Type, len(message.ParameterOIDs))
 	for i, oid := range message.ParameterOIDs {
-		if parameters[i] = types.Type(oid); oid == 0 {
+		parameters[i] = types.Type(oid)
+		if oid == 0 {
 			parameters[i] = types.Unknown
 		}
 		if !parameters[i].Valid() {

@@ -133,7 +133,8 @@ func (c *connection) authenticate(name string) error {
 	if err != nil || !ok {
 		return refusal
 	}
-	if reply, err = conversation.Step(string(proof.Data)); err != nil || !conversation.Valid() {
+	reply, err = conversation.Step(string(proof.Data))
+	if err != nil || !conversation.Valid() {
 		c.server.config.Log.Warn("a login failed", "user", name, "client", c.raw.RemoteAddr())
 		return refusal
 	}

@@ -65,7 +65,8 @@ func (c *Conn) Read(into []byte) (int, error) {
 			return 0, err
 		}
 	}
-	if c.brimming = c.count == len(into); c.count == 0 && c.err == nil {
+	c.brimming = c.count == len(into)
+	if c.count == 0 && c.err == nil {
 		return 0, io.EOF
 	}
 	return c.count, c.err
@@ -82,12 +83,14 @@ func (c *Conn) TakeSnapshot() backend.SnapshotFunc {
 func (c *Conn) Write(data []byte) (int, error) {
 	for sent := 0; ; {
 		n, err := cpu.WriteNow(uintptr(c.fd), data[sent:])
-		if sent += n; !errors.Is(err, syscall.EAGAIN) {
+		sent += n
+		if !errors.Is(err, syscall.EAGAIN) {
 			return sent, err
 		}
 		err = c.await(nil)
 		// This one was asked for in the middle of a statement.
-		if c.snapshot = nil; err != nil {
+		c.snapshot = nil
+		if err != nil {
 			return sent, err
 		}
 	}

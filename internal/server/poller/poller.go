@@ -144,7 +144,8 @@ func (in *Intake) start(b *batch, hurry bool) (answered chan struct{}) {
 		if steps.Add(1) < 2 {
 			return
 		}
-		if b.release(); hurry {
+		b.release()
+		if hurry {
 			close(answered)
 		}
 	}

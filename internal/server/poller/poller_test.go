@@ -85,7 +85,8 @@ func TestASnapshotIsAskedForAfterItsInput(t *testing.T) {
 				}
 			})
 		}
-		if running.Wait(); prefetched.Load() == 0 {
+		running.Wait()
+		if prefetched.Load() == 0 {
 			t.Error("no input came with a snapshot")
 		}
 	}
@@ -154,10 +155,12 @@ func TestOnlyClientsThatWaitForEachAnswerAreHurried(t *testing.T) {
 
 func TestEndingInputIsNotTheClientsHangUp(t *testing.T) {
 	_, server := connect(t, start(t, new(atomic.Uint64), true))
-	if server.EndInput(); server.HungUp() {
+	server.EndInput()
+	if server.HungUp() {
 		t.Error("a client that is still listening counts as gone")
 	}
-	if server.Break(); !server.HungUp() {
+	server.Break()
+	if !server.HungUp() {
 		t.Error("a broken stream does not")
 	}
 }

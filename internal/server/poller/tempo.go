@@ -28,7 +28,8 @@ type tempo struct {
 // It reports whether the next batch should follow at once.
 func (t *tempo) note(now time.Time, batch []*Conn, engaged int) (hurry bool) {
 	if now.After(t.windowEnds) {
-		if t.lastTalkers = t.talkers; now.Sub(t.windowEnds) > talkWindow {
+		t.lastTalkers = t.talkers
+		if now.Sub(t.windowEnds) > talkWindow {
 			t.lastTalkers = 0
 		}
 		t.window, t.windowEnds, t.talkers = t.window+1, now.Add(talkWindow), 0
@@ -40,7 +41,8 @@ func (t *tempo) note(now time.Time, batch []*Conn, engaged int) (hurry bool) {
 		}
 	}
 	// One talker may be a passing client, such as a health check.
-	if t.full++; 10*(engaged+1) < 9*max(t.talkers, t.lastTalkers) {
+	t.full++
+	if 10*(engaged+1) < 9*max(t.talkers, t.lastTalkers) {
 		t.full = 0
 	}
 	if t.full >= fullBeats {

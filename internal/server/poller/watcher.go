@@ -65,7 +65,8 @@ func (w *watcher) watchOnce(fd int32, read, again bool) error {
 func (w *watcher) next() (ready []int32, open bool) {
 	armed := false
 	err := w.ringing.Read(func(bell uintptr) (found bool) {
-		if found = w.poll(); !found && !armed {
+		found = w.poll()
+		if !found && !armed {
 			w.setBell(bell, unix.EPOLLIN)
 			// A socket that became ready just before does not always ring it.
 			armed, found = true, w.poll()

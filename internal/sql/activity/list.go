@@ -98,7 +98,8 @@ type Signal struct {
 
 // Send delivers a signal, and reports whether there is such a session.
 func (r *Registry) Send(ctx context.Context, signal Signal) (found bool, err error) {
-	if found, err = r.deliver(ctx, signal); found || err != nil || r.config.Peers == nil {
+	found, err = r.deliver(ctx, signal)
+	if found || err != nil || r.config.Peers == nil {
 		return found, err
 	}
 	return r.config.Peers.send(ctx, r.config.Node, signal)

@@ -87,7 +87,8 @@ func (b *binder) keyOfWholeRow(node *pg.ColumnRef, s *scope) (plan.Expr, bool) {
 func (b *binder) rowIdentity(row *pg.Node, s *scope) plan.Expr {
 	at := row.GetRowExpr().Location
 	return &plan.Array{Type: types.TextArray, Elems: plan.Map(b.exprs(b.fields(row), s), func(field plan.Expr) plan.Expr {
-		switch field = b.known(field); field.ResultType().Kind() {
+		field = b.known(field)
+		switch field.ResultType().Kind() {
 		case types.KindFloat, types.KindNumeric, types.KindInterval, types.KindArray:
 			// Equal values of these kinds can print differently.
 			b.refuse(at, "counting rows with a field of type %s", field.ResultType())
@@ -150,7 +151,8 @@ func contains(exprs []plan.Expr, matches func(plan.Expr) bool) (found bool) {
 	var search plan.Rewriter
 	search.Node = func(n plan.Node) plan.Node { return search.InNode(n) }
 	search.Expr = func(e plan.Expr) plan.Expr {
-		if found = found || matches(e); found {
+		found = found || matches(e)
+		if found {
 			return e
 		}
 		return search.InExpr(e)

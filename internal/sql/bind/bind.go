@@ -155,7 +155,8 @@ func (b *binder) require(role catalog.Role, needs Needs) {
 
 // step counts one unit of the plan's size.
 func (b *binder) step() {
-	if b.statement.Size++; b.statement.Size > maxSteps {
+	b.statement.Size++
+	if b.statement.Size > maxSteps {
 		b.fail(nowhere, sqlstate.PastLimit, "statement is too complex: it expands to more than %d expressions", maxSteps)
 	}
 }

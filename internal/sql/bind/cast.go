@@ -35,7 +35,8 @@ func (b *binder) typeName(node *pg.TypeName) (named types.Type, modifiers []int6
 		b.fail(node.Location, pgerrcode.UndefinedObject, "type %q does not exist", name)
 	}
 	if len(node.ArrayBounds) > 0 {
-		if named = named.Array(); named == 0 {
+		named = named.Array()
+		if named == 0 {
 			b.refuse(node.Location, "type %s[]", name)
 		}
 	}

@@ -85,7 +85,8 @@ func (b *binder) targetPositions(table *catalog.Table, nodes []*pg.Node) (positi
 	for _, node := range nodes {
 		name, at := node.GetString_().GetSval(), nowhere
 		if target := node.GetResTarget(); target != nil {
-			if name, at = target.Name, target.Location; len(target.Indirection) > 0 {
+			name, at = target.Name, target.Location
+			if len(target.Indirection) > 0 {
 				b.refuse(at, "assigning to a part of a column")
 			}
 		}
@@ -236,7 +237,8 @@ func (b *binder) onConflict(node *pg.InsertStmt, outer *scope) {
 	if table.Kind == catalog.SeriesTable && (updates || len(node.ReturningList) > 0) {
 		b.refuse(conflict.Location, "ON CONFLICT with DO UPDATE or RETURNING on a table of readings")
 	}
-	if change.OnConflict = DoNothing; !updates {
+	change.OnConflict = DoNothing
+	if !updates {
 		return
 	}
 	stored, proposed := b.newColumns(table.Columns), b.newColumns(table.Columns)
@@ -338,7 +340,8 @@ func (b *binder) namedKey(where plan.Expr, scan *plan.Scan) plan.Node {
 	}
 	row := plan.Map(scan.Columns, func(c plan.Column) plan.Expr { return plan.Const{Type: c.Type} })
 	for _, position := range scan.Table.PrimaryKey {
-		if row[position] = fixed[scan.Columns[position].ID]; row[position] == nil {
+		row[position] = fixed[scan.Columns[position].ID]
+		if row[position] == nil {
 			return nil
 		}
 	}

@@ -55,7 +55,8 @@ func (b *binder) rightSide(node *pg.Node, left source, s *scope) (right source, 
 }
 
 func (b *binder) fromItem(node *pg.Node, s *scope) source {
-	if b.relations++; b.relations > maxRelations {
+	b.relations++
+	if b.relations > maxRelations {
 		b.failTooManyRelations()
 	}
 	switch n := node.Node.(type) {
@@ -105,7 +106,8 @@ func (b *binder) namedRelation(node *pg.RangeVar, s *scope) relation {
 		return b.useCTE(c)
 	}
 	if view := system.LookupView(name); view != nil && system.Holds(schema, name) {
-		if b.require(view.Role, NeedsNothing); view.ShowsCatalog {
+		b.require(view.Role, NeedsNothing)
+		if view.ShowsCatalog {
 			b.require(view.Role, NeedsCatalog)
 		}
 		return b.virtual(system.Schema, name, view.Columns)

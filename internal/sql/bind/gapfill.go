@@ -138,7 +138,8 @@ func (b *binder) fillCall(node *pg.FuncCall, s *scope) plan.Expr {
 func (b *binder) locfCall(node *pg.FuncCall, s *scope) fill {
 	at, order := node.Location, []string{"value", "prev", "treat_null_as_missing"}
 	args, named := b.namedArguments(node, s, order...)
-	if b.nameArguments(node, args, 0, order, named); named["value"] == nil {
+	b.nameArguments(node, args, 0, order, named)
+	if named["value"] == nil {
 		b.failUndefinedFunction(at, "locf", args)
 	}
 	f := fill{at: at, value: b.known(named["value"])}

@@ -29,7 +29,8 @@ func (b *binder) groupingSets(node *pg.Node, q *selection) (sets []groupingSet) 
 	list := node.GetGroupingSet()
 	if list == nil {
 		return []groupingSet{plan.Map(b.fields(node), func(key *pg.Node) int {
-			if q.groups = append(q.groups, q.distinguish(b.groupKey(key, q))); len(q.groups) > maxColumns {
+			q.groups = append(q.groups, q.distinguish(b.groupKey(key, q)))
+			if len(q.groups) > maxColumns {
 				b.failTooManyColumns(nowhere)
 			}
 			return len(q.groups) - 1
@@ -64,7 +65,8 @@ func (q *selection) distinguish(key plan.Expr, position int) plan.Expr {
 	if position < 0 {
 		return key
 	}
-	if key = q.targets[position].expr; slices.Contains(q.groupedTargets, position) {
+	key = q.targets[position].expr
+	if slices.Contains(q.groupedTargets, position) {
 		return key
 	}
 	for slices.ContainsFunc(q.groups, func(other plan.Expr) bool { return same(other, key) }) {
@@ -119,7 +121,8 @@ func (b *binder) groupingCall(node *pg.GroupingFunc, s *scope) plan.Expr {
 	at, mark, l := node.Location, len(b.references), s.level
 	enclosing := l.clause
 	args := plan.Map(b.exprs(node.Args, s.in(clause{name: "GROUPING"})), b.known)
-	switch s.in(enclosing); {
+	s.in(enclosing)
+	switch {
 	case b.innermostLevel(b.references[mark:], s) != l:
 		b.refuse(at, "GROUPING of an outer query's columns")
 	case !enclosing.aggregates:

@@ -62,7 +62,8 @@ func columnName(node *pg.Node) (name string, strong bool) {
 const unnamedColumn = "?column?"
 
 func strongNameOr(node *pg.Node, fallback string) (name string, strong bool) {
-	if name, strong = columnName(node); strong {
+	name, strong = columnName(node)
+	if strong {
 		return name, true
 	}
 	return fallback, false

@@ -133,7 +133,8 @@ func (b *binder) distinctFrom(node *pg.A_Expr, s *scope) plan.Expr {
 	tests := make([]plan.Expr, len(left))
 	for i := range left {
 		test := b.equality(node.Location, left[i], right[i])
-		if test.Op = plan.NotDistinct; distinct {
+		test.Op = plan.NotDistinct
+		if distinct {
 			test.Op = plan.Distinct
 		}
 		tests[i] = test
@@ -192,7 +193,8 @@ func (b *binder) quantified(node *pg.A_Expr, s *scope) plan.Expr {
 	subject, array := b.expr(node.Lexpr, s), b.expr(node.Rexpr, s)
 	element := types.Unknown
 	if array.ResultType() != types.Unknown {
-		if element = array.ResultType().Elem(); element == 0 {
+		element = array.ResultType().Elem()
+		if element == 0 {
 			b.fail(at, pgerrcode.WrongObjectType, "op ANY/ALL (array) requires array on right side")
 		}
 	}

@@ -47,7 +47,8 @@ func (b *binder) query(node *pg.SelectStmt, outer *scope) relation {
 	case len(node.LockingClause) > 0:
 		b.refuse(nowhere, "FOR UPDATE or FOR SHARE")
 	}
-	if b.relations++; b.relations > maxRelations {
+	b.relations++
+	if b.relations > maxRelations {
 		b.failTooManyRelations()
 	}
 	outer = b.with(node.WithClause, outer)
@@ -107,7 +108,8 @@ func (b *binder) with(node *pg.WithClause, outer *scope) *scope {
 			b.fail(c.node.Location, pgerrcode.DuplicateAlias, "WITH query name %q specified more than once", c.node.Ctename)
 		}
 		volatile := b.volatile
-		if c.first = b.bindCTE(c); b.volatile > volatile {
+		c.first = b.bindCTE(c)
+		if b.volatile > volatile {
 			b.withs++
 			c.id = b.withs
 		}
@@ -271,7 +273,8 @@ func (b *binder) sortKeys(nodes []*pg.Node, bindKey func(*pg.Node) plan.Expr) []
 		key := plan.SortKey{Expr: bindKey(by.Node), Descending: by.SortbyDir == pg.SortByDir_SORTBY_DESC}
 		if by.SortbyDir == pg.SortByDir_SORTBY_USING {
 			symbol := lastName(by.UseOp)
-			if key.Descending = symbol == ">"; symbol != "<" && symbol != ">" {
+			key.Descending = symbol == ">"
+			if symbol != "<" && symbol != ">" {
 				b.fail(by.Location, pgerrcode.WrongObjectType, "operator %s is not a valid ordering operator", symbol)
 			}
 		}

@@ -51,7 +51,8 @@ func (b *binder) recursiveUnion(c *cte) (_ relation, recursive bool) {
 	wanted, exprs := typesOf(initial.exprs()), step.exprs()
 	for i, e := range exprs {
 		common, err := builtin.CommonType("UNION", typesOf([]plan.Expr{initial.columns[i].expr, e}))
-		if b.check(at, err); common != wanted[i] {
+		b.check(at, err)
+		if common != wanted[i] {
 			b.failWithHint(at, pgerrcode.DatatypeMismatch, "Cast the output of the non-recursive term to the correct type.",
 				"recursive query %q column %d has type %s in non-recursive term but type %s overall", c.node.Ctename, i+1, wanted[i], common)
 		}

@@ -54,7 +54,8 @@ func (b *binder) clauses(node *pg.SelectStmt, outer *scope) *selection {
 	for _, item := range node.GroupClause {
 		q.sets = b.combineSets(q.sets, b.groupingSets(item, q))
 	}
-	if q.distinct = len(node.DistinctClause) == 1 && node.DistinctClause[0].Node == nil; q.distinct {
+	q.distinct = len(node.DistinctClause) == 1 && node.DistinctClause[0].Node == nil
+	if q.distinct {
 		if len(q.targets) > q.visible {
 			b.fail(parse.Location(node.SortClause[0].GetSortBy().Node), pgerrcode.InvalidColumnReference,
 				"for SELECT DISTINCT, ORDER BY expressions must appear in select list")
@@ -240,7 +241,8 @@ func (b *binder) aboveWhere(q *selection) plan.Node {
 			having = g.Expr(having)
 		}
 		g.rewriteLevel(q.targets)
-		if input = (&plan.Aggregate{Input: input, Groups: g.groups, Calls: l.aggregates}); len(q.sets) > 1 || len(l.groupingCalls) > 0 {
+		input = (&plan.Aggregate{Input: input, Groups: g.groups, Calls: l.aggregates})
+		if len(q.sets) > 1 || len(l.groupingCalls) > 0 {
 			input = b.aggregateSets(q, g)
 		}
 		if l.gapFill != nil {

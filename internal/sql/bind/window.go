@@ -63,7 +63,8 @@ func (b *binder) windowCall(node *pg.FuncCall, s *scope) plan.Expr {
 		window = s.level.windows[shared]
 	}
 	for _, earlier := range window.Calls {
-		if call.Result = earlier.Result; same(earlier, call) {
+		call.Result = earlier.Result
+		if same(earlier, call) {
 			return earlier.Result
 		}
 	}
@@ -80,7 +81,8 @@ func (b *binder) windowFunction(node *pg.FuncCall, s *scope) (call plan.WindowCa
 	var args []plan.Expr
 	var signature plan.Signature
 	var ok bool
-	if call.Aggregate, ok = plan.LookupAggregate(name); ok {
+	call.Aggregate, ok = plan.LookupAggregate(name)
+	if ok {
 		args = b.aggregateArguments(node, call.Aggregate, s)
 		signature, ok = call.Aggregate.Resolve(typesOf(args))
 		call.Filter = b.condition(node.AggFilter, s.in(clause{name: "FILTER", aggregates: true}))

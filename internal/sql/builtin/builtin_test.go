@@ -72,7 +72,8 @@ func TestVectorsAgreeWithRowsOnExtremeValues(t *testing.T) {
 				}
 				want, err := f.Call(env, args)
 				checkResult(t, f, args, want, err)
-				if callErr = errors.Join(callErr, err); applyErr == nil && err == nil && out.Get(i) != want {
+				callErr = errors.Join(callErr, err)
+				if applyErr == nil && err == nil && out.Get(i) != want {
 					t.Errorf("%s of %v = %v in a vector, and %v alone", f.ID, args, out.Get(i), want)
 				}
 			}
@@ -144,7 +145,8 @@ func FuzzTextArguments(f *testing.F) {
 		random := rand.New(rand.NewPCG(uint64(choice), 0))
 		args := make([]types.Value, len(function.Args))
 		for i, argType := range function.Args {
-			if args[i] = sample(t, random, argType); argType == types.Text {
+			args[i] = sample(t, random, argType)
+			if argType == types.Text {
 				args[i] = types.NewText(texts[i%len(texts)])
 			}
 		}
@@ -170,7 +172,8 @@ func TestBucketsAreConstantOnTheCellsOfTheirGrid(t *testing.T) {
 			for at := start; at < start+4*types.Day; at += 5 * types.Minute {
 				if at > until {
 					var ok bool
-					if origin, width, until, ok = f.Grid(env, args, at); !ok || until < at {
+					origin, width, until, ok = f.Grid(env, args, at)
+					if !ok || until < at {
 						t.Fatalf("%s of %v has no grid at %d", f.ID, args, at)
 					}
 					first = types.Null()

@@ -123,7 +123,8 @@ func age(a, b int64, backwards bool) (types.Duration, error) {
 	later, earlier := types.CivilOf(dateOf(a)), types.CivilOf(dateOf(b))
 	months := (later.Year-earlier.Year)*12 + int(later.Month-earlier.Month)
 	days, micros := types.FloorDivide(timeOf(a)-timeOf(b), types.Day)
-	if days += int64(later.Day - earlier.Day); days < 0 {
+	days += int64(later.Day - earlier.Day)
+	if days < 0 {
 		months, days = months-1, days+int64(earlier.MonthLength())
 	}
 	return types.NewDuration(int64(months), days, micros)

@@ -82,7 +82,8 @@ func templateFunctions() []*definition {
 			m := moment{dated: true, offset: zone.Offset(instant)}
 			m.date, m.micros = types.FloorDivide(instant+m.offset, types.Day)
 			c := types.CivilOf(m.date)
-			if m.year, m.month, m.day = max(c.Year, 1-c.Year), int(c.Month), c.Day; t == types.Timestamptz {
+			m.year, m.month, m.day = max(c.Year, 1-c.Year), int(c.Month), c.Day
+			if t == types.Timestamptz {
 				m.abbreviation = zone.Abbreviation(instant)
 			}
 			return env.formatMoment(m, template)

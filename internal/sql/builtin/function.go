@@ -162,7 +162,8 @@ func (f *Function) applyByRow(env *Env, args []*types.Vector, n int, out *types.
 		if err != nil {
 			return err
 		}
-		if size += len(result.Text()); size > maxVectorSize {
+		size += len(result.Text())
+		if size > maxVectorSize {
 			return sqlstate.Errorf(sqlstate.PastLimit, "the results of %s for %d rows are larger than %d MiB", f.ID, n, maxVectorSize>>20)
 		}
 		out.Set(i, result)

@@ -56,7 +56,8 @@ func newGrid(width types.Duration) (grid, error) {
 func bucketStart(n, origin, width int64) (int64, bool) {
 	_, phase := types.FloorDivide(origin, width)
 	_, excess := types.FloorDivide(n, width)
-	if excess -= phase; excess < 0 {
+	excess -= phase
+	if excess < 0 {
 		excess += width
 	}
 	return types.SubtractInts(n, excess)
@@ -137,14 +138,16 @@ func (g grid) end(instant int64) (int64, error) {
 	var err error
 	edge := instant
 	for probe := instant; edge <= instant && err == nil; edge, err = g.start(probe) {
-		if _, err = types.CheckTimestamp(probe + stride); !ok || err != nil || probe+stride < probe {
+		_, err = types.CheckTimestamp(probe + stride)
+		if !ok || err != nil || probe+stride < probe {
 			return 0, types.OutOfRange(types.Timestamp)
 		}
 		probe += stride
 	}
 	for err == nil {
 		var earlier int64
-		if earlier, err = g.start(edge - 1); earlier <= instant {
+		earlier, err = g.start(edge - 1)
+		if earlier <= instant {
 			break
 		}
 		edge = earlier

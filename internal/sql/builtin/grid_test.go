@@ -32,7 +32,8 @@ func eachShift(t *testing.T, visit func(zone *types.Zone, at int64)) {
 				if until >= end {
 					break
 				}
-				if at = until + 1; zone.Offset(at) != offset {
+				at = until + 1
+				if zone.Offset(at) != offset {
 					found = true
 					visit(zone, at)
 				}

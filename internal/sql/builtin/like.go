@@ -112,7 +112,8 @@ func anchored(parts ...string) string { return "^(?:" + strings.Join(parts, ")(?
 // little as it can, and then the second as much.
 func similarSubstring(env *Env, s, pattern, escape string) (types.Value, error) {
 	parts, err := similarParts(pattern, escape)
-	if err = cmp.Or(err, checkSearch(s, s)); len(parts) == 1 {
+	err = cmp.Or(err, checkSearch(s, s))
+	if len(parts) == 1 {
 		parts = []string{"", parts[0]}
 	}
 	parts = append(parts, "")

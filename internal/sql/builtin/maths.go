@@ -161,7 +161,8 @@ func trigonometry() []*definition {
 
 // sineOfDegrees is exact at the angles whose sine is 0, a half or 1.
 func sineOfDegrees(degrees float64) float64 {
-	if degrees = math.Remainder(degrees, 360); math.Abs(degrees) > 90 {
+	degrees = math.Remainder(degrees, 360)
+	if math.Abs(degrees) > 90 {
 		degrees = math.Copysign(180, degrees) - degrees
 	}
 	if math.Abs(degrees) == 30 {

@@ -92,7 +92,8 @@ func (t numberTemplate) format(number string) string {
 		digits, decimals = strings.Repeat("#", places), strings.Repeat("#", len(t.decimals))
 	case t.unpadded:
 		kept := max(len(strings.TrimRight(decimals, "0")), strings.LastIndex(t.decimals, "0")+1)
-		if decimals = decimals[:min(kept, len(decimals))]; digits+decimals == "" {
+		decimals = decimals[:min(kept, len(decimals))]
+		if digits+decimals == "" {
 			digits = "0"
 		}
 	}
@@ -122,7 +123,8 @@ func (t numberTemplate) group(digits string) string {
 	filled, firstZero := []byte(t.whole), strings.Index(t.whole, "0")
 	start := len(filled)
 	for start > 0 && (digits != "" || 0 <= firstZero && firstZero < start) {
-		switch start--; {
+		start--
+		switch {
 		case filled[start] == ',':
 		case digits == "":
 			filled[start] = '0'

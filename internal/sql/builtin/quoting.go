@@ -110,10 +110,12 @@ func format(env *Env, argTypes []types.Type, args []types.Value) (string, error)
 	var text []byte
 	for rest, current := args[0].Text(), 0; ; {
 		literal, after, found := strings.Cut(rest, "%")
-		if text = append(text, literal...); !found {
+		text = append(text, literal...)
+		if !found {
 			return string(text), nil
 		}
-		if rest, found = strings.CutPrefix(after, "%"); found {
+		rest, found = strings.CutPrefix(after, "%")
+		if found {
 			text = append(text, '%')
 			continue
 		}
@@ -124,7 +126,8 @@ func format(env *Env, argTypes []types.Type, args []types.Value) (string, error)
 		if specifier == nil {
 			return "", invalidParameter("unrecognized format() type specifier")
 		}
-		if rest, current = after[len(specifier[0]):], current+1; specifier[1] != "" {
+		rest, current = after[len(specifier[0]):], current+1
+		if specifier[1] != "" {
 			current, _ = strconv.Atoi(specifier[1])
 		}
 		if current < 1 || current >= len(args) {
@@ -173,7 +176,8 @@ func encode(data, encoding string) (string, error) {
 		const bytesPerLine = 57
 		var text []byte
 		for line := range slices.Chunk([]byte(data), bytesPerLine) {
-			if text = base64.StdEncoding.AppendEncode(text, line); len(line) == bytesPerLine {
+			text = base64.StdEncoding.AppendEncode(text, line)
+			if len(line) == bytesPerLine {
 				text = append(text, '\n')
 			}
 		}

@@ -177,13 +177,15 @@ func (e *Env) matches(s, pattern string, start int64, flags string) (found [][]i
 		if match == nil {
 			return found, err
 		}
-		if found = append(found, match); !strings.Contains(flags, everyMatch) {
+		found = append(found, match)
+		if !strings.Contains(flags, everyMatch) {
 			return found, nil
 		}
 		if limit := maxMatches / (len(match) / 2); len(found) > limit {
 			return nil, sqlstate.Errorf(sqlstate.PastLimit, "a regular expression matches more than %d times in one string", limit)
 		}
-		if from = match[1]; match[0] == match[1] {
+		from = match[1]
+		if match[0] == match[1] {
 			from += max(characterSize(s[from:]), 1)
 		}
 	}

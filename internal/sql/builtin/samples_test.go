@@ -37,7 +37,8 @@ var samples = map[types.Type]string{
 func sampleTypes(declared []types.Type) []types.Type {
 	concrete := make([]types.Type, len(declared))
 	for i, t := range declared {
-		if concrete[i] = substitute(t, types.Int8); t == types.Any {
+		concrete[i] = substitute(t, types.Int8)
+		if t == types.Any {
 			concrete[i] = types.Int8
 		}
 	}

@@ -74,7 +74,8 @@ func series(zeroStep types.Value, next func(env *Env, current, step types.Value)
 			return invalidParameter("step size cannot equal zero")
 		}
 		for err == nil && !current.IsNull() && types.Compare(current, stop) != direction {
-			if err = emit(current); err == nil {
+			err = emit(current)
+			if err == nil {
 				current, err = next(env, current, step)
 			}
 		}

@@ -117,7 +117,8 @@ func initcap(s string) string {
 	inWord := false
 	return strings.Map(func(r rune) rune {
 		starts := !inWord && isLowerCase(r)
-		if inWord = isLowerCase(r) || isDigit(r); starts {
+		inWord = isLowerCase(r) || isDigit(r)
+		if starts {
 			return r - caseBit
 		}
 		return r
@@ -217,7 +218,8 @@ func translate(s, from, to string) (string, error) {
 	const drop = -1
 	replacements, mapping := []rune(to), map[rune]rune{}
 	for i, r := range slices.Backward([]rune(from)) {
-		if mapping[r] = drop; i < len(replacements) {
+		mapping[r] = drop
+		if i < len(replacements) {
 			mapping[r] = replacements[i]
 		}
 	}
@@ -241,7 +243,8 @@ func splitPart(s, delimiter string, field int64) (string, error) {
 		field += int64(strings.Count(s, delimiter)) + 2
 	}
 	for part := range strings.SplitSeq(s, delimiter) {
-		if field--; field == 0 {
+		field--
+		if field == 0 {
 			return part, nil
 		}
 	}

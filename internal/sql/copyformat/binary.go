@@ -35,7 +35,8 @@ func (d *Decoder) takeInt(size int) (int, error) {
 
 func (d *Decoder) readBinaryHeader() error {
 	var found bool
-	if d.rest, found = strings.CutPrefix(d.rest, binarySignature); !found {
+	d.rest, found = strings.CutPrefix(d.rest, binarySignature)
+	if !found {
 		return malformed("COPY file signature not recognized")
 	}
 	if flags, err := d.takeInt(4); err != nil || flags>>16 != 0 {
@@ -71,7 +72,8 @@ func (d *Decoder) readBinaryFields() error {
 	size := 0
 	for range count {
 		length, err := d.takeInt(4)
-		if size += length; err == nil && (length < -1 || size > MaxRecordBytes) {
+		size += length
+		if err == nil && (length < -1 || size > MaxRecordBytes) {
 			err = malformed("COPY row %d has an invalid field size", d.line)
 		}
 		if err != nil {

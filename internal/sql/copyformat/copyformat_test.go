@@ -37,7 +37,8 @@ func decodeAll(l *Layout, input string) (rows [][]types.Value, bad []int, err er
 	d, err := NewDecoder(strings.NewReader(input), l, nil)
 	for err == nil {
 		row := make([]types.Value, len(l.Columns))
-		if err = d.Next(row); err == nil {
+		err = d.Next(row)
+		if err == nil {
 			rows = append(rows, row)
 		} else if malformed, ok := errors.AsType[*LineError](err); ok {
 			bad, err = append(bad, malformed.Line), nil

@@ -76,7 +76,8 @@ func NewDecoder(input io.Reader, layout *Layout, zone *types.Zone) (*Decoder, er
 	if d.Format == Binary {
 		return d, d.readBinaryHeader()
 	}
-	if d.rest = strings.TrimPrefix(d.rest, byteOrderMark); !d.header {
+	d.rest = strings.TrimPrefix(d.rest, byteOrderMark)
+	if !d.header {
 		return d, nil
 	}
 	err := d.readFields()
@@ -179,7 +180,8 @@ func (d *Decoder) fill() error {
 	chunk := slices.Grow(spare[:0], size)
 	for len(chunk) < size && !d.ended {
 		n, err := d.input.Read(chunk[len(chunk):size])
-		if chunk, d.ended = chunk[:len(chunk)+n], errors.Is(err, io.EOF); err != nil && !d.ended {
+		chunk, d.ended = chunk[:len(chunk)+n], errors.Is(err, io.EOF)
+		if err != nil && !d.ended {
 			return err
 		}
 	}

@@ -108,7 +108,8 @@ func (l *Layout) set(option *pg.DefElem) (err error) {
 	case "NULL":
 		l.null = value
 	case "HEADER":
-		if l.header, l.matchHeader = true, strings.EqualFold(value, "match"); !l.matchHeader {
+		l.header, l.matchHeader = true, strings.EqualFold(value, "match")
+		if !l.matchHeader {
 			l.header, err = parse.Flag(option)
 		}
 	case "FORCE_QUOTE":

@@ -19,7 +19,8 @@ func (d *Decoder) readRecord() (record string, plain bool, err error) {
 			end = len(d.rest)
 		}
 		inQuotes := false
-		if plain = strings.IndexByte(d.rest[:end], special) < 0; !plain {
+		plain = strings.IndexByte(d.rest[:end], special) < 0
+		if !plain {
 			end, inQuotes = d.findEnd()
 		}
 		switch {
@@ -32,7 +33,8 @@ func (d *Decoder) readRecord() (record string, plain bool, err error) {
 			return "", false, io.EOF
 		}
 		record, d.rest = d.rest[:end], d.rest[min(end+1, len(d.rest)):]
-		if d.nextLine++; !plain {
+		d.nextLine++
+		if !plain {
 			d.nextLine += strings.Count(record, "\n")
 		}
 		if inQuotes {

@@ -76,7 +76,8 @@ func (e *editor) nameSequences(table *catalog.Table) {
 			stem, suffix := table.Name+"_"+c.Name, "_seq"+strings.TrimPrefix(strconv.Itoa(n), "0")
 			s.Name = strings.ToValidUTF8(stem[:min(len(stem), catalog.MaxNameBytes-len(suffix))], "") + suffix
 		}
-		if c.Sequence = &s; s.Identity == catalog.Serial {
+		c.Sequence = &s
+		if s.Identity == catalog.Serial {
 			c.Default = "nextval('" + strings.ReplaceAll(pgcatalog.QuoteIdentifier(s.Name), "'", "''") + "'::regclass)"
 		}
 	}

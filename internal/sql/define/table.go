@@ -144,7 +144,8 @@ func (e *editor) like(d *draft, node *pg.TableLikeClause) error {
 		if c.Hidden {
 			continue
 		}
-		if c.Missing = types.Null(); node.Options&likeDefaults == 0 {
+		c.Missing = types.Null()
+		if node.Options&likeDefaults == 0 {
 			c.Default = ""
 		}
 		if s := c.Sequence; s != nil && c.Default == "" && (s.Identity == catalog.Serial || node.Options&likeIdentity == 0) {

@@ -101,7 +101,8 @@ func ask(ctx context.Context, conn *pgconn.PgConn, q query) (a answer, err error
 func (a *answer) prepareAndRead(ctx context.Context, conn *pgconn.PgConn, q query) error {
 	var arguments [][]byte
 	for _, argument := range strings.FieldsFunc(q.arguments, func(r rune) bool { return r == '|' }) {
-		if arguments = append(arguments, []byte(argument)); argument == "NULL" {
+		arguments = append(arguments, []byte(argument))
+		if argument == "NULL" {
 			arguments[len(arguments)-1] = nil
 		}
 	}

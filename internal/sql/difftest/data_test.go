@@ -128,7 +128,8 @@ func (f *fleet) addReadings(d device, sensor string, count int) {
 		case "running":
 			value = float64(min(f.random.IntN(3), 1))
 		case "parts":
-			if parts += f.random.IntN(20); f.random.IntN(10) == 0 {
+			parts += f.random.IntN(20)
+			if f.random.IntN(10) == 0 {
 				parts = f.random.IntN(3)
 			}
 			value = float64(parts)

@@ -94,7 +94,8 @@ func (l *busyLine) query() query {
 func (l *busyLine) rightAnswers(queries []query) (answers []answer) {
 	for _, q := range queries {
 		a, err := ask(l.t.Context(), l.servers[len(l.servers)-1], query{text: q.reference})
-		if must(l.t, err); a.message != "" {
+		must(l.t, err)
+		if a.message != "" {
 			l.t.Fatalf("%s\n%s", q.reference, a.message)
 		}
 		answers = append(answers, a)
@@ -176,7 +177,8 @@ func TestIndexedAnswersMatchPlainOnes(t *testing.T) {
 		for i, q := range queries[max(len(queries)-40, 0):] {
 			for _, conn := range []*pgconn.PgConn{old, l.servers[0], l.servers[0], l.servers[0], l.servers[0], old} {
 				got, err := ask(t.Context(), conn, query{text: q.text})
-				if must(t, err); conn == old {
+				must(t, err)
+				if conn == old {
 					l.compare("an old snapshot "+stage.name, []query{q}, []answer{got}, before[max(len(queries)-40, 0)+i:])
 				}
 			}

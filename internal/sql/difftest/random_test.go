@@ -119,13 +119,15 @@ func (g *generator) link(left, right relation) (conditions []string) {
 	names := deviceKey
 	switch {
 	case left.large && right.large:
-		if names = append(slices.Clone(deviceKey), "ts"); len(named(left.columns, names...))+len(named(right.columns, names...)) < 8 {
+		names = append(slices.Clone(deviceKey), "ts")
+		if len(named(left.columns, names...))+len(named(right.columns, names...)) < 8 {
 			return nil
 		}
 	case strings.HasPrefix(right.sql, "models"):
 		names = []string{"model"}
 	case len(named(left.columns, names...))+len(named(right.columns, names...)) < 6:
-		if names = []string{"plant", "line", "device", "model", "sensor"}; left.large || right.large {
+		names = []string{"plant", "line", "device", "model", "sensor"}
+		if left.large || right.large {
 			return nil
 		}
 	case !left.large && !right.large && g.chance(20):
@@ -311,7 +313,8 @@ func (g *generator) sorted(r relation, outermost bool) relation {
 	if keys == nil || !limited && (!outermost || g.chance(50)) {
 		return r
 	}
-	if r.sql += " ORDER BY " + strings.Join(keys, ", "); limited {
+	r.sql += " ORDER BY " + strings.Join(keys, ", ")
+	if limited {
 		r.sql, r.large = r.sql+g.fill(" LIMIT {1;3;10;40}{;;; OFFSET 2}", nil, 0), false
 	}
 	return r

@@ -29,7 +29,8 @@ func BenchmarkDashboards(b *testing.B) {
 			conn := connect(b, url)
 			var err error
 			for b.Loop() {
-				if last, err = ask(b.Context(), conn, q); err != nil || last.message != "" {
+				last, err = ask(b.Context(), conn, q)
+				if err != nil || last.message != "" {
 					b.Fatal(err, last.message)
 				}
 			}
@@ -39,7 +40,8 @@ func BenchmarkDashboards(b *testing.B) {
 	}
 	for _, q := range append(cookbookQueries(b), readQueries(b, "testdata/queries/tsbs.sql")...) {
 		got := measure(q.origin+"/Shoal", shoal, q)
-		if q.text = cmp.Or(q.reference, q.text); *live {
+		q.text = cmp.Or(q.reference, q.text)
+		if *live {
 			if want := measure(q.origin+"/PostgreSQL", postgres, q); got.lines != nil && want.lines != nil && got.digest() != want.digest() {
 				b.Errorf("%s: %s", q.origin, difference(got, want))
 			}

@@ -170,7 +170,8 @@ func (c *aggregateCall) add(r rows, groups []int32) error {
 	if c.waiting == nil {
 		return c.state.Add(groups, args)
 	}
-	if c.choose(groups, args); len(c.positions) == 0 {
+	c.choose(groups, args)
+	if len(c.positions) == 0 {
 		return nil
 	}
 	if len(c.order.order) == 0 {

@@ -119,7 +119,8 @@ func (s *summaryScan) readMergedBuckets(batch scan.ClassBatch, sensor int32) err
 	if count == 0 {
 		// The window may be open at one end, or far longer than the readings go.
 		extent := batch.Extent(s.table, int(sensor))
-		if window = (scan.Window{From: max(window.From, extent.From), To: min(window.To, extent.To)}); window.From > window.To {
+		window = (scan.Window{From: max(window.From, extent.From), To: min(window.To, extent.To)})
+		if window.From > window.To {
 			return nil
 		}
 		buckets, count = s.bucketsOf(window)
@@ -163,7 +164,8 @@ func (s *summaryScan) readCells(batch scan.ClassBatch, sensor int32, window scan
 	for bucket := range count {
 		for class, owner := range firsts {
 			if cell := bucket*len(firsts) + class; cells[cell].Count != 0 {
-				if s.owners = append(s.owners, owner); found < cell {
+				s.owners = append(s.owners, owner)
+				if found < cell {
 					cells[found] = cells[cell]
 				}
 				found++

@@ -59,7 +59,8 @@ func (c *curve) holds(time int64) (_ bool, err error) {
 	value := types.NewTimestamp(time)
 	for _, step := range c.steps {
 		step.args[step.position] = value
-		if value, err = step.function.Call(c.x.functions, step.args); err != nil || value.IsNull() {
+		value, err = step.function.Call(c.x.functions, step.args)
+		if err != nil || value.IsNull() {
 			return false, err
 		}
 	}

@@ -47,7 +47,8 @@ func newBuiltSide(j *join) (side *builtSide, bytes int) {
 		for row := 0; row < len(own.Strings) && j.rows <= scan.MaxBatchDevices; row++ {
 			if len(own.Strings[row]) <= longestName {
 				name := unique.Make(own.Strings[row])
-				if own.Strings[row] = name.Value(); !slices.Contains(side.names, name) {
+				own.Strings[row] = name.Value()
+				if !slices.Contains(side.names, name) {
 					side.names = append(side.names, name)
 				}
 			}
@@ -141,7 +142,8 @@ func (j *join) buildOnDevices() error {
 	devices := replica.devices
 	replica.devices = replica.all
 	err := j.build()
-	if replica.devices = devices; err != nil {
+	replica.devices = devices
+	if err != nil {
 		// The cause may be a row of a device that this query does not read.
 		return j.build()
 	}

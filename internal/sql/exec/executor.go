@@ -70,7 +70,8 @@ func (e *Executor) execute(ctx context.Context, f *fragment, args []byte, views 
 	state.views, state.out, state.start, state.resume, state.stepRows = views, out, len(out), keys.Max, 0
 	// Every page carries the arguments again, so it should be at least as large.
 	state.full = len(out) + max(pageBytes, len(args))
-	if err = tree.readArgs(ctx, args); err == nil {
+	err = tree.readArgs(ctx, args)
+	if err == nil {
 		if table != nil {
 			state.tables = append(state.tables[:0], table)
 		}
@@ -78,7 +79,8 @@ func (e *Executor) execute(ctx context.Context, f *fragment, args []byte, views 
 		tree.operators, tree.results = e.Memory.Reserve(memory.Queries, user), e.Memory.Reserve(memory.Results, user)
 		err = tree.run(f.plan.Single)
 	}
-	if result, resume = state.out, state.resume; len(views) > 0 && resume >= views[len(views)-1].Span().End {
+	result, resume = state.out, state.resume
+	if len(views) > 0 && resume >= views[len(views)-1].Span().End {
 		resume = keys.Max
 	}
 	clear(state.tables)
@@ -121,7 +123,8 @@ func newFragmentTree(f plan.Fragment) *fragmentTree {
 	t.state.encoder, t.state.repeatable = b.encoder(f.Root, t.root, &t.state.out), isRepeatable(f)
 	t.state.resumable = isResumable(f.Root)
 	t.visitSingle = func(batch scan.Batch) error {
-		if t.state.enter(batch); len(t.state.names) == 0 {
+		t.state.enter(batch)
+		if len(t.state.names) == 0 {
 			return nil
 		}
 		t.visited = true
@@ -145,7 +148,8 @@ func (t *fragmentTree) readArgs(ctx context.Context, args []byte) error {
 	t.begin(ctx, &t.functions, t.params[:0], int(r.Uint()))
 	t.failures, t.state.cutoffs = nil, readCutoffs(&r, t.state.cutoffs[:0])
 	for index := range r.Count() {
-		if t.params = append(t.params, types.ReadValue(&r)); !r.Bool() {
+		t.params = append(t.params, types.ReadValue(&r))
+		if !r.Bool() {
 			continue
 		}
 		if t.failures == nil {

@@ -42,7 +42,8 @@ type fill struct {
 type sample struct{ time, value types.Value }
 
 func sampleOf(operands [2]operand) (s sample, err error) {
-	if s.time, err = operands[0].value(); err == nil {
+	s.time, err = operands[0].value()
+	if err == nil {
 		s.value, err = operands[1].value()
 	}
 	return s, err
@@ -172,7 +173,8 @@ func (g *gapFill) writeGap(bucket types.Value, rest []int32, atStart bool) error
 		if err := f.lookBack(atStart); err != nil {
 			return err
 		}
-		if g.row[f.position] = f.last.value; !f.Interpolate || f.last.value.IsNull() {
+		g.row[f.position] = f.last.value
+		if !f.Interpolate || f.last.value.IsNull() {
 			continue
 		}
 		next, err := g.lookAhead(f, rest)

@@ -238,7 +238,8 @@ func (g *gather) aim(read *backend.Read) error {
 		return err
 	}
 	var fixed int
-	if read.Spans, fixed = spansOf(boxes); len(read.Spans) == 0 && g.node.Fragment.Single {
+	read.Spans, fixed = spansOf(boxes)
+	if len(read.Spans) == 0 && g.node.Fragment.Single {
 		// A name is NULL. The fragment must still run, where it finds no device.
 		read.Spans = []keys.Span{keys.Point(keys.FirstDevice)}
 	}
@@ -259,7 +260,8 @@ func (g *gather) encodeArgs() ([]byte, error) {
 	g.encoded = wire.AppendUint(appendCutoffs(g.encoded, g.scanned, g.x.env.Snapshot), len(g.args.list))
 	for _, arg := range g.args.list {
 		value, err := arg.value()
-		if g.encoded = wire.AppendBool(types.AppendValue(g.encoded, value), err != nil); err == nil {
+		g.encoded = wire.AppendBool(types.AppendValue(g.encoded, value), err != nil)
+		if err == nil {
 			continue
 		}
 		failure := sqlstate.From(err)

@@ -160,7 +160,8 @@ func (j *join) runOnDevices() error {
 		return err
 	}
 	if j.needsMatch() {
-		if replica.devices = j.matched(all); len(replica.devices) == 0 {
+		replica.devices = j.matched(all)
+		if len(replica.devices) == 0 {
 			return nil
 		}
 	}

@@ -74,11 +74,13 @@ func (right *lateralRight) push(r rows) error {
 	if err != nil || r.n == 0 {
 		return err
 	}
-	if j.matched = true; j.filtersLeft() {
+	j.matched = true
+	if j.filtersLeft() {
 		return &j.done
 	}
 	j.rightOut.append(r)
-	if j.leftRows = column.Extended(j.leftRows, len(j.leftRows)+r.n, j.row); len(j.leftRows) < batchRows {
+	j.leftRows = column.Extended(j.leftRows, len(j.leftRows)+r.n, j.row)
+	if len(j.leftRows) < batchRows {
 		return nil
 	}
 	return j.flush()

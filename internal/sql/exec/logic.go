@@ -107,7 +107,8 @@ func (l *logic) eval(r rows) (*types.Vector, error) {
 			}
 			open = append(open, position)
 		}
-		if l.open.positions = open; len(open) == 0 {
+		l.open.positions = open
+		if len(open) == 0 {
 			break
 		}
 	}
@@ -223,7 +224,8 @@ func (c *coalesce) eval(r rows) (*types.Vector, error) {
 				open = append(open, c.open.positions[i])
 			}
 		}
-		if c.open.positions = open; len(open) == 0 {
+		c.open.positions = open
+		if len(open) == 0 {
 			break
 		}
 	}

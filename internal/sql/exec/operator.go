@@ -115,7 +115,8 @@ func (x *execution) yield() error {
 // pace notes work on some rows, and yields now and then. Even no rows count for some.
 func (x *execution) pace(rows int) error {
 	const leastRows, yieldRows = 16, 512
-	if x.unpaced += max(rows, leastRows); x.unpaced < yieldRows {
+	x.unpaced += max(rows, leastRows)
+	if x.unpaced < yieldRows {
 		return nil
 	}
 	return x.yield()

@@ -60,7 +60,8 @@ type position struct {
 }
 
 func (p position) append(dst []byte) []byte {
-	if dst = wire.AppendBool(dst, p != position{}); p == (position{}) {
+	dst = wire.AppendBool(dst, p != position{})
+	if p == (position{}) {
 		return dst
 	}
 	return wire.AppendUint(wire.AppendInt(wire.AppendBytes(dst, p.key), p.time), p.skip)
@@ -107,7 +108,8 @@ func isRepeatable(f plan.Fragment) bool {
 
 func (p *page) push(r rows) error {
 	skipped := min(max(p.from.skip-p.stepRows, 0), r.n)
-	if p.stepRows += r.n; skipped == r.n {
+	p.stepRows += r.n
+	if skipped == r.n {
 		return nil
 	}
 	if err := p.encoder.push(r.slice(skipped, r.n, &p.picked)); err != nil {

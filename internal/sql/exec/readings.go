@@ -140,14 +140,17 @@ func (s *readingScan) read(device, sensor int32) error {
 
 func (s *readingScan) addRun(times []int64, values []float64) bool {
 	// A filter may pass none of a long history.
-	if s.err = s.x.pace(len(times) / 8); s.err != nil {
+	s.err = s.x.pace(len(times) / 8)
+	if s.err != nil {
 		return false
 	}
-	if times, values, s.err = s.bounds.keep(times, values); s.err != nil {
+	times, values, s.err = s.bounds.keep(times, values)
+	if s.err != nil {
 		return false
 	}
 	if n := int(min(s.left, int64(len(times)))); !s.countsAfterFilter() {
-		if s.left -= int64(n); s.backward {
+		s.left -= int64(n)
+		if s.backward {
 			times, values = times[len(times)-n:], values[len(values)-n:]
 		} else {
 			times, values = times[:n], values[:n]

@@ -51,7 +51,8 @@ func (r *recursion) run(next sink) error {
 	}
 	err := r.initial.run(r)
 	for r.current = &r.stepCols; err == nil && r.found.n > 0; {
-		if err = r.startTurn(); err == nil {
+		err = r.startTurn()
+		if err == nil {
 			err = r.step.run(r)
 		}
 	}

@@ -31,7 +31,8 @@ func (set *statSet) append(summaries []scan.Summary) {
 	for i, kind := range set.kinds {
 		v := set.vectors[i]
 		old := v.Len()
-		if appendStat(v, kind, summaries); len(set.filters) == 1 || kind == plan.CountStat {
+		appendStat(v, kind, summaries)
+		if len(set.filters) == 1 || kind == plan.CountStat {
 			continue
 		}
 		for len(v.Nulls) < v.Len() {
@@ -55,7 +56,8 @@ func newRefiner(s *seriesScan) *refiner {
 	r := &refiner{scan: s}
 	r.visit = func(times []int64, values []float64) bool {
 		for _, filter := range r.set.filters {
-			if times, values, r.err = filter.keep(times, values); r.err != nil {
+			times, values, r.err = filter.keep(times, values)
+			if r.err != nil {
 				return false
 			}
 		}
@@ -89,7 +91,8 @@ func (r *refiner) refine(s *scan.Summary, set *statSet, device, sensor int32, wi
 	if least == allPass || least == somePass && set.need == 0 {
 		return nil
 	}
-	if r.set, r.summary[0], r.err = set, (scan.Summary{}), nil; least != nonePass {
+	r.set, r.summary[0], r.err = set, (scan.Summary{}), nil
+	if least != nonePass {
 		if err := batch.Readings(r.scan.table, int(sensor), device, cut, false, r.visit); err != nil {
 			return err
 		}

@@ -30,7 +30,8 @@ func (w *rowWriter) write(row []types.Value) error {
 	for i, v := range w.vectors {
 		v.Append(row[i])
 	}
-	if w.n++; w.n < batchRows {
+	w.n++
+	if w.n < batchRows {
 		return nil
 	}
 	if err := w.x.yield(); err != nil {

@@ -38,7 +38,8 @@ func (b builder) rowScan(n *plan.RowScan) operator {
 	s := &rowScan{x: b.x, node: n, filter: b.deviceFilter(n.Devices), key: keyColumns{replica: b.x.replica, set: n.Devices}}
 	s.keys = b.rowKeys(n)
 	s.visit = func(piece scan.Rows) bool {
-		if s.err = s.pushPiece(&piece); s.err == nil {
+		s.err = s.pushPiece(&piece)
+		if s.err == nil {
 			s.err = s.x.pace(len(piece.Device))
 		}
 		return s.err == nil
@@ -63,7 +64,8 @@ func (s *rowScan) column(c plan.Column) *types.Vector {
 }
 
 func (s *rowScan) run(next sink) (err error) {
-	if s.devices, err = s.filter.devices(); err != nil || len(s.devices) == 0 {
+	s.devices, err = s.filter.devices()
+	if err != nil || len(s.devices) == 0 {
 		return err
 	}
 	s.next, s.err = next, nil
@@ -71,7 +73,8 @@ func (s *rowScan) run(next sink) (err error) {
 	if cutoff := s.x.replica.cutoffs.of(s.node.Table); cutoff != catalog.NoCutoff {
 		visit = func(piece scan.Rows) bool { return visitUnexpired(piece, cutoff, s.node.Backward, s.visit) }
 	}
-	if s.ranges = s.keys.find(s.x.replica.from.key); s.ranges == nil && s.node.Backward {
+	s.ranges = s.keys.find(s.x.replica.from.key)
+	if s.ranges == nil && s.node.Backward {
 		s.ranges = allKeys
 	}
 	switch {

@@ -58,14 +58,16 @@ func (s *seriesScan) column(c plan.Column) *types.Vector {
 func (s *seriesScan) begin(next sink) (ok bool, err error) {
 	s.next = next
 	s.clear()
-	if s.devices, err = s.filter.devices(); err != nil || len(s.devices) == 0 {
+	s.devices, err = s.filter.devices()
+	if err != nil || len(s.devices) == 0 {
 		return false, err
 	}
 	if ok, err := s.bounds.settle(); !ok {
 		return false, err
 	}
 	window := &s.bounds.window
-	if window.From = max(window.From, s.x.replica.cutoffs.of(s.table)); window.From > window.To {
+	window.From = max(window.From, s.x.replica.cutoffs.of(s.table))
+	if window.From > window.To {
 		return false, nil
 	}
 	names := s.x.replica.batch.Sensors(s.table)

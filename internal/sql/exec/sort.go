@@ -120,7 +120,8 @@ func (s *sorter) push(r rows) error {
 				s.positions, s.picks = append(s.positions, int32(i)), append(s.picks, r.at(i))
 			}
 		}
-		if positions, r = s.positions, pick(s.picks); r.n == 0 {
+		positions, r = s.positions, pick(s.picks)
+		if r.n == 0 {
 			return nil
 		}
 	}

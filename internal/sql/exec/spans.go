@@ -55,7 +55,8 @@ type box [plan.KeyParts]nameRange
 
 func (b box) intersect(other *box) (_ box, ok bool) {
 	for part := range b {
-		if b[part], ok = b[part].intersect(other[part]); !ok {
+		b[part], ok = b[part].intersect(other[part])
+		if !ok {
 			break
 		}
 	}

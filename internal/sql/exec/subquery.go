@@ -82,7 +82,8 @@ func (b builder) subquery(e *plan.Subquery, from source) operand {
 	case plan.ExistsSubquery:
 	}
 	traits := plan.ExprTraits(e)
-	if s.volatile = traits.Volatile; len(traits.Free) == 0 {
+	s.volatile = traits.Volatile
+	if len(traits.Free) == 0 {
 		// Like PostgreSQL, run it once even if it is volatile.
 		return operand{s, perRun}
 	}

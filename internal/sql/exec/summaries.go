@@ -193,7 +193,8 @@ func (s *summaryScan) add(summaries []scan.Summary, sensor int32) (kept int, err
 			err = s.decodeTexts(v, sensor)
 		}
 	}
-	if s.labelRows(sensor); err != nil || len(s.owners) < batchRows {
+	s.labelRows(sensor)
+	if err != nil || len(s.owners) < batchRows {
 		return kept, err
 	}
 	return kept, s.flush()
@@ -215,14 +216,16 @@ func (s *summaryScan) addRefined(summaries []scan.Summary, sensor int32) (kept i
 				continue
 			}
 			to := len(s.refined)
-			if s.refined, summaries[to], s.owners[first+to] = append(s.refined, summary), summaries[position], s.owners[row]; s.function != nil {
+			s.refined, summaries[to], s.owners[first+to] = append(s.refined, summary), summaries[position], s.owners[row]
+			if s.function != nil {
 				starts[0].Ints[first+to] = starts[0].Ints[row]
 			}
 		}
 		summaries = summaries[:len(s.refined)]
 		set.append(s.refined)
 	}
-	if s.owners = s.owners[:first+len(summaries)]; s.function != nil {
+	s.owners = s.owners[:first+len(summaries)]
+	if s.function != nil {
 		starts[0].Ints = starts[0].Ints[:len(s.owners)]
 	}
 	return len(summaries), nil

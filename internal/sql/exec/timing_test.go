@@ -120,7 +120,8 @@ func BenchmarkProtocols(b *testing.B) {
 		for i, protocol := range []string{"simple", "unnamed", "prepared"} {
 			run := func(b *testing.B) {
 				rows, _ := connection.Query(b.Context(), query, modes[i])
-				if rows.Close(); rows.Err() != nil {
+				rows.Close()
+				if rows.Err() != nil {
 					b.Fatal(rows.Err())
 				}
 			}

@@ -67,7 +67,8 @@ func epochBucket(e plan.Expr) (time plan.Column, width int64) {
 		return time, 0
 	}
 	seconds, _ := quotient[1].(plan.Const)
-	if time, _ = extract[1].(plan.Column); time.Type != types.Timestamptz || textOf(extract[0]) != "epoch" {
+	time, _ = extract[1].(plan.Column)
+	if time.Type != types.Timestamptz || textOf(extract[0]) != "epoch" {
 		return time, 0
 	}
 	return time, microseconds(seconds.Value)

@@ -86,7 +86,8 @@ func merging(n plan.Node) (plan.Node, perDevice) {
 		}
 	case *plan.Project:
 		if input, own := merging(n.Input); input != nil {
-			if own = own.through(n.Columns); own != nil {
+			own = own.through(n.Columns)
+			if own != nil {
 				return withInputs(n, input), own
 			}
 		}
@@ -96,7 +97,8 @@ func merging(n plan.Node) (plan.Node, perDevice) {
 			break
 		}
 		join := *n
-		if join.Left = left; n.Devices != nil {
+		join.Left = left
+		if n.Devices != nil {
 			join.Devices = &plan.DeviceJoin{Left: n.Devices.Left, Right: n.Devices.Right, Classifies: true}
 		}
 		return &join, own

@@ -21,7 +21,8 @@ func TestPlans(t *testing.T) {
 	for i, text := range cases {
 		query, want, _ := strings.Cut(text, "\n----")
 		got := whole.Must("EXPLAIN " + query).String()
-		if cases[i] = query + "\n----\n" + got; !*update && got != strings.TrimPrefix(want, "\n") {
+		cases[i] = query + "\n----\n" + got
+		if !*update && got != strings.TrimPrefix(want, "\n") {
 			t.Errorf("%s\nwant:%s", cases[i], want)
 		}
 		if len(whole.Must(query).Rows) == 0 {

@@ -75,7 +75,8 @@ func (u usedColumns) trim(n plan.Node) plan.Node {
 		n.Calls = keep(u, n.Calls, func(c plan.AggregateCall) plan.Column { return c.Result })
 		return n
 	case *plan.Window:
-		if n.Calls = keep(u, n.Calls, func(c plan.WindowCall) plan.Column { return c.Result }); len(n.Calls) == 0 {
+		n.Calls = keep(u, n.Calls, func(c plan.WindowCall) plan.Column { return c.Result })
+		if len(n.Calls) == 0 {
 			return u.trim(n.Input)
 		}
 		return n

@@ -17,7 +17,8 @@ func (o *optimizer) chooseScan(n plan.Node) plan.Node {
 	case *plan.Filter:
 		switch scan := (plan.Rewriter{}).InNode(n.Input).(type) {
 		case *plan.RowScan:
-			if scan.Keys = keysOf(scan, n.Where); scan.Devices.Columns() == nil {
+			scan.Keys = keysOf(scan, n.Where)
+			if scan.Devices.Columns() == nil {
 				return &plan.Filter{Input: scan, Where: n.Where}
 			}
 			return filtered(scan, narrowDevices(&scan.Devices, plan.Conjuncts(n.Where), scan.Output()))
@@ -42,7 +43,8 @@ func (o *optimizer) storedScan(n *plan.Scan) plan.Node {
 		return &plan.ReadingScan{Series: series}
 	}
 	scan := &plan.RowScan{Devices: devices, Table: table.ID}
-	if scan.Key = table.PrimaryKey; table.Kind != catalog.GlobalTable {
+	scan.Key = table.PrimaryKey
+	if table.Kind != catalog.GlobalTable {
 		scan.Key = scan.Key[catalog.DeviceKeyLength:]
 	}
 	for position, c := range n.Columns {

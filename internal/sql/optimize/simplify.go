@@ -54,7 +54,8 @@ func simplify(e plan.Expr) plan.Expr {
 		}
 		return e
 	case *plan.In:
-		if e.Arg = unlabelled(e.Arg); len(e.List) == 1 {
+		e.Arg = unlabelled(e.Arg)
+		if len(e.List) == 1 {
 			return equals(e.Arg, unlabelled(e.List[0]))
 		}
 		return e

@@ -119,14 +119,16 @@ func (p *partials) splitOnPath(c plan.AggregateCall, on path, scope []plan.Colum
 		}
 	}
 	// A filter that comes late must not be what guards an argument against an error.
-	if c.Filter = plan.Conjoin(early...); len(late) > 0 && !all(slices.Concat(c.Args, early), cannotFail) {
+	c.Filter = plan.Conjoin(early...)
+	if len(late) > 0 && !all(slices.Concat(c.Args, early), cannotFail) {
 		c.Filter, late = plan.Conjoin(slices.Concat(late, early)...), nil
 	}
 	if !all(slices.Concat(c.Args, plan.Conjuncts(c.Filter)), func(e plan.Expr) bool { return on.computes(e, scope) }) {
 		return c, false
 	}
 	merge = p.split(c)
-	if merge.Filter = plan.Conjoin(late...); len(c.Args) == 0 && c.Filter == nil {
+	merge.Filter = plan.Conjoin(late...)
+	if len(c.Args) == 0 && c.Filter == nil {
 		merge.Args[0] = p.rowCount(on)
 	}
 	return merge, true

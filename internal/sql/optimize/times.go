@@ -105,7 +105,8 @@ func (r *rounder) add(e plan.Expr) (ok bool) {
 		return true
 	case unit != 0 && (r.call == nil || r.unit != 0 && same(zone, r.zone)):
 		// Weeks and months do not nest, so nothing longer than a day serves two expressions.
-		if unit = min(unit, types.Days); r.call == nil || unit < r.unit && !same(r.call, e) {
+		unit = min(unit, types.Days)
+		if r.call == nil || unit < r.unit && !same(r.call, e) {
 			r.call, r.unit, r.zone = truncation(unit, zone, r.scan.Time), unit, zone
 		}
 		return true

@@ -125,7 +125,8 @@ func (s *Statement) operatorWork() (work int) {
 	count := func(text string) {
 		run := 0
 		for i := range len(text) {
-			if run++; strings.IndexByte("+-*/<>=~!@#%^&|`?", text[i]) < 0 {
+			run++
+			if strings.IndexByte("+-*/<>=~!@#%^&|`?", text[i]) < 0 {
 				run = 0
 			}
 			work += 2 * run

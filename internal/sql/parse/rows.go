@@ -59,7 +59,8 @@ func (s *Statement) Rows() *Rows {
 		c.skipToken()
 		c.cut()
 	}
-	if r.tail = c.rest; !c.done() && !c.at("on") && !c.at("returning") {
+	r.tail = c.rest
+	if !c.done() && !c.at("on") && !c.at("returning") {
 		return nil
 	}
 	return r
@@ -149,7 +150,8 @@ func nameLength(text []byte) (n int) {
 func (c *cursor) skipToken() (items int) {
 	for depth := 0; c.bytes < len(c.rest.shape); {
 		ahead := c.rest.shape[c.bytes:]
-		switch c.bytes++; ahead[0] {
+		c.bytes++
+		switch ahead[0] {
 		case literalMark:
 			c.bytes, c.literals = c.bytes+1, c.literals+1
 		case '"':

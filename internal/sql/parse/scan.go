@@ -77,7 +77,8 @@ func (s *Statement) Grow(length int) {
 // Release lets go of the scanned text, and of slices that grew unusually large.
 func (s *Statement) Release() {
 	clear(s.Literals[:cap(s.Literals)])
-	if s.Text = ""; cap(s.Shape) > maxKeptShape || cap(s.Literals) > maxKeptLiterals {
+	s.Text = ""
+	if cap(s.Shape) > maxKeptShape || cap(s.Literals) > maxKeptLiterals {
 		if cap(s.Shape) <= maxSpareShape && cap(s.Literals) <= maxSpareLiterals {
 			spareStatements.Put(&Statement{Shape: s.Shape[:0], Literals: s.Literals[:0]})
 		}
@@ -264,7 +265,8 @@ func skipComment(text string, i int) (end int, closed bool) {
 		case "/*":
 			depth, i = depth+1, i+2
 		case "*/":
-			if depth, i = depth-1, i+2; depth == 0 {
+			depth, i = depth-1, i+2
+			if depth == 0 {
 				return i, true
 			}
 		default:
@@ -283,7 +285,8 @@ func emptied(comment string) string {
 
 // skipDollar skips a parameter or a dollar-quoted string.
 func skipDollar(text string, start int) (end int, kind LiteralKind) {
-	if end = skipDigits(text, start+1); end > start+1 {
+	end = skipDigits(text, start+1)
+	if end > start+1 {
 		return end, parameter
 	}
 	for end < len(text) && text[end] != '$' && isNamePart(text[end]) {

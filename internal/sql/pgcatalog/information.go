@@ -82,7 +82,8 @@ func describeType(fields row, c catalog.Column) {
 	case t.Kind() == types.KindFloat:
 		fields["numeric_precision"], fields["numeric_precision_radix"] = map[types.Type]int{types.Float4: 24, types.Float8: 53}[t], 2
 	case t == types.Numeric:
-		if fields["numeric_precision_radix"] = 10; modified {
+		fields["numeric_precision_radix"] = 10
+		if modified {
 			fields["numeric_precision"], fields["numeric_scale"] = c.Modifiers[0], (modifierOf(c)-lengthHeader)&lowHalf
 		}
 	case t == types.Date:

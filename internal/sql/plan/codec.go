@@ -53,7 +53,8 @@ func appendField(dst []byte, v reflect.Value) []byte {
 		}
 		return appendField(wire.AppendUint(dst, number), v.Elem())
 	case reflect.Pointer:
-		if dst = wire.AppendBool(dst, !v.IsNil()); v.IsNil() {
+		dst = wire.AppendBool(dst, !v.IsNil())
+		if v.IsNil() {
 			return dst
 		}
 		if function, ok := v.Interface().(*builtin.Function); ok {

@@ -78,7 +78,8 @@ func (d *describer) define(projections []Projection) string {
 
 func (d *describer) name(id ColumnID, name string) string {
 	const longest = 48
-	if d.names[id] = name; len(name) > longest {
+	d.names[id] = name
+	if len(name) > longest {
 		delete(d.names, id)
 		return fmt.Sprintf("%s AS #%d", name, id)
 	}

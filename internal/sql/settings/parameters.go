@@ -75,7 +75,8 @@ func anything(_ *Values, value string) (string, error) { return value, nil }
 
 func only(allowed ...string) setter {
 	return func(_ *Values, value string) (string, error) {
-		if value = strings.ToLower(value); !slices.Contains(allowed, value) {
+		value = strings.ToLower(value)
+		if !slices.Contains(allowed, value) {
 			return "", sqlstate.NotSupported("%q", value)
 		}
 		return value, nil

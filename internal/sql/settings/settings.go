@@ -77,7 +77,8 @@ func (v *Values) Stored(name string) (value string, ok bool) {
 	case TransactionReadOnly:
 		return onOff(v.ReadOnly), true
 	}
-	if value, ok = v.changed[name]; ok {
+	value, ok = v.changed[name]
+	if ok {
 		return value, true
 	}
 	p, ok := parameters[name]

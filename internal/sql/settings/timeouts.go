@@ -41,7 +41,8 @@ func setIdleTimeout(v *Values, value string) (string, error) {
 }
 
 func setTimeout(timeout **time.Duration, value string) (string, error) {
-	if *timeout = nil; value == inherited {
+	*timeout = nil
+	if value == inherited {
 		return inherited, nil
 	}
 	parsed, err := parseDuration(value, "ms", 0, math.MaxInt32*time.Millisecond)

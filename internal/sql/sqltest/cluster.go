@@ -95,7 +95,8 @@ func (c *Cluster) ChangeCatalog(_ context.Context, edit func(*catalog.Catalog) e
 		if err := edit(next); err != nil {
 			return err
 		}
-		if next.Version++; c.catalog.CompareAndSwap(old, next) {
+		next.Version++
+		if c.catalog.CompareAndSwap(old, next) {
 			return nil
 		}
 	}
@@ -129,7 +130,8 @@ func (c *Cluster) Read(ctx context.Context, read *backend.Read, consume func([]b
 				result, rest.Start, err = c.executor.Execute(ctx, read.Fragment, read.Args, views, nil)
 				return err
 			})
-			if c.mu.Unlock(); err == nil {
+			c.mu.Unlock()
+			if err == nil {
 				err = consume(result)
 			}
 			if err != nil {

@@ -44,7 +44,8 @@ func packAfter(dst []byte, word uint64, filled uint, numbers []int64, base, step
 		residual := uint64(number - base)
 		base += step
 		word |= residual << (filled & 63)
-		if filled += uint(width); filled >= 64 {
+		filled += uint(width)
+		if filled >= 64 {
 			dst = binary.LittleEndian.AppendUint64(dst, word)
 			filled -= 64
 			word = residual >> (uint(width) - filled)

@@ -26,7 +26,8 @@ func stored(t testing.TB, times []int64, values []float64) (b Block, bytes int) 
 	}
 	encoded := Block{&h, payload}.Append(nil)
 	in := wire.NewReader(encoded)
-	if b = Read(&in, h.Last, new(Header)); in.Err() != nil || in.Len() != 0 || *b.Header != h {
+	b = Read(&in, h.Last, new(Header))
+	if in.Err() != nil || in.Len() != 0 || *b.Header != h {
 		t.Fatalf("header %+v came back as %+v, with error %v", h, b.Header, in.Err())
 	}
 	return b, len(encoded)
@@ -50,7 +51,8 @@ func someValues(random *rand.Rand, count int) []float64 {
 	power, width, slope, kind := math.Pow10(random.IntN(10)), int64(1)<<random.IntN(50), random.Int64N(1000)-500, random.IntN(6)
 	values := make([]float64, count)
 	for i := range values {
-		switch values[i] = float64(random.Int64N(width)+slope*int64(i)) / power; {
+		values[i] = float64(random.Int64N(width)+slope*int64(i)) / power
+		switch {
 		case kind == 0:
 			values[i] = math.Float64frombits(random.Uint64())
 		case kind == 1:
@@ -189,7 +191,8 @@ func FuzzRead(f *testing.F) {
 		if b := Read(&in, 4000, new(Header)); in.Err() == nil {
 			var s scan.Summary
 			i, j := b.Locate(1500, 3000)
-			if b.AddTo(&s, i, j, needAll); s.Count != int64(j-i) {
+			b.AddTo(&s, i, j, needAll)
+			if s.Count != int64(j-i) {
 				t.Fatalf("%d readings from %d to %d", s.Count, i, j)
 			}
 		}

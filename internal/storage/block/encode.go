@@ -90,7 +90,8 @@ func (e *Encoder) scale(h *Header, values []float64) bool {
 func toIntegers(integers []int64, values []float64, decimals uint8) Scaling {
 	for i, value := range values {
 		var result Scaling
-		if integers[i], result = Scale(value, decimals); result != Exact {
+		integers[i], result = Scale(value, decimals)
+		if result != Exact {
 			return result
 		}
 	}

@@ -214,7 +214,8 @@ func greater(a, b float64) float64 {
 
 // AppendSummary appends the stored form of s, which leaves out LastTime.
 func AppendSummary(dst []byte, s *scan.Summary) []byte {
-	if dst = wire.AppendInt(dst, s.Count); s.Count == 0 {
+	dst = wire.AppendInt(dst, s.Count)
+	if s.Count == 0 {
 		return dst
 	}
 	for _, value := range [...]float64{s.Sum, s.Spread, s.Min, s.Max, s.First, s.Last} {
@@ -237,7 +238,8 @@ func ReadSummary(in *wire.Reader, lastTime int64) scan.Summary {
 
 // AppendRollup appends the stored form of a summary that is kept under a time at or after its last.
 func AppendRollup(dst []byte, s *scan.Summary, keptAt int64) []byte {
-	if dst = AppendSummary(dst, s); keptAt == s.LastTime {
+	dst = AppendSummary(dst, s)
+	if keptAt == s.LastTime {
 		return dst
 	}
 	return wire.AppendInt(dst, keptAt-s.LastTime)

@@ -16,7 +16,8 @@ func TestFilterLeavesWhatEncodingTheRestWouldGive(t *testing.T) {
 		for _, sensor := range []string{"new", "old", "other"} {
 			for time := range int64(2) {
 				r := backend.Reading{Device: keys.Device("p", "l", device), Table: 1, Sensor: sensor, Time: 1000 * time, Value: 1.5}
-				if all = append(all, r); sensor != "new" {
+				all = append(all, r)
+				if sensor != "new" {
 					known = append(known, r)
 				}
 			}

@@ -190,7 +190,8 @@ func (r *Runs) Next() bool {
 	if sensor&1 != 0 {
 		count = r.uint()
 	}
-	if sensor >>= 1; sensor == uint64(len(r.Sensors)) {
+	sensor >>= 1
+	if sensor == uint64(len(r.Sensors)) {
 		r.Sensors = append(r.Sensors, Sensor{catalog.TableID(r.uint()), r.bytes()})
 	}
 	if shared > uint64(len(r.Device)) || sensor >= uint64(len(r.Sensors)) {
@@ -216,7 +217,8 @@ func (r *Runs) value() float64 {
 	if number := r.int(); number != rawValue {
 		return block.Unscale(number>>decimalsBits, uint8(number&rawValue))
 	}
-	if r.next += 8; r.next > len(r.encoded) {
+	r.next += 8
+	if r.next > len(r.encoded) {
 		return 0
 	}
 	return math.Float64frombits(binary.LittleEndian.Uint64(r.encoded[r.next-8:]))
@@ -233,7 +235,8 @@ func (r *Runs) uint() (v uint64) {
 	encoded := r.encoded
 	for next, shift := r.next, uint(0); next < len(encoded); next, shift = next+1, shift+7 {
 		b := encoded[next]
-		if v |= uint64(b&0x7f) << (shift & 63); b < 0x80 {
+		v |= uint64(b&0x7f) << (shift & 63)
+		if b < 0x80 {
 			r.next = next + 1
 			return v
 		}

@@ -40,7 +40,8 @@ func EncodeBackfill(dst []byte, terms Terms, late, ahead []backend.Reading) []by
 	if len(late) > 0 {
 		encodedLate = EncodeReadings(nil, late)
 	}
-	if dst = wire.AppendBytes(dst, encodedLate); len(ahead) == 0 {
+	dst = wire.AppendBytes(dst, encodedLate)
+	if len(ahead) == 0 {
 		return dst
 	}
 	return EncodeReadings(dst, ahead)

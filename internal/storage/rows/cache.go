@@ -81,7 +81,8 @@ func (c *Cache) Get(id catalog.TableID, stamp topology.Stamp, devices int) *Tabl
 // Prefetch starts to load the tables, and if asked the headers of their columns.
 func (c *Cache) Prefetch(columns bool) {
 	for _, t := range c.all() {
-		if prefetch.Value(t); columns {
+		prefetch.Value(t)
+		if columns {
 			prefetch.Slice(t.Columns)
 		}
 	}
@@ -154,7 +155,8 @@ func (c *Cache) Large(id catalog.TableID) bool {
 func (c *Cache) SetLarge(id catalog.TableID, large bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.large = slices.DeleteFunc(c.large, func(other catalog.TableID) bool { return other == id }); large {
+	c.large = slices.DeleteFunc(c.large, func(other catalog.TableID) bool { return other == id })
+	if large {
 		c.large = append(c.large, id)
 	}
 }

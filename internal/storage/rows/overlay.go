@@ -121,7 +121,8 @@ func (o Overlay) Before(disk *pebble.Iterator, from, end []byte, count int) ([]b
 	}
 	disk.SetBounds([]byte(start), end)
 	for valid, left := disk.Last(), count; valid; valid = disk.Prev() {
-		if left--; left == 0 {
+		left--
+		if left == 0 {
 			return slices.Clone(disk.Key()), nil
 		}
 	}

@@ -24,7 +24,8 @@ type pageBuilder struct {
 // of the page's window. The read that wanted the page may not need that part, and reports the
 // error if it does.
 func (r *Reader) build(wanting *frame, key pageKey, need scan.Need) *page {
-	if need |= needTotals; need&needEnds != 0 {
+	need |= needTotals
+	if need&needEnds != 0 {
 		need |= needEnds
 	}
 	p, whole := &page{pageKey: key}, true

@@ -122,7 +122,8 @@ func (r *Reader) coverBuckets(f *frame, window scan.Window) {
 }
 
 func floorMod(n, by int64) int64 {
-	if n %= by; n < 0 {
+	n %= by
+	if n < 0 {
 		return n + by
 	}
 	return n
@@ -248,7 +249,8 @@ func (r *Reader) findPages(f *frame, first int) {
 		if p == nil && !c.building && all.noteMiss(hash^c.seed, c.builds > 0) {
 			p = r.build(f, key, need)
 		}
-		if c.pieces[i].page = p; p == nil {
+		c.pieces[i].page = p
+		if p == nil {
 			continue
 		}
 		if p.used.Load() != tick {

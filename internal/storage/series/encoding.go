@@ -19,7 +19,8 @@ func (s Snapshot) Append(dst []byte, oldest topology.Stamp) []byte {
 	dst = wire.AppendUint(dst, len(s.archived))
 	for slot := range Slot(len(s.archived)) {
 		blocks := s.staying(slot)
-		if dst = wire.AppendBool(dst, s.archived[slot] != never); s.archived[slot] != never {
+		dst = wire.AppendBool(dst, s.archived[slot] != never)
+		if s.archived[slot] != never {
 			rollup := s.rollupOf(slot)
 			appendTime(s.archived[slot])
 			dst = block.AppendSummary(dst, &rollup)

@@ -160,7 +160,8 @@ func (w *Writer) Select(c *Column, from []Selected) *Column {
 	var kept []marks
 	for _, fold := range v.marks {
 		for m := range fold.all() {
-			if m.slot = to[m.slot]; m.slot != absent {
+			m.slot = to[m.slot]
+			if m.slot != absent {
 				w.marks.add(m)
 			}
 		}
@@ -234,7 +235,8 @@ func (w *Writer) endSlot(old *tile, slot Slot, blocks []block.Header, archive Ar
 		}
 		archived, written = b.Last, archive.Add(slot, b)
 		end := rollupEnd(&rollup, b)
-		if b.AddTo(&rollup, 0, end, ^scan.Need(0)); end < int(b.Count) {
+		b.AddTo(&rollup, 0, end, ^scan.Need(0))
+		if end < int(b.Count) {
 			archive.AddRollup(slot, b, rollup)
 			rollup = scan.Summary{}
 			b.AddTo(&rollup, end, int(b.Count), ^scan.Need(0))

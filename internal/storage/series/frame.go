@@ -81,7 +81,8 @@ func (f *frame) startOf(time int64) int64 {
 // SummarizeClasses is scan.ClassBatch.SummarizeClasses. Slot wanted[i] has class of[i], or class i
 // if of is nil.
 func (r *Reader) SummarizeClasses(wanted []Slot, of []uint8, classes int, window scan.Window, buckets scan.Buckets, need scan.Need, out []scan.Summary) error {
-	if r.wide = len(wanted) > fewSlots; buckets.Width > 0 {
+	r.wide = len(wanted) > fewSlots
+	if buckets.Width > 0 {
 		need |= scan.NeedCount
 	}
 	f := &r.frame

@@ -229,7 +229,8 @@ func (x *index) pagesFor(t *tile, all *Indexes) *pageSet {
 	defer x.mu.Unlock()
 	s := x.pages.Load()
 	if s != nil && s.tile != &t.starts[0] {
-		if s = s.advance(t); s != nil {
+		s = s.advance(t)
+		if s != nil {
 			x.replace(s, all)
 		}
 	}

@@ -103,7 +103,8 @@ func (x *Indexes) Sweep() {
 	// Pages younger than age stay. Those in use right now may take all of the room.
 	age, kept, limit := uint32(0), int64(0), x.limit.Load()
 	for ; age < idleTicks; age++ {
-		if kept += bytesByAge[age]; kept > limit*3/4 && (age > 1 || kept > limit*5/4) {
+		kept += bytesByAge[age]
+		if kept > limit*3/4 && (age > 1 || kept > limit*5/4) {
 			break
 		}
 	}

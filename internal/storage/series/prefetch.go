@@ -61,7 +61,8 @@ func PrefetchSlot(columns []*Column, slot Slot, from int64) {
 		prefetchPayloads(s.blocksOf(slot), s.payloads, scan.Window{From: from, To: math.MaxInt64}, edgesAndTrailers)
 		for i, logged := 0, s.log.slots[:min(s.filled, mostPrefetchedBytes)]; ; i++ {
 			skipped := bytes.IndexByte(logged[i:], slot)
-			if i += skipped; skipped < 0 {
+			i += skipped
+			if skipped < 0 {
 				break
 			}
 			prefetch.Value(&s.log.points[i])

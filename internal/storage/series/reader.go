@@ -67,7 +67,8 @@ func (r *Reader) Reset(c *Column, stamp topology.Stamp, history History, caches 
 	}
 	r.history, r.tile, r.log = history, &s.tile, s.log.prefix(visible)
 	r.caches, r.column, r.wide = caches, c, false
-	if r.limited = s.lastMark > stamp; !r.limited {
+	r.limited = s.lastMark > stamp
+	if !r.limited {
 		return
 	}
 	for slot := range r.limits {
@@ -189,7 +190,8 @@ func (r *Reader) worthCaching(slot Slot, window scan.Window, kept *run) (_ scan.
 		if wider.From < kept.window.From {
 			longer.From -= kept.window.To - kept.window.From
 		}
-		if longer.From = max(longer.From, r.history.HeldFrom()); longer.From < wider.From && r.fitsCache(slot, longer) {
+		longer.From = max(longer.From, r.history.HeldFrom())
+		if longer.From < wider.From && r.fitsCache(slot, longer) {
 			wider = longer
 		}
 	}

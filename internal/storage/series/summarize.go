@@ -17,7 +17,8 @@ const (
 // Summarize sets out[i] to the summary of the readings of wanted[i] in the window.
 // No slot may be wanted twice.
 func (r *Reader) Summarize(wanted []Slot, window scan.Window, need scan.Need, out []scan.Summary) error {
-	if out = out[:len(wanted)]; len(wanted) > fewSlots {
+	out = out[:len(wanted)]
+	if len(wanted) > fewSlots {
 		return r.SummarizeClasses(wanted, nil, len(wanted), window, scan.Buckets{}, need, out)
 	}
 	r.wide = false
@@ -153,7 +154,8 @@ func (b *bucketer) startOf(time int64) int64 {
 }
 
 func (b *bucketer) moveTo(start int64) {
-	if b.start, b.last = start, start+b.width-1; b.last < start {
+	b.start, b.last = start, start+b.width-1
+	if b.last < start {
 		b.last = math.MaxInt64
 	}
 }

@@ -97,7 +97,8 @@ func TestPowerCutAtEveryOperation(t *testing.T) {
 			}
 			next := log.Next()
 			must(t, log.Append([]byte("after the cut")))
-			if log, findings, _ = open(t, Options{FS: clone, Dir: "/log"}); findings.Damage != nil || log.Next() != next+1 {
+			log, findings, _ = open(t, Options{FS: clone, Dir: "/log"})
+			if findings.Damage != nil || log.Next() != next+1 {
 				t.Fatalf("the second start found %+v, and next is %d", findings, log.Next())
 			}
 		}

@@ -168,7 +168,8 @@ func (s *Scheduler) leave(t *Task, worked time.Duration) {
 
 // leaveLocked charges t's flow for some work, and frees t's core if it has one.
 func (s *Scheduler) leaveLocked(t *Task, worked time.Duration) {
-	if s.unpolled += worked; t.tier == background && worked > 0 {
+	s.unpolled += worked
+	if t.tier == background && worked > 0 {
 		s.upkeptAt = t.since
 	}
 	if s.waiting > 0 {

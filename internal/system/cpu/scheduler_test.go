@@ -161,7 +161,8 @@ func TestAStepThatCannotYieldKeepsOnlyItsLikeWaiting(t *testing.T) {
 		if took := finish(s.Start(ctx, "a"), 10*DearWork); took != 10*DearWork {
 			t.Errorf("dear work took %v", took)
 		}
-		if tasks.Wait(); time.Since(began) != 3*time.Second || s.claimed != 0 {
+		tasks.Wait()
+		if time.Since(began) != 3*time.Second || s.claimed != 0 {
 			t.Errorf("three steps took %v, and left %d claims", time.Since(began), s.claimed)
 		}
 	})
@@ -172,7 +173,8 @@ func TestOneStallDoesNotMakeATaskDear(t *testing.T) {
 		task := New(2, RealRuntime()).Start(ctx, "a")
 		defer task.Pause()
 		for _, want := range []bool{false, false, true} {
-			if _ = task.Yield(); task.Dear() != want {
+			_ = task.Yield()
+			if task.Dear() != want {
 				t.Errorf("after %v, dear is %t", task.Worked(), !want)
 			}
 			time.Sleep(5 * DearWork)

@@ -113,7 +113,8 @@ func (t *Task) Yield() error {
 // Enter is Yield with no free turn, for work that comes in crowds. Its queue then forms here.
 func (t *Task) Enter() error {
 	if t != nil && !t.hasTurn {
-		if t.turnEnd = 0; t.rests && t.scheduler != nil {
+		t.turnEnd = 0
+		if t.rests && t.scheduler != nil {
 			t.scheduler.rest(t)
 		}
 	}
@@ -140,7 +141,8 @@ func (t *Task) Pause() {
 		return
 	}
 	t.tick()
-	if t.active = false; t.rests {
+	t.active = false
+	if t.rests {
 		t.scheduler.owe(t.since, t.worked-t.owed)
 		t.owed = t.worked
 	}

@@ -45,7 +45,8 @@ func KeepHugePages(ctx context.Context) {
 		next := make(map[uintptr]bool, len(full))
 		for _, start := range full {
 			// It fails on old kernels and when no huge page is free, which only costs speed.
-			if next[start] = true; !tried[start] {
+			next[start] = true
+			if !tried[start] {
 				began := time.Now()
 				_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, hugePageBytes, unix.MADV_COLLAPSE)
 				if !wait.Sleep(ctx, max(collapsePause, restRatio*time.Since(began))) {

@@ -103,11 +103,13 @@ func TestDataCannotGrowIntoWhatWorkHolds(t *testing.T) {
 	if err := r.Resize(450 * mib); err != nil {
 		t.Fatal(err)
 	}
-	if b.update(1000*mib, (450+300)*mib, true); b.Pressure() != Full {
+	b.update(1000*mib, (450+300)*mib, true)
+	if b.Pressure() != Full {
 		t.Errorf("beside the work, the pressure is %d", b.Pressure())
 	}
 	r.Release()
-	if b.update(1000*mib, 0, false); b.Pressure() != Roomy {
+	b.update(1000*mib, 0, false)
+	if b.Pressure() != Roomy {
 		t.Errorf("after it, the pressure is %d", b.Pressure())
 	}
 }

@@ -26,7 +26,8 @@ func TestAFullNodeRefusesNewSensorsKeepsTheKnownAndStartsAgain(t *testing.T) {
 			saved += perPost + 1
 		case status == http.StatusBadRequest && strings.Contains(body, "out of memory"):
 			check(t, json.Unmarshal([]byte(body), &reply))
-			if saved += reply.Saved; reply.Saved == 0 || reply.Saved+reply.Refused != perPost+1 {
+			saved += reply.Saved
+			if reply.Saved == 0 || reply.Saved+reply.Refused != perPost+1 {
 				t.Fatalf("got %s", body)
 			}
 		default:

@@ -125,13 +125,15 @@ func (r *storedRange) change(c *command.Change) command.Result {
 }
 
 func (r *storedRange) mutate(c *command.Change) (result command.Result) {
-	if result.Decision = r.contents.decision(c.Request, r.last); result.Decision.Outcome != command.Undecided {
+	result.Decision = r.contents.decision(c.Request, r.last)
+	if result.Decision.Outcome != command.Undecided {
 		if c.Kind == command.Prepare || result.Decision.Outcome == command.Aborted {
 			result.Status = command.Decided
 		}
 		return result
 	}
-	if result = r.check(c); result.Status != command.Done {
+	result = r.check(c)
+	if result.Status != command.Done {
 		return result
 	}
 	for _, m := range c.Mutations {
@@ -169,7 +171,8 @@ func (r *storedRange) check(c *command.Change) (result command.Result) {
 }
 
 func (r *storedRange) decide(c *command.Change) (result command.Result) {
-	switch result.Decision = r.contents.decision(c.Request, r.last); {
+	result.Decision = r.contents.decision(c.Request, r.last)
+	switch {
 	case result.Decision.Outcome != command.Undecided:
 	case r.last > c.Request.Deadline:
 		result.Status = command.Expired

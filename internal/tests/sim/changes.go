@@ -198,7 +198,8 @@ func (c *simulation) replaceKeepers() {
 			s.callers = append(s.callers, done)
 			s.Post(func() {
 				s.clock.SealFunc(old, func(handoff clock.Handoff, err error) {
-					if sealed = err == nil; sealed {
+					sealed = err == nil
+					if sealed {
 						c.keepers = old.Next(handoff, c.chooseKeepers())
 						c.logf("the keepers are now %v", c.keepers.Nodes())
 						s.clock.Adopt(c.keepers)

@@ -85,7 +85,8 @@ func (c *simulation) judge(err error) fate {
 }
 
 func (c *simulation) conclude(op *operation, outcome fate) {
-	if op.fate = max(op.fate, outcome); outcome == acknowledged && op.ended == 0 {
+	op.fate = max(op.fate, outcome)
+	if outcome == acknowledged && op.ended == 0 {
 		op.ended = c.record.moment()
 		c.report.Writes++
 	}
@@ -108,7 +109,8 @@ func (c *simulation) notePromises(device int) {
 func (c *simulation) noteStamp(id int, stamp topology.Stamp) {
 	op := c.record.operations[id]
 	if written := op.writes[0]; op.stamp == 0 && !written.isRow {
-		if c.notePromises(written.device); stamp <= c.promised[written.device] {
+		c.notePromises(written.device)
+		if stamp <= c.promised[written.device] {
 			c.failf("%v gets stamp %d, though %v were closed up to %d", op, stamp, written, c.promised[written.device])
 		}
 	}

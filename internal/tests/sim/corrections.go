@@ -39,7 +39,8 @@ func (r *correctedReading) shownAt(stamp topology.Stamp) bool {
 // newest returns the time of the newest reading there ever was, and of the newest that is left.
 func (s *correctedSensor) newest() (ever, left int64) {
 	for _, r := range s.readings {
-		if ever = max(ever, r.time); r.deleted == 0 {
+		ever = max(ever, r.time)
+		if r.deleted == 0 {
 			left = max(left, r.time)
 		}
 	}
@@ -58,7 +59,8 @@ func (r *storedRange) writeCorrected(envelope *command.Envelope) (result command
 	var runs command.Runs
 	bodies := slices.DeleteFunc([][]byte{envelope.Late, envelope.Append}, func(body []byte) bool { return len(body) == 0 })
 	for _, body := range bodies {
-		if runs.Reset(body); !r.span.Contains(keys.Key(runs.FirstDevice)) || !r.span.Contains(keys.Key(runs.LastDevice)) {
+		runs.Reset(body)
+		if !r.span.Contains(keys.Key(runs.FirstDevice)) || !r.span.Contains(keys.Key(runs.LastDevice)) {
 			return command.Result{Status: command.OutOfSpan}
 		}
 	}
@@ -71,7 +73,8 @@ func (r *storedRange) writeCorrected(envelope *command.Envelope) (result command
 			for k, time := range runs.Times {
 				ever, left := s.newest()
 				if isLate && undoesNothing && stillChecked || !isLate && (time > ever || time > left && undoesNothing) {
-					if s.readings = append(slices.Clip(s.readings), correctedReading{reading: reading{time, runs.Values[k], r.last}}); time <= ever {
+					s.readings = append(slices.Clip(s.readings), correctedReading{reading: reading{time, runs.Values[k], r.last}})
+					if time <= ever {
 						s.changed = r.last
 					}
 				} else {
@@ -173,7 +176,8 @@ func (c *corrector) correct() {
 	for device := 1 + c.random.IntN(deviceCount-1); device < deviceCount; device += 1 + c.random.IntN(4) {
 		state, from := sensorState{}, 1+c.random.Int64N(correctedTimes)
 		maps.Copy(state, next[device])
-		if next[device] = state; kind == "writes" {
+		next[device] = state
+		if kind == "writes" {
 			from = 1 + slices.Max(append(slices.Collect(maps.Keys(state)), 0))
 		}
 		window := scan.Window{From: from, To: min(from+c.random.Int64N(5), correctedTimes)}
@@ -192,7 +196,8 @@ func (c *corrector) correct() {
 		err := c.call(s, func(ctx context.Context, r *router.Router) error {
 			return c.attempt(ctx, r, kind, doomed, slices.Clone(readings))
 		})
-		if c.logf("%s %v through node %d: %v", kind, doomed, s.node.id, err); c.judge(err) == acknowledged {
+		c.logf("%s %v through node %d: %v", kind, doomed, s.node.id, err)
+		if c.judge(err) == acknowledged {
 			c.settled = len(c.states)
 			c.report.Corrections++
 			return
@@ -205,12 +210,14 @@ func (c *corrector) attempt(ctx context.Context, r *router.Router, kind string, 
 	switch kind {
 	case "deletes":
 		var snapshot backend.Snapshot
-		if snapshot, err = r.Snapshot(ctx); err == nil {
+		snapshot, err = r.Snapshot(ctx)
+		if err == nil {
 			err = r.DeleteReadings(ctx, snapshot, correctedTable, doomed)
 		}
 	case "backfills":
 		stream := r.BackfillReadings()
-		if rejections, err = stream.Write(ctx, readings); err == nil {
+		rejections, err = stream.Write(ctx, readings)
+		if err == nil {
 			err = stream.Finish(ctx)
 		}
 	default:

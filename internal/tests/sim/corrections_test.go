@@ -12,7 +12,8 @@ func TestCorrections(t *testing.T) {
 	var corrections atomic.Uint64
 	count := max(*seeds/2, 1)
 	t.Cleanup(func() {
-		if t.Logf("%d corrections were acknowledged", corrections.Load()); corrections.Load() < count {
+		t.Logf("%d corrections were acknowledged", corrections.Load())
+		if corrections.Load() < count {
 			t.Error("corrections have become too rare to be tested")
 		}
 	})

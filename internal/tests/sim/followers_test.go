@@ -54,7 +54,8 @@ func (c *crowd) expectLocalAnswers(when string) {
 		return sum
 	}
 	before := views()
-	if c.clients.sleep(500 * time.Millisecond); views()-before > 10 {
+	c.clients.sleep(500 * time.Millisecond)
+	if views()-before > 10 {
 		c.failf("%s, the voters served %d reads", when, views()-before)
 	}
 }
@@ -114,7 +115,8 @@ func TestFollowersOutliveAnyFeederWithoutASnapshot(t *testing.T) {
 						t.Errorf("%d snapshots were loaded, and a read took %v", loaded, longest)
 					}
 					clear(c.cuts)
-					if n.networkDelay = 0; n.server == nil {
+					n.networkDelay = 0
+					if n.server == nil {
 						c.start(n)
 					}
 				})

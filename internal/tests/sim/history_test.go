@@ -9,7 +9,8 @@ func TestTheCheckerFindsEachAnomaly(t *testing.T) {
 	x, y := object{device: 1}, object{device: 2}
 	write := func(r *record, outcome fate, objects ...object) *operation {
 		op := r.begin(0, objects...)
-		if op.fate = outcome; outcome == acknowledged {
+		op.fate = outcome
+		if outcome == acknowledged {
 			op.ended = r.moment()
 		}
 		return op

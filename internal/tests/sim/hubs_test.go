@@ -81,7 +81,8 @@ func TestClientsBarelyNoticeTheLossOfAHub(t *testing.T) {
 				restore()
 				s.clients.sleep(time.Second)
 				slowestRead := s.stop(reads, 1)
-				if t.Logf("the slowest read took %v, and the slowest write %v", slowestRead, slowestWrite); slowestRead > 100*time.Millisecond || slowestWrite > time.Second {
+				t.Logf("the slowest read took %v, and the slowest write %v", slowestRead, slowestWrite)
+				if slowestRead > 100*time.Millisecond || slowestWrite > time.Second {
 					t.Error("reads must take under 100 ms, and writes under 1 s")
 				}
 			}, func(s *setup) { s.keepers = 1 })
@@ -126,7 +127,8 @@ func TestALostMajorityMultipliesNoMessages(t *testing.T) {
 				heal()
 				s.clients.sleep(2 * time.Second)
 				s.stop(load, 1)
-				if t.Logf("%.1f messages a query; errors %v", each, codes); each > 12 || len(codes) != 1 || codes[sqlstate.Unavailable] == 0 {
+				t.Logf("%.1f messages a query; errors %v", each, codes)
+				if each > 12 || len(codes) != 1 || codes[sqlstate.Unavailable] == 0 {
 					t.Error("a query must take at most 12 messages, and fail only with 58000")
 				}
 				after := s.startLoad(interval, s.guessing(firstQuiet))

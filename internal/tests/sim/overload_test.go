@@ -56,7 +56,8 @@ func TestManyGatewaysCannotBuryARangesHolders(t *testing.T) {
 		s.clients.sleep(began + length - s.now)
 		sent = sentByHolders() - sent
 		full := capacity * int(length/time.Second)
-		if t.Logf("%d answers of a possible %d took %d messages", answers, full, sent); answers < full*9/10 || sent > 2*answers {
+		t.Logf("%d answers of a possible %d took %d messages", answers, full, sent)
+		if answers < full*9/10 || sent > 2*answers {
 			t.Error("the holders must work at 90% of their capacity, and spend most of their messages on answers")
 		}
 		s.stop(flood, 1)

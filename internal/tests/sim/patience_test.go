@@ -109,7 +109,8 @@ func TestABulkLoadFollowsALeaderThatIsDeposedWhileHoldingIt(t *testing.T) {
 			_, err := stream.Write(ctx, readings)
 			return errors.Join(err, stream.Finish(ctx))
 		})
-		if s.conclude(ops[0], s.judge(err)); err != nil {
+		s.conclude(ops[0], s.judge(err))
+		if err != nil {
 			t.Error(err)
 		}
 	}, func(s *setup) { s.keepers = 1 })

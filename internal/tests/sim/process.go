@@ -37,7 +37,8 @@ func newProcess(w *world) *process {
 
 // Now returns the process's own monotonic time.
 func (p *process) Now() time.Duration {
-	if p.spins++; p.spins == maxSpins {
+	p.spins++
+	if p.spins == maxSpins {
 		panic("a loop makes no progress, and never waits")
 	}
 	return p.timerBase + time.Duration(float64(p.now-p.timerSince)*p.timerRate)

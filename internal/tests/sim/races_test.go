@@ -73,7 +73,8 @@ func TestPagesKeepTheirSnapshotWhileTheirNodesFail(t *testing.T) {
 			for _, victim := range s.nodes[:3] {
 				s.after(100*time.Millisecond, func() { s.inflict(strike, victim, 300*time.Millisecond) })
 				began := s.now
-				if s.mustRead(s.node(4), question{history: true, page: 1}, keys.Prefix()); s.now-began < 150*time.Millisecond {
+				s.mustRead(s.node(4), question{history: true, page: 1}, keys.Prefix())
+				if s.now-began < 150*time.Millisecond {
 					t.Error("the read was over before the fault")
 				}
 				s.clients.sleep(2 * time.Second)

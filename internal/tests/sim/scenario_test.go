@@ -150,7 +150,8 @@ func TestCommitsThatBlockEachOtherAllEnd(t *testing.T) {
 				}
 			})
 		}
-		if s.clients.sleep(time.Second); commits < 20 {
+		s.clients.sleep(time.Second)
+		if commits < 20 {
 			t.Errorf("only %d commits succeeded", commits)
 		}
 	})
@@ -292,7 +293,8 @@ func TestABulkLoadWaitsForARangeThatIsOnlySlow(t *testing.T) {
 			_, err := stream.Write(ctx, readings)
 			return errors.Join(err, stream.Finish(ctx))
 		})
-		if s.conclude(ops[0], s.judge(err)); err != nil {
+		s.conclude(ops[0], s.judge(err))
+		if err != nil {
 			t.Error(err)
 		}
 	}, func(s *setup) { s.keepers = 1 })
@@ -313,7 +315,7 @@ func TestARangeThatRecoversLateDoesNotPutOffAnothersRefusal(t *testing.T) {
 		began := s.now
 		s.expect("a read of both", s.querying(5, 1, 9), sqlstate.Unavailable)
 		if took := s.now - began; took > 1600*time.Millisecond {
-			t.Errorf("the refusal took %v, so its patience began again", took)
+			t.Errorf("the refusal took %v, so its deadline began again", took)
 		}
 	})
 }
@@ -330,7 +332,8 @@ func TestAStuckRangeGetsFewMessagesForEachRead(t *testing.T) {
 			s.expect("a read", s.querying(5, 1, 1), sqlstate.Unavailable)
 		}
 		sent := server.routerMessages - before
-		if t.Logf("%d messages a read", sent/reads); sent > reads*mostPerRead {
+		t.Logf("%d messages a read", sent/reads)
+		if sent > reads*mostPerRead {
 			t.Errorf("the limit is %d", mostPerRead)
 		}
 	})

@@ -43,7 +43,8 @@ func TestSeeds(t *testing.T) {
 				return nil
 			}
 			t.Errorf("seed %d: %v\nreplay: go test ./internal/tests/sim -run TestSeeds -seeds 1 -seed %d -narrate", seed, err, seed)
-			if failures++; failures < maxFailures {
+			failures++
+			if failures < maxFailures {
 				return nil
 			}
 			return err

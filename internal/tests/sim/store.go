@@ -228,7 +228,8 @@ func (s *store) Import(id topology.RangeID, span keys.Span) statemachine.Import 
 func (s *staging) Add(chunk []byte) error {
 	in := wire.NewReader(chunk)
 	parcel, position := int(in.Uint()), int(in.Uint())
-	if s.received++; position != s.received || (position > 1 && parcel != s.parcel) {
+	s.received++
+	if position != s.received || (position > 1 && parcel != s.parcel) {
 		s.store.server.failf("node %d got the chunks of range %d mixed up", s.store.server.node.id, s.id)
 	}
 	s.parcel = parcel

@@ -62,7 +62,8 @@ type Part struct {
 // Totals returns the number of rows, of readings, and of bytes in the files.
 func (m *Manifest) Totals() (rows, readings, bytes int64) {
 	for _, part := range m.Parts {
-		if bytes += part.Bytes; part.Series {
+		bytes += part.Bytes
+		if part.Series {
 			readings += part.Rows
 		} else {
 			rows += part.Rows
@@ -223,7 +224,8 @@ func readSeries(record []byte, isText bool) (client.Series, error) {
 	}
 	for i := range series.Points {
 		position := in.Uint()
-		if series.Points[i].Value = float64(position); position >= uint64(len(series.Texts)) {
+		series.Points[i].Value = float64(position)
+		if position >= uint64(len(series.Texts)) {
 			in.Fail()
 		}
 	}

@@ -189,7 +189,8 @@ func restoreSeries(ctx context.Context, target client.Target, nth int, dir strin
 			return err
 		}
 		batch = append(batch, series)
-		if points, size = points+len(series.Points), size+len(record); points >= pointsPerCopy || size >= bytesPerCopy {
+		points, size = points+len(series.Points), size+len(record)
+		if points >= pointsPerCopy || size >= bytesPerCopy {
 			return send()
 		}
 		return nil

@@ -60,7 +60,8 @@ func Write(ctx context.Context, target client.Target, dir string, options Option
 	var versions map[string]int64
 	err := target.Retry(ctx, 0, func(connection *pgx.Conn) (err error) {
 		manifest = Manifest{}
-		if lines, err = takeSnapshot(ctx, connection, dir, &manifest); err == nil {
+		lines, err = takeSnapshot(ctx, connection, dir, &manifest)
+		if err == nil {
 			versions, err = correctionVersions(ctx, connection)
 		}
 		return err
@@ -128,7 +129,8 @@ func (o Options) each(ctx context.Context, count int, job func(ctx context.Conte
 			err := job(ctx, i)
 			mu.Lock()
 			defer mu.Unlock()
-			if done++; err == nil && o.Progress != nil {
+			done++
+			if err == nil && o.Progress != nil {
 				o.Progress(done, count)
 			}
 			return err
@@ -190,7 +192,8 @@ func copyRows(ctx context.Context, connection *pgx.Conn, w *partWriter) error {
 	}
 	err := client.CopyOut(ctx, connection, "SELECT * FROM "+client.Quote(w.Table), func(fields [][]byte) error {
 		record = client.AppendCopyRow(record, fields)
-		if rows++; rows == rowsPerRecord || len(record) >= bytesPerRecord {
+		rows++
+		if rows == rowsPerRecord || len(record) >= bytesPerRecord {
 			return flush()
 		}
 		return nil
@@ -244,7 +247,8 @@ func (l *line) copy(ctx context.Context, connection *pgx.Conn, w *partWriter) er
 	var record []byte
 	flush := func() error {
 		points, texts := series.Points, series.Texts
-		if series.Points, series.Texts, textBytes = series.Points[:0], nil, 0; len(points) == 0 {
+		series.Points, series.Texts, textBytes = series.Points[:0], nil, 0
+		if len(points) == 0 {
 			return nil
 		}
 		sensor := [2]string(series.Sensor[2:])

@@ -85,7 +85,8 @@ func TestUntidyGatewaysSendTheirBacklogAndGetRightAnswers(t *testing.T) {
 	outage.From, config.Duration = -outage.Length+time.Second, 5*time.Second
 	result, err := bench.Run(t.Context(), config)
 	// Three lines of 60 devices make eight scattered gateways, and three minutes of them about 34,000 readings.
-	if expectRight(t, result, err); result.CatchUps.Count != 8 || result.CatchUps.Failed > 0 || result.ReadingsPerSecond*5 < 30_000 {
+	expectRight(t, result, err)
+	if result.CatchUps.Count != 8 || result.CatchUps.Failed > 0 || result.ReadingsPerSecond*5 < 30_000 {
 		t.Error(result)
 	}
 }
@@ -113,7 +114,8 @@ func TestTwoClientsShareOneRun(t *testing.T) {
 	}
 	var guests errgroup.Group
 	guests.Go(func() (err error) {
-		if guest.Team, err = team.Join(t.Context(), listener.Addr().String(), guest.Target.Token); err == nil {
+		guest.Team, err = team.Join(t.Context(), listener.Addr().String(), guest.Target.Token)
+		if err == nil {
 			_, err = bench.Run(t.Context(), guest)
 		}
 		return err

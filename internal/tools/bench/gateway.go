@@ -163,7 +163,7 @@ func (g *gateway) live(ctx context.Context) error {
 }
 
 func (g *gateway) postLive(ctx context.Context, until fleet.Time) (posted, error) {
-	p, err := g.post(ctx, g.method, until, g.writePatience())
+	p, err := g.post(ctx, g.method, until, g.writeTimeout())
 	g.recorder.at(p.acknowledged, func(_ *report.Recording, second *report.SecondRecording) { second.Readings += p.readings })
 	return p, err
 }

@@ -25,7 +25,8 @@ func TargetOf(manifest *local.Manifest) (client.Target, []Process) {
 // drained does not. If none does, it returns them all.
 func Running(manifest *local.Manifest) *local.Manifest {
 	running := *manifest
-	if running.Nodes = slices.DeleteFunc(slices.Clone(manifest.Nodes), isDown); len(running.Nodes) == 0 {
+	running.Nodes = slices.DeleteFunc(slices.Clone(manifest.Nodes), isDown)
+	if len(running.Nodes) == 0 {
 		return manifest
 	}
 	return &running

@@ -64,27 +64,27 @@ func (n *nodes) pick(now fleet.Time, except int) int {
 	return n.mine[rand.IntN(len(n.mine))]
 }
 
-// Patience with one attempt. That for a write under faults doubles with each.
+// Timeouts of one attempt. That for a write under faults doubles with each.
 const (
-	faultyWritePatience = 400 * time.Millisecond
-	longPatience        = 30 * time.Second
+	faultyWriteTimeout = 400 * time.Millisecond
+	longTimeout        = 30 * time.Second
 )
 
-// writePatience is the patience with a write of the measured load.
-func (r *run) writePatience() time.Duration {
+// writeTimeout is the timeout of a write of the measured load.
+func (r *run) writeTimeout() time.Duration {
 	if r.Faults {
-		return faultyWritePatience
+		return faultyWriteTimeout
 	}
-	return longPatience
+	return longTimeout
 }
 
 // insist repeats a request on other nodes until it succeeds, and returns how
 // many attempts failed. The request must be safe to repeat.
-func (r *run) insist(ctx context.Context, what string, patience time.Duration, attempt func(ctx context.Context, node int) error) (int, error) {
+func (r *run) insist(ctx context.Context, what string, timeout time.Duration, attempt func(ctx context.Context, node int) error) (int, error) {
 	giveUp, node := time.Now().Add(settleTime), noNode
 	for failures := 0; ; failures++ {
 		node = r.nodes.pick(r.clock.now(), node)
-		attemptCtx, cancel := context.WithTimeout(ctx, min(patience<<min(failures, 4), longPatience))
+		attemptCtx, cancel := context.WithTimeout(ctx, min(timeout<<min(failures, 4), longTimeout))
 		err := attempt(attemptCtx, node)
 		cancel()
 		if err == nil || ctx.Err() != nil {
@@ -106,7 +106,7 @@ func (r *run) insist(ctx context.Context, what string, patience time.Duration, a
 
 // query is insist for a statement that changes nothing or is safe to repeat.
 func (r *run) query(ctx context.Context, what, sql string) (result client.Result, err error) {
-	_, err = r.insist(ctx, what, longPatience, func(ctx context.Context, node int) (err error) {
+	_, err = r.insist(ctx, what, longTimeout, func(ctx context.Context, node int) (err error) {
 		result, err = r.cluster.Query(ctx, node, sql)
 		return err
 	})

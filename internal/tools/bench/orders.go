@@ -124,7 +124,7 @@ func (d *orderDesk) drawChange(device int, book *orderBook, due fleet.Time) stri
 func (d *orderDesk) change(ctx context.Context, sql string, write check.Write, due fleet.Time) error {
 	var affected int64
 	d.journal.sending(write)
-	failures, err := d.insist(ctx, "change a work order", d.writePatience(), adding(func(ctx context.Context, node int) error {
+	failures, err := d.insist(ctx, "change a work order", d.writeTimeout(), adding(func(ctx context.Context, node int) error {
 		result, err := d.cluster.Query(ctx, node, sql)
 		affected = result.Affected
 		return err

@@ -33,7 +33,8 @@ func (r *run) preload(ctx context.Context, gateways []*gateway) (int64, error) {
 			return 0, err
 		}
 		previous := lag
-		if lag = r.clock.now() - target; lag > previous/10*9 {
+		lag = r.clock.now() - target
+		if lag > previous/10*9 {
 			break
 		}
 	}
@@ -51,7 +52,7 @@ func (r *run) preloadUntil(ctx context.Context, gateways []*gateway, target flee
 		group.SetLimit(min(8*len(r.nodes.mine), 128))
 		for _, g := range behind {
 			group.Go(func() error {
-				p, err := g.post(groupCtx, byLineProtocol, min(g.preloadEnd(target), g.stored+g.timeOf(preloadRequest)), longPatience)
+				p, err := g.post(groupCtx, byLineProtocol, min(g.preloadEnd(target), g.stored+g.timeOf(preloadRequest)), longTimeout)
 				sent.Add(p.readings)
 				return err
 			})

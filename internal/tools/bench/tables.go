@@ -71,7 +71,7 @@ func (r *run) loadTables(ctx context.Context) error {
 		for first := line.First; first < line.End; first += devicesPerStatement {
 			equipment, orders := r.firstRows(line, fleet.Span{First: first, End: min(first+devicesPerStatement, line.End)})
 			for table, rows := range map[string][]byte{"equipment": equipment, "work_orders": orders} {
-				_, err := r.insist(ctx, "copy into "+table, longPatience, adding(func(ctx context.Context, node int) error {
+				_, err := r.insist(ctx, "copy into "+table, longTimeout, adding(func(ctx context.Context, node int) error {
 					return r.cluster.Copy(ctx, node, table, rows)
 				}))
 				if err != nil {

@@ -78,7 +78,8 @@ func (f *importFlags) parse() (err error) {
 	if !slices.Contains([]importer.Epoch{importer.UnknownEpoch, importer.UnixEpoch, importer.WindowsEpoch}, f.Epoch) {
 		return fmt.Errorf("--epoch is unix or windows, not %q", f.Epoch)
 	}
-	if f.Decimal, known = map[string]byte{"": 0, "point": '.', "comma": ','}[f.decimal]; !known {
+	f.Decimal, known = map[string]byte{"": 0, "point": '.', "comma": ','}[f.decimal]
+	if !known {
 		return fmt.Errorf("--decimal is point or comma, not %q", f.decimal)
 	}
 	if f.zone != "" {
@@ -118,7 +119,8 @@ func (f *importFlags) run(command *cobra.Command, target client.Target, paths []
 	}
 	command.PrintErrf("took %v\n", time.Since(started).Round(time.Millisecond))
 	fmt.Fprintf(command.OutOrStdout(), "%d saved, %d rejected, %d malformed\n", report.Saved, report.Rejected, report.Malformed)
-	switch err = cmp.Or(err, finishErr); {
+	err = cmp.Or(err, finishErr)
+	switch {
 	case err != nil && ctx.Err() != nil:
 		return errors.New("interrupted; more may have been saved than was counted, and readings can safely be imported again")
 	case err == nil && report.Malformed > 0 && report.Rejected > 0:

@@ -14,7 +14,7 @@ import (
 )
 
 func newTortureCommand() *cobra.Command {
-	config := torture.Config{Patience: torture.PromisedPatience}
+	config := torture.Config{ErrorLimit: torture.PromisedErrorLimit}
 	var store *storeFlags
 	command := &cobra.Command{
 		Use:   "torture",

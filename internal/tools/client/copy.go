@@ -131,7 +131,8 @@ func (s *rowSplitter) Write(message []byte) (int, error) {
 				return 0, errors.New("the server cut a COPY row short")
 			}
 			length := int32(binary.BigEndian.Uint32(rest))
-			if rest = rest[4:]; length < 0 {
+			rest = rest[4:]
+			if length < 0 {
 				s.fields = append(s.fields, nil)
 			} else {
 				s.fields, rest = append(s.fields, rest[:length]), rest[length:]

@@ -88,7 +88,8 @@ func (r *blockReader) next(buffer []byte) (_ []byte, err error) {
 	}
 	end := size
 	if !errors.Is(err, io.EOF) {
-		if end = r.cut(buffer[:size]); end == 0 && err == nil {
+		end = r.cut(buffer[:size])
+		if end == 0 && err == nil {
 			err = fmt.Errorf("the next line is longer than %d bytes", len(buffer))
 		}
 	}

@@ -84,7 +84,8 @@ func (s *sheet) readRows(text []byte, linesBefore int, found *problems, take fun
 			continue
 		}
 		line, _ := reader.FieldPos(0)
-		switch line, cells = linesBefore+line, tidy(cells); {
+		line, cells = linesBefore+line, tidy(cells)
+		switch {
 		case line <= s.headerLine || len(cells) == 0 || s.isHeader(cells):
 		case len(cells) > len(s.headings):
 			found.add(line, fmt.Sprintf("the row has %d cells, and the header has %d", len(cells), len(s.headings)))

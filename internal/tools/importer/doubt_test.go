@@ -106,7 +106,8 @@ func TestWhatCannotBeKeptIsNotCountedAsSaved(t *testing.T) {
 	for row := range rows + 1 {
 		fmt.Fprintf(&file, "%d,machine %d,1\n", 1_700_000_000+row, row/rows)
 	}
-	if report, err = load(t, cluster, file.String(), forDevice("late")); err != nil || report.Saved != rows || !strings.Contains(fmt.Sprint(report.Problems), "--column device") {
+	report, err = load(t, cluster, file.String(), forDevice("late"))
+	if err != nil || report.Saved != rows || !strings.Contains(fmt.Sprint(report.Problems), "--column device") {
 		t.Errorf("a second machine far down the file gave %+v, %v", report, err)
 	}
 }

@@ -96,7 +96,8 @@ type problems struct {
 }
 
 func (p *problems) add(line int, cause any) {
-	if p.count++; len(p.first) < backend.MaxListedLines {
+	p.count++
+	if len(p.first) < backend.MaxListedLines {
 		p.first = append(p.first, fmt.Sprintf("line %d: %v", line, cause))
 	}
 }

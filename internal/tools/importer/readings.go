@@ -117,7 +117,8 @@ func (l *readingsLoader) takeCell(b *block, sensor client.Sensor, at moment, cel
 		return err
 	}
 	reading := flawedReading{table: l.options.Table, sensor: sensor, time: at.at}
-	if reading.IsText = l.hasTexts && l.texts[sensor[sensorColumn]]; reading.IsText {
+	reading.IsText = l.hasTexts && l.texts[sensor[sensorColumn]]
+	if reading.IsText {
 		err = checkText(cell)
 	} else {
 		reading.value, err = l.numbers.read(cell)

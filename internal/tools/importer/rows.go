@@ -73,7 +73,8 @@ func (im *Importer) newRowsLoader(s *sheet, columns []pgconn.FieldDescription, w
 		}
 		l.fields, names = append(l.fields, f), append(names, client.Quote(column.Name))
 	}
-	if unused = slices.DeleteFunc(unused, func(heading string) bool { return heading == "" }); len(unused) > 0 {
+	unused = slices.DeleteFunc(unused, func(heading string) bool { return heading == "" })
+	if len(unused) > 0 {
 		im.note("left out the columns %q", unused)
 	}
 	l.statement = fmt.Sprintf("COPY %s (%s) FROM STDIN (FORMAT binary)", client.Quote(im.options.Table), strings.Join(names, ", "))
@@ -102,7 +103,8 @@ func (f *field) encode(cells []string) (encoded []byte, err error) {
 		return nil, nil
 	case f.times != nil:
 		var at int64
-		if at, err = f.readTime(text); f.dataType == types.Date {
+		at, err = f.readTime(text)
+		if f.dataType == types.Date {
 			days, _ := types.FloorDivide(at, types.Day)
 			value = types.NewDate(days)
 		} else {
@@ -152,7 +154,8 @@ func (l *rowsLoader) take(ctx context.Context, line int, cells []string) error {
 			return nil
 		}
 	}
-	if l.rows = append(l.rows, pendingRow{line, client.AppendCopyRow(nil, encoded)}); len(l.rows) == rowsPerCopy {
+	l.rows = append(l.rows, pendingRow{line, client.AppendCopyRow(nil, encoded)})
+	if len(l.rows) == rowsPerCopy {
 		return l.finish(ctx)
 	}
 	return nil
@@ -160,7 +163,8 @@ func (l *rowsLoader) take(ctx context.Context, line int, cells []string) error {
 
 func (l *rowsLoader) finish(ctx context.Context) error {
 	rows := l.rows
-	if l.rows = nil; len(rows) == 0 {
+	l.rows = nil
+	if len(rows) == 0 {
 		return nil
 	}
 	return l.target.With(ctx, 0, func(connection *pgx.Conn) error { return l.save(ctx, connection, rows) })

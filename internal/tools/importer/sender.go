@@ -144,7 +144,8 @@ func (s *share) add(h hand) {
 		if len(h.repeats) > 0 && h.repeats[0].position == i {
 			series.repeats, h.repeats = append(series.repeats, repeated{len(series.points), h.repeats[0].repeat}), h.repeats[1:]
 		}
-		if start = reading.keyEnd; len(h.texts) == 0 || h.texts[0].position != i {
+		start = reading.keyEnd
+		if len(h.texts) == 0 || h.texts[0].position != i {
 			series.points = append(series.points, reading.Point)
 			continue
 		}

@@ -41,7 +41,8 @@ func readSample(sample []byte, delimiter rune, most int) (rows []numberedRow) {
 		if errors.Is(err, io.EOF) {
 			break
 		}
-		if cells = tidy(cells); err == nil && len(cells) > 0 {
+		cells = tidy(cells)
+		if err == nil && len(cells) > 0 {
 			line, _ := reader.FieldPos(0)
 			rows = append(rows, numberedRow{line, cells})
 		}

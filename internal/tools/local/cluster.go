@@ -196,8 +196,8 @@ func (c *Cluster) Stop() {
 		}
 	}
 	signal(syscall.SIGTERM, syscall.SIGCONT)
-	impatience := time.AfterFunc(stopTimeout, func() { signal(os.Kill) })
-	defer impatience.Stop()
+	killer := time.AfterFunc(stopTimeout, func() { signal(os.Kill) })
+	defer killer.Stop()
 	for _, p := range running {
 		<-p.exited
 	}

@@ -33,10 +33,11 @@ func (l *lap) writeBacklog(ctx context.Context) {
 	}
 	for {
 		n := l.anyNode()
-		limited, cancel := context.WithTimeout(ctx, bulkPatience)
+		limited, cancel := context.WithTimeout(ctx, bulkTimeout)
 		err := l.clients.Post(limited, n.index, []byte(lines.String()), false)
 		cancel()
-		if operation.Note = fmt.Sprintf("post to %v: %v", n, err); err == nil {
+		operation.Note = fmt.Sprintf("post to %v: %v", n, err)
+		if err == nil {
 			operation.Outcome = history.Done
 			l.tally.add("backlogs")
 		} else if !client.Temporary(err) {

@@ -16,8 +16,8 @@ import (
 const (
 	rowsPerDevice = 50
 	fillerBytes   = 100
-	// bulkPatience is beyond the 30 s that a large commit may wait for a slow leader.
-	bulkPatience = 40 * time.Second
+	// bulkTimeout is beyond the 30 s that a large commit may wait for a slow leader.
+	bulkTimeout = 40 * time.Second
 )
 
 func bulkList(id int64) string { return fmt.Sprint("/bulk/", id) }
@@ -34,7 +34,7 @@ func (l *lap) writeBulk(ctx context.Context) {
 	l.bulks = append(l.bulks, id)
 	l.recordMutex.Unlock()
 
-	ctx, cancel := context.WithTimeout(ctx, bulkPatience)
+	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
 	defer cancel()
 	n, sent := l.anyNode(), l.now()
 	err := n.withSession(ctx, func(s session) error {

@@ -50,14 +50,16 @@ func observe(ctx context.Context, config Config, dir string, target client.Targe
 			limited, cancel := context.WithTimeout(ctx, min(observedLapLength, time.Until(end)))
 			defer cancel()
 			l.shuffle(limited)
-			if l.troubleGoesOn = !last; last {
+			l.troubleGoesOn = !last
+			if last {
 				return l.awaitReplicas(ctx)
 			}
 			return ctx.Err()
 		})
 	}
 	a.logf("in all: %s", a.tally)
-	if err = errors.Join(a.verdict(), err); err == nil {
+	err = errors.Join(a.verdict(), err)
+	if err == nil {
 		_, err = a.insist(ctx, dropTables)
 	}
 	return err
@@ -69,7 +71,7 @@ func (n *node) keepPinging(ctx context.Context) {
 	var conn *pgconn.PgConn
 	for wait.Sleep(ctx, pingInterval) {
 		late := time.AfterFunc(longestPing, func() { n.setSilent(ctx, true) })
-		limited, cancel := context.WithTimeout(ctx, PromisedPatience)
+		limited, cancel := context.WithTimeout(ctx, PromisedErrorLimit)
 		var err error
 		if conn == nil || conn.IsClosed() {
 			conn, err = n.arena.clients.Connect(limited, n.index)

@@ -57,7 +57,8 @@ func (g *gateway) write(ctx context.Context) {
 	b, attempts := g.newBatch(operation.ID, at), 0
 	for ; operation.Outcome == history.Unknown && ctx.Err() == nil; attempts++ {
 		outcome, note := g.send(ctx, b)
-		if operation.Note = fmt.Sprintf("attempt %d: %s", attempts+1, note); outcome == history.Done || attempts == 0 {
+		operation.Note = fmt.Sprintf("attempt %d: %s", attempts+1, note)
+		if outcome == history.Done || attempts == 0 {
 			operation.Outcome = outcome
 		}
 		if outcome != history.Done && !g.mayRetry(ctx, operation.Sent, note) {

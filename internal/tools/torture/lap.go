@@ -200,7 +200,8 @@ func (a *arena) runLap(ctx context.Context, script func(*lap, context.Context) e
 	if err == nil && violations == 0 {
 		return l.dropOwnTables(ctx)
 	}
-	if err = errors.Join(err, l.save()); err == nil && !a.KeepGoing {
+	err = errors.Join(err, l.save())
+	if err == nil && !a.KeepGoing {
 		return errors.New("stopped after the first lap that broke a promise")
 	}
 	return err

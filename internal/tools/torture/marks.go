@@ -66,7 +66,8 @@ func (l *lap) writeMarks(ctx context.Context) {
 			how, err = "one statement", w.update(ctx, s, w.targets...)
 			operation.Outcome = outcomeOf(err)
 		case draw < 8:
-			if how, err = "a transaction", w.begin(ctx, s); err == nil && draw == 4 {
+			how, err = "a transaction", w.begin(ctx, s)
+			if err == nil && draw == 4 {
 				operation.Appends = append(operation.Appends, smallList)
 				_, err = s.run(ctx, fmt.Sprintf("UPDATE torture_small SET "+appendID+" WHERE lap = %d", w.id, w.number))
 			}
@@ -75,7 +76,8 @@ func (l *lap) writeMarks(ctx context.Context) {
 				operation.Outcome = outcomeOf(err)
 			}
 		case draw < 9:
-			if how, err = "a rollback", w.begin(ctx, s); err == nil {
+			how, err = "a rollback", w.begin(ctx, s)
+			if err == nil {
 				_, err = s.run(ctx, "ROLLBACK")
 			}
 		default:

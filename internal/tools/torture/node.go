@@ -60,7 +60,8 @@ func (n *node) dir() string { return n.arena.cluster.Manifest().Nodes[n.index].D
 func (n *node) watch() {
 	exited := n.arena.cluster.Exited(n.index)
 	n.watching.Go(func() {
-		if <-exited; !n.stopped.Swap(true) && !n.mayEnd.Load() {
+		<-exited
+		if !n.stopped.Swap(true) && !n.mayEnd.Load() {
 			n.arena.violated("%v ended by itself; see %s", n, n.arena.cluster.Manifest().Nodes[n.index].Log)
 		}
 	})
@@ -120,8 +121,8 @@ func (n *node) resume() {
 	}
 }
 
-func (n *node) awaitReady(ctx context.Context, patience time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+func (n *node) awaitReady(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return n.arena.cluster.AwaitReady(ctx, n.index)
 }

@@ -172,8 +172,8 @@ func (l *lap) troubleEach(ctx context.Context, candidates func() ([]*node, error
 	defer shuffling.Wait()
 	defer cancel()
 	shuffling.Go(func() { l.shuffle(limited) })
-	// On a machine that is too busy for the promised patience, any node may be stalled.
-	l.majorityKept.Store(l.Patience <= PromisedPatience)
+	// On a machine that is too busy for the promised time limit, any node may be stalled.
+	l.majorityKept.Store(l.ErrorLimit <= PromisedErrorLimit)
 	h := hand{&storm{lap: l}, l.random}
 	deck := []fault{hand.kill, hand.terminate, hand.pause, hand.isolate, hand.slowNetwork, hand.slowDisk, hand.drain}
 	for h.wait(limited, 0, time.Second) {
@@ -198,7 +198,7 @@ func (h hand) wait(ctx context.Context, shortest, longest time.Duration) bool {
 }
 
 // hold logs a fault, and undoes it after a time that may be shorter than an
-// election or longer than the promised patience.
+// election or longer than the promised time limit.
 func (h hand) hold(ctx context.Context, kind string, whom any, undo func()) {
 	h.tally.add("fault " + kind)
 	h.logf("%s: %v", kind, whom)

@@ -89,7 +89,7 @@ func (a *arena) awaitReplicas(ctx context.Context) error {
 // administer calls one of the functions that change ranges. They may refuse for
 // reasons of their own, so their errors are not judged.
 func (a *arena) administer(ctx context.Context, function, arguments string) error {
-	ctx, cancel := context.WithTimeout(ctx, silenceFactor*a.Patience)
+	ctx, cancel := context.WithTimeout(ctx, silenceFactor*a.ErrorLimit)
 	defer cancel()
 	_, err := a.clients.Query(ctx, a.anyNode().index, fmt.Sprintf("SELECT shoal.%s(%s)", function, arguments))
 	if err == nil {

@@ -141,7 +141,7 @@ func (l *lap) expectRefusals(ctx context.Context, n *node, d device) {
 		sent := time.Now()
 		err := request.send()
 		explicit := slices.Contains(request.refusal, client.Code(err)) || status(err) == http.StatusServiceUnavailable
-		if took := time.Since(sent); !explicit || took > l.Patience {
+		if took := time.Since(sent); !explicit || took > l.ErrorLimit {
 			l.violated("without a majority, %v answered %s after %v with: %v", n, request.what, took.Round(time.Millisecond), err)
 		}
 	}

@@ -18,7 +18,7 @@ import (
 	"shoal/internal/tools/torture/history"
 )
 
-// silenceFactor times Patience is how long a client waits for any reply.
+// silenceFactor times ErrorLimit is how long a client waits for any reply.
 const silenceFactor = 5
 
 // snapshotLife is how long a snapshot is promised to last.
@@ -35,7 +35,7 @@ func (n *node) withSession(ctx context.Context, use func(session) error) error {
 }
 
 func (n *node) withSessionOf(ctx context.Context, clients *client.Cluster, use func(session) error) error {
-	ctx, cancel := context.WithTimeout(ctx, silenceFactor*n.arena.Patience)
+	ctx, cancel := context.WithTimeout(ctx, silenceFactor*n.arena.ErrorLimit)
 	defer cancel()
 	return clients.With(ctx, n.index, func(conn *pgconn.PgConn) error { return use(session{n, conn}) })
 }
@@ -87,7 +87,8 @@ func (s session) list(ctx context.Context, sql string) ([][]string, error) {
 		if err != nil {
 			return nil, err
 		}
-		if rows = append(rows, result.Rows...); len(result.Rows) < rowsPerFetch {
+		rows = append(rows, result.Rows...)
+		if len(result.Rows) < rowsPerFetch {
 			_, err = s.run(ctx, "COMMIT")
 			return rows, err
 		}
@@ -131,7 +132,7 @@ func status(err error) int {
 // that it told of a missing majority in time, and only if one could be missing.
 func (n *node) timed(ctx context.Context, what string, request func(context.Context) error) error {
 	a := n.arena
-	limited, cancel := context.WithTimeout(ctx, silenceFactor*a.Patience)
+	limited, cancel := context.WithTimeout(ctx, silenceFactor*a.ErrorLimit)
 	defer cancel()
 	wasPaused, wasTroubled, wasFlooded, sent := n.paused.watch(), n.troubled.watch(), a.flooded.watch(), time.Now()
 	err := request(limited)
@@ -148,7 +149,7 @@ func (n *node) timed(ctx context.Context, what string, request func(context.Cont
 	case limited.Err() != nil:
 		a.violated("%v gave no reply within %v to: %s", n, took, what)
 	case wasFlooded():
-	case (refused || inDoubt) && took > a.Patience:
+	case (refused || inDoubt) && took > a.ErrorLimit:
 		a.violated("%v took %v to refuse (%v): %s", n, took.Round(time.Microsecond), err, what)
 	case refused && a.majorityKept.Load() && !wasTroubled():
 		a.violated("every range has its majority, yet after %v %v refused (%v): %s", took, n, err, what)

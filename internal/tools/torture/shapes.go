@@ -16,7 +16,8 @@ var shapes = [2]string{"left", "right"}
 const mostColumns = 400
 
 func (l *lap) addColumns(ctx context.Context) {
-	if l.columnsSent++; l.columnsSent > mostColumns {
+	l.columnsSent++
+	if l.columnsSent > mostColumns {
 		return
 	}
 	n := l.anyNode()

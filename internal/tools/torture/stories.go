@@ -163,7 +163,8 @@ func (s *story) ofLateCommit(ctx context.Context) {
 	s.run(ctx, "CREATE TABLE @"+columns+"; CREATE TABLE @_kept"+columns, noRows)
 	n := s.anyNode()
 	conn, err := s.clients.Connect(ctx, n.index)
-	if s.over = s.over || err != nil; err != nil {
+	s.over = s.over || err != nil
+	if err != nil {
 		return
 	}
 	defer conn.Close(ctx)

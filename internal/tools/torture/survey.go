@@ -197,7 +197,8 @@ func (l *lap) readHeld(ctx context.Context) {
 		h.began = time.Now().Add(holdLength)
 	default:
 		err := h.track.drawSurvey().ask(ctx, h.session, func() model.Candidates { return h.candidates }, pgerrcode.SnapshotTooOld)
-		switch age = time.Since(h.began); {
+		age = time.Since(h.began)
+		switch {
 		case err == nil && age > snapshotLife:
 			l.tally.add("surveys of old snapshots")
 		case client.Code(err) == pgerrcode.SnapshotTooOld && age < snapshotLife:

@@ -38,8 +38,8 @@ type Config struct {
 	// Nodes and Duration apply to the scenarios that draw their faults at random.
 	Nodes    int
 	Duration time.Duration
-	// Patience is the time within which an explicit error must come.
-	Patience time.Duration
+	// ErrorLimit is the time within which an explicit error must come.
+	ErrorLimit time.Duration
 	// KeepGoing runs further laps after one that broke a promise.
 	KeepGoing bool
 	// BasePort is the first of the cluster's ports; 0 picks free ones.
@@ -47,8 +47,8 @@ type Config struct {
 	Output   io.Writer
 }
 
-// PromisedPatience is the time within which Shoal promises an explicit error.
-const PromisedPatience = 2 * time.Second
+// PromisedErrorLimit is the time within which Shoal promises an explicit error.
+const PromisedErrorLimit = 2 * time.Second
 
 // Scenarios lists the scenarios' names.
 func Scenarios() []string {

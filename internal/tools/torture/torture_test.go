@@ -21,7 +21,7 @@ func TestPromisesHold(t *testing.T) {
 			// A test machine may be busy, so only `shoal torture` holds errors to their 2 s.
 			err := torture.Run(t.Context(), torture.Config{
 				Program: clitest.Program(t), Dir: os.TempDir(), Scenarios: []string{scenario}, Seed: rand.Uint64N(1_000_000_000),
-				Nodes: 4, Duration: 10 * time.Second, Patience: 4 * torture.PromisedPatience, Output: t.Output(),
+				Nodes: 4, Duration: 10 * time.Second, ErrorLimit: 4 * torture.PromisedErrorLimit, Output: t.Output(),
 			})
 			if err != nil {
 				t.Error(err)

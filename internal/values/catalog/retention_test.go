@@ -25,7 +25,8 @@ func TestFreeingGoesByTheLongestRecentPeriod(t *testing.T) {
 	} {
 		now := at(step.now)
 		r = r.WithPeriod(step.period, now)
-		if r.Freed = r.Freeable(now); r.Cutoff(now) != at(step.hidden) || r.Freed != at(step.freeTo) {
+		r.Freed = r.Freeable(now)
+		if r.Cutoff(now) != at(step.hidden) || r.Freed != at(step.freeTo) {
 			t.Fatalf("on day %v the retention is %+v, and hides up to %d", step.now, r, r.Cutoff(now))
 		}
 	}

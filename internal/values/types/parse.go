@@ -173,7 +173,8 @@ func parseArray(elemType Type, input string, zone *Zone) (Value, error) {
 		if len(elems) > 0 && !s.skip(',') {
 			return Value{}, malformed()
 		}
-		if s.while(isSpace); s.peek() == '{' {
+		s.while(isSpace)
+		if s.peek() == '{' {
 			return Value{}, multidimensional()
 		}
 		text, literal, ok := s.arrayElement()
@@ -187,7 +188,8 @@ func parseArray(elemType Type, input string, zone *Zone) (Value, error) {
 				return Value{}, err
 			}
 		}
-		if elems = append(elems, elem); len(elems) > maxArrayLength {
+		elems = append(elems, elem)
+		if len(elems) > maxArrayLength {
 			return Value{}, errLongArray()
 		}
 	}

@@ -159,7 +159,8 @@ func (z *Zone) Period(instant int64) (offset, until int64) {
 		return z.Offset(instant), Infinity
 	}
 	// Where a zone's rule repeats yearly, ZoneBounds ends a leap year a day early.
-	if until = end.UnixMicro() - 1; until < instant {
+	until = end.UnixMicro() - 1
+	if until < instant {
 		until += Day
 	}
 	return z.Offset(instant), until

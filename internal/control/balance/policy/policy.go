@@ -189,7 +189,8 @@ func (p *Planner) Observe(now time.Duration, r *Range, c *Cluster) {
 		p.coolSince = now
 	}
 	p.clusterGrowth.observe(now, c.weight)
-	if p.growth.observe(now, float64(r.Sensors)); c.overfull(r) {
+	p.growth.observe(now, float64(r.Sensors))
+	if c.overfull(r) {
 		// The range is about to move, which may be all that its load needs.
 		p.growth.at = now
 	}

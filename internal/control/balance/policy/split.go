@@ -230,7 +230,8 @@ func (h *heatMap) evenCuts(ways int) []keys.Key {
 				cut, limit, cost = line.Start, mostCrossingBetweenLines, cost-0.25
 			}
 			crossing := h.crossing(cut)
-			if cost += 2 * crossing; crossing <= limit && (best[nth].cut == "" || cost < best[nth].cost) {
+			cost += 2 * crossing
+			if crossing <= limit && (best[nth].cut == "" || cost < best[nth].cost) {
 				best[nth] = choice{cut, cost}
 			}
 		}

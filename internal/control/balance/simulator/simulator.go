@@ -166,7 +166,8 @@ func (s *Simulator) decide(i int, view *policy.Cluster) {
 		if !ok {
 			break
 		}
-		if s.start(r, step, view); r.step != nil {
+		s.start(r, step, view)
+		if r.step != nil {
 			return
 		}
 	}
@@ -177,7 +178,8 @@ func (s *Simulator) decide(i int, view *policy.Cluster) {
 	left, leftReady := r.planner.Offer(s.Now, &r.Range, view)
 	right, rightReady := next.planner.Offer(s.Now, &next.Range, view)
 	step, ok := view.PlanMerge(left, right)
-	if r.merging = ok && (r.merging || leftReady && rightReady) && len(r.Followers)+len(next.Followers) == 0; r.merging {
+	r.merging = ok && (r.merging || leftReady && rightReady) && len(r.Followers)+len(next.Followers) == 0
+	if r.merging {
 		next.planner.Hold(s.Now)
 		if step.Range == next.ID {
 			r = next
@@ -203,7 +205,8 @@ func (s *Simulator) follow(r *modelRange) {
 		if member || node.State != backend.NodeLive || s.Now-r.hotSince < followAfter || s.Now-r.coolSince > coolAfter {
 			continue
 		}
-		if followers = append(followers, node.ID); !slices.Contains(r.Followers, node.ID) {
+		followers = append(followers, node.ID)
+		if !slices.Contains(r.Followers, node.ID) {
 			s.Steps[policy.AddReadReplica]++
 			s.BytesCopied += r.Sensors * recentBytesPerSensor
 		}
@@ -268,7 +271,8 @@ func (s *Simulator) finish(r *modelRange) {
 		if step.To != 0 {
 			changed.Replicas = append(changed.Replicas, topology.Replica{ID: topology.ReplicaID(s.Now), Node: step.To})
 		}
-		if r.Range.Range = &changed; r.Leader == step.From {
+		r.Range.Range = &changed
+		if r.Leader == step.From {
 			r.Leader = step.To
 			r.planner = policy.NewPlanner(s.Now, s.random)
 		}

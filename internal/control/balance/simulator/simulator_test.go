@@ -292,10 +292,12 @@ func TestVotersLeaveAMachineThatOthersKeepBusy(t *testing.T) {
 		t.Errorf("the busy machine still holds %d sensors", left)
 	}
 	clear(s.Steps)
-	if s.Run(4*time.Minute, traffic); s.Steps[policy.Move] > 0 {
+	s.Run(4*time.Minute, traffic)
+	if s.Steps[policy.Move] > 0 {
 		t.Errorf("voters went on moving: %v", s.Steps)
 	}
-	if s.Run(4*time.Minute, background()); s.Nodes()[3].Sensors == 0 {
+	s.Run(4*time.Minute, background())
+	if s.Nodes()[3].Sensors == 0 {
 		t.Error("the machine got no data back once it was quiet")
 	}
 }

@@ -25,8 +25,8 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// patience allows for a loaded machine.
-const patience = 90 * time.Second
+// waitTimeout allows for a loaded machine.
+const waitTimeout = 90 * time.Second
 
 // Cluster is a running cluster.
 type Cluster struct {
@@ -111,7 +111,7 @@ func (c *Cluster) Restart(i int) {
 			s.config.Join = append(s.config.Join, other.config.Listen.Peer)
 		}
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
 	defer cancel()
 	var err error
 	s.node, err = node.Start(ctx, s.config)
@@ -187,7 +187,7 @@ func (c *Cluster) Connect(i int) *pgx.Conn {
 // Eventually repeats try until it returns nil, and fails the test if it never does.
 func (c *Cluster) Eventually(try func(ctx context.Context) error) {
 	c.t.Helper()
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
 	defer cancel()
 	for err := try(ctx); err != nil; err = try(ctx) {
 		if deadline, _ := ctx.Deadline(); time.Until(deadline) < 5*time.Second {

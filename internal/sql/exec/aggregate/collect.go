@@ -21,7 +21,8 @@ type joiner struct {
 }
 
 func (j *joiner) Resize(n int) {
-	if j.states.Resize(n); n == 0 {
+	j.states.Resize(n)
+	if n == 0 {
 		j.bytes = 0
 	}
 }
@@ -72,7 +73,8 @@ type collector struct {
 }
 
 func (c *collector) Resize(n int) {
-	if c.states.Resize(n); n == 0 {
+	c.states.Resize(n)
+	if n == 0 {
 		c.bytes = 0
 	}
 }
@@ -106,7 +108,8 @@ func (c *collector) Result(out *types.Vector) error {
 
 func (c *collector) results(out *types.Vector) error {
 	return results(out, c.states, func(all *collection) (types.Value, error) {
-		switch all.pace = &c.pace; {
+		all.pace = &c.pace
+		switch {
 		case all.len() == 0 || !c.pace.Step():
 			return types.Null(), nil
 		case c.spec.Func == plan.ArrayAgg:

@@ -51,7 +51,8 @@ func (v *floatVariance) Add(groups []int32, args []*types.Vector) error {
 			count, sum, spread = weight(args, row), args[1].Floats[row], sum
 		}
 		m := &v.states[group]
-		if m.merge(count, sum, spread); math.IsInf(m.spread, 0) {
+		m.merge(count, sum, spread)
+		if math.IsInf(m.spread, 0) {
 			if overflowed(m.spread, m.origin, sum) {
 				return errOverflow()
 			}

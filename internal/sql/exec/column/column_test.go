@@ -96,7 +96,8 @@ func TestALongSortYieldsAndStopsAtAnError(t *testing.T) {
 	for _, v := range randomColumns(rand.New(rand.NewPCG(4, 4)), n) {
 		yields := 0
 		_, err := Order{{}}.Sorted([]*types.Vector{v}, Sequence(nil, n), n, func() error {
-			if yields++; yields == 20 {
+			yields++
+			if yields == 20 {
 				return stopped
 			}
 			return nil
@@ -114,7 +115,8 @@ func TestDecodeReturnsWhatWasEncodedOrFails(t *testing.T) {
 			data, decoded := Encode(nil, v), &types.Vector{Kind: v.Kind}
 			for length := range len(data) + 1 {
 				r := wire.NewReader(data[:length])
-				if Decode(&r, decoded, n); (r.Err() == nil) != (length == len(data)) {
+				Decode(&r, decoded, n)
+				if (r.Err() == nil) != (length == len(data)) {
 					t.Fatalf("%d of %d bytes: error %v", length, len(data), r.Err())
 				}
 			}

@@ -75,7 +75,8 @@ type Pace struct {
 // if all its comparisons are equal from then on.
 func (p *Pace) Step() bool {
 	const stepsPerYield = 2048
-	if p.steps++; p.steps%stepsPerYield == 0 && p.Err == nil {
+	p.steps++
+	if p.steps%stepsPerYield == 0 && p.Err == nil {
 		p.Err = p.Yield()
 	}
 	return p.Err == nil
@@ -131,7 +132,8 @@ func sortLong(keyOf func(row int32) int64, rows []int32, o Order, columns []*typ
 	}
 	list := make([]keyed, len(rows))
 	for i := 0; i < len(rows) && pace.Step(); i++ {
-		if list[i] = (keyed{keyOf(rows[i]), rows[i]}); o[0].Descending {
+		list[i] = (keyed{keyOf(rows[i]), rows[i]})
+		if o[0].Descending {
 			list[i].key = ^list[i].key
 		}
 	}

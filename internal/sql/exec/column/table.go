@@ -95,7 +95,8 @@ func (t *Table) look(keys []*types.Vector, n int, add bool) []int32 {
 }
 
 func (t *Table) probe(add bool) {
-	if t.added = t.added[:0]; add {
+	t.added = t.added[:0]
+	if add {
 		t.hashes = grown(t.hashes, len(t.batch), nil)
 	}
 	numbers, number := t.numbers[:len(t.batch)], int32(Absent)

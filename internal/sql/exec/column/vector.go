@@ -55,7 +55,8 @@ func grown[T any](s []T, more int, between func()) []T {
 	}
 	larger := make([]T, 0, len(s)+max(more, len(s)/2))
 	for piece := range slices.Chunk(s, pieceLength) {
-		if larger = append(larger, piece...); between != nil {
+		larger = append(larger, piece...)
+		if between != nil {
 			between()
 		}
 	}
@@ -199,7 +200,8 @@ func Footprint(v *types.Vector) int {
 // Share makes v show the rows of source without copying them. Nothing may then write
 // through v.
 func Share(v, source *types.Vector) {
-	switch v.Nulls = source.Nulls; v.Kind.Layout() {
+	v.Nulls = source.Nulls
+	switch v.Kind.Layout() {
 	case types.LayoutInts:
 		v.Ints = source.Ints
 	case types.LayoutFloats:

@@ -53,7 +53,8 @@ func (f smallFile) Preallocate(_, length int64) error {
 
 func (f smallFile) Write(data []byte) (int, error) {
 	n, err := f.File.Write(bytes.Clone(data[:min(int64(len(data)), f.disk.free())]))
-	if f.disk.sizes[f.name] += int64(n); err == nil && n < len(data) {
+	f.disk.sizes[f.name] += int64(n)
+	if err == nil && n < len(data) {
 		err = syscall.ENOSPC
 	}
 	return n, err
@@ -62,7 +63,8 @@ func (f smallFile) Write(data []byte) (int, error) {
 func TestWritesGoOnFromTheReserveUntilItIsUsedUp(t *testing.T) {
 	small := &smallDisk{vfs.NewMem(), 1000 * mib, map[string]int64{}}
 	d := Open(small, "reserve")
-	if d.Tend(15 * mib); d.Full() || small.free() > 985*mib {
+	d.Tend(15 * mib)
+	if d.Full() || small.free() > 985*mib {
 		t.Fatalf("full is %t, with %d bytes free", d.Full(), small.free())
 	}
 	small.sizes["intruder"] = small.free() - 100
@@ -87,7 +89,8 @@ func TestWritesGoOnFromTheReserveUntilItIsUsedUp(t *testing.T) {
 		full  bool
 	}{{0, true}, {55 * mib, true}, {20 * mib, false}} {
 		small.sizes["intruder"] -= step.freed
-		if d.Tend(15 * mib); d.Full() != step.full {
+		d.Tend(15 * mib)
+		if d.Full() != step.full {
 			t.Errorf("with %d MiB free and %d pieces, full is %t", small.free()/mib, d.pieces, d.Full())
 		}
 	}
@@ -96,7 +99,8 @@ func TestWritesGoOnFromTheReserveUntilItIsUsedUp(t *testing.T) {
 func TestADiskIsFullBeforeAWriteFails(t *testing.T) {
 	small := &smallDisk{vfs.NewMem(), 1000 * mib, map[string]int64{"data": 960 * mib}}
 	d := Open(small, "reserve")
-	if d.Tend(15 * mib); !d.Full() || d.pieces != 0 {
+	d.Tend(15 * mib)
+	if !d.Full() || d.pieces != 0 {
 		t.Errorf("full is %t, with %d pieces", d.Full(), d.pieces)
 	}
 }
@@ -105,7 +109,8 @@ func TestAReserveThatIsTooLargeShrinks(t *testing.T) {
 	small := &smallDisk{vfs.NewMem(), 1000 * mib, map[string]int64{}}
 	d := Open(small, "reserve")
 	d.Tend(60 * mib)
-	if d.Tend(mib); small.free() < 996*mib || small.free() > 999*mib {
+	d.Tend(mib)
+	if small.free() < 996*mib || small.free() > 999*mib {
 		t.Errorf("%d bytes are free", small.free())
 	}
 }

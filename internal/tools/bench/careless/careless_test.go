@@ -206,7 +206,8 @@ func oneNode(int) int { return 0 }
 func (t *trial) repeat(ctx context.Context, request func(n int) error) error {
 	for n := 0; ctx.Err() == nil; n++ {
 		err := request(n)
-		if t.note(ctx, err); err != nil {
+		t.note(ctx, err)
+		if err != nil {
 			wait.Sleep(ctx, time.Second)
 		}
 	}

@@ -63,7 +63,8 @@ func startStore(b *testing.B) *store {
 		config.Program = clitest.Program(b)
 	}
 	var err error
-	if s.dir, err = os.MkdirTemp("", "careless"); err == nil {
+	s.dir, err = os.MkdirTemp("", "careless")
+	if err == nil {
 		config.Dir = s.dir
 		s.cluster, err = local.Start(context.Background(), config)
 	}

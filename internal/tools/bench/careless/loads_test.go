@@ -91,7 +91,8 @@ func reportsBesideAPanel(ctx context.Context, t *trial) {
 			}
 			return err
 		}))
-		if slices.Sort(took); len(took) > 0 {
+		slices.Sort(took)
+		if len(took) > 0 {
 			t.report(took[len(took)/2].Seconds()*1000, unit)
 		}
 	}
@@ -255,7 +256,8 @@ func (t *trial) postNames(ctx context.Context, names int, format string) {
 			body = fmt.Appendf(body, format, sent+n, t.end.Unix())
 		}
 		err := t.post(ctx, sent/perPost, body)
-		if t.note(ctx, err); err != nil {
+		t.note(ctx, err)
+		if err != nil {
 			refusals++
 		}
 	}

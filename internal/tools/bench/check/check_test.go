@@ -211,7 +211,8 @@ func TestADroppedOrDoubledReadingIsCaught(t *testing.T) {
 			"dropped": slices.Delete(slices.Clone(right), i, i+1),
 			"doubled": slices.Insert(slices.Clone(right), i, right[i]),
 		} {
-			if s.rows = rows; name == "doubled" && !q.Kind.Has(workload.ColumnCount) {
+			s.rows = rows
+			if name == "doubled" && !q.Kind.Has(workload.ColumnCount) {
 				continue // The newest reading is the same.
 			}
 			if bounds, values := s.verdicts(q, s.table(q, q.EarliestEdge)); bounds == nil || values == nil {

@@ -180,7 +180,8 @@ func (s *search) explainAt(block int, edge fleet.Time) bool {
 // explain tries every combination of the devices' choices. It uses saved to
 // undo them.
 func (s *search) explain(block int, devices [][][]summary, saved []summary) bool {
-	if s.budget--; len(devices) == 0 || s.budget < 0 {
+	s.budget--
+	if len(devices) == 0 || s.budget < 0 {
 		return s.firstMismatch(block) < 0
 	}
 	sums := s.blockSums(block)

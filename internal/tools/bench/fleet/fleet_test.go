@@ -60,7 +60,8 @@ func TestWindowsAgreeWithTheWholeSeries(t *testing.T) {
 				for _, r := range want {
 					wantCounts[(r.Time-first)/width]++
 				}
-				if series.CountBuckets(after, until, first, width, counts); !slices.Equal(counts, wantCounts) {
+				series.CountBuckets(after, until, first, width, counts)
+				if !slices.Equal(counts, wantCounts) {
 					t.Fatalf("%s: device %d in (%d, %d] has buckets %v; want %v", name, device, after, until, counts, wantCounts)
 				}
 				got := slices.Collect(series.Readings(after, until))

@@ -105,7 +105,8 @@ func (s *Series) CountBuckets(after, until, first, width Time, counts []int64) {
 				next = slot
 			}
 			counts[bucket], counted = counts[bucket]+next-counted, next
-			if slot, into = slot+slots, into+rest; into >= s.step {
+			slot, into = slot+slots, into+rest
+			if into >= s.step {
 				slot, into = slot+1, into-s.step
 			}
 		}

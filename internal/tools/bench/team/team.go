@@ -35,8 +35,8 @@ func newLink(conn net.Conn) link { return link{conn, json.NewEncoder(conn), json
 // protocol is negotiated by TLS, which refuses a member of another version.
 const protocol = "shoal-bench/1"
 
-// patience is how long a member waits for the others in a round.
-const patience = 2 * time.Minute
+// roundTimeout is how long a member waits for the others in a round.
+const roundTimeout = 2 * time.Minute
 
 // Solo returns a team of one.
 func Solo() *Team { return &Team{Size: 1} }
@@ -82,7 +82,7 @@ func Join(ctx context.Context, address, token string) (*Team, error) {
 	}
 	dialer := tls.Dialer{Config: config}
 	conn, err := dialer.DialContext(ctx, "tcp", address)
-	for deadline := time.Now().Add(patience); errors.Is(err, syscall.ECONNREFUSED) && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(roundTimeout); errors.Is(err, syscall.ECONNREFUSED) && time.Now().Before(deadline); {
 		time.Sleep(200 * time.Millisecond)
 		conn, err = dialer.DialContext(ctx, "tcp", address)
 	}
@@ -128,7 +128,7 @@ func Gather[T any](t *Team, mine T) ([]T, error) {
 // exchange returns a JSON array of what all said.
 func (t *Team) exchange(said json.RawMessage) (json.RawMessage, error) {
 	for _, l := range t.links {
-		if err := l.conn.SetDeadline(time.Now().Add(patience)); err != nil {
+		if err := l.conn.SetDeadline(time.Now().Add(roundTimeout)); err != nil {
 			return nil, err
 		}
 	}

@@ -69,7 +69,8 @@ func (p *precedence) schedule() error {
 			if moment[current] > moment[next] {
 				moment[next], cause[next] = moment[current], current
 			}
-			if p.waiting[next]--; p.waiting[next] == 0 {
+			p.waiting[next]--
+			if p.waiting[next] == 0 {
 				ready = append(ready, next)
 			}
 		}

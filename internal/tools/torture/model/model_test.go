@@ -14,7 +14,8 @@ func TestOnlyStatesThatAReadMaySeeExplainItsAnswer(t *testing.T) {
 			t.Errorf("the sum %d is explained: %v", sum, !explained)
 		}
 	}
-	if h.Acknowledge(); h.Oldest().Onward().Explain(query, [][]int64{{7}}) {
+	h.Acknowledge()
+	if h.Oldest().Onward().Explain(query, [][]int64{{7}}) {
 		t.Error("a stale answer is explained")
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// timed counts the steps that were taken under each request's patience.
+// timed counts the steps that were taken under each request's deadline.
 type timed struct {
 	*sqltest.Cluster
 	steps map[*backend.Timesheet]int
@@ -33,7 +33,7 @@ func (c timed) Save(ctx context.Context, mutations []backend.Mutation) (topology
 	return c.Cluster.Save(ctx, mutations)
 }
 
-func TestAStatementsStepsShareOnePatience(t *testing.T) {
+func TestAStatementsStepsShareOneDeadline(t *testing.T) {
 	c := sqltest.New(t)
 	node := timed{c, map[*backend.Timesheet]int{}}
 	c.Engine = sql.NewEngine(sql.Config{Reader: node, Writer: node, Schema: node, Admin: node})
@@ -43,11 +43,11 @@ func TestAStatementsStepsShareOnePatience(t *testing.T) {
 	s.Must("UPDATE equipment SET model = 'm'")
 	for request, steps := range node.steps {
 		if request == nil || steps < 3 {
-			t.Errorf("the snapshot, the read and the commit had these patiences: %v", node.steps)
+			t.Errorf("the snapshot, the read and the commit had these deadlines: %v", node.steps)
 		}
 	}
 	if len(node.steps) != 1 {
-		t.Errorf("there were %d patiences", len(node.steps))
+		t.Errorf("there were %d deadlines", len(node.steps))
 	}
 }
 

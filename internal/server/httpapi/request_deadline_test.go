@@ -35,7 +35,7 @@ func (c slowCatalog) WriteReadings(ctx context.Context, _ []backend.Reading) ([]
 	return nil, nil
 }
 
-func TestAWritesWaitForTheCatalogCountsTowardItsPatience(t *testing.T) {
+func TestAWritesWaitForTheCatalogCountsTowardItsDeadline(t *testing.T) {
 	node, log := slowCatalog{sqltest.New(t), make(chan time.Duration, 1)}, slog.New(slog.DiscardHandler)
 	token := node.Session(t).Must("SELECT shoal.create_token('gateway', 'write')").String()
 	server := httptest.NewServer(httpapi.NewServer(httpapi.Config{Reader: node, Writer: node, Schema: node, Monitor: monitor.New(log), Log: log}).Handler)
