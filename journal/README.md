@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each key decision: the problem, what was tried, the numbers, and the wrong guesses. The figures
-here are from the time of each decision. Current ones are in [docs/performance.md](../docs/performance.md).
+here are from the time of each decision. Packages have the names that they had then; the architecture page has today's. Current figures are in [docs/performance.md](../docs/performance.md).
 
 ## The whole
 
@@ -15,7 +15,7 @@ here are from the time of each decision. Current ones are in [docs/performance.m
 ## Time and replication
 
 - [Reading the clock cheaply](clock.md)
-- [The lead: 75 ms](lead.md)
+- [The lead: from a fixed 75 ms to what each range needs](lead.md)
 - [The replica host: one thread, and Raft used for as little as possible](replica-host.md)
 - [Failover by node pair](failover.md)
 - [Disks that forget: one epoch for the whole node](old-disks.md)
@@ -23,6 +23,8 @@ here are from the time of each decision. Current ones are in [docs/performance.m
 - [The peer transport](transport.md)
 - [Two thousand nodes that start at once](joining.md)
 - [Keeping 2,000 gateways from calling one node](detours.md)
+- [Followers in place of read replicas](followers.md)
+- [Applying ranges side by side](parallel-apply.md)
 
 ## Placement and routing
 
@@ -33,6 +35,16 @@ here are from the time of each decision. Current ones are in [docs/performance.m
 - [Holding an overload back](backpressure.md)
 - [One deadline for a request](one-deadline.md)
 - [Commits across ranges take the stamp of their decision](transactions.md)
+- [Why a larger cluster served less, and hubs](hubs.md)
+- [One budget for retries, hedges and probes](repeat-budget.md)
+- [Packing data on a pool of nodes](placement.md)
+
+## Running a node
+
+- [One scheduler, by measured cost](scheduler.md)
+- [One memory budget, and a reserve of disk](memory-budget.md)
+- [Huge pages after all](huge-pages.md)
+- [Founding a cluster once](founding.md)
 
 ## Storage
 
@@ -42,6 +54,12 @@ here are from the time of each decision. Current ones are in [docs/performance.m
 - [Cached rows, valid by device](row-cache.md)
 - [Dashboards that look back an hour](long-windows.md)
 - [Backup: a short snapshot, then prefixes](backup.md)
+- [An index by time, made of pages that readers build](time-index.md)
+- [Text readings](text-readings.md)
+- [Rejected readings in packs](rejected-readings.md)
+- [Retention with two cutoffs](retention.md)
+- [Deleting and backfilling](corrections.md)
+- [Snapshots that last](held-snapshots.md)
 
 ## SQL
 
@@ -53,12 +71,20 @@ here are from the time of each decision. Current ones are in [docs/performance.m
 - [Variances as accurate as PostgreSQL's](variance.md)
 - [Changing rows without locks](sql-writes.md)
 - [Transactions that meet](contention.md)
+- [What a commit checks](commit-races.md)
+- [Work in proportion to the rows](row-keys.md)
+- [Default ids](sequences.md)
+- [Sharing a join's right side](shared-joins.md)
+- [Buckets when the clocks change](buckets.md)
 
 ## Input
 
 - [Reading clients once a beat](intake.md)
 - [Line protocol: extra tags, line numbers and wrong units](line-protocol.md)
 - [Importing at five million readings a second](import.md)
+- [An importer that does not guess](import-doubt.md)
+- [Holding backlogs at the door](doors.md)
+- [Telegraf, run for real](telegraf.md)
 
 ## Checking
 
@@ -69,3 +95,5 @@ here are from the time of each decision. Current ones are in [docs/performance.m
 - [Known bugs, and the test for each](known-bugs.md)
 - [Fault tests that were changed](changed-tests.md)
 - [Reading the code against what it relies on](library-review.md)
+- [Other systems' tests as a source of wrong answers](peer-queries.md)
+- [Trying the features where they meet](where-features-meet.md)

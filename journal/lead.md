@@ -106,7 +106,7 @@ In the next run, on 287 machines, holders of six replicas sent 250 to 550. The t
 
 ## At the end of the round
 
-`scripts/bench-lead 75ms --set 'writes.preload="2m"' --warm-up 3s` on the bench box, at ccad130. Its host kept the first run's cores waiting for 306 s, and the others' for under 8.
+`scripts/bench-lead 75ms --set 'writes.preload="2m"' --warm-up 3s` on a separate 32-core machine, at ccad130. Its host kept the first run's cores waiting for 306 s, and the others' for under 8.
 
 | | Run 1 | Run 2 | Run 3 |
 | --- | --- | --- | --- |
