@@ -21,3 +21,9 @@ The advice alone comes too late: Go maps new heap afresh and touches it at once.
 
 So a background goroutine collapses memory, one huge page at a time. It takes only stretches that are seven eighths resident, so it does not bring back what Go has
 given up. That last rule, and the pace, were not measured apart. Collapsing took about 1.5% of the store's CPU while heaps were still growing.
+
+## What it cost idle nodes
+
+1,000 idle nodes on 18 cores took 8.1 of them, against 3.3 for `da6b425`. A sixth was the search for resident stretches, on heaps of a few MiB that
+had nothing to gain, and a sixteenth was reading `/proc/stat`. A process under 96 MiB is now left alone, and a quiet node reads its machine's CPU every 10 s.
+That left 5.7 cores. The rest is many timers of one or two seconds, each of which wakes the process; one shared tick would be the next step.

@@ -11,6 +11,8 @@ import (
 const (
 	// machineInterval is how often the machine's CPU is read.
 	machineInterval = 2 * time.Second
+	// A node that uses under quietShare of its cores reads it only every quietInterval.
+	quietShare, quietInterval = 0.02, 10 * time.Second
 	// busyMemory is the time over which it is averaged. Voters move too slowly to help with a burst.
 	busyMemory = 20 * time.Second
 )
@@ -27,7 +29,7 @@ type machineMeter struct {
 // busy returns a share that rises slowly and falls at once. It is at least the share of its own
 // cores that the node uses, and 0 on a system with no /proc.
 func (m *machineMeter) busy(now time.Duration, own float64) float64 {
-	if elapsed := now - m.measuredAt; elapsed >= machineInterval {
+	if elapsed := now - m.measuredAt; elapsed >= quietInterval || elapsed >= machineInterval && own >= quietShare {
 		idle, total := coreSeconds()
 		if m.total > 0 && total > m.total {
 			m.last = max(1-(idle-m.idle)/(total-m.total), min(own, 1))

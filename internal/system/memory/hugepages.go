@@ -22,6 +22,8 @@ const (
 	// for huge pages that were split and filled again in between.
 	passInterval = 2 * time.Second
 	forgetPasses = 256
+	// leastMappedBytes leaves a small process alone. A pass would be a sixth of an idle node's work.
+	leastMappedBytes = 96 << 20
 )
 
 // KeepHugePages moves the process's memory into huge pages until ctx ends. A query touches many
@@ -37,6 +39,9 @@ func KeepHugePages(ctx context.Context) {
 	for pass := 1; wait.Sleep(ctx, passInterval); pass++ {
 		if pass%forgetPasses == 0 {
 			clear(tried)
+		}
+		if takeSample().mapped < leastMappedBytes {
+			continue
 		}
 		full, err := residentStretches()
 		if err != nil {
