@@ -152,6 +152,17 @@ These ran on one 32-core machine that other work kept at a load of 40 to 280, wi
 | `f7751c9` | Simulation | 20,001 to 23,000 | | Passed |
 | `6fb034a` | `random`, 20 nodes, 6 min | 800892774 | 107,576 | Passed |
 | `6fb034a` | Every scenario | 121805191 | 155,896 | **Failed** in `repair` and `random`, once each: the expired readings |
+| `7260d99` | Simulation | 1 to 3,000 | | Passed |
+| `7260d99` | Every scenario, on 12 cores | 121805191 | 185,658 | No wrong answer or loss. **Failed** in `catch-up`, `minority` and `repair`, on 36 refusals: see below |
+| `7260d99` | `random`, 20 nodes, 4 min | 343733401 | 96,057 | Passed |
+| `7260d99` | `catch-up`, `minority` and `repair` again, with the story's statements sent singly, to catch a stall's kernel stack | 121805191 | 88,022 | Passed, with no stall. That does not explain the first run |
+
+In `catch-up`, one message with two `CREATE TABLE`s was refused after 2.85 s. Each statement has its own deadline, as it always had, and the promise now says so. One deadline for
+a whole message would refuse long scripts on a healthy cluster.
+
+**The other 35 refusals are not explained.** In each of two laps one node's process did nothing for 2 to 3 s, while the cluster met another fault, and then answered everything at once.
+Over 800 nodes of another cluster were running on the machine's other cores and the same disk, at a load of about 270. No earlier run had such a stall. It may have been the machine. It may
+also be the collapsing of huge pages, which involves every core, though 919 collapses at a load of 165 to 300 took 49 ms at most.
 
 ## The check of the first release
 
