@@ -62,6 +62,15 @@ Full `veltra`, with clients on every node, one run each. A packet costs such a m
 
 The wrong guess was that windows, which work on refusals, would protect the voters. They do where scans are the cost. Here packets are.
 
+## On 1,820 nodes of 910 one-core machines
+
+This size had [collapsed under 200 queries a second](scale.md#1980-nodes-on-990-one-core-machines). At `9452fe4` it carried the full load at the first try, and
+three times the nodes changed little: the same median, the same steady p99, and the same trouble at a jump. About 130 nodes were hubs or relays,
+about 130 held data, and the median machine was a fifth busy. `docs/sizing.md` has the figures.
+
+Losing a zone hurt less than a jump of the hot spot, so the jump is what to work on next. The zone's loss set off 2,555 moves.
+That run reported 1.5 messages a query, which is not believable. The likely cause is that `shoal bench` could not read the counters of nodes that were cut off.
+
 ## On one machine
 
 Hubs do not make 200 processes on one 32-core machine as cheap as 6. Each query wakes a sleeping process at least four times, and 44% of a quiet

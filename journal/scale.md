@@ -2,7 +2,8 @@
 
 Steady-state upkeep was flat from the first try: about 7 messages a second, 7 connections and 0.5% of
 a core for an idle node, at 100 nodes and at 1,980. Everything that broke was a reaction to slowness
-that made things slower. `docs/sizing.md` has the figures, and describes the machines.
+that made things slower. The figures are [at the end](#figures-from-before-hubs), and
+`docs/sizing.md` describes the machines. This entry ends where [hubs](hubs.md) begins.
 
 ## Gossip's shape
 
@@ -89,4 +90,87 @@ Here the network also sets up a tunnel for each new pair of machines, which can 
 
 [Detours](detours.md) now bound how many nodes call one replica, and [a first load spreads](first-load.md) sooner.
 Detours and parties were tried with 1,980 nodes on 99 machines. The run on hundreds of machines, with the loss of a zone,
-was not repeated, because the machines could not be had. So what breaks first there today is not known.
+was not repeated, because the machines could not be had. It was repeated with [hubs](hubs.md).
+
+## Figures from before hubs
+
+Each is one run of `veltra` without TLS. Latencies are in ms, and bold marks a missed target.
+
+### A thousand nodes on one machine
+
+`shoal local --nodes 1000` on eight cores, commit `f096cf9`. It was ready in 32 s.
+
+| An idle node, over 40 s | Median | 99th percentile | Highest | Target |
+| --- | --- | --- | --- | --- |
+| CPU, of a core | 0.15% | 0.68% | **1.2%** | 1% |
+| Private memory, MiB | 7.9 | 11 | 27 | 40 |
+| With the program's pages, which all share | 33 | 37 | **54** | 40 |
+
+The same machine then ran `--scale 0.025 --query-rate 500` for 60 s, with a jump every 20 s: p50 2.6,
+p99 11, and no failed query. In the warm-up before that, about a quarter of the queries got `58000`.
+
+### Fourteen machines
+
+Two cores each, full `veltra`, one four-core client, commit `f096cf9`.
+
+| Run | Seconds | p50 | p99; target 25 | p99 in the worst second |
+| --- | --- | --- | --- | --- |
+| Two jumps of the hot spot | 135 | 5.4 | 22 | 100 as two ranges moved; 82 and 28 at the jumps |
+| `--faults`. The hot range's leader fell silent and lost power | 58 | 5.4 | 21 | 37; target 100 |
+
+No query failed. The nodes used 6.2 cores, and their machines 13 with the tunnels. The client's own delay had a p99 of 9.
+
+### A hundred machines
+
+`--scale 10` is 24 million sensors, 5 million readings/s, and 200,000 queries/s, 160,000 of them on 1,000 devices.
+
+| Cores a machine | Four-core clients | Commit | Run | Seconds | p50 | p99; target 25 | Failed queries |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 4 | 18 | `e408ad6` | No jump | 16 | 8.2 | 21 | 0 |
+| 4 | 18 | `e408ad6` | One jump | 75 | 6.9 | **108** | 0.05% |
+| 4 | 18 | `e408ad6` | Balancing off after the warm-up | 20 | Failed | Failed | 57% |
+| 2 | 16 | `6d9a722` | One jump | 75 | 317 | **Failed** | 2.3% |
+
+The jump's own second set that p99, with a p50 of 231 and all of the failures. The next second had a p99 of 27,
+and the other 73 had 14 to 22. The line that became hot had 12 replicas after 0.5 s, and 48 after 0.8 s. The nodes
+used 75 cores and 76 GiB, and a read of the clock took 4 ms.
+
+With balancing off, p99 passed 100 in the third second, when the hot spot had under a third of its load. Every reading was still saved.
+
+#### Growth
+
+The highest rate with p99 under 100, in steps of 8 to 10 s, with a hot spot that does not jump. The
+fleet and its readings are `--scale 0.1` for each machine.
+
+| Machines × cores | Commit | Queries/s held | p99 there | Next step | Of linear; target 80% |
+| --- | --- | --- | --- | --- | --- |
+| 12 × 2 | `7152ae5` | 30,000 | 31 | 807 at 36,000 | |
+| 100 × 2 | `e018909` | 75,000 | 97 | Collapsed at 100,000 | **30%** |
+| 12 × 2 | `f096cf9` | 42,000 | 46 | 126 at 48,000 | |
+| 12 × 4 | `f096cf9` | 125,000 | 33 | Not run | |
+| 100 × 4 | `e408ad6` | 200,000 | 21 | Not run | Not known |
+
+Both two-core runs on 100 machines came before a fix to the cache of rows, which the hot line's 1,000 changes a
+second had defeated. Neither four-core run reached its limit: at 200,000 the machines were about a third busy.
+
+### A thousand machines
+
+At that time no load had been held on more than 100 machines. These runs are of older commits, and some ended without an audit.
+The first three are from before `44c8699`, and so before [detours](detours.md). The last was made to test those.
+
+| Machines × cores | Nodes | Load | Result |
+| --- | --- | --- | --- |
+| 100 × 2 | 1,000 | `--scale 0.1`, 2,000 queries/s, for 13 to 20 s | p50 18, p99 48 |
+| 990 × 1 | 1,980 | None | Formed in 45 s, as fast as the nodes were started |
+| 990 × 1 | 1,980 | `--scale 0.1`, 200 queries/s | **Most queries failed within 20 s** |
+| 99 × 1 | 1,980 | 2,000 queries/s, with jumps | Formed in 11 to 14 s. p50 17, **p99 688** because of one stall of 5 s |
+
+An idle node's upkeep did not grow. These are medians from before `44c8699`, and the last two rows sample one zone.
+
+| Nodes | Machines | CPU, of a core | Private MiB | Peer connections | Messages sent a second |
+| --- | --- | --- | --- | --- | --- |
+| 100 | 100 | 0.50% | 7.2 | 8 | 7 |
+| 1,000 | 100 | 0.49% | 8.5 | 7 | 7 |
+| 1,980 | 990 | 0.47% | 8.7 | 7 | 7 |
+
+At 1,980 nodes an idle keeper used 6% of a core, and 38% of its machine with the tunnels.
