@@ -1,12 +1,43 @@
 # The baseline
 
-The baseline is commit `ceffed6`, the first at which `shoal bench` ran `veltra` from start to finish
+## Against release 0.1.0
+
+`da6b425` was timed alternately with `0f0715f` on a 32-core virtual machine that ran nothing else, with the newer program making the load for both.
+Each turn ran both workloads, on a new cluster each:
+
+```sh
+SHOAL=../old/bin/shoal BENCH=bin/shoal scripts/bench-local "--nodes 6" --workload veltra --duration 22s \
+	--set 'hot_spot.jump_every="10s"' --set 'writes.preload="2m"'
+```
+
+| Three runs each, in order | `veltra`, `da6b425` | `veltra`, `0f0715f` | `control-room`, `da6b425` | `control-room`, `0f0715f` |
+| --- | --- | --- | --- | --- |
+| Query p50, ms | 4.0, 2.9, 2.9 | 3.1, 2.7, 2.9 | 3.8, 3.6, 3.6 | 3.0, 2.8, 3.4 |
+| Query p99 over the run, ms | 16, 8.6, 8.2 | 13, 9.2, 12 | 18, 17, 18 | 11, 9.0, 14 |
+| Query p99, worst 10 s, ms | 20, 8.6, 8.6 | 15, 9.9, 21 | 22, 19, 19 | 12, 9.2, 16 |
+| Query p99.9, ms | 40, 12, 18 | 24, 17, 40 | 31, 30, 35 | 18, 13, 23 |
+| p99 of `plant` or `plant_chart`, ms | 21, 12, 11 | 21, 14, 19 | 37, 38, 36 | 17, 15, 23 |
+| Write p99, ms | 98, 89, 89 | 38, 31, 40 | 97, 95, 95 | 31, 27, 37 |
+| Cores | 12.4, 12.1, 12.1 | 13.6, 11.9, 14.3 | 15.4, 16.2, 16.2 | 13.0, 11.6, 14.1 |
+| Memory, GiB | 6.3, 6.3, 6.1 | 9.7, 9.6, 9.4 | 5.9, 5.9, 5.8 | 9.6, 9.8, 10.0 |
+| Preload, s | 13, 10, 11 | 7.3, 6.0, 6.8 | 12, 11, 12 | 6.3, 6.0, 6.8 |
+| Seconds that the host kept the cores waiting, in the whole turn | 209, 29, 11 | 74, 2, 26 | | |
+
+No query failed, and no answer was wrong. `control-room` is quicker and cheaper in every run, writes are acknowledged in under half the time, and the preload takes about 60% as long.
+
+`veltra`'s queries gained nothing. By the medians they take 12% more cores and have a longer tail, though the ranges of both overlap. The [short lead](lead.md) is the likely cause: it
+sends more frames, and hides less of a stall. Memory is 3.3 to 4 GiB higher in every run, and I did not look for where it goes.
+
+Two minutes of history flatter `control-room` on both sides, since its windows reach back 14. [Writes alone](../docs/performance.md#writes) took 7.44 and 7.36 cores at `da6b425`,
+with acknowledgements at a p99 of 76 and 80 ms. [doors.md](doors.md#where-it-ended) compares floods and backlogs.
+
+## Release 0.1.0 against the first version
+
+The baseline here and below is commit `ceffed6`, the first at which `shoal bench` ran `veltra` from start to finish
 with right answers.
 
-## The finished round
-
 It was timed alternately with `8a68b69` on a 32-core virtual machine that ran nothing else, by `scripts/bench-case veltra`, with the newer program
-making the load for both. This is the slow machine of [performance.md](../docs/performance.md).
+making the load for both. This is the slow machine of [0.1.0's figures](figures-0.1.0.md).
 
 | Three runs each | Baseline | `8a68b69` |
 | --- | --- | --- |

@@ -29,7 +29,7 @@ With a month's retention the partition is tens of gigabytes, and it is no longer
 
 ## After
 
-A full-scale soak of 62 minutes at `66ebbac` had a flat p99 and flat folders ([performance.md](../docs/performance.md#an-hour-long-soak)).
+A full-scale soak of 62 minutes at `66ebbac` had a flat p99 and flat folders ([the figures](figures-0.1.0.md#an-hour-long-soak)).
 Memory rose from 9.3 to 14.1 GiB in the first 24 minutes, as the 15 minutes of readings and then the caches filled, and by 0.5 GiB in the next 38.
 
 A later soak looked for that creep: six nodes at scale 0.1 for 62 minutes, on a busy machine, with a collection and a heap profile of each node every two minutes. From minute 20 to 60 the live heaps
