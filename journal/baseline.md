@@ -26,7 +26,7 @@ SHOAL=../old/bin/shoal BENCH=bin/shoal scripts/bench-local "--nodes 6" --workloa
 No query failed, and no answer was wrong. `control-room` is quicker and cheaper in every run, writes are acknowledged in under half the time, and the preload takes about 60% as long.
 
 `veltra`'s queries gained nothing. By the medians they take 12% more cores and have a longer tail, though the ranges of both overlap. The [short lead](lead.md) is the likely cause: it
-sends more frames, and hides less of a stall. Memory is 3.3 to 4 GiB higher in every run, and I did not look for where it goes.
+sends more frames, and hides less of a stall. Memory is 3.3 to 4.2 GiB higher in every run, and I did not look for where it goes.
 
 Two minutes of history flatter `control-room` on both sides, since its windows reach back 14. [Writes alone](../docs/performance.md#writes) took 7.44 and 7.36 cores at `da6b425`,
 with acknowledgements at a p99 of 76 and 80 ms. [doors.md](doors.md#where-it-ended) compares floods and backlogs.
