@@ -118,3 +118,8 @@ is comparable only between runs of one client, and a client that gives up on a n
 | `sim` `TestASlowNetworkDoesNotMakeFollowersChurn` | Its limit was raised from 28 changes of feeder to 56 after it failed, before it was first committed | Weaker than first meant, and fitted to the 52 that occur. It still tells the fix from its absence, which gives 156 and 6 snapshots. Loading none is still required |
 | `sim` `TestACrowdWhoseReadsAreStuckFollows` | Changed after it failed, before it was first committed | The earlier form is not in the history, so they cannot be compared. It requires all 37 nodes to follow, but reports late reads itself, and so does not test that the router does |
 | `torture`, the story of a late commit | It sends its statements singly, after a message with two was refused in 2.85 s | Each is still held to 2 s, and the commit's check is the same. Its author made this change, and **nobody else has checked it** |
+
+## Torture's story of a late commit (`338c8b5`)
+
+It sent two statements in one message, and once got its refusal after more than 2 s. It now sends them singly. A second reading found the limit, the faults and the
+checks of the commit unchanged, and the deadline is by design one for each statement. But this story no longer holds a message of several statements to 2 s in all, so it is narrower than it was.

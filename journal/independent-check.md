@@ -256,3 +256,8 @@ steps. It lost nothing, but **failed** with the wrong answer in the table above.
 Overload, shortly before `817169a`: three nodes on two cores held about 6,000 `line-storm` queries a second and were offered
 20,000 for 8 s. No answer was wrong, memory stayed under 790 MiB, readings were acknowledged throughout (p99 214 ms),
 and p99 was back under 10 ms 7 s after the excess stopped. Five of those seconds were the client's own queue.
+
+### After the last change of code
+
+The machine was so loaded during the run with unexplained freezes because 1,000 local nodes were being tried on its other cores. That is the likely cause, and is not proven.
+`shoal torture --keep-going` at `338c8b5`, with a new seed and the machine to itself, kept every promise in every scenario.
