@@ -310,7 +310,7 @@ func (d *Decoder) sortOtherTags() error {
 			return fmt.Errorf("tag %q is repeated", d.otherTags[i].key)
 		}
 	}
-	d.markedBad = slices.ContainsFunc(d.otherTags, func(t tag) bool { return isQuality(t.key) && isBad(t.value) })
+	d.markedBad = slices.ContainsFunc(d.otherTags, func(t tag) bool { return isQuality(t.key) && IsBadQuality(t.value) })
 	d.otherTags = slices.DeleteFunc(d.otherTags, tag.describesDelivery)
 	return nil
 }

@@ -39,7 +39,7 @@ func (d *Decoder) decodeFields(entry tokens, line int) error {
 			d.setValue(&reading, value)
 		}
 		if reading.Detail != nil && isQuality(field) {
-			quality, d.markedBad = len(d.batch.Readings), d.markedBad || isBad([]byte(reading.Detail.Text))
+			quality, d.markedBad = len(d.batch.Readings), d.markedBad || IsBadQuality([]byte(reading.Detail.Text))
 		}
 		if _, isText := reading.Text(); isText != d.intoText {
 			if d.intoText {
@@ -121,8 +121,8 @@ func isQuality(key []byte) bool { return bytes.EqualFold(key, []byte("quality"))
 // Telegraf sends, and an OPC UA status code whose top bit is set.
 var badQuality = regexp.MustCompile(`^\s*(?i:bad)|(?i:\b(status(code)?_?|opc_quality_)bad)|\b0[xX][89a-fA-F][0-9a-fA-F]{7}\b`)
 
-// isBad reports whether a quality says that the reading must not be used. "Uncertain" does not.
-func isBad(quality []byte) bool {
+// IsBadQuality reports whether a quality says that the reading must not be used. "Uncertain" does not.
+func IsBadQuality(quality []byte) bool {
 	const badSeverity = 1 << 31
 	// Most qualities are good, and lack what every bad one has.
 	if code := digitsOf(quality); code >= 0 {

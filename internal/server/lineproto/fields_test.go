@@ -60,7 +60,7 @@ func TestQualities(t *testing.T) {
 		"The operation succeeded. StatusGood (0x0)": false, "OK (0x0)": false, "Good": false, "192": false, "0": false, "": false, "not bad": false,
 		"The value is derived from multiple sources and has less than the required number of Good sources. StatusUncertainSubNormal (0x40950000)": false,
 	} {
-		if isBad([]byte(quality)) != want {
+		if IsBadQuality([]byte(quality)) != want {
 			t.Errorf("%q is taken for bad: %v", quality, !want)
 		}
 	}

@@ -55,7 +55,7 @@ func (n *Node) Ready(ctx context.Context) error {
 
 func isBehind(r replica.RangeStatus) bool { return r.CatchingUp || r.LastIndex > r.Applied+maxReadyLag }
 
-// unavailableRanges returns those in which this node votes, and knows of no leader or suspects a majority.
+// unavailableRanges returns those that this node holds, and in which it knows of no leader or suspects a majority.
 func unavailableRanges(status replica.Status) (unavailable []*topology.Range) {
 	for _, r := range status.Ranges {
 		voters, suspects := 0, 0

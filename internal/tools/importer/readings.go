@@ -109,7 +109,7 @@ func (l *readingsLoader) isBad(quality string) bool {
 			return code&goodOrUncertain == 0
 		}
 	}
-	return lineproto.IsBadQuality(quality)
+	return lineproto.IsBadQuality([]byte(quality))
 }
 
 func (l *readingsLoader) takeCell(b *block, sensor client.Sensor, at moment, cell string, bad bool) (err error) {
