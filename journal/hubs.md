@@ -29,6 +29,10 @@ The third was built (`a8fe106`). The second is what it falls back on for anythin
 The risk of a guess is a wrong answer, so the simulation draws hubs at random and lets catalogs lag. It catches a hub that reuses an
 earlier clock read at seed 3, a missing check of the catalog's version at seed 2, and results from two hubs at two stamps at seed 236.
 
+The guessed time was first the node's own idea of cluster time. That is a lower bound, late by the quickest trip from its hub. On one network a write takes longer than that to be
+acknowledged, so nothing showed. But a node whose hub is 20 ms away was 20 ms early, and `ts <= now()` there could miss a write that a nearer node had just acknowledged. Demanding that the guess
+be no earlier than the hub's own reading would fail nearly always, and cost a second round trip. The node now keeps an upper bound too, and guesses that. It is later than the arrival by about the quickest trip to a keeper, so it has passed when the answer comes.
+
 ## How many, and which
 
 Each node could have computed the number from gossip's loads. But those differ by seconds from node to node, and a node that counts one

@@ -312,10 +312,11 @@ func (c *Clock) Stats() Stats {
 	return Stats{c.reader.sent, c.reader.pushes, c.waiters.served, c.waiters.waited}
 }
 
-// Walls returns Reading.Wall and Reading.SafeWall as this node knows them, without waiting.
+// Walls guesses the Reading.Wall and Reading.SafeWall of a read that begins now. Below a relay, wall
+// errs on the late side, so that it is no earlier than the call however slow the relay's answers are.
 func (c *Clock) Walls() (wall, safe int64) {
 	now := c.env.Now()
-	return c.wall.median(now), c.wall.safe(now)
+	return c.wall.upper(now), c.wall.safe(now)
 }
 
 // Wall returns cluster wall time in Unix microseconds, without waiting. It is 0 until the

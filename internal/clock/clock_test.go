@@ -305,6 +305,26 @@ func TestASlowKeeperDoesNotHoldBackARestartedNodesTime(t *testing.T) {
 	}
 }
 
+func TestAGuessOfTheTimeIsNotEarlyHoweverSlowTheRelay(t *testing.T) {
+	w := newWorld(t, 15, 5, 1, 2, 3)
+	w.node(4).sendDelay = 20 * time.Millisecond
+	w.node(5).crash()
+	w.node(5).start()
+	// A node with three relays never asks the keepers.
+	w.node(5).clock.UseRelays([]topology.NodeID{4, 4, 4})
+	for _, step := range []time.Duration{0, time.Hour, -time.Hour} {
+		for _, keeper := range w.nodes[:3] {
+			keeper.wallError = step
+		}
+		w.run(3 * quietInterval)
+		_, took, _ := w.read(5)
+		guess, _ := w.node(5).clock.Walls()
+		if now := w.node(1).Wall(); guess < now || guess > now+took.Microseconds()+1000 {
+			t.Errorf("after a step of %v, the guess is off by %d µs, and a read takes %v", step, guess-now, took)
+		}
+	}
+}
+
 func TestSlowKeepersAreNotAskedByEveryone(t *testing.T) {
 	w := newWorld(t, 10, 6, 1, 2, 3)
 	w.node(6).clock.UseRelays([]topology.NodeID{4, 5})

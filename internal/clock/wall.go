@@ -63,13 +63,24 @@ type wallClock struct {
 	// referee is the cluster time that some keeper last gave as its own view.
 	referee                  offset
 	medianOffset, safeOffset atomic.Int64
+	// upperOffset is at least the true offset as of upperAt. It is 0 unless a relay gave the last answer.
+	upperOffset atomic.Int64
+	upperAt     time.Duration
 }
+
+// maxDrift is the inverse of how much faster than this node's timer cluster time may run.
+const maxDrift = 10_000
 
 func (w *wallClock) known() bool { return w.medianOffset.Load() != 0 }
 
 func (w *wallClock) median(now time.Duration) int64 { return offset(w.medianOffset.Load()).at(now) }
 
 func (w *wallClock) safe(now time.Duration) int64 { return offset(w.safeOffset.Load()).at(now) }
+
+// upper is median, or a time that cluster time has not passed if that is known.
+func (w *wallClock) upper(now time.Duration) int64 {
+	return max(w.median(now), offset(w.upperOffset.Load()).at(now))
+}
 
 // keep carries over the offsets of the keepers that stay.
 func (w *wallClock) keep(old, next Set) {
@@ -104,10 +115,19 @@ func (w *wallClock) sampleKeeper(set Set, keeper int, m message, received time.D
 	}
 	w.safeOffset.Store(int64(known[len(known)-set.majority()]))
 	w.medianOffset.Store(int64(above))
+	w.upperOffset.Store(0)
 }
 
 func (w *wallClock) sampleRelay(m message, received time.Duration) {
 	median := offset(w.medianOffset.Load()).fit(m.wall, m.sentAt, received)
 	w.safeOffset.Store(int64(median) + m.otherWall - m.wall)
 	w.medianOffset.Store(int64(median))
+	// The time was taken after the question was sent, so the quickest question gives the closest bound.
+	upper, highest := w.upperOffset.Load(), m.wall-m.sentAt.Microseconds()
+	aged := upper + (received-w.upperAt).Microseconds()/maxDrift
+	if upper != 0 && aged >= int64(median) {
+		highest = min(highest, aged)
+	}
+	w.upperOffset.Store(highest)
+	w.upperAt = received
 }
