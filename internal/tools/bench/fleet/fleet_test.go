@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"shoal/internal/tools/bench/workload"
 )
@@ -119,5 +120,17 @@ func TestHotSpotsTakeTurnsEvenOnOneLine(t *testing.T) {
 	devices := func(minute Time) []int { return f.HotSpotAt(origin + minute*60*Second).Devices }
 	if slices.Equal(devices(0), devices(1)) || !slices.Equal(devices(0), devices(4)) || !slices.Equal(devices(1), devices(3)) {
 		t.Error("two hot spots do not alternate")
+	}
+}
+
+func TestAJumpMayTakeTime(t *testing.T) {
+	f, random := newFleet(t, "veltra", 0.2), rand.New(rand.NewPCG(1, 1))
+	f.Workload.HotSpot.JumpTakes = 4 * time.Second
+	at, hits := origin+661*Second, map[*Line]float64{}
+	for range 20_000 {
+		hits[f.LineOf(f.Focus(random, at))] += 1.0 / 20_000
+	}
+	if old, next := hits[f.HotSpotAt(at-2*Second).Line], hits[f.HotSpotAt(at).Line]; old < 0.58 || old > 0.67 || !within(next, 0.2, 0.05) {
+		t.Errorf("a quarter of the way through a jump, the old spot draws %v and the new one %v", old, next)
 	}
 }

@@ -91,6 +91,9 @@ func (f *Fleet) HotSpotAt(t Time) *HotSpot {
 func (f *Fleet) Focus(random *rand.Rand, t Time) int {
 	spec, spot := f.Workload.HotSpot, f.HotSpotAt(t)
 	if spot != nil && random.Float64() < spec.Share*min(1, float64(t-f.start+1)/float64(Length(spec.Ramp)+1)) {
+		if since := t - spot.From; since < Length(spec.JumpTakes) && spot.From > f.start && random.Float64()*float64(Length(spec.JumpTakes)) >= float64(since) {
+			spot = f.HotSpotAt(spot.From - 1)
+		}
 		return spot.Draw(random)
 	}
 	for {

@@ -126,6 +126,7 @@ func (w *Workload) validate() error {
 		require(orders.PerDevice >= 0 && orders.ChangesPerSecond >= 0, "work_orders: per_device and changes_per_second must not be negative"),
 		require(hot.Devices > 0 && hot.WriteFactor > 0, "hot_spot: devices and write_factor must be positive"),
 		require(hot.JumpEvery >= time.Second, "hot_spot: jump_every must be at least 1s"),
+		require(hot.JumpTakes >= 0 && hot.JumpTakes <= hot.JumpEvery, "hot_spot: jump_takes must be from 0 to jump_every"),
 		require(w.Dashboards.QueriesPerSecond >= 0 && w.Dashboards.Panels > 0, "dashboards: queries_per_second must not be negative, and panels must be positive"),
 		require(w.Dashboards.RoundSpread > 0 && w.Dashboards.RoundSpread < w.Dashboards.RoundEvery, "dashboards: round_spread must be positive and below round_every"),
 	}

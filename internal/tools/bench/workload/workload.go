@@ -122,6 +122,8 @@ type HotSpot struct {
 	Share     float64       `toml:"share"`
 	Ramp      time.Duration `toml:"ramp"`
 	JumpEvery time.Duration `toml:"jump_every"`
+	// JumpTakes is how long the queries take to pass from one spot to the next.
+	JumpTakes time.Duration `toml:"jump_takes"`
 	// Places, unless it is 0, is how many spots there are. They take turns.
 	Places int `toml:"places"`
 	// Zipf is the exponent of popularity among the hot devices.
