@@ -35,6 +35,9 @@ type follower struct {
 	// busy is set while a job uses the data.
 	busy, dropped bool
 
+	// early holds the subscriptions to the pieces of a split that is still queued.
+	early []*message
+
 	waiters []waiter
 	reads   rate
 	savedAt time.Duration
@@ -147,6 +150,18 @@ func (h *Host) applyChange(f *feed) {
 		}
 		c.local = replica.NewLocal(c.applied, c.data)
 	})
+	h.admitEarly(c)
+}
+
+func (h *Host) admitEarly(c *follower) {
+	for _, m := range c.early {
+		h.post(func() {
+			if !h.stopped {
+				h.handle(m)
+			}
+		})
+	}
+	c.early = nil
 }
 
 func (h *Host) split(f *feed, e replica.Entry) {

@@ -9,6 +9,7 @@ import (
 	"shoal/internal/replication/replica"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
 )
 
 const (
@@ -163,6 +164,18 @@ func (h *Host) handleSubscriber(f *feed, m *message) {
 		f = h.add(&feed{id: m.rangeID})
 		h.renew(f)
 	}
+	if in := wire.NewReader(m.payload); f == nil && in.Len() > 0 {
+		wanted := topology.ReadRange(&in)
+		if in.Err() != nil {
+			return
+		}
+		if c := h.splitting(wanted); c != nil {
+			c.early = append(c.early, m)
+			return
+		}
+		h.follow(wanted, wish{reads: float64(m.demand.Reads), lasting: m.flag})
+		f = h.feed(m.rangeID)
+	}
 	if f != nil && f.follower == nil && (m.kind == kindStandby || m.index == 0 && m.hops == 0) {
 		f.usedAt = h.now
 		f.suitors.add(h.now, 1)
@@ -211,13 +224,11 @@ func (h *Host) addChild(f *feed, node topology.NodeID) *child {
 	return c
 }
 
-// inheritChildren gives a piece of a split the same tree as the range had. Followers that were still
-// loading give up at a split.
+// inheritChildren gives a piece of a split the same tree as the range had. A follower that is still
+// loading ignores the piece's entries, and asks for them again once it has applied the split.
 func (h *Host) inheritChildren(piece, whole *feed) {
 	for _, c := range whole.children {
-		if c.snapshot == nil {
-			h.addChild(piece, c.node)
-		}
+		h.addChild(piece, c.node)
 	}
 }
 
@@ -233,9 +244,13 @@ func (h *Host) admitWaiting(f *feed) {
 // worthCopying reports whether a new follower would save more than it costs. It would always be
 // behind if the range did not close ahead, which only a crowd makes up for.
 func (h *Host) worthCopying(f *feed, m *message) bool {
-	data := h.data(f)
-	if data == nil || m.number != spanDigest(f.head.Range.Span) {
+	if m.number != spanDigest(f.head.Range.Span) {
 		return false
+	}
+	data := h.data(f)
+	if f.follower != nil || data == nil {
+		// A voter has agreed to the tree that this follower is in.
+		return f.follower != nil
 	}
 	bytes, _ := h.config.Store.Size(data)
 	size := max(float64(bytes)/lineBytes, 1)

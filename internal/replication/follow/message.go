@@ -15,7 +15,8 @@ const (
 	// demand.Stamp. If that is not 0, only flag says that a snapshot will do instead. If index is 0,
 	// it asks for a snapshot of the span whose digest is number: demand.Reads is then
 	// how often a second the sender asks, and flag says that it has done so for a while. node is
-	// a feeder that is not to be suggested, and hops counts the nodes that were asked before.
+	// a feeder that is not to be suggested, and hops counts the nodes that were asked before. A
+	// payload describes the range, and asks a receiver that lacks it to follow it.
 	kindSubscribe messageKind = iota + 1
 	// kindStandby asks a voter to keep recent entries, in case the sender's feeder fails.
 	kindStandby

@@ -151,8 +151,10 @@ func (r *rate) add(now time.Duration, events uint64) float64 {
 
 // interests holds how often this node asks other nodes for each range.
 type interests struct {
-	mutex     sync.Mutex
-	ranges    map[topology.RangeID]*interest
+	mutex  sync.Mutex
+	ranges map[topology.RangeID]*interest
+	// keenest has the most reads, or is nil. After a split, the first piece that is read takes them over.
+	keenest   *interest
 	nextPrune time.Duration
 }
 
@@ -199,9 +201,15 @@ func (x *interests) add(now time.Duration, described *topology.Range, added uint
 	i := x.ranges[described.ID]
 	if i == nil || i.span != described.Span {
 		i = &interest{span: described.Span}
+		if x.keenest != nil && x.keenest.span.Covers(i.span) {
+			i.reads, x.keenest = x.keenest.reads, nil
+		}
 		x.ranges[described.ID] = i
 	}
 	reads := i.reads.add(now, added)
+	if x.keenest == nil || reads > x.keenest.reads.add(now, 0) {
+		x.keenest = i
+	}
 	if reads < tuning.FewestReads {
 		i.since = 0
 		return wish{}, false

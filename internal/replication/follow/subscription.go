@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 	// each of whose attempts may cost a snapshot, from firstSearchPause.
 	minSearchPause   = 40 * time.Millisecond
 	firstSearchPause = 250 * time.Millisecond
+	// A node's own feeder first has to ask those above it, and is given feederPause for that.
+	feederPause = 600 * time.Millisecond
 	// A follower that is only late takes a snapshot once it has had no entry for stalledAfter.
 	stalledAfter = 500 * time.Millisecond
 	// It gives up after maxDenials voters have said that they lack the range, or after searchTimeout with
@@ -68,10 +71,20 @@ func (h *Host) follow(described *topology.Range, why wish) {
 		h.config.Store.Reset()
 	}
 	_, member := described.ReplicaOn(h.config.Node)
-	if h.stopped || member || h.feed(described.ID) != nil || !h.hasRoom() {
+	if h.stopped || member || h.feed(described.ID) != nil || h.splitting(described) != nil || !h.hasRoom() {
 		return
 	}
 	h.search(h.add(&feed{id: described.ID, follower: &follower{subscription: subscription{wanted: described, wish: why}}}))
+}
+
+// splitting returns the copy that has been sent the split which makes a piece, and has yet to apply it, or nil.
+func (h *Host) splitting(piece *topology.Range) *follower {
+	for _, f := range h.feeds {
+		if c := f.follower; c != nil && f.started() && c.applied.Range.Span.Covers(piece.Span) && !f.head.Range.Span.Overlaps(piece.Span) {
+			return c
+		}
+	}
+	return nil
 }
 
 // hasRoom leaves half of MaxBytes for the next snapshot.
@@ -84,7 +97,7 @@ func (h *Host) hasRoom() bool {
 	return held < h.config.Tuning.MaxBytes/2 && h.config.Store.Err() == nil && !h.config.Crowded()
 }
 
-// search asks the next of the range's voters for a place in the tree.
+// search asks the next of the node's feeders, and then of the range's voters, for a place in the tree.
 func (h *Host) search(f *feed) {
 	c, described := f.follower, f.head.Range
 	if described == nil {
@@ -101,12 +114,21 @@ func (h *Host) search(f *feed) {
 	if c.searchSince == 0 {
 		c.searchSince, c.attempts, c.denials, c.firstVoter = h.now, 0, 0, h.random.IntN(len(voters))
 	}
-	h.askCandidate(f, voters[(c.firstVoter+c.attempts)%len(voters)], 0)
+	feeders := slices.DeleteFunc(slices.Clone(h.feeders), func(node topology.NodeID) bool { return node == cmp.Or(c.feeder, c.former) })
 	pause := minSearchPause
-	if !f.started() {
-		pause = firstSearchPause
+	if tried := c.attempts - len(feeders); tried < 0 {
+		h.askCandidate(f, feeders[c.attempts], 0)
+		if !f.started() {
+			pause = feederPause
+		}
+	} else {
+		h.askCandidate(f, voters[(c.firstVoter+tried)%len(voters)], 0)
+		if !f.started() {
+			pause = firstSearchPause
+		}
+		pause <<= min(tried, 4)
 	}
-	c.searchAt = h.now + pause<<min(c.attempts, 4)
+	c.searchAt = h.now + pause
 	c.attempts++
 }
 
@@ -116,6 +138,9 @@ func (h *Host) askCandidate(f *feed, node topology.NodeID, hops int) {
 	switch {
 	case !f.started():
 		m.number, m.flag, m.demand.Reads = spanDigest(c.wanted.Span), c.wish.lasting, uint64(c.wish.reads)
+		if hops == 0 && slices.Contains(h.feeders, node) {
+			m.payload = c.wanted.Append(nil)
+		}
 	case c.feeder != 0:
 		m.node, m.demand.Stamp, m.flag = c.feeder, c.demand.Stamp, h.now-c.entryAt > stalledAfter
 	}
@@ -137,7 +162,10 @@ func (h *Host) loseFeeder(f *feed) {
 // handleDenial takes a candidate's word that it has nothing to feed.
 func (h *Host) handleDenial(f *feed) {
 	c := f.follower
-	c.denials, c.candidate = c.denials+1, 0
+	if !slices.Contains(h.feeders, c.candidate) {
+		c.denials++
+	}
+	c.candidate = 0
 	switch {
 	case c.denials >= maxDenials:
 		h.giveUp(f, "no voter has the range")
@@ -195,6 +223,10 @@ func (h *Host) handleFromFeeder(f *feed, m *message) {
 		if m.flag {
 			h.interests.postpone(f.id, h.now+tooLargeFor)
 		}
+		for _, waiting := range f.waiting {
+			h.send(waiting.from, message{kind: kindDecline, rangeID: f.id, flag: m.flag})
+		}
+		f.waiting = nil
 		h.giveUp(f, "the feeder declined")
 	case (m.kind == kindOffer || m.kind == kindResume) && !fed:
 		h.send(m.from, message{kind: kindLeave, rangeID: m.rangeID})
@@ -214,12 +246,12 @@ func (h *Host) handleEntry(f *feed, encoded []byte) {
 		}
 		return
 	}
-	merged, split := e.Range.Span.End > f.head.Range.Span.End, len(e.Pieces) > 0
+	merged := e.Range.Span.End > f.head.Range.Span.End
 	h.extend(f, e, encoded)
 	c.entryAt, c.queued, c.queuedBytes = h.now, append(c.queued, queuedEntry{e, len(encoded)}), c.queuedBytes+len(encoded)
-	if merged || split && c.load != nil || c.queuedBytes > maxQueuedBytes {
+	if merged || c.queuedBytes > maxQueuedBytes {
 		h.interests.postpone(f.id, h.now)
-		h.giveUp(f, "the range merged, split during the snapshot, or is written too fast")
+		h.giveUp(f, "the range merged, or is written too fast")
 		return
 	}
 	if e.Closed >= c.demand.Stamp {

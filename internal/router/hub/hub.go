@@ -22,6 +22,9 @@ const (
 	// A hub takes up to headroom times its share of the nodes. The room keeps one node's
 	// coming or going from moving many others.
 	headroom = 1.15
+	// The hubs form one tree, down which every hot range is copied. Voters feed the first treeRoots,
+	// and each hub feeds treeFanOut more. A wider tree would pass entries on sooner, and snapshots later.
+	treeRoots, treeFanOut = 4, 5
 )
 
 // The orders that topology.NodeID.Hash gives for this package. Gossip's rings take the lowest.
@@ -109,6 +112,28 @@ func assign(self topology.NodeID, hubs, others []topology.Node) []topology.NodeI
 		ids[i] = hubs[hub].ID
 	}
 	return ids
+}
+
+// feeders returns the parent of hubs[position] in the tree, and a spare of the same level that fails
+// apart from it if any does. A hub keeps both as more hubs are added.
+func feeders(hubs []topology.Node, position int) []topology.NodeID {
+	if position < treeRoots {
+		return nil
+	}
+	parent := (position - treeRoots) / treeFanOut
+	first, width := 0, treeRoots
+	for parent >= first+width {
+		first, width = first+width, width*treeFanOut
+	}
+	// A parent's children take different spares, so that its loss gives no hub many more.
+	spare := parent
+	for step := range width - 1 {
+		next := first + (parent-first+1+(position%treeFanOut+step)%(width-1))%width
+		if overlap(hubs[parent], hubs[next]) < overlap(hubs[parent], hubs[spare]) {
+			spare = next
+		}
+	}
+	return []topology.NodeID{hubs[parent].ID, hubs[spare].ID}
 }
 
 // overlap says how much two nodes fail together. Each step outweighs any number of the one below.

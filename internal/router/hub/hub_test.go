@@ -164,3 +164,28 @@ func TestRelaysBoundTheClocksLoadAndFormNoCycle(t *testing.T) {
 		}
 	}
 }
+
+func TestHubsFormAShallowTreeWithSparesInOtherZones(t *testing.T) {
+	c := newCrowd(2000)
+	plans, children := c.plans(), map[topology.NodeID]int{}
+	var depth func(topology.NodeID) int
+	depth = func(id topology.NodeID) int {
+		if feeders := plans[id].Feeders; feeders != nil {
+			return 1 + depth(feeders[0])
+		}
+		return 1
+	}
+	for id, plan := range plans {
+		if !plan.IsHub || plan.Feeders == nil {
+			continue
+		}
+		parent, spare := plan.Feeders[0], plan.Feeders[1]
+		children[parent]++
+		if depth(id) > 3 || depth(spare) != depth(parent) || c.Node(spare).Zone == c.Node(parent).Zone || children[parent] > treeFanOut {
+			t.Errorf("hub %d is %d deep, under %v", id, depth(id), plan.Feeders)
+		}
+	}
+	if len(children) == 0 {
+		t.Error("no hub feeds another")
+	}
+}

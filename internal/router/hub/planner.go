@@ -57,6 +57,8 @@ type Plan struct {
 	Hubs []topology.NodeID
 	// Relays are the nodes to read the clock through, or none to ask the keepers.
 	Relays []topology.NodeID
+	// Feeders are the nodes to follow ranges through, best first, or none to ask the voters.
+	Feeders []topology.NodeID
 	// IsHub says that other nodes are meant to use this one, and IsRelay that hubs read the clock through it.
 	IsHub, IsRelay bool
 	// RoutingMillisPerSecond and HubsWanted are for the node's backend.NodeLoad.
@@ -122,6 +124,9 @@ func (p *Planner) Plan(now time.Duration, known Cluster, traffic Traffic) Plan {
 
 // Alone returns the plan of a node that takes its own requests to the replicas.
 func (p Plan) Alone() Plan {
+	if p.Hubs != nil {
+		p.Feeders = p.Hubs[:min(len(p.Hubs), 2)]
+	}
 	// With only two relays, the clock turns to the keepers if both are silent.
 	p.Hubs, p.Relays = nil, p.Relays[:min(len(p.Relays), 2)]
 	return p
@@ -186,8 +191,8 @@ func (p *Planner) locate(count int) Plan {
 		roots, relays = relays[:top], relays[top:]
 	}
 	isSelf := func(node topology.Node) bool { return node.ID == p.Self }
-	if slices.ContainsFunc(hubs, isSelf) {
-		return Plan{IsHub: true, Relays: assign(p.Self, relays, hubs)}.Alone()
+	if position := slices.IndexFunc(hubs, isSelf); position >= 0 {
+		return Plan{IsHub: true, Relays: assign(p.Self, relays, hubs), Feeders: feeders(hubs, position)}.Alone()
 	}
 	others := slices.Concat(roots, relays, p.ranked[count:])
 	slices.SortFunc(others, func(a, b topology.Node) int { return cmp.Compare(a.ID, b.ID) })

@@ -52,9 +52,12 @@ func (h *hubChooser) choose() {
 		// Gossip may think them up, but this node does better alone.
 		plan = plan.Alone()
 	}
-	h.plan.Store(&plan)
+	previous := h.plan.Swap(&plan)
 	n.router.UseHubs(plan.Hubs)
 	n.clock.UseRelays(plan.Relays)
+	if previous != nil && len(previous.Feeders) > 0 || len(plan.Feeders) > 0 {
+		n.followers.UseFeeders(plan.Feeders)
+	}
 }
 
 // coresInUse counts the kernel's work on packets too, if no other node could be its cause.

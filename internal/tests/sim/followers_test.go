@@ -216,3 +216,62 @@ func TestACrowdWhoseReadsAreStuckFollows(t *testing.T) {
 		}
 	}, func(s *setup) { s.following = follow.DefaultTuning() })
 }
+
+// stageChain makes each node from 5 up the only child of the one before. The last of them wants the range of device 1.
+func stageChain(t *testing.T, script func(s *scene, last *server)) {
+	t.Helper()
+	const nodes = 9
+	stage(t, nodes, func(s *scene) {
+		s.place(1, 1, 2, 3)
+		for id := topology.NodeID(5); id <= nodes; id++ {
+			s.node(id).server.followers.UseFeeders([]topology.NodeID{id - 1})
+		}
+		reads := s.startLoad(5*time.Millisecond, s.querying(1, 1, 1))
+		s.clients.sleep(2 * time.Second)
+		script(s, s.node(nodes).server)
+		s.stop(reads, 1)
+	}, func(s *setup) {
+		s.following = follow.DefaultTuning()
+		s.following.FewestReads = s.following.ProfitableReads
+	})
+}
+
+func want(follower *server, described *topology.Range) {
+	for range 100 {
+		follower.followers.Asked(described)
+	}
+}
+
+func TestFeedersFollowForTheirChildrenAndASplitCostsNoSecondSnapshot(t *testing.T) {
+	// The split comes at each moment of the load in turn.
+	for delay := 90 * time.Millisecond; delay < 200*time.Millisecond; delay += 10 * time.Millisecond {
+		stageChain(t, func(s *scene, last *server) {
+			for id := topology.NodeID(4); id <= last.node.id; id++ {
+				s.node(id).networkDelay = 8 * time.Millisecond
+			}
+			want(last, s.rangeOf(1).Range)
+			s.clients.sleep(delay)
+			s.splitAt(2)
+			s.clients.sleep(500 * time.Millisecond)
+			for id := topology.NodeID(4); id <= last.node.id; id++ {
+				followers := s.node(id).server.followers
+				if copies, loaded := len(followers.Copies()), followers.Stats().Snapshots; copies != 2 || loaded != 1 {
+					t.Errorf("with a split after %v, node %d has %d pieces from %d snapshots", delay, id, copies, loaded)
+				}
+			}
+		})
+	}
+}
+
+func TestAFollowerWhoseFeederIsSilentAsksAVoter(t *testing.T) {
+	stageChain(t, func(s *scene, last *server) {
+		silent := last.node.id - 1
+		s.cut(func(from, to topology.NodeID) bool { return (from == silent) != (to == silent) })
+		want(last, s.rangeOf(1).Range)
+		s.clients.sleep(time.Second)
+		if len(last.followers.Copies()) != 1 {
+			t.Error("it has no copy")
+		}
+		clear(s.cuts)
+	})
+}

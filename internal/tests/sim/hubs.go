@@ -25,7 +25,7 @@ func (o *ownCatalog) CatalogAt(context.Context, uint64) (*catalog.Catalog, error
 	return o.known, nil
 }
 
-// chooseHubs gives most nodes some hubs at random, so that no two agree on who is one.
+// chooseHubs gives most nodes some hubs at random, so that no two agree on who is one. They are its feeders too, cycles and all.
 func (c *simulation) chooseHubs() {
 	for _, s := range c.servers() {
 		var hubs []topology.NodeID
@@ -35,6 +35,7 @@ func (c *simulation) chooseHubs() {
 			}
 		}
 		s.Post(func() { s.router.UseHubs(hubs) })
+		s.followers.UseFeeders(hubs)
 	}
 }
 
@@ -42,6 +43,7 @@ func (c *simulation) chooseHubs() {
 func (c *simulation) dropHubs() {
 	for _, s := range c.servers() {
 		s.Post(func() { s.router.UseHubs(nil) })
+		s.followers.UseFeeders(nil)
 	}
 }
 
