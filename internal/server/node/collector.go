@@ -3,15 +3,17 @@ package node
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
 
+	"shoal/internal/system/cpu"
 	"shoal/internal/system/wait"
 )
 
 const (
-	// tuneInterval is also the time between collections that a busy node aims for.
+	// tuneInterval is the time between collections that a busy node aims for.
 	tuneInterval = 2 * time.Second
 	// A small heap may grow by up to maxSlackBytes between collections. A large one is
 	// mostly readings, which cost nothing to scan, so it grows by only minPercent.
@@ -25,35 +27,97 @@ const (
 	heapPercent = 85
 	// minRoomPercent of the live heap is left for garbage even past the limit, so that a node with
 	// more data than memory spends its time on work and not on collecting.
-	minRoomPercent = 10
+	minRoomPercent = 15
+
+	// The heap is sampled every busyInterval while it grows fast, and every calmInterval otherwise.
+	// One under smallHeapBytes is marked too quickly to matter, and is sampled only to be tuned.
+	busyInterval, calmInterval = 10 * time.Millisecond, 100 * time.Millisecond
+	smallHeapBytes             = 48 << 20
 )
+
+// heapSample is the heap at one moment.
+type heapSample struct {
+	at time.Time
+	// allocated and cycles count from the start of the process.
+	allocated, cycles uint64
+	// live is what the last collection kept, and goal the size by which Go would end the next.
+	live, goal uint64
+}
+
+func sampleHeap() heapSample {
+	values := []metrics.Sample{
+		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"},
+	}
+	metrics.Read(values)
+	at := func(i int) uint64 { return values[i].Value.Uint64() }
+	return heapSample{at: time.Now(), allocated: at(0), cycles: at(1), live: at(2), goal: at(3)}
+}
+
+// collector decides when garbage is collected.
+//
+// Go starts a collection as late as it can. If allocation then speeds up, every goroutine that
+// allocates must mark in its stead, Raft's and the clock's too, for tens of milliseconds. So Go's goal
+// is set twice as far off as it should be, and each collection is started halfway there.
+type collector struct {
+	memoryLimit func() int64
+	// percent and limit are what Go was last told.
+	percent uint64
+	limit   int64
+	// window is the sample that began the current tuneInterval, and previous what the one before allocated.
+	window   heapSample
+	previous uint64
+}
 
 // tuneCollector lets the heap grow in step with allocation, so that a busy node seldom collects
 // and an idle one stays small, and keeps it within the node's memory. An operator's GOGC and
 // GOMEMLIMIT override the one and the other.
 func tuneCollector(ctx context.Context, memoryLimit func() int64) {
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
-	var allocated, percent uint64
-	var limit int64
-	for running := true; running; running = wait.Sleep(ctx, tuneInterval) {
-		metrics.Read(samples)
-		recent, live := samples[0].Value.Uint64()-allocated, samples[1].Value.Uint64()
-		allocated += recent
-		// Setting either stops the world, so small changes are not worth making.
-		wantedPercent := collectorPercent(live, recent)
-		if os.Getenv("GOGC") == "" && (4*wantedPercent < 3*percent || 3*wantedPercent > 4*percent) {
-			percent = wantedPercent
-			debug.SetGCPercent(int(percent))
+	c := collector{memoryLimit: memoryLimit}
+	var last, collected heapSample
+	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
+		now := sampleHeap()
+		if now.cycles != collected.cycles {
+			collected = now
 		}
-		wantedLimit := max(memoryLimit()/100*heapPercent, int64(live)/100*(100+minRoomPercent))
-		if os.Getenv("GOMEMLIMIT") == "" && max(wantedLimit-limit, limit-wantedLimit) > limit/50 {
-			limit = wantedLimit
-			debug.SetMemoryLimit(limit)
+		c.tune(now)
+		room := int64(max(now.goal-min(now.live, now.goal), now.live/100*minRoomPercent))/2 - int64(now.allocated-collected.allocated)
+		switch {
+		case os.Getenv("GOGC") != "":
+			pause = tuneInterval
+		case room <= 0 && !cpu.Collecting():
+			runtime.GC()
+			pause = 0
+		case now.goal < smallHeapBytes:
+			pause = tuneInterval
+		case float64(room) < 2*float64(now.allocated-last.allocated)*calmInterval.Seconds()/now.at.Sub(last.at).Seconds():
+			pause = busyInterval
+		default:
+			pause = calmInterval
 		}
+		last = now
 	}
 }
 
-func collectorPercent(liveBytes, recentBytes uint64) uint64 {
+// tune tells Go of large changes only, since each stops the world.
+func (c *collector) tune(now heapSample) {
+	recent := now.allocated - c.window.allocated
+	if now.at.Sub(c.window.at) >= tuneInterval {
+		c.window, c.previous = now, recent
+		limit := max(c.memoryLimit()/100*heapPercent, int64(now.live)/100*(100+minRoomPercent))
+		if os.Getenv("GOMEMLIMIT") == "" && max(limit-c.limit, c.limit-limit) > c.limit/50 {
+			c.limit = limit
+			debug.SetMemoryLimit(limit)
+		}
+	}
+	percent := 2 * slackPercent(now.live, max(recent, c.previous))
+	if os.Getenv("GOGC") == "" && (4*percent < 3*c.percent || 3*percent > 4*c.percent) {
+		c.percent = percent
+		debug.SetGCPercent(int(percent))
+	}
+}
+
+// slackPercent returns by how much the heap should grow between collections.
+func slackPercent(liveBytes, recentBytes uint64) uint64 {
 	slack := max(min(recentBytes, maxSlackBytes), min(quietFactor*recentBytes, quietSlackBytes))
 	return max(100*slack/max(liveBytes, 4<<20), minPercent)
 }
