@@ -83,6 +83,11 @@ func (t *trial) measure(l load) {
 			t.check(t.as(t.b.Context(), "panel", i, func(c *pgx.Conn) error { return t.probe(beside, c) }))
 		})
 	}
+	for node := 0; node < nodes && *traces != ""; node++ {
+		for _, profile := range []string{"trace", "profile"} {
+			observers.Go(func() { t.check(t.record(t.b.Context(), node, profile, l.name)) })
+		}
+	}
 	var peakBytes int64
 	observers.Go(func() {
 		for wait.Sleep(beside, 20*time.Millisecond) {
@@ -101,6 +106,7 @@ func (t *trial) measure(l load) {
 
 	slices.Sort(t.latencies)
 	if n := len(t.latencies); n > 0 {
+		t.report(t.latencies[n/2].Seconds()*1000, "p50-ms")
 		t.report(t.latencies[(n-1)*99/100].Seconds()*1000, "p99-ms")
 		t.report(t.latencies[n-1].Seconds()*1000, "max-ms")
 	}

@@ -2,6 +2,7 @@ package careless
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -29,6 +31,7 @@ var (
 	cores     = flag.Int("cores", 2, "each node's --cores")
 	times     = flag.Int("times", 1, "how many times its usual size each load has")
 	length    = flag.Duration("length", 8*time.Second, "how long the loads last that have no end of their own")
+	traces    = flag.String("traces", "", "a folder for each node's execution trace and CPU profile of the first -length of each load")
 )
 
 // The fleet has 20 million readings, a second apart, in plant p.
@@ -144,6 +147,23 @@ func (s *store) post(ctx context.Context, node int, body []byte) error {
 		return &httpError{reply.StatusCode, string(text)}
 	}
 	return nil
+}
+
+// record saves one of a node's profiles of the coming -length.
+func (s *store) record(ctx context.Context, node int, profile, name string) error {
+	address := fmt.Sprintf("%s/debug/pprof/%s?seconds=%.0f", s.manifest.Nodes[node].HTTPURL, profile, length.Seconds())
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Token "+s.manifest.Token)
+	reply, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer reply.Body.Close()
+	data, err := io.ReadAll(reply.Body)
+	return cmp.Or(err, os.WriteFile(filepath.Join(*traces, fmt.Sprintf("%s.%d.%s", name, node, profile)), data, 0o600))
 }
 
 // connect logs in as a user whose password is its name, or as the admin.
