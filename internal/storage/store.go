@@ -24,7 +24,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -103,8 +102,8 @@ func Open(options Options) (*Store, error) {
 	s := &Store{options: options, closing: make(chan struct{})}
 	s.appenders.New = func() any { return &appender{archiver: archiver{store: s}} }
 	options.Memory.AddCache(&s.rowCache, rowCacheBytes)
-	options.Memory.AddCache(&s.caches.Blocks, seriesCacheBytes(runtime.GOMAXPROCS(0)))
-	options.Memory.AddCache(&s.caches.Indexes, seriesCacheBytes(runtime.GOMAXPROCS(0))/2)
+	options.Memory.AddCache(&s.caches.Blocks, seriesCacheBytes(cpu.Cores()))
+	options.Memory.AddCache(&s.caches.Indexes, seriesCacheBytes(cpu.Cores())/2)
 	if err := s.openDisk(); err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", options.Dir, classify(err))
 	}

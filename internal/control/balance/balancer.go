@@ -25,6 +25,7 @@ import (
 	"shoal/internal/router/rangeload"
 	"shoal/internal/storage"
 	"shoal/internal/system/monitor"
+	"shoal/internal/system/wait"
 	"shoal/internal/values/topology"
 )
 
@@ -219,7 +220,7 @@ func (b *Balancer) runTick(ctx context.Context) time.Duration {
 	if busy || len(usage)+len(reports)+len(b.inbox)+len(b.Copies()) > 0 {
 		return tick
 	}
-	return idleTick
+	return max(tick, wait.UntilTick(idleTick))
 }
 
 // planLocked starts a job for each led range that needs one, and reports whether any

@@ -12,6 +12,7 @@ import (
 	"shoal/internal/replication/replica"
 	"shoal/internal/router/rangeload"
 	"shoal/internal/storage"
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -133,7 +134,7 @@ func (p *processMeter) measure(elapsed time.Duration) backend.NodeLoad {
 	p.cpuTime = cpuTime
 	p.measuredAt += elapsed
 	return backend.NodeLoad{
-		Cores: runtime.GOMAXPROCS(0), MachineCores: runtime.NumCPU(), CPUMillisPerSecond: p.cpu.value, CPUSeconds: cpuTime.Seconds(), MemoryBytes: residentBytes(),
+		Cores: cpu.Cores(), MachineCores: runtime.NumCPU(), CPUMillisPerSecond: p.cpu.value, CPUSeconds: cpuTime.Seconds(), MemoryBytes: residentBytes(),
 	}
 }
 

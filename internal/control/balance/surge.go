@@ -2,13 +2,13 @@ package balance
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"time"
 
 	"shoal/internal/control/balance/policy"
 	"shoal/internal/network/transport"
 	"shoal/internal/router/rangeload"
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
 )
@@ -27,7 +27,7 @@ type witnessedWork struct {
 }
 
 func (b *Balancer) setSurge(view *policy.Cluster) {
-	cores := runtime.GOMAXPROCS(0)
+	cores := cpu.Cores()
 	b.Meter.SetSurge(view.SurgeLoad(cores), time.Duration(cores)*surgeBacklog)
 }
 

@@ -16,6 +16,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/control/meta"
 	"shoal/internal/network/transport"
+	"shoal/internal/system/wait"
 	"shoal/internal/values/topology"
 )
 
@@ -80,10 +81,8 @@ func (g *Gossip) Run(ctx context.Context, load func() backend.NodeLoad) {
 			// A beat that is not sent is what the receiver looks for.
 			_ = g.config.Transport.Send(target, transport.GossipKinds, message)
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Tick(ctx, pause) {
 			return
-		case <-time.After(pause):
 		}
 	}
 }

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"errors"
-	"io"
 	"net"
 	"sync"
 	"syscall"
@@ -15,8 +14,7 @@ import (
 // socket lies under TLS, and gathers its records so that a batch costs one system
 // call and a writer can stop where the kernel would make it wait.
 type socket struct {
-	net.Conn
-	raw syscall.RawConn
+	*cpu.Conn
 
 	// mu guards the writing side from TLS's alerts, which come from the reader.
 	mu        sync.Mutex
@@ -27,26 +25,22 @@ type socket struct {
 	flushed  bool
 	writeErr error
 
-	readInto  []byte
-	readCount int
-	readErr   error
-
-	// The callbacks are bound once, so that reads and writes allocate nothing.
-	tryRead, tryWrite, writeOnce func(fd uintptr) bool
+	// The callbacks are bound once, so that writes allocate nothing.
+	tryWrite, writeOnce func(fd uintptr) bool
 }
 
 func newSocket(conn *net.TCPConn) (*socket, error) {
-	raw, err := conn.SyscallConn()
+	wrapped, err := cpu.NewConn(conn)
 	if err != nil {
 		return nil, err
 	}
-	s := &socket{Conn: conn, raw: raw}
-	s.tryRead, s.tryWrite = s.readNow, s.writeNow
+	s := &socket{Conn: wrapped}
+	s.tryWrite = s.writeNow
 	s.writeOnce = func(fd uintptr) bool {
 		s.flushed = s.writeNow(fd)
 		return true
 	}
-	return s, limitSilence(raw)
+	return s, limitSilence(s.Raw)
 }
 
 // gather makes Write keep its data for flush or drain.
@@ -64,12 +58,12 @@ func (s *socket) Write(data []byte) (int, error) {
 
 // flush sends what the kernel takes at once, and reports whether that was all.
 func (s *socket) flush() bool {
-	return s.raw.Write(s.writeOnce) == nil && s.flushed && s.writeErr == nil
+	return s.Raw.Write(s.writeOnce) == nil && s.flushed && s.writeErr == nil
 }
 
 // drain waits until the kernel has taken everything.
 func (s *socket) drain() error {
-	if err := s.raw.Write(s.tryWrite); err != nil {
+	if err := s.Raw.Write(s.tryWrite); err != nil {
 		return err
 	}
 	return s.writeErr
@@ -88,25 +82,6 @@ func (s *socket) writeNow(fd uintptr) (finished bool) {
 	}
 	s.unsent, s.sent = s.unsent[:0], 0
 	return true
-}
-
-func (s *socket) Read(into []byte) (int, error) {
-	s.readInto = into
-	if err := s.raw.Read(s.tryRead); err != nil {
-		return 0, err
-	}
-	switch {
-	case s.readErr != nil:
-		return 0, s.readErr
-	case s.readCount == 0:
-		return 0, io.EOF
-	}
-	return s.readCount, nil
-}
-
-func (s *socket) readNow(fd uintptr) (finished bool) {
-	s.readCount, s.readErr = cpu.ReadNow(fd, s.readInto)
-	return !errors.Is(s.readErr, syscall.EAGAIN)
 }
 
 // limitSilence has the kernel end a connection whose data goes unacknowledged.

@@ -356,8 +356,12 @@ func (h *Host) scheduleTick(at time.Duration) {
 func (h *Host) tick() {
 	late := max(h.now-h.tickAt, 0)
 	next := h.now + idleTickInterval
-	if h.now < h.busyUntil {
+	switch {
+	case h.now < h.busyUntil:
 		next = h.now + tickInterval - min(late, tickInterval/2)
+	case len(h.ordered)+len(h.liveness.peers) == 0:
+		// A spare node has nothing to time, and wakes with its other periodic jobs.
+		next = (h.now + reviewInterval).Truncate(reviewInterval)
 	}
 	h.scheduleTick(next)
 	if h.now >= h.reviewAt {

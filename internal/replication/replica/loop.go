@@ -3,13 +3,14 @@ package replica
 import (
 	"sync"
 	"time"
+
+	"shoal/internal/system/wait"
 )
 
 // Loop is the Scheduler of a real process: one goroutine that runs the steps.
 // The Host bounds what it posts.
 type Loop struct {
-	started time.Time
-	ended   chan struct{}
+	ended chan struct{}
 
 	mu     sync.Mutex
 	posted sync.Cond
@@ -19,14 +20,14 @@ type Loop struct {
 
 // NewLoop starts a Loop.
 func NewLoop() *Loop {
-	l := &Loop{started: time.Now(), ended: make(chan struct{})}
+	l := &Loop{ended: make(chan struct{})}
 	l.posted.L = &l.mu
 	go l.run()
 	return l
 }
 
 // Now implements Scheduler.
-func (l *Loop) Now() time.Duration { return time.Since(l.started) }
+func (*Loop) Now() time.Duration { return wait.Uptime() }
 
 // Post implements Scheduler.
 func (l *Loop) Post(step func()) {

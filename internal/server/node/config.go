@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -100,7 +99,7 @@ func (c Config) withDefaults() (Config, error) {
 	if c.MemoryBytes != 0 {
 		c.memoryLimit = func() int64 { return c.MemoryBytes }
 	}
-	c.scheduler, c.memory = cpu.New(runtime.GOMAXPROCS(0), cpu.RealRuntime()), memory.New(c.memoryLimit())
+	c.scheduler, c.memory = cpu.New(cpu.Cores(), cpu.RealRuntime()), memory.New(c.memoryLimit())
 	if c.Tuning == (replica.Tuning{}) {
 		c.Tuning = replica.DefaultTuning()
 		c.Tuning.RetainBytes = c.memory.Share(retainPercent, c.Tuning.RetainBytes)

@@ -21,7 +21,7 @@ const (
 // publishHolds keeps the node's entry in Catalog.Holds in step with its sessions. Most
 // snapshots end long before any replica forgets them, and never get there.
 func (n *Node) publishHolds(ctx context.Context) {
-	for wait.Sleep(ctx, holdInterval) {
+	for wait.Tick(ctx, holdInterval) {
 		now, snapshot := n.meta.Now(), n.engine.OldestSnapshot(time.Now())
 		wanted, change := nextHold(n.meta.Catalog().Holds[n.ID()], catalog.Hold{Stamp: snapshot.Stamp, Taken: snapshot.Now}, now)
 		if !change {

@@ -22,7 +22,7 @@ const (
 
 // tendReserve keeps back room for the log and the clock, and for a checkpoint or a compaction.
 func (n *Node) tendReserve(ctx context.Context) {
-	for running := true; running; running = wait.Sleep(ctx, reserveInterval) {
+	for running := true; running; running = wait.Tick(ctx, reserveInterval) {
 		data, nodes := n.store.DiskBytes(), int64(max(len(n.meta.View().Nodes), 1))
 		n.config.reserve.Tend(min(min(max(sharedReserveBytes/nodes, 4*data), logReserveBytes)+data/16, maxReserveBytes))
 	}

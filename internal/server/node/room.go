@@ -40,7 +40,7 @@ func (r *room) of(id topology.NodeID) serve.Shortage {
 }
 
 func (r *room) run(ctx context.Context) {
-	for pause := roomInterval; wait.Sleep(ctx, pause); {
+	for pause := roomInterval; wait.Tick(ctx, pause); {
 		// A node with no replicas proposes nothing, and thousands of them may share a machine.
 		pause = upkeepInterval
 		if r.node.balancer.Load().Replicas == 0 {

@@ -53,10 +53,11 @@ func runOnce(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	// The heap is the process's, so only a node that has the process to itself can measure it.
+	// The heap and the threads are the process's, so only a node that has it to itself can tend them.
 	measuring, stop := context.WithCancel(ctx)
 	defer stop()
 	go n.config.memory.Run(measuring, config.memoryLimit)
+	go n.tuneThreads(measuring)
 	select {
 	case <-ctx.Done():
 		return n.Close()

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
-	"runtime"
 	"sync/atomic"
 
 	"shoal/internal/clock"
@@ -30,6 +29,7 @@ import (
 	"shoal/internal/sql"
 	"shoal/internal/sql/exec"
 	"shoal/internal/storage"
+	"shoal/internal/system/cpu"
 	"shoal/internal/system/durable/reserve"
 	"shoal/internal/system/monitor"
 	"shoal/internal/values/topology"
@@ -200,7 +200,7 @@ func (n *Node) startRouting(meter *rangeload.Meter) {
 	room, executor := n.newRoom(), exec.NewExecutor()
 	executor.Memory = n.config.memory
 	n.router = router.New(router.Config{
-		Node: n.ID(), Cores: runtime.GOMAXPROCS(0), CPU: n.config.scheduler, Host: n.host, Open: serve.OpenStorage, Directory: n.directory, Clock: n.clock, Catalogs: n.meta,
+		Node: n.ID(), Cores: cpu.Cores(), CPU: n.config.scheduler, Host: n.host, Open: serve.OpenStorage, Directory: n.directory, Clock: n.clock, Catalogs: n.meta,
 		Executor: executor, Room: room.of, Meter: meter, Network: lanes{n.transport, transport.RouterKinds}, Scheduler: sched.New(),
 		Copies: n.followers, Nodes: func() int { return len(n.meta.View().Nodes) },
 	})
@@ -259,7 +259,7 @@ func (n *Node) startServers() error {
 		CPU: n.config.scheduler, Memory: n.config.memory, AwaitTurn: n.router.AwaitTurn, Ready: n.Ready,
 		Console: &console.Console{Engine: n.engine, Admin: n.balancer, Observer: n.balancer, Schema: n.meta, Monitor: n.monitor},
 	})
-	var listener net.Listener = n.httpPort.open()
+	var listener net.Listener = cpu.Listener{TCPListener: n.httpPort.open()}
 	if config := n.httpPort.secured(n.config.TLS, n.keys.ServerTLS()); config != nil {
 		listener = httpapi.NewTLSListener(listener, config)
 	}

@@ -26,7 +26,7 @@ func (n *Node) sweep(ctx context.Context) {
 	droppedAt := map[catalog.TableID]time.Time{}
 	expiry, finishedAt := newExpirer(n.ID()), time.Now()
 	deleted := purger{node: n}
-	for wait.Sleep(ctx, sweepInterval) {
+	for wait.Tick(ctx, sweepInterval) {
 		status, err := n.host.Status(ctx)
 		if err == nil && len(status.Ranges) > 0 {
 			err = errors.Join(n.checkLeaderless(ctx, status.Ranges), n.expire(ctx, expiry, status.Ranges),

@@ -2,13 +2,14 @@ package node
 
 import (
 	"context"
-	"runtime"
 	"time"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/control/gossip"
 	"shoal/internal/control/meta"
 	"shoal/internal/replication/replica"
+	"shoal/internal/system/cpu"
+	"shoal/internal/system/wait"
 	"shoal/internal/values/topology"
 )
 
@@ -35,7 +36,7 @@ func (n *Node) startUpkeep(isNew bool, hubs *hubChooser) {
 
 func (n *Node) load() backend.NodeLoad {
 	load := n.balancer.Load()
-	load.Cores = runtime.GOMAXPROCS(0)
+	load.Cores = cpu.Cores()
 	lacks := n.ownShortage()
 	load.MemoryFull, load.DiskFull = lacks.Memory, lacks.Disk
 	return load
@@ -68,7 +69,7 @@ func (n *Node) followView(ctx context.Context) {
 			return
 		case <-changed:
 		case <-n.metaLeadership:
-		case <-time.After(pause):
+		case <-time.After(wait.UntilTick(pause)):
 		}
 	}
 }

@@ -22,11 +22,11 @@ const (
 	// for huge pages that were split and filled again in between.
 	passInterval = 2 * time.Second
 	forgetPasses = 256
-	// leastMappedBytes leaves a small process alone. A pass would be a sixth of an idle node's work.
-	leastMappedBytes = 96 << 20
+	// A process that allocates less than leastAllocatedBytes between passes is idle, and has nothing to gain.
+	leastAllocatedBytes = 1 << 20
 )
 
-// KeepHugePages moves the process's memory into huge pages until ctx ends. A query touches many
+// KeepHugePages moves the process's memory and code into huge pages until ctx ends. A query touches many
 // places once each, and in a virtual machine much of that time goes on translating addresses.
 //
 // It is for a kernel that gives huge pages only on request. It takes only stretches that are
@@ -35,12 +35,14 @@ func KeepHugePages(ctx context.Context) {
 	if !strings.Contains(read(os.DirFS("/"), "sys/kernel/mm/transparent_hugepage/enabled"), "[madvise]") {
 		return
 	}
-	tried := map[uintptr]bool{}
-	for pass := 1; wait.Sleep(ctx, passInterval); pass++ {
+	tried, allocated := map[uintptr]bool{}, takeSample().allocated
+	for pass := 1; wait.Tick(ctx, passInterval); pass++ {
 		if pass%forgetPasses == 0 {
 			clear(tried)
 		}
-		if takeSample().mapped < leastMappedBytes {
+		before := allocated
+		allocated = takeSample().allocated
+		if allocated-before < leastAllocatedBytes {
 			continue
 		}
 		full, err := residentStretches()
@@ -64,6 +66,7 @@ func KeepHugePages(ctx context.Context) {
 }
 
 // residentStretches returns where a huge page could replace small ones that are nearly all in use.
+// That includes the program's code and constants, which all nodes of a machine share.
 func residentStretches() (starts []uintptr, _ error) {
 	self, err := procfs.Self()
 	if err != nil {
@@ -71,8 +74,10 @@ func residentStretches() (starts []uintptr, _ error) {
 	}
 	mappings, err := self.ProcMaps()
 	resident := make([]byte, max(hugePageBytes/os.Getpagesize(), 1))
+	program, _ := os.Executable()
 	for _, m := range mappings {
-		if m.Inode != 0 || !m.Perms.Write || !m.Perms.Private {
+		heap, code := m.Inode == 0 && m.Perms.Write, m.Inode != 0 && !m.Perms.Write && m.Pathname == program
+		if !m.Perms.Private || !heap && !code {
 			continue
 		}
 		for start := (m.StartAddr + hugePageBytes - 1) &^ (hugePageBytes - 1); start+hugePageBytes <= m.EndAddr; start += hugePageBytes {
@@ -81,7 +86,7 @@ func residentStretches() (starts []uintptr, _ error) {
 			for _, state := range resident {
 				count += int(state & 1)
 			}
-			if failure == 0 && count >= len(resident)*7/8 {
+			if code || failure == 0 && count >= len(resident)*7/8 {
 				starts = append(starts, start)
 			}
 		}

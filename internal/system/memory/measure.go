@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"time"
+
+	"shoal/internal/system/wait"
 )
 
 const (
@@ -16,6 +18,8 @@ const (
 
 // sample is what the process holds.
 type sample struct {
+	// allocated counts since the process started.
+	allocated int64
 	// live is what the last collection kept, with the stacks. mapped adds garbage and free space.
 	live, mapped int64
 	collections  uint64
@@ -25,10 +29,11 @@ func takeSample() sample {
 	values := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/gc/cycles/total:gc-cycles"},
+		{Name: "/gc/heap/allocs:bytes"},
 	}
 	metrics.Read(values)
 	at := func(i int) int64 { return int64(values[i].Value.Uint64()) }
-	return sample{live: at(0) + at(1), mapped: at(2) - at(3), collections: uint64(at(4))}
+	return sample{live: at(0) + at(1), mapped: at(2) - at(3), collections: uint64(at(4)), allocated: at(5)}
 }
 
 // Run keeps the budget in step with the process's heap, and with limit, until ctx ends.
@@ -54,7 +59,7 @@ func (b *Budget) Run(ctx context.Context, limit func() int64) {
 		if now.mapped > bytes/100*crowdedPercent {
 			timer.Reset(busyInterval)
 		} else {
-			timer.Reset(calmInterval)
+			timer.Reset(wait.UntilTick(calmInterval))
 		}
 	}
 }
