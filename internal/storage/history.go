@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -100,7 +101,8 @@ func (h *history) load() error {
 
 func (h *history) Complete() bool { return h.complete.Load() }
 
-// A want is whether it is urgent, a gap, the key before which to stop (or none), and hashes of the keys to skip.
+// A want is whether it is urgent, a gap, the time from which the range has every block, the key before
+// which to stop (or none), and hashes of the keys to skip.
 func (h *history) Want() []byte {
 	h.mu.Lock()
 	gaps := h.gaps
@@ -109,10 +111,21 @@ func (h *history) Want() []byte {
 		return nil
 	}
 	g, s := gaps[0], h.owner.store
+	want := wire.AppendInt(g.append(wire.AppendBool(startChunk(nil), s.options.Volatile)), h.heldFrom())
 	var stop, listed []byte
-	task := s.transfer(s.options.Volatile)
+	// A volatile range has next to nothing before heldFrom.
+	if !s.options.Volatile {
+		stop, listed = h.listBlocks(g)
+	}
+	return finishChunk(append(wire.AppendBytes(want, stop), listed...))
+}
+
+// listBlocks returns hashes of the first keys that the range has in a gap, and the key after them, if any.
+func (h *history) listBlocks(g gap) (stop, listed []byte) {
+	s := h.owner.store
+	task := s.transfer(false)
 	defer task.Pause()
-	err := h.eachBlock(task, g, func(key []byte, _ *pebble.Iterator) (bool, error) {
+	err := h.eachBlock(task, g, math.MaxInt64, func(key []byte, _ *pebble.Iterator) (bool, error) {
 		if len(listed) == 8*maxListed {
 			stop = bytes.Clone(key)
 			return false, nil
@@ -123,9 +136,9 @@ func (h *history) Want() []byte {
 	if err != nil {
 		// Asking for everything is still right, and Fill will report a lasting failure.
 		s.options.Logger.Debug("cannot list a range's history", "range", h.owner.id, "error", err)
-		stop, listed = nil, nil
+		return nil, nil
 	}
-	return finishChunk(append(wire.AppendBytes(g.append(wire.AppendBool(startChunk(nil), s.options.Volatile)), stop), listed...))
+	return stop, listed
 }
 
 // appendExtent appends all but from.
@@ -145,8 +158,8 @@ func readGap(in *wire.Reader) gap {
 	return g
 }
 
-// eachBlock visits the keys of a gap's blocks while visit returns true.
-func (h *history) eachBlock(task *cpu.Task, g gap, visit func(key []byte, at *pebble.Iterator) (bool, error)) error {
+// eachBlock visits the keys of a gap's blocks that end by a time, while visit returns true.
+func (h *history) eachBlock(task *cpu.Task, g gap, until int64, visit func(key []byte, at *pebble.Iterator) (bool, error)) error {
 	s, p := h.owner.store, diskPin(g.span)
 	if err := s.pins.add(p, h.owner); err != nil {
 		return err
@@ -164,17 +177,22 @@ func (h *history) eachBlock(task *cpu.Task, g gap, visit func(key []byte, at *pe
 		for valid := iterator.First(); valid; {
 			prefix := bytes.Clone(iterator.Key()[:blockPrefixLength])
 			start, end := bounds(prefix, g.span)
-			wanted := blockPartition(prefix) >= partitionOf(g.since)
+			wanted := blockPartition(prefix) >= partitionOf(g.since) && blockPartition(prefix) <= partitionOf(until)
 			for valid = iterator.SeekGE(start); wanted && valid && bytes.Compare(iterator.Key(), end) < 0; {
 				yield(task)
 				if key := iterator.Key(); blockTime(key) < g.since {
 					later = appendTime(append(later[:0], key[:len(key)-timeLength]...), g.since)
 					valid = iterator.SeekGE(later)
-				} else if more, err := visit(key, iterator); more {
-					valid = iterator.Next()
-				} else {
+					continue
+				} else if blockTime(key) > until {
+					valid = iterator.SeekGE(prefixEnd(key[:len(key)-timeLength]))
+					continue
+				}
+				more, err := visit(iterator.Key(), iterator)
+				if !more {
 					return err
 				}
+				valid = iterator.Next()
 			}
 			valid = valid && iterator.SeekGE(prefixEnd(prefix))
 		}
@@ -193,7 +211,7 @@ func (h *history) Serve(want []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	task, g, stop := h.owner.store.transfer(in.Bool()), readGap(&in), in.Bytes()
+	task, g, until, stop := h.owner.store.transfer(in.Bool()), readGap(&in), in.Int(), in.Bytes()
 	enter(task)
 	defer task.Pause()
 	skip := make(map[uint64]bool, in.Len()/8)
@@ -204,13 +222,13 @@ func (h *history) Serve(want []byte) ([]byte, error) {
 		return nil, err
 	}
 	var next, blocks []byte
-	err = h.eachBlock(task, g, func(key []byte, at *pebble.Iterator) (bool, error) {
+	err = h.eachBlock(task, g, until, func(key []byte, at *pebble.Iterator) (bool, error) {
 		if len(blocks) >= chunkBytes || len(stop) > 0 && bytes.Compare(key, stop) >= 0 {
 			next = bytes.Clone(key)
 			return false, nil
 		}
 		value, err := at.ValueAndErr()
-		if !skip[xxhash.Sum64(key)] {
+		if len(skip) == 0 || !skip[xxhash.Sum64(key)] {
 			blocks = wire.AppendBytes(wire.AppendBytes(blocks, key), value)
 		}
 		return err == nil, err

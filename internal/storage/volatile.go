@@ -38,13 +38,18 @@ func (m *misses) add(from int64) {
 	m.count++
 }
 
-// usual returns the time that half of them reached back to, if they are recent.
-func (m *misses) usual() (from int64, recent bool) {
+// usual returns the time that half of them reached back to, and one that such reads seldom pass, if they
+// are recent. Each pull of history costs its source a pass over all the sensors, so one should be enough.
+func (m *misses) usual() (median, farthest int64, recent bool) {
+	// The later half of the misses tells how far windows differ, whatever a few long ones ask for.
+	const spreads, mostExtra = 3, int64(8 * time.Hour / time.Microsecond)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	sorted := m.from
 	slices.Sort(sorted[:])
-	return sorted[missesToWant/2], m.count >= missesToWant && time.Since(m.at[m.count%missesToWant]) < missesWithin
+	median = sorted[missesToWant/2-1]
+	extra := spreads * int64(min(uint64(sorted[missesToWant-1]-median), uint64(mostExtra/spreads)))
+	return median, max(median, math.MinInt64+extra) - extra, m.count >= missesToWant && time.Since(m.at[m.count%missesToWant]) < missesWithin
 }
 
 // NeedsHistory reports whether the reads of a volatile store's range keep reaching back past what it
@@ -52,8 +57,8 @@ func (m *misses) usual() (from int64, recent bool) {
 // hour's windows on a line with a year of readings cost an hour's worth. Any goroutine may call it.
 func (r *Range) NeedsHistory() bool {
 	h := &r.history
-	from, recent := h.misses.usual()
-	if !recent || from >= h.heldFrom() {
+	median, from, recent := h.misses.usual()
+	if !recent || median >= h.heldFrom() {
 		return false
 	}
 	h.mu.Lock()

@@ -36,6 +36,8 @@ type BlockCache struct {
 	// queue holds the runSets that are not empty. They are emptied from its front, but one
 	// that has been of use goes to the back. None of them keeps its column alive.
 	queue []*runSet
+	// reach is how far before the blocks in memory the reads that fill the cache have lately started.
+	reach uint64
 }
 
 // runSet is what a BlockCache keeps of one column.
@@ -43,6 +45,8 @@ type runSet struct {
 	runs [slots]atomic.Pointer[run]
 	// hits counts the reads that it has served. It is halved at each turn in the queue.
 	hits atomic.Int32
+	// filling marks the slots that some reader is fetching.
+	filling [slots]atomic.Bool
 	// BlockCache.mu guards these.
 	count, bytes int
 }
@@ -64,6 +68,11 @@ func newRun(window scan.Window, from *run) *run {
 		r.perBlock = uint64(r.blocks[n-1].Last-r.first)/uint64(n) + 1
 	}
 	return r
+}
+
+// holds reports whether the run, which may be nil, has all of a window.
+func (r *run) holds(window scan.Window) bool {
+	return r != nil && r.window.From <= window.From && r.window.To >= window.To
 }
 
 // near guesses which block holds a time, without looking at any. It may return their number.
@@ -123,14 +132,30 @@ func (c *BlockCache) SetLimit(bytes int64) {
 	}
 }
 
-func (c *BlockCache) put(column *Column, slot Slot, r *run) {
+// noteReach notes how far back a read of many sensors starts. It returns how far such reads lately
+// have, or no more than this one does once room is scarce.
+func (c *BlockCache) noteReach(reach uint64) uint64 {
+	const fading = 256
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	set := column.cached.Load()
-	if set == nil {
-		set = new(runSet)
-		column.cached.Store(set)
+	c.reach = max(reach, c.reach-c.reach/fading)
+	if 2*c.usedBytes > c.limitBytes {
+		return reach
 	}
+	return c.reach
+}
+
+// runs returns what is cached of the column.
+func (c *Column) runs() *runSet {
+	if c.cached.Load() == nil {
+		c.cached.CompareAndSwap(nil, new(runSet))
+	}
+	return c.cached.Load()
+}
+
+func (c *BlockCache) put(set *runSet, slot Slot, r *run) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if set.count == 0 {
 		c.queue = append(c.queue, set)
 	}

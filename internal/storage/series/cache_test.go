@@ -7,7 +7,7 @@ func TestCacheStaysWithinItsLimitAndKeepsWhatIsUsed(t *testing.T) {
 	columns := make([]Column, 500)
 	for i := range 2 * len(columns) {
 		for slot := range Slot(slots) {
-			cache.put(&columns[i%len(columns)], slot, &run{payloads: payloads})
+			cache.put(columns[i%len(columns)].runs(), slot, &run{payloads: payloads})
 			columns[0].cached.Load().noteHit()
 		}
 	}

@@ -23,6 +23,11 @@ const (
 	bucketPageSteps, bucketPageCells = 4, 2048
 	// buildsPerRead keeps one read from paying for a whole index.
 	buildsPerRead = 2
+	// A stretch is 1<<stretchShift steps, which is about one block. Where windows start and end all
+	// over one, its steps are built together.
+	stretchShift = 4
+	// A plain read visits every slot, which costs as much as going on through plainSteps.
+	plainSteps = 16 << stretchShift
 	// Times and widths beyond farthest are not indexed, so that their sums cannot overflow.
 	farthest = 1 << 60
 )
@@ -32,17 +37,19 @@ type piece struct {
 	window scan.Window
 	key    pageKey
 	hash   uint64
-	// page is nil if it is missing.
-	page *page
+	// page is nil if it is missing, or if the piece is to be read plainly with its neighbours.
+	page  *page
+	plain bool
 }
 
 // coverer is a reader's state while it covers one window.
 type coverer struct {
 	pages *pageSet
 	shift uint8
-	// builds is how many more pages the read may build. While it is building one, it only uses others.
-	builds   int
-	building bool
+	// builds is how many more times the read may build. While it is standing in for a page, or
+	// building one, it only uses others.
+	builds    int
+	borrowing bool
 	// seed stands for the column in hashes.
 	seed uint64
 	// pieces is a stack. Whoever lists some has addPieces take them off again.
@@ -147,8 +154,7 @@ func (r *Reader) cover(f *frame, window scan.Window, level int) {
 	length := int64(1) << (int(r.coverer.shift) + max(level, 0)*levelShift)
 	if level < 0 {
 		for start := window.From & -length; start <= window.To; start += length {
-			whole := scan.Window{From: start, To: start + length - 1}
-			r.list(scan.Window{From: max(start, window.From), To: min(whole.To, window.To)}, pageKey{window: whole, width: stepPage})
+			r.list(scan.Window{From: max(start, window.From), To: min(start+length-1, window.To)}, stepKey(start, r.coverer.shift))
 		}
 		return
 	}
@@ -187,11 +193,12 @@ func (r *Reader) addPieces(f *frame, first int) error {
 		switch {
 		case p.page != nil:
 			r.addPage(f, p.page, p.window)
-		case c.divides(&p):
-			r.coverWidest(f, p.window)
-			err = r.addPieces(f, end)
+		case !p.plain:
+			err = r.addParts(f, &p)
 		default:
-			i = c.lastPlain(i, end)
+			for i+1 < end && c.pieces[i+1].plain {
+				i++
+			}
 			err = r.addBlocksOf(f, scan.Window{From: p.window.From, To: c.pieces[i].window.To})
 		}
 		if err != nil {
@@ -201,63 +208,121 @@ func (r *Reader) addPieces(f *frame, first int) error {
 	return nil
 }
 
-// divides reports whether shorter pages may stand in for a piece's, should that be missing.
-func (c *coverer) divides(p *piece) bool {
-	return c.pages != nil && (p.key.width > 0 || p.key.width == tailPage)
+// addParts adds a piece's readings from shorter pages than its own.
+func (r *Reader) addParts(f *frame, p *piece) error {
+	c := &r.coverer
+	first, was := len(c.pieces), c.borrowing
+	defer func() { c.borrowing = was }()
+	// A tail page lasts only until the next fold, so its parts are worth building too.
+	c.borrowing = was || p.key.width != tailPage
+	r.coverParts(f, &p.key, p.window)
+	return r.addPieces(f, first)
 }
 
-// lastPlain returns the last piece before end to read plainly together with a missing one. Each
-// plain read visits every slot, so one goes across pages that hold less than a block of each.
-func (c *coverer) lastPlain(missing, end int) int {
-	const stepsPerBlock = minCount / stepReadings
-	for i := missing + 1; i < end; i++ {
-		switch p := &c.pieces[i]; {
-		case c.divides(p), p.page != nil && p.window.To-c.pieces[missing].window.To > stepsPerBlock<<c.shift:
-			return missing
-		case p.page == nil:
-			missing = i
-		}
+// coverParts lists the next shorter pages for a part of a page's window.
+func (r *Reader) coverParts(f *frame, key *pageKey, window scan.Window) {
+	if key.width == slotPage {
+		r.cover(f, window, bits.TrailingZeros64(uint64(key.window.To-key.window.From+1)>>r.coverer.shift)/levelShift-1)
+	} else {
+		r.coverWidest(f, window)
 	}
-	return missing
 }
 
-// findPages gives the pieces from a position on their pages. It builds those that are in demand.
+// hasParts guesses whether shorter pages can stand in for one that is missing.
+func (c *coverer) hasParts(key *pageKey) bool {
+	switch {
+	case c.pages == nil || key.width == stepPage || key.width == logPage:
+		return false
+	case key.width != slotPage:
+		return true
+	}
+	from, length := key.window.From, (key.window.To-key.window.From+1)>>levelShift
+	return c.pages.has(stepKey(from, c.shift)) || c.pages.has(pageKey{window: scan.Window{From: from, To: from + length - 1}, width: slotPage})
+}
+
+func stepKey(time int64, shift uint8) pageKey {
+	return pageKey{window: scan.Window{From: time >> shift << shift, To: time | (1<<shift - 1)}, width: stepPage}
+}
+
+// findPages gives the pieces from a position on their pages, or marks them plain. Steps come first,
+// since the read of a missing one takes in the slot pages around it, which then are not in demand.
 func (r *Reader) findPages(f *frame, first int) {
-	c, all := &r.coverer, &r.caches.Indexes
-	for i := first; i < len(c.pieces); i++ {
-		var p *page
-		if c.pages != nil {
-			p = c.pages.home(c.pieces[i].hash).Load()
-		}
-		if p != nil {
+	c, end := &r.coverer, len(r.coverer.pieces)
+	for i := first; i < end && c.pages != nil; i++ {
+		if p := c.pages.home(c.pieces[i].hash).Load(); p != nil {
 			prefetch.Value(p)
-		} else {
-			demand, _ := all.demandFor(c.pieces[i].hash ^ c.seed)
-			prefetch.Value(demand)
 		}
 	}
-	for i, tick := first, all.tick.Load(); i < len(c.pieces); i++ {
-		key, hash := c.pieces[i].key, c.pieces[i].hash
-		var p *page
-		if c.pages != nil {
-			_, p = c.pages.place(&key, hash)
+	for i := first; i < end; i++ {
+		if c.pieces[i].key.width == stepPage {
+			r.findPage(f, i)
 		}
-		need := f.need
-		if p != nil && !p.serves(f) {
-			need, p = need|p.cells.Keeps(), nil
-		}
-		if p == nil && !c.building && all.noteMiss(hash^c.seed, c.builds > 0) {
-			p = r.build(f, key, need)
-		}
-		c.pieces[i].page = p
-		if p == nil {
-			continue
-		}
-		if p.used.Load() != tick {
-			p.used.Store(tick)
-		}
-		p.prefetch(f, c.pieces[i].window)
 	}
+	for i := first; i < end; i++ {
+		if p := &c.pieces[i]; p.key.width == stepPage && p.page == nil {
+			widenPlain(c.pieces[first:end], i-first, plainSteps<<c.shift)
+		}
+	}
+	for i := first; i < end; i++ {
+		if c.pieces[i].key.width != stepPage && !c.pieces[i].plain {
+			r.findPage(f, i)
+		}
+	}
+}
+
+// widenPlain marks a piece plain, and its neighbours as far as a distance or a bucket page.
+func widenPlain(pieces []piece, missing int, distance int64) {
+	at := pieces[missing].window
+	for i := missing; i < len(pieces) && pieces[i].key.width <= 0 && pieces[i].window.To-at.To <= distance; i++ {
+		pieces[i].plain, pieces[i].page = true, nil
+	}
+	for i := missing; i >= 0 && pieces[i].key.width <= 0 && at.From-pieces[i].window.From <= distance; i-- {
+		pieces[i].plain, pieces[i].page = true, nil
+	}
+}
+
+// findPage looks up a piece's page, and builds it if it is in demand.
+func (r *Reader) findPage(f *frame, position int) {
+	c, all := &r.coverer, &r.caches.Indexes
+	key, hash, need := c.pieces[position].key, c.pieces[position].hash, f.need
+	var p *page
+	if c.pages != nil {
+		_, p = c.pages.place(&key, hash)
+	}
+	if p != nil && !p.serves(f) {
+		need, p = need|p.cells.Keeps(), nil
+	}
+	if p == nil && !c.borrowing {
+		p = r.noteMiss(f, key, hash, need)
+	}
+	found := &c.pieces[position]
+	if p == nil {
+		found.plain = !c.hasParts(&key)
+		return
+	}
+	found.page = p
+	if tick := all.tick.Load(); p.used.Load() != tick {
+		p.used.Store(tick)
+	}
+	p.prefetch(f, found.window)
+}
+
+// noteMiss counts a miss of a page, and returns it if that was enough to have it built.
+func (r *Reader) noteMiss(f *frame, key pageKey, hash uint64, need scan.Need) *page {
+	c, all := &r.coverer, &r.caches.Indexes
+	if key.width == stepPage {
+		stretch := stepKey(key.window.From, c.shift+stretchShift)
+		if all.noteMiss(stretch.hash()^c.seed, stretchPrice, c.builds > 0) {
+			return r.buildSteps(stretch.window, key)
+		}
+	}
+	switch {
+	case !all.noteMiss(hash^c.seed, pagePrice, c.builds > 0):
+		return nil
+	case key.width == stepPage:
+		return r.buildSteps(key.window, key)
+	}
+	return r.build(f, key, need)
 }
 
 // serves reports whether a page has what a frame needs.

@@ -132,6 +132,11 @@ func (s *pageSet) place(key *pageKey, hash uint64) (*atomic.Pointer[page], *page
 	}
 }
 
+func (s *pageSet) has(key pageKey) bool {
+	_, p := s.place(&key, key.hash())
+	return p != nil
+}
+
 // put adds a page, in place of any with its key. The table must have room.
 func (s *pageSet) put(p *page) {
 	place, old := s.place(&p.pageKey, p.hash())

@@ -12,11 +12,11 @@ const (
 	SweepInterval = time.Second
 	// idleTicks is how long a page outlives its last use, and demandTicks how long a miss counts.
 	idleTicks, demandTicks = 64, 16
-	// A page takes about as long to build as two or three reads without it. So it is built at
-	// the miss numbered leastPrice, or at a later one while memory is short.
-	leastPrice, mostPrice = 3, 192
-	countMask             = 0xff
-	demandBits            = 17
+	// A page takes about as long to build as two or three reads without it, and a stretch of steps
+	// twice that. So each is built at the miss with that number, which doubles while memory is short.
+	pagePrice, stretchPrice, mostDoublings = 3, 6, 6
+	countMask                              = 0xff
+	demandBits                             = 17
 )
 
 // Indexes decides which pages all the indexes of a node build and keep. It implements
@@ -24,7 +24,7 @@ const (
 type Indexes struct {
 	limit, bytes atomic.Int64
 	tick         atomic.Uint32
-	// doublings of leastPrice give the current price.
+	// doublings raise the prices.
 	doublings atomic.Uint32
 	// demand counts misses, in the lowest byte, of the page whose hash the other bytes are from.
 	// A collision only delays a page or hastens it.
@@ -49,12 +49,12 @@ func (x *Indexes) demandFor(hash uint64) (entry *atomic.Uint32, tag uint32) {
 
 // noteMiss counts a miss of the page with that hash. It reports whether the caller, if it is
 // able to, should build the page. Then the count starts over.
-func (x *Indexes) noteMiss(hash uint64, able bool) bool {
+func (x *Indexes) noteMiss(hash uint64, price uint32, able bool) bool {
 	entry, tag := x.demandFor(hash)
 	switch old := entry.Load(); {
 	case old&^countMask != tag:
 		entry.Store(tag + 1)
-	case old&countMask+1 < leastPrice<<x.doublings.Load():
+	case old&countMask+1 < min(price<<x.doublings.Load(), countMask):
 		entry.CompareAndSwap(old, old+1)
 	case able && x.bytes.Load() < x.limit.Load():
 		return entry.CompareAndSwap(old, tag)
@@ -68,14 +68,16 @@ func mix(hash, word uint64) uint64 {
 	return (hash ^ hash>>32) * golden
 }
 
-// add keeps a page of a column's tile.
-func (x *Indexes) add(c *Column, t *tile, p *page) {
-	p.used.Store(x.tick.Load())
+// add keeps pages of a column's tile.
+func (x *Indexes) add(c *Column, t *tile, pages ...*page) {
 	if c.index.Load() == nil {
 		c.index.CompareAndSwap(nil, new(index))
 	}
 	own := c.index.Load()
-	own.add(t, p, x)
+	for _, p := range pages {
+		p.used.Store(x.tick.Load())
+		own.add(t, p, x)
+	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if !own.listed {
@@ -108,7 +110,7 @@ func (x *Indexes) Sweep() {
 			break
 		}
 	}
-	if doublings := x.doublings.Load(); age < demandTicks && leastPrice<<doublings < mostPrice {
+	if doublings := x.doublings.Load(); age < demandTicks && doublings < mostDoublings {
 		x.doublings.Store(doublings + 1)
 	} else if age >= demandTicks && doublings > 0 {
 		x.doublings.Store(doublings - 1)

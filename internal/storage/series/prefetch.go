@@ -110,6 +110,7 @@ func (r *Reader) prefetchLog() {
 func (r *Reader) prefetchAhead(members []tally.Move, position int, window scan.Window, parts blockParts) {
 	const lead = 4
 	t, cached := r.tile, r.column.cached.Load()
+	r.coming, r.passing = members[position+1:], window
 	if position == 0 {
 		prefetch.Slice(t.starts)
 		prefetch.Slice(t.archived)

@@ -35,8 +35,11 @@ type Reader struct {
 	caches  *Caches
 	column  *Column
 	tile    *tile
-	// wide says that the call under way reads many slots.
-	wide bool
+	// wide says that the call under way reads many slots. coming holds those that its pass over the
+	// blocks has yet to read, in the window of passing.
+	wide    bool
+	coming  []tally.Move
+	passing scan.Window
 	// log is the visible part of the column's log.
 	log log
 	// limited says that the tile has readings above the stamp. Then limits holds each
@@ -66,7 +69,7 @@ func (r *Reader) Reset(c *Column, stamp topology.Stamp, history History, caches 
 		visible, _ = slices.BinarySearch(s.log.stamps[:visible], stamp+1)
 	}
 	r.history, r.tile, r.log = history, &s.tile, s.log.prefix(visible)
-	r.caches, r.column, r.wide = caches, c, false
+	r.caches, r.column, r.wide, r.coming = caches, c, false, nil
 	r.limited = s.lastMark > stamp
 	if !r.limited {
 		return
@@ -143,59 +146,23 @@ func visitBlocks(headers []block.Header, payloads []byte, window scan.Window, ba
 	return true
 }
 
-// fitsCache guesses, from a slot's oldest block in memory, whether the cache would take all
-// its blocks in a window.
-func (r *Reader) fitsCache(slot Slot, window scan.Window) bool {
-	h := &r.tile.blocksOf(slot)[0]
-	blocks := uint64(window.To-window.From) / (uint64(h.Last-h.First) | 1)
-	return blocks < mostRunBytes*3/4/(headerBytes+uint64(h.Size))
-}
-
 // archivedBlocks is blocks for a window that only History holds.
 func (r *Reader) archivedBlocks(slot Slot, window scan.Window, backward bool, visit blockVisitor) (bool, error) {
 	cached := r.column.cached.Load()
 	kept := cached.get(slot)
-	if kept != nil && kept.window.From <= window.From && kept.window.To >= window.To {
+	if kept.holds(window) {
 		cached.noteHit()
 		return visitBlocks(kept.from(window.From), kept.payloads, window, backward, visit), nil
 	}
-	if wider, worthwhile := r.worthCaching(slot, window, kept); worthwhile && !backward {
-		r.copied.blocks, r.copied.payloads = r.copied.blocks[:0], r.copied.payloads[:0]
-		fits, err := r.storedBlocks(slot, wider, false, func(b block.Block, _, _ int) bool { return r.copied.add(b) })
-		if err != nil {
+	if !backward && r.worthCaching(slot, window, kept) {
+		if err := r.fillCache(slot, window); err != nil {
 			return false, err
-		} else if fits {
-			kept = newRun(wider, &r.copied)
-			r.caches.Blocks.put(r.column, slot, kept)
+		}
+		if kept = r.column.cached.Load().get(slot); kept.holds(window) {
 			return visitBlocks(kept.from(window.From), kept.payloads, window, false, visit), nil
 		}
 	}
 	return r.storedBlocks(slot, window, backward, visit)
-}
-
-// worthCaching counts a miss of the cache, and returns the window with which it should fill it. A
-// run goes on to where memory begins, so that it serves every later window too.
-func (r *Reader) worthCaching(slot Slot, window scan.Window, kept *run) (_ scan.Window, worthwhile bool) {
-	wider, _ := r.older(slot, scan.Window{From: window.From, To: math.MaxInt64})
-	r.misses++
-	// Reading on costs little if the window is a good part of the run.
-	cheap := uint64(window.To-window.From) >= uint64(wider.To-wider.From)/4
-	worthwhile = kept != nil || r.wide && (cheap || r.misses%wideMissesPerCopy == 0) || r.misses%missesPerCopy == 0
-	if !worthwhile || !r.fitsCache(slot, wider) {
-		return wider, false
-	}
-	if kept != nil {
-		// Windows start at various times. A run that proved too short doubles, so it is seldom read again.
-		longer := scan.Window{From: kept.window.From, To: wider.To}
-		if wider.From < kept.window.From {
-			longer.From -= kept.window.To - kept.window.From
-		}
-		longer.From = max(longer.From, r.history.HeldFrom())
-		if longer.From < wider.From && r.fitsCache(slot, longer) {
-			wider = longer
-		}
-	}
-	return wider, true
 }
 
 // storedBlocks is archivedBlocks without the cache.

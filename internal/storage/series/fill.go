@@ -1,0 +1,84 @@
+package series
+
+import (
+	"math"
+
+	"shoal/internal/contract/scan"
+	"shoal/internal/storage/block"
+)
+
+// This file fills the BlockCache. A run goes on to where memory begins, so that it serves every later
+// window too.
+
+// seekBlocks is how many blocks take as long to read on as a seek does.
+const seekBlocks = 16
+
+// fitsCache guesses, from a slot's oldest block in memory, whether the cache would take all
+// its blocks in a window.
+func (r *Reader) fitsCache(slot Slot, window scan.Window) bool {
+	h := &r.tile.blocksOf(slot)[0]
+	blocks := uint64(window.To-window.From) / (uint64(h.Last-h.First) | 1)
+	return blocks < mostRunBytes*3/4/(headerBytes+uint64(h.Size))
+}
+
+// runFrom returns the window of a slot's run that starts at a time, and whether there can be one.
+func (r *Reader) runFrom(slot Slot, from int64) (_ scan.Window, possible bool) {
+	window, found := r.older(slot, scan.Window{From: from, To: math.MaxInt64})
+	return window, found && r.fitsCache(slot, window)
+}
+
+// worthCaching counts a miss of the cache, and reports whether it should be filled.
+func (r *Reader) worthCaching(slot Slot, window scan.Window, kept *run) bool {
+	whole, possible := r.runFrom(slot, window.From)
+	r.misses++
+	// Reading on costs little if the window is a good part of the run.
+	cheap := uint64(window.To-window.From) >= uint64(whole.To-whole.From)/4
+	return possible && (kept != nil || r.wide && (cheap || r.misses%wideMissesPerCopy == 0) || r.misses%missesPerCopy == 0)
+}
+
+// fillCache fetches a slot's run, and in a read of many slots also those to come. Readers that miss
+// the same column at once each take the slots that no other is fetching, and none waits for another.
+func (r *Reader) fillCache(slot Slot, window scan.Window) error {
+	if !r.wide {
+		return r.fillRun(slot, window, 0)
+	}
+	whole, _ := r.runFrom(slot, window.From)
+	reach := r.caches.Blocks.noteReach(uint64(whole.To - whole.From))
+	err := r.fillRun(slot, window, reach)
+	for i := 0; i < len(r.coming) && err == nil; i++ {
+		next := Slot(r.coming[i].From)
+		if older, found := r.older(next, scan.Window{From: window.From, To: r.passing.To}); found {
+			err = r.fillRun(next, older, reach)
+		}
+	}
+	r.coming = nil
+	return err
+}
+
+// fillRun makes a slot's run hold a window, if it can. Windows start at various times, so it goes on
+// toward the reach of other reads, and a run that proved too short doubles.
+func (r *Reader) fillRun(slot Slot, window scan.Window, reach uint64) error {
+	set := r.column.runs()
+	whole, possible := r.runFrom(slot, window.From)
+	kept := set.get(slot)
+	if !possible || kept.holds(window) || set.filling[slot%slots].Swap(true) {
+		return nil
+	}
+	defer set.filling[slot%slots].Store(false)
+	h, length := &r.tile.blocksOf(slot)[0], uint64(whole.To-whole.From)
+	reach = min(reach, length+seekBlocks*uint64(h.Last-h.First))
+	if kept != nil && kept.window.From <= whole.From {
+		reach = max(reach, uint64(whole.To-kept.window.From))
+	} else if kept != nil {
+		reach = max(reach, 2*uint64(kept.window.To-kept.window.From))
+	}
+	if longer, possible := r.runFrom(slot, max(whole.To-int64(reach), r.history.HeldFrom())); possible && longer.From < whole.From {
+		whole = longer
+	}
+	r.copied.blocks, r.copied.payloads = r.copied.blocks[:0], r.copied.payloads[:0]
+	fits, err := r.storedBlocks(slot, whole, false, func(b block.Block, _, _ int) bool { return r.copied.add(b) })
+	if fits {
+		r.caches.Blocks.put(set, slot, newRun(whole, &r.copied))
+	}
+	return err
+}
