@@ -15,9 +15,9 @@ import (
 
 const (
 	hugePageBytes = 2 << 20
-	// Collapsing holds up whoever uses that memory, so there is a pause after each huge page.
-	// It is at least restRatio times the work, as the heap grows fastest when the node is busiest.
-	collapsePause, restRatio = 5 * time.Millisecond, 20
+	// Collapsing holds up every page fault of the process, for over 10 ms where a virtual machine's host
+	// must first supply the page. The pause after each is restRatio times that, so that few queries meet one.
+	collapsePause, restRatio = 5 * time.Millisecond, 300
 	// A pass over all memory is made every passInterval, and after forgetPasses they check anew
 	// for huge pages that were split and filled again in between.
 	passInterval = 2 * time.Second
