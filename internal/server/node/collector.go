@@ -22,6 +22,8 @@ const (
 	// A node that allocates little collects quietFactor times less often, as long as that takes
 	// no more than quietSlackBytes. A collection costs it as much as hundreds of queries.
 	quietFactor, quietSlackBytes = 8, 16 << 20
+	// leastHeapBytes is the size that Go assumes of any smaller heap.
+	leastHeapBytes = 4 << 20
 	// heapPercent of the node's memory is for Go. The rest is the program's text, Pebble's cache
 	// and the SQL parser.
 	heapPercent = 85
@@ -79,14 +81,17 @@ func tuneCollector(ctx context.Context, memoryLimit func() int64) {
 		if now.cycles != collected.cycles {
 			collected = now
 		}
-		c.tune(now)
-		room := int64(max(now.goal-min(now.live, now.goal), now.live/100*minRoomPercent))/2 - int64(now.allocated-collected.allocated)
-		switch {
-		case os.Getenv("GOGC") != "":
-			pause = tuneInterval
-		case room <= 0 && !cpu.Collecting():
+		percent := slackPercent(now.live, c.recentBytes(now))
+		// Near the memory limit, the goal is closer than it was asked to be.
+		allowed := max(now.goal-min(now.live, now.goal), now.live/100*minRoomPercent) / 2
+		room := int64(min(allowed, max(now.live, leastHeapBytes)/100*percent)) - int64(now.allocated-collected.allocated)
+		if room <= 0 && os.Getenv("GOGC") == "" && !cpu.Collecting() {
+			// This comes first, or a lower goal could find the heap past it already.
 			runtime.GC()
-			pause = 0
+			collected = sampleHeap()
+		}
+		c.tune(now, 2*percent)
+		switch {
 		case now.goal < smallHeapBytes:
 			pause = tuneInterval
 		case float64(room) < 2*float64(now.allocated-last.allocated)*calmInterval.Seconds()/now.at.Sub(last.at).Seconds():
@@ -98,18 +103,21 @@ func tuneCollector(ctx context.Context, memoryLimit func() int64) {
 	}
 }
 
+// recentBytes returns what was allocated in about the last tuneInterval.
+func (c *collector) recentBytes(now heapSample) uint64 {
+	return max(now.allocated-c.window.allocated, c.previous)
+}
+
 // tune tells Go of large changes only, since each stops the world.
-func (c *collector) tune(now heapSample) {
-	recent := now.allocated - c.window.allocated
+func (c *collector) tune(now heapSample, percent uint64) {
 	if now.at.Sub(c.window.at) >= tuneInterval {
-		c.window, c.previous = now, recent
+		c.window, c.previous = now, now.allocated-c.window.allocated
 		limit := max(c.memoryLimit()/100*heapPercent, int64(now.live)/100*(100+minRoomPercent))
 		if os.Getenv("GOMEMLIMIT") == "" && max(limit-c.limit, c.limit-limit) > c.limit/50 {
 			c.limit = limit
 			debug.SetMemoryLimit(limit)
 		}
 	}
-	percent := 2 * slackPercent(now.live, max(recent, c.previous))
 	if os.Getenv("GOGC") == "" && (4*percent < 3*c.percent || 3*percent > 4*c.percent) {
 		c.percent = percent
 		debug.SetGCPercent(int(percent))
@@ -119,5 +127,5 @@ func (c *collector) tune(now heapSample) {
 // slackPercent returns by how much the heap should grow between collections.
 func slackPercent(liveBytes, recentBytes uint64) uint64 {
 	slack := max(min(recentBytes, maxSlackBytes), min(quietFactor*recentBytes, quietSlackBytes))
-	return max(100*slack/max(liveBytes, 4<<20), minPercent)
+	return max(100*slack/max(liveBytes, leastHeapBytes), minPercent)
 }
