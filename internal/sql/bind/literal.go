@@ -12,6 +12,7 @@ import (
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/plan"
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
@@ -101,25 +102,51 @@ func (l *Literals) PinnedBytes() (size int) {
 // Append appends the values of the lifted literals of a statement that fits.
 func (l *Literals) Append(args []types.Value, env *builtin.Env, source *parse.Statement) ([]types.Value, error) {
 	for _, s := range l.slots {
-		literal := source.Literals[s.literal]
-		args = append(args, types.NewText(literal.Value()))
-		if s.input.Result == types.Text {
-			continue
+		args = append(args, types.Null())
+		read, literal := s.read, source.Literals[s.literal]
+		if literal.IsList() {
+			read = s.readList
 		}
-		last := args[len(args)-1:]
-		value, err := s.input.Call(env, last)
-		if err != nil {
-			located := *sqlstate.From(err)
-			located.Position = parse.Position(source.Text, literal.Start)
-			return nil, &located
+		if err := read(args[len(args)-1:], env, source, literal); err != nil {
+			return nil, err
 		}
-		// A number is a numeric first, and those have no negative zero.
-		if literal.Kind != parse.String && value.Kind() == types.KindFloat && value.Float() == 0 {
-			value = types.NewFloat(0)
-		}
-		last[0] = value
 	}
 	return args, nil
+}
+
+// read sets the one element of into.
+func (s slot) read(into []types.Value, env *builtin.Env, source *parse.Statement, literal parse.Literal) error {
+	into[0] = types.NewText(literal.Value())
+	if s.input.Result == types.Text {
+		return nil
+	}
+	value, err := s.input.Call(env, into)
+	if err != nil {
+		located := *sqlstate.From(err)
+		located.Position = parse.Position(source.Text, literal.Start)
+		return &located
+	}
+	// A number is a numeric first, and those have no negative zero.
+	if literal.Kind != parse.String && value.Kind() == types.KindFloat && value.Float() == 0 {
+		value = types.NewFloat(0)
+	}
+	into[0] = value
+	return nil
+}
+
+// readList is read for a list, which becomes an array.
+func (s slot) readList(into []types.Value, env *builtin.Env, source *parse.Statement, list parse.Literal) (err error) {
+	var pacer cpu.Pacer
+	into[0] = types.CollectArray(func(yield func(types.Value) bool) {
+		for item := range list.Items() {
+			pacer.Step()
+			err = s.read(into, env, source, item)
+			if err != nil || !yield(into[0]) {
+				return
+			}
+		}
+	})
+	return err
 }
 
 // literalTracker records what binding does with each literal. One that it never
@@ -147,11 +174,15 @@ func newLiteralTracker(source []parse.Literal) literalTracker {
 
 // find returns the literal that the parser read as the given constant, or -1.
 func (t *literalTracker) find(at int32, text string, quoted bool) int {
-	i, found := slices.BinarySearchFunc(t.source, int(at), func(l parse.Literal, at int) int { return cmp.Compare(l.Start, at) })
+	i, found := t.startingAt(at)
 	if !found || t.source[i].Kind == parse.Opaque || (t.source[i].Kind == parse.String) != quoted || t.source[i].Value() != text {
 		return -1
 	}
 	return i
+}
+
+func (t *literalTracker) startingAt(at int32) (literal int, found bool) {
+	return slices.BinarySearchFunc(t.source, int(at), func(l parse.Literal, at int) int { return cmp.Compare(l.Start, at) })
 }
 
 // lift returns the number of the literal's slot. If share is set, an equal literal

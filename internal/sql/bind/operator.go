@@ -168,13 +168,24 @@ func (b *binder) between(node *pg.A_Expr, s *scope) plan.Expr {
 
 func (b *binder) inList(node *pg.A_Expr, s *scope) plan.Expr {
 	at, items := node.Location, node.Rexpr.GetList().Items
+	literal, isLiteral := b.listLiteral(items)
 	if node.Lexpr.GetRowExpr() != nil {
+		if isLiteral {
+			items = b.spellOut(at, literal)
+		}
 		return anyOf(plan.Map(items, func(row *pg.Node) plan.Expr {
 			subject := plan.Map(b.fields(node.Lexpr), func(field *pg.Node) plan.Expr { return b.repeated("IN", field, s) })
 			return b.compareRows(at, "=", subject, b.exprs(b.fields(row), s))
 		}))
 	}
-	subject, list := b.expr(node.Lexpr, s), b.exprs(items, s)
+	subject := b.expr(node.Lexpr, s)
+	if isLiteral {
+		if test := b.inArray(at, subject, literal, s); test != nil {
+			return test
+		}
+		items = b.spellOut(at, literal)
+	}
+	list := b.exprs(items, s)
 	if len(list) == 1 {
 		return b.operator(at, "=", subject, list[0])
 	}

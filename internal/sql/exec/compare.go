@@ -207,7 +207,12 @@ func (b builder) quantified(e *plan.Quantified, from source) operand {
 		case value.IsNull():
 			return m.addValues([]types.Value{value})
 		}
-		return m.addValues(value.Elements())
+		for members := range value.Chunks(batchRows) {
+			if err := cmp.Or(m.addValues(members), m.x.pace(len(members))); err != nil {
+				return err
+			}
+		}
+		return nil
 	}
 	return result
 }

@@ -6,12 +6,13 @@ import (
 	"strings"
 
 	"shoal/internal/sql/plan"
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/types"
 )
 
 // maxBoxes bounds the product of two lists of alternatives. Past it, the second is
-// left for the replicas to test.
+// left for the replicas to test. An array of more is read as a range.
 const maxBoxes = 1 << 14
 
 // maxPoints is the longest list of one line's devices in which each gets a span, and so a batch,
@@ -101,6 +102,7 @@ type boxFinder struct {
 	// not involve the key.
 	children    []*boxFinder
 	conjunction bool
+	space       keySpace
 	part        int
 	rangeOf     func(types.Value) nameRange
 	values      operands
@@ -113,7 +115,7 @@ func (b builder) boxFinder(e plan.Expr, space keySpace) *boxFinder {
 	var key plan.Expr
 	var values []plan.Expr
 	inner := func(e plan.Expr) *boxFinder { return b.boxFinder(e, space) }
-	f := &boxFinder{rangeOf: func(v types.Value) nameRange { return space.compared(plan.Equal, v) }}
+	f := &boxFinder{space: space, rangeOf: func(v types.Value) nameRange { return space.compared(plan.Equal, v) }}
 	switch e := e.(type) {
 	case nil, *plan.And:
 		return &boxFinder{children: plan.Map(plan.Conjuncts(e), inner), conjunction: true}
@@ -167,6 +169,9 @@ func (f *boxFinder) find() (_ []box, err error) {
 		return nil, err
 	}
 	if len(f.names) == 1 && f.names[0].Kind() == types.KindArray {
+		if f.names[0].Len() > maxBoxes {
+			return f.addBounds(f.names[0]), nil
+		}
 		f.names = f.names[0].Elements()
 	}
 	for _, name := range f.names {
@@ -178,6 +183,31 @@ func (f *boxFinder) find() (_ []box, err error) {
 		}
 	}
 	return f.boxes, nil
+}
+
+// addBounds adds one box from the lowest of some names to the highest.
+func (f *boxFinder) addBounds(array types.Value) []box {
+	var low, high types.Value
+	var pacer cpu.Pacer
+	for names := range array.Chunks(batchRows) {
+		for _, name := range names {
+			pacer.Step()
+			switch {
+			case name.IsNull():
+			case low.IsNull():
+				low, high = name, name
+			case types.Compare(name, low) < 0:
+				low = name
+			case types.Compare(name, high) > 0:
+				high = name
+			}
+		}
+	}
+	if !low.IsNull() {
+		f.boxes = append(f.boxes, box{})
+		f.boxes[len(f.boxes)-1][f.part] = nameRange{low: f.space.name(low), high: f.space.after(f.space.name(high)), bounded: true}
+	}
+	return f.boxes
 }
 
 func (f *boxFinder) narrow(boxes []box) {

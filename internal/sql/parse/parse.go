@@ -39,14 +39,15 @@ const (
 )
 
 // Parse returns the statement's syntax tree. Locations in it are byte offsets
-// into s.Text.
+// into s.Text. Each literal that is a list shows as ListPlaceholder.
 func (s *Statement) Parse() (*pg.Node, error) {
-	if err := s.checkSize(); err != nil {
+	text := s.textWithoutLists()
+	if err := s.checkSize(text); err != nil {
 		return nil, err
 	}
-	result, err := pg.Parse(s.Text)
+	result, err := pg.Parse(text)
 	if err != nil {
-		return nil, translate(err)
+		return nil, s.translate(err, text)
 	}
 	if len(result.Stmts) != 1 {
 		return nil, sqlstate.Errorf(pgerrcode.SyntaxError, "syntax error: expected one statement")
@@ -97,7 +98,7 @@ func CheckEncoding(text string) error {
 	return nil
 }
 
-func (s *Statement) checkSize() error {
+func (s *Statement) checkSize(parsed string) error {
 	if len(s.Shape) > MaxShapeBytes {
 		err := sqlstate.Errorf(sqlstate.PastLimit, "statement is longer than %d bytes, not counting its literals", MaxShapeBytes)
 		err.Hint = "Use COPY for bulk loads."
@@ -109,9 +110,9 @@ func (s *Statement) checkSize() error {
 	if s.operatorWork() > maxOperatorWork {
 		return sqlstate.Errorf(sqlstate.PastLimit, "statement has too long a run of operator characters")
 	}
-	scanned, err := pg.Scan(s.Text)
+	scanned, err := pg.Scan(parsed)
 	if err != nil {
-		return translate(err)
+		return s.translate(err, parsed)
 	}
 	if longestChain(scanned.Tokens) > MaxChainTokens {
 		return errTooDeep()
@@ -205,8 +206,8 @@ func errTooDeep() error {
 	return sqlstate.Errorf(sqlstate.PastLimit, "statement is too deeply nested: an expression may chain at most %d tokens", MaxChainTokens)
 }
 
-// translate gives a parser's error the code that the library drops.
-func translate(err error) error {
+// translate gives a parser's error the code that the library drops, and its position in the statement's own text.
+func (s *Statement) translate(err error, parsed string) error {
 	cause, ok := errors.AsType[*parser.Error](err)
 	// The only other failure is the tree decoder's own depth limit.
 	if !ok || strings.HasPrefix(cause.Message, "memory exhausted") {
@@ -216,5 +217,14 @@ func translate(err error) error {
 	if strings.Contains(cause.Message, "not implemented") || strings.Contains(cause.Message, "not supported") {
 		code = sqlstate.Unsupported
 	}
-	return &sqlstate.Error{Code: code, Message: cause.Message, Position: cause.Cursorpos}
+	position, offset := cause.Cursorpos, 0
+	if position > 0 && parsed != s.Text {
+		// Spaces have taken the place of a list's bytes, not of its characters.
+		for range position - 1 {
+			_, size := utf8.DecodeRuneInString(parsed[offset:])
+			offset += size
+		}
+		position = Position(s.Text, offset)
+	}
+	return &sqlstate.Error{Code: code, Message: cause.Message, Position: position}
 }

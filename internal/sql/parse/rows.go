@@ -53,6 +53,7 @@ func (s *Statement) Rows() *Rows {
 			r.rows = make([]piece, 0, len(s.Literals)/items)
 		}
 		r.rows, width = append(r.rows, c.cut()), items
+		s.pacer.Step()
 		if !c.at(",") {
 			break
 		}

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+
+	"shoal/internal/system/cpu"
 )
 
 // Statement is one statement of a text. Scan reuses its slices.
@@ -20,6 +22,8 @@ type Statement struct {
 	Literals []Literal
 	// Parameters is the highest n of any $n.
 	Parameters int
+
+	pacer cpu.Pacer
 }
 
 // Literal is a constant as it is written.
@@ -89,8 +93,13 @@ func (s *Statement) Release() {
 // spareStatements holds slices that are too large for a session to keep. A gateway's INSERT needs them every time.
 var spareStatements sync.Pool
 
-// addLiteral borrows larger slices once the statement has outgrown the usual ones.
-func (s *Statement) addLiteral(literal Literal) {
+// addLiteral borrows larger slices once the statement has outgrown the usual ones. Past those, it
+// makes room for what the unscanned bytes are likely to hold, so that a long list is not copied again and again.
+func (s *Statement) addLiteral(literal Literal, unscanned int) {
+	if count := len(s.Literals); count == cap(s.Literals) && count >= maxSpareLiterals/4 {
+		const mostFactor = 32
+		s.Literals = slices.Grow(s.Literals, min(count*unscanned/literal.Start+count/4, mostFactor*count))
+	}
 	if len(s.Literals) == maxKeptLiterals/2 && cap(s.Literals) <= maxKeptLiterals {
 		if spare, ok := spareStatements.Get().(*Statement); ok {
 			s.Shape, s.Literals = append(spare.Shape, s.Shape...), append(spare.Literals, s.Literals...)
@@ -109,7 +118,7 @@ func (s *Statement) Redacted() string {
 // must have passed CheckEncoding. Malformed text is left for Parse to refuse.
 func (s *Statement) Scan(text string, from int) (next int, found bool) {
 	s.Offset = SkipEmpty(text, from)
-	s.Shape, s.Literals, s.Parameters = s.Shape[:0], s.Literals[:0], 0
+	s.Shape, s.Literals, s.Parameters, s.pacer = s.Shape[:0], s.Literals[:0], 0, cpu.Pacer{}
 	text = text[s.Offset:]
 	copied, i := 0, 0
 	for i < len(text) && text[i] != ';' {
@@ -138,8 +147,12 @@ func (s *Statement) Scan(text string, from int) (next int, found bool) {
 			if kind != String && kind != Opaque {
 				start, kind = s.classifyNumber(text, start, end, kind)
 			}
+			if listEnd, list := s.scanList(text, start); listEnd > 0 {
+				i, end, kind = listEnd, listEnd, list
+			}
 			s.Shape = append(s.Shape, literalMark, byte(kind))
-			s.addLiteral(Literal{Kind: kind, Start: start, Source: text[start:end]})
+			s.addLiteral(Literal{Kind: kind, Start: start, Source: text[start:end]}, len(text)-end)
+			s.pacer.Step()
 		}
 		copied = end
 	}

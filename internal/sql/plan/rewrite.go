@@ -1,13 +1,17 @@
 package plan
 
-// Map returns f of each item.
+import "shoal/internal/system/cpu"
+
+// Map returns f of each item. Every pass over a large plan goes through it, so it is what paces planning.
 func Map[From, To any](items []From, f func(From) To) []To {
 	if items == nil {
 		return nil
 	}
 	mapped := make([]To, len(items))
+	var pacer cpu.Pacer
 	for i, item := range items {
 		mapped[i] = f(item)
+		pacer.Step()
 	}
 	return mapped
 }

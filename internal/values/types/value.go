@@ -1,7 +1,9 @@
 package types
 
 import (
+	"iter"
 	"math"
+	"slices"
 
 	"shoal/internal/values/wire"
 )
@@ -86,12 +88,16 @@ func NewFloat(f float64) Value {
 func NewText(s string) Value { return Value{text: s, tag: int32(KindText)} }
 
 // NewArray returns an array of values that are not arrays. It does not keep elems.
-func NewArray(elems []Value) Value {
+func NewArray(elems []Value) Value { return CollectArray(slices.Values(elems)) }
+
+// CollectArray is NewArray for elements that need not be in memory together.
+func CollectArray(elems iter.Seq[Value]) Value {
 	var encoded []byte
-	for _, elem := range elems {
-		encoded = AppendValue(encoded, elem)
+	var count int64
+	for elem := range elems {
+		encoded, count = AppendValue(encoded, elem), count+1
 	}
-	return Value{text: string(encoded), word: int64(len(elems)), tag: int32(KindArray)}
+	return Value{text: string(encoded), word: count, tag: int32(KindArray)}
 }
 
 // NewTextArray returns an array of strings.
@@ -132,6 +138,22 @@ func (v Value) Elements() []Value {
 		elems[i] = ReadValue(&r)
 	}
 	return elems
+}
+
+// Chunks decodes an array's elements up to size at a time. Each slice is valid until the next.
+func (v Value) Chunks(size int) iter.Seq[[]Value] {
+	return func(yield func([]Value) bool) {
+		r, elems := wire.NewReader([]byte(v.text)), make([]Value, min(v.Len(), size))
+		for left := v.Len(); left > 0; left -= size {
+			elems = elems[:min(left, size)]
+			for i := range elems {
+				elems[i] = ReadValue(&r)
+			}
+			if !yield(elems) {
+				return
+			}
+		}
+	}
 }
 
 // Footprint returns about how many bytes of memory v holds.
