@@ -9,6 +9,8 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/rows"
+	"shoal/internal/system/cpu"
+	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
 	"shoal/internal/values/wire"
@@ -23,6 +25,10 @@ type changer struct {
 	// stored is nil until a row is read, and is open until close. sealed holds what it may lack.
 	stored *pebble.Iterator
 	sealed rows.Overlay
+	// arena holds the keys and chains that the command stores. key and chain are scratch space.
+	arena      rows.Arena
+	key, chain []byte
+	pacer      cpu.Pacer
 	// err is the first failure. Once it is set, what the changer does no longer matters.
 	err error
 }
@@ -153,8 +159,8 @@ func (c *changer) prepare() command.Result {
 			continue
 		}
 		chain.Locked, chain.Request, chain.Intent = true, c.Request, c.version(m)
-		if c.put(idOf(m), chain, c.stamp) {
-			c.r.intents.add(c.Request.ID, idOf(m))
+		if kept, ok := c.put(idOf(m), chain, c.stamp); ok {
+			c.r.intents.add(c.Request.ID, kept)
 		}
 	}
 	return result
@@ -312,16 +318,23 @@ func (c *changer) note(err error) {
 
 // get returns a row's newest chain.
 func (c *changer) get(id rowID) (chain rows.Chain) {
+	c.pacer.Step()
 	g := c.r.groups.holding(id.device)
 	if g == nil || !slices.Contains(c.r.tables, id.table) {
 		return chain
 	}
-	key := id.diskKey(g.shelf)
+	key := c.diskKey(id, g.shelf)
 	if hasPacks(c.r.tables, id.table) {
 		c.note(c.r.unpackAround(key))
 	}
 	c.note(chain.Decode(c.load(key)))
 	return chain
+}
+
+// diskKey returns a key that is valid until the next call.
+func (c *changer) diskKey(id rowID, s shelf) []byte {
+	c.key = id.appendDiskKey(c.key[:0], s)
+	return c.key
 }
 
 // load returns an encoded chain. A command's keys mostly rise, so one iterator finds them all
@@ -348,11 +361,12 @@ func (c *changer) load(key []byte) []byte {
 }
 
 // put replaces a row's chain, which differs from the old one at stamps from changed on.
-// It reports false if the row's table was dropped.
-func (c *changer) put(id rowID, chain *rows.Chain, changed topology.Stamp) bool {
+// It returns id in the memory of the stored key, or false if the row's table was dropped.
+func (c *changer) put(id rowID, chain *rows.Chain, changed topology.Stamp) (kept rowID, ok bool) {
+	c.pacer.Step()
 	a := c.r.appender
 	if c.err != nil || !c.r.noteTable(id.table) || !a.seek([]byte(id.device)) {
-		return false
+		return rowID{}, false
 	}
 	chain.Prune(c.r.horizon)
 	if past, spilled := chain.Spill(); spilled && c.r.noteTable(spillTable) {
@@ -360,6 +374,9 @@ func (c *changer) put(id rowID, chain *rows.Chain, changed topology.Stamp) bool 
 	}
 	a.group.occupied = false
 	a.group.rows.Changed(id.table, a.device, len(a.group.current().names), changed, c.number)
-	c.r.rows.Set(string(id.diskKey(a.group.shelf)), chain.Append(nil))
-	return true
+	c.chain = chain.Append(c.chain[:0])
+	key, encoded := c.arena.Keep(c.diskKey(id, a.group.shelf), c.chain)
+	c.r.rows.Set(key, encoded)
+	names := key[rowPrefixLength:]
+	return rowID{id.table, keys.Key(names[:len(id.device)]), names[len(id.device):]}, true
 }

@@ -77,8 +77,11 @@ type rowID struct {
 	key    string
 }
 
-func (id rowID) diskKey(s shelf) []byte {
-	return append(append(rowPrefix(s, id.table), id.device...), id.key...)
+func (id rowID) diskKey(s shelf) []byte { return id.appendDiskKey(nil, s) }
+
+func (id rowID) appendDiskKey(dst []byte, s shelf) []byte {
+	dst = slices.Grow(dst, rowPrefixLength+len(id.device)+len(id.key))
+	return append(append(append(dst, rowPrefix(s, id.table)...), id.device...), id.key...)
 }
 
 // parseRowKey undoes rowID.diskKey. The device is empty if the key is malformed.

@@ -162,7 +162,8 @@ func (j *rejecter) idOf(row arrivingRow) rowID {
 
 func (j *rejecter) putRow(row arrivingRow, chain *rows.Chain, encoded []byte) bool {
 	chain.Add(rows.Version{Stamp: j.stamp, Row: encoded})
-	return j.put(j.idOf(row), chain, j.stamp)
+	_, ok := j.put(j.idOf(row), chain, j.stamp)
+	return ok
 }
 
 func (j *rejecter) addSingle(row arrivingRow) {

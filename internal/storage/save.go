@@ -8,6 +8,7 @@ import (
 
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -52,11 +53,14 @@ func (r *Range) image(state []byte) *image {
 func (r *Range) sealRows(j *job) {
 	layer, horizon := r.rows.Seal(), r.horizon
 	j.fills = append(j.fills, func(batch *pebble.Batch) error {
+		var pacer cpu.Pacer
 		return layer.Each(func(key string, chain []byte) error {
+			pacer.Add(len(chain))
 			_, err := storeChain(batch, []byte(key), chain, horizon)
 			return err
 		})
 	})
+	j.fillBytes += layer.Bytes()
 	j.onWritten = append(j.onWritten, layer.Written)
 	r.publish()
 }
@@ -118,8 +122,10 @@ func (s *Store) eachUnsettled(shelves []shelf, span keys.Span, visit func(key, c
 
 // pruneRows drops the versions on disk that no reader at or above horizon can see.
 func (s *Store) pruneRows(shelves []shelf, span keys.Span, horizon topology.Stamp) error {
+	var pacer cpu.Pacer
 	batch := s.db.NewBatch()
 	err := s.eachUnsettled(shelves, span, func(key, encoded []byte) error {
+		pacer.Add(len(encoded))
 		var chain rows.Chain
 		err := chain.Decode(encoded)
 		if err == nil && chain.Prune(horizon) {

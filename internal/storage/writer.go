@@ -22,8 +22,9 @@ const backlogPercent, maxBacklogBytes = 5, 256 << 20
 // job is one atomic change to the disk.
 type job struct {
 	batch *pebble.Batch
-	// fills add to the batch on the writer's goroutine.
-	fills []func(*pebble.Batch) error
+	// fills add at most about fillBytes to the batch, on the writer's goroutine.
+	fills     []func(*pebble.Batch) error
+	fillBytes int
 	// removed lists the ranges whose records go, and saved those whose records are then
 	// written.
 	removed []topology.RangeID
@@ -161,7 +162,12 @@ func (w *writer) next(writtenBytes int) (jobs []*job, bytes int) {
 
 // write commits jobs as one batch.
 func (w *writer) write(jobs []*job) error {
-	batch, durability := w.store.db.NewBatch(), pebble.NoSync
+	// Growing a large batch would be one long copy, which nothing can interrupt.
+	size := 0
+	for _, j := range jobs {
+		size += j.batch.Len() + j.fillBytes
+	}
+	batch, durability := w.store.db.NewBatchWithSize(size+size/16), pebble.NoSync
 	// final holds each range's last image, or nil if its record goes.
 	final := map[topology.RangeID]*image{}
 	for _, j := range jobs {

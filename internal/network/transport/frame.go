@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"io"
 
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
 )
@@ -81,11 +82,15 @@ func (c *connection) read(size int) ([]byte, error) {
 			target = make([]byte, max(size+size/4, minBufferBytes))
 		}
 		copy(target, c.buffer[c.start:c.end])
-		n, err := io.ReadAtLeast(c.secure, target[held:], size-held)
-		if err != nil {
-			return nil, err
+		for pacer := (cpu.Pacer{}); held < size; {
+			n, err := io.ReadAtLeast(c.secure, target[held:], 1)
+			if err != nil {
+				return nil, err
+			}
+			held += n
+			pacer.Add(n)
 		}
-		c.buffer, c.start, c.end = target, 0, held+n
+		c.buffer, c.start, c.end = target, 0, held
 	}
 	c.start += size
 	return c.buffer[c.start-size : c.start : c.start], nil

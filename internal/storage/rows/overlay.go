@@ -19,7 +19,11 @@ type tree = btree.BTreeG[entry]
 // once the disk holds them. Any goroutine may use a Layer.
 type Layer struct {
 	chains atomic.Pointer[tree]
+	bytes  int
 }
+
+// Bytes returns about the most that writing a sealed layer takes.
+func (l *Layer) Bytes() int { return l.bytes }
 
 func newLayer(chains *tree) *Layer {
 	l := new(Layer)
@@ -134,6 +138,8 @@ func (o Overlay) Before(disk *pebble.Iterator, from, end []byte, count int) ([]b
 type Changes struct {
 	sealed Layers
 	newest *tree
+	// bytes is that of the next layer.
+	bytes int
 }
 
 // Get returns a row's chain, if the disk may lack it.
@@ -163,12 +169,20 @@ func (c *Changes) Set(key string, chain []byte) {
 	if c.newest == nil {
 		c.newest = btree.NewG(degree, func(a, b entry) bool { return a.key < b.key })
 	}
-	c.newest.ReplaceOrInsert(entry{key, chain})
+	// A row may take two records, both with its key.
+	const recordBytes = 4
+	c.bytes += len(chain)
+	if old, replaced := c.newest.ReplaceOrInsert(entry{key, chain}); replaced {
+		c.bytes -= len(old.chain)
+	} else {
+		c.bytes += 2 * (recordBytes + len(key))
+	}
 }
 
 // Seal returns what changed since the last Seal, for the caller to write.
 func (c *Changes) Seal() *Layer {
 	layer := newLayer(c.newest)
+	layer.bytes, c.bytes = c.bytes, 0
 	c.sealed, c.newest = slices.DeleteFunc(append(slices.Clip(c.sealed), layer), (*Layer).isWritten), nil
 	return layer
 }

@@ -2,6 +2,12 @@ package cpu
 
 import "time"
 
+const (
+	// A Pacer reads the clock once in stepsPerCheck steps. Handling stepBytes counts as a step.
+	stepsPerCheck = 32
+	stepBytes     = 2 << 10
+)
+
 // poller serves the Pacers of the whole process.
 var poller = RealRuntime()
 
@@ -14,17 +20,18 @@ type Pacer struct {
 	since time.Duration
 }
 
-// Step counts a few microseconds of work. A short loop never reads the clock.
-func (p *Pacer) Step() {
-	const stepsPerCheck = 32
-	p.steps++
-	if p.steps%stepsPerCheck == 0 {
-		p.Check()
+// Step counts up to a few microseconds of work. A short loop never reads the clock.
+func (p *Pacer) Step() { p.Add(0) }
+
+// Add is Step for work that also handles so many bytes.
+func (p *Pacer) Add(bytes int) {
+	p.steps += 1 + bytes/stepBytes
+	if p.steps >= stepsPerCheck {
+		p.check()
 	}
 }
 
-// Check is Step for work that may have taken longer.
-func (p *Pacer) Check() {
+func (p *Pacer) check() {
 	now := poller.Now()
 	if p.since == 0 {
 		p.since = now
@@ -32,4 +39,5 @@ func (p *Pacer) Check() {
 		poller.Yield()
 		p.since = poller.Now()
 	}
+	p.steps = 0
 }
