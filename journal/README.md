@@ -35,6 +35,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [A saturated node must still run Raft](routing-overload.md)
 - [Holding an overload back](backpressure.md)
 - [One deadline for a request](one-deadline.md)
+- [Telling a missing majority from busy nodes](missing-or-busy.md)
 - [Commits across ranges take the stamp of their decision](transactions.md)
 - [Why a larger cluster served less, and hubs](hubs.md)
 - [One budget for retries, hedges and probes](repeat-budget.md)

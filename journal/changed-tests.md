@@ -123,3 +123,8 @@ is comparable only between runs of one client, and a client that gives up on a n
 
 It sent two statements in one message, and once got its refusal after more than 2 s. It now sends them singly. A second reading found the limit, the faults and the
 checks of the commit unchanged, and the deadline is by design one for each statement. But this story no longer holds a message of several statements to 2 s in all, so it is narrower than it was.
+
+## Evidence for a missing majority
+
+`ask` `TestALastingOutageIsRefusedQuicklyUntilEvenASlowClockAnswers` used a stand-in for the clock, and what it tested has moved into the clock. It is now a scene of `sim` with the real one, and the same
+ten clients, 5 s of outage, 50 ms round trip, 2,000 refusals and 100 ms. `TestAChangeOfTheCatalogEndsInTimeAndKeepsItsDoubt` is given a clock that is silent. Neither had failed.

@@ -77,6 +77,7 @@ type Clock struct {
 	// reached mirrors reader.reached.stamp.
 	reached atomic.Uint64
 	wall    wallClock
+	silence silence
 
 	mu sync.Mutex
 	// now is the time at which mu was last taken.
@@ -114,7 +115,11 @@ func New(config Config, env Env) (*Clock, error) {
 
 func (c *Clock) lock() {
 	c.mu.Lock()
+	due := max(c.now, c.wakeAt)
 	c.now = c.env.Now()
+	if c.now > due {
+		c.silence.excuse(c.now-due, c.now)
+	}
 }
 
 // unlock first does whatever has become due, and then runs finished callbacks.
@@ -155,10 +160,11 @@ func (c *Clock) handle(from topology.NodeID, m message) {
 	case askRelay:
 		c.relay(from, m)
 	case askRelayAgain:
-		c.send(from, message{kind: relayAlive})
+		c.send(from, message{kind: relayAlive, question: question{sentAt: c.silence.length(c.now)}})
 		c.relay(from, m)
 	case relayAlive:
 		c.reader.relaysSilentSince = never
+		c.silence.hearRelay(m.sentAt, c.now)
 	case askReport, askSeal:
 		c.report(from, m)
 	case keeperAnswer:
@@ -211,7 +217,7 @@ func (c *Clock) adopt(set Set) {
 }
 
 // ReadFunc reads the clock. done runs once, possibly before ReadFunc returns. Its
-// error has code 58000, and comes within 1.5 s.
+// error comes within 1.5 s: 58000 if most keepers are missing, and otherwise 53000.
 func (c *Clock) ReadFunc(done func(Reading, error)) {
 	c.lock()
 	defer c.unlock()
@@ -248,7 +254,7 @@ func (c *Clock) Pace() time.Duration {
 }
 
 // AwaitFunc is the commit wait: done runs once some read has returned at least
-// stamp, or with code 58000 once the clock has had no majority for 1.5 s.
+// stamp, or with the error of ReadFunc once no read has finished for 1.5 s.
 func (c *Clock) AwaitFunc(stamp topology.Stamp, done func(error)) {
 	if c.Reached() >= stamp {
 		done(nil)

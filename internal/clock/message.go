@@ -29,7 +29,7 @@ const (
 	askRelay
 	relayAnswer
 	// askRelayAgain is askRelay for a round that is late. The relay also replies at once
-	// with relayAlive, so that slow keepers do not make every node turn to them.
+	// with relayAlive, so that slow keepers do not make every node turn to them. Its sentAt is the relay's silence.
 	askRelayAgain
 	relayAlive
 	// askReport asks a keeper for a bound on all that it has answered. askSeal also

@@ -158,7 +158,7 @@ func (c *Clock) tendReader() time.Duration {
 	r := &c.reader
 	c.waiters.serveStamps(r.reached.stamp)
 	if r.served < r.needed && c.now-r.waitingSince >= majorityTimeout {
-		c.waiters.expire(c.now - majorityTimeout)
+		c.waiters.expire(c.now-majorityTimeout, c.timeoutError())
 		if c.waiters.none() {
 			r.needed = r.served
 		}
@@ -217,6 +217,7 @@ func (c *Clock) sendRound() {
 		waited = c.now - r.waitingSince
 	}
 	r.sent++
+	c.silence.ask(c.now)
 	r.prompt, r.lastWasPrompt = false, r.prompt || r.pushNow && r.lastWasPrompt
 	r.lastWasPush = r.pushNow
 	r.sentAt, r.pushNow, r.lastWasWide = c.now, false, waited >= c.hedgeDelay()
@@ -261,6 +262,7 @@ func (c *Clock) onKeeperAnswer(from topology.NodeID, m message) {
 	if !c.wall.known() {
 		return
 	}
+	c.silence.hearKeeper(i, c.set.majority())
 	served := r.served
 	c.settle()
 	if r.served > served {

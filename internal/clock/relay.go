@@ -78,6 +78,7 @@ func (c *Clock) onRelayAnswer(from topology.NodeID, m message) {
 	if i := slices.Index(r.relays, from); i >= 0 {
 		r.relay = i
 	}
+	c.silence.end()
 	r.time(c.now - m.sentAt)
 	r.highest.raise(m.value)
 	c.wall.sampleRelay(m, c.now)

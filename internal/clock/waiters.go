@@ -18,6 +18,15 @@ var errNoMajority = &sqlstate.Error{
 	Hint:    "Start or reconnect the nodes that shoal.nodes lists as keepers. If one is down, check that the others' wall clocks agree.",
 }
 
+var errSlow = sqlstate.Errorf(sqlstate.Overloaded, "the cluster clock is answering too slowly; try again")
+
+func (c *Clock) timeoutError() error {
+	if c.silence.length(c.now) < MissingAfter {
+		return errSlow
+	}
+	return errNoMajority
+}
+
 type readWaiter struct {
 	// round is the first that was sent after the read began.
 	round uint64
@@ -97,16 +106,16 @@ func (w *waiters) serveStamps(reached topology.Stamp) {
 }
 
 // expire fails those who have waited since before the given time.
-func (w *waiters) expire(before time.Duration) {
+func (w *waiters) expire(before time.Duration, err error) {
 	n := 0
 	for ; n < len(w.reads) && w.reads[n].since <= before; n++ {
 		done := w.reads[n].done
-		w.finish(func() { done(Reading{}, errNoMajority) })
+		w.finish(func() { done(Reading{}, err) })
 	}
 	w.reads = slices.Delete(w.reads, 0, n)
 	w.stamps = slices.DeleteFunc(w.stamps, func(waiter stampWaiter) bool {
 		if waiter.since <= before {
-			w.finish(func() { waiter.done(errNoMajority) })
+			w.finish(func() { waiter.done(err) })
 		}
 		return waiter.since <= before
 	})

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"shoal/internal/clock"
 	"shoal/internal/network/transport"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
@@ -28,6 +29,7 @@ const (
 
 var (
 	errUnavailable = sqlstate.Errorf(sqlstate.Unavailable, "the meta range, which holds the catalog and the directory, has no majority")
+	errSlow        = sqlstate.Errorf(sqlstate.Overloaded, "the meta range is answering too slowly; try again")
 	errUnknown     = sqlstate.Errorf(sqlstate.OutcomeUnknown, "the meta range did not answer, so the change may or may not take effect")
 )
 
@@ -41,8 +43,9 @@ type attempt struct {
 // ask puts a request to the meta range's replicas, the likeliest first, until one
 // serves it. A command may reach several, since its id makes it take effect once.
 func (c *Client) ask(ctx context.Context, r request) (reply, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, callTimeout, errUnavailable)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	began := time.Now()
 	hedgeAfter, first := readHedgeAfter, &c.reader
 	if r.Command != nil {
 		hedgeAfter, first = writeHedgeAfter, &c.leader
@@ -71,9 +74,21 @@ func (c *Client) ask(ctx context.Context, r request) (reply, error) {
 			if r.Command != nil && (inDoubt || len(silent) > 0) {
 				return reply{}, errUnknown
 			}
-			return reply{}, context.Cause(ctx)
+			return reply{}, c.unanswered(ctx, began)
 		}
 	}
+}
+
+// unanswered returns the error for a wait that ctx has ended. The meta range is said to have no
+// majority only if none of its replicas has long claimed to be part of one.
+func (c *Client) unanswered(ctx context.Context, began time.Time) error {
+	switch present := c.presentAt.Load(); {
+	case !errors.Is(ctx.Err(), context.DeadlineExceeded):
+		return context.Cause(ctx)
+	case time.Since(began) < clock.MissingAfter, present != nil && time.Since(*present) < clock.MissingAfter/2:
+		return errSlow
+	}
+	return errUnavailable
 }
 
 // nextReplica returns 0 if every replica is in one of the lists.
@@ -100,6 +115,9 @@ func (c *Client) attempt(ctx context.Context, node topology.NodeID, r request, a
 	answer, err := c.call(ctx, node, kind, r)
 	if err == nil {
 		c.leader.Store(uint32(answer.Leader))
+	}
+	if err == nil && !answer.Absent {
+		c.presentAt.Store(new(time.Now()))
 	}
 	// A replica that has no leader may be cut off, and falling behind.
 	if err == nil && answer.Leader != 0 {

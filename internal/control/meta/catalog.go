@@ -27,8 +27,9 @@ func (c *Client) CatalogAt(ctx context.Context, version uint64) (*catalog.Catalo
 	if current := c.Catalog(); current.Version >= version {
 		return current, nil
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, callTimeout, errUnavailable)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	began := time.Now()
 	for {
 		view, changed := c.Watch()
 		if view.Catalog.Version >= version {
@@ -39,7 +40,7 @@ func (c *Client) CatalogAt(ctx context.Context, version uint64) (*catalog.Catalo
 		case <-changed:
 		case <-time.After(catalogRetryPause):
 		case <-ctx.Done():
-			return nil, context.Cause(ctx)
+			return nil, c.unanswered(ctx, began)
 		}
 	}
 }

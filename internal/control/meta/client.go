@@ -52,6 +52,8 @@ type Client struct {
 	view      atomic.Pointer[View]
 	// leader and reader are the nodes to ask first for a command and for a read, or 0.
 	leader, reader atomic.Uint32
+	// presentAt is when a replica last answered as part of a majority.
+	presentAt atomic.Pointer[time.Time]
 
 	// admitting is held while a party is registered.
 	admitting sync.Mutex

@@ -28,6 +28,8 @@ type Log interface {
 	Append(ctx context.Context, command []byte) ([]byte, error)
 	// Leader returns the node that the local replica takes to lead, or 0.
 	Leader() topology.NodeID
+	// Absent reports whether the node is no part of a majority of the meta range.
+	Absent() bool
 }
 
 // request asks for a command to be run, for part of the directory, for the events,
@@ -45,16 +47,18 @@ type reply struct {
 	Leader topology.NodeID
 	// Declined says that this node did nothing, and that another should be asked.
 	Declined bool
-	Outcome  []byte
-	Ranges   []*topology.Range
-	Events   []backend.Event
+	// Absent is as in Log.
+	Absent  bool
+	Outcome []byte
+	Ranges  []*topology.Range
+	Events  []backend.Event
 }
 
 // Serve makes the node answer its peers' Clients.
 func Serve(client *Client, store *Store, log Log) {
 	transport.ServeValues(client.transport, kindAsk, func(ctx context.Context, r request) (reply, error) {
 		answer, err := answerRequest(ctx, store.current.Load(), log, r)
-		answer.View, answer.Leader = client.View().since(r.Revision), log.Leader()
+		answer.View, answer.Leader, answer.Absent = client.View().since(r.Revision), log.Leader(), log.Absent()
 		return answer, err
 	})
 	transport.ServeValues(client.transport, kindSync, func(_ context.Context, r request) (reply, error) {

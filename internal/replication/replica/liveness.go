@@ -17,6 +17,8 @@ const (
 	writeSilenceTimeout = 400 * time.Millisecond
 	// falseAlarmWithin is how soon a suspect must return for the alarm to count as false.
 	falseAlarmWithin = 2 * time.Second
+	// missingAfter is how long a peer is suspected before clients may be told that it is gone.
+	missingAfter = 600 * time.Millisecond
 	// Peers that share only idle ranges exchange a frame every idleInterval.
 	idleInterval       = time.Second
 	idleSilenceTimeout = 3500 * time.Millisecond
@@ -43,6 +45,8 @@ type liveness struct {
 	peers       []*peer
 	lag         lagMeter
 	falseAlarms uint64
+	// anyMissing is as of the last tick.
+	anyMissing bool
 }
 
 // peer is another node. Liveness goes by node pair, not by range.
@@ -111,6 +115,13 @@ func (l *liveness) peer(node topology.NodeID) *peer {
 func (l *liveness) shares(p *peer) bool { return *l.now-p.sharedAt <= idleSilenceTimeout }
 
 func (l *liveness) live(node topology.NodeID) bool { return node == l.node || !l.peer(node).suspect }
+
+// lacksMajority reports whether most voters have been suspected for longer than a busy node is.
+func (l *liveness) lacksMajority(voters members) bool {
+	return l.anyMissing && !voters.majority(func(m *member) bool { return m.Node == l.node || !l.missing(l.peer(m.Node)) })
+}
+
+func (l *liveness) missing(p *peer) bool { return p.suspect && *l.now-p.suspectedAt >= missingAfter }
 
 // watch asks a node for frequent frames, so that its failure shows quickly.
 func (l *liveness) watch(node topology.NodeID) {
@@ -215,9 +226,11 @@ func (l *liveness) clearSuspicion(p *peer) {
 // tick judges the peers' silence, and decides who is owed a frame. A node
 // that was itself stalled does not count that time against anyone.
 func (l *liveness) tick(stalled time.Duration, starting bool) {
+	l.anyMissing = false
 	for _, p := range l.peers {
 		p.heard, p.reached = min(p.heard+stalled, *l.now), min(p.reached+stalled, *l.now)
-		p.watchFrom = min(p.watchFrom+stalled, *l.now)
+		p.watchFrom, p.suspectedAt = min(p.watchFrom+stalled, *l.now), min(p.suspectedAt+stalled, *l.now)
+		l.anyMissing = l.anyMissing || l.missing(p)
 		watching := *l.now < p.watchUntil
 		overdue := func(since time.Duration) bool {
 			return *l.now-since > idleSilenceTimeout || watching && *l.now-max(since, p.watchFrom) > l.silenceLimit(p)

@@ -436,6 +436,9 @@ func (h *Host) tickReplica(r *replica) {
 		}
 		return
 	}
+	if r.local != nil {
+		r.local.stranded.Store(!r.counts() || h.liveness.lacksMajority(r.state.members))
+	}
 	h.expireProposals(r)
 	h.tickReaders(r)
 	if r.leading != nil {

@@ -58,6 +58,8 @@ type Clock interface {
 	Read(ctx context.Context) (clock.Reading, error)
 	// Await returns once some read of the clock has returned at least stamp.
 	Await(ctx context.Context, stamp topology.Stamp) error
+	// Silence returns how long the keepers have been asked without a majority answering.
+	Silence() time.Duration
 	// Walls returns the wall times of a Reading as this node knows them, or zeros.
 	Walls() (wall, safe int64)
 }
@@ -79,7 +81,6 @@ type Asker struct {
 	// visible is some stamp that a hub has seen the clock reach.
 	visible   atomic.Uint64
 	hubs      atomic.Pointer[[]topology.NodeID]
-	outage    outage
 	budget    budget
 	ranges    rangeTable
 	peers     peers

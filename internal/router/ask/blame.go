@@ -1,72 +1,118 @@
 package ask
 
 import (
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
+	"shoal/internal/clock"
 	"shoal/internal/router/admission"
 	"shoal/internal/router/deadline"
-	"shoal/internal/router/directory"
+	"shoal/internal/router/protocol"
+	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
 
-// evidenceLife is how long an answer says something about a range's majority.
-const evidenceLife = 3 * maxPause
+const (
+	// missingAfter is how long a node must leave probes unanswered to count as missing.
+	missingAfter = clock.MissingAfter
+	// relayLimit is how long a relay goes without any answer before it leaves a request to another.
+	relayLimit = 2 * deadline.ElectionTime
+)
 
-// unserved returns the error for trouble that no node has given a reason for. It says that a
-// majority is missing only if nothing shows the nodes to be merely busy or slow.
+// unserved returns the error for trouble that no node has given a reason for. Only evidence makes
+// that a missing majority. Elections, queues and late stamps are all signs of nodes that are busy.
 func (e *fetch) unserved() *sqlstate.Error {
 	a, now := e.asker, e.asker.now()
-	entry, found := a.config.Directory.Lookup(e.trouble.Start)
-	nodes, span := e.hubs, e.trouble
-	if found {
-		span = entry.Span
-	}
-	if found && nodes == nil {
-		nodes = votersOf(entry.Range)
-	}
-	congested := slices.IndexFunc(nodes, func(node topology.NodeID) bool { return a.peers.congestedAfter(node, now) })
 	switch {
 	case a.admission.RefusedAfter(now - deadline.GiveUpAfter):
 		return admission.Overloaded(a.config.Node)
-	case congested >= 0:
-		return admission.Overloaded(nodes[congested])
-	case e.cutOff(now):
-		// This tells the node that it works for to ask another relay.
-	case e.hubs != nil && e.callFor(e.trouble.Start) != nil, e.hubs == nil && found && e.isOnlySlow(entry, now):
+	case !e.outage && e.cutOff(now):
+		return protocol.ErrCutOff
+	case !e.outage:
 		return deadline.OutOfTime()
+	}
+	span := e.trouble
+	if entry, found := a.config.Directory.Lookup(span.Start); found {
+		span = entry.Span
 	}
 	return sqlstate.Errorf(sqlstate.Unavailable, "the range %s has no majority that this node can reach", span)
 }
 
-// isOnlySlow reports whether a range in trouble is known to be working.
-func (e *fetch) isOnlySlow(entry directory.Entry, now time.Duration) bool {
-	if c := e.callFor(e.trouble.Start); c != nil && c.isRead && c.heard-c.sent > c.park+maxSleep {
-		// A replica has closed the stamp, and is scanning.
+// cutOff reports whether a relay should leave its trouble to another.
+func (e *fetch) cutOff(now time.Duration) bool {
+	return e.forOther && now-max(e.troubleSince, e.answeredAt) >= relayLimit && e.callFor(e.trouble.Start) == nil
+}
+
+// lacksMajority reports whether most voters of the range in trouble have long been silent, or
+// say that they are absent. A node with hubs goes by their word, unless they are all silent.
+func (e *fetch) lacksMajority(now time.Duration) bool {
+	a := e.asker
+	answers := func(node topology.NodeID) bool { return !a.peers.silentFor(node, now, missingAfter) }
+	if e.hubs != nil {
+		foundOutage := func(hub topology.NodeID) bool { return e.relayCutOff && a.ranges.of(nil).absentees.has(hub, now) }
+		return !slices.ContainsFunc(e.hubs, answers) || slices.ContainsFunc(e.hubs, foundOutage)
+	}
+	described := a.config.Directory.Nearest(e.trouble.Start).Range
+	if described == nil {
 		return true
 	}
-	lately, servedAt := max(now-evidenceLife, e.troubleSince), time.Duration(e.asker.ranges.of(entry.Range).servedAt.Load())
-	return (servedAt > lately && e.unledAt < now-maxPause-deadline.Grace) || (e.ledAt > lately && e.unledAt <= lately)
-}
-
-// watchVoters notes if most voters of the range in trouble are silent. Its leader may not have noticed.
-func (e *fetch) watchVoters(now time.Duration) {
-	entry, found := e.asker.config.Directory.Lookup(e.trouble.Start)
-	if !found {
-		return
-	}
-	voters := votersOf(entry.Range)
-	if all := len(voters); 2*len(slices.DeleteFunc(voters, e.asker.peers.isSuspect)) <= all {
-		e.unledAt = now
-	}
-}
-
-func votersOf(described *topology.Range) (voters []topology.NodeID) {
+	margin, note := 0, a.ranges.of(described)
 	for _, member := range described.Replicas {
-		if member.Role.Votes() {
-			voters = append(voters, member.Node)
+		switch {
+		case !member.Role.Votes():
+		case answers(member.Node) && !note.absentees.has(member.Node, now):
+			margin++
+		default:
+			margin--
 		}
 	}
-	return voters
+	return margin <= 0
+}
+
+// noteRefusal learns from a node that refused key for a reason, or none. absent is as in protocol.Refusal.
+// It returns the reason, unless that is only a relay's suspicion.
+func (e *fetch) noteRefusal(node topology.NodeID, key keys.Key, reason *sqlstate.Error, absent bool) *sqlstate.Error {
+	a := e.asker
+	switch {
+	case reason != nil && reason.Code == protocol.ErrCutOff.Code:
+		e.relayCutOff = true
+		return nil
+	case e.hubs == nil:
+		a.ranges.of(a.config.Directory.Nearest(key).Range).absentees.note(node, absent, a.now())
+	case reason != nil && reason.Code == sqlstate.Unavailable:
+		a.ranges.of(nil).absentees.note(node, true, a.now())
+	}
+	return reason
+}
+
+// absentees holds when each replica of a range last said that it was absent, unless it has since
+// said otherwise. A request that has no budget for retries thus learns from the others.
+type absentees struct {
+	mutex sync.Mutex
+	said  map[topology.NodeID]time.Duration
+}
+
+func (s *absentees) note(node topology.NodeID, absent bool, now time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.said, func(other topology.NodeID, at time.Duration) bool {
+		return other == node || now-at > deadline.GiveUpAfter
+	})
+	if !absent {
+		return
+	}
+	if s.said == nil {
+		s.said = map[topology.NodeID]time.Duration{}
+	}
+	s.said[node] = now
+}
+
+func (s *absentees) has(node topology.NodeID, now time.Duration) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	at, found := s.said[node]
+	return found && now-at <= deadline.GiveUpAfter
 }

@@ -58,15 +58,18 @@ type fetch struct {
 	asked tiling.SpanSet
 	// refusedBusy means that the last refusal came from an overloaded node.
 	refusedBusy bool
-	// answeredAt is when any node last replied. A replica that was behind last named a leader at
-	// ledAt. At unledAt the range last seemed to have none, or no majority.
-	answeredAt, ledAt, unledAt time.Duration
+	// answeredAt is when any node last replied.
+	answeredAt time.Duration
 	// nextRound is when the next round starts, or 0 if the fetch is not stuck.
 	nextRound, roundBegan time.Duration
 	// trouble is the oldest missing span that some node failed to serve, and is
 	// empty if there is none. troubleUntil is when the last trouble ended.
 	trouble                    keys.Span
 	troubleSince, troubleUntil time.Duration
+	// outage means that the range in trouble was found to lack a majority.
+	outage bool
+	// relayCutOff means that a relay has given up for want of any answer.
+	relayCutOff bool
 	// resumedAt is when a slow client last let the fetch go on. No new trouble is older.
 	resumedAt time.Duration
 	// wary means that a node which has long been quiet counts as a suspect.
@@ -111,9 +114,7 @@ func (e *fetch) run(ctx context.Context, work job) error {
 		}
 		now := e.asker.now()
 		e.watchCalls(now)
-		if e.inTrouble() {
-			e.watchVoters(now)
-		}
+		e.outage = e.inTrouble() && (e.outage || e.lacksMajority(now))
 		if ended := e.deadline.Ended(); e.inTrouble() && (ended || e.cutOff(now) || work.overdue(now)) {
 			return e.deadline.Explain(work.blame())
 		} else if ended {
@@ -138,7 +139,11 @@ func (e *fetch) wait(ctx context.Context, until time.Duration) {
 	began := e.asker.now()
 	e.quietSince = cmp.Or(e.quietSince, began)
 	e.inbox().signal.Wait(ctx, until-began)
-	e.deadline.NoteWait(min(e.asker.now(), until) - max(began, e.quietSince+deadline.PromptAnswer))
+	ended := e.asker.now()
+	e.deadline.NoteWait(min(ended, until) - max(began, e.quietSince+deadline.PromptAnswer))
+	if due := max(began, until); ended-due > stallAfter {
+		e.asker.peers.stalled(due, ended)
+	}
 }
 
 // accept reports whether a result for spans counts, as tiling.accept describes.
@@ -250,12 +255,6 @@ func (e *fetch) noteAttempt(now time.Duration) {
 	if e.hedges == 0 && !e.inTrouble() {
 		e.asker.budget.earn(now)
 	}
-}
-
-// cutOff reports whether a relay has long heard from no node. The one that it works for may
-// then do better elsewhere.
-func (e *fetch) cutOff(now time.Duration) bool {
-	return e.forOther && now-max(e.troubleSince, e.answeredAt) >= 2*deadline.ElectionTime && e.callFor(e.trouble.Start) == nil
 }
 
 // stuck records that no node is left to ask for span in this round.

@@ -7,8 +7,9 @@ import (
 
 	"shoal/internal/clock"
 	"shoal/internal/contract/backend"
-	"shoal/internal/router/deadline"
+	"shoal/internal/router/protocol"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
 
@@ -126,5 +127,9 @@ func (a *Asker) confirm(snapshot *backend.Snapshot, reading clock.Reading) error
 // ReadClockFor reads the clock for a node whose request has arrived. It soon gives up, since
 // that node has other hubs to ask.
 func (a *Asker) ReadClockFor(ctx context.Context) (clock.Reading, error) {
-	return within(ctx, a, "the cluster clock", 2*deadline.ElectionTime, a.config.Clock.Read)
+	reading, err := within(ctx, a, relayLimit, a.config.Clock.Read)
+	if sqlstate.Is(err, sqlstate.Overloaded) {
+		return reading, protocol.ErrCutOff
+	}
+	return reading, err
 }

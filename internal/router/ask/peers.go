@@ -44,6 +44,8 @@ type peers struct {
 	usualDelay time.Duration
 	// networkDelay follows the quicker round trips to any node, so one slow node does not raise it.
 	networkDelay time.Duration
+	// stalledUntil is the end of this node's last stall.
+	stalledUntil time.Duration
 }
 
 type peer struct {
@@ -194,6 +196,31 @@ func (p *peers) probed(node topology.NodeID, now time.Duration) {
 	seen.probedSince, seen.probedAt = cmp.Or(seen.probedSince, now), now
 }
 
+// silentFor reports whether node has left probes unanswered for so long. One that was lately
+// overloaded has a reason to.
+func (p *peers) silentFor(node topology.NodeID, now, length time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	seen := p.peerLocked(node)
+	return seen.probedSince != 0 && now-seen.probedSince >= length && seen.window.until <= now
+}
+
+// stalled records a time in which this node did not run. That counts against no other.
+func (p *peers) stalled(from, until time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	from = max(from, p.stalledUntil)
+	if until-from < stallAfter {
+		return
+	}
+	p.stalledUntil = until
+	for _, seen := range p.nodes {
+		if seen.probedSince != 0 && seen.probedSince < until {
+			seen.probedSince = min(seen.probedSince+until-from, until)
+		}
+	}
+}
+
 // owesEcho reports whether node has been probed since it was last heard from.
 func (p *peers) owesEcho(node topology.NodeID) bool {
 	p.mutex.Lock()
@@ -270,12 +297,6 @@ func (p *peers) full(node topology.NodeID, now time.Duration) bool {
 	defer p.mutex.Unlock()
 	seen := p.peerLocked(node)
 	return seen.window.full(now, seen.inFlight)
-}
-
-func (p *peers) congestedAfter(node topology.NodeID, moment time.Duration) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.peerLocked(node).window.until > max(moment, 0)
 }
 
 // abandoned records that node had not replied after waited.

@@ -16,8 +16,9 @@ type rangeNote struct {
 	// servedAt is when some node last answered for the range.
 	servedAt atomic.Int64
 	// onDemand means that the last read had to wait for the range to close its stamp.
-	onDemand atomic.Bool
-	pacer    pacer
+	onDemand  atomic.Bool
+	pacer     pacer
+	absentees absentees
 }
 
 // of takes nil for keys whose range is left to a hub.

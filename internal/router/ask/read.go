@@ -245,15 +245,6 @@ func (j *readJob) noteWaiting(answered *call, reply *protocol.ReadReply) {
 		// No other replica is known to be ahead, so asking one is a retry.
 		j.asked.Add(reply.Refusals[0].Span)
 	}
-	for _, h := range reply.Hints {
-		if reply.Waited > 0 && h.Described.Span.Contains(reply.Refusals[0].Span.Start) {
-			if h.Leader == 0 || j.asker.peers.isSuspect(h.Leader) {
-				j.unledAt = answered.heard
-			} else {
-				j.ledAt = answered.heard
-			}
-		}
-	}
 }
 
 // absorb takes what a node made of a request. Its refusals are trouble since the given time.
@@ -292,6 +283,7 @@ func (j *readJob) absorb(node topology.NodeID, since time.Duration, reply *proto
 	for _, refused := range reply.Refusals {
 		j.pass(node, refused.Span)
 		j.noteTrouble(refused.Span, since)
+		refused.Lasting = j.noteRefusal(node, refused.Span.Start, refused.Lasting, refused.Absent)
 		// A relay that reaches no majority may yet, or another may.
 		j.transient = j.transient || refused.Lasting == nil || refused.Lasting.Code == sqlstate.Unavailable
 		if j.hubs != nil {

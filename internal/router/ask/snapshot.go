@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"shoal/internal/clock"
@@ -45,37 +44,41 @@ func (a *Asker) SnapshotAt(ctx context.Context, reading clock.Reading) (backend.
 // majorityLimit is how long a step waits for a majority.
 const majorityLimit = deadline.GiveUpAfter + deadline.Grace
 
-// within takes a step that needs a majority of the clock or of the meta range, within
-// limit and the request's deadline.
-func within[T any](ctx context.Context, a *Asker, what string, limit time.Duration, step func(context.Context) (T, error)) (T, error) {
+// errNoClock ends a wait for a clock that is known to have no majority.
+var errNoClock = sqlstate.Errorf(sqlstate.Unavailable, "the cluster clock has no majority that this node can reach, so no span from (min) to max can be read or written")
+
+// within takes a step that needs a majority of the clock or of the meta range, within limit and the
+// request's deadline. If time runs out, the clock is blamed only if it has long been silent.
+func within[T any](ctx context.Context, a *Asker, limit time.Duration, step func(context.Context) (T, error)) (T, error) {
 	p := deadline.Of(ctx)
 	began, left := a.now(), min(p.Left(), limit)
 	bounded, cancel := a.config.Scheduler.WithTimeout(ctx, left)
 	defer cancel()
 	result, err := step(bounded)
 	// A wait that outlasts its limit was this node's own stall.
-	if took := a.now() - began; took <= left+deadline.ElectionTime {
+	took := a.now() - began
+	stalled, timedOut := took > left+deadline.ElectionTime, errors.Is(err, context.DeadlineExceeded)
+	if !stalled {
 		p.NoteWait(took - deadline.PromptAnswer)
 	}
 	switch {
-	case err == nil || ctx.Err() != nil:
-	case !errors.Is(err, context.DeadlineExceeded) && !sqlstate.Is(err, sqlstate.Unavailable):
+	case err == nil || ctx.Err() != nil || (!timedOut && !sqlstate.Is(err, sqlstate.Unavailable)):
 	case a.admission.RefusedAfter(began):
 		// This node may only have been too busy to hear the answer.
 		err = a.admission.Shed()
-	case bounded.Err() == nil:
-		err = p.Explain(err)
-	case left < deadline.ElectionTime:
+	case stalled || (timedOut && a.config.Clock.Silence() < missingAfter):
 		err = deadline.OutOfTime()
+	case timedOut:
+		err = p.Explain(errNoClock)
 	default:
-		err = p.Explain(sqlstate.Errorf(sqlstate.Unavailable, "%s has no majority that this node can reach", what))
+		err = p.Explain(err)
 	}
 	return result, err
 }
 
 // Within runs a change of the catalog, whose steps each have a deadline of their own, within the request's.
 func (a *Asker) Within(ctx context.Context, change func(context.Context) error) error {
-	_, err := within(ctx, a, "the meta range or the cluster clock", majorityLimit, func(ctx context.Context) (struct{}, error) { return struct{}{}, change(ctx) })
+	_, err := within(ctx, a, majorityLimit, func(ctx context.Context) (struct{}, error) { return struct{}{}, change(ctx) })
 	return err
 }
 
@@ -84,58 +87,26 @@ func (a *Asker) ReadClock(ctx context.Context) (clock.Reading, error) {
 	return a.readClock(ctx, a.config.Clock.Read)
 }
 
-// Once a read has waited outageAfter in vain, others wait only outageWait.
-const outageAfter, outageWait = time.Second, 10 * time.Millisecond
-
-// outage is a node's knowledge that the clock has no majority.
-type outage struct {
-	// probes counts the reads that wait in full, and lastFailure is when one last did so in vain, or 0.
-	probes      atomic.Int32
-	lastFailure atomic.Int64
-}
+// outageWait is how long a read waits for a clock that is known to have no majority.
+const outageWait = 10 * time.Millisecond
 
 // readClock refuses quickly once the clock is known to have no majority. Otherwise clients with few
-// connections would queue seconds of requests, and be slow long after it had returned. One read at a
-// time still waits in full, so that a clock which answers slowly is heard.
+// connections would queue seconds of requests, and be slow long after it had returned.
 func (a *Asker) readClock(ctx context.Context, read ClockRead) (clock.Reading, error) {
-	o, began := &a.outage, a.now()
-	failed := time.Duration(o.lastFailure.Load())
-	if failed != 0 && began-failed < 2*majorityLimit {
-		if o.probes.Add(1) > 1 {
-			o.probes.Add(-1)
-			return a.readClockBriefly(ctx, read)
+	if a.config.Clock.Silence() >= missingAfter {
+		reading, err := within(ctx, a, outageWait, read)
+		if !sqlstate.Is(err, sqlstate.Overloaded) {
+			return reading, err
 		}
-		defer o.probes.Add(-1)
 	}
-	reading, err := within(ctx, a, "the cluster clock", majorityLimit, read)
-	switch took := a.now() - began; {
-	case err == nil && o.lastFailure.Load() != 0:
-		o.lastFailure.Store(0)
-	case sqlstate.Is(err, sqlstate.Unavailable) && took >= outageAfter && took <= majorityLimit+deadline.ElectionTime:
-		// A longer wait was this node's own stall.
-		o.lastFailure.Store(int64(a.now()))
-	}
-	return reading, err
-}
-
-func (a *Asker) readClockBriefly(ctx context.Context, read ClockRead) (clock.Reading, error) {
-	bounded, cancel := a.config.Scheduler.WithTimeout(ctx, outageWait)
-	defer cancel()
-	reading, err := read(bounded)
-	switch {
-	case err == nil:
-		a.outage.lastFailure.Store(0)
-	case ctx.Err() == nil && bounded.Err() != nil:
-		err = sqlstate.Errorf(sqlstate.Unavailable, "the cluster clock has no majority that this node can reach, so no span from (min) to max can be read or written")
-	}
-	return reading, err
+	return within(ctx, a, majorityLimit, read)
 }
 
 func (a *Asker) catalogAt(ctx context.Context, version uint64) (*catalog.Catalog, error) {
 	if current := a.config.Catalogs.Catalog(); current.Version >= version {
 		return current, nil
 	}
-	return within(ctx, a, "the meta range", majorityLimit, func(ctx context.Context) (*catalog.Catalog, error) {
+	return within(ctx, a, majorityLimit, func(ctx context.Context) (*catalog.Catalog, error) {
 		return a.config.Catalogs.CatalogAt(ctx, version)
 	})
 }

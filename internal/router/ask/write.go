@@ -183,7 +183,7 @@ func (j *Write) answer(answered *call, body []byte) error {
 	case reply.Outcome == protocol.WriteUnknown || result.Status == command.Failed:
 		j.Doubtful, j.timedOut = true, answered.heard
 	case reply.Outcome == protocol.WriteRefused:
-		j.reason = cmp.Or(reply.Reason, j.reason)
+		j.reason = cmp.Or(j.noteRefusal(answered.node, span.Start, reply.Reason, reply.Absent), j.reason)
 		if reply.Reason != nil && isFinal(reply.Reason) {
 			return reply.Reason
 		}

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"shoal/internal/clock"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -141,7 +143,14 @@ type Refusal struct {
 	// Lasting is the reason if asking the node again soon will not help. It is nil
 	// if the node is merely behind, or does not hold the keys.
 	Lasting *sqlstate.Error
+	// Absent means that the node is no part of a majority for the keys. It has no sound replica
+	// of them, or a stranded one.
+	Absent bool
 }
+
+// ErrCutOff is the refusal of a relay that has briefly heard from nobody, so that another is asked
+// in time. It does not show that a majority is missing, and never reaches a client.
+var ErrCutOff = sqlstate.Errorf(pgerrcode.ConnectionFailure, "the relay gets no answer")
 
 // Hint is a description of a range that may be newer than the asker's.
 type Hint struct {
@@ -181,7 +190,7 @@ func (m *ReadReply) Append(dst []byte) []byte {
 	dst = wire.AppendInt(wire.AppendUint(dst, m.Reading.Version), m.Reading.Wall)
 	dst = wire.AppendUint(dst, len(m.Refusals))
 	for _, refused := range m.Refusals {
-		dst = appendError(keys.AppendSpan(dst, refused.Span), refused.Lasting)
+		dst = wire.AppendBool(appendError(keys.AppendSpan(dst, refused.Span), refused.Lasting), refused.Absent)
 	}
 	dst = wire.AppendUint(dst, len(m.Parts))
 	for _, served := range m.Parts {
@@ -203,7 +212,7 @@ func (m *ReadReply) Decode(body []byte) error {
 	m.Reading = clock.Reading{Stamp: topology.Stamp(in.Uint()), Version: in.Uint(), Wall: in.Int()}
 	m.Refusals = make([]Refusal, in.Count())
 	for i := range m.Refusals {
-		m.Refusals[i] = Refusal{Span: keys.ReadSpan(&in), Lasting: readError(&in)}
+		m.Refusals[i] = Refusal{Span: keys.ReadSpan(&in), Lasting: readError(&in), Absent: in.Bool()}
 	}
 	m.Parts = make([]Part, in.Count())
 	for i := range m.Parts {
@@ -272,19 +281,22 @@ type WriteReply struct {
 	Doubtful bool
 	// Visible means that a hub has seen the clock reach Stamp.
 	Visible bool
+	// Absent is as in a Refusal.
+	Absent bool
 }
 
 // Append encodes the message.
 func (m *WriteReply) Append(dst []byte) []byte {
 	dst = appendHints(appendError(append(dst, byte(m.Outcome)), m.Reason), m.Hints)
-	return wire.AppendBool(wire.AppendBool(wire.AppendBytes(wire.AppendUint(dst, m.Stamp), m.Result), m.Doubtful), m.Visible)
+	dst = wire.AppendBytes(wire.AppendUint(dst, m.Stamp), m.Result)
+	return wire.AppendBool(wire.AppendBool(wire.AppendBool(dst, m.Doubtful), m.Visible), m.Absent)
 }
 
 // Decode reads what Append wrote.
 func (m *WriteReply) Decode(body []byte) error {
 	in := wire.NewReader(body)
 	m.Outcome, m.Reason, m.Hints = WriteOutcome(in.Byte()), readError(&in), readHints(&in)
-	m.Stamp, m.Result, m.Doubtful, m.Visible = topology.Stamp(in.Uint()), in.Bytes(), in.Bool(), in.Bool()
+	m.Stamp, m.Result, m.Doubtful, m.Visible, m.Absent = topology.Stamp(in.Uint()), in.Bytes(), in.Bool(), in.Bool(), in.Bool()
 	return in.Err()
 }
 
@@ -322,7 +334,7 @@ func readError(in *wire.Reader) *sqlstate.Error {
 // RefuseAll refuses every one of pieces.
 func (m *ReadReply) RefuseAll(pieces []Piece, lasting *sqlstate.Error) {
 	for _, asked := range pieces {
-		m.Refusals = append(m.Refusals, Refusal{asked.Span, lasting})
+		m.Refusals = append(m.Refusals, Refusal{Span: asked.Span, Lasting: lasting})
 	}
 }
 

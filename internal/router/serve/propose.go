@@ -27,7 +27,7 @@ func (srv *Server) startWrite(id servedRequest, body []byte) {
 	}
 	local := srv.config.Host.Lookup(request.Span.Start)
 	if local == nil {
-		reply := protocol.WriteReply{Outcome: protocol.WriteRefused, Hints: srv.appendCachedHints(nil, request.Span)}
+		reply := protocol.WriteReply{Outcome: protocol.WriteRefused, Absent: true, Hints: srv.appendCachedHints(nil, request.Span)}
 		srv.reply(id, reply.Append)
 		return
 	}
@@ -46,6 +46,7 @@ func (srv *Server) startWrite(id servedRequest, body []byte) {
 		reply := protocol.WriteReply{Stamp: stamp, Result: allowed.answer(result), Hints: srv.newerHints(request.Piece)}
 		if refused, certain := errors.AsType[*replica.Refusal](err); certain {
 			refuseWrite(&reply, refused)
+			reply.Absent = srv.isAbsent(request.Span.Start)
 		} else if err != nil {
 			reply.Outcome = protocol.WriteUnknown
 		} else {

@@ -188,6 +188,9 @@ func (s *serving) serve(ctx context.Context, pieces []protocol.Piece) {
 		only.run(ctx, s.found)
 		only.report(&s.reply)
 	}
+	for i, refused := range s.reply.Refusals {
+		s.reply.Refusals[i].Absent = s.server.isAbsent(refused.Span.Start) || (refused.Lasting != nil && protocol.IsInternal(refused.Lasting))
+	}
 	s.ticket.Leave(s.reply.Work)
 	share := s.server.busy.add(s.server.now(), s.reply.Work) / float64(s.server.config.Cores)
 	s.reply.Busy = uint8(min(share, 1) * math.MaxUint8)
@@ -211,6 +214,12 @@ func (s *serving) find(asked protocol.Piece) {
 		}
 	}
 	s.refuseAbsent(rest)
+}
+
+// isAbsent reports whether this node is no part of a majority for key.
+func (srv *Server) isAbsent(key keys.Key) bool {
+	local := srv.config.Host.Lookup(key)
+	return local == nil || local.Stranded()
 }
 
 func (s *serving) refuseAbsent(span keys.Span) {

@@ -35,7 +35,7 @@ func (s *serving) relay(ctx context.Context, pieces []protocol.Piece) {
 	// The query's own error is the same everywhere. Any other may be this node's alone.
 	coded := sqlstate.From(err)
 	s.reply.Parts = nil
-	if coded.Code == sqlstate.Overloaded || protocol.IsInternal(coded) || strings.HasPrefix(coded.Code, systemClass) {
+	if coded.Code == sqlstate.Overloaded || errors.Is(err, protocol.ErrCutOff) || protocol.IsInternal(coded) || strings.HasPrefix(coded.Code, systemClass) {
 		s.reply.RefuseAll(pieces, coded)
 	} else {
 		s.reply.Failure = coded

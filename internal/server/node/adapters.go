@@ -54,6 +54,11 @@ func (l metaLog) Append(ctx context.Context, command []byte) ([]byte, error) {
 	return result, err
 }
 
+func (l metaLog) Absent() bool {
+	local := l.host.LookupID(topology.MetaRange)
+	return local == nil || local.Stranded()
+}
+
 func (l metaLog) Leader() topology.NodeID {
 	if local := l.host.LookupID(topology.MetaRange); local != nil {
 		return local.Leader()

@@ -115,3 +115,80 @@ func TestABulkLoadFollowsALeaderThatIsDeposedWhileHoldingIt(t *testing.T) {
 		}
 	}, func(s *setup) { s.keepers = 1 })
 }
+
+// starve lets a node run for only a few milliseconds at a time, until the returned function is called.
+func (s *scene) starve(n *node, longestPause time.Duration) (end func()) {
+	ended := false
+	var pause func()
+	pause = func() {
+		if ended {
+			return
+		}
+		resume := s.pauseNode(n)
+		s.after(s.between(longestPause/4, longestPause), func() {
+			resume()
+			s.after(s.between(time.Millisecond, 5*time.Millisecond), pause)
+		})
+	}
+	pause()
+	return func() { ended = true }
+}
+
+func TestStarvedNodesAreNotTakenForAMissingMajority(t *testing.T) {
+	for name, starved := range map[string][]topology.NodeID{"voters": {1, 2, 3}, "hubs": {firstHub, secondHub}, "all": {1, 2, 3, 4, 5, 6}} {
+		t.Run(name, func(t *testing.T) {
+			stage(t, firstQuiet, func(s *scene) {
+				s.useHubs()
+				var ends []func()
+				for _, id := range starved {
+					ends = append(ends, s.starve(s.node(id), 700*time.Millisecond))
+				}
+				codes := map[sqlstate.Code]int{}
+				load := s.startLoad(20*time.Millisecond, func() error {
+					through := pick[topology.NodeID](s.world, 1, firstHub, firstQuiet)
+					err := pick(s.world, s.querying(through, 1, 1), s.guessing(firstQuiet), func() error { return s.transact(s.node(through).server, 2) })()
+					if coded, ok := errors.AsType[*sqlstate.Error](err); ok {
+						codes[coded.Code]++
+					}
+					return nil
+				})
+				s.clients.sleep(15 * time.Second)
+				for _, end := range ends {
+					end()
+				}
+				s.stop(load, 1)
+				if codes[sqlstate.Unavailable] > 0 || codes[sqlstate.Overloaded] == 0 {
+					t.Errorf("every node was running slowly, and the errors were %v", codes)
+				}
+			})
+		})
+	}
+}
+
+func TestALastingOutageIsRefusedQuicklyUntilEvenASlowClockAnswers(t *testing.T) {
+	stage(t, 4, func(s *scene) {
+		gateway := s.node(slices.DeleteFunc(s.others(0), s.keepers.Contains)[0])
+		back := s.now + 5*time.Second
+		gateway.networkDelay = 25 * time.Millisecond
+		s.after(back-s.now, s.isolate(gateway))
+		refused, refusedLate := 0, 0
+		for range 10 {
+			s.clients.Go(func() {
+				for s.now < back+time.Second {
+					began := s.now
+					if _, _, err := s.takeSnapshot(gateway.server); !sqlstate.Is(err, sqlstate.Unavailable) {
+						continue
+					}
+					refused++
+					if began-back > 100*time.Millisecond {
+						refusedLate++
+					}
+				}
+			})
+		}
+		s.clients.sleep(7 * time.Second)
+		if refused < 2000 || refusedLate > 0 {
+			t.Errorf("%d reads were refused, %d of them after the clock was back", refused, refusedLate)
+		}
+	})
+}
