@@ -23,6 +23,7 @@ import (
 type appender struct {
 	envelope command.Envelope
 	runs     command.Runs
+	finder   finder
 	writer   series.Writer
 	archiver archiver
 
@@ -82,21 +83,20 @@ func (a *appender) appendRuns(encoded []byte, stamp topology.Stamp, position int
 	// Each Append has its own numbers for sensors.
 	a.leaveGroup()
 	runs, corrected := &a.runs, slices.ContainsFunc(a.r.tables, isLayerTable)
-	var prefetched *group
 	resumed := 0
 	skip := func(i int) { result.Skipped = append(result.Skipped, position+resumed+i) }
 	for runs.Reset(encoded); runs.Next(); position, resumed = position+len(runs.Times), 0 {
-		if !a.seek(runs.Device) {
+		if runs.Current == 0 {
+			a.finder.find(a.r.groups, runs)
+		}
+		found := a.moveToFound()
+		if !found && !a.seek(runs.Device) {
 			for i := range runs.Times {
 				skip(i)
 			}
 			continue
 		}
-		if a.group != prefetched && len(encoded) >= prefetchedCommandBytes {
-			prefetched = a.group
-			prefetched.prefetchForAppend()
-		}
-		column, slot := a.find()
+		column, slot := a.runColumn(found)
 		if column == nil {
 			continue
 		}
@@ -121,6 +121,7 @@ func (a *appender) appendRuns(encoded []byte, stamp topology.Stamp, position int
 // end publishes what the command added.
 func (a *appender) end() {
 	a.leaveGroup()
+	a.finder.release()
 	a.archiver.flush()
 	if r := a.r; !r.groupsShared || r.hiddenChanged || len(r.tables) != len(r.published.Load().tables) {
 		r.publish()
@@ -128,40 +129,44 @@ func (a *appender) end() {
 	a.r.publishedAppends.Store(a.r.appends)
 }
 
-// find returns where the current run's readings go, or nil if its table was dropped.
-func (a *appender) find() (*series.Column, series.Slot) {
+// runColumn returns where the current run's readings go, or nil if its table was dropped. found says that
+// the finder's word on the run still holds.
+func (a *appender) runColumn(found bool) (*series.Column, series.Slot) {
 	number := a.runs.Sensor
 	for number >= len(a.open) {
 		a.open = append(a.open, openColumn{})
 	}
-	if a.open[number].Column == nil {
-		if !a.r.noteTable(a.runs.Sensors[number].Table) {
+	if open := &a.open[number]; open.Column == nil {
+		switch position := a.finder.runs[a.runs.Current]; {
+		case !a.r.noteTable(a.runs.Sensors[number].Table):
 			return nil, 0
+		case found && position != notFound:
+			*open = a.finder.columns[position].openColumn
+		default:
+			*open = a.findOrAddColumn(a.runs.Sensors[number])
 		}
-		for !a.openColumn(number) {
-			a.splitGroup()
-			a.seek(a.runs.Device)
-		}
+		open.bytes = open.Bytes()
+		a.used = append(a.used, number)
 	}
 	return a.open[number].Column, a.group.current().slots[a.device]
 }
 
-// openColumn finds or adds a column. It reports false if the group must be split first.
-func (a *appender) openColumn(number int) bool {
-	g, sensor := a.group, a.runs.Sensors[number]
-	open := openColumn{table: sensor.Table}
-	open.Column, open.sensor = g.findColumn(sensor.Table, sensor.Name)
-	if open.Column == nil {
-		if a.sparse() {
-			return false
+// findOrAddColumn first splits a group that has too many columns for its sensors.
+func (a *appender) findOrAddColumn(sensor command.Sensor) openColumn {
+	for {
+		g := a.group
+		column, name := g.findColumn(sensor.Table, sensor.Name)
+		if column == nil && !a.sparse() {
+			name = string(sensor.Name)
+			column = series.NewColumn(g.line.phase(name))
+			g.addColumn(sensor.Table, name, column)
 		}
-		open.sensor = string(sensor.Name)
-		open.Column = series.NewColumn(g.line.phase(open.sensor))
-		g.addColumn(open.table, open.sensor, open.Column)
+		if column != nil {
+			return openColumn{Column: column, table: sensor.Table, sensor: name}
+		}
+		a.splitGroup()
+		a.seek(a.runs.Device)
 	}
-	open.bytes = open.Bytes()
-	a.open[number], a.used = open, append(a.used, number)
-	return true
 }
 
 func (a *appender) sparse() bool {
@@ -170,21 +175,30 @@ func (a *appender) sparse() bool {
 	return a.group.sparse()
 }
 
+// moveToFound makes the current run's device the current one, if the finder found it and its group is still as it was.
+func (a *appender) moveToFound() bool {
+	found := a.finder.devices[a.runs.Batch[a.runs.Current].Device]
+	if found.visit == notFound {
+		return false
+	}
+	v := &a.finder.visits[found.visit]
+	if v.group.current() != v.layout {
+		return false
+	}
+	if a.group != v.group {
+		if a.r.groups[v.position].group != v.group {
+			return false
+		}
+		a.leaveGroup()
+		a.group, a.position = v.group, v.position
+	}
+	a.device = int(found.position)
+	return true
+}
+
 // seek makes a device the current one, and adds it if it is new. It reports false if the
 // key is not that of a device in the range.
 func (a *appender) seek(device []byte) bool {
-	if g := a.group; g != nil {
-		if name, ok := nameIn(g.line, device); ok {
-			// Commands mostly name a line's devices one after another.
-			names := g.current().names
-			for next := a.device; next < min(a.device+4, len(names)); next++ {
-				if names[next] == string(name) {
-					a.device = next
-					return true
-				}
-			}
-		}
-	}
 	if _, found := a.enter(device); found {
 		return true
 	}
@@ -276,7 +290,9 @@ func (a *appender) leaveGroup() {
 		*open = openColumn{}
 	}
 	g.bytes.Add(int64(growth))
-	g.sensors.Add(a.newSensors)
+	if a.newSensors != 0 {
+		g.sensors.Add(a.newSensors)
+	}
 	a.group, a.used, a.newSensors = nil, a.used[:0], 0
 }
 

@@ -1,9 +1,11 @@
 package storage
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"reflect"
+	"runtime/pprof"
 	"slices"
 	"testing"
 	"time"
@@ -133,9 +135,12 @@ func BenchmarkGateways(b *testing.B) {
 				}
 			}
 			p.applying, p.readings = 0, 0
-			for b.Loop() {
-				p.run(time.Second, time.Second)
-			}
+			// The label lets a profile leave out the load before.
+			pprof.Do(b.Context(), pprof.Labels("gateways", name), func(context.Context) {
+				for b.Loop() {
+					p.run(time.Second, time.Second)
+				}
+			})
 			b.ReportMetric(float64(p.applying)/float64(p.readings), "ns/reading")
 		})
 	}

@@ -1,8 +1,8 @@
 package storage
 
 import (
-	"cmp"
 	"hash/crc32"
+	"hash/maphash"
 	"slices"
 	"sort"
 	"strings"
@@ -57,7 +57,12 @@ func nameIn[Key keys.Key | []byte](l *line, device Key) (name Key, ok bool) {
 	if len(device) < n || string(device[:n]) != l.prefix {
 		return name, false
 	}
-	return device[n:max(n, len(device)-1)], true
+	return ownName(l, device), true
+}
+
+// ownName is nameIn for a device that is known to be in the line.
+func ownName[Key keys.Key | []byte](l *line, device Key) Key {
+	return device[len(l.prefix):max(len(l.prefix), len(device)-1)]
 }
 
 // phase staggers the line's sensor against others, in the same way on every replica.
@@ -98,13 +103,20 @@ type layout struct {
 	// names are in order, and slots gives each device's slot in the columns.
 	names []string
 	slots []series.Slot
+	// hashes holds hashName of each name. A draft has none.
+	hashes []uint16
 	columnSet
 }
 
 func newGroup(l *line, s shelf) *group { return &group{line: l, shelf: s, draft: &layout{}} }
 
 // current returns the layout as the applier sees it.
-func (g *group) current() *layout { return cmp.Or(g.draft, g.layout.Load()) }
+func (g *group) current() *layout {
+	if g.draft != nil {
+		return g.draft
+	}
+	return g.layout.Load()
+}
 
 // edit returns a layout that the applier may change until publish.
 func (g *group) edit() *layout {
@@ -123,14 +135,26 @@ func (g *group) publish() {
 	if g.draft.worthSorting() {
 		g.setTables(g.draft.tables())
 	}
-	// One string behind all the names keeps them in a few cache lines.
-	packed := strings.Join(g.draft.names, "")
+	packStrings(g.draft.names)
+	g.draft.hashes = make([]uint16, len(g.draft.names))
 	for i, name := range g.draft.names {
-		g.draft.names[i], packed = packed[:len(name)], packed[len(name):]
+		g.draft.hashes[i] = hashName([]byte(name))
 	}
 	g.layout.Store(g.draft)
 	g.draft = nil
 }
+
+// packStrings puts one string behind all of some, which keeps them in a few cache lines.
+func packStrings(all []string) {
+	packed := strings.Join(all, "")
+	for i, s := range all {
+		all[i], packed = packed[:len(s)], packed[len(s):]
+	}
+}
+
+var nameSeed = maphash.MakeSeed()
+
+func hashName(name []byte) uint16 { return uint16(maphash.Bytes(nameSeed, name)) }
 
 func (g *group) addDevice(position int, name string) {
 	l := g.edit()

@@ -9,22 +9,6 @@ import (
 // lookAhead is how many groups, or columns of one device, are prefetched at once.
 const lookAhead = 16
 
-// prefetchedCommandBytes is the size from which an Append likely touches much of its groups.
-const prefetchedCommandBytes = 512
-
-// prefetchForAppend starts to load what adding readings to many of the devices uses.
-func (g *group) prefetchForAppend() {
-	l := g.current()
-	prefetch.Slice(l.names)
-	prefetch.Slice(l.slots)
-	if len(l.sorted) > 0 && len(l.sorted[0].columns) <= lookAhead {
-		series.PrefetchForAppend(l.sorted[0].columns)
-	}
-	for i := 0; i < len(l.names); i += 8 {
-		prefetch.Text(l.names[i])
-	}
-}
-
 // reading is what a view's visitor has read of a batch. It will most likely read the same of
 // the next ones.
 type reading struct {

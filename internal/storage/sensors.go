@@ -103,7 +103,9 @@ func (t seriesTable) with(added []namedColumn) seriesTable {
 		sensors, columns = append(append(sensors, t.sensors[:before]...), next.name), append(append(columns, t.columns[:before]...), next.column)
 		t.sensors, t.columns = t.sensors[before:], t.columns[before:]
 	}
-	return seriesTable{t.id, append(sensors, t.sensors...), append(columns, t.columns...)}
+	sensors = append(sensors, t.sensors...)
+	packStrings(sensors)
+	return seriesTable{t.id, sensors, append(columns, t.columns...)}
 }
 
 func (g *group) addColumn(table catalog.TableID, sensor string, column *series.Column) {

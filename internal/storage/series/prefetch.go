@@ -27,21 +27,22 @@ func PrefetchForRead(columns []*Column) {
 	}
 }
 
-// PrefetchForAppend starts to load what Writer.Append and Publish use of some columns.
-func PrefetchForAppend(columns []*Column) {
-	const entries = 32
-	for _, c := range columns {
-		prefetch.Value(c)
+// PrefetchLog starts to load what appending and publishing some readings uses, whatever their slots.
+func (c *Column) PrefetchLog(readings int) {
+	const mostEntries = 64
+	prefetch.Value(&c.shared.Load().length)
+	if from := len(c.log.slots); !c.borrowed {
+		to := min(from+min(readings, mostEntries), c.capacity)
+		prefetch.Slice(c.log.slots[from:to])
+		prefetch.Slice(c.log.points[from:to])
+		prefetch.Slice(c.log.stamps[from:to])
 	}
-	for _, c := range columns {
-		prefetch.Slice(c.newest)
-		prefetch.Value(&c.shared.Load().length)
-		from, to := len(c.log.slots), min(len(c.log.slots)+entries, c.capacity)
-		if from < to {
-			prefetch.Slice(c.log.slots[from:to])
-			prefetch.Slice(c.log.points[from:to])
-			prefetch.Slice(c.log.stamps[from:to])
-		}
+}
+
+// PrefetchNewest starts to load the rest of what an Append to a slot uses.
+func (c *Column) PrefetchNewest(slot Slot) {
+	if int(slot) < len(c.newest) {
+		prefetch.Value(&c.newest[slot])
 	}
 }
 
