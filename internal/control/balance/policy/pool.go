@@ -53,7 +53,7 @@ func measureNeed(live []*backend.NodeStatus) need {
 		if holdsData(node) {
 			forData := max(float64(node.Weight)/float64(sensorsPerCore*usefulCores(node)), node.Fill/wantedFill)
 			n.forData += forData
-			n.forLoad += max(forData, (node.MachineBusy-usual)/wantedBusy)
+			n.forLoad += max(forData, min(node.MachineBusy-usual, mostCaused(node))/wantedBusy)
 		}
 	}
 	return need{max(n.forData, cellMachines), max(n.forLoad, cellMachines)}
@@ -63,6 +63,12 @@ func measureNeed(live []*backend.NodeStatus) need {
 // is the kernel's, for packets, syncs and wake-ups, and is not bound to the node's threads.
 func usefulCores(node *backend.NodeStatus) int {
 	return max(1, node.Cores, min(node.MachineCores, coresPerThread*node.Cores))
+}
+
+// mostCaused bounds the share of its machine that a node keeps busy. On a machine with hundreds of
+// nodes, their readings of it differ by more than any one of them uses.
+func mostCaused(node *backend.NodeStatus) float64 {
+	return coresPerThread * node.CPUMillisPerSecond / 1000 / float64(usefulCores(node))
 }
 
 func holdsData(node *backend.NodeStatus) bool { return node.Weight > int64(node.Replicas)*Weight(0, 0) }
@@ -79,7 +85,7 @@ func quantileBusy(nodes []*backend.NodeStatus, quantile float64) float64 {
 	return busy[int(quantile*float64(len(busy)))]
 }
 
-// choosePool takes cells in order, and every machine's first node before any machine's
+// choosePool takes the nearest number of cells, in order, and every machine's first node before any machine's
 // second. If some are left over, the machines of the clock's keepers stay spare too. It goes on
 // taking cells that hold data up to slack times the need.
 func choosePool(live []*backend.NodeStatus, seats map[topology.NodeID]seat, needed, slack float64) []*backend.NodeStatus {
@@ -99,7 +105,7 @@ func choosePool(live []*backend.NodeStatus, seats map[topology.NodeID]seat, need
 	var pool []*backend.NodeStatus
 	earlier, machines := 0.0, map[string]bool{}
 	for _, in := range slices.SortedFunc(maps.Keys(cells), func(a, b cell) int { return cmp.Or(a.layer-b.layer, a.nth-b.nth) }) {
-		if earlier < needed || earlier < slack*needed && slices.ContainsFunc(cells[in], holdsData) {
+		if earlier < cellMachines || earlier+float64(len(cells[in]))/2 < needed || earlier < slack*needed && slices.ContainsFunc(cells[in], holdsData) {
 			pool = append(pool, cells[in]...)
 		}
 		earlier += float64(len(cells[in]))
