@@ -1,13 +1,11 @@
 package storage
 
 import (
-	"cmp"
 	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"shoal/internal/contract/backend"
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
 	"shoal/internal/storage/command"
@@ -38,8 +36,6 @@ type appender struct {
 	used []int
 	// newSensors counts those that group.sensors lacks so far.
 	newSensors int64
-	// layered holds the readings that are to go to further layers.
-	layered []backend.Reading
 }
 
 type openColumn struct {
@@ -75,13 +71,11 @@ func (a *appender) apply(stamp topology.Stamp, encoded []byte) (result command.R
 	if len(e.Append) > 0 && err == nil {
 		err = a.appendRuns(e.Append, stamp, late, &result)
 	}
-	return result, cmp.Or(err, a.appendLayered(stamp))
+	return result, err
 }
 
 // appendRuns adds the readings of an Append, whose first is at a position in the command.
 func (a *appender) appendRuns(encoded []byte, stamp topology.Stamp, position int, result *command.Result) (err error) {
-	// Each Append has its own numbers for sensors.
-	a.leaveGroup()
 	runs, corrected := &a.runs, slices.ContainsFunc(a.r.tables, isLayerTable)
 	resumed := 0
 	skip := func(i int) { result.Skipped = append(result.Skipped, position+resumed+i) }
@@ -111,11 +105,16 @@ func (a *appender) appendRuns(encoded []byte, stamp topology.Stamp, position int
 				return err
 			}
 		}
-		sensors := column.Sensors()
-		a.writer.Append(column, slot, runs.Times[resumed:], runs.Values[resumed:], stamp, skip)
-		a.newSensors += int64(column.Sensors() - sensors)
+		a.appendTo(sensorSlot{column, slot}, runs.Times[resumed:], runs.Values[resumed:], stamp, skip)
 	}
 	return runs.Err()
+}
+
+// appendTo is series.Writer.Append for a sensor of the current group.
+func (a *appender) appendTo(sensor sensorSlot, times []int64, values []float64, stamp topology.Stamp, skip func(int)) {
+	before := sensor.column.Sensors()
+	a.writer.Append(sensor.column, sensor.slot, times, values, stamp, skip)
+	a.newSensors += int64(sensor.column.Sensors() - before)
 }
 
 // end publishes what the command added.
@@ -158,8 +157,7 @@ func (a *appender) findOrAddColumn(sensor command.Sensor) openColumn {
 		column, name := g.findColumn(sensor.Table, sensor.Name)
 		if column == nil && !a.sparse() {
 			name = string(sensor.Name)
-			column = series.NewColumn(g.line.phase(name))
-			g.addColumn(sensor.Table, name, column)
+			column = g.newColumn(sensor.Table, name)
 		}
 		if column != nil {
 			return openColumn{Column: column, table: sensor.Table, sensor: name}
@@ -281,19 +279,24 @@ func (a *appender) leaveGroup() {
 	g.publish()
 	growth := 0
 	for _, number := range a.used {
-		open := &a.open[number]
-		a.archiver.target = target{g.line, g.current(), open.table, open.sensor}
-		if a.writer.Publish(open.Column, a.r.horizon, &a.archiver) {
-			a.r.swollen[open.Column] = columnOwner{g, open.table}
-		}
-		growth += open.Bytes() - open.bytes
-		*open = openColumn{}
+		growth += a.publishColumn(&a.open[number])
+		a.open[number] = openColumn{}
 	}
 	g.bytes.Add(int64(growth))
 	if a.newSensors != 0 {
 		g.sensors.Add(a.newSensors)
 	}
 	a.group, a.used, a.newSensors = nil, a.used[:0], 0
+}
+
+// publishColumn returns by how many bytes a column of the current group has grown.
+func (a *appender) publishColumn(open *openColumn) int {
+	g := a.group
+	a.archiver.target = target{g.line, g.current(), open.table, open.sensor}
+	if a.writer.Publish(open.Column, a.r.horizon, &a.archiver) {
+		a.r.swollen[open.Column] = columnOwner{g, open.table}
+	}
+	return open.Bytes() - open.bytes
 }
 
 // archiver is the series.Archive of one column at a time. It gathers blocks for the
@@ -306,6 +309,9 @@ type archiver struct {
 	written    *atomic.Bool
 	key, value []byte
 }
+
+// KeepsRecent implements series.Archive. Further layers hold old readings, which dashboards seldom ask for.
+func (a *archiver) KeepsRecent() bool { return !isLayerTable(a.table) }
 
 // Add implements series.Archive.
 func (a *archiver) Add(slot series.Slot, b block.Block) *atomic.Bool {

@@ -1,15 +1,12 @@
 package storage
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
-	"shoal/internal/contract/backend"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/series"
 	"shoal/internal/values/catalog"
-	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
 
@@ -161,10 +158,10 @@ func (a *appender) applyLate(stamp topology.Stamp, result *command.Result) (coun
 			return 0, err
 		}
 	}
-	return count, cmp.Or(runs.Err(), a.appendLayered(stamp))
+	return count, runs.Err()
 }
 
-// addToLayer sets aside for a further layer those of the current run's first count readings that
+// addToLayer gives a further layer those of the current run's first count readings that
 // come after a time and after each other. It skips the rest.
 func (a *appender) addToLayer(s correctedSensor, sensor sensorSlot, count int, after int64, stamp topology.Stamp, skip func(int)) error {
 	times, values := a.runs.Times[:count], a.runs.Values[:count]
@@ -188,11 +185,7 @@ func (a *appender) addToLayer(s correctedSensor, sensor sensorSlot, count int, a
 			return err
 		}
 	}
-	reading := backend.Reading{Device: keys.Key(a.runs.Device), Sensor: layerName(s.name, layer), Table: layerTable(s.table)}
-	for i := range taken {
-		reading.Time, reading.Value = times[i], values[i]
-		a.layered = append(a.layered, reading)
-	}
+	a.appendToLayer(s, layer, times[:taken], values[:taken], stamp)
 	if layer == len(s.layers) {
 		s.layers = append(s.layers, nil)
 	}
@@ -212,15 +205,16 @@ func (a *appender) chooseLayer(s correctedSensor, time int64) int {
 	return chosen
 }
 
-// appendLayered adds what addToLayer has set aside. To the appender, a layer is a sensor.
-func (a *appender) appendLayered(stamp topology.Stamp) error {
-	if len(a.layered) == 0 {
-		return nil
+// appendToLayer adds readings to the current device. It splits no group, since the caller holds one of its columns.
+func (a *appender) appendToLayer(s correctedSensor, layer int, times []int64, values []float64, stamp topology.Stamp) {
+	g, open := a.group, openColumn{table: layerTable(s.table), sensor: layerName(s.name, layer)}
+	open.Column, _ = g.findColumn(open.table, []byte(open.sensor))
+	if open.Column == nil {
+		open.Column = g.newColumn(open.table, open.sensor)
 	}
-	encoded := command.EncodeReadings(nil, a.layered)
-	clear(a.layered)
-	a.layered = a.layered[:0]
-	return a.appendRuns(encoded, stamp, 0, new(command.Result))
+	open.bytes = open.Bytes()
+	a.appendTo(sensorSlot{open.Column, g.current().slots[a.device]}, times, values, stamp, func(int) {})
+	g.bytes.Add(int64(a.publishColumn(&open)))
 }
 
 // isBehindCorrected reports whether the current run starts no later than its sensor's newest

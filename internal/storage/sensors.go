@@ -108,6 +108,12 @@ func (t seriesTable) with(added []namedColumn) seriesTable {
 	return seriesTable{t.id, sensors, append(columns, t.columns...)}
 }
 
+func (g *group) newColumn(table catalog.TableID, sensor string) *series.Column {
+	column := series.NewColumn(g.line.phase(sensor))
+	g.addColumn(table, sensor, column)
+	return column
+}
+
 func (g *group) addColumn(table catalog.TableID, sensor string, column *series.Column) {
 	l := g.edit()
 	l.added = append(l.added, namedColumn{sensorKey{table, sensor}, column})

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"shoal/internal/contract/backend"
@@ -36,11 +37,11 @@ func EncodeBackfill(dst []byte, terms Terms, late, ahead []backend.Reading) []by
 		dst = wire.AppendUint(dst, table)
 	}
 	dst = append(wire.AppendUint(dst, len(texts.positions)), texts.encoded...)
-	var encodedLate []byte
+	start := len(dst)
 	if len(late) > 0 {
-		encodedLate = EncodeReadings(nil, late)
+		dst = EncodeReadings(dst, late)
 	}
-	dst = wire.AppendBytes(dst, encodedLate)
+	dst = slices.Insert(dst, start, wire.AppendUint(make([]byte, 0, binary.MaxVarintLen64), len(dst)-start)...)
 	if len(ahead) == 0 {
 		return dst
 	}

@@ -27,6 +27,9 @@ const (
 
 // Archive takes the blocks that leave memory.
 type Archive interface {
+	// KeepsRecent is false for a column whose blocks are archived as soon as they have ended.
+	// It must be the same on every replica.
+	KeepsRecent() bool
 	// Add starts to store a block, which is valid only during the call. The flag is
 	// set once History yields this block and all that were added before it.
 	Add(slot Slot, b block.Block) *atomic.Bool
@@ -78,7 +81,7 @@ func (w *Writer) Publish(c *Column, oldest topology.Stamp, archive Archive) (swo
 		return false
 	}
 	t := w.fold(&v.tile, c.log, c.phase, oldest, archive)
-	swollen = t.leaving != nil && len(c.log.slots) > 2*c.capacity
+	swollen = t.leaving != nil && (len(c.log.slots) > 2*c.capacity || !archive.KeepsRecent())
 	stretch := c.nextStretch(len(c.log.slots) - int(v.length.Load()))
 	if len(w.spare) < mostSpares && cap(c.log.points) <= mostSpareEntries {
 		w.spare = append(w.spare, c.log.prefix(0))
@@ -227,7 +230,7 @@ func (w *Writer) endSlot(old *tile, slot Slot, blocks []block.Header, archive Ar
 	archived, rollup := old.archivedOf(slot), old.rollupOf(slot)
 	for ; len(blocks) > 1; blocks = blocks[1:] {
 		b := w.next.block(&blocks[0])
-		if len(blocks) <= recentBlocks && uint64(blocks[len(blocks)-1].Last-b.Last) <= recentSpan {
+		if len(blocks) <= recentBlocks && uint64(blocks[len(blocks)-1].Last-b.Last) <= recentSpan && archive.KeepsRecent() {
 			break
 		}
 		if b.Last <= archived {
