@@ -201,6 +201,12 @@ func (b Block) DecodeValues(i int, values []float64) {
 			four[2], four[3] = float64(line+2*step+int64(word&mask))/divisor, float64(line+3*step+int64(word>>w&mask))/divisor
 		}
 	}
+	if w := uint(width) & 63; width <= loadBits/2 {
+		for mask := uint64(1)<<w - 1; k+2 <= len(values); k, line = k+2, line+2*step {
+			word, two := load(packed, uint(i+k)*w), (*[2]float64)(values[k:])
+			two[0], two[1] = float64(line+int64(word&mask))/divisor, float64(line+step+int64(word>>w&mask))/divisor
+		}
+	}
 	for ; k < len(values); k, line = k+1, line+step {
 		values[k] = float64(line+int64(unpack(packed, width, i+k))) / divisor
 	}

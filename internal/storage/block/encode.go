@@ -12,6 +12,7 @@ import (
 // Encoder makes blocks. The zero Encoder is ready.
 type Encoder struct {
 	integers []int64
+	packed   []byte
 }
 
 // Encode appends the payload of a block to dst. There must be from 1 to MaxCount

@@ -19,13 +19,10 @@ import (
 const (
 	// A slot page is a step long, or 1<<levelShift times as long as a shorter one.
 	levelShift = 2
-	// A bucket page spans bucketPageSteps or more, unless it would pass bucketPageCells.
+	// A bucket page spans bucketPageSteps or more.
 	bucketPageSteps, bucketPageCells = 4, 2048
 	// buildsPerRead keeps one read from paying for a whole index.
 	buildsPerRead = 2
-	// A stretch is 1<<stretchShift steps, which is about one block. Where windows start and end all
-	// over one, its steps are built together.
-	stretchShift = 4
 	// A plain read visits every slot, which costs as much as going on through plainSteps.
 	plainSteps = 16 << stretchShift
 	// Times and widths beyond farthest are not indexed, so that their sums cannot overflow.
@@ -77,6 +74,12 @@ func (r *Reader) openIndex() {
 	}
 }
 
+// close lets go of the pages.
+func (c *coverer) close() {
+	clear(c.pieces)
+	c.pages, c.pieces = nil, c.pieces[:0]
+}
+
 // addTile adds the readings in a window that have left the log.
 func (r *Reader) addTile(f *frame, window scan.Window) error {
 	t := r.tile
@@ -92,8 +95,9 @@ func (r *Reader) addTile(f *frame, window scan.Window) error {
 		indexed.From < -farthest || t.newest > farthest || f.buckets.Width > farthest {
 		return r.addBlocksOf(f, window)
 	}
+	first := len(r.coverer.pieces)
 	r.coverBuckets(f, indexed)
-	if err := r.addPieces(f, 0); err != nil {
+	if err := r.addPieces(f, first); err != nil {
 		return err
 	}
 	return r.addBlocksOf(f, scan.Window{From: indexed.To + 1, To: window.To})
@@ -117,15 +121,28 @@ func (r *Reader) coverBuckets(f *frame, window scan.Window) {
 		return
 	}
 	r.coverWidest(f, scan.Window{From: window.From, To: first - 1})
-	length := width
-	for cells := 2 * f.classes.count; length < bucketPageSteps<<r.coverer.shift && cells <= bucketPageCells; cells *= 2 {
-		length *= 2
-	}
-	classes := maphash.Bytes(hashSeed, f.classes.of[:])
-	for start := first - floorMod(first-floorMod(first, width), length); start < end; start += length {
-		r.list(scan.Window{From: max(start, first), To: min(start+length-1, end-1, window.To)}, pageKey{scan.Window{From: start, To: start + length - 1}, width, classes})
+	short, long := r.bucketPageLength(f, bucketPageSteps), r.bucketPageLength(f, 1<<stretchShift)
+	classes, phase := maphash.Bytes(hashSeed, f.classes.of[:]), floorMod(first, width)
+	for from := first; from < end; {
+		// Pages of the archive are longer: they last, and each takes a pass over all the slots.
+		start, length := from-floorMod(from-phase, long), long
+		if start+length > r.tile.blocks[0].First {
+			start, length = from-floorMod(from-phase, short), short
+		}
+		r.list(scan.Window{From: from, To: min(start+length-1, end-1, window.To)}, pageKey{scan.Window{From: start, To: start + length - 1}, width, classes})
+		from = start + length
 	}
 	r.coverWidest(f, scan.Window{From: end, To: window.To})
+}
+
+// bucketPageLength returns a power of two times the buckets' width that spans some steps, unless
+// that would pass bucketPageCells.
+func (r *Reader) bucketPageLength(f *frame, steps int64) int64 {
+	length := f.buckets.Width
+	for cells := 2 * f.classes.count; length < steps<<r.coverer.shift && cells <= bucketPageCells; cells *= 2 {
+		length *= 2
+	}
+	return length
 }
 
 func floorMod(n, by int64) int64 {
@@ -237,11 +254,8 @@ func (c *coverer) hasParts(key *pageKey) bool {
 		return true
 	}
 	from, length := key.window.From, (key.window.To-key.window.From+1)>>levelShift
-	return c.pages.has(stepKey(from, c.shift)) || c.pages.has(pageKey{window: scan.Window{From: from, To: from + length - 1}, width: slotPage})
-}
-
-func stepKey(time int64, shift uint8) pageKey {
-	return pageKey{window: scan.Window{From: time >> shift << shift, To: time | (1<<shift - 1)}, width: stepPage}
+	return c.pages.find(stepKey(from, c.shift+stretchShift)) != nil || c.pages.find(stepKey(from, c.shift)) != nil ||
+		c.pages.find(pageKey{window: scan.Window{From: from, To: from + length - 1}, width: slotPage}) != nil
 }
 
 // findPages gives the pieces from a position on their pages, or marks them plain. Steps come first,
@@ -251,6 +265,9 @@ func (r *Reader) findPages(f *frame, first int) {
 	for i := first; i < end && c.pages != nil; i++ {
 		if p := c.pages.home(c.pieces[i].hash).Load(); p != nil {
 			prefetch.Value(p)
+		} else if key := &c.pieces[i].key; key.width == stepPage {
+			stretch := stepKey(key.window.From, c.shift+stretchShift)
+			prefetch.Value(c.pages.home(stretch.hash()).Load())
 		}
 	}
 	for i := first; i < end; i++ {
@@ -266,6 +283,11 @@ func (r *Reader) findPages(f *frame, first int) {
 	for i := first; i < end; i++ {
 		if c.pieces[i].key.width != stepPage && !c.pieces[i].plain {
 			r.findPage(f, i)
+		}
+	}
+	for i := first; i < end; i++ {
+		if p := &c.pieces[i]; p.page != nil && p.key.width != logPage {
+			p.page.prefetch(f, p.window)
 		}
 	}
 }
@@ -288,6 +310,9 @@ func (r *Reader) findPage(f *frame, position int) {
 	var p *page
 	if c.pages != nil {
 		_, p = c.pages.place(&key, hash)
+		if p == nil && key.width == stepPage {
+			p = c.pages.find(stepKey(key.window.From, c.shift+stretchShift))
+		}
 	}
 	if p != nil && !p.serves(f) {
 		need, p = need|p.cells.Keeps(), nil
@@ -304,25 +329,37 @@ func (r *Reader) findPage(f *frame, position int) {
 	if tick := all.tick.Load(); p.used.Load() != tick {
 		p.used.Store(tick)
 	}
-	p.prefetch(f, found.window)
+	if p.width == stepPage {
+		prefetch.Slice(p.bins[p.binOf(found.window.From) : p.binOf(found.window.To)+2])
+	}
 }
 
-// noteMiss counts a miss of a page, and returns it if that was enough to have it built.
+// noteMiss counts a miss of a page, and returns one that serves if that was enough to have it built.
 func (r *Reader) noteMiss(f *frame, key pageKey, hash uint64, need scan.Need) *page {
 	c, all := &r.coverer, &r.caches.Indexes
-	if key.width == stepPage {
-		stretch := stepKey(key.window.From, c.shift+stretchShift)
-		if all.noteMiss(stretch.hash()^c.seed, stretchPrice, c.builds > 0) {
-			return r.buildSteps(stretch.window, key)
-		}
+	first, due := all.noteMiss(hash^c.seed, demandTicks, pagePrice, c.builds > 0)
+	if due {
+		return r.build(f, key, need)
 	}
-	switch {
-	case !all.noteMiss(hash^c.seed, pagePrice, c.builds > 0):
+	// A stretch counts different steps, of which an edge that slides with the clock misses few.
+	if key.width != stepPage || !first {
 		return nil
-	case key.width == stepPage:
-		return r.buildSteps(key.window, key)
 	}
-	return r.build(f, key, need)
+	// Columns that are read together differ in price, so that no query builds for them all. Blocks
+	// that are still in the tile are the cheaper to do without.
+	const spread, inTile = 3, 6
+	stretch, price := stepKey(key.window.From, c.shift+stretchShift), pagePrice+uint32(c.seed%spread)
+	switch inMemory := r.tile.blocks[0].First; {
+	case stretch.window.From >= inMemory:
+		price += inTile
+	case key.window.From >= inMemory && r.tile.archived[0] != never:
+		// Only reads of the archive may lead to more of them.
+		return nil
+	}
+	if _, due = all.noteMiss(stretch.hash()^c.seed, idleTicks, price, c.builds == buildsPerRead); due {
+		return r.build(f, stretch, need)
+	}
+	return nil
 }
 
 // serves reports whether a page has what a frame needs.
@@ -330,62 +367,32 @@ func (p *page) serves(f *frame) bool {
 	return p.width == stepPage || f.need&^p.cells.Keeps() == 0 && (p.classes == nil || *p.classes == f.classes)
 }
 
-// part returns the positions of the readings or cells that hold a part of the page's window.
+// part returns the positions of the cells that hold a part of the page's window.
 func (p *page) part(f *frame, window scan.Window) (first, end int) {
-	switch p.width {
-	case stepPage:
-		return int(p.bins[p.binOf(window.From)]), int(p.bins[p.binOf(window.To)+1])
-	case slotPage, tailPage, logPage:
+	if p.width <= 0 {
 		return f.lowest, f.highest + 1
 	}
 	return int((window.From-p.window.From)/p.width) * f.classes.count, int((window.To-p.window.From)/p.width+1) * f.classes.count
 }
 
 func (p *page) prefetch(f *frame, window scan.Window) {
-	first, end := p.part(f, window)
-	if p.width != stepPage {
-		p.cells.Prefetch(first, end, f.need)
+	if p.width == stepPage {
+		p.prefetchSteps(f, window)
 		return
 	}
-	prefetch.Slice(p.offsets[first:end])
-	prefetch.Slice(p.slots[first:end])
-	prefetch.Slice(p.values[first:end])
+	first, end := p.part(f, window)
+	p.cells.Prefetch(first, end, f.need)
 }
 
 // addPage adds the readings in a part of a page's window.
 func (r *Reader) addPage(f *frame, p *page, window scan.Window) {
-	switch first, end := p.part(f, window); p.width {
+	switch p.width {
 	case slotPage, tailPage:
 		f.cells.AddCells(f.firstCell(window.From), &p.cells, f.members)
 	case stepPage:
-		// Between its first bin and its last, a window has every reading.
-		from, to := int(p.bins[p.binOf(window.From)+1]), int(p.bins[p.binOf(window.To)])
-		if from < to && f.need&needEnds == 0 && f.firstCell(window.From) == f.firstCell(window.To) {
-			if cells, _, _ := r.scratch(to - from); f.place(p.slots[from:to], f.firstCell(window.From), cells) {
-				f.cells.AddReadings(cells, nil, p.values[from:to])
-				r.addStep(f, p, first, from, window)
-				first = to
-			}
-		}
-		r.addStep(f, p, first, end, window)
+		r.addSteps(f, p, window)
 	default:
+		first, end := p.part(f, window)
 		f.cells.AddRun(f.firstCell(window.From), &p.cells, first, end)
 	}
-}
-
-// addStep adds those of a step page's readings, from position first up to end, that are wanted.
-func (r *Reader) addStep(f *frame, p *page, first, end int, window scan.Window) {
-	offsets, owners, held := p.offsets[first:end], p.slots[first:end], p.values[first:end]
-	cells, times, values := r.scratch(len(offsets))
-	start, classOf := p.window.From, &f.classes.of
-	n, from, length := 0, uint32(window.From-start), uint32(window.To-window.From)
-	for i, offset := range offsets {
-		class := classOf[owners[i]%slots]
-		cells[n], times[n], values[n] = int32(class), start+int64(offset), held[i]
-		if offset-from > length {
-			class = unwanted
-		}
-		n += int(1 - class>>7)
-	}
-	f.addToBuckets(window, cells[:n], times, values)
 }

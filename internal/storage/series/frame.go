@@ -8,6 +8,7 @@ import (
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
+	"shoal/internal/storage/prefetch"
 	"shoal/internal/storage/tally"
 )
 
@@ -88,9 +89,9 @@ func (r *Reader) SummarizeClasses(wanted []Slot, of []uint8, classes int, window
 	f := &r.frame
 	f.setClasses(wanted, of, classes)
 	f.start(&r.cells, len(out), buckets, need)
-	r.prefetchLog()
 	r.openIndex()
-	defer func() { r.coverer.pages = nil }()
+	defer r.coverer.close()
+	r.coverLog(f, window)
 	if err := r.addTile(f, window); err != nil {
 		return err
 	}
@@ -105,39 +106,62 @@ func (r *Reader) scratch(n int) (cells []int32, times []int64, values []float64)
 	return r.placed[:n], r.times[:n], r.values[:n]
 }
 
-// logChunk is how many entries of the log are read, or indexed, at once.
-const logChunk = 1024
+const (
+	// The log has a page for each chunk of logChunk entries, and one for what it has of the next, in
+	// whole logStrides.
+	logChunk, logStride = 1024, 128
+)
 
-// addLog passes over the log once for all the slots. Fast sensors make it long, and then its full
-// chunks have pages.
-func (r *Reader) addLog(f *frame, window scan.Window) {
-	c, full := &r.coverer, len(r.log.slots)/logChunk
+// coverLog lists the log's pieces, and starts to load what a read of a window needs of them.
+func (r *Reader) coverLog(f *frame, window scan.Window) {
+	c, paged := &r.coverer, len(r.log.slots)/logStride*logStride
 	if window.From > window.To {
 		return
 	}
-	for chunk := range int64(full) {
-		r.list(window, pageKey{window: scan.Window{From: chunk, To: chunk}, width: logPage})
+	for first := 0; first < paged; first += logChunk {
+		r.list(window, pageKey{window: scan.Window{From: int64(first), To: int64(min(first+logChunk, paged) - 1)}, width: logPage})
 	}
+	r.prefetchEntries(paged, len(r.log.slots))
 	r.findPages(f, 0)
-	for chunk, piece := range c.pieces {
-		switch p := piece.page; {
-		case p == nil:
-			r.addChunk(f, chunk, window)
-		case p.extent.To < window.From || p.extent.From > window.To:
-		case p.extent.From >= window.From && p.extent.To <= window.To && f.bucketOf(p.extent.From) == f.bucketOf(p.extent.To):
-			f.cells.AddCells(f.firstCell(p.extent.From), &p.cells, f.members)
+	for i := range c.pieces {
+		switch piece, p := &c.pieces[i], c.pieces[i].page; {
+		case p != nil && (p.extent.To < window.From || p.extent.From > window.To):
+			piece.page = nil
+		case p != nil && p.extent.From >= window.From && p.extent.To <= window.To && f.bucketOf(p.extent.From) == f.bucketOf(p.extent.To):
+			p.prefetch(f, window)
 		default:
-			r.addChunk(f, chunk, window)
+			piece.page, piece.plain = nil, true
+			r.prefetchEntries(int(piece.key.window.From), min(int(piece.key.window.To)+1, logChunk))
 		}
 	}
-	clear(c.pieces)
-	c.pieces = c.pieces[:0]
-	r.addChunk(f, full, window)
 }
 
-func (r *Reader) addChunk(f *frame, chunk int, window scan.Window) {
-	logged := r.log.slots[chunk*logChunk : min((chunk+1)*logChunk, len(r.log.slots))]
-	points, length, n := r.log.points[chunk*logChunk:][:len(logged)], uint64(window.To-window.From), 0
+// addLog passes over the log once for all the slots.
+func (r *Reader) addLog(f *frame, window scan.Window) {
+	if window.From > window.To {
+		return
+	}
+	for i := range r.coverer.pieces {
+		if piece := &r.coverer.pieces[i]; piece.plain {
+			r.addEntries(f, int(piece.key.window.From), int(piece.key.window.To)+1, window)
+		} else if p := piece.page; p != nil {
+			f.cells.AddCells(f.firstCell(p.extent.From), &p.cells, f.members)
+		}
+	}
+	r.addEntries(f, len(r.log.slots)/logStride*logStride, len(r.log.slots), window)
+}
+
+// prefetchEntries starts to load the entries from position first up to end, if there are any.
+func (r *Reader) prefetchEntries(first, end int) {
+	if first < end {
+		prefetch.Slice(r.log.slots[first:end])
+		prefetch.Slice(r.log.points[first:end])
+	}
+}
+
+// addEntries adds the log's readings in a window, from position first up to end.
+func (r *Reader) addEntries(f *frame, first, end int, window scan.Window) {
+	logged, points, length, n := r.log.slots[first:end], r.log.points[first:end], uint64(window.To-window.From), 0
 	cells, times, values := r.scratch(len(logged))
 	if f.place(logged, 0, cells) {
 		var latest uint64

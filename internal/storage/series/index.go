@@ -53,7 +53,7 @@ const (
 	// A tail page is a slot page for all that the tile has from the start of a step on. Most windows
 	// run to the present, and one of these stands for several slot pages.
 	tailPage = -3
-	// A log page has a cell for each slot in a chunk of the log. Its window is the chunk's position.
+	// A log page has a cell for each slot in a chunk of the log. Its window is the chunk's positions.
 	logPage = -2
 	// A step page has the readings themselves, for the edges of windows.
 	stepPage = -1
@@ -65,9 +65,6 @@ func (k *pageKey) hash() uint64 {
 	return mix(mix(uint64(k.window.From), k.classes), uint64(k.window.To^k.width))
 }
 
-// stepBins is how many equal parts of its time a step page keeps apart.
-const stepBins = 64
-
 // page is immutable, except for used.
 type page struct {
 	pageKey
@@ -78,28 +75,18 @@ type page struct {
 	classes *classMap
 	// extent is a log page's earliest and latest time.
 	extent scan.Window
-	// A step page has the readings of bin b from position bins[b] up to bins[b+1]. Their offsets
-	// count from its start.
-	offsets []uint32
-	slots   []Slot
-	values  []float64
-	bins    [stepBins + 1]uint16
+	timeOrdered
 }
 
 func (p *page) size() int64 {
-	const overhead, readingBytes = 512, 13
-	return int64(overhead + readingBytes*len(p.values) + p.cells.Bytes())
-}
-
-// binOf returns the bin of a time in a step page.
-func (p *page) binOf(time int64) int {
-	return int((time - p.window.From) * stepBins >> bits.Len64(uint64(p.window.To-p.window.From)))
+	const overhead = 512
+	return int64(overhead + 2*len(p.bins) + len(p.slots) + p.readings.Bytes() + p.cells.Bytes())
 }
 
 const (
 	// A step has from half of stepReadings to all of them for each sensor.
 	stepReadings = 8
-	// maxStepShift lets an offset fit in 32 bits.
+	// maxStepShift makes a step of about an hour.
 	maxStepShift = 32
 )
 
@@ -132,9 +119,9 @@ func (s *pageSet) place(key *pageKey, hash uint64) (*atomic.Pointer[page], *page
 	}
 }
 
-func (s *pageSet) has(key pageKey) bool {
+func (s *pageSet) find(key pageKey) *page {
 	_, p := s.place(&key, key.hash())
-	return p != nil
+	return p
 }
 
 // put adds a page, in place of any with its key. The table must have room.

@@ -12,11 +12,11 @@ const (
 	SweepInterval = time.Second
 	// idleTicks is how long a page outlives its last use, and demandTicks how long a miss counts.
 	idleTicks, demandTicks = 64, 16
-	// A page takes about as long to build as two or three reads without it, and a stretch of steps
-	// twice that. So each is built at the miss with that number, which doubles while memory is short.
-	pagePrice, stretchPrice, mostDoublings = 3, 6, 6
-	countMask                              = 0xff
-	demandBits                             = 17
+	// A page takes about as long to build as two or three reads without it. So it is built at the
+	// miss numbered pagePrice, which doubles while memory is short.
+	pagePrice, mostDoublings = 3, 6
+	countMask                = 0xff
+	demandBits               = 17
 )
 
 // Indexes decides which pages all the indexes of a node build and keep. It implements
@@ -41,25 +41,21 @@ func (x *Indexes) Bytes() int64 { return x.bytes.Load() }
 // SetLimit bounds Bytes, from the next Sweep on if it is too high already.
 func (x *Indexes) SetLimit(bytes int64) { x.limit.Store(bytes) }
 
-// demandFor returns where the misses of the page with that hash are counted, and the tag of its count.
-func (x *Indexes) demandFor(hash uint64) (entry *atomic.Uint32, tag uint32) {
-	hash = mix(hash, uint64(x.tick.Load()/demandTicks))
-	return &x.demand[hash>>(64-demandBits)], uint32(hash>>8) &^ countMask
-}
-
-// noteMiss counts a miss of the page with that hash. It reports whether the caller, if it is
-// able to, should build the page. Then the count starts over.
-func (x *Indexes) noteMiss(hash uint64, price uint32, able bool) bool {
-	entry, tag := x.demandFor(hash)
+// noteMiss counts a miss of the page with that hash, and forgets it within some ticks. It reports whether
+// that is the first, and whether the caller, if it is able to, should build the page. Then the count starts over.
+func (x *Indexes) noteMiss(hash uint64, ticks, price uint32, able bool) (first, due bool) {
+	hash = mix(hash, uint64((x.tick.Load()+uint32(hash)%ticks)/ticks))
+	entry, tag := &x.demand[hash>>(64-demandBits)], uint32(hash>>8)&^countMask
 	switch old := entry.Load(); {
 	case old&^countMask != tag:
 		entry.Store(tag + 1)
+		return true, false
 	case old&countMask+1 < min(price<<x.doublings.Load(), countMask):
 		entry.CompareAndSwap(old, old+1)
 	case able && x.bytes.Load() < x.limit.Load():
-		return entry.CompareAndSwap(old, tag)
+		return false, entry.CompareAndSwap(old, tag)
 	}
-	return false
+	return false, false
 }
 
 func mix(hash, word uint64) uint64 {
@@ -68,16 +64,14 @@ func mix(hash, word uint64) uint64 {
 	return (hash ^ hash>>32) * golden
 }
 
-// add keeps pages of a column's tile.
-func (x *Indexes) add(c *Column, t *tile, pages ...*page) {
+// add keeps a page of a column's tile.
+func (x *Indexes) add(c *Column, t *tile, p *page) {
+	p.used.Store(x.tick.Load())
 	if c.index.Load() == nil {
 		c.index.CompareAndSwap(nil, new(index))
 	}
 	own := c.index.Load()
-	for _, p := range pages {
-		p.used.Store(x.tick.Load())
-		own.add(t, p, x)
-	}
+	own.add(t, p, x)
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if !own.listed {
