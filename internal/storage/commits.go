@@ -46,6 +46,10 @@ func (s *Store) loadChain() error {
 // commit commits and releases a batch. Under freezingFS, only the store knows whether it
 // reached the disk.
 func (s *Store) commit(batch *pebble.Batch, durability *pebble.WriteOptions) error {
+	// A volatile store is never opened again. A commit's key would also make each of its tables overlap all the others.
+	if s.options.Volatile {
+		return cmp.Or(errors.Join(s.db.Apply(batch, pebble.NoSync), batch.Close()), s.Err())
+	}
 	err := s.applyInOrder(batch, durability)
 	if err == nil && durability.Sync {
 		err = batch.SyncWait()

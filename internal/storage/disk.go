@@ -57,6 +57,7 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		FS:                          freezingFS{pacedFS{s.options.FS, s}, s, new(sync.Map)},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		CacheSize:                   s.options.Memory.Share(3, 64<<20),
+		DisableWAL:                  s.options.Volatile,
 		MemTableSize:                8 << 20,
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       64,

@@ -121,7 +121,8 @@ func (r *Reader) coverLog(f *frame, window scan.Window) {
 	for first := 0; first < paged; first += logChunk {
 		r.list(window, pageKey{window: scan.Window{From: int64(first), To: int64(min(first+logChunk, paged) - 1)}, width: logPage})
 	}
-	r.prefetchEntries(paged, len(r.log.slots))
+	prefetch.Slice(r.log.slots[paged:])
+	prefetch.Slice(r.log.points[paged:])
 	r.findPages(f, 0)
 	for i := range c.pieces {
 		switch piece, p := &c.pieces[i], c.pieces[i].page; {
@@ -131,7 +132,9 @@ func (r *Reader) coverLog(f *frame, window scan.Window) {
 			p.prefetch(f, window)
 		default:
 			piece.page, piece.plain = nil, true
-			r.prefetchEntries(int(piece.key.window.From), min(int(piece.key.window.To)+1, logChunk))
+			if i == 0 {
+				r.prefetchLog()
+			}
 		}
 	}
 }
@@ -149,14 +152,6 @@ func (r *Reader) addLog(f *frame, window scan.Window) {
 		}
 	}
 	r.addEntries(f, len(r.log.slots)/logStride*logStride, len(r.log.slots), window)
-}
-
-// prefetchEntries starts to load the entries from position first up to end, if there are any.
-func (r *Reader) prefetchEntries(first, end int) {
-	if first < end {
-		prefetch.Slice(r.log.slots[first:end])
-		prefetch.Slice(r.log.points[first:end])
-	}
 }
 
 // addEntries adds the log's readings in a window, from position first up to end.
