@@ -148,7 +148,7 @@ func (h *Host) applyOtherEntry(r *replica, entry *raftpb.Entry) {
 	proposed := h.takePending(r, c.sequence)
 	// The commit index that covers this entry goes to disk before anything that
 	// follows from it, such as the entries of a new range.
-	h.record(r.log, r.log.lastIndex())
+	h.disk.record(r.log, r.log.lastIndex())
 	if r.leading != nil && r.state.term == r.log.term {
 		r.leading.administering = false
 	}

@@ -464,7 +464,7 @@ func TestAnOldSnapshotCannotReviveARemovedReplica(t *testing.T) {
 	c.run(2 * summaryInterval)
 	c.restore(3, c.image(3), false)
 	c.settle()
-	c.node(1).host.send(3, offer)
+	c.node(1).host.frames.send(3, offer)
 	c.run(100 * time.Millisecond)
 	if len(c.node(3).host.receiver.active) != 0 {
 		t.Fatal("the offer was accepted")

@@ -114,7 +114,7 @@ func (h *Host) handleClose(r *replica, m *message) {
 	case m.flag:
 		h.noteStall(r, h.now-tickInterval)
 	default:
-		h.send(m.node, m.reply(kindNotLeader))
+		h.frames.send(m.node, m.reply(kindNotLeader))
 	}
 }
 

@@ -30,6 +30,9 @@ const (
 // disk is the Host's side of the node's log. While one batch is being synced,
 // the records of all ranges gather in the next.
 type disk struct {
+	host *Host
+	// logs holds what the log says of each range, those that have been given up included.
+	logs map[topology.RangeID]*rangeLog
 	// log belongs to the background write while writing is set.
 	log     *wal.Log
 	writing bool
@@ -67,33 +70,33 @@ func (d *disk) syncingFor(now time.Duration) time.Duration {
 	return now - d.started
 }
 
-func (h *Host) logEnd() mark { return mark{h.disk.next, h.disk.total, h.now} }
+func (d *disk) end() mark { return mark{d.next, d.total, d.host.now} }
 
 // record writes a range's Raft state, with its entries after index.
-func (h *Host) record(l *rangeLog, index uint64) {
-	gathering := &h.disk.gathering
+func (d *disk) record(l *rangeLog, index uint64) {
+	gathering := &d.gathering
 	gathering.records = l.appendRecord(append(gathering.records, recordRange), index)
 	if index < l.lastIndex() {
 		if l.needed.position == 0 {
-			l.needed = h.logEnd()
+			l.needed = d.end()
 		}
 		if l.sinceSave.position == 0 {
-			l.sinceSave = h.logEnd()
+			l.sinceSave = d.end()
 		}
 	}
-	h.flushSoon()
+	d.host.flushSoon()
 }
 
 // recordTombstone gives up a replica id, and all lower ones, for good.
-func (h *Host) recordTombstone(id topology.RangeID, replica topology.ReplicaID) {
+func (d *disk) recordTombstone(id topology.RangeID, replica topology.ReplicaID) {
 	tombstone := &rangeLog{id: id, replica: replica, removed: true}
-	h.logs[id] = tombstone
-	h.record(tombstone, 0)
+	d.logs[id] = tombstone
+	d.record(tombstone, 0)
 }
 
 // afterSync runs step once everything recorded so far is durable.
-func (h *Host) afterSync(step func()) {
-	switch d := &h.disk; {
+func (d *disk) afterSync(step func()) {
+	switch {
 	case len(d.gathering.records) > 0:
 		d.gathering.then = append(d.gathering.then, step)
 	case d.writing:
@@ -105,15 +108,15 @@ func (h *Host) afterSync(step func()) {
 
 // recordSummary repeats everything but entries, and works out which files are no
 // longer needed. It moves old entries forward if no checkpoint will free them.
-func (h *Host) recordSummary() {
-	d := &h.disk
-	d.summary, d.keep, d.freed = h.logEnd(), d.next, false
-	h.recordIdentity()
+func (d *disk) recordSummary() {
+	h := d.host
+	d.summary, d.keep, d.freed = d.end(), d.next, false
+	d.recordIdentity()
 	for _, p := range h.liveness.peers {
 		p.unrecorded = true
 	}
-	for _, id := range slices.Sorted(maps.Keys(h.logs)) {
-		l := h.logs[id]
+	for _, id := range slices.Sorted(maps.Keys(d.logs)) {
+		l := d.logs[id]
 		from := l.lastIndex()
 		if l.idle && h.now-l.needed.time >= h.tuning.CheckpointAge {
 			// Only a split can still use the committed entries. Anything else needs a snapshot.
@@ -122,24 +125,31 @@ func (h *Host) recordSummary() {
 			}
 			from, l.needed = l.baseIndex, mark{}
 		}
-		h.record(l, from)
+		d.record(l, from)
 		if l.needed.position != 0 {
 			d.keep = min(d.keep, l.needed.position)
 		}
 	}
 }
 
+// review runs once a second. A log that nobody writes to would otherwise keep its files.
+func (d *disk) review() {
+	if d.freed && d.host.now >= d.summary.time+summaryInterval {
+		d.recordSummary()
+	}
+}
+
 // startWrite hands the gathered records to the disk, unless it is busy.
-func (h *Host) startWrite() {
-	d := &h.disk
+func (d *disk) startWrite() {
+	h := d.host
 	if len(d.gathering.records) == 0 || d.writing {
 		return
 	}
 	if d.summary.position < d.next &&
 		(h.now-d.summary.time >= summaryInterval || d.total-d.summary.bytes >= h.tuning.SegmentBytes) {
-		h.recordSummary()
+		d.recordSummary()
 	}
-	h.recordSyncPoints()
+	d.recordSyncPoints()
 	d.gathering, d.syncing = d.syncing, d.gathering
 	d.writing, d.started = true, h.now
 	d.next++
@@ -152,17 +162,17 @@ func (h *Host) startWrite() {
 		if err == nil {
 			err = log.Release(keep)
 		}
-	}, func() { h.finishWrite(err) })
+	}, func() { d.finishWrite(err) })
 }
 
-func (h *Host) finishWrite(err error) {
+func (d *disk) finishWrite(err error) {
+	h := d.host
 	if err != nil {
 		h.fail(err)
 	}
 	if h.stopped {
 		return
 	}
-	d := &h.disk
 	written := d.syncing
 	d.writing, d.syncing, d.synced = false, batch{}, d.next-1
 	h.liveness.lag.noteSync(h.now - d.started)
@@ -176,19 +186,38 @@ func (h *Host) finishWrite(err error) {
 	h.flushSoon()
 }
 
+func (d *disk) recordIdentity() {
+	d.gathering.records = d.host.identity.append(append(d.gathering.records, recordIdentity))
+	d.host.flushSoon()
+}
+
+// recordSyncPoints adds what is new about the peers to a batch that is being
+// written anyway. Writing for its sake would give the peers news in turn.
+func (d *disk) recordSyncPoints() {
+	dst := d.gathering.records
+	for _, p := range d.host.liveness.peers {
+		if p.unrecorded {
+			dst = p.seen.append(wire.AppendUint(append(dst, recordSyncPoint), p.node))
+			p.unrecorded = false
+		}
+	}
+	d.gathering.records = dst
+}
+
 // replayBatch reads one batch of an earlier run.
-func (h *Host) replayBatch(records []byte) error {
-	h.disk.total += int64(len(records))
+func (d *disk) replayBatch(records []byte) error {
+	h := d.host
+	d.total += int64(len(records))
 	in := wire.NewReader(records)
 	for in.Len() > 0 {
 		switch kind := in.Byte(); kind {
 		case recordRange:
 			id := topology.RangeID(in.Uint())
-			if h.logs[id] == nil {
+			if d.logs[id] == nil {
 				// Its entries may be anywhere in the files. The next checkpoint frees them.
-				h.logs[id] = &rangeLog{id: id, idle: true, needed: mark{position: 1, time: h.now - h.tuning.CheckpointAge/2}}
+				d.logs[id] = &rangeLog{id: id, idle: true, needed: mark{position: 1, time: h.now - h.tuning.CheckpointAge/2}}
 			}
-			h.logs[id].replayRecord(&in)
+			d.logs[id].replayRecord(&in)
 		case recordIdentity:
 			h.identity.identity = readIdentity(&in)
 		case recordSyncPoint:

@@ -3,9 +3,17 @@
 // splits, merges and changes of members. Commands and data are opaque to it; see
 // package statemachine. docs/replication.md describes the protocols.
 //
-// A Host has parts with a job of their own: liveness judges its peers, diskIdentity finds out
-// whether its disk has forgotten anything, and snapshotSender, snapshotReceiver and
-// historyTransfer let members catch up.
+// A Host runs the steps, and its parts each own some state of the node:
+//
+//	disk            the shared log
+//	diskIdentity    whether the disk has forgotten anything
+//	liveness        which peers are up, and slow
+//	framer          the messages for each peer
+//	localIndex      what readers see
+//	checkpointer    saving ranges
+//	trimmer         freeing old stamps and entries
+//	snapshotSender, snapshotReceiver and historyTransfer
+//	                members that are catching up
 //
 // # Invariants
 //

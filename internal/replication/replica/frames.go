@@ -5,8 +5,16 @@ import "shoal/internal/values/topology"
 // fullFrameBytes is the size at which a frame leaves before the step ends.
 const fullFrameBytes = 1 << 20
 
+// framer packs all of a node's messages for a peer into one frame, whose header carries
+// what liveness and diskIdentity need.
+type framer struct {
+	host    *Host
+	scratch []byte
+}
+
 // send queues a message for the node's next frame.
-func (h *Host) send(node topology.NodeID, m message) {
+func (f *framer) send(node topology.NodeID, m message) {
+	h := f.host
 	if node == h.node {
 		m.node = node
 		h.post(func() { h.handle(&m) })
@@ -15,30 +23,33 @@ func (h *Host) send(node topology.NodeID, m message) {
 	p := h.liveness.peer(node)
 	p.outbox = m.append(p.outbox)
 	if len(p.outbox) >= fullFrameBytes {
-		h.sendFrame(p)
+		f.sendFrame(p)
 	}
 	h.flushSoon()
 }
 
-func (h *Host) sendBulk(node topology.NodeID, m message) {
+func (f *framer) sendBulk(node topology.NodeID, m message) {
+	h := f.host
 	if h.identity.unsynced == 0 {
-		head := h.headerFor(h.liveness.peer(node))
-		h.scratch = m.append(head.append(h.scratch[:0]))
-		h.config.Network.SendBulk(node, h.scratch)
+		head := f.headerFor(h.liveness.peer(node))
+		f.scratch = m.append(head.append(f.scratch[:0]))
+		h.config.Network.SendBulk(node, f.scratch)
 	}
 }
 
-func (h *Host) sendFrame(p *peer) {
+func (f *framer) sendFrame(p *peer) {
+	h := f.host
 	if h.identity.unsynced == 0 {
-		head := h.headerFor(p)
-		h.scratch = append(head.append(h.scratch[:0]), p.outbox...)
-		h.config.Network.Send(p.node, h.scratch)
+		head := f.headerFor(p)
+		f.scratch = append(head.append(f.scratch[:0]), p.outbox...)
+		h.config.Network.Send(p.node, f.scratch)
 		p.owed, p.sentAt = false, h.now
 	}
 	p.outbox = p.outbox[:0]
 }
 
-func (h *Host) headerFor(p *peer) header {
+func (f *framer) headerFor(p *peer) header {
+	h := f.host
 	head := header{
 		own:  syncPoint{epoch: h.identity.epoch, run: h.identity.run(), position: h.disk.synced},
 		seen: p.seen, checked: p.checked, sentAt: h.now, lag: h.liveness.lag.current, allowed: h.liveness.silenceLimit(p),
@@ -61,13 +72,14 @@ func flagIf(condition bool, flag frameFlags) frameFlags {
 
 // receiveHeader reports whether the frame's messages may be acted on. They may
 // not until each side has checked its disk against what the other remembers.
-func (h *Host) receiveHeader(p *peer, head *header) bool {
-	h.checkSyncPoint(head.seen)
+func (f *framer) receiveHeader(p *peer, head *header) bool {
+	h := f.host
+	h.identity.checkSyncPoint(head.seen)
 	if !p.reported || head.flags&flagUnknownRun != 0 {
 		p.owed = true
 	}
 	p.reported, p.checked = true, head.seen.run
-	if !h.observeSync(p, head) {
+	if !f.observeSync(p, head) {
 		return false
 	}
 	h.liveness.hear(p, head, head.seen.run == h.identity.run())
@@ -79,7 +91,7 @@ func (h *Host) receiveHeader(p *peer, head *header) bool {
 
 // observeSync updates this node's sync point for the peer, unless that would erase evidence that
 // the peer has not seen.
-func (h *Host) observeSync(p *peer, head *header) bool {
+func (f *framer) observeSync(p *peer, head *header) bool {
 	own, first := head.own, p.seen.run == 0
 	switch {
 	case own.run == p.seen.run && own.position <= p.seen.position:
@@ -93,7 +105,7 @@ func (h *Host) observeSync(p *peer, head *header) bool {
 	p.owed = p.owed || p.unknownRun
 	p.seen, p.unrecorded, p.unknownRun = own, true, false
 	if restarted {
-		h.liveness.suspect(p)
+		f.host.liveness.suspect(p)
 		p.timedOut = false
 	}
 	return true

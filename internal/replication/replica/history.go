@@ -133,7 +133,7 @@ func (t *historyTransfer) serve(m *message) {
 		sources = append(sources, local.Data.History())
 	}
 	if len(sources) == 0 || t.serving >= maxServing {
-		h.send(node, answer)
+		h.frames.send(node, answer)
 		return
 	}
 	want := m.payload[len(m.payload)-in.Len():]
@@ -146,7 +146,7 @@ func (t *historyTransfer) serve(m *message) {
 	}, func() {
 		t.serving--
 		if !h.stopped {
-			h.sendBulk(node, answer)
+			h.frames.sendBulk(node, answer)
 		}
 	})
 }

@@ -33,7 +33,6 @@ type Host struct {
 	logger    *slog.Logger
 
 	// Any goroutine may use these.
-	table         atomic.Pointer[localTable]
 	inboxBytes    atomic.Int64
 	proposedBytes atomic.Int64
 	failure       atomic.Pointer[error]
@@ -48,14 +47,18 @@ type Host struct {
 	// survives additions and removals.
 	replicas map[topology.RangeID]*replica
 	ordered  []*replica
-	logs     map[topology.RangeID]*rangeLog
-	disk     disk
 
-	identity diskIdentity
-	liveness liveness
-	sender   snapshotSender
-	receiver snapshotReceiver
-	history  historyTransfer
+	disk        disk
+	locals      localIndex
+	frames      framer
+	identity    diskIdentity
+	liveness    liveness
+	sender      snapshotSender
+	receiver    snapshotReceiver
+	history     historyTransfer
+	checkpoints checkpointer
+	trimmer     trimmer
+	shutdown    shutdown
 
 	// dirty lists the replicas whose Raft group may have work.
 	dirty       []*replica
@@ -67,19 +70,14 @@ type Host struct {
 
 	// tickAt is when the next tick is due. Timers set for another time do nothing.
 	tickAt, reviewAt, busyUntil time.Duration
-	// pastClock holds one estimate of the clock for each review, oldest first.
-	pastClock []clockSample
 
 	// led is of this tick so far, and ledBefore of the last.
 	led, ledBefore ledRanges
 
-	saving int
 	// jobs counts the background work that has not reported back.
 	jobs int
 
 	draining, stopped bool
-	// shutdown holds conditions that Handover and Close wait for.
-	shutdown []func() (met bool)
 
 	elections, waits uint64
 }
@@ -89,7 +87,7 @@ func Open(config Config) (*Host, error) {
 	h := &Host{
 		config: config, tuning: config.Tuning, node: config.Node, scheduler: config.Scheduler, logger: config.Logger,
 		now: config.Scheduler.Now(), random: rand.New(rand.NewPCG(config.Seed, uint64(config.Node))), settings: DefaultSettings(),
-		replicas: map[topology.RangeID]*replica{}, logs: map[topology.RangeID]*rangeLog{},
+		replicas: map[topology.RangeID]*replica{},
 	}
 	if h.tuning == (Tuning{}) {
 		h.tuning = DefaultTuning()
@@ -97,22 +95,24 @@ func Open(config Config) (*Host, error) {
 	if h.logger == nil {
 		h.logger = slog.New(slog.DiscardHandler)
 	}
-	h.identity = diskIdentity{random: h.random, logger: h.logger}
 	h.liveness = liveness{node: h.node, now: &h.now, onSuspected: h.peerSuspected, onReturned: h.peerReturned}
+	h.disk = disk{host: h, logs: map[topology.RangeID]*rangeLog{}}
+	h.identity.host, h.locals.host, h.frames.host = h, h, h
 	h.sender.host, h.receiver.host, h.history.host = h, h, h
-	h.table.Store(&localTable{})
+	h.checkpoints.host, h.trimmer.host, h.shutdown.host = h, h, h
+	h.locals.table.Store(&localTable{})
 	h.flushStep = h.step(h.flush)
 
 	log, findings, err := wal.Open(wal.Options{
 		FS: config.FS, Dir: config.Dir, SegmentBytes: h.tuning.SegmentBytes, Salt: h.random.Uint32(), Identify: config.Identify,
-	}, h.replayBatch)
+	}, h.disk.replayBatch)
 	if err != nil {
 		return nil, err
 	}
 	if findings.Damage != nil {
 		h.logger.Error("the log is damaged and was set aside; this node's replicas will be rebuilt from peers", "error", findings.Damage)
 		h.identity.identity, h.liveness.peers = identity{}, nil
-		clear(h.logs)
+		clear(h.disk.logs)
 	}
 	h.disk.log, h.disk.next, h.disk.synced = log, log.Next(), log.Next()-1
 	saved, err := h.readStore()
@@ -152,7 +152,7 @@ func (h *Host) background(work, then func()) {
 		h.postAlways(func() {
 			h.jobs--
 			then()
-			h.checkShutdown()
+			h.shutdown.check()
 		})
 	})
 }
@@ -166,7 +166,7 @@ func (h *Host) whenStored(then func()) func(error) {
 				return
 			}
 			then()
-			h.checkShutdown()
+			h.shutdown.check()
 		})
 	}
 }
@@ -185,7 +185,7 @@ func (h *Host) Receive(from topology.NodeID, frame []byte) {
 	h.inboxBytes.Add(size)
 	h.post(func() {
 		h.inboxBytes.Add(-size)
-		if h.receiveHeader(h.liveness.peer(from), &head) {
+		if h.frames.receiveHeader(h.liveness.peer(from), &head) {
 			for i := 0; i < len(messages) && !h.stopped; i++ {
 				h.handle(&messages[i])
 			}
@@ -254,11 +254,11 @@ func (h *Host) addressee(m *message) *replica {
 		return r
 	case m.kind != kindRaft && m.kind != kindClose && m.kind != kindProbe:
 	case r == nil || r.self < m.to:
-		h.send(m.node, m.reply(kindAbsent))
+		h.frames.send(m.node, m.reply(kindAbsent))
 	case r.self > m.to && m.to != 0:
-		h.send(m.node, m.reply(kindLost))
+		h.frames.send(m.node, m.reply(kindLost))
 	case r.self == m.to && (r.condition == broken || r.condition == running):
-		h.send(m.node, h.lack(r, m.reply(kindAbsent)))
+		h.frames.send(m.node, h.lack(r, m.reply(kindAbsent)))
 	}
 	return nil
 }
@@ -323,11 +323,11 @@ func (h *Host) flush() {
 	if h.stopped {
 		return
 	}
-	h.verify()
-	h.startWrite()
+	h.identity.verify()
+	h.disk.startWrite()
 	for _, p := range h.liveness.peers {
 		if p.owed || len(p.outbox) > 0 {
-			h.sendFrame(p)
+			h.frames.sendFrame(p)
 		}
 	}
 	h.flushPosted = false
@@ -367,13 +367,14 @@ func (h *Host) tick() {
 	if h.now >= h.reviewAt {
 		h.reviewAt = h.now + reviewInterval
 		h.liveness.review(h.ordered)
-		h.reviewReplicas()
+		h.disk.review()
+		h.trimmer.review()
 	}
 	h.liveness.tickLag(h.disk.syncingFor(h.now))
 	// A timer is always a little late. More than that is a stall.
 	h.liveness.tick(max(late-tickInterval/4, 0), !h.identity.verified)
 	// A dirty replica is not saved, and a tick makes the leader of every busy range dirty.
-	h.tickCheckpoints()
+	h.checkpoints.tick()
 	h.led, h.ledBefore = ledRanges{tick: h.led.tick + 1}, h.led
 	for _, r := range h.ordered {
 		h.tickReplica(r)
@@ -381,7 +382,7 @@ func (h *Host) tick() {
 	h.sender.tick()
 	h.receiver.tick()
 	h.history.tick()
-	h.checkShutdown()
+	h.shutdown.check()
 	h.flushSoon()
 }
 

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -47,8 +45,7 @@ type identity struct {
 // diskIdentity finds out whether a node's disk has forgotten anything.
 type diskIdentity struct {
 	identity
-	random *rand.Rand
-	logger *slog.Logger
+	host *Host
 
 	// epochIsNew says that the epoch began in this run.
 	epochIsNew bool
@@ -86,7 +83,7 @@ func (id *diskIdentity) startRun(findings wal.Findings, trusted bool, first wal.
 	if len(id.runs) > 0 {
 		number = id.run().number()
 	}
-	id.runs = append(id.runs, run{id: runID((number+1)<<32 | uint64(id.random.Uint32())), first: first})
+	id.runs = append(id.runs, run{id: runID((number+1)<<32 | uint64(id.host.random.Uint32())), first: first})
 	id.runs = id.runs[max(0, len(id.runs)-maxRuns):]
 
 	switch {
@@ -96,7 +93,7 @@ func (id *diskIdentity) startRun(findings wal.Findings, trusted bool, first wal.
 		id.past = append(slices.DeleteFunc(id.past, func(e Epoch) bool { return e == id.moved }), id.epoch)
 		id.epoch, id.moved = id.moved, 0
 	case !trusted && findings.Copied:
-		id.logger.Warn("the data folder is a copy, and may be out of date; its replicas will be rebuilt from peers. " +
+		id.host.logger.Warn("the data folder is a copy, and may be out of date; its replicas will be rebuilt from peers. " +
 			"If it was moved whole while the node was stopped, restart with --trust-files")
 		moved := id.epoch
 		id.startEpoch()
@@ -108,7 +105,7 @@ func (id *diskIdentity) startEpoch() {
 	if id.epoch != 0 {
 		id.past = append(id.past, id.epoch)
 	}
-	id.epoch, id.moved, id.epochIsNew = Epoch(id.random.Uint64()|1), 0, true
+	id.epoch, id.moved, id.epochIsNew = Epoch(id.host.random.Uint64()|1), 0, true
 }
 
 func (id *identity) append(dst []byte) []byte {

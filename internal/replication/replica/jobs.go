@@ -33,7 +33,7 @@ func (h *Host) startJob(r *replica, work, finish func()) {
 			for _, step := range job.then {
 				h.betweenJobs(r, step)
 			}
-			h.checkShutdown()
+			h.shutdown.check()
 		})
 	})
 }
@@ -67,7 +67,7 @@ func (h *Host) startNextJob(r *replica) {
 	switch {
 	case r.job != nil || h.stopped:
 	case r.saveDue:
-		h.save(r)
+		h.checkpoints.save(r)
 	case r.forgetDue:
 		r.forgetDue = false
 		data, oldest := r.data, r.state.oldest

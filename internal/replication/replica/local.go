@@ -130,18 +130,18 @@ func (t *localTable) from(key keys.Key) []*Local {
 
 // Lookup returns the usable replica that holds key, or nil.
 func (h *Host) Lookup(key keys.Key) *Local {
-	if rest := h.table.Load().from(key); len(rest) > 0 && rest[0].Range.Span.Start <= key {
+	if rest := h.locals.table.Load().from(key); len(rest) > 0 && rest[0].Range.Span.Start <= key {
 		return rest[0]
 	}
 	return nil
 }
 
 // LookupID returns the usable replica of a range, or nil.
-func (h *Host) LookupID(id topology.RangeID) *Local { return h.table.Load().byID[id] }
+func (h *Host) LookupID(id topology.RangeID) *Local { return h.locals.table.Load().byID[id] }
 
 // Overlapping appends the usable replicas that overlap span to dst, in key order.
 func (h *Host) Overlapping(span keys.Span, dst []*Local) []*Local {
-	for _, local := range h.table.Load().from(span.Start) {
+	for _, local := range h.locals.table.Load().from(span.Start) {
 		if !local.Range.Span.Overlaps(span) {
 			break
 		}
@@ -150,14 +150,20 @@ func (h *Host) Overlapping(span keys.Span, dst []*Local) []*Local {
 	return dst
 }
 
+// localIndex shows readers the usable replicas. Any goroutine may load its table.
+type localIndex struct {
+	host  *Host
+	table atomic.Pointer[localTable]
+}
+
 // republish runs change while no reader has the given replicas pinned, and then
 // shows readers the result. They must be in key order. Readers that arrive
 // meanwhile wait, and then find the new table in place.
-func (h *Host) republish(change func(), replicas ...*replica) {
+func (x *localIndex) republish(change func(), replicas ...*replica) {
 	var retired []*Local
 	var waiting []waiter
 	for _, r := range replicas {
-		h.finishJob(r)
+		x.host.finishJob(r)
 	}
 	for _, r := range replicas {
 		if r.local != nil {
@@ -169,32 +175,33 @@ func (h *Host) republish(change func(), replicas ...*replica) {
 		r.local, r.waiters = nil, nil
 	}
 	change()
-	fresh := h.buildTable()
+	fresh := x.build()
 	for _, local := range retired {
 		local.pins.Unlock()
 	}
 	for _, r := range fresh {
-		h.announce(r)
+		x.host.announce(r)
 	}
 	for _, w := range waiting {
 		w.done()
 	}
 }
 
-// refreshTable hides every replica that is no longer usable, and shows every one
+// refresh hides every replica that is no longer usable, and shows every one
 // that has become so.
-func (h *Host) refreshTable() {
-	stale := slices.DeleteFunc(slices.Clone(h.ordered), func(r *replica) bool { return r.local == nil || h.usable(r) })
+func (x *localIndex) refresh() {
+	stale := slices.DeleteFunc(slices.Clone(x.host.ordered), func(r *replica) bool { return r.local == nil || x.host.usable(r) })
 	slices.SortFunc(stale, byStartKey)
-	h.republish(func() {}, stale...)
+	x.republish(func() {}, stale...)
 }
 
 func byStartKey(a, b *replica) int {
 	return cmp.Compare(a.state.desc.Span.Start, b.state.desc.Span.Start)
 }
 
-// buildTable returns the replicas that were given a new Local.
-func (h *Host) buildTable() (fresh []*replica) {
+// build returns the replicas that were given a new Local.
+func (x *localIndex) build() (fresh []*replica) {
+	h := x.host
 	table := &localTable{byID: make(map[topology.RangeID]*Local, len(h.ordered))}
 	for _, r := range h.ordered {
 		if !h.usable(r) {
@@ -210,7 +217,7 @@ func (h *Host) buildTable() (fresh []*replica) {
 		}
 	}
 	slices.SortFunc(table.bySpan, func(a, b *Local) int { return cmp.Compare(a.Range.Span.Start, b.Range.Span.Start) })
-	h.table.Store(table)
+	x.table.Store(table)
 	return fresh
 }
 

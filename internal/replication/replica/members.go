@@ -122,7 +122,7 @@ func (h *Host) applyMembers(r *replica, next members) {
 	for _, change := range confChanges(previous, next) {
 		r.raft.ApplyConfChange(change)
 	}
-	h.republish(func() { r.state = after }, r)
+	h.locals.republish(func() { r.state = after }, r)
 	for _, m := range previous {
 		if next.withID(m.ID) != nil {
 			continue

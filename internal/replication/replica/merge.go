@@ -124,7 +124,7 @@ func (h *Host) askRightSide(r *replica) {
 	progress.askAt = h.now + tickInterval/2
 	h.activate(r)
 	for _, m := range r.state.members {
-		h.send(m.Node, message{
+		h.frames.send(m.Node, message{
 			kind: kindMergeStep, rangeID: merge.right.id, from: r.self,
 			index: uint64(r.id), number: merge.right.generation, flag: merge.phase == mergeAborted,
 		})
@@ -152,7 +152,7 @@ func (h *Host) handleMergeStep(m *message) {
 		kind: kindMergeReport, rangeID: topology.RangeID(m.index), to: m.from,
 		index: uint64(m.rangeID), number: m.number, term: uint64(report),
 	}
-	h.afterSync(func() { h.send(node, answer) })
+	h.disk.afterSync(func() { h.frames.send(node, answer) })
 }
 
 // knowsOfAbort reports whether the merge that r may be frozen for is known to be off.
@@ -197,7 +197,7 @@ func (h *Host) applyMergeStep(r *replica, c *command) bool {
 	case c.kind == commandFreeze:
 		s.frozen = true
 	case c.kind == commandThaw && c.generation == s.desc.Generation:
-		h.republish(func() { s.frozen = false; s.nextGeneration() }, r)
+		h.locals.republish(func() { s.frozen = false; s.nextGeneration() }, r)
 	default:
 		return false
 	}
@@ -215,7 +215,7 @@ func (h *Host) absorb(r, right *replica) {
 		h.breakReplica(r, "the range that it merged with is missing here")
 		return
 	}
-	h.republish(func() {
+	h.locals.republish(func() {
 		desc := s.nextGeneration()
 		desc.Span.End, desc.Generation = right.state.desc.Span.End, max(desc.Generation, right.state.desc.Generation+1)
 		// Readers of either side were promised that its closed stamps would not change.
@@ -224,7 +224,7 @@ func (h *Host) absorb(r, right *replica) {
 		s.oldest = max(s.oldest, right.state.oldest)
 		s.merge, s.lineage = pendingMerge{}, s.lineage.with(right.state.lineage...)
 		// Until the store has saved the merge, a restart needs the right side's log.
-		r.data = r.data.Merge(right.data, s.part(), h.whenStored(func() { h.recordTombstone(right.id, mergedAway) }))
+		r.data = r.data.Merge(right.data, s.part(), h.whenStored(func() { h.disk.recordTombstone(right.id, mergedAway) }))
 		h.reviewHistory(r)
 		r.aheadUntil, r.demand = max(r.aheadUntil, right.aheadUntil), r.demand.Add(right.demand)
 		h.remove(right)

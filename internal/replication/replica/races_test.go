@@ -135,7 +135,7 @@ func TestAPieceThatDoesNotExistYetCastsNoVote(t *testing.T) {
 	}
 	c.mustChange(devices, Split{Cuts: []Cut{cut}})
 	c.mustHaveNoLeader(cut.ID)
-	if !asked || c.node(3).host.logs[cut.ID] != nil {
+	if !asked || c.node(3).host.disk.logs[cut.ID] != nil {
 		t.Fatalf("node 3 was not asked, or has state for the piece\n%s", c)
 	}
 	c.lose = nil

@@ -67,7 +67,7 @@ func (h *Host) restartAsOnlyVoter(r *replica, c Recover, done func(error)) {
 	s.term = max(s.term, r.log.term)
 
 	recovered := h.newReplica(s, r.data)
-	h.republish(func() {
+	h.locals.republish(func() {
 		h.remove(r)
 		h.add(recovered)
 	}, r)

@@ -130,10 +130,10 @@ func (r *replica) isOnlyVoter() bool {
 // are kept if they do. Otherwise they are all either within that state or in
 // conflict with it, and so were never committed.
 func (h *Host) attachLog(r *replica) {
-	l := h.logs[r.id]
+	l := h.disk.logs[r.id]
 	if l == nil || l.replica != r.self {
 		l = &rangeLog{id: r.id, replica: r.self}
-		h.logs[r.id] = l
+		h.disk.logs[r.id] = l
 	}
 	if !l.matches(r.state.index, r.state.term) {
 		l.restartAt(r.state.index, r.state.term)
@@ -152,7 +152,7 @@ func (h *Host) attachLog(r *replica) {
 // launch starts a replica from a state that the store has been given, unless the
 // log shows that the replica has since been further, or has been removed.
 func (h *Host) launch(r *replica) {
-	switch l := h.logs[r.id]; {
+	switch l := h.disk.logs[r.id]; {
 	case l.bars(r.self):
 		h.dropData(r)
 	case l != nil && l.replica == r.self && l.baseIndex > r.state.index:
@@ -160,7 +160,7 @@ func (h *Host) launch(r *replica) {
 		r.log, r.condition = l, broken
 	default:
 		h.attachLog(r)
-		h.record(r.log, r.log.lastIndex())
+		h.disk.record(r.log, r.log.lastIndex())
 		h.restartRaft(r)
 	}
 }
@@ -172,10 +172,10 @@ func (h *Host) finishInstall(r *replica) {
 	}
 	if h.identity.moved != 0 {
 		h.identity.moved = 0
-		h.recordIdentity()
+		h.disk.recordIdentity()
 	}
 	h.launch(r)
-	h.republish(func() {})
+	h.locals.republish(func() {})
 }
 
 // restartRaft gives a replica a new Raft group, as a follower with no leader. As
@@ -309,7 +309,7 @@ func (h *Host) store(r *replica, ready *raft.Ready) {
 		l.replaceAfter(after, ready.Entries)
 	}
 	if ready.MustSync {
-		h.record(l, after)
+		h.disk.record(l, after)
 	}
 }
 
@@ -330,7 +330,7 @@ func (h *Host) deliverAfterSync(r *replica, responses []*raftpb.Message) {
 		return
 	}
 	node := r.raft
-	h.afterSync(func() {
+	h.disk.afterSync(func() {
 		if r.raft == node {
 			for _, m := range held {
 				h.deliver(r, m)
@@ -357,7 +357,7 @@ func (h *Host) deliver(r *replica, m *raftpb.Message) {
 	if fromLeader(m) {
 		out.index, out.flag = r.settled, h.closesAhead(r)
 	}
-	h.send(node, out)
+	h.frames.send(node, out)
 }
 
 func fromLeader(m *raftpb.Message) bool {
@@ -381,7 +381,7 @@ func (r *replica) nodeOf(id topology.ReplicaID) topology.NodeID {
 func (h *Host) tell(r *replica, node topology.NodeID, m message) {
 	if to := r.state.members.on(node); to != nil {
 		m.rangeID, m.from, m.to = r.id, r.self, to.ID
-		h.send(node, m)
+		h.frames.send(node, m)
 	}
 }
 
@@ -400,7 +400,7 @@ func (h *Host) handleRaft(r *replica, m *message) {
 	case kind == raftpb.MsgPreVote && !h.admitPreVote(r, m):
 		return
 	case kind == raftpb.MsgHeartbeat && m.raft.GetTerm() >= r.log.term && m.raft.GetCommit() > r.log.lastIndex():
-		h.markDiskStale("a leader knows of entries that this node acknowledged and no longer has")
+		h.identity.markStale("a leader knows of entries that this node acknowledged and no longer has")
 		return
 	case kind == raftpb.MsgApp && len(m.raft.GetEntries()) > 0:
 		if h.disk.backlogged() {
@@ -459,7 +459,7 @@ func (h *Host) abandonWork(r *replica, why string) {
 
 // halt stops a replica's Raft group, and hides it from readers.
 func (h *Host) halt(r *replica, next condition, why string) {
-	h.republish(func() { r.condition, r.raft, r.leading, r.leader = next, nil, nil, 0 }, r)
+	h.locals.republish(func() { r.condition, r.raft, r.leading, r.leader = next, nil, nil, 0 }, r)
 	h.abandonWork(r, why)
 }
 

@@ -7,6 +7,12 @@ import (
 	"shoal/internal/system/wait"
 )
 
+// shutdown holds the conditions that Handover and Close wait for.
+type shutdown struct {
+	host       *Host
+	conditions []func() (met bool)
+}
+
 // Handover gives away the leadership of every range that has another voter to
 // take it, and makes the node take no more. It returns once that is done.
 func (h *Host) Handover(ctx context.Context) error {
@@ -17,7 +23,7 @@ func (h *Host) Handover(ctx context.Context) error {
 func (h *Host) StartHandover(done func(error)) {
 	h.postAlways(func() {
 		h.draining = true
-		h.awaitShutdown(func() bool {
+		h.shutdown.await(func() bool {
 			if !h.stopped && slices.ContainsFunc(h.ordered, h.canHandOver) {
 				h.tickQuickly()
 				return false
@@ -50,26 +56,27 @@ func (h *Host) StartClose(done func(error)) {
 	h.postAlways(func() {
 		for _, r := range h.ordered {
 			if !h.stopped && r.condition == running && r.log.needed.position != 0 {
-				h.save(r)
+				h.checkpoints.save(r)
 			}
 		}
-		h.awaitShutdown(func() bool {
-			if !h.stopped && h.saving > 0 {
+		h.shutdown.await(func() bool {
+			if !h.stopped && h.checkpoints.saving > 0 {
 				return false
 			}
-			h.finishClose(done)
+			h.shutdown.finishClose(done)
 			return true
 		})
 	})
 }
 
-func (h *Host) finishClose(done func(error)) {
+func (s *shutdown) finishClose(done func(error)) {
+	h := s.host
 	if !h.stopped {
 		// A last batch also tells damage to the one before it from a torn tail.
-		h.recordSummary()
-		h.afterSync(func() { h.stop("the node is shutting down") })
+		h.disk.recordSummary()
+		h.disk.afterSync(func() { h.stop("the node is shutting down") })
 	}
-	h.shutdown = append(h.shutdown, func() bool {
+	s.conditions = append(s.conditions, func() bool {
 		if !h.stopped || h.jobs > 0 {
 			return false
 		}
@@ -78,16 +85,16 @@ func (h *Host) finishClose(done func(error)) {
 	})
 }
 
-func (h *Host) awaitShutdown(condition func() bool) {
-	h.shutdown = append(h.shutdown, condition)
-	h.checkShutdown()
+func (s *shutdown) await(condition func() bool) {
+	s.conditions = append(s.conditions, condition)
+	s.check()
 }
 
-// checkShutdown tries each condition. One that is met may add more.
-func (h *Host) checkShutdown() {
-	for i := 0; i < len(h.shutdown); {
-		if h.shutdown[i]() {
-			h.shutdown = slices.Delete(h.shutdown, i, i+1)
+// check tries each condition. One that is met may add more.
+func (s *shutdown) check() {
+	for i := 0; i < len(s.conditions); {
+		if s.conditions[i]() {
+			s.conditions = slices.Delete(s.conditions, i, i+1)
 		} else {
 			i++
 		}
@@ -118,13 +125,13 @@ func (h *Host) fail(err error) {
 	if h.config.OnFailure != nil {
 		h.config.OnFailure(err)
 	}
-	h.checkShutdown()
+	h.shutdown.check()
 }
 
 func (h *Host) stop(why string) {
 	h.refusing.Store(true)
 	h.stopped = true
-	h.refreshTable()
+	h.locals.refresh()
 	for _, r := range h.ordered {
 		h.abandonWork(r, why)
 	}

@@ -44,7 +44,7 @@ func (rcv *snapshotReceiver) handleOffer(m *message) {
 	}
 	offered, err := decodeState(m.payload)
 	if err != nil || i >= 0 || len(rcv.active) >= maxSnapshots {
-		h.send(m.node, m.reply(kindDecline))
+		h.frames.send(m.node, m.reply(kindDecline))
 		return
 	}
 	if _, wanted := rcv.admit(m, &offered); wanted {
@@ -60,10 +60,10 @@ func (rcv *snapshotReceiver) handleOffer(m *message) {
 func (rcv *snapshotReceiver) admit(offer *message, s *state) (replaces []*replica, wanted bool) {
 	h := rcv.host
 	h.learnSplits(s.lineage)
-	self, r, l := s.members.on(h.node), h.replicas[s.desc.ID], h.logs[s.desc.ID]
+	self, r, l := s.members.on(h.node), h.replicas[s.desc.ID], h.disk.logs[s.desc.ID]
 	answer := func(kinds ...messageKind) ([]*replica, bool) {
 		for _, kind := range kinds {
-			h.send(offer.node, offer.reply(kind))
+			h.frames.send(offer.node, offer.reply(kind))
 		}
 		return nil, false
 	}
@@ -116,7 +116,7 @@ func (rcv *snapshotReceiver) supersedes(desc *topology.Range, other *replica) bo
 func (rcv *snapshotReceiver) confirmInstalled(offer *message, index uint64) {
 	node, installed := offer.node, offer.reply(kindInstalled)
 	installed.index = index
-	rcv.host.afterSync(func() { rcv.host.send(node, installed) })
+	rcv.host.disk.afterSync(func() { rcv.host.frames.send(node, installed) })
 }
 
 // pull also tells the sender that a busy receiver is still there.
@@ -127,7 +127,7 @@ func (rcv *snapshotReceiver) pull(s *incomingSnapshot) {
 	if s.busy {
 		request.index = ^uint64(0)
 	}
-	rcv.host.send(s.offer.node, request)
+	rcv.host.frames.send(s.offer.node, request)
 }
 
 func (rcv *snapshotReceiver) handleChunk(m *message) {
@@ -172,7 +172,7 @@ func (rcv *snapshotReceiver) finishAdd(s *incomingSnapshot, err error) {
 
 func (rcv *snapshotReceiver) fail(s *incomingSnapshot, err error) {
 	rcv.host.logger.Warn("could not take a snapshot", "range", s.offer.rangeID, "from", s.offer.node, "error", err)
-	rcv.host.send(s.offer.node, s.offer.reply(kindDecline))
+	rcv.host.frames.send(s.offer.node, s.offer.reply(kindDecline))
 	rcv.end(s)
 }
 
@@ -194,14 +194,14 @@ func (rcv *snapshotReceiver) install(s *incomingSnapshot) {
 	stored := h.whenStored(func() {
 		for _, old := range replaces {
 			if old.id != r.id {
-				h.recordTombstone(old.id, mergedAway)
+				h.disk.recordTombstone(old.id, mergedAway)
 			}
 		}
 		h.finishInstall(r)
 		rcv.confirmInstalled(&s.offer, s.state.index)
 		rcv.end(s)
 	})
-	h.republish(func() {
+	h.locals.republish(func() {
 		data := make([]statemachine.Range, len(replaces))
 		for i, old := range replaces {
 			data[i] = old.data

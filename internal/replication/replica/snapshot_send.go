@@ -66,7 +66,7 @@ func (snd *snapshotSender) sendOffer(s *outgoingSnapshot) {
 	s.offeredAt = snd.host.now
 	offer := s.message(kindOffer, s.r.state.encode())
 	offer.flag = s.r.state.frozen && s.r.knowsOfAbort()
-	snd.host.send(s.to.Node, offer)
+	snd.host.frames.send(s.to.Node, offer)
 }
 
 func (s *outgoingSnapshot) message(kind messageKind, payload []byte) message {
@@ -126,7 +126,7 @@ func (snd *snapshotSender) serveChunk(s *outgoingSnapshot) {
 	if s.waiting && len(s.chunks) > 0 {
 		chunk := s.message(kindChunk, s.chunks[0])
 		chunk.index, chunk.flag, s.waiting = s.pulled, s.ended && len(s.chunks) == 1, false
-		snd.host.sendBulk(s.to.Node, chunk)
+		snd.host.frames.sendBulk(s.to.Node, chunk)
 	}
 	if s.busy || s.ended || len(s.chunks) > 1 {
 		return

@@ -75,7 +75,7 @@ func (h *Host) applySplit(r *replica, c *command) {
 		parts[i] = pieces[i].part()
 	}
 	var children []*replica
-	h.republish(func() {
+	h.locals.republish(func() {
 		r.unsavedSplits++
 		data := r.data.Split(parts, h.whenStored(func() {
 			r.unsavedSplits--

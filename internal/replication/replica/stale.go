@@ -28,7 +28,7 @@ func (h *Host) Observe(desc *topology.Range) {
 			default:
 				// Only a replica's lineage can say whether that split was committed.
 				for _, m := range desc.Replicas {
-					h.send(m.Node, r.probeMessage())
+					h.frames.send(m.Node, r.probeMessage())
 				}
 			}
 		}
@@ -103,8 +103,8 @@ func (h *Host) discard(r *replica, upTo topology.ReplicaID) {
 // restart would delete for the tombstone includes the other pieces.
 func (h *Host) continueDiscard(r *replica) {
 	if r.condition == dropping && r.unsavedSplits == 0 {
-		h.recordTombstone(r.id, r.discardUpTo)
-		h.afterSync(func() { h.dropData(r) })
+		h.disk.recordTombstone(r.id, r.discardUpTo)
+		h.disk.afterSync(func() { h.dropData(r) })
 	}
 }
 
@@ -151,12 +151,12 @@ func (h *Host) handleProbe(m *message) {
 	case r.leading != nil:
 		h.heartbeat(r)
 	case m.flag:
-		h.send(m.node, m.reply(kindNotLeader))
+		h.frames.send(m.node, m.reply(kindNotLeader))
 	}
 }
 
 func (h *Host) sendNews(r *replica, node topology.NodeID) {
-	h.send(node, message{kind: kindNews, rangeID: r.id, payload: r.state.encode()})
+	h.frames.send(node, message{kind: kindNews, rangeID: r.id, payload: r.state.encode()})
 }
 
 func (h *Host) handleNews(m *message) {

@@ -39,8 +39,8 @@ func (h *Host) start(findings wal.Findings, saved []*replica) {
 		h.launch(r)
 	}
 	h.liveness.review(h.ordered)
-	h.recordSummary()
-	h.muteUntilSynced()
+	h.disk.recordSummary()
+	h.identity.muteUntilSynced()
 	h.scheduleTick(h.now + tickInterval)
 	h.tickQuickly()
 }
@@ -52,7 +52,7 @@ func (h *Host) bootstrap() {
 		{ID: topology.GlobalRange, Span: keys.Span{Start: keys.Min, End: keys.FirstDevice}},
 		{ID: topology.FirstDeviceRange, Span: keys.Span{Start: keys.FirstDevice, End: keys.Max}},
 	} {
-		if h.logs[desc.ID] != nil || h.replicas[desc.ID] != nil {
+		if h.disk.logs[desc.ID] != nil || h.replicas[desc.ID] != nil {
 			continue
 		}
 		s := state{desc: desc, index: initialIndex, term: initialTerm}
