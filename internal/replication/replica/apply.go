@@ -41,30 +41,30 @@ func (s *stamps) apply(e *writesEntry, run func(topology.Stamp, []byte) []byte) 
 }
 
 // applyNow applies all that the replica knows to be committed, within this step.
-func (h *Host) applyNow(r *replica) {
-	for r.condition == running && r.state.index < r.log.commit && !h.stopped {
-		h.advance(r)
-		h.finishJob(r)
+func (r *replica) applyNow() {
+	for r.condition == running && r.state.index < r.log.commit && !r.host.stopped {
+		r.advance()
+		r.finishJob()
 	}
 }
 
 // applyCommitted goes on through the log until it comes to writes, which it leaves to a job.
 // The replica must have none.
-func (h *Host) applyCommitted(r *replica) {
-	for r.condition == running && r.job == nil && r.state.index < r.applyTo && !h.stopped {
-		entries, writes := h.nextWrites(r)
+func (r *replica) applyCommitted() {
+	for r.condition == running && r.job == nil && r.state.index < r.applyTo && !r.host.stopped {
+		entries, writes := r.nextWrites()
 		switch {
-		case h.stopped:
+		case r.host.stopped:
 		case len(entries) == 0:
-			h.applyOtherEntry(r, r.log.entryAt(r.state.index+1))
+			r.applyOtherEntry(r.log.entryAt(r.state.index + 1))
 		default:
-			h.applyWrites(r, entries, writes > 0)
+			r.applyWrites(entries, writes > 0)
 		}
 	}
 }
 
 // nextWrites returns the entries of writes that come next, and how many writes they hold.
-func (h *Host) nextWrites(r *replica) (entries []writesEntry, writes int) {
+func (r *replica) nextWrites() (entries []writesEntry, writes int) {
 	for index, size := r.state.index+1, 0; index <= r.applyTo; index++ {
 		entry := r.log.entryAt(index)
 		data := entry.GetData()
@@ -73,23 +73,23 @@ func (h *Host) nextWrites(r *replica) (entries []writesEntry, writes int) {
 			writes > 0 && size > applyJobBytes {
 			break
 		}
-		c := h.mustDecode(r, entry)
+		c := r.mustDecode(entry)
 		entries, writes = append(entries, writesEntry{command: c, index: index, term: entry.GetTerm()}), writes+len(c.writes)
 	}
 	return entries, writes
 }
 
 // mustDecode stops the Host if the entry cannot be read.
-func (h *Host) mustDecode(r *replica, entry *raftpb.Entry) command {
+func (r *replica) mustDecode(entry *raftpb.Entry) command {
 	c, err := decodeCommand(entry)
 	if err != nil {
-		h.fail(fmt.Errorf("entry %d of range %d: %w", entry.GetIndex(), r.id, err))
+		r.host.fail(fmt.Errorf("entry %d of range %d: %w", entry.GetIndex(), r.id, err))
 	}
 	return c
 }
 
 // applyWrites needs a job only if the entries touch the data. Those of a frozen range do nothing.
-func (h *Host) applyWrites(r *replica, entries []writesEntry, touchesData bool) {
+func (r *replica) applyWrites(entries []writesEntry, touchesData bool) {
 	after, data, frozen := stamps{r.state.closed, r.state.last}, r.data, r.state.frozen
 	work := func() {
 		for i := 0; i < len(entries) && !frozen; i++ {
@@ -98,12 +98,12 @@ func (h *Host) applyWrites(r *replica, entries []writesEntry, touchesData bool) 
 	}
 	finish := func() {
 		for i := range entries {
-			h.finishWrites(r, &entries[i])
+			r.finishWrites(&entries[i])
 		}
-		h.publishClosed(r)
+		r.readers.publishClosed()
 	}
 	if touchesData && !frozen {
-		h.startJob(r, work, finish)
+		r.startJob(work, finish)
 		return
 	}
 	work()
@@ -111,61 +111,61 @@ func (h *Host) applyWrites(r *replica, entries []writesEntry, touchesData bool) 
 }
 
 // finishWrites answers an entry's proposals, if this node made it.
-func (h *Host) finishWrites(r *replica, e *writesEntry) {
-	h.passEntry(r, e.index, e.term)
-	proposals := h.takePending(r, e.sequence).proposals
+func (r *replica) finishWrites(e *writesEntry) {
+	r.passEntry(e.index, e.term)
+	proposals := r.writes.takePending(e.sequence).proposals
 	if r.state.frozen {
-		h.failAll(proposals, r.refuse(Frozen))
+		r.host.failAll(proposals, r.refuse(Frozen))
 	} else {
 		r.state.closed, r.state.last = e.after.closed, e.after.last
 		for i := range proposals {
-			h.answer(&proposals[i], e.outcomes[i].stamp, e.outcomes[i].result, nil)
+			r.host.answer(&proposals[i], e.outcomes[i].stamp, e.outcomes[i].result, nil)
 		}
 	}
-	h.feedWrites(r, e)
+	r.feedWrites(e)
 }
 
-func (h *Host) passEntry(r *replica, index, term uint64) {
+func (r *replica) passEntry(index, term uint64) {
 	r.state.index, r.state.term = index, term
-	h.refuseOvertaken(r)
+	r.writes.refuseOvertaken()
 }
 
 // applyOtherEntry applies a new leader's empty entry, or a change to the range itself.
-func (h *Host) applyOtherEntry(r *replica, entry *raftpb.Entry) {
-	h.passEntry(r, entry.GetIndex(), entry.GetTerm())
+func (r *replica) applyOtherEntry(entry *raftpb.Entry) {
+	r.passEntry(entry.GetIndex(), entry.GetTerm())
 	if len(entry.GetData()) == 0 {
-		h.feedOther(r, nil)
+		r.feedOther(nil)
 		// A new leader may administer from here on.
-		if h.usable(r) {
-			h.tickChanges(r)
+		if r.usable() {
+			r.tickChanges()
 		}
 		return
 	}
-	c := h.mustDecode(r, entry)
-	if h.stopped {
+	c := r.mustDecode(entry)
+	if r.host.stopped {
 		return
 	}
-	proposed := h.takePending(r, c.sequence)
+	proposed := r.writes.takePending(c.sequence)
 	// The commit index that covers this entry goes to disk before anything that
 	// follows from it, such as the entries of a new range.
-	h.disk.record(r.log, r.log.lastIndex())
+	r.host.disk.record(r.log, r.log.lastIndex())
 	if r.leading != nil && r.state.term == r.log.term {
 		r.leading.administering = false
 	}
-	took := h.applyAdministration(r, &c)
+	took := r.applyAdministration(&c)
 	if !took {
 		c.cuts = nil
 	}
-	h.feedOther(r, c.cuts)
+	r.feedOther(c.cuts)
 	r.changedAt = r.state.index
 	if proposed.applied != nil {
 		proposed.applied(took)
 	}
-	if h.usable(r) {
-		h.tickChanges(r)
+	if r.usable() {
+		r.tickChanges()
 	}
 	if r.leading != nil {
-		h.pursueChanges(r)
+		r.pursueChanges()
 	}
 }
 
@@ -173,7 +173,7 @@ func (l *rangeLog) entryAt(index uint64) *raftpb.Entry { return l.entries[index-
 
 // applyAdministration reports whether the command took effect. One that was
 // planned for another state of the range does nothing.
-func (h *Host) applyAdministration(r *replica, c *command) bool {
+func (r *replica) applyAdministration(c *command) bool {
 	switch c.kind {
 	case commandMembers, commandSplit, commandBeginMerge, commandFreeze:
 		if c.generation != r.state.desc.Generation || r.state.reshaping() {
@@ -182,22 +182,23 @@ func (h *Host) applyAdministration(r *replica, c *command) bool {
 	}
 	switch c.kind {
 	case commandMembers:
-		h.applyMembers(r, c.members)
+		r.applyMembers(c.members)
 	case commandSplit:
-		h.applySplit(r, c)
+		r.applySplit(c)
 	default:
-		return h.applyMergeStep(r, c)
+		return r.applyMergeStep(c)
 	}
 	return true
 }
 
 // publishClosed lets readers see what has been applied.
-func (h *Host) publishClosed(r *replica) {
+func (c *closer) publishClosed() {
+	r := c.replica
 	if r.local == nil || r.local.Closed() == r.state.closed {
 		return
 	}
 	r.local.closed.Store(uint64(r.state.closed))
-	r.unmetSince = h.now
-	r.lead.applied(h.now, r.state.closed)
-	r.releaseWaiters(func(w waiter) bool { return w.stamp <= r.state.closed })
+	c.unmetSince = c.replica.host.now
+	c.control.applied(c.replica.host.now, r.state.closed)
+	c.release(func(w waiter) bool { return w.stamp <= r.state.closed })
 }

@@ -64,28 +64,28 @@ func (h *Host) StartChange(id topology.RangeID, change Change, done func(error))
 		case h.stopped:
 			done(h.stoppedRefusal())
 		case r != nil && recovering:
-			h.recover(r, recovery, done)
-		case r == nil || !h.usable(r):
+			r.recover(recovery, done)
+		case r == nil || !r.usable():
 			done(&Refusal{Reason: NoReplica})
 		case len(r.changes) >= maxChanges:
 			done(r.refuse(Overloaded))
 		default:
 			r.changes = append(r.changes, &pendingChange{change: change, deadline: h.now + startTimeout, done: done})
-			h.tickChanges(r)
+			r.tickChanges()
 		}
 	})
 }
 
-func (h *Host) tickChanges(r *replica) {
+func (r *replica) tickChanges() {
 	if len(r.changes) == 0 {
 		return
 	}
-	h.activate(r)
+	r.activate()
 	for _, c := range r.changes {
 		switch {
 		case c.phase == planning:
-			h.startChange(r, c)
-		case c.phase == proposing && h.now >= c.deadline:
+			r.startChange(c)
+		case c.phase == proposing && r.host.now >= c.deadline:
 			c.finish(r.outcomeUnknown("no majority answered in time"))
 		}
 		c.follow(r.state.desc)
@@ -93,7 +93,8 @@ func (h *Host) tickChanges(r *replica) {
 	r.changes = slices.DeleteFunc(r.changes, func(c *pendingChange) bool { return c.phase == finished })
 }
 
-func (h *Host) startChange(r *replica, c *pendingChange) {
+func (r *replica) startChange(c *pendingChange) {
+	h := r.host
 	_, refusal := h.ledReplica(r.id)
 	switch {
 	case refusal != nil:
@@ -110,7 +111,7 @@ func (h *Host) startChange(r *replica, c *pendingChange) {
 		}
 	case c.plan.command == nil:
 		c.phase = following
-	case h.administer(r, c.plan.command, func(tookEffect bool) { c.applied(r, tookEffect) }):
+	case r.writes.administer(c.plan.command, func(tookEffect bool) { c.applied(r, tookEffect) }):
 		c.phase, c.deadline = proposing, h.now+proposalTimeout
 	}
 }

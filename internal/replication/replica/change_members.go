@@ -58,7 +58,7 @@ func (c Move) plan(h *Host, r *replica) (plan, *Refusal) {
 	case from != nil && (from.leaving || slices.ContainsFunc(next, func(m member) bool { return m.replaces == c.From })):
 		return plan{}, r.refusef(Invalid, "the voter on node %d is already leaving", c.From)
 	}
-	added, refusal := h.newLearner(r, c.To)
+	added, refusal := r.newLearner(c.To)
 	if refusal != nil {
 		return plan{}, refusal
 	}
@@ -68,12 +68,12 @@ func (c Move) plan(h *Host, r *replica) (plan, *Refusal) {
 }
 
 // newLearner needs a recent frame from the node, which gives its epoch.
-func (h *Host) newLearner(r *replica, node topology.NodeID) (member, *Refusal) {
+func (r *replica) newLearner(node topology.NodeID) (member, *Refusal) {
 	if node == 0 {
 		return member{}, r.refusef(Invalid, "there is no node 0")
 	}
-	h.liveness.watch(node)
-	p := h.liveness.peer(node)
+	r.host.liveness.watch(node)
+	p := r.host.liveness.peer(node)
 	if p.suspect || !p.reported || p.seen.epoch == 0 {
 		return member{}, r.refusef(Busy, "node %d does not answer", node)
 	}
@@ -96,7 +96,7 @@ func (c Remove) plan(h *Host, r *replica) (plan, *Refusal) {
 		next = next.without(c.Node)
 	case !slices.ContainsFunc(next, func(other member) bool { return other.Node != c.Node && other.Role == topology.Voter && !other.leaving }):
 		return plan{}, r.refusef(Invalid, "node %d has its last voter", c.Node)
-	case h.enterJoint(r, 0, c.Node) == nil:
+	case r.enterJoint(0, c.Node) == nil:
 		return plan{}, r.refusef(Busy, "too few of the other voters are caught up")
 	default:
 		m.leaving = true
@@ -114,10 +114,10 @@ func (c TransferLeader) plan(h *Host, r *replica) (plan, *Refusal) {
 		return plan{}, nil
 	case m == nil || m.Role != topology.Voter:
 		return plan{}, r.refusef(Invalid, "node %d has no voter", c.To)
-	case !h.canLead(r, m):
+	case !r.canLead(m):
 		return plan{}, r.refusef(Busy, "node %d is down, slow or behind", c.To)
 	}
-	h.transfer(r, m)
+	r.transfer(m)
 	deadline := h.now + startTimeout
 	return plan{outcome: func(*topology.Range) (bool, error) {
 		switch {

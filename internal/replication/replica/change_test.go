@@ -217,7 +217,7 @@ func TestAFrozenReplicaTakesNoSnapshotUntilItsMergeIsAborted(t *testing.T) {
 	c.node(1).host.StartChange(devices, Merge{}, func(error) {})
 	c.await("the freeze", time.Second, func() bool { return frozen.state.frozen })
 	c.isolate(3)
-	c.node(1).host.administer(leader, &command{kind: commandFreeze}, nil)
+	leader.writes.administer(&command{kind: commandFreeze}, nil)
 	c.await("one more entry", time.Second, func() bool { return leader.state.index > frozen.state.index })
 	leader.log.trim(leader.state.index)
 	clear(c.cut)
@@ -539,7 +539,7 @@ func (c *cluster) addLearner(id topology.RangeID, node topology.NodeID) {
 type addReadReplica topology.NodeID
 
 func (a addReadReplica) plan(h *Host, r *replica) (plan, *Refusal) {
-	added, refusal := h.newLearner(r, topology.NodeID(a))
+	added, refusal := r.newLearner(topology.NodeID(a))
 	added.Role = topology.ReadReplica
 	return plan{command: r.membersCommand(append(slices.Clone(r.state.members), added))}, refusal
 }

@@ -113,11 +113,11 @@ func (c *cluster) unsettled() string {
 		}
 		for _, r := range n.host.ordered {
 			leader := c.leader(r.id)
-			if leader == 0 || !n.host.usable(r) {
+			if leader == 0 || !r.usable() {
 				return fmt.Sprintf("range %d has no leader, or is unusable on node %d", r.id, n.id)
 			}
 			led := c.replica(leader, r.id)
-			if r.state.index != led.log.lastIndex() || r.leader != leader || n.host.rangeStatus(r).Busy || len(r.changes) > 0 {
+			if r.state.index != led.log.lastIndex() || r.leader != leader || r.status().Busy || len(r.changes) > 0 {
 				return fmt.Sprintf("range %d is behind or busy on node %d", r.id, n.id)
 			}
 			for _, m := range r.state.members {

@@ -27,7 +27,7 @@ func (c *checkpointer) tick() {
 	}
 	if oldest != nil {
 		oldest.saveDue = true
-		h.startNextJob(oldest)
+		oldest.startNextJob()
 		h.tickQuickly()
 	}
 }
@@ -47,7 +47,7 @@ func (c *checkpointer) due(r *replica) bool {
 // again, so that a range without a majority holds no old file back.
 func (c *checkpointer) save(r *replica) {
 	h := c.host
-	h.finishJob(r)
+	r.finishJob()
 	l, saved, alone := r.log, r.state, !r.saving
 	if alone {
 		l.sinceSave = mark{}
@@ -63,5 +63,5 @@ func (c *checkpointer) save(r *replica) {
 			r.saving, l.needed, h.disk.freed = false, l.sinceSave, true
 		}
 	})
-	h.startJob(r, func() { data.Save(saved.encode(), stored) }, func() {})
+	r.startJob(func() { data.Save(saved.encode(), stored) }, func() {})
 }

@@ -36,6 +36,19 @@ type waiter struct {
 	done  func()
 }
 
+// closer gets the stamps closed that a replica's readers need.
+type closer struct {
+	replica *replica
+	waiters []waiter
+	// demand is what the leader has not taken in yet, since reportedAt. Its Stamp is the highest ever
+	// waited for. While that is not closed, unmetSince is when closed last rose or the wait began.
+	demand                 Demand
+	reportedAt, unmetSince time.Duration
+	control                leadControl
+	// The range closes ahead until aheadUntil. Readers have been held up shortly before stalledUntil.
+	aheadUntil, stalledUntil time.Duration
+}
+
 // AwaitClosed asks a range's leader to close a stamp. It calls done once the
 // local replica has closed it, or has changed, or after a second. The caller
 // then looks the replica up again.
@@ -46,13 +59,13 @@ func (h *Host) AwaitClosed(id topology.RangeID, stamp topology.Stamp, done func(
 			done()
 			return
 		}
-		r.waiters = append(r.waiters, waiter{stamp: stamp, since: h.now, done: done})
+		r.readers.waiters = append(r.readers.waiters, waiter{stamp: stamp, since: h.now, done: done})
 		h.waits++
 		demand := Demand{Stamp: stamp}
-		if h.closesAhead(r) {
+		if r.readers.closesAhead() {
 			demand.Waits = 1
 		}
-		h.addDemand(r, demand)
+		r.readers.addDemand(demand)
 	})
 }
 
@@ -60,13 +73,13 @@ func (h *Host) AwaitClosed(id topology.RangeID, stamp topology.Stamp, done func(
 func (h *Host) AddDemand(id topology.RangeID, demand Demand) {
 	h.post(func() {
 		if r := h.replicas[id]; r != nil && r.local != nil {
-			h.addDemand(r, demand)
+			r.readers.addDemand(demand)
 		}
 	})
 }
 
-func (r *replica) releaseWaiters(ready func(waiter) bool) {
-	r.waiters = slices.DeleteFunc(r.waiters, func(w waiter) bool {
+func (c *closer) release(ready func(waiter) bool) {
+	c.waiters = slices.DeleteFunc(c.waiters, func(w waiter) bool {
 		if !ready(w) {
 			return false
 		}
@@ -77,103 +90,110 @@ func (r *replica) releaseWaiters(ready func(waiter) bool) {
 
 // addDemand acts at once on a stamp that nobody has waited for, unless the entry that closes it
 // comes unasked.
-func (h *Host) addDemand(r *replica, demand Demand) {
-	unasked := demand.Stamp > max(r.demand.Stamp, r.state.closed)
-	if !r.unmet() {
-		r.unmetSince = h.now
+func (c *closer) addDemand(demand Demand) {
+	r := c.replica
+	unasked := demand.Stamp > max(c.demand.Stamp, r.state.closed)
+	if !c.unmet() {
+		c.unmetSince = c.replica.host.now
 	}
-	r.demand = r.demand.Add(demand)
-	if r.unmet() || demand.Reads > 0 {
-		h.activate(r)
+	c.demand = c.demand.Add(demand)
+	if c.unmet() || demand.Reads > 0 {
+		r.activate()
 	}
 	switch {
-	case r.leading != nil && r.demand.Stamp > r.leading.closing:
-		h.proposeSoon(r)
-	case r.leading == nil && unasked && (!h.closesAhead(r) || h.settings.Lead < tickInterval):
-		h.reportDemand(r)
+	case r.leading != nil && c.demand.Stamp > r.leading.closing:
+		r.writes.proposeSoon()
+	case r.leading == nil && unasked && (!c.closesAhead() || c.replica.host.settings.Lead < tickInterval):
+		c.reportDemand()
 	}
 }
 
 // unmet reports whether some reader has waited for a stamp that is still not closed.
-func (r *replica) unmet() bool { return r.demand.Stamp > r.state.closed }
+func (c *closer) unmet() bool { return c.demand.Stamp > c.replica.state.closed }
 
-func (h *Host) reportDemand(r *replica) {
+func (c *closer) reportDemand() {
+	r := c.replica
 	if r.leader != 0 {
-		h.tell(r, r.leader, message{kind: kindClose, number: uint64(r.demand.Stamp), index: r.demand.Reads, term: r.demand.Waits})
-		r.demand, r.reportedAt = Demand{Stamp: r.demand.Stamp}, h.now
+		r.tell(r.leader, message{kind: kindClose, number: uint64(c.demand.Stamp), index: c.demand.Reads, term: c.demand.Waits})
+		c.demand, c.reportedAt = Demand{Stamp: c.demand.Stamp}, c.replica.host.now
 	}
 }
 
-func (h *Host) handleClose(r *replica, m *message) {
+func (c *closer) handleClose(m *message) {
+	r := c.replica
 	if r.state.members.withID(m.from) == nil {
-		h.sendNews(r, m.node)
+		r.sendNews(m.node)
 	}
 	switch {
 	case r.leading != nil:
-		h.addDemand(r, Demand{Stamp: topology.Stamp(m.number), Reads: m.index, Waits: m.term})
+		c.addDemand(Demand{Stamp: topology.Stamp(m.number), Reads: m.index, Waits: m.term})
 	case m.flag:
-		h.noteStall(r, h.now-tickInterval)
+		c.noteStall(c.replica.host.now - tickInterval)
 	default:
-		h.frames.send(m.node, m.reply(kindNotLeader))
+		c.replica.host.frames.send(m.node, m.reply(kindNotLeader))
 	}
 }
 
 // noteStall watches a range's members keenly, because readers have been waiting since the given time.
-func (h *Host) noteStall(r *replica, since time.Duration) {
-	r.stalledUntil = h.now + watchLinger
-	h.activate(r)
+func (c *closer) noteStall(since time.Duration) {
+	r := c.replica
+	c.stalledUntil = c.replica.host.now + watchLinger
+	r.activate()
 	if r.leading == nil && r.leader != 0 {
-		h.liveness.watchKeenly(r.leader, since)
+		c.replica.host.liveness.watchKeenly(r.leader, since)
 	}
 }
 
-func (h *Host) tickReaders(r *replica) {
-	r.releaseWaiters(func(w waiter) bool { return h.now >= w.since+parkTimeout })
+func (c *closer) tick() {
+	r, h := c.replica, c.replica.host
+	c.release(func(w waiter) bool { return h.now >= w.since+parkTimeout })
 	if reads := r.local.TakeReads(); reads > 0 {
-		r.demand.Reads += reads
-		h.activate(r)
+		c.demand.Reads += reads
+		r.activate()
 	}
-	stalled := r.unmet() && h.now-r.unmetSince >= tickInterval && (len(r.waiters) > 0 || h.now-r.unmetSince < parkTimeout)
+	stalled := c.unmet() && h.now-c.unmetSince >= tickInterval && (len(c.waiters) > 0 || h.now-c.unmetSince < parkTimeout)
 	if stalled {
-		h.warnVoters(r)
-		h.noteStall(r, h.now-tickInterval)
+		c.warnVoters()
+		c.noteStall(h.now - tickInterval)
 	}
 	switch {
 	case r.leading != nil:
-		h.reviewLead(r)
-	case stalled || r.demand.Reads > 0 && h.now >= r.reportedAt+reportInterval:
-		h.reportDemand(r)
+		c.reviewLead()
+	case stalled || c.demand.Reads > 0 && h.now >= c.reportedAt+reportInterval:
+		c.reportDemand()
 	}
 }
 
 // warnVoters has the other voters watch a leader that readers have begun to wait for, so that they
 // are ready to vote if it has failed. Those of a range that closes ahead always do.
-func (h *Host) warnVoters(r *replica) {
-	if r.leading != nil || h.keen(r) {
+func (c *closer) warnVoters() {
+	r := c.replica
+	if r.leading != nil || c.keen() {
 		return
 	}
 	for _, m := range r.state.members {
-		if m.Role.Votes() && m.Node != h.node && m.Node != r.leader {
-			h.tell(r, m.Node, message{kind: kindClose, flag: true})
+		if m.Role.Votes() && m.Node != c.replica.host.node && m.Node != r.leader {
+			r.tell(m.Node, message{kind: kindClose, flag: true})
 		}
 	}
 }
 
 // keen reports whether readers depend on a range's members from moment to moment.
-func (h *Host) keen(r *replica) bool { return h.closesAhead(r) || h.now < r.stalledUntil }
+func (c *closer) keen() bool { return c.closesAhead() || c.replica.host.now < c.stalledUntil }
 
 // stampToClose returns what the leader's next entry closes, or 0. Only a tick closes ahead, and only
 // a waiting reader closes the present, so writes are pushed no further into the future than readers need.
-func (h *Host) stampToClose(r *replica) topology.Stamp {
+func (c *closer) stampToClose() topology.Stamp {
+	r, h := c.replica, c.replica.host
 	l := r.leading
 	switch {
 	case r.state.frozen || r.log.lastIndex()-r.state.index >= maxClosingAhead:
 		return 0
-	case h.closesAhead(r) && (l.closeDue || r.demand.Stamp > l.closing):
+	case c.closesAhead() && (l.closeDue || c.demand.Stamp > l.closing):
 		l.closeDue = false
-		return max(h.config.Clock(), r.demand.Stamp) + topology.Stamp(h.lead(r)/h.config.ClockTick)
-	case r.demand.Stamp > l.closing:
-		return max(h.config.Clock(), r.demand.Stamp)
+		return max(h.config.Clock(), c.demand.Stamp) + topology.Stamp(c.lead()/h.config.ClockTick)
+	case c.demand.Stamp > l.closing:
+		return max(h.config.Clock(), c.demand.Stamp)
 	}
 	return 0
 }

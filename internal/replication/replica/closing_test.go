@@ -82,7 +82,7 @@ func TestReadersFindTheirStampClosedAndWritesLandBeyondIt(t *testing.T) {
 
 // leadOf returns the lead of the range that node 1 leads, or 0.
 func (c *cluster) leadOf() time.Duration {
-	return c.node(1).host.rangeStatus(c.replica(1, devices)).Lead
+	return c.replica(1, devices).status().Lead
 }
 
 func TestARangeThatIsSeldomReadClosesOnlyOnDemand(t *testing.T) {

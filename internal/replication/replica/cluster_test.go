@@ -346,7 +346,7 @@ func (c *cluster) String() string {
 		for _, r := range n.host.ordered {
 			s := &r.state
 			fmt.Fprintf(&out, "  range %d/%d %s generation %d condition %d usable %t complete %t leader %d applied %d frozen %t merge %v members",
-				r.id, r.self, s.desc.Span, s.desc.Generation, r.condition, n.host.usable(r), r.complete, r.leader, s.index, s.frozen, s.merge)
+				r.id, r.self, s.desc.Span, s.desc.Generation, r.condition, r.usable(), r.complete, r.leader, s.index, s.frozen, s.merge)
 			for _, m := range s.members {
 				fmt.Fprintf(&out, " %d@%d:%d/%t", m.ID, m.Node, m.Role, m.leaving)
 			}

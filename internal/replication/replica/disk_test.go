@@ -233,7 +233,7 @@ func TestDamageIsHealedFromPeers(t *testing.T) {
 			damage(c, &image)
 			c.restore(1, image, false)
 		case name == "range":
-			c.node(1).host.breakReplica(c.replica(1, devices), "a test says so")
+			c.replica(1, devices).breakDown("a test says so")
 			c.run(0)
 			if c.node(1).host.Lookup(testKey(1)) != nil {
 				t.Error("a damaged replica is still served")
@@ -253,7 +253,7 @@ func TestABrokenReplicaIsRebuiltWithoutALeader(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	c.mustWrite(devices, testKey(1))
 	c.settle()
-	c.node(3).host.breakReplica(c.replica(3, devices), "a test says so")
+	c.replica(3, devices).breakDown("a test says so")
 	c.crash(1)
 	c.await("a leader", 10*time.Second, func() bool { return c.leader(devices) != 0 })
 	c.mustWrite(devices, testKey(2))
@@ -271,7 +271,7 @@ func TestABrokenReplicaTellsItsPeerWhatIsCommitted(t *testing.T) {
 	c.mustWrite(devices, testKey(1))
 	c.run(2 * reviewInterval)
 	c.crash(1)
-	c.node(3).host.breakReplica(c.replica(3, devices), "a test says so")
+	c.replica(3, devices).breakDown("a test says so")
 	c.lose = nil
 	if c.replica(2, devices).state.index >= c.replica(3, devices).log.baseIndex {
 		t.Fatalf("node 2 is not behind\n%s", c)

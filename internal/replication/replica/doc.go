@@ -15,6 +15,9 @@
 //	snapshotSender, snapshotReceiver and historyTransfer
 //	                members that are catching up
 //
+// A replica is one range's Raft group and data. Its elector campaigns, its proposer makes
+// entries of writes, and its closer gets stamps closed for readers.
+//
 // # Invariants
 //
 //   - A write is stamped max(floor+1, last, closed+1) when its entry is applied, and

@@ -16,15 +16,26 @@ const (
 	probeInterval = 100 * time.Millisecond
 )
 
+// elector decides when a replica that does not lead campaigns, and whose campaign it supports.
+type elector struct {
+	replica *replica
+	// auditAt is when a follower that hears nothing asks whether it still belongs.
+	auditAt, probedAt time.Duration
+	// campaignedAt is the last attempt to be elected, and campaignAt the next.
+	campaignedAt, campaignAt time.Duration
+	campaigns                int
+}
+
 // setLeader follows the Raft group's view of who leads.
-func (h *Host) setLeader(r *replica, leader topology.NodeID) {
+func (r *replica) setLeader(leader topology.NodeID) {
+	h := r.host
 	if r.leading != nil && (leader != h.node || r.leading.term != r.log.term) {
 		refusal := &Refusal{Reason: NotLeader, Range: r.state.desc, Leader: leader}
 		if leader == 0 {
 			refusal.Leader = r.leading.successor
 		}
 		r.leading, r.leader = nil, h.node
-		h.failQueued(r, refusal)
+		r.writes.failQueued(refusal)
 	} else if leader == r.leader {
 		return
 	}
@@ -32,22 +43,23 @@ func (h *Host) setLeader(r *replica, leader topology.NodeID) {
 	r.leader = leader
 	switch {
 	case leader == h.node:
-		h.becomeLeader(r)
+		r.becomeLeader()
 	case leader == 0 && hadLiveLeader:
-		h.awaitLeader(r)
+		r.election.awaitLeader()
 	case leader != 0:
-		r.auditAt = h.now + auditInterval
-		if r.unmet() {
-			h.reportDemand(r)
+		r.election.auditAt = h.now + auditInterval
+		if r.readers.unmet() {
+			r.readers.reportDemand()
 		}
 	}
-	h.announce(r)
+	r.announce()
 }
 
 // turn returns how long this voter leaves it to others to campaign. All voters
 // work out the same order, which differs from range to range, so that a failed
 // node's leadership spreads.
-func (h *Host) turn(r *replica) time.Duration {
+func (e *elector) turn() time.Duration {
+	r, h := e.replica, e.replica.host
 	count := uint64(len(r.state.members))
 	self := r.state.members.withID(r.self)
 	var ahead time.Duration
@@ -67,65 +79,70 @@ func (h *Host) turn(r *replica) time.Duration {
 
 // awaitLeader starts the wait of a replica that knows no leader, though there
 // may well be one.
-func (h *Host) awaitLeader(r *replica) {
-	r.campaigns, r.campaignAt = 0, h.now
-	if r.isOnlyVoter() {
+func (e *elector) awaitLeader() {
+	h := e.replica.host
+	e.campaigns, e.campaignAt = 0, h.now
+	if e.replica.isOnlyVoter() {
 		h.tickQuickly()
 		return
 	}
-	r.campaignAt += electionTime + 2*h.liveness.lag.current + h.turn(r)
+	e.campaignAt += electionTime + 2*h.liveness.lag.current + e.turn()
 }
 
 // dropLeader gives up on a follower's leader, and campaigns if it is first in turn.
-func (h *Host) dropLeader(r *replica) {
+func (e *elector) dropLeader() {
+	r, h := e.replica, e.replica.host
 	if r.leading != nil {
 		return
 	}
 	// ForgetLeader cannot fail on a follower.
 	_ = r.raft.ForgetLeader()
-	h.markDirty(r)
+	r.markDirty()
 	r.leader = 0
-	h.announce(r)
+	r.announce()
 	h.tickQuickly()
-	r.campaigns, r.campaignAt = 0, h.now+h.turn(r)
-	if r.campaignAt == h.now {
-		h.campaign(r)
+	e.campaigns, e.campaignAt = 0, h.now+e.turn()
+	if e.campaignAt == h.now {
+		e.campaign()
 	}
 }
 
-// yieldToElection lets an election that is under way finish.
-func (h *Host) yieldToElection(r *replica) {
-	r.campaignAt = max(r.campaignAt, h.now+electionTime/2+2*h.liveness.lag.current+h.jitter(turnInterval))
+// yield lets an election that is under way finish.
+func (e *elector) yield() {
+	h := e.replica.host
+	e.campaignAt = max(e.campaignAt, h.now+electionTime/2+2*h.liveness.lag.current+h.jitter(turnInterval))
 }
 
 func (h *Host) jitter(limit time.Duration) time.Duration {
 	return time.Duration(h.random.Int64N(int64(limit)))
 }
 
-func (h *Host) campaign(r *replica) {
-	delay := min(turnInterval<<min(r.campaigns, 8), maxCampaignDelay)
-	r.campaignAt = h.now + delay/2 + h.jitter(delay)
-	r.campaigns, r.campaignedAt = r.campaigns+1, h.now
+func (e *elector) campaign() {
+	r, h := e.replica, e.replica.host
+	delay := min(turnInterval<<min(e.campaigns, 8), maxCampaignDelay)
+	e.campaignAt = h.now + delay/2 + h.jitter(delay)
+	e.campaigns, e.campaignedAt = e.campaigns+1, h.now
 	if r.role().Votes() {
 		// Campaign cannot fail: Raft ignores it if the time is wrong.
 		_ = r.raft.Campaign()
-		h.markDirty(r)
+		r.markDirty()
 	}
-	if r.campaigns > 1 || !r.role().Votes() {
-		h.probeAll(r)
+	if e.campaigns > 1 || !r.role().Votes() {
+		r.probeAll()
 	}
 }
 
 // admitPreVote reports whether a pre-vote may reach Raft. A replica with a leader
 // that it has just heard from grants none, so one node's trouble deposes nobody.
-func (h *Host) admitPreVote(r *replica, m *message) bool {
+func (e *elector) admitPreVote(m *message) bool {
+	r, h := e.replica, e.replica.host
 	// A pre-vote is for the term after the candidate's own.
 	if m.raft.GetTerm() > r.log.term+1 {
 		// This replica's leader, even if that is itself, has been superseded.
 		return true
 	}
 	if r.leading != nil {
-		h.heartbeat(r)
+		r.heartbeat()
 		return false
 	}
 	// A leader that this replica's members lack cannot be asked whether it still leads.
@@ -134,9 +151,9 @@ func (h *Host) admitPreVote(r *replica, m *message) bool {
 		p := h.liveness.peer(r.leader)
 		h.liveness.watchKeenly(r.leader, h.now)
 		doubted := h.now < p.watchUntil && h.now-max(p.reached, p.watchFrom) > h.liveness.silenceLimit(p)-tickInterval
-		if !p.suspect && !doubted && !h.leaderIsFar(r) {
-			h.activate(r)
-			h.checkLeader(r)
+		if !p.suspect && !doubted && !e.leaderIsFar() {
+			r.activate()
+			e.checkLeader()
 			return false
 		}
 	}
@@ -144,56 +161,58 @@ func (h *Host) admitPreVote(r *replica, m *message) bool {
 	term := r.log.termAt(last)
 	behind := m.raft.GetLogTerm() < term || m.raft.GetLogTerm() == term && m.raft.GetIndex() < last
 	level := m.raft.GetLogTerm() == term && m.raft.GetIndex() == last
-	if level && m.from > r.self && r.role().Votes() && h.now < r.campaignedAt+tickInterval/2 {
+	if level && m.from > r.self && r.role().Votes() && h.now < e.campaignedAt+tickInterval/2 {
 		// Two that start together would split the vote, so the lower id goes first.
 		return false
 	}
-	if behind && (r.leader != 0 || r.campaigns == 0) {
+	if behind && (r.leader != 0 || e.campaigns == 0) {
 		// The candidate cannot have this vote, so waiting for it would be in vain.
-		h.campaign(r)
+		e.campaign()
 	}
 	return true
 }
 
 // checkLeader asks the supposed leader to show that it still is one.
-func (h *Host) checkLeader(r *replica) {
-	if h.now >= r.probedAt+probeInterval {
-		h.probe(r, r.leader)
+func (e *elector) checkLeader() {
+	if e.replica.host.now >= e.probedAt+probeInterval {
+		e.replica.probe(e.replica.leader)
 	}
 }
 
-func (h *Host) tickFollower(r *replica) {
+func (e *elector) tick() {
+	r, h := e.replica, e.replica.host
 	active := h.now < r.activeUntil
 	if r.leader != 0 {
 		if active {
-			h.watchFor(r, r.leader)
+			r.watchFor(r.leader)
 		}
 		if h.liveness.live(r.leader) {
-			if active && h.now >= r.campaignAt && h.leaderIsFar(r) {
-				h.campaign(r)
-			} else if h.now >= r.auditAt {
-				r.auditAt = h.now + auditInterval
-				h.probeAll(r)
+			if active && h.now >= e.campaignAt && e.leaderIsFar() {
+				e.campaign()
+			} else if h.now >= e.auditAt {
+				e.auditAt = h.now + auditInterval
+				r.probeAll()
 			}
 			return
 		}
 	} else if active {
-		h.watchMembers(r)
+		r.watchMembers()
 	}
-	if h.now >= r.campaignAt {
-		h.campaign(r)
+	if h.now >= e.campaignAt {
+		e.campaign()
 	}
 }
 
-func (h *Host) watchMembers(r *replica) {
+func (r *replica) watchMembers() {
 	for _, m := range r.state.members {
-		h.watchFor(r, m.Node)
+		r.watchFor(m.Node)
 	}
 }
 
 // watchFor watches a member of a range, keenly if readers depend on it.
-func (h *Host) watchFor(r *replica, node topology.NodeID) {
-	if h.keen(r) {
+func (r *replica) watchFor(node topology.NodeID) {
+	h := r.host
+	if r.readers.keen() {
 		h.liveness.watchKeenly(node, h.now)
 	} else {
 		h.liveness.watch(node)
@@ -206,9 +225,9 @@ func (h *Host) peerSuspected(node topology.NodeID) {
 	for _, r := range h.ordered {
 		m := r.state.members.on(node)
 		switch {
-		case !h.usable(r):
+		case !r.usable():
 		case r.leader == node:
-			h.dropLeader(r)
+			r.election.dropLeader()
 		case r.leading != nil && m != nil:
 			r.raft.ReportUnreachable(uint64(m.ID))
 		}
@@ -219,14 +238,14 @@ func (h *Host) peerReturned(node topology.NodeID) {
 	h.tickQuickly()
 	for _, r := range h.ordered {
 		switch {
-		case !h.usable(r) || r.state.members.on(node) == nil:
+		case !r.usable() || r.state.members.on(node) == nil:
 		case r.leading != nil:
-			h.heartbeat(r)
+			r.heartbeat()
 		case r.leader == 0:
-			h.awaitLeader(r)
+			r.election.awaitLeader()
 		default:
 			// The leader may have changed while the two were apart.
-			r.auditAt = min(r.auditAt, h.now+idleInterval)
+			r.election.auditAt = min(r.election.auditAt, h.now+idleInterval)
 		}
 	}
 }

@@ -125,7 +125,7 @@ func TestAForwardedTransferDoesNotBlockTheLeader(t *testing.T) {
 	}
 	deposed := c.replica(3, devices)
 	deposed.raft.TransferLeader(uint64(deposed.self))
-	c.node(3).host.markDirty(deposed)
+	deposed.markDirty()
 	c.run(100 * time.Millisecond)
 	c.crash(3)
 	c.mustWrite(devices, testKey(1))
@@ -136,8 +136,8 @@ func TestALeaderThatIsForgottenAndHeardInOneStepIsKnownAgain(t *testing.T) {
 	c.addLearner(devices, 4)
 	host, r := c.node(4).host, c.replica(4, devices)
 	host.post(func() {
-		host.dropLeader(r)
-		host.stepRaft(r, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(1)), Term: new(r.log.term)})
+		r.election.dropLeader()
+		r.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(1)), Term: new(r.log.term)})
 	})
 	c.run(time.Second)
 	if !c.canRead(4, testKey(1)) {
@@ -221,9 +221,9 @@ func TestAVoterThatCannotCheckItsLeaderGrantsPreVotes(t *testing.T) {
 	// A peer that is suspected already is not suspected again when it restarts. And after
 	// many campaigns, node 3's next is far enough off.
 	c.run(2 * idleSilenceTimeout)
-	c.await("a campaign", 3*time.Second, func() bool { return stale.campaignedAt == c.now })
+	c.await("a campaign", 3*time.Second, func() bool { return stale.election.campaignedAt == c.now })
 	delete(c.cut, [2]topology.NodeID{4, 3})
-	c.node(4).host.heartbeat(c.replica(4, devices))
+	c.replica(4, devices).heartbeat()
 	c.await("node 3 to follow node 4", time.Second, func() bool { return stale.leader == 4 })
 	c.restore(4, old, true)
 	delete(c.cut, [2]topology.NodeID{3, 4})

@@ -42,12 +42,12 @@ func (e *Entry) FirstOf(piece *topology.Range) Entry {
 func (h *Host) Feed(id topology.RangeID, done func(last Entry, found bool)) {
 	h.postAlways(func() {
 		r := h.replicas[id]
-		if r == nil || !h.usable(r) {
+		if r == nil || !r.usable() {
 			done(Entry{}, false)
 			return
 		}
 		r.fedUntil = h.now + FeedFor
-		done(h.lastEntry(r), true)
+		done(r.lastEntry(), true)
 	})
 }
 
@@ -58,52 +58,52 @@ func (h *Host) Export(id topology.RangeID, done func(last Entry, export statemac
 
 func (h *Host) export(id topology.RangeID, done func(last Entry, export statemachine.Export)) {
 	switch r := h.replicas[id]; {
-	case r == nil || !h.usable(r):
+	case r == nil || !r.usable():
 		done(Entry{}, nil)
 	case r.job != nil:
-		h.betweenJobs(r, func() { h.export(id, done) })
+		r.betweenJobs(func() { h.export(id, done) })
 	default:
 		r.fedUntil = h.now + FeedFor
 		export := r.data.Export()
 		if urgent, paced := export.(statemachine.Urgent); paced {
 			urgent.Hurry()
 		}
-		done(h.lastEntry(r), export)
+		done(r.lastEntry(), export)
 	}
 }
 
-func (h *Host) lastEntry(r *replica) Entry {
+func (r *replica) lastEntry() Entry {
 	s := &r.state
-	return Entry{Range: s.desc, Index: s.index, Term: s.term, Closed: s.closed, Oldest: s.oldest, Leader: r.leader, Ahead: h.closesAhead(r)}
+	return Entry{Range: s.desc, Index: s.index, Term: s.term, Closed: s.closed, Oldest: s.oldest, Leader: r.leader, Ahead: r.readers.closesAhead()}
 }
 
-func (h *Host) feeds(r *replica) bool { return h.now < r.fedUntil && h.usable(r) }
+func (r *replica) feeds() bool { return r.host.now < r.fedUntil && r.usable() }
 
 // feedWrites passes on the entry that the replica's state has just reached.
-func (h *Host) feedWrites(r *replica, e *writesEntry) {
-	if !h.feeds(r) {
+func (r *replica) feedWrites(e *writesEntry) {
+	if !r.feeds() {
 		return
 	}
-	entry := h.lastEntry(r)
+	entry := r.lastEntry()
 	for i, outcome := range e.outcomes {
 		entry.Writes = append(entry.Writes, StampedWrite{outcome.stamp, e.writes[i].command})
 	}
-	h.config.OnEntry(entry)
+	r.host.config.OnEntry(entry)
 }
 
 // feedOther is feedWrites for any other entry. If it was a split that took effect, cuts are its own.
-func (h *Host) feedOther(r *replica, cuts []Cut) {
-	if !h.feeds(r) {
+func (r *replica) feedOther(cuts []Cut) {
+	if !r.feeds() {
 		return
 	}
-	entry := h.lastEntry(r)
+	entry := r.lastEntry()
 	for _, cut := range cuts {
-		piece := h.replicas[cut.ID]
+		piece := r.host.replicas[cut.ID]
 		if piece == nil {
 			// The followers find an entry missing, and take a new snapshot.
 			return
 		}
 		entry.Pieces = append(entry.Pieces, piece.state.desc)
 	}
-	h.config.OnEntry(entry)
+	r.host.config.OnEntry(entry)
 }

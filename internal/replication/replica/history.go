@@ -60,10 +60,10 @@ func (r *replica) limitAcknowledgement(m *raftpb.Message) *raftpb.Message {
 }
 
 // reviewHistory notes whether a running replica holds all history.
-func (h *Host) reviewHistory(r *replica) {
+func (r *replica) reviewHistory() {
 	r.complete = r.data.History().Complete()
 	if r.complete && r.withheld != nil {
-		h.deliver(r, r.withheld)
+		r.deliver(r.withheld)
 		r.withheld = nil
 	}
 }
@@ -102,7 +102,7 @@ func (t *historyTransfer) tick() {
 func (t *historyTransfer) nextToPull() (next *replica) {
 	h := t.host
 	for _, r := range h.ordered {
-		if !r.complete && h.now >= r.pullAt && h.usable(r) && r.state.members.withID(r.self).needsHistory() &&
+		if !r.complete && h.now >= r.pullAt && r.usable() && r.state.members.withID(r.self).needsHistory() &&
 			(next == nil || r.role().Votes() && !next.role().Votes()) {
 			next = r
 		}
@@ -110,18 +110,18 @@ func (t *historyTransfer) nextToPull() (next *replica) {
 	return next
 }
 
-func (p *historyPull) current(h *Host) bool { return h.usable(p.r) && p.r.data == p.data }
+func (p *historyPull) current() bool { return p.r.usable() && p.r.data == p.data }
 
 func (t *historyTransfer) ask(p *historyPull, want []byte) {
 	h := t.host
 	r := p.r
 	sources := slices.DeleteFunc(r.state.members.without(h.node), func(m member) bool { return !h.liveness.live(m.Node) })
-	if want == nil || len(sources) == 0 || !p.current(h) {
+	if want == nil || len(sources) == 0 || !p.current() {
 		t.endPull(p, false)
 		return
 	}
 	p.source, p.deadline = sources[(r.pullSource+int(r.id))%len(sources)].Node, h.now+historyTimeout
-	h.tell(r, p.source, message{kind: kindWantHistory, number: p.number, payload: append(keys.AppendSpan(nil, r.state.desc.Span), want...)})
+	r.tell(p.source, message{kind: kindWantHistory, number: p.number, payload: append(keys.AppendSpan(nil, r.state.desc.Span), want...)})
 }
 
 // serve goes by span, because the two nodes may be on different sides of a split or merge.
@@ -157,12 +157,12 @@ func (t *historyTransfer) handleAnswer(m *message) {
 	if p == nil || p.number != m.number || p.deadline == 0 {
 		return
 	}
-	if !m.flag && p.current(h) {
+	if !m.flag && p.current() {
 		// Either side may have yet to apply what the other knows to be committed.
-		h.sendNews(p.r, m.node)
-		h.probe(p.r, m.node)
+		p.r.sendNews(m.node)
+		p.r.probe(m.node)
 	}
-	if !m.flag || !p.current(h) {
+	if !m.flag || !p.current() {
 		t.endPull(p, false)
 		return
 	}
@@ -172,7 +172,7 @@ func (t *historyTransfer) handleAnswer(m *message) {
 	p.deadline = 0
 	var err error
 	h.background(func() { err = history.Fill(piece) }, func() {
-		if err != nil && p.current(h) {
+		if err != nil && p.current() {
 			h.logger.Warn("could not store a piece of history", "range", p.r.id, "error", err)
 		}
 		t.endPull(p, err == nil)
@@ -183,10 +183,10 @@ func (t *historyTransfer) endPull(p *historyPull, progressed bool) {
 	h := t.host
 	r := p.r
 	t.pull = nil
-	if !h.usable(r) {
+	if !r.usable() {
 		return
 	}
-	h.reviewHistory(r)
+	r.reviewHistory()
 	if !progressed {
 		r.pullAt = h.now + historyBackoff
 		r.pullSource++

@@ -33,7 +33,7 @@ func TestAVoterThatLacksHistoryFollowsButHelpsToCommitNothing(t *testing.T) {
 				t.Fatalf("%s does not keep up", name)
 			}
 		}
-		if !c.node(partial).host.rangeStatus(c.replica(partial, devices)).CatchingUp {
+		if !c.replica(partial, devices).status().CatchingUp {
 			t.Errorf("%s does not say that it is catching up", name)
 		}
 		c.crash(2)

@@ -229,7 +229,7 @@ func (h *Host) handle(m *message) {
 		h.handleMergeStep(m)
 	default:
 		if r := h.addressee(m); r != nil {
-			h.handleAtReplica(r, m)
+			r.handle(m)
 		}
 	}
 }
@@ -245,12 +245,12 @@ func (h *Host) addressee(m *message) *replica {
 	}
 	if r == nil {
 		if parent := h.splittingInto(m.rangeID); parent != nil {
-			h.retryAfterJob(parent, m)
+			parent.retryAfterJob(m)
 			return nil
 		}
 	}
 	switch {
-	case r != nil && r.self == m.to && h.usable(r):
+	case r != nil && r.self == m.to && r.usable():
 		return r
 	case m.kind != kindRaft && m.kind != kindClose && m.kind != kindProbe:
 	case r == nil || r.self < m.to:
@@ -258,7 +258,7 @@ func (h *Host) addressee(m *message) *replica {
 	case r.self > m.to && m.to != 0:
 		h.frames.send(m.node, m.reply(kindLost))
 	case r.self == m.to && (r.condition == broken || r.condition == running):
-		h.frames.send(m.node, h.lack(r, m.reply(kindAbsent)))
+		h.frames.send(m.node, r.lack(m.reply(kindAbsent)))
 	}
 	return nil
 }
@@ -274,16 +274,16 @@ func (h *Host) splittingInto(id topology.RangeID) *replica {
 }
 
 // retryAfterJob handles a message again once the replica's job has ended.
-func (h *Host) retryAfterJob(r *replica, m *message) {
+func (r *replica) retryAfterJob(m *message) {
 	later := *m
-	h.betweenJobs(r, h.step(func() { h.handle(&later) }))
+	r.betweenJobs(r.host.step(func() { r.host.handle(&later) }))
 }
 
 // lack makes m say what an unusable replica needs. While its votes and log are intact, a
 // snapshot is enough, and a range with no leader can send one.
-func (h *Host) lack(r *replica, m message) message {
+func (r *replica) lack(m message) message {
 	m.kind = kindLost
-	if r.epoch == h.identity.epoch {
+	if r.epoch == r.host.identity.epoch {
 		m.kind = kindAbsent
 	}
 	if l := r.log; m.kind == kindAbsent && l.baseIndex <= l.commit && l.commit <= l.lastIndex() {
@@ -292,20 +292,20 @@ func (h *Host) lack(r *replica, m message) message {
 	return m
 }
 
-func (h *Host) handleAtReplica(r *replica, m *message) {
+func (r *replica) handle(m *message) {
 	switch m.kind {
 	case kindRaft:
-		h.handleRaft(r, m)
+		r.handleRaft(m)
 	case kindClose:
-		h.handleClose(r, m)
+		r.readers.handleClose(m)
 	case kindAbsent, kindLost:
-		h.handleMissing(r, m)
+		r.handleMissing(m)
 	case kindNotLeader:
 		if r.leader == m.node {
-			h.dropLeader(r)
+			r.election.dropLeader()
 		}
 	case kindMergeReport:
-		h.handleMergeReport(r, m)
+		r.handleMergeReport(m)
 	}
 }
 
@@ -377,7 +377,7 @@ func (h *Host) tick() {
 	h.checkpoints.tick()
 	h.led, h.ledBefore = ledRanges{tick: h.led.tick + 1}, h.led
 	for _, r := range h.ordered {
-		h.tickReplica(r)
+		r.tick()
 	}
 	h.sender.tick()
 	h.receiver.tick()

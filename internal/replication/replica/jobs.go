@@ -19,7 +19,8 @@ type dataJob struct {
 	then []func()
 }
 
-func (h *Host) startJob(r *replica, work, finish func()) {
+func (r *replica) startJob(work, finish func()) {
+	h := r.host
 	job := &dataJob{run: sync.OnceFunc(work), finish: finish}
 	r.job = job
 	h.jobs++
@@ -28,10 +29,10 @@ func (h *Host) startJob(r *replica, work, finish func()) {
 		h.postAlways(func() {
 			h.jobs--
 			if r.job == job {
-				h.finishJob(r)
+				r.finishJob()
 			}
 			for _, step := range job.then {
-				h.betweenJobs(r, step)
+				r.betweenJobs(step)
 			}
 			h.shutdown.check()
 		})
@@ -39,8 +40,8 @@ func (h *Host) startJob(r *replica, work, finish func()) {
 }
 
 // betweenJobs runs a step that needs the replica's data, at once or as soon as its job has ended.
-func (h *Host) betweenJobs(r *replica, step func()) {
-	if r == nil || r.job == nil {
+func (r *replica) betweenJobs(step func()) {
+	if r.job == nil {
 		step()
 	} else {
 		r.job.then = append(r.job.then, step)
@@ -49,7 +50,7 @@ func (h *Host) betweenJobs(r *replica, step func()) {
 
 // finishJob gives the replica's data back to the steps. If the job is not done, it runs it here or
 // waits for it, which holds up every range. So only rare events call it early.
-func (h *Host) finishJob(r *replica) {
+func (r *replica) finishJob() {
 	job := r.job
 	if job == nil {
 		return
@@ -58,22 +59,22 @@ func (h *Host) finishJob(r *replica) {
 	r.job = nil
 	job.finish()
 	r.confirmApplied()
-	h.markDirty(r)
+	r.markDirty()
 }
 
 // startNextJob gives an idle replica its next work. Saving and forgetting go first, so that a
 // range whose writes never pause still gets both.
-func (h *Host) startNextJob(r *replica) {
+func (r *replica) startNextJob() {
 	switch {
-	case r.job != nil || h.stopped:
+	case r.job != nil || r.host.stopped:
 	case r.saveDue:
-		h.checkpoints.save(r)
+		r.host.checkpoints.save(r)
 	case r.forgetDue:
 		r.forgetDue = false
 		data, oldest := r.data, r.state.oldest
-		h.startJob(r, func() { data.Forget(oldest) }, func() {})
+		r.startJob(func() { data.Forget(oldest) }, func() {})
 	default:
-		h.applyCommitted(r)
+		r.applyCommitted()
 		r.confirmApplied()
 	}
 }

@@ -53,8 +53,9 @@ func (p *peer) roundTrip() time.Duration { return slices.Min(p.roundTrips[:]) }
 
 // leaderIsFar reports whether a follower could do better than its leader. The
 // leader would find that out by itself, but only over its slow links.
-func (h *Host) leaderIsFar(r *replica) bool {
-	return h.liveness.isFar(r, r.leader) && r.role().Votes() && !h.unfitToLead(r.state.members.withID(r.self))
+func (e *elector) leaderIsFar() bool {
+	r := e.replica
+	return e.replica.host.liveness.isFar(r, r.leader) && r.role().Votes() && !e.replica.host.unfitToLead(r.state.members.withID(r.self))
 }
 
 // tickLag takes the time that the sync under way has lasted, or 0.

@@ -67,11 +67,11 @@ type ledRanges struct {
 }
 
 // closesAhead is what the range's leader has decided, as far as this replica knows.
-func (h *Host) closesAhead(r *replica) bool { return h.now < r.aheadUntil }
+func (c *closer) closesAhead() bool { return c.replica.host.now < c.aheadUntil }
 
 // lead is how far ahead of the clock a range that closes ahead does so.
-func (h *Host) lead(r *replica) time.Duration {
-	return min(time.Duration(1+r.lead.skips)*tickInterval+r.lead.currentMargin(), h.settings.Lead)
+func (c *closer) lead() time.Duration {
+	return min(time.Duration(1+c.control.skips)*tickInterval+c.control.currentMargin(), c.replica.host.settings.Lead)
 }
 
 func (c *leadControl) currentMargin() time.Duration {
@@ -94,44 +94,45 @@ func (c *leadControl) applied(now time.Duration, closed topology.Stamp) {
 }
 
 // reviewLead takes in a leader's demand at every tick.
-func (h *Host) reviewLead(r *replica) {
-	c, demand := &r.lead, r.demand
-	r.demand = Demand{Stamp: demand.Stamp}
-	fade := math.Exp(-(h.now - c.updatedAt).Seconds())
-	c.reads, c.updatedAt = c.reads*fade+float64(demand.Reads), h.now
-	c.urgentWrites, c.otherWrites = c.urgentWrites*fade, c.otherWrites*fade
-	if surplus := c.reads - readsPerUrgentWrite*c.urgentWrites; surplus >= aheadSharedReads {
+func (c *closer) reviewLead() {
+	h := c.replica.host
+	control, demand := &c.control, c.demand
+	c.demand = Demand{Stamp: demand.Stamp}
+	fade := math.Exp(-(h.now - control.updatedAt).Seconds())
+	control.reads, control.updatedAt = control.reads*fade+float64(demand.Reads), h.now
+	control.urgentWrites, control.otherWrites = control.urgentWrites*fade, control.otherWrites*fade
+	if surplus := control.reads - readsPerUrgentWrite*control.urgentWrites; surplus >= aheadSharedReads {
 		// Writes alone never start a lead, however many would share a tick.
-		h.led.reads += surplus + min(c.otherWrites, surplus)
+		h.led.reads += surplus + min(control.otherWrites, surplus)
 		if max(h.led.reads, h.ledBefore.reads) >= aheadAloneReads {
-			r.aheadUntil = max(r.aheadUntil, h.now+aheadLinger)
+			c.aheadUntil = max(c.aheadUntil, h.now+aheadLinger)
 		}
 	}
-	if !h.closesAhead(r) {
-		c.window, c.windowFrom, c.margin, c.skips = Demand{}, h.now, 0, 0
+	if !c.closesAhead() {
+		control.window, control.windowFrom, control.margin, control.skips = Demand{}, h.now, 0, 0
 		return
 	}
-	h.led.ahead, h.led.margins = h.led.ahead+1, h.led.margins+c.currentMargin()
-	c.skips--
-	if c.skips < 0 {
-		r.leading.closeDue, c.skips = true, h.ticksToSkip(r)
+	h.led.ahead, h.led.margins = h.led.ahead+1, h.led.margins+control.currentMargin()
+	control.skips--
+	if control.skips < 0 {
+		c.replica.leading.closeDue, control.skips = true, c.ticksToSkip()
 	}
-	c.window = c.window.Add(demand)
-	if h.now-c.windowFrom >= marginInterval && c.window.Reads+c.window.Waits >= marginReads {
-		c.margin = min(c.nextMargin(), h.settings.Lead-tickInterval)
-		c.window, c.windowFrom = Demand{}, h.now
+	control.window = control.window.Add(demand)
+	if h.now-control.windowFrom >= marginInterval && control.window.Reads+control.window.Waits >= marginReads {
+		control.margin = min(control.nextMargin(), h.settings.Lead-tickInterval)
+		control.window, control.windowFrom = Demand{}, h.now
 	}
 }
 
 // ticksToSkip makes the ranges of a node close at the same ticks, so that they share frames and syncs.
-func (h *Host) ticksToSkip(r *replica) int {
-	led, limit := &h.ledBefore, h.settings.Lead
+func (c *closer) ticksToSkip() int {
+	led, limit := &c.replica.host.ledBefore, c.replica.host.settings.Lead
 	period := (led.ahead + closesPerTick - 1) / closesPerTick
 	if margin := led.margins / time.Duration(max(led.ahead, 1)); margin >= slowMargin {
 		period = max(period, 2, int((limit-margin)/tickInterval))
 	}
 	period = min(period, maxPeriod, int(limit*2/3/tickInterval))
-	if period <= 1 || r.lead.urgentWrites >= waitedForWrites && r.lead.currentMargin() < slowMargin {
+	if period <= 1 || c.control.urgentWrites >= waitedForWrites && c.control.currentMargin() < slowMargin {
 		return 0
 	}
 	return period - 1 - int(led.tick%uint64(period))

@@ -66,15 +66,16 @@ func (l *leadership) follower(id topology.ReplicaID) *follower {
 	return f
 }
 
-func (h *Host) becomeLeader(r *replica) {
+func (r *replica) becomeLeader() {
+	h := r.host
 	h.elections++
 	r.leading = &leadership{
 		term: r.log.term, followers: map[topology.ReplicaID]*follower{}, closing: r.state.closed,
 		roundAt: h.now + tickInterval, appliedAtRound: r.log.lastIndex(), lastAtRound: r.log.lastIndex(), majorityAt: h.now,
 	}
-	r.campaigns, r.leading.closeDue, r.lead.timed = 0, true, 0
-	h.activate(r)
-	h.proposeSoon(r)
+	r.election.campaigns, r.leading.closeDue, r.readers.control.timed = 0, true, 0
+	r.activate()
+	r.writes.proposeSoon()
 }
 
 func (r *replica) noteFollower(m *message) {
@@ -85,13 +86,13 @@ func (r *replica) noteFollower(m *message) {
 }
 
 // handleMissing acts on word that a member does not have its replica.
-func (h *Host) handleMissing(r *replica, m *message) {
+func (r *replica) handleMissing(m *message) {
 	if r.leader == m.node {
-		h.dropLeader(r)
+		r.election.dropLeader()
 	}
 	// A snapshot from before that entry may be of no use to the member.
-	h.hearOfCommit(r, m.index, m.term)
-	if !h.usable(r) {
+	r.hearOfCommit(m.index, m.term)
+	if !r.usable() {
 		return
 	}
 	missing := r.state.members.withID(m.from)
@@ -104,13 +105,14 @@ func (h *Host) handleMissing(r *replica, m *message) {
 		r.raft.ReportUnreachable(uint64(m.from))
 	}
 	// A range with no leader may need that member's vote to get one.
-	if m.kind == kindAbsent && (r.leading != nil || r.leader == 0 && missing.Role.Votes() && r.campaigns > 2) {
-		h.sender.offer(r, missing)
+	if m.kind == kindAbsent && (r.leading != nil || r.leader == 0 && missing.Role.Votes() && r.election.campaigns > 2) {
+		r.host.sender.offer(r, missing)
 	}
 }
 
 // responsive reports whether a member can be expected to vote and take entries.
-func (h *Host) responsive(r *replica, m *member) bool {
+func (r *replica) responsive(m *member) bool {
+	h := r.host
 	if m.Node == h.node || r.leading == nil {
 		return h.liveness.live(m.Node)
 	}
@@ -118,61 +120,62 @@ func (h *Host) responsive(r *replica, m *member) bool {
 }
 
 // hasMajority reports whether the range can commit, as far as this replica knows.
-func (h *Host) hasMajority(r *replica) bool {
+func (r *replica) hasMajority() bool {
 	return r.state.members.majority(func(m *member) bool {
 		if m.ID == r.self {
 			return r.counts()
 		}
-		return h.responsive(r, m) && (r.leading == nil || !r.leading.follower(m.ID).partial)
+		return r.responsive(m) && (r.leading == nil || !r.leading.follower(m.ID).partial)
 	})
 }
 
 // caughtUp reports whether a member is caught up and holds the whole history.
-func (h *Host) caughtUp(r *replica, m *member) bool {
-	if m.Node == h.node {
+func (r *replica) caughtUp(m *member) bool {
+	if m.Node == r.host.node {
 		return r.complete
 	}
 	f := r.leading.follower(m.ID)
-	return h.responsive(r, m) && f.ready && !f.partial
+	return r.responsive(m) && f.ready && !f.partial
 }
 
-func (h *Host) heartbeat(r *replica) {
+func (r *replica) heartbeat() {
 	r.raft.Tick()
-	h.markDirty(r)
+	r.markDirty()
 }
 
-func (h *Host) tickLeader(r *replica) {
+func (r *replica) tickLeader() {
+	h := r.host
 	l := r.leading
-	ahead, writing := h.closesAhead(r), r.queued.bytes > 0 || len(r.pending) > 0
-	if ahead || writing || r.demand.Stamp > l.closing {
-		h.activate(r)
+	ahead, writing := r.readers.closesAhead(), r.writes.queued.bytes > 0 || len(r.writes.pending) > 0
+	if ahead || writing || r.readers.demand.Stamp > l.closing {
+		r.activate()
 		// Writes get the same stamp if they wait for the next entry that closes.
-		if !ahead || l.closeDue || r.demand.Stamp > l.closing || r.queued.bytes >= promptBytes {
-			h.proposeSoon(r)
+		if !ahead || l.closeDue || r.readers.demand.Stamp > l.closing || r.writes.queued.bytes >= promptBytes {
+			r.writes.proposeSoon()
 		}
 	}
 	if h.now < r.activeUntil {
-		h.watchMembers(r)
+		r.watchMembers()
 	}
 	if l.successor != 0 && h.now >= l.transferAt+transferTimeout+2*h.liveness.lag.current {
 		// Naming the leader itself cancels a transfer.
 		l.successor = 0
 		r.raft.TransferLeader(uint64(r.self))
-		h.proposeSoon(r)
+		r.writes.proposeSoon()
 	}
 	if h.now >= l.roundAt || len(r.changes) > 0 || h.draining {
-		h.reviewFollowers(r)
-		if r.state.members.majority(func(m *member) bool { return h.responsive(r, m) && !l.follower(m.ID).absent }) {
+		r.reviewFollowers()
+		if r.state.members.majority(func(m *member) bool { return r.responsive(m) && !l.follower(m.ID).absent }) {
 			l.majorityAt = h.now
 		} else if h.now >= l.majorityAt+stepDownAfter {
-			h.restartRaft(r)
+			r.restartRaft()
 			return
 		}
-		h.pursueChanges(r)
+		r.pursueChanges()
 		if h.draining || !r.complete {
-			h.handOver(r, func(*member) bool { return true })
+			r.handOver(func(*member) bool { return true })
 		} else if h.liveness.slow() {
-			h.handOver(r, func(m *member) bool { return slowerThan(h.liveness.lag.current, h.liveness.peer(m.Node).lag) })
+			r.handOver(func(m *member) bool { return slowerThan(h.liveness.lag.current, h.liveness.peer(m.Node).lag) })
 		}
 	}
 }
@@ -180,7 +183,8 @@ func (h *Host) tickLeader(r *replica) {
 // reviewFollowers sends heartbeats or snapshots to members that have fallen
 // behind. Raft resends entries only in answer to a heartbeat, and a range whose
 // members are all up to date sends none.
-func (h *Host) reviewFollowers(r *replica) {
+func (r *replica) reviewFollowers() {
+	h := r.host
 	l, lagging := r.leading, false
 	r.settled = r.log.lastIndex()
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
@@ -208,45 +212,46 @@ func (h *Host) reviewFollowers(r *replica) {
 		return
 	}
 	if lagging {
-		h.heartbeat(r)
+		r.heartbeat()
 		h.tickQuickly()
 	}
 	l.roundAt, l.appliedAtRound, l.lastAtRound = h.now+roundInterval, r.state.index, r.log.lastIndex()
 }
 
 // canLead reports whether a member could take over at once.
-func (h *Host) canLead(r *replica, m *member) bool {
+func (r *replica) canLead(m *member) bool {
+	h := r.host
 	return m.Node != h.node && (m.Role == topology.Voter || m.Role == topology.IncomingVoter) && !m.leaving &&
-		h.caughtUp(r, m) && r.leading.follower(m.ID).applied >= r.changedAt && !h.unfitToLead(m) && !h.liveness.isFar(r, m.Node)
+		r.caughtUp(m) && r.leading.follower(m.ID).applied >= r.changedAt && !h.unfitToLead(m) && !h.liveness.isFar(r, m.Node)
 }
 
 // handOver transfers leadership to a member that suits, an incoming voter first.
-func (h *Host) handOver(r *replica, suits func(*member) bool) {
+func (r *replica) handOver(suits func(*member) bool) {
 	l := r.leading
-	if !r.canAdminister() || l.transferAt != 0 && h.now < l.transferAt+transferBackoff {
+	if !r.canAdminister() || l.transferAt != 0 && r.host.now < l.transferAt+transferBackoff {
 		return
 	}
 	var best *member
 	count := uint64(len(r.state.members))
 	for i := range count {
 		m := &r.state.members[(i+uint64(r.id))%count]
-		if h.canLead(r, m) && suits(m) && (best == nil || m.Role == topology.IncomingVoter) {
+		if r.canLead(m) && suits(m) && (best == nil || m.Role == topology.IncomingVoter) {
 			best = m
 		}
 	}
 	if best != nil {
-		h.transfer(r, best)
+		r.transfer(best)
 	}
 }
 
-func (h *Host) transfer(r *replica, to *member) {
-	if h.closesAhead(r) {
+func (r *replica) transfer(to *member) {
+	if r.readers.closesAhead() {
 		// Readers need a longer lead to last through the handover.
-		r.lead.margin, r.leading.closeDue, r.urgent = r.lead.currentMargin()+tickInterval/2, true, true
-		h.proposeDue(r)
+		r.readers.control.margin, r.leading.closeDue, r.writes.urgent = r.readers.control.currentMargin()+tickInterval/2, true, true
+		r.writes.proposeDue()
 	}
-	r.leading.successor, r.leading.transferAt = to.Node, h.now
+	r.leading.successor, r.leading.transferAt = to.Node, r.host.now
 	r.raft.TransferLeader(uint64(to.ID))
-	h.activate(r)
-	h.markDirty(r)
+	r.activate()
+	r.markDirty()
 }

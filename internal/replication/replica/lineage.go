@@ -55,20 +55,20 @@ func readLineage(in *wire.Reader) lineage {
 func (h *Host) learnSplits(l lineage) {
 	for _, entry := range l {
 		if r := h.replicas[entry.parent]; r != nil {
-			h.learnCommit(r, entry.index, entry.term)
+			r.learnCommit(entry.index, entry.term)
 		}
 	}
 }
 
 // learnCommit takes word from outside Raft that an entry is committed.
-func (h *Host) learnCommit(r *replica, index, term uint64) {
+func (r *replica) learnCommit(index, term uint64) {
 	if r.condition != running || index <= r.state.index {
 		return
 	}
-	h.advance(r)
+	r.advance()
 	if r.condition == running && index > r.log.commit && r.log.matches(index, term) {
 		r.log.commit = index
-		h.restartRaft(r)
+		r.restartRaft()
 	}
 }
 

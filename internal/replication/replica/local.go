@@ -163,7 +163,7 @@ func (x *localIndex) republish(change func(), replicas ...*replica) {
 	var retired []*Local
 	var waiting []waiter
 	for _, r := range replicas {
-		x.host.finishJob(r)
+		r.finishJob()
 	}
 	for _, r := range replicas {
 		if r.local != nil {
@@ -171,8 +171,8 @@ func (x *localIndex) republish(change func(), replicas ...*replica) {
 			r.local.retired = true
 			retired = append(retired, r.local)
 		}
-		waiting = append(waiting, r.waiters...)
-		r.local, r.waiters = nil, nil
+		waiting = append(waiting, r.readers.waiters...)
+		r.local, r.readers.waiters = nil, nil
 	}
 	change()
 	fresh := x.build()
@@ -180,7 +180,7 @@ func (x *localIndex) republish(change func(), replicas ...*replica) {
 		local.pins.Unlock()
 	}
 	for _, r := range fresh {
-		x.host.announce(r)
+		r.announce()
 	}
 	for _, w := range waiting {
 		w.done()
@@ -190,7 +190,7 @@ func (x *localIndex) republish(change func(), replicas ...*replica) {
 // refresh hides every replica that is no longer usable, and shows every one
 // that has become so.
 func (x *localIndex) refresh() {
-	stale := slices.DeleteFunc(slices.Clone(x.host.ordered), func(r *replica) bool { return r.local == nil || x.host.usable(r) })
+	stale := slices.DeleteFunc(slices.Clone(x.host.ordered), func(r *replica) bool { return r.local == nil || r.usable() })
 	slices.SortFunc(stale, byStartKey)
 	x.republish(func() {}, stale...)
 }
@@ -204,11 +204,11 @@ func (x *localIndex) build() (fresh []*replica) {
 	h := x.host
 	table := &localTable{byID: make(map[topology.RangeID]*Local, len(h.ordered))}
 	for _, r := range h.ordered {
-		if !h.usable(r) {
+		if !r.usable() {
 			continue
 		}
 		if r.local == nil {
-			r.local = NewLocal(h.lastEntry(r), r.data)
+			r.local = NewLocal(r.lastEntry(), r.data)
 			fresh = append(fresh, r)
 		}
 		table.byID[r.id] = r.local
@@ -221,12 +221,12 @@ func (x *localIndex) build() (fresh []*replica) {
 	return fresh
 }
 
-func (h *Host) announce(r *replica) {
+func (r *replica) announce() {
 	if r.local == nil {
 		return
 	}
 	r.local.leader.Store(uint32(r.leader))
-	if h.config.OnChange != nil {
-		h.config.OnChange(Update{Range: r.state.desc, Leader: r.leader, Term: r.log.term})
+	if r.host.config.OnChange != nil {
+		r.host.config.OnChange(Update{Range: r.state.desc, Leader: r.leader, Term: r.log.term})
 	}
 }

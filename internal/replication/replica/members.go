@@ -19,14 +19,14 @@ const (
 // pursueChanges takes the next step of whatever change the range's state
 // describes. The state alone decides, so a new leader goes on where the last one
 // stopped, and no range stays in a joint configuration.
-func (h *Host) pursueChanges(r *replica) {
-	if !r.canAdminister() || !h.hasMajority(r) {
+func (r *replica) pursueChanges() {
+	if !r.canAdminister() || !r.hasMajority() {
 		return
 	}
 	if r.state.reshaping() {
-		h.pursueMerge(r)
-	} else if next := h.nextMembers(r); next != nil {
-		h.administer(r, r.membersCommand(next), nil)
+		r.pursueMerge()
+	} else if next := r.nextMembers(); next != nil {
+		r.writes.administer(r.membersCommand(next), nil)
 	}
 }
 
@@ -36,10 +36,11 @@ func (r *replica) membersCommand(next members) *command {
 
 // nextMembers returns the members after the next step, or nil if there is none
 // to take yet. Voters come and go only through a joint configuration.
-func (h *Host) nextMembers(r *replica) members {
+func (r *replica) nextMembers() members {
+	h := r.host
 	current := r.state.members
 	if current.joint() {
-		return h.leaveJoint(r)
+		return r.leaveJoint()
 	}
 	r.leading.outgoingSince = 0
 	for i := range current {
@@ -49,15 +50,15 @@ func (h *Host) nextMembers(r *replica) members {
 		switch {
 		case m.Role == topology.Voter:
 			if m.leaving || lost {
-				next = h.enterJoint(r, 0, m.Node)
+				next = r.enterJoint(0, m.Node)
 			}
 		case m.leaving || m.Role == topology.ReadReplica || m.Role == topology.Learner && h.longDown(m.Node):
 			next = current.without(m.Node)
 		case lost && h.liveness.live(m.Node):
 			next = slices.Clone(current)
 			next[i].ID, next[i].epoch = r.state.nextReplica, h.liveness.peer(m.Node).seen.epoch
-		case m.Role == topology.Learner && h.caughtUp(r, m):
-			next = h.enterJoint(r, m.Node, m.replaces)
+		case m.Role == topology.Learner && r.caughtUp(m):
+			next = r.enterJoint(m.Node, m.replaces)
 		}
 		if next != nil {
 			return next
@@ -72,7 +73,7 @@ func (h *Host) longDown(node topology.NodeID) bool {
 
 // enterJoint promotes one node's member and demotes another's. Either may be 0.
 // It returns nil unless a majority of the new voters are caught up.
-func (h *Host) enterJoint(r *replica, promote, demote topology.NodeID) members {
+func (r *replica) enterJoint(promote, demote topology.NodeID) members {
 	next := slices.Clone(r.state.members)
 	if m := next.on(promote); m != nil {
 		m.Role, m.replaces = topology.IncomingVoter, 0
@@ -83,19 +84,19 @@ func (h *Host) enterJoint(r *replica, promote, demote topology.NodeID) members {
 			m.Role = topology.OutgoingVoter
 		}
 	}
-	if !next.majorityExcept(topology.OutgoingVoter, func(m *member) bool { return h.caughtUp(r, m) }) {
+	if !next.majorityExcept(topology.OutgoingVoter, func(m *member) bool { return r.caughtUp(m) }) {
 		return nil
 	}
 	return next
 }
 
-func (h *Host) leaveJoint(r *replica) members {
+func (r *replica) leaveJoint() members {
 	if l := r.leading; r.role() == topology.OutgoingVoter {
 		if l.outgoingSince == 0 {
-			l.outgoingSince = h.now
+			l.outgoingSince = r.host.now
 		}
-		if h.now < l.outgoingSince+outgoingTimeout {
-			h.handOver(r, func(*member) bool { return true })
+		if r.host.now < l.outgoingSince+outgoingTimeout {
+			r.handOver(func(*member) bool { return true })
 			return nil
 		}
 	}
@@ -111,27 +112,27 @@ func (h *Host) leaveJoint(r *replica) members {
 	return next
 }
 
-func (h *Host) applyMembers(r *replica, next members) {
+func (r *replica) applyMembers(next members) {
 	previous, after := r.state.members, r.state
 	after.setMembers(next)
 	if next.withID(r.self) == nil {
 		// The state must never be saved with another replica's id for this node.
-		h.retire(r, after.desc)
+		r.retire(after.desc)
 		return
 	}
 	for _, change := range confChanges(previous, next) {
 		r.raft.ApplyConfChange(change)
 	}
-	h.locals.republish(func() { r.state = after }, r)
+	r.host.locals.republish(func() { r.state = after }, r)
 	for _, m := range previous {
 		if next.withID(m.ID) != nil {
 			continue
 		}
 		if r.leading != nil {
 			delete(r.leading.followers, m.ID)
-			h.sendNews(r, m.Node)
+			r.sendNews(m.Node)
 		} else if r.leader == m.Node {
-			h.dropLeader(r)
+			r.election.dropLeader()
 		}
 	}
 }

@@ -74,7 +74,7 @@ func (Merge) plan(h *Host, r *replica) (plan, *Refusal) {
 		}
 	}
 	for i := range r.state.members {
-		if m := &r.state.members[i]; !h.caughtUp(r, m) || h.unfitToLead(m) {
+		if m := &r.state.members[i]; !r.caughtUp(m) || h.unfitToLead(m) {
 			return plan{}, r.refusef(Busy, "node %d is down, slow or behind", m.Node)
 		}
 	}
@@ -88,13 +88,13 @@ func (Merge) plan(h *Host, r *replica) (plan, *Refusal) {
 }
 
 // pursueMerge needs canAdminister.
-func (h *Host) pursueMerge(r *replica) {
+func (r *replica) pursueMerge() {
 	merge, progress := r.state.merge, &r.leading.merge
 	if merge.phase == notMerging {
 		return
 	}
 	if progress.of != merge {
-		*progress = mergeProgress{of: merge, deadline: h.now + mergeTimeout, reports: map[topology.NodeID]mergeReport{}}
+		*progress = mergeProgress{of: merge, deadline: r.host.now + mergeTimeout, reports: map[topology.NodeID]mergeReport{}}
 	}
 	var count [rightAbsent + 1]int
 	for _, m := range r.state.members {
@@ -104,25 +104,26 @@ func (h *Host) pursueMerge(r *replica) {
 	switch all := len(r.state.members); {
 	case merge.phase == mergeBegun && count[rightFrozen] == all:
 		decision.kind = commandCommitMerge
-	case merge.phase == mergeBegun && (count[rightMovedOn] > 0 || h.now >= progress.deadline ||
-		slices.ContainsFunc(r.state.members, func(m member) bool { return !h.responsive(r, &m) })):
+	case merge.phase == mergeBegun && (count[rightMovedOn] > 0 || r.host.now >= progress.deadline ||
+		slices.ContainsFunc(r.state.members, func(m member) bool { return !r.responsive(&m) })):
 		decision.kind = commandAbortMerge
 	case merge.phase == mergeAborted && (count[rightMovedOn] > 0 || count[rightAbsent] == all):
 		decision.kind = commandEndMerge
 	default:
-		h.askRightSide(r)
+		r.askRightSide()
 		return
 	}
-	h.administer(r, decision, nil)
+	r.writes.administer(decision, nil)
 }
 
-func (h *Host) askRightSide(r *replica) {
+func (r *replica) askRightSide() {
+	h := r.host
 	merge, progress := r.state.merge, &r.leading.merge
 	if h.now < progress.askAt {
 		return
 	}
 	progress.askAt = h.now + tickInterval/2
-	h.activate(r)
+	r.activate()
 	for _, m := range r.state.members {
 		h.frames.send(m.Node, message{
 			kind: kindMergeStep, rangeID: merge.right.id, from: r.self,
@@ -139,12 +140,12 @@ func (h *Host) handleMergeStep(m *message) {
 		report = rightAbsent
 	case r.state.desc.Generation > m.number:
 		report = rightMovedOn
-	case !h.usable(r) || r.state.desc.Generation < m.number:
+	case !r.usable() || r.state.desc.Generation < m.number:
 	case m.flag || !r.state.frozen:
 		if m.flag {
 			r.abortedAt = m.number
 		}
-		h.proposeMergeStep(r, m.flag)
+		r.proposeMergeStep(m.flag)
 	case r.complete:
 		report = rightFrozen
 	}
@@ -161,28 +162,29 @@ func (r *replica) knowsOfAbort() bool {
 	return r.abortedAt == generation || slices.ContainsFunc(r.unapplied(commandThaw, r.log.lastIndex()), func(c command) bool { return c.generation == generation })
 }
 
-func (h *Host) proposeMergeStep(r *replica, thaw bool) {
-	h.activate(r)
+func (r *replica) proposeMergeStep(thaw bool) {
+	r.activate()
 	step := &command{kind: commandFreeze, generation: r.state.desc.Generation}
 	if thaw {
 		step.kind = commandThaw
 	}
 	if r.canAdminister() && (thaw || !r.state.reshaping()) {
-		h.administer(r, step, nil)
+		r.writes.administer(step, nil)
 	}
 }
 
-func (h *Host) handleMergeReport(r *replica, m *message) {
+func (r *replica) handleMergeReport(m *message) {
 	right, report := rangeVersion{id: topology.RangeID(m.index), generation: m.number}, mergeReport(m.term)
 	if r.leading == nil || r.leading.merge.of.right != right || report == rightUndecided || report > rightAbsent {
 		return
 	}
 	r.leading.merge.reports[m.node] = report
-	h.pursueChanges(r)
+	r.pursueChanges()
 }
 
 // applyMergeStep reports whether the command took effect.
-func (h *Host) applyMergeStep(r *replica, c *command) bool {
+func (r *replica) applyMergeStep(c *command) bool {
+	h := r.host
 	s := &r.state
 	at := func(phase mergePhase) bool { return s.merge == pendingMerge{phase, c.right} }
 	switch {
@@ -209,10 +211,10 @@ func (h *Host) absorb(r, right *replica) {
 	s := &r.state
 	// After a restart, the right side may not have replayed its freeze yet.
 	if right != nil {
-		h.applyNow(right)
+		right.applyNow()
 	}
 	if right == nil || right.condition != running || !right.state.frozen || versionOf(right.state.desc) != s.merge.right {
-		h.breakReplica(r, "the range that it merged with is missing here")
+		r.breakDown("the range that it merged with is missing here")
 		return
 	}
 	h.locals.republish(func() {
@@ -225,11 +227,11 @@ func (h *Host) absorb(r, right *replica) {
 		s.merge, s.lineage = pendingMerge{}, s.lineage.with(right.state.lineage...)
 		// Until the store has saved the merge, a restart needs the right side's log.
 		r.data = r.data.Merge(right.data, s.part(), h.whenStored(func() { h.disk.recordTombstone(right.id, mergedAway) }))
-		h.reviewHistory(r)
-		r.aheadUntil, r.demand = max(r.aheadUntil, right.aheadUntil), r.demand.Add(right.demand)
+		r.reviewHistory()
+		r.readers.aheadUntil, r.readers.demand = max(r.readers.aheadUntil, right.readers.aheadUntil), r.readers.demand.Add(right.readers.demand)
 		h.remove(right)
 	}, r, right)
 	refusal := &Refusal{Reason: WrongSpan, Range: s.desc, Leader: r.leader}
-	h.failProposals(right, refusal, refusal)
-	h.abandonWork(right, "it was merged into its left neighbour")
+	right.writes.failAll(refusal, refusal)
+	right.abandonWork("it was merged into its left neighbour")
 }

@@ -67,6 +67,16 @@ type pendingEntry struct {
 	applied           func(tookEffect bool)
 }
 
+// proposer makes log entries of the writes that a replica takes while it leads, and answers them.
+type proposer struct {
+	replica *replica
+	// queued waits to be proposed, and pending to be applied, in order.
+	queued   writeQueue
+	urgent   bool
+	pending  []pendingEntry
+	sequence uint64
+}
+
 func (w write) cost() int64 { return int64(len(w.command)) + proposalOverheadBytes }
 
 // Propose replicates a write, and calls done with its stamp and result once it is
@@ -125,14 +135,14 @@ func (h *Host) enqueue(request *Proposal, p proposal) {
 		h.answer(&p, 0, nil, refusal)
 		return
 	}
-	r.queued.add(p)
+	r.writes.queued.add(p)
 	if request.Urgent {
-		r.lead.urgentWrites++
+		r.readers.control.urgentWrites++
 	} else {
-		r.lead.otherWrites++
+		r.readers.control.otherWrites++
 	}
-	if request.Urgent || !h.closesAhead(r) || h.settings.Lead < tickInterval || r.queued.bytes >= promptBytes {
-		h.proposeSoon(r)
+	if request.Urgent || !r.readers.closesAhead() || h.settings.Lead < tickInterval || r.writes.queued.bytes >= promptBytes {
+		r.writes.proposeSoon()
 	}
 }
 
@@ -143,15 +153,15 @@ func (h *Host) ledReplica(id topology.RangeID) (*replica, *Refusal) {
 	switch {
 	case h.stopped:
 		return nil, h.stoppedRefusal()
-	case r == nil || !h.usable(r):
+	case r == nil || !r.usable():
 		return nil, &Refusal{Reason: NoReplica}
 	}
-	h.activate(r)
+	r.activate()
 	switch {
 	case r.leading == nil && r.leader != 0:
-		h.checkLeader(r)
+		r.election.checkLeader()
 		return r, r.refuse(NotLeader)
-	case !h.hasMajority(r):
+	case !r.hasMajority():
 		return r, r.refuse(NoMajority)
 	case r.leading == nil:
 		return r, r.refuse(NotLeader)
@@ -159,44 +169,46 @@ func (h *Host) ledReplica(id topology.RangeID) (*replica, *Refusal) {
 	return r, nil
 }
 
-func (h *Host) proposeSoon(r *replica) {
-	r.urgent = true
-	h.markDirty(r)
+func (w *proposer) proposeSoon() {
+	w.urgent = true
+	w.replica.markDirty()
 }
 
-func (h *Host) canPropose(r *replica) bool {
+func (w *proposer) canPropose() bool {
+	r := w.replica
 	return r.leading != nil && r.leading.successor == 0 && r.log.lastIndex()-r.state.index < maxUnapplied
 }
 
 // proposeDue makes one entry of the queued writes and the stamp to close.
-func (h *Host) proposeDue(r *replica) {
-	if !r.urgent || !h.canPropose(r) {
+func (w *proposer) proposeDue() {
+	r := w.replica
+	if !w.urgent || !w.canPropose() {
 		return
 	}
-	entry := h.takeWrites(r)
+	entry := w.takeWrites()
 	proposals := entry.proposals
-	r.urgent = len(proposals) > 0 && r.queued.bytes > 0
-	c := command{kind: commandWrites, close: h.stampToClose(r), writes: make([]write, len(proposals))}
+	w.urgent = len(proposals) > 0 && w.queued.bytes > 0
+	c := command{kind: commandWrites, close: r.readers.stampToClose(), writes: make([]write, len(proposals))}
 	if len(proposals) == 0 && c.close <= r.leading.closing {
 		return
 	}
 	for i := range proposals {
 		c.writes[i] = proposals[i].write
 	}
-	if !h.proposeEntry(r, &c, entry) {
-		h.failAll(proposals, &Refusal{Reason: NotLeader, Range: r.state.desc})
+	if !w.proposeEntry(&c, entry) {
+		w.replica.host.failAll(proposals, &Refusal{Reason: NotLeader, Range: r.state.desc})
 		return
 	}
 	r.leading.closing = max(r.leading.closing, c.close)
-	r.lead.proposed(h.now, c.close)
+	r.readers.control.proposed(w.replica.host.now, c.close)
 }
 
 // takeWrites takes the writes of the next entry from the queue. Small ones go first, and a range
 // always has room for one large one, so neither kind can keep the other out.
-func (h *Host) takeWrites(r *replica) (entry pendingEntry) {
-	q, room, largePending := &r.queued, len(r.pending) == 0 || h.loggedBytes < maxLoggedBytes, 0
-	for i := range r.pending {
-		largePending += r.pending[i].largeBytes
+func (w *proposer) takeWrites() (entry pendingEntry) {
+	q, room, largePending := &w.queued, len(w.pending) == 0 || w.replica.host.loggedBytes < maxLoggedBytes, 0
+	for i := range w.pending {
+		largePending += w.pending[i].largeBytes
 	}
 	fits := func(p proposal) bool {
 		return room && (entry.bytes == 0 || entry.bytes+len(p.command) <= maxEntryBytes)
@@ -206,7 +218,7 @@ func (h *Host) takeWrites(r *replica) (entry pendingEntry) {
 	}
 	for len(q.large) > 0 {
 		ahead := largePending + entry.largeBytes
-		if ahead > 0 && (!fits(q.large[0]) || h.closesAhead(r) && ahead >= r.bytesBeforeClosing()) {
+		if ahead > 0 && (!fits(q.large[0]) || w.replica.readers.closesAhead() && ahead >= w.replica.bytesBeforeClosing()) {
 			break
 		}
 		entry.largeBytes += len(q.large[0].command)
@@ -218,7 +230,7 @@ func (h *Host) takeWrites(r *replica) (entry pendingEntry) {
 // bytesBeforeClosing bounds the large writes that a range which closes ahead has proposed and not applied,
 // beyond the first. Its readers' next stamp waits for them, which takes a part of the lead's margin.
 func (r *replica) bytesBeforeClosing() int {
-	return int(r.lead.currentMargin() * appliedPerMillisecond / time.Millisecond / 4)
+	return int(r.readers.control.currentMargin() * appliedPerMillisecond / time.Millisecond / 4)
 }
 
 func (e *pendingEntry) add(p proposal) {
@@ -226,9 +238,10 @@ func (e *pendingEntry) add(p proposal) {
 }
 
 // proposeEntry reports whether Raft took the command.
-func (h *Host) proposeEntry(r *replica, c *command, pending pendingEntry) bool {
-	r.sequence++
-	c.sequence = r.sequence
+func (w *proposer) proposeEntry(c *command, pending pendingEntry) bool {
+	r, h := w.replica, w.replica.host
+	w.sequence++
+	c.sequence = w.sequence
 	// Raft copies the entry.
 	h.scratch = c.append(h.scratch[:0])
 	var err error
@@ -245,10 +258,10 @@ func (h *Host) proposeEntry(r *replica, c *command, pending pendingEntry) bool {
 		for i := range pending.proposals {
 			pending.deadline = min(pending.deadline, pending.proposals[i].deadline)
 		}
-		r.pending = append(r.pending, pending)
+		w.pending = append(w.pending, pending)
 		h.loggedBytes += pending.bytes
 	}
-	h.markDirty(r)
+	r.markDirty()
 	return true
 }
 
@@ -260,60 +273,62 @@ func (r *replica) canAdminister() bool {
 }
 
 // administer needs canAdminister. applied may be nil.
-func (h *Host) administer(r *replica, c *command, applied func(tookEffect bool)) bool {
-	h.activate(r)
-	r.leading.administering = h.proposeEntry(r, c, pendingEntry{applied: applied})
+func (w *proposer) administer(c *command, applied func(tookEffect bool)) bool {
+	r := w.replica
+	r.activate()
+	r.leading.administering = w.proposeEntry(c, pendingEntry{applied: applied})
 	return r.leading.administering
 }
 
 // takePending returns what waits for the entry that is being applied.
-func (h *Host) takePending(r *replica, sequence uint64) pendingEntry {
-	if len(r.pending) == 0 || r.pending[0].term != r.state.term || r.pending[0].sequence != sequence {
+func (w *proposer) takePending(sequence uint64) pendingEntry {
+	if len(w.pending) == 0 || w.pending[0].term != w.replica.state.term || w.pending[0].sequence != sequence {
 		return pendingEntry{}
 	}
-	return h.popPending(r)
+	return w.popPending()
 }
 
-func (h *Host) popPending(r *replica) pendingEntry {
-	first := r.pending[0]
-	r.pending = slices.Delete(r.pending, 0, 1)
-	h.loggedBytes -= first.bytes
-	if (r.queued.bytes >= promptBytes || len(r.queued.large) > 0) && r.leading != nil {
-		h.proposeSoon(r)
+func (w *proposer) popPending() pendingEntry {
+	first := w.pending[0]
+	w.pending = slices.Delete(w.pending, 0, 1)
+	w.replica.host.loggedBytes -= first.bytes
+	if (w.queued.bytes >= promptBytes || len(w.queued.large) > 0) && w.replica.leading != nil {
+		w.proposeSoon()
 	}
 	return first
 }
 
 // refuseOvertaken answers the entries of terms before the one being applied. Had
 // they been committed, they would have come first.
-func (h *Host) refuseOvertaken(r *replica) {
-	for len(r.pending) > 0 && r.pending[0].term < r.state.term {
-		lost := h.popPending(r)
-		h.failAll(lost.proposals, r.refuse(NotLeader))
+func (w *proposer) refuseOvertaken() {
+	for len(w.pending) > 0 && w.pending[0].term < w.replica.state.term {
+		lost := w.popPending()
+		w.replica.host.failAll(lost.proposals, w.replica.refuse(NotLeader))
 		if lost.applied != nil {
 			lost.applied(false)
 		}
 	}
 }
 
-func (h *Host) expireProposals(r *replica) {
-	for len(r.pending) > 0 && h.now >= r.pending[0].deadline {
-		h.failAll(h.popPending(r).proposals, r.outcomeUnknown("no majority answered in time"))
+func (w *proposer) expire() {
+	h := w.replica.host
+	for len(w.pending) > 0 && h.now >= w.pending[0].deadline {
+		h.failAll(w.popPending().proposals, w.replica.outcomeUnknown("no majority answered in time"))
 	}
-	if late := r.queued.takeLate(h.now); len(late) > 0 {
-		h.failAll(late, r.refuse(Overloaded))
+	if late := w.queued.takeLate(h.now); len(late) > 0 {
+		h.failAll(late, w.replica.refuse(Overloaded))
 	}
 }
 
-func (h *Host) failQueued(r *replica, refusal *Refusal) {
-	h.failAll(slices.Concat(r.queued.small, r.queued.large), refusal)
-	r.queued, r.urgent = writeQueue{}, false
+func (w *proposer) failQueued(refusal *Refusal) {
+	w.replica.host.failAll(slices.Concat(w.queued.small, w.queued.large), refusal)
+	w.queued, w.urgent = writeQueue{}, false
 }
 
-// failProposals refuses what was never proposed, and gives the rest the other error.
-func (h *Host) failProposals(r *replica, refusal *Refusal, other error) {
-	h.failQueued(r, refusal)
-	for len(r.pending) > 0 {
-		h.failAll(h.popPending(r).proposals, other)
+// failAll refuses what was never proposed, and gives the rest the other error.
+func (w *proposer) failAll(refusal *Refusal, other error) {
+	w.failQueued(refusal)
+	for len(w.pending) > 0 {
+		w.replica.host.failAll(w.popPending().proposals, other)
 	}
 }

@@ -30,7 +30,7 @@ func TestAFloodOfWritesWaitsOutsideTheLog(t *testing.T) {
 	}
 	r, most := c.replica(leader, devices), 0
 	c.await("the writes", time.Second, func() bool {
-		most = max(most, len(r.pending)*len(large))
+		most = max(most, len(r.writes.pending)*len(large))
 		return saved == writes
 	})
 	if left := c.node(leader).host.loggedBytes; most > maxLoggedBytes+len(large) || left != 0 || *longest > 0 {

@@ -27,12 +27,13 @@ func (Recover) plan(_ *Host, r *replica) (plan, *Refusal) {
 	return plan{}, r.refusef(Invalid, "it has a leader")
 }
 
-func (h *Host) recover(r *replica, c Recover, done func(error)) {
+func (r *replica) recover(c Recover, done func(error)) {
+	h := r.host
 	if r.condition != running || !h.identity.verified {
 		done(r.refusef(NoReplica, "its replica here is damaged, or not ready"))
 		return
 	}
-	if h.usable(r) && r.leader != 0 && h.liveness.live(r.leader) && h.hasMajority(r) {
+	if r.usable() && r.leader != 0 && h.liveness.live(r.leader) && r.hasMajority() {
 		_, refusal := c.plan(h, r)
 		done(refusal)
 		return
@@ -41,21 +42,22 @@ func (h *Host) recover(r *replica, c Recover, done func(error)) {
 		done(r.refusef(Stale, "this replica missed a split or merge, and range %d %s now holds some of its keys; recover another", other.ID, other.Span))
 		return
 	}
-	h.abandonWork(r, "an operator is recovering it")
+	r.abandonWork("an operator is recovering it")
 	r.log.commit = r.log.lastIndex()
-	h.restartRaft(r)
-	h.applyNow(r)
-	h.finishJob(r)
+	r.restartRaft()
+	r.applyNow()
+	r.finishJob()
 	if r.condition != running || h.stopped {
 		done(r.refusef(NoReplica, "its own log ends this replica; recover another"))
 		return
 	}
-	h.restartAsOnlyVoter(r, c, done)
+	r.restartAsOnlyVoter(c, done)
 }
 
 // restartAsOnlyVoter gives the replica a new id, so that no message from the old group
 // reaches it.
-func (h *Host) restartAsOnlyVoter(r *replica, c Recover, done func(error)) {
+func (r *replica) restartAsOnlyVoter(c Recover, done func(error)) {
+	h := r.host
 	s := r.state
 	generation := s.desc.Generation
 	for _, known := range c.Known {
@@ -75,7 +77,7 @@ func (h *Host) restartAsOnlyVoter(r *replica, c Recover, done func(error)) {
 	recovered.changes = []*pendingChange{{phase: following, done: done, plan: plan{
 		outcome: func(*topology.Range) (bool, error) { return recovered.leading != nil, nil },
 	}}}
-	r.data.Save(s.encode(), h.whenStored(func() { h.finishInstall(recovered) }))
+	r.data.Save(s.encode(), h.whenStored(func() { recovered.finishInstall() }))
 }
 
 // overtakenBy returns a newer range that holds some of the keys that the replica

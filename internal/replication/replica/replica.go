@@ -35,6 +35,7 @@ const (
 
 // replica is one range on this node.
 type replica struct {
+	host      *Host
 	id        topology.RangeID
 	self      topology.ReplicaID
 	epoch     Epoch
@@ -66,27 +67,12 @@ type replica struct {
 	changedAt uint64
 	// The leader and its followers watch each other until activeUntil.
 	activeUntil time.Duration
-	// auditAt is when a follower that hears nothing asks whether it still belongs.
-	auditAt, probedAt time.Duration
-	// campaignedAt is the last attempt to be elected, and campaignAt the next.
-	campaignedAt, campaignAt time.Duration
-	campaigns                int
 
-	// queued waits to be proposed, and pending to be applied, in order.
-	queued   writeQueue
-	urgent   bool
-	pending  []pendingEntry
-	sequence uint64
+	election elector
+	writes   proposer
+	readers  closer
 	changes  []*pendingChange
 
-	waiters []waiter
-	// demand is what the leader has not taken in yet, since reportedAt. Its Stamp is the highest ever
-	// waited for. While that is not closed, unmetSince is when closed last rose or the wait began.
-	demand                 Demand
-	reportedAt, unmetSince time.Duration
-	lead                   leadControl
-	// The range closes ahead until aheadUntil. Readers have been held up shortly before stalledUntil.
-	aheadUntil, stalledUntil time.Duration
 	// fedUntil is how long entries are passed on for followers.
 	fedUntil time.Duration
 
@@ -112,11 +98,14 @@ func byRangeID(a, b *replica) int { return cmp.Compare(a.id, b.id) }
 // newReplica needs s to have a member on this node.
 func (h *Host) newReplica(s state, data statemachine.Range) *replica {
 	self := s.members.on(h.node)
-	return &replica{id: s.desc.ID, self: self.ID, epoch: self.epoch, state: s, data: data, changedAt: s.index}
+	r := &replica{host: h, id: s.desc.ID, self: self.ID, epoch: self.epoch, state: s, data: data, changedAt: s.index}
+	r.election.replica, r.writes.replica, r.readers.replica = r, r, r
+	return r
 }
 
 // usable reports whether a replica may vote, acknowledge and answer.
-func (h *Host) usable(r *replica) bool {
+func (r *replica) usable() bool {
+	h := r.host
 	return r.condition == running && r.epoch == h.identity.epoch && h.identity.verified && !h.stopped
 }
 
@@ -129,11 +118,11 @@ func (r *replica) isOnlyVoter() bool {
 // attachLog makes the range's log continue from the replica's state. Entries
 // are kept if they do. Otherwise they are all either within that state or in
 // conflict with it, and so were never committed.
-func (h *Host) attachLog(r *replica) {
-	l := h.disk.logs[r.id]
+func (r *replica) attachLog() {
+	l := r.host.disk.logs[r.id]
 	if l == nil || l.replica != r.self {
 		l = &rangeLog{id: r.id, replica: r.self}
-		h.disk.logs[r.id] = l
+		r.host.disk.logs[r.id] = l
 	}
 	if !l.matches(r.state.index, r.state.term) {
 		l.restartAt(r.state.index, r.state.term)
@@ -151,22 +140,24 @@ func (h *Host) attachLog(r *replica) {
 
 // launch starts a replica from a state that the store has been given, unless the
 // log shows that the replica has since been further, or has been removed.
-func (h *Host) launch(r *replica) {
+func (r *replica) launch() {
+	h := r.host
 	switch l := h.disk.logs[r.id]; {
 	case l.bars(r.self):
-		h.dropData(r)
+		r.dropData()
 	case l != nil && l.replica == r.self && l.baseIndex > r.state.index:
 		h.logger.Warn("a replica's saved data is older than its log; it will be rebuilt from peers", "range", r.id)
 		r.log, r.condition = l, broken
 	default:
-		h.attachLog(r)
+		r.attachLog()
 		h.disk.record(r.log, r.log.lastIndex())
-		h.restartRaft(r)
+		r.restartRaft()
 	}
 }
 
 // finishInstall runs once the store has saved a replica's first state.
-func (h *Host) finishInstall(r *replica) {
+func (r *replica) finishInstall() {
+	h := r.host
 	if r.condition != installing {
 		return
 	}
@@ -174,14 +165,14 @@ func (h *Host) finishInstall(r *replica) {
 		h.identity.moved = 0
 		h.disk.recordIdentity()
 	}
-	h.launch(r)
+	r.launch()
 	h.locals.republish(func() {})
 }
 
 // restartRaft gives a replica a new Raft group, as a follower with no leader. As
 // after a crash, whatever the old group had not yet handed over is lost.
-func (h *Host) restartRaft(r *replica) {
-	h.finishJob(r)
+func (r *replica) restartRaft() {
+	r.finishJob()
 	r.applyTo = r.state.index
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: uint64(r.self), Storage: raftStorage{r.log, r.state.members}, Applied: r.state.index,
@@ -198,13 +189,14 @@ func (h *Host) restartRaft(r *replica) {
 		panic(fmt.Sprintf("BUG: range %d: %v", r.id, err))
 	}
 	r.raft, r.condition, r.withheld = node, running, nil
-	h.reviewHistory(r)
-	h.setLeader(r, 0)
-	h.awaitLeader(r)
-	h.markDirty(r)
+	r.reviewHistory()
+	r.setLeader(0)
+	r.election.awaitLeader()
+	r.markDirty()
 }
 
-func (h *Host) markDirty(r *replica) {
+func (r *replica) markDirty() {
+	h := r.host
 	if !r.dirty {
 		r.dirty = true
 		h.dirty = append(h.dirty, r)
@@ -218,12 +210,12 @@ func (h *Host) advanceDirty() {
 	for ; next < len(h.dirty) && !h.stopped; next++ {
 		r := h.dirty[next]
 		if r.condition == running {
-			h.proposeDue(r)
-			h.advance(r)
+			r.writes.proposeDue()
+			r.advance()
 		}
 		r.dirty = false
-		if r.condition == running && (r.raft.HasReady() || r.urgent && h.canPropose(r)) {
-			h.markDirty(r)
+		if r.condition == running && (r.raft.HasReady() || r.writes.urgent && r.writes.canPropose()) {
+			r.markDirty()
 		}
 	}
 	rest := copy(h.dirty, h.dirty[next:])
@@ -236,28 +228,28 @@ func (h *Host) advanceDirty() {
 // Entries count as stored as soon as they are in memory. Only votes and
 // acknowledgements wait for the sync, the leader's own included. So a replica
 // with a slow disk still applies, and serves, what the others have committed.
-func (h *Host) advance(r *replica) {
+func (r *replica) advance() {
 	node := r.raft
 	var responses []*raftpb.Message
 	if node.HasReady() {
-		responses = h.takeReady(r)
+		responses = r.takeReady()
 	}
-	h.startNextJob(r)
+	r.startNextJob()
 	if r.raft != node {
 		return
 	}
-	h.deliverAfterSync(r, responses)
+	r.deliverAfterSync(responses)
 	r.log.trim(min(r.settled, r.state.index))
 }
 
 // takeReady stores and sends what Raft has ready. It returns the messages that may have to wait for a sync.
-func (h *Host) takeReady(r *replica) (responses []*raftpb.Message) {
+func (r *replica) takeReady() (responses []*raftpb.Message) {
 	ready := r.raft.Ready()
 	committedMore := ready.GetCommit() > r.log.commit
-	h.store(r, &ready)
+	r.store(&ready)
 	// Raft reports no change if it forgot its leader and heard from it again.
 	if ready.SoftState != nil || r.leader == 0 {
-		h.setLeader(r, r.nodeOf(topology.ReplicaID(r.raft.BasicStatus().Lead)))
+		r.setLeader(r.nodeOf(topology.ReplicaID(r.raft.BasicStatus().Lead)))
 	}
 	for _, m := range ready.Messages {
 		switch m.GetType() {
@@ -268,13 +260,13 @@ func (h *Host) takeReady(r *replica) (responses []*raftpb.Message) {
 		case raftpb.MsgVote:
 			responses = append(responses, m)
 		default:
-			bare := m.GetType() == raftpb.MsgApp && len(m.GetEntries()) == 0 && committedMore && h.closesAhead(r) && r.leading != nil
+			bare := m.GetType() == raftpb.MsgApp && len(m.GetEntries()) == 0 && committedMore && r.readers.closesAhead() && r.leading != nil
 			if bare {
 				m.Context = onlyCommits
 			}
 			// No reader gains from word of a commit that closes nothing.
 			if !bare || r.leading.closing > r.state.closed || r.leading.administering {
-				h.deliver(r, m)
+				r.deliver(m)
 			}
 		}
 	}
@@ -298,7 +290,7 @@ func (r *replica) dropSpareAnswer(responses []*raftpb.Message) []*raftpb.Message
 
 // store takes a group's new entries and vote into the log. A commit index alone
 // is not worth a write: it goes with the next one.
-func (h *Host) store(r *replica, ready *raft.Ready) {
+func (r *replica) store(ready *raft.Ready) {
 	l := r.log
 	if hard := ready.HardState; !raft.IsEmptyHardState(hard) {
 		l.term, l.vote, l.commit = hard.GetTerm(), hard.GetVote(), hard.GetCommit()
@@ -309,19 +301,19 @@ func (h *Host) store(r *replica, ready *raft.Ready) {
 		l.replaceAfter(after, ready.Entries)
 	}
 	if ready.MustSync {
-		h.disk.record(l, after)
+		r.host.disk.record(l, after)
 	}
 }
 
-func (h *Host) deliverAfterSync(r *replica, responses []*raftpb.Message) {
+func (r *replica) deliverAfterSync(responses []*raftpb.Message) {
 	held := responses[:0]
 	for _, m := range responses {
 		kind := m.GetType()
 		if kind == raftpb.MsgVote || (kind == raftpb.MsgPreVoteResp || kind == raftpb.MsgVoteResp) && !m.GetReject() && m.GetTo() != uint64(r.self) {
-			h.yieldToElection(r)
+			r.election.yield()
 		}
 		if kind == raftpb.MsgStorageAppendResp || kind == raftpb.MsgPreVoteResp {
-			h.deliver(r, m)
+			r.deliver(m)
 		} else {
 			held = append(held, m)
 		}
@@ -330,44 +322,44 @@ func (h *Host) deliverAfterSync(r *replica, responses []*raftpb.Message) {
 		return
 	}
 	node := r.raft
-	h.disk.afterSync(func() {
+	r.host.disk.afterSync(func() {
 		if r.raft == node {
 			for _, m := range held {
-				h.deliver(r, m)
+				r.deliver(m)
 			}
 		}
 	})
 }
 
 // deliver hands one of a group's messages to its addressee, which may be itself.
-func (h *Host) deliver(r *replica, m *raftpb.Message) {
+func (r *replica) deliver(m *raftpb.Message) {
 	if m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
 		m = r.limitAcknowledgement(m)
 	}
 	to := topology.ReplicaID(m.GetTo())
 	if to == r.self {
-		h.stepRaft(r, m)
+		r.stepRaft(m)
 		return
 	}
 	node := r.nodeOf(to)
-	if node == 0 || !h.usable(r) {
+	if node == 0 || !r.usable() {
 		return
 	}
 	out := message{kind: kindRaft, rangeID: r.id, from: r.self, to: to, index: r.state.index, flag: r.complete, raft: m}
 	if fromLeader(m) {
-		out.index, out.flag = r.settled, h.closesAhead(r)
+		out.index, out.flag = r.settled, r.readers.closesAhead()
 	}
-	h.frames.send(node, out)
+	r.host.frames.send(node, out)
 }
 
 func fromLeader(m *raftpb.Message) bool {
 	return m.GetType() == raftpb.MsgApp || m.GetType() == raftpb.MsgHeartbeat
 }
 
-func (h *Host) stepRaft(r *replica, m *raftpb.Message) {
+func (r *replica) stepRaft(m *raftpb.Message) {
 	// The only errors are for replies from a replica that is no longer a member.
 	_ = r.raft.Step(m)
-	h.markDirty(r)
+	r.markDirty()
 }
 
 func (r *replica) nodeOf(id topology.ReplicaID) topology.NodeID {
@@ -378,14 +370,15 @@ func (r *replica) nodeOf(id topology.ReplicaID) topology.NodeID {
 }
 
 // tell sends a message to the member on the given node, if there is one.
-func (h *Host) tell(r *replica, node topology.NodeID, m message) {
+func (r *replica) tell(node topology.NodeID, m message) {
 	if to := r.state.members.on(node); to != nil {
 		m.rangeID, m.from, m.to = r.id, r.self, to.ID
-		h.frames.send(node, m)
+		r.host.frames.send(node, m)
 	}
 }
 
-func (h *Host) handleRaft(r *replica, m *message) {
+func (r *replica) handleRaft(m *message) {
+	h := r.host
 	if r.state.members.withID(m.from) == nil {
 		if r.unlisted == nil {
 			r.unlisted = map[topology.ReplicaID]topology.NodeID{}
@@ -397,7 +390,7 @@ func (h *Host) handleRaft(r *replica, m *message) {
 		// A leader that has just been deposed forwards these. Raft would drop all proposals
 		// until that transfer ends, and only the Host's own transfers time out.
 		return
-	case kind == raftpb.MsgPreVote && !h.admitPreVote(r, m):
+	case kind == raftpb.MsgPreVote && !r.election.admitPreVote(m):
 		return
 	case kind == raftpb.MsgHeartbeat && m.raft.GetTerm() >= r.log.term && m.raft.GetCommit() > r.log.lastIndex():
 		h.identity.markStale("a leader knows of entries that this node acknowledged and no longer has")
@@ -406,51 +399,52 @@ func (h *Host) handleRaft(r *replica, m *message) {
 		if h.disk.backlogged() {
 			return
 		}
-		h.activate(r)
+		r.activate()
 	case kind == raftpb.MsgApp && bytes.Equal(m.raft.GetContext(), onlyCommits):
 		r.spareAnswer = m.raft.GetIndex()
 	case kind == raftpb.MsgAppResp || kind == raftpb.MsgHeartbeatResp:
 		r.noteFollower(m)
 	}
 	if fromLeader(m.raft) && m.raft.GetTerm() >= r.log.term {
-		r.settled, r.aheadUntil, r.auditAt = m.index, 0, h.now+auditInterval
+		r.settled, r.readers.aheadUntil, r.election.auditAt = m.index, 0, h.now+auditInterval
 		if m.flag {
 			// If this replica has to take over, it goes on closing without being asked.
-			r.aheadUntil = h.now + quickTicksFor
+			r.readers.aheadUntil = h.now + quickTicksFor
 		}
 	}
-	h.stepRaft(r, m.raft)
+	r.stepRaft(m.raft)
 }
 
 // activate makes a range's leader and followers watch each other for a while.
-func (h *Host) activate(r *replica) {
-	r.activeUntil = h.now + quickTicksFor
-	h.tickQuickly()
+func (r *replica) activate() {
+	r.activeUntil = r.host.now + quickTicksFor
+	r.host.tickQuickly()
 }
 
-func (h *Host) tickReplica(r *replica) {
-	h.tickChanges(r)
-	if !h.usable(r) {
-		if h.identity.verified && (r.condition == running || r.condition == broken) && h.now >= r.probedAt+idleInterval {
-			h.probeAll(r)
+func (r *replica) tick() {
+	h := r.host
+	r.tickChanges()
+	if !r.usable() {
+		if h.identity.verified && (r.condition == running || r.condition == broken) && h.now >= r.election.probedAt+idleInterval {
+			r.probeAll()
 		}
 		return
 	}
 	if r.local != nil {
 		r.local.stranded.Store(!r.counts() || h.liveness.lacksMajority(r.state.members))
 	}
-	h.expireProposals(r)
-	h.tickReaders(r)
+	r.writes.expire()
+	r.readers.tick()
 	if r.leading != nil {
-		h.tickLeader(r)
+		r.tickLeader()
 	} else {
-		h.tickFollower(r)
+		r.election.tick()
 	}
 }
 
 // abandonWork answers everyone who waits on a replica that will not go on.
-func (h *Host) abandonWork(r *replica, why string) {
-	h.failProposals(r, r.refusef(NoReplica, "%s", why), r.outcomeUnknown(why))
+func (r *replica) abandonWork(why string) {
+	r.writes.failAll(r.refusef(NoReplica, "%s", why), r.outcomeUnknown(why))
 	for _, c := range r.changes {
 		c.abandon(r, why)
 	}
@@ -458,15 +452,15 @@ func (h *Host) abandonWork(r *replica, why string) {
 }
 
 // halt stops a replica's Raft group, and hides it from readers.
-func (h *Host) halt(r *replica, next condition, why string) {
-	h.locals.republish(func() { r.condition, r.raft, r.leading, r.leader = next, nil, nil, 0 }, r)
-	h.abandonWork(r, why)
+func (r *replica) halt(next condition, why string) {
+	r.host.locals.republish(func() { r.condition, r.raft, r.leading, r.leader = next, nil, nil, 0 }, r)
+	r.abandonWork(why)
 }
 
-// breakReplica stops a replica that cannot go on. Its log stays, since its votes
+// breakDown stops a replica that cannot go on. Its log stays, since its votes
 // still bind it if it runs again after a restart.
-func (h *Host) breakReplica(r *replica, why string) {
-	h.logger.Warn("a replica stopped, and will be rebuilt from peers", "range", r.id, "reason", why)
-	h.halt(r, broken, why)
+func (r *replica) breakDown(why string) {
+	r.host.logger.Warn("a replica stopped, and will be rebuilt from peers", "range", r.id, "reason", why)
+	r.halt(broken, why)
 	r.log.idle = true
 }

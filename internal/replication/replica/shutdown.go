@@ -24,7 +24,7 @@ func (h *Host) StartHandover(done func(error)) {
 	h.postAlways(func() {
 		h.draining = true
 		h.shutdown.await(func() bool {
-			if !h.stopped && slices.ContainsFunc(h.ordered, h.canHandOver) {
+			if !h.stopped && slices.ContainsFunc(h.ordered, (*replica).canHandOver) {
 				h.tickQuickly()
 				return false
 			}
@@ -35,12 +35,12 @@ func (h *Host) StartHandover(done func(error)) {
 }
 
 // canHandOver reports whether r leads, or has just let go, and another could lead.
-func (h *Host) canHandOver(r *replica) bool {
+func (r *replica) canHandOver() bool {
 	if r.leading == nil {
-		return len(r.pending) > 0
+		return len(r.writes.pending) > 0
 	}
 	return slices.ContainsFunc(r.state.members, func(m member) bool {
-		return m.Node != h.node && m.Role.Votes() && h.responsive(r, &m) && !h.liveness.peer(m.Node).draining
+		return m.Node != r.host.node && m.Role.Votes() && r.responsive(&m) && !r.host.liveness.peer(m.Node).draining
 	})
 }
 
@@ -133,7 +133,7 @@ func (h *Host) stop(why string) {
 	h.stopped = true
 	h.locals.refresh()
 	for _, r := range h.ordered {
-		h.abandonWork(r, why)
+		r.abandonWork(why)
 	}
 	for _, s := range h.sender.active {
 		h.sender.end(s)

@@ -105,10 +105,10 @@ func (rcv *snapshotReceiver) admit(offer *message, s *state) (replaces []*replic
 func (rcv *snapshotReceiver) supersedes(desc *topology.Range, other *replica) bool {
 	h := rcv.host
 	if other.mergedInto(desc) {
-		return desc.Span.Start < other.state.desc.Span.Start || !h.awaitedByLeft(other, desc)
+		return desc.Span.Start < other.state.desc.Span.Start || !other.awaitedByLeft(desc)
 	}
-	if h.now >= other.probedAt+idleInterval {
-		h.probeAll(other)
+	if h.now >= other.election.probedAt+idleInterval {
+		other.probeAll()
 	}
 	return false
 }
@@ -197,7 +197,7 @@ func (rcv *snapshotReceiver) install(s *incomingSnapshot) {
 				h.disk.recordTombstone(old.id, mergedAway)
 			}
 		}
-		h.finishInstall(r)
+		r.finishInstall()
 		rcv.confirmInstalled(&s.offer, s.state.index)
 		rcv.end(s)
 	})
@@ -212,7 +212,7 @@ func (rcv *snapshotReceiver) install(s *incomingSnapshot) {
 	}, replaces...)
 	s.staged, s.busy = nil, true
 	for _, old := range replaces {
-		h.abandonWork(old, "its replica on this node fell behind")
+		old.abandonWork("its replica on this node fell behind")
 	}
 }
 

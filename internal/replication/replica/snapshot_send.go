@@ -77,17 +77,17 @@ func (snd *snapshotSender) handleReply(m *message) {
 	h := snd.host
 	i := slices.IndexFunc(snd.active, func(s *outgoingSnapshot) bool { return s.number == m.number })
 	if i < 0 {
-		if r := h.replicas[m.rangeID]; m.kind == kindInstalled && r != nil && h.usable(r) && r.leading != nil {
-			h.heartbeat(r)
+		if r := h.replicas[m.rangeID]; m.kind == kindInstalled && r != nil && r.usable() && r.leading != nil {
+			r.heartbeat()
 		}
 		return
 	}
 	s := snd.active[i]
 	r := s.r
-	if m.kind == kindPull && h.usable(r) && r.complete {
+	if m.kind == kindPull && r.usable() && r.complete {
 		s.heardAt = h.now
 		if s.export == nil && r.job != nil {
-			h.retryAfterJob(r, m)
+			r.retryAfterJob(m)
 		} else {
 			snd.handlePull(s, m.index)
 		}
@@ -99,12 +99,12 @@ func (snd *snapshotSender) handleReply(m *message) {
 		r.offerAt = h.now + offerBackoff
 	case r.leading == nil:
 		// The leader then looks for itself, without waiting for its next round.
-		h.tell(r, r.leader, message{kind: kindInstalled})
+		r.tell(r.leader, message{kind: kindInstalled})
 	default:
-		h.stepRaft(r, &raftpb.Message{
+		r.stepRaft(&raftpb.Message{
 			Type: raftpb.MsgAppResp.Enum(), From: new(uint64(s.to.ID)), To: new(uint64(r.self)), Term: new(r.leading.term), Index: new(m.index),
 		})
-		h.heartbeat(r)
+		r.heartbeat()
 	}
 }
 
@@ -164,7 +164,7 @@ func (snd *snapshotSender) tick() {
 	for _, s := range snd.active {
 		h.tickQuickly()
 		switch {
-		case !h.usable(s.r) || !s.r.complete || s.r.state.members.withID(s.to.ID) == nil || h.now >= s.heardAt+snapshotTimeout:
+		case !s.r.usable() || !s.r.complete || s.r.state.members.withID(s.to.ID) == nil || h.now >= s.heardAt+snapshotTimeout:
 			snd.end(s)
 		case s.export == nil && h.now >= s.offeredAt+repeatAfter:
 			snd.sendOffer(s)

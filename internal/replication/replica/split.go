@@ -68,7 +68,8 @@ func (s *state) pieces(c *command) []state {
 
 // applySplit starts the new ranges without waiting for the store. If the node
 // crashes first, their logs wait until the split is replayed, and keep their votes.
-func (h *Host) applySplit(r *replica, c *command) {
+func (r *replica) applySplit(c *command) {
+	h := r.host
 	pieces := r.state.pieces(c)
 	parts := make([]statemachine.Part, len(pieces))
 	for i := range pieces {
@@ -79,24 +80,24 @@ func (h *Host) applySplit(r *replica, c *command) {
 		r.unsavedSplits++
 		data := r.data.Split(parts, h.whenStored(func() {
 			r.unsavedSplits--
-			h.continueDiscard(r)
+			r.continueDiscard()
 		}))
 		r.state, r.data = pieces[0], data[0]
-		h.reviewHistory(r)
+		r.reviewHistory()
 		for i := 1; i < len(pieces); i++ {
 			child := h.newReplica(pieces[i], data[i])
-			child.aheadUntil, child.demand.Stamp = r.aheadUntil, r.demand.Stamp
-			child.lead = leadControl{margin: r.lead.margin, commitTime: r.lead.commitTime}
+			child.readers.aheadUntil, child.readers.demand.Stamp = r.readers.aheadUntil, r.readers.demand.Stamp
+			child.readers.control = leadControl{margin: r.readers.control.margin, commitTime: r.readers.control.commitTime}
 			child.activeUntil, child.fedUntil = r.activeUntil, r.fedUntil
 			h.add(child)
-			h.launch(child)
+			child.launch()
 			children = append(children, child)
 		}
 	}, r)
 	if r.leading != nil {
 		for _, child := range children {
-			if h.usable(child) {
-				h.campaign(child)
+			if child.usable() {
+				child.election.campaign()
 			}
 		}
 	}

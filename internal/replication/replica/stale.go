@@ -22,9 +22,9 @@ func (h *Host) Observe(desc *topology.Range) {
 	h.post(func() {
 		for _, r := range h.ordered {
 			switch {
-			case !h.endedBy(r, desc):
+			case !r.endedBy(desc):
 			case !r.holdsSplit(r.log.lastIndex()):
-				h.end(r, desc)
+				r.end(desc)
 			default:
 				// Only a replica's lineage can say whether that split was committed.
 				for _, m := range desc.Replicas {
@@ -36,22 +36,22 @@ func (h *Host) Observe(desc *topology.Range) {
 }
 
 // endedBy reports whether a description proves that r was removed or merged away.
-func (h *Host) endedBy(r *replica, desc *topology.Range) bool {
+func (r *replica) endedBy(desc *topology.Range) bool {
 	if r.condition != running && r.condition != broken || desc.Generation <= r.state.desc.Generation {
 		return false
 	}
 	if r.id != desc.ID {
-		return r.mergedInto(desc) && !h.awaitedByLeft(r, desc)
+		return r.mergedInto(desc) && !r.awaitedByLeft(desc)
 	}
-	m, listed := desc.ReplicaOn(h.node)
+	m, listed := desc.ReplicaOn(r.host.node)
 	return !listed || m.ID != r.self
 }
 
-func (h *Host) end(r *replica, desc *topology.Range) {
+func (r *replica) end(desc *topology.Range) {
 	if r.id == desc.ID {
-		h.retire(r, desc)
+		r.retire(desc)
 	} else {
-		h.discard(r, mergedAway)
+		r.discard(mergedAway)
 	}
 }
 
@@ -66,7 +66,8 @@ func (r *replica) mergedInto(desc *topology.Range) bool {
 // merge that took r, and so needs its data. If the newer range starts where r does,
 // there has been a split since, and the neighbour may be past both. Then it is
 // given mergeGrace, unless it holds a split: it may be of the majority for that one.
-func (h *Host) awaitedByLeft(r *replica, newer *topology.Range) bool {
+func (r *replica) awaitedByLeft(newer *topology.Range) bool {
+	h := r.host
 	start := r.state.desc.Span.Start
 	if r.mergedAwayAt == 0 {
 		r.mergedAwayAt = h.now
@@ -79,58 +80,58 @@ func (h *Host) awaitedByLeft(r *replica, newer *topology.Range) bool {
 }
 
 // retire ends a replica that a newer description does not list.
-func (h *Host) retire(r *replica, desc *topology.Range) {
+func (r *replica) retire(desc *topology.Range) {
 	for _, c := range r.changes {
 		c.follow(desc)
 	}
-	if _, replaced := desc.ReplicaOn(h.node); !replaced {
-		h.discard(r, r.self)
+	if _, replaced := desc.ReplicaOn(r.host.node); !replaced {
+		r.discard(r.self)
 	} else if r.condition == running {
 		// The snapshot for its successor keeps the history that is here already.
-		h.breakReplica(r, "the range has given this node a new replica")
+		r.breakDown("the range has given this node a new replica")
 	}
 }
 
 // discard deletes a replica. Its tombstone is durable before its data goes, so
 // that an old snapshot cannot bring it back without its votes.
-func (h *Host) discard(r *replica, upTo topology.ReplicaID) {
-	h.halt(r, dropping, "its replica on this node was removed")
+func (r *replica) discard(upTo topology.ReplicaID) {
+	r.halt(dropping, "its replica on this node was removed")
 	r.discardUpTo = upTo
-	h.continueDiscard(r)
+	r.continueDiscard()
 }
 
 // continueDiscard waits for the replica's splits to be saved. Until then, what a
 // restart would delete for the tombstone includes the other pieces.
-func (h *Host) continueDiscard(r *replica) {
+func (r *replica) continueDiscard() {
 	if r.condition == dropping && r.unsavedSplits == 0 {
-		h.disk.recordTombstone(r.id, r.discardUpTo)
-		h.disk.afterSync(func() { h.dropData(r) })
+		r.host.disk.recordTombstone(r.id, r.discardUpTo)
+		r.host.disk.afterSync(func() { r.dropData() })
 	}
 }
 
-func (h *Host) dropData(r *replica) {
-	h.remove(r)
-	r.data.Drop(h.whenStored(func() {}))
+func (r *replica) dropData() {
+	r.host.remove(r)
+	r.data.Drop(r.host.whenStored(func() {}))
 }
 
-func (h *Host) probeAll(r *replica) {
-	r.probedAt = h.now
+func (r *replica) probeAll() {
+	r.election.probedAt = r.host.now
 	for _, m := range r.state.members {
-		if m.Node != h.node {
-			h.probe(r, m.Node)
+		if m.Node != r.host.node {
+			r.probe(m.Node)
 		}
 	}
 }
 
-func (h *Host) probe(r *replica, node topology.NodeID) {
-	r.probedAt = h.now
-	if !h.usable(r) {
+func (r *replica) probe(node topology.NodeID) {
+	r.election.probedAt = r.host.now
+	if !r.usable() {
 		// The leader of an idle range would not find out by itself.
-		h.tell(r, node, h.lack(r, message{}))
+		r.tell(node, r.lack(message{}))
 	}
 	question := r.probeMessage()
 	question.flag = node == r.leader
-	h.tell(r, node, question)
+	r.tell(node, question)
 }
 
 func (r *replica) probeMessage() message {
@@ -144,19 +145,19 @@ func (h *Host) handleProbe(m *message) {
 		holder = h.replicas[local.Range.ID]
 	}
 	if holder != nil && holder.condition == running && holder.state.desc.Generation > m.number {
-		h.sendNews(holder, m.node)
+		holder.sendNews(m.node)
 	}
 	switch r := h.addressee(m); {
 	case r == nil:
 	case r.leading != nil:
-		h.heartbeat(r)
+		r.heartbeat()
 	case m.flag:
 		h.frames.send(m.node, m.reply(kindNotLeader))
 	}
 }
 
-func (h *Host) sendNews(r *replica, node topology.NodeID) {
-	h.frames.send(node, message{kind: kindNews, rangeID: r.id, payload: r.state.encode()})
+func (r *replica) sendNews(node topology.NodeID) {
+	r.host.frames.send(node, message{kind: kindNews, rangeID: r.id, payload: r.state.encode()})
 }
 
 func (h *Host) handleNews(m *message) {
@@ -167,20 +168,20 @@ func (h *Host) handleNews(m *message) {
 	h.learnSplits(news.lineage)
 	for _, r := range h.ordered {
 		// One that has a split to apply first will ask again.
-		if h.endedBy(r, news.desc) && !r.holdsSplit(r.log.commit) {
-			h.end(r, news.desc)
+		if r.endedBy(news.desc) && !r.holdsSplit(r.log.commit) {
+			r.end(news.desc)
 		}
 	}
 	if r := h.replicas[m.rangeID]; r != nil {
-		h.hearOfCommit(r, news.index, news.term)
+		r.hearOfCommit(news.index, news.term)
 	}
 }
 
 // hearOfCommit is learnCommit for a replica that no leader will tell. It may hold a change of
 // members without knowing that it is the one to campaign. Or it leads, and commits nothing
 // until a peer has pulled history that it can serve only after that entry.
-func (h *Host) hearOfCommit(r *replica, index, term uint64) {
+func (r *replica) hearOfCommit(index, term uint64) {
 	if r.leader == 0 || r.leading != nil {
-		h.learnCommit(r, index, term)
+		r.learnCommit(index, term)
 	}
 }

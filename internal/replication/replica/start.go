@@ -36,7 +36,7 @@ func (h *Host) start(findings wal.Findings, saved []*replica) {
 		h.add(r)
 	}
 	for _, r := range h.ordered {
-		h.launch(r)
+		r.launch()
 	}
 	h.liveness.review(h.ordered)
 	h.disk.recordSummary()
@@ -58,7 +58,7 @@ func (h *Host) bootstrap() {
 		s := state{desc: desc, index: initialIndex, term: initialTerm}
 		s.setMembers(members{{Replica: topology.Replica{ID: 1, Node: h.node}, epoch: h.identity.epoch}})
 		r := h.newReplica(s, nil)
-		r.data = h.config.Store.Create(s.part(), h.whenStored(func() { h.finishInstall(r) }))
+		r.data = h.config.Store.Create(s.part(), h.whenStored(func() { r.finishInstall() }))
 		h.add(r)
 	}
 }

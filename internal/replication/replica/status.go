@@ -78,7 +78,7 @@ func (h *Host) Inspect(done func(Status)) {
 		}
 		for _, r := range h.ordered {
 			if !h.stopped && (r.condition == running || r.condition == broken) {
-				status.Ranges = append(status.Ranges, h.rangeStatus(r))
+				status.Ranges = append(status.Ranges, r.status())
 				status.LogBytes += r.log.bytes
 			}
 		}
@@ -86,11 +86,11 @@ func (h *Host) Inspect(done func(Status)) {
 	})
 }
 
-func (h *Host) rangeStatus(r *replica) RangeStatus {
+func (r *replica) status() RangeStatus {
 	status := RangeStatus{
 		Range: r.state.desc, Leader: r.leader, Term: r.log.term, Applied: r.state.index, LastIndex: r.log.lastIndex(),
 		Closed: r.state.closed, Data: r.data, Complete: r.complete, CatchingUp: r.role().Votes() && !r.counts(),
-		Lost: r.condition == broken || r.epoch != h.identity.epoch,
+		Lost: r.condition == broken || r.epoch != r.host.identity.epoch,
 		Busy: r.state.reshaping() || slices.ContainsFunc(r.state.members, func(m member) bool {
 			return m.leaving || m.Role != topology.Voter
 		}),
@@ -98,13 +98,13 @@ func (h *Host) rangeStatus(r *replica) RangeStatus {
 	if r.leading == nil {
 		return status
 	}
-	if h.closesAhead(r) {
-		status.Lead = h.lead(r)
+	if r.readers.closesAhead() {
+		status.Lead = r.readers.lead()
 	}
 	for _, m := range r.state.members {
 		replaced := slices.ContainsFunc(r.state.members, func(other member) bool { return other.replaces == m.Node })
-		seen := MemberStatus{Replica: m.Replica, Live: h.responsive(r, &m), Ready: true, Complete: r.complete, Leaving: m.leaving || replaced}
-		if m.Node != h.node {
+		seen := MemberStatus{Replica: m.Replica, Live: r.responsive(&m), Ready: true, Complete: r.complete, Leaving: m.leaving || replaced}
+		if m.Node != r.host.node {
 			f := r.leading.follower(m.ID)
 			seen.Behind, seen.Ready, seen.Complete = r.log.lastIndex()-f.match, f.ready && seen.Live, f.applied > 0 && !f.partial
 		}

@@ -28,7 +28,7 @@ func (t *trimmer) review() {
 	for _, r := range h.ordered {
 		if r.condition == running {
 			t.forget(r, horizon)
-			h.reviewHistory(r)
+			r.reviewHistory()
 			retained += r.log.bytes
 			candidates = append(candidates, r)
 		}
@@ -78,5 +78,5 @@ func (t *trimmer) forget(r *replica, horizon topology.Stamp) {
 	}
 	r.state.oldest = oldest
 	r.forgetDue = true
-	t.host.markDirty(r)
+	r.markDirty()
 }

@@ -30,8 +30,8 @@ func (id *diskIdentity) markStale(evidence string) {
 	h.locals.refresh()
 	for _, r := range h.ordered {
 		if r.condition == running {
-			h.abandonWork(r, "this node's disk is out of date")
-			h.restartRaft(r)
+			r.abandonWork("this node's disk is out of date")
+			r.restartRaft()
 		}
 	}
 	if id.verified {
@@ -62,7 +62,7 @@ func (id *diskIdentity) verify() {
 		p.owed = true
 	}
 	for _, r := range h.ordered {
-		h.awaitLeader(r)
+		r.election.awaitLeader()
 	}
 	if h.config.Bootstrap {
 		h.bootstrap()
