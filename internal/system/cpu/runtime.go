@@ -16,6 +16,8 @@ type Runtime interface {
 	// Yield returns once the goroutines that could run have done so, and the network has
 	// been looked at.
 	Yield()
+	// Collecting reports whether the garbage collector is marking.
+	Collecting() bool
 }
 
 // Signal wakes one waiting goroutine.
@@ -39,6 +41,8 @@ type process struct {
 func RealRuntime() Runtime { return &process{started: time.Now()} }
 
 func (p *process) Now() time.Duration { return time.Since(p.started) }
+
+func (*process) Collecting() bool { return Collecting() }
 
 type pipe struct{ reader, writer syscall.RawConn }
 

@@ -10,12 +10,15 @@
 //     share the cores by their tiers' weights, so no flow starves, and a user gains nothing
 //     by running more tasks.
 //   - Dear and background tasks leave one core free, if there are several.
+//   - The dearest tasks, and crowds of all but cheap ones, wait while the collector marks. It then ends
+//     several times sooner, and the longer it runs, the longer it holds all cores at a stretch.
 //   - No answer depends on the order of turns.
 //
 // Any goroutine may call a Scheduler. A nil Scheduler holds nothing up. A Task belongs to one goroutine.
 package cpu
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -28,6 +31,10 @@ const (
 	pollInterval = time.Millisecond
 	// maxHold is how long a turn keeps others waiting. Its task is then taken to be blocked.
 	maxHold = 100 * time.Millisecond
+	// A flow is a crowd once crowdPerCore of its tasks wait for each core.
+	crowdPerCore = 16
+	// maxMarking is how long the collector keeps tasks waiting.
+	maxMarking = 500 * time.Millisecond
 )
 
 // tier is a class of tasks by cost.
@@ -90,6 +97,8 @@ type Scheduler struct {
 	scannedAt, upkeptAt time.Duration
 	// restUntil is when transfers have rested for the work that they did.
 	restUntil time.Duration
+	// markingSince is when the collector was first seen marking, or 0.
+	markingSince time.Duration
 }
 
 // New returns a Scheduler for that many cores.
@@ -116,7 +125,7 @@ func (s *Scheduler) exchange(t *Task, worked time.Duration, next tier, indivisib
 	if next == cheap && t.worked == 0 {
 		s.scannedAt = t.since
 	}
-	if s.waiting == 0 && s.hasRoomLocked(t.flowID()) {
+	if s.waiting == 0 && s.hasRoomLocked(t.flowID(), 0) {
 		s.seatLocked(t)
 	} else {
 		s.enqueueLocked(t)
@@ -141,8 +150,13 @@ func (s *Scheduler) exchange(t *Task, worked time.Duration, next tier, indivisib
 // awaitLocked gives up the lock while it waits.
 func (s *Scheduler) awaitLocked(t *Task) bool {
 	for t.queued {
+		limit := maxHold
+		if s.markingSince != 0 {
+			// Nothing says when marking ends, so one of the tasks looks every millisecond or so.
+			limit = min(limit, time.Duration(s.waiting)*time.Millisecond)
+		}
 		s.mu.Unlock()
-		t.signal.Wait(t, maxHold)
+		t.signal.Wait(t, limit)
 		ended := t.Err() != nil
 		s.mu.Lock()
 		switch {
@@ -187,14 +201,27 @@ func (s *Scheduler) leaveLocked(t *Task, worked time.Duration) {
 
 // hasRoomLocked does not count long tasks against a short one: they give way within a turn, and
 // it would gain nothing by waiting for that here. Steps that cannot yield keep only each other waiting.
-func (s *Scheduler) hasRoomLocked(wanted flowID) bool {
-	switch {
+func (s *Scheduler) hasRoomLocked(wanted flowID, waiting int) bool {
+	switch crowd := wanted.tier > cheap && wanted.tier < background && waiting >= crowdPerCore*s.cores; {
+	case (crowd || wanted.tier == dearest) && s.markingLocked():
+		return false
 	case wanted.claims:
 		return s.claimed < s.longCores && len(s.running)-s.long < s.cores
 	case wanted.tier < dear:
 		return len(s.running)-s.long < s.cores
 	}
 	return s.long < s.longCores && len(s.running) < s.cores
+}
+
+// markingLocked reports whether tasks should give way to the collector.
+func (s *Scheduler) markingLocked() bool {
+	if !s.runtime.Collecting() {
+		s.markingSince = 0
+		return false
+	}
+	now := s.now()
+	s.markingSince = cmp.Or(s.markingSince, now)
+	return now-s.markingSince < maxMarking
 }
 
 func (s *Scheduler) seatLocked(t *Task) {
@@ -236,7 +263,7 @@ func (s *Scheduler) dispatchLocked() {
 	for s.waiting > 0 {
 		var next *flow
 		for _, f := range s.flows {
-			if len(f.waiting) > 0 && s.hasRoomLocked(f.flowID) && (next == nil || f.served < next.served) {
+			if len(f.waiting) > 0 && s.hasRoomLocked(f.flowID, len(f.waiting)) && (next == nil || f.served < next.served) {
 				next = f
 			}
 		}
