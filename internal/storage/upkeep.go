@@ -29,6 +29,9 @@ func enter(task *cpu.Task) { _ = task.Enter() }
 // compactionCategory is Pebble's name for the tables that its compactions write.
 const compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
 
+// syncBytes is the most of one of Pebble's files that is left for one sync. Raft's syncs wait behind that.
+const syncBytes = 2 << 20
+
 // pacedFS lies under Pebble, which has no hook in a compaction but its writes. Flushes are not
 // held up, as commits wait for them.
 type pacedFS struct {
@@ -38,10 +41,37 @@ type pacedFS struct {
 
 func (f pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.Create(name, category)
-	if err != nil || category != compactionCategory {
-		return file, err
+	return f.pace(file, category, err)
+}
+
+func (f pacedFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.ReuseForWrite(oldName, newName, category)
+	return f.pace(file, category, err)
+}
+
+func (f pacedFS) pace(file vfs.File, category vfs.DiskWriteCategory, err error) (vfs.File, error) {
+	switch {
+	case err != nil:
+		return nil, err
+	case category == compactionCategory:
+		return pacedFile{&tricklingFile{File: file}, f.store.upkeep()}, nil
 	}
-	return pacedFile{file, f.store.upkeep()}, nil
+	return &tricklingFile{File: file}, nil
+}
+
+// tricklingFile syncs as it is written. It has one writer at a time.
+type tricklingFile struct {
+	vfs.File
+	unsynced int
+}
+
+func (f *tricklingFile) Write(data []byte) (int, error) {
+	n, err := f.File.Write(data)
+	f.unsynced += n
+	if err == nil && f.unsynced >= syncBytes {
+		f.unsynced, err = 0, f.SyncData()
+	}
+	return n, err
 }
 
 func (f pacedFS) Unwrap() vfs.FS { return f.FS }
