@@ -7,6 +7,8 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -24,6 +26,7 @@ const (
 	// Each node gets a small query every probeGap, from probesPerNode connections in turn.
 	probeGap      = 5 * time.Millisecond
 	probesPerNode = 2
+	slow          = 10 * time.Millisecond
 	// longest is when a load that should end by itself is given up.
 	longest = 2 * time.Minute
 )
@@ -44,6 +47,9 @@ type trial struct {
 
 	mu        sync.Mutex
 	latencies []time.Duration
+	// slowQueries lists the small ones that were slow by themselves, with their times since began.
+	slowQueries []byte
+	began       time.Time
 	// outcomes counts how the careless requests ended, and failures what must not happen.
 	outcomes, failures map[string]int
 	// figures repeats the metrics, which a benchmark that fails does not print.
@@ -78,9 +84,10 @@ func BenchmarkCareless(b *testing.B) {
 func (t *trial) measure(l load) {
 	beside, stop := context.WithCancel(t.b.Context())
 	var observers sync.WaitGroup
+	t.began = time.Now()
 	for i := range nodes * probesPerNode {
 		observers.Go(func() {
-			t.check(t.as(t.b.Context(), "panel", i, func(c *pgx.Conn) error { return t.probe(beside, c) }))
+			t.check(t.as(t.b.Context(), "panel", i, func(c *pgx.Conn) error { return t.probe(beside, i, c) }))
 		})
 	}
 	for node := 0; node < nodes && *traces != ""; node++ {
@@ -104,6 +111,9 @@ func (t *trial) measure(l load) {
 	stop()
 	observers.Wait()
 
+	if *traces != "" {
+		t.check(os.WriteFile(filepath.Join(*traces, l.name+".slow"), t.slowQueries, 0o600))
+	}
 	slices.Sort(t.latencies)
 	if n := len(t.latencies); n > 0 {
 		t.report(t.latencies[n/2].Seconds()*1000, "p50-ms")
@@ -123,7 +133,7 @@ func (t *trial) measure(l load) {
 
 // probe sends small queries until ctx ends. Each is timed from when it was due, so a stall counts
 // for all those that it held up.
-func (t *trial) probe(ctx context.Context, c *pgx.Conn) error {
+func (t *trial) probe(ctx context.Context, node int, c *pgx.Conn) error {
 	const seconds = 600
 	query := "SELECT count(*), sum(value) FROM readings WHERE plant = 'p' AND line = $1 AND sensor = 's0' AND " + t.since("ts", seconds)
 	for due := time.Now().Add(rand.N(probeGap)); ; due = due.Add(probesPerNode * probeGap) {
@@ -135,11 +145,15 @@ func (t *trial) probe(ctx context.Context, c *pgx.Conn) error {
 			start = time.Now() // The sleep's own lateness is not the store's.
 		}
 		var count, sum float64
+		sent := time.Now()
 		err := c.QueryRow(t.b.Context(), query, fmt.Sprint("l", rand.N(lines))).Scan(&count, &sum)
 		if err == nil && (count != devicesPerLine*seconds || sum != 4.5*count) {
 			err = fmt.Errorf("wrong answer: %v readings that add up to %v", count, sum)
 		}
 		t.mu.Lock()
+		if took := time.Since(sent); *traces != "" && took > slow {
+			t.slowQueries = fmt.Appendf(t.slowQueries, "node %d at %d ms took %d ms\n", node%nodes, sent.Sub(t.began).Milliseconds(), took.Milliseconds())
+		}
 		t.latencies = append(t.latencies, time.Since(start))
 		t.mu.Unlock()
 		if err != nil && c.IsClosed() {

@@ -31,6 +31,28 @@ var loads = []load{
 		})
 	}},
 	{name: "CatalogChurn", run: timed(churnCatalog)},
+	{name: "ManyGroups", run: repeating(3, always("SELECT count(*) FROM (SELECT device, ts, sum(value) FROM readings WHERE plant = 'p' AND line < 'l4' GROUP BY 1, 2, sensor) g"))},
+	{name: "Percentiles", run: repeating(3, always("SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY sqrt(value + extract(epoch FROM ts))) FROM readings WHERE plant = 'p' AND line < 'l3'"))},
+	{name: "Windows", run: repeating(3, always("SELECT max(r) FROM (SELECT rank() OVER (ORDER BY value, ts) r FROM readings WHERE plant = 'p' AND line = 'l0') w"))},
+	{name: "HugeStrings", run: repeating(3, always("SELECT length(upper(string_agg(repeat(device, 5), ','))) FROM readings WHERE plant = 'p' AND line = 'l0'"))},
+	{name: "Exports", run: repeating(4, always("COPY (SELECT * FROM readings) TO STDOUT"))},
+	{name: "LongValuesLists", run: repeating(3, func(*trial, int) string {
+		return "SELECT count(*) FROM (VALUES (0, 'a')" + strings.Repeat(", (1, 'b')", 50_000+rand.N(1000)) + ") v"
+	})},
+	{name: "NewShapes", run: repeating(30, func(t *trial, _ int) string {
+		return fmt.Sprintf("SELECT avg(value) AS a%d FROM readings WHERE plant = 'p' AND line = 'l1' AND device = 'd01' AND %s", rand.Int(), t.since("ts", 60))
+	})},
+	{name: "TightLoops", run: repeating(100, func(t *trial, _ int) string {
+		return "SELECT device, avg(sqrt(value)) FROM readings WHERE plant = 'p' AND line = 'l1' AND " + t.since("ts", 100) + " GROUP BY 1"
+	})},
+	{name: "Reconnections", run: timed(func(ctx context.Context, t *trial) {
+		t.crowd(ctx, 20, func(int) error {
+			return t.repeat(ctx, func(int) error {
+				return t.as(ctx, "careless", 0, func(c *pgx.Conn) error { return run(ctx, c, "SELECT 1") })
+			})
+		})
+	})},
+	{name: "LongInserts", spoils: true, run: insertMuch},
 	{name: "LookupsByKey", spoils: true, prepare: fillOrders, run: repeating(8, func(_ *trial, i int) string {
 		verb := [...]string{"SELECT * FROM work_orders", "UPDATE work_orders SET priority = priority + 1"}[i%2]
 		return fmt.Sprintf("%s WHERE plant = 'q' AND line = 'l' AND device = 'd' AND id = %d", verb, 1+rand.N(orders))
@@ -49,6 +71,10 @@ var loads = []load{
 	{name: "EndlessDeviceNames", spoils: true, run: func(ctx context.Context, t *trial) {
 		t.postNames(ctx, 8_000_000, "readings,plant=q,line=l,device=d%09d v=1 %d\n")
 	}},
+}
+
+func always(statement string) func(*trial, int) string {
+	return func(*trial, int) string { return statement }
 }
 
 func (s *store) selfJoin(where string) string {
@@ -199,6 +225,19 @@ func commitMuch(ctx context.Context, t *trial) {
 		device := fmt.Sprint("d", i)
 		return run(ctx, c, insertOrders(device, 1, orders), insertOrders(device, orders+1, 2*orders),
 			fmt.Sprintf("DELETE FROM work_orders WHERE plant = 'q' AND line = 'l' AND device = '%s'", device))
+	})
+}
+
+// insertMuch sends statements of 30 MB.
+func insertMuch(ctx context.Context, t *trial) {
+	t.sessions(ctx, 2, oneNode, func(i int, c *pgx.Conn) error {
+		text := []byte("INSERT INTO readings (plant, line, device, sensor, ts, value) VALUES ")
+		t.busy <- struct{}{}
+		for n := range 500_000 {
+			text = fmt.Appendf(text, "('q', 'l%d', 'd%d', 's', '%s', %d),", i, n%100, t.end.Add(time.Duration(n/100-5000)*time.Second).Format(time.RFC3339), n)
+		}
+		<-t.busy
+		return run(ctx, c, string(text[:len(text)-1]))
 	})
 }
 
