@@ -265,7 +265,7 @@ func (b *changeBatch) add(rows [][]types.Value) error {
 				return sqlstate.Errorf(sqlstate.PastLimit, "a row can take at most %d bytes, and its primary key %d", maxRowBytes, maxKeyBytes)
 			}
 		}
-		b.changes = append(b.changes, r)
+		b.changes = cpu.Append(b.changes, r)
 	}
 	return nil
 }
@@ -351,7 +351,7 @@ func (c *change) atSnapshot(x *execution, proposed []*rowChange) (changes []*row
 
 // addTo frees the old keys before it takes the new, so rows can swap keys.
 func (c *change) addTo(x *execution, writes *writeSet, changes []*rowChange) error {
-	writes.log = slices.Grow(writes.log, len(changes))
+	writes.log = cpu.Grown(writes.log, len(changes))
 	task := cpu.From(x.ctx)
 	for _, r := range changes {
 		if err := task.Yield(); err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/exec"
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/types"
@@ -70,13 +71,13 @@ func (w *writeSet) setRow(id rowID, m backend.Mutation) {
 		w.newest = map[rowID]int{}
 	}
 	m.Table, m.Device, m.RowKey = id.table, id.device, id.key
-	w.newest[id], w.log = len(w.log), append(w.log, m)
+	w.newest[id], w.log = len(w.log), cpu.Append(w.log, m)
 	w.touch(id.table)
 }
 
 func (w *writeSet) addReading(reading backend.Reading) {
 	reading.Line = int32(len(w.readings) + 1)
-	w.readings = append(w.readings, reading)
+	w.readings = cpu.Append(w.readings, reading)
 	w.touch(reading.Table)
 }
 

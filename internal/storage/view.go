@@ -211,8 +211,16 @@ func (v *View) scanStored(from, end []byte, visit func(key, chain []byte) (bool,
 	if err != nil {
 		return err
 	}
+	// Any number of rows may be hidden from the visitor's caller, or go into the cache before it sees one.
+	const yieldBytes, rowBytes = 64 << 10, 256
 	var visitErr error
+	unpaced := 0
 	err = overlay.Scan(iterator, from, end, func(key, chain []byte) (more bool) {
+		unpaced += rowBytes + len(chain)
+		if unpaced >= yieldBytes {
+			unpaced = 0
+			yield(v.task)
+		}
 		more, visitErr = visit(key, chain)
 		return more && visitErr == nil
 	})

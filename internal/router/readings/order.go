@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
 )
 
@@ -35,6 +36,7 @@ func sortForAppend(readings []backend.Reading) {
 
 // sortWithinDevices gives up, and reports false, if the devices are not in order.
 func sortWithinDevices(readings []backend.Reading) bool {
+	var pacer cpu.Pacer
 	for start, end, sorted := 0, 1, true; end <= len(readings); end++ {
 		order := -1
 		if end < len(readings) {
@@ -47,7 +49,10 @@ func sortWithinDevices(readings []backend.Reading) bool {
 			sorted = sorted && compareInDevice(&readings[end-1], &readings[end]) <= 0
 			continue
 		case !sorted:
-			slices.SortFunc(readings[start:end], func(a, b backend.Reading) int { return compareInDevice(&a, &b) })
+			slices.SortFunc(readings[start:end], func(a, b backend.Reading) int {
+				pacer.Step()
+				return compareInDevice(&a, &b)
+			})
 		}
 		start, sorted = end, true
 	}

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -71,10 +70,21 @@ func (b *bodyReader) open(r *http.Request, task *cpu.Task, reservation memory.Re
 }
 
 // fill adds text to a buffer until that holds limit bytes, and reports whether the text ended before.
-func (b *bodyReader) fill(buffer *bytes.Buffer, limit int) (ended bool, _ *statusError) {
-	_, err := buffer.ReadFrom(io.LimitReader(b, int64(limit-buffer.Len())))
-	b.sent.task.Pause()
-	return buffer.Len() < limit, b.explain(err)
+func (b *bodyReader) fill(buffer *[]byte, limit int) (ended bool, _ *statusError) {
+	defer b.sent.task.Pause()
+	const leastRead, mostRead = 4 << 10, 256 << 10
+	for pacer := (cpu.Pacer{}); len(*buffer) < limit; {
+		text := cpu.Grown(*buffer, leastRead)
+		n, err := b.Read(text[len(text):min(cap(text), len(text)+mostRead, limit)])
+		*buffer = text[:len(text)+n]
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return true, b.explain(err)
+		}
+		pacer.Add(n)
+	}
+	return len(*buffer) < limit, nil
 }
 
 func (b *bodyReader) Read(into []byte) (int, error) {

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -32,7 +31,7 @@ const (
 
 // decoding is a body's text, and the memory to decode it.
 type decoding struct {
-	text    bytes.Buffer
+	text    []byte
 	decoder lineproto.Decoder
 }
 
@@ -107,7 +106,7 @@ func (a *api) write(r *http.Request, from caller) (writeOutcome, *statusError) {
 	if failed := p.body.open(r, &p.task, a.Memory.Reserve(memory.Posts, from.Name)); failed != nil {
 		return writeOutcome{}, failed
 	}
-	p.head.text.Reset()
+	p.head.text = p.head.text[:0]
 	switch ended, failed := p.body.fill(&p.head.text, headBytes); {
 	case failed != nil:
 		return writeOutcome{}, failed
@@ -120,7 +119,7 @@ func (a *api) write(r *http.Request, from caller) (writeOutcome, *statusError) {
 // writeLarge leaves the rest of a body with its sender until the node has room for it.
 func (a *api) writeLarge(r *http.Request, p *post) (writeOutcome, *statusError) {
 	now := a.Schema.Now()
-	newest := p.head.decoder.NewestOfFirstLines(p.head.text.Bytes(), p.precision, p.from.snapshot.Catalog, now)
+	newest := p.head.decoder.NewestOfFirstLines(p.head.text, p.precision, p.from.snapshot.Catalog, now)
 	ctx, leave, err := a.AwaitTurn(r.Context(), guessReadings(r), time.UnixMicro(now).Sub(time.UnixMicro(newest)))
 	if err != nil {
 		return writeOutcome{}, &statusError{http.StatusServiceUnavailable, fmt.Errorf("%w; nothing was saved", err)}
@@ -128,12 +127,11 @@ func (a *api) writeLarge(r *http.Request, p *post) (writeOutcome, *statusError) 
 	defer leave()
 	whole := a.decodings.Get().(*decoding)
 	defer func() {
-		if whole.text.Len() <= maxPooledBytes {
+		if len(whole.text) <= maxPooledBytes {
 			a.decodings.Put(whole)
 		}
 	}()
-	whole.text.Reset()
-	whole.text.Write(p.head.text.Bytes())
+	whole.text = append(whole.text[:0], p.head.text...)
 	if _, failed := p.body.fill(&whole.text, MaxBodyBytes+1); failed != nil {
 		return writeOutcome{}, failed
 	}
@@ -166,7 +164,7 @@ func (a *api) savePieces(ctx context.Context, p *post, d *decoding) (outcome wri
 	_ = p.task.Enter() // If the sender has gone, the pieces end early.
 	var stream backend.ReadingStream
 	// The snapshot that authorised the request has told the node the cluster's time.
-	for piece := range d.decoder.Pieces(&p.task, d.text.Bytes(), p.precision, p.from.snapshot.Catalog, a.Schema.Now()) {
+	for piece := range d.decoder.Pieces(&p.task, d.text, p.precision, p.from.snapshot.Catalog, a.Schema.Now()) {
 		var rejections []backend.Rejection
 		if stream == nil && !piece.Last {
 			stream = a.Writer.StreamReadings()

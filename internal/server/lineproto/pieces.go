@@ -82,7 +82,7 @@ func (d *Decoder) survey(task *cpu.Task, body []byte) (entries []lineEntry, whol
 				device = int32(len(devices))
 				devices[hash] = device
 			}
-			entries = append(entries, lineEntry{d.batch.Readings[0].Time, device, int32(offset), int32(number)})
+			entries = cpu.Append(entries, lineEntry{d.batch.Readings[0].Time, device, int32(offset), int32(number)})
 		}
 		d.batch.Readings, d.fineTimes, d.texts = d.batch.Readings[:0], d.fineTimes[:0], nil
 		if d.names.Len() > 64<<10 {

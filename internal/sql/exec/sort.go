@@ -125,7 +125,6 @@ func (s *sorter) push(r rows) error {
 			return nil
 		}
 	}
-	s.makeRoom(s.keys.stored, r.n)
 	appendAll(s.keys.stored, keys, positions)
 	if err := s.store.push(r); err != nil {
 		return err

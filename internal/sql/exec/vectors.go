@@ -125,21 +125,10 @@ func (s *store) reset() {
 }
 
 func (s *store) push(r rows) error {
-	s.makeRoom(s.vectors, r.n)
 	s.append(r)
 	s.n += r.n
 	const bookkeeping = 8
 	return s.x.charge(&s.held, footprint(s.vectors)+bookkeeping*s.n)
-}
-
-// makeRoom grows vectors that have a row for each stored one, and yields while they are copied.
-func (s *store) makeRoom(vectors []*types.Vector, more int) {
-	if s.n < batchRows {
-		return
-	}
-	for _, v := range vectors {
-		column.MakeRoom(v, more, func() { _ = s.x.yield() }) // The next yield returns the same error.
-	}
 }
 
 // sources is the columns of several sources.

@@ -4,8 +4,8 @@ import "time"
 
 const (
 	// A Pacer reads the clock once in stepsPerCheck steps. Handling stepBytes counts as a step.
-	stepsPerCheck = 32
-	stepBytes     = 2 << 10
+	stepsPerCheck = 64
+	stepBytes     = 1 << 10
 )
 
 // poller serves the Pacers of the whole process.

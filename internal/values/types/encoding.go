@@ -39,11 +39,20 @@ func ReadValue(r *wire.Reader) Value {
 	if kind != KindArray {
 		return readScalar(r, kind)
 	}
-	elems := make([]Value, r.Count())
-	for i := range elems {
-		elems[i] = readScalar(r, Kind(r.Byte()))
+	// An array holds its elements as they are encoded, so they need only be checked.
+	count := r.Count()
+	elems := *r
+	for range count {
+		if kind := Kind(r.Byte()); kind == KindText {
+			r.Bytes()
+		} else {
+			readScalar(r, kind)
+		}
 	}
-	return NewArray(elems)
+	if r.Err() != nil {
+		return NewArray(nil)
+	}
+	return Value{text: string(elems.Take(elems.Len() - r.Len())), word: int64(count), tag: int32(KindArray)}
 }
 
 func readScalar(r *wire.Reader, kind Kind) Value {

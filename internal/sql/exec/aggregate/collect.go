@@ -10,6 +10,7 @@ import (
 
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
@@ -88,10 +89,10 @@ func (c *collector) Add(groups []int32, args []*types.Vector) error {
 			all.fraction = args[1].Get(row)
 		}
 		if asFloats {
-			all.floats = append(column.Grown(all.floats, 1), items.Floats[row])
+			all.floats = cpu.Append(all.floats, items.Floats[row])
 			c.bytes += 8
 		} else {
-			all.values = append(column.Grown(all.values, 1), items.Get(row))
+			all.values = cpu.Append(all.values, items.Get(row))
 			c.bytes += items.Get(row).Footprint()
 		}
 	}

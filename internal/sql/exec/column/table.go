@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"math/rand/v2"
 
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/types"
 )
 
@@ -97,7 +98,7 @@ func (t *Table) look(keys []*types.Vector, n int, add bool) []int32 {
 func (t *Table) probe(add bool) {
 	t.added = t.added[:0]
 	if add {
-		t.hashes = grown(t.hashes, len(t.batch), nil)
+		t.hashes = cpu.Grown(t.hashes, len(t.batch))
 	}
 	numbers, number := t.numbers[:len(t.batch)], int32(Absent)
 	for row, hash := range t.batch {
@@ -166,7 +167,11 @@ func (t *Table) rebuild(slots int) {
 	t.slots = Resized(t.slots, slots)
 	clear(t.slots)
 	mask := uint64(slots - 1)
+	var pacer cpu.Pacer
 	for number, hash := range t.hashes {
+		if number%64 == 63 {
+			pacer.Step()
+		}
 		slot := hash & mask
 		for t.slots[slot] != 0 {
 			slot = (slot + 1) & mask

@@ -9,6 +9,7 @@ package column
 import (
 	"slices"
 
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/types"
 )
 
@@ -26,55 +27,11 @@ func Extended[T any](s []T, n int, item T) []T {
 	if n <= old {
 		return s
 	}
-	s = grown(s, n-old, nil)[:n]
+	s = cpu.Grown(s, n-old)[:n]
 	for i := old; i < n; i++ {
 		s[i] = item
 	}
 	return s
-}
-
-// pieceLength is how much of a long slice is copied at once.
-const pieceLength = 1 << 14
-
-// Grown is slices.Grow for a slice that may be long.
-func Grown[T any](s []T, more int) []T {
-	if len(s)+more <= cap(s) {
-		return s
-	}
-	return grown(s, more, nil)
-}
-
-// grown is slices.Grow, except that it copies a long slice in pieces. The runtime cannot interrupt
-// a copy, so one of many megabytes holds up the collector, and with it every goroutine.
-func grown[T any](s []T, more int, between func()) []T {
-	if len(s)+more <= cap(s) {
-		return s
-	}
-	if len(s) <= pieceLength {
-		return slices.Grow(s, more)
-	}
-	larger := make([]T, 0, len(s)+max(more, len(s)/2))
-	for piece := range slices.Chunk(s, pieceLength) {
-		larger = append(larger, piece...)
-		if between != nil {
-			between()
-		}
-	}
-	return larger
-}
-
-// MakeRoom lets v take that many more rows without a long copy. It calls between during its own.
-func MakeRoom(v *types.Vector, more int, between func()) {
-	switch v.Kind.Layout() {
-	case types.LayoutInts:
-		v.Ints = grown(v.Ints, more, between)
-	case types.LayoutFloats:
-		v.Floats = grown(v.Floats, more, between)
-	case types.LayoutStrings:
-		v.Strings = grown(v.Strings, more, between)
-	default:
-		v.Values = grown(v.Values, more, between)
-	}
 }
 
 // Sequence returns s holding the numbers from 0 up to n.
@@ -148,10 +105,10 @@ func Append(v, source *types.Vector, rows []int32) {
 
 func appendRows[T any](dst, source []T, rows []int32) []T {
 	if rows == nil {
-		return append(grown(dst, len(source), nil), source...)
+		return append(cpu.Grown(dst, len(source)), source...)
 	}
 	old := len(dst)
-	dst = grown(dst, len(rows), nil)[:old+len(rows)]
+	dst = cpu.Grown(dst, len(rows))[:old+len(rows)]
 	added := dst[old:]
 	for i, row := range rows {
 		added[i] = source[row]
