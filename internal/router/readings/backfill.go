@@ -3,9 +3,11 @@ package readings
 import (
 	"context"
 	"slices"
+	"sort"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/storage/command"
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -25,31 +27,14 @@ func (w *Writer) BackfillReadings() backend.ReadingStream {
 // a command. So the times are checked first, and a command acts only if that check still stands.
 func (s *readingStream) backfill(ctx context.Context, since topology.Stamp, sorted []backend.Reading, rejected []rejectedReading) ([]rejectedReading, error) {
 	for tries := 0; len(sorted) > 0 && tries < backfillTries; tries++ {
-		wave := backfills{terms: command.Terms{Since: since, Checked: max(since, s.highest)}}
-		verdicts, err := s.compare(ctx, wave.terms, sorted)
+		wave := backfills{task: cpu.From(ctx), terms: command.Terms{Since: since, Checked: max(since, s.highest)}}
+		verdicts, err := s.checkVacant(ctx, wave.terms, sorted)
 		if err != nil {
 			return nil, err
 		}
-		// The late ones, which are nearly all, are gathered in place.
 		var rest []backend.Reading
-		var previous backend.Reading
-		wave.late = sorted[:0]
-		for i, r := range sorted {
-			switch {
-			case verdicts[i] == sameValue:
-			case verdicts[i] == otherValue:
-				rejected = append(rejected, rejectedReading{r, backend.RejectedConflict})
-			case sameInstant(&previous, &r):
-				// The next round compares it with the one before.
-				rest = append(rest, r)
-			case verdicts[i] == beforeNewest:
-				wave.late = append(wave.late, r)
-			default:
-				wave.ahead = append(wave.ahead, r)
-			}
-			previous = r
-		}
-		rest = append(rest, wave.limit()...)
+		inTurn(wave.task, func() { rest, rejected = wave.sortOut(sorted, verdicts, rejected) })
+		inTurn(wave.task, func() { rest = append(rest, wave.limit()...) })
 		if sent := len(wave.late) + len(wave.ahead); sent > 0 {
 			if err := s.log(ctx, &wave, wave.terms.Checked, wave.span()); err != nil {
 				return nil, err
@@ -67,16 +52,85 @@ func (s *readingStream) backfill(ctx context.Context, since topology.Stamp, sort
 	return rejected, nil
 }
 
-func sameInstant(a, b *backend.Reading) bool {
-	return a.Time == b.Time && a.Sensor == b.Sensor && a.Device == b.Device && a.Table == b.Table
+// checkVacant is compare for a backfill. It first sends only the two ends of each sensor's readings. Mostly
+// the sensor holds nothing from the one to the other, and then all that lie between fare as they do.
+func (s *readingStream) checkVacant(ctx context.Context, terms command.Terms, sorted []backend.Reading) ([]verdict, error) {
+	var ends, doubted []backend.Reading
+	var lengths, doubtedAt []int
+	for rest := sorted; len(rest) > 0; rest = rest[lengths[len(lengths)-1]:] {
+		length := sensorLength(rest)
+		ends, lengths = append(ends, rest[0], rest[length-1]), append(lengths, length)
+	}
+	if 2*len(ends) > len(sorted) {
+		return s.compare(ctx, terms, sorted)
+	}
+	onEnds, err := s.compare(ctx, terms, ends)
+	if err != nil {
+		return nil, err
+	}
+	verdicts := make([]verdict, 0, len(sorted))
+	for i, length := range lengths {
+		v, start := onEnds[2*i], len(verdicts)
+		verdicts = append(verdicts, slices.Repeat([]verdict{v}, length)...)
+		if v != onEnds[2*i+1] || v != vacant && v != beforeNewest {
+			for position := start; position < len(verdicts); position++ {
+				doubted, doubtedAt = append(doubted, sorted[position]), append(doubtedAt, position)
+			}
+		}
+	}
+	onDoubted, err := s.compare(ctx, terms, doubted)
+	for i, v := range onDoubted {
+		verdicts[doubtedAt[i]] = v
+	}
+	return verdicts, err
+}
+
+// sensorLength returns how many of some sorted readings are of the first one's sensor.
+func sensorLength(sorted []backend.Reading) int {
+	bound := 1
+	for bound < len(sorted) && sameSensor(&sorted[0], &sorted[bound]) {
+		bound *= 2
+	}
+	return sort.Search(min(bound, len(sorted)), func(i int) bool { return !sameSensor(&sorted[0], &sorted[i]) })
+}
+
+func sameSensor(a, b *backend.Reading) bool {
+	return a.Sensor == b.Sensor && a.Device == b.Device && a.Table == b.Table
 }
 
 // backfills is the commands of one round of a backfill. A device's readings all go in one.
 type backfills struct {
+	task  *cpu.Task
 	terms command.Terms
 	// late holds the readings that are older than their sensor's newest, and ahead the others.
 	late, ahead []backend.Reading
 	skipped     []backend.Reading
+}
+
+// sortOut takes the readings whose times are vacant, and appends those in conflict to rejected. It returns
+// those that must wait for the next round. The late ones, which are nearly all, are gathered in place.
+func (b *backfills) sortOut(sorted []backend.Reading, verdicts []verdict, rejected []rejectedReading) (rest []backend.Reading, _ []rejectedReading) {
+	late := 0
+	for i := range sorted {
+		// Gathering never overwrites the reading before this one with another.
+		switch r, v := &sorted[i], verdicts[i]; {
+		case v == sameValue:
+		case v == otherValue:
+			rejected = append(rejected, rejectedReading{*r, backend.RejectedConflict})
+		case i > 0 && sorted[i-1].Time == r.Time && sameSensor(&sorted[i-1], r):
+			// The next round compares it with the one before.
+			rest = append(rest, *r)
+		case v == vacant:
+			b.ahead = append(b.ahead, *r)
+		default:
+			if late != i {
+				sorted[late] = *r
+			}
+			late++
+		}
+	}
+	b.late = sorted[:late]
+	return rest, rejected
 }
 
 // limit keeps at most a chunk of each device from either list, and returns the rest. Two chunks
@@ -137,7 +191,8 @@ func (b *backfills) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int
 		covered.End = next.Next()
 	}
 	late, ahead := readingsIn(b.late, covered), readingsIn(b.ahead, covered)
-	return command.EncodeBackfill(dst, b.terms, late, ahead), covered, len(late) + len(ahead)
+	inTurn(b.task, func() { dst = command.EncodeBackfill(dst, b.terms, late, ahead) })
+	return dst, covered, len(late) + len(ahead)
 }
 
 func (b *backfills) Applied(covered keys.Span, result *command.Result, _ topology.Stamp) error {

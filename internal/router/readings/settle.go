@@ -11,12 +11,13 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/router/protocol"
 	"shoal/internal/storage/command"
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/wire"
 )
 
 // settleReadings is how many skipped readings one read compares.
-const settleReadings = 50_000
+const settleReadings = 20_000
 
 // verdict is how a reading stands to those that its sensor has.
 type verdict uint8
@@ -28,6 +29,8 @@ const (
 	otherValue
 	// beforeNewest is vacant, with a newer reading. Only a backfill is told the difference.
 	beforeNewest
+	// amongOthers is beforeNewest, in a run whose first and last readings have a stored one between them.
+	amongOthers
 )
 
 // settle appends to rejected the skipped readings that are not repeats. A sensor had
@@ -58,8 +61,9 @@ func (s *readingStream) compare(ctx context.Context, terms command.Terms, sorted
 		readings := sorted[first : first+comparedTogether(sorted[first:])]
 		asked := protocol.Query{
 			Task: protocol.TaskSettle, Stamp: stamp,
-			Extent: spanOf(readings), Args: command.EncodeWrite(nil, terms, readings),
+			Extent: spanOf(readings),
 		}
+		inTurn(cpu.From(ctx), func() { asked.Args = command.EncodeWrite(nil, terms, readings) })
 		spans := w.spansHolding(len(readings), func(i int) keys.Key { return readings[i].Device })
 		_, err := w.asker.Gather(ctx, &asked, spans, func(served protocol.Part) error {
 			return readVerdicts(served.Result, verdicts[first:first+len(readings)])
@@ -72,9 +76,10 @@ func (s *readingStream) compare(ctx context.Context, terms command.Terms, sorted
 	return verdicts, nil
 }
 
-// comparedTogether returns how many of some readings one read compares.
+// comparedTogether returns how many of some readings one read compares. It cuts only
+// after an even number, so the two ends of a sensor stay together.
 func comparedTogether(sorted []backend.Reading) (count int) {
-	for size := 0; count < min(len(sorted), settleReadings) && size < chunkBytes; count++ {
+	for size := 0; count < min(len(sorted), settleReadings) && (size < chunkBytes || count%2 == 1); count++ {
 		text, _ := sorted[count].Text()
 		size += len(text)
 	}
@@ -163,19 +168,22 @@ func (c *comparer) compareRun(batch scan.Batch, device int32) error {
 	if !found {
 		return nil
 	}
-	times, next := c.runs.Times, 0
+	times, next, older := c.runs.Times, 0, 0
 	if c.envelope.Checked != 0 {
 		var newest [1]scan.Summary
 		err := batch.Summarize(named.Table, sensor, []int32{device}, scan.Window{From: times[0], To: math.MaxInt64 - 1}, scan.NeedLast, newest[:])
 		if err != nil || newest[0].Count == 0 {
 			return err
 		}
-		older, _ := slices.BinarySearch(times, newest[0].LastTime)
+		older, _ = slices.BinarySearch(times, newest[0].LastTime)
 		c.out = appendVerdict(c.out, c.position, older, beforeNewest)
 	}
 	window := scan.Window{From: times[0], To: times[len(times)-1]}
 	var failure error
 	err := batch.Readings(named.Table, sensor, device, window, false, func(storedTimes []int64, stored []float64) bool {
+		if older > 0 {
+			c.out, older = appendVerdict(c.out, c.position, older, amongOthers), 0
+		}
 		for ; next < len(times); next++ {
 			i, found := slices.BinarySearch(storedTimes, times[next])
 			if i == len(storedTimes) {

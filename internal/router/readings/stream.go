@@ -9,6 +9,7 @@ import (
 	"shoal/internal/router/ask"
 	"shoal/internal/router/deadline"
 	"shoal/internal/storage/command"
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -115,7 +116,7 @@ func (s *readingStream) write(ctx context.Context, readings []backend.Reading) (
 		ctx, s.large = deadline.WithArrival(ctx, w.scheduler, true), true
 	}
 	readings, rejected := setAside(readings, snapshot)
-	sortForAppend(readings)
+	inTurn(cpu.From(ctx), func() { sortForAppend(readings) })
 	if s.backfills {
 		if rejected, err = s.backfill(ctx, snapshot.Stamp, readings, rejected); err != nil {
 			return nil, err
@@ -125,7 +126,7 @@ func (s *readingStream) write(ctx context.Context, readings []backend.Reading) (
 	var skipped []backend.Reading
 	var refused []backend.Rejection
 	for len(readings) > 0 {
-		wave := appends{terms: command.Terms{Since: snapshot.Stamp}}
+		wave := appends{task: cpu.From(ctx), terms: command.Terms{Since: snapshot.Stamp}}
 		wave.readings, readings = firstChunks(readings)
 		if err := s.log(ctx, &wave, snapshot.Stamp, spanOf(wave.readings)); err != nil {
 			return nil, err
@@ -142,6 +143,14 @@ func (s *readingStream) write(ctx context.Context, readings []backend.Reading) (
 	}
 	kept, err := s.keepRejected(ctx, snapshot, rejected)
 	return append(kept, refused...), err
+}
+
+// inTurn does a step of a write's work once its task may run. The task is paused between steps, when
+// the write waits for others. If its context has ended, the write sees that at its next wait.
+func inTurn(task *cpu.Task, step func()) {
+	_ = task.Yield()
+	step()
+	task.Pause()
 }
 
 // An earlier attempt may have saved what a later one refused.
@@ -204,7 +213,7 @@ func measureChunk(sorted []backend.Reading) (length, size int) {
 // fitsOneChunk reports whether the readings would make one chunk even if they were of one device.
 func fitsOneChunk(readings []backend.Reading) bool {
 	size := 0
-	for i := range readings {
+	for i := 0; i < len(readings) && size < chunkBytes; i++ {
 		text, _ := readings[i].Text()
 		size += readingBytes + len(readings[i].Device) + len(readings[i].Sensor) + len(text)
 	}
@@ -239,6 +248,7 @@ func firstChunks(sorted []backend.Reading) (first, rest []backend.Reading) {
 
 // appends is the commands that add one chunk for each of some devices.
 type appends struct {
+	task     *cpu.Task
 	terms    command.Terms
 	readings []backend.Reading
 	// skipped holds the readings that were not newer than their sensor's newest.
@@ -260,7 +270,8 @@ func (a *appends) First(from keys.Key) keys.Key {
 
 func (a *appends) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) {
 	sent := a.leading(within)
-	return command.EncodeWrite(dst, a.terms, sent), spanOf(sent), len(sent)
+	inTurn(a.task, func() { dst = command.EncodeWrite(dst, a.terms, sent) })
+	return dst, spanOf(sent), len(sent)
 }
 
 // leading returns the readings of one command, from the start of a span.

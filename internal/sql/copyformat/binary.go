@@ -70,7 +70,20 @@ func (d *Decoder) readBinaryFields() error {
 	}
 	d.nextLine++
 	size := 0
-	for range count {
+	for rest := d.rest; len(d.fields) < count; rest = d.rest {
+		// Nearly every field lies whole in what has been read.
+		for len(rest) >= 4 && len(d.fields) < count {
+			length := int(uint32(rest[0])<<24 | uint32(rest[1])<<16 | uint32(rest[2])<<8 | uint32(rest[3]))
+			if length > len(rest)-4 || size+length > MaxRecordBytes {
+				break
+			}
+			d.fields = append(d.fields, field{text: rest[4 : 4+length]})
+			rest, size = rest[4+length:], size+length
+		}
+		d.rest = rest
+		if len(d.fields) == count {
+			break
+		}
 		length, err := d.takeInt(4)
 		size += length
 		if err == nil && (length < -1 || size > MaxRecordBytes) {

@@ -60,6 +60,8 @@ type Decoder struct {
 	line, nextLine int
 	fields         []field
 	scratch        []byte
+	// parsed holds each column's last value. Names and times mostly repeat from row to row.
+	parsed []parsedField
 }
 
 type field struct {
@@ -67,9 +69,14 @@ type field struct {
 	null bool
 }
 
+type parsedField struct {
+	text  string
+	value types.Value
+}
+
 // NewDecoder returns a Decoder that has read the header, if there is one.
 func NewDecoder(input io.Reader, layout *Layout, zone *types.Zone) (*Decoder, error) {
-	d := &Decoder{Layout: layout, input: input, zone: zone, nextLine: 1}
+	d := &Decoder{Layout: layout, input: input, zone: zone, nextLine: 1, parsed: make([]parsedField, len(layout.Columns))}
 	if err := d.fill(); err != nil {
 		return nil, err
 	}
@@ -114,21 +121,28 @@ func (d *Decoder) Next(row []types.Value) error {
 		return &LineError{Line: d.line, Cause: malformed("missing data for column %q", d.Columns[len(d.fields)].Name)}
 	}
 	for i, f := range d.fields {
-		var err error
-		switch t := d.Columns[i].Type; {
-		case f.null:
+		if f.null {
 			row[i] = types.Null()
-		case d.Format == Binary && t != types.Text:
-			d.scratch = append(d.scratch[:0], f.text...)
-			row[i], err = types.ParseBinary(t, d.scratch)
-		default:
-			row[i], err = types.ParseText(t, f.text, d.zone)
+			continue
 		}
-		if err != nil {
-			return &LineError{Line: d.line, Column: d.Columns[i].Name, Cause: sqlstate.From(err)}
+		if last := &d.parsed[i]; f.text != last.text || f.text == "" {
+			value, err := d.parse(d.Columns[i].Type, f.text)
+			if err != nil {
+				return &LineError{Line: d.line, Column: d.Columns[i].Name, Cause: sqlstate.From(err)}
+			}
+			*last = parsedField{f.text, value}
 		}
+		row[i] = d.parsed[i].value
 	}
 	return nil
+}
+
+func (d *Decoder) parse(t types.Type, text string) (types.Value, error) {
+	if d.Format != Binary || t == types.Text {
+		return types.ParseText(t, text, d.zone)
+	}
+	d.scratch = append(d.scratch[:0], text...)
+	return types.ParseBinary(t, d.scratch)
 }
 
 func malformed(format string, args ...any) *sqlstate.Error {

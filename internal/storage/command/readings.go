@@ -1,6 +1,8 @@
 package command
 
 import (
+	"slices"
+
 	"shoal/internal/contract/backend"
 	"shoal/internal/storage/block"
 	"shoal/internal/values/catalog"
@@ -54,7 +56,8 @@ func lastByte(name string) byte {
 // and must be sorted by device. Each sensor's are applied in the order given, and
 // cost least when they are side by side.
 func EncodeReadings(dst []byte, readings []backend.Reading) []byte {
-	dst = append(dst, formatVersion, byte(Append))
+	const usualBytes = 8
+	dst = append(slices.Grow(dst, usualBytes*len(readings)), formatVersion, byte(Append))
 	dst = wire.AppendBytes(dst, readings[0].Device)
 	dst = wire.AppendBytes(dst, readings[len(readings)-1].Device)
 	unit := timeUnit(readings)

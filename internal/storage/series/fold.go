@@ -82,7 +82,7 @@ func (w *Writer) Publish(c *Column, oldest topology.Stamp, archive Archive) (swo
 	}
 	t := w.fold(&v.tile, c.log, c.phase, oldest, archive)
 	swollen = t.leaving != nil && (len(c.log.slots) > 2*c.capacity || !archive.KeepsRecent())
-	stretch := c.nextStretch(len(c.log.slots) - int(v.length.Load()))
+	stretch := c.nextStretch()
 	if len(w.spare) < mostSpares && cap(c.log.points) <= mostSpareEntries {
 		w.spare = append(w.spare, c.log.prefix(0))
 	}
@@ -92,16 +92,18 @@ func (w *Writer) Publish(c *Column, oldest topology.Stamp, archive Archive) (swo
 
 // nextStretch gives a longer log to a column whose backlog comes in small pieces, unless it is much read.
 // A fold copies the whole tile, and such a column would do little else. The longer log stays until it is full,
-// so one that is given after large pieces only wastes memory. added is the size of the last piece.
-func (c *Column) nextStretch(added int) int {
+// so one that is given after large pieces only wastes memory.
+func (c *Column) nextStretch() int {
 	// A stamp lasts about a millisecond. No content depends on that.
-	const stretch, catchingUp, microsPerStamp, smallPerSensor = 3, 3, 1000, 2
-	last := len(c.log.slots) - 1
-	if last < 0 {
+	const stretch, catchingUp, microsPerStamp, largePiece = 3, 3, 1000, 4
+	// The pace is that of about the last reading of each sensor.
+	l, last := &c.log, len(c.log.slots)-1
+	first, piece := last-c.sensors, last+1-largePiece
+	if min(first, piece) < 0 || l.slots[piece] == l.slots[last] && l.stamps[piece] == l.stamps[last] {
 		return 1
 	}
-	covered, took := c.log.points[last].time-c.log.points[0].time, int64(c.log.stamps[last]-c.log.stamps[0])*microsPerStamp
-	if took > 0 && covered > catchingUp*took && added <= smallPerSensor*c.sensors && c.index.Load() == nil {
+	covered, took := l.points[last].time-l.points[first].time, int64(l.stamps[last]-l.stamps[first])*microsPerStamp
+	if took > 0 && covered > catchingUp*took && c.index.Load() == nil {
 		return stretch
 	}
 	return 1

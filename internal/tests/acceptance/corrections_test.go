@@ -45,6 +45,20 @@ func (c *cluster) corrections(t *testing.T) {
 	s.must("DELETE FROM fixes WHERE device = 'old'")
 	other.expect("0", "SELECT count(*) FROM fixes WHERE device = 'old'")
 
+	// Of long runs, only the ends are checked at first. These have a stored reading between, none, and the newest.
+	const minutes = "INSERT INTO runs SELECT 'p', 'l', '%s', 's', '2024-01-01'::timestamptz + n * interval '1 minute', %s FROM generate_series(%s) n"
+	s.must("CREATE TABLE runs (LIKE readings INCLUDING ALL)")
+	s.must("ALTER TABLE runs SET (backfill = on)")
+	s.must(fmt.Sprintf(minutes, "between", "-1", "50, 200, 150"))
+	s.must(fmt.Sprintf(minutes, "none", "-1", "0, 200, 200"))
+	s.must(fmt.Sprintf(minutes, "newest", "-1", "100, 100"))
+	for _, device := range []string{"between", "none", "newest"} {
+		s.refuse("23000", fmt.Sprintf(minutes, device, "n", "1, 100"))
+	}
+	s.expect("298", "SELECT shoal.backfill('rejected_runs', 'true')")
+	other.expect("between 101 4998, newest 100 4949, none 102 5048",
+		"SELECT string_agg(concat_ws(' ', device, n, total), ', ' ORDER BY device) FROM (SELECT device, count(*) n, sum(value) total FROM runs GROUP BY device) each_device")
+
 	s.must("BEGIN")
 	s.refuse("25001", "DELETE FROM fixes")
 	s.must("ROLLBACK")
