@@ -19,6 +19,9 @@ import (
 // cellMachines is the fewest machines in a cell. A cell has at most one node of each.
 const cellMachines = 9
 
+// leastNodesForCells is the size from which a cluster with machines for only one cell has spare nodes.
+const leastNodesForCells = 4 * cellMachines
+
 // cell is the nth group of machines, and the layer-th node on each.
 type cell struct{ nth, layer int }
 
@@ -53,7 +56,7 @@ func assignSeats(nodes []backend.NodeStatus) map[topology.NodeID]seat {
 	}
 	perZone := (cellMachines + len(inZone) - 1) / max(1, len(inZone))
 	count := len(machines) / max(1, perZone*len(inZone))
-	if count < 2 && (count < 1 || len(nodes) < poolSlack*cellMachines) {
+	if count < 2 && (count < 1 || len(nodes) < leastNodesForCells) {
 		return nil
 	}
 	slices.SortStableFunc(order, func(a, b ranked) int { return cmp.Compare(a.rank, b.rank) })

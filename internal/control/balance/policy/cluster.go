@@ -57,9 +57,9 @@ func NewCluster(nodes []backend.NodeStatus, balancing bool) *Cluster {
 	}
 	c.machines, c.zones = len(machines), len(zones)
 	c.seats, c.cellWeights = assignSeats(nodes), map[cell]int64{}
-	needed := measureNeed(c.live)
-	c.pool, c.busy = choosePool(c.live, c.seats, needed.forLoad, poolSlack), quantileBusy(c.live, quietQuantile)
-	c.core = choosePool(c.live, c.seats, needed.forData, 1)
+	c.busy = quietBusy(c.live)
+	needed, cells := measureNeed(c.live, c.busy), orderCells(c.live, c.seats)
+	c.pool, c.core = choosePool(c.live, cells, needed.forLoad, poolSlack), choosePool(c.live, cells, needed.forData, 1)
 	cellSizes, ranges, holders, forData := map[cell]int64{}, 0, 0.0, float64(len(c.core))
 	for _, node := range c.live {
 		ranges += node.Leaders

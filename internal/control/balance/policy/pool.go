@@ -30,7 +30,7 @@ const (
 	// or disk. Both leave room to lose one zone of three, and for a hot spot.
 	wantedBusy, wantedFill = 0.35, 0.35
 	// A cell that holds data stays in the pool until the pool is this many times too large.
-	poolSlack = 4
+	poolSlack = 2.5
 
 	// A node gives ranges away from the first of each pair, and takes none from the second.
 	strainedFill, roomyFill = 0.8, 0.65
@@ -45,9 +45,8 @@ const (
 // need is how many nodes like the present holders their data calls for, and their data and load together.
 type need struct{ forData, forLoad float64 }
 
-func measureNeed(live []*backend.NodeStatus) need {
-	// Load that every machine has is not the holders' doing, and no more of them would lessen it.
-	usual := quantileBusy(live, quietQuantile)
+// measureNeed leaves out the usual load of a machine. That is not the holders' doing, and no more of them would lessen it.
+func measureNeed(live []*backend.NodeStatus, usual float64) need {
 	var n need
 	for _, node := range live {
 		if holdsData(node) {
@@ -73,7 +72,7 @@ func mostCaused(node *backend.NodeStatus) float64 {
 
 func holdsData(node *backend.NodeStatus) bool { return node.Weight > int64(node.Replicas)*Weight(0, 0) }
 
-func quantileBusy(nodes []*backend.NodeStatus, quantile float64) float64 {
+func quietBusy(nodes []*backend.NodeStatus) float64 {
 	if len(nodes) == 0 {
 		return 0
 	}
@@ -82,15 +81,14 @@ func quantileBusy(nodes []*backend.NodeStatus, quantile float64) float64 {
 		busy[i] = node.MachineBusy
 	}
 	slices.Sort(busy)
-	return busy[int(quantile*float64(len(busy)))]
+	return busy[int(quietQuantile*float64(len(busy)))]
 }
 
-// choosePool takes the nearest number of cells, in order, and every machine's first node before any machine's
-// second. If some are left over, the machines of the clock's keepers stay spare too. It goes on
-// taking cells that hold data up to slack times the need.
-func choosePool(live []*backend.NodeStatus, seats map[topology.NodeID]seat, needed, slack float64) []*backend.NodeStatus {
-	if seats == nil || needed >= float64(len(live)) {
-		return live
+// orderCells returns the cells in the order in which the pool takes them: every machine's first node before any
+// machine's second. It leaves out the machines of the clock's keepers, and returns nil if the cluster is all one cell.
+func orderCells(live []*backend.NodeStatus, seats map[topology.NodeID]seat) (ordered [][]*backend.NodeStatus) {
+	if seats == nil {
+		return nil
 	}
 	keepsClock := map[string]bool{}
 	for _, node := range live {
@@ -102,18 +100,26 @@ func choosePool(live []*backend.NodeStatus, seats map[topology.NodeID]seat, need
 			cells[in] = append(cells[in], node)
 		}
 	}
-	var pool []*backend.NodeStatus
-	earlier, machines := 0.0, map[string]bool{}
 	for _, in := range slices.SortedFunc(maps.Keys(cells), func(a, b cell) int { return cmp.Or(a.layer-b.layer, a.nth-b.nth) }) {
-		if earlier < cellMachines || earlier+float64(len(cells[in]))/2 < needed || earlier < slack*needed && slices.ContainsFunc(cells[in], holdsData) {
-			pool = append(pool, cells[in]...)
+		ordered = append(ordered, cells[in])
+	}
+	return ordered
+}
+
+// choosePool takes the nearest number of cells, and then those that hold data up to slack times the need.
+// If the cells are too few, it takes every node.
+func choosePool(live []*backend.NodeStatus, cells [][]*backend.NodeStatus, needed, slack float64) (pool []*backend.NodeStatus) {
+	earlier, machines := 0.0, map[string]bool{}
+	for _, nodes := range cells {
+		if earlier < cellMachines || earlier+float64(len(nodes))/2 < needed || earlier < slack*needed && slices.ContainsFunc(nodes, holdsData) {
+			pool = append(pool, nodes...)
 		}
-		earlier += float64(len(cells[in]))
+		earlier += float64(len(nodes))
 	}
 	for _, node := range pool {
 		machines[node.Machine] = true
 	}
-	if earlier < needed || len(machines) < cellMachines {
+	if needed >= float64(len(live)) || earlier < needed || len(machines) < cellMachines {
 		return live
 	}
 	return pool

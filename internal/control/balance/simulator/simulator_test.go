@@ -278,7 +278,7 @@ func TestPoolFollowsSizeAndLoad(t *testing.T) {
 	s.Run(10*time.Minute, Traffic{})
 	t.Logf("%d holders by size, %d under load with the busiest at %.2f, and %d afterwards; steps %v", bySize, byLoad, busiest, holders(s), s.Steps)
 	// The fleet has 2.16 million copies of sensors, which need 31 cores, in cells of 9.
-	if bySize < 31 || bySize > 40 || byLoad < 100 || byLoad > 200 || busiest > 0.7 || holders(s) > 4*bySize {
+	if bySize < 31 || bySize > 40 || byLoad < 100 || byLoad > 200 || busiest > 0.7 || holders(s) > 90 {
 		t.Error("the pool did not follow")
 	}
 }
