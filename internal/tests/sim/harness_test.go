@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"context"
+	"errors"
 	"io"
 	"os"
 	"slices"
@@ -9,6 +11,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/replication/replica"
+	"shoal/internal/router"
 	"shoal/internal/router/directory"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -88,6 +91,18 @@ func (s *scene) query(through topology.NodeID, first, last int) (backend.ReadSta
 func (s *scene) write(through topology.NodeID, devices ...int) error {
 	ops, readings := s.newRequest(devices)
 	_, err := s.writeReadings(s.node(through).server, ops, readings)
+	return err
+}
+
+// bulkLoad is write by a stream, as COPY uses.
+func (s *scene) bulkLoad(through topology.NodeID, device int) error {
+	ops, readings := s.newRequest([]int{device})
+	err := s.call(s.node(through).server, func(ctx context.Context, r *router.Router) error {
+		stream := r.StreamReadings()
+		_, err := stream.Write(ctx, readings)
+		return errors.Join(err, stream.Finish(ctx))
+	})
+	s.conclude(ops[0], s.judge(err))
 	return err
 }
 

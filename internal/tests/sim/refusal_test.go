@@ -103,14 +103,7 @@ func TestABulkLoadFollowsALeaderThatIsDeposedWhileHoldingIt(t *testing.T) {
 		s.after(1200*time.Millisecond, func() {
 			s.clients.Go(func() { s.expect("a read that starts an election", s.querying(voters[1], 1, 1)) })
 		})
-		ops, readings := s.newRequest([]int{1})
-		err := s.call(s.node(gateway).server, func(ctx context.Context, r *router.Router) error {
-			stream := r.StreamReadings()
-			_, err := stream.Write(ctx, readings)
-			return errors.Join(err, stream.Finish(ctx))
-		})
-		s.conclude(ops[0], s.judge(err))
-		if err != nil {
+		if err := s.bulkLoad(gateway, 1); err != nil {
 			t.Error(err)
 		}
 	}, func(s *setup) { s.keepers = 1 })

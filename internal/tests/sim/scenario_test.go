@@ -287,14 +287,7 @@ func TestABulkLoadWaitsForARangeThatIsOnlySlow(t *testing.T) {
 			n.diskDelay = 2 * time.Second
 			s.after(time.Second, func() { n.diskDelay = 0 })
 		}
-		ops, readings := s.newRequest([]int{1})
-		err := s.call(s.node(4).server, func(ctx context.Context, r *router.Router) error {
-			stream := r.StreamReadings()
-			_, err := stream.Write(ctx, readings)
-			return errors.Join(err, stream.Finish(ctx))
-		})
-		s.conclude(ops[0], s.judge(err))
-		if err != nil {
+		if err := s.bulkLoad(4, 1); err != nil {
 			t.Error(err)
 		}
 	}, func(s *setup) { s.keepers = 1 })
