@@ -66,7 +66,7 @@ func (e *export) Next() ([]byte, error) {
 	}
 	enter(e.task)
 	defer e.task.Pause()
-	chunk := startChunk(nil)
+	chunk := startChunk(make([]byte, 0, exportChunkBytes+exportChunkBytes/4))
 	if m := e.encoder.image; !e.started {
 		chunk, e.started = m.appendHeader(keys.AppendSpan(append(chunk, recordHeader), m.span)), true
 	}

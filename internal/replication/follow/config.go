@@ -54,7 +54,8 @@ type Tuning struct {
 	// A node follows a range of one line once it asks ProfitableReads times a second, from where a copy
 	// costs less than the messages that it saves. If the range is hot, FewestReads are enough.
 	ProfitableReads, FewestReads float64
-	// CoolAfter is how long a copy stays once its reads have fallen below two thirds of FewestReads.
+	// CoolAfter is how long a copy stays once its reads have stopped. It lasts while they are a third of those that
+	// it was made for, and two thirds of FewestReads.
 	CoolAfter time.Duration
 	// KeepEntries is how long a feeder keeps entries for followers that come to it from another.
 	KeepEntries time.Duration
@@ -68,7 +69,7 @@ type Tuning struct {
 // DefaultTuning returns the sizes for a real node.
 func DefaultTuning() Tuning {
 	return Tuning{
-		FanOut: 8, ProfitableReads: 50, FewestReads: 12, CoolAfter: 10 * time.Second, KeepEntries: 5 * time.Second,
+		FanOut: 8, ProfitableReads: 200, FewestReads: 12, CoolAfter: 10 * time.Second, KeepEntries: 5 * time.Second,
 		MaxBytes: 256 << 20, MaxHistoryBytes: 512 << 20,
 	}
 }

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -39,7 +40,6 @@ type follower struct {
 	early []*message
 
 	waiters []waiter
-	reads   rate
 	savedAt time.Duration
 	history historyPull
 }
@@ -172,15 +172,15 @@ func (h *Host) split(f *feed, e replica.Entry) {
 	}
 	data := c.data.Split(parts, func(error) {})
 	unproven := h.now - h.config.Tuning.CoolAfter + pieceGrace
-	c.data, c.reads, f.usedAt = data[0], rate{}, unproven
+	c.data, f.usedAt = data[0], unproven
 	for i, described := range e.Pieces {
 		first := e.FirstOf(described)
 		piece := h.add(&feed{id: described.ID, follower: &follower{
-			subscription: subscription{feeder: c.feeder, depth: c.depth},
+			subscription: subscription{feeder: c.feeder, depth: c.depth, wish: c.wish},
 			data:         data[i+1], local: replica.NewLocal(first, data[i+1]), applied: first, savedAt: h.now,
 		}})
 		piece.restartAt(first)
-		piece.usedAt = unproven
+		piece.usedAt, piece.invitedAt = unproven, f.invitedAt
 		h.inheritChildren(piece, f)
 	}
 }
@@ -223,9 +223,12 @@ func (h *Host) tickFollower(f *feed) {
 	if c.local != nil {
 		reads := c.local.TakeReads()
 		c.demand.Reads += reads
-		if c.reads.add(h.now, reads) >= h.config.Tuning.FewestReads*2/3 {
-			f.usedAt = h.now
+		// Each read pays for a while, so that a chance burst does not keep a copy that is seldom read.
+		keepAbove := max(h.config.Tuning.FewestReads*2, min(c.wish.reads, h.config.Tuning.ProfitableReads)) / 3
+		if f.invitedAt != 0 {
+			keepAbove = min(keepAbove, cmp.Or(h.place.KeepAbove, keepAbove))
 		}
+		f.usedAt = min(f.usedAt+time.Duration(float64(reads)/keepAbove*float64(time.Second)), h.now)
 		c.releaseWaiters(func(w waiter) bool { return h.now >= w.deadline })
 	}
 	if reason := h.unwanted(f); reason != "" {

@@ -56,7 +56,9 @@ type feed struct {
 
 	// usedAt is when the feed was last needed, and renewAt when the replica is next told so.
 	usedAt, renewAt time.Duration
-	removed         bool
+	// invitedAt is when an invitation was last passed on, or 0.
+	invitedAt time.Duration
+	removed   bool
 }
 
 type entryID struct{ index, term uint64 }
@@ -158,11 +160,16 @@ func (h *Host) data(f *feed) statemachine.Range {
 	return nil
 }
 
+func (h *Host) addReplicaFeed(id topology.RangeID) *feed {
+	f := h.add(&feed{id: id})
+	h.renew(f)
+	return f
+}
+
 // handleSubscriber takes a subscription, or word that one may come.
 func (h *Host) handleSubscriber(f *feed, m *message) {
 	if f == nil && h.config.Replicas.LookupID(m.rangeID) != nil {
-		f = h.add(&feed{id: m.rangeID})
-		h.renew(f)
+		f = h.addReplicaFeed(m.rangeID)
 	}
 	if in := wire.NewReader(m.payload); f == nil && in.Len() > 0 {
 		wanted := topology.ReadRange(&in)
@@ -173,7 +180,7 @@ func (h *Host) handleSubscriber(f *feed, m *message) {
 			c.early = append(c.early, m)
 			return
 		}
-		h.follow(wanted, wish{reads: float64(m.demand.Reads), lasting: m.flag})
+		h.follow(wanted, wish{reads: float64(m.demand.Reads), lasting: m.flag, invited: m.urgent})
 		f = h.feed(m.rangeID)
 	}
 	if f != nil && f.follower == nil && (m.kind == kindStandby || m.index == 0 && m.hops == 0) {
@@ -256,7 +263,7 @@ func (h *Host) worthCopying(f *feed, m *message) bool {
 	size := max(float64(bytes)/lineBytes, 1)
 	load := h.config.ReadLoad(f.id)
 	hot := load >= hotLoad || load >= hotLoad/4 && h.config.Backlog() >= urgentBacklog
-	crowded := f.suitors.add(h.now, 0)+float64(len(f.children)) >= crowd
+	crowded := m.urgent || f.suitors.add(h.now, 0)+float64(len(f.children)) >= crowd
 	return (size <= 2 || m.flag) && (crowded || f.head.Ahead && (hot || float64(m.demand.Reads) >= size*h.config.Tuning.ProfitableReads))
 }
 

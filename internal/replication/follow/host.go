@@ -15,8 +15,6 @@ const (
 	tickInterval = 50 * time.Millisecond
 	// maxInboxBytes bounds the frames that wait for a step. Later ones are dropped.
 	maxInboxBytes = 64 << 20
-	// keepWarm is how long the links to a node's feeders may be idle.
-	keepWarm = 20 * time.Second
 )
 
 // Host runs a node's followers, and feeds those of other nodes.
@@ -35,9 +33,11 @@ type Host struct {
 	// feeds is sorted by range id. It is replaced, never changed in place, so a loop over it
 	// survives additions and removals.
 	feeds []*feed
-	// feeders are asked before any voter. Their links were last used at warmedAt.
-	feeders  []topology.NodeID
+	// The links to the nodes of place were last used at warmedAt.
+	place    Place
 	warmedAt time.Duration
+	// below holds the nodes whose first feeder this is, and when each last said so.
+	below map[topology.NodeID]time.Duration
 	// leaving holds the dropped copies whose data a job still uses.
 	leaving []*follower
 	outbox  []frame
@@ -60,27 +60,10 @@ func New(config Config) *Host {
 	if config.Tuning == (Tuning{}) {
 		config.Tuning = DefaultTuning()
 	}
-	h := &Host{config: config, random: rand.New(rand.NewPCG(config.Seed, uint64(config.Node)))}
+	h := &Host{config: config, below: map[topology.NodeID]time.Duration{}, random: rand.New(rand.NewPCG(config.Seed, uint64(config.Node)))}
 	h.copies.Store(new(copyTable))
 	h.interests.ranges = map[topology.RangeID]*interest{}
 	return h
-}
-
-// UseFeeders names the nodes that this one subscribes to, best first, before it tries a range's voters. They
-// follow a range for its sake. It is called every second or two, and then keeps their links open, so that a
-// tree forms with no dialling and no search.
-func (h *Host) UseFeeders(feeders []topology.NodeID) {
-	h.post(func() {
-		if slices.Equal(feeders, h.feeders) && h.now-h.warmedAt < keepWarm {
-			return
-		}
-		h.feeders, h.warmedAt = feeders, h.now
-		for _, node := range feeders {
-			// No range has the id 0.
-			h.send(node, message{kind: kindLeave})
-			h.sendBulk(node, message{kind: kindLeave})
-		}
-	})
 }
 
 // Stop drops every copy, and calls done once the Host no longer uses any store.
@@ -166,7 +149,7 @@ func (h *Host) Disconnected(node topology.NodeID) {
 			case c == nil:
 			case c.feeder == node:
 				h.loseFeeder(f)
-			case c.feeder == 0 && c.candidate == node && c.attempts < len(h.feeders)+maxDenials:
+			case c.feeder == 0 && c.candidate == node && c.attempts < len(h.place.Feeders)+maxDenials:
 				h.search(f)
 			}
 		}
@@ -178,6 +161,10 @@ func (h *Host) handle(m *message) {
 	switch m.kind {
 	case kindSubscribe, kindStandby:
 		h.handleSubscriber(f, m)
+	case kindWarm:
+		h.handleWarm(m)
+	case kindInvite:
+		h.handleInvite(m)
 	case kindWantHistory:
 		h.serveHistory(f, m)
 	case kindReport, kindPull, kindLeave:

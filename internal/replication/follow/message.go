@@ -29,6 +29,8 @@ const (
 	kindLeave
 	// kindWantHistory is request number for the piece that payload describes.
 	kindWantHistory
+	// kindWarm keeps a link open. flag says that the receiver is the sender's first feeder.
+	kindWarm
 )
 
 // From a feeder.
@@ -50,6 +52,9 @@ const (
 	kindEntry
 	// kindHistory answers request number. flag says that payload is the piece.
 	kindHistory
+	// kindInvite asks the receiver, and all below it, to follow the range that payload describes. A root
+	// subscribes to node.
+	kindInvite
 )
 
 type message struct {
@@ -62,7 +67,7 @@ type message struct {
 	node                topology.NodeID
 	hops                int
 	flag                bool
-	// urgent goes with the messages of a snapshot that readers should wait for.
+	// urgent goes with the messages of a snapshot that readers should wait for, and with a subscription that was invited.
 	urgent  bool
 	demand  replica.Demand
 	payload []byte

@@ -189,6 +189,9 @@ func (h *Host) noteReads(described *topology.Range, reads uint64) {
 type wish struct {
 	reads   float64
 	lasting bool
+	// invited means that a voter asked for followers. source, unless it is 0, is the voter to subscribe to.
+	invited bool
+	source  topology.NodeID
 }
 
 func (x *interests) add(now time.Duration, described *topology.Range, added uint64, tuning *Tuning) (_ wish, due bool) {
@@ -221,7 +224,7 @@ func (x *interests) add(now time.Duration, described *topology.Range, added uint
 	if reads < tuning.ProfitableReads {
 		i.retryReads = min(i.retryReads, tuning.ProfitableReads)
 	}
-	return wish{reads, now-i.since >= askAgainAfter}, true
+	return wish{reads: reads, lasting: now-i.since >= askAgainAfter}, true
 }
 
 // postpone sets the earliest time at which the node subscribes to a range again.

@@ -16,7 +16,8 @@ const (
 	snapshotShared = time.Second
 	// chunksInFlight bounds those that a follower has been sent and has not confirmed.
 	chunksInFlight = 12
-	// chunksPerJob are made in one go, since each step of an overloaded voter waits behind its readers.
+	// Up to chunksPerJob are made in one go, since each step of an overloaded voter waits behind its readers.
+	// The first jobs are shorter, so that sending starts early.
 	chunksPerJob = 8
 	// resendAfter is how long chunks count as on their way. They are far more often slow than lost, and
 	// sending them again slows them further.
@@ -112,8 +113,8 @@ func (h *Host) startSnapshot(f *feed, of replica.Entry, export statemachine.Expo
 	f.waiting = nil
 }
 
-func nextChunks(export statemachine.Export) (chunks [][]byte, _ error) {
-	for range chunksPerJob {
+func nextChunks(export statemachine.Export, count int) (chunks [][]byte, _ error) {
+	for range count {
 		chunk, err := export.Next()
 		if err != nil {
 			return chunks, err
@@ -126,7 +127,8 @@ func nextChunks(export statemachine.Export) (chunks [][]byte, _ error) {
 func (h *Host) makeChunks(f *feed, s *snapshot, export statemachine.Export) {
 	var chunks [][]byte
 	var err error
-	h.background(h.config.Scheduler.Go, func() { chunks, err = nextChunks(export) }, func() {
+	count := min(1+len(s.chunks), chunksPerJob)
+	h.background(h.config.Scheduler.Go, func() { chunks, err = nextChunks(export, count) }, func() {
 		for _, chunk := range chunks {
 			h.addChunk(f, s, chunk, false)
 		}

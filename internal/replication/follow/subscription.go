@@ -41,7 +41,7 @@ type subscription struct {
 	// feeder is 0 while there is none.
 	feeder topology.NodeID
 	depth  int
-	// wanted and wish say why the node subscribed. They count only until the feed has started.
+	// wanted and wish say why the node subscribed. wanted counts only until the feed has started.
 	wanted *topology.Range
 	wish   wish
 
@@ -65,6 +65,7 @@ type subscription struct {
 // follow subscribes to a range, unless the node has a copy of it or no room for one.
 func (h *Host) follow(described *topology.Range, why wish) {
 	if f := h.feed(described.ID); f != nil && !f.started() && f.follower != nil {
+		why.invited = why.invited || f.follower.wish.invited
 		f.follower.wish = why
 	}
 	if h.config.Store.Err() != nil && h.jobs == 0 && !slices.ContainsFunc(h.feeds, func(f *feed) bool { return f.follower != nil }) {
@@ -113,8 +114,11 @@ func (h *Host) search(f *feed) {
 	}
 	if c.searchSince == 0 {
 		c.searchSince, c.attempts, c.denials, c.firstVoter = h.now, 0, 0, h.random.IntN(len(voters))
+		if source := slices.Index(voters, c.wish.source); source >= 0 && !f.started() {
+			c.firstVoter = source
+		}
 	}
-	feeders := slices.DeleteFunc(slices.Clone(h.feeders), func(node topology.NodeID) bool { return node == cmp.Or(c.feeder, c.former) })
+	feeders := slices.DeleteFunc(slices.Clone(h.place.Feeders), func(node topology.NodeID) bool { return node == cmp.Or(c.feeder, c.former) })
 	pause := minSearchPause
 	if tried := c.attempts - len(feeders); tried < 0 {
 		h.askCandidate(f, feeders[c.attempts], 0)
@@ -138,7 +142,8 @@ func (h *Host) askCandidate(f *feed, node topology.NodeID, hops int) {
 	switch {
 	case !f.started():
 		m.number, m.flag, m.demand.Reads = spanDigest(c.wanted.Span), c.wish.lasting, uint64(c.wish.reads)
-		if hops == 0 && slices.Contains(h.feeders, node) {
+		m.urgent = c.wish.invited
+		if hops == 0 && slices.Contains(h.place.Feeders, node) {
 			m.payload = c.wanted.Append(nil)
 		}
 	case c.feeder != 0:
@@ -162,7 +167,7 @@ func (h *Host) loseFeeder(f *feed) {
 // handleDenial takes a candidate's word that it has nothing to feed.
 func (h *Host) handleDenial(f *feed) {
 	c := f.follower
-	if !slices.Contains(h.feeders, c.candidate) {
+	if !slices.Contains(h.place.Feeders, c.candidate) {
 		c.denials++
 	}
 	c.candidate = 0

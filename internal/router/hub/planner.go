@@ -21,6 +21,9 @@ const (
 	// One in relayEvery of the chosen nodes relays the clock for the hubs, and is no hub itself.
 	// Up to maxRoots of those ask the keepers. If there are more, they form two levels.
 	relayEvery, maxRoots = 12, 10
+	// From feedersFrom hubs, and if there are nodes to spare, the inner nodes of the tree are no hubs. A hub
+	// that sent five snapshots at once would keep its own readers waiting.
+	feedersFrom = 32
 	// usualShare is the part of its cores that a hub should spend on requests. The rest is for
 	// bursts, for the nodes of a hub that fails, and for its copies.
 	usualShare = 0.35
@@ -59,6 +62,10 @@ type Plan struct {
 	Relays []topology.NodeID
 	// Feeders are the nodes to follow ranges through, best first, or none to ask the voters.
 	Feeders []topology.NodeID
+	// Roots are the top of the tree of feeders and hubs, which has TreeSize nodes.
+	Roots    []topology.NodeID
+	TreeSize int
+	isRoot   bool
 	// IsHub says that other nodes are meant to use this one, and IsRelay that hubs read the clock through it.
 	IsHub, IsRelay bool
 	// RoutingMillisPerSecond and HubsWanted are for the node's backend.NodeLoad.
@@ -124,7 +131,7 @@ func (p *Planner) Plan(now time.Duration, known Cluster, traffic Traffic) Plan {
 
 // Alone returns the plan of a node that takes its own requests to the replicas.
 func (p Plan) Alone() Plan {
-	if p.Hubs != nil {
+	if p.Hubs != nil && p.Feeders == nil && !p.isRoot {
 		p.Feeders = p.Hubs[:min(len(p.Hubs), 2)]
 	}
 	// With only two relays, the clock turns to the keepers if both are silent.
@@ -175,28 +182,32 @@ func (p *Planner) recount(now time.Duration, known Cluster) {
 	}
 }
 
-// locate gives roles to the first count nodes in rank. Those keep their roles as count grows.
+// locate gives roles to the first nodes in rank: relays, then feeders, and then hubs. So a node that comes
+// or goes changes few others' roles.
 func (p *Planner) locate(count int) Plan {
-	var relays, hubs []topology.Node
-	for i, node := range p.ranked[:count] {
-		if i%relayEvery == 0 || i == 1 {
-			relays = append(relays, node)
-		} else {
-			hubs = append(hubs, node)
-		}
+	relayCount, feederCount := 1+(count+relayEvery-1)/relayEvery, count/(treeFanOut-1)-1
+	if count < feedersFrom || count+feederCount > len(p.ranked)/2 {
+		feederCount = 0
+	}
+	count += feederCount
+	relays, tree, hubs := p.ranked[:relayCount], p.ranked[relayCount:count], p.ranked[relayCount+feederCount:count]
+	others := slices.Concat(p.ranked[:relayCount+feederCount], p.ranked[count:])
+	slices.SortFunc(others, func(a, b topology.Node) int { return cmp.Compare(a.ID, b.ID) })
+	isSelf := func(node topology.Node) bool { return node.ID == p.Self }
+	plan := Plan{Feeders: feeders(tree, slices.IndexFunc(tree, isSelf)), TreeSize: len(tree)}
+	for _, root := range tree[:min(len(tree), treeRoots)] {
+		plan.Roots, plan.isRoot = append(plan.Roots, root.ID), plan.isRoot || isSelf(root)
 	}
 	var roots []topology.Node
 	if len(relays) > maxRoots {
 		top := min(max(len(relays)/maxRoots, 2), maxRoots)
 		roots, relays = relays[:top], relays[top:]
 	}
-	isSelf := func(node topology.Node) bool { return node.ID == p.Self }
-	if position := slices.IndexFunc(hubs, isSelf); position >= 0 {
-		return Plan{IsHub: true, Relays: assign(p.Self, relays, hubs), Feeders: feeders(hubs, position)}.Alone()
+	if slices.ContainsFunc(hubs, isSelf) {
+		plan.IsHub, plan.Relays = true, assign(p.Self, relays, hubs)
+		return plan.Alone()
 	}
-	others := slices.Concat(roots, relays, p.ranked[count:])
-	slices.SortFunc(others, func(a, b topology.Node) int { return cmp.Compare(a.ID, b.ID) })
-	plan := Plan{Hubs: assign(p.Self, hubs, others)}
+	plan.Hubs = assign(p.Self, hubs, others)
 	switch {
 	case slices.ContainsFunc(roots, isSelf):
 		plan.IsRelay = true

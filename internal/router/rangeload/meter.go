@@ -49,6 +49,7 @@ type Meter struct {
 	recent fading
 	// rangeRecent is each range's ReadLoad.
 	rangeRecent map[topology.RangeID]fading
+	crowds      crowds
 }
 
 type rangeMeter struct {
@@ -67,6 +68,7 @@ func (m *Meter) RecordRead(id topology.RangeID, whole, served keys.Span, elapsed
 	r.reads.add(sample, int64(elapsed))
 	now := time.Since(epoch)
 	m.surges.add(now, id, sample, elapsed)
+	m.crowds.add(now, id)
 	m.recent = fading{now, m.recent.at(now, shortestSurge) + float64(min(elapsed, costliestRead))}
 	if m.rangeRecent == nil {
 		m.rangeRecent = map[topology.RangeID]fading{}
@@ -88,6 +90,7 @@ func (m *Meter) Collect() map[topology.RangeID]Usage {
 	m.ranges = nil
 	m.surges.forgetQuiet(time.Since(epoch))
 	maps.DeleteFunc(m.rangeRecent, func(id topology.RangeID, _ fading) bool { return ranges[id] == nil })
+	maps.DeleteFunc(m.crowds.ranges, func(id topology.RangeID, _ crowd) bool { return ranges[id] == nil })
 	m.mu.Unlock()
 
 	usage := make(map[topology.RangeID]Usage, len(ranges))

@@ -3,10 +3,12 @@ package node
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/replication/follow"
 	"shoal/internal/router/hub"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/topology"
@@ -20,6 +22,7 @@ type hubChooser struct {
 	node    *Node
 	planner hub.Planner
 	started time.Time
+	inTree  bool
 	// plan is the newest. Any goroutine may read it.
 	plan atomic.Pointer[hub.Plan]
 }
@@ -52,12 +55,23 @@ func (h *hubChooser) choose() {
 		// Gossip may think them up, but this node does better alone.
 		plan = plan.Alone()
 	}
-	previous := h.plan.Swap(&plan)
+	h.plan.Store(&plan)
 	n.router.UseHubs(plan.Hubs)
 	n.clock.UseRelays(plan.Relays)
-	if previous != nil && len(previous.Feeders) > 0 || len(plan.Feeders) > 0 {
-		n.followers.UseFeeders(plan.Feeders)
+	h.placeInTree(&plan)
+}
+
+// placeInTree does not wake the followers of a node that has no part in the tree.
+func (h *hubChooser) placeInTree(plan *hub.Plan) {
+	place := follow.Place{Feeders: plan.Feeders, KeepAbove: crowdReads() / float64(max(plan.TreeSize, 1))}
+	if h.node.balancer.Load().Replicas > 0 {
+		place.Roots = plan.Roots
 	}
+	inTree := len(place.Feeders)+len(place.Roots) > 0 || slices.Contains(plan.Roots, h.node.ID())
+	if inTree || h.inTree {
+		h.node.followers.UsePlace(place)
+	}
+	h.inTree = inTree
 }
 
 // coresInUse counts the kernel's work on packets too, if no other node could be its cause.

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/replication/follow"
 	"shoal/internal/router"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
@@ -35,7 +36,7 @@ func (c *simulation) chooseHubs() {
 			}
 		}
 		s.Post(func() { s.router.UseHubs(hubs) })
-		s.followers.UseFeeders(hubs)
+		s.followers.UsePlace(follow.Place{Feeders: hubs, Roots: hubs})
 	}
 }
 
@@ -43,7 +44,7 @@ func (c *simulation) chooseHubs() {
 func (c *simulation) dropHubs() {
 	for _, s := range c.servers() {
 		s.Post(func() { s.router.UseHubs(nil) })
-		s.followers.UseFeeders(nil)
+		s.followers.UsePlace(follow.Place{})
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 const (
 	// A range's limit on sensors grows with the nodes' holdings, between these two.
 	// Fewer ranges mean fewer Raft entries, and smaller ones even out better.
-	fewestMaxSensors = 16_000
+	fewestMaxSensors = 10_000
 	mostMaxSensors   = 60_000
 	// filledAfter is how long after the nodes' holdings last grew they set the limit.
 	filledAfter = 3 * time.Second
