@@ -67,9 +67,8 @@ type Options struct {
 // rowCacheBytes bounds the rows that a node keeps ready for queries.
 const rowCacheBytes = 256 << 20
 
-// seriesCacheBytes bounds the archived blocks that a node with that many cores keeps in memory.
-// Its indexes by time may take half as much again.
-func seriesCacheBytes(cores int) int64 { return int64(min(max(96*cores, 128), 1024)) << 20 }
+// seriesCacheBytes bounds the archived blocks that a store keeps in memory, and also its indexes by time.
+func seriesCacheBytes(budget *memory.Budget) int64 { return max(budget.Share(10, 1<<30), 128<<20) }
 
 // Store is a node's statemachine.Store.
 type Store struct {
@@ -102,8 +101,8 @@ func Open(options Options) (*Store, error) {
 	s := &Store{options: options, closing: make(chan struct{})}
 	s.appenders.New = func() any { return &appender{archiver: archiver{store: s}} }
 	options.Memory.AddCache(&s.rowCache, rowCacheBytes)
-	options.Memory.AddCache(&s.caches.Blocks, seriesCacheBytes(cpu.Cores()))
-	options.Memory.AddCache(&s.caches.Indexes, seriesCacheBytes(cpu.Cores())/2)
+	options.Memory.AddCache(&s.caches.Blocks, seriesCacheBytes(options.Memory))
+	options.Memory.AddCache(&s.caches.Indexes, seriesCacheBytes(options.Memory))
 	if err := s.openDisk(); err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", options.Dir, classify(err))
 	}

@@ -59,11 +59,23 @@ type version struct {
 	length atomic.Int32
 	// lastStamp is at or above the stamps of those entries. It spares readers a cache miss.
 	lastStamp atomic.Uint64
+	// earliest is at or before the times of those entries, if there are any.
+	earliest atomic.Int64
 }
 
 // fill shows readers the entries whose stamps these are.
 func (v *version) fill(stamps []topology.Stamp) {
-	if len(stamps) > 0 {
+	if shown := int(v.length.Load()); len(stamps) > shown {
+		earliest := v.earliest.Load()
+		if shown == 0 {
+			earliest = math.MaxInt64
+		}
+		for _, p := range v.log.points[shown:len(stamps)] {
+			earliest = min(earliest, p.time)
+		}
+		if earliest != v.earliest.Load() {
+			v.earliest.Store(earliest)
+		}
 		v.lastStamp.Store(uint64(stamps[len(stamps)-1]))
 		v.length.Store(int32(len(stamps)))
 	}

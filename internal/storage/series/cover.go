@@ -41,6 +41,8 @@ type piece struct {
 
 // coverer is a reader's state while it covers one window.
 type coverer struct {
+	// open says that the read uses the index, though that may have no pages yet.
+	open  bool
 	pages *pageSet
 	shift uint8
 	// builds is how many more times the read may build. While it is standing in for a page, or
@@ -55,20 +57,23 @@ type coverer struct {
 
 var hashSeed = maphash.MakeSeed()
 
-// openIndex prepares to cover a window. Only a read of many slots uses the index.
-func (r *Reader) openIndex() {
+// openIndex prepares to cover a window. A page holds every slot, so only a read of a good share of
+// them uses the index.
+func (r *Reader) openIndex(wanted int) {
+	const leastShare = 8
 	c, t := &r.coverer, r.tile
 	*c = coverer{shift: t.shift, seed: maphash.Comparable(hashSeed, r.column), pieces: c.pieces[:0]}
-	if !r.wide || len(t.blocks) == 0 {
+	if !r.wide || leastShare*wanted < len(t.archived) || len(t.blocks) == 0 {
 		return
 	}
+	c.open = true
 	if own := r.column.index.Load(); own != nil {
 		c.pages = own.pagesFor(t, &r.caches.Indexes)
 	}
 	if c.pages != nil {
 		c.shift = c.pages.shift
 	}
-	// A page holds every slot, and all that the tile has.
+	// A page must have every slot, and all that the tile has.
 	if !r.limited && len(t.archived) <= r.history.Slots() {
 		c.builds = buildsPerRead
 	}
@@ -91,7 +96,7 @@ func (r *Reader) addTile(f *frame, window scan.Window) error {
 	for slot := 0; r.limited && slot < len(t.archived); slot++ {
 		indexed.To = min(indexed.To, r.limits[slot])
 	}
-	if !r.wide || f.need&^needEnds == 0 || indexed.From > indexed.To ||
+	if !r.coverer.open || f.need&^needEnds == 0 || indexed.From > indexed.To ||
 		indexed.From < -farthest || t.newest > farthest || f.buckets.Width > farthest {
 		return r.addBlocksOf(f, window)
 	}
@@ -317,7 +322,7 @@ func (r *Reader) findPage(f *frame, position int) {
 	if p != nil && !p.serves(f) {
 		need, p = need|p.cells.Keeps(), nil
 	}
-	if p == nil && !c.borrowing {
+	if p == nil && c.open && !c.borrowing {
 		p = r.noteMiss(f, key, hash, need)
 	}
 	found := &c.pieces[position]

@@ -89,7 +89,7 @@ func (r *Reader) SummarizeClasses(wanted []Slot, of []uint8, classes int, window
 	f := &r.frame
 	f.setClasses(wanted, of, classes)
 	f.start(&r.cells, len(out), buckets, need)
-	r.openIndex()
+	r.openIndex(len(wanted))
 	defer r.coverer.close()
 	r.coverLog(f, window)
 	if err := r.addTile(f, window); err != nil {
@@ -115,7 +115,7 @@ const (
 // coverLog lists the log's pieces, and starts to load what a read of a window needs of them.
 func (r *Reader) coverLog(f *frame, window scan.Window) {
 	c, paged := &r.coverer, len(r.log.slots)/logStride*logStride
-	if window.From > window.To {
+	if max(window.From, r.logFrom) > window.To {
 		return
 	}
 	for first := 0; first < paged; first += logChunk {
@@ -141,7 +141,7 @@ func (r *Reader) coverLog(f *frame, window scan.Window) {
 
 // addLog passes over the log once for all the slots.
 func (r *Reader) addLog(f *frame, window scan.Window) {
-	if window.From > window.To {
+	if max(window.From, r.logFrom) > window.To {
 		return
 	}
 	for i := range r.coverer.pieces {

@@ -40,8 +40,9 @@ type Reader struct {
 	wide    bool
 	coming  []tally.Move
 	passing scan.Window
-	// log is the visible part of the column's log.
-	log log
+	// log is the visible part of the column's log. None of it is before logFrom.
+	log     log
+	logFrom int64
 	// limited says that the tile has readings above the stamp. Then limits holds each
 	// slot's newest visible time.
 	limited bool
@@ -70,7 +71,7 @@ func (r *Reader) Reset(c *Column, stamp topology.Stamp, history History, caches 
 	}
 	r.history, r.tile, r.log = history, &s.tile, s.log.prefix(visible)
 	r.caches, r.column, r.wide, r.coming = caches, c, false, nil
-	r.limited = s.lastMark > stamp
+	r.limited, r.logFrom = s.lastMark > stamp, s.earliest.Load()
 	if !r.limited {
 		return
 	}
@@ -154,12 +155,12 @@ func (r *Reader) archivedBlocks(slot Slot, window scan.Window, backward bool, vi
 		cached.noteHit()
 		return visitBlocks(kept.from(window.From), kept.payloads, window, backward, visit), nil
 	}
-	if !backward && r.worthCaching(slot, window, kept) {
+	if (r.wide || !backward) && r.worthCaching(slot, window, kept) {
 		if err := r.fillCache(slot, window); err != nil {
 			return false, err
 		}
 		if kept = r.column.cached.Load().get(slot); kept.holds(window) {
-			return visitBlocks(kept.from(window.From), kept.payloads, window, false, visit), nil
+			return visitBlocks(kept.from(window.From), kept.payloads, window, backward, visit), nil
 		}
 	}
 	return r.storedBlocks(slot, window, backward, visit)
@@ -192,16 +193,17 @@ func (r *Reader) decode(b block.Block, i, j int) ([]int64, []float64) {
 // logged returns a slot's readings in the log and the window, in the reader's memory.
 func (r *Reader) logged(slot Slot, window scan.Window) ([]int64, []float64) {
 	r.times, r.values = r.times[:0], r.values[:0]
-	for i := 0; ; i++ {
+	for i := 0; window.To >= r.logFrom; i++ {
 		skipped := bytes.IndexByte(r.log.slots[i:], slot)
 		if skipped < 0 {
-			return r.times, r.values
+			break
 		}
 		i += skipped
 		if p := r.log.points[i]; p.time >= window.From && p.time <= window.To {
 			r.times, r.values = append(r.times, p.time), append(r.values, p.value)
 		}
 	}
+	return r.times, r.values
 }
 
 // Readings is scan.Batch.Readings for one slot.
