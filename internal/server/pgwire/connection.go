@@ -37,12 +37,11 @@ type connection struct {
 	id        atomic.Uint32
 	cancelKey [4]byte
 	// raw is the TCP socket, and socket is it or the TLS stream over it.
-	raw     *poller.Conn
-	socket  net.Conn
-	in      *pgproto3.Backend
-	peeked  pgproto3.FrontendMessage
-	framing framing
-	out     []byte
+	raw    *poller.Conn
+	socket net.Conn
+	in     input
+	peeked pgproto3.FrontendMessage
+	out    []byte
 	// reading is what a wait for input is for, and waits tells other goroutines of the current one.
 	reading activity.Wait
 	waits   atomic.Uint64
@@ -50,8 +49,6 @@ type connection struct {
 	broken error
 	// cutShort means that a write failed, perhaps within a message.
 	cutShort bool
-	// refused is set if there was no memory for a message.
-	refused error
 
 	session *sql.Session
 	// statement is the context of every statement until one is cancelled.
@@ -73,7 +70,6 @@ type connection struct {
 func newConnection(server *Server, socket *poller.Conn) *connection {
 	c := &connection{server: server, reading: activity.ForCommand, raw: socket, socket: socket, portals: map[string]*portal{}}
 	rand.Read(c.cancelKey[:])
-	c.in = pgproto3.NewBackend(c, io.Discard)
 	c.statement, c.cancel = context.WithCancelCause(context.Background())
 	c.simple.connection = c
 	return c
@@ -105,7 +101,7 @@ func (c *connection) serve() {
 
 func (c *connection) endSession() {
 	c.closePortals()
-	c.framing.held.Release()
+	c.in.held.Release()
 	if c.session != nil {
 		c.session.Close()
 	}
@@ -196,7 +192,7 @@ func (c *connection) sendReady() {
 	if status == sql.Idle {
 		c.closePortals()
 	}
-	c.framing.settle()
+	c.in.settle()
 	c.session.ReportParameters(func(name, value string) {
 		c.send(&pgproto3.ParameterStatus{Name: name, Value: value})
 	})
@@ -242,20 +238,16 @@ func shuttingDown() error {
 	return sqlstate.Errorf(pgerrcode.AdminShutdown, "this node is stopping; connect to another")
 }
 
-// Read feeds the protocol library, and tells the session that input has arrived.
+// Read takes input from the socket, and tells the session that input has arrived.
 func (c *connection) Read(into []byte) (int, error) {
 	if len(into) > pieceBytes {
-		// Only a large message has so large a buffer.
+		// Only after a large message is there so large a buffer.
 		into = into[:pieceBytes]
 		defer c.session.TakeTurn(c.statement)()
 	}
 	n, err := c.socket.Read(into)
 	if prefetched := c.raw.TakeSnapshot(); c.session != nil {
 		c.session.Received(prefetched)
-		if refusal := c.framing.note(into[:n]); refusal != nil {
-			c.refused = refusal
-			return 0, refusal
-		}
 	}
 	return n, err
 }
@@ -266,21 +258,18 @@ func (c *connection) receive() (pgproto3.FrontendMessage, error) {
 		c.peeked = nil
 		return message, nil
 	}
-	message, err := c.in.Receive()
+	message, err := c.nextMessage()
 	if err == nil {
 		return message, nil
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if tooLong, ok := errors.AsType[*pgproto3.ExceededMaxBodyLenErr](err); ok {
-		c.broken = sqlstate.Errorf(sqlstate.PastLimit, "a message has %d bytes, and the limit is %d; load bulk data with COPY",
-			tooLong.ActualBodyLen, tooLong.MaxExpectedBodyLen)
-	} else if c.refused != nil {
-		c.broken = c.refused
+	if coded, ok := errors.AsType[*sqlstate.Error](err); ok {
+		c.broken = coded
 	} else if c.closing {
 		c.broken = shuttingDown()
 	} else {
-		c.broken = sqlstate.Errorf(pgerrcode.ProtocolViolation, "cannot read a message: %v", err)
+		c.broken = errUnreadable(err)
 	}
 	return nil, c.broken
 }
@@ -339,8 +328,8 @@ func (c *connection) sayFarewell(err error) {
 	c.broken = nil
 	c.sendError("FATAL", err)
 	defer time.AfterFunc(farewellTimeout, c.raw.Break).Stop()
-	if c.flush() == nil && c.refused != nil {
+	if c.flush() == nil && c.in.refusedBytes > 0 {
 		// Closing with input unread would reset the connection, and the client would lose the error.
-		_, _ = io.CopyN(io.Discard, c.socket, int64(c.framing.left))
+		_, _ = io.CopyN(io.Discard, c.socket, int64(c.in.refusedBytes))
 	}
 }

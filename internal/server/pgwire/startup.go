@@ -47,8 +47,7 @@ func (c *connection) startUp() error {
 	}
 	c.id.Store(c.session.ProcessID())
 	c.session.Attach(c, c.raw.RemoteAddr().String())
-	c.raw.Waiter, c.framing.held = c, c.session.Reserve(memory.Statements)
-	c.in.SetMaxBodyLen(MaxMessageBytes)
+	c.raw.Waiter, c.in.held = c, c.session.Reserve(memory.Statements)
 	c.send(&pgproto3.BackendKeyData{ProcessID: c.id.Load(), SecretKey: c.cancelKey[:]})
 	c.sendReady()
 	return c.broken
@@ -57,7 +56,7 @@ func (c *connection) startUp() error {
 // receiveStartup answers the requests that may come before the start-up message.
 func (c *connection) receiveStartup() (*pgproto3.StartupMessage, error) {
 	for c.broken == nil {
-		message, err := c.in.ReceiveStartupMessage()
+		message, err := c.nextStartup()
 		if err != nil {
 			return nil, sqlstate.Errorf(pgerrcode.ProtocolViolation, "this port speaks the PostgreSQL protocol: %v", err)
 		}
@@ -72,8 +71,8 @@ func (c *connection) receiveStartup() (*pgproto3.StartupMessage, error) {
 				c.out = append(c.out, 'S')
 				_ = c.flush()
 				c.socket = tls.Server(c.raw, c.server.config.TLS)
-				// A new reader drops any plain bytes that followed the request.
-				c.in = pgproto3.NewBackend(c, io.Discard)
+				// This drops any plain bytes that followed the request.
+				c.in = input{}
 				continue
 			}
 		}
@@ -117,9 +116,8 @@ func (c *connection) authenticate(name string) error {
 		return err
 	}
 	conversation := server.NewConversation()
-	c.in.SetMaxBodyLen(maxLoginMessageBytes)
 
-	message, err := c.challenge(pgproto3.AuthTypeSASL, &pgproto3.AuthenticationSASL{AuthMechanisms: []string{scramMechanism}})
+	message, err := c.challenge(new(pgproto3.SASLInitialResponse), &pgproto3.AuthenticationSASL{AuthMechanisms: []string{scramMechanism}})
 	first, ok := message.(*pgproto3.SASLInitialResponse)
 	if err != nil || !ok || first.AuthMechanism != scramMechanism {
 		return refusal
@@ -128,7 +126,7 @@ func (c *connection) authenticate(name string) error {
 	if err != nil {
 		return refusal
 	}
-	message, err = c.challenge(pgproto3.AuthTypeSASLContinue, &pgproto3.AuthenticationSASLContinue{Data: []byte(reply)})
+	message, err = c.challenge(new(pgproto3.SASLResponse), &pgproto3.AuthenticationSASLContinue{Data: []byte(reply)})
 	proof, ok := message.(*pgproto3.SASLResponse)
 	if err != nil || !ok {
 		return refusal
@@ -143,13 +141,11 @@ func (c *connection) authenticate(name string) error {
 	return nil
 }
 
-func (c *connection) challenge(step uint32, message pgproto3.BackendMessage) (pgproto3.FrontendMessage, error) {
+func (c *connection) challenge(answer pgproto3.FrontendMessage, message pgproto3.BackendMessage) (pgproto3.FrontendMessage, error) {
 	c.send(message)
 	if err := c.flush(); err != nil {
 		return nil, err
 	}
-	if err := c.in.SetAuthType(step); err != nil {
-		return nil, err
-	}
+	c.in.password = answer
 	return c.receive()
 }
