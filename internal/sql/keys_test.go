@@ -175,6 +175,36 @@ func TestPagesWithinADeviceFitTogether(t *testing.T) {
 	}
 }
 
+func TestPagesOfAJoinFitTogether(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must(`INSERT INTO work_orders (plant, line, device, id, summary) SELECT 'p', 'l', 'd', k, repeat('x', 1000) FROM generate_series(1, 9000) k;
+		INSERT INTO readings SELECT 'p', 'l', 'd', 's' || n % 3, to_timestamp(n), n FROM generate_series(1, 9000) n`)
+	const (
+		ofReadings = "SELECT a.value::int * 10000 + w.id, w.summary || w.id || a.value FROM readings a"
+		ofOrders   = "SELECT a.id * 10000 + w.id, w.summary || w.id || a.id FROM work_orders a"
+		sameDevice = "(w.plant, w.line, w.device) = (a.plant, a.line, a.device) AND "
+		join       = " JOIN work_orders w ON " + sameDevice
+		lateral    = ", LATERAL (SELECT * FROM work_orders w WHERE " + sameDevice
+	)
+	for from, want := range map[string]int{
+		ofReadings + join + "w.id <= 7":                                         63000,
+		ofReadings + join + "a.value::int % 1000 = 0 AND a.value < 6001":        54000,
+		ofOrders + join + "w.id % 1500 = a.id % 1500 WHERE a.device = 'd'":      54000,
+		ofReadings + lateral + "id <= 5 + a.value / 1e6 ORDER BY id LIMIT 5) w": 45000,
+	} {
+		rows, seen := s.Must(from).Rows, map[int64]bool{}
+		for _, row := range rows {
+			seen[row[0].Int()] = true
+		}
+		if len(rows) != want || len(seen) != want {
+			t.Errorf("%s gave %d rows with %d keys, want %d", from, len(rows), len(seen), want)
+		}
+		if plan := s.Must("EXPLAIN ANALYZE " + from).String(); !strings.Contains(plan, " rounds") {
+			t.Errorf("the result was one page:\n%s", plan)
+		}
+	}
+}
+
 func BenchmarkByKey(b *testing.B) {
 	s := sqltest.New(b).Session(b)
 	s.Must("CREATE TABLE small (id bigint PRIMARY KEY, priority bigint, summary text)")

@@ -99,7 +99,8 @@ func (e *eachBatch) runBatch(batch scan.Batch) error {
 			return err
 		}
 		n, mark := min(e.step, len(rest)), len(r.out)
-		r.devices, r.readings, r.stepRows = rest[:n], 0, 0
+		r.devices, r.readings = rest[:n], 0
+		r.beginStep()
 		clear(r.classes[:])
 		switch err := e.operator.run(e.next); {
 		case errors.Is(err, errOverfull) && n > 1:

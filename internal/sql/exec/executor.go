@@ -67,7 +67,7 @@ func (e *Executor) execute(ctx context.Context, f *fragment, args []byte, views 
 		tree = newFragmentTree(f.plan)
 	}
 	state := &tree.state
-	state.views, state.out, state.start, state.resume, state.stepRows = views, out, len(out), keys.Max, 0
+	state.views, state.out, state.start, state.resume = views, out, len(out), keys.Max
 	// Every page carries the arguments again, so it should be at least as large.
 	state.full = len(out) + max(pageBytes, len(args))
 	err = tree.readArgs(ctx, args)
@@ -119,9 +119,9 @@ func newFragmentTree(f plan.Fragment) *fragmentTree {
 	t := &fragmentTree{}
 	t.replica = &t.state
 	b := builder{x: &t.execution}
+	t.state.prepare(f)
 	t.root = b.operator(f.Root)
-	t.state.encoder, t.state.repeatable = b.encoder(f.Root, t.root, &t.state.out), isRepeatable(f)
-	t.state.resumable = isResumable(f.Root)
+	t.state.encoder = b.encoder(f.Root, t.root, &t.state.out)
 	t.visitSingle = func(batch scan.Batch) error {
 		t.state.enter(batch)
 		if len(t.state.names) == 0 {
@@ -166,6 +166,7 @@ func (t *fragmentTree) readArgs(ctx context.Context, args []byte) error {
 
 func (t *fragmentTree) run(single bool) error {
 	defer t.release()
+	t.state.beginStep()
 	if single {
 		t.visited = false
 		if err := t.state.batches(t.visitSingle); err != nil || t.visited {

@@ -12,8 +12,8 @@ import (
 // A fragment's result comes in pages. One normally ends between devices, and the router
 // asks for the rest. When a single device overfills a page, the page ends with a note of
 // the device and of how far it got. The receiving node then runs the fragment again on that
-// device, at the same snapshot. One that only filters and projects a scan goes on from the
-// last key. Any other starts again, and skips the rows that have been sent.
+// device, at the same snapshot. One whose rows stream from a scan, also through joins,
+// goes on from that scan's last key. Any other starts again. Both skip the rows that have been sent since.
 const (
 	// A page ends between devices once it has pageBytes, or once the fragment has gathered
 	// pageMemoryBytes more than one step needs.
@@ -42,12 +42,13 @@ type page struct {
 	start, full int
 	// resume is the first key that the page does not cover.
 	resume keys.Key
-	// from is where the run starts within its device. A scan that overfills the page sets
-	// next to what follows its last push.
+	// driver is the scan that the rows stream from, or nil.
+	driver plan.Node
+	// from is where the run starts within its device, and next where another would have to.
 	from, next position
-	// stepRows counts the rows of the current step.
-	stepRows int
-	picked   []int32
+	// unskipped is what remains of from.skip.
+	unskipped int
+	picked    []int32
 }
 
 // position is a place in one device's result. The zero position is its start.
@@ -55,7 +56,7 @@ type position struct {
 	// key is the lowest row key, or the sensor and time is its earliest reading.
 	key  string
 	time int64
-	// skip is how many rows are not sent.
+	// skip is how many rows from there on are not sent.
 	skip int
 }
 
@@ -74,16 +75,59 @@ func readPosition(r *wire.Reader) position {
 	return position{r.Text(), r.Int(), int(r.Uint())}
 }
 
-func isResumable(n plan.Node) bool {
+// driverOf returns the scan that n's rows stream from, if it has one. All that comes of one of that
+// scan's pushes reaches the page before the next. joined says that a join lies between.
+func driverOf(n plan.Node) (driver plan.Node, joined bool) {
 	switch n := n.(type) {
 	case *plan.Project, *plan.Filter, *plan.EachBatch:
-		return !plan.ExprTraits(plan.Exprs(n)...).HasSubquery && isResumable(plan.Inputs(n)[0])
+		if !plan.ExprTraits(plan.Exprs(n)...).HasSubquery {
+			return driverOf(plan.Inputs(n)[0])
+		}
+	case *plan.Join:
+		if n.Kind != plan.FullJoin && (n.Devices == nil || !n.Devices.LeftFirst) {
+			driver, _ = driverOf(n.Left)
+			return driver, true
+		}
 	case *plan.ReadingScan:
-		return n.Limit == nil && !n.Backward && !plan.NodeTraits(n).HasSubquery
+		if n.Limit == nil && !n.Backward && !plan.NodeTraits(n).HasSubquery {
+			return n, false
+		}
 	case *plan.RowScan:
-		return !n.Backward && !plan.NodeTraits(n).HasSubquery
+		if !n.Backward && !plan.NodeTraits(n).HasSubquery {
+			return n, false
+		}
 	}
-	return false
+	return nil, false
+}
+
+// prepare says how a fragment's pages may end within a device. It comes before the operators are built.
+func (p *page) prepare(f plan.Fragment) {
+	driver, joined := driverOf(f.Root)
+	p.repeatable, p.resumable = isRepeatable(f), driver != nil && !joined
+	if p.repeatable || p.resumable {
+		p.driver = driver
+	}
+}
+
+// startOf returns the key and time from which a scan reads.
+func (p *page) startOf(scan plan.Node) position {
+	if scan != p.driver {
+		return position{}
+	}
+	return p.from
+}
+
+// beginStep comes before the rows of some devices.
+func (p *page) beginStep() {
+	p.next, p.unskipped = position{key: p.from.key, time: p.from.time}, p.from.skip
+}
+
+// follows reports whether the page must be told where a scan has got to, after a push that returned err.
+func (p *page) follows(scan plan.Node, err error) bool {
+	if p.resumable {
+		return errors.Is(err, errOverfull)
+	}
+	return scan == p.driver && err == nil
 }
 
 func isRepeatable(f plan.Fragment) bool {
@@ -107,8 +151,8 @@ func isRepeatable(f plan.Fragment) bool {
 }
 
 func (p *page) push(r rows) error {
-	skipped := min(max(p.from.skip-p.stepRows, 0), r.n)
-	p.stepRows += r.n
+	skipped := min(p.unskipped, r.n)
+	p.unskipped, p.next.skip = p.unskipped-skipped, p.next.skip+r.n
 	if skipped == r.n {
 		return nil
 	}
@@ -126,9 +170,6 @@ func (p *page) push(r rows) error {
 
 // endWithin ends the page within the device that overfilled it.
 func (p *page) endWithin(device keys.Key) {
-	if !p.resumable {
-		p.next = position{skip: p.stepRows}
-	}
 	p.out = p.next.append(wire.AppendBytes(wire.AppendUint(p.out, 0), device))
 	p.resume = device.Next()
 }

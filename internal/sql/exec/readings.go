@@ -2,7 +2,6 @@ package exec
 
 import (
 	"cmp"
-	"errors"
 	"math"
 	"slices"
 
@@ -16,6 +15,7 @@ import (
 // read storage too.
 type readingScan struct {
 	*seriesScan
+	node     *plan.ReadingScan
 	own      outputs
 	where    predicate
 	limit    operand
@@ -32,7 +32,7 @@ type readingScan struct {
 }
 
 func (b builder) readingScan(n *plan.ReadingScan) operator {
-	s := &readingScan{seriesScan: b.seriesScan(n.Series), own: newOutputs([]plan.Column{n.Time, n.Value}), limit: b.scalar(n.Limit), backward: n.Backward}
+	s := &readingScan{node: n, seriesScan: b.seriesScan(n.Series), own: newOutputs([]plan.Column{n.Time, n.Value}), limit: b.scalar(n.Limit), backward: n.Backward}
 	s.where, s.visit = b.predicate(n.Where, s), s.addRun
 	if n.Contends && b.contest != nil {
 		switch b.contest.first.Expr {
@@ -93,7 +93,7 @@ func (s *readingScan) canPass(device, sensor int32, window scan.Window) (bool, e
 
 func (s *readingScan) read(device, sensor int32) error {
 	window, times := s.bounds.window, s.own.vectors[0]
-	name, from := s.names.vectors[0].Strings[sensor], s.x.replica.from
+	name, from := s.names.vectors[0].Strings[sensor], s.x.replica.startOf(s.node)
 	if from.key != "" && name == from.key {
 		window.From = max(window.From, from.time)
 	}
@@ -176,7 +176,7 @@ func (s *readingScan) flush(next position) (passed int, err error) {
 	if err == nil {
 		err = pushAny(s.next, r)
 	}
-	if errors.Is(err, errOverfull) {
+	if s.x.replica.follows(s.node, err) {
 		s.x.replica.next = next
 	}
 	s.clear()

@@ -2,7 +2,6 @@ package exec
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 
 	"shoal/internal/contract/scan"
@@ -73,7 +72,7 @@ func (s *rowScan) run(next sink) (err error) {
 	if cutoff := s.x.replica.cutoffs.of(s.node.Table); cutoff != catalog.NoCutoff {
 		visit = func(piece scan.Rows) bool { return visitUnexpired(piece, cutoff, s.node.Backward, s.visit) }
 	}
-	s.ranges = s.keys.find(s.x.replica.from.key)
+	s.ranges = s.keys.find(s.x.replica.startOf(s.node).key)
 	if s.ranges == nil && s.node.Backward {
 		s.ranges = allKeys
 	}
@@ -98,7 +97,7 @@ func (s *rowScan) pushPiece(piece *scan.Rows) error {
 	}
 	// Searching costs more than testing a few rows, but a page must not repeat any.
 	const rowsPerSearch = 128
-	if s.x.replica.from.key == "" && (s.ranges == nil || to-from < rowsPerSearch*len(s.ranges)*len(s.devices)) {
+	if s.x.replica.startOf(s.node).key == "" && (s.ranges == nil || to-from < rowsPerSearch*len(s.ranges)*len(s.devices)) {
 		return s.push(piece, from, to)
 	}
 	for _, device := range s.devices {
@@ -137,7 +136,7 @@ func (s *rowScan) pushBackward(piece *scan.Rows, from, to int) error {
 // push pushes those of some rows that belong to the scan's devices.
 func (s *rowScan) push(piece *scan.Rows, from, to int) error {
 	err := s.pushOwned(piece, from, to)
-	if errors.Is(err, errOverfull) {
+	if from < to && s.x.replica.follows(s.node, err) {
 		s.x.replica.next = position{key: string(s.keys.of(piece, to-1)) + scan.AfterKeys}
 	}
 	return err
