@@ -100,6 +100,11 @@ func (c *change) propose(x *execution, emit func([][]types.Value) error) error {
 	if x.longInsert == nil {
 		return x.query(c.query, emit)
 	}
+	x.proposing = true
+	defer func() {
+		x.proposing = false
+		x.session.Pause()
+	}()
 	var source parse.Statement
 	var s *statement
 	var shape []byte

@@ -34,8 +34,10 @@ type execution struct {
 	source  *parse.Statement
 	// longInsert is set if source is run a row at a time.
 	longInsert *parse.Rows
-	sink       Sink
-	started    time.Time
+	// proposing is set meanwhile.
+	proposing bool
+	sink      Sink
+	started   time.Time
 	// inherited is the part of its deadline that went to preparing the statement.
 	inherited time.Duration
 	// last is set if an implicit transaction ends with this statement.
@@ -217,16 +219,16 @@ func (x *execution) replan(p *Prepared) error {
 	}
 	var s *statement
 	var err error
-	if p.rows == nil {
-		if err := x.session.admitPlanning(p.source, &x.planning); err != nil {
-			return err
-		}
-		defer x.session.Pause()
-		s, err = x.session.engine.statement(x.catalog, p.source, declared)
-	} else {
+	if p.rows != nil {
 		var first parse.Statement
 		p.rows.Select(0, &first)
 		s, err = x.session.engine.rowStatement(x.catalog, &first, declared)
+	} else if s = x.session.engine.cache.find(x.catalog, p.source, declared); s == nil {
+		defer x.session.Pause()
+		if err := x.session.admitPlanning(p.source, &x.planning); err != nil {
+			return err
+		}
+		s, err = x.session.engine.statement(x.catalog, p.source, declared)
 	}
 	if err != nil {
 		return err

@@ -42,7 +42,8 @@ func (s *Session) charge(bytes int) error {
 // pauses the session afterwards, and releases held once it has no more use for the plan.
 func (s *Session) admitPlanning(source *parse.Statement, held *memory.Reservation) error {
 	if len(source.Shape) < largeShapeBytes || len(source.Shape) > parse.MaxShapeBytes || s.engine.cache.knows(source.Shape) {
-		return nil
+		// Even this takes as long as several small queries.
+		return s.task.Enter()
 	}
 	if held.Bytes() == 0 {
 		*held = s.Reserve(memory.Statements)

@@ -76,6 +76,7 @@ func (x *execution) storedEnv(args []types.Value) *exec.Env {
 // queryEnv adds to storedEnv the rows that the session supplies.
 func (x *execution) queryEnv(p *program) *exec.Env {
 	env := x.storedEnv(x.args)
+	env.KeepsTurn = x.proposing
 	if p.virtual {
 		env.Virtual = x.virtualRows
 	}

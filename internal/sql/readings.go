@@ -196,7 +196,7 @@ func (l *loader) add(reading backend.Reading) error {
 		l.batch = l.first[:0]
 	}
 	if len(l.batch) == cap(l.batch) {
-		l.batch = slices.Grow(l.batch, min(3*len(l.batch), readingsBatch-len(l.batch)))
+		l.batch = cpu.Grown(l.batch, min(3*len(l.batch), readingsBatch-len(l.batch)))
 	}
 	l.batch = append(l.batch, reading)
 	return nil

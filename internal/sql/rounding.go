@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/sqlstate"
 )
 
@@ -27,9 +28,14 @@ const (
 
 // note looks through some text for long integers, and for seconds with too many decimals.
 func (r *roundings) note(text string) {
+	const stepBytes = 1 << 10
+	var pacer cpu.Pacer
 	for start, end := 0, 0; start < len(text); start = end + 1 {
 		for end = start; end < len(text) && text[end]-'0' <= 9; {
 			end++
+		}
+		if start/stepBytes != (end+1)/stepBytes {
+			pacer.Step()
 		}
 		if end-start <= timeDecimals {
 			continue

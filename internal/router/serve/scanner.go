@@ -218,7 +218,7 @@ func (s *scanner) execute(ctx context.Context) error {
 		return nil
 	}
 	s.task.Reset(ctx, s.server.config.CPU, s.query.User, s.query.Worked)
-	s.task.Watcher = s
+	s.task.Watcher, s.task.Reads = s, s.query.Task == protocol.TaskQuery
 	resume, err := s.runTask()
 	s.task.Pause()
 	s.meter(s.task.Worked() - s.query.Worked)

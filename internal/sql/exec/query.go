@@ -31,6 +31,8 @@ const maxNesting = 10
 
 // Env is everything besides its plan that a run depends on. It is not kept afterwards.
 type Env struct {
+	// KeepsTurn leaves the context's task running, for a caller that runs many queries in a row.
+	KeepsTurn bool
 	Functions *builtin.Env
 	// Reader and Snapshot are needed only if the query reads tables.
 	Reader   backend.Reader
@@ -163,7 +165,9 @@ func (t *queryTree) run(ctx context.Context, env *Env, emit func([][]types.Value
 	t.begin(ctx, env.Functions, env.Params, env.MemoryLimit)
 	t.operators, t.results = env.Memory.Reserve(memory.Queries), env.Memory.Reserve(memory.Results)
 	defer t.release()
-	defer t.task.Pause()
+	if !env.KeepsTurn {
+		defer t.task.Pause()
+	}
 	t.env, t.emit = env, emit
 	err := t.yield()
 	if err == nil {

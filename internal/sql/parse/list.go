@@ -63,7 +63,11 @@ func listItem(text string, i int) (end int, kind LiteralKind) {
 
 // scanList returns the list that starts at start, if the shape ends where one can. end is 0 if there is none.
 func (s *Statement) scanList(text string, start int) (end int, kind LiteralKind) {
-	if len(text)-start < 2*minListItems || !s.opensList() {
+	before := start - 1
+	for before > 0 && isSpace(text[before]) {
+		before--
+	}
+	if len(text)-start < 2*minListItems || before < 0 || text[before] != '(' || !s.opensList() {
 		return 0, 0
 	}
 	for i, items := start, 1; ; items++ {

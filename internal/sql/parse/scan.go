@@ -98,7 +98,8 @@ var spareStatements sync.Pool
 func (s *Statement) addLiteral(literal Literal, unscanned int) {
 	if count := len(s.Literals); count == cap(s.Literals) && count >= maxSpareLiterals/4 {
 		const mostFactor = 32
-		s.Literals = slices.Grow(s.Literals, min(count*unscanned/literal.Start+count/4, mostFactor*count))
+		more := min(count*unscanned/literal.Start+count/4, mostFactor*count)
+		s.Literals, s.Shape = cpu.Grown(s.Literals, more), cpu.Grown(s.Shape, len(s.Shape)/count*more+more)
 	}
 	if len(s.Literals) == maxKeptLiterals/2 && cap(s.Literals) <= maxKeptLiterals {
 		if spare, ok := spareStatements.Get().(*Statement); ok {

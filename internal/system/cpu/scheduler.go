@@ -97,13 +97,16 @@ type Scheduler struct {
 	scannedAt, upkeptAt time.Duration
 	// restUntil is when transfers have rested for the work that they did.
 	restUntil time.Duration
+	// reader is the user of the last scan, and sharedAt when that last changed.
+	reader   string
+	sharedAt time.Duration
 	// markingSince is when the collector was first seen marking, or 0.
 	markingSince time.Duration
 }
 
 // New returns a Scheduler for that many cores.
 func New(cores int, runtime Runtime) *Scheduler {
-	return &Scheduler{cores: cores, longCores: max(cores-1, 1), runtime: runtime, scannedAt: -activeFor}
+	return &Scheduler{cores: cores, longCores: max(cores-1, 1), runtime: runtime, scannedAt: -activeFor, sharedAt: -activeFor}
 }
 
 func (s *Scheduler) now() time.Duration { return s.runtime.Now() }
@@ -125,6 +128,9 @@ func (s *Scheduler) exchange(t *Task, worked time.Duration, next tier, indivisib
 	if next == cheap && t.worked == 0 {
 		s.scannedAt = t.since
 	}
+	if t.Reads && t.user != s.reader {
+		s.reader, s.sharedAt = t.user, t.since
+	}
 	if s.waiting == 0 && s.hasRoomLocked(t.flowID(), 0) {
 		s.seatLocked(t)
 	} else {
@@ -135,7 +141,10 @@ func (s *Scheduler) exchange(t *Task, worked time.Duration, next tier, indivisib
 			return false
 		}
 	}
-	poll := next > cheap || s.unpolled >= time.Duration(s.cores)*pollInterval
+	// Tasks that hand a core from one to the next keep all else that is ready on it waiting. That costs a
+	// lone user nothing but time that was spent on their own queries.
+	contended := s.waiting > 0 && t.since-s.sharedAt < activeFor
+	poll := s.unpolled >= time.Duration(s.cores)*pollInterval || (next > cheap || contended) && s.unpolled >= turnLength/2
 	if poll {
 		s.unpolled = 0
 	}

@@ -13,6 +13,8 @@ type Task struct {
 	context.Context
 	// Watcher, if set, is told of each turn that ends in a Yield.
 	Watcher Watcher
+	// Reads marks a query's scan. The scheduler learns from those whether several users share the node.
+	Reads bool
 
 	scheduler *Scheduler
 	user      string

@@ -45,6 +45,9 @@ var loads = []load{
 	{name: "TightLoops", run: repeating(100, func(t *trial, _ int) string {
 		return "SELECT device, avg(sqrt(value)) FROM readings WHERE plant = 'p' AND line = 'l1' AND " + t.since("ts", 100) + " GROUP BY 1"
 	})},
+	{name: "TinyLoops", run: repeating(300, func(t *trial, _ int) string {
+		return "SELECT max(value) FROM readings WHERE plant = 'p' AND line = 'l1' AND device = 'd01' AND " + t.since("ts", 100)
+	})},
 	{name: "Reconnections", run: timed(func(ctx context.Context, t *trial) {
 		t.crowd(ctx, 20, func(int) error {
 			return t.repeat(ctx, func(int) error {
