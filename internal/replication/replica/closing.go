@@ -47,6 +47,9 @@ type closer struct {
 	control                leadControl
 	// The range closes ahead until aheadUntil. Readers have been held up shortly before stalledUntil.
 	aheadUntil, stalledUntil time.Duration
+	// batched is what the leader has chosen, and it does not choose so before promptUntil.
+	batched     bool
+	promptUntil time.Duration
 }
 
 // AwaitClosed asks a range's leader to close a stamp. It calls done once the
@@ -114,7 +117,8 @@ func (c *closer) unmet() bool { return c.demand.Stamp > c.replica.state.closed }
 func (c *closer) reportDemand() {
 	r := c.replica
 	if r.leader != 0 {
-		r.tell(r.leader, message{kind: kindClose, number: uint64(c.demand.Stamp), index: c.demand.Reads, term: c.demand.Waits})
+		report := message{kind: kindClose, number: uint64(c.demand.Stamp), index: c.demand.Reads, term: c.demand.Waits}
+		r.tellWhen(r.leader, report, c.unmet() || !c.isBatched())
 		c.demand, c.reportedAt = Demand{Stamp: c.demand.Stamp}, c.replica.host.now
 	}
 }

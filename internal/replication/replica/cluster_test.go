@@ -36,8 +36,10 @@ type cluster struct {
 	// lose picks single messages to drop, and leaves the rest of their frames.
 	lose func(from, to topology.NodeID, m message) bool
 	// chaos is the share of frames that are lost, repeated and late, each.
-	chaos    float64
-	messages int
+	chaos            float64
+	messages, frames int
+	// batch is Settings.Batch for the nodes that start.
+	batch bool
 
 	nextRange topology.RangeID
 	nextValue int
@@ -138,7 +140,7 @@ func (p *process) Send(to topology.NodeID, frame []byte) {
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	c.messages += len(messages)
+	c.messages, c.frames = c.messages+len(messages), c.frames+1
 	if int(to) > len(c.nodes) || c.cut[[2]topology.NodeID{from, to}] || c.chance(c.chaos) || c.filter != nil && !c.filter(from, to, messages) {
 		return
 	}
@@ -245,7 +247,7 @@ func (c *cluster) start(id topology.NodeID) {
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	n.host = host
+	n.host, host.settings.Batch = host, c.batch
 }
 
 // image returns what a node's disk would hold after a power cut.

@@ -92,6 +92,8 @@ type Network interface {
 type Settings struct {
 	// Lead is the furthest ahead of the clock that a range closes.
 	Lead time.Duration
+	// Batch lets ranges wait for the tick with their frames and syncs, at the price of a longer lead.
+	Batch bool
 	// KeepStamps is how long a snapshot stays readable.
 	KeepStamps time.Duration
 	// Held, unless it is 0, is a stamp that stays readable however old it is.

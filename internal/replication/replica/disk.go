@@ -38,6 +38,8 @@ type disk struct {
 	writing bool
 	started time.Duration
 
+	// awaited says that the gathered records should not wait for a tick.
+	awaited bool
 	// gathering will be written at position next, and syncing is just before it.
 	gathering, syncing batch
 	next               wal.Position
@@ -96,6 +98,12 @@ func (d *disk) recordTombstone(id topology.RangeID, replica topology.ReplicaID) 
 
 // afterSync runs step once everything recorded so far is durable.
 func (d *disk) afterSync(step func()) {
+	d.awaited = len(d.gathering.records) > 0
+	d.afterBatchedSync(step)
+}
+
+// afterBatchedSync is afterSync for a step that can wait for the next tick's sync.
+func (d *disk) afterBatchedSync(step func()) {
 	switch {
 	case len(d.gathering.records) > 0:
 		d.gathering.then = append(d.gathering.then, step)
@@ -139,11 +147,11 @@ func (d *disk) review() {
 	}
 }
 
-// startWrite hands the gathered records to the disk, unless it is busy.
-func (d *disk) startWrite() {
+// startWrite hands the gathered records to the disk, unless it is busy. It reports whether it did.
+func (d *disk) startWrite() bool {
 	h := d.host
 	if len(d.gathering.records) == 0 || d.writing {
-		return
+		return false
 	}
 	if d.summary.position < d.next &&
 		(h.now-d.summary.time >= summaryInterval || d.total-d.summary.bytes >= h.tuning.SegmentBytes) {
@@ -151,7 +159,7 @@ func (d *disk) startWrite() {
 	}
 	d.recordSyncPoints()
 	d.gathering, d.syncing = d.syncing, d.gathering
-	d.writing, d.started = true, h.now
+	d.writing, d.awaited, d.started = true, false, h.now
 	d.next++
 	d.total += int64(len(d.syncing.records))
 
@@ -163,6 +171,7 @@ func (d *disk) startWrite() {
 			err = log.Release(keep)
 		}
 	}, func() { d.finishWrite(err) })
+	return true
 }
 
 func (d *disk) finishWrite(err error) {
@@ -175,6 +184,7 @@ func (d *disk) finishWrite(err error) {
 	}
 	written := d.syncing
 	d.writing, d.syncing, d.synced = false, batch{}, d.next-1
+	h.frames.held = false
 	h.liveness.lag.noteSync(h.now - d.started)
 	for _, step := range written.then {
 		step()
@@ -187,7 +197,7 @@ func (d *disk) finishWrite(err error) {
 }
 
 func (d *disk) recordIdentity() {
-	d.gathering.records = d.host.identity.append(append(d.gathering.records, recordIdentity))
+	d.gathering.records, d.awaited = d.host.identity.append(append(d.gathering.records, recordIdentity)), true
 	d.host.flushSoon()
 }
 

@@ -10,10 +10,15 @@ const fullFrameBytes = 1 << 20
 type framer struct {
 	host    *Host
 	scratch []byte
+	// due says that batched messages leave as soon as frames are not held for a sync.
+	due, held bool
 }
 
-// send queues a message for the node's next frame.
-func (f *framer) send(node topology.NodeID, m message) {
+// send queues a message for a frame that leaves once the steps already posted have run.
+func (f *framer) send(node topology.NodeID, m message) { f.queue(node, m, true) }
+
+// queue is send, but unless prompt is set the message can wait for the next tick.
+func (f *framer) queue(node topology.NodeID, m message, prompt bool) {
 	h := f.host
 	if node == h.node {
 		m.node = node
@@ -21,7 +26,7 @@ func (f *framer) send(node topology.NodeID, m message) {
 		return
 	}
 	p := h.liveness.peer(node)
-	p.outbox = m.append(p.outbox)
+	p.outbox, p.prompt = m.append(p.outbox), p.prompt || prompt
 	if len(p.outbox) >= fullFrameBytes {
 		f.sendFrame(p)
 	}
@@ -45,7 +50,7 @@ func (f *framer) sendFrame(p *peer) {
 		h.config.Network.Send(p.node, f.scratch)
 		p.owed, p.sentAt = false, h.now
 	}
-	p.outbox = p.outbox[:0]
+	p.outbox, p.prompt = p.outbox[:0], false
 }
 
 func (f *framer) headerFor(p *peer) header {

@@ -63,8 +63,10 @@ type Host struct {
 	// dirty lists the replicas whose Raft group may have work.
 	dirty       []*replica
 	flushPosted bool
-	flushStep   func()
-	scratch     []byte
+	// ticked is set from a tick until its flush.
+	ticked    bool
+	flushStep func()
+	scratch   []byte
 	// loggedBytes is the sum over all replicas' pending entries.
 	loggedBytes int
 
@@ -324,12 +326,7 @@ func (h *Host) flush() {
 		return
 	}
 	h.identity.verify()
-	h.disk.startWrite()
-	for _, p := range h.liveness.peers {
-		if p.owed || len(p.outbox) > 0 {
-			h.frames.sendFrame(p)
-		}
-	}
+	h.sendDue()
 	h.flushPosted = false
 	if len(h.dirty) > 0 {
 		h.flushSoon()
@@ -383,6 +380,8 @@ func (h *Host) tick() {
 	h.receiver.tick()
 	h.history.tick()
 	h.shutdown.check()
+	// A sync that outlasts a tick holds no frames back.
+	h.ticked, h.frames.held = true, false
 	h.flushSoon()
 }
 

@@ -61,9 +61,10 @@ type leadControl struct {
 type ledRanges struct {
 	tick uint64
 	// reads counts what calls for a lead, and ahead the ranges that have one, whose margins are summed.
-	reads   float64
-	ahead   int
-	margins time.Duration
+	// Those that are batched count apart.
+	reads          float64
+	ahead, batched int
+	margins        time.Duration
 }
 
 // closesAhead is what the range's leader has decided, as far as this replica knows.
@@ -71,6 +72,9 @@ func (c *closer) closesAhead() bool { return c.replica.host.now < c.aheadUntil }
 
 // lead is how far ahead of the clock a range that closes ahead does so.
 func (c *closer) lead() time.Duration {
+	if c.batched {
+		return c.replica.host.settings.Lead
+	}
 	return min(time.Duration(1+c.control.skips)*tickInterval+c.control.currentMargin(), c.replica.host.settings.Lead)
 }
 
@@ -101,14 +105,24 @@ func (c *closer) reviewLead() {
 	fade := math.Exp(-(h.now - control.updatedAt).Seconds())
 	control.reads, control.updatedAt = control.reads*fade+float64(demand.Reads), h.now
 	control.urgentWrites, control.otherWrites = control.urgentWrites*fade, control.otherWrites*fade
-	if surplus := control.reads - readsPerUrgentWrite*control.urgentWrites; surplus >= aheadSharedReads {
-		// Writes alone never start a lead, however many would share a tick.
-		h.led.reads += surplus + min(control.otherWrites, surplus)
+	// Writes alone never start a lead, however many would share a tick.
+	surplus := control.reads - readsPerUrgentWrite*control.urgentWrites
+	saved := surplus + min(control.otherWrites, surplus)
+	if h.mayBatch() {
+		surplus, saved = saved, saved*batchedSaving
+	}
+	if surplus >= aheadSharedReads {
+		h.led.reads += saved
 		if max(h.led.reads, h.ledBefore.reads) >= aheadAloneReads {
 			c.aheadUntil = max(c.aheadUntil, h.now+aheadLinger)
 		}
 	}
-	if !c.closesAhead() {
+	c.chooseBatching()
+	if c.batched {
+		c.replica.leading.closeDue = true
+		h.led.batched++
+	}
+	if c.batched || !c.closesAhead() {
 		control.window, control.windowFrom, control.margin, control.skips = Demand{}, h.now, 0, 0
 		return
 	}

@@ -52,10 +52,11 @@ type liveness struct {
 // peer is another node. Liveness goes by node pair, not by range.
 type peer struct {
 	node topology.NodeID
-	// outbox holds the messages of the next frame. owed sends it even if it is empty.
-	outbox []byte
-	owed   bool
-	sentAt time.Duration
+	// outbox holds the messages of the next frame. owed sends it even if it is empty, and prompt
+	// before the next tick.
+	outbox       []byte
+	owed, prompt bool
+	sentAt       time.Duration
 
 	// seen is the furthest that this node has seen the peer sync.
 	seen       syncPoint

@@ -53,8 +53,8 @@ type messageKind uint8
 
 const (
 	// kindRaft carries raft. From a leader, index is the entry that every member
-	// holds, and flag says that the range closes ahead. From a follower, index is the
-	// last entry applied, and flag says that its history is complete.
+	// holds, flag says that the range closes ahead, and number is 1 if it is batched. From a follower,
+	// index is the last entry applied, and flag says that its history is complete.
 	kindRaft messageKind = iota + 1
 	// kindAbsent says that the sender has no sound data for the replica that was addressed.
 	// If it has a log, index and term name an entry that is committed.

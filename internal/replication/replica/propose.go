@@ -141,6 +141,9 @@ func (h *Host) enqueue(request *Proposal, p proposal) {
 	} else {
 		r.readers.control.otherWrites++
 	}
+	if r.writes.queued.bytes >= promptBytes {
+		r.readers.batched, r.readers.promptUntil = false, h.now+promptLinger
+	}
 	if request.Urgent || !r.readers.closesAhead() || h.settings.Lead < tickInterval || r.writes.queued.bytes >= promptBytes {
 		r.writes.proposeSoon()
 	}

@@ -44,7 +44,10 @@ func TestASeedRepeatsItsRun(t *testing.T) {
 }
 
 func runRandomFaults(t *testing.T, seed uint64) *cluster {
-	c := newCluster(t, seed, 5, 3)
+	return newCluster(t, seed, 5, 3).sufferRandomFaults()
+}
+
+func (c *cluster) sufferRandomFaults() *cluster {
 	c.chaos = []float64{0, 0.01, 0.05}[c.random.IntN(3)]
 	c.tuning.RetainBytes = []int64{1, 1 << 20}[c.random.IntN(2)]
 	for _, n := range c.nodes {

@@ -321,8 +321,11 @@ func (r *replica) deliverAfterSync(responses []*raftpb.Message) {
 	if len(held) == 0 {
 		return
 	}
-	node := r.raft
-	r.host.disk.afterSync(func() {
+	node, await := r.raft, r.host.disk.afterSync
+	if r.readers.isBatched() {
+		await = r.host.disk.afterBatchedSync
+	}
+	await(func() {
 		if r.raft == node {
 			for _, m := range held {
 				r.deliver(m)
@@ -346,10 +349,15 @@ func (r *replica) deliver(m *raftpb.Message) {
 		return
 	}
 	out := message{kind: kindRaft, rangeID: r.id, from: r.self, to: to, index: r.state.index, flag: r.complete, raft: m}
+	batched := r.readers.isBatched()
 	if fromLeader(m) {
 		out.index, out.flag = r.settled, r.readers.closesAhead()
+		if batched {
+			out.number = 1
+		}
 	}
-	r.host.frames.send(node, out)
+	routine := fromLeader(m) || m.GetType() == raftpb.MsgAppResp && !m.GetReject() || m.GetType() == raftpb.MsgHeartbeatResp
+	r.host.frames.queue(node, out, !batched || !routine)
 }
 
 func fromLeader(m *raftpb.Message) bool {
@@ -370,10 +378,12 @@ func (r *replica) nodeOf(id topology.ReplicaID) topology.NodeID {
 }
 
 // tell sends a message to the member on the given node, if there is one.
-func (r *replica) tell(node topology.NodeID, m message) {
+func (r *replica) tell(node topology.NodeID, m message) { r.tellWhen(node, m, true) }
+
+func (r *replica) tellWhen(node topology.NodeID, m message, prompt bool) {
 	if to := r.state.members.on(node); to != nil {
 		m.rangeID, m.from, m.to = r.id, r.self, to.ID
-		r.host.frames.send(node, m)
+		r.host.frames.queue(node, m, prompt)
 	}
 }
 
@@ -407,6 +417,7 @@ func (r *replica) handleRaft(m *message) {
 	}
 	if fromLeader(m.raft) && m.raft.GetTerm() >= r.log.term {
 		r.settled, r.readers.aheadUntil, r.election.auditAt = m.index, 0, h.now+auditInterval
+		r.readers.batched = m.number != 0
 		if m.flag {
 			// If this replica has to take over, it goes on closing without being asked.
 			r.readers.aheadUntil = h.now + quickTicksFor

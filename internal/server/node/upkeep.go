@@ -8,6 +8,7 @@ import (
 	"shoal/internal/control/gossip"
 	"shoal/internal/control/meta"
 	"shoal/internal/replication/replica"
+	"shoal/internal/router/hub"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/topology"
@@ -50,7 +51,7 @@ func (n *Node) followView(ctx context.Context) {
 		view, changed := n.meta.Watch()
 		wanted := replica.DefaultSettings()
 		_, wanted.Held = n.keptSnapshots()
-		wanted.Lead = view.Catalog.Settings.Lead
+		wanted.Lead, wanted.Batch = view.Catalog.Settings.Lead, len(view.Nodes) > hub.DirectLimit
 		if wanted != settings {
 			settings = wanted
 			n.host.Configure(settings)
