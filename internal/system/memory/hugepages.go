@@ -23,7 +23,9 @@ const (
 	passInterval = 2 * time.Second
 	forgetPasses = 256
 	// A process that allocates less than leastAllocatedBytes between passes is idle, and has nothing to gain.
-	leastAllocatedBytes = 1 << 20
+	leastAllocatedBytes = 4 << 20
+	// A heap under leastHeapBytes is left as it is.
+	leastHeapBytes = 96 << 20
 )
 
 // KeepHugePages moves the process's memory and code into huge pages until ctx ends. A query touches many
@@ -40,12 +42,12 @@ func KeepHugePages(ctx context.Context) {
 		if pass%forgetPasses == 0 {
 			clear(tried)
 		}
-		before := allocated
-		allocated = takeSample().allocated
+		before, now := allocated, takeSample()
+		allocated = now.allocated
 		if allocated-before < leastAllocatedBytes {
 			continue
 		}
-		full, err := residentStretches()
+		full, err := residentStretches(now.mapped >= leastHeapBytes)
 		if err != nil {
 			return
 		}
@@ -67,7 +69,7 @@ func KeepHugePages(ctx context.Context) {
 
 // residentStretches returns where a huge page could replace small ones that are nearly all in use.
 // That includes the program's code and constants, which all nodes of a machine share.
-func residentStretches() (starts []uintptr, _ error) {
+func residentStretches(withHeap bool) (starts []uintptr, _ error) {
 	self, err := procfs.Self()
 	if err != nil {
 		return nil, err
@@ -76,7 +78,7 @@ func residentStretches() (starts []uintptr, _ error) {
 	resident := make([]byte, max(hugePageBytes/os.Getpagesize(), 1))
 	program, _ := os.Executable()
 	for _, m := range mappings {
-		heap, code := m.Inode == 0 && m.Perms.Write, m.Inode != 0 && !m.Perms.Write && m.Pathname == program
+		heap, code := withHeap && m.Inode == 0 && m.Perms.Write, m.Inode != 0 && !m.Perms.Write && m.Pathname == program
 		if !m.Perms.Private || !heap && !code {
 			continue
 		}
