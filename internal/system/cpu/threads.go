@@ -3,17 +3,27 @@ package cpu
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 )
 
 var cores = sync.OnceValue(func() int { return runtime.GOMAXPROCS(0) })
 
+var spareThreads atomic.Int64
+
 // Cores returns how many cores the process may use: GOMAXPROCS as it was at the first call.
 func Cores() int { return cores() }
 
-// UseOneThread makes the process run Go code on one thread, or again on Cores. With one, a goroutine
+// AddThreads gives the process more threads than Cores. Tasks still take only Cores of them, so a
+// collection or a sync then holds up no task.
+func AddThreads(spare int) {
+	spareThreads.Store(int64(max(spare, 0)))
+	UseOneThread(false)
+}
+
+// UseOneThread makes the process run Go code on one thread, or again on all. With one, a goroutine
 // that becomes ready wakes no second thread to look for it. A change briefly stops the world.
 func UseOneThread(one bool) {
-	threads := Cores()
+	threads := Cores() + int(spareThreads.Load())
 	if one {
 		threads = 1
 	}

@@ -11,10 +11,12 @@ import (
 
 	"shoal/internal/control/gossip"
 	"shoal/internal/server/node"
+	"shoal/internal/system/cpu"
 	"shoal/internal/system/fault"
 )
 
 type nodeOptions struct {
+	spareThreads     int
 	config           node.Config
 	cores, firstCore int
 	logLevel         slog.Level
@@ -59,6 +61,7 @@ func (o *nodeOptions) addFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.DeadAfter, "dead-after", gossip.DefaultDeadAfter, "how long a node is silent before its replicas are rebuilt elsewhere")
 	flags.BoolVar(&c.TrustFiles, "trust-files", false, "the data folder was moved whole while the node was stopped, and is not an older copy")
 	flags.IntVar(&o.cores, "cores", 0, "cores to use (default: all)")
+	flags.IntVar(&o.spareThreads, "spare-threads", 0, "threads beyond --cores, for a machine whose other cores are often idle")
 	flags.Var((*byteSize)(&c.MemoryBytes), "memory", "memory to use, such as 8GiB (default: follows what the machine or cgroup has free)")
 	flags.IntVar(&o.firstCore, "first-core", -1, "pin the node to --cores cores, from this one")
 	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
@@ -76,6 +79,7 @@ func (o *nodeOptions) run(command *cobra.Command) error {
 			return err
 		}
 	}
+	cpu.AddThreads(o.spareThreads)
 	logging := &slog.HandlerOptions{Level: o.logLevel}
 	o.config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), logging))
 	if o.logJSON {

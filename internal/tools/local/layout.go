@@ -21,6 +21,9 @@ import (
 	"shoal/internal/system/durable"
 )
 
+// maxSpareThreads covers a collection and a sync. More would only spin.
+const maxSpareThreads = 3
+
 const (
 	layoutName   = "layout"
 	logsDir      = "logs"
@@ -148,8 +151,9 @@ func (l *layout) node(index int, admin pki.Credentials) Node {
 	if cores := l.config.CoresPerNode; cores > 0 {
 		node.Argv = append(node.Argv, "--cores", strconv.Itoa(cores), "--first-core", strconv.Itoa(index*cores))
 	} else if os.Getenv("SHOAL_CORES") == "" {
-		// Threads beyond a node's share of the machine would only spin and take memory.
-		node.Argv = append(node.Argv, "--cores", strconv.Itoa(max(2, (runtime.NumCPU()+l.Nodes-1)/l.Nodes)))
+		// A node's long work keeps to its share of the machine, and its collections and syncs may borrow a little.
+		share := max(2, (runtime.NumCPU()+l.Nodes-1)/l.Nodes)
+		node.Argv = append(node.Argv, "--cores", strconv.Itoa(share), "--spare-threads", strconv.Itoa(min(share, maxSpareThreads, max(runtime.NumCPU()-share, 0))))
 	}
 	if l.config.ExtraArgs != nil {
 		node.Argv = append(node.Argv, l.config.ExtraArgs(index, addresses)...)
