@@ -21,6 +21,7 @@ type Controller struct {
 	gate                  gate
 	dear                  dearReads
 	liveDoor, backlogDoor door
+	livePace              pace
 	// refusals has the times at which this node's clients are told of theirs.
 	refusals timetable
 	// reading and writing count the reads and the writes that this node's clients have under way.

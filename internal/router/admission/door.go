@@ -13,7 +13,7 @@ import (
 const (
 	// backlogAge is how old a request's readings must be to count as a backlog.
 	backlogAge = 15 * time.Second
-	// smallReadings is the size up to which live requests never wait.
+	// smallReadings is the size up to which live requests pass no door, and are only paced.
 	smallReadings = 2_000
 	// A door lets in wideReadings for each core at once. That for backlogs lets in narrowReadings
 	// while the node answers queries.
@@ -77,7 +77,7 @@ func (c *Controller) AwaitPass(ctx context.Context, readings int, age time.Durat
 	if age < backlogAge {
 		d = &c.liveDoor
 		if readings <= smallReadings {
-			return nil, nil
+			return nil, c.awaitPace(ctx, readings)
 		}
 	}
 	p, giveUp := &Pass{controller: c, door: d, readings: readings, position: -1}, c.now()+deadline.BulkLimit

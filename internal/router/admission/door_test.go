@@ -88,7 +88,8 @@ func TestOnlyBacklogsGiveWayToQueries(t *testing.T) {
 		"a backlog beside queries": {wideReadings / 4, time.Minute, true, 13, 1},
 		"small pieces of one":      {narrowReadings / 10, time.Minute, true, 250, 10},
 		"large live requests":      {wideReadings / 4, time.Second, true, 400, 4},
-		"small live requests":      {smallReadings, time.Second, true, 10_000, 100},
+		"small live requests":      {smallReadings, time.Second, false, 10_000, 100},
+		"tiny ones beside queries": {fewReadings, time.Second, true, 10_000, 100},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -1,0 +1,56 @@
+package admission
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"shoal/internal/router/sched"
+)
+
+func TestOnlyBurstsBesideQueriesAreSpread(t *testing.T) {
+	for name, test := range map[string]struct {
+		// Each second has a hundred requests, of which some come together and the rest evenly.
+		together, readings int
+		queried            bool
+		least, most        time.Duration
+	}{
+		"evenly":                     {0, 1000, true, 0, 0},
+		"a third together":           {33, 1000, true, 90 * time.Millisecond, 140 * time.Millisecond},
+		"all together":               {100, 1000, true, 300 * time.Millisecond, longestPace},
+		"together, with no queries":  {100, 1000, false, 0, 0},
+		"together, and each is tiny": {100, fewReadings, true, 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := New(1, 1, sched.New())
+				if test.queried {
+					defer keepQuerying(c)()
+				}
+				const seconds, requests = 10, 100
+				waits := make([]time.Duration, seconds*requests)
+				var senders sync.WaitGroup
+				for i := range waits {
+					due := time.Duration(i/requests) * time.Second
+					if later := i%requests - test.together; later > 0 {
+						due += time.Duration(later) * time.Second / time.Duration(requests-test.together)
+					}
+					senders.Go(func() {
+						time.Sleep(due)
+						arrived := time.Now()
+						if _, err := c.AwaitPass(t.Context(), test.readings, 0); err != nil {
+							t.Error(err)
+						}
+						waits[i] = time.Since(arrived)
+					})
+				}
+				senders.Wait()
+				if longest := slices.Max(waits[len(waits)-requests:]); longest < test.least || longest > test.most {
+					t.Errorf("the longest wait in the last second was %v; want %v to %v", longest, test.least, test.most)
+				}
+			})
+		})
+	}
+}
