@@ -19,6 +19,9 @@ const (
 	waitTimeout = time.Second
 	// askAgainAfter is how long a node whose reads have not doubled leaves a range's voters alone.
 	askAgainAfter = time.Second
+	// A range with less than leastShare of a node's remote reads is followed only for profit. When the whole
+	// cluster is short of CPU, every range is late and seems hot, and copies of all would only add to that.
+	leastShare = 0.125
 	// forgetInterestAfter is how long a range that is no longer asked for is remembered.
 	forgetInterestAfter = 5 * time.Second
 )
@@ -153,6 +156,8 @@ func (r *rate) add(now time.Duration, events uint64) float64 {
 type interests struct {
 	mutex  sync.Mutex
 	ranges map[topology.RangeID]*interest
+	// total counts the reads of all of them.
+	total rate
 	// keenest has the most reads, or is nil. After a split, the first piece that is read takes them over.
 	keenest   *interest
 	nextPrune time.Duration
@@ -209,11 +214,11 @@ func (x *interests) add(now time.Duration, described *topology.Range, added uint
 		}
 		x.ranges[described.ID] = i
 	}
-	reads := i.reads.add(now, added)
+	reads, total := i.reads.add(now, added), x.total.add(now, added)
 	if x.keenest == nil || reads > x.keenest.reads.add(now, 0) {
 		x.keenest = i
 	}
-	if reads < tuning.FewestReads {
+	if reads < min(max(total*leastShare, tuning.FewestReads), tuning.ProfitableReads) {
 		i.since = 0
 		return wish{}, false
 	}
