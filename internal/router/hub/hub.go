@@ -28,7 +28,7 @@ const (
 )
 
 // The orders that topology.NodeID.Hash gives for this package. Gossip's rings take the lowest.
-const rankOrder, pairOrder = 100, 101
+const rankOrder, pairOrder, leaveOrder = 100, 101, 102
 
 // rank orders nodes by how fit they are to be hubs. Each machine comes once before any comes
 // twice. Data fills the machines that joined first, so the later half come before those, and the

@@ -189,3 +189,21 @@ func TestHubsFormAShallowTreeWithSparesInOtherZones(t *testing.T) {
 		t.Error("no hub feeds another")
 	}
 }
+
+func TestSomeNodesLeaveAHubWhoseMachineIsBusy(t *testing.T) {
+	c := newCrowd(200)
+	before, left := c.plans(), 0
+	for id, plan := range before {
+		if len(plan.Hubs) == 0 {
+			continue
+		}
+		c.loads[plan.Hubs[0]] = backend.NodeLoad{Cores: 2, MachineBusy: 0.65}
+		if (&Planner{Self: id}).Plan(0, c.Cluster, Traffic{}).Hubs[0] == plan.Hubs[1] {
+			left++
+		}
+		c.loads[plan.Hubs[0]] = backend.NodeLoad{Cores: 2}
+	}
+	if left < 60 || left > 120 {
+		t.Errorf("%d of about 180 nodes would leave a hub that is 65%% busy", left)
+	}
+}

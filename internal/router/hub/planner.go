@@ -27,6 +27,8 @@ const (
 	// usualShare is the part of its cores that a hub should spend on requests. The rest is for
 	// bursts, for the nodes of a hub that fails, and for its copies.
 	usualShare = 0.35
+	// No node leaves a hub whose machine is under easyBusy. All would at allLeaveAt above that.
+	easyBusy, allLeaveAt, returnMargin = 0.45, 0.4, 0.12
 	// The number of hubs grows at once. It shrinks only after it has been a third too high for
 	// shrinkAfter, since a new hub must first make its links and copies.
 	shrinkAfter = time.Minute
@@ -82,6 +84,8 @@ type Planner struct {
 	measuredAt time.Duration
 	routing    float64
 	busy       bool
+	// swapped means that the node's second hub comes first.
+	swapped bool
 
 	// count is the number of hubs. It was last needed at neededAt.
 	count    int
@@ -126,7 +130,26 @@ func (p *Planner) Plan(now time.Duration, known Cluster, traffic Traffic) Plan {
 	if p.busy {
 		return plan.Alone()
 	}
+	if len(plan.Hubs) < 2 || known.Node(plan.Hubs[0]).Machine == known.Node(plan.Hubs[1]).Machine {
+		return plan
+	}
+	p.compareHubs(known.Load(plan.Hubs[0]).MachineBusy, known.Load(plan.Hubs[1]).MachineBusy)
+	if p.swapped {
+		plan.Hubs = slices.Concat(plan.Hubs[1:2], plan.Hubs[:1], plan.Hubs[2:])
+	}
 	return plan
+}
+
+// compareHubs takes how busy the machines of the node's first two hubs are. Machines differ in speed
+// and in what else they do, and the busiest few make the slowest answers. So the further one is ahead of
+// the others, the more of its nodes leave it. They return only once it has fallen well back.
+func (p *Planner) compareHubs(first, second float64) {
+	excess := first - max(second, easyBusy)
+	if p.swapped {
+		excess += returnMargin
+	}
+	lot := float64(p.Self.Hash(leaveOrder)) / math.MaxUint64
+	p.swapped = lot*allLeaveAt < excess
 }
 
 // Alone returns the plan of a node that takes its own requests to the replicas.

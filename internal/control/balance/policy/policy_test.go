@@ -158,3 +158,16 @@ func TestALineIsNotCutIntoMorePiecesThanItsQueriesCanAfford(t *testing.T) {
 		t.Errorf("the line was cut in %d places", len(step.Cuts))
 	}
 }
+
+func TestAWidelyFollowedRangeIsLedFromItsQuietestMachine(t *testing.T) {
+	c, p, r := evenCluster(100, 0, 0), NewPlanner(0, rand.New(rand.NewPCG(1, 1))), twoLines(600)
+	r.Settled, r.CaughtUp, r.Followers = true, true, []topology.NodeID{4, 5, 6, 7}
+	c.node(1).MachineBusy, c.node(2).MachineBusy, c.node(3).MachineBusy = 0.7, 0.65, 0.6
+	if step, ok := p.Next(time.Minute, r, c); ok {
+		t.Errorf("with all about as busy: %+v", step)
+	}
+	c.node(3).MachineBusy = 0.3
+	if step, _ := p.Next(time.Minute, r, c); step.Kind != TransferLeader || step.To != 3 {
+		t.Errorf("got %+v", step)
+	}
+}

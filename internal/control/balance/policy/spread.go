@@ -25,6 +25,9 @@ const (
 	leaderTolerance = 3
 	// A node is overfull at overfullFactor times the mean weight and one more range.
 	overfullFactor = 1.5
+	// A range that is widely followed leaves a leader whose machine is over hurriedBusy, for one that is
+	// quieter by quieterBy.
+	hurriedBusy, quieterBy = 0.55, 0.15
 )
 
 // crowdedVoters returns the range's voters that are over their tolerance, where this
@@ -118,6 +121,25 @@ func (p *Planner) moveForWeight(now time.Duration, r *Range, c *Cluster) (Step, 
 // them leaves them closer, with no reason to move it back.
 func (c *Cluster) worthMoving(weight, from, to int64) bool {
 	return float64(from-to) > max(1.5*float64(weight), 0.15*c.weight)
+}
+
+// leadFromQuietest moves the leadership of a range that many follow off a busy machine. Every copy
+// is late whenever the leader is, and the lead hides the handover.
+func (p *Planner) leadFromQuietest(now time.Duration, r *Range, c *Cluster) (Step, bool) {
+	from := c.node(r.Leader)
+	to := from
+	for _, id := range voters(r.Range) {
+		if node := c.node(id); node.State == backend.NodeLive && node.MachineBusy < to.MachineBusy && node.Machine != from.Machine {
+			to = node
+		}
+	}
+	if !r.CaughtUp || now-p.leadingSince < handOverWait || from.MachineBusy < max(hurriedBusy, to.MachineBusy+quieterBy) {
+		return Step{}, false
+	}
+	return Step{
+		Kind: TransferLeader, From: from.ID, To: to.ID,
+		Reason: fmt.Sprintf("load: node %d's machine is %.0f%% busy, and node %d's %.0f%%", from.ID, 100*from.MachineBusy, to.ID, 100*to.MachineBusy),
+	}, true
 }
 
 // moveLeader evens out leadership, among ranges that nobody is waiting on.
