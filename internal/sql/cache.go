@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"hash/maphash"
 	"slices"
 	"sync"
 
@@ -16,6 +17,8 @@ const (
 	maxCacheWeight = 2 << 20
 	maxEntryWeight = maxCacheWeight / 4
 	minEntryWeight = 256
+	// Past openWeight, a shape is kept only when it comes again.
+	openWeight = maxCacheWeight / 16
 	// maxVariants bounds the statements of one shape, which are searched in turn.
 	maxVariants = 32
 )
@@ -25,6 +28,25 @@ type planCache struct {
 	mu     sync.RWMutex
 	shapes map[string]shapePlans
 	weight int
+	// seen holds hashes of shapes that were not kept. Texts that never repeat would otherwise push out the
+	// plans that do, and give the collector a full cache to mark.
+	seen map[uint64]bool
+}
+
+var shapeSeed = maphash.MakeSeed()
+
+// admitsLocked reports whether a shape that the cache lacks is worth keeping.
+func (c *planCache) admitsLocked(shape []byte) bool {
+	const maxSeen = 1 << 14
+	hash := maphash.Bytes(shapeSeed, shape)
+	if c.weight < openWeight || c.seen[hash] {
+		return true
+	}
+	if c.seen == nil || len(c.seen) == maxSeen {
+		c.seen = map[uint64]bool{}
+	}
+	c.seen[hash] = true
+	return false
 }
 
 // shapePlans is what the cache knows of one shape.
@@ -74,6 +96,9 @@ func (c *planCache) add(source *parse.Statement, s *statement) {
 		c.shapes = map[string]shapePlans{}
 	}
 	kept := c.shapes[string(source.Shape)].variants
+	if kept == nil && !c.admitsLocked(source.Shape) {
+		return
+	}
 	if i := slices.IndexFunc(kept, func(other *statement) bool { return other.matches(source, s.declared) }); i >= 0 {
 		if kept[i].version < s.version {
 			c.weight += s.weight - kept[i].weight
