@@ -122,7 +122,7 @@ func (c *change) propose(x *execution, emit func([][]types.Value) error) error {
 			shape = append(shape[:0], source.Shape...)
 		}
 		var err error
-		if x.args, err = s.literals.Append(x.args[:0], &x.env, &source); err != nil {
+		if x.args, err = s.literals.Append(x.session.task, x.args[:0], &x.env, &source); err != nil {
 			return err
 		}
 		if row == 0 {

@@ -136,7 +136,7 @@ func (x *execution) executePrepared(node *pg.ExecuteStmt) (tag string, err error
 	if err != nil {
 		return "", err
 	}
-	if x.args, err = arguments.Literals.Append(nil, &x.env, x.source); err != nil {
+	if x.args, err = arguments.Literals.Append(x.session.task, nil, &x.env, x.source); err != nil {
 		return "", err
 	}
 	if err := x.authorize(arguments.Role); err != nil {

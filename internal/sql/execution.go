@@ -260,7 +260,7 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 		return s.run(x)
 	}
 	x.args = append(make([]types.Value, 0, len(args)+len(x.source.Literals)), args...)
-	if x.args, err = s.literals.Append(x.args, &x.env, x.source); err != nil {
+	if x.args, err = s.literals.Append(x.session.task, x.args, &x.env, x.source); err != nil {
 		return "", err
 	}
 	return s.run(x)

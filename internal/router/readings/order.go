@@ -38,6 +38,7 @@ func sortForAppend(readings []backend.Reading) {
 func sortWithinDevices(readings []backend.Reading) bool {
 	var pacer cpu.Pacer
 	for start, end, sorted := 0, 1, true; end <= len(readings); end++ {
+		pacer.Step()
 		order := -1
 		if end < len(readings) {
 			order = strings.Compare(string(readings[start].Device), string(readings[end].Device))
@@ -61,17 +62,22 @@ func sortWithinDevices(readings []backend.Reading) bool {
 
 func sortByDevice(readings []backend.Reading) {
 	s := sortScratches.Get().(*sortScratch)
+	var pacer cpu.Pacer
+	s.readings = cpu.Grown(s.readings, len(readings))
 	for i := range readings {
+		pacer.Step()
+		s.readings = append(s.readings, readings[i])
 		if i == 0 || readings[i].Device != readings[i-1].Device {
-			s.runs = append(s.runs, deviceRun{device: readings[i].Device, start: int32(i)})
+			s.runs = cpu.Append(s.runs, deviceRun{device: readings[i].Device, start: int32(i)})
 		}
 		s.runs[len(s.runs)-1].end = int32(i + 1)
 	}
 	slices.SortFunc(s.runs, func(a, b deviceRun) int {
+		pacer.Step()
 		return cmp.Or(strings.Compare(string(a.device), string(b.device)), int(a.start-b.start))
 	})
-	s.readings = append(s.readings, readings...)
 	for _, run := range s.runs {
+		pacer.Step()
 		readings = readings[copy(readings, s.readings[run.start:run.end]):]
 	}
 	clear(s.runs)

@@ -226,8 +226,10 @@ func firstChunks(sorted []backend.Reading) (first, rest []backend.Reading) {
 	if fitsOneChunk(sorted) {
 		return sorted, nil
 	}
+	var pacer cpu.Pacer
 	for start := 0; start < len(sorted); {
-		length, _ := measureChunk(sorted[start:])
+		length, size := measureChunk(sorted[start:])
+		pacer.Add(size)
 		cut, end := start+length, start+length
 		for end < len(sorted) && sorted[end].Device == sorted[start].Device {
 			end++

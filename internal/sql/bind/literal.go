@@ -100,14 +100,16 @@ func (l *Literals) PinnedBytes() (size int) {
 }
 
 // Append appends the values of the lifted literals of a statement that fits.
-func (l *Literals) Append(args []types.Value, env *builtin.Env, source *parse.Statement) ([]types.Value, error) {
+func (l *Literals) Append(task *cpu.Task, args []types.Value, env *builtin.Env, source *parse.Statement) ([]types.Value, error) {
 	for _, s := range l.slots {
 		args = append(args, types.Null())
-		read, literal := s.read, source.Literals[s.literal]
-		if literal.IsList() {
-			read = s.readList
+		var err error
+		if last, literal := args[len(args)-1:], source.Literals[s.literal]; literal.IsList() {
+			err = s.readList(task, last, env, source, literal)
+		} else {
+			err = s.read(last, env, source, literal)
 		}
-		if err := read(args[len(args)-1:], env, source, literal); err != nil {
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -135,8 +137,9 @@ func (s slot) read(into []types.Value, env *builtin.Env, source *parse.Statement
 }
 
 // readList is read for a list, which becomes an array.
-func (s slot) readList(into []types.Value, env *builtin.Env, source *parse.Statement, list parse.Literal) (err error) {
-	var pacer cpu.Pacer
+func (s slot) readList(task *cpu.Task, into []types.Value, env *builtin.Env, source *parse.Statement, list parse.Literal) (err error) {
+	defer task.Pause()
+	pacer := cpu.Pacer{Task: task}
 	into[0] = types.CollectArray(func(yield func(types.Value) bool) {
 		for item := range list.Items() {
 			pacer.Step()

@@ -43,7 +43,7 @@ func prepare(t *testing.T, c *sqltest.Cluster, text string) (*exec.Query, *exec.
 	env := &exec.Env{Functions: &builtin.Env{Now: c.Now()}, Reader: c}
 	env.Snapshot, err = c.Snapshot(t.Context())
 	check(err)
-	env.Params, err = bound.Literals.Append(nil, env.Functions, &statement)
+	env.Params, err = bound.Literals.Append(nil, nil, env.Functions, &statement)
 	check(err)
 	query, err := exec.Compile(bound.Query)
 	check(err)

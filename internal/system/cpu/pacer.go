@@ -16,6 +16,10 @@ var poller = RealRuntime()
 // turns. The zero value is ready. It belongs to one goroutine, which must hold no lock that
 // queries need.
 type Pacer struct {
+	// Task, if set, is yielded instead. Many loops that have none would queue in Go's scheduler.
+	Task *Task
+
+	turns int
 	steps int
 	since time.Duration
 }
@@ -32,12 +36,23 @@ func (p *Pacer) Add(bytes int) {
 }
 
 func (p *Pacer) check() {
+	p.steps = 0
+	if p.Task != nil {
+		_ = p.Task.Yield() // Its owner's next yield fails too.
+		return
+	}
 	now := poller.Now()
 	if p.since == 0 {
 		p.since = now
-	} else if now-p.since >= turnLength {
-		poller.Yield()
-		p.since = poller.Now()
 	}
-	p.steps = 0
+	if now-p.since < turnLength {
+		return
+	}
+	p.turns++
+	if p.turns%int(idleInterval/turnLength) == 0 {
+		poller.Idle()
+	} else {
+		poller.Yield()
+	}
+	p.since = poller.Now()
 }

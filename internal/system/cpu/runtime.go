@@ -6,6 +6,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Runtime is a Scheduler's source of time and waiting, so that a simulation can run it.
@@ -16,6 +18,8 @@ type Runtime interface {
 	// Yield returns once the goroutines that could run have done so, and the network has
 	// been looked at.
 	Yield()
+	// Idle is a slower Yield, which also lets the core take over what waits behind a long step on another.
+	Idle()
 	// Collecting reports whether the garbage collector is marking.
 	Collecting() bool
 }
@@ -33,8 +37,8 @@ type process struct {
 	started time.Time
 
 	mu sync.Mutex
-	// idle holds as many pipes as have been in use at once. The collector closes them.
-	idle []*pipe
+	// timers holds as many descriptors as have been in use at once. The collector closes them.
+	timers []syscall.RawConn
 }
 
 // RealRuntime returns a Runtime that uses goroutines and real time.
@@ -44,50 +48,47 @@ func (p *process) Now() time.Duration { return time.Since(p.started) }
 
 func (*process) Collecting() bool { return Collecting() }
 
-type pipe struct{ reader, writer syscall.RawConn }
-
-// Yield waits for Go's network poller to report a byte that it wrote itself. Go polls only when
+// Yield waits for Go's network poller to report a timer that has run out already. Go polls only when
 // it has nothing to run, or else every 10 ms, so runtime.Gosched would leave Raft's messages
-// unread, and the shortest sleep would waste a millisecond. A yield that fails costs only time,
-// so errors are dropped.
-func (p *process) Yield() {
-	taken, err := p.take()
+// unread, and the shortest sleep would waste a millisecond.
+func (p *process) Yield() { p.await(time.Nanosecond) }
+
+// Idle waits just long enough for Go to find nothing in the poller. Only then does it take goroutines
+// and timers from other threads.
+func (p *process) Idle() { p.await(10 * time.Microsecond) }
+
+// await drops errors, as a yield that fails costs only time.
+func (p *process) await(delay time.Duration) {
+	timer, err := p.take()
 	if err != nil {
 		return
 	}
-	token, written := []byte{0}, false
-	_ = taken.reader.Read(func(reader uintptr) (done bool) {
-		if written {
-			_, _ = ReadNow(reader, token)
+	set, expiry := false, unix.ItimerSpec{Value: unix.NsecToTimespec(delay.Nanoseconds())}
+	_ = timer.Read(func(fd uintptr) (done bool) {
+		if set {
 			return true
 		}
-		_ = taken.writer.Control(func(writer uintptr) { _, err = WriteNow(writer, token) })
-		written = true
-		return err != nil
+		set = true
+		return unix.TimerfdSettime(int(fd), 0, &expiry, nil) != nil
 	})
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.idle = append(p.idle, taken)
+	p.timers = append(p.timers, timer)
 }
 
-func (p *process) take() (*pipe, error) {
+func (p *process) take() (syscall.RawConn, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if last := len(p.idle) - 1; last >= 0 {
-		taken := p.idle[last]
-		p.idle = p.idle[:last]
-		return taken, nil
+	if last := len(p.timers) - 1; last >= 0 {
+		timer := p.timers[last]
+		p.timers = p.timers[:last]
+		return timer, nil
 	}
-	reader, writer, err := os.Pipe()
+	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
 		return nil, err
 	}
-	made := new(pipe)
-	if made.reader, err = reader.SyscallConn(); err != nil {
-		return nil, err
-	}
-	made.writer, err = writer.SyscallConn()
-	return made, err
+	return os.NewFile(uintptr(fd), "timer").SyscallConn()
 }
 
 func (*process) NewSignal() Signal { return &channelSignal{notified: make(chan struct{}, 1)} }

@@ -29,6 +29,9 @@ const (
 	turnLength = 500 * time.Microsecond
 	// pollInterval is how long each core runs cheap tasks before the network is looked at.
 	pollInterval = time.Millisecond
+	// idleInterval is how often a core that is full of tasks looks at the others. While the collector marks, it
+	// does after each turn, since any of them may be marking for 10 ms.
+	idleInterval = 2 * time.Millisecond
 	// maxHold is how long a turn keeps others waiting. Its task is then taken to be blocked.
 	maxHold = 100 * time.Millisecond
 	// A flow is a crowd once crowdPerCore of its tasks wait for each core.
@@ -93,6 +96,7 @@ type Scheduler struct {
 	waiting int
 	// unpolled is the work since the network was last looked at.
 	unpolled time.Duration
+	idledAt  time.Duration
 	// scannedAt is when a cheap task last entered, and upkeptAt when a background one last ended a turn.
 	scannedAt, upkeptAt time.Duration
 	// restUntil is when transfers have rested for the work that they did.
@@ -141,16 +145,22 @@ func (s *Scheduler) exchange(t *Task, worked time.Duration, next tier, indivisib
 			return false
 		}
 	}
-	// Tasks that hand a core from one to the next keep all else that is ready on it waiting. That costs a
-	// lone user nothing but time that was spent on their own queries.
-	contended := s.waiting > 0 && t.since-s.sharedAt < activeFor
-	poll := s.unpolled >= time.Duration(s.cores)*pollInterval || (next > cheap || contended) && s.unpolled >= turnLength/2
+	// Tasks that hand a core from one to the next keep all else that is ready on it waiting. A lone
+	// user's cheap tasks delay only each other.
+	inTheWay := next > cheap || t.since-s.sharedAt < activeFor
+	poll := s.unpolled >= time.Duration(s.cores)*pollInterval || inTheWay && s.unpolled >= turnLength/2
+	idle := poll && inTheWay && (next > cheap || s.waiting > 0) && s.cores > 1 && (s.runtime.Collecting() || s.now()-s.idledAt >= idleInterval)
 	if poll {
 		s.unpolled = 0
 	}
+	if idle {
+		s.idledAt = s.now()
+	}
 	s.mu.Unlock()
-	if poll {
-		// The turn stays taken, so a core runs out of tasks and attends to everything else.
+	// The turn stays taken, so a core runs out of tasks and attends to everything else.
+	if idle {
+		s.runtime.Idle()
+	} else if poll {
 		s.runtime.Yield()
 	}
 	return true

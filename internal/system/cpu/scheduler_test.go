@@ -13,6 +13,16 @@ import (
 // step stands for the work between two yields.
 const step = 250 * time.Microsecond
 
+// testRuntime hides the real collector, which does not run in virtual time.
+type testRuntime struct {
+	Runtime
+	marking atomic.Bool
+}
+
+func newRuntime() *testRuntime { return &testRuntime{Runtime: RealRuntime()} }
+
+func (r *testRuntime) Collecting() bool { return r.marking.Load() }
+
 // spin works until the task's context ends, and adds its work to total.
 func spin(task *Task, total *atomic.Int64) {
 	defer task.Pause()
@@ -43,10 +53,40 @@ func simulate(t *testing.T, test func(ctx context.Context, tasks *sync.WaitGroup
 	})
 }
 
+func TestOnlyTheDearestWorkWaitsForTheCollector(t *testing.T) {
+	simulate(t, func(ctx context.Context, tasks *sync.WaitGroup) {
+		runtime := newRuntime()
+		s := New(2, runtime)
+		var total atomic.Int64
+		tasks.Go(func() { spin(s.Start(ctx, "a"), &total) })
+		workedIn := func(period time.Duration) time.Duration {
+			before := total.Load()
+			time.Sleep(period)
+			return time.Duration(total.Load() - before).Round(10 * time.Millisecond)
+		}
+		time.Sleep(time.Second)
+		runtime.marking.Store(true)
+		if took := finish(s.Start(ctx, "b"), 20*time.Millisecond); took > 20*time.Millisecond {
+			t.Errorf("a query of 20 ms took %v", took)
+		}
+		if worked := workedIn(maxMarking / 2); worked != 0 {
+			t.Errorf("the dearest task worked for %v while the collector marked", worked)
+		}
+		runtime.marking.Store(false)
+		if worked := workedIn(time.Second); worked != time.Second {
+			t.Errorf("after marking, it worked for %v of a second", worked)
+		}
+		runtime.marking.Store(true)
+		if worked := workedIn(time.Second); worked != time.Second-maxMarking {
+			t.Errorf("beside marking that does not end, it worked for %v of a second", worked)
+		}
+	})
+}
+
 func TestCheapWorkDoesNotWaitForDear(t *testing.T) {
 	for _, cores := range []int{1, 2, 8} {
 		simulate(t, func(ctx context.Context, tasks *sync.WaitGroup) {
-			s := New(cores, RealRuntime())
+			s := New(cores, newRuntime())
 			var total atomic.Int64
 			for range 20 {
 				tasks.Go(func() { spin(s.Start(ctx, "grafana"), &total) })
@@ -66,7 +106,7 @@ func TestCheapWorkDoesNotWaitForDear(t *testing.T) {
 
 func TestUsersShareEquallyHoweverManyTasksTheyRun(t *testing.T) {
 	simulate(t, func(ctx context.Context, tasks *sync.WaitGroup) {
-		s := New(2, RealRuntime())
+		s := New(2, newRuntime())
 		var many, few, small atomic.Int64
 		start := func(user string, total *atomic.Int64) {
 			task := new(Task)
@@ -95,7 +135,7 @@ func TestUsersShareEquallyHoweverManyTasksTheyRun(t *testing.T) {
 
 func TestBackgroundAndDearWorkKeepAFloorUnderOverload(t *testing.T) {
 	simulate(t, func(ctx context.Context, tasks *sync.WaitGroup) {
-		s := New(2, RealRuntime())
+		s := New(2, newRuntime())
 		var upkeep, report atomic.Int64
 		for range 50 {
 			tasks.Go(func() {
@@ -117,7 +157,7 @@ func TestBackgroundAndDearWorkKeepAFloorUnderOverload(t *testing.T) {
 
 func TestAWaitingTaskEndsWithItsContext(t *testing.T) {
 	simulate(t, func(ctx context.Context, _ *sync.WaitGroup) {
-		s := New(1, RealRuntime())
+		s := New(1, newRuntime())
 		holder := s.Start(ctx, "a")
 		_ = holder.Enter()
 		short, cancel := context.WithTimeout(ctx, time.Millisecond)
@@ -136,7 +176,7 @@ func TestAWaitingTaskEndsWithItsContext(t *testing.T) {
 
 func TestATaskThatBlocksLosesItsCore(t *testing.T) {
 	simulate(t, func(ctx context.Context, _ *sync.WaitGroup) {
-		s := New(1, RealRuntime())
+		s := New(1, newRuntime())
 		blocked := s.Start(ctx, "a")
 		_ = blocked.Enter()
 		if took := finish(s.Start(ctx, "b"), step); took > 2*maxHold {
@@ -148,7 +188,7 @@ func TestATaskThatBlocksLosesItsCore(t *testing.T) {
 
 func TestAStepThatCannotYieldKeepsOnlyItsLikeWaiting(t *testing.T) {
 	simulate(t, func(ctx context.Context, tasks *sync.WaitGroup) {
-		s, began := New(2, RealRuntime()), time.Now()
+		s, began := New(2, newRuntime()), time.Now()
 		for range 3 {
 			tasks.Go(func() {
 				task := s.Start(ctx, "a")
@@ -170,7 +210,7 @@ func TestAStepThatCannotYieldKeepsOnlyItsLikeWaiting(t *testing.T) {
 
 func TestOneStallDoesNotMakeATaskDear(t *testing.T) {
 	simulate(t, func(ctx context.Context, _ *sync.WaitGroup) {
-		task := New(2, RealRuntime()).Start(ctx, "a")
+		task := New(2, newRuntime()).Start(ctx, "a")
 		defer task.Pause()
 		for _, want := range []bool{false, false, true} {
 			_ = task.Yield()
@@ -184,7 +224,7 @@ func TestOneStallDoesNotMakeATaskDear(t *testing.T) {
 
 func TestTransfersRestOnlyWhileQueriesRun(t *testing.T) {
 	simulate(t, func(ctx context.Context, tasks *sync.WaitGroup) {
-		s := New(2, RealRuntime())
+		s := New(2, newRuntime())
 		var moved atomic.Int64
 		for range 4 {
 			tasks.Go(func() {
@@ -209,7 +249,7 @@ func TestTransfersRestOnlyWhileQueriesRun(t *testing.T) {
 
 func TestPausesAreNotWork(t *testing.T) {
 	simulate(t, func(ctx context.Context, _ *sync.WaitGroup) {
-		task := New(1, RealRuntime()).Start(ctx, "a")
+		task := New(1, newRuntime()).Start(ctx, "a")
 		finish(task, 4*step)
 		time.Sleep(time.Hour)
 		finish(task, 4*step)
@@ -220,7 +260,7 @@ func TestPausesAreNotWork(t *testing.T) {
 }
 
 func BenchmarkSmallTask(b *testing.B) {
-	s, task := New(2, RealRuntime()), new(Task)
+	s, task := New(2, newRuntime()), new(Task)
 	for b.Loop() {
 		task.Reset(b.Context(), s, "grafana", 0)
 		_ = task.Enter()
@@ -229,7 +269,7 @@ func BenchmarkSmallTask(b *testing.B) {
 }
 
 func BenchmarkYield(b *testing.B) {
-	task := New(2, RealRuntime()).Start(b.Context(), "grafana")
+	task := New(2, newRuntime()).Start(b.Context(), "grafana")
 	for b.Loop() {
 		_ = task.Yield()
 	}

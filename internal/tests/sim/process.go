@@ -160,6 +160,8 @@ func (p tasks) WithTimeout(ctx context.Context, limit time.Duration) (context.Co
 
 func (p tasks) Yield() { p.sleep(0) }
 
+func (p tasks) Idle() { p.sleep(0) }
+
 func (tasks) Collecting() bool { return false }
 
 func (p tasks) NewSignal() sched.Signal { return &signal{process: p.process} }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"unsafe"
 
 	"github.com/jackc/pgerrcode"
 
@@ -34,7 +35,8 @@ func (j *joiner) Add(groups []int32, args []*types.Vector) error {
 		if text == nil {
 			text = []byte{}
 		} else {
-			text = append(text, args[1].Get(row).Text()...)
+			delimiter := args[1].Get(row).Text()
+			text = append(cpu.Grown(text, len(delimiter)+len(args[0].Strings[row])), delimiter...)
 		}
 		text = append(text, args[0].Strings[row]...)
 		j.bytes += len(text) - len(j.states[group])
@@ -48,7 +50,8 @@ func (j *joiner) Result(out *types.Vector) error {
 		if *text == nil {
 			return types.Null(), nil
 		}
-		return types.NewText(string(*text)), nil
+		// The text is only ever appended to, so it need not be copied.
+		return types.NewText(unsafe.String(unsafe.SliceData(*text), len(*text))), nil
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/types"
 )
 
@@ -190,7 +191,9 @@ func MarkChanges(changed []bool, v *types.Vector) {
 	case len(v.Nulls) == 0 && v.Kind == types.KindText:
 		markChanges(changed, v.Strings)
 	default:
+		var pacer cpu.Pacer
 		for i := 1; i < len(changed); i++ {
+			pacer.Step()
 			changed[i] = changed[i] || !types.Equal(v.Get(i-1), v.Get(i))
 		}
 	}
