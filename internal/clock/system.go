@@ -4,13 +4,13 @@ import (
 	"errors"
 	"io/fs"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/network/transport"
+	"shoal/internal/system/cpu"
 	"shoal/internal/system/durable"
 	"shoal/internal/values/topology"
 )
@@ -56,7 +56,7 @@ func Open(config SystemConfig) (*System, error) {
 	}
 	env.timer = time.AfterFunc(never, func() { env.call((*Clock).Wake) })
 	defer close(env.opened)
-	env.clock, err = New(Config{Self: config.Transport.Self(), Record: saved, Seed: rand.Uint64(), Cores: runtime.GOMAXPROCS(0)}, env)
+	env.clock, err = New(Config{Self: config.Transport.Self(), Record: saved, Seed: rand.Uint64(), Cores: cpu.Cores()}, env)
 	if err != nil {
 		return nil, err
 	}
