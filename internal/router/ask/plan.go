@@ -32,6 +32,8 @@ type plan struct {
 	shares []share
 	// ranges is the number of ranges that the keys seem to lie in.
 	ranges int
+	// locals is scratch space.
+	locals []*replica.Local
 }
 
 // share is what one request asks for.
@@ -73,6 +75,9 @@ func (j *readJob) assign(spans tiling.SpanSet) {
 		j.assignHub(spans, now)
 		return
 	}
+	if j.ranges == 0 && j.assignLocally(spans, now) {
+		return
+	}
 	var previous *topology.Range
 	full := false
 	for _, span := range spans {
@@ -92,6 +97,38 @@ func (j *readJob) assign(spans tiling.SpanSet) {
 			full = full || (!j.place(next, entry, now) && j.query.Ordered)
 		}
 	}
+}
+
+// assignLocally plans a first request to this node, and reports true, if that can serve all of spans at
+// once. It comes to what choose would, in one search for each span and none for each range.
+func (j *readJob) assignLocally(spans tiling.SpanSet, now time.Duration) bool {
+	config := &j.asker.config
+	if len(spans) == 0 || j.query.Heavy || j.asker.admission.Backlog() >= forwardAbove || !j.mayAsk(config.Node, spans[0].Start, now) {
+		return false
+	}
+	assigned := j.plan.addShare(config.Node)
+	var previous *replica.Local
+	for _, span := range spans {
+		whole, reached := protocol.Piece{Span: span}, span.Start
+		j.plan.locals = config.Copies.Overlapping(span, j.plan.locals[:0])
+		for _, local := range j.plan.locals {
+			if local.Range.Span.Start > reached || local.Closed() < j.query.Stamp {
+				break
+			}
+			if local != previous {
+				j.plan.ranges++
+			}
+			previous, reached, whole.Generation = local, local.Range.Span.End, max(whole.Generation, local.Range.Generation)
+		}
+		clear(j.plan.locals)
+		if reached < span.End {
+			j.plan.shares, j.plan.ranges = j.plan.shares[:0], 0
+			return false
+		}
+		assigned.pieces = append(assigned.pieces, whole)
+	}
+	assigned.note = j.asker.ranges.of(previous.Range)
+	return true
 }
 
 // assignHub plans one request for all of spans.

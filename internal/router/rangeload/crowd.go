@@ -28,12 +28,12 @@ func (m *Meter) OnCrowd(reads float64, alarm func(topology.RangeID)) {
 	m.crowds = crowds{reads * crowdOver.Seconds(), alarm, map[topology.RangeID]crowd{}}
 }
 
-func (c *crowds) add(now time.Duration, id topology.RangeID) {
+func (c *crowds) add(now time.Duration, id topology.RangeID, reads int) {
 	if c.alarm == nil {
 		return
 	}
 	seen := c.ranges[id]
-	seen.reads = fading{now, seen.reads.at(now, crowdOver) + 1}
+	seen.reads = fading{now, seen.reads.at(now, crowdOver) + float64(reads)}
 	if seen.reads.sum >= c.reads && now >= seen.nextAlarm {
 		seen.nextAlarm = now + crowdOver
 		c.alarm(id)

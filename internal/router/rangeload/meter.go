@@ -57,23 +57,23 @@ type rangeMeter struct {
 	reads, writes sampler
 }
 
-// RecordRead notes that a query over whole spent elapsed on the served part of a range.
-func (m *Meter) RecordRead(id topology.RangeID, whole, served keys.Span, elapsed time.Duration) {
+// RecordReads notes that some queries over whole each spent elapsed on the served part of a range.
+func (m *Meter) RecordReads(id topology.RangeID, whole, served keys.Span, elapsed time.Duration, reads int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	r := m.rangeLocked(id)
-	r.queries++
+	r.queries += int64(reads)
 	elapsed += readOverhead
-	sample := Sample{Served: served, Whole: whole}
-	r.reads.add(sample, int64(elapsed))
+	sample, times := Sample{Served: served, Whole: whole}, time.Duration(reads)
+	r.reads.add(sample, int64(times*elapsed))
 	now := time.Since(epoch)
-	m.surges.add(now, id, sample, elapsed)
-	m.crowds.add(now, id)
-	m.recent = fading{now, m.recent.at(now, shortestSurge) + float64(min(elapsed, costliestRead))}
+	m.surges.add(now, id, sample, times*elapsed)
+	m.crowds.add(now, id, reads)
+	m.recent = fading{now, m.recent.at(now, shortestSurge) + float64(times*min(elapsed, costliestRead))}
 	if m.rangeRecent == nil {
 		m.rangeRecent = map[topology.RangeID]fading{}
 	}
-	m.rangeRecent[id] = fading{now, m.rangeRecent[id].at(now, rangeLoadOver) + float64(min(elapsed, 2*costliestRead))}
+	m.rangeRecent[id] = fading{now, m.rangeRecent[id].at(now, rangeLoadOver) + float64(times*min(elapsed, 2*costliestRead))}
 }
 
 // RecordWrite notes that the range's leader accepted readings for the devices in span.

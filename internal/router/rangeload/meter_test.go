@@ -14,9 +14,9 @@ func TestSamplesFollowCostNotCount(t *testing.T) {
 	for range 50 {
 		for i := range 10_000 {
 			if i%10 == 0 {
-				meter.RecordRead(7, costly, costly, 8100*time.Microsecond-readOverhead)
+				meter.RecordReads(7, costly, costly, 8100*time.Microsecond-readOverhead, 1)
 			} else {
-				meter.RecordRead(7, cheap, cheap, 100*time.Microsecond-readOverhead)
+				meter.RecordReads(7, cheap, cheap, 100*time.Microsecond-readOverhead, 1)
 			}
 		}
 		usage := meter.Collect()[7]

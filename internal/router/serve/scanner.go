@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -274,15 +275,21 @@ func (s *scanner) runTask() (resume keys.Key, err error) {
 	return resume, err
 }
 
-// meter charges each range for its own scan, and for an equal share of the rest.
+// meter charges each range for its own scan, and for an equal share of the rest. A read of very many
+// charges only some, drawn at random, each for as many reads as it stands for.
 func (s *scanner) meter(total time.Duration) {
+	const mostCharged = 16
 	s.work += total
 	for i := range s.open {
 		total -= s.open[i].elapsed
 	}
 	shared := max(total, 0) / time.Duration(len(s.open))
-	for i := range s.open {
+	first, stride := 0, (len(s.open)+mostCharged-1)/mostCharged
+	if stride > 1 {
+		first = rand.IntN(stride)
+	}
+	for i := first; i < len(s.open); i += stride {
 		view := &s.open[i]
-		s.server.config.Meter.RecordRead(view.local.Range.ID, s.query.Extent, view.span, view.elapsed+shared)
+		s.server.config.Meter.RecordReads(view.local.Range.ID, s.query.Extent, view.span, view.elapsed+shared, stride)
 	}
 }

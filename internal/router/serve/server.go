@@ -57,7 +57,7 @@ type Executor interface {
 
 // Meter is told what each range costs this node.
 type Meter interface {
-	RecordRead(id topology.RangeID, whole, served keys.Span, elapsed time.Duration)
+	RecordReads(id topology.RangeID, whole, served keys.Span, elapsed time.Duration, reads int)
 	RecordWrite(id topology.RangeID, span keys.Span, readings int)
 }
 
