@@ -138,10 +138,15 @@ func gridKernel(gridOf gridFunc) vectorFunc {
 			return false, nil
 		}
 		origin, width, ok := g.fixed(slices.Min(args[1].Ints), slices.Max(args[1].Ints))
+		var start int64
 		for i := 0; ok && i < len(out.Ints); i++ {
-			out.Ints[i], _ = bucketStart(args[1].Ints[i], origin, width)
-			_, err := types.CheckTimestamp(out.Ints[i])
-			ok = err == nil
+			// Neighbouring rows mostly share a bucket.
+			if at := args[1].Ints[i]; i == 0 || at < start || uint64(at-start) >= uint64(width) {
+				start, _ = bucketStart(at, origin, width)
+				_, err := types.CheckTimestamp(start)
+				ok = err == nil
+			}
+			out.Ints[i] = start
 		}
 		return ok, nil
 	}

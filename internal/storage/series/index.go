@@ -124,6 +124,14 @@ func (s *pageSet) find(key pageKey) *page {
 	return p
 }
 
+// keeps returns what the page with a key can tell, if there is one.
+func (s *pageSet) keeps(key pageKey) scan.Need {
+	if p := s.find(key); p != nil {
+		return p.cells.Keeps()
+	}
+	return 0
+}
+
 // put adds a page, in place of any with its key. The table must have room.
 func (s *pageSet) put(p *page) {
 	place, old := s.place(&p.pageKey, p.hash())

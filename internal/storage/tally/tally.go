@@ -101,7 +101,46 @@ func size[T any](list []T) int { return cap(list) * int(unsafe.Sizeof(list[0])) 
 // AddReadings adds reading i to cells[i]. A table that keeps no ends needs no times.
 func (t *Table) AddReadings(cells []int32, times []int64, values []float64) {
 	values = values[:len(cells)]
-	// A run of readings for one cell is added up in registers.
+	// A run of readings for one cell is best added up in registers. Where there are none, looking for them only costs.
+	if len(cells) > 3 && (cells[0] == cells[1] || cells[2] == cells[3]) {
+		t.addRuns(cells, values)
+	} else {
+		t.addScattered(cells, values)
+	}
+	if all := t.moments; len(all) > 0 {
+		for i, cell := range cells {
+			m := &all[cell]
+			if m.count == 0 {
+				m.origin = values[i]
+			}
+			distance := values[i] - m.origin
+			m.count, m.distances, m.squares = m.count+1, m.distances+distance, m.squares+distance*distance
+		}
+	}
+	if len(t.ends) > 0 {
+		for i, cell := range cells {
+			t.ends[cell].merge(&ends{times[i], times[i], values[i], values[i]})
+		}
+	}
+}
+
+func (t *Table) addScattered(cells []int32, values []float64) {
+	totals, all, values := t.totals, t.extremes, values[:len(cells)]
+	if len(all) == 0 {
+		for i, cell := range cells {
+			totals[cell].add(total{1, values[i]})
+		}
+		return
+	}
+	for i, cell := range cells {
+		r := rank(values[i])
+		totals[cell].add(total{1, values[i]})
+		all[cell].merge(extremes{r, r})
+	}
+}
+
+func (t *Table) addRuns(cells []int32, values []float64) {
+	values = values[:len(cells)]
 	for i := 0; i < len(cells) && len(t.extremes) == 0; {
 		cell, first, sum := cells[i], i, values[i]
 		for i++; i < len(cells) && cells[i] == cell; i++ {
@@ -118,21 +157,6 @@ func (t *Table) AddReadings(cells []int32, times []int64, values []float64) {
 		}
 		t.totals[cell].add(total{int64(i - first), sum})
 		t.extremes[cell].merge(extremes{least, most})
-	}
-	if all := t.moments; len(all) > 0 {
-		for i, cell := range cells {
-			m := &all[cell]
-			if m.count == 0 {
-				m.origin = values[i]
-			}
-			distance := values[i] - m.origin
-			m.count, m.distances, m.squares = m.count+1, m.distances+distance, m.squares+distance*distance
-		}
-	}
-	if len(t.ends) > 0 {
-		for i, cell := range cells {
-			t.ends[cell].merge(&ends{times[i], times[i], values[i], values[i]})
-		}
 	}
 }
 
