@@ -22,6 +22,8 @@ const (
 	lateAfter    = 25 * time.Millisecond
 	maxDoublings = 7
 	calmFor      = 5 * time.Second
+	// A search while entries still come counts for slowFeederDoublings more.
+	slowFeederDoublings = 2
 	// The pause between the attempts of one search doubles from minSearchPause, and for a new follower,
 	// each of whose attempts may cost a snapshot, from firstSearchPause.
 	minSearchPause   = 40 * time.Millisecond
@@ -308,6 +310,10 @@ func (h *Host) checkLate(f *feed) {
 			h.search(f)
 		}
 	case h.now-c.lateSince >= time.Duration(c.depth)*lateAfter<<c.switches:
+		if c.entryAt > c.lateSince {
+			// Its feeder is only slow, and so are most others if that is the network's doing.
+			c.switches += slowFeederDoublings
+		}
 		c.switches, c.switchedAt, c.lateSince = min(c.switches+1, maxDoublings), h.now, h.now
 		h.search(f)
 	}

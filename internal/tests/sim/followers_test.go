@@ -186,7 +186,7 @@ func TestASlowNetworkDoesNotMakeFollowersChurn(t *testing.T) {
 		}
 		snapshots, switches := counts()
 		t.Logf("%d snapshots and %d switches", snapshots-snapshotsBefore, switches)
-		if snapshots > snapshotsBefore || int(switches) > 4*len(c.reads) {
+		if snapshots > snapshotsBefore || int(switches) > 2*len(c.reads) {
 			t.Error("in 10 s, no follower may load a snapshot, nor change its feeder often")
 		}
 		for _, n := range c.nodes {
