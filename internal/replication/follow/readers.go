@@ -218,7 +218,7 @@ func (x *interests) add(now time.Duration, described *topology.Range, added uint
 	if x.keenest == nil || reads > x.keenest.reads.add(now, 0) {
 		x.keenest = i
 	}
-	if reads < min(max(total*leastShare, tuning.FewestReads), tuning.ProfitableReads) {
+	if reads < max(min(total*leastShare, tuning.ProfitableReads), tuning.FewestReads) {
 		i.since = 0
 		return wish{}, false
 	}
