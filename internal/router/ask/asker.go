@@ -81,6 +81,7 @@ type Asker struct {
 	// visible is some stamp that a hub has seen the clock reach.
 	visible   atomic.Uint64
 	hubs      atomic.Pointer[[]topology.NodeID]
+	large     atomic.Bool
 	budget    budget
 	ranges    rangeTable
 	peers     peers

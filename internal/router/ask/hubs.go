@@ -43,6 +43,9 @@ func (a *Asker) UseHubs(hubs []topology.NodeID) {
 	}
 }
 
+// SetLarge says whether the cluster is large enough to have hubs, even if this node uses none.
+func (a *Asker) SetLarge(large bool) { a.large.Store(large) }
+
 func (a *Asker) currentHubs() []topology.NodeID {
 	if hubs := a.hubs.Load(); hubs != nil {
 		return *hubs

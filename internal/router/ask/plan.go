@@ -44,7 +44,7 @@ type share struct {
 	note *rangeNote
 	// mayWait means that a replica is not known to have closed the read's stamp.
 	mayWait bool
-	// onCopy means that a relay waits for its own follower of the range.
+	// onCopy means that a hub waits for its own follower of the range.
 	onCopy bool
 	relay  bool
 }
@@ -185,9 +185,9 @@ func (j *readJob) place(next protocol.Piece, entry directory.Entry, now time.Dur
 	return true
 }
 
-// holdsBack reports whether a relay should wait before it first asks for a range.
+// holdsBack reports whether a hub should wait before it first asks for a range.
 func (j *readJob) holdsBack(note *rangeNote, now time.Duration) bool {
-	if !j.forOther || j.query.Heavy || j.hedges > 0 || j.inTrouble() || (j.heldSince != 0 && now-j.heldSince >= maxHold) {
+	if !j.oneOfMany() || j.query.Heavy || j.hedges > 0 || j.inTrouble() || (j.heldSince != 0 && now-j.heldSince >= maxHold) {
 		return false
 	}
 	if note.pacer.admit(now, j.lateAfter()+j.asker.work.of(j.query.Fragment).get(), j.heldSince != 0) {
@@ -239,10 +239,14 @@ func (j *readJob) choose(key keys.Key, entry directory.Entry, now time.Duration)
 	return best, ready && best == self
 }
 
-// staysOn reports whether local is a hub's follower, which is not left merely for being late. All hubs
-// would otherwise turn to the voters together. The read's own node hedges to another hub instead.
+// oneOfMany reports whether the read is a hub's, or that of another node of a large cluster. Whatever such a
+// node does about a late range, a hundred others do at the same moment.
+func (j *readJob) oneOfMany() bool { return j.forOther || j.hubs == nil && j.asker.large.Load() }
+
+// staysOn reports whether local is a follower that is not left merely for being late. All hubs
+// would otherwise turn to the voters together. A quiet node hedges to another hub instead.
 func (j *readJob) staysOn(local *replica.Local) bool {
-	if local == nil || !j.forOther {
+	if local == nil || !j.oneOfMany() {
 		return false
 	}
 	_, isMember := local.Range.ReplicaOn(j.asker.config.Node)

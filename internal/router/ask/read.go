@@ -311,7 +311,7 @@ func (j *readJob) settled(now time.Duration) bool {
 	switch {
 	case !j.verdict.exhausted || !j.verdict.stands() || j.callFor(j.verdict.key) != nil:
 		return false
-	case j.verdict.overloaded() && j.forOther && j.toldLate:
+	case j.verdict.overloaded() && j.oneOfMany() && j.toldLate:
 		// The hub has asked for a copy, which will serve the read.
 		return now-j.troubleSince >= maxHold
 	case j.verdict.overloaded():

@@ -57,6 +57,7 @@ func (h *hubChooser) choose() {
 	}
 	h.plan.Store(&plan)
 	n.router.UseHubs(plan.Hubs)
+	n.router.SetLarge(plan.TreeSize > 0)
 	n.clock.UseRelays(plan.Relays)
 	h.placeInTree(&plan)
 }
