@@ -38,6 +38,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Telling a missing majority from busy nodes](missing-or-busy.md)
 - [Commits across ranges take the stamp of their decision](transactions.md)
 - [Why a larger cluster served less, and hubs](hubs.md)
+- [A jump of the hot spot, on small machines](jumps.md)
 - [One budget for retries, hedges and probes](repeat-budget.md)
 - [Packing data on a pool of nodes](placement.md)
 

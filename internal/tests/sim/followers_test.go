@@ -287,3 +287,14 @@ func TestACrowdedVoterHasTheWholeTreeFollow(t *testing.T) {
 		}
 	})
 }
+
+func TestFollowersInALargeClusterDoNotAllTurnToTheVotersOfALateRange(t *testing.T) {
+	stageCrowd(t, func(c *crowd) {
+		for _, s := range c.servers() {
+			s.router.SetLarge(true)
+		}
+		c.node(1).networkDelay, c.node(2).networkDelay, c.node(3).networkDelay = 25*time.Millisecond, 25*time.Millisecond, 25*time.Millisecond
+		c.expectLocalAnswers("while the voters were slow")
+		c.node(1).networkDelay, c.node(2).networkDelay, c.node(3).networkDelay = 0, 0, 0
+	})
+}
