@@ -41,6 +41,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [A jump of the hot spot, on small machines](jumps.md)
 - [One budget for retries, hedges and probes](repeat-budget.md)
 - [Packing data on a pool of nodes](placement.md)
+- [Wake-ups: what many nodes on one machine pay for](wake-ups.md)
 
 ## Running a node
 

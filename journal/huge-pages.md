@@ -27,3 +27,11 @@ given up. That last rule, and the pace, were not measured apart. Collapsing took
 1,000 idle nodes on 18 cores took 8.1 of them, against 3.3 for `da6b425`. A sixth was the search for resident stretches, on heaps of a few MiB that
 had nothing to gain, and a sixteenth was reading `/proc/stat`. A process under 96 MiB is now left alone, and a quiet node reads its machine's CPU every 10 s.
 That left 5.7 cores. The rest is many timers of one or two seconds, each of which wakes the process; one shared tick would be the next step.
+
+## What it cost p99
+
+Traces of small queries beside careless work showed all of a node's threads stopped for 11 ms at a time. A collapse holds the lock that page faults need, and in that virtual machine
+the host had to supply each new huge page first. At a twentieth of the time, that set p99: 48 ms beside idle cursors, and 10 without collapsing.
+
+Touching and freeing a huge page beforehand cut the median to 2.5 ms, but not the 90th percentile. So collapsing now takes at most a 300th of the time. Where it is quick, that is still
+tens of MiB a second.

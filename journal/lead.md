@@ -118,3 +118,21 @@ In the next run, on 287 machines, holders of six replicas sent 250 to 550. The t
 | Worst second's query p99: leader paused, and killed | 58, 60 ms | 75, 59 | 67, 43 |
 
 Write p99 starts at about 80 ms and takes 15 s to settle. The cause was not looked for: a margin that shrinks slowly after the preload would explain it.
+
+## Batching in a large cluster
+
+On 89 one-core machines, Raft sent about 11 frames for each query of a cold range, as many as all other messages together. A holder there leads two or three ranges. Closing
+ahead cost it three frames for each peer and tick, and that was too dear for most, so they closed on demand, at eight frames for each read and each write.
+
+| Option | Frames a tick among three nodes that all lead | Verdict |
+| --- | --- | --- |
+| As before | 18, and 3 syncs a node | Kept for small clusters, where a frame carries many ranges and writes are promised 30 ms |
+| Close at every second or third tick | Heartbeats fill the gaps | Built earlier; it remains for prompt ranges |
+| A voter takes an entry as committed once it and the leader have synced it | 12 | Not built. It changes Raft's rule for a third of the frames |
+| Close outside the log, by heartbeat | 18, and no syncs | Not built. The packets are the cost |
+| Everything waits for the node's own tick: one sync, then one frame for each peer | 6, and 1 sync a node | Chosen |
+
+An entry then takes up to two ticks to be known everywhere, so such a range has the full lead, and its writes are acknowledged after about 85 ms.
+
+I first meant a range to become prompt again when its readers had to wait. But they wait most when the machines are short of CPU, which is the worst time to send three times
+the frames. So it goes by the quickest round trip and sync, which load hardly changes.
