@@ -41,6 +41,10 @@ func (o operand) compact(r rows) (*types.Vector, error) {
 
 // value evaluates an expression that reads no column of its own input.
 func (o operand) value() (types.Value, error) {
+	// A parameter's way through a vector is several cache misses.
+	if u, ok := o.evaluator.(*uniform); ok && u.isParam && u.x.failures == nil && u.x.params[u.param].Kind() == u.kind {
+		return u.x.params[u.param], nil
+	}
 	v, err := o.eval(rows{n: 1})
 	if err != nil {
 		return types.Null(), err
@@ -110,7 +114,11 @@ func (b builder) expr(e plan.Expr, from source) operand {
 	}
 	o := b.bareExpr(e, from)
 	if o.variation != perRow {
-		o.evaluator = &uniform{x: b.x, inner: o.evaluator, cached: o.variation == perRun, wide: *newVector(e.ResultType())}
+		param, isParam := e.(plan.Param)
+		o.evaluator = &uniform{
+			x: b.x, inner: o.evaluator, cached: o.variation == perRun, wide: *newVector(e.ResultType()),
+			isParam: isParam, param: int32(param.Index), kind: e.ResultType().Kind(),
+		}
 	}
 	return o
 }
@@ -176,9 +184,13 @@ type uniform struct {
 	x      *execution
 	inner  evaluator
 	cached bool
-	epoch  uint64
-	one    *types.Vector
-	wide   types.Vector
+	// If the expression is just a parameter, param is its index.
+	isParam bool
+	kind    types.Kind
+	param   int32
+	epoch   uint64
+	one     *types.Vector
+	wide    types.Vector
 }
 
 func (u *uniform) eval(r rows) (_ *types.Vector, err error) {

@@ -102,13 +102,15 @@ type boxFinder struct {
 	// not involve the key.
 	children    []*boxFinder
 	conjunction bool
-	space       keySpace
-	part        int
-	rangeOf     func(types.Value) nameRange
-	values      operands
-	names       []types.Value
-	boxes       []box
-	spare       []box
+	// compares says that a test is of a part against one value.
+	compares bool
+	space    keySpace
+	part     int
+	rangeOf  func(types.Value) nameRange
+	values   operands
+	names    []types.Value
+	boxes    []box
+	spare    []box
 }
 
 func (b builder) boxFinder(e plan.Expr, space keySpace) *boxFinder {
@@ -137,6 +139,7 @@ func (b builder) boxFinder(e plan.Expr, space keySpace) *boxFinder {
 		key, values = e.Arg, []plan.Expr{e.Array}
 	}
 	if column, ok := key.(plan.Column); ok && space.part(column) >= 0 {
+		_, f.compares = e.(*plan.Compare)
 		f.part = space.part(column)
 	} else {
 		values, f.rangeOf = []plan.Expr{e}, nil
@@ -154,6 +157,12 @@ func (f *boxFinder) find() (_ []box, err error) {
 		// Like AND and OR, stop once the outcome is settled, as what follows might fail.
 		if n := len(f.boxes); f.conjunction && n == 0 || !f.conjunction && n > 0 && f.boxes[n-1] == (box{}) {
 			break
+		}
+		if f.conjunction && child.compares {
+			if err := f.narrowPart(child); err != nil {
+				return nil, err
+			}
+			continue
 		}
 		boxes, err := child.find()
 		if err != nil {
@@ -208,6 +217,25 @@ func (f *boxFinder) addBounds(array types.Value) []box {
 		f.boxes[len(f.boxes)-1][f.part] = nameRange{low: f.space.name(low), high: f.space.after(f.space.name(high)), bounded: true}
 	}
 	return f.boxes
+}
+
+// narrowPart is narrow, in place, for the one box of a comparison.
+func (f *boxFinder) narrowPart(test *boxFinder) error {
+	name, err := test.values.list[0].value()
+	if err != nil || name.IsNull() {
+		f.boxes = f.boxes[:0]
+		return err
+	}
+	allowed, kept := test.rangeOf(name), f.boxes[:0]
+	for _, b := range f.boxes {
+		var ok bool
+		b[test.part], ok = b[test.part].intersect(allowed)
+		if ok {
+			kept = append(kept, b)
+		}
+	}
+	f.boxes = kept
+	return nil
 }
 
 func (f *boxFinder) narrow(boxes []box) {

@@ -92,10 +92,18 @@ func (r *Reader) SummarizeClasses(wanted []Slot, of []uint8, classes int, window
 	r.openIndex(len(wanted))
 	defer r.coverer.close()
 	r.coverLog(f, window)
+	// A slot's readings in the log are newer than all those in the tile.
+	lastOfEach := need == scan.NeedLast && of == nil
+	if lastOfEach {
+		r.addLog(f, window)
+		f.members = slices.DeleteFunc(f.members, func(m tally.Move) bool { return f.cells.Count(int(m.To)) > 0 })
+	}
 	if err := r.addTile(f, window); err != nil {
 		return err
 	}
-	r.addLog(f, window)
+	if !lastOfEach {
+		r.addLog(f, window)
+	}
 	f.cells.Summaries(out)
 	return nil
 }

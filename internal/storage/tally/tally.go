@@ -91,6 +91,9 @@ func (t *Table) Keeps() scan.Need {
 	return need
 }
 
+// Count returns how many readings a cell has.
+func (t *Table) Count(cell int) int64 { return t.totals[cell].count }
+
 // Bytes returns the size of the cells.
 func (t *Table) Bytes() int {
 	return size(t.totals) + size(t.extremes) + size(t.moments) + size(t.ends)
