@@ -27,6 +27,8 @@ const (
 	// usualShare is the part of its cores that a hub should spend on requests. The rest is for
 	// bursts, for the nodes of a hub that fails, and for its copies.
 	usualShare = 0.35
+	// Hubs of one core take at most mostHubCores of all the machines' cores.
+	mostHubCores = 0.55
 	// No node leaves a hub whose machine is under easyBusy. All would at allLeaveAt above that.
 	easyBusy, allLeaveAt, returnMargin = 0.45, 0.4, 0.12
 	// The number of hubs grows at once. It shrinks only after it has been a third too high for
@@ -193,7 +195,8 @@ func (p *Planner) recount(now time.Duration, known Cluster) {
 	needed := int(routing / usualShare * float64(heard) / float64(max(cores, 1)))
 	if cores < 2*heard {
 		// A hub with one core has no room for a sudden load.
-		needed = max(needed, 2*leastHubs(len(known.Live)))
+		// But hubs that crowd the machines of the data, or each other, only add copies to keep.
+		needed = max(min(needed, int(mostHubCores*float64(machineCores(known)))), 2*leastHubs(len(known.Live)))
 	}
 	switch {
 	case needed > p.count+p.count/5:
@@ -203,6 +206,19 @@ func (p *Planner) recount(now time.Duration, known Cluster) {
 	case now-p.neededAt >= shrinkAfter:
 		p.count, p.neededAt = needed, now
 	}
+}
+
+// machineCores counts each machine once, and as one core until it has reported.
+func machineCores(known Cluster) (total int) {
+	cores := map[string]int{}
+	for _, id := range known.Live {
+		machine := known.Node(id).Machine
+		cores[machine] = max(cores[machine], known.Load(id).MachineCores, 1)
+	}
+	for _, count := range cores {
+		total += count
+	}
+	return total
 }
 
 // locate gives roles to the first nodes in rank: relays, then feeders, and then hubs. So a node that comes

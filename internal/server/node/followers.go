@@ -49,8 +49,8 @@ func (n *Node) startFollowers(meter *rangeload.Meter) error {
 }
 
 // crowdReads is the reads a second of one range at which a voter asks for followers. On a small machine their
-// packets take about a tenth of its time, which leaves it enough to make and send the snapshot.
-func crowdReads() float64 { return 200 * float64(cpu.Cores()) }
+// packets take about a sixth of its time, which leaves it enough to make and send the snapshot.
+func crowdReads() float64 { return 300 * float64(cpu.Cores()) }
 
 // copiesPercent is the share of a node's memory that the snapshots of its copies may take.
 const copiesPercent = 10
