@@ -164,7 +164,7 @@ func (c *copyIn) copyRows(x *execution, decoder *copyformat.Decoder) error {
 func (c *copyIn) copyReadings(x *execution, decoder *copyformat.Decoder) error {
 	l := newLoader(x, c.Table)
 	if c.backfills {
-		l.stream = x.config().Writer.BackfillReadings()
+		l.stream, l.batchLength = x.config().Writer.BackfillReadings(), backfillBatch
 		defer func() { x.recordBackfill(c.Table, l.outcome.saved) }()
 	}
 	skip := func(malformed *copyformat.LineError) error {

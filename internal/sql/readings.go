@@ -20,8 +20,9 @@ import (
 	"shoal/internal/values/types"
 )
 
-// readingsBatch is how many of a statement's readings are sorted and saved together.
-const readingsBatch = 250_000
+// readingsBatch is how many of a statement's readings are sorted and saved together. A backfill takes
+// readings in any order, so it has smaller batches, which the collector must scan.
+const readingsBatch, backfillBatch = 250_000, 100_000
 
 // batchTextBytes ends a batch of long texts sooner.
 const batchTextBytes = 16 << 20
@@ -106,10 +107,11 @@ type loader struct {
 	turn  context.Context
 	leave func()
 
-	// batch starts out in first, which is borrowed.
-	batch  []backend.Reading
-	first  *firstBatch
-	stream backend.ReadingStream
+	// batch starts out in first, which is borrowed, and is saved once it has batchLength readings.
+	batchLength int
+	batch       []backend.Reading
+	first       *firstBatch
+	stream      backend.ReadingStream
 	// saving is the batch that is being saved. Its result arrives on done, unless that is nil.
 	saving []backend.Reading
 	done   chan batchResult
@@ -128,7 +130,7 @@ type batchResult struct {
 }
 
 func newLoader(x *execution, table *catalog.Table) *loader {
-	return &loader{x: x, table: table, alone: x.alone(), turn: x.ctx, leave: func() {}}
+	return &loader{x: x, table: table, alone: x.alone(), batchLength: readingsBatch, turn: x.ctx, leave: func() {}}
 }
 
 // reading checks a row and converts it.
@@ -170,7 +172,7 @@ func (l *loader) add(reading backend.Reading) error {
 	textBytes := l.textBytes
 	l.textBytes = 0
 	// A stream uses its two batches again and again.
-	if !l.alone || l.x.rows <= 2*readingsBatch && (l.stream == nil || textBytes == 0) {
+	if !l.alone || l.x.rows <= 2*int64(l.batchLength) && (l.stream == nil || textBytes == 0) {
 		if err := l.x.session.charge(readingBytes + len(reading.Device) + len(reading.Sensor) + textBytes); err != nil {
 			return err
 		}
@@ -180,7 +182,7 @@ func (l *loader) add(reading backend.Reading) error {
 		return nil
 	}
 	l.batchText += textBytes
-	if len(l.batch) == readingsBatch || l.batchText > batchTextBytes {
+	if len(l.batch) == l.batchLength || l.batchText > batchTextBytes {
 		l.batchText = 0
 		if err := l.startSaving(); err != nil {
 			return err
@@ -196,7 +198,7 @@ func (l *loader) add(reading backend.Reading) error {
 		l.batch = l.first[:0]
 	}
 	if len(l.batch) == cap(l.batch) {
-		l.batch = cpu.Grown(l.batch, min(3*len(l.batch), readingsBatch-len(l.batch)))
+		l.batch = cpu.Grown(l.batch, min(3*len(l.batch), l.batchLength-len(l.batch)))
 	}
 	l.batch = append(l.batch, reading)
 	return nil
@@ -226,7 +228,7 @@ func (l *loader) startSaving() error {
 		l.leave()
 		l.stream = l.x.config().Writer.StreamReadings()
 	}
-	l.saving, l.batch, l.done = l.batch, slices.Grow(l.saving[:0], readingsBatch), make(chan batchResult, 1)
+	l.saving, l.batch, l.done = l.batch, slices.Grow(l.saving[:0], l.batchLength), make(chan batchResult, 1)
 	task := cpu.From(l.x.ctx).Fork(l.x.ctx)
 	go func(batch []backend.Reading, done chan<- batchResult) {
 		rejections, err := l.stream.Write(task, batch)
