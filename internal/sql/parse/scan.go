@@ -80,7 +80,9 @@ func (s *Statement) Grow(length int) {
 
 // Release lets go of the scanned text, and of slices that grew unusually large.
 func (s *Statement) Release() {
-	clear(s.Literals[:cap(s.Literals)])
+	if cap(s.Literals) <= maxSpareLiterals {
+		clear(s.Literals[:cap(s.Literals)])
+	}
 	s.Text = ""
 	if cap(s.Shape) > maxKeptShape || cap(s.Literals) > maxKeptLiterals {
 		if cap(s.Shape) <= maxSpareShape && cap(s.Literals) <= maxSpareLiterals {

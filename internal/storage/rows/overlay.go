@@ -65,28 +65,61 @@ func (layers Layers) Overlay() (o Overlay) {
 // Overlay is chains that take the place of those on disk, newest first.
 type Overlay []*tree
 
-// first returns a tree's first entry from key from up to end, if there is one.
-func first(chains *tree, from, end string) (found entry) {
-	chains.AscendRange(entry{key: from}, entry{key: end}, func(e entry) bool {
-		found = e
-		return false
+// cursor reads a tree's entries in ever longer runs, as the tree has no iterator that can pause.
+type cursor struct {
+	chains *tree
+	end    string
+	// head is the next entry, and has no key at the end. ahead follows it, and more says that it may not be all.
+	head  entry
+	ahead []entry
+	more  bool
+	// run is how many entries were last read ahead.
+	run int
+}
+
+func (c *cursor) seek(from string) {
+	const longestRun = 128
+	c.head, c.more = entry{}, false
+	if c.run > 0 {
+		c.ahead = make([]entry, 0, c.run)
+	}
+	c.chains.AscendRange(entry{key: from}, entry{key: c.end}, func(e entry) bool {
+		if c.head.key == "" {
+			c.head = e
+		} else {
+			c.ahead = append(c.ahead, e)
+		}
+		c.more = len(c.ahead) == c.run
+		return !c.more
 	})
-	return found
+	c.run = min(2*c.run+1, longestRun)
+}
+
+func (c *cursor) next() {
+	switch {
+	case len(c.ahead) > 0:
+		c.head, c.ahead = c.ahead[0], c.ahead[1:]
+	case c.more:
+		c.seek(c.head.key + "\x00")
+	default:
+		c.head = entry{}
+	}
 }
 
 // Scan visits the rows from key from up to end, in order, until visit returns false.
 // disk must have been opened after the overlay was taken. A visit's arguments are valid
 // only during it.
 func (o Overlay) Scan(disk *pebble.Iterator, from, end []byte, visit func(key, chain []byte) bool) error {
-	heads, stop := make([]entry, len(o)), string(end)
+	cursors, stop := make([]cursor, len(o)), string(end)
 	for i, chains := range o {
-		heads[i] = first(chains, string(from), stop)
+		cursors[i] = cursor{chains: chains, end: stop}
+		cursors[i].seek(string(from))
 	}
 	disk.SetBounds(from, end)
 	for valid := disk.First(); ; {
 		var next entry
-		for _, head := range heads {
-			if head.key != "" && (next.key == "" || head.key < next.key) {
+		for i := range cursors {
+			if head := cursors[i].head; head.key != "" && (next.key == "" || head.key < next.key) {
 				next = head
 			}
 		}
@@ -99,9 +132,9 @@ func (o Overlay) Scan(disk *pebble.Iterator, from, end []byte, visit func(key, c
 		if err := disk.Error(); err != nil || next.key == "" || !visit([]byte(next.key), next.chain) {
 			return err
 		}
-		for i := range heads {
-			if heads[i].key == next.key {
-				heads[i] = first(o[i], next.key+"\x00", stop)
+		for i := range cursors {
+			if cursors[i].head.key == next.key {
+				cursors[i].next()
 			}
 		}
 	}

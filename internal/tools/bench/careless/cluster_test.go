@@ -59,8 +59,10 @@ func startStore(b *testing.B) *store {
 	s := &store{busy: make(chan struct{}, 4), end: time.Now().Truncate(time.Second)}
 	config := local.Config{
 		Program: *program, Nodes: nodes, MemoryPerNode: *memoryMiB << 20,
-		ExtraArgs: func(int, local.Addresses) []string { return []string{"--cores", fmt.Sprint(*cores)} },
-		OnExit:    func(local.Node, error) { s.deaths.Add(1) },
+		ExtraArgs: func(int, local.Addresses) []string {
+			return []string{"--cores", fmt.Sprint(*cores), "--spare-threads", "0"}
+		},
+		OnExit: func(local.Node, error) { s.deaths.Add(1) },
 	}
 	if config.Program == "" {
 		config.Program = clitest.Program(b)
