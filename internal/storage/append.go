@@ -10,6 +10,7 @@ import (
 	"shoal/internal/storage/block"
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/series"
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -24,6 +25,8 @@ type appender struct {
 	finder   finder
 	writer   series.Writer
 	archiver archiver
+	// pacer counts only new sensors, which take many times as long as readings.
+	pacer cpu.Pacer
 
 	r *Range
 	// The current device is at position device in r.groups[position], which is group.
@@ -156,6 +159,7 @@ func (a *appender) findOrAddColumn(sensor command.Sensor) openColumn {
 		g := a.group
 		column, name := g.findColumn(sensor.Table, sensor.Name)
 		if column == nil && !a.sparse() {
+			a.pacer.Step()
 			name = string(sensor.Name)
 			column = g.newColumn(sensor.Table, name)
 		}
@@ -236,6 +240,7 @@ func (a *appender) enter(device []byte) (inGroup, found bool) {
 
 // makeRoom moves to the place of a new device of line l, in a group that can take it.
 func (a *appender) makeRoom(device []byte, l *line) {
+	a.pacer.Step()
 	for {
 		switch inGroup, _ := a.enter(device); {
 		case !inGroup:
@@ -279,6 +284,9 @@ func (a *appender) leaveGroup() {
 	g.publish()
 	growth := 0
 	for _, number := range a.used {
+		if a.newSensors != 0 {
+			a.pacer.Step()
+		}
 		growth += a.publishColumn(&a.open[number])
 		a.open[number] = openColumn{}
 	}

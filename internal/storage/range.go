@@ -10,6 +10,7 @@ import (
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/rows"
 	"shoal/internal/storage/series"
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -157,7 +158,7 @@ func (r *Range) apply(stamp topology.Stamp, encoded []byte) (command.Result, err
 // beginChange borrows an appender. Its memory is too large to keep one for every range.
 func (r *Range) beginChange() {
 	r.appender = r.store.appenders.Get().(*appender)
-	r.appender.r = r
+	r.appender.r, r.appender.pacer = r, cpu.Pacer{}
 }
 
 func (r *Range) endChange() {
@@ -378,7 +379,9 @@ type Run struct {
 func (r *Range) Outline() []Run {
 	groups := r.published.Load().groups
 	runs := make([]Run, len(groups))
+	var pacer cpu.Pacer
 	for i, e := range groups {
+		pacer.Step()
 		names := e.layout.Load().names
 		runs[i] = Run{e.line.device(names[0]), len(names), max(e.sensors.Load(), int64(len(names)))}
 	}
