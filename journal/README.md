@@ -46,6 +46,7 @@ here are from the time of each decision. Packages have the names that they had t
 ## Running a node
 
 - [One scheduler, by measured cost](scheduler.md)
+- [What stalls a small query on two cores](stalls.md)
 - [One memory budget, and a reserve of disk](memory-budget.md)
 - [Huge pages after all](huge-pages.md)
 - [Founding a cluster once](founding.md)

@@ -33,7 +33,7 @@ Through pgbench on three local nodes, a lookup took 0.40 ms.
 
 When one device overfilled a page, the next page ran the scan from its start and skipped what had been sent, which is quadratic.
 A fragment that only filters and projects now goes on from its last key. That works because the page only ever ends just after
-a whole push of the scan. Joins and sorts hold rows of their own, so they still skip.
+a whole push of the scan. Joins [came later](stalls.md#single-cases). Sorts still skip.
 
 ## Versions
 

@@ -41,6 +41,8 @@ The sorts also took 30 s, in cache misses: each comparison went through a row nu
 
 Cost is wall time while a task has its turn. Go has no CPU clock for a goroutine, and a thread's would be wrong after each move to another.
 
+[stalls.md](stalls.md) has what was behind the rest.
+
 ## Blocking while holding a turn
 
 A task that waits for the network must pause first, and one that forgets would stop all dear work. So a turn ends by itself after 100 ms. That turns a deadlock
