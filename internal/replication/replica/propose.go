@@ -47,6 +47,8 @@ type Proposal struct {
 	// Urgent says that the writer does nothing else until it is answered. Other writes to a range
 	// that closes ahead leave at the next tick, which gives them the same stamp.
 	Urgent bool
+	// Interim says that the writer will not wait for this write to be visible, so a lead costs it nothing.
+	Interim bool
 }
 
 type proposal struct {
@@ -136,7 +138,7 @@ func (h *Host) enqueue(request *Proposal, p proposal) {
 		return
 	}
 	r.writes.queued.add(p)
-	if request.Urgent {
+	if request.Urgent && !request.Interim {
 		r.readers.control.urgentWrites++
 	} else {
 		r.readers.control.otherWrites++

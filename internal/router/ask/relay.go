@@ -20,7 +20,7 @@ func (a *Asker) RelayWrite(ctx context.Context, request *protocol.WriteRequest, 
 	}
 	defer a.admission.EndWrite()
 	j := Write{
-		Commands: relayedCommand{request, encoded}, Floor: request.Floor, Urgent: request.Urgent,
+		Commands: relayedCommand{request, encoded}, Floor: request.Floor, Urgent: request.Urgent, Interim: request.Interim,
 		Large: request.Large, Bulk: request.Bulk, Whole: true, forOther: true,
 	}
 	err := j.Do(ctx, a, request.Span)

@@ -45,8 +45,8 @@ type Write struct {
 	fetch
 	Commands Commands
 	Floor    topology.Stamp
-	// Urgent commands do not wait for their range's next tick.
-	Urgent bool
+	// Urgent commands do not wait for their range's next tick. Nobody waits for Interim ones to be visible.
+	Urgent, Interim bool
 	// Large writes wait for a leader that is only slow, and bulk ones also wait
 	// out an overload.
 	Large, Bulk bool
@@ -148,7 +148,7 @@ func (j *Write) chooseLeader(key keys.Key, entry directory.Entry, now time.Durat
 func (j *Write) sendCommand(node topology.NodeID, within protocol.Piece, note *rangeNote) keys.Span {
 	buffer := j.asker.sender.TakeBuffer()
 	defer j.asker.sender.ReturnBuffer(buffer)
-	request := protocol.WriteRequest{Piece: within, Floor: j.Floor, Urgent: j.Urgent}
+	request := protocol.WriteRequest{Piece: within, Floor: j.Floor, Urgent: j.Urgent, Interim: j.Interim}
 	if j.hubs != nil {
 		request.Relay, request.Age, request.Long = true, j.deadline.Age(), j.deadline.Long()
 		request.Large, request.Bulk = j.Large, j.Bulk

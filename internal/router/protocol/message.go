@@ -232,6 +232,8 @@ type WriteRequest struct {
 	Floor topology.Stamp
 	// Urgent asks for an entry at once, instead of at the range's next tick.
 	Urgent bool
+	// Interim marks one of many steps, whose writer does not wait for it to be visible.
+	Interim bool
 	// Count is the number of readings or rows in the command.
 	Count int
 	// Relay asks a hub to find the leader. The others then describe the client's request,
@@ -245,7 +247,7 @@ func (m *WriteRequest) Append(dst []byte) []byte {
 	dst = wire.AppendUint(keys.AppendSpan(dst, m.Span), m.Generation)
 	dst = wire.AppendInt(wire.AppendBool(wire.AppendBool(dst, m.Relay), m.Long), int64(m.Age))
 	dst = wire.AppendBool(wire.AppendBool(dst, m.Large), m.Bulk)
-	return wire.AppendUint(wire.AppendBool(wire.AppendUint(dst, m.Floor), m.Urgent), m.Count)
+	return wire.AppendUint(wire.AppendBool(wire.AppendBool(wire.AppendUint(dst, m.Floor), m.Urgent), m.Interim), m.Count)
 }
 
 // Decode reads what Append wrote.
@@ -254,7 +256,7 @@ func (m *WriteRequest) Decode(body []byte) (command []byte, err error) {
 	m.Span, m.Generation = keys.ReadSpan(&in), in.Uint()
 	m.Relay, m.Long, m.Age = in.Bool(), in.Bool(), time.Duration(in.Int())
 	m.Large, m.Bulk = in.Bool(), in.Bool()
-	m.Floor, m.Urgent, m.Count = topology.Stamp(in.Uint()), in.Bool(), int(in.Uint())
+	m.Floor, m.Urgent, m.Interim, m.Count = topology.Stamp(in.Uint()), in.Bool(), in.Bool(), int(in.Uint())
 	return in.Take(in.Len()), in.Err()
 }
 

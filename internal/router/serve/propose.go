@@ -41,7 +41,7 @@ func (srv *Server) startWrite(id servedRequest, body []byte) {
 		return
 	}
 	srv.serving.add(id, servedCall{})
-	proposal := replica.Proposal{Range: local.Range.ID, Floor: request.Floor, Command: allowed.command, Span: request.Span, Urgent: request.Urgent}
+	proposal := replica.Proposal{Range: local.Range.ID, Floor: request.Floor, Command: allowed.command, Span: request.Span, Urgent: request.Urgent, Interim: request.Interim}
 	srv.config.Host.Propose(proposal, func(stamp topology.Stamp, result []byte, err error) {
 		reply := protocol.WriteReply{Stamp: stamp, Result: allowed.answer(result), Hints: srv.newerHints(request.Piece)}
 		if refused, certain := errors.AsType[*replica.Refusal](err); certain {

@@ -147,7 +147,7 @@ func (c *commit) attempt(ctx context.Context) (stamp topology.Stamp, err error) 
 
 // log gets commands logged, and raises the floor past them.
 func (c *commit) log(ctx context.Context, work *Changes) (doubtful bool, err error) {
-	j := ask.Write{Commands: work, Floor: c.floor, Urgent: true, Large: c.large, Bulk: c.large, Whole: work.whole}
+	j := ask.Write{Commands: work, Floor: c.floor, Urgent: true, Interim: c.large, Large: c.large, Bulk: c.large, Whole: work.whole}
 	err = j.Do(ctx, c.coordinator.asker, work.Span())
 	c.floor = max(c.floor, j.Highest)
 	return j.Doubtful, err

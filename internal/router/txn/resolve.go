@@ -34,7 +34,7 @@ func (r *resolution) do(ctx context.Context, co *Coordinator, span keys.Span, fl
 	}
 	for !span.Empty() {
 		r.unfinished = keys.Span{Start: keys.Max, End: keys.Min}
-		step := ask.Write{Commands: r, Floor: floor, Urgent: true}
+		step := ask.Write{Commands: r, Floor: floor, Urgent: true, Interim: true}
 		if err := step.Do(ctx, co.asker, span); err != nil {
 			return 0, err
 		}
