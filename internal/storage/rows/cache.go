@@ -206,6 +206,8 @@ type Budget struct {
 	// queue holds the caches that are charged. They are emptied from its front, but
 	// one that was used since its last turn goes to the back.
 	queue []*charge
+
+	constants constants
 }
 
 // charge is a cache's place in a Budget. It must not keep the cache alive: that lies within
@@ -215,8 +217,9 @@ type charge struct {
 	bytes int
 }
 
-// Put offers c a table that was built from the changes up to the given number.
+// Put offers c a table that was built from the changes up to the given number, and is not shared yet.
 func (b *Budget) Put(c *Cache, t *Table, number uint64) {
+	b.constants.share(t)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	c.put(t, number)
