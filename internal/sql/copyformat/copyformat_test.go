@@ -2,8 +2,11 @@ package copyformat
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -35,11 +38,11 @@ func layout(t testing.TB, options string, columnTypes ...types.Type) *Layout {
 // decodeAll returns the good rows, and the lines of the malformed ones.
 func decodeAll(l *Layout, input string) (rows [][]types.Value, bad []int, err error) {
 	d, err := NewDecoder(strings.NewReader(input), l, nil)
+	row := make([]types.Value, len(l.Columns))
 	for err == nil {
-		row := make([]types.Value, len(l.Columns))
 		err = d.Next(row)
 		if err == nil {
-			rows = append(rows, row)
+			rows = append(rows, slices.Clone(row))
 		} else if malformed, ok := errors.AsType[*LineError](err); ok {
 			bad, err = append(bad, malformed.Line), nil
 		}
@@ -102,5 +105,34 @@ func TestEndlessLineIsRefused(t *testing.T) {
 	_, _, err := decodeAll(layout(t, "FORMAT text", types.Text), strings.Repeat("x", 3*MaxRecordBytes))
 	if !sqlstate.Is(err, sqlstate.PastLimit) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAPackedRecordStandsForItsRows(t *testing.T) {
+	const outOfRange = math.MaxInt64 - 1
+	input := []byte(binarySignature + "\x00\x00\x00\x00\x00\x00\x00\x00")
+	record := func(name string, times []uint64, values ...float64) {
+		input = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(input, 3), uint32(8*len(times)))
+		for _, time := range times {
+			input = binary.BigEndian.AppendUint64(input, time)
+		}
+		input = append(binary.BigEndian.AppendUint32(input, uint32(len(name))), name...)
+		input = binary.BigEndian.AppendUint32(input, uint32(8*len(values)))
+		for _, value := range values {
+			input = binary.BigEndian.AppendUint64(input, math.Float64bits(value))
+		}
+	}
+	record("sixteen letters.", []uint64{1, outOfRange, 3}, 1.5, 2.5, 3.5)
+	record("b", []uint64{outOfRange, 5}, 4.5, 5.5)
+	record("c", []uint64{6, 7}, 6.5, 7.5, 8.5)
+	record("d", []uint64{8, 9}, 9.5)
+	rows, bad, err := decodeAll(layout(t, "FORMAT binary, PACKED", types.Timestamptz, types.Text, types.Float8), string(input))
+	var got []string
+	for _, row := range rows {
+		got = append(got, fmt.Sprint(row[0].Int()%10, " ", row[1].Text(), " ", row[2].Float()))
+	}
+	want := []string{"1 sixteen letters. 1.5", "3 sixteen letters. 3.5", "5 b 5.5", "8 d 9.5", "9 d 9.5"}
+	if err != nil || !slices.Equal(got, want) || !slices.Equal(bad, []int{2, 4, 6}) {
+		t.Errorf("got %q, with bad lines %v and error %v", got, bad, err)
 	}
 }

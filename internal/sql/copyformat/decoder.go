@@ -62,6 +62,10 @@ type Decoder struct {
 	scratch        []byte
 	// parsed holds each column's last value. Names and times mostly repeat from row to row.
 	parsed []parsedField
+	// The last row came from packedAt in packs. rowIsWhole says that the caller's row has the record's other fields.
+	packs      []pack
+	packedAt   int
+	rowIsWhole bool
 }
 
 type field struct {
@@ -109,8 +113,11 @@ func (d *Decoder) Text(column int) string {
 }
 
 // Next reads a value for each column into row. It returns io.EOF once the input has
-// ended, and a *LineError for a row that is malformed.
+// ended, and a *LineError for a row that is malformed. With PACKED, row must be as the last call left it.
 func (d *Decoder) Next(row []types.Value) error {
+	if d.inPack() {
+		return d.nextInPack(row)
+	}
 	if err := d.readFields(); err != nil {
 		return err
 	}
@@ -120,6 +127,16 @@ func (d *Decoder) Next(row []types.Value) error {
 	if len(d.fields) < len(d.Columns) {
 		return &LineError{Line: d.line, Cause: malformed("missing data for column %q", d.Columns[len(d.fields)].Name)}
 	}
+	if d.packed {
+		if err := d.findPacks(); err != nil {
+			return err
+		}
+	}
+	return d.parseFields(row)
+}
+
+func (d *Decoder) parseFields(row []types.Value) error {
+	d.rowIsWhole = false
 	for i, f := range d.fields {
 		if f.null {
 			row[i] = types.Null()
@@ -134,6 +151,7 @@ func (d *Decoder) Next(row []types.Value) error {
 		}
 		row[i] = d.parsed[i].value
 	}
+	d.rowIsWhole = true
 	return nil
 }
 

@@ -37,6 +37,8 @@ type Layout struct {
 	delimiter, quote, escape byte
 	null                     string
 	header, matchHeader      bool
+	// packed lets a binary record hold many times and many doubles, and so stand for as many rows.
+	packed bool
 	// These are indexed by column.
 	forceQuote, forceNotNull, forceNull []bool
 }
@@ -94,6 +96,8 @@ func (l *Layout) set(option *pg.DefElem) (err error) {
 	switch {
 	case onlyCSV && l.Format != CSV:
 		return sqlstate.Errorf(pgerrcode.FeatureNotSupported, "COPY %s requires CSV mode", name)
+	case name == "PACKED" && l.Format != Binary:
+		return sqlstate.Errorf(pgerrcode.FeatureNotSupported, "COPY PACKED requires BINARY mode")
 	case l.Format == Binary && (name == "DELIMITER" || name == "NULL" || name == "HEADER"):
 		return sqlstate.Errorf(pgerrcode.SyntaxError, "cannot specify %s in BINARY mode", name)
 	}
@@ -112,6 +116,8 @@ func (l *Layout) set(option *pg.DefElem) (err error) {
 		if !l.matchHeader {
 			l.header, err = parse.Flag(option)
 		}
+	case "PACKED":
+		l.packed, err = parse.Flag(option)
 	case "FORCE_QUOTE":
 		err = l.mark(l.forceQuote, option)
 	case "FORCE_NOT_NULL":

@@ -27,6 +27,9 @@ type Slot = uint8
 
 const (
 	slots = scan.MaxBatchDevices
+	// A log has room for logPerSensor readings of each sensor, or one in tileShare of the tile's. A longer
+	// one makes folds rarer and reads slower.
+	logPerSensor, tileShare = 7, 32
 	// never is below the time of every reading.
 	never = math.MinInt64
 )
@@ -203,8 +206,6 @@ func (c *Column) AnySilent(among []Slot, since int64) bool {
 
 // install shares a tile, with a new log that starts with tail, and is stretch times the usual length.
 func (c *Column) install(t tile, tail log, stretch int) {
-	// A longer log makes folds rarer and reads slower.
-	const perSensor, tileShare = 7, 32
 	held := 0
 	for slot := range Slot(len(t.archived)) {
 		for _, h := range t.blocksOf(slot) {
@@ -213,7 +214,7 @@ func (c *Column) install(t tile, tail log, stretch int) {
 			}
 		}
 	}
-	capacity := max(stretch*perSensor*c.sensors, held/tileShare)
+	capacity := max(stretch*logPerSensor*c.sensors, held/tileShare)
 	capacity = max(capacity*(192+int(c.phase)/2)/256, len(tail.slots))
 	v := &version{tile: t, log: log{make([]Slot, capacity), make([]point, capacity), make([]topology.Stamp, capacity)}}
 	copy(v.log.slots, tail.slots)

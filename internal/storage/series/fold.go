@@ -83,6 +83,10 @@ func (w *Writer) Publish(c *Column, oldest topology.Stamp, archive Archive) (swo
 	t := w.fold(&v.tile, c.log, c.phase, oldest, archive)
 	swollen = t.leaving != nil && (len(c.log.slots) > 2*c.capacity || !archive.KeepsRecent())
 	stretch := c.nextStretch()
+	if !archive.KeepsRecent() && len(c.log.slots)-int(v.length.Load()) > logPerSensor*c.sensors {
+		// The next piece of such a load would not fit the usual log either.
+		stretch = 0
+	}
 	if len(w.spare) < mostSpares && cap(c.log.points) <= mostSpareEntries {
 		w.spare = append(w.spare, c.log.prefix(0))
 	}

@@ -60,7 +60,7 @@ func (s *Series) AddText(time int64, text string) {
 // CopySeries saves readings with one COPY, and returns how many of them the table turned
 // away into its rejected readings.
 func CopySeries(ctx context.Context, connection *pgx.Conn, table string, series []Series, backfill bool) (rejected int, err error) {
-	options := "FORMAT binary"
+	options := "FORMAT binary, PACKED"
 	if backfill {
 		options += ", BACKFILL"
 	}
@@ -78,7 +78,7 @@ func CopySeries(ctx context.Context, connection *pgx.Conn, table string, series 
 }
 
 func writeSeries(to io.Writer, series []Series) error {
-	const fields, numberBytes = 6, 8
+	const fields, numberBytes, packedPoints = 6, 8, 1024
 	out := bufio.NewWriterSize(to, 64<<10)
 	// A failure sticks until Flush.
 	_, _ = out.WriteString(CopyHeader)
@@ -89,12 +89,22 @@ func writeSeries(to io.Writer, series []Series) error {
 			row = append(binary.BigEndian.AppendUint32(row, uint32(len(name))), name...)
 		}
 		names := len(row)
-		for _, point := range s.Points {
-			row = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(row[:names], numberBytes), uint64(point.Time-postgresEpoch))
+		perRecord := packedPoints
+		if s.Texts != nil {
+			perRecord = 1
+		}
+		for points := range slices.Chunk(s.Points, perRecord) {
+			row = binary.BigEndian.AppendUint32(row[:names], uint32(numberBytes*len(points)))
+			for _, point := range points {
+				row = binary.BigEndian.AppendUint64(row, uint64(point.Time-postgresEpoch))
+			}
 			if s.Texts == nil {
-				row = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(row, numberBytes), math.Float64bits(point.Value))
+				row = binary.BigEndian.AppendUint32(row, uint32(numberBytes*len(points)))
+				for _, point := range points {
+					row = binary.BigEndian.AppendUint64(row, math.Float64bits(point.Value))
+				}
 			} else {
-				text := s.Texts[int(point.Value)]
+				text := s.Texts[int(points[0].Value)]
 				row = append(binary.BigEndian.AppendUint32(row, uint32(len(text))), text...)
 			}
 			_, _ = out.Write(row)
