@@ -158,7 +158,7 @@ var errRefusedInDoubt = sqlstate.Errorf(sqlstate.Overloaded, "a node has no memo
 
 // log gets commands logged, and keeps track of what they may have saved.
 func (s *readingStream) log(ctx context.Context, work ask.Commands, floor topology.Stamp, span keys.Span) error {
-	j := ask.Write{Commands: work, Floor: floor, Urgent: s.bulk, Large: s.large, Bulk: s.bulk}
+	j := ask.Write{Commands: work, Floor: floor, Urgent: s.bulk, Interim: s.bulk, Large: s.large, Bulk: s.bulk}
 	err := j.Do(ctx, s.writer.asker, span)
 	s.highest, s.doubtful = max(s.highest, j.Highest), s.doubtful || j.Doubtful
 	return err
