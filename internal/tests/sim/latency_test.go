@@ -103,3 +103,39 @@ func TestAHotRangesReadsSpreadOverAllItsReplicas(t *testing.T) {
 		}
 	}, withoutFollowers)
 }
+
+func TestANodeThatReturnsDoesNotWaitForItsOwnStaleReplicas(t *testing.T) {
+	const victim = 3
+	stage(t, 6, func(s *scene) {
+		s.splitAt(2, 3, 4, 5, 6, 7, 8)
+		for device := 1; device <= 8; device++ {
+			s.place(device, topology.NodeID(1+device%2), victim, topology.NodeID(4+device%2))
+		}
+		readOne := func(through func() topology.NodeID) func() error {
+			return func() error {
+				device := 1 + s.random.IntN(8)
+				_, err := s.query(through(), device, device)
+				return err
+			}
+		}
+		others := s.startLoad(2*time.Millisecond, readOne(func() topology.NodeID { return pick(s.world, s.others(victim)...) }))
+		s.keepDoing(20*time.Millisecond, func() { _ = s.write(1, 1, 2, 3, 4, 5, 6, 7, 8) })
+		heal := s.isolate(s.node(victim))
+		s.clients.sleep(5 * time.Second)
+		// Its disk is slow, so that catching up takes as long as it does with real data.
+		s.node(victim).diskDelay = 500 * time.Millisecond
+		heal()
+		s.clients.sleep(200 * time.Millisecond)
+		own := s.startLoad(time.Millisecond, readOne(func() topology.NodeID { return victim }))
+		s.clients.sleep(5 * time.Second)
+		s.node(victim).diskDelay = 0
+		slowestOwn, slowestOther := s.stop(own, 1), s.stop(others, 1)
+		t.Logf("its slowest read took %v, and the others' %v", slowestOwn, slowestOther)
+		if max(slowestOwn, slowestOther) > 100*time.Millisecond {
+			t.Error("reads must take under 100 ms")
+		}
+	}, withoutFollowers, func(s *setup) {
+		s.tuning = replica.DefaultTuning()
+		s.tuning.RetainBytes = 1 << 10
+	})
+}
