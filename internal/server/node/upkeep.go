@@ -88,12 +88,19 @@ func (n *Node) checkMembership(ctx context.Context, view *meta.View) {
 	}
 }
 
+// keeperLostAfter is how long a keeper is suspect before it is replaced. That moves no data, so it need not
+// outlast a restart. With a bare majority, every read waits for the slowest keeper.
+const keeperLostAfter = 2 * time.Second
+
 func (n *Node) tendKeepers(ctx context.Context) {
 	var nodes []backend.NodeStatus
 	for _, member := range n.gossip.Members() {
 		// A node that has joined may not have started yet.
 		if member.State == backend.NodeLive && member.LoadAge == gossip.Unheard {
 			member.State = backend.NodeSuspect
+		}
+		if member.State == backend.NodeSuspect && member.DownFor > keeperLostAfter {
+			member.State = backend.NodeDead
 		}
 		nodes = append(nodes, member.NodeStatus)
 	}
