@@ -73,13 +73,28 @@ The bound is on first choices. A node stays with its spare if that answers first
 
 The guess was that keepers nearly always agree, since a push aligns their ticks. That holds while
 the round trip is far below a tick. At 2 ms, 14 to 29% of rounds needed a push, and at around 10 ms
-about half did. Options, none built:
+about half did. Before [coarse answers](#coarse-answers), these were considered and not built:
 
 - Ask all five and return the median, which never needs a push. It waits for the slowest keeper, and
   adds two thirds more packets where packets are the limit.
 - Tick more slowly. Every write would wait longer for its acknowledgement.
 - Run the query during the push, and wait for it only before replying. This looks best, and changes
   the contract of `Snapshot`.
+
+## Coarse answers
+
+With a tick of 1 ms, two rounds in three needed a push on two-core machines whose round trips took 2 to 3 ms, and reading the clock was half of a query's median time. A keeper may answer anything between
+what it has already shown and its counter, so a slow reader now asks for the counter rounded down. In the clock's model, with 11 readers and delays of up to 3 ms each way:
+
+| Rounded to | Rounds | That needed a push | A read took |
+| --- | --- | --- | --- |
+| 1 tick | 1,197 | 85% | 9.4 ms |
+| Just over the round trip, 4 | 1,040 | 44% | 7.9 ms |
+| Just over twice that, 8 (chosen) | 970 | 23% | 7.3 ms |
+| 16 | 912 | 12% | 7.2 ms |
+
+On the machines, the second row took the share from 66% to 43%, as the model said. Each tick of rounding can lengthen a commit wait, so it stops at 8, and a reader whose rounds take under a tick asks for none. Pushing
+a guess of the future with every question would also make the keepers agree, but each reader would then speed the clock up. That was not built.
 
 ## A keeper that restarts
 

@@ -387,3 +387,12 @@ func TestReadsOutliveTheirRelays(t *testing.T) {
 		}
 	}
 }
+
+func TestFewReadsNeedAPushOnASlowNetwork(t *testing.T) {
+	w := newWorld(t, 16, 11, 1, 2, 3, 4, 5)
+	w.maxDelay = 3 * time.Millisecond
+	w.readSteadily(5 * time.Second)
+	if stats := w.node(11).clock.Stats(); 3*stats.Pushes > stats.Rounds {
+		t.Errorf("%d of %d rounds needed a push", stats.Pushes, stats.Rounds)
+	}
+}

@@ -47,6 +47,8 @@ func decodeRecord(encoded []byte) (record, error) {
 
 // keeper is this node's copy of the clock.
 type keeper struct {
+	// shown is the highest stamp that a reader has been given or has pushed. It is at most the counter.
+	shown topology.Stamp
 	// wanted becomes saving, and then durable.
 	wanted, saving, durable record
 	isSaving                bool
@@ -86,8 +88,9 @@ func (c *Clock) running() bool {
 	return k.vouched && !k.stopped && !k.wanted.sealed && !k.wanted.forgetful && c.set.Contains(c.self)
 }
 
-// push raises the keeper, and returns what it may answer.
-func (c *Clock) push(to value) (value, bool) {
+// push raises the keeper, and returns what it may answer. That is at least all that it has answered or been
+// pushed to. Beyond that, the counter is rounded down to a multiple of grain.
+func (c *Clock) push(to value, grain topology.Stamp) (value, bool) {
 	k := &c.keeper
 	if !c.running() {
 		return value{}, false
@@ -97,7 +100,9 @@ func (c *Clock) push(to value) (value, bool) {
 		k.base, k.baseAt = to.stamp, c.now
 	}
 	k.wanted.ceiling.version = max(k.wanted.ceiling.version, to.version)
-	answer := value{min(k.counter(c.now), k.durable.ceiling.stamp), k.durable.ceiling.version}
+	counter := k.counter(c.now)
+	k.shown = min(max(k.shown, k.base, to.stamp, counter-counter%max(grain, 1)), counter)
+	answer := value{min(k.shown, k.durable.ceiling.stamp), k.durable.ceiling.version}
 	return answer, c.answering()
 }
 
@@ -109,7 +114,7 @@ func (c *Clock) answering() bool {
 func (c *Clock) answerReader(from topology.NodeID, ask message) {
 	if ask.set.Epoch < c.set.Epoch {
 		c.send(from, message{kind: newerSet})
-	} else if answer, ok := c.push(ask.value); ok {
+	} else if answer, ok := c.push(ask.value, ask.grain); ok {
 		c.send(from, message{kind: keeperAnswer, question: ask.question, value: answer, wall: c.env.Wall(), otherWall: c.wall.median(c.now)})
 	}
 }

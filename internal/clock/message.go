@@ -55,6 +55,8 @@ type message struct {
 	set  Set
 	question
 	value
+	// grain is that of the reader which sends an askKeeper.
+	grain topology.Stamp
 	// A keeper sends its machine's wall time, and then cluster time as it knows it. A
 	// relay sends Reading.Wall, and then Reading.SafeWall.
 	wall, otherWall int64
@@ -65,7 +67,7 @@ type message struct {
 func (m *message) append(dst []byte) []byte {
 	dst = m.set.append(append(dst, byte(m.kind)))
 	dst = wire.AppendInt(wire.AppendUint(wire.AppendFixed(dst, m.seed), m.round), int64(m.sentAt))
-	dst = wire.AppendUint(wire.AppendUint(dst, m.stamp), m.version)
+	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, m.stamp), m.version), m.grain)
 	dst = wire.AppendInt(wire.AppendInt(dst, m.wall), m.otherWall)
 	return wire.AppendBool(wire.AppendBool(dst, m.sealed), m.forgetful)
 }
@@ -77,6 +79,7 @@ func decodeMessage(encoded []byte) (message, error) {
 		set:       readSet(&in),
 		question:  question{in.Fixed(), in.Uint(), time.Duration(in.Int())},
 		value:     value{topology.Stamp(in.Uint()), in.Uint()},
+		grain:     topology.Stamp(in.Uint()),
 		wall:      in.Int(),
 		otherWall: in.Int(),
 		sealed:    in.Bool(),

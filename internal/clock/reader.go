@@ -34,6 +34,8 @@ const (
 	// round, while its estimate is in use and while it is not.
 	busyInterval  = 200 * time.Millisecond
 	quietInterval = 4 * time.Second
+	// maxGrain bounds what a coarse answer adds to a commit wait, in ticks.
+	maxGrain = 8
 	// maxGuess bounds how far an estimate runs ahead of what has been read.
 	maxGuess = time.Second
 )
@@ -127,6 +129,16 @@ func (r *reader) pace() time.Duration {
 		stretched = 4 * r.typical
 	}
 	return min(max(stretched, least), maxPace)
+}
+
+// grain is the step in which this reader asks the keepers to show the clock's advance. If they are reached several
+// ticks apart, their exact counters never agree, and every read needs a push. Each grain divides the larger ones.
+func (r *reader) grain() topology.Stamp {
+	grain := topology.Stamp(1)
+	for r.typical >= Tick && grain < maxGrain && time.Duration(grain)*Tick <= 2*r.typical {
+		grain *= 2
+	}
+	return grain
 }
 
 // pacedAt returns when the next round may be sent.
@@ -232,7 +244,7 @@ func (c *Clock) sendRound() {
 		r.wideAt = c.now
 	}
 	// This node's own keeper goes first, so that the others are pushed to its value.
-	ask.kind = askKeeper
+	ask.kind, ask.grain = askKeeper, r.grain()
 	if c.set.Contains(c.self) {
 		ask.value = r.highest
 		c.send(c.self, ask)
@@ -256,7 +268,7 @@ func (c *Clock) onKeeperAnswer(from topology.NodeID, m message) {
 	r.highest.raise(m.value)
 	c.wall.sampleKeeper(c.set, i, m, c.now)
 	// Pushing our own keeper is free, and often saves a second round.
-	if own, ok := c.push(r.highest); ok {
+	if own, ok := c.push(r.highest, r.grain()); ok {
 		r.answers[c.set.index(c.self)].raise(own)
 	}
 	if !c.wall.known() {
