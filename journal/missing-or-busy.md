@@ -34,3 +34,18 @@ I judged only at the deadline. In the simulation, 88 requests that had waited th
 A request now keeps what it found out.
 
 The price: an outage that begins in a request's last second gives it `53000`.
+
+## Why there is not one failure detector
+
+I meant to give a node one table of its peers' health, fed by the transport, and one routine for hedging. Reading each user showed that they ask different questions. None of this was built.
+
+| Who | Must notice | Within | A shared table would |
+| --- | --- | --- | --- |
+| Raft's host | That the peer's Raft loop runs, and hears this node | 60 ms | Keep a leader whose loop is stuck, since its sockets still answer |
+| The router | That a request is answered | 60 ms, and only for nodes that it uses | Trust a peer that sends but does not hear |
+| The clock | That a keeper answers as one, which a forgetful keeper does not | 2 to 24 ms | Be slower than its limits, and count keepers that do not count |
+| A follower | That entries arrive, whoever is up | 25 ms | Miss a feeder that is well and late |
+| Gossip | What everyone thinks of nodes that most never talk to | Seconds | Have nothing to say of them |
+
+The hedgers differ as much. The router's asks another node for some keys. The clock's is only its next round, sent to more keepers, with no state and no goroutine. The meta range's could wait on the router's suspicions
+instead of a timer, but that takes as many lines as it saves, and a node needs the meta range before it has a router. What the users can share is the rule for blame, above.

@@ -115,3 +115,9 @@ each holds as much as one of six at full scale. On one 8-core VM, at 4,000 queri
 On 14 shared cores, reading the log and the checkpoints took 0.6 s of a restart, and the replay 1.1 to 2.4 s. There the worst
 second of the return was 10 ms, so the VM's may come from sharing eight cores with the load generator. I did not confirm that.
 Restarts there took 1.8 to 4.7 s, with the other work. In one of the VM's three runs, a write also took 1.4 s just after the kill.
+
+## One type with 213 methods
+
+Everything was a method of `Host`, and most took a replica first. The node's state now lies in parts that each own some of it, and what concerns one range is a method of the replica, or of its
+elector, proposer or closer. That left 61 on `Host`. The parts still point back to it, since they share its steps and its time; interfaces between them would have had one implementation each. The change was
+made by a script, and twelve seeds of the simulation gave the same 14,000 events before and after.
