@@ -37,7 +37,8 @@ func (r *Reader) worthCaching(slot Slot, window scan.Window, kept *run) bool {
 }
 
 // fillCache fetches a slot's run, and in a read of many slots also those to come. Readers that miss
-// the same column at once each take the slots that no other is fetching, and none waits for another.
+// the same column at once each fetch ahead the slots that no other is fetching. None waits for another, which
+// may have lost its turn.
 func (r *Reader) fillCache(slot Slot, window scan.Window) error {
 	if !r.wide {
 		return r.fillRun(slot, window, 0)
@@ -47,8 +48,10 @@ func (r *Reader) fillCache(slot Slot, window scan.Window) error {
 	err := r.fillRun(slot, window, reach)
 	for i := 0; i < len(r.coming) && err == nil; i++ {
 		next := Slot(r.coming[i].From)
-		if older, found := r.older(next, scan.Window{From: window.From, To: r.passing.To}); found {
+		older, found := r.older(next, scan.Window{From: window.From, To: r.passing.To})
+		if filling := &r.column.runs().filling[next%slots]; found && !filling.Swap(true) {
 			err = r.fillRun(next, older, reach)
+			filling.Store(false)
 		}
 	}
 	r.coming = nil
@@ -61,10 +64,9 @@ func (r *Reader) fillRun(slot Slot, window scan.Window, reach uint64) error {
 	set := r.column.runs()
 	whole, possible := r.runFrom(slot, window.From)
 	kept := set.get(slot)
-	if !possible || kept.holds(window) || set.filling[slot%slots].Swap(true) {
+	if !possible || kept.holds(window) {
 		return nil
 	}
-	defer set.filling[slot%slots].Store(false)
 	h, length := &r.tile.blocksOf(slot)[0], uint64(whole.To-whole.From)
 	reach = min(reach, length+seekBlocks*uint64(h.Last-h.First))
 	if kept != nil && kept.window.From <= whole.From {
