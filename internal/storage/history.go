@@ -48,6 +48,8 @@ type history struct {
 	mu    sync.Mutex
 	gaps  []gap
 	ended bool
+	// wantsAll says that a volatile range is pulling all of its last gap.
+	wantsAll bool
 }
 
 // History implements statemachine.Range.
@@ -221,7 +223,8 @@ func (h *history) Serve(want []byte) ([]byte, error) {
 	if err := errors.Join(in.Err(), h.prepare(task, g)); err != nil {
 		return nil, err
 	}
-	var next, blocks []byte
+	var next []byte
+	blocks := make([]byte, 0, chunkBytes+chunkBytes/16)
 	err = h.eachBlock(task, g, until, func(key []byte, at *pebble.Iterator) (bool, error) {
 		if len(blocks) >= chunkBytes || len(stop) > 0 && bytes.Compare(key, stop) >= 0 {
 			next = bytes.Clone(key)
@@ -283,6 +286,7 @@ func (h *history) Fill(piece []byte) error {
 	j, task := newJob(nil), h.owner.store.transfer(h.owner.store.options.Volatile)
 	enter(task)
 	defer task.Pause()
+	j.batch = h.owner.store.db.NewBatchWithSize(len(piece) + len(piece)/16)
 	asked, next, expired := readGap(&in), bytes.Clone(in.Bytes()), readExpiredTimes(&in)
 	for in.Len() > 0 {
 		key, value := in.Bytes(), in.Bytes()
@@ -316,7 +320,10 @@ func (h *history) advance(j *job, asked gap, next []byte) (wait func() error, er
 	j.durable = len(next) == 0
 	if j.durable {
 		if h.owner.store.options.Volatile {
-			j.onWritten = append(j.onWritten, func() { h.partFrom.Store(&asked.since) })
+			j.onWritten = append(j.onWritten, func() {
+				h.partFrom.Store(&asked.since)
+				h.misses.forget()
+			})
 		}
 		h.gaps = h.gaps[1:]
 		h.save(j)

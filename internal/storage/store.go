@@ -85,6 +85,8 @@ type Store struct {
 	// lastID is the highest number that a shelf or checkpoint file has.
 	lastID  atomic.Uint64
 	expired atomic.Pointer[expiredTimes]
+	// reads counts those of a volatile store, each once however many ranges it crosses.
+	reads atomic.Int64
 	// change numbers the changes to memory, across all ranges.
 	change atomic.Uint64
 	// appenders lends an *appender to each range while it changes.

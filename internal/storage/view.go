@@ -119,6 +119,9 @@ func (v *View) Span() keys.Span { return v.span }
 
 // Batches implements scan.View.
 func (v *View) Batches(visit func(scan.Batch) error) error {
+	if v.next == nil && v.store.options.Volatile {
+		v.store.reads.Add(1)
+	}
 	outer := v.scratch
 	v.scratch = scratches.Get().(*scratch)
 	b := &v.batch

@@ -55,7 +55,7 @@ func (c *blockCursor) release() {
 // Seek implements series.History.
 func (c *blockCursor) Seek(slot series.Slot, window scan.Window, newest int64, backward bool) error {
 	if window.From < c.view.historyFrom {
-		c.view.history.misses.add(window.From)
+		c.view.history.misses.add(window.From, c.view.store.reads.Load())
 		return scan.ErrHistoryMissing
 	}
 	// The column may have dropped blocks that an older iterator does not see.

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -10,9 +11,12 @@ import (
 )
 
 const (
-	// A volatile range wants history once it has missed missesToWant reads within missesWithin.
-	missesToWant = 8
-	missesWithin = 2 * time.Second
+	// A volatile range wants history once it has missed missesToWant reads within missesWithin, if those
+	// were one in leastMissedShare of the store's reads. A range that is only warm waits until its
+	// misses have cost about as much as a pull does.
+	missesToWant                    = 32
+	missesWithin                    = 8 * time.Second
+	leastMissedShare, missesPerPull = 8, 4096
 	// historyGrid rounds the time from which it does, so that its peers mostly want the same.
 	historyGrid = int64(15 * time.Minute / time.Microsecond)
 )
@@ -25,31 +29,49 @@ func (r *Range) SizeByPlace() (recentBytes, diskBytes int64) {
 
 // misses holds the last reads that reached back past a range's history. Any goroutine may use it.
 type misses struct {
-	mu    sync.Mutex
-	from  [missesToWant]int64
-	at    [missesToWant]time.Time
+	mu   sync.Mutex
+	last [missesToWant]miss
+	// count is of those since the last pull ended.
 	count int
 }
 
-func (m *misses) add(from int64) {
+type miss struct {
+	from int64
+	at   time.Time
+	// reads is the store's count of them by then.
+	reads int64
+}
+
+func (m *misses) add(from, reads int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.from[m.count%missesToWant], m.at[m.count%missesToWant] = from, time.Now()
+	m.last[m.count%missesToWant] = miss{from, time.Now(), reads}
 	m.count++
 }
 
-// usual returns the time that half of them reached back to, and one that such reads seldom pass, if they
-// are recent. Each pull of history costs its source a pass over all the sensors, so one should be enough.
-func (m *misses) usual() (median, farthest int64, recent bool) {
-	// The later half of the misses tells how far windows differ, whatever a few long ones ask for.
-	const spreads, mostExtra = 3, int64(8 * time.Hour / time.Microsecond)
+func (m *misses) forget() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	sorted := m.from
-	slices.Sort(sorted[:])
-	median = sorted[missesToWant/2-1]
-	extra := spreads * int64(min(uint64(sorted[missesToWant-1]-median), uint64(mostExtra/spreads)))
-	return median, max(median, math.MinInt64+extra) - extra, m.count >= missesToWant && time.Since(m.at[m.count%missesToWant]) < missesWithin
+	m.count = 0
+}
+
+// reach reports whether the misses are worth a pull of history, and returns a time
+// that such reads seldom pass. Each pull costs its source a pass over all the sensors, so one should be enough.
+func (m *misses) reach() (from int64, worthwhile bool) {
+	// The later half of the misses tells how far windows differ, whatever a few long ones ask for.
+	const spreads, mostExtra = 2, int64(8 * time.Hour / time.Microsecond)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	first, last := m.last[m.count%missesToWant], m.last[(m.count+missesToWant-1)%missesToWant]
+	if m.count < missesToWant || time.Since(first.at) > missesWithin ||
+		m.count < missesPerPull && last.reads-first.reads > leastMissedShare*missesToWant {
+		return 0, false
+	}
+	sorted := m.last
+	slices.SortFunc(sorted[:], func(a, b miss) int { return cmp.Compare(a.from, b.from) })
+	median := sorted[missesToWant/2-1].from
+	extra := spreads * int64(min(uint64(sorted[missesToWant-1].from-median), uint64(mostExtra/spreads)))
+	return max(median, math.MinInt64+extra) - extra, true
 }
 
 // NeedsHistory reports whether the reads of a volatile store's range keep reaching back past what it
@@ -57,19 +79,23 @@ func (m *misses) usual() (median, farthest int64, recent bool) {
 // hour's windows on a line with a year of readings cost an hour's worth. Any goroutine may call it.
 func (r *Range) NeedsHistory() bool {
 	h := &r.history
-	median, from, recent := h.misses.usual()
-	if !recent || median >= h.heldFrom() {
-		return false
-	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	// The last gap is the whole of what the snapshot left out.
-	if len(h.gaps) == 1 && from > math.MinInt64+2*historyGrid {
+	// The last gap is the whole of what the snapshot left out, and one before it is the part that is being pulled.
+	if len(h.gaps) != 1 || h.wantsAll {
+		return len(h.gaps) > 0
+	}
+	from, worthwhile := h.misses.reach()
+	if !worthwhile || from >= h.heldFrom() {
+		return false
+	}
+	h.wantsAll = from <= math.MinInt64+2*historyGrid
+	if !h.wantsAll {
 		part := h.gaps[0]
 		part.since, part.from = from-(from%historyGrid+historyGrid)%historyGrid, nil
 		h.gaps = []gap{part, h.gaps[0]}
 	}
-	return len(h.gaps) > 0
+	return true
 }
 
 // heldFrom returns the time from which the range has every archived reading.

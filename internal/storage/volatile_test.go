@@ -104,3 +104,24 @@ func BenchmarkCopyALine(b *testing.B) {
 		}
 	})
 }
+
+func TestAWarmCopyPullsHistoryOnlyOnceThatPays(t *testing.T) {
+	const count = 20_000
+	source := newWhole(t, vfs.NewMem())
+	appendReadings(source, 1, steady(deviceA, epoch, count))
+	warm, end := copyOf(t, source, vfs.NewMem(), "copies"), epoch+count*5*second
+	for range missesPerPull {
+		if warm.NeedsHistory() {
+			t.Fatal("a few of the store's reads make the copy want history")
+		}
+		for range 2 * leastMissedShare {
+			expectCount(t, warm, 1, end-5*second, 1)
+		}
+		if _, err := countFrom(warm, 1, epoch); !errors.Is(err, scan.ErrHistoryMissing) {
+			t.Fatalf("a read of missing history gave %v", err)
+		}
+	}
+	if !warm.NeedsHistory() {
+		t.Error("the copy never wants history")
+	}
+}
