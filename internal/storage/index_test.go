@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -211,5 +212,24 @@ func TestWindowJustWithinMemoryNeedsNoHistory(t *testing.T) {
 	}
 	for range 10 {
 		check(t, l.compare(t, l.stamp, window, scan.NeedSum))
+	}
+}
+
+func TestWindowsAllOverHistoryStayExactWhileTheIndexFills(t *testing.T) {
+	l := &busyLine{Range: newWhole(t, vfs.NewMem()), model: newModel(), end: epoch}
+	l.report(1500)
+	check(t, save(l.Range))
+	random, needs := rand.New(rand.NewPCG(1, 2)), []scan.Need{scan.NeedSum, scan.NeedExtremes, scan.NeedLast, ^scan.Need(0)}
+	for i := range 1200 {
+		if i%100 == 0 {
+			l.report(3)
+		}
+		to := l.end - random.Int64N(2)*random.Int64N(3600*second)
+		window := scan.Window{From: to - random.Int64N(second<<random.IntN(14)), To: to}
+		if i%300 > 200 {
+			// A crowd of windows starts within the same two seconds.
+			window = scan.Window{From: epoch + 6500*second + random.Int64N(2*second), To: l.end}
+		}
+		check(t, l.compare(t, l.stamp-topology.Stamp(random.IntN(10)/9), window, needs[random.IntN(1+i/300)]))
 	}
 }

@@ -14,9 +14,9 @@ const (
 	mostRunBytes = 32 << 10
 	// runBytes and headerBytes are the sizes of a run and of a block.Header.
 	runBytes, headerBytes = 80, 56
-	// A read of a few sensors fills the cache at one miss in missesPerCopy, since most
-	// single devices are not asked for again. A read of many fills it sooner, or at once.
-	missesPerCopy, wideMissesPerCopy = 16, 4
+	// A read of a few sensors fills the cache at one miss in missesPerCopy, since most single devices
+	// are not asked for again. It does so sooner while there is room, and so does a read of many.
+	missesPerCopy, fewMissesPerCopy = 16, 3
 	// mostHits bounds how long past use can keep a column's runs.
 	mostHits = 8 * slots
 )
@@ -38,6 +38,8 @@ type BlockCache struct {
 	queue []*runSet
 	// reach is how far before the blocks in memory the reads that fill the cache have lately started.
 	reach uint64
+	// roomy says that the cache is less than half full.
+	roomy atomic.Bool
 }
 
 // runSet is what a BlockCache keeps of one column.
@@ -130,16 +132,17 @@ func (c *BlockCache) SetLimit(bytes int64) {
 	for c.limitBytes = int(bytes); c.usedBytes > c.limitBytes; {
 		c.turn()
 	}
+	c.roomy.Store(2*c.usedBytes < c.limitBytes)
 }
 
-// noteReach notes how far back a read of many sensors starts. It returns how far such reads lately
+// noteReach notes how far back a read starts. It returns how far such reads lately
 // have, or no more than this one does once room is scarce.
 func (c *BlockCache) noteReach(reach uint64) uint64 {
 	const fading = 256
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.reach = max(reach, c.reach-c.reach/fading)
-	if 2*c.usedBytes > c.limitBytes {
+	if !c.roomy.Load() {
 		return reach
 	}
 	return c.reach
@@ -169,6 +172,7 @@ func (c *BlockCache) put(set *runSet, slot Slot, r *run) {
 	for c.usedBytes += grown; c.usedBytes > c.limitBytes; {
 		c.turn()
 	}
+	c.roomy.Store(2*c.usedBytes < c.limitBytes)
 }
 
 // turn empties the oldest runSet, or sends it to the back.

@@ -392,6 +392,9 @@ func (r *Reader) noteMiss(f *frame, key pageKey, hash uint64, need scan.Need) *p
 	case key.window.From >= inMemory && r.tile.archived[0] != never:
 		// Only reads of the archive may lead to more of them.
 		return nil
+	case c.pages != nil && (c.pages.find(stepKey(stretch.window.From-1, c.shift+stretchShift)) != nil || c.pages.find(stepKey(stretch.window.To+1, c.shift+stretchShift)) != nil):
+		// The next stretch has shown that windows start all over.
+		price = 1 + uint32(c.seed%2)
 	}
 	if _, due = all.noteMiss(stretch.hash()^c.seed, idleTicks, price, c.builds == buildsPerRead); due {
 		return r.build(f, stretch, need)

@@ -33,20 +33,21 @@ func (r *Reader) worthCaching(slot Slot, window scan.Window, kept *run) bool {
 	r.misses++
 	// Reading on costs little if the window is a good part of the run.
 	cheap := uint64(window.To-window.From) >= uint64(whole.To-whole.From)/4
-	return possible && (kept != nil || r.wide && (cheap || r.misses%wideMissesPerCopy == 0) || r.misses%missesPerCopy == 0)
+	period := uint(missesPerCopy)
+	if r.wide || r.caches.Blocks.roomy.Load() {
+		period = fewMissesPerCopy
+	}
+	return possible && (kept != nil || r.wide && cheap || r.misses%period == 0)
 }
 
 // fillCache fetches a slot's run, and in a read of many slots also those to come. Readers that miss
 // the same column at once each fetch ahead the slots that no other is fetching. None waits for another, which
 // may have lost its turn.
 func (r *Reader) fillCache(slot Slot, window scan.Window) error {
-	if !r.wide {
-		return r.fillRun(slot, window, 0)
-	}
 	whole, _ := r.runFrom(slot, window.From)
 	reach := r.caches.Blocks.noteReach(uint64(whole.To - whole.From))
 	err := r.fillRun(slot, window, reach)
-	for i := 0; i < len(r.coming) && err == nil; i++ {
+	for i := 0; r.wide && i < len(r.coming) && err == nil; i++ {
 		next := Slot(r.coming[i].From)
 		older, found := r.older(next, scan.Window{From: window.From, To: r.passing.To})
 		if filling := &r.column.runs().filling[next%slots]; found && !filling.Swap(true) {

@@ -46,16 +46,18 @@ func (x *Indexes) SetLimit(bytes int64) { x.limit.Store(bytes) }
 func (x *Indexes) noteMiss(hash uint64, ticks, price uint32, able bool) (first, due bool) {
 	hash = mix(hash, uint64((x.tick.Load()+uint32(hash)%ticks)/ticks))
 	entry, tag := &x.demand[hash>>(64-demandBits)], uint32(hash>>8)&^countMask
-	switch old := entry.Load(); {
-	case old&^countMask != tag:
-		entry.Store(tag + 1)
-		return true, false
-	case old&countMask+1 < min(price<<x.doublings.Load(), countMask):
-		entry.CompareAndSwap(old, old+1)
-	case able && x.bytes.Load() < x.limit.Load():
-		return false, entry.CompareAndSwap(old, tag)
+	old := entry.Load()
+	next := old + 1
+	if first = old&^countMask != tag; first {
+		next = tag + 1
 	}
-	return false, false
+	switch {
+	case next-tag < min(price<<x.doublings.Load(), countMask):
+		entry.CompareAndSwap(old, next)
+	case able && x.bytes.Load() < x.limit.Load():
+		due = entry.CompareAndSwap(old, tag)
+	}
+	return first, due
 }
 
 func mix(hash, word uint64) uint64 {

@@ -155,7 +155,7 @@ func (r *Reader) archivedBlocks(slot Slot, window scan.Window, backward bool, vi
 		cached.noteHit()
 		return visitBlocks(kept.from(window.From), kept.payloads, window, backward, visit), nil
 	}
-	if (r.wide || !backward) && r.worthCaching(slot, window, kept) {
+	if r.worthCaching(slot, window, kept) {
 		if err := r.fillCache(slot, window); err != nil {
 			return false, err
 		}
