@@ -17,6 +17,8 @@ const (
 	minPause, maxPause = 2 * time.Millisecond, 250 * time.Millisecond
 	// maxSleep bounds how late a fetch notices that its time is up.
 	maxSleep = 30 * time.Millisecond
+	// A fetch that has waited for long wakes only on a grid of up to coarsestGrid.
+	coarsestGrid = 4 * maxSleep
 	// refreshAfter is how long hints get to end the trouble before the meta range is asked.
 	refreshAfter = 10 * time.Millisecond
 )
@@ -128,7 +130,7 @@ func (e *fetch) run(ctx context.Context, work job) error {
 			return err
 		}
 		if !e.again {
-			e.wait(ctx, e.wakeAt(now))
+			e.wait(ctx, e.coarsen(e.wakeAt(now), now))
 		}
 	}
 }
@@ -173,6 +175,21 @@ func (e *fetch) wakeAt(now time.Duration) time.Duration {
 		}
 	}
 	return wake
+}
+
+// coarsen puts a wake-up off by up to a quarter of the wait so far, to a moment that the node's other
+// slow fetches share. In an overload, thousands that each woke on their own would keep it going.
+func (e *fetch) coarsen(wake, now time.Duration) time.Duration {
+	grid := coarsestGrid
+	for grid >= maxSleep && 4*grid > now-cmp.Or(e.quietSince, now) {
+		grid /= 2
+	}
+	// A hub must find out in time whether a majority is missing, and its fetches share wake-ups anyway.
+	if grid < maxSleep || e.hubs == nil {
+		return wake
+	}
+	latest := min(now+e.deadline.Left(), e.giveUpAt(now))
+	return max(wake, min((wake+grid-1).Truncate(grid), latest))
 }
 
 func (e *fetch) findUnasked() tiling.SpanSet {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"shoal/internal/system/wait"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 )
@@ -15,8 +16,9 @@ import (
 const Inherited time.Duration = -1
 
 const (
-	// watchInterval is how soon a session that must end is noticed.
-	watchInterval = 100 * time.Millisecond
+	// watchInterval is how soon a session that must end is noticed, and calmInterval that of one
+	// which began its work since all were found idle or brief.
+	watchInterval, calmInterval = 250 * time.Millisecond, time.Second
 	// While work is refused for want of memory, the user who holds the most loses the sessions that
 	// have held at least evictBytes for evictAfter without a move by their client.
 	evictBytes = 1 << 20
@@ -35,8 +37,8 @@ var (
 func (r *Registry) watch() {
 	var entries []*Entry
 	shortages, _ := r.config.Memory.Shortage()
-	for {
-		time.Sleep(watchInterval)
+	for interval := watchInterval; ; {
+		time.Sleep(wait.UntilTick(interval))
 		r.mu.Lock()
 		entries = slices.AppendSeq(entries[:0], maps.Values(r.entries))
 		r.watching = len(entries) > 0
@@ -46,25 +48,30 @@ func (r *Registry) watch() {
 		}
 		count, largest := r.config.Memory.Shortage()
 		now, current := time.Now(), r.config.Catalog()
+		interval = calmInterval
 		for _, e := range entries {
-			e.check(now, current, count != shortages && e.caller.Name == largest)
+			lasting := e.check(now, current, count != shortages && e.caller.Name == largest)
+			if lasting {
+				interval = watchInterval
+			}
 		}
 		shortages = count
 		clear(entries)
 	}
 }
 
-func (e *Entry) check(now time.Time, current *catalog.Catalog, evictable bool) {
+// check reports whether the session is in the middle of anything but a brief statement.
+func (e *Entry) check(now time.Time, current *catalog.Catalog, evictable bool) (lasting bool) {
 	e.mu.Lock()
 	client, state, running, queryStart := e.client, e.state, e.running > 0, e.queryStart
 	e.mu.Unlock()
 	// A cursor WITH HOLD keeps its memory between transactions.
 	busy, large := running || state.InTransaction, e.Memory.Bytes() >= evictBytes
 	if client == nil || !busy && !large {
-		return
+		return false
 	}
-	wait, count := client.Waiting()
-	if count != e.waits || wait == NotWaiting || e.waitingSince.IsZero() {
+	waiting, count := client.Waiting()
+	if count != e.waits || waiting == NotWaiting || e.waitingSince.IsZero() {
 		e.waits, e.waitingSince = count, now
 	}
 	waited, timeout := now.Sub(e.waitingSince), state.IdleTimeout
@@ -74,13 +81,14 @@ func (e *Entry) check(now time.Time, current *catalog.Catalog, evictable bool) {
 	switch {
 	case !e.valid(current):
 		client.Terminate(errRevoked)
-	case wait == NotWaiting && now.Sub(queryStart) >= watchInterval && client.Gone():
+	case waiting == NotWaiting && now.Sub(queryStart) >= watchInterval && client.Gone():
 		client.Cancel(errClientGone)
-	case wait == ForCopyData:
+	case waiting == ForCopyData:
 		// A load may rightly pause for as long as its source does.
 	case busy && timeout > 0 && waited >= timeout:
 		client.Terminate(errIdle)
 	case evictable && large && waited >= evictAfter:
 		client.Terminate(errEvicted)
 	}
+	return state.InTransaction || large || now.Sub(queryStart) >= watchInterval
 }
