@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -351,13 +350,9 @@ func (c *changer) load(key []byte) []byte {
 	if encoded, ok := c.r.rows.GetOver(c.sealed, string(key)); ok {
 		return encoded
 	}
-	if !c.stored.SeekPrefixGE(key) || !bytes.Equal(c.stored.Key(), key) {
-		c.note(c.stored.Error())
-		return nil
-	}
-	encoded, err := c.stored.ValueAndErr()
+	encoded, err := seek(c.stored, key)
 	c.note(err)
-	return bytes.Clone(encoded)
+	return encoded
 }
 
 // put replaces a row's chain, which differs from the old one at stamps from changed on.

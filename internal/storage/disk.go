@@ -113,6 +113,15 @@ func (s *Store) get(key []byte) ([]byte, error) {
 	return bytes.Clone(value), nil
 }
 
+// seek is get through an iterator.
+func seek(iterator *pebble.Iterator, key []byte) ([]byte, error) {
+	if !iterator.SeekPrefixGE(key) || !bytes.Equal(iterator.Key(), key) {
+		return nil, iterator.Error()
+	}
+	value, err := iterator.ValueAndErr()
+	return bytes.Clone(value), err
+}
+
 // iterate runs use with an iterator over the keys from from up to end.
 func (s *Store) iterate(from, end []byte, use func(*pebble.Iterator) error) error {
 	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: end})

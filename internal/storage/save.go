@@ -104,13 +104,16 @@ func writeChain(batch *pebble.Batch, key []byte, chain *rows.Chain) {
 func (s *Store) eachUnsettled(shelves []shelf, span keys.Span, visit func(key, chain []byte) error) error {
 	for _, shelf := range shelves {
 		err := s.eachRun(shelfPrefix(kindUnsettled, shelf), rowPrefixLength, span, func(_ *pebble.Iterator, from, end []byte) error {
-			return s.each(from, end, func(marker, _ []byte) error {
-				key := withKind(kindRow, marker)
-				chain, err := s.get(key)
-				if err != nil {
-					return err
-				}
-				return visit(key, chain)
+			// The keys rise, so one iterator finds them several times sooner than a lookup for each.
+			return s.iterate(nil, nil, func(stored *pebble.Iterator) error {
+				return s.each(from, end, func(marker, _ []byte) error {
+					key := withKind(kindRow, marker)
+					chain, err := seek(stored, key)
+					if err != nil {
+						return err
+					}
+					return visit(key, chain)
+				})
 			})
 		})
 		if err != nil {
