@@ -148,7 +148,7 @@ func (t *fragmentTree) readArgs(ctx context.Context, args []byte) error {
 	t.begin(ctx, &t.functions, t.params[:0], int(r.Uint()))
 	t.failures, t.state.cutoffs = nil, readCutoffs(&r, t.state.cutoffs[:0])
 	for index := range r.Count() {
-		t.params = append(t.params, types.ReadValue(&r))
+		t.params = append(t.params, types.ReadArgument(&r))
 		if !r.Bool() {
 			continue
 		}

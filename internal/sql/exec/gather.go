@@ -260,7 +260,7 @@ func (g *gather) encodeArgs() ([]byte, error) {
 	g.encoded = wire.AppendUint(appendCutoffs(g.encoded, g.scanned, g.x.env.Snapshot), len(g.args.list))
 	for _, arg := range g.args.list {
 		value, err := arg.value()
-		g.encoded = wire.AppendBool(types.AppendValue(g.encoded, value), err != nil)
+		g.encoded = wire.AppendBool(types.AppendArgument(g.encoded, value), err != nil)
 		if err == nil {
 			continue
 		}

@@ -55,6 +55,25 @@ func ReadValue(r *wire.Reader) Value {
 	return Value{text: string(elems.Take(elems.Len() - r.Len())), word: int64(count), tag: int32(KindArray)}
 }
 
+// AppendArgument is AppendValue for a message between nodes. It gives an array its length in bytes, so
+// that a long one can be read without a look at each element.
+func AppendArgument(dst []byte, v Value) []byte {
+	if v.Kind() != KindArray {
+		return AppendValue(dst, v)
+	}
+	return wire.AppendBytes(wire.AppendUint(append(dst, byte(KindArray)), v.Len()), v.text)
+}
+
+// ReadArgument reads what AppendArgument wrote. The result shares no memory with the input.
+func ReadArgument(r *wire.Reader) Value {
+	kind := Kind(r.Byte())
+	if kind != KindArray {
+		return readScalar(r, kind)
+	}
+	count := r.Count()
+	return Value{text: r.Text(), word: int64(count), tag: int32(KindArray)}
+}
+
 func readScalar(r *wire.Reader, kind Kind) Value {
 	switch kind {
 	case KindNull:
