@@ -130,7 +130,12 @@ func (e *fetch) send(c *call, kind protocol.Kind, appendBody func([]byte) []byte
 	a.counters.requests.Add(1)
 	e.noteAttempt(now)
 	if c.timed {
-		c.hedgeAt = now + c.idle/2 + a.peers.asked(c.node, now) + 2*c.expected
+		late := a.peers.asked(c.node, now)
+		if e.hubs != nil {
+			// Most of a hub's usual delay is the clock's rounds, which hardly vary.
+			late /= 2
+		}
+		c.hedgeAt = now + c.idle/2 + late + 2*c.expected
 	}
 	e.calls = append(e.calls, c)
 }
