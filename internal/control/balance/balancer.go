@@ -210,7 +210,7 @@ func (b *Balancer) runTick(ctx context.Context) time.Duration {
 	reports := b.measureLocked(status.Ranges, usage)
 	b.view = nil
 	busy := b.planLocked(ctx, status.Ranges)
-	if b.own.Leaders+len(usage) > 0 {
+	if b.own.Replicas > 0 && b.own.Leaders+len(usage) > 0 {
 		b.setSurge(b.viewLocked())
 	}
 	b.mu.Unlock()

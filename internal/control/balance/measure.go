@@ -48,6 +48,9 @@ type processMeter struct {
 	measuredAt time.Duration
 	cpuTime    time.Duration
 	cpu        rate
+	// resident is read again at nextRead, or whenever the process is not quiet.
+	resident int64
+	nextRead time.Duration
 }
 
 func millisPerSecond(spent, elapsed time.Duration) float64 {
@@ -133,8 +136,11 @@ func (p *processMeter) measure(elapsed time.Duration) backend.NodeLoad {
 	p.cpu.add(millisPerSecond(cpuTime-p.cpuTime, elapsed))
 	p.cpuTime = cpuTime
 	p.measuredAt += elapsed
+	if p.measuredAt >= p.nextRead || p.cpu.value >= 1000*quietShare*float64(cpu.Cores()) {
+		p.resident, p.nextRead = residentBytes(), p.measuredAt+quietInterval
+	}
 	return backend.NodeLoad{
-		Cores: cpu.Cores(), MachineCores: runtime.NumCPU(), CPUMillisPerSecond: p.cpu.value, CPUSeconds: cpuTime.Seconds(), MemoryBytes: residentBytes(),
+		Cores: cpu.Cores(), MachineCores: runtime.NumCPU(), CPUMillisPerSecond: p.cpu.value, CPUSeconds: cpuTime.Seconds(), MemoryBytes: p.resident,
 	}
 }
 
