@@ -60,6 +60,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Dashboards that look back an hour](long-windows.md)
 - [Backup: a short snapshot, then prefixes](backup.md)
 - [An index by time, made of pages that readers build](time-index.md)
+- [Windows of hours, from cold](cold-history.md)
 - [Text readings](text-readings.md)
 - [Rejected readings in packs](rejected-readings.md)
 - [Retention with two cutoffs](retention.md)
@@ -80,6 +81,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Work in proportion to the rows](row-keys.md)
 - [Default ids](sequences.md)
 - [Sharing a join's right side](shared-joins.md)
+- [What a small query costs](fixed-cost.md)
 - [Buckets when the clocks change](buckets.md)
 
 ## Input

@@ -87,10 +87,10 @@ Six nodes on a 32-core host with nothing else in the machine, one run each. The 
 No answer was wrong, and every target of 10 ms on 10 cores was missed. In the first run, everything under `storage` took under a third of the CPU, applying readings included.
 Messages, wake-ups and Raft took more, and no function of the engine was above 2%. The round second brings 56,000 queries, which was about all that the host could serve.
 
-## Not solved
+## What it left
 
-`shift-review` was written after the tuning, and it collapses from a cold start. It was behind for 40 s, and then had a p99 of 10 to 13 ms a second until the next jump, which cost up to 131.
-A profile of those first seconds has three causes, none of them fixed:
+`shift-review` was written after the tuning, and it collapsed from a cold start. It was behind for 40 s, and then had a p99 of 10 to 13 ms a second until the next jump, which cost up to 131.
+A profile of those first seconds had three causes, which [a later entry](cold-history.md) takes up:
 
 - Blocks on disk lie by device, so the first read of a line's history is a seek for each device. That was 14% of the CPU, as [before](long-windows.md).
 - Followers pull history in several widening rounds, and each round lists every block that they hold already. That was 19%.
