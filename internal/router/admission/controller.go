@@ -18,10 +18,10 @@ type Controller struct {
 	cores     int
 	scheduler sched.Scheduler
 
-	gate                  gate
-	dear                  dearReads
-	liveDoor, backlogDoor door
-	livePace              pace
+	gate                                gate
+	dear                                dearReads
+	liveDoor, backlogDoor, backfillDoor door
+	livePace                            pace
 	// refusals has the times at which this node's clients are told of theirs.
 	refusals timetable
 	// reading and writing count the reads and the writes that this node's clients have under way.
@@ -34,7 +34,7 @@ type Controller struct {
 // New returns the Controller of a node that may use so many cores.
 func New(node topology.NodeID, cores int, scheduler sched.Scheduler) *Controller {
 	c := &Controller{node: node, cores: cores, scheduler: scheduler}
-	c.gate = newGate(cores)
+	c.gate, c.backlogDoor.eases = newGate(cores), true
 	c.dear.byUser = map[string]int{}
 	return c
 }

@@ -37,6 +37,9 @@ const (
 // before it in order, with next to nothing spent on them. Otherwise their queue would form in
 // memory, in Go's run queue and in the logs, ahead of the entries that readers wait for.
 type door struct {
+	// eases says that its rest falls while requests keep queueing.
+	eases bool
+
 	mutex sync.Mutex
 	// inside holds the passes that count, and readings is their sum. None ends before nextEnd.
 	inside   []*Pass
@@ -73,13 +76,22 @@ type Pass struct {
 // AwaitPass returns once the node has room for that many readings, the newest of which has the given
 // age. It returns code 53000 if that takes too long. The caller must Leave once they are logged.
 func (c *Controller) AwaitPass(ctx context.Context, readings int, age time.Duration) (*Pass, error) {
-	d := &c.backlogDoor
-	if age < backlogAge {
-		d = &c.liveDoor
-		if readings <= smallReadings {
-			return nil, c.awaitPace(ctx, readings)
-		}
+	switch {
+	case age >= backlogAge:
+		return c.awaitDoor(ctx, &c.backlogDoor, readings)
+	case readings > smallReadings:
+		return c.awaitDoor(ctx, &c.liveDoor, readings)
 	}
+	return nil, c.awaitPace(ctx, readings)
+}
+
+// AwaitBackfillPass is AwaitPass for a backfill. That can fall no further behind, so it gives way to queries
+// however long it lasts, and it keeps no backlog waiting.
+func (c *Controller) AwaitBackfillPass(ctx context.Context, readings int) (*Pass, error) {
+	return c.awaitDoor(ctx, &c.backfillDoor, readings)
+}
+
+func (c *Controller) awaitDoor(ctx context.Context, d *door, readings int) (*Pass, error) {
 	p, giveUp := &Pass{controller: c, door: d, readings: readings, position: -1}, c.now()+deadline.BulkLimit
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -149,7 +161,10 @@ func (p *Pass) Leave() {
 
 // restLocked returns how many times as long as it was taken a place stays empty.
 func (d *door) restLocked() float64 {
-	eased := float64(max(d.queueing-easeFrom, 0)) / float64(easeUntil-easeFrom)
+	var eased float64
+	if d.eases {
+		eased = float64(max(d.queueing-easeFrom, 0)) / float64(easeUntil-easeFrom)
+	}
 	return (mostRest - (mostRest-leastRest)*eased) * min(d.readRate/busyReads, 1)
 }
 
@@ -167,7 +182,7 @@ func (c *Controller) admitLocked(d *door) {
 	now, count := c.now(), 0
 	d.expireLocked(now)
 	room := wideReadings * c.cores
-	if d == &c.backlogDoor && c.measureReadsLocked(d, now) > 0 {
+	if d != &c.liveDoor && c.measureReadsLocked(d, now) > 0 {
 		room = narrowReadings * c.cores
 	}
 	for _, p := range d.waiting {

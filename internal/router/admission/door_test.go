@@ -77,6 +77,26 @@ func TestABacklogThatDoesNotEndIsHeldBackLess(t *testing.T) {
 	})
 }
 
+func TestABackfillGivesWayHoweverLongItLasts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := New(1, 1, sched.New())
+		defer keepQuerying(c)()
+		const batches, work = 1000, 10 * time.Millisecond
+		began := time.Now()
+		for range batches {
+			pass, err := c.AwaitBackfillPass(t.Context(), wideReadings)
+			if err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(work)
+			pass.Leave()
+		}
+		if took := time.Since(began); took < batches*mostRest*work {
+			t.Errorf("it took only %v", took)
+		}
+	})
+}
+
 func TestOnlyBacklogsGiveWayToQueries(t *testing.T) {
 	for name, test := range map[string]struct {
 		readings          int

@@ -106,7 +106,7 @@ func (s *readingStream) write(ctx context.Context, readings []backend.Reading) (
 	if err := backend.CheckTables(w.asker.NewestCatalog(), s.tables...); err != nil {
 		return nil, err
 	}
-	pass, err := w.passFor(ctx, readings, snapshot.Now)
+	pass, err := s.passFor(ctx, readings, snapshot.Now)
 	if err != nil {
 		return nil, err
 	}

@@ -44,7 +44,11 @@ func (w *Writer) AwaitTurn(ctx context.Context, readings int, age time.Duration)
 }
 
 // passFor returns the caller's own pass, or waits for one.
-func (w *Writer) passFor(ctx context.Context, readings []backend.Reading, now int64) (*admission.Pass, error) {
+func (s *readingStream) passFor(ctx context.Context, readings []backend.Reading, now int64) (*admission.Pass, error) {
+	w := s.writer
+	if s.backfills {
+		return w.admission.AwaitBackfillPass(ctx, len(readings))
+	}
 	if pass, _ := ctx.Value(passKey{}).(*admission.Pass); pass.Valid() {
 		return pass, nil
 	}
