@@ -18,8 +18,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"shoal/internal/contract/backend"
 )
+
+// maxUnsentBytes is what the kernel takes for a client beyond its window. Otherwise a node would encode
+// megabytes for each one that has stopped reading, and they would lie outside its memory budget.
+const maxUnsentBytes = 256 << 10
 
 // Config says what an Intake keeps time with.
 type Config struct {
@@ -70,6 +76,8 @@ func (in *Intake) Adopt(socket *net.TCPConn) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	// It only saves work, so a kernel may refuse it.
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
 	c := &Conn{intake: in, fd: fd, local: socket.LocalAddr(), remote: socket.RemoteAddr(), woken: make(chan struct{}, 1)}
 	in.engaged.Add(1)
 	in.mu.Lock()

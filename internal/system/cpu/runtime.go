@@ -37,9 +37,11 @@ type process struct {
 	started time.Time
 
 	mu sync.Mutex
-	// timers holds as many descriptors as have been in use at once. The collector closes them.
+	// timers holds descriptors that are not in use. The collector closes those that it has no room for.
 	timers []syscall.RawConn
 }
+
+const maxSpareTimers = 128
 
 // RealRuntime returns a Runtime that uses goroutines and real time.
 func RealRuntime() Runtime { return &process{started: time.Now()} }
@@ -73,7 +75,9 @@ func (p *process) await(delay time.Duration) {
 	})
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.timers = append(p.timers, timer)
+	if len(p.timers) < maxSpareTimers {
+		p.timers = append(p.timers, timer)
+	}
 }
 
 func (p *process) take() (syscall.RawConn, error) {
