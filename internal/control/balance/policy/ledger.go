@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// maxArrivals bounds the voters that a node builds at once, which paces repair.
-	maxArrivals = 4
+	// maxArrivals bounds the voters that a node builds at once, and maxRepairs those of them that
+	// repair brings, which comes when the remaining nodes are busiest.
+	maxArrivals, maxRepairs = 4, 1
 	// claimLife frees a claim whose leader never released it.
 	claimLife = time.Minute
 	// reliefEcho is how long a move takes to show in a machine's CPU or a node's memory.
@@ -94,7 +95,7 @@ type ledgerEntry struct {
 // the claims before it, and records the claim if so.
 func (l *Ledger) Admit(now time.Duration, claim *Claim, side Side, own backend.NodeLoad, c *Cluster) bool {
 	maps.DeleteFunc(l.entries, func(id topology.RangeID, e ledgerEntry) bool { return e.expires <= now || id == claim.Range })
-	work, weight, arrivals, leaderMoves, reliefs := own.WorkMillisPerSecond, own.Weight, 0, 0, 0
+	work, weight, arrivals, repairs, leaderMoves, reliefs := own.WorkMillisPerSecond, own.Weight, 0, 0, 0, 0
 	for _, e := range l.entries {
 		if e.side == Source {
 			work, weight = work-e.Work, weight-e.Weight
@@ -108,6 +109,9 @@ func (l *Ledger) Admit(now time.Duration, claim *Claim, side Side, own backend.N
 			leaderMoves++
 		} else if e.side == Target && !e.released {
 			arrivals++
+			if e.Purpose == ForRepair {
+				repairs++
+			}
 		}
 	}
 
@@ -118,7 +122,7 @@ func (l *Ledger) Admit(now time.Duration, claim *Claim, side Side, own backend.N
 		helps = leaderMoves == 0
 	case arriving && arrivals >= maxArrivals:
 	case claim.Purpose == ForRepair:
-		helps = true
+		helps = repairs < maxRepairs
 	case claim.Purpose == ForRelief:
 		self := &backend.NodeStatus{NodeLoad: own}
 		helps = reliefs == 0 && (arriving && c.isRoomy(self) || !arriving && c.isStrained(self))
