@@ -19,6 +19,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [The lead: from a fixed 75 ms to what each range needs](lead.md)
 - [The replica host: one thread, and Raft used for as little as possible](replica-host.md)
 - [Failover by node pair](failover.md)
+- [Losing a zone, on real machines](zone-loss.md)
 - [Disks that forget: one epoch for the whole node](old-disks.md)
 - [Catching up: a voter that lacks history commits nothing](catching-up.md)
 - [The peer transport](transport.md)
