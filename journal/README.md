@@ -92,6 +92,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Importing at five million readings a second](import.md)
 - [An importer that does not guess](import-doubt.md)
 - [Holding backlogs at the door](doors.md)
+- [What made `untidy` slow](bursts.md)
 - [Telegraf, run for real](telegraf.md)
 
 ## Checking

@@ -39,3 +39,29 @@ showed a sensor in a state that never existed. A counter in the catalog would mi
 (`scripts/bench-backfill 3 --scale 0.25 --duration 110s --set 'writes.preload="2m"'`) backfill made 0.79M readings/s, and the median second's p99 rose from
 10 ms to 57 ms. An ordinary import of that size did as much harm, so the cause is probably bulk writing. Sending two commands at a time made the import
 half as long again with no clear gain, and was dropped. At full `veltra` the machine was overloaded before the backfill began, so that figure is still owed.
+
+## Making backfill cheap
+
+At 0.93 million readings a second, the median second's p99 was 11 ms and the worst 100. Traces showed stretches of 10 to 20 ms with no yield on the receiving node, and several times the usual number of collections, which filled the other cores.
+
+| Cause | Change |
+| --- | --- |
+| Each replica turned late readings into a second command, and decoded that | They go straight to their layer (`5df4c3f`) |
+| Each command copied five tiles with a quarter of an hour of 128 sensors | A layer archives a block once it has ended, and has a short log while it is loaded |
+| Every reading was sent twice, first to be checked | Only each sensor's first and last are, unless something is stored between them (`df60bea`) |
+| `COPY` took a third of the CPU, at 73 bytes a reading | `PACKED` records, at 16 (`eb893d2`) |
+
+Six nodes under full `veltra`, on 32 otherwise idle cores, with `scripts/bench-backfill`. Single runs; p99 is in ms:
+
+| | Readings | Million a second | Median second's p99, before and during | Worst second |
+| --- | --- | --- | --- | --- |
+| At the door for backlogs, whose pace rises after 15 s (`2643ee6`) | 810 million | 3.1 | 7.1, 14.6 | 59 |
+| At a door of its own, whose pace does not (`87ade59`) | 112 million | 1.6 | 7.4, 8.2 | 14 |
+| With no queries | 405 million | 5.0 | | |
+
+The second was kept, since a backfill can fall no further behind. A month of one line would take 42 minutes at its rate, and was not run.
+
+The `DELETE` of 810 million took 1.5 s. Table files went from 5,218 MB back to 410, between 70 and 160 s later. Around the end of that, four stretches of 20 s each had a worst second of 51 to 119 ms. I guessed that deleting many files at once stalls syncs, but 320 MB
+deleted beside a syncing log delayed it no more than nothing did. A traced run that deleted 405 million had no second above 24 ms, so the cause is not known.
+
+**What corrections cost when there are none.** In profiles of six nodes under `veltra`, the functions that test for layers and unwrap a write's terms had 0.07 s of 109.
