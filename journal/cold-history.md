@@ -74,3 +74,6 @@ took 7 cores, with most seconds' p99 at 6 to 13 ms. By its profile, three kinds 
 | Eight neighbours in buckets | Each set of neighbours asked for bucket pages of its own, and read steps of all 128 | Under an eighth of a group, a read is plain |
 | The newest value of each device of a line | It read backwards, which never filled the cache, and read every device's block | It fills the cache, and skips the devices that the log has |
 | A window in the past | It passed over the log | The log knows its earliest time |
+
+With those and the changes to pulls, the same seed was behind for 3 s, and followers held 0.4 GiB in place of 1.3. The worst second after the jump went from 39 ms to 11. The plain reads in
+a later profile fell from 3.7 s to 2.7, which the cores did not show: 7 to 8 in both runs.

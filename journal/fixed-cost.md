@@ -41,4 +41,6 @@ On one-core nodes a query of such a line took 2.6 ms, or 13 µs a range, and the
 | Metering each range | 10% | A read of more than 16 ranges is charged to a random sample of them |
 | Finding each range in the directory, and twice among the copies | 9% | A node that holds them all, and is ready, searches once (`6166815`) |
 
-Only a copy that spans many ranges would remove the first two.
+Metering fell from 2.6 s of a profile to 0.6, and finding from 2.2 to 1.7: each copy's own description is still a few cache misses. The nodes were no less busy.
+`STEP=10 scripts/bench-stalls` had a p99 of 104 ms with no stalls and 147 and 167 with them before, and 116, 479 and 553 after, when the draw gave 14 stalls and not 9.
+The target of 100 is missed by far on that host. Only a copy that spans many ranges would remove the first two parts.

@@ -387,9 +387,9 @@ func (r *Reader) noteMiss(f *frame, key pageKey, hash uint64, need scan.Need) *p
 	const spread, inTile = 3, 6
 	stretch, price := stepKey(key.window.From, c.shift+stretchShift), pagePrice+uint32(c.seed%spread)
 	switch inMemory := r.tile.blocks[0].First; {
-	case stretch.window.From >= inMemory:
+	case stretch.window.From >= inMemory || r.tile.archived[0] == never:
 		price += inTile
-	case key.window.From >= inMemory && r.tile.archived[0] != never:
+	case key.window.From >= inMemory:
 		// Only reads of the archive may lead to more of them.
 		return nil
 	case c.pages != nil && (c.pages.find(stepKey(stretch.window.From-1, c.shift+stretchShift)) != nil || c.pages.find(stepKey(stretch.window.To+1, c.shift+stretchShift)) != nil):
