@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -231,5 +232,27 @@ func TestWindowsAllOverHistoryStayExactWhileTheIndexFills(t *testing.T) {
 			window = scan.Window{From: epoch + 6500*second + random.Int64N(2*second), To: l.end}
 		}
 		check(t, l.compare(t, l.stamp-topology.Stamp(random.IntN(10)/9), window, needs[random.IntN(1+i/300)]))
+	}
+}
+
+func TestReadersThatWarmHistoryTogetherStayExact(t *testing.T) {
+	l := &busyLine{Range: newWhole(t, vfs.NewMem()), model: newModel(), end: epoch}
+	l.report(1500)
+	check(t, save(l.Range))
+	var readers sync.WaitGroup
+	for seed := range uint64(4) {
+		readers.Go(func() {
+			random := rand.New(rand.NewPCG(seed, 2))
+			for range 60 {
+				to := l.end - random.Int64N(7000*second)
+				if err := l.compare(t, l.stamp, scan.Window{From: to - random.Int64N(3600*second), To: to}, ^scan.Need(0)); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	readers.Wait()
+	if l.store.caches.Blocks.Bytes() == 0 || l.store.caches.Indexes.Bytes() == 0 {
+		t.Error("the readers did not fill both caches")
 	}
 }
