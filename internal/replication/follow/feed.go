@@ -17,6 +17,8 @@ const (
 	childTimeout = 5 * time.Second
 	// maxKeptBytes bounds a feed's recent entries.
 	maxKeptBytes = 8 << 20
+	// fewFeeds is the most ranges whose entries a root of the standing tree passes on one by one.
+	fewFeeds = 3
 	// maxHops bounds the nodes that one subscription is passed through.
 	maxHops = 8
 	// hotLoad is the milliseconds a second of reads at which a voter is glad of any follower.
@@ -106,7 +108,11 @@ func (h *Host) extend(f *feed, e replica.Entry, encoded []byte) {
 	for _, c := range f.children {
 		h.queue(c.node, message{kind: kindEntry, rangeID: f.id, payload: encoded})
 	}
-	if !canWait {
+	switch {
+	case canWait:
+	case e.Ahead && f.depth() == 1 && len(h.below) > 0 && len(h.feeds) > fewFeeds:
+		h.flushTogether()
+	default:
 		h.flushSoon()
 	}
 	for len(f.recent) > 0 && (f.recentBytes > maxKeptBytes || h.now-f.recent[0].at > h.config.Tuning.KeepEntries && !f.exporting) {

@@ -13,6 +13,8 @@ import (
 const (
 	// A node with no copy, and no follower to feed, does not tick.
 	tickInterval = 50 * time.Millisecond
+	// gatherFor comes out of the lead of every range that a root feeds.
+	gatherFor = 6 * time.Millisecond
 	// maxInboxBytes bounds the frames that wait for a step. Later ones are dropped.
 	maxInboxBytes = 64 << 20
 )
@@ -44,9 +46,9 @@ type Host struct {
 	scratch []byte
 	// jobs counts the background work that has not reported back, and servingHistory the part
 	// of it that reads history for other nodes.
-	jobs, servingHistory          int
-	flushPosted, ticking, stopped bool
-	onIdle                        func()
+	jobs, servingHistory                     int
+	flushPosted, gathering, ticking, stopped bool
+	onIdle                                   func()
 }
 
 // frame is the messages that leave for one node at the end of a step.
@@ -184,6 +186,18 @@ func (h *Host) flushSoon() {
 	if !h.flushPosted && len(h.outbox) > 0 {
 		h.flushPosted = true
 		h.post(h.flush)
+	}
+}
+
+// flushTogether lets the entries of many ranges share frames. They then stay together all the way down
+// the tree, where a packet costs more than the entries in it.
+func (h *Host) flushTogether() {
+	if !h.gathering {
+		h.gathering = true
+		h.config.Scheduler.After(gatherFor, func() {
+			h.gathering = false
+			h.flush()
+		})
 	}
 }
 

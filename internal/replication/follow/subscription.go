@@ -29,7 +29,7 @@ const (
 	minSearchPause   = 40 * time.Millisecond
 	firstSearchPause = 250 * time.Millisecond
 	// A node's own feeder first has to ask those above it, and is given feederPause for that.
-	feederPause = 600 * time.Millisecond
+	feederPause = 200 * time.Millisecond
 	// A follower that is only late takes a snapshot once it has had no entry for stalledAfter.
 	stalledAfter = 500 * time.Millisecond
 	// It gives up after maxDenials voters have said that they lack the range, or after searchTimeout with

@@ -113,7 +113,7 @@ func TestTheNumberOfHubsFollowsTheLoad(t *testing.T) {
 	if idle != 2*leastHubs(600) || busy < 100 || busy > 105 || lull != busy || after != idle {
 		t.Errorf("there were %d hubs, then %d under load, %d in a lull, and %d long after", idle, busy, lull, after)
 	}
-	if swamped := wanted(3*shrinkAfter, 500); swamped > 200 {
+	if swamped := wanted(3*shrinkAfter, 500); swamped > 240 {
 		t.Errorf("300 machines had %d hubs", swamped)
 	}
 	c.loads[decider.Self] = backend.NodeLoad{Cores: 1, HubsWanted: busy}

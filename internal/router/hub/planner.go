@@ -27,8 +27,8 @@ const (
 	// usualShare is the part of its cores that a hub should spend on requests. The rest is for
 	// bursts, for the nodes of a hub that fails, and for its copies.
 	usualShare = 0.35
-	// Hubs of one core take at most mostHubCores of all the machines' cores.
-	mostHubCores = 0.55
+	// Hubs of one core take at most mostHubCores of the spare ones, which leaves enough for their feeders.
+	mostHubCores = 0.8
 	// No node leaves a hub whose machine is under easyBusy. All would at allLeaveAt above that.
 	easyBusy, allLeaveAt, returnMargin = 0.45, 0.4, 0.12
 	// The number of hubs grows at once. It shrinks only after it has been a third too high for
@@ -196,7 +196,7 @@ func (p *Planner) recount(now time.Duration, known Cluster) {
 	if cores < 2*heard {
 		// A hub with one core has no room for a sudden load.
 		// But hubs that crowd the machines of the data, or each other, only add copies to keep.
-		needed = max(min(needed, int(mostHubCores*float64(machineCores(known)))), 2*leastHubs(len(known.Live)))
+		needed = max(min(needed, int(mostHubCores*float64(spareCores(known)))), 2*leastHubs(len(known.Live)))
 	}
 	switch {
 	case needed > p.count+p.count/5:
@@ -208,15 +208,17 @@ func (p *Planner) recount(now time.Duration, known Cluster) {
 	}
 }
 
-// machineCores counts each machine once, and as one core until it has reported.
-func machineCores(known Cluster) (total int) {
-	cores := map[string]int{}
+// spareCores counts the cores of the machines that hold no data, and one for a machine that has not reported.
+func spareCores(known Cluster) (total int) {
+	cores, holds := map[string]int{}, map[string]bool{}
 	for _, id := range known.Live {
-		machine := known.Node(id).Machine
-		cores[machine] = max(cores[machine], known.Load(id).MachineCores, 1)
+		machine, load := known.Node(id).Machine, known.Load(id)
+		cores[machine], holds[machine] = max(cores[machine], load.MachineCores, 1), holds[machine] || load.Replicas > 0
 	}
-	for _, count := range cores {
-		total += count
+	for machine, count := range cores {
+		if !holds[machine] {
+			total += count
+		}
 	}
 	return total
 }

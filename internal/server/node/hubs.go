@@ -64,7 +64,7 @@ func (h *hubChooser) choose() {
 
 // placeInTree does not wake the followers of a node that has no part in the tree.
 func (h *hubChooser) placeInTree(plan *hub.Plan) {
-	place := follow.Place{Feeders: plan.Feeders, KeepAbove: crowdReads() / float64(max(plan.TreeSize, 1))}
+	place := follow.Place{Feeders: plan.Feeders, KeepAbove: 2 * crowdReads() / float64(max(plan.TreeSize, 1))}
 	if h.node.balancer.Load().Replicas > 0 {
 		place.Roots = plan.Roots
 	}
