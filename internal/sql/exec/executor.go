@@ -8,6 +8,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/plan"
+	"shoal/internal/system/cpu"
 	"shoal/internal/system/memory"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -69,7 +70,7 @@ func (e *Executor) execute(ctx context.Context, f *fragment, args []byte, views 
 	state := &tree.state
 	state.views, state.out, state.start, state.resume = views, out, len(out), keys.Max
 	// Every page carries the arguments again, so it should be at least as large.
-	state.full = len(out) + max(pageBytes, len(args))
+	state.full = len(out) + max(state.sizeFor(cpu.From(ctx)), len(args))
 	err = tree.readArgs(ctx, args)
 	if err == nil {
 		if table != nil {

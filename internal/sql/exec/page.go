@@ -2,8 +2,10 @@ package exec
 
 import (
 	"errors"
+	"time"
 
 	"shoal/internal/sql/plan"
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/wire"
@@ -107,6 +109,16 @@ func (p *page) prepare(f plan.Fragment) {
 	if p.repeatable || p.resumable {
 		p.driver = driver
 	}
+}
+
+// sizeFor returns the size of a page for a statement that has cost so much. Rows that stream start with a
+// small one, since their client may never read on.
+func (p *page) sizeFor(task *cpu.Task) int {
+	const firstPageBytes, firstPageWork = 128 << 10, 100 * time.Microsecond
+	if p.driver != nil && task != nil && task.Worked() < firstPageWork {
+		return firstPageBytes
+	}
+	return pageBytes
 }
 
 // startOf returns the key and time from which a scan reads.
