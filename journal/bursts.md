@@ -25,8 +25,10 @@ The old code entered a group by ten dependent misses, and then prefetched 200 ca
 | --- | --- | --- |
 | Applying's share of all CPU, `untidy --scale 0.5` on three nodes, one run each | 13.2% | 8.7% |
 | Applying over decoding, in `flood`, whose gateways are tidy | 2.5 and 2.6 | 2.6 |
+| `BenchmarkGateways -lines 80`, scattered, ns a reading | 516, 538 | 405, 427 |
+| The same, tidy | 122, 153 | 165, 208 |
 
-I expected tidy gateways to gain too, and they did not. With three chains there is little to overlap, and the passes cost as many instructions as the misses that they hide. Reading varints without branches was slower than the loop.
+I expected tidy gateways to gain too, but in a cluster they are no quicker, and in the benchmark, whose caches are warmer, they are slower. With three chains there is little to overlap, and the passes cost instructions. Reading varints without branches was slower than the loop.
 
 ## Spreading the burst
 
