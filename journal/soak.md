@@ -39,6 +39,17 @@ Two profiles cannot show it, as their sampling error is 20 MiB. A line fitted th
 allocate and keep, which is the caches. Nothing else passes 0.05. Both are bounded, by shares of the [memory budget](memory-budget.md), and neither had reached its bound. So I found no leak,
 but memory is not flat after an hour either. The first soak had no followers, so its creep was probably the caches. That is an inference: it was not profiled.
 
+Two more ran for an hour on four nodes, at scale 0.05 with 400 queries a second and a retention of 17 minutes, on cores shared with tests. Figures are for all nodes, from minute 21 to 59.
+
+| Build | Live heap, MiB | Its slope, MiB a minute | Resident, MiB |
+| --- | --- | --- | --- |
+| `754dfa4` | 586 to about 600 | 0.7 | 1,132 to about 1,160 |
+| `82b54ec` | About 560 to 573 | 0.2 | 1,210 to 1,428 |
+
+No function's line rose by 0.1 MiB a minute in either, so nothing was changed for it. In the first, the disk never levelled off: a table's first retention frees nothing for a day, and `scripts/soak` did not
+say otherwise. It does now. In the second I freed by hand at minute 30. The folders then stayed at about 820 MB, and memory outside Go's heap rose by 144 MiB at once and by 60 more until the end. That is
+within what Pebble's caches may take, 64 MiB a node, which expiry's compactions would fill. I did not confirm it, so resident memory has still not been seen flat.
+
 ## Why the disk held 4.5 bytes a reading
 
 It is the short retention. A block goes only when all of it has expired, which is 5 minutes late on average, and deleting trails by 2 to 3
