@@ -39,8 +39,24 @@ The last three were switched on and off from outside during one run of 5,000 que
 | Three threads, `GOGC=400` | 10 to 14 ms in most seconds, on twice the memory | 11.6 |
 | Six threads | 12 ms | 12.1 |
 
-The comment that more threads "would only spin" had never been measured at that load. Local nodes now get up to three spare threads. Long queries still keep to the
+The comment that more threads "would only spin" had never been measured at that load. Local nodes now get up to two spare threads. Long queries still keep to the
 node's share, so that careless users on all nodes cannot fill the machine.
+
+## Six nodes are still dearer than 0.1.0
+
+On 24 cores, `perf` put 0.1.0 at 10.2 cores and `59dc1ca` at 12.4, for a write acknowledged in 28 ms and not 87. Of the difference, 0.6 is Raft's frames, syncs and apply jobs, which the short
+lead doubles; 0.4 is waking threads; 0.55 is in queries, spread thinly; 0.25 is the collector, and 0.2 receiving messages. Four cheap ideas were tried, in runs of 16 s:
+
+| Change | Cores in the last 8 s | Verdict |
+| --- | --- | --- |
+| None, with three spare threads | 11.2 | |
+| One spare thread | 10.5, 10.9, 11.1 | Two were kept, which was not measured apart |
+| All nodes tick at the same cluster time, to share syncs | 10.8, and 10.9 with one spare thread | No gain that shows, and writes were 2 ms slower |
+| Twice the heap between collections | 11.4 | No gain |
+| Profile-guided compilation, from a profile 70 commits old | 11.6, 11.6 | No gain, and a slower build |
+| 0.1.0 | 9.7 | |
+
+None was committed: each was a few lines behind a switch.
 
 ## What else the 200 nodes needed
 
@@ -50,4 +66,7 @@ node's share, so that careless users on all nodes cannot fill the machine.
 | 18 cores at only 2,000 queries a second | Frames and syncs that served one range each | [Batched ranges](lead.md#batching-in-a-large-cluster) |
 | 400 copies on the hubs, most read five times a second | Short of CPU, every range was late, and so seemed hot. The copies took more CPU | A range must have an eighth of a node's remote reads, or repay its copy |
 
-The first and the last are one mistake: a signal that means "this part needs more machines" also rises when the whole machine is short, and then the cure is the disease.
+On 1,000 nodes, 1,000 queries a second then still filled the machine for good. Each waiting request woke every 30 ms on a timer of its own, so one slow moment made enough wake-ups to keep
+all requests slow. A quiet node's slow requests now wake together, and less often as they age. Doing the same on hubs failed a test: they no longer found a lost majority in time, and gave `53000`.
+
+The table's first and last rows are one mistake: a signal that means "this part needs more machines" also rises when the whole machine is short, and then the cure is the disease.

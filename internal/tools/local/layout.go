@@ -22,7 +22,7 @@ import (
 )
 
 // maxSpareThreads covers a collection and a sync. More would only spin.
-const maxSpareThreads = 3
+const maxSpareThreads = 2
 
 const (
 	layoutName   = "layout"
