@@ -59,4 +59,4 @@ In the second run on 287 machines, with 110 hubs, a steady hot spot was served, 
 | Voters declined | Probably a voter that sheds reads measures little load | Six nodes that ask, or follow, are proof enough |
 | A voter's snapshot of 2.5 MB took 4 to 12 s, and a follower's under 0.2 s | Probably the export's turns behind reads, and a megabyte sent again to each child whenever a chunk was 250 ms late | The export takes no turns, makes 2 MiB in a step, and is sent again only after a second |
 
-These changes were tested in the simulation, which has no CPU to run out of.
+These changes were tested in the simulation, which has no CPU to run out of. They were not enough: see [jumps](jumps.md).

@@ -9,6 +9,21 @@ one-core voters have room for about 1,500 a second, which is reached after half 
 I first guessed that bytes were the trouble, and meant to send the wanted sensors first. But a hot line's queries touch all its sensors, and its blocks
 are packed already. Traces of every subscription and chunk showed that most of the time passed before any byte was sent.
 
+## Before
+
+At `9452fe4`, with 30 s preloaded and the whole hot spot jumping at once:
+
+| | 287 machines | 910 machines |
+| --- | --- | --- |
+| p50, and p99 in a typical second | 27, and 45 to 65 | 28, and 42 to 55 |
+| p99 | 2,441 | 4,096 |
+| Failed queries | 0.49% | 0.65% |
+| A jump passed in | 4 and 6 s | 2 to 8 s |
+| The nodes' cores | 50 | 62 |
+
+Of 60,000 queries/s, 48,000 were answered. With a zone of the 910 cut off, the worst 10 s had p99 430. The benchmark could not yet spread a jump over 5 s, so these
+compare with the later sudden jumps only, which were on fewer machines.
+
 ## Steps
 
 All runs are on 89 one-core machines with two nodes each, at `--scale 0.3` with ten minutes preloaded, one run each. A line's snapshot was 3.5 MB.
@@ -41,3 +56,29 @@ Some machines were three times slower than others, and the host throttled any th
 | The busiest hubs were at 75%, and the mean at 40% | Every hub had equally many nodes | Some of a busy hub's nodes prefer their second (`26814b4`). The worst 10 s then had p99 56 |
 | A second with p50 81, long after a jump | All copies of the hot range were late together, while two holders were throttled. Hubs hedged their own clients' reads to its voters, 1,600 a second | Those reads stay on the copy too. A followed range is led from its quietest machine |
 | Holders sent 500 Raft frames a second | I suspected heartbeats. They were 7% | None here |
+| Hedges to a second hub left after 54 ms, where a read usually took 15 | The rule was made for replicas, whose delay varies more | Half the multiple (`3ce5e09`). One run each showed no clear difference |
+
+## 60,000 queries a second, on 276 machines
+
+| Run | Hubs and feeders | Copies on a hub | p99 in two steps of 30 s | Failed queries |
+| --- | --- | --- | --- | --- |
+| First | 166, some on the machines of data | 19 | Failed, and 2,933 | 32,800 |
+| `445fefa`: an invited copy needs twice the reads, roots gather entries for 6 ms, and hubs take only spare machines | Not counted | Not counted | 260 and 157 | 4 |
+
+In the first, a feeder sent 2,400 frames a second. A range that the whole tree follows costs about two cores there, whatever its reads. On the cost of
+messages alone it would need some 2,500 queries/s. It is invited far below that only to protect its voters.
+
+What remains is single slow seconds. Some come as the number of hubs grows, when nodes change hubs and new hubs load copies. In others every copy
+of the hot range is late together for about 200 ms, and a throttled leader is the suspect. Neither is proved.
+
+## Wrong answers that were not
+
+One run reported 84 wrong answers: counts too high by one, in windows that began at `now()` less ten minutes. The ten examples came from two relays, which take the keepers' median as it is.
+A node started on one client's machine showed that machine 104 ms ahead of cluster time, and the benchmark allows 100. The virtual machines had drifted apart in half an hour.
+I left the allowance alone and set the clocks before each run, and it did not recur.
+
+## Four-core machines
+
+On 58 of them, a sudden jump of 93,000 queries/s passed in about half a second, and failed no query. One trace showed a snapshot of 14 MB: the invitation came 0.14 s before
+the split that would have cut it to one line. The steady p99 of 30 to 60 was not traced. Every node there has its own clients, so the relays of the clock were the busiest machines.
+`docs/sizing.md` has the figures.
