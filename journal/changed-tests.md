@@ -138,3 +138,19 @@ ten clients, 5 s of outage, 50 ms round trip, 2,000 refusals and 100 ms. `TestAC
 | The clock's relays | `hub` `TestRelaysStayBoundedWhileNodesAreDown` has the old reach: 16 askers, up to 5,000 nodes, and up to nine tenths of them down, with as many hubs as the size calls for |
 | `torture`, the story of a late commit | Not restored. A message would need one deadline for all its statements, and a long script that had waited 400 ms in all would then be refused halfway |
 | `shoal bench --faults` | Not restored. The old client needs a failover to stall readers for under 30 ms, and it takes about 50 |
+
+## The check of the changes since `754dfa4`
+
+Someone who wrote none of them read every change to an existing test, the two sections above included. `torture` and the benchmark's checker did not change.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `sim/remove-safeguards` | Not changed when the packages moved, so it could not run | **Lost, and restored** in `dfd4b51`. All 17 removals are caught within 300 seeds |
+| `TestALastingOutageIsRefusedQuicklyUntilEvenASlowClockAnswers` | Moved from `ask` to `sim` | Stricter: the same clients, times and limits, with the real clock |
+| `ask` `TestAChangeOfTheCatalogEndsInTimeAndKeepsItsDoubt` | Its clock is silent | The same assertions. `58000` now needs that evidence, and no case here has a clock that answers |
+| `sim` `TestASlowNetworkDoesNotMakeFollowersChurn`, `simulator` `TestPoolFollowsSizeAndLoad` | 28 for 56; 90 for up to 160 | Stricter |
+| `sim` `TestSeeds` | A hot spot also invites followers, and a node's random hubs are its feeders, cycles and all | Stricter. Nodes without hubs still find feeders the old way, and no fault, check or floor changed |
+| `sim`, two scenes of a bulk load; `replica` `TestRandomFaults` | Their bodies moved into helpers | The same |
+| `replica`'s other tests | Calls follow the split of `Host` | The same |
+| `cpu`'s tests | The real collector is hidden from them | The same limits. One new test covers the collector |
+| `admission` `TestOnlyBacklogsGiveWayToQueries` | Beside queries, only tiny live requests must pass unhindered, where those of 2,000 readings had to | Weaker, as bursts are now spread by design. No fault test |

@@ -45,6 +45,12 @@ The list is from the README, and from `promises`, `writing`, `sql`, `operations`
 | 34 | Serial values rise and never repeat | Every value taken |
 | 35 | A backup that a correction overtakes fails | `backup` |
 | 36 | The released version's data opens whole, after a kill too | The released `shoal torture --cluster`, recording across the upgrade |
+| 37 | `58000` needs evidence that most voters or keepers are missing. Busy nodes and elections give `53000` | The times and nodes of `58000`, beside the list of faults; `sim` `TestStarvedNodesAreNotTakenForAMissingMajority` |
+| 38 | A statement's `now()` is no earlier than its arrival, through a hub too, so `ts <= now()` misses nothing acknowledged | A reading stamped by one node is read with `now()` through another |
+| 39 | Above 16 nodes, batched frames and syncs, and copies that come down the hubs' tree, change no answer and lose no write | The record on over 16 nodes; `sim` `TestBatching` |
+| 40 | A packed binary `COPY` stands for its rows, is counted in its tag, and may be sent again | Packed batches, counted and summed through every node |
+| 41 | The pages of a join fit together at one snapshot, in a cursor too | Joins of several pages, checked row by row while both tables change |
+| 42 | A long `IN` list means what a short one does | Lists of over 3,000 numbers |
 
 Promised, and not checked here under faults: `shoal recover`, `shoal import`, the count in the `40003` of a load of over 250,000 readings,
 the rejections `future`, `inexact` and `bad`, `/ready`, zones, the refusal of another format version, the disk's reserve and `53100`, the refusal of
