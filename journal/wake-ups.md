@@ -39,7 +39,7 @@ The last three were switched on and off from outside during one run of 5,000 que
 | Three threads, `GOGC=400` | 10 to 14 ms in most seconds, on twice the memory | 11.6 |
 | Six threads | 12 ms | 12.1 |
 
-The comment that more threads "would only spin" had never been measured at that load. Local nodes now get up to two spare threads. Long queries still keep to the
+The comment that more threads "would only spin" had never been measured at that load. Local nodes now get up to two spare threads, until they have five. Long queries still keep to the
 node's share, so that careless users on all nodes cannot fill the machine.
 
 ## Six nodes are still dearer than 0.1.0
@@ -50,7 +50,7 @@ lead doubles; 0.4 is waking threads; 0.55 is in queries, spread thinly; 0.25 is 
 | Change | Cores in the last 8 s | Verdict |
 | --- | --- | --- |
 | None, with three spare threads | 11.2 | |
-| One spare thread | 10.5, 10.9, 11.1 | Two were kept, which was not measured apart |
+| One spare thread | 10.5, 10.9, 11.1 | Chosen. With six threads, no spare took 14.3 and 15.1 cores, and two 15.1 and 15.2 |
 | All nodes tick at the same cluster time, to share syncs | 10.8, and 10.9 with one spare thread | No gain that shows, and writes were 2 ms slower |
 | Twice the heap between collections | 11.4 | No gain |
 | Profile-guided compilation, from a profile 70 commits old | 11.6, 11.6 | No gain, and a slower build |

@@ -21,8 +21,8 @@ import (
 	"shoal/internal/system/durable"
 )
 
-// maxSpareThreads covers a collection and a sync. More would only spin.
-const maxSpareThreads = 2
+// A node gets up to maxSpareThreads, for a collection and a sync, until it has enoughThreads. More would only spin.
+const maxSpareThreads, enoughThreads = 2, 5
 
 const (
 	layoutName   = "layout"
@@ -153,7 +153,8 @@ func (l *layout) node(index int, admin pki.Credentials) Node {
 	} else if os.Getenv("SHOAL_CORES") == "" {
 		// A node's long work keeps to its share of the machine, and its collections and syncs may borrow a little.
 		share := max(2, (runtime.NumCPU()+l.Nodes-1)/l.Nodes)
-		node.Argv = append(node.Argv, "--cores", strconv.Itoa(share), "--spare-threads", strconv.Itoa(min(share, maxSpareThreads, max(runtime.NumCPU()-share, 0))))
+		spare := max(min(maxSpareThreads, enoughThreads-share, runtime.NumCPU()-share), 0)
+		node.Argv = append(node.Argv, "--cores", strconv.Itoa(share), "--spare-threads", strconv.Itoa(spare))
 	}
 	if l.config.ExtraArgs != nil {
 		node.Argv = append(node.Argv, l.config.ExtraArgs(index, addresses)...)
