@@ -1,6 +1,25 @@
 # The baseline
 
-## Against release 0.1.0
+## Against release 0.1.0, after the work on speed
+
+`da6b425` was timed alternately with `a163c29`, as below but with `--duration 30s --set 'hot_spot.jump_every="12s"'`.
+
+| Three runs each, in order | `veltra`, `da6b425` | `veltra`, `a163c29` | `control-room`, `da6b425` | `control-room`, `a163c29` |
+| --- | --- | --- | --- | --- |
+| Query p50, ms | 2.8, 2.6, 2.6 | 2.8, 2.7, 2.7 | 3.1, 3.4, 3.3 | 3.1, 2.9, 2.9 |
+| Query p99 over the run, ms | 8.2, 7.1, 7.1 | 8.5, 7.6, 7.6 | 13, 15, 16 | 11, 8.9, 8.8 |
+| Query p99, worst 10 s, ms | 10.1, 7.4, 7.7 | 10.5, 8.1, 8.3 | 15, 17, 20 | 13, 9.7, 9.2 |
+| Query p99.9, ms | 32, 11, 12 | 37, 12, 13 | 21, 26, 34 | 20, 14, 13 |
+| Write p99, ms | 88, 87, 87 | 28, 26, 27 | 91, 93, 93 | 31, 27, 27 |
+| Cores | 11.0, 9.8, 9.8 | 12.6, 12.1, 12.0 | 14.7, 16.1, 15.4 | 12.7, 11.6, 11.2 |
+| Memory, GiB | 6.2, 6.3, 6.4 | 6.6, 6.6, 6.6 | 5.9, 5.8, 6.1 | 6.8, 6.8, 6.4 |
+| Seconds that the host kept the cores waiting, in the whole turn | 19, 9, 12 | 66, 8, 6 | | |
+
+No query failed, and no answer was wrong. The extra memory has gone: it was logs that were kept too long, and copies of ranges that were only warm.
+`veltra` is still half a millisecond slower at p99, and 24% dearer by the medians; [wake-ups.md](wake-ups.md#six-nodes-are-still-dearer-than-010) says where that goes.
+With six nodes on 24 pinned cores and 80,000 queries sent a second, the two answered 69,100 and 72,600, in one run each.
+
+## Against release 0.1.0, when the features were in
 
 `da6b425` was timed alternately with `0f0715f` on a 32-core virtual machine that ran nothing else, with the newer program making the load for both.
 Each turn ran both workloads, on a new cluster each:
@@ -28,7 +47,7 @@ No query failed, and no answer was wrong. `control-room` is quicker and cheaper 
 `veltra`'s queries gained nothing. By the medians they take 12% more cores and have a longer tail, though the ranges of both overlap. The [short lead](lead.md) is the likely cause: it
 sends more frames, and hides less of a stall. Memory is 3.3 to 4.2 GiB higher in every run, and I did not look for where it goes.
 
-Two minutes of history flatter `control-room` on both sides, since its windows reach back 14. [Writes alone](../docs/performance.md#writes) took 7.44 and 7.36 cores at `da6b425`,
+Two minutes of history flatter `control-room` on both sides, since its windows reach back 14. Writes alone took 7.44 and 7.36 cores at `da6b425`,
 with acknowledgements at a p99 of 76 and 80 ms. [doors.md](doors.md#where-it-ended) compares floods and backlogs.
 
 ## Release 0.1.0 against the first version
