@@ -77,7 +77,7 @@ type Pass struct {
 // age. It returns code 53000 if that takes too long. The caller must Leave once they are logged.
 func (c *Controller) AwaitPass(ctx context.Context, readings int, age time.Duration) (*Pass, error) {
 	switch {
-	case age >= backlogAge:
+	case age >= backlogAge && readings > fewReadings:
 		return c.awaitDoor(ctx, &c.backlogDoor, readings)
 	case readings > smallReadings:
 		return c.awaitDoor(ctx, &c.liveDoor, readings)

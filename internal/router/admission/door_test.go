@@ -109,6 +109,7 @@ func TestOnlyBacklogsGiveWayToQueries(t *testing.T) {
 		"small pieces of one":      {narrowReadings / 10, time.Minute, true, 250, 10},
 		"large live requests":      {wideReadings / 4, time.Second, true, 400, 4},
 		"small live requests":      {smallReadings, time.Second, false, 10_000, 100},
+		"tiny ones, however old":   {fewReadings, time.Hour, true, 10_000, 100},
 		"tiny ones beside queries": {fewReadings, time.Second, true, 10_000, 100},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -144,7 +145,7 @@ func TestRequestsThatNeverLeaveHoldUpOthersOnlyBriefly(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if _, err := c.AwaitPass(ctx, 1, time.Hour); !errors.Is(err, context.DeadlineExceeded) {
+		if _, err := c.AwaitPass(ctx, fewReadings+1, time.Hour); !errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("a request whose client left got %v", err)
 		}
 		// A lease of 314 ms lets 96 of them in within 30 s.

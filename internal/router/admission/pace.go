@@ -17,7 +17,7 @@ const (
 	burstCredit = 10 * time.Millisecond
 	// longestPace leaves a request most of its deadline.
 	longestPace = 400 * time.Millisecond
-	// fewReadings is the size up to which a request never waits.
+	// fewReadings is the size up to which a request never waits, however old its readings.
 	fewReadings = 16
 )
 
