@@ -189,14 +189,17 @@ func (j *readJob) answer(answered *call, body []byte) error {
 	j.deadline.NoteWork(reply.Work)
 	j.unpass(answered.node, answered.spans...)
 	if stamp := reply.Reading.Stamp; stamp != 0 && (len(reply.Parts) > 0 || reply.Failure != nil) {
-		if j.query.Stamp != 0 && j.query.Stamp != stamp {
+		// Only the first reading judges the guess. Results may have been consumed since.
+		if j.query.Stamp == 0 {
+			if err := j.asker.confirm(j.snapshot, reply.Reading); err != nil {
+				return err
+			}
+			j.query.Stamp = stamp
+		}
+		if j.query.Stamp != stamp {
 			// Another hub has answered first, for another stamp.
 			return nil
 		}
-		if err := j.asker.confirm(j.snapshot, reply.Reading); err != nil {
-			return err
-		}
-		j.query.Stamp = stamp
 	}
 	j.relayed += reply.Relayed
 	j.direct = j.direct || (answered.relayed && len(reply.Refusals) > 0)

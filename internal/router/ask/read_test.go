@@ -1,0 +1,33 @@
+package ask
+
+import (
+	"testing"
+
+	"shoal/internal/clock"
+	"shoal/internal/contract/backend"
+	"shoal/internal/router/protocol"
+	"shoal/internal/router/sched"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+// A wrong guess starts the statement again, which would send the first hub's rows twice.
+func TestASecondHubCannotUndoAConfirmedGuess(t *testing.T) {
+	const now, stamp = 1e15, 7
+	for name, second := range map[string]clock.Reading{
+		"a newer catalog": {Stamp: stamp, Wall: now, Version: 1},
+		"another time":    {Stamp: stamp, Wall: now - 1e6},
+	} {
+		a, span, consumed := New(Config{Scheduler: sched.New()}), keys.Point(keys.Device("p", "l", "d")), 0
+		j := &readJob{snapshot: &backend.Snapshot{Now: now, Catalog: new(catalog.Catalog), Guess: new(backend.Guess)}}
+		j.reset(a, []keys.Span{span}, false)
+		j.hubs, j.consume = []topology.NodeID{2, 3}, func(protocol.Part) error { consumed++; return nil }
+		for i, reading := range []clock.Reading{{Stamp: stamp, Wall: now}, second} {
+			reply := protocol.ReadReply{Reading: reading, Parts: []protocol.Part{{Spans: []keys.Span{span}}}}
+			if err := j.answer(&call{node: j.hubs[i], note: a.ranges.of(nil)}, reply.Append(nil)); err != nil || consumed != 1 {
+				t.Errorf("%s: reply %d gave %v, with %d results consumed", name, i+1, err, consumed)
+			}
+		}
+	}
+}
