@@ -58,6 +58,8 @@ type Clock interface {
 	Read(ctx context.Context) (clock.Reading, error)
 	// Await returns once some read of the clock has returned at least stamp.
 	Await(ctx context.Context, stamp topology.Stamp) error
+	// Raise makes later reads push the keepers to at least these values.
+	Raise(stamp topology.Stamp, version uint64)
 	// Silence returns how long the keepers have been asked without a majority answering.
 	Silence() time.Duration
 	// Walls returns the wall times of a Reading as this node knows them, or zeros.

@@ -91,15 +91,13 @@ func (e *fetch) chooseHub(key keys.Key, now time.Duration, bounded bool) (chosen
 }
 
 // Guess returns a snapshot with no stamp, as backend.Guesser describes, if the node has hubs.
-func (a *Asker) Guess(ctx context.Context) (backend.Snapshot, bool) {
+func (a *Asker) Guess(context.Context) (backend.Snapshot, bool) {
 	wall, safe := a.config.Clock.Walls()
 	if len(a.currentHubs()) == 0 || wall == 0 {
 		return backend.Snapshot{}, false
 	}
 	guess := &backend.Guess{At: a.now()}
-	snapshot, err := a.SnapshotAt(ctx, clock.Reading{Wall: wall, SafeWall: safe})
-	snapshot.Guess = guess
-	return snapshot, err == nil
+	return backend.Snapshot{Now: wall, SafeNow: safe, Catalog: a.config.Catalogs.Catalog(), Guess: guess}, true
 }
 
 // Forwards reports whether the node has hubs.
@@ -120,7 +118,7 @@ func (a *Asker) Confirm(ctx context.Context, snapshot *backend.Snapshot) error {
 // confirm takes a read of the clock that began after the guess was made.
 func (a *Asker) confirm(snapshot *backend.Snapshot, reading clock.Reading) error {
 	behind := time.Duration(reading.Wall-snapshot.Now) * time.Microsecond
-	if reading.Version > snapshot.Catalog.Version || behind < -guessSlack || behind > a.now()-snapshot.Guess.At+guessSlack {
+	if reading.Version != snapshot.Catalog.Version || behind < -guessSlack || behind > a.now()-snapshot.Guess.At+guessSlack {
 		return backend.ErrWrongGuess
 	}
 	snapshot.Guess.Stamp = reading.Stamp

@@ -1,7 +1,10 @@
 package ask
 
 import (
+	"context"
+	"errors"
 	"testing"
+	"time"
 
 	"shoal/internal/clock"
 	"shoal/internal/contract/backend"
@@ -29,5 +32,39 @@ func TestASecondHubCannotUndoAConfirmedGuess(t *testing.T) {
 				t.Errorf("%s: reply %d gave %v, with %d results consumed", name, i+1, err, consumed)
 			}
 		}
+	}
+}
+
+// risingClock carries one more version of the catalog at each read.
+type risingClock struct {
+	Clock
+	version uint64
+}
+
+func (c *risingClock) Read(context.Context) (clock.Reading, error) {
+	c.version++
+	return clock.Reading{Stamp: 1, Version: c.version}, nil
+}
+
+func (*risingClock) Raise(topology.Stamp, uint64) {}
+
+func (*risingClock) Silence() time.Duration { return 0 }
+
+type fixedCatalog struct {
+	Catalogs
+	current *catalog.Catalog
+}
+
+func (c fixedCatalog) Catalog() *catalog.Catalog { return c.current }
+
+func TestACatalogIsNotUsedBeforeTheClockCarriesIt(t *testing.T) {
+	keepers, newest := new(risingClock), &catalog.Catalog{Version: 3}
+	a := New(Config{Scheduler: sched.New(), Clock: keepers, Catalogs: fixedCatalog{current: newest}})
+	if snapshot, err := a.Snapshot(t.Context()); err != nil || snapshot.Catalog != newest || keepers.version != newest.Version {
+		t.Errorf("a snapshot ended with %v when the clock carried version %d", err, keepers.version)
+	}
+	guess := backend.Snapshot{Catalog: newest, Guess: &backend.Guess{At: a.now()}}
+	if err := a.confirm(&guess, clock.Reading{Stamp: 1, Version: 2}); !errors.Is(err, backend.ErrWrongGuess) {
+		t.Errorf("a guess that was ahead of the clock gave %v", err)
 	}
 }

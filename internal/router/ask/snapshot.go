@@ -35,6 +35,11 @@ func (a *Asker) SnapshotBy(ctx context.Context, read ClockRead) (backend.Snapsho
 // SnapshotAt is SnapshotBy with a read that has already been answered.
 func (a *Asker) SnapshotAt(ctx context.Context, reading clock.Reading) (backend.Snapshot, error) {
 	current, err := a.catalogAt(ctx, reading.Version)
+	// A change that the clock does not carry yet could be missed by a later statement on another node.
+	for carried := reading; err == nil && carried.Version < current.Version; {
+		a.config.Clock.Raise(0, current.Version)
+		carried, err = a.ReadClock(ctx)
+	}
 	if err != nil {
 		return backend.Snapshot{}, err
 	}
