@@ -154,3 +154,4 @@ Someone who wrote none of them read every change to an existing test, the two se
 | `replica`'s other tests | Calls follow the split of `Host` | The same |
 | `cpu`'s tests | The real collector is hidden from them | The same limits. One new test covers the collector |
 | `admission` `TestOnlyBacklogsGiveWayToQueries` | Beside queries, only tiny live requests must pass unhindered, where those of 2,000 readings had to | Weaker, as bursts are now spread by design. No fault test |
+| `admission` `TestRequestsThatNeverLeaveHoldUpOthersOnlyBriefly` | Its waiting request has 17 readings, not one, which no longer waits | The same |

@@ -170,6 +170,52 @@ a whole message would refuse long scripts on a healthy cluster.
 Over 800 nodes of another cluster were running on the machine's other cores and the same disk, at a load of about 270. No earlier run had such a stall. It may have been the machine. It may
 also be the collapsing of huge pages, which involves every core, though 919 collapses at a load of 165 to 300 took 49 ms at most.
 
+## The check with power cuts on 18 nodes
+
+Nine two-core machines in three zones held two nodes each, so hubs, followers and batching were on. TLS was off, and the retention 12 hours. One machine of eight cores ran
+`shoal bench --faults --scale 0.2` with a jump every 20 s, `shoal torture --url --keep-going`, and a throwaway client for items 37, 38 and 40 to 42. That client is not in the tree, and was not shown to be able to fail.
+**A fifth of `veltra` is not full load**, though with the other clients it took p99 to between 0.1 and 1 s in most seconds.
+
+| Plan | Faults, in order |
+| --- | --- |
+| A, 330 s | A power cut on the founder; a hub's machine cut off; a power cut on all; a machine that is not heard; a pause; a clock a day ahead; a power cut and an empty folder; a zone cut off for 28 s; a machine that does not hear; a power cut on all while one is cut off, after which the founder returns late; a power cut on one |
+| B, 270 or 300 s | A machine loses power for 74 s, and another zone is cut off for 30 s as its repair starts; a restart with a clock a day behind; an empty folder, and 5 s later two power cuts on all; all zones parted; a pause of 24 s; a power cut on all |
+
+| Commit | Plan | Benchmark's seed | Operations recorded | Readings audited | Result |
+| --- | --- | --- | --- | --- | --- |
+| `a163c29` | A | 533858483 | 55,891 | 98,455,289 | Passed |
+| `a163c29` | B, on the same cluster | 381003509 | 49,619 | 95,381,104 | **Failed**: one `58000` after 2.005 s. Nothing lost or wrong |
+| `341dcc2` | B | 12847057 | 46,447 | 92,107,301 | Passed |
+| `0b55afb` | B | 615293216 | 46,660 | 91,994,927 | Passed |
+
+At `a163c29`, the throwaway client got `58000` only from nodes that were cut off, for ranges that had lost two voters, and in the first seconds after a restart of all. In plan B, 36 ranges
+had no majority, and all served again once the zone was back. `shoal.ranges` showed no other range without a leader in two samples running.
+
+### What failed
+
+| Found at | By | Fault | Fix |
+| --- | --- | --- | --- |
+| `a163c29` | Plan B | An `INSERT` of four readings, retried until they were 28 s old, was refused late. Such a request is a backlog: it queues at the door, and its deadline starts again afterwards. In an outage, refused backlogs fill that queue. Beside 60 of them, one old reading was refused after 3.0 to 3.2 s, and a live one after 1.5 | **In part**, `341dcc2`: up to 16 readings never queue. With 17 and 1,000 it still takes 3.0 and 3.4 s. `promises.md` now states that limit. A whole fix must refuse a queued request once its range is known to lack a majority |
+| Before `0802d80` | `go test` on two cores, in `hubs` | **A wrong answer.** A second hub's reply could fail a guess after rows had been sent, so the statement started again and sent them twice | `0802d80`. `ask` `TestASecondHubCannotUndoAConfirmedGuess` |
+| Before `0b55afb` | `hubs` on starved nodes | **A stale answer.** An unacknowledged `ADD COLUMN` was seen on one node and then missed on another | `0b55afb`. `ask` `TestACatalogIsNotUsedBeforeTheClockCarriesIt` |
+
+The runs in this section missed both wrong answers, although the code had them. Both showed only on starved nodes, so a check should include those.
+
+### On one machine of eight cores
+
+| Commit | Run | Seed | Operations | Result |
+| --- | --- | --- | --- | --- |
+| `7399db8` | `lost-majority` and `hubs`; `random` on 18 nodes for 100 s | 39860738; 502686284 | | Passed |
+| `7399db8` | Simulation; `remove-safeguards` | 30,001 to 31,000 | | Passed; all 17 caught, once the script was mended |
+| `a163c29` | Every scenario | 901947837 | 235,540 | Passed |
+| `a163c29` | `random` on 18 nodes, 5 min; `repair` on 18, 3 min; `hubs`, 3 min | 525976093; 139757067; 946195368 | 94,342; 68,824; 101,235 | Passed |
+| `a163c29` | Simulation | 40,001 to 44,000 | | Passed |
+| `341dcc2` | Every scenario, in two parts; simulation | 589819140, 387440595; 50,001 to 50,500 | | Passed |
+| `0802d80` | `hubs` for 100 s, on four cores and on eight | 881837827; 481483578 | | Passed |
+| `0b55afb` | Every scenario, in two parts, the last four for 40 s each; simulation | 291725036, 800854569; 60,001 to 60,500 | | Passed |
+
+Three more runs of `shoal torture` were stopped early, with no violation seen: one to free the machine, and two that had been started without the fix.
+
 ## The check of the first release
 
 Each run had virtual machines of eight cores to itself. Two changes came after `afd6f46`: `a83b3a8` in how a local cluster picks its ports,
