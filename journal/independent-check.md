@@ -214,7 +214,8 @@ The runs in this section missed both wrong answers, although the code had them. 
 | `0802d80` | `hubs` for 100 s, on four cores and on eight | 881837827; 481483578 | | Passed |
 | `0b55afb` | Every scenario, in two parts, the last four for 40 s each; simulation | 291725036, 800854569; 60,001 to 60,500 | | Passed |
 
-Three more runs of `shoal torture` were stopped early, with no violation seen: one to free the machine, and two that had been started without the fix.
+Three more runs of `shoal torture` were stopped early: one to free the machine, and two that had been started without the fix. One of those reported three nodes
+that "ended by themselves", with status 0, on the SIGTERM that stopped the run.
 
 ## The check of the first release
 
