@@ -86,3 +86,15 @@ saturated at 24 cores before they reached the full load, and so were 1,000.
 The clock still has its own two messages for a relay, with its own hedge and its own test of silence. It uses the same tree of hubs. Sending
 rounds as ordinary router calls would remove one hedger and one failure detector, but would put two more goroutine switches at each level of every
 query's path, and the router's hedge comes later than the clock's 6 ms. It was not built.
+
+## Two wrong answers on starved nodes
+
+Thousands of seeds and every torture run on roomy machines passed. Torture's `hubs` scenario, with 19 nodes on two cores, did not.
+
+| Seen | Cause | Change |
+| --- | --- | --- |
+| Once, the first branch of a `UNION ALL` came twice | A hedged read can get two replies with the same stamp, since both hubs ask one relay. The second was checked against the guess again, after rows had gone out, and a wrong guess starts the statement again | Only the first reading judges the guess (`0802d80`) |
+| Five times in 14 runs of 70 s, a column that was still being added showed on one node, and then not on another | A node used a catalog that was newer than its read of the clock | A snapshot waits until the clock carries its catalog's version (`0b55afb`). 14 more runs had none |
+
+The first cause is inferred. It fits the rows, and a unit test shows it, but in 14 runs a second reply had the same stamp 18 times and would never have failed the check.
+The simulation missed both because it has no SQL layer to start again, and compares catalogs only with acknowledged changes. Nearly all those runs also had late or needless `53000`s, as starved nodes do.

@@ -68,3 +68,17 @@ func TestACatalogIsNotUsedBeforeTheClockCarriesIt(t *testing.T) {
 		t.Errorf("a guess that was ahead of the clock gave %v", err)
 	}
 }
+
+func TestPartsOfAnotherStampAreDropped(t *testing.T) {
+	a, consumed := New(Config{Scheduler: sched.New()}), 0
+	spans := []keys.Span{keys.Point(keys.Device("p", "l", "d1")), keys.Point(keys.Device("p", "l", "d3"))}
+	j := &readJob{snapshot: &backend.Snapshot{Catalog: new(catalog.Catalog), Guess: new(backend.Guess)}}
+	j.reset(a, spans, false)
+	j.hubs, j.consume = []topology.NodeID{2, 3}, func(protocol.Part) error { consumed++; return nil }
+	for i, hub := range j.hubs {
+		reply := protocol.ReadReply{Reading: clock.Reading{Stamp: topology.Stamp(i + 1)}, Parts: []protocol.Part{{Spans: spans[i : i+1]}}}
+		if err := j.answer(&call{node: hub, note: a.ranges.of(nil)}, reply.Append(nil)); err != nil || consumed != 1 {
+			t.Errorf("reply %d gave %v, with %d results consumed", i+1, err, consumed)
+		}
+	}
+}
