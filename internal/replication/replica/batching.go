@@ -36,8 +36,9 @@ func (c *closer) isBatched() bool { return c.batched && c.closesAhead() }
 // all of them, but they wait for the tick's own sync, so as to take its answers along.
 func (h *Host) sendDue() {
 	d, f := &h.disk, &h.frames
-	if (d.awaited || h.ticked || !h.settings.Batch) && d.startWrite() && h.ticked && h.settings.Batch {
-		f.held = true
+	if d.awaited || h.ticked || !h.settings.Batch {
+		started := d.startWrite()
+		f.held = f.held || started && h.ticked && h.settings.Batch
 	}
 	f.due, h.ticked = f.due || h.ticked, false
 	for _, p := range h.liveness.peers {
