@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"math"
 	"slices"
 
@@ -173,14 +174,15 @@ func (v *View) loadDictionary(prefix []byte, code int64) error {
 	last.texts = last.texts[:0]
 	err := v.scanChains(dictionaryKey(prefix, code), prefixEnd(prefix), func(key, encoded []byte) (bool, error) {
 		var chain rows.Chain
+		// A forgotten sensor's dictionaries are empty chains until the next save, and may lie among its new ones.
 		if err := chain.Decode(encoded); err != nil || chain.Empty() {
-			return false, err
+			return err == nil, err
 		}
 		return false, last.decode(key, chain.At(noStamp))
 	})
 	err = cmp.Or(err, v.checkUnexpired(last.table))
 	if err == nil && !last.holds(code) {
-		return v.store.readFailed(wire.ErrMalformed)
+		return fmt.Errorf("a reading of table %d has the code %d, which stands for no text", last.table, code)
 	}
 	return err
 }
