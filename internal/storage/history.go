@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
@@ -255,6 +256,7 @@ func (h *history) prepare(task *cpu.Task, g gap) error {
 		return r.store.Err()
 	}
 	var w series.Writer
+	var leaving []series.Snapshot
 	archive := archiver{store: r.store}
 	for _, e := range r.published.Load().groups {
 		for _, t := range e.layout.Load().tables() {
@@ -263,6 +265,9 @@ func (h *history) prepare(task *cpu.Task, g gap) error {
 				snapshot := column.Snapshot()
 				archive.target = target{e.line, e.layout.Load(), t.id, t.sensors[i]}
 				w.Flush(snapshot, e.line.phase(t.sensors[i]), &archive)
+				if snapshot.Leaving() {
+					leaving = append(leaving, snapshot)
+				}
 			}
 		}
 		// A flush may wait for the writer, which may wait for this core.
@@ -271,11 +276,26 @@ func (h *history) prepare(task *cpu.Task, g gap) error {
 		yield(task)
 	}
 	task.Pause()
-	if err := r.store.writer.submit(newJob(nil))(); err != nil {
+	if err := errors.Join(r.store.writer.submit(newJob(nil))(), r.store.awaitArchived(leaving)); err != nil {
 		return err
 	}
 	h.flushed.Store(appends)
 	return nil
+}
+
+// awaitArchived waits until the disk has the blocks that some snapshots count as archived. A command
+// shows a fold at once, but hands its blocks to the writer only when it ends.
+func (s *Store) awaitArchived(snapshots []series.Snapshot) error {
+	for _, snapshot := range snapshots {
+		for snapshot.Leaving() && s.Err() == nil {
+			select {
+			case <-s.closing:
+				return ErrRetired
+			case <-time.After(time.Millisecond):
+			}
+		}
+	}
+	return s.Err()
 }
 
 func (h *history) Fill(piece []byte) error {

@@ -14,3 +14,6 @@ func (s Snapshot) Unarchived(slot Slot) int64 {
 	}
 	return s.staying(slot)[0].Last
 }
+
+// Leaving reports whether some blocks that count as archived have yet to be written.
+func (s Snapshot) Leaving() bool { return s.leaving != nil && !s.leaving.Load() }
