@@ -55,15 +55,6 @@ func (s *Session) TakeTurn(ctx context.Context) (end func()) {
 	}
 }
 
-// Suspend is for a Sink that lets other statements run before it returns. It returns what wait does.
-func (s *Session) Suspend(wait func(struct{}) bool) bool {
-	task := s.task
-	task.Pause()
-	s.task = nil
-	defer func() { s.task = task }()
-	return wait(struct{}{})
-}
-
 // scan finds a text's first statement. A long text waits for its turn.
 func (s *Session) scan(text string, source *parse.Statement) (next int, found bool, err error) {
 	if len(text) >= largeTextBytes {
@@ -112,7 +103,10 @@ func (x *execution) Sessions() *activity.Registry {
 // Caller implements system.Session.
 func (x *execution) Caller() (caller activity.Caller, isAdmin bool) {
 	s := x.session
-	return activity.Caller{Name: s.user, Token: s.isToken}, s.role(x.config().Schema.Catalog()) == catalog.AdminRole
+	if !s.rightsAreFresh {
+		s.refreshRights(x.ctx)
+	}
+	return activity.Caller{Name: s.user, Token: s.isToken}, s.role(s.newestCatalog()) == catalog.AdminRole
 }
 
 // Warn implements system.Session.

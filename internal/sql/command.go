@@ -40,7 +40,7 @@ func (x *execution) define(tree *pg.Node) (tag string, err error) {
 	if x.alone() {
 		err = x.ChangeCatalog(edit)
 	} else {
-		err = x.editPrivately(edit)
+		err = x.editPrivately(x.session.asRole(s.Role(), edit))
 	}
 	for _, notice := range notices {
 		x.notice("%s", notice)

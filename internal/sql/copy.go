@@ -130,7 +130,7 @@ func (c *copyIn) run(x *execution) (tag string, err error) {
 	if err != nil {
 		return "", err
 	}
-	decoder, err := copyformat.NewDecoder(input, c.layout, x.env.Zone)
+	decoder, err := copyformat.NewDecoder(&authorizedInput{input, x, x.started}, c.layout, x.env.Zone)
 	if err != nil {
 		return "", err
 	}

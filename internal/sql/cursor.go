@@ -10,6 +10,8 @@ import (
 
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/plan"
+	"shoal/internal/system/memory"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
@@ -33,6 +35,9 @@ type cursor struct {
 	// savepoints is how many the transaction had at the declaration.
 	savepoints int
 	held       bool
+	// role is what the query needs, and batch the memory of the rows that it gave last.
+	role  catalog.Role
+	batch memory.Reservation
 
 	next   func() ([][]types.Value, bool)
 	stop   func()
@@ -46,6 +51,7 @@ func (c *cursor) close() {
 	c.cancel()
 	c.stop()
 	c.unread = nil
+	c.batch.Release()
 }
 
 // closeCursors closes the cursors that match.
@@ -117,7 +123,7 @@ func (x *execution) declare(name string, columns []Column, held bool, query *pro
 	if err != nil {
 		return err
 	}
-	c, own := &cursor{name: name, columns: columns, savepoints: len(t.savepoints), held: held}, *x
+	c, own := &cursor{name: name, columns: columns, savepoints: len(t.savepoints), held: held, role: x.role, batch: x.session.Reserve(memory.Results)}, *x
 	own.ctx, c.cancel = context.WithCancel(context.WithoutCancel(x.ctx))
 	task := x.config().CPU.Start(own.ctx, x.session.user)
 	own.ctx, own.env.Session = task, &own
@@ -159,13 +165,22 @@ func (x *execution) fetch(node *pg.FetchStmt) error {
 	if c == nil {
 		return errNoCursor(node.Portalname)
 	}
+	if err := x.reauthorize(c.role); err != nil {
+		return err
+	}
 	defer context.AfterFunc(x.ctx, c.cancel)()
 	for x.rows < node.HowMany {
 		if len(c.unread) == 0 {
 			var more bool
 			c.unread, more = c.next()
 			if !more {
+				c.batch.Release()
 				return c.err
+			}
+			if err := c.batch.Resize(Footprint(c.unread)); err != nil {
+				c.close()
+				c.err = err
+				return err
 			}
 		}
 		count := min(int64(len(c.unread)), node.HowMany-x.rows)

@@ -73,6 +73,7 @@ type Observation struct {
 type Engine struct {
 	config Config
 	cache  planCache
+	plans  keptPlans
 	// counters holds a *counter for the id of each sequence that has been used.
 	counters sync.Map
 	// holds has the *hold of each session as a key.
@@ -88,7 +89,7 @@ func NewEngine(config Config) *Engine {
 	}
 	config.Schema, config.Writer = recordingSchema{config.Schema, config.Record}, pausingWriter{config.Writer}
 	sessions := activity.NewRegistry(activity.Config{Node: config.Node, Catalog: config.Schema.Catalog, Memory: config.Memory, Peers: config.Peers})
-	return &Engine{sessions: sessions, config: config}
+	return &Engine{sessions: sessions, config: config, plans: keptPlans{users: map[string]*userPlans{}}}
 }
 
 // NewCatalog returns the catalog of a new cluster: its tables, and no users yet.
@@ -97,11 +98,17 @@ func NewCatalog() (*catalog.Catalog, error) { return define.NewCatalog() }
 // roleFunc returns the role that a catalog gives a session, or 0 if it has been revoked.
 type roleFunc func(*catalog.Catalog) catalog.Role
 
-// NewSession starts a session for a user who has logged in. The parameters are those
+// NewSession starts a session for the user who now has a name. The parameters are those
 // of PostgreSQL's start-up message.
 func (e *Engine) NewSession(user string, parameters map[string]string) (*Session, error) {
-	first := e.config.Schema.Catalog().Users[user]
-	s, err := e.newSession(user, func(c *catalog.Catalog) catalog.Role {
+	return e.NewUserSession(e.config.Schema.Catalog(), user, parameters)
+}
+
+// NewUserSession is NewSession for a user whose password was checked in the given catalog.
+// A later user of the same name is someone else.
+func (e *Engine) NewUserSession(checked *catalog.Catalog, user string, parameters map[string]string) (*Session, error) {
+	first := checked.Users[user]
+	s, err := e.newSession(checked, user, func(c *catalog.Catalog) catalog.Role {
 		if now := c.Users[user]; first != nil && now != nil && now.ID == first.ID {
 			return now.Role
 		}
@@ -121,10 +128,10 @@ func (e *Engine) NewSession(user string, parameters map[string]string) (*Session
 	return s, nil
 }
 
-// NewTokenSession starts a session for the holder of the token with the given name.
-func (e *Engine) NewTokenSession(token string) (*Session, error) {
-	first := e.config.Schema.Catalog().Tokens[token]
-	s, err := e.newSession(token, func(c *catalog.Catalog) catalog.Role {
+// NewTokenSession starts a session for the holder of a token that was checked in the given catalog.
+func (e *Engine) NewTokenSession(checked *catalog.Catalog, token string) (*Session, error) {
+	first := checked.Tokens[token]
+	s, err := e.newSession(checked, token, func(c *catalog.Catalog) catalog.Role {
 		if now := c.Tokens[token]; first != nil && now != nil && now.Hash == first.Hash {
 			return now.Role
 		}
@@ -138,12 +145,12 @@ func (e *Engine) NewTokenSession(token string) (*Session, error) {
 	return s, nil
 }
 
-func (e *Engine) newSession(user string, role roleFunc) (*Session, error) {
-	initial := role(e.config.Schema.Catalog())
+func (e *Engine) newSession(checked *catalog.Catalog, user string, role roleFunc) (*Session, error) {
+	s := &Session{engine: e, user: user, role: role, confirmed: checked, statements: map[string]*Prepared{}, timeoutsVersion: privateVersion}
+	initial := role(s.newestCatalog())
 	if initial == 0 {
 		return nil, errRevoked(user)
 	}
-	s := &Session{engine: e, user: user, role: role, statements: map[string]*Prepared{}, timeoutsVersion: privateVersion}
 	s.startup = settings.Defaults(user, initial == catalog.AdminRole, &s.timeouts)
 	s.settings = sessionSettings{s.startup, s.startup}
 	return s, nil

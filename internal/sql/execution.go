@@ -42,6 +42,13 @@ type execution struct {
 	inherited time.Duration
 	// last is set if an implicit transaction ends with this statement.
 	last bool
+	// timer ends the statement after timeout, unless it is nil.
+	timer   *time.Timer
+	timeout time.Duration
+	// awaitFetch is set for a query that is opened, until its first fetch.
+	awaitFetch func(struct{}) bool
+	// role is the strongest that the statement has needed.
+	role catalog.Role
 
 	snapshot backend.Snapshot
 	// catalog includes the transaction's own changes.
@@ -120,11 +127,9 @@ func contain(err *error) {
 
 // execute runs a statement, and tells the sink if it succeeds.
 func (x *execution) execute(p *Prepared, args []types.Value) error {
-	if timeout := x.session.settings.current.Timeouts().Statement; timeout > 0 {
-		var cancel context.CancelFunc
-		x.ctx, cancel = context.WithTimeoutCause(x.ctx, timeout, sqlstate.Errorf(sqlstate.Canceled, "canceling statement due to statement timeout"))
-		defer cancel()
-	}
+	defer x.startTimeout()()
+	x.session.running, x.session.rightsAreFresh = x, false
+	defer func() { x.session.running = nil }()
 	t := &x.session.transaction
 	unsaved := t.hasWork()
 	x.session.held.noteWork()
@@ -150,7 +155,7 @@ func (x *execution) execute(p *Prepared, args []types.Value) error {
 func (x *execution) planAndRun(p *Prepared, args []types.Value) (tag string, err error) {
 	defer contain(&err)
 	defer x.planning.Release()
-	if x.guess(p) {
+	if x.awaitFetch == nil && x.guess(p) {
 		tag, err = x.runGuessed(p, args)
 		if !errors.Is(err, backend.ErrWrongGuess) {
 			return tag, err
@@ -236,6 +241,11 @@ func (x *execution) replan(p *Prepared) error {
 	if p.described && !slices.Equal(x.columns(s), p.Columns) {
 		return errResultChanged()
 	}
+	if p.keepers > 0 {
+		if err := x.session.keepPlan(p, s); err != nil {
+			return err
+		}
+	}
 	p.statement = s
 	return nil
 }
@@ -248,6 +258,9 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 	s := p.statement
 	if len(args) != len(s.parameters) {
 		return "", sqlstate.Errorf(pgerrcode.UndefinedParameter, "the statement has %d parameters, and %d were given", len(s.parameters), len(args))
+	}
+	if x.snapshot.Catalog != nil && x.session.transaction.snapshot.Catalog != nil {
+		x.session.refreshRights(x.ctx)
 	}
 	x.session.join(x.snapshot)
 	if err := x.authorize(s.role); err != nil {
@@ -268,7 +281,7 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 
 // authorize checks the session's role in the newest catalog at hand.
 func (x *execution) authorize(needed catalog.Role) error {
-	newest := x.config().Schema.Catalog()
+	newest := x.session.newestCatalog()
 	if c := x.snapshot.Catalog; c != nil && c.Version > newest.Version {
 		newest = c
 	}
@@ -276,7 +289,7 @@ func (x *execution) authorize(needed catalog.Role) error {
 	if err := x.session.authorize(newest, needed); err != nil {
 		return err
 	}
-	t.role, x.writes = max(t.role, needed), x.writes || needed > catalog.ReadRole
+	t.role, x.role, x.writes = max(t.role, needed), max(x.role, needed), x.writes || needed > catalog.ReadRole
 	return nil
 }
 
@@ -343,7 +356,7 @@ func (x *execution) Admin() backend.Admin { return x.config().Admin }
 // ChangeCatalog implements system.Session.
 func (x *execution) ChangeCatalog(edit func(*catalog.Catalog) error) error {
 	x.session.recent = sharedSnapshot{}
-	return x.config().Schema.ChangeCatalog(x.ctx, edit)
+	return x.config().Schema.ChangeCatalog(x.ctx, x.session.asRole(x.role, edit))
 }
 
 // SafeNow implements system.Session.
@@ -373,6 +386,9 @@ func (x *execution) Sleep(d time.Duration) error {
 	cpu.From(x.ctx).Pause()
 	select {
 	case <-time.After(d):
+		if x.role > catalog.ReadRole {
+			return x.reauthorize(x.role)
+		}
 		return nil
 	case <-x.ctx.Done():
 		return x.ctx.Err()

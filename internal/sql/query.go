@@ -55,7 +55,11 @@ func (x *execution) query(p *program, emit func([][]types.Value) error) error {
 	if err != nil {
 		return err
 	}
-	return compiled.Run(x.ctx, x.queryEnv(p), emit)
+	env := x.queryEnv(p)
+	if err := x.pauseIfOpened(); err != nil {
+		return err
+	}
+	return compiled.Run(x.ctx, env, emit)
 }
 
 // queryStored runs a program over the snapshot alone.

@@ -34,8 +34,13 @@ type Session struct {
 	isToken bool
 	role    roleFunc
 	entry   *activity.Entry
-	// task is that of the statement which is running.
-	task *cpu.Task
+	// task and running are those of the statement which is running.
+	task    *cpu.Task
+	running *execution
+	// confirmed is the catalog that the role was last confirmed in. rightsAreFresh says that
+	// the running statement has done so.
+	confirmed      *catalog.Catalog
+	rightsAreFresh bool
 	// changes is the memory of the transaction's writes, and prepared that of statements.
 	changes, prepared memory.Reservation
 	// timeouts are those of the session's user, as of that version of the catalog.
@@ -87,6 +92,10 @@ type Prepared struct {
 	// is told the columns.
 	described bool
 	weight    int
+	// bytes and the plan charged count toward the budget while a name or a portal keeps the statement.
+	bytes   int64
+	charged *statement
+	keepers int
 	// waited is how long the cluster held up the preparing, which ended at describedAt.
 	waited      time.Duration
 	describedAt time.Time
@@ -198,7 +207,7 @@ func (s *Session) prepare(ctx context.Context, name, text string, parameterTypes
 			return nil, locate(err, text[:source.Offset])
 		}
 	}
-	if err := s.prepared.Resize(int64(preparedBytes * (s.preparedWeight + p.weight))); err != nil {
+	if err := s.chargePrepared(p, source); err != nil {
 		return nil, err
 	}
 	s.statements[strings.Clone(name)], s.preparedWeight = p, s.preparedWeight+p.weight
@@ -217,7 +226,7 @@ func (s *Session) Statement(name string) (*Prepared, error) {
 func (s *Session) CloseStatement(name string) {
 	if p := s.statements[name]; p != nil {
 		s.preparedWeight -= p.weight
-		_ = s.prepared.Resize(min(int64(preparedBytes*s.preparedWeight), s.prepared.Bytes())) // Shrinking cannot fail.
+		s.Release(p)
 		delete(s.statements, name)
 	}
 }
@@ -262,7 +271,9 @@ func (s *Session) Close() {
 	s.rollback()
 	s.transaction.closeCursors(everyCursor)
 	s.releaseUnused()
-	s.prepared.Release()
+	for name := range s.statements {
+		s.CloseStatement(name)
+	}
 	s.entry.Remove()
 }
 
@@ -326,6 +337,11 @@ func (s *Session) snapshot(ctx context.Context, started time.Time) (backend.Snap
 	if s.transaction.snapshot.Catalog != nil {
 		return s.transaction.snapshot, nil
 	}
+	return s.freshSnapshot(ctx, started)
+}
+
+// freshSnapshot returns one that holds all that was acknowledged before the statement arrived.
+func (s *Session) freshSnapshot(ctx context.Context, started time.Time) (backend.Snapshot, error) {
 	if started.Sub(s.recent.since) >= maxSharedAge {
 		s.recent = sharedSnapshot{}
 	}

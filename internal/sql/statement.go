@@ -35,6 +35,8 @@ type statement struct {
 	readsTime bool
 	// onlyReads is set for a query that may start under a guessed snapshot.
 	onlyReads bool
+	// isQuery is set for any query by itself.
+	isQuery bool
 	// endsTransaction is set if the statement may run in a failed transaction.
 	endsTransaction bool
 	// borrowedColumns is set for EXECUTE and FETCH, whose columns are another statement's.
@@ -47,6 +49,7 @@ type statement struct {
 	shape string
 	// size is the plan's number of parts, and weight its share of the cache.
 	size, weight int
+	bytes        int64
 }
 
 // statement returns the plan of a text.
@@ -65,6 +68,7 @@ func (e *Engine) statement(c *catalog.Catalog, source *parse.Statement, declared
 	if err := p.plan(tree); err != nil {
 		return nil, err
 	}
+	p.bytes = p.footprint(source)
 	if !p.mayHoldSecret {
 		e.cache.add(source, p.statement)
 	}
@@ -137,6 +141,7 @@ func (p *planner) plan(tree *pg.Node) error {
 		if define.Tag(tree) == "" {
 			query, err := p.planQuery(tree)
 			p.dependencies = newDependencies(p.catalog, p.relations)
+			p.isQuery = p.change == nil
 			p.onlyReads = err == nil && p.change == nil && p.role == catalog.ReadRole && len(query.tables) > 0 && !query.virtual && !p.hasEffects
 			return err
 		}

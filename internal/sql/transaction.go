@@ -113,8 +113,10 @@ func (s *Session) rollback() {
 func (s *Session) commit(ctx context.Context) error {
 	t := &s.transaction
 	if t.hasWork() {
-		s.recent = sharedSnapshot{}
-		err := s.authorize(s.engine.config.Schema.Catalog(), t.role)
+		if backend.TimesheetOf(ctx) == nil {
+			ctx = backend.WithArrival(ctx, arrival(time.Now()))
+		}
+		err := s.confirmRole(ctx, t.role)
 		if err == nil {
 			err = t.save(ctx, s.engine)
 		}
@@ -132,9 +134,6 @@ func (s *Session) commit(ctx context.Context) error {
 // save stores the catalog's changes, then the rows, and then the readings. Each of
 // the first two is atomic. It succeeds only if the tables outlast it.
 func (t *transaction) save(ctx context.Context, e *Engine) error {
-	if backend.TimesheetOf(ctx) == nil {
-		ctx = backend.WithArrival(ctx, arrival(time.Now()))
-	}
 	// Each step checks its own tables, but must not start if a later one is bound to fail.
 	if len(t.edits) == 0 && len(t.writes.log) > 0 && len(t.writes.readings) > 0 {
 		if err := t.checkTablesNow(ctx, e); err != nil {

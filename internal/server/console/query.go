@@ -9,6 +9,7 @@ import (
 	"shoal/internal/sql"
 	"shoal/internal/sql/activity"
 	"shoal/internal/sql/auth"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
@@ -38,13 +39,14 @@ type column struct {
 }
 
 // Query runs statements with the caller's own role, in a session that lasts one call.
-func (c *Console) Query(ctx context.Context, caller auth.Identity, text string) *Result {
+// checked is the catalog that vouched for the caller.
+func (c *Console) Query(ctx context.Context, checked *catalog.Catalog, caller auth.Identity, text string) *Result {
 	sink := &resultSink{mayAbandon: !strings.Contains(strings.TrimRight(text, "; \t\r\n"), ";")}
 	var err error
 	if caller.Token {
-		sink.session, err = c.Engine.NewTokenSession(caller.Name)
+		sink.session, err = c.Engine.NewTokenSession(checked, caller.Name)
 	} else {
-		sink.session, err = c.Engine.NewSession(caller.Name, nil)
+		sink.session, err = c.Engine.NewUserSession(checked, caller.Name, nil)
 	}
 	if err == nil {
 		defer sink.session.Close()

@@ -24,5 +24,5 @@ func (a *api) serveConsoleSQL(w http.ResponseWriter, r *http.Request, from calle
 		writeError(w, http.StatusRequestEntityTooLarge, "the statement is over the console's limit of 1 MiB")
 		return
 	}
-	writeJSON(w, http.StatusOK, a.Console.Query(r.Context(), from.Identity, string(text)))
+	writeJSON(w, http.StatusOK, a.Console.Query(r.Context(), from.snapshot.Catalog, from.Identity, string(text)))
 }

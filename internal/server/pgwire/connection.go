@@ -18,6 +18,7 @@ import (
 	"shoal/internal/server/poller"
 	"shoal/internal/sql"
 	"shoal/internal/sql/activity"
+	"shoal/internal/system/memory"
 	"shoal/internal/values/sqlstate"
 )
 
@@ -55,6 +56,9 @@ type connection struct {
 	statement context.Context
 	simple    resultSink
 	portals   map[string]*portal
+	// portalMemory is the sum of the portals' bytes. unopened is the last query bound, until it has a snapshot.
+	portalMemory memory.Reservation
+	unopened     *portal
 	// skipping is set from an error in the extended protocol until the next Sync.
 	skipping bool
 
@@ -155,7 +159,9 @@ func (c *connection) dispatch(message pgproto3.FrontendMessage) {
 	case *pgproto3.Close:
 		c.closeObject(message)
 	case *pgproto3.Flush:
-		err = c.flush()
+		if err = c.openPortal(); err == nil {
+			err = c.flush()
+		}
 	default:
 		c.broken = sqlstate.Errorf(pgerrcode.ProtocolViolation, "message %T is not supported here", message)
 	}
@@ -170,7 +176,16 @@ func (c *connection) dispatch(message pgproto3.FrontendMessage) {
 
 func (c *connection) runSimple(text string) {
 	c.closePortal("")
-	if err := c.session.Run(c.statement, text, &c.simple); err != nil {
+	c.simple.sawIdle = false
+	err := c.openPortal()
+	if err == nil {
+		err = c.session.Run(c.statement, text, &c.simple)
+	}
+	if c.simple.sawIdle {
+		// Their transaction has ended, even if the text went on to begin another.
+		c.closePortals()
+	}
+	if err != nil {
 		c.sendError("ERROR", err)
 	}
 	c.sendReady()
@@ -181,7 +196,7 @@ func (c *connection) sync() {
 	if c.session.Status() == sql.Idle {
 		c.closePortals()
 	}
-	if err := c.session.Sync(c.statement); err != nil {
+	if err := cmp.Or(c.openPortal(), c.session.Sync(c.statement)); err != nil {
 		c.sendError("ERROR", err)
 	}
 	c.sendReady()

@@ -1,7 +1,6 @@
 package pgwire
 
 import (
-	"iter"
 	"slices"
 	"strings"
 
@@ -9,28 +8,9 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"shoal/internal/sql"
-	"shoal/internal/system/memory"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
-
-// maxPortals bounds the portals that one transaction holds open.
-const maxPortals = 1000
-
-// portal is a prepared statement with its arguments. It lasts until its
-// transaction ends.
-type portal struct {
-	statement *sql.Prepared
-	arguments []types.Value
-	held      memory.Reservation
-	sink      resultSink
-	// resume and abandon are set once the portal has run under a row limit. Its
-	// statement then lives in a coroutine, which yields each time it fills the limit.
-	resume  func() (struct{}, bool)
-	abandon func()
-	outcome error
-	done    bool
-}
 
 func (c *connection) parse(message *pgproto3.Parse) error {
 	parameters := make([]types.Type, len(message.ParameterOIDs))
@@ -72,21 +52,10 @@ func (c *connection) bind(message *pgproto3.Bind) error {
 	if err != nil {
 		return err
 	}
-	c.closePortal(name)
-	p := &portal{
-		statement: statement,
-		arguments: arguments,
-		held:      c.session.Reserve(memory.Statements),
-		sink:      resultSink{connection: c, columns: statement.Columns, formats: message.ResultFormatCodes},
-	}
-	bytes := 0
-	for _, argument := range arguments {
-		bytes += argument.Footprint()
-	}
-	if err := p.held.Resize(int64(bytes)); err != nil {
+	sink := resultSink{connection: c, columns: statement.Columns, formats: message.ResultFormatCodes}
+	if err := c.addPortal(name, &portal{statement: statement, arguments: arguments, sink: sink}); err != nil {
 		return err
 	}
-	c.portals[name] = p
 	c.send(&pgproto3.BindComplete{})
 	return nil
 }
@@ -169,29 +138,13 @@ func (c *connection) execute(message *pgproto3.Execute) error {
 	if p.resume != nil && c.session.Status() == sql.FailedTransaction {
 		return sqlstate.Errorf(pgerrcode.InFailedSQLTransaction, "portal %q cannot go on in a transaction that has failed", name)
 	}
-	if limit == 0 && p.resume == nil || p.statement.Columns == nil {
-		p.done = true
-		if c.syncIsNext() {
-			return c.session.ExecuteAndSync(c.statement, p.statement, p.arguments, &p.sink)
-		}
-		if c.broken != nil {
-			return c.broken
-		}
-		return c.session.Execute(c.statement, p.statement, p.arguments, &p.sink)
+	if c.unopened == p {
+		c.unopened = nil
 	}
-	if p.resume == nil {
-		p.resume, p.abandon = iter.Pull(func(suspend func(struct{}) bool) {
-			p.sink.suspend = suspend
-			p.outcome = c.session.Execute(c.statement, p.statement, p.arguments, &p.sink)
-		})
+	if err := c.openPortal(); err != nil {
+		return err
 	}
-	p.sink.limit, p.sink.sent = limit, 0
-	if _, suspended := p.resume(); suspended {
-		c.send(&pgproto3.PortalSuspended{})
-		return nil
-	}
-	p.done = true
-	return p.outcome
+	return c.runPortal(p, limit)
 }
 
 func (c *connection) closeObject(message *pgproto3.Close) {
@@ -201,29 +154,4 @@ func (c *connection) closeObject(message *pgproto3.Close) {
 		c.session.CloseStatement(message.Name)
 	}
 	c.send(&pgproto3.CloseComplete{})
-}
-
-func (c *connection) portal(name string) (*portal, error) {
-	if p := c.portals[name]; p != nil {
-		return p, nil
-	}
-	return nil, sqlstate.Errorf(pgerrcode.InvalidCursorName, "portal %q does not exist", name)
-}
-
-func (c *connection) closePortal(name string) {
-	p := c.portals[name]
-	if p == nil {
-		return
-	}
-	if p.abandon != nil {
-		p.abandon()
-	}
-	p.held.Release()
-	delete(c.portals, name)
-}
-
-func (c *connection) closePortals() {
-	for name := range c.portals {
-		c.closePortal(name)
-	}
 }

@@ -38,11 +38,14 @@ type resultSink struct {
 	connection *connection
 	columns    []sql.Column
 	formats    formats
-	// Once sent reaches a limit above zero, suspend is called. It returns false if
-	// the portal was closed instead of resumed.
+	// Once sent reaches a limit above zero, atLimit is called with the rows at hand. It
+	// returns nil when the portal goes on.
 	limit, sent int
-	suspend     func(struct{}) bool
-	abandoned   bool
+	atLimit     func(rows [][]types.Value) error
+	batchIsNew  bool
+	// sawIdle says that a statement has ended outside a transaction block.
+	sawIdle   bool
+	abandoned bool
 }
 
 func (s *resultSink) Columns(columns []sql.Column) error {
@@ -53,10 +56,13 @@ func (s *resultSink) Columns(columns []sql.Column) error {
 
 func (s *resultSink) Rows(rows [][]types.Value) error {
 	c := s.connection
+	s.batchIsNew = true
 	for _, row := range rows {
-		if s.limit > 0 && s.sent == s.limit && !c.session.Suspend(s.suspend) {
-			s.abandoned = true
-			return sql.ErrAbandoned
+		if s.limit > 0 && s.sent == s.limit {
+			if err := s.atLimit(rows); err != nil {
+				s.abandoned = true
+				return err
+			}
 		}
 		s.sent++
 		c.out = s.appendRow(c.out, row)
@@ -93,6 +99,7 @@ func (s *resultSink) appendRow(out []byte, row []types.Value) []byte {
 }
 
 func (s *resultSink) Complete(tag string) error {
+	s.sawIdle = s.sawIdle || s.connection.session.Status() == sql.Idle
 	switch {
 	case s.abandoned:
 	case tag == "":

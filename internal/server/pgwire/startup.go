@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"cmp"
 	"crypto/tls"
 	"io"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"shoal/internal/sql/auth"
 	"shoal/internal/system/memory"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 )
 
@@ -39,15 +41,16 @@ func (c *connection) startUp() error {
 		return sqlstate.Errorf(pgerrcode.TooManyConnections, "this node has its limit of %d connections; connect to another", MaxConnections)
 	}
 	c.negotiateVersion(startup)
-	if err := c.authenticate(user); err != nil {
+	checked, err := c.authenticate(user)
+	if err != nil {
 		return err
 	}
-	if c.session, err = c.server.config.Engine.NewSession(user, startup.Parameters); err != nil {
+	if c.session, err = c.server.config.Engine.NewUserSession(checked, user, startup.Parameters); err != nil {
 		return err
 	}
 	c.id.Store(c.session.ProcessID())
 	c.session.Attach(c, c.raw.RemoteAddr().String())
-	c.raw.Waiter, c.in.held = c, c.session.Reserve(memory.Statements)
+	c.raw.Waiter, c.in.held, c.portalMemory = c, c.session.Reserve(memory.Statements), c.session.Reserve(memory.Statements)
 	c.send(&pgproto3.BackendKeyData{ProcessID: c.id.Load(), SecretKey: c.cancelKey[:]})
 	c.sendReady()
 	return c.broken
@@ -97,48 +100,58 @@ func (c *connection) negotiateVersion(startup *pgproto3.StartupMessage) {
 	}
 }
 
-func (c *connection) authenticate(name string) error {
+// authenticate returns a catalog in which the client's password is the user's.
+func (c *connection) authenticate(name string) (*catalog.Catalog, error) {
 	refusal := sqlstate.Errorf(pgerrcode.InvalidPassword, "password authentication failed for user %q", name)
 	known, current := auth.CurrentCatalog(c.statement, c.server.config.Reader, c.server.config.Schema)
 	if !current {
 		refusal = sqlstate.Errorf(pgerrcode.CannotConnectNow, auth.Unconfirmed)
 	}
-	verifier := ""
-	if user := known.Users[name]; user != nil {
-		verifier = user.Verifier
-	}
-	stored, err := auth.ParseVerifier(verifier)
+	user := cmp.Or(known.Users[name], new(catalog.User))
+	stored, err := auth.ParseVerifier(user.Verifier)
 	if err != nil {
 		stored = auth.Decoy(c.server.decoySecret, name)
 	}
+	signature, proven := c.converse(stored)
+	if proven {
+		// The client may have taken its time, and the password have been changed meanwhile.
+		known, _ = auth.CurrentCatalog(c.statement, c.server.config.Reader, c.server.config.Schema)
+		if now := known.Users[name]; now != nil && now.ID == user.ID && now.Verifier == user.Verifier {
+			c.send(&pgproto3.AuthenticationSASLFinal{Data: []byte(signature)})
+			c.send(&pgproto3.AuthenticationOk{})
+			return known, nil
+		}
+	}
+	if c.broken == nil {
+		c.server.config.Log.Warn("a login failed", "user", name, "client", c.raw.RemoteAddr())
+	}
+	return nil, refusal
+}
+
+// converse runs SCRAM up to its last message, which it returns if the client has proved its password.
+func (c *connection) converse(stored scram.StoredCredentials) (signature string, proven bool) {
 	server, err := scram.SHA256.NewServer(func(string) (scram.StoredCredentials, error) { return stored, nil })
 	if err != nil {
-		return err
+		return "", false
 	}
 	conversation := server.NewConversation()
 
 	message, err := c.challenge(new(pgproto3.SASLInitialResponse), &pgproto3.AuthenticationSASL{AuthMechanisms: []string{scramMechanism}})
 	first, ok := message.(*pgproto3.SASLInitialResponse)
 	if err != nil || !ok || first.AuthMechanism != scramMechanism {
-		return refusal
+		return "", false
 	}
 	reply, err := conversation.Step(string(first.Data))
 	if err != nil {
-		return refusal
+		return "", false
 	}
 	message, err = c.challenge(new(pgproto3.SASLResponse), &pgproto3.AuthenticationSASLContinue{Data: []byte(reply)})
 	proof, ok := message.(*pgproto3.SASLResponse)
 	if err != nil || !ok {
-		return refusal
+		return "", false
 	}
-	reply, err = conversation.Step(string(proof.Data))
-	if err != nil || !conversation.Valid() {
-		c.server.config.Log.Warn("a login failed", "user", name, "client", c.raw.RemoteAddr())
-		return refusal
-	}
-	c.send(&pgproto3.AuthenticationSASLFinal{Data: []byte(reply)})
-	c.send(&pgproto3.AuthenticationOk{})
-	return nil
+	signature, err = conversation.Step(string(proof.Data))
+	return signature, err == nil && conversation.Valid()
 }
 
 func (c *connection) challenge(answer pgproto3.FrontendMessage, message pgproto3.BackendMessage) (pgproto3.FrontendMessage, error) {

@@ -8,15 +8,15 @@ import (
 	"shoal/internal/values/catalog"
 )
 
-// currentCatalogWait bounds the wait for the clock, so that a login still works,
+// CurrentCatalogWait bounds the wait for the clock, so that a login still works,
 // and can show what is wrong, while the cluster has no majority.
-const currentCatalogWait = 200 * time.Millisecond
+const CurrentCatalogWait = 200 * time.Millisecond
 
 // CurrentCatalog returns the catalog to check credentials against, and whether it holds
 // every grant and revocation acknowledged before the call. If not, it is this node's own
 // copy, which cannot show that credentials are wrong.
 func CurrentCatalog(ctx context.Context, reader backend.Reader, schema backend.Schema) (_ *catalog.Catalog, current bool) {
-	ctx, cancel := context.WithTimeout(ctx, currentCatalogWait)
+	ctx, cancel := context.WithTimeout(ctx, CurrentCatalogWait)
 	defer cancel()
 	if snapshot, err := reader.Snapshot(ctx); err == nil {
 		return snapshot.Catalog, true

@@ -59,7 +59,11 @@ func ResolveFunction(name string, args []types.Type, argNames []string) (*builti
 		return nil, err
 	}
 	return builtin.NewSessionFunction(name, chosen.Args, chosen.Result, func(env *builtin.Env, args []types.Value) (types.Value, error) {
-		return run(env.Session.(Session), args)
+		session := env.Session.(Session)
+		if err := session.ConfirmAdmin(); err != nil {
+			return types.Null(), err
+		}
+		return run(session, args)
 	}), nil
 }
 

@@ -36,6 +36,8 @@ type Session interface {
 	LastCorrections() (map[catalog.TableID]topology.Stamp, error)
 	// SafeNow returns the time that freeing goes by.
 	SafeNow() (int64, error)
+	// ConfirmAdmin fails unless the caller has the role admin at this moment.
+	ConfirmAdmin() error
 	// ChangeCatalog commits a change by itself.
 	ChangeCatalog(edit func(*catalog.Catalog) error) error
 	// Sessions is the way to the cluster's sessions, and Caller who asks for them.

@@ -1,0 +1,162 @@
+package pgwire_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"shoal/internal/server/node"
+	"shoal/internal/server/node/nodetest"
+)
+
+func must(t *testing.T, connection *pgx.Conn, text string) {
+	t.Helper()
+	if _, err := connection.Exec(t.Context(), text); err != nil {
+		t.Fatalf("%s: %v", text, err)
+	}
+}
+
+func connectAs(t *testing.T, cluster *nodetest.Cluster, user, password string) *pgx.Conn {
+	t.Helper()
+	config, _ := pgx.ParseConfig(cluster.SQLURL(0))
+	config.User, config.Password = user, password
+	connection, err := pgx.ConnectConfig(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = connection.Close(t.Context()) })
+	return connection
+}
+
+func openPortal(t *testing.T, connection *pgx.Conn, name, query string) {
+	t.Helper()
+	if got := exchange(t, connection, &pgproto3.Parse{Query: query}, &pgproto3.Bind{DestinationPortal: name}, &pgproto3.Sync{}); got != "ParseComplete BindComplete T" {
+		t.Fatalf("%s: %s", query, got)
+	}
+}
+
+func expectFetch(t *testing.T, connection *pgx.Conn, name string, rows uint32, want string) {
+	t.Helper()
+	if got := exchange(t, connection, &pgproto3.Execute{Portal: name, MaxRows: rows}, &pgproto3.Sync{}); got != want {
+		t.Errorf("portal %q gave %s, want %s", name, got, want)
+	}
+}
+
+func TestPortalEndsWithItsRole(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	admin := cluster.Connect(0)
+	must(t, admin, "CREATE USER planner PASSWORD 'secret'")
+	planner := connectAs(t, cluster, "planner", "secret")
+	for _, fetched := range []bool{false, true} {
+		must(t, admin, "GRANT admin TO planner")
+		must(t, planner, "ROLLBACK; BEGIN")
+		openPortal(t, planner, "p", "SELECT name FROM shoal.users ORDER BY 1")
+		if fetched {
+			expectFetch(t, planner, "p", 1, `["admin"] PortalSuspended T`)
+		}
+		must(t, admin, "REVOKE admin FROM planner")
+		expectFetch(t, planner, "p", 1, "42501 E")
+	}
+}
+
+func TestPortalShowsTheRowsAsOfItsBind(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	reader, other := cluster.Connect(0), cluster.Connect(0)
+	must(t, other, "CREATE TABLE inbox (id int PRIMARY KEY); CREATE TABLE tickets (id serial PRIMARY KEY); INSERT INTO inbox VALUES (1), (2)")
+	must(t, reader, "BEGIN; INSERT INTO inbox VALUES (3)")
+	openPortal(t, reader, "first", "SELECT id FROM inbox ORDER BY 1")
+	openPortal(t, reader, "unread", "SELECT nextval('tickets_id_seq')")
+	must(t, other, "DELETE FROM inbox WHERE id = 1")
+	exchange(t, reader, &pgproto3.Parse{Query: "SELECT id FROM inbox ORDER BY 1"}, &pgproto3.Bind{DestinationPortal: "second"},
+		&pgproto3.Parse{Query: "DELETE FROM inbox"}, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Sync{})
+	expectFetch(t, reader, "first", 2, `["1"] ["2"] PortalSuspended T`)
+	expectFetch(t, reader, "first", 0, `["3"] CommandComplete T`)
+	expectFetch(t, reader, "second", 0, `["2"] ["3"] CommandComplete T`)
+	if got := exchange(t, reader, &pgproto3.Query{String: "COMMIT; SELECT nextval('tickets_id_seq')"}); !strings.Contains(got, `["1"]`) {
+		t.Errorf("a portal that was never fetched has run: %s", got)
+	}
+}
+
+func TestTimeoutAndCancelAreForEachFetchOfAPortal(t *testing.T) {
+	connection := nodetest.Start(t, 1).Connect(0)
+	must(t, connection, "BEGIN; SET statement_timeout = '1s'")
+	openPortal(t, connection, "p", "SELECT n FROM generate_series(1, 5000) n")
+	expectFetch(t, connection, "p", 1, `["1"] PortalSuspended T`)
+	_ = connection.PgConn().CancelRequest(t.Context())
+	time.Sleep(1200 * time.Millisecond)
+	if got := exchange(t, connection, &pgproto3.Execute{Portal: "p"}, &pgproto3.Sync{}); !strings.HasSuffix(got, `["5000"] CommandComplete T`) {
+		t.Errorf("after a pause, the portal gave ...%s", got[max(len(got)-40, 0):])
+	}
+	openPortal(t, connection, "slow", "SELECT pg_sleep(60)")
+	expectFetch(t, connection, "slow", 1, "57014 E")
+}
+
+func TestLoneUpdateUnderARowLimitMeetsNoConflict(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	admin := cluster.Connect(0)
+	must(t, admin, "CREATE TABLE counter (id int PRIMARY KEY, n int); INSERT INTO counter VALUES (1, 0), (2, 0)")
+	var clients sync.WaitGroup
+	for range 4 {
+		connection := cluster.Connect(0)
+		clients.Go(func() {
+			for range 20 {
+				got := exchange(t, connection, &pgproto3.Parse{Query: "UPDATE counter SET n = n + 1 RETURNING n"}, &pgproto3.Bind{}, &pgproto3.Execute{MaxRows: 1}, &pgproto3.Sync{})
+				if !strings.HasSuffix(got, `"] PortalSuspended I`) {
+					t.Errorf("got %s", got)
+					return
+				}
+			}
+		})
+	}
+	clients.Wait()
+	if got := exchange(t, admin, &pgproto3.Query{String: "SELECT n FROM counter"}); got != `RowDescription ["80"] ["80"] CommandComplete I` {
+		t.Errorf("the counters are %s", got)
+	}
+}
+
+func TestWhatASessionKeepsCountsTowardTheBudget(t *testing.T) {
+	cluster := nodetest.Start(t, 1, func(c *node.Config) { c.MemoryBytes = 192 << 20 })
+	type messages = []pgproto3.FrontendMessage
+	megabyte := strings.Repeat("x", 1<<20)
+	// Each round keeps at least that many bytes, so the budget is spent after a known number.
+	for name, load := range map[string]struct {
+		bytes int
+		round func(id string) messages
+	}{
+		"the rest of a suspended portal's batch": {10_000_000, func(id string) messages {
+			return messages{&pgproto3.Parse{Query: "SELECT repeat('x', 10000) || g FROM generate_series(1, 9999) g"}, &pgproto3.Bind{DestinationPortal: id}, &pgproto3.Execute{Portal: id, MaxRows: 1}}
+		}},
+		"the rest of a cursor's batch": {40_000_000, func(id string) messages {
+			return messages{&pgproto3.Parse{Query: "DECLARE " + id + " CURSOR FOR SELECT repeat('x', 40000) || g FROM generate_series(1, 9999) g"}, &pgproto3.Bind{}, &pgproto3.Execute{},
+				&pgproto3.Parse{Query: "MOVE " + id}, &pgproto3.Bind{}, &pgproto3.Execute{}}
+		}},
+		"a portal's statement": {1 << 20, func(id string) messages {
+			return messages{&pgproto3.Parse{Query: "SELECT length('" + megabyte + "')"}, &pgproto3.Bind{DestinationPortal: id}}
+		}},
+		"a portal's name": {1 << 20, func(id string) messages {
+			return messages{&pgproto3.Parse{Query: "SELECT 1"}, &pgproto3.Bind{DestinationPortal: id + megabyte}}
+		}},
+		"declared parameters": {256_000, func(id string) messages {
+			return messages{&pgproto3.Parse{Name: id, Query: "SELECT 1 AS " + id, ParameterOIDs: slices.Repeat([]uint32{23}, 32000)}}
+		}},
+		"plans": {200_000, func(id string) messages {
+			return messages{&pgproto3.Parse{Name: id, Query: "SELECT 1 AS " + id + strings.Repeat(",*", 100) + " FROM work_orders"}}
+		}},
+	} {
+		connection, got := cluster.Connect(0), ""
+		must(t, connection, "BEGIN")
+		for i := 0; i <= 192<<20/load.bytes && (got == "" || strings.HasSuffix(got, " T")); i++ {
+			got = exchange(t, connection, append(load.round(fmt.Sprint("n", i)), &pgproto3.Sync{})...)
+		}
+		if !strings.Contains(got, "53200") && !strings.Contains(got, "54000") && !strings.Contains(got, "53000") {
+			t.Errorf("%s: the whole budget is used, and the reply is %.80s", name, got)
+		}
+		_ = connection.Close(t.Context())
+	}
+}

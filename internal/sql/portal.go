@@ -1,0 +1,84 @@
+package sql
+
+import (
+	"context"
+	"time"
+
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
+)
+
+// IsQuery reports whether the statement only returns rows, and so can be opened.
+func (p *Prepared) IsQuery() bool { return p.statement != nil && p.statement.isQuery }
+
+// Open is Execute for a query whose rows will be asked for later. It fixes what the query sees, and
+// then suspends it as Suspend does, before anything is read or computed.
+func (s *Session) Open(ctx context.Context, p *Prepared, args []types.Value, sink Sink, wait func(struct{}) bool) error {
+	task := s.begin(ctx, p.source.Text)
+	defer s.end(task)
+	x := s.newExecution(task, p.source, sink)
+	x.awaitFetch = wait
+	x.continueFrom(p)
+	return s.failed(x.execute(p, args))
+}
+
+// pauseIfOpened holds an opened query's snapshot until its first fetch.
+func (x *execution) pauseIfOpened() error {
+	wait := x.awaitFetch
+	if wait == nil {
+		return nil
+	}
+	x.awaitFetch, x.streams = nil, true
+	s := x.session
+	s.streaming++
+	s.hold(x.snapshot)
+	s.held.noteIdle()
+	defer func() { s.held.noteWork() }()
+	err := s.Suspend(wait)
+	x.started = time.Now()
+	return err
+}
+
+// Suspend is for a Sink that lets other statements run before it returns. The statement's timeout
+// starts anew afterwards. It returns ErrAbandoned if wait returns false.
+func (s *Session) Suspend(wait func(struct{}) bool) error {
+	task, x := s.task, s.running
+	task.Pause()
+	s.task, s.running = nil, nil
+	if x.timer != nil {
+		x.timer.Stop()
+	}
+	resumed := wait(struct{}{})
+	s.task, s.running, s.rightsAreFresh = task, x, false
+	if x.timer != nil {
+		x.timer.Reset(x.timeout)
+	}
+	if !resumed {
+		return ErrAbandoned
+	}
+	return x.reauthorize(x.role)
+}
+
+// startTimeout applies statement_timeout until stop is called.
+func (x *execution) startTimeout() (stop func()) {
+	if x.timeout = x.session.settings.current.Timeouts().Statement; x.timeout <= 0 {
+		return func() {}
+	}
+	var cancel context.CancelCauseFunc
+	x.ctx, cancel = context.WithCancelCause(x.ctx)
+	x.timer = time.AfterFunc(x.timeout, func() {
+		cancel(sqlstate.Errorf(sqlstate.Canceled, "canceling statement due to statement timeout"))
+	})
+	return func() {
+		x.timer.Stop()
+		cancel(nil)
+	}
+}
+
+// Footprint returns the memory that rows take.
+func Footprint(rows [][]types.Value) (bytes int64) {
+	for _, row := range rows {
+		bytes += int64(footprint(row))
+	}
+	return bytes
+}

@@ -1,0 +1,101 @@
+package sql_test
+
+import (
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/sql"
+	"shoal/internal/sql/sqltest"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
+)
+
+// laggingSchema is a node whose own copy of the catalog hears of no change.
+type laggingSchema struct {
+	*sqltest.Cluster
+	own *catalog.Catalog
+}
+
+func (s laggingSchema) Catalog() *catalog.Catalog { return s.own }
+
+// plannerOnLaggingNode returns a session of the first admin, and one of the admin "planner" on such a node.
+func plannerOnLaggingNode(t *testing.T) (c *sqltest.Cluster, admin, planner *sqltest.Session) {
+	c = sqltest.New(t)
+	admin = c.Session(t)
+	admin.Must("CREATE USER planner PASSWORD 'secret' IN ROLE admin")
+	c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: c, Schema: laggingSchema{c, c.Catalog()}, Admin: c})
+	return c, admin, c.SessionOf(t, "planner")
+}
+
+func TestRevocationHoldsForWhatWasBegunBefore(t *testing.T) {
+	const (
+		revoke, drop   = "REVOKE write FROM planner", "DROP USER planner"
+		denied, gone   = pgerrcode.InsufficientPrivilege, pgerrcode.InvalidAuthorizationSpecification
+		repeatableRead = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM equipment"
+	)
+	for _, test := range []struct {
+		before, change, after string
+		want                  sqlstate.Code
+	}{
+		{"DECLARE later CURSOR WITH HOLD FOR SELECT shoal.create_token('back', 'admin')", revoke, "FETCH later", denied},
+		{"DECLARE later CURSOR WITH HOLD FOR SELECT shoal.split('p')", revoke, "MOVE later", denied},
+		{"BEGIN; DECLARE later CURSOR FOR SELECT name FROM shoal.users; FETCH later", revoke, "FETCH later", denied},
+		{"DECLARE later CURSOR WITH HOLD FOR SELECT * FROM equipment", drop, "FETCH later", gone},
+		{"BEGIN; GRANT admin TO planner", revoke, "COMMIT", denied},
+		{"BEGIN; INSERT INTO equipment VALUES ('p', 'l', 'd')", drop, "COMMIT", gone},
+		{"BEGIN; INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 1)", revoke, "COMMIT", denied},
+		{repeatableRead, revoke, "SELECT shoal.create_token('back', 'admin')", denied},
+		{repeatableRead, revoke, "SELECT name FROM shoal.users", denied},
+		{repeatableRead, drop, "SELECT count(*) FROM equipment", gone},
+	} {
+		_, admin, planner := plannerOnLaggingNode(t)
+		planner.Must(test.before)
+		admin.Must(test.change)
+		if _, err := planner.Run(test.after); !sqlstate.Is(err, test.want) {
+			t.Errorf("%s; then %s; then %s: got %v, want %s", test.before, test.change, test.after, err, test.want)
+		}
+	}
+}
+
+func TestDefinitionChecksTheRoleInTheCatalogThatItChanges(t *testing.T) {
+	for _, text := range []string{"GRANT admin TO planner", "BEGIN; GRANT admin TO planner; COMMIT", "SELECT shoal.create_token('back', 'admin')"} {
+		c, admin, planner := plannerOnLaggingNode(t)
+		c.BeforeWrite = func() error {
+			c.BeforeWrite = nil
+			admin.Must("REVOKE write FROM planner")
+			return nil
+		}
+		_, err := planner.Run(text)
+		expectCode(t, err, pgerrcode.InsufficientPrivilege)
+	}
+}
+
+func TestRevokedAdminCannotSeeOtherSessions(t *testing.T) {
+	c, admin, planner := plannerOnLaggingNode(t)
+	c.Session(t).Must("SELECT 'private'")
+	admin.Must("REVOKE admin FROM planner")
+	expect(t, planner, "SELECT query FROM pg_stat_activity WHERE usename = 'admin'", "<insufficient privilege>")
+}
+
+// readerAfter is input that arrives once something else has happened.
+type readerAfter struct {
+	happen func()
+	io.Reader
+}
+
+func (r readerAfter) Read(into []byte) (int, error) {
+	r.happen()
+	return r.Reader.Read(into)
+}
+
+func TestCopyThatIsKeptOpenEndsWithItsRole(t *testing.T) {
+	for table, line := range map[string]string{"equipment (plant, line, device)": "p\tl\td\n", "readings": "p\tl\td\ts\t2024-01-01\t1\n"} {
+		_, admin, planner := plannerOnLaggingNode(t)
+		input := readerAfter{func() { admin.Must("REVOKE write FROM planner; SELECT pg_sleep(0.03)") }, strings.NewReader(line)}
+		expectCode(t, planner.Session.Run(t.Context(), "COPY "+table+" FROM STDIN", &sqltest.Sink{Input: input}), pgerrcode.InsufficientPrivilege)
+		expect(t, admin, "SELECT count(*) FROM "+strings.Fields(table)[0], "0")
+	}
+}
