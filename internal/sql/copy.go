@@ -10,13 +10,14 @@ import (
 	"shoal/internal/sql/bind"
 	"shoal/internal/sql/copyformat"
 	"shoal/internal/sql/plan"
+	"shoal/internal/system/memory"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
 
-// copyRows is how many rows are decoded before they get their defaults together.
-const copyRows = 1024
+// Up to copyRows rows, of about copyBytes, are decoded before they get their defaults together.
+const copyRows, copyBytes = 1024, 256 << 10
 
 func (p *planner) planCopy(node *pg.CopyStmt) error {
 	if !node.IsFrom {
@@ -130,7 +131,9 @@ func (c *copyIn) run(x *execution) (tag string, err error) {
 	if err != nil {
 		return "", err
 	}
-	decoder, err := copyformat.NewDecoder(&authorizedInput{input, x, x.started}, c.layout, x.env.Zone)
+	charged := &chargedInput{&authorizedInput{input, x, x.started}, x.session.Reserve(memory.Statements)}
+	defer charged.held.Release()
+	decoder, err := copyformat.NewDecoder(charged, c.layout, x.env.Zone)
 	if err != nil {
 		return "", err
 	}
@@ -140,6 +143,21 @@ func (c *copyIn) run(x *execution) (tag string, err error) {
 		err = c.copyRows(x, decoder)
 	}
 	return countTag("COPY", x.rows), err
+}
+
+// chargedInput counts the memory of a Decoder, which asks for as much again as it holds of a long line.
+type chargedInput struct {
+	io.Reader
+	held memory.Reservation
+}
+
+func (c *chargedInput) Read(into []byte) (int, error) {
+	// The line is in memory as it was, as it has grown, and as fields.
+	const copies, usualBytes = 5, 64 << 10
+	if err := c.held.Resize(max(c.held.Bytes(), copies*int64(len(into)-usualBytes))); err != nil {
+		return 0, err
+	}
+	return c.Reader.Read(into)
 }
 
 func (c *copyIn) copyRows(x *execution, decoder *copyformat.Decoder) error {
@@ -194,7 +212,7 @@ func (c *copyIn) copyReadings(x *execution, decoder *copyformat.Decoder) error {
 func (c *copyIn) decode(x *execution, decoder *copyformat.Decoder, inspect func(), skip func(*copyformat.LineError) error, take func(row []types.Value, line int) error) error {
 	fields, row := make([]types.Value, len(c.load.Positions)), make([]types.Value, len(c.Table.Columns))
 	var lines []int
-	for count := 1; ; count++ {
+	for count, bytes := 1, 0; ; count++ {
 		err := decoder.Next(fields)
 		if err == nil {
 			inspect()
@@ -207,6 +225,7 @@ func (c *copyIn) decode(x *execution, decoder *copyformat.Decoder, inspect func(
 			err = take(row, decoder.Line())
 		case err == nil:
 			x.input, lines = append(x.input, slices.Clone(fields)), append(lines, decoder.Line())
+			bytes += footprint(fields)
 		case errors.Is(err, io.EOF):
 			return c.complete(x, lines, take)
 		default:
@@ -214,8 +233,8 @@ func (c *copyIn) decode(x *execution, decoder *copyformat.Decoder, inspect func(
 				err = skip(malformed)
 			}
 		}
-		if err == nil && count%copyRows == 0 {
-			err, lines = c.complete(x, lines, take), lines[:0]
+		if err == nil && (count%copyRows == 0 || bytes >= copyBytes) {
+			err, lines, bytes = c.complete(x, lines, take), lines[:0], 0
 		}
 		if err != nil {
 			return err
@@ -228,7 +247,7 @@ func (c *copyIn) complete(x *execution, lines []int, take func(row []types.Value
 	if len(lines) == 0 {
 		return x.ctx.Err()
 	}
-	defer func() { x.input = x.input[:0] }()
+	defer func() { x.input = slices.Delete(x.input, 0, len(x.input)) }()
 	return x.query(c.query, divertedSink{take: func(row []types.Value) error {
 		line := lines[0]
 		lines = lines[1:]

@@ -121,7 +121,7 @@ func TestLoneUpdateUnderARowLimitMeetsNoConflict(t *testing.T) {
 }
 
 func TestWhatASessionKeepsCountsTowardTheBudget(t *testing.T) {
-	cluster := nodetest.Start(t, 1, func(c *node.Config) { c.MemoryBytes = 192 << 20 })
+	cluster := nodetest.Start(t, 1, func(c *node.Config) { c.MemoryBytes = 256 << 20 })
 	type messages = []pgproto3.FrontendMessage
 	megabyte := strings.Repeat("x", 1<<20)
 	// Each round keeps at least that many bytes, so the budget is spent after a known number.
@@ -151,7 +151,7 @@ func TestWhatASessionKeepsCountsTowardTheBudget(t *testing.T) {
 	} {
 		connection, got := cluster.Connect(0), ""
 		must(t, connection, "BEGIN")
-		for i := 0; i <= 192<<20/load.bytes && (got == "" || strings.HasSuffix(got, " T")); i++ {
+		for i := 0; i <= 256<<20/load.bytes && (got == "" || strings.HasSuffix(got, " T")); i++ {
 			got = exchange(t, connection, append(load.round(fmt.Sprint("n", i)), &pgproto3.Sync{})...)
 		}
 		if !strings.Contains(got, "53200") && !strings.Contains(got, "54000") && !strings.Contains(got, "53000") {
