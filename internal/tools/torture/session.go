@@ -128,11 +128,14 @@ func status(err error) int {
 	return 0
 }
 
+// errNoReply tells a request's own time limit from the end of its caller, which can come at any moment.
+var errNoReply = errors.New("no reply")
+
 // timed checks that a node which was not paused meanwhile replied at all, and
 // that it told of a missing majority in time, and only if one could be missing.
 func (n *node) timed(ctx context.Context, what string, request func(context.Context) error) error {
 	a := n.arena
-	limited, cancel := context.WithTimeout(ctx, silenceFactor*a.ErrorLimit)
+	limited, cancel := context.WithTimeoutCause(ctx, silenceFactor*a.ErrorLimit, errNoReply)
 	defer cancel()
 	wasPaused, wasTroubled, wasFlooded, sent := n.paused.watch(), n.troubled.watch(), a.flooded.watch(), time.Now()
 	err := request(limited)
@@ -146,7 +149,7 @@ func (n *node) timed(ctx context.Context, what string, request func(context.Cont
 	inDoubt := client.Code(err) == pgerrcode.StatementCompletionUnknown
 	switch {
 	case wasPaused():
-	case limited.Err() != nil:
+	case errors.Is(context.Cause(limited), errNoReply):
 		a.violated("%v gave no reply within %v to: %s", n, took, what)
 	case wasFlooded():
 	case (refused || inDoubt) && took > a.ErrorLimit:
