@@ -27,7 +27,9 @@ type hold struct {
 
 // hold keeps a snapshot, unless the session keeps an older one already.
 func (s *Session) hold(snapshot backend.Snapshot) {
-	if s.held == nil && snapshot.Stamp != 0 {
+	if stamp := snapshot.KnownStamp(); s.held == nil && stamp != 0 {
+		// Other goroutines read the hold, and a guess belongs to the statement's.
+		snapshot.Stamp, snapshot.Guess = stamp, nil
 		s.held = &hold{snapshot: snapshot, since: time.Now()}
 		s.engine.holds.Store(s.held, nil)
 	}

@@ -33,3 +33,11 @@ var ErrWrongGuess = errors.New("the node's catalog or time was out of date")
 
 // Unconfirmed reports whether the snapshot is a guess that has no stamp yet.
 func (s *Snapshot) Unconfirmed() bool { return s.Guess != nil && s.Guess.Stamp == 0 }
+
+// KnownStamp returns the stamp of any snapshot, guessed or not, or 0 while it is Unconfirmed.
+func (s *Snapshot) KnownStamp() topology.Stamp {
+	if s.Guess != nil {
+		return s.Guess.Stamp
+	}
+	return s.Stamp
+}
