@@ -14,6 +14,7 @@ import (
 type schedule struct {
 	*world
 	finished value
+	returned []value
 	reads    int
 	// forgetting is the one node whose disk is rolled back, and copied its old record.
 	forgetting *testNode
@@ -30,6 +31,12 @@ func (s *schedule) startRead(n *testNode) {
 		if !got.covers(floor) {
 			s.t.Fatalf("at %v node %d read %v, after an earlier read had returned %v", s.now, n.id, got, floor)
 		}
+		for _, other := range s.returned {
+			if !got.covers(other) && !other.covers(got) {
+				s.t.Fatalf("at %v node %d read %v, and another read had returned %v: neither comes first", s.now, n.id, got, other)
+			}
+		}
+		s.returned = append(s.returned, got)
 		s.finished.raise(got)
 		s.reads++
 	})

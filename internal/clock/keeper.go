@@ -49,6 +49,8 @@ func decodeRecord(encoded []byte) (record, error) {
 type keeper struct {
 	// shown is the highest stamp that a reader has been given or has pushed. It is at most the counter.
 	shown topology.Stamp
+	// answered is the last answer, or zero before the first of this run.
+	answered tenure
 	// wanted becomes saving, and then durable.
 	wanted, saving, durable record
 	isSaving                bool
@@ -90,10 +92,10 @@ func (c *Clock) running() bool {
 
 // push raises the keeper, and returns what it may answer. That is at least all that it has answered or been
 // pushed to. Beyond that, the counter is rounded down to a multiple of grain.
-func (c *Clock) push(to value, grain topology.Stamp) (value, bool) {
+func (c *Clock) push(to value, grain topology.Stamp) (tenure, bool) {
 	k := &c.keeper
 	if !c.running() {
-		return value{}, false
+		return tenure{}, false
 	}
 	// Restarting the tick keeps each keeper's ticks from advancing all the others.
 	if counter := k.counter(c.now); to.stamp > counter || to.stamp == counter && c.now < k.baseAt {
@@ -102,8 +104,15 @@ func (c *Clock) push(to value, grain topology.Stamp) (value, bool) {
 	k.wanted.ceiling.version = max(k.wanted.ceiling.version, to.version)
 	counter := k.counter(c.now)
 	k.shown = min(max(k.shown, k.base, to.stamp, counter-counter%max(grain, 1)), counter)
+	if !c.answering() {
+		return tenure{}, false
+	}
 	answer := value{min(k.shown, k.durable.ceiling.stamp), k.durable.ceiling.version}
-	return answer, c.answering()
+	if k.answered == (tenure{}) || k.answered.version != answer.version {
+		k.answered.since = answer.stamp
+	}
+	k.answered.value = answer
+	return k.answered, true
 }
 
 func (c *Clock) answering() bool {
@@ -115,7 +124,7 @@ func (c *Clock) answerReader(from topology.NodeID, ask message) {
 	if ask.set.Epoch < c.set.Epoch {
 		c.send(from, message{kind: newerSet})
 	} else if answer, ok := c.push(ask.value, ask.grain); ok {
-		c.send(from, message{kind: keeperAnswer, question: ask.question, value: answer, wall: c.env.Wall(), otherWall: c.wall.median(c.now)})
+		c.send(from, message{kind: keeperAnswer, question: ask.question, value: answer.value, since: answer.since, wall: c.env.Wall(), otherWall: c.wall.median(c.now)})
 	}
 }
 

@@ -19,6 +19,24 @@ func (v *value) raise(to value) {
 
 func (v value) covers(other value) bool { return v.stamp >= other.stamp && v.version >= other.version }
 
+// tenure is a keeper's word that it has had a version from the stamp since up to the value's stamp.
+// It gives no stamp above since with an older version, and none below the value's with a newer.
+type tenure struct {
+	value
+	since topology.Stamp
+}
+
+func (t tenure) includes(v value) bool {
+	return t.version == v.version && t.since <= v.stamp && v.stamp <= t.stamp
+}
+
+// advance takes a keeper's word, unless it has given a later one.
+func (t *tenure) advance(to tenure) {
+	if to.covers(t.value) {
+		*t = to
+	}
+}
+
 type messageKind uint8
 
 const (
@@ -57,6 +75,8 @@ type message struct {
 	value
 	// grain is that of the reader which sends an askKeeper.
 	grain topology.Stamp
+	// since is the first stamp that the sender of a keeperAnswer gave with its version.
+	since topology.Stamp
 	// A keeper sends its machine's wall time, and then cluster time as it knows it. A
 	// relay sends Reading.Wall, and then Reading.SafeWall.
 	wall, otherWall int64
@@ -68,6 +88,7 @@ func (m *message) append(dst []byte) []byte {
 	dst = m.set.append(append(dst, byte(m.kind)))
 	dst = wire.AppendInt(wire.AppendUint(wire.AppendFixed(dst, m.seed), m.round), int64(m.sentAt))
 	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, m.stamp), m.version), m.grain)
+	dst = wire.AppendUint(dst, m.since)
 	dst = wire.AppendInt(wire.AppendInt(dst, m.wall), m.otherWall)
 	return wire.AppendBool(wire.AppendBool(dst, m.sealed), m.forgetful)
 }
@@ -80,6 +101,7 @@ func decodeMessage(encoded []byte) (message, error) {
 		question:  question{in.Fixed(), in.Uint(), time.Duration(in.Int())},
 		value:     value{topology.Stamp(in.Uint()), in.Uint()},
 		grain:     topology.Stamp(in.Uint()),
+		since:     topology.Stamp(in.Uint()),
 		wall:      in.Int(),
 		otherWall: in.Int(),
 		sealed:    in.Bool(),

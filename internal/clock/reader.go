@@ -43,7 +43,7 @@ const (
 // answer is the newest that one keeper has told this reader.
 type answer struct {
 	round uint64
-	value
+	tenure
 }
 
 // reader batches this node's reads into numbered rounds. An answer to a round
@@ -264,12 +264,12 @@ func (c *Clock) onKeeperAnswer(from topology.NodeID, m message) {
 		return
 	}
 	r.answers[i].round = max(r.answers[i].round, m.round)
-	r.answers[i].raise(m.value)
+	r.answers[i].advance(tenure{m.value, m.since})
 	r.highest.raise(m.value)
 	c.wall.sampleKeeper(c.set, i, m, c.now)
 	// Pushing our own keeper is free, and often saves a second round.
 	if own, ok := c.push(r.highest, r.grain()); ok {
-		r.answers[c.set.index(c.self)].raise(own)
+		r.answers[c.set.index(c.self)].advance(own)
 	}
 	if !c.wall.known() {
 		return
@@ -292,11 +292,8 @@ func (r *reader) time(took time.Duration) {
 func (c *Clock) settle() {
 	r := &c.reader
 	answers, majority := r.answers[:c.set.size()], c.set.majority()
-	held := value{
-		topology.Stamp(nthHighest(answers, majority, func(a answer) uint64 { return uint64(a.stamp) })),
-		nthHighest(answers, majority, func(a answer) uint64 { return a.version }),
-	}
-	if r.pushing != 0 && held.covers(r.target) {
+	held, agreed := highestAgreed(answers, majority)
+	if r.pushing != 0 && agreed && held.covers(r.target) {
 		c.serve(r.pushing, held)
 		r.pushing = 0
 	}
@@ -312,7 +309,7 @@ func (c *Clock) settle() {
 		}
 	}
 	// Only a read needs the highest answer. Any other round can take what a majority holds.
-	if held.covers(target) || !c.waiters.readsAwait(round) {
+	if agreed && (held.covers(target) || held.version == target.version && !c.waiters.readsAwait(round)) {
 		c.serve(round, held)
 		r.pushing = 0
 		return
@@ -329,6 +326,23 @@ func (c *Clock) settle() {
 	if !r.pushNow {
 		r.needed = r.sent + 1
 	}
+}
+
+// highestAgreed returns the highest value that lies in the tenures of a majority. Any two such values
+// lie in tenures of one keeper, so the one with the newer version never has the lower stamp.
+func highestAgreed(answers []answer, majority int) (highest value, found bool) {
+	for _, candidate := range answers {
+		vouching := 0
+		for _, a := range answers {
+			if a.tenure != (tenure{}) && a.includes(candidate.value) {
+				vouching++
+			}
+		}
+		if vouching >= majority && candidate.covers(highest) {
+			highest, found = candidate.value, true
+		}
+	}
+	return highest, found
 }
 
 // nthHighest returns the n-th highest key, counting from 1.

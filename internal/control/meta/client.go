@@ -21,6 +21,7 @@ import (
 	"shoal/internal/network/transport"
 	"shoal/internal/system/durable"
 	"shoal/internal/system/wait"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
@@ -67,12 +68,16 @@ type Client struct {
 	// flushing is the lock of batch, which is sent under one id until it is taken.
 	flushing chan struct{}
 	batch    *command
+	// fetching is held while a past catalog is fetched.
+	fetching chan struct{}
 
 	mu sync.Mutex
 	// changed is closed and replaced with the View.
 	changed     chan struct{}
 	unpublished map[topology.RangeID]*topology.Range
 	unrecorded  []backend.Event
+	// recent holds the last catalogs that the node has had.
+	recent []*catalog.Catalog
 	// nextParty gathers the nodes that ask to join meanwhile.
 	nextParty *party
 }
@@ -86,7 +91,7 @@ func NewClient(config Config) (*Client, error) {
 	c := &Client{
 		transport: config.Transport, clock: config.Clock, file: versionedFile(config.FS, config.Path), logger: config.Logger,
 		newerPeer: make(chan topology.NodeID, 1), outdated: make(chan struct{}, 1), pending: make(chan struct{}, 1), flushing: make(chan struct{}, 1),
-		changed: make(chan struct{}), unpublished: map[topology.RangeID]*topology.Range{},
+		fetching: make(chan struct{}, 1), changed: make(chan struct{}), unpublished: map[topology.RangeID]*topology.Range{},
 	}
 	c.view.Store(emptyView())
 	encoded, err := c.file.Read()
@@ -142,6 +147,7 @@ func (c *Client) offer(next *View) {
 		return
 	}
 	c.view.Store(next)
+	c.rememberLocked(next.Catalog)
 	close(c.changed)
 	c.changed = make(chan struct{})
 	c.mu.Unlock()

@@ -40,6 +40,8 @@ type request struct {
 	Span     keys.Span
 	Limit    int
 	Events   bool
+	// CatalogVersion, unless it is 0, asks for that version of the catalog, if the node has kept it.
+	CatalogVersion uint64
 }
 
 type reply struct {
@@ -52,12 +54,16 @@ type reply struct {
 	Outcome []byte
 	Ranges  []*topology.Range
 	Events  []backend.Event
+	Catalog []byte
 }
 
 // Serve makes the node answer its peers' Clients.
 func Serve(client *Client, store *Store, log Log) {
 	transport.ServeValues(client.transport, kindAsk, func(ctx context.Context, r request) (reply, error) {
 		answer, err := answerRequest(ctx, store.current.Load(), log, r)
+		if err == nil && r.CatalogVersion != 0 {
+			answer.Catalog, err = client.encodeRecent(r.CatalogVersion)
+		}
 		answer.View, answer.Leader, answer.Absent = client.View().since(r.Revision), log.Leader(), log.Absent()
 		return answer, err
 	})

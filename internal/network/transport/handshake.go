@@ -12,7 +12,7 @@ import (
 )
 
 // protocolVersion covers frames and every message inside them.
-const protocolVersion = 3
+const protocolVersion = 4
 
 var (
 	// ErrRefused means that the other end has another id than was wanted, or speaks

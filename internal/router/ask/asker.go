@@ -72,6 +72,10 @@ type Catalogs interface {
 	Catalog() *catalog.Catalog
 	// CatalogAt returns a catalog of at least the given version.
 	CatalogAt(ctx context.Context, version uint64) (*catalog.Catalog, error)
+	// RecentCatalog returns exactly the given version if it is at hand, or else nil. FetchCatalog
+	// also asks other nodes for it.
+	RecentCatalog(version uint64) *catalog.Catalog
+	FetchCatalog(ctx context.Context, version uint64) *catalog.Catalog
 }
 
 // Asker takes reads and commands to the replicas that can serve them.

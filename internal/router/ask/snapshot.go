@@ -33,17 +33,48 @@ func (a *Asker) SnapshotBy(ctx context.Context, read ClockRead) (backend.Snapsho
 }
 
 // SnapshotAt is SnapshotBy with a read that has already been answered.
+//
+// A snapshot's stamp, time and catalog version all come from one reading, since only a reading's
+// version is that of its stamp. Any later reading is as good for the statement.
 func (a *Asker) SnapshotAt(ctx context.Context, reading clock.Reading) (backend.Snapshot, error) {
-	current, err := a.catalogAt(ctx, reading.Version)
-	// A change that the clock does not carry yet could be missed by a later statement on another node.
-	for carried := reading; err == nil && carried.Version < current.Version; {
-		a.config.Clock.Raise(0, current.Version)
-		carried, err = a.ReadClock(ctx)
+	// The node's clients may have heard of a change that the clock does not carry yet.
+	least, began := a.config.Catalogs.Catalog(), time.Duration(0)
+	for attempt := 0; ; attempt++ {
+		exact, err := a.catalogOf(ctx, reading.Version, least, attempt > 0)
+		if err != nil {
+			return backend.Snapshot{}, err
+		}
+		if exact != nil {
+			return backend.Snapshot{Stamp: reading.Stamp, Now: reading.Wall, SafeNow: reading.SafeWall, Catalog: exact}, nil
+		}
+		if began = cmp.Or(began, a.now()); attempt > 0 && a.now()-began > deadline.GiveUpAfter {
+			return backend.Snapshot{}, deadline.OutOfTime()
+		}
+		a.config.Clock.Raise(0, a.config.Catalogs.Catalog().Version)
+		if reading, err = a.ReadClock(ctx); err != nil {
+			return backend.Snapshot{}, err
+		}
 	}
-	if err != nil {
-		return backend.Snapshot{}, err
+}
+
+// catalogOf returns exactly the given version of the catalog, or nil if that is older than least or
+// cannot be had. Another read of the clock is usually cheaper than a fetch, but may be overtaken too.
+func (a *Asker) catalogOf(ctx context.Context, version uint64, least *catalog.Catalog, fetch bool) (*catalog.Catalog, error) {
+	if version < least.Version {
+		return nil, nil
+	} else if version == least.Version {
+		return least, nil
 	}
-	return backend.Snapshot{Stamp: reading.Stamp, Now: reading.Wall, SafeNow: reading.SafeWall, Catalog: current}, nil
+	current, err := a.catalogAt(ctx, version)
+	if err != nil || current.Version == version {
+		return current, err
+	}
+	if recent := a.config.Catalogs.RecentCatalog(version); recent != nil || !fetch {
+		return recent, nil
+	}
+	return within(ctx, a, relayLimit, func(ctx context.Context) (*catalog.Catalog, error) {
+		return a.config.Catalogs.FetchCatalog(ctx, version), nil
+	})
 }
 
 // majorityLimit is how long a step waits for a majority.

@@ -250,7 +250,7 @@ func (c *simulation) takeSnapshot(s *server) (op *operation, snapshot backend.Sn
 		snapshot, err = r.Snapshot(ctx)
 		return err
 	})
-	op.stamp, op.ended = snapshot.Stamp, c.record.moment()
+	op.stamp, op.catalog, op.ended = snapshot.Stamp, snapshot.Catalog, c.record.moment()
 	return op, snapshot, err
 }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 )
 
@@ -36,6 +37,9 @@ type operation struct {
 	// stamp is that of a read's snapshot, or the one with which replicas applied a
 	// write. It is 0 if there is none.
 	stamp topology.Stamp
+	// catalog is that of a read's snapshot, or nil. announced is the record's when the operation began.
+	catalog   *catalog.Catalog
+	announced uint64
 }
 
 // observation is what a read found of one object.
@@ -58,6 +62,10 @@ type record struct {
 	// operations are indexed by id.
 	operations []*operation
 	moments    int
+	// announced is the newest version of the catalog that has been acknowledged, and changeBegan
+	// the moment at which each was made.
+	announced   uint64
+	changeBegan map[uint64]int
 }
 
 func (r *record) moment() int {
@@ -66,7 +74,7 @@ func (r *record) moment() int {
 }
 
 func (r *record) begin(now time.Duration, writes ...object) *operation {
-	begun := &operation{id: len(r.operations), began: r.moment(), at: now, writes: writes}
+	begun := &operation{id: len(r.operations), began: r.moment(), at: now, writes: writes, announced: r.announced}
 	r.operations = append(r.operations, begun)
 	return begun
 }

@@ -7,24 +7,10 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/replication/follow"
 	"shoal/internal/router"
-	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 )
 
 func (t taskClock) Walls() (wall, safe int64) { return t.clock.Walls() }
-
-// ownCatalog is the ask.Catalogs of a server. It learns of a change only when it has to.
-type ownCatalog struct {
-	cluster *simulation
-	known   *catalog.Catalog
-}
-
-func (o *ownCatalog) Catalog() *catalog.Catalog { return o.known }
-
-func (o *ownCatalog) CatalogAt(context.Context, uint64) (*catalog.Catalog, error) {
-	o.known = o.cluster.catalog
-	return o.known, nil
-}
 
 // chooseHubs gives most nodes some hubs at random, so that no two agree on who is one. They are its feeders too, cycles and all.
 func (c *simulation) chooseHubs() {
@@ -48,24 +34,10 @@ func (c *simulation) dropHubs() {
 	}
 }
 
-// changeCatalog makes the next version of the catalog, and tries to have it acknowledged.
-func (c *simulation) changeCatalog() {
-	next := c.catalog.Clone()
-	next.Version = c.catalog.Version + 1
-	c.catalog = next
-	s := c.anyServer()
-	_ = c.call(s, func(ctx context.Context, r *router.Router) error {
-		s.clock.Raise(0, next.Version)
-		reading, err := r.ReadClock(ctx)
-		c.announced = max(c.announced, reading.Version)
-		return err
-	})
-}
-
 // readOnAGuess runs a statement of one or two queries as a node with hubs does. It reports
 // whether the node has any.
 func (c *simulation) readOnAGuess(s *server, reads ...*backend.Read) (guessed bool, err error) {
-	op, announced := c.record.begin(c.now), c.announced
+	op := c.record.begin(c.now)
 	var snapshot backend.Snapshot
 	err = c.call(s, func(ctx context.Context, r *router.Router) error {
 		snapshot, guessed = r.Guess(ctx)
@@ -75,12 +47,9 @@ func (c *simulation) readOnAGuess(s *server, reads ...*backend.Read) (guessed bo
 		reads[i].Snapshot = snapshot
 		_, err = c.read(s, op, reads[i], question{history: c.chance(0.5), rows: c.chance(0.7), page: pick[byte](c.world, 1, 3, deviceCount)})
 		if op.stamp == 0 && !snapshot.Unconfirmed() {
-			op.stamp, op.ended = snapshot.Guess.Stamp, c.record.moment()
+			op.stamp, op.catalog, op.ended = snapshot.Guess.Stamp, snapshot.Catalog, c.record.moment()
 			c.report.HubReads++
 		}
-	}
-	if op.stamp != 0 && snapshot.Catalog.Version < announced {
-		c.failf("%v ran under catalog %d, though %d had been acknowledged", op, snapshot.Catalog.Version, announced)
 	}
 	if errors.Is(err, backend.ErrWrongGuess) {
 		c.report.WrongGuesses++

@@ -21,6 +21,7 @@ import (
 	"shoal/internal/router/directory"
 	"shoal/internal/router/rangeload"
 	"shoal/internal/storage/wal"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -129,7 +130,7 @@ func (s *server) open() (err error) {
 	s.openFollowers()
 	s.router = router.New(router.Config{
 		Node: n.id, Cores: 4, FanOut: c.setup.fanOut, Host: s.host, Copies: s.followers, Open: openView, Directory: s.directory,
-		Clock: taskClock{s}, Catalogs: &ownCatalog{c, c.catalog}, Executor: executor{}, Meter: new(rangeload.Meter), Scheduler: s.scheduler(),
+		Clock: taskClock{s}, Catalogs: &ownCatalog{s, []*catalog.Catalog{c.catalog}}, Executor: executor{}, Meter: new(rangeload.Meter), Scheduler: s.scheduler(),
 		Network: routerPort{port{from: s, unique: true, receive: func(to *server, from topology.NodeID, message []byte) { to.router.Receive(from, message) }}},
 	})
 	s.After(observeInterval, s.observe)

@@ -84,6 +84,8 @@ type setup struct {
 	hubs bool
 	// corrections adds a client that deletes and backfills. No seed draws it.
 	corrections bool
+	// catalogPause, unless it is 0, adds a client that changes the catalog that often. No seed draws it.
+	catalogPause time.Duration
 	// recentReadings, unless it is 0, bounds the readings of a sensor that are not archived.
 	recentReadings int
 }
@@ -152,9 +154,6 @@ type simulation struct {
 	lastRange      topology.RangeID
 	metaOutages    int
 
-	// announced is the newest version of the catalog that some read of the clock has returned.
-	announced uint64
-
 	record record
 	// believed is the longest that any client has seen each device's row.
 	believed [deviceCount][]int
@@ -168,7 +167,7 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 	return &simulation{
 		world: w, clients: tasks{newProcess(w)}, cuts: map[link]int{}, wounded: true,
 		catalog: newCatalog(), published: directory.New(nil), publishedTerms: map[topology.RangeID]uint64{},
-		lastRange: topology.FirstDeviceRange,
+		lastRange: topology.FirstDeviceRange, record: record{changeBegan: map[uint64]int{}},
 	}
 }
 
@@ -286,6 +285,9 @@ func (c *simulation) torment() {
 		c.keepDoing(s.length/8, c.chooseHubs)
 		c.keepDoing(s.length/8, c.changeCatalog)
 	}
+	if s.catalogPause != 0 {
+		c.keepDoing(s.catalogPause, c.changeCatalog)
+	}
 	if s.replaceKeepers {
 		c.keepDoing(s.length/2, c.replaceKeepers)
 	}
@@ -331,6 +333,8 @@ func (c *simulation) audit() {
 	if err := c.record.check(final); err != nil {
 		c.failf("%v", err)
 	} else if err := c.record.checkStamps(final); err != nil {
+		c.failf("%v", err)
+	} else if err := c.record.checkCatalogs(); err != nil {
 		c.failf("%v", err)
 	}
 }
