@@ -15,15 +15,14 @@ import (
 // storeFlags name a cluster for the commands that use all its nodes, by SQL and by HTTP.
 type storeFlags struct {
 	*targetFlags
-	token, caFile string
-	httpURLs      []string
+	token    string
+	httpURLs []string
 }
 
 func addStoreFlags(command *cobra.Command) *storeFlags {
 	o, flags := &storeFlags{targetFlags: addTargetFlags(command)}, command.Flags()
 	flags.StringArrayVar(&o.httpURLs, "http-url", nil, "the HTTP `URL` of each --url; without any, all nodes are looked up")
 	flags.StringVar(&o.token, "token", "", "a `token` that may write")
-	flags.StringVar(&o.caFile, "ca", "", "a `file` with the certificate that signed the nodes' own")
 	return o
 }
 

@@ -13,14 +13,15 @@ import (
 
 // targetFlags names the cluster that a command works on.
 type targetFlags struct {
-	dir  string
-	urls []string
+	dir, caFile string
+	urls        []string
 }
 
 func addTargetFlags(command *cobra.Command) *targetFlags {
 	t := new(targetFlags)
 	command.Flags().StringVar(&t.dir, "cluster", "", "folder of a cluster that shoal local runs")
 	command.Flags().StringArrayVar(&t.urls, "url", nil, "a node's address, as postgres://USER:PASSWORD@HOST:7400/shoal; may be repeated")
+	command.Flags().StringVar(&t.caFile, "ca", "", "a `file` with the certificate that signed the nodes' own")
 	return t
 }
 
@@ -32,7 +33,11 @@ func (t *targetFlags) target() (client.Target, error) {
 		if slices.ContainsFunc(t.urls, func(url string) bool { return !strings.Contains(url, "://") && !strings.Contains(url, "=") }) {
 			return nil, errors.New("--url has the form postgres://USER:PASSWORD@HOST:7400/shoal")
 		}
-		return t.urls, nil
+		var target client.Target
+		for _, url := range t.urls {
+			target = append(target, client.WithCA(url, t.caFile))
+		}
+		return target, nil
 	}
 	manifest, err := local.ReadManifest(t.dir)
 	if err != nil {

@@ -47,7 +47,9 @@ func connect(ctx context.Context, url string) (*pgx.Conn, error) {
 		return nil, err
 	}
 	config.RuntimeParams["statement_timeout"], config.RuntimeParams["idle_in_transaction_session_timeout"] = "0", "0"
-	return pgx.ConnectConfig(ctx, config)
+	Secure(&config.Config, url)
+	connection, err := pgx.ConnectConfig(ctx, config)
+	return connection, ExplainTLS(err)
 }
 
 // With runs work on a connection of its own.

@@ -19,6 +19,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
+
+	operator "shoal/internal/tools/client"
 )
 
 // Node is where one node listens.
@@ -32,7 +34,7 @@ type Target struct {
 	Nodes []Node
 	Token string
 	// CAFile holds the certificates that the nodes' own are checked against.
-	// Without it, HTTPS uses the system's, and SQL does what its URL says.
+	// Without it, the system's are used, unless a URL says otherwise.
 	CAFile string
 	// Postgres marks a PostgreSQL server, which has no HTTP URL.
 	Postgres bool
@@ -64,7 +66,7 @@ func Open(target Target) (*Cluster, error) {
 		WriteBufferSize:     32 << 10,
 	}}}
 	for _, node := range target.Nodes {
-		pool, err := newPool(node.SQLURL, roots)
+		pool, err := newPool(node.SQLURL, roots, target.Postgres)
 		if err != nil {
 			c.Close()
 			return nil, err
@@ -89,7 +91,7 @@ func readRoots(path string) (*x509.CertPool, error) {
 	return roots, nil
 }
 
-func newPool(url string, roots *x509.CertPool) (*pgxpool.Pool, error) {
+func newPool(url string, roots *x509.CertPool, isPostgres bool) (*pgxpool.Pool, error) {
 	config, err := pgxpool.ParseConfig(url)
 	if err != nil {
 		return nil, err
@@ -97,6 +99,9 @@ func newPool(url string, roots *x509.CertPool) (*pgxpool.Pool, error) {
 	config.MaxConns = connectionsPerNode
 	config.ConnConfig.ConnectTimeout = 5 * time.Second
 	config.ConnConfig.RuntimeParams["timezone"] = "UTC"
+	if !isPostgres {
+		operator.Secure(&config.ConnConfig.Config, url)
+	}
 	if roots != nil {
 		config.ConnConfig.TLSConfig = &tls.Config{RootCAs: roots, ServerName: config.ConnConfig.Host, MinVersion: tls.VersionTLS12}
 		config.ConnConfig.Fallbacks = nil

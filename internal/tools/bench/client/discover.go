@@ -7,6 +7,8 @@ import (
 	"net/url"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	operator "shoal/internal/tools/client"
 )
 
 // Discover asks the target's first node for all live nodes. They get its
@@ -34,5 +36,5 @@ func Discover(ctx context.Context, target Target) ([]Node, error) {
 		}
 		return err
 	})
-	return nodes, err
+	return nodes, operator.ExplainTLS(err)
 }
