@@ -25,6 +25,7 @@ func freeExpired(s Session, args []types.Value) (types.Value, error) {
 		if table == nil {
 			return sqlstate.Errorf(pgerrcode.UndefinedTable, "relation %q does not exist", name)
 		}
+		c.Adopt(table, now)
 		if c.Retention(table.ID).Period == 0 {
 			return sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "table %q has no retention, so it hides nothing that could be freed", name)
 		}

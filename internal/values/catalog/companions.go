@@ -86,7 +86,7 @@ func (c *Catalog) Empty(table *Table) {
 		owner.Rejected = id
 	}
 	retention := c.Retention(old)
-	retention.Freed, retention.Inherited = NoCutoff, false
+	retention.Freed = NoCutoff
 	delete(c.Retentions, old)
 	c.SetRetention(id, retention)
 	table.ID = id

@@ -98,6 +98,7 @@ func (c *Catalog) SetRetention(table TableID, r Retention) {
 
 // SetPeriod gives a table and its companions a retention period.
 func (c *Catalog) SetPeriod(table *Table, period time.Duration, now int64) {
+	c.Adopt(table, now)
 	for _, member := range c.Family(table) {
 		c.SetRetention(member.ID, c.Retention(member.ID).WithPeriod(period, now))
 	}

@@ -48,10 +48,19 @@ func Decode(encoded []byte) (*Catalog, error) {
 	return c, nil
 }
 
-// Adopt records what an inherited retention has deleted. Only ReadingsTable keeps the period,
-// and passes it on to its companions.
+// Adopt records what an inherited retention has deleted, if a table or one of its owners has one.
+// Only ReadingsTable keeps the period, and passes it on to its companions. It must come before any
+// other change to the retentions of that family, which it would undo.
 func (c *Catalog) Adopt(table *Table, now int64) {
-	r := c.Retention(table.ID).FreedUpToCutoff(now)
+	if owner := c.Owner(table); owner != nil {
+		c.Adopt(owner, now)
+		return
+	}
+	r := c.Retention(table.ID)
+	if !r.Inherited {
+		return
+	}
+	r = r.FreedUpToCutoff(now)
 	if table.Name != ReadingsTable {
 		r.Period = 0
 	}
