@@ -400,17 +400,38 @@ func CopyFrom(c *catalog.Catalog, source *parse.Statement, node *pg.CopyStmt) (_
 	b := newBinder(c, source)
 	table := b.target(node.Relation)
 	load := &Load{Statement: b.statement, Positions: b.targetPositions(table, node.Attlist), Direct: true}
-	input := &plan.Virtual{Name: InputTable}
+	input, columns := &plan.Virtual{Name: InputTable}, b.loadedColumns(table, node.Options)
 	var given []plan.Expr
 	for _, position := range load.Positions {
-		value := b.newColumn(table.Columns[position].Type)
-		input.Columns, given = append(input.Columns, value), append(given, b.assign(nowhere, value, table.Columns[position]))
+		value := b.newColumn(columns[position].Type)
+		input.Columns, given = append(input.Columns, value), append(given, b.assign(nowhere, value, columns[position]))
 	}
-	for position, c := range table.Columns {
+	for position, c := range columns {
 		load.Direct = load.Direct && len(c.Modifiers) == 0 && (c.Default == "" && c.Sequence == nil || slices.Contains(load.Positions, position))
 	}
 	load.Query, load.Change = b.completeRows(input, table, load.Positions, given), &Change{Kind: Insert, Table: table}
 	return load, nil
+}
+
+// loadedColumns returns a table's columns as COPY fills them. VERBATIM takes readings as line
+// protocol does, which applies no length or precision.
+func (b *binder) loadedColumns(table *catalog.Table, options []*pg.Node) []catalog.Column {
+	i := slices.IndexFunc(options, func(item *pg.Node) bool { return item.GetDefElem().GetDefname() == "verbatim" })
+	if i < 0 {
+		return table.Columns
+	}
+	verbatim, err := parse.Flag(options[i].GetDefElem())
+	b.check(nowhere, err)
+	if !verbatim {
+		return table.Columns
+	}
+	if table.Kind != catalog.SeriesTable {
+		b.fail(nowhere, pgerrcode.WrongObjectType, "COPY VERBATIM requires a table of readings")
+	}
+	return plan.Map(table.Columns, func(c catalog.Column) catalog.Column {
+		c.Modifiers = nil
+		return c
+	})
 }
 
 // Lookup returns a query for whole rows of a table. Its parameters follow the primary

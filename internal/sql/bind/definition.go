@@ -3,6 +3,7 @@ package bind
 import (
 	"strings"
 
+	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"shoal/internal/sql/parse"
@@ -52,9 +53,26 @@ func Missing(c catalog.Column) (_ plan.Node, err error) {
 func View(c *catalog.Catalog, source *parse.Statement, node *pg.ViewStmt) (_ *catalog.View, err error) {
 	defer catch(&err)
 	b, name := newBinder(c, source), node.View.Relname
-	b.views = []string{name}
+	b.views, b.widths = []string{name}, b.seenColumns(node.Options)
 	r := b.finish(b.query(node.Query.GetSelectStmt(), nil))
 	view := &catalog.View{Name: name, Columns: describe(b.rename(nowhere, "view", name, r.columns, node.Aliases)), Uses: b.uses}
 	view.Query, err = parse.Deparse(node.Query)
 	return view, err
+}
+
+// seenColumns returns the widths that a view's options give its relations.
+func (b *binder) seenColumns(options []*pg.Node) map[string]int {
+	widths := map[string]int{}
+	for _, item := range options {
+		option := item.GetDefElem()
+		if option.Defnamespace != catalog.SeenColumnsOption {
+			b.refuse(nowhere, "an option of a view")
+		}
+		width := option.Arg.GetInteger()
+		if width == nil || width.Ival < 0 {
+			b.fail(option.Location, pgerrcode.InvalidParameterValue, "%s.%s requires a number of columns", option.Defnamespace, option.Defname)
+		}
+		widths[option.Defname] = int(width.Ival)
+	}
+	return widths
 }

@@ -125,9 +125,10 @@ func (b *binder) namedRelation(node *pg.RangeVar, s *scope) relation {
 	default:
 		r = b.expandView(view)
 	}
-	if b.stored {
-		r.columns = r.columns[:min(len(r.columns), b.widths[name])]
-	} else {
+	if width, limited := b.widths[name]; limited {
+		r.columns = r.columns[:min(len(r.columns), width)]
+	}
+	if !b.stored {
 		b.uses[name] = len(r.columns)
 	}
 	return r

@@ -102,7 +102,7 @@ func (l *Layout) set(option *pg.DefElem) (err error) {
 		return sqlstate.Errorf(pgerrcode.SyntaxError, "cannot specify %s in BINARY mode", name)
 	}
 	switch name {
-	case "FORMAT", "FREEZE":
+	case "FORMAT", "FREEZE", "VERBATIM":
 	case "DELIMITER":
 		l.delimiter, err = oneByte(name, value)
 	case "QUOTE":

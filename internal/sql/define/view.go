@@ -19,7 +19,7 @@ func (e *editor) createView(node *pg.ViewStmt) error {
 	if err := checkNewRelation(node.View); err != nil {
 		return err
 	}
-	if len(node.Options) > 0 || node.WithCheckOption != pg.ViewCheckOption_NO_CHECK_OPTION {
+	if node.WithCheckOption != pg.ViewCheckOption_NO_CHECK_OPTION {
 		return sqlstate.NotSupported("an option of a view")
 	}
 	name := node.View.Relname

@@ -8,12 +8,24 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/plan"
 	"shoal/internal/sql/settings"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
+
+// BackupSource is what the views that a backup reads need of a Session.
+type BackupSource interface {
+	// IsFirstReleaseBackup reports whether the statement is the one with which the backup command of
+	// release 0.1.0 lists the tables.
+	IsFirstReleaseBackup() bool
+	// NextValues returns the value that each sequence would give out next, now.
+	NextValues([]*catalog.Sequence) ([]int64, error)
+}
 
 // definition is a row of shoal.definitions. Run in order, the statements recreate a
 // cluster's tables, views and settings.
@@ -25,7 +37,13 @@ type definition struct {
 }
 
 func definitions() *View {
-	view := newView(catalog.ReadRole, func(s Session) ([]definition, error) { return listDefinitions(s.Catalog()), nil },
+	view := newView(catalog.ReadRole, func(s Session) ([]definition, error) {
+		if s.IsFirstReleaseBackup() {
+			return nil, sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState,
+				"the backup command of release 0.1.0 would leave out the text readings of this cluster; use the program that the nodes run")
+		}
+		return listDefinitions(s.Catalog()), nil
+	},
 		count("position", func(d definition) int64 { return d.position }),
 		text("kind", func(d definition) string { return d.kind }),
 		text("name", func(d definition) string { return d.name }),
@@ -59,7 +77,7 @@ func listDefinitions(c *catalog.Catalog) (list []definition) {
 			if view := pending[name]; view != nil {
 				delete(pending, name)
 				addViews(slices.Sorted(maps.Keys(view.Uses)))
-				add("view", name, fmt.Sprintf("CREATE VIEW %s%s AS %s", pgcatalog.QuoteIdentifier(name), nameList(view.Columns), viewQuery(c, view)))
+				add("view", name, createView(c, view))
 			}
 		}
 	}
@@ -109,14 +127,13 @@ func tablesInOrder(c *catalog.Catalog) (tables []*catalog.Table) {
 func resumeSequence(table *catalog.Table, c catalog.Column) string {
 	literal := func(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
 	from, column := pgcatalog.QuoteIdentifier(table.Name), pgcatalog.QuoteIdentifier(c.Name)
-	return fmt.Sprintf("SELECT setval(pg_get_serial_sequence(%s, %s), max(%s)) FROM %s HAVING max(%[3]s) >= %[5]d",
+	return fmt.Sprintf("SELECT setval(pg_get_serial_sequence(%s, %s), max(%s)) FROM public.%s HAVING max(%[3]s) >= %[5]d",
 		literal(from), literal(c.Name), column, from, c.Sequence.Start)
 }
 
-// viewQuery returns a view's query. It hides from any star the columns that were added
-// to the view's relations later.
-func viewQuery(c *catalog.Catalog, view *catalog.View) string {
-	var narrowed []string
+// createView hides from the view's query the columns that were added to its relations later.
+func createView(c *catalog.Catalog, view *catalog.View) string {
+	var options []string
 	for _, name := range slices.Sorted(maps.Keys(view.Uses)) {
 		var columns []catalog.Column
 		if table := c.Tables[name]; table != nil {
@@ -125,13 +142,14 @@ func viewQuery(c *catalog.Catalog, view *catalog.View) string {
 			columns = c.Views[name].Columns
 		}
 		if width := view.Uses[name]; width < len(columns) {
-			narrowed = append(narrowed, fmt.Sprintf("%s AS (SELECT %s FROM %[1]s)", pgcatalog.QuoteIdentifier(name), names(columns[:width])))
+			options = append(options, fmt.Sprintf("%s.%s = %d", catalog.SeenColumnsOption, pgcatalog.QuoteIdentifier(name), width))
 		}
 	}
-	if narrowed == nil || !strings.Contains(strings.ReplaceAll(view.Query, "(*)", ""), "*") {
-		return view.Query
+	head := "CREATE VIEW " + pgcatalog.QuoteIdentifier(view.Name) + nameList(view.Columns)
+	if options != nil {
+		head += " WITH (" + strings.Join(options, ", ") + ")"
 	}
-	return "WITH " + strings.Join(narrowed, ", ") + " SELECT * FROM (" + view.Query + ") original"
+	return head + " AS " + view.Query
 }
 
 func names(columns []catalog.Column) string {

@@ -26,6 +26,7 @@ const Schema = "shoal"
 // Session is the statement that uses a view or function. The builtin.Session of a
 // statement that calls a function must implement it.
 type Session interface {
+	BackupSource
 	Context() context.Context
 	Catalog() *catalog.Catalog
 	Admin() backend.Admin
@@ -72,8 +73,8 @@ func Columns() map[string][]catalog.Column {
 
 var views = sync.OnceValue(func() map[string]*View {
 	return map[string]*View{
-		ActivityView: sessions(),
-		"ranges":     ranges(), "nodes": nodes(), "events": events(), "definitions": definitions(), "retention": retentions(), "corrections": corrections(),
+		ActivityView: sessions(), "sequences": sequences(),
+		"ranges": ranges(), "nodes": nodes(), "events": events(), "definitions": definitions(), "retention": retentions(), "corrections": corrections(),
 		"users":  accounts(func(c *catalog.Catalog) map[string]*catalog.User { return c.Users }, func(u *catalog.User) catalog.Role { return u.Role }),
 		"tokens": accounts(func(c *catalog.Catalog) map[string]*catalog.Token { return c.Tokens }, func(t *catalog.Token) catalog.Role { return t.Role }),
 	}

@@ -31,7 +31,7 @@ import (
 )
 
 const (
-	format       = 2
+	format       = 3
 	manifestName = "manifest"
 	// maxRecordBytes is above any record that a backup writes.
 	maxRecordBytes = 256 << 20
@@ -40,11 +40,13 @@ const (
 // Manifest lists a backup's contents. It is written last, so a backup that has one was
 // finished.
 type Manifest struct {
+	// Format is 0 if the definitions are those of a release with format 1 or 2.
+	Format      int                 `json:"format"`
 	TakenAt     time.Time           `json:"taken_at"`
 	Definitions []client.Definition `json:"definitions"`
 	Parts       []Part              `json:"parts"`
-	// Withheld, after a restore, holds the statements of the retentions that were not set
-	// because they would hide some of what was restored.
+	// Withheld, after a restore, holds the retentions that were not set because they would hide some
+	// of what was restored. Each is the statements for one table and its companions.
 	Withheld []string `json:"-"`
 }
 
@@ -89,12 +91,27 @@ func Verify(dir string) (*Manifest, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the backup's manifest cannot be used: %w", err)
 	}
+	if err := checkKinds(manifest.Definitions); err != nil {
+		return nil, err
+	}
 	for _, part := range manifest.Parts {
 		if err := part.verify(dir); err != nil {
 			return nil, fmt.Errorf("the backup is damaged or incomplete: %w", err)
 		}
 	}
 	return manifest, nil
+}
+
+// checkKinds fails if there is a definition that this program would skip.
+func checkKinds(definitions []client.Definition) error {
+	for _, d := range definitions {
+		switch d.Kind {
+		case client.SeriesTable, client.TextTable, client.RowTable, client.RejectedTable, client.View, client.Sequence, client.Setting, client.Retention:
+		default:
+			return fmt.Errorf("%q is of the kind %q, which this program does not know; run a newer shoal", d.Name, d.Kind)
+		}
+	}
+	return nil
 }
 
 func (p Part) verify(dir string) error {

@@ -3,8 +3,10 @@ package backup
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 
@@ -12,22 +14,23 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"shoal/internal/tools/client"
-	"shoal/internal/values/catalog"
 )
 
 // A restore sends readings in one statement up to either limit.
 const pointsPerCopy, bytesPerCopy = 500_000, 32 << 20
 
 // Restore loads a backup into a cluster that holds no data. It writes nothing unless the
-// whole backup is intact.
+// whole backup is intact. If only some views or defaults cannot be made again, it restores all
+// else, and returns the manifest with an error that lists them.
 func Restore(ctx context.Context, target client.Target, dir string, options Options) (*Manifest, error) {
 	manifest, err := Verify(dir)
 	if err != nil {
 		return nil, err
 	}
 	var maxFuture string
+	var omitted []error
 	err = target.With(ctx, 0, func(connection *pgx.Conn) (err error) {
-		if err := replaceSchema(ctx, connection, manifest); err != nil {
+		if omitted, err = replaceSchema(ctx, connection, manifest); err != nil {
 			return err
 		}
 		// The backup's readings were accepted under whatever limit held at the time.
@@ -42,13 +45,16 @@ func Restore(ctx context.Context, target client.Target, dir string, options Opti
 		if part.Series {
 			return restoreSeries(ctx, target, i, dir, part)
 		}
-		return restoreTable(ctx, target, i, dir, part)
+		return part.eachRecord(dir, func(record []byte) error { return restoreRows(ctx, target, i, part.Table, record) })
 	})
+	if err == nil {
+		err = checkCounts(ctx, target, manifest, options.Streams)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("the restore stopped part way; start again with a new cluster: %w", err)
 	}
 	// Retentions and settings come last, so that none can turn readings away or end a statement.
-	return manifest, target.With(ctx, 0, func(connection *pgx.Conn) (err error) {
+	err = target.With(ctx, 0, func(connection *pgx.Conn) (err error) {
 		if _, err := swapMaxFuture(ctx, connection, maxFuture); err != nil {
 			return err
 		}
@@ -61,6 +67,13 @@ func Restore(ctx context.Context, target client.Target, dir string, options Opti
 		settings := slices.DeleteFunc(slices.Clone(manifest.Definitions), func(d client.Definition) bool { return d.Name == oldRetention })
 		return define(ctx, connection, settings, client.Setting)
 	})
+	if err != nil {
+		return nil, fmt.Errorf("the data is restored, but not all sequences, retentions and settings are: %w", err)
+	}
+	if omitted != nil {
+		err = fmt.Errorf("all data and settings are restored, but these are not, and must be made again by hand:\n%w", errors.Join(omitted...))
+	}
+	return manifest, err
 }
 
 const longestMaxFuture = "36525d"
@@ -74,85 +87,23 @@ func swapMaxFuture(ctx context.Context, connection *pgx.Conn, value string) (old
 	return old, err
 }
 
-// replaceSchema gives an empty cluster the backup's tables and views in place of its own.
-func replaceSchema(ctx context.Context, connection *pgx.Conn, manifest *Manifest) error {
-	existing, err := client.Definitions(ctx, connection)
-	if err != nil {
-		return err
+// checkCounts confirms that each table has as many rows as the backup. One with no primary key takes
+// a repeated statement's rows twice, and one of readings does not report a repeat.
+func checkCounts(ctx context.Context, target client.Target, manifest *Manifest, streams int) error {
+	want := map[string]int64{}
+	for _, part := range manifest.Parts {
+		want[part.Table] += part.Rows
 	}
-	var drops []string
-	for _, definition := range slices.Backward(existing) {
-		name := client.Quote(definition.Name)
-		switch definition.Kind {
-		case client.Setting, client.Retention, client.Sequence:
-			continue
-		case client.View:
-			return fmt.Errorf("the cluster has the view %s; restore into a new cluster", name)
-		case client.SeriesTable, client.RowTable:
-			drops = append(drops, "DROP TABLE "+name)
-		}
-		var holdsData bool
-		if err := connection.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+name+")").Scan(&holdsData); err != nil {
+	tables := slices.Sorted(maps.Keys(want))
+	return Options{Streams: streams}.each(ctx, len(tables), func(ctx context.Context, i int) error {
+		return target.Retry(ctx, i, func(connection *pgx.Conn) error {
+			var rows int64
+			err := connection.QueryRow(ctx, "SELECT count(*) FROM "+client.Table(tables[i])).Scan(&rows)
+			if err == nil && rows != want[tables[i]] {
+				return fmt.Errorf("the table %s has %d rows, and the backup %d", tables[i], rows, want[tables[i]])
+			}
 			return err
-		}
-		if holdsData {
-			return fmt.Errorf("the cluster's table %s holds data; restore into a new cluster", name)
-		}
-	}
-	for _, drop := range drops {
-		if _, err := connection.Exec(ctx, drop); err != nil {
-			return err
-		}
-	}
-	return define(ctx, connection, inCreationOrder(manifest.Definitions), client.RowTable, client.SeriesTable, client.View)
-}
-
-// define runs the definitions of some kinds.
-func define(ctx context.Context, connection *pgx.Conn, definitions []client.Definition, kinds ...string) error {
-	for _, definition := range definitions {
-		if !slices.Contains(kinds, definition.Kind) {
-			continue
-		}
-		if _, err := connection.Exec(ctx, definition.Statement); err != nil {
-			return fmt.Errorf("%s: %w", definition.Name, err)
-		}
-	}
-	return nil
-}
-
-// inCreationOrder returns the definitions that come before the data. No companion for text may take
-// a name that the backup uses. So tables of readings follow all tables with longer names, and
-// a placeholder keeps the name of a view, which may need those tables, until they exist.
-func inCreationOrder(definitions []client.Definition) []client.Definition {
-	byKind := map[string][]client.Definition{}
-	var placeholders, drops []client.Definition
-	for _, d := range definitions {
-		byKind[d.Kind] = append(byKind[d.Kind], d)
-		if d.Kind == client.View && strings.Contains(d.Name, catalog.TextPrefix) {
-			d.Statement = "CREATE VIEW " + client.Quote(d.Name) + " AS SELECT 1"
-			placeholders = append(placeholders, d)
-			d.Statement = "DROP VIEW " + client.Quote(d.Name)
-			drops = append(drops, d)
-		}
-	}
-	slices.SortStableFunc(byKind[client.SeriesTable], func(a, b client.Definition) int { return len(b.Name) - len(a.Name) })
-	return slices.Concat(byKind[client.RowTable], placeholders, byKind[client.SeriesTable], drops, byKind[client.View])
-}
-
-// restoreTable counts the rows at its end, because a table with no primary key takes a
-// repeated statement's rows twice.
-func restoreTable(ctx context.Context, target client.Target, nth int, dir string, part Part) error {
-	err := part.eachRecord(dir, func(record []byte) error { return restoreRows(ctx, target, nth, part.Table, record) })
-	if err != nil {
-		return err
-	}
-	return target.Retry(ctx, nth, func(connection *pgx.Conn) error {
-		var rows int64
-		err := connection.QueryRow(ctx, "SELECT count(*) FROM "+client.Quote(part.Table)).Scan(&rows)
-		if err == nil && rows != part.Rows {
-			return fmt.Errorf("the table %s has %d rows, and the backup %d", part.Table, rows, part.Rows)
-		}
-		return err
+		})
 	})
 }
 
@@ -160,7 +111,7 @@ func restoreRows(ctx context.Context, target client.Target, nth int, table strin
 	repeated := false
 	return target.Retry(ctx, nth, func(connection *pgx.Conn) error {
 		rows := io.MultiReader(strings.NewReader(client.CopyHeader), bytes.NewReader(record), strings.NewReader(client.CopyTrailer))
-		_, err := connection.PgConn().CopyFrom(ctx, rows, "COPY "+client.Quote(table)+" FROM STDIN (FORMAT binary)")
+		_, err := connection.PgConn().CopyFrom(ctx, rows, "COPY "+client.Table(table)+" FROM STDIN (FORMAT binary)")
 		if repeated && client.Code(err) == pgerrcode.UniqueViolation {
 			// A statement is atomic, so the try whose outcome was unknown wrote them all.
 			return nil
@@ -176,7 +127,7 @@ func restoreSeries(ctx context.Context, target client.Target, nth int, dir strin
 	send := func() error {
 		defer func() { batch, points, size = nil, 0, 0 }()
 		return target.Retry(ctx, nth, func(connection *pgx.Conn) error {
-			rejected, err := client.CopySeries(ctx, connection, part.Table, batch, false)
+			rejected, err := client.CopySeries(ctx, connection, part.Table, batch, client.Verbatim)
 			if rejected > 0 {
 				return fmt.Errorf("%d readings were rejected: something else writes to the cluster", rejected)
 			}

@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
@@ -25,6 +25,8 @@ const (
 	// bytesPerRecord ends a record of large rows sooner.
 	bytesPerRecord  = 4 << 20
 	pointsPerRecord = 100_000
+
+	beginSnapshot = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
 )
 
 // Options says how hard a backup or restore works.
@@ -33,17 +35,6 @@ type Options struct {
 	Streams int
 	// Progress is told how many of the parts are done.
 	Progress func(done, of int)
-}
-
-// line is one line of a series table, as it stood at the snapshot.
-type line struct {
-	table       string
-	tableOID    uint32
-	isText      bool
-	columns     []string
-	plant, name string
-	// newest maps a device and a sensor to the time of its newest reading.
-	newest map[[2]string]int64
 }
 
 // Write backs up the cluster to dir, which must be new or empty. The backup holds every
@@ -57,13 +48,9 @@ func Write(ctx context.Context, target client.Target, dir string, options Option
 	}
 	var manifest Manifest
 	var lines []*line
-	var versions map[string]int64
 	err := target.Retry(ctx, 0, func(connection *pgx.Conn) (err error) {
 		manifest = Manifest{}
 		lines, err = takeSnapshot(ctx, connection, dir, &manifest)
-		if err == nil {
-			versions, err = correctionVersions(ctx, connection)
-		}
 		return err
 	})
 	if err != nil {
@@ -74,13 +61,13 @@ func Write(ctx context.Context, target client.Target, dir string, options Option
 	manifest.Parts = append(manifest.Parts, make([]Part, len(lines))...)
 	err = options.each(ctx, len(lines), func(ctx context.Context, i int) error {
 		return target.Retry(ctx, i, func(connection *pgx.Conn) (err error) {
-			part := Part{File: partName(first + i), Table: lines[i].table, Series: true, Text: lines[i].isText}
+			part := Part{File: partName(first + i), Table: lines[i].table.name, Series: true, Text: lines[i].table.isText}
 			manifest.Parts[first+i], err = writePart(dir, part, func(w *partWriter) error { return lines[i].copy(ctx, connection, w) })
 			return err
 		})
 	})
 	if err == nil {
-		err = target.Retry(ctx, 0, func(connection *pgx.Conn) error { return checkUncorrected(ctx, connection, versions) })
+		err = target.Retry(ctx, 0, func(connection *pgx.Conn) error { return checkUncorrected(ctx, connection, lines) })
 	}
 	if err != nil {
 		return nil, err
@@ -89,33 +76,10 @@ func Write(ctx context.Context, target client.Target, dir string, options Option
 	if err != nil {
 		return nil, err
 	}
-	return &manifest, errors.Join(manifestFile(dir).Write(text), durable.SyncDir(vfs.Default, filepath.Join(dir, "..")))
-}
-
-// ErrCorrected means that a backup was given up, because what it copied may be no snapshot.
-var ErrCorrected = errors.New("readings were deleted or backfilled during the backup; take it again")
-
-func correctionVersions(ctx context.Context, connection *pgx.Conn) (map[string]int64, error) {
-	var table string
-	var version int64
-	versions := map[string]int64{}
-	rows, _ := connection.Query(ctx, "SELECT table_name, version FROM shoal.corrections")
-	_, err := pgx.ForEachRow(rows, []any{&table, &version}, func() error {
-		versions[table] = version
-		return nil
-	})
-	return versions, err
-}
-
-// checkUncorrected confirms that readings have only been appended since the snapshot.
-func checkUncorrected(ctx context.Context, connection *pgx.Conn, atSnapshot map[string]int64) error {
-	now, err := correctionVersions(ctx, connection)
-	for table, version := range atSnapshot {
-		if now[table] > version {
-			return fmt.Errorf("table %q: %w", table, ErrCorrected)
-		}
+	if err := errors.Join(manifestFile(dir).Write(text), durable.SyncDir(vfs.Default, filepath.Join(dir, ".."))); err != nil {
+		return nil, err
 	}
-	return err
+	return &manifest, nil
 }
 
 // each runs count jobs, Streams at a time, until one fails.
@@ -153,7 +117,7 @@ func writePart(dir string, part Part, fill func(*partWriter) error) (Part, error
 
 // takeSnapshot writes the row tables, and returns how far each sensor had got.
 func takeSnapshot(ctx context.Context, connection *pgx.Conn, dir string, manifest *Manifest) (lines []*line, err error) {
-	if _, err := connection.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"); err != nil {
+	if _, err := connection.Exec(ctx, beginSnapshot); err != nil {
 		return nil, err
 	}
 	if err := connection.QueryRow(ctx, "SELECT now()").Scan(&manifest.TakenAt); err != nil {
@@ -162,10 +126,17 @@ func takeSnapshot(ctx context.Context, connection *pgx.Conn, dir string, manifes
 	if manifest.Definitions, err = client.Definitions(ctx, connection); err != nil {
 		return nil, err
 	}
+	if err := checkKinds(manifest.Definitions); err != nil {
+		return nil, err
+	}
+	versions, err := correctionVersions(ctx, connection)
+	if err != nil {
+		return nil, err
+	}
 	for _, definition := range manifest.Definitions {
 		switch definition.Kind {
 		case client.SeriesTable, client.TextTable:
-			found, err := findLines(ctx, connection, definition.Name, definition.Kind == client.TextTable)
+			found, err := findLines(ctx, connection, &seriesTable{name: definition.Name, isText: definition.Kind == client.TextTable, version: versions[definition.Name]})
 			if err != nil {
 				return nil, err
 			}
@@ -179,8 +150,35 @@ func takeSnapshot(ctx context.Context, connection *pgx.Conn, dir string, manifes
 			manifest.Parts = append(manifest.Parts, part)
 		}
 	}
-	return lines, nil
+	return lines, keepCounters(ctx, connection, manifest)
 }
+
+// keepCounters makes the definitions of sequences set them to where they stand now, which is past
+// every value that they gave to a row of the snapshot.
+func keepCounters(ctx context.Context, connection *pgx.Conn, manifest *Manifest) error {
+	var name, table, column string
+	var value int64
+	var used bool
+	statements := map[string]string{}
+	rows, _ := connection.Query(ctx, "SELECT name, table_name, column_name, last_value, is_called FROM shoal.sequences")
+	_, err := pgx.ForEachRow(rows, []any{&name, &table, &column, &value, &used}, func() error {
+		statements[name] = fmt.Sprintf("SELECT setval(pg_get_serial_sequence(%s, %s), %d, %t)", literal(client.Table(table)), literal(column), value, used)
+		return nil
+	})
+	if client.Code(err) == pgerrcode.UndefinedTable {
+		// A cluster that is about to be upgraded does not show its counters.
+		return nil
+	}
+	manifest.Format = format
+	for i, d := range manifest.Definitions {
+		if d.Kind == client.Sequence {
+			manifest.Definitions[i].Statement = statements[d.Name]
+		}
+	}
+	return err
+}
+
+func literal(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
 
 func copyRows(ctx context.Context, connection *pgx.Conn, w *partWriter) error {
 	var record []byte
@@ -190,7 +188,7 @@ func copyRows(ctx context.Context, connection *pgx.Conn, w *partWriter) error {
 		record, rows = record[:0], 0
 		return err
 	}
-	err := client.CopyOut(ctx, connection, "SELECT * FROM "+client.Quote(w.Table), func(fields [][]byte) error {
+	err := client.CopyOut(ctx, connection, "SELECT * FROM "+client.Table(w.Table), func(fields [][]byte) error {
 		record = client.AppendCopyRow(record, fields)
 		rows++
 		if rows == rowsPerRecord || len(record) >= bytesPerRecord {
@@ -202,96 +200,4 @@ func copyRows(ctx context.Context, connection *pgx.Conn, w *partWriter) error {
 		return err
 	}
 	return flush()
-}
-
-func findLines(ctx context.Context, connection *pgx.Conn, table string, isText bool) ([]*line, error) {
-	oid, err := tableOID(ctx, connection, table)
-	if err != nil {
-		return nil, err
-	}
-	described, err := client.Columns(ctx, connection, table)
-	if err != nil {
-		return nil, err
-	}
-	var columns []string
-	for _, column := range described {
-		columns = append(columns, client.Quote(column.Name))
-	}
-	var lines []*line
-	byName := map[[2]string]*line{}
-	query := fmt.Sprintf("SELECT %s, max(%s) FROM %s GROUP BY 1, 2, 3, 4", strings.Join(columns[:4], ", "), columns[4], client.Quote(table))
-	err = client.CopyOut(ctx, connection, query, func(fields [][]byte) error {
-		name := [2]string{string(fields[0]), string(fields[1])}
-		if byName[name] == nil {
-			byName[name] = &line{table: table, tableOID: oid, isText: isText, columns: columns, plant: name[0], name: name[1], newest: map[[2]string]int64{}}
-			lines = append(lines, byName[name])
-		}
-		byName[name].newest[[2]string{string(fields[2]), string(fields[3])}] = client.FieldTime(fields[4])
-		return nil
-	})
-	return lines, err
-}
-
-// copy writes the line's readings as of the snapshot. It fails, rather than write a
-// backup that could not be restored, if a sensor's do not come oldest first.
-func (l *line) copy(ctx context.Context, connection *pgx.Conn, w *partWriter) error {
-	literal := func(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
-	query := fmt.Sprintf("SELECT %s FROM %s WHERE %s = %s AND %s = %s",
-		strings.Join(l.columns[2:], ", "), client.Quote(l.table), l.columns[0], literal(l.plant), l.columns[1], literal(l.name))
-
-	series := client.Series{Sensor: client.Sensor{l.plant, l.name}}
-	reached := map[[2]string]int64{}
-	var newest int64
-	var known bool
-	var textBytes int
-	var record []byte
-	flush := func() error {
-		points, texts := series.Points, series.Texts
-		series.Points, series.Texts, textBytes = series.Points[:0], nil, 0
-		if len(points) == 0 {
-			return nil
-		}
-		sensor := [2]string(series.Sensor[2:])
-		if last, seen := reached[sensor]; seen && last >= points[0].Time || !slices.IsSortedFunc(points, client.Point.Compare) {
-			return fmt.Errorf("the readings of %q came out of order", series.Sensor)
-		}
-		reached[sensor] = points[len(points)-1].Time
-		record = appendSeries(record[:0], client.Series{Sensor: series.Sensor, Points: points, Texts: texts})
-		return w.add(record, len(points))
-	}
-	err := client.CopyOut(ctx, connection, query, func(fields [][]byte) error {
-		if !known || series.Sensor[2] != string(fields[0]) || series.Sensor[3] != string(fields[1]) || len(series.Points) == pointsPerRecord || textBytes >= bytesPerRecord {
-			if err := flush(); err != nil {
-				return err
-			}
-			series.Sensor[2], series.Sensor[3] = string(fields[0]), string(fields[1])
-			newest, known = l.newest[[2]string(series.Sensor[2:])]
-		}
-		switch at, held := client.FieldTime(fields[2]), len(series.Texts); {
-		case !known || at > newest:
-		case l.isText:
-			series.AddText(at, string(fields[3]))
-			textBytes += (len(series.Texts) - held) * len(fields[3])
-		default:
-			series.Points = append(series.Points, client.Point{Time: at, Value: client.FieldFloat(fields[3])})
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	// The readings were asked for by the table's name, long after the snapshot.
-	switch oid, err := tableOID(ctx, connection, l.table); {
-	case err != nil:
-		return err
-	case oid != l.tableOID:
-		return fmt.Errorf("the table %q was emptied, or dropped and made again, during the backup", l.table)
-	}
-	return flush()
-}
-
-// tableOID returns a number that no other table of that name ever has.
-func tableOID(ctx context.Context, connection *pgx.Conn, table string) (oid uint32, err error) {
-	err = connection.QueryRow(ctx, "SELECT $1::text::regclass::oid", client.Quote(table)).Scan(&oid)
-	return oid, err
 }

@@ -47,7 +47,7 @@ func withTransfer(run transfer, verb string, streams int, command *cobra.Command
 		if err != nil && command.Context().Err() != nil {
 			return fmt.Errorf("interrupted; the %s is incomplete, so discard it and start again", command.Name())
 		}
-		if err != nil {
+		if manifest == nil {
 			return err
 		}
 		rows, readings, bytes := manifest.Totals()
@@ -56,7 +56,7 @@ func withTransfer(run transfer, verb string, streams int, command *cobra.Command
 		for _, statement := range manifest.Withheld {
 			fmt.Fprintf(command.OutOrStdout(), "a retention would hide some of those readings, so it is NOT set; when you want it, run: %s\n", statement)
 		}
-		return nil
+		return err
 	})
 	return command
 }

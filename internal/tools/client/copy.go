@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 )
@@ -57,25 +58,40 @@ func (s *Series) AddText(time int64, text string) {
 	s.Points = append(s.Points, Point{time, float64(first + position)})
 }
 
+// Mode says how CopySeries saves readings. It is the end of COPY's options.
+type Mode string
+
+// The modes.
+const (
+	Append Mode = ""
+	// Backfill also saves readings that are older than their sensor's newest.
+	Backfill Mode = ", BACKFILL"
+	// Verbatim ignores the length or precision of the table's columns.
+	Verbatim Mode = ", VERBATIM"
+)
+
 // CopySeries saves readings with one COPY, and returns how many of them the table turned
-// away into its rejected readings.
-func CopySeries(ctx context.Context, connection *pgx.Conn, table string, series []Series, backfill bool) (rejected int, err error) {
-	options := "FORMAT binary, PACKED"
-	if backfill {
-		options += ", BACKFILL"
-	}
+// away into its rejected readings. If any reading is kept nowhere, it returns an error.
+func CopySeries(ctx context.Context, connection *pgx.Conn, table string, series []Series, mode Mode) (rejected int, err error) {
 	reader, writer := io.Pipe()
 	defer reader.Close()
 	go func() { writer.CloseWithError(writeSeries(writer, series)) }()
-	_, err = connection.PgConn().CopyFrom(ctx, reader, fmt.Sprintf("COPY %s FROM STDIN (%s)", Quote(table), options))
-	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && !isPassing(err) {
+	_, err = connection.PgConn().CopyFrom(ctx, reader, fmt.Sprintf("COPY %s FROM STDIN (FORMAT binary, PACKED%s)", Table(table), mode))
+	failure, _ := errors.AsType[*pgconn.PgError](err)
+	switch Code(err) {
+	case pgerrcode.IntegrityConstraintViolation:
 		var saved int
 		if _, other := fmt.Sscanf(failure.Message, "%d readings were saved, %d rejected and 0 malformed", &saved, &rejected); other == nil {
 			return rejected, nil
 		}
+	case pgerrcode.OutOfMemory:
+		err = fmt.Errorf("a node is out of memory, and some readings were kept nowhere: %w", err)
 	}
 	return 0, err
 }
+
+// Table returns the name of a user's table in SQL. Without its schema, it could mean a system table.
+func Table(name string) string { return pgx.Identifier{"public", name}.Sanitize() }
 
 func writeSeries(to io.Writer, series []Series) error {
 	const fields, numberBytes, packedPoints = 6, 8, 1024

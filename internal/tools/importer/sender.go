@@ -88,7 +88,7 @@ func (d *dealt) addAt(table string, sensor client.Sensor, when moment, value flo
 type sender struct {
 	target       client.Target
 	repeatedHour RepeatedHour
-	backfill     bool
+	mode         client.Mode
 	// streams holds each connection's share of the batch being filled.
 	streams []share
 	held    int
@@ -231,7 +231,7 @@ func (s *sender) send(ctx context.Context, nth int, table string, series []clien
 		count += len(each.Points)
 	}
 	return s.target.Retry(ctx, nth, func(connection *pgx.Conn) error {
-		rejected, err := client.CopySeries(ctx, connection, table, series, s.backfill)
+		rejected, err := client.CopySeries(ctx, connection, table, series, s.mode)
 		if err == nil {
 			s.saved.Add(int64(count - rejected))
 			s.rejected.Add(int64(rejected))

@@ -1,0 +1,45 @@
+package system
+
+import (
+	"math"
+
+	"shoal/internal/sql/plan"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/types"
+)
+
+// sequenceState is a row of shoal.sequences. Given to setval, value and used put a sequence in that state.
+type sequenceState struct {
+	table  string
+	column catalog.Column
+	value  int64
+	used   bool
+}
+
+func sequences() *View {
+	view := newView(catalog.ReadRole, listSequences,
+		text("name", func(s sequenceState) string { return s.column.Sequence.Name }),
+		text("table_name", func(s sequenceState) string { return s.table }),
+		text("column_name", func(s sequenceState) string { return s.column.Name }),
+		count("last_value", func(s sequenceState) int64 { return s.value }),
+		field[sequenceState]{"is_called", types.Bool, func(s sequenceState) types.Value { return types.NewBool(s.used) }},
+	)
+	view.ShowsCatalog = true
+	return view
+}
+
+func listSequences(s Session) (list []sequenceState, _ error) {
+	for _, table := range tablesInOrder(s.Catalog()) {
+		for _, column := range table.Columns {
+			if column.Sequence != nil {
+				list = append(list, sequenceState{table: table.Name, column: column})
+			}
+		}
+	}
+	values, err := s.NextValues(plan.Map(list, func(s sequenceState) *catalog.Sequence { return s.column.Sequence }))
+	for i, next := range values {
+		most := min(int64(math.MaxInt64)>>(64-8*list[i].column.Type.Size()), math.MaxInt64-1)
+		list[i].value, list[i].used = min(next, most), next > most
+	}
+	return list, err
+}

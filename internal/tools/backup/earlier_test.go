@@ -1,0 +1,102 @@
+package backup_test
+
+import (
+	"bytes"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/jackc/pgx/v5"
+
+	"shoal/internal/server/node/nodetest"
+	"shoal/internal/system/durable"
+	"shoal/internal/tools/backup"
+	"shoal/internal/tools/client"
+)
+
+func backUp(t *testing.T, from *nodetest.Cluster) (dir string) {
+	t.Helper()
+	dir = t.TempDir()
+	if _, err := backup.Write(t.Context(), client.Target{from.SQLURL(0)}, dir, backup.Options{}); err != nil {
+		t.Fatal(err)
+	}
+	return dir
+}
+
+func restoreNew(t *testing.T, dir string) (*backup.Manifest, *pgx.Conn, error) {
+	t.Helper()
+	to := nodetest.Start(t, 1)
+	manifest, err := backup.Restore(t.Context(), client.Target{to.SQLURL(0)}, dir, backup.Options{})
+	return manifest, to.Connect(0), err
+}
+
+// editManifest replaces some of a manifest's text, and gives it the right checksum.
+func editManifest(t *testing.T, dir, old, replacement string) {
+	t.Helper()
+	file := durable.File{FS: vfs.Default, Path: filepath.Join(dir, "manifest"), Version: 99}
+	text, err := file.Read()
+	if err != nil || !bytes.Contains(text, []byte(old)) {
+		t.Fatalf("%v, or no %s in %s", err, old, text)
+	}
+	file.Version = 2
+	if err := file.Write(bytes.ReplaceAll(text, []byte(old), []byte(replacement))); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The release before format 3 wrote this backup. testdata/format-2.sql made its cluster.
+func TestAllDataIsRestoredEvenIfAViewOrADefaultCannotBe(t *testing.T) {
+	manifest, restored, err := restoreNew(t, "testdata/format-2")
+	for _, name := range []string{"ambiguous", "above", "unreadable", "zoned"} {
+		if err == nil || !strings.Contains(err.Error(), name) {
+			t.Errorf("the error does not name %s: %v", name, err)
+		}
+	}
+	if manifest == nil {
+		t.Fatal("nothing was restored")
+	}
+	mustRun(t, restored, "INSERT INTO zoned (n) VALUES (2)")
+	for query, want := range map[string]string{
+		"SELECT count(*) FROM equipment JOIN work_orders USING (plant, line, device)":       "1",
+		"SELECT count(*) || ' ' || max(sensor) || ' ' || max(ts)::text FROM power":          "2 active_power 2026-01-05 10:00:00.2+00",
+		"SELECT value FROM text_readings":                                                   "B-17",
+		"SELECT string_agg(id || note, ' ' ORDER BY id) FROM zoned":                         "1a) DEFAULT (b 2a) DEFAULT (b",
+		"SELECT model || id FROM qualified":                                                 "press7",
+		"SELECT model || last FROM shifted":                                                 "press1",
+		"SELECT status FROM own_with":                                                       "open",
+		"SELECT retention FROM shoal.retention WHERE table_name = 'rejected_text_readings'": "3650d",
+	} {
+		if got := valueOf(t, restored, query); got != want {
+			t.Errorf("%s gives %s", query, got)
+		}
+	}
+}
+
+func TestARestoreCountsItsReadings(t *testing.T) {
+	source := nodetest.Start(t, 1)
+	mustRun(t, source.Connect(0), "INSERT INTO readings SELECT 'p', 'l', 'd', 's', to_timestamp(n), n FROM generate_series(1, 77) n")
+	dir := backUp(t, source)
+	editManifest(t, dir, `"rows": 77`, `"rows": 78`)
+	if _, _, err := restoreNew(t, dir); err == nil || !strings.Contains(err.Error(), "has 77") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAKindOfDefinitionThatIsNotKnownIsRefused(t *testing.T) {
+	dir := backUp(t, nodetest.Start(t, 1))
+	editManifest(t, dir, `"kind": "text"`, `"kind": "images"`)
+	if _, _, err := restoreNew(t, dir); err == nil || !strings.Contains(err.Error(), "images") {
+		t.Errorf("got %v", err)
+	}
+}
+
+// The first release's backup skips the tables of text. These are the statements that it starts with.
+func TestTheFirstReleasesBackupIsRefused(t *testing.T) {
+	const begin, list = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY", `SELECT kind, name, coalesce(statement, '') FROM shoal.definitions ORDER BY position`
+	connection := nodetest.Start(t, 1).Connect(0)
+	mustRun(t, connection, list, begin, "SELECT now()", "SELECT * FROM shoal.definitions")
+	if _, err := connection.Exec(t.Context(), list); err == nil || !strings.Contains(err.Error(), "text readings") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -1,0 +1,201 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"shoal/internal/tools/client"
+	"shoal/internal/values/catalog"
+)
+
+// replaceSchema gives an empty cluster the backup's tables and views in place of its own. It returns
+// the views and defaults that the cluster refused, which keep no data from being loaded.
+func replaceSchema(ctx context.Context, connection *pgx.Conn, manifest *Manifest) (omitted []error, err error) {
+	if err := dropAll(ctx, connection); err != nil {
+		return nil, err
+	}
+	for _, d := range inCreationOrder(manifest.Definitions) {
+		var refused []error
+		if d.Kind == client.View {
+			refused, err = createView(ctx, connection, d, manifest.Format)
+		} else {
+			refused, err = createTable(ctx, connection, d)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", d.Name, err)
+		}
+		omitted = append(omitted, refused...)
+	}
+	return omitted, nil
+}
+
+// dropAll drops a cluster's tables, unless it has a view or any data.
+func dropAll(ctx context.Context, connection *pgx.Conn) error {
+	existing, err := client.Definitions(ctx, connection)
+	if err != nil {
+		return err
+	}
+	var drops []string
+	for _, definition := range slices.Backward(existing) {
+		name := client.Table(definition.Name)
+		switch definition.Kind {
+		case client.Setting, client.Retention, client.Sequence:
+			continue
+		case client.View:
+			return fmt.Errorf("the cluster has the view %s; restore into a new cluster", client.Quote(definition.Name))
+		case client.SeriesTable, client.RowTable:
+			drops = append(drops, "DROP TABLE "+name)
+		}
+		var holdsData bool
+		if err := connection.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+name+")").Scan(&holdsData); err != nil {
+			return err
+		}
+		if holdsData {
+			return fmt.Errorf("the cluster's table %s holds data; restore into a new cluster", client.Quote(definition.Name))
+		}
+	}
+	for _, drop := range drops {
+		if _, err := connection.Exec(ctx, drop); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isRefusal reports whether the cluster turned a statement down for what it says, and not for its own state.
+func isRefusal(err error) bool {
+	code := client.Code(err)
+	return code != pgerrcode.InsufficientPrivilege && (pgerrcode.IsSyntaxErrororAccessRuleViolation(code) ||
+		pgerrcode.IsDataException(code) || pgerrcode.IsFeatureNotSupported(code) || pgerrcode.IsProgramLimitExceeded(code))
+}
+
+func createView(ctx context.Context, connection *pgx.Conn, view client.Definition, format int) (refused []error, err error) {
+	if narrowed, ok := withSeenColumns(view.Statement); ok && format == 0 {
+		if _, err := connection.Exec(ctx, narrowed); !isRefusal(err) {
+			return nil, err
+		}
+	}
+	if _, err = connection.Exec(ctx, view.Statement); !isRefusal(err) {
+		return nil, err
+	}
+	return []error{fmt.Errorf("the view %s: %w\n    %s", view.Name, err, view.Statement)}, nil
+}
+
+// Before format 3, a view with a star was wrapped in a WITH query for each relation that had gained columns.
+const (
+	anyName      = `(?:"(?:[^"]|"")*"|[^\s",()]+)`
+	anyNames     = anyName + `(?:, ` + anyName + `)*`
+	anyNarrowing = `(` + anyName + `) AS \(SELECT (` + anyNames + `) FROM ` + anyName + `\)`
+)
+
+var (
+	namePattern      = regexp.MustCompile(anyName)
+	narrowingPattern = regexp.MustCompile(anyNarrowing)
+	wrapperPattern   = regexp.MustCompile(`(?s)^(CREATE VIEW ` + anyName + ` \(` + anyNames + `\)) AS WITH ((?:` + anyNarrowing + `,? )+)SELECT \* FROM \(.*\) original$`)
+)
+
+// withSeenColumns extends such a wrapper to the relations that the view names with their schema.
+func withSeenColumns(statement string) (_ string, ok bool) {
+	match := wrapperPattern.FindStringSubmatch(statement)
+	if match == nil {
+		return "", false
+	}
+	var options []string
+	for _, narrowing := range narrowingPattern.FindAllStringSubmatch(match[2], -1) {
+		options = append(options, fmt.Sprintf("%s.%s = %d", catalog.SeenColumnsOption, narrowing[1], len(namePattern.FindAllString(narrowing[2], -1))))
+	}
+	return match[1] + " WITH (" + strings.Join(options, ", ") + ")" + statement[len(match[1]):], true
+}
+
+// createTable leaves out those of the table's defaults that the cluster refuses.
+func createTable(ctx context.Context, connection *pgx.Conn, table client.Definition) (refused []error, err error) {
+	if _, err := connection.Exec(ctx, table.Statement); !isRefusal(err) {
+		return nil, err
+	}
+	pieces, err := cutDefaults(table.Statement)
+	if err != nil {
+		return nil, err
+	}
+	kept := slices.Clone(pieces)
+	for i := 1; i < len(kept); i += 2 {
+		kept[i] = ""
+	}
+	for i := 1; i < len(kept); i += 2 {
+		kept[i] = pieces[i]
+		_, tried := connection.Exec(ctx, "BEGIN; "+strings.Join(kept, ""))
+		if _, err := connection.Exec(ctx, "ROLLBACK"); err != nil || tried != nil && !isRefusal(tried) {
+			return nil, errors.Join(tried, err)
+		}
+		if tried != nil {
+			kept[i], refused = "", append(refused, fmt.Errorf("a default of the table %s: %w\n    %s", table.Name, tried, pieces[i]))
+		}
+	}
+	_, err = connection.Exec(ctx, strings.Join(kept, ""))
+	return refused, err
+}
+
+// cutDefaults cuts a CREATE TABLE into pieces, of which every second is a DEFAULT (...).
+func cutDefaults(statement string) (pieces []string, _ error) {
+	scanned, err := pg.Scan(statement)
+	if err != nil {
+		return nil, err
+	}
+	var depth, cut int32
+	for i, token := range scanned.Tokens {
+		switch token.Token {
+		case pg.Token_ASCII_40:
+			depth++
+			if depth == 2 && scanned.Tokens[i-1].Token == pg.Token_DEFAULT {
+				start := scanned.Tokens[i-1].Start
+				pieces, cut = append(pieces, statement[cut:start]), start
+			}
+		case pg.Token_ASCII_41:
+			depth--
+			if depth == 1 && len(pieces)%2 == 1 {
+				pieces, cut = append(pieces, statement[cut:token.End]), token.End
+			}
+		default:
+		}
+	}
+	return append(pieces, statement[cut:]), nil
+}
+
+// define runs the definitions of one kind.
+func define(ctx context.Context, connection *pgx.Conn, definitions []client.Definition, kind string) error {
+	for _, definition := range definitions {
+		if definition.Kind != kind {
+			continue
+		}
+		if _, err := connection.Exec(ctx, definition.Statement); err != nil {
+			return fmt.Errorf("%s: %w", definition.Name, err)
+		}
+	}
+	return nil
+}
+
+// inCreationOrder returns the definitions that come before the data. No companion for text may take
+// a name that the backup uses. So tables of readings follow all tables with longer names, and
+// a placeholder keeps the name of a view, which may need those tables, until they exist.
+func inCreationOrder(definitions []client.Definition) []client.Definition {
+	byKind := map[string][]client.Definition{}
+	var placeholders, drops []client.Definition
+	for _, d := range definitions {
+		byKind[d.Kind] = append(byKind[d.Kind], d)
+		if d.Kind == client.View && strings.Contains(d.Name, catalog.TextPrefix) {
+			d.Statement = "CREATE VIEW " + client.Quote(d.Name) + " AS SELECT 1"
+			placeholders = append(placeholders, d)
+			d.Statement = "DROP VIEW " + client.Quote(d.Name)
+			drops = append(drops, d)
+		}
+	}
+	slices.SortStableFunc(byKind[client.SeriesTable], func(a, b client.Definition) int { return len(b.Name) - len(a.Name) })
+	return slices.Concat(byKind[client.RowTable], placeholders, byKind[client.SeriesTable], drops, byKind[client.View])
+}
