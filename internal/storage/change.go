@@ -235,7 +235,7 @@ func (c *changer) check() ([]rows.Chain, command.Result) {
 		newest := c.decodeRow(chain.At(c.stamp))
 		if !expects(m, newest, chain.Stamp()) {
 			// A replica forgets moves as it forgets versions. That can change this answer, but no state.
-			moved := m.Seen != 0 && (chain.Moved > m.Seen || m.Seen < c.r.oldest)
+			moved := m.Seen != 0 && (chain.Moved > closedWhenSeen(m) || closedWhenSeen(m) < c.r.oldest)
 			result.Status = command.Conflicted
 			conflict := backend.Conflict{Mutation: i, Newest: newest, Moved: moved}
 			if newest != nil {
@@ -246,6 +246,15 @@ func (c *changer) check() ([]rows.Chain, command.Result) {
 		}
 	}
 	return chains, result
+}
+
+// closedWhenSeen returns a stamp up to which a mutation has seen every write. One that has values with
+// its Seen may have it from a conflict, and later writes can then get the same stamp.
+func closedWhenSeen(m *backend.Mutation) topology.Stamp {
+	if len(m.Old) > 0 {
+		return m.Seen - 1
+	}
+	return m.Seen
 }
 
 // expects reports whether a mutation may replace a row's newest version. The stamp of a deletion

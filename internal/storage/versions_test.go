@@ -44,6 +44,21 @@ func TestConflictsCompareVersionsAndTellOfMoves(t *testing.T) {
 	}
 }
 
+// Under a lead, many writes share a stamp.
+func TestAMoveAtTheStampOfAnEarlierConflictIsNoDeletion(t *testing.T) {
+	r := newWhole(t, vfs.NewMem())
+	expect(t, r, 1, change(command.Commit, request(1, deviceA), mutation(deviceA, 0, 7)), command.Done)
+	expect(t, r, 2, change(command.Commit, request(2, deviceA), seenAt(1, 8)), command.Done)
+	first := expect(t, r, 2, change(command.Commit, request(3, deviceA), seenAt(1, 9)), command.Conflicted).Conflicts[0]
+
+	leaves, again := mutation(deviceA, 8, 0), mutation(deviceA, 8, 9)
+	leaves.New, leaves.Moves, again.Seen = nil, true, first.Stamp
+	expect(t, r, 2, change(command.Commit, request(4, deviceA), leaves), command.Done)
+	if got := expect(t, r, 2, change(command.Commit, request(5, deviceA), again), command.Conflicted).Conflicts[0]; !got.Moved {
+		t.Errorf("the conflict is %+v", got)
+	}
+}
+
 func TestAnUpdateCopiesFewOlderVersions(t *testing.T) {
 	for _, padding := range []int{0, 100, 5000} {
 		fs := vfs.NewCrashableMem()
