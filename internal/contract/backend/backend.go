@@ -81,8 +81,20 @@ type Writer interface {
 	// Save applies all the mutations or none. It returns a *ConflictError if a row is not
 	// as its mutation expects. The caller must await the stamp before it reports success.
 	Save(ctx context.Context, mutations []Mutation) (topology.Stamp, error)
+	// SaveAfter is Save for mutations that must follow something else.
+	SaveAfter(ctx context.Context, mutations []Mutation, after Prelude) (topology.Stamp, error)
 	// AwaitVisible returns once every later snapshot is at or above stamp.
 	AwaitVisible(ctx context.Context, stamp topology.Stamp) error
+}
+
+// Prelude is what comes before a Save. Either field may be zero.
+type Prelude struct {
+	// Stamp is one that the mutations are stamped above.
+	Stamp topology.Stamp
+	// Step runs at most once, when every row has been found as expected and is held for the mutations.
+	// They are stamped above all that it made visible, and are not applied if it fails. Another
+	// writer can still break a hold, so they may conflict afterwards.
+	Step func() error
 }
 
 // ReadingStream saves batches in order. It belongs to one goroutine.

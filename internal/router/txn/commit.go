@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -31,6 +32,9 @@ const (
 // errRestart means that an attempt has certainly failed, and that another may succeed.
 var errRestart = errors.New("the attempt to commit was aborted")
 
+// errOutlived ends an attempt whose prelude has left it too little of its lifetime.
+var errOutlived = fmt.Errorf("%w: its prelude took too long", errRestart)
+
 // commit is one call of Save.
 //
 // Rows in one range take one command. Otherwise each range gets intents, and then
@@ -49,10 +53,17 @@ type commit struct {
 	blockers Blockers
 	// large commits need more than one command, wherever their rows are.
 	large bool
+	// step is the prelude's, until it has run.
+	step func() error
 }
 
 // Save applies all the mutations or none, as backend.Writer describes.
 func (co *Coordinator) Save(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
+	return co.SaveAfter(ctx, mutations, backend.Prelude{})
+}
+
+// SaveAfter is Save after a prelude, as backend.Writer describes. There must be a mutation.
+func (co *Coordinator) SaveAfter(ctx context.Context, mutations []backend.Mutation, after backend.Prelude) (topology.Stamp, error) {
 	if len(mutations) == 0 {
 		return 0, nil
 	}
@@ -65,6 +76,7 @@ func (co *Coordinator) Save(ctx context.Context, mutations []backend.Mutation) (
 		return 0, sqlstate.Errorf(sqlstate.PastLimit, "the transaction changes %d MiB of rows, and the limit is %d MiB", size>>20, maxCommitBytes>>20)
 	}
 	ctx = deadline.WithArrival(ctx, co.scheduler, c.large)
+	c.floor, c.step = after.Stamp, after.Step
 	if err := c.checkTables(ctx); err != nil {
 		return 0, err
 	}
@@ -130,7 +142,7 @@ func (c *commit) attempt(ctx context.Context) (stamp topology.Stamp, err error) 
 		binary.LittleEndian.PutUint64(c.request.ID[:8], c.coordinator.scheduler.Random())
 		binary.LittleEndian.PutUint64(c.request.ID[8:], c.coordinator.scheduler.Random())
 		span := mutationSpan(c.rows)
-		if within, _ := c.coordinator.asker.Locate(span); !c.large && within.Span == span {
+		if within, _ := c.coordinator.asker.Locate(span); !c.large && c.step == nil && within.Span == span {
 			stamp, err = c.inOneRange(ctx)
 		} else {
 			stamp, err = c.withIntents(ctx)
@@ -177,7 +189,7 @@ func (c *commit) inOneRange(ctx context.Context) (topology.Stamp, error) {
 	case err != nil && !errors.Is(err, ask.ErrSeveralRanges):
 		return 0, err
 	case len(work.conflicts) > 0:
-		return 0, c.conflictError(work.conflicts, 0)
+		return 0, c.conflictError(work.conflicts)
 	case len(work.Blocked) > 0:
 		if err := c.blockers.Wait(ctx, c.coordinator, &c.request, work.Blocked); err != nil {
 			return 0, err
@@ -187,19 +199,26 @@ func (c *commit) inOneRange(ctx context.Context) (topology.Stamp, error) {
 	return 0, errRestart
 }
 
-// conflictError reports conflicts in the wave of rows that starts at offset.
-func (c *commit) conflictError(conflicts []backend.Conflict, offset int) error {
+// conflictError reports conflicts that are numbered by their positions in rows.
+func (c *commit) conflictError(conflicts []backend.Conflict) error {
 	for i := range conflicts {
-		conflicts[i].Mutation = c.order[offset+conflicts[i].Mutation]
+		conflicts[i].Mutation = c.order[conflicts[i].Mutation]
 	}
 	slices.SortFunc(conflicts, func(a, b backend.Conflict) int { return a.Mutation - b.Mutation })
 	return &backend.ConflictError{Conflicts: conflicts, Stamp: c.floor}
 }
 
 func (c *commit) withIntents(ctx context.Context) (topology.Stamp, error) {
-	if err := c.prepare(ctx); err != nil {
+	err := c.prepare(ctx)
+	if err == nil && c.step != nil {
+		err = c.takeStep(ctx)
+	}
+	if err != nil {
 		// Nobody else proposes to commit, so the intents are dead even if they stay.
 		c.cleanUp(command.Decision{Outcome: command.Aborted})
+		if errors.Is(err, errOutlived) {
+			c.request.Deadline = c.floor + clock.Ticks(requestLifetime)
+		}
 		return 0, err
 	}
 	decision, doubtful, err := c.coordinator.decide(ctx, c.request, command.Committed, c.floor)
@@ -217,18 +236,40 @@ func (c *commit) withIntents(ctx context.Context) (topology.Stamp, error) {
 	return decision.Stamp, nil
 }
 
-// prepare leaves an intent on every row.
+// takeStep runs the prelude's step, and raises the floor past what that did.
+func (c *commit) takeStep(ctx context.Context) error {
+	step := c.step
+	c.step = nil
+	if err := step(); err != nil {
+		return err
+	}
+	if err := c.checkTables(ctx); err != nil {
+		return err
+	}
+	if c.floor+clock.Ticks(requestLifetime/2) > c.request.Deadline {
+		return errOutlived
+	}
+	return nil
+}
+
+// prepare leaves an intent on every row. It goes on after a conflict, because a caller who
+// learned of one wave's at a time would send the earlier waves again for each.
 func (c *commit) prepare(ctx context.Context) error {
-	offset := 0
+	var conflicts []backend.Conflict
+	offset, learnedBytes := 0, 0
 	for wave := range waves(c.rows) {
 		for {
 			work := Changes{Change: command.Change{Kind: command.Prepare, Request: c.request}, Rows: wave}
-			_, err := c.log(ctx, &work)
-			switch {
-			case err != nil:
+			if _, err := c.log(ctx, &work); err != nil {
 				return err
-			case len(work.conflicts) > 0:
-				return c.conflictError(work.conflicts, offset)
+			}
+			for _, conflict := range work.conflicts {
+				conflict.Mutation += offset
+				conflicts, learnedBytes = append(conflicts, conflict), learnedBytes+mutationBytes(&backend.Mutation{Old: conflict.Newest})
+			}
+			switch {
+			case conflicts != nil && (work.ended || len(work.Blocked) > 0 || learnedBytes > maxCommitBytes):
+				return c.conflictError(conflicts)
 			case work.ended:
 				return errRestart
 			}
@@ -240,6 +281,9 @@ func (c *commit) prepare(ctx context.Context) error {
 			}
 		}
 		offset += len(wave)
+	}
+	if conflicts != nil {
+		return c.conflictError(conflicts)
 	}
 	if c.large {
 		return c.checkTables(ctx)

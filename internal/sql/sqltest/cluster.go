@@ -6,6 +6,7 @@ package sqltest
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,7 @@ import (
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
+	"shoal/internal/values/types"
 )
 
 // Admin is the name of a new Cluster's one user.
@@ -170,6 +172,27 @@ func (c *Cluster) Save(_ context.Context, mutations []backend.Mutation) (topolog
 	}
 	err := c.store.Commit(mutations)
 	return c.store.Stamp(), err
+}
+
+// SaveAfter implements backend.Writer. Nothing holds the rows during the step.
+func (c *Cluster) SaveAfter(ctx context.Context, mutations []backend.Mutation, after backend.Prelude) (topology.Stamp, error) {
+	if after.Step == nil {
+		return c.Save(ctx, mutations)
+	}
+	// A mutation that expects a row which never exists makes a commit that only checks.
+	doomed := backend.Mutation{Table: catalog.SequenceTable, Device: keys.Global, Old: []types.Value{types.Null()}}
+	_, err := c.Save(ctx, append(slices.Clip(mutations), doomed))
+	found, checked := errors.AsType[*backend.ConflictError](err)
+	if !checked {
+		return 0, err
+	}
+	if found.Conflicts = found.Conflicts[:len(found.Conflicts)-1]; len(found.Conflicts) > 0 {
+		return 0, found
+	}
+	if err := after.Step(); err != nil {
+		return 0, err
+	}
+	return c.Save(ctx, mutations)
 }
 
 // AwaitVisible implements backend.Writer. Every write is visible at once.
