@@ -2,9 +2,10 @@ package meta
 
 import (
 	"context"
+	"encoding/json"
+	"math/rand/v2"
 
 	"shoal/internal/clock"
-	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
@@ -12,29 +13,38 @@ import (
 // When a majority is gone for good, nobody knows how far its counters had got. They
 // start again beyond anything that it can have reached.
 const (
-	rangeIDLeap = 1 << 20
-	// stampLeap is 174 years of ticks.
+	rangeIDLeap, revisionLeap = 1 << 20, 1 << 20
+	// tableIDLeap is smaller, since storage keeps the high bits of an id for itself.
+	tableIDLeap = 1 << 16
+	// stampLeap is 35 years of ticks.
 	stampLeap = 1 << 40
 )
 
-// RestoreView puts the newest View that survives back into
-// a meta range that has been recovered from a minority.
-func (c *Client) RestoreView(ctx context.Context, newest *View) error {
-	_, err := c.run(ctx, command{Restore: newest.since(0), AllocateRanges: rangeIDLeap})
-	return err
+// RestoreCommand returns the command that puts the newest View that survives, and the newest keepers, back into
+// a meta range that is recovered from a minority. The range must take no other before it.
+func RestoreCommand(newest *View, keepers clock.Set) []byte {
+	survivor := newest.since(0)
+	if keepers.Epoch > survivor.Keepers.Epoch {
+		survivor.Keepers, survivor.NextKeepers = keepers, nil
+	}
+	return encodeCommand(command{ID: rand.Uint64(), Restore: survivor, Leap: true, AllocateRanges: rangeIDLeap})
 }
 
 // restoreView marks everything as changed, since the same revisions may by now mean
 // different things on different nodes.
-func (s *state) restoreView(survivor *delta) *sqlstate.Error {
+func (s *state) restoreView(survivor *delta, leap bool) *sqlstate.Error {
 	next, err := emptyView().with(survivor)
 	if err != nil {
 		return sqlstate.From(err)
 	}
+	if s.view.Revision > next.Revision {
+		next.Nodes = s.view.since(0).Nodes
+	}
 	if s.view.Catalog.Version > next.Catalog.Version {
 		next.Catalog, next.catalogJSON, next.patches = s.view.Catalog, s.view.catalogJSON, s.view.patches
 	}
-	if s.view.Keepers.Epoch > next.Keepers.Epoch {
+	// An intent is never withdrawn, since sealing may have begun.
+	if own := s.view.Keepers.Epoch; own > next.Keepers.Epoch || own == next.Keepers.Epoch && next.NextKeepers == nil {
 		next.Keepers, next.NextKeepers = s.view.Keepers, s.view.NextKeepers
 	}
 	if s.view.Meta.Generation > next.Meta.Generation {
@@ -42,6 +52,11 @@ func (s *state) restoreView(survivor *delta) *sqlstate.Error {
 	}
 	next.Nodes = append(next.Nodes, s.view.Nodes[min(len(next.Nodes), len(s.view.Nodes)):]...)
 	next.Revision = max(next.Revision, s.view.Revision) + 1
+	if leap {
+		if err := next.leap(); err != nil {
+			return sqlstate.From(err)
+		}
+	}
 	next.catalogRevision = next.Revision
 	for i := range next.Nodes {
 		next.Nodes[i].Revision = next.Revision
@@ -50,32 +65,39 @@ func (s *state) restoreView(survivor *delta) *sqlstate.Error {
 	return nil
 }
 
-// RestartClock makes this node the only keeper, without sealing the old set. That is
-// safe only once a majority of the old set has been removed from the cluster.
-func (c *Client) RestartClock(ctx context.Context) error {
-	old := c.View().Keepers
-	for _, step := range []keeperChange{
-		{Epoch: old.Epoch, Intent: []topology.NodeID{c.transport.Self()}},
-		{Epoch: old.Epoch, Handoff: clock.Handoff{Stamp: old.Start.Stamp + stampLeap}},
-	} {
-		if _, err := c.run(ctx, command{Keepers: &step}); err != nil {
-			return err
-		}
+// leap passes the catalog versions that the clock may carry, and the table ids under which ranges may hold data.
+func (v *View) leap() error {
+	v.Revision += revisionLeap
+	leapt := v.Catalog.Clone()
+	leapt.Version += revisionLeap
+	leapt.NextTableID += tableIDLeap
+	encoded, err := json.Marshal(leapt)
+	if err != nil {
+		return err
 	}
-	c.clock.Spread(old)
-	return nil
+	return v.setCatalog(encoded, v.Revision, nil)
 }
 
-// OvertakeCatalog raises the catalog's version to the one that the clock announces,
-// which only lost nodes may have held.
-func (c *Client) OvertakeCatalog(ctx context.Context) error {
-	reading, err := c.clock.Read(ctx)
-	for err == nil && c.Catalog().Version < reading.Version {
-		var change command
-		change, err = editCatalog(c.View(), func(*catalog.Catalog) error { return nil })
-		if err == nil {
-			_, err = c.run(ctx, change)
+// Clock returns the clock whose keepers the Client tends.
+func (c *Client) Clock() *clock.Clock { return c.clock }
+
+// RestartClock makes this node the only keeper, far ahead of the old set, of which it needs no majority.
+// That is safe only once every old keeper has been removed from the cluster, or can be reached and so sealed.
+func (c *Client) RestartClock(ctx context.Context) error {
+	for {
+		old := c.View().Keepers
+		result, err := c.run(ctx, command{Keepers: &keeperChange{Epoch: old.Epoch, Intent: []topology.NodeID{c.transport.Self()}}})
+		if err != nil {
+			return err
 		}
+		if result.Stale {
+			continue
+		}
+		// Without a majority this fails, having sealed those that are left.
+		handoff, _ := c.clock.Seal(ctx, old)
+		handoff.Stamp = max(handoff.Stamp, old.Start.Stamp+stampLeap)
+		_, err = c.run(ctx, command{Keepers: &keeperChange{Epoch: old.Epoch, Handoff: handoff}})
+		c.clock.Spread(old)
+		return err
 	}
-	return err
 }

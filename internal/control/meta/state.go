@@ -29,6 +29,8 @@ type command struct {
 
 	// Restore replaces the View with a newer one, after the range has lost entries.
 	Restore *delta
+	// Leap has Restore move the View's counters past any that the lost entries reached.
+	Leap bool
 	// Register adds nodes, or updates where they are. The first one founds the cluster,
 	// and one that has been removed stays as it is.
 	Register []Node
@@ -141,7 +143,7 @@ func (s *state) apply(c command) outcome {
 	}
 	result := outcome{Command: c.ID, FirstRange: s.nextRange}
 	if c.Restore != nil {
-		result.Refusal = s.restoreView(c.Restore)
+		result.Refusal = s.restoreView(c.Restore, c.Leap)
 	}
 	if len(c.Register) > 0 {
 		view := s.reviseNodes()

@@ -2,10 +2,8 @@ package recovery
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
-	"shoal/internal/control/meta"
 	"shoal/internal/router/directory"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -13,39 +11,47 @@ import (
 
 // Copy is a replica that survives.
 type Copy struct {
-	Range     *topology.Range
-	Node      topology.NodeID
-	LastIndex uint64
-	// Complete says that it holds the range's whole history.
-	Complete bool
+	Range *topology.Range
+	Node  topology.NodeID
+	// LastTerm and LastIndex name the last entry of its log.
+	LastTerm, LastIndex uint64
+	// Complete says that it holds the range's whole history. Otherwise it lacks none before LacksSince, in Unix microseconds.
+	Complete   bool
+	LacksSince int64
 	// OutOfDate says that it is on a disk that was restored from an older copy.
 	OutOfDate bool
+	// Broken says that its log cannot be applied, so that only its history is of use.
+	Broken bool
+}
+
+func (c Copy) sameDescription(other Copy) bool {
+	return c.Range.ID == other.Range.ID && c.Range.Generation == other.Range.Generation
 }
 
 // Plan says what an Order does, and what it costs.
 type Plan struct {
 	Lost []topology.NodeID
-	// Revive lists, in order of range id, the replicas that become their ranges' only
+	// Revive lists, in order of key, the replicas that become their ranges' only
 	// voters. Writes that never reached them are lost.
 	Revive       []Copy
 	RestartClock bool
 	// Gone lists the spans of which no replica survives. They stay unavailable.
 	Gone     []keys.Span
 	MetaGone bool
+	// Failure says why an Order that was being applied stopped. Revive then lists only what was revived.
+	Failure string
 
 	// known holds the newest description of every range.
 	known []*topology.Range
 }
 
-func makePlan(view *meta.View, lost []topology.NodeID, copies []Copy) Plan {
+func makePlan(lost []topology.NodeID, found *survey) Plan {
 	plan := Plan{Lost: lost}
-	keepers := view.Keepers.Nodes()
-	left := slices.DeleteFunc(slices.Clone(keepers), func(id topology.NodeID) bool {
-		node, _ := view.Node(id)
-		return node.State == meta.Removed || slices.Contains(lost, id)
-	})
-	plan.RestartClock = 2*len(left) <= len(keepers)
+	keepers := found.keepers.Nodes()
+	answering := slices.DeleteFunc(slices.Clone(keepers), func(id topology.NodeID) bool { return !slices.Contains(found.keeping, id) })
+	plan.RestartClock = 2*len(answering) <= len(keepers)
 
+	copies := slices.DeleteFunc(slices.Clone(found.copies), func(c Copy) bool { return c.Broken })
 	ranges, byRange := directory.New(nil), map[topology.RangeID][]Copy{}
 	for _, c := range copies {
 		ranges.Learn(c.Range, 0)
@@ -69,14 +75,21 @@ func makePlan(view *meta.View, lost []topology.NodeID, copies []Copy) Plan {
 	}
 	plan.MetaGone = byRange[topology.MetaRange] == nil
 
-	for _, id := range slices.Sorted(maps.Keys(byRange)) {
-		if best := slices.MaxFunc(byRange[id], compareCopies); current[id] && !hasMajority(best.Range, byRange[id]) {
+	for id, held := range byRange {
+		if best := slices.MaxFunc(held, compareCopies); current[id] && !canGoOn(best.Range, held) {
 			plan.Revive = append(plan.Revive, best)
 		}
 	}
+	slices.SortFunc(plan.Revive, inKeyOrder)
 	return plan
 }
 
+// inKeyOrder puts the meta range first, and a range before the right neighbour that its log may merge with it.
+func inKeyOrder(a, b Copy) int {
+	return cmp.Or(cmp.Compare(a.Range.Span.Start, b.Range.Span.Start), cmp.Compare(a.Range.ID, b.Range.ID))
+}
+
+// compareCopies prefers the newest log, as Raft does. History that it lacks can be salvaged from the others.
 func compareCopies(a, b Copy) int {
 	whole := func(c Copy) int {
 		if c.Complete {
@@ -84,7 +97,18 @@ func compareCopies(a, b Copy) int {
 		}
 		return 0
 	}
-	return cmp.Or(cmp.Compare(whole(a), whole(b)), cmp.Compare(a.Range.Generation, b.Range.Generation), cmp.Compare(a.LastIndex, b.LastIndex), cmp.Compare(b.Node, a.Node))
+	return cmp.Or(cmp.Compare(a.Range.Generation, b.Range.Generation), cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex),
+		cmp.Compare(whole(a), whole(b)), cmp.Compare(b.Node, a.Node))
+}
+
+// canGoOn reports whether a range will commit again by itself. That takes a majority, and history for it to pull.
+func canGoOn(described *topology.Range, copies []Copy) bool {
+	members := slices.DeleteFunc(slices.Clone(copies), func(c Copy) bool {
+		own, _ := c.Range.ReplicaOn(c.Node)
+		listed, _ := described.ReplicaOn(c.Node)
+		return c.OutOfDate || own.ID != listed.ID
+	})
+	return hasMajority(described, members) && slices.ContainsFunc(members, func(c Copy) bool { return c.Complete })
 }
 
 // hasMajority checks both halves of a joint configuration.
@@ -96,7 +120,7 @@ func hasMajority(described *topology.Range, copies []Copy) bool {
 				continue
 			}
 			voters++
-			if slices.ContainsFunc(copies, func(c Copy) bool { return c.Node == member.Node && !c.OutOfDate }) {
+			if slices.ContainsFunc(copies, func(c Copy) bool { return c.Node == member.Node }) {
 				present++
 			}
 		}

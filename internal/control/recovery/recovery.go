@@ -9,18 +9,17 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/jackc/pgerrcode"
-	"golang.org/x/sync/errgroup"
-
+	"shoal/internal/clock"
 	"shoal/internal/contract/backend"
 	"shoal/internal/control/meta"
 	"shoal/internal/network/transport"
 	"shoal/internal/replication/replica"
+	"shoal/internal/system/wait"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
@@ -29,12 +28,18 @@ const (
 	kindOrder = transport.RecoveryKinds + iota
 	kindSurvey
 	kindRevive
+	kindSalvage
+	kindHistory
 )
 
 const (
-	surveyTimeout = 5 * time.Second
-	maxSurveys    = 64
-	orderTimeout  = 2 * time.Minute
+	// stepTimeout bounds one range's revival, and the transfer of one piece of history.
+	stepTimeout = 2 * time.Minute
+	// clockTries is how many reads new keepers are given to answer.
+	clockTries = 5
+	// maxPasses bounds the surveys of one order. Each finds the ranges that the logs revived in the last one have split off.
+	maxPasses = 32
+	passPause = 250 * time.Millisecond
 )
 
 // Order names the nodes that will never return.
@@ -53,149 +58,129 @@ type service struct {
 	transport *transport.Transport
 	host      *replica.Host
 	meta      *meta.Client
-}
-
-// holdings is a node's answer to a survey.
-type holdings struct {
-	Node     topology.NodeID
-	Revision uint64
-	Copies   []Copy
+	clock     *clock.Clock
 }
 
 type revival struct {
 	Range topology.RangeID
-	Known []*topology.Range
+	replica.Recover
 }
 
 // Serve makes a node take orders, and its part in those that other nodes take.
 func Serve(t *transport.Transport, host *replica.Host, client *meta.Client) {
-	s := service{t, host, client}
+	s := service{t, host, client, client.Clock()}
 	transport.ServeValues(t, kindOrder, s.obey)
 	transport.ServeValues(t, kindSurvey, s.list)
 	transport.ServeValues(t, kindRevive, func(ctx context.Context, r revival) (bool, error) {
-		return true, host.Change(ctx, r.Range, replica.Recover{Known: r.Known})
+		return true, host.Change(ctx, r.Range, r.Recover)
 	})
-}
-
-func (s service) list(ctx context.Context, _ bool) (holdings, error) {
-	status, err := s.host.Status(ctx)
-	held := holdings{Node: s.transport.Self(), Revision: s.meta.View().Revision}
-	for _, r := range status.Ranges {
-		held.Copies = append(held.Copies, Copy{Range: r.Range, Node: held.Node, LastIndex: r.LastIndex, Complete: r.Complete, OutOfDate: r.Lost})
-	}
-	return held, err
+	transport.ServeValues(t, kindSalvage, s.salvage)
+	transport.ServeValues(t, kindHistory, s.serveHistory)
 }
 
 func (s service) obey(ctx context.Context, order Order) (Plan, error) {
-	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
-	defer cancel()
-	view, copies, err := s.survey(ctx, order.Lost)
+	found, err := s.survey(ctx, order.Lost)
 	if err != nil {
 		return Plan{}, err
 	}
-	plan := makePlan(view, order.Lost, copies)
-	if order.Apply {
-		err = s.apply(ctx, view, plan)
+	plan := makePlan(order.Lost, found)
+	if !order.Apply {
+		return plan, nil
 	}
-	return plan, err
-}
-
-// survey returns the newest View and all the replicas that survive.
-func (s service) survey(ctx context.Context, lost []topology.NodeID) (*meta.View, []Copy, error) {
-	view := s.meta.View()
-	for _, id := range lost {
-		if _, known := view.Node(id); !known {
-			return nil, nil, sqlstate.Errorf(pgerrcode.UndefinedObject, "node %d does not exist", id)
-		}
-	}
-	var (
-		mu     sync.Mutex
-		copies []Copy
-		newest = holdings{Revision: view.Revision}
-		asking errgroup.Group
-	)
-	asking.SetLimit(maxSurveys)
-	for _, node := range view.Nodes {
-		asking.Go(func() error {
-			held, err := s.ask(ctx, node, slices.Contains(lost, node.ID))
-			mu.Lock()
-			defer mu.Unlock()
-			copies = append(copies, held.Copies...)
-			if held.Revision > newest.Revision {
-				newest = held
-			}
-			return err
-		})
-	}
-	if err := asking.Wait(); err != nil || newest.Node == 0 {
-		return view, copies, err
-	}
-	if err := s.meta.Sync(ctx, newest.Node); err != nil {
-		return nil, nil, err
-	}
-	return s.survey(ctx, lost)
-}
-
-func (s service) ask(ctx context.Context, node meta.Node, lost bool) (holdings, error) {
-	if node.State == meta.Removed {
-		return holdings{}, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
-	defer cancel()
-	held, err := transport.CallValue[holdings](ctx, s.transport, node.ID, kindSurvey, true)
-	switch {
-	case lost && err == nil:
-		return held, sqlstate.Errorf(pgerrcode.ObjectInUse, "node %d is running, so it is not lost", node.ID)
-	case !lost && err != nil:
-		return held, sqlstate.Errorf(sqlstate.Unavailable, "node %d at %s does not answer; start it, or name it as lost", node.ID, node.PeerAddress)
-	}
-	return held, nil
-}
-
-// apply shuts the lost nodes out before it revives any range that holds data.
-func (s service) apply(ctx context.Context, view *meta.View, plan Plan) error {
 	if plan.MetaGone {
-		return sqlstate.Errorf(sqlstate.Unavailable, "no replica of the meta range survives; restore a backup into a new cluster")
+		return plan, sqlstate.Errorf(sqlstate.Unavailable, "no replica of the meta range survives; restore a backup into a new cluster")
 	}
-	revive := plan.Revive
-	if len(revive) > 0 && revive[0].Range.ID == topology.MetaRange {
-		if err := s.revive(ctx, revive[0], nil); err != nil {
+	done := Plan{Gone: plan.Gone}
+	if err := s.apply(ctx, found, plan, &done); err != nil {
+		done.Failure = err.Error()
+	}
+	return done, nil
+}
+
+// apply shuts the lost nodes out before it revives any range that holds data. It notes each step in done.
+func (s service) apply(ctx context.Context, found *survey, plan Plan, done *Plan) error {
+	if len(plan.Revive) > 0 && plan.Revive[0].Range.ID == topology.MetaRange {
+		if err := s.revive(ctx, plan.Revive[0], replica.Recover{First: meta.RestoreCommand(found.view, found.keepers)}, done); err != nil {
 			return err
 		}
-		if err := s.meta.RestoreView(ctx, view); err != nil {
+		if err := s.meta.Sync(ctx, plan.Revive[0].Node); err != nil {
 			return err
 		}
-		revive = revive[1:]
 	}
 	for _, id := range plan.Lost {
 		if err := s.meta.SetNodeState(ctx, id, meta.Removed); err != nil {
 			return err
 		}
+		done.Lost = append(done.Lost, id)
 	}
 	if plan.RestartClock {
 		if err := s.meta.RestartClock(ctx); err != nil {
 			return err
 		}
+		done.RestartClock = true
 	}
-	for _, survivor := range revive {
-		if err := s.revive(ctx, survivor, plan.known); err != nil {
-			return err
-		}
-	}
-	if err := s.meta.OvertakeCatalog(ctx); err != nil {
+	if err := s.reviveData(ctx, plan.Lost, done); err != nil {
 		return err
 	}
-	return s.meta.Flush(ctx)
+	return errors.Join(s.meta.Flush(ctx), s.awaitClock(ctx))
 }
 
-func (s service) revive(ctx context.Context, survivor Copy, known []*topology.Range) error {
+// reviveData surveys again after each pass. A revived replica applies its whole log, which may split
+// it into ranges that need reviving too, or merge it with one that then does not.
+// Two surveys must agree on a range, since one that falls within a split sees pieces that only seem to lack a majority.
+func (s service) reviveData(ctx context.Context, lost []topology.NodeID, done *Plan) error {
+	var earlier []Copy
+	for range maxPasses {
+		found, err := s.survey(ctx, lost)
+		if err != nil {
+			return err
+		}
+		plan, before := makePlan(lost, found), len(done.Revive)
+		done.Gone = plan.Gone
+		for _, survivor := range plan.Revive {
+			if survivor.Range.ID != topology.MetaRange && slices.ContainsFunc(earlier, survivor.sameDescription) {
+				err = errors.Join(err, s.reviveRange(ctx, survivor, found.copies, plan.known, done))
+			}
+		}
+		if len(plan.Revive) == 0 || err != nil && len(done.Revive) == before {
+			return err
+		}
+		if earlier = plan.Revive; !wait.Sleep(ctx, passPause) {
+			return context.Cause(ctx)
+		}
+	}
+	return errors.New("some ranges still lack a majority")
+}
+
+func (s service) reviveRange(ctx context.Context, survivor Copy, copies []Copy, known []*topology.Range, done *Plan) error {
+	if others := donors(survivor, copies); len(others) > 0 {
+		if _, err := transport.CallValue[bool](ctx, s.transport, survivor.Node, kindSalvage, salvageOrder{survivor, others}); err != nil {
+			return fmt.Errorf("range %d on node %d: %w", survivor.Range.ID, survivor.Node, err)
+		}
+	}
 	known = slices.DeleteFunc(slices.Clone(known), func(r *topology.Range) bool { return !r.Span.Overlaps(survivor.Range.Span) })
-	if _, err := transport.CallValue[bool](ctx, s.transport, survivor.Node, kindRevive, revival{survivor.Range.ID, known}); err != nil {
+	return s.revive(ctx, survivor, replica.Recover{Known: known}, done)
+}
+
+func (s service) revive(ctx context.Context, survivor Copy, change replica.Recover, done *Plan) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	if _, err := transport.CallValue[bool](ctx, s.transport, survivor.Node, kindRevive, revival{survivor.Range.ID, change}); err != nil {
 		return fmt.Errorf("range %d on node %d: %w", survivor.Range.ID, survivor.Node, err)
 	}
+	done.Revive = append(done.Revive, survivor)
 	s.meta.Record(backend.Event{
 		Kind: "recover", Range: survivor.Range.ID, Span: survivor.Range.Span, Node: survivor.Node,
 		Reason: fmt.Sprintf("its majority was lost for good; writes after log entry %d are gone", survivor.LastIndex),
 	})
 	return nil
+}
+
+func (s service) awaitClock(ctx context.Context) (err error) {
+	for range clockTries {
+		if _, err = s.clock.Read(ctx); err == nil {
+			break
+		}
+	}
+	return err
 }

@@ -3,12 +3,19 @@ package replica
 import (
 	"slices"
 
+	"shoal/internal/contract/statemachine"
 	"shoal/internal/values/topology"
 )
 
-// recoveryGap is how far a recovery skips ahead in generations and replica ids, to
+// recoveryGap is how far a recovery skips ahead in generations, terms and replica ids, to
 // pass any that the lost majority used without this replica knowing.
 const recoveryGap = 1 << 10
+
+// MayBeRecoveredSince reports whether a recovery may lie between two descriptions of some keys. A replica
+// of the older may then hold writes that were lost, which fit nothing that came after.
+func MayBeRecoveredSince(older, newer *topology.Range) bool {
+	return newer.Generation >= older.Generation+recoveryGap
+}
 
 // Recover brings back a range whose majority is gone for good, by making this
 // node's replica its only voter. It is for operators, and works on a replica that
@@ -21,6 +28,8 @@ type Recover struct {
 	// Known is what the directory holds for the range's span. Recovery is refused if
 	// it shows that another range has taken over part of the replica's keys.
 	Known []*topology.Range
+	// First, unless it is nil, is a command that is applied before any other, and saved with the recovery.
+	First []byte
 }
 
 func (Recover) plan(_ *Host, r *replica) (plan, *Refusal) {
@@ -33,7 +42,7 @@ func (r *replica) recover(c Recover, done func(error)) {
 		done(r.refusef(NoReplica, "its replica here is damaged, or not ready"))
 		return
 	}
-	if r.usable() && r.leader != 0 && h.liveness.live(r.leader) && r.hasMajority() {
+	if r.usable() && r.complete && r.leader != 0 && h.liveness.live(r.leader) && r.hasMajority() {
 		_, refusal := c.plan(h, r)
 		done(refusal)
 		return
@@ -66,10 +75,19 @@ func (r *replica) restartAsOnlyVoter(c Recover, done func(error)) {
 	s.frozen, s.merge = false, pendingMerge{}
 	s.setMembers(members{{Replica: topology.Replica{ID: s.nextReplica + recoveryGap, Node: h.node}, epoch: h.identity.epoch}})
 	s.desc.Generation = generation + recoveryGap
-	s.term = max(s.term, r.log.term)
+	s.term = max(s.term, r.log.term) + recoveryGap
 
 	recovered := h.newReplica(s, r.data)
+	stored := h.whenStored(func() { recovered.finishInstall() })
 	h.locals.republish(func() {
+		if c.First != nil {
+			r.data.Apply(s.last, c.First)
+		}
+		if data, ok := r.data.(statemachine.Revivable); ok {
+			recovered.data = data.Revive(s.encode(), stored)
+		} else {
+			r.data.Save(s.encode(), stored)
+		}
 		h.remove(r)
 		h.add(recovered)
 	}, r)
@@ -77,7 +95,6 @@ func (r *replica) restartAsOnlyVoter(c Recover, done func(error)) {
 	recovered.changes = []*pendingChange{{phase: following, done: done, plan: plan{
 		outcome: func(*topology.Range) (bool, error) { return recovered.leading != nil, nil },
 	}}}
-	r.data.Save(s.encode(), h.whenStored(func() { recovered.finishInstall() }))
 }
 
 // overtakenBy returns a newer range that holds some of the keys that the replica

@@ -202,10 +202,14 @@ func (rcv *snapshotReceiver) install(s *incomingSnapshot) {
 		rcv.end(s)
 	})
 	h.locals.republish(func() {
-		data := make([]statemachine.Range, len(replaces))
-		for i, old := range replaces {
-			data[i] = old.data
+		var data []statemachine.Range
+		for _, old := range replaces {
 			h.remove(old)
+			if (old.id != r.id || old.self != r.self) && MayBeRecoveredSince(old.state.desc, s.state.desc) {
+				old.data.Drop(h.whenStored(func() {}))
+			} else {
+				data = append(data, old.data)
+			}
 		}
 		r.data = s.staged.Install(s.state.encode(), data, stored)
 		h.add(r)

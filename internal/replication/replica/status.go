@@ -14,6 +14,11 @@ import (
 type Status struct {
 	// Ranges is in order of id.
 	Ranges []RangeStatus
+	// Arriving describes the replicas whose first state is being saved. They are not among Ranges.
+	Arriving []*topology.Range
+	// Unverified says that the node has yet to learn whether its disk is up to date, and
+	// Stopped that its replicas have stopped. It then lists none, whatever it holds.
+	Unverified, Stopped bool
 	// Slow says that this node's disk or network is much slower than a peer's.
 	Slow bool
 	// Suspects lists the members of local ranges that do not answer.
@@ -33,7 +38,9 @@ type RangeStatus struct {
 	// Leader is 0 if none is known.
 	Leader                   topology.NodeID
 	Term, Applied, LastIndex uint64
-	Closed                   topology.Stamp
+	// LastTerm is that of the entry at LastIndex.
+	LastTerm uint64
+	Closed   topology.Stamp
 	// Lead is set on the leader only, while the range closes ahead.
 	Lead time.Duration
 	Data statemachine.Range
@@ -44,6 +51,8 @@ type RangeStatus struct {
 	// Lost says that the replica cannot go on, or is on a disk that forgot, and waits
 	// to be replaced.
 	Lost bool
+	// Broken is the first kind of Lost.
+	Broken bool
 	// Busy says that a merge or a change of members is under way.
 	Busy bool
 	// Members is set on the leader only.
@@ -71,13 +80,18 @@ func (h *Host) Status(ctx context.Context) (Status, error) {
 func (h *Host) Inspect(done func(Status)) {
 	h.postAlways(func() {
 		status := Status{Slow: h.liveness.slow(), Elections: h.elections, FalseAlarms: h.liveness.falseAlarms, Waits: h.waits}
+		status.Unverified, status.Stopped = !h.identity.verified, h.stopped
 		for _, p := range h.liveness.peers {
 			if p.suspect && h.liveness.shares(p) {
 				status.Suspects = append(status.Suspects, p.node)
 			}
 		}
 		for _, r := range h.ordered {
-			if !h.stopped && (r.condition == running || r.condition == broken) {
+			switch {
+			case h.stopped:
+			case r.condition == installing:
+				status.Arriving = append(status.Arriving, r.state.desc)
+			case r.condition == running || r.condition == broken:
 				status.Ranges = append(status.Ranges, r.status())
 				status.LogBytes += r.log.bytes
 			}
@@ -90,6 +104,7 @@ func (r *replica) status() RangeStatus {
 	status := RangeStatus{
 		Range: r.state.desc, Leader: r.leader, Term: r.log.term, Applied: r.state.index, LastIndex: r.log.lastIndex(),
 		Closed: r.state.closed, Data: r.data, Complete: r.complete, CatchingUp: r.role().Votes() && !r.counts(),
+		LastTerm: r.log.termAt(r.log.lastIndex()), Broken: r.condition == broken,
 		Lost: r.condition == broken || r.epoch != r.host.identity.epoch,
 		Busy: r.state.reshaping() || slices.ContainsFunc(r.state.members, func(m member) bool {
 			return m.leaving || m.Role != topology.Voter

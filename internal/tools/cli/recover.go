@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -41,10 +43,14 @@ Start every node that can still be started first. Without --apply this only show
 			network := transport.New(transport.Config{TLS: keys.PeerTLS(), Logger: slog.Default()})
 			defer network.Close()
 			plan, err := recovery.Send(command.Context(), network, address, order)
-			if err == nil {
-				printPlan(command.OutOrStdout(), plan, order.Apply)
+			if err != nil {
+				return err
 			}
-			return err
+			printPlan(command.OutOrStdout(), plan, order.Apply)
+			if plan.Failure != "" {
+				return fmt.Errorf("only the steps above were made, so run this again: %s", plan.Failure)
+			}
+			return nil
 		},
 	}
 	command.Flags().StringVar(&keysDir, "keys", "", "the cluster's keys folder")
@@ -55,8 +61,17 @@ Start every node that can still be started first. Without --apply this only show
 	return command
 }
 
+func describeSince(micros int64) string {
+	if micros == math.MinInt64 || micros == math.MaxInt64 {
+		return ""
+	}
+	return ", from about " + time.UnixMicro(micros).UTC().Format(time.RFC3339) + " on"
+}
+
 func printPlan(out io.Writer, plan recovery.Plan, applied bool) {
-	fmt.Fprintf(out, "Nodes %v are removed, and can never rejoin.\n", plan.Lost)
+	if len(plan.Lost) > 0 {
+		fmt.Fprintf(out, "Nodes %v are removed, and can never rejoin.\n", plan.Lost)
+	}
 	if plan.RestartClock {
 		fmt.Fprintln(out, "The clock restarts with new keepers, which loses nothing.")
 	}
@@ -70,7 +85,7 @@ func printPlan(out io.Writer, plan recovery.Plan, applied bool) {
 		}
 		fmt.Fprintf(out, "Range %d restarts from node %d. The newest %s may be lost: those after log entry %d.\n", survivor.Range.ID, survivor.Node, what, survivor.LastIndex)
 		if !survivor.Complete {
-			fmt.Fprintln(out, "  That replica also lacks some older readings.")
+			fmt.Fprintf(out, "  That replica also lacks some older readings%s. Those that no other survivor has are lost.\n", describeSince(survivor.LacksSince))
 		}
 		if survivor.OutOfDate {
 			fmt.Fprintln(out, "  That replica is an old copy, so it lacks everything since the copy was made.")

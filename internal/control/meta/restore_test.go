@@ -1,0 +1,23 @@
+package meta
+
+import (
+	"slices"
+	"testing"
+
+	"shoal/internal/values/topology"
+)
+
+func TestARestoreKeepsTheIntentToSealTheKeepers(t *testing.T) {
+	s := newState()
+	s.apply(command{ID: 1, Register: []Node{{Folder: "a"}}, Catalog: []byte(`{"Version":1}`)})
+	surveyed := s.currentView()
+	intent := []topology.NodeID{2}
+	s.apply(command{ID: 2, Keepers: &keeperChange{Epoch: surveyed.Keepers.Epoch, Intent: intent}})
+	restore, err := decodeCommand(RestoreCommand(surveyed, surveyed.Keepers))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if refusal := s.apply(restore).Refusal; refusal != nil || !slices.Equal(s.currentView().NextKeepers, intent) {
+		t.Fatalf("the next keepers are %v, and the refusal is %v", s.currentView().NextKeepers, refusal)
+	}
+}

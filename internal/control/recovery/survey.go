@@ -1,0 +1,140 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"golang.org/x/sync/errgroup"
+
+	"shoal/internal/clock"
+	"shoal/internal/contract/statemachine"
+	"shoal/internal/control/meta"
+	"shoal/internal/network/transport"
+	"shoal/internal/system/wait"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
+)
+
+const (
+	surveyTimeout = 5 * time.Second
+	maxSurveys    = 64
+	// A node that is starting, or saving a new replica, has settleTimeout to know what it holds.
+	settleTimeout, settlePause = 3 * time.Second, 20 * time.Millisecond
+)
+
+// holdings is a node's answer to a survey.
+type holdings struct {
+	Node     topology.NodeID
+	Revision uint64
+	Copies   []Copy
+	Keepers  clock.Set
+	// Keeping says that the node is one of those keepers, and answers.
+	Keeping bool
+	// Doubt says why the node cannot tell what it holds. That is never the same as holding nothing.
+	Doubt string
+}
+
+// survey is what survives.
+type survey struct {
+	// view and keepers are the newest that any node has.
+	view    *meta.View
+	keepers clock.Set
+	keeping []topology.NodeID
+	copies  []Copy
+}
+
+func (s service) list(ctx context.Context, _ bool) (holdings, error) {
+	unsettled := true
+	status, err := s.host.Status(ctx)
+	for until := time.Now().Add(settleTimeout); err == nil; status, err = s.host.Status(ctx) {
+		unsettled = status.Unverified || len(status.Arriving) > 0
+		if !unsettled || time.Now().After(until) || !wait.Sleep(ctx, settlePause) {
+			break
+		}
+	}
+	held := holdings{Node: s.transport.Self(), Revision: s.meta.View().Revision, Keepers: s.clock.Keepers()}
+	held.Keeping = held.Keepers.Contains(held.Node) && s.clock.Ready()
+	switch failure := s.host.Failure(); {
+	case failure != nil:
+		held.Doubt = fmt.Sprintf("its disk has failed (%v)", failure)
+	case status.Stopped:
+		held.Doubt = "it is stopping"
+	case unsettled:
+		held.Doubt = "it is starting, or saving a replica"
+	}
+	for _, r := range status.Ranges {
+		c := Copy{Range: r.Range, Node: held.Node, LastTerm: r.LastTerm, LastIndex: r.LastIndex, Complete: r.Complete, OutOfDate: r.Lost, Broken: r.Broken}
+		if data, ok := r.Data.(statemachine.Revivable); ok {
+			c.LacksSince = data.LacksSince()
+		}
+		held.Copies = append(held.Copies, c)
+	}
+	return held, err
+}
+
+func (s service) survey(ctx context.Context, lost []topology.NodeID) (*survey, error) {
+	found := &survey{view: s.meta.View(), keepers: s.clock.Keepers()}
+	for _, id := range lost {
+		if _, known := found.view.Node(id); !known {
+			return nil, sqlstate.Errorf(pgerrcode.UndefinedObject, "node %d does not exist", id)
+		}
+	}
+	var (
+		mu     sync.Mutex
+		newest = holdings{Revision: found.view.Revision}
+		asking errgroup.Group
+	)
+	asking.SetLimit(maxSurveys)
+	for _, node := range found.view.Nodes {
+		asking.Go(func() error {
+			held, err := s.ask(ctx, node, slices.Contains(lost, node.ID))
+			mu.Lock()
+			defer mu.Unlock()
+			found.add(held)
+			if held.Revision > newest.Revision {
+				newest = held
+			}
+			return err
+		})
+	}
+	if err := asking.Wait(); err != nil || newest.Node == 0 {
+		return found, err
+	}
+	if err := s.meta.Sync(ctx, newest.Node); err != nil {
+		return nil, err
+	}
+	return s.survey(ctx, lost)
+}
+
+func (found *survey) add(held holdings) {
+	found.copies = append(found.copies, held.Copies...)
+	if held.Keepers.Epoch > found.keepers.Epoch {
+		found.keepers, found.keeping = held.Keepers, nil
+	}
+	if held.Keeping && held.Keepers.Epoch == found.keepers.Epoch {
+		found.keeping = append(found.keeping, held.Node)
+	}
+}
+
+func (s service) ask(ctx context.Context, node meta.Node, lost bool) (holdings, error) {
+	if node.State == meta.Removed {
+		return holdings{}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	held, err := transport.CallValue[holdings](ctx, s.transport, node.ID, kindSurvey, true)
+	switch {
+	case lost && err == nil:
+		return held, sqlstate.Errorf(pgerrcode.ObjectInUse, "node %d is running, so it is not lost", node.ID)
+	case !lost && err != nil:
+		return held, sqlstate.Errorf(sqlstate.Unavailable, "node %d at %s does not answer; start it, or name it as lost", node.ID, node.PeerAddress)
+	case held.Doubt != "":
+		return held, sqlstate.Errorf(sqlstate.Unavailable, "node %d cannot tell what it holds, which may be the newest writes: %s; try again once it works, or stop it and name it as lost",
+			node.ID, held.Doubt)
+	}
+	return held, nil
+}

@@ -1,0 +1,168 @@
+package storage
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/series"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/wire"
+)
+
+var _ statemachine.Revivable = (*Range)(nil)
+
+// Revive implements statemachine.Revivable. A range that lacks blocks loses all its rollups: they
+// may cover readings that never came, and a reader takes neighbouring ones to have nothing between them.
+func (r *Range) Revive(state []byte, done func(error)) statemachine.Range {
+	s, j := r.store, newJob(done)
+	lacking := !r.history.Complete()
+	r.retire(j)
+	if lacking {
+		r.eachColumn(func(_ target, _ uint8, column *series.Column) { column.ForgetRollups() })
+	}
+	revived := s.newRange(r.id, r.span, r.header, r.groups)
+	revived.inherit(r)
+	revived.history.begin(j, nil, false)
+	groups := r.groups
+	j.fills = append(j.fills, func(batch *pebble.Batch) error { return s.deleteStrayBlocks(batch, r.span, groups, lacking) })
+	revived.capture(j, state)
+	// The search for stray blocks must see those that are queued.
+	queued := newJob(func(error) {})
+	queued.barrier = true
+	s.writer.add(queued)
+	s.writer.add(j)
+	return revived
+}
+
+// eachColumn visits the published columns, each with its phase.
+func (r *Range) eachColumn(visit func(target, uint8, *series.Column)) {
+	for _, e := range r.published.Load().groups {
+		l := e.layout.Load()
+		for _, t := range l.tables() {
+			for i, column := range t.columns {
+				visit(target{e.line, l, t.id, t.sensors[i]}, e.line.phase(t.sensors[i]), column)
+			}
+		}
+	}
+}
+
+// deleteStrayBlocks deletes a span's blocks and rollups that end after what its groups have archived,
+// and with allRollups the other rollups too.
+func (s *Store) deleteStrayBlocks(batch *pebble.Batch, span keys.Span, groups index, allRollups bool) error {
+	return s.eachRun([]byte{kindBlock}, blockPrefixLength, span, func(at *pebble.Iterator, from, end []byte) error {
+		table := blockTable(from)
+		if allRollups && table == rollupTable(table) {
+			return batch.DeleteRange(from, end, nil)
+		}
+		for at.Valid() && bytes.Compare(at.Key(), end) < 0 {
+			sensor := bytes.Clone(at.Key()[:len(at.Key())-timeLength])
+			stray, next := sensor, prefixEnd(sensor)
+			if archived, found := groups.archived(table&^rollupTable(0), sensor[blockPrefixLength:]); found {
+				stray = append(appendTime(slices.Clip(sensor), archived), 0)
+			}
+			for at.SeekGE(stray); at.Valid() && bytes.Compare(at.Key(), next) < 0; at.Next() {
+				remove(batch, at.Key())
+			}
+		}
+		return at.Error()
+	})
+}
+
+func blockTable(key []byte) catalog.TableID { return catalog.TableID(binary.BigEndian.Uint32(key[1:])) }
+
+// archived returns the end of the newest block that a sensor has archived. name is its device and sensor as in a block's key.
+func (x index) archived(table catalog.TableID, name []byte) (last int64, found bool) {
+	device := keys.Key(name[:deviceLength(string(name))])
+	in := wire.NewReader(name[len(device):])
+	g := x.holding(device)
+	if g == nil {
+		return 0, false
+	}
+	l := g.layout.Load()
+	t := l.table(table)
+	if t == nil {
+		return 0, false
+	}
+	sensor, found := slices.BinarySearch(t.sensors, string(in.Bytes()))
+	if !found {
+		return 0, false
+	}
+	position, _ := slices.BinarySearch(l.names, string(ownName(g.line, device)))
+	return t.columns[sensor].Snapshot().Archived(l.slots[position])
+}
+
+// LacksSince implements statemachine.Revivable.
+func (r *Range) LacksSince() int64 {
+	r.history.mu.Lock()
+	defer r.history.mu.Unlock()
+	since := int64(nothingMissed)
+	for _, g := range r.history.gaps {
+		since = min(since, g.since)
+	}
+	return since
+}
+
+// eagerArchiver archives every block that has ended.
+type eagerArchiver struct{ *archiver }
+
+func (eagerArchiver) KeepsRecent() bool { return false }
+
+// Salvage implements statemachine.Revivable. A piece is the sender's expiry list, and then keys and blocks.
+func (r *Range) Salvage(since int64, from []byte) (piece, next []byte, err error) {
+	s := r.store
+	if from == nil {
+		// The replica that asks is ahead, and has archived blocks that are still in memory here.
+		var w series.Writer
+		archive := &archiver{store: s}
+		r.eachColumn(func(t target, phase uint8, column *series.Column) {
+			archive.target = t
+			w.Flush(column.Snapshot(), phase, eagerArchiver{archive})
+			archive.flush()
+		})
+		if err := s.writer.submit(newJob(nil))(); err != nil {
+			return nil, nil, err
+		}
+	}
+	task := s.transfer(true)
+	defer task.Pause()
+	var blocks []byte
+	err = r.history.eachBlock(task, gap{span: r.span, since: since, from: from}, math.MaxInt64, func(key []byte, at *pebble.Iterator) (bool, error) {
+		if len(blocks) >= chunkBytes {
+			next = bytes.Clone(key)
+			return false, nil
+		}
+		value, err := at.ValueAndErr()
+		blocks = wire.AppendBytes(wire.AppendBytes(blocks, key), value)
+		return err == nil, err
+	})
+	return finishChunk(append(s.expired.Load().append(startChunk(nil)), blocks...)), next, err
+}
+
+// AddSalvaged implements statemachine.Revivable.
+func (r *Range) AddSalvaged(piece []byte) error {
+	in, err := openChunk(piece)
+	if err != nil {
+		return err
+	}
+	j, expired := newJob(nil), readExpiredTimes(&in)
+	for in.Len() > 0 {
+		key, value := in.Bytes(), in.Bytes()
+		if len(key) < blockPrefixLength+timeLength || key[0] != kindBlock {
+			return wire.ErrMalformed
+		}
+		if from, end := bounds(key[:blockPrefixLength], r.span); bytes.Compare(key, from) >= 0 && bytes.Compare(key, end) < 0 {
+			set(j.batch, key, value)
+		}
+	}
+	if err := in.Err(); err != nil {
+		return err
+	}
+	r.store.raiseExpired(j, expired)
+	return r.store.writer.submit(j)()
+}
