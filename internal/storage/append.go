@@ -103,7 +103,7 @@ func (a *appender) appendRuns(encoded []byte, stamp topology.Stamp, position int
 			}
 		}
 		if len(a.envelope.TextTables) > 0 && a.envelope.HoldsText(a.runTable()) {
-			fresh, _ := slices.BinarySearch(runs.Times[resumed:], column.Newest(slot)+1)
+			fresh := sensorSlot{column, slot}.countBehind(runs.Times[resumed:])
 			if err := a.encodeTexts(sensorSlot{column, slot}, runs.Times[resumed+fresh:], runs.Values[resumed+fresh:]); err != nil {
 				return err
 			}

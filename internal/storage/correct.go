@@ -114,8 +114,7 @@ func (a *appender) addTombstones(s correctedSensor, named command.SensorTombston
 // newer than all that deletions have left. It skips the others, and returns how many there were
 // of both kinds.
 func (a *appender) resume(sensor sensorSlot, stamp topology.Stamp, skip func(int)) (int, error) {
-	times := a.runs.Times
-	behind, _ := slices.BinarySearch(times, sensor.column.Newest(sensor.slot)+1)
+	behind := sensor.countBehind(a.runs.Times)
 	s, err := a.loadCorrections(a.runTable(), string(a.runs.Sensors[a.runs.Sensor].Name))
 	if err != nil {
 		return 0, err
@@ -125,6 +124,15 @@ func (a *appender) resume(sensor sensorSlot, stamp topology.Stamp, skip func(int
 		left = a.newestLeft(s)
 	}
 	return behind, a.addToLayer(s, sensor, behind, left, stamp, skip)
+}
+
+// countBehind returns how many of a run's first readings are not newer than the sensor's newest. A run need not be in order.
+func (s sensorSlot) countBehind(times []int64) int {
+	newest := s.column.Newest(s.slot)
+	if i := slices.IndexFunc(times, func(time int64) bool { return time > newest }); i >= 0 {
+		return i
+	}
+	return len(times)
 }
 
 // applyLate carries out the part of a backfill whose readings are older than their sensors' newest.

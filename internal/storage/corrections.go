@@ -46,6 +46,12 @@ func layerName(sensor string, layer int) string {
 	return string(binary.BigEndian.AppendUint16(append([]byte(sensor), 0), uint16(layer)))
 }
 
+// parseLayerName undoes layerName.
+func parseLayerName(name string) (sensor string, layer int) {
+	n := len(name) - 2
+	return name[:n-1], int(binary.BigEndian.Uint16([]byte(name[n:])))
+}
+
 // corrections is a sensor's hidden row. Its tombstones carry their stamps, so one version serves
 // every reader.
 type corrections struct {

@@ -20,7 +20,7 @@ import (
 // formatVersion covers the keys and values in Pebble, checkpoint files, and what
 // replicas send each other.
 // Data of oldestFormat is read as it is.
-const formatVersion, oldestFormat = 3, 2
+const formatVersion, oldestFormat = 4, 2
 
 func checkFormat(what string, version byte) error {
 	if version < oldestFormat || version > formatVersion {
@@ -97,6 +97,9 @@ func (s *Store) loadSettings() error {
 	// From here on an older program would misread the folder, so it must refuse it.
 	batch := s.db.NewBatch()
 	set(batch, []byte{kindStore}, append([]byte{formatVersion}, record[min(1, len(record)):]...))
+	if len(record) == 0 {
+		set(batch, []byte{kindChecked}, []byte{1})
+	}
 	return s.commit(batch, pebble.Sync)
 }
 

@@ -32,6 +32,8 @@ type gap struct {
 	since int64
 	// from is the key of the next block to ask for. After a restart it is nil again.
 	from []byte
+	// hole says that the range has pulled these blocks, or should have had them, and is known to lack some.
+	hole bool
 }
 
 // history is a range's statemachine.History. Replicas archive the same blocks under the same
@@ -39,6 +41,8 @@ type gap struct {
 type history struct {
 	owner    *Range
 	complete atomic.Bool
+	// holed says that the only gap is a hole.
+	holed atomic.Bool
 	// partFrom, if set, is the time from which a range that is not complete has every block.
 	partFrom atomic.Pointer[int64]
 	misses   misses
@@ -59,12 +63,18 @@ func (r *Range) History() statemachine.History { return &r.history }
 // begin gives a new range its share of some gaps, and has j save them. If wasComplete is
 // false, the blocks that closed earlier gaps may not be durable before j is.
 func (h *history) begin(j *job, gaps []gap, wasComplete bool) {
+	var holes []gap
 	for _, g := range gaps {
-		g.span = g.span.Intersect(h.owner.span)
-		if !g.span.Empty() {
+		switch g.span = g.span.Intersect(h.owner.span); {
+		case g.span.Empty():
+		case g.hole:
+			g.from = nil
+			holes = withHole(holes, g)
+		default:
 			h.gaps = append(h.gaps, g)
 		}
 	}
+	h.gaps = append(h.gaps, holes...)
 	h.complete.Store(wasComplete)
 	h.save(j)
 }
@@ -75,31 +85,52 @@ func (h *history) end(j *job) []gap {
 	defer h.mu.Unlock()
 	h.ended = true
 	remove(j.batch, rangeKey(kindMissing, h.owner.id))
+	remove(j.batch, rangeKey(kindHole, h.owner.id))
 	return h.gaps
 }
 
 func (h *history) save(j *job) {
-	key := rangeKey(kindMissing, h.owner.id)
-	if len(h.gaps) == 0 {
-		remove(j.batch, key)
-		j.onWritten = append(j.onWritten, func() { h.complete.Store(true) })
-		return
+	for _, kind := range gapKinds {
+		var record []byte
+		for _, g := range h.gaps {
+			if g.hole == (kind == kindHole) {
+				record = g.appendExtent(record)
+			}
+		}
+		if key := rangeKey(kind, h.owner.id); record == nil {
+			remove(j.batch, key)
+		} else {
+			set(j.batch, key, record)
+		}
 	}
-	var record []byte
-	for _, g := range h.gaps {
-		record = g.appendExtent(record)
-	}
-	set(j.batch, key, record)
+	gaps := h.gaps
+	j.onWritten = append(j.onWritten, func() { h.show(gaps) })
+}
+
+// gapKinds are those of the keys that hold a range's gaps, in the order in which they are pulled.
+var gapKinds = [...]byte{kindMissing, kindHole}
+
+// show tells readers of gaps that are on disk.
+func (h *history) show(gaps []gap) {
+	h.complete.Store(len(gaps) == 0)
+	h.holed.Store(len(gaps) > 0 && gaps[0].hole)
 }
 
 func (h *history) load() error {
-	record, err := h.owner.store.get(rangeKey(kindMissing, h.owner.id))
-	in := wire.NewReader(record)
-	for in.Len() > 0 {
-		h.gaps = append(h.gaps, readExtent(&in))
+	for _, kind := range gapKinds {
+		record, err := h.owner.store.get(rangeKey(kind, h.owner.id))
+		in := wire.NewReader(record)
+		for in.Len() > 0 {
+			g := readExtent(&in)
+			g.hole = kind == kindHole
+			h.gaps = append(h.gaps, g)
+		}
+		if err := errors.Join(err, in.Err()); err != nil {
+			return err
+		}
 	}
-	h.complete.Store(len(h.gaps) == 0)
-	return errors.Join(err, in.Err())
+	h.show(h.gaps)
+	return nil
 }
 
 func (h *history) Complete() bool { return h.complete.Load() }
@@ -214,7 +245,12 @@ func (h *history) Serve(want []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	task, g, until, stop := h.owner.store.transfer(in.Bool()), readGap(&in), in.Int(), in.Bytes()
+	volatile := in.Bool()
+	task, g, until, stop := h.owner.store.transfer(volatile), readGap(&in), in.Int(), in.Bytes()
+	// A volatile range would not find the hole in what it got.
+	if h.heldFrom() > g.since && (volatile || !h.Holed()) {
+		return nil, scan.ErrHistoryMissing
+	}
 	enter(task)
 	defer task.Pause()
 	skip := make(map[uint64]bool, in.Len()/8)
@@ -249,7 +285,7 @@ func (h *history) Serve(want []byte) ([]byte, error) {
 func (h *history) prepare(task *cpu.Task, g gap) error {
 	r := h.owner
 	appends := r.publishedAppends.Load()
-	if h.heldFrom() > g.since || appends < g.appends || !r.span.Covers(g.span) {
+	if appends < g.appends || !r.span.Covers(g.span) {
 		return scan.ErrHistoryMissing
 	}
 	if h.flushed.Load() >= g.appends {
@@ -320,15 +356,36 @@ func (h *history) Fill(piece []byte) error {
 	}
 	task.Pause()
 	h.owner.store.raiseExpired(j, expired)
-	wait, err := h.advance(j, asked, next)
+	if len(next) > 0 || h.owner.store.options.Volatile {
+		return h.advance(j, asked, next, nil)
+	}
+	// The gap stays open until all that was pulled is on disk, and has been checked.
+	if err := h.advance(j, asked, []byte{kindBlock + 1}, nil); err != nil {
+		return err
+	}
+	asked.from = []byte{kindBlock + 1}
+	hole, err := h.owner.findHole(task, asked)
+	task.Pause()
+	if err == nil {
+		err = h.advance(newJob(nil), asked, nil, hole)
+	}
+	if err == nil && hole != nil {
+		h.warnOf(hole)
+		return statemachine.ErrHole
+	}
+	return err
+}
+
+// advance writes j, and moves the first gap on to next. If that is empty it closes the gap, but for any hole.
+func (h *history) advance(j *job, asked gap, next []byte, hole *gap) error {
+	wait, err := h.queue(j, asked, next, hole)
 	if err != nil {
 		return err
 	}
 	return wait()
 }
 
-// advance queues j, and moves the first gap on to next, or closes it if that is empty.
-func (h *history) advance(j *job, asked gap, next []byte) (wait func() error, err error) {
+func (h *history) queue(j *job, asked gap, next []byte, hole *gap) (wait func() error, err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.ended {
@@ -345,7 +402,9 @@ func (h *history) advance(j *job, asked gap, next []byte) (wait func() error, er
 				h.misses.forget()
 			})
 		}
-		h.gaps = h.gaps[1:]
+		if h.gaps = h.gaps[1:]; hole != nil {
+			h.gaps = withHole(h.gaps, *hole)
+		}
 		h.save(j)
 	} else {
 		h.gaps = slices.Clone(h.gaps)

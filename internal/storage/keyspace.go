@@ -22,6 +22,8 @@ const (
 	kindMissing   = 'c'
 	kindCommit    = 'd'
 	kindExpired   = 'e'
+	kindChecked   = 'f'
+	kindHole      = 'h'
 	kindUnsettled = 'q'
 	kindRow       = 'r'
 	kindBlock     = 't'

@@ -63,7 +63,7 @@ func (s *Store) recover() ([]statemachine.Recovered, error) {
 		recovered[i] = statemachine.Recovered{Part: record.Part, Data: r}
 	}
 	s.writer.measure()
-	return recovered, nil
+	return recovered, s.checkOldHistory(recovered)
 }
 
 // readRecords returns the ranges' records, in the order of their spans.

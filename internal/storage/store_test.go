@@ -397,7 +397,7 @@ func TestDiskThatFillsAtAnyWriteLosesNoSave(t *testing.T) {
 }
 
 func TestOtherFormatsAreRefused(t *testing.T) {
-	for version, name := range map[byte]string{1: "format 1", 4: "format 4"} {
+	for version, name := range map[byte]string{1: "format 1", 5: "format 5"} {
 		fs := vfs.NewMem()
 		s := must(openOn(fs, "data"))
 		check(t, errors.Join(s.db.Set([]byte{kindStore}, []byte{version}, pebble.Sync), s.Close()))

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync"
 
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/values/keys"
@@ -44,8 +45,10 @@ type savedRange struct {
 type testStore struct {
 	scheduler Scheduler
 	disk      map[topology.RangeID]savedRange
-	queue     []func()
-	live      []*testRange
+	// mu guards queue, since ranges save side by side.
+	mu    sync.Mutex
+	queue []func()
+	live  []*testRange
 	// failure fails every later write, and pieces is how much history an import lacks.
 	failure          error
 	pieces           int
@@ -76,6 +79,7 @@ func (s *testStore) write(done func(error), remove []*testRange, save []*testRan
 	for i, r := range save {
 		saved[i] = savedRange{statemachine.Part{ID: r.id, Span: r.span, State: states[i]}, slices.Clip(r.records)}
 	}
+	s.mu.Lock()
 	s.queue = append(s.queue, func() {
 		if s.failure == nil {
 			for _, r := range remove {
@@ -87,9 +91,12 @@ func (s *testStore) write(done func(error), remove []*testRange, save []*testRan
 		}
 		done(s.failure)
 	})
+	s.mu.Unlock()
 	s.scheduler.Go(func() {
+		s.mu.Lock()
 		next := s.queue[0]
 		s.queue = s.queue[1:]
+		s.mu.Unlock()
 		next()
 	})
 }

@@ -1,5 +1,7 @@
 package series
 
+import "shoal/internal/contract/scan"
+
 // Archived returns the time at which a slot's newest archived block ends.
 func (s Snapshot) Archived(slot Slot) (last int64, found bool) {
 	last = s.archivedOf(slot)
@@ -17,3 +19,6 @@ func (s Snapshot) Unarchived(slot Slot) int64 {
 
 // Leaving reports whether some blocks that count as archived have yet to be written.
 func (s Snapshot) Leaving() bool { return s.leaving != nil && !s.leaving.Load() }
+
+// Unfinished returns the summary of a slot's archived readings that no rollup covers yet.
+func (s Snapshot) Unfinished(slot Slot) scan.Summary { return s.rollupOf(slot) }

@@ -1,0 +1,15 @@
+package statemachine
+
+import "errors"
+
+// ErrHole is what a Mender's Fill returns if it has stored the last piece, and some history is missing still.
+var ErrHole = errors.New("some history is missing after a pull")
+
+// Mender is a History that checks what it holds. A range with a hole is not Complete, and wants
+// the hole again and again. Yet it serves peers, since each may have another hole.
+type Mender interface {
+	// Holed reports whether the range lacks a hole, and nothing else. It never waits.
+	Holed() bool
+	// GiveUp makes such a range Complete as it is.
+	GiveUp() error
+}

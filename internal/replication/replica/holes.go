@@ -1,0 +1,106 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"shoal/internal/contract/statemachine"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+// holeSearch is a replica's way round the voters, for history that a pull should have brought and did not.
+// The hole is given up only once every one of them has answered that it lacks it too.
+type holeSearch struct {
+	// It holds for one replica while that has one span.
+	self topology.ReplicaID
+	span keys.Span
+	// lacking lists the voters that have been asked for all of the hole.
+	lacking []topology.NodeID
+	// source gave the first piece of the current pass over the hole. mixed says that another gave some too.
+	source topology.NodeID
+	mixed  bool
+}
+
+// holed returns a replica's history if it lacks nothing but a hole.
+func (r *replica) holed() statemachine.Mender {
+	if mender, ok := r.data.History().(statemachine.Mender); ok && mender.Holed() {
+		return mender
+	}
+	return nil
+}
+
+func (t *historyTransfer) search(r *replica) *holeSearch {
+	s := t.searches[r.id]
+	if s == nil || s.self != r.self || s.span != r.state.desc.Span {
+		if t.searches == nil {
+			t.searches = map[topology.RangeID]*holeSearch{}
+		}
+		s = &holeSearch{self: r.self, span: r.state.desc.Span}
+		t.searches[r.id] = s
+	}
+	return s
+}
+
+// unasked returns the live voters that may have what a holed replica lacks, and whether any others may.
+func (t *historyTransfer) unasked(r *replica) (live []member, others bool) {
+	h, s := t.host, t.search(r)
+	for _, m := range r.state.members.without(h.node) {
+		switch {
+		case !m.Role.Votes() || slices.Contains(s.lacking, m.Node):
+		case h.liveness.live(m.Node):
+			live = append(live, m)
+		default:
+			others = true
+		}
+	}
+	return live, others
+}
+
+// standsDespiteHole reports whether a replica with a hole is as good as any that its range can have. A voter
+// is, as all of them may have one. A learner is once no voter that can be asked has more.
+func (t *historyTransfer) standsDespiteHole(r *replica) bool {
+	if r.holed() == nil {
+		delete(t.searches, r.id)
+		return false
+	}
+	live, _ := t.unasked(r)
+	return len(live) == 0 || r.role().Votes()
+}
+
+// canMend reports whether there is a voter to ask for a replica's hole, or none to wait for.
+func (t *historyTransfer) canMend(r *replica) bool {
+	live, others := t.unasked(r)
+	return len(live) > 0 || !others
+}
+
+// giveUpHole reports whether every voter lacks the hole of a pull's replica, and then ends the pull.
+func (t *historyTransfer) giveUpHole(p *historyPull) bool {
+	mender := p.r.holed()
+	if mender == nil {
+		return false
+	}
+	if live, others := t.unasked(p.r); len(live) > 0 || others {
+		return false
+	}
+	var err error
+	t.host.background(func() { err = mender.GiveUp() }, func() { t.endPull(p, err == nil) })
+	return true
+}
+
+// noteMending records how the storing of a piece of a hole ended.
+func (t *historyTransfer) noteMending(p *historyPull, err error) {
+	remains := errors.Is(err, statemachine.ErrHole)
+	if !p.mending || !p.current() || err != nil && !remains {
+		return
+	}
+	s := t.search(p.r)
+	s.mixed = s.mixed || s.source != 0 && s.source != p.source
+	s.source = p.source
+	if remains {
+		if !s.mixed {
+			s.lacking = append(s.lacking, p.source)
+		}
+		s.source, s.mixed = 0, false
+	}
+}

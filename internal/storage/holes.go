@@ -1,0 +1,311 @@
+package storage
+
+import (
+	"errors"
+	"math"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+
+	"shoal/internal/contract/scan"
+	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/block"
+	"shoal/internal/storage/series"
+	"shoal/internal/system/cpu"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/wire"
+)
+
+// A replica can tell by itself whether it lacks a block. Every archived reading is counted by one
+// rollup: a stored one, or the unfinished one in memory. A block that ends a rollup also starts the
+// next, so the last of any run of missing blocks is counted by a rollup that is there.
+//
+// What it lacks is its hole: a gap that it asks of each voter in turn, and that does not keep it
+// from serving a peer's pull, since the peer checks as well.
+
+var _ statemachine.Mender = (*history)(nil)
+
+// Holed implements statemachine.Mender.
+func (h *history) Holed() bool { return h.holed.Load() }
+
+// GiveUp implements statemachine.Mender.
+func (h *history) GiveUp() error {
+	h.mu.Lock()
+	gaps := h.gaps
+	h.mu.Unlock()
+	if len(gaps) != 1 || !gaps[0].hole {
+		return nil
+	}
+	task := h.owner.store.transfer(false)
+	lost, err := h.owner.findHole(task, gaps[0])
+	task.Pause()
+	if err != nil {
+		return err
+	}
+	if lost != nil {
+		h.owner.store.options.Logger.Error("no voter has some archived readings, so the range goes on without them",
+			"range", h.owner.id, "devices", lost.span, "since_unix_micros", lost.since)
+	}
+	return h.advance(newJob(nil), gaps[0], nil, nil)
+}
+
+// withHole returns gaps with a further hole. There is at most one, and it comes last.
+func withHole(gaps []gap, hole gap) []gap {
+	n := len(gaps)
+	if n > 0 && gaps[n-1].hole {
+		n--
+		hole = hole.joined(gaps[n])
+	}
+	return append(gaps[:n:n], hole)
+}
+
+// joined returns a hole that covers both.
+func (g gap) joined(other gap) gap {
+	span := keys.Span{Start: min(g.span.Start, other.span.Start), End: max(g.span.End, other.span.End)}
+	return gap{span: span, appends: max(g.appends, other.appends), since: min(g.since, other.since), hole: true}
+}
+
+// checkOldHistory looks for holes once in a folder's life. Programs that wrote formats before 4 could leave some.
+func (s *Store) checkOldHistory(recovered []statemachine.Recovered) error {
+	if checked, err := s.get([]byte{kindChecked}); checked != nil || err != nil {
+		return err
+	}
+	if len(recovered) > 0 {
+		s.options.Logger.Info("checking all archived readings, which is done once after an upgrade")
+	}
+	var checking errgroup.Group
+	checking.SetLimit(runtime.GOMAXPROCS(0))
+	for _, each := range recovered {
+		if r, ok := each.Data.(*Range); ok {
+			checking.Go(r.history.checkAll)
+		}
+	}
+	if err := checking.Wait(); err != nil {
+		return err
+	}
+	batch := s.db.NewBatch()
+	set(batch, []byte{kindChecked}, []byte{1})
+	return s.commit(batch, pebble.Sync)
+}
+
+// checkAll is for a range that nothing else uses yet.
+func (h *history) checkAll() error {
+	hole, err := h.owner.findHole(nil, gap{span: h.owner.span, since: math.MinInt64})
+	if hole == nil || err != nil {
+		return err
+	}
+	h.warnOf(hole)
+	j := newJob(nil)
+	h.gaps = withHole(h.gaps, *hole)
+	h.complete.Store(false)
+	h.save(j)
+	return h.owner.store.writer.submit(j)()
+}
+
+func (h *history) warnOf(hole *gap) {
+	h.owner.store.options.Logger.Warn("a replica lacks archived readings, and asks its peers for them",
+		"range", h.owner.id, "devices", hole.span, "since_unix_micros", hole.since)
+}
+
+// findHole returns a gap that covers the blocks and rollups which the range lacks within another, or nil.
+func (r *Range) findHole(task *cpu.Task, within gap) (hole *gap, _ error) {
+	v, err := r.Open(Read{Span: within.span, Stamp: noStamp, Task: task})
+	if err != nil {
+		return nil, err
+	}
+	defer v.Close()
+	// The audit reads whatever is on disk, and allows for expiry itself.
+	v.historyFrom, v.from = math.MinInt64, math.MaxInt64
+	a := audit{view: v, since: within.since}
+	err = v.Batches(func(visited scan.Batch) error {
+		b := visited.(*batch)
+		for _, t := range b.layout.tables() {
+			for i, column := range t.columns {
+				if err := a.checkColumn(b, target{b.group.line, b.layout, t.id, t.sensors[i]}, column.Snapshot()); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	if a.hole != nil {
+		a.hole.appends = r.publishedAppends.Load()
+	}
+	return a.hole, err
+}
+
+// audit compares sensors' blocks with their rollups.
+type audit struct {
+	view *View
+	// since is the time before which no block that ends need be checked.
+	since   int64
+	hole    *gap
+	rollups []countedRollup
+}
+
+// countedRollup is a rollup, and how many of its readings were found in blocks.
+type countedRollup struct {
+	scan.Window
+	// keptAt is where the block that ended it ends.
+	keptAt       int64
+	count, found int64
+	// thinned says that some of its blocks may have expired or been purged.
+	thinned bool
+}
+
+func (a *audit) checkColumn(b *batch, column target, snapshot series.Snapshot) error {
+	if snapshot.Leaving() {
+		a.view.task.Pause()
+		if err := a.view.store.awaitArchived([]series.Snapshot{snapshot}); err != nil {
+			return err
+		}
+	}
+	for device, name := range b.Devices() {
+		slot := b.slot(int32(device))
+		if archived, any := snapshot.Archived(slot); !any || archived < a.since {
+			continue
+		}
+		lacking, err := a.checkSensor(column, slot, snapshot, nil)
+		if lacking != nothingMissed && err == nil {
+			// This also takes account of an expiry that came meanwhile.
+			var dead deadTimes
+			if dead, err = b.deadIn(column, slot); err == nil {
+				lacking, err = a.checkSensor(column, slot, snapshot, dead)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		if lacking != nothingMissed {
+			hole := gap{span: keys.Point(column.line.device(name)), since: lacking, hole: true}
+			if a.hole != nil {
+				hole = hole.joined(*a.hole)
+			}
+			a.hole = &hole
+		}
+	}
+	return nil
+}
+
+// checkSensor returns a time at or before the end of every block and rollup that a sensor lacks, or nothingMissed.
+func (a *audit) checkSensor(column target, slot series.Slot, snapshot series.Snapshot, dead deadTimes) (lacking int64, _ error) {
+	c := &a.view.blocks
+	archived, _ := snapshot.Archived(slot)
+	expired := a.view.store.expired.Load().of(layerOwner(column.table))
+	from := max(a.since, expired)
+	if err := a.loadRollups(column, slot, scan.Window{From: from, To: archived}); err != nil || from > archived {
+		return nothingMissed, err
+	}
+	if last := snapshot.Unfinished(slot); last.Count > 0 {
+		a.rollups = append(a.rollups, countedRollup{Window: scan.Window{From: last.FirstTime, To: archived}, keptAt: archived, count: last.Count})
+	}
+	if len(a.rollups) == 0 {
+		return nothingMissed, nil
+	}
+	// Readers need no rollup before a sensor's first.
+	window := scan.Window{From: a.rollups[0].From, To: archived}
+	if a.since > expired {
+		window.From = min(window.From, from)
+	}
+	c.target = column
+	if err := c.Seek(slot, window, archived, false); err != nil {
+		return 0, err
+	}
+	lacking = nothingMissed
+	for rest, next := a.rollups, window.From; ; {
+		b, err := c.Next()
+		if err != nil {
+			return 0, err
+		}
+		if b.Header == nil || b.Last > archived {
+			thin(rest, scan.Window{From: next, To: archived}, dead)
+			break
+		}
+		thin(rest, scan.Window{From: next, To: b.First - 1}, dead)
+		for len(rest) > 0 && rest[0].To < b.First {
+			rest = rest[1:]
+		}
+		if countIn(rest, b) < int(b.Count)-b.Through(max(window.From, math.MinInt64+1)-1) && b.Last >= from && !endedDead(rest, b, dead) {
+			lacking = min(lacking, b.Last)
+		}
+		next = b.Last + 1
+	}
+	for _, rollup := range a.rollups {
+		if rollup.found < rollup.count && !rollup.thinned && rollup.From >= expired {
+			return min(lacking, rollup.From), nil
+		}
+	}
+	return lacking, nil
+}
+
+func (a *audit) loadRollups(column target, slot series.Slot, kept scan.Window) error {
+	c := &a.view.blocks
+	a.rollups, c.target = a.rollups[:0], column
+	if err := c.Seek(slot, kept, kept.To, false); err != nil {
+		return err
+	}
+	c.target = column.rollups()
+	for c.step() && blockTime(c.iterator.Key()) <= kept.To {
+		value, err := c.iterator.ValueAndErr()
+		in, keptAt := wire.NewReader(value), blockTime(c.iterator.Key())
+		s := block.ReadRollup(&in, keptAt)
+		if err := errors.Join(err, in.Err()); err != nil {
+			return err
+		}
+		a.rollups = append(a.rollups, countedRollup{Window: scan.Window{From: s.FirstTime, To: s.LastTime}, keptAt: keptAt, count: s.Count})
+	}
+	return c.iterator.Error()
+}
+
+// countIn credits a block's readings to their rollups, and returns how many have one.
+func countIn(rollups []countedRollup, b block.Block) (covered int) {
+	for i := 0; i < len(rollups) && rollups[i].From <= b.Last; i++ {
+		count := b.Through(rollups[i].To) - b.Through(rollups[i].From-1)
+		rollups[i].found, covered = rollups[i].found+int64(count), covered+count
+	}
+	return covered
+}
+
+// thin marks the rollups that reach into the times between two blocks, if a purge may have taken a block there.
+func thin(rollups []countedRollup, between scan.Window, dead deadTimes) {
+	if !dead.touches(between) {
+		return
+	}
+	for i := 0; i < len(rollups) && rollups[i].From <= between.To; i++ {
+		rollups[i].thinned = rollups[i].thinned || rollups[i].To >= between.From
+	}
+}
+
+// endedDead reports whether a purge may have taken the rollup of some of a block's readings. That one
+// was ended by this block or a later one, and at the latest by the one that started the next rollup.
+func endedDead(rollups []countedRollup, b block.Block, dead deadTimes) bool {
+	for _, next := range rollups {
+		if next.From > b.First {
+			return dead.touches(scan.Window{From: b.Last, To: next.keptAt})
+		}
+	}
+	return true
+}
+
+// touches reports whether any time of a window is dead.
+func (d deadTimes) touches(w scan.Window) bool {
+	i := d.firstReaching(w.From)
+	return w.From <= w.To && i < len(d) && d[i].From <= w.To
+}
+
+// deadIn returns the times that are deleted from a device's column, which may be a further layer.
+func (b *batch) deadIn(column target, slot series.Slot) (deadTimes, error) {
+	sensor, layer := column.sensor, 0
+	if isLayerTable(column.table) {
+		sensor, layer = parseLayerName(sensor)
+	}
+	all, err := b.correctionsOf(layerOwner(column.table))
+	if all == nil || all.sensors[sensor] == nil || err != nil {
+		return nil, err
+	}
+	if s := all.sensors[sensor].bySlot[slot]; s != nil && layer < len(s.allDead) {
+		return s.allDead[layer], nil
+	}
+	return nil, nil
+}

@@ -1,0 +1,124 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/contract/scan"
+	"shoal/internal/contract/statemachine"
+	"shoal/internal/values/catalog"
+)
+
+const archivedCount = 10_000
+
+// archivedRange returns a saved range with many blocks and rollups of two devices.
+func archivedRange(t *testing.T) (*Range, *vfs.MemFS) {
+	disk := vfs.NewCrashableMem()
+	r := newWhole(t, disk)
+	appendReadings(r, 1, append(steady(deviceA, epoch, archivedCount/2), steady(deviceB, epoch, archivedCount/2)...))
+	check(t, save(r))
+	return r, disk
+}
+
+func archiveKeys(t *testing.T, r *Range, table catalog.TableID) (found [][]byte) {
+	prefix := appendTablePrefix(nil, table)
+	check(t, r.store.each(prefix, prefixEnd(prefix), func(key, _ []byte) error {
+		found = append(found, bytes.Clone(key))
+		return nil
+	}))
+	return found
+}
+
+// holedRange returns a range that has started from an older folder that lacks one of its blocks.
+func holedRange(t *testing.T, block int) (*Range, *vfs.MemFS) {
+	r, disk := archivedRange(t)
+	check(t, r.store.db.Delete(archiveKeys(t, r, readingsTable)[block], pebble.Sync))
+	check(t, r.store.db.Delete([]byte{kindChecked}, pebble.Sync))
+	r = reopen(t, disk, r)[0]
+	return r, r.store.options.FS.(*vfs.MemFS)
+}
+
+// pullOnce returns the error that ends one pass over a range's first gap.
+func pullOnce(r, peer *Range) (err error) {
+	for want := r.History().Want(); want != nil && err == nil; want = r.History().Want() {
+		err = r.History().Fill(must(peer.History().Serve(want)))
+	}
+	return err
+}
+
+func TestEveryMissingBlockAndRollupIsFound(t *testing.T) {
+	r, _ := archivedRange(t)
+	db, whole := r.store.db, gap{span: everything, since: math.MinInt64}
+	expectFound := func(lost ...[]byte) {
+		t.Helper()
+		restore := db.NewBatch()
+		for _, key := range lost {
+			set(restore, key, must(r.store.get(key)))
+			check(t, db.Delete(key, pebble.NoSync))
+		}
+		hole := must(r.findHole(nil, whole))
+		if hole == nil || hole.since > blockTime(lost[len(lost)-1]) {
+			t.Errorf("the loss of %q gave the hole %+v", lost, hole)
+		}
+		check(t, restore.Commit(pebble.NoSync))
+	}
+	for _, key := range archiveKeys(t, r, readingsTable) {
+		expectFound(key)
+	}
+	seen := map[bool]bool{}
+	for _, key := range archiveKeys(t, r, rollupTable(readingsTable)) {
+		expectFound(key, append(appendTablePrefix(nil, readingsTable), key[tablePrefixLength:]...))
+		// Readers need no rollup before a sensor's first.
+		ofA := bytes.Contains(key, []byte(deviceA))
+		if seen[ofA] {
+			expectFound(key)
+		}
+		seen[ofA] = true
+	}
+	if hole := must(r.findHole(nil, whole)); hole != nil {
+		t.Fatalf("a whole range has the hole %+v", hole)
+	}
+}
+
+func TestAHoleInAnOlderFolderIsFoundAndMended(t *testing.T) {
+	r, disk := holedRange(t, 1)
+	left, right := splitAt(reopen(t, disk, r)[0], deviceB)
+	check(t, save(left))
+	if _, err := countFrom(left, 1, math.MinInt64); !errors.Is(err, scan.ErrHistoryMissing) || left.History().Complete() || !left.history.Holed() {
+		t.Fatalf("reading over a hole gave %v", err)
+	}
+	expectCount(t, right, 1, math.MinInt64, archivedCount/2)
+
+	alike, _ := holedRange(t, 1)
+	if err := pullOnce(left, alike); !errors.Is(err, statemachine.ErrHole) {
+		t.Fatalf("a pull from a peer with the same hole gave %v", err)
+	}
+	other, _ := holedRange(t, 2)
+	check(t, pullOnce(left, other))
+	expectCount(t, left, 1, math.MinInt64, archivedCount/2)
+}
+
+func TestAPullThatLeavesAHoleIsNotComplete(t *testing.T) {
+	source, _ := archivedRange(t)
+	check(t, source.store.db.Delete(archiveKeys(t, source, readingsTable)[7], pebble.Sync))
+	disk := vfs.NewCrashableMem()
+	empty := newWhole(t, disk)
+	r := stage(t, source.Export(), empty.store, 1, everything).Install(nil, []statemachine.Range{empty}, ignore).(*Range)
+	if err := pullOnce(r, source); !errors.Is(err, statemachine.ErrHole) || r.History().Complete() {
+		t.Fatalf("the pull gave %v", err)
+	}
+	mended := reopen(t, disk, r)[0]
+	intact, _ := archivedRange(t)
+	check(t, pullOnce(mended, intact))
+	expectCount(t, mended, 1, math.MinInt64, archivedCount)
+
+	check(t, r.history.GiveUp())
+	if !r.History().Complete() {
+		t.Fatal("a hole that was given up is still wanted")
+	}
+}

@@ -1,0 +1,20 @@
+# A new replica could be complete while it lacked archived blocks
+
+**How it showed.** After a replica was moved while its range was written, it lacked whole blocks of 128 readings for good. It voted,
+answered without them, and passed the hole on to replicas that pulled from it. No fault was needed.
+
+**Cause.** A command shows a folded column at once, and hands the fold's blocks to the writer only when it ends. `history.prepare`
+took blocks that count as archived to be ahead of its own job in the writer's queue, so a pull in between found them nowhere. Nothing checked the result.
+
+**Fix.** `prepare` waits for those blocks. A pull now ends with a check of blocks against the counts of rollups (`holes.go`), which needs
+no peer: the last of any run of missing blocks is always counted by a rollup that is there. The same check runs once on a folder of an
+earlier format. A replica with a hole refuses archived reads, and asks each voter. It still votes and serves pulls, because all three may have holes.
+
+**Tests.** `TestHistoryFromAPeerInTheMiddleOfACommandIsWhole`, `TestEveryMissingBlockAndRollupIsFound`, `TestAPullThatLeavesAHoleIsNotComplete`,
+`TestAHoleInAnOlderFolderIsFoundAndMended`, and on real nodes `TestReplicasWithHolesAreRebuiltFromTheirPeers`.
+
+**On the way.** Treating a hole as an ordinary gap would have stopped any range whose replicas all have one. Comparing all keys with the peers
+at the upgrade would have kept every replica from answering meanwhile.
+
+**Cost.** Range data format 4. The first start reads the whole archive, and a pull reads what it stored once more. A hole within a rollup that a
+retention or a purge has thinned cannot be seen. Blocks that no voter has are lost: that is logged, and sums over whole hours still count them.
