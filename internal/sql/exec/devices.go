@@ -224,7 +224,9 @@ func (b builder) deviceFilter(set plan.DeviceSet) *deviceFilter {
 	return f
 }
 
-func (f *deviceFilter) devices() ([]int32, error) {
+// devices returns those that the conditions allow. A batch also has the devices of other tables, and
+// of rows that are gone. A condition may fail only on those that present keeps, which is slow to find out.
+func (f *deviceFilter) devices(present func([]int32) ([]int32, error)) ([]int32, error) {
 	devices := f.candidates.replica.devices
 	if f.only.evaluator != nil {
 		number, err := f.only.value()
@@ -234,6 +236,17 @@ func (f *deviceFilter) devices() ([]int32, error) {
 		f.one[0] = int32(number.Int())
 		devices = f.one[:]
 	}
+	if chosen, err := f.choose(devices); err == nil {
+		return chosen, nil
+	}
+	devices, err := present(devices)
+	if err != nil {
+		return nil, err
+	}
+	return f.choose(devices)
+}
+
+func (f *deviceFilter) choose(devices []int32) ([]int32, error) {
 	if len(f.onLine.conditions) > 0 && len(devices) > 0 {
 		f.candidates.fill(devices[:1])
 		if kept, err := f.onLine.filter(rows{n: 1}); kept.n == 0 {

@@ -55,9 +55,10 @@ type page struct {
 
 // position is a place in one device's result. The zero position is its start.
 type position struct {
-	// key is the lowest row key, or the sensor and time is its earliest reading.
-	key  string
-	time int64
+	// key is the lowest row key or sensor. If inSensor is set, time is that sensor's earliest reading.
+	key      string
+	inSensor bool
+	time     int64
 	// skip is how many rows from there on are not sent.
 	skip int
 }
@@ -67,14 +68,14 @@ func (p position) append(dst []byte) []byte {
 	if p == (position{}) {
 		return dst
 	}
-	return wire.AppendUint(wire.AppendInt(wire.AppendBytes(dst, p.key), p.time), p.skip)
+	return wire.AppendUint(wire.AppendInt(wire.AppendBool(wire.AppendBytes(dst, p.key), p.inSensor), p.time), p.skip)
 }
 
 func readPosition(r *wire.Reader) position {
 	if !r.Bool() {
 		return position{}
 	}
-	return position{r.Text(), r.Int(), int(r.Uint())}
+	return position{r.Text(), r.Bool(), r.Int(), int(r.Uint())}
 }
 
 // driverOf returns the scan that n's rows stream from, if it has one. All that comes of one of that
@@ -131,7 +132,8 @@ func (p *page) startOf(scan plan.Node) position {
 
 // beginStep comes before the rows of some devices.
 func (p *page) beginStep() {
-	p.next, p.unskipped = position{key: p.from.key, time: p.from.time}, p.from.skip
+	p.next, p.unskipped = p.from, p.from.skip
+	p.next.skip = 0
 }
 
 // follows reports whether the page must be told where a scan has got to, after a push that returned err.

@@ -94,7 +94,7 @@ func (s *readingScan) canPass(device, sensor int32, window scan.Window) (bool, e
 func (s *readingScan) read(device, sensor int32) error {
 	window, times := s.bounds.window, s.own.vectors[0]
 	name, from := s.names.vectors[0].Strings[sensor], s.x.replica.startOf(s.node)
-	if from.key != "" && name == from.key {
+	if from.inSensor && name == from.key {
 		window.From = max(window.From, from.time)
 	}
 	if name < from.key || window.From > window.To {
@@ -127,7 +127,7 @@ func (s *readingScan) read(device, sensor int32) error {
 		} else {
 			window.From = last + 1
 		}
-		passed, err := s.flush(position{key: name, time: window.From})
+		passed, err := s.flush(position{key: name, inSensor: true, time: window.From})
 		if err != nil {
 			return err
 		}
@@ -157,11 +157,11 @@ func (s *readingScan) addRun(times []int64, values []float64) bool {
 		}
 	}
 	allTimes, allValues := s.own.vectors[0], s.own.vectors[1]
-	old := len(allTimes.Ints)
 	allTimes.Ints, allValues.Floats = append(allTimes.Ints, times...), append(allValues.Floats, values...)
 	if s.backward {
-		slices.Reverse(allTimes.Ints[old:])
-		slices.Reverse(allValues.Floats[old:])
+		// The vectors differ in length, as the codes of texts leave Floats after each sensor.
+		slices.Reverse(allTimes.Ints[len(allTimes.Ints)-len(times):])
+		slices.Reverse(allValues.Floats[len(allValues.Floats)-len(values):])
 	}
 	s.paused = len(times) > 0 && (len(allTimes.Ints) >= batchRows || s.countsAfterFilter())
 	return !s.paused && s.left > 0

@@ -63,15 +63,12 @@ func (s *rowScan) column(c plan.Column) *types.Vector {
 }
 
 func (s *rowScan) run(next sink) (err error) {
-	s.devices, err = s.filter.devices()
+	s.devices, err = s.filter.devices(s.devicesWithRows)
 	if err != nil || len(s.devices) == 0 {
 		return err
 	}
 	s.next, s.err = next, nil
-	visit := s.visit
-	if cutoff := s.x.replica.cutoffs.of(s.node.Table); cutoff != catalog.NoCutoff {
-		visit = func(piece scan.Rows) bool { return visitUnexpired(piece, cutoff, s.node.Backward, s.visit) }
-	}
+	visit := s.unexpired(s.visit)
 	s.ranges = s.keys.find(s.x.replica.startOf(s.node).key)
 	if s.ranges == nil && s.node.Backward {
 		s.ranges = allKeys
@@ -83,6 +80,28 @@ func (s *rowScan) run(next sink) (err error) {
 		err = s.x.replica.batch.ScanKeys(s.node.Table, s.devices, s.ranges, s.node.Backward, visit)
 	}
 	return cmp.Or(err, s.err)
+}
+
+// unexpired returns a visitor that shows visit only the rows that retention does not hide.
+func (s *rowScan) unexpired(visit func(scan.Rows) bool) func(scan.Rows) bool {
+	cutoff := s.x.replica.cutoffs.of(s.node.Table)
+	if cutoff == catalog.NoCutoff {
+		return visit
+	}
+	return func(piece scan.Rows) bool { return visitUnexpired(piece, cutoff, s.node.Backward, visit) }
+}
+
+func (s *rowScan) devicesWithRows(devices []int32) ([]int32, error) {
+	var found [scan.MaxBatchDevices]bool
+	var stopped error
+	err := s.x.replica.batch.ScanKeys(s.node.Table, devices, allKeys, false, s.unexpired(func(piece scan.Rows) bool {
+		for _, device := range piece.Device {
+			found[device] = true
+		}
+		stopped = s.x.pace(len(piece.Device))
+		return stopped == nil
+	}))
+	return slices.DeleteFunc(slices.Clone(devices), func(device int32) bool { return !found[device] }), cmp.Or(err, stopped)
 }
 
 func (s *rowScan) pushPiece(piece *scan.Rows) error {

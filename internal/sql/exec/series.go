@@ -2,7 +2,9 @@ package exec
 
 import (
 	"cmp"
+	"slices"
 
+	"shoal/internal/contract/scan"
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
@@ -58,22 +60,63 @@ func (s *seriesScan) column(c plan.Column) *types.Vector {
 func (s *seriesScan) begin(next sink) (ok bool, err error) {
 	s.next = next
 	s.clear()
-	s.devices, err = s.filter.devices()
+	s.devices, err = s.filter.devices(s.devicesWithReadings)
 	if err != nil || len(s.devices) == 0 {
 		return false, err
 	}
+	if ok, err := s.settleWindow(); !ok {
+		return false, err
+	}
+	names := s.x.replica.batch.Sensors(s.table)
+	s.names.vectors[0].Strings = names
+	if s.sensors, err = s.sensorFilter.filter(rows{n: len(names)}); err == nil {
+		return s.sensors.n > 0, nil
+	}
+	// As with devices, a condition may fail only on the names of sensors that have readings.
+	_, sensors, err := s.withReadings(s.devices)
+	if err == nil {
+		s.sensors, err = s.sensorFilter.filter(pick(sensors))
+	}
+	return err == nil && s.sensors.n > 0, err
+}
+
+// settleWindow works out the times to read, and reports whether there are any.
+func (s *seriesScan) settleWindow() (ok bool, err error) {
 	if ok, err := s.bounds.settle(); !ok {
 		return false, err
 	}
 	window := &s.bounds.window
 	window.From = max(window.From, s.x.replica.cutoffs.of(s.table))
-	if window.From > window.To {
-		return false, nil
+	return window.From <= window.To, nil
+}
+
+func (s *seriesScan) devicesWithReadings(candidates []int32) (devices []int32, err error) {
+	if ok, err := s.settleWindow(); !ok {
+		return nil, err
 	}
-	names := s.x.replica.batch.Sensors(s.table)
-	s.names.vectors[0].Strings = names
-	s.sensors, err = s.sensorFilter.filter(rows{n: len(names)})
-	return s.sensors.n > 0, err
+	devices, _, err = s.withReadings(candidates)
+	return devices, err
+}
+
+// withReadings returns those of some devices that have readings in the window, and the sensors of those.
+func (s *seriesScan) withReadings(candidates []int32) (devices, sensors []int32, _ error) {
+	batch, summaries := s.x.replica.batch, make([]scan.Summary, len(candidates))
+	var found [scan.MaxBatchDevices]bool
+	for sensor := range batch.Sensors(s.table) {
+		if err := cmp.Or(batch.Summarize(s.table, sensor, candidates, s.bounds.window, scan.NeedLast, summaries), s.x.pace(len(candidates))); err != nil {
+			return nil, nil, err
+		}
+		used := false
+		for i, summary := range summaries {
+			if summary.Count != 0 {
+				found[candidates[i]], used = true, true
+			}
+		}
+		if used {
+			sensors = append(sensors, int32(sensor))
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(candidates), func(device int32) bool { return !found[device] }), sensors, nil
 }
 
 func (s *seriesScan) clear() {
