@@ -135,6 +135,11 @@ type binder struct {
 	// functions holds one pointer for each function, so that equal calls compare equal.
 	functions        map[string]*builtin.Function
 	relations, withs int
+	// sharedIDs holds the ids of the Fixed Withs. parsed keeps stored trees, which are in its keys.
+	sharedIDs map[sharedKey]int
+	parsed    map[storedText]*pg.Node
+	// operands belong to the construct that withOperands is binding.
+	operands []operand
 }
 
 func newBinder(c *catalog.Catalog, source *parse.Statement) *binder {
@@ -146,6 +151,8 @@ func newBinder(c *catalog.Catalog, source *parse.Statement) *binder {
 		uses:      map[string]int{},
 		columns:   make([]columnInfo, 1),
 		functions: map[string]*builtin.Function{},
+		sharedIDs: map[sharedKey]int{},
+		parsed:    map[storedText]*pg.Node{},
 	}
 }
 
@@ -167,10 +174,22 @@ func (b *binder) checkCount(at int32, count int, plural string) {
 	}
 }
 
+// storedText is a text of the catalog. It can mean something else in another view.
+type storedText struct{ view, text string }
+
 // inStored runs bind on a tree that came from the catalog.
 func (b *binder) inStored(text string, widths map[string]int, bind func(tree *pg.Node)) {
-	tree, err := parse.One(text)
-	b.check(nowhere, err)
+	key := storedText{text: text}
+	if len(b.views) > 0 {
+		key.view = b.views[len(b.views)-1]
+	}
+	tree := b.parsed[key]
+	if tree == nil {
+		var err error
+		tree, err = parse.One(text)
+		b.check(nowhere, err)
+		b.parsed[key] = tree
+	}
 	outerStored, outerWidths := b.stored, b.widths
 	b.stored, b.widths = true, widths
 	bind(tree)

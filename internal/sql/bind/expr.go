@@ -27,7 +27,7 @@ func (b *binder) expr(node *pg.Node, s *scope) plan.Expr {
 	case *pg.Node_TypeCast:
 		return b.typeCast(n.TypeCast, s)
 	case *pg.Node_AExpr:
-		return b.operation(n.AExpr, s)
+		return b.withOperands(func() plan.Expr { return b.operation(n.AExpr, s) })
 	case *pg.Node_BoolExpr:
 		return b.logical(n.BoolExpr, s)
 	case *pg.Node_NullTest:
@@ -41,7 +41,7 @@ func (b *binder) expr(node *pg.Node, s *scope) plan.Expr {
 	case *pg.Node_SubLink:
 		return b.subquery(n.SubLink, s)
 	case *pg.Node_CaseExpr:
-		return b.caseExpr(n.CaseExpr, s)
+		return b.withOperands(func() plan.Expr { return b.caseExpr(n.CaseExpr, s) })
 	case *pg.Node_CoalesceExpr:
 		return &plan.Coalesce{Args: b.alternatives("COALESCE", n.CoalesceExpr.Args, s)}
 	case *pg.Node_MinMaxExpr:
@@ -71,17 +71,6 @@ func (b *binder) exprs(nodes []*pg.Node, s *scope) []plan.Expr {
 // alternatives binds expressions, and converts them to one type.
 func (b *binder) alternatives(construct string, nodes []*pg.Node, s *scope) []plan.Expr {
 	return b.unify(construct, b.exprs(nodes, s), nodes)
-}
-
-// repeated binds an operand that the plan holds more than once. Each copy is bound
-// anew, so that subqueries get their own columns and the plan's true size is counted.
-func (b *binder) repeated(construct string, node *pg.Node, s *scope) plan.Expr {
-	before := b.volatile
-	e := b.expr(node, s)
-	if b.volatile > before {
-		b.refuse(parse.Location(node), "a volatile function as the operand of %s", construct)
-	}
-	return e
 }
 
 // condition binds an optional clause such as WHERE.
@@ -243,7 +232,7 @@ func (b *binder) subqueryInput(node *pg.SubLink, s *scope) relation {
 	if s.level.clause.name == defaultClause {
 		b.fail(node.Location, pgerrcode.FeatureNotSupported, "cannot use subquery in DEFAULT expression")
 	}
-	return b.finish(b.query(node.Subselect.GetSelectStmt(), s))
+	return b.innerQuery(node.Subselect.GetSelectStmt(), s)
 }
 
 func (b *binder) subquery(node *pg.SubLink, s *scope) plan.Expr {

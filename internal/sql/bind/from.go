@@ -67,7 +67,7 @@ func (b *binder) fromItem(node *pg.Node, s *scope) source {
 		if n.RangeSubselect.Lateral {
 			visible = s.in(clause{name: "FROM clause of their own query level"})
 		}
-		return b.newSource(b.finish(b.query(n.RangeSubselect.Subquery.GetSelectStmt(), visible)), "", n.RangeSubselect.Alias, s.level)
+		return b.newSource(b.innerQuery(n.RangeSubselect.Subquery.GetSelectStmt(), visible), "", n.RangeSubselect.Alias, s.level)
 	case *pg.Node_RangeFunction:
 		r, name := b.functionInFrom(n.RangeFunction, s.in(dataClause("functions in FROM")))
 		return b.newSource(r, name, n.RangeFunction.Alias, s.level)
@@ -182,7 +182,7 @@ func (b *binder) expandView(view *catalog.View) (r relation) {
 		b.fail(nowhere, pgerrcode.InvalidObjectDefinition, "infinite recursion detected in rules for relation %q", view.Name)
 	}
 	b.views = append(b.views, view.Name)
-	b.inStored(view.Query, view.Uses, func(tree *pg.Node) { r = b.finish(b.query(tree.GetSelectStmt(), nil)) })
+	b.inStored(view.Query, view.Uses, func(tree *pg.Node) { r = b.innerQuery(tree.GetSelectStmt(), nil) })
 	b.views = b.views[:len(b.views)-1]
 	return named(r.node, plan.Map(view.Columns, func(c catalog.Column) string { return c.Name }))
 }

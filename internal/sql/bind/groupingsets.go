@@ -156,6 +156,12 @@ func (b *binder) aggregateSets(q *selection, g *grouping) plan.Node {
 	}
 	var seen [][]plan.ColumnID
 	var union plan.Node
+	// What can drift by itself is shared already, but not what does so for each outer row.
+	var shared *plan.With
+	if plan.DriftOf(q.input, false) == plan.RowsDrift {
+		shared = &plan.With{Definition: q.input}
+		shared.ID, shared.Fixed = b.withID(nil, q.input, true)
+	}
 	for nth, set := range q.sets {
 		keys := slices.Compact(slices.Sorted(slices.Values(plan.Map(set, func(position int) plan.ColumnID {
 			key, _ := g.find(q.groups[position])
@@ -165,11 +171,18 @@ func (b *binder) aggregateSets(q *selection, g *grouping) plan.Node {
 			continue
 		}
 		seen = append(seen, keys)
-		if branch := b.aggregateSet(b.clauses(q.node, q.scope.parent), nth); union == nil {
+		again := b.clauses(q.node, q.scope.parent)
+		if shared != nil {
+			again.input = &plan.WithScan{ID: shared.ID, Fixed: shared.Fixed, Columns: again.input.Output()}
+		}
+		if branch := b.aggregateSet(again, nth); union == nil {
 			union = branch
 		} else {
 			union = &plan.SetOp{Kind: plan.Union, All: true, Left: union, Right: branch, Columns: plan.Map(typesOf(asExprs(branch.Output())), b.newColumn)}
 		}
+	}
+	if shared != nil {
+		shared.Body, union = union, shared
 	}
 	columns := slices.Concat((&plan.Aggregate{Groups: g.groups, Calls: g.level.aggregates}).Output(),
 		plan.Map(g.level.groupingCalls, func(call groupingCall) plan.Column { return call.result }))

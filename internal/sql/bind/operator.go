@@ -147,7 +147,7 @@ func (b *binder) distinctFrom(node *pg.A_Expr, s *scope) plan.Expr {
 
 func (b *binder) nullIf(node *pg.A_Expr, s *scope) plan.Expr {
 	test := b.equality(node.Location, b.repeated("NULLIF", node.Lexpr, s), b.expr(node.Rexpr, s))
-	result := b.coerce(node.Location, b.expr(node.Lexpr, s), test.Left.ResultType(), builtin.Implicit)
+	result := b.coerce(node.Location, b.repeated("NULLIF", node.Lexpr, s), test.Left.ResultType(), builtin.Implicit)
 	return &plan.Case{Whens: []plan.When{{Condition: test, Result: plan.Const{Type: result.ResultType()}}}, Else: result}
 }
 

@@ -83,8 +83,9 @@ type cte struct {
 	// first is its first binding, which its first use takes.
 	first relation
 	used  bool
-	// id is set if it is volatile, and so is computed once for all its uses.
-	id int
+	// id is set if it is volatile or can drift, and so is computed once for all its uses.
+	id    int
+	fixed bool
 	// recursive is set within WITH RECURSIVE. An unfinished query is one that cannot be used yet,
 	// because it is the very one being bound (own) or comes after that.
 	recursive, unfinished, own bool
@@ -109,9 +110,13 @@ func (b *binder) with(node *pg.WithClause, outer *scope) *scope {
 		}
 		volatile := b.volatile
 		c.first = b.bindCTE(c)
-		if b.volatile > volatile {
-			b.withs++
-			c.id = b.withs
+		if c.node.Ctematerialized == pg.CTEMaterialize_CTEMaterializeAlways {
+			// As with OFFSET 0, no condition from outside is tested within it.
+			c.first.node = &plan.Limit{Input: c.first.node, Offset: plan.Const{Value: types.NewInt(0), Type: types.Int8}}
+		}
+		if b.volatile > volatile || c.node.Ctematerialized == pg.CTEMaterialize_CTEMaterializeAlways ||
+			c.node.Ctematerialized != pg.CTEMaterialize_CTEMaterializeNever && plan.DriftOf(c.first.node, false) != plan.Steady {
+			c.id, c.fixed = b.withID(c.node.Ctequery.GetSelectStmt(), c.first.node, b.volatile > volatile)
 		}
 		ctes = append(ctes, c)
 	}
@@ -146,18 +151,18 @@ func (b *binder) useCTE(c *cte) relation {
 		b.failUnfinished(c)
 	case c.id > 0:
 		columns := plan.Map(typesOf(c.first.exprs()), b.newColumn)
-		return named(&plan.WithScan{ID: c.id, Columns: columns}, plan.Map(c.first.columns, func(c column) string { return c.name }))
+		return named(&plan.WithScan{ID: c.id, Fixed: c.fixed, Columns: columns}, plan.Map(c.first.columns, func(c column) string { return c.name }))
 	case firstUse:
 		return c.first
 	}
 	return b.bindCTE(c)
 }
 
-// materialize puts the volatile queries of a WITH clause's scope around its body.
+// materialize puts the shared queries of a WITH clause's scope around its body.
 func (s *scope) materialize(body plan.Node) plan.Node {
 	for _, c := range slices.Backward(s.ctes) {
 		if c.id > 0 && c.used {
-			body = &plan.With{ID: c.id, Definition: c.first.node, Body: body}
+			body = &plan.With{ID: c.id, Fixed: c.fixed, Definition: c.first.node, Body: body}
 		}
 	}
 	return body

@@ -83,11 +83,11 @@ func (b builder) subquery(e *plan.Subquery, from source) operand {
 	}
 	traits := plan.ExprTraits(e)
 	s.volatile = traits.Volatile
-	if len(traits.Free) == 0 {
+	if len(traits.Free) == 0 && !traits.Reruns {
 		// Like PostgreSQL, run it once even if it is volatile.
 		return operand{s, perRun}
 	}
-	if len(b.x.gathers) > gathers && !traits.Volatile {
+	if len(b.x.gathers) > gathers && !traits.Volatile && !traits.Reruns {
 		s.answers = &answers{outer: columnsOf(s.outer, traits.Free), results: map[string]types.Value{}}
 	}
 	for _, c := range traits.Free {
@@ -101,14 +101,21 @@ func (b builder) subquery(e *plan.Subquery, from source) operand {
 // hashedSubquery builds x IN (a query that is the same for all rows).
 func (b builder) hashedSubquery(e *plan.Subquery, from source) (operand, bool) {
 	test, ok := e.Test.(*plan.Compare)
-	if !ok || test.Op != plan.Equal || len(plan.NodeTraits(e.Input).Free) > 0 {
+	if !ok || test.Op != plan.Equal {
 		return operand{}, false
+	}
+	traits, members := plan.NodeTraits(e.Input), perRun
+	if len(traits.Free) > 0 {
+		return operand{}, false
+	}
+	if traits.Reruns {
+		members = perOuterRow
 	}
 	own := e.Input.Output()
 	if member, ok := test.Right.(plan.Column); !ok || !plan.Has(own, member.ID) || plan.ExprTraits(test.Left).Uses(own...) {
 		return operand{}, false
 	}
-	m, result := b.membership(test.Left, from, perRun)
+	m, result := b.membership(test.Left, from, members)
 	input := b.operator(e.Input)
 	loader := &memberLoader{m, b.expr(test.Right, input)}
 	m.load = func() error { return input.run(loader) }

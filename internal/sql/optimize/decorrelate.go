@@ -85,7 +85,7 @@ func unnest(join *plan.Join) *plan.Join {
 	}
 	left := join.Left.Output()
 	right, conditions := pullConditions(join.Right, left)
-	if traits := plan.NodeTraits(right); traits.Uses(left...) || traits.Volatile && plan.NodeTraits(join.Right).Uses(left...) {
+	if traits := plan.NodeTraits(right); traits.Uses(left...) || plan.NodeTraits(join.Right).Volatile {
 		return join
 	}
 	return &plan.Join{Kind: join.Kind, Left: join.Left, Right: right, On: plan.Conjoin(append(conditions, join.On)...)}
@@ -137,7 +137,8 @@ func seriesBelow(n plan.Node) *plan.Scan {
 // or threshold.
 func prefersLookup(other, series plan.Node, conditions []plan.Expr) bool {
 	scan := seriesBelow(series)
-	if scan == nil {
+	// The rows of a With are at the receiving node, where each lookup takes a round.
+	if scan == nil || contains(other, isLargeWith) {
 		return false
 	}
 	bounds := func(c plan.Column, accept func(plan.CompareOp) bool) bool {
@@ -155,6 +156,11 @@ func prefersLookup(other, series plan.Node, conditions []plan.Expr) bool {
 	return tied || isOneRow(other) || readsOnly(other, pins(plan.Conjoin(facts(series)...), device, scan.Columns))
 }
 
+func isLargeWith(n plan.Node) bool {
+	scan, ok := n.(*plan.WithScan)
+	return ok && scan.Large
+}
+
 func isOneRow(n plan.Node) bool {
 	aggregate, ok := n.(*plan.Aggregate)
 	return ok && len(aggregate.Groups) == 0
@@ -170,9 +176,13 @@ func readsOnly(n plan.Node, names []plan.Expr) bool {
 
 // returnsReadings reports whether n can have a row for every reading of some table.
 func returnsReadings(n plan.Node) bool {
-	switch n.(type) {
-	case *plan.Aggregate, *plan.DistinctOn, *plan.Limit:
+	switch n := n.(type) {
+	case *plan.Aggregate, *plan.DistinctOn:
 		return false
+	case *plan.Limit:
+		return n.Count == nil && returnsReadings(n.Input)
+	case *plan.WithScan:
+		return n.Large
 	default:
 		return readsSeries(n) || slices.ContainsFunc(plan.Inputs(n), returnsReadings)
 	}

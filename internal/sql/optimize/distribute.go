@@ -13,13 +13,43 @@ const maxShippedRows = 10_000
 // is all at its replica. Otherwise regions grow from the scans as far as they can, and end
 // in a partial aggregate or top-N where one applies.
 func (o *optimizer) distribute(root plan.Node) plan.Node {
-	if spans := onlyDevice(root); spans != nil {
+	if with, ok := root.(*plan.With); ok && with.Fixed {
+		return o.placeWith(with, o.distribute)
+	}
+	if spans := onlyDevice(root); spans != nil && !repeatsVolatile(root) {
 		whole := placer{o: o, single: true}
 		if gather, ok := whole.gather(plan.Fragment{Root: whole.central(root), Single: true}, spans); ok {
 			return gather
 		}
 	}
 	return placer{o: o}.central(root)
+}
+
+func (o *optimizer) placeWith(n *plan.With, place func(plan.Node) plan.Node) plan.Node {
+	definition := place(n.Definition)
+	o.large[n.ID] = !isSmall(definition) && contains(n.Definition, func(n plan.Node) bool {
+		scan, ok := n.(*plan.WithScan)
+		return isUnbounded(n) || ok && o.large[scan.ID]
+	})
+	return &plan.With{ID: n.ID, Fixed: n.Fixed, Definition: definition, Body: place(n.Body)}
+}
+
+// repeatsVolatile reports whether a volatile query runs for each outer row. Parts of it could not be
+// computed ahead and sent along.
+func repeatsVolatile(root plan.Node) (found bool) {
+	plan.Visitor{
+		Node: func(n plan.Node) {
+			join, ok := n.(*plan.Join)
+			found = found || ok && join.Lateral && plan.NodeTraits(join.Right).Volatile
+		},
+		Expr: func(e plan.Expr) {
+			if subquery, ok := e.(*plan.Subquery); ok && !found {
+				traits := plan.NodeTraits(subquery.Input)
+				found = traits.Volatile && len(traits.Free) > 0
+			}
+		},
+	}.WalkNode(root)
+	return found
 }
 
 // onlyDevice returns the spans of the one device that all scans read, or nil.
@@ -118,6 +148,10 @@ func (p placer) place(n plan.Node) placed {
 		return p.join(n)
 	case *plan.Limit:
 		return p.limit(n)
+	case *plan.With:
+		return placed{node: p.o.placeWith(n, p.central)}
+	case *plan.WithScan:
+		return placed{node: &plan.WithScan{ID: n.ID, Fixed: n.Fixed, Large: p.o.large[n.ID], Columns: n.Columns}}
 	case *plan.Filter, *plan.Project, *plan.Aggregate, *plan.DistinctOn, *plan.Window, *plan.Sort:
 		if filter, ok := n.(*plan.Filter); ok && isGlobalScan(filter.Input) {
 			return p.filterGlobal(filter)
@@ -339,6 +373,8 @@ func isSmall(n plan.Node) bool {
 	switch n := n.(type) {
 	case *plan.Gather:
 		return n.Global
+	case *plan.WithScan:
+		return !n.Large
 	case *plan.Aggregate:
 		if len(n.Groups) == 0 {
 			return true

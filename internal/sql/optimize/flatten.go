@@ -84,7 +84,7 @@ func (f *flattener) node(n plan.Node) plan.Node {
 		return plan.Rewriter{Node: f.exact, Expr: f.expr}.InNode(n)
 	case *plan.With:
 		definition := f.exact(n.Definition)
-		return &plan.With{ID: n.ID, Definition: definition, Body: f.node(n.Body)}
+		return &plan.With{ID: n.ID, Fixed: n.Fixed, Definition: definition, Body: f.node(n.Body)}
 	}
 	n = plan.Rewriter{Node: f.node, Expr: f.expr}.InNode(n)
 	if aggregate, ok := n.(*plan.Aggregate); ok {

@@ -8,6 +8,7 @@
 package optimize
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 
@@ -20,26 +21,55 @@ import (
 // Plan optimizes a logical plan. The result has the same columns by position. Scans of
 // the changed tables also show the transaction's own writes.
 func Plan(root plan.Node, changed []catalog.TableID) plan.Node {
-	o := &optimizer{}
+	o := &optimizer{large: map[int]bool{}}
 	plan.Visitor{Node: func(n plan.Node) {
 		for _, c := range plan.Defined(n) {
 			o.lastID = max(o.lastID, c.ID)
 		}
+		switch n := n.(type) {
+		case *plan.With:
+			o.lastWith = max(o.lastWith, n.ID)
+		case *plan.Recursion:
+			o.lastWith = max(o.lastWith, n.ID)
+		}
 	}}.WalkNode(root)
-	root = everywhere(root, func(n plan.Node) plan.Node { return o.overlay(n, changed) })
+	root = everywhere(settleWiths(root), func(n plan.Node) plan.Node { return o.overlay(n, changed) })
+	// Like PostgreSQL, run a volatile subquery once for each outer row that it depends on.
+	root = cmp.Or(o.shareSubqueries(root, func(e *plan.Subquery) bool {
+		traits := plan.NodeTraits(e.Input)
+		return traits.Volatile && !traits.Closed()
+	}), root)
+	planned := o.plan(root)
+	// Rules copy conditions freely. Where that has copied a subquery that can drift, start again.
+	copied := copiedScans(planned)
+	if gather, ok := planned.(*plan.Gather); len(copied) == 0 || ok && gather.Fragment.Single {
+		return planned
+	}
+	if root = o.shareSubqueries(root, func(e *plan.Subquery) bool {
+		return plan.ExprDrift(e) != plan.Steady && contains(e.Input, func(n plan.Node) bool { return copied[scanID(n)] })
+	}); root != nil {
+		return o.plan(root)
+	}
+	return planned
+}
+
+func (o *optimizer) plan(root plan.Node) plan.Node {
 	root = everywhere(root, o.simplifyNode)
 	root = flatten(root)
 	root = everywhere(root, func(n plan.Node) plan.Node { return o.joinAggregates(findUnmatched(dropSorts(n))) })
 	root = everywhere(root, o.simplifyAggregate)
 	root = everywhere(flatten(root), decorrelate)
-	root = prune(push(root, nil))
+	root = everywhere(prune(push(root, nil)), narrowWith)
 	root = everywhere(root, o.chooseScan)
 	root = everywhere(root, func(n plan.Node) plan.Node { return o.readLess(o.useKeys(n)) })
 	return everywhere(prune(o.distribute(root)), mergeDevices)
 }
 
 type optimizer struct {
-	lastID plan.ColumnID
+	lastID   plan.ColumnID
+	lastWith int
+	// large holds the Withs whose rows are too many to send to the replicas.
+	large map[int]bool
 }
 
 func (o *optimizer) newColumn(t types.Type) plan.Column {

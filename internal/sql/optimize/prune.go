@@ -46,13 +46,39 @@ func (u usedColumns) node(n plan.Node) plan.Node {
 		n.Left = u.node(n.Left)
 		return n
 	case *plan.With:
-		n.Body, n.Definition = u.node(n.Body), u.exact(n.Definition)
+		n.Body = u.node(n.Body)
+		n.Definition = u.exact(u.blankUnread(n))
 		return n
 	case *plan.SetOp, *plan.Recursion, *plan.Gather:
 		return plan.Rewriter{Node: u.exact}.InNode(n)
 	default:
 		return plan.Rewriter{Node: u.node}.InNode(n)
 	}
+}
+
+// blankUnread returns a With's definition, with NULL for the columns that none of its scans uses.
+func (u usedColumns) blankUnread(with *plan.With) plan.Node {
+	project, ok := (plan.Rewriter{}).InNode(with.Definition).(*plan.Project)
+	if !ok {
+		return with.Definition
+	}
+	read := make([]bool, len(project.Columns))
+	plan.Visitor{Node: func(n plan.Node) {
+		if scan := scanOf(n, with); scan != nil {
+			for i, c := range scan.Columns {
+				read[i] = read[i] || u[c.ID]
+			}
+		}
+	}}.WalkNode(with.Body)
+	if plan.NodeTraits(project).Volatile {
+		return project
+	}
+	for i, p := range project.Columns {
+		if !read[i] {
+			project.Columns[i].Expr = plan.Const{Type: p.Expr.ResultType()}
+		}
+	}
+	return project
 }
 
 func keep[T any](u usedColumns, items []T, column func(T) plan.Column) []T {

@@ -42,7 +42,9 @@ func keysOf(scan *plan.RowScan, where plan.Expr) plan.Expr {
 	return keys
 }
 
-func isSettled(traits plan.Traits) bool { return len(traits.Free) == 0 && !traits.Volatile }
+func isSettled(traits plan.Traits) bool {
+	return len(traits.Free) == 0 && !traits.Volatile && !traits.Reruns
+}
 
 // paddedKeyTest is keyTest for equality on a char(n), which is stored with spaces that are not compared.
 func paddedKeyTest(test plan.Expr, c plan.Column, fixed func(plan.Expr) bool) plan.Expr {

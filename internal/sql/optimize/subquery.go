@@ -47,10 +47,10 @@ func (t *rowPlacer) subquery(n plan.Node) plan.Node {
 }
 
 func (t *rowPlacer) node(n plan.Node) plan.Node {
-	if t.isKnown(plan.NodeTraits(n)) {
-		// Every row would go through all of it.
+	if traits := plan.NodeTraits(n); t.isKnown(traits) {
+		// Every row would go through all of it, and see the same rows.
 		n = t.central(n)
-		t.ok = t.ok && isSmall(n)
+		t.ok = t.ok && isSmall(n) && !traits.Volatile
 		return n
 	}
 	n = plan.Rewriter{Node: t.node, Expr: t.expr}.InNode(n)

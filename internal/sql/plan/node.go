@@ -165,19 +165,24 @@ type SetOp struct {
 	Columns     []Column
 }
 
-// With computes Definition at most once for all the WithScans in Body. It is for
-// a CTE that is volatile and used more than once. Any other CTE is bound anew at
-// each use, which lets it run at the replicas.
+// With computes Definition at most once in each of its runs, for all the WithScans in Body. It is
+// for a query that is volatile or has a Drift. Any other is bound anew at each use, which lets it
+// run at the replicas.
 type With struct {
-	ID         int
+	ID int
+	// Fixed says that Definition depends on no outer row. It is then computed once in the
+	// statement, even if the binder has made several Withs of this ID.
+	Fixed      bool
 	Definition Node
 	Body       Node
 }
 
 // WithScan is the rows of an enclosing With. Columns follows its definition's output.
 type WithScan struct {
-	ID      int
-	Columns []Column
+	ID int
+	// Fixed is the With's. The optimizer sets Large if there can be a row for each reading.
+	Fixed, Large bool
+	Columns      []Column
 }
 
 // GapFill adds a row for each bucket that a group lacks, and has the same columns

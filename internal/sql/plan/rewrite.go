@@ -106,8 +106,11 @@ func (n *Shipped) rewrite(Rewriter) Node     { return n }
 func (n *Values) rewrite(r Rewriter) Node    { return &Values{n.Columns, Map(n.Rows, r.exprs)} }
 func (n *Filter) rewrite(r Rewriter) Node    { return &Filter{r.node(n.Input), r.expr(n.Where)} }
 func (n *Sort) rewrite(r Rewriter) Node      { return &Sort{r.node(n.Input), r.order(n.Keys)} }
-func (n *With) rewrite(r Rewriter) Node      { return &With{n.ID, r.node(n.Definition), r.node(n.Body)} }
 func (n *EachBatch) rewrite(r Rewriter) Node { return &EachBatch{r.node(n.Input)} }
+
+func (n *With) rewrite(r Rewriter) Node {
+	return &With{n.ID, n.Fixed, r.node(n.Definition), r.node(n.Body)}
+}
 
 func (n *FunctionScan) rewrite(r Rewriter) Node {
 	return &FunctionScan{n.Func, r.exprs(n.Args), n.Columns}

@@ -101,7 +101,13 @@ type Traits struct {
 	// ReadsBatch says that it scans the current batch of devices.
 	ReadsBatch  bool
 	HasSubquery bool
+	// Withs lists the Withs around it that it reads. Reruns says that one of them is not Fixed.
+	Withs  []int
+	Reruns bool
 }
+
+// Closed reports whether nothing that the result depends on changes within a statement.
+func (t Traits) Closed() bool { return len(t.Free) == 0 && !t.Reruns && !t.ReadsBatch }
 
 // Uses reports whether any of the columns is free.
 func (t Traits) Uses(columns ...Column) bool {
@@ -109,7 +115,7 @@ func (t Traits) Uses(columns ...Column) bool {
 }
 
 // Constant reports whether the result is the same throughout a statement.
-func (t Traits) Constant() bool { return len(t.Free) == 0 && !t.Volatile && !t.ReadsBatch }
+func (t Traits) Constant() bool { return t.Closed() && !t.Volatile }
 
 // Has reports whether one of the columns has the given id.
 func Has(columns []Column, id ColumnID) bool {
@@ -132,6 +138,7 @@ func findTraits(walk func(Visitor)) Traits {
 	var traits Traits
 	// Parents come first, so a column can be used before its definition is seen.
 	var defined []Column
+	var withs []int
 	call := func(f *builtin.Function) {
 		traits.Volatile = traits.Volatile || f != nil && f.Volatility == builtin.Volatile
 		traits.NeedsSession = traits.NeedsSession || f != nil && f.NeedsSession
@@ -142,8 +149,17 @@ func findTraits(walk func(Visitor)) Traits {
 			switch n := n.(type) {
 			case *FunctionScan:
 				call(n.Func)
-			case *With, *WithScan, *Recursion:
-				traits.Volatile, traits.NeedsSession = true, true
+			case *Gather:
+				traits.Volatile = traits.Volatile || NodeTraits(n.Fragment.Root).Volatile
+			case *With:
+				withs = append(withs, n.ID)
+			case *Recursion:
+				withs = append(withs, n.ID)
+			case *WithScan:
+				traits.NeedsSession = true
+				if !slices.Contains(withs, n.ID) {
+					traits.Withs, traits.Reruns = append(traits.Withs, n.ID), traits.Reruns || !n.Fixed
+				}
 			case *RowScan, *ReadingScan, *SummaryScan:
 				traits.ReadsBatch = true
 			}

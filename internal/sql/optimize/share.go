@@ -1,0 +1,266 @@
+package optimize
+
+import (
+	"slices"
+
+	"shoal/internal/sql/plan"
+)
+
+// settleWiths leaves a With only where its rows are needed more than once, or must not be computed
+// again. Those that are Fixed go to the top of the plan, once each. Any other is written in at its scan.
+func settleWiths(root plan.Node) plan.Node {
+	s := &settler{scans: map[int]int{}, definitions: map[int]plan.Node{}, lifted: map[int]bool{}, large: map[int]bool{}}
+	s.count(root, 1)
+	if len(s.definitions) == 0 {
+		return root
+	}
+	root = s.node(root)
+	return around(root, s.top)
+}
+
+type settler struct {
+	// scans counts how often each With is read.
+	scans       map[int]int
+	definitions map[int]plan.Node
+	// top holds the Fixed Withs that stay, each after those that it reads.
+	top           []*plan.With
+	lifted, large map[int]bool
+}
+
+// count notes the scans in n, which runs the given number of times.
+func (s *settler) count(n plan.Node, times int) {
+	var r plan.Rewriter
+	r.Expr = func(e plan.Expr) plan.Expr { return r.InExpr(e) }
+	r.Node = func(n plan.Node) plan.Node {
+		switch n := n.(type) {
+		case *plan.With:
+			if s.definitions[n.ID] == nil {
+				s.definitions[n.ID] = n.Definition
+			}
+			r.Node(n.Body)
+		case *plan.WithScan:
+			first := s.scans[n.ID] == 0
+			s.scans[n.ID] += times
+			if definition := s.definitions[n.ID]; first && definition != nil {
+				s.count(definition, 1)
+			}
+		case *plan.Recursion:
+			r.Node(n.Initial)
+			s.count(n.Step, 2)
+		default:
+			r.InNode(n)
+		}
+		return n
+	}
+	r.Node(n)
+}
+
+func (s *settler) stays(id int) bool {
+	return s.scans[id] > 1 || s.scans[id] == 1 && plan.NodeTraits(s.definitions[id]).Volatile
+}
+
+func (s *settler) expr(e plan.Expr) plan.Expr {
+	return plan.Rewriter{Node: s.node, Expr: s.expr}.InExpr(e)
+}
+
+func (s *settler) definition(id int) plan.Node {
+	definition := s.node(s.definitions[id])
+	s.large[id] = returnsReadings(definition)
+	return definition
+}
+
+func (s *settler) node(n plan.Node) plan.Node {
+	switch n := n.(type) {
+	case *plan.With:
+		if n.Fixed || !s.stays(n.ID) {
+			return s.node(n.Body)
+		}
+		return &plan.With{ID: n.ID, Definition: s.definition(n.ID), Body: s.node(n.Body)}
+	case *plan.WithScan:
+		switch {
+		case s.definitions[n.ID] == nil:
+			return n
+		case !s.stays(n.ID):
+			return withColumns(s.definition(n.ID), n.Columns)
+		case n.Fixed && !s.lifted[n.ID]:
+			with := &plan.With{ID: n.ID, Fixed: true, Definition: s.definition(n.ID)}
+			s.top, s.lifted[n.ID] = append(s.top, with), true
+		}
+		return &plan.WithScan{ID: n.ID, Fixed: n.Fixed, Large: s.large[n.ID], Columns: n.Columns}
+	default:
+		return plan.Rewriter{Node: s.node, Expr: s.expr}.InNode(n)
+	}
+}
+
+// withColumns returns n with other ids for its columns.
+func withColumns(n plan.Node, columns []plan.Column) plan.Node {
+	project := &plan.Project{Input: n}
+	for i, c := range n.Output() {
+		project.Columns = append(project.Columns, plan.Projection{ID: columns[i].ID, Expr: c})
+	}
+	return project
+}
+
+// scanID tells a table's scan from all others but its copies. It is 0 for any other node, and for
+// a small table, whose rows always come in one order.
+func scanID(n plan.Node) plan.ColumnID {
+	if devices := devicesOf(n); devices != nil {
+		return devices.Key[plan.PlantPart].ID
+	}
+	if scan, ok := n.(*plan.Scan); ok && readsDevices(n) {
+		return scan.Columns[scan.Table.PrimaryKey[plan.PlantPart]].ID
+	}
+	return 0
+}
+
+// copiedScans returns the scans that a finished plan holds more than once, as when a condition
+// both chooses the ranges to ask and is tested there.
+func copiedScans(root plan.Node) map[plan.ColumnID]bool {
+	seen, copied := map[plan.ColumnID]bool{}, map[plan.ColumnID]bool{}
+	var v plan.Visitor
+	v.Node = func(n plan.Node) {
+		if gather, ok := n.(*plan.Gather); ok {
+			v.WalkNode(gather.Fragment.Root)
+		}
+		if id := scanID(n); seen[id] {
+			copied[id] = true
+		} else if id != 0 {
+			seen[id] = true
+		}
+	}
+	v.WalkNode(root)
+	return copied
+}
+
+// sharer computes some subqueries once for each run of the query that has them, in a With around it.
+// It takes only those that do not depend on that query's own rows.
+type sharer struct {
+	o      *optimizer
+	wanted func(*plan.Subquery) bool
+	// fixed holds the Withs for the top of the plan, each after those that it reads.
+	fixed   []*plan.With
+	changed bool
+}
+
+// shareSubqueries takes a plan whose Withs are settled, and returns nil if it has no wanted subquery.
+func (o *optimizer) shareSubqueries(root plan.Node, wanted func(*plan.Subquery) bool) plan.Node {
+	s := &sharer{o: o, wanted: wanted}
+	if root = s.top(root); !s.changed {
+		return nil
+	}
+	return root
+}
+
+func (s *sharer) top(n plan.Node) plan.Node {
+	with, ok := n.(*plan.With)
+	if ok = ok && with.Fixed; ok {
+		n = with.Definition
+	}
+	s.fixed = nil
+	n = s.query(n)
+	fixed := s.fixed
+	if ok {
+		n = &plan.With{ID: with.ID, Fixed: true, Definition: n, Body: s.top(with.Body)}
+	}
+	return around(n, fixed)
+}
+
+func around(n plan.Node, withs []*plan.With) plan.Node {
+	for _, with := range slices.Backward(withs) {
+		with.Body, n = n, with
+	}
+	return n
+}
+
+func (s *sharer) query(root plan.Node) plan.Node {
+	var withs []*plan.With
+	var r plan.Rewriter
+	r.Node = func(n plan.Node) plan.Node {
+		switch n := n.(type) {
+		case *plan.With, *plan.Recursion:
+			return plan.Rewriter{Node: s.query}.InNode(n)
+		case *plan.Join:
+			if n.Lateral {
+				return withInputs(plan.Rewriter{Expr: r.Expr}.InNode(n), r.Node(n.Left), s.query(n.Right))
+			}
+		}
+		return r.InNode(n)
+	}
+	r.Expr = func(e plan.Expr) plan.Expr {
+		e = plan.Rewriter{Node: s.query, Expr: r.Expr}.InExpr(e)
+		subquery, ok := e.(*plan.Subquery)
+		if !ok || !s.wanted(subquery) {
+			return e
+		}
+		traits := plan.NodeTraits(subquery.Input)
+		if contains(root, func(n plan.Node) bool { return traits.Uses(plan.Defined(n)...) }) {
+			return e
+		}
+		if with := s.share(subquery, traits.Closed()); with.Fixed {
+			s.fixed = append(s.fixed, with)
+		} else {
+			withs = append(withs, with)
+		}
+		return e
+	}
+	rewritten := r.Node(root)
+	return around(rewritten, withs)
+}
+
+// share makes a subquery read a With, which has no body yet.
+func (s *sharer) share(subquery *plan.Subquery, fixed bool) *plan.With {
+	s.o.lastWith, s.changed = s.o.lastWith+1, true
+	with, own := &plan.With{ID: s.o.lastWith, Fixed: fixed, Definition: subquery.Input}, subquery.Input.Output()
+	columns := plan.Map(own, func(c plan.Column) plan.Column { return s.o.newColumn(c.Type) })
+	subquery.Input = &plan.WithScan{ID: with.ID, Fixed: fixed, Large: returnsReadings(with.Definition), Columns: columns}
+	subquery.Test = renamed([]plan.Expr{subquery.Test}, own, columns)[0]
+	return with
+}
+
+// narrowWith leaves out of a With the rows that none of its scans lets pass. It comes after push.
+func narrowWith(n plan.Node) plan.Node {
+	with, ok := n.(*plan.With)
+	if !ok || plan.NodeTraits(with.Definition).Volatile {
+		return n
+	}
+	own, scans := with.Definition.Output(), 0
+	alternatives := make([][]plan.Expr, len(own))
+	plan.Visitor{Node: func(n plan.Node) {
+		if scanOf(n, with) != nil {
+			scans++
+		}
+		filter, ok := n.(*plan.Filter)
+		if !ok || scanOf(filter.Input, with) == nil {
+			return
+		}
+		columns := filter.Output()
+		for i, c := range columns {
+			if test := weaken(filter.Where, func(e plan.Expr) plan.Expr {
+				if traits := plan.ExprTraits(e); len(traits.Free) == 1 && comparesOnly(e, c, columns) {
+					return e
+				}
+				return nil
+			}); test != nil {
+				alternatives[i] = append(alternatives[i], renamed([]plan.Expr{test}, columns, own)...)
+			}
+		}
+	}}.WalkNode(with.Body)
+	var conditions []plan.Expr
+	for _, tests := range alternatives {
+		if len(tests) == scans && scans > 0 {
+			conditions = append(conditions, plan.Conjuncts(factor(&plan.Or{Args: tests}))...)
+		}
+	}
+	if conditions != nil {
+		with.Definition = push(with.Definition, conditions)
+	}
+	return with
+}
+
+// scanOf returns n if it is a scan of the given With.
+func scanOf(n plan.Node, with *plan.With) *plan.WithScan {
+	if scan, ok := n.(*plan.WithScan); ok && scan.ID == with.ID {
+		return scan
+	}
+	return nil
+}
