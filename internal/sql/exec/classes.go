@@ -161,6 +161,9 @@ func (s *summaryScan) readCells(batch scan.ClassBatch, sensor int32, window scan
 	if err := batch.SummarizeClasses(s.table, int(sensor), s.merger.classes, window, buckets, s.need, cells); err != nil {
 		return err
 	}
+	if s.needsExtremes(cells) {
+		return s.readCells(batch, sensor, window, buckets, count)
+	}
 	for bucket := range count {
 		for class, owner := range firsts {
 			if cell := bucket*len(firsts) + class; cells[cell].Count != 0 {

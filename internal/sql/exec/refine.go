@@ -27,7 +27,10 @@ func needFor(kind plan.StatKind) scan.Need {
 }
 
 // append adds a row for each summary. That of no readings has a count, and otherwise NULLs.
-func (set *statSet) append(summaries []scan.Summary) {
+func (set *statSet) append(summaries []scan.Summary) error {
+	if err := checkOverflow(summaries, set.need); err != nil {
+		return err
+	}
 	for i, kind := range set.kinds {
 		v := set.vectors[i]
 		old := v.Len()
@@ -40,6 +43,15 @@ func (set *statSet) append(summaries []scan.Summary) {
 			v.Nulls = append(v.Nulls, row >= 0 && summaries[row].Count == 0)
 		}
 	}
+	return nil
+}
+
+// checkedNeed is the set's need, with what checkOverflow may look at.
+func (set *statSet) checkedNeed() scan.Need {
+	if set.need&needMoments != 0 {
+		return set.need | scan.NeedExtremes
+	}
+	return set.need
 }
 
 // refiner narrows summaries to the readings that pass some bounds. It reads the readings only
@@ -62,7 +74,7 @@ func newRefiner(s *seriesScan) *refiner {
 			}
 		}
 		if len(times) > 0 {
-			block.AddReadings(&r.summary[0], times, values, r.set.need)
+			block.AddReadings(&r.summary[0], times, values, r.set.checkedNeed())
 		}
 		return r.set.need != 0 || r.summary[0].Count == 0
 	}
@@ -79,7 +91,7 @@ func (r *refiner) refine(s *scan.Summary, set *statSet, device, sensor int32, wi
 	}
 	if cut != window {
 		r.scan.one[0] = device
-		if err := batch.Summarize(r.scan.table, int(sensor), r.scan.one[:], cut, set.need|set.judging(), r.summary[:]); err != nil {
+		if err := batch.Summarize(r.scan.table, int(sensor), r.scan.one[:], cut, set.checkedNeed()|set.judging(), r.summary[:]); err != nil {
 			return err
 		}
 		*s = r.summary[0]

@@ -126,6 +126,9 @@ func (s *summaryScan) readDevices(sensor int32, devices []int32) (found int, err
 	if err := s.x.replica.batch.Summarize(s.table, int(sensor), devices, s.bounds.window, s.need, summaries); err != nil {
 		return 0, err
 	}
+	if s.needsExtremes(summaries) {
+		return s.readDevices(sensor, devices)
+	}
 	for found < len(summaries) && summaries[found].Count != 0 {
 		found++
 	}
@@ -171,6 +174,11 @@ func (s *summaryScan) readSeries(device, sensor int32) error {
 		}
 		rest.From = part.To + 1
 	}
+	if s.needsExtremes(s.summaries) {
+		times := s.times.vectors[0]
+		times.Ints = times.Ints[:len(times.Ints)-len(s.summaries)]
+		return s.readSeries(device, sensor)
+	}
 	const summaryBytes = 72
 	if err := s.x.charge(&s.held, summaryBytes*len(s.summaries)); err != nil {
 		return err
@@ -186,7 +194,7 @@ func (s *summaryScan) add(summaries []scan.Summary, sensor int32) (kept int, err
 		kept, err = s.addRefined(summaries, sensor)
 	} else {
 		kept = len(summaries)
-		s.sets[0].append(summaries)
+		err = s.sets[0].append(summaries)
 	}
 	for _, v := range s.stats.vectors {
 		if v.Kind == types.KindText && err == nil {
@@ -222,7 +230,9 @@ func (s *summaryScan) addRefined(summaries []scan.Summary, sensor int32) (kept i
 			}
 		}
 		summaries = summaries[:len(s.refined)]
-		set.append(s.refined)
+		if err := set.append(s.refined); err != nil {
+			return 0, err
+		}
 	}
 	s.owners = s.owners[:first+len(summaries)]
 	if s.function != nil {

@@ -56,7 +56,7 @@ func (s *floatSum) Add(groups []int32, args []*types.Vector) error {
 				sum = float64(float32(sum))
 			}
 			if sum-sum != 0 && overflowed(sum, total.sum, value) {
-				return errOverflow()
+				return Overflow()
 			}
 			added := sum - total.sum
 			total = floatTotal{total.count + weight(args, row), sum, total.lost + ((total.sum - (sum - added)) + (value - added))}
@@ -71,7 +71,8 @@ func overflowed(result, a, b float64) bool {
 	return math.IsInf(result, 0) && !math.IsInf(a, 0) && !math.IsInf(b, 0)
 }
 
-func errOverflow() error {
+// Overflow returns the error for a float that finite operands have made infinite.
+func Overflow() error {
 	return sqlstate.Errorf(pgerrcode.NumericValueOutOfRange, "value out of range: overflow")
 }
 

@@ -51,10 +51,11 @@ func (v *floatVariance) Add(groups []int32, args []*types.Vector) error {
 			count, sum, spread = weight(args, row), args[1].Floats[row], sum
 		}
 		m := &v.states[group]
+		finite := m.spread*0+sum*0+spread*0 == 0
 		m.merge(count, sum, spread)
-		if math.IsInf(m.spread, 0) {
-			if overflowed(m.spread, m.origin, sum) {
-				return errOverflow()
+		if m.spread-m.spread != 0 {
+			if finite {
+				return Overflow()
 			}
 			m.spread = math.NaN()
 		}
