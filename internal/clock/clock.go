@@ -90,6 +90,7 @@ type Clock struct {
 	waiters  waiters
 	surveys  uint64
 	recovery survey
+	rejoin   survey
 	sealing  survey
 	onSealed func(Handoff, error)
 	wakeAt   time.Duration
@@ -212,7 +213,7 @@ func (c *Clock) adopt(set Set) {
 	c.set = set
 	c.keeper.begin(set, c.now)
 	c.reader.forgetKeepers()
-	c.recovery = survey{}
+	c.recovery, c.rejoin.round = survey{}, 0
 	c.endSealing(Handoff{}, errSuperseded)
 }
 

@@ -285,12 +285,12 @@ func TestRestartedKeeperDoesNotBelieveItsOwnWallClock(t *testing.T) {
 		if w.node(1).clock.Wall() != 0 {
 			t.Error("a node that has heard from nobody claims to know the time")
 		}
-		w.run(2 * time.Second)
+		w.run(rejoinWait + 2*time.Second)
 		expectTruth("with one other keeper, which knows the time")
 
 		restart(w.node(1))
 		restart(w.node(2))
-		w.run(2 * time.Second)
+		w.run(rejoinWait + 2*time.Second)
 		if reading, _, err := w.read(1); err == nil {
 			t.Errorf("read %+v from two keepers that disagree", reading)
 		}
@@ -305,7 +305,7 @@ func TestASlowKeeperDoesNotHoldBackARestartedNodesTime(t *testing.T) {
 	w.node(2).cutOff, w.node(3).sendDelay = true, 150*time.Millisecond
 	w.node(1).crash()
 	w.node(1).start()
-	w.run(2 * time.Second)
+	w.run(rejoinWait + 2*time.Second)
 	w.mustRead(1)
 	if got := w.node(1).clock.Wall() - epochMicros - w.now.Microseconds(); got < -1000 || got > 1000 {
 		t.Errorf("cluster time is off by %d µs", got)

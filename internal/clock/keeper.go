@@ -55,6 +55,8 @@ type keeper struct {
 	wanted, saving, durable record
 	isSaving                bool
 	vouched, stopped        bool
+	// rejoining is set from a restart until the other keepers have been heard: see tendRejoining.
+	rejoining bool
 	// The counter is base at baseAt. Before then the keeper is waiting for the rest
 	// of the cluster to get there, since a jump would use up every range's lead.
 	base   topology.Stamp
@@ -62,7 +64,7 @@ type keeper struct {
 }
 
 func (k *keeper) restart(saved record, now time.Duration) {
-	k.wanted, k.durable = saved, saved
+	k.wanted, k.durable, k.rejoining = saved, saved, saved.set.Epoch != 0
 	k.base, k.baseAt = saved.ceiling.stamp, now
 	if saved.set.size() > 1 {
 		k.baseAt += ceilingAhead
@@ -117,7 +119,7 @@ func (c *Clock) push(to value, grain topology.Stamp) (tenure, bool) {
 
 func (c *Clock) answering() bool {
 	k := &c.keeper
-	return c.running() && k.durable.set.Epoch == c.set.Epoch && !k.durable.forgetful && c.now >= k.baseAt
+	return c.running() && !k.rejoining && k.durable.set.Epoch == c.set.Epoch && !k.durable.forgetful && c.now >= k.baseAt
 }
 
 func (c *Clock) answerReader(from topology.NodeID, ask message) {
