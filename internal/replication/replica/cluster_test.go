@@ -60,7 +60,9 @@ type testNode struct {
 	diskDelay, networkDelay, computeDelay time.Duration
 	pausedUntil                           time.Duration
 	trustFiles                            bool
-	verdicts                              []Epoch
+	// anchorDisk, unless it is nil, holds the node's anchor, and is no part of its images.
+	anchorDisk *vfs.MemFS
+	verdicts   []Epoch
 }
 
 type testDisk struct {
@@ -235,6 +237,7 @@ func (c *cluster) start(id topology.NodeID) {
 	inode := n.inode
 	host, err := Open(Config{
 		Node: id, Store: n.store, FS: n.fs, Dir: "/log", Bootstrap: id == 1 && len(c.directory) == 0, TrustFiles: n.trustFiles,
+		Anchors:   c.openAnchors(n),
 		Identify:  func(string) (wal.FileIdentity, error) { return wal.FileIdentity{Inode: inode}, nil },
 		Scheduler: n.process, Network: n.process, Clock: c.clock, ClockTick: testClockTick, Seed: c.random.Uint64(), Tuning: c.tuning,
 		OnVerdict: func(epoch Epoch) { n.verdicts = append(n.verdicts, epoch) },
@@ -260,6 +263,9 @@ func (c *cluster) image(id topology.NodeID) testDisk {
 func (c *cluster) crash(id topology.NodeID) {
 	n := c.node(id)
 	n.host, n.process, n.testDisk = nil, nil, c.image(id)
+	if n.anchorDisk != nil {
+		n.anchorDisk = n.anchorDisk.CrashClone(vfs.CrashCloneCfg{})
+	}
 }
 
 // stallStore makes a node's store save nothing more in this run, by giving it a

@@ -22,6 +22,8 @@ type Config struct {
 	// Identify tells restored files from those that the node wrote. It is
 	// wal.IdentifyFile on a real disk, and nil where files have no identity.
 	Identify wal.IdentifyFunc
+	// Anchors is empty if the node keeps none.
+	Anchors Anchors
 	// TrustFiles is the operator's word that the folder was moved or copied whole
 	// while the node was stopped, and is not an older copy.
 	TrustFiles bool
@@ -46,6 +48,9 @@ type Config struct {
 	OnChange func(Update)
 	// OnEntry gets, in order, the entries that a replica applies after Feed or Export.
 	OnEntry func(Entry)
+	// OnStamps reports the highest stamp that the node's replicas hold, just before the first verdict.
+	// The clock has reached it, or will within a lead.
+	OnStamps func(topology.Stamp)
 	// OnVerdict reports the node's epoch once the start-up checks are over, and
 	// again if later evidence shows that the disk has forgotten something. State
 	// that was saved under another epoch may be out of date.
@@ -53,6 +58,14 @@ type Config struct {
 	// OnFailure reports the disk error that stopped the Host. From then on the Host
 	// refuses all work, and is silent toward its peers.
 	OnFailure func(error)
+}
+
+// Anchors are notes, kept apart from the log, of how far it went. They are witnesses as peers are, but never away.
+type Anchors struct {
+	// Found holds the notes that earlier runs left.
+	Found [][]byte
+	// Kept are written after each sync of the log, before anything in it is acknowledged. Their owner closes them.
+	Kept []*wal.Anchor
 }
 
 // Update is a range as one of its replicas now sees it.

@@ -16,6 +16,7 @@ const (
 	recordRange byte = iota + 1
 	recordIdentity
 	recordSyncPoint
+	recordDiverged
 )
 
 const (
@@ -78,6 +79,9 @@ func (d *disk) end() mark { return mark{d.next, d.total, d.host.now} }
 func (d *disk) record(l *rangeLog, index uint64) {
 	gathering := &d.gathering
 	gathering.records = l.appendRecord(append(gathering.records, recordRange), index)
+	if l.diverged {
+		gathering.records = wire.AppendUint(append(gathering.records, recordDiverged), l.id)
+	}
 	if index < l.lastIndex() {
 		if l.needed.position == 0 {
 			l.needed = d.end()
@@ -164,9 +168,15 @@ func (d *disk) startWrite() bool {
 	d.total += int64(len(d.syncing.records))
 
 	log, records, keep := d.log, d.syncing.records, d.keep
+	note := syncPoint{epoch: h.identity.epoch, run: h.identity.run(), position: d.next - 1}.append(nil)
 	var err error
 	h.background(func() {
 		err = log.Append(records)
+		for _, anchor := range h.config.Anchors.Kept {
+			if err == nil {
+				err = anchor.Write(note)
+			}
+		}
 		if err == nil {
 			err = log.Release(keep)
 		}
@@ -228,6 +238,11 @@ func (d *disk) replayBatch(records []byte) error {
 				d.logs[id] = &rangeLog{id: id, idle: true, needed: mark{position: 1, time: h.now - h.tuning.CheckpointAge/2}}
 			}
 			d.logs[id].replayRecord(&in)
+		case recordDiverged:
+			// It follows the range's own record.
+			if l := d.logs[topology.RangeID(in.Uint())]; l != nil {
+				l.diverged = true
+			}
 		case recordIdentity:
 			h.identity.identity = readIdentity(&in)
 		case recordSyncPoint:

@@ -122,7 +122,7 @@ func (e *elector) campaign() {
 	delay := min(turnInterval<<min(e.campaigns, 8), maxCampaignDelay)
 	e.campaignAt = h.now + delay/2 + h.jitter(delay)
 	e.campaigns, e.campaignedAt = e.campaigns+1, h.now
-	if r.role().Votes() {
+	if r.role().Votes() && r.maySupport(r.log.end()) {
 		// Campaign cannot fail: Raft ignores it if the time is wrong.
 		_ = r.raft.Campaign()
 		r.markDirty()

@@ -79,7 +79,7 @@ func flagIf(condition bool, flag frameFlags) frameFlags {
 // not until each side has checked its disk against what the other remembers.
 func (f *framer) receiveHeader(p *peer, head *header) bool {
 	h := f.host
-	h.identity.checkSyncPoint(head.seen)
+	h.identity.checkSyncPoint(head.seen, "a peer saw this node save more than its disk holds")
 	if !p.reported || head.flags&flagUnknownRun != 0 {
 		p.owed = true
 	}

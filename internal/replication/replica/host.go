@@ -229,6 +229,8 @@ func (h *Host) handle(m *message) {
 		h.handleNews(m)
 	case kindMergeStep:
 		h.handleMergeStep(m)
+	case kindAskLogEnd:
+		h.answerLogEnd(m)
 	default:
 		if r := h.addressee(m); r != nil {
 			r.handle(m)
@@ -284,9 +286,13 @@ func (r *replica) retryAfterJob(m *message) {
 // lack makes m say what an unusable replica needs. While its votes and log are intact, a
 // snapshot is enough, and a range with no leader can send one.
 func (r *replica) lack(m message) message {
-	m.kind = kindLost
-	if r.epoch == r.host.identity.epoch {
+	switch {
+	case r.diverged:
+		m.kind = kindDiverged
+	case r.epoch == r.host.identity.epoch:
 		m.kind = kindAbsent
+	default:
+		m.kind = kindLost
 	}
 	if l := r.log; m.kind == kindAbsent && l.baseIndex <= l.commit && l.commit <= l.lastIndex() {
 		m.index, m.term = l.commit, l.termAt(l.commit)
@@ -308,6 +314,10 @@ func (r *replica) handle(m *message) {
 		}
 	case kindMergeReport:
 		r.handleMergeReport(m)
+	case kindLogEnd:
+		r.handleLogEnd(m)
+	case kindDiverged:
+		r.handleDiverged(m)
 	}
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -35,8 +36,8 @@ type identity struct {
 	epoch Epoch
 	// past lists the epochs that are known to be over.
 	past []Epoch
-	// moved is the epoch that ended only because the files were copies. It is 0
-	// once the current epoch has a replica.
+	// moved is the epoch that ended only because the files were copies. It is 0 once
+	// a later epoch has a replica, or a witness has shown that the copy is old.
 	moved Epoch
 	// runs lists the newest starts, the current one last.
 	runs []run
@@ -50,8 +51,8 @@ type diskIdentity struct {
 	// epochIsNew says that the epoch began in this run.
 	epochIsNew bool
 	// verified is set once the checks that began at startedAt are over.
-	verified  bool
-	startedAt time.Duration
+	verified              bool
+	startedAt, verifiedAt time.Duration
 	// unsynced counts the changes to identity that are not durable yet. No frame leaves meanwhile.
 	unsynced int
 }
@@ -65,27 +66,34 @@ type syncPoint struct {
 
 func (id *identity) run() runID { return id.runs[len(id.runs)-1].id }
 
-// remembers reports whether the disk holds what a peer saw it sync in the
-// current epoch.
-func (id *identity) remembers(seen syncPoint) bool {
+// remembers reports whether the disk holds what a witness saw it sync.
+func (id *diskIdentity) remembers(seen syncPoint) bool {
 	for i, r := range id.runs {
-		if r.id == seen.run {
-			return i == len(id.runs)-1 || seen.position < id.runs[i+1].first
+		switch {
+		case r.id != seen.run:
+		case i == len(id.runs)-1:
+			// A machine may be put back together with its memory.
+			return seen.position <= id.host.disk.synced
+		default:
+			return seen.position < id.runs[i+1].first
 		}
 	}
 	return seen.run.number() < id.runs[0].id.number()
 }
 
-// startRun adds this start to the identity, and judges the files.
-// Its first batch is at the given position.
-func (id *diskIdentity) startRun(findings wal.Findings, trusted bool, first wal.Position) {
+// addRun begins a run whose first batch is the next to be written.
+func (id *diskIdentity) addRun() {
 	var number uint64
 	if len(id.runs) > 0 {
 		number = id.run().number()
 	}
-	id.runs = append(id.runs, run{id: runID((number+1)<<32 | uint64(id.host.random.Uint32())), first: first})
+	id.runs = append(id.runs, run{id: runID((number+1)<<32 | uint64(id.host.random.Uint32())), first: id.host.disk.next})
 	id.runs = id.runs[max(0, len(id.runs)-maxRuns):]
+}
 
+// startRun adds this start to the identity, and judges the files.
+func (id *diskIdentity) startRun(findings wal.Findings, trusted bool) {
+	id.addRun()
 	switch {
 	case id.epoch == 0:
 		id.startEpoch()
@@ -93,9 +101,8 @@ func (id *diskIdentity) startRun(findings wal.Findings, trusted bool, first wal.
 		id.past = append(slices.DeleteFunc(id.past, func(e Epoch) bool { return e == id.moved }), id.epoch)
 		id.epoch, id.moved = id.moved, 0
 	case !trusted && findings.Copied:
-		id.host.logger.Warn("the data folder is a copy, and may be out of date; its replicas will be rebuilt from peers. " +
-			"If it was moved whole while the node was stopped, restart with --trust-files")
-		moved := id.epoch
+		// An epoch that followed an earlier copy, and never had a replica, is not worth restoring.
+		moved := cmp.Or(id.moved, id.epoch)
 		id.startEpoch()
 		id.moved = moved
 	}

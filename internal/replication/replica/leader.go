@@ -113,6 +113,9 @@ func (r *replica) handleMissing(m *message) {
 // responsive reports whether a member can be expected to vote and take entries.
 func (r *replica) responsive(m *member) bool {
 	h := r.host
+	if r.hasDiverged(m) {
+		return false
+	}
 	if m.Node == h.node || r.leading == nil {
 		return h.liveness.live(m.Node)
 	}
@@ -195,7 +198,7 @@ func (r *replica) reviewFollowers() {
 		f := l.follower(m.ID)
 		f.match = progress.Match
 		f.ready = progress.State == tracker.StateReplicate && f.applied >= l.appliedAtRound && !f.absent
-		if f.lost {
+		if f.lost || r.hasDiverged(m) {
 			return
 		}
 		r.settled = min(r.settled, f.match)

@@ -93,6 +93,12 @@ const (
 	// kindMergeReport tells the range how its right neighbour, range index at
 	// generation number, stands. term is a mergeReport.
 	kindMergeReport
+	// kindAskLogEnd asks a voter where its log ends. number is the asker's run.
+	kindAskLogEnd
+	// kindLogEnd answers with the last entry's index and term, or with zeros if the sender cannot be elected.
+	kindLogEnd
+	// kindDiverged says that the sender has stopped, since it holds committed entries that the range has lost.
+	kindDiverged
 )
 
 // message goes from one replica of a range to another.

@@ -28,6 +28,8 @@ type rangeLog struct {
 	id      topology.RangeID
 	replica topology.ReplicaID
 	removed bool
+	// diverged is the durable form of replica.diverged.
+	diverged bool
 
 	term, vote, commit uint64
 	// entries follow the entry at baseIndex. Their slots are never overwritten,
@@ -123,7 +125,7 @@ func (l *rangeLog) replayRecord(in *wire.Reader) {
 	if replica != l.replica || removed || !l.matches(index, term) {
 		l.restartAt(index, term)
 	}
-	l.replica, l.removed = replica, removed
+	l.replica, l.removed, l.diverged = replica, removed, false
 	l.replaceAfter(index, readEntries(in, index))
 }
 

@@ -68,6 +68,12 @@ type replica struct {
 	// The leader and its followers watch each other until activeUntil.
 	activeUntil time.Duration
 
+	// rejoin is set while a restarted replica may lack entries that it acknowledged.
+	rejoin *rejoin
+	// diverged says that the range has lost committed entries that this replica holds. divergedMembers have said that of themselves.
+	diverged        bool
+	divergedMembers []topology.ReplicaID
+
 	election elector
 	writes   proposer
 	readers  closer
@@ -106,7 +112,7 @@ func (h *Host) newReplica(s state, data statemachine.Range) *replica {
 // usable reports whether a replica may vote, acknowledge and answer.
 func (r *replica) usable() bool {
 	h := r.host
-	return r.condition == running && r.epoch == h.identity.epoch && h.identity.verified && !h.stopped
+	return r.condition == running && !r.diverged && r.epoch == h.identity.epoch && h.identity.verified && !h.stopped
 }
 
 func (r *replica) role() topology.Role { return r.state.members.withID(r.self).Role }
@@ -135,7 +141,7 @@ func (r *replica) attachLog() {
 	if l.lastIndex() == r.state.index {
 		l.needed = mark{}
 	}
-	r.log = l
+	r.log, r.diverged = l, l.diverged
 }
 
 // launch starts a replica from a state that the store has been given, unless the
@@ -149,6 +155,7 @@ func (r *replica) launch() {
 		h.logger.Warn("a replica's saved data is older than its log; it will be rebuilt from peers", "range", r.id)
 		r.log, r.condition = l, broken
 	default:
+		r.beginRejoin()
 		r.attachLog()
 		h.disk.record(r.log, r.log.lastIndex())
 		r.restartRaft()
@@ -164,6 +171,10 @@ func (r *replica) finishInstall() {
 	if h.identity.moved != 0 {
 		h.identity.moved = 0
 		h.disk.recordIdentity()
+	}
+	if l := h.disk.logs[r.id]; l != nil {
+		// Whatever data had diverged is gone.
+		l.diverged = false
 	}
 	r.launch()
 	h.locals.republish(func() {})
@@ -389,6 +400,9 @@ func (r *replica) tellWhen(node topology.NodeID, m message, prompt bool) {
 
 func (r *replica) handleRaft(m *message) {
 	h := r.host
+	if len(r.divergedMembers) > 0 {
+		r.divergedMembers = slices.DeleteFunc(r.divergedMembers, func(id topology.ReplicaID) bool { return id == m.from })
+	}
 	if r.state.members.withID(m.from) == nil {
 		if r.unlisted == nil {
 			r.unlisted = map[topology.ReplicaID]topology.NodeID{}
@@ -399,6 +413,11 @@ func (r *replica) handleRaft(m *message) {
 	case kind == raftpb.MsgTransferLeader:
 		// A leader that has just been deposed forwards these. Raft would drop all proposals
 		// until that transfer ends, and only the Host's own transfers time out.
+		return
+	case r.conflictsWith(m.raft):
+		r.diverge(m.node)
+		return
+	case !r.rejoinAdmits(m.raft):
 		return
 	case kind == raftpb.MsgPreVote && !r.election.admitPreVote(m):
 		return
@@ -441,6 +460,7 @@ func (r *replica) tick() {
 		}
 		return
 	}
+	r.tickRejoin()
 	if r.local != nil {
 		r.local.stranded.Store(!r.counts() || h.liveness.lacksMajority(r.state.members))
 	}

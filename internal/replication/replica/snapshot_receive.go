@@ -73,6 +73,12 @@ func (rcv *snapshotReceiver) admit(offer *message, s *state) (replaces []*replic
 	if self.epoch != h.identity.epoch {
 		return answer(kindDecline, kindLost)
 	}
+	if r != nil && r.self == self.ID && r.usable() && r.contradicts(s.index, s.term) {
+		r.diverge(offer.node)
+	}
+	if r != nil && r.keptFrom(s.desc) {
+		return answer(kindDecline)
+	}
 	if r != nil && r.self == self.ID && r.condition == running && (s.index <= r.log.commit || r.log.matches(s.index, s.term)) {
 		rcv.confirmInstalled(offer, s.index)
 		return nil, false
@@ -89,7 +95,7 @@ func (rcv *snapshotReceiver) admit(offer *message, s *state) (replaces []*replic
 		if other != r && !other.state.desc.Span.Overlaps(s.desc.Span) {
 			continue
 		}
-		if other.condition != running && other.condition != broken || other.holdsSplit(other.log.commit) ||
+		if other.condition != running && other.condition != broken || other.holdsSplit(other.log.commit) || other.keptFrom(s.desc) ||
 			other != r && !rcv.supersedes(s.desc, other) {
 			return answer(kindDecline)
 		}

@@ -37,7 +37,7 @@ func (h *Host) Observe(desc *topology.Range) {
 
 // endedBy reports whether a description proves that r was removed or merged away.
 func (r *replica) endedBy(desc *topology.Range) bool {
-	if r.condition != running && r.condition != broken || desc.Generation <= r.state.desc.Generation {
+	if r.condition != running && r.condition != broken || desc.Generation <= r.state.desc.Generation || r.keptFrom(desc) {
 		return false
 	}
 	if r.id != desc.ID {

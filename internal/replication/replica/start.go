@@ -31,7 +31,12 @@ func (h *Host) readStore() ([]*replica, error) {
 
 func (h *Host) start(findings wal.Findings, saved []*replica) {
 	h.identity.startedAt = h.now
-	h.identity.startRun(findings, h.config.TrustFiles, h.disk.next)
+	h.identity.startRun(findings, h.config.TrustFiles)
+	h.identity.checkAnchors(h.config.Anchors.Found)
+	if h.identity.moved != 0 {
+		h.logger.Warn("the data folder is a copy, and may be out of date; its replicas will be rebuilt from peers. " +
+			"If it was moved whole while the node was stopped, restart with --trust-files")
+	}
 	for _, r := range saved {
 		h.add(r)
 	}

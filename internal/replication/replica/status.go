@@ -53,6 +53,9 @@ type RangeStatus struct {
 	Lost bool
 	// Broken is the first kind of Lost.
 	Broken bool
+	// Diverged lists the members, this one included, that are known to hold committed entries which the range
+	// has lost. Each is Lost, and keeps its data until an operator has chosen a history.
+	Diverged []topology.NodeID
 	// Busy says that a merge or a change of members is under way.
 	Busy bool
 	// Members is set on the leader only.
@@ -105,10 +108,15 @@ func (r *replica) status() RangeStatus {
 		Range: r.state.desc, Leader: r.leader, Term: r.log.term, Applied: r.state.index, LastIndex: r.log.lastIndex(),
 		Closed: r.state.closed, Data: r.data, Complete: r.complete, CatchingUp: r.role().Votes() && !r.counts(),
 		LastTerm: r.log.termAt(r.log.lastIndex()), Broken: r.condition == broken,
-		Lost: r.condition == broken || r.epoch != r.host.identity.epoch,
+		Lost: r.condition == broken || r.diverged || r.epoch != r.host.identity.epoch,
 		Busy: r.state.reshaping() || slices.ContainsFunc(r.state.members, func(m member) bool {
 			return m.leaving || m.Role != topology.Voter
 		}),
+	}
+	for _, m := range r.state.members {
+		if r.hasDiverged(&m) {
+			status.Diverged = append(status.Diverged, m.Node)
+		}
 	}
 	if r.leading == nil {
 		return status

@@ -52,6 +52,9 @@ type Config struct {
 	// Machine is the host name by default.
 	Machine, Zone string
 	TLS           TLSMode
+	// AnchorDir holds a note of how far the log went, and should not be rolled back with Dir. On the
+	// real disk the node finds a place if it is empty.
+	AnchorDir string
 	// TrustFiles is the operator's word that Dir was moved whole, and is not an old copy.
 	TrustFiles bool
 	// DeadAfter is how long a node is silent before its work is given to others.

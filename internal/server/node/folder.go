@@ -23,6 +23,7 @@ const (
 	clockName    = "clock"
 	metaName     = "meta"
 	logName      = "log"
+	anchorName   = "anchor"
 	dataName     = "data"
 	copiesName   = "copies"
 	// damagedName holds the entries that were last set aside.
@@ -114,10 +115,15 @@ func (f *folder) setAside(names ...string) error {
 	return nil
 }
 
-// probeBytes is how much the disk must take before a node that failed tries again.
-const probeBytes = 32 << 20
+const (
+	// probeBytes is how much the disk must take before a node that failed tries again.
+	probeBytes = 32 << 20
+	// startProbeBytes is how much it must take before a start changes anything.
+	startProbeBytes = 256 << 10
+)
 
-func (f *folder) probe() error {
+func (f *folder) probe(bytes int) error {
 	file := durable.File{FS: f.fs, Path: f.path(probeName)}
-	return errors.Join(file.Write(make([]byte, probeBytes)), file.Remove())
+	// A probe that fails must not keep the space that it got.
+	return errors.Join(file.Write(make([]byte, bytes)), f.fs.RemoveAll(file.Path+".new"), file.Remove())
 }

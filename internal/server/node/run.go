@@ -3,11 +3,13 @@ package node
 import (
 	"context"
 	"errors"
+	"syscall"
 	"time"
 
 	"shoal/internal/network/transport"
 	"shoal/internal/storage"
 	"shoal/internal/system/durable"
+	"shoal/internal/system/durable/reserve"
 	"shoal/internal/system/memory"
 	"shoal/internal/system/wait"
 )
@@ -20,7 +22,7 @@ const probeInterval = 2 * time.Second
 //
 // Damaged files are set aside and rebuilt from peers. After a failed write, the node
 // only passes on its clients' work until the disk takes data again. In both cases it
-// then restarts in place.
+// then restarts in place. One that cannot start on a full or failing disk waits likewise.
 func Run(ctx context.Context, config Config) error {
 	config, err := config.withDefaults()
 	if err != nil {
@@ -50,7 +52,9 @@ var errDiskRecovered = errors.New("the disk takes writes again")
 
 func runOnce(ctx context.Context, config Config) error {
 	n, err := Start(ctx, config)
-	if err != nil {
+	if damagedEntries(err) == nil && (reserve.IsFull(err) || errors.Is(err, syscall.EIO)) {
+		return awaitDisk(ctx, config, err)
+	} else if err != nil {
 		return err
 	}
 	// The heap and the threads are the process's, so only a node that has it to itself can tend them.
@@ -71,11 +75,22 @@ func runOnce(ctx context.Context, config Config) error {
 	n.log.Error("this node's replicas have stopped; they restart once the disk takes writes again", "error", failure)
 	defer n.Close() // It can only repeat the failure.
 	for wait.Sleep(ctx, probeInterval) {
-		if n.folder.probe() == nil {
+		if n.folder.probe(probeBytes) == nil {
 			return errDiskRecovered
 		}
 	}
 	return failure
+}
+
+// awaitDisk follows a start that the disk refused.
+func awaitDisk(ctx context.Context, config Config, cause error) error {
+	config.Logger.Error("this node cannot start; it does so once the disk takes writes again", "error", cause)
+	for wait.Sleep(ctx, probeInterval) {
+		if f, err := openFolder(config.disk(), config.Dir); err == nil && errors.Join(f.probe(probeBytes), f.lock.Close()) == nil {
+			return errDiskRecovered
+		}
+	}
+	return ctx.Err()
 }
 
 // damagedEntries returns the entries of the data folder that err makes useless.

@@ -81,6 +81,9 @@ func (n *Node) claimResources() (err error) {
 		return err
 	}
 	n.closers = append(n.closers, n.folder.lock.Close)
+	if err := n.folder.probe(startProbeBytes); err != nil {
+		return err
+	}
 	claim := func(purpose, address, advertised string) *port {
 		claimed, listenErr := listen(purpose, address, advertised)
 		err = errors.Join(err, listenErr)
@@ -134,6 +137,10 @@ func (n *Node) startMembership(isNew bool) (err error) {
 }
 
 func (n *Node) startReplicas() (err error) {
+	anchors, err := n.openAnchors()
+	if err != nil {
+		return err
+	}
 	var opened atomic.Pointer[replica.Host]
 	n.store, err = storage.Open(storage.Options{CPU: n.config.scheduler, Memory: n.config.memory, FS: n.folder.fs, Dir: n.folder.path(dataName), Logger: n.log, Failed: func(err error) {
 		n.fail(err)
@@ -155,11 +162,12 @@ func (n *Node) startReplicas() (err error) {
 	tuning.CheckpointBytes = max(tuning.CheckpointBytes, n.config.memory.Share(5, 1<<30))
 	config := replica.Config{
 		Node: n.ID(), Store: ranges, FS: n.folder.fs, Dir: n.folder.path(logName), Identify: n.config.Identify,
-		TrustFiles: n.config.TrustFiles, Bootstrap: n.identity.Founding,
+		Anchors: anchors, TrustFiles: n.config.TrustFiles, Bootstrap: n.identity.Founding,
 		Scheduler: loop, Network: replicaNetwork{lanes{n.transport, transport.ReplicaKinds}},
 		Clock: n.clock.Estimate, ClockTick: clock.Tick, Seed: rand.Uint64(), Logger: n.log, Tuning: cmp.Or(n.config.Tuning, tuning),
 		OnChange:  n.rangeChanged,
 		OnEntry:   func(entry replica.Entry) { n.followers.Committed(entry) },
+		OnStamps:  func(highest topology.Stamp) { n.clock.Raise(highest, 0) },
 		OnVerdict: func(epoch replica.Epoch) { n.clock.Vouch(uint64(epoch)) },
 		OnFailure: n.fail,
 	}

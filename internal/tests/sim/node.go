@@ -112,6 +112,7 @@ func (s *server) open() (err error) {
 		Network: replicaPort{port{from: s, receive: func(to *server, from topology.NodeID, frame []byte) { to.host.Receive(from, frame) }}},
 		Seed:    s.random.Uint64(), Logger: s.logger(), Tuning: c.setup.tuning,
 		OnEntry:   func(entry replica.Entry) { s.followers.Committed(entry) },
+		OnStamps:  func(highest topology.Stamp) { s.clock.Raise(highest, 0) },
 		OnVerdict: func(epoch replica.Epoch) { s.clock.Vouch(uint64(epoch)) },
 		OnFailure: func(err error) {
 			if !errors.Is(err, errDiskFailed) {

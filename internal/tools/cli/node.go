@@ -48,6 +48,7 @@ func (o *nodeOptions) addFlags(flags *pflag.FlagSet) {
 	c := &o.config
 	flags.StringVar(&c.KeysDir, "keys", "", "folder made by shoal init")
 	flags.StringVar(&c.Dir, "dir", "", "this node's data folder")
+	flags.StringVar(&c.AnchorDir, "anchors", "", "folder for a small file that exposes a rollback of --dir; best on another volume (default: found by the node)")
 	flags.StringSliceVar(&c.Join, "join", nil, "peer addresses of any of the cluster's nodes")
 	flags.StringVar(&c.Listen.SQL, "sql", "127.0.0.1:7400", "address to serve SQL on")
 	flags.StringVar(&c.Listen.HTTP, "http", "127.0.0.1:7401", "address to serve HTTP on")

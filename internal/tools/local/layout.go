@@ -36,6 +36,9 @@ const (
 	freePortTries                   = 50
 )
 
+// AnchorsDir is the folder, in a cluster's own, that holds its nodes' anchors.
+const AnchorsDir = "shoal-anchors"
+
 // Addresses are where one node listens.
 type Addresses struct {
 	SQL, HTTP, Peer string
@@ -143,6 +146,7 @@ func (l *layout) node(index int, admin pki.Credentials) Node {
 	}
 	node.Argv = []string{
 		l.config.Program, "node", "--dir", node.Dir, "--keys", l.keysDir(), "--machine", name,
+		"--anchors", filepath.Join(l.config.Dir, AnchorsDir),
 		"--sql", addresses.SQL, "--http", addresses.HTTP, "--peer", addresses.Peer,
 	}
 	if bytes := l.config.MemoryPerNode; bytes > 0 {

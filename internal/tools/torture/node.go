@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"shoal/internal/tools/local"
 )
 
 // node is one place in the cluster, and whichever process runs in it.
@@ -143,6 +145,15 @@ func (n *node) copyDisk() {
 
 // restoreDisk puts the copy in place of a stopped node's folder.
 func (n *node) restoreDisk() { n.must(os.RemoveAll(n.dir()), os.Rename(n.copyDir(), n.dir())) }
+
+// loseAnchor deletes the anchor that a stopped node keeps outside its folder.
+func (n *node) loseAnchor() {
+	paths, err := filepath.Glob(filepath.Join(filepath.Dir(n.dir()), local.AnchorsDir, fmt.Sprint("*-", n.id())))
+	n.must(err)
+	for _, path := range paths {
+		n.must(os.Remove(path))
+	}
+}
 
 func (n *node) emptyDisk() { n.must(os.RemoveAll(n.dir()), os.Mkdir(n.dir(), 0o700)) }
 

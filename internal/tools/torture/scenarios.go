@@ -33,7 +33,7 @@ func scenarios() []scenario {
 		{name: "kill-all", nodes: 3, prepare: (*arena).cutPlants, script: (*lap).killOneThenAll},
 		{name: "lost-majority", nodes: 6, prepare: (*arena).cutPlants, script: (*lap).loseOneRange},
 		{name: "old-disk", nodes: 3, prepare: (*arena).cutPlants, script: (*lap).restoreOldDisk},
-		// Told to trust its files, a node cannot tell the copy from a volume that was rolled back.
+		// Told to trust its files, a node with no anchor cannot tell the copy from a machine that was rolled back.
 		{name: "old-volume", nodes: 3, args: []string{"--trust-files"}, prepare: (*arena).cutPlants, script: (*lap).rollBackVolume},
 		{name: "empty-disk", nodes: 3, prepare: (*arena).cutPlants, script: (*lap).emptyEachDisk},
 		{name: "catch-up", nodes: 3, prepare: (*arena).cutPlants, script: (*lap).loseDiskDuringCatchUp},
@@ -187,6 +187,9 @@ func (l *lap) forget(ctx context.Context, witnessed bool) error {
 	l.logf("kill %v, bring %v back from the copy, and reconnect %v", a, b, c)
 	kill(a, b)
 	b.restoreDisk()
+	if witnessed {
+		b.loseAnchor()
+	}
 	reconnect()
 	b.start()
 	wait.Sleep(ctx, 2*time.Second)

@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"shoal/internal/values/topology"
+)
+
+// contradicts reports whether an entry of a leader's log differs from what the replica knows to be committed.
+// Raft rules that out, unless a voter has forgotten what it acknowledged.
+func (r *replica) contradicts(index, term uint64) bool {
+	l := r.log
+	switch {
+	case index > l.commit:
+		return false
+	case index >= l.baseIndex:
+		return l.termAt(index) != term
+	}
+	// Terms never fall along a log.
+	return term > l.baseTerm
+}
+
+// conflictsWith reports whether an append comes from a leader that lacks committed entries.
+func (r *replica) conflictsWith(m *raftpb.Message) bool {
+	return m.GetType() == raftpb.MsgApp && m.GetTerm() >= r.log.term && (r.contradicts(m.GetIndex(), m.GetLogTerm()) ||
+		slices.ContainsFunc(m.GetEntries(), func(e *raftpb.Entry) bool { return r.contradicts(e.GetIndex(), e.GetTerm()) }))
+}
+
+// diverge stops a replica that holds acknowledged writes which its range has lost. It may be their last
+// copy, so nothing replaces or deletes it until an operator has chosen between the two histories.
+func (r *replica) diverge(other topology.NodeID) {
+	h := r.host
+	h.logger.Error("a range went on without committed entries that this node holds, because another node's machine was rolled back; "+
+		"this replica has stopped and keeps its data. Choose a history with `shoal recover`, as docs/deploy.md says",
+		"range", r.id, "span", r.state.desc.Span, "committed", r.log.commit, "other_history_on", other)
+	h.locals.republish(func() { r.diverged = true }, r)
+	r.log.diverged = true
+	h.disk.record(r.log, r.log.lastIndex())
+	r.abandonWork("its replicas disagree on what was committed")
+	r.restartRaft()
+	r.probeAll()
+}
+
+// handleDiverged notes that a member has stopped for that reason.
+func (r *replica) handleDiverged(m *message) {
+	if r.state.members.withID(m.from) == nil {
+		return
+	}
+	if !slices.Contains(r.divergedMembers, m.from) {
+		r.divergedMembers = append(r.divergedMembers, m.from)
+		r.host.logger.Error("another node holds committed entries that this range has lost; its log says more", "range", r.id, "holder", m.node)
+	}
+	if r.leader == m.node {
+		r.election.dropLeader()
+	}
+	if r.leading != nil {
+		r.raft.ReportUnreachable(uint64(m.from))
+	}
+}
+
+// hasDiverged reports whether a member is known to have stopped with a history of its own.
+func (r *replica) hasDiverged(m *member) bool {
+	return m.ID == r.self && r.diverged || slices.Contains(r.divergedMembers, m.ID)
+}
+
+// keptFrom reports whether the replica has diverged, and a later description does not come from an operator's recovery.
+func (r *replica) keptFrom(later *topology.Range) bool {
+	return r.diverged && !MayBeRecoveredSince(r.state.desc, later)
+}

@@ -1,0 +1,363 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/storage/wal"
+	"shoal/internal/values/topology"
+)
+
+func (c *cluster) must(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *cluster) openAnchors(n *testNode) Anchors {
+	if n.anchorDisk == nil {
+		return Anchors{}
+	}
+	note, err := wal.ReadAnchor(n.anchorDisk, "/anchor")
+	c.must(err)
+	anchor, err := wal.OpenAnchor(n.anchorDisk, "/anchor", true)
+	c.must(err)
+	return Anchors{Found: [][]byte{note}, Kept: []*wal.Anchor{anchor}}
+}
+
+func (c *cluster) crashAll() {
+	for _, n := range c.nodes {
+		c.crash(n.id)
+	}
+	// The last frames must not reach the next runs.
+	c.run(time.Second)
+}
+
+func (c *cluster) startAll() {
+	for _, n := range c.nodes {
+		c.start(n.id)
+	}
+}
+
+func newAnchoredCluster(t *testing.T, seed uint64, nodes, voters int) *cluster {
+	c := newCluster(t, seed, nodes, voters)
+	c.crashAll()
+	for _, n := range c.nodes {
+		n.anchorDisk = vfs.NewCrashableMem()
+	}
+	c.startAll()
+	c.settle()
+	return c
+}
+
+func (c *cluster) holds(node topology.NodeID, w *writeResult) bool {
+	r := c.replica(node, devices)
+	return r != nil && slices.Contains(r.data.(*testRange).records, w.record)
+}
+
+func (c *cluster) mustStayLeaderless(duration time.Duration) {
+	c.t.Helper()
+	if c.reaches(duration, func() bool { return c.leader(devices) != 0 }) {
+		c.t.Fatalf("node %d became leader\n%s", c.leader(devices), c)
+	}
+}
+
+// editNewestSegment rewrites the newest log file of a node that is down. edit is also told where the write lies.
+func (c *cluster) editNewestSegment(id topology.NodeID, w *writeResult, edit func(data []byte, at int) []byte) {
+	disk := c.node(id).fs
+	names, err := disk.List("/log")
+	c.must(err)
+	path := "/log/" + slices.Max(slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".log") }))
+	file, err := disk.Open(path)
+	c.must(err)
+	data, err := io.ReadAll(file)
+	c.must(err)
+	unstamped := w.record
+	unstamped.Stamp = 0
+	at := bytes.LastIndex(data, mustMarshal(unstamped))
+	if at < 0 {
+		c.t.Fatalf("the write is not in %s", path)
+	}
+	file, err = disk.Create(path, vfs.WriteCategoryUnspecified)
+	c.must(err)
+	_, err = file.Write(edit(data, at))
+	c.must(err)
+}
+
+// writeWithout3 has nodes 1 and 2 acknowledge writes that node 3 lacks, and crashes all. It returns node 2's disk from before them.
+func (c *cluster) writeWithout3(writes int) (old testDisk, last *writeResult) {
+	if c.leader(devices) != 1 {
+		c.mustChange(devices, TransferLeader{1})
+	}
+	c.mustWrite(devices, testKey(1))
+	c.settle()
+	c.crash(3)
+	c.run(time.Second)
+	old = c.image(2)
+	for range writes {
+		last = c.mustWrite(devices, testKey(2))
+	}
+	c.crashAll()
+	return old, last
+}
+
+func TestAnAnchorExposesALogThatLostItsEnd(t *testing.T) {
+	for name, edit := range map[string]func([]byte, int) []byte{
+		"one bit":     func(data []byte, at int) []byte { data[at] ^= 1; return data },
+		"cut short":   func(data []byte, at int) []byte { return data[:at] },
+		"zeros":       func(data []byte, at int) []byte { clear(data[at:]); return data },
+		"rolled back": nil,
+	} {
+		for _, trusted := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " ", trusted), func(t *testing.T) {
+				c := newAnchoredCluster(t, 1, 3, 3)
+				old, w := c.writeWithout3(1)
+				if edit == nil {
+					c.node(2).testDisk = old
+				} else {
+					c.editNewestSegment(2, w, edit)
+				}
+				c.node(2).trustFiles = trusted
+				c.start(2)
+				c.start(3)
+				c.mustStayLeaderless(2 * rejoinLimit)
+				c.restore(2, c.image(2), false)
+				c.mustStayLeaderless(2 * rejoinLimit)
+				c.start(1)
+				c.check()
+			})
+		}
+	}
+}
+
+func TestAnAnchorOverrulesTrustInAnOldCopy(t *testing.T) {
+	for _, trustedAtOnce := range []bool{false, true} {
+		c := newAnchoredCluster(t, 1, 3, 3)
+		old, _ := c.writeWithout3(1)
+		c.node(2).trustFiles = trustedAtOnce
+		c.restore(2, old, true)
+		c.run(time.Second)
+		c.node(2).trustFiles = true
+		c.restore(2, c.image(2), false)
+		c.start(3)
+		c.mustStayLeaderless(2 * rejoinLimit)
+		c.start(1)
+		c.check()
+	}
+}
+
+func TestPowerCutsNeverLookLikeRollbacksToAnAnchor(t *testing.T) {
+	for seed := range uint64(10) {
+		c := newAnchoredCluster(t, seed, 5, 3)
+		for range 10 {
+			c.churn(c.upTo(300 * time.Millisecond))
+			c.crashAll()
+			c.startAll()
+			c.run(c.upTo(time.Second))
+		}
+		c.check()
+		for _, n := range c.nodes {
+			if len(slices.Compact(n.verdicts)) != 1 {
+				t.Fatalf("seed %d: node %d changed its epoch", seed, n.id)
+			}
+		}
+	}
+}
+
+// Node 2's whole machine is rolled back, so it has no anchor. Node 1 has not saved what it saw of the last write.
+func TestARolledBackMachineWaitsForTheOtherHolder(t *testing.T) {
+	for _, writes := range []int{1, 5} {
+		for _, late := range []time.Duration{0, 3 * time.Second, rejoinWait - time.Second} {
+			for seed := range uint64(4) {
+				t.Run(fmt.Sprint(writes, " ", late, " ", seed), func(t *testing.T) {
+					c := newCluster(t, seed, 3, 3)
+					c.node(2).testDisk, _ = c.writeWithout3(writes)
+					// The holder is the slowest to campaign.
+					c.node(1).networkDelay = 40 * time.Millisecond
+					c.start(2)
+					c.start(3)
+					c.run(late)
+					c.start(1)
+					c.check()
+				})
+			}
+		}
+	}
+}
+
+func TestARolledBackMachineDoesNotFollowALeaderThatItHelpedToDepose(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.mustChange(devices, TransferLeader{3})
+	c.settle()
+	c.run(time.Second)
+	old := c.image(2)
+	c.isolate(3)
+	c.node(3).pausedUntil = c.now + 8*time.Second
+	c.await("another leader", 6*time.Second, func() bool { return c.leader(devices) != 3 })
+	c.mustWrite(devices, testKey(1))
+	c.crash(1)
+	c.crash(2)
+	c.run(c.node(3).pausedUntil - c.now - time.Second)
+	clear(c.cut)
+	c.restore(2, old, false)
+	c.run(time.Second)
+	for range 30 {
+		c.propose(3, devices, testKey(2))
+		c.run(100 * time.Millisecond)
+	}
+	c.start(1)
+	c.check()
+}
+
+func TestARestartWaitsOnlyWhileAVoterIsSilent(t *testing.T) {
+	serves := func(c *cluster, from, to time.Duration) {
+		t.Helper()
+		c.mustStayLeaderless(from)
+		c.await("a leader", to-from, func() bool { return c.leader(devices) != 0 })
+		c.mustWrite(devices, testKey(1))
+	}
+	c := newCluster(t, 1, 3, 3)
+	c.crashAll()
+	c.startAll()
+	serves(c, 0, 500*time.Millisecond)
+	c.crashAll()
+	c.start(1)
+	c.start(2)
+	serves(c, rejoinWait, rejoinWait+1500*time.Millisecond)
+
+	// The holder of the longest log answers, and is then gone for good.
+	c.crashAll()
+	c.lose = func(from, _ topology.NodeID, m message) bool { return from == 1 && m.kind == kindRaft }
+	c.startAll()
+	c.run(100 * time.Millisecond)
+	c.crash(1)
+	c.await("a leader", rejoinWait+2*time.Second, func() bool { return c.leader(devices) != 0 })
+
+	// Four of five voters are enough for one of them to follow a leader.
+	c = newCluster(t, 1, 5, 5)
+	c.crash(5)
+	c.restore(4, c.image(4), false)
+	c.run(time.Second)
+	c.crash(3)
+	c.mustWrite(devices, testKey(1))
+}
+
+func TestAMachineThatIsPutBackWithItsMemoryIsExposed(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.mustWrite(devices, testKey(1))
+	c.settle()
+	// The witness remembers what node 2 did in the time that was undone.
+	witness := c.node(1).host.liveness.peer(2)
+	witness.seen.position += 1000
+	witness.owed = true
+	c.await("a second verdict", 2*time.Second, func() bool { return len(c.node(2).verdicts) == 2 })
+	c.run(5 * time.Second)
+	c.check()
+	if c.replica(2, devices).self <= 3 {
+		t.Fatalf("node 2 was not rebuilt\n%s", c)
+	}
+}
+
+func TestTrustDoesNotOverruleAPeerThatHasShownACopyToBeOld(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.crash(3)
+	old := c.image(2)
+	for range 5 {
+		c.mustWrite(devices, testKey(1))
+	}
+	c.restore(2, old, true)
+	c.run(5 * time.Second)
+	c.crash(1)
+	c.run(time.Second)
+	c.node(2).trustFiles = true
+	c.restore(2, c.image(2), false)
+	c.start(3)
+	c.mustStayLeaderless(time.Minute)
+	c.start(1)
+	c.check()
+}
+
+func TestTrustWorksAfterSeveralCopies(t *testing.T) {
+	c := newAnchoredCluster(t, 1, 3, 3)
+	c.mustWrite(devices, testKey(1))
+	for _, step := range []struct{ copied, trusted bool }{{true, false}, {true, false}, {false, false}, {true, false}, {false, true}} {
+		c.crashAll()
+		for _, n := range c.nodes {
+			n.trustFiles = step.trusted
+			c.restore(n.id, c.image(n.id), step.copied)
+		}
+		c.run(time.Minute)
+	}
+	c.mustWrite(devices, testKey(2))
+	c.check()
+}
+
+// loseWrites is the case that has no fix: the only other holder stays silent. It returns the lost write and a later one.
+func (c *cluster) loseWrites(leaderBefore topology.NodeID) (lost, later *writeResult) {
+	if c.leader(devices) != leaderBefore {
+		c.mustChange(devices, TransferLeader{leaderBefore})
+	}
+	c.settle()
+	c.run(time.Second)
+	old := c.image(2)
+	c.crash(3)
+	c.await("a leader", 5*time.Second, func() bool { return c.leader(devices) != 0 })
+	lost = c.mustWrite(devices, testKey(1))
+	// The next write records that it is committed.
+	c.mustWrite(devices, testKey(1))
+	c.run(100 * time.Millisecond)
+	c.crashAll()
+	c.restore(2, old, false)
+	c.start(3)
+	c.run(rejoinWait)
+	for range 10 {
+		later = c.mustWrite(devices, testKey(2))
+	}
+	c.start(1)
+	return lost, later
+}
+
+func TestAReplicaWhoseCommittedEntriesWereLostStopsAndKeepsThem(t *testing.T) {
+	// If node 3 led, the two histories would otherwise have had leaders in the same term.
+	for _, leaderBefore := range []topology.NodeID{1, 3} {
+		for _, chosen := range []topology.NodeID{1, 3} {
+			t.Run(fmt.Sprint(leaderBefore, " ", chosen), func(t *testing.T) {
+				c := newCluster(t, 1, 3, 3)
+				lost, later := c.loseWrites(leaderBefore)
+				for range 2 {
+					c.run(20 * time.Second)
+					before := c.messages
+					c.run(10 * time.Second)
+					if !c.holds(1, lost) || c.node(1).host.Lookup(testKey(1)) != nil || c.messages-before > 2000 {
+						t.Fatalf("the holder has not stopped with its data; %d messages\n%s", c.messages-before, c)
+					}
+					for _, node := range []topology.NodeID{1, 3} {
+						if got := c.replica(node, devices).status().Diverged; !slices.Equal(got, []topology.NodeID{1}) {
+							t.Fatalf("node %d reports %v as diverged", node, got)
+						}
+					}
+					c.crashAll()
+					c.startAll()
+				}
+				c.run(5 * time.Second)
+				c.must(c.changeAt(chosen, devices, Recover{}))
+				if c.holds(chosen, lost) != (chosen == 1) || c.holds(chosen, later) != (chosen == 3) {
+					t.Fatalf("the recovery did not keep the history of node %d", chosen)
+				}
+				c.mustChange(devices, AddVoter{2})
+				if chosen == 3 {
+					c.mustChange(devices, AddVoter{1})
+				}
+				c.mustWrite(devices, testKey(3))
+			})
+		}
+	}
+}
