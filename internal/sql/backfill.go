@@ -74,6 +74,9 @@ func (x *execution) MoveRejected(name, condition string) (moved int64, _ error) 
 		return 0, sqlstate.Errorf(pgerrcode.UndefinedTable, "no table of readings, or of rejected readings, is named %q", name)
 	}
 	m := &mover{x: x, from: rejected, loader: newLoader(x, x.catalog.Owner(rejected))}
+	if max(rejected.ID, m.loader.table.ID) >= catalog.FirstPrivateID {
+		return 0, errInTransaction("shoal.backfill of a table that its transaction has created or truncated")
+	}
 	if err := cmp.Or(x.checkWritable("shoal.backfill"), checkBackfill(m.loader.table)); err != nil {
 		return 0, err
 	}
@@ -150,7 +153,7 @@ func (m *mover) flush() error {
 		m.rows[r.Line] = nil
 	}
 	m.moved, m.left = m.moved+len(m.rows)-len(rejections), m.left+len(rejections)
-	return m.x.session.engine.saveRows(ctx, func(changed storedRows, _ bool) (removals []backend.Mutation, _ error) {
+	return m.x.session.engine.saveRows(ctx, nil, func(changed storedRows, _ bool) (removals []backend.Mutation, _ error) {
 		for _, row := range m.rows {
 			if row == nil {
 				continue

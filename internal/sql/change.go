@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -31,22 +32,35 @@ const (
 // change is the plan of an INSERT, UPDATE or DELETE.
 type change struct {
 	*bind.Change
-	query, revision, key *program
+	query, revision, key, returning *program
+	kept                            []*program
 	// lookup finds rows by their keys.
-	lookup  *program
+	lookup   *program
+	literals *bind.Literals
+	// uses is what the plan took from its catalog.
+	uses    *dependencies
 	returns bool
+	// repeatable is set if the rows can be worked out again after the statement has ended.
+	repeatable bool
 }
 
-func newChange(bound *bind.Change, query *program, returns bool) *change {
-	c := &change{Change: bound, query: query, returns: returns}
-	if bound.Table.Kind != catalog.SeriesTable {
-		c.lookup = newProgram(bind.Lookup(bound.Table, fixedKeyParts(bound.Table)))
+// newChange takes the program of bound.Query.
+func newChange(from *catalog.Catalog, bound *bind.Statement, whole *program) *change {
+	optional := func(n plan.Node) *program {
+		if n == nil {
+			return nil
+		}
+		return newProgram(n)
 	}
-	if bound.Revision != nil {
-		c.revision = newProgram(bound.Revision)
+	b := bound.Change
+	c := &change{
+		Change: b, query: cmp.Or(optional(b.Query), whole), revision: optional(b.Revision), key: optional(b.Key), returning: optional(b.Returning),
+		kept: plan.Map(b.Kept, newProgram), literals: &bound.Literals, returns: bound.Result != nil,
+		uses:       newDependencies(from, append(slices.Clip(bound.Relations), b.Table.Name)),
+		repeatable: dependsOnlyOnInput(b.Revision) && dependsOnlyOnInput(b.Returning),
 	}
-	if bound.Key != nil {
-		c.key = newProgram(bound.Key)
+	if b.Table.Kind != catalog.SeriesTable {
+		c.lookup = newProgram(bind.Lookup(b.Table, fixedKeyParts(b.Table)))
 	}
 	return c
 }
@@ -77,6 +91,8 @@ func (c *change) run(x *execution) (tag string, err error) {
 	if err := x.checkWritable(string(c.Kind)); err != nil {
 		return "", err
 	}
+	x.change = c
+	defer func() { x.kept, x.overlays = nil, nil }()
 	switch {
 	case c.Table.Kind != catalog.SeriesTable:
 		err = c.changeRows(x)
@@ -100,7 +116,7 @@ func (c *change) propose(x *execution, emit func([][]types.Value) error) error {
 	if x.longInsert == nil {
 		return x.query(c.query, emit)
 	}
-	x.proposing = true
+	x.proposing, x.overlays = true, &overlays{writes: x.session.transaction.writes}
 	defer func() {
 		x.proposing = false
 		x.session.Pause()
@@ -108,7 +124,6 @@ func (c *change) propose(x *execution, emit func([][]types.Value) error) error {
 	var source parse.Statement
 	var s *statement
 	var shape []byte
-	var first []types.Value
 	for row := range x.longInsert.Len() {
 		x.longInsert.Select(row, &source)
 		if s == nil || !bytes.Equal(shape, source.Shape) || !s.literals.Fit(source.Literals) {
@@ -125,15 +140,15 @@ func (c *change) propose(x *execution, emit func([][]types.Value) error) error {
 		if x.args, err = s.literals.Append(x.session.task, x.args[:0], &x.env, &source); err != nil {
 			return err
 		}
-		if row == 0 {
-			first = slices.Clone(x.args)
-		}
 		if err := x.query(s.change.query, emit); err != nil {
 			return err
 		}
 	}
-	x.args = first
-	return nil
+	// The cache's plan for the first row may lift other literals than c.
+	x.longInsert.Select(0, &source)
+	var err error
+	x.args, err = c.literals.Append(x.session.task, x.args[:0], &x.env, &source)
+	return err
 }
 
 // proposeByKey shows the query only the one row's changes, however many the transaction has.
@@ -168,13 +183,16 @@ func (c *change) changeRows(x *execution) error {
 		if starts == maxStarts {
 			return errConflict()
 		}
-		err = c.takeNewSnapshot(x)
+		err = c.startAgain(x)
 		if err == nil {
 			changes, err = c.proposeAndWrite(x)
 		}
 		err = blameContention(x.ctx, err)
 	}
 	x.rows += int64(len(changes))
+	if err == nil && len(changes) > 0 && x.alone() {
+		x.noteSaved()
+	}
 	if err != nil || !c.returns {
 		return err
 	}
@@ -189,17 +207,10 @@ func (c *change) proposeAndWrite(x *execution) ([]*rowChange, error) {
 	return c.write(x, batch.changes)
 }
 
-// takeNewSnapshot lets a statement that is a whole transaction start again with the same plan.
-func (c *change) takeNewSnapshot(x *execution) (err error) {
-	if x.snapshot, err = x.config().Reader.Snapshot(x.ctx); err != nil {
-		return err
-	}
-	for _, table := range c.query.tables {
-		if err := backend.CheckTables(x.snapshot.Catalog, table.ID); err != nil {
-			return err
-		}
-	}
-	return x.session.charge(-x.session.transaction.heldBytes)
+// startAgain makes ready for another run of a statement that is a whole transaction.
+func (c *change) startAgain(x *execution) error {
+	x.kept = nil
+	return cmp.Or(x.renewSnapshot(c.uses), x.session.charge(-x.session.transaction.heldBytes))
 }
 
 // changeBatch collects the output of a query in the form that bind.Change describes.
@@ -304,17 +315,30 @@ func (c *change) write(x *execution, proposed []*rowChange) ([]*rowChange, error
 // are still the newest, and that an INSERT's keys are free.
 func (c *change) commit(x *execution, proposed []*rowChange) (changes []*rowChange, err error) {
 	if c.Kind == bind.Update {
-		if _, _, err := c.atSnapshot(x, proposed); err != nil {
+		taken, err := c.findTaken(x, proposed)
+		if err == nil {
+			err = c.checkMoves(x, proposed, taken)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
 	x.session.recent = sharedSnapshot{}
-	err = x.session.engine.saveRows(x.ctx, func(newest storedRows, moved bool) (mutations []backend.Mutation, err error) {
+	known := storedRows{}
+	err = x.session.engine.saveRows(x.ctx, nil, func(newest storedRows, moved bool) (mutations []backend.Mutation, err error) {
 		// A statement that names one key acts on whichever row has it.
 		if moved && c.Kind != bind.Insert && c.key == nil {
 			return nil, errStartAgain
 		}
-		changes, err = c.revise(x, proposed, newest)
+		maps.Copy(known, newest)
+		changes, err = c.revise(x, proposed, known)
+		if err != nil && c.returning != nil && c.OnConflict != bind.ConflictFails {
+			// RETURNING may have failed for a row whose key is taken.
+			if known, err = c.findTaken(x, proposed); err == nil {
+				maps.Copy(known, newest)
+				changes, err = c.revise(x, proposed, known)
+			}
+		}
 		if err == nil {
 			mutations, err = c.mutations(x, changes)
 		}
@@ -395,141 +419,4 @@ func (c *change) errDuplicate(x *execution, row []types.Value) error {
 	err := sqlstate.Errorf(pgerrcode.UniqueViolation, "duplicate key value violates unique constraint %q", c.Table.KeyName())
 	err.Detail = "Key (" + strings.Join(names, ", ") + ")=(" + strings.Join(values, ", ") + ") already exists."
 	return err
-}
-
-// revise returns what the statement does, given what is known to be stored.
-func (c *change) revise(x *execution, proposed []*rowChange, stored storedRows) ([]*rowChange, error) {
-	for id, row := range stored {
-		if len(row) > len(c.Table.Columns) {
-			// A column has been added since the statement was planned.
-			return nil, errConflict()
-		} else if row != nil {
-			stored[id] = c.Table.Widen(row)
-		}
-	}
-	if c.Kind == bind.Insert {
-		return c.reviseInsert(x, proposed, stored)
-	}
-	if len(stored) == 0 {
-		return proposed, nil
-	}
-	var changes []*rowChange
-	var newest [][]types.Value
-	for _, r := range proposed {
-		if row, known := stored[r.oldID]; !known || row != nil && slices.Equal(row, r.old) {
-			changes = append(changes, r)
-		} else if row != nil {
-			newest = append(newest, row)
-		}
-	}
-	changes, err := c.withRevisions(x, changes, c.Kind, newest)
-	freed := make(map[rowID]bool, len(changes))
-	for _, r := range changes {
-		freed[r.oldID] = true
-	}
-	for _, r := range changes {
-		if r.moves() && stored[r.newID] != nil && !freed[r.newID] {
-			return nil, c.errDuplicate(x, r.new)
-		}
-	}
-	return changes, err
-}
-
-func (c *change) reviseInsert(x *execution, proposed []*rowChange, stored storedRows) ([]*rowChange, error) {
-	if len(stored) == 0 && c.OnConflict == bind.ConflictFails {
-		return proposed, nil
-	}
-	var changes []*rowChange
-	var pairs [][]types.Value
-	seen := make(map[rowID]bool, len(proposed))
-	for _, r := range proposed {
-		switch taken := stored[r.newID]; {
-		case taken == nil && !seen[r.newID]:
-			changes = append(changes, r)
-		case c.OnConflict == bind.ConflictFails:
-			return nil, c.errDuplicate(x, r.new)
-		case c.OnConflict == bind.DoUpdate && seen[r.newID]:
-			return nil, sqlstate.Errorf(pgerrcode.CardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time")
-		case c.OnConflict == bind.DoUpdate:
-			pairs = append(pairs, slices.Concat(taken, r.new))
-		}
-		seen[r.newID] = true
-	}
-	inserted := len(changes)
-	changes, err := c.withRevisions(x, changes, bind.Update, pairs)
-	if slices.ContainsFunc(changes[inserted:], func(r *rowChange) bool { return r.moves() }) {
-		return nil, sqlstate.NotSupported("changing the primary key in ON CONFLICT DO UPDATE")
-	}
-	return changes, err
-}
-
-// withRevisions appends to changes those that the revision makes of its input.
-func (c *change) withRevisions(x *execution, changes []*rowChange, kind bind.ChangeKind, input [][]types.Value) ([]*rowChange, error) {
-	if len(input) == 0 {
-		return changes, nil
-	}
-	batch := c.newBatch(x, kind)
-	x.input, batch.changes, batch.payer, batch.keepsOld = input, changes, nil, true
-	err := x.query(c.revision, batch.add)
-	return batch.changes, err
-}
-
-// findTaken returns the rows that the transaction sees under the changes' new keys.
-// It leaves out the keys of the changes' own old rows.
-func (c *change) findTaken(x *execution, changes []*rowChange) (storedRows, error) {
-	stored := storedRows{}
-	if c.Table.HasHiddenKey() {
-		return stored, nil
-	}
-	key, fixed := c.Table.PrimaryKey, fixedKeyParts(c.Table)
-	wanted := map[rowID]bool{}
-	lines := map[[catalog.DeviceKeyLength - 1]types.Value][][]types.Value{}
-	task := cpu.From(x.ctx)
-	for _, r := range changes {
-		if err := task.Yield(); err != nil {
-			return nil, err
-		}
-		if !r.moves() {
-			continue
-		}
-		if row, changed := x.session.transaction.writes.row(r.newID); changed {
-			if row != nil {
-				stored[r.newID] = c.Table.Widen(row)
-			}
-			continue
-		}
-		var line [catalog.DeviceKeyLength - 1]types.Value
-		for i := range fixed {
-			line[i] = r.new[key[i]]
-		}
-		wanted[r.newID], lines[line] = true, append(lines[line], r.new)
-	}
-	for line, rows := range lines {
-		args := slices.Clone(line[:fixed])
-		for _, position := range key[fixed:] {
-			args = append(args, candidates(rows, position))
-		}
-		err := x.queryStored(c.lookup, args, func(found [][]types.Value) error {
-			for _, row := range found {
-				if id := identify(c.Table, row); wanted[id] {
-					stored[id] = slices.Clone(row)
-				}
-			}
-			return nil
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return stored, nil
-}
-
-// candidates returns an array of the distinct values in one column of rows.
-func candidates(rows [][]types.Value, position int) types.Value {
-	values := plan.Map(rows, func(row []types.Value) types.Value { return row[position] })
-	if values[0].Kind() == types.KindArray {
-		return types.Null()
-	}
-	slices.SortFunc(values, types.Compare)
-	return types.NewArray(slices.CompactFunc(values, types.Equal))
 }

@@ -2,7 +2,6 @@ package sql
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -19,11 +18,9 @@ import (
 	"shoal/internal/values/types"
 )
 
-const maxEdits = 1000
-
 // define changes the catalog, at once or when the transaction commits.
 func (x *execution) define(tree *pg.Node) (tag string, err error) {
-	// The edit may outlive the session's scanner, and needs only the text.
+	// The edit needs only the text.
 	s := &define.Statement{Source: &parse.Statement{Text: x.source.Text}, Tree: tree, Now: x.Clock, Evaluate: x.evaluate}
 	if !x.session.isToken {
 		s.User = x.session.user
@@ -37,36 +34,16 @@ func (x *execution) define(tree *pg.Node) (tag string, err error) {
 		notices, err = s.Apply(c)
 		return err
 	}
-	if x.alone() {
-		err = x.ChangeCatalog(edit)
-	} else {
-		err = x.editPrivately(x.session.asRole(s.Role(), edit))
-	}
+	err = x.editCatalog(edit)
 	for _, notice := range notices {
 		x.notice("%s", notice)
 	}
 	return tag, err
 }
 
-func (x *execution) editPrivately(edit func(*catalog.Catalog) error) error {
-	t, private := &x.session.transaction, x.catalog.Clone()
-	if len(t.edits) == maxEdits {
-		return sqlstate.Errorf(sqlstate.PastLimit, "a transaction can change the catalog at most %d times", maxEdits)
-	}
-	private.Version, private.NextTableID = privateVersion, max(private.NextTableID, firstPrivateID)
-	if err := edit(private); err != nil {
-		return err
-	}
-	t.catalog, t.edits = private, append(t.edits, edit)
-	return nil
-}
-
-// evaluate returns the one value of a query that reads no table. It may be called
-// again at the commit, when the statement's own context has ended.
+// evaluate returns the one value of a query that reads no table.
 func (x *execution) evaluate(query plan.Node) (types.Value, error) {
-	detached := *x
-	detached.ctx = context.WithoutCancel(x.ctx)
-	row, err := detached.queryRow(query)
+	row, err := x.queryRow(query)
 	if err != nil {
 		return types.Null(), err
 	}

@@ -29,9 +29,9 @@ var errStartAgain = errors.New("the statement must start again")
 type workFunc func(newest storedRows, moved bool) ([]backend.Mutation, error)
 
 // saveRows commits what work makes of the newest rows. At first none are known, and each
-// conflict adds those that were not as work assumed.
-func (e *Engine) saveRows(ctx context.Context, work workFunc) error {
-	stamp, saved, err := e.attemptRows(ctx, work)
+// conflict adds those that were not as work assumed. step may be nil, and is that of a backend.Prelude.
+func (e *Engine) saveRows(ctx context.Context, step func() error, work workFunc) error {
+	stamp, saved, err := e.attemptRows(ctx, step, work)
 	if stamp == 0 || sqlstate.Is(err, sqlstate.OutcomeUnknown) {
 		return blameContention(ctx, err)
 	}
@@ -66,7 +66,7 @@ func blameContention(ctx context.Context, err error) error {
 }
 
 // attemptRows is saveRows without the wait. It returns the highest stamp that it met.
-func (e *Engine) attemptRows(ctx context.Context, work workFunc) (highest topology.Stamp, saved bool, _ error) {
+func (e *Engine) attemptRows(ctx context.Context, step func() error, work workFunc) (highest topology.Stamp, saved bool, _ error) {
 	newest, stamps := storedRows{}, map[rowID]topology.Stamp{}
 	mutations, err := work(newest, false)
 	if err != nil || len(mutations) == 0 {
@@ -74,9 +74,19 @@ func (e *Engine) attemptRows(ctx context.Context, work workFunc) (highest topolo
 	}
 	cpu.From(ctx).Pause()
 	defer e.turns.take(ctx, mutations)()
+	var after backend.Prelude
+	if step != nil {
+		after.Step = func() error {
+			after.Step = nil
+			return step()
+		}
+	}
 	for range maxAttempts {
-		expectVersions(mutations, stamps)
-		stamp, err := e.config.Writer.Save(ctx, mutations)
+		if expectVersions(mutations, stamps) < len(stamps) {
+			// The work gave way to a write, and nothing else keeps it from becoming visible before that.
+			after.Stamp = highest
+		}
+		stamp, err := e.saveAfter(ctx, mutations, after)
 		conflict, ok := errors.AsType[*backend.ConflictError](err)
 		if !ok {
 			return max(highest, stamp), err == nil, err
@@ -95,22 +105,35 @@ func (e *Engine) attemptRows(ctx context.Context, work workFunc) (highest topolo
 	return highest, false, errConflict()
 }
 
+func (e *Engine) saveAfter(ctx context.Context, mutations []backend.Mutation, after backend.Prelude) (topology.Stamp, error) {
+	if after.Stamp == 0 && after.Step == nil {
+		return e.config.Writer.Save(ctx, mutations)
+	}
+	cpu.From(ctx).Pause()
+	return e.config.Writer.SaveAfter(ctx, mutations, after)
+}
+
 // expectVersions says which version each mutation replaces. A snapshot's stamp names one by
 // itself. A stamp from a conflict is not closed yet, so that row's values are compared too.
-func expectVersions(mutations []backend.Mutation, conflicts map[rowID]topology.Stamp) {
+// It returns how many of the conflicts' rows have a mutation.
+func expectVersions(mutations []backend.Mutation, conflicts map[rowID]topology.Stamp) (rewritten int) {
 	for i := range mutations {
 		m := &mutations[i]
 		if stamp, found := conflicts[mutationID(m)]; found {
 			m.Seen = stamp
+			rewritten++
 		} else if m.Old != nil && m.Seen != 0 {
 			m.Old = m.Old[:0]
 		}
 	}
+	return rewritten
 }
+
+const retryHint = "Nothing was written. The transaction might succeed if retried."
 
 func errConflict() error {
 	err := sqlstate.Errorf(sqlstate.Conflict, "could not serialize access due to concurrent update")
-	err.Hint = "Nothing was written. The transaction might succeed if retried."
+	err.Hint = retryHint
 	return err
 }
 
@@ -126,13 +149,13 @@ type step struct {
 
 // mutations returns the transaction's changes to rows. If other writers came first, it
 // runs the statements again on the newest rows. That is only done if those rows are all
-// that the transaction read, and only stands if the client would have been told the
-// same, so the transaction is then as if it had run alone at its commit.
+// that the transaction read and all that their new values depend on, and only stands if the client
+// would have been told the same, so the transaction is then as if it had run alone at its commit.
 func (t *transaction) mutations(ctx context.Context, newest storedRows) ([]backend.Mutation, error) {
 	if len(newest) == 0 {
 		return t.writes.mutations(), nil
 	}
-	if t.rigid || len(t.edits) > 0 || t.snapshot.Catalog != nil {
+	if t.rigid || t.catalog != nil || t.snapshot.Catalog != nil {
 		return nil, errConflict()
 	}
 	var writes writeSet
@@ -159,9 +182,23 @@ func (s *step) repeat(ctx context.Context, writes *writeSet, newest storedRows) 
 		}
 	}
 	x.ctx = ctx
+	if s.standsWith(known) {
+		return c.addTo(x, writes, s.made) == nil
+	}
+	if !c.repeatable {
+		return false
+	}
 	changes, err := c.revise(x, s.proposed, known)
 	sameResult := func(a, b *rowChange) bool { return a.newID == b.newID && slices.Equal(a.returning, b.returning) }
 	return err == nil && slices.EqualFunc(changes, s.made, sameResult) && c.addTo(x, writes, changes) == nil
+}
+
+// standsWith reports whether the rows are as the step found them.
+func (s *step) standsWith(known storedRows) bool {
+	return !slices.ContainsFunc(s.proposed, func(r *rowChange) bool {
+		old, oldKnown := known[r.oldID]
+		return oldKnown && !slices.Equal(old, r.old) || r.moves() && !slices.Equal(known[r.newID], s.taken[r.newID])
+	})
 }
 
 // remember keeps a statement for repeat, unless the transaction cannot be repeated.

@@ -33,7 +33,7 @@ func (p *planner) planCopy(node *pg.CopyStmt) error {
 	}
 	table := load.Change.Table
 	layout, err := copyformat.NewLayout(node, plan.Map(load.Positions, func(position int) catalog.Column { return table.Columns[position] }))
-	in := &copyIn{change: newChange(load.Change, newProgram(load.Query), false), load: load, layout: layout, backfills: backfills}
+	in := &copyIn{change: newChange(p.catalog, load.Statement, newProgram(load.Query)), load: load, layout: layout, backfills: backfills}
 	p.role, p.needs, p.run = load.Role, load.Needs, in.run
 	if backfills && err == nil {
 		p.role, err = catalog.AdminRole, checkBackfill(table)
@@ -171,6 +171,12 @@ func (c *copyIn) copyRows(x *execution, decoder *copyformat.Decoder) error {
 	})
 	if err != nil {
 		return err
+	}
+	if !x.alone() && !x.session.keepsSnapshot() {
+		// The keys are about to be looked up, and the input may have outlasted the snapshot.
+		if err := x.renewSnapshot(c.uses); err != nil {
+			return err
+		}
 	}
 	changes, err := c.write(x, batch.changes)
 	x.rows = int64(len(changes))

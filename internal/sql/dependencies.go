@@ -43,13 +43,11 @@ func (d *dependencies) add(c *catalog.Catalog, name string) {
 
 // fits reports whether planning the statement against c would give the same plan.
 func (s *statement) fits(c *catalog.Catalog) bool {
-	d, shared := s.dependencies, c.Version != privateVersion
-	if shared && c.Version == s.version {
-		return true
-	}
-	if d == nil {
-		return false
-	}
+	return c.Version != privateVersion && c.Version == s.version || s.dependencies != nil && s.dependencies.holdIn(c)
+}
+
+// holdIn reports whether every name stands for the same in c.
+func (d *dependencies) holdIn(c *catalog.Catalog) bool {
 	if checked := d.checked.Load(); checked == c.Version && checked != 0 {
 		return true
 	}
@@ -58,7 +56,7 @@ func (s *statement) fits(c *catalog.Catalog) bool {
 			return false
 		}
 	}
-	if shared {
+	if c.Version != privateVersion {
 		d.checked.Store(c.Version)
 	}
 	return true

@@ -58,6 +58,13 @@ type execution struct {
 	args []types.Value
 	// input is the rows of bind.InputTable.
 	input [][]types.Value
+	// change is the plan of an INSERT, UPDATE or DELETE, and kept the results of its bind.Change.Kept so far.
+	change *change
+	kept   map[int][][]types.Value
+	// overlays is set for a long INSERT.
+	overlays *overlays
+	// saved is set once the statement has committed by itself.
+	saved bool
 
 	// allotments holds the sequences that the statement has used, by name.
 	allotments map[string]*allotment
@@ -134,7 +141,15 @@ func (x *execution) execute(p *Prepared, args []types.Value) error {
 	unsaved := t.hasWork()
 	x.session.held.noteWork()
 	defer x.endHold()
+	ctx, task := x.ctx, x.session.task
 	tag, err := x.planAndRun(p, args)
+	if x.saved {
+		x.session.Pause()
+		x.ctx, x.session.task = ctx, task
+		if err != nil && !errors.Is(err, ErrAbandoned) {
+			err = partly("the statement was committed", err)
+		}
+	}
 	x.returnUnused()
 	if x.last && (err == nil || errors.Is(err, ErrAbandoned)) {
 		err = cmp.Or(x.session.Sync(x.ctx), err)
@@ -150,6 +165,15 @@ func (x *execution) execute(p *Prepared, args []types.Value) error {
 		return err
 	}
 	return x.sink.Complete(tag)
+}
+
+// noteSaved says that the statement has committed. From then on it cannot be canceled, since its
+// client would take that for a rollback, and may never get its rows again.
+func (x *execution) noteSaved() {
+	s := x.session
+	s.Pause()
+	s.task = s.task.Fork(context.WithoutCancel(x.ctx))
+	x.saved, x.ctx = true, s.task
 }
 
 func (x *execution) planAndRun(p *Prepared, args []types.Value) (tag string, err error) {
@@ -184,7 +208,7 @@ func (x *execution) plan(p *Prepared) error {
 		return sqlstate.Errorf(pgerrcode.InFailedSQLTransaction, "current transaction is aborted, commands ignored until end of transaction block")
 	case sqlstate.Is(err, sqlstate.PastLimit):
 		return err
-	case err == nil && p.statement.needs == bind.NeedsNothing && !p.statement.readsTime && x.takeOwnTime(p.statement):
+	case err == nil && p.statement.needs == bind.NeedsNothing && !p.statement.readsTime && !x.fixesSnapshot(p.statement) && x.takeOwnTime(p.statement):
 		return nil
 	}
 	// Even an error may be due to a catalog that is out of date.
@@ -200,11 +224,18 @@ func (x *execution) plan(p *Prepared) error {
 			return failure
 		}
 	}
-	if t.catalog != nil || x.snapshot.Catalog.Version == x.catalog.Version {
-		return err
+	current, clash := x.snapshotCatalog()
+	if clash != nil || current == x.catalog || t.catalog == nil && current.Version == x.catalog.Version {
+		return cmp.Or(clash, err)
 	}
-	x.catalog = x.snapshot.Catalog
+	x.catalog = current
 	return x.replan(p)
+}
+
+// fixesSnapshot reports whether a statement is to take the snapshot that later ones will read.
+func (x *execution) fixesSnapshot(s *statement) bool {
+	t := &x.session.transaction
+	return s.holdsQuery && !t.queried && (t.explicit || !x.last) && x.session.keepsSnapshot()
 }
 
 // takeOwnTime dates a statement without a snapshot, and reports whether that will do. A
@@ -262,11 +293,11 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 	if x.snapshot.Catalog != nil && x.session.transaction.snapshot.Catalog != nil {
 		x.session.refreshRights(x.ctx)
 	}
-	x.session.join(x.snapshot)
+	x.session.join(x.snapshot, s.readsTime)
 	if err := x.authorize(s.role); err != nil {
 		return "", err
 	}
-	x.env.Now, x.env.StatementStart = x.session.transaction.started, x.snapshot.Now
+	x.env.Now, x.env.StatementStart = cmp.Or(x.session.transaction.started, x.snapshot.Now), x.snapshot.Now
 	x.env.Zone, x.env.Session = x.session.Zone(), x
 	x.source, x.longInsert = p.source, p.rows
 	if p.rows != nil {

@@ -167,6 +167,11 @@ type modelSession struct {
 	ran        []ranOperation
 }
 
+// clashes reports whether another session has since replaced a table that the transaction replaces.
+func (s *modelSession) clashes(m *serialModel) bool {
+	return slices.ContainsFunc(s.ran, func(r ranOperation) bool { return r.recreates && m.made[r.table] > r.step })
+}
+
 // interleaving runs sessions against a cluster and a model, a statement at a time.
 type interleaving struct {
 	t       *testing.T
@@ -215,7 +220,7 @@ func (x *interleaving) race(s *sqltest.Session) {
 	x.cluster.BeforeWrite = nil
 	contents, first, second := x.contents(), x.model.clone(), x.model.clone()
 	switch {
-	case raced && rival.recreates && !own.recreates:
+	case raced && rival.recreates:
 		x.model.apply(rival, nil)
 		if told != sqlstate.Conflict {
 			x.fail("a write to a dropped table was told %q", told)
@@ -239,8 +244,11 @@ func (x *interleaving) commit(s *modelSession) {
 			disturbed = disturbed || before.written[fmt.Sprint(r.table, k)] > s.began
 		}
 	}
-	if told != "" && (!disturbed || told != sqlstate.Conflict && told != sqlstate.OutcomeUnknown) {
+	if told != "" && (!disturbed || told != sqlstate.Conflict) {
 		x.fail("the commit failed for no reason")
+	}
+	if told == "" && s.clashes(before) {
+		x.fail("a commit replaced a table that it had not seen")
 	}
 	for i, r := range s.ran {
 		recreated := slices.ContainsFunc(s.ran, func(other ranOperation) bool { return other.recreates && other.table == r.table })
@@ -281,7 +289,7 @@ func (x *interleaving) advance(s *modelSession) {
 		x.commit(s)
 	default:
 		o := drawOperation(x.random, 2*x.model.step)
-		if told := x.run(s.Session, o.text); told == duplicateKey {
+		if told := x.run(s.Session, o.text); told == duplicateKey || told == sqlstate.Conflict && s.clashes(x.model) {
 			x.run(s.Session, "ROLLBACK")
 			s.began, s.ran = 0, nil
 		} else {

@@ -74,6 +74,12 @@ func (x *execution) queryStored(p *program, args []types.Value, emit func([][]ty
 // storedEnv returns an Env that is valid until the next is made.
 func (x *execution) storedEnv(args []types.Value) *exec.Env {
 	x.runEnv = exec.Env{Functions: &x.env, Reader: x.config().Reader, Snapshot: x.snapshot, Params: args, Memory: &x.session.entry.Memory}
+	if x.catalog.Version == privateVersion && x.snapshot.Catalog != nil {
+		// The transaction's own retentions say what is hidden.
+		own := *x.snapshot.Catalog
+		own.Retentions = x.catalog.Retentions
+		x.runEnv.Snapshot.Catalog = &own
+	}
 	return &x.runEnv
 }
 
@@ -86,15 +92,15 @@ func (x *execution) queryEnv(p *program) *exec.Env {
 	}
 	t := &x.session.transaction
 	t.rigid = t.rigid || len(p.tables) > 0
-	writes := &t.writes
 	for _, table := range p.tables {
-		if !slices.Contains(writes.tables, table.ID) {
+		changes, touched := x.ownChanges(table)
+		if !touched {
 			continue
 		}
 		if env.Changes == nil {
 			env.Changes = map[catalog.TableID]exec.Changes{}
 		}
-		env.Changes[table.ID] = writes.changes(table)
+		env.Changes[table.ID] = changes
 	}
 	return env
 }
@@ -102,6 +108,9 @@ func (x *execution) queryEnv(p *program) *exec.Env {
 func (x *execution) virtualRows(qualified string) ([][]types.Value, error) {
 	if qualified == bind.InputTable {
 		return x.input, nil
+	}
+	if position, ok := bind.KeptPosition(qualified); ok {
+		return x.keptRows(position)
 	}
 	schema, name, _ := strings.Cut(qualified, ".")
 	if schema == system.Schema {

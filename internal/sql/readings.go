@@ -315,9 +315,14 @@ func (c *change) insertReadings(x *execution) error {
 		}
 		return nil
 	})
-	err = l.finish(err, "row")
-	if err != nil || !c.returns {
+	if err := l.finish(err, "row"); err != nil {
 		return err
+	}
+	if l.alone {
+		x.noteSaved()
+	}
+	if !c.returns {
+		return nil
 	}
 	return x.sink.Rows(returning)
 }

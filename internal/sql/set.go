@@ -77,8 +77,8 @@ func (x *execution) SetSetting(name, value string, local bool) error {
 		// These are for later transactions.
 		current.Isolation, current.ReadOnly = s.current.Isolation, s.current.ReadOnly
 	}
-	if x.session.transaction.queried && current.Isolation != s.current.Isolation {
-		return sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "SET TRANSACTION ISOLATION LEVEL must be called before any query")
+	if err := x.session.transaction.checkModes(s.current, current); err != nil {
+		return err
 	}
 	if !local && !strings.HasPrefix(name, "transaction_") {
 		lasting, err := s.lasting.With(name, value)
@@ -88,6 +88,18 @@ func (x *execution) SetSetting(name, value string, local bool) error {
 		s.lasting = lasting
 	}
 	s.current = current
+	return nil
+}
+
+// checkModes refuses a change of the transaction's modes that comes too late, or that a rollback
+// to a savepoint could undo.
+func (t *transaction) checkModes(old, next *settings.Values) error {
+	switch {
+	case next.Isolation != old.Isolation && t.queried:
+		return sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "SET TRANSACTION ISOLATION LEVEL must be called before any query")
+	case next.Isolation != old.Isolation && len(t.savepoints) > 0:
+		return sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "SET TRANSACTION ISOLATION LEVEL must not be called in a subtransaction")
+	}
 	return nil
 }
 

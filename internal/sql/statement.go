@@ -37,6 +37,8 @@ type statement struct {
 	onlyReads bool
 	// isQuery is set for any query by itself.
 	isQuery bool
+	// holdsQuery is set if the statement is or holds a query, INSERT, UPDATE or DELETE.
+	holdsQuery bool
 	// endsTransaction is set if the statement may run in a failed transaction.
 	endsTransaction bool
 	// borrowedColumns is set for EXECUTE and FETCH, whose columns are another statement's.
@@ -162,7 +164,7 @@ func (p *planner) planQuery(tree *pg.Node) (*program, error) {
 		return nil, err
 	}
 	p.literals, p.parameters, p.role, p.needs = bound.Literals, bound.Parameters, bound.Role, bound.Needs
-	p.relations = bound.Relations
+	p.relations, p.holdsQuery = bound.Relations, true
 	p.size, p.readsTime = p.size+bound.Size, bound.ReadsTime
 	p.columns = plan.Map(bound.Result, func(c catalog.Column) Column { return Column{c.Name, c.Type} })
 	query := newProgram(bound.Query)
@@ -173,7 +175,7 @@ func (p *planner) planQuery(tree *pg.Node) (*program, error) {
 			return countTag("SELECT", x.rows), err
 		}
 	} else {
-		p.change = newChange(bound.Change, query, bound.Result != nil)
+		p.change = newChange(p.catalog, bound, query)
 		p.run = p.change.run
 	}
 	_, err = query.compile()

@@ -3,7 +3,6 @@ package sql
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"time"
 
@@ -22,7 +21,7 @@ const maxSavepoints = 1000
 type transaction struct {
 	// open is set from the first statement on, and explicit from BEGIN on.
 	open, explicit, failed bool
-	// started is the value of now(), or 0 while no statement has had a time.
+	// started is the value of now(), or 0 while no statement has read the clock.
 	started int64
 	// queried is set once a statement has taken a snapshot. The first is kept in
 	// snapshot if the isolation level asks for that.
@@ -45,50 +44,49 @@ type transaction struct {
 // work is what a transaction will save when it commits.
 type work struct {
 	writes writeSet
-	// edits are its changes to the catalog, and catalog a private copy that has them.
-	edits   []func(*catalog.Catalog) error
-	catalog *catalog.Catalog
+	definitions
 }
 
-func (w *work) hasWork() bool { return !w.writes.empty() || len(w.edits) > 0 }
-
-// A private catalog has a version that no plan is cached under, and gives its new
-// tables ids that no stored data has.
-const (
-	privateVersion = math.MaxUint64
-	firstPrivateID = catalog.TableID(1 << 31)
-)
+func (w *work) hasWork() bool { return !w.writes.empty() || w.catalog != nil }
 
 type savepoint struct {
-	name     string
-	settings sessionSettings
-	writes   writeMark
-	edits    int
-	catalog  *catalog.Catalog
+	name        string
+	settings    sessionSettings
+	writes      writeMark
+	definitions definitions
 }
 
 // join makes a statement part of the transaction, and starts one if none is open.
 // The snapshot has only a time if the statement needs no more.
-func (s *Session) join(snapshot backend.Snapshot) {
+func (s *Session) join(snapshot backend.Snapshot, readsTime bool) {
 	t := &s.transaction
 	if !t.open {
 		t.open, t.settingsBefore = true, s.settings.lasting
 	}
-	t.started = cmp.Or(t.started, snapshot.Now)
+	// The node's own time may lag, so it counts only once a statement has shown it.
+	if snapshot.Catalog != nil || readsTime {
+		t.started = cmp.Or(t.started, snapshot.Now)
+	}
 	if !t.queried && snapshot.Catalog != nil {
 		t.queried = true
-		if level := s.settings.current.Isolation; level == settings.RepeatableRead || level == settings.Serializable {
+		if s.keepsSnapshot() {
 			t.snapshot = snapshot
 			s.hold(snapshot)
 		}
 	}
 }
 
+// keepsSnapshot reports whether the isolation level gives the transaction one snapshot.
+func (s *Session) keepsSnapshot() bool {
+	level := s.settings.current.Isolation
+	return level == settings.RepeatableRead || level == settings.Serializable
+}
+
 // alone reports whether the statement is all that its transaction writes, and that
 // transaction ends with it, so that it can write directly.
 func (x *execution) alone() bool {
 	t := &x.session.transaction
-	return x.last && !t.explicit && t.snapshot.Catalog == nil && t.writes.empty() && len(t.edits) == 0
+	return x.last && !t.explicit && t.snapshot.Catalog == nil && !t.hasWork()
 }
 
 func (x *execution) checkWritable(command string) error {
@@ -118,7 +116,7 @@ func (s *Session) commit(ctx context.Context) error {
 		}
 		err := s.confirmRole(ctx, t.role)
 		if err == nil {
-			err = t.save(ctx, s.engine)
+			err = s.save(ctx)
 		}
 		if err != nil {
 			s.rollback()
@@ -129,109 +127,6 @@ func (s *Session) commit(ctx context.Context) error {
 	t.holdCursors()
 	s.endTransaction()
 	return nil
-}
-
-// save stores the catalog's changes, then the rows, and then the readings. Each of
-// the first two is atomic. It succeeds only if the tables outlast it.
-func (t *transaction) save(ctx context.Context, e *Engine) error {
-	// Each step checks its own tables, but must not start if a later one is bound to fail.
-	if len(t.edits) == 0 && len(t.writes.log) > 0 && len(t.writes.readings) > 0 {
-		if err := t.checkTablesNow(ctx, e); err != nil {
-			return err
-		}
-	}
-	if err := t.saveInSteps(ctx, e); err != nil || len(t.writes.tables) < 2 {
-		return err
-	}
-	// A drop does not wait for commits, so readers may have seen it before the other tables' rows.
-	if err := t.checkTablesNow(ctx, e); err != nil {
-		return partly("the transaction was saved", err)
-	}
-	return nil
-}
-
-// checkTablesNow fails if another session has dropped a table that the work writes to.
-func (w *work) checkTablesNow(ctx context.Context, e *Engine) error {
-	snapshot, err := e.config.Reader.Snapshot(ctx)
-	if err != nil {
-		return err
-	}
-	return backend.CheckTables(snapshot.Catalog, w.writes.tables...)
-}
-
-func (t *transaction) saveInSteps(ctx context.Context, e *Engine) error {
-	saved := ""
-	if len(t.edits) > 0 {
-		if err := t.saveCatalog(ctx, e.config.Schema); err != nil {
-			return err
-		}
-		saved = "the transaction's definitions were saved"
-	}
-	if len(t.writes.log) > 0 {
-		err := e.saveRows(ctx, func(newest storedRows, _ bool) ([]backend.Mutation, error) { return t.mutations(ctx, newest) })
-		if err != nil {
-			return partly(saved, err)
-		}
-		saved = "the transaction's rows were saved"
-	}
-	if len(t.writes.readings) == 0 {
-		return nil
-	}
-	var outcome readingsOutcome
-	rejections, err := e.config.Writer.WriteReadings(ctx, t.writes.readings)
-	if err != nil {
-		return partly(saved, err)
-	}
-	outcome.add(len(t.writes.readings), rejections)
-	err = outcome.err("reading")
-	if err != nil && saved != "" {
-		// The client must not take this for a rollback, and run the transaction again.
-		told := sqlstate.From(err)
-		told.Message = saved + "; " + told.Message
-		return told
-	}
-	return err
-}
-
-// partly returns the error of work that failed after some of it was saved, if any was.
-func partly(saved string, err error) error {
-	if saved == "" {
-		return err
-	}
-	return sqlstate.Errorf(sqlstate.OutcomeUnknown, "%s, and then: %v", saved, sqlstate.From(err))
-}
-
-// saveCatalog applies the edits to the newest catalog, and gives the writes to new
-// tables the ids that those get.
-func (w *work) saveCatalog(ctx context.Context, schema backend.Schema) error {
-	ids := map[catalog.TableID]catalog.TableID{}
-	err := schema.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
-		if err := backend.CheckTables(c, w.writes.tables...); err != nil {
-			return err
-		}
-		for _, edit := range w.edits {
-			if err := edit(c); err != nil {
-				return err
-			}
-		}
-		for _, id := range w.writes.tables {
-			if own := w.catalog.TableByID(id); own != nil {
-				stored := c.Tables[own.Name]
-				if stored == nil || !sameLayout(own, stored) || id < firstPrivateID && stored.ID != id {
-					return errConflict()
-				}
-				ids[id] = stored.ID
-			}
-		}
-		return nil
-	})
-	w.writes.renumber(ids)
-	return err
-}
-
-func sameLayout(a, b *catalog.Table) bool {
-	sameColumn := func(a, b catalog.Column) bool { return a.Name == b.Name && a.Type == b.Type }
-	return a.Kind == b.Kind && slices.Equal(a.PrimaryKey, b.PrimaryKey) && slices.EqualFunc(a.Columns, b.Columns, sameColumn)
 }
 
 func (p *planner) planTransaction(node *pg.TransactionStmt) {
@@ -290,7 +185,7 @@ func (s *Session) addSavepoint(name string) error {
 	if len(t.savepoints) == maxSavepoints {
 		return sqlstate.Errorf(sqlstate.PastLimit, "a transaction can have at most %d savepoints", maxSavepoints)
 	}
-	t.savepoints = append(t.savepoints, savepoint{name, s.settings, t.writes.mark(), len(t.edits), t.catalog})
+	t.savepoints = append(t.savepoints, savepoint{name, s.settings, t.writes.mark(), t.definitions})
 	return nil
 }
 
@@ -329,6 +224,6 @@ func (s *Session) rollbackTo(name string) error {
 	t.writes.undo(point.writes)
 	t.rigid = true
 	t.closeCursors(func(c *cursor) bool { return c.savepoints >= len(t.savepoints) })
-	t.edits, t.catalog, t.failed, s.settings = t.edits[:point.edits], point.catalog, false, point.settings
+	t.definitions, t.failed, s.settings = point.definitions, false, point.settings
 	return nil
 }

@@ -2,76 +2,201 @@ package sql
 
 import (
 	"cmp"
+	"context"
+	"encoding/binary"
+	"maps"
+	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/sql/bind"
+	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/define"
+	"shoal/internal/sql/exec"
 	"shoal/internal/sql/pgcatalog"
+	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/types"
 )
 
-// planTruncate empties tables of readings, and of rejected readings, by a change to the catalog.
-// Any other table gets a DELETE, which commits atomically with the transaction's other rows.
+// TRUNCATE gives a table a new id, under which nothing is stored. A table of readings or of rejected
+// readings keeps that id, and so does one whose sequences restart. Any other has it only until the
+// commit, which deletes the old rows instead, so that this is atomic with the transaction's other rows.
+
+// truncation is the plan of a TRUNCATE.
+type truncation struct {
+	// The tables of readings and of rejected readings, those that restart, and the rest.
+	readings, restarted, rows []string
+}
+
+// emptiedTable is a table whose rows the commit is to delete.
+type emptiedTable struct {
+	id catalog.TableID
+	// seen is the stamp of the TRUNCATE. A row that is written later makes the commit fail.
+	seen topology.Stamp
+}
+
 func (p *planner) planTruncate(node *pg.TruncateStmt) error {
-	var deletes []func(*execution) (string, error)
-	var emptied []string
+	var u truncation
 	role := catalog.WriteRole
 	for _, item := range node.Relations {
 		name := item.GetRangeVar()
 		table := p.catalog.Tables[name.Relname]
-		if table != nil && cmp.Or(name.Schemaname, pgcatalog.PublicSchema) == pgcatalog.PublicSchema &&
-			(table.Kind == catalog.SeriesTable || p.catalog.Owner(table) != nil) {
-			emptied = append(emptied, table.Name)
-			if table.Kind == catalog.SeriesTable {
-				role = catalog.AdminRole
-			}
-			continue
-		}
-		if _, err := p.planQuery(&pg.Node{Node: &pg.Node_DeleteStmt{DeleteStmt: &pg.DeleteStmt{Relation: name}}}); err != nil {
+		if table == nil || cmp.Or(name.Schemaname, pgcatalog.PublicSchema) != pgcatalog.PublicSchema {
+			// The binder says what is wrong with the name.
+			_, err := p.planQuery(&pg.Node{Node: &pg.Node_DeleteStmt{DeleteStmt: &pg.DeleteStmt{Relation: name}}})
 			return err
 		}
-		if node.RestartSeqs && define.HasSequence(table) {
-			p.run = func(x *execution) (string, error) { return "", x.emptyBy(define.Restart(table.Name)) }
+		switch {
+		case table.Kind == catalog.SeriesTable:
+			role = catalog.AdminRole
+			fallthrough
+		case p.catalog.Owner(table) != nil:
+			u.readings = append(u.readings, table.Name)
+		case node.RestartSeqs && define.HasSequence(table):
+			u.restarted = append(u.restarted, table.Name)
+		default:
+			u.rows = append(u.rows, table.Name)
 		}
-		deletes = append(deletes, p.run)
-	}
-	if len(emptied) > 0 {
-		deletes = append(deletes, func(x *execution) (string, error) { return "", x.truncate(emptied) })
 	}
 	p.role, p.needs = role, bind.NeedsData
-	p.run = func(x *execution) (string, error) {
-		last := x.last
-		defer func() { x.last = last }()
-		// Several tables are emptied together, when the transaction commits.
-		x.last = last && len(deletes) == 1
-		for _, run := range deletes {
-			if _, err := run(x); err != nil {
-				return "", err
-			}
+	p.run = func(x *execution) (string, error) { return "TRUNCATE TABLE", u.run(x) }
+	return nil
+}
+
+func (u *truncation) run(x *execution) error {
+	if err := x.checkWritable("TRUNCATE"); err != nil {
+		return err
+	}
+	if !x.alone() {
+		return u.runPrivately(x)
+	}
+	if len(u.readings)+len(u.restarted) > 0 {
+		return x.editAtOnce(u.edit)
+	}
+	if err := u.runPrivately(x); err != nil {
+		return err
+	}
+	x.session.recent = sharedSnapshot{}
+	err := x.session.save(x.ctx)
+	x.session.transaction.work = work{}
+	if sqlstate.Is(err, sqlstate.Conflict) || sqlstate.Is(err, sqlstate.PastLimit) {
+		// New ids empty the tables however busy or large they are.
+		return x.editAtOnce(u.edit)
+	}
+	return err
+}
+
+func (u *truncation) edit(c *catalog.Catalog) error {
+	for _, name := range u.readings {
+		if err := define.Truncate(c, name); err != nil {
+			return err
 		}
-		return "TRUNCATE TABLE", nil
+	}
+	for _, name := range u.restarted {
+		if err := define.Restart(name)(c); err != nil {
+			return err
+		}
+	}
+	for _, name := range u.rows {
+		table := c.Tables[name]
+		if table == nil {
+			return errConflict()
+		}
+		c.Empty(table)
 	}
 	return nil
 }
 
-func (x *execution) truncate(names []string) error {
-	return x.emptyBy(func(c *catalog.Catalog) error {
-		for _, name := range names {
-			if err := define.Truncate(c, name); err != nil {
+func (u *truncation) runPrivately(x *execution) error {
+	t, before := &x.session.transaction, x.catalog
+	if err := x.editPrivately(u.edit); err != nil {
+		return err
+	}
+	emptied := map[catalog.TableID]emptiedTable{}
+	maps.Copy(emptied, t.emptied)
+	for _, name := range u.rows {
+		old, id := before.Tables[name].ID, t.catalog.Tables[name].ID
+		if earlier, again := emptied[old]; again {
+			emptied[id] = emptiedTable{earlier.id, x.snapshot.Stamp}
+		} else if old < catalog.FirstPrivateID {
+			emptied[id] = emptiedTable{old, x.snapshot.Stamp}
+		}
+	}
+	t.emptied = emptied
+	return nil
+}
+
+// deleteEmptied gives the truncated tables their ids back, and adds the deletion of their rows to the writes.
+func (v *saver) deleteEmptied(ctx context.Context) error {
+	ids := map[catalog.TableID]catalog.TableID{}
+	for private, table := range v.emptied {
+		if v.catalog.TableByID(private) != nil {
+			ids[private] = table.id
+		}
+	}
+	if len(ids) == 0 {
+		return nil
+	}
+	v.draft = v.draft.Renumbered(ids)
+	v.writes.renumber(ids)
+	tables := slices.Sorted(maps.Values(ids))
+	if err := v.addTruncationMarks(ctx, tables); err != nil {
+		return err
+	}
+	snapshot, err := v.config.Reader.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	for private, id := range ids {
+		if err := cmp.Or(backend.CheckTables(snapshot.Catalog, id), v.deleteRows(ctx, snapshot, v.draft.Edited.TableByID(id), v.emptied[private].seen)); err != nil {
+			return err
+		}
+		mark := truncationMark(id)
+		mark.Old, mark.Seen = []types.Value{}, snapshot.Stamp
+		v.writes.setRow(mutationID(&mark), mark)
+		v.writes.touch(id)
+	}
+	return nil
+}
+
+// truncationMark is a row that each truncation of a table writes. Of two that commit at once, neither
+// finds the other's new rows, so they must meet here. It lies among the sequences, which no query reads.
+func truncationMark(table catalog.TableID) backend.Mutation {
+	key := binary.BigEndian.AppendUint32([]byte("truncated"), uint32(table))
+	return backend.Mutation{Table: catalog.SequenceTable, Device: keys.Global, RowKey: string(key), New: []types.Value{types.NewInt(0)}}
+}
+
+// addTruncationMarks makes sure that the tables' marks exist, and are visible.
+func (v *saver) addTruncationMarks(ctx context.Context, tables []catalog.TableID) error {
+	return unseen(v.session.engine.saveRows(ctx, nil, func(found storedRows, _ bool) ([]backend.Mutation, error) {
+		return slices.DeleteFunc(plan.Map(tables, truncationMark), func(m backend.Mutation) bool { return found[mutationID(&m)] != nil }), nil
+	}))
+}
+
+// deleteRows makes the writes replace or delete every row that a snapshot has, provided that none is newer than seen.
+func (v *saver) deleteRows(ctx context.Context, snapshot backend.Snapshot, table *catalog.Table, seen topology.Stamp) error {
+	query, err := exec.Compile(bind.Keys(table))
+	if err != nil {
+		return err
+	}
+	row := make([]types.Value, len(table.Columns))
+	env := exec.Env{Functions: &builtin.Env{Zone: v.session.Zone()}, Reader: v.config.Reader, Snapshot: snapshot, Memory: &v.session.entry.Memory}
+	return query.Run(ctx, &env, func(found [][]types.Value) error {
+		for _, key := range found {
+			for i, position := range table.PrimaryKey {
+				row[position] = key[i]
+			}
+			id := identify(table, row)
+			if err := v.session.charge(rowBytes + len(id.key)); err != nil {
 				return err
 			}
+			v.writes.replaceStored(id, seen)
 		}
 		return nil
 	})
-}
-
-func (x *execution) emptyBy(edit func(*catalog.Catalog) error) error {
-	if err := x.checkWritable("TRUNCATE"); err != nil {
-		return err
-	}
-	if x.alone() {
-		return x.ChangeCatalog(edit)
-	}
-	return x.editPrivately(edit)
 }

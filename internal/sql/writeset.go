@@ -1,7 +1,7 @@
 package sql
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 
 	"shoal/internal/contract/backend"
@@ -9,6 +9,7 @@ import (
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
 )
 
@@ -102,17 +103,41 @@ func (w *writeSet) mutations() []backend.Mutation {
 	return net
 }
 
-// renumber changes the tables' ids, and drops the changes to tables that get none.
+// replaceStored says that a row is stored under a key, and has no version above seen. Unless the
+// changes put another there, they delete it.
+func (w *writeSet) replaceStored(id rowID, seen topology.Stamp) {
+	if i, ok := w.newest[id]; ok {
+		w.log[i].Old, w.log[i].Seen, w.log[i].Moves = []types.Value{}, seen, false
+	} else {
+		w.setRow(id, backend.Mutation{Old: []types.Value{}, Seen: seen})
+	}
+}
+
+// discard drops the changes to some tables. No savepoint holds afterwards.
+func (w *writeSet) discard(dropped func(catalog.TableID) bool) {
+	var gone []catalog.TableID
+	for _, id := range w.tables {
+		if dropped(id) {
+			gone = append(gone, id)
+		}
+	}
+	w.log = slices.DeleteFunc(w.mutations(), func(m backend.Mutation) bool { return slices.Contains(gone, m.Table) })
+	w.readings = slices.DeleteFunc(w.readings, func(r backend.Reading) bool { return slices.Contains(gone, r.Table) })
+	w.tables = slices.DeleteFunc(w.tables, dropped)
+	w.undo(w.mark())
+}
+
+// renumber replaces the ids of some tables.
 func (w *writeSet) renumber(ids map[catalog.TableID]catalog.TableID) {
-	w.log = slices.DeleteFunc(w.mutations(), func(m backend.Mutation) bool { return ids[m.Table] == 0 })
 	for i := range w.log {
-		w.log[i].Table = ids[w.log[i].Table]
+		w.log[i].Table = cmp.Or(ids[w.log[i].Table], w.log[i].Table)
 	}
-	w.readings = slices.DeleteFunc(w.readings, func(r backend.Reading) bool { return ids[r.Table] == 0 })
 	for i := range w.readings {
-		w.readings[i].Table = ids[w.readings[i].Table]
+		w.readings[i].Table = cmp.Or(ids[w.readings[i].Table], w.readings[i].Table)
 	}
-	w.tables = slices.Sorted(maps.Values(ids))
+	for i, id := range w.tables {
+		w.tables[i] = cmp.Or(ids[id], id)
+	}
 	w.undo(w.mark())
 }
 

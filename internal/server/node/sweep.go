@@ -30,7 +30,7 @@ func (n *Node) sweep(ctx context.Context) {
 		status, err := n.host.Status(ctx)
 		if err == nil && len(status.Ranges) > 0 {
 			err = errors.Join(n.checkLeaderless(ctx, status.Ranges), n.expire(ctx, expiry, status.Ranges),
-				deleted.run(ctx, status.Ranges), n.dropTables(ctx, status.Ranges, droppedAt))
+				deleted.run(ctx, status.Ranges), n.abandonLapsed(ctx), n.dropTables(ctx, status.Ranges, droppedAt))
 		}
 		if err == nil && time.Since(finishedAt) > abandonedInterval {
 			finishedAt, err = time.Now(), n.finishAbandoned(ctx, status.Ranges)
@@ -53,6 +53,14 @@ func (n *Node) finishAbandoned(ctx context.Context, ranges []replica.RangeStatus
 		}
 	}
 	return err
+}
+
+// abandonLapsed has the meta range's leader end the commits that died before they stored their definitions.
+func (n *Node) abandonLapsed(ctx context.Context) error {
+	if len(n.meta.Catalog().Lapsed(n.meta.Now())) == 0 || !n.leads(topology.MetaRange) {
+		return nil
+	}
+	return n.engine.AbandonLapsed(ctx)
 }
 
 // checkLeaderless shows the host what the directory says of its replicas that have no leader.
@@ -83,12 +91,9 @@ func (n *Node) dropTables(ctx context.Context, ranges []replica.RangeStatus, dro
 	for _, r := range ranges {
 		if data, ok := r.Data.(*storage.Range); ok && r.Leader == n.ID() {
 			for _, id := range data.Tables() {
-				dropped[id] = current.Issued(id)
+				dropped[id] = current.Issued(id) && current.TableByID(id) == nil
 			}
 		}
-	}
-	for _, table := range current.Tables {
-		dropped[table.ID] = false
 	}
 	maps.DeleteFunc(droppedAt, func(id catalog.TableID, _ time.Time) bool { return !dropped[id] })
 	for _, id := range slices.Sorted(maps.Keys(dropped)) {

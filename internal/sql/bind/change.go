@@ -48,6 +48,14 @@ type Change struct {
 	// is the query, with those rows in the place of the table's. With DoUpdate, each
 	// input row is a stored row followed by the proposed one, and the output is an UPDATE's.
 	Revision plan.Node
+	// Query, if it is set, runs in the place of the statement's, and gives the same rows.
+	Query plan.Node
+	// Returning is set if Query and Revision leave out RETURNING. Its input is the new rows, each followed by
+	// a number, and it gives that number and the values. So only rows that are stored are returned, all by one run.
+	Returning plan.Node
+	// Kept are parts that run at most once in a statement, however often the plans above do. In those, a
+	// plan.Virtual stands for each, as KeptPosition says.
+	Kept []plan.Node
 	// Key is set if an UPDATE or DELETE names one row by its whole key, and reads no other.
 	// It gives a row that has that key.
 	Key plan.Node
@@ -156,10 +164,42 @@ func (b *binder) insert(node *pg.InsertStmt) {
 	}
 	rows := b.completeRows(input, table, positions, given)
 	returning := b.returning(node.ReturningList, node.Relation, table, rows.Output(), namespace{}, outer)
-	b.statement.Query, b.statement.Change = outer.materialize(b.withReturning(rows, rows.Output(), returning)), change
-	if node.OnConflictClause != nil {
-		b.onConflict(node, outer)
+	query, returned := b.withReturning(rows, rows.Output(), returning), plan.Node(nil)
+	b.statement.Change = change
+	deferred := returning != nil && table.Kind != catalog.SeriesTable && !callsSession(returning) &&
+		(node.OnConflictClause != nil || plan.ExprTraits(returning...).HasSubquery)
+	if deferred {
+		number := b.newColumn(types.Int8)
+		input := &plan.Virtual{Name: InputTable, Columns: append(slices.Clip(rows.Output()), number)}
+		returned = b.withReturning(input, []plan.Column{number}, returning)
 	}
+	var revision, revised plan.Node
+	if node.OnConflictClause != nil {
+		revision, revised = b.onConflict(node, outer, !deferred)
+	}
+	b.statement.Query = outer.materialize(query)
+	if !deferred && revision == nil {
+		return
+	}
+	k := newKeeper(change)
+	if deferred {
+		query, change.Returning = rows, k.keepAll(outer.materialize(returned), plan.Inputs(returned)[0])
+	}
+	change.Query = k.keepWiths(outer.materialize(query))
+	if revision != nil {
+		change.Revision = k.keepAll(outer.materialize(revision), revised)
+	}
+}
+
+// callsSession reports whether the expressions call a function that reads or changes the session.
+func callsSession(exprs []plan.Expr) (found bool) {
+	for _, e := range exprs {
+		plan.Visitor{Expr: func(e plan.Expr) {
+			call, ok := e.(*plan.Call)
+			found = found || ok && call.Func.NeedsSession
+		}}.WalkExpr(e)
+	}
+	return found
 }
 
 func (b *binder) insertedValues(rows [][]*pg.Node, table *catalog.Table, positions []int, outer *scope) (plan.Node, []plan.Expr) {
@@ -224,7 +264,8 @@ func (b *binder) withReturning(input plan.Node, rows []plan.Column, returning []
 	return b.withExprs(relation{input, make([]column, len(exprs))}, exprs).node
 }
 
-func (b *binder) onConflict(node *pg.InsertStmt, outer *scope) {
+// onConflict returns the revision of DO UPDATE, with RETURNING if that is asked for, and its input.
+func (b *binder) onConflict(node *pg.InsertStmt, outer *scope, returns bool) (revision, input plan.Node) {
 	conflict, change := node.OnConflictClause, b.statement.Change
 	table, updates := change.Table, conflict.Action == pg.OnConflictAction_ONCONFLICT_UPDATE
 	switch {
@@ -239,15 +280,19 @@ func (b *binder) onConflict(node *pg.InsertStmt, outer *scope) {
 	}
 	change.OnConflict = DoNothing
 	if !updates {
-		return
+		return nil, nil
 	}
 	stored, proposed := b.newColumns(table.Columns), b.newColumns(table.Columns)
-	input := &plan.Virtual{Name: InputTable, Columns: slices.Concat(stored, proposed)}
+	input = &plan.Virtual{Name: InputTable, Columns: slices.Concat(stored, proposed)}
 	s := newScope(outer, rowNames(targetAlias(node.Relation), table, stored).join(rowNames("excluded", table, proposed)), clause{})
 	where := b.condition(conflict.WhereClause, s.in(conditionClause("WHERE")))
 	updated, row := b.assignments(filter(input, where), conflict.TargetList, table, stored, s)
-	returning := b.returning(node.ReturningList, node.Relation, table, row, namespace{}, outer)
-	change.OnConflict, change.Revision = DoUpdate, outer.materialize(b.withReturning(updated, slices.Concat(stored, row), returning))
+	var returning []plan.Expr
+	if returns {
+		returning = b.returning(node.ReturningList, node.Relation, table, row, namespace{}, outer)
+	}
+	change.OnConflict = DoUpdate
+	return b.withReturning(updated, slices.Concat(stored, row), returning), input
 }
 
 // checkArbiter checks that ON CONFLICT names the primary key.
@@ -381,6 +426,9 @@ func (b *binder) finishChange(m matches, query plan.Node) {
 			change.Key = nil
 		}
 	}}.WalkNode(change.Revision)
+	if kept := newKeeper(change).keepAll(b.statement.Query, m.scan); len(change.Kept) > 0 {
+		change.Query, change.Revision = kept, substitute.Node(kept)
+	}
 }
 
 // Load is a bound COPY FROM.

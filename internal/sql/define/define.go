@@ -2,10 +2,11 @@
 // tables, views, users and cluster settings.
 //
 // A Statement does nothing but edit the catalog that it is given, so it can be
-// tried on a transaction's private copy, and applied again when that commits.
+// applied to a transaction's private copy, or again after another change came first.
 package define
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -102,10 +103,15 @@ func (s *Statement) Apply(c *catalog.Catalog) (notices []string, err error) {
 	default:
 		err = sqlstate.NotSupported("%s", parse.Describe(s.Tree))
 	}
-	if err == nil && len(c.Tables)+len(c.Views)+len(c.Users) > maxEntries {
-		err = sqlstate.Errorf(sqlstate.PastLimit, "a cluster can have at most %d tables, views and users", maxEntries)
+	return e.notices, cmp.Or(err, CheckSize(c))
+}
+
+// CheckSize fails if a catalog has too many entries.
+func CheckSize(c *catalog.Catalog) error {
+	if len(c.Tables)+len(c.Views)+len(c.Users) > maxEntries {
+		return sqlstate.Errorf(sqlstate.PastLimit, "a cluster can have at most %d tables, views and users", maxEntries)
 	}
-	return e.notices, err
+	return nil
 }
 
 // editor is one application of a Statement.

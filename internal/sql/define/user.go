@@ -166,10 +166,8 @@ func (e *editor) grant(node *pg.GrantRoleStmt) error {
 }
 
 func (e *editor) checkAdminRemains() error {
-	for _, user := range e.catalog.Users {
-		if user.Role == catalog.AdminRole {
-			return nil
-		}
+	if e.catalog.HasAdmin() {
+		return nil
 	}
 	return sqlstate.Errorf(pgerrcode.ObjectInUse, "the cluster must keep at least one user with the role admin")
 }

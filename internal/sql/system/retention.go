@@ -55,7 +55,7 @@ func retentions() *View {
 			return types.Null()
 		}}
 	}
-	return newView(catalog.ReadRole, listRetentions,
+	view := newView(catalog.ReadRole, listRetentions,
 		text("table_name", func(r tableRetention) string { return r.table }),
 		text("retention", func(r tableRetention) string { return settings.FormatRetention(r.Period) }),
 		moment("hidden_before", func(r tableRetention) int64 { return r.Cutoff(r.now) }),
@@ -67,6 +67,8 @@ func retentions() *View {
 			return r.UndoUntil
 		}),
 	)
+	view.ShowsCatalog = true
+	return view
 }
 
 func listRetentions(s Session) (list []tableRetention, _ error) {

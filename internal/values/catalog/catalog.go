@@ -27,6 +27,8 @@ type Catalog struct {
 	Retentions map[TableID]Retention
 	// Holds has the oldest snapshot of each node that has had one in use for long.
 	Holds map[topology.NodeID]Hold `json:",omitempty"`
+	// Pending has the commits that are under way with definitions, each under a random number.
+	Pending map[uint64]*Pending `json:",omitempty"`
 	// Events says what the edit under way has done to readings. It is not stored.
 	Events []Event `json:"-"`
 
@@ -211,7 +213,7 @@ func (c *Catalog) NewID() TableID {
 func (c *Catalog) Clone() *Catalog {
 	clone := *c
 	clone.byID = nil
-	clone.Retentions, clone.Holds = maps.Clone(c.Retentions), maps.Clone(c.Holds)
+	clone.Retentions, clone.Holds, clone.Pending = maps.Clone(c.Retentions), maps.Clone(c.Holds), maps.Clone(c.Pending)
 	clone.Tables, clone.Views = cloneEntries(c.Tables), cloneEntries(c.Views)
 	clone.Users, clone.Tokens = cloneEntries(c.Users), cloneEntries(c.Tokens)
 	for _, table := range clone.Tables {
@@ -228,8 +230,11 @@ func cloneEntries[T any](entries map[string]*T) map[string]*T {
 	return clone
 }
 
-// TableByID returns the table with the given id, or nil if it has been dropped.
+// TableByID returns the table with the given id, or nil if it has been dropped. It may be a pending one.
 func (c *Catalog) TableByID(id TableID) *Table {
+	if table := c.pendingTable(id); table != nil {
+		return table
+	}
 	if c.byID != nil {
 		return c.byID[id]
 	}

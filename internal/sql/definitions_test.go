@@ -1,0 +1,225 @@
+package sql_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"shoal/internal/sql"
+	"shoal/internal/sql/sqltest"
+	"shoal/internal/values/sqlstate"
+)
+
+// migrations each move the 10 values of the table old to somewhere else, and destroy the original.
+var migrations = map[string]string{
+	"copy and drop":       "CREATE TABLE made (id bigint PRIMARY KEY); INSERT INTO made TABLE old; DROP TABLE old",
+	"copy and delete":     "CREATE TABLE made (id bigint PRIMARY KEY); INSERT INTO made TABLE old; DELETE FROM old",
+	"rebuild":             "CREATE TABLE via (id int); INSERT INTO via TABLE old; DROP TABLE old; CREATE TABLE old (id bigint PRIMARY KEY); INSERT INTO old TABLE via; DROP TABLE via",
+	"restart":             "INSERT INTO spare TABLE old; TRUNCATE old RESTART IDENTITY",
+	"truncate":            "INSERT INTO spare TABLE old; TRUNCATE old",
+	"replace and delete":  "DROP TABLE spare; CREATE TABLE spare (id bigint); INSERT INTO spare TABLE old; DELETE FROM old",
+	"readings and delete": "INSERT INTO series SELECT 'p', 'l', 'd', 's', to_timestamp(id), id FROM old; DELETE FROM old",
+	"reload readings":     "TRUNCATE series; INSERT INTO series SELECT 'p', 'l', 'd', 's', to_timestamp(id), id FROM old; DELETE FROM old",
+	"new column":          "ALTER TABLE spare ADD value int; INSERT INTO spare SELECT 0, id FROM old; DROP TABLE old",
+}
+
+const beforeMigration = `DROP TABLE readings, equipment, work_orders;
+	CREATE TABLE old (id serial PRIMARY KEY); INSERT INTO old SELECT generate_series(1, 10);
+	CREATE TABLE spare (id int); CREATE TABLE series (plant text, line text, device text, sensor text, ts timestamptz, value float8, PRIMARY KEY (plant, line, device, sensor, ts));
+	CREATE TABLE versions (id int PRIMARY KEY, n int); INSERT INTO versions VALUES (1, 0)`
+
+// everything returns the columns and the number of rows of each table but versions, and the most rows that one has.
+func everything(s *sqltest.Session) (all string, most int) {
+	for _, row := range s.Must("SELECT tablename FROM pg_tables WHERE schemaname = 'public' AND tablename <> 'versions' ORDER BY 1").Rows {
+		result := s.Must("TABLE " + row[0].Text())
+		all, most = all+fmt.Sprintln(row[0].Text(), result.Columns, len(result.Rows)), max(most, len(result.Rows))
+	}
+	return all, most
+}
+
+func TestCommitThatConflictsSavesNoDefinition(t *testing.T) {
+	for name, migration := range migrations {
+		t.Run(name, func(t *testing.T) {
+			c := sqltest.New(t)
+			s, other := c.Session(t), c.Session(t)
+			s.Must(beforeMigration)
+			before, _ := everything(s)
+			s.Must("BEGIN; " + migration + "; UPDATE versions SET n = n + 1 WHERE id = 1")
+			other.Must("UPDATE versions SET n = n + 1")
+			_, err := s.Run("COMMIT")
+			expectCode(t, err, sqlstate.Conflict)
+			if after, _ := everything(s); after != before {
+				t.Errorf("the tables were\n%sand are\n%s", before, after)
+			}
+			s.Must(migration + "; UPDATE versions SET n = n + 1 WHERE id = 1")
+			if after, most := everything(s); after == before && name != "rebuild" || most != 10 {
+				t.Errorf("the second try left\n%s", after)
+			}
+		})
+	}
+}
+
+// later is a node whose time is an hour ahead.
+type later struct{ *sqltest.Cluster }
+
+func (l later) Now() int64 { return l.Cluster.Now() + time.Hour.Microseconds() }
+
+// The node dies before each write of the commit in turn.
+func TestCommitThatDiesAtAnyStepLosesNothing(t *testing.T) {
+	for name, migration := range migrations {
+		t.Run(name, func(t *testing.T) {
+			for allowed, err := 0, context.Canceled; err != nil; allowed++ {
+				c := sqltest.New(t)
+				s, reader := c.Session(t), c.Session(t)
+				s.Must(beforeMigration)
+				before, _ := everything(s)
+				s.Must("BEGIN; " + migration + "; INSERT INTO versions VALUES (2, 0)")
+				var left atomic.Int64
+				left.Store(int64(allowed))
+				c.BeforeWrite = func() error {
+					if left.Add(-1) < 0 {
+						return sqlstate.Errorf(sqlstate.Unavailable, "no majority")
+					}
+					return nil
+				}
+				_, err = s.Run("COMMIT")
+				if after, _ := everything(reader); err != nil && !sqlstate.Is(err, sqlstate.OutcomeUnknown) && after != before {
+					t.Errorf("after %d writes the client was told %v, and the tables are\n%s", allowed, err, after)
+				}
+				left.Store(2)
+				node := later{c}
+				if err := sql.NewEngine(sql.Config{Reader: node, Writer: node, Schema: node}).AbandonLapsed(t.Context()); err != nil {
+					t.Fatal(err)
+				}
+				if after, most := everything(reader); most != 10 || len(c.Catalog().Pending) > 0 {
+					t.Errorf("after %d writes the client was told %v, and the tables are\n%s", allowed, err, after)
+				}
+			}
+		})
+	}
+}
+
+func TestReplacedTableIsNeverSeenEmpty(t *testing.T) {
+	for _, reload := range []string{
+		migrations["rebuild"], "TRUNCATE old RESTART IDENTITY; INSERT INTO old SELECT generate_series(1, 10)", "TRUNCATE old; INSERT INTO old SELECT generate_series(1, 10)",
+	} {
+		c := sqltest.New(t)
+		s, reader := c.Session(t), c.Session(t)
+		s.Must(beforeMigration)
+		c.BeforeWrite = func() error {
+			expect(t, reader, "SELECT count(*) FROM old", "10")
+			return nil
+		}
+		s.Must(reload)
+		expect(t, reader, "SELECT count(*) FROM old", "10")
+	}
+}
+
+func TestNoDefinitionComesBetweenACommitsSteps(t *testing.T) {
+	c := sqltest.New(t)
+	s, other := c.Session(t), c.Session(t)
+	s.Must(beforeMigration)
+	s.Must("BEGIN; " + migrations["copy and drop"] + "; INSERT INTO versions VALUES (2, 0)")
+	other.Must("BEGIN; CREATE TABLE made (id int); INSERT INTO versions VALUES (3, 0)")
+	c.BeforeWrite = func() error {
+		if len(c.Catalog().Pending) > 0 {
+			c.BeforeWrite = nil
+			_, err := other.Run("COMMIT")
+			expectCode(t, err, sqlstate.Conflict)
+			_, err = other.Run("CREATE VIEW v AS TABLE old")
+			expectCode(t, err, sqlstate.Conflict)
+			other.Must("CREATE TABLE unrelated ()")
+		}
+		return nil
+	}
+	s.Must("COMMIT")
+	expect(t, s, "SELECT count(*), (SELECT max(id) FROM versions), to_regclass('unrelated') FROM made", "10|2|unrelated")
+}
+
+func TestTransactionWithDefinitionsSeesOthersDefinitions(t *testing.T) {
+	c := sqltest.New(t)
+	s, other := c.Session(t), c.Session(t)
+	s.Must("INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 1); CREATE VIEW v AS SELECT 1 AS n")
+	s.Must("BEGIN; CREATE TABLE own (i int); INSERT INTO own VALUES (5); SAVEPOINT one; DROP TABLE own")
+	other.Must("TRUNCATE readings; INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 2); CREATE OR REPLACE VIEW v AS SELECT 2 AS n; CREATE TABLE theirs ()")
+	expect(t, s, "SELECT value, n, (SELECT count(*) FROM theirs) FROM readings, v", "2|2|0")
+	expect(t, s, "ROLLBACK TO one; SELECT value, n, i FROM readings, v, own", "2|2|5")
+	s.Must("COMMIT")
+	expect(t, other, "SELECT value, n, i FROM readings, v, own", "2|2|5")
+}
+
+func TestDefinitionsThatClashAreAConflict(t *testing.T) {
+	const setUp = "CREATE TABLE t (id int PRIMARY KEY); CREATE USER u PASSWORD 'x'"
+	for _, test := range []struct{ own, theirs string }{
+		{"ALTER TABLE t ADD price int DEFAULT 7", "ALTER TABLE t ADD weight int; INSERT INTO t VALUES (1, 999)"},
+		{"DROP TABLE t", "DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)"},
+		{"DROP TABLE t", "CREATE VIEW v AS TABLE t"},
+		{"DROP TABLE t CASCADE", "CREATE VIEW v AS TABLE t"},
+		{"CREATE VIEW v AS TABLE t", "DROP TABLE t; CREATE TABLE t (id text)"},
+		{"CREATE TABLE IF NOT EXISTS n (id serial); INSERT INTO n DEFAULT VALUES", "CREATE TABLE IF NOT EXISTS n (id serial)"},
+		{"CREATE TABLE a_b (c serial)", "CREATE TABLE a (b_c serial)"},
+		{"DROP USER u", "DROP USER u; CREATE USER u PASSWORD 'y'"},
+		{"ALTER TABLE readings SET (retention = '1 day')", "ALTER TABLE readings SET (retention = '2 days')"},
+	} {
+		for _, then := range []string{"COMMIT", "TABLE equipment"} {
+			t.Run(test.own+"; "+then, func(t *testing.T) {
+				c := sqltest.New(t)
+				s, other := c.Session(t), c.Session(t)
+				s.Must(setUp)
+				s.Must("BEGIN; " + test.own)
+				other.Must(test.theirs)
+				before := other.Must("TABLE shoal.definitions").String()
+				_, err := s.Run(then)
+				expectCode(t, err, sqlstate.Conflict)
+				s.Must("ROLLBACK")
+				expect(t, other, "TABLE shoal.definitions", before)
+			})
+		}
+	}
+}
+
+func TestCommitStoresWhatItsDefinitionsDid(t *testing.T) {
+	c := sqltest.New(t)
+	s, other := c.Session(t), c.Session(t)
+	s.Must("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1); CREATE TABLE gone ()")
+	s.Must("BEGIN; DROP TABLE IF EXISTS later; CREATE TABLE IF NOT EXISTS gone (); CREATE TABLE copy (LIKE t)")
+	other.Must("CREATE TABLE later (i int); INSERT INTO later VALUES (1); DROP TABLE gone; ALTER TABLE t ADD extra int")
+	s.Must("INSERT INTO copy VALUES (3); COMMIT")
+	expect(t, other, "SELECT later.*, copy.*, to_regclass('gone') FROM later, copy", "1|3|NULL")
+}
+
+func TestTransactionSeesItsOwnRetention(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must("INSERT INTO readings VALUES ('p', 'l', 'd', 's', now() - interval '1 hour', 1)")
+	expect(t, s, "ALTER TABLE readings SET (retention = '1 min'); SELECT count(*) FROM readings", "0")
+	expect(t, s, "BEGIN; ALTER TABLE readings SET (retention = '1 day'); SELECT count(*) FROM readings", "1")
+	expect(t, s, "ROLLBACK; SELECT count(*) FROM readings", "0")
+}
+
+func TestRestartedStatementKeepsAColumnThatWasAdded(t *testing.T) {
+	for own, theirs := range map[string]string{
+		"UPDATE t SET id = id + 100":               "ALTER TABLE t ADD price int; UPDATE t SET price = 7",
+		"DELETE FROM t WHERE id IN (TABLE doomed)": "CREATE OR REPLACE VIEW doomed AS SELECT 0 AS id; ALTER TABLE equipment ADD price int DEFAULT 7",
+	} {
+		c := sqltest.New(t)
+		s := c.Session(t)
+		s.Must("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2); CREATE VIEW doomed AS SELECT generate_series(1, 9) AS id")
+		once(t, c, theirs+"; COMMIT; UPDATE t SET id = id + 2")
+		_, err := s.Run(own)
+		expectCode(t, err, sqlstate.Conflict)
+		if rows := s.Must("TABLE t ORDER BY 1").String(); strings.ReplaceAll(rows, "|7", "") != "3\n4" {
+			t.Errorf("%s left %q", own, rows)
+		}
+	}
+}
+
+func TestBackfillRefusesATableThatIsNotCommitted(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must("ALTER TABLE readings SET (backfill = on); INSERT INTO rejected_readings VALUES ('p', 'l', 'd', 's', now(), 1, 'late', now())")
+	_, err := s.Run("BEGIN; TRUNCATE readings; SELECT shoal.backfill('readings', 'true')")
+	expectCode(t, err, "25001")
+	expect(t, s, "ROLLBACK; SELECT count(*) FROM rejected_readings", "1")
+}

@@ -1,0 +1,161 @@
+package sql
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"shoal/internal/sql/define"
+	"shoal/internal/system/cpu"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
+)
+
+const (
+	maxEdits = 1000
+	// privateVersion is that of a transaction's own catalog. No plan is cached under it.
+	privateVersion = math.MaxUint64
+	// A definition waits up to claimWait for a commit that has claimed its subject, and looks again every claimPoll.
+	claimWait, claimPoll = time.Second, 10 * time.Millisecond
+)
+
+// definitions is what a transaction has done to the catalog. What it points to never changes,
+// so a savepoint can keep a copy. The zero value is nothing.
+type definitions struct {
+	// catalog is base with the transaction's edits. base is as new as its last snapshot.
+	base, catalog *catalog.Catalog
+	edits         int
+	// emptied has the tables of rows that TRUNCATE gave a private id, under that id.
+	emptied map[catalog.TableID]emptiedTable
+}
+
+func (d *definitions) draft() catalog.Draft { return catalog.Draft{Base: d.base, Edited: d.catalog} }
+
+// editCatalog changes the catalog, at once or when the transaction commits.
+func (x *execution) editCatalog(edit func(*catalog.Catalog) error) error {
+	if !x.alone() {
+		return x.editPrivately(edit)
+	}
+	return x.editAtOnce(edit)
+}
+
+// editAtOnce commits a definition by itself.
+func (x *execution) editAtOnce(edit func(*catalog.Catalog) error) error {
+	return awaitClaims(x.ctx, func() error {
+		return x.ChangeCatalog(func(c *catalog.Catalog) error {
+			if len(c.Pending) == 0 {
+				return edit(c)
+			}
+			before := c.Clone()
+			if err := edit(c); err != nil {
+				return err
+			}
+			return checkUnclaimed(c, catalog.Draft{Base: before, Edited: c})
+		})
+	})
+}
+
+func (x *execution) editPrivately(edit func(*catalog.Catalog) error) error {
+	t, private := &x.session.transaction, x.catalog.Clone()
+	if t.edits == maxEdits {
+		return sqlstate.Errorf(sqlstate.PastLimit, "a transaction can change the catalog at most %d times", maxEdits)
+	}
+	private.Version, private.NextTableID = privateVersion, max(private.NextTableID, catalog.FirstPrivateID)
+	if err := edit(private); err != nil {
+		return err
+	}
+	if t.base == nil {
+		t.base = x.catalog
+	}
+	t.catalog, x.catalog = private, private
+	t.edits++
+	return nil
+}
+
+// snapshotCatalog returns the catalog of the statement's snapshot, with the transaction's own changes.
+func (x *execution) snapshotCatalog() (*catalog.Catalog, error) {
+	t, newest := &x.session.transaction, x.snapshot.Catalog
+	if t.catalog == nil {
+		return newest, nil
+	}
+	if newest.Version > t.base.Version {
+		private := newest.Clone()
+		if err := applyDraft(private, t.draft(), x.snapshot.Now); err != nil {
+			return nil, err
+		}
+		private.Version, private.NextTableID = privateVersion, t.catalog.NextTableID
+		t.base, t.catalog = newest, private
+	}
+	return t.catalog, nil
+}
+
+// renewSnapshot gives a running statement a new snapshot, if its plan fits that too.
+func (x *execution) renewSnapshot(uses *dependencies) (err error) {
+	if x.snapshot, err = x.config().Reader.Snapshot(x.ctx); err != nil {
+		return err
+	}
+	if x.catalog, err = x.snapshotCatalog(); err != nil {
+		return err
+	}
+	if !uses.holdIn(x.catalog) {
+		err := sqlstate.Errorf(sqlstate.Conflict, "a table or view was changed, dropped or truncated while the statement ran")
+		err.Hint = retryHint
+		return err
+	}
+	return x.authorize(x.session.transaction.role)
+}
+
+func applyDraft(c *catalog.Catalog, d catalog.Draft, now int64) error {
+	if clash := d.ApplyTo(c, now); clash != "" {
+		err := sqlstate.Errorf(sqlstate.Conflict, "could not serialize access due to a concurrent change of %s", clash)
+		err.Hint = retryHint
+		return err
+	}
+	return define.CheckSize(c)
+}
+
+// claimedError refuses a definition whose subject a pending commit has.
+type claimedError struct{ subject catalog.Subject }
+
+func (e claimedError) Error() string {
+	return "another transaction is committing a change of " + string(e.subject)
+}
+
+func checkUnclaimed(c *catalog.Catalog, d catalog.Draft) error {
+	if subject := c.Claimed(d.Subjects()); subject != "" {
+		return claimedError{subject}
+	}
+	return nil
+}
+
+// awaitClaims repeats a change of the catalog while it meets a pending commit.
+func awaitClaims(ctx context.Context, change func() error) error {
+	for began := time.Now(); ; {
+		err := change()
+		if _, claimed := errors.AsType[claimedError](err); !claimed {
+			return err
+		}
+		if time.Since(began) > claimWait {
+			refusal := sqlstate.Errorf(sqlstate.Conflict, "%v", err)
+			refusal.Hint = retryHint
+			return refusal
+		}
+		cpu.From(ctx).Pause()
+		select {
+		case <-time.After(claimPoll):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// AbandonLapsed ends the commits that died between their first step and their last. Any goroutine may call it.
+func (e *Engine) AbandonLapsed(ctx context.Context) error {
+	return e.config.Schema.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
+		for _, key := range c.Lapsed(e.config.Schema.Now()) {
+			c.Abandon(key, true)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,35 @@
+package sql
+
+import (
+	"slices"
+
+	"shoal/internal/sql/exec"
+	"shoal/internal/values/catalog"
+)
+
+// overlays is the transaction's writes as a statement found them, for one that runs a query for
+// each of its rows, and adds readings meanwhile.
+type overlays struct {
+	writes  writeSet
+	byTable map[catalog.TableID]exec.Changes
+}
+
+// ownChanges returns what the transaction did to a table before the statement.
+func (x *execution) ownChanges(table *catalog.Table) (_ exec.Changes, touched bool) {
+	o := x.overlays
+	if o == nil {
+		o = &overlays{writes: x.session.transaction.writes}
+	}
+	if !slices.Contains(o.writes.tables, table.ID) {
+		return exec.Changes{}, false
+	}
+	changes, known := o.byTable[table.ID]
+	if !known {
+		changes = o.writes.changes(table)
+		if o.byTable == nil {
+			o.byTable = map[catalog.TableID]exec.Changes{}
+		}
+		o.byTable[table.ID] = changes
+	}
+	return changes, true
+}

@@ -1,0 +1,242 @@
+package sql
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/sql/bind"
+	"shoal/internal/sql/exec"
+	"shoal/internal/sql/plan"
+	"shoal/internal/system/cpu"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
+)
+
+// keptRowBytes is what a kept row costs, besides its values.
+const keptRowBytes = 24
+
+// dependsOnlyOnInput reports whether a plan, which may be nil, gives the same for the same
+// rows of bind.InputTable and the same arguments, whenever it runs.
+func dependsOnlyOnInput(n plan.Node) bool {
+	if n == nil {
+		return true
+	}
+	traits := plan.NodeTraits(n)
+	only := !traits.Volatile && !traits.NeedsSession
+	plan.Visitor{Node: func(n plan.Node) {
+		switch n := n.(type) {
+		case *plan.Scan:
+			only = false
+		case *plan.Virtual:
+			only = only && n.Name == bind.InputTable
+		}
+	}}.WalkNode(n)
+	return only
+}
+
+// keptRows returns the result of one of the statement's bind.Change.Kept, which runs when it is first needed.
+func (x *execution) keptRows(position int) (rows [][]types.Value, err error) {
+	if rows, known := x.kept[position]; known {
+		return rows, nil
+	}
+	// Another of the statement's queries is under way.
+	defer func(outer exec.Env) { x.runEnv = outer }(x.runEnv)
+	err = x.query(x.change.kept[position], func(found [][]types.Value) error {
+		for _, row := range found {
+			if err := x.session.charge(keptRowBytes + footprint(row)); err != nil {
+				return err
+			}
+			rows = cpu.Append(rows, slices.Clone(row))
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if x.kept == nil {
+		x.kept = map[int][][]types.Value{}
+	}
+	x.kept[position] = rows
+	return rows, nil
+}
+
+// revise returns what the statement does, given what is known to be stored.
+func (c *change) revise(x *execution, proposed []*rowChange, stored storedRows) ([]*rowChange, error) {
+	for id, row := range stored {
+		if len(row) > len(c.Table.Columns) {
+			// A column has been added since the statement was planned.
+			return nil, errConflict()
+		} else if row != nil {
+			stored[id] = c.Table.Widen(row)
+		}
+	}
+	if c.Kind == bind.Insert {
+		return c.reviseInsert(x, proposed, stored)
+	}
+	if len(stored) == 0 {
+		return proposed, nil
+	}
+	var changes []*rowChange
+	var newest [][]types.Value
+	for _, r := range proposed {
+		if row, known := stored[r.oldID]; !known || row != nil && slices.Equal(row, r.old) {
+			changes = append(changes, r)
+		} else if row != nil {
+			newest = append(newest, row)
+		}
+	}
+	changes, err := c.withRevisions(x, changes, c.Kind, newest)
+	return changes, cmp.Or(err, c.checkMoves(x, changes, stored))
+}
+
+// checkMoves fails if a row moves to a key that another has, and keeps.
+func (c *change) checkMoves(x *execution, changes []*rowChange, stored storedRows) error {
+	if len(stored) == 0 {
+		return nil
+	}
+	freed := make(map[rowID]bool, len(changes))
+	for _, r := range changes {
+		freed[r.oldID] = true
+	}
+	for _, r := range changes {
+		if r.moves() && stored[r.newID] != nil && !freed[r.newID] {
+			return c.errDuplicate(x, r.new)
+		}
+	}
+	return nil
+}
+
+func (c *change) reviseInsert(x *execution, proposed []*rowChange, stored storedRows) ([]*rowChange, error) {
+	if len(stored) == 0 && c.OnConflict == bind.ConflictFails {
+		return proposed, c.addReturning(x, proposed)
+	}
+	var changes []*rowChange
+	var pairs [][]types.Value
+	positions := make(map[rowID]int, len(proposed))
+	for i, r := range proposed {
+		_, seen := positions[r.newID]
+		switch taken := stored[r.newID]; {
+		case taken == nil && !seen:
+			changes = append(changes, r)
+		case c.OnConflict == bind.ConflictFails:
+			return nil, c.errDuplicate(x, r.new)
+		case c.OnConflict == bind.DoUpdate && seen:
+			return nil, sqlstate.Errorf(pgerrcode.CardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time")
+		case c.OnConflict == bind.DoUpdate:
+			pairs = append(pairs, slices.Concat(taken, r.new))
+		}
+		positions[r.newID] = i
+	}
+	inserted := len(changes)
+	changes, err := c.withRevisions(x, changes, bind.Update, pairs)
+	if err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(changes[inserted:], func(r *rowChange) bool { return r.moves() }) {
+		return nil, sqlstate.NotSupported("changing the primary key in ON CONFLICT DO UPDATE")
+	}
+	if c.returns && len(pairs) > 0 {
+		// Clients pair what is returned with what they sent, by position.
+		slices.SortFunc(changes, func(a, b *rowChange) int { return positions[a.newID] - positions[b.newID] })
+	}
+	return changes, c.addReturning(x, changes)
+}
+
+// addReturning works out RETURNING for the changes that lack it, if the statement leaves that to the end.
+func (c *change) addReturning(x *execution, changes []*rowChange) error {
+	if c.returning == nil {
+		return nil
+	}
+	x.input = nil
+	for i, r := range changes {
+		if len(r.returning) == 0 {
+			x.input = cpu.Append(x.input, append(slices.Clip(r.new), types.NewInt(int64(i))))
+		}
+	}
+	if x.input == nil {
+		return nil
+	}
+	defer func() { x.input = nil }()
+	return x.query(c.returning, func(rows [][]types.Value) error {
+		for _, row := range rows {
+			if err := x.session.charge(footprint(row[1:])); err != nil {
+				return err
+			}
+			changes[row[0].Int()].returning = slices.Clone(row[1:])
+		}
+		return nil
+	})
+}
+
+// withRevisions appends to changes those that the revision makes of its input.
+func (c *change) withRevisions(x *execution, changes []*rowChange, kind bind.ChangeKind, input [][]types.Value) ([]*rowChange, error) {
+	if len(input) == 0 {
+		return changes, nil
+	}
+	batch := c.newBatch(x, kind)
+	x.input, batch.changes, batch.payer, batch.keepsOld = input, changes, nil, true
+	err := x.query(c.revision, batch.add)
+	return batch.changes, err
+}
+
+// findTaken returns the rows that the transaction sees under the changes' new keys.
+func (c *change) findTaken(x *execution, changes []*rowChange) (storedRows, error) {
+	stored := storedRows{}
+	if c.Table.HasHiddenKey() {
+		return stored, nil
+	}
+	key, fixed := c.Table.PrimaryKey, fixedKeyParts(c.Table)
+	wanted := map[rowID]bool{}
+	lines := map[[catalog.DeviceKeyLength - 1]types.Value][][]types.Value{}
+	task := cpu.From(x.ctx)
+	for _, r := range changes {
+		if err := task.Yield(); err != nil {
+			return nil, err
+		}
+		if !r.moves() {
+			continue
+		}
+		if row, changed := x.session.transaction.writes.row(r.newID); changed {
+			if row != nil {
+				stored[r.newID] = c.Table.Widen(row)
+			}
+			continue
+		}
+		var line [catalog.DeviceKeyLength - 1]types.Value
+		for i := range fixed {
+			line[i] = r.new[key[i]]
+		}
+		wanted[r.newID], lines[line] = true, append(lines[line], r.new)
+	}
+	for line, rows := range lines {
+		args := slices.Clone(line[:fixed])
+		for _, position := range key[fixed:] {
+			args = append(args, candidates(rows, position))
+		}
+		err := x.queryStored(c.lookup, args, func(found [][]types.Value) error {
+			for _, row := range found {
+				if id := identify(c.Table, row); wanted[id] {
+					stored[id] = slices.Clone(row)
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return stored, nil
+}
+
+// candidates returns an array of the distinct values in one column of rows.
+func candidates(rows [][]types.Value, position int) types.Value {
+	values := plan.Map(rows, func(row []types.Value) types.Value { return row[position] })
+	if values[0].Kind() == types.KindArray {
+		return types.Null()
+	}
+	slices.SortFunc(values, types.Compare)
+	return types.NewArray(slices.CompactFunc(values, types.Equal))
+}

@@ -1,0 +1,337 @@
+package sql
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
+)
+
+const (
+	// A commit is taken to have died after pendingLease, and leasePerWrite more for each row or reading.
+	pendingLease, leasePerWrite = 30 * time.Second, 50 * time.Microsecond
+	// abandonWait is how long the client of a failed commit waits for it to be tidied away.
+	abandonWait = 100 * time.Millisecond
+)
+
+// saver stores a transaction's work. Definitions, rows and readings cannot share one atomic write, so
+// they go in an order in which nothing is destroyed until all that may replace it is stored:
+//
+//  1. The commit becomes pending in the catalog. Its new tables get ids but no names, and no other
+//     definition can come in the way of its own.
+//  2. Its rows are checked and held.
+//  3. Whatever its writes need of the definitions is stored, and then its readings.
+//  4. Its rows are committed, all at once.
+//  5. Its definitions are stored, all at once.
+//
+// Steps with nothing to do are left out.
+type saver struct {
+	*transaction
+	session *Session
+	config  *Config
+	// draft is the definitions that are not stored yet, and pending the commit's key in the catalog, or 0.
+	draft   catalog.Draft
+	pending uint64
+	// fresh lists the pending tables. Nobody else can see what is written to them.
+	fresh []catalog.TableID
+	// saved names the parts that others can see already. rowsMayBeSaved is set from step 4 on.
+	saved          []string
+	rowsMayBeSaved bool
+	rejections     []backend.Rejection
+}
+
+// save stores the transaction's work, and uses it up. It succeeds only if the tables outlast it.
+func (s *Session) save(ctx context.Context) error {
+	v := &saver{transaction: &s.transaction, session: s, config: &s.engine.config}
+	if v.catalog != nil {
+		if err := v.begin(ctx); err != nil {
+			return v.fail(ctx, err)
+		}
+	}
+	if err := v.saveWrites(ctx); err != nil {
+		return v.fail(ctx, err)
+	}
+	if v.pending != 0 {
+		// Nothing but a fault may stop a commit that has come this far.
+		ctx = backend.WithArrival(context.WithoutCancel(ctx), arrival(time.Now()))
+		if err := v.saveDefinitions(ctx); err != nil {
+			return v.fail(ctx, err)
+		}
+	}
+	if err := v.finish(ctx); err != nil {
+		return partly("the transaction was saved", err)
+	}
+	return v.reportRejections()
+}
+
+// changeCatalog stores an edit, if the session may still do all that its transaction did.
+func (v *saver) changeCatalog(ctx context.Context, edit func(*catalog.Catalog) error) error {
+	return awaitClaims(ctx, func() error {
+		return v.config.Schema.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
+			if err := cmp.Or(v.session.authorize(c, v.role), backend.CheckTables(c, v.writes.tables...), checkUnclaimed(c, v.draft)); err != nil {
+				return err
+			}
+			return edit(c)
+		})
+	})
+}
+
+// begin takes the first step. If the transaction has nothing but definitions, that stores them.
+func (v *saver) begin(ctx context.Context) (err error) {
+	v.draft = v.definitions.draft()
+	v.writes.discard(func(id catalog.TableID) bool {
+		return v.catalog.TableByID(id) == nil && (id >= catalog.FirstPrivateID || v.base.TableByID(id) != nil)
+	})
+	if err := v.deleteEmptied(ctx); err != nil {
+		return err
+	}
+	if v.writes.empty() {
+		return v.changeCatalog(ctx, func(c *catalog.Catalog) error {
+			return applyDraft(c, v.draft.Renumbered(v.draft.IssueIDs(c)), v.config.Schema.Now())
+		})
+	}
+	subjects := v.draft.Subjects()
+	if len(subjects) == 0 {
+		return nil
+	}
+	var ids map[catalog.TableID]catalog.TableID
+	lease := pendingLease + time.Duration(len(v.writes.log)+len(v.writes.readings))*leasePerWrite
+	key, precious := rand.Uint64()|1, v.precious()
+	err = v.changeCatalog(ctx, func(c *catalog.Catalog) error {
+		now := v.config.Schema.Now()
+		ids = v.draft.IssueIDs(c)
+		numbered, p := v.draft.Renumbered(ids), catalog.Pending{Subjects: subjects, Until: now + lease.Microseconds()}
+		if err := applyDraft(c.Clone(), numbered, now); err != nil {
+			return err
+		}
+		for _, private := range precious {
+			p.Precious = append(p.Precious, ids[private])
+		}
+		v.pending, v.fresh = key, slices.Collect(maps.Values(ids))
+		c.AddPending(key, p, numbered, v.fresh)
+		return nil
+	})
+	if err != nil {
+		return unseen(err)
+	}
+	v.draft = v.draft.Renumbered(ids)
+	v.writes.renumber(ids)
+	return nil
+}
+
+// destroysRows reports whether the transaction deletes or changes a stored row.
+func (v *saver) destroysRows() bool {
+	return slices.ContainsFunc(v.writes.log, func(m backend.Mutation) bool { return m.Old != nil })
+}
+
+// precious lists the new tables whose contents must outlive a failure of the last step.
+func (v *saver) precious() []catalog.TableID {
+	if !v.destroysRows() {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(v.writes.tables), func(id catalog.TableID) bool { return id < catalog.FirstPrivateID })
+}
+
+// unseen returns the error of a step that nobody can see, whatever its outcome.
+func unseen(err error) error {
+	if !sqlstate.Is(err, sqlstate.OutcomeUnknown) {
+		return err
+	}
+	failure := sqlstate.Errorf(sqlstate.Conflict, "could not commit, because a step that prepares for it was cut short")
+	failure.Detail, failure.Hint = sqlstate.From(err).Message, retryHint
+	return failure
+}
+
+// note records the outcome of a write to some tables, and returns the error to report.
+func (v *saver) note(part string, tables []catalog.TableID, err error) error {
+	switch {
+	case !slices.ContainsFunc(tables, func(id catalog.TableID) bool { return !slices.Contains(v.fresh, id) }):
+		return unseen(err)
+	case err == nil:
+		v.saved = append(v.saved, part)
+	}
+	return err
+}
+
+// saveWrites takes the steps from the second to the fourth.
+func (v *saver) saveWrites(ctx context.Context) error {
+	var needed catalog.Draft
+	var third func() error
+	if v.pending != 0 {
+		needed, v.draft = v.draft.Split(v.widened(), len(v.writes.readings) > 0, v.config.Schema.Now())
+	}
+	if defines := v.pending != 0 && len(needed.Subjects()) > 0; defines || len(v.writes.readings) > 0 {
+		third = func() error {
+			if defines {
+				if err := v.saveNeeded(ctx, needed); err != nil {
+					return err
+				}
+			}
+			return v.saveReadings(ctx)
+		}
+	}
+	if len(v.writes.log) == 0 {
+		if third == nil {
+			return nil
+		}
+		return third()
+	}
+	err := v.session.engine.saveRows(ctx, third, func(newest storedRows, _ bool) ([]backend.Mutation, error) { return v.mutations(ctx, newest) })
+	v.rowsMayBeSaved = err == nil || sqlstate.Is(err, sqlstate.OutcomeUnknown)
+	if v.pending == 0 && err == nil {
+		return nil
+	}
+	return v.note("rows", backend.TablesChangedBy(v.writes.log), err)
+}
+
+// widened lists the tables that get rows with columns which the transaction added.
+func (v *saver) widened() (tables []catalog.TableID) {
+	for _, id := range v.writes.tables {
+		old := v.draft.Base.TableByID(id)
+		if old != nil && slices.ContainsFunc(v.writes.log, func(m backend.Mutation) bool { return m.Table == id && len(m.New) > len(old.Columns) }) {
+			tables = append(tables, id)
+		}
+	}
+	return tables
+}
+
+var errLapsed = sqlstate.Errorf(sqlstate.Conflict, "the commit took so long that it was taken to have died")
+
+func (v *saver) saveNeeded(ctx context.Context, needed catalog.Draft) error {
+	err := v.config.Schema.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
+		if c.Pending[v.pending] == nil {
+			return errLapsed
+		}
+		return applyDraft(c, needed, v.config.Schema.Now())
+	})
+	if err == nil {
+		v.saved = append(v.saved, "new columns or longer limits")
+	}
+	return err
+}
+
+func (v *saver) saveReadings(ctx context.Context) (err error) {
+	if len(v.writes.readings) == 0 {
+		return nil
+	}
+	v.rejections, err = v.config.Writer.WriteReadings(ctx, v.writes.readings)
+	if v.pending == 0 && len(v.writes.log) == 0 {
+		return err
+	}
+	if err := v.note("readings", backend.TablesOf(nil, v.writes.readings), err); err != nil {
+		return err
+	}
+	if refused := backend.CountRefused(v.rejections); refused > 0 && (v.pending != 0 || v.destroysRows()) {
+		return sqlstate.Errorf(pgerrcode.OutOfMemory, "%d readings were of new sensors that a node has no memory for, so the commit went no further", refused)
+	}
+	return nil
+}
+
+func (v *saver) saveDefinitions(ctx context.Context) error {
+	return v.config.Schema.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
+		if c.Pending[v.pending] == nil {
+			return errLapsed
+		}
+		delete(c.Pending, v.pending)
+		return applyDraft(c, v.draft, v.config.Schema.Now())
+	})
+}
+
+// fail ends a commit that could not take a step, and returns an error that says what it leaves.
+func (v *saver) fail(ctx context.Context, err error) error {
+	if len(v.saved) > 0 {
+		err = partly("the transaction's "+strings.Join(v.saved, " and ")+" were saved", err)
+	}
+	if v.pending == 0 {
+		return err
+	}
+	done := make(chan struct{})
+	schema, key, keeps := v.config.Schema, v.pending, v.rowsMayBeSaved && sqlstate.Is(err, sqlstate.OutcomeUnknown)
+	go func() {
+		defer close(done)
+		// If this fails, the commit lapses.
+		_ = schema.ChangeCatalog(backend.WithArrival(context.Background(), arrival(time.Now())), func(c *catalog.Catalog) error {
+			if c.Pending[key] == nil {
+				return errLapsed
+			}
+			c.Abandon(key, keeps)
+			return nil
+		})
+	}()
+	v.session.Pause()
+	select {
+	case <-done:
+	case <-ctx.Done():
+	case <-time.After(abandonWait):
+	}
+	if keeps && len(v.fresh) > 0 && v.destroysRows() {
+		told := *sqlstate.From(err)
+		told.Hint = "If its definitions were not saved, what it wrote to its new tables is kept in tables whose names start with unfinished_."
+		return &told
+	}
+	return err
+}
+
+// finish follows the last step.
+func (v *saver) finish(ctx context.Context) error {
+	tables := slices.DeleteFunc(slices.Clone(v.writes.tables), func(id catalog.TableID) bool { return id == catalog.SequenceTable })
+	if len(tables) < 2 && (v.pending == 0 || len(v.rejections) == 0) {
+		return nil
+	}
+	// A drop does not wait for commits, so readers may have seen it before the other tables' rows.
+	snapshot, err := v.config.Reader.Snapshot(ctx)
+	if err == nil {
+		err = backend.CheckTables(snapshot.Catalog, tables...)
+	}
+	if err != nil || len(v.rejections) == 0 {
+		return err
+	}
+	holdsRejected := func(id catalog.TableID) bool {
+		table := snapshot.Catalog.TableByID(id)
+		return table != nil && table.Kind != catalog.SeriesTable && snapshot.Catalog.Owner(table) != nil
+	}
+	if !slices.ContainsFunc(slices.Concat(tables, v.fresh), holdsRejected) {
+		return nil
+	}
+	// The later steps may have removed the rows that keep the rejected readings.
+	lines := map[int32]bool{}
+	for _, r := range v.rejections {
+		lines[r.Line] = r.Reason != backend.RejectedNoRoom
+	}
+	_, err = v.config.Writer.WriteReadings(ctx, slices.DeleteFunc(slices.Clone(v.writes.readings), func(r backend.Reading) bool { return !lines[r.Line] }))
+	return err
+}
+
+func (v *saver) reportRejections() error {
+	var outcome readingsOutcome
+	outcome.add(len(v.writes.readings), v.rejections)
+	err := outcome.err("reading")
+	if err == nil || v.pending == 0 && len(v.writes.log) == 0 {
+		return err
+	}
+	// The client must not take this for a rollback, and run the transaction again.
+	told := sqlstate.From(err)
+	if len(v.writes.log) > 0 {
+		told.Message = "the transaction's rows were saved; " + told.Message
+	} else {
+		told.Message = "the transaction's definitions were saved; " + told.Message
+	}
+	return told
+}
+
+// partly returns the error of work that failed after some of it was saved, if any was.
+func partly(saved string, err error) error {
+	if saved == "" {
+		return err
+	}
+	return sqlstate.Errorf(sqlstate.OutcomeUnknown, "%s, and then: %v", saved, sqlstate.From(err))
+}
