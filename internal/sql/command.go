@@ -69,12 +69,18 @@ func (p *planner) planPrepare(node *pg.PrepareStmt) error {
 		}
 		declared = append(declared, named)
 	}
-	text, err := parse.Deparse(node.Query)
+	// The tree's offsets are into this very text, which the plan outlives.
+	written, parameters := strings.Clone(p.source.Text), p.source.Parameters
+	p.needs = bind.NeedsCatalog
 	p.run = func(x *execution) (string, error) {
-		_, err := x.session.prepare(x.ctx, node.Name, text, declared)
+		text, err := bind.Prepared(x.catalog, &parse.Statement{Text: written, Parameters: parameters}, node, declared, x.evaluate)
+		if err != nil {
+			return "", err
+		}
+		_, err = x.session.prepare(x.ctx, node.Name, text, declared)
 		return "PREPARE", withoutPosition(err)
 	}
-	return err
+	return nil
 }
 
 // withoutPosition is for errors in a text that the client has not seen.

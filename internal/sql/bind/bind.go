@@ -78,11 +78,15 @@ func Bind(c *catalog.Catalog, source *parse.Statement, tree *pg.Node, declared [
 	defer catch(&err)
 	b := newBinder(c, source)
 	b.varied = varied
-	if source.Parameters > maxParameters {
+	return b.bind(tree, declared), nil
+}
+
+func (b *binder) bind(tree *pg.Node, declared []types.Type) *Statement {
+	if b.source.Parameters > maxParameters {
 		b.fail(nowhere, sqlstate.PastLimit, "a statement can have at most %d parameters", maxParameters)
 	}
 	b.statement.Parameters = slices.Clone(declared)
-	for len(b.statement.Parameters) < source.Parameters {
+	for len(b.statement.Parameters) < b.source.Parameters {
 		b.statement.Parameters = append(b.statement.Parameters, types.Unknown)
 	}
 	switch node := tree.Node.(type) {
@@ -105,7 +109,7 @@ func Bind(c *catalog.Catalog, source *parse.Statement, tree *pg.Node, declared [
 	if change := b.statement.Change; change != nil {
 		b.statement.Relations = append(b.statement.Relations, change.Table.Name)
 	}
-	return b.statement, nil
+	return b.statement
 }
 
 // binder holds the state of one binding. Its methods report errors by panicking
@@ -125,6 +129,8 @@ type binder struct {
 	views []string
 	// uses collects the relations that source itself names, for View.Uses.
 	uses map[string]int
+	// quoted collects the strings of a definition by their offsets. It is nil for any other statement.
+	quoted map[int32]quotedLiteral
 
 	// columns is indexed by plan.ColumnID.
 	columns []columnInfo

@@ -84,6 +84,9 @@ func (b *binder) resolveCall(node *pg.FuncCall, s *scope) (*builtin.Function, []
 	}
 	// A call of a type's name is a cast.
 	if wanted, isType := types.Named(name); err != nil && isType && len(args) == 1 && wanted != types.Unknown {
+		if args[0].ResultType() == types.Unknown && wanted.Category() == types.DateTimeCategory {
+			args[0] = b.coerce(at, args[0], wanted, builtin.Explicit)
+		}
 		f, err = builtin.Cast(builtin.KnownType(args[0].ResultType()), wanted, builtin.Explicit)
 	}
 	b.check(at, err)

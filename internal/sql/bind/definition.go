@@ -1,22 +1,31 @@
 package bind
 
 import (
+	"fmt"
 	"strings"
 
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"shoal/internal/sql/parse"
+	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/types"
 )
 
-// Column returns a column of the given name and type, with a default that may be nil.
-func Column(source *parse.Statement, name string, typeName *pg.TypeName, value *pg.Node) (c catalog.Column, err error) {
+// newDefiner returns a binder for a statement of which a part is kept as text.
+func newDefiner(c *catalog.Catalog, source *parse.Statement) *binder {
+	b := newBinder(c, source)
+	b.quoted = map[int32]quotedLiteral{}
+	return b
+}
+
+// Column returns a column of the given type. Its default is one of its constraints, or nil.
+func Column(source *parse.Statement, node *pg.ColumnDef, typeName *pg.TypeName, value *pg.Constraint, evaluate Evaluate) (c catalog.Column, err error) {
 	defer catch(&err)
-	b := newBinder(nil, source)
-	c.Name = name
+	b := newDefiner(nil, source)
+	c.Name = node.Colname
 	c.Type, c.Modifiers = b.typeName(typeName)
 	if category := c.Type.Category(); category == types.PseudoCategory || category == types.UnknownCategory {
 		b.refuse(typeName.Location, "a column of type %s", c.Type)
@@ -25,17 +34,16 @@ func Column(source *parse.Statement, name string, typeName *pg.TypeName, value *
 	if value == nil {
 		return c, nil
 	}
-	b.storedValue(value, c, newScope(nil, namespace{}, clause{name: defaultClause}))
+	b.storedValue(value.RawExpr, c, newScope(nil, namespace{}, clause{name: defaultClause}))
 	if b.statement.Role > catalog.ReadRole {
-		b.refuse(parse.Location(value), "an administrative function in a default")
+		b.refuse(parse.Location(value.RawExpr), "an administrative function in a default")
 	}
-	query := &pg.SelectStmt{
-		TargetList: []*pg.Node{pg.MakeResTargetNodeWithVal(value, 0)},
-		Op:         pg.SetOperation_SETOP_NONE, LimitOption: pg.LimitOption_LIMIT_OPTION_DEFAULT,
-	}
-	written, err := parse.Deparse(&pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}})
-	c.Default = strings.TrimPrefix(written, "SELECT ")
-	return c, err
+	excerpt, err := source.Default(node, value)
+	b.check(nowhere, err)
+	c.Default = b.keptText(excerpt, evaluate)
+	// The text must be within the limits for one that is read back.
+	b.defaultValue(c)
+	return c, nil
 }
 
 // Missing returns a query for the value that a new column has in the existing rows.
@@ -46,18 +54,37 @@ func Missing(c catalog.Column) (_ plan.Node, err error) {
 	if b.volatile > 0 {
 		b.refuse(nowhere, "adding a column with a volatile default")
 	}
-	return &plan.Values{Columns: []plan.Column{b.newColumn(c.Type)}, Rows: [][]plan.Expr{{value}}}, nil
+	return b.oneValue(value), nil
 }
 
 // View returns the definition of a view, without its id.
-func View(c *catalog.Catalog, source *parse.Statement, node *pg.ViewStmt) (_ *catalog.View, err error) {
+func View(c *catalog.Catalog, source *parse.Statement, node *pg.ViewStmt, evaluate Evaluate) (_ *catalog.View, err error) {
 	defer catch(&err)
-	b, name := newBinder(c, source), node.View.Relname
+	b, name := newDefiner(c, source), node.View.Relname
 	b.views, b.widths = []string{name}, b.seenColumns(node.Options)
 	r := b.finish(b.query(node.Query.GetSelectStmt(), nil))
 	view := &catalog.View{Name: name, Columns: describe(b.rename(nowhere, "view", name, r.columns, node.Aliases)), Uses: b.uses}
-	view.Query, err = parse.Deparse(node.Query)
+	excerpt, err := source.Body()
+	b.check(nowhere, err)
+	view.Query = b.keptText(excerpt, evaluate)
+	// The parser makes this WITH, which is nowhere in the text, for CREATE RECURSIVE VIEW.
+	if with := node.Query.GetSelectStmt().WithClause; with != nil && with.Location == nowhere {
+		own, columns := pgcatalog.QuoteIdentifier(name), strings.Join(plan.Map(parse.Names(node.Aliases), pgcatalog.QuoteIdentifier), ", ")
+		view.Query = fmt.Sprintf("WITH RECURSIVE %s (%s) AS (%s) SELECT %[2]s FROM %[1]s", own, columns, view.Query)
+	}
+	// The text must be within the limits for one that is read back.
+	_, err = parse.One(view.Query)
 	return view, err
+}
+
+// Prepared returns the text of the statement in PREPARE.
+func Prepared(c *catalog.Catalog, source *parse.Statement, node *pg.PrepareStmt, declared []types.Type, evaluate Evaluate) (_ string, err error) {
+	defer catch(&err)
+	b := newDefiner(c, source)
+	b.bind(node.Query, declared)
+	excerpt, err := source.Body()
+	b.check(nowhere, err)
+	return b.keptText(excerpt, evaluate), nil
 }
 
 // seenColumns returns the widths that a view's options give its relations.

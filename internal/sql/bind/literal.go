@@ -292,6 +292,9 @@ func (b *binder) settle(p *pending, wanted types.Type) plan.Expr {
 		wanted = p.Type
 	}
 	input := b.castFunction(p.at, types.Unknown, wanted, builtin.Explicit)
+	if quoted {
+		b.noteLiteral(p, input)
+	}
 	// Times differ from one run of a query to the next wherever they are written.
 	varies := wanted.Category() == types.DateTimeCategory || p.clause.name != windowDefinitionClause && slices.Contains(b.varied, p.literal)
 	if p.literal >= 0 && (p.clause.lifts || varies) {

@@ -95,7 +95,7 @@ func (e *editor) column(node *pg.ColumnDef) (c catalog.Column, isKey bool, err e
 	if names := parse.Names(node.CollClause.GetCollname()); len(names) > 0 && names[len(names)-1] != "C" {
 		return c, false, sqlstate.NotSupported("collation %q", names[len(names)-1])
 	}
-	var value *pg.Node
+	var value *pg.Constraint
 	notNull := false
 	typeName, sequence := serial(node.TypeName)
 	for _, item := range node.Constraints {
@@ -104,7 +104,7 @@ func (e *editor) column(node *pg.ColumnDef) (c catalog.Column, isKey bool, err e
 		case pg.ConstrType_CONSTR_NOTNULL:
 			notNull = true
 		case pg.ConstrType_CONSTR_DEFAULT:
-			value = constraint.RawExpr
+			value = constraint
 		case pg.ConstrType_CONSTR_PRIMARY:
 			isKey = true
 		case pg.ConstrType_CONSTR_IDENTITY:
@@ -115,7 +115,7 @@ func (e *editor) column(node *pg.ColumnDef) (c catalog.Column, isKey bool, err e
 			return c, false, errConstraint(constraint)
 		}
 	}
-	c, err = bind.Column(e.Source, node.Colname, typeName, value)
+	c, err = bind.Column(e.Source, node, typeName, value, e.Evaluate)
 	c.NotNull, c.Sequence = notNull || sequence != nil, sequence
 	return c, isKey, cmp.Or(err, checkSequence(c))
 }

@@ -27,7 +27,7 @@ func (e *editor) createView(node *pg.ViewStmt) error {
 	if e.exists(name) && (replaced == nil || !node.Replace) {
 		return errExists(name)
 	}
-	view, err := bind.View(e.catalog, e.Source, node)
+	view, err := bind.View(e.catalog, e.Source, node, e.Evaluate)
 	if err != nil {
 		return err
 	}

@@ -33,7 +33,7 @@ func tiedFleet(t *testing.T) *sqltest.Cluster {
 	c.Session(t).Must(`
 		INSERT INTO equipment SELECT 'p', 'l', 'd' || d, 'm' || d % 2 FROM generate_series(1, 6) d;
 		INSERT INTO work_orders SELECT 'p', 'l', 'd' || d, d, 's' || d, 1, to_timestamp(d) FROM generate_series(1, 6) d;
-		INSERT INTO readings SELECT 'p', 'l', 'd' || d, 'v', to_timestamp(d), (ARRAY[1e40, 1e20, 1, -1e40, -1e20, 3])[d] FROM generate_series(1, 6) d;
+		INSERT INTO readings SELECT 'p', 'l', 'd' || d, 'v', to_timestamp(d), (ARRAY[1e40, 1e20, -1e20, -1e40, 1, 3])[d] FROM generate_series(1, 6) d;
 		CREATE VIEW sums AS SELECT line, sum(value) AS total FROM readings GROUP BY line;
 		CREATE VIEW urgent AS SELECT * FROM work_orders ORDER BY priority LIMIT 3;
 		CREATE VIEW nested AS WITH u AS (SELECT * FROM work_orders ORDER BY priority LIMIT 3) SELECT id FROM u`)

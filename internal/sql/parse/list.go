@@ -91,7 +91,7 @@ func (s *Statement) scanList(text string, start int) (end int, kind LiteralKind)
 }
 
 // opensList reports whether the shape ends in IN and a bracket. Only statements that are bound as they
-// stand qualify: a view or a prepared statement is kept as the text of its tree.
+// stand qualify: a view or a prepared statement is kept as an Excerpt.
 func (s *Statement) opensList() bool {
 	const space = " \t\r\n"
 	before, found := bytes.CutSuffix(bytes.TrimRight(s.Shape, space), []byte("("))

@@ -20,7 +20,6 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"github.com/pganalyze/pg_query_go/v6/parser"
-	"google.golang.org/protobuf/proto"
 
 	"shoal/internal/values/sqlstate"
 )
@@ -33,7 +32,6 @@ const (
 	// a tree to a leaf. A chain of 50,000 overflows an 8 MB stack.
 	MaxChainTokens = 8000
 
-	maxDeparseDepth = 500
 	// maxOperatorWork is what a run of MaxChainTokens operator characters costs.
 	maxOperatorWork = MaxChainTokens * MaxChainTokens
 )
@@ -60,25 +58,6 @@ func (s *Statement) Parse() (*pg.Node, error) {
 func One(text string) (*pg.Node, error) {
 	s := Statement{Text: text, Shape: []byte(text)}
 	return s.Parse()
-}
-
-// Deparse returns the text of a statement's tree.
-func Deparse(tree *pg.Node) (string, error) {
-	// An empty result carries the version that the deparser insists on.
-	result, err := pg.Parse("")
-	if err != nil {
-		return "", err
-	}
-	result.Stmts = []*pg.RawStmt{{Stmt: tree}}
-	encoded, err := proto.Marshal(result)
-	if err != nil {
-		return "", err
-	}
-	// The deparser recurses in C too, with larger frames than the parser's.
-	if (proto.UnmarshalOptions{RecursionLimit: maxDeparseDepth}).Unmarshal(encoded, &pg.ParseResult{}) != nil {
-		return "", sqlstate.Errorf(sqlstate.PastLimit, "definition is too deeply nested")
-	}
-	return parser.DeparseFromProtobuf(encoded)
 }
 
 // Position converts a byte offset into text to the position that errors report.

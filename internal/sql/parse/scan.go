@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"shoal/internal/system/cpu"
 )
 
@@ -24,6 +26,8 @@ type Statement struct {
 	Parameters int
 
 	pacer cpu.Pacer
+	// tokens is nil until an Excerpt needs them.
+	tokens []*pg.ScanToken
 }
 
 // Literal is a constant as it is written.
@@ -83,7 +87,7 @@ func (s *Statement) Release() {
 	if cap(s.Literals) <= maxSpareLiterals {
 		clear(s.Literals[:cap(s.Literals)])
 	}
-	s.Text = ""
+	s.Text, s.tokens = "", nil
 	if cap(s.Shape) > maxKeptShape || cap(s.Literals) > maxKeptLiterals {
 		if cap(s.Shape) <= maxSpareShape && cap(s.Literals) <= maxSpareLiterals {
 			spareStatements.Put(&Statement{Shape: s.Shape[:0], Literals: s.Literals[:0]})
@@ -122,7 +126,7 @@ func (s *Statement) Redacted() string {
 func (s *Statement) Scan(text string, from int) (next int, found bool) {
 	s.Offset = SkipEmpty(text, from)
 	s.Shape, s.Literals, s.Parameters, s.pacer = s.Shape[:0], s.Literals[:0], 0, cpu.Pacer{}
-	text = text[s.Offset:]
+	text, s.tokens = text[s.Offset:], nil
 	copied, i := 0, 0
 	for i < len(text) && text[i] != ';' {
 		// No token that began before boundary reaches past it.

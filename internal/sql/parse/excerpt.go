@@ -1,0 +1,118 @@
+package parse
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
+
+// Excerpt is a part of a statement that is kept as the user wrote it, such as a view's query.
+// The library's deparser is no substitute, because it drops brackets and quotes that matter.
+type Excerpt struct {
+	text string
+	// tokens ends with the first that is not in the excerpt. Only their starts are reliable.
+	tokens []*pg.ScanToken
+}
+
+// scanTokens returns the statement's tokens, and one more for its end. It must have no lists.
+func (s *Statement) scanTokens() ([]*pg.ScanToken, error) {
+	if s.tokens == nil {
+		scanned, err := pg.Scan(s.Text)
+		if err != nil {
+			return nil, s.translate(err, s.Text)
+		}
+		s.tokens = append(scanned.Tokens, &pg.ScanToken{Start: int32(len(s.Text))})
+	}
+	return s.tokens, nil
+}
+
+// Body returns the query of CREATE VIEW or of PREPARE.
+func (s *Statement) Body() (Excerpt, error) {
+	tokens, err := s.scanTokens()
+	if err != nil {
+		return Excerpt{}, err
+	}
+	tokens = after(tokens, pg.Token_AS)
+	return Excerpt{s.Text, tokens[:1+end(tokens, func(t *pg.ScanToken) bool { return t.Token == ';' })]}.trimmed(), nil
+}
+
+// Default returns the expression of a column's DEFAULT, without brackets around the whole.
+func (s *Statement) Default(column *pg.ColumnDef, constraint *pg.Constraint) (Excerpt, error) {
+	tokens, err := s.scanTokens()
+	if err != nil {
+		return Excerpt{}, err
+	}
+	first, _ := slices.BinarySearchFunc(tokens, constraint.Location, func(t *pg.ScanToken, at int32) int { return cmp.Compare(t.Start, at) })
+	tokens = after(tokens[first:], pg.Token_DEFAULT)
+	e := Excerpt{s.Text, tokens[:1+end(tokens, func(t *pg.ScanToken) bool {
+		return t.Token == ',' || t.Token == ';' || t.Start == column.CollClause.GetLocation() ||
+			slices.ContainsFunc(column.Constraints, func(next *pg.Node) bool { return t.Start == next.GetConstraint().Location })
+	})]}.trimmed()
+	for e.tokens[0].Token == '(' && end(e.tokens[1:], func(*pg.ScanToken) bool { return false }) == len(e.tokens)-3 {
+		e = Excerpt{s.Text, e.tokens[1 : len(e.tokens)-1]}.trimmed()
+	}
+	return e, nil
+}
+
+// after returns the tokens that follow a keyword outside of brackets. After a dot, any keyword is a name.
+func after(tokens []*pg.ScanToken, keyword pg.Token) []*pg.ScanToken {
+	dotted := false
+	return tokens[1+end(tokens, func(t *pg.ScanToken) bool {
+		found := t.Token == keyword && !dotted
+		dotted = t.Token == '.' || dotted && isComment(t)
+		return found
+	}):]
+}
+
+// end returns the position of the first token outside of brackets that passes a test or closes a
+// bracket, or else of the last.
+func end(tokens []*pg.ScanToken, test func(*pg.ScanToken) bool) int {
+	depth := 0
+	for i, t := range tokens {
+		if depth == 0 && test(t) {
+			return i
+		}
+		switch t.Token {
+		case '(', '[':
+			depth++
+		case ')', ']':
+			depth--
+		default:
+		}
+		if depth < 0 {
+			return i
+		}
+	}
+	return len(tokens) - 1
+}
+
+func isComment(t *pg.ScanToken) bool {
+	return t.Token == pg.Token_SQL_COMMENT || t.Token == pg.Token_C_COMMENT
+}
+
+// trimmed drops the comments at both ends, so that other text can follow on the same line.
+func (e Excerpt) trimmed() Excerpt {
+	for isComment(e.tokens[0]) {
+		e.tokens = e.tokens[1:]
+	}
+	for isComment(e.tokens[len(e.tokens)-2]) {
+		e.tokens = e.tokens[:len(e.tokens)-1]
+	}
+	return e
+}
+
+// Text returns the excerpt, with the strings that start at some offsets given other values.
+func (e Excerpt) Text(values map[int32]string) string {
+	const space = " \t\r\n\f\v"
+	var out strings.Builder
+	for i, t := range e.tokens[:len(e.tokens)-1] {
+		written := e.text[t.Start:e.tokens[i+1].Start]
+		if value, ok := values[t.Start]; ok {
+			written = "'" + strings.ReplaceAll(value, "'", "''") + "'" + written[len(strings.TrimRight(written, space)):]
+		}
+		out.WriteString(written)
+	}
+	return strings.TrimRight(out.String(), space)
+}
