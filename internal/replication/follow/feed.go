@@ -77,10 +77,12 @@ type child struct {
 	heardAt time.Duration
 	// due is the feed's head at the child's last report. By the next, it should have that entry.
 	due uint64
-	// snapshot is set while the child loads it. It has pulled chunks, and has been sent sent, the last at sentAt.
+	// snapshot is set while the child loads it. It has pulled chunks, and has been sent sent. Either last rose at sentAt.
 	snapshot     *snapshot
 	pulled, sent int
 	sentAt       time.Duration
+	// resends counts the times that chunks were sent again.
+	resends int
 }
 
 func (f *feed) started() bool { return f.head.Range != nil }

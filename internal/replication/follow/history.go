@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// historyTimeout bounds the wait for a piece, and historyBackoff follows a failure.
+	// historyTimeout bounds the wait for a piece, and doubles with each that comes too late. historyBackoff follows a failure.
 	historyTimeout = 2 * time.Second
 	historyBackoff = 100 * time.Millisecond
 	// feederAttempts is how often a follower's feeder may lack a piece before a voter is asked. The
@@ -27,6 +27,8 @@ type historyPull struct {
 	working  bool
 	nextAt   time.Duration
 	failures int
+	// late counts the pieces that came after their request had timed out.
+	late int
 	// bytes is the size of all pieces so far.
 	bytes int64
 }
@@ -46,7 +48,7 @@ func (h *Host) tickHistory(f *feed) {
 	h.background(h.config.Scheduler.Go, func() { want = history.Want() }, func() {
 		p.working = false
 		if source := historySource(f, c); want != nil && source != 0 && !c.dropped {
-			p.number, p.nextAt = h.random.Uint64()|1, h.now+historyTimeout
+			p.number, p.nextAt = h.random.Uint64()|1, h.now+historyTimeout<<min(p.late, 8)
 			h.send(source, message{kind: kindWantHistory, rangeID: f.id, number: p.number, payload: want})
 		}
 	})
@@ -85,6 +87,9 @@ func (h *Host) handleHistory(f *feed, m *message) {
 	c := f.follower
 	p := &c.history
 	if p.number == 0 || p.number != m.number {
+		if m.flag {
+			p.late++
+		}
 		return
 	}
 	p.number, p.nextAt = 0, h.now+historyBackoff

@@ -20,7 +20,7 @@ const (
 	// The first jobs are shorter, so that sending starts early.
 	chunksPerJob = 8
 	// resendAfter is how long chunks count as on their way. They are far more often slow than lost, and
-	// sending them again slows them further.
+	// sending them again slows them further, so it doubles each time.
 	resendAfter = time.Second
 	// pullTimeout is how long a follower waits for a chunk before it asks again, and loadTimeout
 	// how long before it gives up.
@@ -171,9 +171,11 @@ func (h *Host) handlePull(f *feed, c *child, m *message) {
 	if s == nil || s.number != m.number || m.index > uint64(len(s.chunks)) {
 		return
 	}
-	c.pulled = max(c.pulled, int(m.index))
-	if m.flag && h.now-c.sentAt >= resendAfter {
-		c.sent = c.pulled
+	if int(m.index) > c.pulled {
+		c.pulled, c.sentAt = int(m.index), h.now
+	}
+	if m.flag && h.now-c.sentAt >= resendAfter<<c.resends {
+		c.sent, c.resends = c.pulled, c.resends+1
 	}
 	if s.whole && c.pulled == len(s.chunks) {
 		c.snapshot = nil

@@ -35,6 +35,8 @@ type cluster struct {
 	filter frameFilter
 	// lose picks single messages to drop, and leaves the rest of their frames.
 	lose func(from, to topology.NodeID, m message) bool
+	// link, unless it is nil, carries the bulk frames.
+	link *thinLink
 	// chaos is the share of frames that are lost, repeated and late, each.
 	chaos            float64
 	messages, frames int
@@ -134,9 +136,11 @@ func (p *process) runAfter(delay time.Duration, work func()) {
 	})
 }
 
-func (p *process) SendBulk(to topology.NodeID, frame []byte) { p.Send(to, frame) }
+func (p *process) SendBulk(to topology.NodeID, frame []byte) { p.send(to, frame, p.c.link) }
 
-func (p *process) Send(to topology.NodeID, frame []byte) {
+func (p *process) Send(to topology.NodeID, frame []byte) { p.send(to, frame, nil) }
+
+func (p *process) send(to topology.NodeID, frame []byte, link *thinLink) {
 	c, from := p.c, p.node.id
 	head, messages, err := decodeFrame(from, frame)
 	if err != nil {
@@ -152,8 +156,12 @@ func (p *process) Send(to topology.NodeID, frame []byte) {
 			frame = m.append(frame)
 		}
 	}
+	var queued time.Duration
+	if link != nil {
+		queued = link.delay(c.now, messages)
+	}
 	for again := true; again; again = c.chance(c.chaos) {
-		delay := 200*time.Microsecond + p.node.networkDelay
+		delay := 200*time.Microsecond + p.node.networkDelay + queued
 		if c.chance(c.chaos) {
 			delay += c.upTo(300 * time.Millisecond)
 		}

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// historyTimeout bounds the wait for a peer's answer, and historyBackoff follows
+	// historyTimeout bounds the wait for a peer's answer, unless the link is thin. historyBackoff follows
 	// a failure. The next request goes to another peer.
 	historyTimeout = 2 * time.Second
 	historyBackoff = 100 * time.Millisecond
@@ -133,7 +133,7 @@ func (t *historyTransfer) ask(p *historyPull, want []byte) {
 		t.endPull(p, false)
 		return
 	}
-	p.source, p.deadline = sources[(r.pullSource+int(r.id))%len(sources)].Node, h.now+historyTimeout
+	p.source, p.deadline = sources[(r.pullSource+int(r.id))%len(sources)].Node, h.now+h.bulk.patience(historyTimeout)
 	r.tell(p.source, message{kind: kindWantHistory, number: p.number, payload: append(keys.AppendSpan(nil, r.state.desc.Span), want...)})
 }
 

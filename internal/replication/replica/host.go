@@ -56,6 +56,7 @@ type Host struct {
 	sender      snapshotSender
 	receiver    snapshotReceiver
 	history     historyTransfer
+	bulk        bulkMeter
 	checkpoints checkpointer
 	trimmer     trimmer
 	shutdown    shutdown
@@ -188,6 +189,9 @@ func (h *Host) Receive(from topology.NodeID, frame []byte) {
 	h.post(func() {
 		h.inboxBytes.Add(-size)
 		if h.frames.receiveHeader(h.liveness.peer(from), &head) {
+			if isBulky(messages) && head.echo != 0 && head.seen.run == h.identity.run() {
+				h.bulk.note(h.now - head.echo)
+			}
 			for i := 0; i < len(messages) && !h.stopped; i++ {
 				h.handle(&messages[i])
 			}
@@ -217,6 +221,10 @@ func (h *Host) handle(m *message) {
 		h.receiver.handleOffer(m)
 	case kindChunk:
 		h.receiver.handleChunk(m)
+	case kindSent:
+		h.receiver.handleSent(m)
+	case kindWithdrawn:
+		h.receiver.handleWithdrawn(m)
 	case kindPull, kindDecline, kindInstalled:
 		h.sender.handleReply(m)
 	case kindWantHistory:
@@ -375,6 +383,7 @@ func (h *Host) tick() {
 		h.reviewAt = h.now + reviewInterval
 		h.liveness.review(h.ordered)
 		h.disk.review()
+		h.bulk.review()
 		h.trimmer.review()
 	}
 	h.liveness.tickLag(h.disk.syncingFor(h.now))

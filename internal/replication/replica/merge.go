@@ -200,6 +200,10 @@ func (r *replica) applyMergeStep(c *command) bool {
 		s.frozen = true
 	case c.kind == commandThaw && c.generation == s.desc.Generation:
 		h.locals.republish(func() { s.frozen = false; s.nextGeneration() }, r)
+		if r.leading != nil {
+			// The entries that came between the freeze and the thaw closed nothing.
+			r.leading.closing = s.closed
+		}
 	default:
 		return false
 	}

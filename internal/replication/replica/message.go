@@ -74,7 +74,7 @@ const (
 	// kindOffer offers snapshot number, whose state is payload. flag says that the state
 	// is frozen for a merge that was aborted.
 	kindOffer
-	// kindPull asks for chunk index of snapshot number.
+	// kindPull asks for chunk index of snapshot number. term, unless it is 0, is that of a kindSent which came without it.
 	kindPull
 	// kindChunk is chunk index of snapshot number. flag marks the end.
 	kindChunk
@@ -99,6 +99,11 @@ const (
 	kindLogEnd
 	// kindDiverged says that the sender has stopped, since it holds committed entries that the range has lost.
 	kindDiverged
+	// kindSent follows chunk index of snapshot number on the bulk lane, so a receiver that gets it first has
+	// lost the chunk. term counts the times that the chunk has been sent.
+	kindSent
+	// kindWithdrawn answers a pull of snapshot number, which the sender has given up.
+	kindWithdrawn
 )
 
 // message goes from one replica of a range to another.

@@ -37,7 +37,7 @@ func (rcv *snapshotReceiver) handleOffer(m *message) {
 	if i >= 0 && rcv.active[i].offer.number == m.number {
 		return
 	}
-	if i >= 0 && !rcv.active[i].busy && h.now >= rcv.active[i].heardAt+2*repeatAfter {
+	if i >= 0 && !rcv.active[i].busy && h.now >= rcv.active[i].heardAt+rcv.patience(rcv.active[i], 2*repeatAfter) {
 		// Its sender has gone quiet, and another has taken over.
 		rcv.end(rcv.active[i])
 		i = -1
@@ -136,13 +136,36 @@ func (rcv *snapshotReceiver) pull(s *incomingSnapshot) {
 	rcv.host.frames.send(s.offer.node, request)
 }
 
-func (rcv *snapshotReceiver) handleChunk(m *message) {
-	h := rcv.host
+// awaiting returns the snapshot that waits for the chunk which m names, or nil.
+func (rcv *snapshotReceiver) awaiting(m *message) *incomingSnapshot {
 	i := slices.IndexFunc(rcv.active, func(s *incomingSnapshot) bool { return s.offer.number == m.number })
 	if i < 0 || rcv.active[i].busy || rcv.active[i].next != m.index {
+		return nil
+	}
+	return rcv.active[i]
+}
+
+func (rcv *snapshotReceiver) handleSent(m *message) {
+	if rcv.awaiting(m) != nil {
+		again := m.reply(kindPull)
+		again.index, again.term = m.index, m.term
+		rcv.host.frames.send(m.node, again)
+	}
+}
+
+func (rcv *snapshotReceiver) handleWithdrawn(m *message) {
+	for _, s := range rcv.active {
+		if s.offer.number == m.number && !s.busy {
+			rcv.end(s)
+		}
+	}
+}
+
+func (rcv *snapshotReceiver) handleChunk(m *message) {
+	h, s := rcv.host, rcv.awaiting(m)
+	if s == nil {
 		return
 	}
-	s := rcv.active[i]
 	s.heardAt = h.now
 	s.next++
 	switch {
@@ -226,12 +249,20 @@ func (rcv *snapshotReceiver) install(s *incomingSnapshot) {
 	}
 }
 
+// patience is how long a snapshot may bring nothing. A sender that is down is given no extra time.
+func (rcv *snapshotReceiver) patience(s *incomingSnapshot, least time.Duration) time.Duration {
+	if h := rcv.host; h.liveness.live(s.offer.node) {
+		return h.bulk.patience(least)
+	}
+	return least
+}
+
 func (rcv *snapshotReceiver) tick() {
 	h := rcv.host
 	for _, s := range rcv.active {
 		h.tickQuickly()
 		switch {
-		case !s.busy && h.now >= s.heardAt+snapshotTimeout:
+		case !s.busy && h.now >= s.heardAt+rcv.patience(s, snapshotTimeout):
 			rcv.end(s)
 		case h.now >= s.pulledAt+repeatAfter:
 			rcv.pull(s)

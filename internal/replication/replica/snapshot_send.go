@@ -16,7 +16,7 @@ const (
 	// maxSnapshots bounds those that a node exports at once, and those that it receives.
 	maxSnapshots = 4
 	// An offer or a pull is repeated after repeatAfter. A snapshot that has made no
-	// progress for snapshotTimeout is given up.
+	// progress for snapshotTimeout, or longer over a thin link, is given up.
 	repeatAfter     = 300 * time.Millisecond
 	snapshotTimeout = 5 * time.Second
 	// offerBackoff follows a snapshot that was declined or failed.
@@ -41,8 +41,8 @@ type outgoingSnapshot struct {
 	busy   bool
 	// pulled is the newest chunk that the receiver has asked for, and waiting says that it has yet
 	// to be made. chunks holds that one and the next. Once ended is set, the last of them is the empty
-	// one that ends the snapshot.
-	pulled             uint64
+	// one that ends the snapshot. sends counts the times that the pulled one has been sent.
+	pulled, sends      uint64
 	chunks             [][]byte
 	waiting, ended     bool
 	heardAt, offeredAt time.Duration
@@ -79,6 +79,9 @@ func (snd *snapshotSender) handleReply(m *message) {
 	if i < 0 {
 		if r := h.replicas[m.rangeID]; m.kind == kindInstalled && r != nil && r.usable() && r.leading != nil {
 			r.heartbeat()
+		} else if m.kind == kindPull {
+			// The receiver of a snapshot that has ended here may be prepared to wait for long.
+			h.frames.send(m.node, m.reply(kindWithdrawn))
 		}
 		return
 	}
@@ -89,7 +92,7 @@ func (snd *snapshotSender) handleReply(m *message) {
 		if s.export == nil && r.job != nil {
 			r.retryAfterJob(m)
 		} else {
-			snd.handlePull(s, m.index)
+			snd.handlePull(s, m)
 		}
 		return
 	}
@@ -108,16 +111,23 @@ func (snd *snapshotSender) handleReply(m *message) {
 	}
 }
 
-func (snd *snapshotSender) handlePull(s *outgoingSnapshot, index uint64) {
+func (snd *snapshotSender) handlePull(s *outgoingSnapshot, pull *message) {
 	if s.export == nil {
 		s.export, s.chunks = s.r.data.Export(), [][]byte{s.r.state.encode()}
 	}
-	if index == s.pulled+1 && len(s.chunks) > 0 {
-		s.pulled, s.chunks = index, slices.Delete(s.chunks, 0, 1)
+	if pull.index == s.pulled+1 && len(s.chunks) > 0 {
+		s.pulled, s.sends, s.chunks = pull.index, 0, slices.Delete(s.chunks, 0, 1)
 	}
-	if index == s.pulled {
+	switch {
+	case pull.index != s.pulled:
+	case s.sends == 0 || pull.term == s.sends:
 		s.waiting = true
 		snd.serveChunk(s)
+	default:
+		// The chunk is far more often slow than lost, and a copy would only delay the next one.
+		sent := s.message(kindSent, nil)
+		sent.index, sent.term = s.pulled, s.sends
+		snd.host.frames.sendBulk(s.to.Node, sent)
 	}
 }
 
@@ -126,6 +136,7 @@ func (snd *snapshotSender) serveChunk(s *outgoingSnapshot) {
 	if s.waiting && len(s.chunks) > 0 {
 		chunk := s.message(kindChunk, s.chunks[0])
 		chunk.index, chunk.flag, s.waiting = s.pulled, s.ended && len(s.chunks) == 1, false
+		s.sends++
 		snd.host.frames.sendBulk(s.to.Node, chunk)
 	}
 	if s.busy || s.ended || len(s.chunks) > 1 {
