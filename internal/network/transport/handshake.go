@@ -29,6 +29,8 @@ type greeting struct {
 	// Wanted is the node being dialled, or 0 for any.
 	Wanted topology.NodeID
 	Lane   lane
+	// Introduction is set by Introduce.
+	Introduction *introduction `json:",omitempty"`
 }
 
 // verdict is the first frame from the listener.
@@ -37,13 +39,17 @@ type verdict struct {
 	Refusal string
 	// Removed says that the dialler has been removed from the cluster.
 	Removed bool
+	// Introduction answers the dialler's. Younger says that the listener has the dialler's id, and has run for less long.
+	Introduction *introduction `json:",omitempty"`
+	Younger      bool          `json:",omitempty"`
 }
 
-func (t *Transport) connect(ctx context.Context, address string, wanted topology.NodeID, lane lane) (*connection, error) {
+func (t *Transport) connect(ctx context.Context, address string, hello greeting) (*connection, error) {
+	hello.Version, hello.Identity = protocolVersion, t.config.Identity
 	if address == "" {
 		return nil, errors.New("its address is not known yet")
 	}
-	if t.removed(wanted) {
+	if t.removed(hello.Wanted) {
 		return nil, errors.New("it has been removed from the cluster")
 	}
 	raw, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
@@ -51,7 +57,7 @@ func (t *Transport) connect(ctx context.Context, address string, wanted topology
 		return nil, err
 	}
 	return t.handshake(ctx, raw, tls.Client, func(c *connection) error {
-		if err := c.writeJSON(greeting{protocolVersion, t.config.Identity, wanted, lane}); err != nil {
+		if err := c.writeJSON(hello); err != nil {
 			return err
 		}
 		var answer verdict
@@ -67,6 +73,15 @@ func (t *Transport) connect(ctx context.Context, address string, wanted topology
 		if answer.Refusal != "" {
 			return fmt.Errorf("%w: %s", ErrRefused, answer.Refusal)
 		}
+		if t.isTwin(answer.Identity, answer.Introduction) {
+			if !answer.Younger {
+				t.yieldTo(answer.Identity)
+			}
+			return fmt.Errorf("%w: the process at %s is node %d too", ErrRefused, address, answer.Node)
+		}
+		if answer.Introduction != nil {
+			t.takeIntroduction(answer.Introduction)
+		}
 		c.peer = answer.Node
 		return nil
 	})
@@ -79,7 +94,17 @@ func (t *Transport) welcome(raw net.Conn) (*connection, greeting, error) {
 			return err
 		}
 		refusal := t.refusal(hello)
-		if err := c.writeJSON(verdict{t.config.Identity, refusal, t.removed(hello.Node)}); err != nil || refusal == "" {
+		answer := verdict{Identity: t.config.Identity, Refusal: refusal, Removed: t.removed(hello.Node)}
+		if refusal == "" && hello.Introduction != nil {
+			t.takeIntroduction(hello.Introduction)
+			answer.Introduction = t.introduction()
+			answer.Younger = t.isTwin(hello.Identity, hello.Introduction) && answer.Introduction.Age < hello.Introduction.Age
+		}
+		if answer.Younger {
+			// The verdict leaves first, since this ends the node.
+			defer t.yieldTo(hello.Identity)
+		}
+		if err := c.writeJSON(answer); err != nil || refusal == "" {
 			return err
 		}
 		return fmt.Errorf("%w: %s", ErrRefused, refusal)

@@ -43,10 +43,14 @@ type peer struct {
 
 	mu sync.Mutex
 	// address is from the peer's last handshake. It is forgotten when it fails.
-	address     string
-	dialFailure error
-	redialAt    time.Time
-	redialPause time.Duration
+	address string
+	// learned is the last such address, or one that another node passed on. Once dials have failed,
+	// it and the address on record are tried in turn.
+	learned      string
+	triesLearned bool
+	dialFailure  error
+	redialAt     time.Time
+	redialPause  time.Duration
 }
 
 func (t *Transport) peer(id topology.NodeID) *peer {
@@ -81,6 +85,9 @@ func (p *peer) link(lane lane) (*link, error) {
 		return nil, p.dialFailure
 	}
 	l, address := newLink(p, lane), p.address
+	if address == "" && p.triesLearned {
+		address = p.learned
+	}
 	if !p.transport.spawn(func() { p.dial(l, address) }) {
 		return nil, errClosed
 	}
@@ -97,14 +104,16 @@ func (p *peer) dial(l *link, address string) {
 	if address == "" {
 		address = t.config.Resolve(p.id)
 	}
-	c, err := t.connect(t.lifetime, address, p.id, l.lane)
+	c, err := t.connect(t.lifetime, address, greeting{Wanted: p.id, Lane: l.lane})
 	if err != nil {
 		err = fmt.Errorf("%w: cannot reach node %d at %q: %w", ErrNotSent, p.id, address, err)
 		t.config.Logger.Debug("dial failed", "error", err)
 		p.mu.Lock()
 		p.redialPause = min(max(2*p.redialPause, minRedialPause), maxRedialPause)
 		p.address, p.dialFailure, p.redialAt = "", err, time.Now().Add(p.redialPause)
+		p.triesLearned = address != p.learned
 		p.mu.Unlock()
+		t.failedDials.Add(1)
 		l.fail(err)
 		return
 	}
@@ -115,7 +124,7 @@ func (p *peer) dial(l *link, address string) {
 func (p *peer) reached(address string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.address, p.redialAt, p.redialPause = address, time.Time{}, 0
+	p.address, p.learned, p.redialAt, p.redialPause = address, address, time.Time{}, 0
 }
 
 // replace changes the link of a lane if it is still old.
@@ -131,33 +140,24 @@ func (t *Transport) accept(socket net.Conn) {
 		t.config.Logger.Debug("refused a peer", "address", socket.RemoteAddr(), "error", err)
 		return
 	}
-	if greeting.Node == 0 {
+	if greeting.Node == 0 || greeting.Node == t.Self() {
 		newLink(&peer{transport: t}, greeting.Lane).run(c)
 		return
 	}
 	p := t.peer(greeting.Node)
 	p.reached(greeting.Address)
 	l := newLink(p, greeting.Lane)
-	p.replace(l.lane, nil, l)
-	l.run(c)
-}
-
-// Introduce tells whichever node is at address where this one is, and learns the same
-// of it. It is how nodes find each other when all their addresses have changed.
-func (t *Transport) Introduce(ctx context.Context, address string) error {
-	c, err := t.connect(ctx, address, 0, bulkLane)
-	if err != nil {
-		return err
+	// The dialler of an introduction hangs up at once, and would lose what was sent.
+	if greeting.Introduction == nil {
+		p.replace(l.lane, nil, l)
 	}
-	c.close()
-	t.peer(c.peer).reached(address)
-	return nil
+	l.run(c)
 }
 
 // CallAddress sends one request to whichever node is at address, over a
 // connection of its own. It is how a node that has no id yet joins.
 func (t *Transport) CallAddress(ctx context.Context, address string, kind Kind, payload []byte) ([]byte, error) {
-	c, err := t.connect(ctx, address, 0, quickLane)
+	c, err := t.connect(ctx, address, greeting{Lane: quickLane})
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", ErrNotSent, address, err)
 	}

@@ -18,6 +18,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -117,6 +118,13 @@ type Transport struct {
 	listening    chan struct{}
 	lifetime     context.Context
 	stop         context.CancelFunc
+	failedDials  atomic.Uint64
+
+	// process and started tell this Transport from another with the same id.
+	process    uint64
+	started    time.Time
+	superseded context.Context //nolint:containedctx // It is the Transport's state.
+	supersede  context.CancelCauseFunc
 
 	// mu orders the start of workers against Close.
 	mu      sync.Mutex
@@ -125,7 +133,8 @@ type Transport struct {
 
 // New returns a Transport that holds its messages until Listen is called.
 func New(config Config) *Transport {
-	t := &Transport{config: config, listening: make(chan struct{})}
+	t := &Transport{config: config, listening: make(chan struct{}), process: rand.Uint64(), started: time.Now()}
+	t.superseded, t.supersede = context.WithCancelCause(context.Background())
 	t.lifetime, t.stop = context.WithCancel(context.Background())
 	return t
 }
