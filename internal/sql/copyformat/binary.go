@@ -64,7 +64,7 @@ func (d *Decoder) readBinaryFields() error {
 	case err != nil:
 		return err
 	case count == -1:
-		return d.discardRest()
+		return d.expectEnd("")
 	case count != len(d.Columns):
 		return malformed("COPY row %d has %d fields, not %d", d.line, count, len(d.Columns))
 	}

@@ -56,10 +56,14 @@ type Decoder struct {
 	// values can share its memory.
 	rest  string
 	ended bool
+	// restIsLarge says that a long line has grown that string, which a short value must not keep in memory.
+	restIsLarge bool
 	// line is where the last record began, and nextLine where the next will.
 	line, nextLine int
-	fields         []field
-	scratch        []byte
+	// lineEnd is the last byte of the first line's line break, or 0 before that.
+	lineEnd byte
+	fields  []field
+	scratch []byte
 	// parsed holds each column's last value. Names and times mostly repeat from row to row.
 	parsed []parsedField
 	// The last row came from packedAt in packs. rowIsWhole says that the caller's row has the record's other fields.
@@ -143,6 +147,9 @@ func (d *Decoder) parseFields(row []types.Value) error {
 			continue
 		}
 		if last := &d.parsed[i]; f.text != last.text || f.text == "" {
+			if d.restIsLarge {
+				f.text = strings.Clone(f.text)
+			}
 			value, err := d.parse(d.Columns[i].Type, f.text)
 			if err != nil {
 				return &LineError{Line: d.line, Column: d.Columns[i].Name, Cause: sqlstate.From(err)}
@@ -177,7 +184,7 @@ func (d *Decoder) readFields() error {
 	case err != nil:
 		return err
 	case record == endMarker:
-		return d.discardRest()
+		return d.expectEnd("\r\n")
 	case plain:
 		d.splitPlain(record)
 	case d.Format == CSV:
@@ -188,14 +195,21 @@ func (d *Decoder) readFields() error {
 	return nil
 }
 
-// discardRest reads past whatever follows the end marker, and returns io.EOF.
-func (d *Decoder) discardRest() error {
-	for d.rest = ""; !d.ended; d.rest = "" {
+// expectEnd returns io.EOF if nothing but the given padding follows the end marker.
+func (d *Decoder) expectEnd(padding string) error {
+	for {
+		if d.rest = strings.TrimLeft(d.rest, padding); d.rest != "" {
+			err := malformed("COPY has data after the end-of-data marker on line %d", d.line)
+			err.Hint = `Load each file with a COPY of its own. In CSV, put a value of \. in quotes.`
+			return err
+		}
+		if d.ended {
+			return io.EOF
+		}
 		if err := d.fill(); err != nil {
 			return err
 		}
 	}
-	return io.EOF
 }
 
 // spareChunks lets a small COPY allocate no more than its input.
@@ -218,5 +232,6 @@ func (d *Decoder) fill() error {
 		}
 	}
 	d.rest += string(chunk)
+	d.restIsLarge = len(d.rest) > chunkBytes+chunkBytes/16
 	return nil
 }

@@ -9,54 +9,79 @@ import (
 // readRecord returns the next record of the text or CSV format, without its line
 // break. A plain record has no quotes or escapes.
 func (d *Decoder) readRecord() (record string, plain bool, err error) {
+	found := d.findEnd()
+	// A carriage return at the end of what is at hand may be half a line break.
+	for !d.ended && (found.next == found.end || found.next == len(d.rest) && d.rest[found.next-1] == '\r') {
+		if err := d.fill(); err != nil {
+			return "", false, err
+		}
+		found = d.findEnd()
+	}
+	if d.rest == "" {
+		return "", false, io.EOF
+	}
+	if d.lineEnd == 0 && found.next > found.end {
+		d.lineEnd = d.rest[found.next-1]
+	}
+	record, d.rest = d.rest[:found.end], d.rest[found.next:]
+	d.nextLine++
+	if !found.plain && d.lineEnd != 0 {
+		d.nextLine += strings.Count(record, string(rune(d.lineEnd)))
+	}
+	switch {
+	case found.inQuotes:
+		return "", false, &LineError{Line: d.line, Cause: malformed("unterminated CSV quoted field")}
+	case found.stray:
+		cause := malformed("the line holds a line break of another kind than the first line's; quote it, or escape it as \\r or \\n")
+		return "", false, &LineError{Line: d.line, Cause: cause}
+	}
+	return record, found.plain, nil
+}
+
+// recordEnd says where the next record ends, and where the one after it starts. Those are the same if
+// no line break is at hand.
+type recordEnd struct {
+	end, next       int
+	plain, inQuotes bool
+	// stray says that the record holds another kind of line break, which is neither quoted nor escaped.
+	stray bool
+}
+
+// findEnd finds the first line break that is not quoted or escaped. Lines end with a line feed,
+// which may follow a carriage return, unless the first ends with a carriage return alone.
+func (d *Decoder) findEnd() (found recordEnd) {
 	special := byte('\\')
 	if d.Format == CSV {
 		special = d.quote
 	}
-	for {
-		end := strings.IndexByte(d.rest, '\n')
-		if end < 0 {
-			end = len(d.rest)
+	if d.lineEnd == '\n' {
+		if end := strings.IndexByte(d.rest, '\n'); end >= 0 && strings.IndexByte(d.rest[:end], special) < 0 {
+			line := strings.TrimSuffix(d.rest[:end], "\r")
+			return recordEnd{end: len(line), next: end + 1, plain: true, stray: strings.IndexByte(line, '\r') >= 0}
 		}
-		inQuotes := false
-		plain = strings.IndexByte(d.rest[:end], special) < 0
-		if !plain {
-			end, inQuotes = d.findEnd()
-		}
-		switch {
-		case end == len(d.rest) && !d.ended:
-			if err := d.fill(); err != nil {
-				return "", false, err
-			}
-			continue
-		case d.rest == "":
-			return "", false, io.EOF
-		}
-		record, d.rest = d.rest[:end], d.rest[min(end+1, len(d.rest)):]
-		d.nextLine++
-		if !plain {
-			d.nextLine += strings.Count(record, "\n")
-		}
-		if inQuotes {
-			return "", false, &LineError{Line: d.line, Cause: malformed("unterminated CSV quoted field")}
-		}
-		return strings.TrimSuffix(record, "\r"), plain, nil
 	}
-}
-
-// findEnd returns the position of the first line break that is not quoted or escaped.
-func (d *Decoder) findEnd() (end int, inQuotes bool) {
+	found.plain = true
 	for i := 0; i < len(d.rest); i++ {
-		switch b := d.rest[i]; {
-		case d.Format == Text && b == '\\', inQuotes && d.escapesNext(d.rest, i):
+		b := d.rest[i]
+		found.plain = found.plain && b != special
+		switch {
+		case d.Format == Text && b == '\\', found.inQuotes && d.escapesNext(d.rest, i):
 			i++
 		case d.Format == CSV && b == d.quote:
-			inQuotes = !inQuotes
-		case b == '\n' && !inQuotes:
-			return i, false
+			found.inQuotes = !found.inQuotes
+		case found.inQuotes || b != '\n' && b != '\r':
+		case strings.HasPrefix(d.rest[i:], "\r\n") && d.lineEnd != '\r':
+			found.end, found.next = i, i+2
+			return found
+		case b == d.lineEnd || d.lineEnd == 0 || b == '\r' && i == len(d.rest)-1:
+			found.end, found.next = i, i+1
+			return found
+		default:
+			found.stray = true
 		}
 	}
-	return len(d.rest), inQuotes
+	found.end, found.next = len(d.rest), len(d.rest)
+	return found
 }
 
 // escapesNext reports whether, within quotes, the byte after i is to be taken as it is.
