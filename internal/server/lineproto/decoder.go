@@ -19,8 +19,12 @@ import (
 	"shoal/internal/values/keys"
 )
 
-// maxReasonBytes keeps a reason short when it quotes a huge token.
-const maxReasonBytes = 300
+const (
+	// maxReasonBytes keeps a reason short when it quotes a huge token.
+	maxReasonBytes = 300
+	// maxTags is more than a sensor's name has room for.
+	maxTags = 1000
+)
 
 // BadLine is a line that was not saved in full, and why.
 type BadLine struct {
@@ -138,7 +142,7 @@ func (d *Decoder) decodePlainLine(line []byte, number int) {
 
 // decodeFirstEntry leaves a line to the library.
 func (d *Decoder) decodeFirstEntry(text []byte, number int) {
-	if entry := (copiedTokens{Decoder: lineprotocol.NewDecoderWithBytes(text)}); entry.Next() {
+	if entry := (copiedTokens{Decoder: lineprotocol.NewDecoderWithBytes(text), rest: text}); entry.Next() {
 		if err := d.decodeEntry(&entry, 0, number); err != nil {
 			d.reportMalformed(number, err)
 		}
@@ -150,6 +154,7 @@ func (d *Decoder) decodeAny(body []byte, next func(offset, number int) bool) boo
 	entries := &copiedTokens{Decoder: lineprotocol.NewDecoder(feed)}
 	for entries.Next() {
 		afterFirstLine := *feed
+		entries.rest, entries.pastTags = body[len(body)-feed.restAtLine:], false
 		err := d.decodeEntry(entries, 0, feed.line)
 		if err != nil {
 			d.reportMalformed(afterFirstLine.line, err)
@@ -250,6 +255,9 @@ func (d *Decoder) decodeTags(entry tokens) error {
 		}
 		if key == nil {
 			return nil
+		}
+		if len(d.tags) == maxTags {
+			return fmt.Errorf("the line has over %d tags", maxTags)
 		}
 		role := plantTag
 		for role < otherTag && roleKeys[role] != string(key) {
@@ -357,6 +365,9 @@ func (d *Decoder) keep(name []byte) string {
 type copiedTokens struct {
 	*lineprotocol.Decoder
 	text []byte
+	// rest is the body from the line's start, and once pastTags is set, from the end of its last string.
+	rest     []byte
+	pastTags bool
 }
 
 func (c *copiedTokens) Measurement() ([]byte, error) {
