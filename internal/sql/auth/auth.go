@@ -15,6 +15,8 @@ import (
 	"strings"
 
 	"github.com/xdg-go/scram"
+
+	"shoal/internal/values/sqlstate"
 )
 
 // These are PostgreSQL's defaults. Clients pay the iterations at every connection.
@@ -23,7 +25,26 @@ const (
 	saltBytes       = 16
 )
 
-var errBadVerifier = errors.New("not a SCRAM-SHA-256 verifier")
+// Any user may set their own password, so what it costs to keep and to check is bounded.
+const maxIterations, maxVerifierBytes, maxPasswordBytes = 1_000_000, 512, 8 << 10
+
+var (
+	errBadVerifier    = errors.New("not a SCRAM-SHA-256 verifier")
+	errCostlyVerifier = sqlstate.Errorf(sqlstate.PastLimit, "a SCRAM-SHA-256 verifier can have at most %d iterations and %d bytes", maxIterations, maxVerifierBytes)
+)
+
+// VerifierOf returns what the catalog keeps of the text in a PASSWORD clause. psql's \password sends
+// a verifier there, so that the password never leaves the client.
+func VerifierOf(password string) (string, error) {
+	if len(password) > maxPasswordBytes {
+		return "", sqlstate.Errorf(sqlstate.PastLimit, "a password can have at most %d bytes", maxPasswordBytes)
+	}
+	_, err := ParseVerifier(password)
+	if errors.Is(err, errBadVerifier) {
+		return NewVerifier(password), nil
+	}
+	return strings.Clone(password), err
+}
 
 // NewSecret returns a random password or token that needs no quoting in a URL.
 func NewSecret() string { return strings.ToLower(rand.Text()) }
@@ -50,7 +71,8 @@ func NewVerifier(password string) string {
 		stored.Iters, encode([]byte(stored.Salt)), encode(stored.StoredKey), encode(stored.ServerKey))
 }
 
-// ParseVerifier reads what NewVerifier, or a client such as psql, wrote.
+// ParseVerifier reads what NewVerifier, or a client such as psql, wrote. It refuses one that is
+// past the limits, also if it was stored before there were any.
 func ParseVerifier(verifier string) (scram.StoredCredentials, error) {
 	fields := strings.FieldsFunc(verifier, func(r rune) bool { return r == '$' || r == ':' })
 	if len(fields) != 5 || fields[0] != "SCRAM-SHA-256" {
@@ -62,6 +84,9 @@ func ParseVerifier(verifier string) (scram.StoredCredentials, error) {
 	serverKey, serverErr := base64.StdEncoding.DecodeString(fields[4])
 	if errors.Join(countErr, saltErr, storedErr, serverErr) != nil || iterations < 1 {
 		return scram.StoredCredentials{}, errBadVerifier
+	}
+	if iterations > maxIterations || len(verifier) > maxVerifierBytes {
+		return scram.StoredCredentials{}, errCostlyVerifier
 	}
 	return scram.StoredCredentials{
 		KeyFactors: scram.KeyFactors{Salt: string(salt), Iters: iterations},

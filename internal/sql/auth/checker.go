@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"context"
 	"crypto/subtle"
 	"sync"
 
@@ -26,6 +27,9 @@ func CheckToken(c *catalog.Catalog, secret string) (Identity, bool) {
 	return Identity{}, false
 }
 
+// maxDerivations bounds the cores that wrong passwords can keep busy. One user's take only one.
+const maxDerivations = 2
+
 // PasswordChecker checks passwords that arrive with every request. It remembers
 // each user's last good one, because deriving a key takes about a millisecond.
 // The zero value is ready to use.
@@ -33,20 +37,48 @@ type PasswordChecker struct {
 	// accepted maps a user's name to the hash of their verifier and password, so a
 	// changed password matches nothing.
 	accepted sync.Map
+	// turns maps a user's name to a semaphore, and anyTurn to the one for all users.
+	turns sync.Map
 }
+
+type anyTurn struct{}
 
 // Check returns the identity of a user, if the password is theirs.
 func (p *PasswordChecker) Check(c *catalog.Catalog, name, password string) (Identity, bool) {
+	identity, ok, _ := p.CheckInTurn(context.Background(), c, name, password) // That never ends.
+	return identity, ok
+}
+
+// CheckInTurn is Check that fails if ctx ends while it waits for other checks.
+func (p *PasswordChecker) CheckInTurn(ctx context.Context, c *catalog.Catalog, name, password string) (_ Identity, ok bool, _ error) {
 	user := c.Users[name]
 	if user == nil {
-		return Identity{}, false
+		return Identity{}, false, nil
 	}
-	proof := HashToken(user.Verifier + "\x00" + password)
-	if known, _ := p.accepted.Load(name); known != proof {
-		if !verifies(user.Verifier, password) {
-			return Identity{}, false
+	identity, proof := Identity{Name: user.Name, Role: user.Role}, HashToken(user.Verifier+"\x00"+password)
+	isKnown := func() bool {
+		known, _ := p.accepted.Load(name)
+		return known == proof
+	}
+	if isKnown() {
+		return identity, true, nil
+	}
+	for _, turn := range []chan struct{}{p.semaphore(user.Name, 1), p.semaphore(anyTurn{}, maxDerivations)} {
+		select {
+		case turn <- struct{}{}:
+			defer func() { <-turn }()
+		case <-ctx.Done():
+			return Identity{}, false, ctx.Err()
 		}
-		p.accepted.Store(user.Name, proof)
 	}
-	return Identity{Name: user.Name, Role: user.Role}, true
+	if !isKnown() && !verifies(user.Verifier, password) {
+		return Identity{}, false, nil
+	}
+	p.accepted.Store(user.Name, proof)
+	return identity, true, nil
+}
+
+func (p *PasswordChecker) semaphore(key any, size int) chan struct{} {
+	turns, _ := p.turns.LoadOrStore(key, make(chan struct{}, size))
+	return turns.(chan struct{})
 }

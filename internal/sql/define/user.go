@@ -86,13 +86,11 @@ func setPassword(user *catalog.User, option *pg.DefElem) error {
 	if password == "" {
 		return sqlstate.Errorf(pgerrcode.InvalidParameterValue, "a password must not be empty")
 	}
-	// psql's \password sends a verifier, so that the password never leaves the client.
-	if _, err := auth.ParseVerifier(password); err == nil {
-		user.Verifier = password
-	} else {
-		user.Verifier = auth.NewVerifier(password)
+	verifier, err := auth.VerifierOf(password)
+	if err == nil {
+		user.Verifier = verifier
 	}
-	return nil
+	return err
 }
 
 func (e *editor) alterUser(node *pg.AlterRoleStmt) error {
