@@ -2,8 +2,10 @@ package sql_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"shoal/internal/contract/backend"
@@ -78,4 +80,61 @@ func TestPreparingAndTheFirstRunShareOneDeadline(t *testing.T) {
 	if !slices.Equal(*node.ages, []time.Duration{0, time.Minute, 0}) {
 		t.Errorf("the requests had the ages %v", *node.ages)
 	}
+}
+
+// delaying is a node whose reads each say that they were kept waiting. It notes what their requests had waited before.
+type delaying struct {
+	*sqltest.Cluster
+	delay  time.Duration
+	before []time.Duration
+}
+
+func (c *delaying) Read(ctx context.Context, read *backend.Read, consume func([]byte) error) (backend.ReadStats, error) {
+	request := backend.TimesheetOf(ctx)
+	c.before = append(c.before, min(request.Age(), time.Duration(request.Waited.Add(int64(c.delay)))-c.delay))
+	time.Sleep(c.delay)
+	return c.Cluster.Read(ctx, read, consume)
+}
+
+func (c *delaying) Save(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
+	if request := backend.TimesheetOf(ctx); request != nil {
+		c.before = append(c.before, request.Age())
+	}
+	return c.Cluster.Save(ctx, mutations)
+}
+
+func TestAMessagesStatementsShareTheTimeThatTheyWereHeldUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const long, short, query = 700 * time.Millisecond, 300 * time.Millisecond, "TABLE equipment;"
+		// The watcher of sessions ends a while after the last of them.
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		c := sqltest.New(t)
+		node := &delaying{Cluster: c}
+		c.Engine = sql.NewEngine(sql.Config{Reader: node, Writer: node, Schema: node, Admin: node})
+		s := c.Session(t)
+		check := func(what string, delay time.Duration, send func(), want ...time.Duration) {
+			t.Helper()
+			node.delay, node.before = delay, nil
+			if send(); !slices.Equal(node.before, want) {
+				t.Errorf("the steps of %s began with the waits %v, want %v", what, node.before, want)
+			}
+		}
+		check("a text", long, func() { s.Must(query + query + query + query) }, 0, long, 2*long, 0)
+		check("two texts", long, func() { s.Must("BEGIN;" + query); s.Must(query + "COMMIT") }, 0, 0)
+		check("a healthy script", short, func() { s.Must(query + query + query) }, 0, 0, 0)
+		read, write := prepare(t, s, query), prepare(t, s, "INSERT INTO equipment (plant, line, device) VALUES ('p', 'l', 'd')")
+		check("a pipeline", long, func() {
+			for _, p := range []*sql.Prepared{read, read} {
+				if err := s.Execute(t.Context(), p, nil, &sqltest.Sink{}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			node.delay = 0
+			if err := errors.Join(s.Execute(t.Context(), write, nil, &sqltest.Sink{}), s.Sync(t.Context())); err != nil {
+				t.Fatal(err)
+			}
+			node.before = slices.Compact(node.before)
+			s.Must(query)
+		}, 0, long, 2*long, 0)
+	})
 }

@@ -52,7 +52,8 @@ type Session struct {
 	settings          sessionSettings
 	transaction       transaction
 
-	taken takenValues
+	message message
+	taken   takenValues
 	// held is nil unless a snapshot is in lasting use. streaming counts the long results under way.
 	held      *hold
 	streaming int
@@ -126,7 +127,7 @@ func (s *Session) run(ctx context.Context, text string, sink Sink) error {
 	for ; found; next, found = source.Scan(text, next) {
 		x := s.newExecution(ctx, source, sink)
 		x.last = parse.SkipEmpty(text, next) == len(text)
-		if err := x.execute(&Prepared{source: source, rows: source.Rows()}, nil); err != nil {
+		if err := s.inMessage(x, func() error { return x.execute(&Prepared{source: source, rows: source.Rows()}, nil) }); err != nil {
 			return s.failed(locate(err, text[:source.Offset]))
 		}
 	}
@@ -203,7 +204,8 @@ func (s *Session) prepare(ctx context.Context, name, text string, parameterTypes
 			return nil, sqlstate.Errorf(pgerrcode.SyntaxError, "cannot insert multiple commands into a prepared statement")
 		}
 		p.source, p.rows = source, source.Rows()
-		if err := s.newExecution(ctx, source, nil).describe(p); err != nil {
+		x := s.newExecution(ctx, source, nil)
+		if err := s.inMessage(x, func() error { return x.describe(p) }); err != nil {
 			return nil, locate(err, text[:source.Offset])
 		}
 	}
@@ -252,11 +254,12 @@ func (s *Session) execute(ctx context.Context, p *Prepared, args []types.Value, 
 	x := s.newExecution(task, p.source, sink)
 	x.last = last
 	x.continueFrom(p)
-	return s.failed(x.execute(p, args))
+	return s.failed(s.inMessage(x, func() error { return x.execute(p, args) }))
 }
 
 // Sync commits what has run since the last Sync, unless a transaction block is open.
 func (s *Session) Sync(ctx context.Context) error {
+	ctx = s.endMessage(ctx)
 	if s.transaction.explicit {
 		return nil
 	}

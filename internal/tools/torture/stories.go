@@ -160,8 +160,7 @@ func (s *story) ofRetention(ctx context.Context) {
 func (s *story) ofLateCommit(ctx context.Context) {
 	const columns = " (plant text, line text, device text, PRIMARY KEY (plant, line, device))"
 	defer s.tidy(ctx, "DROP TABLE IF EXISTS @, @_kept")
-	s.run(ctx, "CREATE TABLE @"+columns, noRows)
-	s.run(ctx, "CREATE TABLE @_kept"+columns, noRows)
+	s.run(ctx, "CREATE TABLE @"+columns+"; CREATE TABLE @_kept"+columns, noRows)
 	n := s.anyNode()
 	conn, err := s.clients.Connect(ctx, n.index)
 	s.over = s.over || err != nil
@@ -173,13 +172,9 @@ func (s *story) ofLateCommit(ctx context.Context) {
 		return
 	}
 	open := session{n, conn}
-	_, err = open.run(ctx, fmt.Sprintf("BEGIN; INSERT INTO %s VALUES (%s)", s.name, firstPlant.key()))
-	if err == nil {
-		_, err = open.run(ctx, fmt.Sprintf("INSERT INTO %s_kept VALUES (%s)", s.name, thirdPlant.key()))
-	}
+	_, err = open.run(ctx, fmt.Sprintf("BEGIN; INSERT INTO %[1]s VALUES (%[2]s); INSERT INTO %[1]s_kept VALUES (%[3]s)", s.name, firstPlant.key(), thirdPlant.key()))
 	s.over = err != nil
-	s.run(ctx, "DROP TABLE @", noRows)
-	s.run(ctx, "CREATE TABLE @"+columns, noRows)
+	s.run(ctx, "DROP TABLE @; CREATE TABLE @"+columns, noRows)
 	if s.over {
 		return
 	}
