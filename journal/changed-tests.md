@@ -156,3 +156,10 @@ Someone who wrote none of them read every change to an existing test, the two se
 | `admission` `TestOnlyBacklogsGiveWayToQueries` | Beside queries, only tiny live requests must pass unhindered, where those of 2,000 readings had to | Weaker, as bursts are now spread by design. No fault test |
 | `admission` `TestRequestsThatNeverLeaveHoldUpOthersOnlyBriefly` | Its waiting request has 17 readings, not one, which no longer waits | The same |
 | `sim/remove-safeguards`, one stamp for a read | It follows `0802d80` | **Weaker, and not restored.** It is missed by 400 seeds, where seed 4 had caught it by a client's error. The script fails on that, until a scene has two hubs answer one read at different stamps |
+
+## Two weaker tests, restored
+
+| Test | Now |
+| --- | --- |
+| `torture`, the story of a late commit | It sends several statements in one message again, exactly as before `338c8b5`. [They now share their waits](bugs/each-statement-had-its-own-deadline.md) |
+| `sim/remove-safeguards`, one stamp for a read | [Caught again](bugs/one-stamp-for-a-read-was-not-simulated.md) |

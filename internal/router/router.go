@@ -68,6 +68,7 @@ type Config struct {
 	// FanOut is the most nodes that a read asks directly. A wider read goes through
 	// a tree of relays. It is DefaultFanOut if it is zero.
 	FanOut int
+	Tuning serve.Tuning
 }
 
 // DefaultFanOut is the FanOut of a real node.
@@ -105,7 +106,7 @@ func New(config Config) *Router {
 	r.server = serve.New(serve.Config{
 		Node: config.Node, Cores: config.Cores, CPU: config.CPU, Host: config.Host, Copies: config.Copies, Open: config.Open, Directory: config.Directory,
 		Executor: config.Executor, Meter: config.Meter, Room: config.Room, Scheduler: config.Scheduler, Sender: sender, Admission: r.admission,
-		Asker: r.Asker, Transactions: r.Coordinator,
+		Asker: r.Asker, Transactions: r.Coordinator, Tuning: config.Tuning,
 	})
 	return r
 }

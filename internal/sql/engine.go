@@ -39,9 +39,9 @@ type Config struct {
 	Admin  backend.Admin
 	// Guesser, if set, lets queries start before they have a snapshot.
 	Guesser backend.Guesser
-	// AwaitTurn, if set, returns once the node has room for about that many readings of that age. They are
+	// AwaitTurn, if set, returns once the node has room for about that many readings of that age, like the sample. They are
 	// written under the context that it returns, and then leave is called.
-	AwaitTurn func(ctx context.Context, readings int, age time.Duration) (_ context.Context, leave func(), _ error)
+	AwaitTurn func(ctx context.Context, readings int, age time.Duration, sample ...backend.Reading) (_ context.Context, leave func(), _ error)
 	// Record, if set, adds events to the cluster's log.
 	Record func(...backend.Event)
 	// These may be zero. CPU and Memory are what statements share with the rest of the node, and

@@ -56,6 +56,9 @@ func (c *Controller) BeginRead() error {
 // EndRead undoes BeginRead.
 func (c *Controller) EndRead() { c.reading.Add(-1) }
 
+// ResumeRead counts a read again that was ended only to wait for its client. It cannot be refused.
+func (c *Controller) ResumeRead() { c.reading.Add(1) }
+
 // BeginWrite counts a client's write, unless there are too many. EndWrite follows.
 func (c *Controller) BeginWrite() error { return c.admitTo(&c.writing) }
 

@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -29,6 +30,8 @@ const (
 	// A pass lasts leaseTime, and leasePerReading more for each. So a slow sender, or a range
 	// that does not answer, holds up others only briefly.
 	leaseTime, leasePerReading = 250 * time.Millisecond, 2 * time.Microsecond
+	// watchInterval is how often a request that queues looks after its ranges.
+	watchInterval = 200 * time.Millisecond
 	// readRateInterval is how often the rate of reads is measured.
 	readRateInterval = 250 * time.Millisecond
 )
@@ -63,6 +66,7 @@ type Pass struct {
 	controller *Controller
 	door       *door
 	readings   int
+	arrived    time.Duration
 	signal     sched.Signal
 	// left belongs to the request's goroutine.
 	left bool
@@ -73,54 +77,100 @@ type Pass struct {
 	entered, ends time.Duration
 }
 
+// Watch tells a request that queues whether its turn will be of any use.
+type Watch interface {
+	// Due reports, without waiting, whether there is anything to check.
+	Due() bool
+	// Check returns the error with which the request is to end, if any.
+	Check(ctx context.Context) error
+}
+
 // AwaitPass returns once the node has room for that many readings, the newest of which has the given
-// age. It returns code 53000 if that takes too long. The caller must Leave once they are logged.
-func (c *Controller) AwaitPass(ctx context.Context, readings int, age time.Duration) (*Pass, error) {
+// age. It returns code 53000 if that takes too long, or the error of watch, which may be nil. The
+// caller must Leave once the readings are logged.
+func (c *Controller) AwaitPass(ctx context.Context, readings int, age time.Duration, watch Watch) (*Pass, error) {
 	switch {
 	case age >= backlogAge && readings > fewReadings:
-		return c.awaitDoor(ctx, &c.backlogDoor, readings)
+		return c.awaitDoor(ctx, &c.backlogDoor, readings, watch)
 	case readings > smallReadings:
-		return c.awaitDoor(ctx, &c.liveDoor, readings)
+		return c.awaitDoor(ctx, &c.liveDoor, readings, watch)
 	}
 	return nil, c.awaitPace(ctx, readings)
 }
 
 // AwaitBackfillPass is AwaitPass for a backfill. That can fall no further behind, so it gives way to queries
 // however long it lasts, and it keeps no backlog waiting.
-func (c *Controller) AwaitBackfillPass(ctx context.Context, readings int) (*Pass, error) {
-	return c.awaitDoor(ctx, &c.backfillDoor, readings)
+func (c *Controller) AwaitBackfillPass(ctx context.Context, readings int, watch Watch) (*Pass, error) {
+	return c.awaitDoor(ctx, &c.backfillDoor, readings, watch)
 }
 
-func (c *Controller) awaitDoor(ctx context.Context, d *door, readings int) (*Pass, error) {
-	p, giveUp := &Pass{controller: c, door: d, readings: readings, position: -1}, c.now()+deadline.BulkLimit
+func (c *Controller) awaitDoor(ctx context.Context, d *door, readings int, watch Watch) (*Pass, error) {
+	p := &Pass{controller: c, door: d, readings: readings, position: -1}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if len(d.waiting) >= maxWaiting {
 		return nil, c.Shed()
 	}
-	d.waiting = append(d.waiting, p)
+	p.arrived, d.waiting = c.now(), append(d.waiting, p)
+	giveUp, nextWatch := p.arrived+deadline.BulkLimit, p.arrived
+	if watch == nil {
+		nextWatch = giveUp
+	}
 	for c.admitLocked(d); !p.admitted; c.admitLocked(d) {
-		now, wake := c.now(), giveUp
+		now := c.now()
 		if ctx.Err() != nil || now >= giveUp {
-			d.waiting = slices.DeleteFunc(d.waiting, func(other *Pass) bool { return other == p })
-			d.noteQueueLocked(now)
-			d.wakeFirstLocked()
+			d.withdrawLocked(p, now)
 			if ctx.Err() != nil {
 				return nil, ctx.Err()
 			}
 			return nil, c.Shed()
 		}
-		if d.waiting[0] == p {
-			wake = min(wake, d.nextEnd)
-		}
 		if p.signal == nil {
 			p.signal = c.scheduler.NewSignal()
 		}
-		d.mutex.Unlock()
-		p.signal.Wait(ctx, wake-now)
-		d.mutex.Lock()
+		if now >= nextWatch {
+			if err := p.checkLocked(ctx, watch); err != nil {
+				return nil, err
+			}
+			nextWatch = c.now() + watchInterval
+			continue
+		}
+		wake := min(giveUp, nextWatch)
+		if d.waiting[0] == p {
+			wake = min(wake, d.nextEnd)
+		}
+		d.unlocked(func() { p.signal.Wait(ctx, wake-now) })
 	}
 	return p, nil
+}
+
+// checkLocked consults the watch, for which it releases the lock. The request stands aside during a check,
+// so one whose range does not answer is not let in. It gets its place back unless there is an error.
+func (p *Pass) checkLocked(ctx context.Context, watch Watch) (err error) {
+	d, due := p.door, false
+	d.unlocked(func() { due = watch.Due() })
+	if !due || p.admitted {
+		return nil
+	}
+	d.withdrawLocked(p, p.controller.now())
+	d.unlocked(func() { err = watch.Check(ctx) })
+	if err == nil {
+		place := sort.Search(len(d.waiting), func(i int) bool { return d.waiting[i].arrived > p.arrived })
+		d.waiting = slices.Insert(d.waiting, place, p)
+	}
+	return err
+}
+
+func (d *door) unlocked(step func()) {
+	d.mutex.Unlock()
+	defer d.mutex.Lock()
+	step()
+}
+
+func (d *door) withdrawLocked(p *Pass, now time.Duration) {
+	d.waiting = slices.DeleteFunc(d.waiting, func(other *Pass) bool { return other == p })
+	d.noteQueueLocked(now)
+	d.wakeFirstLocked()
 }
 
 // maxWaiting bounds the requests before a door.

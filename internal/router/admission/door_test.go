@@ -24,7 +24,7 @@ func flood(t *testing.T, c *Controller, readings int, age time.Duration) (admitt
 	for range 100 {
 		senders.Go(func() {
 			for ctx.Err() == nil {
-				pass, err := c.AwaitPass(ctx, readings, age)
+				pass, err := c.AwaitPass(ctx, readings, age, nil)
 				if err != nil {
 					return
 				}
@@ -84,7 +84,7 @@ func TestABackfillGivesWayHoweverLongItLasts(t *testing.T) {
 		const batches, work = 1000, 10 * time.Millisecond
 		began := time.Now()
 		for range batches {
-			pass, err := c.AwaitBackfillPass(t.Context(), wideReadings)
+			pass, err := c.AwaitBackfillPass(t.Context(), wideReadings, nil)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -134,18 +134,18 @@ func TestRequestsThatNeverLeaveHoldUpOthersOnlyBriefly(t *testing.T) {
 		var senders sync.WaitGroup
 		for range 200 {
 			senders.Go(func() {
-				if _, err := c.AwaitPass(t.Context(), wideReadings, time.Hour); sqlstate.Is(err, sqlstate.Overloaded) {
+				if _, err := c.AwaitPass(t.Context(), wideReadings, time.Hour, nil); sqlstate.Is(err, sqlstate.Overloaded) {
 					refused.Add(1)
 				}
 			})
 		}
 		synctest.Wait()
-		if _, err := c.AwaitPass(t.Context(), wideReadings, 0); err != nil || time.Since(began) > 0 {
+		if _, err := c.AwaitPass(t.Context(), wideReadings, 0, nil); err != nil || time.Since(began) > 0 {
 			t.Errorf("a live request got %v after %v", err, time.Since(began))
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if _, err := c.AwaitPass(ctx, fewReadings+1, time.Hour); !errors.Is(err, context.DeadlineExceeded) {
+		if _, err := c.AwaitPass(ctx, fewReadings+1, time.Hour, nil); !errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("a request whose client left got %v", err)
 		}
 		// A lease of 314 ms lets 96 of them in within 30 s.

@@ -40,7 +40,7 @@ func TestOnlyBurstsBesideQueriesAreSpread(t *testing.T) {
 					senders.Go(func() {
 						time.Sleep(due)
 						arrived := time.Now()
-						if _, err := c.AwaitPass(t.Context(), test.readings, 0); err != nil {
+						if _, err := c.AwaitPass(t.Context(), test.readings, 0, nil); err != nil {
 							t.Error(err)
 						}
 						waits[i] = time.Since(arrived)

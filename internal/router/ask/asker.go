@@ -85,7 +85,9 @@ type Asker struct {
 	sender    *protocol.Sender
 
 	// visible is some stamp that a hub has seen the clock reach.
-	visible   atomic.Uint64
+	visible atomic.Uint64
+	// outageAt is when any range was last found to lack a majority.
+	outageAt  atomic.Int64
 	hubs      atomic.Pointer[[]topology.NodeID]
 	large     atomic.Bool
 	budget    budget

@@ -46,18 +46,37 @@ func (e *fetch) cutOff(now time.Duration) bool {
 	return e.forOther && now-max(e.troubleSince, e.answeredAt) >= relayLimit && e.callFor(e.trouble.Start) == nil
 }
 
+// judgeTrouble keeps outage up to date. What was found stands only for the description that it was found for.
+func (e *fetch) judgeTrouble(now time.Duration) {
+	if !e.inTrouble() {
+		e.outage = false
+		return
+	}
+	entry, _ := e.asker.config.Directory.Lookup(e.trouble.Start)
+	stands := e.outage && (e.hubs != nil || entry.Range == e.judged)
+	e.outage, e.judged = stands || e.lacksMajority(entry.Range, now), entry.Range
+	if e.outage {
+		note := e.asker.ranges.of(entry.Range)
+		if e.hubs != nil {
+			note = e.asker.ranges.of(nil)
+		}
+		note.outageAt.Store(int64(now))
+		e.asker.outageAt.Store(int64(now))
+	}
+}
+
 // lacksMajority reports whether most voters of the range in trouble have long been silent, or
 // say that they are absent. A node with hubs goes by their word, unless they are all silent.
-func (e *fetch) lacksMajority(now time.Duration) bool {
+// Of a range that is not described, nothing is known unless the meta range is out of reach too.
+func (e *fetch) lacksMajority(described *topology.Range, now time.Duration) bool {
 	a := e.asker
 	answers := func(node topology.NodeID) bool { return !a.peers.silentFor(node, now, missingAfter) }
 	if e.hubs != nil {
 		foundOutage := func(hub topology.NodeID) bool { return e.relayCutOff && a.ranges.of(nil).absentees.has(hub, now) }
 		return !slices.ContainsFunc(e.hubs, answers) || slices.ContainsFunc(e.hubs, foundOutage)
 	}
-	described := a.config.Directory.Nearest(e.trouble.Start).Range
 	if described == nil {
-		return true
+		return a.refresher.failingFor(now) >= missingAfter
 	}
 	margin, note := 0, a.ranges.of(described)
 	for _, member := range described.Replicas {
@@ -81,7 +100,9 @@ func (e *fetch) noteRefusal(node topology.NodeID, key keys.Key, reason *sqlstate
 		e.relayCutOff = true
 		return nil
 	case e.hubs == nil:
-		a.ranges.of(a.config.Directory.Nearest(key).Range).absentees.note(node, absent, a.now())
+		if entry, found := a.config.Directory.Lookup(key); found {
+			a.ranges.of(entry.Range).absentees.note(node, absent, a.now())
+		}
 	case reason != nil && reason.Code == sqlstate.Unavailable:
 		a.ranges.of(nil).absentees.note(node, true, a.now())
 	}

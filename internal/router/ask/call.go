@@ -8,6 +8,7 @@ import (
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/tiling"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
 
@@ -25,6 +26,8 @@ const (
 	maxStallDoublings = 3
 	// cancelAfter is the age from which a light read that nobody waits for is worth a message.
 	cancelAfter = 20 * time.Millisecond
+	// maxLostScans is how many long scans in a row may come to nothing, and each be tried again.
+	maxLostScans = 4
 	// maxHedges is how many of a fetch's calls may be hedged.
 	maxHedges = 4
 )
@@ -122,8 +125,11 @@ func (e *fetch) send(c *call, kind protocol.Kind, appendBody func([]byte) []byte
 	defer a.sender.ReturnBuffer(buffer)
 	*buffer = appendBody(protocol.AppendHeader(*buffer, kind, c.id))
 	c.large = len(*buffer) >= protocol.BulkBytes
-	if !a.sender.Send(c.node, *buffer) {
+	if err := a.sender.Send(c.node, *buffer); err != nil {
 		a.calls.close(c.id)
+		if sqlstate.Is(err, sqlstate.PastLimit) {
+			e.unsendable = sqlstate.From(err)
+		}
 		e.again = true
 		return
 	}
@@ -212,9 +218,10 @@ func (e *fetch) stall(c *call) {
 	e.stalls++
 	e.asker.counters.stalls.Add(1)
 	e.noteTrouble(c.spans[0], c.heard)
-	if c.long && tiling.SpanSet(c.spans).Contains(e.trouble.Start) {
+	if c.long && tiling.SpanSet(c.spans).Contains(e.trouble.Start) && e.lostScans < maxLostScans {
 		// Whatever trouble came before the scan had ended.
 		e.troubleSince = c.heard
+		e.lostScans++
 	}
 }
 
@@ -243,7 +250,7 @@ func (e *fetch) abandonCalls() {
 			a.peers.abandoned(c.node, now, now-c.sent-c.expected)
 		}
 		if c.isRead && (!c.timed || c.node == a.config.Node || now-c.sent >= cancelAfter) {
-			a.sender.Send(c.node, protocol.AppendHeader(nil, protocol.KindCancel, c.id))
+			_ = a.sender.Send(c.node, protocol.AppendHeader(nil, protocol.KindCancel, c.id)) // The read then runs to its end.
 		}
 	}
 }

@@ -20,7 +20,7 @@ func (a *Asker) probe(node topology.NodeID, id uint64, now time.Duration) bool {
 		return false
 	}
 	a.peers.probed(node, now)
-	a.sender.Send(node, wire.AppendInt(protocol.AppendHeader(nil, protocol.KindProbe, id), int64(now)))
+	_ = a.sender.Send(node, wire.AppendInt(protocol.AppendHeader(nil, protocol.KindProbe, id), int64(now))) // It goes unanswered.
 	return true
 }
 

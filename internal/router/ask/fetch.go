@@ -8,6 +8,7 @@ import (
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/tiling"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
 
@@ -68,8 +69,9 @@ type fetch struct {
 	// empty if there is none. troubleUntil is when the last trouble ended.
 	trouble                    keys.Span
 	troubleSince, troubleUntil time.Duration
-	// outage means that the range in trouble was found to lack a majority.
+	// outage means that the range in trouble was found to lack a majority, when the directory described it as judged.
 	outage bool
+	judged *topology.Range
 	// relayCutOff means that a relay has given up for want of any answer.
 	relayCutOff bool
 	// resumedAt is when a slow client last let the fetch go on. No new trouble is older.
@@ -80,6 +82,10 @@ type fetch struct {
 	again          bool
 	stalls, hedges int
 	unasked        tiling.SpanSet
+	// lostScans counts the long scans that have stalled since the last result.
+	lostScans int
+	// unsendable is the error of a request that is too large for any node.
+	unsendable *sqlstate.Error
 }
 
 type passedKeys struct {
@@ -116,7 +122,7 @@ func (e *fetch) run(ctx context.Context, work job) error {
 		}
 		now := e.asker.now()
 		e.watchCalls(now)
-		e.outage = e.inTrouble() && (e.outage || e.lacksMajority(now))
+		e.judgeTrouble(now)
 		if ended := e.deadline.Ended(); e.inTrouble() && (ended || e.cutOff(now) || work.overdue(now)) {
 			return e.deadline.Explain(work.blame())
 		} else if ended {
@@ -128,6 +134,9 @@ func (e *fetch) run(ctx context.Context, work job) error {
 		e.again = false
 		if err := work.ask(ctx, e.findUnasked()); err != nil || e.tiling.Complete() {
 			return err
+		}
+		if e.unsendable != nil {
+			return e.unsendable
 		}
 		if !e.again {
 			e.wait(ctx, e.coarsen(e.wakeAt(now), now))
@@ -152,9 +161,16 @@ func (e *fetch) wait(ctx context.Context, until time.Duration) {
 func (e *fetch) accept(spans []keys.Span) bool {
 	accepted := e.tiling.Accept(spans)
 	if accepted {
-		e.quietSince = 0
+		e.quietSince, e.lostScans = 0, 0
 	}
 	return accepted
+}
+
+// reopen asks afresh for keys whose result was just accepted. Any trouble with them has ended.
+func (e *fetch) reopen(span keys.Span) {
+	e.inTrouble()
+	e.asked.Remove(span)
+	e.tiling.Missing.Add(span)
 }
 
 func (e *fetch) wakeAt(now time.Duration) time.Duration {
@@ -279,9 +295,9 @@ func (e *fetch) stuck(span keys.Span, now time.Duration) {
 	e.noteTrouble(span, now)
 	if e.nextRound == 0 {
 		e.nextRound = max(e.roundBegan+e.backoff(now), now+minPause)
-		if e.hubs == nil && now-e.troubleSince >= refreshAfter {
-			e.asker.refresh(span)
-		}
+	}
+	if e.hubs == nil && now-e.troubleSince >= refreshAfter {
+		e.asker.refresh(span)
 	}
 }
 

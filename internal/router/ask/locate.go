@@ -1,14 +1,17 @@
 package ask
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
+	"shoal/internal/router/deadline"
 	"shoal/internal/router/directory"
 	"shoal/internal/router/protocol"
 	"shoal/internal/router/sched"
 	"shoal/internal/router/tiling"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
 )
 
 const (
@@ -17,7 +20,8 @@ const (
 	// Once it knows any range, a node also pauses for so long for each node of the cluster.
 	// Trouble at a hot range reaches them all, and the meta range would be buried.
 	refreshPausePerNode = 2 * time.Millisecond
-	refreshTimeout      = time.Second
+	// refreshTimeout lets a request find out whether the meta range has its majority.
+	refreshTimeout = missingAfter + deadline.Grace
 )
 
 // Locate returns the leading part of span that seems to lie in one range, and
@@ -50,6 +54,8 @@ type refresher struct {
 	mutex   sync.Mutex
 	wanted  tiling.SpanSet
 	running bool
+	// failingSince is when the first of the requests began that have found no meta range, or 0.
+	failingSince time.Duration
 }
 
 // refresh updates the directory in the background. Nobody waits for it, so reads
@@ -71,7 +77,9 @@ func (a *Asker) runRefresher() {
 		ctx, cancel := a.config.Scheduler.WithTimeout(a.background, refreshTimeout)
 		for _, span := range wanted {
 			// A fetch that still needs the answer will ask again.
-			if a.config.Directory.Refresh(ctx, span) != nil {
+			began := a.now()
+			err := a.config.Directory.Refresh(ctx, span)
+			if a.refresher.noteOutcome(began, err); err != nil {
 				break
 			}
 		}
@@ -91,5 +99,25 @@ func (f *refresher) take() tiling.SpanSet {
 	defer f.mutex.Unlock()
 	wanted := f.wanted
 	f.wanted, f.running = nil, len(wanted) > 0
+	if !f.running {
+		f.failingSince = 0
+	}
 	return wanted
+}
+
+func (f *refresher) noteOutcome(began time.Duration, err error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if err == nil || sqlstate.Is(err, sqlstate.Overloaded) {
+		f.failingSince = 0
+	} else {
+		f.failingSince = cmp.Or(f.failingSince, began)
+	}
+}
+
+// failingFor returns how long the meta range has been asked in vain.
+func (f *refresher) failingFor(now time.Duration) time.Duration {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return now - cmp.Or(f.failingSince, now)
 }

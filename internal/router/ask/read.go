@@ -41,7 +41,12 @@ func (a *Asker) Read(ctx context.Context, read *backend.Read, consume func(resul
 		Extent:   keys.Span{Start: read.Spans[0].Start, End: read.Spans[len(read.Spans)-1].End},
 		Fragment: read.Fragment, Args: read.Args,
 	}
-	stats, err := a.gather(ctx, &asked, &read.Snapshot, read.Spans, func(served protocol.Part) error { return consume(served.Result) })
+	stats, err := a.gather(ctx, &asked, &read.Snapshot, read.Spans, func(served protocol.Part) error {
+		// A client may take any time over a result, and must not keep others' reads out meanwhile.
+		a.admission.EndRead()
+		defer a.admission.ResumeRead()
+		return consume(served.Result)
+	})
 	if sqlstate.Is(err, sqlstate.Overloaded) {
 		a.admission.PaceRefusal(ctx)
 	}

@@ -35,7 +35,8 @@ type Commands interface {
 	// of covered, which starts where within does, and count readings or rows.
 	Encode(dst []byte, within keys.Span) (encoded []byte, covered keys.Span, count int)
 	// Applied takes the result of the command for covered, at most once for each
-	// key. An error ends the write.
+	// key unless the Write repeats it.
+	// An error ends the write.
 	Applied(covered keys.Span, result *command.Result, stamp topology.Stamp) error
 }
 
@@ -53,6 +54,8 @@ type Write struct {
 	// Whole means that the commands cannot be cut, so the write ends with
 	// ErrSeveralRanges unless one range holds them.
 	Whole bool
+	// Repeats means that a command which is Unfinished is sent again, whatever other ranges do.
+	Repeats bool
 
 	// Highest is the highest stamp of the commands that were applied.
 	Highest topology.Stamp
@@ -196,8 +199,12 @@ func (j *Write) answer(answered *call, body []byte) error {
 			return nil
 		}
 		j.noteServed(answered)
+		answered.note.provenAt.Store(int64(answered.heard))
 		if reply.Visible && uint64(reply.Stamp) > j.asker.visible.Load() {
 			j.asker.visible.Store(uint64(reply.Stamp))
+		}
+		if j.Repeats && result.Status == command.Unfinished {
+			j.reopen(span)
 		}
 		j.lastResult = reply.Result
 		return j.Commands.Applied(span, &result, reply.Stamp)

@@ -96,11 +96,11 @@ func from(entries []Entry, key keys.Key) []Entry {
 }
 
 // Refresh asks the Source about span, and caches the answer. Where the cache
-// had nothing, it reads ahead.
+// had nothing, or proves out of date, it reads ahead: its next entries are likely to be no better.
 func (d *Directory) Refresh(ctx context.Context, span keys.Span) error {
-	for !span.Empty() {
+	for outdated := false; !span.Empty(); {
 		asked := span
-		if _, cached := d.Lookup(span.Start); !cached {
+		if _, cached := d.Lookup(span.Start); outdated || !cached {
 			asked.End = keys.Max
 		}
 		ranges, err := d.source.Ranges(ctx, asked, fetchLimit)
@@ -108,12 +108,17 @@ func (d *Directory) Refresh(ctx context.Context, span keys.Span) error {
 			return err
 		}
 		for _, described := range ranges {
+			outdated = outdated || !d.knows(described)
 			d.Learn(described, 0)
 		}
-		if len(ranges) < fetchLimit {
-			break
+		switch {
+		case len(ranges) == fetchLimit:
+			span.Start = ranges[len(ranges)-1].Span.End
+		case outdated && asked.End != keys.Max:
+			span = keys.Point(asked.End)
+		default:
+			return nil
 		}
-		span.Start = ranges[len(ranges)-1].Span.End
 	}
 	return nil
 }

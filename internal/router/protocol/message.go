@@ -63,6 +63,8 @@ const (
 	TaskLocate
 	// TaskLastCorrections finds when each table last had a deletion or a backfill.
 	TaskLastCorrections
+	// TaskPing reads nothing. Its answer shows that a range has closed the stamp.
+	TaskPing
 )
 
 // Query is the part of a read that is the same for every node.

@@ -35,16 +35,17 @@ type Sender struct {
 	buffers sync.Pool
 }
 
-// Send reports whether the message may arrive. It does not keep the message.
-func (s *Sender) Send(to topology.NodeID, message []byte) bool {
+// Send returns an error if the message will not arrive. Its code is 54000 if no message of that
+// size ever will. Send does not keep the message.
+func (s *Sender) Send(to topology.NodeID, message []byte) error {
 	switch {
 	case to == s.Node:
 		s.Loopback(to, message)
-		return true
+		return nil
 	case len(message) >= BulkBytes:
-		return s.Network.SendBulk(to, message) == nil
+		return s.Network.SendBulk(to, message)
 	default:
-		return s.Network.Send(to, message) == nil
+		return s.Network.Send(to, message)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"shoal/internal/router/ask"
 	"shoal/internal/router/sched"
 	"shoal/internal/router/txn"
+	"shoal/internal/values/keys"
 )
 
 // Writer saves readings.
@@ -37,17 +38,38 @@ func (w *Writer) RejectedReadings() uint64 { return w.rejected.Load() }
 type passKey struct{}
 
 // AwaitTurn lets a caller wait for its turn before it has decoded its readings, which are about that many
-// and that old. The first write under the returned context then does not wait again. leave must be called.
-func (w *Writer) AwaitTurn(ctx context.Context, readings int, age time.Duration) (_ context.Context, leave func(), _ error) {
-	pass, err := w.admission.AwaitPass(ctx, readings, age)
+// and that old, and of which it has a sample. The first write under the returned context then does not wait
+// again. leave must be called.
+func (w *Writer) AwaitTurn(ctx context.Context, readings int, age time.Duration, sample ...backend.Reading) (_ context.Context, leave func(), _ error) {
+	pass, err := w.admission.AwaitPass(ctx, readings, age, w.watch(sample))
 	return context.WithValue(ctx, passKey{}, pass), pass.Leave, err
 }
 
-// passFor returns the caller's own pass, or waits for one.
+func (w *Writer) watch(readings []backend.Reading) *ask.Watch {
+	return w.asker.Watch(func(yield func(keys.Key) bool) {
+		for i := range readings {
+			if (i == 0 || readings[i].Device != readings[i-1].Device) && !yield(readings[i].Device) {
+				return
+			}
+		}
+	})
+}
+
+// passFor returns the caller's own pass, or waits for one. A write that will most likely wait for its
+// refusal leaves at once, so that its place goes to one for healthy ranges.
 func (s *readingStream) passFor(ctx context.Context, readings []backend.Reading, now int64) (*admission.Pass, error) {
+	watch := s.writer.watch(readings)
+	pass, err := s.awaitPass(ctx, readings, now, watch)
+	if pass.Valid() && watch.Doomed() {
+		pass.Leave()
+	}
+	return pass, err
+}
+
+func (s *readingStream) awaitPass(ctx context.Context, readings []backend.Reading, now int64, watch *ask.Watch) (*admission.Pass, error) {
 	w := s.writer
 	if s.backfills {
-		return w.admission.AwaitBackfillPass(ctx, len(readings))
+		return w.admission.AwaitBackfillPass(ctx, len(readings), watch)
 	}
 	if pass, _ := ctx.Value(passKey{}).(*admission.Pass); pass.Valid() {
 		return pass, nil
@@ -56,7 +78,7 @@ func (s *readingStream) passFor(ctx context.Context, readings []backend.Reading,
 	for i := range readings {
 		newest = max(newest, readings[i].Time)
 	}
-	return w.admission.AwaitPass(ctx, len(readings), time.UnixMicro(now).Sub(time.UnixMicro(newest)))
+	return w.admission.AwaitPass(ctx, len(readings), time.UnixMicro(now).Sub(time.UnixMicro(newest)), watch)
 }
 
 func (w *Writer) snapshot(ctx context.Context) (backend.Snapshot, error) {

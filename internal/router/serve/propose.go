@@ -28,7 +28,7 @@ func (srv *Server) startWrite(id servedRequest, body []byte) {
 	local := srv.config.Host.Lookup(request.Span.Start)
 	if local == nil {
 		reply := protocol.WriteReply{Outcome: protocol.WriteRefused, Absent: true, Hints: srv.appendCachedHints(nil, request.Span)}
-		srv.reply(id, reply.Append)
+		srv.answerWrite(id, &reply)
 		return
 	}
 	allowed, refusal := srv.screen(local, encoded)
@@ -37,7 +37,7 @@ func (srv *Server) startWrite(id servedRequest, body []byte) {
 		if refusal == nil {
 			reply = protocol.WriteReply{Result: allowed.answer(new(command.Result).Encode())}
 		}
-		srv.reply(id, reply.Append)
+		srv.answerWrite(id, &reply)
 		return
 	}
 	srv.serving.add(id, servedCall{})
@@ -52,7 +52,7 @@ func (srv *Server) startWrite(id servedRequest, body []byte) {
 		} else {
 			srv.config.Meter.RecordWrite(proposal.Range, request.Span, request.Count)
 		}
-		srv.reply(id, reply.Append)
+		srv.answerWrite(id, &reply)
 	})
 }
 

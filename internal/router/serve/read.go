@@ -37,7 +37,7 @@ func (srv *Server) startRead(id servedRequest, body []byte) {
 	s := srv.takeServing(&request.Query)
 	if !request.Relay && !s.enter() {
 		s.turnAway(request.Pieces)
-		srv.reply(id, s.reply.Append)
+		srv.answerRead(id, request.Pieces, &s.reply)
 		srv.returnServing(s)
 		return
 	}
@@ -65,7 +65,7 @@ func (srv *Server) startRead(id servedRequest, body []byte) {
 			srv.serving.remove(id)
 			return
 		}
-		srv.reply(id, s.reply.Append)
+		srv.answerRead(id, request.Pieces, &s.reply)
 	})
 }
 

@@ -12,9 +12,6 @@ import (
 	"shoal/internal/values/sqlstate"
 )
 
-// relayBytes is how much a relay gathers before it answers for what it has.
-const relayBytes = 4 << 20
-
 var errRelayFull = errors.New("the relay has gathered enough for one reply")
 
 // relay has the pieces read wherever they are, for a node whose hub this is or for a wide
@@ -62,7 +59,7 @@ func (s *serving) gather(ctx context.Context, pieces []protocol.Piece) (err erro
 		s.reply.Parts = append(s.reply.Parts, protocol.Part{Spans: append(tiling.SpanSet(nil), served.Spans...), Result: bytes.Clone(served.Result)})
 		// The asker of an ordered read may want no more than its first page.
 		size += len(served.Result)
-		if size >= relayBytes || onward.Ordered {
+		if size >= config.Tuning.RelayBytes || onward.Ordered {
 			return errRelayFull
 		}
 		return nil
@@ -101,6 +98,6 @@ func (srv *Server) relayWrite(id servedRequest, request *protocol.WriteRequest, 
 			srv.serving.remove(id)
 			return
 		}
-		srv.reply(id, reply.Append)
+		srv.answerWrite(id, &reply)
 	})
 }

@@ -269,6 +269,7 @@ func (s *scanner) runTask() (resume keys.Key, err error) {
 		s.result, err = readings.FindLastCorrections(s.views, s.result[:0])
 	case protocol.TaskDecision:
 		s.result, err = txn.ReadDecision(asked.Args, s.open[0].Decision, s.result[:0])
+	case protocol.TaskPing:
 	default:
 		err = fmt.Errorf("a read asks for task %d, which this program does not know", asked.Task)
 	}

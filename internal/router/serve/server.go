@@ -6,6 +6,7 @@ package serve
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -46,7 +47,19 @@ type Config struct {
 	// Asker reads for a relay, and Transactions looks up the intents that scans meet.
 	Asker        *ask.Asker
 	Transactions *txn.Coordinator
+	Tuning       Tuning
 }
+
+// Tuning holds the sizes of replies. A zero stands for that of a real node.
+type Tuning struct {
+	// RelayBytes is how much a relay gathers before it answers for what it has.
+	RelayBytes int
+	// ReplyBytes bounds the results of a reply that has more than one.
+	ReplyBytes int
+}
+
+// A reply's results leave room in a message for all else.
+const defaultRelayBytes, defaultReplyBytes = 4 << 20, 56 << 20
 
 // Executor runs query fragments, and merges their results at relays.
 type Executor interface {
@@ -76,6 +89,8 @@ type Server struct {
 
 // New returns a Server that is ready for Receive.
 func New(config Config) *Server {
+	config.Tuning.RelayBytes = cmp.Or(config.Tuning.RelayBytes, defaultRelayBytes)
+	config.Tuning.ReplyBytes = cmp.Or(config.Tuning.ReplyBytes, defaultReplyBytes)
 	srv := &Server{config: config, admission: config.Admission, sender: config.Sender}
 	srv.serving.requests = map[servedRequest]servedCall{}
 	srv.servings.New = func() any { return new(serving) }
@@ -98,7 +113,7 @@ func (srv *Server) Receive(from topology.NodeID, kind protocol.Kind, id uint64, 
 		srv.startWrite(request, bytes.Clone(body))
 	case protocol.KindProbe:
 		answer := append(protocol.AppendHeader(nil, protocol.KindAlive, id), byte(srv.serving.progressOf(request, srv.now())))
-		srv.sender.Send(from, append(wire.AppendInt(answer, int64(srv.admission.Backlog())), body...))
+		_ = srv.sender.Send(from, append(wire.AppendInt(answer, int64(srv.admission.Backlog())), body...)) // The asker probes again.
 	case protocol.KindCancel:
 		srv.serving.cancel(request)
 	}

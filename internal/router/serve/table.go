@@ -12,18 +12,6 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// reply ends the serving of a request.
-func (srv *Server) reply(request servedRequest, appendBody func([]byte) []byte) {
-	buffer := srv.sender.TakeBuffer()
-	*buffer = appendBody(protocol.AppendHeader(*buffer, protocol.KindReply, request.id))
-	srv.sender.Send(request.from, *buffer)
-	if len(*buffer) >= protocol.BulkBytes {
-		srv.serving.noteInTransit(request, srv.now())
-	}
-	srv.sender.ReturnBuffer(buffer)
-	srv.serving.remove(request)
-}
-
 // servedRequest names a call on the serving side.
 type servedRequest struct {
 	from topology.NodeID

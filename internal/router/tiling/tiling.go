@@ -24,6 +24,14 @@ func (s SpanSet) Contains(key keys.Key) bool {
 	return i < len(s) && s[i].Contains(key)
 }
 
+// Skip returns the lowest key at or above key that is not in the set.
+func (s SpanSet) Skip(key keys.Key) keys.Key {
+	if i := s.after(key); i < len(s) && s[i].Contains(key) {
+		return s[i].End
+	}
+	return key
+}
+
 func (s SpanSet) covers(span keys.Span) bool {
 	i := s.after(span.Start)
 	return i < len(s) && s[i].Covers(span)

@@ -180,7 +180,7 @@ func (c *commit) inOneRange(ctx context.Context) (topology.Stamp, error) {
 		}
 		doubtful = fenceErr != nil || decision.Stamp > c.request.Deadline
 		if doubtful {
-			err = errors.Join(fenceErr, errors.New("its record could not be found in time"))
+			err = errors.Join(fenceErr, errRecordGone)
 		}
 	}
 	switch {
@@ -209,9 +209,17 @@ func (c *commit) conflictError(conflicts []backend.Conflict) error {
 }
 
 func (c *commit) withIntents(ctx context.Context) (topology.Stamp, error) {
-	err := c.prepare(ctx)
+	slow := c.large || c.step != nil
+	err := c.reachAnchor(ctx)
+	if err == nil {
+		err = c.prepare(ctx)
+	}
 	if err == nil && c.step != nil {
 		err = c.takeStep(ctx)
+	}
+	if err == nil && slow {
+		// An outage that began meanwhile would leave the decision in doubt, and with it every intent.
+		err = c.reachAnchor(ctx)
 	}
 	if err != nil {
 		// Nobody else proposes to commit, so the intents are dead even if they stay.
@@ -234,6 +242,13 @@ func (c *commit) withIntents(ctx context.Context) (topology.Stamp, error) {
 	}
 	c.cleanUp(decision)
 	return decision.Stamp, nil
+}
+
+// reachAnchor fails unless the anchor's range takes a command. Nobody can pass an intent without that
+// range, so none is left elsewhere while it is down. What the command finds is for prepare to deal with.
+func (c *commit) reachAnchor(ctx context.Context) error {
+	_, err := c.log(ctx, &Changes{Change: command.Change{Kind: command.Prepare, Request: c.request}, Rows: c.rows[:1]})
+	return err
 }
 
 // takeStep runs the prelude's step, and raises the floor past what that did.
@@ -295,9 +310,9 @@ func (c *commit) prepare(ctx context.Context) error {
 // finished by the next reader or writer of those rows.
 func (c *commit) cleanUp(decision command.Decision) {
 	co, request, floor := c.coordinator, c.request, max(c.floor, decision.Stamp)
-	co.inBackground(request.ID, func(ctx context.Context) error {
+	co.inBackground(tidying{request.ID, true}, func(ctx context.Context) error {
 		work := resolution{Change: command.Change{Request: request, Decision: decision}, rows: c.rows}
-		highest, err := work.do(ctx, co, mutationSpan(c.rows), floor)
+		highest, err := work.persist(ctx, co, mutationSpan(c.rows), floor)
 		if err != nil || decision.Outcome != command.Committed {
 			return err
 		}

@@ -11,7 +11,6 @@ import (
 	"shoal/internal/router/admission"
 	"shoal/internal/router/ask"
 	"shoal/internal/router/sched"
-	"shoal/internal/storage/command"
 )
 
 // Coordinator commits this node's changes to rows, and settles the intents that others left.
@@ -30,7 +29,7 @@ type Coordinator struct {
 // New returns a Coordinator that sends its commands through asker.
 func New(asker *ask.Asker, controller *admission.Controller, scheduler sched.Scheduler) *Coordinator {
 	co := &Coordinator{asker: asker, admission: controller, scheduler: scheduler}
-	co.finishing.ids = map[command.RequestID]struct{}{}
+	co.finishing.ids = map[tidying]struct{}{}
 	co.background, co.stop = context.WithCancel(context.Background())
 	return co
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -26,9 +27,12 @@ const (
 	blockedLimit = 10 * time.Second
 	// A blocked write tries again after minPoll to maxPoll.
 	minPoll, maxPoll = 2 * time.Millisecond, 30 * time.Millisecond
-	// maxFinishing bounds the requests that a node is finishing in the background.
-	maxFinishing = 1024
+	// A node finishes no other's request in the background while it is at maxFinishing, and none
+	// of its own at maxFinishingOwn.
+	maxFinishing, maxFinishingOwn = 1024, 16384
 )
+
+var errRecordGone = errors.New("its record could not be found in time")
 
 // decide proposes an outcome for a request, and returns the one that stands. The
 // Stamp of any outcome but Committed is that of the entry which found it. With an
@@ -44,6 +48,10 @@ func (co *Coordinator) decide(ctx context.Context, request command.Request, outc
 	}
 	if work.last.Decision.Outcome == command.Committed {
 		return work.last.Decision, false, nil
+	}
+	if outcome == command.Committed && j.Doubtful && work.last.Status == command.Expired {
+		// An earlier copy may have committed, and its record may have been released since.
+		return command.Decision{}, true, errRecordGone
 	}
 	return command.Decision{Outcome: command.Aborted, Stamp: j.Highest}, false, nil
 }
@@ -107,7 +115,7 @@ func (co *Coordinator) LookUp(ctx context.Context, requests []command.Request, s
 			return err
 		}
 		if decision.Outcome != command.Undecided || stamp > request.Deadline {
-			co.inBackground(request.ID, func(ctx context.Context) error {
+			co.inBackground(tidying{request: request.ID}, func(ctx context.Context) error {
 				_, err := co.finish(ctx, request, span, nil)
 				return err
 			})
@@ -128,19 +136,25 @@ func ReadDecision(args []byte, record func(command.Request) (command.Decision, e
 	return decision.Append(out), cmp.Or(in.Err(), err)
 }
 
+// tidying is work on a request's intents. Its coordinator's is its own, as only that reaches all their ranges.
+type tidying struct {
+	request command.RequestID
+	own     bool
+}
+
 // requestSet holds the requests that a node is finishing in the background.
 type requestSet struct {
 	mutex sync.Mutex
-	ids   map[command.RequestID]struct{}
+	ids   map[tidying]struct{}
 }
 
 // inBackground starts work on a request's intents, unless the node is at it already
 // or has too much of such work. The work is only a tidying, so it may also fail.
-func (co *Coordinator) inBackground(id command.RequestID, work func(context.Context) error) {
+func (co *Coordinator) inBackground(id tidying, work func(context.Context) error) {
 	set := &co.finishing
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	if _, busy := set.ids[id]; busy || len(set.ids) >= maxFinishing {
+	if _, busy := set.ids[id]; busy || len(set.ids) >= maxFinishingOwn || (!id.own && len(set.ids) >= maxFinishing) {
 		return
 	}
 	set.ids[id] = struct{}{}

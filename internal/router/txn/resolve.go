@@ -6,8 +6,12 @@ import (
 	"shoal/internal/clock"
 	"shoal/internal/contract/backend"
 	"shoal/internal/router/ask"
+	"shoal/internal/router/deadline"
+	"shoal/internal/router/sched"
+	"shoal/internal/router/tiling"
 	"shoal/internal/storage/command"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
 
@@ -21,33 +25,57 @@ type resolution struct {
 	// their intents are ended.
 	rows []backend.Mutation
 	only bool
-	// unfinished holds the ranges that have more intents.
-	unfinished keys.Span
+	// finished holds the keys that have no intent left, and steps counts the commands that were applied.
+	finished tiling.SpanSet
+	steps    int
+	// highest is the highest stamp of those commands.
+	highest topology.Stamp
 }
 
-// do ends the intents in a span, a step at a time, and returns the highest stamp that it took.
+// do ends the intents in a span, and returns the highest stamp that it took. Each range goes a
+// step at a time, at its own pace.
 func (r *resolution) do(ctx context.Context, co *Coordinator, span keys.Span, floor topology.Stamp) (highest topology.Stamp, _ error) {
 	r.Kind, r.Limit = command.Resolve, resolveRows
 	if r.Decision.Outcome == command.Committed {
 		// Later versions of the rows must not be stamped below this one.
 		floor = max(floor, r.Decision.Stamp)
 	}
-	for !span.Empty() {
-		r.unfinished = keys.Span{Start: keys.Max, End: keys.Min}
-		step := ask.Write{Commands: r, Floor: floor, Urgent: true, Interim: true}
-		if err := step.Do(ctx, co.asker, span); err != nil {
+	j := ask.Write{Commands: r, Floor: floor, Urgent: true, Interim: true, Repeats: true}
+	err := j.Do(ctx, co.asker, span)
+	r.highest = max(r.highest, j.Highest)
+	return r.highest, err
+}
+
+// persist is do that goes on after one range has failed, while any other takes steps or may only be slow.
+func (r *resolution) persist(ctx context.Context, co *Coordinator, span keys.Span, floor topology.Stamp) (topology.Stamp, error) {
+	for progressAt := co.scheduler.Now(); ; {
+		before := r.steps
+		highest, err := r.do(ctx, co, span, floor)
+		switch now := co.scheduler.Now(); {
+		case err == nil:
+			return highest, nil
+		case r.steps > before:
+			progressAt = now
+		case sqlstate.Is(err, sqlstate.Unavailable) || now-progressAt > requestLifetime:
 			return 0, err
 		}
-		span, highest = r.unfinished, max(highest, step.Highest)
+		if sched.Sleep(ctx, co.scheduler, deadline.ElectionTime) != nil {
+			return 0, err
+		}
 	}
-	return highest, nil
 }
 
 func (r *resolution) First(from keys.Key) keys.Key {
-	if r.rows == nil {
-		return from
+	for {
+		if r.rows != nil {
+			from = firstDevice(r.rows, from)
+		}
+		next := r.finished.Skip(from)
+		if next == from {
+			return from
+		}
+		from = next
 	}
-	return firstDevice(r.rows, from)
 }
 
 func (r *resolution) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) {
@@ -62,8 +90,8 @@ func (r *resolution) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, in
 }
 
 func (r *resolution) Applied(covered keys.Span, result *command.Result, _ topology.Stamp) error {
-	if result.Status == command.Unfinished {
-		r.unfinished = keys.Span{Start: min(r.unfinished.Start, covered.Start), End: max(r.unfinished.End, covered.End)}
+	if r.steps++; result.Status != command.Unfinished {
+		r.finished.Add(covered)
 	}
 	return nil
 }

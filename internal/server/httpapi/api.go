@@ -36,9 +36,9 @@ type Config struct {
 	Console *console.Console
 	CPU     *cpu.Scheduler
 	Memory  *memory.Budget
-	// AwaitTurn returns once the node has room for about that many readings of that age, or why it has
+	// AwaitTurn returns once the node has room for about that many readings of that age, like the sample, or why it has
 	// none. They are written under the context that it returns, and then leave is called.
-	AwaitTurn func(ctx context.Context, readings int, age time.Duration) (_ context.Context, leave func(), _ error)
+	AwaitTurn func(ctx context.Context, readings int, age time.Duration, sample ...backend.Reading) (_ context.Context, leave func(), _ error)
 	// Ready returns why the node should not be sent work, or nil.
 	Ready func(ctx context.Context) error
 	Log   *slog.Logger

@@ -119,8 +119,8 @@ func (a *api) write(r *http.Request, from caller) (writeOutcome, *statusError) {
 // writeLarge leaves the rest of a body with its sender until the node has room for it.
 func (a *api) writeLarge(r *http.Request, p *post) (writeOutcome, *statusError) {
 	now := a.Schema.Now()
-	newest := p.head.decoder.NewestOfFirstLines(p.head.text, p.precision, p.from.snapshot.Catalog, now)
-	ctx, leave, err := a.AwaitTurn(r.Context(), guessReadings(r), time.UnixMicro(now).Sub(time.UnixMicro(newest)))
+	sample, newest := p.head.decoder.FirstLines(p.head.text, p.precision, p.from.snapshot.Catalog, now)
+	ctx, leave, err := a.AwaitTurn(r.Context(), guessReadings(r), time.UnixMicro(now).Sub(time.UnixMicro(newest)), sample...)
 	if err != nil {
 		return writeOutcome{}, &statusError{http.StatusServiceUnavailable, fmt.Errorf("%w; nothing was saved", err)}
 	}

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"slices"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 )
@@ -126,18 +127,18 @@ func (d *Decoder) decodePiece(task *cpu.Task, body []byte, plain bool, entries [
 	return nil
 }
 
-// NewestOfFirstLines returns the newest time among the first lines of a body that may be cut short.
-// It returns now if they have none.
-func (d *Decoder) NewestOfFirstLines(head []byte, precision Precision, tables *catalog.Catalog, now int64) int64 {
+// FirstLines returns the readings of the first lines of a body that may be cut short, and the newest
+// of their times, or now if there are none. They are valid until the Decoder is next used.
+func (d *Decoder) FirstLines(head []byte, precision Precision, tables *catalog.Catalog, now int64) (readings []backend.Reading, newest int64) {
 	const sampleBytes = 4 << 10
 	head = head[:min(len(head), sampleBytes)]
-	readings := d.Decode(head[:bytes.LastIndexByte(head, '\n')+1], precision, tables, now).Readings
+	readings = d.Decode(head[:bytes.LastIndexByte(head, '\n')+1], precision, tables, now).Readings
 	if len(readings) == 0 {
-		return now
+		return nil, now
 	}
-	newest := readings[0].Time
+	newest = readings[0].Time
 	for i := range readings {
 		newest = max(newest, readings[i].Time)
 	}
-	return newest
+	return readings, newest
 }

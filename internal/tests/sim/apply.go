@@ -115,7 +115,9 @@ func (r *storedRange) change(c *command.Change) command.Result {
 	case command.Decide:
 		return r.decide(c)
 	case command.Resolve:
-		r.resolve(c.Request, c.Decision)
+		if !r.resolve(c.Request, c.Decision, c.Limit) {
+			return command.Result{Status: command.Unfinished}
+		}
 	case command.Release:
 		if recorded := r.contents.decision(c.Request, r.last); recorded.Outcome == command.Committed {
 			r.record(c.Request, recorded, max(c.Request.Deadline, r.last))
@@ -183,17 +185,26 @@ func (r *storedRange) decide(c *command.Change) (result command.Result) {
 		result.Decision = command.Decision{Outcome: command.Aborted}
 		r.record(c.Request, result.Decision, c.Request.Deadline)
 	}
-	r.resolve(c.Request, result.Decision)
+	r.resolve(c.Request, result.Decision, c.Limit)
 	return result
 }
 
-func (r *storedRange) resolve(request command.Request, decision command.Decision) {
+// resolve ends up to limit of a request's intents, and reports whether that was all.
+func (r *storedRange) resolve(request command.Request, decision command.Decision, limit int) bool {
 	for _, device := range devicesIn(r.span) {
-		if chain := r.contents.chain(deviceKey(device), listTable, ""); chain.Locked && chain.Request.ID == request.ID {
+		for _, stored := range r.contents[device].rows {
+			chain := stored.decode()
+			if !chain.Locked || chain.Request.ID != request.ID {
+				continue
+			}
+			if limit--; limit < 0 {
+				return false
+			}
 			chain.Resolve(decision)
-			r.put(deviceKey(device), listTable, "", chain)
+			r.put(deviceKey(device), stored.table, stored.key, chain)
 		}
 	}
+	return true
 }
 
 func (r *storedRange) record(request command.Request, decision command.Decision, expires topology.Stamp) {
@@ -213,12 +224,17 @@ func (d *device) find(table catalog.TableID, key string) int {
 }
 
 func (c *contents) chain(device keys.Key, table catalog.TableID, key string) *rows.Chain {
-	var chain rows.Chain
 	held := &c[deviceNumber(device)]
 	if i := held.find(table, key); i >= 0 {
-		if err := chain.Decode(held.rows[i].chain); err != nil {
-			panic(err)
-		}
+		return held.rows[i].decode()
+	}
+	return new(rows.Chain)
+}
+
+func (r row) decode() *rows.Chain {
+	var chain rows.Chain
+	if err := chain.Decode(r.chain); err != nil {
+		panic(err)
 	}
 	return &chain
 }

@@ -75,9 +75,20 @@ func (p replicaPort) SendBulk(to topology.NodeID, frame []byte) { _ = p.send(to,
 // routerPort is a protocol.Network.
 type routerPort struct{ port }
 
-func (p routerPort) Send(to topology.NodeID, message []byte) error { return p.send(to, message) }
+func (p routerPort) Send(to topology.NodeID, message []byte) error {
+	c := p.from.cluster
+	if c.refuseMessage != nil {
+		if err := c.refuseMessage(message); err != nil {
+			return err
+		}
+	}
+	if c.loseMessage != nil && c.loseMessage(message) {
+		return nil
+	}
+	return p.send(to, message)
+}
 
 func (p routerPort) SendBulk(to topology.NodeID, message []byte) error {
 	p.extraDelay = p.from.node.bulkDelay
-	return p.send(to, message)
+	return p.Send(to, message)
 }

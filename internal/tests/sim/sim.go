@@ -24,6 +24,7 @@ import (
 	"shoal/internal/replication/follow"
 	"shoal/internal/replication/replica"
 	"shoal/internal/router/directory"
+	"shoal/internal/router/serve"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -67,6 +68,7 @@ type setup struct {
 	settings               replica.Settings
 	tuning                 replica.Tuning
 	following              follow.Tuning
+	serving                serve.Tuning
 	length                 time.Duration
 
 	// The pauses are averages, between the steps of one client or between faults.
@@ -120,6 +122,8 @@ func drawSetup(w *world) setup {
 	for len(s.faults) == 0 {
 		s.faults = slices.DeleteFunc(allFaults(), func(fault) bool { return w.chance(0.5) })
 	}
+	// No simulated result would fill a real reply.
+	s.serving = serve.Tuning{RelayBytes: pick(w, 0, 1, 40), ReplyBytes: pick(w, 0, 0, 1)}
 	return s
 }
 
@@ -137,6 +141,9 @@ type simulation struct {
 
 	weather weather
 	cuts    map[link]int
+	// refuseMessage and loseMessage, if set, choose messages of the router that are not sent, or never arrive.
+	refuseMessage func(message []byte) error
+	loseMessage   func(message []byte) bool
 	// onExposure is set while a disk loss waits for its moment.
 	onExposure func(holders []topology.NodeID)
 	// wounded is set from the start, and from each disk loss, until the cluster has healed.

@@ -1,0 +1,121 @@
+package ask
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	"shoal/internal/router/deadline"
+	"shoal/internal/router/protocol"
+	"shoal/internal/router/tiling"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+)
+
+const (
+	// provenFor is how long a range that has shown its majority is not checked again.
+	provenFor = 150 * time.Millisecond
+	// outageMemory is how long an outage is remembered that no request has met since.
+	outageMemory = 5 * time.Second
+	// maxUnlocated bounds the devices that stand for keys whose ranges the node does not know.
+	maxUnlocated = 64
+)
+
+// Watch looks after the ranges of a write that queues, so that it does not queue for a range
+// that has no majority. It implements admission.Watch, and belongs to one task.
+type Watch struct {
+	asker   *Asker
+	devices iter.Seq[keys.Key]
+	began   time.Duration
+	// ranges has one device of each range. It is nil until it is first needed.
+	ranges []watched
+}
+
+type watched struct {
+	device keys.Key
+	note   *rangeNote
+}
+
+// Watch returns a Watch of the ranges of some devices, which it lists only if it has to.
+func (a *Asker) Watch(devices iter.Seq[keys.Key]) *Watch {
+	return &Watch{asker: a, devices: devices, began: a.now()}
+}
+
+func (w *Watch) list() []watched {
+	if w.ranges != nil {
+		return w.ranges
+	}
+	var listed tiling.SpanSet
+	unlocated := 0
+	for device := range w.devices {
+		if listed.Contains(device) {
+			continue
+		}
+		entry, found := w.asker.config.Directory.Lookup(device)
+		if !found || w.asker.Forwards() {
+			// A node with hubs keeps no directory up to date.
+			if unlocated++; unlocated > maxUnlocated {
+				break
+			}
+			entry.Span, entry.Range = keys.Point(device), nil
+		}
+		listed.Add(entry.Span)
+		w.ranges = append(w.ranges, watched{device, w.asker.ranges.of(entry.Range)})
+	}
+	return w.ranges
+}
+
+// unproven returns the devices whose ranges have not lately shown a majority.
+func (w *Watch) unproven() (devices tiling.SpanSet) {
+	now, unlocated := w.asker.now(), w.asker.ranges.of(nil)
+	for _, r := range w.list() {
+		if at := time.Duration(r.note.provenAt.Load()); at == 0 || now-at > provenFor || r.note == unlocated {
+			devices.Add(keys.Point(r.device))
+		}
+	}
+	return devices
+}
+
+// Due reports whether Check has anything to ask.
+func (w *Watch) Due() bool { return len(w.unproven()) > 0 }
+
+// Check returns code 58000 if the clock or one of the ranges has no majority, and otherwise nil:
+// a write that queues can wait for whatever is only slow.
+func (w *Watch) Check(ctx context.Context) error {
+	a, age := w.asker, w.asker.now()-w.began
+	if request := deadline.Of(ctx); request.OfClient() {
+		age = request.Age()
+	}
+	ctx = deadline.WithAge(ctx, a.config.Scheduler, age, true)
+	devices := w.unproven()
+	reading, err := a.ReadClock(ctx)
+	if err == nil && len(devices) > 0 {
+		asked := protocol.Query{Task: protocol.TaskPing, Stamp: reading.Stamp, Extent: keys.Span{Start: devices[0].Start, End: devices[len(devices)-1].End}}
+		_, err = a.Gather(ctx, &asked, devices, func(served protocol.Part) error {
+			for _, span := range served.Spans {
+				entry, _ := a.config.Directory.Lookup(span.Start)
+				a.ranges.of(entry.Range).provenAt.Store(int64(a.now()))
+			}
+			return nil
+		})
+	}
+	if sqlstate.Is(err, sqlstate.Unavailable) {
+		return err
+	}
+	return nil
+}
+
+// Doomed reports whether one of the ranges lacked its majority when the node last knew.
+func (w *Watch) Doomed() bool {
+	now := w.asker.now()
+	recent := func(at int64) bool { return at != 0 && now-time.Duration(at) < outageMemory }
+	if !recent(w.asker.outageAt.Load()) {
+		return false
+	}
+	for _, r := range w.list() {
+		if at := r.note.outageAt.Load(); recent(at) && at > r.note.provenAt.Load() {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,171 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/router"
+	"shoal/internal/storage/command"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
+)
+
+// commitRecords does for the model what storage.Range.Unreleased does.
+func (s *scene) commitRecords(on *server, device int, before topology.Stamp) (requests []command.Request) {
+	held := &on.host.Lookup(deviceKey(device)).Data.(*storedRange).contents
+	for _, stored := range held[device].rows {
+		if stored.table != recordTable {
+			continue
+		}
+		request := command.Request{ID: command.RequestID([]byte(stored.key)), Anchor: deviceKey(device)}
+		if decision := held.decision(request, ^topology.Stamp(0)); decision.Outcome == command.Committed && decision.Stamp < before {
+			request.Deadline = decision.Stamp
+			requests = append(requests, request)
+		}
+	}
+	return requests
+}
+
+// The coordinator freezes once its Decide is applied, and the reply is lost. The anchor's leader later
+// finishes the commit and releases its record. The audit fails if the commit is then reported as refused.
+func TestAFrozenCoordinatorDoesNotDenyItsCommit(t *testing.T) {
+	const gateway, anchor, other = 4, 1, 5
+	stage(t, gateway, func(s *scene) {
+		s.splitAt(4)
+		s.place(anchor, 1, 2, 3)
+		s.place(other, 1, 2, 3)
+		s.expect("a first commit", func() error { return s.transact(s.node(gateway).server, anchor, other) })
+		s.clients.sleep(time.Second)
+
+		var told error
+		ended := false
+		s.node(gateway).networkDelay = 5 * time.Millisecond
+		s.clients.Go(func() { told, ended = s.transact(s.node(gateway).server, anchor, other), true })
+		for len(s.commitRecords(s.node(1).server, anchor, ^topology.Stamp(0))) == 0 {
+			s.clients.sleep(100 * time.Microsecond)
+		}
+		heal, resume := s.isolate(s.node(gateway)), s.pauseNode(s.node(gateway))
+		for range 65 {
+			s.clients.sleep(time.Second)
+			s.expect("a write", func() error { return s.write(1, anchor, other) })
+		}
+		s.expect("the sweep", func() error {
+			return s.call(s.node(1).server, func(ctx context.Context, r *router.Router) error {
+				snapshot, err := r.Snapshot(ctx)
+				if err != nil {
+					return err
+				}
+				return r.FinishAbandoned(ctx, snapshot.Stamp, func(before topology.Stamp) ([]command.Request, error) {
+					return s.commitRecords(s.node(1).server, anchor, before), nil
+				})
+			})
+		})
+		s.clients.sleep(100 * time.Millisecond)
+		s.expect("a write", func() error { return s.write(1, anchor, other) })
+		s.node(gateway).networkDelay = 0
+		heal()
+		resume()
+		for !ended {
+			s.clients.sleep(time.Millisecond)
+		}
+		if !slices.Contains([]fate{acknowledged, doubtful}, s.judge(told)) {
+			t.Errorf("the change is committed, and its client was told: %v", told)
+		}
+	}, withoutFollowers, func(s *setup) { s.length = 5 * time.Minute })
+}
+
+// loseFirstRange gives devices 1 and 5 ranges on different nodes. Its result takes the majority of the first away, until the
+// function that it returns in turn is called.
+func (s *scene) loseFirstRange() (lose func() (heal func())) {
+	s.splitAt(4)
+	others := s.others(s.keepers.Keepers[0])
+	s.place(1, others[:3]...)
+	s.place(5, others[3:6]...)
+	s.expect("a first commit", func() error { return s.transact(s.node(s.keepers.Keepers[0]).server, 1, 5) })
+	s.clients.sleep(time.Second)
+	return func() func() {
+		heals := []func(){s.isolate(s.node(others[0])), s.isolate(s.node(others[1]))}
+		return func() { heals[0](); heals[1]() }
+	}
+}
+
+func TestRefusedCommitsHoldUpNoReadOfTheirHealthyRanges(t *testing.T) {
+	stage(t, 7, func(s *scene) {
+		gateway := s.keepers.Keepers[0]
+		defer s.loseFirstRange()()()
+		reads := s.startLoad(20*time.Millisecond, s.querying(gateway, 5, 5))
+		for range 3 {
+			s.expect("a commit", func() error { return s.transact(s.node(gateway).server, 1, 5) }, sqlstate.Unavailable)
+		}
+		if slowest := s.stop(reads, 1); slowest > 100*time.Millisecond {
+			t.Errorf("a read of the healthy range took %v", slowest)
+		}
+	}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+}
+
+// The anchor's range takes its intents, and then goes. The commit is refused, and must leave none elsewhere.
+func TestALargeCommitThatLosesItsAnchorFreesItsOtherRanges(t *testing.T) {
+	stage(t, 7, func(s *scene) {
+		gateway, lose := s.node(s.keepers.Keepers[0]), s.loseFirstRange()
+		const unread = listTable + 100
+		mutations := []backend.Mutation{{Table: unread, Device: deviceKey(1), RowKey: "other", New: listRow([]int{0})}}
+		for i := range 2500 {
+			mutations = append(mutations, backend.Mutation{Table: unread, Device: deviceKey(5), RowKey: fmt.Sprint(i), New: listRow([]int{0})})
+		}
+		intents := func(device int) (count int) {
+			leader := s.node(s.rangeOf(device).Leader()).server
+			for _, stored := range leader.host.Lookup(deviceKey(device)).Data.(*storedRange).contents[device].rows {
+				if stored.decode().Locked {
+					count++
+				}
+			}
+			return count
+		}
+		var told error
+		ended := false
+		gateway.networkDelay = 5 * time.Millisecond
+		s.clients.Go(func() {
+			told = s.call(gateway.server, func(ctx context.Context, r *router.Router) error { return r.Commit(ctx, mutations) })
+			ended = true
+		})
+		for intents(5) == 0 {
+			s.clients.sleep(100 * time.Microsecond)
+		}
+		s.clients.sleep(3 * time.Millisecond)
+		defer lose()()
+		for !ended {
+			s.clients.sleep(time.Millisecond)
+		}
+		s.clients.sleep(500 * time.Millisecond)
+		if gateway.networkDelay = 0; !sqlstate.Is(told, sqlstate.Unavailable) || intents(5) > 0 {
+			t.Errorf("the commit ended with %v, and left %d intents in the healthy range", told, intents(5))
+		}
+	}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+}
+
+func TestRowsOfACommitInDoubtAreRefusedOnlyUntilItsAnchorIsBack(t *testing.T) {
+	stage(t, 7, func(s *scene) {
+		gateway, lose := s.node(s.keepers.Keepers[0]), s.loseFirstRange()
+		anchor := s.node(s.rangeOf(1).Leader()).server
+		gateway.networkDelay = 5 * time.Millisecond
+		s.clients.Go(func() {
+			s.expect("the commit", func() error { return s.transact(gateway.server, 1, 5) }, sqlstate.OutcomeUnknown)
+		})
+		for len(s.commitRecords(anchor, 1, ^topology.Stamp(0))) == 0 {
+			s.clients.sleep(100 * time.Microsecond)
+		}
+		heal := lose()
+		s.clients.sleep(2 * time.Second)
+		s.expect("a read of its row", s.querying(gateway.id, 5, 5), sqlstate.Unavailable)
+		s.expect("a read of the next device", s.querying(gateway.id, 6, 6))
+		s.expect("a write of readings", func() error { return s.write(gateway.id, 5) })
+		heal()
+		gateway.networkDelay = 0
+		s.clients.sleep(time.Second)
+		s.expect("a read of its row afterwards", s.querying(gateway.id, 5, 5))
+	}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+}

@@ -1,0 +1,108 @@
+package sim
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/router"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
+)
+
+func TestReadsThatWaitForTheirClientsKeepNoOtherOut(t *testing.T) {
+	const suspended = 9000
+	stage(t, 3, func(s *scene) {
+		server, waiting, failed, resumed := s.node(1).server, 0, 0, false
+		var resume []func()
+		for range suspended {
+			s.clients.Go(func() {
+				err := s.call(server, func(ctx context.Context, r *router.Router) error {
+					snapshot, err := r.Snapshot(ctx)
+					if err != nil {
+						return err
+					}
+					read := &backend.Read{Snapshot: snapshot, Spans: []keys.Span{keys.Point(deviceKey(1))}, Fragment: question{page: 1}.encode()}
+					_, err = r.Read(ctx, read, func([]byte) error {
+						waiting++
+						server.scheduler().await(func(done func()) { resume = append(resume, done) })
+						return nil
+					})
+					return err
+				})
+				if err != nil && !resumed {
+					failed++
+				}
+			})
+			s.clients.sleep(200 * time.Microsecond)
+		}
+		s.clients.sleep(2 * time.Second)
+		if waiting != suspended || failed != 0 {
+			t.Errorf("of %d reads, %d wait for their clients and %d failed", suspended, waiting, failed)
+		}
+		s.expect("another read", s.querying(1, 1, 1))
+		resumed = true
+		for _, done := range resume {
+			done()
+		}
+	})
+}
+
+// postBacklog writes to a device as a large post of old readings does, whose first lines are of the sampled device.
+func (s *scene) postBacklog(through topology.NodeID, sampled, device int) error {
+	ops, readings := s.newRequest([]int{device})
+	err := s.call(s.node(through).server, func(ctx context.Context, r *router.Router) error {
+		ctx, leave, err := r.AwaitTurn(ctx, 100_000, time.Minute, backend.Reading{Device: deviceKey(sampled)})
+		defer leave()
+		if err == nil {
+			_, err = r.WriteReadings(ctx, readings)
+		}
+		return err
+	})
+	s.conclude(ops[0], s.judge(err))
+	return err
+}
+
+func TestBacklogsForARangeWithoutAMajorityAreRefusedInTimeAndHoldUpNoOther(t *testing.T) {
+	const lost, healthy = 1, 5
+	for name, sampled := range map[string]int{"by their first lines": lost, "by their later lines": healthy} {
+		t.Run(name, func(t *testing.T) {
+			stage(t, 7, func(s *scene) {
+				gateway := s.keepers.Keepers[0]
+				defer s.loseFirstRange()()()
+				s.expect("a first write", func() error { return s.write(gateway, lost) }, sqlstate.Unavailable, sqlstate.OutcomeUnknown)
+				for range 40 {
+					s.keepDoing(100*time.Millisecond, func() {
+						s.expect("a doomed backlog", func() error { return s.postBacklog(gateway, sampled, lost) }, sqlstate.Unavailable, sqlstate.OutcomeUnknown)
+					})
+				}
+				for range 10 {
+					s.clients.sleep(400 * time.Millisecond)
+					began := s.now
+					if err := s.postBacklog(gateway, healthy, healthy); err != nil || s.now-began > 500*time.Millisecond {
+						t.Errorf("a backlog for a healthy range ended after %v with %v", s.now-began, err)
+					}
+				}
+				s.windDown()
+			}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+		})
+	}
+}
+
+func TestBacklogsThatAreQueuedAsAnOutageBeginsAreRefusedInTime(t *testing.T) {
+	stage(t, 7, func(s *scene) {
+		gateway, lose := s.keepers.Keepers[0], s.loseFirstRange()
+		s.expect("a first write", func() error { return s.write(gateway, 1) })
+		defer lose()()
+		for range 40 {
+			s.busy++
+			s.clients.Go(func() {
+				s.expect("a backlog", func() error { return s.postBacklog(gateway, 1, 1) }, sqlstate.Unavailable, sqlstate.OutcomeUnknown)
+				s.busy--
+			})
+		}
+		s.windDown()
+	}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+}

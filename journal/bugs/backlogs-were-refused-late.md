@@ -1,0 +1,14 @@
+# In an outage, backlogs waited up to 20 s, also those of healthy ranges
+
+**How it showed.** 150 gateways resent old readings to a range without a majority. Their 503s took 12 to 21 s, and a backlog for a healthy range waited as long.
+
+**Cause.** One queue serves all ranges. Each doomed request waited its turn, kept its place for a whole lease, and only then started its deadline.
+
+**Fix.** A request that has to queue checks its ranges, at once and then every 200 ms, with a read that asks only for a closed stamp. It stands aside meanwhile, and `58000` ends it within its own deadline.
+A range that has just taken a write or answered a check is not asked. A long post is checked by its first lines. If later ones turn out to be for a range in an outage, it gives up its place as soon as it is decoded.
+
+**What failed on the way.** Refusing at once from the memory of an outage was considered and dropped: it would refuse a range that had just come back.
+
+**Tests.** `sim` `TestBacklogsForARangeWithoutAMajorityAreRefusedInTimeAndHoldUpNoOther`, `TestBacklogsThatAreQueuedAsAnOutageBeginsAreRefusedInTime`.
+
+**Cost.** A new kind of read, in peer protocol 4. While requests queue, a range that takes no writes gets about five such reads a second from that node, or five for each request through a hub.
