@@ -27,6 +27,10 @@ type RangeStatus struct {
 	Range *topology.Range
 	// Leader is 0 if none is known.
 	Leader topology.NodeID
+	// Lacking lists the voters that answer, but have no whole and working replica.
+	Lacking []topology.NodeID
+	// Diverged lists the members that hold committed writes which the range has lost.
+	Diverged []topology.NodeID
 	// Followers are the nodes that keep a copy for their own reads, in order.
 	Followers          []topology.NodeID
 	QueriesPerSecond   float64
@@ -86,6 +90,18 @@ type NodeLoad struct {
 	Leaders     int
 	// A node with MemoryFull takes no new sensors, and one with DiskFull has no room for new data.
 	MemoryFull, DiskFull bool
+	Room                 Room
+}
+
+// Room is how much more a node can take in replicas, and still work. The zero value is not measured, and has no limit.
+type Room struct {
+	Measured       bool
+	Bytes, Sensors int64
+}
+
+// Holds reports whether replicas of that size fit.
+func (r Room) Holds(bytes, sensors int64) bool {
+	return !r.Measured || bytes <= r.Bytes && sensors <= r.Sensors
 }
 
 // Event is a row of shoal.events.

@@ -25,6 +25,26 @@ func KeepersFor(machines int) int {
 	return count - (1 - count%2)
 }
 
+// SpreadMachines counts the nodes' machines, for VotersFor and KeepersFor. It stops at four if three members
+// would survive the loss of any zone, and five would not.
+func SpreadMachines(nodes []NodeStatus) int {
+	machines, inZone := map[string]bool{}, map[string]int{}
+	for _, node := range nodes {
+		if !machines[node.Machine] {
+			machines[node.Machine] = true
+			inZone[node.Zone]++
+		}
+	}
+	spread := 0
+	for _, count := range inZone {
+		spread += min(count, 2)
+	}
+	if len(inZone) >= 3 && spread < 5 {
+		return spread
+	}
+	return len(machines)
+}
+
 // RangeVotes says who leads a range, or 0, and who votes in it.
 type RangeVotes struct {
 	ID     topology.RangeID
@@ -49,7 +69,7 @@ func CheckReplicated(up, keepers []topology.NodeID, ranges []RangeVotes) error {
 	return nil
 }
 
-// WeakRange is a range that lacks a leader or a live voter.
+// WeakRange is a range that lacks a leader or a working voter, or that one machine or zone could stop.
 type WeakRange struct {
 	Range   *topology.Range
 	Problem string
@@ -59,30 +79,56 @@ type WeakRange struct {
 
 // WeakRanges returns the ranges that need attention.
 func WeakRanges(ranges []RangeStatus, nodes []NodeStatus) []WeakRange {
-	up := map[topology.NodeID]bool{}
+	up, zones := map[topology.NodeID]topology.Node{}, map[string]bool{}
 	for _, node := range nodes {
-		up[node.ID] = node.State == NodeLive || node.State == NodeDraining
+		if node.State == NodeLive || node.State == NodeDraining {
+			up[node.ID], zones[node.Zone] = node.Node, true
+		}
 	}
 	var weak []WeakRange
 	for _, r := range ranges {
-		voters, live := 0, 0
-		for _, member := range r.Range.Replicas {
-			if member.Role == topology.Voter || member.Role == topology.OutgoingVoter {
-				voters++
-				if up[member.Node] {
-					live++
-				}
-			}
-		}
-		wanted := max(voters, WantedVoters)
-		switch {
-		case 2*live <= voters:
-			weak = append(weak, WeakRange{r.Range, fmt.Sprintf("no majority: %d of %d voters are live", live, voters), true})
-		case r.Leader == 0:
-			weak = append(weak, WeakRange{r.Range, "no leader", false})
-		case live < wanted:
-			weak = append(weak, WeakRange{r.Range, fmt.Sprintf("%d of %d voters are live", live, wanted), false})
+		if problem, refusing := r.problem(up, len(zones)); problem != "" {
+			weak = append(weak, WeakRange{r.Range, problem, refusing})
 		}
 	}
 	return weak
+}
+
+func (r *RangeStatus) problem(up map[topology.NodeID]topology.Node, zones int) (problem string, refusing bool) {
+	voters, live, lacking, crowded := 0, 0, "", ""
+	onMachine, inZone := map[string]int{}, map[string]int{}
+	for _, member := range r.Range.Replicas {
+		if member.Role != topology.Voter && member.Role != topology.OutgoingVoter {
+			continue
+		}
+		voters++
+		switch node, isUp := up[member.Node]; {
+		case !isUp:
+		case slices.Contains(r.Lacking, member.Node):
+			lacking += fmt.Sprintf("; node %d lacks its replica", member.Node)
+		default:
+			live++
+			onMachine[node.Machine]++
+			inZone[node.Zone]++
+			if onMachine[node.Machine] > 1 {
+				crowded = fmt.Sprintf("%d voters are on machine %q", onMachine[node.Machine], node.Machine)
+			}
+		}
+	}
+	for zone, count := range inZone {
+		if crowded == "" && zones >= WantedVoters && 2*count > voters {
+			crowded = fmt.Sprintf("%d of %d voters are in zone %q", count, voters, zone)
+		}
+	}
+	switch wanted := max(voters, WantedVoters); {
+	case len(r.Diverged) > 0:
+		return fmt.Sprintf("nodes %v hold acknowledged writes that the others have lost; see their logs", r.Diverged), 2*live <= voters
+	case 2*live <= voters:
+		return fmt.Sprintf("no majority: %d of %d voters are live%s", live, voters, lacking), true
+	case r.Leader == 0:
+		return "no leader", false
+	case live < wanted:
+		return fmt.Sprintf("%d of %d voters are live%s", live, wanted, lacking), false
+	}
+	return crowded, false
 }

@@ -3,14 +3,11 @@ package balance
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/control/balance/policy"
-	"shoal/internal/control/meta"
-	"shoal/internal/system/wait"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
@@ -95,33 +92,6 @@ func (b *Balancer) Move(ctx context.Context, id topology.RangeID, from, to topol
 		}
 		return b.command(ctx, r, policy.Step{Kind: policy.Move, From: from, To: to, Reason: byHandReason}, true)
 	})
-}
-
-// Drain implements backend.Admin. It only marks the node: each range's leader then
-// repairs its range away from it, so a drain goes on if the caller leaves.
-func (b *Balancer) Drain(ctx context.Context, id topology.NodeID) error {
-	nodes, _ := b.Nodes(ctx)
-	if err := policy.NewCluster(nodes, false).CheckDrain(id); err != nil {
-		return invalid("%v", err)
-	}
-	if node, _ := b.Meta.View().Node(id); node.State == meta.Removed {
-		return nil
-	}
-	if err := b.Meta.SetNodeState(ctx, id, meta.Draining); err != nil {
-		return err
-	}
-	for {
-		if !wait.Sleep(ctx, tick) {
-			return context.Cause(ctx)
-		}
-		ranges, err := b.Ranges(ctx)
-		if err == nil && !b.Meta.View().Keepers.Contains(id) && !slices.ContainsFunc(ranges, func(r backend.RangeStatus) bool {
-			_, holds := r.Range.ReplicaOn(id)
-			return holds
-		}) {
-			return b.Meta.SetNodeState(ctx, id, meta.Removed)
-		}
-	}
 }
 
 func (b *Balancer) findRange(ctx context.Context, id topology.RangeID) (*topology.Range, error) {

@@ -50,6 +50,7 @@ const (
 	kindActivity
 	kindWork
 	kindSurge
+	kindProgress
 )
 
 // Config is what a Balancer needs.
@@ -66,8 +67,8 @@ type Config struct {
 	Copies func() []*replica.Local
 	// DiskBytes returns the size of the node's data, without waiting.
 	DiskBytes func() int64
-	// Fill returns backend.NodeLoad's, without waiting.
-	Fill func() float64
+	// Fill returns backend.NodeLoad's Fill and Room, without waiting.
+	Fill func() (float64, backend.Room)
 	Log  *slog.Logger
 }
 
@@ -97,6 +98,9 @@ type Balancer struct {
 	nextSurgeSent time.Duration
 	// The node's work does not fall before remeasured, since a range has split or merged.
 	remeasured time.Duration
+	// shunned says until when this node's ranges avoid others. It takes no replica itself before stalledUntil.
+	shunned      map[topology.NodeID]time.Duration
+	stalledUntil time.Duration
 }
 
 // ledRange is a range that this node leads.
@@ -106,6 +110,7 @@ type ledRange struct {
 	usage   rangeUsage
 	// Spreading a hot range waits for no other job.
 	spreading, tending jobSlot
+	arrival            arrivalWatch
 	// The range looks at no merge before nextMerge.
 	nextMerge time.Duration
 	// Until its load is measured, a new piece is taken to have its part of the parent's, and
@@ -135,12 +140,13 @@ func (r *ledRange) working() bool { return r.spreading.running || r.tending.runn
 func New(config Config) *Balancer {
 	b := &Balancer{
 		Config: config, self: config.Transport.Self(), started: time.Now(),
-		inbox:  make(chan receivedReports, maxQueuedReports),
-		surges: make(chan rangeload.Surge, rangeload.MaxQueuedSurges),
-		replan: make(chan struct{}, 1),
-		random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		held:   map[topology.RangeID]*replicaUsage{},
-		led:    map[topology.RangeID]*ledRange{},
+		inbox:   make(chan receivedReports, maxQueuedReports),
+		surges:  make(chan rangeload.Surge, rangeload.MaxQueuedSurges),
+		replan:  make(chan struct{}, 1),
+		random:  rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		held:    map[topology.RangeID]*replicaUsage{},
+		shunned: map[topology.NodeID]time.Duration{},
+		led:     map[topology.RangeID]*ledRange{},
 	}
 	b.setSurge(policy.NewCluster(nil, true))
 	b.Transport.Handle(kindReport, b.receiveReports)
@@ -149,6 +155,7 @@ func New(config Config) *Balancer {
 	transport.ServeValues(b.Transport, kindOrder, b.serveOrder)
 	transport.ServeValues(b.Transport, kindOffer, b.serveOffer)
 	transport.ServeValues(b.Transport, kindWork, b.serveWork)
+	transport.ServeValues(b.Transport, kindProgress, b.serveProgress)
 	servePoll(b, kindSurvey, b.serveSurvey)
 	servePoll(b, kindActivity, b.serveActivity)
 	return b
@@ -238,6 +245,7 @@ func (b *Balancer) planLocked(ctx context.Context, ranges []replica.RangeStatus)
 		r.refresh(now, status, b.held[status.Range.ID])
 		b.recordFollowers(now, r)
 		r.planner.Observe(now, &r.state, b.viewLocked())
+		b.watchArrivalLocked(ctx, now, r, status)
 		if b.outdated(status.Range) {
 			b.planSoon()
 		} else {
@@ -261,7 +269,7 @@ func (b *Balancer) ledLocked(id topology.RangeID) *ledRange {
 
 func (b *Balancer) viewLocked() *policy.Cluster {
 	if b.view == nil {
-		b.view = policy.NewCluster(b.nodesLocked(), b.Meta.Catalog().Settings.Balancing)
+		b.view = policy.NewCluster(b.nodesLocked(), b.Meta.Catalog().Settings.Balancing).Shunning(b.shunnedLocked())
 		if b.now() < b.witnessed.at+assumeFor {
 			b.view = b.view.WithWork(b.witnessed.work)
 		}

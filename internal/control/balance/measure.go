@@ -101,7 +101,8 @@ func (b *Balancer) measureLocked(ranges []replica.RangeStatus, usage map[topolog
 	recent := b.Monitor.Recent()
 	own.QueriesPerSecond, own.WritesPerSecond = recent.StatementsPerSecond, recent.ReadingsPerSecond
 	own.QueryP99Millis = 1000 * recent.P99.Seconds()
-	own.DiskBytes, own.Fill, own.MachineBusy = b.DiskBytes(), b.Fill(), b.machine.busy(b.now(), own.CPUMillisPerSecond/float64(1000*own.Cores))
+	own.Fill, own.Room = b.Fill()
+	own.DiskBytes, own.MachineBusy = b.DiskBytes(), b.machine.busy(b.now(), own.CPUMillisPerSecond/float64(1000*own.Cores))
 	b.held, b.own = held, own
 	return reports
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"shoal/internal/control/balance/policy"
 	"shoal/internal/network/transport"
 	"shoal/internal/replication/replica"
@@ -28,6 +30,10 @@ const (
 
 // errStale means that the range is no longer as the sender of an order saw it.
 var errStale = sqlstate.Errorf(sqlstate.Conflict, "the range was changed at the same time; try again")
+
+func errBusy(id topology.RangeID) error {
+	return sqlstate.Errorf(sqlstate.Overloaded, "range %d is busy with another change, or one of its nodes is down; try again", id)
+}
 
 // order asks a range's leader to take a step that was decided elsewhere.
 type order struct {
@@ -65,9 +71,20 @@ func (b *Balancer) serveOrder(ctx context.Context, request order) (verdict, erro
 	r := b.ledLocked(request.Step.Range)
 	r.planner.Hold(b.now())
 	r.tending.next = b.now() + tick // The order goes before the range's own next step.
+	step, began := request.Step, b.now()
+	fits := step.Kind != policy.Move && step.Kind != policy.AddVoter || r.state.Range == nil || b.viewLocked().HasRoom(step.To, &r.state)
 	b.mu.Unlock()
+	if !fits {
+		return verdict{}, sqlstate.Errorf(pgerrcode.DiskFull, "node %d has no room for range %d, on its disk or in its memory", step.To, step.Range)
+	}
 
-	err := b.execute(ctx, request.Step, request.ByHand)
+	err := b.execute(ctx, step, request.ByHand)
+	b.mu.Lock()
+	givenUp := r.arrival.givenUpAt > began
+	b.mu.Unlock()
+	if err != nil && givenUp {
+		return verdict{}, sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "the new replica of range %d on node %d was given up; shoal.events says why", step.Range, step.To)
+	}
 	refusal, refused := errors.AsType[*replica.Refusal](err)
 	switch {
 	case !refused:
@@ -100,7 +117,7 @@ func (b *Balancer) command(ctx context.Context, r *topology.Range, step policy.S
 		case answer.Outcome == stale:
 			return errStale
 		case answer.Outcome == busy && b.now()-started > busyWait:
-			return sqlstate.Errorf(sqlstate.Overloaded, "range %d is busy with another change, or one of its nodes is down; try again", r.ID)
+			return errBusy(r.ID)
 		case answer.Outcome == busy:
 			lastSawLeader = b.now()
 		case b.now()-lastSawLeader > leaderWait:
@@ -225,7 +242,7 @@ func (b *Balancer) mergeIfCool(ctx context.Context, left policy.Offer) error {
 // merge puts a range and its right neighbour on the same nodes, by moving one of them,
 // and merges them.
 func (b *Balancer) merge(ctx context.Context, left *topology.Range, moveLeft bool, reason string, byHand bool) error {
-	for range maxMergeSteps {
+	for steps, restedAt := 0, b.now(); steps < maxMergeSteps; {
 		leftNow, err := b.askLeader(ctx, left.Span.Start)
 		if err != nil {
 			return err
@@ -241,6 +258,12 @@ func (b *Balancer) merge(ctx context.Context, left *topology.Range, moveLeft boo
 		if !byHand && (leftNow.Followed || rightNow.Followed) {
 			// One of them has become hot meanwhile.
 			return nil
+		}
+		if !policy.AtRest(subject) || !policy.AtRest(other) {
+			if !byHand || b.now()-restedAt > busyWait || !wait.Sleep(ctx, orderPause) {
+				return errBusy(left.ID)
+			}
+			continue
 		}
 		mover, model := other, subject
 		if moveLeft {
@@ -263,6 +286,7 @@ func (b *Balancer) merge(ctx context.Context, left *topology.Range, moveLeft boo
 		case err != nil || !unaligned:
 			return err
 		}
+		steps, restedAt = steps+1, b.now()
 	}
 	return errStale
 }

@@ -20,6 +20,7 @@ import (
 type claimCall struct {
 	Claim   policy.Claim
 	Side    policy.Side
+	Renew   bool
 	Release bool
 	Taken   bool
 }
@@ -27,6 +28,8 @@ type claimCall struct {
 type claimReply struct {
 	Admitted bool
 	Claim    policy.Claim
+	// Stalled says that the node has lately failed to take a replica.
+	Stalled bool
 }
 
 // takeStep carries out a step that the range's planner chose. While nodes decline, it
@@ -45,7 +48,10 @@ func (b *Balancer) takeStep(ctx context.Context, r *ledRange, step policy.Step) 
 		}
 		step = next
 	}
+	renewing, stop := context.WithCancel(ctx)
+	b.jobs.Go(func() { b.renew(renewing, step) })
 	err := b.execute(ctx, step, false)
+	stop()
 	b.release(ctx, step.Claim, step.Parties(), err == nil)
 	return err
 }
@@ -55,6 +61,9 @@ func (b *Balancer) claim(ctx context.Context, step policy.Step) bool {
 	parties := step.Parties()
 	for i, party := range parties {
 		reply, err := callQuickly[claimReply](ctx, b, party.Node, kindClaim, claimCall{Claim: *step.Claim, Side: party.Side})
+		if party.Side == policy.Target && (err != nil || reply.Stalled) {
+			b.shun(party.Node)
+		}
 		if err != nil {
 			// The claim may have been admitted all the same.
 			i++
@@ -68,6 +77,15 @@ func (b *Balancer) claim(ctx context.Context, step policy.Step) bool {
 	return true
 }
 
+func (b *Balancer) renew(ctx context.Context, step policy.Step) {
+	for wait.Sleep(ctx, policy.RenewEvery) {
+		for _, party := range step.Parties() {
+			// A claim outlasts several lost renewals.
+			_, _ = callQuickly[claimReply](ctx, b, party.Node, kindClaim, claimCall{Claim: *step.Claim, Side: party.Side, Renew: true})
+		}
+	}
+}
+
 func (b *Balancer) release(ctx context.Context, claim *policy.Claim, parties []policy.Party, taken bool) {
 	for _, party := range parties {
 		// A claim that is not released expires.
@@ -78,6 +96,10 @@ func (b *Balancer) release(ctx context.Context, claim *policy.Claim, parties []p
 func (b *Balancer) serveClaim(_ context.Context, request claimCall) (claimReply, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if request.Renew {
+		b.ledger.Renew(b.now(), request.Claim.Range, request.Side)
+		return claimReply{}, nil
+	}
 	if request.Release {
 		b.ledger.Release(b.now(), request.Claim.Range, request.Side, request.Taken)
 		if request.Taken && request.Side == policy.Target {
@@ -86,8 +108,11 @@ func (b *Balancer) serveClaim(_ context.Context, request claimCall) (claimReply,
 		}
 		return claimReply{}, nil
 	}
+	if request.Side == policy.Target && request.Claim.Purpose != policy.ForLeaders && b.now() < b.stalledUntil {
+		return claimReply{Stalled: true}, nil
+	}
 	admitted := b.ledger.Admit(b.now(), &request.Claim, request.Side, b.own, b.viewLocked())
-	return claimReply{admitted, request.Claim}, nil
+	return claimReply{Admitted: admitted, Claim: request.Claim}, nil
 }
 
 // execute makes a change to a range that this node leads, and records it.
@@ -133,9 +158,9 @@ func (b *Balancer) change(ctx context.Context, step policy.Step, byHand bool) (r
 	case policy.Merge:
 		return replica.Merge{}, "took in its right neighbour", nil
 	case policy.Move:
-		return replica.Move{From: step.From, To: step.To}, fromTo, nil
+		return replica.AsOf{Generation: step.Generation, Change: replica.Move{From: step.From, To: step.To}}, fromTo, nil
 	case policy.AddVoter:
-		return replica.AddVoter{Node: step.To}, fmt.Sprintf("on node %d", step.To), nil
+		return replica.AsOf{Generation: step.Generation, Change: replica.AddVoter{Node: step.To}}, fmt.Sprintf("on node %d", step.To), nil
 	case policy.DropVoter:
 		return replica.Remove{Node: step.From, Generation: step.Generation}, fmt.Sprintf("from node %d", step.From), nil
 	case policy.TransferLeader:

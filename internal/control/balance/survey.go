@@ -2,8 +2,10 @@ package balance
 
 import (
 	"context"
+	"slices"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/replication/replica"
 	"shoal/internal/router/directory"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -15,15 +17,41 @@ import (
 type sighting struct {
 	Status backend.RangeStatus
 	Term   uint64
+	Whole  bool
 }
 
-func (b *Balancer) serveSurvey(ctx context.Context, _ bool) ([]sighting, error) {
+// holdings is one node's answer to a survey.
+type holdings struct {
+	Node      topology.NodeID
+	Sightings []sighting
+}
+
+func holdingsOf(node topology.NodeID, status replica.Status) holdings {
+	held := holdings{Node: node}
+	for _, local := range status.Ranges {
+		held.Sightings = append(held.Sightings, sighting{Status: backend.RangeStatus{Range: local.Range, Diverged: local.Diverged}, Term: local.Term, Whole: local.Complete && !local.Lost})
+	}
+	return held
+}
+
+// lacks reports whether the node has no whole replica of a range. One that has yet to apply the range's split will do.
+func (h holdings) lacks(r *topology.Range) bool {
+	return !slices.ContainsFunc(h.Sightings, func(seen sighting) bool {
+		own := seen.Status.Range
+		return seen.Whole && (own.ID == r.ID || !r.Span.Empty() && own.Span.Covers(r.Span))
+	})
+}
+
+// Lacks reports whether a node with that status has no whole and working replica of a range.
+func Lacks(status replica.Status, r *topology.Range) bool { return holdingsOf(0, status).lacks(r) }
+
+func (b *Balancer) serveSurvey(ctx context.Context, _ bool) (holdings, error) {
 	status, err := b.Host.Status(ctx)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	var sightings []sighting
-	for _, local := range status.Ranges {
-		seen := sighting{Status: backend.RangeStatus{Range: local.Range}, Term: local.Term}
+	held := holdingsOf(b.self, status)
+	for i, local := range status.Ranges {
+		seen := &held.Sightings[i]
 		if local.Leader == b.self {
 			seen.Status.Leader, seen.Status.Bytes = b.self, sizeOf(local).Bytes
 		}
@@ -31,9 +59,8 @@ func (b *Balancer) serveSurvey(ctx context.Context, _ bool) ([]sighting, error) 
 			seen.Status.QueriesPerSecond, seen.Status.WritesPerSecond = r.usage.queriesPerSecond, r.usage.readingsPerSecond
 			seen.Status.CPUMillisPerSecond, seen.Status.Followers = r.totalLoad(), r.state.Followers
 		}
-		sightings = append(sightings, seen)
 	}
-	return sightings, err
+	return held, err
 }
 
 // Ranges implements backend.Admin. It asks the nodes themselves, so it works while the
@@ -43,10 +70,14 @@ func (b *Balancer) Ranges(ctx context.Context) ([]backend.RangeStatus, error) {
 	newest := directory.New(nil)
 	metaRange := b.Meta.View().Meta
 	leaders := map[topology.RangeID]sighting{}
-	for _, sightings := range poll[[]sighting](ctx, b, kindSurvey, true) {
-		for _, seen := range sightings {
+	diverged := map[topology.RangeID][]topology.NodeID{}
+	answers := map[topology.NodeID]holdings{}
+	for _, held := range poll[holdings](ctx, b, kindSurvey, true) {
+		answers[held.Node] = held
+		for _, seen := range held.Sightings {
 			r := seen.Status.Range
 			newest.Learn(r, 0)
+			diverged[r.ID] = append(diverged[r.ID], seen.Status.Diverged...)
 			if r.ID == topology.MetaRange && (metaRange == nil || r.Generation > metaRange.Generation) {
 				metaRange = r
 			}
@@ -68,7 +99,12 @@ func (b *Balancer) Ranges(ctx context.Context) ([]backend.RangeStatus, error) {
 	var ranges []backend.RangeStatus
 	list := func(r topology.Range, span keys.Span) {
 		status := leaders[r.ID].Status
-		r.Span, status.Range = span, &r
+		r.Span, status.Range, status.Diverged = span, &r, slices.Compact(slices.Sorted(slices.Values(diverged[r.ID])))
+		for _, member := range r.Replicas {
+			if held, answered := answers[member.Node]; answered && member.Role.Votes() && held.lacks(&r) {
+				status.Lacking = append(status.Lacking, member.Node)
+			}
+		}
 		ranges = append(ranges, status)
 	}
 	if metaRange != nil {

@@ -43,6 +43,7 @@ func appendLoad(dst []byte, load backend.NodeLoad) []byte {
 		dst = wire.AppendFloat(dst, figure)
 	}
 	dst = wire.AppendBool(wire.AppendBool(dst, load.MemoryFull), load.DiskFull)
+	dst = wire.AppendInt(wire.AppendInt(wire.AppendBool(dst, load.Room.Measured), load.Room.Bytes), load.Room.Sensors)
 	return wire.AppendUint(wire.AppendBool(wire.AppendFloat(dst, load.RoutingMillisPerSecond), load.Hub), load.HubsWanted)
 }
 
@@ -52,7 +53,7 @@ func readLoad(in *wire.Reader) backend.NodeLoad {
 		MemoryBytes: in.Int(), DiskBytes: in.Int(), Sensors: in.Int(), Weight: in.Int(),
 		CPUMillisPerSecond: in.Float(), CPUSeconds: in.Float(), WorkMillisPerSecond: in.Float(),
 		QueriesPerSecond: in.Float(), WritesPerSecond: in.Float(), QueryP99Millis: in.Float(), MachineBusy: in.Float(), Fill: in.Float(),
-		MemoryFull: in.Bool(), DiskFull: in.Bool(),
+		MemoryFull: in.Bool(), DiskFull: in.Bool(), Room: backend.Room{Measured: in.Bool(), Bytes: in.Int(), Sensors: in.Int()},
 		RoutingMillisPerSecond: in.Float(), Hub: in.Bool(), HubsWanted: int(in.Uint()),
 	}
 }

@@ -166,13 +166,20 @@ func TestSidesOfAPartitionMeetAgain(t *testing.T) {
 
 func TestEveryFieldOfALoadTravels(t *testing.T) {
 	var sent backend.NodeLoad
-	for i, fields := 0, reflect.ValueOf(&sent).Elem(); i < fields.NumField(); i++ {
-		if fields.Field(i).Kind() == reflect.Bool {
-			fields.Field(i).SetBool(true)
-			continue
+	var fill func(fields reflect.Value)
+	fill = func(fields reflect.Value) {
+		for i := range fields.NumField() {
+			switch field := fields.Field(i); field.Kind() {
+			case reflect.Bool:
+				field.SetBool(true)
+			case reflect.Struct:
+				fill(field)
+			default:
+				field.Set(reflect.ValueOf(i + 1).Convert(field.Type()))
+			}
 		}
-		fields.Field(i).Set(reflect.ValueOf(i + 1).Convert(fields.Field(i).Type()))
 	}
+	fill(reflect.ValueOf(&sent).Elem())
 	in := wire.NewReader(appendLoad(nil, sent))
 	if got := readLoad(&in); got != sent {
 		t.Errorf("sent %+v, got %+v", sent, got)

@@ -15,23 +15,32 @@ import (
 // three or five, as the machines allow, and spread over the zones. A keeper stays
 // unless it is dead or draining, or another node would spread them better.
 func ChooseKeepers(current clock.Set, nodes []backend.NodeStatus) []topology.NodeID {
-	machines := map[string]bool{}
-	var candidates []backend.NodeStatus
+	var candidates, staying, working []backend.NodeStatus
 	for _, node := range nodes {
-		leaving := node.State == backend.NodeDraining || node.State == backend.NodeRemoved
-		if node.State == backend.NodeLive || current.Contains(node.ID) && !leaving {
-			candidates, machines[node.Machine] = append(candidates, node), true
+		if node.State == backend.NodeRemoved || node.State != backend.NodeLive && !current.Contains(node.ID) {
+			continue
+		}
+		candidates = append(candidates, node)
+		if node.State != backend.NodeDraining {
+			staying = append(staying, node)
+		}
+		if !isGoing(node) {
+			working = append(working, node)
 		}
 	}
-	if len(machines) == 0 {
+	// Five of which two are dead survive no further loss, and three that work do.
+	machines := min(backend.SpreadMachines(staying), backend.SpreadMachines(working)+1)
+	machines = max(machines, min(backend.SpreadMachines(candidates), backend.WantedVoters))
+	if machines == 0 {
 		return current.Nodes()
 	}
 	var chosen []topology.NodeID
 	inZone := map[string]int{}
-	for range backend.KeepersFor(len(machines)) {
+	for range backend.KeepersFor(machines) {
 		best := slices.MinFunc(candidates, func(a, b backend.NodeStatus) int {
 			return cmp.Or(
-				trueLast(a.State == backend.NodeDead, b.State == backend.NodeDead),
+				trueLast(isGoing(a), isGoing(b)),
+				trueLast(a.State == backend.NodeDraining, b.State == backend.NodeDraining),
 				cmp.Compare(inZone[a.Zone], inZone[b.Zone]),
 				trueLast(!current.Contains(a.ID), !current.Contains(b.ID)),
 				cmp.Compare(a.ID, b.ID))
@@ -42,6 +51,10 @@ func ChooseKeepers(current clock.Set, nodes []backend.NodeStatus) []topology.Nod
 	}
 	slices.Sort(chosen)
 	return chosen
+}
+
+func isGoing(node backend.NodeStatus) bool {
+	return node.State == backend.NodeDead || node.State == backend.NodeDraining
 }
 
 func trueLast(a, b bool) int {
@@ -58,6 +71,12 @@ func trueLast(a, b bool) int {
 // that another node began. It is safe for several nodes to call it at once.
 func (c *Client) TendKeepers(ctx context.Context, nodes []backend.NodeStatus) error {
 	view := c.View()
+	// Gossip calls a node dead, whether or not it is being drained.
+	for i := range nodes {
+		if node, _ := view.Node(nodes[i].ID); node.State == Draining {
+			nodes[i].State = backend.NodeDraining
+		}
+	}
 	old, wanted := view.Keepers, ChooseKeepers(view.Keepers, nodes)
 	if old.Epoch == 0 || view.NextKeepers == nil && slices.Equal(wanted, old.Nodes()) {
 		return nil

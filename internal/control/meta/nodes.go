@@ -28,6 +28,19 @@ func (c *Client) Register(ctx context.Context, self Node) error {
 
 // SetNodeState starts or ends the draining of a node, or removes it for good.
 func (c *Client) SetNodeState(ctx context.Context, id topology.NodeID, state NodeState) error {
-	_, err := c.run(ctx, command{SetState: &stateChange{id, state}})
+	_, err := c.run(ctx, command{SetState: &stateChange{Node: id, State: state}})
 	return err
+}
+
+// StartDraining marks a node as draining if check allows it. check runs again if another node changes meanwhile.
+func (c *Client) StartDraining(ctx context.Context, id topology.NodeID, check func() error) error {
+	for {
+		seen := c.View().Revision
+		if err := check(); err != nil {
+			return err
+		}
+		if result, err := c.run(ctx, command{SetState: &stateChange{id, Draining, seen}}); err != nil || !result.Stale {
+			return err
+		}
+	}
 }

@@ -47,6 +47,8 @@ type command struct {
 type stateChange struct {
 	Node  topology.NodeID
 	State NodeState
+	// Seen, unless it is 0, is the revision of the View that allowed the change. It is stale if a node has changed since.
+	Seen uint64
 }
 
 // keeperChange is one of the two steps that replace the set of the given epoch:
@@ -61,7 +63,7 @@ type keeperChange struct {
 type outcome struct {
 	Command    uint64
 	FirstRange topology.RangeID
-	// Stale says that the catalog or keepers were no longer as the command expected.
+	// Stale says that the catalog, keepers or nodes were no longer as the command expected.
 	Stale   bool
 	Refusal *sqlstate.Error
 }
@@ -152,7 +154,10 @@ func (s *state) apply(c command) outcome {
 		}
 	}
 	if c.SetState != nil {
-		result.Refusal = s.setState(*c.SetState)
+		seen := c.SetState.Seen
+		if result.Stale = seen != 0 && slices.ContainsFunc(s.view.Nodes, func(node Node) bool { return node.Revision > seen }); !result.Stale {
+			result.Refusal = s.setState(*c.SetState)
+		}
 	}
 	if c.Catalog != nil || c.Patch != nil {
 		result.Stale, result.Refusal = s.storeCatalog(c)

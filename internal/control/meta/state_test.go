@@ -62,9 +62,9 @@ func TestNodeIDsBelongToFolders(t *testing.T) {
 			t.Errorf("step %d gave id %d and displaced %v", i, id, displaced)
 		}
 	}
-	s.run(command{SetState: &stateChange{2, Removed}})
+	s.run(command{SetState: &stateChange{Node: 2, State: Removed}})
 	s.run(registration("b", "y:2"))
-	if s.run(command{SetState: &stateChange{2, Active}}).Refusal == nil || s.view.Nodes[1].State != Removed || len(s.view.Nodes) != 3 {
+	if s.run(command{SetState: &stateChange{Node: 2, State: Active}}).Refusal == nil || s.view.Nodes[1].State != Removed || len(s.view.Nodes) != 3 {
 		t.Error("a removed node came back")
 	}
 }
@@ -168,15 +168,18 @@ func TestChooseKeepers(t *testing.T) {
 		nodes         []string
 		current, want ids
 	}{
-		"two machines have one":      {[]string{"+a1", "+b1", "+b1"}, ids{1}, ids{1}},
-		"three machines have three":  {[]string{"+a1", "+a1", "+b1", "+c1", "+d1"}, ids{2}, ids{2, 3, 4}},
-		"five machines have five":    {[]string{"+a1", "+b1", "+c1", "+d1", "+e1", "+f1"}, ids{4, 5, 6}, ids{1, 2, 4, 5, 6}},
-		"a suspect keeper stays":     {[]string{"?a1", "+b1", "+c1", "+d1"}, ids{1, 2, 3}, ids{1, 2, 3}},
-		"a suspect node is not used": {[]string{"+a1", "?b1", "+c1"}, ids{1}, ids{1}},
-		"a dead keeper is replaced":  {[]string{"-a1", "+b1", "+c1", "+d1"}, ids{1, 2, 3}, ids{2, 3, 4}},
-		"unless nobody can":          {[]string{"-a1", "+b1", "+c1", "+c1"}, ids{1, 2, 3}, ids{1, 2, 3}},
-		"a draining keeper leaves":   {[]string{">a1", "+b1", "+c1"}, ids{1, 2, 3}, ids{2}},
-		"zones share them":           {[]string{"+a1", "+b1", "+c1", "+d1", "+e1", "+f2", "+g2", "+h3"}, ids{1, 2, 3, 4, 5}, ids{1, 2, 6, 7, 8}},
+		"two machines have one":        {[]string{"+a1", "+b1", "+b1"}, ids{1}, ids{1}},
+		"three machines have three":    {[]string{"+a1", "+a1", "+b1", "+c1", "+d1"}, ids{2}, ids{2, 3, 4}},
+		"five machines have five":      {[]string{"+a1", "+b1", "+c1", "+d1", "+e1", "+f1"}, ids{4, 5, 6}, ids{1, 2, 4, 5, 6}},
+		"a suspect keeper stays":       {[]string{"?a1", "+b1", "+c1", "+d1"}, ids{1, 2, 3}, ids{1, 2, 3}},
+		"a suspect node is not used":   {[]string{"+a1", "?b1", "+c1"}, ids{1}, ids{1}},
+		"a dead keeper is replaced":    {[]string{"-a1", "+b1", "+c1", "+d1"}, ids{1, 2, 3}, ids{2, 3, 4}},
+		"unless nobody can":            {[]string{"-a1", "+b1", "+c1", "+c1"}, ids{1, 2, 3}, ids{1, 2, 3}},
+		"a draining keeper leaves":     {[]string{">a1", "+b1", "+c1", "+d1"}, ids{1, 2, 3}, ids{2, 3, 4}},
+		"but never leaves one alone":   {[]string{"+a1", ">b1", ">c1", "+d1"}, ids{1, 2, 3}, ids{1, 2, 4}},
+		"five with two dead are three": {[]string{"+a1", "-b1", "+c1", "-d1", "+e1"}, ids{1, 2, 3, 4, 5}, ids{1, 3, 5}},
+		"five need two zones of two":   {[]string{"+a1", "+b2", "+c3", "+d1", "+e1"}, ids{1, 2, 3, 4, 5}, ids{1, 2, 3}},
+		"zones share them":             {[]string{"+a1", "+b1", "+c1", "+d1", "+e1", "+f2", "+g2", "+h3"}, ids{1, 2, 3, 4, 5}, ids{1, 2, 6, 7, 8}},
 	} {
 		var nodes []backend.NodeStatus
 		for i, node := range test.nodes {
@@ -197,7 +200,7 @@ func TestStoredCommandStillDecodes(t *testing.T) {
 		t.Fatal(err)
 	}
 	want := command{
-		ID: 1, Restore: &delta{}, Register: registration("folder", "host:7402").Register, SetState: &stateChange{2, Removed},
+		ID: 1, Restore: &delta{}, Register: registration("folder", "host:7402").Register, SetState: &stateChange{Node: 2, State: Removed},
 		Catalog: []byte("{}"), Keepers: &keeperChange{Epoch: 3, Intent: []topology.NodeID{4}}, AllocateRanges: 5,
 		Ranges: []*topology.Range{{ID: 6}}, Events: []backend.Event{{Kind: "split"}},
 	}
@@ -207,5 +210,15 @@ func TestStoredCommandStillDecodes(t *testing.T) {
 	entry[0] = oldestFormat - 1
 	if _, err := decodeCommand(entry); err == nil {
 		t.Fatal("a command of an older format was accepted")
+	}
+}
+
+func TestADrainThatWasAllowedBeforeAnotherIsStale(t *testing.T) {
+	s := newState()
+	s.apply(command{ID: 1, Register: []Node{{Folder: "a"}, {Folder: "b"}}})
+	seen := s.currentView().Revision
+	first, second := s.apply(command{ID: 2, SetState: &stateChange{1, Draining, seen}}), s.apply(command{ID: 3, SetState: &stateChange{2, Draining, seen}})
+	if node, _ := s.currentView().Node(2); first.Stale || !second.Stale || node.State != Active {
+		t.Fatalf("the drains gave %+v and %+v, and left node 2 in state %d", first, second, node.State)
 	}
 }

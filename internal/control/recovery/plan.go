@@ -22,6 +22,8 @@ type Copy struct {
 	OutOfDate bool
 	// Broken says that its log cannot be applied, so that only its history is of use.
 	Broken bool
+	// Diverged says that its history and some other member's are known to differ.
+	Diverged bool
 }
 
 func (c Copy) sameDescription(other Copy) bool {

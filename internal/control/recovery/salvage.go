@@ -27,7 +27,7 @@ type historyPiece struct{ Piece, Next []byte }
 // donors returns the copies that may have history which the survivor lacks.
 func donors(survivor Copy, copies []Copy) (others []Copy) {
 	for _, c := range copies {
-		if !survivor.Complete && c.Node != survivor.Node && c.Range.Span.Overlaps(survivor.Range.Span) &&
+		if !survivor.Complete && !survivor.Diverged && !c.Diverged && c.Node != survivor.Node && c.Range.Span.Overlaps(survivor.Range.Span) &&
 			!replica.MayBeRecoveredSince(c.Range, survivor.Range) && !replica.MayBeRecoveredSince(survivor.Range, c.Range) {
 			others = append(others, c)
 		}

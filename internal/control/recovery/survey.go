@@ -67,7 +67,7 @@ func (s service) list(ctx context.Context, _ bool) (holdings, error) {
 		held.Doubt = "it is starting, or saving a replica"
 	}
 	for _, r := range status.Ranges {
-		c := Copy{Range: r.Range, Node: held.Node, LastTerm: r.LastTerm, LastIndex: r.LastIndex, Complete: r.Complete, OutOfDate: r.Lost, Broken: r.Broken}
+		c := Copy{Range: r.Range, Node: held.Node, LastTerm: r.LastTerm, LastIndex: r.LastIndex, Complete: r.Complete, OutOfDate: r.Lost, Broken: r.Broken, Diverged: len(r.Diverged) > 0}
 		if data, ok := r.Data.(statemachine.Revivable); ok {
 			c.LacksSince = data.LacksSince()
 		}

@@ -24,6 +24,19 @@ type Change interface {
 	plan(h *Host, r *replica) (plan, *Refusal)
 }
 
+// AsOf is a Change that was worked out from one description of the range. It is refused as Stale after any other.
+type AsOf struct {
+	Generation uint64
+	Change     Change
+}
+
+func (c AsOf) plan(h *Host, r *replica) (plan, *Refusal) {
+	if c.Generation != r.state.desc.Generation {
+		return plan{}, r.refuse(Stale)
+	}
+	return c.Change.plan(h, r)
+}
+
 type plan struct {
 	// command starts the change, unless it is nil.
 	command *command

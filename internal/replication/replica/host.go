@@ -48,14 +48,16 @@ type Host struct {
 	replicas map[topology.RangeID]*replica
 	ordered  []*replica
 
-	disk        disk
-	locals      localIndex
-	frames      framer
-	identity    diskIdentity
-	liveness    liveness
-	sender      snapshotSender
-	receiver    snapshotReceiver
-	history     historyTransfer
+	disk     disk
+	locals   localIndex
+	frames   framer
+	identity diskIdentity
+	liveness liveness
+	sender   snapshotSender
+	receiver snapshotReceiver
+	history  historyTransfer
+	// received is Status.Received.
+	received    uint64
 	bulk        bulkMeter
 	checkpoints checkpointer
 	trimmer     trimmer
@@ -220,6 +222,7 @@ func (h *Host) handle(m *message) {
 	case kindOffer:
 		h.receiver.handleOffer(m)
 	case kindChunk:
+		h.received += uint64(len(m.payload))
 		h.receiver.handleChunk(m)
 	case kindSent:
 		h.receiver.handleSent(m)
@@ -230,6 +233,7 @@ func (h *Host) handle(m *message) {
 	case kindWantHistory:
 		h.history.serve(m)
 	case kindHistory:
+		h.received += uint64(len(m.payload))
 		h.history.handleAnswer(m)
 	case kindProbe:
 		h.handleProbe(m)

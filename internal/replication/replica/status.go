@@ -30,6 +30,8 @@ type Status struct {
 	Waits uint64
 	// LogBytes is the size of the entries in memory.
 	LogBytes int64
+	// Received counts the bytes of snapshots and history that have come from peers.
+	Received uint64
 }
 
 // RangeStatus is one local replica.
@@ -83,7 +85,7 @@ func (h *Host) Status(ctx context.Context) (Status, error) {
 func (h *Host) Inspect(done func(Status)) {
 	h.postAlways(func() {
 		status := Status{Slow: h.liveness.slow(), Elections: h.elections, FalseAlarms: h.liveness.falseAlarms, Waits: h.waits}
-		status.Unverified, status.Stopped = !h.identity.verified, h.stopped
+		status.Unverified, status.Stopped, status.Received = !h.identity.verified, h.stopped, h.received
 		for _, p := range h.liveness.peers {
 			if p.suspect && h.liveness.shares(p) {
 				status.Suspects = append(status.Suspects, p.node)

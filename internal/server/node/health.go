@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/control/balance"
+	"shoal/internal/control/meta"
 	"shoal/internal/replication/replica"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/topology"
@@ -23,8 +25,8 @@ const (
 )
 
 // Ready returns nil if the node can take a snapshot, is doing its share of the clock's
-// work, and holds no range that lacks a majority. It may then be sent clients, and the
-// next node may be restarted.
+// work, has every replica that the ranges count on it for, and holds no range that lacks a majority.
+// It may then be sent clients, and the next node may be restarted.
 func (n *Node) Ready(ctx context.Context) error {
 	if err := errors.Join(n.Err(), n.checkCertificate()); err != nil {
 		return err
@@ -35,13 +37,16 @@ func (n *Node) Ready(ctx context.Context) error {
 	if !n.clock.Ready() {
 		return errors.New("this node's clock keeper is catching up")
 	}
+	if err := n.checkRebuilt(ctx); err != nil {
+		return err
+	}
 	for deadline := time.Now().Add(electionGrace); ; {
 		status, err := n.host.Status(ctx)
 		if err != nil {
 			return err
 		}
-		if slices.ContainsFunc(status.Ranges, isBehind) {
-			return errors.New("this node's replicas are catching up")
+		if status.Unverified || status.Stopped || slices.ContainsFunc(status.Ranges, n.isBehind) || slices.ContainsFunc(status.Arriving, n.isAwaitedBy) {
+			return errCatchingUp
 		}
 		unavailable := unavailableRanges(status)
 		if len(unavailable) == 0 {
@@ -53,7 +58,56 @@ func (n *Node) Ready(ctx context.Context) error {
 	}
 }
 
-func isBehind(r replica.RangeStatus) bool { return r.CatchingUp || r.LastIndex > r.Applied+maxReadyLag }
+var errCatchingUp = errors.New("this node's replicas are catching up")
+
+func (n *Node) isBehind(r replica.RangeStatus) bool {
+	return r.Lost || r.CatchingUp || r.LastIndex > r.Applied+maxReadyLag || n.isAwaitedBy(r.Range)
+}
+
+// isAwaitedBy reports whether a range is short of voters until this node's learner has caught up.
+func (n *Node) isAwaitedBy(r *topology.Range) bool {
+	voters := 0
+	for _, member := range r.Replicas {
+		if member.Role.Votes() {
+			voters++
+		}
+	}
+	own, listed := r.ReplicaOn(n.ID())
+	return listed && own.Role == topology.Learner && voters < backend.WantedVoters
+}
+
+// checkRebuilt asks the cluster which ranges count on this node, or on one that it has displaced, since
+// a node cannot tell by itself which replicas it has lost. Once it has them all, its own status will do.
+func (n *Node) checkRebuilt(ctx context.Context) error {
+	if n.rebuilt.Load() {
+		return nil
+	}
+	view := n.meta.View()
+	displaced := func(id topology.NodeID) bool {
+		other, _ := view.Node(id)
+		return id != n.ID() && other.PeerAddress == n.Addresses().Peer
+	}
+	if n.isNew && !slices.ContainsFunc(view.Nodes, func(other meta.Node) bool { return displaced(other.ID) }) {
+		return nil
+	}
+	ranges, err := n.balancer.Ranges(ctx)
+	if err != nil {
+		return err
+	}
+	status, err := n.host.Status(ctx)
+	if err != nil {
+		return err
+	}
+	for _, r := range ranges {
+		if n.isAwaitedBy(r.Range) || slices.ContainsFunc(r.Range.Replicas, func(m topology.Replica) bool {
+			return m.Role.Votes() && (displaced(m.Node) || m.Node == n.ID() && balance.Lacks(status, r.Range))
+		}) {
+			return fmt.Errorf("%w: range %d (%v) has yet to be rebuilt", errCatchingUp, r.Range.ID, r.Range.Span)
+		}
+	}
+	n.rebuilt.Store(!status.Unverified)
+	return nil
+}
 
 // unavailableRanges returns those that this node holds, and in which it knows of no leader or suspects a majority.
 func unavailableRanges(status replica.Status) (unavailable []*topology.Range) {
@@ -74,24 +128,30 @@ func unavailableRanges(status replica.Status) (unavailable []*topology.Range) {
 	return unavailable
 }
 
-// rangesLackingVoters counts the led ranges with fewer working voters than a range should
-// have, and those held here that have no leader to count them.
-func rangesLackingVoters(status replica.Status) (count int) {
+// nodes returns the cluster's nodes as gossip has them.
+func (n *Node) nodes() []backend.NodeStatus {
+	var nodes []backend.NodeStatus
+	for _, member := range n.gossip.Members() {
+		nodes = append(nodes, member.NodeStatus)
+	}
+	return nodes
+}
+
+// rangesLackingVoters counts the weak ranges among those that the node leads, or holds with no leader to count them.
+func rangesLackingVoters(status replica.Status, nodes []backend.NodeStatus) int {
+	var ranges []backend.RangeStatus
 	for _, r := range status.Ranges {
-		voters, live := 0, 0
+		seen := backend.RangeStatus{Range: r.Range, Leader: r.Leader, Diverged: r.Diverged}
 		for _, member := range r.Members {
-			if member.Role.Votes() {
-				voters++
-				if member.Live {
-					live++
-				}
+			if !member.Live || !member.Complete {
+				seen.Lacking = append(seen.Lacking, member.Node)
 			}
 		}
-		if r.Leader == 0 || len(r.Members) > 0 && live < max(voters, backend.WantedVoters) {
-			count++
+		if r.Leader == 0 || len(r.Members) > 0 {
+			ranges = append(ranges, seen)
 		}
 	}
-	return count
+	return len(backend.WeakRanges(ranges, nodes))
 }
 
 func (n *Node) certificateLife() time.Duration { return n.keys.Expiry().At.Sub(n.config.wallClock()()) }

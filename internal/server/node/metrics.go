@@ -37,7 +37,7 @@ func (n *Node) addMetrics() {
 		return 0
 	})
 	gauge("shoal_log_memory_bytes", "Raft entries held in memory.", func() float64 { return float64(n.status().LogBytes) })
-	gauge("shoal_ranges_lacking_voters", "Ranges with fewer than three working voters that this node leads, or holds with no leader.", func() float64 { return float64(rangesLackingVoters(n.status())) })
+	gauge("shoal_ranges_lacking_voters", "Ranges without three working voters on separate machines and zones that this node leads, or holds with no leader.", func() float64 { return float64(rangesLackingVoters(n.status(), n.nodes())) })
 	gauge("shoal_ranges_unavailable", "Ranges on this node that have no leader or no majority.", func() float64 { return float64(len(unavailableRanges(n.status()))) })
 	gauge("shoal_certificate_expiry_seconds", "The time until this node's first certificate expires.", func() float64 { return n.certificateLife().Seconds() })
 	gauge("shoal_disk_free_bytes", "Free space on the disk of this node's data folder.", func() float64 {

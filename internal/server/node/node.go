@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"shoal/internal/clock"
@@ -73,6 +74,9 @@ type Node struct {
 	sqlServer  *pgwire.Server
 	httpServer *http.Server
 
+	// isNew says that the node joined in this run, and rebuilt that it has since had every replica that it should.
+	isNew   bool
+	rebuilt atomic.Bool
 	// metaLeadership is signalled when this node comes to lead the meta range.
 	metaLeadership chan struct{}
 	// healthy ends when the node fails or begins to stop.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"shoal/internal/contract/backend"
@@ -39,12 +40,26 @@ func (n *Node) sessionPeers() *activity.Peers {
 	}}
 }
 
-// fill returns the share of its room in memory or on disk, whichever is more, that the node's data takes.
-func (n *Node) fill() float64 {
-	fill := n.config.memory.Usage().Fill()
+// fill returns the share of its room in memory or on disk, whichever is more, that the node's data takes,
+// and what is left for new replicas.
+func (n *Node) fill() (float64, backend.Room) {
+	held := n.config.memory.Usage()
+	fill, room := held.Fill(), backend.Room{Measured: true, Bytes: math.MaxInt64, Sensors: math.MaxInt64}
+	if held.Limit > 0 {
+		room.Sensors = max(0, held.Limit/100*replicaMemoryPercent-held.Data) / bytesPerSensor
+	}
 	if usage, err := n.folder.fs.GetDiskUsage(n.folder.dir); err == nil {
 		data := float64(n.store.DiskBytes())
 		fill = max(fill, data/max(1, data+float64(usage.AvailBytes)))
+		// A replica takes more while it arrives, until Pebble has compacted it.
+		room.Bytes = max(0, int64(usage.AvailBytes)-min(int64(usage.TotalBytes)/diskMarginShare, maxDiskMargin)) / 5 * 4
 	}
-	return fill
+	return fill, room
 }
+
+const (
+	// New replicas leave twice as much of a disk free as writes do, so that repair never stops the writes.
+	diskMarginShare, maxDiskMargin = 10, 2 << 30
+	// They may take memory past the point at which new sensors are refused, but leave some for work.
+	replicaMemoryPercent, bytesPerSensor = 70, 1200
+)

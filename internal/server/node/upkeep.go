@@ -22,6 +22,7 @@ const (
 )
 
 func (n *Node) startUpkeep(isNew bool, hubs *hubChooser) {
+	n.isNew = isNew
 	n.background(context.Background(), n.meta.Run, n.followView, hubs.run)
 	load := func() backend.NodeLoad { return hubs.addTo(n.load()) }
 	// A node that has failed goes quiet, so that the others take over its work.

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	nodesQuery = `SELECT node_id AS node, machine, zone, state, round(cpu_ms_per_s)::bigint AS "cpu ms/s",
+	nodesQuery = `SELECT node_id AS node, machine, zone, state, keeper, round(cpu_ms_per_s)::bigint AS "cpu ms/s",
 		round(queries_per_s)::bigint AS "queries/s", round(writes_per_s)::bigint AS "readings/s", replicas, leaders, sensors,
 		memory_bytes / 1048576 AS "memory MiB", disk_bytes / 1048576 AS "disk MiB"
 		FROM shoal.nodes WHERE state <> 'removed' ORDER BY node_id`

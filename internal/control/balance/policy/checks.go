@@ -27,7 +27,7 @@ func (c *Cluster) CheckMove(r *topology.Range, from, to topology.NodeID) error {
 }
 
 // CheckDrain returns why a node cannot leave, or nil.
-func (c *Cluster) CheckDrain(id topology.NodeID) error {
+func (c *Cluster) CheckDrain(id topology.NodeID, ranges []backend.RangeStatus) error {
 	if c.nodes[id] == nil {
 		return fmt.Errorf("node %d does not exist", id)
 	}
@@ -40,5 +40,48 @@ func (c *Cluster) CheckDrain(id topology.NodeID) error {
 	if wanted := c.WantedVoters(topology.FirstDeviceRange); len(staying) < wanted {
 		return fmt.Errorf("without node %d there would be %d live machines for %d replicas; add a node first", id, len(staying), wanted)
 	}
+	return c.checkRoomWithout(id, ranges)
+}
+
+// checkRoomWithout gives each of a node's voters that is not on its way yet to the emptiest disk that may have it.
+func (c *Cluster) checkRoomWithout(id topology.NodeID, ranges []backend.RangeStatus) error {
+	given := map[topology.NodeID]int64{}
+	for _, r := range ranges {
+		members := voters(r.Range)
+		if !slices.Contains(members, id) || len(members) > backend.WantedVoters || r.Range.ID == topology.MetaRange {
+			continue
+		}
+		others := without(members, []topology.NodeID{id})
+		var best *backend.NodeStatus
+		for _, node := range c.live {
+			if node.ID != id && !c.SharesMachine(node.ID, others) && Fits(&node.NodeLoad, r.Range.ID, given[node.ID]+r.Bytes, 0) &&
+				(best == nil || node.Room.Bytes-given[node.ID] > best.Room.Bytes-given[best.ID]) {
+				best = node
+			}
+		}
+		if best == nil {
+			return fmt.Errorf("no other node has room for range %d, of %d MiB; add a node or free some disk first", r.Range.ID, r.Bytes>>20)
+		}
+		given[best.ID] += r.Bytes
+	}
 	return nil
+}
+
+// Fits reports whether a node has room for a replica. The meta range is small, and the cluster cannot change without it.
+func Fits(node *backend.NodeLoad, id topology.RangeID, bytes, sensors int64) bool {
+	const negligibleBytes = 1 << 20
+	if bytes < negligibleBytes {
+		bytes = 0
+	}
+	return id == topology.MetaRange || !node.DiskFull && node.Room.Holds(bytes, sensors)
+}
+
+// HasRoom is Fits for one of the cluster's nodes.
+func (c *Cluster) HasRoom(id topology.NodeID, r *Range) bool {
+	return Fits(&c.node(id).NodeLoad, r.ID, r.Bytes, r.Sensors)
+}
+
+// Overflows reports whether a node must stop loading a replica of a range.
+func (c *Cluster) Overflows(node topology.NodeID, id topology.RangeID) bool {
+	return !Fits(&c.node(node).NodeLoad, id, 0, 0)
 }

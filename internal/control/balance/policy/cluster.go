@@ -39,23 +39,26 @@ type Cluster struct {
 	busy float64
 	// rangeWeight is the mean over the ranges.
 	rangeWeight float64
+	// shunned nodes have lately failed to take a replica.
+	shunned map[topology.NodeID]bool
 }
 
 // NewCluster summarises the nodes, which it keeps.
 func NewCluster(nodes []backend.NodeStatus, balancing bool) *Cluster {
 	c := &Cluster{Balancing: balancing, nodes: make(map[topology.NodeID]*backend.NodeStatus, len(nodes))}
-	machines, zones := map[string]bool{}, map[string]bool{}
+	var staying []backend.NodeStatus
+	zones := map[string]bool{}
 	for i := range nodes {
 		node := &nodes[i]
 		c.nodes[node.ID] = node
 		if !isLeaving(node) {
-			machines[node.Machine], zones[node.Zone] = true, true
+			staying, zones[node.Zone] = append(staying, *node), true
 		}
 		if node.State == backend.NodeLive {
 			c.live = append(c.live, node)
 		}
 	}
-	c.machines, c.zones = len(machines), len(zones)
+	c.machines, c.zones = backend.SpreadMachines(staying), len(zones)
 	c.seats, c.cellWeights = assignSeats(nodes), map[cell]int64{}
 	c.busy = quietBusy(c.live)
 	needed, cells := measureNeed(c.live, c.busy), orderCells(c.live, c.seats)
@@ -88,6 +91,13 @@ func (c *Cluster) WithWork(work float64) *Cluster {
 	raised := *c
 	raised.work = max(c.work, work)
 	return &raised
+}
+
+// Shunning returns the cluster with some nodes given no voters, unless a repair has no other choice.
+func (c *Cluster) Shunning(nodes map[topology.NodeID]bool) *Cluster {
+	wary := *c
+	wary.shunned = nodes
+	return &wary
 }
 
 // Witnesses draws a few nodes of the pool that hold no replica of a range.
@@ -154,18 +164,28 @@ func (c *Cluster) SharesMachine(id topology.NodeID, others []topology.NodeID) bo
 	})
 }
 
-// placeVoter picks a node of the pool for a voter that replaces the one on from, or is an extra
+// placeVoter picks a node with room for a voter that replaces the one on from, or is an extra
 // one if from is 0. It keeps machines apart, then zones, then takes the lowest cost among
-// the nodes that are allowed.
+// the nodes that are allowed. It leaves the pool only for what that lacks.
 func (c *Cluster) placeVoter(r *Range, from topology.NodeID, random *rand.Rand, cost func(*backend.NodeStatus) float64, allowed func(*backend.NodeStatus) bool) *backend.NodeStatus {
 	staying := slices.DeleteFunc(voters(r.Range), func(id topology.NodeID) bool { return id == from })
-	var candidates []*backend.NodeStatus
-	fewestInZone := len(staying)
-	if from != 0 && !isLeaving(c.node(from)) {
-		fewestInZone = c.inZone(c.node(from).Zone, staying)
+	mostInZone, needed := len(staying), from == 0 || isLeaving(c.node(from)) || c.SharesMachine(from, staying)
+	if !needed {
+		mostInZone = c.inZone(c.node(from).Zone, staying)
 	}
-	for _, node := range c.pool {
-		if node.ID == from || c.SharesMachine(node.ID, staying) {
+	candidates, fewestInZone := c.bestZones(c.pool, r, from, staying, mostInZone)
+	if len(c.pool) < len(c.live) && (fewestInZone > 0 || needed && len(candidates) == 0) {
+		if outside, inZone := c.bestZones(c.live, r, from, staying, mostInZone); inZone < fewestInZone || needed && len(candidates) == 0 {
+			candidates = outside
+		}
+	}
+	return cheapest(slices.DeleteFunc(candidates, func(node *backend.NodeStatus) bool { return !allowed(node) }), random, cost)
+}
+
+// bestZones returns those of some nodes that can take a voter, and whose zones have the fewest of the others.
+func (c *Cluster) bestZones(among []*backend.NodeStatus, r *Range, from topology.NodeID, staying []topology.NodeID, fewestInZone int) (candidates []*backend.NodeStatus, _ int) {
+	for _, node := range among {
+		if node.ID == from || c.shunned[node.ID] || c.SharesMachine(node.ID, staying) || !c.HasRoom(node.ID, r) {
 			continue
 		}
 		inZone := c.inZone(node.Zone, staying)
@@ -176,7 +196,7 @@ func (c *Cluster) placeVoter(r *Range, from topology.NodeID, random *rand.Rand, 
 			candidates = append(candidates, node)
 		}
 	}
-	return cheapest(slices.DeleteFunc(candidates, func(node *backend.NodeStatus) bool { return !allowed(node) }), random, cost)
+	return candidates, fewestInZone
 }
 
 func anywhere(*backend.NodeStatus) bool { return true }

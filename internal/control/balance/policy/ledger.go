@@ -12,8 +12,8 @@ const (
 	// maxArrivals bounds the voters that a node builds at once, and maxRepairs those of them that
 	// repair brings, which comes when the remaining nodes are busiest.
 	maxArrivals, maxRepairs = 4, 1
-	// claimLife frees a claim whose leader never released it.
-	claimLife = time.Minute
+	// RenewEvery is how often a leader renews the claim of a step that is under way. claimLife frees one whose leader has gone.
+	RenewEvery, claimLife = time.Second, 5 * time.Second
 	// reliefEcho is how long a move takes to show in a machine's CPU or a node's memory.
 	reliefEcho = 5 * time.Second
 )
@@ -40,6 +40,8 @@ type Claim struct {
 	Purpose Purpose
 	Work    float64
 	Weight  int64
+	// Bytes and Sensors are what the target needs room for.
+	Bytes, Sensors int64
 	// MeanWeight is the leader's. In a large cluster, others may not have heard of new data yet.
 	MeanWeight float64
 	// TargetWeight is filled in by the heaviest node that would gain the load, for the
@@ -96,6 +98,7 @@ type ledgerEntry struct {
 func (l *Ledger) Admit(now time.Duration, claim *Claim, side Side, own backend.NodeLoad, c *Cluster) bool {
 	maps.DeleteFunc(l.entries, func(id topology.RangeID, e ledgerEntry) bool { return e.expires <= now || id == claim.Range })
 	work, weight, arrivals, repairs, leaderMoves, reliefs := own.WorkMillisPerSecond, own.Weight, 0, 0, 0, 0
+	bytes, sensors := claim.Bytes, claim.Sensors
 	for _, e := range l.entries {
 		if e.side == Source {
 			work, weight = work-e.Work, weight-e.Weight
@@ -108,7 +111,7 @@ func (l *Ledger) Admit(now time.Duration, claim *Claim, side Side, own backend.N
 		if e.Purpose == ForLeaders {
 			leaderMoves++
 		} else if e.side == Target && !e.released {
-			arrivals++
+			arrivals, bytes, sensors = arrivals+1, bytes+e.Bytes, sensors+e.Sensors
 			if e.Purpose == ForRepair {
 				repairs++
 			}
@@ -120,7 +123,7 @@ func (l *Ledger) Admit(now time.Duration, claim *Claim, side Side, own backend.N
 	switch {
 	case claim.Purpose == ForLeaders:
 		helps = leaderMoves == 0
-	case arriving && arrivals >= maxArrivals:
+	case arriving && (arrivals >= maxArrivals || !Fits(&own, claim.Range, bytes, sensors)):
 	case claim.Purpose == ForRepair:
 		helps = repairs < maxRepairs
 	case claim.Purpose == ForRelief:
@@ -144,6 +147,14 @@ func (l *Ledger) Admit(now time.Duration, claim *Claim, side Side, own backend.N
 	}
 	l.entries[claim.Range] = ledgerEntry{Claim: *claim, side: side, expires: now + claimLife}
 	return true
+}
+
+// Renew keeps the claim of a step that is under way from lapsing.
+func (l *Ledger) Renew(now time.Duration, id topology.RangeID, side Side) {
+	if entry, ok := l.entries[id]; ok && entry.side == side && !entry.released {
+		entry.expires = now + claimLife
+		l.entries[id] = entry
+	}
 }
 
 // Release ends a range's claim. If the step was taken, the claim counts for a little

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -65,21 +66,43 @@ func (c *Cluster) PlanMerge(left, right Offer) (Step, bool) {
 }
 
 // Align returns the next step that gives a range the same voters as the model,
-// as a merge requires. It returns false when it has them.
+// as a merge requires. It returns false when it has them. Both must be AtRest.
 func (c *Cluster) Align(r, model *topology.Range) (Step, bool) {
 	missing := without(voters(model), voters(r))
 	extra := without(voters(r), voters(model))
 	switch {
 	case len(missing) > 0 && len(extra) > 0:
-		// Moving within a machine first keeps two voters from ever sharing one.
-		from := extra[max(0, slices.IndexFunc(extra, func(id topology.NodeID) bool { return c.SharesMachine(id, missing[:1]) }))]
-		return Step{Kind: Move, Range: r.ID, From: from, To: missing[0]}, true
+		from, to := c.safestSwap(voters(r), extra, missing)
+		return Step{Kind: Move, Range: r.ID, From: from, To: to}, true
 	case len(missing) > 0:
 		return Step{Kind: AddVoter, Range: r.ID, To: missing[0]}, true
 	case len(extra) > 0:
 		return Step{Kind: AddVoter, Range: model.ID, To: extra[0]}, true
 	}
 	return Step{}, false
+}
+
+// safestSwap returns the move, from one of extra to one of missing, after which the voters are best spread over machines and zones.
+func (c *Cluster) safestSwap(current, extra, missing []topology.NodeID) (from, to topology.NodeID) {
+	least := math.MaxInt
+	for _, leaving := range extra {
+		staying := without(slices.Clone(current), []topology.NodeID{leaving})
+		for _, coming := range missing {
+			harm := c.inZone(c.node(coming).Zone, staying) - c.inZone(c.node(leaving).Zone, staying)
+			if c.SharesMachine(coming, staying) {
+				harm += 2 * len(current)
+			}
+			if harm < least {
+				from, to, least = leaving, coming, harm
+			}
+		}
+	}
+	return from, to
+}
+
+// AtRest reports whether a range's members are all voters, so that no change of them is under way.
+func AtRest(r *topology.Range) bool {
+	return !slices.ContainsFunc(r.Replicas, func(m topology.Replica) bool { return m.Role != topology.Voter })
 }
 
 func without(ids, unwanted []topology.NodeID) []topology.NodeID {

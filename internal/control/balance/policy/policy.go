@@ -219,6 +219,9 @@ func (p *Planner) Spread(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 // while no change to the range is under way.
 func (p *Planner) Next(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 	rules := []rule{p.repair}
+	if r.Settled && r.CaughtUp && !p.Held(now) {
+		rules = append(rules, p.moveForZones)
+	}
 	if c.Balancing {
 		rules = append(rules, p.splitForSize)
 	}
@@ -231,7 +234,7 @@ func (p *Planner) Next(now time.Duration, r *Range, c *Cluster) (Step, bool) {
 		// The members of such a range may well lag until it has left them.
 		rules = append(rules, p.moveHome, p.moveForWeight, p.moveForZones, p.moveForLoad)
 	case r.CaughtUp:
-		rules = append(rules, p.moveForZones, p.moveHome, p.moveForRelief, p.moveForLoad, p.moveForWeight, p.moveToPool, p.moveLeader)
+		rules = append(rules, p.moveHome, p.moveForRelief, p.moveForLoad, p.moveForWeight, p.moveToPool, p.moveLeader)
 	}
 	return firstStep(now, r, c, rules...)
 }
@@ -242,6 +245,9 @@ func firstStep(now time.Duration, r *Range, c *Cluster, rules ...rule) (Step, bo
 	for _, rule := range rules {
 		if step, ok := rule(now, r, c); ok {
 			step.Range, step.Generation = r.ID, r.Generation
+			if step.Claim != nil && step.Kind != TransferLeader {
+				step.Claim.Bytes, step.Claim.Sensors = r.Bytes, r.Sensors
+			}
 			return step, true
 		}
 	}

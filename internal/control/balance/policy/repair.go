@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -9,7 +10,7 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// repair keeps the wanted number of voters on nodes that are staying. It never
+// repair keeps the wanted number of voters on separate machines that are staying. It never
 // drops a voter that it cannot replace, since a dead node may yet return.
 func (p *Planner) repair(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
 	current, wanted := voters(r.Range), c.WantedVoters(r.ID)
@@ -33,13 +34,35 @@ func (p *Planner) repair(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
 		}
 	}
 	if len(current) > wanted && r.Settled && r.CaughtUp {
-		followers := slices.DeleteFunc(current, func(id topology.NodeID) bool { return id == r.Leader })
-		return Step{Kind: DropVoter, From: c.costliest(followers, byWeight).ID, Reason: reason}, true
+		return Step{Kind: DropVoter, From: c.leastNeeded(r), Reason: reason}, true
+	}
+	for _, id := range current {
+		if id == r.Leader || !c.SharesMachine(id, without(voters(r.Range), []topology.NodeID{id})) {
+			continue
+		}
+		if to := p.placeForRepair(r, id, c); to != nil {
+			return Step{Kind: Move, From: id, To: to.ID, Claim: claim, Reason: fmt.Sprintf("repair: node %d shares machine %q with another voter", id, c.node(id).Machine)}, true
+		}
 	}
 	return Step{}, false
 }
 
-// placeForRepair picks a roomy node in the range's home if it can, then a roomy one, and then any.
+// leastNeeded returns the follower whose going leaves the other voters best spread over machines, zones and disks.
+func (c *Cluster) leastNeeded(r *Range) topology.NodeID {
+	crowding := func(id topology.NodeID) int {
+		others := without(voters(r.Range), []topology.NodeID{id})
+		if c.SharesMachine(id, others) {
+			return len(r.Replicas)
+		}
+		return c.inZone(c.node(id).Zone, others)
+	}
+	return slices.MaxFunc(without(voters(r.Range), []topology.NodeID{r.Leader}), func(a, b topology.NodeID) int {
+		return cmp.Or(cmp.Compare(crowding(a), crowding(b)), cmp.Compare(c.node(a).Weight, c.node(b).Weight))
+	})
+}
+
+// placeForRepair picks a roomy node in the range's home if it can, then a roomy one, and then any
+// that can hold the range. Shunned nodes come last.
 func (p *Planner) placeForRepair(r *Range, from topology.NodeID, c *Cluster) *backend.NodeStatus {
 	atHome := c.atHome(r.Range)
 	roomyAtHome := func(node *backend.NodeStatus) bool { return atHome(node) && c.isRoomy(node) }
@@ -47,6 +70,9 @@ func (p *Planner) placeForRepair(r *Range, from topology.NodeID, c *Cluster) *ba
 		if to := c.placeVoter(r, from, p.random, byWeight, allowed); to != nil {
 			return to
 		}
+	}
+	if len(c.shunned) > 0 {
+		return p.placeForRepair(r, from, c.Shunning(nil))
 	}
 	return nil
 }

@@ -37,7 +37,9 @@ const (
 type Config struct {
 	Seed         uint64
 	Nodes, Zones int
-	Fleet        Fleet
+	// Keepers is how many of the first nodes keep the clock.
+	Keepers int
+	Fleet   Fleet
 	// Trace, if set, is told of each step as it starts.
 	Trace func(time.Duration, policy.Step)
 }
@@ -80,7 +82,7 @@ func New(config Config) *Simulator {
 	}
 	for i := range config.Nodes {
 		node := topology.Node{ID: topology.NodeID(i + 1), Machine: fmt.Sprint(i), Zone: fmt.Sprint(i % max(1, config.Zones))}
-		s.nodes = append(s.nodes, backend.NodeStatus{Node: node, State: backend.NodeLive})
+		s.nodes = append(s.nodes, backend.NodeStatus{Node: node, State: backend.NodeLive, Keeper: i < config.Keepers})
 	}
 	first := &topology.Range{ID: topology.FirstDeviceRange, Span: keys.Prefix(), Replicas: []topology.Replica{{Node: 1}, {Node: 2}, {Node: 3}}}
 	s.ranges = []*modelRange{s.newRange(first, 1)}
@@ -104,6 +106,10 @@ func (s *Simulator) Run(duration time.Duration, traffic Traffic) {
 		for _, r := range slices.Clone(s.ranges) {
 			if r.step != nil && r.finishes <= s.Now {
 				s.finish(r)
+			} else if r.step != nil {
+				for _, party := range r.step.Parties() {
+					s.ledgers[party.Node-1].Renew(s.Now, r.ID, party.Side)
+				}
 			}
 		}
 		s.measure(traffic)
@@ -112,6 +118,16 @@ func (s *Simulator) Run(duration time.Duration, traffic Traffic) {
 			s.decide(i, s.views[0])
 		}
 	}
+}
+
+// CutLines gives each line a range of its own for good, as an operator may. The cluster must be new.
+func (s *Simulator) CutLines() {
+	r := s.ranges[0]
+	r.ManualStart, r.step = true, &policy.Step{Kind: policy.Split}
+	for line := 1; line < s.config.Fleet.Lines; line++ {
+		r.step.Cuts = append(r.step.Cuts, s.config.Fleet.Line(line).Start)
+	}
+	s.finish(r)
 }
 
 // Kill marks a node dead, and gives the ranges that it led to other voters.
@@ -271,11 +287,30 @@ func (s *Simulator) finish(r *modelRange) {
 		if step.To != 0 {
 			changed.Replicas = append(changed.Replicas, topology.Replica{ID: topology.ReplicaID(s.Now), Node: step.To})
 		}
+		s.checkPlacement(r.Range.Range, &changed, *step)
 		r.Range.Range = &changed
 		if r.Leader == step.From {
 			r.Leader = step.To
 			r.planner = policy.NewPlanner(s.Now, s.random)
 		}
+	}
+}
+
+// checkPlacement panics if a step between live nodes has left a range's voters on fewer machines or zones.
+func (s *Simulator) checkPlacement(before, after *topology.Range, step policy.Step) {
+	spread := func(r *topology.Range) (machines, zones map[string]bool) {
+		machines, zones = map[string]bool{}, map[string]bool{}
+		for _, m := range r.Replicas {
+			if node := s.nodes[m.Node-1]; node.State == backend.NodeLive {
+				machines[node.Machine], zones[node.Zone] = true, true
+			}
+		}
+		return machines, zones
+	}
+	hadMachines, hadZones := spread(before)
+	machines, zones := spread(after)
+	if min(len(hadMachines), backend.WantedVoters) > len(machines) || min(len(hadZones), backend.WantedVoters) > len(zones) {
+		panic(fmt.Sprintf("BUG: %+v took the voters %v to %v", step, before.Replicas, after.Replicas))
 	}
 }
 

@@ -1,0 +1,76 @@
+package balance
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/control/balance/policy"
+	"shoal/internal/control/meta"
+	"shoal/internal/system/wait"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
+)
+
+// drainPatience is how long a drain waits for the machines or the room that it lacks. It outlasts a restart.
+const drainPatience = 30 * time.Second
+
+// Drain implements backend.Admin. It only marks the node: each range's leader then
+// repairs its range away from it, so a drain goes on if the caller leaves. One that can no longer end is called off.
+func (b *Balancer) Drain(ctx context.Context, id topology.NodeID) error {
+	switch node, _ := b.Meta.View().Node(id); node.State {
+	case meta.Removed:
+		return nil
+	case meta.Active:
+		ranges, err := b.Ranges(ctx)
+		if err == nil {
+			err = b.Meta.StartDraining(ctx, id, func() error { return b.checkDrain(ctx, id, ranges) })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for possibleAt := b.now(); wait.Sleep(ctx, tick); {
+		view := b.Meta.View()
+		if node, _ := view.Node(id); node.State == meta.Active {
+			return sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "the drain of node %d was called off; shoal.events says why", id)
+		}
+		ranges, err := b.Ranges(ctx)
+		if err != nil {
+			continue
+		}
+		if !view.Keepers.Contains(id) && !slices.ContainsFunc(ranges, func(r backend.RangeStatus) bool {
+			_, holds := r.Range.ReplicaOn(id)
+			return holds
+		}) {
+			return b.Meta.SetNodeState(ctx, id, meta.Removed)
+		}
+		if err := b.checkDrain(ctx, id, ranges); err == nil {
+			possibleAt = b.now()
+		} else if b.now()-possibleAt > drainPatience {
+			return b.callOffDrain(ctx, id, err)
+		}
+	}
+	return context.Cause(ctx)
+}
+
+func (b *Balancer) checkDrain(ctx context.Context, id topology.NodeID, ranges []backend.RangeStatus) error {
+	nodes, _ := b.Nodes(ctx)
+	if err := policy.NewCluster(nodes, false).CheckDrain(id, ranges); err != nil {
+		return invalid("%v", err)
+	}
+	return nil
+}
+
+func (b *Balancer) callOffDrain(ctx context.Context, id topology.NodeID, why error) error {
+	if err := b.Meta.SetNodeState(ctx, id, meta.Active); err != nil {
+		return err
+	}
+	failure := sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "the drain of node %d is called off: %v", id, why)
+	b.Log.Warn(failure.Message)
+	b.Meta.Record(backend.Event{Kind: eventGivenUp, Node: id, Reason: failure.Message})
+	return failure
+}

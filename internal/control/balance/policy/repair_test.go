@@ -1,0 +1,136 @@
+package policy
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/values/topology"
+)
+
+// nodesAt returns live nodes. Each word is a machine, whose first letter is its zone.
+func nodesAt(machines string) []backend.NodeStatus {
+	var nodes []backend.NodeStatus
+	for i, machine := range strings.Fields(machines) {
+		nodes = append(nodes, backend.NodeStatus{Node: topology.Node{ID: topology.NodeID(i + 1), Machine: machine, Zone: machine[:1]}, State: backend.NodeLive})
+	}
+	return nodes
+}
+
+func settledOn(voters ...topology.NodeID) *Range {
+	return &Range{Range: lineOn("a", "b", voters...), Leader: voters[0], Settled: true, CaughtUp: true}
+}
+
+// repairOf returns the next step with balancing off.
+func repairOf(r *Range, c *Cluster) (Step, bool) {
+	return NewPlanner(0, rand.New(rand.NewPCG(1, 1))).Next(time.Hour, r, c)
+}
+
+func TestVotersThatShareAMachineAreParted(t *testing.T) {
+	nodes := nodesAt("a1 a2 a2 a3")
+	if step, _ := repairOf(settledOn(1, 2, 3), NewCluster(nodes, false)); step.Kind != Move || step.From == 1 || step.To != 4 {
+		t.Errorf("of three voters: %+v", step)
+	}
+	nodes[3].Weight = 1000
+	if step, _ := repairOf(settledOn(1, 2, 3, 4), NewCluster(nodes, false)); step.Kind != DropVoter || step.From != 2 && step.From != 3 {
+		t.Errorf("of four voters: %+v", step)
+	}
+}
+
+func TestRepairGoesOnlyWhereThereIsRoom(t *testing.T) {
+	nodes, r := nodesAt("a1 b1 c1 c2 a2"), settledOn(1, 2, 3)
+	r.Bytes, r.Sensors, nodes[2].State = 100<<20, 1000, backend.NodeDead
+	for name, load := range map[string]backend.NodeLoad{
+		"little disk":   {Room: backend.Room{Measured: true, Bytes: 99 << 20, Sensors: 1e6}},
+		"little memory": {Room: backend.Room{Measured: true, Bytes: 1 << 30, Sensors: 999}},
+		"a full disk":   {DiskFull: true},
+	} {
+		nodes[3].NodeLoad, nodes[4].NodeLoad = load, backend.NodeLoad{}
+		step, _ := repairOf(r, NewCluster(nodes, false))
+		if step.To != 5 {
+			t.Fatalf("with %s in the best zone: %+v", name, step)
+		}
+		if new(Ledger).Admit(0, step.Claim, Target, load, NewCluster(nodes, false)) {
+			t.Errorf("a node with %s admitted it", name)
+		}
+		nodes[4].NodeLoad = load
+		if step, ok := repairOf(r, NewCluster(nodes, false)); ok {
+			t.Errorf("with %s everywhere: %+v", name, step)
+		}
+	}
+}
+
+func TestADrainThatDoesNotFitIsRefused(t *testing.T) {
+	nodes := nodesAt("a1 a2 a3 a4")
+	nodes[3].Room = backend.Room{Measured: true, Bytes: 150 << 20}
+	one := backend.RangeStatus{Range: lineOn("a", "b", 1, 2, 3), Bytes: 100 << 20}
+	c := NewCluster(nodes, false)
+	if fits, overflows := c.CheckDrain(1, []backend.RangeStatus{one}), c.CheckDrain(1, []backend.RangeStatus{one, one}); fits != nil || overflows == nil {
+		t.Fatalf("one range gave %v, and two gave %v", fits, overflows)
+	}
+}
+
+func TestRepairTriesAShunnedNodeOnlyIfThereIsNoOther(t *testing.T) {
+	nodes := nodesAt("a1 b1 c1 c2 a2")
+	nodes[2].State = backend.NodeDead
+	for want, shunned := range map[topology.NodeID]map[topology.NodeID]bool{5: {4: true}, 4: {4: true, 5: true}} {
+		if step, _ := repairOf(settledOn(1, 2, 3), NewCluster(nodes, false).Shunning(shunned)); step.To != want {
+			t.Errorf("shunning %v: %+v", shunned, step)
+		}
+	}
+}
+
+func TestTheClaimOfALeaderThatHasGoneSoonLapses(t *testing.T) {
+	var ledger Ledger
+	admit := func(now time.Duration, id topology.RangeID) bool {
+		return ledger.Admit(now, &Claim{Range: id, Purpose: ForRepair}, Target, backend.NodeLoad{}, evenCluster(3, 0, 0))
+	}
+	admit(0, 7)
+	for now := RenewEvery; now <= 2*time.Minute; now += RenewEvery {
+		ledger.Renew(now, 7, Target)
+		if admit(now, 8) {
+			t.Fatalf("a second repair was admitted after %v", now)
+		}
+	}
+	if !admit(2*time.Minute+10*time.Second, 8) {
+		t.Fatal("the claim has not lapsed")
+	}
+}
+
+func TestLiningUpForAMergeKeepsEveryZone(t *testing.T) {
+	c := NewCluster(nodesAt("a1 b1 c1 a2 b2 c2"), true)
+	r, model := lineOn("a", "b", 3, 2, 1), lineOn("b", "c", 4, 5, 6)
+	for step, ok := c.Align(r, model); ok; step, ok = c.Align(r, model) {
+		if c.node(step.From).Zone != c.node(step.To).Zone {
+			t.Fatalf("from %v: %+v", voters(r), step)
+		}
+		r = lineOn("a", "b", append(without(voters(r), []topology.NodeID{step.From}), step.To)...)
+	}
+}
+
+func TestAZoneOutsideThePoolGetsItsVoter(t *testing.T) {
+	nodes := nodesAt("a0 b0 c0 a1 b1 a2 b2 a3 b3 a4 b4 a5 b5 a6 b6 a7 b7 a8 b8")
+	for i := range 5 {
+		nodes[i].Keeper = true
+	}
+	for _, balancing := range []bool{true, false} {
+		c := NewCluster(nodes, balancing)
+		if slices.Contains(c.pool, c.node(3)) {
+			t.Fatal("the small zone is in the pool")
+		}
+		if step, _ := repairOf(settledOn(7, 6, 8), c); step.Kind != Move || step.To != 3 {
+			t.Errorf("with balancing %t: %+v", balancing, step)
+		}
+	}
+}
+
+func TestTheMetaRangeHasFiveVotersOnlyIfNoZoneGetsThree(t *testing.T) {
+	for machines, want := range map[string]int{"a1 a2 a3 b1 c1": 3, "a1 a2 b1 b2 c1": 5, "a1 a2 a3 a4 a5": 5, "a1 a2 b1 c1 d1": 5} {
+		if got := NewCluster(nodesAt(machines), true).WantedVoters(topology.MetaRange); got != want {
+			t.Errorf("on %s it has %d, want %d", machines, got, want)
+		}
+	}
+}
