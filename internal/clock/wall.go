@@ -20,22 +20,32 @@ func (o offset) fit(wall int64, sent, received time.Duration) offset {
 	return min(max(o, lowest), highest)
 }
 
-// keeperClock is what is known of one keeper's wall clock: it is within doubt of offset.
-type keeperClock struct{ offset, doubt offset }
+// keeperClock is what is known of one keeper's wall clock. Its answers put it between lowest
+// and highest, as they do offset.
+type keeperClock struct{ offset, lowest, highest offset }
 
 func (k keeperClock) fit(wall int64, sent, received time.Duration) keeperClock {
+	// Each bound moves as far as a step may have moved the clock.
 	next := k.offset.fit(wall, sent, received)
-	return keeperClock{next, min(k.doubt+next.distance(k.offset), offset((received - sent).Microseconds()))}
+	lowest, highest, moved := offset(wall-received.Microseconds()), offset(wall-sent.Microseconds()), next.distance(k.offset)
+	if k.offset == 0 {
+		return keeperClock{next, lowest, highest}
+	}
+	return keeperClock{next, max(k.lowest-moved, lowest), min(k.highest+moved, highest)}
 }
 
-// sharpen returns the known offsets. A keeper that has only answered slowly is taken to
-// agree with the best known one, unless its answers rule that out.
+func (k keeperClock) doubt() offset { return k.highest - k.lowest }
+
+// sharpen returns the known offsets. A keeper that has only answered slowly is taken to agree, as far as
+// its answers allow, with the better known keeper that is nearest to their middle. So it seconds
+// a wrong clock only where no other fits as well, and by less than its own round trip.
 func sharpen(keepers [MaxKeepers]keeperClock, into []offset) []offset {
 	known := slices.DeleteFunc(keepers[:], func(k keeperClock) bool { return k.offset == 0 })
-	best := slices.MinFunc(known, func(a, b keeperClock) int { return cmp.Compare(a.doubt, b.doubt) })
+	slices.SortStableFunc(known, func(a, b keeperClock) int { return cmp.Compare(a.doubt(), b.doubt()) })
 	for _, k := range known {
-		if k.offset.distance(best.offset) <= k.doubt+best.doubt {
-			k.offset = best.offset
+		if middle := k.lowest + k.doubt()/2; len(into) > 0 {
+			nearest := slices.MinFunc(into, func(a, b offset) int { return cmp.Compare(a.distance(middle), b.distance(middle)) })
+			k.offset = min(max(nearest, k.lowest), k.highest)
 		}
 		into = append(into, k.offset)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"weak"
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
@@ -14,6 +15,8 @@ const (
 	mostRunBytes = 32 << 10
 	// runBytes and headerBytes are the sizes of a run and of a block.Header.
 	runBytes, headerBytes = 80, 56
+	// runSetBytes is what the allocator gives a runSet.
+	runSetBytes = 1792
 	// A read of a few sensors fills the cache at one miss in missesPerCopy, since most single devices
 	// are not asked for again. It does so sooner while there is room, and so does a read of many.
 	missesPerCopy, fewMissesPerCopy = 16, 3
@@ -33,7 +36,7 @@ type Caches struct {
 type BlockCache struct {
 	mu                    sync.Mutex
 	limitBytes, usedBytes int
-	// queue holds the runSets that are not empty. They are emptied from its front, but one
+	// queue holds the runSets. They are evicted from its front, but one
 	// that has been of use goes to the back. None of them keeps its column alive.
 	queue []*runSet
 	// reach is how far before the blocks in memory the reads that fill the cache have lately started.
@@ -49,7 +52,8 @@ type runSet struct {
 	hits atomic.Int32
 	// filling marks the slots that some reader is fetching.
 	filling [slots]atomic.Bool
-	// BlockCache.mu guards these.
+	column  weak.Pointer[Column]
+	// BlockCache.mu guards these. bytes is 0 once the set is evicted.
 	count, bytes int
 }
 
@@ -148,19 +152,28 @@ func (c *BlockCache) noteReach(reach uint64) uint64 {
 	return c.reach
 }
 
-// runs returns what is cached of the column.
-func (c *Column) runs() *runSet {
-	if c.cached.Load() == nil {
-		c.cached.CompareAndSwap(nil, new(runSet))
+// runsOf returns what is cached of a column. The set may be evicted at any time, and then takes no more.
+func (c *BlockCache) runsOf(column *Column) *runSet {
+	if set := column.cached.Load(); set != nil {
+		return set
 	}
-	return c.cached.Load()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	set := column.cached.Load()
+	if set == nil {
+		set = &runSet{column: weak.Make(column)}
+		column.cached.Store(set)
+		c.queue = append(c.queue, set)
+		c.grow(set, runSetBytes)
+	}
+	return set
 }
 
 func (c *BlockCache) put(set *runSet, slot Slot, r *run) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if set.count == 0 {
-		c.queue = append(c.queue, set)
+	if set.bytes == 0 {
+		return
 	}
 	grown := r.bytes()
 	if old := set.runs[slot%slots].Swap(r); old != nil {
@@ -168,6 +181,10 @@ func (c *BlockCache) put(set *runSet, slot Slot, r *run) {
 	} else {
 		set.count++
 	}
+	c.grow(set, grown)
+}
+
+func (c *BlockCache) grow(set *runSet, grown int) {
 	set.bytes += grown
 	for c.usedBytes += grown; c.usedBytes > c.limitBytes; {
 		c.turn()
@@ -175,17 +192,17 @@ func (c *BlockCache) put(set *runSet, slot Slot, r *run) {
 	c.roomy.Store(2*c.usedBytes < c.limitBytes)
 }
 
-// turn empties the oldest runSet, or sends it to the back.
+// turn evicts the oldest runSet, or sends it to the back.
 func (c *BlockCache) turn() {
 	oldest := c.queue[0]
 	c.queue[0], c.queue = nil, c.queue[1:]
-	if hits := oldest.hits.Load(); int(hits) >= oldest.count {
+	if hits := oldest.hits.Load(); int(hits) >= max(oldest.count, 1) {
 		oldest.hits.Store(hits / 2)
 		c.queue = append(c.queue, oldest)
 		return
 	}
-	for slot := range oldest.runs {
-		oldest.runs[slot].Store(nil)
+	if column := oldest.column.Value(); column != nil {
+		column.cached.Store(nil)
 	}
 	c.usedBytes -= oldest.bytes
 	oldest.count, oldest.bytes = 0, 0

@@ -46,7 +46,7 @@ type Column struct {
 	// newest holds the time of each slot's newest reading.
 	newest  []int64
 	sensors int
-	// cached belongs to a BlockCache. It is nil until that has kept some of the column's blocks.
+	// cached belongs to a BlockCache. It is nil unless that keeps some of the column's blocks.
 	cached atomic.Pointer[runSet]
 	// index belongs to the readers. It is nil until they have built a page of it.
 	index atomic.Pointer[index]

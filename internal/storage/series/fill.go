@@ -50,7 +50,7 @@ func (r *Reader) fillCache(slot Slot, window scan.Window) error {
 	for i := 0; r.wide && i < len(r.coming) && err == nil; i++ {
 		next := Slot(r.coming[i].From)
 		older, found := r.older(next, scan.Window{From: window.From, To: r.passing.To})
-		if filling := &r.column.runs().filling[next%slots]; found && !filling.Swap(true) {
+		if filling := &r.caches.Blocks.runsOf(r.column).filling[next%slots]; found && !filling.Swap(true) {
 			err = r.fillRun(next, older, reach)
 			filling.Store(false)
 		}
@@ -62,7 +62,7 @@ func (r *Reader) fillCache(slot Slot, window scan.Window) error {
 // fillRun makes a slot's run hold a window, if it can. Windows start at various times, so it goes on
 // toward the reach of other reads, and a run that proved too short doubles.
 func (r *Reader) fillRun(slot Slot, window scan.Window, reach uint64) error {
-	set := r.column.runs()
+	set := r.caches.Blocks.runsOf(r.column)
 	whole, possible := r.runFrom(slot, window.From)
 	kept := set.get(slot)
 	if !possible || kept.holds(window) {

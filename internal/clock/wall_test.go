@@ -1,0 +1,37 @@
+package clock
+
+import (
+	"testing"
+	"time"
+
+	"shoal/internal/values/topology"
+)
+
+// The node's own keeper is the best known, and here its clock is the one wrong one.
+func TestASlowKeeperDoesNotSecondAWrongWallClock(t *testing.T) {
+	const ms, asked = time.Millisecond, time.Minute
+	for name, test := range map[string]struct {
+		wrongBy, mostError time.Duration
+		// trips holds the time to each keeper, and as long back.
+		trips []time.Duration
+	}{
+		"ahead, and a quick keeper knows better":  {400 * ms, ms, []time.Duration{0, 500 * ms, ms}},
+		"behind, and a quick keeper knows better": {-400 * ms, ms, []time.Duration{0, 500 * ms, ms}},
+		"further behind than an answer allows":    {-1400 * ms, 500 * ms, []time.Duration{0, 500 * ms}},
+	} {
+		var w wallClock
+		set := Set{Keepers: [MaxKeepers]topology.NodeID{1, 2, 3}}
+		for keeper, trip := range test.trips {
+			now := epochMicros + (asked + trip).Microseconds()
+			answer := message{question: question{sentAt: asked}, wall: now, otherWall: now}
+			if keeper == 0 {
+				// It has just started, and knows no cluster time.
+				answer.wall, answer.otherWall = now+test.wrongBy.Microseconds(), 0
+			}
+			w.sampleKeeper(set, keeper, answer, asked+2*trip)
+		}
+		if off := time.Duration(w.median(0)-epochMicros) * time.Microsecond; off.Abs() > test.mostError {
+			t.Errorf("%s: cluster time is off by %v", name, off)
+		}
+	}
+}
