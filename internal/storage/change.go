@@ -22,8 +22,10 @@ type changer struct {
 	stamp  topology.Stamp
 	number uint64
 	// stored is nil until a row is read, and is open until close. sealed holds what it may lack.
-	stored *pebble.Iterator
-	sealed rows.Overlay
+	// Both are opened again after rows have been written ahead, which aheadWrites counts.
+	stored      *pebble.Iterator
+	sealed      rows.Overlay
+	aheadWrites uint32
 	// arena holds the keys and chains that the command stores. key and chain are scratch space.
 	arena      rows.Arena
 	key, chain []byte
@@ -44,6 +46,7 @@ func (r *Range) applyChange(stamp topology.Stamp, change *command.Change) (comma
 func (c *changer) close() {
 	if c.stored != nil {
 		c.note(c.stored.Close())
+		c.stored = nil
 	}
 }
 
@@ -205,6 +208,9 @@ func (c *changer) resolve(decision command.Decision, ids []rowID) {
 		}
 		if chain := c.get(id); chain.Locked {
 			chain.Resolve(decision)
+			if decision.Outcome == command.Committed && chain.Stamp() == decision.Stamp {
+				c.guard(id.table, &chain.Versions[len(chain.Versions)-1])
+			}
 			c.put(id, &chain, chain.Intent.Stamp)
 		}
 	}
@@ -283,6 +289,7 @@ func (c *changer) version(m *backend.Mutation) rows.Version {
 	if m.New != nil {
 		v.Row = types.AppendRow(nil, m.New)
 	}
+	c.guard(m.Table, &v)
 	return v
 }
 
@@ -334,6 +341,7 @@ func (c *changer) get(id rowID) (chain rows.Chain) {
 	key := c.diskKey(id, g.shelf)
 	if hasPacks(c.r.tables, id.table) {
 		c.note(c.r.unpackAround(key))
+		c.r.limitRows()
 	}
 	c.note(chain.Decode(c.load(key)))
 	return chain
@@ -348,9 +356,10 @@ func (c *changer) diskKey(id rowID, s shelf) []byte {
 // load returns an encoded chain. A command's keys mostly rise, so one iterator finds them all
 // several times sooner than a lookup for each.
 func (c *changer) load(key []byte) []byte {
-	if c.stored == nil {
+	if c.stored == nil || c.aheadWrites != c.r.ahead.writes {
+		c.close()
 		var err error
-		c.sealed = c.r.rows.Sealed()
+		c.sealed, c.aheadWrites = c.r.rows.Sealed(), c.r.ahead.writes
 		if c.stored, err = c.r.store.db.NewIter(nil); err != nil {
 			c.note(err)
 			return nil
@@ -381,6 +390,8 @@ func (c *changer) put(id rowID, chain *rows.Chain, changed topology.Stamp) (kept
 	c.chain = chain.Append(c.chain[:0])
 	key, encoded := c.arena.Keep(c.diskKey(id, a.group.shelf), c.chain)
 	c.r.rows.Set(key, encoded)
+	c.r.limitRows()
+	c.note(c.r.store.Err())
 	names := key[rowPrefixLength:]
 	return rowID{id.table, keys.Key(names[:len(id.device)]), names[len(id.device):]}, true
 }

@@ -13,8 +13,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shoal/internal/system/cpu"
 	"shoal/internal/values/wire"
 )
+
+const recentName = "recent"
 
 // maxOlderFiles bounds the files that a checkpoint refers to, beside its own.
 const maxOlderFiles = 7
@@ -60,7 +63,7 @@ func (c *checkpoint) worthKeeping() []uint64 {
 	return files[:min(len(files), maxOlderFiles)]
 }
 
-func (s *Store) checkpointDir() string { return s.options.FS.PathJoin(s.options.Dir, "recent") }
+func (s *Store) checkpointDir() string { return s.options.FS.PathJoin(s.options.Dir, recentName) }
 
 func (s *Store) checkpointPath(file uint64) string {
 	return s.options.FS.PathJoin(s.checkpointDir(), fmt.Sprintf("%016x", file))
@@ -116,7 +119,24 @@ type checkpointReader struct {
 // readCheckpoint returns a checkpoint's groups, and the files that they lie in.
 func (s *Store) readCheckpoint(file uint64) (index, map[uint64]fileUse, error) {
 	r := checkpointReader{store: s, open: map[uint64]vfs.File{}, files: map[uint64]fileUse{}}
-	err := r.readAll(file)
+	if err := r.finish(file, r.readAll(file)); err != nil {
+		return nil, nil, err
+	}
+	return r.decoder.finish(), r.files, nil
+}
+
+// checkFile checks the checksums of a file that should have some size.
+func (s *Store) checkFile(file uint64, size int64, task *cpu.Task) (err error) {
+	r := checkpointReader{store: s, open: map[uint64]vfs.File{}, files: map[uint64]fileUse{}}
+	for place := (chunkPlace{file: file}); place.offset < size && err == nil; place.offset += int64(len(r.chunk)) {
+		yield(task)
+		_, err = r.readChunk(place)
+	}
+	return r.finish(file, err)
+}
+
+// finish closes the reader's files, and returns the error to report for the reading of one.
+func (r *checkpointReader) finish(file uint64, err error) error {
 	for _, opened := range r.open {
 		err = errors.Join(err, opened.Close())
 	}
@@ -124,9 +144,9 @@ func (s *Store) readCheckpoint(file uint64) (index, map[uint64]fileUse, error) {
 		err = fmt.Errorf("%w: it, or a file that it refers to, is missing or cut short", ErrDamaged)
 	}
 	if err != nil {
-		return nil, nil, fmt.Errorf("checkpoint %s: %w", s.checkpointPath(file), err)
+		return fmt.Errorf("checkpoint %s: %w", r.store.checkpointPath(file), err)
 	}
-	return r.decoder.finish(), r.files, nil
+	return nil
 }
 
 func (r *checkpointReader) readAll(file uint64) error {
@@ -165,7 +185,7 @@ func (r *checkpointReader) readChunk(at chunkPlace) (wire.Reader, error) {
 	}
 	length := chunkLength(header[:])
 	if length < chunkHeaderLength || int64(length) > r.files[at.file].bytes {
-		return wire.Reader{}, wire.ErrMalformed
+		return wire.Reader{}, fmt.Errorf("%w: a chunk has an impossible length", ErrDamaged)
 	}
 	r.chunk = slices.Grow(r.chunk[:0], length)[:length]
 	if n, err := file.ReadAt(r.chunk, at.offset); n < length {
@@ -178,7 +198,7 @@ func (r *checkpointReader) openFile(number uint64) (vfs.File, error) {
 	if file := r.open[number]; file != nil {
 		return file, nil
 	}
-	file, err := r.store.options.FS.Open(r.store.checkpointPath(number))
+	file, err := sectorFS{r.store.options.FS}.Open(r.store.checkpointPath(number))
 	if err != nil {
 		return nil, err
 	}

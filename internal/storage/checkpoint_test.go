@@ -47,7 +47,7 @@ func TestASaveWritesOnlyTheGroupsThatChanged(t *testing.T) {
 	check(t, disk.Remove(disk.PathJoin(s.checkpointDir(), slices.Min(must(disk.List(s.checkpointDir()))))))
 	s = must(openOn(disk, "data"))
 	defer s.Close()
-	if _, err := s.Recover(); !errors.Is(err, ErrDamaged) {
+	if err := must(s.Recover())[0].Damage; !errors.Is(err, ErrDamaged) {
 		t.Fatalf("the loss of an older file gave %v", err)
 	}
 }

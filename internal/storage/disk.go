@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -34,11 +35,10 @@ func (s *Store) openDisk() error {
 	if err := fs.MkdirAll(s.checkpointDir(), 0o700); err != nil {
 		return err
 	}
-	db, err := pebble.Open(fs.PathJoin(s.options.Dir, "pebble"), s.pebbleOptions())
-	if errors.Is(err, os.ErrNotExist) {
-		// The manifest names a table that is gone.
-		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+	if err := finishRescue(fs, s.options.Dir); err != nil {
+		return err
 	}
+	db, err := s.openPebble(pebbleName, s.pebbleOptions())
 	if err != nil {
 		return cmp.Or(s.Err(), err)
 	}
@@ -52,9 +52,52 @@ func (s *Store) openDisk() error {
 	return nil
 }
 
+// openPebble opens a database in the store's folder.
+func (s *Store) openPebble(name string, options *pebble.Options) (*pebble.DB, error) {
+	fs := s.options.FS
+	dir := fs.PathJoin(s.options.Dir, name)
+	// Pebble only compares this file with its options, and writes it again. It has no checksum, so
+	// damage there would pass for a mismatch.
+	names, _ := fs.List(dir) // Pebble reports what is wrong with its folder.
+	for _, name := range names {
+		if strings.HasPrefix(name, "OPTIONS-") {
+			if err := fs.Remove(fs.PathJoin(dir, name)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	db, err := pebble.Open(dir, options)
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, pebble.ErrDBDoesNotExist) {
+		// The manifest names a table that is gone, or is gone itself.
+		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return db, err
+}
+
+// settle moves what Pebble's log holds to a table. Damage there costs one block, and in the log all that follows.
+func (s *Store) settle() error {
+	if s.db.Metrics().WAL.Size == 0 {
+		return nil
+	}
+	flushed, err := s.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	// Pebble tries a table that it cannot write for ever.
+	for s.Err() == nil {
+		select {
+		case <-flushed:
+			// With no commit in the log, a manifest that has lost its end would look whole.
+			return s.commit(s.db.NewBatch(), pebble.Sync)
+		case <-time.After(tablePause):
+		}
+	}
+	return nil
+}
+
 func (s *Store) pebbleOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                          freezingFS{pacedFS{s.options.FS, s}, s, new(sync.Map)},
+		FS:                          freezingFS{pacedFS{sectorFS{s.options.FS}, s}, s, new(sync.Map)},
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		CacheSize:                   s.options.Memory.Share(3, 64<<20),
 		DisableWAL:                  s.options.Volatile,

@@ -8,6 +8,7 @@ import (
 
 	"shoal/internal/storage/rows"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
 )
 
@@ -36,13 +37,17 @@ func (r *Range) scanHidden(from, end []byte, visit func(key []byte, chain *rows.
 }
 
 // setHidden replaces a hidden row of a group for readers at every stamp. An empty row deletes it.
-func (r *Range) setHidden(g *group, key, row []byte) {
+func (r *Range) setHidden(g *group, key, row []byte) { r.setHiddenUntil(g, key, row, 0) }
+
+// setHiddenUntil is setHidden for a row that expires after a stamp, unless that is 0.
+func (r *Range) setHiddenUntil(g *group, key, row []byte, expires topology.Stamp) {
 	var chain rows.Chain
 	if len(row) > 0 {
-		chain.Versions = []rows.Version{{Row: row}}
+		chain.Versions = []rows.Version{{Row: row, Expires: expires}}
 	}
 	g.occupied, r.hiddenChanged = false, true
 	r.rows.Set(string(key), chain.Append(nil))
+	r.limitRows()
 }
 
 // sweepHidden deletes those hidden rows of a table and of some of a group's devices that are no
@@ -66,12 +71,14 @@ func (r *Range) sweepHidden(g *group, table catalog.TableID, first, end int, nee
 }
 
 // getHidden returns a hidden row for the applier, or nil.
-func (r *Range) getHidden(key []byte) (row []byte, err error) {
+func (r *Range) getHidden(key []byte) ([]byte, error) { return r.getHiddenAt(key, noStamp) }
+
+func (r *Range) getHiddenAt(key []byte, stamp topology.Stamp) (row []byte, err error) {
 	encoded, changed := r.rows.Get(string(key))
 	if !changed {
 		encoded, err = r.store.get(key)
 	}
 	var chain rows.Chain
 	err = errors.Join(err, chain.Decode(encoded))
-	return chain.At(noStamp), err
+	return chain.At(stamp), err
 }

@@ -1,9 +1,11 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"runtime"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
@@ -44,6 +46,10 @@ func (h *history) GiveUp() error {
 		return err
 	}
 	if lost != nil {
+		// Readings that this disk has lost were acknowledged, and answers without them would be wrong.
+		if rescued, err := h.owner.store.get([]byte{kindRescued}); rescued != nil || err != nil {
+			return cmp.Or(err, errors.New("no voter has some archived readings that a damaged disk has lost"))
+		}
 		h.owner.store.options.Logger.Error("no voter has some archived readings, so the range goes on without them",
 			"range", h.owner.id, "devices", lost.span, "since_unix_micros", lost.since)
 	}
@@ -66,22 +72,23 @@ func (g gap) joined(other gap) gap {
 	return gap{span: span, appends: max(g.appends, other.appends), since: min(g.since, other.since), hole: true}
 }
 
-// checkOldHistory looks for holes once in a folder's life. Programs that wrote formats before 4 could leave some.
+// checkOldHistory looks for holes once, where a program that wrote a format before 4, or a Rescue, may have left some.
 func (s *Store) checkOldHistory(recovered []statemachine.Recovered) error {
 	if checked, err := s.get([]byte{kindChecked}); checked != nil || err != nil {
 		return err
 	}
 	if len(recovered) > 0 {
-		s.options.Logger.Info("checking all archived readings, which is done once after an upgrade")
+		s.options.Logger.Info("checking all archived readings, which is done once after an upgrade or after damage")
 	}
 	var checking errgroup.Group
 	checking.SetLimit(runtime.GOMAXPROCS(0))
 	for _, each := range recovered {
-		if r, ok := each.Data.(*Range); ok {
+		if r, ok := each.Data.(*Range); ok && r.damage == nil {
 			checking.Go(r.history.checkAll)
 		}
 	}
-	if err := checking.Wait(); err != nil {
+	// A damaged range may yet be loaded at a later start.
+	if err := checking.Wait(); err != nil || slices.ContainsFunc(recovered, func(r statemachine.Recovered) bool { return r.Damage != nil }) {
 		return err
 	}
 	batch := s.db.NewBatch()

@@ -23,10 +23,13 @@ const (
 	kindCommit    = 'd'
 	kindExpired   = 'e'
 	kindChecked   = 'f'
+	kindDamaged   = 'g'
 	kindHole      = 'h'
+	kindRescued   = 'i'
 	kindUnsettled = 'q'
 	kindRow       = 'r'
 	kindBlock     = 't'
+	kindUndo      = 'u'
 )
 
 // Keys of rows and blocks have a prefix of fixed length, and then a device's key. So

@@ -2,9 +2,10 @@ package storage
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
+	"errors"
 	"slices"
+	"sort"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/storage/block"
@@ -18,9 +19,9 @@ import (
 // Rejected readings are rows to their users, and come in floods. So neighbouring rows of one sensor
 // that arrive together are stored as one pack: a chain, under the last one's key, whose row is a
 // block of them all. No other key lies among a pack's. Readers are shown its rows one by one, and
-// the applier unpacks it before it touches any. No answer depends on how rows are packed.
+// the applier takes a row out of it before it touches that. No answer depends on how rows are packed.
 
-// A pack ends at either limit.
+// A pack ends at packRows, or before a new text once its texts have packTextBytes.
 const (
 	packRows      = 256
 	packTextBytes = 16 << 10
@@ -45,6 +46,30 @@ type pack struct {
 	// values holds positions in texts, if there are any.
 	values []float64
 	texts  []string
+}
+
+func (p *pack) add(time int64, datum types.Value) {
+	var value float64
+	if datum.Kind() != types.KindText {
+		value = datum.Float()
+	} else if position := slices.Index(p.texts, datum.Text()); position >= 0 {
+		value = float64(position)
+	} else {
+		value, p.texts = float64(len(p.texts)), append(p.texts, datum.Text())
+	}
+	p.times, p.values = append(p.times, time), append(p.values, value)
+}
+
+// takes reports whether a reading may be added.
+func (p *pack) takes(time int64, datum types.Value) bool {
+	if count := len(p.times); count == packRows || count > 0 && p.times[count-1] == time {
+		return false
+	}
+	size := 0
+	for _, text := range p.texts {
+		size += len(text)
+	}
+	return size < packTextBytes || slices.Contains(p.texts, datum.Text())
 }
 
 // isPack tells a pack by its first byte, which in a row counts its columns.
@@ -88,6 +113,8 @@ type unpacker struct {
 	pack
 	chain             rows.Chain
 	key, row, encoded []byte
+	prefixLength      int
+	cells             []types.Value
 }
 
 // load reports whether a chain is a pack, and if so decodes it.
@@ -98,22 +125,44 @@ func (u *unpacker) load(encoded []byte) (bool, error) {
 	return true, u.decode(u.chain.Versions[0].Row)
 }
 
+// start readies the loaded pack, which lies under packKey, for keyAt and chainAt.
+func (u *unpacker) start(packKey []byte) {
+	device := parseRowKey(packKey).device
+	u.prefixLength = rowPrefixLength + len(device)
+	u.key, u.cells = append(u.key[:0], packKey[:u.prefixLength]...), u.Row(device, u.sensor, 0, types.Null())
+}
+
+// keyAt returns the key of one of the rows. It is valid until the next call.
+func (u *unpacker) keyAt(i int) []byte {
+	u.key = command.AppendRejectedKey(u.key[:u.prefixLength], u.sensor, u.times[i], u.value(i))
+	return u.key
+}
+
+// chainAt returns the chain of one of the rows. It is valid until the next call, or that of chainOf.
+func (u *unpacker) chainAt(i int) []byte {
+	u.cells[catalog.TimeColumn], u.cells[catalog.ValueColumn] = types.NewTimestamp(u.times[i]), u.value(i)
+	u.row = types.AppendRow(u.row[:0], u.cells)
+	return u.chainOf(u.row)
+}
+
+// chainOf returns the pack's chain with another row.
+func (u *unpacker) chainOf(row []byte) []byte {
+	u.chain.Versions[0].Row = row
+	u.encoded = u.chain.Append(u.encoded[:0])
+	return u.encoded
+}
+
+// firstFrom returns the position of the first row whose key is not below one.
+func (u *unpacker) firstFrom(key []byte) int {
+	return sort.Search(len(u.times), func(i int) bool { return bytes.Compare(u.keyAt(i), key) >= 0 })
+}
+
 // each visits the key and the chain of each row of the loaded pack, which lies under packKey, while
 // visit returns true. It leaves out the keys below from.
 func (u *unpacker) each(packKey, from []byte, visit func(key, chain []byte) bool) {
-	device := parseRowKey(packKey).device
-	prefix := bytes.Clone(packKey[:rowPrefixLength+len(device)])
-	row := u.Row(device, u.sensor, 0, types.Null())
-	for i, time := range u.times {
-		u.key = command.AppendRejectedKey(append(u.key[:0], prefix...), u.sensor, time, u.value(i))
-		if bytes.Compare(u.key, from) < 0 {
-			continue
-		}
-		row[catalog.TimeColumn], row[catalog.ValueColumn] = types.NewTimestamp(time), u.value(i)
-		u.row = types.AppendRow(u.row[:0], row)
-		u.chain.Versions[0].Row = u.row
-		u.encoded = u.chain.Append(u.encoded[:0])
-		if !visit(u.key, u.encoded) {
+	u.start(packKey)
+	for i := u.firstFrom(from); i < len(u.times); i++ {
+		if !visit(u.keyAt(i), u.chainAt(i)) {
 			return
 		}
 	}
@@ -150,27 +199,43 @@ func (v *View) scanPacked(from, end []byte, visit func(key, chain []byte) (bool,
 	})
 }
 
-// unpackAround replaces the pack that has a key among its own, if one does, with its rows.
+// unpackAround splits the pack that has a key among its own, if one does. The key's row gets a chain
+// to itself, and those on either side stay packed, so touching a row costs two more chains at most.
 func (r *Range) unpackAround(key []byte) (err error) {
 	var u unpacker
 	deviceEnd := prefixEnd(key[:rowPrefixLength+len(parseRowKey(key).device)])
 	scanErr := r.scanRaw(key, deviceEnd, func(packKey, chain []byte) bool {
 		var packed bool
-		packed, err = u.load(chain)
-		if !packed || err != nil {
-			return false
+		if packed, err = u.load(chain); packed && err == nil {
+			u.split(packKey, key, func(key, chain []byte) { r.rows.Set(string(key), bytes.Clone(chain)) })
 		}
-		reaches := false
-		u.each(packKey, nil, func(rowKey, row []byte) bool {
-			reaches = reaches || bytes.Compare(rowKey, key) <= 0
-			if reaches {
-				r.rows.Set(string(rowKey), bytes.Clone(row))
-			}
-			return reaches
-		})
 		return false
 	})
-	return cmp.Or(err, scanErr)
+	return errors.Join(err, scanErr)
+}
+
+// split stores the pieces of the loaded pack, which lies under packKey, unless all its rows come after key.
+func (u *unpacker) split(packKey, key []byte, store func(key, chain []byte)) {
+	u.start(packKey)
+	at := u.firstFrom(key)
+	rest := at
+	if at < len(u.times) && bytes.Equal(u.keyAt(at), key) {
+		store(key, u.chainAt(at))
+		rest++
+	}
+	if rest == 0 {
+		return
+	}
+	var encoder block.Encoder
+	for _, piece := range [...][2]int{{0, at}, {rest, len(u.times)}} {
+		if first, end := piece[0], piece[1]; first < end {
+			part := pack{Rejection: u.Rejection, sensor: u.sensor}
+			for i := first; i < end; i++ {
+				part.add(u.times[i], u.value(i))
+			}
+			store(u.keyAt(end-1), u.chainOf(part.encode(&encoder)))
+		}
+	}
 }
 
 // deviceRows returns the keys of the rows that some of a group's devices have in a table.

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -24,6 +26,8 @@ type Range struct {
 	span      keys.Span
 	published atomic.Pointer[contents]
 	history   history
+	// damage, if set, is why the range could not be loaded. It can then only be replaced or dropped.
+	damage error
 	// floor is header.oldest for readers. It and retired are guarded by the lock of
 	// the store's pins.
 	floor   topology.Stamp
@@ -45,6 +49,7 @@ type Range struct {
 	// groupsShared says that readers hold groups, so that it must be copied to change.
 	groupsShared bool
 	rows         rows.Changes
+	ahead        rowsAhead
 	intents      intents
 	// horizon is at or below oldest, and the stamps of all open views.
 	horizon topology.Stamp
@@ -121,7 +126,13 @@ func (r *Range) editGroups() index {
 func (r *Range) Apply(stamp topology.Stamp, encoded []byte) []byte {
 	start := time.Now()
 	result, err := r.apply(stamp, encoded)
-	if err != nil {
+	switch {
+	case err == nil:
+	case isMalformed(err):
+		// The command and the data have passed their checksums, so every replica stops at the same point.
+		r.store.options.Logger.Error("a command makes no sense, or meets data that makes none", "range", r.id, "stamp", stamp, "error", err)
+		result = command.Result{Status: command.Invalid}
+	default:
 		// This replica can no longer follow the others.
 		_ = r.store.fail(err)
 		result = command.Result{Status: command.Failed}
@@ -132,10 +143,7 @@ func (r *Range) Apply(stamp topology.Stamp, encoded []byte) []byte {
 
 func (r *Range) apply(stamp topology.Stamp, encoded []byte) (command.Result, error) {
 	kind, err := command.KindOf(encoded)
-	if err == nil {
-		err = r.store.Err()
-	}
-	if err != nil {
+	if err = cmp.Or(r.store.Err(), r.unusable(), err); err != nil {
 		return command.Result{}, err
 	}
 	r.beginChange()
@@ -147,12 +155,22 @@ func (r *Range) apply(stamp topology.Stamp, encoded []byte) (command.Result, err
 		return r.appender.applyDeletion(stamp, encoded)
 	case command.Reject:
 		return r.applyRejection(stamp, encoded)
+	case command.Stage, command.Reveal:
+		return r.applyStaging(stamp, encoded)
 	}
 	change, err := command.DecodeChange(encoded)
 	if err != nil {
 		return command.Result{}, err
 	}
 	return r.applyChange(stamp, change)
+}
+
+// unusable returns an error for the use of a damaged range. It is not ErrDamaged, as the rest of the store is sound.
+func (r *Range) unusable() error {
+	if r.damage == nil {
+		return nil
+	}
+	return fmt.Errorf("range %d could not be loaded: %v", r.id, r.damage) //nolint:errorlint // See above.
 }
 
 // beginChange borrows an appender. Its memory is too large to keep one for every range.
@@ -290,6 +308,9 @@ func (r *Range) retire(j *job) []gap {
 	r.store.pins.retire(r)
 	r.sealRows(j)
 	j.removed = append(j.removed, r.id)
+	if r.damage != nil {
+		remove(j.batch, rangeKey(kindDamaged, r.id))
+	}
 	return r.history.end(j)
 }
 
@@ -306,6 +327,7 @@ func (r *Range) discard(j *job) []gap {
 
 // inherit takes from a retired range what the disk may not have yet.
 func (r *Range) inherit(from *Range) {
+	r.damage = cmp.Or(r.damage, from.damage)
 	r.rows.Inherit(&from.rows)
 	r.intents.inherit(&from.intents, r.span)
 	r.history.partFrom.Store(from.history.partFrom.Load())
@@ -330,7 +352,7 @@ func (r *Range) dropTable(table catalog.TableID) {
 	}
 	r.dropped = union(r.dropped, table)
 	r.tables = slices.DeleteFunc(slices.Clone(r.tables), func(other catalog.TableID) bool {
-		return other == table || isPackMarker(other) && other == packMarker(table)
+		return other == table || isPackMarker(other) && (other == packMarker(table) || other == guardMarker(table))
 	})
 	r.intents.dropTable(table)
 	r.unswept, r.memoryChange = true, r.store.nextChange()

@@ -25,6 +25,8 @@ type savedRange struct {
 	header
 	groups index
 	files  map[uint64]fileUse
+	// damage, if set, is why the range has no groups.
+	damage error
 }
 
 // Recover implements statemachine.Store.
@@ -38,18 +40,16 @@ func (s *Store) Recover() ([]statemachine.Recovered, error) {
 
 func (s *Store) recover() ([]statemachine.Recovered, error) {
 	saved, err := s.readRecords()
+	if err == nil {
+		err = s.undoAhead()
+	}
 	if err != nil {
 		return nil, err
 	}
 	var loading errgroup.Group
 	loading.SetLimit(runtime.GOMAXPROCS(0))
 	for _, record := range saved {
-		loading.Go(func() (err error) {
-			if record.file != 0 {
-				record.groups, record.files, err = s.readCheckpoint(record.file)
-			}
-			return err
-		})
+		loading.Go(func() error { return s.loadGroups(record) })
 	}
 	if err := errors.Join(loading.Wait(), s.deleteOrphans(saved)); err != nil {
 		return nil, err
@@ -60,10 +60,28 @@ func (s *Store) recover() ([]statemachine.Recovered, error) {
 		if err != nil {
 			return nil, err
 		}
-		recovered[i] = statemachine.Recovered{Part: record.Part, Data: r}
+		recovered[i] = statemachine.Recovered{Part: record.Part, Data: r, Damage: record.damage}
 	}
 	s.writer.measure()
 	return recovered, s.checkOldHistory(recovered)
+}
+
+// loadGroups reads a range's checkpoint. What is wrong with one range keeps only that from being used.
+func (s *Store) loadGroups(record *savedRange) error {
+	marked, err := s.get(rangeKey(kindDamaged, record.ID))
+	switch {
+	case marked != nil:
+		err = fmt.Errorf("%w: some of its rows could not be read", ErrDamaged)
+	case err != nil:
+		return err
+	case record.file != 0:
+		record.groups, record.files, err = s.readCheckpoint(record.file)
+	}
+	if errors.Is(err, ErrDamaged) || isMalformed(err) {
+		record.damage = err
+		return nil
+	}
+	return err
 }
 
 // readRecords returns the ranges' records, in the order of their spans.
@@ -87,6 +105,7 @@ func (s *Store) readRecords() (saved []*savedRange, err error) {
 // revive makes a range from its record.
 func (s *Store) revive(record *savedRange) (*Range, error) {
 	r := s.newRange(record.ID, record.Span, record.header, record.groups)
+	r.damage, r.retired = record.damage, record.damage != nil
 	s.writer.checkpoints[r.id] = checkpoint{file: record.file, change: r.memoryChange, files: record.files}
 	if err := errors.Join(s.deleteTables(r.header, r.span), r.history.load(), r.measure(r.shelves)); err != nil {
 		return nil, err
@@ -113,6 +132,10 @@ func (s *Store) deleteOrphans(saved []*savedRange) error {
 		for file := range r.files {
 			needed[s.checkpointPath(file)] = true
 		}
+	}
+	if slices.ContainsFunc(saved, func(r *savedRange) bool { return r.damage != nil }) {
+		// Nobody knows which files it refers to, and they may be the last copy.
+		names = nil
 	}
 	for _, name := range names {
 		if path := files.PathJoin(s.checkpointDir(), name); !needed[path] {

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -25,24 +26,37 @@ type rejecter struct {
 	overlay rows.Overlay
 	disk    *pebble.Iterator
 
+	// texts holds each of the command's once, for all the readings that have it.
+	texts []types.Value
+
 	// run is the current run's sensor, and arriving its readings in the order of their keys.
 	run      rowID
 	sensor   string
 	arriving []arrivingRow
-	keys     []byte
+	// A key holds its row's text, so only these two are ever built at once.
+	keys [2][]byte
 
 	// open is the pack being filled, and last the row that it ends with.
-	open      pack
-	last      arrivingRow
-	textBytes int
-	encoder   block.Encoder
-	unpacker  unpacker
+	open     pack
+	last     arrivingRow
+	encoder  block.Encoder
+	unpacker unpacker
 }
 
 type arrivingRow struct {
-	key   []byte
 	time  int64
 	value types.Value
+}
+
+// guardMarker returns the number that a range lists among its tables once it remembers that
+// table's deletions for command.RejectLifetime. Unlike packMarker, all replicas list it alike.
+func guardMarker(table catalog.TableID) catalog.TableID { return packMarker(layerTable(table)) }
+
+// guard keeps a deletion from being pruned while a Reject from before it can still be applied.
+func (c *changer) guard(table catalog.TableID, v *rows.Version) {
+	if len(v.Row) == 0 && table < layerBit && slices.Contains(c.r.tables, guardMarker(table)) {
+		v.Expires = v.Stamp + command.RejectLifetime
+	}
 }
 
 func (r *Range) applyRejection(stamp topology.Stamp, encoded []byte) (_ command.Result, err error) {
@@ -56,10 +70,17 @@ func (r *Range) applyRejection(stamp topology.Stamp, encoded []byte) (_ command.
 	if !r.span.Contains(keys.Key(runs.FirstDevice)) || !r.span.Contains(keys.Key(runs.LastDevice)) {
 		return status(command.OutOfSpan), runs.Err()
 	}
+	if j.Since != 0 && stamp > j.Since+command.RejectLifetime {
+		return status(command.Expired), nil
+	}
+	for _, text := range a.envelope.Texts {
+		j.texts = append(j.texts, types.NewText(string(text)))
+	}
 	err = r.store.iterate(nil, nil, func(disk *pebble.Iterator) error {
 		for j.disk = disk; j.err == nil && runs.Next(); {
-			j.startRun(&runs, &a.envelope)
-			j.addRun()
+			if j.startRun(&runs, &a.envelope); j.err == nil {
+				j.addRun()
+			}
 		}
 		j.close()
 		return errors.Join(j.err, runs.Err())
@@ -71,14 +92,38 @@ func (r *Range) applyRejection(stamp topology.Stamp, encoded []byte) (_ command.
 
 func (j *rejecter) startRun(runs *command.Runs, envelope *command.Envelope) {
 	named := runs.Sensors[runs.Sensor]
-	j.run, j.sensor, j.arriving, j.keys = rowID{table: named.Table, device: keys.Key(runs.Device)}, string(named.Name), j.arriving[:0], j.keys[:0]
-	for i, time := range runs.Times {
-		value, start := envelope.Datum(runs, runs.Values[i]), len(j.keys)
-		j.keys = command.AppendRejectedKey(j.keys, j.sensor, time, value)
-		j.arriving = append(j.arriving, arrivingRow{j.keys[start:], time, value})
+	j.run, j.sensor, j.arriving = rowID{table: named.Table, device: keys.Key(runs.Device)}, string(named.Name), j.arriving[:0]
+	if j.Since != 0 && !slices.Contains(j.r.dropped, named.Table) {
+		j.r.noteTable(guardMarker(named.Table))
 	}
-	slices.SortStableFunc(j.arriving, func(a, b arrivingRow) int { return bytes.Compare(a.key, b.key) })
-	j.arriving = slices.CompactFunc(j.arriving, func(a, b arrivingRow) bool { return bytes.Equal(a.key, b.key) })
+	holdsText := envelope.HoldsText(named.Table)
+	for i, time := range runs.Times {
+		value := types.NewFloat(runs.Values[i])
+		if holdsText {
+			if _, ok := envelope.Text(runs.Values[i]); !ok {
+				j.note(wire.ErrMalformed)
+				return
+			}
+			value = j.texts[int(runs.Values[i])]
+		}
+		j.arriving = append(j.arriving, arrivingRow{time, value})
+	}
+	slices.SortStableFunc(j.arriving, j.compare)
+	j.arriving = slices.CompactFunc(j.arriving, func(a, b arrivingRow) bool { return j.compare(a, b) == 0 })
+}
+
+// compare orders the current run's rows as their keys do.
+func (j *rejecter) compare(a, b arrivingRow) int {
+	if a.time != b.time || a.value == b.value {
+		return cmp.Compare(a.time, b.time)
+	}
+	return bytes.Compare(j.keyOf(a, 0), j.keyOf(b, 1))
+}
+
+// keyOf returns a row's key, in one of the two places for that.
+func (j *rejecter) keyOf(row arrivingRow, place int) []byte {
+	j.keys[place] = command.AppendRejectedKey(j.keys[place][:0], j.sensor, row.time, row.value)
+	return j.keys[place]
 }
 
 // addRun walks the arriving rows beside the stored ones. Those that come between two stored
@@ -86,33 +131,37 @@ func (j *rejecter) startRun(runs *command.Runs, envelope *command.Envelope) {
 func (j *rejecter) addRun() {
 	rest := j.arriving
 	var singles []arrivingRow
-	// until takes the arriving rows whose keys are below a stored one's.
-	until := func(stored []byte, take func(arrivingRow)) {
-		for ; len(rest) > 0 && bytes.Compare(rest[0].key, stored) < 0; rest = rest[1:] {
-			take(rest[0])
-		}
-	}
 	single := func(row arrivingRow) { singles = append(singles, row) }
-	if g := j.r.groups.holding(j.run.device); g != nil && slices.Contains(j.r.tables, j.run.table) {
-		prefix := slices.Clip(j.run.diskKey(g.shelf))
-		j.note(j.overlay.Scan(j.disk, append(prefix, rest[0].key...), prefixEnd(prefix), func(key, chain []byte) bool {
+	if g := j.r.groups.holding(j.run.device); g != nil && len(rest) > 0 && slices.Contains(j.r.tables, j.run.table) {
+		prefix, next := slices.Clip(j.run.diskKey(g.shelf)), j.keyOf(rest[0], 1)
+		advance := func() {
+			if rest = rest[1:]; len(rest) > 0 {
+				next = j.keyOf(rest[0], 1)
+			}
+		}
+		j.note(j.overlay.Scan(j.disk, append(prefix, next...), prefixEnd(prefix), func(key, chain []byte) bool {
 			between := j.addToPack
 			meet := func(key []byte, shown bool) bool {
-				until(key[len(prefix):], between)
+				for ; len(rest) > 0 && bytes.Compare(next, key[len(prefix):]) < 0; advance() {
+					between(rest[0])
+				}
 				j.endPack()
-				if len(rest) > 0 && bytes.Equal(rest[0].key, key[len(prefix):]) {
+				if len(rest) > 0 && bytes.Equal(next, key[len(prefix):]) {
 					if !shown {
 						single(rest[0])
 					}
-					rest = rest[1:]
+					advance()
 				}
 				between = single
 				return len(rest) > 0
 			}
 			packed, err := j.unpacker.load(chain)
 			j.note(err)
-			if packed && err == nil {
-				j.unpacker.each(key, nil, func(key, _ []byte) bool { return meet(key, j.unpacker.Received >= j.Cutoff) })
+			if u := &j.unpacker; packed && err == nil {
+				u.start(key)
+				for i, more := 0, true; more && i < len(u.times); i++ {
+					more = meet(u.keyAt(i), u.Received >= j.Cutoff)
+				}
 			} else {
 				meet(key, false)
 			}
@@ -129,19 +178,11 @@ func (j *rejecter) addRun() {
 }
 
 func (j *rejecter) addToPack(row arrivingRow) {
-	p := &j.open
-	if len(p.times) > 0 && (row.time == j.last.time || len(p.times) == packRows || j.textBytes >= packTextBytes) {
+	if !j.open.takes(row.time, row.value) {
 		j.endPack()
 	}
-	var value float64
-	if row.value.Kind() != types.KindText {
-		value = row.value.Float()
-	} else if position := slices.Index(p.texts, row.value.Text()); position >= 0 {
-		value = float64(position)
-	} else {
-		value, p.texts, j.textBytes = float64(len(p.texts)), append(p.texts, row.value.Text()), j.textBytes+len(row.value.Text())
-	}
-	p.times, p.values, j.last = append(p.times, row.time), append(p.values, value), row
+	j.open.add(row.time, row.value)
+	j.last = row
 }
 
 func (j *rejecter) endPack() {
@@ -153,11 +194,11 @@ func (j *rejecter) endPack() {
 	if j.putRow(j.last, &rows.Chain{}, p.encode(&j.encoder)) {
 		j.r.noteTable(packMarker(j.run.table))
 	}
-	p.times, p.values, p.texts, j.textBytes = p.times[:0], p.values[:0], p.texts[:0], 0
+	p.times, p.values, p.texts = p.times[:0], p.values[:0], p.texts[:0]
 }
 
 func (j *rejecter) idOf(row arrivingRow) rowID {
-	return rowID{j.run.table, j.run.device, string(row.key)}
+	return rowID{j.run.table, j.run.device, string(j.keyOf(row, 0))}
 }
 
 func (j *rejecter) putRow(row arrivingRow, chain *rows.Chain, encoded []byte) bool {
@@ -170,9 +211,20 @@ func (j *rejecter) addSingle(row arrivingRow) {
 	switch chain := j.get(j.idOf(row)); {
 	case chain.Locked:
 		j.result = command.Result{Status: command.Blocked, Blocker: chain.Request}
+	case j.deletedSince(&chain):
 	case chain.At(j.stamp) == nil || j.receivedBefore(chain.At(j.stamp), j.Cutoff):
 		j.putRow(row, &chain, types.AppendRow(nil, j.Row(j.run.device, j.sensor, row.time, row.value)))
 	}
+}
+
+// deletedSince reports whether a statement has deleted a row after the command's request arrived.
+// Only a guarded deletion counts, as only that is on every replica.
+func (j *rejecter) deletedSince(chain *rows.Chain) bool {
+	if j.Since == 0 || chain.Stamp() <= j.Since {
+		return false
+	}
+	newest := chain.Versions[len(chain.Versions)-1]
+	return len(newest.Row) == 0 && newest.Expires != 0
 }
 
 // receivedBefore reports whether a rejected reading's row, or a pack of them, arrived before a time.
@@ -191,7 +243,6 @@ func (c *changer) forgetRejected() {
 	if !slices.Contains(c.r.tables, c.Table) {
 		return
 	}
-	var singles []rowID
 	for _, e := range c.r.groups.overlapping(c.Span) {
 		l := e.current()
 		first, end := l.below(e.line, c.Span.Start), l.below(e.line, c.Span.End)
@@ -205,14 +256,10 @@ func (c *changer) forgetRejected() {
 			case isPack(row):
 				c.r.setHidden(e.group, key, nil)
 			default:
-				singles = append(singles, parseRowKey(key))
+				chain.Add(rows.Version{Stamp: c.stamp})
+				c.put(parseRowKey(key), chain, c.stamp)
 			}
 			return c.err == nil
 		}))
-	}
-	for _, id := range singles {
-		chain := c.get(id)
-		chain.Add(rows.Version{Stamp: c.stamp})
-		c.put(id, &chain, c.stamp)
 	}
 }

@@ -51,7 +51,16 @@ func (r *Range) image(state []byte) *image {
 
 // sealRows has j write the rows that changed since the last save.
 func (r *Range) sealRows(j *job) {
+	r.keepAhead(j)
+	r.seal(j)
+	r.publish()
+}
+
+// seal has j write the rows that are only in memory.
+func (r *Range) seal(j *job) *rows.Layer {
 	layer, horizon := r.rows.Seal(), r.horizon
+	r.store.unsavedBytes.Add(-r.ahead.counted)
+	r.ahead.counted = 0
 	j.fills = append(j.fills, func(batch *pebble.Batch) error {
 		var pacer cpu.Pacer
 		return layer.Each(func(key string, chain []byte) error {
@@ -62,13 +71,16 @@ func (r *Range) sealRows(j *job) {
 	})
 	j.fillBytes += layer.Bytes()
 	j.onWritten = append(j.onWritten, layer.Written)
-	r.publish()
+	return layer
 }
 
 // capture has j save the range as it is now, and then tidy up after it.
 func (r *Range) capture(j *job, state []byte) {
 	s, m, horizon := r.store, r.image(state), r.horizon
 	j.saved = append(j.saved, m)
+	if err := r.unusable(); err != nil {
+		j.fills = append(j.fills, func(*pebble.Batch) error { return err })
+	}
 	if r.unswept {
 		r.unswept = false
 		j.sweep(func() error { return s.deleteTables(m.header, m.span) })

@@ -2,9 +2,12 @@ package storage
 
 import (
 	"bytes"
+	"errors"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"shoal/internal/values/topology"
 )
 
 // The scrub reads about 3 MiB a second.
@@ -15,10 +18,11 @@ const (
 	scrubRest = time.Hour
 )
 
-// scrub reads all of Pebble's data again and again until the store closes, so that damage
+// scrub reads all of the store's data again and again until the store closes, so that damage
 // to old data is found while peers still have good copies.
 func (s *Store) scrub() {
 	var from []byte
+	var checkpointsDue time.Time
 	for pause := scrubInterval; s.Err() == nil; {
 		select {
 		case <-s.closing:
@@ -26,6 +30,9 @@ func (s *Store) scrub() {
 		case <-time.After(pause):
 		}
 		next, err := s.scrubStep(from)
+		if time.Now().After(checkpointsDue) {
+			err, checkpointsDue = errors.Join(err, s.scrubCheckpoints()), time.Now().Add(scrubRest)
+		}
 		if err != nil {
 			s.options.Logger.Warn("cannot scrub stored data", "error", err)
 		}
@@ -37,14 +44,17 @@ func (s *Store) scrub() {
 }
 
 // scrubStep reads from a key on, and returns where the next step starts, or nil at the end.
+// After an error that is no damage, that is past one of Pebble's tables.
 func (s *Store) scrubStep(from []byte) (next []byte, err error) {
 	task := s.upkeep()
 	defer task.Pause()
+	reached := bytes.Clone(from)
 	err = s.iterate(from, nil, func(iterator *pebble.Iterator) error {
 		// Stepping over a value loads its block, which checks the checksum.
 		for valid, read := iterator.First(), 0; valid; valid = iterator.Next() {
+			reached = append(reached[:0], iterator.Key()...)
 			if read >= scrubBytes {
-				next = bytes.Clone(iterator.Key())
+				next = reached
 				break
 			}
 			yield(task)
@@ -57,7 +67,63 @@ func (s *Store) scrubStep(from []byte) (next []byte, err error) {
 		return nil
 	})
 	if err != nil {
-		return from, s.readFailed(err)
+		next, listErr := s.tableEndAfter(reached)
+		return next, errors.Join(s.readFailed(err), listErr)
 	}
 	return next, nil
+}
+
+// tableEndAfter returns the lowest key above another before which one of Pebble's tables ends, or nil.
+func (s *Store) tableEndAfter(key []byte) (end []byte, _ error) {
+	levels, err := s.db.SSTables()
+	for _, level := range levels {
+		for _, table := range level {
+			if last := table.Largest.UserKey; bytes.Compare(last, key) >= 0 && (end == nil || bytes.Compare(last, end) < 0) {
+				end = append(bytes.Clone(last), 0)
+			}
+		}
+	}
+	return end, err
+}
+
+// scrubCheckpoints reads the files that only a start would. Memory still has all that they hold, so a
+// damaged one costs just a save of its range.
+func (s *Store) scrubCheckpoints() (err error) {
+	task := s.upkeep()
+	defer task.Pause()
+	for id, c := range *s.writer.published.Load() {
+		for file, use := range c.files {
+			select {
+			case <-s.closing:
+				return err
+			default:
+			}
+			switch found := s.checkFile(file, use.bytes, task); {
+			case errors.Is(found, ErrDamaged):
+				task.Pause()
+				err = errors.Join(err, s.giveUpFile(id, file, found))
+			case found != nil:
+				err = errors.Join(err, found)
+			}
+		}
+	}
+	return err
+}
+
+// giveUpFile has a range saved whole, unless it has meanwhile done with a damaged file.
+func (s *Store) giveUpFile(id topology.RangeID, file uint64, damage error) error {
+	w, j := &s.writer, unsyncedJob()
+	j.after = append(j.after, func() error {
+		c := w.checkpoints[id]
+		if _, needed := c.files[file]; needed {
+			s.options.Logger.Warn("a checkpoint is damaged, and will be written again from memory", "range", id, "error", damage)
+			c.change, c.chunks = 0, nil
+			w.checkpoints[id] = c
+			if s.options.NeedsSave != nil {
+				s.options.NeedsSave(id)
+			}
+		}
+		return nil
+	})
+	return w.submit(j)()
 }

@@ -24,6 +24,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -35,6 +36,7 @@ import (
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/memory"
+	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
 )
 
@@ -44,7 +46,8 @@ var (
 	ErrRetired = errors.New("the range has been split, merged or moved")
 	// ErrTooOld means that a range no longer keeps the stamps that a read needs.
 	ErrTooOld = errors.New("the snapshot is older than the replica keeps")
-	// ErrDamaged means that stored data failed its checksum or makes no sense.
+	// ErrDamaged means that stored data failed its checksum, is missing, or cannot be read. Data that
+	// only makes no sense is not damaged: it does so on every replica, and fails just the request.
 	ErrDamaged = errors.New("stored data is damaged")
 )
 
@@ -59,6 +62,9 @@ type Options struct {
 	// Failed, if set, is called once, on any goroutine, when the store finds damage or
 	// cannot write. From then on, saves and new reads fail. It must not block.
 	Failed func(error)
+	// NeedsSave, if set, is called on any goroutine for a range whose last save has been damaged since.
+	// The next Save mends that. It must not block.
+	NeedsSave func(topology.RangeID)
 	// Volatile makes a store for data that no restart needs, in a folder that must be empty. It
 	// syncs nothing, and its saves write only rows.
 	Volatile bool
@@ -89,6 +95,9 @@ type Store struct {
 	reads atomic.Int64
 	// change numbers the changes to memory, across all ranges.
 	change atomic.Uint64
+	// unsavedBytes is about what the ranges' changed rows take, which maxUnsaved bounds.
+	unsavedBytes atomic.Int64
+	maxUnsaved   int64
 	// appenders lends an *appender to each range while it changes.
 	appenders sync.Pool
 }
@@ -100,7 +109,7 @@ func Open(options Options) (*Store, error) {
 	if options.Volatile {
 		options.FS = unsyncedFS{options.FS}
 	}
-	s := &Store{options: options, closing: make(chan struct{})}
+	s := &Store{options: options, closing: make(chan struct{}), maxUnsaved: options.Memory.Share(unsavedPercent, maxUnsavedBytes)}
 	s.appenders.New = func() any { return &appender{archiver: archiver{store: s}} }
 	options.Memory.AddCache(&s.rowCache, rowCacheBytes)
 	options.Memory.AddCache(&s.caches.Blocks, seriesCacheBytes(options.Memory))
@@ -123,6 +132,10 @@ func (s *Store) Close() error {
 	s.scrubbing.Wait()
 	s.pins.close()
 	s.writer.stop()
+	if !s.options.Volatile && s.Err() == nil {
+		// The log has it all, so a failure loses nothing.
+		_ = s.settle()
+	}
 	return s.db.Close()
 }
 
@@ -172,8 +185,16 @@ func (s *Store) readFailed(cause error) error {
 
 // classify marks the errors that mean damage as ErrDamaged.
 func classify(err error) error {
-	if !errors.Is(err, ErrDamaged) && (pebble.IsCorruptionError(err) || errors.Is(err, wire.ErrMalformed)) {
+	if !errors.Is(err, ErrDamaged) && pebble.IsCorruptionError(err) {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return err
+}
+
+// isMalformed reports whether all that an error says is that some bytes could not be decoded.
+func isMalformed(err error) bool {
+	if joined, several := err.(interface{ Unwrap() []error }); several {
+		return !slices.ContainsFunc(joined.Unwrap(), func(part error) bool { return !isMalformed(part) })
+	}
+	return errors.Is(err, wire.ErrMalformed)
 }

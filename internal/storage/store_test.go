@@ -302,7 +302,9 @@ func TestDamageIsReportedAndNeverServed(t *testing.T) {
 		s, err := openOn(fs, "data")
 		if err == nil {
 			var recovered []statemachine.Recovered
-			recovered, err = s.Recover()
+			if recovered, err = s.Recover(); err == nil {
+				err = recovered[0].Damage
+			}
 			if err == nil {
 				view := openAt(recovered[0].Data.(*Range), 1)
 				err = view.Batches(func(b scan.Batch) error {

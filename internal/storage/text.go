@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -23,6 +24,9 @@ const (
 	dictionaryTexts = 64
 	dictionaryBytes = 4 << 10
 )
+
+// A group keeps a sensor's newest dictionary at hand only up to this size, which is about that of a sensor.
+const keptDictionaryBytes = 1 << 10
 
 // dictionary is a hidden row of a text table. Texts are only ever added to it.
 type dictionary struct {
@@ -56,12 +60,15 @@ func (d *dictionary) decode(key, row []byte) error {
 	return in.Err()
 }
 
-func (d *dictionary) full() bool {
-	size := 0
+func (d *dictionary) bytes() (size int) {
 	for _, text := range d.texts {
 		size += len(text)
 	}
-	return len(d.texts) >= dictionaryTexts || size >= dictionaryBytes
+	return size
+}
+
+func (d *dictionary) full() bool {
+	return len(d.texts) >= dictionaryTexts || d.bytes() >= dictionaryBytes
 }
 
 func (d *dictionary) holds(code int64) bool {
@@ -80,13 +87,18 @@ func (a *appender) encodeTexts(sensor sensorSlot, times []int64, values []float6
 	if len(times) == 0 {
 		return nil
 	}
-	d, err := a.newestDictionary(sensor)
-	changed := false
-	for i := 0; i < len(values) && err == nil; i++ {
-		text, ok := a.envelope.Text(values[i])
-		if !ok {
+	for _, value := range values {
+		if _, ok := a.envelope.Text(value); !ok {
 			return wire.ErrMalformed
 		}
+	}
+	d, err := a.newestDictionary(sensor)
+	if err != nil {
+		return err
+	}
+	changed := false
+	for i := range values {
+		text, _ := a.envelope.Text(values[i])
 		position := slices.IndexFunc(d.texts, func(known string) bool { return known == string(text) })
 		if position < 0 {
 			if d.full() {
@@ -101,7 +113,10 @@ func (a *appender) encodeTexts(sensor sensorSlot, times []int64, values []float6
 	if changed {
 		a.saveDictionary(d)
 	}
-	return err
+	if changed && d.bytes() > keptDictionaryBytes {
+		delete(a.group.dictionaries, sensor)
+	}
+	return a.r.store.Err()
 }
 
 // runPrefix returns what the keys of the current run's hidden rows in a table share.
@@ -115,7 +130,7 @@ func (a *appender) saveDictionary(d *dictionary) {
 	a.r.setHidden(a.group, dictionaryKey(a.runPrefix(a.runTable()), d.first), d.encode())
 }
 
-// newestDictionary returns that of the current run's sensor, which the group keeps at hand.
+// newestDictionary returns that of the current run's sensor, which the group keeps at hand if it is small.
 func (a *appender) newestDictionary(sensor sensorSlot) (d *dictionary, err error) {
 	g := a.group
 	d = g.dictionaries[sensor]
@@ -126,16 +141,18 @@ func (a *appender) newestDictionary(sensor sensorSlot) (d *dictionary, err error
 		g.dictionaries = map[sensorSlot]*dictionary{}
 	}
 	d = &dictionary{lastUse: math.MaxInt64}
-	g.dictionaries[sensor] = d
-	if !sensor.column.Has(sensor.slot, math.MinInt64) {
-		return d, nil
+	if sensor.column.Has(sensor.slot, math.MinInt64) {
+		prefix := a.runPrefix(a.runTable())
+		scanErr := a.r.scanHidden(prefix, prefixEnd(prefix), func(key []byte, chain *rows.Chain) bool {
+			err = d.decode(key, chain.At(noStamp))
+			return false
+		})
+		err = errors.Join(err, scanErr)
 	}
-	prefix := a.runPrefix(a.runTable())
-	scanErr := a.r.scanHidden(prefix, prefixEnd(prefix), func(key []byte, chain *rows.Chain) bool {
-		err = d.decode(key, chain.At(noStamp))
-		return false
-	})
-	return d, cmp.Or(err, scanErr)
+	if err == nil && d.bytes() <= keptDictionaryBytes {
+		g.dictionaries[sensor] = d
+	}
+	return d, err
 }
 
 // dictionaryExpired reports whether only readings before a time use a dictionary's row.

@@ -44,6 +44,9 @@ func newJob(done func(error)) *job {
 	return &job{batch: new(pebble.Batch), durable: true, done: done}
 }
 
+// unsyncedJob returns a job that a crash may lose.
+func unsyncedJob() *job { return &job{batch: new(pebble.Batch)} }
+
 // sweep has the job delete data that its change leaves unreachable.
 func (j *job) sweep(deletion func() error) { j.after, j.barrier = append(j.after, deletion), true }
 
@@ -68,11 +71,14 @@ type writer struct {
 	checkpoints map[topology.RangeID]checkpoint
 	buffer      []byte
 	seed        maphash.Seed
+	// published is a copy of checkpoints for the scrub.
+	published atomic.Pointer[map[topology.RangeID]checkpoint]
 }
 
 func (w *writer) start(s *Store) {
 	w.store, w.changed.L, w.checkpoints = s, &w.mu, map[topology.RangeID]checkpoint{}
 	w.seed = maphash.MakeSeed()
+	w.published.Store(new(map[topology.RangeID]checkpoint))
 	w.maxBacklog = int(s.options.Memory.Share(backlogPercent, maxBacklogBytes))
 	w.running.Go(w.run)
 }
@@ -226,6 +232,7 @@ func (w *writer) measure() {
 		total += c.bytes()
 	}
 	w.diskBytes.Store(total)
+	w.published.Store(new(maps.Clone(w.checkpoints)))
 }
 
 // writeRecords writes the images' checkpoints, and adds their records to the batch. It

@@ -37,6 +37,9 @@ type Part struct {
 type Recovered struct {
 	Part
 	Data Range
+	// Damage, if set, says why the data could not be loaded. What is left of it stays on disk until
+	// it is dropped or replaced, and nothing else may be done with it.
+	Damage error
 }
 
 // Range is one replica's data.

@@ -43,6 +43,8 @@ type replica struct {
 	state     state
 	data      statemachine.Range
 	log       *rangeLog
+	// damage, if set, is why the store could not load data. The replica then never runs.
+	damage error
 	// raft is set while the replica is running, and local while it is usable.
 	raft  *raft.RawNode
 	local *Local
@@ -154,6 +156,10 @@ func (r *replica) launch() {
 	case l != nil && l.replica == r.self && l.baseIndex > r.state.index:
 		h.logger.Warn("a replica's saved data is older than its log; it will be rebuilt from peers", "range", r.id)
 		r.log, r.condition = l, broken
+	case r.damage != nil:
+		h.logger.Error("a replica's saved data is damaged; it will be rebuilt from peers", "range", r.id, "error", r.damage)
+		r.attachLog()
+		r.condition, r.log.idle = broken, true
 	default:
 		r.beginRejoin()
 		r.attachLog()

@@ -25,6 +25,7 @@ func (h *Host) readStore() ([]*replica, error) {
 			return nil, fmt.Errorf("range %d: the stored replica does not belong to node %d", part.ID, h.node)
 		}
 		saved[i] = h.newReplica(s, part.Data)
+		saved[i].damage = part.Damage
 	}
 	return saved, nil
 }

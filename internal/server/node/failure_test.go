@@ -12,8 +12,8 @@ func TestReplicasStopAsSoonAsTheirStoreFails(t *testing.T) {
 	cluster := nodetest.Start(t, 3)
 	cluster.AwaitReplication()
 	n := cluster.Node(0)
-	// A command that makes no sense fails the store, as damage does.
-	n.Host().LookupID(topology.FirstDeviceRange).Data.Apply(1, nil)
+	// A command of a newer format fails the store, as damage does.
+	n.Host().LookupID(topology.FirstDeviceRange).Data.Apply(1, []byte{0xff, 1})
 	status, err := n.Host().Status(t.Context())
 	if err != nil || len(status.Ranges) > 0 || n.Host().Failure() == nil {
 		t.Errorf("%d replicas still run, with errors %v and %v", len(status.Ranges), err, n.Host().Failure())

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -19,14 +21,16 @@ import (
 const (
 	lockName     = "lock"
 	identityName = "identity"
-	viewName     = "view"
-	clockName    = "clock"
-	metaName     = "meta"
-	logName      = "log"
-	anchorName   = "anchor"
-	dataName     = "data"
-	copiesName   = "copies"
-	// damagedName holds the entries that were last set aside.
+	// spareName is a copy of the identity, without which all else in the folder is useless.
+	spareName  = "identity.spare"
+	viewName   = "view"
+	clockName  = "clock"
+	metaName   = "meta"
+	logName    = "log"
+	anchorName = "anchor"
+	dataName   = "data"
+	copiesName = "copies"
+	// damagedName holds the entries that have been set aside.
 	damagedName = "damaged"
 	probeName   = "probe"
 )
@@ -69,13 +73,26 @@ func openFolder(disk vfs.FS, dir string) (*folder, error) {
 
 func (f *folder) path(name string) string { return f.fs.PathJoin(f.dir, name) }
 
-func (f *folder) identityFile() durable.File {
-	return durable.File{FS: f.fs, Path: f.path(identityName), Version: identityVersion}
+func (f *folder) identityFile(name string) durable.File {
+	return durable.File{FS: f.fs, Path: f.path(name), Version: identityVersion}
+}
+
+// readIdentity mends either copy from the other.
+func (f *folder) readIdentity() ([]byte, error) {
+	encoded, err := f.identityFile(identityName).Read()
+	spare, spareErr := f.identityFile(spareName).Read()
+	switch {
+	case err == nil && !bytes.Equal(encoded, spare):
+		return encoded, f.identityFile(spareName).Write(encoded)
+	case spareErr == nil && (errors.Is(err, durable.ErrDamaged) || errors.Is(err, syscall.EIO)):
+		return spare, f.identityFile(identityName).Write(spare)
+	}
+	return encoded, err
 }
 
 // identity gives an empty folder a name, which the caller must save before using it.
 func (f *folder) identity() (identity, error) {
-	encoded, err := f.identityFile().Read()
+	encoded, err := f.readIdentity()
 	if errors.Is(err, fs.ErrNotExist) {
 		names, err := f.fs.List(f.dir)
 		if slices.Contains(names, logName) || slices.Contains(names, dataName) {
@@ -94,25 +111,11 @@ func (f *folder) saveIdentity(id identity) error {
 	if err != nil {
 		return err
 	}
-	return f.identityFile().Write(encoded)
-}
-
-// setAside moves entries out of use, in place of any that were set aside before.
-func (f *folder) setAside(names ...string) error {
-	aside := f.path(damagedName)
-	if err := f.fs.MkdirAll(aside, 0o700); err != nil {
+	// The spare goes first, so that it is never the older one.
+	if err := f.identityFile(spareName).Write(encoded); err != nil {
 		return err
 	}
-	for _, name := range names {
-		if _, err := f.fs.Stat(f.path(name)); errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
-		target := f.fs.PathJoin(aside, name)
-		if err := errors.Join(f.fs.RemoveAll(target), f.fs.Rename(f.path(name), target), durable.SyncDir(f.fs, f.dir)); err != nil {
-			return err
-		}
-	}
-	return nil
+	return f.identityFile(identityName).Write(encoded)
 }
 
 const (

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"shoal/internal/network/transport"
-	"shoal/internal/storage"
-	"shoal/internal/system/durable"
 	"shoal/internal/system/durable/reserve"
 	"shoal/internal/system/memory"
 	"shoal/internal/system/wait"
@@ -20,7 +18,7 @@ const probeInterval = 2 * time.Second
 // Run is a node's whole process. It tunes the garbage collector, starts the node,
 // and stops the node gracefully when ctx ends.
 //
-// Damaged files are set aside and rebuilt from peers. After a failed write, the node
+// Of damaged files it keeps what can be read, and gets the rest from peers. After a failed write, the node
 // only passes on its clients' work until the disk takes data again. In both cases it
 // then restarts in place. One that cannot start on a full or failing disk waits likewise.
 func Run(ctx context.Context, config Config) error {
@@ -32,27 +30,28 @@ func Run(ctx context.Context, config Config) error {
 	defer cancel()
 	go tuneCollector(ctx, config.memoryLimit)
 	go memory.KeepHugePages(ctx)
-	for {
+	for ctx.Err() == nil {
 		err := runOnce(ctx, config)
-		switch damaged := damagedEntries(err); {
+		switch {
 		case ctx.Err() != nil && errors.Is(err, ctx.Err()):
 			return nil
 		case errors.Is(err, errDiskRecovered):
-		case damaged != nil && ctx.Err() == nil:
-			if err := quarantine(config, damaged, err); err != nil {
+		case isDamage(err) && ctx.Err() == nil:
+			if err := mend(ctx, config, err); err != nil && !errors.Is(err, ctx.Err()) {
 				return err
 			}
 		default:
 			return err
 		}
 	}
+	return nil
 }
 
 var errDiskRecovered = errors.New("the disk takes writes again")
 
 func runOnce(ctx context.Context, config Config) error {
 	n, err := Start(ctx, config)
-	if damagedEntries(err) == nil && (reserve.IsFull(err) || errors.Is(err, syscall.EIO)) {
+	if !isDamage(err) && (reserve.IsFull(err) || errors.Is(err, syscall.EIO)) {
 		return awaitDisk(ctx, config, err)
 	} else if err != nil {
 		return err
@@ -68,7 +67,7 @@ func runOnce(ctx context.Context, config Config) error {
 	case <-n.Failed():
 	}
 	failure := n.Err()
-	if damagedEntries(failure) != nil || errors.Is(failure, ErrRemoved) || errors.Is(failure, transport.ErrWrongCluster) {
+	if isDamage(failure) || errors.Is(failure, ErrRemoved) || errors.Is(failure, transport.ErrWrongCluster) {
 		_ = n.Close() // It can only repeat the failure.
 		return failure
 	}
@@ -91,24 +90,4 @@ func awaitDisk(ctx context.Context, config Config, cause error) error {
 		}
 	}
 	return ctx.Err()
-}
-
-// damagedEntries returns the entries of the data folder that err makes useless.
-func damagedEntries(err error) []string {
-	switch {
-	case errors.Is(err, storage.ErrDamaged):
-		return []string{dataName}
-	case errors.Is(err, durable.ErrDamaged):
-		return []string{dataName, metaName, logName, clockName, viewName, identityName}
-	}
-	return nil
-}
-
-func quarantine(config Config, names []string, cause error) error {
-	f, err := openFolder(config.disk(), config.Dir)
-	if err != nil {
-		return err
-	}
-	config.Logger.Error("setting damaged files aside; their data is rebuilt from other nodes", "folder", f.path(damagedName), "error", cause)
-	return errors.Join(f.setAside(names...), f.lock.Close())
 }

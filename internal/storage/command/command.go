@@ -22,7 +22,7 @@ const formatVersion = 1
 // Kind says what a command does. The numbers are part of the stored format.
 type Kind uint8
 
-// The kinds of command. All but Append, Write, Delete and Reject are a Change.
+// The kinds of command. All but Append, Write, Delete, Reject, Stage and Reveal are a Change.
 const (
 	// Append adds each reading that is newer than its sensor's newest.
 	Append Kind = iota + 1
@@ -49,11 +49,15 @@ const (
 	Write
 	// Delete adds the tombstones of a Deletion.
 	Delete
-	// Reject adds the rows of some rejected readings, except those that exist. It may add some
-	// and be Blocked.
+	// Reject adds the rows of some rejected readings, except those that exist or have been deleted
+	// since their request arrived. It may add some and be Blocked.
 	Reject
 	// ForgetRejected is ForgetSensors for the rejected readings that arrived before Before.
 	ForgetRejected
+	// Stage keeps a Write of one device for StageLifetime, and does not apply it.
+	Stage
+	// Reveal applies all of a request's staged Writes in order, or none.
+	Reveal
 )
 
 // KindOf returns the kind of an encoded command.
@@ -65,7 +69,7 @@ func KindOf(command []byte) (Kind, error) {
 		return 0, fmt.Errorf("storage command has format %d, and this program knows only %d", command[0], formatVersion)
 	}
 	kind := Kind(command[1])
-	if kind < Append || kind > ForgetRejected {
+	if kind < Append || kind > Reveal {
 		return 0, fmt.Errorf("storage command of unknown kind %d", kind)
 	}
 	return kind, nil
@@ -88,13 +92,18 @@ const (
 	// already. A repeated Commit that succeeded is Done instead.
 	Decided
 	// Expired means that the request's deadline has passed and it has no record. Its
-	// intents will never commit. Whether an earlier Commit took effect is unknown.
+	// intents will never commit. Whether an earlier Commit took effect is unknown. It also
+	// answers a Reject that has outlived RejectLifetime, and a Reveal that lacks a Write.
 	Expired
 	// Failed means that this replica's storage is damaged, so it does not know the
 	// outcome that other replicas reached; or that a Change names a key that is no device.
 	Failed
-	// Unfinished means that a Resolve reached its Limit, and that the range has more intents.
+	// Unfinished means that a Resolve reached its Limit, and that the range has more intents; or that
+	// a Reveal has not added all its readings.
 	Unfinished
+	// Invalid means that the command, or data that it met, could not be decoded. That is a bug, and
+	// the same on every replica. What came before that point has taken effect.
+	Invalid
 )
 
 // Result is what applying a command answers.
@@ -152,7 +161,7 @@ func DecodeResult(data []byte) (Result, error) {
 		}
 	case Blocked:
 		r.Blocker = ReadRequest(&in)
-	case OutOfSpan, Expired, Failed, Unfinished:
+	case OutOfSpan, Expired, Failed, Unfinished, Invalid:
 	default:
 		in.Fail()
 	}

@@ -12,11 +12,19 @@ import (
 // ErrIndivisible means that a backfill has readings which Filter would take out.
 var ErrIndivisible = errors.New("a backfill cannot be filtered")
 
-// Filter returns an Append or a Write without the readings of the sensors that fail a test, and the
-// positions that those had. The command that is left is nil if it would have no readings.
-func Filter(command []byte, keep func(device []byte, table catalog.TableID, sensor string) bool) (left []byte, removed []int, _ error) {
+// SensorTest says whether the readings of a sensor stay in a command.
+type SensorTest func(device []byte, table catalog.TableID, sensor string) bool
+
+// Filter returns an Append, a Write or a Reject without the readings of the sensors that fail a test, and
+// the positions that those had. The command that is left is nil if it would have no readings.
+func Filter(command []byte, keep SensorTest) (left []byte, removed []int, err error) {
 	var envelope Envelope
-	if err := envelope.Reset(command); err != nil {
+	if kind, _ := KindOf(command); kind == Reject {
+		_, err = DecodeRejection(command, &envelope)
+	} else {
+		err = envelope.Reset(command)
+	}
+	if err != nil {
 		return nil, nil, err
 	}
 	if len(envelope.Append) == 0 {
@@ -53,6 +61,23 @@ func Filter(command []byte, keep func(device []byte, table catalog.TableID, sens
 		left = EncodeReadings(slices.Clone(command[:len(command)-len(envelope.Append)]), kept)
 	}
 	return left, removed, runs.Err()
+}
+
+// FilterStage is Filter for a Stage. One is always left, and it says itself whether it lacks anything.
+func FilterStage(command []byte, keep SensorTest) ([]byte, error) {
+	staging, err := DecodeStaging(command)
+	if err != nil {
+		return nil, err
+	}
+	left, removed, err := Filter(staging.Write, keep)
+	if err != nil || len(removed) == 0 {
+		return command, err
+	}
+	if left == nil {
+		left = EncodeWrite(nil, Terms{}, nil)
+	}
+	staging.Write, staging.Filtered = left, true
+	return staging.Encode(nil), nil
 }
 
 // Unfilter makes the result of a command that Filter left stand for the whole.

@@ -3,6 +3,7 @@ package command
 import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
 	"shoal/internal/values/wire"
 )
@@ -12,22 +13,31 @@ type Rejection struct {
 	Reason backend.RejectReason
 	// Received is when they arrived. A row that arrived before Cutoff is hidden, and is replaced.
 	Received, Cutoff int64
+	// Since is a stamp from after they arrived. A row that has been deleted after it is not added, so no
+	// repeat of the command undoes a deletion. It is 0 in the commands of older programs.
+	Since topology.Stamp
 }
+
+// RejectLifetime is how far past its Since a Reject may be stamped, which is about 30 s. Ranges
+// remember the deletion of a rejected reading for as long.
+const RejectLifetime topology.Stamp = 30_000
 
 // Encode appends a Reject command to dst. The readings are as for EncodeWrite.
 func (r Rejection) Encode(dst []byte, readings []backend.Reading) []byte {
 	dst = wire.AppendInt(wire.AppendInt(wire.AppendBytes(append(dst, formatVersion, byte(Reject)), r.Reason), r.Received), r.Cutoff)
-	return EncodeWrite(dst, Terms{}, readings)
+	return EncodeWrite(dst, Terms{Since: r.Since}, readings)
 }
 
 // DecodeRejection reads a Reject, and resets readings to those that it holds.
 func DecodeRejection(command []byte, readings *Envelope) (Rejection, error) {
 	in := wire.NewReader(command[2:])
-	r := Rejection{backend.RejectReason(in.Text()), in.Int(), in.Int()}
+	r := Rejection{Reason: backend.RejectReason(in.Text()), Received: in.Int(), Cutoff: in.Int()}
 	if err := in.Err(); err != nil {
 		return r, err
 	}
-	return r, readings.Reset(in.Take(in.Len()))
+	err := readings.Reset(in.Take(in.Len()))
+	r.Since = readings.Since
+	return r, err
 }
 
 // Row returns the row of one reading.

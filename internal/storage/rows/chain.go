@@ -19,7 +19,7 @@ import (
 // Version is a row from one stamp on.
 type Version struct {
 	Stamp topology.Stamp
-	// Expires is the last stamp at which the version shows, or 0 for no limit.
+	// Expires is the last stamp at which the version shows, or 0 for no limit. A deletion is kept until then.
 	Expires topology.Stamp
 	// Row is empty if the row was deleted.
 	Row []byte
@@ -187,7 +187,7 @@ func (c *Chain) Prune(oldest topology.Stamp) bool {
 	for first+1 < len(c.Versions) && c.Versions[first+1].Stamp <= oldest {
 		first++
 	}
-	if c.Versions[first].rowAt(oldest) == nil {
+	if v := &c.Versions[first]; v.rowAt(oldest) == nil && (v.Expires == 0 || v.Expires < oldest) {
 		first++
 	}
 	c.Versions, c.Spilled = append(c.Versions[:0], c.Versions[first:]...), false

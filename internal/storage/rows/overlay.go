@@ -212,6 +212,9 @@ func (c *Changes) Set(key string, chain []byte) {
 	}
 }
 
+// Bytes returns about what the changes since the last Seal take.
+func (c *Changes) Bytes() int { return c.bytes }
+
 // Seal returns what changed since the last Seal, for the caller to write.
 func (c *Changes) Seal() *Layer {
 	layer := newLayer(c.newest)

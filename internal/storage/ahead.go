@@ -1,0 +1,125 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"shoal/internal/storage/rows"
+	"shoal/internal/system/cpu"
+	"shoal/internal/values/wire"
+)
+
+// A command can make rows that are thousands of times its own size, and a committed one must be
+// applied. So once the store's unsaved rows pass their share of memory, a range writes its own to
+// the disk ahead of its save, with the chains that they replace. The save drops those undo records.
+// A start puts back any that it finds, so that the log is replayed on just what was saved.
+
+// Unsaved rows may take unsavedPercent of the node's memory, up to maxUnsavedBytes.
+const unsavedPercent, maxUnsavedBytes = 10, 512 << 20
+
+// unsavedSteps is how finely that share is counted. A range with less than one step writes nothing ahead.
+const unsavedSteps = 256
+
+// rowsAhead is what a range has done about its rows since its last save.
+type rowsAhead struct {
+	// counted is the range's part of Store.unsavedBytes.
+	counted int64
+	// writes counts the times that rows went ahead. What was read of the disk before one lacks them.
+	writes uint32
+}
+
+// limitRows keeps the unsaved rows within their share, and may wait for the disk. A reader that joins the
+// disk with an older overlay must find the rows so far consistent, as it would after a save.
+func (r *Range) limitRows() {
+	s, size := r.store, int64(r.rows.Bytes())
+	if size-r.ahead.counted < s.maxUnsaved/unsavedSteps {
+		return
+	}
+	total := s.unsavedBytes.Add(size - r.ahead.counted)
+	r.ahead.counted = size
+	if total > s.maxUnsaved {
+		r.writeAhead()
+	}
+}
+
+// writeAhead leaves its errors to the store, which fails. The rows then stay in memory.
+func (r *Range) writeAhead() {
+	// The chains to put back are read from the disk, which must have the earlier saves.
+	if r.store.writer.submit(unsyncedJob())() != nil {
+		return
+	}
+	j := unsyncedJob()
+	layer := r.seal(j)
+	r.ahead.writes++
+	// What was published holds on to the layer.
+	r.hiddenChanged = true
+	if err := r.recordUndo(layer); err != nil {
+		_ = r.store.fail(err)
+	}
+	_ = r.store.writer.submit(j)()
+}
+
+// recordUndo writes the chains that the disk has under a layer's keys. They may be far larger than the
+// layer, so they go in pieces. A piece whose rows never follow puts back what is there already.
+func (r *Range) recordUndo(layer *rows.Layer) error {
+	s := r.store
+	if s.options.Volatile {
+		return nil
+	}
+	var record []byte
+	prefix, count := binary.BigEndian.AppendUint32(rangeKey(kindUndo, r.id), r.ahead.writes), uint32(0)
+	flush := func() error {
+		j := unsyncedJob()
+		set(j.batch, binary.BigEndian.AppendUint32(prefix, count), record)
+		record, count = record[:0], count+1
+		return s.writer.submit(j)()
+	}
+	err := s.iterate(nil, nil, func(disk *pebble.Iterator) error {
+		var pacer cpu.Pacer
+		return layer.Each(func(key string, _ []byte) error {
+			pacer.Step()
+			old, err := seek(disk, []byte(key))
+			record = wire.AppendBytes(wire.AppendBytes(record, key), old)
+			if err == nil && len(record) >= chunkBytes {
+				err = flush()
+			}
+			return err
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return flush()
+}
+
+// keepAhead has j, which saves or ends the range, drop its undo records.
+func (r *Range) keepAhead(j *job) {
+	if r.ahead.writes > 0 {
+		prefix := rangeKey(kindUndo, r.id)
+		_ = j.batch.DeleteRange(prefix, prefixEnd(prefix), nil) // As for set.
+		r.ahead.writes = 0
+	}
+}
+
+// undoAhead takes back the rows that went ahead of a save which never came, newest first.
+func (s *Store) undoAhead() error {
+	return s.iterate([]byte{kindUndo}, []byte{kindUndo + 1}, func(records *pebble.Iterator) error {
+		for valid := records.Last(); valid; valid = records.Prev() {
+			record, err := records.ValueAndErr()
+			batch, in := s.db.NewBatch(), wire.NewReader(record)
+			for err == nil && in.Len() > 0 {
+				_, err = storeChain(batch, in.Bytes(), in.Bytes(), 0)
+			}
+			if err = errors.Join(err, in.Err()); err != nil {
+				return errors.Join(err, batch.Close())
+			}
+			remove(batch, records.Key())
+			if err := s.commit(batch, pebble.NoSync); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

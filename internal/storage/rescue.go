@@ -1,0 +1,238 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/dustin/go-humanize"
+
+	"shoal/internal/system/durable"
+)
+
+// Pebble cannot compact a damaged table, so a store cannot go on with one. All that can be read of it
+// is copied to a new database. A range that lost rows is marked, and comes back from Recover as damaged.
+// One that lost blocks finds that out by itself, as a hole.
+
+const pebbleName, rescuedName = "pebble", "pebble.new"
+
+// Rescue mends the closed store of a folder after it has failed with ErrDamaged. The files as they were
+// end up in aside, a new folder on the same disk. If not even the ranges' records can be read, it changes
+// nothing and fails with ErrDamaged.
+func Rescue(ctx context.Context, options Options, aside string) error {
+	disk := options.FS
+	rescued := disk.PathJoin(options.Dir, rescuedName)
+	err := checkRoom(disk, disk.PathJoin(options.Dir, pebbleName))
+	if err == nil {
+		err = copyReadable(ctx, options)
+	}
+	if errors.Is(err, ErrDamaged) {
+		// The tables alone are an older state. A replica that has since gone further knows so from its log.
+		options.Logger.Warn("trying the store's tables without its log", "error", err)
+		options.FS = loglessFS{options.FS}
+		err = copyReadable(ctx, options)
+	}
+	if err == nil {
+		err = linkFiles(disk, disk.PathJoin(options.Dir, recentName), disk.PathJoin(aside, recentName))
+	}
+	if err != nil {
+		return errors.Join(err, disk.RemoveAll(rescued))
+	}
+	if err := errors.Join(durable.SyncDir(disk, options.Dir), durable.SyncDir(disk, disk.PathDir(aside))); err != nil {
+		return err
+	}
+	if err := disk.Rename(disk.PathJoin(options.Dir, pebbleName), disk.PathJoin(aside, pebbleName)); err != nil {
+		return err
+	}
+	return errors.Join(durable.SyncDir(disk, aside), finishRescue(disk, options.Dir))
+}
+
+// checkRoom fails if the disk is known to have no room for a copy of a folder's files.
+func checkRoom(disk vfs.FS, dir string) error {
+	names, _ := disk.List(dir) // The copy meets the same error.
+	var size uint64
+	for _, name := range names {
+		if info, err := disk.Stat(disk.PathJoin(dir, name)); err == nil {
+			size += uint64(info.Size())
+		}
+	}
+	if usage, err := disk.GetDiskUsage(dir); err == nil && usage.AvailBytes < size {
+		return fmt.Errorf("a copy of %s takes %s: %w", dir, humanize.IBytes(size), syscall.ENOSPC)
+	}
+	return nil
+}
+
+// finishRescue puts the new database in place if the old one is gone, and otherwise deletes it as unfinished.
+func finishRescue(disk vfs.FS, dir string) error {
+	names, err := disk.List(dir)
+	switch rescued := disk.PathJoin(dir, rescuedName); {
+	case err != nil || !slices.Contains(names, rescuedName):
+		return err
+	case slices.Contains(names, pebbleName):
+		err = disk.RemoveAll(rescued)
+	default:
+		err = disk.Rename(rescued, disk.PathJoin(dir, pebbleName))
+	}
+	return errors.Join(err, durable.SyncDir(disk, dir))
+}
+
+func linkFiles(disk vfs.FS, from, to string) error {
+	names, err := disk.List(from)
+	err = errors.Join(err, disk.MkdirAll(to, 0o700))
+	for i := 0; i < len(names) && err == nil; i++ {
+		err = vfs.LinkOrCopy(disk, disk.PathJoin(from, names[i]), disk.PathJoin(to, names[i]))
+	}
+	return err
+}
+
+// loglessFS hides Pebble's logs in a store's first database.
+type loglessFS struct{ vfs.FS }
+
+func (f loglessFS) List(dir string) ([]string, error) {
+	names, err := f.FS.List(dir)
+	return slices.DeleteFunc(names, func(name string) bool { return f.PathBase(dir) == pebbleName && filepath.Ext(name) == ".log" }), err
+}
+
+// rescuer copies one database to another. Each has a Store of which only the disk is open.
+type rescuer struct {
+	from, to *Store
+	batch    *pebble.Batch
+	canceled func() error
+}
+
+func copyReadable(ctx context.Context, options Options) (err error) {
+	c := rescuer{from: &Store{options: options}, to: &Store{options: options}, canceled: ctx.Err}
+	reading := c.from.pebbleOptions()
+	reading.ReadOnly, reading.DisableConsistencyCheck = true, true
+	reading.EventListener.DataCorruption = func(pebble.DataCorruptionInfo) {}
+	if c.from.db, err = c.from.openPebble(pebbleName, reading); err != nil {
+		return classify(err)
+	}
+	defer c.from.db.Close() // It has changed nothing.
+	if err := c.from.loadChain(); err != nil {
+		return classify(err)
+	}
+	if err := options.FS.RemoveAll(options.FS.PathJoin(options.Dir, rescuedName)); err != nil {
+		return err
+	}
+	if c.to.db, err = c.to.openPebble(rescuedName, c.to.pebbleOptions()); err != nil {
+		return notDamage(err)
+	}
+	c.batch = c.to.db.NewBatch()
+	err = c.copyAll()
+	if written := errors.Join(c.to.commit(c.batch, pebble.Sync), c.to.db.Close(), c.to.Err()); written != nil {
+		return notDamage(written)
+	}
+	return classify(err)
+}
+
+// notDamage keeps a fault of the new database from counting against the old one.
+func notDamage(err error) error {
+	if isDamage(err) {
+		err = errors.New(err.Error())
+	}
+	return fmt.Errorf("cannot write a new database: %w", err)
+}
+
+func (c *rescuer) copyAll() error {
+	saved, err := c.from.readRecords()
+	if err == nil {
+		err = errors.Join(c.copyRun([]byte{kindStore}, []byte{kindCommit}), c.copyRun([]byte{kindCommit + 1}, []byte{kindUnsettled}))
+	}
+	if err == nil && len(saved) == 0 {
+		err = fmt.Errorf("%w: no range's record is left", ErrDamaged)
+	}
+	for i := 0; i < len(saved) && err == nil; i++ {
+		if err = c.copyRows(saved[i]); isDamage(err) {
+			c.from.options.Logger.Error("some rows of a range cannot be read", "range", saved[i].ID, "error", err)
+			set(c.batch, rangeKey(kindDamaged, saved[i].ID), []byte{1})
+			err = nil
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return c.copyBlocks()
+}
+
+// copyRows stops at the first that cannot be read, since the range is then of no use without a peer.
+func (c *rescuer) copyRows(record *savedRange) error {
+	for _, shelf := range record.shelves {
+		for _, table := range record.tables {
+			from, end := bounds(rowPrefix(shelf, table), record.Span)
+			err := c.from.each(from, end, func(key, chain []byte) error {
+				// The markers are made anew, so damage among them costs nothing.
+				_, err := storeChain(c.batch, key, chain, 0)
+				return errors.Join(err, c.flushIfFull())
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	undo := rangeKey(kindUndo, record.ID)
+	return c.copyRun(undo, prefixEnd(undo))
+}
+
+// copyBlocks goes a table at a time. In a damaged one it comes at the damage from both sides.
+func (c *rescuer) copyBlocks() error {
+	for from, end := []byte{kindBlock}, []byte{kindBlock + 1}; bytes.Compare(from, end) < 0; {
+		next, err := c.from.tableEndAfter(from)
+		if next == nil || bytes.Compare(next, end) > 0 {
+			next = end
+		}
+		if err == nil {
+			err = c.copyRun(from, next)
+		}
+		if isDamage(err) {
+			c.from.options.Logger.Error("some archived readings cannot be read", "error", err)
+			remove(c.batch, []byte{kindChecked})
+			set(c.batch, []byte{kindRescued}, []byte{1})
+			err = c.copyBackward(from, next)
+		}
+		if err != nil && !isDamage(err) {
+			return err
+		}
+		from = next
+	}
+	return nil
+}
+
+func (c *rescuer) copyRun(from, end []byte) error { return c.from.each(from, end, c.add) }
+
+func (c *rescuer) copyBackward(from, end []byte) error {
+	return c.from.iterate(from, end, func(iterator *pebble.Iterator) error {
+		for valid := iterator.Last(); valid; valid = iterator.Prev() {
+			value, err := iterator.ValueAndErr()
+			if err == nil {
+				err = c.add(iterator.Key(), value)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (c *rescuer) add(key, value []byte) error {
+	set(c.batch, key, value)
+	return c.flushIfFull()
+}
+
+func (c *rescuer) flushIfFull() error {
+	if c.batch.Len() < chunkBytes {
+		return nil
+	}
+	full := c.batch
+	c.batch = c.to.db.NewBatch()
+	return errors.Join(c.to.commit(full, pebble.NoSync), c.canceled())
+}
+
+func isDamage(err error) bool { return errors.Is(classify(err), ErrDamaged) }

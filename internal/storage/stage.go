@@ -1,0 +1,90 @@
+package storage
+
+import (
+	"encoding/binary"
+
+	"shoal/internal/storage/command"
+	"shoal/internal/values/topology"
+	"shoal/internal/values/wire"
+)
+
+// stagedTable is the row table that holds Writes until their Reveal, and then its outcome. They lie
+// with their device, so they follow splits, merges and snapshots, and they expire by themselves.
+const stagedTable = spillTable - 1
+
+// stager applies one Stage or Reveal.
+type stager struct {
+	command.Staging
+	r     *Range
+	stamp topology.Stamp
+}
+
+func (r *Range) applyStaging(stamp topology.Stamp, encoded []byte) (command.Result, error) {
+	staging, err := command.DecodeStaging(encoded)
+	s := stager{staging, r, stamp}
+	switch {
+	case err != nil:
+		return command.Result{}, err
+	case !isDevice(s.Device):
+		return command.Result{}, wire.ErrMalformed
+	case !r.span.Contains(s.Device):
+		return status(command.OutOfSpan), nil
+	case len(s.Write) == 0:
+		return s.reveal()
+	}
+	s.set(s.Number, append(wire.AppendBool(nil, s.Filtered), s.Write...))
+	return status(command.Done), nil
+}
+
+// reveal applies all the request's Writes, or none if one is missing.
+func (s *stager) reveal() (command.Result, error) {
+	if earlier, err := s.get(s.Number); err != nil {
+		return command.Result{}, err
+	} else if earlier != nil {
+		return command.DecodeResult(earlier)
+	}
+	for number := range s.Number {
+		if row, err := s.get(number); err != nil || row == nil {
+			return status(command.Expired), err
+		}
+	}
+	outcome := status(command.Done)
+	for number := range s.Number {
+		row, err := s.get(number)
+		if err != nil {
+			return outcome, err
+		}
+		result, err := s.r.appender.apply(s.stamp, row[1:])
+		if err != nil {
+			return outcome, err
+		}
+		if filtered := row[0] != 0; filtered || result.Status != command.Done || len(result.Skipped) > 0 {
+			outcome.Status = command.Unfinished
+		}
+		s.set(number, nil)
+	}
+	s.set(s.Number, outcome.Encode())
+	return outcome, nil
+}
+
+func (s *stager) key(g *group, number int) []byte {
+	return rowID{stagedTable, s.Device, string(binary.BigEndian.AppendUint32(s.ID[:], uint32(number)))}.diskKey(g.shelf)
+}
+
+// get returns one of the request's rows, or nil.
+func (s *stager) get(number int) ([]byte, error) {
+	g := s.r.groups.holding(s.Device)
+	if g == nil {
+		return nil, nil
+	}
+	return s.r.getHiddenAt(s.key(g, number), s.stamp)
+}
+
+// set replaces one of the request's rows. An empty row deletes it.
+func (s *stager) set(number int, row []byte) {
+	a := s.r.appender
+	defer a.end()
+	if a.seek([]byte(s.Device)) && s.r.noteTable(stagedTable) {
+		s.r.setHiddenUntil(a.group, s.key(a.group, number), row, s.stamp+command.StageLifetime)
+	}
+}

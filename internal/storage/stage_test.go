@@ -1,0 +1,72 @@
+package storage
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/command"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/topology"
+)
+
+// staged returns the Stage of ten readings of deviceB.
+func staged(id byte, number int) []byte {
+	write := command.EncodeWrite(nil, command.Terms{}, steady(deviceB, epoch+int64(number)*50*second, 10))
+	return (&command.Staging{ID: command.RequestID{id}, Device: deviceB, Number: number, Write: write}).Encode(nil)
+}
+
+func reveal(t *testing.T, r *Range, stamp topology.Stamp, id byte, count int, want command.Status) {
+	t.Helper()
+	if got := apply(r, stamp, (&command.Staging{ID: command.RequestID{id}, Device: deviceB, Number: count}).Encode(nil)); got.Status != want {
+		t.Fatalf("at %d a Reveal answers %d, want %d", stamp, got.Status, want)
+	}
+}
+
+func TestStagedWritesAppearAtOneStampWhereverTheirDeviceGoes(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	r := newWhole(t, fs)
+	r.Apply(1, staged(1, 0))
+	left, r := splitAt(r, deviceB)
+	reveal(t, left, 2, 1, 3, command.OutOfSpan)
+	r.Apply(2, staged(1, 1))
+	r.Forget(2)
+	r = reopen(t, fs, r)[1]
+	reveal(t, r, 3, 1, 3, command.Expired)
+	r.Apply(3, staged(1, 2))
+
+	peer := must(openOn(vfs.NewMem(), "data"))
+	defer peer.Close()
+	for _, r := range []statemachine.Range{stage(t, r.Export(), peer, r.id, r.span).Install(nil, nil, ignore), r} {
+		r := r.(*Range)
+		reveal(t, r, 4, 1, 3, command.Done)
+		r.Apply(5, staged(1, 0))
+		reveal(t, r, 5, 1, 3, command.Done)
+		expectCount(t, r, 3, epoch, 0)
+		expectCount(t, r, 4, epoch, 30)
+		expectCount(t, r, 5, epoch, 30)
+	}
+}
+
+func TestARevealSaysIfAnyReadingWasLeftOut(t *testing.T) {
+	r := newWhole(t, vfs.NewMem())
+	r.Apply(1, must(command.FilterStage(staged(1, 0), func([]byte, catalog.TableID, string) bool { return false })))
+	r.Apply(1, staged(1, 1))
+	reveal(t, r, 2, 1, 2, command.Unfinished)
+	r.Apply(3, staged(2, 0))
+	reveal(t, r, 4, 2, 1, command.Unfinished)
+	expectCount(t, r, 4, epoch, 10)
+}
+
+func TestAbandonedStagesExpire(t *testing.T) {
+	r := newWhole(t, vfs.NewMem())
+	r.Apply(1, staged(1, 0))
+	check(t, save(r))
+	reveal(t, r, 2+command.StageLifetime, 1, 1, command.Expired)
+	r.Forget(2 + command.StageLifetime)
+	check(t, save(r))
+	if rows := keysOnDisk(r.store, kindRow); rows > 0 {
+		t.Errorf("%d rows are left", rows)
+	}
+}
