@@ -3,6 +3,7 @@ package sql_test
 import (
 	"context"
 	"fmt"
+	"iter"
 	"strings"
 	"testing"
 	"time"
@@ -27,6 +28,10 @@ func (hollow) WriteReadings(context.Context, []backend.Reading) ([]backend.Rejec
 func (h hollow) StreamReadings() backend.ReadingStream { return h }
 
 func (hollow) Write(context.Context, []backend.Reading) ([]backend.Rejection, error) { return nil, nil }
+
+func (hollow) WriteTogether(context.Context, iter.Seq2[[]backend.Reading, error]) ([]backend.Rejection, error) {
+	return nil, nil
+}
 
 func (hollow) Finish(context.Context) error { return nil }
 

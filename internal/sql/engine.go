@@ -24,6 +24,7 @@ import (
 	"shoal/internal/sql/activity"
 	"shoal/internal/sql/define"
 	"shoal/internal/sql/settings"
+	"shoal/internal/sql/spool"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/memory"
 	"shoal/internal/values/catalog"
@@ -50,6 +51,8 @@ type Config struct {
 	CPU    *cpu.Scheduler
 	Memory *memory.Budget
 	Peers  *activity.Peers
+	// Spools is where the readings of a long statement wait for its end.
+	Spools spool.Disk
 	// DiskFull, if set, reports whether this node has stopped for want of space.
 	DiskFull func() bool
 	// Observe, if set, is called after each statement, on the goroutine that ran it.

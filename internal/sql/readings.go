@@ -13,6 +13,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/bind"
+	"shoal/internal/sql/spool"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
@@ -32,7 +33,7 @@ type readingsOutcome struct {
 	saved, rejected, malformed int
 	// refused counts the rejected readings that were not kept.
 	refused int
-	// problems holds the first few of each kind.
+	// problems holds the first few.
 	problems []problem
 	// code is that of the first malformed line.
 	code sqlstate.Code
@@ -46,11 +47,18 @@ type problem struct {
 // add counts readings that have been written, some of them as rejected.
 func (o *readingsOutcome) add(written int, rejections []backend.Rejection) {
 	slices.SortFunc(rejections, func(a, b backend.Rejection) int { return cmp.Compare(a.Line, b.Line) })
-	for _, r := range rejections[:min(len(rejections), max(backend.MaxListedLines-o.rejected, 0))] {
+	for _, r := range rejections[:min(len(rejections), backend.MaxListedLines)] {
 		o.problems = append(o.problems, problem{int(r.Line), r.Explain()})
 	}
+	o.trim()
 	o.saved, o.rejected = o.saved+written-len(rejections), o.rejected+len(rejections)
 	o.refused += backend.CountRefused(rejections)
+}
+
+// trim keeps the problems of the first lines, which may be saved in any order.
+func (o *readingsOutcome) trim() {
+	slices.SortStableFunc(o.problems, func(a, b problem) int { return cmp.Compare(a.line, b.line) })
+	o.problems = o.problems[:min(len(o.problems), backend.MaxListedLines)]
 }
 
 func (o *readingsOutcome) addMalformed(line int, cause *sqlstate.Error) {
@@ -65,9 +73,9 @@ func (o *readingsOutcome) err(noun string) error {
 	if len(o.problems) == 0 {
 		return nil
 	}
-	slices.SortFunc(o.problems, func(a, b problem) int { return cmp.Compare(a.line, b.line) })
+	o.trim()
 	var lines []string
-	for _, p := range o.problems[:min(len(o.problems), backend.MaxListedLines)] {
+	for _, p := range o.problems {
 		lines = append(lines, fmt.Sprintf("%s %d: %s", noun, p.line, p.reason))
 	}
 	err := sqlstate.Errorf(cmp.Or(o.code, pgerrcode.IntegrityConstraintViolation),
@@ -82,8 +90,9 @@ func (o *readingsOutcome) err(noun string) error {
 	return err
 }
 
-// loader takes a statement's readings. If the statement is a whole transaction, it saves
-// one batch while the next is being made. Otherwise it adds them to the transaction.
+// loader takes a statement's readings. If the statement is a whole transaction, it saves them at its
+// end, and spools them until then if they are several batches. A backfill saves one batch while the next
+// is being made. Otherwise it adds them to the transaction.
 type loader struct {
 	x     *execution
 	table *catalog.Table
@@ -111,6 +120,7 @@ type loader struct {
 	batchLength int
 	batch       []backend.Reading
 	first       *firstBatch
+	spool       *spool.Spool
 	stream      backend.ReadingStream
 	// saving is the batch that is being saved. Its result arrives on done, unless that is nil.
 	saving []backend.Reading
@@ -172,7 +182,7 @@ func (l *loader) add(reading backend.Reading) error {
 	textBytes := l.textBytes
 	l.textBytes = 0
 	// A stream uses its two batches again and again.
-	if !l.alone || l.x.rows <= 2*int64(l.batchLength) && (l.stream == nil || textBytes == 0) {
+	if !l.alone || l.x.rows <= 2*int64(l.batchLength) && (!l.streams() || textBytes == 0) {
 		if err := l.x.session.charge(readingBytes + len(reading.Device) + len(reading.Sensor) + textBytes); err != nil {
 			return err
 		}
@@ -184,7 +194,7 @@ func (l *loader) add(reading backend.Reading) error {
 	l.batchText += textBytes
 	if len(l.batch) == l.batchLength || l.batchText > batchTextBytes {
 		l.batchText = 0
-		if err := l.startSaving(); err != nil {
+		if err := l.endBatch(); err != nil {
 			return err
 		}
 	}
@@ -208,7 +218,7 @@ func (l *loader) add(reading backend.Reading) error {
 func (l *loader) awaitTurn(newest int64) (err error) {
 	const guessedReadings = 20_000
 	await := l.x.config().AwaitTurn
-	if await == nil || l.stream != nil {
+	if await == nil || l.streams() {
 		return nil
 	}
 	for i := range l.batch {
@@ -222,11 +232,6 @@ func (l *loader) awaitTurn(newest int64) (err error) {
 func (l *loader) startSaving() error {
 	if err := l.awaitSaved(); err != nil {
 		return err
-	}
-	if l.stream == nil {
-		// Each batch of a stream waits for a turn of its own.
-		l.leave()
-		l.stream = l.x.config().Writer.StreamReadings()
 	}
 	l.saving, l.batch, l.done = l.batch, slices.Grow(l.saving[:0], l.batchLength), make(chan batchResult, 1)
 	task := cpu.From(l.x.ctx).Fork(l.x.ctx)
@@ -267,8 +272,15 @@ func (l *loader) finish(failure error, noun string) error {
 		return failure
 	}
 	l.x.session.recent = sharedSnapshot{}
+	if l.spool != nil {
+		defer l.spool.Close()
+	}
 	switch {
-	case l.stream != nil:
+	case l.spool != nil && failure != nil:
+	case l.streams():
+		if l.spool != nil {
+			failure = l.saveSpooled()
+		}
 		if failure == nil {
 			failure = l.startSaving()
 		}
@@ -285,7 +297,7 @@ func (l *loader) finish(failure error, noun string) error {
 		firstBatches.Put(l.first)
 	}
 	if written := l.outcome.saved + l.outcome.rejected + l.skipped; failure != nil && written > 0 {
-		return partly(fmt.Sprintf("at least the first %d readings were written", written), failure)
+		return partly(fmt.Sprintf("at least %d readings were written", written), failure)
 	}
 	l.x.rows -= int64(l.skipped)
 	if l.skipped > 0 {

@@ -5,6 +5,7 @@ package backend
 
 import (
 	"context"
+	"iter"
 
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
@@ -97,10 +98,16 @@ type Prelude struct {
 	Step func() error
 }
 
+// AtomicReadings is how many readings a device may have in one write, for all to become visible together.
+const AtomicReadings = 100_000
+
 // ReadingStream saves batches in order. It belongs to one goroutine.
 type ReadingStream interface {
 	// Write is Writer.WriteReadings, except that the readings may not be visible yet.
 	Write(ctx context.Context, readings []Reading) ([]Rejection, error)
+	// WriteTogether is Write for up to AtomicReadings of one device, which become visible together
+	// although they come in several batches. It may go through the batches more than once.
+	WriteTogether(ctx context.Context, batches iter.Seq2[[]Reading, error]) ([]Rejection, error)
 	// Finish returns once everything written is visible.
 	Finish(ctx context.Context) error
 }

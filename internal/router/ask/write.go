@@ -190,6 +190,9 @@ func (j *Write) answer(answered *call, body []byte) error {
 		if reply.Reason != nil && isFinal(reply.Reason) {
 			return reply.Reason
 		}
+	case result.Status == command.Invalid:
+		j.Doubtful = true
+		return sqlstate.Errorf(sqlstate.Internal, "a range could not make sense of a write; the log of node %d has the details", answered.node)
 	case result.Status == command.OutOfSpan:
 	default:
 		j.Highest, j.reason = max(j.Highest, reply.Stamp), nil

@@ -136,8 +136,8 @@ func (b *backfills) sortOut(sorted []backend.Reading, verdicts []verdict, reject
 // limit keeps at most a chunk of each device from either list, and returns the rest. Two chunks
 // fit in a command unless both are mostly text, and then the second waits.
 func (b *backfills) limit() (rest []backend.Reading) {
-	b.late, rest = firstChunks(b.late)
-	ahead, aheadRest := firstChunks(b.ahead)
+	b.late, rest = asSaved.firstChunks(b.late)
+	ahead, aheadRest := asSaved.firstChunks(b.ahead)
 	b.ahead = nil
 	for len(ahead) > 0 {
 		device := keys.Point(ahead[0].Device)
@@ -159,7 +159,7 @@ func readingsIn(sorted []backend.Reading, span keys.Span) []backend.Reading {
 
 func chunkSize(sorted []backend.Reading) (size int) {
 	if len(sorted) > 0 {
-		_, size = measureChunk(sorted)
+		_, size = asSaved.measure(sorted)
 	}
 	return size
 }

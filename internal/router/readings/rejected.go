@@ -20,7 +20,7 @@ type rejectedReading struct {
 }
 
 // keepRejected stores rejected readings in their tables' rejected readings, unless
-// they are there already.
+// they are there already. Those that a leader has no room for come back as refused.
 func (s *readingStream) keepRejected(ctx context.Context, snapshot backend.Snapshot, rejected []rejectedReading) ([]backend.Rejection, error) {
 	if len(rejected) == 0 {
 		return nil, nil
@@ -31,49 +31,61 @@ func (s *readingStream) keepRejected(ctx context.Context, snapshot backend.Snaps
 	}
 	var kinds []kind
 	var readings [][]backend.Reading
-	rejections := make([]backend.Rejection, len(rejected))
-	for i, r := range rejected {
-		rejections[i] = backend.Rejection{Line: r.Line, Reason: r.reason}
-		if r.Detail != nil {
-			rejections[i].Why = r.Detail.Why
-		}
+	for _, r := range rejected {
 		position := slices.Index(kinds, kind{r.Table, r.reason})
 		if position < 0 {
 			position, kinds, readings = len(kinds), append(kinds, kind{r.Table, r.reason}), append(readings, nil)
 		}
 		readings[position] = append(readings[position], r.Reading)
 	}
+	rejections := make([]backend.Rejection, 0, len(rejected))
 	for i, k := range kinds {
 		keptIn := snapshot.Catalog.TableByID(k.table).Rejected
 		for j := range readings[i] {
 			readings[i][j].Table = keptIn
 		}
-		terms := command.Rejection{Reason: k.reason, Received: snapshot.Now, Cutoff: snapshot.Cutoff(keptIn)}
-		if err := s.reject(ctx, terms, readings[i], snapshot.Stamp); err != nil {
+		terms := command.Rejection{Reason: k.reason, Received: snapshot.Now, Cutoff: snapshot.Cutoff(keptIn), Since: snapshot.Stamp}
+		var err error
+		if rejections, err = s.reject(ctx, terms, readings[i], rejections); err != nil {
 			return nil, err
 		}
 	}
-	slices.SortFunc(rejections, func(a, b backend.Rejection) int { return cmp.Compare(a.Line, b.Line) })
-	s.writer.rejected.Add(uint64(len(rejections)))
+	refused := backend.CountRefused(rejections)
+	if refused > 0 && s.doubtful {
+		return nil, errRefusedInDoubt
+	}
+	slices.SortStableFunc(rejections, func(a, b backend.Rejection) int { return cmp.Compare(a.Line, b.Line) })
+	s.writer.rejected.Add(uint64(len(rejections) - refused))
 	return rejections, nil
 }
 
-// reject adds the rows that do not exist yet.
-func (s *readingStream) reject(ctx context.Context, terms command.Rejection, readings []backend.Reading, floor topology.Stamp) error {
+// reject adds the rows that do not exist yet, and appends what became of each reading to rejections.
+func (s *readingStream) reject(ctx context.Context, terms command.Rejection, readings []backend.Reading, rejections []backend.Rejection) ([]backend.Rejection, error) {
 	var blockers txn.Blockers
 	sortForAppend(readings)
-	for wave, rest := firstChunks(readings); len(wave) > 0; {
-		work := rejects{appends: appends{readings: wave}, terms: terms}
+	if !fitsOneChunk(readings) {
+		ctx = s.enlarge(ctx)
+	}
+	floor := terms.Since
+	for wave, rest := asRejected.firstChunks(readings); len(wave) > 0; {
+		work := rejects{appends: appends{readings: wave, scale: asRejected}, terms: terms}
 		if err := s.log(ctx, &work, floor, spanOf(wave)); err != nil {
-			return err
+			return nil, err
 		}
-		if len(work.blocked) == 0 {
-			wave, rest = firstChunks(rest)
-		} else if err := blockers.Wait(ctx, s.writer.transactions, nil, work.blocked); err != nil {
-			return err
+		switch {
+		case work.expired:
+			// The request is not over until the clock has passed this, so any deletion after it still counts.
+			terms.Since = s.highest
+		case len(work.blocked) > 0:
+			if err := blockers.Wait(ctx, s.writer.transactions, nil, work.blocked); err != nil {
+				return nil, err
+			}
+		default:
+			rejections = work.appendOutcomes(rejections)
+			wave, rest = asRejected.firstChunks(rest)
 		}
 	}
-	return nil
+	return rejections, nil
 }
 
 // rejects is the commands that keep one chunk of rejected readings for each of some devices.
@@ -81,6 +93,9 @@ type rejects struct {
 	appends
 	terms   command.Rejection
 	blocked []txn.Blockage
+	expired bool
+	// noRoom holds the positions of the readings that a leader had no room for.
+	noRoom []int
 }
 
 func (r *rejects) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) {
@@ -92,5 +107,24 @@ func (r *rejects) Applied(covered keys.Span, result *command.Result, _ topology.
 	if result.Status == command.Blocked {
 		r.blocked = append(r.blocked, txn.BlockedBy(result.Blocker, covered))
 	}
+	r.expired = r.expired || result.Status == command.Expired
+	first := len(r.readings) - len(readingsFrom(r.readings, covered.Start))
+	for _, position := range result.Refused {
+		r.noRoom = append(r.noRoom, first+position)
+	}
 	return nil
+}
+
+func (r *rejects) appendOutcomes(dst []backend.Rejection) []backend.Rejection {
+	first := len(dst)
+	for i := range r.readings {
+		dst = append(dst, backend.Rejection{Line: r.readings[i].Line, Reason: r.terms.Reason})
+		if detail := r.readings[i].Detail; detail != nil {
+			dst[first+i].Why = detail.Why
+		}
+	}
+	for _, position := range r.noRoom {
+		dst[first+position].Reason = backend.RejectedNoRoom
+	}
+	return dst
 }

@@ -1,8 +1,8 @@
 package readings
 
 import (
+	"cmp"
 	"context"
-	"slices"
 	"sort"
 
 	"shoal/internal/contract/backend"
@@ -16,19 +16,8 @@ import (
 	"shoal/internal/values/topology"
 )
 
-const (
-	// chunkReadings and chunkBytes bound a chunk: the readings of one device and one
-	// request that become visible together. Each reading counts as readingBytes, and
-	// each sensor and text as its length.
-	chunkReadings = 100_000
-	chunkBytes    = 4 << 20
-	readingBytes  = 24
-	// commandBytes is the size from which a command takes no more devices. It keeps
-	// applying one to about a millisecond.
-	commandBytes = 96 << 10
-	// largeReadings is the size from which a request waits for a leader that is only slow.
-	largeReadings = 10_000
-)
+// largeReadings is the size from which a request waits for a leader that is only slow.
+const largeReadings = 10_000
 
 // WriteReadings saves readings, as backend.Writer describes.
 func (w *Writer) WriteReadings(ctx context.Context, readings []backend.Reading) ([]backend.Rejection, error) {
@@ -61,9 +50,11 @@ type readingStream struct {
 	highest topology.Stamp
 	// doubtful means that something may have been saved without a stamp to show for it.
 	doubtful bool
+	// repeatsSince is set while readings that have been revealed are written again, and is from before that.
+	repeatsSince topology.Stamp
 }
 
-func (s *readingStream) Write(ctx context.Context, readings []backend.Reading) ([]backend.Rejection, error) {
+func (s *readingStream) Write(ctx context.Context, readings []backend.Reading) (rejections []backend.Rejection, err error) {
 	if len(readings) == 0 {
 		return nil, nil
 	}
@@ -71,11 +62,19 @@ func (s *readingStream) Write(ctx context.Context, readings []backend.Reading) (
 		s.large, s.bulk = true, true
 	}
 	ctx = deadline.WithArrival(ctx, s.writer.scheduler, s.bulk)
-	rejections, err := s.write(ctx, readings)
+	err = s.admit(ctx, readings, func(ctx context.Context, snapshot backend.Snapshot) (err error) {
+		rejections, err = s.write(ctx, snapshot, readings)
+		return err
+	})
+	return rejections, s.explain(err)
+}
+
+// explain keeps an error from denying what the stream may have saved.
+func (s *readingStream) explain(err error) error {
 	if err != nil && (s.highest != 0 || s.doubtful) {
-		return nil, ask.Unknown("only some of the readings are known to be saved", err)
+		return ask.Unknown("only some of the readings are known to be saved", err)
 	}
-	return rejections, err
+	return err
 }
 
 func (s *readingStream) Finish(ctx context.Context) error {
@@ -92,29 +91,34 @@ func (s *readingStream) Finish(ctx context.Context) error {
 	return nil
 }
 
-func (s *readingStream) write(ctx context.Context, readings []backend.Reading) ([]backend.Rejection, error) {
+// admit runs the work on a batch once it is its turn.
+func (s *readingStream) admit(ctx context.Context, readings []backend.Reading, work func(context.Context, backend.Snapshot) error) error {
 	w := s.writer
 	if err := w.admission.BeginWrite(); err != nil {
-		return nil, err
+		return err
 	}
 	defer w.admission.EndWrite()
 	snapshot, err := w.snapshot(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	s.tables = backend.TablesOf(s.tables, readings)
 	if err := backend.CheckTables(w.asker.NewestCatalog(), s.tables...); err != nil {
-		return nil, err
+		return err
 	}
 	pass, err := s.passFor(ctx, readings, snapshot.Now)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer pass.Leave()
 	if pass.Waited() {
 		// Its time in the queue says nothing against any range.
 		ctx, s.large = deadline.WithArrival(ctx, w.scheduler, true), true
 	}
+	return work(ctx, snapshot)
+}
+
+func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, readings []backend.Reading) (_ []backend.Rejection, err error) {
 	readings, rejected := setAside(readings, snapshot)
 	inTurn(cpu.From(ctx), func() { sortForAppend(readings) })
 	if s.backfills {
@@ -123,11 +127,18 @@ func (s *readingStream) write(ctx context.Context, readings []backend.Reading) (
 		}
 		return s.keepRejected(ctx, snapshot, rejected)
 	}
+	since := cmp.Or(s.repeatsSince, snapshot.Stamp)
+	if !fitsOneChunk(readings) {
+		ctx = s.enlarge(ctx)
+		if readings, err = s.saveLongDevices(ctx, since, readings); err != nil {
+			return nil, err
+		}
+	}
 	var skipped []backend.Reading
 	var refused []backend.Rejection
 	for len(readings) > 0 {
-		wave := appends{task: cpu.From(ctx), terms: command.Terms{Since: snapshot.Stamp}}
-		wave.readings, readings = firstChunks(readings)
+		wave := appends{task: cpu.From(ctx), terms: command.Terms{Since: since}}
+		wave.readings, readings = asSaved.firstChunks(readings)
 		if err := s.log(ctx, &wave, snapshot.Stamp, spanOf(wave.readings)); err != nil {
 			return nil, err
 		}
@@ -143,6 +154,15 @@ func (s *readingStream) write(ctx context.Context, readings []backend.Reading) (
 	}
 	kept, err := s.keepRejected(ctx, snapshot, rejected)
 	return append(kept, refused...), err
+}
+
+// enlarge makes a request a large one, which it may be by its texts alone.
+func (s *readingStream) enlarge(ctx context.Context) context.Context {
+	if s.large {
+		return ctx
+	}
+	s.large = true
+	return deadline.WithArrival(ctx, s.writer.scheduler, true)
 }
 
 // inTurn does a step of a write's work once its task may run. The task is paused between steps, when
@@ -194,64 +214,11 @@ func spanOf(sorted []backend.Reading) keys.Span {
 	return keys.Span{Start: sorted[0].Device, End: sorted[len(sorted)-1].Device.Next()}
 }
 
-// measureChunk returns the length and size of the first chunk of the first device.
-func measureChunk(sorted []backend.Reading) (length, size int) {
-	size = len(sorted[0].Device)
-	for length < min(len(sorted), chunkReadings) && size < chunkBytes && sorted[length].Device == sorted[0].Device {
-		size += readingBytes
-		if length == 0 || sorted[length].Sensor != sorted[length-1].Sensor {
-			size += len(sorted[length].Sensor)
-		}
-		if text, isText := sorted[length].Text(); isText && (length == 0 || sorted[length].Detail != sorted[length-1].Detail) {
-			size += len(text)
-		}
-		length++
-	}
-	return length, size
-}
-
-// fitsOneChunk reports whether the readings would make one chunk even if they were of one device.
-func fitsOneChunk(readings []backend.Reading) bool {
-	size := 0
-	for i := 0; i < len(readings) && size < chunkBytes; i++ {
-		text, _ := readings[i].Text()
-		size += readingBytes + len(readings[i].Device) + len(readings[i].Sensor) + len(text)
-	}
-	return len(readings) <= chunkReadings && size < chunkBytes
-}
-
-// firstChunks returns the first chunk of each device, and the rest. A device has
-// one chunk in flight at a time, so that no retry can reorder its readings.
-func firstChunks(sorted []backend.Reading) (first, rest []backend.Reading) {
-	if fitsOneChunk(sorted) {
-		return sorted, nil
-	}
-	var pacer cpu.Pacer
-	for start := 0; start < len(sorted); {
-		length, size := measureChunk(sorted[start:])
-		pacer.Add(size)
-		cut, end := start+length, start+length
-		for end < len(sorted) && sorted[end].Device == sorted[start].Device {
-			end++
-		}
-		if rest != nil {
-			first = append(first, sorted[start:cut]...)
-		} else if cut < end {
-			first = slices.Clone(sorted[:cut])
-		}
-		rest = append(rest, sorted[cut:end]...)
-		start = end
-	}
-	if rest == nil {
-		return sorted, nil
-	}
-	return first, rest
-}
-
 // appends is the commands that add one chunk for each of some devices.
 type appends struct {
 	task     *cpu.Task
 	terms    command.Terms
+	scale    scale
 	readings []backend.Reading
 	// skipped holds the readings that were not newer than their sensor's newest.
 	skipped []backend.Reading
@@ -281,7 +248,7 @@ func (a *appends) leading(within keys.Span) []backend.Reading {
 	rest := readingsFrom(a.readings, within.Start)
 	count := 0
 	for total := 0; count < len(rest) && rest[count].Device < within.End && total < commandBytes; {
-		length, size := measureChunk(rest[count:])
+		length, size := a.scale.measure(rest[count:])
 		count, total = count+length, total+size
 	}
 	return rest[:count]

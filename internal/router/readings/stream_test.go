@@ -12,6 +12,7 @@ import (
 func deviceKey(n int) keys.Key { return keys.Key([]byte{byte('a' + n)}) }
 
 func TestADeviceHasOneChunkInEachWave(t *testing.T) {
+	const chunkReadings = backend.AtomicReadings
 	var all []backend.Reading
 	for device, count := range []int{3, 2*chunkReadings + 1, chunkReadings, chunkReadings + 5} {
 		for time := range int64(count) {
@@ -22,7 +23,7 @@ func TestADeviceHasOneChunkInEachWave(t *testing.T) {
 	next := map[keys.Key]int64{}
 	for wave, counts := range want {
 		var first []backend.Reading
-		first, all = firstChunks(all)
+		first, all = asSaved.firstChunks(all)
 		got := make([]int, len(counts))
 		for _, reading := range first {
 			if reading.Time != next[reading.Device] {

@@ -50,22 +50,14 @@ func (srv *Server) screen(local *replica.Local, encoded []byte) (screened, *sqls
 	}
 	// A malformed command goes on to apply, which answers for it.
 	switch kind, _ := command.KindOf(encoded); kind {
-	case command.Append, command.Write:
+	case command.Append, command.Write, command.Reject, command.Stage:
 		if noDisk != nil {
 			return whole, errDiskFull(noDisk)
 		}
-		switch left, removed, err := command.Filter(encoded, data.Knows); {
+		switch left, err := withoutNewSensors(kind, encoded, data); {
 		case err == nil:
-			return screened{left, removed}, nil
+			return left, nil
 		case errors.Is(err, command.ErrIndivisible):
-			return whole, memory.ErrFull(uint64(noMemory))
-		}
-	case command.Reject:
-		if noDisk != nil {
-			return whole, errDiskFull(noDisk)
-		}
-		var envelope command.Envelope
-		if _, err := command.DecodeRejection(encoded, &envelope); err == nil && addsDevices(envelope.Append, data) {
 			return whole, memory.ErrFull(uint64(noMemory))
 		}
 	case command.Commit, command.Prepare, command.Insert:
@@ -85,14 +77,18 @@ func (srv *Server) screen(local *replica.Local, encoded []byte) (screened, *sqls
 	return whole, nil
 }
 
-func addsDevices(readings []byte, data knower) bool {
-	var runs command.Runs
-	for runs.Reset(readings); runs.Next(); {
-		if !data.Knows(runs.Device, 0, "") {
-			return true
-		}
+// withoutNewSensors takes out only the readings that need room, as a sender would repeat a refused request for ever.
+func withoutNewSensors(kind command.Kind, encoded []byte, data knower) (left screened, err error) {
+	switch kind {
+	case command.Stage:
+		left.command, err = command.FilterStage(encoded, data.Knows)
+	case command.Reject:
+		// Rejected readings are rows, and take lasting memory only for their device.
+		left.command, left.removed, err = command.Filter(encoded, func(device []byte, _ catalog.TableID, _ string) bool { return data.Knows(device, 0, "") })
+	default:
+		left.command, left.removed, err = command.Filter(encoded, data.Knows)
 	}
-	return false
+	return left, err
 }
 
 // shortages returns a voter that has no memory for new sensors, or 0, and those whose disks are full

@@ -122,7 +122,7 @@ func (c *Changes) Applied(covered keys.Span, result *command.Result, _ topology.
 		c.Blocked = append(c.Blocked, Blockage{result.Blocker, covered, c.Rows[c.position(covered.Start):c.position(covered.End)]})
 	case command.Decided, command.Expired:
 		c.ended = true
-	case command.Done, command.OutOfSpan, command.Failed, command.Unfinished:
+	case command.Done, command.OutOfSpan, command.Failed, command.Unfinished, command.Invalid:
 	}
 	c.decision = result.Decision
 	return nil

@@ -28,6 +28,7 @@ import (
 	"shoal/internal/server/poller"
 	"shoal/internal/sql"
 	"shoal/internal/sql/exec"
+	"shoal/internal/sql/spool"
 	"shoal/internal/storage"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/durable/reserve"
@@ -142,12 +143,20 @@ func (n *Node) startReplicas() (err error) {
 		return err
 	}
 	var opened atomic.Pointer[replica.Host]
-	n.store, err = storage.Open(storage.Options{CPU: n.config.scheduler, Memory: n.config.memory, FS: n.folder.fs, Dir: n.folder.path(dataName), Logger: n.log, Failed: func(err error) {
-		n.fail(err)
-		if host := opened.Load(); host != nil {
-			host.Fail(err)
-		}
-	}})
+	n.store, err = storage.Open(storage.Options{
+		CPU: n.config.scheduler, Memory: n.config.memory, FS: n.folder.fs, Dir: n.folder.path(dataName), Logger: n.log,
+		Failed: func(err error) {
+			n.fail(err)
+			if host := opened.Load(); host != nil {
+				host.Fail(err)
+			}
+		},
+		NeedsSave: func(id topology.RangeID) {
+			if host := opened.Load(); host != nil {
+				host.SaveSoon(id)
+			}
+		},
+	})
 	if err != nil {
 		return err
 	}
@@ -243,6 +252,7 @@ func (n *Node) startEngine() {
 	n.engine = sql.NewEngine(sql.Config{
 		Reader: n.router, Guesser: n.router, Writer: n.router, Schema: timelySchema{n.meta, n.router}, Admin: n.balancer, Record: n.meta.Record,
 		Node: n.ID(), CPU: n.config.scheduler, Memory: n.config.memory, Peers: n.sessionPeers(), AwaitTurn: n.router.AwaitTurn,
+		Spools:   spool.Disk{FS: n.folder.fs, Dir: n.folder.dir, Full: n.config.reserve.Full},
 		DiskFull: func() bool { return reserve.IsFull(n.Err()) },
 		Observe: func(o sql.Observation) {
 			n.monitor.Observe(monitor.Statement{Shape: o.Shape, User: o.User, Duration: o.Duration, Writes: o.Writes, Err: o.Err})

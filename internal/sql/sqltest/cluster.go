@@ -7,6 +7,7 @@ package sqltest
 import (
 	"context"
 	"errors"
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -230,6 +231,17 @@ type stream struct{ cluster *Cluster }
 
 func (s stream) Write(ctx context.Context, readings []backend.Reading) ([]backend.Rejection, error) {
 	return s.cluster.WriteReadings(ctx, readings)
+}
+
+func (s stream) WriteTogether(ctx context.Context, batches iter.Seq2[[]backend.Reading, error]) ([]backend.Rejection, error) {
+	var all []backend.Reading
+	for batch, err := range batches {
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, batch...)
+	}
+	return s.Write(ctx, all)
 }
 
 func (stream) Finish(context.Context) error { return nil }

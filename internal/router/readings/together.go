@@ -1,0 +1,182 @@
+package readings
+
+import (
+	"context"
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/router/ask"
+	"shoal/internal/router/deadline"
+	"shoal/internal/storage/command"
+	"shoal/internal/system/cpu"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
+)
+
+// A device's readings appear together even if they are several chunks. Each chunk is staged in the
+// range, and one more command then applies them all. That says only whether it saved every reading.
+// If not, all are written again in the usual way, where the saved ones are repeats.
+
+const (
+	// maxStagedBytes bounds what one command applies, and so how long its range does nothing else.
+	maxStagedBytes = 1 << 30
+	// stagingTries is how often the chunks are sent. They expire only if the clock leaps, or after minutes.
+	stagingTries = 3
+)
+
+// staging is one attempt to save a device's readings together.
+type staging struct {
+	command.Staging
+	since topology.Stamp
+	bytes int
+}
+
+// WriteTogether implements backend.ReadingStream.
+func (s *readingStream) WriteTogether(ctx context.Context, batches iter.Seq2[[]backend.Reading, error]) (all []backend.Rejection, err error) {
+	timely := true
+	whole, since, err := s.together(ctx, func(st *staging) error {
+		for batch, err := range batches {
+			if err == nil {
+				err = s.admit(deadline.WithArrival(ctx, s.writer.scheduler, true), batch, func(ctx context.Context, snapshot backend.Snapshot) error {
+					sorted, rejected := setAside(batch, snapshot)
+					inTurn(cpu.From(ctx), func() { sortForAppend(sorted) })
+					timely = timely && len(rejected) == 0
+					return s.stage(ctx, st, snapshot.Stamp, sorted)
+				})
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil || whole && timely {
+		return nil, s.explain(err)
+	}
+	s.repeatsSince = since
+	defer func() { s.repeatsSince = 0 }()
+	for batch, err := range batches {
+		if err != nil {
+			return nil, s.explain(err)
+		}
+		rejections, err := s.Write(ctx, batch)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, rejections...)
+	}
+	return all, nil
+}
+
+// saveLongDevices saves the readings of each device that must appear together and are several
+// chunks. It returns the readings that are left to write.
+func (s *readingStream) saveLongDevices(ctx context.Context, since topology.Stamp, sorted []backend.Reading) ([]backend.Reading, error) {
+	if s.repeatsSince != 0 {
+		return sorted, nil
+	}
+	var long [][2]int
+	for start, end := 0, 0; start < len(sorted); start = end {
+		end = start + deviceLength(sorted[start:])
+		if length, _ := asSaved.measure(sorted[start:end]); start+length < end && end-start <= backend.AtomicReadings {
+			if err := new(staging).count(sorted[start:end]); err != nil {
+				return nil, err
+			}
+			long = append(long, [2]int{start, end})
+		}
+	}
+	for _, device := range slices.Backward(long) {
+		whole, _, err := s.together(ctx, func(st *staging) error { return s.stage(ctx, st, since, sorted[device[0]:device[1]]) })
+		if err != nil {
+			return nil, err
+		}
+		if whole {
+			sorted = slices.Concat(sorted[:device[0]], sorted[device[1]:])
+		}
+	}
+	return sorted, nil
+}
+
+// together reveals what a function stages. It reports whether all of that was saved, and from when the first chunk is.
+func (s *readingStream) together(ctx context.Context, stageAll func(*staging) error) (whole bool, since topology.Stamp, _ error) {
+	s.large = true
+	for range stagingTries {
+		var st staging
+		binary.LittleEndian.PutUint64(st.ID[:8], s.writer.scheduler.Random())
+		binary.LittleEndian.PutUint64(st.ID[8:], s.writer.scheduler.Random())
+		if err := stageAll(&st); err != nil || st.Number == 0 {
+			return true, st.since, err
+		}
+		reveal := oneCommand{device: st.Device, encoded: st.Encode(nil)}
+		err := s.log(deadline.WithArrival(ctx, s.writer.scheduler, true), &reveal, st.since, keys.Point(st.Device))
+		if err != nil || reveal.status != command.Expired {
+			return reveal.status == command.Done, st.since, err
+		}
+	}
+	return false, 0, deadline.OutOfTime()
+}
+
+// count adds some sorted readings to the attempt's size, and fails if that is too large.
+func (st *staging) count(sorted []backend.Reading) error {
+	for i := range sorted {
+		st.bytes += asSaved.weigh(sorted, i)
+	}
+	if st.bytes <= maxStagedBytes {
+		return nil
+	}
+	plant, line, name := sorted[0].Device.Names()
+	err := sqlstate.Errorf(sqlstate.PastLimit, "the readings of device (%s, %s, %s) must appear together, and their texts and names have more than %d MiB", plant, line, name, maxStagedBytes>>20)
+	err.Hint = "Send them in several statements."
+	return err
+}
+
+// stage has a range keep some sorted readings of one device. That saves nothing, so the stream takes no note of it.
+func (s *readingStream) stage(ctx context.Context, st *staging, since topology.Stamp, sorted []backend.Reading) error {
+	if st.since == 0 {
+		st.since = since
+	}
+	if err := st.count(sorted); err != nil {
+		return err
+	}
+	for len(sorted) > 0 {
+		length, _ := asSaved.measure(sorted)
+		st.Device = sorted[0].Device
+		chunk, work := st.Staging, oneCommand{device: st.Device, readings: length}
+		inTurn(cpu.From(ctx), func() {
+			chunk.Write = command.EncodeWrite(nil, command.Terms{Since: st.since}, sorted[:length])
+			work.encoded = chunk.Encode(nil)
+		})
+		j := ask.Write{Commands: &work, Floor: since, Urgent: true, Interim: true, Large: true, Bulk: s.bulk}
+		if err := j.Do(deadline.WithArrival(ctx, s.writer.scheduler, true), s.writer.asker, keys.Point(st.Device)); err != nil {
+			return err
+		}
+		st.Number, sorted = st.Number+1, sorted[length:]
+	}
+	return nil
+}
+
+// oneCommand is the ask.Commands of a command for one device.
+type oneCommand struct {
+	device   keys.Key
+	encoded  []byte
+	readings int
+	status   command.Status
+}
+
+func (c *oneCommand) First(from keys.Key) keys.Key {
+	if from > c.device {
+		return keys.Max
+	}
+	return c.device
+}
+
+func (c *oneCommand) Encode(dst []byte, _ keys.Span) ([]byte, keys.Span, int) {
+	return append(dst, c.encoded...), keys.Point(c.device), c.readings
+}
+
+func (c *oneCommand) Applied(_ keys.Span, result *command.Result, _ topology.Stamp) error {
+	c.status = result.Status
+	return nil
+}

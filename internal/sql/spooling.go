@@ -1,0 +1,110 @@
+package sql
+
+import (
+	"shoal/internal/contract/backend"
+	"shoal/internal/sql/spool"
+	"shoal/internal/system/cpu"
+)
+
+// streams reports whether the statement's readings are saved in several batches.
+func (l *loader) streams() bool { return l.stream != nil || l.spool != nil }
+
+// endBatch makes way for the next one. Any of its devices may come again, so only a backfill saves it now.
+func (l *loader) endBatch() (err error) {
+	if l.stream != nil {
+		return l.startSaving()
+	}
+	if l.spool == nil {
+		// Each batch of a stream waits for a turn of its own.
+		l.leave()
+		if l.spool, err = l.x.config().Spools.Open(); err != nil {
+			return err
+		}
+	}
+	if err := l.x.session.charge(spool.RunBytes); err != nil {
+		return err
+	}
+	err = l.spool.Add(l.batch, func() error { return cpu.Yield(l.x.ctx) })
+	clear(l.batch)
+	l.batch = l.batch[:0]
+	return err
+}
+
+// saveSpooled saves the readings by device, one batch while the next is being read. It leaves the last in l.batch.
+func (l *loader) saveSpooled() error {
+	err := l.endBatch()
+	l.stream, l.batchText = l.x.config().Writer.StreamReadings(), 0
+	if err != nil {
+		return err
+	}
+	for segments, err := range l.spool.Devices() {
+		if err == nil {
+			err = l.saveDevice(segments)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// saveDevice keeps a device's readings in one batch, unless they are too many to appear together anyway.
+func (l *loader) saveDevice(segments []spool.Segment) (err error) {
+	count, size := 0, 0
+	for _, segment := range segments {
+		count, size = count+segment.Readings, size+segment.Bytes
+	}
+	switch {
+	case count > backend.AtomicReadings:
+	case size > batchTextBytes:
+		return l.saveTogether(segments, count)
+	default:
+		err = l.makeRoom(count, size)
+	}
+	for i := 0; i < len(segments) && err == nil; i++ {
+		before := len(l.batch)
+		if err = l.makeRoom(segments[i].Readings, segments[i].Bytes); err == nil {
+			l.batch, err = segments[i].AppendTo(l.batch)
+			l.batchText += segments[i].Bytes
+		}
+		if err == nil && len(l.batch)/readingsPerYield != before/readingsPerYield {
+			err = cpu.Yield(l.x.ctx)
+		}
+	}
+	return err
+}
+
+// makeRoom starts a new batch if this one cannot take some readings.
+func (l *loader) makeRoom(count, size int) error {
+	if len(l.batch) == 0 || len(l.batch)+count <= l.batchLength && l.batchText+size <= batchTextBytes {
+		return nil
+	}
+	l.batchText = 0
+	return l.startSaving()
+}
+
+// saveTogether saves a device whose readings are few, and yet too large for a batch.
+func (l *loader) saveTogether(segments []spool.Segment, count int) error {
+	if err := l.awaitSaved(); err != nil {
+		return err
+	}
+	l.x.session.Pause()
+	var result batchResult
+	result.rejections, result.err = l.stream.WriteTogether(l.x.ctx, func(yield func([]backend.Reading, error) bool) {
+		var batch []backend.Reading
+		size := 0
+		for i, segment := range segments {
+			var err error
+			batch, err = segment.AppendTo(batch)
+			size += segment.Bytes
+			if err == nil && i+1 < len(segments) && size+segments[i+1].Bytes <= batchTextBytes {
+				continue
+			}
+			if !yield(batch, err) || err != nil {
+				return
+			}
+			batch, size = nil, 0
+		}
+	})
+	return l.count(count, result)
+}
