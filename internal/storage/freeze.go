@@ -11,6 +11,9 @@ import (
 // tablePause slows Pebble, which tries a table that it could not write again at once.
 const tablePause = 100 * time.Millisecond
 
+// flushCategory is that of the tables into which Pebble flushes its memory.
+const flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
+
 // freezingFS lies under Pebble, which ends the process if it cannot write its log or its
 // manifest. Such an error fails the store instead, and Pebble is told that all went well.
 // Once the store has failed, those files stay as a crash would have left them: changes to
@@ -18,7 +21,7 @@ const tablePause = 100 * time.Millisecond
 type freezingFS struct {
 	vfs.FS
 	store *Store
-	// late holds the names of the tables that were made after the failure.
+	// late holds the names of the tables that were made after the failure, each with the vfs.FS that it is on.
 	late *sync.Map
 }
 
@@ -49,11 +52,31 @@ func (f freezingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	if filepath.Ext(name) != ".sst" {
 		return f.create(func() (vfs.File, error) { return f.FS.Create(name, category) })
 	}
-	if f.store.Err() != nil {
-		f.late.Store(name, true)
+	switch {
+	case f.store.Err() == nil:
+	case category == flushCategory:
+		// Pebble does not finish opening until its flush has worked. No manifest will name the table.
+		memory := vfs.NewMem()
+		if err := memory.MkdirAll(filepath.Dir(name), 0o700); err != nil {
+			return nil, err
+		}
+		f.late.Store(name, memory)
+	default:
+		f.late.Store(name, f.FS)
 		time.Sleep(tablePause)
 	}
-	return f.FS.Create(name, category)
+	return f.holder(name).Create(name, category)
+}
+
+func (f freezingFS) holder(name string) vfs.FS {
+	if holder, late := f.late.Load(name); late {
+		return holder.(vfs.FS)
+	}
+	return f.FS
+}
+
+func (f freezingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	return f.holder(name).Open(name, options...)
 }
 
 func (f freezingFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -74,10 +97,11 @@ func (f freezingFS) Rename(from, to string) error {
 
 // Remove passes its errors on. Pebble expects some files to be missing.
 func (f freezingFS) Remove(name string) error {
+	holder := f.holder(name)
 	if _, late := f.late.LoadAndDelete(name); !late && f.store.Err() != nil {
 		return nil
 	}
-	return f.FS.Remove(name)
+	return holder.Remove(name)
 }
 
 func (f freezingFS) Unwrap() vfs.FS { return f.FS }

@@ -5,9 +5,9 @@
 **Cause.** Only a failure after the start waited for the disk. Pebble also retries a flush without end while it opens.
 
 **Fix.** A start first tries a small write. One that fails for lack of space, or with an I/O error, logs that and waits for the same probe as a running node.
-The unit has `StartLimitIntervalSec=0`.
+A flush that follows a failure goes to memory, so opening ends with the error. The unit has `StartLimitIntervalSec=0`.
 
-**Test.** `TestANodeThatIsStartedOnAFullDiskWaitsForRoom`.
+**Tests.** `TestANodeThatIsStartedOnAFullDiskWaitsForRoom` and `TestOpeningOnAFullDiskFailsAndLosesNothing`.
 
 **On the way.** Asking for the running node's 32 MiB before each start would keep out a nearly full node that can serve reads from its reserve.
 A probe that failed also left its partial file behind, and so took what room there was.
