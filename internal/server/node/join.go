@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"shoal/internal/control/meta"
@@ -22,8 +21,6 @@ const (
 	// seeds may have a thousand others waiting, and get up to maxJoinPause.
 	quickJoinPause = 2 * time.Second
 	maxJoinPause   = 12 * time.Second
-	// maxIntroductions bounds the Join addresses that a restarted node greets.
-	maxIntroductions = 8
 )
 
 // establish reads the node's identity, or gets one by joining or founding a cluster.
@@ -91,22 +88,6 @@ func (n *Node) askSeeds(ctx context.Context, network *transport.Transport, seeds
 		failures, crowded = errors.Join(failures, err), crowded || time.Since(began) >= time.Second
 	}
 	return meta.Admission{}, crowded, failures
-}
-
-// introduce greets the Join addresses, in case the saved addresses of peers are out of
-// date. It fails only if all of them are of another cluster.
-func (n *Node) introduce(ctx context.Context) error {
-	seeds := n.seeds()
-	outcomes := make([]error, min(len(seeds), maxIntroductions))
-	var greetings sync.WaitGroup
-	for i := range outcomes {
-		greetings.Go(func() { outcomes[i] = n.transport.Introduce(ctx, seeds[i]) })
-	}
-	greetings.Wait()
-	if len(outcomes) == 0 || slices.ContainsFunc(outcomes, func(err error) bool { return !errors.Is(err, transport.ErrWrongCluster) }) {
-		return nil
-	}
-	return fmt.Errorf("%w; correct --join, or empty %s to join that cluster as a new node", outcomes[0], n.config.Dir)
 }
 
 func (n *Node) description() meta.Node {

@@ -27,13 +27,11 @@ func (n *Node) startUpkeep(isNew bool, hubs *hubChooser) {
 	load := func() backend.NodeLoad { return hubs.addTo(n.load()) }
 	// A node that has failed goes quiet, so that the others take over its work.
 	n.background(n.healthy, n.balancer.Run, n.sweep, n.publishHolds, n.watchCertificate, func(ctx context.Context) { n.gossip.Run(ctx, load) })
-	if !isNew {
-		n.background(n.healthy, func(ctx context.Context) {
-			if err := n.introduce(ctx); err != nil {
-				n.fail(err)
-			}
-		})
-	}
+	n.background(n.healthy, func(ctx context.Context) {
+		if err := n.introduce(ctx, isNew); err != nil {
+			n.fail(err)
+		}
+	})
 }
 
 func (n *Node) load() backend.NodeLoad {
@@ -83,7 +81,9 @@ func (n *Node) checkMembership(ctx context.Context, view *meta.View) {
 	case recorded.State == meta.Removed:
 		n.fail(ErrRemoved)
 	case recorded.Node != actual.Node || recorded.Displaced:
-		if err := n.meta.Register(ctx, actual); err != nil {
+		if err := n.checkFormerAddress(ctx); err != nil {
+			n.fail(err)
+		} else if err := n.meta.Register(ctx, actual); err != nil {
 			n.log.Warn("cannot record this node's new addresses yet", "error", err)
 		}
 	}
