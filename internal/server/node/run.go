@@ -28,6 +28,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	keepPrivate(config.Dir, config.Logger)
 	go tuneCollector(ctx, config.memoryLimit)
 	go memory.KeepHugePages(ctx)
 	for ctx.Err() == nil {
