@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"shoal/internal/system/lobby"
 	"shoal/internal/values/topology"
 )
 
@@ -134,12 +135,14 @@ func (p *peer) replace(lane lane, old, next *link) bool {
 	return p.links[lane].CompareAndSwap(old, next)
 }
 
-func (t *Transport) accept(socket net.Conn) {
+func (t *Transport) accept(socket net.Conn, guest *lobby.Guest) {
+	defer guest.Leave()
 	c, greeting, err := t.welcome(socket)
 	if err != nil {
 		t.config.Logger.Debug("refused a peer", "address", socket.RemoteAddr(), "error", err)
 		return
 	}
+	guest.TakeSeat() // Peers are not counted. If this one has just been evicted, its link breaks.
 	if greeting.Node == 0 || greeting.Node == t.Self() {
 		newLink(&peer{transport: t}, greeting.Lane).run(c)
 		return

@@ -24,6 +24,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"shoal/internal/system/lobby"
 	"shoal/internal/system/memory"
 	"shoal/internal/values/topology"
 )
@@ -84,6 +85,8 @@ type Identity struct {
 
 // Config describes one node's end of the network.
 type Config struct {
+	// Lobby, if set, bounds the connections that have not shown a certificate yet.
+	Lobby *lobby.Lobby
 	Identity
 	// TLS proves membership in both directions.
 	TLS *tls.Config
@@ -168,7 +171,8 @@ func (t *Transport) Listen(listener net.Listener) {
 		for t.lifetime.Err() == nil {
 			socket, err := listener.Accept()
 			if err == nil {
-				t.spawn(func() { t.accept(socket) })
+				guest := t.config.Lobby.Enter(socket.RemoteAddr(), func() { _ = socket.Close() })
+				t.spawn(func() { t.accept(socket, guest) })
 			} else if t.lifetime.Err() == nil {
 				t.config.Logger.Warn("cannot accept a peer", "error", err)
 				time.Sleep(100 * time.Millisecond)

@@ -13,6 +13,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql"
 	"shoal/internal/system/monitor"
+	"shoal/internal/values/topology"
 )
 
 //go:embed static
@@ -20,6 +21,7 @@ var static embed.FS
 
 // Console answers the page's calls. Its caller checks credentials.
 type Console struct {
+	Node     topology.NodeID
 	Engine   *sql.Engine
 	Admin    backend.Admin
 	Observer backend.Observer

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -9,6 +10,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/system/monitor"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -17,6 +19,8 @@ const (
 	listedQueries = 10
 	// eventsWait keeps the page live while the meta range has no replica that answers.
 	eventsWait = time.Second
+	// nodeUnheard is the state of a node that has not reported since this one started.
+	nodeUnheard backend.NodeState = "unknown"
 )
 
 // Overview is everything on the page but the SQL box. Times are Unix seconds, and
@@ -33,7 +37,12 @@ type Overview struct {
 	Ranges           []int        `json:"ranges"`
 	Weak             []weakRange  `json:"weak"`
 	Devices          []ranked     `json:"devices"`
-	Queries          []ranked     `json:"queries"`
+	// Queries are all users' statements, so only an admin gets them.
+	Queries []ranked `json:"queries"`
+	IsAdmin bool     `json:"isAdmin"`
+	// These tell an empty list from one that could not be had.
+	RangesKnown bool `json:"rangesKnown"`
+	EventsKnown bool `json:"eventsKnown"`
 	// Problem says why a part is missing, if one is.
 	Problem string `json:"problem"`
 
@@ -80,10 +89,16 @@ type ranked struct {
 func seconds(t time.Time) float64 { return float64(t.UnixMilli()) / 1000 }
 
 // Overview returns the cluster's state, and its heat and events from since on.
-func (c *Console) Overview(ctx context.Context, since time.Time) *Overview {
-	o := &Overview{Now: seconds(time.UnixMicro(c.Schema.Now())), HeatStep: backend.HeatStep.Seconds(), positions: map[keys.Span]int{}}
+func (c *Console) Overview(ctx context.Context, role catalog.Role, since time.Time) *Overview {
+	// A node that has not heard from the clock's keepers has only its own time.
+	now := time.UnixMicro(cmp.Or(c.Schema.Now(), time.Now().UnixMicro()))
+	o := &Overview{Now: seconds(now), IsAdmin: role == catalog.AdminRole, HeatStep: backend.HeatStep.Seconds(), positions: map[keys.Span]int{}}
 	nodes, nodesErr := c.Admin.Nodes(ctx)
 	for _, n := range nodes {
+		// Gossip takes a node for live until it has had time to answer.
+		if isUp := n.State == backend.NodeLive || n.State == backend.NodeDraining; isUp && n.Cores == 0 && n.ID != c.Node {
+			n.State = nodeUnheard
+		}
 		o.Nodes = append(o.Nodes, node{n.ID, n.Machine, n.Zone, n.State, n.NodeLoad})
 	}
 	ranges, rangesErr := c.Admin.Ranges(ctx)
@@ -101,7 +116,10 @@ func (c *Console) Overview(ctx context.Context, since time.Time) *Overview {
 	for _, device := range activity.Devices {
 		o.Devices = append(o.Devices, ranked{device.Device.String(), device.CPUMillisPerSecond})
 	}
-	shapes := c.Monitor.Recent().Shapes
+	var shapes []monitor.Shape
+	if o.IsAdmin {
+		shapes = c.Monitor.Recent().Shapes
+	}
 	for _, shape := range shapes[:min(len(shapes), listedQueries)] {
 		o.Queries = append(o.Queries, ranked{shape.Text, 1000 * shape.Total.Seconds() / monitor.Window.Seconds()})
 	}
@@ -114,6 +132,7 @@ func (c *Console) Overview(ctx context.Context, since time.Time) *Overview {
 			o.Events = append(o.Events, event{seconds(e.At), e.Kind, e.Range, o.position(e.Span), e.Reason})
 		}
 	}
+	o.RangesKnown, o.EventsKnown = rangesErr == nil, eventsErr == nil
 	o.HeatCompleteFrom = min(o.Now, max(seconds(activity.RecordedFrom), lastLoss(nodes, events)))
 	if err := errors.Join(nodesErr, rangesErr, eventsErr); err != nil {
 		o.Problem = err.Error()
@@ -145,7 +164,11 @@ func lastLoss(nodes []backend.NodeStatus, events []backend.Event) (last float64)
 func (o *Overview) position(s keys.Span) int {
 	if _, listed := o.positions[s]; !listed {
 		o.positions[s] = len(o.Spans)
-		o.Spans = append(o.Spans, span{hex.EncodeToString([]byte(s.Start)), hex.EncodeToString([]byte(s.End)), s.Start.String(), s.End.String()})
+		from, to := s.Start.String(), s.End.String()
+		if s.End == keys.Min {
+			from, to = "(meta)", "(meta)"
+		}
+		o.Spans = append(o.Spans, span{hex.EncodeToString([]byte(s.Start)), hex.EncodeToString([]byte(s.End)), from, to})
 	}
 	return o.positions[s]
 }

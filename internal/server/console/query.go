@@ -4,11 +4,15 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"strings"
+
+	"github.com/jackc/pgerrcode"
 
 	"shoal/internal/sql"
 	"shoal/internal/sql/activity"
 	"shoal/internal/sql/auth"
+	"shoal/internal/system/memory"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
@@ -17,19 +21,33 @@ import (
 const (
 	// MaxStatementBytes bounds the text of the SQL box.
 	MaxStatementBytes = 1 << 20
-	// maxRows and maxResultBytes bound the part of a result that the page is sent.
-	maxRows        = 10_000
-	maxResultBytes = 8 << 20
+	// maxRows bounds the part of a result that the page is sent, and maxResultBytes that of all a text's
+	// results. Each still gets leastResultBytes, so that a token's secret is never left out.
+	maxRows                          = 10_000
+	maxResultBytes, leastResultBytes = 8 << 20, 4 << 10
+	maxNotes                         = 100
+	// A result is in memory as values and as JSON, and outcomeBytes is about the least that a part of it takes.
+	copiesOfResult, outcomeBytes = 4, 100
 )
 
-// Result is the outcome of the SQL box's last statement.
+// Result is what became of the SQL box's text. Its Outcome is that of the last statement that ran.
 type Result struct {
+	Outcome
+	Earlier []Outcome `json:"earlier"`
+}
+
+// Outcome is what one statement gave.
+type Outcome struct {
 	Columns []column `json:"columns"`
 	// Rows holds each value as text, or nil for NULL.
 	Rows      [][]*string `json:"rows"`
 	Truncated bool        `json:"truncated"`
 	Tag       string      `json:"tag"`
 	Error     string      `json:"error"`
+	// Notes are its notices and warnings, and its error's detail and hint.
+	Notes []string `json:"notes"`
+	// RolledBack says that a later failure undid its changes.
+	RolledBack bool `json:"rolledBack"`
 }
 
 type column struct {
@@ -38,10 +56,11 @@ type column struct {
 	Category string `json:"category"`
 }
 
-// Query runs statements with the caller's own role, in a session that lasts one call.
-// checked is the catalog that vouched for the caller.
-func (c *Console) Query(ctx context.Context, checked *catalog.Catalog, caller auth.Identity, text string) *Result {
+// Query runs statements with the caller's own role, in a session that lasts one call. checked is the
+// catalog that vouched for the caller. The result counts toward the node's memory until send returns.
+func (c *Console) Query(ctx context.Context, checked *catalog.Catalog, caller auth.Identity, text string, send func(*Result)) {
 	sink := &resultSink{mayAbandon: !strings.Contains(strings.TrimRight(text, "; \t\r\n"), ";")}
+	defer sink.held.Release()
 	var err error
 	if caller.Token {
 		sink.session, err = c.Engine.NewTokenSession(checked, caller.Name)
@@ -49,23 +68,52 @@ func (c *Console) Query(ctx context.Context, checked *catalog.Catalog, caller au
 		sink.session, err = c.Engine.NewUserSession(checked, caller.Name, nil)
 	}
 	if err == nil {
-		defer sink.session.Close()
-		ctx, cancel := context.WithCancelCause(ctx)
-		defer cancel(nil)
-		sink.session.Attach(pageClient(cancel), "")
-		err = sink.session.Run(ctx, text, sink)
+		err = sink.run(ctx, text)
 	}
+	send(sink.finish(err))
+}
+
+func (s *resultSink) run(ctx context.Context, text string) error {
+	defer s.session.Close()
+	s.held = s.session.Reserve(memory.Results)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	s.session.Attach(pageClient(cancel), "")
+	err := s.session.Run(ctx, text, s)
 	if errors.Is(err, sql.ErrAbandoned) {
-		err = nil // The statement's changes stand.
+		err = s.Complete("") // The statement's changes stand.
 	}
-	if err == nil && sink.session.Status() != sql.Idle {
-		err = sqlstate.NotSupported("a transaction that outlasts one run, which has now been rolled back,")
+	if err == nil && s.session.Status() != sql.Idle {
+		return sqlstate.NotSupported("a transaction that outlasts one run, which has now been rolled back,")
 	}
-	if err != nil {
-		coded := sqlstate.From(err)
-		return &Result{Error: coded.Message + " (" + coded.Code + ")"}
+	return err
+}
+
+// finish returns the result of a text that ended with err, which may be nil.
+func (s *resultSink) finish(err error) *Result {
+	if err == nil {
+		last := len(s.done) - 1
+		return &Result{s.done[last], s.done[:last]}
 	}
-	return &sink.result
+	coded := sqlstate.From(err)
+	// These errors say themselves what was saved.
+	if coded.Code != sqlstate.OutcomeUnknown && coded.Code != pgerrcode.IntegrityConstraintViolation && coded.Code != pgerrcode.OutOfMemory {
+		for i := s.settled; i < len(s.done); i++ {
+			verb, _, _ := strings.Cut(s.done[i].Tag, " ")
+			s.done[i].RolledBack = slices.Contains([]string{"INSERT", "UPDATE", "DELETE", "TRUNCATE", "CREATE", "ALTER", "DROP", "GRANT", "REVOKE"}, verb)
+		}
+	}
+	return &Result{Outcome{Error: coded.Message + " (" + coded.Code + ")", Notes: append(s.current.Notes, explain(coded)...)}, s.done}
+}
+
+func explain(err *sqlstate.Error) (notes []string) {
+	if err.Detail != "" {
+		notes = append(notes, "DETAIL: "+err.Detail)
+	}
+	if err.Hint != "" {
+		notes = append(notes, "HINT: "+err.Hint)
+	}
+	return notes
 }
 
 // pageClient is the activity.Client of a session that lasts one call, which ends with its request.
@@ -79,52 +127,72 @@ func (pageClient) Gone() bool                       { return false }
 type resultSink struct {
 	session *sql.Session
 	columns []sql.Column
-	result  Result
-	bytes   int
-	// open is set from a result's columns to its end.
-	open bool
+	current Outcome
+	// done holds the statements that have succeeded. The transactions of the first few, settled, have ended.
+	done    []Outcome
+	settled int
+	// bytes is the size of all the outcomes, and rowBytes that of the current one's rows.
+	bytes, rowBytes int
+	held            memory.Reservation
 	// mayAbandon says that no later statement would be lost by ending this one early.
 	mayAbandon bool
 }
 
 func (s *resultSink) Columns(columns []sql.Column) error {
-	s.columns, s.result, s.bytes, s.open = columns, Result{}, 0, true
+	s.columns = columns
 	for _, each := range columns {
-		s.result.Columns = append(s.result.Columns, column{each.Name, string(each.Type.Category())})
+		s.current.Columns = append(s.current.Columns, column{each.Name, string(each.Type.Category())})
+		s.bytes += len(each.Name) + outcomeBytes
 	}
 	return nil
 }
 
 func (s *resultSink) Rows(rows [][]types.Value) error {
 	for _, row := range rows {
-		if len(s.result.Rows) == maxRows || s.bytes > maxResultBytes {
-			s.result.Truncated = true
+		if s.current.Truncated = s.current.Truncated || len(s.current.Rows) == maxRows || !s.addRow(row); s.current.Truncated {
 			if s.mayAbandon {
 				return sql.ErrAbandoned
 			}
-			return nil
+			break
 		}
-		texts := make([]*string, len(s.columns))
-		for i, each := range s.columns {
-			if !row[i].IsNull() {
-				texts[i] = new(types.Format(each.Type, row[i], s.session.Zone()))
-				s.bytes += len(*texts[i])
-			}
-		}
-		s.result.Rows = append(s.result.Rows, texts)
 	}
-	return nil
+	return s.held.Resize(copiesOfResult * int64(s.bytes))
+}
+
+// addRow reports whether the row fits.
+func (s *resultSink) addRow(row []types.Value) bool {
+	const pointerBytes = 8
+	room := max(maxResultBytes-(s.bytes-s.rowBytes), leastResultBytes) - s.rowBytes
+	texts, bytes := make([]*string, len(s.columns)), 0
+	for i, each := range s.columns {
+		if !row[i].IsNull() {
+			texts[i] = new(types.Format(each.Type, row[i], s.session.Zone()))
+			bytes += len(*texts[i])
+		}
+		if bytes += pointerBytes; bytes > room {
+			return false
+		}
+	}
+	s.current.Rows, s.bytes, s.rowBytes = append(s.current.Rows, texts), s.bytes+bytes, s.rowBytes+bytes
+	return true
 }
 
 func (s *resultSink) Complete(tag string) error {
-	if !s.open {
-		s.result = Result{}
+	s.current.Tag = tag
+	s.done, s.current, s.bytes, s.rowBytes = append(s.done, s.current), Outcome{}, s.bytes+outcomeBytes, 0
+	// ROLLBACK TO has the same tag, and leaves its block open.
+	if (tag == "COMMIT" || tag == "ROLLBACK") && s.session.Status() == sql.Idle {
+		s.settled = len(s.done)
 	}
-	s.result.Tag, s.open = tag, false
 	return nil
 }
 
-func (*resultSink) Notice(string, *sqlstate.Error) {}
+func (s *resultSink) Notice(severity string, notice *sqlstate.Error) {
+	if len(s.current.Notes) < maxNotes {
+		s.current.Notes = append(append(s.current.Notes, severity+": "+notice.Message), explain(notice)...)
+		s.bytes += len(notice.Message) + len(notice.Detail)
+	}
+}
 
 func (*resultSink) CopyIn(bool, int) (io.Reader, error) {
 	return nil, sqlstate.NotSupported("COPY in the console")

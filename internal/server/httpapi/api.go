@@ -9,6 +9,7 @@ package httpapi
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
@@ -24,6 +25,15 @@ import (
 	"shoal/internal/system/monitor"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
+)
+
+const (
+	// transferTimeout bounds the sending of a request and of its reply, unless its handler allows more.
+	transferTimeout = 30 * time.Second
+	// refusalTimeout is how long a client that has been refused may go on sending.
+	refusalTimeout = time.Second
+	// maxFormBytes bounds the body of an InfluxQL query.
+	maxFormBytes = 64 << 10
 )
 
 // Config is what the API needs.
@@ -60,7 +70,7 @@ type caller struct {
 	waited    time.Duration
 }
 
-// NewServer returns the server of a node's HTTP port. The caller gives it a listener.
+// NewServer returns the server of a node's HTTP port. The caller gives it a listener from NewListener.
 func NewServer(config Config) *http.Server {
 	a := &api{Config: config}
 	a.posts.New = func() any { return new(post) }
@@ -79,14 +89,18 @@ func NewServer(config Config) *http.Server {
 	mux.Handle("GET /debug/pprof/", a.guard(catalog.AdminRole, pprof.Index))
 	mux.Handle("GET /debug/pprof/profile", a.guard(catalog.AdminRole, pprof.Profile))
 	mux.Handle("GET /debug/pprof/trace", a.guard(catalog.AdminRole, pprof.Trace))
-	mux.Handle("GET /console/overview", a.guard(catalog.ReadRole, a.serveOverview))
+	mux.Handle("GET /console/overview", a.require(catalog.ReadRole, a.serveOverview))
 	mux.Handle("POST /console/sql", a.require(catalog.ReadRole, a.serveConsoleSQL))
 	mux.Handle("GET /console/", http.StripPrefix("/console", console.Page()))
 	mux.Handle("GET /{$}", http.RedirectHandler("console/", http.StatusFound))
 
 	return &http.Server{
 		// A browser may remember Basic credentials, so other sites' requests are refused.
-		Handler:           http.NewCrossOriginProtection().Handler(mux),
+		Handler:           noteRequests(http.NewCrossOriginProtection().Handler(mux)),
+		ConnContext:       withConn,
+		ConnState:         noteState,
+		ReadTimeout:       transferTimeout,
+		WriteTimeout:      transferTimeout,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       5 * time.Minute,
 		MaxHeaderBytes:    64 << 10,
@@ -104,8 +118,14 @@ func (a *api) require(role catalog.Role, serve func(http.ResponseWriter, *http.R
 			return
 		}
 		sent, offered := credentialsOf(r)
-		identity, known := a.identify(sent, judge.Catalog)
+		identity, known, err := a.identify(r, sent, judge.Catalog)
+		if known && !connOf(r).guest.TakeSeat() {
+			// The request is still served, so connections that others leave open shut nobody out.
+			w.Header().Set("Connection", "close")
+		}
 		switch {
+		case err != nil:
+			writeError(w, http.StatusServiceUnavailable, "too many passwords are waiting to be checked; try again, or use a token")
 		case !current && offered && (!known || identity.Role < role):
 			writeError(w, http.StatusServiceUnavailable, auth.Unconfirmed)
 		case !known:
@@ -145,6 +165,11 @@ func (a *api) serveReady(w http.ResponseWriter, r *http.Request) {
 // serveInfluxQuery accepts the CREATE DATABASE that InfluxDB 1 clients start with.
 // A cluster is one database, so there is nothing to make.
 func serveInfluxQuery(w http.ResponseWriter, r *http.Request, _ caller) {
+	r.Body = http.MaxBytesReader(w, r.Body, maxFormBytes)
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](errors.Join(r.ParseForm(), r.ParseMultipartForm(2*maxFormBytes))); tooLarge {
+		writeError(w, http.StatusRequestEntityTooLarge, "the body is over this path's limit of 64 KiB")
+		return
+	}
 	words := strings.Fields(strings.ToUpper(r.FormValue("q")))
 	if len(words) < 3 || words[0] != "CREATE" || words[1] != "DATABASE" {
 		writeError(w, http.StatusBadRequest, "InfluxQL is not supported; query with SQL on the PostgreSQL port")
@@ -177,12 +202,18 @@ func writeError(w http.ResponseWriter, status int, message string) {
 	writeJSON(w, status, newFailure(status, message))
 }
 
+// beginReply gives the client its whole time to take a reply, however long that took to make.
+func beginReply(w http.ResponseWriter, status int) {
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferTimeout)) // Fails only if the client has gone.
+	w.WriteHeader(status)
+}
+
 func writeJSON(w http.ResponseWriter, status int, body any) {
 	if status == http.StatusServiceUnavailable {
 		w.Header().Set("Retry-After", "1")
 	}
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
-	w.WriteHeader(status)
+	beginReply(w, status)
 	_ = json.NewEncoder(w).Encode(body) // Fails only if the client has gone.
 }

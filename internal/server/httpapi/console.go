@@ -7,22 +7,33 @@ import (
 	"time"
 
 	"shoal/internal/server/console"
+	"shoal/internal/system/memory"
 )
 
-func (a *api) serveOverview(w http.ResponseWriter, r *http.Request) {
+func (a *api) serveOverview(w http.ResponseWriter, r *http.Request, from caller) {
 	since, err := strconv.ParseInt(r.URL.Query().Get("since"), 10, 64)
 	if err != nil {
 		writeError(w, http.StatusBadRequest, "since must be a time in whole Unix seconds")
 		return
 	}
-	writeJSON(w, http.StatusOK, a.Console.Overview(r.Context(), time.Unix(since, 0)))
+	writeJSON(w, http.StatusOK, a.Console.Overview(r.Context(), from.Role, time.Unix(since, 0)))
 }
 
 func (a *api) serveConsoleSQL(w http.ResponseWriter, r *http.Request, from caller) {
-	text, err := io.ReadAll(http.MaxBytesReader(w, r.Body, console.MaxStatementBytes))
-	if err != nil {
-		writeError(w, http.StatusRequestEntityTooLarge, "the statement is over the console's limit of 1 MiB")
+	size := r.ContentLength
+	if size < 0 || size > console.MaxStatementBytes {
+		size = console.MaxStatementBytes
+	}
+	held := a.Memory.Reserve(memory.Statements, from.Name)
+	defer held.Release()
+	if err := held.Resize(bytesPerBodyByte * size); err != nil {
+		writeError(w, http.StatusServiceUnavailable, err.Error())
 		return
 	}
-	writeJSON(w, http.StatusOK, a.Console.Query(r.Context(), from.snapshot.Catalog, from.Identity, string(text)))
+	text, err := io.ReadAll(http.MaxBytesReader(w, r.Body, console.MaxStatementBytes))
+	if err != nil {
+		writeError(w, http.StatusRequestEntityTooLarge, "the statement is over the console's limit of 1 MiB, or did not arrive whole")
+		return
+	}
+	a.Console.Query(r.Context(), from.snapshot.Catalog, from.Identity, string(text), func(result *console.Result) { writeJSON(w, http.StatusOK, result) })
 }

@@ -1,12 +1,17 @@
 package httpapi
 
 import (
+	"context"
 	"net/http"
 	"strings"
+	"time"
 
 	"shoal/internal/sql/auth"
 	"shoal/internal/values/catalog"
 )
+
+// passwordWait bounds the wait for a turn to have a password checked.
+const passwordWait = 2 * time.Second
 
 // credentials is what a request offers. The secret is a token, or else the user's password.
 type credentials struct {
@@ -36,17 +41,38 @@ func credentialsOf(r *http.Request) (_ credentials, offered bool) {
 	return credentials{secret: strings.TrimSpace(secret)}, true
 }
 
-func (a *api) identify(offered credentials, current *catalog.Catalog) (auth.Identity, bool) {
+func (a *api) identify(r *http.Request, offered credentials, current *catalog.Catalog) (_ auth.Identity, known bool, _ error) {
 	// InfluxDB 1 clients have only a password field to put a token in.
 	if identity, ok := auth.CheckToken(current, offered.secret); ok || offered.user == "" {
-		return identity, ok
+		return identity, ok, nil
 	}
-	return a.passwords.Check(current, offered.user, offered.secret)
+	ctx, cancel := context.WithTimeout(r.Context(), passwordWait)
+	defer cancel()
+	return a.passwords.CheckInTurn(ctx, current, offered.user, offered.secret)
+}
+
+// stillWrites reports whether a later catalog lets the same caller write.
+func (c caller) stillWrites(now *catalog.Catalog) bool {
+	checked := c.snapshot.Catalog
+	if now.Version <= checked.Version {
+		return true
+	}
+	if c.Token {
+		token := now.Tokens[c.Name]
+		return token != nil && token.Hash == checked.Tokens[c.Name].Hash
+	}
+	user := now.Users[c.Name]
+	return user != nil && user.ID == checked.Users[c.Name].ID && user.Role >= catalog.WriteRole
 }
 
 // refuseCredentials answers a request whose sender may not make it. Telegraf's InfluxDB 1 output
 // drops its batch on any 4xx whose body is JSON, and keeps it otherwise.
 func refuseCredentials(w http.ResponseWriter, r *http.Request, status int, message string) {
+	if r.ContentLength != 0 {
+		// The reply would otherwise wait for the body.
+		w.Header().Set("Connection", "close")
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(refusalTimeout)) // Fails only if the client has gone.
+	}
 	if r.URL.Path != "/write" {
 		writeError(w, status, message)
 		return

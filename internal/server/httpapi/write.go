@@ -3,17 +3,20 @@ package httpapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/server/lineproto"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/memory"
+	"shoal/internal/values/catalog"
 )
 
 const (
@@ -52,6 +55,8 @@ type writeOutcome struct {
 	saved, rejected, refused, malformed int
 	// unforeseen says that a reading was rejected which its sender had not marked as bad.
 	unforeseen bool
+	// keptIn names the tables that hold the rejected readings.
+	keptIn []string
 	// lines holds the first few bad ones, in order.
 	lines []lineproto.BadLine
 }
@@ -78,7 +83,11 @@ func (a *api) serveWrite(w http.ResponseWriter, r *http.Request, from caller) {
 			// A client that is still sending would see a broken connection in place of the reason.
 			_, _ = io.CopyN(io.Discard, r.Body, MaxBodyBytes)
 		}
-		writeJSON(w, status, newFailure(status, failed.Error()))
+		if status == http.StatusUnauthorized {
+			refuseCredentials(w, r, status, failed.Error())
+		} else {
+			writeError(w, status, failed.Error())
+		}
 	case outcome.malformed > 0 || outcome.unforeseen:
 		status = http.StatusBadRequest
 		writeJSON(w, status, outcome.describe())
@@ -87,7 +96,7 @@ func (a *api) serveWrite(w http.ResponseWriter, r *http.Request, from caller) {
 		if outcome.rejected > 0 {
 			w.Header().Set(rejectedHeader, strconv.Itoa(outcome.rejected))
 		}
-		w.WriteHeader(status)
+		beginReply(w, status)
 	}
 	a.Monitor.ObserveWrite(status, outcome.saved, time.Since(started))
 }
@@ -135,6 +144,9 @@ func (a *api) writeLarge(r *http.Request, p *post) (writeOutcome, *statusError) 
 	if _, failed := p.body.fill(&whole.text, MaxBodyBytes+1); failed != nil {
 		return writeOutcome{}, failed
 	}
+	if err := p.body.memory.Resize(p.body.memory.Bytes() + lineproto.TokenBytes(whole.text)); err != nil {
+		return writeOutcome{}, p.body.explain(err)
+	}
 	return a.save(ctx, p, whole)
 }
 
@@ -152,6 +164,10 @@ func guessReadings(r *http.Request) int {
 
 // save decodes a body and writes its readings.
 func (a *api) save(ctx context.Context, p *post, d *decoding) (writeOutcome, *statusError) {
+	// A sender may keep its body back for minutes.
+	if time.Since(p.from.confirmed) >= snapshotLife && !p.from.stillWrites(a.Schema.Catalog()) {
+		return writeOutcome{}, &statusError{http.StatusUnauthorized, errors.New("these credentials have been revoked; nothing was saved")}
+	}
 	outcome, err := a.savePieces(ctx, p, d)
 	if err != nil {
 		return writeOutcome{}, &statusError{http.StatusServiceUnavailable, fmt.Errorf("%w; sending the whole request again is safe", err)}
@@ -175,6 +191,7 @@ func (a *api) savePieces(ctx context.Context, p *post, d *decoding) (outcome wri
 			rejections, err = a.Writer.WriteReadings(p.from.writing(ctx), piece.Readings)
 		}
 		outcome.add(piece, rejections)
+		outcome.noteTables(p.from.snapshot.Catalog, piece.Readings, rejections)
 		if err == nil && piece.Last && stream != nil {
 			err = stream.Finish(ctx)
 		}
@@ -214,9 +231,39 @@ func (o *writeOutcome) add(piece *lineproto.Batch, rejections []backend.Rejectio
 	o.lines = o.lines[:min(len(o.lines), backend.MaxListedLines)]
 }
 
+// noteTables adds where rejected readings were kept. A rejection names only its line, which may have
+// numbers and texts. If the decoder has not marked all that a line lost, it may have lost either.
+func (o *writeOutcome) noteTables(tables *catalog.Catalog, readings []backend.Reading, rejections []backend.Rejection) {
+	if len(rejections) == 0 {
+		return
+	}
+	isMarked := func(r backend.Reading) bool { return r.Detail != nil && r.Detail.Reject != "" }
+	unmarked := map[int32]int{}
+	for _, rejection := range rejections {
+		if rejection.Reason != backend.RejectedNoRoom {
+			unmarked[rejection.Line]++
+		}
+	}
+	for _, r := range readings {
+		if isMarked(r) {
+			unmarked[r.Line]--
+		}
+	}
+	var last catalog.TableID
+	for _, r := range readings {
+		if r.Table == last || !isMarked(r) && unmarked[r.Line] <= 0 {
+			continue
+		}
+		last = r.Table
+		if name := catalog.RejectedPrefix + tables.TableByID(r.Table).Name; !slices.Contains(o.keptIn, name) {
+			o.keptIn = append(o.keptIn, name)
+		}
+	}
+}
+
 func (o *writeOutcome) describe() partialWrite {
-	message := fmt.Sprintf("partial write: %d readings saved, %d kept in rejected_readings, %d lines malformed; line %d: %s",
-		o.saved, o.rejected, o.malformed, o.lines[0].Line, o.lines[0].Reason)
+	message := fmt.Sprintf("partial write: %d readings saved, %d kept in %s, %d lines malformed; line %d: %s",
+		o.saved, o.rejected, cmp.Or(strings.Join(o.keptIn, " or "), "rejected_readings"), o.malformed, o.lines[0].Line, o.lines[0].Reason)
 	if o.refused > 0 {
 		message += fmt.Sprintf("; %d readings of new sensors were refused for want of memory", o.refused)
 	}

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"shoal/internal/system/lobby"
 )
 
 // port is a listener that turns connections away until it is opened. So the node has
@@ -18,18 +20,19 @@ type port struct {
 	*net.TCPListener
 	advertised string
 	shut       chan struct{}
+	lobby      *lobby.Lobby
 	// early, if set, takes the connections that would be turned away.
 	early atomic.Pointer[func(net.Conn)]
 }
 
-func listen(purpose, address, advertised string) (*port, error) {
+func listen(purpose, address, advertised string, waiting *lobby.Lobby) (*port, error) {
 	listener, err := net.Listen("tcp", address)
 	if errors.Is(err, syscall.EADDRINUSE) {
 		return nil, fmt.Errorf("the %s port %s is in use; stop the program that has it, or choose another port", purpose, address)
 	} else if err != nil {
 		return nil, fmt.Errorf("cannot listen on the %s address %q: %w", purpose, address, err)
 	}
-	p := &port{TCPListener: listener.(*net.TCPListener), shut: make(chan struct{})}
+	p := &port{TCPListener: listener.(*net.TCPListener), shut: make(chan struct{}), lobby: waiting}
 	if p.advertised, err = advertise(p.bound(), advertised); err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
@@ -62,7 +65,11 @@ func (p *port) turnAway() {
 			return
 		}
 		if answer := p.early.Load(); answer != nil && *answer != nil {
-			go (*answer)(connection)
+			guest := p.lobby.Enter(connection.RemoteAddr(), func() { _ = connection.Close() })
+			go func() {
+				defer guest.Leave()
+				(*answer)(connection)
+			}()
 		} else {
 			_ = connection.Close()
 		}

@@ -32,6 +32,7 @@ import (
 	"shoal/internal/storage"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/durable/reserve"
+	"shoal/internal/system/lobby"
 	"shoal/internal/system/monitor"
 	"shoal/internal/values/topology"
 )
@@ -85,17 +86,22 @@ func (n *Node) claimResources() (err error) {
 	if err := n.folder.probe(startProbeBytes); err != nil {
 		return err
 	}
-	claim := func(purpose, address, advertised string) *port {
-		claimed, listenErr := listen(purpose, address, advertised)
+	files, err := lobby.FileLimit()
+	if err != nil {
+		return err
+	}
+	lobbies := lobby.NewPorts(files, n.config.memory.Usage().Limit)
+	claim := func(purpose, address, advertised string, waiting *lobby.Lobby) *port {
+		claimed, listenErr := listen(purpose, address, advertised, waiting)
 		err = errors.Join(err, listenErr)
 		if listenErr == nil {
 			n.onClose(func() { _ = claimed.Close() }) // Its server may have closed it.
 		}
 		return claimed
 	}
-	n.peerPort = claim("peer", n.config.Listen.Peer, n.config.Advertise.Peer)
-	n.sqlPort = claim("SQL", n.config.Listen.SQL, n.config.Advertise.SQL)
-	n.httpPort = claim("HTTP", n.config.Listen.HTTP, n.config.Advertise.HTTP)
+	n.peerPort = claim("peer", n.config.Listen.Peer, n.config.Advertise.Peer, lobbies.Peer)
+	n.sqlPort = claim("SQL", n.config.Listen.SQL, n.config.Advertise.SQL, lobbies.SQL)
+	n.httpPort = claim("HTTP", n.config.Listen.HTTP, n.config.Advertise.HTTP, lobbies.HTTP)
 	return err
 }
 
@@ -104,6 +110,7 @@ func (n *Node) startMembership(isNew bool) (err error) {
 	network := transport.Config{
 		Identity: transport.Identity{Cluster: n.identity.Cluster, Node: n.ID(), Address: n.peerPort.advertised},
 		TLS:      n.keys.PeerTLS(),
+		Lobby:    n.peerPort.lobby,
 		Logger:   n.log,
 		Memory:   n.config.memory,
 		Resolve: func(id topology.NodeID) string {
@@ -250,7 +257,7 @@ func (n *Node) prefetch(ready func()) backend.SnapshotFunc {
 
 func (n *Node) startEngine() {
 	n.engine = sql.NewEngine(sql.Config{
-		Reader: n.router, Guesser: n.router, Writer: n.router, Schema: timelySchema{n.meta, n.router}, Admin: n.balancer, Record: n.meta.Record,
+		Reader: n.router, Guesser: n.router, Writer: countingWriter{n.router, n.monitor}, Schema: timelySchema{n.meta, n.router}, Admin: ownAdmin{n.balancer, n}, Record: n.meta.Record,
 		Node: n.ID(), CPU: n.config.scheduler, Memory: n.config.memory, Peers: n.sessionPeers(), AwaitTurn: n.router.AwaitTurn,
 		Spools:   spool.Disk{FS: n.folder.fs, Dir: n.folder.dir, Full: n.config.reserve.Full},
 		DiskFull: func() bool { return reserve.IsFull(n.Err()) },
@@ -267,7 +274,7 @@ func (n *Node) startServers() error {
 	}
 	n.onClose(clients.Close)
 	n.sqlServer = pgwire.NewServer(pgwire.Config{
-		Intake: clients, Engine: n.engine, Reader: n.router, Schema: n.meta, TLS: n.sqlPort.secured(n.config.TLS, n.keys.ServerTLS()), Log: n.log,
+		Intake: clients, Lobby: n.sqlPort.lobby, Engine: n.engine, Reader: n.router, Schema: n.meta, TLS: n.sqlPort.secured(n.config.TLS, n.keys.ServerTLS()), Log: n.log,
 	})
 	n.addMetrics()
 	go n.sqlServer.Serve(n.sqlPort.open())
@@ -275,12 +282,12 @@ func (n *Node) startServers() error {
 	n.httpServer = httpapi.NewServer(httpapi.Config{
 		Node: n.ID(), Reader: n.router, Writer: n.router, Schema: n.meta, Monitor: n.monitor, Log: n.log,
 		CPU: n.config.scheduler, Memory: n.config.memory, AwaitTurn: n.router.AwaitTurn, Ready: n.Ready,
-		Console: &console.Console{Engine: n.engine, Admin: n.balancer, Observer: n.balancer, Schema: n.meta, Monitor: n.monitor},
+		Console: &console.Console{Node: n.ID(), Engine: n.engine, Admin: ownAdmin{n.balancer, n}, Observer: n.balancer, Schema: n.meta, Monitor: n.monitor},
 	})
 	var listener net.Listener = cpu.Listener{TCPListener: n.httpPort.open()}
 	if config := n.httpPort.secured(n.config.TLS, n.keys.ServerTLS()); config != nil {
 		listener = httpapi.NewTLSListener(listener, config)
 	}
-	go func() { n.fail(n.httpServer.Serve(listener)) }()
+	go func() { n.fail(n.httpServer.Serve(httpapi.NewListener(listener, n.httpPort.lobby))) }()
 	return nil
 }

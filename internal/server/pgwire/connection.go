@@ -18,6 +18,7 @@ import (
 	"shoal/internal/server/poller"
 	"shoal/internal/sql"
 	"shoal/internal/sql/activity"
+	"shoal/internal/system/lobby"
 	"shoal/internal/system/memory"
 	"shoal/internal/values/sqlstate"
 )
@@ -34,6 +35,7 @@ const (
 // connection is one client.
 type connection struct {
 	server *Server
+	guest  *lobby.Guest
 	// id is the session's, and is set once it has begun.
 	id        atomic.Uint32
 	cancelKey [4]byte

@@ -22,12 +22,11 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/server/poller"
 	"shoal/internal/sql"
+	"shoal/internal/system/lobby"
 	"shoal/internal/values/sqlstate"
 )
 
 const (
-	// MaxConnections bounds a node's open connections.
-	MaxConnections = 10_000
 	// MaxMessageBytes bounds one message, and so one statement or parameter list.
 	MaxMessageBytes = 64 << 20
 
@@ -41,6 +40,8 @@ type Config struct {
 	Engine *sql.Engine
 	Reader backend.Reader
 	Schema backend.Schema
+	// Lobby bounds the connections.
+	Lobby *lobby.Lobby
 	// TLS, if set, is required of every client.
 	TLS *tls.Config
 	Log *slog.Logger
@@ -91,23 +92,24 @@ func (s *Server) accept(listener *net.TCPListener) error {
 	}
 	socket, err := s.config.Intake.Adopt(accepted)
 	if err == nil {
-		s.start(socket)
+		s.start(socket, s.config.Lobby.Enter(socket.RemoteAddr(), socket.Break))
 	}
 	return err
 }
 
-func (s *Server) start(socket *poller.Conn) {
+func (s *Server) start(socket *poller.Conn, guest *lobby.Guest) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	// Twice the limit leaves room to tell clients why they are refused.
-	if s.closing || len(s.connections) >= 2*MaxConnections {
+	if s.closing {
 		socket.Close()
+		guest.Leave()
 		return
 	}
 	c := newConnection(s, socket)
-	s.connections[c] = struct{}{}
+	c.guest, s.connections[c] = guest, struct{}{}
 	s.running.Go(func() {
 		c.serve()
+		guest.Leave()
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.connections, c)

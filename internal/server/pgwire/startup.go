@@ -21,6 +21,7 @@ const (
 	loginTimeout = 30 * time.Second
 	// maxLoginMessageBytes keeps a stranger from making the node allocate much.
 	maxLoginMessageBytes = 10_000
+	maxLoggedName        = 64
 	scramMechanism       = "SCRAM-SHA-256"
 )
 
@@ -37,13 +38,14 @@ func (c *connection) startUp() error {
 		return sqlstate.Errorf(pgerrcode.InvalidAuthorizationSpecification, "this node requires TLS; connect with sslmode=require or stronger")
 	case user == "":
 		return sqlstate.Errorf(pgerrcode.InvalidAuthorizationSpecification, "the start-up message names no user")
-	case c.server.Connections() > MaxConnections:
-		return sqlstate.Errorf(pgerrcode.TooManyConnections, "this node has its limit of %d connections; connect to another", MaxConnections)
 	}
 	c.negotiateVersion(startup)
 	checked, err := c.authenticate(user)
 	if err != nil {
 		return err
+	}
+	if !c.guest.TakeSeat() {
+		return sqlstate.Errorf(pgerrcode.TooManyConnections, "this node has as many connections as it takes; connect to another")
 	}
 	if c.session, err = c.server.config.Engine.NewUserSession(checked, user, startup.Parameters); err != nil {
 		return err
@@ -123,7 +125,7 @@ func (c *connection) authenticate(name string) (*catalog.Catalog, error) {
 		}
 	}
 	if c.broken == nil {
-		c.server.config.Log.Warn("a login failed", "user", name, "client", c.raw.RemoteAddr())
+		c.server.config.Log.Warn("a login failed", "user", name[:min(len(name), maxLoggedName)], "client", c.raw.RemoteAddr())
 	}
 	return nil, refusal
 }

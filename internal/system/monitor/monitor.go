@@ -173,6 +173,11 @@ func (m *Monitor) ObserveWrite(status, saved int, elapsed time.Duration) {
 	m.writes.Observe(elapsed.Seconds())
 	m.writeReplies.WithLabelValues(strconv.Itoa(status)).Inc()
 	m.readings.Add(float64(saved))
+	m.CountReadings(saved)
+}
+
+// CountReadings adds readings that were saved, by any protocol, to the recent rate.
+func (m *Monitor) CountReadings(saved int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.current.readings += saved

@@ -7,12 +7,26 @@ export function logIn(user, password) {
   sessionStorage.authorization = `Basic ${btoa(String.fromCharCode(...bytes))}`;
 }
 
-// logOut loads the page anew, so that the next user sees nothing of this one's.
+// wipe takes everything off the page, and out of the fields that a browser would put back.
+function wipe() {
+  for (const field of document.querySelectorAll("input, textarea")) field.value = "";
+  document.body.replaceChildren();
+}
+
+// logOut leaves the next user nothing of this one's, even if the node is slow to send the page anew.
 export function logOut(reason = "") {
   sessionStorage.clear();
   sessionStorage.logOutReason = reason;
+  wipe();
   location.reload();
 }
+
+// A page that is left may be kept for the Back button, and the user have changed by then.
+addEventListener("pagehide", wipe);
+addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
+
+// A Refusal is an error that the node has answered with.
+export class Refusal extends Error {}
 
 export const logOutReason = () => sessionStorage.logOutReason ?? "";
 export const hasCredentials = () => Boolean(sessionStorage.authorization);
@@ -21,7 +35,7 @@ async function call(path, options) {
   const response = await fetch(path, { ...options, headers: { Authorization: sessionStorage.authorization } });
   const reply = await response.json();
   if (response.status === 401) logOut("The user, password or token is wrong, or no longer valid.");
-  if (!response.ok) throw new Error(reply.message);
+  if (!response.ok) throw new Refusal(reply.message);
   return reply;
 }
 

@@ -4,8 +4,10 @@ import { runSQL } from "./api.js";
 import { MAX_TABLE_ROWS, formatNumber, showTable } from "./widgets.js";
 
 const EVERY_MS = 15_000;
+const TABLES_AT_ONCE = 50, MAX_REASONS = 10;
 
 const literal = (text) => `'${text.replaceAll("'", "''")}'`;
+const identifier = (name) => `"${name.replaceAll('"', '""')}"`;
 
 export class RejectedList {
   dueAt = 0;
@@ -22,13 +24,39 @@ export class RejectedList {
   async refresh() {
     this.dueAt = performance.now() + EVERY_MS;
     const wanted = this.filter.value;
-    const matching = `FROM rejected_readings ${wanted && `WHERE strpos(concat_ws('/', plant, line, device, sensor, reason), ${literal(wanted)}) > 0`}`;
-    const [counts, newest] = await Promise.all([
-      `SELECT reason, count(*) ${matching} GROUP BY 1 ORDER BY 2 DESC LIMIT 10`,
-      `SELECT received_at, reason, plant, line, device, sensor, ts, value ${matching} ORDER BY received_at DESC LIMIT ${MAX_TABLE_ROWS}`,
-    ].map((text) => runSQL(text).catch((failure) => ({ error: failure.message }))));
+    const { counts, newest, problem } = await fetchRejected(wanted.trim()).catch((failure) => ({ counts: [], newest: [], problem: failure.message }));
     if (wanted !== this.filter.value) return;
-    this.reasons.textContent = counts.error || (counts.rows ?? []).map(([reason, count]) => `${reason}: ${formatNumber(Number(count))}`).join(", ");
-    showTable(this.table, (newest.columns ?? []).map(({ name }) => name), newest.rows ?? [], newest.error || "None.");
+    this.reasons.textContent = problem ?? counts.map(([reason, count]) => `${reason}: ${formatNumber(count)}`).join(", ");
+    showTable(this.table, ["received_at", "table", "reason", "plant", "line", "device", "sensor", "ts", "value"], newest, problem ? "These are not known." : "None.");
   }
+}
+
+async function rowsOf(text) {
+  const { rows, error } = await runSQL(text);
+  if (error) throw new Error(error);
+  return rows ?? [];
+}
+
+// fetchRejected reads the rejected readings of every table. Their columns have the same order, but not the same names.
+async function fetchRejected(filter) {
+  const tables = (await rowsOf("SELECT name FROM shoal.definitions WHERE kind = 'rejected'")).flat();
+  const matching = (table) => `FROM ${identifier(table)} AS r (plant, line, device, sensor, ts, value, reason, received_at)
+    ${filter && `WHERE strpos(lower(concat_ws('/', '', plant, line, device, sensor, reason)), lower(${literal(filter)})) > 0`}`;
+  const counts = new Map(), newest = [];
+  for (let first = 0; first < tables.length; first += TABLES_AT_ONCE) {
+    const union = (query) => tables.slice(first, first + TABLES_AT_ONCE).map((table) => `(${query(table)})`).join(" UNION ALL ");
+    const latest = `ORDER BY 1 DESC LIMIT ${MAX_TABLE_ROWS}`;
+    const [reasons, rows] = await Promise.all([
+      union((table) => `SELECT reason, count(*) ${matching(table)} GROUP BY 1 ORDER BY 2 DESC LIMIT ${MAX_REASONS}`),
+      `SELECT * FROM (${union((table) => `SELECT received_at, ${literal(table)} AS kept_in, reason, plant, line, device, sensor, ts, left(value::text, 1000)
+        ${matching(table)} ${latest}`)}) AS each_table ${latest}`,
+    ].map(rowsOf));
+    for (const [reason, count] of reasons) counts.set(reason, (counts.get(reason) ?? 0) + Number(count));
+    newest.push(...rows);
+  }
+  return {
+    counts: [...counts].sort((a, b) => b[1] - a[1]).slice(0, MAX_REASONS),
+    // The session's times are in UTC, and so sort as text.
+    newest: newest.sort(([a], [b]) => (a < b) - (a > b)).slice(0, MAX_TABLE_ROWS),
+  };
 }

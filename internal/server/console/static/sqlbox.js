@@ -31,37 +31,68 @@ export function startSQLBox({ form, stop, text, status, chartParent, table }) {
     running = undefined;
     text.readOnly = false;
     stop.hidden = true;
-    const outcome = result.truncated ? `Done. Only the first ${result.rows.length} rows were fetched` : result.tag;
-    status.textContent = result.error || `${outcome}, in ${Math.round(performance.now() - last.at)} ms`;
+    status.textContent = result.error || `${summary(result)}, in ${Math.round(performance.now() - last.at)} ms`;
     status.className = result.error ? "problem" : "";
-    const columns = result.columns ?? [], rows = result.rows ?? [];
-    showTable(table, columns.map(({ name }) => name), rows, "");
-    chart = draw(chartParent, pivot(columns, rows));
+    const outcomes = [...(result.earlier ?? []), result];
+    outcomes.forEach((outcome, i) => showOutcome(table, outcome, outcomes.length > 1 && i + 1));
+    const { columns, rows } = outcomes.findLast((outcome) => outcome.columns) ?? {};
+    chart = draw(chartParent, pivot(columns ?? [], rows ?? []));
   });
+}
+
+function summary({ tag, rows, truncated, rolledBack }) {
+  const done = truncated ? `${tag || "Done"}. Only the first ${rows?.length ?? 0} rows were fetched` : tag;
+  return rolledBack ? `${done}, rolled back` : done;
+}
+
+// showOutcome adds what one statement gave. It has a number if it is one of several.
+function showOutcome(parent, outcome, number) {
+  if (number) parent.append(element("p", `${number}. ${outcome.error || summary(outcome)}`, outcome.error || outcome.rolledBack ? "problem" : "empty"));
+  parent.append(...(outcome.notes ?? []).map((note) => element("p", note, "note")));
+  if (!outcome.rows) return;
+  const table = parent.appendChild(element("div", "", "table"));
+  showTable(table, outcome.columns.map(({ name }) => name), outcome.rows);
+}
+
+// toPoint leaves out what cannot be drawn.
+function toPoint(text) {
+  if (text === undefined) return undefined;
+  return text !== null && Number.isFinite(Number(text)) ? Number(text) : null;
 }
 
 function draw(parent, { series, times, overwritten }) {
   if (!series.length) return undefined;
   const shown = series.slice(0, MAX_SERIES);
-  const chart = lineChart(parent, shown.map(({ label }) => label), { fromZero: false });
+  const describe = (_n, i, at) => shown[i].points.get(times[at]) ?? "";
+  const chart = lineChart(parent, shown.map(({ label }) => label), { fromZero: false, describe });
   // A line is broken at a NULL, and runs on past a time for which it has no row.
-  chart.setData([times, ...shown.map(({ points }) => times.map((at) => points.get(at)))]);
+  chart.setData([times, ...shown.map(({ points }) => times.map((at) => toPoint(points.get(at))))]);
   if (series.length > shown.length) parent.append(element("p", `Only the first ${MAX_SERIES} of ${series.length} series are drawn.`, "empty"));
   if (overwritten) parent.append(element("p", "Some rows share a series and a time, and only the last of them is drawn.", "empty"));
   return chart;
 }
 
-// parseTime reads a time with no offset as UTC.
+// A number in a column named "time" is taken for Unix seconds if it lies between 1973 and 2286.
+const LEAST_SECONDS = 1e8, MOST_SECONDS = 1e10;
+
+function holdsTimes(columns, rows) {
+  const { name, category } = columns[0] ?? {};
+  if (category === "D") return true;
+  return name === "time" && category === "N" && rows.every(([at]) => at === null || (at >= LEAST_SECONDS && at < MOST_SECONDS));
+}
+
+// parseTime reads a time with no offset as UTC. It gives NaN for what has no date of the common era.
 function parseTime(text, category) {
   if (category === "N") return Number(text);
-  return Date.parse(/:\d\d(\.\d+)?$/.test(text) && !/[+-]\d\d:\d\d$/.test(text) ? `${text}Z` : text) / 1000;
+  const [, date, time = "00:00:00", hours = "+00", minutes = ":00"] = /^(\d{4}-\d\d-\d\d)(?: ([\d:.]+)([+-]\d\d)?(:\d\d)?)?$/.exec(text) ?? [];
+  return date ? Date.parse(`${date}T${time}${hours}${minutes}`) / 1000 : NaN;
 }
 
 // pivot makes a series of each number column, for each value of the text columns.
 function pivot(columns, rows) {
   const series = new Map(), times = new Set();
   let overwritten = false;
-  if (columns[0]?.category !== "D" && columns[0]?.name !== "time") return { series: [] };
+  if (!holdsTimes(columns, rows)) return { series: [] };
   const names = columns.map(({ name }, i) => (columns.filter((other) => other.name === name).length > 1 ? `${name} (column ${i + 1})` : name));
   for (const row of rows) {
     const at = parseTime(row[0], columns[0].category);
@@ -74,7 +105,7 @@ function pivot(columns, rows) {
       if (!series.has(key)) series.set(key, { label: [...labels, names[i]].join(" "), points: new Map() });
       const { points } = series.get(key);
       overwritten ||= points.has(at);
-      points.set(at, row[i] === null || !Number.isFinite(Number(row[i])) ? null : Number(row[i]));
+      points.set(at, row[i]);
     });
   }
   return { series: [...series.values()], times: [...times].sort((a, b) => a - b), overwritten };

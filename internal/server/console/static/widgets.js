@@ -10,21 +10,27 @@ export function element(tag, text, className = "") {
 export const formatNumber = (n) => n.toLocaleString("en", { maximumFractionDigits: Math.abs(n) < 10 ? 1 : 0 });
 export const formatTime = (seconds) => new Date(seconds * 1000).toLocaleTimeString("en-GB", { timeZone: "UTC" });
 
-// formatValue keeps the digits that tell a chart's values apart, however small they are.
-const formatValue = (n) => (n === null || n === undefined ? "" : String(Number(n.toPrecision(12))));
+const formatRate = (n) => (n === null || n === undefined ? "" : formatNumber(n));
+// formatTick drops only the error of adding up an axis's steps.
+const formatTick = (n) => (n === null ? "" : String(Number(n.toPrecision(15))));
 
-// showTable leaves a table alone while text in it is selected.
-export function showTable(parent, headings, rows, whenEmpty = "None.") {
+const lastGists = new WeakMap();
+
+// showTable leaves a table alone while text in it is selected, and says so. A new gist redraws it even then.
+export function showTable(parent, headings, rows, whenEmpty = "None.", gist = "") {
   const selection = getSelection();
-  if (!selection.isCollapsed && parent.contains(selection.anchorNode)) return undefined;
+  if (!selection.isCollapsed && parent.contains(selection.anchorNode) && lastGists.get(parent) === gist) {
+    return parent.querySelector(".paused") ?? parent.prepend(element("p", "This is not updated while text in it is selected.", "paused"));
+  }
+  lastGists.set(parent, gist);
   if (!rows.length) return parent.replaceChildren(element("p", whenEmpty, "empty"));
   const alignment = (value) => (typeof value === "number" ? "number" : "");
   const table = document.createElement("table");
-  table.insertRow().append(...headings.map((heading, i) => element("th", heading, alignment(rows[0][i]))));
+  table.insertRow().append(...headings.map((heading, i) => element("th", heading, alignment(rows.at(-1)[i]))));
   for (const row of rows.slice(0, MAX_TABLE_ROWS)) {
     table.insertRow().append(...row.map((value) => {
-      const cell = element("td", typeof value === "number" ? formatNumber(value) : (value ?? "NULL"), alignment(value));
-      cell.title = cell.textContent;
+      const cell = element("td", typeof value === "number" ? formatNumber(value) : (value ?? "NULL"), value === null ? "null" : alignment(value));
+      cell.title = value === null ? "No value" : cell.textContent;
       return cell;
     }));
   }
@@ -44,18 +50,20 @@ function timeLabels(_chart, ticks, _axis, _space, step) {
   });
 }
 
-// lineChart draws series against time. With twoScales, the second has its own axis.
-export function lineChart(parent, labels, { twoScales = false, fromZero = true } = {}) {
+// lineChart draws series against time. With twoScales, the second has its own axis. describe
+// gives the text of a series' value at a position.
+export function lineChart(parent, labels, { twoScales = false, fromZero = true, describe = formatRate } = {}) {
+  const width = (_chart, ticks) => Math.max(60, 20 + 8 * Math.max(0, ...(ticks ?? []).map(({ length }) => length)));
   const scaleOf = (i) => (twoScales && i === 1 ? "right" : "y");
   const scale = fromZero ? { range: (_chart, _min, max) => [0, (max || 1) * 1.1] } : {};
-  const axis = (i) => ({ scale: scaleOf(i), size: 80, values: (_chart, ticks) => ticks.map(formatValue), ...(twoScales && { stroke: COLOURS[i] }) });
+  const axis = (i) => ({ scale: scaleOf(i), size: width, values: (_chart, ticks) => ticks.map(formatTick), ...(twoScales && { stroke: COLOURS[i] }) });
   const size = () => ({ width: parent.clientWidth, height: 170 });
   const chart = new uPlot({
     ...size(),
     tzDate: (seconds) => uPlot.tzDate(new Date(seconds * 1000), "Etc/UTC"),
     series: [
       { label: "Time (UTC)", value: (_chart, seconds) => (seconds === null ? "" : new Date(seconds * 1000).toISOString()) },
-      ...labels.map((label, i) => ({ label, stroke: COLOURS[i % COLOURS.length], scale: scaleOf(i), value: (_chart, n) => formatValue(n) })),
+      ...labels.map((label, i) => ({ label, stroke: COLOURS[i % COLOURS.length], scale: scaleOf(i), value: (_chart, n, _series, at) => describe(n, i, at) })),
     ],
     scales: { y: scale, right: scale },
     axes: [{ values: timeLabels, space: 80 }, axis(0), ...(twoScales ? [{ ...axis(1), side: 1, grid: { show: false } }] : [])],

@@ -1,0 +1,104 @@
+package httpapi
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"sync/atomic"
+
+	"shoal/internal/system/lobby"
+)
+
+// maxHeaderLines bounds a request's headers, each of which takes about a hundred bytes however short it is.
+const maxHeaderLines = 300
+
+var errTooManyHeaders = errors.New("the request has too many headers")
+
+// NewListener gives each connection a place in a lobby. It goes outside any TLS.
+func NewListener(listener net.Listener, waiting *lobby.Lobby) net.Listener {
+	return lobbyListener{listener, waiting}
+}
+
+type lobbyListener struct {
+	net.Listener
+	lobby *lobby.Lobby
+}
+
+func (l lobbyListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	raw := socket
+	if secured, ok := socket.(*tls.Conn); ok {
+		raw = secured.NetConn() // Closing the TLS stream would wait for the client.
+	}
+	return &clientConn{Conn: socket, guest: l.lobby.Enter(socket.RemoteAddr(), func() { _ = raw.Close() })}, nil
+}
+
+// clientConn is one connection to the HTTP port.
+type clientConn struct {
+	net.Conn
+	guest *lobby.Guest
+	// serving is set from the end of a request's headers to the end of its reply. Otherwise lines counts what is read.
+	serving atomic.Bool
+	lines   atomic.Int64
+}
+
+func (c *clientConn) Read(into []byte) (int, error) {
+	if c.serving.Load() {
+		return c.Conn.Read(into)
+	}
+	// The read that ends the headers may bring lines of the body too, but no other follows it.
+	if c.lines.Load() > maxHeaderLines {
+		return 0, errTooManyHeaders
+	}
+	n, err := c.Conn.Read(into)
+	c.lines.Add(int64(bytes.Count(into[:n], []byte("\n"))))
+	return n, err
+}
+
+// CloseWrite lets net/http end a reply without resetting the connection.
+func (c *clientConn) CloseWrite() error {
+	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok {
+		return half.CloseWrite()
+	}
+	return nil
+}
+
+func (c *clientConn) Close() error {
+	defer c.guest.Leave()
+	return c.Conn.Close()
+}
+
+type connKey struct{}
+
+func withConn(ctx context.Context, socket net.Conn) context.Context {
+	return context.WithValue(ctx, connKey{}, socket)
+}
+
+// connOf returns a connection with no limits for a request that came by another listener.
+func connOf(r *http.Request) *clientConn {
+	if c, ok := r.Context().Value(connKey{}).(*clientConn); ok {
+		return c
+	}
+	return new(clientConn)
+}
+
+// noteRequests tells each connection when its headers have ended. noteState tells it when the next ones begin.
+func noteRequests(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		connOf(r).serving.Store(true)
+		next.ServeHTTP(w, r)
+	})
+}
+
+func noteState(socket net.Conn, state http.ConnState) {
+	if c, ok := socket.(*clientConn); ok && state == http.StateIdle {
+		c.lines.Store(0)
+		c.serving.Store(false)
+	}
+}

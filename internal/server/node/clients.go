@@ -1,0 +1,60 @@
+package node
+
+import (
+	"context"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/system/monitor"
+)
+
+// ownAdmin adds to the list of nodes what this one lacks, which the others learn by gossip.
+type ownAdmin struct {
+	backend.Admin
+	node *Node
+}
+
+func (a ownAdmin) Nodes(ctx context.Context) ([]backend.NodeStatus, error) {
+	nodes, err := a.Admin.Nodes(ctx)
+	for i := range nodes {
+		if nodes[i].ID == a.node.ID() {
+			lacks := a.node.ownShortage()
+			nodes[i].MemoryFull, nodes[i].DiskFull = lacks.Memory, lacks.Disk
+		}
+	}
+	return nodes, err
+}
+
+// countingWriter counts the readings that statements save.
+type countingWriter struct {
+	backend.Writer
+	monitor *monitor.Monitor
+}
+
+func (w countingWriter) WriteReadings(ctx context.Context, readings []backend.Reading) ([]backend.Rejection, error) {
+	rejections, err := w.Writer.WriteReadings(ctx, readings)
+	if err == nil {
+		w.monitor.CountReadings(len(readings) - len(rejections))
+	}
+	return rejections, err
+}
+
+func (w countingWriter) StreamReadings() backend.ReadingStream {
+	return countingStream{w.Writer.StreamReadings(), w.monitor}
+}
+
+func (w countingWriter) BackfillReadings() backend.ReadingStream {
+	return countingStream{w.Writer.BackfillReadings(), w.monitor}
+}
+
+type countingStream struct {
+	backend.ReadingStream
+	monitor *monitor.Monitor
+}
+
+func (s countingStream) Write(ctx context.Context, readings []backend.Reading) ([]backend.Rejection, error) {
+	rejections, err := s.ReadingStream.Write(ctx, readings)
+	if err == nil {
+		s.monitor.CountReadings(len(readings) - len(rejections))
+	}
+	return rejections, err
+}
