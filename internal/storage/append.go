@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -96,6 +97,11 @@ func (a *appender) appendRuns(encoded []byte, stamp topology.Stamp, position int
 		column, slot := a.runColumn(found)
 		if column == nil {
 			continue
+		}
+		if corrected && !column.Has(slot, math.MinInt64) {
+			if err := a.recall(sensorSlot{column, slot}, stamp); err != nil {
+				return err
+			}
 		}
 		if corrected && a.isBehindCorrected(column, slot) {
 			if resumed, err = a.resume(sensorSlot{column, slot}, stamp, skip); err != nil {

@@ -67,6 +67,7 @@ func (c *changer) apply() command.Result {
 		}
 		return c.resolveSome()
 	case command.DropTable:
+		c.r.noteFreed(freeing{c.Table, allTimes, c.stamp})
 		c.r.dropTable(c.Table)
 		return status(command.Done)
 	case command.ForgetSensors, command.ForgetRejected:
@@ -76,6 +77,7 @@ func (c *changer) apply() command.Result {
 		if c.Kind == command.ForgetRejected {
 			c.forgetRejected()
 		} else {
+			c.r.noteFreed(freeing{c.Table, c.Before, c.stamp})
 			c.note(c.r.forgetSensors(c.Table, c.Span, c.Before))
 		}
 		return status(command.Done)

@@ -33,6 +33,8 @@ const (
 	recordEnd
 	// recordReference stands for a chunk of an older checkpoint file, and ends its own.
 	recordReference
+	// recordPart is all of its chunk, and holds some bytes of a larger one.
+	recordPart
 )
 
 func checksum(data []byte) uint32 { return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)) }

@@ -37,20 +37,23 @@ func (a *appender) saveCorrections(s correctedSensor, stamp topology.Stamp) {
 	a.group.correctedAt.Store(a.r.store.nextChange())
 }
 
+// findLayer returns the current group's column for a layer, or nil.
+func (a *appender) findLayer(s correctedSensor, layer int) *series.Column {
+	table, name := layerColumn(s.table, s.name, layer)
+	column, _ := a.group.findColumn(table, []byte(name))
+	return column
+}
+
 // newestIn returns the time of the newest reading that a layer ever took, or math.MinInt64.
 func (a *appender) newestIn(s correctedSensor, layer int) int64 {
-	table, name := s.table, s.name
-	if layer > 0 {
-		table, name = layerTable(table), layerName(name, layer)
-	}
-	if column, _ := a.group.findColumn(table, []byte(name)); column != nil {
+	if column := a.findLayer(s, layer); column != nil {
 		return column.Newest(a.group.current().slots[a.device])
 	}
 	return math.MinInt64
 }
 
 // newestLeft returns a time at or after that of every reading that is not deleted. A tombstone
-// reaches back to the reading before it, so this is the newest one's, unless that has expired.
+// reaches back to the reading before it, so this is the newest one's.
 func (a *appender) newestLeft(s correctedSensor) int64 {
 	newest := int64(math.MinInt64)
 	for layer := range s.layers {

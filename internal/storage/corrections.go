@@ -46,6 +46,14 @@ func layerName(sensor string, layer int) string {
 	return string(binary.BigEndian.AppendUint16(append([]byte(sensor), 0), uint16(layer)))
 }
 
+// layerColumn returns the table and name of the column that holds any of a sensor's layers.
+func layerColumn(table catalog.TableID, sensor string, layer int) (catalog.TableID, string) {
+	if layer == 0 {
+		return table, sensor
+	}
+	return layerTable(table), layerName(sensor, layer)
+}
+
 // parseLayerName undoes layerName.
 func parseLayerName(name string) (sensor string, layer int) {
 	n := len(name) - 2
@@ -91,7 +99,7 @@ func decodeCorrections(row []byte) (*corrections, error) {
 		return newCorrections(), nil
 	}
 	in := wire.NewReader(row)
-	c := &corrections{latest: in.Int(), changed: topology.Stamp(in.Uint()), deleted: topology.Stamp(in.Uint()), backfilled: topology.Stamp(in.Uint())}
+	c := new(readCorrectionsHead(&in))
 	for in.Len() > 0 {
 		tombstones := make([]tombstone, in.Count())
 		var time int64
@@ -109,6 +117,11 @@ func decodeCorrections(row []byte) (*corrections, error) {
 	return c, in.Err()
 }
 
+// readCorrectionsHead reads all of a row but its layers.
+func readCorrectionsHead(in *wire.Reader) corrections {
+	return corrections{latest: in.Int(), changed: topology.Stamp(in.Uint()), deleted: topology.Stamp(in.Uint()), backfilled: topology.Stamp(in.Uint())}
+}
+
 // correctionsExpired reports whether a row concerns only readings before a time.
 func correctionsExpired(row []byte, before int64) bool {
 	in := wire.NewReader(row)
@@ -116,15 +129,21 @@ func correctionsExpired(row []byte, before int64) bool {
 }
 
 // dead returns the times that are deleted from a layer as of a stamp.
-func (c *corrections) dead(layer int, stamp topology.Stamp) (all deadTimes) {
+func (c *corrections) dead(layer int, stamp topology.Stamp) deadTimes {
+	all := make(deadTimes, 0, len(c.layers[layer]))
 	for _, t := range c.layers[layer] {
 		if t.stamp <= stamp {
 			all = append(all, t.Window)
 		}
 	}
-	slices.SortFunc(all, func(a, b scan.Window) int { return cmp.Compare(a.From, b.From) })
-	merged := all[:0]
-	for _, w := range all {
+	return all.joined()
+}
+
+// joined puts any windows in order and joins those that touch, in their own memory.
+func (d deadTimes) joined() deadTimes {
+	slices.SortFunc(d, func(a, b scan.Window) int { return cmp.Compare(a.From, b.From) })
+	merged := d[:0]
+	for _, w := range d {
 		if last := len(merged) - 1; last >= 0 && w.From <= merged[last].To+1 {
 			merged[last].To = max(merged[last].To, w.To)
 		} else {
@@ -153,6 +172,31 @@ func (c *corrections) compact(oldest topology.Stamp) {
 	}
 }
 
+// allDeleted reports whether a sensor has no reading left, given the time of each layer's newest.
+func (c *corrections) allDeleted(newest []int64) bool {
+	for layer, last := range newest {
+		if c.dead(layer, noStamp).leading() < last {
+			return false
+		}
+	}
+	return true
+}
+
+// dropExpired drops the dead times that end before a time, and reports whether there were any. Each layer keeps
+// its last, which may cover its newest reading.
+func (c *corrections) dropExpired(before int64) (dropped bool) {
+	for layer, tombstones := range c.layers {
+		dead := c.dead(layer, noStamp)
+		if first := min(dead.firstReaching(before), len(dead)-1); first > 0 {
+			c.layers[layer], dropped = slices.DeleteFunc(tombstones, func(t tombstone) bool { return t.To < dead[first].From }), true
+		}
+	}
+	return dropped
+}
+
+// earliest is where a tombstone starts if its layer has no reading before it.
+const earliest = math.MinInt64 + 1
+
 // deadTimes is windows in order, with a gap between any two.
 type deadTimes []scan.Window
 
@@ -162,6 +206,14 @@ func (d deadTimes) covering(time int64) (scan.Window, bool) {
 		return d[i], true
 	}
 	return scan.Window{}, false
+}
+
+// leading returns the time up to which all are dead, or math.MinInt64.
+func (d deadTimes) leading() int64 {
+	if w, dead := d.covering(earliest); dead {
+		return w.To
+	}
+	return math.MinInt64
 }
 
 func (d deadTimes) firstReaching(time int64) int {

@@ -51,6 +51,70 @@ func TestRandomHistoriesWithCorrections(t *testing.T) {
 	})
 }
 
+// TestRandomHistoriesWithSensorsThatAreDeletedWhole has sensors leave memory and come back, on replicas
+// that purge, crash and take snapshots at moments of their own.
+func TestRandomHistoriesWithSensorsThatAreDeletedWhole(t *testing.T) {
+	runHistories(t, func(w *world) {
+		w.step()
+		if len(w.model.readings) == 0 {
+			return
+		}
+		id, n := w.someSensor(), pick(w.random, w.nodes)
+		r := n.ranges[n.find(id.device)]
+		switch roll := w.random.IntN(100); {
+		case roll < 12:
+			w.deleteWhole(r, id)
+		case roll < 20:
+			w.deleteSome(id)
+		case roll < 35:
+			w.backfillSome(id)
+		case roll < 55:
+			w.comeBack(id)
+		case roll < 65 && len(w.corrections) > 0:
+			again := pick(w.random, w.corrections)
+			again.stamp = w.stamp + 1
+			w.propose(again)
+		case roll < 90:
+			w.purged = w.stamp
+			check(w.t, r.Reclaim(t.Context(), w.purged, func(encoded []byte) error {
+				w.correct(id, encoded)
+				return nil
+			}))
+		default:
+			w.purged = w.stamp
+			check(w.t, r.Purge(t.Context(), w.purged))
+		}
+		w.stamp++
+		w.verify(must(r.Open(Read{Span: keys.Point(id.device), Stamp: w.recentStamp(r), Known: maps.Clone(w.known)})))
+	})
+}
+
+func (w *world) deleteWhole(r *Range, id sensorID) {
+	w.stamp++
+	w.correct(id, tombstonesOf(r, id, w.stamp, w.cutoff, scan.Window{From: earliest, To: math.MaxInt64 - 1}).Encode(nil))
+	for i := range w.model.readings[id] {
+		reading := &w.model.readings[id][i]
+		reading.deleted = cmp.Or(reading.deleted, w.stamp+1)
+	}
+}
+
+// comeBack gives a sensor with no reading left some more, among the times of its old ones.
+func (w *world) comeBack(id sensorID) {
+	w.stamp++
+	if times, _ := w.model.window(id, &pin{stamp: w.stamp}, allTime); len(times) > 0 {
+		w.resume(id)
+		return
+	}
+	readings := steady(id.device, pick(w.random, w.model.readings[id]).time, 1<<w.random.IntN(11))
+	for i := range readings {
+		readings[i].Sensor = id.sensor
+	}
+	if skipped := w.correct(id, command.EncodeWrite(nil, command.Terms{Since: w.stamp}, readings)).Skipped; len(skipped) > 0 {
+		w.t.Fatalf("%v has no reading, and skipped %v", id, skipped)
+	}
+	w.insert(id, readings)
+}
+
 // someSensor prefers a few sensors, and those with many readings, so that corrections pile up.
 func (w *world) someSensor() sensorID {
 	ids := slices.SortedFunc(maps.Keys(w.model.readings), func(a, b sensorID) int {

@@ -3,6 +3,7 @@ package storage
 import (
 	"hash/crc32"
 	"hash/maphash"
+	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -83,7 +84,7 @@ type group struct {
 	sensors, bytes atomic.Int64
 	// corrections is what readers have decoded of them, and correctedAt the number of the
 	// last change to them.
-	corrections atomic.Pointer[[]*groupCorrections]
+	corrections cachedCorrections
 	correctedAt atomic.Uint64
 
 	// The rest belongs to the applier.
@@ -206,10 +207,13 @@ func (g *group) part(names []string, x expiry, w *series.Writer) *group {
 		part.addDevice(i, name)
 	}
 	for _, t := range l.tables() {
-		for i, position := range positions {
-			selection[i] = series.Selected{Slot: l.slots[position], Since: x.of(t.id, position)}
-		}
 		for i, column := range t.columns {
+			for k, position := range positions {
+				selection[k] = series.Selected{Slot: l.slots[position], Since: x.of(t.id, position)}
+				if x.gone[sensorSlot{column, l.slots[position]}] {
+					selection[k].Since = math.MaxInt64
+				}
+			}
 			if selected := w.Select(column, selection); selected != nil {
 				part.addColumn(t.id, t.sensors[i], selected)
 			}

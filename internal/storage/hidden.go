@@ -50,6 +50,15 @@ func (r *Range) setHiddenUntil(g *group, key, row []byte, expires topology.Stamp
 	r.limitRows()
 }
 
+// freeHidden deletes a hidden row that had some bytes.
+func (r *Range) freeHidden(g *group, key []byte, bytes int) {
+	if r.freedBytes == nil {
+		r.freedBytes = map[string]int64{}
+	}
+	r.freedBytes[string(key[:rowPrefixLength])] += int64(len(key) + bytes)
+	r.setHidden(g, key, nil)
+}
+
 // sweepHidden deletes those hidden rows of a table and of some of a group's devices that are no
 // longer needed. The devices are numbered by their position in the group.
 func (r *Range) sweepHidden(g *group, table catalog.TableID, first, end int, needless func(device int, sensor string, row []byte) bool) error {
@@ -64,7 +73,7 @@ func (r *Range) sweepHidden(g *group, table catalog.TableID, first, end int, nee
 		device, _ := slices.BinarySearch(names, string(name))
 		in := wire.NewReader([]byte(id.key))
 		if needless(device, in.Text(), chain.At(noStamp)) {
-			r.setHidden(g, key, nil)
+			r.freeHidden(g, key, len(chain.At(noStamp)))
 		}
 		return true
 	})

@@ -308,11 +308,12 @@ func (b *batch) deadIn(column target, slot series.Slot) (deadTimes, error) {
 		sensor, layer = parseLayerName(sensor)
 	}
 	all, err := b.correctionsOf(layerOwner(column.table))
-	if all == nil || all.sensors[sensor] == nil || err != nil {
+	if all == nil || err != nil {
 		return nil, err
 	}
-	if s := all.sensors[sensor].bySlot[slot]; s != nil && layer < len(s.allDead) {
-		return s.allDead[layer], nil
+	s, err := b.correctionsIn(all.column(sensor), all.table, sensor, slot)
+	if s == nil || layer >= len(s.allDead) {
+		return nil, err
 	}
-	return nil, nil
+	return s.allDead[layer], nil
 }

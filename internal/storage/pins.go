@@ -17,6 +17,8 @@ type pin struct {
 	// while it was clear sees all of that data.
 	revoked  atomic.Bool
 	position int
+	// freed holds the freeings of the span's rows since the pin was opened.
+	freed atomic.Pointer[freeings]
 }
 
 // diskPin returns a pin that needs no stamps.
@@ -41,6 +43,9 @@ func (x *pins) add(p *pin, r *Range) error {
 		return ErrTooOld
 	}
 	p.revoked.Store(false)
+	if p.freed.Load() != nil {
+		p.freed.Store(nil)
+	}
 	p.position, x.open = len(x.open), append(x.open, p)
 	x.inUse.Add(1)
 	return nil

@@ -3,12 +3,10 @@ package storage
 import (
 	"context"
 	"errors"
-	"math"
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
-	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 )
 
@@ -76,31 +74,23 @@ func (p *purger) purgeGroup(ctx context.Context, b *batch) error {
 			continue
 		}
 		table := layerOwner(layers)
-		all, err := b.correctionsOf(table)
+		err := b.eachCorrected(table, func(device int, sensor string, row []byte) error {
+			s, err := decodeCorrections(row)
+			if err != nil {
+				return err
+			}
+			return p.purgeSensor(ctx, target{b.group.line, b.layout, table, sensor}, b.layout.slots[device], s, old.through, &mark)
+		})
 		if err != nil {
 			return err
-		}
-		for sensor, name := range b.Sensors(table) {
-			if all == nil || all.sensors[name] == nil {
-				continue
-			}
-			for device := range int32(len(b.Devices())) {
-				if err := p.purgeSensor(ctx, b, all.sensors[name], table, sensor, device, old.through, &mark); err != nil {
-					return err
-				}
-			}
 		}
 	}
 	p.next[b.group] = mark
 	return nil
 }
 
-// purgeSensor acts if the sensor has a deletion that is due and is above done.
-func (p *purger) purgeSensor(ctx context.Context, b *batch, column *columnCorrections, table catalog.TableID, sensor int, device int32, done topology.Stamp, mark *purgeMark) error {
-	s := column.bySlot[b.slot(device)]
-	if s == nil {
-		return nil
-	}
+// purgeSensor acts if the sensor has a deletion that is due and is above done. The sensor may have left memory.
+func (p *purger) purgeSensor(ctx context.Context, own target, slot series.Slot, s *corrections, done topology.Stamp, mark *purgeMark) error {
 	var due topology.Stamp
 	for _, tombstones := range s.layers {
 		for _, t := range tombstones {
@@ -109,19 +99,21 @@ func (p *purger) purgeSensor(ctx context.Context, b *batch, column *columnCorrec
 			}
 		}
 	}
+	if s.deleted <= p.through {
+		due = max(due, s.deleted)
+	}
 	mark.through, mark.settled = max(mark.through, due), mark.settled && s.deleted <= p.through
 	if due <= done {
-		return nil
+		return cpu.Yield(ctx)
 	}
 	store := p.view.store
-	if store.expired.Load().of(layerTable(table)) < int64(due) {
-		store.raiseExpired(p.job, expiredTimes{layerTable(table): int64(due)})
-	}
-	for _, l := range b.layersOf(column, table, sensor, device, scan.Window{From: math.MinInt64}) {
-		blocks := target{b.group.line, b.layout, l.table, b.Sensors(l.table)[l.sensor]}
-		for _, dead := range s.dead(l.number, p.through) {
-			dead.From = max(dead.From, store.expired.Load().of(table))
-			if err := p.purgeWindow(ctx, blocks, b.slot(device), dead); err != nil {
+	store.noteExpired(layerTable(own.table), int64(due))
+	for layer := range s.layers {
+		blocks := own
+		blocks.table, blocks.sensor = layerColumn(own.table, own.sensor, layer)
+		for _, dead := range s.dead(layer, p.through) {
+			dead.From = max(dead.From, store.expired.Load().of(own.table))
+			if err := p.purgeWindow(ctx, blocks, slot, dead); err != nil {
 				return err
 			}
 		}
@@ -158,6 +150,9 @@ func (p *purger) purgeWindow(ctx context.Context, blocks target, slot series.Slo
 }
 
 func (p *purger) remove(key []byte) {
+	if p.job.batch.Empty() {
+		p.view.store.saveExpired(p.job)
+	}
 	if p.prefixes == nil {
 		p.prefixes = map[string]bool{}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
 	"shoal/internal/values/keys"
@@ -164,6 +165,7 @@ func (w *world) step() {
 	// Reading rows after every step keeps the cache full, so that it has to follow changes.
 	view := w.openSome(pick(w.random, n.ranges))
 	defer view.Close()
+	view.Narrow(scan.TableScope{Table: ordersTable})
 	check(w.t, w.verifyRows(view))
 }
 

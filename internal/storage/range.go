@@ -39,8 +39,8 @@ type Range struct {
 	// pebbleBytes estimates the range's rows and archived blocks, as of its last save.
 	pebbleBytes atomic.Int64
 
-	// purged belongs to the caller of Purge.
-	purged map[*group]purgeMark
+	// purged belongs to the caller of Purge, and reclaimed to that of Reclaim.
+	purged, reclaimed map[*group]purgeMark
 
 	// The rest belongs to the applier.
 
@@ -59,6 +59,8 @@ type Range struct {
 	hiddenChanged bool
 	// unswept says that the disk may hold data of dropped tables.
 	unswept bool
+	// freedBytes holds the size of the hidden rows that were deleted since the last save, by the prefix of their keys.
+	freedBytes map[string]int64
 	// lastVacated is the position of the group that vacate looked at last.
 	lastVacated int
 	// swollen holds the columns that keep blocks of a burst, until those are on disk.
@@ -80,6 +82,7 @@ type header struct {
 	shelves []shelf
 	// tables lists those that were written, and dropped those that were dropped since.
 	tables, dropped []catalog.TableID
+	freed           freeings
 }
 
 // contents is what readers see of a range. It is immutable.
@@ -87,6 +90,7 @@ type contents struct {
 	groups          index
 	rows            rows.Layers
 	tables, dropped []catalog.TableID
+	freed           freeings
 	// corrected says that some table has had a deletion or a backfill.
 	corrected bool
 	// change is the number of the last change that it includes.
@@ -109,7 +113,7 @@ func (r *Range) publish() {
 	r.groupsShared, r.hiddenChanged = true, false
 	r.published.Store(&contents{
 		groups: r.groups, rows: r.rows.Layers(),
-		tables: r.tables, dropped: r.dropped, change: r.store.change.Load(),
+		tables: r.tables, dropped: r.dropped, freed: r.freed, change: r.store.change.Load(),
 		corrected: slices.ContainsFunc(r.tables, isLayerTable),
 	})
 }
@@ -153,6 +157,8 @@ func (r *Range) apply(stamp topology.Stamp, encoded []byte) (command.Result, err
 		return r.appender.apply(stamp, encoded)
 	case command.Delete:
 		return r.appender.applyDeletion(stamp, encoded)
+	case command.Reclaim:
+		return r.appender.applyReclamation(stamp, encoded)
 	case command.Reject:
 		return r.applyRejection(stamp, encoded)
 	case command.Stage, command.Reveal:
@@ -276,6 +282,7 @@ func (r *Range) Merge(neighbour statemachine.Range, part statemachine.Part, done
 		oldest:  max(r.oldest, right.oldest),
 		shelves: union(r.shelves, right.shelves...),
 		tables:  union(r.tables, right.tables...),
+		freed:   union(r.freed, right.freed...),
 	}, slices.Concat(r.groups, right.groups))
 	merged.inherit(r)
 	merged.inherit(right)

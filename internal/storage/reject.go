@@ -243,6 +243,7 @@ func (c *changer) forgetRejected() {
 	if !slices.Contains(c.r.tables, c.Table) {
 		return
 	}
+	noted := false
 	for _, e := range c.r.groups.overlapping(c.Span) {
 		l := e.current()
 		first, end := l.below(e.line, c.Span.Start), l.below(e.line, c.Span.End)
@@ -254,7 +255,11 @@ func (c *changer) forgetRejected() {
 			switch row := chain.At(c.stamp); {
 			case row == nil || chain.Locked || !c.receivedBefore(row, c.Before):
 			case isPack(row):
-				c.r.setHidden(e.group, key, nil)
+				if !noted {
+					c.r.noteFreedRows(freeing{c.Table, c.Before, c.stamp})
+					noted = true
+				}
+				c.r.freeHidden(e.group, key, len(row))
 			default:
 				chain.Add(rows.Version{Stamp: c.stamp})
 				c.put(parseRowKey(key), chain, c.stamp)

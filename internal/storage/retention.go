@@ -77,8 +77,20 @@ func (s *Store) Expire(ctx context.Context, table catalog.TableID, cutoff int64)
 	return err
 }
 
+// noteExpired is raiseExpired for an applier. Its range's next save stores the time, as every save does.
+func (s *Store) noteExpired(table catalog.TableID, time int64) {
+	if time > s.expired.Load().of(table) {
+		s.showExpired(expiredTimes{table: time})
+	}
+}
+
 // raiseExpired makes views refuse the readings before some times, and has j save that.
 func (s *Store) raiseExpired(j *job, times expiredTimes) {
+	s.showExpired(times)
+	s.saveExpired(j)
+}
+
+func (s *Store) showExpired(times expiredTimes) {
 	for {
 		old, risen := s.expired.Load(), false
 		next := maps.Clone(*old)
@@ -88,9 +100,13 @@ func (s *Store) raiseExpired(j *job, times expiredTimes) {
 			}
 		}
 		if !risen || s.expired.CompareAndSwap(old, &next) {
-			break
+			return
 		}
 	}
+}
+
+// saveExpired must be in every job that frees something. That a time is in memory does not mean that it was saved.
+func (s *Store) saveExpired(j *job) {
 	j.fills = append(j.fills, func(batch *pebble.Batch) error {
 		set(batch, []byte{kindExpired}, s.expired.Load().append(nil))
 		return nil

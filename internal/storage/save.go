@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"maps"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -58,14 +59,23 @@ func (r *Range) sealRows(j *job) {
 
 // seal has j write the rows that are only in memory.
 func (r *Range) seal(j *job) *rows.Layer {
-	layer, horizon := r.rows.Seal(), r.horizon
+	layer, horizon, freed := r.rows.Seal(), r.horizon, freedRows{}
+	maps.Copy(freed, r.freedBytes)
+	r.freedBytes = nil
+	j.after = append(j.after, func() error {
+		r.store.compactor.offerRows(freed, r.span)
+		return nil
+	})
 	r.store.unsavedBytes.Add(-r.ahead.counted)
 	r.ahead.counted = 0
 	j.fills = append(j.fills, func(batch *pebble.Batch) error {
 		var pacer cpu.Pacer
 		return layer.Each(func(key string, chain []byte) error {
 			pacer.Add(len(chain))
-			_, err := storeChain(batch, []byte(key), chain, horizon)
+			pruned, err := storeChain(batch, []byte(key), chain, horizon)
+			if err == nil && pruned.Empty() {
+				freed.add([]byte(key), len(chain))
+			}
 			return err
 		})
 	})
@@ -78,6 +88,7 @@ func (r *Range) seal(j *job) *rows.Layer {
 func (r *Range) capture(j *job, state []byte) {
 	s, m, horizon := r.store, r.image(state), r.horizon
 	j.saved = append(j.saved, m)
+	s.saveExpired(j)
 	if err := r.unusable(); err != nil {
 		j.fills = append(j.fills, func(*pebble.Batch) error { return err })
 	}
@@ -138,13 +149,16 @@ func (s *Store) eachUnsettled(shelves []shelf, span keys.Span, visit func(key, c
 // pruneRows drops the versions on disk that no reader at or above horizon can see.
 func (s *Store) pruneRows(shelves []shelf, span keys.Span, horizon topology.Stamp) error {
 	var pacer cpu.Pacer
-	batch := s.db.NewBatch()
+	batch, freed := s.db.NewBatch(), freedRows{}
+	defer s.compactor.offerRows(freed, span)
 	err := s.eachUnsettled(shelves, span, func(key, encoded []byte) error {
 		pacer.Add(len(encoded))
 		var chain rows.Chain
 		err := chain.Decode(encoded)
 		if err == nil && chain.Prune(horizon) {
-			writeChain(batch, key, &chain)
+			if writeChain(batch, key, &chain); chain.Empty() {
+				freed.add(key, len(encoded))
+			}
 		}
 		if err == nil && chain.Settled() {
 			remove(batch, withKind(kindUnsettled, key))
@@ -176,10 +190,16 @@ func (r *Range) measure(shelves []shelf) error {
 // deleteRuns deletes a span's keys under the prefixes of one length that start with stem.
 func (s *Store) deleteRuns(stem []byte, length int, span keys.Span) error {
 	batch := s.db.NewBatch()
+	var deleted []keyRun
 	err := s.eachRun(stem, length, span, func(_ *pebble.Iterator, from, end []byte) error {
+		deleted = append(deleted, keyRun{from, end})
 		return batch.DeleteRange(from, end, nil)
 	})
-	return errors.Join(err, s.commit(batch, pebble.NoSync))
+	err = errors.Join(err, s.commit(batch, pebble.NoSync))
+	for _, run := range deleted {
+		s.compactor.offer(run.from, run.end, wholeRun)
+	}
+	return err
 }
 
 func (s *Store) deleteRows(from shelf, span keys.Span) error {
@@ -210,13 +230,14 @@ func (m *image) appendRecord(dst []byte, file uint64) []byte {
 
 func (h *header) appendHeader(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendUint(dst, h.appends), h.oldest)
-	return appendList(appendList(appendList(dst, h.shelves), h.tables), h.dropped)
+	return h.freed.append(appendList(appendList(appendList(dst, h.shelves), h.tables), h.dropped))
 }
 
 func readHeader(in *wire.Reader) header {
 	return header{
 		appends: in.Uint(), oldest: topology.Stamp(in.Uint()),
 		shelves: readList[shelf](in), tables: readList[catalog.TableID](in), dropped: readList[catalog.TableID](in),
+		freed: readFreeings(in),
 	}
 }
 

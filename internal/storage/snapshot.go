@@ -27,6 +27,8 @@ type export struct {
 	// runs are the runs of rows that remain.
 	runs    []keyRun
 	started bool
+	// unsent is the rest of a chunk that is too large for one message.
+	unsent []byte
 	// err is what Next returns from now on.
 	err error
 }
@@ -61,6 +63,20 @@ func (r *Range) Export() statemachine.Export {
 func (e *export) Hurry() { e.task = nil }
 
 func (e *export) Next() ([]byte, error) {
+	if len(e.unsent) == 0 {
+		chunk, err := e.nextChunk()
+		if len(chunk) <= 2*chunkBytes {
+			return chunk, err
+		}
+		e.unsent = chunk
+	}
+	// No record is bounded by what a message can hold.
+	part := e.unsent[:min(len(e.unsent), chunkBytes)]
+	e.unsent = e.unsent[len(part):]
+	return finishChunk(wire.AppendBytes(wire.AppendBool(append(startChunk(nil), recordPart), len(e.unsent) == 0), part)), nil
+}
+
+func (e *export) nextChunk() ([]byte, error) {
 	if e.err != nil {
 		return nil, e.err
 	}
@@ -116,6 +132,8 @@ type snapshotImport struct {
 	header  header
 	decoder imageDecoder
 	intents intents
+	// parts holds the start of a chunk that comes in several.
+	parts []byte
 	// whole says that the last record has come, and ended that no more may.
 	whole, ended bool
 }
@@ -154,6 +172,12 @@ func (m *snapshotImport) stage(chunk []byte) (wait func() error, err error) {
 			m.header = readHeader(&in)
 		case recordRow:
 			err = m.stageRow(j.batch, append(shelfPrefix(kindRow, m.shelf), in.Bytes()...), in.Bytes())
+		case recordPart:
+			last := in.Bool()
+			if m.parts = append(m.parts, in.Bytes()...); last && in.Err() == nil {
+				in, err = openChunk(m.parts)
+				m.parts = nil
+			}
 		case recordEnd:
 			m.whole = true
 		default:
@@ -216,7 +240,7 @@ func (m *snapshotImport) Install(state []byte, replaces []statemachine.Range, do
 func (m *snapshotImport) Abort() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.ended, m.decoder = true, imageDecoder{}
+	m.ended, m.decoder, m.parts = true, imageDecoder{}, nil
 	j := newJob(func(error) {})
 	j.durable = false
 	j.sweep(func() error { return m.store.deleteRows(m.shelf, m.span) })

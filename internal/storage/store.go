@@ -87,7 +87,10 @@ type Store struct {
 	pins      pins
 	rowCache  rows.Budget
 	caches    series.Caches
-	failure   atomic.Pointer[error]
+	// corrections counts what readers have decoded of them.
+	corrections correctionsBudget
+	compactor   compactor
+	failure     atomic.Pointer[error]
 	// lastID is the highest number that a shelf or checkpoint file has.
 	lastID  atomic.Uint64
 	expired atomic.Pointer[expiredTimes]
@@ -114,6 +117,9 @@ func Open(options Options) (*Store, error) {
 	options.Memory.AddCache(&s.rowCache, rowCacheBytes)
 	options.Memory.AddCache(&s.caches.Blocks, seriesCacheBytes(options.Memory))
 	options.Memory.AddCache(&s.caches.Indexes, seriesCacheBytes(options.Memory))
+	correctionsBytes := options.Memory.Share(correctionsPercent, maxCorrectionsBytes)
+	s.corrections.mostEach, s.compactor.wake = correctionsBytes/correctionsShare, make(chan struct{}, 1)
+	options.Memory.AddCache(&s.corrections, correctionsBytes)
 	if err := s.openDisk(); err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", options.Dir, classify(err))
 	}
@@ -122,6 +128,7 @@ func Open(options Options) (*Store, error) {
 		s.scrubbing.Go(s.scrub)
 	}
 	s.scrubbing.Go(s.sweepIndexes)
+	s.scrubbing.Go(s.compactFreed)
 	return s, nil
 }
 

@@ -24,6 +24,8 @@ type expiry struct {
 	before     int64
 	// table is 0 for all tables.
 	table catalog.TableID
+	// gone holds further sensors that go, whatever their readings.
+	gone map[sensorSlot]bool
 }
 
 func (x expiry) covers(table catalog.TableID) bool {
@@ -45,14 +47,12 @@ func (x expiry) of(table catalog.TableID, position int) int64 {
 // to cut blocks alike. A reading that the sensor would have refused as late is older than
 // that time too, so no snapshot shows it.
 func (r *Range) forgetSensors(table catalog.TableID, span keys.Span, before int64) error {
-	if table != 0 && before > r.store.expired.Load().of(table) {
-		j := newJob(nil)
-		r.store.raiseExpired(j, expiredTimes{table: before})
-		r.store.writer.add(j)
+	if table != 0 {
+		r.store.noteExpired(table, before)
 	}
 	for i, first := locate(r.groups, span.End), max(0, locate(r.groups, span.Start)); i >= first; i-- {
 		g, l := r.groups[i].group, r.groups[i].current()
-		x := expiry{l.below(g.line, span.Start), l.below(g.line, span.End), before, table}
+		x := expiry{first: l.below(g.line, span.Start), end: l.below(g.line, span.End), before: before, table: table}
 		err := r.sweepHidden(g, table, x.first, x.end, func(device int, sensor string, row []byte) bool {
 			return !l.has(table, sensor, device, before) || dictionaryExpired(row, before)
 		})

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -40,6 +41,7 @@ type View struct {
 	contents *contents
 	task     *cpu.Task
 	known    map[command.RequestID]command.Decision
+	scope    scan.Scope
 	// The range's history holds every archived reading from historyFrom on.
 	history     *history
 	historyFrom int64
@@ -98,7 +100,7 @@ func (v *View) Close() {
 	v.texts = textReader{}
 	v.store.pins.remove(&v.pin)
 	v.store, v.contents, v.known, v.blocks.target = nil, nil, nil, target{}
-	v.history, v.next, v.task = nil, nil, nil
+	v.history, v.next, v.task, v.scope = nil, nil, nil, nil
 	views.Put(v)
 }
 
@@ -119,6 +121,18 @@ func (v *View) Span() keys.Span { return v.span }
 
 // Batches implements scan.View.
 func (v *View) Batches(visit func(scan.Batch) error) error {
+	if err := v.checkFreed(v.contents.freed); err != nil {
+		return err
+	}
+	err := v.eachBatch(visit)
+	if err == nil && v.scope == nil {
+		err = v.checkUnscoped()
+	}
+	// A reader may stop with an error because it has its answer.
+	return cmp.Or(v.checkWhole(), err)
+}
+
+func (v *View) eachBatch(visit func(scan.Batch) error) error {
 	if v.next == nil && v.store.options.Volatile {
 		v.store.reads.Add(1)
 	}
@@ -150,10 +164,6 @@ func (v *View) Batches(visit func(scan.Batch) error) error {
 		if i+1 >= v.prefetched {
 			v.prefetchAfter(groups, i+1, &b.reading)
 		}
-	}
-	// Dropping a table also takes its columns from under the view.
-	if v.revoked.Load() {
-		return ErrRetired
 	}
 	return nil
 }
@@ -247,6 +257,7 @@ type batch struct {
 	layout     *layout
 	first, end int
 	reading    reading
+	held       heldCorrections
 }
 
 func (b *batch) Line() (plant, line string) { return b.group.line.plant, b.group.line.name }

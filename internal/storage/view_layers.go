@@ -2,11 +2,13 @@ package storage
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
 )
 
 // A corrected sensor is read a live stretch of a layer at a time. So a block or rollup that
@@ -56,9 +58,13 @@ func (b *batch) summarizeCorrected(column *columnCorrections, table catalog.Tabl
 	var plain []int32
 	var positions []int
 	for i, device := range devices {
-		if layers := b.layersOf(column, table, sensor, device, window); layers == nil {
+		layers, err := b.layersOf(column, table, sensor, device, window)
+		if layers == nil {
 			plain, positions = append(plain, device), append(positions, i)
-		} else if out[i], err = b.summarizeLayers(layers, device, window, need); err != nil {
+		} else {
+			out[i], err = b.summarizeLayers(layers, device, window, need)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -100,10 +106,12 @@ func (b *batch) bucketLayers(layers []layer, device int32, window scan.Window, o
 // classifyCorrected is SummarizeClasses for a column that has corrections.
 func (b *batch) classifyCorrected(column *columnCorrections, table catalog.TableID, sensor int, classes scan.Classes, window scan.Window, buckets scan.Buckets, need scan.Need, out []scan.Summary) error {
 	plain := scan.Classes{Count: classes.Count}
-	layers := make([][]layer, len(classes.Devices))
 	for i, device := range classes.Devices {
-		layers[i] = b.layersOf(column, table, sensor, device, window)
-		if layers[i] == nil {
+		s, err := b.correctionsIn(column, table, b.Sensors(table)[sensor], b.slot(device))
+		if err != nil {
+			return err
+		}
+		if s == nil || window.From > s.latest {
 			plain.Devices, plain.Of = append(plain.Devices, device), append(plain.Of, classes.Of[i])
 		}
 	}
@@ -113,14 +121,18 @@ func (b *batch) classifyCorrected(column *columnCorrections, table catalog.Table
 		err = b.classifyPlain(table, sensor, plain, window, buckets, need, out)
 	}
 	for i, device := range classes.Devices {
+		var layers []layer
+		if err == nil {
+			layers, err = b.layersOf(column, table, sensor, device, window)
+		}
 		switch cells := out[classes.Of[i]:]; {
-		case layers[i] == nil || err != nil:
+		case layers == nil:
 		case buckets.Width == 0:
 			var whole scan.Summary
-			whole, err = b.summarizeLayers(layers[i], device, window, need)
+			whole, err = b.summarizeLayers(layers, device, window, need)
 			mergeSummaries(&cells[0], &whole, need)
 		default:
-			err = b.bucketLayers(layers[i], device, window, buckets.Start, buckets.Width, need|scan.NeedCount, func(start int64, s *scan.Summary) {
+			err = b.bucketLayers(layers, device, window, buckets.Start, buckets.Width, need|scan.NeedCount, func(start int64, s *scan.Summary) {
 				mergeSummaries(&cells[uint64(start-buckets.Start)/uint64(buckets.Width)*uint64(classes.Count)], s, need)
 			})
 		}
@@ -213,26 +225,27 @@ func (b *batch) readLayers(layers []layer, device int32, window scan.Window, bac
 	}
 }
 
+// maxSensorTombstones bounds the separate runs of readings that are deleted from one sensor. They are one row,
+// which each correction of the sensor decodes and writes.
+const maxSensorTombstones = 1_000_000
+
 func (b *batch) Tombstones(table catalog.TableID, sensor int, device int32, windows []scan.Window, cutoff int64) (tombstones []scan.Tombstone, _ error) {
-	hull := scan.Window{From: windows[0].From, To: windows[len(windows)-1].To}
-	cutoff = max(cutoff, noTimes.To+1)
-	layers, err := b.correctedSensor(table, sensor, device, scan.Window{From: cutoff, To: hull.To})
+	hull := scan.Window{From: max(windows[0].From, cutoff), To: windows[len(windows)-1].To}
+	layers, err := b.correctedSensor(table, sensor, device, scan.Window{From: earliest, To: hull.To})
 	if err != nil {
 		return nil, err
 	}
 	if layers == nil {
 		layers = []layer{{table: table, sensor: sensor}}
 	}
+	had, will := 0, 0
 	for i, l := range layers {
 		one := layers[i : i+1]
-		before, err := b.summarizeLayers(one, device, scan.Window{From: cutoff, To: hull.From - 1}, scan.NeedLast)
+		before, err := b.lastBefore(one, device, hull.From)
 		if err != nil {
 			return nil, err
 		}
-		finder := tombstoneFinder{windows: windows, next: scan.Tombstone{Layer: l.number, Window: scan.Window{From: cutoff, To: cutoff - 1}}}
-		if before.Count > 0 {
-			finder.spare(before.LastTime)
-		}
+		finder := tombstoneFinder{windows: windows, next: scan.Tombstone{Layer: l.number, Window: scan.Window{From: before + 1, To: before}}}
 		if len(windows) > 1 {
 			err = b.readLayers(one, device, hull, false, finder.add)
 		} else if last, failed := b.summarizeLayers(one, device, hull, scan.NeedLast); last.Count > 0 {
@@ -245,8 +258,39 @@ func (b *batch) Tombstones(table catalog.TableID, sensor int, device int32, wind
 		}
 		finder.spare(hull.To)
 		tombstones = append(tombstones, finder.found...)
+		dead := append(make(deadTimes, 0, len(l.dead)+len(finder.found)), l.dead...)
+		for _, t := range finder.found {
+			dead = append(dead, t.Window)
+		}
+		had, will = had+len(l.dead), will+len(dead.joined())
+	}
+	if will > max(had, maxSensorTombstones) {
+		err := sqlstate.Errorf(sqlstate.PastLimit, "a sensor can have %d separate runs of deleted readings, and %s of %s would have more; nothing was deleted",
+			maxSensorTombstones, b.Sensors(table)[sensor], b.group.line.device(b.Devices()[device]))
+		err.Hint = "Delete whole stretches of its time, or let a retention expire them."
+		return nil, err
 	}
 	return tombstones, nil
+}
+
+// lastBefore returns the time of a layer's last live reading before a time, or math.MinInt64. It counts
+// those that a retention only hides, since a longer one shows them again.
+func (b *batch) lastBefore(one []layer, device int32, time int64) (int64, error) {
+	freed := func() int64 { return max(b.view.store.expired.Load().of(layerOwner(one[0].table)), earliest) }
+	for {
+		from := freed()
+		if time <= from {
+			return math.MinInt64, nil
+		}
+		last, err := b.summarizeLayers(one, device, scan.Window{From: from, To: time - 1}, scan.NeedLast)
+		switch {
+		case err != nil && freed() > from:
+		case last.Count == 0:
+			return math.MinInt64, err
+		default:
+			return last.LastTime, err
+		}
+	}
 }
 
 // tombstoneFinder is shown a layer's readings in order. It makes a tombstone of each run of

@@ -106,6 +106,7 @@ func Locate(args []byte, views []scan.View, out []byte) ([]byte, error) {
 		return nil, err
 	}
 	request, err := command.DecodeDeletion(encoded)
+	scan.Narrow(views, scan.TableScope{Table: request.Table, Cutoff: cutoff})
 	visit := func(batch scan.Batch) (err error) {
 		plant, line := batch.Line()
 		for device, name := range batch.Devices() {
@@ -151,6 +152,7 @@ func (w *Writer) LastCorrections(ctx context.Context, stamp topology.Stamp) (map
 // FindLastCorrections is a replica's part in LastCorrections.
 func FindLastCorrections(views []scan.View, out []byte) (_ []byte, err error) {
 	last := map[catalog.TableID]topology.Stamp{}
+	scan.Narrow(views, scan.TableScope{})
 	for i := 0; i < len(views) && err == nil; i++ {
 		err = views[i].Batches(func(batch scan.Batch) error { return batch.LastCorrections(last) })
 	}

@@ -12,6 +12,7 @@ import (
 	"shoal/internal/router/protocol"
 	"shoal/internal/storage/command"
 	"shoal/internal/system/cpu"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/wire"
 )
@@ -125,12 +126,27 @@ func Compare(encoded []byte, views []scan.View, out []byte) ([]byte, error) {
 	}
 	c.runs.Reset(c.envelope.Append)
 	c.more = c.runs.Next()
+	scan.Narrow(views, writeScope(c.envelope.Append))
 	for _, view := range views {
 		if err := view.Batches(c.compareBatch); err != nil {
 			return nil, err
 		}
 	}
 	return c.out, c.runs.Err()
+}
+
+// writeScope is an Append, as the scan.Scope of a reader that looks for its readings.
+type writeScope []byte
+
+func (s writeScope) Reads(table catalog.TableID) (cutoff int64, reads bool) {
+	var runs command.Runs
+	cutoff = math.MaxInt64
+	for runs.Reset(s); runs.Next(); {
+		if runs.Sensors[runs.Sensor].Table == table {
+			cutoff, reads = min(cutoff, slices.Min(runs.Times)), true
+		}
+	}
+	return cutoff, reads
 }
 
 // comparer walks an Append and the batches of some views side by side.

@@ -10,7 +10,7 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// purger frees the disk that deleted readings take, once no snapshot that is still promised
+// purger frees the disk and the memory that deleted readings take, once no snapshot that is still promised
 // shows them.
 type purger struct {
 	node *Node
@@ -20,10 +20,10 @@ type purger struct {
 }
 
 func (p *purger) run(ctx context.Context, ranges []replica.RangeStatus) (err error) {
-	var corrected []*storage.Range
+	var corrected []replica.RangeStatus
 	for _, r := range ranges {
 		if data, ok := r.Data.(*storage.Range); ok && data.Corrected() {
-			corrected = append(corrected, data)
+			corrected = append(corrected, r)
 		}
 	}
 	if kept, _ := p.node.keptSnapshots(); len(corrected) == 0 || p.stamp != 0 && time.Since(p.at) < kept {
@@ -34,10 +34,29 @@ func (p *purger) run(ctx context.Context, ranges []replica.RangeStatus) (err err
 	p.stamp, p.at = snapshot.Stamp, time.Now()
 	task := p.node.config.scheduler.Background(ctx)
 	defer task.Pause()
-	for _, data := range corrected {
-		if failed := data.Purge(task, through); !errors.Is(failed, storage.ErrRetired) {
+	note := func(failed error) {
+		if !errors.Is(failed, storage.ErrRetired) {
 			err = errors.Join(err, failed)
 		}
 	}
+	for _, r := range corrected {
+		if r.Leader == p.node.ID() {
+			note(r.Data.(*storage.Range).Reclaim(task, through, func(encoded []byte) error {
+				task.Pause()
+				return p.propose(ctx, replica.Proposal{Range: r.Range.ID, Floor: snapshot.Stamp, Command: encoded})
+			}))
+		}
+	}
+	for _, r := range corrected {
+		note(r.Data.(*storage.Range).Purge(task, through))
+	}
+	return err
+}
+
+// propose ignores the command's result. The next run finds whatever it did not free.
+func (p *purger) propose(ctx context.Context, proposal replica.Proposal) error {
+	ctx, cancel := context.WithTimeout(ctx, sweepInterval)
+	defer cancel()
+	_, _, err := p.node.host.Write(ctx, proposal)
 	return err
 }

@@ -10,6 +10,7 @@ import (
 	"shoal/internal/sql/plan"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/memory"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
@@ -43,6 +44,8 @@ type fragmentTree struct {
 	state     replica
 	functions builtin.Env
 	root      operator
+	// scanned lists the tables that it reads.
+	scanned []catalog.TableID
 	// visitSingle runs a Single fragment on its device's batch, and sets visited.
 	visitSingle func(scan.Batch) error
 	visited     bool
@@ -76,6 +79,7 @@ func (e *Executor) execute(ctx context.Context, f *fragment, args []byte, views 
 		if table != nil {
 			state.tables = append(state.tables[:0], table)
 		}
+		scan.Narrow(views, tree)
 		user := tree.task.User()
 		tree.operators, tree.results = e.Memory.Reserve(memory.Queries, user), e.Memory.Reserve(memory.Results, user)
 		err = tree.run(f.plan.Single)
@@ -117,7 +121,7 @@ func (e *Executor) lookup(encoded []byte) (*fragment, error) {
 }
 
 func newFragmentTree(f plan.Fragment) *fragmentTree {
-	t := &fragmentTree{}
+	t := &fragmentTree{scanned: tablesOf(f)}
 	t.replica = &t.state
 	b := builder{x: &t.execution}
 	t.state.prepare(f)

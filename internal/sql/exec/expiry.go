@@ -47,6 +47,11 @@ func tablesOf(f plan.Fragment) (tables []catalog.TableID) {
 	return slices.Compact(tables)
 }
 
+// Reads implements scan.Scope.
+func (t *fragmentTree) Reads(table catalog.TableID) (int64, bool) {
+	return t.state.cutoffs.of(table), slices.Contains(t.scanned, table)
+}
+
 // appendCutoffs appends the cutoffs of those tables that have one, and then the id 0.
 func appendCutoffs(dst []byte, tables []catalog.TableID, snapshot backend.Snapshot) []byte {
 	for _, table := range tables {

@@ -22,7 +22,7 @@ const formatVersion = 1
 // Kind says what a command does. The numbers are part of the stored format.
 type Kind uint8
 
-// The kinds of command. All but Append, Write, Delete, Reject, Stage and Reveal are a Change.
+// The kinds of command. All but Append, Write, Delete, Reject, Stage, Reveal and Reclaim are a Change.
 const (
 	// Append adds each reading that is newer than its sensor's newest.
 	Append Kind = iota + 1
@@ -58,6 +58,8 @@ const (
 	Stage
 	// Reveal applies all of a request's staged Writes in order, or none.
 	Reveal
+	// Reclaim frees what deletions have left of the sensors of a Reclamation.
+	Reclaim
 )
 
 // KindOf returns the kind of an encoded command.
@@ -69,7 +71,7 @@ func KindOf(command []byte) (Kind, error) {
 		return 0, fmt.Errorf("storage command has format %d, and this program knows only %d", command[0], formatVersion)
 	}
 	kind := Kind(command[1])
-	if kind < Append || kind > Reveal {
+	if kind < Append || kind > Reclaim {
 		return 0, fmt.Errorf("storage command of unknown kind %d", kind)
 	}
 	return kind, nil

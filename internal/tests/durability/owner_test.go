@@ -161,6 +161,9 @@ func within(points []point, w scan.Window) []point {
 
 func (o *owner) visible() scan.Window { return scan.Window{From: o.cutoff.Load(), To: math.MaxInt64} }
 
+// Reads implements scan.Scope.
+func (o *owner) Reads(table catalog.TableID) (int64, bool) { return o.cutoff.Load(), table <= rejected }
+
 func (o *owner) appendAll() {
 	var all []backend.Reading
 	now, terms, own := o.w.dataTime(), command.Terms{Since: o.now.stamp}, map[keys.Key][]backend.Reading{}
@@ -210,6 +213,11 @@ func (o *owner) delete(device keys.Key, i int) {
 	for first := rand.IntN(len(points) + 1); first < len(points) && len(windows) < 3; {
 		last := min(first+rand.IntN(1<<rand.IntN(12)), len(points)-1)
 		windows, first = append(windows, scan.Window{From: points[first].time, To: points[last].time}), last+1+rand.IntN(2000)
+	}
+	if len(points) > 0 && rand.IntN(8) == 0 {
+		// The sensor then leaves memory, if it stays silent.
+		windows = []scan.Window{{From: points[0].time, To: points[len(points)-1].time}}
+		o.silent[string(device)+s.name] = o.w.dataTime() + rand.Int64N(6*hour)
 	}
 	for _, p := range o.w.running() {
 		named := command.SensorTombstones{Device: device, Sensor: s.name}
@@ -333,6 +341,7 @@ func (o *owner) read(p *process, device keys.Key, v version, visit func(scan.Bat
 		return err
 	}
 	defer view.Close()
+	view.Narrow(o)
 	return view.Batches(visit)
 }
 

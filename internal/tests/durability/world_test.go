@@ -201,6 +201,13 @@ func (w *world) sweep(p *process) {
 		}
 		for _, r := range p.ranges() {
 			_ = r.Data.(*storage.Range).Purge(p.ctx, w.clock()-min(w.clock(), 1000))
+			if r.Leader == p.node.id {
+				_ = r.Data.(*storage.Range).Reclaim(p.ctx, w.clock()-min(w.clock(), 1000), func(encoded []byte) error {
+					w.count("reclamations")
+					_, _, err := p.host.Write(p.ctx, replica.Proposal{Range: r.Range.ID, Floor: w.clock(), Command: encoded})
+					return err
+				})
+			}
 			if _, described := w.leaderOf(r.Range.Span.Start); r.Leader == 0 && described != nil {
 				p.host.Observe(described)
 			}

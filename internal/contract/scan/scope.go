@@ -1,0 +1,33 @@
+package scan
+
+import "shoal/internal/values/catalog"
+
+// Scope says whether a reader looks at a table, and the time below which it ignores the table's readings.
+type Scope interface {
+	Reads(table catalog.TableID) (cutoff int64, reads bool)
+}
+
+// Narrower is a View that fails if something which its stamp should show has been freed. Unless it is
+// given a Scope, that goes for any readings at all, and for no rejected ones.
+type Narrower interface {
+	// Narrow holds until the view is closed. It must come before Batches.
+	Narrow(Scope)
+}
+
+// Narrow tells some views what will be read of them.
+func Narrow(views []View, scope Scope) {
+	for _, view := range views {
+		if narrower, ok := view.(Narrower); ok {
+			narrower.Narrow(scope)
+		}
+	}
+}
+
+// TableScope is the Scope of a reader of one table. In the zero TableScope, nothing is read.
+type TableScope struct {
+	Table  catalog.TableID
+	Cutoff int64
+}
+
+// Reads implements Scope.
+func (s TableScope) Reads(table catalog.TableID) (int64, bool) { return s.Cutoff, table == s.Table }

@@ -1,0 +1,120 @@
+package storage
+
+import (
+	"context"
+	"maps"
+	"math"
+	"sync"
+	"time"
+
+	"shoal/internal/values/keys"
+)
+
+// Pebble frees what is deleted only when it compacts that, and it compacts only as more is written. A node with
+// a full disk writes nothing. So the store counts what it deletes, and asks for the compactions itself.
+
+const (
+	// A run of keys is compacted once it has lost leastFreedBytes, and one in freedShare of its size.
+	leastFreedBytes, freedShare = 1 << 20, 8
+	// wholeRun is what a run has lost if all of it is deleted.
+	wholeRun = math.MaxInt32 << 16
+	// compactionPause lets the deletions of neighbouring ranges gather.
+	compactionPause = time.Second
+)
+
+type runBounds struct{ from, end string }
+
+// compactor holds how many bytes have been deleted from some runs of keys. Any goroutine may call it.
+type compactor struct {
+	mu    sync.Mutex
+	freed map[runBounds]int64
+	// wake has room for one signal.
+	wake chan struct{}
+}
+
+// offer is for a deletion that has been committed.
+func (c *compactor) offer(from, end []byte, bytes int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.freed == nil {
+		c.freed = map[runBounds]int64{}
+	}
+	run := runBounds{string(from), string(end)}
+	if c.freed[run] = min(c.freed[run]+bytes, wholeRun); c.freed[run] >= leastFreedBytes {
+		select {
+		case c.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// freedRows holds the bytes of deleted rows, by the prefix of their keys.
+type freedRows map[string]int64
+
+// add leaves out the store's own tables, whose rows come and go all the time.
+func (f freedRows) add(key []byte, bytes int) {
+	if tableOfRow(key) < layerBit {
+		f[string(key[:rowPrefixLength])] += int64(len(key) + bytes)
+	}
+}
+
+func (c *compactor) offerRows(freed freedRows, span keys.Span) {
+	for prefix, bytes := range freed {
+		from, end := bounds([]byte(prefix), span)
+		c.offer(from, end, bytes)
+	}
+}
+
+// compactFreed runs until the store closes.
+func (s *Store) compactFreed() {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	s.scrubbing.Go(func() {
+		<-s.closing
+		cancel()
+	})
+	for {
+		select {
+		case <-s.compactor.wake:
+		case <-ctx.Done():
+			return
+		}
+		select {
+		case <-time.After(compactionPause):
+		case <-ctx.Done():
+			return
+		}
+		if err := s.compactDue(ctx); err != nil && ctx.Err() == nil {
+			s.options.Logger.Warn("cannot free the disk that deleted data takes", "error", err)
+		}
+	}
+}
+
+func (s *Store) compactDue(ctx context.Context) error {
+	c := &s.compactor
+	c.mu.Lock()
+	freed := maps.Clone(c.freed)
+	c.mu.Unlock()
+	for run, bytes := range freed {
+		if bytes < leastFreedBytes || s.Err() != nil {
+			continue
+		}
+		size, err := s.db.EstimateDiskUsage([]byte(run.from), []byte(run.end))
+		if err != nil {
+			return err
+		}
+		if bytes < int64(size)/freedShare {
+			continue
+		}
+		c.mu.Lock()
+		delete(c.freed, run)
+		c.mu.Unlock()
+		if size < leastFreedBytes/freedShare {
+			continue
+		}
+		if err := s.db.Compact(ctx, []byte(run.from), []byte(run.end), false); err != nil {
+			return err
+		}
+	}
+	return nil
+}

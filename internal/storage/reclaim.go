@@ -1,0 +1,117 @@
+package storage
+
+import (
+	"math"
+	"slices"
+
+	"shoal/internal/contract/scan"
+	"shoal/internal/storage/command"
+	"shoal/internal/storage/rows"
+	"shoal/internal/values/topology"
+)
+
+// A sensor whose readings are all deleted leaves memory, but its corrections stay on disk: some replica may
+// still hold its blocks, or pull them. Each of its layers is then one tombstone at stamp 0. If the sensor comes
+// back, each layer first takes a reading at the end of that tombstone. So it goes on as if it had never left,
+// and no new block has the key of an old one.
+
+// applyReclamation carries out a Reclaim.
+func (a *appender) applyReclamation(stamp topology.Stamp, encoded []byte) (command.Result, error) {
+	c, err := command.DecodeReclamation(encoded)
+	r := a.r
+	switch {
+	case err != nil:
+		return command.Result{}, err
+	case slices.ContainsFunc(c.Sensors, func(s command.Reclaimed) bool { return !r.span.Contains(s.Device) }):
+		return status(command.OutOfSpan), nil
+	case !slices.Contains(r.tables, c.Table):
+		return status(command.Done), nil
+	}
+	defer a.end()
+	gone := map[*group]map[sensorSlot]bool{}
+	for _, named := range c.Sensors {
+		if _, found := a.enter([]byte(named.Device)); !found {
+			continue
+		}
+		if gone[a.group] == nil {
+			gone[a.group] = map[sensorSlot]bool{}
+		}
+		if err = a.reclaimSensor(stamp, c, named, gone[a.group]); err != nil {
+			break
+		}
+	}
+	a.leaveGroup()
+	for i, e := range r.groups {
+		if sensors := gone[e.group]; len(sensors) > 0 {
+			r.replaceGroup(i, e.part(e.current().names, expiry{gone: sensors}, &a.writer))
+		}
+	}
+	return status(command.Done), err
+}
+
+// reclaimSensor acts on a sensor of the current device. It adds the layers that are to leave memory to gone.
+func (a *appender) reclaimSensor(stamp topology.Stamp, c *command.Reclamation, named command.Reclaimed, gone map[sensorSlot]bool) error {
+	r, g := a.r, a.group
+	s, err := a.loadCorrections(c.Table, named.Sensor)
+	if err != nil || s.deleted == 0 || s.changed != named.Changed {
+		return err
+	}
+	newest := make([]int64, len(s.layers))
+	for layer := range newest {
+		newest[layer] = a.newestIn(s, layer)
+	}
+	whole := named.Whole && newest[0] != math.MinInt64 && s.allDeleted(newest)
+	if whole || len(named.Dictionaries) > 0 {
+		r.noteFreed(freeing{c.Table, allTimes, s.deleted})
+		r.store.noteExpired(layerTable(c.Table), int64(s.deleted))
+	}
+	prefix := g.sensorPrefix(c.Table, g.current().names[a.device], named.Sensor)
+	for _, code := range named.Dictionaries {
+		row, err := r.getHidden(dictionaryKey(prefix, code))
+		if err != nil {
+			return err
+		}
+		r.freeHidden(g, dictionaryKey(prefix, code), len(row))
+	}
+	if !whole {
+		if s.dropExpired(c.Before) {
+			r.noteFreed(freeing{c.Table, c.Before, stamp})
+			r.store.noteExpired(c.Table, c.Before)
+			a.saveCorrections(s, stamp)
+		}
+		return nil
+	}
+	for layer, last := range newest {
+		if last != math.MinInt64 {
+			gone[sensorSlot{a.findLayer(s, layer), g.current().slots[a.device]}] = true
+			s.layers[layer] = []tombstone{{Window: scan.Window{From: earliest, To: last}}}
+		}
+	}
+	a.saveCorrections(s, stamp)
+	return r.scanHidden(prefix, prefixEnd(prefix), func(key []byte, chain *rows.Chain) bool {
+		r.freeHidden(g, key, len(chain.At(noStamp)))
+		return true
+	})
+}
+
+// recall gives the current run's sensor, which has no reading in memory, the layers that a Reclaim took from it.
+func (a *appender) recall(sensor sensorSlot, stamp topology.Stamp) error {
+	table := a.runTable()
+	if isLayerTable(table) || !slices.Contains(a.r.tables, layerTable(table)) {
+		return nil
+	}
+	s, err := a.loadCorrections(table, string(a.runs.Sensors[a.runs.Sensor].Name))
+	if err != nil {
+		return err
+	}
+	for layer, tombstones := range s.layers {
+		switch {
+		case len(tombstones) == 0 || tombstones[0].stamp != 0:
+		case layer == 0:
+			a.appendTo(sensor, []int64{tombstones[0].To}, []float64{0}, stamp, func(int) {})
+		default:
+			a.appendToLayer(s, layer, []int64{tombstones[0].To}, []float64{0}, stamp)
+		}
+	}
+	return nil
+}

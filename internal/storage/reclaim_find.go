@@ -1,0 +1,171 @@
+package storage
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"shoal/internal/contract/scan"
+	"shoal/internal/storage/command"
+	"shoal/internal/storage/rows"
+	"shoal/internal/system/cpu"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/topology"
+)
+
+// A Reclaim frees at most reclaimItems sensors and dictionaries, and rewrites about reclaimRowBytes
+// of corrections, so that other writes do not wait for it.
+const reclaimItems, reclaimRowBytes = 2048, 1 << 20
+
+// Reclaim finds what deletions at or below a stamp have left in memory and in rows: sensors with no
+// reading, dictionaries that no reading uses, and expired tombstones. It hands propose the commands that
+// free those, and is meant for the range's leader. Any one goroutine may call it, and calling it often is cheap.
+func (r *Range) Reclaim(ctx context.Context, through topology.Stamp, propose func(command []byte) error) error {
+	if !r.Corrected() {
+		return nil
+	}
+	v, err := r.Open(Read{Span: r.span, Stamp: noStamp})
+	if err != nil {
+		return err
+	}
+	defer v.Close()
+	f, next := reclaimFinder{through: through, propose: propose}, map[*group]purgeMark{}
+	err = v.Batches(func(visited scan.Batch) error {
+		b := visited.(*batch)
+		mark, correctedAt := r.reclaimed[b.group], b.group.correctedAt.Load()
+		if !mark.settled || mark.correctedAt != correctedAt {
+			if err := f.searchGroup(ctx, b, mark.through); err != nil {
+				return err
+			}
+			// A command may come to nothing, so only a search that finds no work is final.
+			if mark.settled = false; !f.found {
+				mark = purgeMark{through, !f.waiting && correctedAt <= v.contents.change, correctedAt}
+			}
+		}
+		next[b.group] = mark
+		return nil
+	})
+	if err == nil {
+		r.reclaimed, err = next, f.flush()
+	}
+	return err
+}
+
+// reclaimFinder is one run of Reclaim.
+type reclaimFinder struct {
+	through topology.Stamp
+	propose func([]byte) error
+	// found says that the current group has something to free, and waiting that it has a later deletion.
+	found, waiting bool
+
+	next            command.Reclamation
+	items, rowBytes int
+}
+
+// searchGroup looks at the sensors whose last deletion is above done.
+func (f *reclaimFinder) searchGroup(ctx context.Context, b *batch, done topology.Stamp) error {
+	f.found, f.waiting = false, false
+	for _, layers := range b.view.contents.tables {
+		if !isLayerTable(layers) {
+			continue
+		}
+		table := layerOwner(layers)
+		err := b.eachCorrected(table, func(device int, sensor string, row []byte) error {
+			c, err := decodeCorrections(row)
+			if err != nil {
+				return err
+			}
+			f.waiting = f.waiting || c.deleted > f.through
+			if c.deleted > done && c.deleted <= f.through {
+				err = f.searchSensor(b, table, device, sensor, c, len(row))
+			}
+			if err != nil {
+				return err
+			}
+			return cpu.Yield(ctx)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *reclaimFinder) searchSensor(b *batch, table catalog.TableID, device int, sensor string, c *corrections, rowBytes int) error {
+	newest := make([]int64, len(c.layers))
+	for layer := range newest {
+		newest[layer] = math.MinInt64
+		if column := b.layout.find(layerColumn(table, sensor, layer)); column != nil {
+			newest[layer] = column.Snapshot().Newest(b.layout.slots[device])
+		}
+	}
+	if newest[0] == math.MinInt64 {
+		return nil
+	}
+	named := command.Reclaimed{Device: b.group.line.device(b.layout.names[device]), Sensor: sensor, Changed: c.changed}
+	unused, err := b.unusedDictionaries(b.group.sensorPrefix(table, b.layout.names[device], sensor), c, newest)
+	for ; err == nil && len(unused) > reclaimItems; unused = unused[reclaimItems:] {
+		named.Dictionaries = unused[:reclaimItems]
+		err = f.add(b, table, named, rowBytes)
+	}
+	named.Dictionaries, named.Whole = unused, c.allDeleted(newest)
+	if err == nil && (named.Whole || len(unused) > 0 || c.dropExpired(b.view.store.expired.Load().of(table))) {
+		err = f.add(b, table, named, rowBytes)
+	}
+	return err
+}
+
+// unusedDictionaries returns the first codes of those that only deleted readings use, but never the
+// newest's. newest holds the time of each layer's newest reading.
+func (b *batch) unusedDictionaries(prefix []byte, c *corrections, newest []int64) (codes []int64, _ error) {
+	var found []dictionary
+	err := b.view.scanChains(prefix, prefixEnd(prefix), func(key, encoded []byte) (bool, error) {
+		var chain rows.Chain
+		if err := chain.Decode(encoded); err != nil || chain.Empty() {
+			return true, err
+		}
+		var d dictionary
+		err := d.decode(key, chain.At(noStamp))
+		found = append(found, dictionary{first: d.first, lastUse: d.lastUse})
+		return true, err
+	})
+	if err != nil || len(found) < 2 {
+		return nil, err
+	}
+	// A further layer may have used any dictionary for any time up to its last use.
+	liveFrom := int64(math.MaxInt64)
+	for layer := 1; layer < len(newest); layer++ {
+		if until := c.dead(layer, noStamp).leading(); until < newest[layer] {
+			liveFrom = min(liveFrom, until+1)
+		}
+	}
+	// Layer 0 has used each only from the last use of the one before.
+	dead, from := c.dead(0, noStamp), int64(earliest)
+	for _, d := range slices.Backward(found[1:]) {
+		if w, covered := dead.covering(from); covered && w.To >= min(d.lastUse, newest[0]) && d.lastUse < liveFrom {
+			codes = append(codes, d.first)
+		}
+		from = d.lastUse
+	}
+	return codes, nil
+}
+
+func (f *reclaimFinder) add(b *batch, table catalog.TableID, named command.Reclaimed, rowBytes int) error {
+	if f.next.Table != table || f.items+len(named.Dictionaries) >= reclaimItems || f.rowBytes >= reclaimRowBytes {
+		if err := f.flush(); err != nil {
+			return err
+		}
+	}
+	f.next.Table, f.next.Before, f.next.Sensors = table, b.view.store.expired.Load().of(table), append(f.next.Sensors, named)
+	f.found, f.items, f.rowBytes = true, f.items+1+len(named.Dictionaries), f.rowBytes+rowBytes
+	return nil
+}
+
+func (f *reclaimFinder) flush() error {
+	if len(f.next.Sensors) == 0 {
+		return nil
+	}
+	encoded := f.next.Encode(nil)
+	f.next.Sensors, f.items, f.rowBytes = f.next.Sensors[:0], 0, 0
+	return f.propose(encoded)
+}

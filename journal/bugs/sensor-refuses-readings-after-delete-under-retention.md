@@ -1,0 +1,13 @@
+# After a DELETE under a retention that was then undone, a sensor refused good readings
+
+**How it showed.** With a retention of two days, all visible readings of a sensor were deleted, and the retention was lifted. A reading of five days ago was
+rejected as `late`, though the sensor's newest was ten days old. A backfill could not place it either.
+
+**Cause.** A tombstone starts just after the reading before it, and applying a write takes that time for the sensor's newest. But the search for that reading
+stopped at the hidden cutoff, and the tombstone then started there.
+
+**Fix.** The search goes back to the freed cutoff. If it finds nothing, the tombstone has no start.
+
+**Test.** `TestADeletionUnderARetentionReachesBackToTheReadingsThatItHides`.
+
+**Cost.** None. A tombstone that an earlier release wrote keeps its start.
