@@ -32,8 +32,10 @@ const (
 // change is the plan of an INSERT, UPDATE or DELETE.
 type change struct {
 	*bind.Change
-	query, revision, key, returning *program
-	kept                            []*program
+	// query is the one to run first, and keeping the one that revision agrees with. They differ only in an UPDATE
+	// or DELETE that has parts to keep, which costs memory, and is of no use unless there is a conflict.
+	query, keeping, revision, key, returning *program
+	kept                                     []*program
 	// lookup finds rows by their keys.
 	lookup   *program
 	literals *bind.Literals
@@ -54,10 +56,13 @@ func newChange(from *catalog.Catalog, bound *bind.Statement, whole *program) *ch
 	}
 	b := bound.Change
 	c := &change{
-		Change: b, query: cmp.Or(optional(b.Query), whole), revision: optional(b.Revision), key: optional(b.Key), returning: optional(b.Returning),
+		Change: b, query: whole, keeping: cmp.Or(optional(b.Query), whole), revision: optional(b.Revision), key: optional(b.Key), returning: optional(b.Returning),
 		kept: plan.Map(b.Kept, newProgram), literals: &bound.Literals, returns: bound.Result != nil,
 		uses:       newDependencies(from, append(slices.Clip(bound.Relations), b.Table.Name)),
 		repeatable: dependsOnlyOnInput(b.Revision) && dependsOnlyOnInput(b.Returning),
+	}
+	if b.Kind == bind.Insert {
+		c.query = c.keeping
 	}
 	if b.Table.Kind != catalog.SeriesTable {
 		c.lookup = newProgram(bind.Lookup(b.Table, fixedKeyParts(b.Table)))
@@ -183,6 +188,8 @@ func (c *change) changeRows(x *execution) error {
 		if starts == maxStarts {
 			return errConflict()
 		}
+		again := *c
+		c, again.query = &again, c.keeping
 		err = c.startAgain(x)
 		if err == nil {
 			changes, err = c.proposeAndWrite(x)
@@ -327,7 +334,7 @@ func (c *change) commit(x *execution, proposed []*rowChange) (changes []*rowChan
 	known := storedRows{}
 	err = x.session.engine.saveRows(x.ctx, nil, func(newest storedRows, moved bool) (mutations []backend.Mutation, err error) {
 		// A statement that names one key acts on whichever row has it.
-		if moved && c.Kind != bind.Insert && c.key == nil {
+		if moved && c.Kind != bind.Insert && c.key == nil || len(newest) > 0 && c.query != c.keeping {
 			return nil, errStartAgain
 		}
 		maps.Copy(known, newest)

@@ -25,7 +25,7 @@ func dependsOnlyOnInput(n plan.Node) bool {
 		return true
 	}
 	traits := plan.NodeTraits(n)
-	only := !traits.Volatile && !traits.NeedsSession
+	only := !traits.Volatile && !traits.NeedsSession && plan.DriftOf(n, true) == plan.Steady
 	plan.Visitor{Node: func(n plan.Node) {
 		switch n := n.(type) {
 		case *plan.Scan:

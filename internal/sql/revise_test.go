@@ -50,6 +50,11 @@ func TestSubqueriesHaveOneResultForRowsThatConflictToo(t *testing.T) {
 		{"UPDATE t SET run = (SELECT gen_random_uuid() WHERE t.id > 0)", runs, "50|50"},
 		{"UPDATE t SET run = gen_random_uuid() WHERE id IN (SELECT id FROM t ORDER BY random() LIMIT 10)", sample, "10"},
 		{"UPDATE t SET run = gen_random_uuid() FROM (SELECT id FROM t ORDER BY random() LIMIT 10) s, (VALUES (1)) one WHERE s.id = t.id", sample, "10"},
+		{"UPDATE t SET run = (SELECT run FROM (SELECT gen_random_uuid() AS run FROM t LIMIT 1) s) WHERE EXISTS (SELECT random())", runs, "1|50"},
+		{"WITH a AS (SELECT gen_random_uuid() AS id), b AS (SELECT id, random() FROM a) UPDATE t SET run = a.id FROM a, b WHERE a.id = b.id", runs, "1|50"},
+		{"UPDATE t SET run = gen_random_uuid() FROM (SELECT id FROM t LIMIT 10) s LEFT JOIN t u USING (id) WHERE s.id = t.id", sample, "10"},
+		{`WITH RECURSIVE n AS (SELECT 1 AS i UNION ALL SELECT i + 1 FROM n WHERE i < 10)
+			UPDATE t SET run = gen_random_uuid() WHERE id IN (SELECT i FROM n WHERE random() < 2)`, sample, "10"},
 		{"DELETE FROM t WHERE id = ANY (ARRAY(SELECT id FROM t ORDER BY random() LIMIT 10))", "SELECT count(*) FROM t", "40"},
 		{"DELETE FROM t USING (SELECT id FROM t ORDER BY random() LIMIT 10) s WHERE s.id = t.id", "SELECT count(*) FROM t", "40"},
 		{`WITH r AS (SELECT gen_random_uuid() AS run) INSERT INTO t SELECT g, run FROM r, generate_series(1, 100) g
@@ -60,7 +65,18 @@ func TestSubqueriesHaveOneResultForRowsThatConflictToo(t *testing.T) {
 		c := sqltest.New(t)
 		s := c.Session(t)
 		s.Must("CREATE TABLE t (id int PRIMARY KEY, run uuid, seen int); INSERT INTO t SELECT generate_series(1, 50)")
-		once(t, c, "UPDATE t SET seen = 1 WHERE id % 5 > 0")
+		// Another writer comes before each of the first three attempts.
+		rivals := 0
+		var overtake func() error
+		overtake = func() error {
+			c.BeforeWrite = nil
+			c.Session(t).Must("UPDATE t SET seen = 1 WHERE id % 5 > 0")
+			if rivals++; rivals < 3 {
+				c.BeforeWrite = overtake
+			}
+			return nil
+		}
+		c.BeforeWrite = overtake
 		s.Must(test.own)
 		if got := s.Must(test.check).String(); got != test.want {
 			t.Errorf("%s\nleft %s, want %s", test.own, got, test.want)

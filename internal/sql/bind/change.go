@@ -48,7 +48,7 @@ type Change struct {
 	// is the query, with those rows in the place of the table's. With DoUpdate, each
 	// input row is a stored row followed by the proposed one, and the output is an UPDATE's.
 	Revision plan.Node
-	// Query, if it is set, runs in the place of the statement's, and gives the same rows.
+	// Query, if it is set, must run in the place of the statement's for Revision or Returning to agree with it.
 	Query plan.Node
 	// Returning is set if Query and Revision leave out RETURNING. Its input is the new rows, each followed by
 	// a number, and it gives that number and the values. So only rows that are stored are returned, all by one run.
@@ -185,10 +185,10 @@ func (b *binder) insert(node *pg.InsertStmt) {
 	if deferred {
 		query, change.Returning = rows, k.keepAll(outer.materialize(returned), plan.Inputs(returned)[0])
 	}
-	change.Query = k.keepWiths(outer.materialize(query))
 	if revision != nil {
 		change.Revision = k.keepAll(outer.materialize(revision), revised)
 	}
+	change.Query = k.share(outer.materialize(query))
 }
 
 // callsSession reports whether the expressions call a function that reads or changes the session.

@@ -22,34 +22,48 @@ func KeptPosition(name string) (position int, ok bool) {
 // might give another if they ran again. A plan.Virtual takes the place of each.
 type keeper struct {
 	change *Change
-	// withs has the names of the statement's own WITH queries by their ids, and parts those of the rest.
-	withs map[int]string
-	parts map[plan.Node]string
+	// definitions has the Fixed Withs that have been met, and withs the names of those that are kept, by
+	// their ids. parts has the names of the rest.
+	definitions map[int]plan.Node
+	withs       map[int]string
+	parts       map[plan.Node]string
 }
 
 func newKeeper(change *Change) *keeper {
-	return &keeper{change: change, withs: map[int]string{}, parts: map[plan.Node]string{}}
+	return &keeper{change: change, definitions: map[int]plan.Node{}, withs: map[int]string{}, parts: map[plan.Node]string{}}
 }
 
 func (k *keeper) add(n plan.Node) string {
-	k.change.Kept = append(k.change.Kept, k.rewrite(n, false))
+	n = k.rewrite(n, false)
+	k.change.Kept = append(k.change.Kept, n)
 	return keptPrefix + strconv.Itoa(len(k.change.Kept)-1)
 }
 
-// keepWiths takes out the WITH queries at the top of a plan, and nothing else.
-func (k *keeper) keepWiths(n plan.Node) plan.Node { return k.rewrite(k.peel(n), false) }
-
-func (k *keeper) peel(n plan.Node) plan.Node {
-	for with, ok := n.(*plan.With); ok; with, ok = n.(*plan.With) {
-		if k.withs[with.ID] == "" {
-			k.withs[with.ID] = k.add(with.Definition)
+// share makes a plan that runs only once use the Withs that other plans have kept.
+func (k *keeper) share(n plan.Node) plan.Node {
+	var r plan.Rewriter
+	r.Node = func(n plan.Node) plan.Node {
+		if with, ok := n.(*plan.With); ok && k.withs[with.ID] != "" {
+			return r.Node(with.Body)
 		}
-		n = with.Body
+		if scan, ok := n.(*plan.WithScan); ok && k.withs[scan.ID] != "" {
+			return &plan.Virtual{Name: k.withs[scan.ID], Columns: scan.Columns}
+		}
+		return r.InNode(n)
+	}
+	r.Expr = func(e plan.Expr) plan.Expr { return r.InExpr(e) }
+	return r.Node(n)
+}
+
+// peel returns a plan without the Fixed Withs at its top.
+func (k *keeper) peel(n plan.Node) plan.Node {
+	for with, ok := n.(*plan.With); ok && with.Fixed; with, ok = n.(*plan.With) {
+		k.definitions[with.ID], n = with.Definition, with.Body
 	}
 	return n
 }
 
-// keepAll takes out the subqueries too, and what the changed rows, which come from target, are joined to.
+// keepAll takes out the Withs, the subqueries, and what the changed rows, which come from target, are joined to.
 func (k *keeper) keepAll(n, target plan.Node) plan.Node {
 	var r plan.Rewriter
 	r.Expr = k.rewriter(true).Expr
@@ -68,7 +82,7 @@ func (k *keeper) keepAll(n, target plan.Node) plan.Node {
 			return &lateral
 		case leadsTo(n, target), join != nil && !join.Lateral && !plan.ExprTraits(join.On).Volatile:
 			return r.InNode(n)
-		case k.qualifies(n):
+		case qualifies(n):
 			return k.keep(n, n)
 		}
 		return k.rewrite(n, true)
@@ -95,14 +109,20 @@ func (k *keeper) rewrite(n plan.Node, subqueries bool) plan.Node {
 func (k *keeper) rewriter(subqueries bool) plan.Rewriter {
 	var r plan.Rewriter
 	r.Node = func(n plan.Node) plan.Node {
-		if scan, ok := n.(*plan.WithScan); ok && k.withs[scan.ID] != "" {
-			return &plan.Virtual{Name: k.withs[scan.ID], Columns: scan.Columns}
+		n = k.peel(n)
+		scan, ok := n.(*plan.WithScan)
+		if !ok || !scan.Fixed {
+			return r.InNode(n)
 		}
-		return r.InNode(n)
+		if k.withs[scan.ID] == "" {
+			k.withs[scan.ID] = k.add(k.definitions[scan.ID])
+		}
+		return &plan.Virtual{Name: k.withs[scan.ID], Columns: scan.Columns}
 	}
 	r.Expr = func(e plan.Expr) plan.Expr {
 		subquery, ok := e.(*plan.Subquery)
-		if !ok || !subqueries || !k.qualifies(subquery.Input) {
+		// An array also has an order.
+		if !ok || !subqueries || !qualifies(subquery.Input) && (subquery.Kind != plan.ArraySubquery || !plan.NodeTraits(subquery.Input).Closed()) {
 			return r.InExpr(e)
 		}
 		needed := subquery.Input
@@ -115,26 +135,8 @@ func (k *keeper) rewriter(subqueries bool) plan.Rewriter {
 	return r
 }
 
-// qualifies reports whether a node can run by itself, and may give other rows each time.
-func (k *keeper) qualifies(n plan.Node) bool {
-	n = k.rewrite(n, false)
-	var defined, used []int
-	live := false
-	plan.Visitor{Node: func(n plan.Node) {
-		switch n := n.(type) {
-		case *plan.With:
-			defined = append(defined, n.ID)
-		case *plan.Recursion:
-			defined = append(defined, n.ID)
-		case *plan.WithScan:
-			used = append(used, n.ID)
-		case *plan.Virtual:
-			_, isKept := KeptPosition(n.Name)
-			live = live || !isKept
-		case *plan.Limit, *plan.DistinctOn, *plan.Window, *plan.Aggregate:
-			live = true
-		}
-	}}.WalkNode(n)
+// qualifies reports whether a node can run by itself, and may give other rows each time. Its Fixed Withs are kept apart.
+func qualifies(n plan.Node) bool {
 	traits := plan.NodeTraits(n)
-	return (live || traits.Volatile) && len(traits.Free) == 0 && !slices.ContainsFunc(used, func(id int) bool { return !slices.Contains(defined, id) })
+	return traits.Closed() && (traits.Volatile || plan.DriftOf(n, false) != plan.Steady)
 }
