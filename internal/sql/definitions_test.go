@@ -6,9 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
-	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/values/sqlstate"
 )
@@ -62,21 +60,21 @@ func TestCommitThatConflictsSavesNoDefinition(t *testing.T) {
 	}
 }
 
-// later is a node whose time is an hour ahead.
-type later struct{ *sqltest.Cluster }
-
-func (l later) Now() int64 { return l.Cluster.Now() + time.Hour.Microseconds() }
-
-// The node dies before each write of the commit in turn.
+// The node dies before each write of the commit in turn, and another then settles what it left.
 func TestCommitThatDiesAtAnyStepLosesNothing(t *testing.T) {
 	for name, migration := range migrations {
 		t.Run(name, func(t *testing.T) {
+			migration += "; INSERT INTO versions VALUES (2, 0)"
+			whole := sqltest.New(t).Session(t)
+			whole.Must(beforeMigration)
+			before, _ := everything(whole)
+			whole.Must(migration)
+			complete, _ := everything(whole)
 			for allowed, err := 0, context.Canceled; err != nil; allowed++ {
 				c := sqltest.New(t)
 				s, reader := c.Session(t), c.Session(t)
 				s.Must(beforeMigration)
-				before, _ := everything(s)
-				s.Must("BEGIN; " + migration + "; INSERT INTO versions VALUES (2, 0)")
+				s.Must("BEGIN; " + migration)
 				var left atomic.Int64
 				left.Store(int64(allowed))
 				c.BeforeWrite = func() error {
@@ -86,19 +84,52 @@ func TestCommitThatDiesAtAnyStepLosesNothing(t *testing.T) {
 					return nil
 				}
 				_, err = s.Run("COMMIT")
-				if after, _ := everything(reader); err != nil && !sqlstate.Is(err, sqlstate.OutcomeUnknown) && after != before {
-					t.Errorf("after %d writes the client was told %v, and the tables are\n%s", allowed, err, after)
+				left.Store(100)
+				for key := range c.Catalog().Pending {
+					if err := c.Engine.Settle(t.Context(), key); err != nil {
+						t.Fatal(err)
+					}
 				}
-				left.Store(2)
-				node := later{c}
-				if err := sql.NewEngine(sql.Config{Reader: node, Writer: node, Schema: node}).AbandonLapsed(t.Context()); err != nil {
-					t.Fatal(err)
-				}
-				if after, most := everything(reader); most != 10 || len(c.Catalog().Pending) > 0 {
+				after, _ := everything(reader)
+				committed, unknown := reader.Must("SELECT max(id) FROM versions").String() == "2", sqlstate.Is(err, sqlstate.OutcomeUnknown)
+				switch {
+				case committed && after == complete && (err == nil || unknown):
+				case !committed && after == before && err != nil:
+				case !committed && unknown && reader.Must("SELECT count(*) FROM old").String() == "10" && (name == "new column" || name == "readings and delete"):
+					// Only these add to a table that exists before their rows are certain.
+				default:
 					t.Errorf("after %d writes the client was told %v, and the tables are\n%s", allowed, err, after)
 				}
 			}
 		})
+	}
+}
+
+func TestCommitThatWasTakenForDeadCannotGoOn(t *testing.T) {
+	for _, rows := range []string{"", "; DELETE FROM versions"} {
+		for skipped, raced := 1, true; raced; skipped++ {
+			c := sqltest.New(t)
+			s := c.Session(t)
+			s.Must(beforeMigration)
+			s.Must("BEGIN; " + migrations["copy and drop"] + rows)
+			var left atomic.Int64
+			left.Store(int64(skipped))
+			c.BeforeWrite = func() (err error) {
+				if left.Add(-1) == -1 {
+					for key := range c.Catalog().Pending {
+						err = c.Engine.Settle(t.Context(), key)
+					}
+				}
+				return err
+			}
+			_, err := s.Run("COMMIT")
+			if raced = left.Load() < 0; err == nil {
+				expect(t, s, "SELECT count(*), to_regclass('old') FROM made", "10|NULL")
+				continue
+			}
+			expectCode(t, err, sqlstate.Conflict)
+			expect(t, s, "SELECT count(*), to_regclass('made'), (SELECT count(*) FROM versions) FROM old", "10|NULL|1")
+		}
 	}
 }
 

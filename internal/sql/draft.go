@@ -149,13 +149,3 @@ func awaitClaims(ctx context.Context, change func() error) error {
 		}
 	}
 }
-
-// AbandonLapsed ends the commits that died between their first step and their last. Any goroutine may call it.
-func (e *Engine) AbandonLapsed(ctx context.Context) error {
-	return e.config.Schema.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
-		for _, key := range c.Lapsed(e.config.Schema.Now()) {
-			c.Abandon(key, true)
-		}
-		return nil
-	})
-}

@@ -17,10 +17,10 @@ import (
 )
 
 const (
-	// A commit is taken to have died after pendingLease, and leasePerWrite more for each row or reading.
-	pendingLease, leasePerWrite = 30 * time.Second, 50 * time.Microsecond
-	// abandonWait is how long the client of a failed commit waits for it to be tidied away.
-	abandonWait = 100 * time.Millisecond
+	// A commit is taken to have died after pendingLease, and leasePerByte more for each byte of its changes.
+	pendingLease, leasePerByte = 10 * time.Second, 500 * time.Nanosecond
+	// settleWait is how long the client of a failed commit waits for it to be tidied away.
+	settleWait = 100 * time.Millisecond
 )
 
 // saver stores a transaction's work. Definitions, rows and readings cannot share one atomic write, so
@@ -31,22 +31,25 @@ const (
 //  2. Its rows are checked and held.
 //  3. Whatever its writes need of the definitions is stored, and then its readings.
 //  4. Its rows are committed, all at once.
-//  5. Its definitions are stored, all at once.
+//  5. Its definitions are stored, all at once. If others can see those rows, this is certain by now:
+//     they come with a verdict, by which any node can take this step.
 //
 // Steps with nothing to do are left out.
 type saver struct {
 	*transaction
 	session *Session
 	config  *Config
-	// draft is the definitions that are not stored yet, and pending the commit's key in the catalog, or 0.
+	// draft is the definitions, and pending the commit's key in the catalog, or 0.
 	draft   catalog.Draft
 	pending uint64
 	// fresh lists the pending tables. Nobody else can see what is written to them.
 	fresh []catalog.TableID
-	// saved names the parts that others can see already. rowsMayBeSaved is set from step 4 on.
-	saved          []string
-	rowsMayBeSaved bool
-	rejections     []backend.Rejection
+	// saved names the parts that others can see already, and inDoubt says that they may see one more.
+	saved   []string
+	inDoubt bool
+	// decided is set once the verdict may have been saved.
+	decided    bool
+	rejections []backend.Rejection
 }
 
 // save stores the transaction's work, and uses it up. It succeeds only if the tables outlast it.
@@ -99,25 +102,20 @@ func (v *saver) begin(ctx context.Context) (err error) {
 			return applyDraft(c, v.draft.Renumbered(v.draft.IssueIDs(c)), v.config.Schema.Now())
 		})
 	}
-	subjects := v.draft.Subjects()
-	if len(subjects) == 0 {
+	if len(v.draft.Subjects()) == 0 {
 		return nil
 	}
 	var ids map[catalog.TableID]catalog.TableID
-	lease := pendingLease + time.Duration(len(v.writes.log)+len(v.writes.readings))*leasePerWrite
-	key, precious := rand.Uint64()|1, v.precious()
+	key, lease := rand.Uint64()|1, pendingLease+time.Duration(v.heldBytes)*leasePerByte
 	err = v.changeCatalog(ctx, func(c *catalog.Catalog) error {
 		now := v.config.Schema.Now()
 		ids = v.draft.IssueIDs(c)
-		numbered, p := v.draft.Renumbered(ids), catalog.Pending{Subjects: subjects, Until: now + lease.Microseconds()}
+		numbered := v.draft.Renumbered(ids)
 		if err := applyDraft(c.Clone(), numbered, now); err != nil {
 			return err
 		}
-		for _, private := range precious {
-			p.Precious = append(p.Precious, ids[private])
-		}
 		v.pending, v.fresh = key, slices.Collect(maps.Values(ids))
-		c.AddPending(key, p, numbered, v.fresh)
+		c.AddPending(key, numbered, now+lease.Microseconds())
 		return nil
 	})
 	if err != nil {
@@ -133,14 +131,6 @@ func (v *saver) destroysRows() bool {
 	return slices.ContainsFunc(v.writes.log, func(m backend.Mutation) bool { return m.Old != nil })
 }
 
-// precious lists the new tables whose contents must outlive a failure of the last step.
-func (v *saver) precious() []catalog.TableID {
-	if !v.destroysRows() {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(v.writes.tables), func(id catalog.TableID) bool { return id < catalog.FirstPrivateID })
-}
-
 // unseen returns the error of a step that nobody can see, whatever its outcome.
 func unseen(err error) error {
 	if !sqlstate.Is(err, sqlstate.OutcomeUnknown) {
@@ -151,46 +141,43 @@ func unseen(err error) error {
 	return failure
 }
 
-// note records the outcome of a write to some tables, and returns the error to report.
-func (v *saver) note(part string, tables []catalog.TableID, err error) error {
-	switch {
-	case !slices.ContainsFunc(tables, func(id catalog.TableID) bool { return !slices.Contains(v.fresh, id) }):
-		return unseen(err)
-	case err == nil:
-		v.saved = append(v.saved, part)
-	}
-	return err
+// visible reports whether others can see one of the tables.
+func (v *saver) visible(tables []catalog.TableID) bool {
+	return slices.ContainsFunc(tables, func(id catalog.TableID) bool { return !slices.Contains(v.fresh, id) })
 }
 
 // saveWrites takes the steps from the second to the fourth.
 func (v *saver) saveWrites(ctx context.Context) error {
-	var needed catalog.Draft
-	var third func() error
+	var needed catalog.Changes
 	if v.pending != 0 {
-		needed, v.draft = v.draft.Split(v.widened(), len(v.writes.readings) > 0, v.config.Schema.Now())
+		needed = v.draft.Needed(v.widened(), len(v.writes.readings) > 0)
 	}
-	if defines := v.pending != 0 && len(needed.Subjects()) > 0; defines || len(v.writes.readings) > 0 {
-		third = func() error {
-			if defines {
-				if err := v.saveNeeded(ctx, needed); err != nil {
-					return err
-				}
+	defines := len(needed.Relations) > 0 || needed.Settings != nil
+	third := func() error {
+		if defines {
+			if err := v.saveNeeded(ctx, needed); err != nil {
+				return err
 			}
-			return v.saveReadings(ctx)
 		}
+		return v.saveReadings(ctx)
 	}
 	if len(v.writes.log) == 0 {
-		if third == nil {
-			return nil
-		}
 		return third()
 	}
-	err := v.session.engine.saveRows(ctx, third, func(newest storedRows, _ bool) ([]backend.Mutation, error) { return v.mutations(ctx, newest) })
-	v.rowsMayBeSaved = err == nil || sqlstate.Is(err, sqlstate.OutcomeUnknown)
-	if v.pending == 0 && err == nil {
-		return nil
+	if !defines && len(v.writes.readings) == 0 {
+		third = nil
 	}
-	return v.note("rows", backend.TablesChangedBy(v.writes.log), err)
+	decides := v.pending != 0 && v.visible(backend.TablesChangedBy(v.writes.log))
+	if decides {
+		m := verdict(v.pending, verdictCommitted)
+		v.writes.setRow(mutationID(&m), m)
+	}
+	err := v.session.engine.saveRows(ctx, third, func(newest storedRows, _ bool) ([]backend.Mutation, error) { return v.mutations(ctx, newest) })
+	v.decided = decides && (err == nil || sqlstate.Is(err, sqlstate.OutcomeUnknown))
+	if v.pending != 0 && !decides && !v.inDoubt {
+		return unseen(err)
+	}
+	return err
 }
 
 // widened lists the tables that get rows with columns which the transaction added.
@@ -206,16 +193,23 @@ func (v *saver) widened() (tables []catalog.TableID) {
 
 var errLapsed = sqlstate.Errorf(sqlstate.Conflict, "the commit took so long that it was taken to have died")
 
-func (v *saver) saveNeeded(ctx context.Context, needed catalog.Draft) error {
+func (v *saver) saveNeeded(ctx context.Context, needed catalog.Changes) error {
 	err := v.config.Schema.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
 		if c.Pending[v.pending] == nil {
 			return errLapsed
 		}
-		return applyDraft(c, needed, v.config.Schema.Now())
+		needed.Apply(c, v.config.Schema.Now())
+		return nil
 	})
+	return v.note("new columns or longer limits", err)
+}
+
+// note records the outcome of a step that others can see, and returns its error.
+func (v *saver) note(part string, err error) error {
 	if err == nil {
-		v.saved = append(v.saved, "new columns or longer limits")
+		v.saved = append(v.saved, part)
 	}
+	v.inDoubt = sqlstate.Is(err, sqlstate.OutcomeUnknown)
 	return err
 }
 
@@ -224,25 +218,30 @@ func (v *saver) saveReadings(ctx context.Context) (err error) {
 		return nil
 	}
 	v.rejections, err = v.config.Writer.WriteReadings(ctx, v.writes.readings)
-	if v.pending == 0 && len(v.writes.log) == 0 {
-		return err
+	if v.pending == 0 || v.visible(backend.TablesOf(nil, v.writes.readings)) {
+		err = v.note("readings", err)
+	} else {
+		err = unseen(err)
 	}
-	if err := v.note("readings", backend.TablesOf(nil, v.writes.readings), err); err != nil {
-		return err
-	}
-	if refused := backend.CountRefused(v.rejections); refused > 0 && (v.pending != 0 || v.destroysRows()) {
+	if refused := backend.CountRefused(v.rejections); err == nil && refused > 0 && (v.pending != 0 || v.destroysRows()) {
 		return sqlstate.Errorf(pgerrcode.OutOfMemory, "%d readings were of new sensors that a node has no memory for, so the commit went no further", refused)
 	}
-	return nil
+	return err
 }
 
 func (v *saver) saveDefinitions(ctx context.Context) error {
+	if v.decided {
+		if err := v.session.engine.endPending(ctx, v.pending, true); err != nil {
+			v.saved = nil
+			return partly("the transaction has committed, and its definitions will take effect once the cluster can store them", err)
+		}
+		return nil
+	}
 	return v.config.Schema.ChangeCatalog(ctx, func(c *catalog.Catalog) error {
-		if c.Pending[v.pending] == nil {
+		if !c.EndPending(v.pending, true, v.config.Schema.Now()) {
 			return errLapsed
 		}
-		delete(c.Pending, v.pending)
-		return applyDraft(c, v.draft, v.config.Schema.Now())
+		return nil
 	})
 }
 
@@ -254,29 +253,21 @@ func (v *saver) fail(ctx context.Context, err error) error {
 	if v.pending == 0 {
 		return err
 	}
-	done := make(chan struct{})
-	schema, key, keeps := v.config.Schema, v.pending, v.rowsMayBeSaved && sqlstate.Is(err, sqlstate.OutcomeUnknown)
+	done, e, key, decided := make(chan struct{}), v.session.engine, v.pending, v.decided
 	go func() {
 		defer close(done)
 		// If this fails, the commit lapses.
-		_ = schema.ChangeCatalog(backend.WithArrival(context.Background(), arrival(time.Now())), func(c *catalog.Catalog) error {
-			if c.Pending[key] == nil {
-				return errLapsed
-			}
-			c.Abandon(key, keeps)
-			return nil
-		})
+		if own := backend.WithArrival(context.Background(), arrival(time.Now())); decided {
+			_ = e.Settle(own, key)
+		} else {
+			_ = e.endPending(own, key, false)
+		}
 	}()
 	v.session.Pause()
 	select {
 	case <-done:
 	case <-ctx.Done():
-	case <-time.After(abandonWait):
-	}
-	if keeps && len(v.fresh) > 0 && v.destroysRows() {
-		told := *sqlstate.From(err)
-		told.Hint = "If its definitions were not saved, what it wrote to its new tables is kept in tables whose names start with unfinished_."
-		return &told
+	case <-time.After(settleWait):
 	}
 	return err
 }

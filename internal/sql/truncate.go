@@ -3,7 +3,6 @@ package sql
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -17,7 +16,6 @@ import (
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
-	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
@@ -165,10 +163,9 @@ func (v *saver) deleteEmptied(ctx context.Context) error {
 }
 
 // truncationMark is a row that each truncation of a table writes. Of two that commit at once, neither
-// finds the other's new rows, so they must meet here. It lies among the sequences, which no query reads.
+// finds the other's new rows, so they must meet here.
 func truncationMark(table catalog.TableID) backend.Mutation {
-	key := binary.BigEndian.AppendUint32([]byte("truncated"), uint32(table))
-	return backend.Mutation{Table: catalog.SequenceTable, Device: keys.Global, RowKey: string(key), New: []types.Value{types.NewInt(0)}}
+	return ownRow("truncate", uint64(table), 0)
 }
 
 // addTruncationMarks makes sure that the tables' marks exist, and are visible.

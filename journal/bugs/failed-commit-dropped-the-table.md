@@ -5,14 +5,15 @@ Moving rows into a table of readings had the same fault: the `DELETE` was saved 
 
 **Cause.** `COMMIT` stored the catalog, then the rows, then the readings, each for good.
 
-**Fix.** The commit first becomes *pending* in the catalog: its new tables get ids but no names, and the names that it will change are claimed. Its rows are then held as intents,
-its readings and any new columns are stored, the rows are decided, and all other definitions take effect at once. If that last step fails after rows were deleted or changed,
-the new tables are kept under other names. The meta range's leader ends commits that died. Rejected readings are sent again if a later step may have removed their rows.
+**Fix.** The commit first becomes *pending* in the catalog: its definitions are written down, its new tables get ids but no names, and the names that it will change are claimed. Its rows are then held as intents,
+its readings and any new columns are stored, the rows are decided, and all other definitions take effect at once. The rows include a verdict, so the meta range's leader can finish a commit that died,
+or fence it by inserting the opposite. Rejected readings are sent again if a later step may have removed their rows.
 
-**Tests.** `TestCommitThatConflictsSavesNoDefinition`, `TestCommitThatDiesAtAnyStepLosesNothing`, `TestReplacedTableIsNeverSeenEmpty`, `TestNoDefinitionComesBetweenACommitsSteps`, `TestMigrationsOnRealNodes`.
+**Tests.** `TestCommitThatConflictsSavesNoDefinition`, `TestCommitThatDiesAtAnyStepLosesNothing`, `TestCommitThatWasTakenForDeadCannotGoOn`, `TestReplacedTableIsNeverSeenEmpty`,
+`TestNoDefinitionComesBetweenACommitsSteps`, `TestMigrationsOnRealNodes`, `TestTheMetaRangesLeaderFinishesACommitThatDied`.
 
-**What was set aside.** "Additions, rows, drops" has no place for a table that is dropped and made again, and leaves new tables behind after each conflict. Refusing the mix breaks migrations.
-Letting the leader finish a commit that died would make it atomic, but readers would meanwhile meet rows that are wider than their table (all reasoned).
+**What failed on the way.** "Additions, rows, drops" has no place for a table that is dropped and made again, and leaves new tables behind after each conflict (reasoned). We first kept a dead commit's new tables
+under other names. That lost nothing, but left a migration's version row without its tables. New columns must still come before the rows, or readers would meet rows that are wider than their table.
 
-**Cost.** Two changes of the catalog where there was one. Rows beside readings always take intents. A node's death can block definitions of the same names for 30 s, and leave
-a transaction's rows without its definitions, which its client is told as `40003` or sees as a broken connection.
+**Cost.** Two changes of the catalog where there was one, and a small row that stays. Rows beside definitions or readings take intents. After a node's death, the
+definitions can lag the rows, and their names stay claimed, for 10 to 15 s.

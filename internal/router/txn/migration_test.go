@@ -4,13 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/sql"
+	"shoal/internal/sql/sqltest"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 )
@@ -97,28 +101,38 @@ func expectOneLoad(ctx context.Context, conn *pgx.Conn) error {
 	return fmt.Errorf("the table has %d rows", rows)
 }
 
-func TestTheMetaRangesLeaderEndsACommitThatDied(t *testing.T) {
+// dying is a node that can change the catalog only once.
+type dying struct {
+	backend.Schema
+	changes atomic.Int64
+}
+
+func (d *dying) ChangeCatalog(ctx context.Context, edit func(*catalog.Catalog) error) error {
+	if d.changes.Add(1) > 1 {
+		return sqlstate.Errorf(sqlstate.Unavailable, "the node has died")
+	}
+	return d.Schema.ChangeCatalog(ctx, edit)
+}
+
+func TestTheMetaRangesLeaderFinishesACommitThatDied(t *testing.T) {
 	c := nodetest.Start(t, 1)
-	conn := c.Connect(0)
-	run(t, conn, "CREATE TABLE made (id int); INSERT INTO made VALUES (7)")
-	var kept string
-	// This leaves what a commit does that dies before its last step.
-	err := c.Node(0).Meta().ChangeCatalog(t.Context(), func(edited *catalog.Catalog) error {
-		whole := edited.Clone()
-		delete(edited.Tables, "made")
-		draft, ids := catalog.Draft{Base: edited.Clone(), Edited: whole}, []catalog.TableID{whole.Tables["made"].ID}
-		edited.AddPending(1, catalog.Pending{Subjects: draft.Subjects(), Precious: ids}, draft, ids)
-		kept = fmt.Sprintf("unfinished_%d_made", ids[0])
-		return nil
-	})
+	conn, n := c.Connect(0), c.Node(0)
+	run(t, conn, "CREATE TABLE old (id int); INSERT INTO old VALUES (7)")
+	engine := sql.NewEngine(sql.Config{Reader: n.Router(), Writer: n.Router(), Schema: &dying{Schema: n.Meta()}})
+	s, err := engine.NewSession(conn.Config().User, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
+	defer s.Close()
+	err = s.Run(t.Context(), "CREATE TABLE made (id serial, n numeric(4, 1) DEFAULT 2); INSERT INTO made TABLE old; CREATE VIEW v AS TABLE made; DELETE FROM old", &sqltest.Sink{})
+	if !sqlstate.Is(err, sqlstate.OutcomeUnknown) {
+		t.Fatalf("the commit gave %v", err)
+	}
 	c.Eventually(func(ctx context.Context) error {
-		_, err := conn.Exec(ctx, "CREATE TABLE made (id int)")
+		_, err := conn.Exec(ctx, "TABLE v")
 		return err
 	})
-	if rows := count(t, conn, kept+" WHERE id = 7"); rows != 1 {
-		t.Errorf("%s has %d rows", kept, rows)
+	if moved, left := count(t, conn, "v WHERE id = 7 AND n = 2"), count(t, conn, "old"); moved != 1 || left != 0 {
+		t.Errorf("%d rows were moved, and %d are left", moved, left)
 	}
 }

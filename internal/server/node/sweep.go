@@ -30,7 +30,7 @@ func (n *Node) sweep(ctx context.Context) {
 		status, err := n.host.Status(ctx)
 		if err == nil && len(status.Ranges) > 0 {
 			err = errors.Join(n.checkLeaderless(ctx, status.Ranges), n.expire(ctx, expiry, status.Ranges),
-				deleted.run(ctx, status.Ranges), n.abandonLapsed(ctx), n.dropTables(ctx, status.Ranges, droppedAt))
+				deleted.run(ctx, status.Ranges), n.settleLapsed(ctx), n.dropTables(ctx, status.Ranges, droppedAt))
 		}
 		if err == nil && time.Since(finishedAt) > abandonedInterval {
 			finishedAt, err = time.Now(), n.finishAbandoned(ctx, status.Ranges)
@@ -55,12 +55,14 @@ func (n *Node) finishAbandoned(ctx context.Context, ranges []replica.RangeStatus
 	return err
 }
 
-// abandonLapsed has the meta range's leader end the commits that died before they stored their definitions.
-func (n *Node) abandonLapsed(ctx context.Context) error {
-	if len(n.meta.Catalog().Lapsed(n.meta.Now())) == 0 || !n.leads(topology.MetaRange) {
-		return nil
+// settleLapsed has the meta range's leader end the commits that died before they stored their definitions.
+func (n *Node) settleLapsed(ctx context.Context) (err error) {
+	if n.leads(topology.MetaRange) {
+		for _, key := range n.meta.Catalog().Lapsed(n.meta.Now()) {
+			err = errors.Join(err, n.engine.Settle(ctx, key))
+		}
 	}
-	return n.engine.AbandonLapsed(ctx)
+	return err
 }
 
 // checkLeaderless shows the host what the directory says of its replicas that have no leader.

@@ -232,18 +232,17 @@ func cloneEntries[T any](entries map[string]*T) map[string]*T {
 
 // TableByID returns the table with the given id, or nil if it has been dropped. It may be a pending one.
 func (c *Catalog) TableByID(id TableID) *Table {
-	if table := c.pendingTable(id); table != nil {
+	if table := c.byID[id]; table != nil {
 		return table
 	}
-	if c.byID != nil {
-		return c.byID[id]
-	}
-	for _, table := range c.Tables {
-		if table.ID == id {
-			return table
+	if c.byID == nil {
+		for _, table := range c.Tables {
+			if table.ID == id {
+				return table
+			}
 		}
 	}
-	return nil
+	return c.pendingTable(id)
 }
 
 // DefaultSettings returns the settings of a new cluster.

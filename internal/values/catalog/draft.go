@@ -65,25 +65,26 @@ func (d Draft) changesSettings() bool { return !reflect.DeepEqual(d.Base.Setting
 // Subject is something that a definition changes or relies on, in the words of a message.
 type Subject string
 
-const settingsSubject Subject = "the cluster's settings"
+// All the users are one subject, since one of them must stay an admin.
+const settingsSubject, usersSubject Subject = "the cluster's settings", "the users"
 
 func relationSubject(name string) Subject { return Subject(fmt.Sprintf("relation %q", name)) }
 
-func userSubject(name string) Subject { return Subject(fmt.Sprintf("role %q", name)) }
-
-// Subjects lists what the draft changes, and what its views read. It is empty if the draft changes nothing.
+// Subjects lists what the draft changes, and what its views and sequences rely on. Two drafts that share
+// none cannot clash. It is empty if the draft changes nothing.
 func (d Draft) Subjects() (subjects []Subject) {
 	names := d.relations()
 	for _, name := range slices.Clip(names) {
 		if view := d.Edited.Views[name]; view != nil {
 			names = append(names, namesOf(view.Uses)...)
 		}
+		names = append(names, d.Edited.Tables[name].sequences()...)
 	}
 	for _, name := range distinct(names) {
 		subjects = append(subjects, relationSubject(name))
 	}
-	for _, name := range d.users() {
-		subjects = append(subjects, userSubject(name))
+	if len(d.users()) > 0 {
+		subjects = append(subjects, usersSubject)
 	}
 	if d.changesSettings() {
 		subjects = append(subjects, settingsSubject)
@@ -94,57 +95,45 @@ func (d Draft) Subjects() (subjects []Subject) {
 // ApplyTo makes the draft's changes in c, an editable catalog that descends from Base. If others'
 // changes since then do not go with them, it returns what they clash over, and c must be discarded.
 func (d Draft) ApplyTo(c *Catalog, now int64) (clash Subject) {
-	relations, before := d.relations(), c.Clone()
+	changes, before := d.Changes(), c.Clone()
+	relations := slices.Sorted(maps.Keys(changes.Relations))
 	for _, name := range relations {
 		if !reflect.DeepEqual(d.Base.relation(name), c.relation(name)) {
 			return relationSubject(name)
 		}
-		d.applyRelation(c, name, now)
 	}
-	for _, name := range d.users() {
+	for name := range changes.Users {
 		if !reflect.DeepEqual(d.Base.Users[name], c.Users[name]) {
-			return userSubject(name)
+			return usersSubject
 		}
-		setEntry(c.Users, name, d.Edited.Users[name])
 	}
-	if users := d.users(); len(users) > 0 && before.HasAdmin() && !c.HasAdmin() {
-		return userSubject(users[0])
+	if changes.Settings != nil && !reflect.DeepEqual(d.Base.Settings, c.Settings) {
+		return settingsSubject
 	}
-	if d.changesSettings() {
-		if !reflect.DeepEqual(d.Base.Settings, c.Settings) {
-			return settingsSubject
-		}
-		c.Settings = d.Edited.Settings
+	changes.Apply(c, now)
+	if before.HasAdmin() && !c.HasAdmin() {
+		return usersSubject
 	}
-	c.Events = d.Edited.Events
 	return d.brokenLink(before, c, relations)
 }
 
-func setEntry[T any](entries map[string]*T, name string, entry *T) {
-	if entry == nil {
-		delete(entries, name)
-	} else {
-		entries[name] = new(*entry)
-	}
-}
-
-func (d Draft) applyRelation(c *Catalog, name string, now int64) {
-	old, table := c.Tables[name], d.Edited.Tables[name]
-	stays := old != nil && table != nil && old.ID == table.ID
-	if old != nil && !stays {
-		delete(c.Retentions, old.ID)
-	}
-	if table != nil {
-		// The freed cutoff of a table that stays may have risen since the draft began.
-		switch own, stored := d.Edited.Retention(table.ID), c.Retention(table.ID); {
-		case !stays && stored.Freed == NoCutoff:
-			c.SetRetention(table.ID, own)
-		case own.Period != stored.Period:
-			c.SetRetention(table.ID, stored.WithPeriod(own.Period, now))
+// Changes returns what the draft does.
+func (d Draft) Changes() Changes {
+	changes := Changes{Relations: map[string]Definition{}, Users: map[string]*User{}, Events: d.Edited.Events}
+	for _, name := range d.relations() {
+		next := Definition{Table: d.Edited.Tables[name], View: d.Edited.Views[name]}
+		if next.Table != nil {
+			next.Retention = d.Edited.Retention(next.Table.ID)
 		}
+		changes.Relations[name] = next
 	}
-	setEntry(c.Tables, name, table)
-	setEntry(c.Views, name, d.Edited.Views[name])
+	for _, name := range d.users() {
+		changes.Users[name] = d.Edited.Users[name]
+	}
+	if d.changesSettings() {
+		changes.Settings = new(d.Edited.Settings)
+	}
+	return changes
 }
 
 // brokenLink finds a view or a sequence of one side that the other side's changes have spoiled.
@@ -245,26 +234,18 @@ func (c *Catalog) eachID(visit func(*TableID)) {
 	}
 }
 
-// Split parts off what a transaction's writes cannot be stored without: the new columns of the
-// tables in widened and, if it has readings, whatever lets more of those in. That destroys
-// nothing. Applying first and then rest is applying the draft.
-func (d Draft) Split(widened []TableID, hasReadings bool, now int64) (first, rest Draft) {
-	between := d.Base.Clone()
-	between.Events = nil
-	for _, name := range d.relations() {
-		old, table := between.Tables[name], d.Edited.Tables[name]
-		if old == nil || table == nil || old.ID != table.ID {
-			continue
-		}
-		if slices.Contains(widened, table.ID) {
-			old.Columns = table.Columns
-		}
-		if r, period := between.Retention(table.ID), d.Edited.Retention(table.ID).Period; hasReadings && Shorter(r.Period, period) {
-			between.SetRetention(table.ID, r.WithPeriod(period, now))
-		}
+// Needed returns the part of the draft that a transaction's writes cannot be stored without: the new
+// columns of the tables in widened and, if it has readings, whatever lets more of those in. That destroys nothing.
+func (d Draft) Needed(widened []TableID, hasReadings bool) (needed Changes) {
+	needed.Relations = d.Changes().Relations
+	maps.DeleteFunc(needed.Relations, func(name string, next Definition) bool {
+		old := d.Base.Tables[name]
+		stays := old != nil && next.Table != nil && old.ID == next.Table.ID
+		return !stays || !slices.Contains(widened, old.ID) && (!hasReadings || !Shorter(d.Base.Retention(old.ID).Period, next.Retention.Period))
+	})
+	if furthest := d.Edited.Settings.MaxFuture; hasReadings && furthest > d.Base.Settings.MaxFuture {
+		needed.Settings = new(d.Base.Settings)
+		needed.Settings.MaxFuture = furthest
 	}
-	if hasReadings {
-		between.Settings.MaxFuture = max(between.Settings.MaxFuture, d.Edited.Settings.MaxFuture)
-	}
-	return Draft{d.Base, between}, Draft{between, d.Edited}
+	return needed
 }

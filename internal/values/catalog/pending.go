@@ -1,42 +1,114 @@
 package catalog
 
-import (
-	"fmt"
-	"slices"
-	"strings"
-)
+import "slices"
+
+// Changes is what some definitions do, in a form that can be stored. It never changes.
+type Changes struct {
+	// Relations and Users have the names that change. A zero value drops one.
+	Relations map[string]Definition
+	Users     map[string]*User `json:",omitempty"`
+	Settings  *Settings        `json:",omitempty"`
+	Events    []Event          `json:",omitempty"`
+}
+
+// Definition is a table with its retention, or a view.
+type Definition struct {
+	Table     *Table    `json:",omitempty"`
+	Retention Retention `json:",omitzero"`
+	View      *View     `json:",omitempty"`
+}
+
+// Apply makes the changes in an editable catalog, whatever it has under their names.
+func (ch Changes) Apply(c *Catalog, now int64) {
+	for name, next := range ch.Relations {
+		old := c.Tables[name]
+		stays := old != nil && next.Table != nil && old.ID == next.Table.ID
+		if old != nil && !stays {
+			delete(c.Retentions, old.ID)
+		}
+		if next.Table != nil {
+			// The freed cutoff of a table that exists may have risen meanwhile.
+			switch stored := c.Retention(next.Table.ID); {
+			case !stays && stored.Freed == NoCutoff:
+				c.SetRetention(next.Table.ID, next.Retention)
+			case next.Retention.Period != stored.Period:
+				c.SetRetention(next.Table.ID, stored.WithPeriod(next.Retention.Period, now))
+			}
+		}
+		setEntry(c.Tables, name, next.Table)
+		setEntry(c.Views, name, next.View)
+	}
+	for name, user := range ch.Users {
+		setEntry(c.Users, name, user)
+	}
+	if ch.Settings != nil {
+		c.Settings = *ch.Settings
+	}
+	c.Events = slices.Concat(c.Events, ch.Events)
+}
+
+func setEntry[T any](entries map[string]*T, name string, entry *T) {
+	if entry == nil {
+		delete(entries, name)
+	} else {
+		entries[name] = new(*entry)
+	}
+}
 
 // Pending is a commit that is storing its rows and readings, and will then store its
-// definitions. It never changes.
+// definitions. Its new tables take writes, but no statement can name them yet. It never changes.
 type Pending struct {
-	// Subjects are what no other definition may touch meanwhile.
+	Changes Changes
+	// Subjects are what no other definition may touch meanwhile, so the changes cannot come to clash.
 	Subjects []Subject
-	// Tables are the new ones. They take writes, but no statement can name them yet.
-	Tables []*Table `json:",omitempty"`
-	// Precious lists those of them that may come to hold the only copy of rows which the commit deletes or changes.
-	Precious []TableID `json:",omitempty"`
 	// Until is when the commit is taken to have died, in Unix microseconds.
 	Until int64
 }
 
-// AddPending records a commit under a key, with the tables of its draft that have the given ids.
-func (c *Catalog) AddPending(key uint64, p Pending, d Draft, ids []TableID) {
-	for _, name := range d.relations() {
-		if table := d.Edited.Tables[name]; table != nil && slices.Contains(ids, table.ID) {
-			p.Tables = append(p.Tables, table)
-			c.SetRetention(table.ID, d.Edited.Retention(table.ID))
-		}
+// AddPending records a commit under a key.
+func (c *Catalog) AddPending(key uint64, d Draft, until int64) {
+	p := &Pending{Changes: d.Changes(), Subjects: d.Subjects(), Until: until}
+	for _, next := range c.newTables(p) {
+		c.SetRetention(next.Table.ID, next.Retention)
 	}
 	if c.Pending == nil {
 		c.Pending = map[uint64]*Pending{}
 	}
-	c.Pending[key] = &p
+	c.Pending[key] = p
+}
+
+func (c *Catalog) newTables(p *Pending) (tables []Definition) {
+	for name, next := range p.Changes.Relations {
+		if old := c.Tables[name]; next.Table != nil && (old == nil || old.ID != next.Table.ID) {
+			tables = append(tables, next)
+		}
+	}
+	return tables
+}
+
+// EndPending stores a pending commit's definitions, or drops its new tables. It reports whether there was such a commit.
+func (c *Catalog) EndPending(key uint64, commits bool, now int64) bool {
+	p := c.Pending[key]
+	if p == nil {
+		return false
+	}
+	delete(c.Pending, key)
+	if commits {
+		p.Changes.Apply(c, now)
+		return true
+	}
+	for _, next := range c.newTables(p) {
+		delete(c.Retentions, next.Table.ID)
+	}
+	return true
 }
 
 func (c *Catalog) pendingTable(id TableID) *Table {
 	for _, p := range c.Pending {
-		if i := slices.IndexFunc(p.Tables, func(table *Table) bool { return table.ID == id }); i >= 0 {
-			return p.Tables[i]
+		for _, next := range p.Changes.Relations {
+			if next.Table != nil && next.Table.ID == id {
+				return next.Table
+			}
 		}
 	}
 	return nil
@@ -50,44 +122,6 @@ func (c *Catalog) Claimed(subjects []Subject) Subject {
 		}
 	}
 	return ""
-}
-
-// Abandon ends a pending commit without its definitions. Its new tables are dropped, except that the
-// precious ones get names of their own if its rows may have been saved. It returns those names.
-func (c *Catalog) Abandon(key uint64, rowsMayBeSaved bool) (kept []string) {
-	p := c.Pending[key]
-	if p == nil {
-		return nil
-	}
-	delete(c.Pending, key)
-	for _, table := range p.Tables {
-		delete(c.Retentions, table.ID)
-		if rowsMayBeSaved && slices.Contains(p.Precious, table.ID) {
-			kept = append(kept, c.keepUnfinished(*table))
-		}
-	}
-	return kept
-}
-
-// keepUnfinished adds a table under a free name, with no tie to any other.
-func (c *Catalog) keepUnfinished(table Table) string {
-	meant, taken := table.Name, func(name string) bool { _, exists := c.relation(name).columns(); return exists }
-	for number := table.ID; table.Name == meant || taken(table.Name) || taken(RejectedPrefix+table.Name); number++ {
-		name := fmt.Sprintf("unfinished_%d_%s", number, meant)
-		table.Name = strings.ToValidUTF8(name[:min(len(name), MaxNameBytes-len(RejectedPrefix))], "")
-	}
-	table.Columns, table.Rejected, table.Text = slices.Clone(table.Columns), 0, 0
-	for i := range table.Columns {
-		if column := &table.Columns[i]; column.Sequence != nil {
-			column.Sequence, column.Default = nil, ""
-		}
-	}
-	c.Tables[table.Name] = &table
-	if table.Kind == SeriesTable {
-		c.AddRejected(&table, c.NewID())
-	}
-	c.Note("unfinished", "a commit did not store its definitions, and what it wrote to %s is in %s", meant, table.Name)
-	return table.Name
 }
 
 // Lapsed lists the pending commits that are taken to have died.
