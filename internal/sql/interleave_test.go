@@ -301,21 +301,26 @@ func (x *interleaving) advance(s *modelSession) {
 	}
 }
 
+// interleave runs a seed. The first of the sessions that connect gives is the one that checks.
+func interleave(t *testing.T, seed, steps int, c *sqltest.Cluster, connect func() *sqltest.Session) {
+	x := &interleaving{t: t, random: rand.New(rand.NewPCG(uint64(seed), 0)), cluster: c, spare: connect()}
+	x.model = &serialModel{tables: map[string]map[int]modelRow{}, written: map[string]int{}, made: map[string]int{}}
+	for _, name := range slices.Sorted(maps.Keys(modelTables)) {
+		x.spare.Must(modelTables[name].create)
+		x.model.tables[name] = map[int]modelRow{}
+	}
+	sessions := []*modelSession{{Session: connect()}, {Session: connect()}, {Session: connect()}}
+	for range steps {
+		x.advance(sessions[x.random.IntN(len(sessions))])
+	}
+}
+
 func TestInterleavedSessionsMatchASerialModel(t *testing.T) {
 	for seed := range *interleavings {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			c := sqltest.New(t)
-			x := &interleaving{t: t, random: rand.New(rand.NewPCG(uint64(seed), 0)), cluster: c, spare: c.Session(t)}
-			x.model = &serialModel{tables: map[string]map[int]modelRow{}, written: map[string]int{}, made: map[string]int{}}
-			for _, name := range slices.Sorted(maps.Keys(modelTables)) {
-				x.spare.Must(modelTables[name].create)
-				x.model.tables[name] = map[int]modelRow{}
-			}
-			sessions := []*modelSession{{Session: c.Session(t)}, {Session: c.Session(t)}, {Session: c.Session(t)}}
-			for range 300 {
-				x.advance(sessions[x.random.IntN(len(sessions))])
-			}
+			interleave(t, seed, 300, c, func() *sqltest.Session { return c.Session(t) })
 		})
 	}
 }

@@ -19,7 +19,7 @@ import (
 const (
 	// A commit is taken to have died after pendingLease, and leasePerByte more for each byte of its changes.
 	pendingLease, leasePerByte = 10 * time.Second, 500 * time.Nanosecond
-	// settleWait is how long the client of a failed commit waits for it to be tidied away.
+	// settleWait is how long a commit that a fault has ended waits to be tidied away. Its refusal must not be late.
 	settleWait = 100 * time.Millisecond
 )
 
@@ -264,10 +264,14 @@ func (v *saver) fail(ctx context.Context, err error) error {
 		}
 	}()
 	v.session.Pause()
+	var limit <-chan time.Time
+	if !sqlstate.Is(err, sqlstate.Conflict) {
+		limit = time.After(settleWait)
+	}
 	select {
 	case <-done:
 	case <-ctx.Done():
-	case <-time.After(settleWait):
+	case <-limit:
 	}
 	return err
 }
