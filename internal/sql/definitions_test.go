@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"shoal/internal/contract/backend"
+	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/values/sqlstate"
 )
@@ -130,6 +132,51 @@ func TestCommitThatWasTakenForDeadCannotGoOn(t *testing.T) {
 			expectCode(t, err, sqlstate.Conflict)
 			expect(t, s, "SELECT count(*), to_regclass('made'), (SELECT count(*) FROM versions) FROM old", "10|NULL|1")
 		}
+	}
+}
+
+func TestReadingsFollowTheRowsUnlessTheyMayReplaceThem(t *testing.T) {
+	const reading = "INSERT INTO series VALUES ('p', 'l', 'd', 's', now(), 1); "
+	for text, first := range map[string]bool{
+		reading + "INSERT INTO old VALUES (11); UPDATE versions SET n = 1, id = 2":                        false,
+		reading + "DELETE FROM old; UPDATE versions SET n = 1":                                            true,
+		"INSERT INTO series SELECT 'p', 'l', 'd', 's', now(), n FROM versions; UPDATE versions SET n = 1": true,
+	} {
+		c := sqltest.New(t)
+		s, reader := c.Session(t), c.Session(t)
+		s.Must(beforeMigration)
+		var between string
+		c.BeforeWrite = func() error {
+			between = reader.Must("SELECT count(*), (SELECT n FROM versions) FROM series").String()
+			return nil
+		}
+		s.Must(text)
+		if want := map[bool]string{true: "1|0", false: "0|1"}[first]; between != want {
+			t.Errorf("before the last write of %s, a reader saw %s", text, between)
+		}
+	}
+}
+
+// starved is a node that has no memory for any sensor.
+type starved struct{ *sqltest.Cluster }
+
+func (starved) WriteReadings(_ context.Context, readings []backend.Reading) (refused []backend.Rejection, _ error) {
+	for _, r := range readings {
+		refused = append(refused, backend.Rejection{Line: r.Line, Reason: backend.RejectedNoRoom})
+	}
+	return refused, nil
+}
+
+func TestReadingsThatAreKeptNowhereStopTheirCommit(t *testing.T) {
+	for _, name := range []string{"readings and delete", "reload readings"} {
+		c := sqltest.New(t)
+		c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: starved{c}, Schema: c})
+		s := c.Session(t)
+		s.Must(beforeMigration)
+		if _, err := s.Run(migrations[name]); err == nil {
+			t.Errorf("%s succeeded", name)
+		}
+		expect(t, s, "SELECT count(*) FROM old", "10")
 	}
 }
 

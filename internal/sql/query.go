@@ -91,7 +91,10 @@ func (x *execution) queryEnv(p *program) *exec.Env {
 		env.Virtual = x.virtualRows
 	}
 	t := &x.session.transaction
-	t.rigid = t.rigid || len(p.tables) > 0
+	if len(p.tables) > 0 {
+		t.rigid = true
+		t.copiesReadings = t.copiesReadings || x.change != nil && x.change.Table.Kind == catalog.SeriesTable
+	}
 	for _, table := range p.tables {
 		changes, touched := x.ownChanges(table)
 		if !touched {

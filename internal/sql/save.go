@@ -34,7 +34,7 @@ const (
 //  5. Its definitions are stored, all at once. If others can see those rows, this is certain by now:
 //     they come with a verdict, by which any node can take this step.
 //
-// Steps with nothing to do are left out.
+// Steps with nothing to do are left out. Readings that replace nothing follow the rows instead.
 type saver struct {
 	*transaction
 	session *Session
@@ -126,9 +126,9 @@ func (v *saver) begin(ctx context.Context) (err error) {
 	return nil
 }
 
-// destroysRows reports whether the transaction deletes or changes a stored row.
-func (v *saver) destroysRows() bool {
-	return slices.ContainsFunc(v.writes.log, func(m backend.Mutation) bool { return m.Old != nil })
+// deletesRows reports whether the transaction deletes a stored row.
+func (v *saver) deletesRows() bool {
+	return slices.ContainsFunc(v.writes.log, func(m backend.Mutation) bool { return m.Old != nil && m.New == nil && !m.Moves })
 }
 
 // unseen returns the error of a step that nobody can see, whatever its outcome.
@@ -159,25 +159,47 @@ func (v *saver) saveWrites(ctx context.Context) error {
 				return err
 			}
 		}
-		return v.saveReadings(ctx)
+		err := v.saveReadings(ctx)
+		if refused := backend.CountRefused(v.rejections); err == nil && refused > 0 && (v.pending != 0 || len(v.writes.log) > 0) {
+			return sqlstate.Errorf(pgerrcode.OutOfMemory, "%d readings were of new sensors that a node has no memory for, so the commit went no further", refused)
+		}
+		return err
 	}
 	if len(v.writes.log) == 0 {
 		return third()
 	}
 	if !defines && len(v.writes.readings) == 0 {
 		third = nil
+	} else if v.pending == 0 && !v.copiesReadings && !v.deletesRows() {
+		return v.saveRowsFirst(ctx)
 	}
 	decides := v.pending != 0 && v.visible(backend.TablesChangedBy(v.writes.log))
 	if decides {
 		m := verdict(v.pending, verdictCommitted)
 		v.writes.setRow(mutationID(&m), m)
 	}
-	err := v.session.engine.saveRows(ctx, third, func(newest storedRows, _ bool) ([]backend.Mutation, error) { return v.mutations(ctx, newest) })
+	err := v.saveRows(ctx, third)
 	v.decided = decides && (err == nil || sqlstate.Is(err, sqlstate.OutcomeUnknown))
 	if v.pending != 0 && !decides && !v.inDoubt {
 		return unseen(err)
 	}
 	return err
+}
+
+func (v *saver) saveRows(ctx context.Context, step func() error) error {
+	return v.session.engine.saveRows(ctx, step, func(newest storedRows, _ bool) ([]backend.Mutation, error) { return v.mutations(ctx, newest) })
+}
+
+// saveRowsFirst lets whoever sees a reading find the rows that came with it.
+func (v *saver) saveRowsFirst(ctx context.Context) error {
+	// Each step checks its own tables, but must not start if a later one is bound to fail.
+	if err := backend.CheckTables(v.session.newestCatalog(), v.writes.tables...); err != nil {
+		return err
+	}
+	if err := v.note("rows", v.saveRows(ctx, nil)); err != nil {
+		return err
+	}
+	return v.saveReadings(ctx)
 }
 
 // widened lists the tables that get rows with columns which the transaction added.
@@ -222,9 +244,6 @@ func (v *saver) saveReadings(ctx context.Context) (err error) {
 		err = v.note("readings", err)
 	} else {
 		err = unseen(err)
-	}
-	if refused := backend.CountRefused(v.rejections); err == nil && refused > 0 && (v.pending != 0 || v.destroysRows()) {
-		return sqlstate.Errorf(pgerrcode.OutOfMemory, "%d readings were of new sensors that a node has no memory for, so the commit went no further", refused)
 	}
 	return err
 }

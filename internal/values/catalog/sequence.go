@@ -1,6 +1,7 @@
 package catalog
 
-// SequenceTable holds the counter of each sequence, as a row under keys.Global. No catalog issues its id.
+// SequenceTable holds the counter of each sequence, as a row under keys.Global, and the few rows by which
+// commits agree. No catalog issues its id.
 const SequenceTable TableID = 1 << 28
 
 // Sequence numbers the rows of the column that owns it. It is immutable.
