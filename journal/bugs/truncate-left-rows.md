@@ -11,5 +11,7 @@ none was written after the `TRUNCATE`'s snapshot. It also writes a mark for the 
 
 **What was set aside.** A new id every time would no longer be atomic with the transaction's other rows, and every range would have to remember each old id.
 
+**What failed on the way.** Full disks refused the mark as new data, and so the `TRUNCATE`. They now take it.
+
 **Cost.** A small commit and a read of the clock more, and the range of the small tables. A transaction that truncates a table which others write gets `40001`.
 An `INSERT` that runs during the `COMMIT` itself counts as coming after it.

@@ -61,7 +61,8 @@ func (srv *Server) screen(local *replica.Local, encoded []byte) (screened, *sqls
 			return whole, memory.ErrFull(uint64(noMemory))
 		}
 	case command.Commit, command.Prepare, command.Insert:
-		addsRow := func(m backend.Mutation) bool { return m.New != nil }
+		// A commit that only frees space may need one of the engine's own rows.
+		addsRow := func(m backend.Mutation) bool { return m.New != nil && m.Table != catalog.SequenceTable }
 		takesMemory := func(m backend.Mutation) bool {
 			return addsRow(m) && (len(encoded) >= largeChangeBytes || !data.Knows([]byte(m.Device), 0, ""))
 		}

@@ -36,6 +36,8 @@ func TestFullDisksRefuseNewDataAndNothingElse(t *testing.T) {
 	s.must(s.admin, "DELETE FROM equipment WHERE device = 'b'")
 	s.must(s.admin, "ALTER SYSTEM SET shoal.retention = '90 years'")
 	s.await(s.admin, "1", "SELECT count(*) FROM equipment")
+	s.must(s.admin, "TRUNCATE work_orders")
+	s.must(s.admin, "DELETE FROM equipment; DROP TABLE work_orders")
 
 	s.SetFreeDisk(1, 1<<29)
 	awaitCode("")
