@@ -95,8 +95,10 @@ func (c *Cluster) atHome(r *topology.Range) func(*backend.NodeStatus) bool {
 // worthLeaving reports whether a node's cell is so much lighter than the range's home that
 // the whole range should go there.
 func (c *Cluster) worthLeaving(r *Range, to *backend.NodeStatus) bool {
-	perNode := r.weight() * backend.WantedVoters / cellMachines
-	return c.worthMoving(perNode, c.cellWeights[c.home(r.Range).cell], c.cellWeights[c.seats[to.ID].cell])
+	from, into := c.home(r.Range).cell, c.seats[to.ID].cell
+	// Cells differ in size, above all the one that has the keepers' machines.
+	perNode := func(in cell) int64 { return r.weight() * backend.WantedVoters / cmp.Or(c.cellSizes[in], cellMachines) }
+	return c.worthMoving((perNode(from)+perNode(into))/2, c.cellWeights[from], c.cellWeights[into])
 }
 
 // companions returns the nodes to which a range's other voters will follow one that moves.

@@ -29,9 +29,9 @@ type Cluster struct {
 	pool, core []*backend.NodeStatus
 	machines   int
 	zones      int
-	// seats is nil in a cluster that is all one cell. cellWeights are means over the pool.
-	seats       map[topology.NodeID]seat
-	cellWeights map[cell]int64
+	// seats is nil in a cluster that is all one cell. cellWeights are means over the pool, and cellSizes count its nodes.
+	seats                  map[topology.NodeID]seat
+	cellWeights, cellSizes map[cell]int64
 	// cpu and work are means over the part of the pool that is in use. weight is what each
 	// node would hold if all data were on as few as it needs.
 	cpu, work, weight float64
@@ -59,11 +59,11 @@ func NewCluster(nodes []backend.NodeStatus, balancing bool) *Cluster {
 		}
 	}
 	c.machines, c.zones = backend.SpreadMachines(staying), len(zones)
-	c.seats, c.cellWeights = assignSeats(nodes), map[cell]int64{}
+	c.seats, c.cellWeights, c.cellSizes = assignSeats(nodes), map[cell]int64{}, map[cell]int64{}
 	c.busy = quietBusy(c.live)
 	needed, cells := measureNeed(c.live, c.busy), orderCells(c.live, c.seats)
 	c.pool, c.core = choosePool(c.live, cells, needed.forLoad, poolSlack), choosePool(c.live, cells, needed.forData, 1)
-	cellSizes, ranges, holders, forData := map[cell]int64{}, 0, 0.0, float64(len(c.core))
+	ranges, holders, forData := 0, 0.0, float64(len(c.core))
 	for _, node := range c.live {
 		ranges += node.Leaders
 		c.weight += float64(node.Weight) / forData
@@ -73,11 +73,11 @@ func NewCluster(nodes []backend.NodeStatus, balancing bool) *Cluster {
 	}
 	count := min(max(holders, forData), float64(len(c.pool)))
 	for _, node := range c.pool {
-		cellSizes[c.seats[node.ID].cell]++
+		c.cellSizes[c.seats[node.ID].cell]++
 	}
 	for _, node := range c.pool {
 		in := c.seats[node.ID].cell
-		c.cellWeights[in] += node.Weight / cellSizes[in]
+		c.cellWeights[in] += node.Weight / c.cellSizes[in]
 		c.cpu += node.CPUMillisPerSecond / count
 		c.work += node.WorkMillisPerSecond / count
 	}

@@ -1,0 +1,12 @@
+# One node that could not be reached properly stopped repair
+
+**How it showed.** A new node advertised an address that others could not dial, or was cut off from one leader. Ranges chose it again and again, or kept a learner there for good, and stayed at two voters.
+
+**Cause.** A learner was dropped only if its node was down, and placement had no memory of failures.
+
+**Fix.** A leader gives up a learner whose node has received nothing for 15 s, with a warning and an event. It then avoids that node for a while, as it does one that did not answer a claim. The node is told, and declines other leaders meanwhile.
+Progress is counted for the whole node, since it loads its ranges in turn, and the wait doubles each time, so a slow link still gets there.
+
+**Tests.** `balance`: `TestALearnerThatReceivesNothingIsGivenUp`. `policy`: `TestRepairTriesAShunnedNodeOnlyIfThereIsNoOther`.
+
+**Cost.** One small call a second for each learner.
