@@ -225,7 +225,7 @@ func (l *loader) awaitTurn(newest int64) (err error) {
 		newest = max(newest, l.batch[i].Time)
 	}
 	l.x.session.Pause()
-	l.turn, l.leave, err = await(l.x.ctx, guessedReadings, time.UnixMicro(l.x.snapshot.Now).Sub(time.UnixMicro(newest)))
+	l.turn, l.leave, err = await(l.x.ctx, guessedReadings, time.UnixMicro(l.x.snapshot.Now).Sub(time.UnixMicro(newest)), l.batch...)
 	return err
 }
 
