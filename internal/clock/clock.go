@@ -170,6 +170,10 @@ func (c *Clock) handle(from topology.NodeID, m message) {
 		c.report(from, m)
 	case keeperAnswer:
 		c.onKeeperAnswer(from, m)
+	case keeperBusy:
+		if i := c.set.index(from); i >= 0 && m.seed == c.seed && m.set.Epoch == c.set.Epoch {
+			c.silence.hearKeeper(i, c.set.majority())
+		}
 	case relayAnswer:
 		c.onRelayAnswer(from, m)
 	case keeperReport:

@@ -14,6 +14,8 @@ const (
 	// renewWithin is the margin at which it saves the next, and so the longest sync
 	// that readers do not notice.
 	renewWithin = time.Second
+	// handoverTime is how long a keeper that is sealed, or new, counts as busy and not as missing.
+	handoverTime = 5 * time.Second
 )
 
 // record is what a keeper keeps on disk.
@@ -57,6 +59,8 @@ type keeper struct {
 	vouched, stopped        bool
 	// rejoining is set from a restart until the other keepers have been heard: see tendRejoining.
 	rejoining bool
+	// Until handoverUntil, the keepers are being replaced.
+	handoverUntil time.Duration
 	// The counter is base at baseAt. Before then the keeper is waiting for the rest
 	// of the cluster to get there, since a jump would use up every range's lead.
 	base   topology.Stamp
@@ -74,7 +78,7 @@ func (k *keeper) restart(saved record, now time.Duration) {
 func (k *keeper) begin(set Set, now time.Duration) {
 	k.wanted.set, k.wanted.sealed = set, false
 	k.wanted.ceiling = value{set.Start.Stamp, set.Start.Version}
-	k.base, k.baseAt = set.Start.Stamp, now
+	k.base, k.baseAt, k.handoverUntil = set.Start.Stamp, now, now+handoverTime
 }
 
 func (k *keeper) counter(now time.Duration) topology.Stamp {
@@ -127,6 +131,8 @@ func (c *Clock) answerReader(from topology.NodeID, ask message) {
 		c.send(from, message{kind: newerSet})
 	} else if answer, ok := c.push(ask.value, ask.grain); ok {
 		c.send(from, message{kind: keeperAnswer, question: ask.question, value: answer.value, since: answer.since, wall: c.env.Wall(), otherWall: c.wall.median(c.now)})
+	} else if k := &c.keeper; c.now < k.handoverUntil && k.vouched && !k.stopped && !k.wanted.forgetful && !k.rejoining {
+		c.send(from, message{kind: keeperBusy, question: ask.question})
 	}
 }
 

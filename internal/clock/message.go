@@ -57,6 +57,8 @@ const (
 	keeperReport
 	// newerSet replies to a node whose set is out of date.
 	newerSet
+	// keeperBusy replies to askKeeper while the keepers are being replaced. It only shows that the sender is there.
+	keeperBusy
 )
 
 // question says which question a message asks or answers.

@@ -146,6 +146,9 @@ func (c *Clock) report(from topology.NodeID, ask message) {
 		return
 	}
 	if ask.kind == askSeal {
+		if !k.wanted.sealed {
+			k.handoverUntil = c.now + handoverTime
+		}
 		k.wanted.ceiling, k.wanted.sealed = k.bound(c.now), true
 		if k.durable.set.Epoch != c.set.Epoch || !k.durable.sealed {
 			return

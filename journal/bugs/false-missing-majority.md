@@ -8,6 +8,8 @@ A verdict outlived the description that it was made for. And only the first stuc
 **Fix.** Evidence is kept only for the range that holds the key, and only for one description of it. An unknown range gives `58000` only after the meta range has been out of reach for a second.
 Every stuck span is looked up, and an entry that proves out of date has the next 256 ranges fetched too, which an ordered read needs.
 
-**Tests.** `sim` `TestASlowRangeIsNotSaidToLackItsMajority`, `TestANodeWhoseRangesHaveAllMovedCatchesUpWithinOneRead`, and `TestANodeThatCanLearnOfNoRangeSaysSoInTime` for the refusal that must stay.
+A split or merge by hand that finds no leader gives `53000`, unless most voters were asked and are missing.
+
+**Tests.** `balance` `TestARangeWithNoLeaderLacksItsMajorityOnlyIfMostVotersAreMissing`; `sim` `TestASlowRangeIsNotSaidToLackItsMajority`, `TestANodeWhoseRangesHaveAllMovedCatchesUpWithinOneRead`, and `TestANodeThatCanLearnOfNoRangeSaysSoInTime` for the refusal that must stay.
 
 **Cost.** One more request to the meta range each time that a node finds its directory out of date.

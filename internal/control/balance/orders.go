@@ -104,11 +104,12 @@ func (b *Balancer) command(ctx context.Context, r *topology.Range, step policy.S
 	step.Range, step.Generation = r.ID, r.Generation
 	started, lastSawLeader := b.now(), b.now()
 	var leader topology.NodeID
+	calls := rollCall{}
 	for attempt := 0; ; attempt++ {
 		if leader == 0 {
 			leader = r.Replicas[attempt%len(r.Replicas)].Node
 		}
-		answer, err := b.sendOrder(ctx, leader, order{Step: step, ByHand: byHand})
+		answer, err := b.sendOrder(ctx, leader, order{Step: step, ByHand: byHand}, calls)
 		switch {
 		case err != nil:
 			return err
@@ -120,8 +121,9 @@ func (b *Balancer) command(ctx context.Context, r *topology.Range, step policy.S
 			return errBusy(r.ID)
 		case answer.Outcome == busy:
 			lastSawLeader = b.now()
+			clear(calls)
 		case b.now()-lastSawLeader > leaderWait:
-			return sqlstate.Errorf(sqlstate.Unavailable, "range %d, which holds %s, has no leader", r.ID, r.Span)
+			return calls.noLeader(r)
 		default:
 			leader = answer.Leader
 			if leader != 0 && attempt < len(r.Replicas) {
@@ -135,8 +137,9 @@ func (b *Balancer) command(ctx context.Context, r *topology.Range, step policy.S
 }
 
 // sendOrder waits as long as the step takes, but only on a node that has just answered.
-func (b *Balancer) sendOrder(ctx context.Context, to topology.NodeID, request order) (verdict, error) {
+func (b *Balancer) sendOrder(ctx context.Context, to topology.NodeID, request order, calls rollCall) (verdict, error) {
 	offer, err := callQuickly[offerReply](ctx, b, to, kindOffer, request.Step.Range)
+	calls.note(to, offer, err)
 	if err != nil || offer.Leader != to {
 		return verdict{notLeader, offer.Leader}, context.Cause(ctx)
 	}
@@ -156,6 +159,8 @@ type offerReply struct {
 	Offer  policy.Offer
 	// Cool says that the range may merge, and Followed that it has followers.
 	Cool, Followed bool
+	// Stranded says that the replica has long heard from no majority.
+	Stranded bool
 }
 
 func (b *Balancer) serveOffer(_ context.Context, id topology.RangeID) (offerReply, error) {
@@ -163,7 +168,7 @@ func (b *Balancer) serveOffer(_ context.Context, id topology.RangeID) (offerRepl
 	if local == nil {
 		return offerReply{}, nil
 	}
-	reply := offerReply{Leader: local.Leader()}
+	reply := offerReply{Leader: local.Leader(), Stranded: local.Stranded()}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if r := b.led[id]; r != nil && r.state.Range != nil && reply.Leader == b.self {
@@ -177,12 +182,15 @@ func (b *Balancer) serveOffer(_ context.Context, id topology.RangeID) (offerRepl
 // askLeader returns the offer of the range that holds key. Its description is the
 // leader's own, so it is current.
 func (b *Balancer) askLeader(ctx context.Context, key keys.Key) (offerReply, error) {
-	for started := b.now(); ; {
-		if reply, ok := b.askMembers(ctx, key); ok {
+	for started, calls := b.now(), (rollCall{}); ; {
+		if reply, ok := b.askMembers(ctx, key, calls); ok {
 			return reply, nil
 		}
 		if b.now()-started > leaderWait {
-			return offerReply{}, sqlstate.Errorf(sqlstate.Unavailable, "the range that holds %s has no leader", key)
+			if entry, known := b.Directory.Lookup(key); known {
+				return offerReply{}, calls.noLeader(entry.Range)
+			}
+			return offerReply{}, sqlstate.Errorf(sqlstate.Unavailable, "this node cannot find the range that holds %s", key)
 		}
 		if !wait.Sleep(ctx, orderPause) {
 			return offerReply{}, context.Cause(ctx)
@@ -193,7 +201,7 @@ func (b *Balancer) askLeader(ctx context.Context, key keys.Key) (offerReply, err
 	}
 }
 
-func (b *Balancer) askMembers(ctx context.Context, key keys.Key) (offerReply, bool) {
+func (b *Balancer) askMembers(ctx context.Context, key keys.Key, calls rollCall) (offerReply, bool) {
 	if local := b.Host.Lookup(key); local != nil {
 		b.Directory.Learn(local.Range, local.Leader())
 	}
@@ -210,6 +218,7 @@ func (b *Balancer) askMembers(ctx context.Context, key keys.Key) (offerReply, bo
 			continue
 		}
 		reply, err := callQuickly[offerReply](ctx, b, node, kindOffer, entry.Range.ID)
+		calls.note(node, reply, err)
 		if err != nil || reply.Offer.Range == nil {
 			continue
 		}

@@ -14,8 +14,8 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// commitRecords does for the model what storage.Range.Unreleased does.
-func (s *scene) commitRecords(on *server, device int, before topology.Stamp) (requests []command.Request) {
+// unreleased does for the model what storage.Range.Unreleased does.
+func (s *scene) unreleased(on *server, device int, before topology.Stamp) (requests []command.Request) {
 	held := &on.host.Lookup(deviceKey(device)).Data.(*storedRange).contents
 	for _, stored := range held[device].rows {
 		if stored.table != recordTable {
@@ -45,7 +45,7 @@ func TestAFrozenCoordinatorDoesNotDenyItsCommit(t *testing.T) {
 		ended := false
 		s.node(gateway).networkDelay = 5 * time.Millisecond
 		s.clients.Go(func() { told, ended = s.transact(s.node(gateway).server, anchor, other), true })
-		for len(s.commitRecords(s.node(1).server, anchor, ^topology.Stamp(0))) == 0 {
+		for len(s.unreleased(s.node(1).server, anchor, ^topology.Stamp(0))) == 0 {
 			s.clients.sleep(100 * time.Microsecond)
 		}
 		heal, resume := s.isolate(s.node(gateway)), s.pauseNode(s.node(gateway))
@@ -60,7 +60,7 @@ func TestAFrozenCoordinatorDoesNotDenyItsCommit(t *testing.T) {
 					return err
 				}
 				return r.FinishAbandoned(ctx, snapshot.Stamp, func(before topology.Stamp) ([]command.Request, error) {
-					return s.commitRecords(s.node(1).server, anchor, before), nil
+					return s.unreleased(s.node(1).server, anchor, before), nil
 				})
 			})
 		})
@@ -155,7 +155,7 @@ func TestRowsOfACommitInDoubtAreRefusedOnlyUntilItsAnchorIsBack(t *testing.T) {
 		s.clients.Go(func() {
 			s.expect("the commit", func() error { return s.transact(gateway.server, 1, 5) }, sqlstate.OutcomeUnknown)
 		})
-		for len(s.commitRecords(anchor, 1, ^topology.Stamp(0))) == 0 {
+		for len(s.unreleased(anchor, 1, ^topology.Stamp(0))) == 0 {
 			s.clients.sleep(100 * time.Microsecond)
 		}
 		heal := lose()
