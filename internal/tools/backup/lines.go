@@ -50,11 +50,11 @@ func findLines(ctx context.Context, connection *pgx.Conn, table *seriesTable) (l
 	if table.retention, err = retentionOf(ctx, connection, table.name); err != nil {
 		return nil, err
 	}
-	described, err := connection.PgConn().Prepare(ctx, "", "SELECT * FROM "+client.Table(table.name), nil)
+	described, err := client.Columns(ctx, connection, table.name)
 	if err != nil {
 		return nil, err
 	}
-	for _, column := range described.Fields {
+	for _, column := range described {
 		table.columns = append(table.columns, client.Quote(column.Name))
 	}
 	byName := map[[2]string]*line{}

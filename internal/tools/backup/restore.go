@@ -45,7 +45,12 @@ func Restore(ctx context.Context, target client.Target, dir string, options Opti
 		if part.Series {
 			return restoreSeries(ctx, target, i, dir, part)
 		}
-		return part.eachRecord(dir, func(record []byte) error { return restoreRows(ctx, target, i, part.Table, record) })
+		retry := target.Retry
+		if !hasKey(manifest, part.Table) {
+			// A paused node could save its rows a second time after they were counted.
+			retry = target.RetryUnlessSilent
+		}
+		return part.eachRecord(dir, func(record []byte) error { return retry(ctx, i, copyRecord(ctx, part.Table, record)) })
 	})
 	if err == nil {
 		err = checkCounts(ctx, target, manifest, options.Streams)
@@ -54,7 +59,7 @@ func Restore(ctx context.Context, target client.Target, dir string, options Opti
 		return nil, fmt.Errorf("the restore stopped part way; start again with a new cluster: %w", err)
 	}
 	// Retentions and settings come last, so that none can turn readings away or end a statement.
-	err = target.With(ctx, 0, func(connection *pgx.Conn) (err error) {
+	err = target.Retry(ctx, 0, func(connection *pgx.Conn) (err error) {
 		if _, err := swapMaxFuture(ctx, connection, maxFuture); err != nil {
 			return err
 		}
@@ -107,9 +112,10 @@ func checkCounts(ctx context.Context, target client.Target, manifest *Manifest, 
 	})
 }
 
-func restoreRows(ctx context.Context, target client.Target, nth int, table string, record []byte) error {
+// copyRecord returns the work that saves a record of rows, however often it is tried.
+func copyRecord(ctx context.Context, table string, record []byte) func(*pgx.Conn) error {
 	repeated := false
-	return target.Retry(ctx, nth, func(connection *pgx.Conn) error {
+	return func(connection *pgx.Conn) error {
 		rows := io.MultiReader(strings.NewReader(client.CopyHeader), bytes.NewReader(record), strings.NewReader(client.CopyTrailer))
 		_, err := connection.PgConn().CopyFrom(ctx, rows, "COPY "+client.Table(table)+" FROM STDIN (FORMAT binary)")
 		if repeated && client.Code(err) == pgerrcode.UniqueViolation {
@@ -118,7 +124,7 @@ func restoreRows(ctx context.Context, target client.Target, nth int, table strin
 		}
 		repeated = true
 		return err
-	})
+	}
 }
 
 func restoreSeries(ctx context.Context, target client.Target, nth int, dir string, part Part) error {

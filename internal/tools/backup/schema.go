@@ -199,3 +199,13 @@ func inCreationOrder(definitions []client.Definition) []client.Definition {
 	slices.SortStableFunc(byKind[client.SeriesTable], func(a, b client.Definition) int { return len(b.Name) - len(a.Name) })
 	return slices.Concat(byKind[client.RowTable], placeholders, byKind[client.SeriesTable], drops, byKind[client.View])
 }
+
+// hasKey reports whether one of a backup's tables of rows has a primary key.
+func hasKey(manifest *Manifest, table string) bool {
+	i := slices.IndexFunc(manifest.Definitions, func(d client.Definition) bool { return d.Kind == client.RowTable && d.Name == table })
+	if i < 0 {
+		return true // It holds rejected readings.
+	}
+	scanned, _ := pg.Scan(manifest.Definitions[i].Statement)
+	return slices.ContainsFunc(scanned.GetTokens(), func(token *pg.ScanToken) bool { return token.Token == pg.Token_PRIMARY })
+}

@@ -17,8 +17,10 @@ import (
 
 const (
 	connectTimeout = 3 * time.Second
-	retryPause     = 250 * time.Millisecond
-	// retryFor outlasts a failover, or a spell of overload.
+	// headStart is how long a node has to answer before the next is tried beside it.
+	headStart  = 300 * time.Millisecond
+	retryPause = 250 * time.Millisecond
+	// retryFor counts from the first failure, and outlasts a failover or a spell of overload.
 	retryFor = time.Minute
 )
 
@@ -27,14 +29,40 @@ type Target []string
 
 // Connect connects to the first node that answers, starting with the nth.
 func (t Target) Connect(ctx context.Context, nth int) (*pgx.Conn, error) {
-	var err error
-	for i := range t {
+	type attempt struct {
+		connection *pgx.Conn
+		err        error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	attempts, decided := make(chan attempt), make(chan struct{})
+	defer close(decided)
+	try := func(url string) {
 		once, cancel := context.WithTimeout(ctx, connectTimeout)
-		var connection *pgx.Conn
-		connection, err = connect(once, t[(nth+i)%len(t)])
-		cancel()
-		if err == nil {
-			return connection, nil
+		defer cancel()
+		connection, err := connect(once, url)
+		select {
+		case attempts <- attempt{connection, err}:
+		case <-decided:
+			if err == nil {
+				_ = connection.Close(once)
+			}
+		}
+	}
+	var err error
+	for started, failed := 0, 0; failed < len(t); {
+		var next <-chan time.Time
+		if started < len(t) {
+			go try(t[(nth+started)%len(t)])
+			started, next = started+1, time.After(headStart)
+		}
+		select {
+		case <-next:
+		case ended := <-attempts:
+			if ended.err == nil {
+				return ended.connection, nil
+			}
+			failed, err = failed+1, ended.err
 		}
 	}
 	return nil, err
@@ -52,26 +80,53 @@ func connect(ctx context.Context, url string) (*pgx.Conn, error) {
 	return connection, ExplainTLS(err)
 }
 
-// With runs work on a connection of its own.
+// With runs work on a connection of its own. It cuts that, and returns ErrSilent, if the node stops answering.
 func (t Target) With(ctx context.Context, nth int, work func(*pgx.Conn) error) error {
 	connection, err := t.Connect(ctx, nth)
 	if err != nil {
 		return err
 	}
+	watching, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	config, socket := connection.Config(), connection.PgConn().Conn()
+	go func() {
+		if awaitSilence(watching, config) {
+			stop(ErrSilent)
+			_ = socket.Close()
+		}
+	}()
 	defer connection.Close(ctx)
-	return work(connection)
+	if err = work(connection); err != nil && errors.Is(context.Cause(watching), ErrSilent) {
+		return fmt.Errorf("%s: %w", socket.RemoteAddr(), ErrSilent)
+	}
+	return err
 }
 
 // Retry is With for work that is safe to repeat. It tries again, on the next node,
 // while the cluster is overloaded or is getting over a failure.
 func (t Target) Retry(ctx context.Context, nth int, work func(*pgx.Conn) error) error {
-	for deadline := time.Now().Add(retryFor); ; nth++ {
+	return t.retry(ctx, nth, true, work)
+}
+
+// RetryUnlessSilent is Retry for work that does harm if an earlier try takes effect long afterwards.
+func (t Target) RetryUnlessSilent(ctx context.Context, nth int, work func(*pgx.Conn) error) error {
+	return t.retry(ctx, nth, false, work)
+}
+
+func (t Target) retry(ctx context.Context, nth int, afterSilence bool, work func(*pgx.Conn) error) error {
+	for deadline := (time.Time{}); ; nth++ {
 		lost := false
 		err := t.With(ctx, nth, func(connection *pgx.Conn) error {
 			err := work(connection)
 			lost = err != nil && connection.IsClosed()
 			return err
 		})
+		if errors.Is(err, ErrSilent) {
+			lost = afterSilence
+		}
+		if deadline.IsZero() {
+			deadline = time.Now().Add(retryFor)
+		}
 		if !lost && !isPassing(err) || time.Now().After(deadline) {
 			return err
 		}
@@ -127,7 +182,7 @@ func Definitions(ctx context.Context, connection *pgx.Conn) ([]Definition, error
 
 // Columns describes a table's columns.
 func Columns(ctx context.Context, connection *pgx.Conn, table string) ([]pgconn.FieldDescription, error) {
-	statement, err := connection.PgConn().Prepare(ctx, "", fmt.Sprintf("SELECT * FROM %s", Quote(table)), nil)
+	statement, err := connection.PgConn().Prepare(ctx, "", fmt.Sprintf("SELECT * FROM %s", Table(table)), nil)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,145 @@
+package client_test
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgerrcode"
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tools/client"
+)
+
+// serve gives each connection to a new port to handle, and keeps it open until the test ends.
+func serve(t *testing.T, handle func(net.Conn)) (address string) {
+	t.Helper()
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	context.AfterFunc(t.Context(), func() { listener.Close() })
+	go func() {
+		for {
+			accepted, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			context.AfterFunc(t.Context(), func() { accepted.Close() })
+			go handle(accepted)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+// pausable passes bytes on until it is paused.
+type pausable struct {
+	io.Writer
+	paused *atomic.Bool
+	ended  <-chan struct{}
+}
+
+func (p pausable) Write(data []byte) (int, error) {
+	if p.paused.Load() {
+		<-p.ended
+	}
+	return p.Writer.Write(data)
+}
+
+// behindPause returns the URL of a node that can be paused, and that of the node itself. A paused
+// process still has its connections accepted, and kept alive.
+func behindPause(t *testing.T) (target client.Target, paused *atomic.Bool) {
+	t.Helper()
+	direct, paused := nodetest.Start(t, 1).SQLURL(0), new(atomic.Bool)
+	proxied, err := url.Parse(direct)
+	if err != nil {
+		t.Fatal(err)
+	}
+	node := proxied.Host
+	proxied.Host = serve(t, func(from net.Conn) {
+		if to, err := new(net.Dialer).DialContext(t.Context(), "tcp", node); err == nil {
+			defer to.Close()
+			go func() { _, _ = io.Copy(pausable{from, paused, t.Context().Done()}, to) }()
+			_, _ = io.Copy(pausable{to, paused, t.Context().Done()}, from)
+		}
+	})
+	return client.Target{proxied.String(), direct}, paused
+}
+
+type zeros struct{}
+
+func (zeros) Read(into []byte) (int, error) { return len(into), nil }
+
+func TestWorkOnANodeThatFallsSilentEnds(t *testing.T) {
+	t.Parallel()
+	for name, work := range map[string]func(context.Context, *pgx.Conn) error{
+		"reading": func(ctx context.Context, connection *pgx.Conn) error { return connection.Ping(ctx) },
+		"writing": func(ctx context.Context, connection *pgx.Conn) error {
+			_, err := connection.PgConn().CopyFrom(ctx, zeros{}, "COPY equipment FROM STDIN")
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			target, paused := behindPause(t)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			err := target.Retry(ctx, 0, func(connection *pgx.Conn) error {
+				if paused.Swap(true) {
+					return connection.Ping(ctx)
+				}
+				return work(ctx, connection)
+			})
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestLongWorkOnANodeThatAnswersGoesOn(t *testing.T) {
+	t.Parallel()
+	err := client.Target{nodetest.Start(t, 1).SQLURL(0)}.With(t.Context(), 0, func(connection *pgx.Conn) error {
+		_, err := connection.Exec(t.Context(), "SELECT pg_sleep(15)")
+		return err
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestOnlyReadingsThatAreKeptCountAsRejected(t *testing.T) {
+	for code, wantKept := range map[string]bool{pgerrcode.IntegrityConstraintViolation: true, pgerrcode.OutOfMemory: false} {
+		address := serve(t, func(accepted net.Conn) {
+			node := pgproto3.NewBackend(accepted, accepted)
+			_, _ = node.ReceiveStartupMessage()
+			node.Send(&pgproto3.AuthenticationOk{})
+			node.Send(&pgproto3.ReadyForQuery{TxStatus: 'I'})
+			for node.Flush() == nil {
+				message, err := node.Receive()
+				if err != nil {
+					return
+				}
+				if _, done := message.(*pgproto3.CopyDone); done {
+					node.Send(&pgproto3.ErrorResponse{Severity: "ERROR", Code: code, Message: "1 readings were saved, 2 rejected and 0 malformed; line 1: why"})
+					node.Send(&pgproto3.ReadyForQuery{TxStatus: 'I'})
+				}
+			}
+		})
+		connection, err := pgx.Connect(t.Context(), "postgres://admin@"+address+"/shoal?sslmode=disable")
+		if err != nil {
+			t.Fatal(err)
+		}
+		rejected, err := client.CopySeries(t.Context(), connection, "readings", nil, client.Append)
+		if wantKept && (rejected != 2 || err != nil) || !wantKept && (rejected != 0 || err == nil || !strings.Contains(err.Error(), "memory")) {
+			t.Errorf("%s gave %d and %v", code, rejected, err)
+		}
+	}
+}
