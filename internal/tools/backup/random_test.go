@@ -1,0 +1,217 @@
+package backup_test
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tools/client"
+)
+
+var schemas = flag.Int("schemas", 4, "how many random schemas to back up and restore")
+
+// columnType is a type, and some expressions that can be stored in it.
+type columnType struct {
+	name   string
+	values []string
+}
+
+var columnTypes = []columnType{
+	{"text", []string{"''", "'it''s'", `E'a\\b\n"c"'`, "'Störung'", "'a' || ('b' || 'c')", "'x' /* ) */", "$$-- $ '$$"}},
+	{"varchar(3)", []string{"'abc'", "'é'", "'a  '"}},
+	{"char(4)", []string{"'ab'", "''"}},
+	{"bool", []string{"true", "(1 > 2 AND NULL) IS NULL", "(true OR false) IN (false)", "(1 > 2) = ANY (ARRAY[true])"}},
+	{"int2", []string{"-32768", "7", "2 * (3 + 4)", "-(-3)"}},
+	{"int8", []string{"9223372036854775807", "0", "10 - (3 - 2)"}},
+	{"float4", []string{"0.1", "'NaN'", "'-0'"}},
+	{"float8", []string{"1 / 3.0", "'-Infinity'", "5e-324", "(-2) ^ 2"}},
+	{"numeric(6,2)", []string{"1.005", "-9999.99", "'NaN'"}},
+	{"numeric", []string{"1.500", "1e40", "0.000"}},
+	{"timestamptz(1)", []string{"'2024-03-31 02:30:00.26+02'", "'infinity'", "'0044-03-15 00:00Z BC'"}},
+	{"timestamp", []string{"'2024-10-27 02:30'", "'2024-01-01 00:00Z'::timestamptz AT TIME ZONE ('Europe/' || 'Berlin')"}},
+	{"date", []string{"'2024-02-29'", "'-infinity'"}},
+	{"time(0)", []string{"'24:00'", "'06:30:00.7'"}},
+	{"interval", []string{"'1 mon -1 day 0.000001 s'", "'25 hours'"}},
+	{"interval hour to minute", []string{"'1:30:40'", "'2 days 03:00'"}},
+	{"uuid", []string{"'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'"}},
+	{"bytea", []string{`'\x00ff'`, "''"}},
+	{"int4[]", []string{"'{}'", "ARRAY[1, NULL]"}},
+	{"varchar(2)[]", []string{`'{"a,",NULL}'`}},
+}
+
+// Few names, so that relations share columns, and clash with companions and keywords.
+var (
+	columnNames   = []string{"a", "b", "status", "select", "Odd \"name", "model", "row_id", "x.y"}
+	relationNames = []string{"t", "u", "power", "text_power", "rejected_u", "order", "It's", "v", "w", "x", "y", "z"}
+)
+
+// schemaMaker changes a cluster at random. The cluster refuses some of what it tries.
+type schemaMaker struct {
+	*rand.Rand
+	t          *testing.T
+	cluster    *nodetest.Cluster
+	connection *pgx.Conn
+	// tables holds the columns of each table of rows, beyond the device key.
+	tables map[string]map[string]columnType
+	series []string
+	views  []string
+	done   []string
+}
+
+func pick[T any](m *schemaMaker, choices ...T) T { return choices[m.IntN(len(choices))] }
+
+func (m *schemaMaker) try(format string, args ...any) bool {
+	statement := fmt.Sprintf(format, args...)
+	_, err := m.connection.Exec(m.t.Context(), statement)
+	if err == nil {
+		m.done = append(m.done, statement)
+	}
+	return err == nil
+}
+
+func (m *schemaMaker) table() string { return pick(m, slices.Sorted(maps.Keys(m.tables))...) }
+
+func (m *schemaMaker) relation() string {
+	return pick(m, "", "public.") + client.Quote(pick(m, slices.Concat(slices.Sorted(maps.Keys(m.tables)), m.series, m.views)...))
+}
+
+func (m *schemaMaker) column() (name string, kind columnType, definition string) {
+	name, kind = pick(m, columnNames...), pick(m, columnTypes...)
+	definition = client.Quote(name) + " " + kind.name
+	if m.IntN(2) == 0 {
+		definition += pick(m, "", " NOT NULL") + " DEFAULT (" + pick(m, kind.values...) + ")"
+	}
+	return name, kind, definition
+}
+
+func (m *schemaMaker) createTable() {
+	columns, elements := map[string]columnType{}, []string{"plant text", "line text", "device text"}
+	for range m.IntN(4) {
+		if name, kind, definition := m.column(); columns[name].name == "" {
+			columns[name], elements = kind, append(elements, definition)
+		}
+	}
+	elements = append(elements, pick(m, "n serial", "n smallserial, PRIMARY KEY (n)", "PRIMARY KEY (plant, line, device)",
+		"n int8 GENERATED ALWAYS AS IDENTITY (START 5 INCREMENT 3), PRIMARY KEY (plant, line, device, n)"))
+	if name := pick(m, relationNames...); m.try("CREATE TABLE %s (%s)", client.Quote(name), strings.Join(elements, ", ")) {
+		m.tables[name] = columns
+	}
+}
+
+func (m *schemaMaker) addColumn() {
+	table := m.table()
+	if name, kind, definition := m.column(); m.try("ALTER TABLE %s ADD COLUMN %s", client.Quote(table), definition) {
+		m.tables[table][name] = kind
+	}
+}
+
+func (m *schemaMaker) changeRows() {
+	table := m.table()
+	names, values := []string{"plant", "line", "device"}, []string{"'p'", pick(m, "'l'", "'o''clock'"), fmt.Sprintf("'d%d'", m.IntN(3))}
+	for _, name := range slices.Sorted(maps.Keys(m.tables[table])) {
+		names, values = append(names, client.Quote(name)), append(values, pick(m, append([]string{"NULL", "DEFAULT"}, m.tables[table][name].values...)...))
+	}
+	m.try("INSERT INTO %s (%s) VALUES (%s)", client.Quote(table), strings.Join(names, ", "), strings.Join(values, ", "))
+	if m.IntN(8) == 0 {
+		m.try(pick(m, "DELETE FROM %s WHERE device = 'd1'", "TRUNCATE %s", "TRUNCATE %s RESTART IDENTITY"), client.Quote(table))
+	}
+}
+
+func (m *schemaMaker) createSeries() {
+	name := pick(m, "power", "u", "text_power", "w")
+	if m.try("CREATE TABLE %s (plant %s, line text, device text, %s %s, at %s, value float8, PRIMARY KEY (plant, line, device, %[3]s, at))",
+		name, pick(m, "text", "varchar(1)"), pick(m, "sensor", "status"), pick(m, "text", "varchar(4)"), pick(m, "timestamptz", "timestamptz(0)")) {
+		m.series = append(m.series, name)
+	}
+}
+
+func (m *schemaMaker) changeReadings() {
+	table := pick(m, m.series...)
+	member := pick(m, "", "", "text_", "rejected_", "rejected_text_") + table
+	switch m.IntN(6) {
+	case 0:
+		m.try("DELETE FROM %s WHERE device = 'd1'", member)
+	case 1:
+		m.try("ALTER TABLE %s %s", member, pick(m, "SET (retention = '50 years')", "SET (retention = '1 day')", "RESET (retention)", "SET (backfill = on)", "RESET (backfill)"))
+	default:
+		var lines strings.Builder
+		for range 5 {
+			fmt.Fprintf(&lines, "%s,plant=%s,line=l,device=d%d%s %s %d\n", table, pick(m, "p", "north"), m.IntN(3), pick(m, "", "", ",quality=Bad"),
+				pick(m, "flow=1.5", "pressure=-0", `state="on",n=3i`, `state=""`), 1_700_000_000_000_000_000+int64(len(m.done)*3+m.IntN(9))*100_000_000)
+		}
+		m.done = append(m.done, fmt.Sprintf("-- status %d for\n%s", post(m.t, m.cluster, lines.String()), &lines))
+	}
+}
+
+func (m *schemaMaker) createView() {
+	column := func() string { return client.Quote(pick(m, columnNames...)) }
+	from := m.relation() + " l" + pick(m, "", " NATURAL JOIN "+m.relation()+" r", " LEFT JOIN "+m.relation()+" r USING (plant, line, device)")
+	query := "SELECT " + pick(m, "*", "l.*", "l.*, 1 AS last", "plant, line, device", "plant, line, device, "+column(), "(SELECT max("+column()+"::text) FROM "+m.relation()+") AS m") +
+		" FROM " + from + pick(m, "", "", " WHERE (device = 'd1' AND line = 'l') IS NOT NULL", " WHERE (device = 'd0' OR device = 'd2') IN (false) -- odd")
+	if name := pick(m, relationNames...); m.try("CREATE OR REPLACE VIEW %s AS %s", client.Quote(name), query) && !slices.Contains(m.views, name) {
+		m.views = append(m.views, name)
+	}
+}
+
+// widenView gives a view the columns that its star has come to stand for.
+func (m *schemaMaker) widenView() {
+	earlier := slices.DeleteFunc(slices.Clone(m.done), func(statement string) bool { return !strings.HasPrefix(statement, "CREATE OR REPLACE VIEW") })
+	if len(earlier) > 0 {
+		m.try("%s", pick(m, earlier...))
+	}
+}
+
+func (m *schemaMaker) changeSetting() {
+	m.try("ALTER SYSTEM SET %s", pick(m, "shoal.max_future = '1 hour'", "shoal.balancing = off", "shoal.lead = '10ms'", "statement_timeout = '10min'"))
+}
+
+// sortedAnswer is answer, whatever the order of the rows.
+func sortedAnswer(t *testing.T, connection *pgx.Conn, query string) string {
+	t.Helper()
+	return strings.Join(slices.Sorted(strings.SplitSeq(answer(t, connection, query), "\n")), "\n")
+}
+
+func TestARandomSchemaAndItsDataRestoreToTheSameAnswers(t *testing.T) {
+	for seed := range uint64(*schemas) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			source := nodetest.Start(t, 1)
+			m := &schemaMaker{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, cluster: source, connection: source.Connect(0),
+				tables: map[string]map[string]columnType{"equipment": {}}, series: []string{"readings"}}
+			const steps = 150
+			m.createTable()
+			for range steps {
+				pick(m, m.createTable, m.addColumn, m.addColumn, m.changeRows, m.changeRows, m.changeRows, m.changeRows, m.createSeries,
+					m.changeReadings, m.changeReadings, m.createView, m.createView, m.widenView, m.changeSetting)()
+			}
+			if len(m.done) < steps/4 {
+				t.Fatalf("only %d steps were taken", len(m.done))
+			}
+			manifest, restored := copyCluster(t, source, func() {})
+			mustRun(t, restored, manifest.Withheld...)
+
+			queries := []string{retentions, "SELECT kind, name, statement FROM shoal.definitions WHERE kind NOT IN ('text', 'rejected')"}
+			for _, d := range manifest.Definitions {
+				switch d.Kind {
+				case client.RowTable:
+					queries = append(queries, "INSERT INTO "+client.Table(d.Name)+" (plant, line, device) VALUES ('new', 'l', 'd') RETURNING *")
+					fallthrough
+				case client.SeriesTable, client.TextTable, client.RejectedTable, client.View:
+					queries = append(queries, "TABLE "+client.Table(d.Name))
+				}
+			}
+			for _, query := range queries {
+				got, want := sortedAnswer(t, restored, query), sortedAnswer(t, m.connection, query)
+				if got != want || strings.HasPrefix(want, "error 42") {
+					t.Fatalf("%s gives\n%s\nand gave\n%s\nafter\n%s", query, got, want, strings.Join(m.done, ";\n"))
+				}
+			}
+		})
+	}
+}
