@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -52,6 +53,8 @@ column for each sensor. It exits with 1 if anything was not saved.`,
 	flags.StringVar((*string)(&f.DateOrder), "date-order", "", "dmy, mdy or ymd, for dates such as 01/02/24")
 	flags.StringVar((*string)(&f.RepeatedHour), "repeated-hour", "", "first or second, for times that the clocks show twice, if the order of the rows does not say")
 	flags.StringVar((*string)(&f.Epoch), "epoch", "", "unix, or windows for 100 ns since 1601: what times that are numbers count from")
+	flags.StringVar((*string)(&f.Mixed), "mixed-sensors", "", "split, or text: what to do with a sensor that has both words and numbers")
+	flags.StringVar((*string)(&f.QualityCodes), "quality-codes", "", "da or ua: the OPC standard whose codes a quality column has")
 	flags.StringSliceVar(&f.SensorColumns, "sensor-columns", nil, "headings of the columns that are sensors; the others are left out")
 	flags.StringSliceVar(&f.Ignore, "ignore", nil, "headings of columns to leave out")
 	flags.StringVar(&f.decimal, "decimal", "", "point or comma, for numbers such as 1,234")
@@ -77,6 +80,12 @@ func (f *importFlags) parse() (err error) {
 	}
 	if !slices.Contains([]importer.Epoch{importer.UnknownEpoch, importer.UnixEpoch, importer.WindowsEpoch}, f.Epoch) {
 		return fmt.Errorf("--epoch is unix or windows, not %q", f.Epoch)
+	}
+	if !slices.Contains([]importer.MixedSensors{importer.UnknownMixed, importer.SplitMixed, importer.TextMixed}, f.Mixed) {
+		return fmt.Errorf("--mixed-sensors is split or text, not %q", f.Mixed)
+	}
+	if !slices.Contains([]importer.QualityCodes{importer.UnknownCodes, importer.ClassicCodes, importer.UnifiedCodes}, f.QualityCodes) {
+		return fmt.Errorf("--quality-codes is da or ua, not %q", f.QualityCodes)
 	}
 	f.Decimal, known = map[string]byte{"": 0, "point": '.', "comma": ','}[f.decimal]
 	if !known {
@@ -124,9 +133,9 @@ func (f *importFlags) run(command *cobra.Command, target client.Target, paths []
 	case err != nil && ctx.Err() != nil:
 		return errors.New("interrupted; more may have been saved than was counted, and readings can safely be imported again")
 	case err == nil && report.Malformed > 0 && report.Rejected > 0:
-		return fmt.Errorf("some of the input could not be read, and is kept nowhere; also, "+someRejected, f.Table)
+		return fmt.Errorf("some of the input could not be read, and is kept nowhere; also, "+someRejected, strings.Join(report.RejectedIn, " and "))
 	case err == nil && report.Rejected > 0:
-		return fmt.Errorf(someRejected, f.Table)
+		return fmt.Errorf(someRejected, strings.Join(report.RejectedIn, " and "))
 	case err == nil && report.Repeated > 0 && report.TimesRounded:
 		return errors.New("times are stored in microseconds, and readings that are closer together than that were not kept apart")
 	case err == nil && report.Malformed > 0:
@@ -136,7 +145,7 @@ func (f *importFlags) run(command *cobra.Command, target client.Target, paths []
 }
 
 const someRejected = "some readings were late, in conflict, in the future, expired, marked as bad or not exact; " +
-	"rejected_%[1]s and rejected_text_%[1]s have them, with the reasons; --backfill saves late ones"
+	"they are kept in %s, with the reasons; --backfill saves late ones"
 
 func importFile(ctx context.Context, loader *importer.Importer, path string) error {
 	file, size := os.Stdin, int64(-1)

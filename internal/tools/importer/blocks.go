@@ -21,9 +21,9 @@ const (
 type block struct {
 	text        []byte
 	linesBefore int
-	problems    problems
 	readings    dealt
 	decode      func(*block)
+	findings
 }
 
 // format is how the readings of a file are decoded.
@@ -36,8 +36,11 @@ type format struct {
 
 func wholeLines(text []byte) int { return bytes.LastIndexByte(text, '\n') + 1 }
 
-// loadBlocks decodes blocks side by side, and takes their readings in file order.
+// loadBlocks decodes blocks side by side, and takes their readings in file order. If the file turns
+// out to be in doubt, it gives up those that it has not sent.
 func (im *Importer) loadBlocks(ctx context.Context, text io.Reader, f format) error {
+	im.sender.startFile()
+	sent := false
 	blocks := make([]block, min(runtime.GOMAXPROCS(0), maxBlocks))
 	reader := blockReader{source: text, cut: f.cut}
 	for {
@@ -49,7 +52,7 @@ func (im *Importer) loadBlocks(ctx context.Context, text io.Reader, f format) er
 			if b.decode == nil {
 				b.text, b.decode = make([]byte, blockBytes), f.newDecoder()
 			}
-			b.linesBefore, b.problems = reader.lines, problems{}
+			b.linesBefore, b.findings = reader.lines, findings{}
 			b.readings.reset(len(im.sender.streams))
 			b.text, readErr = reader.next(b.text[:blockBytes])
 			decoding.Go(func() { b.decode(b) })
@@ -57,13 +60,29 @@ func (im *Importer) loadBlocks(ctx context.Context, text io.Reader, f format) er
 		decoding.Wait()
 		var readings []*dealt
 		for i := range filled {
-			im.problems.merge(blocks[i].problems)
+			im.found.merge(&blocks[i].findings)
 			readings = append(readings, &blocks[i].readings)
 		}
-		switch err := cmp.Or(ctx.Err(), im.sender.add(ctx, readings)); {
-		case err != nil || errors.Is(readErr, io.EOF):
+		im.sender.add(readings)
+		isFull, err := im.sender.held >= SortedReadings, im.found.doubt
+		if isFull || readErr != nil {
+			err = cmp.Or(err, im.found.marks.check())
+		}
+		if err != nil {
+			im.sender.dropFile()
+			im.found = findings{}
+			if sent {
+				return fmt.Errorf("%w; the file is so long that its start was saved already, and may be misread", err)
+			}
 			return err
-		case readErr != nil:
+		}
+		if isFull {
+			sent, err = true, im.sender.flush(ctx, false)
+		}
+		if err = cmp.Or(ctx.Err(), err); err != nil || errors.Is(readErr, io.EOF) {
+			return err
+		}
+		if readErr != nil {
 			return readErr
 		}
 	}

@@ -30,38 +30,48 @@ func (im *Importer) loadCSV(ctx context.Context, table client.Definition, sample
 		return errors.New("the file is not UTF-8; name its encoding, such as --encoding windows-1252")
 	}
 	var columns []pgconn.FieldDescription
-	err := im.target.With(ctx, 0, func(connection *pgx.Conn) (err error) {
+	err := im.target.Retry(ctx, 0, func(connection *pgx.Conn) (err error) {
 		columns, err = client.Columns(ctx, connection, table.Name)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	wanted, err := im.options.headingsOf(columns, table.Kind == client.SeriesTable)
+	holdsReadings := table.Kind == client.SeriesTable || table.Kind == client.TextTable
+	wanted, err := im.options.headingsOf(columns, holdsReadings)
 	if err != nil {
 		return err
 	}
-	s := findSheet(sample, wanted)
-	if s == nil || table.Kind != client.SeriesTable && !slices.ContainsFunc(wanted, func(h headings) bool { return h.find(s.headings) >= 0 }) {
+	var times headings
+	if holdsReadings {
+		times = wanted[timeColumn]
+	}
+	s, err := findSheet(sample, wanted, times)
+	switch {
+	case err != nil:
+		return err
+	case len(columns) == 0:
+		return fmt.Errorf("the table %s has no columns", table.Name)
+	case s == nil:
 		return fmt.Errorf("no row near the top names a column of %s; add a header, or name the file's columns with --column, as in --column %s=Heading",
 			table.Name, columns[min(timeColumn, len(columns)-1)].Name)
-	}
-	if table.Kind == client.SeriesTable {
-		loader, err := im.newReadingsLoader(s, columns, wanted)
+	case holdsReadings:
+		loader, err := im.newReadingsLoader(s, table, columns, wanted)
 		if err != nil {
 			return err
 		}
+		defer im.noteFindings(loader.unused)
 		return im.loadBlocks(ctx, text, format{s.wholeRows, loader.newDecoder})
 	}
 	loader, err := im.newRowsLoader(s, columns, wanted)
 	if err != nil {
 		return err
 	}
-	return errors.Join(loader.load(ctx, s, text), loader.finish(ctx))
+	return loader.load(ctx, s, text)
 }
 
 // readRows passes on the rows under the header, each as long as it is.
-func (s *sheet) readRows(text []byte, linesBefore int, found *problems, take func(line int, cells []string) error) error {
+func (s *sheet) readRows(text []byte, linesBefore int, found *findings, take func(line int, cells []string) error) error {
 	reader := newCSVReader(bytes.NewReader(text), s.delimiter)
 	for {
 		reader.ReuseRecord = true
@@ -86,13 +96,24 @@ func (s *sheet) readRows(text []byte, linesBefore int, found *problems, take fun
 		line, _ := reader.FieldPos(0)
 		line, cells = linesBefore+line, tidy(cells)
 		switch {
-		case line <= s.headerLine || len(cells) == 0 || s.isHeader(cells):
-		case len(cells) > len(s.headings):
+		case line <= s.headerLine || len(cells) == 0:
+			continue
+		case s.isOwnHeader(cells):
+			found.sawHeader, found.otherHeader = true, 0
+			continue
+		case s.isOtherHeader(cells):
+			found.sawHeader, found.otherHeader = true, line
+			found.add(line, "the row looks like another header")
+			continue
+		case found.doubt == nil && (found.otherHeader != 0 || found.firstData == 0 && !found.sawHeader) && (s.time < 0 || slices.ContainsFunc(cells, looksLikeTime) || findDateParts(s.headings) != nil):
+			found.noteData(line)
+		}
+		if len(cells) > len(s.headings) {
 			found.add(line, fmt.Sprintf("the row has %d cells, and the header has %d", len(cells), len(s.headings)))
-		default:
-			if err := take(line, s.padded(cells)); err != nil {
-				return err
-			}
+		} else if len(cells) == 1 && len(s.headings) > 1 && plain(cells[0]) == "" {
+			found.add(line, fmt.Sprintf("%q is not a row", cells[0]))
+		} else if err := take(line, s.padded(cells)); err != nil {
+			return err
 		}
 	}
 }
@@ -126,8 +147,11 @@ func (s *sheet) wholeRows(text []byte) int {
 	}
 }
 
-// tidy trims each cell, and drops the empty ones at the end.
+// tidy trims each cell, and drops the empty ones at the end. Files that were joined keep their byte-order marks.
 func tidy(cells []string) []string {
+	if len(cells) > 0 {
+		cells[0] = strings.TrimPrefix(cells[0], "\ufeff")
+	}
 	for i := range cells {
 		cells[i] = strings.TrimSpace(cells[i])
 	}
@@ -140,14 +164,56 @@ func tidy(cells []string) []string {
 // headings is the names that a file may give to one column, best first.
 type headings []string
 
-// find returns the position of the column in a header, or -1.
-func (h headings) find(header []string) int {
+// matches returns the positions in a header of the first name that it has. Case counts if that leaves
+// some, and so do spaces and punctuation.
+func (h headings) matches(header []string) (positions []int) {
 	for _, name := range h {
-		if i := slices.IndexFunc(header, func(cell string) bool { return plain(cell) == plain(name) }); i >= 0 {
-			return i
+		for _, alike := range []func(cell string) bool{
+			func(cell string) bool { return cell == name },
+			func(cell string) bool { return strings.EqualFold(cell, name) },
+			func(cell string) bool { return plain(cell) == plain(name) && plain(name) != "" },
+		} {
+			for i, cell := range header {
+				if alike(cell) {
+					positions = append(positions, i)
+				}
+			}
+			if positions != nil {
+				return positions
+			}
 		}
 	}
+	return nil
+}
+
+// find returns the position of the column in a header, or -1.
+func (h headings) find(header []string) int {
+	if positions := h.matches(header); positions != nil {
+		return positions[0]
+	}
 	return -1
+}
+
+// findAll returns the positions of the headings that a flag lists. It fails unless each means one heading.
+func (s *sheet) findAll(listed []string) (all []int, _ error) {
+	for _, name := range listed {
+		positions := headings{name}.matches(s.headings)
+		if positions == nil {
+			return nil, fmt.Errorf("no column is headed %q; the header is %q", name, s.headings)
+		}
+		for _, position := range positions {
+			if s.headings[position] != s.headings[positions[0]] {
+				return nil, s.errSeveral(name, positions[0], position)
+			}
+		}
+		all = append(all, positions...)
+	}
+	return all, nil
+}
+
+func (s *sheet) errSeveral(name string, one, other int) error {
+	return fmt.Errorf("%q could mean column %d, %q, or column %d, %q; give the heading exactly, with --column if need be, or rename one of them",
+		name, one+1, s.headings[one], other+1, s.headings[other])
 }
 
 // holds reports whether a heading is one of h.
@@ -186,7 +252,8 @@ func (o *Options) headingsOf(columns []pgconn.FieldDescription, series bool) ([]
 }
 
 // locate returns where a table's column is in the sheet, or -1. It is an error for the
-// user to name a heading that is not there, or to give a value for a column that is.
+// user to name a heading that is not there, or to give a value for a column that is, and
+// for two columns that differ to match equally well.
 func (o *Options) locate(s *sheet, column string, wanted headings) (int, error) {
 	position := wanted.find(s.headings)
 	_, constant := o.Constants[column]
@@ -195,6 +262,11 @@ func (o *Options) locate(s *sheet, column string, wanted headings) (int, error) 
 	}
 	if constant && position >= 0 {
 		return 0, fmt.Errorf("the file has its own %s, in the column %q; leave out the flag that sets it", column, s.headings[position])
+	}
+	for _, other := range wanted.matches(s.headings) {
+		if slices.ContainsFunc(s.sample, func(row []string) bool { return row[other] != row[position] }) {
+			return 0, s.errSeveral(column, position, other)
+		}
 	}
 	return position, nil
 }

@@ -19,8 +19,8 @@ const (
 )
 
 var (
-	// separatedDate matches three numbers, of which only the last can be a whole year, and keeps what follows.
-	separatedDate = regexp.MustCompile(`^(\d{1,2})([./-]) ?(\d{1,2})[./-] ?(\d{4}|\d\d)\b,?(.*)$`)
+	// separatedDate matches three numbers, of which only the last can be a whole year.
+	separatedDate = regexp.MustCompile(`^(\d{1,2})([./ -]) ?(\d{1,2})[./ -] ?(\d{4}|\d\d)$`)
 	// shortCompact matches 250314, with or without a time of day.
 	shortCompact = regexp.MustCompile(`^(\d\d)(\d\d)(\d\d)(?:[ T_]?([01]\d|2[0-3]):?([0-5]\d)(?::?([0-5]\d))?)?$`)
 )
@@ -30,18 +30,28 @@ type shortDate struct {
 	parts [3]string
 	// dotted dates never have the month or the year first.
 	dotted bool
-	rest   string
 }
 
+// parseShortDate reads a date that has no time of day, or a compact one that may have.
 func parseShortDate(text string) (shortDate, bool) {
 	if part := separatedDate.FindStringSubmatch(text); part != nil {
-		return shortDate{[3]string{part[1], part[3], part[4]}, part[2] == ".", part[5]}, true
+		return shortDate{[3]string{part[1], part[3], part[4]}, part[2] == "."}, true
 	}
-	part := shortCompact.FindStringSubmatch(text)
-	if part == nil {
-		return shortDate{}, false
+	if part := shortCompact.FindStringSubmatch(text); part != nil {
+		return shortDate{parts: [3]string(part[1:4])}, true
 	}
-	return shortDate{parts: [3]string(part[1:4]), rest: strings.TrimRight(" "+strings.Join(part[4:], ":"), ": ")}, true
+	return shortDate{}, false
+}
+
+// fullYear takes two digits to mean 1970 to 2069, as PostgreSQL does.
+func fullYear(year string) string {
+	switch {
+	case len(year) != 2:
+		return year
+	case year >= "70":
+		return "19" + year
+	}
+	return "20" + year
 }
 
 // day returns the date's day under an order, if it is one.
@@ -53,13 +63,7 @@ func (d shortDate) day(order DateOrder) (time.Time, bool) {
 	case YearFirst:
 		day, year = year, day
 	}
-	switch {
-	case len(year) == 2 && year >= "70": // As in PostgreSQL, two digits mean 1970 to 2069.
-		year = "19" + year
-	case len(year) == 2:
-		year = "20" + year
-	}
-	parsed, err := time.Parse("2006-1-2", year+"-"+month+"-"+day)
+	parsed, err := time.Parse("2006-1-2", fullYear(year)+"-"+month+"-"+day)
 	return parsed, err == nil
 }
 
@@ -95,11 +99,9 @@ func likeliestOrders(dates []shortDate) (best []DateOrder) {
 	return best
 }
 
-// doubt is a cell that can be read in two ways. Its message names the flag that settles it.
-type doubt struct{ error }
-
 // spell returns the date with its year first. It fails unless the orders that can read it agree.
-func (d shortDate) spell(text string, orders []DateOrder) (string, error) {
+// If they were guessed, a date that only another can read puts them in doubt.
+func (d shortDate) spell(text string, orders []DateOrder, guessed bool) (string, error) {
 	var days, choices []string
 	for _, order := range orders {
 		if day, valid := d.day(order); valid {
@@ -108,12 +110,15 @@ func (d shortDate) spell(text string, orders []DateOrder) (string, error) {
 		}
 	}
 	if len(days) == 0 {
-		return "", fmt.Errorf("%q is not a time", text)
+		if others := d.plausibleOrders(); guessed && len(others) > 0 {
+			return "", doubtf("the date in %q is in another order than the file's others; give --date-order %s or --date-order %s", text, orders[0], others[0])
+		}
+		return "", errNoTime(text)
 	}
 	for _, day := range days {
 		if day != days[0] {
-			return "", doubt{fmt.Errorf("the date in %q can be read in several ways; give %s", text, strings.Join(choices, ", or "))}
+			return "", doubtf("the date in %q can be read in several ways; give %s", text, strings.Join(choices, ", or "))
 		}
 	}
-	return days[0] + d.rest, nil
+	return days[0], nil
 }

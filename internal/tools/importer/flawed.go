@@ -23,19 +23,47 @@ type flawedReading struct {
 	backend.Detail
 }
 
+// heldFlaw says which point of a series stands for a flawed reading.
+type heldFlaw struct {
+	position int
+	flawedReading
+}
+
+// moveFlawed takes the flawed readings out of a series whose times are settled, and appends them to dst.
+func (s *keyedSeries) moveFlawed(dst []flawedReading) []flawedReading {
+	if len(s.flawed) == 0 {
+		return dst
+	}
+	sound := s.points[:0]
+	for i, point := range s.points {
+		if len(s.flawed) == 0 || s.flawed[0].position != i {
+			sound = append(sound, point)
+			continue
+		}
+		s.flawed[0].time = point.Time
+		dst, s.flawed = append(dst, s.flawed[0].flawedReading), s.flawed[1:]
+	}
+	s.points = sound
+	return dst
+}
+
 // sendFlawed keeps readings in their tables' rejected readings, once however often they are sent.
 func (s *sender) sendFlawed(ctx context.Context, nth int, readings []flawedReading) error {
 	const perStatement = 5000
-	byTable := map[string][]flawedReading{}
+	byTable, seen := map[string][]flawedReading{}, map[flawedReading]bool{}
 	for _, r := range readings {
-		byTable[r.table] = append(byTable[r.table], r)
+		if seen[r] {
+			s.repeated.Add(1)
+			continue
+		}
+		byTable[r.table], seen[r] = append(byTable[r.table], r), true
 	}
 	for _, table := range slices.Sorted(maps.Keys(byTable)) {
 		for part := range slices.Chunk(byTable[table], perStatement) {
 			if err := s.target.Retry(ctx, nth, func(connection *pgx.Conn) error { return insertFlawed(ctx, connection, part) }); err != nil {
 				return err
 			}
-			s.rejected.Add(int64(len(part)))
+			s.countRejected(table, len(part))
 		}
 	}
 	return nil

@@ -1,7 +1,7 @@
 // Package importer loads CSV and line protocol files into a cluster, as an SQL client.
 //
-// It works out a file's dialect from its start, and stops before saving anything of a
-// file that could be read in two ways. A bad row costs only itself. Loading the same
+// It guesses a file's dialect from its start, and checks that against the rest. It saves nothing
+// of a file that could be read in two ways. A bad row costs only itself. Loading the same
 // readings again changes nothing. An Importer belongs to one goroutine.
 package importer
 
@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"regexp"
 	"slices"
 
@@ -50,6 +51,8 @@ type Options struct {
 	DateOrder    DateOrder
 	RepeatedHour RepeatedHour
 	Epoch        Epoch
+	Mixed        MixedSensors
+	QualityCodes QualityCodes
 	// Decimal is the decimal mark, or 0 to work it out.
 	Decimal   byte
 	Precision lineproto.Precision
@@ -66,6 +69,8 @@ type Report struct {
 	Saved int64
 	// Rejected counts the readings that went to their table's rejected readings.
 	Rejected int64
+	// RejectedIn names the tables that have them.
+	RejectedIn []string
 	// Repeated counts the readings that had the time and value of an earlier one, and so were
 	// not sent. If TimesRounded, their times may have differed by under a microsecond.
 	Repeated     int64
@@ -84,9 +89,9 @@ type Importer struct {
 	definitions []client.Definition
 	sender      *sender
 	report      Report
-	// problems are those of the file that is being read.
-	problems problems
-	file     string
+	// found is what the file that is being read has shown.
+	found findings
+	file  string
 }
 
 // problems counts what could not be read, and describes the first few.
@@ -109,11 +114,11 @@ func (p *problems) merge(later problems) {
 
 // New connects to a cluster.
 func New(ctx context.Context, target client.Target, options Options) (*Importer, error) {
-	im := &Importer{target: target, options: options, sender: &sender{target: target, repeatedHour: options.RepeatedHour, streams: make([]share, max(1, options.Streams))}}
+	im := &Importer{target: target, options: options, sender: &sender{target: target, rejectedIn: map[string]bool{}, repeatedHour: options.RepeatedHour, streams: make([]share, max(1, options.Streams))}}
 	if options.Backfill {
 		im.sender.mode = client.Backfill
 	}
-	return im, target.With(ctx, 0, func(connection *pgx.Conn) (err error) {
+	return im, target.Retry(ctx, 0, func(connection *pgx.Conn) (err error) {
 		im.definitions, err = client.Definitions(ctx, connection)
 		return err
 	})
@@ -124,10 +129,10 @@ var lineProtocolLine = regexp.MustCompile(`(?m)^\w+,([^=,\s]|\\ )+=(\S|\\ )+ +\S
 
 // Load reads one file, which may be gzipped. Its last readings are saved by Finish.
 func (im *Importer) Load(ctx context.Context, name string, file io.Reader) error {
-	im.file, im.problems = name, problems{}
+	im.file, im.found = name, findings{}
 	err := im.load(ctx, file)
-	im.report.Malformed += im.problems.count
-	for _, problem := range im.problems.first[:min(len(im.problems.first), backend.MaxListedLines-len(im.report.Problems))] {
+	im.report.Malformed += im.found.count
+	for _, problem := range im.found.first[:min(len(im.found.first), backend.MaxListedLines-len(im.report.Problems))] {
 		im.report.Problems = append(im.report.Problems, name+", "+problem)
 	}
 	if err != nil {
@@ -172,7 +177,7 @@ func (im *Importer) load(ctx context.Context, file io.Reader) error {
 		}
 		return im.loadLineProtocol(ctx, text)
 	}
-	i := slices.IndexFunc(im.definitions, func(d client.Definition) bool { return d.Name == im.options.Table })
+	i := slices.IndexFunc(im.definitions, func(d client.Definition) bool { return d.Name == im.options.Table && d.Kind != client.Sequence })
 	if i < 0 {
 		return fmt.Errorf("the cluster has no table named %q", im.options.Table)
 	}
@@ -194,9 +199,26 @@ func (im *Importer) Finish(ctx context.Context) (Report, error) {
 	im.report.Saved += im.sender.saved.Load()
 	im.report.Rejected += im.sender.rejected.Load()
 	im.report.Repeated += im.sender.repeated.Load()
+	im.report.RejectedIn = slices.Sorted(maps.Keys(im.sender.rejectedIn))
 	return im.report, err
 }
 
 func (im *Importer) note(format string, args ...any) {
 	im.report.Notes = append(im.report.Notes, im.file+": "+fmt.Sprintf(format, args...))
+}
+
+// noteFindings says what else of a file was not saved, beyond the columns that are known to be unused.
+func (im *Importer) noteFindings(unused []string) {
+	late := map[string]bool{}
+	for key := range im.found.leftOut {
+		if !slices.Contains(unused, key.heading) {
+			late[key.heading] = true
+		}
+	}
+	if len(late) > 0 {
+		im.note("left out the columns %q", slices.Sorted(maps.Keys(late)))
+	}
+	if im.found.missing > 0 {
+		im.note("took %d cells such as %q for no reading", im.found.missing, im.found.missingWord)
+	}
 }

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -36,8 +37,6 @@ var (
 	dateHeadings = headings{"year", "month", "day"}
 	// clockParts complete a date, in order.
 	clockParts = []headings{{"hour", "hr", "hh", "hour of day"}, {"minute"}, {"second"}}
-	// qualityHeadings name a column in which a sender marks bad readings.
-	qualityHeadings = headings{"quality", "status code"}
 	// stateHeadings name a column of text that is a sensor.
 	stateHeadings = headings{"status", "state"}
 	// remarkHeading matches the plain heading of text that is about a row, and names nothing.
@@ -65,27 +64,31 @@ type layout struct {
 	// dateParts holds the columns of dateHeadings if those give the date. time is then the first.
 	dateParts []int
 	values    []int
-	// texts holds the sensors that have text and no number in the sample.
-	texts map[string]bool
-	// quality is -1 if there is no such column.
-	quality int
+	// texts holds the sensors that have text and no number in the sample. With allText, so do all.
+	texts   map[string]bool
+	allText bool
+	// quality is -1 if there is no such column. If it is among the values too, qualities only checks it.
+	quality   int
+	qualities qualityReader
+	marksBad  bool
+	// chosen and ignored are the columns that flags list.
+	chosen, ignored []int
 	// unused columns are left out. Those in steady had one text for each sensor in the
 	// sample, which is kept by identity: another text may mean another sensor.
 	unused []string
 	steady map[int]map[client.Sensor]string
 }
 
-func newLayout(s *sheet, options *Options, columns []pgconn.FieldDescription, wanted []headings) (*layout, error) {
+func newLayout(s *sheet, options *Options, columns []pgconn.FieldDescription, wanted []headings, allText bool) (_ *layout, err error) {
 	s.nameRowNumbers(wanted[timeColumn])
 	positions := make([]int, len(columns))
 	for i, column := range columns {
-		var err error
 		if positions[i], err = options.locate(s, column.Name, wanted[i]); err != nil {
 			return nil, err
 		}
 	}
 	l := &layout{sheet: s, options: options, names: [4]int(positions), time: positions[timeColumn], timeOfDay: -1,
-		quality: qualityHeadings.find(s.headings), steady: map[int]map[client.Sensor]string{}}
+		allText: allText, quality: -1, steady: map[int]map[client.Sensor]string{}}
 	for i, position := range l.names {
 		name := columns[i].Name
 		constant, given := options.Constants[name]
@@ -94,19 +97,52 @@ func newLayout(s *sheet, options *Options, columns []pgconn.FieldDescription, wa
 			return nil, fmt.Errorf("the file has no %[1]s column; give one %[1]s for all of it with --%[1]s, or name the column with --column %[1]s=Heading", name)
 		}
 	}
-	for _, heading := range slices.Concat(options.Ignore, options.SensorColumns) {
-		if (headings{heading}).find(s.headings) < 0 {
-			return nil, fmt.Errorf("no column is headed %q; the header is %q", heading, s.headings)
-		}
+	if l.chosen, err = s.findAll(options.SensorColumns); err != nil {
+		return nil, err
+	}
+	if l.ignored, err = s.findAll(options.Ignore); err != nil {
+		return nil, err
 	}
 	if err := l.findTime(columns[timeColumn].Name); err != nil {
 		return nil, err
 	}
+	s.time = l.time
+	l.findQuality(positions[valueColumn])
 	if err := l.findValues(positions[valueColumn], columns[valueColumn].Name); err != nil {
 		return nil, err
 	}
 	l.findTexts()
 	return l, nil
+}
+
+// findQuality takes a column for the readings' quality unless a flag, or its cells, make it something else.
+// One that could be no sensor is always searched for bad qualities.
+func (l *layout) findQuality(value int) {
+	s := l.sheet
+	column := qualityHeadings.find(s.headings)
+	if column < 0 || l.isTaken(column) || column == value {
+		return
+	}
+	var areQualities bool
+	l.qualities, areQualities = newQualityReader(s.headings[column], s.cells(column), l.options.QualityCodes)
+	isChosen := slices.Contains(l.chosen, column)
+	maySense := l.wide && value < 0 && len(l.chosen) == 0
+	switch {
+	case isChosen && slices.ContainsFunc(s.cells(column), looksNumeric) && l.options.QualityCodes == UnknownCodes:
+		return
+	case isChosen:
+		l.values, l.marksBad = append(l.values, column), true
+	case maySense && !areQualities:
+		l.values = append(l.values, column)
+	default:
+		l.marksBad, l.qualities.mayBeSensor = true, maySense && l.options.QualityCodes == UnknownCodes && !slices.ContainsFunc(s.cells(column), isWord)
+	}
+	l.quality = column
+}
+
+// isWord reports whether a cell is text, and no number that cannot be read.
+func isWord(cell string) bool {
+	return !looksNumeric(cell) && strings.ContainsFunc(cell, unicode.IsLetter) && !numberWithUnit.MatchString(cell)
 }
 
 func (l *layout) findTexts() {
@@ -115,7 +151,7 @@ func (l *layout) findTexts() {
 		for _, position := range l.values {
 			sensor := l.sensorName(row, position)
 			if isText, seen := l.texts[sensor]; (isText || !seen) && !isMissing(row[position]) {
-				l.texts[sensor] = !looksNumeric(row[position]) && strings.ContainsFunc(row[position], unicode.IsLetter) && !numberWithUnit.MatchString(row[position])
+				l.texts[sensor] = isWord(row[position])
 			}
 		}
 	}
@@ -130,13 +166,18 @@ func (l *layout) sensorName(cells []string, value int) string {
 
 func (l *layout) isTaken(column int) bool {
 	return slices.Contains(l.names[:], column) || column == l.time || column == l.timeOfDay || slices.Contains(l.clockParts, column) ||
-		slices.Contains(l.dateParts, column) || column == l.quality || slices.Contains(l.values, column) || headings(l.options.Ignore).holds(l.sheet.headings[column])
+		slices.Contains(l.dateParts, column) || column == l.quality || slices.Contains(l.values, column) || slices.Contains(l.ignored, column)
 }
 
 func (l *layout) findTime(timeName string) error {
 	s := l.sheet
-	if l.time < 0 && !l.isTaken(0) && s.mostly(0, looksLikeTime) {
-		l.time = 0
+	if l.time < 0 && !l.isTaken(0) {
+		// Rows of units must not outvote the times of a short file.
+		data := *s
+		data.skipUnits(0)
+		if data.mostly(0, looksLikeTime) {
+			l.time = 0
+		}
 	}
 	if parts := findDateParts(s.headings); parts != nil && (l.time < 0 || s.mostly(l.time, timeOfDay.MatchString)) {
 		l.time, l.dateParts = parts[0], parts
@@ -187,7 +228,7 @@ func (l *layout) completeDate() error {
 	}
 	for _, part := range clockParts {
 		position := part.find(s.headings)
-		if l.timeOfDay >= 0 || position < 0 || l.isTaken(position) || headings(l.options.SensorColumns).holds(s.headings[position]) {
+		if l.timeOfDay >= 0 || position < 0 || l.isTaken(position) || slices.Contains(l.chosen, position) {
 			break
 		}
 		if len(l.clockParts) == 0 && slices.Contains(s.cells(position), "24") {
@@ -205,7 +246,7 @@ func (l *layout) timeText(cells []string) string {
 	}
 	switch {
 	case l.timeOfDay >= 0:
-		return date + " " + cells[l.timeOfDay]
+		return date + " " + cmp.Or(cells[l.timeOfDay], "??")
 	case len(l.clockParts) == 0:
 		return date
 	}
@@ -231,7 +272,7 @@ func (l *layout) identity(cells []string) client.Sensor {
 }
 
 func (l *layout) findValues(value int, valueName string) error {
-	s, chosen := l.sheet, headings(l.options.SensorColumns)
+	s, chosen := l.sheet, l.chosen
 	if len(chosen) > 0 && !l.wide {
 		return fmt.Errorf("--sensor-columns is for a file with a column for each sensor, and this one's sensor is named already")
 	}
@@ -247,14 +288,14 @@ func (l *layout) findValues(value int, valueName string) error {
 		cells := s.cells(i)
 		switch {
 		case l.isTaken(i):
-		case chosen.holds(heading):
+		case slices.Contains(chosen, i):
 			l.values = append(l.values, i)
 		case l.wide && !hasValue && len(chosen) == 0 && heading != "" && !identifierHeading.MatchString(heading) &&
-			(len(cells) == 0 || slices.ContainsFunc(cells, looksNumeric) || stateHeadings.holds(heading)):
+			(l.allText || len(cells) == 0 || slices.ContainsFunc(cells, looksNumeric) || stateHeadings.holds(heading)):
 			l.values = append(l.values, i)
 		case l.wide && hasValue && heading != "" && slices.ContainsFunc(cells, looksNumeric):
 			err = fmt.Errorf("beside %q, the column %[2]q could name the sensor or be one; give --column sensor=%[2]q, --sensor-columns or --ignore %[2]q", s.headings[value], heading)
-		case len(cells) > 0:
+		default:
 			err = l.leaveOut(i)
 		}
 		if err != nil {
@@ -275,16 +316,19 @@ func (l *layout) findValues(value int, valueName string) error {
 // leaveOut fails if the column may tell apart rows that would otherwise go to one sensor.
 func (l *layout) leaveOut(column int) error {
 	s, heading := l.sheet, l.sheet.headings[column]
-	l.unused = append(l.unused, heading)
-	if len(l.options.SensorColumns) > 0 || remarkHeading.MatchString(plain(heading)) || s.mostly(column, looksLikeTime) || s.countsRows(column) {
+	isHarmless := len(l.chosen) > 0 || remarkHeading.MatchString(plain(heading)) || s.mostly(column, looksLikeTime) || s.countsRows(column)
+	if len(s.cells(column)) > 0 || isHarmless && heading != "" {
+		l.unused = append(l.unused, heading)
+	}
+	if isHarmless {
 		return nil
 	}
 	texts := map[client.Sensor]string{}
 	for _, row := range s.sample {
 		identity := l.identity(row)
-		if earlier, seen := texts[identity]; seen && row[column] != "" && row[column] != earlier {
+		if earlier, seen := texts[identity]; seen && !isMissing(row[column]) && row[column] != earlier {
 			return otherSensorError(heading, earlier, row[column])
-		} else if row[column] != "" {
+		} else if !isMissing(row[column]) {
 			texts[identity] = row[column]
 		}
 	}

@@ -5,17 +5,27 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"shoal/internal/contract/backend"
-	"shoal/internal/server/lineproto"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
+)
+
+// MixedSensors says what becomes of a sensor that has both words and numbers. It is also the flag's text.
+type MixedSensors string
+
+// The choices. With UnknownMixed, a word among numbers is malformed, and a number after a sample of words is a doubt.
+const (
+	UnknownMixed MixedSensors = ""
+	// SplitMixed saves each word as text, and each number as a number.
+	SplitMixed MixedSensors = "split"
+	// TextMixed saves the numbers of a sensor that starts with words as text.
+	TextMixed MixedSensors = "text"
 )
 
 // readingsLoader reads a sheet's rows as readings.
@@ -24,17 +34,21 @@ type readingsLoader struct {
 	times    *timeReader
 	numbers  numberReader
 	hasTexts bool
-	// classicQuality says that the qualities are the codes of OPC DA, in which 192 is good and 0 is bad.
-	classicQuality bool
+	// textTable is empty if the table has no companion for text.
+	textTable string
 }
 
-func (im *Importer) newReadingsLoader(s *sheet, columns []pgconn.FieldDescription, wanted []headings) (*readingsLoader, error) {
-	found, err := newLayout(s, &im.options, columns, wanted)
+func (im *Importer) newReadingsLoader(s *sheet, table client.Definition, columns []pgconn.FieldDescription, wanted []headings) (*readingsLoader, error) {
+	found, err := newLayout(s, &im.options, columns, wanted, table.Kind == client.TextTable)
 	if err != nil {
 		return nil, err
 	}
 	l := &readingsLoader{layout: found, hasTexts: slices.Contains(slices.Collect(maps.Values(found.texts)), true)}
-	l.classicQuality = l.quality >= 0 && slices.Contains(s.cells(l.quality), "192")
+	if l.allText {
+		l.textTable = table.Name
+	} else if text := catalog.TextPrefix + table.Name; slices.Contains(im.definitions, client.Definition{Kind: client.TextTable, Name: text}) {
+		l.textTable = text
+	}
 	var times []string
 	for _, row := range s.sample {
 		times = append(times, l.timeText(row))
@@ -42,9 +56,12 @@ func (im *Importer) newReadingsLoader(s *sheet, columns []pgconn.FieldDescriptio
 	if l.times, err = newTimeReader(times, &im.options); err != nil {
 		return nil, err
 	}
-	l.numbers, err = newNumberReader(s.cells(l.values...), s.delimiter, im.options.Decimal)
-	if err = cmp.Or(err, l.checkTimesDiffer(l.times)); err != nil {
+	l.numbers = newNumberReader(s.cells(l.values...), s.delimiter, im.options.Decimal)
+	if err := l.checkTimesDiffer(l.times); err != nil {
 		return nil, err
+	}
+	if l.quality >= 0 && !slices.Contains(l.values, l.quality) {
+		im.note("took the column %q for the readings' quality, and did not save it", s.headings[l.quality])
 	}
 	if len(l.unused) > 0 {
 		im.note("left out the columns %q", l.unused)
@@ -61,7 +78,7 @@ func (l *readingsLoader) newDecoder() func(*block) {
 	times := *l.times
 	return func(b *block) {
 		// Only a taker can fail, and this one does not.
-		_ = l.sheet.readRows(b.text, b.linesBefore, &b.problems, func(line int, cells []string) error {
+		_ = l.sheet.readRows(b.text, b.linesBefore, &b.findings, func(line int, cells []string) error {
 			l.take(b, &times, line, cells)
 			return nil
 		})
@@ -69,14 +86,20 @@ func (l *readingsLoader) newDecoder() func(*block) {
 }
 
 // checkRow says why no reading of a row can be saved.
-func (l *readingsLoader) checkRow(identity client.Sensor, cells []string) error {
+func (l *readingsLoader) checkRow(identity client.Sensor, cells []string, found *findings) error {
 	for i, position := range l.names {
 		if position >= 0 && identity[i] == "" {
 			return fmt.Errorf("the column %q is empty", l.sheet.headings[position])
 		}
 	}
 	for column, texts := range l.steady {
-		if usual, known := texts[identity]; known && cells[column] != "" && cells[column] != usual {
+		switch usual, known := texts[identity]; {
+		case isMissing(cells[column]):
+		case !known:
+			if err := found.noteLeftOut(leftOutKey{l.sheet.headings[column], identity}, cells[column]); err != nil {
+				return err
+			}
+		case cells[column] != usual:
 			return otherSensorError(l.sheet.headings[column], usual, cells[column])
 		}
 	}
@@ -86,61 +109,80 @@ func (l *readingsLoader) checkRow(identity client.Sensor, cells []string) error 
 func (l *readingsLoader) take(b *block, times *timeReader, line int, cells []string) {
 	sensor := l.identity(cells)
 	at, err := times.read(l.timeText(cells))
-	if err = cmp.Or(l.checkRow(sensor, cells), err); err != nil {
-		b.problems.add(line, err)
+	if err == nil {
+		err = l.checkRow(sensor, cells, &b.findings)
+	}
+	bad := false
+	if err == nil && l.quality >= 0 {
+		bad, err = l.qualities.isBad(cells[l.quality])
+	}
+	if err != nil {
+		b.report(line, err)
 		return
 	}
-	bad := l.quality >= 0 && l.isBad(cells[l.quality])
 	for _, position := range l.values {
-		if isMissing(cells[position]) {
+		if cells[position] == "" {
 			continue
 		}
 		sensor[sensorColumn] = l.sensorName(cells, position)
-		if err := l.takeCell(b, sensor, at, cells[position], bad); err != nil {
-			b.problems.add(line, fmt.Errorf("%s: %w", l.sheet.headings[position], err))
+		if err := l.takeCell(b, sensor, at, cells[position], bad && l.marksBad && position != l.quality); err != nil {
+			b.report(line, fmt.Errorf("%s: %w", l.sheet.headings[position], err))
 		}
 	}
 }
 
-func (l *readingsLoader) isBad(quality string) bool {
-	const goodOrUncertain = 0xC0
-	if l.classicQuality {
-		if code, err := strconv.ParseUint(quality, 10, 16); err == nil {
-			return code&goodOrUncertain == 0
-		}
+// isText reports whether a cell is a text reading.
+func (l *readingsLoader) isText(sensor, cell string) (bool, error) {
+	ofWords := l.hasTexts && l.texts[sensor]
+	switch mixed := l.options.Mixed; {
+	case l.allText || ofWords && (mixed == TextMixed || !looksNumeric(cell)):
+		return true, nil
+	case mixed == SplitMixed:
+		return !isMissing(cell) && isWord(cell), nil
+	case ofWords:
+		return false, doubtf("the sensor %q starts with words, and has the number %s; give --mixed-sensors split to save its numbers as numbers, or --mixed-sensors text", sensor, cell)
 	}
-	return lineproto.IsBadQuality([]byte(quality))
+	return false, nil
 }
 
-func (l *readingsLoader) takeCell(b *block, sensor client.Sensor, at moment, cell string, bad bool) (err error) {
-	if err := checkNames(sensor); err != nil {
+func (l *readingsLoader) takeCell(b *block, sensor client.Sensor, at moment, cell string, bad bool) error {
+	isText, err := l.isText(sensor[sensorColumn], cell)
+	if !isText && isMissing(cell) {
+		b.noteMissing(cell)
+		return nil
+	}
+	if err = cmp.Or(err, checkNames(sensor)); err != nil {
 		return err
 	}
-	reading := flawedReading{table: l.options.Table, sensor: sensor, time: at.at}
-	reading.IsText = l.hasTexts && l.texts[sensor[sensorColumn]]
-	if reading.IsText {
-		err = checkText(cell)
+	reading, table := flawedReading{sensor: sensor}, l.options.Table
+	if bad {
+		reading.Reject = backend.RejectedBad
+	}
+	if isText {
+		table, err = l.textTable, checkText(cell)
 	} else {
-		reading.value, err = l.numbers.read(cell)
+		mark := l.numbers.markFor(cell, &b.marks)
+		if reading.value, err = mark.read(cell); err != nil && isWord(cell) {
+			err = fmt.Errorf("%w; --mixed-sensors split saves words as text", err)
+		} else if err == nil && !mark.isExact(cell, reading.value) {
+			isText, reading.Reject = true, backend.RejectedInexact
+		}
+	}
+	reading.table = table
+	if isText {
+		reading.table, reading.IsText, reading.Text = l.textTable, true, cell
 	}
 	switch {
 	case err != nil:
 		return err
-	case !isExact(cell, reading.value):
-		reading.IsText, reading.Reject = true, backend.RejectedInexact
-	case bad:
-		reading.Reject = backend.RejectedBad
-	}
-	if reading.IsText {
-		reading.table, reading.Text = catalog.TextPrefix+reading.table, cell
-	}
-	switch {
+	case reading.table == "":
+		return fmt.Errorf("%q can only be kept as text, and %s has no companion for text", cell, l.options.Table)
 	case reading.Reject != "":
-		b.readings.flawed = append(b.readings.flawed, reading)
-	case reading.IsText:
-		b.readings.addText(reading.table, sensor, at, cell)
+		b.readings.addFlawed(table, at, reading)
+	case isText:
+		b.readings.addText(table, sensor, at, cell)
 	default:
-		b.readings.addAt(reading.table, sensor, at, reading.value)
+		b.readings.addAt(table, sensor, at, reading.value)
 	}
 	return nil
 }

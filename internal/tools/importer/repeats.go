@@ -49,14 +49,10 @@ func (s *keyedSeries) settleRepeats(fallback RepeatedHour, ended bool) (open key
 			length++
 		}
 		if from+length == len(s.points) && !ended {
-			open = keyedSeries{key: s.key, points: slices.Clone(s.points[from:]), texts: slices.Clone(s.texts)}
-			for i := range length {
-				open.repeats = append(open.repeats, repeated{i, marks[i].repeat})
-			}
-			s.points = s.points[:from]
+			open = s.cut(from)
 			break
 		}
-		if err := settleHour(s.points[from:from+length], marks[0].repeat, s.isNewestFirst(from, from+length), fallback); err != nil {
+		if err := s.settleHour(from, from+length, marks[0].repeat, fallback); err != nil {
 			return open, fmt.Errorf("%s: %w", strings.ReplaceAll(s.key, separator, "/"), err)
 		}
 		marks = marks[length:]
@@ -73,22 +69,61 @@ func (s *keyedSeries) isNewestFirst(from, to int) bool {
 }
 
 // settleHour takes the one place where the clock turns back as the end of the first hour.
-func settleHour(points []client.Point, repeat int64, newestFirst bool, fallback RepeatedHour) (err error) {
-	if newestFirst {
+func (s *keyedSeries) settleHour(from, to int, repeat int64, fallback RepeatedHour) (err error) {
+	// The hour's points and their neighbours are judged oldest first.
+	first, end := max(from-1, 0), min(to+1, len(s.points))
+	points, backwards := slices.Clone(s.points[first:end]), s.isNewestFirst(from, to)
+	hour, hasOlder, hasNewer := points[from-first:to-first], first < from, to < end
+	if backwards {
 		slices.Reverse(points)
+		hour, hasOlder, hasNewer = points[end-to:end-from], hasNewer, hasOlder
 	}
-	var turns []int
-	for i := 1; i < len(points); i++ {
-		if points[i].Time <= points[i-1].Time {
-			turns = append(turns, i)
-		}
+	var gaps []int64
+	if hasOlder {
+		gaps = append(gaps, hour[0].Time-repeat-points[0].Time)
 	}
-	for i := 0; i < len(points) && err == nil; i++ {
-		hour := fallback
-		if len(turns) == 1 {
-			hour = map[bool]RepeatedHour{true: FirstHour, false: SecondHour}[i < turns[0]]
+	if hasNewer {
+		gaps = append(gaps, points[len(points)-1].Time-hour[len(hour)-1].Time)
+	}
+	turn := findTurn(hour, repeat, gaps)
+	for i := 0; i < len(hour) && err == nil; i++ {
+		which, position := fallback, from+i
+		if turn > 0 {
+			which = map[bool]RepeatedHour{true: FirstHour, false: SecondHour}[i < turn]
 		}
-		points[i].Time, err = hour.settle(moment{points[i].Time, repeat})
+		if backwards {
+			position = to - 1 - i
+		}
+		s.points[position].Time, err = which.settle(moment{hour[i].Time, repeat})
 	}
 	return err
+}
+
+// findTurn returns the position of the first point of the second hour, or 0 if the order does not say.
+// outer holds the gaps to the points before and after. A small step back may as well be a row that is
+// doubled or out of place, so it is the turn only if the silence that it implies is like the sensor's others.
+func findTurn(hour []client.Point, repeat int64, outer []int64) int {
+	var large, small []int
+	longest := slices.Max(append([]int64{0}, outer...))
+	for i := 1; i < len(hour); i++ {
+		switch back := hour[i-1].Time - hour[i].Time; {
+		case back >= repeat/2:
+			large = append(large, i)
+		case back < 0:
+			longest = max(longest, -back)
+		case hour[i] != hour[i-1] || len(hour) == 2 && slices.Equal(outer, []int64{repeat, repeat}):
+			small = append(small, i)
+		}
+	}
+	switch {
+	case len(large) == 1:
+		return large[0]
+	case len(large) > 1 || len(small) != 1:
+		return 0
+	}
+	back := hour[small[0]-1].Time - hour[small[0]].Time
+	if longest == 0 || longest >= repeat || back > 0 && 2*longest >= repeat-back {
+		return small[0]
+	}
+	return 0
 }

@@ -2,10 +2,13 @@ package importer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -38,6 +41,7 @@ type field struct {
 	text         func(cells []string) string
 	times        *timeReader
 	numbers      numberReader
+	marks        decimalMarks
 	repeatedHour RepeatedHour
 }
 
@@ -54,6 +58,11 @@ func (im *Importer) newRowsLoader(s *sheet, columns []pgconn.FieldDescription, w
 		position, err := im.options.locate(s, column.Name, wanted[i])
 		if err != nil {
 			return nil, err
+		}
+		if _, named := im.options.Columns[column.Name]; position >= 0 && !named && s.headings[position] != column.Name &&
+			slices.ContainsFunc(wanted, func(other headings) bool { return other[0] == s.headings[position] }) {
+			// The heading is exactly another column's.
+			position = -1
 		}
 		f := field{name: column.Name, dataType: types.Type(column.DataTypeOID), repeatedHour: im.options.RepeatedHour}
 		constant, given := im.options.Constants[column.Name]
@@ -77,19 +86,18 @@ func (im *Importer) newRowsLoader(s *sheet, columns []pgconn.FieldDescription, w
 	if len(unused) > 0 {
 		im.note("left out the columns %q", unused)
 	}
-	l.statement = fmt.Sprintf("COPY %s (%s) FROM STDIN (FORMAT binary)", client.Quote(im.options.Table), strings.Join(names, ", "))
+	l.statement = fmt.Sprintf("COPY %s (%s) FROM STDIN (FORMAT binary)", client.Table(im.options.Table), strings.Join(names, ", "))
 	return l, nil
 }
 
 func (f *field) learn(sample []string, delimiter rune, options Options) (err error) {
 	switch {
 	case f.dataType == types.Timestamp || f.dataType == types.Date:
-		options.Zone = types.FixedZone(0) // These hold the time as it is written.
-		fallthrough
+		f.times, err = newWallClockReader(sample, &options)
 	case f.dataType == types.Timestamptz:
 		f.times, err = newTimeReader(sample, &options)
 	case f.dataType.Category() == types.NumberCategory:
-		f.numbers, err = newNumberReader(sample, delimiter, options.Decimal)
+		f.numbers = newNumberReader(sample, delimiter, options.Decimal)
 	}
 	return err
 }
@@ -111,7 +119,7 @@ func (f *field) encode(cells []string) (encoded []byte, err error) {
 			value = types.NewTimestamp(at)
 		}
 	case f.dataType.Category() == types.NumberCategory:
-		value, err = types.ParseText(f.dataType, f.numbers.normalize(text), nil)
+		value, err = types.ParseText(f.dataType, f.numbers.markFor(text, &f.marks).normalize(text), nil)
 	default:
 		value, err = types.ParseText(f.dataType, text, nil)
 	}
@@ -129,13 +137,50 @@ func (f *field) readTime(text string) (int64, error) {
 	return f.repeatedHour.settle(read)
 }
 
+// load reads the file twice, since rows cannot be saved again: first to see that none is in doubt.
 func (l *rowsLoader) load(ctx context.Context, s *sheet, text io.Reader) error {
+	spool, err := os.CreateTemp("", "shoal-import-")
+	if err != nil {
+		return err
+	}
+	defer spool.Close()
+	if err := os.Remove(spool.Name()); err != nil {
+		return err
+	}
+	var found findings
+	err = s.readAll(io.TeeReader(text, spool), &found, func(line int, cells []string) error {
+		l.encode(line, cells, &found)
+		return cmp.Or(found.doubt, ctx.Err())
+	})
+	err = cmp.Or(err, found.doubt)
+	for i := range l.fields {
+		if doubt := l.fields[i].marks.check(); doubt != nil {
+			err = cmp.Or(err, fmt.Errorf("%s: %w", l.fields[i].name, doubt))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	l.rowNumber = 0
+	err = s.readAll(io.NewSectionReader(spool, 0, math.MaxInt64), &l.found, func(line int, cells []string) error {
+		if encoded := l.encode(line, cells, &l.found); encoded != nil {
+			l.rows = append(l.rows, pendingRow{line, encoded})
+		}
+		if len(l.rows) < rowsPerCopy {
+			return nil
+		}
+		return l.finish(ctx)
+	})
+	return errors.Join(err, l.finish(ctx))
+}
+
+// readAll is readRows for a whole file.
+func (s *sheet) readAll(text io.Reader, found *findings, take func(line int, cells []string) error) error {
 	reader, buffer := blockReader{source: text, cut: s.wholeRows}, make([]byte, blockBytes)
-	take := func(line int, cells []string) error { return l.take(ctx, line, cells) }
 	for {
 		linesBefore := reader.lines
 		rows, readErr := reader.next(buffer)
-		if err := s.readRows(rows, linesBefore, &l.problems, take); err != nil || errors.Is(readErr, io.EOF) {
+		if err := s.readRows(rows, linesBefore, found, take); err != nil || errors.Is(readErr, io.EOF) {
 			return err
 		}
 		if readErr != nil {
@@ -144,21 +189,18 @@ func (l *rowsLoader) load(ctx context.Context, s *sheet, text io.Reader) error {
 	}
 }
 
-func (l *rowsLoader) take(ctx context.Context, line int, cells []string) error {
+// encode returns a row in COPY's binary format, or nil if it reports why it cannot.
+func (l *rowsLoader) encode(line int, cells []string, found *findings) []byte {
 	l.rowNumber++
 	encoded := make([][]byte, len(l.fields))
 	for i := range l.fields {
 		var err error
 		if encoded[i], err = l.fields[i].encode(cells); err != nil {
-			l.problems.add(line, err)
+			found.report(line, err)
 			return nil
 		}
 	}
-	l.rows = append(l.rows, pendingRow{line, client.AppendCopyRow(nil, encoded)})
-	if len(l.rows) == rowsPerCopy {
-		return l.finish(ctx)
-	}
-	return nil
+	return client.AppendCopyRow(nil, encoded)
 }
 
 func (l *rowsLoader) finish(ctx context.Context) error {
@@ -188,7 +230,7 @@ func (l *rowsLoader) save(ctx context.Context, connection *pgx.Conn, rows []pend
 		return fmt.Errorf("stopped at line %d: %w", rows[0].line, err)
 	case len(rows) == 1:
 		l.refused++
-		l.problems.add(rows[0].line, err)
+		l.found.add(rows[0].line, err)
 		return nil
 	}
 	if err := l.save(ctx, connection, rows[:len(rows)/2]); err != nil {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"shoal/internal/tools/client"
+	"shoal/internal/values/catalog"
 )
 
 // SortedReadings is how many readings are held and sorted before any is sent. Within
@@ -25,10 +26,9 @@ const separator = "\x00"
 // dealt is a block's readings, in file order, by the stream that is to send them. A
 // device always has the same stream.
 type dealt struct {
-	hands  []hand
-	count  int
-	key    []byte
-	flawed []flawedReading
+	hands []hand
+	count int
+	key   []byte
 }
 
 type hand struct {
@@ -39,6 +39,8 @@ type hand struct {
 	repeats []repeated
 	// texts holds the values of the readings that are text.
 	texts []heldText
+	// flawed marks the readings that go to the rejected readings.
+	flawed []heldFlaw
 }
 
 type heldText struct {
@@ -52,9 +54,9 @@ type keyedPoint struct {
 }
 
 func (d *dealt) reset(streams int) {
-	d.hands, d.count, d.flawed = slices.Grow(d.hands[:0], streams)[:streams], 0, nil
+	d.hands, d.count = slices.Grow(d.hands[:0], streams)[:streams], 0
 	for i, h := range d.hands {
-		d.hands[i] = hand{h.keys[:0], h.readings[:0], h.repeats[:0], nil}
+		d.hands[i] = hand{h.keys[:0], h.readings[:0], h.repeats[:0], nil, nil}
 	}
 }
 
@@ -66,6 +68,12 @@ func (d *dealt) add(table string, sensor client.Sensor, point client.Point) {
 func (d *dealt) addText(table string, sensor client.Sensor, when moment, text string) {
 	h := d.addAt(table, sensor, when, 0)
 	h.texts = append(h.texts, heldText{len(h.readings) - 1, text})
+}
+
+// addFlawed puts a reading among its sensor's others in a table, which may have to settle its time.
+func (d *dealt) addFlawed(table string, when moment, reading flawedReading) {
+	h := d.addAt(table, reading.sensor, when, reading.value)
+	h.flawed = append(h.flawed, heldFlaw{len(h.readings) - 1, reading})
 }
 
 func (d *dealt) addAt(table string, sensor client.Sensor, when moment, value float64) *hand {
@@ -92,10 +100,14 @@ type sender struct {
 	// streams holds each connection's share of the batch being filled.
 	streams []share
 	held    int
-	flawed  []flawedReading
+	// file counts the files.
+	file int
 
 	sending                   errgroup.Group
 	saved, rejected, repeated atomic.Int64
+	// mu guards rejectedIn.
+	mu         sync.Mutex
+	rejectedIn map[string]bool
 }
 
 // share is readings by sensor.
@@ -112,35 +124,72 @@ type keyedSeries struct {
 	points  []client.Point
 	texts   []string
 	repeats []repeated
+	flawed  []heldFlaw
+	// file is the last that added to the series, which had earlier points by then.
+	file, earlier int
+}
+
+// cut takes off and returns the points from a position on.
+func (s *keyedSeries) cut(from int) keyedSeries {
+	rest := keyedSeries{key: s.key, points: slices.Clone(s.points[from:]), texts: slices.Clone(s.texts), file: s.file, earlier: max(s.earlier-from, 0)}
+	s.points = s.points[:from]
+	s.repeats = slices.DeleteFunc(s.repeats, func(r repeated) bool {
+		if r.position >= from {
+			rest.repeats = append(rest.repeats, repeated{r.position - from, r.repeat})
+		}
+		return r.position >= from
+	})
+	s.flawed = slices.DeleteFunc(s.flawed, func(f heldFlaw) bool {
+		if f.position >= from {
+			rest.flawed = append(rest.flawed, heldFlaw{f.position - from, f.flawedReading})
+		}
+		return f.position >= from
+	})
+	return rest
+}
+
+func (s *sender) startFile() { s.file++ }
+
+// dropFile gives up what is held of the last file.
+func (s *sender) dropFile() {
+	for _, own := range s.streams {
+		for i := range own.series {
+			if series := &own.series[i]; series.file == s.file {
+				s.held -= len(series.cut(series.earlier).points)
+			}
+		}
+	}
 }
 
 // add holds the readings of some blocks, and keeps none of their memory.
-func (s *sender) add(ctx context.Context, blocks []*dealt) error {
+func (s *sender) add(blocks []*dealt) {
 	var adding sync.WaitGroup
 	for nth := range s.streams {
 		adding.Go(func() {
 			own := s.streams[nth]
 			for _, b := range blocks {
-				own.add(b.hands[nth])
+				own.add(b.hands[nth], s.file)
 			}
 			s.streams[nth] = own
 		})
 	}
 	adding.Wait()
 	for _, b := range blocks {
-		s.held, s.flawed = s.held+b.count+len(b.flawed), append(s.flawed, b.flawed...)
+		s.held += b.count
 	}
-	if s.held >= SortedReadings {
-		return s.flush(ctx, false)
-	}
-	return nil
 }
 
-func (s *share) add(h hand) {
+func (s *share) add(h hand, file int) {
 	start := 0
 	for i, reading := range h.readings {
 		s.last = s.find(h.keys[start:reading.keyEnd])
 		series := &s.series[s.last]
+		if series.file != file {
+			series.file, series.earlier = file, len(series.points)
+		}
+		if len(h.flawed) > 0 && h.flawed[0].position == i {
+			series.flawed, h.flawed = append(series.flawed, heldFlaw{len(series.points), h.flawed[0].flawedReading}), h.flawed[1:]
+		}
 		if len(h.repeats) > 0 && h.repeats[0].position == i {
 			series.repeats, h.repeats = append(series.repeats, repeated{len(series.points), h.repeats[0].repeat}), h.repeats[1:]
 		}
@@ -174,8 +223,9 @@ func (s *share) find(key []byte) int {
 
 // flush starts to send what is held. None of it is sent if a time is in doubt.
 func (s *sender) flush(ctx context.Context, ended bool) error {
-	streams, flawed := s.streams, s.flawed
-	s.streams, s.held, s.flawed = make([]share, len(streams)), 0, nil
+	streams := s.streams
+	s.streams, s.held = make([]share, len(streams)), 0
+	var flawed []flawedReading
 	if err := s.sending.Wait(); err != nil {
 		return err
 	}
@@ -190,6 +240,7 @@ func (s *sender) flush(ctx context.Context, ended bool) error {
 				position := next.find([]byte(open.key))
 				next.series[position] = open
 			}
+			flawed = own.series[i].moveFlawed(flawed)
 		}
 	}
 	s.sending.Go(func() error { return s.sendFlawed(ctx, 0, flawed) })
@@ -214,6 +265,9 @@ func (s *share) sorted(repeats *atomic.Int64) map[string][]client.Series {
 	slices.SortFunc(s.series, func(a, b keyedSeries) int { return cmp.Compare(a.key, b.key) })
 	tables := map[string][]client.Series{}
 	for _, each := range s.series {
+		if len(each.points) == 0 {
+			continue
+		}
 		// Of two readings with one time, the first in the file is the one that is kept.
 		slices.SortStableFunc(each.points, client.Point.Compare)
 		held := len(each.points)
@@ -234,10 +288,20 @@ func (s *sender) send(ctx context.Context, nth int, table string, series []clien
 		rejected, err := client.CopySeries(ctx, connection, table, series, s.mode)
 		if err == nil {
 			s.saved.Add(int64(count - rejected))
-			s.rejected.Add(int64(rejected))
+			s.countRejected(table, rejected)
 		}
 		return err
 	})
+}
+
+func (s *sender) countRejected(table string, count int) {
+	if count == 0 {
+		return
+	}
+	s.rejected.Add(int64(count))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.rejectedIn[catalog.RejectedPrefix+table] = true
 }
 
 func (s *sender) finish(ctx context.Context) error {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"unicode"
-	"unicode/utf8"
 )
 
 const (
@@ -26,6 +25,10 @@ type sheet struct {
 	sample, wider [][]string
 	// units holds the rows under the header that describe the columns.
 	units [][]string
+	// time is the column of the times in a sheet of readings, and otherwise -1.
+	time int
+	// known holds the headings in lower case.
+	known map[string]bool
 }
 
 // numberedRow is a row that is not empty, and its line.
@@ -50,51 +53,30 @@ func readSample(sample []byte, delimiter rune, most int) (rows []numberedRow) {
 	return rows
 }
 
-// findSheet takes as the header the row, under any delimiter, that names the most of the
-// wanted columns, and of those the widest. A row of words above a time names one. It
-// returns nil if no row names any.
-func findSheet(sample []byte, wanted []headings) *sheet {
-	var best *sheet
-	bestScore := 0
-	for _, delimiter := range ",;\t|" {
-		rows := readSample(sample, delimiter, maxTitleRows)
-		for i, row := range rows {
-			score := 0
-			for _, names := range wanted {
-				if names.find(row.cells) >= 0 {
-					score += 2
-				}
-			}
-			if score == 0 && len(row.cells) > 1 && i+1 < len(rows) && looksLikeTime(rows[i+1].cells[0]) && couldHeadTimes(row.cells[0]) {
-				score = 1
-			}
-			if score == 0 && findDateParts(row.cells) != nil {
-				score = 1
-			}
-			if score > bestScore || score > 0 && score == bestScore && len(row.cells) > len(best.headings) {
-				best, bestScore = &sheet{delimiter: delimiter, headerLine: row.line, headings: row.cells}, score
-			}
-		}
+// findSheet returns nil if no row could be the header. Unless the sheet is of readings, times is nil.
+func findSheet(sample []byte, wanted []headings, times headings) (*sheet, error) {
+	header := findHeader(sample, wanted, times)
+	if header == nil {
+		return nil, nil
 	}
-	if best == nil {
-		return nil
+	s := &sheet{delimiter: header.delimiter, headerLine: header.rows[header.position].line, headings: header.cells(), time: -1, known: map[string]bool{}}
+	for _, heading := range s.headings {
+		s.known[strings.ToLower(heading)] = heading != ""
 	}
-	for _, row := range readSample(sample, best.delimiter, len(sample)) {
+	if times != nil {
+		s.time = header.time
+	}
+	for _, row := range readSample(sample, s.delimiter, len(sample)) {
 		switch {
-		case row.line <= best.headerLine || slices.Equal(row.cells, best.headings):
-		case len(row.cells) <= len(best.headings):
-			best.sample = append(best.sample, best.padded(row.cells))
-		case len(row.cells) == len(best.headings)+1:
-			best.wider = append(best.wider, row.cells)
+		case row.line <= s.headerLine || s.isOwnHeader(row.cells):
+		case len(s.sample) > maxUnitRows && s.isOtherHeader(row.cells):
+		case len(row.cells) <= len(s.headings):
+			s.sample = append(s.sample, s.padded(row.cells))
+		case len(row.cells) == len(s.headings)+1:
+			s.wider = append(s.wider, row.cells)
 		}
 	}
-	return best
-}
-
-// couldHeadTimes tells a heading such as "Time (UTC+2)" from a time, even one that cannot be read.
-func couldHeadTimes(cell string) bool {
-	first, _ := utf8.DecodeRuneInString(cell)
-	return !strings.ContainsFunc(cell, unicode.IsDigit) || unicode.IsLetter(first) && !looksLikeTime(cell)
+	return s, header.check(times)
 }
 
 // nameRowNumbers adds a first heading if the rows have one cell more than the header, and
@@ -120,11 +102,6 @@ func (s *sheet) skipUnits(time int) {
 		}
 		s.units, s.sample = append(s.units, tidy(row)), s.sample[1:]
 	}
-}
-
-// isHeader reports whether a row repeats the header or its units.
-func (s *sheet) isHeader(cells []string) bool {
-	return slices.Equal(cells, s.headings) || slices.ContainsFunc(s.units, func(units []string) bool { return slices.Equal(cells, units) })
 }
 
 func (s *sheet) padded(cells []string) []string {

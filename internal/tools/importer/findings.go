@@ -1,0 +1,92 @@
+package importer
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"shoal/internal/tools/client"
+)
+
+// doubt means that a file can be read in two ways, so that none of it is saved. Its message names
+// the flag that settles it.
+type doubt struct{ error }
+
+func doubtf(format string, args ...any) error { return doubt{fmt.Errorf(format, args...)} }
+
+// findings is what some rows have shown, beyond their values. Merged in file order, those of a
+// file's blocks check the guesses that were made from its start.
+type findings struct {
+	problems
+	// doubt is the first that a row raised by itself.
+	doubt error
+	marks decimalMarks
+	// firstData is the line of a row of data that comes before any header. otherHeader is that of
+	// the last header, if it is not the sheet's own.
+	firstData, otherHeader int
+	sawHeader              bool
+	// missing counts the words that were taken as no reading, of which missingWord is the first.
+	missing     int64
+	missingWord string
+	// leftOut holds the texts of unused columns that the sample did not have.
+	leftOut map[leftOutKey]string
+}
+
+type leftOutKey struct {
+	heading  string
+	identity client.Sensor
+}
+
+// report counts what is wrong with a row, unless that puts the whole file in doubt.
+func (f *findings) report(line int, cause error) {
+	if !isDoubt(cause) {
+		f.add(line, cause)
+	} else if f.doubt == nil {
+		f.doubt = fmt.Errorf("line %d: %w", line, cause)
+	}
+}
+
+func (f *findings) noteData(line int) {
+	if f.otherHeader != 0 {
+		f.report(f.otherHeader, doubtf("another header starts here, so the rows below it have other columns; cut the file there, and import each part"))
+	}
+	if !f.sawHeader {
+		f.firstData = cmp.Or(f.firstData, line)
+	}
+}
+
+func (f *findings) noteMissing(cell string) {
+	if cell != "" {
+		f.missing++
+		f.missingWord = cmp.Or(f.missingWord, cell)
+	}
+}
+
+// noteLeftOut fails if a sensor has had another text in that column.
+func (f *findings) noteLeftOut(key leftOutKey, text string) error {
+	switch earlier, seen := f.leftOut[key]; {
+	case seen && earlier != text:
+		return doubt{otherSensorError(key.heading, earlier, text)}
+	case f.leftOut == nil:
+		f.leftOut = map[leftOutKey]string{key: strings.Clone(text)}
+	case !seen:
+		f.leftOut[key] = strings.Clone(text)
+	}
+	return nil
+}
+
+func (f *findings) merge(later *findings) {
+	f.problems.merge(later.problems)
+	if later.firstData != 0 {
+		f.noteData(later.firstData)
+	}
+	if later.sawHeader {
+		f.sawHeader, f.otherHeader = true, later.otherHeader
+	}
+	f.doubt = cmp.Or(f.doubt, later.doubt)
+	f.marks.merge(later.marks)
+	f.missing, f.missingWord = f.missing+later.missing, cmp.Or(f.missingWord, later.missingWord)
+	for key, text := range later.leftOut {
+		f.doubt = cmp.Or(f.doubt, f.noteLeftOut(key, text))
+	}
+}
