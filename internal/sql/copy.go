@@ -137,10 +137,14 @@ func (c *copyIn) run(x *execution) (tag string, err error) {
 	if err != nil {
 		return "", err
 	}
+	moreFollows := func() bool {
+		pipelined, ok := input.(PipelinedInput)
+		return ok && x.last && !pipelined.SyncIsNext()
+	}
 	if c.Table.Kind == catalog.SeriesTable {
-		err = c.copyReadings(x, decoder)
+		err = c.copyReadings(x, decoder, moreFollows)
 	} else {
-		err = c.copyRows(x, decoder)
+		err = c.copyRows(x, decoder, moreFollows)
 	}
 	return countTag("COPY", x.rows), err
 }
@@ -160,7 +164,7 @@ func (c *chargedInput) Read(into []byte) (int, error) {
 	return c.Reader.Read(into)
 }
 
-func (c *copyIn) copyRows(x *execution, decoder *copyformat.Decoder) error {
+func (c *copyIn) copyRows(x *execution, decoder *copyformat.Decoder, moreFollows func() bool) error {
 	batch, one := c.newBatch(x, bind.Insert), make([][]types.Value, 1)
 	err := c.decode(x, decoder, func() {}, func(malformed *copyformat.LineError) error { return malformed }, func(row []types.Value, line int) error {
 		one[0] = row
@@ -172,6 +176,7 @@ func (c *copyIn) copyRows(x *execution, decoder *copyformat.Decoder) error {
 	if err != nil {
 		return err
 	}
+	x.last = x.last && !moreFollows()
 	if !x.alone() && !x.session.keepsSnapshot() {
 		// The keys are about to be looked up, and the input may have outlasted the snapshot.
 		if err := x.renewSnapshot(c.uses); err != nil {
@@ -185,7 +190,7 @@ func (c *copyIn) copyRows(x *execution, decoder *copyformat.Decoder) error {
 
 // copyReadings saves the good readings among malformed lines, unless an error would
 // roll them back anyway.
-func (c *copyIn) copyReadings(x *execution, decoder *copyformat.Decoder) error {
+func (c *copyIn) copyReadings(x *execution, decoder *copyformat.Decoder, moreFollows func() bool) error {
 	l := newLoader(x, c.Table)
 	if c.backfills {
 		l.stream, l.batchLength = x.config().Writer.BackfillReadings(), backfillBatch
@@ -204,13 +209,24 @@ func (c *copyIn) copyReadings(x *execution, decoder *copyformat.Decoder) error {
 			l.rounded.noteRow(decoder.Text(time), decoder.Text(value), len(x.input) == 0)
 		}
 	}
-	return l.finish(c.decode(x, decoder, inspect, skip, func(row []types.Value, line int) error {
+	err := c.decode(x, decoder, inspect, skip, func(row []types.Value, line int) error {
 		reading, err := l.reading(row, line)
 		if err != nil {
 			return skip(&copyformat.LineError{Line: line, Cause: sqlstate.From(err)})
 		}
 		return l.add(reading)
-	}), "line")
+	})
+	if err == nil && moreFollows() {
+		x.last = false
+		// A load that streams has never waited for a commit.
+		if !l.streams() && l.spool == nil {
+			for _, reading := range l.batch {
+				x.session.transaction.writes.addReading(reading)
+			}
+			l.batch = l.batch[:0]
+		}
+	}
+	return l.finish(err, "line")
 }
 
 // decode passes each line of the input, as a whole row of the table, to take. It calls

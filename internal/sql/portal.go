@@ -11,6 +11,9 @@ import (
 // IsQuery reports whether the statement only returns rows, and so can be opened.
 func (p *Prepared) IsQuery() bool { return p.statement != nil && p.statement.isQuery }
 
+// Savepoints returns how many the transaction has.
+func (s *Session) Savepoints() int { return len(s.transaction.savepoints) }
+
 // Open is Execute for a query whose rows will be asked for later. It fixes what the query sees, and
 // then suspends it as Suspend does, before anything is read or computed.
 func (s *Session) Open(ctx context.Context, p *Prepared, args []types.Value, sink Sink, wait func(struct{}) bool) error {

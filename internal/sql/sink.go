@@ -40,6 +40,12 @@ type Sink interface {
 	CopyOut(binary bool, columns int) (io.WriteCloser, error)
 }
 
+// PipelinedInput is the input of a COPY whose client shows only afterwards whether the transaction ends with it.
+type PipelinedInput interface {
+	// SyncIsNext is called once the input has ended.
+	SyncIsNext() bool
+}
+
 // TransactionStatus is the status byte of PostgreSQL's ReadyForQuery.
 type TransactionStatus byte
 

@@ -61,6 +61,8 @@ type connection struct {
 	// portalMemory is the sum of the portals' bytes. unopened is the last query bound, until it has a snapshot.
 	portalMemory memory.Reservation
 	unopened     *portal
+	// hasUndone says that a rollback has marked portals to be closed.
+	hasUndone bool
 	// skipping is set from an error in the extended protocol until the next Sync.
 	skipping bool
 
@@ -167,6 +169,7 @@ func (c *connection) dispatch(message pgproto3.FrontendMessage) {
 	default:
 		c.broken = sqlstate.Errorf(pgerrcode.ProtocolViolation, "message %T is not supported here", message)
 	}
+	c.closeUndonePortals()
 	if err != nil {
 		c.session.Fail()
 		c.sendError("ERROR", err)

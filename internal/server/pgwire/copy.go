@@ -21,7 +21,7 @@ func copyFormats(binary bool, columns int) (overall byte, each []uint16) {
 func (s *resultSink) CopyIn(binary bool, columns int) (io.Reader, error) {
 	overall, each := copyFormats(binary, columns)
 	s.connection.send(&pgproto3.CopyInResponse{OverallFormat: overall, ColumnFormatCodes: each})
-	return &copyReader{connection: s.connection}, s.connection.flush()
+	return &copyReader{connection: s.connection, simple: s == &s.connection.simple}, s.connection.flush()
 }
 
 // copyReader is the bytes of a client's CopyData messages.
@@ -29,7 +29,12 @@ type copyReader struct {
 	connection *connection
 	unread     []byte
 	end        error
+	// simple is set for the simple protocol, which has no Sync.
+	simple bool
 }
+
+// SyncIsNext implements sql.PipelinedInput.
+func (r *copyReader) SyncIsNext() bool { return r.simple || r.connection.syncIsNext() }
 
 func (r *copyReader) Read(into []byte) (int, error) {
 	for len(r.unread) == 0 {

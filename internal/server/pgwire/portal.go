@@ -33,8 +33,11 @@ type portal struct {
 	resume  func() (struct{}, bool)
 	abandon func()
 	cancel  context.CancelCauseFunc
-	outcome error
-	done    bool
+	// savepoints is how many the transaction had at the Bind. A rollback to one of those ends the portal.
+	savepoints int
+	undone     bool
+	outcome    error
+	done       bool
 }
 
 func (c *connection) addPortal(name string, p *portal) error {
@@ -47,7 +50,7 @@ func (c *connection) addPortal(name string, p *portal) error {
 		return err
 	}
 	c.session.Keep(p.statement)
-	c.portals[name] = p
+	c.portals[name], p.savepoints = p, c.session.Savepoints()
 	if p.statement.IsQuery() {
 		c.unopened = p
 	}
@@ -162,6 +165,28 @@ func (c *connection) closePortal(name string) {
 	_ = c.resizePortal(p, 0) // Shrinking cannot fail.
 	c.session.Release(p.statement)
 	delete(c.portals, name)
+}
+
+// followSavepoints comes after a RELEASE or a ROLLBACK. Portals cannot be closed while that still runs.
+func (c *connection) followSavepoints(rolledBack bool) {
+	left := c.session.Savepoints()
+	for _, p := range c.portals {
+		p.undone = p.undone || rolledBack && p.savepoints >= left
+		p.savepoints = min(p.savepoints, left)
+	}
+	c.hasUndone = c.hasUndone || rolledBack
+}
+
+func (c *connection) closeUndonePortals() {
+	if !c.hasUndone {
+		return
+	}
+	c.hasUndone = false
+	for name, p := range c.portals {
+		if p.undone {
+			c.closePortal(name)
+		}
+	}
 }
 
 func (c *connection) closePortals() {

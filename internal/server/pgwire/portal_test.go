@@ -160,3 +160,29 @@ func TestWhatASessionKeepsCountsTowardTheBudget(t *testing.T) {
 		_ = connection.Close(t.Context())
 	}
 }
+
+func TestRollbackToEndsOnlyLaterPortals(t *testing.T) {
+	connection := nodetest.Start(t, 1).Connect(0)
+	must(t, connection, "BEGIN; SAVEPOINT released")
+	openPortal(t, connection, "earlier", "SELECT 1")
+	must(t, connection, "RELEASE released; SAVEPOINT a; INSERT INTO equipment VALUES ('p', 'l', 'd')")
+	openPortal(t, connection, "later", "SELECT device FROM equipment")
+	must(t, connection, "ROLLBACK TO a")
+	expectFetch(t, connection, "earlier", 0, `["1"] CommandComplete T`)
+	expectFetch(t, connection, "later", 0, "34000 E")
+}
+
+func TestCopyByExecuteWaitsForItsSync(t *testing.T) {
+	connection := nodetest.Start(t, 1).Connect(0)
+	for table, line := range map[string]string{"equipment (plant, line, device)": "p\tl\td\n", "readings": "p\tl\td\ts\t2024-01-01\t1\n"} {
+		for _, next := range []struct{ query, wantRows string }{{"SELECT 1 / 0", "0"}, {"SELECT 1", "1"}} {
+			// As in libpq, a Sync follows the Execute, and means nothing during the COPY.
+			exchange(t, connection, &pgproto3.Parse{Query: "COPY " + table + " FROM STDIN"}, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Sync{},
+				&pgproto3.CopyData{Data: []byte(line)}, &pgproto3.CopyDone{},
+				&pgproto3.Parse{Query: next.query}, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Sync{})
+			if got := exchange(t, connection, &pgproto3.Query{String: "SELECT count(*) FROM " + strings.Fields(table)[0]}); !strings.Contains(got, `["`+next.wantRows+`"]`) {
+				t.Errorf("after a COPY into %s and %s, the count is %s", table, next.query, got)
+			}
+		}
+	}
+}

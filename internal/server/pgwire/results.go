@@ -100,6 +100,9 @@ func (s *resultSink) appendRow(out []byte, row []types.Value) []byte {
 
 func (s *resultSink) Complete(tag string) error {
 	s.sawIdle = s.sawIdle || s.connection.session.Status() == sql.Idle
+	if tag == "RELEASE" || tag == "ROLLBACK" {
+		s.connection.followSavepoints(tag == "ROLLBACK")
+	}
 	switch {
 	case s.abandoned:
 	case tag == "":
