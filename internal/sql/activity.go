@@ -73,6 +73,7 @@ func (s *Session) begin(ctx context.Context, text string) *cpu.Task {
 	if current := s.engine.config.Schema.Catalog(); current.Version != s.timeoutsVersion {
 		s.timeouts, s.timeoutsVersion = current.TimeoutsOf(s.user, s.isToken), current.Version
 	}
+	s.textBytes = len(text)
 	s.entry.Begin(text, time.Now())
 	s.task = s.engine.config.CPU.Start(ctx, s.user)
 	return s.task

@@ -35,9 +35,9 @@ type cursor struct {
 	// savepoints is how many the transaction had at the declaration.
 	savepoints int
 	held       bool
-	// role is what the query needs, and batch the memory of the rows that it gave last.
-	role  catalog.Role
-	batch memory.Reservation
+	// role is what the query needs. kept is the memory of its statement, and batch that of the rows that it gave last.
+	role        catalog.Role
+	kept, batch memory.Reservation
 
 	next   func() ([][]types.Value, bool)
 	stop   func()
@@ -52,6 +52,7 @@ func (c *cursor) close() {
 	c.stop()
 	c.unread = nil
 	c.batch.Release()
+	c.kept.Release()
 }
 
 // closeCursors closes the cursors that match.
@@ -124,6 +125,10 @@ func (x *execution) declare(name string, columns []Column, held bool, query *pro
 		return err
 	}
 	c, own := &cursor{name: name, columns: columns, savepoints: len(t.savepoints), held: held, role: x.role, batch: x.session.Reserve(memory.Results)}, *x
+	c.kept = x.session.Reserve(memory.Statements)
+	if err := c.kept.Resize(int64(x.session.textBytes + shapeBytes*len(x.source.Shape) + footprint(x.args))); err != nil {
+		return err
+	}
 	own.ctx, c.cancel = context.WithCancel(context.WithoutCancel(x.ctx))
 	task := x.config().CPU.Start(own.ctx, x.session.user)
 	own.ctx, own.env.Session = task, &own

@@ -37,6 +37,8 @@ type Session struct {
 	// task and running are those of the statement which is running.
 	task    *cpu.Task
 	running *execution
+	// textBytes is the length of the client's whole text, which any part of it keeps in memory.
+	textBytes int
 	// confirmed is the catalog that the role was last confirmed in. rightsAreFresh says that
 	// the running statement has done so.
 	confirmed      *catalog.Catalog

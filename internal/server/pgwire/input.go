@@ -117,7 +117,8 @@ func (c *connection) nextMessage() (pgproto3.FrontendMessage, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(body) > bufferBytes {
+	// A text keeps the whole buffer in memory, so it stays only in one of about its own size.
+	if len(body) > bufferBytes && len(c.in.buffer) <= 2*len(body) {
 		switch message := message.(type) {
 		case *pgproto3.Query:
 			return message, c.in.decodeInPlace(message, &message.String, body, 0)
@@ -172,11 +173,17 @@ func (in *input) messageOf(kind byte) pgproto3.FrontendMessage {
 
 // settle lets go of the messages that have been handled.
 func (in *input) settle() {
-	if len(in.buffer) > bufferBytes && in.start == in.end {
-		in.buffer, in.start, in.end = nil, 0, 0
+	// A buffer that is less than half unread gives way to one that fits.
+	if unread := in.buffer[in.start:in.end]; len(in.buffer) > bufferBytes && len(unread) < len(in.buffer)/2 {
+		in.buffer, in.start, in.end, in.lent = nil, 0, len(unread), false
+		if len(unread) > 0 {
+			in.buffer = make([]byte, max(len(unread), bufferBytes))
+			copy(in.buffer, unread)
+		}
 	}
 	if in.held.Bytes() > copiesOfMessage*bufferBytes {
 		in.query, in.parse, in.bind, in.copyData = pgproto3.Query{}, pgproto3.Parse{}, pgproto3.Bind{}, pgproto3.CopyData{}
+		in.describe, in.execute = pgproto3.Describe{}, pgproto3.Execute{}
 	}
 	in.held.Release()
 }

@@ -136,6 +136,9 @@ func TestWhatASessionKeepsCountsTowardTheBudget(t *testing.T) {
 			return messages{&pgproto3.Parse{Query: "DECLARE " + id + " CURSOR FOR SELECT repeat('x', 40000) || g FROM generate_series(1, 9999) g"}, &pgproto3.Bind{}, &pgproto3.Execute{},
 				&pgproto3.Parse{Query: "MOVE " + id}, &pgproto3.Bind{}, &pgproto3.Execute{}}
 		}},
+		"a cursor's statement": {20 << 20, func(id string) messages {
+			return messages{&pgproto3.Parse{Query: "DECLARE " + id + " CURSOR FOR SELECT 1 --" + strings.Repeat(megabyte, 20)}, &pgproto3.Bind{}, &pgproto3.Execute{}}
+		}},
 		"a portal's statement": {1 << 20, func(id string) messages {
 			return messages{&pgproto3.Parse{Query: "SELECT length('" + megabyte + "')"}, &pgproto3.Bind{DestinationPortal: id}}
 		}},

@@ -119,7 +119,7 @@ func (v *Values) With(name, value string) (*Values, error) {
 	next.changed = maps.Clone(v.changed)
 	p, known := parameters[name]
 	switch {
-	case len(value) > maxValueBytes || len(v.changed) > len(parameters)+maxCustom:
+	case max(len(name), len(value)) > maxValueBytes || len(v.changed) > len(parameters)+maxCustom:
 		return nil, sqlstate.Errorf(sqlstate.PastLimit, "a session can have %d custom parameters, of up to %d bytes", maxCustom, maxValueBytes)
 	case strings.HasPrefix(name, ClusterPrefix):
 		err := sqlstate.Errorf(pgerrcode.CantChangeRuntimeParam, "parameter %q cannot be changed in a session", name)

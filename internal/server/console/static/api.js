@@ -32,7 +32,7 @@ export const logOutReason = () => sessionStorage.logOutReason ?? "";
 export const hasCredentials = () => Boolean(sessionStorage.authorization);
 
 async function call(path, options) {
-  const response = await fetch(path, { ...options, headers: { Authorization: sessionStorage.authorization } });
+  const response = await fetch(path, { ...options, cache: "no-store", headers: { Authorization: sessionStorage.authorization } });
   const reply = await response.json();
   if (response.status === 401) logOut("The user, password or token is wrong, or no longer valid.");
   if (!response.ok) throw new Refusal(reply.message);
