@@ -34,6 +34,8 @@ type query struct {
 	// anyScale ignores the trailing zeros of numerics, because the query may pick
 	// any of several equal ones.
 	anyScale bool
+	// throughView makes a view of the query, and reads that.
+	throughView bool
 }
 
 // isScript reports whether q has several statements, and so may change its session.
@@ -80,10 +82,14 @@ func (a answer) timedOut() bool { return slices.Contains(a.lines, "ERROR "+pgerr
 func ask(ctx context.Context, conn *pgconn.PgConn, q query) (a answer, err error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
+	text := q.text
+	if q.throughView {
+		err, text = conn.Exec(ctx, "BEGIN; CREATE VIEW asked AS "+q.text).Close(), "TABLE asked"
+	}
 	if q.binary || q.arguments != "" {
 		err = a.prepareAndRead(ctx, conn, q)
-	} else {
-		results := conn.Exec(ctx, q.text)
+	} else if err == nil {
+		results := conn.Exec(ctx, text)
 		for results.NextResult() {
 			_ = a.read(q, results.ResultReader()) // results keeps the error
 		}
@@ -92,7 +98,7 @@ func ask(ctx context.Context, conn *pgconn.PgConn, q query) (a answer, err error
 	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {
 		a.lines, a.message, err = append(a.lines, "ERROR "+refusal.Code), refusal.Message, nil
 	}
-	if err == nil && q.isScript() {
+	if err == nil && (q.isScript() || q.throughView) {
 		err = conn.Exec(ctx, "ROLLBACK; SET TIME ZONE 'UTC'").Close()
 	}
 	return a, err

@@ -21,7 +21,7 @@ var (
 	live   = flag.Bool("postgres", os.Getenv("CI") != "", "compare with a PostgreSQL server, and ask every query in every layout")
 	record = flag.Bool("record", false, "record PostgreSQL's answers; implies -postgres")
 	seed   = flag.Uint64("seed", recordedSeed, "the seed of the data and the random queries; any other than the default needs -postgres")
-	count  = flag.Int("queries", 12_000, "the number of random queries")
+	count  = flag.Int("queries", 12_000, "the number of random queries of numbers; a quarter as many again have texts, ties and sums that round")
 	dense  = flag.Int("readings", 0, "give each sensor about this many readings, up to 4320; needs -postgres")
 	shown  = flag.Int("failures", 10, "the number of wrong answers to show for each layout")
 )
@@ -91,10 +91,11 @@ func readAnswers(t *testing.T, queries []query) (o oracle) {
 }
 
 // check asks Shoal the queries at the given positions.
-func (o oracle) check(t *testing.T, url string, queries []query, positions []int) {
+func (o oracle) check(t *testing.T, url string, queries []query, positions []int, throughViews bool) {
 	asked := make([]query, len(positions))
 	for i, position := range positions {
 		asked[i] = queries[position]
+		asked[i].throughView = throughViews
 	}
 	var failures []string
 	for i, got := range askAll(t, url, asked) {
@@ -119,8 +120,9 @@ func TestAnswersMatchPostgres(t *testing.T) {
 	if !exploring() {
 		written = writtenQueries(t)
 	}
-	queries := append(written, randomQueries(*seed, *count)...)
+	queries := slices.Concat(written, randomQueries(*seed, *count), wideQueries(*seed, *count/4))
 	data := newFleet(*seed, deviceNames, *dense)
+	data.addWideData(*seed)
 	var right oracle
 	if *live || *record {
 		right = askPostgres(t, data, queries)
@@ -158,7 +160,7 @@ func TestAnswersMatchPostgres(t *testing.T) {
 	for number, layout := range layouts {
 		layout.arrange()
 		// To keep a plain run short, it shares the random queries out among the layouts.
-		var positions []int
+		var positions, viewed []int
 		for i := range queries {
 			if right.answers != nil && right.answers[i].timedOut() {
 				continue
@@ -166,7 +168,11 @@ func TestAnswersMatchPostgres(t *testing.T) {
 			if i < len(written) || right.answers != nil || i%len(layouts) == number {
 				positions = append(positions, i)
 			}
+			if i >= len(written) && (i+1)%len(layouts) == number {
+				viewed = append(viewed, i)
+			}
 		}
-		t.Run(layout.name, func(t *testing.T) { right.check(t, cluster.SQLURL(number%nodes), queries, positions) })
+		t.Run(layout.name, func(t *testing.T) { right.check(t, cluster.SQLURL(number%nodes), queries, positions, false) })
+		t.Run(layout.name+", through views", func(t *testing.T) { right.check(t, cluster.SQLURL(number%nodes), queries, viewed, true) })
 	}
 }

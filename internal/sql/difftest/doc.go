@@ -2,7 +2,8 @@
 //
 // The same data goes into both. Written queries (testdata/queries, and the
 // cookbook in docs) and seeded random ones then go to each through a real client.
-// Column names, column types, rows, command tags and error codes must agree.
+// Column names, column types, rows, command tags and error codes must agree. Each random
+// query is also asked through a view.
 //
 // A plain run compares with digests of PostgreSQL's answers in testdata/answers.
 // With -postgres, or when CI is set, it starts the server that pg_config names.

@@ -113,6 +113,7 @@ var (
 		"model":  {"%s = '{press-a;kiln}'", "%s LIKE 'press%%'", "%s IS {;NOT }NULL"},
 		"status": {"%s = 'open'", "%s <> 'closed'"},
 	}
+	textFilters = []string{"%s {cmp} '{fault;open;;lot 1}'", "%s {;NOT }LIKE '{lot%%;%%n%%}'", "%s IN ('running', 'idle ')"}
 )
 
 const timestampLayout = "2006-01-02T15:04:05.999999Z"
@@ -129,6 +130,8 @@ type generator struct {
 	aliases, names int
 	// shared holds the current query's common table expressions.
 	shared []string
+	// series lists the tables of readings to choose from. If it is nil, there is only readings.
+	series []string
 }
 
 func (g *generator) chance(percent int) bool { return g.random.IntN(100) < percent }

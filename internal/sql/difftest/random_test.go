@@ -54,12 +54,14 @@ type relation struct {
 }
 
 var tableColumns = map[string]string{
-	"readings":     "plant text, line text, device text, sensor text, ts ts, value exact",
-	"equipment":    "plant text, line text, device text, model text, vendor text, installed_at ts",
-	"work_orders":  "plant text, line text, device text, id int, status text, priority int, opened_at ts, summary text",
-	"calibrations": "plant text, line text, device text, sensor text, valid_from ts, correction exact",
-	"open_orders":  "plant text, line text, device text, orders int, priority int",
-	"models":       "model text, rated exact, price numeric, axes int, certified bool, service interval",
+	"readings":      "plant text, line text, device text, sensor text, ts ts, value exact",
+	"text_readings": "plant text, line text, device text, sensor text, ts ts, value text",
+	"loads":         "plant text, line text, device text, sensor text, ts ts, value rounded",
+	"equipment":     "plant text, line text, device text, model text, vendor text, installed_at ts",
+	"work_orders":   "plant text, line text, device text, id int, status text, priority int, opened_at ts, summary text",
+	"calibrations":  "plant text, line text, device text, sensor text, valid_from ts, correction exact",
+	"open_orders":   "plant text, line text, device text, orders int, priority int",
+	"models":        "model text, rated exact, price numeric, axes int, certified bool, service interval",
 }
 
 var (
@@ -74,12 +76,19 @@ func (g *generator) alias() string {
 
 func (g *generator) table(name string) relation {
 	alias := g.alias()
-	r := relation{sql: name + " " + alias, large: name == "readings"}
+	r := relation{sql: name + " " + alias, large: strings.Contains(tableColumns[name], "ts ts, value")}
 	for declaration := range strings.SplitSeq(tableColumns[name], ", ") {
 		columnName, k, _ := strings.Cut(declaration, " ")
 		r.columns = append(r.columns, column{columnName, alias + "." + columnName, k})
 	}
 	return r
+}
+
+func (g *generator) largeTable() relation {
+	if g.series == nil {
+		return g.table("readings")
+	}
+	return g.table(pick(g.random, g.series))
 }
 
 // derived makes a query usable in FROM, in place or as a common table expression.
@@ -147,7 +156,7 @@ func (g *generator) source(largePercent int) relation {
 		g.aliases++
 		return g.derived(g.query(false), true)
 	case g.chance(largePercent):
-		return g.table("readings")
+		return g.largeTable()
 	}
 	return g.table(pick(g.random, smallTables))
 }
@@ -179,7 +188,11 @@ func (g *generator) conditions(r relation) (conditions []string) {
 		percent = pick(g.random, []int{15, 35, 60})
 	}
 	for i, c := range r.columns {
-		if choices := filters[c.name]; choices != nil && g.chance(percent/(1+i/6)) {
+		choices := filters[c.name]
+		if c.name == "value" && c.kind == text {
+			choices = textFilters
+		}
+		if choices != nil && g.chance(percent/(1+i/6)) {
 			conditions = append(conditions, fmt.Sprintf(g.fill(choices[g.random.IntN(1+g.random.IntN(len(choices)+1))%len(choices)], nil, 0), c.sql))
 		}
 	}
@@ -220,7 +233,7 @@ func (g *generator) join(left relation) relation {
 func (g *generator) correlated(outer relation) relation {
 	inner := g.table(pick(g.random, smallTables))
 	if !outer.large && named(outer.columns, "device") != nil && g.chance(60) {
-		inner = g.table("readings")
+		inner = g.largeTable()
 	}
 	conditions := append(g.link(outer, inner), g.conditions(relation{columns: inner.columns})...)
 	if times := named(outer.columns, "opened_at", "valid_from", "ts"); inner.large && times != nil && g.chance(50) {

@@ -6,6 +6,8 @@ CREATE TABLE work_orders (plant text, line text, device text, id bigint, status 
   opened_at timestamptz, summary text, PRIMARY KEY (plant, line, device, id));
 CREATE TABLE readings (plant text, line text, device text, sensor text, ts timestamptz, value double precision NOT NULL,
   PRIMARY KEY (plant, line, device, sensor, ts));
+CREATE TABLE text_readings (plant text, line text, device text, sensor text, ts timestamptz, value text NOT NULL,
+  PRIMARY KEY (plant, line, device, sensor, ts));
 
 CREATE FUNCTION time_bucket(bucket_width interval, ts timestamp, origin timestamp) RETURNS timestamp IMMUTABLE
 RETURN CASE WHEN date_trunc('month', bucket_width) = interval '0' THEN date_bin(bucket_width, ts, origin)

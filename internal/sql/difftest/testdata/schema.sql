@@ -22,5 +22,9 @@ INSERT INTO meters
 SELECT 'p01', 'l1', device, 'energy', timestamptz '2024-10-26 00:00Z' + n * interval '20 minutes', 1e9 + n % 7 * 64
 FROM generate_series(0, 215) n, (VALUES ('d01'), ('d02')) AS devices (device);
 
+-- Values whose sums round.
+CREATE TABLE loads (plant text, line text, device text, sensor text, ts timestamptz, value double precision,
+  PRIMARY KEY (plant, line, device, sensor, ts));
+
 CREATE VIEW open_orders AS SELECT plant, line, device, count(*) AS orders, min(priority) AS priority
 FROM work_orders WHERE status = 'open' GROUP BY plant, line, device;
