@@ -154,8 +154,7 @@ func (s *Session) closeNamedStatements() {
 	}
 }
 
-// discard has work to do only for DISCARD ALL. Plans are never stale, and there are no
-// temporary tables or sequences.
+// discard has work to do only for ALL and SEQUENCES. Plans are never stale, and there are no temporary tables.
 func (x *execution) discard(node *pg.DiscardStmt) (tag string, err error) {
 	if s := x.session; node.Target == pg.DiscardMode_DISCARD_ALL {
 		if s.transaction.explicit {
@@ -164,6 +163,9 @@ func (x *execution) discard(node *pg.DiscardStmt) (tag string, err error) {
 		s.closeNamedStatements()
 		s.transaction.closeCursors(everyCursor)
 		s.settings = sessionSettings{s.startup, s.startup}
+	}
+	if node.Target == pg.DiscardMode_DISCARD_ALL || node.Target == pg.DiscardMode_DISCARD_SEQUENCES {
+		x.session.taken = takenValues{}
 	}
 	return strings.ReplaceAll(node.Target.String(), "_", " "), nil
 }

@@ -160,6 +160,11 @@ func (b *binder) assign(at int32, e plan.Expr, target catalog.Column) plan.Expr 
 		b.failWithHint(at, pgerrcode.DatatypeMismatch, "You will need to rewrite or cast the expression.",
 			"column %q is of type %s but expression is of type %s", target.Name, target.Type, from)
 	}
+	if p, ok := e.(*pending); ok && p.Type == types.Unknown && target.Type == types.Interval {
+		// In a column of INTERVAL DAY, '90' means days.
+		literal := *p
+		literal.input, e = builtin.FieldsInput(target.Type, target.Modifiers), &literal
+	}
 	return b.constrain(at, b.coerce(at, e, target.Type, builtin.Assignment), target.Modifiers, false)
 }
 

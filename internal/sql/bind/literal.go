@@ -224,6 +224,8 @@ type pending struct {
 	literal int
 	// parameter counts from 1, and is 0 for a literal.
 	parameter int
+	// input, if it is set, reads the literal in the place of its type's own function.
+	input *builtin.Function
 }
 
 func (b *binder) constant(node *pg.A_Const, s *scope) plan.Expr {
@@ -291,7 +293,7 @@ func (b *binder) settle(p *pending, wanted types.Type) plan.Expr {
 	if !quoted && !widens {
 		wanted = p.Type
 	}
-	input := b.castFunction(p.at, types.Unknown, wanted, builtin.Explicit)
+	input := cmp.Or(p.input, b.castFunction(p.at, types.Unknown, wanted, builtin.Explicit))
 	if quoted {
 		b.noteLiteral(p, input)
 	}
@@ -299,7 +301,7 @@ func (b *binder) settle(p *pending, wanted types.Type) plan.Expr {
 	varies := wanted.Category() == types.DateTimeCategory || p.clause.name != windowDefinitionClause && slices.Contains(b.varied, p.literal)
 	if p.literal >= 0 && (p.clause.lifts || varies) {
 		// Where expressions are matched, equal literals must become equal parameters.
-		number := b.literals.lift(p.literal, input, !p.clause.lifts || quoted && !p.clause.holdsData)
+		number := b.literals.lift(p.literal, input, p.input == nil && (!p.clause.lifts || quoted && !p.clause.holdsData))
 		return plan.Param{Index: len(b.statement.Parameters) + number, Type: wanted}
 	}
 	if p.literal >= 0 {

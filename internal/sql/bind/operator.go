@@ -53,8 +53,11 @@ func (b *binder) operator(at int32, symbol string, operands ...plan.Expr) plan.E
 		return b.apply(at, f, operands)
 	}
 	operands = b.coerceAll(at, operands, f.Args)
-	return &plan.Compare{Op: compareOp(f.Comparison), Left: unlabeled(operands[0]), Right: unlabeled(operands[1])}
+	return &plan.Compare{Op: compareOp(f.Comparison), Left: compared(operands[0]), Right: compared(operands[1])}
 }
+
+// compared returns what a comparison takes in the place of e.
+func compared(e plan.Expr) plan.Expr { return unlabeled(plan.Unpadded(e)) }
 
 // unlabeled drops a cast that makes no difference to a comparison.
 func unlabeled(e plan.Expr) plan.Expr {
@@ -72,14 +75,14 @@ func compareOp(c builtin.Comparison) plan.CompareOp {
 	}[c]
 }
 
-// equality returns left = right as a plain comparison.
-func (b *binder) equality(at int32, left, right plan.Expr) *plan.Compare {
+// equality returns left = right as a plain comparison, and the type as which left is compared.
+func (b *binder) equality(at int32, left, right plan.Expr) (*plan.Compare, types.Type) {
 	f := b.resolveOperator(at, "=", left.ResultType(), right.ResultType())
 	operands := b.coerceAll(at, []plan.Expr{left, right}, f.Args)
 	if f.Comparison == 0 {
 		operands = b.unify("comparison", operands, nil)
 	}
-	return &plan.Compare{Op: plan.Equal, Left: operands[0], Right: operands[1]}
+	return &plan.Compare{Op: plan.Equal, Left: plan.Unpadded(operands[0]), Right: plan.Unpadded(operands[1])}, operands[0].ResultType()
 }
 
 func (b *binder) checkSameLength(at int32, left, right []plan.Expr) {
@@ -132,7 +135,7 @@ func (b *binder) distinctFrom(node *pg.A_Expr, s *scope) plan.Expr {
 	distinct := node.Kind == pg.A_Expr_Kind_AEXPR_DISTINCT
 	tests := make([]plan.Expr, len(left))
 	for i := range left {
-		test := b.equality(node.Location, left[i], right[i])
+		test, _ := b.equality(node.Location, left[i], right[i])
 		test.Op = plan.NotDistinct
 		if distinct {
 			test.Op = plan.Distinct
@@ -146,8 +149,12 @@ func (b *binder) distinctFrom(node *pg.A_Expr, s *scope) plan.Expr {
 }
 
 func (b *binder) nullIf(node *pg.A_Expr, s *scope) plan.Expr {
-	test := b.equality(node.Location, b.repeated("NULLIF", node.Lexpr, s), b.expr(node.Rexpr, s))
-	result := b.coerce(node.Location, b.repeated("NULLIF", node.Lexpr, s), test.Left.ResultType(), builtin.Implicit)
+	test, as := b.equality(node.Location, b.repeated("NULLIF", node.Lexpr, s), b.expr(node.Rexpr, s))
+	result := b.repeated("NULLIF", node.Lexpr, s)
+	// PostgreSQL compares dates and timestamps with no cast.
+	if result.ResultType().Category() != types.DateTimeCategory || as.Category() != types.DateTimeCategory {
+		result = b.coerce(node.Location, result, as, builtin.Implicit)
+	}
 	return &plan.Case{Whens: []plan.When{{Condition: test, Result: plan.Const{Type: result.ResultType()}}}, Else: result}
 }
 
@@ -190,10 +197,12 @@ func (b *binder) inList(node *pg.A_Expr, s *scope) plan.Expr {
 		return b.operator(at, "=", subject, list[0])
 	}
 	if common, err := builtin.CommonType("IN", append([]types.Type{subject.ResultType()}, typesOf(list)...)); err == nil {
-		if f := b.resolveOperator(at, "=", subject.ResultType(), common); f.Comparison != 0 {
+		f := b.resolveOperator(at, "=", subject.ResultType(), common)
+		// PostgreSQL compares each column in the list by its own type.
+		if f.Comparison != 0 || f.Args[1] == types.Bpchar && len(plan.ExprTraits(list...).Free) == 0 {
 			list = b.coerceAll(at, list, slices.Repeat([]types.Type{common}, len(list)))
 			list = b.coerceAll(at, list, slices.Repeat(f.Args[1:], len(list)))
-			return &plan.In{Arg: unlabeled(b.coerce(at, subject, f.Args[0], builtin.Implicit)), List: list}
+			return &plan.In{Arg: compared(b.coerce(at, subject, f.Args[0], builtin.Implicit)), List: plan.Map(list, plan.Unpadded)}
 		}
 	}
 	return anyOf(plan.Map(list, func(e plan.Expr) plan.Expr { return b.operator(at, "=", b.repeated("IN", node.Lexpr, s), e) }))

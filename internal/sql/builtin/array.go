@@ -21,7 +21,6 @@ func arrayFunctions() []*definition {
 	prepending := try2("array_prepend(anyelement, anyarray) anyarray", func(first, array types.Value) (types.Value, error) {
 		return newArray(slices.Insert(array.Elements(), 0, first))
 	}).takingNulls()
-	containment := pure2("@>(anyarray, anyarray) bool", func(a, b types.Value) bool { return countShared(a, b) == b.Len() })
 	splitting := rowwise("string_to_array(text, text, text=null) _text", stringToArray).strictIn(0)
 	return []*definition{
 		pure2(SubscriptName+"(anyarray, int4) anyelement", element),
@@ -31,20 +30,27 @@ func arrayFunctions() []*definition {
 		ofDimension("array_length", length), ofDimension("array_upper", length),
 		ofDimension("array_lower", func(types.Value) int64 { return 1 }),
 		concatenation, concatenation.alias("||"), appending, appending.alias("||"), prepending, prepending.alias("||"),
-		containment, containment.commuted().alias("<@"),
-		pure2("&&(anyarray, anyarray) bool", func(a, b types.Value) bool { return countShared(a, b) > 0 }),
-		pure2("array_position(anyarray, anyelement) int4", func(array, wanted types.Value) types.Value {
-			index := slices.IndexFunc(array.Elements(), equalTo(wanted))
-			return optional(types.NewInt(int64(index)+1), index >= 0)
+		comparing("@>(anyarray, anyarray) bool", func(compare order, args []types.Value) (types.Value, error) {
+			return types.NewBool(countShared(compare, args[0], args[1]) == args[1].Len()), nil
+		}),
+		comparing("<@(anyarray, anyarray) bool", func(compare order, args []types.Value) (types.Value, error) {
+			return types.NewBool(countShared(compare, args[1], args[0]) == args[0].Len()), nil
+		}),
+		comparing("&&(anyarray, anyarray) bool", func(compare order, args []types.Value) (types.Value, error) {
+			return types.NewBool(countShared(compare, args[0], args[1]) > 0), nil
+		}),
+		comparing("array_position(anyarray, anyelement) int4", func(compare order, args []types.Value) (types.Value, error) {
+			index := slices.IndexFunc(args[0].Elements(), equalTo(compare, args[1]))
+			return optional(types.NewInt(int64(index)+1), index >= 0), nil
 		}).takingNulls(),
-		try2("array_remove(anyarray, anyelement) anyarray", func(array, unwanted types.Value) (types.Value, error) {
-			return newArray(slices.DeleteFunc(array.Elements(), equalTo(unwanted)))
+		comparing("array_remove(anyarray, anyelement) anyarray", func(compare order, args []types.Value) (types.Value, error) {
+			return newArray(slices.DeleteFunc(args[0].Elements(), equalTo(compare, args[1])))
 		}).strictIn(0),
-		try3("array_replace(anyarray, anyelement, anyelement) anyarray", func(array, from, to types.Value) (types.Value, error) {
-			return newArray(replaced(array.Elements(), from, to))
+		comparing("array_replace(anyarray, anyelement, anyelement) anyarray", func(compare order, args []types.Value) (types.Value, error) {
+			return newArray(replaced(compare, args[0].Elements(), args[1], args[2]))
 		}).strictIn(0),
 		typeAware("array_to_string(anyarray, text, text=null) text", func(env *Env, argTypes []types.Type, args []types.Value) (string, error) {
-			return env.join([]types.Type{argTypes[0].Elem()}, replaced(args[0].Elements(), types.Null(), args[2]), args[1].Text())
+			return env.join([]types.Type{argTypes[0].Elem()}, replaced(types.Compare, args[0].Elements(), types.Null(), args[2]), args[1].Text())
 		}).strictIn(0, 1),
 		splitting,
 		unnested("string_to_table(text, text, text=null) text", splitting.row).takingNulls(),
@@ -81,13 +87,13 @@ func ofDimension(name string, property func(array types.Value) int64) *definitio
 	})
 }
 
-func equalTo(wanted types.Value) func(types.Value) bool {
-	return func(v types.Value) bool { return types.Equal(v, wanted) }
+func equalTo(compare order, wanted types.Value) func(types.Value) bool {
+	return func(v types.Value) bool { return compare(v, wanted) == 0 }
 }
 
-func replaced(elems []types.Value, from, to types.Value) []types.Value {
+func replaced(compare order, elems []types.Value, from, to types.Value) []types.Value {
 	for i, elem := range elems {
-		if types.Equal(elem, from) {
+		if compare(elem, from) == 0 {
 			elems[i] = to
 		}
 	}
@@ -95,11 +101,11 @@ func replaced(elems []types.Value, from, to types.Value) []types.Value {
 }
 
 // countShared counts the elements of b that are in a. NULL is in nothing.
-func countShared(a, b types.Value) (count int) {
+func countShared(compare order, a, b types.Value) (count int) {
 	sorted := a.Elements()
-	slices.SortFunc(sorted, types.Compare)
+	slices.SortFunc(sorted, compare)
 	for _, elem := range b.Elements() {
-		if _, found := slices.BinarySearchFunc(sorted, elem, types.Compare); found && !elem.IsNull() {
+		if _, found := slices.BinarySearchFunc(sorted, elem, compare); found && !elem.IsNull() {
 			count++
 		}
 	}
@@ -119,5 +125,5 @@ func stringToArray(_ *Env, args []types.Value) (types.Value, error) {
 	for part := range strings.SplitSeq(s, delimiter.Text()) {
 		parts = append(parts, types.NewText(part))
 	}
-	return newArray(replaced(parts, args[2], types.Null()))
+	return newArray(replaced(types.Compare, parts, args[2], types.Null()))
 }

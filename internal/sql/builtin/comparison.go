@@ -51,10 +51,23 @@ func comparisons() []*definition {
 // unpadded drops the trailing spaces that mean nothing in a character(n).
 func unpadded(s string) string { return strings.TrimRight(s, " ") }
 
+// order compares two values of one type.
+type order = func(a, b types.Value) int
+
+// comparing defines a function that compares its first argument, or the elements of that, with others.
+func comparing(declaration string, row func(compare order, args []types.Value) (types.Value, error)) *definition {
+	d := declare(declaration)
+	d.specialize = func(f *Function) {
+		compare := types.CompareAs(f.Args[0])
+		f.row = func(_ *Env, args []types.Value) (types.Value, error) { return row(compare, args) }
+	}
+	return d
+}
+
 func extreme(name string, better Comparison) *definition {
-	d := rowwise(name+"(anyelement...) anyelement", func(_ *Env, args []types.Value) (best types.Value, _ error) {
+	d := comparing(name+"(anyelement...) anyelement", func(compare order, args []types.Value) (best types.Value, _ error) {
 		for _, arg := range args {
-			if !arg.IsNull() && (best.IsNull() || better.Holds(types.Compare(arg, best))) {
+			if !arg.IsNull() && (best.IsNull() || better.Holds(compare(arg, best))) {
 				best = arg
 			}
 		}

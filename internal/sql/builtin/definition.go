@@ -166,6 +166,7 @@ func (d *definition) instantiate(signature Signature, names []string) *Function 
 	}
 	inner := f
 	f.vector, f.grid = nil, nil
+	f.reordered = len(positions) > 1 && (positions[0] != 0 || positions[1] != 1)
 	if inner.set != nil {
 		f.set = func(env *Env, args []types.Value, emit func(types.Value) error) error {
 			return inner.set(env, complete(args), emit)

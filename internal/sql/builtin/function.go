@@ -65,6 +65,9 @@ type Function struct {
 	// Identity marks a cast that returns its argument unchanged.
 	Identity bool
 
+	// reordered says that named arguments have moved the first two.
+	reordered bool
+
 	row    rowFunc
 	vector vectorFunc
 	set    setFunc

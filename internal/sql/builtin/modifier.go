@@ -20,6 +20,7 @@ const (
 	maxNumericPrecision = 1000
 	maxStringModifier   = 10 << 20
 	maxTimePrecision    = 6
+	daysTo2000          = 10957
 )
 
 // intervalFields holds the bit that PostgreSQL's grammar sets for each field of a
@@ -37,6 +38,32 @@ func IntervalFields(modifier int64) (coarsest, finest types.Unit) {
 		}
 	}
 	return coarsest, cmp.Or(finest, types.Seconds)
+}
+
+// FieldsInput returns the function that reads a literal for a column of interval, or of an array of them,
+// whose fields say what a bare number means. For any other column it returns nil.
+func FieldsInput(t types.Type, modifiers []int64) *Function {
+	if len(modifiers) == 0 || t != types.Interval && t.Elem() != types.Interval {
+		return nil
+	}
+	coarsest, finest := IntervalFields(modifiers[0])
+	f := &Function{ID: formatID(CastName, []types.Type{types.Unknown, t}, nil), Name: CastName, Args: []types.Type{types.Unknown}, Result: t, Strict: true}
+	element := *f
+	element.row = func(_ *Env, args []types.Value) (types.Value, error) {
+		d, err := types.ParseInterval(args[0].Text(), coarsest, finest)
+		return types.NewInterval(d), err
+	}
+	f.row = func(env *Env, args []types.Value) (types.Value, error) {
+		if t == types.Interval {
+			return element.row(env, args)
+		}
+		texts, err := types.ParseText(types.TextArray, args[0].Text(), nil)
+		if err != nil {
+			return texts, err
+		}
+		return eachElement(&element)(env, []types.Value{texts})
+	}
+	return f
 }
 
 // Constrain returns the function that fits a value to a type with modifiers, such
@@ -137,7 +164,12 @@ func fitTime(t types.Type, v types.Value, decimals, _ int64) (types.Value, error
 	if !types.IsFinite(v.Int()) {
 		return v, nil
 	}
-	return types.NewInteger(t.Kind(), roundMicros(v.Int(), decimals)), nil
+	// PostgreSQL rounds a half away from the start of 2000, from which it counts.
+	var origin int64
+	if t != types.Time {
+		origin = daysTo2000 * types.Day
+	}
+	return types.NewInteger(t.Kind(), origin+roundMicros(v.Int()-origin, decimals)), nil
 }
 
 func fitInterval(_ types.Type, v types.Value, decimals, fields int64) (types.Value, error) {

@@ -129,10 +129,36 @@ func translateRegexp(key patternKey, linewise bool) (pattern string, longest boo
 	if err == nil && key.located && !longest && slices.Contains(greedy, true) && !strings.HasSuffix(pattern, "$") {
 		err = sqlstate.NotSupported("a greedy quantifier or | after a first quantifier that is not greedy, in a regular expression that does not end with $,")
 	}
+	if err == nil && key.located && repeatsGroupLazily(key.pattern) {
+		err = sqlstate.NotSupported("a quantifier that is not greedy on a group with another quantifier or |, in a regular expression that captures,")
+	}
 	if err == nil && key.located && slices.Contains(greedy, false) && strings.Contains(pattern, "{1,1}") {
 		err = sqlstate.NotSupported("{1,1} to change whether a part of a regular expression is greedy")
 	}
 	return pattern, longest, err
+}
+
+var regexpPart = regexp.MustCompile(regexpToken.String() + `|.`)
+
+// repeatsGroupLazily reports whether a pattern has a group that PostgreSQL divides among its repetitions
+// in another way than Go does.
+func repeatsGroupLazily(pattern string) (found bool) {
+	// varies has an entry for each open group. closed is that of the group which has just ended.
+	varies, closed, captures := []bool{false}, false, false
+	for _, part := range regexpPart.FindAllString(pattern, -1) {
+		last, follows := len(varies)-1, closed
+		closed = false
+		switch {
+		case part[0] == '(':
+			varies, captures = append(varies, false), captures || part == "("
+		case part == ")" && last > 0:
+			closed, varies = varies[last], varies[:last]
+			varies[last-1] = varies[last-1] || closed
+		case strings.ContainsAny(part[:1], "*+?|{"):
+			varies[last], found = true, found || follows && len(part) > 1 && strings.HasSuffix(part, "?")
+		}
+	}
+	return found && captures
 }
 
 func (e *Env) regexpFor(s string, key patternKey) (*regexp.Regexp, error) {

@@ -30,6 +30,8 @@ const Wobble = 4 * types.Day
 func (f *Function) CanFollow(position int) bool {
 	named := func(names ...string) bool { return slices.Contains(names, f.Name) }
 	switch moving := f.Args[position]; {
+	case f.reordered:
+		return false
 	case isCalendar(moving):
 		return named("+", "-") || named(CastName) && isCalendar(f.Result) || named("age") && len(f.Args) == 2 ||
 			position == 1 && named("extract", "date_part", "timezone", "date_trunc", "date_bin", "time_bucket")
@@ -67,7 +69,7 @@ func (f *Function) Trend(env *Env, args []types.Value, position int) Trend {
 			if gap, ok := types.SubtractInts(arg.Int(), args[position].Int()); !ok || max(gap, -gap) > 27*types.Day {
 				trend = Wobbly
 			}
-		case kind == types.KindText && (i == 2 || f.Name == "timezone"):
+		case kind == types.KindText && (i >= 2 || f.Name == "timezone"):
 			zone, _ = env.zoneNamed(arg.Text())
 		case kind == types.KindInterval && f.Name == "time_bucket":
 			if i > 0 && arg.Interval().Months != 0 {

@@ -22,7 +22,7 @@ func vectorFunctions() (all []*definition) {
 			bound("array_lower", func(int) int { return 0 }),
 			bound("array_upper", func(length int) int { return length - 1 }),
 			pure2(typed("array_position(%s, int8) int4", t), func(vector, wanted types.Value) types.Value {
-				index := slices.IndexFunc(vector.Elements(), equalTo(wanted))
+				index := slices.IndexFunc(vector.Elements(), equalTo(types.Compare, wanted))
 				return optional(types.NewInt(int64(index)), index >= 0)
 			}),
 			setOf(typed("generate_subscripts(%s, int4) int4", t), func(_ *Env, args []types.Value, emit func(types.Value) error) (err error) {

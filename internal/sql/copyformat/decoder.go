@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"shoal/internal/sql/builtin"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
@@ -66,6 +67,8 @@ type Decoder struct {
 	scratch []byte
 	// parsed holds each column's last value. Names and times mostly repeat from row to row.
 	parsed []parsedField
+	// inputs has a function for each column whose modifiers say how its text is read.
+	inputs []*builtin.Function
 	// The last row came from packedAt in packs. rowIsWhole says that the caller's row has the record's other fields.
 	packs      []pack
 	packedAt   int
@@ -85,6 +88,9 @@ type parsedField struct {
 // NewDecoder returns a Decoder that has read the header, if there is one.
 func NewDecoder(input io.Reader, layout *Layout, zone *types.Zone) (*Decoder, error) {
 	d := &Decoder{Layout: layout, input: input, zone: zone, nextLine: 1, parsed: make([]parsedField, len(layout.Columns))}
+	for _, c := range layout.Columns {
+		d.inputs = append(d.inputs, builtin.FieldsInput(c.Type, c.Modifiers))
+	}
 	if err := d.fill(); err != nil {
 		return nil, err
 	}
@@ -150,7 +156,7 @@ func (d *Decoder) parseFields(row []types.Value) error {
 			if d.restIsLarge {
 				f.text = strings.Clone(f.text)
 			}
-			value, err := d.parse(d.Columns[i].Type, f.text)
+			value, err := d.parseField(i, f.text)
 			if err != nil {
 				return &LineError{Line: d.line, Column: d.Columns[i].Name, Cause: sqlstate.From(err)}
 			}
@@ -160,6 +166,13 @@ func (d *Decoder) parseFields(row []types.Value) error {
 	}
 	d.rowIsWhole = true
 	return nil
+}
+
+func (d *Decoder) parseField(column int, text string) (types.Value, error) {
+	if input := d.inputs[column]; input != nil && d.Format != Binary {
+		return input.Call(nil, []types.Value{types.NewText(text)})
+	}
+	return d.parse(d.Columns[column].Type, text)
 }
 
 func (d *Decoder) parse(t types.Type, text string) (types.Value, error) {

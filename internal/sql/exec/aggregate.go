@@ -88,8 +88,11 @@ type aggregateCall struct {
 	kept   subset
 	groups []int32
 	// seen holds each group's distinct arguments. It is nil without DISTINCT.
-	seen      *column.Table
-	seenKeys  []*types.Vector
+	seen     *column.Table
+	seenKeys []*types.Vector
+	// distinct are the arguments as they are told apart. They read the vectors of given.
+	distinct  operands
+	given     outputs
 	groupKeys types.Vector
 	// With ORDER BY, rows wait until the end. chosen is scratch space for some of them.
 	order         sortKeys
@@ -113,13 +116,17 @@ func (b builder) aggregateCall(c plan.AggregateCall, from source) *aggregateCall
 	if c.Distinct {
 		call.seen = tableFor(append([]plan.Expr{plan.Const{Type: types.Int8}}, c.Args...))
 		call.groupKeys.Kind = types.KindInt
+		for i, arg := range spec.Args {
+			call.given.add(plan.Column{ID: plan.ColumnID(i + 1), Type: arg})
+		}
+		call.distinct = b.keys(asExprs(call.given.columns), &call.given)
 	}
 	if c.Distinct || len(c.Order) > 0 {
 		call.waiting, call.chosen = vectorsFor(c.Args), vectorsFor(c.Args)
 	}
 	if c.Distinct && len(c.Order) == 0 && (c.Func == plan.ArrayAgg || c.Func == plan.StringAgg) {
 		// PostgreSQL finds distinct values by sorting, and users see that order.
-		call.order = b.sortKeys([]plan.SortKey{{Expr: c.Args[0]}}, from)
+		call.order = b.sortKeys([]plan.SortKey{{Expr: plan.Unpadded(c.Args[0])}}, from)
 	}
 	return call
 }
@@ -170,9 +177,8 @@ func (c *aggregateCall) add(r rows, groups []int32) error {
 	if c.waiting == nil {
 		return c.state.Add(groups, args)
 	}
-	c.choose(groups, args)
-	if len(c.positions) == 0 {
-		return nil
+	if err := c.choose(groups, args); err != nil || len(c.positions) == 0 {
+		return err
 	}
 	if len(c.order.order) == 0 {
 		return c.addChosen(groups, args)
@@ -196,13 +202,20 @@ func gatherInts(dst, from, positions []int32) []int32 {
 }
 
 // choose sets c.positions to the rows that DISTINCT keeps.
-func (c *aggregateCall) choose(groups []int32, args []*types.Vector) {
+func (c *aggregateCall) choose(groups []int32, args []*types.Vector) error {
 	if c.seen == nil {
 		c.positions = column.Sequence(c.positions, len(groups))
-		return
+		return nil
+	}
+	for i, arg := range args {
+		column.Share(c.given.vectors[i], arg)
+	}
+	keys, err := c.distinct.eval(rows{n: len(groups)})
+	if err != nil {
+		return err
 	}
 	c.groupKeys.Ints = widen(c.groupKeys.Ints, groups)
-	c.seenKeys = append(append(c.seenKeys[:0], &c.groupKeys), args...)
+	c.seenKeys = append(append(c.seenKeys[:0], &c.groupKeys), keys...)
 	c.positions = c.positions[:0]
 	known := int32(c.seen.Len())
 	for row, number := range c.seen.Add(c.seenKeys, len(groups)) {
@@ -211,6 +224,7 @@ func (c *aggregateCall) choose(groups []int32, args []*types.Vector) {
 			c.positions = append(c.positions, int32(row))
 		}
 	}
+	return nil
 }
 
 func widen(dst []int64, from []int32) []int64 {

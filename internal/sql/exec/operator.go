@@ -138,12 +138,20 @@ type builder struct {
 	withs map[int]*withRows
 	// contest is that of the nearest sort above, or nil.
 	contest *contest
+	// singly is set if calls of the session's functions need one row at a time, and splits if the
+	// node that is being built has such a call.
+	singly, splits bool
 	// profile is set for EXPLAIN ANALYZE.
 	profile map[plan.Node]*measured
 }
 
 func (b builder) operator(n plan.Node) operator {
+	split := b.splits
+	b.splits = b.singly && hasSessionCall(n)
 	op := b.bareOperator(n)
+	if split {
+		op = &oneByOne{operator: op, x: b.x}
+	}
 	if b.profile == nil {
 		return op
 	}

@@ -76,6 +76,7 @@ func Compile(root plan.Node) (_ *Query, err error) {
 	if nesting(root) > maxNesting {
 		return nil, sqlstate.Errorf(sqlstate.PastLimit, "subqueries are nested more than %d deep", maxNesting)
 	}
+	root = withLiveSettings(root)
 	q := &Query{logical: root, clean: &program{plan: optimize.Plan(root, nil)}}
 	plan.Visitor{Node: func(n plan.Node) {
 		if scan, ok := n.(*plan.Scan); ok && !slices.Contains(q.tables, scan.Table.ID) {
@@ -156,7 +157,7 @@ type queryTree struct {
 
 func newQueryTree(root plan.Node, profile map[plan.Node]*measured) *queryTree {
 	t := &queryTree{}
-	t.root = builder{x: &t.execution, profile: profile}.operator(root)
+	t.root = builder{x: &t.execution, profile: profile, singly: callsInterfere(root)}.operator(root)
 	t.columns = columnsOf(t.root, root.Output())
 	return t
 }

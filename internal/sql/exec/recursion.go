@@ -5,7 +5,6 @@ import (
 
 	"shoal/internal/sql/exec/column"
 	"shoal/internal/sql/plan"
-	"shoal/internal/values/types"
 )
 
 // recursion hands on each turn's rows as they are found, so a LIMIT above it ends an endless one.
@@ -21,6 +20,7 @@ type recursion struct {
 	previous *withRows
 	// seen is nil for UNION ALL.
 	seen   *column.Table
+	keys   operands
 	held   account
 	picked []int32
 	next   sink
@@ -38,7 +38,7 @@ func (b builder) recursion(n *plan.Recursion) operator {
 	r.step = b.operator(n.Step)
 	r.initialCols, r.stepCols = b.operands(asExprs(n.Initial.Output()), r.initial), b.operands(asExprs(n.Step.Output()), r.step)
 	if !n.All {
-		r.seen = tableFor(asExprs(n.Columns))
+		r.seen, r.keys = tableFor(asExprs(n.Columns)), b.keys(asExprs(n.Columns), &r.outputs)
 	}
 	return r
 }
@@ -77,7 +77,7 @@ func (r *recursion) push(batch rows) error {
 	for i, v := range columns {
 		column.Share(r.vectors[i], v)
 	}
-	fresh, err := r.unseen(columns, batch.n)
+	fresh, err := r.unseen(batch.n)
 	if err != nil || fresh.n == 0 {
 		return err
 	}
@@ -87,14 +87,18 @@ func (r *recursion) push(batch rows) error {
 	return r.next.push(fresh)
 }
 
-func (r *recursion) unseen(columns []*types.Vector, n int) (rows, error) {
+func (r *recursion) unseen(n int) (rows, error) {
 	if r.seen == nil {
 		return rows{n: n}, nil
+	}
+	keys, err := r.keys.eval(rows{n: n})
+	if err != nil {
+		return rows{}, err
 	}
 	// New rows are numbered in the order in which they come.
 	known := r.seen.Len()
 	r.picked = r.picked[:0]
-	for row, number := range r.seen.Add(columns, n) {
+	for row, number := range r.seen.Add(keys, n) {
 		if int(number) == known {
 			r.picked, known = append(r.picked, int32(row)), known+1
 		}

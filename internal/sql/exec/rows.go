@@ -96,10 +96,13 @@ type values struct {
 	count int
 	other map[int]operand
 	row   []types.Value
+	// singly hands on each row before the next is worked out.
+	singly bool
 }
 
 func (b builder) values(n *plan.Values) operator {
 	v := &values{rowWriter: b.rowWriter(n.Columns), count: len(n.Rows), other: map[int]operand{}, row: make([]types.Value, len(n.Columns))}
+	v.singly = b.splits
 	for _, row := range n.Rows {
 		for _, cell := range row {
 			switch cell.(type) {
@@ -129,7 +132,10 @@ func (v *values) run(next sink) (err error) {
 				return err
 			}
 		}
-		if err := v.write(v.row); err != nil {
+		if err = v.write(v.row); err == nil && v.singly {
+			err = v.flush()
+		}
+		if err != nil {
 			return err
 		}
 	}

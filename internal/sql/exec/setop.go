@@ -13,6 +13,8 @@ type setOp struct {
 	outputs
 	left, right         operator
 	leftCols, rightCols operands
+	// keys are the current batch's columns as they are compared.
+	keys operands
 	// seen and counts hold how often the right side has each row, less the times that
 	// the left side has used it.
 	seen   *column.Table
@@ -27,12 +29,19 @@ type setOp struct {
 func (b builder) setOp(n *plan.SetOp) operator {
 	s := &setOp{x: b.x, node: n, outputs: newOutputs(n.Columns), left: b.operator(n.Left), right: b.operator(n.Right)}
 	s.leftCols, s.rightCols = b.operands(asExprs(n.Left.Output()), s.left), b.operands(asExprs(n.Right.Output()), s.right)
-	s.seen = tableFor(asExprs(n.Columns))
+	if n.Kind != plan.Union {
+		s.seen, s.keys = tableFor(asExprs(n.Columns)), b.keys(asExprs(n.Columns), &s.outputs)
+	}
 	return s
 }
 
 func asExprs(columns []plan.Column) []plan.Expr {
 	return plan.Map(columns, func(c plan.Column) plan.Expr { return c })
+}
+
+// keys builds expressions whose values are to be told apart.
+func (b builder) keys(exprs []plan.Expr, from source) operands {
+	return b.operands(plan.Map(exprs, plan.Unpadded), from)
 }
 
 func tableFor(keys []plan.Expr) *column.Table {
@@ -41,10 +50,11 @@ func tableFor(keys []plan.Expr) *column.Table {
 
 func (s *setOp) run(next sink) error {
 	s.next, s.counts = next, s.counts[:0]
-	s.seen.Reset()
 	first, second, firstCols, secondCols := s.right, s.left, &s.rightCols, &s.leftCols
 	if s.node.Kind == plan.Union {
 		first, second, firstCols, secondCols = second, first, secondCols, firstCols
+	} else {
+		s.seen.Reset()
 	}
 	s.current = firstCols
 	if err := first.run(s); err != nil {
@@ -65,7 +75,11 @@ func (s *setOp) push(r rows) error {
 	if s.node.Kind == plan.Union {
 		return s.next.push(rows{n: r.n})
 	}
-	numbers := s.seen.Add(columns, r.n)
+	keys, err := s.keys.eval(rows{n: r.n})
+	if err != nil {
+		return err
+	}
+	numbers := s.seen.Add(keys, r.n)
 	s.counts, s.picked = column.Extended(s.counts, s.seen.Len(), 0), s.picked[:0]
 	for row, number := range numbers {
 		if s.current == &s.rightCols {

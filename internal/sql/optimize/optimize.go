@@ -55,7 +55,7 @@ func Plan(root plan.Node, changed []catalog.TableID) plan.Node {
 
 func (o *optimizer) plan(root plan.Node) plan.Node {
 	root = everywhere(root, o.simplifyNode)
-	root = flatten(root)
+	root = flatten(everywhere(root, o.ignorePadding))
 	root = everywhere(root, func(n plan.Node) plan.Node { return o.joinAggregates(findUnmatched(dropSorts(n))) })
 	root = everywhere(root, o.simplifyAggregate)
 	root = everywhere(flatten(root), decorrelate)

@@ -189,7 +189,7 @@ func truncation(unit types.Unit, zone, time plan.Expr) plan.Expr {
 // wherever the scan runs.
 func isRounding(e plan.Expr, scan *plan.ReadingScan) bool {
 	call, ok := e.(*plan.Call)
-	if !ok || !slices.Contains([]string{"time_bucket", "date_bin", "date_trunc"}, call.Func.Name) || !isColumn(call.Args[1], scan.Time) {
+	if !ok || !slices.Contains([]string{"time_bucket", "date_bin", "date_trunc"}, call.Func.Name) || !isColumn(call.Args[1], scan.Time) || !call.Func.CanFollow(1) {
 		return false
 	}
 	return plan.ExprTraits(slices.Delete(slices.Clone(call.Args), 1, 2)...).Constant()

@@ -164,7 +164,7 @@ func readBinary(r *wire.Reader, t Type) (Value, error) {
 		d, err := readBinaryDecimal(r)
 		return NewNumeric(d), err
 	case KindArray:
-		return readBinaryArray(r, t.Elem())
+		return readBinaryArray(r, t.Elem(), t.LowerBound())
 	case KindText:
 		if t == UUID {
 			var data [UUIDBytes]byte
@@ -227,7 +227,7 @@ func readBinaryDecimal(r *wire.Reader) (Decimal, error) {
 	return decimalFromDigits(sign == binaryNegative, strings.TrimLeft(string(digits), "0"), zeros, int(scale))
 }
 
-func readBinaryArray(r *wire.Reader, elemType Type) (Value, error) {
+func readBinaryArray(r *wire.Reader, elemType Type, start int64) (Value, error) {
 	dimensions, _, sent := readSized(r, 4), readSized(r, 4), Type(readSized(r, 4))
 	switch {
 	case dimensions > 1:
@@ -238,8 +238,8 @@ func readBinaryArray(r *wire.Reader, elemType Type) (Value, error) {
 		return NewArray(nil), nil
 	}
 	count, lowerBound := readSized(r, 4), readSized(r, 4)
-	if lowerBound != 1 && count != 0 {
-		return Value{}, sqlstate.NotSupported("an array that does not start at 1")
+	if lowerBound != start && count != 0 {
+		return Value{}, sqlstate.NotSupported("an array that does not start at %d", start)
 	}
 	if count > maxArrayLength {
 		return Value{}, errLongArray()

@@ -35,6 +35,22 @@ func Compare(a, b Value) int {
 	}
 }
 
+// CompareAs returns Compare for the values of a type. In a char(n), trailing spaces do not count.
+func CompareAs(t Type) func(a, b Value) int {
+	if t == Bpchar || t == BpcharArray {
+		return comparePadded
+	}
+	return Compare
+}
+
+func comparePadded(a, b Value) int {
+	if a.Kind() == KindArray && b.Kind() == KindArray {
+		return slices.CompareFunc(a.Elements(), b.Elements(), comparePadded)
+	}
+	a.text, b.text = strings.TrimRight(a.text, " "), strings.TrimRight(b.text, " ")
+	return Compare(a, b)
+}
+
 // CompareFloats is Compare for floats. NaN equals NaN and is above infinity.
 func CompareFloats(a, b float64) int {
 	// cmp.Compare puts NaN lowest, so mirror the number line.

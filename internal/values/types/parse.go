@@ -115,8 +115,10 @@ func parseString(t Type, input string) (Value, error) {
 		input = strings.ToValidUTF8(input[:maxNameLength], "")
 	case t == Char && len(input) == len(`\000`) && input[0] == '\\':
 		return Value{}, sqlstate.NotSupported(`an octal escape in a "char"`)
+	case t == Char && input != "" && input[0] >= utf8.RuneSelf:
+		return Value{}, sqlstate.NotSupported(`a character outside ASCII in a "char"`)
 	case t == Char && len(input) > 1:
-		input = strings.ToValidUTF8(input[:1], "")
+		input = input[:1]
 	}
 	return NewText(input), nil
 }

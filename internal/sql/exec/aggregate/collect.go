@@ -66,6 +66,7 @@ type collection struct {
 	// Unless sorted is set, at finds each float as it is asked for.
 	descending, sorted bool
 	pace               *column.Pace
+	compare            func(a, b types.Value) int
 }
 
 // collector is array_agg and the ordered-set aggregates.
@@ -102,7 +103,7 @@ func (c *collector) Add(groups []int32, args []*types.Vector) error {
 	return nil
 }
 
-func (c *collector) Footprint() int { return 80*len(c.states) + c.bytes }
+func (c *collector) Footprint() int { return 88*len(c.states) + c.bytes }
 
 func (c *collector) Result(out *types.Vector) error {
 	c.pace = column.Pace{Yield: c.spec.Yield}
@@ -112,7 +113,7 @@ func (c *collector) Result(out *types.Vector) error {
 
 func (c *collector) results(out *types.Vector) error {
 	return results(out, c.states, func(all *collection) (types.Value, error) {
-		all.pace = &c.pace
+		all.pace, all.compare = &c.pace, types.CompareAs(c.spec.Args[0])
 		switch {
 		case all.len() == 0 || !c.pace.Step():
 			return types.Null(), nil
@@ -158,7 +159,7 @@ func (c *collection) at(i int) types.Value {
 
 func (c *collection) sort() {
 	sortPaced(c.floats, types.CompareFloats, c.pace)
-	sortPaced(c.values, types.Compare, c.pace)
+	sortPaced(c.values, c.compare, c.pace)
 	c.sorted = true
 }
 
@@ -200,7 +201,7 @@ func selectFloat(values []float64, k int, pace *column.Pace) {
 func (c *collection) mode() types.Value {
 	best, bestCount := 0, 0
 	for start, end := 0, 0; start < c.len() && c.pace.Step(); start = end {
-		for end < c.len() && types.Equal(c.at(start), c.at(end)) {
+		for end < c.len() && c.compare(c.at(start), c.at(end)) == 0 {
 			end++
 		}
 		if end-start > bestCount {

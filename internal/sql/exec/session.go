@@ -1,0 +1,99 @@
+package exec
+
+import (
+	"slices"
+
+	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/plan"
+)
+
+// An operator works out each expression for a whole batch before the next. That shows if one call
+// changes the session and another depends on it, as with nextval and currval. Such calls get one row at a time.
+
+// sessionCall returns e if it is a call that changes the session or reads what another changes.
+func sessionCall(e plan.Expr) *plan.Call {
+	if call, ok := e.(*plan.Call); ok && slices.Contains([]string{"nextval", "setval", "currval", "lastval", "set_config", "current_setting"}, call.Func.Name) {
+		return call
+	}
+	return nil
+}
+
+// callsInterfere reports whether the order of a plan's calls can change their results.
+func callsInterfere(root plan.Node) bool {
+	var calls []*plan.Call
+	plan.Visitor{Expr: func(e plan.Expr) {
+		if call := sessionCall(e); call != nil {
+			calls = append(calls, call)
+		}
+	}}.WalkNode(root)
+	has := func(names ...string) bool {
+		return slices.ContainsFunc(calls, func(call *plan.Call) bool { return slices.Contains(names, call.Func.Name) })
+	}
+	if len(calls) < 2 || !has("nextval", "setval", "set_config") {
+		return false
+	}
+	// A table's serial columns each have a sequence of their own.
+	sequences := map[plan.Const]bool{}
+	for _, call := range calls {
+		if call.Func.Name != "nextval" {
+			return true
+		}
+		name, known := call.Args[0].(plan.Const)
+		if !known || sequences[name] {
+			return true
+		}
+		sequences[name] = true
+	}
+	return false
+}
+
+// withLiveSettings returns a logical plan in which current_setting is volatile, if the plan calls set_config.
+func withLiveSettings(root plan.Node) plan.Node {
+	sets := false
+	var r plan.Rewriter
+	r.Node = func(n plan.Node) plan.Node { return r.InNode(n) }
+	r.Expr = func(e plan.Expr) plan.Expr {
+		e = r.InExpr(e)
+		if call := sessionCall(e); call != nil && call.Func.Name == "current_setting" {
+			live := *call.Func
+			live.Volatility, call.Func = builtin.Volatile, &live
+		} else if call != nil {
+			sets = sets || call.Func.Name == "set_config"
+		}
+		return e
+	}
+	if live := r.Node(root); sets {
+		return live
+	}
+	return root
+}
+
+func hasSessionCall(n plan.Node) (found bool) {
+	for _, e := range plan.Exprs(n) {
+		plan.Visitor{Expr: func(e plan.Expr) { found = found || sessionCall(e) != nil }}.WalkExpr(e)
+	}
+	return found
+}
+
+// oneByOne pushes its input's rows one at a time.
+type oneByOne struct {
+	operator
+	x    *execution
+	one  [1]int32
+	next sink
+}
+
+func (o *oneByOne) run(next sink) error {
+	o.next = next
+	return o.operator.run(o)
+}
+
+func (o *oneByOne) push(r rows) error {
+	for i := range r.n {
+		o.one[0] = r.at(i)
+		if err := o.x.pushPicked(o.one[:], o.next); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,25 @@
+package plan
+
+import (
+	"shoal/internal/sql/builtin"
+	"shoal/internal/values/types"
+)
+
+// IsPadded reports whether values of type t can differ in trailing spaces and still be equal.
+func IsPadded(t types.Type) bool { return t == types.Bpchar || t == types.BpcharArray }
+
+// Unpadded returns what stands for e wherever values are compared, hashed or sorted.
+func Unpadded(e Expr) Expr {
+	from, to := e.ResultType(), types.Text
+	if !IsPadded(from) {
+		return e
+	}
+	if from.Elem() != 0 {
+		to = types.TextArray
+	}
+	f, _ := builtin.Cast(from, to, builtin.Implicit) // Every string type has this cast.
+	return &Call{Func: f, Args: []Expr{e}, Type: to}
+}
+
+// UnpaddedOrder is Unpadded for the keys of a sort.
+func UnpaddedOrder(keys []SortKey) []SortKey { return Rewriter{Expr: Unpadded}.order(keys) }

@@ -1,0 +1,15 @@
+# `char(n)` kept its padding in half of the comparisons
+
+**How it showed.** With `state char(8)`, `state IS DISTINCT FROM 'open'` was true of every row. Set operations, `DISTINCT`, `GROUP BY` and the
+array functions told `'open'` of one width from that of another.
+
+**Cause.** Only the six comparison operators dropped the padding. Whatever hashed or sorted saw the stored bytes.
+
+**Fix.** Every comparison, key and order of that type or its arrays goes through `plan.Unpadded`, and functions that compare through `types.CompareAs`.
+Results keep their padding: a group returns one of its spellings. `octet_length` counts the padding, as in PostgreSQL. Stored rows and keys are unchanged.
+
+**Test.** `testdata/postgres/padding.txt`, whose answers are PostgreSQL's. Twenty of its steps failed before.
+
+**What failed on the way.** Storing the text without its padding would have changed stored keys, and the width is not known where a value is written out.
+
+**Cost.** `ORDER BY` on a key of `char(n)` sorts, where it read rows in the order of their padded keys. That order differs beside control characters.
