@@ -159,7 +159,7 @@ func TestAnswersMatchPostgres(t *testing.T) {
 	must(t, connect(t, cluster.SQLURL(0)).Exec(t.Context(), "ALTER SYSTEM SET shoal.balancing = off").Close())
 	for number, layout := range layouts {
 		layout.arrange()
-		// To keep a plain run short, it shares the random queries out among the layouts.
+		// To keep a plain run short, it shares the random queries out among the layouts, and makes views of a third.
 		var positions, viewed []int
 		for i := range queries {
 			if right.answers != nil && right.answers[i].timedOut() {
@@ -168,7 +168,7 @@ func TestAnswersMatchPostgres(t *testing.T) {
 			if i < len(written) || right.answers != nil || i%len(layouts) == number {
 				positions = append(positions, i)
 			}
-			if i >= len(written) && (i+1)%len(layouts) == number {
+			if i >= len(written) && (i+1)%len(layouts) == number && (right.answers != nil || i%3 == 0) {
 				viewed = append(viewed, i)
 			}
 		}

@@ -2,8 +2,8 @@
 //
 // The same data goes into both. Written queries (testdata/queries, and the
 // cookbook in docs) and seeded random ones then go to each through a real client.
-// Column names, column types, rows, command tags and error codes must agree. Each random
-// query is also asked through a view.
+// Column names, column types, rows, command tags and error codes must agree. With -postgres each random
+// query is also asked through a view, and otherwise a third of them.
 //
 // A plain run compares with digests of PostgreSQL's answers in testdata/answers.
 // With -postgres, or when CI is set, it starts the server that pg_config names.

@@ -48,12 +48,26 @@ func isSettled(traits plan.Traits) bool {
 
 // paddedKeyTest is keyTest for equality on a char(n), which is stored with spaces that are not compared.
 func paddedKeyTest(test plan.Expr, c plan.Column, fixed func(plan.Expr) bool) plan.Expr {
-	args := callArgs(test, "=")
-	if len(args) != 2 || c.Type != types.Bpchar || !isColumn(args[0], c) || args[1].ResultType() != types.Bpchar || !fixed(args[1]) {
+	if c.Type != types.Bpchar {
+		return nil
+	}
+	var wanted []plan.Expr
+	if args := callArgs(test, "="); len(args) == 2 && isColumn(args[0], c) && args[1].ResultType() == types.Bpchar {
+		wanted = []plan.Expr{plan.Unpadded(args[1])}
+	} else if in, ok := test.(*plan.In); ok && same(in.Arg, plan.Unpadded(c)) {
+		wanted = in.List
+	}
+	if wanted == nil || !all(wanted, fixed) {
 		return nil
 	}
 	f := must(builtin.Resolve("starts_with", []types.Type{types.Text, types.Text}))
-	return &plan.Call{Func: f, Args: []plan.Expr{c, cast(args[1], types.Text)}, Type: f.Result}
+	tests := plan.Map(wanted, func(prefix plan.Expr) plan.Expr {
+		return &plan.Call{Func: f, Args: []plan.Expr{c, prefix}, Type: f.Result}
+	})
+	if len(tests) == 1 {
+		return tests[0]
+	}
+	return &plan.Or{Args: tests}
 }
 
 // keyTest returns a test with c on its left, if it compares c with fixed values.
