@@ -41,6 +41,8 @@ const identityVersion = 1
 type identity struct {
 	// Folder is a random name, saved before joining so that joining can be repeated.
 	Folder string
+	// Place is the machine and peer address that the name was drawn for. It matters only until the node has joined.
+	Place string
 	// Cluster and Node are zero until the node has joined.
 	Cluster string
 	Node    topology.NodeID
@@ -48,6 +50,8 @@ type identity struct {
 	Founding bool
 	Admin    firstAdmin `json:",omitzero"`
 }
+
+func newIdentity(place string) identity { return identity{Folder: rand.Text(), Place: place} }
 
 // folder is a locked data folder.
 type folder struct {
@@ -90,7 +94,7 @@ func (f *folder) readIdentity() ([]byte, error) {
 	return encoded, err
 }
 
-// identity gives an empty folder a name, which the caller must save before using it.
+// identity is zero for an empty folder.
 func (f *folder) identity() (identity, error) {
 	encoded, err := f.readIdentity()
 	if errors.Is(err, fs.ErrNotExist) {
@@ -98,7 +102,7 @@ func (f *folder) identity() (identity, error) {
 		if slices.Contains(names, logName) || slices.Contains(names, dataName) {
 			return identity{}, fmt.Errorf("%s holds data but no %q file; empty the folder to start a new node, or choose another", f.dir, identityName)
 		}
-		return identity{Folder: rand.Text()}, err
+		return identity{}, err
 	} else if err != nil {
 		return identity{}, err
 	}

@@ -30,6 +30,10 @@ func (n *Node) establish(ctx context.Context) (isNew bool, err error) {
 	if err != nil || n.identity.Node != 0 {
 		return false, err
 	}
+	// The folder may be a copy, and another copy may have joined under its name.
+	if place := n.config.Machine + " " + n.peerPort.advertised; n.identity.Place != place {
+		n.identity = newIdentity(place)
+	}
 	if len(n.config.Join) == 0 {
 		return true, n.foundAlone()
 	}

@@ -49,6 +49,9 @@ func (n *Node) start(ctx context.Context) error {
 	if err := n.startMembership(isNew); err != nil {
 		return err
 	}
+	if err := n.checkFormerAddress(ctx); err != nil {
+		return err
+	}
 	if err := n.startReplicas(); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package acceptance
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -107,4 +108,40 @@ func TestAClusterComesBackAtNewAddresses(t *testing.T) {
 		s.await(machine, "0", "SELECT count(*) FROM equipment")
 	}
 	s.await(1, "4", countLiveNodes+" AND peer_address LIKE '"+s.network+"%'")
+}
+
+func TestMachinesFromOneImageAreNeverOneNode(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	waiting := start(t, s.node(1, 1, 2, 3))
+	eventually(t, func() error {
+		_, err := os.Stat(filepath.Join(s.data(1), "identity"))
+		return err
+	})
+	check(t, stop(waiting))
+	for machine := 2; machine <= 3; machine++ {
+		check(t, os.CopyFS(s.data(machine), os.DirFS(s.data(1))))
+	}
+	var nodes []*exec.Cmd
+	for machine := 1; machine <= 3; machine++ {
+		nodes = append(nodes, start(t, s.node(machine, 1, 2, 3)))
+	}
+	s.found(1)
+	s.await(3, "3", countLiveNodes)
+	s.await(3, "0", "SELECT count(*) FROM shoal.ranges WHERE cardinality(voters) < 3")
+
+	// This image is of a node that has joined.
+	check(t, stop(nodes[2]))
+	check(t, os.CopyFS(s.data(4), os.DirFS(s.data(3))))
+	start(t, s.node(3, 1, 2))
+	s.await(3, "0", "SELECT count(*) FROM equipment")
+	var output strings.Builder
+	twin := s.node(4, 1, 2)
+	twin.Stderr = &output
+	check(t, twin.Start())
+	defer time.AfterFunc(time.Minute, func() { _ = twin.Process.Kill() }).Stop() // It may have ended just then.
+	if err := twin.Wait(); err == nil || !strings.Contains(output.String(), "already running as this node") {
+		t.Errorf("the copy ended with %v, and printed %s", err, &output)
+	}
+	s.await(3, "m1 m2 m3", "SELECT machine FROM shoal.nodes WHERE state = 'live' ORDER BY 1")
 }
