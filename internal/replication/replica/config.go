@@ -106,6 +106,9 @@ type Settings struct {
 	// Lead is the furthest ahead of the clock that a range closes.
 	Lead time.Duration
 	// Batch lets ranges wait for the tick with their frames and syncs, at the price of a longer lead.
+	// Three nodes that all lead then send 6 frames a tick in place of 18, and each syncs once in place of three times. It is
+	// off in small clusters, since writes then take about 85 ms where 30 are promised. A node turns it on by itself once the
+	// cluster has more than hub.DirectLimit nodes. See journal/lead.md.
 	Batch bool
 	// KeepStamps is how long a snapshot stays readable.
 	KeepStamps time.Duration

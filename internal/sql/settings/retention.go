@@ -9,6 +9,10 @@ import (
 )
 
 // RetentionSetting names the retention of catalog.ReadingsTable.
+//
+// A retention bounds the disk that readings take; the saving depends on the period, and was not measured by itself.
+// There is none by default, since it deletes data. Set one once it is known how long readings are needed.
+// See journal/retention.md.
 const RetentionSetting = "shoal.retention"
 
 // minutesOrMonths finds the unit "m", which is minutes here and months in other stores. After

@@ -61,6 +61,8 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&o.postgres, "postgres", "", "run against the PostgreSQL database at this `URL` instead")
 
 	flags.StringVar(&o.workload, "workload", "veltra", "a `file`, or one of "+strings.Join(workload.Names(), ", "))
+	// --show, --json and --events only choose what is printed: the workload's file to edit, a report for programs, and moves as
+	// they happen. They are off to keep the usual report short. No gain was measured, and the journal has no entry.
 	flags.BoolVar(&o.show, "show", false, "print the workload's file and exit")
 	flags.StringArrayVar(&o.overrides, "set", nil, "change a `key=value` of the workload, such as writes.speed=6")
 	flags.Float64Var(&o.Scale, "scale", o.Scale, "multiply the plants and all rates")
@@ -71,6 +73,9 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&o.Duration, "duration", o.Duration, "how long to measure")
 	flags.DurationVar(&o.WarmUp, "warm-up", o.WarmUp, "how long to run before measuring")
 	flags.DurationVar(&o.Timeout, "timeout", o.Timeout, "when a query counts as failed")
+	// --faults keeps queries flowing past a silent node, as a careful client would; its gain alone was not measured. It is off
+	// because repeats add up to a tenth to the load, and hide errors that a healthy cluster must not give. Turn it on for runs
+	// in which nodes are broken. See journal/routing.md and journal/changed-tests.md.
 	flags.BoolVar(&o.Faults, "faults", false, "expect faults: resend a query to another node after an error or 30ms of silence")
 	flags.IntVar(&o.Connections, "connections", 0, "query connections of each client (default: by the rate)")
 	flags.DurationVar(&o.ClockSlack, "clock-slack", 0, "how far now() may be from this machine's clock (default 10ms with --cluster, else 100ms)")

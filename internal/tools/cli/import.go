@@ -60,6 +60,9 @@ column for each sensor. It exits with 1 if anything was not saved.`,
 	flags.StringVar(&f.decimal, "decimal", "", "point or comma, for numbers such as 1,234")
 	flags.StringVar(&f.precision, "precision", "ns", "unit of line protocol's timestamps: ns, us, ms or s")
 	flags.StringVar(&f.encoding, "encoding", "", "encoding of a file that is not UTF-8, such as windows-1252")
+	// --backfill saves old readings that would be rejected, at 1.6 million a second beside the full load, whose p99 rose from
+	// 7.4 ms to 8.2. It is off because they appear out of timestamp order. Turn it on to load history behind live sensors.
+	// See journal/corrections.md.
 	flags.BoolVar(&f.Backfill, "backfill", false, "save readings that are older than their sensor's newest; needs ALTER TABLE ... SET (backfill = on)")
 	flags.IntVar(&f.Streams, "streams", 6, "connections that send readings")
 	return command

@@ -50,6 +50,8 @@ it reopens the same data on the same ports, and a larger --nodes adds nodes.`,
 	flags.IntVar(&config.Nodes, "nodes", 3, "number of node processes; a cluster that is reopened keeps its own")
 	flags.StringVar(&config.Dir, "dir", "", "folder for the cluster's keys, data and logs")
 	flags.IntVar(&config.BasePort, "base-port", 7400, "first port; each node takes three: SQL, HTTP and peer (0 picks free ones)")
+	// Pinned, 200 nodes on one machine took 14.6 cores in place of 18.1. It is off because two busy nodes may land on one core.
+	// Turn it on to measure, or when the machine has enough cores for all the nodes. See journal/wake-ups.md.
 	flags.IntVar(&config.CoresPerNode, "cores-per-node", 0, "pin each node to this many cores of its own")
 	flags.Var((*byteSize)(&config.MemoryPerNode), "memory-per-node", "each node's memory, such as 2GiB (default: they share what is free)")
 	requireFlags(command, "dir")

@@ -60,13 +60,26 @@ func (o *nodeOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.Zone, "zone", "", "name shared by the machines that can fail together")
 	flags.StringVar((*string)(&c.TLS), "tls", string(node.TLSAuto), "TLS for SQL and HTTP: auto (unless on loopback), on or off")
 	flags.DurationVar(&c.DeadAfter, "dead-after", gossip.DefaultDeadAfter, "how long a node is silent before its replicas are rebuilt elsewhere")
+	// --trust-files spares a moved folder its rebuild from peers; the time saved was not measured. It is off because a move looks
+	// like a restore, and an old copy that votes can lose acknowledged writes. Turn it on for one start, after moving the
+	// folders of a majority while they were stopped. See journal/old-disks.md and journal/bugs/trust-files-overruled-a-witness.md.
 	flags.BoolVar(&c.TrustFiles, "trust-files", false, "the data folder was moved whole while the node was stopped, and is not an older copy")
 	flags.IntVar(&o.cores, "cores", 0, "cores to use (default: all)")
+	// Spare threads let collections and syncs borrow idle cores: beside a large commit, small queries' p99 fell from 36 ms to 10.
+	// There are none by default, since they gain only while other cores are idle, and cost CPU otherwise. Give one or two to a
+	// node with under five cores, on a machine that has more. See journal/stalls.md and journal/wake-ups.md.
 	flags.IntVar(&o.spareThreads, "spare-threads", 0, "threads beyond --cores, for a machine whose other cores are often idle")
 	flags.Var((*byteSize)(&c.MemoryBytes), "memory", "memory to use, such as 8GiB (default: follows what the machine or cgroup has free)")
+	// Pinning keeps wake-ups from interrupting other cores: 200 nodes on one machine took 14.6 cores in place of 18.1. It is off
+	// because two busy nodes may land on one core. Turn it on when nodes share a machine and each can have cores of its own.
+	// See journal/wake-ups.md.
 	flags.IntVar(&o.firstCore, "first-core", -1, "pin the node to --cores cores, from this one")
 	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	// JSON logs are for a collector that parses them, and are off because text is easier to read. No gain was measured, and the
+	// journal has no entry.
 	flags.BoolVar(&o.logJSON, "log-json", false, "log JSON lines instead of text")
+	// A faults file lets a test slow, fill or cut off a node from outside, so only fault tests should name one. It has no gain
+	// to measure, and no entry in the journal.
 	flags.StringVar(&o.faultsFile, "faults-file", "", "file through which shoal torture damages this node")
 	cobra.CheckErr(flags.MarkHidden("faults-file"))
 }

@@ -56,6 +56,9 @@ Start every node that can still be started first. Without --apply this only show
 	command.Flags().StringVar(&keysDir, "keys", "", "the cluster's keys folder")
 	command.Flags().StringVar(&address, "peer", "", "peer address of any surviving node")
 	command.Flags().UintSliceVar(&lost, "lost", nil, "ids of the nodes that are gone for good")
+	// --apply brings back ranges that have lost their majority; it has no gain to measure. It is off because that can lose
+	// acknowledged writes for good. Turn it on after reading the plan, once the lost nodes are sure never to return.
+	// See journal/bugs/recovery-takes-a-full-disk-for-an-empty-one.md.
 	command.Flags().BoolVar(&order.Apply, "apply", false, "carry the plan out")
 	requireFlags(command, "keys", "peer")
 	return command

@@ -67,6 +67,8 @@ type Table struct {
 	// Text is the series table that keeps the strings which are sent to one of numbers, or 0.
 	Text TableID
 	// Backfill lets an admin add readings to a series table behind their sensors' newest.
+	// It is off by default, since it waives the promise that readings appear in timestamp order. Turn it on to load
+	// history or rejected readings: 1.6 million a second beside the full load. See journal/corrections.md.
 	Backfill bool `json:",omitempty"`
 }
 

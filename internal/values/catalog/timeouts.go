@@ -25,6 +25,8 @@ func (c *Catalog) TimeoutsOf(name string, isToken bool) Timeouts {
 	if user := c.Users[name]; user != nil && !isToken {
 		own = user.Timeouts
 	}
+	// A statement timeout ends runaway statements; that gain was not measured. There is none by default, since any figure would
+	// break some backup or report. Set one for users, such as dashboards, whose statements are all short. See journal/scheduler.md.
 	none, idle := time.Duration(0), DefaultIdleTimeout
 	return Timeouts{
 		Statement:         *cmp.Or(own.Statement, c.Settings.Timeouts.Statement, &none),
