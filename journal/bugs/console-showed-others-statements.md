@@ -1,0 +1,11 @@
+# The console showed a reader other users' statements
+
+**How it showed.** "Costliest queries" listed everyone's, without their literals, though the docs said that only an admin sees them. The review before this round found it.
+
+**Cause.** The overview did not know its caller's role.
+
+**Fix.** Only an admin's overview has them.
+
+**Test.** `TestOnlyAnAdminSeesOthersStatements`.
+
+**Cost.** A reader's page has no such list.
