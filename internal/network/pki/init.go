@@ -1,10 +1,12 @@
 package pki
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/json"
@@ -15,6 +17,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -39,6 +42,9 @@ func Init(dir string, hosts []string) (*Keys, error) {
 	if exists(filepath.Join(dir, adminFile)) {
 		return nil, fmt.Errorf("%s: %w; use them, or name an empty folder", dir, ErrExists)
 	}
+	if err := checkHosts(hosts); err != nil {
+		return nil, err
+	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -61,19 +67,57 @@ func Init(dir string, hosts []string) (*Keys, error) {
 }
 
 // Certify makes the folder out for the nodes at hosts, with a new certificate from the
-// authority in dir.
+// authority in dir. A server certificate in dir goes along, as it does to NodeFolder.
 func Certify(dir, out string, hosts []string) error {
-	authority, err := loadPair(dir, authorityFile, authorityKeyFile)
+	if err := checkHosts(hosts); err != nil {
+		return err
+	}
+	authority, err := loadAuthority(dir)
 	if err != nil {
 		return fmt.Errorf("%w; name the folder that `shoal init` made, or issue the certificate with your own authority", err)
+	}
+	if end := authority.Leaf.NotAfter; end.Before(time.Now()) {
+		return fmt.Errorf("the authority in %s expired at %s; %s", dir, end.Format(time.RFC3339), remedies[authorityFile])
 	}
 	if exists(filepath.Join(out, nodeKeyFile)) {
 		return fmt.Errorf("%s holds a node's keys already; name a new folder", out)
 	}
-	if err := copyFiles(dir, out, authorityFile); err != nil {
+	if err := copyFiles(dir, out, authorityFile, serverCertFile, serverKeyFile); err != nil {
 		return err
 	}
 	return issue(out, hosts, authority.Leaf, authority.PrivateKey)
+}
+
+// loadAuthority returns the authority whose key is in dir. The file may hold several, and of those with
+// that key, the one that lasts longest is taken.
+func loadAuthority(dir string) (authority tls.Certificate, _ error) {
+	certificates, certificatesErr := os.ReadFile(filepath.Join(dir, authorityFile))
+	key, keyErr := os.ReadFile(filepath.Join(dir, authorityKeyFile))
+	if err := cmp.Or(certificatesErr, keyErr); err != nil {
+		return authority, err
+	}
+	for block, rest := pem.Decode(certificates); block != nil; block, rest = pem.Decode(rest) {
+		pair, err := tls.X509KeyPair(pem.EncodeToMemory(block), key)
+		if err == nil && (authority.Leaf == nil || pair.Leaf.NotAfter.After(authority.Leaf.NotAfter)) {
+			authority = pair
+		}
+	}
+	if authority.Leaf == nil {
+		return authority, fmt.Errorf("%s in %s is the key of no certificate in %s", authorityKeyFile, dir, authorityFile)
+	}
+	return authority, nil
+}
+
+var hostName = regexp.MustCompile(`^(\*\.)?[\w-]+(\.[\w-]+)*$`)
+
+// checkHosts refuses what no client could match a certificate to.
+func checkHosts(hosts []string) error {
+	for _, host := range hosts {
+		if net.ParseIP(host) == nil && !hostName.MatchString(host) {
+			return fmt.Errorf("%q is no host name or IP address; give each without a port, scheme or space", host)
+		}
+	}
+	return nil
 }
 
 // copyFiles copies those of the named files that exist.

@@ -120,7 +120,13 @@ func (k *Keys) checkNodeCertificate() error {
 	if err != nil {
 		return err
 	}
-	first := slices.MinFunc(verified[0], func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+	// An authority that has been renewed gives a second chain, and any one will do.
+	byEnd := func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }
+	var firsts []*x509.Certificate
+	for _, each := range verified {
+		firsts = append(firsts, slices.MinFunc(each, byEnd))
+	}
+	first := slices.MaxFunc(firsts, byEnd)
 	k.expiry = Expiry{filepath.Join(k.dir, authorityFile), first.NotAfter}
 	if slices.ContainsFunc(chain, first.Equal) {
 		k.expiry.File = filepath.Join(k.dir, nodeCertFile)
@@ -133,6 +139,15 @@ type Expiry struct {
 	File string
 	At   time.Time
 }
+
+var remedies = map[string]string{
+	nodeCertFile:   "renew it with `shoal certify`, or with the authority that issued it",
+	serverCertFile: "replace " + serverCertFile + " and " + serverKeyFile + " with a new pair from their issuer",
+	authorityFile:  "move the cluster to a new authority, as \"Renewing certificates\" in deploy.md says",
+}
+
+// Remedy says how the certificate is renewed.
+func (e Expiry) Remedy() string { return remedies[filepath.Base(e.File)] }
 
 // Expiry returns that of the certificate which expires first.
 func (k *Keys) Expiry() Expiry { return k.expiry }
@@ -158,8 +173,10 @@ func (k *Keys) PeerTLS() *tls.Config {
 		ClientAuth:         tls.RequireAnyClientCert,
 		InsecureSkipVerify: true, // VerifyConnection checks the chain.
 		VerifyConnection: func(state tls.ConnectionState) error {
-			_, err := k.verify(state.PeerCertificates)
-			return err
+			if _, err := k.verify(state.PeerCertificates); err != nil {
+				return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
+			}
+			return nil
 		},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,

@@ -2,6 +2,8 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -109,6 +111,7 @@ func (p *peer) dial(l *link, address string) {
 	if err != nil {
 		err = fmt.Errorf("%w: cannot reach node %d at %q: %w", ErrNotSent, p.id, address, err)
 		t.config.Logger.Debug("dial failed", "error", err)
+		t.noteCertificate(err)
 		p.mu.Lock()
 		p.redialPause = min(max(2*p.redialPause, minRedialPause), maxRedialPause)
 		p.address, p.dialFailure, p.redialAt = "", err, time.Now().Add(p.redialPause)
@@ -120,6 +123,20 @@ func (p *peer) dial(l *link, address string) {
 	}
 	p.reached(address)
 	l.run(c)
+}
+
+// noteCertificate warns, once a minute, of dials that fail because either end refuses the other's
+// certificate. That would otherwise look like any node that is down.
+func (t *Transport) noteCertificate(err error) {
+	_, refusedHere := errors.AsType[*tls.CertificateVerificationError](err)
+	alert, _ := errors.AsType[*net.OpError](err)
+	if !refusedHere && (alert == nil || alert.Op != "remote error") {
+		return
+	}
+	now, due := int64(time.Since(t.started)), t.certificateWarningDue.Load()
+	if now >= due && t.certificateWarningDue.CompareAndSwap(due, now+int64(time.Minute)) {
+		t.config.Logger.Warn("this node and a peer do not accept each other's certificates; each node.crt must be valid now, and its authority be in the other's ca.crt", "error", err)
+	}
 }
 
 func (p *peer) reached(address string) {

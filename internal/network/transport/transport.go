@@ -122,6 +122,8 @@ type Transport struct {
 	lifetime     context.Context
 	stop         context.CancelFunc
 	failedDials  atomic.Uint64
+	// certificateWarningDue is in nanoseconds since started.
+	certificateWarningDue atomic.Int64
 
 	// process and started tell this Transport from another with the same id.
 	process    uint64

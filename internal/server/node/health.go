@@ -158,8 +158,8 @@ func (n *Node) certificateLife() time.Duration { return n.keys.Expiry().At.Sub(n
 
 func (n *Node) checkCertificate() error {
 	if expiry := n.keys.Expiry(); n.certificateLife() < 0 {
-		return fmt.Errorf("the certificate %s expired at %s, so new connections fail; renew it with `shoal certify`, and restart the node",
-			expiry.File, expiry.At.Format(time.RFC3339))
+		return fmt.Errorf("the certificate %s expired at %s, so new connections fail; %s, and restart the node",
+			expiry.File, expiry.At.Format(time.RFC3339), expiry.Remedy())
 	}
 	return nil
 }
@@ -171,7 +171,7 @@ func (n *Node) watchCertificate(ctx context.Context) {
 			n.log.Error(err.Error())
 			pause = time.Minute
 		} else if life < certificateNotice {
-			n.log.Warn("a certificate expires soon; renew it with `shoal certify`", "file", n.keys.Expiry().File, "at", n.keys.Expiry().At)
+			n.log.Warn("a certificate expires soon; "+n.keys.Expiry().Remedy(), "file", n.keys.Expiry().File, "at", n.keys.Expiry().At)
 			pause = min(pause, life+time.Second)
 		}
 		if !wait.Sleep(ctx, pause) {

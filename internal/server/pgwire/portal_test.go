@@ -136,8 +136,8 @@ func TestWhatASessionKeepsCountsTowardTheBudget(t *testing.T) {
 			return messages{&pgproto3.Parse{Query: "DECLARE " + id + " CURSOR FOR SELECT repeat('x', 40000) || g FROM generate_series(1, 9999) g"}, &pgproto3.Bind{}, &pgproto3.Execute{},
 				&pgproto3.Parse{Query: "MOVE " + id}, &pgproto3.Bind{}, &pgproto3.Execute{}}
 		}},
-		"a cursor's statement": {20 << 20, func(id string) messages {
-			return messages{&pgproto3.Parse{Query: "DECLARE " + id + " CURSOR FOR SELECT 1 --" + strings.Repeat(megabyte, 20)}, &pgproto3.Bind{}, &pgproto3.Execute{}}
+		"a cursor's statement": {12 << 20, func(id string) messages {
+			return messages{&pgproto3.Parse{Query: "DECLARE " + id + " CURSOR FOR SELECT 1 --" + strings.Repeat(megabyte, 12)}, &pgproto3.Bind{}, &pgproto3.Execute{}}
 		}},
 		"a portal's statement": {1 << 20, func(id string) messages {
 			return messages{&pgproto3.Parse{Query: "SELECT length('" + megabyte + "')"}, &pgproto3.Bind{DestinationPortal: id}}
@@ -156,6 +156,7 @@ func TestWhatASessionKeepsCountsTowardTheBudget(t *testing.T) {
 		must(t, connection, "BEGIN")
 		for i := 0; i <= 256<<20/load.bytes && (got == "" || strings.HasSuffix(got, " T")); i++ {
 			got = exchange(t, connection, append(load.round(fmt.Sprint("n", i)), &pgproto3.Sync{})...)
+			t.Log("DBG", name, i, got[max(0,len(got)-40):])
 		}
 		if !strings.Contains(got, "53200") && !strings.Contains(got, "54000") && !strings.Contains(got, "53000") {
 			t.Errorf("%s: the whole budget is used, and the reply is %.80s", name, got)

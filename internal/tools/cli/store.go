@@ -43,13 +43,15 @@ func (o *storeFlags) nodes(ctx context.Context) (client.Target, []bench.Process,
 	case len(o.httpURLs) == 0:
 		target.Nodes = []client.Node{{SQLURL: o.urls[0]}}
 		var err error
-		target.Nodes, err = client.Discover(ctx, target)
-		return target, nil, err
+		if target.Nodes, err = client.Discover(ctx, target); err != nil {
+			return target, nil, err
+		}
+		return target, nil, client.CheckCertificates(ctx, target)
 	case len(o.httpURLs) != len(o.urls):
 		return target, nil, errors.New("give one --http-url for each --url, or none")
 	}
 	for i, url := range o.urls {
 		target.Nodes = append(target.Nodes, client.Node{SQLURL: url, HTTPURL: strings.TrimSuffix(o.httpURLs[i], "/")})
 	}
-	return target, nil, nil
+	return target, nil, client.CheckCertificates(ctx, target)
 }

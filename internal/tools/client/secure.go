@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -36,14 +37,17 @@ func WithCA(address, file string) string {
 
 // Secure keeps the password from a server that has not proved who it is. It allows only SCRAM. Off
 // loopback, or with a CA, it also requires TLS and verifies it, unless the user has chosen an sslmode.
-// config is what address was parsed into.
+// Beside a CA, the modes prefer and allow count as none, since they would ignore it. config is what address was parsed into.
 func Secure(config *pgconn.Config, address string) {
 	config.RequireAuth = "scram-sha-256"
-	if setsMode.MatchString(address) || os.Getenv("PGSSLMODE") != "" || config.TLSConfig == nil && len(config.Fallbacks) == 0 {
+	offered := append([]*pgconn.FallbackConfig{{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}}, config.Fallbacks...)
+	isPlain := func(way *pgconn.FallbackConfig) bool { return way.TLSConfig == nil }
+	isOptional := slices.ContainsFunc(offered, isPlain)
+	if isChosen := setsMode.MatchString(address) || os.Getenv("PGSSLMODE") != ""; isChosen && (!isOptional || !setsCA.MatchString(address)) {
 		return
 	}
 	var ways []*pgconn.FallbackConfig
-	for _, way := range append([]*pgconn.FallbackConfig{{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}}, config.Fallbacks...) {
+	for _, way := range offered {
 		network, _ := pgconn.NetworkAddress(way.Host, way.Port)
 		isLoopback := strings.EqualFold(way.Host, "localhost") || net.ParseIP(way.Host).IsLoopback()
 		switch {
@@ -55,7 +59,7 @@ func Secure(config *pgconn.Config, address string) {
 		}
 		ways = append(ways, way)
 	}
-	if len(ways) > 0 { // Otherwise a service file has turned TLS off.
+	if len(ways) > 0 { // Otherwise the user has turned TLS off.
 		config.Host, config.Port, config.TLSConfig, config.Fallbacks = ways[0].Host, ways[0].Port, ways[0].TLSConfig, ways[1:]
 	}
 }

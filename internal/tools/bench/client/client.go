@@ -34,7 +34,7 @@ type Target struct {
 	Nodes []Node
 	Token string
 	// CAFile holds the certificates that the nodes' own are checked against.
-	// Without it, the system's are used, unless a URL says otherwise.
+	// Without it, those of a URL's sslrootcert are used, or else the system's.
 	CAFile string
 	// Postgres marks a PostgreSQL server, which has no HTTP URL.
 	Postgres bool
@@ -59,8 +59,9 @@ func Open(target Target) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	https := &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12}
 	c := &Cluster{Target: target, http: &http.Client{Transport: &http.Transport{
-		TLSClientConfig:     &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS12},
+		TLSClientConfig:     https,
 		MaxIdleConnsPerHost: 1024,
 		IdleConnTimeout:     30 * time.Second,
 		WriteBufferSize:     32 << 10,
@@ -72,6 +73,9 @@ func Open(target Target) (*Cluster, error) {
 			return nil, err
 		}
 		c.pools = append(c.pools, pool)
+		if sql := pool.Config().ConnConfig.TLSConfig; sql != nil && https.RootCAs == nil {
+			https.RootCAs = sql.RootCAs
+		}
 	}
 	return c, nil
 }

@@ -1,10 +1,15 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
+	"sync"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -37,4 +42,34 @@ func Discover(ctx context.Context, target Target) ([]Node, error) {
 		return err
 	})
 	return nodes, operator.ExplainTLS(err)
+}
+
+// CheckCertificates fails if a node's HTTP port has a certificate that is not trusted. A run would take
+// that for an outage, and wait. Other failures are left to the run.
+func CheckCertificates(ctx context.Context, target Target) error {
+	cluster, err := Open(target)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	failures := make([]error, len(target.Nodes))
+	var checks sync.WaitGroup
+	for i, node := range target.Nodes {
+		checks.Go(func() {
+			request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.HTTPURL+"/ping", nil)
+			if err != nil {
+				return
+			}
+			response, err := cluster.http.Do(request)
+			if err == nil {
+				response.Body.Close()
+			} else if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
+				failures[i] = err
+			}
+		})
+	}
+	checks.Wait()
+	return operator.ExplainTLS(cmp.Or(failures...))
 }
