@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -110,15 +111,29 @@ func (e *Engine) NewSession(user string, parameters map[string]string) (*Session
 // NewUserSession is NewSession for a user whose password was checked in the given catalog.
 // A later user of the same name is someone else.
 func (e *Engine) NewUserSession(checked *catalog.Catalog, user string, parameters map[string]string) (*Session, error) {
-	first := checked.Users[user]
+	return e.newUserSession(checked, user, parameters, false)
+}
+
+// NewUnconfirmedSession is NewUserSession for a catalog that is not known to be current. Until the session
+// has seen the same password in a current one, any other password ends it.
+func (e *Engine) NewUnconfirmedSession(checked *catalog.Catalog, user string, parameters map[string]string) (*Session, error) {
+	return e.newUserSession(checked, user, parameters, true)
+}
+
+func (e *Engine) newUserSession(checked *catalog.Catalog, user string, parameters map[string]string, inDoubt bool) (*Session, error) {
+	first, doubt := checked.Users[user], new(atomic.Bool)
+	doubt.Store(inDoubt)
 	s, err := e.newSession(checked, user, func(c *catalog.Catalog) catalog.Role {
-		if now := c.Users[user]; first != nil && now != nil && now.ID == first.ID {
+		if now := c.Users[user]; first != nil && now != nil && now.ID == first.ID && (!doubt.Load() || now.Verifier == first.Verifier) {
 			return now.Role
 		}
 		return 0
 	})
 	if err != nil {
 		return nil, err
+	}
+	if inDoubt {
+		s.loginInDoubt = doubt
 	}
 	for _, setting := range startupSettings(parameters) {
 		name, value, _ := strings.Cut(setting, "=")

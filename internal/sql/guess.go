@@ -25,7 +25,7 @@ func hasEffects(query plan.Node) (found bool) {
 func (x *execution) guess(p *Prepared) bool {
 	s, guesser := x.session, x.config().Guesser
 	t, level := &s.transaction, s.settings.current.Isolation
-	if guesser == nil || s.recent.prefetched != nil || s.recent.taken.Catalog != nil {
+	if guesser == nil || s.loginInDoubt != nil || s.recent.prefetched != nil || s.recent.taken.Catalog != nil {
 		return false
 	}
 	if t.failed || t.catalog != nil || t.hasWork() || level == settings.RepeatableRead || level == settings.Serializable {

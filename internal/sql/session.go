@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -39,6 +40,8 @@ type Session struct {
 	running *execution
 	// textBytes is the length of the client's whole text, which any part of it keeps in memory.
 	textBytes int
+	// loginInDoubt, which role shares, is nil once the password is known to have been current.
+	loginInDoubt *atomic.Bool
 	// confirmed is the catalog that the role was last confirmed in. rightsAreFresh says that
 	// the running statement has done so.
 	confirmed      *catalog.Catalog
@@ -358,6 +361,10 @@ func (s *Session) freshSnapshot(ctx context.Context, started time.Time) (backend
 		take = s.engine.config.Reader.Snapshot
 	}
 	snapshot, err := take(ctx)
+	if err == nil && s.loginInDoubt != nil && s.role(snapshot.Catalog) != 0 {
+		s.loginInDoubt.Store(false)
+		s.loginInDoubt = nil
+	}
 	s.recent = (sharedSnapshot{})
 	if err == nil && s.pipelined {
 		s.recent = sharedSnapshot{taken: snapshot, since: time.Now()}

@@ -57,15 +57,18 @@ type column struct {
 }
 
 // Query runs statements with the caller's own role, in a session that lasts one call. checked is the
-// catalog that vouched for the caller. The result counts toward the node's memory until send returns.
-func (c *Console) Query(ctx context.Context, checked *catalog.Catalog, caller auth.Identity, text string, send func(*Result)) {
+// catalog that vouched for the caller, which may not be current. The result counts toward the node's memory until send returns.
+func (c *Console) Query(ctx context.Context, checked *catalog.Catalog, current bool, caller auth.Identity, text string, send func(*Result)) {
 	sink := &resultSink{mayAbandon: !strings.Contains(strings.TrimRight(text, "; \t\r\n"), ";")}
 	defer sink.held.Release()
 	var err error
-	if caller.Token {
+	switch {
+	case caller.Token:
 		sink.session, err = c.Engine.NewTokenSession(checked, caller.Name)
-	} else {
+	case current:
 		sink.session, err = c.Engine.NewUserSession(checked, caller.Name, nil)
+	default:
+		sink.session, err = c.Engine.NewUnconfirmedSession(checked, caller.Name, nil)
 	}
 	if err == nil {
 		err = sink.run(ctx, text)

@@ -65,6 +65,8 @@ type caller struct {
 	auth.Identity
 	// snapshot has only its Catalog, unless the request is a write.
 	snapshot backend.Snapshot
+	// current is false if the catalog is only this node's own copy.
+	current bool
 	// waited is how long the catalog took, until it was confirmed.
 	confirmed time.Time
 	waited    time.Duration
@@ -134,7 +136,7 @@ func (a *api) require(role catalog.Role, serve func(http.ResponseWriter, *http.R
 		case identity.Role < role:
 			refuseCredentials(w, r, http.StatusForbidden, "these credentials lack the role that this request needs")
 		default:
-			serve(w, r, caller{identity, judge, time.Now(), time.Since(arrived)})
+			serve(w, r, caller{identity, judge, current, time.Now(), time.Since(arrived)})
 		}
 	})
 }

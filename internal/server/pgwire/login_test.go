@@ -10,7 +10,9 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/system/fault"
 	"shoal/internal/tools/client"
+	"shoal/internal/values/sqlstate"
 )
 
 // lateProof lets something happen just before a client sends the last message of SCRAM.
@@ -43,5 +45,51 @@ func TestLoginIsCheckedAgainAtItsEnd(t *testing.T) {
 		if _, err := pgconn.ConnectConfig(t.Context(), config); client.Code(err) != pgerrcode.InvalidPassword {
 			t.Errorf("after %s, the old password got %v", change, err)
 		}
+	}
+}
+
+func TestLoginByAStaleCopyEndsIfThePasswordHadChanged(t *testing.T) {
+	cluster := nodetest.Start(t, 3)
+	cluster.AwaitReplication()
+	admin := cluster.Connect(0)
+	must(t, admin, "CREATE USER thief PASSWORD 'old'; CREATE USER honest PASSWORD 'old'")
+	logIn := func(user string) (connection *pgconn.PgConn) {
+		config, _ := pgconn.ParseConfig(cluster.SQLURL(2) + "?sslmode=disable")
+		config.User, config.Password = user, "old"
+		cluster.Eventually(func(ctx context.Context) (err error) {
+			connection, err = pgconn.ConnectConfig(ctx, config)
+			return err
+		})
+		return connection
+	}
+	query := func(connection *pgconn.PgConn) (err error) {
+		cluster.Eventually(func(ctx context.Context) error {
+			if err = connection.Exec(ctx, "SELECT count(*) FROM equipment").Close(); client.Code(err) == sqlstate.Unavailable || client.Code(err) == sqlstate.Overloaded {
+				return err
+			}
+			return nil
+		})
+		return err
+	}
+	change := func(user string) {
+		cluster.Eventually(func(ctx context.Context) error {
+			_, err := admin.Exec(ctx, "ALTER USER "+user+" PASSWORD 'new'")
+			return err
+		})
+	}
+	logIn("honest") // The node has heard of the users.
+	cluster.SetFaults(2, fault.Plan{Isolate: true})
+	change("thief")
+	thief, honest := logIn("thief"), logIn("honest")
+	cluster.SetFaults(2, fault.Plan{})
+	if query(thief) == nil {
+		t.Error("a password that had been changed gave a lasting session")
+	}
+	if err := query(honest); err != nil {
+		t.Errorf("a good login during an outage: %v", err)
+	}
+	change("honest")
+	if err := query(honest); err != nil {
+		t.Errorf("a later change of password ended a confirmed session: %v", err)
 	}
 }

@@ -156,7 +156,9 @@ func TestWhatASessionKeepsCountsTowardTheBudget(t *testing.T) {
 		must(t, connection, "BEGIN")
 		for i := 0; i <= 256<<20/load.bytes && (got == "" || strings.HasSuffix(got, " T")); i++ {
 			got = exchange(t, connection, append(load.round(fmt.Sprint("n", i)), &pgproto3.Sync{})...)
-			t.Log("DBG", name, i, got[max(0,len(got)-40):])
+			if i == 0 && !strings.HasSuffix(got, " T") {
+				t.Errorf("%s: even one is refused: %.80s", name, got)
+			}
 		}
 		if !strings.Contains(got, "53200") && !strings.Contains(got, "54000") && !strings.Contains(got, "53000") {
 			t.Errorf("%s: the whole budget is used, and the reply is %.80s", name, got)

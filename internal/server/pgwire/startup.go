@@ -40,14 +40,18 @@ func (c *connection) startUp() error {
 		return sqlstate.Errorf(pgerrcode.InvalidAuthorizationSpecification, "the start-up message names no user")
 	}
 	c.negotiateVersion(startup)
-	checked, err := c.authenticate(user)
+	checked, current, err := c.authenticate(user)
 	if err != nil {
 		return err
 	}
 	if !c.guest.TakeSeat() {
 		return sqlstate.Errorf(pgerrcode.TooManyConnections, "this node has as many connections as it takes; connect to another")
 	}
-	if c.session, err = c.server.config.Engine.NewUserSession(checked, user, startup.Parameters); err != nil {
+	start := c.server.config.Engine.NewUserSession
+	if !current {
+		start = c.server.config.Engine.NewUnconfirmedSession
+	}
+	if c.session, err = start(checked, user, startup.Parameters); err != nil {
 		return err
 	}
 	c.id.Store(c.session.ProcessID())
@@ -102,8 +106,8 @@ func (c *connection) negotiateVersion(startup *pgproto3.StartupMessage) {
 	}
 }
 
-// authenticate returns a catalog in which the client's password is the user's.
-func (c *connection) authenticate(name string) (*catalog.Catalog, error) {
+// authenticate returns a catalog in which the client's password is the user's, and whether that is current.
+func (c *connection) authenticate(name string) (*catalog.Catalog, bool, error) {
 	refusal := sqlstate.Errorf(pgerrcode.InvalidPassword, "password authentication failed for user %q", name)
 	known, current := auth.CurrentCatalog(c.statement, c.server.config.Reader, c.server.config.Schema)
 	if !current {
@@ -117,17 +121,17 @@ func (c *connection) authenticate(name string) (*catalog.Catalog, error) {
 	signature, proven := c.converse(stored)
 	if proven {
 		// The client may have taken its time, and the password have been changed meanwhile.
-		known, _ = auth.CurrentCatalog(c.statement, c.server.config.Reader, c.server.config.Schema)
+		known, current = auth.CurrentCatalog(c.statement, c.server.config.Reader, c.server.config.Schema)
 		if now := known.Users[name]; now != nil && now.ID == user.ID && now.Verifier == user.Verifier {
 			c.send(&pgproto3.AuthenticationSASLFinal{Data: []byte(signature)})
 			c.send(&pgproto3.AuthenticationOk{})
-			return known, nil
+			return known, current, nil
 		}
 	}
 	if c.broken == nil {
 		c.server.config.Log.Warn("a login failed", "user", name[:min(len(name), maxLoggedName)], "client", c.raw.RemoteAddr())
 	}
-	return nil, refusal
+	return nil, false, refusal
 }
 
 // converse runs SCRAM up to its last message, which it returns if the client has proved its password.
