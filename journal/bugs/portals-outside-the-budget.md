@@ -6,6 +6,6 @@
 
 **Fix.** A statement counts, with its types and plan, for as long as any portal has it. Sessions share plans, so a user is charged once for each. A portal's name and unsent rows count, and so do a cursor's text and rows. An idle connection lets go of a large message's buffer, and a parameter's name can have 8 KiB.
 
-**Tests.** `TestWhatASessionKeepsCountsTowardTheBudget`, `TestIdleConnectionKeepsNoLargeMessage`.
+**Tests.** `TestWhatASessionKeepsCountsTowardTheBudget`, `TestTextOfACursorCountsTowardTheBudget`, `TestIdleConnectionKeepsNoLargeMessage`.
 
 **Cost.** Such sessions get `53000` or `54000` where they used to grow.

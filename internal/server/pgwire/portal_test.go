@@ -136,9 +136,6 @@ func TestWhatASessionKeepsCountsTowardTheBudget(t *testing.T) {
 			return messages{&pgproto3.Parse{Query: "DECLARE " + id + " CURSOR FOR SELECT repeat('x', 40000) || g FROM generate_series(1, 9999) g"}, &pgproto3.Bind{}, &pgproto3.Execute{},
 				&pgproto3.Parse{Query: "MOVE " + id}, &pgproto3.Bind{}, &pgproto3.Execute{}}
 		}},
-		"a cursor's statement": {12 << 20, func(id string) messages {
-			return messages{&pgproto3.Parse{Query: "DECLARE " + id + " CURSOR FOR SELECT 1 --" + strings.Repeat(megabyte, 12)}, &pgproto3.Bind{}, &pgproto3.Execute{}}
-		}},
 		"a portal's statement": {1 << 20, func(id string) messages {
 			return messages{&pgproto3.Parse{Query: "SELECT length('" + megabyte + "')"}, &pgproto3.Bind{DestinationPortal: id}}
 		}},
@@ -164,6 +161,18 @@ func TestWhatASessionKeepsCountsTowardTheBudget(t *testing.T) {
 			t.Errorf("%s: the whole budget is used, and the reply is %.80s", name, got)
 		}
 		_ = connection.Close(t.Context())
+	}
+}
+
+func TestTextOfACursorCountsTowardTheBudget(t *testing.T) {
+	connection := nodetest.Start(t, 1).Connect(0)
+	must(t, connection, "BEGIN")
+	for i := range 8 {
+		must(t, connection, fmt.Sprintf("DECLARE c%d CURSOR FOR SELECT 1 --%s", i, strings.Repeat("x", 2<<20)))
+	}
+	var held int64
+	if err := connection.QueryRow(t.Context(), "SELECT memory_bytes FROM pg_stat_activity WHERE pid = pg_backend_pid()").Scan(&held); err != nil || held < 15<<20 {
+		t.Errorf("with 16 MiB of text in its cursors, the session holds %d bytes: %v", held, err)
 	}
 }
 
