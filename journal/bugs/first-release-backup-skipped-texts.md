@@ -2,6 +2,8 @@
 
 **How it showed.** `shoal backup` of 0.1.0 exited 0 against an upgraded cluster, and its backup had no text readings.
 
+**Found by** the review before this round.
+
 **Cause.** It skips the kinds in `shoal.definitions` that it does not know. So did its successor.
 
 **Fix.** The cluster refuses that program's query. Backup and restore now refuse a kind that they do not know.

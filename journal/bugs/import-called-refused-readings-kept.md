@@ -2,6 +2,8 @@
 
 **How it showed.** On a node with no memory for new sensors, the import counted 200,000 rejected readings and said that `rejected_readings` had them. It had none.
 
+**Found by** the review before this round.
+
 **Cause.** The client took the counts from the error's text, and ignored that its code was `53200` and not `23000`.
 
 **Fix.** Only `23000` counts as rejected. Anything else stops the import, or the restore, and `53200` says that memory is the cause and that readings

@@ -2,6 +2,8 @@
 
 **How it showed.** Of 20,000 valid lines of line protocol whose strings had line breaks, four were called malformed and kept nowhere.
 
+**Found by** the review before this round.
+
 **Cause.** Blocks were cut after the last line feed, which may be inside a string.
 
 **Fix.** Blocks are cut between entries. As in the decoder, a quote opens a string only at the start of a field's value, and one that is not closed properly costs only its line.

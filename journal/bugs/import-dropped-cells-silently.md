@@ -3,6 +3,8 @@
 **How it showed.** `time,availability,performance,quality` saved two sensors and no note, even with `--sensor-columns` naming all three.
 An alarm that went back to `None` read `Overheat` for ever.
 
+**Found by** the review before this round.
+
 **Cause.** A column was the quality by its heading alone, before any flag was looked at. The words for a missing number were applied to texts too.
 
 **Fix.** Flags come first. A wide file's column is the quality only if its cells are words or OPC codes, and a later number that is no code puts the file in doubt.

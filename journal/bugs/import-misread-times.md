@@ -3,6 +3,8 @@
 **How it showed.** `Wed 03/04/2024 10:00` was 4 March despite `--date-order dmy`. `UTC+02:00` was two hours west, the span `10:00 - 10:15` was 20:15,
 and with `--date-order` a Unix time became a date in 2010.
 
+**Found by** the review before this round.
+
 **Cause.** Whatever the importer did not recognise went to the SQL parser, which has month-first dates, POSIX signs and loose offsets.
 
 **Fix.** A cell must split into a date, a time of day and a zone of known shapes, and only an unambiguous spelling reaches that parser. The importer applies the zone itself.

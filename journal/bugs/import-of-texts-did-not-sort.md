@@ -2,6 +2,8 @@
 
 **How it showed.** With `--table text_readings`, 1,000 of 6,000 rows that came newest first were rejected as late, and `--backfill` was ignored.
 
+**Found by** the review before this round.
+
 **Cause.** A table of text was taken for one of rows.
 
 **Fix.** It has the loader of readings, with every value taken as text. Texts for a table with no companion are malformed, and no longer sent to another table of that name.

@@ -3,6 +3,8 @@
 **How it showed.** `Zeit;Vorlauf;Druck` above `;°C;bar` gave sensors named `°C` and `bar`. A title `Date,13/03/2024` gave one named after the date.
 A second header dropped the rows above it, or had the rows below it saved under the wrong sensors.
 
+**Found by** the review before this round.
+
 **Cause.** The row with the best score won, wherever the data was, and nothing looked at the rows that were skipped.
 
 **Fix.** The header is chosen among the rows just above a run of times: one with no time in it, as wide as the data, that names the time, and has no units.

@@ -2,6 +2,8 @@
 
 **How it showed.** After a MiB of zeros, `12,345` was saved as 12345. A tag whose only early cell was `I/O Timeout` had all its numbers saved as text.
 
+**Found by** the review before this round.
+
 **Cause.** No evidence in the sample counted as evidence for the default, and no later row could overturn a guess.
 
 **Fix.** Each block reports what its rows showed, and that is checked before anything is sent. A doubt anywhere gives up all that is held of the file:
@@ -11,5 +13,4 @@ the decimal mark, the order of dates, a skipped hour, a sensor of words with a n
 
 **On the way.** Calling only the later cell malformed is not enough, since it shows that earlier ones were misread.
 
-**Cost.** One stray cell can refuse a file until a flag is given, and `--mixed-sensors` is new. Past 8 million readings the start is saved before the end is seen,
-and the message says so. A file of rows is copied to the temporary folder.
+**Cost.** One stray cell can refuse a file until a flag is given, and `--mixed-sensors` is new. A file of rows is copied to the temporary folder.

@@ -2,6 +2,8 @@
 
 **How it showed.** After a restore, the ids of rows that had been deleted were given out again. One row with the highest id made every later `INSERT` fail.
 
+**Found by** the review before this round.
+
 **Cause.** A sequence was resumed from `max(column)`.
 
 **Fix.** `shoal.sequences` shows each counter, and a backup stores a `setval` with it.

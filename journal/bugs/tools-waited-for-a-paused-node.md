@@ -2,6 +2,8 @@
 
 **How it showed.** With one node of three stopped by SIGSTOP during a statement, each tool was still waiting after 130 s, though the others served.
 
+**Found by** the review before this round.
+
 **Cause.** Only connecting had a timeout, and a paused process's kernel answers keep-alives. Retries also counted their minute from the start of the work.
 
 **Fix.** While work runs, a second connection pings its node. After four silent pings the first is cut, and work that can be repeated goes to the next node.

@@ -133,7 +133,7 @@ func restoreSeries(ctx context.Context, target client.Target, nth int, dir strin
 	send := func() error {
 		defer func() { batch, points, size = nil, 0, 0 }()
 		return target.Retry(ctx, nth, func(connection *pgx.Conn) error {
-			rejected, err := client.CopySeries(ctx, connection, part.Table, batch, client.Verbatim)
+			rejected, err := client.CopySeries(ctx, connection, part.Table, batch, false)
 			if rejected > 0 {
 				return fmt.Errorf("%d readings were rejected: something else writes to the cluster", rejected)
 			}

@@ -58,25 +58,14 @@ func (s *Series) AddText(time int64, text string) {
 	s.Points = append(s.Points, Point{time, float64(first + position)})
 }
 
-// Mode says how CopySeries saves readings. It is the end of COPY's options.
-type Mode string
-
-// The modes.
-const (
-	Append Mode = ""
-	// Backfill also saves readings that are older than their sensor's newest.
-	Backfill Mode = ", BACKFILL"
-	// Verbatim ignores the length or precision of the table's columns.
-	Verbatim Mode = ", VERBATIM"
-)
-
 // CopySeries saves readings with one COPY, and returns how many of them the table turned
 // away into its rejected readings. If any reading is kept nowhere, it returns an error.
-func CopySeries(ctx context.Context, connection *pgx.Conn, table string, series []Series, mode Mode) (rejected int, err error) {
+// As line protocol does, it ignores the length or precision of the table's columns.
+func CopySeries(ctx context.Context, connection *pgx.Conn, table string, series []Series, backfill bool) (rejected int, err error) {
 	reader, writer := io.Pipe()
 	defer reader.Close()
 	go func() { writer.CloseWithError(writeSeries(writer, series)) }()
-	_, err = connection.PgConn().CopyFrom(ctx, reader, fmt.Sprintf("COPY %s FROM STDIN (FORMAT binary, PACKED%s)", Table(table), mode))
+	_, err = connection.PgConn().CopyFrom(ctx, reader, fmt.Sprintf("COPY %s FROM STDIN (FORMAT binary, PACKED, VERBATIM, BACKFILL %t)", Table(table), backfill))
 	failure, _ := errors.AsType[*pgconn.PgError](err)
 	switch Code(err) {
 	case pgerrcode.IntegrityConstraintViolation:

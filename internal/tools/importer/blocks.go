@@ -32,52 +32,44 @@ type format struct {
 	cut func(text []byte) int
 	// newDecoder returns a function that one goroutine at a time may call.
 	newDecoder func() func(*block)
+	// guessed is set if a later record can show that earlier ones were misread.
+	guessed bool
 }
 
 func wholeLines(text []byte) int { return bytes.LastIndexByte(text, '\n') + 1 }
 
-// loadBlocks decodes blocks side by side, and takes their readings in file order. If the file turns
-// out to be in doubt, it gives up those that it has not sent.
+// loadBlocks takes a file's readings in order. It sends none of them until the whole file has borne out
+// the format's guesses, and gives them up if it does not.
 func (im *Importer) loadBlocks(ctx context.Context, text io.Reader, f format) error {
 	im.sender.startFile()
-	sent := false
-	blocks := make([]block, min(runtime.GOMAXPROCS(0), maxBlocks))
+	decoder := blockDecoder{format: f, streams: len(im.sender.streams), blocks: make([]block, min(runtime.GOMAXPROCS(0), maxBlocks))}
 	reader := blockReader{source: text, cut: f.cut}
+	var rest *spool
+	defer func() {
+		if rest != nil {
+			rest.discard()
+		}
+	}()
 	for {
-		var decoding sync.WaitGroup
-		var readErr error
-		filled := 0
-		for ; filled < len(blocks) && readErr == nil; filled++ {
-			b := &blocks[filled]
-			if b.decode == nil {
-				b.text, b.decode = make([]byte, blockBytes), f.newDecoder()
-			}
-			b.linesBefore, b.findings = reader.lines, findings{}
-			b.readings.reset(len(im.sender.streams))
-			b.text, readErr = reader.next(b.text[:blockBytes])
-			decoding.Go(func() { b.decode(b) })
-		}
-		decoding.Wait()
-		var readings []*dealt
-		for i := range filled {
-			im.found.merge(&blocks[i].findings)
-			readings = append(readings, &blocks[i].readings)
-		}
+		readings, readErr := decoder.next(&reader, &im.found)
 		im.sender.add(readings)
-		isFull, err := im.sender.held >= SortedReadings, im.found.doubt
-		if isFull || readErr != nil {
-			err = cmp.Or(err, im.found.marks.check())
+		isFull, err := im.sender.isFull(), im.found.doubt
+		switch {
+		case err != nil || rest != nil || !f.guessed:
+		case readErr != nil:
+			err = im.found.marks.check()
+		case isFull:
+			if rest, err = newSpool(); err == nil {
+				err = decoder.checkRest(ctx, &reader, &im.found, rest)
+			}
 		}
 		if err != nil {
 			im.sender.dropFile()
 			im.found = findings{}
-			if sent {
-				return fmt.Errorf("%w; the file is so long that its start was saved already, and may be misread", err)
-			}
 			return err
 		}
 		if isFull {
-			sent, err = true, im.sender.flush(ctx, false)
+			err = im.sender.flush(ctx, false)
 		}
 		if err = cmp.Or(ctx.Err(), err); err != nil || errors.Is(readErr, io.EOF) {
 			return err
@@ -86,6 +78,53 @@ func (im *Importer) loadBlocks(ctx context.Context, text io.Reader, f format) er
 			return readErr
 		}
 	}
+}
+
+// blockDecoder decodes blocks side by side.
+type blockDecoder struct {
+	format
+	streams int
+	blocks  []block
+}
+
+// next returns the readings of some blocks, which are valid until the next call, and adds to found what
+// they showed. The last ones come with an error.
+func (d *blockDecoder) next(reader *blockReader, found *findings) (readings []*dealt, readErr error) {
+	var decoding sync.WaitGroup
+	filled := 0
+	for ; filled < len(d.blocks) && readErr == nil; filled++ {
+		b := &d.blocks[filled]
+		if b.decode == nil {
+			b.text, b.decode = make([]byte, blockBytes), d.newDecoder()
+		}
+		b.linesBefore, b.findings = reader.lines, findings{}
+		b.readings.reset(d.streams)
+		b.text, readErr = reader.next(b.text[:blockBytes])
+		decoding.Go(func() { b.decode(b) })
+	}
+	decoding.Wait()
+	for i := range filled {
+		found.merge(&d.blocks[i].findings)
+		readings = append(readings, &d.blocks[i].readings)
+	}
+	return readings, readErr
+}
+
+// checkRest fails if the rest of a file puts it in doubt. Otherwise reader goes on where it was, from the spool.
+func (d *blockDecoder) checkRest(ctx context.Context, reader *blockReader, before *findings, rest *spool) error {
+	ahead := blockReader{source: io.TeeReader(reader.source, rest), cut: reader.cut, rest: bytes.Clone(reader.rest), lines: reader.lines}
+	var found findings
+	found.merge(before)
+	for readErr := error(nil); readErr == nil; {
+		_, readErr = d.next(&ahead, &found)
+		if err := cmp.Or(ctx.Err(), found.doubt); err != nil {
+			return err
+		}
+	}
+	again, err := rest.replay()
+	// Whatever ended the source ends it again.
+	reader.source = io.MultiReader(again, reader.source)
+	return cmp.Or(err, found.marks.check())
 }
 
 // blockReader cuts text between records.

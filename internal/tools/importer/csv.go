@@ -61,7 +61,7 @@ func (im *Importer) loadCSV(ctx context.Context, table client.Definition, sample
 			return err
 		}
 		defer im.noteFindings(loader.unused)
-		return im.loadBlocks(ctx, text, format{s.wholeRows, loader.newDecoder})
+		return im.loadBlocks(ctx, text, format{cut: s.wholeRows, newDecoder: loader.newDecoder, guessed: true})
 	}
 	loader, err := im.newRowsLoader(s, columns, wanted)
 	if err != nil {

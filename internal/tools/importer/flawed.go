@@ -23,6 +23,14 @@ type flawedReading struct {
 	backend.Detail
 }
 
+func (r *flawedReading) textBytes() int {
+	size := len(r.Text)
+	for _, name := range r.sensor {
+		size += len(name)
+	}
+	return size
+}
+
 // heldFlaw says which point of a series stands for a flawed reading.
 type heldFlaw struct {
 	position int
@@ -49,7 +57,6 @@ func (s *keyedSeries) moveFlawed(dst []flawedReading) []flawedReading {
 
 // sendFlawed keeps readings in their tables' rejected readings, once however often they are sent.
 func (s *sender) sendFlawed(ctx context.Context, nth int, readings []flawedReading) error {
-	const perStatement = 5000
 	byTable, seen := map[string][]flawedReading{}, map[flawedReading]bool{}
 	for _, r := range readings {
 		if seen[r] {
@@ -59,7 +66,13 @@ func (s *sender) sendFlawed(ctx context.Context, nth int, readings []flawedReadi
 		byTable[r.table], seen[r] = append(byTable[r.table], r), true
 	}
 	for _, table := range slices.Sorted(maps.Keys(byTable)) {
-		for part := range slices.Chunk(byTable[table], perStatement) {
+		for rest := byTable[table]; len(rest) > 0; {
+			count := 0
+			for size := 0; count < min(len(rest), rowsPerStatement) && size < bytesPerStatement; count++ {
+				size += rest[count].textBytes()
+			}
+			part := rest[:count]
+			rest = rest[count:]
 			if err := s.target.Retry(ctx, nth, func(connection *pgx.Conn) error { return insertFlawed(ctx, connection, part) }); err != nil {
 				return err
 			}
@@ -86,7 +99,7 @@ func insertFlawed(ctx context.Context, connection *pgx.Conn, readings []flawedRe
 		valueType, values = "text", texts
 	}
 	statement := fmt.Sprintf(`INSERT INTO %s SELECT unnest($1::text[]), unnest($2::text[]), unnest($3::text[]), unnest($4::text[]),
-		unnest($5::timestamptz[]), unnest($6::%s[]), unnest($7::text[]), now() ON CONFLICT DO NOTHING`, client.Quote(catalog.RejectedPrefix+readings[0].table), valueType)
+		unnest($5::timestamptz[]), unnest($6::%s[]), unnest($7::text[]), now() ON CONFLICT DO NOTHING`, client.Table(catalog.RejectedPrefix+readings[0].table), valueType)
 	_, err := connection.Exec(ctx, statement, names[0], names[1], names[2], names[3], times, values, reasons)
 	return err
 }

@@ -114,10 +114,8 @@ func (p *problems) merge(later problems) {
 
 // New connects to a cluster.
 func New(ctx context.Context, target client.Target, options Options) (*Importer, error) {
-	im := &Importer{target: target, options: options, sender: &sender{target: target, rejectedIn: map[string]bool{}, repeatedHour: options.RepeatedHour, streams: make([]share, max(1, options.Streams))}}
-	if options.Backfill {
-		im.sender.mode = client.Backfill
-	}
+	im := &Importer{target: target, options: options, sender: &sender{target: target, rejectedIn: map[string]bool{}, repeatedHour: options.RepeatedHour,
+		backfill: options.Backfill, streams: make([]share, max(1, options.Streams)), mostReadings: batchReadings, mostBytes: batchBytes}}
 	return im, target.Retry(ctx, 0, func(connection *pgx.Conn) (err error) {
 		im.definitions, err = client.Definitions(ctx, connection)
 		return err

@@ -29,7 +29,7 @@ func (im *Importer) loadLineProtocol(ctx context.Context, text io.Reader) error 
 		tables.Tables[table.Name] = table
 	}
 	now := time.Now().UnixMicro()
-	return im.loadBlocks(ctx, text, format{wholeEntries, func() func(*block) {
+	return im.loadBlocks(ctx, text, format{cut: wholeEntries, newDecoder: func() func(*block) {
 		var decoder lineproto.Decoder
 		return func(b *block) { im.takeBatch(b, decoder.Decode(b.text, im.options.Precision, tables, now)) }
 	}})

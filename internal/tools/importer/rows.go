@@ -7,12 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/jackc/pgerrcode"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -20,8 +19,8 @@ import (
 	"shoal/internal/values/types"
 )
 
-// rowsPerCopy is how many rows are saved in one transaction.
-const rowsPerCopy = 5000
+// Rows are saved in one statement up to either limit.
+const rowsPerStatement, bytesPerStatement = 5000, 4 << 20
 
 // rowsLoader reads a sheet into a table that is not a series table.
 type rowsLoader struct {
@@ -31,7 +30,10 @@ type rowsLoader struct {
 	rowNumber int
 
 	rows    []pendingRow
+	bytes   int
 	refused int
+	// unsaved is the first line of the rows that were sent last.
+	unsaved int
 }
 
 // field makes one column's values.
@@ -139,20 +141,18 @@ func (f *field) readTime(text string) (int64, error) {
 
 // load reads the file twice, since rows cannot be saved again: first to see that none is in doubt.
 func (l *rowsLoader) load(ctx context.Context, s *sheet, text io.Reader) error {
-	spool, err := os.CreateTemp("", "shoal-import-")
+	copied, err := newSpool()
 	if err != nil {
 		return err
 	}
-	defer spool.Close()
-	if err := os.Remove(spool.Name()); err != nil {
-		return err
-	}
+	defer copied.discard()
 	var found findings
-	err = s.readAll(io.TeeReader(text, spool), &found, func(line int, cells []string) error {
+	err = s.readAll(io.TeeReader(text, copied), &found, func(line int, cells []string) error {
 		l.encode(line, cells, &found)
 		return cmp.Or(found.doubt, ctx.Err())
 	})
-	err = cmp.Or(err, found.doubt)
+	again, spoolErr := copied.replay()
+	err = cmp.Or(spoolErr, err, found.doubt)
 	for i := range l.fields {
 		if doubt := l.fields[i].marks.check(); doubt != nil {
 			err = cmp.Or(err, fmt.Errorf("%s: %w", l.fields[i].name, doubt))
@@ -162,11 +162,11 @@ func (l *rowsLoader) load(ctx context.Context, s *sheet, text io.Reader) error {
 		return err
 	}
 	l.rowNumber = 0
-	err = s.readAll(io.NewSectionReader(spool, 0, math.MaxInt64), &l.found, func(line int, cells []string) error {
+	err = s.readAll(again, &l.found, func(line int, cells []string) error {
 		if encoded := l.encode(line, cells, &l.found); encoded != nil {
-			l.rows = append(l.rows, pendingRow{line, encoded})
+			l.rows, l.bytes = append(l.rows, pendingRow{line, encoded}), l.bytes+len(encoded)
 		}
-		if len(l.rows) < rowsPerCopy {
+		if len(l.rows) < rowsPerStatement && l.bytes < bytesPerStatement {
 			return nil
 		}
 		return l.finish(ctx)
@@ -205,17 +205,28 @@ func (l *rowsLoader) encode(line int, cells []string, found *findings) []byte {
 
 func (l *rowsLoader) finish(ctx context.Context) error {
 	rows := l.rows
-	l.rows = nil
+	l.rows, l.bytes = nil, 0
 	if len(rows) == 0 {
 		return nil
 	}
-	return l.target.With(ctx, 0, func(connection *pgx.Conn) error { return l.save(ctx, connection, rows) })
+	l.unsaved = rows[0].line
+	if err := l.target.With(ctx, 0, func(connection *pgx.Conn) error { return l.save(ctx, connection, rows) }); err != nil {
+		return fmt.Errorf("stopped at line %d: %w", l.unsaved, err)
+	}
+	return nil
+}
+
+// isRowsFault reports whether a statement failed for what one of its rows holds.
+func isRowsFault(err error) bool {
+	code := client.Code(err)
+	return pgerrcode.IsIntegrityConstraintViolation(code) || pgerrcode.IsDataException(code) || code == pgerrcode.ProgramLimitExceeded
 }
 
 // save writes rows. If the table refuses them, it halves them until it has found the
 // ones at fault, and gives up on a file that has many.
 func (l *rowsLoader) save(ctx context.Context, connection *pgx.Conn, rows []pendingRow) error {
-	const mostRefusedRows, constraintClass = 20, "23"
+	const mostRefusedRows = 20
+	l.unsaved = rows[0].line
 	body := bytes.NewBufferString(client.CopyHeader)
 	for _, row := range rows {
 		body.Write(row.encoded)
@@ -226,8 +237,8 @@ func (l *rowsLoader) save(ctx context.Context, connection *pgx.Conn, rows []pend
 	case err == nil:
 		l.report.Saved += int64(len(rows))
 		return nil
-	case !strings.HasPrefix(client.Code(err), constraintClass) || l.refused == mostRefusedRows:
-		return fmt.Errorf("stopped at line %d: %w", rows[0].line, err)
+	case !isRowsFault(err) || l.refused == mostRefusedRows:
+		return err
 	case len(rows) == 1:
 		l.refused++
 		l.found.add(rows[0].line, err)

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
@@ -16,9 +17,9 @@ import (
 	"shoal/internal/values/catalog"
 )
 
-// SortedReadings is how many readings are held and sorted before any is sent. Within
-// that many, the order of a file does not matter.
-const SortedReadings = 8_000_000
+// A batch is held and sorted before any of it is sent, so that within it the order of a file does
+// not matter. It ends at this many readings, or bytes of texts and flawed readings.
+const batchReadings, batchBytes = 8_000_000, 1 << 30
 
 // separator ends the table, plant, line and device in a sensor's key. No name holds it.
 const separator = "\x00"
@@ -96,10 +97,11 @@ func (d *dealt) addAt(table string, sensor client.Sensor, when moment, value flo
 type sender struct {
 	target       client.Target
 	repeatedHour RepeatedHour
-	mode         client.Mode
+	backfill     bool
 	// streams holds each connection's share of the batch being filled.
-	streams []share
-	held    int
+	streams                 []share
+	held                    int
+	mostReadings, mostBytes int
 	// file counts the files.
 	file int
 
@@ -117,6 +119,8 @@ type share struct {
 	// last is the series that was added to last. Files tend to repeat it, or to go on to
 	// the one that came after it before, and both are cheaper to try than the map.
 	last int
+	// bytes is the size of the texts and flawed readings.
+	bytes int
 }
 
 type keyedSeries struct {
@@ -146,6 +150,14 @@ func (s *keyedSeries) cut(from int) keyedSeries {
 		return f.position >= from
 	})
 	return rest
+}
+
+func (s *sender) isFull() bool {
+	bytes := 0
+	for _, own := range s.streams {
+		bytes += own.bytes
+	}
+	return s.held >= s.mostReadings || bytes >= s.mostBytes
 }
 
 func (s *sender) startFile() { s.file++ }
@@ -188,6 +200,7 @@ func (s *share) add(h hand, file int) {
 			series.file, series.earlier = file, len(series.points)
 		}
 		if len(h.flawed) > 0 && h.flawed[0].position == i {
+			s.bytes += int(unsafe.Sizeof(h.flawed[0])) + h.flawed[0].textBytes()
 			series.flawed, h.flawed = append(series.flawed, heldFlaw{len(series.points), h.flawed[0].flawedReading}), h.flawed[1:]
 		}
 		if len(h.repeats) > 0 && h.repeats[0].position == i {
@@ -200,6 +213,7 @@ func (s *share) add(h hand, file int) {
 		}
 		texts := client.Series{Points: series.points, Texts: series.texts}
 		texts.AddText(reading.Time, h.texts[0].text)
+		s.bytes += (len(texts.Texts) - len(series.texts)) * len(h.texts[0].text)
 		series.points, series.texts, h.texts = texts.Points, texts.Texts, h.texts[1:]
 	}
 }
@@ -285,7 +299,7 @@ func (s *sender) send(ctx context.Context, nth int, table string, series []clien
 		count += len(each.Points)
 	}
 	return s.target.Retry(ctx, nth, func(connection *pgx.Conn) error {
-		rejected, err := client.CopySeries(ctx, connection, table, series, s.mode)
+		rejected, err := client.CopySeries(ctx, connection, table, series, s.backfill)
 		if err == nil {
 			s.saved.Add(int64(count - rejected))
 			s.countRejected(table, rejected)
