@@ -65,6 +65,8 @@ type Config struct {
 	Scheduler sched.Scheduler
 	// Nodes, if set, returns the size of the cluster.
 	Nodes func() int
+	// OwnReplicas, if set, reports whether the node alone must serve its reads of the ranges in which it votes.
+	OwnReplicas func() bool
 	// FanOut is the most nodes that a read asks directly. A wider read goes through
 	// a tree of relays. It is DefaultFanOut if it is zero.
 	FanOut int
@@ -96,7 +98,7 @@ func New(config Config) *Router {
 	r.Asker = ask.New(ask.Config{
 		Node: config.Node, Copies: config.Copies, Directory: config.Directory, Clock: config.Clock, Catalogs: config.Catalogs,
 		Scheduler: config.Scheduler, Sender: sender, Admission: r.admission,
-		Nodes: config.Nodes, FanOut: cmp.Or(config.FanOut, DefaultFanOut),
+		Nodes: config.Nodes, OwnReplicas: config.OwnReplicas, FanOut: cmp.Or(config.FanOut, DefaultFanOut),
 		ServeInline: func(ctx context.Context, asked *protocol.Query, pieces []protocol.Piece, use func(*protocol.ReadReply) error) error {
 			return r.server.ServeInline(ctx, asked, pieces, use)
 		},

@@ -220,6 +220,12 @@ func (j *readJob) choose(key keys.Key, entry directory.Entry, now time.Duration)
 	local, backlog := a.config.Copies.Lookup(key), a.admission.Backlog()
 	spread, limit := j.query.Heavy && !j.query.Ordered, time.Duration(math.MaxInt64)
 	j.full = 0
+	if j.ownReplicas && votes(self, entry.Range) {
+		if !j.mayAsk(self, key, now) {
+			return 0, false
+		}
+		return self, local != nil && local.Closed() >= j.query.Stamp
+	}
 	if local != nil {
 		_, isMember := local.Range.ReplicaOn(self)
 		spread, ready = spread && isMember && entry.Range != nil, local.Closed() >= j.query.Stamp
@@ -237,6 +243,14 @@ func (j *readJob) choose(key keys.Key, entry directory.Entry, now time.Duration)
 	}
 	best = cmp.Or(j.cheapest(key, entry, best, spread, limit, now), best)
 	return best, ready && best == self
+}
+
+func votes(node topology.NodeID, described *topology.Range) bool {
+	if described == nil {
+		return false
+	}
+	member, found := described.ReplicaOn(node)
+	return found && member.Role == topology.Voter
 }
 
 // oneOfMany reports whether the read is a hub's, or that of another node of a large cluster. Whatever such a
@@ -288,7 +302,7 @@ func (j *readJob) cheapest(key keys.Key, entry directory.Entry, except topology.
 
 func (j *readJob) needsRelays() bool {
 	return len(j.plan.shares) > j.asker.config.FanOut && j.query.Task == protocol.TaskQuery &&
-		j.query.Depth < maxRelayDepth && !j.direct && j.stalls == 0
+		j.query.Depth < maxRelayDepth && !j.direct && j.stalls == 0 && !j.ownReplicas
 }
 
 // assignRelays regroups the plan into FanOut runs of neighbouring pieces. Each goes

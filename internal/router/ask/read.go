@@ -63,8 +63,9 @@ func (a *Asker) Gather(ctx context.Context, asked *protocol.Query, spans []keys.
 // gather takes the query's stamp from snapshot, unless that is nil.
 func (a *Asker) gather(ctx context.Context, asked *protocol.Query, snapshot *backend.Snapshot, spans []keys.Span, consume func(protocol.Part) error) (backend.ReadStats, error) {
 	var hubs []topology.NodeID
+	ownReplicas := a.config.OwnReplicas != nil && a.config.OwnReplicas()
 	// A relay never asks a hub, so no read makes a loop.
-	if current := a.currentHubs(); asked.Depth == 0 && len(current) > 0 {
+	if current := a.currentHubs(); asked.Depth == 0 && len(current) > 0 && !ownReplicas {
 		hubs = current
 	}
 	if snapshot != nil && snapshot.Guess != nil {
@@ -77,7 +78,7 @@ func (a *Asker) gather(ctx context.Context, asked *protocol.Query, snapshot *bac
 	}
 	j, _ := a.readJobs.Get().(*readJob)
 	j.reset(a, spans, asked.Ordered)
-	j.hubs, j.forOther = hubs, asked.Depth > 0
+	j.hubs, j.forOther, j.ownReplicas = hubs, asked.Depth > 0, ownReplicas && asked.Depth == 0
 	j.query, j.snapshot, j.consume = *asked, snapshot, consume
 	err := j.run(ctx, j)
 	stats := backend.ReadStats{Ranges: j.ranges, Nodes: len(j.nodes) + j.relayed}
@@ -89,7 +90,9 @@ func (a *Asker) gather(ctx context.Context, asked *protocol.Query, snapshot *bac
 // readJob is the asking side of one read.
 type readJob struct {
 	fetch
-	query protocol.Query
+	// ownReplicas means that no other node is asked for a range in which this one votes.
+	ownReplicas bool
+	query       protocol.Query
 	// snapshot is the guess that the first result confirms, if query has no stamp.
 	snapshot *backend.Snapshot
 	consume  func(protocol.Part) error

@@ -229,7 +229,7 @@ func (n *Node) startRouting(meter *rangeload.Meter) {
 	n.router = router.New(router.Config{
 		Node: n.ID(), Cores: cpu.Cores(), CPU: n.config.scheduler, Host: n.host, Open: serve.OpenStorage, Directory: n.directory, Clock: n.clock, Catalogs: n.meta,
 		Executor: executor, Room: room.of, Meter: meter, Network: lanes{n.transport, transport.RouterKinds}, Scheduler: sched.New(),
-		Copies: n.followers, Nodes: func() int { return len(n.meta.View().Nodes) },
+		Copies: n.followers, Nodes: func() int { return len(n.meta.View().Nodes) }, OwnReplicas: n.config.Faults.OwnReplicas,
 	})
 	n.onClose(n.router.Close)
 	n.transport.Handle(transport.RouterKinds, func(m transport.Message) { n.router.Receive(m.From, m.Payload) })

@@ -23,6 +23,10 @@ import (
 
 const pollInterval = 25 * time.Millisecond
 
+// InForce is added to the name of a faults file to name its receipt: an empty file that
+// the node keeps making while OwnReplicas is in force.
+const InForce = ".in-force"
+
 // Plan lists the faults in force. Its JSON is the format of a faults file.
 type Plan struct {
 	// Frames to and from these peers are lost silently. Isolate names every peer, both ways.
@@ -35,6 +39,9 @@ type Plan struct {
 	// DiskFull fails every write to a file.
 	DiskFull         bool  `json:"disk_full,omitempty"`
 	WallOffsetMillis int64 `json:"wall_offset_ms,omitempty"`
+	// OwnReplicas keeps the node's reads of the ranges in which it votes from any other replica,
+	// so that a check learns what this one holds.
+	OwnReplicas bool `json:"own_replicas,omitempty"`
 }
 
 // Injector carries out a Plan. It implements transport.Faults. The zero value is ready.
@@ -81,8 +88,14 @@ func (i *Injector) load(path string) error {
 		return err
 	}
 	i.Set(plan)
+	if plan.OwnReplicas {
+		return os.WriteFile(path+InForce, nil, 0o600)
+	}
 	return nil
 }
+
+// OwnReplicas reports whether reads must stay on the node's own replicas. The Injector may be nil.
+func (i *Injector) OwnReplicas() bool { return i != nil && i.current().OwnReplicas }
 
 // DropsTo reports whether frames to node are lost.
 func (i *Injector) DropsTo(node topology.NodeID) bool {

@@ -15,6 +15,8 @@ const (
 	// reach a new replica by another way than old ones, and these stay old.
 	archiveAge  = 5 * time.Hour
 	archivePart = 3600
+	// unsummarized equals the value, but no summary can give its sum, so every block is read.
+	unsummarized = "round(sqrt(value * value))"
 )
 
 // archive is a reading a second of every device, from long ago. Its values are
@@ -97,7 +99,12 @@ func (l *lap) sumArchive(ctx context.Context) {
 
 func (l *lap) auditArchive(ctx context.Context) error {
 	return eventually(ctx, "read all old readings", func() error {
-		return l.anyNode().withSession(ctx, func(s session) error { return l.wholeArchive().checkSums(ctx, s, "value") })
+		return l.witness().withSession(ctx, func(s session) error {
+			if err := l.wholeArchive().checkSums(ctx, s, "value"); err != nil {
+				return err
+			}
+			return l.wholeArchive().checkSums(ctx, s, unsummarized)
+		})
 	})
 }
 

@@ -186,9 +186,13 @@ func (a *arena) anyNode() *node {
 }
 
 // insist runs a statement that is safe to repeat, on any nodes, until it succeeds.
-func (a *arena) insist(ctx context.Context, sql string) (rows [][]string, err error) {
+func (a *arena) insist(ctx context.Context, sql string) ([][]string, error) {
+	return insistOn(ctx, a.anyNode, sql)
+}
+
+func insistOn(ctx context.Context, choose func() *node, sql string) (rows [][]string, err error) {
 	err = eventually(ctx, "run "+sql, func() error {
-		result, err := a.anyNode().query(ctx, sql)
+		result, err := choose().query(ctx, sql)
 		rows = result.Rows
 		return err
 	})

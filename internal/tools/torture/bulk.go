@@ -91,7 +91,7 @@ func (l *lap) fetchBulks(ctx context.Context) error {
 
 // fetchWhole appends to the final lists the writes that a query names and counts. Each must have all its rows.
 func (l *lap) fetchWhole(ctx context.Context, sql string, size int64, listOf func(id int64) string) error {
-	rows, err := l.insist(ctx, sql)
+	rows, err := l.readBack(ctx, sql)
 	for _, row := range rows {
 		id := integer(row[0])
 		if integer(row[1]) != size {

@@ -56,7 +56,7 @@ func (l *lap) floodThrough(ctx context.Context, n *node) {
 		}
 		for !conn.IsClosed() && wait.Sleep(ctx, 20*time.Millisecond) {
 			// No stored summary has the sum of this term. An error has been judged.
-			_ = l.wholeArchive().checkSums(ctx, session{n, conn}, "round(sqrt(value * value))")
+			_ = l.wholeArchive().checkSums(ctx, session{n, conn}, unsummarized)
 		}
 		conn.Close(ctx)
 	}

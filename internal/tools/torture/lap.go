@@ -73,6 +73,8 @@ type lap struct {
 	correcting sync.RWMutex
 	// troubleGoesOn says that nodes may still be out of reach when the record is checked.
 	troubleGoesOn bool
+	// audited is the node whose replicas are being read back, if any. No client runs meanwhile.
+	audited *node
 }
 
 const (

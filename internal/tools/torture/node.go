@@ -186,6 +186,7 @@ type effect struct {
 	SyncDelayMillis  int64 `json:"sync_delay_ms,omitempty"`
 	DiskFull         bool  `json:"disk_full,omitempty"`
 	WallOffsetMillis int64 `json:"wall_offset_ms,omitempty"`
+	OwnReplicas      bool  `json:"own_replicas,omitempty"`
 }
 
 // suffer adds an effect to those that the node has, until undo is called.
@@ -209,6 +210,7 @@ func (n *node) changeEffects(change func()) {
 		sum.SyncDelayMillis += e.SyncDelayMillis
 		sum.DiskFull = sum.DiskFull || e.DiskFull
 		sum.WallOffsetMillis += e.WallOffsetMillis
+		sum.OwnReplicas = sum.OwnReplicas || e.OwnReplicas
 	}
 	text, err := json.Marshal(sum)
 	n.must(err, os.WriteFile(n.faultsFile+".new", text, 0o600), os.Rename(n.faultsFile+".new", n.faultsFile))

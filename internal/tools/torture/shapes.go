@@ -80,7 +80,7 @@ func (l *lap) readShapes(ctx context.Context) {
 
 func (l *lap) fetchShapes(ctx context.Context) error {
 	return eventually(ctx, "read the added columns", func() error {
-		lists, err := l.columns(ctx, l.anyNode())
+		lists, err := l.columns(ctx, l.witness())
 		for _, shape := range shapes {
 			l.record.Final[shape] = lists[shape]
 		}

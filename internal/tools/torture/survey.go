@@ -168,7 +168,7 @@ func (l *lap) crowd(ctx context.Context) {
 
 func (l *lap) auditTracks(ctx context.Context) error {
 	for _, t := range l.tracks {
-		if err := eventually(ctx, "list a track", func() error { return t.wholeSurvey().askNow(ctx, l.anyNode()) }); err != nil {
+		if err := eventually(ctx, "list a track", func() error { return t.wholeSurvey().askNow(ctx, l.witness()) }); err != nil {
 			return err
 		}
 	}

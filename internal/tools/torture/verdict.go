@@ -32,6 +32,22 @@ func (l *lap) check(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := l.auditReplicas(ctx); err != nil {
+		return err
+	}
+	if err := l.audit(ctx); err != nil {
+		return err
+	}
+	for _, operation := range l.record.Operations {
+		if operation.Outcome == history.Unknown {
+			l.past.unknown[operation.ID] = true
+		}
+	}
+	return nil
+}
+
+// audit compares what is stored with the lap's record and with the past, to which it adds the lap.
+func (l *lap) audit(ctx context.Context) error {
 	l.record.Final = map[string][]int64{}
 	for _, step := range []func(context.Context) error{
 		l.checkPastReadings, l.fetchReadings, l.fetchMarks, l.fetchBulks, l.fetchBacklogs, l.fetchShapes, l.fetchWanderer, l.checkRejected, l.auditArchive, l.auditTracks,
@@ -43,16 +59,11 @@ func (l *lap) check(ctx context.Context) error {
 	for _, problem := range l.record.Check() {
 		l.violated("%w", problem)
 	}
-	for _, operation := range l.record.Operations {
-		if operation.Outcome == history.Unknown {
-			l.past.unknown[operation.ID] = true
-		}
-	}
 	return nil
 }
 
 func (l *lap) checkPastReadings(ctx context.Context) error {
-	rows, err := l.insist(ctx, fmt.Sprintf("SELECT count(*), coalesce(sum(value), 0) FROM torture_readings WHERE %s AND ts < %s", allDevices, l.since))
+	rows, err := l.readBack(ctx, fmt.Sprintf("SELECT count(*), coalesce(sum(value), 0) FROM torture_readings WHERE %s AND ts < %s", allDevices, l.since))
 	if err != nil {
 		return err
 	}
@@ -63,7 +74,7 @@ func (l *lap) checkPastReadings(ctx context.Context) error {
 }
 
 func (l *lap) fetchReadings(ctx context.Context) error {
-	rows, err := l.insist(ctx, fmt.Sprintf("SELECT plant, line, device, sensor, value FROM torture_readings WHERE %s AND ts >= %s "+
+	rows, err := l.readBack(ctx, fmt.Sprintf("SELECT plant, line, device, sensor, value FROM torture_readings WHERE %s AND ts >= %s "+
 		"ORDER BY plant, line, device, sensor, ts", allDevices, l.since))
 	for write := range slices.Chunk(rows, readingsPerWrite) {
 		if len(write) < readingsPerWrite || !slices.Equal(write[0], write[len(write)-1]) {
@@ -80,7 +91,7 @@ func (l *lap) fetchReadings(ctx context.Context) error {
 
 // fetchMarks also checks that only writes of unknown outcome have changed earlier laps' rows.
 func (l *lap) fetchMarks(ctx context.Context) error {
-	rows, err := l.insist(ctx, fmt.Sprintf("SELECT plant, line, device, '%s', lap, trail FROM torture_marks "+
+	rows, err := l.readBack(ctx, fmt.Sprintf("SELECT plant, line, device, '%s', lap, trail FROM torture_marks "+
 		"UNION ALL SELECT %s, lap, trail FROM torture_small", marksList, smallKey))
 	if err != nil {
 		return err
@@ -113,7 +124,7 @@ func (l *lap) fetchMarks(ctx context.Context) error {
 
 // checkRejected expects each late reading once, and no good one.
 func (l *lap) checkRejected(ctx context.Context) error {
-	rows, err := l.insist(ctx, fmt.Sprintf("SELECT value FROM rejected_torture_readings WHERE %s AND ts >= %s", allDevices, l.since))
+	rows, err := l.readBack(ctx, fmt.Sprintf("SELECT value FROM rejected_torture_readings WHERE %s AND ts >= %s", allDevices, l.since))
 	if err != nil {
 		return err
 	}

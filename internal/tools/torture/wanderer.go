@@ -48,7 +48,7 @@ func (l *lap) readWanderer(ctx context.Context) {
 }
 
 func (l *lap) fetchWanderer(ctx context.Context) error {
-	rows, err := l.insist(ctx, "SELECT trail FROM "+l.table(wandererList))
+	rows, err := l.readBack(ctx, "SELECT trail FROM "+l.table(wandererList))
 	for _, row := range rows {
 		for id := range strings.FieldsSeq(row[0]) {
 			l.record.Final[wandererList] = append(l.record.Final[wandererList], integer(id))
