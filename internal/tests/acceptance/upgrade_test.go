@@ -7,15 +7,32 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/klauspost/compress/zstd"
+
+	"shoal/internal/tools/client"
 )
 
-// unpack returns a folder with the files of an archive that the release 0.1.0 wrote.
-func unpack(t *testing.T, name string) string {
-	file, err := os.Open(filepath.Join("testdata", "release-0.1.0", name+".tar.zst"))
+// release names a released program by its commit. testdata/releases/make records what it wrote.
+type release string
+
+const firstRelease, secondRelease release = "da6b425", "8c18952"
+
+var releasesDir = filepath.Join("testdata", "releases")
+
+func readText(t *testing.T, path ...string) string {
+	t.Helper()
+	text, err := os.ReadFile(filepath.Join(path...))
+	check(t, err)
+	return strings.TrimSpace(string(text))
+}
+
+// unpack returns a folder with the files of an archive that the release wrote.
+func (r release) unpack(t *testing.T, name string) string {
+	file, err := os.Open(filepath.Join(releasesDir, string(r), name+".tar.zst"))
 	check(t, err)
 	defer file.Close()
 	plain, err := zstd.NewReader(file)
@@ -37,9 +54,25 @@ func unpack(t *testing.T, name string) string {
 	}
 }
 
-// expectReleasedData checks what before.sql and last.sql wrote.
-func expectReleasedData(s session) {
+// expectData checks what the scripts wrote, and that queries get the release's own answers.
+func (r release) expectData(s session) {
 	s.t.Helper()
+	queries := readText(s.t, releasesDir, "queries.sql")
+	if r != firstRelease {
+		queries += "\n" + readText(s.t, releasesDir, string(r), "queries.sql")
+	}
+	// The rows of one answer follow those of the last.
+	rest := strings.ReplaceAll(readText(s.t, releasesDir, string(r), "answers"), "\n", " ") + " "
+	for query := range strings.Lines(queries) {
+		got := strings.ReplaceAll(s.must(query), "\n", " ") + " "
+		var same bool
+		if rest, same = strings.CutPrefix(rest, got); !same {
+			s.t.Fatalf("%s\n got %q\nwant %q", query, got, rest[:min(len(rest), len(got))])
+		}
+	}
+	if rest != "" {
+		s.t.Errorf("the release also answered %q", rest)
+	}
 	s.expect("flow|36000|107976 heat|36120|119976", "SELECT sensor, count(*), sum(value) FROM readings GROUP BY 1 ORDER BY 1")
 	s.expect("1 2 3", "SELECT value FROM readings WHERE device = 'd7' AND sensor = 'flow' ORDER BY ts LIMIT 3")
 	s.expect("4800|240600", "SELECT count(*), sum(value) FROM power")
@@ -51,7 +84,7 @@ func expectReleasedData(s session) {
 }
 
 // expectWritesWork changes each kind of table, the companions that are newer than the data included.
-func expectWritesWork(t *testing.T, c *cluster) {
+func (r release) expectWritesWork(t *testing.T, c *cluster) {
 	s := c.connect(t, 0)
 	s.must("UPDATE work_orders SET status = 'closed' WHERE id = 3")
 	s.expect("36", "SELECT count(*) FROM work_orders WHERE status = 'closed'")
@@ -61,39 +94,93 @@ func expectWritesWork(t *testing.T, c *cluster) {
 	s.expect("4801", "SELECT count(*) FROM power")
 	s.must("INSERT INTO text_power VALUES ('p0', 'l1', 'd3', 'state', now(), 'on')")
 	s.expect("on", "SELECT value FROM text_power")
+	s.expect(`4.500|it's \ "so"|2026-01-01 00:00:00+00|t|7|new`,
+		"INSERT INTO kinds (plant, line, device, n) VALUES ('p0', 'l1', 'd3', 4) RETURNING amount, note, since, ok, added, latest")
+	if r == firstRelease {
+		return
+	}
+	s.expect("t|t|0|nobody", "INSERT INTO tickets (title) VALUES ('next') RETURNING id > 6, number > 150, number % 10, owner")
+	s.must("INSERT INTO text_mended VALUES ('p0', 'l1', 'd9', 'state', '2026-01-01 06:00Z', 'state 1')")
+	s.expect("back state 1", "SELECT value FROM text_mended WHERE device = 'd9' ORDER BY ts")
+	s.expect("1", "SELECT shoal.backfill('rejected_mended', 'true')")
+	s.must("DELETE FROM mended WHERE device = 'd1' AND ts < '2026-01-01 00:00Z'")
+	s.expect("d1|2160 d3|2984 d5|2881 d9|1", "SELECT device, count(*) FROM mended GROUP BY 1 ORDER BY 1")
+}
+
+// expectAccess checks the users and tokens, of which one each was dropped at the very end.
+func expectAccess(t *testing.T, c *cluster, dir string) {
+	login := func(user, password string) (session, error) {
+		address, err := url.Parse(c.Nodes[0].SQLURL)
+		check(t, err)
+		address.User = url.UserPassword(user, password)
+		connection, err := pgx.Connect(t.Context(), address.String())
+		if err == nil {
+			t.Cleanup(func() { connection.PgConn().Conn().Close() })
+		}
+		return session{connection, t}, err
+	}
+	reader, err := login("grafana", "a long one")
+	check(t, err)
+	reader.refuse("42501", "DELETE FROM shifts")
+	writer, err := login("gateway", "another long one")
+	check(t, err)
+	writer.must("UPDATE shifts SET starts = starts")
+	writer.refuse("42501", "DROP TABLE shifts")
+	if _, err := login("gone", "a third long one"); client.Code(err) != "28P01" {
+		t.Errorf("a dropped user's login got %v", err)
+	}
+	for name, want := range map[string]int{"kept-token": 204, "dropped-token": 401} {
+		holder := *c
+		holder.Token = readText(t, dir, name)
+		if status, reply := holder.post(t, 2, ""); status != want {
+			t.Errorf("%s got %d %s", name, status, reply)
+		}
+	}
 }
 
 func TestReleasedClusterOpensWhole(t *testing.T) {
 	t.Setenv("SHOAL_TRUST_FILES", "true") // The files are copies.
-	for _, ending := range []string{"stopped", "killed"} {
-		t.Run(ending, func(t *testing.T) {
-			dir := unpack(t, ending)
-			c := startCluster(t, dir, 3)
-			for node := range c.Nodes {
-				expectReleasedData(c.connect(t, node))
-			}
-			c.connect(t, 0).expect("2", "SELECT count(*) FROM shoal.ranges WHERE start_key IN ('/p1/l1/d1', '/p2/l1/d5')")
-			login, err := url.Parse(c.Nodes[0].SQLURL)
-			check(t, err)
-			login.User = url.UserPassword("grafana", "a long one")
-			reader, err := pgx.Connect(t.Context(), login.String())
-			check(t, err)
-			session{reader, t}.refuse("42501", "DELETE FROM shifts")
-			check(t, reader.Close(t.Context()))
+	for _, r := range []release{firstRelease, secondRelease} {
+		for _, ending := range []string{"stopped", "killed"} {
+			t.Run(string(r)+"/"+ending, func(t *testing.T) {
+				dir := r.unpack(t, ending)
+				c := startCluster(t, dir, 4)
+				for node := range c.Nodes {
+					r.expectData(c.connect(t, node))
+				}
+				c.connect(t, 0).expect("2", "SELECT count(*) FROM shoal.ranges WHERE start_key IN ('/p1/l1/d1', '/p2/l1/d5')")
+				expectAccess(t, c, dir)
 
-			// What this release has now saved opens too.
-			check(t, stop(c.process))
-			c = startCluster(t, dir, 3)
-			expectReleasedData(c.connect(t, 2))
-			expectWritesWork(t, c)
-		})
+				// What this release has now saved opens too, and no replica can hide behind another.
+				check(t, stop(c.process))
+				faults := filepath.Join(t.TempDir(), "faults")
+				check(t, os.WriteFile(faults, []byte(`{"own_replicas": true}`), 0o600))
+				t.Setenv("SHOAL_FAULTS_FILE", faults)
+				c = startCluster(t, dir, 4)
+				for node := range c.Nodes {
+					r.expectData(c.connect(t, node))
+				}
+				check(t, os.Remove(faults))
+				r.expectWritesWork(t, c)
+				if r == secondRelease {
+					// Readings that were given up stay away.
+					s := c.connect(t, 3)
+					s.must("ALTER TABLE freed RESET (retention)")
+					s.expect("1500", "SELECT count(*) FROM freed")
+				}
+			})
+		}
 	}
 }
 
 func TestReleasedBackupRestoresWhole(t *testing.T) {
-	dir := t.TempDir()
-	c := startCluster(t, dir, 3)
-	mustShoal(t, "restore", "--cluster", dir, unpack(t, "backup"))
-	expectReleasedData(c.connect(t, 1))
-	expectWritesWork(t, c)
+	for _, r := range []release{firstRelease, secondRelease} {
+		t.Run(string(r), func(t *testing.T) {
+			dir := t.TempDir()
+			c := startCluster(t, dir, 3)
+			mustShoal(t, "restore", "--cluster", dir, r.unpack(t, "backup"))
+			r.expectData(c.connect(t, 1))
+			r.expectWritesWork(t, c)
+		})
+	}
 }

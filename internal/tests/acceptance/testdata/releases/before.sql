@@ -13,3 +13,17 @@ INSERT INTO power SELECT plant, line, device, 'watts', timestamptz '2026-01-01 0
 FROM equipment, generate_series(1, 400) n;
 SELECT shoal.split('p1', 'l1', 'd1');
 INSERT INTO work_orders (plant, line, device, id, status) SELECT plant, line, device, n, 'open' FROM equipment, generate_series(1, 5) n;
+
+CREATE TABLE kinds (plant text, line text, device text, n integer, amount numeric(8,3) DEFAULT 1.5 * (2 + 1), note text DEFAULT 'it''s \ "so"',
+  since timestamptz DEFAULT '2026-01-01 00:00Z', ok boolean NOT NULL DEFAULT true, PRIMARY KEY (plant, line, device, n));
+INSERT INTO kinds (plant, line, device, n) SELECT plant, line, device, n FROM equipment, generate_series(1, 3) n;
+ALTER TABLE kinds ADD COLUMN added bigint DEFAULT 7;
+INSERT INTO kinds VALUES ('p1', 'l1', 'dü', 9, NULL, E'two\nlines', NULL, false, NULL);
+CREATE VIEW doubled AS SELECT device, (n + 1) * 2 AS m FROM kinds WHERE NOT (n = 1 OR n = 3);
+CREATE VIEW totals AS SELECT m, count(*) AS devices FROM doubled GROUP BY m;
+CREATE TABLE dropped (LIKE readings INCLUDING ALL);
+INSERT INTO dropped SELECT * FROM power;
+DROP TABLE dropped;
+CREATE USER gateway PASSWORD 'another long one' IN ROLE write;
+CREATE USER gone PASSWORD 'a third long one' IN ROLE admin;
+SELECT shoal.split('p0', 'l1', 'd9');

@@ -1,0 +1,13 @@
+SELECT * FROM tickets ORDER BY 1;
+SELECT * FROM all_tickets ORDER BY 1;
+SELECT device, count(*), min(ts), max(ts), md5(string_agg(ts || '=' || value, ',' ORDER BY ts)) FROM mended GROUP BY 1 ORDER BY 1;
+SELECT time_bucket('1 day', ts), count(*), sum(value), min(value), max(value) FROM mended GROUP BY 1 ORDER BY 1;
+SELECT device, count(*), last(value, ts), md5(string_agg(ts || '=' || value, ',' ORDER BY ts)) FROM text_mended GROUP BY 1 ORDER BY 1;
+SELECT device, count(*) FROM text_mended WHERE value IN ('state 2', 'batch 2000', 'back', 'backfilled') GROUP BY 1 ORDER BY 1;
+SELECT device, ts, value, reason FROM rejected_mended ORDER BY 1, 2;
+SELECT device, ts, value, reason FROM rejected_text_mended ORDER BY 1, 2;
+SELECT device, ts, value, reason FROM rejected_freed ORDER BY 1, 2;
+SELECT device, ts, value FROM emptied;
+SELECT count(*), min(ts), sum(value) FROM hidden;
+SELECT count(*), min(ts), sum(value) FROM freed;
+SELECT table_name, retention FROM shoal.retention WHERE table_name IN ('readings', 'hidden', 'freed') ORDER BY 1;
