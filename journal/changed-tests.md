@@ -163,3 +163,41 @@ Someone who wrote none of them read every change to an existing test, the two se
 | --- | --- |
 | `torture`, the story of a late commit | It sends several statements in one message again, exactly as before `338c8b5`. [They now share their waits](bugs/each-statement-had-its-own-deadline.md) |
 | `sim/remove-safeguards`, one stamp for a read | [Caught again](bugs/one-stamp-for-a-read-was-not-simulated.md) |
+
+## The check of the changes since `8c18952`
+
+A model that wrote none of them read every change to an existing test up to `051e7fb`. It also removed safeguards to see whether tests that had *not* changed still noticed.
+
+### Tests that the wait after a restart had blunted
+
+A restarted replica or keeper now [waits 10 s for a silent voter](bugs/volume-rolled-back-in-place.md). Tests that expect a refusal after an old disk returns looked only within those 10 s,
+when any restarted node refuses. Each keeps its first look, and now looks again after the wait.
+
+| Test | Before the second look | Verdict |
+| --- | --- | --- |
+| `sim` `TestAnOldDiskCannotHelpElectALeaderThatLacksWrites` | Passed with the check of the files removed | **Weaker, and restored.** It fails without either old-disk check |
+| `clock` `TestForgetfulKeeperIsAbsentUntilItCanCatchUp` | Passed with keepers that never count as forgetful | **Weaker, and restored.** It fails with them |
+| `torture`'s `old-disk` and `old-volume`; `node` `TestRestoredFilesCannotUndoAWrite` and `TestWitnessedRollbackCannotUndoAWrite` | Looked only within the wait | **Weaker by reading, and restored** |
+| `replica`'s `mustHaveNoLeader`, `clock` `TestANodeThatForgotBeingAKeeperStaysAbsent` | Still failed with the safeguard removed | They too now go on past the wait |
+
+### Tests that were changed
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `replica` `TestWithoutAMajorityARangeRefuses`; `clock` `TestRestartedKeeperDoesNotBelieveItsOwnWallClock` and `TestASlowKeeperDoesNotHoldBackARestartedNodesTime` | A bare majority gets 10 s more to serve after a restart | **Weaker in time, and it cannot be restored:** that wait is the fix, and its documented cost. The margins after it and the assertions are the same |
+| `torture`'s `old-volume` | The anchor is deleted with the rollback | The same: otherwise the anchor would do the witness's work |
+| `torture`, silence | Only a request's own limit counts | The same limit. [The old test was wrong](bugs/torture-took-the-floods-end-for-silence.md) |
+| `torture`, the story of a late commit; `sim/remove-safeguards` | Several statements in a message; two more removals and a scene for a third | Stricter. The removal of the clock's push follows the code |
+| `sim`, the catalog of a read | The check moved from reads on a guess to the audit of all reads, and has three more rules | Stricter |
+| `sim` `TestSeeds` | Two more numbers are drawn, for tiny replies. Intents end in steps, as in the real store | As strict. Each seed plays another run, and no fault, count of seeds or floor changed |
+| `clock` `TestReadsNeverGoBack` | All reads must lie in one order | Stricter |
+| `meta` `TestChooseKeepers` | A case that expected the fall to one keeper has a fourth machine. Three new cases | Stricter: [the old expectation was the bug](bugs/two-drains-at-once.md), and a new case forbids it |
+| `sql` `TestInterleavedSessionsMatchASerialModel` | `40003` is no longer allowed, and the second of two transactions that replace a table must fail. A statement may get `40001` after such a clash | Stricter. The model itself must show the clash |
+| `node` `TestReplicasStopAsSoonAsTheirStoreFails` | The store is failed by a command of a newer format, and not by an empty one | The same assertions |
+| `storage` `TestASaveWritesOnlyTheGroupsThatChanged`, `TestDamageIsReportedAndNeverServed` | The damage is reported for the range, and not for the store | The same error is demanded |
+| `storage`'s random histories | The view that reads rows after each step says that it reads only that table | The same comparison. The views that read everything are not narrowed |
+| `storage` `TestOtherFormatsAreRefused` | Format 5 for 4 | The same |
+| `series` `TestCacheStaysWithinItsLimitAndKeepsWhatIsUsed` | It also counts what the cache adds to a column | Stricter on the limit. The floor falls by one such addition |
+| `difftest` | A quarter more queries, with texts, and some through views | Stricter |
+| `node` `TestFullDisksRefuseNewDataAndNothingElse`, `gossip` `TestEveryFieldOfALoadTravels` | More statements; nested fields | Stricter |
+| `replica`'s cluster and store, `admission`, `readings`, `importer` `FuzzSheet`, `sql`'s benchmarks | Calls follow the code. Anchors and a thin link are off unless a test asks, and the stand-in store has a lock | The same |

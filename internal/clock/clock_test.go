@@ -235,9 +235,12 @@ func TestForgetfulKeeperIsAbsentUntilItCanCatchUp(t *testing.T) {
 	b.record, b.diskEpoch = old, 2
 	b.start()
 	c.start()
-	w.run(5 * time.Second)
-	if reading, _, err := w.read(3); err == nil {
-		t.Fatalf("read %d from keepers that never saw %d", reading.Stamp, newest)
+	// At first any restarted keeper waits for A, whatever it knows of its disk.
+	for _, pause := range []time.Duration{5 * time.Second, rejoinWait} {
+		w.run(pause)
+		if reading, _, err := w.read(3); err == nil {
+			t.Fatalf("read %d from keepers that never saw %d", reading.Stamp, newest)
+		}
 	}
 	a.start()
 	w.run(5 * time.Second)

@@ -55,8 +55,10 @@ func TestANodeThatForgotBeingAKeeperStaysAbsent(t *testing.T) {
 	w.node(3).crash()
 	w.node(5).crash()
 	n.clock.Adopt(second)
-	w.run(5 * time.Second)
-	if n.clock.Ready() {
-		t.Fatal("it answers without having caught up")
+	for _, pause := range []time.Duration{5 * time.Second, rejoinWait} {
+		w.run(pause)
+		if n.clock.Ready() {
+			t.Fatal("it answers without having caught up")
+		}
 	}
 }

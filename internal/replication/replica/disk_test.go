@@ -24,7 +24,8 @@ func (c *cluster) restore(id topology.NodeID, image testDisk, copied bool) {
 
 func (c *cluster) mustHaveNoLeader(id topology.RangeID) {
 	c.t.Helper()
-	if c.reaches(10*time.Second, func() bool { return c.leader(id) != 0 }) {
+	// Until rejoinWait is over, no restarted replica elects anybody while a voter is silent.
+	if c.reaches(rejoinWait+10*time.Second, func() bool { return c.leader(id) != 0 }) {
 		c.t.Fatalf("node %d became leader\n%s", c.leader(id), c)
 	}
 }

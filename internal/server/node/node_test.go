@@ -144,7 +144,9 @@ func checkOldDisk(t *testing.T, restore func(*nodetest.Cluster, int, *vfs.MemFS)
 	restore(c, b, old)
 	c.SetFaults(cutOff, fault.Plan{})
 	c.Restart(b)
-	for range 2 {
+	// For 10 s any restarted replica waits for A, whatever it knows of its disk.
+	for _, pause := range []time.Duration{0, 0, 10 * time.Second} {
+		time.Sleep(pause)
 		var count int
 		if err := c.Connect(cutOff).QueryRow(t.Context(), "SELECT count(*) FROM readings").Scan(&count); err == nil {
 			t.Fatalf("counted %d readings without the only node that has them all", count)

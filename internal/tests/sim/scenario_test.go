@@ -252,9 +252,12 @@ func TestAnOldDiskCannotHelpElectALeaderThatLacksWrites(t *testing.T) {
 				}
 				s.restore(s.node(b), backup)
 				heal()
-				s.clients.sleep(2 * time.Second)
-				s.expect("a read without A", s.querying(gateway, 1, 1), sqlstate.Unavailable)
-				s.expect("a write without A", func() error { return s.write(gateway, 1) }, sqlstate.Unavailable)
+				// At first any restarted replica waits for A, whatever it knows of its disk.
+				for _, pause := range []time.Duration{2 * time.Second, 12 * time.Second} {
+					s.clients.sleep(pause)
+					s.expect("a read without A", s.querying(gateway, 1, 1), sqlstate.Unavailable)
+					s.expect("a write without A", func() error { return s.write(gateway, 1) }, sqlstate.Unavailable)
+				}
 				s.restart(s.node(a))
 			})
 		})

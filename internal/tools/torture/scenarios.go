@@ -192,10 +192,13 @@ func (l *lap) forget(ctx context.Context, witnessed bool) error {
 	}
 	reconnect()
 	b.start()
-	wait.Sleep(ctx, 2*time.Second)
-	l.expectRefusals(ctx, c, firstPlant)
-	if err := l.read(ctx, b, lookAt(thirdPlant)); err == nil {
-		l.violated("%v answered from its old disk", b)
+	// For 10 s any restarted replica waits for A, whatever it knows of its disk.
+	for _, pause := range []time.Duration{2 * time.Second, 10 * time.Second} {
+		wait.Sleep(ctx, pause)
+		l.expectRefusals(ctx, c, firstPlant)
+		if err := l.read(ctx, b, lookAt(thirdPlant)); err == nil {
+			l.violated("%v answered from its old disk", b)
+		}
 	}
 	return l.step(ctx, fmt.Sprint("start ", a), a.start)
 }
