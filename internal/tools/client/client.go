@@ -118,7 +118,7 @@ func (t Target) retry(ctx context.Context, nth int, afterSilence bool, work func
 		lost := false
 		err := t.With(ctx, nth, func(connection *pgx.Conn) error {
 			err := work(connection)
-			lost = err != nil && connection.IsClosed()
+			lost = err != nil && connection.IsClosed() && !errors.As(err, new(visitError))
 			return err
 		})
 		if errors.Is(err, ErrSilent) {

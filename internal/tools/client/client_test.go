@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/url"
@@ -141,5 +142,18 @@ func TestOnlyReadingsThatAreKeptCountAsRejected(t *testing.T) {
 		if wantKept && (rejected != 2 || err != nil) || !wantKept && (rejected != 0 || err == nil || !strings.Contains(err.Error(), "memory")) {
 			t.Errorf("%s gave %d and %v", code, rejected, err)
 		}
+	}
+}
+
+func TestAFailureOfTheClientItselfIsNotTriedAgain(t *testing.T) {
+	tries := 0
+	err := client.Target{nodetest.Start(t, 1).SQLURL(0)}.Retry(t.Context(), 0, func(connection *pgx.Conn) error {
+		if tries++; tries > 1 {
+			return nil
+		}
+		return client.CopyOut(t.Context(), connection, "SELECT 1", func([][]byte) error { return io.ErrShortWrite })
+	})
+	if !errors.Is(err, io.ErrShortWrite) {
+		t.Errorf("got %v after %d tries", err, tries)
 	}
 }

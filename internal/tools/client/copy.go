@@ -126,6 +126,11 @@ func CopyOut(ctx context.Context, connection *pgx.Conn, query string, visit func
 	return err
 }
 
+// visitError closes the connection as a lost node does, but is no reason to try again.
+type visitError struct{ error }
+
+func (e visitError) Unwrap() error { return e.error }
+
 // rowSplitter takes COPY's messages, each of which holds whole rows.
 type rowSplitter struct {
 	visit   func([][]byte) error
@@ -154,7 +159,7 @@ func (s *rowSplitter) Write(message []byte) (int, error) {
 			}
 		}
 		if err := s.visit(s.fields); err != nil {
-			return 0, err
+			return 0, visitError{err}
 		}
 	}
 	return len(message), nil
