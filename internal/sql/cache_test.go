@@ -21,7 +21,7 @@ func countPlans(t *testing.T, e *Engine, n int, text func(i int) string) int {
 	for i := range n {
 		var source parse.Statement
 		source.Scan(text(i), 0)
-		s, err := e.statement(c, &source, nil)
+		s, err := e.statement(nil, c, &source, nil)
 		if err != nil {
 			t.Fatalf("%s: %v", source.Text, err)
 		}
@@ -68,7 +68,7 @@ func TestPlansOutlastChangesToOtherRelations(t *testing.T) {
 	planOf := func(text string) *statement {
 		var source parse.Statement
 		source.Scan(text, 0)
-		s, err := e.statement(c, &source, nil)
+		s, err := e.statement(nil, c, &source, nil)
 		if err != nil {
 			t.Fatal(err)
 		}

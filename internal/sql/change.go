@@ -133,7 +133,7 @@ func (c *change) propose(x *execution, emit func([][]types.Value) error) error {
 		x.longInsert.Select(row, &source)
 		if s == nil || !bytes.Equal(shape, source.Shape) || !s.literals.Fit(source.Literals) {
 			var err error
-			if s, err = x.session.engine.rowStatement(x.catalog, &source, nil); err != nil {
+			if s, err = x.rowStatement(&source, nil); err != nil {
 				return err
 			}
 			if err := x.authorize(s.role); err != nil {
@@ -170,7 +170,7 @@ func (c *change) proposeByKey(x *execution, emit func([][]types.Value) error) er
 			return err
 		}
 	}
-	compiled, err := c.query.compile()
+	compiled, err := x.compile(c.query)
 	if err != nil {
 		return err
 	}

@@ -120,7 +120,7 @@ func (x *execution) declare(name string, columns []Column, held bool, query *pro
 	case len(t.cursors) == maxCursors:
 		return sqlstate.Errorf(sqlstate.PastLimit, "a session can have at most %d open cursors", maxCursors)
 	}
-	compiled, err := query.compile()
+	compiled, err := x.compile(query)
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/exec"
 	"shoal/internal/sql/parse"
+	"shoal/internal/sql/plan"
 	"shoal/internal/sql/settings"
 	"shoal/internal/sql/system"
 	"shoal/internal/system/cpu"
@@ -109,7 +110,8 @@ func (x *execution) config() *Config { return &x.session.engine.config }
 func (x *execution) describe(p *Prepared) (err error) {
 	defer contain(&err)
 	defer x.planning.Release()
-	if err := x.plan(p); err != nil {
+	defer x.startTimeout()()
+	if err := x.withCause(x.plan(p)); err != nil {
 		x.observe(p, err)
 		return err
 	}
@@ -155,16 +157,22 @@ func (x *execution) execute(p *Prepared, args []types.Value) error {
 		err = cmp.Or(x.session.Sync(x.ctx), err)
 	}
 	x.writes = x.writes || unsaved && !t.hasWork()
-	if sqlstate.Is(err, sqlstate.Canceled) {
-		if cause, ok := errors.AsType[*sqlstate.Error](context.Cause(x.ctx)); ok {
-			err = cause
-		}
-	}
+	err = x.withCause(err)
 	x.observe(p, err)
 	if err != nil {
 		return err
 	}
 	return x.sink.Complete(tag)
+}
+
+// withCause replaces a cancellation with the reason for it.
+func (x *execution) withCause(err error) error {
+	if sqlstate.Is(err, sqlstate.Canceled) {
+		if cause, ok := errors.AsType[*sqlstate.Error](context.Cause(x.ctx)); ok {
+			return cause
+		}
+	}
+	return err
 }
 
 // noteSaved says that the statement has committed. From then on it cannot be canceled, since its
@@ -258,13 +266,13 @@ func (x *execution) replan(p *Prepared) error {
 	if p.rows != nil {
 		var first parse.Statement
 		p.rows.Select(0, &first)
-		s, err = x.session.engine.rowStatement(x.catalog, &first, declared)
+		s, err = x.rowStatement(&first, declared)
 	} else if s = x.session.engine.cache.find(x.catalog, p.source, declared); s == nil {
 		defer x.session.Pause()
 		if err := x.session.admitPlanning(p.source, &x.planning); err != nil {
 			return err
 		}
-		s, err = x.session.engine.statement(x.catalog, p.source, declared)
+		s, err = x.session.engine.statement(plan.NewEffort(x.ctx, &x.planning), x.catalog, p.source, declared)
 	}
 	if err != nil {
 		return err

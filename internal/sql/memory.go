@@ -11,7 +11,7 @@ const (
 	// maxWriteBytes bounds the memory that one transaction's unsaved changes take.
 	maxWriteBytes = 512 << 20
 
-	// Planning a statement takes up to planningBytes for each byte of its shape, and cannot yield.
+	// Planning a statement takes up to planningBytes for each byte of its shape, and parsing cannot yield.
 	// From largeShapeBytes on, that is worth asking for first.
 	planningBytes, largeShapeBytes = 400, 8 << 10
 	// largeTextBytes takes about a turn to scan.
@@ -41,12 +41,12 @@ func (s *Session) charge(bytes int) error {
 // admitPlanning gets the memory and the core to parse or plan a text of any size. The caller
 // pauses the session afterwards, and releases held once it has no more use for the plan.
 func (s *Session) admitPlanning(source *parse.Statement, held *memory.Reservation) error {
+	if held.Bytes() == 0 {
+		*held = s.Reserve(memory.Statements)
+	}
 	if len(source.Shape) < largeShapeBytes || len(source.Shape) > parse.MaxShapeBytes || s.engine.cache.knows(source.Shape) {
 		// Even this takes as long as several small queries.
 		return s.task.Enter()
-	}
-	if held.Bytes() == 0 {
-		*held = s.Reserve(memory.Statements)
 	}
 	if err := held.Resize(int64(planningBytes * len(source.Shape))); err != nil {
 		return err

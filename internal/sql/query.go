@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
+	"sync/atomic"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -14,6 +14,7 @@ import (
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/plan"
 	"shoal/internal/sql/system"
+	"shoal/internal/system/memory"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
@@ -21,7 +22,8 @@ import (
 
 // program is a query that is compiled when it is first needed.
 type program struct {
-	compile func() (*exec.Query, error)
+	logical  plan.Node
+	compiled atomic.Pointer[exec.Query]
 	// tables are the stored tables that it reads.
 	tables []*catalog.Table
 	// virtual is set if it reads tables whose rows the session supplies.
@@ -29,7 +31,7 @@ type program struct {
 }
 
 func newProgram(logical plan.Node) *program {
-	p := &program{compile: sync.OnceValues(func() (*exec.Query, error) { return exec.Compile(logical) })}
+	p := &program{logical: logical}
 	plan.Visitor{Node: func(n plan.Node) {
 		switch n := n.(type) {
 		case *plan.Scan:
@@ -43,15 +45,32 @@ func newProgram(logical plan.Node) *program {
 	return p
 }
 
+// compile returns the optimized query. A failure is not kept, as it may be that of one statement's timeout.
+func (p *program) compile(effort *plan.Effort) (*exec.Query, error) {
+	if compiled := p.compiled.Load(); compiled != nil {
+		return compiled, nil
+	}
+	compiled, err := exec.Compile(effort, p.logical)
+	if err != nil {
+		return nil, err
+	}
+	p.compiled.CompareAndSwap(nil, compiled)
+	return p.compiled.Load(), nil
+}
+
+// compile compiles a program, if nobody has yet, at the statement's expense.
+func (x *execution) compile(p *program) (*exec.Query, error) {
+	if compiled := p.compiled.Load(); compiled != nil {
+		return compiled, nil
+	}
+	held := x.session.Reserve(memory.Statements)
+	defer held.Release()
+	return p.compile(plan.NewEffort(x.ctx, &held))
+}
+
 // query runs a program with the statement's arguments, over what its transaction sees.
 func (x *execution) query(p *program, emit func([][]types.Value) error) error {
-	if x.planning.Bytes() > 0 {
-		// Compiling is the second half of planning.
-		if err := x.session.task.Claim(); err != nil {
-			return err
-		}
-	}
-	compiled, err := p.compile()
+	compiled, err := x.compile(p)
 	if err != nil {
 		return err
 	}
@@ -64,7 +83,7 @@ func (x *execution) query(p *program, emit func([][]types.Value) error) error {
 
 // queryStored runs a program over the snapshot alone.
 func (x *execution) queryStored(p *program, args []types.Value, emit func([][]types.Value) error) error {
-	compiled, err := p.compile()
+	compiled, err := x.compile(p)
 	if err != nil {
 		return err
 	}
@@ -156,7 +175,7 @@ func (p *planner) planExplain(node *pg.ExplainStmt) error {
 	change, run := p.change, p.run
 	p.columns = []Column{{"QUERY PLAN", types.Text}}
 	p.run = func(x *execution) (tag string, err error) {
-		compiled, err := query.compile()
+		compiled, err := x.compile(query)
 		if err != nil {
 			return "", err
 		}

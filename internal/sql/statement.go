@@ -12,6 +12,7 @@ import (
 	"shoal/internal/sql/define"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/plan"
+	"shoal/internal/system/memory"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/types"
 )
@@ -55,7 +56,7 @@ type statement struct {
 }
 
 // statement returns the plan of a text.
-func (e *Engine) statement(c *catalog.Catalog, source *parse.Statement, declared []types.Type) (*statement, error) {
+func (e *Engine) statement(effort *plan.Effort, c *catalog.Catalog, source *parse.Statement, declared []types.Type) (*statement, error) {
 	if s := e.cache.find(c, source, declared); s != nil {
 		return s, nil
 	}
@@ -63,7 +64,7 @@ func (e *Engine) statement(c *catalog.Catalog, source *parse.Statement, declared
 	if err != nil {
 		return nil, err
 	}
-	p := &planner{catalog: c, source: source, varied: e.cache.varied(source.Shape), statement: &statement{
+	p := &planner{effort: effort, catalog: c, source: source, varied: e.cache.varied(source.Shape), statement: &statement{
 		literals: bind.PinAll(source.Literals), declared: slices.Clone(declared), parameters: slices.Clone(declared),
 		version: c.Version, role: catalog.ReadRole, shape: observedShape(source),
 	}}
@@ -78,11 +79,14 @@ func (e *Engine) statement(c *catalog.Catalog, source *parse.Statement, declared
 }
 
 // rowStatement returns the plan of one row of a long INSERT.
-func (e *Engine) rowStatement(c *catalog.Catalog, source *parse.Statement, declared []types.Type) (*statement, error) {
-	if s := e.cache.find(c, source, declared); s != nil {
+func (x *execution) rowStatement(source *parse.Statement, declared []types.Type) (*statement, error) {
+	e := x.session.engine
+	if s := e.cache.find(x.catalog, source, declared); s != nil {
 		return s, nil
 	}
-	s, err := e.statement(c, source.Rebuilt(), declared)
+	held := x.session.Reserve(memory.Statements)
+	defer held.Release()
+	s, err := e.statement(plan.NewEffort(x.ctx, &held), x.catalog, source.Rebuilt(), declared)
 	return s, withoutPosition(err)
 }
 
@@ -96,6 +100,7 @@ func observedShape(source *parse.Statement) string {
 // planner builds a statement.
 type planner struct {
 	*statement
+	effort  *plan.Effort
 	catalog *catalog.Catalog
 	source  *parse.Statement
 	// varied lists the literals that have had too many values to be worth a plan each.
@@ -155,17 +160,17 @@ func (p *planner) plan(tree *pg.Node) error {
 
 // planQuery plans a query, INSERT, UPDATE or DELETE.
 func (p *planner) planQuery(tree *pg.Node) (*program, error) {
-	bound, err := bind.Bind(p.catalog, p.source, tree, p.declared, p.varied...)
+	bound, err := bind.Bind(p.effort, p.catalog, p.source, tree, p.declared, p.varied...)
 	if err != nil && p.varied != nil {
 		// A literal that varies may have had to match one that does not.
-		bound, err = bind.Bind(p.catalog, p.source, tree, p.declared)
+		bound, err = bind.Bind(p.effort, p.catalog, p.source, tree, p.declared)
 	}
 	if err != nil {
 		return nil, err
 	}
 	p.literals, p.parameters, p.role, p.needs = bound.Literals, bound.Parameters, bound.Role, bound.Needs
 	p.relations, p.holdsQuery = bound.Relations, true
-	p.size, p.readsTime = p.size+bound.Size, bound.ReadsTime
+	p.size, p.readsTime = p.size+bound.Size+bound.ConstantBytes/plan.PartBytes, bound.ReadsTime
 	p.columns = plan.Map(bound.Result, func(c catalog.Column) Column { return Column{c.Name, c.Type} })
 	query := newProgram(bound.Query)
 	p.hasEffects = hasEffects(bound.Query)
@@ -178,7 +183,7 @@ func (p *planner) planQuery(tree *pg.Node) (*program, error) {
 		p.change = newChange(p.catalog, bound, query)
 		p.run = p.change.run
 	}
-	_, err = query.compile()
+	_, err = query.compile(p.effort)
 	return query, err
 }
 

@@ -177,7 +177,7 @@ func (v *saver) addTruncationMarks(ctx context.Context, tables []catalog.TableID
 
 // deleteRows makes the writes replace or delete every row that a snapshot has, provided that none is newer than seen.
 func (v *saver) deleteRows(ctx context.Context, snapshot backend.Snapshot, table *catalog.Table, seen topology.Stamp) error {
-	query, err := exec.Compile(bind.Keys(table))
+	query, err := exec.Compile(nil, bind.Keys(table))
 	if err != nil {
 		return err
 	}

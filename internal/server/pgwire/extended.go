@@ -62,6 +62,7 @@ func (c *connection) bind(message *pgproto3.Bind) error {
 
 func (c *connection) decodeArguments(parameters []types.Type, message *pgproto3.Bind) ([]types.Value, error) {
 	arguments := make([]types.Value, len(parameters))
+	room := types.MaxExpansion
 	for i, encoded := range message.Parameters {
 		var err error
 		switch {
@@ -73,6 +74,9 @@ func (c *connection) decodeArguments(parameters []types.Type, message *pgproto3.
 		}
 		if err != nil {
 			return nil, err
+		}
+		if room += len(encoded) - arguments[i].Expansion(); room < 0 {
+			return nil, types.ErrExpansion()
 		}
 	}
 	return arguments, nil

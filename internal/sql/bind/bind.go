@@ -59,6 +59,8 @@ type Statement struct {
 	Relations []string
 	// Size counts the plan's expressions and columns.
 	Size int
+	// ConstantBytes is what its long constants hold.
+	ConstantBytes int
 }
 
 // Needs says how much of the cluster's state a statement depends on.
@@ -74,10 +76,10 @@ const (
 // Bind binds a tree that is, or is part of, the given statement. Of the declared
 // parameter types, those that are types.Unknown are inferred. The varied literals are
 // lifted even where the optimizer would rather have constants.
-func Bind(c *catalog.Catalog, source *parse.Statement, tree *pg.Node, declared []types.Type, varied ...int) (_ *Statement, err error) {
+func Bind(effort *plan.Effort, c *catalog.Catalog, source *parse.Statement, tree *pg.Node, declared []types.Type, varied ...int) (_ *Statement, err error) {
 	defer catch(&err)
 	b := newBinder(c, source)
-	b.varied = varied
+	b.effort, b.varied = effort, varied
 	return b.bind(tree, declared), nil
 }
 
@@ -120,6 +122,9 @@ type binder struct {
 	statement *Statement
 	literals  literalTracker
 	varied    []int
+	effort    *plan.Effort
+	// constantParts is the size of the long constants so far.
+	constantParts int
 
 	// stored is set within a view or a default, whose locations are not in source.
 	stored bool
@@ -172,6 +177,18 @@ func (b *binder) step() {
 	if b.statement.Size > maxSteps {
 		b.fail(nowhere, sqlstate.PastLimit, "statement is too complex: it expands to more than %d expressions", maxSteps)
 	}
+	b.effort.Reach(b.statement.Size + b.constantParts)
+}
+
+// counted counts the memory of a value that the plan is to hold. A view or a CTE makes its own at each use.
+func (b *binder) counted(value types.Value, t types.Type) plan.Const {
+	if parts := len(value.Text()) / plan.PartBytes; parts > 0 {
+		b.constantParts += parts
+		b.statement.ConstantBytes += len(value.Text())
+		b.effort.Reach(b.statement.Size + b.constantParts)
+		b.effort.Step(parts)
+	}
+	return plan.Const{Value: value, Type: t}
 }
 
 func (b *binder) checkCount(at int32, count int, plural string) {
@@ -212,6 +229,8 @@ func catch(err *error) {
 	case nil:
 	case failure:
 		*err = caught.err
+	case plan.Abort:
+		*err = caught.Err
 	default:
 		panic(caught)
 	}

@@ -95,6 +95,9 @@ func (b *binder) castFunction(at int32, from, to types.Type, context builtin.Con
 	return b.intern(f)
 }
 
+// maxCastBytes bounds a constant that is cast while it is bound, where that cannot be interrupted.
+const maxCastBytes = 64 << 10
+
 // coerce converts e to the wanted type.
 func (b *binder) coerce(at int32, e plan.Expr, wanted types.Type, context builtin.Context) plan.Expr {
 	if p, ok := e.(*pending); ok {
@@ -104,10 +107,10 @@ func (b *binder) coerce(at int32, e plan.Expr, wanted types.Type, context builti
 		return e
 	}
 	f := b.castFunction(at, e.ResultType(), wanted, context)
-	if constant, ok := e.(plan.Const); ok && f.Volatility == builtin.Immutable && !f.NeedsSession {
+	if constant, ok := e.(plan.Const); ok && f.Volatility == builtin.Immutable && !f.NeedsSession && (f.Identity || constant.Value.WrittenBytes() <= maxCastBytes) {
 		// A cast that fails is left for run time, where it may never be reached.
 		if value, err := f.Call(&builtin.Env{}, []types.Value{constant.Value}); err == nil {
-			return plan.Const{Value: value, Type: wanted}
+			return b.counted(value, wanted)
 		}
 	}
 	if f.Identity {

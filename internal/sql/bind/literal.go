@@ -101,6 +101,7 @@ func (l *Literals) PinnedBytes() (size int) {
 
 // Append appends the values of the lifted literals of a statement that fits.
 func (l *Literals) Append(task *cpu.Task, args []types.Value, env *builtin.Env, source *parse.Statement) ([]types.Value, error) {
+	room := len(source.Text) + types.MaxExpansion
 	for _, s := range l.slots {
 		args = append(args, types.Null())
 		var err error
@@ -111,6 +112,9 @@ func (l *Literals) Append(task *cpu.Task, args []types.Value, env *builtin.Env, 
 		}
 		if err != nil {
 			return nil, err
+		}
+		if room -= args[len(args)-1].Expansion(); room < 0 {
+			return nil, types.ErrExpansion()
 		}
 	}
 	return args, nil
@@ -139,11 +143,14 @@ func (s slot) read(into []types.Value, env *builtin.Env, source *parse.Statement
 // readList is read for a list, which becomes an array.
 func (s slot) readList(task *cpu.Task, into []types.Value, env *builtin.Env, source *parse.Statement, list parse.Literal) (err error) {
 	defer task.Pause()
-	pacer := cpu.Pacer{Task: task}
+	pacer, room := cpu.Pacer{Task: task}, len(list.Source)+types.MaxExpansion
 	into[0] = types.CollectArray(func(yield func(types.Value) bool) {
 		for item := range list.Items() {
 			pacer.Step()
 			err = s.read(into, env, source, item)
+			if room -= into[0].Expansion(); err == nil && room < 0 {
+				err = types.ErrExpansion()
+			}
 			if err != nil || !yield(into[0]) {
 				return
 			}
@@ -315,7 +322,7 @@ func (b *binder) settle(p *pending, wanted types.Type) plan.Expr {
 	}
 	value, err := input.Call(&builtin.Env{}, []types.Value{p.Value})
 	b.check(p.at, err)
-	return plan.Const{Value: value, Type: wanted}
+	return b.counted(value, wanted)
 }
 
 func boolean(value bool) plan.Const { return plan.Const{Value: types.NewBool(value), Type: types.Bool} }

@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strconv"
@@ -121,11 +122,16 @@ func castElements(f *Function) error {
 func eachElement(f *Function) rowFunc {
 	return func(env *Env, args []types.Value) (_ types.Value, err error) {
 		elems, args := args[0].Elements(), slices.Clone(args)
-		for i := 0; i < len(elems) && err == nil; i++ {
+		size := -int64(len(args[0].Text()))
+		for i := range elems {
 			args[0] = elems[i]
 			elems[i], err = f.Call(env, args)
+			size += byteLength(elems[i].Text())
+			if err = cmp.Or(err, checkSize(size)); err != nil {
+				return types.Null(), err
+			}
 		}
-		return types.NewArray(elems), err
+		return types.NewArray(elems), nil
 	}
 }
 
@@ -141,6 +147,9 @@ func castThroughText(f *Function) {
 		f.Volatility = Stable
 	}
 	lift1(f, func(env *Env, v types.Value) (types.Value, error) {
+		if err := checkWritten(v); err != nil {
+			return types.Null(), err
+		}
 		text := env.castToText(from, v)
 		if to.Category() == types.DateTimeCategory {
 			text = env.resolveRelativeDate(text)

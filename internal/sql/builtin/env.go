@@ -1,7 +1,6 @@
 package builtin
 
 import (
-	"regexp"
 	"time"
 
 	"shoal/internal/sql/pgcatalog"
@@ -17,15 +16,21 @@ type Env struct {
 	Zone                *types.Zone
 	// Session is nil at replicas.
 	Session Session
+	// Meter may be nil.
+	Meter Meter
 
+	// steps is the work since the last report to Meter, and made the bytes that the current Function.Apply has made.
+	steps, made int
 	// row is scratch space for Function.Apply.
 	row []types.Value
 	// These hold what functions made of their arguments lately.
-	patterns        memo[patternKey, *regexp.Regexp]
+	patterns        memo[patternKey, *matcher]
 	zones           memo[string, *types.Zone]
 	templates       memo[string, []templatePiece]
 	numberTemplates memo[string, numberTemplate]
 	objects         *pgcatalog.Objects
+	// patternSteps adds up the sizes of patterns.
+	patternSteps int
 }
 
 type patternKey struct {

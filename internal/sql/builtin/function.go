@@ -101,7 +101,15 @@ func (f *Function) Call(env *Env, args []types.Value) (types.Value, error) {
 	if f.skips(args) {
 		return types.Null(), nil
 	}
-	return f.row(env, args)
+	result, err := f.row(env, args)
+	if err != nil {
+		return result, err
+	}
+	steps := callSteps + stepsOf(result)
+	for _, arg := range args {
+		steps += stepsOf(arg)
+	}
+	return result, env.spend(steps)
 }
 
 func (f *Function) skips(args []types.Value) bool {
@@ -120,6 +128,16 @@ func (f *Function) Expand(env *Env, args []types.Value, emit func(types.Value) e
 // args. Each argument has n rows, or one row that stands for all of them. It may
 // be of types.KindNull. The result is always of f.Result's kind.
 func (f *Function) Apply(env *Env, args []*types.Vector, n int, out *types.Vector) error {
+	env.made = 0
+	err := f.apply(env, args, n, out)
+	if err == nil {
+		err = env.hold()
+	}
+	env.made = 0
+	return err
+}
+
+func (f *Function) apply(env *Env, args []*types.Vector, n int, out *types.Vector) error {
 	out.Resize(f.Result.Kind(), n)
 	if f.vector == nil || !f.Strict && slices.ContainsFunc(args, func(arg *types.Vector) bool { return len(arg.Nulls) > 0 }) {
 		return f.applyByRow(env, args, n, out)
@@ -166,6 +184,7 @@ func (f *Function) applyByRow(env *Env, args []*types.Vector, n int, out *types.
 			return err
 		}
 		size += len(result.Text())
+		env.made += len(result.Text())
 		if size > maxVectorSize {
 			return sqlstate.Errorf(sqlstate.PastLimit, "the results of %s for %d rows are larger than %d MiB", f.ID, n, maxVectorSize>>20)
 		}

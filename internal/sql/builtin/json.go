@@ -21,6 +21,7 @@ func buildObject(env *Env, argTypes []types.Type, args []types.Value) (string, e
 		return "", invalidParameter("argument list must have even number of elements")
 	}
 	var members []string
+	var size int64
 	for i := 0; i < len(args); i += 2 {
 		if args[i].IsNull() {
 			return "", sqlstate.Errorf(pgerrcode.NullValueNotAllowedDataException, "null value not allowed for object key")
@@ -30,6 +31,10 @@ func buildObject(env *Env, argTypes []types.Type, args []types.Value) (string, e
 			return "", err
 		}
 		members = append(members, quoteJSON(env.castToText(argTypes[i], args[i]))+" : "+value)
+		size += byteLength(members[len(members)-1])
+		if err := checkSize(size); err != nil {
+			return "", err
+		}
 	}
 	object := "{" + strings.Join(members, ", ") + "}"
 	return object, checkSize(byteLength(object))

@@ -90,6 +90,7 @@ func lift1[A, R native](function *Function, f func(*Env, A) (R, error)) {
 	if result.store == nil {
 		return
 	}
+	varies := function.varies()
 	function.vector = func(env *Env, args []*types.Vector, out *types.Vector) (bool, error) {
 		as, mask := args[0], rowMask(args[0].Len())
 		for i := range out.Len() {
@@ -101,6 +102,11 @@ func lift1[A, R native](function *Function, f func(*Env, A) (R, error)) {
 				return true, err
 			}
 			result.store(out, i, r)
+			if varies {
+				if err := env.spendRow(args, out, i); err != nil {
+					return true, err
+				}
+			}
 		}
 		return true, nil
 	}
@@ -116,6 +122,7 @@ func env2[A, B, R native](declaration string, f func(*Env, A, B) (R, error)) *de
 	if result.store == nil {
 		return d
 	}
+	varies := d.varies()
 	d.vector = func(env *Env, args []*types.Vector, out *types.Vector) (bool, error) {
 		as, bs, aMask, bMask := args[0], args[1], rowMask(args[0].Len()), rowMask(args[1].Len())
 		for i := range out.Len() {
@@ -127,6 +134,11 @@ func env2[A, B, R native](declaration string, f func(*Env, A, B) (R, error)) *de
 				return true, err
 			}
 			result.store(out, i, r)
+			if varies {
+				if err := env.spendRow(args, out, i); err != nil {
+					return true, err
+				}
+			}
 		}
 		return true, nil
 	}

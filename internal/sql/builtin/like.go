@@ -23,8 +23,8 @@ func likeFunctions() []*definition {
 	for symbol, fold := range map[string]func(string) string{"~~": same[string], "~~*": lower} {
 		for prefix, wanted := range map[string]bool{"": true, "!": false} {
 			for _, signature := range matchSignatures {
-				all = append(all, try2(prefix+symbol+signature, func(s, pattern string) (bool, error) {
-					matched, err := like(fold(s), fold(pattern))
+				all = append(all, env2(prefix+symbol+signature, func(env *Env, s, pattern string) (bool, error) {
+					matched, err := like(env, fold(s), fold(pattern))
 					return matched == wanted, err
 				}))
 			}
@@ -40,7 +40,7 @@ func characterSize(s string) int {
 
 // like matches a pattern whose escape is a backslash. After a mismatch it lets the
 // latest % take one more character, which is all the backtracking that is needed.
-func like(s, pattern string) (bool, error) {
+func like(env *Env, s, pattern string) (bool, error) {
 	if err := checkSearch(s, pattern); err != nil {
 		return false, err
 	}
@@ -61,6 +61,9 @@ func like(s, pattern string) (bool, error) {
 		case retryText == "":
 			return false, nil
 		default:
+			if err := env.spend(len(retryText) - len(s)); err != nil {
+				return false, err
+			}
 			retryText = retryText[characterSize(retryText):]
 			s, pattern = retryText, retryPattern
 		}
@@ -118,9 +121,11 @@ func similarSubstring(env *Env, s, pattern, escape string) (types.Value, error) 
 	}
 	parts = append(parts, "")
 	matches := func(text string, parts ...string) bool {
-		compiled, problem := env.regexpFor(text, patternKey{pattern: anchored(parts...)})
-		err = cmp.Or(err, problem)
-		return err == nil && compiled.MatchString(text)
+		matched := false
+		if err == nil {
+			matched, err = env.isMatch(text, patternKey{pattern: anchored(parts...)})
+		}
+		return matched && err == nil
 	}
 	cuts := func(at int, before string, after ...string) bool {
 		return (at == len(s) || utf8.RuneStart(s[at])) && matches(s[:at], before) && matches(s[at:], after...)

@@ -1,21 +1,112 @@
 package builtin
 
-import "shoal/internal/values/sqlstate"
+import (
+	"slices"
 
-// A call cannot be canceled, and its memory is counted only once it has returned,
-// so these bound what one call may take.
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
+)
+
 const (
-	// maxValueSize bounds the bytes of a string or array that a function builds.
+	// maxValueSize bounds the bytes of a string or array that a function builds, as those are counted only once it has returned.
 	maxValueSize = 32 << 20
 	// maxVectorSize bounds the bytes of the results of one Function.Apply.
 	maxVectorSize = 128 << 20
 	// maxSearchSteps bounds a string's length times that of a pattern.
 	maxSearchSteps = 1 << 30
+
+	// A step is about the work on one byte. Functions yield after yieldSteps, and a call counts for callSteps.
+	yieldSteps, callSteps = 1 << 14, 64
 )
+
+// Meter is told what functions cost. An error from it ends the call.
+type Meter interface {
+	// Yield comes between small pieces of work.
+	Yield() error
+	// Hold is given the bytes that the current Function.Apply has made so far.
+	Hold(bytes int) error
+	// HoldPatterns is given the bytes of the patterns that the Env remembers.
+	HoldPatterns(bytes int) error
+}
+
+// spend counts work, and now and then reports to the Meter. e may be nil.
+func (e *Env) spend(steps int) error {
+	if e == nil {
+		return nil
+	}
+	if e.steps += steps; e.steps < yieldSteps {
+		return nil
+	}
+	return e.report()
+}
+
+func (e *Env) report() error {
+	e.steps = 0
+	if e.Meter == nil {
+		return nil
+	}
+	if err := e.hold(); err != nil {
+		return err
+	}
+	return e.Meter.Yield()
+}
+
+func (e *Env) hold() error {
+	if e.Meter == nil || e.made == 0 {
+		return nil
+	}
+	return e.Meter.Hold(e.made)
+}
+
+// stepsOf returns what it costs to read or to make a value.
+func stepsOf(v types.Value) int {
+	if v.Kind() == types.KindNumeric {
+		// Arithmetic is worse than linear in the digits.
+		digits := v.WrittenBytes()
+		return digits + digits*digits/16
+	}
+	return len(v.Text())
+}
+
+// varies reports whether the cost of a call of f depends on its values.
+func (f *Function) varies() bool {
+	sized := func(t types.Type) bool {
+		kind := t.Kind()
+		return kind == types.KindText || kind == types.KindNumeric || kind == types.KindArray || kind == types.KindNull
+	}
+	return sized(f.Result) || slices.ContainsFunc(f.Args, sized)
+}
+
+// spendRow counts the call that has given row i of out.
+func (e *Env) spendRow(args []*types.Vector, out *types.Vector, i int) error {
+	steps := callSteps
+	for _, arg := range args {
+		if n := len(arg.Strings); n > 0 {
+			steps += len(arg.Strings[i&rowMask(n)])
+		} else if n := len(arg.Values); n > 0 {
+			steps += stepsOf(arg.Values[i&rowMask(n)])
+		}
+	}
+	if len(out.Values) > 0 {
+		steps += stepsOf(out.Values[i])
+		e.made += len(out.Values[i].Text())
+	}
+	return e.spend(steps)
+}
 
 func checkSize(size int64) error {
 	if size > maxValueSize {
 		return sqlstate.Errorf(sqlstate.PastLimit, "a string or array cannot be larger than %d MiB", maxValueSize>>20)
+	}
+	return nil
+}
+
+// checkWritten refuses arrays that would be too long as text.
+func checkWritten(values ...types.Value) error {
+	for _, v := range values {
+		if v.Kind() == types.KindArray && v.WrittenBytes() > maxVectorSize {
+			return checkSize(maxVectorSize)
+		}
 	}
 	return nil
 }

@@ -26,6 +26,9 @@ const numberAffix = `((?:"[^"]*"|[^"[:alpha:]90.,])*)`
 var numberTemplateParts = regexp.MustCompile(`(?i)^(FM)?` + numberAffix + `(FM)?(S?)([90,G]*)([.D]?)([90]*)(S|MI|)` + numberAffix + `(FM)?$`)
 
 func parseNumberTemplate(template string) (numberTemplate, error) {
+	if len(template) > maxTemplateLength {
+		return numberTemplate{}, sqlstate.Errorf(sqlstate.PastLimit, "a number template can have at most %d bytes", maxTemplateLength)
+	}
 	part := numberTemplateParts.FindStringSubmatch(template)
 	if part == nil || !isPlainTemplate(part) {
 		return numberTemplate{}, sqlstate.NotSupported(`the number template "%s"`, template)

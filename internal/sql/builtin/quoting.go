@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"cmp"
 	"crypto/md5" //nolint:gosec // SQL's md5
 	"crypto/sha256"
 	"encoding/base64"
@@ -86,7 +87,7 @@ func (e *Env) join(valueTypes []types.Type, values []types.Value, separator stri
 			continue
 		}
 		text = types.AppendText(append(text, gap...), valueTypes[min(i, len(valueTypes)-1)], v, e.Zone)
-		if err := checkSize(int64(len(text))); err != nil {
+		if err := cmp.Or(checkSize(int64(len(text))), e.spend(stepsOf(v))); err != nil {
 			return "", err
 		}
 		gap = separator
@@ -109,6 +110,9 @@ var starredWidth = regexp.MustCompile(`^(\d+\$)?-?\*`)
 func format(env *Env, argTypes []types.Type, args []types.Value) (string, error) {
 	var text []byte
 	for rest, current := args[0].Text(), 0; ; {
+		if err := env.spend(callSteps); err != nil {
+			return "", err
+		}
 		literal, after, found := strings.Cut(rest, "%")
 		text = append(text, literal...)
 		if !found {

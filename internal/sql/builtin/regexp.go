@@ -26,8 +26,7 @@ func regexpFunctions() []*definition {
 			if strings.Contains(flags, everyMatch) {
 				return false, errGlobal()
 			}
-			compiled, err := env.regexpFor(s, patternKey{pattern: pattern, flags: flags})
-			return err == nil && compiled.MatchString(s), err
+			return env.isMatch(s, patternKey{pattern: pattern, flags: flags})
 		}),
 		matching("regexp_match(text, text, text=) _text", firstMatch, func(s string, matches [][]int) types.Value {
 			if matches == nil {
@@ -61,8 +60,8 @@ func regexpFunctions() []*definition {
 		for prefix, wanted := range map[string]bool{"": true, "!": false} {
 			for _, signature := range matchSignatures {
 				all = append(all, env2(prefix+symbol+signature, func(env *Env, s, pattern string) (bool, error) {
-					compiled, err := env.regexpFor(s, patternKey{pattern: pattern, flags: flags})
-					return err == nil && compiled.MatchString(s) == wanted, err
+					matched, err := env.isMatch(s, patternKey{pattern: pattern, flags: flags})
+					return matched == wanted, err
 				}))
 			}
 		}
@@ -78,7 +77,10 @@ var (
 )
 
 // compileRegexp accepts the part of PostgreSQL's syntax that needs no backtracking.
-func compileRegexp(key patternKey) (*regexp.Regexp, error) {
+func compileRegexp(key patternKey) (*matcher, error) {
+	if err := checkPattern(key); err != nil {
+		return nil, err
+	}
 	mode := "(?s)"
 	for _, flag := range key.flags {
 		option, ok := map[rune]string{'i': "(?i)", 'c': "(?-i)", 'n': "(?m-s)", 'm': "(?m-s)", 's': "(?s-m)", 'p': "(?-sm)", 'w': "(?sm)"}[flag]
@@ -94,15 +96,15 @@ func compileRegexp(key patternKey) (*regexp.Regexp, error) {
 	if err != nil {
 		return nil, err
 	}
-	compiled, err := regexp.Compile(mode + pattern)
+	compiled, err := newMatcher(mode + pattern)
 	if err == nil && key.continued {
-		compiled, err = regexp.Compile("(?s:.)(" + mode + pattern + ")")
+		compiled, err = newMatcher("(?s:.)(" + mode + pattern + ")")
 	}
 	if problem, ok := errors.AsType[*syntax.Error](err); ok {
 		return nil, sqlstate.Errorf(pgerrcode.InvalidRegularExpression, "invalid regular expression: %s", problem.Code)
 	}
 	if err == nil && longest {
-		compiled.Longest()
+		compiled.program.Longest()
 	}
 	return compiled, err
 }
@@ -161,13 +163,6 @@ func repeatsGroupLazily(pattern string) (found bool) {
 	return found && captures
 }
 
-func (e *Env) regexpFor(s string, key patternKey) (*regexp.Regexp, error) {
-	if err := checkSearch(s, key.pattern); err != nil {
-		return nil, err
-	}
-	return e.patterns.get(key, compileRegexp)
-}
-
 // matchFrom returns the positions of the first match at or after a byte of s, or nil.
 func (e *Env) matchFrom(s, pattern, flags string, from int) ([]int, error) {
 	compiled, err := e.regexpFor(s, patternKey{pattern: pattern, flags: flags, located: true, continued: from > 0})
@@ -175,16 +170,16 @@ func (e *Env) matchFrom(s, pattern, flags string, from int) ([]int, error) {
 		return nil, err
 	}
 	if from == 0 {
-		return compiled.FindStringSubmatchIndex(s), nil
+		return compiled.find(e, s)
 	}
 	_, size := utf8.DecodeLastRuneInString(s[:from])
-	match := compiled.FindStringSubmatchIndex(s[from-size:])
+	match, err := compiled.find(e, s[from-size:])
 	for i, position := range match {
 		if position >= 0 {
 			match[i] += from - size
 		}
 	}
-	return match[min(len(match), 2):], nil
+	return match[min(len(match), 2):], err
 }
 
 // matches returns the first match's positions, or with the flag g every match's, from a
@@ -202,6 +197,14 @@ func (e *Env) matches(s, pattern string, start int64, flags string) (found [][]i
 		match, err := e.matchFrom(s, pattern, flags, from)
 		if match == nil {
 			return found, err
+		}
+		// Groups within each other can each hold all of the string.
+		captured := -len(s)
+		for number := 1; number < len(match)/2; number++ {
+			captured += len(group(s, match, number).Text())
+		}
+		if err := checkSize(int64(captured)); err != nil {
+			return nil, err
 		}
 		found = append(found, match)
 		if !strings.Contains(flags, everyMatch) {
@@ -312,6 +315,9 @@ func (e *Env) replaceMatches(args []types.Value, start, nth int64, flags string)
 	var result []byte
 	end := 0
 	for _, match := range found {
+		if err := e.spend(len(replacement)); err != nil {
+			return types.Null(), err
+		}
 		result, end = append(result, s[end:match[0]]...), match[1]
 		for i := 0; i < len(replacement); i++ {
 			if reference := strings.IndexByte(`&123456789\`, replacement[min(i+1, len(replacement)-1)]); replacement[i] != '\\' || reference < 0 {

@@ -20,9 +20,9 @@ func textFunctions() []*definition {
 		pure1("octet_length(text) int4", byteLength), pure1("octet_length(bpchar) int4", byteLength),
 		pure1("octet_length(bytea) int4", byteLength), pure1("length(bytea) int4", byteLength),
 		pure1("lower(text) text", lower), pure1("upper(text) text", upper), pure1("initcap(text) text", initcap),
-		try2("btrim(text, text= ) text", trimming(strings.Trim)),
-		try2("ltrim(text, text= ) text", trimming(strings.TrimLeft)),
-		try2("rtrim(text, text= ) text", trimming(strings.TrimRight)),
+		try2("btrim(text, text= ) text", trimming(strings.Trim, strings.TrimFunc)),
+		try2("ltrim(text, text= ) text", trimming(strings.TrimLeft, strings.TrimLeftFunc)),
+		try2("rtrim(text, text= ) text", trimming(strings.TrimRight, strings.TrimRightFunc)),
 		pure2("strpos(text, text) int4", position), pure2("position(text, text) int4", position),
 		pure2("starts_with(text, text) bool", strings.HasPrefix), pure2("^@(text, text) bool", strings.HasPrefix),
 		pure2("left(text, int4) text", left), pure2("right(text, int4) text", right),
@@ -77,6 +77,9 @@ func typeAware(declaration string, row func(env *Env, argTypes []types.Type, arg
 			f.Volatility = Stable
 		}
 		f.row = func(env *Env, args []types.Value) (types.Value, error) {
+			if err := checkWritten(args...); err != nil {
+				return types.Null(), err
+			}
 			s, err := row(env, argTypes, args)
 			return types.NewText(s), err
 		}
@@ -126,12 +129,21 @@ func initcap(s string) string {
 	}, lower(s))
 }
 
-func trimming(trim func(s, unwanted string) string) func(s, unwanted string) (string, error) {
+func trimming(trim func(s, unwanted string) string, trimFunc func(string, func(rune) bool) string) func(s, unwanted string) (string, error) {
+	const shortList = 32
 	return func(s, unwanted string) (string, error) {
 		if err := checkSearch(s, unwanted); err != nil {
 			return "", err
 		}
-		return trim(s, unwanted), nil
+		if len(unwanted) <= shortList || len(s) <= shortList {
+			return trim(s, unwanted), nil
+		}
+		// trim would search the list for each character.
+		set := map[rune]bool{}
+		for _, r := range unwanted {
+			set[r] = true
+		}
+		return trimFunc(s, func(r rune) bool { return set[r] }), nil
 	}
 }
 

@@ -70,12 +70,18 @@ func (g *grouper) push(r rows) error {
 		groups = g.groups.Add(keys, r.n)
 	}
 	bytes := g.groups.Footprint()
-	for _, call := range g.calls {
+	const callsPerCheck = 16
+	for i, call := range g.calls {
 		call.state.Resize(g.count())
 		if err := call.add(r, groups); err != nil {
 			return err
 		}
 		bytes += call.footprint()
+		if (i+1)%callsPerCheck == 0 || call.seen != nil {
+			if err := cmp.Or(g.x.charge(&g.held, bytes), g.x.pace(r.n)); err != nil {
+				return err
+			}
+		}
 	}
 	return g.x.charge(&g.held, bytes)
 }
@@ -104,6 +110,8 @@ type aggregateCall struct {
 
 func (b builder) aggregateCall(c plan.AggregateCall, from source) *aggregateCall {
 	spec := aggregate.Spec{Func: c.Func, Result: c.Result.Type, Yield: b.x.yield}
+	var held account
+	spec.Hold = func(bytes int) error { return b.x.charge(&held, bytes) }
 	if c.Func.OrderedSet() {
 		spec.Descending = c.Order[0].Descending
 		c.Args, c.Order = append([]plan.Expr{c.Order[0].Expr}, c.Args...), nil

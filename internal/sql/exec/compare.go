@@ -35,6 +35,7 @@ func comparisonOf(op plan.CompareOp) builtin.Comparison {
 }
 
 type comparison struct {
+	x *execution
 	// left varies at least as much as right.
 	left, right operand
 	accepts     builtin.Comparison
@@ -44,7 +45,7 @@ type comparison struct {
 }
 
 func (b builder) compare(e *plan.Compare, from source) operand {
-	c := &comparison{left: b.expr(e.Left, from), right: b.expr(e.Right, from), accepts: comparisonOf(e.Op)}
+	c := &comparison{x: b.x, left: b.expr(e.Left, from), right: b.expr(e.Right, from), accepts: comparisonOf(e.Op)}
 	c.nullIsValue = e.Op == plan.Distinct || e.Op == plan.NotDistinct
 	if c.left.variation < c.right.variation {
 		c.left, c.right, c.accepts = c.right, c.left, c.accepts.Mirror()
@@ -61,7 +62,17 @@ func (c *comparison) eval(r rows) (*types.Vector, error) {
 	if err != nil {
 		return nil, err
 	}
-	out, mask := booleans(&c.out, r.n), c.right.mask()
+	return c.apply(left, right, r.n)
+}
+
+func (c *comparison) apply(left, right *types.Vector, n int) (*types.Vector, error) {
+	if len(left.Strings)+len(left.Values) > 0 {
+		// These can be of any length.
+		if err := c.x.pace(n); err != nil {
+			return nil, err
+		}
+	}
+	out, mask := booleans(&c.out, n), c.right.mask()
 	c.compareAll(out, left, right, mask)
 	if len(left.Nulls)|len(right.Nulls) == 0 {
 		return &c.out, nil
@@ -156,6 +167,9 @@ func (m *membership) eval(r rows) (_ *types.Vector, err error) {
 	if m.keys[0], err = m.arg.eval(r); err != nil {
 		return nil, err
 	}
+	if err := m.x.pace(r.n); err != nil {
+		return nil, err
+	}
 	out := booleans(&m.out, r.n)
 	for i, number := range m.set.Find(m.keys[:], r.n) {
 		out[i] = truth(number != column.Absent)
@@ -169,9 +183,7 @@ func (m *membership) eval(r rows) (_ *types.Vector, err error) {
 func (b builder) in(e *plan.In, from source) operand {
 	list := b.operands(e.List, from)
 	if variationOf(list.list...) == perRow {
-		return b.logic(plan.Map(e.List, func(item plan.Expr) plan.Expr {
-			return &plan.Compare{Op: plan.Equal, Left: e.Arg, Right: item}
-		}), from, true)
+		return b.anyEqual(b.expr(e.Arg, from), list.list)
 	}
 	m, result := b.membership(e.Arg, from, variationOf(list.list...))
 	var members []types.Value
@@ -182,6 +194,44 @@ func (b builder) in(e *plan.In, from source) operand {
 		return m.addValues(members)
 	}
 	return result
+}
+
+// anyEqual is IN with a list that varies by row. It evaluates its subject once, and each item for the rows that
+// are still open.
+type anyEqual struct {
+	subject operand
+	// value is the subject's result, and open some of its rows.
+	value *types.Vector
+	open  types.Vector
+	tests logic
+}
+
+func (b builder) anyEqual(subject operand, items []operand) operand {
+	a := &anyEqual{subject: subject, tests: logic{decisive: truth(true)}}
+	for _, item := range items {
+		b.x.addPart()
+		left := operand{(*openRows)(a), perRow}
+		a.tests.args = append(a.tests.args, operand{b.x.counting(&comparison{x: b.x, left: left, right: item, accepts: builtin.Equal}), perRow})
+	}
+	return operand{a, perRow}
+}
+
+func (a *anyEqual) eval(r rows) (_ *types.Vector, err error) {
+	if a.value, err = a.subject.eval(r); err != nil {
+		return nil, err
+	}
+	return a.tests.eval(r)
+}
+
+// openRows evaluates to the subject in the rows that no item has equalled yet.
+type openRows anyEqual
+
+func (o *openRows) eval(r rows) (*types.Vector, error) {
+	if r.n == o.tests.open.whole.n {
+		return o.value, nil
+	}
+	o.open.Gather(o.value, o.tests.open.positions)
+	return &o.open, nil
 }
 
 // quantified is ANY or ALL over an array, a row at a time.
@@ -235,6 +285,9 @@ func (q *quantified) eval(r rows) (*types.Vector, error) {
 		}
 		if i&mask == i {
 			elems = arrays.Values[i].Elements()
+		}
+		if err := cmp.Or(q.x.pace(len(elems)), q.x.paceBytes(len(arrays.Values[i&mask].Text()))); err != nil {
+			return nil, err
 		}
 		result, err := q.test(args.Get(i), elems)
 		if err != nil {

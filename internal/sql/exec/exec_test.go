@@ -38,14 +38,14 @@ func prepare(t *testing.T, c *sqltest.Cluster, text string) (*exec.Query, *exec.
 	statement.Scan(text, 0)
 	tree, err := statement.Parse()
 	check(err)
-	bound, err := bind.Bind(c.Catalog(), &statement, tree, nil)
+	bound, err := bind.Bind(nil, c.Catalog(), &statement, tree, nil)
 	check(err)
 	env := &exec.Env{Functions: &builtin.Env{Now: c.Now()}, Reader: c}
 	env.Snapshot, err = c.Snapshot(t.Context())
 	check(err)
 	env.Params, err = bound.Literals.Append(nil, nil, env.Functions, &statement)
 	check(err)
-	query, err := exec.Compile(bound.Query)
+	query, err := exec.Compile(nil, bound.Query)
 	check(err)
 	return query, env
 }

@@ -17,8 +17,8 @@ import (
 	"shoal/internal/values/wire"
 )
 
-// maxFragments bounds the fragments that an Executor remembers.
-const maxFragments = 4096
+// These bound the fragments that an Executor remembers, and their encoded size. Decoded, they take some tens of times more.
+const maxFragments, maxFragmentBytes = 4096, 4 << 20
 
 // Executor runs fragments at a replica. It implements scan.Executor.
 type Executor struct {
@@ -28,6 +28,7 @@ type Executor struct {
 	mu sync.RWMutex
 	// fragments is keyed by the encoded form.
 	fragments map[string]*fragment
+	bytes     int
 }
 
 // fragment has a pool of idle fragmentTrees.
@@ -68,7 +69,9 @@ func (e *Executor) Execute(ctx context.Context, encoded, args []byte, views []sc
 func (e *Executor) execute(ctx context.Context, f *fragment, args []byte, views []scan.View, table, out []byte) (result []byte, resume keys.Key, err error) {
 	tree, ok := f.idle.Get().(*fragmentTree)
 	if !ok {
-		tree = newFragmentTree(f.plan)
+		if tree, err = newFragmentTree(ctx, e.Memory.Reserve(memory.Queries, cpu.From(ctx).User()), f.plan); err != nil {
+			return nil, keys.Max, err
+		}
 	}
 	state := &tree.state
 	state.views, state.out, state.start, state.resume = views, out, len(out), keys.Max
@@ -110,23 +113,25 @@ func (e *Executor) lookup(encoded []byte) (*fragment, error) {
 	f = &fragment{plan: decoded, merger: sync.OnceValue(func() *fragment { return newMerger(decoded) })}
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	if len(encoded) > maxFragmentBytes/4 || e.fragments[string(encoded)] != nil {
+		return f, nil
+	}
 	for evicted := range e.fragments {
-		if len(e.fragments) < maxFragments {
+		if len(e.fragments) < maxFragments && e.bytes+len(encoded) <= maxFragmentBytes {
 			break
 		}
 		delete(e.fragments, evicted)
+		e.bytes -= len(evicted)
 	}
 	e.fragments[string(encoded)] = f
+	e.bytes += len(encoded)
 	return f, nil
 }
 
-func newFragmentTree(f plan.Fragment) *fragmentTree {
+func newFragmentTree(ctx context.Context, held memory.Reservation, f plan.Fragment) (*fragmentTree, error) {
 	t := &fragmentTree{scanned: tablesOf(f)}
-	t.replica = &t.state
-	b := builder{x: &t.execution}
+	t.replica, t.functions.Meter = &t.state, &t.execution
 	t.state.prepare(f)
-	t.root = b.operator(f.Root)
-	t.state.encoder = b.encoder(f.Root, t.root, &t.state.out)
 	t.visitSingle = func(batch scan.Batch) error {
 		t.state.enter(batch)
 		if len(t.state.names) == 0 {
@@ -140,7 +145,10 @@ func newFragmentTree(f plan.Fragment) *fragmentTree {
 		}
 		return err
 	}
-	return t
+	return t, t.build(ctx, held, func(b builder) {
+		t.root = b.operator(f.Root)
+		t.state.encoder = b.encoder(f.Root, t.root, &t.state.out)
+	})
 }
 
 // readArgs reads what gather.encodeArgs wrote.
@@ -171,6 +179,9 @@ func (t *fragmentTree) readArgs(ctx context.Context, args []byte) error {
 
 func (t *fragmentTree) run(single bool) error {
 	defer t.release()
+	if err := t.chargeParts(); err != nil {
+		return err
+	}
 	t.state.beginStep()
 	if single {
 		t.visited = false

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"shoal/internal/sql/plan"
+	"shoal/internal/system/memory"
 	"shoal/internal/values/types"
 )
 
@@ -13,22 +14,36 @@ import (
 // and reports what each step at the receiving node did.
 func (q *Query) Explain(ctx context.Context, env *Env, analyze bool) (_ []string, err error) {
 	defer recoverBug(&err)
-	root := q.program(env).plan
+	p, err := q.program(ctx, env)
+	if err != nil {
+		return nil, err
+	}
+	root := p.plan
+	held := env.Memory.Reserve(memory.Statements)
+	defer held.Release()
+	effort := plan.NewEffort(ctx, &held)
 	if !analyze {
-		return plan.Describe(root, func(plan.Node) string { return "" }), nil
+		return plan.Describe(effort, root, func(plan.Node) string { return "" })
 	}
 	profile := map[plan.Node]*measured{}
-	tree, start := newQueryTree(root, profile), time.Now()
+	tree, err := newQueryTree(ctx, env, root, profile)
+	if err != nil {
+		return nil, err
+	}
+	start := time.Now()
 	if err := tree.run(ctx, env, func([][]types.Value) error { return nil }); err != nil {
 		return nil, err
 	}
 	elapsed := time.Since(start)
-	lines := plan.Describe(root, func(n plan.Node) string {
+	lines, err := plan.Describe(effort, root, func(n plan.Node) string {
 		if m := profile[n]; m != nil {
 			return fmt.Sprintf("  (rows=%d loops=%d)", m.rows, m.loops)
 		}
 		return ""
 	})
+	if err != nil {
+		return nil, err
+	}
 	var ranges, nodes, rounds int
 	for _, g := range tree.gathers {
 		ranges, nodes, rounds = ranges+g.asked.Ranges, max(nodes, g.asked.Nodes), rounds+g.rounds

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"cmp"
 	"fmt"
 
 	"shoal/internal/sql/builtin"
@@ -112,6 +113,7 @@ func (b builder) expr(e plan.Expr, from source) operand {
 	if relabel, ok := e.(*plan.Relabel); ok {
 		return b.expr(relabel.Arg, from)
 	}
+	b.x.addPart()
 	o := b.bareExpr(e, from)
 	if o.variation != perRow {
 		param, isParam := e.(plan.Param)
@@ -120,6 +122,7 @@ func (b builder) expr(e plan.Expr, from source) operand {
 			isParam: isParam, param: int32(param.Index), kind: e.ResultType().Kind(),
 		}
 	}
+	o.evaluator = b.x.counting(o.evaluator)
 	return o
 }
 
@@ -238,6 +241,7 @@ type call struct {
 	function *builtin.Function
 	args     operands
 	out      types.Vector
+	held     account
 }
 
 func (b builder) call(e *plan.Call, from source) operand {
@@ -254,6 +258,7 @@ func (c *call) eval(r rows) (_ *types.Vector, err error) {
 			return nil, err
 		}
 	}
+	c.x.applying = &c.held
 	return &c.out, c.function.Apply(c.x.functions, c.args.vectors, r.n, &c.out)
 }
 
@@ -273,13 +278,23 @@ func (a *arrayMaker) eval(r rows) (*types.Vector, error) {
 	a.out.Resize(types.KindArray, r.n)
 	for i, bytes := 0, 0; i < r.n; i++ {
 		a.row = rowOf(a.row[:0], elems, i)
-		a.out.Values[i] = types.NewArray(a.row)
-		bytes += a.out.Values[i].Footprint()
-		if err := a.x.charge(&a.held, bytes); err != nil {
+		size := valuesFootprint(a.row)
+		bytes += size
+		// The array is copied as it is made.
+		if err := cmp.Or(a.x.charge(&a.held, bytes+size), a.x.paceBytes(size)); err != nil {
 			return nil, err
 		}
+		a.out.Values[i] = types.NewArray(a.row)
 	}
 	return &a.out, nil
+}
+
+// valuesFootprint returns about the size of an array of the values.
+func valuesFootprint(values []types.Value) (bytes int) {
+	for _, value := range values {
+		bytes += 10 + len(value.Text())
+	}
+	return bytes
 }
 
 // rowOf appends row i of the vectors.

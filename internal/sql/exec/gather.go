@@ -43,13 +43,23 @@ func (e *encoder) push(r rows) error {
 	if err != nil {
 		return err
 	}
-	if r.n > 1 && footprint(columns) > 2*pageBytes {
+	bytes := 0
+	for _, v := range columns {
+		v.Unmeasure()
+		bytes += column.Footprint(v)
+	}
+	if r.n > 1 && bytes > 2*pageBytes {
 		// Rows can share long strings, which take memory only once they are written out.
 		var scratch []int32
 		if err := e.push(r.slice(0, r.n/2, &scratch)); err != nil {
 			return err
 		}
 		return e.push(r.slice(r.n/2, r.n, &scratch))
+	}
+	if size := len(*e.out) + bytes; size >= 2*pageBytes {
+		if err := e.x.charge(&e.held, size); err != nil {
+			return err
+		}
 	}
 	out := wire.AppendUint(*e.out, r.n)
 	for _, v := range columns {
@@ -109,6 +119,7 @@ func (s *shipped) run(next sink) error {
 
 // gather is the receiving node's end of a fragment.
 type gather struct {
+	argsHeld, spansHeld account
 	decoder
 	node     *plan.Gather
 	fragment []byte
@@ -237,6 +248,9 @@ func (g *gather) aim(read *backend.Read) error {
 	if err != nil {
 		return err
 	}
+	if err := g.x.charge(&g.spansHeld, spanBytes(boxes)); err != nil {
+		return err
+	}
 	var fixed int
 	read.Spans, fixed = spansOf(boxes)
 	if len(read.Spans) == 0 && g.node.Fragment.Single {
@@ -260,6 +274,9 @@ func (g *gather) encodeArgs() ([]byte, error) {
 	g.encoded = wire.AppendUint(appendCutoffs(g.encoded, g.scanned, g.x.env.Snapshot), len(g.args.list))
 	for _, arg := range g.args.list {
 		value, err := arg.value()
+		if len(g.encoded)+len(value.Text()) > maxPageBytes {
+			return nil, errLargeArgs()
+		}
 		g.encoded = wire.AppendBool(types.AppendArgument(g.encoded, value), err != nil)
 		if err == nil {
 			continue
@@ -278,7 +295,14 @@ func (g *gather) encodeArgs() ([]byte, error) {
 		g.encoded = wire.AppendBytes(g.encoded, g.table)
 	}
 	if len(g.encoded) > maxPageBytes {
-		return nil, sqlstate.Errorf(sqlstate.PastLimit, "query would send more than %d MiB of values and small tables to each replica", maxPageBytes>>20)
+		return nil, errLargeArgs()
+	}
+	if err := g.x.charge(&g.argsHeld, 2*len(g.encoded)); err != nil {
+		return nil, err
 	}
 	return slices.Clone(g.encoded), nil
+}
+
+func errLargeArgs() error {
+	return sqlstate.Errorf(sqlstate.PastLimit, "query would send more than %d MiB of values and small tables to each replica", maxPageBytes>>20)
 }

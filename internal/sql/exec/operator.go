@@ -94,6 +94,7 @@ type execution struct {
 	// epoch counts runs. What is constant for a run is kept until it changes.
 	epoch uint64
 	meter
+	costs
 
 	// env and gathers are set at the receiving node, and replica in a fragment.
 	env     *Env
@@ -122,6 +123,12 @@ func (x *execution) pace(rows int) error {
 	return x.yield()
 }
 
+// paceBytes is pace for work on values of any size.
+func (x *execution) paceBytes(bytes int) error {
+	const rowBytes = 256
+	return x.pace(bytes / rowBytes)
+}
+
 // recoverBug turns a panic into the statement's error, so that one query's bug does
 // not take down a node. The tree that panicked must not be used again.
 func recoverBug(err *error) {
@@ -146,6 +153,7 @@ type builder struct {
 }
 
 func (b builder) operator(n plan.Node) operator {
+	b.x.addPart()
 	split := b.splits
 	b.splits = b.singly && hasSessionCall(n)
 	op := b.bareOperator(n)

@@ -11,10 +11,12 @@
 package exec
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/builtin"
@@ -28,6 +30,9 @@ import (
 
 // maxNesting bounds the work of optimizing, which tries each subquery in several places.
 const maxNesting = 10
+
+// maxOverlays bounds the further plans that a query keeps.
+const maxOverlays = 16
 
 // Env is everything besides its plan that a run depends on. It is not kept afterwards.
 type Env struct {
@@ -60,8 +65,9 @@ type Query struct {
 	// tables lists the stored tables that it reads.
 	tables []catalog.TableID
 	clean  *program
-	// overlaid holds a *program for each set of changed tables that has been met.
+	// overlaid holds a *program for each set of changed tables that has been met, of the first maxOverlays.
 	overlaid sync.Map
+	overlays atomic.Int64
 }
 
 // program is an optimized plan with a pool of idle queryTrees.
@@ -71,13 +77,17 @@ type program struct {
 }
 
 // Compile optimizes a logical plan.
-func Compile(root plan.Node) (_ *Query, err error) {
+func Compile(effort *plan.Effort, root plan.Node) (_ *Query, err error) {
 	defer recoverBug(&err)
 	if nesting(root) > maxNesting {
 		return nil, sqlstate.Errorf(sqlstate.PastLimit, "subqueries are nested more than %d deep", maxNesting)
 	}
 	root = withLiveSettings(root)
-	q := &Query{logical: root, clean: &program{plan: optimize.Plan(root, nil)}}
+	optimized, err := optimize.Plan(effort, root, nil)
+	if err != nil {
+		return nil, err
+	}
+	q := &Query{logical: root, clean: &program{plan: optimized}}
 	plan.Visitor{Node: func(n plan.Node) {
 		if scan, ok := n.(*plan.Scan); ok && !slices.Contains(q.tables, scan.Table.ID) {
 			q.tables = append(q.tables, scan.Table.ID)
@@ -110,7 +120,7 @@ func nesting(root plan.Node) (deepest int) {
 	return deepest
 }
 
-func (q *Query) program(env *Env) *program {
+func (q *Query) program(ctx context.Context, env *Env) (*program, error) {
 	var changed []catalog.TableID
 	for _, table := range q.tables {
 		if changes := env.Changes[table]; len(changes.Added)+len(changes.Removed) > 0 {
@@ -118,24 +128,38 @@ func (q *Query) program(env *Env) *program {
 		}
 	}
 	if changed == nil {
-		return q.clean
+		return q.clean, nil
 	}
 	key := fmt.Sprint(changed)
 	found, ok := q.overlaid.Load(key)
 	if !ok {
-		found, _ = q.overlaid.LoadOrStore(key, &program{plan: optimize.Plan(q.logical, changed)})
+		held := env.Memory.Reserve(memory.Statements)
+		defer held.Release()
+		optimized, err := optimize.Plan(plan.NewEffort(ctx, &held), q.logical, changed)
+		if err != nil {
+			return nil, err
+		}
+		found = &program{plan: optimized}
+		if q.overlays.Add(1) <= maxOverlays {
+			found, _ = q.overlaid.LoadOrStore(key, found)
+		}
 	}
-	return found.(*program)
+	return found.(*program), nil
 }
 
 // Run hands the query's rows to emit in batches, which are valid only during the call.
 // It stops at the first error, emit's included, and returns it.
 func (q *Query) Run(ctx context.Context, env *Env, emit func([][]types.Value) error) (err error) {
 	defer recoverBug(&err)
-	p := q.program(env)
+	p, err := q.program(ctx, env)
+	if err != nil {
+		return err
+	}
 	tree, ok := p.idle.Get().(*queryTree)
 	if !ok {
-		tree = newQueryTree(p.plan, nil)
+		if tree, err = newQueryTree(ctx, env, p.plan, nil); err != nil {
+			return err
+		}
 	}
 	err = tree.run(ctx, env, emit)
 	if tree.reusable() {
@@ -155,11 +179,13 @@ type queryTree struct {
 	emitted account
 }
 
-func newQueryTree(root plan.Node, profile map[plan.Node]*measured) *queryTree {
+func newQueryTree(ctx context.Context, env *Env, root plan.Node, profile map[plan.Node]*measured) (*queryTree, error) {
 	t := &queryTree{}
-	t.root = builder{x: &t.execution, profile: profile, singly: callsInterfere(root)}.operator(root)
-	t.columns = columnsOf(t.root, root.Output())
-	return t
+	return t, t.build(ctx, env.Memory.Reserve(memory.Queries), func(b builder) {
+		b.profile, b.singly = profile, callsInterfere(root)
+		t.root = b.operator(root)
+		t.columns = columnsOf(t.root, root.Output())
+	})
 }
 
 func (t *queryTree) run(ctx context.Context, env *Env, emit func([][]types.Value) error) error {
@@ -170,24 +196,39 @@ func (t *queryTree) run(ctx context.Context, env *Env, emit func([][]types.Value
 		defer t.task.Pause()
 	}
 	t.env, t.emit = env, emit
-	err := t.yield()
+	outer := env.Functions.Meter
+	env.Functions.Meter = &t.execution
+	err := cmp.Or(t.yield(), t.chargeParts())
 	if err == nil {
 		err = t.root.run(t)
 	}
+	env.Functions.Meter = outer
 	t.ctx, t.task, t.functions, t.params, t.env, t.emit = nil, nil, nil, nil, nil, nil
 	return err
+}
+
+// writtenCopies is how many times its length it takes to write a row out, with its escapes. Rows are written one at a time.
+const writtenCopies = 3
+
+func writtenBytes(row []types.Value) (bytes int) {
+	for _, value := range row {
+		bytes += value.WrittenBytes()
+	}
+	return bytes
 }
 
 func (t *queryTree) push(r rows) error {
 	for start := 0; start < r.n; start += batchRows {
 		n := min(r.n-start, batchRows)
 		t.cells, t.rows = slices.Grow(t.cells[:0], n*len(t.columns)), t.rows[:0]
+		widest := 0
 		for i := range n {
 			from := len(t.cells)
 			t.cells = rowOf(t.cells, t.columns, int(r.at(start+i)))
 			t.rows = append(t.rows, slices.Clip(t.cells[from:]))
+			widest = max(widest, writtenBytes(t.cells[from:]))
 		}
-		if err := t.charge(&t.emitted, len(t.cells)*types.Null().Footprint()); err != nil {
+		if err := t.charge(&t.emitted, len(t.cells)*types.Null().Footprint()+writtenCopies*widest); err != nil {
 			return err
 		}
 		if err := t.emit(t.rows); err != nil {

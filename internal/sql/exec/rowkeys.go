@@ -71,6 +71,9 @@ func (k *rowKeys) evaluate() []scan.KeyRange {
 		// The filter above reports it, if any row gets that far.
 		return allKeys
 	}
+	if spanBytes(boxes) > pageMemoryBytes {
+		return allKeys
+	}
 	ranges := make([]scan.KeyRange, len(boxes))
 	for i := range boxes {
 		ranges[i] = boxes[i].keyRange()

@@ -147,6 +147,7 @@ type functionScan struct {
 	function *builtin.Function
 	args     operands
 	values   []types.Value
+	held     account
 }
 
 func (b builder) functionScan(n *plan.FunctionScan) operator {
@@ -159,8 +160,16 @@ func (f *functionScan) run(next sink) (err error) {
 	}
 	f.start(next)
 	var ordinal int64
+	bytes := 0
 	emit := func(value types.Value) error {
 		ordinal++
+		if f.n == 0 {
+			bytes = 0
+		}
+		bytes += len(value.Text())
+		if err := f.x.charge(&f.held, bytes); err != nil {
+			return err
+		}
 		return f.write([]types.Value{value, types.NewInt(ordinal)})
 	}
 	if err := f.function.Expand(f.x.functions, f.values, emit); err != nil {

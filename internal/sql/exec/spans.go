@@ -111,18 +111,21 @@ type boxFinder struct {
 	names    []types.Value
 	boxes    []box
 	spare    []box
+	x        *execution
+	// held is for the boxes, and namesHeld for the copies of names that end them.
+	held, namesHeld account
 }
 
 func (b builder) boxFinder(e plan.Expr, space keySpace) *boxFinder {
 	var key plan.Expr
 	var values []plan.Expr
 	inner := func(e plan.Expr) *boxFinder { return b.boxFinder(e, space) }
-	f := &boxFinder{space: space, rangeOf: func(v types.Value) nameRange { return space.compared(plan.Equal, v) }}
+	f := &boxFinder{x: b.x, space: space, rangeOf: func(v types.Value) nameRange { return space.compared(plan.Equal, v) }}
 	switch e := e.(type) {
 	case nil, *plan.And:
-		return &boxFinder{children: plan.Map(plan.Conjuncts(e), inner), conjunction: true}
+		return &boxFinder{x: b.x, children: plan.Map(plan.Conjuncts(e), inner), conjunction: true}
 	case *plan.Or:
-		return &boxFinder{children: plan.Map(e.Args, inner)}
+		return &boxFinder{x: b.x, children: plan.Map(e.Args, inner)}
 	case *plan.Compare:
 		key, values = e.Left, []plan.Expr{e.Right}
 		f.rangeOf = func(v types.Value) nameRange { return space.compared(e.Op, v) }
@@ -173,6 +176,9 @@ func (f *boxFinder) find() (_ []box, err error) {
 		} else if min(len(boxes), len(f.boxes)) <= 1 || len(boxes)*len(f.boxes) <= maxBoxes {
 			f.narrow(boxes)
 		}
+		if err := f.charge(); err != nil {
+			return nil, err
+		}
 	}
 	if f.names, err = f.values.values(f.names[:0]); err != nil {
 		return nil, err
@@ -183,6 +189,9 @@ func (f *boxFinder) find() (_ []box, err error) {
 		}
 		f.names = f.names[0].Elements()
 	}
+	if err := f.x.charge(&f.namesHeld, 2*valuesFootprint(f.names)); err != nil {
+		return nil, err
+	}
 	for _, name := range f.names {
 		if f.rangeOf == nil && name.Bool() {
 			f.boxes = append(f.boxes, box{})
@@ -191,7 +200,25 @@ func (f *boxFinder) find() (_ []box, err error) {
 			f.boxes[len(f.boxes)-1][f.part] = f.rangeOf(name)
 		}
 	}
-	return f.boxes, nil
+	return f.boxes, f.charge()
+}
+
+func (f *boxFinder) charge() error {
+	const boxBytes = 40 * plan.KeyParts
+	if len(f.boxes) <= maxPoints {
+		return nil
+	}
+	return cmp.Or(f.x.charge(&f.held, boxBytes*(len(f.boxes)+len(f.spare))), f.x.pace(len(f.boxes)))
+}
+
+// spanBytes returns what the spans of some boxes take. Boxes share their names, and spans do not.
+func spanBytes(boxes []box) (bytes int) {
+	for i := range boxes {
+		for _, part := range boxes[i] {
+			bytes += 2 * max(len(part.low), len(part.high))
+		}
+	}
+	return bytes
 }
 
 // addBounds adds one box from the lowest of some names to the highest.

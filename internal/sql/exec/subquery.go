@@ -49,11 +49,13 @@ func (o *binding) shows(row int32) bool {
 
 // subquery runs a query once for each row.
 type subquery struct {
-	x        *execution
-	kind     plan.SubqueryKind
-	volatile bool
-	outer    *binding
-	input    operator
+	// elemBytes is what elems hold, and what the array that is made of them will.
+	elemBytes int
+	x         *execution
+	kind      plan.SubqueryKind
+	volatile  bool
+	outer     *binding
+	input     operator
 	// item is the test of an AnySubquery, or the column of a scalar or array one.
 	item operand
 	// result, found and elems are the state of the current run.
@@ -165,12 +167,12 @@ func (s *subquery) eval(r rows) (*types.Vector, error) {
 
 // compute sets s.result for the current outer row.
 func (s *subquery) compute() error {
-	s.result, s.found, s.elems = types.Null(), false, s.elems[:0]
+	s.result, s.found, s.elems, s.elemBytes = types.Null(), false, s.elems[:0], 0
 	if s.kind == plan.ExistsSubquery || s.kind == plan.AnySubquery {
 		s.result = types.NewBool(false)
 	}
 	err := s.done.catch(s.input.run(s))
-	if s.kind == plan.ArraySubquery {
+	if s.kind == plan.ArraySubquery && err == nil {
 		s.result = types.NewArray(s.elems)
 	}
 	return err
@@ -223,7 +225,7 @@ func (s *subquery) push(r rows) error {
 	for i := range r.n {
 		switch item := items.Get(i); {
 		case s.kind == plan.ArraySubquery:
-			s.elems = append(s.elems, item)
+			s.elems, s.elemBytes = append(s.elems, item), s.elemBytes+item.Footprint()+len(item.Text())
 		case s.kind == plan.ScalarSubquery || item.IsNull():
 			s.result, s.found = item, true
 		case item.Bool():
@@ -231,5 +233,5 @@ func (s *subquery) push(r rows) error {
 			return &s.done
 		}
 	}
-	return s.x.charge(&s.held, len(s.elems)*types.Null().Footprint())
+	return s.x.charge(&s.held, s.elemBytes)
 }

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -14,7 +15,9 @@ import (
 
 // window sorts its input by partition and order, and then computes each call for all rows.
 type window struct {
-	x *execution
+	// bytes is what the run holds so far.
+	bytes int
+	x     *execution
 	pager
 	sorter *sorter
 	// ordered and keys hold the columns and the sort keys in sorted order. The first
@@ -82,13 +85,15 @@ func (w *window) run(next sink) error {
 		return err
 	}
 	w.sequence, w.zeros = column.Sequence(w.sequence, n), column.Extended(w.zeros, n, 0)
+	w.bytes = footprint(w.ordered.vectors) + footprint(w.keys)
 	for _, call := range w.calls {
 		if err := call.prepare(n); err != nil {
 			return err
 		}
-	}
-	if err := w.x.charge(&w.held, footprint(w.ordered.vectors)+footprint(w.keys)+footprint(w.results.vectors)); err != nil {
-		return err
+		w.bytes += column.Footprint(call.out)
+		if err := cmp.Or(w.x.charge(&w.held, w.bytes), w.x.pace(n)); err != nil {
+			return err
+		}
 	}
 	w.newPartition = w.markChanges(w.newPartition, w.keys[:w.partitionKeys])
 	w.newPeers = w.markChanges(w.newPeers, w.keys[w.partitionKeys:])
@@ -119,6 +124,8 @@ func (w *window) arrange() error {
 
 func (c *windowCall) prepare(n int) (err error) {
 	c.out.Resize(c.out.Kind, n)
+	clear(c.out.Strings)
+	clear(c.out.Values)
 	if _, err = c.args.eval(rows{n: n}); err != nil {
 		return err
 	}
@@ -296,7 +303,8 @@ func (w *window) bound(c *windowCall, kind plan.BoundKind, side, row, group int)
 
 // computeAggregate adds to its state while the frame only grows, and otherwise starts over.
 func (w *window) computeAggregate(c *windowCall) error {
-	heldFrom, heldTo := -1, -1
+	// A growing string_agg shares the memory of its earlier results, of which shared bytes are counted.
+	heldFrom, heldTo, shared := -1, -1, 0
 	for row, group := w.start, 0; row < w.end; row++ {
 		if row == w.peers[group+1] {
 			group++
@@ -305,12 +313,20 @@ func (w *window) computeAggregate(c *windowCall) error {
 			if from != heldFrom || to < heldTo {
 				c.aggregate.reset()
 				c.aggregate.state.Resize(1)
-				heldFrom, heldTo = from, from
+				heldFrom, heldTo, shared = from, from, 0
 			}
 			if err := w.extend(c, heldTo, to); err != nil {
 				return err
 			}
 			heldTo = to
+			made := len(c.one.Get(0).Text())
+			w.bytes += made - shared
+			if c.Aggregate == plan.StringAgg {
+				shared = made
+			}
+			if err := w.x.charge(&w.held, w.bytes); err != nil {
+				return err
+			}
 		}
 		c.out.Set(row, c.one.Get(0))
 	}

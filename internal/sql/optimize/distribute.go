@@ -9,6 +9,9 @@ import (
 // maxShippedRows is the largest LIMIT under which a relation is sent to the replicas.
 const maxShippedRows = 10_000
 
+// placeSteps is what placing a node counts for. It looks at much of what is below.
+const placeSteps = 64
+
 // distribute decides where each node runs. If every scan reads the same one device, that
 // is all at its replica. Otherwise regions grow from the scans as far as they can, and end
 // in a partial aggregate or top-N where one applies.
@@ -136,6 +139,7 @@ func withInputs(n plan.Node, inputs ...plan.Node) plan.Node {
 }
 
 func (p placer) place(n plan.Node) placed {
+	p.o.effort.Step(placeSteps)
 	if devices := devicesOf(n); devices != nil {
 		// The subqueries of a scan do not use its columns, so they run before it.
 		n = p.above(n).node

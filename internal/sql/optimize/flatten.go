@@ -123,7 +123,9 @@ func (f *flattener) keepIDs(groups []plan.Projection, own []plan.Column) (kept [
 	return kept
 }
 
-func size(e plan.Expr) (n int) {
-	plan.Visitor{Expr: func(plan.Expr) { n++ }}.WalkExpr(e)
+func size(exprs ...plan.Expr) (n int) {
+	for _, e := range exprs {
+		plan.Visitor{Expr: func(plan.Expr) { n++ }}.WalkExpr(e)
+	}
 	return n
 }

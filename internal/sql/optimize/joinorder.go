@@ -14,19 +14,19 @@ type innerJoins struct {
 	classes [][]plan.Column
 }
 
-func (j *innerJoins) collect(n plan.Node) {
+func (j *innerJoins) collect(o *optimizer, n plan.Node) {
 	switch n := n.(type) {
 	case *plan.Join:
 		if n.Kind == plan.InnerJoin && !n.Lateral {
-			j.collect(n.Left)
-			j.collect(n.Right)
-			j.conditions = appendNew(j.conditions, plan.Map(plan.Conjuncts(n.On), inSubqueries(pushOwn))...)
+			j.collect(o, n.Left)
+			j.collect(o, n.Right)
+			j.conditions = appendNew(j.conditions, plan.Map(plan.Conjuncts(n.On), inSubqueries(o.pushOwn))...)
 			return
 		}
 	case *plan.Filter:
 		if _, overJoin := n.Input.(*plan.Join); overJoin && !isVolatile(n.Where) {
-			j.collect(n.Input)
-			j.conditions = appendNew(j.conditions, plan.Map(plan.Conjuncts(n.Where), inSubqueries(pushOwn))...)
+			j.collect(o, n.Input)
+			j.conditions = appendNew(j.conditions, plan.Map(plan.Conjuncts(n.Where), inSubqueries(o.pushOwn))...)
 			return
 		}
 	}
@@ -36,15 +36,15 @@ func (j *innerJoins) collect(n plan.Node) {
 // orderJoins rebuilds a tree of inner joins, whatever order it was written in. The largest
 // relation streams past the others, and each next one is the most closely tied to those
 // before it, so that joins on the device key come together.
-func orderJoins(root *plan.Join, conditions []plan.Expr) plan.Node {
+func (o *optimizer) orderJoins(root *plan.Join, conditions []plan.Expr) plan.Node {
 	j, scope := &innerJoins{}, root.Output()
-	j.collect(root)
+	j.collect(o, root)
 	volatile, conditions := partition(appendNew(j.conditions, conditions...), isVolatile)
 	known := slices.Concat(conditions, slices.Concat(plan.Map(j.relations, facts)...))
 	j.conditions, j.classes = appendNew(conditions, infer(known, scope)...), equalColumns(known, scope)
 	for i, relation := range j.relations {
 		own := j.take(relation.Output(), scope)
-		j.relations[i] = push(relation, own)
+		j.relations[i] = o.push(relation, own)
 	}
 	// What is left of the equalities between columns is made anew from the classes.
 	j.conditions = slices.DeleteFunc(j.conditions, func(e plan.Expr) bool {
@@ -55,17 +55,17 @@ func orderJoins(root *plan.Join, conditions []plan.Expr) plan.Node {
 	for len(j.relations) > 0 {
 		next := j.remove(j.closest(result.Output()))
 		on := append(j.equalities(result.Output(), next.Output()), j.take(slices.Concat(result.Output(), next.Output()), scope)...)
-		result = innerJoin(result, next, on)
+		result = o.innerJoin(result, next, on)
 	}
 	return filtered(result, volatile)
 }
 
-func innerJoin(left, right plan.Node, on []plan.Expr) plan.Node {
+func (o *optimizer) innerJoin(left, right plan.Node, on []plan.Expr) plan.Node {
 	if prefersLookup(right, left, on) {
 		left, right = right, left
 	}
 	if prefersLookup(left, right, on) {
-		return &plan.Join{Left: left, Right: push(right, on), Lateral: true}
+		return &plan.Join{Left: left, Right: o.push(right, on), Lateral: true}
 	}
 	return &plan.Join{Left: left, Right: right, On: plan.Conjoin(on...)}
 }

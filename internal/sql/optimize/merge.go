@@ -10,12 +10,12 @@ import (
 
 // mergeDevices lets the summary scan under a replica's aggregate add up the devices that nothing
 // above it tells apart. A chart of a line then has a row for each bucket, not for each device too.
-func mergeDevices(n plan.Node) plan.Node {
+func (o *optimizer) mergeDevices(n plan.Node) plan.Node {
 	gather, ok := n.(*plan.Gather)
 	if !ok {
 		return n
 	}
-	gather.Fragment.Root = everywhere(gather.Fragment.Root, func(n plan.Node) plan.Node {
+	gather.Fragment.Root = o.everywhere(gather.Fragment.Root, func(n plan.Node) plan.Node {
 		aggregate, ok := n.(*plan.Aggregate)
 		if !ok {
 			return n

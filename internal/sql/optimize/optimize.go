@@ -20,8 +20,13 @@ import (
 
 // Plan optimizes a logical plan. The result has the same columns by position. Scans of
 // the changed tables also show the transaction's own writes.
-func Plan(root plan.Node, changed []catalog.TableID) plan.Node {
-	o := &optimizer{large: map[int]bool{}}
+func Plan(effort *plan.Effort, root plan.Node, changed []catalog.TableID) (_ plan.Node, err error) {
+	defer plan.Catch(&err)
+	o := &optimizer{effort: effort, large: map[int]bool{}}
+	return o.optimize(root, changed), nil
+}
+
+func (o *optimizer) optimize(root plan.Node, changed []catalog.TableID) plan.Node {
 	plan.Visitor{Node: func(n plan.Node) {
 		for _, c := range plan.Defined(n) {
 			o.lastID = max(o.lastID, c.ID)
@@ -33,7 +38,7 @@ func Plan(root plan.Node, changed []catalog.TableID) plan.Node {
 			o.lastWith = max(o.lastWith, n.ID)
 		}
 	}}.WalkNode(root)
-	root = everywhere(settleWiths(root), func(n plan.Node) plan.Node { return o.overlay(n, changed) })
+	root = o.everywhere(settleWiths(root), func(n plan.Node) plan.Node { return o.overlay(n, changed) })
 	// Like PostgreSQL, run a volatile subquery once for each outer row that it depends on.
 	root = cmp.Or(o.shareSubqueries(root, func(e *plan.Subquery) bool {
 		traits := plan.NodeTraits(e.Input)
@@ -54,18 +59,21 @@ func Plan(root plan.Node, changed []catalog.TableID) plan.Node {
 }
 
 func (o *optimizer) plan(root plan.Node) plan.Node {
-	root = everywhere(root, o.simplifyNode)
-	root = flatten(everywhere(root, o.ignorePadding))
-	root = everywhere(root, func(n plan.Node) plan.Node { return o.joinAggregates(findUnmatched(dropSorts(n))) })
-	root = everywhere(root, o.simplifyAggregate)
-	root = everywhere(flatten(root), decorrelate)
-	root = everywhere(prune(push(root, nil)), narrowWith)
-	root = everywhere(root, o.chooseScan)
-	root = everywhere(root, func(n plan.Node) plan.Node { return o.readLess(o.useKeys(n)) })
-	return everywhere(prune(o.distribute(root)), mergeDevices)
+	root = o.everywhere(root, o.simplifyNode)
+	root = flatten(o.everywhere(root, o.ignorePadding))
+	root = o.everywhere(root, func(n plan.Node) plan.Node { return o.joinAggregates(findUnmatched(dropSorts(n))) })
+	root = o.everywhere(root, o.simplifyAggregate)
+	root = o.everywhere(flatten(root), decorrelate)
+	root = o.everywhere(prune(o.push(root, nil)), o.narrowWith)
+	root = o.everywhere(root, o.chooseScan)
+	root = o.everywhere(root, func(n plan.Node) plan.Node { return o.readLess(o.useKeys(n)) })
+	return o.everywhere(prune(o.distribute(root)), o.mergeDevices)
 }
 
 type optimizer struct {
+	effort *plan.Effort
+	// copied is how much pushing conditions has added to the plan.
+	copied   int
 	lastID   plan.ColumnID
 	lastWith int
 	// large holds the Withs whose rows are too many to send to the replicas.
@@ -78,10 +86,23 @@ func (o *optimizer) newColumn(t types.Type) plan.Column {
 }
 
 // everywhere applies a rule to every node, children and subqueries first.
-func everywhere(root plan.Node, rule func(plan.Node) plan.Node) plan.Node {
+func (o *optimizer) everywhere(root plan.Node, rule func(plan.Node) plan.Node) plan.Node {
 	var r plan.Rewriter
-	r.Node = func(n plan.Node) plan.Node { return rule(r.InNode(n)) }
-	r.Expr = func(e plan.Expr) plan.Expr { return r.InExpr(e) }
+	parts := 0
+	r.Node = func(n plan.Node) plan.Node {
+		before := parts
+		n = r.InNode(n)
+		parts++
+		o.effort.Reach(parts)
+		// A rule may look at all that is below its node.
+		o.effort.Step(parts - before)
+		return rule(n)
+	}
+	r.Expr = func(e plan.Expr) plan.Expr {
+		parts++
+		o.effort.Reach(parts)
+		return r.InExpr(e)
+	}
 	return r.Node(root)
 }
 
@@ -113,9 +134,13 @@ func indexOf[T any](list []T, item T) int {
 	return slices.IndexFunc(list, func(other T) bool { return same(item, other) })
 }
 
+// maxCompared bounds the lists in which a rule compares each item with all the others. It is above the number of columns.
+const maxCompared = 2048
+
+// appendNew appends the items that list lacks. A list that is too long to search gets them all.
 func appendNew[T any](list []T, items ...T) []T {
 	for _, item := range items {
-		if indexOf(list, item) < 0 {
+		if len(list) > maxCompared || indexOf(list, item) < 0 {
 			list = append(list, item)
 		}
 	}

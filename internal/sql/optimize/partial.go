@@ -75,12 +75,13 @@ func (o *optimizer) splitAggregate(n *plan.Aggregate) (lower, upper *plan.Aggreg
 }
 
 // groupDistinct computes f(DISTINCT x) by grouping on x first, which can be done in parts.
-// It returns nil unless all DISTINCT calls have one argument in common.
+// It returns nil unless all DISTINCT calls have one argument in common, whose equal values are spelled alike.
 func (o *optimizer) groupDistinct(n *plan.Aggregate) (lower, upper *plan.Aggregate) {
 	distinct, others := partition(n.Calls, func(c plan.AggregateCall) bool { return c.Distinct })
 	if len(distinct) == 0 || !all(others, canSplit) || !all(distinct, func(c plan.AggregateCall) bool {
 		c.Distinct = false
-		return canSplit(c) && c.Filter == nil && len(c.Args) == 1 && same(c.Args, distinct[0].Args) && !isVolatile(c.Args[0])
+		return canSplit(c) && c.Filter == nil && len(c.Args) == 1 && same(c.Args, distinct[0].Args) && !isVolatile(c.Args[0]) &&
+			!plan.IsPadded(c.Args[0].ResultType())
 	}) {
 		return nil, nil
 	}

@@ -7,35 +7,59 @@ import (
 	"shoal/internal/values/types"
 )
 
+// A condition stays where it is if one step down would make it maxGrowth larger, or if all steps together would add maxCopied
+// to the plan. Otherwise it could double at each level.
+const maxGrowth, maxCopied = 1 << 10, 1 << 18
+
+// affords reports whether a condition may add so much to the plan, and if so counts that.
+func (o *optimizer) affords(growth int) bool {
+	if o.copied+growth > maxCopied {
+		return false
+	}
+	o.copied += growth
+	return true
+}
+
 // push returns the rows of n that meet the conditions, with those and n's own tested as
 // early as they can be. A condition stays after those that were already below it.
-func push(n plan.Node, conditions []plan.Expr) plan.Node {
+func (o *optimizer) push(n plan.Node, conditions []plan.Expr) plan.Node {
+	o.effort.Step(1 + size(conditions...))
 	if slices.ContainsFunc(conditions, isVolatile) {
 		staying, movable := partition(conditions, isVolatile)
-		return filtered(push(n, movable), staying)
+		return filtered(o.push(n, movable), staying)
 	}
-	switch n := (plan.Rewriter{Expr: inSubqueries(pushOwn)}).InNode(n).(type) {
+	switch n := (plan.Rewriter{Expr: inSubqueries(o.pushOwn)}).InNode(n).(type) {
 	case *plan.Filter:
-		return push(n.Input, appendNew(plan.Conjuncts(n.Where), conditions...))
+		return o.push(n.Input, appendNew(plan.Conjuncts(n.Where), conditions...))
 	case *plan.Join:
-		return pushJoin(n, conditions)
+		return o.pushJoin(n, conditions)
 	case *plan.SetOp:
-		n.Left = push(n.Left, renamed(conditions, n.Columns, n.Left.Output()))
-		n.Right = push(n.Right, renamed(conditions, n.Columns, n.Right.Output()))
-		return n
+		below, above := partition(conditions, func(e plan.Expr) bool { return o.affords(size(e)) })
+		n.Left = o.push(n.Left, renamed(below, n.Columns, n.Left.Output()))
+		n.Right = o.push(n.Right, renamed(below, n.Columns, n.Right.Output()))
+		return filtered(n, above)
 	default:
 		through, ok := transparent(n)
 		if !ok {
-			return filtered(plan.Rewriter{Node: pushOwn}.InNode(n), conditions)
+			return filtered(plan.Rewriter{Node: o.pushOwn}.InNode(n), conditions)
 		}
 		allowed, replacements := plan.Map(through, plan.Projection.Column), replacementsOf(through)
-		below, above := partition(conditions, func(e plan.Expr) bool { return usesOnly(e, allowed, n.Output()) })
-		below = plan.Map(below, func(e plan.Expr) plan.Expr { return plan.Substitute(e, replacements) })
-		return filtered(plan.Rewriter{Node: func(input plan.Node) plan.Node { return push(input, below) }}.InNode(n), above)
+		var below, above []plan.Expr
+		for _, e := range conditions {
+			if usesOnly(e, allowed, n.Output()) {
+				lower := plan.Substitute(e, replacements)
+				if growth := size(lower) - size(e); growth <= maxGrowth && o.affords(growth) {
+					below = append(below, lower)
+					continue
+				}
+			}
+			above = append(above, e)
+		}
+		return filtered(plan.Rewriter{Node: func(input plan.Node) plan.Node { return o.push(input, below) }}.InNode(n), above)
 	}
 }
 
-func pushOwn(n plan.Node) plan.Node { return push(n, nil) }
+func (o *optimizer) pushOwn(n plan.Node) plan.Node { return o.push(n, nil) }
 
 func replacementsOf(projections []plan.Projection) map[plan.ColumnID]plan.Expr {
 	replacements := map[plan.ColumnID]plan.Expr{}
@@ -87,13 +111,13 @@ func transparent(n plan.Node) ([]plan.Projection, bool) {
 }
 
 // pushJoin may change join.
-func pushJoin(join *plan.Join, conditions []plan.Expr) plan.Node {
+func (o *optimizer) pushJoin(join *plan.Join, conditions []plan.Expr) plan.Node {
 	strengthen(join, conditions)
 	if join.Kind == plan.InnerJoin && !join.Lateral {
-		return orderJoins(join, conditions)
+		return o.orderJoins(join, conditions)
 	}
 	if join.Kind == plan.FullJoin {
-		return filtered(plan.Rewriter{Node: pushOwn}.InNode(join), conditions)
+		return filtered(plan.Rewriter{Node: o.pushOwn}.InNode(join), conditions)
 	}
 	left, right, on := join.Left.Output(), join.Right.Output(), plan.Conjuncts(join.On)
 	toLeft, above := partition(conditions, func(e plan.Expr) bool { return !uses(e, right...) })
@@ -108,13 +132,13 @@ func pushJoin(join *plan.Join, conditions []plan.Expr) plan.Node {
 	if join.Kind == plan.SemiJoin && !join.Lateral {
 		toLeft = appendNew(toLeft, inferAcross(join.Right, on, left)...)
 	}
-	join.Left = push(join.Left, toLeft)
+	join.Left = o.push(join.Left, toLeft)
 	join.Lateral = join.Lateral || prefersLookup(join.Left, join.Right, on)
 	toRight, on := partition(on, func(e plan.Expr) bool { return isFixed(e, left) || join.Lateral && !isVolatile(e) })
 	if !join.Lateral {
 		toRight = appendNew(toRight, inferAcross(join.Left, on, right)...)
 	}
-	join.Right, join.On = push(join.Right, toRight), plan.Conjoin(on...)
+	join.Right, join.On = o.push(join.Right, toRight), plan.Conjoin(on...)
 	return filtered(join, above)
 }
 
@@ -204,13 +228,16 @@ func equalColumns(conditions []plan.Expr, scope []plan.Column) (classes [][]plan
 }
 
 // infer returns, for each condition that compares a column with fixed values, the same
-// condition on each column that equals it.
+// condition on each column that equals it. It stops once it has very many.
 func infer(conditions []plan.Expr, scope []plan.Column) (inferred []plan.Expr) {
 	for _, class := range equalColumns(conditions, scope) {
 		for _, c := range class {
 			for _, condition := range conditions {
 				if !comparesOnly(condition, c, scope) {
 					continue
+				}
+				if len(inferred) > maxCompared {
+					return inferred
 				}
 				for _, other := range class {
 					inferred = append(inferred, renamed([]plan.Expr{condition}, []plan.Column{c}, []plan.Column{other})...)

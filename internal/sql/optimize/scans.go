@@ -121,8 +121,10 @@ func narrowDevices(devices *plan.DeviceSet, conditions []plan.Expr, scope []plan
 func narrowReadings(scan *plan.ReadingScan, conditions []plan.Expr) (rest []plan.Expr) {
 	scope := scan.Output()
 	conditions = narrowDevices(&scan.Devices, conditions, scope)
-	for _, condition := range narrowTo(&scan.Sensors, []plan.Column{scan.Sensor}, conditions, scope) {
+	for i, condition := range narrowTo(&scan.Sensors, []plan.Column{scan.Sensor}, conditions, scope) {
 		switch {
+		case i >= maxCompared:
+			rest = append(rest, condition)
 		case addBounds(&scan.Bounds, condition, scan), isNotNullTest(condition, scope):
 		case uses(condition, scan.Time, scan.Value) && fitsScan(condition, scope):
 			scan.Where, scan.Times = plan.Conjoin(scan.Where, condition), plan.Conjoin(scan.Times, hull(condition, scan))

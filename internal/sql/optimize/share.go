@@ -218,7 +218,7 @@ func (s *sharer) share(subquery *plan.Subquery, fixed bool) *plan.With {
 }
 
 // narrowWith leaves out of a With the rows that none of its scans lets pass. It comes after push.
-func narrowWith(n plan.Node) plan.Node {
+func (o *optimizer) narrowWith(n plan.Node) plan.Node {
 	with, ok := n.(*plan.With)
 	if !ok || plan.NodeTraits(with.Definition).Volatile {
 		return n
@@ -252,7 +252,7 @@ func narrowWith(n plan.Node) plan.Node {
 		}
 	}
 	if conditions != nil {
-		with.Definition = push(with.Definition, conditions)
+		with.Definition = o.push(with.Definition, conditions)
 	}
 	return with
 }

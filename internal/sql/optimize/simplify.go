@@ -10,7 +10,7 @@ import (
 
 // simplifyNode puts a node and its expressions in the forms that later rules look for.
 func (o *optimizer) simplifyNode(n plan.Node) plan.Node {
-	switch n := (plan.Rewriter{Expr: simplify}).InNode(n).(type) {
+	switch n := (plan.Rewriter{Expr: o.simplify}).InNode(n).(type) {
 	case *plan.SetOp:
 		if n.Kind == plan.Union && !n.All {
 			n.All = true
@@ -40,10 +40,11 @@ func distinct(n plan.Node) plan.Node {
 	return &plan.Project{Input: &plan.Aggregate{Input: n, Groups: appendNew(nil, columns...)}, Columns: columns}
 }
 
-func simplify(e plan.Expr) plan.Expr {
-	switch e := (plan.Rewriter{Expr: simplify}).InExpr(e).(type) {
+func (o *optimizer) simplify(e plan.Expr) plan.Expr {
+	o.effort.Step(1)
+	switch e := (plan.Rewriter{Expr: o.simplify}).InExpr(e).(type) {
 	case *plan.Call:
-		return fold(e)
+		return o.fold(e)
 	case *plan.Compare:
 		e.Left, e.Right = unlabelled(e.Left), unlabelled(e.Right)
 		if constant, ok := e.Right.(plan.Const); ok && e.Op == plan.Equal && constant.Value == types.NewBool(true) {
@@ -90,21 +91,29 @@ func unlabelled(e plan.Expr) plan.Expr {
 	return e
 }
 
+// maxFoldedBytes bounds the arguments and the result of a call that is folded. Larger values are left to the run, which
+// counts their memory and can be interrupted.
+const maxFoldedBytes = 256
+
+// foldSteps is what a folded call counts for.
+const foldSteps = 64
+
 // fold computes an immutable call on constants. One that fails is left to fail if it runs.
-func fold(call *plan.Call) plan.Expr {
+func (o *optimizer) fold(call *plan.Call) plan.Expr {
 	if call.Func.Volatility != builtin.Immutable || call.Func.NeedsSession {
 		return call
 	}
 	args := make([]types.Value, len(call.Args))
 	for i, arg := range call.Args {
 		constant, ok := unlabelled(arg).(plan.Const)
-		if !ok {
+		if !ok || constant.Value.WrittenBytes() > maxFoldedBytes {
 			return call
 		}
 		args[i] = constant.Value
 	}
 	value, err := call.Func.Call(&builtin.Env{}, args)
-	if err != nil {
+	o.effort.Step(foldSteps + value.WrittenBytes())
+	if err != nil || len(value.Text()) > maxFoldedBytes {
 		return call
 	}
 	return plan.Const{Value: value, Type: call.Type}
@@ -128,6 +137,9 @@ func negate(e plan.Expr) plan.Expr {
 // factor turns (a AND b) OR (a AND c) into a AND (b OR c).
 func factor(or *plan.Or) plan.Expr {
 	branches := plan.Map(or.Args, plan.Conjuncts)
+	if slices.ContainsFunc(branches, func(branch []plan.Expr) bool { return len(branch) > maxCompared }) {
+		return or
+	}
 	common, _ := partition(branches[0], func(e plan.Expr) bool {
 		return all(branches, func(branch []plan.Expr) bool { return indexOf(branch, e) >= 0 }) && !isVolatile(e)
 	})

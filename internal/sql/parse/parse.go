@@ -29,7 +29,7 @@ const (
 	// bytes, and so the memory that its tree takes.
 	MaxShapeBytes = 1 << 20
 	// MaxChainTokens bounds the tokens that can lie along one path from the root of
-	// a tree to a leaf. A chain of 50,000 overflows an 8 MB stack.
+	// a tree to a leaf. A chain of 50,000 overflows the stack that onWideStack gives.
 	MaxChainTokens = 8000
 
 	// maxOperatorWork is what a run of MaxChainTokens operator characters costs.
@@ -43,7 +43,9 @@ func (s *Statement) Parse() (*pg.Node, error) {
 	if err := s.checkSize(text); err != nil {
 		return nil, err
 	}
-	result, err := pg.Parse(text)
+	var result *pg.ParseResult
+	var err error
+	onWideStack(func() { result, err = pg.Parse(text) })
 	if err != nil {
 		return nil, s.translate(err, text)
 	}

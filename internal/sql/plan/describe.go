@@ -11,14 +11,18 @@ import (
 
 // Describe returns the lines of EXPLAIN for an optimized plan. What note returns for a
 // node is added to its line.
-func Describe(root Node, note func(Node) string) []string {
-	d := &describer{note: note, names: map[ColumnID]string{}}
+func Describe(effort *Effort, root Node, note func(Node) string) (_ []string, err error) {
+	defer Catch(&err)
+	d := &describer{effort: effort, note: note, names: map[ColumnID]string{}}
 	d.nameKey([KeyParts]Column{KeyColumn(PlantPart), KeyColumn(LinePart), KeyColumn(DevicePart)})
-	return d.node(root)
+	return d.node(root), nil
 }
 
 type describer struct {
-	note func(Node) string
+	effort *Effort
+	// bytes adds up the text of the leaves of expressions.
+	bytes int
+	note  func(Node) string
 	// names holds what is shown for each column. Inputs are described first, to fill it in.
 	names map[ColumnID]string
 	// gather is the one whose fragment is being described, and args its parameters.
@@ -29,7 +33,10 @@ type describer struct {
 	count      int
 }
 
-func indented(first string, lines []string) []string {
+func (d *describer) indented(first string, lines []string) []string {
+	for _, line := range lines {
+		d.effort.Step(1 + len(line)/PartBytes)
+	}
 	result := Map(lines, func(line string) string { return strings.Repeat(" ", len(first)) + line })
 	result[0] = first + lines[0]
 	return result
@@ -44,7 +51,7 @@ func (d *describer) node(n Node) []string {
 	}
 	var below []string
 	for _, input := range Inputs(n) {
-		below = append(below, indented("  -> ", d.node(input))...)
+		below = append(below, d.indented("  -> ", d.node(input))...)
 	}
 	enclosing := d.subqueries
 	d.subqueries = nil
@@ -52,7 +59,7 @@ func (d *describer) node(n Node) []string {
 	if gather, ok := n.(*Gather); ok {
 		outer, outerArgs := d.gather, d.args
 		d.gather, d.args = gather, Map(gather.Args, d.expr)
-		below = append(below, indented("  => ", d.node(gather.Fragment.Root))...)
+		below = append(below, d.indented("  => ", d.node(gather.Fragment.Root))...)
 		d.gather, d.args = outer, outerArgs
 	}
 	lines = append(append(lines, below...), d.subqueries...)
@@ -258,6 +265,19 @@ func isOperator(call *Call) bool {
 }
 
 func (d *describer) expr(e Expr) string {
+	text := d.bareExpr(e)
+	d.effort.Step(1 + len(text)/PartBytes)
+	switch e.(type) {
+	case Column, Const, Param:
+		// The text is copied as lines are put together.
+		const copies = 4
+		d.bytes += len(text)
+		d.effort.Reach(copies * d.bytes / PartBytes)
+	}
+	return text
+}
+
+func (d *describer) bareExpr(e Expr) string {
 	switch e := e.(type) {
 	case nil:
 		return ""
@@ -304,16 +324,22 @@ func (d *describer) expr(e Expr) string {
 		d.count++
 		name := fmt.Sprint("subquery ", d.count)
 		lines := d.node(e.Input)
-		d.subqueries = append(d.subqueries, indented("  "+name+": ", lines)...)
+		d.subqueries = append(d.subqueries, d.indented("  "+name+": ", lines)...)
 		return name + clause("has", d.expr(e.Test))
 	default:
 		return fmt.Sprintf("%T", e)
 	}
 }
 
+// maxShownBytes bounds a constant that is shown.
+const maxShownBytes = 1 << 10
+
 func constant(e Const) string {
 	if e.Value.IsNull() {
 		return "NULL"
+	}
+	if bytes := e.Value.WrittenBytes(); bytes > maxShownBytes {
+		return fmt.Sprintf("<%s of about %d bytes>", e.Type.CatalogName(), bytes)
 	}
 	text := string(types.AppendText(nil, e.Type, e.Value, nil))
 	if e.Type.Category() == types.NumberCategory {

@@ -245,6 +245,7 @@ func readBinaryArray(r *wire.Reader, elemType Type, start int64) (Value, error) 
 		return Value{}, errLongArray()
 	}
 	var elems []Value
+	room := r.Len() + MaxExpansion
 	for i := int64(0); i < count && r.Err() == nil; i++ {
 		var elem Value
 		if length := readSized(r, 4); length != -1 {
@@ -254,6 +255,9 @@ func readBinaryArray(r *wire.Reader, elemType Type, start int64) (Value, error) 
 			}
 		}
 		elems = append(elems, elem)
+		if room -= len(elem.text); room < 0 {
+			return Value{}, ErrExpansion()
+		}
 	}
 	return NewArray(elems), nil
 }

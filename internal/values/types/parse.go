@@ -171,6 +171,7 @@ func parseArray(elemType Type, input string, zone *Zone) (Value, error) {
 		return Value{}, malformed()
 	}
 	var elems []Value
+	room := len(input) + MaxExpansion
 	for s.while(isSpace); s.rest != "}"; s.while(isSpace) {
 		if len(elems) > 0 && !s.skip(',') {
 			return Value{}, malformed()
@@ -194,8 +195,19 @@ func parseArray(elemType Type, input string, zone *Zone) (Value, error) {
 		if len(elems) > maxArrayLength {
 			return Value{}, errLongArray()
 		}
+		if room -= len(elem.text); room < 0 {
+			return Value{}, ErrExpansion()
+		}
 	}
 	return NewArray(elems), nil
+}
+
+// MaxExpansion bounds how many more bytes some values may take than their input. 1e100000 takes 41 KB.
+const MaxExpansion = 1 << 20
+
+// ErrExpansion is the refusal of input past MaxExpansion.
+func ErrExpansion() error {
+	return sqlstate.Errorf(sqlstate.PastLimit, "numbers with large exponents take over %d MiB more than their text", MaxExpansion>>20)
 }
 
 // arrayElement takes one element. literal says that it had quotes or escapes.

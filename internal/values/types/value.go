@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"unsafe"
 
 	"shoal/internal/values/wire"
 )
@@ -158,3 +159,41 @@ func (v Value) Chunks(size int) iter.Seq[[]Value] {
 
 // Footprint returns about how many bytes of memory v holds.
 func (v Value) Footprint() int { return 32 + len(v.text) }
+
+// WrittenBytes returns about how long v is as text, not counting escapes or a few bytes for a short value.
+func (v Value) WrittenBytes() int {
+	const elementBytes = 16
+	switch v.Kind() {
+	case KindNumeric:
+		return 3*len(v.text) + int(v.tag>>kindBits)
+	case KindArray:
+		return elementBytes*v.Len() + len(v.text) + v.sumNumerics(Value.WrittenBytes)
+	default:
+		return len(v.text)
+	}
+}
+
+// Expansion returns the bytes of v that count toward MaxExpansion: those of its numerics.
+func (v Value) Expansion() int {
+	switch v.Kind() {
+	case KindNumeric:
+		return len(v.text)
+	case KindArray:
+		return v.sumNumerics(Value.Expansion)
+	default:
+		return 0
+	}
+}
+
+// sumNumerics adds up a measure of an array's elements, if they are numerics.
+func (v Value) sumNumerics(measure func(Value) int) (sum int) {
+	r := wire.NewReader(unsafe.Slice(unsafe.StringData(v.text), len(v.text)))
+	for range v.Len() {
+		elem := ReadValue(&r)
+		if !elem.IsNull() && elem.Kind() != KindNumeric {
+			break
+		}
+		sum += measure(elem)
+	}
+	return sum
+}

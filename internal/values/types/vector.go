@@ -41,7 +41,30 @@ type Vector struct {
 	// Nulls has an element for every row, all of which may be false. It may be empty
 	// instead if no row is NULL.
 	Nulls []bool
+
+	// The first measured rows refer to textBytes of strings.
+	measured, textBytes int
 }
+
+// TextBytes returns the length of all that the rows' strings, numerics and arrays refer to. It looks only at the
+// rows added since the last call, so whoever replaces rows other than by Set or Reset calls Unmeasure.
+func (v *Vector) TextBytes() int {
+	n := len(v.Strings) + len(v.Values)
+	if n < v.measured {
+		v.Unmeasure()
+	}
+	for _, s := range v.Strings[min(v.measured, len(v.Strings)):] {
+		v.textBytes += len(s)
+	}
+	for _, value := range v.Values[min(v.measured, len(v.Values)):] {
+		v.textBytes += len(value.text)
+	}
+	v.measured = n
+	return v.textBytes
+}
+
+// Unmeasure has TextBytes look at every row again.
+func (v *Vector) Unmeasure() { v.measured, v.textBytes = 0, 0 }
 
 // Len returns the number of rows.
 func (v *Vector) Len() int {
@@ -92,8 +115,14 @@ func (v *Vector) Set(i int, value Value) {
 	case LayoutFloats:
 		v.Floats[i] = value.Float()
 	case LayoutStrings:
+		if i < v.measured {
+			v.textBytes += len(value.text) - len(v.Strings[i])
+		}
 		v.Strings[i] = value.text
 	default:
+		if i < v.measured {
+			v.textBytes += len(value.text) - len(v.Values[i].text)
+		}
 		v.Values[i] = value
 	}
 }
@@ -133,7 +162,7 @@ func (v *Vector) Append(value Value) {
 
 // Reset empties v and keeps its memory for values of the given kind.
 func (v *Vector) Reset(kind Kind) {
-	*v = Vector{kind, v.Ints[:0], v.Floats[:0], v.Strings[:0], v.Values[:0], v.Nulls[:0]}
+	*v = Vector{kind, v.Ints[:0], v.Floats[:0], v.Strings[:0], v.Values[:0], v.Nulls[:0], 0, 0}
 }
 
 // Resize is Reset followed by adding n rows for the caller to fill in. None of

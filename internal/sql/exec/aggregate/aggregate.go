@@ -33,6 +33,8 @@ type Spec struct {
 	Descending bool
 	// Yield is called while a Result takes long. Its error is that Result's.
 	Yield func() error
+	// Hold is asked before memory is taken that can be far more than a batch's. It is given the total, which Footprint leaves out.
+	Hold func(bytes int) error
 }
 
 // New returns an accumulator with no groups.
@@ -64,11 +66,11 @@ func newStrict(spec Spec) Accumulator {
 		if spec.Result == types.Float8 {
 			return &floatVariance{function: spec.Func}
 		}
-		return &exactVariance{function: spec.Func}
+		return &exactVariance{function: spec.Func, digits: digits{spec: spec}}
 	case plan.BitAnd, plan.BitOr, plan.BitXor:
 		return &bitwise{function: spec.Func}
 	case plan.StringAgg:
-		return &joiner{}
+		return &joiner{hold: spec.Hold}
 	default:
 		return &collector{spec: spec}
 	}

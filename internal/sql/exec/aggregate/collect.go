@@ -18,6 +18,7 @@ import (
 
 // joiner is string_agg.
 type joiner struct {
+	hold func(bytes int) error
 	states[[]byte]
 	bytes int
 }
@@ -30,6 +31,14 @@ func (j *joiner) Resize(n int) {
 }
 
 func (j *joiner) Add(groups []int32, args []*types.Vector) error {
+	// Rows can share a long string, which takes memory only once it is joined.
+	more := 0
+	for row := range groups {
+		more += len(args[0].Strings[row]) + len(args[1].Get(row).Text())
+	}
+	if err := j.hold(j.bytes + more); err != nil {
+		return err
+	}
 	for row, group := range groups {
 		text := j.states[group]
 		if text == nil {
@@ -55,7 +64,7 @@ func (j *joiner) Result(out *types.Vector) error {
 	})
 }
 
-func (j *joiner) Footprint() int { return 24*len(j.states) + j.bytes }
+func (j *joiner) Footprint() int { return 24 * len(j.states) }
 
 // collection is all of a group's values. Floats that will be sorted are kept apart, in
 // a quarter of the space.
@@ -112,6 +121,7 @@ func (c *collector) Result(out *types.Vector) error {
 }
 
 func (c *collector) results(out *types.Vector) error {
+	made := 0
 	return results(out, c.states, func(all *collection) (types.Value, error) {
 		all.pace, all.compare = &c.pace, types.CompareAs(c.spec.Args[0])
 		switch {
@@ -134,6 +144,10 @@ func (c *collector) results(out *types.Vector) error {
 		for i, fraction := range points {
 			var err error
 			if points[i], err = all.percentile(fraction, c.spec.Func); err != nil {
+				return types.Null(), err
+			}
+			made += points[i].Footprint()
+			if err := c.spec.Hold(made); err != nil || !c.pace.Step() {
 				return types.Null(), err
 			}
 		}

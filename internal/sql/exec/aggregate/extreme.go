@@ -80,4 +80,10 @@ func (e *extreme) Result(out *types.Vector) error {
 	return nil
 }
 
-func (e *extreme) Footprint() int { return len(e.best) * column.Footprint(&e.best[0]) }
+func (e *extreme) Footprint() int {
+	bytes := 0
+	for i := range e.best {
+		bytes += column.Footprint(&e.best[i])
+	}
+	return bytes
+}

@@ -18,7 +18,7 @@ func newSum(spec Spec) Accumulator {
 	case types.KindInterval:
 		return &intervalSum{average: average}
 	default:
-		return &exactSum{average: average}
+		return &exactSum{digits: digits{spec: spec}, average: average}
 	}
 }
 
@@ -108,6 +108,14 @@ func (t *exactTotal) value() (types.Decimal, error) { return t.rest.Add(types.Ne
 type exactSum struct {
 	states[exactTotal]
 	average bool
+	digits  digits
+}
+
+func (s *exactSum) Resize(n int) {
+	s.states.Resize(n)
+	if n == 0 {
+		s.digits.bytes = 0
+	}
 }
 
 func (s *exactSum) Add(groups []int32, args []*types.Vector) (err error) {
@@ -121,7 +129,11 @@ func (s *exactSum) Add(groups []int32, args []*types.Vector) (err error) {
 				continue
 			}
 		}
-		if total.rest, err = total.rest.Add(decimalAt(values, row)); err != nil {
+		old := total.rest
+		if total.rest, err = old.Add(decimalAt(values, row)); err != nil {
+			return err
+		}
+		if err := s.digits.replace(old, total.rest); err != nil {
 			return err
 		}
 	}
@@ -136,7 +148,7 @@ func decimalAt(v *types.Vector, row int) types.Decimal {
 }
 
 func (s *exactSum) Result(out *types.Vector) error {
-	return results(out, s.states, func(total *exactTotal) (types.Value, error) {
+	return numericResults(&s.digits, out, s.states, func(total *exactTotal) (types.Value, error) {
 		sum, err := total.value()
 		switch {
 		case err != nil || total.count == 0:

@@ -1,6 +1,7 @@
 package aggregate
 
 import (
+	"cmp"
 	"math"
 
 	"shoal/internal/sql/plan"
@@ -98,6 +99,14 @@ func (a *arithmetic) check(d types.Decimal, err error) types.Decimal {
 type exactVariance struct {
 	states[exactMoments]
 	function plan.AggregateFunc
+	digits   digits
+}
+
+func (v *exactVariance) Resize(n int) {
+	v.states.Resize(n)
+	if n == 0 {
+		v.digits.bytes = 0
+	}
 }
 
 func (v *exactVariance) Add(groups []int32, args []*types.Vector) error {
@@ -111,13 +120,17 @@ func (v *exactVariance) Add(groups []int32, args []*types.Vector) error {
 			sum = decimalAt(args[1], row)
 		}
 		m := &v.states[group]
+		old := *m
 		*m = exactMoments{m.count + weight(args, row), a.check(m.sum.Add(sum)), a.check(m.squares.Add(squares))}
+		if err := cmp.Or(a.err, v.digits.replace(old.sum, m.sum), v.digits.replace(old.squares, m.squares)); err != nil {
+			return err
+		}
 	}
-	return a.err
+	return nil
 }
 
 func (v *exactVariance) Result(out *types.Vector) error {
-	return results(out, v.states, func(m *exactMoments) (types.Value, error) {
+	return numericResults(&v.digits, out, v.states, func(m *exactMoments) (types.Value, error) {
 		freedom := degreesOfFreedom(v.function, m.count)
 		if freedom <= 0 {
 			return types.Null(), nil

@@ -46,6 +46,7 @@ func Sequence(s []int32, n int) []int32 {
 // Truncate empties v, keeping its kind and its memory.
 func Truncate(v *types.Vector) {
 	v.Ints, v.Floats, v.Strings, v.Values, v.Nulls = v.Ints[:0], v.Floats[:0], v.Strings[:0], v.Values[:0], v.Nulls[:0]
+	v.Unmeasure()
 }
 
 // Fill makes v n copies of a value of its kind, or of NULL.
@@ -142,22 +143,16 @@ func scatter[T any](dst, source []T, positions []int32) {
 	}
 }
 
-// Footprint estimates the bytes that v holds. It judges strings by a sample.
+// Footprint returns about the bytes that v holds. Rows that share a string each count it.
 func Footprint(v *types.Vector) int {
-	bytes := 8*(len(v.Ints)+len(v.Floats)) + len(v.Nulls)
-	if n := len(v.Strings); n > 0 {
-		bytes += n * (16 + (len(v.Strings[0])+len(v.Strings[n/2])+len(v.Strings[n-1]))/3)
-	}
-	if n := len(v.Values); n > 0 {
-		bytes += n * (v.Values[0].Footprint() + v.Values[n/2].Footprint() + v.Values[n-1].Footprint()) / 3
-	}
-	return bytes
+	return 8*(len(v.Ints)+len(v.Floats)) + len(v.Nulls) + 16*len(v.Strings) + 32*len(v.Values) + v.TextBytes()
 }
 
 // Share makes v show the rows of source without copying them. Nothing may then write
 // through v.
 func Share(v, source *types.Vector) {
 	v.Nulls = source.Nulls
+	v.Unmeasure()
 	switch v.Kind.Layout() {
 	case types.LayoutInts:
 		v.Ints = source.Ints

@@ -1,0 +1,54 @@
+package exec_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"shoal/internal/sql/sqltest"
+	"shoal/internal/values/sqlstate"
+)
+
+func listOf(n int, format, separator string) string {
+	items := make([]string, n)
+	for i := range items {
+		items[i] = strings.ReplaceAll(format, "#", fmt.Sprint(i))
+	}
+	return strings.Join(items, separator)
+}
+
+func TestWhatExpressionsMakeCountsTowardTheMemoryLimit(t *testing.T) {
+	const (
+		large = "(SELECT repeat('x', 100000) x OFFSET 0) s"
+		many  = "generate_series(1, 2000) g"
+	)
+	c := sqltest.New(t)
+	c.Session(t).Must("INSERT INTO readings SELECT 'p', 'l', 'd', 'v', to_timestamp(g), g FROM " + many)
+	for name, text := range map[string]string{
+		"results of calls":    "SELECT sum(length(repeat('x', 10000) || g)) FROM " + many,
+		"calls at a replica":  "SELECT sum(length(repeat('x', 10000) || value)) FROM readings",
+		"numerics":            "SELECT count(g * 1e20000) FROM " + many,
+		"constants":           "SELECT " + listOf(100, "length(repeat('x', 100000 + #))", " + "),
+		"many vectors":        "SELECT sum(" + listOf(1000, "g", " + ") + ") FROM " + many,
+		"a wide row":          "SELECT " + listOf(100, "x", ", ") + " FROM " + large,
+		"digits to write":     "SELECT array_agg(g * 1e-16000) FROM " + many,
+		"an array of a query": "SELECT ARRAY(SELECT x FROM " + large + ", generate_series(1, 100)) IS NULL",
+		"a few long rows":     "SELECT count(t) FROM (SELECT CASE WHEN g % 1024 = 7 THEN repeat('x', 100000 + g % 2) ELSE '' END t FROM generate_series(1, 50000) g ORDER BY t OFFSET 0) s",
+		"sums of numerics":    "SELECT count(s) FROM (SELECT sum(x) s FROM (SELECT 1e20000 x OFFSET 0) t, " + many + " GROUP BY g) u",
+		"a window's results":  "SELECT count(a) FROM (SELECT array_agg(g) OVER (ORDER BY g) a FROM generate_series(1, 4000) g) s",
+		"percentiles":         "SELECT count(a) FROM (SELECT percentile_disc(ARRAY(SELECT 0.5::float8 FROM generate_series(1, 2000))) WITHIN GROUP (ORDER BY g) a FROM generate_series(1, 100) g GROUP BY g) t",
+		"a series":            "SELECT count(*) FROM generate_series(1e20000, 1e20000 + 2000)",
+		"spans":               "SELECT count(*) FROM readings WHERE plant = repeat('x', 100000) AND line IN (" + listOf(100, "'l#'", ", ") + ")",
+		"a pattern":           "SELECT 'a' ~ repeat('a{250}', 250)",
+	} {
+		query, env := prepare(t, c, text)
+		env.MemoryLimit = 4 << 20
+		if err := query.Run(t.Context(), env, ignore); !sqlstate.Is(err, sqlstate.PastLimit) {
+			t.Errorf("%s: %v", name, err)
+		}
+		query, env = prepare(t, c, text)
+		if err := query.Run(t.Context(), env, ignore); err != nil {
+			t.Errorf("%s, with room: %v", name, err)
+		}
+	}
+}
