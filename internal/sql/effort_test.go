@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/jackc/pgerrcode"
+
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/values/sqlstate"
 )
@@ -84,6 +86,7 @@ func TestWhatCannotBeInterruptedIsRefused(t *testing.T) {
 		"SELECT 'a' ~ repeat('a{255}', 3000)",
 		"SELECT 'a' ~ repeat('(a)', 3000)",
 		"SELECT 'a' ~* repeat('[b-\U0001e942]', 100)",
+		"SELECT count(*) FROM (SELECT repeat('x', 3000000) x OFFSET 0) s, generate_series(1, 1000) g GROUP BY CASE WHEN g > 0 THEN x END",
 		"SELECT to_char(1, repeat('9', 2000))",
 		"SELECT ('{" + exponents + "}'::numeric[])[1] > 0",
 		"SELECT 1 WHERE 1.5 IN (" + exponents + ")",
@@ -96,4 +99,22 @@ func TestWhatCannotBeInterruptedIsRefused(t *testing.T) {
 	}
 	// A dashboard's choice among many devices is far within the limits.
 	s.Must("SELECT 'press-7' ~ ('^(' || string_agg('press-' || g, '|') || ')$') FROM generate_series(1, 10000) g")
+}
+
+func TestAMalformedLongInsertStopsItsWholeMessage(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must("CREATE TABLE notes (id int PRIMARY KEY)")
+	_, err := s.Run("INSERT INTO notes VALUES (1); COMMIT; INSERT INTO notes VALUES " + strings.Repeat("(2), ", 30) + "(3 +)")
+	if !sqlstate.Is(err, pgerrcode.SyntaxError) || len(s.Must("TABLE notes").Rows) > 0 {
+		t.Errorf("%v, with the rows %s", err, s.Must("TABLE notes"))
+	}
+}
+
+// This is a known issue, so the test is expected to fail. Go's library cannot divide a match by PostgreSQL's rules.
+func TestAnAmbiguousMatchIsDividedAsInPostgres(t *testing.T) {
+	got := strings.TrimSpace(sqltest.New(t).Session(t).Must("SELECT regexp_match('abc', '(a|ab)(c|bc)')").String())
+	if got != "{ab,c}" {
+		t.Skipf("expected to fail: the groups are %s, and {ab,c} in PostgreSQL", got)
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
 }

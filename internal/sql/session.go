@@ -140,14 +140,19 @@ func (s *Session) run(ctx context.Context, text string, sink Sink) error {
 }
 
 // checkSyntax parses the later statements of a text, so that none runs if one is malformed.
-// A long INSERT is only parsed as it runs.
 func (s *Session) checkSyntax(text string, from int) error {
 	var source parse.Statement
 	var held memory.Reservation
 	defer held.Release()
 	defer s.Pause()
 	for from, found := source.Scan(text, from); found; from, found = source.Scan(text, from) {
-		if s.engine.cache.knows(source.Shape) || source.Rows() != nil {
+		if s.engine.cache.knows(source.Shape) {
+			continue
+		}
+		if rows := source.Rows(); rows != nil {
+			if err := s.checkRows(rows, &held); err != nil {
+				return err
+			}
 			continue
 		}
 		if err := s.admitPlanning(&source, &held); err != nil {
@@ -159,6 +164,34 @@ func (s *Session) checkSyntax(text string, from int) error {
 	}
 	return nil
 }
+
+// checkRows parses one row of each shape that a long INSERT has.
+func (s *Session) checkRows(rows *parse.Rows, held *memory.Reservation) error {
+	var row parse.Statement
+	seen, pacer := map[string]bool{}, cpu.Pacer{Task: s.task}
+	for i := range rows.Len() {
+		pacer.Step()
+		if rows.Select(i, &row); seen[string(row.Shape)] {
+			continue
+		}
+		if len(seen) == maxRowShapes {
+			clear(seen)
+		}
+		if seen[string(row.Shape)] = true; s.engine.cache.knows(row.Shape) {
+			continue
+		}
+		if err := s.admitPlanning(&row, held); err != nil {
+			return err
+		}
+		if _, err := row.Rebuilt().Parse(); err != nil {
+			return withoutPosition(err)
+		}
+	}
+	return nil
+}
+
+// maxRowShapes bounds the shapes that checkRows remembers.
+const maxRowShapes = 256
 
 // locate makes an error's position count the text before its statement too.
 func locate(err error, before string) error {

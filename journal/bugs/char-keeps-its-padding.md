@@ -3,10 +3,14 @@
 **How it showed.** With `state char(8)`, `state IS DISTINCT FROM 'open'` was true of every row. Set operations, `DISTINCT`, `GROUP BY` and the
 array functions told `'open'` of one width from that of another.
 
+**Found by** the review before this round.
+
 **Cause.** Only the six comparison operators dropped the padding. Whatever hashed or sorted saw the stored bytes.
 
 **Fix.** Every comparison, key and order of that type or its arrays goes through `plan.Unpadded`, and functions that compare through `types.CompareAs`.
 Results keep their padding: a group returns one of its spellings. `octet_length` counts the padding, as in PostgreSQL. Stored rows and keys are unchanged.
+
+A first version missed a lone `count(DISTINCT ...)`, which the optimizer turns into a grouping. It no longer does that for this type.
 
 **Test.** `testdata/postgres/padding.txt`, whose answers are PostgreSQL's. Twenty of its steps failed before.
 

@@ -3,6 +3,8 @@
 **How it showed.** `INSERT ... SELECT nextval(s), 'WO-' || currval(s)` labelled all five orders `WO-5`. So did `UPDATE` and `RETURNING`.
 Two calls of `nextval` in one row were far apart, and `current_setting` did not see `set_config`.
 
+**Found by** the review before this round.
+
 **Cause.** An operator works out one expression for a whole batch before the next.
 
 **Fix.** If a plan has a call that changes the session and another that depends on it, each operator with such a call gets its rows one at a time.

@@ -3,6 +3,8 @@
 **How it showed.** With 600,000 readings of a sensor whose name is empty, `SELECT * FROM readings` returned the first
 279,328 again and again.
 
+**Found by** the review before this round.
+
 **Cause.** A page that ends within a device says at which sensor and time to go on. The empty name also meant "from the start".
 
 **Fix.** A position says whether it lies within a sensor. Scans of rows have no such twin: their position is a key with a byte added, and never empty.

@@ -9,12 +9,15 @@
 | Groups under `*?` captured otherwise | Go divides a match among repetitions in another way | Refused where the group has a quantifier or a bar |
 | `DISCARD ALL` kept `lastval()` | It did not clear the session's values | It does, and so does `DISCARD SEQUENCES` |
 | `PREPARE` with an invalid type modifier gave `XX000` | The deparser | That is no longer used |
+| A syntax error in a long `INSERT` did not stop its message's earlier statements | Its rows were parsed only as they ran | One row of each shape is parsed first |
 | `FuzzParseText` failed on `int2vector` | Its binary form starts at 0, which input refused | Input accepts the type's own start |
 
-**Tests.** `testdata/postgres/modifiers.txt` and `session_order.txt`, `testdata/shoal/differences.txt`, and the fuzzer's saved input.
+**Found by** the review before this round.
+
+**Tests.** `testdata/postgres/modifiers.txt` and `session_order.txt`, `testdata/shoal/differences.txt`, the fuzzer's saved input, and `TestAMalformedLongInsertStopsItsWholeMessage`.
 
 **What failed on the way.** Of 2,500 random non-greedy patterns, 97 captured otherwise, and none that is still accepted. Of 2,500 greedy ones, 64 do:
 PostgreSQL divides an ambiguous match by its own rules, which Go's library has no way to follow. Refusing their form would also refuse
-`(\d+\.)+`, which is right, so they stay.
+`(\d+\.)+`, which is right, so they stay. `TestAnAmbiguousMatchIsDividedAsInPostgres` shows it, and is expected to fail.
 
 **Cost.** Some patterns that gave PostgreSQL's result are refused.

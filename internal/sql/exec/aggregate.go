@@ -67,6 +67,9 @@ func (g *grouper) push(r rows) error {
 		g.zeros = column.Extended(g.zeros, r.n, 0)
 		groups = g.zeros[:r.n]
 	} else {
+		if err := g.x.paceKeys(keys...); err != nil {
+			return err
+		}
 		groups = g.groups.Add(keys, r.n)
 	}
 	bytes := g.groups.Footprint()
@@ -88,6 +91,7 @@ func (g *grouper) push(r rows) error {
 
 // aggregateCall feeds one accumulator.
 type aggregateCall struct {
+	x      *execution
 	state  aggregate.Accumulator
 	args   operands
 	filter operand
@@ -117,7 +121,7 @@ func (b builder) aggregateCall(c plan.AggregateCall, from source) *aggregateCall
 		c.Args, c.Order = append([]plan.Expr{c.Order[0].Expr}, c.Args...), nil
 	}
 	spec.Args = plan.Map(c.Args, plan.Expr.ResultType)
-	call := &aggregateCall{state: aggregate.New(spec), args: b.operands(c.Args, from), order: b.sortKeys(c.Order, from)}
+	call := &aggregateCall{x: b.x, state: aggregate.New(spec), args: b.operands(c.Args, from), order: b.sortKeys(c.Order, from)}
 	if c.Filter != nil {
 		call.filter = b.expr(c.Filter, from)
 	}
@@ -226,6 +230,9 @@ func (c *aggregateCall) choose(groups []int32, args []*types.Vector) error {
 	c.seenKeys = append(append(c.seenKeys[:0], &c.groupKeys), keys...)
 	c.positions = c.positions[:0]
 	known := int32(c.seen.Len())
+	if err := c.x.paceKeys(c.seenKeys...); err != nil {
+		return err
+	}
 	for row, number := range c.seen.Add(c.seenKeys, len(groups)) {
 		if number == known {
 			known++

@@ -144,6 +144,9 @@ func (b builder) membership(arg plan.Expr, from source, members variation) (*mem
 
 func (m *membership) add(members *types.Vector) error {
 	m.keys[0] = members
+	if err := m.x.paceKeys(members); err != nil {
+		return err
+	}
 	m.set.Add(m.keys[:], members.Len())
 	return m.x.charge(&m.held, m.set.Footprint())
 }
@@ -167,7 +170,7 @@ func (m *membership) eval(r rows) (_ *types.Vector, err error) {
 	if m.keys[0], err = m.arg.eval(r); err != nil {
 		return nil, err
 	}
-	if err := m.x.pace(r.n); err != nil {
+	if err := cmp.Or(m.x.pace(r.n), m.x.paceKeys(m.keys[0])); err != nil {
 		return nil, err
 	}
 	out := booleans(&m.out, r.n)

@@ -6,6 +6,7 @@ import (
 
 	"shoal/internal/sql/plan"
 	"shoal/internal/system/memory"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/types"
 )
 
@@ -78,4 +79,26 @@ func (c *countedExpr) eval(r rows) (*types.Vector, error) {
 	bytes := 8*(len(out.Ints)+len(out.Floats)) + 16*len(out.Strings) + 32*len(out.Values)
 	const rowsPerStep = 32
 	return out, cmp.Or(c.x.charge(&c.held, bytes), c.x.pace(r.n/rowsPerStep))
+}
+
+// paceKeys comes before a batch of keys is hashed, which cannot be interrupted. Its rows can
+// share a long value, so the work is not bounded by their memory.
+func (x *execution) paceKeys(keys ...*types.Vector) error {
+	const maxKeyBytes = 2 << 30
+	bytes := 0
+	for _, key := range keys {
+		for _, s := range key.Strings {
+			bytes += len(s)
+		}
+		for i := range key.Values {
+			bytes += len(key.Values[i].Text())
+		}
+	}
+	if bytes > maxKeyBytes {
+		return sqlstate.Errorf(sqlstate.PastLimit, "the values that one batch of rows is grouped or joined by are larger than %d GiB together", maxKeyBytes>>30)
+	}
+	if bytes < pageBytes {
+		return nil
+	}
+	return x.yield()
 }

@@ -251,6 +251,9 @@ func (b *joinBuild) push(r rows) error {
 	if j.table == nil {
 		j.links = append(j.links, j.plainNumbers(keys, r.n)...)
 	} else {
+		if err := j.x.paceKeys(keys...); err != nil {
+			return err
+		}
 		j.links = append(j.links, j.table.Add(keys, r.n)...)
 		if err := j.x.charge(&j.held, j.table.Footprint()); err != nil {
 			return err
@@ -279,6 +282,9 @@ func (j *join) firstMatches(r rows) ([]int32, error) {
 	if j.table == nil {
 		matches = j.plainNumbers(keys, r.n)
 	} else {
+		if err := j.x.paceKeys(keys...); err != nil {
+			return nil, err
+		}
 		matches = j.table.Find(keys, r.n)
 	}
 	for i, number := range matches {

@@ -98,6 +98,9 @@ func (r *recursion) unseen(n int) (rows, error) {
 	// New rows are numbered in the order in which they come.
 	known := r.seen.Len()
 	r.picked = r.picked[:0]
+	if err := r.x.paceKeys(keys...); err != nil {
+		return rows{}, err
+	}
 	for row, number := range r.seen.Add(keys, n) {
 		if int(number) == known {
 			r.picked, known = append(r.picked, int32(row)), known+1

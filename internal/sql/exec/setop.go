@@ -79,6 +79,9 @@ func (s *setOp) push(r rows) error {
 	if err != nil {
 		return err
 	}
+	if err := s.x.paceKeys(keys...); err != nil {
+		return err
+	}
 	numbers := s.seen.Add(keys, r.n)
 	s.counts, s.picked = column.Extended(s.counts, s.seen.Len(), 0), s.picked[:0]
 	for row, number := range numbers {

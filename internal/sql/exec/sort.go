@@ -191,6 +191,9 @@ func (d *distinctOn) push(r rows) error {
 	if err != nil {
 		return err
 	}
+	if err := d.x.paceKeys(keys...); err != nil {
+		return err
+	}
 	for i, group := range d.groups.Add(keys, r.n) {
 		if int(group) == d.n {
 			d.one[0] = int32(i)

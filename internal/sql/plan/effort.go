@@ -30,7 +30,7 @@ type Effort struct {
 // Abort is the panic that ends the making of a plan.
 type Abort struct{ Err error }
 
-// Catch, when it is deferred, turns an Abort into an error.
+// Catch turns an Abort into an error. It must be deferred.
 func Catch(err *error) {
 	switch caught := recover().(type) {
 	case nil:
