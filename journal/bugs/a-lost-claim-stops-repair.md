@@ -1,5 +1,7 @@
 # A second fault could stop repair for a minute
 
+**Found by** the review before this round.
+
 **How it showed.** In a storm of faults, six ranges stayed at two voters for over a minute, and were then all repaired at once.
 
 **Cause.** By reading: a node admits one repair at a time, and the claim of a leader that died held that place for a minute.

@@ -1,5 +1,7 @@
 # In an outage, backlogs waited up to 20 s, also those of healthy ranges
 
+**Found by** the review before this round.
+
 **How it showed.** 150 gateways resent old readings to a range without a majority. Their 503s took 12 to 21 s, and a backlog for a healthy range waited as long.
 
 **Cause.** One queue serves all ranges. Each doomed request waited its turn, kept its place for a whole lease, and only then started its deadline.

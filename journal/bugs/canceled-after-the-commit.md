@@ -1,5 +1,7 @@
 # A canceled statement with RETURNING was committed all the same
 
+**Found by** the review before this round.
+
 **How it showed.** `DELETE FROM queue RETURNING *` was canceled while its rows were sent. The client got 396 rows and `57014`, and all 20,000 were deleted.
 
 **Cause.** A lone statement commits before it sends its rows, and an error in the sending went to the client as it was.

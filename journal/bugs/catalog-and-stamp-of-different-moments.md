@@ -1,5 +1,7 @@
 # A snapshot's catalog and stamp were of different moments
 
+**Found by** the review before this round.
+
 **How it showed.** A job copied a table and then truncated it, and a query found the rows in neither. Or a query showed a row beside the view that had been replaced before that row was written.
 
 **Cause.** Two. `SnapshotAt` took the node's newest catalog, and kept the stamp of the first read of the clock. And the clock took a majority's stamp and a majority's version separately, from answers of different ages.

@@ -1,5 +1,7 @@
 # A cluster whose nodes restarted at new addresses did not come back
 
+**Found by** the review before this round.
+
 **How it showed.** All nodes restarted with new addresses and a right `--join`. Each that started before its seeds stayed alone for ever, and with seeds that started 2 s late, all did.
 
 **Cause.** A node greeted its seeds once, and a greeting told only those two nodes of each other. Others learn an address from the meta range, whose voters could not find each other.

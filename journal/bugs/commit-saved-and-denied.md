@@ -1,5 +1,7 @@
 # A commit across ranges was saved, and its client was told 40001
 
+**Found by** the review before this round.
+
 **How it showed.** A coordinator's `Decide` was applied, the reply was lost, and its node was frozen for over a minute. It then said that nothing was written, so a client that retried applied the change twice.
 
 **Cause.** Meanwhile the anchor's leader had finished the commit and released its record. The repeated `Decide` found none and answered `Expired`, which `decide` took for a certain abort.

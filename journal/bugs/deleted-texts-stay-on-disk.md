@@ -1,5 +1,7 @@
 # Deleted and expired texts stayed on disk, and TRUNCATE and DROP freed only part
 
+**Found by** the review before this round.
+
 **How it showed.** On an idle node, as one with a full disk is, deleting 196 MB of texts freed nothing. A `DROP TABLE` of 352 MB freed 42.
 
 **Cause.** A purge removed blocks and no dictionaries. And only expired or purged blocks were compacted: Pebble frees other deleted keys when

@@ -1,5 +1,7 @@
 # The drain of a dead keeper never ended in a cluster of five
 
+**Found by** the review before this round.
+
 **How it showed.** `shoal drain` of a dead node waited for ever, though the node held no replica.
 
 **Cause.** Gossip says `dead` before `draining`, so the choice of keepers kept the node, and counted its machine toward five.

@@ -1,5 +1,7 @@
 # Healthy ranges were said to have no majority
 
+**Found by** the review before this round.
+
 **How it showed.** A node that had just started, or whose ranges had all moved while it was idle, answered `58000` on a healthy cluster. With 60 ranges it did so 17 times in a row.
 
 **Cause.** Several. A range that the node did not know counted as lacking its majority, or was judged by its neighbour's voters, whose "I do not hold that" then also counted against the neighbour.

@@ -1,5 +1,7 @@
 # One reader's idle cursors made a node refuse every query
 
+**Found by** the review before this round.
+
 **How it showed.** Nine connections left 8,192 portals suspended. The idle node then gave `53000` to every query of every user.
 
 **Cause.** A read counted toward the node's 8,192 for as long as it lasted, also while its result waited for the client.

@@ -1,5 +1,7 @@
 # A long result through a hub lost its snapshot
 
+**Found by** the review before this round.
+
 **How it showed.** On 18 nodes, a client of a quiet node that kept reading a million rows got `72000` after 30 s.
 
 **Cause.** Such a query starts on a guess, whose stamp comes later and is kept in `Guess.Stamp`. The session's hold looked only at `Snapshot.Stamp`, found 0, and held nothing.

@@ -1,5 +1,7 @@
 # After a recovery, blocks of the lost writes overlapped new ones
 
+**Found by** the review before this round.
+
 **How it showed.** A scan gave 7,920 readings with 7,813 distinct times, out of order, and a count gave 8,160.
 
 **Cause.** Blocks may reach a disk ahead of the log, because all replicas cut the same ones. A recovery starts another history, which cuts other blocks over the same times.

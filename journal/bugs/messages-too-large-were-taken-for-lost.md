@@ -1,5 +1,7 @@
 # A message that was too large to send was taken for a lost one
 
+**Found by** the review before this round.
+
 **How it showed.** A heavy query with three results of 24 MB ran for ever on a node without a replica. So did one whose spans held a name of 20 MB.
 
 **Cause.** The router ignored why the transport had refused a message. A parallel scan put up to eight pages in one reply, and each long scan that came to nothing started the request's deadline again.

@@ -1,5 +1,7 @@
 # The balancer's rules could undo each other
 
+**Found by** the review before this round.
+
 **How it showed.** On 18 nodes under faults and constant splits and merges by hand, moves for size and for peers numbered 800 in eight minutes.
 
 **Cause.** A range leaves its cell if another is enough lighter, and that took every cell to have nine nodes. Without the keepers' machines one has four. So the move could overshoot, and the range then had as good a reason to return.

@@ -1,5 +1,7 @@
 # A sensor with millions of deleted runs kept its range from getting a new replica
 
+**Found by** the review before this round.
+
 **How it showed.** After many scattered `DELETE`s of one noisy sensor, a move never ended, and nothing said why. Long before that, each `DELETE` took a gigabyte.
 
 **Cause.** A sensor's tombstones are one row, which nothing bounded. A snapshot put a row in one chunk, and one of over 64 MiB cannot be sent.

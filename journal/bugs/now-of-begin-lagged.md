@@ -1,5 +1,7 @@
 # In a transaction, `ts <= now()` could miss an acknowledged reading
 
+**Found by** the review before this round.
+
 **How it showed.** On a node 40 ms from the others, a transaction that began after a reading was acknowledged had a `now()` before that reading's, every time. psycopg begins one by default.
 
 **Cause.** `BEGIN` and `SET` read no clock. They fixed `now()` by the node's own idea of the time, which lags by a message's delay.

@@ -1,5 +1,7 @@
 # The simulation could not reach "one stamp for a read"
 
+**Found by** the review before this round.
+
 **How it showed.** `remove-safeguards` removed the check that drops a second hub's result of another stamp, and 400 seeds passed. The product was right.
 
 **Cause.** Two hubs' results both count only if both are partial, which they were only past 4 MiB. No simulated result is that large.

@@ -1,5 +1,7 @@
 # One node that could not be reached properly stopped repair
 
+**Found by** the review before this round.
+
 **How it showed.** A new node advertised an address that others could not dial, or was cut off from one leader. Ranges chose it again and again, or kept a learner there for good, and stayed at two voters.
 
 **Cause.** A learner was dropped only if its node was down, and placement had no memory of failures.

@@ -1,5 +1,7 @@
 # With three zones, the loss of one could take a majority
 
+**Found by** the review before this round.
+
 **How it showed.** A merge moved a voter into a zone that had one. A small zone never got its voters back in a cluster of 19 machines. Zones of 3, 1 and 1 machines got five keepers, three in one zone.
 
 **Cause.** Merges paired voters by machine only. The pool left out the keepers' machines, which were all that the small zone had. Five members were chosen by the count of machines alone.

@@ -1,5 +1,7 @@
 # `/ready` answered 200 on a node that had none of its replicas back
 
+**Found by** the review before this round.
+
 **How it showed.** One node at a time got a copied or empty folder, and the next followed once `/ready` answered, as the docs said. Ranges lost their majority for good with every node running.
 
 **Cause.** Readiness looked only at replicas that exist and work. Those that were out of date, were learners or were absent were in no list. `shoal status` went by gossip alone.

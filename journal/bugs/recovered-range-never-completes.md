@@ -1,5 +1,7 @@
 # A range that was recovered from a replica which was catching up never served its history
 
+**Found by** the review before this round.
+
 **How it showed.** After `shoal recover`, every query that reached past memory failed with `53000`, for good, and the range never got a second voter.
 
 **Cause.** The revived replica kept its list of missing history, and no peer was left to fill it. The plan also preferred any complete copy, however old, to one with every row.

@@ -1,5 +1,7 @@
 # A recovery left the clock down when a surviving keeper had a restored folder
 
+**Found by** the review before this round.
+
 **How it showed.** With one node gone, one restored from a copy and one intact, `shoal recover` revived the ranges and then failed with "the cluster clock has no majority", each time.
 
 **Cause.** The plan counted every keeper that was not lost. One that has forgotten needs a majority of reliable keepers, and so never returns.

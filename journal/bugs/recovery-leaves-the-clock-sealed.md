@@ -1,5 +1,7 @@
 # A recovery sealed the clock and forgot that it had
 
+**Found by** the review before this round.
+
 **How it showed.** Three of seven nodes were gone, and the cluster still served. After `shoal recover`, every statement failed with "the cluster clock has no majority", and running it again did not help.
 
 **Cause.** The revived meta range's leader began to replace the keepers at once. The restore of the surviving view came later, as an ordinary command, and erased its intent.

@@ -1,5 +1,7 @@
 # After a recovery, a new table could hold a lost table's data
 
+**Found by** the review before this round.
+
 **How it showed.** A table was made and written just before a majority was lost. The survivor had its rows but not its definition, and the next `CREATE TABLE` showed those rows.
 
 **Cause.** A revived meta range leapt over range ids, but not over table ids. It raised the catalog's version only as far as one reading of the clock showed.

@@ -1,5 +1,7 @@
 # A refused write made a healthy range unavailable
 
+**Found by** the review before this round.
+
 **How it showed.** One `INSERT` into a range without a majority and a healthy one got `58000`. Reads and writes of its keys in the healthy range were then refused for the whole outage.
 
 **Cause.** The commit left intents in all its ranges at once, and nobody can pass an intent without the anchor's range. The clean-up went in steps that all ranges took together, and ended for good at the first that failed.

@@ -1,5 +1,7 @@
 # When one node died, repair filled the other nodes' disks
 
+**Found by** the review before this round.
+
 **How it showed.** Four disks were 89% full, and one node died. Repair used up the other three and their reserves, and the whole cluster stopped.
 
 **Cause.** Repair fell back to any node, and nodes admitted any repair. Drains and moves by hand ignored space too.

@@ -1,5 +1,7 @@
 # An UPDATE that started again erased a column that was added meanwhile
 
+**Found by** the review before this round.
+
 **How it showed.** A slow `UPDATE` of keys met a row whose key had changed, after another session had added and filled a column. It succeeded, and the column was NULL in every row.
 
 **Cause.** The statement took a new snapshot and kept its plan. It checked only the ids of its tables, so it read and moved rows without the new column.

@@ -1,5 +1,7 @@
 # Rows of a commit in doubt wait for its anchor's range
 
+**Found by** the review before this round.
+
 **How it shows.** A commit across ranges is being decided as its anchor's range loses its majority, and its client gets `40003`. Until that range is back, queries and writes that meet its rows in healthy ranges get `58000`.
 
 **Why refusing is right.** The `Decide` may be on two of the anchor's three disks, or on one. In the first case it will stand, and a reader may already have been shown it. In the second a new leader may drop it.

@@ -1,5 +1,7 @@
 # A slow change of keepers looked like a clock without a majority
 
+**Found by** the review before this round.
+
 **How it showed.** On a crowded machine, with one node faulty at a time, some posts got "the cluster clock has no majority". The logs are gone, so that this was their cause is inferred from the code.
 
 **Cause.** A keeper that has been silent for 4 s is replaced. The others are sealed first, and then answered no reader until the meta range had committed the new set and they had synced it.

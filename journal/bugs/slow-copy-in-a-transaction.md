@@ -1,5 +1,7 @@
 # In a transaction block, a COPY of rows that took over 30 s always failed
 
+**Found by** the review before this round.
+
 **How it showed.** A client sent rows steadily for 45 s, and got `72000` at the end. psycopg opens a block by default.
 
 **Cause.** The keys were looked up at the snapshot of the statement's start, which nothing held.

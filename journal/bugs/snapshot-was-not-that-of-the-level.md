@@ -1,5 +1,7 @@
 # A transaction's snapshot was not always that of its level
 
+**Found by** the review before this round.
+
 **How it showed.** `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1` fixed no snapshot. A level that was set under a savepoint and rolled back left its snapshot to a `READ COMMITTED` transaction.
 
 **Cause.** A query that reads no table took no snapshot, and a rollback restored the level alone.

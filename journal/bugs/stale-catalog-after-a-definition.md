@@ -1,5 +1,7 @@
 # After one definition, a transaction kept its old catalog
 
+**Found by** the review before this round.
+
 **How it showed.** After `CREATE TABLE`, a transaction read readings that another had truncated. Its new column showed the values of another session's. A `DROP TABLE IF EXISTS` that
 had found nothing dropped, at `COMMIT`, a table that was made later. It did not see its own retention.
 

@@ -1,5 +1,7 @@
 # `shoal.retention` showed a retention that had been replaced
 
+**Found by** the review before this round.
+
 **How it showed.** A node that had been paused showed the old retention and cutoffs after an acknowledged `ALTER TABLE`, with no warning.
 
 **Cause.** The view did not say that it shows the catalog, so its statement read no clock, and used the node's own copy.

@@ -1,5 +1,7 @@
 # After an aborted merge, a range never closed a stamp that a reader waited for
 
+**Found by** the review before this round.
+
 **How it showed.** A read arrived just as a range was frozen for a merge. The merge was aborted, and the read ended in an error although the range was healthy.
 
 **Cause.** The leader notes the highest stamp that it has proposed to close. An entry that is applied to a frozen range does nothing,

@@ -1,5 +1,7 @@
 # A node that was started on a full disk exited
 
+**Found by** the review before this round.
+
 **How it showed.** With its reserve used up, a starting node exited with 1, or hung in opening its store and exited once there was room. After five tries, systemd gave up.
 
 **Cause.** Only a failure after the start waited for the disk. Pebble also retries a flush without end while it opens.

@@ -1,5 +1,7 @@
 # Two tests of storage failed under `-race` and with more seeds
 
+**Found by** the review before this round.
+
 **How it showed.** `TestReadersRaceSplitsAndMerges` failed under `-race`, and `TestRandomHistoriesWithCorrections` with `-seeds 60`.
 
 **Cause.** The first test's stand-in for a store kept its queue without a lock, though the contract lets ranges save side by side.

@@ -1,5 +1,7 @@
 # A subquery ran again for the rows that conflicted
 
+**Found by** the review before this round.
+
 **How it showed.** One upsert stored two values of `(SELECT run FROM r)`, where `r` drew a random id. An `UPDATE` of a sample of ten rows changed one, after another writer had touched them.
 
 **Cause.** The plan that works a row out again is a program of its own, with its own copy of each `WITH` query and subquery.

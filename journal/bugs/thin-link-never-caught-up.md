@@ -1,5 +1,7 @@
 # Over a thin link a replica never caught up
 
+**Found by** the review before this round.
+
 **How it showed.** Four snapshots of 24 MB in all, over 8 Mbit/s, had not arrived after 100 s, and the link stayed full. At 3 Mbit/s, every piece of history was thrown away as it came.
 
 **Cause.** A pull was repeated every 300 ms, and each repeat sent the whole chunk again. The copies delayed the next chunk until the snapshot's fixed 5 s were up.

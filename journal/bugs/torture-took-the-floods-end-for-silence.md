@@ -1,5 +1,7 @@
 # Torture took the end of its flood for a node's silence
 
+**Found by** the review before this round.
+
 **How it showed.** `TestPromisesHold/overload` once failed with "gave no reply within 66.972845ms", where the limit is 40 s.
 
 **Cause.** The test was wrong. `node.timed` looked at its caller's context, and later at the one with the limit, which also ends with the caller's. The flood ended between the two.

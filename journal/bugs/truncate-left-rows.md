@@ -1,5 +1,7 @@
 # TRUNCATE left rows behind
 
+**Found by** the review before this round.
+
 **How it showed.** Two overlapping runs of `TRUNCATE; INSERT` both committed, and doubled the table. Under `REPEATABLE READ`, a row that was acknowledged before the `TRUNCATE` outlived it.
 
 **Cause.** It was a `DELETE` of the rows that its snapshot showed.

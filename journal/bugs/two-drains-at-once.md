@@ -1,5 +1,7 @@
 # Two drains at once both hung, and left the clock on one keeper
 
+**Found by** the review before this round.
+
 **How it showed.** On four machines, two drains began together. Neither ended, the keepers fell from three to one, and the loss of that machine stopped the cluster.
 
 **Cause.** A drain was checked against the local view and then committed unconditionally. Nothing undid one.

@@ -1,5 +1,7 @@
 # Two voters on one machine were never parted, and nothing showed them
 
+**Found by** the review before this round.
+
 **How it showed.** A disk was moved to another machine, or a merge met a move. A range then kept two voters on one machine, and the loss of that machine stopped it.
 
 **Cause.** Machines were checked only for the next step. Lining up for a merge counted learners as voters, and moves carried no generation, so they were judged against members that had changed.

@@ -1,5 +1,7 @@
 # An upsert of many existing rows took quadratic time
 
+**Found by** the review before this round.
+
 **How it showed.** With no other client, `INSERT ... ON CONFLICT DO UPDATE` of 60,000 rows that existed took 39 s, and one of 150,000 did not end.
 
 **Cause.** A lone `INSERT` assumes that its keys are free, and learns otherwise from conflicts. A large commit stopped at its first wave with a

@@ -1,5 +1,7 @@
 # A statement could become visible before the write that it gave way to
 
+**Found by** the review before this round.
+
 **How it showed.** Only by reading. A lone statement over two ranges conflicts with a write whose stamp is still ahead of the clock, and leaves that row out. Its other rows could then get a lower stamp.
 
 **Cause.** The conflict's stamp was used only for the final wait, and each attempt started from the clock.
