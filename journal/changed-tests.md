@@ -166,7 +166,7 @@ Someone who wrote none of them read every change to an existing test, the two se
 
 ## The check of the changes since `8c18952`
 
-A model that wrote none of them read every change to an existing test up to `051e7fb`. It also removed safeguards to see whether tests that had *not* changed still noticed.
+A model that wrote none of them read every change to an existing test up to `40acbba`. It also removed safeguards to see whether tests that had *not* changed still noticed.
 
 ### Tests that the wait after a restart had blunted
 
@@ -200,4 +200,5 @@ when any restarted node refuses. Each keeps its first look, and now looks again 
 | `series` `TestCacheStaysWithinItsLimitAndKeepsWhatIsUsed` | It also counts what the cache adds to a column | Stricter on the limit. The floor falls by one such addition |
 | `difftest` | A quarter more queries, with texts, and some through views | Stricter |
 | `node` `TestFullDisksRefuseNewDataAndNothingElse`, `gossip` `TestEveryFieldOfALoadTravels` | More statements; nested fields | Stricter |
-| `replica`'s cluster and store, `admission`, `readings`, `importer` `FuzzSheet`, `sql`'s benchmarks | Calls follow the code. Anchors and a thin link are off unless a test asks, and the stand-in store has a lock | The same |
+| `client` `TestTLSIsVerifiedOffLoopback`; `pgwire` `TestWhatASessionKeepsCountsTowardTheBudget` | More cases; the first of each kind must be accepted, and the case of a cursor is a test of its own | Stricter. That test measures what the session holds, and not a refusal |
+| `replica`'s cluster and store, `admission`, `client`, `readings`, `importer` `FuzzSheet`, `sql`'s benchmarks | Calls follow the code. Anchors and a thin link are off unless a test asks, and the stand-in store has a lock | The same |
