@@ -234,10 +234,11 @@ type changeBatch struct {
 	// keyPrefix starts the hidden keys of the rows that the batch inserts.
 	keyPrefix []byte
 	keyLimit  int
+	anySize   bool
 }
 
 func (c *change) newBatch(x *execution, kind bind.ChangeKind) *changeBatch {
-	b := &changeBatch{table: c.Table, kind: kind, keepsOld: !x.alone(), payer: x.session, keyLimit: maxKeyBytes}
+	b := &changeBatch{table: c.Table, kind: kind, keepsOld: !x.alone(), payer: x.session, keyLimit: maxKeyBytes, anySize: c.AnySize}
 	if c.Joins {
 		b.seen = map[rowID]bool{}
 	}
@@ -284,7 +285,7 @@ func (b *changeBatch) add(rows [][]types.Value) error {
 				return err
 			}
 			r.newID = identify(b.table, r.new)
-			if len(r.newID.key) > b.keyLimit || footprint(r.new) > maxRowBytes {
+			if len(r.newID.key) > b.keyLimit || !b.anySize && footprint(r.new) > maxRowBytes {
 				return sqlstate.Errorf(sqlstate.PastLimit, "a row can take at most %d bytes, and its primary key %d", maxRowBytes, maxKeyBytes)
 			}
 		}

@@ -61,6 +61,8 @@ type Change struct {
 	Key plan.Node
 	// Joins is set if the query may return one old row several times.
 	Joins bool
+	// AnySize lifts the limit on a row, which an added column's default can have taken it past.
+	AnySize bool
 }
 
 const defaultClause = "DEFAULT expressions"
@@ -448,7 +450,19 @@ func CopyFrom(c *catalog.Catalog, source *parse.Statement, node *pg.CopyStmt) (_
 	b := newBinder(c, source)
 	table := b.target(node.Relation)
 	load := &Load{Statement: b.statement, Positions: b.targetPositions(table, node.Attlist), Direct: true}
-	input, columns := &plan.Virtual{Name: InputTable}, b.loadedColumns(table, node.Options)
+	change, input, columns := &Change{Kind: Insert, Table: table}, &plan.Virtual{Name: InputTable}, table.Columns
+	switch {
+	case !b.isVerbatim(node.Options):
+	case table.Kind == catalog.SeriesTable:
+		// Line protocol applies no length or precision.
+		columns = plan.Map(columns, func(c catalog.Column) catalog.Column {
+			c.Modifiers = nil
+			return c
+		})
+	default:
+		b.require(catalog.AdminRole, NeedsData)
+		change.AnySize = true
+	}
 	var given []plan.Expr
 	for _, position := range load.Positions {
 		value := b.newColumn(columns[position].Type)
@@ -457,29 +471,19 @@ func CopyFrom(c *catalog.Catalog, source *parse.Statement, node *pg.CopyStmt) (_
 	for position, c := range columns {
 		load.Direct = load.Direct && len(c.Modifiers) == 0 && (c.Default == "" && c.Sequence == nil || slices.Contains(load.Positions, position))
 	}
-	load.Query, load.Change = b.completeRows(input, table, load.Positions, given), &Change{Kind: Insert, Table: table}
+	load.Query, load.Change = b.completeRows(input, table, load.Positions, given), change
 	return load, nil
 }
 
-// loadedColumns returns a table's columns as COPY fills them. VERBATIM takes readings as line
-// protocol does, which applies no length or precision.
-func (b *binder) loadedColumns(table *catalog.Table, options []*pg.Node) []catalog.Column {
+// isVerbatim reports whether a COPY must take all that its table can come to hold in other ways.
+func (b *binder) isVerbatim(options []*pg.Node) bool {
 	i := slices.IndexFunc(options, func(item *pg.Node) bool { return item.GetDefElem().GetDefname() == "verbatim" })
 	if i < 0 {
-		return table.Columns
+		return false
 	}
 	verbatim, err := parse.Flag(options[i].GetDefElem())
 	b.check(nowhere, err)
-	if !verbatim {
-		return table.Columns
-	}
-	if table.Kind != catalog.SeriesTable {
-		b.fail(nowhere, pgerrcode.WrongObjectType, "COPY VERBATIM requires a table of readings")
-	}
-	return plan.Map(table.Columns, func(c catalog.Column) catalog.Column {
-		c.Modifiers = nil
-		return c
-	})
+	return verbatim
 }
 
 // Lookup returns a query for whole rows of a table. Its parameters follow the primary

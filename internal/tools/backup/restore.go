@@ -117,7 +117,7 @@ func copyRecord(ctx context.Context, table string, record []byte) func(*pgx.Conn
 	repeated := false
 	return func(connection *pgx.Conn) error {
 		rows := io.MultiReader(strings.NewReader(client.CopyHeader), bytes.NewReader(record), strings.NewReader(client.CopyTrailer))
-		_, err := connection.PgConn().CopyFrom(ctx, rows, "COPY "+client.Table(table)+" FROM STDIN (FORMAT binary)")
+		_, err := connection.PgConn().CopyFrom(ctx, rows, "COPY "+client.Table(table)+" FROM STDIN (FORMAT binary, VERBATIM)")
 		if repeated && client.Code(err) == pgerrcode.UniqueViolation {
 			// A statement is atomic, so the try whose outcome was unknown wrote them all.
 			return nil

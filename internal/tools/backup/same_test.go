@@ -190,3 +190,52 @@ func TestABackupThatSucceedsHoldsItsWholeSnapshot(t *testing.T) {
 		}
 	}
 }
+
+func TestRowsThatAddedColumnsTookPastTheLimitAreRestored(t *testing.T) {
+	source := nodetest.Start(t, 1)
+	original := source.Connect(0)
+	mustRun(t, original, "CREATE TABLE manuals (id int PRIMARY KEY, body text)", "INSERT INTO manuals VALUES (1, repeat('x', 1048500))",
+		"ALTER TABLE manuals ADD COLUMN licence text DEFAULT repeat('y', 100)",
+		"CREATE TABLE drawings (body text)", "INSERT INTO drawings VALUES (repeat('x', 1048000)), ('')",
+		"ALTER TABLE drawings ADD COLUMN a text DEFAULT repeat('a', 2500000)", "ALTER TABLE drawings ADD COLUMN b text DEFAULT repeat('b', 2500000)")
+	to := nodetest.Start(t, 3)
+	if _, err := backup.Restore(t.Context(), client.Target{to.SQLURL(0)}, backUp(t, source), backup.Options{}); err != nil {
+		t.Fatal(err)
+	}
+	restored := to.Connect(1)
+	expectSame(t, original, restored, "SELECT md5(body || licence) FROM manuals", "SELECT md5(body || a || b) FROM drawings ORDER BY 1",
+		"INSERT INTO manuals VALUES (2, repeat('x', 1048500))")
+	backUp(t, to)
+
+	mustRun(t, restored, "CREATE USER gateway PASSWORD 'a long secret' IN ROLE write")
+	login := restored.Config()
+	login.User, login.Password = "gateway", "a long secret"
+	writer, err := pgx.ConnectConfig(t.Context(), login)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer writer.Close(t.Context())
+	if _, err := writer.PgConn().CopyFrom(t.Context(), strings.NewReader(""), "COPY manuals FROM STDIN (VERBATIM)"); client.Code(err) != "42501" {
+		t.Errorf("a writer that lifts the limit got %v", err)
+	}
+}
+
+func TestABackupFailsAtARowThatNoRestoreCouldLoad(t *testing.T) {
+	source := nodetest.Start(t, 1)
+	original := source.Connect(0)
+	// Each of these takes 12 bytes in COPY, and far fewer in the catalog.
+	const add = "ALTER TABLE curves ADD COLUMN %s int8[] DEFAULT string_to_array(repeat('1,', %d) || '1', ',')::int8[]"
+	mustRun(t, original, "CREATE TABLE curves (id int)", "INSERT INTO curves VALUES (1)", fmt.Sprintf(add, "a", 800_000), fmt.Sprintf(add, "b", 590_000))
+	_, restored, err := restoreNew(t, backUp(t, source))
+	if err != nil {
+		t.Fatal(err)
+	}
+	expectSame(t, original, restored, "SELECT cardinality(a), cardinality(b) FROM curves")
+
+	mustRun(t, original, fmt.Sprintf(add, "c", 10_000))
+	if _, err := backup.Write(t.Context(), client.Target{source.SQLURL(0)}, t.TempDir(), backup.Options{}); err == nil || !strings.Contains(err.Error(), `"curves"`) {
+		t.Errorf("got %v", err)
+	}
+	mustRun(t, original, "UPDATE curves SET a = NULL, b = NULL")
+	backUp(t, source)
+}

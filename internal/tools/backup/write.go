@@ -15,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	"shoal/internal/sql/copyformat"
 	"shoal/internal/system/durable"
 	"shoal/internal/tools/client"
 )
@@ -189,7 +190,12 @@ func copyRows(ctx context.Context, connection *pgx.Conn, w *partWriter) error {
 		return err
 	}
 	err := client.CopyOut(ctx, connection, "SELECT * FROM "+client.Table(w.Table), func(fields [][]byte) error {
+		before := len(record)
 		record = client.AppendCopyRow(record, fields)
+		if len(record)-before > copyformat.MaxRecordBytes {
+			return fmt.Errorf("with the defaults of its added columns, a row of the table %q takes over %d bytes, which no restore could load; give them smaller values with UPDATE",
+				w.Table, copyformat.MaxRecordBytes)
+		}
 		rows++
 		if rows == rowsPerRecord || len(record) >= bytesPerRecord {
 			return flush()
