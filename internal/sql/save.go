@@ -44,6 +44,8 @@ type saver struct {
 	pending uint64
 	// fresh lists the pending tables. Nobody else can see what is written to them.
 	fresh []catalog.TableID
+	// truncated lists the tables whose rows it deletes.
+	truncated []catalog.TableID
 	// saved names the parts that others can see already, and inDoubt says that they may see one more.
 	saved   []string
 	inDoubt bool
@@ -154,6 +156,9 @@ func (v *saver) saveWrites(ctx context.Context) error {
 	}
 	defines := len(needed.Relations) > 0 || needed.Settings != nil
 	third := func() error {
+		if err := v.checkNoneArrived(ctx); err != nil {
+			return err
+		}
 		if defines {
 			if err := v.saveNeeded(ctx, needed); err != nil {
 				return err
@@ -168,9 +173,11 @@ func (v *saver) saveWrites(ctx context.Context) error {
 	if len(v.writes.log) == 0 {
 		return third()
 	}
-	if !defines && len(v.writes.readings) == 0 {
+	switch {
+	case len(v.truncated) > 0:
+	case !defines && len(v.writes.readings) == 0:
 		third = nil
-	} else if v.pending == 0 && !v.copiesReadings && !v.deletesRows() {
+	case v.pending == 0 && !v.copiesReadings && !v.deletesRows():
 		return v.saveRowsFirst(ctx)
 	}
 	decides := v.pending != 0 && v.visible(backend.TablesChangedBy(v.writes.log))

@@ -21,14 +21,15 @@ import (
 	"shoal/internal/values/types"
 )
 
-// TRUNCATE gives a table a new id, under which nothing is stored. A table of readings or of rejected
-// readings keeps that id, and so does one whose sequences restart. Any other has it only until the
-// commit, which deletes the old rows instead, so that this is atomic with the transaction's other rows.
+// TRUNCATE gives a table a new id, under which nothing is stored. A table of readings keeps that id. A table
+// of rows has it only until the commit, which deletes the old rows instead, so that this is atomic with the
+// transaction's other rows, and destroys none that it could not have seen. A table of rejected readings, and one
+// whose sequences restart, keeps the id if the transaction has read nothing: then all others' writes can come before it.
 
 // truncation is the plan of a TRUNCATE.
 type truncation struct {
-	// The tables of readings and of rejected readings, those that restart, and the rest.
-	readings, restarted, rows []string
+	// The tables of readings, those of rejected readings, those that restart, and the rest.
+	readings, rejected, restarted, rows []string
 }
 
 // emptiedTable is a table whose rows the commit is to delete.
@@ -51,10 +52,9 @@ func (p *planner) planTruncate(node *pg.TruncateStmt) error {
 		}
 		switch {
 		case table.Kind == catalog.SeriesTable:
-			role = catalog.AdminRole
-			fallthrough
+			role, u.readings = catalog.AdminRole, append(u.readings, table.Name)
 		case p.catalog.Owner(table) != nil:
-			u.readings = append(u.readings, table.Name)
+			u.rejected = append(u.rejected, table.Name)
 		case node.RestartSeqs && define.HasSequence(table):
 			u.restarted = append(u.restarted, table.Name)
 		default:
@@ -73,7 +73,7 @@ func (u *truncation) run(x *execution) error {
 	if !x.alone() {
 		return u.runPrivately(x)
 	}
-	if len(u.readings)+len(u.restarted) > 0 {
+	if len(u.readings)+len(u.rejected)+len(u.restarted) > 0 {
 		return x.editAtOnce(u.edit)
 	}
 	if err := u.runPrivately(x); err != nil {
@@ -90,7 +90,7 @@ func (u *truncation) run(x *execution) error {
 }
 
 func (u *truncation) edit(c *catalog.Catalog) error {
-	for _, name := range u.readings {
+	for _, name := range slices.Concat(u.readings, u.rejected) {
 		if err := define.Truncate(c, name); err != nil {
 			return err
 		}
@@ -117,11 +117,12 @@ func (u *truncation) runPrivately(x *execution) error {
 	}
 	emptied := map[catalog.TableID]emptiedTable{}
 	maps.Copy(emptied, t.emptied)
-	for _, name := range u.rows {
+	for _, name := range slices.Concat(u.rows, u.rejected, u.restarted) {
 		old, id := before.Tables[name].ID, t.catalog.Tables[name].ID
 		if earlier, again := emptied[old]; again {
-			emptied[id] = emptiedTable{earlier.id, x.snapshot.Stamp}
-		} else if old < catalog.FirstPrivateID {
+			// The transaction has seen none of the others' rows since the first time.
+			emptied[id] = earlier
+		} else if old < catalog.FirstPrivateID && (t.rigid || slices.Contains(u.rows, name)) {
 			emptied[id] = emptiedTable{old, x.snapshot.Stamp}
 		}
 	}
@@ -142,8 +143,8 @@ func (v *saver) deleteEmptied(ctx context.Context) error {
 	}
 	v.draft = v.draft.Renumbered(ids)
 	v.writes.renumber(ids)
-	tables := slices.Sorted(maps.Values(ids))
-	if err := v.addTruncationMarks(ctx, tables); err != nil {
+	v.truncated = slices.Sorted(maps.Values(ids))
+	if err := v.addTruncationMarks(ctx, v.truncated); err != nil {
 		return err
 	}
 	snapshot, err := v.config.Reader.Snapshot(ctx)
@@ -151,7 +152,11 @@ func (v *saver) deleteEmptied(ctx context.Context) error {
 		return err
 	}
 	for private, id := range ids {
-		if err := cmp.Or(backend.CheckTables(snapshot.Catalog, id), v.deleteRows(ctx, snapshot, v.draft.Edited.TableByID(id), v.emptied[private].seen)); err != nil {
+		err := v.eachKey(ctx, snapshot, id, func(row rowID) error {
+			v.writes.replaceStored(row, v.emptied[private].seen)
+			return v.session.charge(rowBytes + len(row.key))
+		})
+		if err != nil {
 			return err
 		}
 		mark := truncationMark(id)
@@ -175,9 +180,38 @@ func (v *saver) addTruncationMarks(ctx context.Context, tables []catalog.TableID
 	}))
 }
 
-// deleteRows makes the writes replace or delete every row that a snapshot has, provided that none is newer than seen.
-func (v *saver) deleteRows(ctx context.Context, snapshot backend.Snapshot, table *catalog.Table, seen topology.Stamp) error {
-	query, err := exec.Compile(nil, bind.Keys(table))
+// checkNoneArrived fails if a truncated table has gained a row since deleteEmptied. Holding the rows takes time in
+// proportion to their number, and does not keep new keys out.
+func (v *saver) checkNoneArrived(ctx context.Context) error {
+	if len(v.truncated) == 0 {
+		return nil
+	}
+	snapshot, err := v.config.Reader.Snapshot(ctx)
+	for _, id := range v.truncated {
+		if err != nil {
+			break
+		}
+		err = v.eachKey(ctx, snapshot, id, func(row rowID) error {
+			if _, written := v.writes.newest[row]; !written {
+				return errConflict()
+			}
+			return nil
+		})
+	}
+	return err
+}
+
+// eachKey visits every row that a table has in a snapshot, even those that its retention hides.
+func (v *saver) eachKey(ctx context.Context, snapshot backend.Snapshot, id catalog.TableID, visit func(rowID) error) error {
+	if err := backend.CheckTables(snapshot.Catalog, id); err != nil {
+		return err
+	}
+	table := v.draft.Edited.TableByID(id)
+	if retention := snapshot.Catalog.Retention(id); retention.Period != 0 {
+		unhidden := *snapshot.Catalog
+		unhidden.Retentions, snapshot.Catalog = map[catalog.TableID]catalog.Retention{id: {Freed: retention.Freed}}, &unhidden
+	}
+	query, err := exec.Compile(bind.Keys(table))
 	if err != nil {
 		return err
 	}
@@ -188,11 +222,9 @@ func (v *saver) deleteRows(ctx context.Context, snapshot backend.Snapshot, table
 			for i, position := range table.PrimaryKey {
 				row[position] = key[i]
 			}
-			id := identify(table, row)
-			if err := v.session.charge(rowBytes + len(id.key)); err != nil {
+			if err := visit(identify(table, row)); err != nil {
 				return err
 			}
-			v.writes.replaceStored(id, seen)
 		}
 		return nil
 	})

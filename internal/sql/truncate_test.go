@@ -86,3 +86,64 @@ func TestTruncateAmongOtherWork(t *testing.T) {
 		expect(t, s, "SELECT id, n FROM t", "2|8")
 	})
 }
+
+const insertRejected = "INSERT INTO rejected_readings VALUES ('p', 'l', 'd', 's', now() - interval '3 days', 1, 'late', now() - interval '3 days')"
+
+func TestTruncationDestroysNoRowThatItsTransactionCouldNotCopy(t *testing.T) {
+	for name, test := range map[string]struct{ table, truncate, write string }{
+		"plain":    {"inbox", "TRUNCATE inbox", "INSERT INTO inbox DEFAULT VALUES"},
+		"twice":    {"inbox", "TRUNCATE inbox", "INSERT INTO inbox DEFAULT VALUES"},
+		"restart":  {"inbox", "TRUNCATE inbox RESTART IDENTITY", "INSERT INTO inbox DEFAULT VALUES"},
+		"rejected": {"rejected_readings", "TRUNCATE rejected_readings", insertRejected},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := sqltest.New(t)
+			s, other := c.Session(t), c.Session(t)
+			s.Must("CREATE TABLE inbox (id serial PRIMARY KEY); CREATE TABLE archive (n bigint)")
+			archive := "BEGIN; INSERT INTO archive SELECT count(*) FROM " + test.table + "; " + test.truncate
+			s.Must(archive)
+			other.Must(test.write)
+			if name == "twice" {
+				s.Must(test.truncate)
+			}
+			_, err := s.Run("COMMIT")
+			expectCode(t, err, sqlstate.Conflict)
+			expect(t, s, "SELECT count(*) FROM "+test.table, "1")
+
+			s.Must(archive + "; COMMIT")
+			expect(t, s, "SELECT n, (SELECT count(*) FROM "+test.table+") FROM archive", "1|0")
+			if name == "restart" {
+				expect(t, s, "INSERT INTO inbox DEFAULT VALUES RETURNING id", "1")
+			}
+		})
+	}
+}
+
+func TestTruncationInATransactionRemovesRowsThatARetentionHides(t *testing.T) {
+	c := sqltest.New(t)
+	s := c.Session(t)
+	s.Must(insertRejected)
+	expect(t, s, "SELECT count(*) FROM rejected_readings", "1")
+	s.Must("ALTER TABLE rejected_readings SET (retention = '1 day')")
+	s.Must("BEGIN; TABLE rejected_readings; TRUNCATE rejected_readings; COMMIT")
+	s.Must("ALTER TABLE rejected_readings RESET (retention)")
+	expect(t, s, "SELECT count(*) FROM rejected_readings", "0")
+}
+
+func TestRowThatArrivesWhileATruncationHoldsItsRowsDoesNotOutliveIt(t *testing.T) {
+	eachKindOfTable(t, func(t *testing.T, c *sqltest.Cluster, s, other *sqltest.Session) {
+		s.Must("TRUNCATE t; INSERT INTO t VALUES (1)")
+		s.Must("BEGIN; TRUNCATE t")
+		// The first write looks for the table's mark, and the second holds the rows.
+		writes := 0
+		c.BeforeWrite = func() error {
+			if writes++; writes == 2 {
+				other.Must("INSERT INTO t VALUES (2)")
+			}
+			return nil
+		}
+		_, err := s.Run("COMMIT")
+		expectCode(t, err, sqlstate.Conflict)
+		expect(t, s, "SELECT id FROM t ORDER BY 1", "1\n2")
+	})
+}
