@@ -28,6 +28,8 @@ type definitions struct {
 	edits         int
 	// emptied has the tables of rows that TRUNCATE gave a private id, under that id.
 	emptied map[catalog.TableID]emptiedTable
+	// replaced has the digests of the tables that it read, and then dropped or truncated.
+	replaced map[catalog.TableID]uint64
 }
 
 func (d *definitions) draft() catalog.Draft { return catalog.Draft{Base: d.base, Edited: d.catalog} }
@@ -68,9 +70,10 @@ func (x *execution) editPrivately(edit func(*catalog.Catalog) error) error {
 	if t.base == nil {
 		t.base = x.catalog
 	}
+	before := x.catalog
 	t.catalog, x.catalog = private, private
 	t.edits++
-	return nil
+	return x.noteReplaced(before)
 }
 
 // snapshotCatalog returns the catalog of the statement's snapshot, with the transaction's own changes.

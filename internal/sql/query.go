@@ -115,6 +115,9 @@ func (x *execution) queryEnv(p *program) *exec.Env {
 		t.copiesReadings = t.copiesReadings || x.change != nil && x.change.Table.Kind == catalog.SeriesTable
 	}
 	for _, table := range p.tables {
+		if !x.alone() && !slices.Contains(t.read, table.ID) {
+			t.read = append(t.read, table.ID)
+		}
 		changes, touched := x.ownChanges(table)
 		if !touched {
 			continue

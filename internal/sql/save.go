@@ -100,6 +100,9 @@ func (v *saver) begin(ctx context.Context) (err error) {
 		return err
 	}
 	if v.writes.empty() {
+		if err := v.checkReplaced(ctx); err != nil {
+			return err
+		}
 		return v.changeCatalog(ctx, func(c *catalog.Catalog) error {
 			return applyDraft(c, v.draft.Renumbered(v.draft.IssueIDs(c)), v.config.Schema.Now())
 		})
@@ -150,12 +153,18 @@ func (v *saver) visible(tables []catalog.TableID) bool {
 
 // saveWrites takes the steps from the second to the fourth.
 func (v *saver) saveWrites(ctx context.Context) error {
+	if v.writes.empty() {
+		return nil
+	}
 	var needed catalog.Changes
 	if v.pending != 0 {
 		needed = v.draft.Needed(v.widened(), len(v.writes.readings) > 0)
 	}
 	defines := len(needed.Relations) > 0 || needed.Settings != nil
 	third := func() error {
+		if err := v.checkReplaced(ctx); err != nil {
+			return err
+		}
 		if err := v.checkNoneArrived(ctx); err != nil {
 			return err
 		}
@@ -168,13 +177,17 @@ func (v *saver) saveWrites(ctx context.Context) error {
 		if refused := backend.CountRefused(v.rejections); err == nil && refused > 0 && (v.pending != 0 || len(v.writes.log) > 0) {
 			return sqlstate.Errorf(pgerrcode.OutOfMemory, "%d readings were of new sensors that a node has no memory for, so the commit went no further", refused)
 		}
+		if err == nil && len(v.writes.readings) > 0 {
+			// Saving them may have taken long.
+			return v.checkReplaced(ctx)
+		}
 		return err
 	}
 	if len(v.writes.log) == 0 {
 		return third()
 	}
 	switch {
-	case len(v.truncated) > 0:
+	case len(v.truncated)+len(v.replaced) > 0:
 	case !defines && len(v.writes.readings) == 0:
 		third = nil
 	case v.pending == 0 && !v.copiesReadings && !v.deletesRows():

@@ -38,6 +38,8 @@ type transaction struct {
 	// may know something of a row that the commit does not check.
 	steps []step
 	rigid bool
+	// read lists the stored tables that its statements have read.
+	read []catalog.TableID
 	// copiesReadings is set once it has made readings of what it read from a table.
 	copiesReadings bool
 	work

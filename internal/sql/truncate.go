@@ -10,9 +10,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/bind"
-	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/define"
-	"shoal/internal/sql/exec"
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
@@ -24,7 +22,7 @@ import (
 // TRUNCATE gives a table a new id, under which nothing is stored. A table of readings keeps that id. A table
 // of rows has it only until the commit, which deletes the old rows instead, so that this is atomic with the
 // transaction's other rows, and destroys none that it could not have seen. A table of rejected readings, and one
-// whose sequences restart, keeps the id if the transaction has read nothing: then all others' writes can come before it.
+// whose sequences restart, keeps the id if the transaction has not read it: then all others' writes can come before it.
 
 // truncation is the plan of a TRUNCATE.
 type truncation struct {
@@ -122,7 +120,7 @@ func (u *truncation) runPrivately(x *execution) error {
 		if earlier, again := emptied[old]; again {
 			// The transaction has seen none of the others' rows since the first time.
 			emptied[id] = earlier
-		} else if old < catalog.FirstPrivateID && (t.rigid || slices.Contains(u.rows, name)) {
+		} else if old < catalog.FirstPrivateID && (slices.Contains(t.read, old) || slices.Contains(u.rows, name)) {
 			emptied[id] = emptiedTable{old, x.snapshot.Stamp}
 		}
 	}
@@ -207,25 +205,11 @@ func (v *saver) eachKey(ctx context.Context, snapshot backend.Snapshot, id catal
 		return err
 	}
 	table := v.draft.Edited.TableByID(id)
-	if retention := snapshot.Catalog.Retention(id); retention.Period != 0 {
-		unhidden := *snapshot.Catalog
-		unhidden.Retentions, snapshot.Catalog = map[catalog.TableID]catalog.Retention{id: {Freed: retention.Freed}}, &unhidden
-	}
-	query, err := exec.Compile(bind.Keys(table))
-	if err != nil {
-		return err
-	}
 	row := make([]types.Value, len(table.Columns))
-	env := exec.Env{Functions: &builtin.Env{Zone: v.session.Zone()}, Reader: v.config.Reader, Snapshot: snapshot, Memory: &v.session.entry.Memory}
-	return query.Run(ctx, &env, func(found [][]types.Value) error {
-		for _, key := range found {
-			for i, position := range table.PrimaryKey {
-				row[position] = key[i]
-			}
-			if err := visit(identify(table, row)); err != nil {
-				return err
-			}
+	return v.session.queryUnhidden(ctx, snapshot, id, bind.Keys(table), func(key []types.Value) error {
+		for i, position := range table.PrimaryKey {
+			row[position] = key[i]
 		}
-		return nil
+		return visit(identify(table, row))
 	})
 }

@@ -147,3 +147,36 @@ func TestRowThatArrivesWhileATruncationHoldsItsRowsDoesNotOutliveIt(t *testing.T
 		expect(t, s, "SELECT id FROM t ORDER BY 1", "1\n2")
 	})
 }
+
+func TestATableThatWasCopiedIsNotDestroyedWithLaterWrites(t *testing.T) {
+	const reading = "INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 1)"
+	for name, test := range map[string]struct{ table, copy, destroy, write string }{
+		"insert":   {"t", "INSERT INTO archive SELECT n FROM t", "DROP TABLE t", "INSERT INTO t VALUES (2, 2)"},
+		"update":   {"t", "INSERT INTO archive SELECT n FROM t", "DROP TABLE t", "UPDATE t SET n = 7"},
+		"export":   {"t", "TABLE t", "TRUNCATE t; DROP TABLE t", "UPDATE t SET n = NULL"},
+		"readings": {"readings", "INSERT INTO archive SELECT value FROM readings", "TRUNCATE readings", reading},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := sqltest.New(t)
+			s, other := c.Session(t), c.Session(t)
+			s.Must("CREATE TABLE t (id int PRIMARY KEY, n int); CREATE TABLE archive (n float8); INSERT INTO t VALUES (1, 1)")
+			move := "BEGIN; " + test.copy + "; " + test.destroy
+			s.Must(move)
+			other.Must(test.write)
+			_, err := s.Run("COMMIT")
+			expectCode(t, err, sqlstate.Conflict)
+			expect(t, s, "SELECT count(*) > 0, (SELECT count(*) FROM archive) FROM "+test.table, "t|0")
+			s.Must(move + "; COMMIT")
+		})
+	}
+}
+
+func TestATableThatWasNotReadIsEmptiedBesideItsWriters(t *testing.T) {
+	c := sqltest.New(t)
+	s, other := c.Session(t), c.Session(t)
+	s.Must("BEGIN; TABLE equipment; TRUNCATE readings, rejected_readings")
+	other.Must("INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 1)")
+	other.Must(insertRejected)
+	s.Must("COMMIT")
+	expect(t, s, "SELECT count(*), (SELECT count(*) FROM rejected_readings) FROM readings", "0|0")
+}

@@ -1,0 +1,124 @@
+package sql
+
+import (
+	"context"
+	"hash/maphash"
+	"maps"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/sql/bind"
+	"shoal/internal/sql/builtin"
+	"shoal/internal/sql/exec"
+	"shoal/internal/sql/parse"
+	"shoal/internal/sql/pgcatalog"
+	"shoal/internal/sql/plan"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
+)
+
+// A transaction holds no locks, so others go on writing a table that it has dropped or truncated, until it commits.
+// If it has read that table, it may have copied it, and their writes would be in neither place. So it takes a digest
+// of the table at that statement, and its commit fails unless the digest is still the same.
+
+var digestSeed = maphash.MakeSeed()
+
+// noteReplaced takes the digests of the tables that the transaction has read, and that an edit has removed from before.
+func (x *execution) noteReplaced(before *catalog.Catalog) (err error) {
+	t := &x.session.transaction
+	for _, id := range t.read {
+		if id >= catalog.FirstPrivateID || before.TableByID(id) == nil || t.catalog.TableByID(id) != nil {
+			continue
+		}
+		snapshot := t.snapshot
+		if snapshot.Catalog == nil {
+			if snapshot, err = x.config().Reader.Snapshot(x.ctx); err != nil {
+				return err
+			}
+		}
+		replaced := map[catalog.TableID]uint64{}
+		maps.Copy(replaced, t.replaced)
+		if replaced[id], err = x.session.digest(x.ctx, snapshot, id); err != nil {
+			return err
+		}
+		t.replaced = replaced
+	}
+	return nil
+}
+
+// checkReplaced fails if another has changed a table that the transaction has read, and that the commit will destroy.
+func (v *saver) checkReplaced(ctx context.Context) error {
+	for id, seen := range v.replaced {
+		if v.draft.Edited.TableByID(id) != nil {
+			continue // Its rows are deleted, and checked, one by one.
+		}
+		snapshot, err := v.config.Reader.Snapshot(ctx)
+		if err != nil {
+			return err
+		}
+		found, err := v.session.digest(ctx, snapshot, id)
+		if err != nil {
+			return err
+		}
+		if found != seen {
+			err := sqlstate.Errorf(sqlstate.Conflict, "table %q was written by another after this transaction had read and then dropped or truncated it", snapshot.Catalog.TableByID(id).Name)
+			err.Hint = "Stop the table's writers, and run the transaction again."
+			return err
+		}
+	}
+	return nil
+}
+
+// digest sums up a table's rows, in any order. Readings never change in place, so their number does.
+func (s *Session) digest(ctx context.Context, snapshot backend.Snapshot, id catalog.TableID) (sum uint64, _ error) {
+	if err := backend.CheckTables(snapshot.Catalog, id); err != nil {
+		return 0, err
+	}
+	table, text := snapshot.Catalog.TableByID(id), "SELECT *"
+	if table.Kind == catalog.SeriesTable {
+		text = "SELECT count(*)"
+	}
+	text += " FROM " + pgcatalog.PublicSchema + "." + pgcatalog.QuoteIdentifier(table.Name)
+	tree, err := parse.One(text)
+	if err != nil {
+		return 0, err
+	}
+	bound, err := bind.Bind(snapshot.Catalog, &parse.Statement{Text: text}, tree, nil)
+	if err != nil {
+		return 0, err
+	}
+	var encoded []byte
+	err = s.queryUnhidden(ctx, snapshot, id, bound.Query, func(row []types.Value) error {
+		encoded = encoded[:0]
+		for i, value := range row {
+			encoded = append(encoded, byte(i))
+			if !value.IsNull() {
+				encoded = append(types.AppendBinary(encoded, bound.Result[i].Type, value), 0xff)
+			}
+		}
+		sum += maphash.Bytes(digestSeed, encoded)
+		return nil
+	})
+	return sum, err
+}
+
+// queryUnhidden runs a query of one stored table, and includes what the table's retention hides.
+func (s *Session) queryUnhidden(ctx context.Context, snapshot backend.Snapshot, id catalog.TableID, logical plan.Node, visit func([]types.Value) error) error {
+	query, err := exec.Compile(logical)
+	if err != nil {
+		return err
+	}
+	if retention := snapshot.Catalog.Retention(id); retention.Period != 0 {
+		unhidden := *snapshot.Catalog
+		unhidden.Retentions, snapshot.Catalog = map[catalog.TableID]catalog.Retention{id: {Freed: retention.Freed}}, &unhidden
+	}
+	env := exec.Env{Functions: &builtin.Env{Zone: s.Zone()}, Reader: s.engine.config.Reader, Snapshot: snapshot, Memory: &s.entry.Memory}
+	return query.Run(ctx, &env, func(rows [][]types.Value) error {
+		for _, row := range rows {
+			if err := visit(row); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
