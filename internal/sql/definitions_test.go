@@ -301,3 +301,35 @@ func TestBackfillRefusesATableThatIsNotCommitted(t *testing.T) {
 	expectCode(t, err, "25001")
 	expect(t, s, "ROLLBACK; SELECT count(*) FROM rejected_readings", "1")
 }
+
+// Another session writes before each step of the commit in turn, the last included, which a dead node puts off for seconds.
+func TestNoWriteIsAcknowledgedToATableThatACommitIsDestroying(t *testing.T) {
+	const reading = "INSERT INTO series VALUES ('p', 'l', 'd', 's', now(), 1)"
+	for name, test := range map[string]struct{ destroy, write, table string }{
+		"drop":     {"DROP TABLE spare; CREATE TABLE spare (id int)", "INSERT INTO spare VALUES (1)", "spare"},
+		"readings": {"TRUNCATE series", reading, "series"},
+		"restart":  {"TRUNCATE old RESTART IDENTITY", "INSERT INTO old VALUES (50)", "old"},
+		"serial":   {"TABLE old; TRUNCATE old RESTART IDENTITY", "INSERT INTO old DEFAULT VALUES", "old WHERE id = 1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := sqltest.New(t)
+			s, other := c.Session(t), c.Session(t)
+			s.Must(beforeMigration)
+			s.Must("SELECT setval('old_id_seq', 10); BEGIN; " + test.destroy + "; INSERT INTO versions VALUES (2, 0)")
+			tried := false
+			c.BeforeWrite = func() error {
+				if !tried && other.Must("SELECT count(*) FROM versions").String() == "2" {
+					tried = true
+					_, err := other.Run(test.write)
+					expectCode(t, err, sqlstate.Conflict)
+				}
+				return nil
+			}
+			s.Must("COMMIT")
+			other.Must(test.write)
+			if expect(t, other, "SELECT count(*) FROM "+test.table, "1"); !tried {
+				t.Error("the rows did not come before the definitions")
+			}
+		})
+	}
+}

@@ -80,3 +80,22 @@ func TestRetentionBelongsToATableAndCanBeUndone(t *testing.T) {
 		{"SELECT pg_sleep(1); SELECT count(*) FROM shoal.events WHERE kind = 'retention'", "", "5"},
 	})
 }
+
+// The rows that are rejected again must never have gone: they keep the time at which they first came.
+func TestARetryOfRejectedReadingsNeverDeletesThoseThatStayRejected(t *testing.T) {
+	const retry = "INSERT INTO readings SELECT plant, line, device, sensor, ts, value FROM rejected_readings; "
+	connection := nodetest.Start(t, 1).Connect(0)
+	runKeptSteps(t, connection, []keptStep{{"INSERT INTO readings VALUES ('p', 'l', 'd', 'late', now(), 0)", "", ""}})
+	for _, clear := range []string{"DELETE FROM", "TRUNCATE"} {
+		runKeptSteps(t, connection, []keptStep{
+			{"TRUNCATE rejected_readings", "", ""},
+			{"INSERT INTO rejected_readings SELECT 'p', 'l', 'd', s, '2024-01-01', 1, 'late', '2024-01-02' FROM unnest(ARRAY['late', '" + clear + "']) s", "", ""},
+			{retry + clear + " rejected_readings", "", "1 readings were saved, 1 rejected"},
+			{"SELECT sensor, received_at::date FROM rejected_readings", "", "late 2024-01-02"},
+		})
+	}
+	runKeptSteps(t, connection, []keptStep{
+		{"TRUNCATE rejected_readings; INSERT INTO readings VALUES ('p', 'l', 'd', 'late', '2023-01-01', 1)", "", "0 readings were saved, 1 rejected"},
+		{"SELECT ts::date FROM rejected_readings", "", "2023-01-01"},
+	})
+}

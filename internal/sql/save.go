@@ -3,6 +3,7 @@ package sql
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
 )
 
 const (
@@ -27,7 +29,7 @@ const (
 // they go in an order in which nothing is destroyed until all that may replace it is stored:
 //
 //  1. The commit becomes pending in the catalog. Its new tables get ids but no names, and no other
-//     definition can come in the way of its own.
+//     definition can come in the way of its own. The tables that it will destroy take no more writes.
 //  2. Its rows are checked and held.
 //  3. Whatever its writes need of the definitions is stored, and then its readings.
 //  4. Its rows are committed, all at once.
@@ -99,10 +101,7 @@ func (v *saver) begin(ctx context.Context) (err error) {
 	if err := v.deleteEmptied(ctx); err != nil {
 		return err
 	}
-	if v.writes.empty() {
-		if err := v.checkReplaced(ctx); err != nil {
-			return err
-		}
+	if v.writes.empty() && len(v.replaced) == 0 {
 		return v.changeCatalog(ctx, func(c *catalog.Catalog) error {
 			return applyDraft(c, v.draft.Renumbered(v.draft.IssueIDs(c)), v.config.Schema.Now())
 		})
@@ -153,9 +152,6 @@ func (v *saver) visible(tables []catalog.TableID) bool {
 
 // saveWrites takes the steps from the second to the fourth.
 func (v *saver) saveWrites(ctx context.Context) error {
-	if v.writes.empty() {
-		return nil
-	}
 	var needed catalog.Changes
 	if v.pending != 0 {
 		needed = v.draft.Needed(v.widened(), len(v.writes.readings) > 0)
@@ -206,14 +202,58 @@ func (v *saver) saveWrites(ctx context.Context) error {
 	return err
 }
 
+// errSpared ends an attempt that would delete rows which keep the commit's own rejected readings.
+var errSpared = errors.New("some of the rows must stay")
+
+// saveRows commits the rows. A reading that step rejects may find its row there already, so that row is not deleted.
 func (v *saver) saveRows(ctx context.Context, step func() error) error {
-	return v.session.engine.saveRows(ctx, step, func(newest storedRows, _ bool) ([]backend.Mutation, error) { return v.mutations(ctx, newest) })
+	var kept map[rowID]bool
+	deletesKept := func(m backend.Mutation) bool { return m.New == nil && kept[mutationID(&m)] }
+	work := func(newest storedRows, _ bool) ([]backend.Mutation, error) {
+		mutations, err := v.mutations(ctx, newest)
+		if len(kept) > 0 {
+			mutations = slices.DeleteFunc(slices.Clone(mutations), deletesKept)
+		}
+		return mutations, err
+	}
+	if step == nil {
+		return v.session.engine.saveRows(ctx, nil, work)
+	}
+	err := v.session.engine.saveRows(ctx, func() error {
+		if err := step(); err != nil {
+			return err
+		}
+		if kept = v.rejectedRows(); slices.ContainsFunc(v.writes.log, deletesKept) {
+			return errSpared
+		}
+		return nil
+	}, work)
+	if errors.Is(err, errSpared) {
+		return v.session.engine.saveRows(ctx, nil, work)
+	}
+	return err
+}
+
+// rejectedRows returns the rows that keep the readings which were rejected.
+func (v *saver) rejectedRows() map[rowID]bool {
+	rows, lines, c := map[rowID]bool{}, map[int32]bool{}, cmp.Or(v.draft.Edited, v.session.newestCatalog())
+	for _, rejection := range v.rejections {
+		lines[rejection.Line] = true
+	}
+	for _, r := range v.writes.readings {
+		if series := c.TableByID(r.Table); series != nil && lines[r.Line] {
+			plant, line, device := r.Device.Names()
+			row := []types.Value{types.NewText(plant), types.NewText(line), types.NewText(device), types.NewText(r.Sensor), types.NewTimestamp(r.Time), r.Datum()}
+			rows[identify(c.TableByID(series.Rejected), row)] = true
+		}
+	}
+	return rows
 }
 
 // saveRowsFirst lets whoever sees a reading find the rows that came with it.
 func (v *saver) saveRowsFirst(ctx context.Context) error {
 	// Each step checks its own tables, but must not start if a later one is bound to fail.
-	if err := backend.CheckTables(v.session.newestCatalog(), v.writes.tables...); err != nil {
+	if err := backend.AdmitWrite(v.session.newestCatalog(), v.writes.tables...); err != nil {
 		return err
 	}
 	if err := v.note("rows", v.saveRows(ctx, nil)); err != nil {
@@ -318,31 +358,15 @@ func (v *saver) fail(ctx context.Context, err error) error {
 // finish follows the last step.
 func (v *saver) finish(ctx context.Context) error {
 	tables := slices.DeleteFunc(slices.Clone(v.writes.tables), func(id catalog.TableID) bool { return id == catalog.SequenceTable })
-	if len(tables) < 2 && (v.pending == 0 || len(v.rejections) == 0) {
+	if len(tables) < 2 {
 		return nil
 	}
 	// A drop does not wait for commits, so readers may have seen it before the other tables' rows.
 	snapshot, err := v.config.Reader.Snapshot(ctx)
-	if err == nil {
-		err = backend.CheckTables(snapshot.Catalog, tables...)
-	}
-	if err != nil || len(v.rejections) == 0 {
+	if err != nil {
 		return err
 	}
-	holdsRejected := func(id catalog.TableID) bool {
-		table := snapshot.Catalog.TableByID(id)
-		return table != nil && table.Kind != catalog.SeriesTable && snapshot.Catalog.Owner(table) != nil
-	}
-	if !slices.ContainsFunc(slices.Concat(tables, v.fresh), holdsRejected) {
-		return nil
-	}
-	// The later steps may have removed the rows that keep the rejected readings.
-	lines := map[int32]bool{}
-	for _, r := range v.rejections {
-		lines[r.Line] = r.Reason != backend.RejectedNoRoom
-	}
-	_, err = v.config.Writer.WriteReadings(ctx, slices.DeleteFunc(slices.Clone(v.writes.readings), func(r backend.Reading) bool { return !lines[r.Line] }))
-	return err
+	return backend.CheckTables(snapshot.Catalog, tables...)
 }
 
 func (v *saver) reportRejections() error {

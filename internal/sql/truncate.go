@@ -35,6 +35,8 @@ type emptiedTable struct {
 	id catalog.TableID
 	// seen is the stamp of the TRUNCATE. A row that is written later makes the commit fail.
 	seen topology.Stamp
+	// replaceable says that the table may keep its new id instead.
+	replaceable bool
 }
 
 func (p *planner) planTruncate(node *pg.TruncateStmt) error {
@@ -120,8 +122,8 @@ func (u *truncation) runPrivately(x *execution) error {
 		if earlier, again := emptied[old]; again {
 			// The transaction has seen none of the others' rows since the first time.
 			emptied[id] = earlier
-		} else if old < catalog.FirstPrivateID && (slices.Contains(t.read, old) || slices.Contains(u.rows, name)) {
-			emptied[id] = emptiedTable{old, x.snapshot.Stamp}
+		} else if old < catalog.FirstPrivateID {
+			emptied[id] = emptiedTable{old, x.snapshot.Stamp, !slices.Contains(t.read, old) && !slices.Contains(u.rows, name)}
 		}
 	}
 	t.emptied = emptied
@@ -132,7 +134,7 @@ func (u *truncation) runPrivately(x *execution) error {
 func (v *saver) deleteEmptied(ctx context.Context) error {
 	ids := map[catalog.TableID]catalog.TableID{}
 	for private, table := range v.emptied {
-		if v.catalog.TableByID(private) != nil {
+		if emptied := v.catalog.TableByID(private); emptied != nil && (!table.replaceable || v.rejectsInto(emptied)) {
 			ids[private] = table.id
 		}
 	}
@@ -163,6 +165,12 @@ func (v *saver) deleteEmptied(ctx context.Context) error {
 		v.writes.touch(id)
 	}
 	return nil
+}
+
+// rejectsInto reports whether the commit has readings that would be rejected into a table under its old id.
+func (v *saver) rejectsInto(table *catalog.Table) bool {
+	owner := v.catalog.Owner(table)
+	return owner != nil && owner.ID < catalog.FirstPrivateID && slices.Contains(v.writes.tables, owner.ID)
 }
 
 // truncationMark is a row that each truncation of a table writes. Of two that commit at once, neither

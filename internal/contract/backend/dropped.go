@@ -18,6 +18,22 @@ func CheckTables(c *catalog.Catalog, tables ...catalog.TableID) error {
 	return err
 }
 
+// AdmitWrite is CheckTables for a write that has not begun. It also fails if a commit that is under way will drop or
+// replace one of the tables, or that of its rejected readings, since the write would be acknowledged and then destroyed.
+func AdmitWrite(c *catalog.Catalog, tables ...catalog.TableID) error {
+	if err := CheckTables(c, tables...); err != nil || len(c.Pending) == 0 {
+		return err
+	}
+	for _, id := range tables {
+		if table := c.TableByID(id); table != nil && (c.Doomed(id) || c.Doomed(table.Rejected)) {
+			err := sqlstate.Errorf(sqlstate.Conflict, "another transaction is committing a drop or truncation of table %q, or of its rejected readings", table.Name)
+			err.Hint = "The write might succeed if retried."
+			return err
+		}
+	}
+	return nil
+}
+
 // TablesOf adds to tables those of some readings.
 func TablesOf(tables []catalog.TableID, readings []Reading) []catalog.TableID {
 	for i := range readings {

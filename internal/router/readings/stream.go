@@ -103,7 +103,7 @@ func (s *readingStream) admit(ctx context.Context, readings []backend.Reading, w
 		return err
 	}
 	s.tables = backend.TablesOf(s.tables, readings)
-	if err := backend.CheckTables(w.asker.NewestCatalog(), s.tables...); err != nil {
+	if err := backend.AdmitWrite(w.asker.NewestCatalog(), s.tables...); err != nil {
 		return err
 	}
 	pass, err := s.passFor(ctx, readings, snapshot.Now)

@@ -84,14 +84,14 @@ func (co *Coordinator) SaveAfter(ctx context.Context, mutations []backend.Mutati
 	return c.attempt(ctx)
 }
 
-// checkTables raises the floor to the clock, and fails if one of the rows' tables is dropped by then.
+// checkTables raises the floor to the clock, and fails if one of the rows' tables is dropped by then, or about to be.
 func (c *commit) checkTables(ctx context.Context) error {
 	snapshot, err := c.coordinator.asker.Snapshot(ctx)
 	if err != nil {
 		return err
 	}
 	c.floor = max(c.floor, snapshot.Stamp)
-	return backend.CheckTables(snapshot.Catalog, c.tables...)
+	return backend.AdmitWrite(snapshot.Catalog, c.tables...)
 }
 
 // Commit is Save, followed by the wait until the change is visible.

@@ -168,7 +168,7 @@ func (c *Cluster) Save(_ context.Context, mutations []backend.Mutation) (topolog
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err := backend.CheckTables(c.Catalog(), backend.TablesChangedBy(mutations)...); err != nil {
+	if err := backend.AdmitWrite(c.Catalog(), backend.TablesChangedBy(mutations)...); err != nil {
 		return 0, err
 	}
 	err := c.store.Commit(mutations)
@@ -207,7 +207,7 @@ func (c *Cluster) WriteReadings(_ context.Context, readings []backend.Reading) (
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err := backend.CheckTables(c.Catalog(), backend.TablesOf(nil, readings)...); err != nil {
+	if err := backend.AdmitWrite(c.Catalog(), backend.TablesOf(nil, readings)...); err != nil {
 		return nil, err
 	}
 	for _, skipped := range c.store.Append(readings) {

@@ -114,6 +114,35 @@ func (c *Catalog) pendingTable(id TableID) *Table {
 	return nil
 }
 
+// Doomed reports whether a pending commit will drop or replace a table. That commit may have been decided already.
+func (c *Catalog) Doomed(id TableID) bool {
+	table := c.TableByID(id)
+	if table == nil {
+		return false
+	}
+	for _, p := range c.Pending {
+		if next, changes := p.Changes.Relations[table.Name]; changes {
+			return next.Table == nil || next.Table.ID != id
+		}
+	}
+	return false
+}
+
+// Restarting reports whether a pending commit will start a sequence again, or drop it.
+func (c *Catalog) Restarting(s *Sequence) bool {
+	has := func(table *Table) bool {
+		return table != nil && slices.ContainsFunc(table.Columns, func(column Column) bool { return column.Sequence != nil && column.Sequence.ID == s.ID })
+	}
+	for _, p := range c.Pending {
+		for name, next := range p.Changes.Relations {
+			if has(c.Tables[name]) && !has(next.Table) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // Claimed returns one of the subjects that a pending commit has, or "".
 func (c *Catalog) Claimed(subjects []Subject) Subject {
 	for _, p := range c.Pending {
