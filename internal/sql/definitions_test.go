@@ -3,6 +3,7 @@ package sql_test
 import (
 	"context"
 	"fmt"
+	"reflect"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -331,5 +332,40 @@ func TestNoWriteIsAcknowledgedToATableThatACommitIsDestroying(t *testing.T) {
 				t.Error("the rows did not come before the definitions")
 			}
 		})
+	}
+}
+
+func TestCommitThatFailsLeavesOnlyTheDefinitionsThatItsWritesNeeded(t *testing.T) {
+	const reading = "INSERT INTO series VALUES ('p', 'l', 'd', 's', now() - interval '2 days', 1)"
+	for _, work := range []string{
+		"ALTER TABLE series SET (retention = '30 days'); TRUNCATE text_series; " + reading,
+		"ALTER TABLE series SET (retention = '30 days'); TRUNCATE rejected_series; " + reading,
+		"ALTER TABLE series SET (retention = '30 days', backfill = on); " + reading,
+		"TABLE old; TRUNCATE old RESTART IDENTITY; ALTER TABLE old ADD n int; INSERT INTO old (n) VALUES (1)",
+	} {
+		for allowed, err := 0, context.Canceled; err != nil; allowed++ {
+			c := sqltest.New(t)
+			s := c.Session(t)
+			s.Must(beforeMigration + "; ALTER TABLE series SET (retention = '1 day')")
+			before := c.Catalog()
+			s.Must("BEGIN; " + work)
+			var left atomic.Int64
+			left.Store(int64(allowed))
+			c.BeforeWrite = func() error {
+				if left.Add(-1) == -1 {
+					return context.Canceled
+				}
+				return nil
+			}
+			_, err = s.Run("COMMIT")
+			// Once the rows are committed, so are the definitions, whatever the client was told.
+			if after := c.Catalog(); err != nil && s.Must("SELECT count(*) FROM old").String() == "10" {
+				old, next := before.Tables["old"], after.Tables["old"]
+				if !reflect.DeepEqual(before.Tables["series"], after.Tables["series"]) || !reflect.DeepEqual(old.Columns, next.Columns[:len(old.Columns)]) {
+					t.Errorf("%s failed after %d writes, and left %+v and %+v", work, allowed, after.Tables["series"], next)
+				}
+			}
+			s.Must("TABLE shoal.definitions; TABLE shoal.retention")
+		}
 	}
 }

@@ -36,8 +36,9 @@ type portal struct {
 	// savepoints is how many the transaction had at the Bind. A rollback to one of those ends the portal.
 	savepoints int
 	undone     bool
-	outcome    error
-	done       bool
+	// failure is what ended the statement early. done says that it has ended well.
+	failure error
+	done    bool
 }
 
 func (c *connection) addPortal(name string, p *portal) error {
@@ -75,17 +76,27 @@ func (c *connection) openPortal() error {
 	}
 	if err := c.resizePortal(p, p.bound+coroutineBytes); err != nil {
 		c.session.Fail()
+		p.failure = err
 		return err
 	}
 	c.startCoroutine(p, func(ctx context.Context, wait func(struct{}) bool) error {
 		return c.session.Open(ctx, p.statement, p.arguments, &p.sink, wait)
 	})
 	c.advance(p)
-	return p.outcome
+	return p.failure
 }
 
 // runPortal sends up to limit rows, or all if that is 0.
 func (c *connection) runPortal(p *portal, limit int) (err error) {
+	if p.failure != nil {
+		// A ROLLBACK TO can let its transaction go on. The rows that it did not send must not seem to be none.
+		return sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "the portal cannot be run, since it has failed")
+	}
+	defer func() {
+		if err != nil {
+			p.failure, p.done = err, false
+		}
+	}()
 	p.sink.limit, p.sink.sent = limit, 0
 	whole := limit == 0 || p.statement.Columns == nil
 	switch {
@@ -109,10 +120,10 @@ func (c *connection) runPortal(p *portal, limit int) (err error) {
 			return c.session.Execute(ctx, p.statement, p.arguments, &p.sink)
 		})
 	}
-	if c.advance(p); !p.done {
+	if c.advance(p); !p.done && p.failure == nil {
 		c.send(&pgproto3.PortalSuspended{})
 	}
-	return p.outcome
+	return p.failure
 }
 
 func (c *connection) startCoroutine(p *portal, run func(ctx context.Context, wait func(struct{}) bool) error) {
@@ -129,7 +140,7 @@ func (c *connection) startCoroutine(p *portal, run func(ctx context.Context, wai
 			}
 			return c.session.Suspend(wait)
 		}
-		p.outcome = run(ctx, wait)
+		p.failure = run(ctx, wait)
 	})
 }
 
@@ -138,7 +149,7 @@ func (c *connection) advance(p *portal) {
 	statement := c.statement
 	defer context.AfterFunc(statement, func() { p.cancel(context.Cause(statement)) })()
 	if _, suspended := p.resume(); !suspended {
-		p.done = true
+		p.done = p.failure == nil
 		_ = c.resizePortal(p, p.bound) // Shrinking cannot fail.
 	}
 }

@@ -201,3 +201,18 @@ func TestCopyByExecuteWaitsForItsSync(t *testing.T) {
 		}
 	}
 }
+
+func TestAPortalThatFailedNeverSeemsToHaveEnded(t *testing.T) {
+	connection := nodetest.Start(t, 1).Connect(0)
+	for _, limit := range []uint32{0, 5000} {
+		must(t, connection, "BEGIN")
+		openPortal(t, connection, "rows", "SELECT 1 / (g - 3) FROM generate_series(1, 10) g")
+		must(t, connection, "SAVEPOINT a")
+		if got := exchange(t, connection, &pgproto3.Execute{Portal: "rows", MaxRows: limit}, &pgproto3.Sync{}); !strings.HasSuffix(got, "22012 E") {
+			t.Fatalf("the first fetch gave %s", got)
+		}
+		must(t, connection, "ROLLBACK TO a")
+		expectFetch(t, connection, "rows", 0, "55000 E")
+		must(t, connection, "ROLLBACK")
+	}
+}

@@ -237,12 +237,25 @@ func (c *Catalog) eachID(visit func(*TableID)) {
 // Needed returns the part of the draft that a transaction's writes cannot be stored without: the new
 // columns of the tables in widened and, if it has readings, whatever lets more of those in. That destroys nothing.
 func (d Draft) Needed(widened []TableID, hasReadings bool) (needed Changes) {
-	needed.Relations = d.Changes().Relations
-	maps.DeleteFunc(needed.Relations, func(name string, next Definition) bool {
+	needed.Relations = map[string]Definition{}
+	for name, next := range d.Changes().Relations {
 		old := d.Base.Tables[name]
-		stays := old != nil && next.Table != nil && old.ID == next.Table.ID
-		return !stays || !slices.Contains(widened, old.ID) && (!hasReadings || !Shorter(d.Base.Retention(old.ID).Period, next.Retention.Period))
-	})
+		if old == nil || next.Table == nil || old.ID != next.Table.ID {
+			continue
+		}
+		// All else stays as it is stored: the commit may still fail, and the ids of its other tables then name nothing.
+		part := Definition{Table: new(*old), Retention: d.Base.Retention(old.ID)}
+		widens, lengthens := slices.Contains(widened, old.ID), hasReadings && Shorter(part.Retention.Period, next.Retention.Period)
+		if widens {
+			part.Table.Columns = slices.Concat(old.Columns, next.Table.Columns[len(old.Columns):])
+		}
+		if lengthens {
+			part.Retention = next.Retention
+		}
+		if widens || lengthens {
+			needed.Relations[name] = part
+		}
+	}
 	if furthest := d.Edited.Settings.MaxFuture; hasReadings && furthest > d.Base.Settings.MaxFuture {
 		needed.Settings = new(d.Base.Settings)
 		needed.Settings.MaxFuture = furthest
