@@ -83,7 +83,7 @@ func (s *Session) digest(ctx context.Context, snapshot backend.Snapshot, id cata
 	if err != nil {
 		return 0, err
 	}
-	bound, err := bind.Bind(snapshot.Catalog, &parse.Statement{Text: text}, tree, nil)
+	bound, err := bind.Bind(nil, snapshot.Catalog, &parse.Statement{Text: text}, tree, nil)
 	if err != nil {
 		return 0, err
 	}
@@ -104,7 +104,7 @@ func (s *Session) digest(ctx context.Context, snapshot backend.Snapshot, id cata
 
 // queryUnhidden runs a query of one stored table, and includes what the table's retention hides.
 func (s *Session) queryUnhidden(ctx context.Context, snapshot backend.Snapshot, id catalog.TableID, logical plan.Node, visit func([]types.Value) error) error {
-	query, err := exec.Compile(logical)
+	query, err := exec.Compile(nil, logical)
 	if err != nil {
 		return err
 	}
