@@ -59,6 +59,10 @@ func (r *Range) writeAhead() {
 		_ = r.store.fail(err)
 	}
 	_ = r.store.writer.submit(j)()
+	// The log is no measure of these rows, and a start would undo and redo them all.
+	if needsSave := r.store.options.NeedsSave; needsSave != nil {
+		needsSave(r.id)
+	}
 }
 
 // recordUndo writes the chains that the disk has under a layer's keys. They may be far larger than the

@@ -199,12 +199,22 @@ func (v *View) scanPacked(from, end []byte, visit func(key, chain []byte) (bool,
 	})
 }
 
+// sensorEnd returns a key above those of all the packs that could hold a row. A scan that went further
+// would step over every key that the device's later sensors have had deleted.
+func sensorEnd(key []byte) []byte {
+	length := rowPrefixLength + len(parseRowKey(key).device)
+	// A row key starts with the sensor's name, and two zeros end that.
+	if end := bytes.Index(key[length:], []byte{0, 0}); end >= 0 {
+		length += end + 2
+	}
+	return prefixEnd(key[:length])
+}
+
 // unpackAround splits the pack that has a key among its own, if one does. The key's row gets a chain
 // to itself, and those on either side stay packed, so touching a row costs two more chains at most.
 func (r *Range) unpackAround(key []byte) (err error) {
 	var u unpacker
-	deviceEnd := prefixEnd(key[:rowPrefixLength+len(parseRowKey(key).device)])
-	scanErr := r.scanRaw(key, deviceEnd, func(packKey, chain []byte) bool {
+	scanErr := r.scanRaw(key, sensorEnd(key), func(packKey, chain []byte) bool {
 		var packed bool
 		if packed, err = u.load(chain); packed && err == nil {
 			u.split(packKey, key, func(key, chain []byte) { r.rows.Set(string(key), bytes.Clone(chain)) })

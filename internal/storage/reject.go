@@ -134,12 +134,13 @@ func (j *rejecter) addRun() {
 	single := func(row arrivingRow) { singles = append(singles, row) }
 	if g := j.r.groups.holding(j.run.device); g != nil && len(rest) > 0 && slices.Contains(j.r.tables, j.run.table) {
 		prefix, next := slices.Clip(j.run.diskKey(g.shelf)), j.keyOf(rest[0], 1)
+		from := append(prefix, next...)
 		advance := func() {
 			if rest = rest[1:]; len(rest) > 0 {
 				next = j.keyOf(rest[0], 1)
 			}
 		}
-		j.note(j.overlay.Scan(j.disk, append(prefix, next...), prefixEnd(prefix), func(key, chain []byte) bool {
+		j.note(j.overlay.Scan(j.disk, from, sensorEnd(from), func(key, chain []byte) bool {
 			between := j.addToPack
 			meet := func(key []byte, shown bool) bool {
 				for ; len(rest) > 0 && bytes.Compare(next, key[len(prefix):]) < 0; advance() {
