@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -74,7 +75,25 @@ func TestADevicesReadingsOfOneRequestAppearTogether(t *testing.T) {
 			return fmt.Sprintf("readings,plant=post,line=l,device=d0 v=\"%d%s\" %d\n", i, padding, 1e9+i)
 		})
 	})
-	expect(t, reader, `SELECT plant, count(DISTINCT left(value, 6)) FROM text_readings GROUP BY 1 ORDER BY 1`, "[block 5000]", "[both 10000]", "[chunks 3000]", "[post 3000]")
+	// Two sensors get texts on both sides of their newest.
+	run(t, writer, "ALTER TABLE text_readings SET (backfill = on)",
+		"INSERT INTO text_readings SELECT 'backfill', 'l', 'd0', 's' || n, to_timestamp(2800.5), 'new' || n FROM generate_series(0, 1) n")
+	expectWholeOrNothing(t, reader, "(SELECT * FROM text_readings WHERE value LIKE '%x') r", "backfill", 3500, func() error {
+		var lines strings.Builder
+		for i := range 3500 {
+			fmt.Fprintf(&lines, "backfill,l,d0,s%d,%s,%d%s\n", i%2, time.Unix(int64(i), 0).UTC().Format(time.RFC3339), i, padding)
+		}
+		_, err := writer.PgConn().CopyFrom(t.Context(), strings.NewReader(lines.String()), "COPY text_readings FROM STDIN (FORMAT csv, BACKFILL)")
+		return err
+	})
+	expectWholeOrNothing(t, reader, "readings", "names", 20_000, func() error {
+		// The body is short, and each field's sensor has the long name.
+		fields := "a=1,b=1,c=1,d=1,e=1,f=1,g=1,h=1,i=1,j=1"
+		return post(c, 4000, func(i int) string {
+			return fmt.Sprintf("readings,plant=names,line=l,device=d%d,sensor=%s %s %d\n", i%2, padding[:900], fields, 1e9+i)
+		})
+	})
+	expect(t, reader, `SELECT plant, count(DISTINCT left(value, 6)) FROM text_readings GROUP BY 1 ORDER BY 1`, "[backfill 3502]", "[block 5000]", "[both 10000]", "[chunks 3000]", "[post 3000]")
 }
 
 func TestTextsThatAreSavedTogetherAreJudgedOneByOne(t *testing.T) {

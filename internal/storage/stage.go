@@ -8,7 +8,7 @@ import (
 	"shoal/internal/values/wire"
 )
 
-// stagedTable is the row table that holds Writes until their Reveal, and then its outcome. They lie
+// stagedTable is the row table that holds Stages until their Reveal, and then its outcome. They lie
 // with their device, so they follow splits, merges and snapshots, and they expire by themselves.
 const stagedTable = spillTable - 1
 
@@ -32,7 +32,7 @@ func (r *Range) applyStaging(stamp topology.Stamp, encoded []byte) (command.Resu
 	case len(s.Write) == 0:
 		return s.reveal()
 	}
-	s.set(s.Number, append(wire.AppendBool(nil, s.Filtered), s.Write...))
+	s.set(s.Number, encoded)
 	return status(command.Done), nil
 }
 
@@ -49,22 +49,32 @@ func (s *stager) reveal() (command.Result, error) {
 		}
 	}
 	outcome := status(command.Done)
-	for number := range s.Number {
-		row, err := s.get(number)
-		if err != nil {
+	for number, whole := 0, true; number < s.Number; number++ {
+		var err error
+		if whole, err = s.apply(number, whole); err != nil {
 			return outcome, err
 		}
-		result, err := s.r.appender.apply(s.stamp, row[1:])
-		if err != nil {
-			return outcome, err
-		}
-		if filtered := row[0] != 0; filtered || result.Status != command.Done || len(result.Skipped) > 0 {
+		if !whole {
 			outcome.Status = command.Unfinished
 		}
 		s.set(number, nil)
 	}
 	s.set(s.Number, outcome.Encode())
 	return outcome, nil
+}
+
+// apply reports whether one Stage has added all the readings that were sent with it.
+func (s *stager) apply(number int, afterWhole bool) (whole bool, _ error) {
+	row, err := s.get(number)
+	if err != nil {
+		return false, err
+	}
+	staged, err := command.DecodeStaging(row)
+	if err != nil || staged.Continues && !afterWhole {
+		return false, err
+	}
+	result, err := s.r.appender.apply(s.stamp, staged.Write)
+	return !staged.Filtered && result.Status == command.Done && len(result.Skipped) == 0, err
 }
 
 func (s *stager) key(g *group, number int) []byte {

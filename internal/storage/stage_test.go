@@ -59,6 +59,18 @@ func TestARevealSaysIfAnyReadingWasLeftOut(t *testing.T) {
 	expectCount(t, r, 4, epoch, 10)
 }
 
+// A backfill's later chunks of a sensor have no check of their own.
+func TestAStageThatContinuesASkippedOneIsNotApplied(t *testing.T) {
+	r := newWhole(t, vfs.NewMem())
+	appendReadings(r, 1, steady(deviceB, epoch, 1))
+	next := must(command.DecodeStaging(staged(1, 1)))
+	next.Continues = true
+	r.Apply(2, staged(1, 0))
+	r.Apply(2, next.Encode(nil))
+	reveal(t, r, 3, 1, 2, command.Unfinished)
+	expectCount(t, r, 3, epoch, 10)
+}
+
 func TestAbandonedStagesExpire(t *testing.T) {
 	r := newWhole(t, vfs.NewMem())
 	r.Apply(1, staged(1, 0))

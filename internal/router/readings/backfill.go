@@ -16,6 +16,9 @@ import (
 // correction of the same sensors, or finds that they have no layer left.
 const backfillTries = 5
 
+// backfillBytes bounds a device's two chunks in one command.
+const backfillBytes = 3 * chunkBytes / 2
+
 // BackfillReadings starts a load of old readings, as backend.Corrector describes. It keeps its
 // caller's deadline until it has had a large batch.
 func (w *Writer) BackfillReadings() backend.ReadingStream {
@@ -34,14 +37,19 @@ func (s *readingStream) backfill(ctx context.Context, since topology.Stamp, sort
 		}
 		var rest []backend.Reading
 		inTurn(wave.task, func() { rest, rejected = wave.sortOut(sorted, verdicts, rejected) })
+		staged, err := s.backfillLongDevices(ctx, &wave)
+		if err != nil {
+			return nil, err
+		}
 		inTurn(wave.task, func() { rest = append(rest, wave.limit()...) })
-		if sent := len(wave.late) + len(wave.ahead); sent > 0 {
+		sent := len(wave.late) + len(wave.ahead)
+		if sent > 0 {
 			if err := s.log(ctx, &wave, wave.terms.Checked, wave.span()); err != nil {
 				return nil, err
 			}
-			if len(wave.skipped) < sent {
-				tries = -1
-			}
+		}
+		if len(wave.skipped) < staged+sent {
+			tries = -1
 		}
 		sorted = append(rest, wave.skipped...)
 		slices.SortFunc(sorted, compareForAppend)
@@ -142,7 +150,7 @@ func (b *backfills) limit() (rest []backend.Reading) {
 	for len(ahead) > 0 {
 		device := keys.Point(ahead[0].Device)
 		own := readingsIn(ahead, device)
-		if chunkSize(own)+chunkSize(readingsIn(b.late, device)) > 3*chunkBytes/2 {
+		if chunkSize(own)+chunkSize(readingsIn(b.late, device)) > backfillBytes {
 			aheadRest = append(aheadRest, own...)
 		} else {
 			b.ahead = append(b.ahead, own...)

@@ -1,6 +1,7 @@
 package readings
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"iter"
@@ -30,8 +31,8 @@ const (
 // staging is one attempt to save a device's readings together.
 type staging struct {
 	command.Staging
-	since topology.Stamp
-	bytes int
+	since, floor topology.Stamp
+	bytes        int
 }
 
 // WriteTogether implements backend.ReadingStream.
@@ -44,7 +45,7 @@ func (s *readingStream) WriteTogether(ctx context.Context, batches iter.Seq2[[]b
 					sorted, rejected := setAside(batch, snapshot)
 					inTurn(cpu.From(ctx), func() { sortForAppend(sorted) })
 					timely = timely && len(rejected) == 0
-					return s.stage(ctx, st, snapshot.Stamp, sorted)
+					return s.stage(ctx, st, command.Terms{Since: snapshot.Stamp}, sorted)
 				})
 			}
 			if err != nil {
@@ -88,7 +89,9 @@ func (s *readingStream) saveLongDevices(ctx context.Context, since topology.Stam
 		}
 	}
 	for _, device := range slices.Backward(long) {
-		whole, _, err := s.together(ctx, func(st *staging) error { return s.stage(ctx, st, since, sorted[device[0]:device[1]]) })
+		whole, _, err := s.together(ctx, func(st *staging) error {
+			return s.stage(ctx, st, command.Terms{Since: since}, sorted[device[0]:device[1]])
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -110,7 +113,7 @@ func (s *readingStream) together(ctx context.Context, stageAll func(*staging) er
 			return true, st.since, err
 		}
 		reveal := oneCommand{device: st.Device, encoded: st.Encode(nil)}
-		err := s.log(deadline.WithArrival(ctx, s.writer.scheduler, true), &reveal, st.since, keys.Point(st.Device))
+		err := s.log(deadline.WithArrival(ctx, s.writer.scheduler, true), &reveal, st.floor, keys.Point(st.Device))
 		if err != nil || reveal.status != command.Expired {
 			return reveal.status == command.Done, st.since, err
 		}
@@ -132,29 +135,31 @@ func (st *staging) count(sorted []backend.Reading) error {
 	return err
 }
 
-// stage has a range keep some sorted readings of one device. That saves nothing, so the stream takes no note of it.
-func (s *readingStream) stage(ctx context.Context, st *staging, since topology.Stamp, sorted []backend.Reading) error {
-	if st.since == 0 {
-		st.since = since
-	}
-	if err := st.count(sorted); err != nil {
-		return err
-	}
-	for len(sorted) > 0 {
+// stage has a range keep some sorted readings of one device. All of an attempt's are since the first one's stamp.
+func (s *readingStream) stage(ctx context.Context, st *staging, terms command.Terms, sorted []backend.Reading) error {
+	floor := max(terms.Since, terms.Checked)
+	st.since = cmp.Or(st.since, terms.Since)
+	terms.Since = st.since
+	err := st.count(sorted)
+	for len(sorted) > 0 && err == nil {
 		length, _ := asSaved.measure(sorted)
-		st.Device = sorted[0].Device
-		chunk, work := st.Staging, oneCommand{device: st.Device, readings: length}
-		inTurn(cpu.From(ctx), func() {
-			chunk.Write = command.EncodeWrite(nil, command.Terms{Since: st.since}, sorted[:length])
-			work.encoded = chunk.Encode(nil)
-		})
-		j := ask.Write{Commands: &work, Floor: since, Urgent: true, Interim: true, Large: true, Bulk: s.bulk}
-		if err := j.Do(deadline.WithArrival(ctx, s.writer.scheduler, true), s.writer.asker, keys.Point(st.Device)); err != nil {
-			return err
-		}
-		st.Number, sorted = st.Number+1, sorted[length:]
+		err = s.stageChunk(ctx, st, floor, sorted[:length], func(readings []backend.Reading) []byte { return command.EncodeWrite(nil, terms, readings) })
+		sorted = sorted[length:]
 	}
-	return nil
+	return err
+}
+
+// stageChunk saves nothing, so the stream takes no note of it.
+func (s *readingStream) stageChunk(ctx context.Context, st *staging, floor topology.Stamp, readings []backend.Reading, encode func([]backend.Reading) []byte) error {
+	st.Device, st.floor = readings[0].Device, floor
+	chunk, work := st.Staging, oneCommand{device: st.Device, readings: len(readings)}
+	inTurn(cpu.From(ctx), func() {
+		chunk.Write = encode(readings)
+		work.encoded = chunk.Encode(nil)
+	})
+	st.Number++
+	j := ask.Write{Commands: &work, Floor: floor, Urgent: true, Interim: true, Large: true, Bulk: s.bulk}
+	return j.Do(deadline.WithArrival(ctx, s.writer.scheduler, true), s.writer.asker, keys.Point(st.Device))
 }
 
 // oneCommand is the ask.Commands of a command for one device.

@@ -182,12 +182,15 @@ func (a *api) savePieces(ctx context.Context, p *post, d *decoding) (outcome wri
 	// The snapshot that authorised the request has told the node the cluster's time.
 	for piece := range d.decoder.Pieces(&p.task, d.text, p.precision, p.from.snapshot.Catalog, a.Schema.Now()) {
 		var rejections []backend.Rejection
-		if stream == nil && !piece.Last {
+		if stream == nil && (!piece.Last || piece.Parts != nil) {
 			stream = a.Writer.StreamReadings()
 		}
-		if stream != nil {
+		switch {
+		case piece.Parts != nil:
+			rejections, err = stream.WriteTogether(ctx, piece.Parts)
+		case stream != nil:
 			rejections, err = stream.Write(ctx, piece.Readings)
-		} else if len(piece.Readings) > 0 {
+		case len(piece.Readings) > 0:
 			rejections, err = a.Writer.WriteReadings(p.from.writing(ctx), piece.Readings)
 		}
 		outcome.add(piece, rejections)
@@ -218,7 +221,7 @@ func (a arrival) Age() time.Duration { return time.Since(time.Time(a)) }
 
 func (o *writeOutcome) add(piece *lineproto.Batch, rejections []backend.Rejection) {
 	refused := backend.CountRefused(rejections)
-	o.saved, o.rejected, o.refused = o.saved+len(piece.Readings)-len(rejections), o.rejected+len(rejections)-refused, o.refused+refused
+	o.saved, o.rejected, o.refused = o.saved+len(piece.Readings)+piece.InParts-len(rejections), o.rejected+len(rejections)-refused, o.refused+refused
 	o.unforeseen = o.unforeseen || slices.ContainsFunc(rejections, func(r backend.Rejection) bool { return r.Reason != backend.RejectedBad })
 	slices.SortFunc(rejections, func(a, b backend.Rejection) int { return cmp.Compare(a.Line, b.Line) })
 	for _, rejection := range rejections[:min(len(rejections), backend.MaxListedLines)] {

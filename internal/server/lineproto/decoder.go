@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"strings"
 
@@ -35,6 +36,10 @@ type BadLine struct {
 // Batch is a decoded body, or a piece of one.
 type Batch struct {
 	Readings []backend.Reading
+	// Parts, if set, takes the place of Readings. It decodes, as often as it is asked, the InParts readings
+	// of one device whose names are too long for one piece. Each part is valid until the next.
+	Parts   iter.Seq2[[]backend.Reading, error]
+	InParts int
 	// Malformed counts the bad lines, and FirstMalformed lists the first few.
 	Malformed      int
 	FirstMalformed []BadLine

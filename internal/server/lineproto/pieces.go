@@ -15,7 +15,7 @@ import (
 const (
 	// A piece is full at mostReadings, or at mostNameBytes of names. It ends sooner, at the end
 	// of a device, once it has usualReadings.
-	usualReadings, mostReadings = 20_000, 100_000
+	usualReadings, mostReadings = 20_000, backend.AtomicReadings
 	mostNameBytes               = 8 << 20
 	// wholeBytes is the longest body that is first tried as one piece.
 	wholeBytes = 8 << 20
@@ -31,8 +31,16 @@ type lineEntry struct {
 	offset, number int32
 }
 
+// deviceTotals is what a body has of one device. nameBytes is at least what its names take in a piece.
+type deviceTotals struct{ lines, readings, nameBytes int }
+
+// needsParts reports whether the readings must be saved together, and do not fit one piece.
+func (t deviceTotals) needsParts() bool {
+	return t.readings <= mostReadings && t.nameBytes > mostNameBytes
+}
+
 // Pieces is Decode in bounded memory, as the task's work. Most bodies are one piece. Of a larger one,
-// each device's readings come in the order of their times, and together if they fit one piece. So saving
+// each device's readings come in the order of their times, and together if they are few enough. So saving
 // the pieces in turn equals saving the whole. Each has all the malformed lines, and is valid until
 // the next. The task is paused meanwhile. If its context ends, so do the pieces, with none being Last.
 func (d *Decoder) Pieces(task *cpu.Task, body []byte, precision Precision, tables *catalog.Catalog, now int64) iter.Seq[*Batch] {
@@ -47,14 +55,39 @@ func (d *Decoder) Pieces(task *cpu.Task, body []byte, precision Precision, table
 			return
 		}
 		d.begin(0, precision, tables, now)
-		entries, whole := d.survey(task, body)
+		entries, devices, whole := d.survey(task, body)
 		totals, plain := d.batch, isPlain(body)
-		for whole && task.Yield() == nil {
+		decode := func(entries []lineEntry) (rest []lineEntry) {
 			d.begin(usualReadings*64, precision, tables, now)
-			entries = d.decodePiece(task, body, plain, entries)
-			d.batch.Malformed, d.batch.FirstMalformed = totals.Malformed, totals.FirstMalformed
-			d.finish(task, len(entries) == 0)
-			if !yield(&d.batch) || d.batch.Last {
+			rest = d.decodePiece(task, body, plain, entries, devices)
+			d.finish(task, len(rest) == 0)
+			return rest
+		}
+		for whole && task.Yield() == nil {
+			var piece Batch
+			if len(entries) > 0 && devices[entries[0].device].needsParts() {
+				device := devices[entries[0].device]
+				piece = Batch{Parts: parts(task, entries[:device.lines], decode, &d.batch), InParts: device.readings}
+				entries = entries[device.lines:]
+				task.Pause()
+			} else {
+				entries = decode(entries)
+				piece = d.batch
+			}
+			piece.Malformed, piece.FirstMalformed, piece.Last = totals.Malformed, totals.FirstMalformed, len(entries) == 0
+			if !yield(&piece) || piece.Last {
+				return
+			}
+		}
+	}
+}
+
+// parts returns the Parts of some lines. decode makes a batch of the first few, and returns the rest.
+func parts(task *cpu.Task, entries []lineEntry, decode func([]lineEntry) []lineEntry, decoded *Batch) iter.Seq2[[]backend.Reading, error] {
+	return func(yield func([]backend.Reading, error) bool) {
+		for rest := entries; len(rest) > 0; {
+			err := task.Yield()
+			if rest = decode(rest); !yield(decoded.Readings, err) || err != nil {
 				return
 			}
 		}
@@ -72,8 +105,8 @@ func (d *Decoder) finish(task *cpu.Task, last bool) {
 }
 
 // survey judges all the lines, and returns the good ones by device and time. It keeps no reading.
-func (d *Decoder) survey(task *cpu.Task, body []byte) (entries []lineEntry, whole bool) {
-	devices, seed := map[uint64]int32{}, maphash.MakeSeed()
+func (d *Decoder) survey(task *cpu.Task, body []byte) (entries []lineEntry, totals []deviceTotals, whole bool) {
+	devices, seed, namesBefore := map[uint64]int32{}, maphash.MakeSeed(), 0
 	whole = d.decodeLines(body, func(offset, number int) bool {
 		if len(d.batch.Readings) > 0 {
 			// Two devices with one hash would be sorted as one, which keeps each in order.
@@ -81,14 +114,17 @@ func (d *Decoder) survey(task *cpu.Task, body []byte) (entries []lineEntry, whol
 			device, known := devices[hash]
 			if !known {
 				device = int32(len(devices))
-				devices[hash] = device
+				devices[hash], totals = device, cpu.Append(totals, deviceTotals{})
 			}
+			t := &totals[device]
+			t.lines, t.readings, t.nameBytes = t.lines+1, t.readings+len(d.batch.Readings), t.nameBytes+len(d.device)+d.names.Len()-namesBefore
 			entries = cpu.Append(entries, lineEntry{d.batch.Readings[0].Time, device, int32(offset), int32(number)})
 		}
 		d.batch.Readings, d.fineTimes, d.texts = d.batch.Readings[:0], d.fineTimes[:0], nil
 		if d.names.Len() > 64<<10 {
 			d.names.Reset()
 		}
+		namesBefore = d.names.Len()
 		return task.Yield() == nil
 	})
 	comparisons := 0
@@ -99,17 +135,17 @@ func (d *Decoder) survey(task *cpu.Task, body []byte) (entries []lineEntry, whol
 		}
 		return cmp.Or(cmp.Compare(a.device, b.device), cmp.Compare(a.time, b.time), cmp.Compare(a.number, b.number))
 	})
-	return entries, whole
+	return entries, totals, whole
 }
 
 // decodePiece decodes the first few entries again, and returns the rest.
-func (d *Decoder) decodePiece(task *cpu.Task, body []byte, plain bool, entries []lineEntry) []lineEntry {
+func (d *Decoder) decodePiece(task *cpu.Task, body []byte, plain bool, entries []lineEntry, devices []deviceTotals) []lineEntry {
 	deviceStart := 0
 	for i, entry := range entries {
 		count := len(d.batch.Readings)
 		if i > 0 && entry.device != entries[i-1].device {
 			deviceStart = count
-			if count >= usualReadings {
+			if count >= usualReadings || d.names.Len()+devices[entry.device].nameBytes > mostNameBytes {
 				return entries[i:]
 			}
 		}
