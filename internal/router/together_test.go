@@ -86,6 +86,21 @@ func TestADevicesReadingsOfOneRequestAppearTogether(t *testing.T) {
 		_, err := writer.PgConn().CopyFrom(t.Context(), strings.NewReader(lines.String()), "COPY text_readings FROM STDIN (FORMAT csv, BACKFILL)")
 		return err
 	})
+	// These are several batches.
+	run(t, writer, "ALTER TABLE readings SET (backfill = on)")
+	for _, load := range []struct {
+		table, padding string
+		devices, each  int
+	}{{"readings", "", 500, 600}, {"text_readings", padding, 2, 5000}} {
+		expectWholeOrNothing(t, reader, load.table, "history", load.each, func() error {
+			var lines strings.Builder
+			for i := range load.devices * load.each {
+				fmt.Fprintf(&lines, "history,l,d%d,s,%s,%d%s\n", i%load.devices, time.Unix(int64(1e6-i), 0).UTC().Format(time.RFC3339), i, load.padding)
+			}
+			_, err := writer.PgConn().CopyFrom(t.Context(), strings.NewReader(lines.String()), "COPY "+load.table+" FROM STDIN (FORMAT csv, BACKFILL)")
+			return err
+		})
+	}
 	expectWholeOrNothing(t, reader, "readings", "names", 20_000, func() error {
 		// The body is short, and each field's sensor has the long name.
 		fields := "a=1,b=1,c=1,d=1,e=1,f=1,g=1,h=1,i=1,j=1"
@@ -93,7 +108,7 @@ func TestADevicesReadingsOfOneRequestAppearTogether(t *testing.T) {
 			return fmt.Sprintf("readings,plant=names,line=l,device=d%d,sensor=%s %s %d\n", i%2, padding[:900], fields, 1e9+i)
 		})
 	})
-	expect(t, reader, `SELECT plant, count(DISTINCT left(value, 6)) FROM text_readings GROUP BY 1 ORDER BY 1`, "[backfill 3502]", "[block 5000]", "[both 10000]", "[chunks 3000]", "[post 3000]")
+	expect(t, reader, `SELECT plant, count(DISTINCT left(value, 6)) FROM text_readings GROUP BY 1 ORDER BY 1`, "[backfill 3502]", "[block 5000]", "[both 10000]", "[chunks 3000]", "[history 10000]", "[post 3000]")
 }
 
 func TestTextsThatAreSavedTogetherAreJudgedOneByOne(t *testing.T) {

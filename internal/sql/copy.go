@@ -193,7 +193,7 @@ func (c *copyIn) copyRows(x *execution, decoder *copyformat.Decoder, moreFollows
 func (c *copyIn) copyReadings(x *execution, decoder *copyformat.Decoder, moreFollows func() bool) error {
 	l := newLoader(x, c.Table)
 	if c.backfills {
-		l.stream, l.batchLength = x.config().Writer.BackfillReadings(), backfillBatch
+		l.backfills, l.batchLength = true, backfillBatch
 		defer func() { x.recordBackfill(c.Table, l.outcome.saved) }()
 	}
 	skip := func(malformed *copyformat.LineError) error {

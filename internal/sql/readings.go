@@ -91,12 +91,13 @@ func (o *readingsOutcome) err(noun string) error {
 }
 
 // loader takes a statement's readings. If the statement is a whole transaction, it saves them at its
-// end, and spools them until then if they are several batches. A backfill saves one batch while the next
-// is being made. Otherwise it adds them to the transaction.
+// end, and spools them until then if they are several batches. Otherwise it adds them to the transaction.
 type loader struct {
 	x     *execution
 	table *catalog.Table
 	alone bool
+	// backfills says that readings are saved wherever their times are vacant.
+	backfills bool
 	// repeatsAllowed is set by ON CONFLICT DO NOTHING.
 	repeatsAllowed bool
 	outcome        readingsOutcome
@@ -122,6 +123,8 @@ type loader struct {
 	first       *firstBatch
 	spool       *spool.Spool
 	stream      backend.ReadingStream
+	// chargedText is the most that one device's texts have been charged, beyond the usual batches.
+	chargedText int
 	// saving is the batch that is being saved. Its result arrives on done, unless that is nil.
 	saving []backend.Reading
 	done   chan batchResult
@@ -276,8 +279,9 @@ func (l *loader) finish(failure error, noun string) error {
 		defer l.spool.Close()
 	}
 	switch {
-	case l.spool != nil && failure != nil:
+	case failure != nil:
 	case l.streams():
+		l.stream = l.openStream()
 		if l.spool != nil {
 			failure = l.saveSpooled()
 		}
@@ -286,7 +290,7 @@ func (l *loader) finish(failure error, noun string) error {
 		}
 		failure = cmp.Or(l.awaitSaved(), failure)
 		failure = cmp.Or(failure, l.stream.Finish(l.x.ctx))
-	case failure == nil && len(l.batch) > 0:
+	case len(l.batch) > 0:
 		var result batchResult
 		result.rejections, result.err = l.x.config().Writer.WriteReadings(l.turn, l.batch)
 		failure = l.count(len(l.batch), result)

@@ -1,19 +1,26 @@
 package sql
 
 import (
+	"cmp"
+
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/spool"
 	"shoal/internal/system/cpu"
+	"shoal/internal/values/sqlstate"
 )
 
-// streams reports whether the statement's readings are saved in several batches.
-func (l *loader) streams() bool { return l.stream != nil || l.spool != nil }
+// streams reports whether the statement's readings are saved through a stream.
+func (l *loader) streams() bool { return l.backfills || l.spool != nil }
 
-// endBatch makes way for the next one. Any of its devices may come again, so only a backfill saves it now.
-func (l *loader) endBatch() (err error) {
-	if l.stream != nil {
-		return l.startSaving()
+func (l *loader) openStream() backend.ReadingStream {
+	if l.backfills {
+		return l.x.config().Writer.BackfillReadings()
 	}
+	return l.x.config().Writer.StreamReadings()
+}
+
+// endBatch makes way for the next one. Any of its devices may come again, so it is not saved yet.
+func (l *loader) endBatch() (err error) {
 	if l.spool == nil {
 		// Each batch of a stream waits for a turn of its own.
 		l.leave()
@@ -33,7 +40,7 @@ func (l *loader) endBatch() (err error) {
 // saveSpooled saves the readings by device, one batch while the next is being read. It leaves the last in l.batch.
 func (l *loader) saveSpooled() error {
 	err := l.endBatch()
-	l.stream, l.batchText = l.x.config().Writer.StreamReadings(), 0
+	l.batchText = 0
 	if err != nil {
 		return err
 	}
@@ -54,16 +61,22 @@ func (l *loader) saveDevice(segments []spool.Segment) (err error) {
 	for _, segment := range segments {
 		count, size = count+segment.Readings, size+segment.Bytes
 	}
+	whole := count <= backend.AtomicReadings
 	switch {
-	case count > backend.AtomicReadings:
-	case size > batchTextBytes:
-		return l.saveTogether(segments, count)
-	default:
+	case !whole:
+	case size <= batchTextBytes:
 		err = l.makeRoom(count, size)
+	case l.backfills:
+		err = l.makeLongBatch(size)
+	default:
+		return l.saveTogether(segments, count)
 	}
 	for i := 0; i < len(segments) && err == nil; i++ {
 		before := len(l.batch)
-		if err = l.makeRoom(segments[i].Readings, segments[i].Bytes); err == nil {
+		if !whole {
+			err = l.makeRoom(segments[i].Readings, segments[i].Bytes)
+		}
+		if err == nil {
 			l.batch, err = segments[i].AppendTo(l.batch)
 			l.batchText += segments[i].Bytes
 		}
@@ -81,6 +94,25 @@ func (l *loader) makeRoom(count, size int) error {
 	}
 	l.batchText = 0
 	return l.startSaving()
+}
+
+// makeLongBatch gets the memory for a batch of one device's long texts, and lets go of all others. A backfill
+// checks a sensor's readings against each other, so it must have them all at once.
+func (l *loader) makeLongBatch(size int) error {
+	if err := cmp.Or(l.makeRoom(0, size), l.awaitSaved()); err != nil {
+		return err
+	}
+	clear(l.saving[:cap(l.saving)])
+	clear(l.batch[:cap(l.batch)])
+	more := max(size-l.chargedText, 0)
+	l.chargedText += more
+	err := l.x.session.charge(more)
+	if err == nil {
+		return nil
+	}
+	refusal := *sqlstate.From(err)
+	refusal.Hint = "A backfill holds all of one device's texts at once. Send them in several statements."
+	return &refusal
 }
 
 // saveTogether saves a device whose readings are few, and yet too large for a batch.
