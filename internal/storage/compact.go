@@ -1,11 +1,15 @@
 package storage
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"maps"
 	"math"
 	"sync"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"shoal/internal/values/keys"
 )
@@ -18,6 +22,8 @@ const (
 	leastFreedBytes, freedShare = 1 << 20, 8
 	// wholeRun is what a run has lost if all of it is deleted.
 	wholeRun = math.MaxInt32 << 16
+	// compactionBytes is how much of a run is compacted at once. A piece needs its room twice until it is done.
+	compactionBytes = 8 << 20
 	// compactionPause lets the deletions of neighbouring ranges gather.
 	compactionPause = time.Second
 )
@@ -112,9 +118,42 @@ func (s *Store) compactDue(ctx context.Context) error {
 		if size < leastFreedBytes/freedShare {
 			continue
 		}
-		if err := s.db.Compact(ctx, []byte(run.from), []byte(run.end), false); err != nil {
+		if err := s.compactRun(ctx, []byte(run.from), []byte(run.end)); err != nil {
+			if errors.Is(err, errPutOff) {
+				c.offer([]byte(run.from), []byte(run.end), wholeRun)
+				continue
+			}
 			return err
 		}
 	}
 	return nil
+}
+
+// compactRun goes a few of the lowest tables at a time, so that each piece makes room for the next.
+func (s *Store) compactRun(ctx context.Context, from, end []byte) error {
+	levels, err := s.db.SSTables(pebble.WithKeyRangeFilter(from, end))
+	if err != nil {
+		return err
+	}
+	var lowest []pebble.SSTableInfo
+	// The tables of the first level overlap.
+	for _, level := range levels[1:] {
+		if len(level) > 0 {
+			lowest = level
+		}
+	}
+	size := uint64(0)
+	for i := range len(lowest) - 1 {
+		last := lowest[i].Largest.UserKey
+		if size += lowest[i].Size; size >= compactionBytes && bytes.Compare(from, last) < 0 && bytes.Compare(last, end) < 0 {
+			if err := s.db.Compact(ctx, from, last, false); err != nil {
+				return err
+			}
+			from, size = append(bytes.Clone(last), 0), 0
+		}
+	}
+	if bytes.Compare(from, end) >= 0 {
+		return nil
+	}
+	return s.db.Compact(ctx, from, end, false)
 }

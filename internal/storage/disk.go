@@ -43,6 +43,7 @@ func (s *Store) openDisk() error {
 		return cmp.Or(s.Err(), err)
 	}
 	s.db = db
+	s.room.db.Store(db)
 	if err := s.loadChain(); err != nil {
 		return errors.Join(err, db.Close())
 	}
@@ -103,11 +104,12 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		DisableWAL:                  s.options.Volatile,
 		MemTableSize:                8 << 20,
 		MemTableStopWritesThreshold: 4,
-		L0StopWritesThreshold:       64,
+		L0StopWritesThreshold:       maxDepth,
+		Cleaner:                     logDeleter{},
 		FlushDelayDeleteRange:       10 * time.Second,
 		Logger:                      pebbleLogger{s.options.Logger},
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { _ = s.fail(err) },
+			BackgroundError: s.backgroundFailed,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = s.fail(info.Details) },
 		},
 	}

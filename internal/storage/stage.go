@@ -2,8 +2,10 @@ package storage
 
 import (
 	"encoding/binary"
+	"errors"
 
 	"shoal/internal/storage/command"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
 )
@@ -17,11 +19,13 @@ type stager struct {
 	command.Staging
 	r     *Range
 	stamp topology.Stamp
+	// refused holds the sensors that some Stage lacks. Their later readings would make the missing ones late.
+	refused map[command.StagedSensor]bool
 }
 
 func (r *Range) applyStaging(stamp topology.Stamp, encoded []byte) (command.Result, error) {
 	staging, err := command.DecodeStaging(encoded)
-	s := stager{staging, r, stamp}
+	s := stager{staging, r, stamp, map[command.StagedSensor]bool{}}
 	switch {
 	case err != nil:
 		return command.Result{}, err
@@ -44,8 +48,16 @@ func (s *stager) reveal() (command.Result, error) {
 		return command.DecodeResult(earlier)
 	}
 	for number := range s.Number {
-		if row, err := s.get(number); err != nil || row == nil {
+		row, err := s.get(number)
+		if err != nil || row == nil {
 			return status(command.Expired), err
+		}
+		staged, err := command.DecodeStaging(row)
+		if err != nil {
+			return command.Result{}, err
+		}
+		for _, sensor := range staged.Refused {
+			s.refused[sensor] = true
 		}
 	}
 	outcome := status(command.Done)
@@ -73,8 +85,19 @@ func (s *stager) apply(number int, afterWhole bool) (whole bool, _ error) {
 	if err != nil || staged.Continues && !afterWhole {
 		return false, err
 	}
-	result, err := s.r.appender.apply(s.stamp, staged.Write)
-	return !staged.Filtered && result.Status == command.Done && len(result.Skipped) == 0, err
+	write, removed := staged.Write, []int(nil)
+	if len(s.refused) > 0 {
+		write, removed, err = command.Filter(write, func(_ []byte, table catalog.TableID, name string) bool {
+			return !s.refused[command.StagedSensor{Table: table, Name: name}]
+		})
+	}
+	if errors.Is(err, command.ErrIndivisible) {
+		return false, nil
+	} else if err != nil || write == nil {
+		return false, err
+	}
+	result, err := s.r.appender.apply(s.stamp, write)
+	return len(staged.Refused)+len(removed) == 0 && result.Status == command.Done && len(result.Skipped) == 0, err
 }
 
 func (s *stager) key(g *group, number int) []byte {

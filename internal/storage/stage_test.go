@@ -51,12 +51,24 @@ func TestStagedWritesAppearAtOneStampWhereverTheirDeviceGoes(t *testing.T) {
 
 func TestARevealSaysIfAnyReadingWasLeftOut(t *testing.T) {
 	r := newWhole(t, vfs.NewMem())
-	r.Apply(1, must(command.FilterStage(staged(1, 0), func([]byte, catalog.TableID, string) bool { return false })))
+	appendReadings(r, 1, steady(deviceB, epoch+45*second, 1))
+	r.Apply(1, staged(1, 0))
 	r.Apply(1, staged(1, 1))
 	reveal(t, r, 2, 1, 2, command.Unfinished)
-	r.Apply(3, staged(2, 0))
-	reveal(t, r, 4, 2, 1, command.Unfinished)
-	expectCount(t, r, 4, epoch, 10)
+	expectCount(t, r, 2, epoch, 11)
+}
+
+// Otherwise the readings that were taken out would be late when they are sent again.
+func TestASensorThatOneStageHadNoRoomForGetsNothingFromTheOthers(t *testing.T) {
+	r := newWhole(t, vfs.NewMem())
+	r.Apply(1, staged(1, 0))
+	r.Apply(1, must(command.FilterStage(staged(1, 1), func([]byte, catalog.TableID, string) bool { return false })))
+	r.Apply(1, staged(1, 2))
+	reveal(t, r, 2, 1, 3, command.Unfinished)
+	if result := appendReadings(r, 3, steady(deviceB, epoch, 30)); len(result.Skipped) > 0 {
+		t.Errorf("%d readings were skipped", len(result.Skipped))
+	}
+	expectCount(t, r, 3, epoch, 30)
 }
 
 // A backfill's later chunks of a sensor have no check of their own.

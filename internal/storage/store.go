@@ -90,6 +90,7 @@ type Store struct {
 	// corrections counts what readers have decoded of them.
 	corrections correctionsBudget
 	compactor   compactor
+	room        room
 	failure     atomic.Pointer[error]
 	// lastID is the highest number that a shelf or checkpoint file has.
 	lastID  atomic.Uint64

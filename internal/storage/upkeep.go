@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/system/cpu"
+	"shoal/internal/system/durable/reserve"
 )
 
 // upkeep returns a task for work that no client waits for.
@@ -26,9 +27,6 @@ func yield(task *cpu.Task) { _ = task.Yield() }
 // enter is yield for a task that starts a step, and has no free turn.
 func enter(task *cpu.Task) { _ = task.Enter() }
 
-// compactionCategory is Pebble's name for the tables that its compactions write.
-const compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
-
 // syncBytes is the most of one of Pebble's files that is left for one sync. Raft's syncs wait behind that.
 const syncBytes = 2 << 20
 
@@ -40,6 +38,9 @@ type pacedFS struct {
 }
 
 func (f pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == reserve.Compaction {
+		f.store.room.rest(f.store.closing)
+	}
 	file, err := f.FS.Create(name, category)
 	return f.pace(file, category, err)
 }
@@ -51,10 +52,12 @@ func (f pacedFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCa
 
 func (f pacedFS) pace(file vfs.File, category vfs.DiskWriteCategory, err error) (vfs.File, error) {
 	switch {
+	case category == reserve.Compaction && err != nil:
+		return nil, f.store.room.putOff(err)
+	case category == reserve.Compaction:
+		return pacedFile{&tricklingFile{File: file}, f.store.upkeep(), &f.store.room}, nil
 	case err != nil:
 		return nil, err
-	case category == compactionCategory:
-		return pacedFile{&tricklingFile{File: file}, f.store.upkeep()}, nil
 	}
 	return &tricklingFile{File: file}, nil
 }
@@ -79,29 +82,32 @@ func (f pacedFS) Unwrap() vfs.FS { return f.FS }
 type pacedFile struct {
 	vfs.File
 	task *cpu.Task
+	room *room
 }
 
 func (f pacedFile) Write(data []byte) (int, error) {
 	yield(f.task)
-	return f.File.Write(data)
+	n, err := f.File.Write(data)
+	return n, f.room.putOff(err)
 }
 
 func (f pacedFile) Sync() error {
 	f.task.Pause()
-	return f.File.Sync()
+	return f.room.putOff(f.File.Sync())
 }
 
 func (f pacedFile) SyncData() error {
 	f.task.Pause()
-	return f.File.SyncData()
+	return f.room.putOff(f.File.SyncData())
 }
 
 func (f pacedFile) SyncTo(length int64) (bool, error) {
 	f.task.Pause()
-	return f.File.SyncTo(length)
+	full, err := f.File.SyncTo(length)
+	return full, f.room.putOff(err)
 }
 
 func (f pacedFile) Close() error {
 	f.task.Pause()
-	return f.File.Close()
+	return f.room.putOff(f.File.Close())
 }

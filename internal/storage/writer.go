@@ -64,7 +64,9 @@ type writer struct {
 	changed      sync.Cond
 	queue        []*job
 	backlogBytes int
-	stopped      bool
+	// fillBytes is what the fills of the queued and running jobs will add.
+	fillBytes int64
+	stopped   bool
 
 	// checkpoints holds what each range's record names. It belongs to the
 	// writer's goroutine, once Recover has filled it.
@@ -113,6 +115,7 @@ func (w *writer) add(j *job) {
 	stopped := w.stopped
 	if !stopped {
 		w.queue, w.backlogBytes = append(w.queue, j), w.backlogBytes+j.batch.Len()
+		w.fillBytes += int64(j.fillBytes)
 	}
 	w.mu.Unlock()
 	w.changed.Broadcast()
@@ -137,6 +140,11 @@ func (w *writer) run() {
 				err = w.store.fail(err)
 			}
 		}
+		w.mu.Lock()
+		for _, j := range jobs {
+			w.fillBytes -= int64(j.fillBytes)
+		}
+		w.mu.Unlock()
 		for _, j := range jobs {
 			if j.done != nil {
 				j.done(err)

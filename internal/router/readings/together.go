@@ -32,7 +32,6 @@ const (
 type staging struct {
 	command.Staging
 	since, floor topology.Stamp
-	bytes        int
 }
 
 // WriteTogether implements backend.ReadingStream.
@@ -124,9 +123,9 @@ func (s *readingStream) together(ctx context.Context, stageAll func(*staging) er
 // count adds some sorted readings to the attempt's size, and fails if that is too large.
 func (st *staging) count(sorted []backend.Reading) error {
 	for i := range sorted {
-		st.bytes += asSaved.weigh(sorted, i)
+		st.Weight += int64(asSaved.weigh(sorted, i))
 	}
-	if st.bytes <= maxStagedBytes {
+	if st.Weight <= maxStagedBytes {
 		return nil
 	}
 	plant, line, name := sorted[0].Device.Names()

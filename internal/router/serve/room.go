@@ -19,7 +19,14 @@ import (
 type Room func(topology.NodeID) Shortage
 
 // Shortage is what a node lacks. It may be out of date.
-type Shortage struct{ Memory, Disk, Down bool }
+type Shortage struct {
+	Memory, Disk, Down bool
+	// Spare is what is left for a large write.
+	Spare backend.Room
+}
+
+// A Reveal stores stagedCopies times its weight for a while: in Pebble's log, in a table, and to undo it.
+const stagedCopies = 3
 
 // Changed rows stay in memory until their range is saved, so a full node takes only commands below largeChangeBytes.
 const largeChangeBytes = 16 << 10
@@ -43,7 +50,7 @@ func (srv *Server) screen(local *replica.Local, encoded []byte) (screened, *sqls
 	if srv.config.Room == nil || local.Leader() != srv.config.Node {
 		return whole, nil
 	}
-	noMemory, noDisk := srv.shortages(local.Range)
+	noMemory, noDisk := srv.shortages(local.Range, stagedWeight(encoded))
 	data, canTell := local.Data.(knower)
 	if !canTell || noDisk == nil && noMemory == 0 {
 		return whole, nil
@@ -59,6 +66,10 @@ func (srv *Server) screen(local *replica.Local, encoded []byte) (screened, *sqls
 			return left, nil
 		case errors.Is(err, command.ErrIndivisible):
 			return whole, memory.ErrFull(uint64(noMemory))
+		}
+	case command.Reveal:
+		if noDisk != nil {
+			return whole, errDiskFull(noDisk)
 		}
 	case command.Commit, command.Prepare, command.Insert:
 		// A commit that only frees space may need one of the engine's own rows.
@@ -78,6 +89,15 @@ func (srv *Server) screen(local *replica.Local, encoded []byte) (screened, *sqls
 	return whole, nil
 }
 
+// stagedWeight returns what a command's request is known to store in one step, or 0 if it is not staged.
+func stagedWeight(encoded []byte) int64 {
+	if kind, _ := command.KindOf(encoded); kind != command.Stage && kind != command.Reveal {
+		return 0
+	}
+	staging, _ := command.DecodeStaging(encoded) // A malformed command goes on to apply.
+	return staging.Weight
+}
+
 // withoutNewSensors takes out only the readings that need room, as a sender would repeat a refused request for ever.
 func withoutNewSensors(kind command.Kind, encoded []byte, data knower) (left screened, err error) {
 	switch kind {
@@ -92,9 +112,9 @@ func withoutNewSensors(kind command.Kind, encoded []byte, data knower) (left scr
 	return left, err
 }
 
-// shortages returns a voter that has no memory for new sensors, or 0, and those whose disks are full
-// if the range has no majority without them. One full disk only costs the range that replica.
-func (srv *Server) shortages(r *topology.Range) (noMemory topology.NodeID, noDisk []topology.NodeID) {
+// shortages returns a voter that has no memory for new sensors, or 0, and those whose disks are full, or too
+// full for a staged weight, if the range has no majority without them. One full disk only costs the range that replica.
+func (srv *Server) shortages(r *topology.Range, staged int64) (noMemory topology.NodeID, noDisk []topology.NodeID) {
 	voters, sound := 0, 0
 	for _, member := range r.Replicas {
 		if !member.Role.Votes() {
@@ -105,7 +125,7 @@ func (srv *Server) shortages(r *topology.Range) (noMemory topology.NodeID, noDis
 		if lacks.Memory {
 			noMemory = member.Node
 		}
-		if lacks.Disk {
+		if lacks.Disk || !lacks.Spare.Holds(stagedCopies*staged, 0) {
 			noDisk = append(noDisk, member.Node)
 		} else if !lacks.Down {
 			sound++

@@ -2,6 +2,7 @@ package node
 
 import (
 	"math/rand/v2"
+	"syscall"
 	"time"
 
 	"shoal/internal/contract/statemachine"
@@ -19,7 +20,7 @@ import (
 const followKind = transport.ReplicaKinds + 1
 
 func (n *Node) startFollowers(meter *rangeload.Meter) error {
-	copies := &copyStore{options: storage.Options{FS: n.folder.fs, Dir: n.folder.path(copiesName), Logger: n.log, CPU: n.config.scheduler, Memory: n.config.memory, Volatile: true}}
+	copies := &copyStore{diskFull: n.config.reserve.Full, options: storage.Options{FS: n.folder.fs, Dir: n.folder.path(copiesName), Logger: n.log, CPU: n.config.scheduler, Memory: n.config.memory, Volatile: true}}
 	if err := copies.clear(); err != nil {
 		return err
 	}
@@ -60,6 +61,8 @@ const copiesPercent = 10
 type copyStore struct {
 	options storage.Options
 	store   *storage.Store
+	// diskFull ends the copies, which would otherwise grow into the reserve that the replicas need.
+	diskFull func() bool
 }
 
 func (c *copyStore) clear() error { return c.options.FS.RemoveAll(c.options.Dir) }
@@ -68,6 +71,7 @@ func (c *copyStore) Reset() {
 	if c.store != nil {
 		// Nothing in it is needed again, whatever state it was left in.
 		_ = c.store.Close()
+		_ = c.clear() // The next import tries again.
 		c.store = nil
 	}
 }
@@ -85,7 +89,10 @@ func (c *copyStore) Import(described *topology.Range) (_ statemachine.Import, er
 }
 
 func (c *copyStore) Err() error {
-	if c.store == nil {
+	switch {
+	case c.diskFull():
+		return syscall.ENOSPC
+	case c.store == nil:
 		return nil
 	}
 	return c.store.Err()

@@ -25,7 +25,11 @@ const (
 func (n *Node) tendReserve(ctx context.Context) {
 	for running := true; running; running = wait.Tick(ctx, reserveInterval) {
 		data, nodes := n.store.DiskBytes(), int64(max(len(n.meta.View().Nodes), 1))
-		n.config.reserve.Tend(min(min(max(sharedReserveBytes/nodes, 4*data), logReserveBytes)+data/16, maxReserveBytes))
+		owed := n.store.OwedBytes()
+		if n.store.Cramped() {
+			owed = math.MaxInt64
+		}
+		n.config.reserve.Tend(min(min(max(sharedReserveBytes/nodes, 4*data), logReserveBytes)+data/16, maxReserveBytes), owed)
 	}
 }
 

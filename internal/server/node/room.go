@@ -18,8 +18,8 @@ const roomInterval = 250 * time.Millisecond
 // room is what a leader knows of the nodes' memory and disks.
 type room struct {
 	node *Node
-	// others holds the nodes that lack anything.
-	others atomic.Pointer[map[topology.NodeID]serve.Shortage]
+	// gossiped holds the nodes that lack anything, or have replicas.
+	gossiped atomic.Pointer[map[topology.NodeID]serve.Shortage]
 }
 
 func (n *Node) ownShortage() serve.Shortage {
@@ -28,15 +28,17 @@ func (n *Node) ownShortage() serve.Shortage {
 
 func (n *Node) newRoom() *room {
 	r := &room{node: n}
-	r.others.Store(new(map[topology.NodeID]serve.Shortage))
+	r.gossiped.Store(new(map[topology.NodeID]serve.Shortage))
 	return r
 }
 
 func (r *room) of(id topology.NodeID) serve.Shortage {
-	if id == r.node.ID() {
-		return r.node.ownShortage()
+	lacks := (*r.gossiped.Load())[id]
+	if spare := lacks.Spare; id == r.node.ID() {
+		lacks = r.node.ownShortage()
+		lacks.Spare = spare
 	}
-	return (*r.others.Load())[id]
+	return lacks
 }
 
 func (r *room) run(ctx context.Context) {
@@ -52,11 +54,14 @@ func (r *room) run(ctx context.Context) {
 			lacks := serve.Shortage{Down: true}
 			if member.State == backend.NodeLive || member.State == backend.NodeDraining {
 				lacks = serve.Shortage{Memory: member.MemoryFull, Disk: member.DiskFull}
+				if member.Replicas > 0 {
+					lacks.Spare = member.Room
+				}
 			}
 			if lacks != (serve.Shortage{}) {
 				others[member.ID] = lacks
 			}
 		}
-		r.others.Store(&others)
+		r.gossiped.Store(&others)
 	}
 }

@@ -63,20 +63,26 @@ func Filter(command []byte, keep SensorTest) (left []byte, removed []int, err er
 	return left, removed, runs.Err()
 }
 
-// FilterStage is Filter for a Stage. One is always left, and it says itself whether it lacks anything.
+// FilterStage is Filter for a Stage. One is always left, and it says itself which sensors it lacks.
 func FilterStage(command []byte, keep SensorTest) ([]byte, error) {
 	staging, err := DecodeStaging(command)
 	if err != nil {
 		return nil, err
 	}
-	left, removed, err := Filter(staging.Write, keep)
+	left, removed, err := Filter(staging.Write, func(device []byte, table catalog.TableID, sensor string) bool {
+		kept := keep(device, table, sensor)
+		if !kept {
+			staging.Refused = append(staging.Refused, StagedSensor{table, sensor})
+		}
+		return kept
+	})
 	if err != nil || len(removed) == 0 {
 		return command, err
 	}
 	if left == nil {
 		left = EncodeWrite(nil, Terms{}, nil)
 	}
-	staging.Write, staging.Filtered = left, true
+	staging.Write = left
 	return staging.Encode(nil), nil
 }
 

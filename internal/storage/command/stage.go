@@ -1,6 +1,7 @@
 package command
 
 import (
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
@@ -16,10 +17,20 @@ type Staging struct {
 	Device keys.Key
 	// Number is how many of the request's Stages come before the command.
 	Number int
-	// Write is what a Stage keeps, and is empty in a Reveal. Filtered says that it lacks some readings,
-	// and Continues that it is applied only if the one before has added all of its own.
-	Write               []byte
-	Filtered, Continues bool
+	// Weight is what applying the request's Writes stores, as far as that is known.
+	Weight int64
+	// Write is what a Stage keeps, and is empty in a Reveal. Continues says that it is applied only if
+	// the one before has added all its readings.
+	Write     []byte
+	Continues bool
+	// Refused holds the sensors that a leader has taken out of the Write. None of the request's Writes adds to them.
+	Refused []StagedSensor
+}
+
+// StagedSensor is one of a Staging's device.
+type StagedSensor struct {
+	Table catalog.TableID
+	Name  string
 }
 
 // Encode appends a Stage to dst, or a Reveal if there is no Write.
@@ -29,14 +40,21 @@ func (s *Staging) Encode(dst []byte) []byte {
 		kind = Reveal
 	}
 	dst = wire.AppendBytes(append(append(dst, formatVersion, byte(kind)), s.ID[:]...), s.Device)
-	return append(wire.AppendBool(wire.AppendBool(wire.AppendUint(dst, s.Number), s.Filtered), s.Continues), s.Write...)
+	dst = wire.AppendUint(wire.AppendBool(wire.AppendInt(wire.AppendUint(dst, s.Number), s.Weight), s.Continues), len(s.Refused))
+	for _, sensor := range s.Refused {
+		dst = wire.AppendBytes(wire.AppendUint(dst, sensor.Table), sensor.Name)
+	}
+	return append(dst, s.Write...)
 }
 
 // DecodeStaging reads what Staging.Encode wrote. Write aliases the command.
 func DecodeStaging(command []byte) (s Staging, _ error) {
 	in := wire.NewReader(command[2:])
 	copy(s.ID[:], in.Take(len(s.ID)))
-	s.Device, s.Number, s.Filtered, s.Continues = keys.Key(in.Text()), int(in.Uint()), in.Bool(), in.Bool()
+	s.Device, s.Number, s.Weight, s.Continues = keys.Key(in.Text()), int(in.Uint()), in.Int(), in.Bool()
+	for count := in.Uint(); count > 0 && in.Err() == nil; count-- {
+		s.Refused = append(s.Refused, StagedSensor{catalog.TableID(in.Uint()), in.Text()})
+	}
 	s.Write = in.Take(in.Len())
 	if kind, _ := KindOf(s.Write); len(s.Write) > 0 && kind != Write {
 		in.Fail()

@@ -30,6 +30,10 @@ const (
 	lowShare, lowBytes = 20, 1 << 30
 )
 
+// Compaction is Pebble's name for the tables that its compactions write. Those can be done without for a
+// while, so they get only about half of the reserve.
+const Compaction vfs.DiskWriteCategory = "pebble-compaction"
+
 // Disk is a file system with a reserve.
 type Disk struct {
 	vfs.FS
@@ -40,12 +44,14 @@ type Disk struct {
 	// pieces counts the files, which are numbered from 0. drawn means that some have been used up.
 	pieces int
 	drawn  bool
+	// kept is how many pieces compactions must leave.
+	kept int
 }
 
 // Open returns fs with the reserve that dir holds. It writes nothing.
 func Open(fs vfs.FS, dir string) *Disk {
 	names, _ := fs.List(dir) // The folder is made with the first piece.
-	return &Disk{FS: fs, dir: dir, pieces: len(names)}
+	return &Disk{FS: fs, dir: dir, pieces: len(names), kept: lowerHalf(len(names))}
 }
 
 // Full reports whether the disk should be given no new data.
@@ -55,11 +61,24 @@ func pieceBytes(piece int) int64 {
 	return min(int64(firstPieceBytes)<<min(piece, 10), largestPieceBytes)
 }
 
+// lowerHalf returns how many of some pieces make at most half of their size.
+func lowerHalf(pieces int) (lower int) {
+	var upperLessLower int64
+	for piece := range pieces {
+		upperLessLower += pieceBytes(piece)
+	}
+	for ; upperLessLower >= 2*pieceBytes(lower); lower++ {
+		upperLessLower -= 2 * pieceBytes(lower)
+	}
+	return lower
+}
+
 func (d *Disk) path(piece int) string { return d.PathJoin(d.dir, fmt.Sprint(piece)) }
 
-// Tend brings the reserve to about the given size if there is room, and Full up to date.
+// Tend brings the reserve to about the given size if there is room, and Full up to date. The owed bytes, which
+// are sure to be written soon, do not count as free.
 // A file system that cannot allocate ahead has no reserve, and one that cannot be measured is never full.
-func (d *Disk) Tend(wantedBytes int64) {
+func (d *Disk) Tend(wantedBytes, owedBytes int64) {
 	usage, err := d.GetDiskUsage(d.PathDir(d.dir))
 	if err != nil {
 		return
@@ -81,7 +100,10 @@ func (d *Disk) Tend(wantedBytes int64) {
 		lacking += pieceBytes(d.pieces)
 	}
 	d.drawn = d.drawn && lacking > 0
-	d.full.Store(free < low || d.drawn)
+	if !d.drawn {
+		d.kept = lowerHalf(d.pieces)
+	}
+	d.full.Store(free-low < owedBytes || d.drawn)
 }
 
 func (d *Disk) allocate(piece int) error {
@@ -99,20 +121,20 @@ func (d *Disk) allocate(piece int) error {
 }
 
 // retry runs a call until it finds room, or the reserve is used up.
-func (d *Disk) retry(call func() error) error {
+func (d *Disk) retry(optional bool, call func() error) error {
 	for {
-		if err := call(); err == nil || !IsFull(err) || !d.draw() {
+		if err := call(); err == nil || !IsFull(err) || !d.draw(optional) {
 			return err
 		}
 	}
 }
 
 // draw frees a piece, and reports whether there was one.
-func (d *Disk) draw() bool {
+func (d *Disk) draw(optional bool) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.full.Store(true)
-	if d.pieces == 0 {
+	if d.pieces == 0 || optional && d.pieces <= d.kept {
 		return false
 	}
 	d.pieces, d.drawn = d.pieces-1, true
@@ -123,35 +145,36 @@ func (d *Disk) draw() bool {
 // IsFull reports whether an error means that a disk or a quota is full.
 func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
-func (d *Disk) open(open func() (vfs.File, error)) (opened vfs.File, err error) {
-	err = d.retry(func() (err error) {
+func (d *Disk) open(category vfs.DiskWriteCategory, open func() (vfs.File, error)) (opened vfs.File, err error) {
+	optional := category == Compaction
+	err = d.retry(optional, func() (err error) {
 		opened, err = open()
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return file{opened, d}, nil
+	return file{opened, d, optional}, nil
 }
 
 // Create implements vfs.FS.
 func (d *Disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return d.open(func() (vfs.File, error) { return d.FS.Create(name, category) })
+	return d.open(category, func() (vfs.File, error) { return d.FS.Create(name, category) })
 }
 
 // OpenReadWrite implements vfs.FS.
 func (d *Disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return d.open(func() (vfs.File, error) { return d.FS.OpenReadWrite(name, category, options...) })
+	return d.open(category, func() (vfs.File, error) { return d.FS.OpenReadWrite(name, category, options...) })
 }
 
 // ReuseForWrite implements vfs.FS.
 func (d *Disk) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return d.open(func() (vfs.File, error) { return d.FS.ReuseForWrite(from, to, category) })
+	return d.open(category, func() (vfs.File, error) { return d.FS.ReuseForWrite(from, to, category) })
 }
 
 // Rename implements vfs.FS.
 func (d *Disk) Rename(from, to string) error {
-	return d.retry(func() error { return d.FS.Rename(from, to) })
+	return d.retry(false, func() error { return d.FS.Rename(from, to) })
 }
 
 // Unwrap implements vfs.FS.
@@ -159,11 +182,12 @@ func (d *Disk) Unwrap() vfs.FS { return d.FS }
 
 type file struct {
 	vfs.File
-	disk *Disk
+	disk     *Disk
+	optional bool
 }
 
 func (f file) Write(data []byte) (written int, err error) {
-	err = f.disk.retry(func() error {
+	err = f.disk.retry(f.optional, func() error {
 		n, err := f.File.Write(data[written:])
 		written += n
 		return err
@@ -172,7 +196,7 @@ func (f file) Write(data []byte) (written int, err error) {
 }
 
 func (f file) WriteAt(data []byte, offset int64) (written int, err error) {
-	err = f.disk.retry(func() (err error) {
+	err = f.disk.retry(f.optional, func() (err error) {
 		written, err = f.File.WriteAt(data, offset)
 		return err
 	})

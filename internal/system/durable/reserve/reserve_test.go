@@ -63,7 +63,7 @@ func (f smallFile) Write(data []byte) (int, error) {
 func TestWritesGoOnFromTheReserveUntilItIsUsedUp(t *testing.T) {
 	small := &smallDisk{vfs.NewMem(), 1000 * mib, map[string]int64{}}
 	d := Open(small, "reserve")
-	d.Tend(15 * mib)
+	d.Tend(15*mib, 0)
 	if d.Full() || small.free() > 985*mib {
 		t.Fatalf("full is %t, with %d bytes free", d.Full(), small.free())
 	}
@@ -89,7 +89,7 @@ func TestWritesGoOnFromTheReserveUntilItIsUsedUp(t *testing.T) {
 		full  bool
 	}{{0, true}, {55 * mib, true}, {20 * mib, false}} {
 		small.sizes["intruder"] -= step.freed
-		d.Tend(15 * mib)
+		d.Tend(15*mib, 0)
 		if d.Full() != step.full {
 			t.Errorf("with %d MiB free and %d pieces, full is %t", small.free()/mib, d.pieces, d.Full())
 		}
@@ -99,7 +99,7 @@ func TestWritesGoOnFromTheReserveUntilItIsUsedUp(t *testing.T) {
 func TestADiskIsFullBeforeAWriteFails(t *testing.T) {
 	small := &smallDisk{vfs.NewMem(), 1000 * mib, map[string]int64{"data": 960 * mib}}
 	d := Open(small, "reserve")
-	d.Tend(15 * mib)
+	d.Tend(15*mib, 0)
 	if !d.Full() || d.pieces != 0 {
 		t.Errorf("full is %t, with %d pieces", d.Full(), d.pieces)
 	}
@@ -108,9 +108,33 @@ func TestADiskIsFullBeforeAWriteFails(t *testing.T) {
 func TestAReserveThatIsTooLargeShrinks(t *testing.T) {
 	small := &smallDisk{vfs.NewMem(), 1000 * mib, map[string]int64{}}
 	d := Open(small, "reserve")
-	d.Tend(60 * mib)
-	d.Tend(mib)
+	d.Tend(60*mib, 0)
+	d.Tend(mib, 0)
 	if small.free() < 996*mib || small.free() > 999*mib {
 		t.Errorf("%d bytes are free", small.free())
+	}
+}
+
+func TestWhatIsOwedCountsAsWritten(t *testing.T) {
+	d := Open(&smallDisk{vfs.NewMem(), 1000 * mib, map[string]int64{"data": 800 * mib}}, "reserve")
+	for _, owed := range []int64{150 * mib, 100 * mib} {
+		if d.Tend(15*mib, owed); d.Full() != (owed == 150*mib) {
+			t.Errorf("with %d MiB owed, full is %t", owed/mib, d.Full())
+		}
+	}
+}
+
+func TestCompactionsLeaveSomeOfTheReserveToOthers(t *testing.T) {
+	small := &smallDisk{vfs.NewMem(), 1000 * mib, map[string]int64{}}
+	d := Open(small, "reserve")
+	d.Tend(15*mib, 0)
+	small.sizes["intruder"] = small.free()
+	table, _ := d.Create("table", Compaction)
+	if n, err := table.Write(make([]byte, 20*mib)); n < 7*mib || !IsFull(err) {
+		t.Errorf("the compaction took %d bytes, with %v", n, err)
+	}
+	log, _ := d.Create("log", vfs.WriteCategoryUnspecified)
+	if _, err := log.Write(make([]byte, 7*mib)); err != nil {
+		t.Error(err)
 	}
 }

@@ -1,0 +1,118 @@
+package storage
+
+import (
+	"errors"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/values/keys"
+)
+
+// crampedFS has no room for compactions.
+type crampedFS struct{ vfs.FS }
+
+func (f crampedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(name, category)
+	if category == "pebble-compaction" {
+		file = crampedFile{file}
+	}
+	return file, err
+}
+
+type crampedFile struct{ vfs.File }
+
+func (crampedFile) Write([]byte) (int, error) { return 0, syscall.ENOSPC }
+
+func longTexts(count int) []string {
+	texts := numberedTexts(count, func(i int) int { return i })
+	for i := range texts {
+		texts[i] += strings.Repeat("x", 10_000)
+	}
+	return texts
+}
+
+func TestACompactionThatFindsNoRoomStopsNothing(t *testing.T) {
+	r := newWhole(t, crampedFS{vfs.NewMem()})
+	s, texts := r.store, longTexts(60)
+	for i := range 2 {
+		writeTexts(r, 1, deviceA, 20*i, texts[20*i:20*i+20])
+		check(t, errors.Join(save(r), s.db.Flush()))
+	}
+	s.compactor.offer([]byte{0}, []byte{0xff}, wholeRun)
+	for !s.Cramped() {
+		check(t, s.Err())
+		time.Sleep(time.Millisecond)
+	}
+	writeTexts(r, 2, deviceA, 40, texts[40:])
+	check(t, errors.Join(save(r), s.db.Flush(), s.Err()))
+	expectTexts(t, r, 2, deviceA, 0, texts)
+}
+
+func TestUnsavedRowsAreOwedAndLeaveNoLogBehind(t *testing.T) {
+	disk := vfs.NewMem()
+	r := newWhole(t, disk)
+	writeTexts(r, 1, deviceA, 0, longTexts(1000))
+	if owed := r.store.OwedBytes(); owed < 15e6 {
+		t.Errorf("%d bytes are owed before the save", owed)
+	}
+	check(t, errors.Join(save(r), r.store.db.Flush()))
+	if owed := r.store.OwedBytes(); owed > 1e6 {
+		t.Errorf("%d bytes are owed after it", owed)
+	}
+	r.store.db.TestOnlyWaitForCleaning()
+	for _, name := range must(disk.List("data/pebble")) {
+		if info, err := disk.Stat("data/pebble/" + name); err == nil && filepath.Ext(name) == ".log" && info.Size() > 1e6 {
+			t.Errorf("%s still has %d bytes", name, info.Size())
+		}
+	}
+}
+
+// peakFS notes the most that Pebble's tables have taken.
+type peakFS struct {
+	vfs.FS
+	peak *atomic.Int64
+}
+
+func (f peakFS) tableBytes() (total int64) {
+	names, _ := f.List("data/pebble")
+	for _, name := range names {
+		if info, err := f.Stat("data/pebble/" + name); err == nil && filepath.Ext(name) == ".sst" {
+			total += info.Size()
+		}
+	}
+	return total
+}
+
+func (f peakFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f.peak.Store(max(f.peak.Load(), f.tableBytes()))
+	return f.FS.Create(name, category)
+}
+
+func TestFreeingPartOfATableNeedsNoRoomForAllTheRest(t *testing.T) {
+	disk := peakFS{vfs.NewMem(), new(atomic.Int64)}
+	s := newWhole(t, disk).store
+	from, end := bounds(rowPrefix(99, 1), keys.Span{Start: keys.Min, End: keys.Max})
+	key := func(i int) []byte { return append(from[:len(from):len(from)], 1, byte(i>>8), byte(i)) }
+	const rows, rowBytes = 20_000, 10_000
+	for i := range rows {
+		check(t, s.db.Set(key(i), make([]byte, rowBytes), nil))
+	}
+	check(t, s.db.Compact(t.Context(), from, end, false))
+	for i := 0; i < rows; i += 4 {
+		check(t, s.db.Delete(key(i), nil))
+	}
+	s.db.TestOnlyWaitForCleaning()
+	disk.peak.Store(0)
+	s.compactor.freed = map[runBounds]int64{{string(from), string(end)}: wholeRun}
+	check(t, s.compactDue(t.Context()))
+	s.db.TestOnlyWaitForCleaning()
+	if peak, left := disk.peak.Load(), disk.tableBytes(); peak > rows*rowBytes*13/10 || left > rows*rowBytes*8/10 {
+		t.Errorf("tables of %d bytes grew to %d, and ended at %d", rows*rowBytes, peak, left)
+	}
+}
