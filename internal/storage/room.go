@@ -8,7 +8,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"shoal/internal/contract/scan"
 	"shoal/internal/system/durable/reserve"
+	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
 )
 
 // A compaction writes its output before it frees its input, so it is often the first to find no room.
@@ -63,6 +66,35 @@ func (s *Store) OwedBytes() int64 {
 	s.writer.mu.Lock()
 	defer s.writer.mu.Unlock()
 	return 2 * (s.unsavedBytes.Load() + int64(s.writer.backlogBytes) + s.writer.fillBytes)
+}
+
+// RowsWithin returns the front of a span whose rows of a table take about some bytes of disk, and what they
+// take. That has at least one device. Any goroutine may call it.
+func (r *Range) RowsWithin(table catalog.TableID, span keys.Span, most int64) (front keys.Span, bytes int64, _ error) {
+	view, err := r.Open(Read{Span: span, Stamp: noStamp})
+	if err != nil {
+		return span, 0, err
+	}
+	defer view.Close()
+	front = span
+	err = view.Batches(func(visited scan.Batch) error {
+		b := visited.(*batch)
+		for names, step := b.Devices(), len(b.Devices()); len(names) > 0 && front == span; {
+			size, err := r.store.db.EstimateDiskUsage(b.group.deviceRows(table, names[0], names[step-1]))
+			switch over := bytes+int64(size) > most; {
+			case err != nil:
+				return err
+			case over && step > 1:
+				step = 1
+			case over && bytes > 0:
+				front.End = b.group.line.device(names[0])
+			default:
+				names, bytes = names[step:], bytes+int64(size)
+			}
+		}
+		return nil
+	})
+	return front, bytes, err
 }
 
 func (s *Store) backgroundFailed(err error) {

@@ -21,9 +21,21 @@ type expirer struct {
 	// waiting holds the cutoff that each table is to reach next, and reached the last that it did.
 	waiting map[catalog.TableID]dueCutoff
 	reached map[catalog.TableID]int64
-	// forgotten holds the cutoffs that the led ranges have carried out.
-	forgotten map[rangeTable]int64
+	// forgotten holds how far the led ranges have carried out their cutoffs.
+	forgotten map[rangeTable]forgetting
+	// room is how many more bytes of rejected readings may be deleted in this sweep.
+	room int64
 }
+
+// forgetting is a cutoff that has been carried out below a key.
+type forgetting struct {
+	cutoff int64
+	below  keys.Key
+}
+
+// Deleting rejected readings first takes a few times their size, as each leaves its key behind, and several
+// leaders may do so on one disk. So a sweep deletes at most one part in forgetShare of the free disk.
+const forgetShare = 16
 
 type (
 	expireFunc func(ctx context.Context, table catalog.TableID, cutoff int64) error
@@ -37,6 +49,7 @@ type dueCutoff struct {
 
 type rangeTable struct {
 	id    topology.RangeID
+	span  keys.Span
 	table catalog.TableID
 }
 
@@ -48,6 +61,12 @@ func (n *Node) expire(ctx context.Context, e *expirer, ranges []replica.RangeSta
 	err := n.advanceFreed(ctx)
 	current := n.meta.Catalog()
 	kept, _ := n.keptSnapshots()
+	e.room = math.MaxInt64
+	if len(e.reached) > 0 {
+		if usage, err := n.folder.fs.GetDiskUsage(n.folder.dir); err == nil {
+			e.room = max(int64(usage.AvailBytes)-n.store.OwedBytes(), 0) / forgetShare
+		}
+	}
 	return errors.Join(err, e.expireBlocks(ctx, current, time.Now(), kept, n.store.Expire), e.forgetSensors(ctx, current, ranges, n.router.ForgetExpired))
 }
 
@@ -127,29 +146,55 @@ func stagger(retention time.Duration, node topology.NodeID) time.Duration {
 // the next call.
 func (e *expirer) forgetSensors(ctx context.Context, current *catalog.Catalog, ranges []replica.RangeStatus, forget forgetFunc) (err error) {
 	before := e.forgotten
-	e.forgotten = map[rangeTable]int64{}
+	e.forgotten = map[rangeTable]forgetting{}
 	for _, r := range ranges {
 		data, ok := r.Data.(*storage.Range)
 		if !ok || r.Leader != e.node {
 			continue
 		}
 		for _, id := range data.Tables() {
-			key, table := rangeTable{r.Range.ID, id}, current.TableByID(id)
+			key, table := rangeTable{r.Range.ID, r.Range.Span, id}, current.TableByID(id)
 			cutoff, expired := e.reached[id]
 			if !expired || table == nil {
 				continue
 			}
-			var failed error
-			if done, known := before[key]; !known || done < cutoff {
-				for spans := data.SmallSpans(); len(spans) > 0 && failed == nil; spans = spans[1:] {
-					failed = forget(ctx, table, spans[0], cutoff)
-				}
+			state, known := before[key]
+			if !known || state.below == keys.Max && state.cutoff < cutoff {
+				state = forgetting{cutoff, keys.Min}
 			}
-			err = errors.Join(err, failed)
-			if failed == nil {
-				e.forgotten[key] = cutoff
-			}
+			err = errors.Join(err, e.forgetSome(ctx, data, table, &state, forget))
+			e.forgotten[key] = state
 		}
 	}
 	return err
+}
+
+// forgetSome goes on through a range, until its end or that of the sweep's room.
+func (e *expirer) forgetSome(ctx context.Context, data *storage.Range, table *catalog.Table, state *forgetting, forget forgetFunc) (err error) {
+	if state.below == keys.Max {
+		return nil
+	}
+	for _, span := range data.SmallSpans() {
+		if span.Start = max(span.Start, state.below); span.Empty() {
+			continue
+		}
+		front, bytes := span, int64(0)
+		if table.Kind != catalog.SeriesTable {
+			if e.room < 0 {
+				return nil
+			}
+			front, bytes, err = data.RowsWithin(table.ID, span, e.room)
+		}
+		if err == nil {
+			err = forget(ctx, table, front, state.cutoff)
+		}
+		if e.room -= bytes; err != nil {
+			return err
+		}
+		if state.below = front.End; front != span {
+			return nil
+		}
+	}
+	state.below = keys.Max
+	return nil
 }

@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -91,5 +93,52 @@ func TestForgettingIsDoneOnlyOnceItHasSucceeded(t *testing.T) {
 		if asked != step.asks || !errors.Is(err, step.failure) {
 			t.Fatalf("in step %d the range is asked: %v, with the error %v", i, asked, err)
 		}
+	}
+}
+
+func TestRejectedReadingsExpireAsFastAsTheDiskHasRoom(t *testing.T) {
+	options := storage.Options{FS: vfs.NewMem(), Dir: "data", Logger: slog.New(slog.DiscardHandler)}
+	store, err := storage.Open(options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const devices, textBytes = 40, 50_000
+	data := store.Create(statemachine.Part{ID: 5, Span: keys.Prefix()}, func(error) {})
+	for i := range devices {
+		text := &backend.Detail{Text: strings.Repeat("x", textBytes), IsText: true}
+		data.Apply(1, command.Rejection{}.Encode(nil, []backend.Reading{{Table: 1, Device: keys.Device("p", "l", fmt.Sprint(i)), Sensor: "s", Detail: text}}))
+	}
+	// Closing moves the rows to a table, where they are measured.
+	data.Save(nil, func(error) {})
+	if err = store.Close(); err == nil {
+		store, err = storage.Open(options)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer store.Close()
+	recovered, err := store.Recover()
+	if err != nil {
+		t.Fatal(err)
+	}
+	var status replica.RangeStatus
+	status.Range, status.Leader, status.Data = &topology.Range{ID: 5}, 1, recovered[0].Data
+	tables := &catalog.Catalog{Tables: map[string]*catalog.Table{"rejected": {ID: 1, Kind: catalog.RowTable}}}
+	e, next, sweeps := newExpirer(1), keys.Prefix().Start, 0
+	for e.reached[1] = 100; next != keys.Prefix().End && sweeps <= devices; sweeps++ {
+		e.room = 20 * textBytes
+		err := e.forgetSensors(t.Context(), tables, []replica.RangeStatus{status}, func(_ context.Context, _ *catalog.Table, span keys.Span, _ int64) error {
+			if span.Start != next {
+				t.Errorf("%v follows %v", span, next)
+			}
+			next = span.End
+			return nil
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	if sweeps < 4 || sweeps > devices {
+		t.Errorf("it took %d sweeps", sweeps)
 	}
 }

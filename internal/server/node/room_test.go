@@ -43,3 +43,19 @@ func TestFullDisksRefuseNewDataAndNothingElse(t *testing.T) {
 	awaitCode("")
 	s.await(s.admin, fmt.Sprint(saved), "SELECT count(*) FROM readings")
 }
+
+func TestALargeRequestNeedsRoomForAllOfIt(t *testing.T) {
+	s := startSessions(t, 1)
+	// That is far from full. The statement is small, and stores its text for each sensor.
+	s.SetFreeDisk(0, 120<<20)
+	sensors := 0
+	s.Eventually(func(ctx context.Context) error {
+		sensors += 200
+		_, err := s.admin.Exec(ctx, "INSERT INTO text_readings SELECT 'p', 'l', 'd', 's' || $1::int + n, now(), repeat('x', 60000) FROM generate_series(1, 200) n", sensors)
+		if client.Code(err) != pgerrcode.DiskFull {
+			return fmt.Errorf("got %w, want a full disk", err)
+		}
+		return nil
+	})
+	s.must(s.admin, "INSERT INTO text_readings VALUES ('p', 'l', 'd', 'small', now(), 'x')")
+}
