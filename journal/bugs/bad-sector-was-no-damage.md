@@ -1,0 +1,17 @@
+# A bad sector was never taken for damage, and stopped the scrub for good
+
+**How it showed.** A disk refused one sector with `EIO`. The scrub tried the same key every 10 s, and never read anything after it. The replica went on
+counting as a complete voter, with only a warning in the log.
+
+**Found by** the review before this round.
+
+**Cause.** Only Pebble's own corruption errors were damage, and a step of the scrub that failed started again where it had.
+
+**Fix.** The store reads through `sectorFS`, which tries a refused read three times, 100 ms apart, and then marks it as damage. That covers queries, applying,
+compactions, the scrub and checkpoints alike. After any other error, the scrub goes on past the table that it was in.
+
+**Tests.** `TestOnlyAReadThatTheDiskKeepsRefusingIsDamage`, `TestTheScrubGoesOnPastWhatItCannotRead`.
+
+**On the way.** This was safe only once damage no longer cost the whole store. A disk that is away for a second now causes a rescue, which then reads everything and loses nothing.
+
+**Cost.** A read of a bad sector takes 200 ms longer to fail.
