@@ -46,16 +46,16 @@ func TestFullDisksRefuseNewDataAndNothingElse(t *testing.T) {
 
 func TestALargeRequestNeedsRoomForAllOfIt(t *testing.T) {
 	s := startSessions(t, 1)
-	// That is far from full. The statement is small, and stores its text for each sensor.
+	// That is far from full. The statement is small, and stores its text for each sensor. Its repeats store nothing.
 	s.SetFreeDisk(0, 120<<20)
-	sensors := 0
+	const large = "INSERT INTO text_readings SELECT 'p', 'l', 'd', 's' || n, to_timestamp(1), repeat('x', 60000) FROM generate_series(1, 200) n"
+	const small = "INSERT INTO text_readings VALUES ('p', 'l', 'd', 'small', to_timestamp(1), 'x')"
 	s.Eventually(func(ctx context.Context) error {
-		sensors += 200
-		_, err := s.admin.Exec(ctx, "INSERT INTO text_readings SELECT 'p', 'l', 'd', 's' || $1::int + n, now(), repeat('x', 60000) FROM generate_series(1, 200) n", sensors)
-		if client.Code(err) != pgerrcode.DiskFull {
-			return fmt.Errorf("got %w, want a full disk", err)
+		for _, step := range [][2]string{{small, ""}, {large, pgerrcode.DiskFull}, {small, ""}} {
+			if _, err := s.admin.Exec(ctx, step[0]); client.Code(err) != step[1] {
+				return fmt.Errorf("%s: got %w, want code %q", step[0], err, step[1])
+			}
 		}
 		return nil
 	})
-	s.must(s.admin, "INSERT INTO text_readings VALUES ('p', 'l', 'd', 'small', now(), 'x')")
 }
