@@ -24,6 +24,9 @@ type Copy struct {
 	Broken bool
 	// Diverged says that its history and some other member's are known to differ.
 	Diverged bool
+	// Absorbs, Frozen and Thawing say how it stands in merges, as in replica.RangeStatus.
+	Absorbs         []topology.RangeID
+	Frozen, Thawing bool
 }
 
 func (c Copy) sameDescription(other Copy) bool {
@@ -45,10 +48,14 @@ type Plan struct {
 
 	// known holds the newest description of every range.
 	known []*topology.Range
+	// awaited holds the ranges that their left neighbours may yet absorb. They are left alone until that is decided.
+	awaited map[topology.RangeID]bool
+	// thaw lists the ranges that have a majority, and are frozen for a merge that their left neighbours have forgotten.
+	thaw []Copy
 }
 
 func makePlan(lost []topology.NodeID, found *survey) Plan {
-	plan := Plan{Lost: lost}
+	plan := Plan{Lost: lost, awaited: map[topology.RangeID]bool{}}
 	keepers := found.keepers.Nodes()
 	answering := slices.DeleteFunc(slices.Clone(keepers), func(id topology.NodeID) bool { return !slices.Contains(found.keeping, id) })
 	plan.RestartClock = 2*len(answering) <= len(keepers)
@@ -78,15 +85,50 @@ func makePlan(lost []topology.NodeID, found *survey) Plan {
 	plan.MetaGone = byRange[topology.MetaRange] == nil
 
 	for id, held := range byRange {
-		if best := slices.MaxFunc(held, compareCopies); current[id] && !canGoOn(best.Range, held) {
-			plan.Revive = append(plan.Revive, best)
+		if current[id] {
+			plan.add(held)
 		}
 	}
+	plan.thaw = slices.DeleteFunc(plan.thaw, func(c Copy) bool { return plan.awaited[c.Range.ID] })
 	slices.SortFunc(plan.Revive, inKeyOrder)
 	return plan
 }
 
-// inKeyOrder puts the meta range first, and a range before the right neighbour that its log may merge with it.
+// add decides what becomes of a range, given its copies.
+func (plan *Plan) add(held []Copy) {
+	best := slices.MaxFunc(held, compareCopies)
+	for _, right := range best.Absorbs {
+		plan.awaited[right] = true
+	}
+	if slices.ContainsFunc(held, func(c Copy) bool { return c.Thawing && c.sameDescription(best) }) {
+		thawed := *best.Range
+		thawed.Generation++
+		plan.known = append(plan.known, &thawed)
+	}
+	if !canGoOn(best.Range, held) {
+		plan.Revive = append(plan.Revive, best)
+	} else if best.Frozen {
+		plan.thaw = append(plan.thaw, best)
+	}
+}
+
+// due returns the survivors of data to revive now, given those that the survey before this one found.
+func (plan *Plan) due(earlier []Copy) []Copy {
+	return slices.DeleteFunc(slices.Clone(plan.Revive), func(c Copy) bool {
+		return c.Range.ID == topology.MetaRange || plan.awaited[c.Range.ID] || !slices.ContainsFunc(earlier, c.sameDescription)
+	})
+}
+
+// knownTo returns the descriptions that bear on a survivor's revival.
+func (plan *Plan) knownTo(survivor Copy) []*topology.Range {
+	span := survivor.Range.Span
+	if len(survivor.Absorbs) > 0 {
+		span.End = keys.Max
+	}
+	return slices.DeleteFunc(slices.Clone(plan.known), func(r *topology.Range) bool { return !r.Span.Overlaps(span) })
+}
+
+// inKeyOrder puts the meta range first.
 func inKeyOrder(a, b Copy) int {
 	return cmp.Or(cmp.Compare(a.Range.Span.Start, b.Range.Span.Start), cmp.Compare(a.Range.ID, b.Range.ID))
 }

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"slices"
 	"testing"
 
 	"shoal/internal/values/keys"
@@ -20,8 +21,38 @@ func TestTheNewestLogIsRevivedWhateverHistoryItLacks(t *testing.T) {
 	} {
 		other.Range, other.Node = described, 1
 		copies := []Copy{other, newest}
-		if plan := makePlan(nil, &survey{copies: copies}); len(plan.Revive) != 1 || plan.Revive[0] != newest || len(donors(newest, copies)) != 1 {
+		if plan := makePlan(nil, &survey{copies: copies}); len(plan.Revive) != 1 || plan.Revive[0].Node != newest.Node || len(donors(newest, copies)) != 1 {
 			t.Errorf("beside %s, the plan revives %+v", name, plan.Revive)
 		}
+	}
+}
+
+// neighbours returns two ranges with voters on nodes 1 to 3.
+func neighbours() (left, right *topology.Range) {
+	voters := []topology.Replica{{ID: 1, Node: 1}, {ID: 2, Node: 2}, {ID: 3, Node: 3}}
+	cut := keys.Device("p", "m", "d")
+	return &topology.Range{ID: 3, Generation: 7, Span: keys.Span{Start: keys.Min, End: cut}, Replicas: voters},
+		&topology.Range{ID: 4, Generation: 7, Span: keys.Span{Start: cut, End: keys.Max}, Replicas: voters}
+}
+
+func TestOnlyAMergeThatWasForgottenIsThawed(t *testing.T) {
+	left, right := neighbours()
+	for _, absorbs := range [][]topology.RangeID{nil, {right.ID}} {
+		plan := makePlan(nil, &survey{copies: []Copy{
+			{Range: left, Node: 1, Complete: true, Absorbs: absorbs},
+			{Range: right, Node: 1, Complete: true, Frozen: true}, {Range: right, Node: 2, Complete: true, Frozen: true},
+		}})
+		if len(plan.thaw)+len(absorbs) != 1 {
+			t.Errorf("beside a range that absorbs %v, the plan thaws %+v", absorbs, plan.thaw)
+		}
+	}
+}
+
+func TestAThawInAnyLogIsKnownToTheLeftNeighbour(t *testing.T) {
+	left, right := neighbours()
+	survivor := Copy{Range: left, Node: 1, Absorbs: []topology.RangeID{right.ID}}
+	plan := makePlan(nil, &survey{copies: []Copy{survivor, {Range: right, Node: 1, Frozen: true}, {Range: right, Node: 2, Frozen: true, Thawing: true}}})
+	if known := plan.knownTo(survivor); !slices.ContainsFunc(known, func(r *topology.Range) bool { return r.ID == right.ID && r.Generation > right.Generation }) {
+		t.Errorf("the left neighbour is told of %v", known)
 	}
 }

@@ -30,6 +30,7 @@ const (
 	kindRevive
 	kindSalvage
 	kindHistory
+	kindThaw
 )
 
 const (
@@ -73,6 +74,9 @@ func Serve(t *transport.Transport, host *replica.Host, client *meta.Client) {
 	transport.ServeValues(t, kindSurvey, s.list)
 	transport.ServeValues(t, kindRevive, func(ctx context.Context, r revival) (bool, error) {
 		return true, host.Change(ctx, r.Range, r.Recover)
+	})
+	transport.ServeValues(t, kindThaw, func(ctx context.Context, frozen topology.Range) (bool, error) {
+		return true, host.Change(ctx, frozen.ID, replica.Thaw{Generation: frozen.Generation})
 	})
 	transport.ServeValues(t, kindSalvage, s.salvage)
 	transport.ServeValues(t, kindHistory, s.serveHistory)
@@ -129,7 +133,7 @@ func (s service) apply(ctx context.Context, found *survey, plan Plan, done *Plan
 // it into ranges that need reviving too, or merge it with one that then does not.
 // Two surveys must agree on a range, since one that falls within a split sees pieces that only seem to lack a majority.
 func (s service) reviveData(ctx context.Context, lost []topology.NodeID, done *Plan) error {
-	var earlier []Copy
+	var earlier, frozenEarlier []Copy
 	for range maxPasses {
 		found, err := s.survey(ctx, lost)
 		if err != nil {
@@ -137,19 +141,33 @@ func (s service) reviveData(ctx context.Context, lost []topology.NodeID, done *P
 		}
 		plan, before := makePlan(lost, found), len(done.Revive)
 		done.Gone = plan.Gone
-		for _, survivor := range plan.Revive {
-			if survivor.Range.ID != topology.MetaRange && slices.ContainsFunc(earlier, survivor.sameDescription) {
-				err = errors.Join(err, s.reviveRange(ctx, survivor, found.copies, plan.known, done))
+		for _, survivor := range plan.due(earlier) {
+			err = errors.Join(err, s.reviveRange(ctx, survivor, found.copies, plan.knownTo(survivor), done))
+		}
+		for _, frozen := range plan.thaw {
+			if slices.ContainsFunc(frozenEarlier, frozen.sameDescription) {
+				s.thaw(ctx, frozen.Range)
 			}
 		}
-		if len(plan.Revive) == 0 || err != nil && len(done.Revive) == before {
+		if len(plan.Revive)+len(plan.thaw) == 0 || err != nil && len(done.Revive) == before {
 			return err
 		}
-		if earlier = plan.Revive; !wait.Sleep(ctx, passPause) {
+		if earlier, frozenEarlier = plan.Revive, plan.thaw; !wait.Sleep(ctx, passPause) {
 			return context.Cause(ctx)
 		}
 	}
-	return errors.New("some ranges still lack a majority")
+	return errors.New("some ranges still lack a majority, or wait for a merge")
+}
+
+// thaw asks each member in turn, since only the leader can. If none does, the next survey shows that.
+func (s service) thaw(ctx context.Context, frozen *topology.Range) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	for _, member := range frozen.Replicas {
+		if _, err := transport.CallValue[bool](ctx, s.transport, member.Node, kindThaw, *frozen); err == nil {
+			return
+		}
+	}
 }
 
 func (s service) reviveRange(ctx context.Context, survivor Copy, copies []Copy, known []*topology.Range, done *Plan) error {
@@ -158,7 +176,6 @@ func (s service) reviveRange(ctx context.Context, survivor Copy, copies []Copy, 
 			return fmt.Errorf("range %d on node %d: %w", survivor.Range.ID, survivor.Node, err)
 		}
 	}
-	known = slices.DeleteFunc(slices.Clone(known), func(r *topology.Range) bool { return !r.Span.Overlaps(survivor.Range.Span) })
 	return s.revive(ctx, survivor, replica.Recover{Known: known}, done)
 }
 

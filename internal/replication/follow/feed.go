@@ -98,9 +98,14 @@ func (f *feed) holds(id entryID) bool {
 	return id == f.base || id.index > f.base.index && id.index <= f.head.Index && f.recent[id.index-f.base.index-1].term == id.term
 }
 
+// isBehind reports whether an entry is newer than the head. A recovery gives out the indexes of lost entries again.
+func (f *feed) isBehind(e replica.Entry) bool {
+	return replica.MayBeRecoveredBetween(f.head.Term, e.Term) || e.Index > f.head.Index && !replica.MayBeRecoveredBetween(e.Term, f.head.Term)
+}
+
 // extend passes on the entry that follows the head.
 func (h *Host) extend(f *feed, e replica.Entry, encoded []byte) {
-	if e.Range.Span != f.head.Range.Span {
+	if e.Range.Span != f.head.Range.Span || replica.MayBeRecoveredBetween(f.head.Term, e.Term) {
 		f.snapshot = nil
 	}
 	// No reader gains from an entry that closes nothing, so it can leave with the next tick's.
@@ -281,7 +286,12 @@ func spanDigest(span keys.Span) uint64 { return uint64(crc32.ChecksumIEEE(keys.A
 // improvesOn reports whether a follower would gain by taking its entries from this feed. A replica
 // is never below it in the tree, so one that is level will do if the follower has no feeder.
 func (f *feed) improvesOn(m *message) bool {
-	if f.follower == nil && m.demand.Stamp == 0 {
+	switch {
+	case replica.MayBeRecoveredBetween(m.term, f.head.Term):
+		return true
+	case replica.MayBeRecoveredBetween(f.head.Term, m.term):
+		return false
+	case f.follower == nil && m.demand.Stamp == 0:
 		return f.head.Index >= m.index
 	}
 	return f.head.Index > m.index && f.head.Closed >= m.demand.Stamp

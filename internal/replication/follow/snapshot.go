@@ -208,7 +208,7 @@ type load struct {
 // acceptOffer starts the follower afresh from a snapshot.
 func (h *Host) acceptOffer(f *feed, m *message) {
 	of, err := decodeEntry(m.payload, nil)
-	if err != nil || f.started() && of.Index <= f.head.Index {
+	if err != nil || f.started() && !f.isBehind(of) {
 		h.send(m.from, message{kind: kindLeave, rangeID: f.id})
 		return
 	}

@@ -245,7 +245,10 @@ func (h *Host) handleEntry(f *feed, encoded []byte) {
 	c := f.follower
 	e, err := decodeEntry(encoded, f.head.Range)
 	switch {
-	case err != nil || e.Index <= f.head.Index:
+	case err != nil || !f.isBehind(e):
+		return
+	case replica.MayBeRecoveredBetween(f.head.Term, e.Term):
+		h.giveUp(f, "the range was recovered, and may have lost entries that the copy has")
 		return
 	case e.Index > f.head.Index+1:
 		if h.now-c.reportedAt >= askInterval {

@@ -162,6 +162,17 @@ func (r *replica) knowsOfAbort() bool {
 	return r.abortedAt == generation || slices.ContainsFunc(r.unapplied(commandThaw, r.log.lastIndex()), func(c command) bool { return c.generation == generation })
 }
 
+// mayAbsorb returns the right sides of the merges that r has begun, or that its unapplied entries begin.
+func (r *replica) mayAbsorb() (rights []topology.RangeID) {
+	if r.state.merge.phase == mergeBegun {
+		rights = append(rights, r.state.merge.right.id)
+	}
+	for _, c := range r.unapplied(commandBeginMerge, r.log.lastIndex()) {
+		rights = append(rights, c.right.id)
+	}
+	return rights
+}
+
 func (r *replica) proposeMergeStep(thaw bool) {
 	r.activate()
 	step := &command{kind: commandFreeze, generation: r.state.desc.Generation}

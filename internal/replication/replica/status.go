@@ -60,6 +60,10 @@ type RangeStatus struct {
 	Diverged []topology.NodeID
 	// Busy says that a merge or a change of members is under way.
 	Busy bool
+	// Absorbs lists the right neighbours that the replica may yet be merged with, by what it has applied or holds.
+	Absorbs []topology.RangeID
+	// Frozen says that it waits for its left neighbour to decide a merge, and Thawing that it knows the merge to be off.
+	Frozen, Thawing bool
 	// Members is set on the leader only.
 	Members []MemberStatus
 }
@@ -119,6 +123,9 @@ func (r *replica) status() RangeStatus {
 		if r.hasDiverged(&m) {
 			status.Diverged = append(status.Diverged, m.Node)
 		}
+	}
+	if r.condition == running {
+		status.Absorbs, status.Frozen, status.Thawing = r.mayAbsorb(), r.state.frozen, r.state.frozen && r.knowsOfAbort()
 	}
 	if r.leading == nil {
 		return status
