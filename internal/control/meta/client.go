@@ -56,6 +56,8 @@ type Client struct {
 	// presentAt is when a replica last answered as part of a majority.
 	presentAt atomic.Pointer[time.Time]
 
+	// saving is held while the View is written.
+	saving sync.Mutex
 	// admitting is held while a party is registered.
 	admitting sync.Mutex
 
@@ -205,12 +207,19 @@ func (c *Client) syncFromMetaRange(ctx context.Context) {
 	}
 }
 
+// Save returns once the newest View would outlast a restart. Run saves it a little later by itself.
+func (c *Client) Save() error {
+	c.saving.Lock()
+	defer c.saving.Unlock()
+	return c.file.Write(wire.Encode(c.View().since(0)))
+}
+
 func (c *Client) saveViews(ctx context.Context) {
 	for saved := uint64(0); ; {
 		stopping := ctx.Err() != nil
 		view, changed := c.Watch()
 		if view.Revision > saved {
-			if err := c.file.Write(wire.Encode(view.since(0))); err != nil {
+			if err := c.Save(); err != nil {
 				c.logger.Warn("cannot save the view of the cluster", "error", err)
 			}
 			saved = view.Revision

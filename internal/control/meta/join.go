@@ -33,6 +33,8 @@ const (
 type Admission struct {
 	Cluster string
 	Node    topology.NodeID
+	// Era is that of the View which first listed the node, or a later one.
+	Era uint64
 }
 
 // welcome holds either the View, or the addresses of nodes that will soon have it.
@@ -99,7 +101,7 @@ func (c *Client) admit(ctx context.Context, node Node) (welcome, error) {
 		return welcome{}, errRemoved(node.ID)
 	}
 	c.Record(backend.Event{Kind: "join", Node: node.ID, Reason: fmt.Sprintf("started at %s on machine %s", node.PeerAddress, node.Machine)})
-	answer := welcome{Admission: Admission{c.transport.Cluster(), node.ID}}
+	answer := welcome{Admission: Admission{c.transport.Cluster(), node.ID, joined.view.Era}}
 	if place < partyGuides {
 		answer.View = joined.view.since(0)
 		return answer, nil

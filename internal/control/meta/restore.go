@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"math/rand/v2"
+	"slices"
 
 	"shoal/internal/clock"
 	"shoal/internal/values/sqlstate"
@@ -13,30 +14,41 @@ import (
 // When a majority is gone for good, nobody knows how far its counters had got. They
 // start again beyond anything that it can have reached.
 const (
-	rangeIDLeap, revisionLeap = 1 << 20, 1 << 20
+	rangeIDLeap, revisionLeap, epochLeap = 1 << 20, 1 << 20, 1 << 20
 	// tableIDLeap is smaller, since storage keeps the high bits of an id for itself.
 	tableIDLeap = 1 << 16
 	// stampLeap is 35 years of ticks.
 	stampLeap = 1 << 40
 )
 
+// Recovery is what an operator's order adds to a restored View.
+type Recovery struct {
+	// Lost lists the nodes to remove. So are all that the surviving View lacks, since nobody has asked what they hold.
+	Lost []topology.NodeID
+	// LastNode is the highest id that is known to have been given out.
+	LastNode topology.NodeID
+	// At is the time in Unix microseconds. It orders two recoveries of which the later started from copies that are older than the earlier.
+	At int64
+}
+
 // RestoreCommand returns the command that puts the newest View that survives, and the newest keepers, back into
 // a meta range that is recovered from a minority. The range must take no other before it.
-func RestoreCommand(newest *View, keepers clock.Set) []byte {
+func RestoreCommand(newest *View, keepers clock.Set, recovery Recovery) []byte {
 	survivor := newest.since(0)
 	if keepers.Epoch > survivor.Keepers.Epoch {
 		survivor.Keepers, survivor.NextKeepers = keepers, nil
 	}
-	return encodeCommand(command{ID: rand.Uint64(), Restore: survivor, Leap: true, AllocateRanges: rangeIDLeap})
+	return encodeCommand(command{ID: rand.Uint64(), Restore: survivor, Leap: true, Recovery: recovery, AllocateRanges: rangeIDLeap})
 }
 
 // restoreView marks everything as changed, since the same revisions may by now mean
 // different things on different nodes.
-func (s *state) restoreView(survivor *delta, leap bool) *sqlstate.Error {
+func (s *state) restoreView(survivor *delta, leap bool, recovery Recovery) *sqlstate.Error {
 	next, err := emptyView().with(survivor)
 	if err != nil {
 		return sqlstate.From(err)
 	}
+	surveyed := len(next.Nodes)
 	if s.view.Revision > next.Revision {
 		next.Nodes = s.view.since(0).Nodes
 	}
@@ -51,11 +63,12 @@ func (s *state) restoreView(survivor *delta, leap bool) *sqlstate.Error {
 		next.Meta = s.view.Meta
 	}
 	next.Nodes = append(next.Nodes, s.view.Nodes[min(len(next.Nodes), len(s.view.Nodes)):]...)
-	next.Revision = max(next.Revision, s.view.Revision) + 1
+	next.Revision, next.Era = max(next.Revision, s.view.Revision)+1, max(next.Era, s.view.Era)
 	if leap {
-		if err := next.leap(); err != nil {
+		if err := next.leap(recovery.At); err != nil {
 			return sqlstate.From(err)
 		}
+		next.shutOut(recovery, surveyed)
 	}
 	next.catalogRevision = next.Revision
 	for i := range next.Nodes {
@@ -65,9 +78,22 @@ func (s *state) restoreView(survivor *delta, leap bool) *sqlstate.Error {
 	return nil
 }
 
-// leap passes the catalog versions that the clock may carry, and the table ids under which ranges may hold data.
-func (v *View) leap() error {
-	v.Revision += revisionLeap
+// shutOut removes the lost nodes, and all but the first that were surveyed.
+func (v *View) shutOut(recovery Recovery, surveyed int) {
+	for id := topology.NodeID(len(v.Nodes) + 1); id <= recovery.LastNode; id++ {
+		v.Nodes = append(v.Nodes, Node{Node: topology.Node{ID: id}})
+	}
+	for i := range v.Nodes {
+		if i >= surveyed || slices.Contains(recovery.Lost, v.Nodes[i].ID) {
+			v.Nodes[i].State = Removed
+		}
+	}
+}
+
+// leap starts an era. It passes the catalog versions that the clock may carry, and the table ids under which ranges may hold data.
+func (v *View) leap(at int64) error {
+	v.Revision = max(v.Revision+revisionLeap, uint64(max(at, 0)))
+	v.Era = v.Revision
 	leapt := v.Catalog.Clone()
 	leapt.Version += revisionLeap
 	leapt.NextTableID += tableIDLeap
@@ -96,7 +122,7 @@ func (c *Client) RestartClock(ctx context.Context) error {
 		// Without a majority this fails, having sealed those that are left.
 		handoff, _ := c.clock.Seal(ctx, old)
 		handoff.Stamp = max(handoff.Stamp, old.Start.Stamp+stampLeap)
-		_, err = c.run(ctx, command{Keepers: &keeperChange{Epoch: old.Epoch, Handoff: handoff}})
+		_, err = c.run(ctx, command{Keepers: &keeperChange{Epoch: old.Epoch, Handoff: handoff, Skip: epochLeap}})
 		c.clock.Spread(old)
 		return err
 	}

@@ -31,6 +31,8 @@ type command struct {
 	Restore *delta
 	// Leap has Restore move the View's counters past any that the lost entries reached.
 	Leap bool
+	// Recovery goes with Leap.
+	Recovery Recovery
 	// Register adds nodes, or updates where they are. The first one founds the cluster,
 	// and one that has been removed stays as it is.
 	Register []Node
@@ -57,6 +59,8 @@ type keeperChange struct {
 	Epoch   uint64
 	Intent  []topology.NodeID
 	Handoff clock.Handoff
+	// Skip is how many epochs the next set leaves out.
+	Skip uint64
 }
 
 // outcome is a command's result.
@@ -145,7 +149,7 @@ func (s *state) apply(c command) outcome {
 	}
 	result := outcome{Command: c.ID, FirstRange: s.nextRange}
 	if c.Restore != nil {
-		result.Refusal = s.restoreView(c.Restore, c.Leap)
+		result.Refusal = s.restoreView(c.Restore, c.Leap, c.Recovery)
 	}
 	if len(c.Register) > 0 {
 		view := s.reviseNodes()
@@ -269,6 +273,7 @@ func (s *state) changeKeepers(change keeperChange) bool {
 	case len(s.view.NextKeepers) > 0:
 		view := s.revise()
 		view.Keepers, view.NextKeepers = view.Keepers.Next(change.Handoff, view.NextKeepers), nil
+		view.Keepers.Epoch += change.Skip
 	default:
 		return false
 	}

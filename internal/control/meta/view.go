@@ -46,6 +46,8 @@ type Node struct {
 type View struct {
 	// Revision rises with every change.
 	Revision uint64
+	// Era is the Revision at which the meta range was last recovered, or 0.
+	Era uint64
 	// Nodes[i] has id i+1.
 	Nodes   []Node
 	Keepers clock.Set
@@ -79,6 +81,13 @@ func (v *View) Node(id topology.NodeID) (Node, bool) {
 	return v.Nodes[id-1], true
 }
 
+// Disowns reports whether a node, which joined in the given era, is of a history that a recovery has given up.
+// A View lists every member that joined before its own era. Of later ones it may have yet to hear.
+func (v *View) Disowns(id topology.NodeID, folder string, joined uint64) bool {
+	listed, found := v.Node(id)
+	return joined < v.Era && (!found || listed.Folder != folder)
+}
+
 // ownerOf returns the node whose data folder has the given name.
 func (v *View) ownerOf(folder string) (Node, bool) {
 	for i := range v.Nodes {
@@ -91,7 +100,7 @@ func (v *View) ownerOf(folder string) (Node, bool) {
 
 // delta is what changed in a View after some revision.
 type delta struct {
-	Revision        uint64
+	Revision, Era   uint64
 	Nodes           []Node
 	Keepers         clock.Set
 	NextKeepers     []topology.NodeID
@@ -106,7 +115,7 @@ func (v *View) since(revision uint64) *delta {
 	if v.Revision <= revision {
 		return nil
 	}
-	d := &delta{Revision: v.Revision, Keepers: v.Keepers, NextKeepers: v.NextKeepers, Meta: *v.Meta}
+	d := &delta{Revision: v.Revision, Era: v.Era, Keepers: v.Keepers, NextKeepers: v.NextKeepers, Meta: *v.Meta}
 	for _, node := range v.Nodes {
 		if node.Revision > revision {
 			d.Nodes = append(d.Nodes, node)
@@ -132,6 +141,10 @@ func (v *View) with(d *delta) (*View, error) {
 	next := *v
 	next.Revision, next.Keepers, next.NextKeepers, next.Meta = d.Revision, d.Keepers, d.NextKeepers, &d.Meta
 	next.Nodes = slices.Clone(v.Nodes)
+	if d.Era != v.Era {
+		// A recovery marks every node as changed, and v may list others of the history that it gave up.
+		next.Era, next.Nodes = d.Era, nil
+	}
 	for _, node := range d.Nodes {
 		if int(node.ID) > len(next.Nodes) {
 			next.Nodes = append(next.Nodes, make([]Node, int(node.ID)-len(next.Nodes))...)

@@ -94,6 +94,10 @@ func makePlan(lost []topology.NodeID, found *survey) Plan {
 	return plan
 }
 
+func (plan *Plan) revivesMeta() bool {
+	return len(plan.Revive) > 0 && plan.Revive[0].Range.ID == topology.MetaRange
+}
+
 // add decides what becomes of a range, given its copies.
 func (plan *Plan) add(held []Copy) {
 	best := slices.MaxFunc(held, compareCopies)

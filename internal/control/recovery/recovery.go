@@ -14,6 +14,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"shoal/internal/clock"
 	"shoal/internal/contract/backend"
 	"shoal/internal/control/meta"
@@ -31,6 +33,7 @@ const (
 	kindSalvage
 	kindHistory
 	kindThaw
+	kindAdopt
 )
 
 const (
@@ -78,6 +81,12 @@ func Serve(t *transport.Transport, host *replica.Host, client *meta.Client) {
 	transport.ServeValues(t, kindThaw, func(ctx context.Context, frozen topology.Range) (bool, error) {
 		return true, host.Change(ctx, frozen.ID, replica.Thaw{Generation: frozen.Generation})
 	})
+	transport.ServeValues(t, kindAdopt, func(ctx context.Context, from topology.NodeID) (bool, error) {
+		if err := client.Sync(ctx, from); err != nil {
+			return false, err
+		}
+		return true, client.Save()
+	})
 	transport.ServeValues(t, kindSalvage, s.salvage)
 	transport.ServeValues(t, kindHistory, s.serveHistory)
 }
@@ -88,8 +97,8 @@ func (s service) obey(ctx context.Context, order Order) (Plan, error) {
 		return Plan{}, err
 	}
 	plan := makePlan(order.Lost, found)
-	if !order.Apply {
-		return plan, nil
+	if err := found.checkLost(plan); err != nil || !order.Apply {
+		return plan, err
 	}
 	if plan.MetaGone {
 		return plan, sqlstate.Errorf(sqlstate.Unavailable, "no replica of the meta range survives; restore a backup into a new cluster")
@@ -103,8 +112,9 @@ func (s service) obey(ctx context.Context, order Order) (Plan, error) {
 
 // apply shuts the lost nodes out before it revives any range that holds data. It notes each step in done.
 func (s service) apply(ctx context.Context, found *survey, plan Plan, done *Plan) error {
-	if len(plan.Revive) > 0 && plan.Revive[0].Range.ID == topology.MetaRange {
-		if err := s.revive(ctx, plan.Revive[0], replica.Recover{First: meta.RestoreCommand(found.view, found.keepers)}, done); err != nil {
+	if plan.revivesMeta() {
+		order := meta.Recovery{Lost: plan.Lost, LastNode: found.lastNode(plan.Lost), At: time.Now().UnixMicro()}
+		if err := s.revive(ctx, plan.Revive[0], replica.Recover{First: meta.RestoreCommand(found.view, found.keepers, order)}, done); err != nil {
 			return err
 		}
 		if err := s.meta.Sync(ctx, plan.Revive[0].Node); err != nil {
@@ -117,6 +127,9 @@ func (s service) apply(ctx context.Context, found *survey, plan Plan, done *Plan
 		}
 		done.Lost = append(done.Lost, id)
 	}
+	if err := s.spreadView(ctx); err != nil {
+		return err
+	}
 	if plan.RestartClock {
 		if err := s.meta.RestartClock(ctx); err != nil {
 			return err
@@ -127,6 +140,26 @@ func (s service) apply(ctx context.Context, found *survey, plan Plan, done *Plan
 		return err
 	}
 	return errors.Join(s.meta.Flush(ctx), s.awaitClock(ctx))
+}
+
+// spreadView has every survivor save this node's View, so that none lets a lost node in, even after a restart.
+func (s service) spreadView(ctx context.Context) error {
+	var telling errgroup.Group
+	telling.SetLimit(maxSurveys)
+	for _, node := range s.meta.View().Nodes {
+		if node.State == meta.Removed {
+			continue
+		}
+		telling.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+			defer cancel()
+			if _, err := transport.CallValue[bool](ctx, s.transport, node.ID, kindAdopt, s.transport.Self()); err != nil {
+				return fmt.Errorf("telling node %d which nodes are lost: %w", node.ID, err)
+			}
+			return nil
+		})
+	}
+	return telling.Wait()
 }
 
 // reviveData surveys again after each pass. A revived replica applies its whole log, which may split

@@ -42,7 +42,7 @@ func TestOneNodeOfThreeBringsTheClusterBack(t *testing.T) {
 	send := func(apply bool, lost ...topology.NodeID) (recovery.Plan, error) {
 		return recovery.Send(t.Context(), network, c.Node(2).Addresses().Peer, recovery.Order{Lost: lost, Apply: apply})
 	}
-	for _, wrong := range [][]topology.NodeID{{1}, {1, 2, 3}, {1, 2, 9}} {
+	for _, wrong := range [][]topology.NodeID{{1}, {1, 2, 3}, {1, 2, 90_000}} {
 		if _, err := send(true, wrong...); err == nil {
 			t.Fatalf("an order that named %v was obeyed", wrong)
 		}

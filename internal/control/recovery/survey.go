@@ -22,6 +22,8 @@ import (
 const (
 	surveyTimeout = 5 * time.Second
 	maxSurveys    = 64
+	// maxUnknownNodes is how far a lost node's id may lie past those that the survivors know. Each between is listed as removed.
+	maxUnknownNodes = 4096
 	// A node that is starting, or saving a new replica, has settleTimeout to know what it holds.
 	settleTimeout, settlePause = 3 * time.Second, 20 * time.Millisecond
 )
@@ -79,11 +81,6 @@ func (s service) list(ctx context.Context, _ bool) (holdings, error) {
 
 func (s service) survey(ctx context.Context, lost []topology.NodeID) (*survey, error) {
 	found := &survey{view: s.meta.View(), keepers: s.clock.Keepers()}
-	for _, id := range lost {
-		if _, known := found.view.Node(id); !known {
-			return nil, sqlstate.Errorf(pgerrcode.UndefinedObject, "node %d does not exist", id)
-		}
-	}
 	var (
 		mu     sync.Mutex
 		newest = holdings{Revision: found.view.Revision}
@@ -109,6 +106,33 @@ func (s service) survey(ctx context.Context, lost []topology.NodeID) (*survey, e
 		return nil, err
 	}
 	return s.survey(ctx, lost)
+}
+
+// checkLost refuses ids that cannot have been given out. Only a meta range that has lost its majority may have forgotten some.
+func (found *survey) checkLost(plan Plan) error {
+	last := len(found.view.Nodes)
+	if plan.revivesMeta() || plan.MetaGone {
+		last += maxUnknownNodes
+	}
+	for _, id := range plan.Lost {
+		if id == 0 || int(id) > last {
+			return sqlstate.Errorf(pgerrcode.UndefinedObject, "node %d does not exist", id)
+		}
+	}
+	return nil
+}
+
+// lastNode returns the highest id that the operator or any survivor knows of.
+func (found *survey) lastNode(lost []topology.NodeID) (last topology.NodeID) {
+	for _, id := range slices.Concat(lost, found.keepers.Nodes()) {
+		last = max(last, id)
+	}
+	for _, c := range found.copies {
+		for _, member := range c.Range.Replicas {
+			last = max(last, member.Node)
+		}
+	}
+	return last
 }
 
 func (found *survey) add(held holdings) {

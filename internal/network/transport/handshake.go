@@ -26,6 +26,7 @@ var (
 type greeting struct {
 	Version int
 	Identity
+	Standing
 	// Wanted is the node being dialled, or 0 for any.
 	Wanted topology.NodeID
 	Lane   lane
@@ -36,8 +37,9 @@ type greeting struct {
 // verdict is the first frame from the listener.
 type verdict struct {
 	Identity
+	Standing
 	Refusal string
-	// Removed says that the dialler has been removed from the cluster.
+	// Removed says that the dialler is no member of the cluster.
 	Removed bool
 	// Introduction answers the dialler's. Younger says that the listener has the dialler's id, and has run for less long.
 	Introduction *introduction `json:",omitempty"`
@@ -45,11 +47,11 @@ type verdict struct {
 }
 
 func (t *Transport) connect(ctx context.Context, address string, hello greeting) (*connection, error) {
-	hello.Version, hello.Identity = protocolVersion, t.config.Identity
+	hello.Version, hello.Identity, hello.Standing = protocolVersion, t.config.Identity, t.standing()
 	if address == "" {
 		return nil, errors.New("its address is not known yet")
 	}
-	if t.removed(hello.Wanted) {
+	if members := t.config.Members; members != nil && members.Removed(hello.Wanted) {
 		return nil, errors.New("it has been removed from the cluster")
 	}
 	raw, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
@@ -67,13 +69,17 @@ func (t *Transport) connect(ctx context.Context, address string, hello greeting)
 		if t.config.Cluster != "" && answer.Cluster != t.config.Cluster {
 			return fmt.Errorf("%w: the node at %s belongs to cluster %s, not %s", ErrWrongCluster, address, answer.Cluster, t.config.Cluster)
 		}
-		if answer.Removed && t.config.OnRemoved != nil {
+		// A node that has not heard of the last recovery may be of the history that was given up.
+		if answer.Removed && answer.Era >= t.standing().Era && t.config.OnRemoved != nil {
 			t.config.OnRemoved()
+		}
+		if err := t.checkMember(answer.Node, answer.Standing); err != nil {
+			return fmt.Errorf("%w: %w", ErrRefused, err)
 		}
 		if answer.Refusal != "" {
 			return fmt.Errorf("%w: %s", ErrRefused, answer.Refusal)
 		}
-		if t.isTwin(answer.Identity, answer.Introduction) {
+		if t.isTwin(answer.Identity, answer.Folder, answer.Introduction) {
 			if !answer.Younger {
 				t.yieldTo(answer.Identity)
 			}
@@ -82,7 +88,7 @@ func (t *Transport) connect(ctx context.Context, address string, hello greeting)
 		if answer.Introduction != nil {
 			t.takeIntroduction(answer.Introduction)
 		}
-		c.peer = answer.Node
+		c.peer, c.standing = answer.Node, answer.Standing
 		return nil
 	})
 }
@@ -93,12 +99,17 @@ func (t *Transport) welcome(raw net.Conn) (*connection, greeting, error) {
 		if err := c.readJSON(&hello); err != nil {
 			return err
 		}
-		refusal := t.refusal(hello)
-		answer := verdict{Identity: t.config.Identity, Refusal: refusal, Removed: t.removed(hello.Node)}
+		c.peer, c.standing = hello.Node, hello.Standing
+		outsider := t.checkMember(hello.Node, hello.Standing)
+		refusal := t.refusal(hello, outsider)
+		answer := verdict{Identity: t.config.Identity, Standing: t.standing(), Refusal: refusal, Removed: outsider != nil}
+		if hello.Cluster == t.Cluster() && hello.Era > answer.Era {
+			t.askStanding(hello.Address)
+		}
 		if refusal == "" && hello.Introduction != nil {
 			t.takeIntroduction(hello.Introduction)
 			answer.Introduction = t.introduction()
-			answer.Younger = t.isTwin(hello.Identity, hello.Introduction) && answer.Introduction.Age < hello.Introduction.Age
+			answer.Younger = t.isTwin(hello.Identity, hello.Folder, hello.Introduction) && answer.Introduction.Age < hello.Introduction.Age
 		}
 		if answer.Younger {
 			// The verdict leaves first, since this ends the node.
@@ -112,7 +123,7 @@ func (t *Transport) welcome(raw net.Conn) (*connection, greeting, error) {
 	return c, hello, err
 }
 
-func (t *Transport) refusal(hello greeting) string {
+func (t *Transport) refusal(hello greeting, outsider error) string {
 	joining := hello.Node == 0 && hello.Cluster == ""
 	switch {
 	case hello.Version != protocolVersion:
@@ -121,16 +132,12 @@ func (t *Transport) refusal(hello greeting) string {
 		return "the dialler belongs to cluster " + hello.Cluster
 	case hello.Wanted != 0 && hello.Wanted != t.Self():
 		return fmt.Sprintf("the node at %s is node %d, not node %d", t.config.Address, t.Self(), hello.Wanted)
-	case t.removed(hello.Node):
-		return fmt.Sprintf("node %d has been removed from the cluster", hello.Node)
+	case outsider != nil:
+		return outsider.Error()
 	case hello.Lane >= laneCount:
 		return fmt.Sprintf("lane %d is unknown", hello.Lane)
 	}
 	return ""
-}
-
-func (t *Transport) removed(node topology.NodeID) bool {
-	return t.config.Removed != nil && t.config.Removed(node)
 }
 
 // handshake runs TLS and then greet, and closes raw if either fails or is slow.

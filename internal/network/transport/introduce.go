@@ -49,9 +49,9 @@ func (t *Transport) takeIntroduction(other *introduction) {
 	}
 }
 
-// isTwin reports whether the other end is a second process with this node's id.
-func (t *Transport) isTwin(other Identity, said *introduction) bool {
-	return said != nil && other.Cluster == t.Cluster() && other.Node == t.Self() && said.Process != t.process
+// isTwin reports whether the other end is a second process with this node's id. After a recovery, another folder may have that too.
+func (t *Transport) isTwin(other Identity, folder string, said *introduction) bool {
+	return said != nil && folder == t.standing().Folder && other.Cluster == t.Cluster() && other.Node == t.Self() && said.Process != t.process
 }
 
 // yieldTo ends this process's claim to its id.

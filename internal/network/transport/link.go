@@ -163,8 +163,11 @@ func (l *link) run(c *connection) {
 	defer context.AfterFunc(t.lifetime, c.close)()
 	l.connection = c
 	go l.writeAll()
-	for {
+	for admittedIn := uint64(0); ; {
 		f, err := c.readFrame()
+		if era := t.standing().Era; err == nil && era != admittedIn {
+			admittedIn, err = era, t.checkMember(c.peer, c.standing)
+		}
 		if err != nil {
 			c.close()
 			l.fail(fmt.Errorf("%w to node %d: %w", ErrLost, l.peer.id, err))

@@ -92,9 +92,9 @@ type Config struct {
 	TLS *tls.Config
 	// Resolve returns a node's address, or "" if it is unknown.
 	Resolve func(topology.NodeID) string
-	// Removed, if set, says which nodes have left the cluster for good. They are refused.
-	Removed func(topology.NodeID) bool
-	// OnRemoved, if set, is called when a peer refuses this node for that reason.
+	// Members, if set, says who belongs to the cluster. Nobody else is spoken to.
+	Members Members
+	// OnRemoved, if set, is called when a peer refuses this node as no member.
 	OnRemoved func()
 	Logger    *slog.Logger
 	// Memory is what the queues draw on. It may be nil.

@@ -194,7 +194,7 @@ func TestDiallerMustProveItselfToo(t *testing.T) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
-	if refusal := server.refusal(greeting{Version: protocolVersion + 1}); refusal == "" {
+	if refusal := server.refusal(greeting{Version: protocolVersion + 1}, nil); refusal == "" {
 		t.Error("a newer protocol was accepted")
 	}
 }

@@ -46,6 +46,8 @@ type identity struct {
 	// Cluster and Node are zero until the node has joined.
 	Cluster string
 	Node    topology.NodeID
+	// Era is the cluster's when the node joined. See meta.View.
+	Era uint64 `json:",omitzero"`
 	// Founding and Admin are set until this node has finished making the cluster.
 	Founding bool
 	Admin    firstAdmin `json:",omitzero"`

@@ -102,7 +102,7 @@ func (n *Node) joinOrFound(ctx context.Context) error {
 	admission, err := n.join(joining)
 	n.peerPort.answerEarly(nil)
 	if err == nil {
-		n.identity.Cluster, n.identity.Node = admission.Cluster, admission.Node
+		n.identity.Cluster, n.identity.Node, n.identity.Era = admission.Cluster, admission.Node, admission.Era
 		return n.folder.saveIdentity(n.identity)
 	}
 	select {

@@ -120,10 +120,7 @@ func (n *Node) startMembership(isNew bool) (err error) {
 			peer, _ := n.meta.View().Node(id)
 			return peer.PeerAddress
 		},
-		Removed: func(id topology.NodeID) bool {
-			peer, _ := n.meta.View().Node(id)
-			return peer.State == meta.Removed
-		},
+		Members:   members{n, n.identity.Folder, n.identity.Era},
 		OnRemoved: func() { n.fail(ErrRemoved) },
 	}
 	if n.config.Faults != nil {

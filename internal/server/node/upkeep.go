@@ -77,9 +77,9 @@ func (n *Node) followView(ctx context.Context) {
 func (n *Node) checkMembership(ctx context.Context, view *meta.View) {
 	recorded, known := view.Node(n.ID())
 	switch actual := n.description(); {
-	case !known:
-	case recorded.State == meta.Removed:
+	case recorded.State == meta.Removed || view.Disowns(n.ID(), n.identity.Folder, n.identity.Era):
 		n.fail(ErrRemoved)
+	case !known:
 	case recorded.Node != actual.Node || recorded.Displaced:
 		if err := n.checkFormerAddress(ctx); err != nil {
 			n.fail(err)

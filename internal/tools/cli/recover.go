@@ -38,6 +38,9 @@ Start every node that can still be started first. Without --apply this only show
 				return err
 			}
 			for _, id := range lost {
+				if id > math.MaxUint32 {
+					return fmt.Errorf("node %d does not exist", id)
+				}
 				order.Lost = append(order.Lost, topology.NodeID(id))
 			}
 			network := transport.New(transport.Config{TLS: keys.PeerTLS(), Logger: slog.Default()})
@@ -84,6 +87,7 @@ func printPlan(out io.Writer, plan recovery.Plan, applied bool) {
 	for _, survivor := range plan.Revive {
 		what := "writes to " + survivor.Range.Span.String()
 		if survivor.Range.ID == topology.MetaRange {
+			fmt.Fprintln(out, "Any node that joined without the survivors hearing of it is shut out too. Keep such nodes stopped, and empty their folders.")
 			what = "changes to tables, users and settings"
 		}
 		fmt.Fprintf(out, "Range %d restarts from node %d. The newest %s may be lost: those after log entry %d.\n", survivor.Range.ID, survivor.Node, what, survivor.LastIndex)

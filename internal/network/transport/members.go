@@ -1,0 +1,50 @@
+package transport
+
+import (
+	"fmt"
+
+	"shoal/internal/values/topology"
+)
+
+// Standing says of which history a node is. A recovery of the meta range gives up one history, whose nodes may
+// return with ids that the cluster has never heard of, or has since given to others. It starts a higher era.
+type Standing struct {
+	// Folder is the random name of the node's data folder.
+	Folder string
+	// Joined is the era in which the node joined, and Era the newest that it knows of.
+	Joined, Era uint64
+}
+
+// Members is what a node knows of who belongs to its cluster. Its methods must be quick.
+type Members interface {
+	// Standing returns the node's own.
+	Standing() Standing
+	// Removed reports whether a node has left the cluster for good.
+	Removed(topology.NodeID) bool
+	// Disowned reports whether a node joined in a history that has been given up.
+	Disowned(topology.NodeID, Standing) bool
+}
+
+func (t *Transport) standing() Standing {
+	if t.config.Members == nil {
+		return Standing{}
+	}
+	return t.config.Members.Standing()
+}
+
+// checkMember fails for a node that is known to be no member. One that has no id yet passes.
+func (t *Transport) checkMember(node topology.NodeID, said Standing) error {
+	switch members := t.config.Members; {
+	case members == nil || node == 0:
+	case members.Removed(node):
+		return fmt.Errorf("node %d has been removed from the cluster", node)
+	case members.Disowned(node, said):
+		return fmt.Errorf("node %d joined in a history that a recovery has given up", node)
+	}
+	return nil
+}
+
+// askStanding greets a node that knows of a newer recovery, since only a dialler is told that it is no member.
+func (t *Transport) askStanding(address string) {
+	t.spawn(func() { _ = t.Introduce(t.lifetime, address) }) // Its next dial brings another try.
+}

@@ -1,0 +1,27 @@
+package node
+
+import (
+	"shoal/internal/control/meta"
+	"shoal/internal/network/transport"
+	"shoal/internal/values/topology"
+)
+
+// members implements transport.Members from the node's View.
+type members struct {
+	node   *Node
+	folder string
+	joined uint64
+}
+
+func (m members) Standing() transport.Standing {
+	return transport.Standing{Folder: m.folder, Joined: m.joined, Era: max(m.joined, m.node.meta.View().Era)}
+}
+
+func (m members) Removed(id topology.NodeID) bool {
+	peer, _ := m.node.meta.View().Node(id)
+	return peer.State == meta.Removed
+}
+
+func (m members) Disowned(id topology.NodeID, said transport.Standing) bool {
+	return m.node.meta.View().Disowns(id, said.Folder, said.Joined)
+}
