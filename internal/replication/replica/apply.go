@@ -118,6 +118,9 @@ func (r *replica) finishWrites(e *writesEntry) {
 		r.host.failAll(proposals, r.refuse(Frozen))
 	} else {
 		r.state.closed, r.state.last = e.after.closed, e.after.last
+		if len(e.writes) > 0 {
+			r.lastWrite = e.index
+		}
 		for i := range proposals {
 			r.host.answer(&proposals[i], e.outcomes[i].stamp, e.outcomes[i].result, nil)
 		}

@@ -79,6 +79,7 @@ func (d *disk) end() mark { return mark{d.next, d.total, d.host.now} }
 func (d *disk) record(l *rangeLog, index uint64) {
 	gathering := &d.gathering
 	gathering.records = l.appendRecord(append(gathering.records, recordRange), index)
+	l.recordedCommit = l.commit
 	if l.diverged {
 		gathering.records = wire.AppendUint(append(gathering.records, recordDiverged), l.id)
 	}

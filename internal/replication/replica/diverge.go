@@ -22,6 +22,25 @@ func (r *replica) contradicts(index, term uint64) bool {
 	return term > l.baseTerm
 }
 
+// recordLastCommit logs that the newest write is committed, once a tick has brought no entry to say so.
+// After a restart the replica could not otherwise tell it from one that was never acknowledged.
+func (r *replica) recordLastCommit() {
+	if r.lastWrite > r.log.recordedCommit && r.lastWrite == r.tickedWrite {
+		r.host.disk.record(r.log, r.log.lastIndex())
+	}
+	r.tickedWrite = r.lastWrite
+}
+
+// warnOfOverwriting runs before entries of the given term replace those after index. If the range went on without waiting
+// for this replica, they may have been committed in its last moments. A plain power cut looks the same, so it cannot stop for them.
+func (r *replica) warnOfOverwriting(index, term uint64) {
+	if l := r.log; index < l.lastIndex() && term >= l.end().term+termLeap/2 {
+		r.host.logger.Warn("a range went on without this node, which drops entries that it never saw committed. "+
+			"They were not acknowledged, unless another node's whole machine was rolled back",
+			"range", r.id, "span", r.state.desc.Span, "entries", l.lastIndex()-index)
+	}
+}
+
 // conflictsWith reports whether an append comes from a leader that lacks committed entries.
 func (r *replica) conflictsWith(m *raftpb.Message) bool {
 	return m.GetType() == raftpb.MsgApp && m.GetTerm() >= r.log.term && (r.contradicts(m.GetIndex(), m.GetLogTerm()) ||

@@ -32,6 +32,8 @@ type rangeLog struct {
 	diverged bool
 
 	term, vote, commit uint64
+	// recordedCommit is commit as it was last written.
+	recordedCommit uint64
 	// entries follow the entry at baseIndex. Their slots are never overwritten,
 	// because Raft may still hold a slice of them.
 	baseIndex, baseTerm uint64

@@ -75,6 +75,8 @@ type replica struct {
 	// diverged says that the range has lost committed entries that this replica holds. divergedMembers have said that of themselves.
 	diverged        bool
 	divergedMembers []topology.ReplicaID
+	// lastWrite is the index of the newest applied entry that has writes, and tickedWrite what that was at the last tick.
+	lastWrite, tickedWrite uint64
 
 	election elector
 	writes   proposer
@@ -306,7 +308,7 @@ func (r *replica) dropSpareAnswer(responses []*raftpb.Message) []*raftpb.Message
 }
 
 // store takes a group's new entries and vote into the log. A commit index alone
-// is not worth a write: it goes with the next one.
+// goes with the next write, or else is left to recordLastCommit.
 func (r *replica) store(ready *raft.Ready) {
 	l := r.log
 	if hard := ready.HardState; !raft.IsEmptyHardState(hard) {
@@ -315,6 +317,7 @@ func (r *replica) store(ready *raft.Ready) {
 	after := l.lastIndex()
 	if len(ready.Entries) > 0 {
 		after = ready.Entries[0].GetIndex() - 1
+		r.warnOfOverwriting(after, ready.Entries[0].GetTerm())
 		l.replaceAfter(after, ready.Entries)
 	}
 	if ready.MustSync {
@@ -467,6 +470,7 @@ func (r *replica) tick() {
 		return
 	}
 	r.tickRejoin()
+	r.recordLastCommit()
 	if r.local != nil {
 		r.local.stranded.Store(!r.counts() || h.liveness.lacksMajority(r.state.members))
 	}

@@ -361,3 +361,28 @@ func TestAReplicaWhoseCommittedEntriesWereLostStopsAndKeepsThem(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaKeepsTheLastWriteOfARangeThatWentOnWithoutIt(t *testing.T) {
+	for _, leaderBefore := range []topology.NodeID{1, 2} {
+		c := newCluster(t, 1, 3, 3)
+		if c.leader(devices) != leaderBefore {
+			c.mustChange(devices, TransferLeader{leaderBefore})
+		}
+		c.settle()
+		c.run(time.Second)
+		c.crash(3)
+		old := c.image(2)
+		lost := c.mustWrite(devices, testKey(1))
+		c.run(4 * tickInterval)
+		c.crashAll()
+		c.restore(2, old, false)
+		c.start(3)
+		c.run(rejoinWait)
+		c.mustWrite(devices, testKey(2))
+		c.start(1)
+		c.run(20 * time.Second)
+		if !c.holds(1, lost) || !c.replica(1, devices).diverged {
+			t.Errorf("under leader %d, the holder has not stopped with its data\n%s", leaderBefore, c)
+		}
+	}
+}
