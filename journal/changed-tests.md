@@ -202,3 +202,10 @@ when any restarted node refuses. Each keeps its first look, and now looks again 
 | `node` `TestFullDisksRefuseNewDataAndNothingElse`, `gossip` `TestEveryFieldOfALoadTravels` | More statements; nested fields | Stricter |
 | `client` `TestTLSIsVerifiedOffLoopback`; `pgwire` `TestWhatASessionKeepsCountsTowardTheBudget` | More cases; the first of each kind must be accepted, and the case of a cursor is a test of its own | Stricter. That test measures what the session holds, and not a refusal |
 | `replica`'s cluster and store, `admission`, `client`, `readings`, `importer` `FuzzSheet`, `sql`'s benchmarks | Calls follow the code. Anchors and a thin link are off unless a test asks, and the stand-in store has a lock | The same |
+
+| `replica`'s cluster and store, `admission`, `readings`, `importer` `FuzzSheet`, `sql`'s benchmarks | Calls follow the code. Anchors and a thin link are off unless a test asks, and the stand-in store has a lock | The same |
+
+## A recovery that names an unknown node
+
+`recovery` `TestOneNodeOfThreeBringsTheClusterBack` expected an order that named node 9 of a cluster of three to be refused. Such a node may have joined without the survivor hearing of it,
+so the order is now right. The test names node 90,000 instead. `TestANodeThatNoSurvivorHeardOfMayBeNamedAsLost` checks that node 9 is still refused by a meta range that has a majority.
