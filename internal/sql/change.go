@@ -285,6 +285,10 @@ func (b *changeBatch) add(rows [][]types.Value) error {
 				return err
 			}
 			r.newID = identify(b.table, r.new)
+			// A key that is stored already, or is being restored, stays as it is.
+			if r.newID != r.oldID && !b.anySize && hasPaddedKey(b.table, r.new) {
+				return sqlstate.NotSupported("a trailing space in a primary key of type bpchar with no length")
+			}
 			if len(r.newID.key) > b.keyLimit || !b.anySize && footprint(r.new) > maxRowBytes {
 				return sqlstate.Errorf(sqlstate.PastLimit, "a row can take at most %d bytes, and its primary key %d", maxRowBytes, maxKeyBytes)
 			}
@@ -292,6 +296,15 @@ func (b *changeBatch) add(rows [][]types.Value) error {
 		b.changes = cpu.Append(b.changes, r)
 	}
 	return nil
+}
+
+// hasPaddedKey reports whether a row's key equals one that is spelled, and so stored, differently.
+func hasPaddedKey(table *catalog.Table, row []types.Value) bool {
+	padded := func(v types.Value) bool { return strings.HasSuffix(v.Text(), " ") }
+	return slices.ContainsFunc(table.PrimaryKey, func(i int) bool {
+		c := &table.Columns[i]
+		return len(c.Modifiers) == 0 && (c.Type == types.Bpchar && padded(row[i]) || c.Type == types.BpcharArray && slices.ContainsFunc(row[i].Elements(), padded))
+	})
 }
 
 func checkRow(table *catalog.Table, row []types.Value) error {

@@ -12,6 +12,9 @@ Results keep their padding: a group returns one of its spellings. `octet_length`
 
 A first version missed a lone `count(DISTINCT ...)`, which the optimizer turns into a grouping. It no longer does that for this type.
 
+A tester, a model that wrote none of the code, then found two more. `IN` cast the columns in its list to a common type, which also changed comparisons of large integers and reals: it now compares each by its own operator.
+And a key of `bpchar` with no length took both `'a'` and `'a '`. Keys are stored as spelled, so a new one with a trailing space is refused. Those that are stored stay, and can be restored.
+
 **Test.** `testdata/postgres/padding.txt`, whose answers are PostgreSQL's. Twenty of its steps failed before.
 
 **What failed on the way.** Storing the text without its padding would have changed stored keys, and the width is not known where a value is written out.

@@ -1,6 +1,7 @@
 package bind
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/jackc/pgerrcode"
@@ -196,16 +197,56 @@ func (b *binder) inList(node *pg.A_Expr, s *scope) plan.Expr {
 	if len(list) == 1 {
 		return b.operator(at, "=", subject, list[0])
 	}
+	// PostgreSQL finds a common type only for the items that have no column of this query, if there are several.
+	var together, apart []plan.Expr
+	for _, item := range list {
+		if slices.ContainsFunc(plan.ExprTraits(item).Free, func(c plan.Column) bool { return b.columns[c.ID].level == s.level }) {
+			apart = append(apart, item)
+		} else {
+			together = append(together, item)
+		}
+	}
+	if len(apart) == 0 || comparedAlike(subject, list) {
+		together, apart = list, nil
+	}
+	var tests []plan.Expr
+	if test := b.inCommonType(at, subject, together); test != nil {
+		tests = append(tests, test)
+	} else {
+		apart = list
+	}
+	for _, item := range apart {
+		tests = append(tests, b.operator(at, "=", b.repeated("IN", node.Lexpr, s), item))
+	}
+	return anyOf(tests)
+}
+
+// comparedAlike reports whether a common type changes no comparison of the subject with an item.
+func comparedAlike(subject plan.Expr, list []plan.Expr) bool {
+	family := func(t types.Type) types.Type {
+		return cmp.Or(map[types.Type]types.Type{types.Int2: types.Int8, types.Int4: types.Int8, types.Varchar: types.Text}[t], t)
+	}
+	own := family(subject.ResultType())
+	return !slices.ContainsFunc(list, func(item plan.Expr) bool {
+		t := family(item.ResultType())
+		return t != own && t != types.Unknown
+	})
+}
+
+// inCommonType returns IN with several items cast to one type, or nil if they cannot be.
+func (b *binder) inCommonType(at int32, subject plan.Expr, list []plan.Expr) plan.Expr {
+	if len(list) < 2 {
+		return nil
+	}
 	if common, err := builtin.CommonType("IN", append([]types.Type{subject.ResultType()}, typesOf(list)...)); err == nil {
 		f := b.resolveOperator(at, "=", subject.ResultType(), common)
-		// PostgreSQL compares each column in the list by its own type.
-		if f.Comparison != 0 || f.Args[1] == types.Bpchar && len(plan.ExprTraits(list...).Free) == 0 {
+		if f.Comparison != 0 || f.Args[1] == types.Bpchar {
 			list = b.coerceAll(at, list, slices.Repeat([]types.Type{common}, len(list)))
 			list = b.coerceAll(at, list, slices.Repeat(f.Args[1:], len(list)))
 			return &plan.In{Arg: compared(b.coerce(at, subject, f.Args[0], builtin.Implicit)), List: plan.Map(list, plan.Unpadded)}
 		}
 	}
-	return anyOf(plan.Map(list, func(e plan.Expr) plan.Expr { return b.operator(at, "=", b.repeated("IN", node.Lexpr, s), e) }))
+	return nil
 }
 
 func (b *binder) quantified(node *pg.A_Expr, s *scope) plan.Expr {
