@@ -24,3 +24,4 @@
 **What failed on the way.** After the first fix, about 80 further shapes were tried on a node of 1 GiB. One still took it past 3 GiB: a plant's name of 30 MB, copied into the span of each of 900 lines.
 
 **Cost.** A statement whose expressions hold over 512 MiB for one batch is refused, where a large node might have run it. So is a row of over about 170 MiB.
+The 252 queries of `BenchmarkForms` take the same time within noise: a geometric mean of 178 µs before and after, as the median of three runs.
