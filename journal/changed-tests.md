@@ -180,6 +180,15 @@ when any restarted node refuses. Each keeps its first look, and now looks again 
 | `torture`'s `old-disk` and `old-volume`; `node` `TestRestoredFilesCannotUndoAWrite` and `TestWitnessedRollbackCannotUndoAWrite` | Looked only within the wait | **Weaker by reading, and restored** |
 | `replica`'s `mustHaveNoLeader`, `clock` `TestANodeThatForgotBeingAKeeperStaysAbsent` | Still failed with the safeguard removed | They too now go on past the wait |
 
+### Removing the simulation's safeguards
+
+With 200 seeds, `remove-safeguards` caught 17 of its 19 removals.
+
+| Removal | Finding |
+| --- | --- |
+| Inheritance at a split | Seed 470 catches it, where 149 did before the seeds changed. The script runs 2,000. `replica` `TestPiecesOfASplitInheritWhatWasClosed` passes without it, as it did at `8c18952` |
+| A keeper's tenure, which is new | The script did not run the scene that catches it, and now does |
+
 ### Tests that were changed
 
 | Test | Change | Verdict |
