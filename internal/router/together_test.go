@@ -140,3 +140,10 @@ func TestATextForMoreSensorsThanOneCommandMayApplyIsRefused(t *testing.T) {
 	}
 	expect(t, conn, "SELECT count(*) FROM text_readings", "[0]")
 }
+
+func TestADevicesLongTextsAreSavedInWhateverOrderTheyCome(t *testing.T) {
+	conn := nodetest.Start(t, 1).Connect(0)
+	run(t, conn, `INSERT INTO text_readings SELECT 'p', 'l', 'd', 's' || n % 2, to_timestamp(CASE n % 2 WHEN 0 THEN -n ELSE n * 7919 % 1009 END), n || repeat('x', 50000)
+		FROM generate_series(1, 1000) n`)
+	expect(t, conn, "SELECT count(*), count(DISTINCT left(value, 5)) FROM text_readings", "[1000 1000]")
+}

@@ -122,21 +122,6 @@ func (l *loader) saveTogether(segments []spool.Segment, count int) error {
 	}
 	l.x.session.Pause()
 	var result batchResult
-	result.rejections, result.err = l.stream.WriteTogether(l.x.ctx, func(yield func([]backend.Reading, error) bool) {
-		var batch []backend.Reading
-		size := 0
-		for i, segment := range segments {
-			var err error
-			batch, err = segment.AppendTo(batch)
-			size += segment.Bytes
-			if err == nil && i+1 < len(segments) && size+segments[i+1].Bytes <= batchTextBytes {
-				continue
-			}
-			if !yield(batch, err) || err != nil {
-				return
-			}
-			batch, size = nil, 0
-		}
-	})
+	result.rejections, result.err = l.stream.WriteTogether(l.x.ctx, spool.InOrder(segments, batchTextBytes))
 	return l.count(count, result)
 }

@@ -18,5 +18,8 @@ which tells repeats from rejections. No step holds more than a batch in memory.
 At first a node that was short of memory for a moment took a new sensor out of some chunks only. The later ones were revealed, so 210 of 10,000 readings were then rejected
 as late. Now no chunk adds to such a sensor (`TestASensorThatOneStageHadNoRoomForGetsNothingFromTheOthers`).
 
+A tester, a model that wrote none of the code, found that over 16 MiB of one device's texts were sorted only within each batch, so that most were rejected as late if they came
+newest first. They are now sorted across the temporary file (`TestADevicesLongTextsAreSavedInWhateverOrderTheyCome`), which reads it again for each batch if their order is random.
+
 **Cost.** A long statement saves nothing until its input ends, and needs room for that input on its node's disk. A staged device is written twice, and its range applies
 nothing else meanwhile, so past 1 GiB it is refused. A backfill must have one device's texts in memory. `shoal.backfill` still moves rows in batches, each a request of its own.
