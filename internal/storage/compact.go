@@ -18,8 +18,9 @@ import (
 // a full disk writes nothing. So the store counts what it deletes, and asks for the compactions itself.
 
 const (
-	// A run of keys is compacted once it has lost leastFreedBytes, and one in freedShare of its size.
-	leastFreedBytes, freedShare = 1 << 20, 8
+	// A run of keys is compacted once it has lost leastFreedBytes, and one in freedShare of its size or one in
+	// roomShare of the free disk. Until then its deletions only take more room.
+	leastFreedBytes, freedShare, roomShare = 1 << 20, 8, 64
 	// wholeRun is what a run has lost if all of it is deleted.
 	wholeRun = math.MaxInt32 << 16
 	// compactionBytes is how much of a run is compacted at once. A piece needs its room twice until it is done.
@@ -109,7 +110,7 @@ func (s *Store) compactDue(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if bytes < int64(size)/freedShare {
+		if usage, err := s.options.FS.GetDiskUsage(s.options.Dir); bytes < int64(size)/freedShare && (err != nil || bytes < int64(usage.AvailBytes/roomShare)) {
 			continue
 		}
 		c.mu.Lock()

@@ -55,7 +55,13 @@ func (r *Range) freeHidden(g *group, key []byte, bytes int) {
 	if r.freedBytes == nil {
 		r.freedBytes = map[string]int64{}
 	}
-	r.freedBytes[string(key[:rowPrefixLength])] += int64(len(key) + bytes)
+	prefix := string(key[:rowPrefixLength])
+	before := r.freedBytes[prefix]
+	r.freedBytes[prefix] += int64(len(key) + bytes)
+	// Only a save frees the disk.
+	if needsSave := r.store.options.NeedsSave; needsSave != nil && before < leastFreedBytes && r.freedBytes[prefix] >= leastFreedBytes {
+		needsSave(r.id)
+	}
 	r.setHidden(g, key, nil)
 }
 

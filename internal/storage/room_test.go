@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"math"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -11,7 +12,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shoal/internal/storage/command"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 )
 
 // crampedFS has no room for compactions.
@@ -114,5 +117,24 @@ func TestFreeingPartOfATableNeedsNoRoomForAllTheRest(t *testing.T) {
 	s.db.TestOnlyWaitForCleaning()
 	if peak, left := disk.peak.Load(), disk.tableBytes(); peak > rows*rowBytes*13/10 || left > rows*rowBytes*8/10 {
 		t.Errorf("tables of %d bytes grew to %d, and ended at %d", rows*rowBytes, peak, left)
+	}
+}
+
+func TestDeletedRowsAreFreedSoonerWhereRoomIsShort(t *testing.T) {
+	disk := peakFS{vfs.NewMem(), new(atomic.Int64)}
+	disk.FS.(*vfs.MemFS).TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 50 << 20, TotalBytes: 1 << 30})
+	r, asked := newWhole(t, disk), false
+	writeTexts(r, 1, deviceA, 0, longTexts(200))
+	writeTexts(r, 1, deviceB, 0, longTexts(2000))
+	check(t, errors.Join(save(r), r.store.db.Flush()))
+	before := disk.tableBytes()
+	r.store.options.NeedsSave = func(topology.RangeID) { asked = true }
+	expect(t, r, 2, command.Change{Kind: command.ForgetSensors, Table: readingsTable, Span: keys.Point(deviceA), Before: math.MaxInt64 / 2}, command.Done)
+	if !asked {
+		t.Error("the range does not ask to be saved")
+	}
+	check(t, save(r))
+	for disk.tableBytes() > before-1e6 {
+		time.Sleep(10 * time.Millisecond)
 	}
 }

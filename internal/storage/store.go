@@ -63,7 +63,7 @@ type Options struct {
 	// cannot write. From then on, saves and new reads fail. It must not block.
 	Failed func(error)
 	// NeedsSave, if set, is called on any goroutine for a range that should be saved soon: its last save has
-	// been damaged since, or its rows have outgrown memory. It must not block.
+	// been damaged since, its rows have outgrown memory, or it has freed many. It must not block.
 	NeedsSave func(topology.RangeID)
 	// Volatile makes a store for data that no restart needs, in a folder that must be empty. It
 	// syncs nothing, and its saves write only rows.

@@ -10,7 +10,7 @@ stopped the store. One that followed a deletion rewrote a range's whole table at
 the disk. Expiring rejected readings first writes each one's key again, with its text, and all went at once. By reading, followers' copies also grew into the reserve, and stayed after they had failed.
 
 **Fix.** Unsaved rows count as written. A compaction gets half of the reserve, is put off when that runs out, and keeps the disk full meanwhile. Freeing goes in pieces, and old logs
-are deleted. A staged request needs three times its weight on a majority. Rejected readings expire as fast as the free space allows. Copies are dropped and deleted on a full disk.
+are deleted. A staged request needs three times its weight on a majority. Rejected readings expire as fast as the free space allows, and what is deleted is saved at once, and compacted sooner where room is short. Copies are dropped and deleted on a full disk.
 
 **Tests.** Those in `storage/room_test.go`, `TestWhatIsOwedCountsAsWritten`, `TestCompactionsLeaveSomeOfTheReserveToOthers`, `TestALargeRequestNeedsRoomForAllOfIt`,
 `TestRejectedReadingsExpireAsFastAsTheDiskHasRoom`, `TestCopiesGiveWayOnAFullDisk`.
