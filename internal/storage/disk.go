@@ -68,8 +68,9 @@ func (s *Store) openPebble(name string, options *pebble.Options) (*pebble.DB, er
 		}
 	}
 	db, err := pebble.Open(dir, options)
-	if errors.Is(err, os.ErrNotExist) || errors.Is(err, pebble.ErrDBDoesNotExist) {
-		// The manifest names a table that is gone, or is gone itself.
+	// Pebble has no mark for a table of the wrong size.
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, pebble.ErrDBDoesNotExist) || err != nil && strings.Contains(err.Error(), "object size mismatch") {
+		// The manifest names a table that is gone or cut short, or is gone itself.
 		err = fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return db, err

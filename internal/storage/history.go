@@ -17,6 +17,7 @@ import (
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
 )
 
@@ -34,6 +35,9 @@ type gap struct {
 	from []byte
 	// hole says that the range has pulled these blocks, or should have had them, and is known to lack some.
 	hole bool
+	// lost holds the keys of a hole that a damaged disk may have lost. unmet holds those before from that
+	// the peers had lost too, which are the next hole's.
+	lost, unmet keyRuns
 }
 
 // history is a range's statemachine.History. Replicas archive the same blocks under the same
@@ -43,6 +47,8 @@ type history struct {
 	complete atomic.Bool
 	// holed says that the only gap is a hole.
 	holed atomic.Bool
+	// damaged says that the hole has lost keys, and mourned that no voter has them, which was logged.
+	damaged, mourned atomic.Bool
 	// partFrom, if set, is the time from which a range that is not complete has every block.
 	partFrom atomic.Pointer[int64]
 	misses   misses
@@ -68,7 +74,7 @@ func (h *history) begin(j *job, gaps []gap, wasComplete bool) {
 		switch g.span = g.span.Intersect(h.owner.span); {
 		case g.span.Empty():
 		case g.hole:
-			g.from = nil
+			g.from, g.unmet = nil, nil
 			holes = withHole(holes, g)
 		default:
 			h.gaps = append(h.gaps, g)
@@ -94,7 +100,9 @@ func (h *history) save(j *job) {
 		var record []byte
 		for _, g := range h.gaps {
 			if g.hole == (kind == kindHole) {
-				record = g.appendExtent(record)
+				if record = g.appendExtent(record); g.hole {
+					record = g.lost.append(record)
+				}
 			}
 		}
 		if key := rangeKey(kind, h.owner.id); record == nil {
@@ -113,24 +121,33 @@ var gapKinds = [...]byte{kindMissing, kindHole}
 // show tells readers of gaps that are on disk.
 func (h *history) show(gaps []gap) {
 	h.complete.Store(len(gaps) == 0)
+	h.damaged.Store(len(gaps) > 0 && len(gaps[len(gaps)-1].lost) > 0)
 	h.holed.Store(len(gaps) > 0 && gaps[0].hole)
 }
 
 func (h *history) load() error {
 	for _, kind := range gapKinds {
-		record, err := h.owner.store.get(rangeKey(kind, h.owner.id))
-		in := wire.NewReader(record)
-		for in.Len() > 0 {
-			g := readExtent(&in)
-			g.hole = kind == kindHole
-			h.gaps = append(h.gaps, g)
-		}
-		if err := errors.Join(err, in.Err()); err != nil {
+		gaps, err := h.owner.store.readGaps(kind, h.owner.id)
+		if err != nil {
 			return err
 		}
+		h.gaps = append(h.gaps, gaps...)
 	}
 	h.show(h.gaps)
 	return nil
+}
+
+func (s *Store) readGaps(kind byte, id topology.RangeID) (gaps []gap, _ error) {
+	record, err := s.get(rangeKey(kind, id))
+	in := wire.NewReader(record)
+	for in.Len() > 0 {
+		g := readExtent(&in)
+		if g.hole = kind == kindHole; g.hole {
+			g.lost = readKeyRuns(&in)
+		}
+		gaps = append(gaps, g)
+	}
+	return gaps, errors.Join(err, in.Err())
 }
 
 func (h *history) Complete() bool { return h.complete.Load() }
@@ -239,7 +256,7 @@ func (h *history) eachBlock(task *cpu.Task, g gap, until int64, visit func(key [
 }
 
 // A piece is the gap that was asked for, the key at which to go on (or none), the times
-// below which the peer's blocks have expired, and then keys and blocks.
+// below which the peer's blocks have expired, the keys that it has lost, and then keys and blocks.
 func (h *history) Serve(want []byte) ([]byte, error) {
 	in, err := openChunk(want)
 	if err != nil {
@@ -247,6 +264,8 @@ func (h *history) Serve(want []byte) ([]byte, error) {
 	}
 	volatile := in.Bool()
 	task, g, until, stop := h.owner.store.transfer(volatile), readGap(&in), in.Int(), in.Bytes()
+	// Keys only stop being lost, so those from before the blocks are read are enough.
+	lost := h.lostKeys()
 	// A volatile range would not find the hole in what it got.
 	if h.heldFrom() > g.since && (volatile || !h.Holed()) {
 		return nil, scan.ErrHistoryMissing
@@ -277,7 +296,7 @@ func (h *history) Serve(want []byte) ([]byte, error) {
 		return nil, err
 	}
 	piece := h.owner.store.expired.Load().append(wire.AppendBytes(g.append(startChunk(nil)), next))
-	return finishChunk(append(piece, blocks...)), nil
+	return finishChunk(append(lost.append(piece), blocks...)), nil
 }
 
 // prepare makes sure that the disk has every block that a gap needs. Replicas fold at
@@ -344,6 +363,7 @@ func (h *history) Fill(piece []byte) error {
 	defer task.Pause()
 	j.batch = h.owner.store.db.NewBatchWithSize(len(piece) + len(piece)/16)
 	asked, next, expired := readGap(&in), bytes.Clone(in.Bytes()), readExpiredTimes(&in)
+	peerLost := readKeyRuns(&in)
 	for in.Len() > 0 {
 		key, value := in.Bytes(), in.Bytes()
 		if len(key) < blockPrefixLength+timeLength || key[0] != kindBlock {
@@ -356,6 +376,7 @@ func (h *history) Fill(piece []byte) error {
 	}
 	task.Pause()
 	h.owner.store.raiseExpired(j, expired)
+	h.noteUnmet(asked, next, peerLost)
 	if len(next) > 0 || h.owner.store.options.Volatile {
 		return h.advance(j, asked, next, nil)
 	}
@@ -367,6 +388,7 @@ func (h *history) Fill(piece []byte) error {
 	hole, err := h.owner.findHole(task, asked)
 	task.Pause()
 	if err == nil {
+		hole = h.withUnmet(hole)
 		err = h.advance(newJob(nil), asked, nil, hole)
 	}
 	if err == nil && hole != nil {
@@ -374,6 +396,35 @@ func (h *history) Fill(piece []byte) error {
 		return statemachine.ErrHole
 	}
 	return err
+}
+
+// noteUnmet is for a piece that is about to be stored.
+func (h *history) noteUnmet(asked gap, next []byte, peerLost keyRuns) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(peerLost) > 0 && h.wants(asked) {
+		h.gaps = slices.Clone(h.gaps)
+		h.gaps[0].unmet = h.gaps[0].unmet.union(h.gaps[0].stillLost(next, peerLost))
+	}
+}
+
+// withUnmet adds to the hole that an audit has found, if any, the keys that the first gap's pull has left lost.
+func (h *history) withUnmet(found *gap) *gap {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(h.gaps) == 0 || len(h.gaps[0].unmet) == 0 {
+		return found
+	}
+	hole := gap{span: h.gaps[0].span, appends: h.gaps[0].appends, since: math.MinInt64, hole: true, lost: h.gaps[0].unmet}
+	if found != nil {
+		hole = hole.joined(*found)
+	}
+	return &hole
+}
+
+// wants needs mu.
+func (h *history) wants(asked gap) bool {
+	return len(h.gaps) > 0 && bytes.Equal(h.gaps[0].append(nil), asked.append(nil))
 }
 
 // advance writes j, and moves the first gap on to next. If that is empty it closes the gap, but for any hole.
@@ -391,7 +442,7 @@ func (h *history) queue(j *job, asked gap, next []byte, hole *gap) (wait func() 
 	if h.ended {
 		return nil, ErrRetired
 	}
-	if len(h.gaps) == 0 || !bytes.Equal(h.gaps[0].append(nil), asked.append(nil)) {
+	if !h.wants(asked) {
 		return nil, errors.New("the piece of history is not the one that is wanted now")
 	}
 	j.durable = len(next) == 0

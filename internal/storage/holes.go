@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"cmp"
 	"errors"
 	"math"
 	"runtime"
@@ -39,6 +38,14 @@ func (h *history) GiveUp() error {
 	if len(gaps) != 1 || !gaps[0].hole {
 		return nil
 	}
+	// Readings that a disk has lost were acknowledged, and answers without them would be wrong.
+	if len(gaps[0].lost.intersect(blockKeys(h.owner.published.Load().tables, *h.owner.store.expired.Load()))) > 0 {
+		if !h.mourned.Swap(true) {
+			h.owner.store.options.Logger.Error("no voter has some archived readings that a damaged disk has lost; the range refuses "+
+				"reads of its archive until they expire, or their table is dropped or truncated", "range", h.owner.id)
+		}
+		return errors.New("no voter has some archived readings that a damaged disk has lost")
+	}
 	task := h.owner.store.transfer(false)
 	lost, err := h.owner.findHole(task, gaps[0])
 	task.Pause()
@@ -46,18 +53,16 @@ func (h *history) GiveUp() error {
 		return err
 	}
 	if lost != nil {
-		// Readings that this disk has lost were acknowledged, and answers without them would be wrong.
-		if rescued, err := h.owner.store.get([]byte{kindRescued}); rescued != nil || err != nil {
-			return cmp.Or(err, errors.New("no voter has some archived readings that a damaged disk has lost"))
-		}
 		h.owner.store.options.Logger.Error("no voter has some archived readings, so the range goes on without them",
 			"range", h.owner.id, "devices", lost.span, "since_unix_micros", lost.since)
 	}
 	return h.advance(newJob(nil), gaps[0], nil, nil)
 }
 
-// withHole returns gaps with a further hole. There is at most one, and it comes last.
+// withHole returns gaps with a further hole. There is at most one, and it comes last. It is of
+// all times, as the audit sees only the newest of several missing rollups.
 func withHole(gaps []gap, hole gap) []gap {
+	hole.since = math.MinInt64
 	n := len(gaps)
 	if n > 0 && gaps[n-1].hole {
 		n--
@@ -69,16 +74,16 @@ func withHole(gaps []gap, hole gap) []gap {
 // joined returns a hole that covers both.
 func (g gap) joined(other gap) gap {
 	span := keys.Span{Start: min(g.span.Start, other.span.Start), End: max(g.span.End, other.span.End)}
-	return gap{span: span, appends: max(g.appends, other.appends), since: min(g.since, other.since), hole: true}
+	return gap{span: span, appends: max(g.appends, other.appends), since: min(g.since, other.since), hole: true, lost: g.lost.union(other.lost)}
 }
 
-// checkOldHistory looks for holes once, where a program that wrote a format before 4, or a Rescue, may have left some.
+// checkOldHistory looks for holes once, where a program that wrote a format before 4 may have left some.
 func (s *Store) checkOldHistory(recovered []statemachine.Recovered) error {
 	if checked, err := s.get([]byte{kindChecked}); checked != nil || err != nil {
 		return err
 	}
 	if len(recovered) > 0 {
-		s.options.Logger.Info("checking all archived readings, which is done once after an upgrade or after damage")
+		s.options.Logger.Info("checking all archived readings, which is done once after an upgrade")
 	}
 	var checking errgroup.Group
 	checking.SetLimit(runtime.GOMAXPROCS(0))

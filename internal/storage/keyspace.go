@@ -25,7 +25,6 @@ const (
 	kindChecked   = 'f'
 	kindDamaged   = 'g'
 	kindHole      = 'h'
-	kindRescued   = 'i'
 	kindUnsettled = 'q'
 	kindRow       = 'r'
 	kindBlock     = 't'

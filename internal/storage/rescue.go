@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"syscall"
 
@@ -18,7 +21,7 @@ import (
 
 // Pebble cannot compact a damaged table, so a store cannot go on with one. All that can be read of it
 // is copied to a new database. A range that lost rows is marked, and comes back from Recover as damaged.
-// One that lost blocks finds that out by itself, as a hole.
+// One that may have lost blocks gets a hole.
 
 const pebbleName, rescuedName = "pebble", "pebble.new"
 
@@ -108,15 +111,12 @@ type rescuer struct {
 
 func copyReadable(ctx context.Context, options Options) (err error) {
 	c := rescuer{from: &Store{options: options}, to: &Store{options: options}, canceled: ctx.Err}
-	reading := c.from.pebbleOptions()
-	reading.ReadOnly, reading.DisableConsistencyCheck = true, true
-	reading.EventListener.DataCorruption = func(pebble.DataCorruptionInfo) {}
-	if c.from.db, err = c.from.openPebble(pebbleName, reading); err != nil {
-		return classify(err)
+	if c.from.db, err = c.from.openDamaged(); err != nil {
+		return asDamage(err)
 	}
 	defer c.from.db.Close() // It has changed nothing.
 	if err := c.from.loadChain(); err != nil {
-		return classify(err)
+		return asDamage(err)
 	}
 	if err := options.FS.RemoveAll(options.FS.PathJoin(options.Dir, rescuedName)); err != nil {
 		return err
@@ -129,7 +129,32 @@ func copyReadable(ctx context.Context, options Options) (err error) {
 	if written := errors.Join(c.to.commit(c.batch, pebble.Sync), c.to.db.Close(), c.to.Err()); written != nil {
 		return notDamage(written)
 	}
-	return classify(err)
+	return asDamage(err)
+}
+
+// missingTable finds the number in Pebble's error for a table that is gone.
+var missingTable = regexp.MustCompile(`file (\d+) \(type sstable\) unknown`)
+
+// openDamaged opens the database to read it. Pebble refuses that if a table is missing, so an empty file takes its place.
+func (s *Store) openDamaged() (*pebble.DB, error) {
+	for disk, last := s.options.FS, ""; ; {
+		reading := s.pebbleOptions()
+		reading.ReadOnly, reading.DisableConsistencyCheck = true, true
+		reading.EventListener.DataCorruption = func(pebble.DataCorruptionInfo) {}
+		db, err := s.openPebble(pebbleName, reading)
+		match := missingTable.FindStringSubmatch(fmt.Sprint(err))
+		if match == nil || match[1] == last {
+			return db, err
+		}
+		last = match[1]
+		file, err := disk.OpenReadWrite(disk.PathJoin(s.options.Dir, pebbleName, last+".sst"), vfs.WriteCategoryUnspecified)
+		if err == nil {
+			err = file.Close()
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
 }
 
 // notDamage keeps a fault of the new database from counting against the old one.
@@ -158,7 +183,22 @@ func (c *rescuer) copyAll() error {
 	if err != nil {
 		return err
 	}
-	return c.copyBlocks()
+	lost, err := c.copyBlocks()
+	for i := 0; i < len(saved) && err == nil; i++ {
+		err = c.recordLost(saved[i], lost)
+	}
+	return err
+}
+
+// recordLost gives a range its share of some keys. Replaying its log makes again the blocks of tables that it has had since its save.
+func (c *rescuer) recordLost(record *savedRange, lost keyRuns) error {
+	if lost = lost.forSpan(record.Span).intersect(blockKeys(record.tables, nil)); len(lost) == 0 {
+		return nil
+	}
+	earlier, err := c.from.readGaps(kindHole, record.ID)
+	hole := withHole(earlier, gap{span: record.Span, appends: record.appends, hole: true, lost: lost})[0]
+	set(c.batch, rangeKey(kindHole, record.ID), hole.lost.append(hole.appendExtent(nil)))
+	return err
 }
 
 // copyRows stops at the first that cannot be read, since the range is then of no use without a peer.
@@ -180,38 +220,45 @@ func (c *rescuer) copyRows(record *savedRange) error {
 	return c.copyRun(undo, prefixEnd(undo))
 }
 
-// copyBlocks goes a table at a time. In a damaged one it comes at the damage from both sides.
-func (c *rescuer) copyBlocks() error {
+// copyBlocks goes a table at a time. In a damaged one it comes at the damage from both sides, and returns the keys in between.
+func (c *rescuer) copyBlocks() (lost keyRuns, _ error) {
 	for from, end := []byte{kindBlock}, []byte{kindBlock + 1}; bytes.Compare(from, end) < 0; {
 		next, err := c.from.tableEndAfter(from)
 		if next == nil || bytes.Compare(next, end) > 0 {
 			next = end
 		}
-		if err == nil {
-			err = c.copyRun(from, next)
+		if err != nil {
+			return nil, err
 		}
+		first, last := bytes.Clone(from), bytes.Clone(next)
+		err = c.from.each(from, next, func(key, value []byte) error {
+			first = append(append(first[:0], key...), 0)
+			return c.add(key, value)
+		})
 		if isDamage(err) {
 			c.from.options.Logger.Error("some archived readings cannot be read", "error", err)
-			remove(c.batch, []byte{kindChecked})
-			set(c.batch, []byte{kindRescued}, []byte{1})
-			err = c.copyBackward(from, next)
+			err = c.from.eachBackward(from, next, func(key, value []byte) error {
+				last = append(last[:0], key...)
+				return c.add(key, value)
+			})
+			lost = lost.union(runOf(first, last))
 		}
 		if err != nil && !isDamage(err) {
-			return err
+			return nil, err
 		}
 		from = next
 	}
-	return nil
+	return lost, nil
 }
 
 func (c *rescuer) copyRun(from, end []byte) error { return c.from.each(from, end, c.add) }
 
-func (c *rescuer) copyBackward(from, end []byte) error {
-	return c.from.iterate(from, end, func(iterator *pebble.Iterator) error {
+func (s *Store) eachBackward(from, end []byte, visit func(key, value []byte) error) error {
+	return s.iterate(from, end, func(iterator *pebble.Iterator) error {
 		for valid := iterator.Last(); valid; valid = iterator.Prev() {
 			value, err := iterator.ValueAndErr()
 			if err == nil {
-				err = c.add(iterator.Key(), value)
+				err = visit(iterator.Key(), value)
 			}
 			if err != nil {
 				return err
@@ -235,4 +282,15 @@ func (c *rescuer) flushIfFull() error {
 	return errors.Join(c.to.commit(full, pebble.NoSync), c.canceled())
 }
 
-func isDamage(err error) bool { return errors.Is(classify(err), ErrDamaged) }
+// isDamage is for reads of a database whose files nobody has checked: a table may be missing, or cut short.
+func isDamage(err error) bool {
+	return errors.Is(classify(err), ErrDamaged) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+}
+
+// asDamage marks what isDamage knows.
+func asDamage(err error) error {
+	if isDamage(err) && !errors.Is(err, ErrDamaged) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return err
+}

@@ -10,6 +10,8 @@ var ErrHole = errors.New("some history is missing after a pull")
 type Mender interface {
 	// Holed reports whether the range lacks a hole, and nothing else. It never waits.
 	Holed() bool
-	// GiveUp makes such a range Complete as it is.
+	// Damaged reports whether the hole is what a disk has lost, here or where it was pulled from. It never waits.
+	Damaged() bool
+	// GiveUp makes a Holed range Complete as it is. It fails while readings that a disk has lost may be needed.
 	GiveUp() error
 }

@@ -1,0 +1,115 @@
+package storage
+
+import (
+	"errors"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/command"
+)
+
+// pullGap goes through a range's first gap, and reports whether a hole is left.
+func pullGap(t *testing.T, r, peer *Range) (holed bool) {
+	t.Helper()
+	for want := r.History().Want(); want != nil; want = r.History().Want() {
+		err := r.History().Fill(must(peer.History().Serve(want)))
+		if errors.Is(err, statemachine.ErrHole) {
+			return true
+		}
+		check(t, err)
+	}
+	return false
+}
+
+// rescuedPlant returns the first plant's range after it has lost a block.
+func rescuedPlant(t *testing.T, nth int) *Range {
+	disk := threePlants(t)
+	flipAt(t, disk, "data/pebble", inBlockOf(t, disk, 0, nth))
+	check(t, rescue(t, disk))
+	r := recoverAll(t, disk)[0].Data.(*Range)
+	if r.History().Complete() || !r.history.Damaged() {
+		t.Fatal("the range does not know of its loss")
+	}
+	return r
+}
+
+func newReplicaOf(t *testing.T, peer *Range) *Range {
+	s := must(openOn(vfs.NewMem(), "data"))
+	t.Cleanup(func() { _ = s.Close() })
+	return stage(t, peer.Export(), s, peer.id, peer.span).Install(nil, nil, ignore).(*Range)
+}
+
+func TestALossIsKnownEvenIfTheAuditFindsNothing(t *testing.T) {
+	disk := threePlants(t)
+	// The audit excuses a rollup that a deletion touches, and blocks before the first rollup. So with no rollups it is blind.
+	s := must(openOn(disk, "data"))
+	rollups := appendTablePrefix(nil, rollupTable(readingsTable))
+	check(t, errors.Join(s.db.DeleteRange(rollups, prefixEnd(rollups), nil), s.Close()))
+	flipAt(t, disk, "data/pebble", inBlockOf(t, disk, 0, 40))
+	check(t, rescue(t, disk))
+	r := recoverAll(t, disk)[0].Data.(*Range)
+	if !pullGap(t, r, r) || r.history.GiveUp() == nil {
+		t.Fatal("the range goes on without what it has lost")
+	}
+	if pullGap(t, r, recoverAll(t, threePlants(t))[0].Data.(*Range)) {
+		t.Fatal("one pull from an intact peer has left a hole")
+	}
+	expectWhole(t, statemachine.Recovered{Data: r})
+}
+
+func TestANewReplicaInheritsALossAndNeverGivesItUp(t *testing.T) {
+	source := rescuedPlant(t, 40)
+	r := newReplicaOf(t, source)
+	if !pullGap(t, r, source) || !pullGap(t, r, rescuedPlant(t, 40)) || r.history.GiveUp() == nil || r.History().Complete() {
+		t.Fatal("the new replica goes on without the lost block")
+	}
+	if pullGap(t, r, rescuedPlant(t, 170)) {
+		t.Fatal("a peer that has lost another block has left a hole")
+	}
+	expectWhole(t, statemachine.Recovered{Data: r})
+}
+
+func TestALossEndsWithItsTable(t *testing.T) {
+	r := rescuedPlant(t, 40)
+	expect(t, r, 2, command.Change{Kind: command.DropTable, Table: readingsTable, Span: r.span}, command.Done)
+	if err := r.history.GiveUp(); err != nil || !r.History().Complete() {
+		t.Errorf("the hole stays: %v", err)
+	}
+}
+
+func TestATableOfPebbleThatIsShortOrMissingIsDamageThatARescueMends(t *testing.T) {
+	intact := threePlants(t)
+	// A later table has only blocks.
+	found := must(openOn(intact, "data"))
+	block := append(appendTablePrefix(nil, readingsTable), "\xff\xff\xff\xffblock of the far future"...)
+	check(t, errors.Join(found.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false), found.db.Set(block, nil, nil), found.db.Flush(), found.Close()))
+	for _, missing := range []bool{false, true} {
+		disk, damaged := vfs.NewMem(), false
+		must(vfs.Clone(intact, disk, "data", "data"))
+		for _, name := range must(disk.List("data/pebble")) {
+			file := must(disk.Open("data/pebble/" + name))
+			content := must(io.ReadAll(file))
+			check(t, file.Close())
+			if !strings.HasSuffix(name, ".sst") || !strings.Contains(string(content), "far future") {
+				continue
+			}
+			check(t, disk.Remove("data/pebble/"+name))
+			if damaged = true; !missing {
+				file = must(disk.Create("data/pebble/"+name, vfs.WriteCategoryUnspecified))
+				must(file.Write(content[:len(content)-100]))
+				check(t, file.Close())
+			}
+		}
+		if s, err := openOn(disk, "data"); !damaged || !errors.Is(err, ErrDamaged) {
+			t.Fatalf("missing %t: opening gave %v and %v", missing, s, err)
+		}
+		check(t, rescue(t, disk))
+		if ranges := recoverAll(t, disk); len(ranges) != 3 || ranges[0].Damage != nil || ranges[0].Data.History().Complete() {
+			t.Errorf("missing %t: the rescue left %v", missing, ranges)
+		}
+	}
+}
