@@ -135,13 +135,18 @@ func copyReadable(ctx context.Context, options Options) (err error) {
 // missingTable finds the number in Pebble's error for a table that is gone.
 var missingTable = regexp.MustCompile(`file (\d+) \(type sstable\) unknown`)
 
-// openDamaged opens the database to read it. Pebble refuses that if a table is missing, so an empty file takes its place.
+// openDamaged opens the database to read it. Pebble cannot list its tables if one is missing, so an empty file takes its place.
 func (s *Store) openDamaged() (*pebble.DB, error) {
 	for disk, last := s.options.FS, ""; ; {
 		reading := s.pebbleOptions()
 		reading.ReadOnly, reading.DisableConsistencyCheck = true, true
 		reading.EventListener.DataCorruption = func(pebble.DataCorruptionInfo) {}
 		db, err := s.openPebble(pebbleName, reading)
+		if err == nil {
+			if _, err = db.SSTables(); err != nil {
+				db, err = nil, errors.Join(err, db.Close())
+			}
+		}
 		match := missingTable.FindStringSubmatch(fmt.Sprint(err))
 		if match == nil || match[1] == last {
 			return db, err
