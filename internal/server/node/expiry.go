@@ -62,7 +62,7 @@ func (n *Node) expire(ctx context.Context, e *expirer, ranges []replica.RangeSta
 	current := n.meta.Catalog()
 	kept, _ := n.keptSnapshots()
 	e.room = math.MaxInt64
-	if len(e.reached) > 0 {
+	if len(current.Retentions) > 0 {
 		if usage, err := n.folder.fs.GetDiskUsage(n.folder.dir); err == nil {
 			e.room = max(int64(usage.AvailBytes)-n.store.OwedBytes(), 0) / forgetShare
 		}
