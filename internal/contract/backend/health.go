@@ -3,6 +3,7 @@ package backend
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"shoal/internal/values/topology"
 )
@@ -69,6 +70,21 @@ func CheckReplicated(up, keepers []topology.NodeID, ranges []RangeVotes) error {
 	return nil
 }
 
+// IsUp reports whether the node answers, and so whether its load is current.
+func (n *NodeStatus) IsUp() bool { return n.State == NodeLive || n.State == NodeDraining }
+
+// Problem says why a node that is up refuses some writes, or is empty.
+func (n *NodeStatus) Problem() string {
+	var problems []string
+	if n.IsUp() && n.MemoryFull {
+		problems = append(problems, "memory full")
+	}
+	if n.IsUp() && n.DiskFull {
+		problems = append(problems, "disk full")
+	}
+	return strings.Join(problems, ", ")
+}
+
 // WeakRange is a range that lacks a leader or a working voter, or that one machine or zone could stop.
 type WeakRange struct {
 	Range   *topology.Range
@@ -81,7 +97,7 @@ type WeakRange struct {
 func WeakRanges(ranges []RangeStatus, nodes []NodeStatus) []WeakRange {
 	up, zones := map[topology.NodeID]topology.Node{}, map[string]bool{}
 	for _, node := range nodes {
-		if node.State == NodeLive || node.State == NodeDraining {
+		if node.IsUp() {
 			up[node.ID], zones[node.Zone] = node.Node, true
 		}
 	}

@@ -71,6 +71,7 @@ type node struct {
 	Zone    string            `json:"zone"`
 	State   backend.NodeState `json:"state"`
 	Load    backend.NodeLoad  `json:"load"`
+	Problem string            `json:"problem"`
 }
 
 type weakRange struct {
@@ -96,10 +97,10 @@ func (c *Console) Overview(ctx context.Context, role catalog.Role, since time.Ti
 	nodes, nodesErr := c.Admin.Nodes(ctx)
 	for _, n := range nodes {
 		// Gossip takes a node for live until it has had time to answer.
-		if isUp := n.State == backend.NodeLive || n.State == backend.NodeDraining; isUp && n.Cores == 0 && n.ID != c.Node {
+		if n.IsUp() && n.Cores == 0 && n.ID != c.Node {
 			n.State = nodeUnheard
 		}
-		o.Nodes = append(o.Nodes, node{n.ID, n.Machine, n.Zone, n.State, n.NodeLoad})
+		o.Nodes = append(o.Nodes, node{n.ID, n.Machine, n.Zone, n.State, n.NodeLoad, n.Problem()})
 	}
 	ranges, rangesErr := c.Admin.Ranges(ctx)
 	for _, r := range ranges {

@@ -150,7 +150,7 @@ func TestOverviewCountsInsertsAndKnowsItsOwnFullDisk(t *testing.T) {
 	cluster := nodetest.Start(t, 1)
 	awaitOverview(t, cluster, "INSERT INTO readings VALUES ('p', 'l', 'd', 's', clock_timestamp(), 1)", func(o *console.Overview) bool { return o.Nodes[0].Load.WritesPerSecond > 0 })
 	cluster.SetFreeDisk(0, 0)
-	awaitOverview(t, cluster, "SELECT 1", func(o *console.Overview) bool { return o.Nodes[0].Load.DiskFull })
+	awaitOverview(t, cluster, "SELECT 1", func(o *console.Overview) bool { return o.Nodes[0].Problem == "disk full" })
 }
 
 func TestPageSaysWhatIsWrongOrUnknown(t *testing.T) {
@@ -166,7 +166,7 @@ func TestPageSaysWhatIsWrongOrUnknown(t *testing.T) {
 			change(overview);
 			return Response.json(overview);
 		}`))
-	step("no room", do(`window.change = ({ nodes }) => { nodes[0].load.MemoryFull = nodes[1].load.DiskFull = true; }`),
+	step("no room", do(`window.change = ({ nodes }) => { nodes[0].problem = "memory full"; nodes[1].problem = "disk full"; }`),
 		holds(`/memory.*disk/is.test($("#problem").innerText) && $("#nodes").innerText.includes("memory full")`))
 	step("an outage breaks the charts' lines", do(`window.change = (overview) => { overview.now += 35; }`), holds(`Number($("#rates").dataset.gaps) > 0`))
 

@@ -31,7 +31,7 @@ func (n *Node) addMetrics() {
 	gauge("shoal_disk_bytes", "The size of this node's data, without its log.", func() float64 { return float64(n.store.DiskBytes()) })
 	n.addMemoryMetrics()
 	gauge("shoal_disk_full", "1 while this node's disk has no room for new data.", func() float64 {
-		if n.config.reserve.Full() {
+		if n.ownShortage().Disk {
 			return 1
 		}
 		return 0

@@ -32,6 +32,7 @@ func TestFullDisksRefuseNewDataAndNothingElse(t *testing.T) {
 	s.SetFreeDisk(0, 1)
 	s.SetFreeDisk(1, 1)
 	awaitCode(pgerrcode.DiskFull)
+	s.await(s.admin, "1,2", "SELECT string_agg(node_id::text, ',' ORDER BY node_id) FROM shoal.nodes WHERE problem = 'disk full'")
 	s.expect(s.admin, "UPDATE equipment SET model = 'm'", pgerrcode.DiskFull)
 	s.must(s.admin, "DELETE FROM equipment WHERE device = 'b'")
 	s.must(s.admin, "ALTER SYSTEM SET shoal.retention = '90 years'")

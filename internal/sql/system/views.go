@@ -220,6 +220,7 @@ func nodes() *View {
 		text("http_address", func(n status) string { return n.HTTPAddress }),
 		text("peer_address", func(n status) string { return n.PeerAddress }),
 		field[status]{"hub", types.Bool, func(n status) types.Value { return types.NewBool(n.Hub) }},
+		optional("problem", func(n status) string { return n.Problem() }),
 	)
 }
 

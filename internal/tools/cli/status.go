@@ -16,7 +16,7 @@ import (
 const (
 	nodesQuery = `SELECT node_id AS node, machine, zone, state, keeper, round(cpu_ms_per_s)::bigint AS "cpu ms/s",
 		round(queries_per_s)::bigint AS "queries/s", round(writes_per_s)::bigint AS "readings/s", replicas, leaders, sensors,
-		memory_bytes / 1048576 AS "memory MiB", disk_bytes / 1048576 AS "disk MiB"
+		memory_bytes / 1048576 AS "memory MiB", disk_bytes / 1048576 AS "disk MiB", problem
 		FROM shoal.nodes WHERE state <> 'removed' ORDER BY node_id`
 	hottestQuery = `SELECT range_id AS range, start_key AS "from", end_key AS "to", leader, voters, read_replicas AS "read replicas",
 		round(queries_per_s)::bigint AS "queries/s", round(cpu_ms_per_s)::bigint AS "cpu ms/s"

@@ -69,13 +69,13 @@ function showProblems({ problem, weak }) {
   const refusing = (weak ?? []).filter((range) => range.refusing).length;
   const down = nodes.filter(({ state }) => state === "dead" || state === "suspect").length;
   const unheard = nodes.filter(({ state }) => state === "unknown").length;
-  const full = (flag) => nodes.filter((node) => isUp(node) && node.load[flag]).length;
+  const full = (what) => nodes.filter((node) => node.problem.includes(`${what} full`)).length;
   byID("problem").textContent = [
     refusing && `Ranges with no majority, which refuse reads and writes: ${refusing}.`,
     down && `Nodes that do not answer: ${down}.`,
     unheard && `Nodes that have not been heard from yet: ${unheard}.`,
-    full("MemoryFull") && `Nodes whose memory is full, so that new sensors are refused: ${full("MemoryFull")}.`,
-    full("DiskFull") && `Nodes whose disk is full, so that writes are refused: ${full("DiskFull")}.`,
+    full("memory") && `Nodes whose memory is full, so that new sensors are refused: ${full("memory")}.`,
+    full("disk") && `Nodes whose disk is full, so that writes are refused: ${full("disk")}.`,
     problem,
   ].filter(Boolean).join(" ");
 }
@@ -114,8 +114,7 @@ function showTotals(overview) {
 }
 
 function conditionOf(node) {
-  const { MemoryFull, DiskFull } = isUp(node) ? node.load : {};
-  return [node.state, MemoryFull && "memory full", DiskFull && "disk full"].filter(Boolean).join(", ");
+  return [node.state, node.problem].filter(Boolean).join(", ");
 }
 
 // A node that does not answer has no current load.
