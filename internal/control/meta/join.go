@@ -35,6 +35,8 @@ type Admission struct {
 	Node    topology.NodeID
 	// Era is that of the View which first listed the node, or a later one.
 	Era uint64
+	// Repeated says that the folder had joined before. It may be a copy from before that, which has forgotten all that the node did.
+	Repeated bool
 }
 
 // welcome holds either the View, or the addresses of nodes that will soon have it.
@@ -101,7 +103,7 @@ func (c *Client) admit(ctx context.Context, node Node) (welcome, error) {
 		return welcome{}, errRemoved(node.ID)
 	}
 	c.Record(backend.Event{Kind: "join", Node: node.ID, Reason: fmt.Sprintf("started at %s on machine %s", node.PeerAddress, node.Machine)})
-	answer := welcome{Admission: Admission{c.transport.Cluster(), node.ID, joined.view.Era}}
+	answer := welcome{Admission: Admission{c.transport.Cluster(), node.ID, joined.view.Era, node.Repeated}}
 	if place < partyGuides {
 		answer.View = joined.view.since(0)
 		return answer, nil

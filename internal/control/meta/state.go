@@ -208,7 +208,7 @@ func (v *View) store(node Node) {
 func (v *View) register(node Node) {
 	node.ID = topology.NodeID(len(v.Nodes) + 1)
 	if known, found := v.ownerOf(node.Folder); found {
-		node.ID, node.State = known.ID, known.State
+		node.ID, node.State, node.Repeated = known.ID, known.State, true
 	}
 	if node.State == Removed {
 		return

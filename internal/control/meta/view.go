@@ -38,6 +38,8 @@ type Node struct {
 	// Folder is the random name of the node's data folder. It makes joining twice
 	// give the same id.
 	Folder string
+	// Repeated says that the folder has been registered more than once.
+	Repeated bool
 	// Revision is that of the View in which the node last changed.
 	Revision uint64
 }

@@ -84,7 +84,8 @@ func (n *Node) readFoundingOrder(connection net.Conn) (foundingOrder, error) {
 }
 
 // joinOrFound gives the node an identity by joining a cluster, or by founding one if Found asks first.
-func (n *Node) joinOrFound(ctx context.Context) error {
+// It reports whether no node has had that identity before.
+func (n *Node) joinOrFound(ctx context.Context) (isNew bool, _ error) {
 	joining, stop := context.WithCancel(ctx)
 	defer stop()
 	orders := make(chan foundingOrder, 1)
@@ -103,18 +104,18 @@ func (n *Node) joinOrFound(ctx context.Context) error {
 	n.peerPort.answerEarly(nil)
 	if err == nil {
 		n.identity.Cluster, n.identity.Node, n.identity.Era = admission.Cluster, admission.Node, admission.Era
-		return n.folder.saveIdentity(n.identity)
+		return !admission.Repeated, n.folder.saveIdentity(n.identity)
 	}
 	select {
 	case order := <-orders:
 		defer order.connection.Close()
 		if err := n.becomeFounder(order.admin); err != nil {
-			return err
+			return false, err
 		}
 		_ = json.NewEncoder(order.connection).Encode(true) // The cluster exists, whether or not the caller hears of it.
-		return nil
+		return true, nil
 	default:
-		return err
+		return false, err
 	}
 }
 

@@ -40,7 +40,7 @@ func (n *Node) establish(ctx context.Context) (isNew bool, err error) {
 	if err := n.folder.saveIdentity(n.identity); err != nil {
 		return false, err
 	}
-	return true, n.joinOrFound(ctx)
+	return n.joinOrFound(ctx)
 }
 
 // seeds returns the Join addresses of other nodes, in random order.
