@@ -74,8 +74,9 @@ type Config struct {
 // Clock is one node's part of the cluster clock.
 type Clock struct {
 	env Env
-	// reached mirrors reader.reached.stamp.
+	// reached and version mirror reader.reached. The version is stored first.
 	reached atomic.Uint64
+	version atomic.Uint64
 	wall    wallClock
 	silence silence
 
@@ -298,6 +299,9 @@ func (c *Clock) Raise(stamp topology.Stamp, version uint64) {
 
 // Reached returns the highest stamp that this node has read.
 func (c *Clock) Reached() topology.Stamp { return topology.Stamp(c.reached.Load()) }
+
+// Version returns a version of the catalog that is at least that of any stamp which Reached has returned.
+func (c *Clock) Version() uint64 { return c.version.Load() }
 
 // Estimate guesses the clock without waiting. It is 0 before the first read, and
 // never more than a second past Reached. Calling it keeps the guess fresh.

@@ -363,6 +363,7 @@ func (c *Clock) serve(round uint64, held value) {
 	}
 	r.served, r.waitingSince, r.pushNow = round, c.now, false
 	r.reached.raise(held)
+	c.version.Store(r.reached.version)
 	c.reached.Store(uint64(r.reached.stamp))
 	// The anchor stays at the earliest moment that fits, which is nearest the tick.
 	if projected := r.projected(c.now); projected < r.reached.stamp || projected > r.reached.stamp+1 || r.anchor == 0 {

@@ -9,6 +9,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/system/cpu"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
@@ -31,7 +32,12 @@ type workFunc func(newest storedRows, moved bool) ([]backend.Mutation, error)
 // saveRows commits what work makes of the newest rows. At first none are known, and each
 // conflict adds those that were not as work assumed. step may be nil, and is that of a backend.Prelude.
 func (e *Engine) saveRows(ctx context.Context, step func() error, work workFunc) error {
-	stamp, saved, err := e.attemptRows(ctx, step, work)
+	var tables []catalog.TableID
+	stamp, saved, err := e.attemptRows(ctx, step, func(newest storedRows, moved bool) ([]backend.Mutation, error) {
+		mutations, err := work(newest, moved)
+		tables = backend.TablesChangedBy(mutations)
+		return mutations, err
+	})
 	if stamp == 0 || sqlstate.Is(err, sqlstate.OutcomeUnknown) {
 		return blameContention(ctx, err)
 	}
@@ -39,6 +45,10 @@ func (e *Engine) saveRows(ctx context.Context, step func() error, work workFunc)
 	late := e.config.Writer.AwaitVisible(ctx, stamp)
 	if saved && lostTimeToOthers(ctx, late) {
 		late = e.config.Writer.AwaitVisible(backend.WithArrival(ctx, arrival(time.Now())), stamp)
+	}
+	if saved && late == nil {
+		// Whoever is dropping a table may have looked for its last rows before these were visible.
+		late = backend.AdmitWrite(e.config.Schema.Catalog(), tables...)
 	}
 	if saved && late != nil {
 		return partly("the rows were saved", late)

@@ -12,6 +12,7 @@ import (
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/topology"
 )
 
 // migrations each move the 10 values of the table old to somewhere else, and destroy the original.
@@ -368,4 +369,38 @@ func TestCommitThatFailsLeavesOnlyTheDefinitionsThatItsWritesNeeded(t *testing.T
 			s.Must("TABLE shoal.definitions; TABLE shoal.retention")
 		}
 	}
+}
+
+// slowToShow is a cluster in which something happens while a write waits to be visible.
+type slowToShow struct {
+	*sqltest.Cluster
+	meanwhile *func()
+}
+
+func (s slowToShow) AwaitVisible(context.Context, topology.Stamp) error {
+	if run := *s.meanwhile; run != nil {
+		*s.meanwhile = nil
+		run()
+	}
+	return nil
+}
+
+func TestRowsWhoseTableGoesBeforeTheyAreVisibleAreNotAcknowledged(t *testing.T) {
+	c, meanwhile := sqltest.New(t), new(func())
+	c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: slowToShow{c, meanwhile}, Schema: c})
+	s, other := c.Session(t), c.Session(t)
+	s.Must("CREATE TABLE t (id int)")
+	*meanwhile = func() { other.Must("DROP TABLE t; CREATE TABLE t (id int)") }
+	_, err := s.Run("INSERT INTO t VALUES (1)")
+	expectCode(t, err, sqlstate.OutcomeUnknown)
+}
+
+func TestAValueOfARestartedSequenceIsNeverCommitted(t *testing.T) {
+	c := sqltest.New(t)
+	s, other := c.Session(t), c.Session(t)
+	s.Must("CREATE TABLE t (id serial, k int PRIMARY KEY DEFAULT 1)")
+	other.Must("BEGIN; INSERT INTO t DEFAULT VALUES")
+	s.Must("BEGIN; SELECT count(*) FROM t; TRUNCATE t RESTART IDENTITY; COMMIT")
+	_, err := other.Run("COMMIT")
+	expectCode(t, err, sqlstate.Conflict)
 }

@@ -99,3 +99,12 @@ func TestARetryOfRejectedReadingsNeverDeletesThoseThatStayRejected(t *testing.T)
 		{"SELECT ts::date FROM rejected_readings", "", "2023-01-01"},
 	})
 }
+
+func TestACorrectionKeepsATableThatWasCopiedFromBeingTruncated(t *testing.T) {
+	c := nodetest.Start(t, 1)
+	rotating, other := c.Connect(0), c.Connect(0)
+	runKeptSteps(t, other, []keptStep{{"INSERT INTO readings VALUES ('p', 'l', 'd', 's', '2024-01-01', 9999)", "", ""}})
+	runKeptSteps(t, rotating, []keptStep{{"BEGIN; TABLE readings; TRUNCATE readings", "", ""}})
+	runKeptSteps(t, other, []keptStep{{"DELETE FROM readings WHERE value = 9999", "", ""}, {"INSERT INTO readings VALUES ('p', 'l', 'd', 's', '2024-01-02', 2)", "", ""}})
+	runKeptSteps(t, rotating, []keptStep{{"COMMIT", "", "40001"}, {"SELECT value FROM readings", "", "2"}})
+}

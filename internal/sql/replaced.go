@@ -69,14 +69,18 @@ func (v *saver) checkReplaced(ctx context.Context) error {
 	return nil
 }
 
-// digest sums up a table's rows, in any order. Readings never change in place, so their number does.
+// digest sums up a table's rows, in any order. Between two corrections readings are only added, so their number stands for them.
 func (s *Session) digest(ctx context.Context, snapshot backend.Snapshot, id catalog.TableID) (sum uint64, _ error) {
 	if err := backend.CheckTables(snapshot.Catalog, id); err != nil {
 		return 0, err
 	}
 	table, text := snapshot.Catalog.TableByID(id), "SELECT *"
 	if table.Kind == catalog.SeriesTable {
-		text = "SELECT count(*)"
+		corrected, err := s.engine.config.Writer.LastCorrections(ctx, snapshot.Stamp)
+		if err != nil {
+			return 0, err
+		}
+		text, sum = "SELECT count(*)", uint64(corrected[id])
 	}
 	text += " FROM " + pgcatalog.PublicSchema + "." + pgcatalog.QuoteIdentifier(table.Name)
 	tree, err := parse.One(text)

@@ -156,9 +156,6 @@ func (x *execution) allotment(function, name string) (*allotment, error) {
 	if err != nil {
 		return nil, err
 	}
-	if x.session.newestCatalog().Restarting(owner.Sequence) {
-		return nil, sqlstate.Errorf(sqlstate.Conflict, "another transaction is committing a restart or drop of the sequence %q", owner.Sequence.Name)
-	}
 	if x.allotments == nil {
 		x.allotments = map[string]*allotment{}
 	}

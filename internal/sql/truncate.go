@@ -19,10 +19,9 @@ import (
 	"shoal/internal/values/types"
 )
 
-// TRUNCATE gives a table a new id, under which nothing is stored. A table of readings keeps that id. A table
-// of rows has it only until the commit, which deletes the old rows instead, so that this is atomic with the
-// transaction's other rows, and destroys none that it could not have seen. A table of rejected readings, and one
-// whose sequences restart, keeps the id if the transaction has not read it: then all others' writes can come before it.
+// TRUNCATE gives a table a new id, under which nothing is stored. A table of readings keeps that id, and so does one whose
+// sequences restart, or one of rejected readings that the commit adds none to. Any other has it only until the commit,
+// which deletes the old rows instead, so that this is atomic with the transaction's other rows.
 
 // truncation is the plan of a TRUNCATE.
 type truncation struct {
@@ -117,13 +116,13 @@ func (u *truncation) runPrivately(x *execution) error {
 	}
 	emptied := map[catalog.TableID]emptiedTable{}
 	maps.Copy(emptied, t.emptied)
-	for _, name := range slices.Concat(u.rows, u.rejected, u.restarted) {
+	for _, name := range slices.Concat(u.rows, u.rejected) {
 		old, id := before.Tables[name].ID, t.catalog.Tables[name].ID
 		if earlier, again := emptied[old]; again {
 			// The transaction has seen none of the others' rows since the first time.
 			emptied[id] = earlier
 		} else if old < catalog.FirstPrivateID {
-			emptied[id] = emptiedTable{old, x.snapshot.Stamp, !slices.Contains(t.read, old) && !slices.Contains(u.rows, name)}
+			emptied[id] = emptiedTable{old, x.snapshot.Stamp, slices.Contains(u.rejected, name)}
 		}
 	}
 	t.emptied = emptied

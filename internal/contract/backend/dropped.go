@@ -18,8 +18,8 @@ func CheckTables(c *catalog.Catalog, tables ...catalog.TableID) error {
 	return err
 }
 
-// AdmitWrite is CheckTables for a write that has not begun. It also fails if a commit that is under way will drop or
-// replace one of the tables, or that of its rejected readings, since the write would be acknowledged and then destroyed.
+// AdmitWrite is CheckTables for a write, before it begins and once it is visible. It also fails if a commit that is under way will
+// drop or replace one of the tables, or that of its rejected readings, since the write would be acknowledged and then destroyed.
 func AdmitWrite(c *catalog.Catalog, tables ...catalog.TableID) error {
 	if err := CheckTables(c, tables...); err != nil || len(c.Pending) == 0 {
 		return err

@@ -60,6 +60,8 @@ type Clock interface {
 	Read(ctx context.Context) (clock.Reading, error)
 	// Await returns once some read of the clock has returned at least stamp.
 	Await(ctx context.Context, stamp topology.Stamp) error
+	// Version returns the highest version of the catalog that a read has carried.
+	Version() uint64
 	// Raise makes later reads push the keepers to at least these values.
 	Raise(stamp topology.Stamp, version uint64)
 	// Silence returns how long the keepers have been asked without a majority answering.
@@ -86,8 +88,8 @@ type Asker struct {
 	admission *admission.Controller
 	sender    *protocol.Sender
 
-	// visible is some stamp that a hub has seen the clock reach.
-	visible atomic.Uint64
+	// visible is some stamp that a hub has seen the clock reach, with the catalog's version by then.
+	visible atomic.Pointer[clock.Reading]
 	// outageAt is when any range was last found to lack a majority.
 	outageAt  atomic.Int64
 	hubs      atomic.Pointer[[]topology.NodeID]

@@ -48,6 +48,8 @@ func (c *risingClock) Read(context.Context) (clock.Reading, error) {
 
 func (*risingClock) Raise(topology.Stamp, uint64) {}
 
+func (*risingClock) Version() uint64 { return 0 }
+
 func (*risingClock) Silence() time.Duration { return 0 }
 
 type fixedCatalog struct {

@@ -34,6 +34,7 @@ func (a *Asker) RelayWrite(ctx context.Context, request *protocol.WriteRequest, 
 			bounded, cancel := a.config.Scheduler.WithTimeout(ctx, deadline.ElectionTime/2)
 			defer cancel()
 			reply.Visible = a.config.Clock.Await(bounded, reply.Stamp) == nil
+			reply.Version = a.config.Clock.Version()
 		}
 	case !errors.Is(err, ErrSeveralRanges):
 		reply.Reason = sqlstate.From(err)

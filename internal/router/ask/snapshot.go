@@ -147,12 +147,22 @@ func (a *Asker) catalogAt(ctx context.Context, version uint64) (*catalog.Catalog
 	})
 }
 
-// AwaitVisible returns once every later snapshot is at or above stamp.
+// AwaitVisible returns once every later snapshot is at or above stamp, and NewestCatalog is at least that of stamp.
+// So a write that some commit's check came too early to see finds that commit in the catalog.
 func (a *Asker) AwaitVisible(ctx context.Context, stamp topology.Stamp) error {
-	if uint64(stamp) <= a.visible.Load() {
-		return nil
-	}
 	ctx = deadline.WithArrival(ctx, a.config.Scheduler, false)
+	if seen := a.visible.Load(); seen != nil && stamp <= seen.Stamp {
+		_, err := a.catalogAt(ctx, seen.Version)
+		return err
+	}
+	if err := a.awaitStamp(ctx, stamp); err != nil {
+		return err
+	}
+	_, err := a.catalogAt(ctx, a.config.Clock.Version())
+	return err
+}
+
+func (a *Asker) awaitStamp(ctx context.Context, stamp topology.Stamp) error {
 	p, began := deadline.Of(ctx), a.now()
 	for {
 		limit := max(min(p.Left(), deadline.ElectionTime), minPause)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgerrcode"
 
+	"shoal/internal/clock"
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/directory"
 	"shoal/internal/router/protocol"
@@ -203,8 +204,8 @@ func (j *Write) answer(answered *call, body []byte) error {
 		}
 		j.noteServed(answered)
 		answered.note.provenAt.Store(int64(answered.heard))
-		if reply.Visible && uint64(reply.Stamp) > j.asker.visible.Load() {
-			j.asker.visible.Store(uint64(reply.Stamp))
+		if seen := j.asker.visible.Load(); reply.Visible && (seen == nil || reply.Stamp > seen.Stamp) {
+			j.asker.visible.Store(&clock.Reading{Stamp: reply.Stamp, Version: reply.Version})
 		}
 		if j.Repeats && result.Status == command.Unfinished {
 			j.reopen(span)

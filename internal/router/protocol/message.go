@@ -283,8 +283,9 @@ type WriteReply struct {
 	Result []byte
 	// Doubtful means that a hub has sent a copy of the command whose outcome it does not know.
 	Doubtful bool
-	// Visible means that a hub has seen the clock reach Stamp.
+	// Visible means that a hub has seen the clock reach Stamp. The catalog of that stamp is no newer than Version.
 	Visible bool
+	Version uint64
 	// Absent is as in a Refusal.
 	Absent bool
 }
@@ -292,7 +293,7 @@ type WriteReply struct {
 // Append encodes the message.
 func (m *WriteReply) Append(dst []byte) []byte {
 	dst = appendHints(appendError(append(dst, byte(m.Outcome)), m.Reason), m.Hints)
-	dst = wire.AppendBytes(wire.AppendUint(dst, m.Stamp), m.Result)
+	dst = wire.AppendUint(wire.AppendBytes(wire.AppendUint(dst, m.Stamp), m.Result), m.Version)
 	return wire.AppendBool(wire.AppendBool(wire.AppendBool(dst, m.Doubtful), m.Visible), m.Absent)
 }
 
@@ -300,7 +301,8 @@ func (m *WriteReply) Append(dst []byte) []byte {
 func (m *WriteReply) Decode(body []byte) error {
 	in := wire.NewReader(body)
 	m.Outcome, m.Reason, m.Hints = WriteOutcome(in.Byte()), readError(&in), readHints(&in)
-	m.Stamp, m.Result, m.Doubtful, m.Visible, m.Absent = topology.Stamp(in.Uint()), in.Bytes(), in.Bool(), in.Bool(), in.Bool()
+	m.Stamp, m.Result, m.Version = topology.Stamp(in.Uint()), in.Bytes(), in.Uint()
+	m.Doubtful, m.Visible, m.Absent = in.Bool(), in.Bool(), in.Bool()
 	return in.Err()
 }
 

@@ -89,8 +89,8 @@ func (s *readingStream) Finish(ctx context.Context) error {
 	if err := s.writer.asker.AwaitVisible(ctx, s.highest); err != nil {
 		return ask.Unknown("the readings are saved, but are not known to be visible", err)
 	}
-	// A write may have queued for long since it was checked.
-	if err := backend.CheckTables(s.writer.asker.NewestCatalog(), s.tables...); err != nil {
+	// Whoever is dropping a table may have looked for its last readings before these were visible.
+	if err := backend.AdmitWrite(s.writer.asker.NewestCatalog(), s.tables...); err != nil {
 		return ask.Unknown("only some of the readings are known to be kept", err)
 	}
 	return nil

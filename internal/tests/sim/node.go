@@ -241,6 +241,8 @@ func (t taskClock) Await(ctx context.Context, stamp topology.Stamp) error {
 
 func (t taskClock) Raise(stamp topology.Stamp, version uint64) { t.clock.Raise(stamp, version) }
 
+func (t taskClock) Version() uint64 { return t.clock.Version() }
+
 func (t taskClock) Silence() time.Duration { return t.clock.Silence() }
 
 func (t taskClock) wait(ctx context.Context, start func(func(clock.Reading, error))) (reading clock.Reading, err error) {

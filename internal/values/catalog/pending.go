@@ -128,21 +128,6 @@ func (c *Catalog) Doomed(id TableID) bool {
 	return false
 }
 
-// Restarting reports whether a pending commit will start a sequence again, or drop it.
-func (c *Catalog) Restarting(s *Sequence) bool {
-	has := func(table *Table) bool {
-		return table != nil && slices.ContainsFunc(table.Columns, func(column Column) bool { return column.Sequence != nil && column.Sequence.ID == s.ID })
-	}
-	for _, p := range c.Pending {
-		for name, next := range p.Changes.Relations {
-			if has(c.Tables[name]) && !has(next.Table) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // Claimed returns one of the subjects that a pending commit has, or "".
 func (c *Catalog) Claimed(subjects []Subject) Subject {
 	for _, p := range c.Pending {
