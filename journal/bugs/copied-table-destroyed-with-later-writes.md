@@ -5,13 +5,17 @@ The first committed, and the row was in neither table. Rejected readings, readin
 
 **Cause.** Only a plain `TRUNCATE` was checked at the commit. The others gave the table a new id, and never looked at the old one. PostgreSQL would have made the writer wait.
 
-**Fix.** A transaction notes the tables that it reads. If it truncates one of rows, that takes the checked way, whatever its kind. If it drops one, or truncates readings,
-it takes a digest at that statement, and compares it at the commit, once [the table is closed to writes](dead-commit-destroyed-later-writes.md).
+**Fix.** A transaction notes the tables that it reads. If it drops or replaces one, it takes a digest at that statement, and compares it at the commit, once
+[the table is closed to writes](dead-commit-destroyed-later-writes.md). A write looks at the catalog again when it is visible, and that catalog is at least as new as its stamp.
+So either the digest sees the write, or the write sees the commit and is not acknowledged.
 
-**Tests.** `TestTruncationDestroysNoRowThatItsTransactionCouldNotCopy`, `TestATableThatWasCopiedIsNotDestroyedWithLaterWrites`, `TestATableThatWasNotReadIsEmptiedBesideItsWriters`.
+**Tests.** `TestTruncationDestroysNoRowThatItsTransactionCouldNotCopy`, `TestATableThatWasCopiedIsNotDestroyedWithLaterWrites`, `TestATableThatWasNotReadIsEmptiedBesideItsWriters`,
+`TestRowsWhoseTableGoesBeforeTheyAreVisibleAreNotAcknowledged`, `TestANodeHasTheCatalogOfAWriteOnceThatIsVisible`, `TestACorrectionKeepsATableThatWasCopiedFromBeingTruncated`, `TestAValueOfARestartedSequenceIsNeverCommitted`.
 
-**On the way.** The first check ran again after the drop was stored, so a commit that had succeeded was told `40001`. The model of interleaved sessions caught that.
+**On the way.** The tester broke the first fix in three ways. Writes were checked only before they began, so one was lost in about 35 rotations; now none is in 1,100.
+The digest of readings was their count, which a `DELETE` and an `INSERT` leave as it was. And `RESTART IDENTITY` kept the table's id, so an open transaction could commit a value of the old sequence.
+An earlier draft checked again after the drop was stored, and told a commit that had succeeded `40001`. The model of interleaved sessions caught that.
 Checking every drop would fail each `TRUNCATE readings` that a driver wraps in a transaction on a live cluster, though nothing was copied.
-A write that was admitted before the table closed, and lands after the check, is still missed. Only a lock in every range could stop it.
 
-**Cost.** Two scans of such a table, or two counts of readings, and so its ranges must be up. A table that was read and is truncated must fit one commit.
+**Cost.** Two scans of such a table, or two counts of readings, and so its ranges must be up. A write that a drop overtakes gets `40003`, where it could succeed.
+A write that meets a change of the catalog waits for its node to have that. A hub's reply to a write carries a version.

@@ -5,7 +5,7 @@ When another node finished the commit, 119 of 226 acknowledged writes were gone.
 
 **Cause.** A pending commit claimed its names against other definitions, and not against writes.
 
-**Fix.** No write is admitted to a table that a pending commit will drop or replace, or whose rejected readings it will. No value is taken from a sequence that it will restart.
+**Fix.** No write is admitted to a table that a pending commit will drop or replace, or whose rejected readings it will.
 
 **Tests.** `TestNoWriteIsAcknowledgedToATableThatACommitIsDestroying`.
 
