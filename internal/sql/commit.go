@@ -47,8 +47,7 @@ func (e *Engine) saveRows(ctx context.Context, step func() error, work workFunc)
 		late = e.config.Writer.AwaitVisible(backend.WithArrival(ctx, arrival(time.Now())), stamp)
 	}
 	if saved && late == nil {
-		// Whoever is dropping a table may have looked for its last rows before these were visible.
-		late = backend.AdmitWrite(e.config.Schema.Catalog(), tables...)
+		late = backend.ConfirmWrite(e.config.Schema.Catalog(), tables...)
 	}
 	if saved && late != nil {
 		return partly("the rows were saved", late)

@@ -391,6 +391,8 @@ func TestRowsWhoseTableGoesBeforeTheyAreVisibleAreNotAcknowledged(t *testing.T) 
 	s, other := c.Session(t), c.Session(t)
 	s.Must("CREATE TABLE t (id int)")
 	*meanwhile = func() { other.Must("DROP TABLE t; CREATE TABLE t (id int)") }
+	s.Must("INSERT INTO t VALUES (1)") // This drop has not read the table, so it can come second.
+	*meanwhile = func() { other.Must("BEGIN; TABLE t; DROP TABLE t; CREATE TABLE t (id int); COMMIT") }
 	_, err := s.Run("INSERT INTO t VALUES (1)")
 	expectCode(t, err, sqlstate.OutcomeUnknown)
 }

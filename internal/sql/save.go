@@ -119,6 +119,11 @@ func (v *saver) begin(ctx context.Context) (err error) {
 			return err
 		}
 		v.pending, v.fresh = key, slices.Collect(maps.Values(ids))
+		for id := range v.replaced {
+			if v.draft.Edited.TableByID(id) == nil {
+				c.LastCopied = max(c.LastCopied, id)
+			}
+		}
 		c.AddPending(key, numbered, now+lease.Microseconds())
 		return nil
 	})

@@ -15,7 +15,7 @@ So either the digest sees the write, or the write sees the commit and is not ack
 **On the way.** The tester broke the first fix in three ways. Writes were checked only before they began, so one was lost in about 35 rotations; now none is in 1,100.
 The digest of readings was their count, which a `DELETE` and an `INSERT` leave as it was. And `RESTART IDENTITY` kept the table's id, so an open transaction could commit a value of the old sequence.
 An earlier draft checked again after the drop was stored, and told a commit that had succeeded `40001`. The model of interleaved sessions caught that.
-Checking every drop would fail each `TRUNCATE readings` that a driver wraps in a transaction on a live cluster, though nothing was copied.
+Failing every write that any drop overtakes gave `40003` to reloads that only raced. Checking every drop would fail each `TRUNCATE readings` that a driver wraps in a transaction on a live cluster, though nothing was copied.
 
-**Cost.** Two scans of such a table, or two counts of readings, and so its ranges must be up. A write that a drop overtakes gets `40003`, where it could succeed.
+**Cost.** Two scans of such a table, or two counts of readings, and so its ranges must be up. A write that such a drop overtakes gets `40003`. So may one that a later drop of an older table overtakes, since the catalog keeps only the highest id.
 A write that meets a change of the catalog waits for its node to have that. A hub's reply to a write carries a version.

@@ -18,7 +18,7 @@ func CheckTables(c *catalog.Catalog, tables ...catalog.TableID) error {
 	return err
 }
 
-// AdmitWrite is CheckTables for a write, before it begins and once it is visible. It also fails if a commit that is under way will
+// AdmitWrite is CheckTables for a write that has not begun. It also fails if a commit that is under way will
 // drop or replace one of the tables, or that of its rejected readings, since the write would be acknowledged and then destroyed.
 func AdmitWrite(c *catalog.Catalog, tables ...catalog.TableID) error {
 	if err := CheckTables(c, tables...); err != nil || len(c.Pending) == 0 {
@@ -29,6 +29,17 @@ func AdmitWrite(c *catalog.Catalog, tables ...catalog.TableID) error {
 			err := sqlstate.Errorf(sqlstate.Conflict, "another transaction is committing a drop or truncation of table %q, or of its rejected readings", table.Name)
 			err.Hint = "The write might succeed if retried."
 			return err
+		}
+	}
+	return nil
+}
+
+// ConfirmWrite checks a write that is visible against a catalog that is at least as new. A commit that copied one of
+// the tables and destroys it may have looked for its last rows too early to see these. Any other drop just comes after them.
+func ConfirmWrite(c *catalog.Catalog, tables ...catalog.TableID) error {
+	for _, id := range tables {
+		if id <= c.LastCopied && (c.TableByID(id) == nil || c.Doomed(id)) {
+			return sqlstate.Errorf(sqlstate.Conflict, "another transaction dropped or truncated a table while it was being written, and may not have copied this write")
 		}
 	}
 	return nil

@@ -44,6 +44,7 @@ func (s *readingStream) keepRejected(ctx context.Context, snapshot backend.Snaps
 		for j := range readings[i] {
 			readings[i][j].Table = keptIn
 		}
+		s.rejectedInto = backend.TablesOf(s.rejectedInto, readings[i][:1])
 		terms := command.Rejection{Reason: k.reason, Received: snapshot.Now, Cutoff: snapshot.Cutoff(keptIn), Since: snapshot.Stamp}
 		var err error
 		if rejections, err = s.reject(ctx, terms, readings[i], rejections); err != nil {

@@ -44,8 +44,8 @@ type readingStream struct {
 	large, bulk bool
 	// backfills says that old readings are saved, not rejected.
 	backfills bool
-	// tables lists those that have been written.
-	tables []catalog.TableID
+	// tables lists those that have been written, and rejectedInto those that took their rejected readings.
+	tables, rejectedInto []catalog.TableID
 	// highest is the highest stamp that any batch got.
 	highest topology.Stamp
 	// doubtful means that something may have been saved without a stamp to show for it.
@@ -89,8 +89,9 @@ func (s *readingStream) Finish(ctx context.Context) error {
 	if err := s.writer.asker.AwaitVisible(ctx, s.highest); err != nil {
 		return ask.Unknown("the readings are saved, but are not known to be visible", err)
 	}
-	// Whoever is dropping a table may have looked for its last readings before these were visible.
-	if err := backend.AdmitWrite(s.writer.asker.NewestCatalog(), s.tables...); err != nil {
+	// A write may have queued for long since it was checked.
+	newest := s.writer.asker.NewestCatalog()
+	if err := cmp.Or(backend.CheckTables(newest, s.tables...), backend.ConfirmWrite(newest, s.tables...), backend.ConfirmWrite(newest, s.rejectedInto...)); err != nil {
 		return ask.Unknown("only some of the readings are known to be kept", err)
 	}
 	return nil

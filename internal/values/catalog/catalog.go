@@ -29,6 +29,8 @@ type Catalog struct {
 	Holds map[topology.NodeID]Hold `json:",omitempty"`
 	// Pending has the commits that are under way with definitions, each under a random number.
 	Pending map[uint64]*Pending `json:",omitempty"`
+	// LastCopied is at least the id of every table that a commit has read and then set out to destroy.
+	LastCopied TableID `json:",omitempty"`
 	// Events says what the edit under way has done to readings. It is not stored.
 	Events []Event `json:"-"`
 
