@@ -104,7 +104,7 @@ func (a *appender) appendRuns(encoded []byte, stamp topology.Stamp, position int
 			}
 		}
 		if corrected && a.isBehindCorrected(column, slot) {
-			if resumed, err = a.resume(sensorSlot{column, slot}, stamp, skip, result); err != nil {
+			if resumed, err = a.resume(sensorSlot{column, slot}, stamp, skip); err != nil {
 				return err
 			}
 		}

@@ -116,16 +116,14 @@ func (a *appender) addTombstones(s correctedSensor, named command.SensorTombston
 // resume takes the current run's readings that are not newer than layer 0's newest, and yet are
 // newer than all that deletions have left. It skips the others, and returns how many there were
 // of both kinds.
-func (a *appender) resume(sensor sensorSlot, stamp topology.Stamp, skip func(int), result *command.Result) (int, error) {
+func (a *appender) resume(sensor sensorSlot, stamp topology.Stamp, skip func(int)) (int, error) {
 	behind := sensor.countBehind(a.runs.Times)
 	s, err := a.loadCorrections(a.runTable(), string(a.runs.Sensors[a.runs.Sensor].Name))
 	if err != nil {
 		return 0, err
 	}
 	left := int64(math.MaxInt64)
-	if s.deleted > a.envelope.Since {
-		result.Overtaken = true
-	} else if s.deleted != 0 {
+	if s.deleted != 0 && s.deleted <= a.envelope.Since {
 		left = a.newestLeft(s)
 	}
 	return behind, a.addToLayer(s, sensor, behind, left, stamp, skip)
@@ -165,7 +163,7 @@ func (a *appender) applyLate(stamp topology.Stamp, result *command.Result) (coun
 		after := int64(math.MinInt64)
 		s.backfilled = stamp
 		if s.changed > a.envelope.Checked || s.deleted > a.envelope.Since {
-			after, result.Overtaken = math.MaxInt64, true
+			after = math.MaxInt64
 		}
 		if err := a.addToLayer(s, sensor, len(runs.Times), after, stamp, skip); err != nil {
 			return 0, err

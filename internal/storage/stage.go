@@ -63,7 +63,7 @@ func (s *stager) reveal() (command.Result, error) {
 	outcome := status(command.Done)
 	for number, whole := 0, true; number < s.Number; number++ {
 		var err error
-		if whole, err = s.apply(number, whole, &outcome); err != nil {
+		if whole, err = s.apply(number, whole); err != nil {
 			return outcome, err
 		}
 		if !whole {
@@ -76,7 +76,7 @@ func (s *stager) reveal() (command.Result, error) {
 }
 
 // apply reports whether one Stage has added all the readings that were sent with it.
-func (s *stager) apply(number int, afterWhole bool, outcome *command.Result) (whole bool, _ error) {
+func (s *stager) apply(number int, afterWhole bool) (whole bool, _ error) {
 	row, err := s.get(number)
 	if err != nil {
 		return false, err
@@ -97,7 +97,6 @@ func (s *stager) apply(number int, afterWhole bool, outcome *command.Result) (wh
 		return false, err
 	}
 	result, err := s.r.appender.apply(s.stamp, write)
-	outcome.Overtaken = outcome.Overtaken || result.Overtaken
 	return len(staged.Refused)+len(removed) == 0 && result.Status == command.Done && len(result.Skipped) == 0, err
 }
 

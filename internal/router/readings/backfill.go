@@ -12,8 +12,8 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// backfillTries is how many rounds in a row may save nothing. They find that the sensors have no layer
-// left, or lose to another correction of them. The latter counts only once the batch is untraced.
+// backfillTries is how many rounds in a row may save nothing. A round loses to another
+// correction of the same sensors, or finds that they have no layer left.
 const backfillTries = 5
 
 // backfillBytes bounds a device's two chunks in one command.
@@ -30,10 +30,6 @@ func (w *Writer) BackfillReadings() backend.ReadingStream {
 // a command. So the times are checked first, and a command acts only if that check still stands.
 func (s *readingStream) backfill(ctx context.Context, since topology.Stamp, sorted []backend.Reading, rejected []rejectedReading) ([]rejectedReading, error) {
 	for tries := 0; len(sorted) > 0 && tries < backfillTries; tries++ {
-		if s.overtaken = false; !s.untraced {
-			// None of what is left has been saved, so no deletion so far can have been of it.
-			since = max(since, s.highest)
-		}
 		wave := backfills{task: cpu.From(ctx), terms: command.Terms{Since: since, Checked: max(since, s.highest)}}
 		verdicts, err := s.checkVacant(ctx, wave.terms, sorted)
 		if err != nil {
@@ -52,15 +48,11 @@ func (s *readingStream) backfill(ctx context.Context, since topology.Stamp, sort
 				return nil, err
 			}
 		}
-		s.overtaken = s.overtaken || wave.overtaken
-		if len(wave.skipped) < staged+sent || s.overtaken && !s.untraced {
+		if len(wave.skipped) < staged+sent {
 			tries = -1
 		}
 		sorted = append(rest, wave.skipped...)
 		slices.SortFunc(sorted, compareForAppend)
-	}
-	if len(sorted) > 0 && s.overtaken {
-		return nil, errOvertaken
 	}
 	for _, r := range sorted {
 		rejected = append(rejected, rejectedReading{r, backend.RejectedLate})
@@ -121,7 +113,6 @@ type backfills struct {
 	// late holds the readings that are older than their sensor's newest, and ahead the others.
 	late, ahead []backend.Reading
 	skipped     []backend.Reading
-	overtaken   bool
 }
 
 // sortOut takes the readings whose times are vacant, and appends those in conflict to rejected. It returns
@@ -214,7 +205,6 @@ func (b *backfills) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int
 
 func (b *backfills) Applied(covered keys.Span, result *command.Result, _ topology.Stamp) error {
 	late, ahead := readingsIn(b.late, covered), readingsIn(b.ahead, covered)
-	b.overtaken = b.overtaken || result.Overtaken
 	for _, position := range result.Skipped {
 		if position < len(late) {
 			b.skipped = append(b.skipped, late[position])

@@ -14,7 +14,6 @@ import (
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
-	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
 )
 
@@ -29,7 +28,7 @@ const (
 	vacant verdict = iota
 	sameValue
 	otherValue
-	// beforeNewest is vacant, with a newer reading. Only a comparison with Terms.Checked is told the difference.
+	// beforeNewest is vacant, with a newer reading. Only a backfill is told the difference.
 	beforeNewest
 	// amongOthers is beforeNewest, in a run whose first and last readings have a stored one between them.
 	amongOthers
@@ -37,66 +36,23 @@ const (
 
 // settle appends to rejected the skipped readings that are not repeats. A sensor had
 // something as new by the highest stamp, so no ordinary write changes what it holds at their times.
-// Of those that only a deletion after since had skipped, it returns the ones that can be appended, and saves the others.
-func (s *readingStream) settle(ctx context.Context, since topology.Stamp, skipped []backend.Reading, rejected []rejectedReading) (good []backend.Reading, _ []rejectedReading, _ error) {
-	if len(skipped) == 0 {
-		return nil, rejected, nil
-	}
+func (s *readingStream) settle(ctx context.Context, skipped []backend.Reading, rejected []rejectedReading) ([]rejectedReading, error) {
 	slices.SortFunc(skipped, compareForAppend)
-	var terms command.Terms
-	if s.overtaken {
-		terms.Checked = s.highest
-	}
-	verdicts, err := s.compare(ctx, terms, skipped)
-	var passed []backend.Reading
-	for i, v := range verdicts {
-		switch {
-		case v == sameValue:
-		case v == otherValue:
-			rejected = append(rejected, rejectedReading{skipped[i], backend.RejectedConflict})
-		case !s.overtaken:
-			rejected = append(rejected, rejectedReading{skipped[i], backend.RejectedLate})
-		case v == vacant:
-			good = append(good, skipped[i])
-		default:
-			passed = append(passed, skipped[i])
-		}
-	}
-	if len(passed) > 0 {
-		rejected, err = s.savePassed(ctx, since, passed, rejected)
-	}
-	return good, rejected, err
-}
-
-// savePassed takes skipped readings whose sensors now have newer ones. Those may be the request's own, which a
-// deletion does not hold up. So it backfills the readings that were not late as of since.
-func (s *readingStream) savePassed(ctx context.Context, since topology.Stamp, passed []backend.Reading, rejected []rejectedReading) ([]rejectedReading, error) {
-	verdicts, err := s.compareAt(ctx, since, command.Terms{Checked: since}, passed)
-	if err != nil {
-		return nil, err
-	}
-	var good []backend.Reading
+	verdicts, err := s.compare(ctx, command.Terms{}, skipped)
 	for i, v := range verdicts {
 		switch v {
 		case vacant:
-			good = append(good, passed[i])
-		case beforeNewest, amongOthers:
-			rejected = append(rejected, rejectedReading{passed[i], backend.RejectedLate})
+			rejected = append(rejected, rejectedReading{skipped[i], backend.RejectedLate})
 		case otherValue:
-			rejected = append(rejected, rejectedReading{passed[i], backend.RejectedConflict})
-		case sameValue:
+			rejected = append(rejected, rejectedReading{skipped[i], backend.RejectedConflict})
 		}
 	}
-	return s.backfill(ctx, since, good, rejected)
+	return rejected, err
 }
 
 // compare judges sorted readings as of the highest stamp, or that of a backfill's check.
 func (s *readingStream) compare(ctx context.Context, terms command.Terms, sorted []backend.Reading) ([]verdict, error) {
-	return s.compareAt(ctx, max(s.highest, terms.Checked), terms, sorted)
-}
-
-func (s *readingStream) compareAt(ctx context.Context, stamp topology.Stamp, terms command.Terms, sorted []backend.Reading) ([]verdict, error) {
-	w := s.writer
+	w, stamp := s.writer, max(s.highest, terms.Checked)
 	// A read above the clock would make the ranges close further ahead than their lead.
 	if err := w.asker.AwaitVisible(ctx, stamp); err != nil {
 		return nil, err

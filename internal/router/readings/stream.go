@@ -50,11 +50,6 @@ type readingStream struct {
 	highest topology.Stamp
 	// doubtful means that something may have been saved without a stamp to show for it.
 	doubtful bool
-	// untraced means that some of the current batch may have been saved unseen. A reading that is
-	// missing after a deletion may then have been deleted, and must not be sent as a new one.
-	untraced bool
-	// overtaken means that a correction had readings of the current round skipped.
-	overtaken bool
 	// repeatsSince is set while readings that have been revealed are written again, and is from before that.
 	repeatsSince topology.Stamp
 }
@@ -126,7 +121,6 @@ func (s *readingStream) admit(ctx context.Context, readings []backend.Reading, w
 
 func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, readings []backend.Reading) (_ []backend.Rejection, err error) {
 	readings, rejected := setAside(readings, snapshot)
-	s.untraced = s.repeatsSince != 0
 	inTurn(cpu.From(ctx), func() { sortForAppend(readings) })
 	if s.backfills {
 		if rejected, err = s.backfill(ctx, snapshot.Stamp, readings, rejected); err != nil {
@@ -141,37 +135,26 @@ func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, re
 			return nil, err
 		}
 	}
+	var skipped []backend.Reading
 	var refused []backend.Rejection
-	for ; len(readings) > 0; since = s.highest {
-		skipped, more, err := s.appendAll(ctx, since, max(since, snapshot.Stamp), readings)
-		if err != nil {
+	for len(readings) > 0 {
+		wave := appends{task: cpu.From(ctx), terms: command.Terms{Since: since}}
+		wave.readings, readings = asSaved.firstChunks(readings)
+		if err := s.log(ctx, &wave, snapshot.Stamp, spanOf(wave.readings)); err != nil {
 			return nil, err
 		}
-		if refused = append(refused, more...); len(refused) > 0 && s.doubtful {
-			return nil, errRefusedInDoubt
-		}
-		if readings, rejected, err = s.settle(ctx, since, skipped, rejected); err != nil {
+		skipped, refused = append(skipped, wave.skipped...), append(refused, wave.refused...)
+	}
+	if len(refused) > 0 && s.doubtful {
+		return nil, errRefusedInDoubt
+	}
+	if len(skipped) > 0 {
+		if rejected, err = s.settle(ctx, skipped, rejected); err != nil {
 			return nil, err
-		}
-		if len(readings) > 0 && s.untraced {
-			return nil, errOvertaken
 		}
 	}
 	kept, err := s.keepRejected(ctx, snapshot, rejected)
 	return append(kept, refused...), err
-}
-
-// appendAll is one round of a write of sorted readings.
-func (s *readingStream) appendAll(ctx context.Context, since, floor topology.Stamp, sorted []backend.Reading) (skipped []backend.Reading, refused []backend.Rejection, _ error) {
-	for s.overtaken = false; len(sorted) > 0; {
-		wave := appends{task: cpu.From(ctx), terms: command.Terms{Since: since}}
-		wave.readings, sorted = asSaved.firstChunks(sorted)
-		if err := s.log(ctx, &wave, floor, spanOf(wave.readings)); err != nil {
-			return nil, nil, err
-		}
-		skipped, refused, s.overtaken = append(skipped, wave.skipped...), append(refused, wave.refused...), s.overtaken || wave.overtaken
-	}
-	return skipped, refused, nil
 }
 
 // enlarge makes a request a large one, which it may be by its texts alone.
@@ -194,14 +177,11 @@ func inTurn(task *cpu.Task, step func()) {
 // An earlier attempt may have saved what a later one refused.
 var errRefusedInDoubt = sqlstate.Errorf(sqlstate.Overloaded, "a node has no memory for new sensors")
 
-// What is missing may have been saved and then deleted, or never saved.
-var errOvertaken = sqlstate.Errorf(sqlstate.Overloaded, "some of these sensors were corrected meanwhile; send the readings again")
-
 // log gets commands logged, and keeps track of what they may have saved.
 func (s *readingStream) log(ctx context.Context, work ask.Commands, floor topology.Stamp, span keys.Span) error {
 	j := ask.Write{Commands: work, Floor: floor, Urgent: s.bulk, Interim: s.bulk, Large: s.large, Bulk: s.bulk}
 	err := j.Do(ctx, s.writer.asker, span)
-	s.highest, s.doubtful, s.untraced = max(s.highest, j.Highest), s.doubtful || j.Doubtful, s.untraced || j.Doubtful
+	s.highest, s.doubtful = max(s.highest, j.Highest), s.doubtful || j.Doubtful
 	return err
 }
 
@@ -244,8 +224,7 @@ type appends struct {
 	// skipped holds the readings that were not newer than their sensor's newest.
 	skipped []backend.Reading
 	// refused holds those of new sensors that a leader had no room for.
-	refused   []backend.Rejection
-	overtaken bool
+	refused []backend.Rejection
 }
 
 func readingsFrom(sorted []backend.Reading, key keys.Key) []backend.Reading {
@@ -278,7 +257,6 @@ func (a *appends) leading(within keys.Span) []backend.Reading {
 
 func (a *appends) Applied(covered keys.Span, result *command.Result, _ topology.Stamp) error {
 	sent := readingsFrom(a.readings, covered.Start)
-	a.overtaken = a.overtaken || result.Overtaken
 	for _, position := range result.Skipped {
 		a.skipped = append(a.skipped, sent[position])
 	}

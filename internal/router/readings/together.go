@@ -113,8 +113,6 @@ func (s *readingStream) together(ctx context.Context, stageAll func(*staging) er
 		}
 		reveal := oneCommand{device: st.Device, encoded: st.Encode(nil)}
 		err := s.log(deadline.WithArrival(ctx, s.writer.scheduler, true), &reveal, st.floor, keys.Point(st.Device))
-		s.overtaken = s.overtaken || reveal.overtaken
-		s.untraced = s.untraced || reveal.status == command.Unfinished
 		if err != nil || reveal.status != command.Expired {
 			return reveal.status == command.Done, st.since, err
 		}
@@ -165,11 +163,10 @@ func (s *readingStream) stageChunk(ctx context.Context, st *staging, floor topol
 
 // oneCommand is the ask.Commands of a command for one device.
 type oneCommand struct {
-	device    keys.Key
-	encoded   []byte
-	readings  int
-	status    command.Status
-	overtaken bool
+	device   keys.Key
+	encoded  []byte
+	readings int
+	status   command.Status
 }
 
 func (c *oneCommand) First(from keys.Key) keys.Key {
@@ -184,6 +181,6 @@ func (c *oneCommand) Encode(dst []byte, _ keys.Span) ([]byte, keys.Span, int) {
 }
 
 func (c *oneCommand) Applied(_ keys.Span, result *command.Result, _ topology.Stamp) error {
-	c.status, c.overtaken = result.Status, result.Overtaken
+	c.status = result.Status
 	return nil
 }

@@ -116,8 +116,6 @@ type Result struct {
 	Skipped []int
 	// Refused holds those of the readings that were taken out before the command was logged.
 	Refused []int
-	// Overtaken says that some readings were skipped for a correction that came after the Write's Terms. They may be good.
-	Overtaken bool
 	// Conflicts goes with Conflicted.
 	Conflicts []backend.Conflict
 	// Blocker goes with Blocked.
@@ -135,11 +133,6 @@ func (r *Result) Encode() []byte {
 			break
 		}
 		out = appendPositions(appendPositions(r.Decision.Append(out), r.Skipped), r.Refused)
-		fallthrough
-	case Unfinished:
-		if r.Overtaken {
-			out = wire.AppendBool(out, true)
-		}
 	case Conflicted:
 		out = wire.AppendUint(out, len(r.Conflicts))
 		for _, conflict := range r.Conflicts {
@@ -162,9 +155,6 @@ func DecodeResult(data []byte) (Result, error) {
 			break
 		}
 		r.Decision, r.Skipped, r.Refused = ReadDecision(&in), readPositions(&in), readPositions(&in)
-		fallthrough
-	case Unfinished:
-		r.Overtaken = in.Len() > 0 && in.Bool()
 	case Conflicted:
 		for range in.Count() {
 			r.Conflicts = append(r.Conflicts, backend.Conflict{
@@ -173,7 +163,7 @@ func DecodeResult(data []byte) (Result, error) {
 		}
 	case Blocked:
 		r.Blocker = ReadRequest(&in)
-	case OutOfSpan, Expired, Failed, Invalid:
+	case OutOfSpan, Expired, Failed, Unfinished, Invalid:
 	default:
 		in.Fail()
 	}
