@@ -12,20 +12,32 @@ import (
 )
 
 func TestPiecesOfASplitInheritWhatWasClosed(t *testing.T) {
-	c := newCluster(t, 1, 3, 3)
-	promised := c.clock() + 10_000
-	c.read(2, testKey(9), promised, func(bool) {})
-	c.run(3 * 3 * time.Second)
-	cuts := []Cut{c.newCut(testKey(3)), c.newCut(testKey(6))}
-	c.mustChange(devices, Split{Cuts: cuts, Manual: true})
-	for i, id := range []topology.RangeID{devices, cuts[0].ID, cuts[1].ID} {
-		if w := c.mustWrite(id, testKey(3*i)); w.Stamp <= promised || c.directory[id].ManualStart != (i > 0) {
-			t.Errorf("piece %+v gave stamp %d, with %d closed", c.directory[id], w.Stamp, promised)
+	// Pieces also inherit the reader's demand, and may close its stamp anew. Nodes that have restarted know of no demand.
+	for _, restart := range []bool{false, true} {
+		c := newCluster(t, 1, 3, 3)
+		promised, answered := c.clock()+100_000, false
+		c.read(2, testKey(9), promised, func(result bool) { answered = result })
+		c.run(9 * time.Second)
+		if restart {
+			c.crashAll()
+			c.startAll()
+			c.settle()
 		}
-	}
-	c.check()
-	if c.node(2).store.imports != 3 {
-		t.Error("the split took a snapshot")
+		imports := c.node(2).store.imports
+		cuts := []Cut{c.newCut(testKey(3)), c.newCut(testKey(6))}
+		c.mustChange(devices, Split{Cuts: cuts, Manual: true})
+		for i, id := range []topology.RangeID{devices, cuts[0].ID, cuts[1].ID} {
+			if w := c.mustWrite(id, testKey(3*i)); w.Stamp <= promised || c.directory[id].ManualStart != (i > 0) {
+				t.Errorf("piece %+v gave stamp %d, with %d closed", c.directory[id], w.Stamp, promised)
+			}
+		}
+		if !answered || c.clock() >= promised {
+			t.Errorf("no read was answered ahead of the writes' floors: it was at %d, and the clock is at %d", promised, c.clock())
+		}
+		c.check()
+		if c.node(2).store.imports != imports || !restart && imports != 3 {
+			t.Error("the split took a snapshot")
+		}
 	}
 }
 
