@@ -226,7 +226,7 @@ func (l *link) retireIfIdle() {
 // retire makes later messages take a new link. Once this side awaits nothing it
 // says so, and once both sides have, the connection closes.
 func (l *link) retire() {
-	l.peer.replace(l.lane, l, nil)
+	l.peer.drop(l, false)
 	if l.busy() {
 		time.AfterFunc(retireGrace, l.retire)
 		return
@@ -241,7 +241,7 @@ func (l *link) retire() {
 
 func (l *link) fail(err error) {
 	t := l.peer.transport
-	current := l.peer.replace(l.lane, l, nil)
+	current := l.peer.drop(l, l.connection == nil)
 	l.mu.Lock()
 	l.closed = true
 	waiting := l.waiting

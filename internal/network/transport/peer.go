@@ -45,6 +45,8 @@ type peer struct {
 	links [laneCount]atomic.Pointer[link]
 
 	mu sync.Mutex
+	// spares are links that the peer made while this node had its own. One stands in for a link whose dial fails.
+	spares [laneCount]*link
 	// address is from the peer's last handshake. It is forgotten when it fails.
 	address string
 	// learned is the last such address, or one that another node passed on. Once dials have failed,
@@ -145,11 +147,27 @@ func (p *peer) reached(address string) {
 	p.address, p.learned, p.redialAt, p.redialPause = address, address, time.Time{}, 0
 }
 
-// replace changes the link of a lane if it is still old.
-func (p *peer) replace(lane lane, old, next *link) bool {
+// adopt sends on a link that the peer made, or keeps it as a spare if its lane has one.
+func (p *peer) adopt(l *link) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.links[lane].CompareAndSwap(old, next)
+	if !p.links[l.lane].CompareAndSwap(nil, l) {
+		p.spares[l.lane] = l
+	}
+}
+
+// drop keeps later messages off a link, and reports whether they would have taken it.
+func (p *peer) drop(l *link, dialFailed bool) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	var next *link
+	switch spare := &p.spares[l.lane]; {
+	case *spare == l:
+		*spare = nil
+	case dialFailed:
+		next, *spare = *spare, nil
+	}
+	return p.links[l.lane].CompareAndSwap(l, next)
 }
 
 func (t *Transport) accept(socket net.Conn, guest *lobby.Guest) {
@@ -169,7 +187,7 @@ func (t *Transport) accept(socket net.Conn, guest *lobby.Guest) {
 	l := newLink(p, greeting.Lane)
 	// The dialler of an introduction hangs up at once, and would lose what was sent.
 	if greeting.Introduction == nil {
-		p.replace(l.lane, nil, l)
+		p.adopt(l)
 	}
 	l.run(c)
 }

@@ -248,3 +248,21 @@ func BenchmarkCall(b *testing.B) {
 		})
 	}
 }
+
+func TestAFailedDialFallsBackOnThePeersOwnConnection(t *testing.T) {
+	n := newNetwork(t)
+	var second *Transport
+	// Node 2 has no address that works, and connects in the middle of node 1's dial.
+	connect := sync.OnceFunc(func() { mustEcho(t, second, 1, kindEcho, nil) })
+	first := n.start(1, func(t *Transport) {
+		t.config.Resolve = func(topology.NodeID) string {
+			connect()
+			return ""
+		}
+	})
+	second = n.start(2, func(t *Transport) { t.config.Address = "" })
+	if _, err := first.Call(t.Context(), 2, kindEcho, nil); !errors.Is(err, ErrNotSent) {
+		t.Fatalf("the dial gave %v", err)
+	}
+	mustEcho(t, first, 2, kindEcho, []byte("back"))
+}
