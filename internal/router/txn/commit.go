@@ -23,8 +23,9 @@ const (
 	// requestLifetime is how long a request has to commit, and how long ranges
 	// remember it.
 	requestLifetime = 30 * time.Second
-	// maxAttempts bounds how often a commit starts again after others aborted it.
-	maxAttempts = 8
+	// A commit that others abort starts again for blockedLimit, since one older commit can abort it any
+	// number of times. However long they take, it gets minAttempts.
+	minAttempts = 8
 	// maxCommitBytes bounds the rows of one commit, as they were and as they will be.
 	maxCommitBytes = 256 << 20
 )
@@ -138,9 +139,10 @@ func newCommit(task *cpu.Task, co *Coordinator, mutations []backend.Mutation) (c
 // attempt tries to commit until the outcome is one for the caller. Every attempt
 // has its own id, and all have the same deadline, so the commit gains seniority.
 func (c *commit) attempt(ctx context.Context) (stamp topology.Stamp, err error) {
-	for range maxAttempts {
-		binary.LittleEndian.PutUint64(c.request.ID[:8], c.coordinator.scheduler.Random())
-		binary.LittleEndian.PutUint64(c.request.ID[8:], c.coordinator.scheduler.Random())
+	scheduler := c.coordinator.scheduler
+	for made, began := 0, scheduler.Now(); made < minAttempts || scheduler.Now()-began < blockedLimit; made++ {
+		binary.LittleEndian.PutUint64(c.request.ID[:8], scheduler.Random())
+		binary.LittleEndian.PutUint64(c.request.ID[8:], scheduler.Random())
 		span := mutationSpan(c.rows)
 		if within, _ := c.coordinator.asker.Locate(span); !c.large && c.step == nil && within.Span == span {
 			stamp, err = c.inOneRange(ctx)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -168,4 +169,36 @@ func TestRowsOfACommitInDoubtAreRefusedOnlyUntilItsAnchorIsBack(t *testing.T) {
 		s.clients.sleep(time.Second)
 		s.expect("a read of its row afterwards", s.querying(gateway.id, 5, 5))
 	}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+}
+
+// Each client works its rows out again after a conflict, as SQL does. Nothing else may refuse it.
+func TestACommitOutlastsOlderOnesThatKeepAbortingIt(t *testing.T) {
+	const nodes, devices, clients, each = 5, 4, 16, 5
+	stage(t, nodes, func(s *scene) {
+		s.splitAt(2, 3, 4)
+		for device := range devices {
+			s.place(device+1, 1, 2, 3)
+		}
+		// A near commit takes its row back before the far one that aborted it has got there.
+		s.node(4).networkDelay, s.node(5).networkDelay = 8*time.Millisecond, 8*time.Millisecond
+		left := clients * each
+		for nth := range clients {
+			done := 0
+			s.keepDoing(time.Millisecond, func() {
+				if done == each {
+					return
+				}
+				err := s.transact(s.node(topology.NodeID(nth%nodes+1)).server, nth%devices+1, (nth+1)%devices+1)
+				if _, lost := errors.AsType[*backend.ConflictError](err); lost {
+					return
+				}
+				if done, left = done+1, left-1; err != nil {
+					t.Errorf("a commit ended with %v", err)
+				}
+			})
+		}
+		if s.clients.sleep(20 * time.Second); left > 0 {
+			t.Errorf("%d commits have not ended", left)
+		}
+	})
 }
