@@ -31,3 +31,20 @@ func TestARangeIsWeakIfOneLossWouldStopIt(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatIsUpSaysWhatIsFull(t *testing.T) {
+	for want, test := range map[string]struct{ up, memory, disk bool }{
+		"":                       {false, true, true},
+		"memory full":            {true, true, false},
+		"disk full":              {true, false, true},
+		"memory full, disk full": {true, true, true},
+	} {
+		node := NodeStatus{State: NodeDead}
+		if node.MemoryFull, node.DiskFull = test.memory, test.disk; test.up {
+			node.State = NodeLive
+		}
+		if got := node.Problem(); got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
