@@ -212,9 +212,31 @@ With 200 seeds, `remove-safeguards` caught 17 of its 19 removals.
 | `client` `TestTLSIsVerifiedOffLoopback`; `pgwire` `TestWhatASessionKeepsCountsTowardTheBudget` | More cases; the first of each kind must be accepted, and the case of a cursor is a test of its own | Stricter. That test measures what the session holds, and not a refusal |
 | `replica`'s cluster and store, `admission`, `client`, `readings`, `importer` `FuzzSheet`, `sql`'s benchmarks | Calls follow the code. Anchors and a thin link are off unless a test asks, and the stand-in store has a lock | The same |
 
-| `replica`'s cluster and store, `admission`, `readings`, `importer` `FuzzSheet`, `sql`'s benchmarks | Calls follow the code. Anchors and a thin link are off unless a test asks, and the stand-in store has a lock | The same |
-
 ## A recovery that names an unknown node
 
 `recovery` `TestOneNodeOfThreeBringsTheClusterBack` expected an order that named node 9 of a cluster of three to be refused. Such a node may have joined without the survivor hearing of it,
 so the order is now right. The test names node 90,000 instead. `TestANodeThatNoSurvivorHeardOfMayBeNamedAsLost` checks that node 9 is still refused by a meta range that has a majority.
+
+## The check of the changes since `40acbba`
+
+A model that wrote none of them read every change to an existing test up to `bc0f9d1`, the recovery above included.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `console` `TestPageSaysWhatIsWrongOrUnknown` | The page is given the words "memory full", where it was given a node's load | **Weaker, and restored.** The step from the load to the words had moved to the server, where nothing tested it for memory. `backend` `TestANodeThatIsUpSaysWhatIsFull` does |
+| `console` `TestOverviewCountsInsertsAndKnowsItsOwnFullDisk` | It waits for the words, and not for the flag | Stricter: the words come from the flag |
+| `torture`, the audit of each node's replicas | The audited node may refuse | As strict. That holds only for the added reads, while the node is kept from other replicas. They must still end within the same limits, and succeed in the end. The read through every node comes first and the old audit last, and neither excuses a refusal |
+| `torture`, the old audit | It comes after those of the replicas, and also sums the archive without its summaries | Stricter. A wrong answer in the seconds by which it is put off fails the audits before it |
+| The old-disk tests of `sim`, `clock`, `replica`, `node` and `torture` | They look again after the wait | Stricter. Each first look is at its old time |
+| `sim/remove-safeguards` | One more scene may catch a removal | The same: every removal must still be caught |
+| `acceptance`'s upgrade tests | Four nodes for three, remade fixtures, and both releases | Stricter. Every old assertion stays, and the second opening is read through each node's own replicas |
+| `recovery` `TestOneNodeOfThreeBringsTheClusterBack` | Node 90,000 for 9 | Narrower by design: the old refusal was the bug. The other wrong orders stay, and node 9 is refused wherever that can be known |
+| `storage` `TestARevealSaysIfAnyReadingWasLeftOut` | The case of a stage with no room is a test of its own, and expects the later stages to be left out too | Stricter: the old count was the bug. A late stage must still give `Unfinished`, now beside one that is applied |
+| `router` `TestADevicesReadingsOfOneRequestAppearTogether`, `node` `TestFullDisksRefuseNewDataAndNothingElse` | More cases | Stricter |
+| `recovery` `TestTheNewestLogIsRevivedWhateverHistoryItLacks` | It compares the copy's node, and not the whole copy | The same: the two copies are on different nodes |
+| `meta`, `transport`, `reserve`, `sql`, `exec`, `ask`, `protocol`, and the stand-ins of `sqltest` and `sim` | Calls follow the code | The same |
+
+## A test that could not fail
+
+`replica` `TestPiecesOfASplitInheritWhatWasClosed` passed when pieces inherited no closed stamp. They also inherit the reader's demand, and closed the stamp anew before the first write.
+It now also runs with all nodes restarted before the split, which forgets the demand, and reads further ahead. Without the inheritance it fails. The old assertions stay.
