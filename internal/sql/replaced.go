@@ -61,7 +61,7 @@ func (v *saver) checkReplaced(ctx context.Context) error {
 			return err
 		}
 		if found != seen {
-			err := sqlstate.Errorf(sqlstate.Conflict, "table %q was written by another after this transaction had read and then dropped or truncated it", snapshot.Catalog.TableByID(id).Name)
+			err := sqlstate.Errorf(sqlstate.Conflict, "table %q was written by another, or freed by its retention, after this transaction had read and then dropped or truncated it", snapshot.Catalog.TableByID(id).Name)
 			err.Hint = "Stop the table's writers, and run the transaction again."
 			return err
 		}

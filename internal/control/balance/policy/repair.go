@@ -20,11 +20,12 @@ func (p *Planner) repair(_ time.Duration, r *Range, c *Cluster) (Step, bool) {
 		if !isLeaving(node) {
 			continue
 		}
-		if to := p.placeForRepair(r, id, c); to != nil {
-			return Step{Kind: Move, From: id, To: to.ID, Claim: claim, Reason: leavingReason(node)}, true
-		}
+		// A voter too many needs no successor, which might never arrive.
 		if len(current) > wanted {
 			return Step{Kind: DropVoter, From: id, Reason: leavingReason(node)}, true
+		}
+		if to := p.placeForRepair(r, id, c); to != nil {
+			return Step{Kind: Move, From: id, To: to.ID, Claim: claim, Reason: leavingReason(node)}, true
 		}
 	}
 	reason := fmt.Sprintf("repair: the range has %d of %d voters", len(current), wanted)

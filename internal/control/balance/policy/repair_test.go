@@ -83,6 +83,14 @@ func TestRepairTriesAShunnedNodeOnlyIfThereIsNoOther(t *testing.T) {
 	}
 }
 
+func TestADeadVoterTooManyIsDroppedAndNotMoved(t *testing.T) {
+	nodes := nodesAt("a1 a2 a3 a4 a5")
+	nodes[2].State = backend.NodeDead
+	if step, _ := repairOf(settledOn(1, 2, 3, 4), NewCluster(nodes, false).Shunning(map[topology.NodeID]bool{5: true})); step.Kind != DropVoter || step.From != 3 {
+		t.Errorf("%+v", step)
+	}
+}
+
 func TestTheClaimOfALeaderThatHasGoneSoonLapses(t *testing.T) {
 	var ledger Ledger
 	admit := func(now time.Duration, id topology.RangeID) bool {
