@@ -51,10 +51,13 @@ column for each sensor. It exits with 1 if anything was not saved.`,
 	flags.StringVar(&f.RowNumber, "row-number", "", "column that gets each row's number, such as an id")
 	flags.StringVar(&f.zone, "time-zone", "", "zone of times that name none, such as UTC or Europe/Berlin")
 	flags.StringVar((*string)(&f.DateOrder), "date-order", "", "dmy, mdy or ymd, for dates such as 01/02/24")
-	flags.StringVar((*string)(&f.RepeatedHour), "repeated-hour", "", "first or second, for times that the clocks show twice, if the order of the rows does not say")
+	flags.StringVar((*string)(&f.RepeatedHour), "repeated-hour", "", "first, second or both, for times that the clocks show twice, if the order of the rows does not say")
 	flags.StringVar((*string)(&f.Epoch), "epoch", "", "unix, or windows for 100 ns since 1601: what times that are numbers count from")
 	flags.StringVar((*string)(&f.Mixed), "mixed-sensors", "", "split, or text: what to do with a sensor that has both words and numbers")
 	flags.StringVar((*string)(&f.QualityCodes), "quality-codes", "", "da or ua: the OPC standard whose codes a quality column has")
+	flags.IntVar(&f.HeaderLine, "header-line", 0, "line of the header; all above it is left out")
+	flags.BoolVar(&f.SingleHeader, "single-header", false, "take no later row for another header")
+	flags.BoolVar(&f.Offsets, "offsets", false, "take the end of a time such as 03:00-05:00 for its offset from UTC, and never for the end of a span")
 	flags.StringSliceVar(&f.SensorColumns, "sensor-columns", nil, "headings of the columns that are sensors; the others are left out")
 	flags.StringSliceVar(&f.Ignore, "ignore", nil, "headings of columns to leave out")
 	flags.StringVar(&f.decimal, "decimal", "", "point or comma, for numbers such as 1,234")
@@ -78,8 +81,8 @@ func (f *importFlags) parse() (err error) {
 	if !slices.Contains([]importer.DateOrder{importer.UnknownOrder, importer.DayFirst, importer.MonthFirst, importer.YearFirst}, f.DateOrder) {
 		return fmt.Errorf("--date-order is dmy, mdy or ymd, not %q", f.DateOrder)
 	}
-	if !slices.Contains([]importer.RepeatedHour{importer.UnknownHour, importer.FirstHour, importer.SecondHour}, f.RepeatedHour) {
-		return fmt.Errorf("--repeated-hour is first or second, not %q", f.RepeatedHour)
+	if !slices.Contains([]importer.RepeatedHour{importer.UnknownHour, importer.FirstHour, importer.SecondHour, importer.BothHours}, f.RepeatedHour) {
+		return fmt.Errorf("--repeated-hour is first, second or both, not %q", f.RepeatedHour)
 	}
 	if !slices.Contains([]importer.Epoch{importer.UnknownEpoch, importer.UnixEpoch, importer.WindowsEpoch}, f.Epoch) {
 		return fmt.Errorf("--epoch is unix or windows, not %q", f.Epoch)

@@ -46,7 +46,7 @@ func (im *Importer) loadCSV(ctx context.Context, table client.Definition, sample
 	if holdsReadings {
 		times = wanted[timeColumn]
 	}
-	s, err := findSheet(sample, wanted, times)
+	s, err := findSheet(sample, wanted, times, &im.options)
 	switch {
 	case err != nil:
 		return err
@@ -67,6 +67,7 @@ func (im *Importer) loadCSV(ctx context.Context, table client.Definition, sample
 	if err != nil {
 		return err
 	}
+	defer im.noteFindings(nil)
 	return loader.load(ctx, s, text)
 }
 
@@ -98,8 +99,11 @@ func (s *sheet) readRows(text []byte, linesBefore int, found *findings, take fun
 		switch {
 		case line <= s.headerLine || len(cells) == 0:
 			continue
+		case s.isUnits(cells):
+			continue
 		case s.isOwnHeader(cells):
 			found.sawHeader, found.otherHeader = true, 0
+			found.repeatedHeaders++
 			continue
 		case s.isOtherHeader(cells):
 			found.sawHeader, found.otherHeader = true, line

@@ -25,6 +25,7 @@ type findings struct {
 	// the last header, if it is not the sheet's own.
 	firstData, otherHeader int
 	sawHeader              bool
+	repeatedHeaders        int
 	// missing counts the words that were taken as no reading, of which missingWord is the first.
 	missing     int64
 	missingWord string
@@ -48,7 +49,7 @@ func (f *findings) report(line int, cause error) {
 
 func (f *findings) noteData(line int) {
 	if f.otherHeader != 0 {
-		f.report(f.otherHeader, doubtf("another header starts here, so the rows below it have other columns; cut the file there, and import each part"))
+		f.report(f.otherHeader, doubtf("another header starts here, so the rows below it have other columns; cut the file there, and import each part, or give --single-header if it is none"))
 	}
 	if !f.sawHeader {
 		f.firstData = cmp.Or(f.firstData, line)
@@ -85,6 +86,7 @@ func (f *findings) merge(later *findings) {
 	}
 	f.doubt = cmp.Or(f.doubt, later.doubt)
 	f.marks.merge(later.marks)
+	f.repeatedHeaders += later.repeatedHeaders
 	f.missing, f.missingWord = f.missing+later.missing, cmp.Or(f.missingWord, later.missingWord)
 	for key, text := range later.leftOut {
 		f.doubt = cmp.Or(f.doubt, f.noteLeftOut(key, text))

@@ -3,19 +3,16 @@ package importer
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 )
 
-var (
-	// timeWord matches a heading that speaks of a time, in any of the forms that are not known in full.
-	timeWord = regexp.MustCompile(`(?i)time|date|zeit|datum|tijd|heure|fecha|hora|czas|\b(t|tid|utc|epoch)\b`)
-	// unitCell matches what a row of units has. A single letter may as well be a sensor's name.
-	unitCell = regexp.MustCompile(`(?i)^(\[.*\]|\(.*\)|.*[°%µ²³].*|\w{1,3}/\w{1,3}|[mkg]?(bar|pa|wh|var|va|hz)|[mk][awvgmnl]|rpm|psi|ppm|deg ?[cf]?|cm|nm|db|sec|min|ms|avg|smp)$`)
-)
+const delimiters = ",;\t|"
+
+// A candidate scores for each column that it names, or else for being above times.
+const named, guessed = 2, 1
 
 // candidate is a row that may be a sheet's header.
 type candidate struct {
@@ -41,7 +38,7 @@ func (c *candidate) cells() []string { return c.rows[c.position].cells }
 // of the rows just above each run of times. It returns nil if no row could be a header.
 func findHeader(sample []byte, wanted []headings, times headings) *candidate {
 	var all, aboveData []*candidate
-	for _, delimiter := range ",;\t|" {
+	for _, delimiter := range delimiters {
 		rows, runs := readSample(sample, delimiter, maxTitleRows+maxUnitRows), map[int][]*candidate{}
 		for i := range rows[:min(len(rows), maxTitleRows)] {
 			if c := newCandidate(delimiter, rows, i, wanted, times); c.score > 0 {
@@ -67,11 +64,10 @@ func findHeader(sample []byte, wanted []headings, times headings) *candidate {
 	if len(aboveData) == 0 {
 		return nil
 	}
-	return slices.MaxFunc(aboveData, func(a, b *candidate) int { return cmp.Or(a.score-b.score, len(a.cells())-len(b.cells())) })
+	return slices.MaxFunc(aboveData, byMerit)
 }
 
 func newCandidate(delimiter rune, rows []numberedRow, position int, wanted []headings, times headings) *candidate {
-	const named, guessed = 2, 1
 	c, cells := &candidate{delimiter: delimiter, rows: rows, position: position}, rows[position].cells
 	for _, names := range wanted {
 		if names.find(cells) >= 0 {
@@ -106,24 +102,82 @@ func (c *candidate) headsTime(cells []string) bool {
 	return looksLikeTime(cell) || c.namesTime && (timeOfDay.MatchString(cell) || looksNumeric(cell))
 }
 
-// bestAbove tells the header from the titles above it and the units below it.
+// speaksOfTime reports whether the candidate's heading for the times is known, or has a word for time.
+func (c *candidate) speaksOfTime() bool { return c.namesTime || timeWord.MatchString(c.cells()[0]) }
+
+// others returns the cells beside the heading for the times.
+func (c *candidate) others() []string {
+	return slices.Delete(slices.Clone(c.cells()), c.time, c.time+1)
+}
+
+// describes reports whether a row plainly holds the units, or the types, of the columns that one above it heads.
+func (c *candidate) describes(upper *candidate) bool {
+	own, others := c.cells()[c.time], c.others()
+	switch {
+	case c.namesTime:
+		isCampbell := own == "TS" && len(others) > 0 && others[0] == "RN"
+		return upper.speaksOfTime() && (isCampbell || areUnits(others) && !slices.ContainsFunc(others, isName))
+	case timeUnit.MatchString(own):
+		return areUnits(others) || upper.speaksOfTime() && (upper.namesTime || !c.carriesUnits())
+	}
+	return areUnits(others) && (upper.speaksOfTime() || !c.speaksOfTime())
+}
+
+// carriesUnits reports whether the row has a name with its unit, as "Temp °C" is.
+func (c *candidate) carriesUnits() bool { return slices.ContainsFunc(c.others(), isNameWithUnit) }
+
+// mayGiveDate reports whether a row could be a title such as "Date,Monday".
+func (c *candidate) mayGiveDate() bool { return len(c.cells()) == 2 && plain(c.cells()[0]) == "date" }
+
+// isLabelFor reports whether a row starts as a title does, and a lower one can be the header.
+func (c *candidate) isLabelFor(lower *candidate) bool {
+	isLabel := !c.namesTime && titleLabel.MatchString(c.cells()[0]) || c.mayGiveDate() && titleValue.MatchString(c.cells()[1])
+	return isLabel && c.score <= named && (lower.speaksOfTime() || !areUnits(lower.others()))
+}
+
+// yieldsTo reports whether a row is plainly less of a header than a lower one, which holds no units.
+func (c *candidate) yieldsTo(lower *candidate) bool {
+	switch {
+	case c.score > max(lower.score, named):
+		return !c.speaksOfTime() && lower.speaksOfTime()
+	case len(c.cells()) == 2 && titleValue.MatchString(c.others()[0]) && (!c.namesTime || lower.speaksOfTime()):
+		return true
+	case c.speaksOfTime():
+		return !c.namesTime && lower.cells()[lower.time] != "" && lower.carriesUnits()
+	}
+	// A row with a gap above the times may name the sensors, whose units are beside the times' heading.
+	return lower.speaksOfTime() && (c.cells()[0] != "" || !areUnits(lower.others())) || lower.carriesUnits() || areUnits(c.others())
+}
+
+// bestAbove tells the header from the titles above it and the units below it. It sets aside only
+// the rows that it recognises as those, and another that is left is the rival.
 func bestAbove(run []*candidate, data []string) *candidate {
-	for _, isLikelier := range []func(*candidate) bool{
-		func(c *candidate) bool { return !hasFullTime(c.cells()) },
-		func(c *candidate) bool {
-			return len(c.cells()) >= len(data) || c.namesTime && !looksLikeTime(data[c.time])
-		},
-		func(c *candidate) bool { return c.namesTime || timeWord.MatchString(c.cells()[0]) },
-		func(c *candidate) bool { return !areUnits(c.cells()[1:]) },
-	} {
-		if kept := slices.DeleteFunc(slices.Clone(run), func(c *candidate) bool { return !isLikelier(c) }); len(kept) > 0 {
+	drop := func(isOut func(*candidate) bool) {
+		if kept := slices.DeleteFunc(slices.Clone(run), isOut); len(kept) > 0 {
 			run = kept
 		}
 	}
+	const above, below = -1, 1
+	dropBeside := func(side int, isOut func(c, other *candidate) bool) {
+		drop(func(c *candidate) bool {
+			return slices.ContainsFunc(run, func(other *candidate) bool { return cmp.Compare(other.position, c.position) == side && isOut(c, other) })
+		})
+	}
+	drop(func(c *candidate) bool { return hasFullTime(c.cells()) })
+	drop(func(c *candidate) bool {
+		return len(c.cells()) < len(data) && (!c.namesTime || looksLikeTime(data[c.time]))
+	})
+	dropBeside(below, (*candidate).isLabelFor)
+	dropBeside(above, (*candidate).describes)
+	dropBeside(below, (*candidate).yieldsTo)
+	// Under a known heading, a row that says nothing of time describes the columns, unless the two are a title and a header.
+	dropBeside(above, func(c, upper *candidate) bool {
+		return upper.namesTime && !c.speaksOfTime() && !upper.mayGiveDate()
+	})
 	best := slices.MaxFunc(run, func(a, b *candidate) int { return a.score - b.score })
 	for _, c := range run {
 		// A title can start with one known word, such as "Date".
-		if !slices.Equal(c.cells(), best.cells()) && (c.score == best.score || c.position > best.position && best.score <= 2) {
+		if !slices.Equal(c.cells(), best.cells()) && (c.score == best.score || best.score <= named && (c.position > best.position || areUnits(best.others()))) {
 			best.rival = c
 		}
 	}
@@ -139,13 +193,14 @@ func (c *candidate) isTitleOf(later *candidate) bool {
 // check fails if another row could be the header, or a row above it holds data.
 func (c *candidate) check(times headings) error {
 	if c.rival != nil {
-		return fmt.Errorf("either %q or %q could be the header; name the heading of the times with --column ts=Heading, or delete the other row", c.cells(), c.rival.cells())
+		return fmt.Errorf("either %q or %q could be the header; give --header-line %d or --header-line %d, or name the heading of the times with --column ts=Heading",
+			c.cells(), c.rival.cells(), c.rows[c.position].line, c.rows[c.rival.position].line)
 	}
 	for i, row := range c.rows[:c.position] {
 		isHeaded := i > 0 && sharedHeadings(c.rows[i-1].cells, c.cells()) >= 2 && (times == nil || slices.ContainsFunc(row.cells, looksLikeTime))
 		// A user who names the heading of the times has said where the data starts.
 		if isHeaded || c.data != 0 && len(times) > 1 && isAlike(row.cells, c.rows[c.data].cells) {
-			return fmt.Errorf("line %d holds data, and another header follows at line %d; cut the file there, and import each part", row.line, c.rows[c.position].line)
+			return fmt.Errorf("line %d holds data, and another header follows at line %d; cut the file there, and import each part, or give --header-line %[2]d to leave out all above it", row.line, c.rows[c.position].line)
 		}
 	}
 	return nil
@@ -182,18 +237,6 @@ func hasFullTime(cells []string) bool {
 	})
 }
 
-func areUnits(cells []string) bool {
-	units, others := 0, 0
-	for _, cell := range cells {
-		if unitCell.MatchString(cell) {
-			units++
-		} else if len(cell) > 1 {
-			others++
-		}
-	}
-	return units > 0 && units >= others
-}
-
 // couldHeadTimes tells a heading such as "Time (UTC+2)" from a time, even one that cannot be read.
 func couldHeadTimes(cell string) bool {
 	first, _ := utf8.DecodeRuneInString(cell)
@@ -202,29 +245,17 @@ func couldHeadTimes(cell string) bool {
 
 func hasDigit(cell string) bool { return strings.ContainsAny(cell, "0123456789") }
 
-// isOwnHeader reports whether a row repeats the header, some of its headings, or its units.
-func (s *sheet) isOwnHeader(cells []string) bool {
-	if slices.ContainsFunc(s.units, func(units []string) bool { return slices.Equal(cells, units) }) {
-		return true
-	}
-	return len(cells) <= len(s.headings) && (len(cells) > 1 || len(s.headings) == 1) && slices.EqualFunc(cells, s.headings[:len(cells)], strings.EqualFold)
-}
-
-// isOtherHeader reports whether a row that is not the sheet's own header names columns.
-func (s *sheet) isOtherHeader(cells []string) bool {
-	if s.time < 0 {
-		known := 0
-		for _, cell := range cells {
-			if s.known[strings.ToLower(cell)] {
-				known++
+// headerAt returns the row at the line that the user named, under the delimiter that suits it best, or nil.
+func headerAt(line int, sample []byte, wanted []headings, times headings) (best *candidate) {
+	for _, delimiter := range delimiters {
+		rows := readSample(sample, delimiter, line+maxTitleRows)
+		if i := slices.IndexFunc(rows, func(row numberedRow) bool { return row.line == line }); i >= 0 {
+			if c := newCandidate(delimiter, rows, i, wanted, times); best == nil || byMerit(c, best) > 0 {
+				best = c
 			}
 		}
-		return known >= 2 && 2*known > len(cells)
 	}
-	if len(cells) < 2 || s.time < len(cells) && len(cells[s.time]) >= len("250314") && hasDigit(cells[s.time]) && cells[s.time][0] <= '9' && !s.known[cells[s.time]] {
-		return false
-	}
-	namesTime := s.time < len(cells) && timeWord.MatchString(cells[s.time]) ||
-		slices.ContainsFunc(cells, func(cell string) bool { return cell != "" && strings.EqualFold(cell, s.headings[s.time]) })
-	return (namesTime || s.time < len(cells) && !hasDigit(cells[s.time]) && sharedHeadings(cells, s.headings) >= 2) && !hasFullTime(cells)
+	return best
 }
+
+func byMerit(a, b *candidate) int { return cmp.Or(a.score-b.score, len(a.cells())-len(b.cells())) }

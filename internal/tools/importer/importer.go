@@ -53,6 +53,11 @@ type Options struct {
 	Epoch        Epoch
 	Mixed        MixedSensors
 	QualityCodes QualityCodes
+	// HeaderLine is the line of the header, or 0 to work it out. SingleHeader says that no later row is another.
+	HeaderLine   int
+	SingleHeader bool
+	// Offsets says that no time is a span, so that "03:00-05:00" ends with an offset from UTC.
+	Offsets bool
 	// Decimal is the decimal mark, or 0 to work it out.
 	Decimal   byte
 	Precision lineproto.Precision
@@ -215,6 +220,9 @@ func (im *Importer) noteFindings(unused []string) {
 	}
 	if len(late) > 0 {
 		im.note("left out the columns %q", slices.Sorted(maps.Keys(late)))
+	}
+	if im.found.repeatedHeaders > 0 {
+		im.note("left out %d rows that repeat the header", im.found.repeatedHeaders)
 	}
 	if im.found.missing > 0 {
 		im.note("took %d cells such as %q for no reading", im.found.missing, im.found.missingWord)

@@ -3,6 +3,7 @@ package importer
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -112,6 +113,7 @@ func newLayout(s *sheet, options *Options, columns []pgconn.FieldDescription, wa
 		return nil, err
 	}
 	l.findTexts()
+	s.headsNumbers = l.names[sensorColumn] < 0 && !allText && slices.Contains(slices.Collect(maps.Values(l.texts)), false)
 	return l, nil
 }
 
@@ -124,9 +126,9 @@ func (l *layout) findQuality(value int) {
 		return
 	}
 	var areQualities bool
-	l.qualities, areQualities = newQualityReader(s.headings[column], s.cells(column), l.options.QualityCodes)
 	isChosen := slices.Contains(l.chosen, column)
 	maySense := l.wide && value < 0 && len(l.chosen) == 0
+	l.qualities, areQualities = newQualityReader(s.headings[column], s.cells(column), l.options.QualityCodes, maySense)
 	switch {
 	case isChosen && slices.ContainsFunc(s.cells(column), looksNumeric) && l.options.QualityCodes == UnknownCodes:
 		return

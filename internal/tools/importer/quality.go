@@ -1,8 +1,10 @@
 package importer
 
 import (
+	"math"
 	"slices"
 	"strconv"
+	"strings"
 
 	"shoal/internal/server/lineproto"
 )
@@ -19,20 +21,44 @@ const (
 	UnifiedCodes QualityCodes = "ua"
 )
 
-const classicGood = "192"
-
 // qualityHeadings name a column in which a sender may mark bad readings.
 var qualityHeadings = headings{"quality", "status code"}
 
+// parseCode reads a whole number, even one that a data frame wrote as 192.0.
+func parseCode(cell string) (code int64, ok bool) {
+	if mark := strings.IndexAny(cell, ".,"); mark >= 0 && strings.Trim(cell[mark+1:], "0") == "" {
+		cell = cell[:mark]
+	}
+	if cell == "" || cell[0] > '9' {
+		return 0, false
+	}
+	code, err := strconv.ParseInt(cell, 10, 64)
+	return code, err == nil
+}
+
+func isCode(cell string) bool {
+	_, ok := parseCode(cell)
+	return ok
+}
+
+// isClassic reports whether a code has room in OPC DA's 16 bits and the flags that OPC HDA puts above them.
+func isClassic(code int64) bool { return code >= 0 && code < 1<<25 }
+
+// isClassicGood reports whether a cell is 192, with or without such flags.
+func isClassicGood(cell string) bool {
+	code, ok := parseCode(cell)
+	return ok && isClassic(code) && code&0xFFFF == 192
+}
+
 // holds reports whether a number is one of the codes.
 func (q QualityCodes) holds(cell string) bool {
-	code, err := strconv.ParseUint(cell, 10, 32)
+	code, ok := parseCode(cell)
 	if q == ClassicCodes {
 		const unusedLevel, levelBits, highestGood = 0x80, 0xC0, 0xDB
-		return err == nil && code <= 0xFFFF && code&levelBits != unusedLevel && code&0xFF <= highestGood
+		return ok && isClassic(code) && code&levelBits != unusedLevel && code&0xFF <= highestGood
 	}
 	// Below 65,536, a code has only flags.
-	return err == nil && (code == 0 || code > 0xFFFF)
+	return ok && (code == 0 || code > 0xFFFF && code <= math.MaxUint32)
 }
 
 // qualityReader judges the cells of a column that is headed as a quality.
@@ -45,36 +71,39 @@ type qualityReader struct {
 	mayBeSensor bool
 }
 
-// newQualityReader also reports whether the sample holds qualities, and no measurements.
-func newQualityReader(heading string, sample []string, codes QualityCodes) (_ qualityReader, areQualities bool) {
+// newQualityReader also reports whether the sample holds qualities, and no measurements. With maySense, the
+// column could be a sensor, which may measure 192 too.
+func newQualityReader(heading string, sample []string, codes QualityCodes, maySense bool) (_ qualityReader, areQualities bool) {
 	numbers := slices.DeleteFunc(slices.Clone(sample), func(cell string) bool { return !looksNumeric(cell) })
-	areAll := func(codes QualityCodes) bool {
-		return !slices.ContainsFunc(numbers, func(cell string) bool { return !codes.holds(cell) })
+	count := func(test func(string) bool) int {
+		return len(numbers) - len(slices.DeleteFunc(slices.Clone(numbers), test))
 	}
-	r := qualityReader{heading: heading, codes: codes}
+	r, good, areWords := qualityReader{heading: heading, codes: codes}, count(isClassicGood), 2*len(numbers) < len(sample)
 	switch {
 	case codes != UnknownCodes:
 		return r, true
-	case slices.Contains(numbers, classicGood) && areAll(ClassicCodes):
+	case good > 0 && (!maySense || areWords || 2*good > len(numbers) || count(ClassicCodes.holds) == len(numbers)):
 		r.codes = ClassicCodes
-	default:
-		r.codes, r.mayBeClassic = UnifiedCodes, areAll(ClassicCodes)
+		return r, true
 	}
-	return r, areAll(r.codes) || 2*len(numbers) < len(sample)
+	r.codes, r.mayBeClassic = UnifiedCodes, !maySense || 2*count(isCode) >= len(numbers)
+	return r, count(r.codes.holds) == len(numbers) || areWords
 }
 
 // isBad fails if the cell shows that the column was misjudged.
 func (r qualityReader) isBad(cell string) (bool, error) {
-	const goodOrUncertain = 0xC0
-	switch isNumber := cell != "" && cell[0] <= '9' && looksNumeric(cell); {
-	case cell == classicGood && r.mayBeClassic:
-		return false, doubtf("%q has 192, which is good in OPC DA, where the numbers above it may be bad; give --quality-codes da or --quality-codes ua", r.heading)
-	case isNumber && r.mayBeSensor && !r.codes.holds(cell):
+	const goodOrUncertain, badSeverity = 0xC0, 1 << 31
+	code, isWhole := parseCode(cell)
+	switch {
+	case r.mayBeClassic && isClassicGood(cell):
+		return false, doubtf("%q has 192, which is good in OPC DA, where its other numbers may be bad; give --quality-codes da or --quality-codes ua, or name the sensors with --sensor-columns", r.heading)
+	case r.mayBeSensor && cell != "" && cell[0] <= '9' && (!isWhole || r.codes != ClassicCodes) && !r.codes.holds(cell) && looksNumeric(cell):
 		return false, doubtf("%q was taken for the readings' quality, and has the number %s; name the sensors with --sensor-columns, or give --quality-codes da or ua", r.heading, cell)
-	case isNumber && r.codes == ClassicCodes:
-		if code, err := strconv.ParseUint(cell, 10, 16); err == nil {
-			return code&goodOrUncertain == 0, nil
-		}
+	case !isWhole:
+		return lineproto.IsBadQuality([]byte(cell)), nil
+	case r.codes == ClassicCodes && isClassic(code):
+		return code&goodOrUncertain == 0, nil
 	}
-	return lineproto.IsBadQuality([]byte(cell)), nil
+	// A code that was written with a sign has its top bit set if it is negative.
+	return code < 0 || code >= badSeverity, nil
 }

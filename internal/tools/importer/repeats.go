@@ -18,6 +18,8 @@ const (
 	UnknownHour RepeatedHour = ""
 	FirstHour   RepeatedHour = "first"
 	SecondHour  RepeatedHour = "second"
+	// BothHours gives one of a sensor's two readings to each hour.
+	BothHours RepeatedHour = "both"
 )
 
 // settle returns the time that m means.
@@ -29,7 +31,8 @@ func (h RepeatedHour) settle(m moment) (int64, error) {
 		return m.at - m.repeat, nil
 	}
 	show := func(at int64) string { return time.UnixMicro(at).UTC().Format("2006-01-02 15:04:05Z") }
-	return 0, fmt.Errorf("a time in the hour that the clocks repeat could be %s or %s; say which with --repeated-hour first or --repeated-hour second",
+	return 0, fmt.Errorf("a time in the hour that the clocks repeat could be %s or %s; say which with --repeated-hour first or --repeated-hour second, "+
+		"or give --repeated-hour both if each hour has one reading",
 		show(m.at-m.repeat), show(m.at))
 }
 
@@ -86,6 +89,9 @@ func (s *keyedSeries) settleHour(from, to int, repeat int64, fallback RepeatedHo
 		gaps = append(gaps, points[len(points)-1].Time-hour[len(hour)-1].Time)
 	}
 	turn := findTurn(hour, repeat, gaps)
+	if fallback == BothHours && len(hour) == 2 {
+		turn = 1
+	}
 	for i := 0; i < len(hour) && err == nil; i++ {
 		which, position := fallback, from+i
 		if turn > 0 {
@@ -104,6 +110,9 @@ func (s *keyedSeries) settleHour(from, to int, repeat int64, fallback RepeatedHo
 // doubled or out of place, so it is the turn only if the silence that it implies is like the sensor's others.
 func findTurn(hour []client.Point, repeat int64, outer []int64) int {
 	var large, small []int
+	// A logger's clock and its schedule may be a little apart.
+	nearly := repeat - repeat/20
+	isHourly := len(hour) == 2 && len(outer) > 0 && slices.Min(outer) >= nearly && slices.Min(outer) <= 2*repeat-nearly
 	longest := slices.Max(append([]int64{0}, outer...))
 	for i := 1; i < len(hour); i++ {
 		switch back := hour[i-1].Time - hour[i].Time; {
@@ -111,7 +120,7 @@ func findTurn(hour []client.Point, repeat int64, outer []int64) int {
 			large = append(large, i)
 		case back < 0:
 			longest = max(longest, -back)
-		case hour[i] != hour[i-1] || len(hour) == 2 && slices.Equal(outer, []int64{repeat, repeat}):
+		case hour[i] != hour[i-1] || isHourly:
 			small = append(small, i)
 		}
 	}
@@ -122,7 +131,7 @@ func findTurn(hour []client.Point, repeat int64, outer []int64) int {
 		return 0
 	}
 	back := hour[small[0]-1].Time - hour[small[0]].Time
-	if longest == 0 || longest >= repeat || back > 0 && 2*longest >= repeat-back {
+	if longest == 0 || longest >= nearly || back > 0 && 2*longest >= repeat-back {
 		return small[0]
 	}
 	return 0

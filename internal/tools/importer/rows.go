@@ -95,7 +95,7 @@ func (im *Importer) newRowsLoader(s *sheet, columns []pgconn.FieldDescription, w
 func (f *field) learn(sample []string, delimiter rune, options Options) (err error) {
 	switch {
 	case f.dataType == types.Timestamp || f.dataType == types.Date:
-		f.times, err = newWallClockReader(sample, &options)
+		f.times, err = newWallClockReader(sample, f.dataType, &options)
 	case f.dataType == types.Timestamptz:
 		f.times, err = newTimeReader(sample, &options)
 	case f.dataType.Category() == types.NumberCategory:

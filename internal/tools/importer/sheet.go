@@ -3,6 +3,7 @@ package importer
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -29,6 +30,10 @@ type sheet struct {
 	time int
 	// known holds the headings in lower case.
 	known map[string]bool
+	// headsNumbers is set if the headings name sensors of numbers, so that words below them are no readings.
+	headsNumbers bool
+	// singleHeader is the user's word that no later row is another header.
+	singleHeader bool
 }
 
 // numberedRow is a row that is not empty, and its line.
@@ -54,12 +59,19 @@ func readSample(sample []byte, delimiter rune, most int) (rows []numberedRow) {
 }
 
 // findSheet returns nil if no row could be the header. Unless the sheet is of readings, times is nil.
-func findSheet(sample []byte, wanted []headings, times headings) (*sheet, error) {
-	header := findHeader(sample, wanted, times)
+func findSheet(sample []byte, wanted []headings, times headings, options *Options) (_ *sheet, err error) {
+	var header *candidate
+	if options.HeaderLine != 0 {
+		if header = headerAt(options.HeaderLine, sample, wanted, times); header == nil || times == nil && header.score == 0 {
+			return nil, fmt.Errorf("--header-line names line %d, where the first MiB has no header of the table's columns", options.HeaderLine)
+		}
+	} else if header = findHeader(sample, wanted, times); header != nil {
+		err = header.check(times)
+	}
 	if header == nil {
 		return nil, nil
 	}
-	s := &sheet{delimiter: header.delimiter, headerLine: header.rows[header.position].line, headings: header.cells(), time: -1, known: map[string]bool{}}
+	s := &sheet{delimiter: header.delimiter, headerLine: header.rows[header.position].line, headings: header.cells(), time: -1, known: map[string]bool{}, singleHeader: options.SingleHeader}
 	for _, heading := range s.headings {
 		s.known[strings.ToLower(heading)] = heading != ""
 	}
@@ -76,7 +88,7 @@ func findSheet(sample []byte, wanted []headings, times headings) (*sheet, error)
 			s.wider = append(s.wider, row.cells)
 		}
 	}
-	return s, header.check(times)
+	return s, err
 }
 
 // nameRowNumbers adds a first heading if the rows have one cell more than the header, and

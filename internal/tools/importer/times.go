@@ -40,6 +40,9 @@ const (
 
 const microsFrom1601To1970 = 11_644_473_600_000_000
 
+// meanTimeEnd is in 1973, when no zone had an offset of odd minutes or seconds any more.
+const meanTimeEnd = 3 * 366 * types.Day
+
 // moment is what a cell's time means, in Unix microseconds.
 type moment struct {
 	at int64
@@ -70,6 +73,10 @@ type timeReader struct {
 	numbers numberForm
 	// westward is the offset that the times which may be spans have, or 0 if they are spans.
 	westward int64
+	// With spans, no time has a westward offset. With offsets, which is the user's word, none is a span.
+	spans, offsets bool
+	// anyYear is set for a column of days, whose cells are not expected to hold a time of day.
+	anyYear bool
 	// Rows often repeat the time of the one before, and nearly always its date and its offset.
 	lastText, lastDate, lastSpelled, lastZone string
 	last                                      moment
@@ -84,8 +91,8 @@ func newTimeReader(sample []string, options *Options) (*timeReader, error) {
 }
 
 // newWallClockReader is for a type that holds a time as it is written.
-func newWallClockReader(sample []string, options *Options) (*timeReader, error) {
-	return (&timeReader{zone: types.FixedZone(0), asWritten: true}).learn(sample, options)
+func newWallClockReader(sample []string, dataType types.Type, options *Options) (*timeReader, error) {
+	return (&timeReader{zone: types.FixedZone(0), asWritten: true, anyYear: dataType == types.Date}).learn(sample, options)
 }
 
 func (r *timeReader) learn(sample []string, options *Options) (_ *timeReader, err error) {
@@ -102,7 +109,7 @@ func (r *timeReader) learn(sample []string, options *Options) (_ *timeReader, er
 		}
 		split = append(split, parts)
 	}
-	r.westward = westwardOffset(split)
+	r.westward, r.spans, r.offsets = westwardOffset(split), areSpans(split), options.Offsets
 	if r.order == UnknownOrder {
 		r.orders = likeliestOrders(dates)
 	}
@@ -210,7 +217,7 @@ func (r *timeReader) parse(text string) (moment, error) {
 			parts, known = splitTime(text)
 		}
 	}
-	if !known {
+	if !known || !r.anyYear && parts.hasUnlikelyYear() {
 		return moment{}, errNoTime(text)
 	}
 	date, err := r.spell(text, parts.date)
@@ -338,12 +345,15 @@ func (r *timeReader) placeNamed(text string, parts timeParts, wall int64) (momen
 	if parts.zone != r.lastZone {
 		offset, isOffset := parseOffset(parts.zone)
 		if !isOffset {
+			if m := meanTimeOffset.FindStringSubmatch(parts.zone); m != nil && wall < meanTimeEnd && !r.spans && !parts.mayBeSpan {
+				return moment{at: wall - duration(m[1], m[2], m[3], m[4])}, nil
+			}
 			return r.placeByName(text, parts.zone, wall)
 		}
 		r.lastZone, r.lastOffset = parts.zone, offset
 	}
-	if parts.mayBeSpan && (r.westward == 0 || !isNear(r.lastOffset, r.westward)) {
-		return moment{}, fmt.Errorf("%w, but looks like a span; keep only its start or its end", errNoTime(text))
+	if !r.offsets && (r.spans && parts.zone[0] == '-' || parts.mayBeSpan && (r.westward == 0 || !isNear(r.lastOffset, r.westward))) {
+		return moment{}, fmt.Errorf("%w, but looks like a span; keep only its start or its end, or give --offsets if it ends with its offset from UTC", errNoTime(text))
 	}
 	return moment{at: wall - r.lastOffset}, nil
 }
@@ -352,7 +362,7 @@ func (r *timeReader) placeByName(text, name string, wall int64) (moment, error) 
 	if !zoneName.MatchString(name) {
 		return moment{}, errNoTime(text)
 	}
-	if strings.Contains(name, "/") {
+	if strings.Contains(name, "/") || hasDigit(name) {
 		zone, err := types.LoadZone(name)
 		if err != nil {
 			return moment{}, errNoTime(text)
