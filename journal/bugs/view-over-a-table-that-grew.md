@@ -17,4 +17,4 @@ and `TestATableWithTheNameOfASystemTableIsRestored`.
 
 **On the way.** Replaying columns and views in their first order was dropped: a replaced view needs stand-ins, and `ADD COLUMN` evaluates its default again.
 
-**Cost.** Backup format 3. An old backup does not record the widths of a view with no `*`, so there a `NATURAL JOIN` still joins on the later columns.
+**Cost.** Backup format 3. An old backup does not record the widths of a view with no `*`, so there a restore can only [name the views in doubt](old-backup-changed-a-view-silently.md).

@@ -3,6 +3,7 @@ package define
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -62,8 +63,33 @@ func checkSequence(c catalog.Column) error {
 	return nil
 }
 
-// nameSequences gives each sequence of a new table a name and a counter of its own.
-func (e *editor) nameSequences(table *catalog.Table) {
+// cutSequenceNames returns the names that a new table's options give to sequences, by column, and its other options.
+func (e *editor) cutSequenceNames(table *catalog.Table, options []*pg.Node) (names map[string]string, others []*pg.Node, _ error) {
+	names = map[string]string{}
+	for _, item := range options {
+		option := item.GetDefElem()
+		if option.Defnamespace != catalog.SequenceNameOption {
+			others = append(others, item)
+			continue
+		}
+		name, column := option.Arg.GetString_().GetSval(), position(table, option.Defname)
+		switch {
+		case column < 0 || table.Columns[column].Sequence == nil || name == "" || len(name) > catalog.MaxNameBytes:
+			return nil, nil, sqlstate.Errorf(pgerrcode.InvalidParameterValue, "%s.%s requires a serial or identity column, and a name in quotes of at most %d bytes",
+				option.Defnamespace, option.Defname, catalog.MaxNameBytes)
+		case e.catalog.SequenceOwner(name) != nil || slices.Contains(slices.Collect(maps.Values(names)), name):
+			return nil, nil, errExists(name)
+		}
+		names[option.Defname] = name
+	}
+	return names, others, nil
+}
+
+// nameSequences gives each sequence of a new table a counter of its own, and a name unless its column is given one.
+func (e *editor) nameSequences(table *catalog.Table, given map[string]string) {
+	isTaken := func(name string) bool {
+		return e.exists(name) || e.catalog.SequenceOwner(name) != nil || slices.Contains(slices.Collect(maps.Values(given)), name)
+	}
 	for i := range table.Columns {
 		c := &table.Columns[i]
 		if c.Sequence == nil {
@@ -71,8 +97,8 @@ func (e *editor) nameSequences(table *catalog.Table) {
 		}
 		e.firstSequenceID = cmp.Or(e.firstSequenceID, rand.Uint64())
 		s := *c.Sequence
-		s.ID, s.Name = e.firstSequenceID+uint64(i), ""
-		for n := 0; s.Name == "" || e.exists(s.Name) || e.catalog.SequenceOwner(s.Name) != nil; n++ {
+		s.ID, s.Name = e.firstSequenceID+uint64(i), given[c.Name]
+		for n := 0; given[c.Name] == "" && (s.Name == "" || isTaken(s.Name)); n++ {
 			stem, suffix := table.Name+"_"+c.Name, "_seq"+strings.TrimPrefix(strconv.Itoa(n), "0")
 			s.Name = strings.ToValidUTF8(stem[:min(len(stem), catalog.MaxNameBytes-len(suffix))], "") + suffix
 		}

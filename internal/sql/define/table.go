@@ -50,17 +50,21 @@ func (e *editor) createTable(node *pg.CreateStmt) error {
 	if err := d.finishKey(); err != nil {
 		return err
 	}
-	if err := d.chooseKind(node.Options); err != nil {
+	sequenceNames, options, err := e.cutSequenceNames(d.Table, node.Options)
+	if err != nil {
+		return err
+	}
+	if err := d.chooseKind(options); err != nil {
 		return err
 	}
 	e.catalog.Tables[d.Name] = d.Table
-	e.nameSequences(d.Table)
+	e.nameSequences(d.Table, sequenceNames)
 	if d.Kind == catalog.SeriesTable {
 		if err := e.createCompanions(d.Table); err != nil {
 			return err
 		}
 	}
-	return e.setFirstOptions(d.Table, node.Options)
+	return e.setFirstOptions(d.Table, options)
 }
 
 func (e *editor) addElement(d *draft, element *pg.Node) error {

@@ -74,6 +74,16 @@ func (m *Manifest) Totals() (rows, readings, bytes int64) {
 	return rows, readings, bytes
 }
 
+// Uncounted returns the sequences whose counters the backup lacks. Each goes on after the highest value in its column.
+func (m *Manifest) Uncounted() (names []string) {
+	for _, d := range m.Definitions {
+		if d.Kind == client.Sequence && m.Format == 0 {
+			names = append(names, d.Name)
+		}
+	}
+	return names
+}
+
 func manifestFile(dir string) durable.File {
 	return durable.File{FS: vfs.Default, Path: filepath.Join(dir, manifestName), Version: format}
 }

@@ -20,7 +20,7 @@ import (
 const pointsPerCopy, bytesPerCopy = 500_000, 32 << 20
 
 // Restore loads a backup into a cluster that holds no data. It writes nothing unless the
-// whole backup is intact. If only some views or defaults cannot be made again, it restores all
+// whole backup is intact. If only some views or defaults cannot be made again for certain, it restores all
 // else, and returns the manifest with an error that lists them.
 func Restore(ctx context.Context, target client.Target, dir string, options Options) (*Manifest, error) {
 	manifest, err := Verify(dir)
@@ -59,7 +59,8 @@ func Restore(ctx context.Context, target client.Target, dir string, options Opti
 		return nil, fmt.Errorf("the restore stopped part way; start again with a new cluster: %w", err)
 	}
 	// Retentions and settings come last, so that none can turn readings away or end a statement.
-	err = target.Retry(ctx, 0, func(connection *pgx.Conn) (err error) {
+	// A paused node could set a sequence or a setting back long after the restore had succeeded without it.
+	err = target.RetryUnlessSilent(ctx, 0, func(connection *pgx.Conn) (err error) {
 		if _, err := swapMaxFuture(ctx, connection, maxFuture); err != nil {
 			return err
 		}
@@ -73,10 +74,10 @@ func Restore(ctx context.Context, target client.Target, dir string, options Opti
 		return define(ctx, connection, settings, client.Setting)
 	})
 	if err != nil {
-		return nil, fmt.Errorf("the data is restored, but not all sequences, retentions and settings are: %w", err)
+		return nil, fmt.Errorf("the data is restored, but not all sequences, retentions and settings are; start again with a new cluster: %w", err)
 	}
 	if omitted != nil {
-		err = fmt.Errorf("all data and settings are restored, but these are not, and must be made again by hand:\n%w", errors.Join(omitted...))
+		err = fmt.Errorf("all data and settings are restored, but these are not, or may have changed, and must be made again by hand:\n%w", errors.Join(omitted...))
 	}
 	return manifest, err
 }

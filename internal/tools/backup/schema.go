@@ -17,7 +17,7 @@ import (
 )
 
 // replaceSchema gives an empty cluster the backup's tables and views in place of its own. It returns
-// the views and defaults that the cluster refused, which keep no data from being loaded.
+// the views and defaults that the cluster refused or that may have changed, which keep no data from being loaded.
 func replaceSchema(ctx context.Context, connection *pgx.Conn, manifest *Manifest) (omitted []error, err error) {
 	if err := dropAll(ctx, connection); err != nil {
 		return nil, err
@@ -25,8 +25,9 @@ func replaceSchema(ctx context.Context, connection *pgx.Conn, manifest *Manifest
 	for _, d := range inCreationOrder(manifest.Definitions) {
 		var refused []error
 		if d.Kind == client.View {
-			refused, err = createView(ctx, connection, d, manifest.Format)
+			refused, err = createView(ctx, connection, d, manifest)
 		} else {
+			d.Statement = withSequenceNames(d, manifest.Definitions)
 			refused, err = createTable(ctx, connection, d)
 		}
 		if err != nil {
@@ -77,14 +78,20 @@ func isRefusal(err error) bool {
 		pgerrcode.IsDataException(code) || pgerrcode.IsFeatureNotSupported(code) || pgerrcode.IsProgramLimitExceeded(code))
 }
 
-func createView(ctx context.Context, connection *pgx.Conn, view client.Definition, format int) (refused []error, err error) {
-	if narrowed, ok := withSeenColumns(view.Statement); ok && format == 0 {
+func createView(ctx context.Context, connection *pgx.Conn, view client.Definition, manifest *Manifest) (refused []error, err error) {
+	if narrowed, ok := withSeenColumns(view.Statement); ok && manifest.Format == 0 {
 		if _, err := connection.Exec(ctx, narrowed); !isRefusal(err) {
 			return nil, err
 		}
 	}
+	var doubts []error
+	if manifest.Format == 0 {
+		if doubts, err = doubtWidths(ctx, connection, view, manifest); err != nil {
+			return nil, err
+		}
+	}
 	if _, err = connection.Exec(ctx, view.Statement); !isRefusal(err) {
-		return nil, err
+		return doubts, err
 	}
 	return []error{fmt.Errorf("the view %s: %w\n    %s", view.Name, err, view.Statement)}, nil
 }
@@ -130,9 +137,9 @@ func createTable(ctx context.Context, connection *pgx.Conn, table client.Definit
 	}
 	for i := 1; i < len(kept); i += 2 {
 		kept[i] = pieces[i]
-		_, tried := connection.Exec(ctx, "BEGIN; "+strings.Join(kept, ""))
-		if _, err := connection.Exec(ctx, "ROLLBACK"); err != nil || tried != nil && !isRefusal(tried) {
-			return nil, errors.Join(tried, err)
+		tried, err := rehearse(ctx, connection, strings.Join(kept, ""))
+		if err != nil {
+			return nil, err
 		}
 		if tried != nil {
 			kept[i], refused = "", append(refused, fmt.Errorf("a default of the table %s: %w\n    %s", table.Name, tried, pieces[i]))
@@ -140,6 +147,45 @@ func createTable(ctx context.Context, connection *pgx.Conn, table client.Definit
 	}
 	_, err = connection.Exec(ctx, strings.Join(kept, ""))
 	return refused, err
+}
+
+// rehearse returns the refusal that a statement would get, and keeps nothing of it.
+func rehearse(ctx context.Context, connection *pgx.Conn, statement string) (refusal, _ error) {
+	_, tried := connection.Exec(ctx, "BEGIN; "+statement)
+	if _, err := connection.Exec(ctx, "ROLLBACK"); err != nil || tried != nil && !isRefusal(tried) {
+		return nil, errors.Join(tried, err)
+	}
+	return tried, nil
+}
+
+// sequenceOwnerPattern keeps the table's name in SQL and the column's name, each as it is inside a literal.
+var sequenceOwnerPattern = regexp.MustCompile(`^SELECT setval\(pg_get_serial_sequence\('(?:"public"\.)?((?:[^']|'')*)', '((?:[^']|'')*)'\)`)
+
+// withSequenceNames returns a table's statement with the names of its sequences, which would otherwise
+// depend on which names are free.
+func withSequenceNames(table client.Definition, definitions []client.Definition) string {
+	var options []string
+	for _, d := range definitions {
+		if d.Kind != client.Sequence || table.Kind != client.RowTable && table.Kind != client.SeriesTable {
+			continue
+		}
+		owner := sequenceOwnerPattern.FindStringSubmatch(d.Statement)
+		if owner == nil {
+			continue
+		}
+		if name := strings.ReplaceAll(owner[1], "''", "'"); name == client.Quote(table.Name) || name == table.Name && !strings.HasPrefix(name, `"`) {
+			options = append(options, fmt.Sprintf("%s.%s = %s", catalog.SequenceNameOption, client.Quote(strings.ReplaceAll(owner[2], "''", "'")), literal(d.Name)))
+		}
+	}
+	if options == nil {
+		return table.Statement
+	}
+	const ofRows = "append_only = false"
+	statement, hasOption := strings.CutSuffix(table.Statement, " WITH ("+ofRows+")")
+	if hasOption {
+		options = append(options, ofRows)
+	}
+	return statement + " WITH (" + strings.Join(options, ", ") + ")"
 }
 
 // cutDefaults cuts a CREATE TABLE into pieces, of which every second is a DEFAULT (...).

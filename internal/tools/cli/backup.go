@@ -53,6 +53,10 @@ func withTransfer(run transfer, verb string, streams int, command *cobra.Command
 		rows, readings, bytes := manifest.Totals()
 		fmt.Fprintf(command.OutOrStdout(), "%s %d rows and %d readings as of %s: %.1f MiB in %v\n", verb, rows, readings,
 			manifest.TakenAt.UTC().Format(time.RFC3339), float64(bytes)/(1<<20), time.Since(started).Round(time.Millisecond))
+		if names := manifest.Uncounted(); names != nil {
+			command.PrintErrf("the backup is of an earlier release, which does not show the counters of the sequences %q; once restored, each goes on after "+
+				"the highest value in its column, so it may give out the numbers of deleted rows again unless setval moves it on\n", names)
+		}
 		for _, statement := range manifest.Withheld {
 			fmt.Fprintf(command.OutOrStdout(), "a retention would hide some of those readings, so it is NOT set; when you want it, run: %s\n", statement)
 		}

@@ -4,6 +4,10 @@ package catalog
 // commits agree. No catalog issues its id.
 const SequenceTable TableID = 1 << 28
 
+// SequenceNameOption is the namespace of the options with which CREATE TABLE names its columns' sequences,
+// as in WITH (sequence_name.id = 't_id_seq1').
+const SequenceNameOption = "sequence_name"
+
 // Sequence numbers the rows of the column that owns it. It is immutable.
 type Sequence struct {
 	// ID names its counter. It is random, so that a transaction can use a sequence that it has
