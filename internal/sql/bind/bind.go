@@ -148,6 +148,7 @@ type binder struct {
 	relations, withs int
 	// sharedIDs holds the ids of the Fixed Withs. parsed keeps stored trees, which are in its keys.
 	sharedIDs map[sharedKey]int
+	origins   map[originKey]int
 	parsed    map[storedText]*pg.Node
 	// operands belong to the construct that withOperands is binding.
 	operands []operand
@@ -162,8 +163,8 @@ func newBinder(c *catalog.Catalog, source *parse.Statement) *binder {
 		uses:      map[string]int{},
 		columns:   make([]columnInfo, 1),
 		functions: map[string]*builtin.Function{},
-		sharedIDs: map[sharedKey]int{},
-		parsed:    map[storedText]*pg.Node{},
+		sharedIDs: map[sharedKey]int{}, origins: map[originKey]int{},
+		parsed: map[storedText]*pg.Node{},
 	}
 }
 

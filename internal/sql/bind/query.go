@@ -115,7 +115,7 @@ func (b *binder) with(node *pg.WithClause, outer *scope) *scope {
 			c.first.node = &plan.Limit{Input: c.first.node, Offset: plan.Const{Value: types.NewInt(0), Type: types.Int8}}
 		}
 		if b.volatile > volatile || c.node.Ctematerialized == pg.CTEMaterialize_CTEMaterializeAlways ||
-			c.node.Ctematerialized != pg.CTEMaterialize_CTEMaterializeNever && plan.DriftOf(c.first.node, false) != plan.Steady {
+			c.node.Ctematerialized != pg.CTEMaterialize_CTEMaterializeNever && !plan.UsesAgree(c.first.node) {
 			c.id, c.fixed = b.withID(c.node.Ctequery.GetSelectStmt(), c.first.node, b.volatile > volatile)
 		}
 		ctes = append(ctes, c)
@@ -130,6 +130,9 @@ func (b *binder) bindCTE(c *cte) relation {
 		}
 	}
 	r := b.finish(b.query(c.node.Ctequery.GetSelectStmt(), c.scope))
+	if c.node.Ctematerialized != pg.CTEMaterialize_CTEMaterializeNever {
+		b.noteOrigins(c.node.Ctequery.GetSelectStmt(), r.node)
+	}
 	r.columns = b.rename(c.node.Location, "WITH query", c.node.Ctename, r.columns, c.node.Aliascolnames)
 	return r
 }

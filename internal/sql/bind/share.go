@@ -1,6 +1,7 @@
 package bind
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -13,6 +14,7 @@ import (
 // The binder binds a piece of syntax anew wherever the plan needs it: a view or a CTE at each use,
 // FROM for each grouping set, the operand of BETWEEN for each bound. If it can drift, its copies
 // must not be computed apart. So each becomes a plan.With, and all of them get one id.
+// The exception is plan.BucketSums, which are made not to drift.
 
 // sharedKey tells apart the queries that give the same rows throughout a statement.
 type sharedKey struct {
@@ -35,11 +37,30 @@ func (b *binder) withID(syntax *pg.SelectStmt, definition plan.Node, apart bool)
 	return b.withs, fixed
 }
 
+// originKey names the nth of the plan.BucketSums in a query.
+type originKey struct {
+	syntax *pg.SelectStmt
+	nth    int
+}
+
+// noteOrigins lets the optimizer find the calls that the bindings of one query have in common.
+func (b *binder) noteOrigins(syntax *pg.SelectStmt, bound plan.Node) {
+	key := originKey{syntax: syntax}
+	plan.Visitor{Node: func(n plan.Node) {
+		for _, call := range plan.BucketSums(n) {
+			if key.nth++; b.origins[key] == 0 {
+				b.origins[key] = len(b.origins) + 1
+			}
+			call.Origin = cmp.Or(call.Origin, b.origins[key])
+		}
+	}}.WalkNode(bound)
+}
+
 // innerQuery binds a view, or a query in FROM or in an expression.
 func (b *binder) innerQuery(node *pg.SelectStmt, outer *scope) relation {
 	volatile := b.volatile
 	r := b.finish(b.query(node, outer))
-	if b.volatile > volatile || plan.DriftOf(r.node, false) == plan.Steady {
+	if b.noteOrigins(node, r.node); b.volatile > volatile || plan.UsesAgree(r.node) {
 		return r
 	}
 	id, fixed := b.withID(node, r.node, false)

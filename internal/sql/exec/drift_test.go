@@ -113,3 +113,30 @@ func TestASharedQueryReadsOnlyWhatItsUsesNeed(t *testing.T) {
 		t.Errorf("%d reads, the first of %q", len(reads), reads[0].Spans)
 	}
 }
+
+func TestAViewOfBucketsIsNeverHeld(t *testing.T) {
+	const (
+		buckets = "SELECT plant, line, device, sensor, time_bucket('1 min', ts) t, avg(value) v FROM readings GROUP BY 1, 2, 3, 4, 5"
+		sameKey = "(a.plant, a.line, a.device, a.sensor) = (b.plant, b.line, b.device, b.sensor)"
+		pairs   = "SELECT a.v - b.v FROM equipment JOIN minutely a USING (plant, line, device), minutely b WHERE model = 'm1' AND b.t < a.t AND " + sameKey
+	)
+	s := tiedFleet(t).Session(t)
+	s.Must("CREATE VIEW minutely AS " + buckets + "; CREATE VIEW high AS SELECT * FROM minutely WHERE v > 1")
+	// Replicas cut blocks differently, so summaries will not do where two uses need the same digits.
+	for text, summarized := range map[string]bool{
+		"SELECT v FROM minutely a WHERE device = 'd1' AND v = (SELECT max(v) FROM minutely b WHERE " + sameKey + ")": false,
+		pairs: false,
+		"WITH minutely AS (" + buckets + ") " + pairs:                    false,
+		"WITH minutely AS NOT MATERIALIZED (" + buckets + ") " + pairs:   true,
+		"SELECT a.v FROM high a JOIN high b ON " + sameKey:               false,
+		"SELECT plant, avg(v) FROM minutely GROUP BY ROLLUP (plant)":     false,
+		"SELECT v FROM minutely WHERE t = (SELECT max(t) FROM minutely)": true,
+		"SELECT v FROM minutely":                                         true,
+	} {
+		steps := s.Must("EXPLAIN " + text).String()
+		if strings.Contains(steps, "With CTE") || strings.Contains(steps, "Summarize") != summarized {
+			t.Errorf("%s\n%s", text, steps)
+		}
+		s.Must(text)
+	}
+}

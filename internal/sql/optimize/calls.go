@@ -32,7 +32,7 @@ func (o *optimizer) simplifyAggregate(n plan.Node) plan.Node {
 // addCall adds to n the calls that c needs, and returns how its result follows from theirs.
 func (o *optimizer) addCall(n *plan.Aggregate, c plan.AggregateCall) plan.Expr {
 	c = simplifyCall(c)
-	if len(c.Args) == 1 && !c.Distinct && len(c.Order) == 0 && isPlain(c.Args[0]) && isPlain(c.Filter) {
+	if len(c.Args) == 1 && c.Origin == 0 && !c.Distinct && len(c.Order) == 0 && isPlain(c.Args[0]) && isPlain(c.Filter) {
 		maker := callMaker{o, n, c.Filter}
 		if result := maker.fromExtreme(c); result != nil {
 			return result

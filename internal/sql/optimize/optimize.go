@@ -38,7 +38,7 @@ func (o *optimizer) optimize(root plan.Node, changed []catalog.TableID) plan.Nod
 			o.lastWith = max(o.lastWith, n.ID)
 		}
 	}}.WalkNode(root)
-	root = o.everywhere(settleWiths(root), func(n plan.Node) plan.Node { return o.overlay(n, changed) })
+	root = o.everywhere(o.settleOrigins(settleWiths(root)), func(n plan.Node) plan.Node { return o.overlay(n, changed) })
 	// Like PostgreSQL, run a volatile subquery once for each outer row that it depends on.
 	root = cmp.Or(o.shareSubqueries(root, func(e *plan.Subquery) bool {
 		traits := plan.NodeTraits(e.Input)

@@ -1,6 +1,7 @@
 package optimize
 
 import (
+	"maps"
 	"slices"
 
 	"shoal/internal/sql/plan"
@@ -16,6 +17,49 @@ func settleWiths(root plan.Node) plan.Node {
 	}
 	root = s.node(root)
 	return around(root, s.top)
+}
+
+// settleOrigins leaves an Origin only on calls whose results are needed more than once.
+func (o *optimizer) settleOrigins(root plan.Node) plan.Node {
+	needed := countOrigins(root)
+	if len(needed) == 0 {
+		return root
+	}
+	if slices.Max(slices.Collect(maps.Values(needed))) > 1 {
+		root = prune(root)
+		needed = countOrigins(root)
+	}
+	return o.everywhere(root, func(n plan.Node) plan.Node {
+		if aggregate, ok := n.(*plan.Aggregate); ok {
+			for i, call := range aggregate.Calls {
+				if needed[call.Origin] < 2 {
+					aggregate.Calls[i].Origin = 0
+				}
+			}
+		}
+		return n
+	})
+}
+
+func countOrigins(root plan.Node) map[int]int {
+	counts := map[int]int{}
+	count := func(n plan.Node) {
+		if aggregate, ok := n.(*plan.Aggregate); ok {
+			for _, call := range aggregate.Calls {
+				if call.Origin != 0 {
+					counts[call.Origin]++
+				}
+			}
+		}
+	}
+	plan.Visitor{Node: func(n plan.Node) {
+		count(n)
+		if recursion, ok := n.(*plan.Recursion); ok {
+			// Its step runs again.
+			plan.Visitor{Node: count}.WalkNode(recursion.Step)
+		}
+	}}.WalkNode(root)
+	return counts
 }
 
 type settler struct {

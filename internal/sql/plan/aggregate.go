@@ -75,6 +75,9 @@ type AggregateCall struct {
 	// Filter may be nil.
 	Filter Expr
 	Order  []SortKey
+	// Origin, unless it is 0, is the same in each use of a view or a named query. Such a call takes
+	// single readings, in their order, so that all the uses get the same digits.
+	Origin int
 }
 
 // LookupAggregate returns the aggregate function with the given name.

@@ -24,13 +24,48 @@ const (
 
 // DriftOf returns the drift of a logical plan. What a Fixed With computes is the same throughout a
 // statement, so that counts only if the statement itself is to run again, which acrossRuns says.
-func DriftOf(n Node, acrossRuns bool) (drift Drift) {
+func DriftOf(n Node, acrossRuns bool) Drift { return driftOf(n, acrossRuns, ownDrift) }
+
+// UsesAgree reports whether the uses of a query give the same rows when they are computed apart,
+// provided that its BucketSums have an Origin.
+func UsesAgree(n Node) bool {
+	return Steady == driftOf(n, false, func(n Node) Drift {
+		if BucketSums(n) != nil {
+			return Steady
+		}
+		return ownDrift(n)
+	})
+}
+
+// BucketSums returns the calls that can drift, if n groups each device's rows by more than names.
+// Such groups are too many to hold. Their rows come in one order, so only summaries make them drift.
+func BucketSums(n Node) (calls []*AggregateCall) {
+	aggregate, ok := n.(*Aggregate)
+	if !ok {
+		return nil
+	}
+	keys := Map(aggregate.Groups, func(p Projection) Expr { return p.Expr })
+	if !comesInOrder(aggregate.Input, keys) || !slices.ContainsFunc(keys, func(key Expr) bool {
+		c, isColumn := key.(Column)
+		return !isColumn || c.Type.Kind() != types.KindText
+	}) {
+		return nil
+	}
+	for i, c := range aggregate.Calls {
+		if c.Func.drift(c.Result.Type) == DigitsDrift {
+			calls = append(calls, &aggregate.Calls[i])
+		}
+	}
+	return calls
+}
+
+func driftOf(n Node, acrossRuns bool, own func(Node) Drift) (drift Drift) {
 	var r Rewriter
 	r.Node = func(n Node) Node {
 		if with, ok := n.(*With); ok && with.Fixed && !acrossRuns {
 			return r.Node(with.Body)
 		}
-		if drift = max(drift, ownDrift(n)); drift < RowsDrift {
+		if drift = max(drift, own(n)); drift < RowsDrift {
 			r.InNode(n)
 		}
 		return n

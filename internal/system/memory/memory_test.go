@@ -53,6 +53,18 @@ func TestWhatCanNeverFitIsPastALimit(t *testing.T) {
 	}
 }
 
+func TestAnIdleNodeDoesNotAdviseToTryAgain(t *testing.T) {
+	b := New(1000 * mib)
+	own, r := b.Reserve(Results, "reports"), b.Reserve(Queries, "reports")
+	err := own.Resize(3 * mib)
+	for err == nil {
+		err = r.Grow(stepBytes)
+	}
+	if !sqlstate.Is(err, sqlstate.PastLimit) {
+		t.Error(err)
+	}
+}
+
 func TestAwaitGetsWhatIsReleased(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := New(1000 * mib)

@@ -160,15 +160,19 @@ func (r *Reservation) resizeLocked(bytes int64) bool {
 	return true
 }
 
+// A node is as good as idle if other work holds less than one part in idleRatio of what a request can have.
+const idleRatio = 32
+
 // largestLocked returns the most that one reservation can hold when it is the only one.
 func (b *Budget) largestLocked() int64 { return b.workLimitLocked() / (userRatio + 1) * userRatio }
 
 func (r *Reservation) refusalLocked(bytes int64) error {
 	b := r.budget
 	b.refusals++
-	if largest := b.largestLocked(); bytes > largest {
+	// Some work is always going on, often the request's own, so waiting for that to end is no use.
+	if largest := b.largestLocked(); bytes > largest || b.reserved-r.drawn < largest/idleRatio {
 		err := sqlstate.Errorf(sqlstate.PastLimit, "out of memory: this needs over %s for %s, which is all that one request can have of the node's %s",
-			format(largest), r.use, format(b.limit))
+			format(min(bytes, largest)), r.use, format(b.limit))
 		err.Hint = "Ask for less at a time, or raise the node's --memory."
 		return err
 	}
