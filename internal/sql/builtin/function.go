@@ -109,7 +109,20 @@ func (f *Function) Call(env *Env, args []types.Value) (types.Value, error) {
 	for _, arg := range args {
 		steps += stepsOf(arg)
 	}
-	return result, env.spend(steps)
+	return detached(result, args), env.spend(steps)
+}
+
+// maxHiddenBytes is how much more than its own length a result may keep in memory.
+const maxHiddenBytes = 64
+
+// detached copies a result that may be a piece of an argument, as whoever holds it counts only the piece.
+func detached(result types.Value, args []types.Value) types.Value {
+	for _, arg := range args {
+		if len(arg.Text()) > len(result.Text())+maxHiddenBytes {
+			return result.Clone()
+		}
+	}
+	return result
 }
 
 func (f *Function) skips(args []types.Value) bool {
@@ -121,7 +134,7 @@ func (f *Function) Expand(env *Env, args []types.Value, emit func(types.Value) e
 	if f.skips(args) {
 		return nil
 	}
-	return f.set(env, args, emit)
+	return f.set(env, args, func(v types.Value) error { return emit(detached(v, args)) })
 }
 
 // Apply runs f for n rows, reusing the memory of out, which must not be among

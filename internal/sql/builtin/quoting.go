@@ -43,6 +43,9 @@ func quotingFunctions() []*definition {
 		typeAware("quote_literal(any) text", quoteValue),
 		typeAware("quote_nullable(any) text", quoteValue).takingNulls(),
 		try1("parse_ident(text) _text", func(s string) (types.Value, error) {
+			if err := pgcatalog.CheckName(s); err != nil {
+				return types.Null(), err
+			}
 			parts, ok := pgcatalog.SplitIdentifier(s)
 			if !ok {
 				return types.Null(), invalidParameter(`string is not a valid identifier: "%s"`, s)

@@ -7,6 +7,7 @@ import (
 	pgquery "github.com/pganalyze/pg_query_go/v6"
 
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
 )
 
 var (
@@ -39,8 +40,22 @@ func FindTable(c *catalog.Catalog, name string) *catalog.Table {
 	return c.Tables[names[len(names)-1]]
 }
 
+// maxNameBytes bounds a dotted name, as splitting one cannot be interrupted.
+const maxNameBytes = 64 << 10
+
+// CheckName refuses a name that is too long to be split.
+func CheckName(qualified string) error {
+	if len(qualified) > maxNameBytes {
+		return sqlstate.Errorf(sqlstate.PastLimit, "a name can have at most %d KiB", maxNameBytes>>10)
+	}
+	return nil
+}
+
 // SplitIdentifier returns the names in a dotted name such as public."My table".
 func SplitIdentifier(qualified string) (names []string, ok bool) {
+	if CheckName(qualified) != nil {
+		return nil, false
+	}
 	for {
 		part := identifierPart.FindStringSubmatch(qualified)
 		if part == nil {

@@ -165,6 +165,9 @@ func (o *Objects) Name(reference types.Type, oid int64) string {
 
 // ID returns the OID that a name means to a type such as regclass.
 func (o *Objects) ID(reference types.Type, name string) (int64, error) {
+	if err := CheckName(name); err != nil {
+		return 0, err
+	}
 	if oid, err := strconv.ParseUint(name, 10, 32); err == nil || name == "-" {
 		return int64(oid), nil
 	}

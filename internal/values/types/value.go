@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"strings"
 	"unsafe"
 
 	"shoal/internal/values/wire"
@@ -155,6 +156,12 @@ func (v Value) Chunks(size int) iter.Seq[[]Value] {
 			}
 		}
 	}
+}
+
+// Clone returns v in memory of its own.
+func (v Value) Clone() Value {
+	v.text = strings.Clone(v.text)
+	return v
 }
 
 // Footprint returns about how many bytes of memory v holds.
