@@ -6,7 +6,7 @@
 | A half in `timestamp(n)` rounded the other way from 1970 to 1999 | It rounded away from 1970 | It rounds away from 2000 |
 | `"char"` stored nothing for `é` | Half a character is no valid text | Refused |
 | `nullif(date, timestamptz)` had the second type | The comparison's cast was kept | The first argument keeps its type |
-| Groups under `*?` captured otherwise | Go divides a match among repetitions in another way | Refused where the group has a quantifier or a bar |
+| Groups under `*?` captured otherwise | Go divides a match among repetitions in another way | See [groups-captured-as-in-perl.md](groups-captured-as-in-perl.md) |
 | `DISCARD ALL` kept `lastval()` | It did not clear the session's values | It does, and so does `DISCARD SEQUENCES` |
 | `PREPARE` with an invalid type modifier gave `XX000` | The deparser | That is no longer used |
 | A syntax error in a long `INSERT` did not stop its message's earlier statements | Its rows were parsed only as they ran | One row of each shape is parsed first |
@@ -15,9 +15,3 @@
 **Found by** the review before this round.
 
 **Tests.** `testdata/postgres/modifiers.txt` and `session_order.txt`, `testdata/shoal/differences.txt`, the fuzzer's saved input, and `TestAMalformedLongInsertStopsItsWholeMessage`.
-
-**What failed on the way.** Of 2,500 random non-greedy patterns, 97 captured otherwise, and none that is still accepted. Of 2,500 greedy ones, 64 do:
-PostgreSQL divides an ambiguous match by its own rules, which Go's library has no way to follow. Refusing their form would also refuse
-`(\d+\.)+`, which is right, so they stay. `TestAnAmbiguousMatchIsDividedAsInPostgres` shows it, and is expected to fail.
-
-**Cost.** Some patterns that gave PostgreSQL's result are refused.

@@ -53,6 +53,8 @@ type matcher struct {
 	program *regexp.Regexp
 	// steps is the most work that one character of a string can take.
 	steps int
+	// divider is nil if the program's matches need no correction.
+	divider *divider
 }
 
 func newMatcher(pattern string) (*matcher, error) {
@@ -65,7 +67,28 @@ func newMatcher(pattern string) (*matcher, error) {
 		return nil, errComplexPattern()
 	}
 	program, err := regexp.Compile(pattern)
-	return &matcher{program, steps}, err
+	return &matcher{program: program, steps: steps}, err
+}
+
+// locate prepares m to find where PostgreSQL's match of a pattern, and its groups, end.
+func (m *matcher) locate(mode, pattern string) error {
+	whole, err := parseTerm(mode, pattern)
+	if err != nil {
+		return err
+	}
+	if whole.prefers != shortest {
+		m.program.Longest()
+	}
+	m.divider, err = newDivider(whole)
+	return err
+}
+
+// size returns m's memory, in units of patternStepBytes.
+func (m *matcher) size() int {
+	if m.divider == nil {
+		return m.steps
+	}
+	return m.steps + 2*m.divider.states()
 }
 
 // patternSteps returns about how many instructions a pattern compiles to. The parser has bounded its repeats.
@@ -92,10 +115,10 @@ func (e *Env) regexpFor(s string, key patternKey) (*matcher, error) {
 		if err != nil {
 			return nil, err
 		}
-		if len(e.patterns) == memoSize || e.patternSteps+m.steps > maxPatternSteps {
+		if len(e.patterns) == memoSize || e.patternSteps+m.size() > maxPatternSteps {
 			e.patterns, e.patternSteps = nil, 0
 		}
-		e.patternSteps += m.steps
+		e.patternSteps += m.size()
 		if e.Meter != nil {
 			err = e.Meter.HoldPatterns(e.patternSteps * patternStepBytes)
 		}

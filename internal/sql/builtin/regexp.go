@@ -4,7 +4,6 @@ import (
 	"errors"
 	"regexp"
 	"regexp/syntax"
-	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -69,9 +68,11 @@ func regexpFunctions() []*definition {
 	return all
 }
 
+const bracketExpression = `\[\^?\]?(?:\[:\^?\w+:\]|\\.|[^\]])*\]`
+
 var (
-	// regexpToken finds escapes, bracket expressions, groups that start with a question mark, quantifiers and bars.
-	regexpToken = regexp.MustCompile(`(?s)\\.|\[\^?\]?(?:\[:\w+:\]|\\.|[^\]])*\]|\(\?(?:<?[=!])?|(?:[*+?]|\{\d+,\d*\})\??|\|`)
+	// regexpToken finds escapes, bracket expressions, and groups that start with a question mark.
+	regexpToken = regexp.MustCompile(`(?s)\\.|` + bracketExpression + `|\(\?(?:<?[=!])?`)
 	// regexpEscapes holds the escapes that Go spells differently.
 	regexpEscapes = map[string]string{`\y`: `\b`, `\Y`: `\B`, `\Z`: `\z`, `\b`: `\x08`, `\B`: `\\`, `\e`: `\x1b`}
 )
@@ -81,6 +82,7 @@ func compileRegexp(key patternKey) (*matcher, error) {
 	if err := checkPattern(key); err != nil {
 		return nil, err
 	}
+	key = key.withoutOptions()
 	mode := "(?s)"
 	for _, flag := range key.flags {
 		option, ok := map[rune]string{'i': "(?i)", 'c': "(?-i)", 'n': "(?m-s)", 'm': "(?m-s)", 's': "(?s-m)", 'p': "(?-sm)", 'w': "(?sm)"}[flag]
@@ -92,7 +94,7 @@ func compileRegexp(key patternKey) (*matcher, error) {
 		}
 		mode += option
 	}
-	pattern, longest, err := translateRegexp(key, strings.LastIndexAny(key.flags, "nmp") > strings.LastIndexAny(key.flags, "sw"))
+	pattern, err := translateRegexp(key.pattern, strings.LastIndexAny(key.flags, "nmp") > strings.LastIndexAny(key.flags, "sw"))
 	if err != nil {
 		return nil, err
 	}
@@ -100,21 +102,18 @@ func compileRegexp(key patternKey) (*matcher, error) {
 	if err == nil && key.continued {
 		compiled, err = newMatcher("(?s:.)(" + mode + pattern + ")")
 	}
+	if err == nil && key.located {
+		err = compiled.locate(mode, pattern)
+	}
 	if problem, ok := errors.AsType[*syntax.Error](err); ok {
 		return nil, sqlstate.Errorf(pgerrcode.InvalidRegularExpression, "invalid regular expression: %s", problem.Code)
-	}
-	if err == nil && longest {
-		compiled.program.Longest()
 	}
 	return compiled, err
 }
 
-// translateRegexp returns a pattern in Go's syntax. In PostgreSQL, the first quantifier decides
-// whether the whole match is the longest or the shortest. Go has no way to ask for the shortest,
-// but finds it if nothing in the pattern is greedy, or if it must reach the end.
-func translateRegexp(key patternKey, linewise bool) (pattern string, longest bool, err error) {
-	var greedy []bool
-	pattern = regexpToken.ReplaceAllStringFunc(key.pattern, func(token string) string {
+// translateRegexp returns a pattern in Go's syntax.
+func translateRegexp(pattern string, linewise bool) (_ string, err error) {
+	pattern = regexpToken.ReplaceAllStringFunc(pattern, func(token string) string {
 		switch {
 		case regexpEscapes[token] != "":
 			return regexpEscapes[token]
@@ -122,45 +121,10 @@ func translateRegexp(key patternKey, linewise bool) (pattern string, longest boo
 			err = sqlstate.NotSupported(`"%s" in a regular expression`, token)
 		case linewise && strings.HasPrefix(token, "[^") && !strings.ContainsAny(token[2:3], "]-"):
 			return `[^\n` + token[2:]
-		case !strings.ContainsAny(token[:1], `\[(`):
-			greedy = append(greedy, len(token) == 1 || !strings.HasSuffix(token, "?"))
 		}
 		return token
 	})
-	longest = len(greedy) == 0 || greedy[0]
-	if err == nil && key.located && !longest && slices.Contains(greedy, true) && !strings.HasSuffix(pattern, "$") {
-		err = sqlstate.NotSupported("a greedy quantifier or | after a first quantifier that is not greedy, in a regular expression that does not end with $,")
-	}
-	if err == nil && key.located && repeatsGroupLazily(key.pattern) {
-		err = sqlstate.NotSupported("a quantifier that is not greedy on a group with another quantifier or |, in a regular expression that captures,")
-	}
-	if err == nil && key.located && slices.Contains(greedy, false) && strings.Contains(pattern, "{1,1}") {
-		err = sqlstate.NotSupported("{1,1} to change whether a part of a regular expression is greedy")
-	}
-	return pattern, longest, err
-}
-
-var regexpPart = regexp.MustCompile(regexpToken.String() + `|.`)
-
-// repeatsGroupLazily reports whether a pattern has a group that PostgreSQL divides among its repetitions
-// in another way than Go does.
-func repeatsGroupLazily(pattern string) (found bool) {
-	// varies has an entry for each open group. closed is that of the group which has just ended.
-	varies, closed, captures := []bool{false}, false, false
-	for _, part := range regexpPart.FindAllString(pattern, -1) {
-		last, follows := len(varies)-1, closed
-		closed = false
-		switch {
-		case part[0] == '(':
-			varies, captures = append(varies, false), captures || part == "("
-		case part == ")" && last > 0:
-			closed, varies = varies[last], varies[:last]
-			varies[last-1] = varies[last-1] || closed
-		case strings.ContainsAny(part[:1], "*+?|{"):
-			varies[last], found = true, found || follows && len(part) > 1 && strings.HasSuffix(part, "?")
-		}
-	}
-	return found && captures
+	return pattern, err
 }
 
 // matchFrom returns the positions of the first match at or after a byte of s, or nil.
@@ -169,17 +133,25 @@ func (e *Env) matchFrom(s, pattern, flags string, from int) ([]int, error) {
 	if err != nil || from > len(s) {
 		return nil, err
 	}
-	if from == 0 {
-		return compiled.find(e, s)
-	}
 	_, size := utf8.DecodeLastRuneInString(s[:from])
 	match, err := compiled.find(e, s[from-size:])
+	if match == nil {
+		return nil, err
+	}
+	if from > 0 {
+		match = match[2:]
+	}
 	for i, position := range match {
 		if position >= 0 {
 			match[i] += from - size
 		}
 	}
-	return match[min(len(match), 2):], err
+	if compiled.divider != nil {
+		if err := compiled.divider.correct(e, s, match); err != nil {
+			return nil, err
+		}
+	}
+	return match, nil
 }
 
 // matches returns the first match's positions, or with the flag g every match's, from a

@@ -3,7 +3,7 @@
 // The same data goes into both. Written queries (testdata/queries, and the
 // cookbook in docs) and seeded random ones then go to each through a real client.
 // Column names, column types, rows, command tags and error codes must agree. With -postgres each random
-// query is also asked through a view, and otherwise a third of them.
+// query is also asked through a view, and otherwise a third of them. Random regular expressions need -postgres.
 //
 // A plain run compares with digests of PostgreSQL's answers in testdata/answers.
 // With -postgres, or when CI is set, it starts the server that pg_config names.

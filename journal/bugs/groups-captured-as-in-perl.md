@@ -1,0 +1,17 @@
+# Groups of a regular expression captured as in Perl
+
+**How it showed.** `regexp_match('abc', '(a|ab)(c|bc)')` gave `{a,bc}`, and PostgreSQL gives `{ab,c}`. So differed 64 of 2,500 random greedy patterns, and 97 of 2,500 others.
+Some matches that should be the shortest were not, and under `(?m)` a dot matched a line break.
+
+**Found by** the review before this round, and the last two while fixing it.
+
+**Cause.** Go's library takes the first way to match. PostgreSQL gives each part, from the left, the longest or shortest text that lets the rest match.
+
+**Fix.** Go still finds where a match starts, and how far it can reach. `builtin.divider` then applies PostgreSQL's rules with an automaton whose pieces run
+forward and backward. It yields as other functions do. Options at a pattern's start are read as its flags. No pattern is refused any more for how it mixes greedy and other quantifiers.
+
+**Tests.** `testdata/postgres/captures.txt`, and `TestRandomPatternsCaptureAsInPostgres` (with `-postgres`), which agreed on RANDOMCOUNT patterns, each on six strings.
+
+**What failed on the way.** Refusing ambiguous forms would also have refused `(\d+\.)+`, so at first only some were refused, and the rest stayed wrong.
+
+**Cost.** COST Go's own `(?i:...)`, `(?P<name>...)`, `\Q` and options within a pattern, which PostgreSQL refuses, are now refused where a match is located.
