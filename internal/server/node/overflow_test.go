@@ -33,6 +33,9 @@ func TestAggregatesOfFiniteReadingsNeverOverflowSilently(t *testing.T) {
 		for _, shape := range []string{
 			"%s FROM readings WHERE sensor = '%s'",
 			"%s FROM readings WHERE sensor = '%s' GROUP BY device",
+			"%s FROM readings WHERE sensor = '%s' GROUP BY plant, line, device, sensor",
+			"%s FROM readings WHERE sensor = '%s' AND plant = 'p' AND line = 'l' AND device = 'd1'",
+			"%s FROM readings JOIN (VALUES ('d1')) v (device) USING (device) WHERE sensor = '%s'",
 			"%s FROM readings WHERE sensor = '%s' GROUP BY time_bucket('1 day', ts)",
 			"%s FROM readings WHERE sensor = '%s' GROUP BY device, time_bucket('1 day', ts)",
 			"%s FROM readings WHERE sensor = '%s' AND value <> 20",
@@ -48,6 +51,31 @@ func TestAggregatesOfFiniteReadingsNeverOverflowSilently(t *testing.T) {
 			if got != c.want {
 				t.Errorf("%s gives %s and the error %v; want %s", query, got, err, c.want)
 			}
+		}
+	}
+}
+
+func TestReadingsThatAQueryLeavesOutCannotFailIt(t *testing.T) {
+	connection := nodetest.Start(t, 1).Connect(0)
+	if _, err := connection.Exec(t.Context(), `CREATE TABLE chosen (device text PRIMARY KEY); INSERT INTO chosen VALUES ('good');
+		INSERT INTO text_readings VALUES ('p', 'l', 'good', 's', now(), '1'), ('p', 'l', 'bad', 's', now(), 'open');
+		INSERT INTO readings SELECT 'p', 'l', d, s, to_timestamp(1500000000 + 60 * i), CASE WHEN d = 'bad' AND s = 'flow' AND i < 2 THEN 1.797e308::float8 ELSE 1 END
+		FROM unnest(ARRAY['good', 'bad']) d, unnest(ARRAY['flow', 'temp']) s, generate_series(0, 299) i`); err != nil {
+		t.Fatal(err)
+	}
+	for _, query := range []string{
+		"avg(value) FROM readings JOIN chosen USING (device)",
+		"avg(value) FROM readings WHERE extract(hour FROM ts) = 4",
+		"avg(value) FROM readings WHERE sensor = 'temp' OR device = 'good'",
+		"1 + stddev(value) FILTER (WHERE sensor = 'temp') FROM readings",
+		"avg(value) FROM readings JOIN chosen USING (device) WHERE sqrt(value) > 0",
+		"max(exp(value - 1)) FROM readings WHERE device IN (SELECT device FROM chosen)",
+		"sum(value::int) FROM text_readings JOIN chosen USING (device)",
+		"count(*) FROM text_readings JOIN chosen USING (device) GROUP BY value::int",
+	} {
+		var got float64
+		if err := connection.QueryRow(t.Context(), "SELECT "+query).Scan(&got); err != nil || got != 1 {
+			t.Errorf("%s gives %v and the error %v", query, got, err)
 		}
 	}
 }

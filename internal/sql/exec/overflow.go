@@ -32,17 +32,20 @@ func (s *summaryScan) needsExtremes(summaries []scan.Summary) bool {
 	return false
 }
 
-// checkOverflow fails if a summary has overflowed. One that may have must have its extremes.
-func checkOverflow(summaries []scan.Summary, need scan.Need) error {
+// markOverflows marks what has overflowed, as the query may yet leave it out, and reports whether a sum has.
+// A summary that may have overflowed must have its extremes.
+func markOverflows(summaries []scan.Summary, need scan.Need) (inSum bool) {
 	for i := 0; i < len(summaries) && need&needMoments != 0; i++ {
 		switch s := &summaries[i]; {
 		case s.Count == 0 || !mayHaveOverflowed(s, need):
 		case isFinite(s.Min) && isFinite(s.Max):
-			return aggregate.Overflow()
+			if s.Spread = aggregate.Overflowed(); !isFinite(s.Sum) {
+				s.Sum, inSum = aggregate.Overflowed(), true
+			}
 		default:
 			// The other readings cannot cancel an infinite one, however large their sum.
 			s.Sum, s.Spread = s.Min+s.Max, math.NaN()
 		}
 	}
-	return nil
+	return inSum
 }

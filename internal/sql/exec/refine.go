@@ -2,6 +2,7 @@ package exec
 
 import (
 	"shoal/internal/contract/scan"
+	"shoal/internal/sql/exec/aggregate"
 	"shoal/internal/sql/plan"
 	"shoal/internal/storage/block"
 	"shoal/internal/values/types"
@@ -27,9 +28,10 @@ func needFor(kind plan.StatKind) scan.Need {
 }
 
 // append adds a row for each summary. That of no readings has a count, and otherwise NULLs.
-func (set *statSet) append(summaries []scan.Summary) error {
-	if err := checkOverflow(summaries, set.need); err != nil {
-		return err
+// If the sums are final, no aggregate will look for an overflow in them.
+func (set *statSet) append(summaries []scan.Summary, final bool) error {
+	if markOverflows(summaries, set.need) && final {
+		return aggregate.Overflow()
 	}
 	for i, kind := range set.kinds {
 		v := set.vectors[i]
@@ -46,7 +48,7 @@ func (set *statSet) append(summaries []scan.Summary) error {
 	return nil
 }
 
-// checkedNeed is the set's need, with what checkOverflow may look at.
+// checkedNeed is the set's need, with what markOverflows may look at.
 func (set *statSet) checkedNeed() scan.Need {
 	if set.need&needMoments != 0 {
 		return set.need | scan.NeedExtremes

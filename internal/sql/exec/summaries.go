@@ -13,6 +13,8 @@ import (
 
 type summaryScan struct {
 	*seriesScan
+	// final is the plan's Final.
+	final bool
 	node  *plan.SummaryScan
 	stats outputs
 	// sets begins with the stats that have no filter. need is what they all need.
@@ -34,7 +36,7 @@ type summaryScan struct {
 }
 
 func (b builder) summaryScan(n *plan.SummaryScan) operator {
-	s := &summaryScan{seriesScan: b.seriesScan(n.Series), node: n}
+	s := &summaryScan{final: n.Final, seriesScan: b.seriesScan(n.Series), node: n}
 	s.sets, s.refiner = []*statSet{{filters: []*bounds{s.bounds}, open: true}}, newRefiner(s.seriesScan)
 	filters := []plan.Bounds{{}}
 	for _, stat := range n.Stats {
@@ -194,7 +196,7 @@ func (s *summaryScan) add(summaries []scan.Summary, sensor int32) (kept int, err
 		kept, err = s.addRefined(summaries, sensor)
 	} else {
 		kept = len(summaries)
-		err = s.sets[0].append(summaries)
+		err = s.sets[0].append(summaries, s.final)
 	}
 	for _, v := range s.stats.vectors {
 		if v.Kind == types.KindText && err == nil {
@@ -230,7 +232,7 @@ func (s *summaryScan) addRefined(summaries []scan.Summary, sensor int32) (kept i
 			}
 		}
 		summaries = summaries[:len(s.refined)]
-		if err := set.append(s.refined); err != nil {
+		if err := set.append(s.refined, s.final); err != nil {
 			return 0, err
 		}
 	}

@@ -85,7 +85,9 @@ func (r *region) aggregate(n *plan.Aggregate) *region {
 	grouped := r.with(&plan.Aggregate{Input: r.node, Groups: append([]plan.Projection{passThrough(r.device)}, others...), Calls: n.Calls})
 	columns := plan.Map(grouped.node.Output()[1:], passThrough)
 	if isOneRowEach(r.node, projected(others)) && all(n.Calls, returnsItsOnlyRow) {
-		grouped, columns = r, slices.Clone(others)
+		scan := *r.node.(*plan.SummaryScan)
+		scan.Final = true
+		grouped, columns = r.with(&scan), slices.Clone(others)
 		for _, call := range n.Calls {
 			columns = append(columns, plan.Projection{ID: call.Result.ID, Expr: call.Args[0]})
 		}

@@ -45,7 +45,7 @@ func (o *optimizer) aggregateEarly(n *plan.Aggregate, p path) plan.Node {
 		upper.Input = p.rebuild(filtered(summary, plan.Conjuncts(p.scan.Where)))
 		return o.labelBucketsLast(upper, summary)
 	}
-	if n.Input == plan.Node(p.scan) {
+	if n.Input == plan.Node(p.scan) || !all(early.calls, p.isHarmless) || !all(varying, p.ignoresContent) {
 		return nil
 	}
 	lower := &plan.Aggregate{Input: p.scan, Groups: plan.Map(p.scan.Devices.Key[:], passThrough), Calls: early.calls}
@@ -94,6 +94,17 @@ func namesDate(label plan.Expr) (found bool) {
 		found = found || callArgs(e, "date_trunc") != nil || len(template) == 2 && strings.Contains(textOf(template[1]), "DD")
 	}}.WalkExpr(label)
 	return found
+}
+
+// isHarmless reports whether a call can also take the readings that the path will drop. A sum of floats can overflow.
+func (p *path) isHarmless(c plan.AggregateCall) bool {
+	adds := c.Result.Type.Kind() == types.KindFloat && (c.Func == plan.Sum || c.Func == plan.Spread)
+	return !adds && all(slices.Concat(c.Args, plan.Conjuncts(c.Filter)), p.ignoresContent)
+}
+
+// ignoresContent reports whether no reading's value or names can make e fail.
+func (p *path) ignoresContent(e plan.Expr) bool {
+	return cannotFail(e) || usesOnly(e, []plan.Column{p.scan.Time}, p.scan.Output())
 }
 
 // computes reports whether e can be computed at the scan instead of above the path.

@@ -155,6 +155,8 @@ type SummaryScan struct {
 	// MergesDevices lets one row stand for several devices of the batch, under the number of one
 	// of them. The joins above say which devices they must tell apart.
 	MergesDevices bool
+	// Final says that no aggregate takes in the sums, so the scan itself must fail if one has overflowed.
+	Final bool
 }
 
 // Stat is a column that comes from a summary.

@@ -186,5 +186,5 @@ func (n *ReadingScan) rewrite(r Rewriter) Node {
 
 func (n *SummaryScan) rewrite(r Rewriter) Node {
 	stats := Map(n.Stats, func(s Stat) Stat { return Stat{s.Column, s.Kind, r.bounds(s.Filter)} })
-	return &SummaryScan{r.series(n.Series), r.expr(n.Rounding), stats, n.AnyDevice, n.MergesDevices}
+	return &SummaryScan{r.series(n.Series), r.expr(n.Rounding), stats, n.AnyDevice, n.MergesDevices, n.Final}
 }

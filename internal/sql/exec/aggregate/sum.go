@@ -55,7 +55,7 @@ func (s *floatSum) Add(groups []int32, args []*types.Vector) error {
 			if s.single {
 				sum = float64(float32(sum))
 			}
-			if sum-sum != 0 && overflowed(sum, total.sum, value) {
+			if sum-sum != 0 && (overflowed(sum, total.sum, value) || isOverflowed(value)) {
 				return Overflow()
 			}
 			added := sum - total.sum
@@ -70,6 +70,14 @@ func (s *floatSum) Add(groups []int32, args []*types.Vector) error {
 func overflowed(result, a, b float64) bool {
 	return math.IsInf(result, 0) && !math.IsInf(a, 0) && !math.IsInf(b, 0)
 }
+
+// overflowedBits is a NaN that no arithmetic makes.
+const overflowedBits = 0x7ffd_6f76_666c_6f77
+
+// Overflowed stands for a part's sum or spread that has overflowed. It fails the aggregate that takes it in, if any does.
+func Overflowed() float64 { return math.Float64frombits(overflowedBits) }
+
+func isOverflowed(x float64) bool { return math.Float64bits(x) == overflowedBits }
 
 // Overflow returns the error for a float that finite operands have made infinite.
 func Overflow() error {

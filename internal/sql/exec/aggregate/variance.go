@@ -55,7 +55,7 @@ func (v *floatVariance) Add(groups []int32, args []*types.Vector) error {
 		finite := m.spread*0+sum*0+spread*0 == 0
 		m.merge(count, sum, spread)
 		if m.spread-m.spread != 0 {
-			if finite {
+			if finite || isOverflowed(sum) || isOverflowed(spread) {
 				return Overflow()
 			}
 			m.spread = math.NaN()
