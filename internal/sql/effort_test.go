@@ -114,3 +114,23 @@ func TestAMalformedLongInsertStopsItsWholeMessage(t *testing.T) {
 		t.Errorf("%v, with the rows %s", err, s.Must("TABLE notes"))
 	}
 }
+
+func TestTimeoutCoversAStatementThatIsOnlyPrepared(t *testing.T) {
+	// Binding this ends only at the limit of a plan's size.
+	text := "WITH c0 AS (SELECT id FROM work_orders)"
+	for i := range 40 {
+		text += fmt.Sprintf(", c%d AS (TABLE c%d UNION ALL TABLE c%[2]d)", i+1, i)
+	}
+	s := sqltest.New(t).Session(t)
+	s.Must("SET statement_timeout = 1")
+	// On a crowded machine, the limit can come before the timer has had a core.
+	var err error
+	for range 100 {
+		if _, err = s.Session.Prepare(t.Context(), "", text+" TABLE c40", nil); !sqlstate.Is(err, sqlstate.PastLimit) {
+			break
+		}
+	}
+	if !sqlstate.Is(err, sqlstate.Canceled) || !strings.Contains(err.Error(), "timeout") {
+		t.Error(err)
+	}
+}

@@ -37,6 +37,7 @@ func TestWhatExpressionsMakeCountsTowardTheMemoryLimit(t *testing.T) {
 		"sums of numerics":    "SELECT count(s) FROM (SELECT sum(x) s FROM (SELECT 1e20000 x OFFSET 0) t, " + many + " GROUP BY g) u",
 		"a window's results":  "SELECT count(a) FROM (SELECT array_agg(g) OVER (ORDER BY g) a FROM generate_series(1, 4000) g) s",
 		"percentiles":         "SELECT count(a) FROM (SELECT percentile_disc(ARRAY(SELECT 0.5::float8 FROM generate_series(1, 2000))) WITHIN GROUP (ORDER BY g) a FROM generate_series(1, 100) g GROUP BY g) t",
+		"a joined string":     "SELECT string_agg(x, '') IS NULL FROM " + large + ", generate_series(1, 100)",
 		"a series":            "SELECT count(*) FROM generate_series(1e20000, 1e20000 + 2000)",
 		"spans":               "SELECT count(*) FROM readings WHERE plant = repeat('x', 100000) AND line IN (" + listOf(100, "'l#'", ", ") + ")",
 		"a pattern":           "SELECT 'a' ~ repeat('a{250}', 250)",
