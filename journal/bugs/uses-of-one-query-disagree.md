@@ -17,5 +17,8 @@ subquery in a `With`. Looking at the result covers every rule that copies, also 
 **What failed on the way.** A `With` counted as volatile, which kept every condition that reads it at the receiving node, so that had to end first.
 The first test data added up alike in any order, since sums keep what rounding takes.
 
+A tester, a model that wrote none of the code, then found that `last` of one device still differed between uses beside `count(DISTINCT ...)`, which regroups the rows.
+Such a query is now computed once too (`TestUsesAgreeOnATieBesideADistinctAggregate`).
+
 **Cost.** Such a query's rows are held at the receiving node, and a join with them is no longer tied to the device. Conditions that all its uses
 have are still tested within it. A plan with a copied subquery is optimized twice. Plans without a shared query are unchanged.

@@ -186,7 +186,9 @@ func (b *binder) inList(node *pg.A_Expr, s *scope) plan.Expr {
 			return b.compareRows(at, "=", subject, b.exprs(b.fields(row), s))
 		}))
 	}
+	volatile := b.volatile
 	subject := b.expr(node.Lexpr, s)
+	isVolatile := b.volatile > volatile
 	if isLiteral {
 		if test := b.inArray(at, subject, literal, s); test != nil {
 			return test
@@ -216,7 +218,13 @@ func (b *binder) inList(node *pg.A_Expr, s *scope) plan.Expr {
 		apart = list
 	}
 	for _, item := range apart {
-		tests = append(tests, b.operator(at, "=", b.repeated("IN", node.Lexpr, s), item))
+		if isVolatile {
+			// PostgreSQL too computes it for each such item.
+			subject = b.expr(node.Lexpr, s)
+		} else {
+			subject = b.repeated("IN", node.Lexpr, s)
+		}
+		tests = append(tests, b.operator(at, "=", subject, item))
 	}
 	return anyOf(tests)
 }
@@ -229,7 +237,8 @@ func comparedAlike(subject plan.Expr, list []plan.Expr) bool {
 	own := family(subject.ResultType())
 	return !slices.ContainsFunc(list, func(item plan.Expr) bool {
 		t := family(item.ResultType())
-		return t != own && t != types.Unknown
+		widens := own == types.Float8 && (t == types.Int8 || t == types.Numeric || t == types.Float4) || own == types.Numeric && t == types.Int8
+		return t != own && t != types.Unknown && !widens
 	})
 }
 

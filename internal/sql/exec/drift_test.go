@@ -140,3 +140,24 @@ func TestAViewOfBucketsIsNeverHeld(t *testing.T) {
 		s.Must(text)
 	}
 }
+
+func TestUsesAgreeOnATieBesideADistinctAggregate(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must("INSERT INTO readings SELECT 'p', 'l', 'd', 's' || s, to_timestamp(i), i % (6 - s) FROM generate_series(1, 2) s, generate_series(0, 9) i")
+	for _, bucket := range []string{"", ", time_bucket('1 day', ts)"} {
+		text := "WITH x AS (SELECT last(value, ts) newest, count(DISTINCT value) kinds, min(value) FROM readings GROUP BY plant, line, device" + bucket +
+			") SELECT kinds FROM x WHERE newest = (SELECT max(newest) FROM x)"
+		if got := s.Must(text); len(got.Rows) != 1 {
+			t.Errorf("%s gives %s", text, got)
+		}
+	}
+}
+
+func TestAVolatileSubjectOfInIsComputedOnceForEachRow(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	got := s.Must(`SELECT bool_and(floor(random() * 2) + 1 IN (i, j)), count(DISTINCT floor(random() * 4) IN (i, j))
+		FROM (SELECT 1 i, 2 j FROM generate_series(1, 200) OFFSET 0) t`)
+	if strings.TrimSpace(got.String()) != "t|2" {
+		t.Error(got)
+	}
+}

@@ -41,7 +41,7 @@ func UsesAgree(n Node) bool {
 // Such groups are too many to hold. Their rows come in one order, so only summaries make them drift.
 func BucketSums(n Node) (calls []*AggregateCall) {
 	aggregate, ok := n.(*Aggregate)
-	if !ok {
+	if !ok || mayRegroup(aggregate) {
 		return nil
 	}
 	keys := Map(aggregate.Groups, func(p Projection) Expr { return p.Expr })
@@ -106,7 +106,7 @@ func ownDrift(n Node) (drift Drift) {
 		for _, call := range n.Calls {
 			drift = max(drift, call.Func.drift(call.Result.Type))
 		}
-		if drift == RowsDrift && comesInOrder(n.Input, keys) {
+		if drift == RowsDrift && comesInOrder(n.Input, keys) && !mayRegroup(n) {
 			drift = Steady
 		}
 		if slices.ContainsFunc(n.Calls, func(c AggregateCall) bool { return c.Func.drift(c.Result.Type) == DigitsDrift }) {
@@ -118,6 +118,12 @@ func ownDrift(n Node) (drift Drift) {
 		return Steady
 	}
 	return drift
+}
+
+// mayRegroup reports whether n chooses among ties, in rows that a plan may first group for a DISTINCT call.
+func mayRegroup(n *Aggregate) bool {
+	return slices.ContainsFunc(n.Calls, func(c AggregateCall) bool { return c.Distinct }) &&
+		slices.ContainsFunc(n.Calls, func(c AggregateCall) bool { return c.Func.drift(c.Result.Type) == RowsDrift })
 }
 
 func (f AggregateFunc) drift(result types.Type) Drift {
