@@ -63,6 +63,8 @@ type connection struct {
 	unopened     *portal
 	// hasUndone says that a rollback has marked portals to be closed.
 	hasUndone bool
+	// mayEnd says that the current Execute began in a block, or is a COMMIT or ROLLBACK.
+	mayEnd bool
 	// skipping is set from an error in the extended protocol until the next Sync.
 	skipping bool
 
@@ -155,9 +157,9 @@ func (c *connection) dispatch(message pgproto3.FrontendMessage) {
 	case *pgproto3.Describe:
 		err = c.describe(message)
 	case *pgproto3.Execute:
-		inBlock := c.session.Status() != sql.Idle
+		c.mayEnd = c.session.Status() != sql.Idle
 		err = c.execute(message)
-		if inBlock && c.session.Status() == sql.Idle {
+		if c.mayEnd && c.session.Status() == sql.Idle {
 			c.closePortals()
 		}
 	case *pgproto3.Close:

@@ -133,14 +133,14 @@ func (c *connection) execute(message *pgproto3.Execute) error {
 	if err != nil {
 		return err
 	}
+	if (p.done || p.resume != nil) && c.session.Status() == sql.FailedTransaction {
+		return sqlstate.Errorf(pgerrcode.InFailedSQLTransaction, "portal %q cannot go on in a transaction that has failed", name)
+	}
 	if p.done {
 		if p.statement.Columns == nil {
 			return sqlstate.Errorf(pgerrcode.ObjectNotInPrerequisiteState, "portal %q cannot be run", name)
 		}
 		return p.sink.Complete("SELECT 0")
-	}
-	if p.resume != nil && c.session.Status() == sql.FailedTransaction {
-		return sqlstate.Errorf(pgerrcode.InFailedSQLTransaction, "portal %q cannot go on in a transaction that has failed", name)
 	}
 	if c.unopened == p {
 		c.unopened = nil

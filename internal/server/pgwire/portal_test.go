@@ -216,3 +216,35 @@ func TestAPortalThatFailedNeverSeemsToHaveEnded(t *testing.T) {
 		must(t, connection, "ROLLBACK")
 	}
 }
+
+func TestFinishedPortalFailsWithItsTransaction(t *testing.T) {
+	connection := nodetest.Start(t, 1).Connect(0)
+	must(t, connection, "BEGIN")
+	openPortal(t, connection, "p", "SELECT 1")
+	expectFetch(t, connection, "p", 0, `["1"] CommandComplete T`)
+	exchange(t, connection, &pgproto3.Query{String: "SELECT 1 / 0"})
+	expectFetch(t, connection, "p", 0, "25P02 E")
+}
+
+func TestPortalEndsWithATransactionOutsideABlock(t *testing.T) {
+	connection := nodetest.Start(t, 1).Connect(0)
+	for _, end := range []string{"COMMIT", "ROLLBACK"} {
+		got := exchange(t, connection, &pgproto3.Parse{Query: "INSERT INTO equipment VALUES ('p', 'l', 'd')"}, &pgproto3.Bind{DestinationPortal: "p"},
+			&pgproto3.Parse{Query: end}, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Execute{Portal: "p"}, &pgproto3.Sync{})
+		if !strings.HasSuffix(got, "CommandComplete 34000 I") {
+			t.Errorf("after %s: %s", end, got)
+		}
+	}
+}
+
+func TestExponentsOfABindAreBoundedTogether(t *testing.T) {
+	connection := nodetest.Start(t, 1).Connect(0)
+	const numeric = 1700
+	for count, want := range map[int]string{2: "ParseComplete BindComplete I", 100: "ParseComplete 54000 I"} {
+		got := exchange(t, connection, &pgproto3.Parse{Query: "SELECT 1", ParameterOIDs: slices.Repeat([]uint32{numeric}, count)},
+			&pgproto3.Bind{Parameters: slices.Repeat([][]byte{[]byte("1e100000")}, count)}, &pgproto3.Sync{})
+		if got != want {
+			t.Errorf("%d numbers: %s", count, got)
+		}
+	}
+}

@@ -100,6 +100,7 @@ func (s *resultSink) appendRow(out []byte, row []types.Value) []byte {
 
 func (s *resultSink) Complete(tag string) error {
 	s.sawIdle = s.sawIdle || s.connection.session.Status() == sql.Idle
+	s.connection.mayEnd = s.connection.mayEnd || tag == "COMMIT" || tag == "ROLLBACK"
 	if tag == "RELEASE" || tag == "ROLLBACK" {
 		s.connection.followSavepoints(tag == "ROLLBACK")
 	}

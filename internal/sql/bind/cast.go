@@ -75,7 +75,7 @@ func (b *binder) typeCast(node *pg.TypeCast, s *scope) plan.Expr {
 			if e.ResultType().Elem() != 0 {
 				b.refuse(at, "an array of more than one dimension")
 			}
-			return b.coerce(at, e, wanted.Elem(), builtin.Explicit)
+			return b.coerce(at, inFields(e, wanted.Elem(), modifiers), wanted.Elem(), builtin.Explicit)
 		})
 		arg = &plan.Array{Elems: elements, Type: wanted}
 	} else if arg = b.expr(node.Arg, s); wanted == types.Unknown {
@@ -163,12 +163,19 @@ func (b *binder) assign(at int32, e plan.Expr, target catalog.Column) plan.Expr 
 		b.failWithHint(at, pgerrcode.DatatypeMismatch, "You will need to rewrite or cast the expression.",
 			"column %q is of type %s but expression is of type %s", target.Name, target.Type, from)
 	}
-	if p, ok := e.(*pending); ok && p.Type == types.Unknown && target.Type == types.Interval {
-		// In a column of INTERVAL DAY, '90' means days.
-		literal := *p
-		literal.input, e = builtin.FieldsInput(target.Type, target.Modifiers), &literal
-	}
+	e = inFields(e, target.Type, target.Modifiers)
 	return b.constrain(at, b.coerce(at, e, target.Type, builtin.Assignment), target.Modifiers, false)
+}
+
+// inFields has a literal read by the fields of its type: as an INTERVAL DAY, '90' means days.
+func inFields(e plan.Expr, t types.Type, modifiers []int64) plan.Expr {
+	p, ok := e.(*pending)
+	if !ok || p.Type != types.Unknown || t != types.Interval {
+		return e
+	}
+	literal := *p
+	literal.input = builtin.FieldsInput(t, modifiers)
+	return &literal
 }
 
 // constrain applies a type's modifiers.

@@ -6,6 +6,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/plan"
 )
@@ -77,7 +78,7 @@ func (b *binder) selectQuery(node *pg.SelectStmt, outer *scope) relation {
 		b.checkDoubledKeys(q)
 	}
 	b.checkSetsBeforeDistinct(q)
-	input := b.projectTargets(b.aboveWhere(q), q)
+	input, late := b.projectTargets(b.aboveWhere(q), q)
 	if q.distinct {
 		input = b.distinct(input, q)
 	}
@@ -87,7 +88,36 @@ func (b *binder) selectQuery(node *pg.SelectStmt, outer *scope) relation {
 	if len(q.distinctOn) > 0 {
 		input = b.distinctOn(input, node, plan.Map(q.distinctOn, q.target), q.order)
 	}
-	return relation{b.sortAndLimit(input, q.order, node, q.scope), q.targets[:q.visible]}
+	return relation{computeLate(b.sortAndLimit(input, q.order, node, q.scope), late), q.targets[:q.visible]}
+}
+
+// computeLate adds columns to the sorted rows. As in PostgreSQL, they are also computed for those that OFFSET skips.
+func computeLate(n plan.Node, late []plan.Projection) plan.Node {
+	if late == nil {
+		return n
+	}
+	if limit, ok := n.(*plan.Limit); ok && limit.Offset != nil {
+		limit.Input = computeLate(limit.Input, late)
+		return limit
+	}
+	return &plan.Project{Input: n, Columns: append(passThrough(n.Output()), late...)}
+}
+
+// isLate reports whether a target uses the session in a way that shows for which rows it is computed, and in what order.
+func (q *selection) isLate(position int) bool {
+	if !q.volatile || q.distinct || len(q.distinctOn) > 0 || len(q.order) == 0 && q.node.LimitCount == nil {
+		return false
+	}
+	// PostgreSQL does not look into subqueries for this.
+	usesSession := false
+	var r plan.Rewriter
+	r.Expr = func(e plan.Expr) plan.Expr {
+		call, ok := e.(*plan.Call)
+		usesSession = usesSession || ok && call.Func.NeedsSession && call.Func.Volatility == builtin.Volatile
+		return r.InExpr(e)
+	}
+	r.Expr(q.targets[position].expr)
+	return usesSession && !slices.ContainsFunc(q.order, func(key plan.SortKey) bool { return key.Expr.(plan.Param).Index == position })
 }
 
 // checkSetsBeforeDistinct refuses the case in which PostgreSQL runs set-returning functions only
@@ -280,16 +310,31 @@ func (g *grouping) rewriteLevel(targets []column) {
 	}
 }
 
-// projectTargets computes the targets that are not pending, and makes them columns.
-func (b *binder) projectTargets(input plan.Node, q *selection) plan.Node {
+// projectTargets computes the targets that are not pending, and makes them columns. It leaves the late ones to its caller.
+func (b *binder) projectTargets(input plan.Node, q *selection) (_ plan.Node, late []plan.Projection) {
 	project := &plan.Project{Input: input}
 	for i, target := range q.targets {
-		if _, isPending := target.expr.(*pending); !isPending {
-			projection := b.project(target.expr)
-			project.Columns, q.targets[i].expr = append(project.Columns, projection), projection.Column()
+		if _, isPending := target.expr.(*pending); isPending {
+			continue
+		}
+		projection := b.project(target.expr)
+		if q.isLate(i) {
+			late = append(late, projection)
+		} else {
+			project.Columns = append(project.Columns, projection)
+		}
+		q.targets[i].expr = projection.Column()
+	}
+	if late == nil {
+		return project, nil
+	}
+	needed := plan.ExprTraits(plan.Map(late, func(p plan.Projection) plan.Expr { return p.Expr })...)
+	for _, c := range input.Output() {
+		if needed.Uses(c) {
+			project.Columns = append(project.Columns, plan.Projection{ID: c.ID, Expr: c})
 		}
 	}
-	return project
+	return project, late
 }
 
 func (b *binder) distinct(input plan.Node, q *selection) plan.Node {

@@ -202,6 +202,8 @@ func (d *Decoder) readFields() error {
 		d.splitPlain(record)
 	case d.Format == CSV:
 		d.splitQuoted(record)
+	case hasEndMarker(record):
+		return &LineError{Line: d.line, Cause: malformed(`the end-of-data marker \. must be alone on its line; write a backslash as \\`)}
 	default:
 		d.splitEscaped(record)
 	}

@@ -29,6 +29,8 @@ func TestEveryLineIsLoadedOrRefused(t *testing.T) {
 		{"FORMAT text", "a\n\\.\n\n", `["a"] []`},
 		{"FORMAT text", "a\n\\.\nb\n", "refused"},
 		{"FORMAT csv", "a\n\\.\n" + strings.Repeat("\n", 2*chunkBytes) + "b\n", "refused"},
+		{"FORMAT text", "a\nb\\.c\nd\\.\ne\\\\.\n", `["a" "e\\."] [2 3]`},
+		{"FORMAT csv", "b\\.c\n", `["b\\.c"] []`},
 		{"FORMAT binary", binaryFile, `["a"] []`},
 		{"FORMAT binary", binaryFile + binaryFile, "refused"},
 	} {

@@ -141,6 +141,11 @@ func (d *Decoder) splitEscaped(record string) {
 	}
 }
 
+// hasEndMarker reports whether a record of the text format has a dot that is escaped.
+func hasEndMarker(record string) bool {
+	return strings.Contains(record, endMarker) && strings.Contains(strings.ReplaceAll(record, `\\`, ""), endMarker)
+}
+
 // unescape reads the backslash sequence at the start of text.
 func unescape(text string) (b byte, length int) {
 	if i := strings.IndexByte(controlLetters, text[1]); i >= 0 {

@@ -10,12 +10,26 @@ const maxInlined = 48
 // flatten removes projections by writing their expressions where they are used, so that
 // rules see through derived tables, CTEs and views. A grouping column keeps its id.
 func flatten(root plan.Node) plan.Node {
-	return (&flattener{replaced: map[plan.ColumnID]plan.Expr{}}).exact(root)
+	f := &flattener{replaced: map[plan.ColumnID]plan.Expr{}, repeating: map[plan.ColumnID]bool{}}
+	plan.Visitor{Expr: func(e plan.Expr) {
+		subquery, ok := e.(*plan.Subquery)
+		if !ok {
+			return
+		}
+		if traits := plan.NodeTraits(subquery.Input); traits.Volatile {
+			for _, c := range traits.Free {
+				f.repeating[c.ID] = true
+			}
+		}
+	}}.WalkNode(root)
+	return f.exact(root)
 }
 
 type flattener struct {
 	// replaced holds what stands for each column that is gone.
 	replaced map[plan.ColumnID]plan.Expr
+	// repeating holds the columns that make a volatile subquery run for each row, as a constant would not.
+	repeating map[plan.ColumnID]bool
 }
 
 func (f *flattener) expr(e plan.Expr) plan.Expr {
@@ -98,7 +112,7 @@ func (f *flattener) project(n *plan.Project) plan.Node {
 	own := input.Output()
 	var kept []plan.Projection
 	for _, p := range n.Columns {
-		if e := f.expr(p.Expr); isPlain(e) && size(e) <= maxInlined {
+		if e := f.expr(p.Expr); isPlain(e) && size(e) <= maxInlined && (!f.repeating[p.ID] || plan.ExprTraits(e).Uses(own...)) {
 			f.replaced[p.ID] = e
 		} else {
 			kept = append(kept, plan.Projection{ID: p.ID, Expr: e})

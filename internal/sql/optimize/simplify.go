@@ -179,6 +179,10 @@ func unsorted(n plan.Node) plan.Node {
 	case *plan.Sort:
 		return n.Input
 	case *plan.Filter, *plan.Project, *plan.Join:
+		if traits := plan.ExprTraits(plan.Exprs(n)...); traits.Volatile && traits.NeedsSession {
+			// A sequence numbers the rows in their order.
+			return n
+		}
 		return plan.Rewriter{Node: unsorted}.InNode(n)
 	default:
 		return n

@@ -1,0 +1,17 @@
+# More small differences from PostgreSQL
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| Text `COPY` stored `a\.b` as `a.b` | The end marker was known only alone on a line | The line is malformed | `TestEveryLineIsLoadedOrRefused` |
+| A finished portal answered `SELECT 0` in a failed transaction | It was seen to be finished first | `25P02` | `TestFinishedPortalFailsWithItsTransaction` |
+| A portal could run after a `COMMIT` or `ROLLBACK` outside a block | Only the end of a block closed portals | Those close them too | `TestPortalEndsWithATransactionOutsideABlock` |
+| `ARRAY['5']::interval day[]` held 0 | Elements were read without the type's fields | They are read with them | `postgres/modifiers.txt` |
+| A volatile subject of `IN` with columns was refused | It was bound again for each column of another type | Once if the columns only widen to its type, and otherwise for each, as in PostgreSQL | `TestAVolatileSubjectOfInIsComputedOnceForEachRow`, `postgres/volatile.txt` |
+| A volatile subquery ran once if its outer column was a constant | The constant was written into it | The column stays | `postgres/volatile.txt` |
+| `nextval` numbered rows before `ORDER BY`, and rows that `LIMIT` dropped | Outputs were computed first | Such outputs are computed last | `postgres/session_order.txt` |
+
+**Found by** testers, models that wrote none of the code. The volatile subquery showed while the others were fixed.
+
+**What failed on the way.** Computing the subject of `IN` in a subquery made it run once for all rows, where the columns were constants.
+
+**Cost.** `COPY` refuses lines that it took. PostgreSQL refuses them too, or takes a `\.` at the end of a line for the end of the data.
