@@ -73,7 +73,7 @@ func (s *Session) begin(ctx context.Context, text string) *cpu.Task {
 	if current := s.engine.config.Schema.Catalog(); current.Version != s.timeoutsVersion {
 		s.timeouts, s.timeoutsVersion = current.TimeoutsOf(s.user, s.isToken), current.Version
 	}
-	s.textBytes = len(text)
+	s.textBytes, s.transaction.text = len(text), text
 	s.entry.Begin(text, time.Now())
 	s.task = s.engine.config.CPU.Start(ctx, s.user)
 	return s.task
@@ -82,6 +82,7 @@ func (s *Session) begin(ctx context.Context, text string) *cpu.Task {
 func (s *Session) end(task *cpu.Task) {
 	task.Pause()
 	s.task = nil
+	s.chargeText()
 	s.entry.End(s.state(), time.Now())
 }
 

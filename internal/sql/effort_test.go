@@ -126,7 +126,7 @@ func TestTimeoutCoversAStatementThatIsOnlyPrepared(t *testing.T) {
 	// On a crowded machine, the limit can come before the timer has had a core.
 	var err error
 	for range 100 {
-		if _, err = s.Session.Prepare(t.Context(), "", text+" TABLE c40", nil); !sqlstate.Is(err, sqlstate.PastLimit) {
+		if _, err = s.Prepare(t.Context(), "", text+" TABLE c40", nil); !sqlstate.Is(err, sqlstate.PastLimit) {
 			break
 		}
 	}

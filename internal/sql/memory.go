@@ -1,6 +1,8 @@
 package sql
 
 import (
+	"unsafe"
+
 	"shoal/internal/sql/parse"
 	"shoal/internal/system/memory"
 	"shoal/internal/values/sqlstate"
@@ -29,13 +31,27 @@ const (
 // charge counts memory that the transaction holds until it ends.
 func (s *Session) charge(bytes int) error {
 	t := &s.transaction
-	t.heldBytes += bytes
+	t.heldBytes, t.keepsText = t.heldBytes+bytes, true
 	if t.heldBytes > maxWriteBytes {
 		err := sqlstate.Errorf(sqlstate.PastLimit, "a transaction's changes can take at most %d MiB of memory", maxWriteBytes>>20)
 		err.Hint = "Commit in smaller parts. Outside a transaction block, a load of readings can be of any size."
 		return err
 	}
 	return s.changes.Resize(int64(t.heldBytes))
+}
+
+// chargeText counts a text that has run, if changes from it are still to be saved: a literal keeps all of it in memory.
+func (s *Session) chargeText() {
+	t := &s.transaction
+	if start := unsafe.StringData(t.text); t.keepsText && !t.keptTexts[start] {
+		if t.keptTexts == nil {
+			t.keptTexts = map[*byte]bool{}
+		}
+		t.keptTexts[start] = true
+		// If there is no room, the next change is refused.
+		_ = s.charge(len(t.text))
+	}
+	t.text, t.keepsText = "", false
 }
 
 // admitPlanning gets the memory and the core to parse or plan a text of any size. The caller
@@ -59,7 +75,7 @@ func (s *Session) endTransaction() {
 	t := &s.transaction
 	s.changes.Release()
 	t.closeCursors(func(c *cursor) bool { return c.savepoints != outlivedTransaction })
-	*t = transaction{cursors: t.cursors}
+	*t = transaction{cursors: t.cursors, text: t.text}
 	s.releaseUnused()
 }
 

@@ -34,6 +34,11 @@ type transaction struct {
 	// role is the strongest that a statement has needed.
 	role      catalog.Role
 	heldBytes int
+	// text is the client's text that is running, and keepsText says that changes came from it.
+	// keptTexts holds the earlier such texts, by their memory.
+	text      string
+	keepsText bool
+	keptTexts map[*byte]bool
 	// steps are the statements that changed rows. rigid is set instead once the client
 	// may know something of a row that the commit does not check.
 	steps []step

@@ -248,3 +248,32 @@ func TestExponentsOfABindAreBoundedTogether(t *testing.T) {
 		}
 	}
 }
+
+func TestTextsThatChangesCameFromCountTowardTheBudget(t *testing.T) {
+	connection := nodetest.Start(t, 1).Connect(0)
+	held := func() (bytes int64) {
+		if err := connection.QueryRow(t.Context(), "SELECT memory_bytes FROM pg_stat_activity WHERE pid = pg_backend_pid()").Scan(&bytes); err != nil {
+			t.Fatal(err)
+		}
+		return bytes
+	}
+	padding := " --" + strings.Repeat("x", 2<<20)
+	must(t, connection, "CREATE TABLE notes (s text)")
+	must(t, connection, "BEGIN")
+	for range 4 {
+		must(t, connection, "INSERT INTO notes VALUES ('a'); SELECT 1"+padding)
+		must(t, connection, "INSERT INTO readings VALUES ('p', 'l', 'd', 's', clock_timestamp(), 1)"+padding)
+	}
+	before := held()
+	if before < 15<<20 {
+		t.Errorf("with literals from 16 MiB of text, the session holds %d bytes", before)
+	}
+	// A prepared statement's text counts once.
+	exchange(t, connection, &pgproto3.Parse{Name: "add", Query: "INSERT INTO notes VALUES ('b')" + padding}, &pgproto3.Sync{})
+	for range 20 {
+		exchange(t, connection, &pgproto3.Bind{PreparedStatement: "add"}, &pgproto3.Execute{}, &pgproto3.Sync{})
+	}
+	if more := held() - before; more > 20<<20 {
+		t.Errorf("a prepared statement of 2 MiB holds %d bytes", more)
+	}
+}
