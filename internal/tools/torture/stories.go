@@ -81,11 +81,15 @@ func (s *story) post(ctx context.Context, clients *client.Cluster, line, answer 
 
 // tidy removes what a story that ended early may have left.
 func (s *story) tidy(ctx context.Context, sql string) {
+	s.tidyBy(ctx, func() error {
+		_, err := s.anyNode().query(ctx, strings.ReplaceAll(sql, "@", s.name))
+		return err
+	})
+}
+
+func (s *story) tidyBy(ctx context.Context, attempt func() error) {
 	if s.over {
-		_ = eventually(ctx, "tidy up", func() error {
-			_, err := s.anyNode().query(ctx, strings.ReplaceAll(sql, "@", s.name))
-			return err
-		})
+		_ = eventually(ctx, "tidy up", attempt)
 	}
 }
 
@@ -223,10 +227,25 @@ func (s *story) ofUser(ctx context.Context) {
 	})
 }
 
+// tokenDrops sends the drops of one token. One whose outcome is unknown may take effect at any later
+// time, even between another's finding the token and dropping it. Only then may that other miss it.
+type tokenDrops struct{ expected []string }
+
+func (d *tokenDrops) send(ctx context.Context, query func(context.Context, string, ...string) (client.Result, error), sql string) error {
+	_, err := query(ctx, sql, d.expected...)
+	if client.Temporary(err) && outcomeOf(err) == history.Unknown {
+		d.expected = []string{pgerrcode.UndefinedObject}
+	}
+	return err
+}
+
 func (s *story) ofToken(ctx context.Context) {
 	target := s.clients.Target
 	create, drop := fmt.Sprintf("SELECT shoal.create_token('%s', 'write')", s.name), fmt.Sprintf("SELECT shoal.drop_token('%s')", s.name)
-	defer s.tidy(ctx, "SELECT shoal.drop_token(name) FROM shoal.tokens WHERE name = '@'")
+	var drops tokenDrops
+	defer s.tidyBy(ctx, func() error {
+		return drops.send(ctx, s.anyNode().query, fmt.Sprintf("SELECT shoal.drop_token(name) FROM shoal.tokens WHERE name = '%s'", s.name))
+	})
 	s.expect(ctx, create, func(n *node) (client.Result, error) {
 		result, err := n.query(ctx, create)
 		if err == nil {
@@ -238,8 +257,7 @@ func (s *story) ofToken(ctx context.Context) {
 		line, _ := probe(firstPlant)
 		s.post(ctx, holder, line, noRows)
 		s.expect(ctx, drop, func(n *node) (client.Result, error) {
-			_, err := n.query(ctx, drop)
-			return client.Result{}, err
+			return client.Result{}, drops.send(ctx, n.query, drop)
 		}, noRows)
 		for range 3 {
 			s.post(ctx, holder, line, unauthorized)
