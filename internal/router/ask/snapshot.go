@@ -39,6 +39,7 @@ func (a *Asker) SnapshotBy(ctx context.Context, read ClockRead) (backend.Snapsho
 func (a *Asker) SnapshotAt(ctx context.Context, reading clock.Reading) (backend.Snapshot, error) {
 	// The node's clients may have heard of a change that the clock does not carry yet.
 	least, began := a.config.Catalogs.Catalog(), time.Duration(0)
+	request := deadline.Of(ctx)
 	for attempt := 0; ; attempt++ {
 		exact, err := a.catalogOf(ctx, reading.Version, least, attempt > 0)
 		if err != nil {
@@ -47,13 +48,16 @@ func (a *Asker) SnapshotAt(ctx context.Context, reading clock.Reading) (backend.
 		if exact != nil {
 			return backend.Snapshot{Stamp: reading.Stamp, Now: reading.Wall, SafeNow: reading.SafeWall, Catalog: exact}, nil
 		}
-		if began = cmp.Or(began, a.now()); attempt > 0 && a.now()-began > deadline.GiveUpAfter {
+		if began = cmp.Or(began, a.now()); attempt > 0 && (a.now()-began > deadline.GiveUpAfter || request.Ended()) {
 			return backend.Snapshot{}, deadline.OutOfTime()
 		}
+		asked := a.now()
 		a.config.Clock.Raise(0, a.config.Catalogs.Catalog().Version)
 		if reading, err = a.ReadClock(ctx); err != nil {
 			return backend.Snapshot{}, err
 		}
+		// Even a prompt answer is a wait, if it is one of many.
+		request.NoteWait(min(a.now()-asked, deadline.PromptAnswer))
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"shoal/internal/clock"
+	"shoal/internal/contract/backend"
 	"shoal/internal/router/admission"
 	"shoal/internal/router/deadline"
 	"shoal/internal/router/sched"
@@ -71,4 +72,33 @@ func TestANodeHasTheCatalogOfAWriteOnceThatIsVisible(t *testing.T) {
 		}
 		r.Close()
 	}
+}
+
+// behindClock answers promptly, but never with the catalog's newest version.
+type behindClock struct{ Clock }
+
+func (behindClock) Silence() time.Duration { return 0 }
+
+func (behindClock) Raise(topology.Stamp, uint64) {}
+
+func (behindClock) Read(context.Context) (clock.Reading, error) {
+	time.Sleep(deadline.PromptAnswer / 2)
+	return clock.Reading{Stamp: 1, Version: 1}, nil
+}
+
+type oldRequest time.Time
+
+func (r oldRequest) Age() time.Duration { return time.Since(time.Time(r)) }
+
+func TestReadingTheClockAgainAndAgainCountsTowardTheDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := sched.New()
+		r := New(Config{Clock: behindClock{}, Catalogs: &laggingCatalogs{version: 2}, Scheduler: scheduler, Admission: admission.New(1, 1, scheduler)})
+		defer r.Close()
+		request := backend.WithArrival(t.Context(), oldRequest(time.Now()))
+		time.Sleep(time.Second)
+		if _, err := r.Snapshot(request); !sqlstate.Is(err, sqlstate.Overloaded) || request.Age() > 2*time.Second {
+			t.Errorf("the request ended at %v with %v", request.Age(), err)
+		}
+	})
 }
