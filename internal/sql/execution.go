@@ -39,7 +39,7 @@ type execution struct {
 	proposing bool
 	sink      Sink
 	started   time.Time
-	// inherited is the part of its deadline that went to preparing the statement.
+	// inherited is the part of its deadline that went to preparing the statement, or to the earlier ones of its message.
 	inherited time.Duration
 	// last is set if an implicit transaction ends with this statement.
 	last bool
@@ -97,11 +97,11 @@ func (x *execution) Age() time.Duration { return x.inherited + time.Since(x.star
 // once. Drivers send them as one call, though some wait for a reply in between.
 func (x *execution) continueFrom(p *Prepared) {
 	const atOnce = 250 * time.Millisecond
-	if p.waited > 0 && x.started.Sub(p.describedAt) < atOnce {
-		x.inherited = p.waited
+	if p.age > 0 && x.started.Sub(p.describedAt) < atOnce {
+		x.inherited = max(p.age, p.waited)
 		backend.TimesheetOf(x.ctx).Waited.Add(int64(p.waited))
 	}
-	p.waited = 0
+	p.age, p.waited = 0, 0
 }
 
 func (x *execution) config() *Config { return &x.session.engine.config }
@@ -116,7 +116,7 @@ func (x *execution) describe(p *Prepared) (err error) {
 		return err
 	}
 	p.Parameters, p.Columns, p.described = p.statement.parameters, x.columns(p.statement), true
-	p.waited, p.describedAt = time.Duration(backend.TimesheetOf(x.ctx).Waited.Load()), time.Now()
+	p.age, p.waited, p.describedAt = x.Age(), time.Duration(backend.TimesheetOf(x.ctx).Waited.Load()), time.Now()
 	return nil
 }
 

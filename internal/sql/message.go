@@ -5,53 +5,88 @@ import (
 	"time"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/values/types"
 )
 
 const (
-	// heldUpFrom is the wait from which the cluster has held a statement up. Shorter ones are those of a
-	// healthy cluster, and a script may have any number of them.
+	// shortMessage is the most statements of a message that is held to one deadline, as one statement is.
+	shortMessage = 10
+	// heldUpFrom is the wait from which the cluster has held a statement up. A long script may have any
+	// number of shorter ones.
 	heldUpFrom = 400 * time.Millisecond
+	// nearlySpent is the wait after which a further one of heldUpFrom would make a refusal late.
+	nearlySpent = 1450 * time.Millisecond
+	// longWork is the work that makes a request a long one, as it does in the router.
+	longWork = 200 * time.Millisecond
 	// refusalLimit is the age by which a message is to be refused. An older one has nothing left to keep.
 	refusalLimit = 2 * time.Second
 )
 
 // message is the statements of one text, or those up to one Sync. A client waits for them as for
-// one, so the time for which the cluster held up the earlier counts toward the deadline of the later.
+// one, so each takes over the age of the earlier ones, and in a short message their waits too.
+// Age alone ends no statement: the cluster must also have held it up.
 type message struct {
-	began  time.Time
-	heldUp time.Duration
+	began time.Time
+	// age and waited are those of its steps so far, without the long ones and the client's own time.
+	// heldUp <= waited leaves out the short waits as well.
+	age, waited, heldUp time.Duration
+	worked              time.Duration
+	// statements counts those that have begun to run. short is set once it is known to have few in all.
+	statements int
+	short      bool
 }
 
-// Age implements backend.Arrival, for the commit that ends the message.
-func (m message) Age() time.Duration { return m.heldUp + time.Since(m.began) }
-
-func (m *message) owed(now time.Time) time.Duration {
-	if m.heldUp == 0 || now.Sub(m.began) >= refusalLimit {
-		return 0
+// owed returns the age and the wait with which a step starts.
+func (m *message) owed(now time.Time) (age, waited time.Duration) {
+	switch {
+	case now.Sub(m.began) >= refusalLimit:
+		return 0, 0
+	case m.short && m.worked < longWork:
+		return m.age, m.waited
+	case m.heldUp > nearlySpent:
+		return m.heldUp, m.heldUp
 	}
-	return m.heldUp
+	// Age and an earlier wait together would end a script that has long since recovered.
+	return m.age, 0
+}
+
+// Expect says that the message ends after at most that many more statements.
+func (s *Session) Expect(statements int) {
+	s.message.short = s.message.statements+statements <= shortMessage
+}
+
+// executeInMessage runs x as the next statement of the session's message.
+func (s *Session) executeInMessage(x *execution, p *Prepared, args []types.Value) error {
+	s.message.statements++
+	return s.inMessage(x, func() error { return x.execute(p, args) })
 }
 
 // inMessage runs step, which prepares or executes x, as the next part of the session's message.
 func (s *Session) inMessage(x *execution, step func() error) error {
 	m, sheet := &s.message, backend.TimesheetOf(x.ctx)
+	before := time.Duration(sheet.Waited.Load())
 	if m.began.IsZero() {
-		m.began = x.started.Add(-x.inherited)
+		m.began, m.age, m.waited = x.started.Add(-x.inherited), x.inherited, before
 	}
-	owed := m.owed(x.started)
-	if owed > x.inherited {
-		sheet.Waited.Add(int64(owed - x.inherited))
-		x.inherited = owed
-	}
+	age, owed := m.owed(x.started)
+	before = max(before, owed)
+	sheet.Waited.Store(int64(before))
+	x.inherited = max(x.inherited, owed, age)
 	began := m.began
 	err := step()
-	switch waited := time.Duration(sheet.Waited.Load()); {
+	switch waited, worked := time.Duration(sheet.Waited.Load()), time.Duration(sheet.Worked.Load()); {
 	case !m.began.Equal(began):
 		// The statement ended its message, or was suspended past its end.
 	case err != nil:
 		*m = message{}
-	case waited-owed >= heldUpFrom:
-		m.heldUp = waited
+	case worked >= longWork:
+		// What it waited for was its own scans.
+		m.worked += worked
+	default:
+		m.age, m.waited, m.worked = m.age+time.Since(x.started), m.waited+waited-before, m.worked+worked
+		if waited-before >= heldUpFrom {
+			m.heldUp += waited - before
+		}
 	}
 	return err
 }
@@ -59,10 +94,12 @@ func (s *Session) inMessage(x *execution, step func() error) error {
 // endMessage returns the context for a commit that ends the message, and belongs to no statement.
 func (s *Session) endMessage(ctx context.Context) context.Context {
 	now := time.Now()
-	owed := s.message.owed(now)
+	age, waited := s.message.owed(now)
 	s.message = message{}
-	if owed == 0 || backend.TimesheetOf(ctx) != nil {
+	if age == 0 && waited == 0 || backend.TimesheetOf(ctx) != nil {
 		return ctx
 	}
-	return backend.WithArrival(ctx, message{now, owed})
+	sheet := backend.WithArrival(ctx, arrival(now.Add(-max(age, waited))))
+	sheet.Waited.Store(int64(waited))
+	return sheet
 }

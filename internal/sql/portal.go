@@ -22,7 +22,7 @@ func (s *Session) Open(ctx context.Context, p *Prepared, args []types.Value, sin
 	x := s.newExecution(task, p.source, sink)
 	x.awaitFetch = wait
 	x.continueFrom(p)
-	return s.failed(s.inMessage(x, func() error { return x.execute(p, args) }))
+	return s.failed(s.executeInMessage(x, p, args))
 }
 
 // pauseIfOpened holds an opened query's snapshot until its first fetch.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -85,13 +86,16 @@ func TestPreparingAndTheFirstRunShareOneDeadline(t *testing.T) {
 // delaying is a node whose reads each say that they were kept waiting. It notes what their requests had waited before.
 type delaying struct {
 	*sqltest.Cluster
-	delay  time.Duration
-	before []time.Duration
+	delay, work time.Duration
+	// ages has the age of each request as well.
+	before, ages []time.Duration
 }
 
 func (c *delaying) Read(ctx context.Context, read *backend.Read, consume func([]byte) error) (backend.ReadStats, error) {
 	request := backend.TimesheetOf(ctx)
 	c.before = append(c.before, min(request.Age(), time.Duration(request.Waited.Add(int64(c.delay)))-c.delay))
+	c.ages = append(c.ages, request.Age())
+	request.Worked.Add(int64(c.work))
 	time.Sleep(c.delay)
 	return c.Cluster.Read(ctx, read, consume)
 }
@@ -121,9 +125,10 @@ func TestAMessagesStatementsShareTheTimeThatTheyWereHeldUp(t *testing.T) {
 		}
 		check("a text", long, func() { s.Must(query + query + query + query) }, 0, long, 2*long, 0)
 		check("two texts", long, func() { s.Must("BEGIN;" + query); s.Must(query + "COMMIT") }, 0, 0)
-		check("a healthy script", short, func() { s.Must(query + query + query) }, 0, 0, 0)
+		check("a short text of short waits", short, func() { s.Must(query + query + query) }, 0, short, 2*short)
 		read, write := prepare(t, s, query), prepare(t, s, "INSERT INTO equipment (plant, line, device) VALUES ('p', 'l', 'd')")
 		check("a pipeline", long, func() {
+			s.Expect(3)
 			for _, p := range []*sql.Prepared{read, read} {
 				if err := s.Execute(t.Context(), p, nil, &sqltest.Sink{}); err != nil {
 					t.Fatal(err)
@@ -137,4 +142,66 @@ func TestAMessagesStatementsShareTheTimeThatTheyWereHeldUp(t *testing.T) {
 			s.Must(query)
 		}, 0, long, 2*long, 0)
 	})
+}
+
+// The router ends a request only if it is old and has been kept waiting, so a script that inherits no wait lives on.
+func TestALongScriptsStatementsTakeOverItsAgeButNotItsWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const ms, query = time.Millisecond, "TABLE equipment;"
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		c := sqltest.New(t)
+		node := &delaying{Cluster: c}
+		c.Engine = sql.NewEngine(sql.Config{Reader: node, Writer: node, Schema: node, Admin: node})
+		s := c.Session(t)
+		for name, run := range map[string]struct {
+			statements  int
+			delay, work time.Duration
+			ages, waits []time.Duration
+		}{
+			"short waits":  {11, 300 * ms, 0, []time.Duration{0, 300, 600, 900, 1200, 1500, 1800, 0}, make([]time.Duration, 8)},
+			"long waits":   {11, 500 * ms, 0, []time.Duration{0, 500, 1000, 1500, 0}, []time.Duration{0, 0, 0, 1500, 0}},
+			"a long scan":  {2, 1900 * ms, 1900 * ms, []time.Duration{0, 0}, []time.Duration{0, 0}},
+			"a few scans":  {4, 150 * ms, 150 * ms, []time.Duration{0, 150, 300, 450}, []time.Duration{0, 150, 0, 0}},
+			"a short text": {10, 300 * ms, 0, []time.Duration{0, 300, 600}, []time.Duration{0, 300, 600}},
+		} {
+			*node = delaying{Cluster: c, delay: run.delay, work: run.work}
+			s.Must(strings.Repeat(query, run.statements))
+			for i := range run.ages {
+				if node.ages[i] != run.ages[i]*ms || node.before[i] != run.waits[i]*ms {
+					t.Errorf("%s: the statements began at the ages %v with the waits %v", name, node.ages, node.before)
+					break
+				}
+			}
+		}
+	})
+}
+
+// dawdling is a node whose snapshots take a second that nobody notes as waiting. It notes their requests' ages.
+type dawdling struct{ heldUp }
+
+func (c dawdling) Snapshot(ctx context.Context) (backend.Snapshot, error) {
+	*c.ages = append(*c.ages, backend.TimesheetOf(ctx).Age())
+	time.Sleep(time.Second)
+	return c.Cluster.Snapshot(ctx)
+}
+
+func TestARunTakesOverTheAgeOfItsPreparing(t *testing.T) {
+	for _, syncs := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			t.Cleanup(func() { time.Sleep(time.Minute) })
+			c := sqltest.New(t)
+			node := dawdling{heldUp{c, new([]time.Duration)}}
+			c.Engine = sql.NewEngine(sql.Config{Reader: node, Writer: node, Schema: node, Admin: node})
+			s := c.Session(t)
+			p := prepare(t, s, "TABLE equipment")
+			var err error
+			if syncs {
+				err = s.Sync(t.Context())
+			}
+			err = errors.Join(err, s.ExecuteAndSync(t.Context(), p, nil, &sqltest.Sink{}))
+			if err != nil || !slices.Equal(*node.ages, []time.Duration{0, time.Second}) {
+				t.Errorf("with a Sync between (%v), the requests had the ages %v: %v", syncs, *node.ages, err)
+			}
+		})
+	}
 }

@@ -102,8 +102,8 @@ type Prepared struct {
 	bytes   int64
 	charged *statement
 	keepers int
-	// waited is how long the cluster held up the preparing, which ended at describedAt.
-	waited      time.Duration
+	// age and waited are those of the preparing's deadline when that ended, at describedAt.
+	age, waited time.Duration
 	describedAt time.Time
 }
 
@@ -126,43 +126,46 @@ func (s *Session) run(ctx context.Context, text string, sink Sink) error {
 	if !found {
 		return s.runEmpty(ctx, sink, true)
 	}
-	if err := s.checkSyntax(text, next); err != nil {
+	later, err := s.checkSyntax(text, next)
+	if err != nil {
 		return s.failed(err)
 	}
+	s.Expect(1 + later)
 	for ; found; next, found = source.Scan(text, next) {
 		x := s.newExecution(ctx, source, sink)
 		x.last = parse.SkipEmpty(text, next) == len(text)
-		if err := s.inMessage(x, func() error { return x.execute(&Prepared{source: source, rows: source.Rows()}, nil) }); err != nil {
+		if err := s.executeInMessage(x, &Prepared{source: source, rows: source.Rows()}, nil); err != nil {
 			return s.failed(locate(err, text[:source.Offset]))
 		}
 	}
 	return nil
 }
 
-// checkSyntax parses the later statements of a text, so that none runs if one is malformed.
-func (s *Session) checkSyntax(text string, from int) error {
+// checkSyntax parses the later statements of a text, so that none runs if one is malformed, and counts them.
+func (s *Session) checkSyntax(text string, from int) (count int, _ error) {
 	var source parse.Statement
 	var held memory.Reservation
 	defer held.Release()
 	defer s.Pause()
 	for from, found := source.Scan(text, from); found; from, found = source.Scan(text, from) {
+		count++
 		if s.engine.cache.knows(source.Shape) {
 			continue
 		}
 		if rows := source.Rows(); rows != nil {
 			if err := s.checkRows(rows, &held); err != nil {
-				return err
+				return 0, err
 			}
 			continue
 		}
 		if err := s.admitPlanning(&source, &held); err != nil {
-			return err
+			return 0, err
 		}
 		if _, err := source.Parse(); err != nil {
-			return locate(err, text[:source.Offset])
+			return 0, locate(err, text[:source.Offset])
 		}
 	}
-	return nil
+	return count, nil
 }
 
 // checkRows parses one row of each shape that a long INSERT has.
@@ -292,7 +295,7 @@ func (s *Session) execute(ctx context.Context, p *Prepared, args []types.Value, 
 	x := s.newExecution(task, p.source, sink)
 	x.last = last
 	x.continueFrom(p)
-	return s.failed(s.inMessage(x, func() error { return x.execute(p, args) }))
+	return s.failed(s.executeInMessage(x, p, args))
 }
 
 // Sync commits what has run since the last Sync, unless a transaction block is open.

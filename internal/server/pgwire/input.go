@@ -171,6 +171,26 @@ func (in *input) messageOf(kind byte) pgproto3.FrontendMessage {
 	return nil
 }
 
+// executesBeforeSync counts the Executes that have arrived ahead of the next Sync, if that has arrived too.
+// It looks only so far ahead, as it is asked at each statement of a pipeline.
+func (in *input) executesBeforeSync() (count int, known bool) {
+	const maxMessages = 64
+	rest := in.buffer[in.start:in.end]
+	for range maxMessages {
+		if len(rest) <= lengthBytes {
+			break
+		}
+		switch rest[0] {
+		case 'S':
+			return count, true
+		case 'E':
+			count++
+		}
+		rest = rest[min(1+int(binary.BigEndian.Uint32(rest[1:])), len(rest)):]
+	}
+	return 0, false
+}
+
 // settle lets go of the messages that have been handled.
 func (in *input) settle() {
 	// A buffer that is less than half unread gives way to one that fits.

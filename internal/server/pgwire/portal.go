@@ -98,6 +98,9 @@ func (c *connection) runPortal(p *portal, limit int) (err error) {
 		}
 	}()
 	p.sink.limit, p.sink.sent = limit, 0
+	if later, known := c.in.executesBeforeSync(); known {
+		c.session.Expect(1 + later)
+	}
 	whole := limit == 0 || p.statement.Columns == nil
 	switch {
 	case p.resume != nil:
