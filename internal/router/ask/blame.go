@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"shoal/internal/clock"
@@ -72,7 +73,7 @@ func (e *fetch) lacksMajority(described *topology.Range, now time.Duration) bool
 	a := e.asker
 	answers := func(node topology.NodeID) bool { return !a.peers.silentFor(node, now, missingAfter) }
 	if e.hubs != nil {
-		foundOutage := func(hub topology.NodeID) bool { return e.relayCutOff && a.ranges.of(nil).absentees.has(hub, now) }
+		foundOutage := func(hub topology.NodeID) bool { return e.relayCutOff && a.ranges.of(nil).absentees.has(hub, nil, now) }
 		return !slices.ContainsFunc(e.hubs, answers) || slices.ContainsFunc(e.hubs, foundOutage)
 	}
 	if described == nil {
@@ -82,7 +83,7 @@ func (e *fetch) lacksMajority(described *topology.Range, now time.Duration) bool
 	for _, member := range described.Replicas {
 		switch {
 		case !member.Role.Votes():
-		case answers(member.Node) && !note.absentees.has(member.Node, now):
+		case answers(member.Node) && !note.absentees.has(member.Node, described, now):
 			margin++
 		default:
 			margin--
@@ -91,9 +92,9 @@ func (e *fetch) lacksMajority(described *topology.Range, now time.Duration) bool
 	return margin <= 0
 }
 
-// noteRefusal learns from a node that refused key for a reason, or none. absent is as in protocol.Refusal.
+// noteRefusal learns from a node that refused key for a reason, or none.
 // It returns the reason, unless that is only a relay's suspicion.
-func (e *fetch) noteRefusal(node topology.NodeID, key keys.Key, reason *sqlstate.Error, absent bool) *sqlstate.Error {
+func (e *fetch) noteRefusal(node topology.NodeID, key keys.Key, reason *sqlstate.Error, absent protocol.Absence) *sqlstate.Error {
 	a := e.asker
 	switch {
 	case reason != nil && reason.Code == protocol.ErrCutOff.Code:
@@ -101,39 +102,71 @@ func (e *fetch) noteRefusal(node topology.NodeID, key keys.Key, reason *sqlstate
 		return nil
 	case e.hubs == nil:
 		if entry, found := a.config.Directory.Lookup(key); found {
-			a.ranges.of(entry.Range).absentees.note(node, absent, a.now())
+			a.ranges.of(entry.Range).absentees.note(node, absent, entry.Range, a.now())
 		}
 	case reason != nil && reason.Code == sqlstate.Unavailable:
-		a.ranges.of(nil).absentees.note(node, true, a.now())
+		a.ranges.of(nil).absentees.note(node, protocol.Stranded, nil, a.now())
 	}
 	return reason
 }
 
-// absentees holds when each replica of a range last said that it was absent, unless it has since
+// absentees holds what each replica of a range last said of its absence, unless it has since
 // said otherwise. A request that has no budget for retries thus learns from the others.
 type absentees struct {
 	mutex sync.Mutex
-	said  map[topology.NodeID]time.Duration
+	said  map[topology.NodeID]absence
+	// count is len(said), so that a healthy range's answers take no lock.
+	count atomic.Int32
 }
 
-func (s *absentees) note(node topology.NodeID, absent bool, now time.Duration) {
+// absence is what a node has kept saying from since until last.
+type absence struct {
+	kind protocol.Absence
+	// of is the description by which the node was asked, or nil for a hub. It is no evidence about
+	// another: a node that had no replica yet may be a sound voter of the next.
+	of          *topology.Range
+	since, last time.Duration
+}
+
+func (a absence) lapsed(now time.Duration) bool { return now-a.last > deadline.GiveUpAfter }
+
+func (s *absentees) note(node topology.NodeID, kind protocol.Absence, of *topology.Range, now time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	maps.DeleteFunc(s.said, func(other topology.NodeID, at time.Duration) bool {
-		return other == node || now-at > deadline.GiveUpAfter
-	})
-	if !absent {
+	maps.DeleteFunc(s.said, func(_ topology.NodeID, said absence) bool { return said.lapsed(now) })
+	if s.said == nil {
+		s.said = map[topology.NodeID]absence{}
+	}
+	switch earlier := s.said[node]; {
+	case kind == protocol.Present:
+		delete(s.said, node)
+	case earlier.kind != protocol.Present && earlier.of == of:
+		s.said[node] = absence{kind, of, earlier.since, now}
+	default:
+		s.said[node] = absence{kind, of, now, now}
+	}
+	s.count.Store(int32(len(s.said)))
+}
+
+// served records that a node has a replica after all. A stranded one still answers for old stamps.
+func (s *absentees) served(node topology.NodeID, now time.Duration) {
+	if s.count.Load() == 0 {
 		return
 	}
-	if s.said == nil {
-		s.said = map[topology.NodeID]time.Duration{}
-	}
-	s.said[node] = now
-}
-
-func (s *absentees) has(node topology.NodeID, now time.Duration) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	at, found := s.said[node]
-	return found && now-at <= deadline.GiveUpAfter
+	maps.DeleteFunc(s.said, func(other topology.NodeID, said absence) bool {
+		return said.lapsed(now) || (other == node && said.kind == protocol.NoReplica)
+	})
+	s.count.Store(int32(len(s.said)))
+}
+
+// has reports whether a node is missing from the described range by its own word. One that has no
+// replica is missing only once the description has stood for as long as silence must, since a
+// newer one would have come by then if the range had moved.
+func (s *absentees) has(node topology.NodeID, of *topology.Range, now time.Duration) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	said, found := s.said[node]
+	return found && said.of == of && !said.lapsed(now) && (said.kind != protocol.NoReplica || now-said.since >= missingAfter)
 }

@@ -187,6 +187,7 @@ func (e *fetch) hedge(c *call, now time.Duration) {
 // those that were asked for the same keys before it.
 func (e *fetch) noteServed(served *call) {
 	served.note.servedAt.Store(int64(served.heard))
+	served.note.absentees.served(served.node, served.heard)
 	for _, c := range e.calls {
 		if c.hedged && c.sent < served.sent && !e.tiling.Missing.Contains(c.spans[0].Start) {
 			e.asker.peers.avoid(c.node, served.heard)

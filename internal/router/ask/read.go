@@ -180,7 +180,7 @@ func (j *readJob) sendShare(assigned *share) {
 		c.park = heavyPark
 	}
 	request := protocol.ReadRequest{
-		Query: j.query, Relay: assigned.relay, Pieces: assigned.pieces, Park: c.park, Age: j.deadline.Age(), Long: j.deadline.Long(),
+		Query: j.query, Relay: assigned.relay, Pieces: assigned.pieces, Park: c.park, Age: j.deadline.AgeForRelay(), Long: j.deadline.Long(),
 	}
 	j.send(c, protocol.KindRead, request.Append)
 }
@@ -294,7 +294,7 @@ func (j *readJob) absorb(node topology.NodeID, since time.Duration, reply *proto
 	for _, refused := range reply.Refusals {
 		j.pass(node, refused.Span)
 		j.noteTrouble(refused.Span, since)
-		refused.Lasting = j.noteRefusal(node, refused.Span.Start, refused.Lasting, refused.Absent)
+		refused.Lasting = j.noteRefusal(node, refused.Span.Start, refused.Lasting, refused.Absence)
 		// A relay that reaches no majority may yet, or another may.
 		j.transient = j.transient || refused.Lasting == nil || refused.Lasting.Code == sqlstate.Unavailable
 		if j.hubs != nil {

@@ -154,7 +154,7 @@ func (j *Write) sendCommand(node topology.NodeID, within protocol.Piece, note *r
 	defer j.asker.sender.ReturnBuffer(buffer)
 	request := protocol.WriteRequest{Piece: within, Floor: j.Floor, Urgent: j.Urgent, Interim: j.Interim}
 	if j.hubs != nil {
-		request.Relay, request.Age, request.Long = true, j.deadline.Age(), j.deadline.Long()
+		request.Relay, request.Age, request.Long = true, j.deadline.AgeForRelay(), j.deadline.Long()
 		request.Large, request.Bulk = j.Large, j.Bulk
 	}
 	*buffer, request.Span, request.Count = j.Commands.Encode(*buffer, within.Span)
@@ -187,7 +187,7 @@ func (j *Write) answer(answered *call, body []byte) error {
 	case reply.Outcome == protocol.WriteUnknown || result.Status == command.Failed:
 		j.Doubtful, j.timedOut = true, answered.heard
 	case reply.Outcome == protocol.WriteRefused:
-		j.reason = cmp.Or(j.noteRefusal(answered.node, span.Start, reply.Reason, reply.Absent), j.reason)
+		j.reason = cmp.Or(j.noteRefusal(answered.node, span.Start, reply.Reason, reply.Absence), j.reason)
 		if reply.Reason != nil && isFinal(reply.Reason) {
 			return reply.Reason
 		}

@@ -68,6 +68,15 @@ func (d Deadline) Age() time.Duration {
 	return d.request.Age()
 }
 
+// AgeForRelay returns the age to tell a node that takes all of it for waiting. That node then
+// has as long for trouble as this one, also if the request is old for reasons of its own.
+func (d Deadline) AgeForRelay() time.Duration {
+	if d.Long() {
+		return d.Age()
+	}
+	return min(d.Age(), GiveUpAfter-(heldUp-Grace)+d.waited())
+}
+
 func (d Deadline) waited() time.Duration {
 	if d.request == nil {
 		return 0

@@ -145,10 +145,20 @@ type Refusal struct {
 	// Lasting is the reason if asking the node again soon will not help. It is nil
 	// if the node is merely behind, or does not hold the keys.
 	Lasting *sqlstate.Error
-	// Absent means that the node is no part of a majority for the keys. It has no sound replica
-	// of them, or a stranded one.
-	Absent bool
+	Absence Absence
 }
+
+// Absence says why a node is no part of a majority for some keys.
+type Absence uint8
+
+const (
+	// Present means that it may be part of one.
+	Present Absence = iota
+	// Stranded means that its replica is unsound, lacks history, or has long heard from no majority.
+	Stranded
+	// NoReplica means that it holds none. It may have lost one, or the range may have moved.
+	NoReplica
+)
 
 // ErrCutOff is the refusal of a relay that has briefly heard from nobody, so that another is asked
 // in time. It does not show that a majority is missing, and never reaches a client.
@@ -192,7 +202,7 @@ func (m *ReadReply) Append(dst []byte) []byte {
 	dst = wire.AppendInt(wire.AppendUint(dst, m.Reading.Version), m.Reading.Wall)
 	dst = wire.AppendUint(dst, len(m.Refusals))
 	for _, refused := range m.Refusals {
-		dst = wire.AppendBool(appendError(keys.AppendSpan(dst, refused.Span), refused.Lasting), refused.Absent)
+		dst = append(appendError(keys.AppendSpan(dst, refused.Span), refused.Lasting), byte(refused.Absence))
 	}
 	dst = wire.AppendUint(dst, len(m.Parts))
 	for _, served := range m.Parts {
@@ -214,7 +224,7 @@ func (m *ReadReply) Decode(body []byte) error {
 	m.Reading = clock.Reading{Stamp: topology.Stamp(in.Uint()), Version: in.Uint(), Wall: in.Int()}
 	m.Refusals = make([]Refusal, in.Count())
 	for i := range m.Refusals {
-		m.Refusals[i] = Refusal{Span: keys.ReadSpan(&in), Lasting: readError(&in), Absent: in.Bool()}
+		m.Refusals[i] = Refusal{Span: keys.ReadSpan(&in), Lasting: readError(&in), Absence: Absence(in.Byte())}
 	}
 	m.Parts = make([]Part, in.Count())
 	for i := range m.Parts {
@@ -286,15 +296,14 @@ type WriteReply struct {
 	// Visible means that a hub has seen the clock reach Stamp. The catalog of that stamp is no newer than Version.
 	Visible bool
 	Version uint64
-	// Absent is as in a Refusal.
-	Absent bool
+	Absence Absence
 }
 
 // Append encodes the message.
 func (m *WriteReply) Append(dst []byte) []byte {
 	dst = appendHints(appendError(append(dst, byte(m.Outcome)), m.Reason), m.Hints)
 	dst = wire.AppendUint(wire.AppendBytes(wire.AppendUint(dst, m.Stamp), m.Result), m.Version)
-	return wire.AppendBool(wire.AppendBool(wire.AppendBool(dst, m.Doubtful), m.Visible), m.Absent)
+	return append(wire.AppendBool(wire.AppendBool(dst, m.Doubtful), m.Visible), byte(m.Absence))
 }
 
 // Decode reads what Append wrote.
@@ -302,7 +311,7 @@ func (m *WriteReply) Decode(body []byte) error {
 	in := wire.NewReader(body)
 	m.Outcome, m.Reason, m.Hints = WriteOutcome(in.Byte()), readError(&in), readHints(&in)
 	m.Stamp, m.Result, m.Version = topology.Stamp(in.Uint()), in.Bytes(), in.Uint()
-	m.Doubtful, m.Visible, m.Absent = in.Bool(), in.Bool(), in.Bool()
+	m.Doubtful, m.Visible, m.Absence = in.Bool(), in.Bool(), Absence(in.Byte())
 	return in.Err()
 }
 

@@ -27,7 +27,7 @@ func (srv *Server) startWrite(id servedRequest, body []byte) {
 	}
 	local := srv.config.Host.Lookup(request.Span.Start)
 	if local == nil {
-		reply := protocol.WriteReply{Outcome: protocol.WriteRefused, Absent: true, Hints: srv.appendCachedHints(nil, request.Span)}
+		reply := protocol.WriteReply{Outcome: protocol.WriteRefused, Absence: protocol.NoReplica, Hints: srv.appendCachedHints(nil, request.Span)}
 		srv.answerWrite(id, &reply)
 		return
 	}
@@ -46,7 +46,7 @@ func (srv *Server) startWrite(id servedRequest, body []byte) {
 		reply := protocol.WriteReply{Stamp: stamp, Result: allowed.answer(result), Hints: srv.newerHints(request.Piece)}
 		if refused, certain := errors.AsType[*replica.Refusal](err); certain {
 			refuseWrite(&reply, refused)
-			reply.Absent = srv.isAbsent(request.Span.Start)
+			reply.Absence = srv.absence(request.Span.Start)
 		} else if err != nil {
 			reply.Outcome = protocol.WriteUnknown
 		} else {

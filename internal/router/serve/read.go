@@ -189,7 +189,10 @@ func (s *serving) serve(ctx context.Context, pieces []protocol.Piece) {
 		only.report(&s.reply)
 	}
 	for i, refused := range s.reply.Refusals {
-		s.reply.Refusals[i].Absent = s.server.isAbsent(refused.Span.Start) || (refused.Lasting != nil && protocol.IsInternal(refused.Lasting))
+		s.reply.Refusals[i].Absence = s.server.absence(refused.Span.Start)
+		if refused.Lasting != nil && protocol.IsInternal(refused.Lasting) {
+			s.reply.Refusals[i].Absence = protocol.Stranded
+		}
 	}
 	s.ticket.Leave(s.reply.Work)
 	share := s.server.busy.add(s.server.now(), s.reply.Work) / float64(s.server.config.Cores)
@@ -216,10 +219,14 @@ func (s *serving) find(asked protocol.Piece) {
 	s.refuseAbsent(rest)
 }
 
-// isAbsent reports whether this node is no part of a majority for key.
-func (srv *Server) isAbsent(key keys.Key) bool {
-	local := srv.config.Host.Lookup(key)
-	return local == nil || local.Stranded()
+func (srv *Server) absence(key keys.Key) protocol.Absence {
+	switch local := srv.config.Host.Lookup(key); {
+	case local == nil:
+		return protocol.NoReplica
+	case local.Stranded():
+		return protocol.Stranded
+	}
+	return protocol.Present
 }
 
 func (s *serving) refuseAbsent(span keys.Span) {

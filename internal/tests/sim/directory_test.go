@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
 
 	"shoal/internal/contract/backend"
+	"shoal/internal/router"
+	"shoal/internal/router/deadline"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
@@ -96,4 +99,37 @@ func TestANodeWhoseRangesHaveAllMovedCatchesUpWithinOneRead(t *testing.T) {
 			}, withoutFollowers, func(s *setup) { s.keepers = 1 })
 		})
 	}
+}
+
+// The request is near its deadline, and hears from the range's old voters before it can learn of the new ones.
+func TestARangeThatHasMovedIsNotSaidToLackItsMajority(t *testing.T) {
+	stage(t, 8, func(s *scene) {
+		others := s.others(s.keepers.Keepers[0])
+		gateway, before, after := s.node(others[0]), others[1:4], others[4:]
+		s.place(1, before...)
+		s.clients.sleep(3 * time.Second)
+		s.expect("a first read", s.querying(gateway.id, 1, 1))
+		s.place(1, after...)
+		s.clients.sleep(3 * time.Second)
+		s.metaOutages++
+		for _, id := range before {
+			// They forget where the range went.
+			s.crash(s.node(id), false)
+			s.restart(s.node(id))
+		}
+		s.clients.sleep(2 * time.Second)
+		_, snapshot, _ := s.takeSnapshot(gateway.server)
+		s.after(600*time.Millisecond, func() { s.metaOutages-- })
+		err := s.call(gateway.server, func(ctx context.Context, r *router.Router) error {
+			ctx = deadline.WithAge(ctx, gateway.server.scheduler(), 1400*time.Millisecond, false)
+			read := &backend.Read{Snapshot: snapshot, Spans: []keys.Span{keys.Point(deviceKey(1))}, Fragment: question{page: 1}.encode()}
+			_, err := r.Read(ctx, read, func([]byte) error { return nil })
+			return err
+		})
+		if !sqlstate.Is(err, sqlstate.Overloaded) {
+			t.Errorf("a late read of a range whose voters are all sound ended with: %v", err)
+		}
+		s.clients.sleep(2 * time.Second)
+		s.expect("a later read", s.querying(gateway.id, 1, 1))
+	}, withoutFollowers, func(s *setup) { s.keepers = 1 })
 }

@@ -9,6 +9,7 @@ import (
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/router"
+	"shoal/internal/router/sched"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
@@ -182,6 +183,23 @@ func TestALastingOutageIsRefusedQuicklyUntilEvenASlowClockAnswers(t *testing.T) 
 		s.clients.sleep(7 * time.Second)
 		if refused < 2000 || refusedLate > 0 {
 			t.Errorf("%d reads were refused, %d of them after the clock was back", refused, refusedLate)
+		}
+	})
+}
+
+func TestAHubServesARequestThatIsOldForReasonsOfItsOwn(t *testing.T) {
+	stage(t, firstQuiet, func(s *scene) {
+		s.useHubs()
+		server := s.node(firstQuiet).server
+		_, snapshot, _ := s.takeSnapshot(server)
+		err := s.call(server, func(ctx context.Context, r *router.Router) error {
+			_ = sched.Sleep(ctx, server.scheduler(), 1900*time.Millisecond)
+			read := &backend.Read{Snapshot: snapshot, Spans: []keys.Span{keys.Point(deviceKey(1))}, Fragment: question{page: 1}.encode()}
+			_, err := r.Read(ctx, read, func([]byte) error { return nil })
+			return err
+		})
+		if err != nil {
+			t.Error(err)
 		}
 	})
 }
