@@ -240,3 +240,13 @@ A model that wrote none of them read every change to an existing test up to `bc0
 
 `replica` `TestPiecesOfASplitInheritWhatWasClosed` passed when pieces inherited no closed stamp. They also inherit the reader's demand, and closed the stamp anew before the first write.
 It now also runs with all nodes restarted before the split, which forgets the demand, and reads further ahead. Without the inheritance it fails. The old assertions stay.
+
+## A token that vanishes under its drop
+
+Torture's story of a token took `42704` from its tidying up as undocumented. After a drop with an unknown outcome that is [a right answer](bugs/torture-blamed-a-token-that-was-dropped-twice.md).
+It is now accepted only then, and only for that token. The story's own drop must still succeed. `TestATokenMayVanishUnderADropOnlyAfterAnotherWasInDoubt` checks the rule.
+
+## The waits that a message's statements share
+
+`sql` `TestAMessagesStatementsShareTheTimeThatTheyWereHeldUp` expected three statements that each wait 300 ms to share nothing, which was [the bug](bugs/short-waits-put-off-a-messages-refusal.md). They now share all.
+Its pipeline announces its length, as the server does. `TestALongScriptsStatementsTakeOverItsAgeButNotItsWaits` checks that a long script still takes over no short wait.

@@ -7,7 +7,7 @@
 **Cause.** Each statement had a deadline of its own.
 
 **Fix.** In the first 2 s of a message, a statement takes over the time for which the cluster held up the earlier ones. So do the statements of a pipeline, and the commit at its `Sync`.
-Only waits of 400 ms or more count, so a script on a healthy cluster inherits nothing, however long it is. The story sends its statements together again.
+Only waits of 400 ms or more count, so a script on a healthy cluster inherits nothing, however long it is. That [was not enough](short-waits-put-off-a-messages-refusal.md). The story sends its statements together again.
 
 **Test.** `sql` `TestAMessagesStatementsShareTheTimeThatTheyWereHeldUp`.
 
