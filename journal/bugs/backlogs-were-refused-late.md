@@ -7,10 +7,13 @@
 **Cause.** One queue serves all ranges. Each doomed request waited its turn, kept its place for a whole lease, and only then started its deadline.
 
 **Fix.** A request that has to queue checks its ranges, at once and then every 200 ms, with a read that asks only for a closed stamp. It stands aside meanwhile, and `58000` ends it within its own deadline.
-A range that has just taken a write or answered a check is not asked. A long post is checked by its first lines. If later ones turn out to be for a range in an outage, it gives up its place as soon as it is decoded.
+A range that has just taken a write or answered a check is not asked. One that turns out to be for a range in an outage gives up its place as soon as it is decoded.
+A long post was at first checked by its first lines alone, so behind healthy backlogs it still waited its turn. After 150 ms it is now read into a temporary file, and checked by all its devices.
+Reading ahead into memory was dropped, since a queue that is long enough to matter holds more text than a node can spare.
 
 **What failed on the way.** Refusing at once from the memory of an outage was considered and dropped: it would refuse a range that had just come back.
 
-**Tests.** `sim` `TestBacklogsForARangeWithoutAMajorityAreRefusedInTimeAndHoldUpNoOther`, `TestBacklogsThatAreQueuedAsAnOutageBeginsAreRefusedInTime`.
+**Tests.** `sim` `TestBacklogsForARangeWithoutAMajorityAreRefusedInTimeAndHoldUpNoOther`, `TestBacklogsThatAreQueuedAsAnOutageBeginsAreRefusedInTime`; `httpapi` `TestAPostThatQueuesIsRefusedForItsLastLine`, `TestAPostThatQueuesIsSavedWholeWhateverTheDiskTakes`.
 
 **Cost.** A new kind of read, in peer protocol 4. While requests queue, a range that takes no writes gets about five such reads a second from that node, or five for each request through a hub.
+A long post that queues is decoded twice, passes through the disk, and gives up its first 150 ms in the queue.

@@ -15,11 +15,13 @@ import (
 	"net/http/pprof"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"shoal/internal/contract/backend"
 	"shoal/internal/server/console"
 	"shoal/internal/sql/auth"
+	"shoal/internal/sql/spool"
 	"shoal/internal/system/cpu"
 	"shoal/internal/system/memory"
 	"shoal/internal/system/monitor"
@@ -46,6 +48,8 @@ type Config struct {
 	Console *console.Console
 	CPU     *cpu.Scheduler
 	Memory  *memory.Budget
+	// Spools keeps the bodies of posts that queue.
+	Spools spool.Disk
 	// AwaitTurn returns once the node has room for about that many readings of that age, like the sample, or why it has
 	// none. They are written under the context that it returns, and then leave is called.
 	AwaitTurn func(ctx context.Context, readings int, age time.Duration, sample ...backend.Reading) (_ context.Context, leave func(), _ error)
@@ -58,6 +62,8 @@ type api struct {
 	Config
 	passwords        auth.PasswordChecker
 	posts, decodings sync.Pool
+	// asideBytes is what posts have in Spools.
+	asideBytes atomic.Int64
 }
 
 // caller is an authorised request's sender, and the catalog that vouched for it.

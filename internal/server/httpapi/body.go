@@ -27,6 +27,7 @@ type bodyReader struct {
 	sent   sentBody
 	gzip   gzip.Reader
 	text   io.Reader
+	aside  aside
 	length int64
 	memory memory.Reservation
 }
@@ -88,7 +89,7 @@ func (b *bodyReader) fill(buffer *[]byte, limit int) (ended bool, _ *statusError
 }
 
 func (b *bodyReader) Read(into []byte) (int, error) {
-	n, err := b.text.Read(into)
+	n, err := b.readText(into)
 	b.length += int64(n)
 	if b.length > MaxBodyBytes {
 		return 0, errBodyTooLarge
@@ -103,6 +104,23 @@ func (b *bodyReader) Read(into []byte) (int, error) {
 	return n, err
 }
 
+func (b *bodyReader) readText(into []byte) (int, error) {
+	if b.aside.text != nil {
+		n, err := b.aside.text.Read(into)
+		if !errors.Is(err, io.EOF) {
+			b.sent.failed = err != nil
+			return n, err
+		}
+		b.aside.text = nil
+		return n, nil
+	}
+	return b.text.Read(into)
+}
+
+func refusedUnsaved(cause error) *statusError {
+	return &statusError{http.StatusServiceUnavailable, fmt.Errorf("%w; nothing was saved", cause)}
+}
+
 func (b *bodyReader) explain(err error) *statusError {
 	switch {
 	case err == nil:
@@ -112,7 +130,7 @@ func (b *bodyReader) explain(err error) *statusError {
 	case sqlstate.Is(err, sqlstate.PastLimit):
 		return &statusError{http.StatusRequestEntityTooLarge, fmt.Errorf("%w; nothing was saved; send it in smaller parts", err)}
 	case sqlstate.Is(err, sqlstate.Overloaded):
-		return &statusError{http.StatusServiceUnavailable, fmt.Errorf("%w; nothing was saved", err)}
+		return refusedUnsaved(err)
 	case b.sent.failed:
 		return &statusError{http.StatusServiceUnavailable, fmt.Errorf("the body did not arrive whole (%w); send it again", err)}
 	default:

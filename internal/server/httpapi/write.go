@@ -125,13 +125,12 @@ func (a *api) write(r *http.Request, from caller) (writeOutcome, *statusError) {
 	return a.writeLarge(r, p)
 }
 
-// writeLarge leaves the rest of a body with its sender until the node has room for it.
+// writeLarge keeps the rest of a body out of memory until the node has room for it.
 func (a *api) writeLarge(r *http.Request, p *post) (writeOutcome, *statusError) {
-	now := a.Schema.Now()
-	sample, newest := p.head.decoder.FirstLines(p.head.text, p.precision, p.from.snapshot.Catalog, now)
-	ctx, leave, err := a.AwaitTurn(r.Context(), guessReadings(r), time.UnixMicro(now).Sub(time.UnixMicro(newest)), sample...)
-	if err != nil {
-		return writeOutcome{}, &statusError{http.StatusServiceUnavailable, fmt.Errorf("%w; nothing was saved", err)}
+	defer a.dropAside(&p.body)
+	ctx, leave, failed := a.awaitTurn(r.Context(), p, guessReadings(r))
+	if failed != nil {
+		return writeOutcome{}, failed
 	}
 	defer leave()
 	whole := a.decodings.Get().(*decoding)

@@ -255,11 +255,15 @@ func (n *Node) prefetch(ready func()) backend.SnapshotFunc {
 	}
 }
 
+func (n *Node) spools() spool.Disk {
+	return spool.Disk{FS: n.folder.fs, Dir: n.folder.dir, Full: n.config.reserve.Full}
+}
+
 func (n *Node) startEngine() {
 	n.engine = sql.NewEngine(sql.Config{
 		Reader: n.router, Guesser: n.router, Writer: countingWriter{n.router, n.monitor}, Schema: timelySchema{n.meta, n.router}, Admin: ownAdmin{n.balancer, n}, Record: n.meta.Record,
 		Node: n.ID(), CPU: n.config.scheduler, Memory: n.config.memory, Peers: n.sessionPeers(), AwaitTurn: n.router.AwaitTurn,
-		Spools:   spool.Disk{FS: n.folder.fs, Dir: n.folder.dir, Full: n.config.reserve.Full},
+		Spools:   n.spools(),
 		DiskFull: func() bool { return reserve.IsFull(n.Err()) },
 		Observe: func(o sql.Observation) {
 			n.monitor.Observe(monitor.Statement{Shape: o.Shape, User: o.User, Duration: o.Duration, Writes: o.Writes, Err: o.Err})
@@ -281,7 +285,7 @@ func (n *Node) startServers() error {
 
 	n.httpServer = httpapi.NewServer(httpapi.Config{
 		Node: n.ID(), Reader: n.router, Writer: n.router, Schema: n.meta, Monitor: n.monitor, Log: n.log,
-		CPU: n.config.scheduler, Memory: n.config.memory, AwaitTurn: n.router.AwaitTurn, Ready: n.Ready,
+		CPU: n.config.scheduler, Memory: n.config.memory, Spools: n.spools(), AwaitTurn: n.router.AwaitTurn, Ready: n.Ready,
 		Console: &console.Console{Node: n.ID(), Engine: n.engine, Admin: ownAdmin{n.balancer, n}, Observer: n.balancer, Schema: n.meta, Monitor: n.monitor},
 	})
 	var listener net.Listener = cpu.Listener{TCPListener: n.httpPort.open()}

@@ -46,8 +46,20 @@ type Spool struct {
 	large []byte
 }
 
-// Open makes an empty spool. Its file has no name, so not even a crash leaves it behind.
+// Open makes an empty spool.
 func (d Disk) Open() (*Spool, error) {
+	file, err := d.Create()
+	if err != nil {
+		return nil, err
+	}
+	return &Spool{disk: d, file: file}, nil
+}
+
+// HasRoom reports whether the disk may be given more.
+func (d Disk) HasRoom() bool { return d.Full == nil || !d.Full() }
+
+// Create makes a file that has no name, so that not even a crash leaves it behind.
+func (d Disk) Create() (vfs.File, error) {
 	if d.FS == nil {
 		d.FS = vfs.NewMem()
 	}
@@ -59,7 +71,7 @@ func (d Disk) Open() (*Spool, error) {
 	if err := d.FS.Remove(path); err != nil {
 		return nil, explain(errors.Join(err, file.Close()))
 	}
-	return &Spool{disk: d, file: file}, nil
+	return file, nil
 }
 
 // Close frees the spool's space.
@@ -71,7 +83,7 @@ func explain(cause error) error {
 
 // Add writes a batch as a run. It calls yield now and then, and stops at its error.
 func (s *Spool) Add(batch []backend.Reading, yield func() error) error {
-	if s.disk.Full != nil && s.disk.Full() {
+	if !s.disk.HasRoom() {
 		err := sqlstate.Errorf(pgerrcode.DiskFull, "this node's disk has no room for the statement's readings, which wait there until its end")
 		err.Hint = "Send them in several statements, or to another node."
 		return err
