@@ -2,6 +2,7 @@ package sql
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -14,12 +15,14 @@ import (
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
 )
 
-// A move of rejected readings takes them in batches, up to either limit.
+// A move of rejected readings takes them in batches, up to either limit. A batch goes on to the end of a
+// device whose readings must appear together.
 const moveRows, moveBytes = 20_000, 16 << 20
 
 // takeBackfillOption returns a COPY without its option BACKFILL, and that option's value.
@@ -81,7 +84,7 @@ func (x *execution) MoveRejected(name, condition string) (moved int64, _ error) 
 		return 0, err
 	}
 	x.session.recent = sharedSnapshot{}
-	err := x.runNested(fmt.Sprintf("SELECT * FROM %s WHERE (%s\n)", pgcatalog.QuoteIdentifier(rejected.Name), condition), m.add)
+	err := x.runNested(fmt.Sprintf("SELECT * FROM %s WHERE (%s\n) ORDER BY 1, 2, 3", pgcatalog.QuoteIdentifier(rejected.Name), condition), m.add)
 	if err == nil {
 		err = m.flush()
 	}
@@ -121,6 +124,11 @@ type mover struct {
 	readings    []backend.Reading
 	bytes       int
 	moved, left int
+	// ofDevice counts the readings so far of device, which is the last one's.
+	device   keys.Key
+	ofDevice int
+	// charged is the memory that the session holds for batches past moveBytes.
+	charged int
 }
 
 func (m *mover) add(row []types.Value) error {
@@ -128,12 +136,31 @@ func (m *mover) add(row []types.Value) error {
 	if err != nil {
 		return err
 	}
+	if reading.Device != m.device {
+		m.device, m.ofDevice = reading.Device, 0
+	}
+	m.ofDevice++
+	if isFullMove(len(m.rows), m.bytes) && (m.ofDevice == 1 || m.ofDevice > backend.AtomicReadings) {
+		if err := m.flush(); err != nil {
+			return err
+		}
+		reading.Line = 0
+	}
 	m.rows, m.readings, m.bytes = append(m.rows, slices.Clone(row)), append(m.readings, reading), m.bytes+footprint(row)
-	if len(m.rows) < moveRows && m.bytes < moveBytes {
+	more := m.bytes - moveBytes - m.charged
+	if more <= 0 {
 		return nil
 	}
-	return m.flush()
+	m.charged += more
+	if err := m.x.session.charge(more); err != nil {
+		refusal := *sqlstate.From(err)
+		refusal.Hint = "A backfill holds all of one device's readings at once. Choose fewer of them in each statement."
+		return &refusal
+	}
+	return nil
 }
+
+func isFullMove(rows, bytes int) bool { return rows >= moveRows || bytes >= moveBytes }
 
 func (m *mover) flush() error {
 	defer func() { m.rows, m.readings, m.bytes = nil, nil, 0 }()
@@ -153,8 +180,23 @@ func (m *mover) flush() error {
 		m.rows[r.Line] = nil
 	}
 	m.moved, m.left = m.moved+len(m.rows)-len(rejections), m.left+len(rejections)
+	for rest := m.rows; len(rest) > 0; ctx = backend.WithArrival(ctx, arrival(time.Now())) {
+		count := 0
+		for bytes := 0; count < len(rest) && !isFullMove(count, bytes); count++ {
+			bytes += footprint(rest[count])
+		}
+		if err := m.remove(ctx, rest[:count]); err != nil {
+			return err
+		}
+		rest = rest[count:]
+	}
+	return nil
+}
+
+// remove deletes those of some rows that are not nil, unless they have changed.
+func (m *mover) remove(ctx context.Context, rows [][]types.Value) error {
 	return m.x.session.engine.saveRows(ctx, nil, func(changed storedRows, _ bool) (removals []backend.Mutation, _ error) {
-		for _, row := range m.rows {
+		for _, row := range rows {
 			if row == nil {
 				continue
 			}

@@ -22,4 +22,4 @@ A tester, a model that wrote none of the code, found that over 16 MiB of one dev
 newest first. They are now sorted across the temporary file (`TestADevicesLongTextsAreSavedInWhateverOrderTheyCome`), which reads it again for each batch if their order is random.
 
 **Cost.** A long statement saves nothing until its input ends, and needs room for that input on its node's disk. A staged device is written twice, and its range applies
-nothing else meanwhile, so past 1 GiB it is refused. A backfill must have one device's texts in memory. `shoal.backfill` still moves rows in batches, each a request of its own.
+nothing else meanwhile, so past 1 GiB it is refused. A backfill must have one device's texts in memory.
