@@ -40,6 +40,8 @@ type appender struct {
 	used []int
 	// newSensors counts those that group.sensors lacks so far.
 	newSensors int64
+	// held has the devices that the current Write leaves alone.
+	held map[keys.Key]bool
 }
 
 type openColumn struct {
@@ -52,9 +54,21 @@ type openColumn struct {
 
 // apply carries out a Write or an Append.
 func (a *appender) apply(stamp topology.Stamp, encoded []byte) (result command.Result, err error) {
+	if inSpan, err := a.begin(encoded); err != nil || !inSpan {
+		return status(command.OutOfSpan), err
+	}
+	defer a.end()
+	if err := a.findHeld(); err != nil {
+		return result, err
+	}
+	return a.add(stamp)
+}
+
+// begin makes a Write the current one, and reports whether the range holds its devices.
+func (a *appender) begin(encoded []byte) (inSpan bool, _ error) {
 	r, runs, e := a.r, &a.runs, &a.envelope
 	if err := e.Reset(encoded); err != nil {
-		return result, err
+		return false, err
 	}
 	for _, body := range [...][]byte{e.Late, e.Append} {
 		if len(body) == 0 {
@@ -62,10 +76,15 @@ func (a *appender) apply(stamp topology.Stamp, encoded []byte) (result command.R
 		}
 		runs.Reset(body)
 		if string(runs.FirstDevice) < string(r.span.Start) || string(runs.LastDevice) >= string(r.span.End) {
-			return command.Result{Status: command.OutOfSpan}, runs.Err()
+			return false, runs.Err()
 		}
 	}
-	defer a.end()
+	return true, nil
+}
+
+// add adds the current Write's readings, but for those of held devices.
+func (a *appender) add(stamp topology.Stamp) (result command.Result, err error) {
+	r, e := a.r, &a.envelope
 	r.appends++
 	r.memoryChange = r.store.nextChange()
 	late := 0
@@ -86,6 +105,9 @@ func (a *appender) appendRuns(encoded []byte, stamp topology.Stamp, position int
 	for runs.Reset(encoded); runs.Next(); position, resumed = position+len(runs.Times), 0 {
 		if runs.Current == 0 {
 			a.finder.find(a.r.groups, runs)
+		}
+		if a.passOverHeld(position, &result.Held) {
+			continue
 		}
 		found := a.moveToFound()
 		if !found && !a.seek(runs.Device) {
@@ -129,6 +151,7 @@ func (a *appender) appendTo(sensor sensorSlot, times []int64, values []float64, 
 // end publishes what the command added.
 func (a *appender) end() {
 	a.leaveGroup()
+	a.held = nil
 	a.finder.release()
 	a.archiver.flush()
 	if r := a.r; !r.groupsShared || r.hiddenChanged || len(r.tables) != len(r.published.Load().tables) {

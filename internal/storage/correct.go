@@ -115,7 +115,7 @@ func (a *appender) addTombstones(s correctedSensor, named command.SensorTombston
 
 // resume takes the current run's readings that are not newer than layer 0's newest, and yet are
 // newer than all that deletions have left. It skips the others, and returns how many there were
-// of both kinds.
+// of both kinds. A whole Write that a deletion concerns does not get here.
 func (a *appender) resume(sensor sensorSlot, stamp topology.Stamp, skip func(int)) (int, error) {
 	behind := sensor.countBehind(a.runs.Times)
 	s, err := a.loadCorrections(a.runTable(), string(a.runs.Sensors[a.runs.Sensor].Name))
@@ -123,7 +123,7 @@ func (a *appender) resume(sensor sensorSlot, stamp topology.Stamp, skip func(int
 		return 0, err
 	}
 	left := int64(math.MaxInt64)
-	if s.deleted != 0 && s.deleted <= a.envelope.Since {
+	if s.deleted != 0 && (a.envelope.Whole || s.deleted <= a.envelope.Since) {
 		left = a.newestLeft(s)
 	}
 	return behind, a.addToLayer(s, sensor, behind, left, stamp, skip)
@@ -139,11 +139,14 @@ func (s sensorSlot) countBehind(times []int64) int {
 }
 
 // applyLate carries out the part of a backfill whose readings are older than their sensors' newest.
-// It skips the sensors that have been corrected since those times were found vacant.
+// It passes over the sensors that have been corrected since those times were found vacant.
 func (a *appender) applyLate(stamp topology.Stamp, result *command.Result) (count int, _ error) {
 	runs := &a.runs
 	skip := func(i int) { result.Skipped = append(result.Skipped, count+i) }
 	for runs.Reset(a.envelope.Late); runs.Next(); count += len(runs.Times) {
+		if a.passOverHeld(count, &result.Held) {
+			continue
+		}
 		var sensor sensorSlot
 		named := runs.Sensors[runs.Sensor]
 		if _, found := a.enter(runs.Device); found {
@@ -162,7 +165,7 @@ func (a *appender) applyLate(stamp topology.Stamp, result *command.Result) (coun
 		}
 		after := int64(math.MinInt64)
 		s.backfilled = stamp
-		if s.changed > a.envelope.Checked || s.deleted > a.envelope.Since {
+		if !a.envelope.Whole && (s.changed > a.envelope.Checked || s.deleted > a.envelope.Since) {
 			after = math.MaxInt64
 		}
 		if err := a.addToLayer(s, sensor, len(runs.Times), after, stamp, skip); err != nil {

@@ -47,6 +47,7 @@ func (s *stager) reveal() (command.Result, error) {
 	} else if earlier != nil {
 		return command.DecodeResult(earlier)
 	}
+	held := false
 	for number := range s.Number {
 		row, err := s.get(number)
 		if err != nil || row == nil {
@@ -59,20 +60,42 @@ func (s *stager) reveal() (command.Result, error) {
 		for _, sensor := range staged.Refused {
 			s.refused[sensor] = true
 		}
+		if !held {
+			if held, err = s.isHeld(staged.Write); err != nil {
+				return command.Result{}, err
+			}
+		}
+	}
+	if held && s.r.appender.envelope.Checked == 0 {
+		// A Reveal with a later Since may yet apply them.
+		return status(command.Held), nil
 	}
 	outcome := status(command.Done)
 	for number, whole := 0, true; number < s.Number; number++ {
 		var err error
-		if whole, err = s.apply(number, whole); err != nil {
+		if held {
+			outcome.Status = command.Held
+		} else if whole, err = s.apply(number, whole); err != nil {
 			return outcome, err
-		}
-		if !whole {
+		} else if !whole {
 			outcome.Status = command.Unfinished
 		}
 		s.set(number, nil)
 	}
 	s.set(s.Number, outcome.Encode())
 	return outcome, nil
+}
+
+// isHeld reports whether a staged Write, which it makes the current one, holds its device back.
+func (s *stager) isHeld(write []byte) (bool, error) {
+	a := s.r.appender
+	if inSpan, err := a.begin(write); err != nil || !inSpan {
+		return false, err
+	}
+	a.envelope.Since = max(a.envelope.Since, s.Since)
+	defer a.end()
+	err := a.findHeld()
+	return len(a.held) > 0, err
 }
 
 // apply reports whether one Stage has added all the readings that were sent with it.
@@ -96,8 +119,13 @@ func (s *stager) apply(number int, afterWhole bool) (whole bool, _ error) {
 	} else if err != nil || write == nil {
 		return false, err
 	}
-	result, err := s.r.appender.apply(s.stamp, write)
-	return len(staged.Refused)+len(removed) == 0 && result.Status == command.Done && len(result.Skipped) == 0, err
+	a := s.r.appender
+	if inSpan, err := a.begin(write); err != nil || !inSpan {
+		return false, err
+	}
+	defer a.end()
+	result, err := a.add(s.stamp)
+	return len(staged.Refused)+len(removed) == 0 && len(result.Skipped) == 0, err
 }
 
 func (s *stager) key(g *group, number int) []byte {

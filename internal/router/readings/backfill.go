@@ -12,8 +12,8 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// backfillTries is how many rounds in a row may save nothing. A round loses to another
-// correction of the same sensors, or finds that they have no layer left.
+// backfillTries is how many rounds in a row may save nothing, because the sensors have no layer
+// left, or because readings that may have been saved before are held back.
 const backfillTries = 5
 
 // backfillBytes bounds a device's two chunks in one command.
@@ -29,8 +29,13 @@ func (w *Writer) BackfillReadings() backend.ReadingStream {
 // rejected unless they are repeats. A replica need not hold the history to tell, when it applies
 // a command. So the times are checked first, and a command acts only if that check still stands.
 func (s *readingStream) backfill(ctx context.Context, since topology.Stamp, sorted []backend.Reading, rejected []rejectedReading) ([]rejectedReading, error) {
-	for tries := 0; len(sorted) > 0 && tries < backfillTries; tries++ {
-		wave := backfills{task: cpu.From(ctx), terms: command.Terms{Since: since, Checked: max(since, s.highest)}}
+	// While unsaved holds, no reading that is left has ever been saved, so no deletion was of one.
+	unsaved, tries, heldRounds := true, 0, 0
+	for len(sorted) > 0 && tries < backfillTries {
+		if unsaved {
+			since = max(since, s.highest)
+		}
+		wave := backfills{task: cpu.From(ctx), terms: command.Terms{Since: since, Checked: max(since, s.highest), Whole: true}}
 		verdicts, err := s.checkVacant(ctx, wave.terms, sorted)
 		if err != nil {
 			return nil, err
@@ -44,14 +49,24 @@ func (s *readingStream) backfill(ctx context.Context, since topology.Stamp, sort
 		inTurn(wave.task, func() { rest = append(rest, wave.limit()...) })
 		sent := len(wave.late) + len(wave.ahead)
 		if sent > 0 {
-			if err := s.log(ctx, &wave, wave.terms.Checked, wave.span()); err != nil {
+			j := s.job(&wave, wave.terms.Checked)
+			j.Urgent = j.Urgent || heldRounds > 0
+			if err := s.do(ctx, j, wave.span()); err != nil {
 				return nil, err
 			}
+			unsaved = unsaved && !j.Doubtful
 		}
-		if len(wave.skipped) < staged+sent {
-			tries = -1
+		switch unsaved = unsaved && len(s.revealed) == 0; {
+		case len(wave.skipped)+len(wave.held) < staged+sent:
+			unsaved, tries, heldRounds = unsaved && !wave.repeats, 0, 0
+		case len(wave.held) == 0:
+			tries++
+		default:
+			if heldRounds++; heldRounds == maxHeldRounds || !unsaved && heldRounds >= backfillTries {
+				return nil, errHeld
+			}
 		}
-		sorted = append(rest, wave.skipped...)
+		sorted = append(append(rest, wave.skipped...), wave.held...)
 		slices.SortFunc(sorted, compareForAppend)
 	}
 	for _, r := range sorted {
@@ -111,8 +126,10 @@ type backfills struct {
 	task  *cpu.Task
 	terms command.Terms
 	// late holds the readings that are older than their sensor's newest, and ahead the others.
-	late, ahead []backend.Reading
-	skipped     []backend.Reading
+	late, ahead   []backend.Reading
+	skipped, held []backend.Reading
+	// repeats says that a reading waits for the next round behind one of the same time.
+	repeats bool
 }
 
 // sortOut takes the readings whose times are vacant, and appends those in conflict to rejected. It returns
@@ -127,7 +144,7 @@ func (b *backfills) sortOut(sorted []backend.Reading, verdicts []verdict, reject
 			rejected = append(rejected, rejectedReading{*r, backend.RejectedConflict})
 		case i > 0 && sorted[i-1].Time == r.Time && sameSensor(&sorted[i-1], r):
 			// The next round compares it with the one before.
-			rest = append(rest, *r)
+			rest, b.repeats = append(rest, *r), true
 		case v == vacant:
 			b.ahead = append(b.ahead, *r)
 		default:
@@ -205,12 +222,17 @@ func (b *backfills) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int
 
 func (b *backfills) Applied(covered keys.Span, result *command.Result, _ topology.Stamp) error {
 	late, ahead := readingsIn(b.late, covered), readingsIn(b.ahead, covered)
-	for _, position := range result.Skipped {
+	at := func(position int) backend.Reading {
 		if position < len(late) {
-			b.skipped = append(b.skipped, late[position])
-		} else {
-			b.skipped = append(b.skipped, ahead[position-len(late)])
+			return late[position]
 		}
+		return ahead[position-len(late)]
+	}
+	for _, position := range result.Skipped {
+		b.skipped = append(b.skipped, at(position))
+	}
+	for _, position := range result.Held {
+		b.held = append(b.held, at(position))
 	}
 	return nil
 }

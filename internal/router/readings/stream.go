@@ -52,6 +52,8 @@ type readingStream struct {
 	doubtful bool
 	// repeatsSince is set while readings that have been revealed are written again, and is from before that.
 	repeatsSince topology.Stamp
+	// revealed lists the devices of the current batch of which a Reveal has saved only some readings.
+	revealed []keys.Key
 }
 
 func (s *readingStream) Write(ctx context.Context, readings []backend.Reading) (rejections []backend.Rejection, err error) {
@@ -121,6 +123,7 @@ func (s *readingStream) admit(ctx context.Context, readings []backend.Reading, w
 
 func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, readings []backend.Reading) (_ []backend.Rejection, err error) {
 	readings, rejected := setAside(readings, snapshot)
+	s.revealed = nil
 	inTurn(cpu.From(ctx), func() { sortForAppend(readings) })
 	if s.backfills {
 		if rejected, err = s.backfill(ctx, snapshot.Stamp, readings, rejected); err != nil {
@@ -138,9 +141,9 @@ func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, re
 	var skipped []backend.Reading
 	var refused []backend.Rejection
 	for len(readings) > 0 {
-		wave := appends{task: cpu.From(ctx), terms: command.Terms{Since: since}}
+		wave := appends{task: cpu.From(ctx), terms: command.Terms{Since: since, Whole: true}}
 		wave.readings, readings = asSaved.firstChunks(readings)
-		if err := s.log(ctx, &wave, snapshot.Stamp, spanOf(wave.readings)); err != nil {
+		if err := s.appendWave(ctx, &wave, snapshot.Stamp); err != nil {
 			return nil, err
 		}
 		skipped, refused = append(skipped, wave.skipped...), append(refused, wave.refused...)
@@ -179,7 +182,14 @@ var errRefusedInDoubt = sqlstate.Errorf(sqlstate.Overloaded, "a node has no memo
 
 // log gets commands logged, and keeps track of what they may have saved.
 func (s *readingStream) log(ctx context.Context, work ask.Commands, floor topology.Stamp, span keys.Span) error {
-	j := ask.Write{Commands: work, Floor: floor, Urgent: s.bulk, Interim: s.bulk, Large: s.large, Bulk: s.bulk}
+	return s.do(ctx, s.job(work, floor), span)
+}
+
+func (s *readingStream) job(work ask.Commands, floor topology.Stamp) *ask.Write {
+	return &ask.Write{Commands: work, Floor: floor, Urgent: s.bulk, Interim: s.bulk, Large: s.large, Bulk: s.bulk}
+}
+
+func (s *readingStream) do(ctx context.Context, j *ask.Write, span keys.Span) error {
 	err := j.Do(ctx, s.writer.asker, span)
 	s.highest, s.doubtful = max(s.highest, j.Highest), s.doubtful || j.Doubtful
 	return err
@@ -223,6 +233,8 @@ type appends struct {
 	readings []backend.Reading
 	// skipped holds the readings that were not newer than their sensor's newest.
 	skipped []backend.Reading
+	// held holds those of the devices that were left alone.
+	held []backend.Reading
 	// refused holds those of new sensors that a leader had no room for.
 	refused []backend.Rejection
 }
@@ -259,6 +271,9 @@ func (a *appends) Applied(covered keys.Span, result *command.Result, _ topology.
 	sent := readingsFrom(a.readings, covered.Start)
 	for _, position := range result.Skipped {
 		a.skipped = append(a.skipped, sent[position])
+	}
+	for _, position := range result.Held {
+		a.held = append(a.held, sent[position])
 	}
 	for _, position := range result.Refused {
 		a.refused = append(a.refused, backend.Rejection{Line: sent[position].Line, Reason: backend.RejectedNoRoom})

@@ -32,19 +32,21 @@ const (
 type staging struct {
 	command.Staging
 	since, floor topology.Stamp
+	// unsaved means that no earlier attempt can have saved the readings.
+	unsaved bool
 }
 
 // WriteTogether implements backend.ReadingStream.
 func (s *readingStream) WriteTogether(ctx context.Context, batches iter.Seq2[[]backend.Reading, error]) (all []backend.Rejection, err error) {
 	timely := true
-	whole, since, err := s.together(ctx, func(st *staging) error {
+	outcome, since, err := s.together(ctx, func(st *staging) error {
 		for batch, err := range batches {
 			if err == nil {
 				err = s.admit(deadline.WithArrival(ctx, s.writer.scheduler, true), batch, func(ctx context.Context, snapshot backend.Snapshot) error {
 					sorted, rejected := setAside(batch, snapshot)
 					inTurn(cpu.From(ctx), func() { sortForAppend(sorted) })
 					timely = timely && len(rejected) == 0
-					return s.stage(ctx, st, command.Terms{Since: snapshot.Stamp}, sorted)
+					return s.stage(ctx, st, command.Terms{Since: snapshot.Stamp, Whole: true}, sorted)
 				})
 			}
 			if err != nil {
@@ -53,7 +55,10 @@ func (s *readingStream) WriteTogether(ctx context.Context, batches iter.Seq2[[]b
 		}
 		return nil
 	})
-	if err != nil || whole && timely {
+	if outcome == command.Held {
+		err = errHeld
+	}
+	if err != nil || outcome == command.Done && timely {
 		return nil, s.explain(err)
 	}
 	s.repeatsSince = since
@@ -88,36 +93,56 @@ func (s *readingStream) saveLongDevices(ctx context.Context, since topology.Stam
 		}
 	}
 	for _, device := range slices.Backward(long) {
-		whole, _, err := s.together(ctx, func(st *staging) error {
-			return s.stage(ctx, st, command.Terms{Since: since}, sorted[device[0]:device[1]])
+		outcome, _, err := s.together(ctx, func(st *staging) error {
+			return s.stage(ctx, st, command.Terms{Since: since, Whole: true}, sorted[device[0]:device[1]])
 		})
-		if err != nil {
+		switch {
+		case err != nil:
 			return nil, err
-		}
-		if whole {
+		case outcome == command.Held:
+			return nil, errHeld
+		case outcome == command.Done:
 			sorted = slices.Concat(sorted[:device[0]], sorted[device[1]:])
 		}
 	}
 	return sorted, nil
 }
 
-// together reveals what a function stages. It reports whether all of that was saved, and from when the first chunk is.
-func (s *readingStream) together(ctx context.Context, stageAll func(*staging) error) (whole bool, since topology.Stamp, _ error) {
+// together reveals what a function stages. It returns how the Reveal ended, and from when the first chunk is.
+func (s *readingStream) together(ctx context.Context, stageAll func(*staging) error) (_ command.Status, since topology.Stamp, _ error) {
 	s.large = true
-	for range stagingTries {
-		var st staging
+	for try := range stagingTries {
+		// The Reveal that expired may have been a repeat of one that was applied.
+		st := staging{unsaved: try == 0 || !s.doubtful}
+		if !st.unsaved {
+			st.since = since
+		}
 		binary.LittleEndian.PutUint64(st.ID[:8], s.writer.scheduler.Random())
 		binary.LittleEndian.PutUint64(st.ID[8:], s.writer.scheduler.Random())
 		if err := stageAll(&st); err != nil || st.Number == 0 {
-			return true, st.since, err
+			return command.Done, st.since, err
 		}
-		reveal := oneCommand{device: st.Device, encoded: st.Encode(nil)}
-		err := s.log(deadline.WithArrival(ctx, s.writer.scheduler, true), &reveal, st.floor, keys.Point(st.Device))
-		if err != nil || reveal.status != command.Expired {
-			return reveal.status == command.Done, st.since, err
+		outcome, err := s.reveal(deadline.WithArrival(ctx, s.writer.scheduler, true), &st)
+		if since = st.since; err != nil || outcome != command.Expired {
+			return outcome, since, err
 		}
 	}
-	return false, 0, deadline.OutOfTime()
+	return command.Expired, 0, deadline.OutOfTime()
+}
+
+// reveal has the staged chunks applied. A repeat has the outcome of a Reveal that applied them, so one that is held shows that none has.
+func (s *readingStream) reveal(ctx context.Context, st *staging) (command.Status, error) {
+	for round := 1; ; round++ {
+		work := oneCommand{device: st.Device, encoded: st.Encode(nil)}
+		err := s.log(ctx, &work, max(st.floor, st.Since), keys.Point(st.Device))
+		if work.status == command.Unfinished {
+			s.revealed = append(s.revealed, st.Device)
+		}
+		if err != nil || work.status != command.Held || s.backfills || !st.unsaved || round == maxHeldRounds {
+			return work.status, err
+		}
+		st.Since = s.highest
+	}
 }
 
 // count adds some sorted readings to the attempt's size, and fails if that is too large.

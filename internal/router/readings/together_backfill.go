@@ -2,7 +2,6 @@ package readings
 
 import (
 	"context"
-	"math"
 	"slices"
 
 	"shoal/internal/contract/backend"
@@ -11,7 +10,7 @@ import (
 )
 
 // backfillLongDevices is saveLongDevices for a round of a backfill. It takes those devices out of the
-// round. Where it has not saved all of one's readings, they count as skipped, and are checked again.
+// round. Where it has not saved all of one's readings, they count as skipped or held, and are checked again.
 func (s *readingStream) backfillLongDevices(ctx context.Context, b *backfills) (taken int, _ error) {
 	if fitsOneChunk(b.late) && len(b.ahead) == 0 {
 		return 0, nil
@@ -21,11 +20,13 @@ func (s *readingStream) backfillLongDevices(ctx context.Context, b *backfills) (
 		if len(late)+len(ahead) > backend.AtomicReadings || fitOneCommand(late, ahead) {
 			continue
 		}
-		whole, _, err := s.together(ctx, func(st *staging) error { return s.stageBackfill(ctx, st, b.terms, late, ahead) })
+		outcome, _, err := s.together(ctx, func(st *staging) error { return s.stageBackfill(ctx, st, b.terms, late, ahead) })
 		if err != nil {
 			return 0, err
 		}
-		if taken += len(late) + len(ahead); !whole {
+		if taken += len(late) + len(ahead); outcome == command.Held {
+			b.held = append(append(b.held, late...), ahead...)
+		} else if outcome != command.Done {
 			b.skipped = append(append(b.skipped, late...), ahead...)
 		}
 		ofDevice := func(r backend.Reading) bool { return r.Device == next }
@@ -53,13 +54,12 @@ func (s *readingStream) stageBackfill(ctx context.Context, st *staging, terms co
 	}
 	for rest := late; len(rest) > 0; {
 		length, _ := asSaved.measure(rest)
-		chunk := terms
-		// The chunk before is a correction of that sensor, which would void the check. So the check of that one stands for both.
+		// A sensor's later readings wait with those that found no layer.
 		done := len(late) - len(rest)
 		if st.Continues = done > 0 && sameSensor(&late[done-1], &rest[0]); st.Continues {
-			length, chunk.Checked = min(length, sensorLength(rest)), math.MaxUint64
+			length = min(length, sensorLength(rest))
 		}
-		err := s.stageChunk(ctx, st, terms.Checked, rest[:length], func(readings []backend.Reading) []byte { return command.EncodeBackfill(nil, chunk, readings, nil) })
+		err := s.stageChunk(ctx, st, terms.Checked, rest[:length], func(readings []backend.Reading) []byte { return command.EncodeBackfill(nil, terms, readings, nil) })
 		if err != nil {
 			return err
 		}

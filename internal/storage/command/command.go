@@ -62,6 +62,9 @@ const (
 	Reclaim
 )
 
+// wholeWrite is the kind byte of a Write whose Terms say Whole.
+const wholeWrite = 0x80 | byte(Write)
+
 // KindOf returns the kind of an encoded command.
 func KindOf(command []byte) (Kind, error) {
 	if len(command) < 2 {
@@ -69,6 +72,9 @@ func KindOf(command []byte) (Kind, error) {
 	}
 	if command[0] != formatVersion {
 		return 0, fmt.Errorf("storage command has format %d, and this program knows only %d", command[0], formatVersion)
+	}
+	if command[1] == wholeWrite {
+		return Write, nil
 	}
 	kind := Kind(command[1])
 	if kind < Append || kind > Reclaim {
@@ -106,6 +112,9 @@ const (
 	// Invalid means that the command, or data that it met, could not be decoded. That is a bug, and
 	// the same on every replica. What came before that point has taken effect.
 	Invalid
+	// Held means that a Reveal has added nothing, because one of its Writes would hold the device back.
+	// The Stages remain, unless they are a backfill's.
+	Held
 )
 
 // Result is what applying a command answers.
@@ -116,6 +125,8 @@ type Result struct {
 	Skipped []int
 	// Refused holds those of the readings that were taken out before the command was logged.
 	Refused []int
+	// Held holds those of all the readings of the devices that a whole Write has left alone. They are not in Skipped.
+	Held []int
 	// Conflicts goes with Conflicted.
 	Conflicts []backend.Conflict
 	// Blocker goes with Blocked.
@@ -129,10 +140,13 @@ func (r *Result) Encode() []byte {
 	out := []byte{byte(r.Status)}
 	switch r.Status {
 	case Done, Decided:
-		if len(r.Skipped)+len(r.Refused) == 0 && r.Decision.Outcome == Undecided {
+		if len(r.Skipped)+len(r.Refused)+len(r.Held) == 0 && r.Decision.Outcome == Undecided {
 			break
 		}
 		out = appendPositions(appendPositions(r.Decision.Append(out), r.Skipped), r.Refused)
+		if len(r.Held) > 0 {
+			out = appendPositions(out, r.Held)
+		}
 	case Conflicted:
 		out = wire.AppendUint(out, len(r.Conflicts))
 		for _, conflict := range r.Conflicts {
@@ -155,6 +169,9 @@ func DecodeResult(data []byte) (Result, error) {
 			break
 		}
 		r.Decision, r.Skipped, r.Refused = ReadDecision(&in), readPositions(&in), readPositions(&in)
+		if in.Len() > 0 {
+			r.Held = readPositions(&in)
+		}
 	case Conflicted:
 		for range in.Count() {
 			r.Conflicts = append(r.Conflicts, backend.Conflict{
@@ -163,7 +180,7 @@ func DecodeResult(data []byte) (Result, error) {
 		}
 	case Blocked:
 		r.Blocker = ReadRequest(&in)
-	case OutOfSpan, Expired, Failed, Unfinished, Invalid:
+	case OutOfSpan, Expired, Failed, Unfinished, Invalid, Held:
 	default:
 		in.Fail()
 	}

@@ -88,12 +88,14 @@ func FilterStage(command []byte, keep SensorTest) ([]byte, error) {
 
 // Unfilter makes the result of a command that Filter left stand for the whole.
 func (r *Result) Unfilter(removed []int) {
-	before := 0
-	for i, position := range r.Skipped {
-		for before < len(removed) && removed[before] <= position+before {
-			before++
+	for _, positions := range [...][]int{r.Skipped, r.Held} {
+		before := 0
+		for i, position := range positions {
+			for before < len(removed) && removed[before] <= position+before {
+				before++
+			}
+			positions[i] += before
 		}
-		r.Skipped[i] += before
 	}
 	r.Refused = removed
 }

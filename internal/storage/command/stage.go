@@ -19,6 +19,8 @@ type Staging struct {
 	Number int
 	// Weight is what applying the request's Writes stores, as far as that is known.
 	Weight int64
+	// Since, in a Reveal, takes the place of that of the Writes if it is later.
+	Since topology.Stamp
 	// Write is what a Stage keeps, and is empty in a Reveal. Continues says that it is applied only if
 	// the one before has added all its readings.
 	Write     []byte
@@ -40,6 +42,9 @@ func (s *Staging) Encode(dst []byte) []byte {
 		kind = Reveal
 	}
 	dst = wire.AppendBytes(append(append(dst, formatVersion, byte(kind)), s.ID[:]...), s.Device)
+	if kind == Reveal {
+		return wire.AppendUint(wire.AppendInt(wire.AppendUint(dst, s.Number), s.Weight), s.Since)
+	}
 	dst = wire.AppendUint(wire.AppendBool(wire.AppendInt(wire.AppendUint(dst, s.Number), s.Weight), s.Continues), len(s.Refused))
 	for _, sensor := range s.Refused {
 		dst = wire.AppendBytes(wire.AppendUint(dst, sensor.Table), sensor.Name)
@@ -51,12 +56,17 @@ func (s *Staging) Encode(dst []byte) []byte {
 func DecodeStaging(command []byte) (s Staging, _ error) {
 	in := wire.NewReader(command[2:])
 	copy(s.ID[:], in.Take(len(s.ID)))
-	s.Device, s.Number, s.Weight, s.Continues = keys.Key(in.Text()), int(in.Uint()), in.Int(), in.Bool()
+	s.Device, s.Number, s.Weight = keys.Key(in.Text()), int(in.Uint()), in.Int()
+	if Kind(command[1]) == Reveal {
+		s.Since = topology.Stamp(in.Uint())
+		return s, in.Err()
+	}
+	s.Continues = in.Bool()
 	for count := in.Uint(); count > 0 && in.Err() == nil; count-- {
 		s.Refused = append(s.Refused, StagedSensor{catalog.TableID(in.Uint()), in.Text()})
 	}
 	s.Write = in.Take(in.Len())
-	if kind, _ := KindOf(s.Write); len(s.Write) > 0 && kind != Write {
+	if kind, _ := KindOf(s.Write); kind != Write {
 		in.Fail()
 	}
 	return s, in.Err()

@@ -17,6 +17,9 @@ type Terms struct {
 	Since topology.Stamp
 	// Checked is 0 except in a backfill. Its readings' times were then vacant at that stamp.
 	Checked topology.Stamp
+	// Whole says that what comes after those stamps holds back all of a device's readings, or none.
+	// Without it, as in the logs of earlier releases, only the readings concerned are skipped.
+	Whole bool
 }
 
 // EncodeWrite appends a Write command to dst. The readings are as for EncodeReadings. It
@@ -31,7 +34,11 @@ func EncodeBackfill(dst []byte, terms Terms, late, ahead []backend.Reading) []by
 	var texts textList
 	texts.add(late)
 	texts.add(ahead)
-	dst = wire.AppendUint(wire.AppendUint(append(dst, formatVersion, byte(Write)), terms.Since), terms.Checked)
+	kind := byte(Write)
+	if terms.Whole {
+		kind = wholeWrite
+	}
+	dst = wire.AppendUint(wire.AppendUint(append(dst, formatVersion, kind), terms.Since), terms.Checked)
 	dst = wire.AppendUint(dst, len(texts.tables))
 	for _, table := range texts.tables {
 		dst = wire.AppendUint(dst, table)
@@ -95,7 +102,7 @@ func (e *Envelope) Reset(command []byte) error {
 		return err
 	}
 	in := wire.NewReader(command[2:])
-	e.Since, e.Checked = topology.Stamp(in.Uint()), topology.Stamp(in.Uint())
+	e.Since, e.Checked, e.Whole = topology.Stamp(in.Uint()), topology.Stamp(in.Uint()), command[1] == wholeWrite
 	for range in.Count() {
 		e.TextTables = append(e.TextTables, catalog.TableID(in.Uint()))
 	}

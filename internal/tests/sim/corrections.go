@@ -23,8 +23,8 @@ const correctedTimes = 12
 // correctedSensor is the model of one. Every reading is a layer by itself.
 type correctedSensor struct {
 	readings []correctedReading
-	// changed and deleted are as in the real store.
-	changed, deleted topology.Stamp
+	// deleted is as in the real store. filled is the stamp of the last reading that was not the newest ever.
+	deleted, filled topology.Stamp
 }
 
 type correctedReading struct {
@@ -64,18 +64,19 @@ func (r *storedRange) writeCorrected(envelope *command.Envelope) (result command
 			return command.Result{Status: command.OutOfSpan}
 		}
 	}
-	position := 0
+	position, held := 0, r.heldDevices(envelope)
 	for i, body := range bodies {
 		isLate := i == 0 && len(envelope.Late) > 0
 		for runs.Reset(body); runs.Next(); {
 			s := &r.contents[deviceNumber(keys.Key(runs.Device))].corrected
-			undoesNothing, stillChecked := s.deleted <= envelope.Since, s.changed <= envelope.Checked
 			for k, time := range runs.Times {
 				ever, left := s.newest()
-				if isLate && undoesNothing && stillChecked || !isLate && (time > ever || time > left && undoesNothing) {
+				if held[keys.Key(runs.Device)] {
+					result.Held = append(result.Held, position)
+				} else if isLate || time > left {
 					s.readings = append(slices.Clip(s.readings), correctedReading{reading: reading{time, runs.Values[k], r.last}})
 					if time <= ever {
-						s.changed = r.last
+						s.filled = r.last
 					}
 				} else {
 					result.Skipped = append(result.Skipped, position)
@@ -85,6 +86,27 @@ func (r *storedRange) writeCorrected(envelope *command.Envelope) (result command
 		}
 	}
 	return result
+}
+
+// heldDevices returns those that a whole Write leaves alone. Routers send no other kind.
+func (r *storedRange) heldDevices(e *command.Envelope) map[keys.Key]bool {
+	var runs command.Runs
+	held := map[keys.Key]bool{}
+	for i, body := range [][]byte{e.Late, e.Append} {
+		if len(body) == 0 {
+			continue
+		}
+		for runs.Reset(body); runs.Next(); {
+			s := &r.contents[deviceNumber(keys.Key(runs.Device))].corrected
+			ever, left := s.newest()
+			freed := slices.ContainsFunc(runs.Times, func(time int64) bool { return time > left && time <= ever })
+			if i == 0 && (s.filled > e.Checked || e.Since < e.Checked && s.deleted > e.Since) ||
+				i == 1 && (e.Checked != 0 && runs.Times[0] <= left || freed && s.deleted > e.Since) {
+				held[keys.Key(runs.Device)] = true
+			}
+		}
+	}
+	return held
 }
 
 func (r *storedRange) deleteCorrected(encoded []byte) command.Result {
@@ -97,7 +119,7 @@ func (r *storedRange) deleteCorrected(encoded []byte) command.Result {
 		s.readings = slices.Clone(s.readings)
 		for _, t := range named.Tombstones {
 			if doomed := &s.readings[t.Layer]; doomed.deleted == 0 {
-				doomed.deleted, s.deleted, s.changed = r.last, r.last, r.last
+				doomed.deleted, s.deleted = r.last, r.last
 			}
 		}
 	}

@@ -1,0 +1,108 @@
+package storage
+
+import (
+	"math"
+	"slices"
+
+	"shoal/internal/values/keys"
+)
+
+// A whole Write adds nothing to a device if something since its Terms stands in the way of a reading that
+// may be good. Adding the others would show the device in parts, and would make that reading late.
+//
+// Every replica must hold the same devices. So nothing here asks when a time was deleted, which
+// compact blurs at a moment of the replica's own.
+
+// findHeld lists the devices that the current Write must leave alone.
+func (a *appender) findHeld() error {
+	e := &a.envelope
+	if !e.Whole || e.Checked == 0 && !slices.ContainsFunc(a.r.tables, isLayerTable) {
+		return nil
+	}
+	if err := a.holdWhere(e.Late, a.isLateRunHeld); err != nil {
+		return err
+	}
+	return a.holdWhere(e.Append, a.isRunHeld)
+}
+
+func (a *appender) holdWhere(body []byte, isHeld func() (bool, error)) error {
+	if len(body) == 0 {
+		return nil
+	}
+	defer a.leaveGroup()
+	for a.runs.Reset(body); a.runs.Next(); {
+		if a.held[keys.Key(a.runs.Device)] || slices.Contains(a.r.dropped, a.runTable()) || !a.seek(a.runs.Device) {
+			continue
+		}
+		if held, err := isHeld(); err != nil {
+			return err
+		} else if held {
+			if a.held == nil {
+				a.held = map[keys.Key]bool{}
+			}
+			a.held[keys.Key(a.runs.Device)] = true
+		}
+	}
+	return a.runs.Err()
+}
+
+// passOverHeld reports whether the current run's device is held, and then appends the run's positions to held.
+func (a *appender) passOverHeld(position int, held *[]int) bool {
+	if len(a.held) == 0 || !a.held[keys.Key(a.runs.Device)] {
+		return false
+	}
+	for i := range a.runs.Times {
+		*held = append(*held, position+i)
+	}
+	return true
+}
+
+// isRunHeld reports whether the current run would fill times that a deletion after Since may have
+// freed, or is a backfill's that a newer reading has passed.
+func (a *appender) isRunHeld() (bool, error) {
+	times, named := a.runs.Times, a.runs.Sensors[a.runs.Sensor]
+	newest := int64(math.MinInt64)
+	if column, _ := a.group.findColumn(named.Table, named.Name); column != nil {
+		newest = column.Newest(a.group.current().slots[a.device])
+	}
+	if newest != math.MinInt64 && times[0] > newest {
+		return false, nil
+	}
+	s, err := a.loadCorrections(named.Table, string(named.Name))
+	if err != nil {
+		return false, err
+	}
+	if first := s.layers[0]; newest == math.MinInt64 && len(first) > 0 && first[0].stamp == 0 {
+		// A Reclaim has taken the sensor, and recall is about to bring it back.
+		newest = first[0].To
+	}
+	left := a.newestLeft(s)
+	if a.envelope.Checked != 0 && times[0] <= left {
+		return true, nil
+	}
+	return s.deleted > a.envelope.Since && slices.ContainsFunc(times, func(time int64) bool { return time > left && time <= newest }), nil
+}
+
+// isLateRunHeld reports whether the current run's times may have been filled since they were found vacant,
+// or since an earlier round sent them. A deletion alone fills none.
+func (a *appender) isLateRunHeld() (bool, error) {
+	e, times, named := &a.envelope, a.runs.Times, a.runs.Sensors[a.runs.Sensor]
+	s, err := a.loadCorrections(named.Table, string(named.Name))
+	switch {
+	case err != nil:
+		return false, err
+	case a.newestIn(s, 0) < times[len(times)-1], s.backfilled > e.Checked, e.Since < e.Checked && s.deleted > e.Since:
+		return true, nil
+	case s.changed <= e.Checked:
+		return false, nil
+	}
+	// An ordinary write fills only times that are dead in layer 0, and puts them in a further layer.
+	layered, dead := int64(math.MinInt64), s.dead(0, noStamp)
+	for layer := 1; layer < len(s.layers); layer++ {
+		layered = max(layered, a.newestIn(s, layer))
+	}
+	return slices.ContainsFunc(times, func(time int64) bool {
+		_, freed := dead.covering(time)
+		return freed && time <= layered
+	}), nil
+}
