@@ -142,16 +142,25 @@ func TestALongDeviceIsSavedWholeBesideDeletions(t *testing.T) {
 }
 
 func TestADevicesRejectedReadingsAreMovedTogether(t *testing.T) {
+	for _, condition := range []string{"true", "sensor IN (SELECT sensor FROM readings)"} {
+		t.Run(condition, func(t *testing.T) {
+			t.Parallel()
+			moveRejectedBesideAReader(t, condition)
+		})
+	}
+}
+
+func moveRejectedBesideAReader(t *testing.T, condition string) {
 	c := nodetest.Start(t, 1)
 	mover, reader := c.Connect(0), c.Connect(0)
-	run(t, mover, "ALTER TABLE readings SET (backfill = on)",
+	run(t, mover, "ALTER TABLE readings SET (backfill = on)", "SELECT shoal.split('p', 'l', 'd2')", "SELECT shoal.split('p', 'l', 'd3')",
 		"INSERT INTO readings SELECT 'p', 'l', 'd' || d, 's', to_timestamp(1e6), 0 FROM generate_series(1, 3) d")
 	if _, err := mover.Exec(t.Context(), "INSERT INTO readings SELECT 'p', 'l', 'd' || d, 's', to_timestamp(n), 1 FROM generate_series(1, 3) d, generate_series(1, 15000) n"); err == nil {
 		t.Fatal("late readings were saved")
 	}
 	moved := make(chan error, 1)
 	go func() {
-		_, err := mover.Exec(t.Context(), "SELECT shoal.backfill('rejected_readings', 'true')")
+		_, err := mover.Exec(t.Context(), "SELECT shoal.backfill('rejected_readings', $1)", condition)
 		moved <- err
 	}()
 	for len(moved) == 0 && !t.Failed() {

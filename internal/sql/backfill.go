@@ -84,7 +84,7 @@ func (x *execution) MoveRejected(name, condition string) (moved int64, _ error) 
 		return 0, err
 	}
 	x.session.recent = sharedSnapshot{}
-	err := x.runNested(fmt.Sprintf("SELECT * FROM %s WHERE (%s\n) ORDER BY 1, 2, 3", pgcatalog.QuoteIdentifier(rejected.Name), condition), m.add)
+	err := x.runNested(fmt.Sprintf("SELECT * FROM %s WHERE (%s\n)", pgcatalog.QuoteIdentifier(rejected.Name), condition), m.add)
 	if err == nil {
 		err = m.flush()
 	}
@@ -98,13 +98,13 @@ func (x *execution) MoveRejected(name, condition string) (moved int64, _ error) 
 	return int64(m.moved), err
 }
 
-// runNested runs a query's text under the statement's snapshot.
+// runNested runs a query's text under the statement's snapshot, and reads its devices in order.
 func (x *execution) runNested(text string, take func(row []types.Value) error) error {
 	p := &Prepared{source: &parse.Statement{}}
 	if next, _ := p.source.Scan(text, 0); parse.SkipEmpty(text, next) < len(text) {
 		return sqlstate.Errorf(pgerrcode.SyntaxError, "a condition cannot hold another statement")
 	}
-	inner := &execution{session: x.session, ctx: x.ctx, source: p.source, started: x.started, snapshot: x.snapshot, catalog: x.catalog}
+	inner := &execution{session: x.session, ctx: x.ctx, source: p.source, started: x.started, snapshot: x.snapshot, catalog: x.catalog, inKeyOrder: true}
 	defer inner.planning.Release()
 	inner.sink = divertedSink{x.sink, take}
 	if err := inner.replan(p); err != nil {
@@ -112,6 +112,14 @@ func (x *execution) runNested(text string, take func(row []types.Value) error) e
 	}
 	_, err := inner.run(p, nil)
 	return withoutPosition(err)
+}
+
+// orderedReader makes every read an ordered one.
+type orderedReader struct{ backend.Reader }
+
+func (r orderedReader) Read(ctx context.Context, read *backend.Read, consume func([]byte) error) (backend.ReadStats, error) {
+	read.Ordered = true
+	return r.Reader.Read(ctx, read, consume)
 }
 
 // mover saves rejected readings, and then removes the rows of those that are saved.

@@ -37,8 +37,10 @@ type execution struct {
 	longInsert *parse.Rows
 	// proposing is set meanwhile.
 	proposing bool
-	sink      Sink
-	started   time.Time
+	// inKeyOrder has every read return its devices in order, so that no sort need hold them.
+	inKeyOrder bool
+	sink       Sink
+	started    time.Time
 	// inherited is the part of its deadline that went to preparing the statement, or to the earlier ones of its message.
 	inherited time.Duration
 	// last is set if an implicit transaction ends with this statement.

@@ -8,6 +8,8 @@
 
 **Fix.** The rows are read by device, and a batch goes on to its device's end, unless that has over 100,000. The rows are still removed in batches of the old size, after their readings are saved.
 
+**What failed.** `ORDER BY` the device sorted all the chosen rows in memory. The reads themselves are ordered instead.
+
 **Test.** `router`: `TestADevicesRejectedReadingsAreMovedTogether`.
 
-**Cost.** One device's chosen rows must fit in the statement's memory. Otherwise it is refused, with a hint to choose fewer, and they stay where they are.
+**Cost.** Fewer ranges are read at once. One device's chosen rows must fit in the statement's memory. Otherwise it is refused, with a hint to choose fewer, and they stay where they are.
