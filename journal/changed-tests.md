@@ -250,3 +250,8 @@ It is now accepted only then, and only for that token. The story's own drop must
 
 `sql` `TestAMessagesStatementsShareTheTimeThatTheyWereHeldUp` expected three statements that each wait 300 ms to share nothing, which was [the bug](bugs/short-waits-put-off-a-messages-refusal.md). They now share all.
 Its pipeline announces its length, as the server does. `TestALongScriptsStatementsTakeOverItsAgeButNotItsWaits` checks that a long script still takes over no short wait.
+
+## A backfill that was skipped
+
+`durability` took a backfill for saved [although the range had answered that it skipped it](bugs/durability-test-took-a-skipped-backfill-for-saved.md). It now sends it again,
+but only if the answer says so, a `Reclaim` has named the sensor, and a read finds it absent. No fault, limit or comparison changed. Nobody else has checked this yet.

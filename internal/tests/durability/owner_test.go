@@ -257,10 +257,37 @@ func (o *owner) backfill(device keys.Key, i int) {
 	if len(late) == 0 {
 		return
 	}
-	o.send(device, command.EncodeBackfill(nil, command.Terms{Since: o.now.stamp, Checked: o.now.stamp}, s.readings(device, late), nil))
+	// A Reclaim of the sensor's expired tombstones makes the range skip them all, as does an earlier copy of
+	// this command. Only a read can tell which it was.
+	for saved := false; !saved; {
+		result := o.send(device, command.EncodeBackfill(nil, command.Terms{Since: o.now.stamp, Checked: o.now.stamp}, s.readings(device, late), nil))
+		_, reclaimed := o.w.reclaimed.Load(string(device) + s.name)
+		saved = len(result.Skipped) == 0 || !reclaimed || o.holds(device, s, late[0].time)
+	}
 	held.points[i] = slices.SortedFunc(slices.Values(slices.Concat(points, late)), func(a, b point) int { return cmp.Compare(a.time, b.time) })
 	o.now.devices[device] = held
 	o.w.count("backfills")
+}
+
+// holds reports whether a sensor now has a reading at a time.
+func (o *owner) holds(device keys.Key, s sensor, at int64) bool {
+	for ; !o.w.over(); time.Sleep(5 * time.Millisecond) {
+		// An empty command raises the stamp past every purge.
+		o.send(device, (&command.Change{Kind: command.Insert}).Encode(nil))
+		for _, p := range o.w.running() {
+			var summary [1]scan.Summary
+			err := o.read(p, device, o.now, func(b scan.Batch) error {
+				if number, found := slices.BinarySearch(b.Sensors(s.table), s.name); found {
+					return b.Summarize(s.table, number, []int32{0}, scan.Window{From: at, To: at}, scan.NeedCount, summary[:])
+				}
+				return nil
+			})
+			if err == nil {
+				return summary[0].Count > 0
+			}
+		}
+	}
+	panic(errGaveUp)
 }
 
 func (o *owner) reject(device keys.Key) {

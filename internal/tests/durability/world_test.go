@@ -53,6 +53,8 @@ type world struct {
 	corrects, follows bool
 	faultEvery        time.Duration
 	calm, abandoned   atomic.Bool
+	// reclaimed has a key for each device and sensor that some Reclaim has named.
+	reclaimed sync.Map
 }
 
 func newWorld(t *testing.T) *world {
@@ -204,7 +206,14 @@ func (w *world) sweep(p *process) {
 			if r.Leader == p.node.id {
 				_ = r.Data.(*storage.Range).Reclaim(p.ctx, w.clock()-min(w.clock(), 1000), func(encoded []byte) error {
 					w.count("reclamations")
-					_, _, err := p.host.Write(p.ctx, replica.Proposal{Range: r.Range.ID, Floor: w.clock(), Command: encoded})
+					reclamation, err := command.DecodeReclamation(encoded)
+					if err != nil {
+						return err
+					}
+					for _, named := range reclamation.Sensors {
+						w.reclaimed.Store(string(named.Device)+named.Sensor, true)
+					}
+					_, _, err = p.host.Write(p.ctx, replica.Proposal{Range: r.Range.ID, Floor: w.clock(), Command: encoded})
 					return err
 				})
 			}
