@@ -46,3 +46,14 @@ func TestDefinitionsResumeSequences(t *testing.T) {
 	}
 	expect(t, restored, `INSERT INTO "it's" DEFAULT VALUES RETURNING *`, "8|25")
 }
+
+// This is a known issue, so the test is expected to fail. A restart makes a new sequence, and nothing ties that to the old one.
+func TestCurrvalOutlastsARestart(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must("CREATE TABLE tickets (id serial PRIMARY KEY); INSERT INTO tickets DEFAULT VALUES")
+	s.Must("TRUNCATE tickets RESTART IDENTITY")
+	if _, err := s.Run("SELECT currval('tickets_id_seq')"); err != nil {
+		t.Skipf("expected to fail: %v", err)
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}

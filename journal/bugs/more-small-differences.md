@@ -14,4 +14,6 @@
 
 **What failed on the way.** Computing the subject of `IN` in a subquery made it run once for all rows, where the columns were constants.
 
+**Open.** `currval` fails with `55000` after `RESTART IDENTITY`, until the next `nextval` (`TestCurrvalOutlastsARestart`, expected to fail).
+
 **Cost.** `COPY` refuses lines that it took. PostgreSQL refuses them too, or takes a `\.` at the end of a line for the end of the data.

@@ -9,7 +9,8 @@ A default and a `PREPARE` did the same.
 
 **Fix.** The binder notes as which type it reads each string of a definition. One whose value differs between two zones or moments is
 replaced in the kept text by the value that it has in the definer's session, with its offset. So `'now'` and `'today'` are fixed too, as in PostgreSQL.
-One literal that would need two spellings is refused.
+One literal that is read as several types gets a spelling that gives each its value, and is refused if there is none.
+At first it was always refused, and a replaced string kept its `UESCAPE`. A tester, a model that wrote none of the code, found both.
 
 **Test.** The second half of `testdata/postgres/kept_text.txt`.
 

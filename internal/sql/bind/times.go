@@ -35,21 +35,31 @@ func (b *binder) keptText(excerpt parse.Excerpt, evaluate Evaluate) string {
 	values := map[int32]string{}
 	for _, at := range slices.Sorted(maps.Keys(b.quoted)) {
 		literal := b.quoted[at]
-		spellings := slices.Compact(plan.Map(literal.inputs, func(input *builtin.Function) types.Value {
-			if !dependsOnSession(input, literal.text) {
-				return literal.text
-			}
-			value := &plan.Call{Func: input, Args: []plan.Expr{plan.Const{Value: literal.text, Type: types.Unknown}}, Type: input.Result}
-			text, err := evaluate(b.oneValue(b.coerce(at, value, types.Text, builtin.Explicit)))
+		read := func(input *builtin.Function, text types.Value) (types.Value, error) {
+			value := &plan.Call{Func: input, Args: []plan.Expr{plan.Const{Value: text, Type: types.Unknown}}, Type: input.Result}
+			return evaluate(b.oneValue(b.coerce(at, value, types.Text, builtin.Explicit)))
+		}
+		if !slices.ContainsFunc(literal.inputs, func(input *builtin.Function) bool { return dependsOnSession(input, literal.text) }) {
+			continue
+		}
+		spellings := plan.Map(literal.inputs, func(input *builtin.Function) types.Value {
+			text, err := read(input, literal.text)
 			b.check(at, err)
 			return text
-		}))
-		if len(spellings) > 1 {
+		})
+		// One spelling must give each type its value, in any session.
+		chosen := slices.IndexFunc(spellings, func(spelling types.Value) bool {
+			for i, input := range literal.inputs {
+				if again, err := read(input, spelling); err != nil || again != spellings[i] || dependsOnSession(input, spelling) {
+					return false
+				}
+			}
+			return true
+		})
+		if chosen < 0 {
 			b.refuse(at, "keeping a literal that is read both as a time in the session's zone and as another type")
 		}
-		if spellings[0] != literal.text {
-			values[at] = spellings[0].Text()
-		}
+		values[at] = spellings[chosen].Text()
 	}
 	return excerpt.Text(values)
 }

@@ -107,9 +107,16 @@ func (e Excerpt) trimmed() Excerpt {
 func (e Excerpt) Text(values map[int32]string) string {
 	const space = " \t\r\n\f\v"
 	var out strings.Builder
+	// replaced says that the last token was, and so has no more use for a UESCAPE and its string.
+	replaced := false
 	for i, t := range e.tokens[:len(e.tokens)-1] {
+		if replaced && (t.Token == pg.Token_UESCAPE || t.Token == pg.Token_SCONST) {
+			continue
+		}
+		replaced = replaced && isComment(t)
 		written := e.text[t.Start:e.tokens[i+1].Start]
 		if value, ok := values[t.Start]; ok {
+			replaced = true
 			written = "'" + strings.ReplaceAll(value, "'", "''") + "'" + written[len(strings.TrimRight(written, space)):]
 		}
 		out.WriteString(written)
