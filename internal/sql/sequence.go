@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math"
 	"sync"
+	"time"
 
 	"github.com/jackc/pgerrcode"
 
@@ -96,14 +97,27 @@ func (c *counter) take(ctx context.Context, w backend.Writer, count int64) (int6
 	c.mu.Unlock()
 	if leads {
 		c.carryOut(context.WithoutCancel(ctx), w, d)
+	} else {
+		awaitOthers(ctx, func() { <-d.done })
 	}
-	<-d.done
 	return c.after(d.first, offset), d.err
+}
+
+// awaitOthers charges a request for a wait on another's change of a counter. It is the cluster that
+// keeps that waiting, so a queue of requests must not each start their waiting afresh.
+func awaitOthers(ctx context.Context, wait func()) {
+	// A healthy cluster's answer does not count, as in the router.
+	const prompt = 30 * time.Millisecond
+	began := time.Now()
+	wait()
+	if request := backend.TimesheetOf(ctx); request != nil {
+		request.Waited.Add(int64(max(time.Since(began)-prompt, 0)))
+	}
 }
 
 func (c *counter) carryOut(ctx context.Context, w backend.Writer, d *draw) {
 	defer close(d.done)
-	c.saving.Lock()
+	awaitOthers(ctx, c.saving.Lock)
 	defer c.saving.Unlock()
 	c.mu.Lock()
 	c.open = nil
@@ -240,7 +254,7 @@ func (x *execution) SetValue(name string, value int64, used bool) error {
 		value = a.after(value, 1)
 	}
 	x.session.Pause()
-	a.saving.Lock()
+	awaitOthers(x.ctx, a.saving.Lock)
 	defer a.saving.Unlock()
 	return a.change(x.ctx, x.config().Writer, func(int64) int64 { return value })
 }

@@ -11,10 +11,12 @@ One wait that was never noted was a snapshot's reading the clock again and again
 **Fix.** Every step takes over the age of the earlier ones. A message of up to ten statements takes over all their waits too. A longer one does not, since a script that is slow and healthy would then always fail at 1.85 s.
 Reading the clock again counts as waiting, and ends with the request.
 
+**A twin,** which the promise check showed after that fix: an `INSERT` with a serial column was refused after 2.25 s. Its wait for another session's change of the sequence was not counted, and now is.
+
 **Two bugs beside it,** which refused healthy requests. The time spent on a long scan counted as a wait, so the statement after one of 1.9 s started with its time used up.
 And a hub took all of a request's age for waiting, so it refused at once one that was old for reasons of its own.
 
-**Tests.** `sql` `TestAMessagesStatementsShareTheTimeThatTheyWereHeldUp`, `TestALongScriptsStatementsTakeOverItsAgeButNotItsWaits`, `TestARunTakesOverTheAgeOfItsPreparing`;
+**Tests.** `sql` `TestAMessagesStatementsShareTheTimeThatTheyWereHeldUp`, `TestALongScriptsStatementsTakeOverItsAgeButNotItsWaits`, `TestARunTakesOverTheAgeOfItsPreparing`, `TestWaitingForAnothersChangeOfASequenceCountsTowardTheDeadline`;
 `ask` `TestReadingTheClockAgainAndAgainCountsTowardTheDeadline`; `sim` `TestAHubServesARequestThatIsOldForReasonsOfItsOwn`; `pgwire` `TestAPipelinesLengthIsKnownOnceItsSyncHasArrived`.
 
 **Cost.** On a slow cluster, a short message that would have finished after more than 1.85 s now gets `53000`, or `40003` in its commit.
