@@ -20,5 +20,5 @@ Letting a Reveal ignore deletions, since it is applied only once, would let a de
 `TestAHeldRevealKeepsItsStagesAndIsAppliedOnce`. The simulation's model of a range follows the new rules.
 
 **Cost.** A command kind, a status, a list in results and a stamp in Reveals. A range that has ever had a correction goes through each Write twice, as does any range for a backfill.
-That made applying one reading for each of 10,000 sensors take 1.3 to 3.7 times as long, in three runs on a crowded machine.
+That made applying one reading for each of 10,000 sensors take about 285 ns a reading instead of 125, as the medians of six runs on a crowded machine.
 A held device takes further rounds: at most two in 300 writes, beside two sessions that deleted from it without pause. A write gives up after 200.
