@@ -255,3 +255,7 @@ Its pipeline announces its length, as the server does. `TestALongScriptsStatemen
 
 `durability` took a backfill for saved [although the range had answered that it skipped it](bugs/durability-test-took-a-skipped-backfill-for-saved.md). It now sends it again,
 but only if the answer says so, a `Reclaim` has named the sensor, and a read finds it absent. No fault, limit or comparison changed. Nobody else has checked this yet.
+
+## The simulation's model of a corrected sensor
+
+It skipped single readings after a deletion, as ranges did. It now [holds back the device](bugs/good-readings-late-beside-a-delete.md), as they do. The workload, its checks and its seeds are unchanged.
