@@ -29,7 +29,7 @@ type definitions struct {
 	// emptied has the tables of rows that TRUNCATE gave a private id, under that id.
 	emptied map[catalog.TableID]emptiedTable
 	// replaced has the digests of the tables that it read, and then dropped or truncated.
-	replaced map[catalog.TableID]uint64
+	replaced map[catalog.TableID]replacedTable
 }
 
 func (d *definitions) draft() catalog.Draft { return catalog.Draft{Base: d.base, Edited: d.catalog} }

@@ -108,3 +108,15 @@ func TestACorrectionKeepsATableThatWasCopiedFromBeingTruncated(t *testing.T) {
 	runKeptSteps(t, other, []keptStep{{"DELETE FROM readings WHERE value = 9999", "", ""}, {"INSERT INTO readings VALUES ('p', 'l', 'd', 's', '2024-01-02', 2)", "", ""}})
 	runKeptSteps(t, rotating, []keptStep{{"COMMIT", "", "40001"}, {"SELECT value FROM readings", "", "2"}})
 }
+
+func TestFreeingExpiredReadingsIsNoWriteToATableThatWasCopied(t *testing.T) {
+	c := nodetest.Start(t, 1)
+	rotating, other := c.Connect(0), c.Connect(0)
+	runKeptSteps(t, other, []keptStep{
+		{"INSERT INTO readings VALUES ('p', 'l', 'd', 's', '2024-01-01', 1), ('p', 'l', 'd', 's', now(), 2)", "", ""},
+		{"ALTER TABLE readings SET (retention = '1 day')", "", ""},
+	})
+	runKeptSteps(t, rotating, []keptStep{{"BEGIN; TABLE readings; TRUNCATE readings", "", ""}})
+	runKeptSteps(t, other, []keptStep{{"SELECT count(shoal.free_expired('readings'))", "", "1"}})
+	runKeptSteps(t, rotating, []keptStep{{"COMMIT", "", ""}, {"SELECT count(*) FROM readings", "", "0"}})
+}

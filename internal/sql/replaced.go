@@ -23,6 +23,12 @@ import (
 
 var digestSeed = maphash.MakeSeed()
 
+// replacedTable is the digest of a table at a snapshot.
+type replacedTable struct {
+	snapshot backend.Snapshot
+	digest   uint64
+}
+
 // noteReplaced takes the digests of the tables that the transaction has read, and that an edit has removed from before.
 func (x *execution) noteReplaced(before *catalog.Catalog) (err error) {
 	t := &x.session.transaction
@@ -36,11 +42,12 @@ func (x *execution) noteReplaced(before *catalog.Catalog) (err error) {
 				return err
 			}
 		}
-		replaced := map[catalog.TableID]uint64{}
-		maps.Copy(replaced, t.replaced)
-		if replaced[id], err = x.session.digest(x.ctx, snapshot, id); err != nil {
+		digest, err := x.session.digest(x.ctx, snapshot, id)
+		if err != nil {
 			return err
 		}
+		replaced := map[catalog.TableID]replacedTable{id: {snapshot, digest}}
+		maps.Copy(replaced, t.replaced)
 		t.replaced = replaced
 	}
 	return nil
@@ -60,8 +67,14 @@ func (v *saver) checkReplaced(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if found != seen {
-			err := sqlstate.Errorf(sqlstate.Conflict, "table %q was written by another, or freed by its retention, after this transaction had read and then dropped or truncated it", snapshot.Catalog.TableByID(id).Name)
+		if freed := snapshot.Catalog.Retention(id).Freed; found != seen.digest && freed != seen.snapshot.Catalog.Retention(id).Freed {
+			// What has expired meanwhile counts on neither side.
+			if seen.digest, err = v.session.digest(ctx, showingFrom(seen.snapshot, id, freed), id); err != nil {
+				return err
+			}
+		}
+		if found != seen.digest {
+			err := sqlstate.Errorf(sqlstate.Conflict, "table %q was written by another after this transaction had read and then dropped or truncated it", snapshot.Catalog.TableByID(id).Name)
 			err.Hint = "Stop the table's writers, and run the transaction again."
 			return err
 		}
@@ -113,8 +126,7 @@ func (s *Session) queryUnhidden(ctx context.Context, snapshot backend.Snapshot, 
 		return err
 	}
 	if retention := snapshot.Catalog.Retention(id); retention.Period != 0 {
-		unhidden := *snapshot.Catalog
-		unhidden.Retentions, snapshot.Catalog = map[catalog.TableID]catalog.Retention{id: {Freed: retention.Freed}}, &unhidden
+		snapshot = showingFrom(snapshot, id, retention.Freed)
 	}
 	env := exec.Env{Functions: &builtin.Env{Zone: s.Zone()}, Reader: s.engine.config.Reader, Snapshot: snapshot, Memory: &s.entry.Memory}
 	return query.Run(ctx, &env, func(rows [][]types.Value) error {
@@ -125,4 +137,11 @@ func (s *Session) queryUnhidden(ctx context.Context, snapshot backend.Snapshot, 
 		}
 		return nil
 	})
+}
+
+// showingFrom returns a snapshot for reading one table, in which only the times below cutoff are hidden.
+func showingFrom(snapshot backend.Snapshot, id catalog.TableID, cutoff int64) backend.Snapshot {
+	snapshot.Catalog = new(*snapshot.Catalog)
+	snapshot.Catalog.Retentions = map[catalog.TableID]catalog.Retention{id: {Freed: cutoff}}
+	return snapshot
 }
