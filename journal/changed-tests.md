@@ -259,3 +259,9 @@ but only if the answer says so, a `Reclaim` has named the sensor, and a read fin
 ## The simulation's model of a corrected sensor
 
 It skipped single readings after a deletion, as ranges did. It now [holds back the device](bugs/good-readings-late-beside-a-delete.md), as they do. The workload, its checks and its seeds are unchanged.
+
+## Tables that were replaced, and not yet deleted
+
+`storage` `TestFreeingPartOfATableNeedsNoRoomForAllTheRest` failed about once in 130 runs on a crowded machine. It added up the files just after a compaction, when Pebble still held 13 MB of replaced
+tables for a reader of its own, and let them go a moment later. It now holds the live tables to the same limit at that moment, and then waits until the files are within it too. The limit on the peak is the same.
+Nobody else has checked this yet.

@@ -114,9 +114,13 @@ func TestFreeingPartOfATableNeedsNoRoomForAllTheRest(t *testing.T) {
 	disk.peak.Store(0)
 	s.compactor.freed = map[runBounds]int64{{string(from), string(end)}: wholeRun}
 	check(t, s.compactDue(t.Context()))
-	s.db.TestOnlyWaitForCleaning()
-	if peak, left := disk.peak.Load(), disk.tableBytes(); peak > rows*rowBytes*13/10 || left > rows*rowBytes*8/10 {
-		t.Errorf("tables of %d bytes grew to %d, and ended at %d", rows*rowBytes, peak, left)
+	const mostLeft = rows * rowBytes * 8 / 10
+	if peak, left := disk.peak.Load(), s.db.Metrics().Total().TablesSize; peak > rows*rowBytes*13/10 || left > mostLeft {
+		t.Fatalf("tables of %d bytes grew to %d, and ended at %d", rows*rowBytes, peak, left)
+	}
+	// Pebble's own readers may hold the replaced tables a little longer.
+	for disk.tableBytes() > mostLeft {
+		time.Sleep(10 * time.Millisecond)
 	}
 }
 
