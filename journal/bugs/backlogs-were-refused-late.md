@@ -11,7 +11,9 @@ A range that has just taken a write or answered a check is not asked. One that t
 A long post was at first checked by its first lines alone, so behind healthy backlogs it still waited its turn. After 150 ms it is now read into a temporary file, and checked by all its devices.
 Reading ahead into memory was dropped, since a queue that is long enough to matter holds more text than a node can spare.
 
-**What failed on the way.** Refusing at once from the memory of an outage was considered and dropped: it would refuse a range that had just come back.
+**What failed on the way.** The promise check still saw refusals after 3.0 s: a check that found no evidence in 1.5 s let the request go on, with a fresh deadline. The last check's time now counts,
+which `sim` `TestTimeThatARangeKeptAQueueingBacklogWaitingCountsTowardItsRefusal` shows.
+Refusing at once from the memory of an outage was considered and dropped: it would refuse a range that had just come back.
 
 **Tests.** `sim` `TestBacklogsForARangeWithoutAMajorityAreRefusedInTimeAndHoldUpNoOther`, `TestBacklogsThatAreQueuedAsAnOutageBeginsAreRefusedInTime`; `httpapi` `TestAPostThatQueuesIsRefusedForItsLastLine`, `TestAPostThatQueuesIsSavedWholeWhateverTheDiskTakes`.
 

@@ -68,8 +68,9 @@ type Pass struct {
 	readings   int
 	arrived    time.Duration
 	signal     sched.Signal
-	// left belongs to the request's goroutine.
-	left bool
+	// left and heldUp belong to the request's goroutine.
+	left   bool
+	heldUp time.Duration
 
 	// door.mutex guards the rest. position is in door.inside, or -1.
 	admitted      bool
@@ -149,11 +150,13 @@ func (c *Controller) awaitDoor(ctx context.Context, d *door, readings int, watch
 func (p *Pass) checkLocked(ctx context.Context, watch Watch) (err error) {
 	d, due := p.door, false
 	d.unlocked(func() { due = watch.Due() })
-	if !due || p.admitted {
+	if p.heldUp = 0; !due || p.admitted {
 		return nil
 	}
-	d.withdrawLocked(p, p.controller.now())
+	began := p.controller.now()
+	d.withdrawLocked(p, began)
 	d.unlocked(func() { err = watch.Check(ctx) })
+	p.heldUp = p.controller.now() - began
 	if err == nil {
 		place := sort.Search(len(d.waiting), func(i int) bool { return d.waiting[i].arrived > p.arrived })
 		d.waiting = slices.Insert(d.waiting, place, p)
@@ -178,6 +181,9 @@ const maxWaiting = 4096
 
 // Waited reports whether the request had to queue.
 func (p *Pass) Waited() bool { return p != nil && p.signal != nil }
+
+// HeldUp returns how long the request's last check took. That was a wait for its ranges, and not for its turn.
+func (p *Pass) HeldUp() time.Duration { return p.heldUp }
 
 // Valid reports whether the request is still inside.
 func (p *Pass) Valid() bool { return p != nil && !p.left }

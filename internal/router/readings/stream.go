@@ -115,8 +115,9 @@ func (s *readingStream) admit(ctx context.Context, readings []backend.Reading, w
 	}
 	defer pass.Leave()
 	if pass.Waited() {
-		// Its time in the queue says nothing against any range.
-		ctx, s.large = deadline.WithArrival(ctx, w.scheduler, true), true
+		// Its time in the queue says nothing against any range, but a check that has just gone unanswered does.
+		age := min(pass.HeldUp(), deadline.GiveUpAfter-deadline.ElectionTime)
+		ctx, s.large = deadline.WithAge(ctx, w.scheduler, age, true), true
 	}
 	return work(ctx, snapshot)
 }

@@ -106,3 +106,28 @@ func TestBacklogsThatAreQueuedAsAnOutageBeginsAreRefusedInTime(t *testing.T) {
 		s.windDown()
 	}, withoutFollowers, func(s *setup) { s.keepers = 1 })
 }
+
+// The range is only slow while the backlog queues, which refuses nothing, and is out of reach once it is let in.
+func TestTimeThatARangeKeptAQueueingBacklogWaitingCountsTowardItsRefusal(t *testing.T) {
+	stage(t, 5, func(s *scene) {
+		others := s.others(s.keepers.Keepers[0])
+		gateway, voters := others[0], others[1:]
+		s.place(1, voters...)
+		s.expect("a first write", func() error { return s.write(gateway, 1) })
+		s.clients.sleep(3 * time.Second)
+		_ = s.call(s.node(gateway).server, func(ctx context.Context, r *router.Router) error {
+			// This fills the door until its lease ends.
+			_, _, err := r.AwaitTurn(ctx, 500_000, time.Minute)
+			return err
+		})
+		for _, id := range voters {
+			s.node(id).diskDelay = 2500 * time.Millisecond
+			s.after(1300*time.Millisecond, func() {
+				s.node(id).diskDelay = 0
+				s.after(3*time.Second, s.isolate(s.node(id)))
+			})
+		}
+		s.expect("a backlog", func() error { return s.postBacklog(gateway, 1, 1) }, sqlstate.Overloaded, sqlstate.Unavailable, sqlstate.OutcomeUnknown)
+		s.clients.sleep(8 * time.Second)
+	}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+}
