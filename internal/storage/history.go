@@ -38,6 +38,8 @@ type gap struct {
 	// lost holds the keys of a hole that a damaged disk may have lost. unmet holds those before from that
 	// the peers had lost too, which are the next hole's.
 	lost, unmet keyRuns
+	// suspect, in a hole that an audit has just found, covers the keys that are missing.
+	suspect keyRuns
 }
 
 // history is a range's statemachine.History. Replicas archive the same blocks under the same
@@ -47,8 +49,10 @@ type history struct {
 	complete atomic.Bool
 	// holed says that the only gap is a hole.
 	holed atomic.Bool
-	// damaged says that the hole has lost keys, and mourned that no voter has them, which was logged.
-	damaged, mourned atomic.Bool
+	// damaged says that the hole has lost keys.
+	damaged atomic.Bool
+	// settled, once no voter can fill the hole, covers all that the range lacks.
+	settled atomic.Pointer[gap]
 	// partFrom, if set, is the time from which a range that is not complete has every block.
 	partFrom atomic.Pointer[int64]
 	misses   misses
@@ -121,6 +125,7 @@ var gapKinds = [...]byte{kindMissing, kindHole}
 // show tells readers of gaps that are on disk.
 func (h *history) show(gaps []gap) {
 	h.complete.Store(len(gaps) == 0)
+	h.settled.Store(nil)
 	h.damaged.Store(len(gaps) > 0 && len(gaps[len(gaps)-1].lost) > 0)
 	h.holed.Store(len(gaps) > 0 && gaps[0].hole)
 }

@@ -14,6 +14,7 @@ import (
 	"shoal/internal/storage/block"
 	"shoal/internal/storage/series"
 	"shoal/internal/system/cpu"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/wire"
 )
@@ -30,33 +31,53 @@ var _ statemachine.Mender = (*history)(nil)
 // Holed implements statemachine.Mender.
 func (h *history) Holed() bool { return h.holed.Load() }
 
-// GiveUp implements statemachine.Mender.
-func (h *history) GiveUp() error {
+var errUnmended = errors.New("no voter has some archived readings")
+
+// Settle implements statemachine.Mender. What the audit finds becomes lost keys, because a deletion
+// or a retention may blind the audit long before the missing readings are due to go.
+func (h *history) Settle() error {
 	h.mu.Lock()
 	gaps := h.gaps
 	h.mu.Unlock()
 	if len(gaps) != 1 || !gaps[0].hole {
 		return nil
 	}
-	// Readings that a disk has lost were acknowledged, and answers without them would be wrong.
-	if len(gaps[0].lost.intersect(blockKeys(h.owner.published.Load().tables, *h.owner.store.expired.Load()))) > 0 {
-		if !h.mourned.Swap(true) {
-			h.owner.store.options.Logger.Error("no voter has some archived readings that a damaged disk has lost; the range refuses "+
-				"reads of its archive until they expire, or their table is dropped or truncated", "range", h.owner.id)
-		}
-		return errors.New("no voter has some archived readings that a damaged disk has lost")
+	s, hole := h.owner.store, gaps[0]
+	live := blockKeys(h.owner.published.Load().tables, *s.expired.Load())
+	lost := hole.lost.intersect(live)
+	if len(lost) > 0 && h.settled.Load() != nil {
+		return errUnmended
 	}
-	task := h.owner.store.transfer(false)
-	lost, err := h.owner.findHole(task, gaps[0])
+	task := s.transfer(false)
+	found, err := h.owner.findHole(task, hole)
 	task.Pause()
 	if err != nil {
 		return err
 	}
-	if lost != nil {
-		h.owner.store.options.Logger.Error("no voter has some archived readings, so the range goes on without them",
-			"range", h.owner.id, "devices", lost.span, "since_unix_micros", lost.since)
+	var suspect keyRuns
+	if found != nil {
+		suspect = found.suspect
 	}
-	return h.advance(newJob(nil), gaps[0], nil, nil)
+	if len(lost) == 0 {
+		if lost = suspect; len(lost) == 0 {
+			return h.advance(newJob(nil), hole, nil, nil)
+		}
+		if err := h.advance(newJob(nil), hole, nil, &gap{span: found.span, appends: max(hole.appends, found.appends), hole: true, lost: lost}); err != nil {
+			return err
+		}
+		hole.span = found.span
+	}
+	s.options.Logger.Error("no voter has some archived readings; reads that may need them are refused until they expire, "+
+		"their table is dropped or truncated, or shoal recover gives them up", "range", h.owner.id, "devices", hole.span)
+	h.settled.Store(&gap{span: hole.span, lost: lost.union(suspect)})
+	return errUnmended
+}
+
+// hides reports whether a settled hole may hold blocks or rollups of a device that end at or after a time.
+func (g *gap) hides(table catalog.TableID, device keys.Key, from int64) bool {
+	return g.span.Contains(device) && slices.ContainsFunc([]catalog.TableID{table, rollupTable(table)}, func(id catalog.TableID) bool {
+		return len(g.lost.intersect(partitionsFrom(id, from))) > 0
+	})
 }
 
 // withHole returns gaps with a further hole. There is at most one, and it comes last. It is of
@@ -128,8 +149,8 @@ func (r *Range) findHole(task *cpu.Task, within gap) (hole *gap, _ error) {
 	}
 	defer v.Close()
 	// The audit reads whatever is on disk, and allows for expiry itself.
-	v.historyFrom, v.from = math.MinInt64, math.MaxInt64
-	a := audit{view: v, since: within.since}
+	v.historyFrom, v.hole, v.from = math.MinInt64, nil, math.MaxInt64
+	a := audit{view: v, since: within.since, until: map[catalog.TableID]int64{}}
 	err = v.Batches(func(visited scan.Batch) error {
 		b := visited.(*batch)
 		for _, t := range b.layout.tables() {
@@ -143,6 +164,9 @@ func (r *Range) findHole(task *cpu.Task, within gap) (hole *gap, _ error) {
 	})
 	if a.hole != nil {
 		a.hole.appends = r.publishedAppends.Load()
+		for table, until := range a.until {
+			a.hole.suspect = a.hole.suspect.union(partitionsThrough(table, until)).union(partitionsThrough(rollupTable(table), until))
+		}
 	}
 	return a.hole, err
 }
@@ -154,6 +178,9 @@ type audit struct {
 	since   int64
 	hole    *gap
 	rollups []countedRollup
+	// until holds, by table, a time after which nothing that is missing ends. sensorUntil is that of the last sensor.
+	until       map[catalog.TableID]int64
+	sensorUntil int64
 }
 
 // countedRollup is a rollup, and how many of its readings were found in blocks.
@@ -195,6 +222,9 @@ func (a *audit) checkColumn(b *batch, column target, snapshot series.Snapshot) e
 				hole = hole.joined(*a.hole)
 			}
 			a.hole = &hole
+			if until, found := a.until[column.table]; !found || until < a.sensorUntil {
+				a.until[column.table] = a.sensorUntil
+			}
 		}
 	}
 	return nil
@@ -224,7 +254,7 @@ func (a *audit) checkSensor(column target, slot series.Slot, snapshot series.Sna
 	if err := c.Seek(slot, window, archived, false); err != nil {
 		return 0, err
 	}
-	lacking = nothingMissed
+	lacking, a.sensorUntil = nothingMissed, math.MinInt64
 	for rest, next := a.rollups, window.From; ; {
 		b, err := c.Next()
 		if err != nil {
@@ -239,13 +269,13 @@ func (a *audit) checkSensor(column target, slot series.Slot, snapshot series.Sna
 			rest = rest[1:]
 		}
 		if countIn(rest, b) < int(b.Count)-b.Through(max(window.From, math.MinInt64+1)-1) && b.Last >= from && !endedDead(rest, b, dead) {
-			lacking = min(lacking, b.Last)
+			lacking, a.sensorUntil = min(lacking, b.Last), b.Last
 		}
 		next = b.Last + 1
 	}
 	for _, rollup := range a.rollups {
 		if rollup.found < rollup.count && !rollup.thinned && rollup.From >= expired {
-			return min(lacking, rollup.From), nil
+			lacking, a.sensorUntil = min(lacking, rollup.From), max(a.sensorUntil, rollup.keptAt)
 		}
 	}
 	return lacking, nil

@@ -117,8 +117,36 @@ func TestAPullThatLeavesAHoleIsNotComplete(t *testing.T) {
 	check(t, pullOnce(mended, intact))
 	expectCount(t, mended, 1, math.MinInt64, archivedCount)
 
-	check(t, r.history.GiveUp())
-	if !r.History().Complete() {
-		t.Fatal("a hole that was given up is still wanted")
+}
+
+func TestAHoleThatNoVoterCanFillRefusesOnlyWhatMayBeInIt(t *testing.T) {
+	r, disk := holedRange(t, 1)
+	later := partitionStart(epoch) + 3<<partitionShift
+	appendReadings(r, 2, steady(deviceA, later, 3000))
+	check(t, save(r))
+	expectRefusal := func(from int64) {
+		t.Helper()
+		if r.history.Settle() == nil || r.History().Complete() {
+			t.Fatal("the hole was given up")
+		}
+		if _, err := countFrom(r, 2, from); !errors.Is(err, scan.ErrHistoryMissing) {
+			t.Fatalf("reading over the hole gave %v", err)
+		}
+		expectCount(t, r, 2, later, 3000)
+	}
+	expectRefusal(math.MinInt64)
+	if hole := r.history.settled.Load(); hole.hides(readingsTable, deviceB, math.MinInt64) || hole.hides(readingsTable+1, deviceA, math.MinInt64) {
+		t.Error("another device or table is refused too")
+	}
+	// The audit excuses a rollup that a retention has reached, though the missing block is not due yet.
+	check(t, r.store.Expire(t.Context(), readingsTable, epoch+1))
+	r = reopen(t, disk, r)[0]
+	if hole := must(r.findHole(nil, gap{span: everything, since: math.MinInt64})); hole != nil || !pullGap(t, r, r) {
+		t.Fatalf("the audit still finds %v, or the hole has closed", hole)
+	}
+	expectRefusal(epoch + 1)
+	check(t, r.store.Expire(t.Context(), readingsTable, later))
+	if err := r.history.Settle(); err != nil || !r.History().Complete() {
+		t.Errorf("the hole outlives its readings: %v", err)
 	}
 }

@@ -63,11 +63,22 @@ func blockKeys(tables []catalog.TableID, expired expiredTimes) (all keyRuns) {
 			continue
 		}
 		for _, id := range blockTables(table) {
-			prefix := appendTablePrefix(nil, id)
-			all = append(all, runOf(binary.BigEndian.AppendUint32(slices.Clip(prefix), partitionOf(expired.of(table))), prefixEnd(prefix))...)
+			all = append(all, partitionsFrom(id, expired.of(table))...)
 		}
 	}
 	return all.union(nil)
+}
+
+// partitionsFrom returns a table's keys in a time's partition and later ones.
+func partitionsFrom(table catalog.TableID, time int64) keyRuns {
+	prefix := appendTablePrefix(nil, table)
+	return runOf(binary.BigEndian.AppendUint32(slices.Clip(prefix), partitionOf(time)), prefixEnd(prefix))
+}
+
+// partitionsThrough returns a table's keys in a time's partition and earlier ones.
+func partitionsThrough(table catalog.TableID, time int64) keyRuns {
+	prefix := appendTablePrefix(nil, table)
+	return runOf(prefix, binary.BigEndian.AppendUint32(slices.Clip(prefix), partitionOf(time)+1))
 }
 
 func (a keyRuns) append(dst []byte) []byte {

@@ -52,7 +52,7 @@ func TestALossIsKnownEvenIfTheAuditFindsNothing(t *testing.T) {
 	flipAt(t, disk, "data/pebble", inBlockOf(t, disk, 0, 40))
 	check(t, rescue(t, disk))
 	r := recoverAll(t, disk)[0].Data.(*Range)
-	if !pullGap(t, r, r) || r.history.GiveUp() == nil {
+	if !pullGap(t, r, r) || r.history.Settle() == nil {
 		t.Fatal("the range goes on without what it has lost")
 	}
 	if pullGap(t, r, recoverAll(t, threePlants(t))[0].Data.(*Range)) {
@@ -64,7 +64,7 @@ func TestALossIsKnownEvenIfTheAuditFindsNothing(t *testing.T) {
 func TestANewReplicaInheritsALossAndNeverGivesItUp(t *testing.T) {
 	source := rescuedPlant(t, 40)
 	r := newReplicaOf(t, source)
-	if !pullGap(t, r, source) || !pullGap(t, r, rescuedPlant(t, 40)) || r.history.GiveUp() == nil || r.History().Complete() {
+	if !pullGap(t, r, source) || !pullGap(t, r, rescuedPlant(t, 40)) || r.history.Settle() == nil || r.History().Complete() {
 		t.Fatal("the new replica goes on without the lost block")
 	}
 	if pullGap(t, r, rescuedPlant(t, 170)) {
@@ -76,7 +76,7 @@ func TestANewReplicaInheritsALossAndNeverGivesItUp(t *testing.T) {
 func TestALossEndsWithItsTable(t *testing.T) {
 	r := rescuedPlant(t, 40)
 	expect(t, r, 2, command.Change{Kind: command.DropTable, Table: readingsTable, Span: r.span}, command.Done)
-	if err := r.history.GiveUp(); err != nil || !r.History().Complete() {
+	if err := r.history.Settle(); err != nil || !r.History().Complete() {
 		t.Errorf("the hole stays: %v", err)
 	}
 }

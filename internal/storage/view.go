@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 
@@ -45,6 +46,8 @@ type View struct {
 	// The range's history holds every archived reading from historyFrom on.
 	history     *history
 	historyFrom int64
+	// hole, if set, covers the exceptions.
+	hole *gap
 	// from is the start of the window that was read last.
 	from int64
 
@@ -86,6 +89,9 @@ func (r *Range) Open(read Read) (*View, error) {
 	}
 	v.store, v.known, v.task, v.blocks.view = s, read.Known, read.Task, v
 	v.history, v.historyFrom = &r.history, r.history.heldFrom()
+	if v.hole = r.history.settled.Load(); v.hole != nil {
+		v.historyFrom = math.MinInt64
+	}
 	v.contents, v.whole, v.prefetched = r.published.Load(), read.Span == r.span, 0
 	if err := s.Err(); err != nil {
 		v.Close()

@@ -58,6 +58,9 @@ func (c *blockCursor) Seek(slot series.Slot, window scan.Window, newest int64, b
 		c.view.history.misses.add(window.From, c.view.store.reads.Load())
 		return scan.ErrHistoryMissing
 	}
+	if hole := c.view.hole; hole != nil && hole.hides(c.table, c.line.device(c.layout.nameOf(slot)), window.From) {
+		return scan.ErrHistoryMissing
+	}
 	// The column may have dropped blocks that an older iterator does not see.
 	if commits := c.view.store.writer.commits.Load(); c.iterator == nil || commits != c.commits {
 		c.release()

@@ -141,6 +141,8 @@ func (r *RangeStatus) problem(up map[topology.NodeID]topology.Node, zones int) (
 		return fmt.Sprintf("nodes %v hold acknowledged writes that the others have lost; see their logs", r.Diverged), 2*live <= voters
 	case 2*live <= voters:
 		return fmt.Sprintf("no majority: %d of %d voters are live%s", live, voters, lacking), true
+	case r.Holed:
+		return fmt.Sprintf("%d of %d voters are live, and each lacks some archived readings, so reads of those are refused; if that lasts, see shoal recover", live, voters), false
 	case r.Leader == 0:
 		return "no leader", false
 	case live < wanted:

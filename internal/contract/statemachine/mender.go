@@ -12,6 +12,7 @@ type Mender interface {
 	Holed() bool
 	// Damaged reports whether the hole is what a disk has lost, here or where it was pulled from. It never waits.
 	Damaged() bool
-	// GiveUp makes a Holed range Complete as it is. It fails while readings that a disk has lost may be needed.
-	GiveUp() error
+	// Settle is for a Holed range whose voters all lack the hole. From then on only the reads that may meet
+	// it are refused. It fails unless the range is now Complete, since all that it lacked has expired or been dropped.
+	Settle() error
 }

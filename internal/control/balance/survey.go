@@ -18,6 +18,8 @@ type sighting struct {
 	Status backend.RangeStatus
 	Term   uint64
 	Whole  bool
+	// Holed says that it lacks some archived readings, even if it is Whole.
+	Holed bool
 }
 
 // holdings is one node's answer to a survey.
@@ -29,7 +31,7 @@ type holdings struct {
 func holdingsOf(node topology.NodeID, status replica.Status) holdings {
 	held := holdings{Node: node}
 	for _, local := range status.Ranges {
-		held.Sightings = append(held.Sightings, sighting{Status: backend.RangeStatus{Range: local.Range, Diverged: local.Diverged}, Term: local.Term, Whole: local.Complete && !local.Lost})
+		held.Sightings = append(held.Sightings, sighting{Status: backend.RangeStatus{Range: local.Range, Diverged: local.Diverged}, Term: local.Term, Whole: local.Complete && !local.Lost, Holed: local.Holed})
 	}
 	return held
 }
@@ -40,6 +42,11 @@ func (h holdings) lacks(r *topology.Range) bool {
 		own := seen.Status.Range
 		return seen.Whole && (own.ID == r.ID || !r.Span.Empty() && own.Span.Covers(r.Span))
 	})
+}
+
+// holed reports whether the node's replica of a range lacks some archived readings.
+func (h holdings) holed(id topology.RangeID) bool {
+	return slices.ContainsFunc(h.Sightings, func(seen sighting) bool { return seen.Holed && seen.Status.Range.ID == id })
 }
 
 // Lacks reports whether a node with that status has no whole and working replica of a range.
@@ -100,11 +107,19 @@ func (b *Balancer) Ranges(ctx context.Context) ([]backend.RangeStatus, error) {
 	list := func(r topology.Range, span keys.Span) {
 		status := leaders[r.ID].Status
 		r.Span, status.Range, status.Diverged = span, &r, slices.Compact(slices.Sorted(slices.Values(diverged[r.ID])))
+		intact := false
 		for _, member := range r.Replicas {
-			if held, answered := answers[member.Node]; answered && member.Role.Votes() && held.lacks(&r) {
+			held, answered := answers[member.Node]
+			if !answered || !member.Role.Votes() {
+				continue
+			}
+			lacks, holed := held.lacks(&r), held.holed(r.ID)
+			if lacks {
 				status.Lacking = append(status.Lacking, member.Node)
 			}
+			status.Holed, intact = status.Holed || holed, intact || !lacks && !holed
 		}
+		status.Holed = status.Holed && !intact
 		ranges = append(ranges, status)
 	}
 	if metaRange != nil {

@@ -18,6 +18,8 @@ type Copy struct {
 	// Complete says that it holds the range's whole history. Otherwise it lacks none before LacksSince, in Unix microseconds.
 	Complete   bool
 	LacksSince int64
+	// Holed, Bereft and Halted are as in replica.RangeStatus. One that is Holed is not Complete.
+	Holed, Bereft, Halted bool
 	// OutOfDate says that it is on a disk that was restored from an older copy.
 	OutOfDate bool
 	// Broken says that its log cannot be applied, so that only its history is of use.
@@ -52,6 +54,10 @@ type Plan struct {
 	awaited map[topology.RangeID]bool
 	// thaw lists the ranges that have a majority, and are frozen for a merge that their left neighbours have forgotten.
 	thaw []Copy
+	// halt lists the replicas that must stop committing before their ranges are revived.
+	halt []Copy
+	// broken lists the copies whose logs cannot be applied.
+	broken []Copy
 }
 
 func makePlan(lost []topology.NodeID, found *survey) Plan {
@@ -61,6 +67,7 @@ func makePlan(lost []topology.NodeID, found *survey) Plan {
 	plan.RestartClock = 2*len(answering) <= len(keepers)
 
 	copies := slices.DeleteFunc(slices.Clone(found.copies), func(c Copy) bool { return c.Broken })
+	plan.broken = slices.DeleteFunc(slices.Clone(found.copies), func(c Copy) bool { return !c.Broken })
 	ranges, byRange := directory.New(nil), map[topology.RangeID][]Copy{}
 	for _, c := range copies {
 		ranges.Learn(c.Range, 0)
@@ -109,9 +116,16 @@ func (plan *Plan) add(held []Copy) {
 		thawed.Generation++
 		plan.known = append(plan.known, &thawed)
 	}
-	if !canGoOn(best.Range, held) {
+	members := membersOf(best.Range, held)
+	halting := slices.ContainsFunc(members, func(c Copy) bool { return c.Halted })
+	switch majority := hasMajority(best.Range, members); {
+	case !majority || halting || !canGetHistory(members):
 		plan.Revive = append(plan.Revive, best)
-	} else if best.Frozen {
+		// Replicas with holes go on committing.
+		if majority && (halting || slices.ContainsFunc(members, func(c Copy) bool { return c.Holed })) {
+			plan.halt = append(plan.halt, slices.DeleteFunc(members, func(c Copy) bool { return c.Halted })...)
+		}
+	case best.Frozen:
 		plan.thaw = append(plan.thaw, best)
 	}
 }
@@ -119,7 +133,8 @@ func (plan *Plan) add(held []Copy) {
 // due returns the survivors of data to revive now, given those that the survey before this one found.
 func (plan *Plan) due(earlier []Copy) []Copy {
 	return slices.DeleteFunc(slices.Clone(plan.Revive), func(c Copy) bool {
-		return c.Range.ID == topology.MetaRange || plan.awaited[c.Range.ID] || !slices.ContainsFunc(earlier, c.sameDescription)
+		return c.Range.ID == topology.MetaRange || plan.awaited[c.Range.ID] || !slices.ContainsFunc(earlier, c.sameDescription) ||
+			slices.ContainsFunc(plan.halt, func(running Copy) bool { return running.Range.ID == c.Range.ID })
 	})
 }
 
@@ -129,7 +144,16 @@ func (plan *Plan) knownTo(survivor Copy) []*topology.Range {
 	if len(survivor.Absorbs) > 0 {
 		span.End = keys.Max
 	}
-	return slices.DeleteFunc(slices.Clone(plan.known), func(r *topology.Range) bool { return !r.Span.Overlaps(span) })
+	known := slices.DeleteFunc(slices.Clone(plan.known), func(r *topology.Range) bool { return !r.Span.Overlaps(span) })
+	// A broken copy overtakes nothing. But the revival must leap from its generation too, or its blocks would pass for the new history's.
+	for _, c := range plan.broken {
+		if c.Range.Span.Overlaps(span) && c.Range.Generation > survivor.Range.Generation {
+			passed := *survivor.Range
+			passed.Generation = c.Range.Generation
+			known = append(known, &passed)
+		}
+	}
+	return known
 }
 
 // inKeyOrder puts the meta range first.
@@ -149,14 +173,19 @@ func compareCopies(a, b Copy) int {
 		cmp.Compare(whole(a), whole(b)), cmp.Compare(b.Node, a.Node))
 }
 
-// canGoOn reports whether a range will commit again by itself. That takes a majority, and history for it to pull.
-func canGoOn(described *topology.Range, copies []Copy) bool {
-	members := slices.DeleteFunc(slices.Clone(copies), func(c Copy) bool {
+// membersOf returns the copies that count in a range as it is described.
+func membersOf(described *topology.Range, copies []Copy) []Copy {
+	return slices.DeleteFunc(slices.Clone(copies), func(c Copy) bool {
 		own, _ := c.Range.ReplicaOn(c.Node)
 		listed, _ := described.ReplicaOn(c.Node)
 		return c.OutOfDate || own.ID != listed.ID
 	})
-	return hasMajority(described, members) && slices.ContainsFunc(members, func(c Copy) bool { return c.Complete })
+}
+
+// canGetHistory reports whether some member has all history, or may yet get it from the others.
+func canGetHistory(members []Copy) bool {
+	return slices.ContainsFunc(members, func(c Copy) bool { return c.Complete }) ||
+		slices.ContainsFunc(members, func(c Copy) bool { return c.Holed }) && !slices.ContainsFunc(members, func(c Copy) bool { return c.Bereft })
 }
 
 // hasMajority checks both halves of a joint configuration.

@@ -56,3 +56,39 @@ func TestAThawInAnyLogIsKnownToTheLeftNeighbour(t *testing.T) {
 		t.Errorf("the left neighbour is told of %v", known)
 	}
 }
+
+func TestARevivalLeapsFromTheGenerationOfABrokenCopyToo(t *testing.T) {
+	left, _ := neighbours()
+	newer := *left
+	newer.ID, newer.Generation = 9, left.Generation+5
+	survivor := Copy{Range: left, Node: 1, Complete: true}
+	plan := makePlan(nil, &survey{copies: []Copy{survivor, {Range: &newer, Node: 2, Broken: true, OutOfDate: true}}})
+	known := plan.knownTo(survivor)
+	if !slices.ContainsFunc(known, func(r *topology.Range) bool { return r.Generation == newer.Generation }) ||
+		slices.ContainsFunc(known, func(r *topology.Range) bool { return r.ID != left.ID }) {
+		t.Errorf("the survivor is told of %v", known)
+	}
+}
+
+func TestARangeWithAHoleIsRevivedOnlyOnceNoneOfItsReplicasCommits(t *testing.T) {
+	left, _ := neighbours()
+	holed, bereft, halted := Copy{Holed: true}, Copy{Holed: true, Bereft: true}, Copy{Holed: true, Bereft: true, Halted: true}
+	for name, test := range map[string]struct {
+		copies    []Copy
+		halt, due int
+	}{
+		"still mending":    {[]Copy{holed, holed, holed}, 0, 0},
+		"one is intact":    {[]Copy{bereft, bereft, {Complete: true}}, 0, 0},
+		"none can fill it": {[]Copy{bereft, bereft, bereft}, 3, 0},
+		"mended meanwhile": {[]Copy{halted, halted, {Complete: true}}, 1, 0},
+		"all have stopped": {[]Copy{halted, halted, halted}, 0, 1},
+		"with no majority": {[]Copy{bereft}, 0, 1},
+	} {
+		for i := range test.copies {
+			test.copies[i].Range, test.copies[i].Node = left, topology.NodeID(i+1)
+		}
+		if plan := makePlan(nil, &survey{copies: test.copies}); len(plan.halt) != test.halt || len(plan.due(plan.Revive)) != test.due {
+			t.Errorf("%s: the plan halts %d replicas, and revives %d", name, len(plan.halt), len(plan.due(plan.Revive)))
+		}
+	}
+}

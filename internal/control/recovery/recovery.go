@@ -34,6 +34,7 @@ const (
 	kindHistory
 	kindThaw
 	kindAdopt
+	kindHalt
 )
 
 const (
@@ -86,6 +87,10 @@ func Serve(t *transport.Transport, host *replica.Host, client *meta.Client) {
 			return false, err
 		}
 		return true, client.Save()
+	})
+	transport.ServeValues(t, kindHalt, func(_ context.Context, id topology.RangeID) (bool, error) {
+		host.Halt(id)
+		return true, nil
 	})
 	transport.ServeValues(t, kindSalvage, s.salvage)
 	transport.ServeValues(t, kindHistory, s.serveHistory)
@@ -177,6 +182,11 @@ func (s service) reviveData(ctx context.Context, lost []topology.NodeID, done *P
 		for _, survivor := range plan.due(earlier) {
 			err = errors.Join(err, s.reviveRange(ctx, survivor, found.copies, plan.knownTo(survivor), done))
 		}
+		for _, running := range plan.halt {
+			if slices.ContainsFunc(earlier, running.sameDescription) {
+				s.halt(ctx, running)
+			}
+		}
 		for _, frozen := range plan.thaw {
 			if slices.ContainsFunc(frozenEarlier, frozen.sameDescription) {
 				s.thaw(ctx, frozen.Range)
@@ -190,6 +200,13 @@ func (s service) reviveData(ctx context.Context, lost []topology.NodeID, done *P
 		}
 	}
 	return errors.New("some ranges still lack a majority, or wait for a merge")
+}
+
+// halt leaves it to the next survey to show whether the replica has stopped.
+func (s service) halt(ctx context.Context, running Copy) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	_, _ = transport.CallValue[bool](ctx, s.transport, running.Node, kindHalt, running.Range.ID)
 }
 
 // thaw asks each member in turn, since only the leader can. If none does, the next survey shows that.

@@ -69,7 +69,8 @@ func (s service) list(ctx context.Context, _ bool) (holdings, error) {
 		held.Doubt = "it is starting, or saving a replica"
 	}
 	for _, r := range status.Ranges {
-		c := Copy{Range: r.Range, Node: held.Node, LastTerm: r.LastTerm, LastIndex: r.LastIndex, Complete: r.Complete, OutOfDate: r.Lost, Broken: r.Broken, Diverged: len(r.Diverged) > 0}
+		c := Copy{Range: r.Range, Node: held.Node, LastTerm: r.LastTerm, LastIndex: r.LastIndex, Complete: r.Complete && !r.Holed, OutOfDate: r.Lost, Broken: r.Broken, Diverged: len(r.Diverged) > 0}
+		c.Holed, c.Bereft, c.Halted = r.Holed, r.Bereft, r.Halted
 		c.Absorbs, c.Frozen, c.Thawing = r.Absorbs, r.Frozen, r.Thawing
 		if data, ok := r.Data.(statemachine.Revivable); ok {
 			c.LacksSince = data.LacksSince()

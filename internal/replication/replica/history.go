@@ -68,6 +68,7 @@ func (r *replica) limitAcknowledgement(m *raftpb.Message) *raftpb.Message {
 func (r *replica) reviewHistory() {
 	// In this order, a hole that is being mended shows in one or the other.
 	r.complete = r.host.history.standsDespiteHole(r) || r.data.History().Complete()
+	r.complete = r.complete && !r.halted()
 	if r.complete && r.withheld != nil {
 		r.deliver(r.withheld)
 		r.withheld = nil
@@ -99,7 +100,7 @@ func (t *historyTransfer) tick() {
 	p := &historyPull{number: h.random.Uint64(), r: r, data: r.data, mending: r.holed() != nil}
 	t.pull = p
 	h.tickQuickly()
-	if t.giveUpHole(p) {
+	if t.settleHole(p) {
 		return
 	}
 	var want []byte

@@ -10,7 +10,7 @@ import (
 )
 
 // holeSearch is a replica's way round the voters, for history that a pull should have brought and did not.
-// The hole is given up only once every one of them has answered that it lacks it too.
+// The hole is settled once every one of them has answered that it lacks it too. Only an operator gives it up.
 type holeSearch struct {
 	// It holds for one replica while that has one span.
 	self topology.ReplicaID
@@ -75,8 +75,8 @@ func (t *historyTransfer) canMend(r *replica) bool {
 	return len(live) > 0 || !others
 }
 
-// giveUpHole reports whether every voter lacks the hole of a pull's replica, and then ends the pull.
-func (t *historyTransfer) giveUpHole(p *historyPull) bool {
+// settleHole reports whether every voter lacks the hole of a pull's replica, and then ends the pull.
+func (t *historyTransfer) settleHole(p *historyPull) bool {
 	mender := p.r.holed()
 	if mender == nil {
 		return false
@@ -85,7 +85,7 @@ func (t *historyTransfer) giveUpHole(p *historyPull) bool {
 		return false
 	}
 	var err error
-	t.host.background(func() { err = mender.GiveUp() }, func() { t.endPull(p, err == nil) })
+	t.host.background(func() { err = mender.Settle() }, func() { t.endPull(p, err == nil) })
 	return true
 }
 
@@ -105,3 +105,25 @@ func (t *historyTransfer) noteMending(p *historyPull, err error) {
 		s.source, s.mixed = 0, false
 	}
 }
+
+// askedAll reports whether a replica has a hole that no live voter can fill.
+func (t *historyTransfer) askedAll(r *replica) bool {
+	if r.holed() == nil {
+		return false
+	}
+	live, _ := t.unasked(r)
+	return len(live) == 0
+}
+
+// Halt keeps a replica from helping to commit anything, until it is replaced or its node restarts. Once all of a range's
+// are halted, the newest log has every acknowledged write, and Recover loses none.
+func (h *Host) Halt(id topology.RangeID) {
+	h.post(func() {
+		if r := h.replicas[id]; r != nil && r.condition == running {
+			r.haltedAs = r.self
+			r.reviewHistory()
+		}
+	})
+}
+
+func (r *replica) halted() bool { return r.haltedAs != 0 && r.haltedAs == r.self }

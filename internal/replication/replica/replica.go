@@ -98,6 +98,8 @@ type replica struct {
 	// withheld is the newest acknowledgement that it could not give in full.
 	complete bool
 	withheld *raftpb.Message
+	// haltedAs is the id that the replica had when it was halted, if it was.
+	haltedAs topology.ReplicaID
 	// offerAt and pullAt delay a retry of a snapshot and of a history request.
 	offerAt, pullAt time.Duration
 	pullSource      int

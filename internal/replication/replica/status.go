@@ -48,6 +48,11 @@ type RangeStatus struct {
 	Data statemachine.Range
 	// Complete says that the replica holds all history.
 	Complete bool
+	// Holed says that it lacks some archived readings, though it may count as Complete for want of a better
+	// replica. Bereft says that no live voter has them.
+	Holed, Bereft bool
+	// Halted says that an operator is recovering the range. See Host.Halt.
+	Halted bool
 	// CatchingUp says that it votes, but is no part of a majority until it is Complete.
 	CatchingUp bool
 	// Lost says that the replica cannot go on, or is on a disk that forgot, and waits
@@ -125,6 +130,7 @@ func (r *replica) status() RangeStatus {
 		}
 	}
 	if r.condition == running {
+		status.Holed, status.Bereft, status.Halted = r.holed() != nil, r.host.history.askedAll(r), r.halted()
 		status.Absorbs, status.Frozen, status.Thawing = r.mayAbsorb(), r.state.frozen, r.state.frozen && r.knowsOfAbort()
 	}
 	if r.leading == nil {

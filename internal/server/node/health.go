@@ -25,7 +25,7 @@ const (
 )
 
 // Ready returns nil if the node can take a snapshot, is doing its share of the clock's
-// work, has every replica that the ranges count on it for, and holds no range that lacks a majority.
+// work, has every replica that the ranges count on it for, and holds no range that lacks a majority or some readings.
 // It may then be sent clients, and the next node may be restarted.
 func (n *Node) Ready(ctx context.Context) error {
 	if err := errors.Join(n.Err(), n.checkCertificate()); err != nil {
@@ -45,6 +45,10 @@ func (n *Node) Ready(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if i := slices.IndexFunc(status.Ranges, func(r replica.RangeStatus) bool { return r.Bereft }); i >= 0 {
+			r := status.Ranges[i].Range
+			return fmt.Errorf("range %d (%v) lacks some archived readings that no live voter has; start any that is down, or give them up with shoal recover", r.ID, r.Span)
+		}
 		if status.Unverified || status.Stopped || slices.ContainsFunc(status.Ranges, n.isBehind) || slices.ContainsFunc(status.Arriving, n.isAwaitedBy) {
 			return errCatchingUp
 		}
@@ -61,7 +65,7 @@ func (n *Node) Ready(ctx context.Context) error {
 var errCatchingUp = errors.New("this node's replicas are catching up")
 
 func (n *Node) isBehind(r replica.RangeStatus) bool {
-	return r.Lost || r.CatchingUp || r.LastIndex > r.Applied+maxReadyLag || n.isAwaitedBy(r.Range)
+	return r.Lost || r.CatchingUp || r.Holed || r.LastIndex > r.Applied+maxReadyLag || n.isAwaitedBy(r.Range)
 }
 
 // isAwaitedBy reports whether a range is short of voters until this node's learner has caught up.
@@ -141,7 +145,7 @@ func (n *Node) nodes() []backend.NodeStatus {
 func rangesLackingVoters(status replica.Status, nodes []backend.NodeStatus) int {
 	var ranges []backend.RangeStatus
 	for _, r := range status.Ranges {
-		seen := backend.RangeStatus{Range: r.Range, Leader: r.Leader, Diverged: r.Diverged}
+		seen := backend.RangeStatus{Range: r.Range, Leader: r.Leader, Diverged: r.Diverged, Holed: r.Bereft}
 		for _, member := range r.Members {
 			if !member.Live || !member.Complete {
 				seen.Lacking = append(seen.Lacking, member.Node)

@@ -5,11 +5,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"shoal/internal/control/recovery"
+	"shoal/internal/network/transport"
 	"shoal/internal/server/node/nodetest"
 )
 
@@ -82,6 +88,9 @@ func TestReplicasWithHolesAreRebuiltFromTheirPeers(t *testing.T) {
 			for slot := range 3 {
 				c.Restart(slot)
 			}
+			if holes.lost > 0 {
+				giveUpHole(t, c, scan)
+			}
 			c.Add()
 			for slot := range 4 {
 				ask(slot, scan, count-holes.lost*blockReadings)
@@ -94,5 +103,61 @@ func TestReplicasWithHolesAreRebuiltFromTheirPeers(t *testing.T) {
 			})
 			ask(3, scan, count-holes.lost*blockReadings)
 		})
+	}
+}
+
+// giveUpHole checks that a hole on every voter is refused and reported, and then does as an operator would.
+func giveUpHole(t *testing.T, c *nodetest.Cluster, scan string) {
+	connection := c.Connect(1)
+	c.Eventually(func(ctx context.Context) error {
+		for slot := range 3 {
+			if err := c.Node(slot).Ready(ctx); err == nil || !strings.Contains(err.Error(), "lacks some archived readings") {
+				return fmt.Errorf("Ready gave %w", err)
+			}
+		}
+		return connection.QueryRow(ctx, "SELECT 1 FROM shoal.ranges WHERE problem LIKE '%lacks some archived readings%'").Scan(new(int))
+	})
+	var count int
+	if err := connection.QueryRow(t.Context(), scan).Scan(&count); err == nil {
+		t.Fatalf("a scan over the hole counted %d", count)
+	}
+	// The range still takes writes, and the recovery must keep each that is acknowledged.
+	var written []int
+	var done atomic.Bool
+	var writer sync.WaitGroup
+	write := func(ctx context.Context, id int) error {
+		_, err := connection.Exec(ctx, "INSERT INTO work_orders (plant, line, device, id) VALUES ('p', 'l', 'd', $1) ON CONFLICT DO NOTHING", id)
+		if err == nil {
+			written = append(written, id)
+		}
+		return err
+	}
+	c.Eventually(func(ctx context.Context) error { return write(ctx, 0) })
+	writer.Go(func() {
+		for id := 1; !done.Load(); id++ {
+			_ = write(t.Context(), id)
+		}
+	})
+	defer done.Store(true)
+	network := transport.New(transport.Config{TLS: c.Keys.PeerTLS(), Logger: slog.New(slog.DiscardHandler)})
+	defer network.Close()
+	c.Eventually(func(context.Context) error {
+		plan, err := recovery.Send(t.Context(), network, c.Node(0).Addresses().Peer, recovery.Order{Apply: true})
+		if err == nil && (plan.Failure != "" || len(plan.Revive) != 1 || plan.Revive[0].Complete) {
+			err = fmt.Errorf("the recovery gave %+v", plan)
+		}
+		return err
+	})
+	done.Store(true)
+	writer.Wait()
+	c.AwaitReplication()
+	for slot := range 3 {
+		c.Eventually(c.Node(slot).Ready)
+	}
+	c.Eventually(func(ctx context.Context) error {
+		return connection.QueryRow(ctx, "SELECT count(*) FROM work_orders WHERE id = ANY ($1)", written).Scan(&count)
+	})
+	if count != len(written) {
+		t.Errorf("%d of %d acknowledged rows are left", count, len(written))
 	}
 }

@@ -27,6 +27,7 @@ func newRecoverCommand() *cobra.Command {
 		Long: `Removes nodes that will never return, and restarts each range that they leave without
 a majority from its best surviving replica. Acknowledged writes that had not reached
 that replica are lost, and a transaction across ranges may be left half applied.
+It also gives up archived readings that no replica has, so that reads of them are no longer refused.
 
 Start every node that can still be started first. Without --apply this only shows the plan.`,
 		Example: `  shoal recover --keys ./keys --peer db1.example:7402 --lost 2,3
