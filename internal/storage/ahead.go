@@ -15,6 +15,7 @@ import (
 // applied. So once the store's unsaved rows pass their share of memory, a range writes its own to
 // the disk ahead of its save, with the chains that they replace. The save drops those undo records.
 // A start puts back any that it finds, so that the log is replayed on just what was saved.
+// A range that has some is marked among the records, so that a rescue knows who is hit if they cannot be read.
 
 // Unsaved rows may take unsavedPercent of the node's memory, up to maxUnsavedBytes.
 const unsavedPercent, maxUnsavedBytes = 10, 512 << 20
@@ -76,6 +77,7 @@ func (r *Range) recordUndo(layer *rows.Layer) error {
 	prefix, count := binary.BigEndian.AppendUint32(rangeKey(kindUndo, r.id), r.ahead.writes), uint32(0)
 	flush := func() error {
 		j := unsyncedJob()
+		set(j.batch, rangeKey(kindAhead, r.id), []byte{1})
 		set(j.batch, binary.BigEndian.AppendUint32(prefix, count), record)
 		record, count = record[:0], count+1
 		return s.writer.submit(j)()
@@ -103,13 +105,14 @@ func (r *Range) keepAhead(j *job) {
 	if r.ahead.writes > 0 {
 		prefix := rangeKey(kindUndo, r.id)
 		_ = j.batch.DeleteRange(prefix, prefixEnd(prefix), nil) // As for set.
+		remove(j.batch, rangeKey(kindAhead, r.id))
 		r.ahead.writes = 0
 	}
 }
 
 // undoAhead takes back the rows that went ahead of a save which never came, newest first.
 func (s *Store) undoAhead() error {
-	return s.iterate([]byte{kindUndo}, []byte{kindUndo + 1}, func(records *pebble.Iterator) error {
+	err := s.iterate([]byte{kindUndo}, []byte{kindUndo + 1}, func(records *pebble.Iterator) error {
 		for valid := records.Last(); valid; valid = records.Prev() {
 			record, err := records.ValueAndErr()
 			batch, in := s.db.NewBatch(), wire.NewReader(record)
@@ -125,5 +128,13 @@ func (s *Store) undoAhead() error {
 			}
 		}
 		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.each([]byte{kindAhead}, []byte{kindAhead + 1}, func(mark, _ []byte) error {
+		batch := s.db.NewBatch()
+		remove(batch, mark)
+		return s.commit(batch, pebble.NoSync)
 	})
 }

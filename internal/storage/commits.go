@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -28,19 +29,28 @@ func commitKey(number uint64) []byte {
 
 // loadChain must come before the first commit.
 func (s *Store) loadChain() error {
+	found, err := s.readAllRecords()
+	if err == nil {
+		s.chain.last, err = found.lastCommit()
+	}
+	return err
+}
+
+// lastCommit returns the number of the newest commit, or fails if an earlier one is missing.
+func (r records) lastCommit() (uint64, error) {
 	var found []uint64
-	err := s.each([]byte{kindCommit}, []byte{kindCommit + 1}, func(key, _ []byte) error {
-		found = append(found, binary.BigEndian.Uint64(key[1:]))
-		return nil
-	})
-	if err != nil || len(found) == 0 {
-		return err
+	for key := range r {
+		if key[0] == kindCommit {
+			found = append(found, binary.BigEndian.Uint64([]byte(key[1:])))
+		}
 	}
-	if len(found) != 2 || found[0] != 0 {
-		return fmt.Errorf("%w: some commits before number %d are missing", ErrDamaged, found[len(found)-1])
+	if len(found) == 0 {
+		return 0, nil
 	}
-	s.chain.last = found[1]
-	return nil
+	if len(found) != 2 || slices.Min(found) != 0 {
+		return 0, fmt.Errorf("%w: some commits before number %d are missing", ErrDamaged, slices.Max(found))
+	}
+	return slices.Max(found), nil
 }
 
 // commit commits and releases a batch. Under freezingFS, only the store knows whether it
@@ -58,14 +68,19 @@ func (s *Store) commit(batch *pebble.Batch, durability *pebble.WriteOptions) err
 }
 
 func (s *Store) applyInOrder(batch *pebble.Batch, durability *pebble.WriteOptions) (err error) {
+	if err := addSpares(batch); err != nil {
+		return err
+	}
 	s.chain.mu.Lock()
 	defer s.chain.mu.Unlock()
-	if s.chain.last == 0 {
-		set(batch, commitKey(0), nil)
-	} else {
-		remove(batch, commitKey(s.chain.last))
+	for _, prefix := range [][]byte{nil, {kindSpare}} {
+		if s.chain.last == 0 {
+			set(batch, append(prefix, commitKey(0)...), nil)
+		} else {
+			remove(batch, append(prefix, commitKey(s.chain.last)...))
+		}
+		set(batch, append(prefix, commitKey(s.chain.last+1)...), nil)
 	}
-	set(batch, commitKey(s.chain.last+1), nil)
 	if durability.Sync {
 		err = s.db.ApplyNoSyncWait(batch, durability)
 	} else {

@@ -163,7 +163,7 @@ func TestReplicasWithDifferentDamagedBlocksMendEachOther(t *testing.T) {
 		found := recoverAll(t, disk)
 		expectWhole(t, found[1])
 		r := found[0].Data.(*Range)
-		if _, err := countFrom(r, 1, epoch); err == nil || r.history.GiveUp() == nil || r.History().Complete() {
+		if _, err := countFrom(r, 1, epoch); err == nil || r.history.Settle() == nil || r.History().Complete() {
 			t.Fatal("a replica that has lost a block answers without it")
 		}
 		replicas = append(replicas, r)
@@ -284,4 +284,57 @@ func TestTheScrubGoesOnPastWhatItCannotRead(t *testing.T) {
 	if next, err := r.store.scrubStep([]byte{kindStore}); err == nil || bytes.Compare(next, []byte{kindStore}) <= 0 {
 		t.Errorf("after the error %v the scrub goes on at %q", err, next)
 	}
+}
+
+func TestDamageToTheLastOfPebblesBlocksCostsNoRangeItsRows(t *testing.T) {
+	disk := threePlants(t)
+	s := must(openOn(disk, "data"))
+	last := append(appendTablePrefix(nil, rollupTable(readingsTable+1)), "\x00\x00\x00\x00the last rollup"...)
+	// Undo records would lie between this key and the next.
+	check(t, errors.Join(s.db.Set(last, nil, nil), s.db.Set([]byte{kindUndo + 1}, nil, nil), s.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false), s.Close()))
+	flipAt(t, disk, "data/pebble", holding("the last rollup"))
+	check(t, rescue(t, disk))
+	for _, found := range recoverAll(t, disk) {
+		check(t, found.Damage)
+	}
+}
+
+func TestARescueKeepsTheUndoOfRowsThatWentAhead(t *testing.T) {
+	for _, damaged := range []bool{false, true} {
+		disk := threePlants(t)
+		s := must(openOn(disk, "data"))
+		r := must(s.Recover())[1].Data.(*Range)
+		s.maxUnsaved = 0
+		expect(t, r, 2, change(command.Commit, request(2, plantDevice(1)), mutation(keys.Device("plant1", "l", "new"), 0, 2)), command.Done)
+		var undo string
+		check(t, s.each([]byte{kindUndo}, []byte{kindUndo + 1}, func(_, value []byte) error {
+			undo = string(value)
+			return nil
+		}))
+		check(t, errors.Join(s.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false), s.Close()))
+		if damaged {
+			flipAt(t, disk, "data/pebble", holding(undo))
+		}
+		check(t, rescue(t, disk))
+		found := recoverAll(t, disk)
+		if found[0].Damage != nil || found[2].Damage != nil || (found[1].Damage != nil) != damaged {
+			t.Fatalf("with damaged undo %t, the rescue left %v", damaged, found)
+		}
+		if !damaged && len(must(numbers(found[1].Data.(*Range), 2, nil))) != plantRows {
+			t.Error("a row that went ahead of a save was kept")
+		}
+	}
+}
+
+func TestDamageToTheRangesRecordsCostsOnlyTheRowsBesideThem(t *testing.T) {
+	disk := threePlants(t)
+	// The first block has the records, and the first plant's first rows.
+	flipAt(t, disk, "data/pebble", holding("row 0 of plant0"))
+	check(t, rescue(t, disk))
+	found := recoverAll(t, disk)
+	if len(found) != 3 || found[0].Damage == nil {
+		t.Fatalf("the rescue left %v", found)
+	}
+	expectWhole(t, found[1])
+	expectWhole(t, found[2])
 }

@@ -50,6 +50,9 @@ func (s *Store) openDisk() error {
 	if err := errors.Join(durable.SyncDir(fs, s.options.Dir), durable.SyncDir(fs, fs.PathDir(s.options.Dir)), s.loadSettings(), s.loadExpired(), s.Err()); err != nil {
 		return errors.Join(err, db.Close())
 	}
+	if err := s.makeSpares(); err != nil {
+		return errors.Join(err, db.Close())
+	}
 	return nil
 }
 

@@ -25,10 +25,12 @@ const (
 	kindChecked   = 'f'
 	kindDamaged   = 'g'
 	kindHole      = 'h'
+	kindAhead     = 'i'
 	kindUnsettled = 'q'
 	kindRow       = 'r'
 	kindBlock     = 't'
 	kindUndo      = 'u'
+	kindSpare     = 'z'
 )
 
 // Keys of rows and blocks have a prefix of fixed length, and then a device's key. So

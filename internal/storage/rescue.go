@@ -26,7 +26,7 @@ import (
 const pebbleName, rescuedName = "pebble", "pebble.new"
 
 // Rescue mends the closed store of a folder after it has failed with ErrDamaged. The files as they were
-// end up in aside, a new folder on the same disk. If not even the ranges' records can be read, it changes
+// end up in aside, a new folder on the same disk. If neither the ranges' records nor their spares can be read, it changes
 // nothing and fails with ErrDamaged.
 func Rescue(ctx context.Context, options Options, aside string) error {
 	disk := options.FS
@@ -105,6 +105,7 @@ func (f loglessFS) List(dir string) ([]string, error) {
 // rescuer copies one database to another. Each has a Store of which only the disk is open.
 type rescuer struct {
 	from, to *Store
+	records  records
 	batch    *pebble.Batch
 	canceled func() error
 }
@@ -115,7 +116,7 @@ func copyReadable(ctx context.Context, options Options) (err error) {
 		return asDamage(err)
 	}
 	defer c.from.db.Close() // It has changed nothing.
-	if err := c.from.loadChain(); err != nil {
+	if c.records, err = c.from.readSoundRecords(); err != nil {
 		return asDamage(err)
 	}
 	if err := options.FS.RemoveAll(options.FS.PathJoin(options.Dir, rescuedName)); err != nil {
@@ -170,11 +171,30 @@ func notDamage(err error) error {
 	return fmt.Errorf("cannot write a new database: %w", err)
 }
 
-func (c *rescuer) copyAll() error {
-	saved, err := c.from.readRecords()
-	if err == nil {
-		err = errors.Join(c.copyRun([]byte{kindStore}, []byte{kindCommit}), c.copyRun([]byte{kindCommit + 1}, []byte{kindUnsettled}))
+// readSoundRecords falls back on the spares.
+func (s *Store) readSoundRecords() (records, error) {
+	found, err := s.readAllRecords()
+	if isDamage(err) {
+		s.options.Logger.Warn("the ranges' records cannot be read; trying their spares", "error", err)
+		found, err = s.readAllRecords(kindSpare)
 	}
+	if err == nil {
+		_, err = found.lastCommit()
+	}
+	return found, err
+}
+
+func (c *rescuer) copyAll() error {
+	batch := c.to.db.NewBatch()
+	for key, value := range c.records {
+		if key[0] != kindCommit {
+			set(batch, []byte(key), value)
+		}
+	}
+	if err := c.to.commit(batch, pebble.NoSync); err != nil {
+		return err
+	}
+	saved, err := c.to.readRecords()
 	if err == nil && len(saved) == 0 {
 		err = fmt.Errorf("%w: no range's record is left", ErrDamaged)
 	}
@@ -200,7 +220,7 @@ func (c *rescuer) recordLost(record *savedRange, lost keyRuns) error {
 	if lost = lost.forSpan(record.Span).intersect(blockKeys(record.tables, nil)); len(lost) == 0 {
 		return nil
 	}
-	earlier, err := c.from.readGaps(kindHole, record.ID)
+	earlier, err := c.to.readGaps(kindHole, record.ID)
 	hole := withHole(earlier, gap{span: record.Span, appends: record.appends, hole: true, lost: lost})[0]
 	set(c.batch, rangeKey(kindHole, record.ID), hole.lost.append(hole.appendExtent(nil)))
 	return err
@@ -220,6 +240,9 @@ func (c *rescuer) copyRows(record *savedRange) error {
 				return err
 			}
 		}
+	}
+	if c.records[string(rangeKey(kindAhead, record.ID))] == nil {
+		return nil
 	}
 	undo := rangeKey(kindUndo, record.ID)
 	return c.copyRun(undo, prefixEnd(undo))

@@ -1,0 +1,67 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// The keys before kindUnsettled are the store's records. They are few and share one of Pebble's blocks, yet nothing
+// else is of use without them. So every commit changes a spare of each too, at the other end of the keys.
+
+// records holds values by their records' keys.
+type records map[string][]byte
+
+// spareKey returns the key of a record's spare.
+func spareKey(key []byte) []byte { return append([]byte{kindSpare}, key...) }
+
+// addSpares has a batch do to the spares what it does to the records, which are only ever set or deleted one by one.
+func addSpares(batch *pebble.Batch) error {
+	// The reader ends where the batch does now.
+	for reader := batch.Reader(); ; {
+		kind, key, value, more, err := reader.Next()
+		switch {
+		case !more:
+			return err
+		case key[0] >= kindUnsettled:
+		case kind == pebble.InternalKeyKindSet:
+			set(batch, spareKey(key), value)
+		case kind == pebble.InternalKeyKindDelete:
+			remove(batch, spareKey(key))
+		default:
+			panic("BUG: a change to the store's records has no spare")
+		}
+	}
+}
+
+// readAllRecords returns the records whose keys follow a prefix, which is empty or that of the spares.
+func (s *Store) readAllRecords(prefix ...byte) (records, error) {
+	found := records{}
+	err := s.each(append(bytes.Clone(prefix), kindStore), append(bytes.Clone(prefix), kindUnsettled), func(key, value []byte) error {
+		found[string(key[len(prefix):])] = bytes.Clone(value)
+		return nil
+	})
+	return found, err
+}
+
+// makeSpares is for a folder of an earlier format, which has none.
+func (s *Store) makeSpares() error {
+	if s.options.Volatile {
+		return nil
+	}
+	own, err := s.readAllRecords()
+	spares, spareErr := s.readAllRecords(kindSpare)
+	if err = errors.Join(err, spareErr); err != nil || maps.EqualFunc(own, spares, bytes.Equal) {
+		return err
+	}
+	batch := s.db.NewBatch()
+	for key := range spares {
+		remove(batch, spareKey([]byte(key)))
+	}
+	for key, value := range own {
+		set(batch, spareKey([]byte(key)), value)
+	}
+	return s.commit(batch, pebble.Sync)
+}
