@@ -110,7 +110,11 @@ func (b *Balancer) Ranges(ctx context.Context) ([]backend.RangeStatus, error) {
 		intact := false
 		for _, member := range r.Replicas {
 			held, answered := answers[member.Node]
-			if !answered || !member.Role.Votes() {
+			if !member.Role.Votes() {
+				continue
+			}
+			if !answered {
+				status.Silent = append(status.Silent, member.Node)
 				continue
 			}
 			lacks, holed := held.lacks(&r), held.holed(r.ID)

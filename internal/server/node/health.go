@@ -91,7 +91,12 @@ func (n *Node) checkRebuilt(ctx context.Context) error {
 		other, _ := view.Node(id)
 		return id != n.ID() && other.PeerAddress == n.Addresses().Peer
 	}
-	if n.isNew && !slices.ContainsFunc(view.Nodes, func(other meta.Node) bool { return displaced(other.ID) }) {
+	// An emptied node may also have a new address. So a new node takes any older one of its machine that is silent for its former self.
+	mayHaveBeen := func(id topology.NodeID) bool {
+		other, _ := view.Node(id)
+		return n.isNew && id < n.ID() && other.Machine == n.config.Machine
+	}
+	if n.isNew && !slices.ContainsFunc(view.Nodes, func(other meta.Node) bool { return displaced(other.ID) || mayHaveBeen(other.ID) }) {
 		return nil
 	}
 	ranges, err := n.balancer.Ranges(ctx)
@@ -103,7 +108,7 @@ func (n *Node) checkRebuilt(ctx context.Context) error {
 		return err
 	}
 	for _, r := range ranges {
-		if n.isAwaitedBy(r.Range) || slices.ContainsFunc(r.Range.Replicas, func(m topology.Replica) bool {
+		if n.isAwaitedBy(r.Range) || slices.ContainsFunc(r.Silent, mayHaveBeen) || slices.ContainsFunc(r.Range.Replicas, func(m topology.Replica) bool {
 			return m.Role.Votes() && (displaced(m.Node) || m.Node == n.ID() && balance.Lacks(status, r.Range))
 		}) {
 			return fmt.Errorf("%w: range %d (%v) has yet to be rebuilt", errCatchingUp, r.Range.ID, r.Range.Span)

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/system/fault"
 	"shoal/internal/values/topology"
@@ -79,4 +80,25 @@ func TestExpiredCertificateIsNamed(t *testing.T) {
 		t.Errorf("Ready gave %v", err)
 	}
 	awaitMetric(t, c, 2, "shoal_certificate_expiry_seconds -")
+}
+
+func TestAnEmptiedNodeWithANewAddressIsReadyOnlyOnceItsReplicasAreBack(t *testing.T) {
+	started := 0
+	c := nodetest.Start(t, 3, quickRepair, func(config *node.Config) {
+		config.Machine, started = fmt.Sprint("machine", started%3), started+1
+	})
+	c.Crash(0)
+	emptied := c.Node(c.Add())
+	c.Eventually(emptied.Ready)
+	ranges, err := emptied.Admin().Ranges(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, r := range ranges {
+		if own, listed := r.Range.ReplicaOn(emptied.ID()); !listed || !own.Role.Votes() {
+			t.Errorf("range %d has the members %v", r.Range.ID, r.Range.Replicas)
+		}
+	}
+	// A node that is added beside one that runs has nothing to wait for.
+	c.Eventually(c.Node(c.Add()).Ready)
 }
