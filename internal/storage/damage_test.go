@@ -338,3 +338,17 @@ func TestDamageToTheRangesRecordsCostsOnlyTheRowsBesideThem(t *testing.T) {
 	expectWhole(t, found[1])
 	expectWhole(t, found[2])
 }
+
+// This is a known issue, so the test is expected to fail. Nothing says which keys between a block's first and last it held.
+func TestDamageToASmallNewTableCostsOnlyTheRangesThatItHolds(t *testing.T) {
+	disk := threePlants(t)
+	s := must(openOn(disk, "data"))
+	r := must(s.Recover())[1].Data.(*Range)
+	expect(t, r, 2, change(command.Commit, request(2, plantDevice(1)), mutation(keys.Device("plant1", "l", "newest"), 0, 2)), command.Done)
+	check(t, errors.Join(save(r), s.Close()))
+	flipAt(t, disk, "data/pebble", holding("newest"))
+	if err := rescue(t, disk); errors.Is(err, ErrDamaged) {
+		t.Skip("expected to fail: the table's one block has both the records and their spares, so no range is rescued")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}

@@ -150,3 +150,14 @@ func TestAHoleThatNoVoterCanFillRefusesOnlyWhatMayBeInIt(t *testing.T) {
 		t.Errorf("the hole outlives its readings: %v", err)
 	}
 }
+
+// This is a known issue, so the test is expected to fail. The audit cannot count the readings of a rollup that a retention has reached.
+func TestAHoleInAnOlderFolderIsFoundBesideExpiredReadings(t *testing.T) {
+	r, _ := archivedRange(t)
+	check(t, r.store.db.Delete(archiveKeys(t, r, readingsTable)[1], pebble.Sync))
+	check(t, r.store.Expire(t.Context(), readingsTable, epoch+1))
+	if must(r.findHole(nil, gap{span: everything, since: math.MinInt64})) == nil {
+		t.Skip("expected to fail: a missing block that has not expired goes unseen")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}

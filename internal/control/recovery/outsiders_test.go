@@ -10,6 +10,7 @@ import (
 
 	"shoal/internal/control/meta"
 	"shoal/internal/server/node"
+	"shoal/internal/system/fault"
 )
 
 // joinUnheard returns a cluster in which node 4 joined while node 3 was down. Only node 3 is up.
@@ -107,4 +108,27 @@ func TestARestoreOfEveryNodeShutsOutThoseThatJoinedLater(t *testing.T) {
 			c.expectHealthy(0)
 		})
 	}
+}
+
+// This is a known issue, so the test is expected to fail. To the lost nodes, the survivor is only down.
+func TestALostMajorityThatMeetsNoRecoveredNodeTakesNoWrites(t *testing.T) {
+	c := start(t, 3)
+	setLost := func(plan fault.Plan) {
+		c.SetFaults(0, plan)
+		c.SetFaults(1, plan)
+	}
+	setLost(fault.Plan{Isolate: true})
+	c.recover(2, 1, 2)
+	c.Crash(2)
+	setLost(fault.Plan{})
+	c.Eventually(func(ctx context.Context) (err error) {
+		if c.Node(0).Err() == nil {
+			_, err = c.Connect(0).Exec(ctx, insertOrder)
+		}
+		return err
+	})
+	if c.Node(0).Err() == nil {
+		t.Skip("expected to fail: the lost nodes have acknowledged a write")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
 }

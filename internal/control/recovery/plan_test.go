@@ -92,3 +92,26 @@ func TestARangeWithAHoleIsRevivedOnlyOnceNoneOfItsReplicasCommits(t *testing.T) 
 		}
 	}
 }
+
+// This is a known issue, so the test is expected to fail. A replica is revived whole or not at all.
+func TestASurvivorThatMissedASplitIsRevivedForThePieceThatIsGone(t *testing.T) {
+	left, right := neighbours()
+	whole := *left
+	whole.Span.End, whole.Generation = keys.Max, left.Generation-1
+	plan := makePlan(nil, &survey{copies: []Copy{
+		{Range: &whole, Node: 1, Complete: true}, {Range: right, Node: 2, Complete: true}, {Range: right, Node: 3, Complete: true},
+	}})
+	if slices.Equal(plan.Gone, []keys.Span{left.Span}) {
+		t.Skipf("expected to fail: %v stays unavailable, though node 1 has an older state of it", left.Span)
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}
+
+// A range may move from nodes that are copied later to nodes that were copied earlier.
+func TestARangeThatNoCopyHoldsIsReportedAsGone(t *testing.T) {
+	left, right := neighbours()
+	plan := makePlan(nil, &survey{copies: []Copy{{Range: left, Node: 1, Complete: true, OutOfDate: true}}})
+	if !slices.Equal(plan.Gone, []keys.Span{right.Span}) {
+		t.Errorf("the plan calls %v gone", plan.Gone)
+	}
+}

@@ -64,6 +64,8 @@ type service struct {
 	host      *replica.Host
 	meta      *meta.Client
 	clock     *clock.Clock
+	// lastSurveyed, while an order is applied, is the highest id that its first survey knew.
+	lastSurveyed topology.NodeID
 }
 
 type revival struct {
@@ -73,7 +75,7 @@ type revival struct {
 
 // Serve makes a node take orders, and its part in those that other nodes take.
 func Serve(t *transport.Transport, host *replica.Host, client *meta.Client) {
-	s := service{t, host, client, client.Clock()}
+	s := service{transport: t, host: host, meta: client, clock: client.Clock()}
 	transport.ServeValues(t, kindOrder, s.obey)
 	transport.ServeValues(t, kindSurvey, s.list)
 	transport.ServeValues(t, kindRevive, func(ctx context.Context, r revival) (bool, error) {
@@ -109,6 +111,7 @@ func (s service) obey(ctx context.Context, order Order) (Plan, error) {
 		return plan, sqlstate.Errorf(sqlstate.Unavailable, "no replica of the meta range survives; restore a backup into a new cluster")
 	}
 	done := Plan{Gone: plan.Gone}
+	s.lastSurveyed = topology.NodeID(len(found.view.Nodes))
 	if err := s.apply(ctx, found, plan, &done); err != nil {
 		done.Failure = err.Error()
 	}
@@ -156,9 +159,11 @@ func (s service) spreadView(ctx context.Context) error {
 			continue
 		}
 		telling.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
-			defer cancel()
-			if _, err := transport.CallValue[bool](ctx, s.transport, node.ID, kindAdopt, s.transport.Self()); err != nil {
+			err := s.call(ctx, node.ID, func(ctx context.Context) error {
+				_, err := transport.CallValue[bool](ctx, s.transport, node.ID, kindAdopt, s.transport.Self())
+				return err
+			})
+			if err != nil {
 				return fmt.Errorf("telling node %d which nodes are lost: %w", node.ID, err)
 			}
 			return nil

@@ -26,6 +26,8 @@ const (
 	maxUnknownNodes = 4096
 	// A node that is starting, or saving a new replica, has settleTimeout to know what it holds.
 	settleTimeout, settlePause = 3 * time.Second, 20 * time.Millisecond
+	// joinTimeout is how long a node that joins during a recovery has to start answering.
+	joinTimeout = 30 * time.Second
 )
 
 // holdings is a node's answer to a survey.
@@ -90,7 +92,11 @@ func (s service) survey(ctx context.Context, lost []topology.NodeID) (*survey, e
 	asking.SetLimit(maxSurveys)
 	for _, node := range found.view.Nodes {
 		asking.Go(func() error {
-			held, err := s.ask(ctx, node, slices.Contains(lost, node.ID))
+			var held holdings
+			err := s.call(ctx, node.ID, func(ctx context.Context) (err error) {
+				held, err = s.ask(ctx, node, slices.Contains(lost, node.ID))
+				return err
+			})
 			mu.Lock()
 			defer mu.Unlock()
 			found.add(held)
@@ -146,12 +152,23 @@ func (found *survey) add(held holdings) {
 	}
 }
 
+// call makes one attempt at a node, or several if it has joined since the order came. A revived meta range admits
+// the nodes that were waiting, before they answer. They cannot be passed over, since they may be given replicas.
+func (s service) call(ctx context.Context, node topology.NodeID, attempt func(context.Context) error) error {
+	for until := time.Now().Add(joinTimeout); ; {
+		brief, cancel := context.WithTimeout(ctx, surveyTimeout)
+		err := attempt(brief)
+		cancel()
+		if err == nil || s.lastSurveyed == 0 || node <= s.lastSurveyed || time.Now().After(until) || !wait.Sleep(ctx, passPause) {
+			return err
+		}
+	}
+}
+
 func (s service) ask(ctx context.Context, node meta.Node, lost bool) (holdings, error) {
 	if node.State == meta.Removed {
 		return holdings{}, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
-	defer cancel()
 	held, err := transport.CallValue[holdings](ctx, s.transport, node.ID, kindSurvey, true)
 	switch {
 	case lost && err == nil:

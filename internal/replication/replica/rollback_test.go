@@ -386,3 +386,35 @@ func TestAReplicaKeepsTheLastWriteOfARangeThatWentOnWithoutIt(t *testing.T) {
 		}
 	}
 }
+
+// This is a known issue, so the test is expected to fail. The others see just what they would after a power cut.
+func TestNoWriteIsLostToARolledBackMachineWhileItsOtherHolderIsSilent(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	lost, _ := c.loseWrites(1)
+	if !c.holds(3, lost) {
+		t.Skip("expected to fail: the range has gone on without an acknowledged write")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}
+
+// This is a known issue, so the test is expected to fail. The holder's disk does not say yet that the write was committed.
+func TestAReplicaKeepsAWriteOfItsLastMomentThatTheRangeWentOnWithout(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.settle()
+	c.run(time.Second)
+	c.crash(3)
+	c.await("a leader", 5*time.Second, func() bool { return c.leader(devices) != 0 })
+	old := c.image(2)
+	lost := c.mustWrite(devices, testKey(1))
+	c.crashAll()
+	c.restore(2, old, false)
+	c.start(3)
+	c.run(rejoinWait)
+	c.mustWrite(devices, testKey(2))
+	c.start(1)
+	c.run(20 * time.Second)
+	if !c.holds(1, lost) {
+		t.Skip("expected to fail: the only holder has dropped an acknowledged write")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}
