@@ -38,8 +38,6 @@ type gap struct {
 	// lost holds the keys of a hole that a damaged disk may have lost. unmet holds those before from that
 	// the peers had lost too, which are the next hole's.
 	lost, unmet keyRuns
-	// suspect, in a hole that an audit has just found, covers the keys that are missing.
-	suspect keyRuns
 }
 
 // history is a range's statemachine.History. Replicas archive the same blocks under the same

@@ -49,23 +49,21 @@ func (h *history) Settle() error {
 		return errUnmended
 	}
 	task := s.transfer(false)
-	found, err := h.owner.findHole(task, hole)
+	a, err := h.owner.audit(task, hole)
 	task.Pause()
 	if err != nil {
 		return err
 	}
-	var suspect keyRuns
-	if found != nil {
-		suspect = found.suspect
-	}
-	if len(lost) == 0 {
-		if lost = suspect; len(lost) == 0 {
+	// Damage may cover keys that were never used. Those of tables of rows, or of times to come, would never expire.
+	suspect := keysThrough(a.until)
+	if lost = lost.intersect(keysThrough(a.newest)); len(lost) == 0 {
+		if a.hole == nil {
 			return h.advance(newJob(nil), hole, nil, nil)
 		}
-		if err := h.advance(newJob(nil), hole, nil, &gap{span: found.span, appends: max(hole.appends, found.appends), hole: true, lost: lost}); err != nil {
-			return err
-		}
-		hole.span = found.span
+		lost = suspect
+	}
+	if err := h.advance(newJob(nil), hole, nil, &gap{span: hole.span, appends: hole.appends, hole: true, lost: lost}); err != nil {
+		return err
 	}
 	s.options.Logger.Error("no voter has some archived readings; reads that may need them are refused until they expire, "+
 		"their table is dropped or truncated, or shoal recover gives them up", "range", h.owner.id, "devices", hole.span)
@@ -141,16 +139,35 @@ func (h *history) warnOf(hole *gap) {
 		"range", h.owner.id, "devices", hole.span, "since_unix_micros", hole.since)
 }
 
+// keysThrough returns the keys of some tables' blocks and rollups, each up to the end of a time's partition.
+func keysThrough(times map[catalog.TableID]int64) (all keyRuns) {
+	for table, time := range times {
+		all = slices.Concat(all, partitionsThrough(table, time), partitionsThrough(rollupTable(table), time))
+	}
+	return all.union(nil)
+}
+
+func raise(times map[catalog.TableID]int64, table catalog.TableID, time int64) {
+	if old, found := times[table]; !found || old < time {
+		times[table] = time
+	}
+}
+
 // findHole returns a gap that covers the blocks and rollups which the range lacks within another, or nil.
-func (r *Range) findHole(task *cpu.Task, within gap) (hole *gap, _ error) {
+func (r *Range) findHole(task *cpu.Task, within gap) (*gap, error) {
+	a, err := r.audit(task, within)
+	return a.hole, err
+}
+
+func (r *Range) audit(task *cpu.Task, within gap) (audit, error) {
 	v, err := r.Open(Read{Span: within.span, Stamp: noStamp, Task: task})
 	if err != nil {
-		return nil, err
+		return audit{}, err
 	}
 	defer v.Close()
 	// The audit reads whatever is on disk, and allows for expiry itself.
 	v.historyFrom, v.hole, v.from = math.MinInt64, nil, math.MaxInt64
-	a := audit{view: v, since: within.since, until: map[catalog.TableID]int64{}}
+	a := audit{view: v, since: within.since, until: map[catalog.TableID]int64{}, newest: map[catalog.TableID]int64{}}
 	err = v.Batches(func(visited scan.Batch) error {
 		b := visited.(*batch)
 		for _, t := range b.layout.tables() {
@@ -164,11 +181,8 @@ func (r *Range) findHole(task *cpu.Task, within gap) (hole *gap, _ error) {
 	})
 	if a.hole != nil {
 		a.hole.appends = r.publishedAppends.Load()
-		for table, until := range a.until {
-			a.hole.suspect = a.hole.suspect.union(partitionsThrough(table, until)).union(partitionsThrough(rollupTable(table), until))
-		}
 	}
-	return a.hole, err
+	return a, err
 }
 
 // audit compares sensors' blocks with their rollups.
@@ -181,6 +195,8 @@ type audit struct {
 	// until holds, by table, a time after which nothing that is missing ends. sensorUntil is that of the last sensor.
 	until       map[catalog.TableID]int64
 	sensorUntil int64
+	// newest holds, by table, the end of the last archived block.
+	newest map[catalog.TableID]int64
 }
 
 // countedRollup is a rollup, and how many of its readings were found in blocks.
@@ -202,9 +218,11 @@ func (a *audit) checkColumn(b *batch, column target, snapshot series.Snapshot) e
 	}
 	for device, name := range b.Devices() {
 		slot := b.slot(int32(device))
-		if archived, any := snapshot.Archived(slot); !any || archived < a.since {
+		archived, any := snapshot.Archived(slot)
+		if !any || archived < a.since {
 			continue
 		}
+		raise(a.newest, column.table, archived)
 		lacking, err := a.checkSensor(column, slot, snapshot, nil)
 		if lacking != nothingMissed && err == nil {
 			// This also takes account of an expiry that came meanwhile.
@@ -222,9 +240,7 @@ func (a *audit) checkColumn(b *batch, column target, snapshot series.Snapshot) e
 				hole = hole.joined(*a.hole)
 			}
 			a.hole = &hole
-			if until, found := a.until[column.table]; !found || until < a.sensorUntil {
-				a.until[column.table] = a.sensorUntil
-			}
+			raise(a.until, column.table, a.sensorUntil)
 		}
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/sqlstate"
 )
 
 const archivedCount = 10_000
@@ -129,7 +130,7 @@ func TestAHoleThatNoVoterCanFillRefusesOnlyWhatMayBeInIt(t *testing.T) {
 		if r.history.Settle() == nil || r.History().Complete() {
 			t.Fatal("the hole was given up")
 		}
-		if _, err := countFrom(r, 2, from); !errors.Is(err, scan.ErrHistoryMissing) {
+		if _, err := countFrom(r, 2, from); !sqlstate.Is(err, sqlstate.Unavailable) {
 			t.Fatalf("reading over the hole gave %v", err)
 		}
 		expectCount(t, r, 2, later, 3000)

@@ -113,3 +113,22 @@ func TestATableOfPebbleThatIsShortOrMissingIsDamageThatARescueMends(t *testing.T
 		}
 	}
 }
+
+func TestALossCoversNoTableOfRowsAndNoLaterTime(t *testing.T) {
+	for _, end := range []func(*Range){
+		func(r *Range) {
+			expect(t, r, 2, command.Change{Kind: command.DropTable, Table: readingsTable, Span: r.span}, command.Done)
+		},
+		func(r *Range) { check(t, r.store.Expire(t.Context(), readingsTable, epoch+10<<partitionShift)) },
+	} {
+		r := rescuedPlant(t, 40)
+		// So much is lost with a whole table of Pebble's.
+		r.history.gaps[0].lost = blockKeys(r.tables, nil)
+		if r.history.Settle() == nil {
+			t.Fatal("the loss was given up")
+		}
+		if end(r); r.history.Settle() != nil || !r.History().Complete() {
+			t.Error("the loss outlives all the readings that were archived")
+		}
+	}
+}

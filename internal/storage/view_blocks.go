@@ -9,6 +9,7 @@ import (
 	"shoal/internal/contract/scan"
 	"shoal/internal/storage/block"
 	"shoal/internal/storage/series"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/wire"
 )
 
@@ -59,7 +60,8 @@ func (c *blockCursor) Seek(slot series.Slot, window scan.Window, newest int64, b
 		return scan.ErrHistoryMissing
 	}
 	if hole := c.view.hole; hole != nil && hole.hides(c.table, c.line.device(c.layout.nameOf(slot)), window.From) {
-		return scan.ErrHistoryMissing
+		return sqlstate.Errorf(sqlstate.Unavailable, "range %d has lost some archived readings of %s, and no voter has them; "+
+			"ask for later times, or give them up with shoal recover", c.view.history.owner.id, hole.span)
 	}
 	// The column may have dropped blocks that an older iterator does not see.
 	if commits := c.view.store.writer.commits.Load(); c.iterator == nil || commits != c.commits {

@@ -15,6 +15,9 @@ type holeSearch struct {
 	// It holds for one replica while that has one span.
 	self topology.ReplicaID
 	span keys.Span
+	// logEnd is where the log ended when the search began. Blocks that a deletion has freed look like
+	// a hole to a replica that has yet to replay the deletion.
+	logEnd uint64
 	// lacking lists the voters that have been asked for all of the hole.
 	lacking []topology.NodeID
 	// source gave the first piece of the current pass over the hole. mixed says that another gave some too.
@@ -36,7 +39,7 @@ func (t *historyTransfer) search(r *replica) *holeSearch {
 		if t.searches == nil {
 			t.searches = map[topology.RangeID]*holeSearch{}
 		}
-		s = &holeSearch{self: r.self, span: r.state.desc.Span}
+		s = &holeSearch{self: r.self, span: r.state.desc.Span, logEnd: r.log.lastIndex()}
 		t.searches[r.id] = s
 	}
 	return s
@@ -72,7 +75,11 @@ func (t *historyTransfer) standsDespiteHole(r *replica) bool {
 // canMend reports whether there is a voter to ask for a replica's hole, or none to wait for.
 func (t *historyTransfer) canMend(r *replica) bool {
 	live, others := t.unasked(r)
-	return len(live) > 0 || !others
+	return t.hasReplayed(r) && (len(live) > 0 || !others)
+}
+
+func (t *historyTransfer) hasReplayed(r *replica) bool {
+	return r.state.index >= min(t.search(r).logEnd, r.log.lastIndex())
 }
 
 // settleHole reports whether every voter lacks the hole of a pull's replica, and then ends the pull.
@@ -81,7 +88,7 @@ func (t *historyTransfer) settleHole(p *historyPull) bool {
 	if mender == nil {
 		return false
 	}
-	if live, others := t.unasked(p.r); len(live) > 0 || others {
+	if live, others := t.unasked(p.r); len(live) > 0 || others || !t.hasReplayed(p.r) {
 		return false
 	}
 	var err error
@@ -108,7 +115,7 @@ func (t *historyTransfer) noteMending(p *historyPull, err error) {
 
 // askedAll reports whether a replica has a hole that no live voter can fill.
 func (t *historyTransfer) askedAll(r *replica) bool {
-	if r.holed() == nil {
+	if r.holed() == nil || !t.hasReplayed(r) {
 		return false
 	}
 	live, _ := t.unasked(r)

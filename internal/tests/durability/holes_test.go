@@ -118,9 +118,16 @@ func giveUpHole(t *testing.T, c *nodetest.Cluster, scan string) {
 		return connection.QueryRow(ctx, "SELECT 1 FROM shoal.ranges WHERE problem LIKE '%lacks some archived readings%'").Scan(new(int))
 	})
 	var count int
-	if err := connection.QueryRow(t.Context(), scan).Scan(&count); err == nil {
-		t.Fatalf("a scan over the hole counted %d", count)
-	}
+	c.Eventually(func(ctx context.Context) error {
+		err := connection.QueryRow(ctx, scan).Scan(&count)
+		if err == nil {
+			t.Fatalf("a scan over the hole counted %d", count)
+		}
+		if strings.Contains(err.Error(), "has lost some archived readings") {
+			return nil
+		}
+		return err
+	})
 	// The range still takes writes, and the recovery must keep each that is acknowledged.
 	var written []int
 	var done atomic.Bool
