@@ -25,8 +25,9 @@ type Shortage struct {
 	Spare backend.Room
 }
 
-// A Reveal stores stagedCopies times its weight for a while: in Pebble's log, in a table, and to undo it.
-const stagedCopies = 3
+// A staged request stores up to stagedCopies times its weight for a while: once in the range's log, and in both
+// Pebble's log and a table as Stages, as what undoes their deletion, and as what they hold.
+const stagedCopies = 7
 
 // Changed rows stay in memory until their range is saved, so a full node takes only commands below largeChangeBytes.
 const largeChangeBytes = 16 << 10
@@ -50,7 +51,7 @@ func (srv *Server) screen(local *replica.Local, encoded []byte) (screened, *sqls
 	if srv.config.Room == nil || local.Leader() != srv.config.Node {
 		return whole, nil
 	}
-	noMemory, noDisk := srv.shortages(local.Range, stagedWeight(encoded))
+	noMemory, noDisk := srv.shortagesFor(local.Range, encoded)
 	data, canTell := local.Data.(knower)
 	if !canTell || noDisk == nil && noMemory == 0 {
 		return whole, nil
@@ -89,13 +90,17 @@ func (srv *Server) screen(local *replica.Local, encoded []byte) (screened, *sqls
 	return whole, nil
 }
 
-// stagedWeight returns what a command's request is known to store in one step, or 0 if it is not staged.
-func stagedWeight(encoded []byte) int64 {
+// shortagesFor is shortages for a command. A staged one needs room for all of its request, and for those under way.
+func (srv *Server) shortagesFor(r *topology.Range, encoded []byte) (noMemory topology.NodeID, noDisk []topology.NodeID) {
 	if kind, _ := command.KindOf(encoded); kind != command.Stage && kind != command.Reveal {
-		return 0
+		return srv.shortages(r, 0)
 	}
 	staging, _ := command.DecodeStaging(encoded) // A malformed command goes on to apply.
-	return staging.Weight
+	srv.staged.admit(stagedRequest{staging.ID, staging.Weight, srv.now()}, func(weight int64) bool {
+		noMemory, noDisk = srv.shortages(r, weight)
+		return noDisk == nil
+	})
+	return noMemory, noDisk
 }
 
 // withoutNewSensors takes out only the readings that need room, as a sender would repeat a refused request for ever.

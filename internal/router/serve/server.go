@@ -82,6 +82,7 @@ type Server struct {
 
 	busy    busyMeter
 	serving servingTable
+	staged  stagedLedger
 	// parked counts the reads that wait here for a stamp to be closed.
 	parked   atomic.Int64
 	servings sync.Pool

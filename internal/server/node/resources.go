@@ -56,7 +56,7 @@ func (n *Node) fill() (float64, backend.Room) {
 		data := float64(n.store.DiskBytes())
 		fill = max(fill, data/max(1, data+float64(usage.AvailBytes)))
 		// A replica takes more while it arrives, until Pebble has compacted it.
-		room.Bytes = max(0, int64(usage.AvailBytes)-min(int64(usage.TotalBytes)/diskMarginShare, maxDiskMargin)) / 5 * 4
+		room.Bytes = max(0, int64(usage.AvailBytes)-n.store.OwedBytes()-min(int64(usage.TotalBytes)/diskMarginShare, maxDiskMargin)) / 5 * 4
 	}
 	return fill, room
 }

@@ -60,3 +60,16 @@ func TestALargeRequestNeedsRoomForAllOfIt(t *testing.T) {
 		return nil
 	})
 }
+
+func TestLargeRequestsDoNotAllCountOnTheSameRoom(t *testing.T) {
+	s := startSessions(t, 1)
+	// There is room for one of these at a time, and this disk never says that it has less.
+	s.SetFreeDisk(0, 300<<20)
+	const large = "INSERT INTO text_readings SELECT 'p', 'l', 'd', 's' || n, to_timestamp(1), repeat('x', 60000) FROM generate_series(1, 200) n"
+	s.Eventually(func(ctx context.Context) error {
+		if _, err := s.admin.Exec(ctx, large); client.Code(err) != pgerrcode.DiskFull {
+			return fmt.Errorf("the last of many requests gave %w", err)
+		}
+		return nil
+	})
+}
