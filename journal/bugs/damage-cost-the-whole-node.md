@@ -17,5 +17,5 @@ local. The identity has a spare copy. Nothing in `damaged/` is ever deleted.
 **On the way.** Cutting the bad block out of Pebble in place needs to know every range that had keys in it, and a compaction that meets it never ends. A hole that
 no voter can fill is given up by itself elsewhere, but here that would drop acknowledged readings from answers, so a rescued store never does.
 
-**Cost.** After damage in Pebble the node is down while it copies its store, and needs as much free space. Damage to the few keys that hold the ranges' records still
-costs that node all its replicas, and damage to Pebble's log or manifest those that were saved since its last table. If all voters of one range are damaged, it stays down.
+**Cost.** After damage in Pebble the node is down while it copies its store, and needs as much free space. Damage to Pebble's log or manifest costs the replicas
+that were saved since its last table, and [some damage](two-blocks-cost-every-range.md) still costs all. If all voters of one range are damaged, it stays down.

@@ -15,3 +15,5 @@ acknowledgement, which is a second round of messages and syncs for every write. 
 **Test.** `replica`: `TestAReplicaKeepsTheLastWriteOfARangeThatWentOnWithoutIt`.
 
 **Cost.** One more sync of the log after a burst of writes, and at most one a tick for a whole node. A range that is written steadily pays nothing.
+
+**Expected to fail.** `TestAReplicaKeepsAWriteOfItsLastMomentThatTheRangeWentOnWithout`, and for the loss itself `TestNoWriteIsLostToARolledBackMachineWhileItsOtherHolderIsSilent`.

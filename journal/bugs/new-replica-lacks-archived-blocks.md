@@ -19,4 +19,4 @@ earlier format. A replica with a hole refuses archived reads, and asks each vote
 at the upgrade would have kept every replica from answering meanwhile.
 
 **Cost.** Range data format 4. The first start reads the whole archive, and a pull reads what it stored once more. A hole within a rollup that a
-retention or a purge has thinned cannot be seen. Blocks that no voter has are lost: that is logged, and sums over whole hours still count them.
+retention or a purge has thinned cannot be seen. That is shown by `TestAHoleInAnOlderFolderIsFoundBesideExpiredReadings`, which is expected to fail. For blocks that no voter has, see [the sequel](hole-on-every-voter.md).

@@ -11,6 +11,10 @@ that it displaced, until it has them all. If the cluster cannot say, it is not r
 
 **Tests.** `balance`: `TestANodeIsReadyOnlyOnceItsReplicasAreBack`. `backend`: `TestARangeIsWeakIfOneLossWouldStopIt`.
 
-**What is left.** An emptied node that also has a new peer address cannot be told from an added one. The docs say to watch `shoal status` then.
+**With a new address.** An emptied node that also had a new peer address was still ready at once. A new node now waits for the ranges of any older node of its machine that does not answer
+(`node`: `TestAnEmptiedNodeWithANewAddressIsReadyOnlyOnceItsReplicasAreBack`). So one that is added beside a stopped node waits until that is back or replaced.
+
+**What is left.** With a new machine name too, it cannot be told from an added node. Nor is it recognised after a restart, since then any node would wait for its stopped neighbours.
+The docs say to watch `shoal status` then.
 
 **Cost.** One survey of the ranges for each probe, until the first that succeeds.

@@ -24,3 +24,5 @@ one node. So they serve in the second. That includes the moments between their s
 
 **Cost.** The handshake, the view and the identity file gain fields, which older files lack and read as era 0. A mistyped id, up to 4,096 past the last, is no longer refused
 while the meta range lacks a majority, and leaves removed nodes in `shoal.nodes`. A recovery by an earlier release started no era.
+
+**Expected to fail.** `TestALostMajorityThatMeetsNoRecoveredNodeTakesNoWrites`.

@@ -19,4 +19,4 @@ Such a voter does not count as complete while there is a voter to ask. Every hol
 **On the way.** Rebuilding every such replica from an intact peer would have lost a range whose three replicas are damaged in different places. Sets of keys let them mend each other.
 
 **Cost.** A rescued replica compares all its keys with a peer, and so does every range of the node if the damage reaches across tables or partitions. If no voter has the keys, the range
-refuses reads of its archive, with an error in the log but none in `shoal.ranges`.
+[refuses the reads that may need them](hole-on-every-voter.md).

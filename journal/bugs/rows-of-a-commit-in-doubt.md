@@ -14,3 +14,4 @@ Recording the outcome in a majority of the commit's ranges does not help with tw
 or a coordinator that dies together with the anchor's range. Intents of a refused commit are [cleared](refused-write-held-a-healthy-range.md). Readings, and rows of other devices, are not held up.
 
 **Test.** `sim` `TestRowsOfACommitInDoubtAreRefusedOnlyUntilItsAnchorIsBack` pins the refusal, its reach and its end.
+`TestRowsOfACommitInDoubtCanBeReadInARangeThatHasItsMajority` asks for an answer, and is expected to fail.
