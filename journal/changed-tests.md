@@ -265,3 +265,9 @@ It skipped single readings after a deletion, as ranges did. It now [holds back t
 `storage` `TestFreeingPartOfATableNeedsNoRoomForAllTheRest` failed about once in 130 runs on a crowded machine. It added up the files just after a compaction, when Pebble still held 13 MB of replaced
 tables for a reader of its own, and let them go a moment later. It now holds the live tables to the same limit at that moment, and then waits until the files are within it too. The limit on the peak is the same.
 Nobody else has checked this yet.
+
+## A hole on every voter
+
+Two tests expected such a hole to be given up by itself, which was the bug. `durability` `TestReplicasWithHolesAreRebuiltFromTheirPeers` now demands a refusal, a problem and a failed `/ready`,
+then runs a recovery under writes, and only then expects the same counts as before. Its fourth node joins after that. The end of `storage` `TestAPullThatLeavesAHoleIsNotComplete` is replaced
+by `TestAHoleThatNoVoterCanFillRefusesOnlyWhatMayBeInIt`. Other tests call `Settle`, which was `GiveUp`.
