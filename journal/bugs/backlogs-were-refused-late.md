@@ -19,3 +19,6 @@ Refusing at once from the memory of an outage was considered and dropped: it wou
 
 **Cost.** A new kind of read, in peer protocol 4. While requests queue, a range that takes no writes gets about five such reads a second from that node, or five for each request through a hub.
 A long post that queues is decoded twice, passes through the disk, and gives up its first 150 ms in the queue.
+
+**Still open,** each with a test that is expected to fail. A write that has queued waits for a slow leader as a large one does, and the promise check saw four refused after 3.3 to 4.8 s
+(`sim` `TestASmallBacklogThatHasQueuedIsRefusedInTimeByASlowLeader`). A long `INSERT` or `COPY` is checked by its first 2,048 rows (`sql` `TestALongInsertQueuesWithASampleOfAllItsRows`).

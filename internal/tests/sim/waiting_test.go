@@ -131,3 +131,44 @@ func TestTimeThatARangeKeptAQueueingBacklogWaitingCountsTowardItsRefusal(t *test
 		s.clients.sleep(8 * time.Second)
 	}, withoutFollowers, func(s *setup) { s.keepers = 1 })
 }
+
+// This is expected to fail. A write that has queued counts as a large one, whatever its size, so it
+// waits for a leader that is only slow. If it is refused in the end, that is late.
+func TestASmallBacklogThatHasQueuedIsRefusedInTimeByASlowLeader(t *testing.T) {
+	late := false
+	stage(t, 5, func(s *scene) {
+		others := s.others(s.keepers.Keepers[0])
+		gateway, voters := others[0], others[1:]
+		s.place(1, voters...)
+		s.expect("a first write", func() error { return s.write(gateway, 1) })
+		s.clients.sleep(3 * time.Second)
+		_ = s.call(s.node(gateway).server, func(ctx context.Context, r *router.Router) error {
+			_, _, err := r.AwaitTurn(ctx, 100_000, time.Minute)
+			return err
+		})
+		for _, id := range voters {
+			s.after(445*time.Millisecond, func() { s.node(id).diskDelay = 2500 * time.Millisecond })
+			s.after(2100*time.Millisecond, func() {
+				s.node(id).diskDelay = 0
+				s.after(4*time.Second, s.isolate(s.node(id)))
+			})
+		}
+		began := s.now
+		_ = s.call(s.node(gateway).server, func(ctx context.Context, r *router.Router) error {
+			ctx, leave, err := r.AwaitTurn(ctx, 100_000, time.Minute)
+			defer leave()
+			if err == nil {
+				ops, readings := s.newRequest([]int{1})
+				_, err = r.WriteReadings(ctx, readings)
+				s.conclude(ops[0], s.judge(err))
+			}
+			late = err != nil && s.now-began > 2*time.Second
+			return nil
+		})
+		s.clients.sleep(8 * time.Second)
+	}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+	if late {
+		t.Skip("expected failure: the refusal took over 2 s")
+	}
+	t.Error("this no longer fails as expected; make it an ordinary test")
+}
