@@ -1,12 +1,14 @@
 package sql_test
 
 import (
+	"math"
 	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
 
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/values/catalog"
 )
 
 // keptStep is a statement, with its COPY input if it has one, and part of its error or its whole result.
@@ -119,4 +121,30 @@ func TestFreeingExpiredReadingsIsNoWriteToATableThatWasCopied(t *testing.T) {
 	runKeptSteps(t, rotating, []keptStep{{"BEGIN; TABLE readings; TRUNCATE readings", "", ""}})
 	runKeptSteps(t, other, []keptStep{{"SELECT count(shoal.free_expired('readings'))", "", "1"}})
 	runKeptSteps(t, rotating, []keptStep{{"COMMIT", "", ""}, {"SELECT count(*) FROM readings", "", "0"}})
+}
+
+func TestFreeingExpiredReadingsHidesNoWriteToATableThatWasCopied(t *testing.T) {
+	c := nodetest.Start(t, 1)
+	rotating, other := c.Connect(0), c.Connect(0)
+	runKeptSteps(t, other, []keptStep{{"INSERT INTO readings VALUES ('p', 'l', 'd', 's', '2024-01-01', 1)", "", ""}, {"ALTER TABLE readings SET (retention = '1 day')", "", ""}})
+	runKeptSteps(t, rotating, []keptStep{{"BEGIN; TABLE readings; TRUNCATE readings", "", ""}})
+	runKeptSteps(t, other, []keptStep{{"SELECT count(shoal.free_expired('readings'))", "", "1"}, {"INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 2)", "", ""}})
+	runKeptSteps(t, rotating, []keptStep{{"COMMIT", "", "40001"}, {"SELECT value FROM readings", "", "2"}})
+}
+
+func TestNoDeletionIsAcknowledgedInATableThatACommitIsDestroying(t *testing.T) {
+	c := nodetest.Start(t, 1)
+	other := c.Connect(0)
+	runKeptSteps(t, other, []keptStep{{"INSERT INTO readings VALUES ('p', 'l', 'd', 's', '2024-01-01', 1)", "", ""}})
+	err := c.Node(0).Meta().ChangeCatalog(t.Context(), func(stored *catalog.Catalog) error {
+		draft := catalog.Draft{Base: stored.Clone(), Edited: stored.Clone()}
+		draft.Edited.Empty(draft.Edited.Tables["readings"])
+		stored.NextTableID = draft.Edited.NextTableID
+		stored.AddPending(1, draft, math.MaxInt64)
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	runKeptSteps(t, other, []keptStep{{"DELETE FROM readings WHERE value = 1", "", "40001"}, {"SELECT value FROM readings", "", "1"}})
 }

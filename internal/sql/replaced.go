@@ -67,7 +67,7 @@ func (v *saver) checkReplaced(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if freed := snapshot.Catalog.Retention(id).Freed; found != seen.digest && freed != seen.snapshot.Catalog.Retention(id).Freed {
+		if freed := snapshot.Catalog.Retention(id).Freed; freed != seen.snapshot.Catalog.Retention(id).Freed {
 			// What has expired meanwhile counts on neither side.
 			if seen.digest, err = v.session.digest(ctx, showingFrom(seen.snapshot, id, freed), id); err != nil {
 				return err

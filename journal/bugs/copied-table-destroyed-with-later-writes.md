@@ -15,6 +15,8 @@ So either the digest sees the write, or the write sees the commit and is not ack
 **On the way.** The tester broke the first fix in three ways. Writes were checked only before they began, so one was lost in about 35 rotations; now none is in 1,100.
 The digest of readings was their count, which a `DELETE` and an `INSERT` leave as it was. And `RESTART IDENTITY` kept the table's id, so an open transaction could commit a value of the old sequence.
 Another tester found that the freeing of expired readings passed for a write (`TestFreeingExpiredReadingsIsNoWriteToATableThatWasCopied`).
+A third found that it could also hide one (`TestFreeingExpiredReadingsHidesNoWriteToATableThatWasCopied`), and that a `DELETE` of readings made neither check, so that
+deleted readings were in the copy (`TestNoDeletionIsAcknowledgedInATableThatACommitIsDestroying`).
 An earlier draft checked again after the drop was stored, and told a commit that had succeeded `40001`. The model of interleaved sessions caught that.
 Failing every write that any drop overtakes gave `40003` to reloads that only raced. Checking every drop would fail each `TRUNCATE readings` that a driver wraps in a transaction on a live cluster, though nothing was copied.
 

@@ -58,6 +58,9 @@ func (w *Writer) DeleteReadings(ctx context.Context, snapshot backend.Snapshot, 
 	if err := work.checkSize(); err != nil {
 		return err
 	}
+	if err := backend.AdmitWrite(w.asker.NewestCatalog(), table); err != nil {
+		return err
+	}
 	s := readingStream{writer: w, large: large, bulk: large}
 	ctx = deadline.WithArrival(ctx, w.scheduler, large)
 	if err := s.log(ctx, &work, snapshot.Stamp, tombstoneSpan(work.Sensors)); err != nil {
@@ -68,6 +71,9 @@ func (w *Writer) DeleteReadings(ctx context.Context, snapshot backend.Snapshot, 
 	}
 	if err := w.asker.AwaitVisible(ctx, s.highest); err != nil {
 		return ask.Unknown("the readings are deleted, but that is not known to be visible", err)
+	}
+	if err := backend.ConfirmWrite(w.asker.NewestCatalog(), table); err != nil {
+		return ask.Unknown("the readings are deleted, but a copy may have them", err)
 	}
 	return nil
 }
