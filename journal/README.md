@@ -101,6 +101,7 @@ here are from the time of each decision. Packages have the names that they had t
 - [Comparing answers with PostgreSQL's](differential-test.md)
 - [The seeded simulation](simulation.md)
 - [An independent check of the promises](independent-check.md)
+- [Each bug that was fixed after `8c18952`](bugs), and [what the fixes cost](cost-of-the-fixes.md)
 - [Known bugs, and the test for each](known-bugs.md)
 - [Fault tests that were changed](changed-tests.md)
 - [Reading the code against what it relies on](library-review.md)

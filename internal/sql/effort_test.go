@@ -134,3 +134,12 @@ func TestTimeoutCoversAStatementThatIsOnlyPrepared(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestCollatingElementsAreRefusedAndNotMisread(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	for _, pattern := range []string{"[[.-.]]", "[b[=a=]]"} {
+		_, err := s.Run("SELECT 'a-' ~ '" + pattern + "'")
+		expectCode(t, err, pgerrcode.FeatureNotSupported)
+	}
+	expect(t, s, `SELECT '.' ~ '[\[.]', '=' ~ '[=[]', 'a.' ~ '[[:alpha:]][.]'`, "t|t|t")
+}

@@ -102,3 +102,17 @@ func TestAnEmptiedNodeWithANewAddressIsReadyOnlyOnceItsReplicasAreBack(t *testin
 	// A node that is added beside one that runs has nothing to wait for.
 	c.Eventually(c.Node(c.Add()).Ready)
 }
+
+// This is a known issue, so the test is expected to fail. Only a node's first run takes a silent node of its machine for its former self.
+func TestAnEmptiedNodeWithANewAddressIsNotReadyAfterARestartEither(t *testing.T) {
+	started := 0
+	c := nodetest.Start(t, 3, func(config *node.Config) {
+		config.Machine, config.DeadAfter, started = fmt.Sprint("machine", started%3), time.Hour, started+1
+	})
+	c.Crash(0)
+	slot := c.Add()
+	c.Crash(slot)
+	c.Restart(slot)
+	c.Eventually(c.Node(slot).Ready) // Once this fails, the issue is gone: make it a plain test.
+	t.Skip("expected to fail: it is ready, though its former self is still a voter")
+}

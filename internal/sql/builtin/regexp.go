@@ -73,6 +73,8 @@ const bracketExpression = `\[\^?\]?(?:\[:\^?\w+:\]|\\.|[^\]])*\]`
 var (
 	// regexpToken finds escapes, bracket expressions, and groups that start with a question mark.
 	regexpToken = regexp.MustCompile(`(?s)\\.|` + bracketExpression + `|\(\?(?:<?[=!])?`)
+	// collatingElement finds [. or [= within a bracket expression, which Go would take for two characters.
+	collatingElement = regexp.MustCompile(`(?s)^\[(?:\\.|[^\\])*\[[.=]`)
 	// regexpEscapes holds the escapes that Go spells differently.
 	regexpEscapes = map[string]string{`\y`: `\b`, `\Y`: `\B`, `\Z`: `\z`, `\b`: `\x08`, `\B`: `\\`, `\e`: `\x1b`}
 )
@@ -119,6 +121,8 @@ func translateRegexp(pattern string, linewise bool) (_ string, err error) {
 			return regexpEscapes[token]
 		case token[0] == '(' && token != "(?" || token[0] == '\\' && strings.Contains("123456789mM", token[1:]):
 			err = sqlstate.NotSupported(`"%s" in a regular expression`, token)
+		case token[0] == '[' && collatingElement.MatchString(token):
+			err = sqlstate.NotSupported("a collating element or an equivalence class in a regular expression")
 		case linewise && strings.HasPrefix(token, "[^") && !strings.ContainsAny(token[2:3], "]-"):
 			return `[^\n` + token[2:]
 		}
