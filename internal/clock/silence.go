@@ -43,10 +43,11 @@ func (s *silence) hearKeeper(keeper, majority int) {
 	}
 }
 
-// excuse takes a time for which this node's own timer was late.
+// excuse takes a time for which this node's own timer was late. That is no pause in asking.
 func (s *silence) excuse(late, now time.Duration) {
 	if since := s.since.Load(); since != 0 {
 		s.since.Store(min(since+int64(late), int64(now)))
+		s.askedAt.Store(min(s.askedAt.Load()+int64(late), int64(now)))
 	}
 }
 
