@@ -102,15 +102,17 @@ func (s *sheet) readRows(text []byte, linesBefore int, found *findings, take fun
 		case s.isUnits(cells):
 			continue
 		case s.isOwnHeader(cells):
-			found.sawHeader, found.otherHeader = true, 0
+			found.sawHeader, found.otherHeader, found.narrow = true, 0, narrowHeader{}
 			found.repeatedHeaders++
 			continue
 		case s.isOtherHeader(cells):
 			found.sawHeader, found.otherHeader = true, line
 			found.add(line, "the row looks like another header")
 			continue
-		case found.doubt == nil && (found.otherHeader != 0 || found.firstData == 0 && !found.sawHeader) && (s.time < 0 || slices.ContainsFunc(cells, looksLikeTime) || findDateParts(s.headings) != nil):
-			found.noteData(line)
+		case s.mayBeNarrowHeader(cells):
+			found.narrow = narrowHeader{line, max(len(cells), found.narrow.width)}
+		case found.awaitsData() && s.isData(cells):
+			found.noteData(line, len(cells))
 		}
 		if len(cells) > len(s.headings) {
 			found.add(line, fmt.Sprintf("the row has %d cells, and the header has %d", len(cells), len(s.headings)))

@@ -26,12 +26,18 @@ type findings struct {
 	firstData, otherHeader int
 	sawHeader              bool
 	repeatedHeaders        int
+	// firstWidth counts the cells at firstData. narrow is set until a row of data or the sheet's header follows it.
+	firstWidth int
+	narrow     narrowHeader
 	// missing counts the words that were taken as no reading, of which missingWord is the first.
 	missing     int64
 	missingWord string
 	// leftOut holds the texts of unused columns that the sample did not have.
 	leftOut map[leftOutKey]string
 }
+
+// narrowHeader is a row that is a header if the next row of data has no more cells than it.
+type narrowHeader struct{ line, width int }
 
 type leftOutKey struct {
 	heading  string
@@ -47,12 +53,18 @@ func (f *findings) report(line int, cause error) {
 	}
 }
 
-func (f *findings) noteData(line int) {
-	if f.otherHeader != 0 {
-		f.report(f.otherHeader, doubtf("another header starts here, so the rows below it have other columns; cut the file there, and import each part, or give --single-header if it is none"))
+// awaitsData reports whether a row of data would tell anything.
+func (f *findings) awaitsData() bool {
+	return f.doubt == nil && (f.otherHeader != 0 || f.narrow.line != 0 || f.firstData == 0 && !f.sawHeader)
+}
+
+func (f *findings) noteData(line, width int) {
+	if f.otherHeader != 0 || width <= f.narrow.width {
+		f.report(cmp.Or(f.otherHeader, f.narrow.line), doubtf("another header starts here, so the rows below it have other columns; cut the file there, and import each part, or give --single-header if it is none"))
 	}
-	if !f.sawHeader {
-		f.firstData = cmp.Or(f.firstData, line)
+	f.narrow = narrowHeader{}
+	if !f.sawHeader && f.firstData == 0 {
+		f.firstData, f.firstWidth = line, width
 	}
 }
 
@@ -79,11 +91,12 @@ func (f *findings) noteLeftOut(key leftOutKey, text string) error {
 func (f *findings) merge(later *findings) {
 	f.problems.merge(later.problems)
 	if later.firstData != 0 {
-		f.noteData(later.firstData)
+		f.noteData(later.firstData, later.firstWidth)
 	}
 	if later.sawHeader {
-		f.sawHeader, f.otherHeader = true, later.otherHeader
+		f.sawHeader, f.otherHeader, f.narrow = true, later.otherHeader, narrowHeader{}
 	}
+	f.narrow = narrowHeader{cmp.Or(later.narrow.line, f.narrow.line), max(later.narrow.width, f.narrow.width)}
 	f.doubt = cmp.Or(f.doubt, later.doubt)
 	f.marks.merge(later.marks)
 	f.repeatedHeaders += later.repeatedHeaders

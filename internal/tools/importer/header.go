@@ -117,10 +117,12 @@ func (c *candidate) describes(upper *candidate) bool {
 	case c.namesTime:
 		isCampbell := own == "TS" && len(others) > 0 && others[0] == "RN"
 		return upper.speaksOfTime() && (isCampbell || areUnits(others) && !slices.ContainsFunc(others, isName))
+	case upper.startsAsTitle(strings.TrimRight(upper.cells()[0], "0123456789 #")):
+		return false
 	case timeUnit.MatchString(own):
 		return areUnits(others) || upper.speaksOfTime() && (upper.namesTime || !c.carriesUnits())
 	}
-	return areUnits(others) && (upper.speaksOfTime() || !c.speaksOfTime())
+	return areUnits(others) && upper.namesTime
 }
 
 // carriesUnits reports whether the row has a name with its unit, as "Temp °C" is.
@@ -129,10 +131,14 @@ func (c *candidate) carriesUnits() bool { return slices.ContainsFunc(c.others(),
 // mayGiveDate reports whether a row could be a title such as "Date,Monday".
 func (c *candidate) mayGiveDate() bool { return len(c.cells()) == 2 && plain(c.cells()[0]) == "date" }
 
+// startsAsTitle reports whether a row, whose first cell has the given label, is like a title.
+func (c *candidate) startsAsTitle(label string) bool {
+	return c.score <= named && (!c.namesTime && titleLabel.MatchString(label) || c.mayGiveDate() && titleValue.MatchString(c.cells()[1]))
+}
+
 // isLabelFor reports whether a row starts as a title does, and a lower one can be the header.
 func (c *candidate) isLabelFor(lower *candidate) bool {
-	isLabel := !c.namesTime && titleLabel.MatchString(c.cells()[0]) || c.mayGiveDate() && titleValue.MatchString(c.cells()[1])
-	return isLabel && c.score <= named && (lower.speaksOfTime() || !areUnits(lower.others()))
+	return c.startsAsTitle(c.cells()[0]) && (lower.speaksOfTime() || !areUnits(lower.others()))
 }
 
 // yieldsTo reports whether a row is plainly less of a header than a lower one, which holds no units.
@@ -146,7 +152,7 @@ func (c *candidate) yieldsTo(lower *candidate) bool {
 		return !c.namesTime && lower.cells()[lower.time] != "" && lower.carriesUnits()
 	}
 	// A row with a gap above the times may name the sensors, whose units are beside the times' heading.
-	return lower.speaksOfTime() && (c.cells()[0] != "" || !areUnits(lower.others())) || lower.carriesUnits() || areUnits(c.others())
+	return lower.speaksOfTime() && (c.cells()[0] != "" || !areUnits(lower.others())) || lower.carriesUnits() || areUnits(c.others()) && !areUnits(lower.others())
 }
 
 // bestAbove tells the header from the titles above it and the units below it. It sets aside only

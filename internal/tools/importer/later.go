@@ -41,7 +41,20 @@ func (s *sheet) isOtherHeader(cells []string) bool {
 		s.time < len(cells) && !hasDigit(time) && sharedHeadings(cells, s.headings) >= 2 {
 		return true
 	}
-	return !isEvent(time) && (timeWord.MatchString(time) || s.headsNumbers && (time == "" || len(cells) >= len(s.headings)) && s.areNames(cells))
+	return timeWord.MatchString(time) && !mayBeEvent(time) ||
+		s.headsNumbers && (time == "" || len(cells) >= len(s.headings)) && s.areNames(cells) && !isEvent(time)
+}
+
+// mayBeNarrowHeader reports whether a row would be another header if it were as wide as the sheet's.
+// It is one if the data below it is as narrow.
+func (s *sheet) mayBeNarrowHeader(cells []string) bool {
+	return s.headsNumbers && !s.singleHeader && len(cells) < len(s.headings) && len(cells) > max(s.time, 1) &&
+		s.areNames(cells) && couldHeadTimes(cells[s.time]) && !isEvent(cells[s.time])
+}
+
+// isData reports whether a row that is no header has a time, if it needs one.
+func (s *sheet) isData(cells []string) bool {
+	return s.time < 0 || slices.ContainsFunc(cells, looksLikeTime) || findDateParts(s.headings) != nil
 }
 
 // areNames reports whether a row has different words in all its cells but the time's.

@@ -107,6 +107,9 @@ func newLayout(s *sheet, options *Options, columns []pgconn.FieldDescription, wa
 	if err := l.findTime(columns[timeColumn].Name); err != nil {
 		return nil, err
 	}
+	if err := l.checkNamesakes(positions[timeColumn], columns[timeColumn].Name); err != nil {
+		return nil, err
+	}
 	s.time = l.time
 	l.findQuality(positions[valueColumn])
 	if err := l.findValues(positions[valueColumn], columns[valueColumn].Name); err != nil {
@@ -202,6 +205,27 @@ func (l *layout) findTime(timeName string) error {
 		return nil
 	}
 	return l.completeDate()
+}
+
+// checkNamesakes fails if the column that was found by its heading gives no times, and one whose heading
+// differs only in case or punctuation has them.
+func (l *layout) checkNamesakes(found int, timeName string) error {
+	s := l.sheet
+	if found < 0 || l.options.Epoch != UnknownEpoch {
+		return nil
+	}
+	for i, heading := range s.headings {
+		if i == found || plain(heading) != plain(s.headings[found]) || slices.Contains(l.ignored, i) || !s.mostly(i, looksLikeTime) {
+			continue
+		}
+		// A number after a whole time could pass for its offset.
+		if !slices.ContainsFunc(s.sample, func(row []string) bool {
+			return looksLikeTime(l.timeText(row)) && (l.timeOfDay < 0 || !strings.Contains(row[l.time], ":"))
+		}) {
+			return fmt.Errorf("the column %q has no times, and %[2]q has; give --column %[3]s=%[2]q", s.headings[found], heading, timeName)
+		}
+	}
+	return nil
 }
 
 // findDateParts returns the positions of dateHeadings in a row, or nil unless it has them all.

@@ -171,12 +171,19 @@ func (p timeParts) spanEnds() (start, end int64, ok bool) {
 
 // areSpans reports whether what follows the minus of the sample's times moves with their clocks, as no offset does.
 func areSpans(sample []timeParts) bool {
-	ends, lengths, longest := map[int64]bool{}, map[int64]bool{}, int64(0)
+	// ends holds the length of the longest span to each.
+	ends, lengths, longest := map[int64]int64{}, map[int64]bool{}, int64(0)
 	for _, p := range sample {
 		if start, end, ok := p.spanEnds(); ok {
 			// A span that ends where it starts lasts a day.
 			length := (end-start+types.Day-1)%types.Day + 1
-			ends[end], lengths[length], longest = true, true, max(longest, length)
+			ends[end], lengths[length], longest = max(ends[end], length), true, max(longest, length)
+		}
+	}
+	// A change of clocks gives two ends an hour apart. As spans, they would overlap, and differ in length.
+	for end, length := range ends {
+		if len(ends) == 2 && ends[end-types.Hour] != 0 && length > types.Hour && len(lengths) > 1 {
+			return false
 		}
 	}
 	return len(ends) >= 2 && longest <= 2*types.Hour || len(ends) >= 3 && len(lengths) == 1

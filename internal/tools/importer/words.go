@@ -20,7 +20,7 @@ var (
 	timeHeading = regexp.MustCompile(`(?i)(^|[^a-z]|date|local|start|end)(` + timeWords + `)(stamp|stempel|punkt|stip)?[ _]?([(\[].*|utc.*|gmt.*|local|[mun]?s)?$|uhrzeit$|[ _](at|on)$|^last[ _]`)
 	unitCell    = regexp.MustCompile(`(?i)^(` + unitShape + `)$`)
 	// timeUnit matches what a row of units has in the column of the times.
-	timeUnit     = regexp.MustCompile(`(?i)^(|utc|gmt|local|m?s|sec|units?|einheit|\[.*\]|\(.*\)|(hh|yy|dd|mm)[-ymdhs:/. ]+|iso ?8601)$`)
+	timeUnit     = regexp.MustCompile(`(?i)^(|utc|gmt|local|m?s|sec|units?|einheit|\[.*\]|\(.*\)|(hh|yy|dd|mm|tt|jj)[-ymdhstj:/. ]+|iso ?8601)$`)
 	nameWithUnit = regexp.MustCompile(`(?i)^\pL{3}.*?([ _](` + unitShape + `)|\(.+\)|\[.+\]|°[cf]|%)$`)
 	// titleLabel matches the first cell of a title row, and titleValue the second.
 	titleLabel = regexp.MustCompile(`(?i)^(time ?zone|zeitzone|(time|date) format|(sampl\w+ |time )?(interval|rate)|logger|location|site|station|serial|model|title|project|operator|report|export)( ?(name|number|no\.?|id))?:?$`)
@@ -28,6 +28,8 @@ var (
 		`(january|february|march|april|may|june|july|august|september|october|november|december)( \d{4})?|(mon|tues|wednes|thurs|fri|satur|sun)day)$`)
 	// eventWord matches what a logger writes in place of a time when something has happened to it.
 	eventWord = regexp.MustCompile(`(?i)\b(update|upgrade|change|adjust|sync|set\b|reset|restart|reboot|start|stop|pause|resume|error|fault|fail|alarm|warn|lost|offline|power|battery|calibrat|maintenance|note|comment|event|info)`)
+	// plainEvent matches a whole cell that tells of one, and keeps what it happened to.
+	plainEvent = regexp.MustCompile(`(?i)^(?:(\pL+) (?:update|upgrade|changed|opened|closed|lost|low)|(?:(\pL+) )?(?:restart|reboot|reset|error|fault|failure|warning|offline))$`)
 )
 
 // isName reports whether a cell is surely no unit.
@@ -50,7 +52,13 @@ func areUnits(cells []string) bool {
 	return units > 0 && units >= others
 }
 
-// isEvent reports whether a cell in the column of the times tells of something that happened.
+// isEvent reports whether a cell in the column of the times tells of something that happened, and is no heading for them.
 func isEvent(cell string) bool {
+	m := plainEvent.FindStringSubmatch(cell)
+	return m != nil && !timeWord.MatchString(m[1]+m[2]) && !strings.EqualFold(m[1]+m[2], "last")
+}
+
+// mayBeEvent is true of more cells, some of which also head times, as "Start" does.
+func mayBeEvent(cell string) bool {
 	return !timeHeading.MatchString(cell) && (eventWord.MatchString(cell) || strings.Contains(cell, " ") && !timeWord.MatchString(cell))
 }

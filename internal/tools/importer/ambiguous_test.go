@@ -1,0 +1,77 @@
+package importer_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"shoal/internal/server/node/nodetest"
+	"shoal/internal/tools/importer"
+)
+
+func TestAChangeOfClocksMakesNoSpans(t *testing.T) {
+	expect(t, " DD HH24:MI",
+		reading{timed("2024-03-09T06:00:00-08:00", "2024-03-10T06:00:00-07:00"), "v 09 14:00=1; v 10 13:00=1", nil},
+		reading{timed("2024-03-09 06:05:00-08:00", "2024-03-10 06:02:00-07:00", "2024-03-11 06:40:00-07:00"), "v 09 14:05=1; v 10 13:02=1; v 11 13:40=1", nil},
+		reading{timed("2024-11-02T03:00:00-0400", "2024-11-03T03:30:00-0500"), "v 02 07:00=1; v 03 08:30=1", nil},
+		reading{timed("2024-03-09T08:00-10:00", "2024-03-09T10:00-11:00"), "!--offsets", nil},
+		reading{timed("2024-03-09T06:00-08:00", "2024-03-09T07:00-09:00"), "!--offsets", nil},
+		reading{timed("2024-03-09T08:00-08:30", "2024-03-09T08:00-09:00"), "!--offsets", nil},
+	)
+}
+
+func TestAHeaderThatResemblesUnitsDoesNotYieldToATitle(t *testing.T) {
+	var cases []reading
+	for head, want := range map[string]string{
+		"Logger 7,Hall\nMesspunkt,Volt":      "!--header-line",
+		"Kessel,Nord\nMesspunkt,kW":          "!--header-line",
+		"Start time,morning\nMesspunkt,Volt": "!--header-line",
+		"Logger 7,Hall\n,Volt":               "!--header-line",
+		"Location,Hall\nUTC,kW":              "kW=1",
+		"Date,Monday\nRecorded,kW":           "!--header-line",
+		"Wann,kW\nFormat,float":              "!--header-line",
+		"Time zone,UTC\nMesspunkt,Volt":      "Volt=1",
+		"Time zone,UTC\n,Volt":               "Volt=1",
+		"Date,Flow\nFormat,l/s":              "Flow=1",
+		"Wann,Flow\n,l/s":                    "Flow=1",
+		"Zeit,Flow\nTT.MM.JJJJ hh:mm,l/s":    "Flow=1",
+	} {
+		cases = append(cases, reading{head + "\n2024-04-13 10:00:00,1\n", want, nil})
+	}
+	expect(t, "", append(cases, reading{"Logger 7,Hall\nMesspunkt,Volt\n2024-04-13 10:00:00,1\n", "Volt=1", func(o *importer.Options) { o.HeaderLine = 2 }})...)
+}
+
+func TestASecondHeaderMayHeadItsTimesWithAnyWords(t *testing.T) {
+	const above, wide, narrow = "time,a,b\n2024-04-13 10:00,1,2\n", "\n2024-04-13 11:00,7,8\n", "\n2024-04-13 11:00,7\n"
+	var cases []reading
+	for _, heading := range []string{"Start", "Time of event", "Sample no", "Event", "Time of failure", "Date changed", "Last restart", "Recorded"} {
+		cases = append(cases, reading{above + heading + ",c,d" + wide, "!--single-header", nil}, reading{above + heading + ",c" + narrow, "!--single-header", nil})
+	}
+	// The blank lines put the header and its data in different blocks.
+	expect(t, "", append(cases, reading{above + "Start,c" + strings.Repeat("\n", 5<<20) + narrow, "!--single-header", nil})...)
+
+	cluster := nodetest.Start(t, 1)
+	for i, file := range []string{"Start,c" + wide + "2024-04-13 12:00,,\n", "Note,checked\ntime,a" + narrow + "2024-04-13 12:00,9\n", "Power failure,mains,north" + wide} {
+		if report, err := load(t, cluster, above+file, forDevice(fmt.Sprint(i))); err != nil || report.Saved != 4 || report.Malformed != 1 {
+			t.Errorf("%q: %+v, %v", file, report, err)
+		}
+	}
+	options := forDevice("flag")
+	options.SingleHeader = true
+	if report, err := load(t, cluster, above+"Start,c"+narrow, options); err != nil || report.Saved != 3 {
+		t.Errorf("with the flag: %+v, %v", report, err)
+	}
+}
+
+func TestANamesakeOfTheTimesNamesItsFlag(t *testing.T) {
+	const flag = `!--column ts="Time"`
+	expect(t, " HH24:MI",
+		reading{"Time,time\n2024-04-13 10:00,5\n", flag, nil},
+		reading{"Time,time\n2024-04-13 10:00:00,-5\n", flag, nil},
+		reading{"time,Time,v\n5,2024-04-13,1\n", flag, nil},
+		reading{"Timestamp,timestamp\n2024-04-13 10:00,5\n", `!--column ts="Timestamp"`, nil},
+		reading{"Time,time\n2024-04-13 10:00,5\n", "time 10:00=5", func(o *importer.Options) { o.Columns = map[string]string{"ts": "Time"} }},
+		reading{"Time,time,v\n2024-04-13,10:00,1\n", "v 10:00=1", nil},
+		reading{"Time,time\n5,2024-04-13 10:00\n", "Time 10:00=5", nil},
+	)
+}
