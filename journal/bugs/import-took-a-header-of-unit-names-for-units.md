@@ -6,7 +6,7 @@
 
 **Cause.** A row of unit-like words was set aside under any row, even a known title.
 
-**Fix.** Never under a row that starts as a title does. If its first cell is no unit of time, only under a known heading for the times. Two rows that are left are a doubt.
+**Fix.** Never under a row that starts as a title does. If its first cell is empty, not under unknown words. If its first cell is no unit of time, only under a known heading for the times. Two rows that are left are a doubt.
 
 **Test.** `TestAHeaderThatResemblesUnitsDoesNotYieldToATitle`.
 

@@ -33,7 +33,9 @@ func TestAHeaderThatResemblesUnitsDoesNotYieldToATitle(t *testing.T) {
 		"Time zone,UTC\nMesspunkt,Volt":      "Volt=1",
 		"Time zone,UTC\n,Volt":               "Volt=1",
 		"Date,Flow\nFormat,l/s":              "Flow=1",
-		"Wann,Flow\n,l/s":                    "Flow=1",
+		"Kessel,Nord\n,Volt":                 "!--header-line",
+		"Wann,Flow\nUnit,l/s":                "Flow=1",
+		",Flow\n,l/s":                        "Flow=1",
 		"Zeit,Flow\nTT.MM.JJJJ hh:mm,l/s":    "Flow=1",
 	} {
 		cases = append(cases, reading{head + "\n2024-04-13 10:00:00,1\n", want, nil})

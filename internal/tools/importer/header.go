@@ -119,6 +119,9 @@ func (c *candidate) describes(upper *candidate) bool {
 		return upper.speaksOfTime() && (isCampbell || areUnits(others) && !slices.ContainsFunc(others, isName))
 	case upper.startsAsTitle(strings.TrimRight(upper.cells()[0], "0123456789 #")):
 		return false
+	case own == "" && upper.cells()[0] != "" && !upper.speaksOfTime():
+		// A header may leave its times unnamed, so the upper row may be a title.
+		return false
 	case timeUnit.MatchString(own):
 		return areUnits(others) || upper.speaksOfTime() && (upper.namesTime || !c.carriesUnits())
 	}
