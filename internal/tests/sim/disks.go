@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"shoal/internal/replication/replica"
+	"shoal/internal/router/directory"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -30,12 +31,53 @@ func (c *simulation) loseDisks() {
 	for i, loss := range c.setup.diskLosses {
 		if i > 0 {
 			c.clients.sleep(c.between(0, time.Second))
-			c.calm, c.healing = true, true
-			c.heal()
-			c.calm, c.healing = false, false
+			c.healBetweenLosses()
 		}
 		c.loseDisk(loss, c.setup.length/time.Duration(len(c.setup.diskLosses)))
 	}
+}
+
+func (c *simulation) healBetweenLosses() {
+	c.calm, c.healing, c.excusable, c.excusedAt = true, true, rejoinWait, c.now
+	c.heal()
+	c.calm, c.healing, c.excusable = false, false, 0
+}
+
+// rejoinWait is how long docs/replication.md lets a restarted replica wait for a silent voter.
+const rejoinWait = 10 * time.Second
+
+// noteRejoinWait excuses the time for which a heal between two losses sits out that wait, up to one wait for each heal.
+func (c *simulation) noteRejoinWait() {
+	const interval = 10 * time.Millisecond
+	passed := c.now - c.excusedAt
+	if c.excusable == 0 || passed < interval {
+		return
+	}
+	c.excusedAt = c.now
+	if slices.ContainsFunc(c.ranges(), c.awaitsLostVoter) {
+		passed = min(passed, c.excusable)
+		c.excused, c.excusable = c.excused+passed, c.excusable-passed
+	}
+}
+
+// awaitsLostVoter reports whether a range has a voter that is gone for good and no leader, and has no majority
+// without the voters that have restarted within rejoinWait.
+func (c *simulation) awaitsLostVoter(entry directory.Entry) bool {
+	voters, lost, restarted := nodesOf(entry.Range, true), 0, 0
+	for _, id := range voters {
+		switch n := c.node(id); {
+		case n.retired:
+			lost++
+		case n.server != nil:
+			if local := n.server.host.Lookup(entry.Range.Span.Start); local != nil && local.Leader() == id {
+				return false
+			}
+			if c.now < n.server.started+rejoinWait {
+				restarted++
+			}
+		}
+	}
+	return lost > 0 && restarted > 0 && 2*(lost+restarted) >= len(voters)
 }
 
 // loseDisk strikes within about the given time, and sooner if some data is exposed.

@@ -77,6 +77,8 @@ type server struct {
 	followers *follow.Host
 	router    *router.Router
 	directory *directory.Directory
+	// started is the world's time of the start.
+	started time.Duration
 	// views counts the views that the router has opened.
 	views int
 	// routerMessages counts those that the router has sent.
@@ -90,7 +92,7 @@ type server struct {
 }
 
 func (c *simulation) start(n *node) {
-	s := &server{process: newProcess(c.world), cluster: c, node: n}
+	s := &server{process: newProcess(c.world), cluster: c, node: n, started: c.now}
 	n.server = s
 	c.logf("node %d starts", n.id)
 	if err := s.open(); err != nil {

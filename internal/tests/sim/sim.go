@@ -148,6 +148,8 @@ type simulation struct {
 	onExposure func(holders []topology.NodeID)
 	// wounded is set from the start, and from each disk loss, until the cluster has healed.
 	wounded bool
+	// excused is the time for which heals have had to wait for lost voters, as of excusedAt. excusable is what is left for this heal.
+	excused, excusable, excusedAt time.Duration
 	// sealing is set while the keepers are being replaced.
 	sealing bool
 	// parcels holds the snapshots that have been exported.
@@ -216,16 +218,23 @@ func (c *simulation) play(script func()) (err error) {
 	return nil
 }
 
-// asClient runs body as a client, and fails the run unless it ends in time.
+// asClient runs body as a client, and fails the run unless it ends in time. What noteRejoinWait excuses does not count.
 func (c *simulation) asClient(complaint string, body func()) {
 	ended := false
 	c.clients.Go(func() {
 		body()
 		ended = true
 	})
-	if !c.runUntil(c.setup.length+recoveryLimit, func() bool { return ended }) {
-		c.failf("%s%s", complaint, c.describeReplicas())
+	for limit := c.setup.length + recoveryLimit; limit > 0; {
+		before := c.excused
+		if c.runUntil(limit, func() bool { c.noteRejoinWait(); return ended }) {
+			return
+		} else if c.failure != nil {
+			break
+		}
+		limit = c.excused - before
 	}
+	c.failf("%s%s", complaint, c.describeReplicas())
 }
 
 func (c *simulation) describeReplicas() (text string) {
