@@ -271,3 +271,18 @@ Nobody else has checked this yet.
 Two tests expected such a hole to be given up by itself, which was the bug. `durability` `TestReplicasWithHolesAreRebuiltFromTheirPeers` now demands a refusal, a problem and a failed `/ready`,
 then runs a recovery under writes, and only then expects the same counts as before. Its fourth node joins after that. The end of `storage` `TestAPullThatLeavesAHoleIsNotComplete` is replaced
 by `TestAHoleThatNoVoterCanFillRefusesOnlyWhatMayBeInIt`. Other tests call `Settle`, which was `GiveUp`.
+
+## Held readings that are no longer sent again
+
+A range now [holds a write only for a deletion of its times](bugs/held-readings-sent-again.md), and the simulation's model of a range does the same. Its workload, checks and seeds are unchanged.
+`storage` `TestAHeldRevealKeepsItsStagesAndIsAppliedOnce` expected a second Reveal to apply held Stages, which was the bug. `TestARevealIsHeldOnlyByADeletionOfItsTimes` replaces it, and still
+demands that a repeat applies nothing. `TestDelayedAndRepeatedWritesUndoNoDeletion` runs as before, and again with stamps so far apart that one replica still joins tombstones. Nobody else has checked this yet.
+
+## The simulation's time for a script
+
+A script had its length and 30 s, for up to three disk losses and two heals between them. Seed 3584 of `4c62484` ran out: each time a disk was lost while another voter restarted, so each heal began with
+the 10 s wait of a bare majority. That wait is needed, since the restarted voter and the silent one may have committed what the third lacks, and nothing tells a lost node from a slow one.
+
+The limit is the same, but time does not count while a heal between losses has a range with a lost voter, no leader, and no majority without voters that restarted in the last 10 s.
+That is at most 10 s for each heal. The limits for serving and healing after the script are unchanged, and so are the seeds' events. `TestAHealIsExcusedOnlyTheWaitOfABareMajority` shows that a loss or a restart
+alone is excused nothing. Nobody else has checked this yet.

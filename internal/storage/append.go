@@ -42,6 +42,8 @@ type appender struct {
 	newSensors int64
 	// held has the devices that the current Write leaves alone.
 	held map[keys.Key]bool
+	// overtaken says that a deletion after its Since may have been of their readings.
+	overtaken bool
 }
 
 type openColumn struct {
@@ -85,6 +87,7 @@ func (a *appender) begin(encoded []byte) (inSpan bool, _ error) {
 // add adds the current Write's readings, but for those of held devices.
 func (a *appender) add(stamp topology.Stamp) (result command.Result, err error) {
 	r, e := a.r, &a.envelope
+	result.Overtaken = a.overtaken
 	r.appends++
 	r.memoryChange = r.store.nextChange()
 	late := 0
@@ -151,7 +154,7 @@ func (a *appender) appendTo(sensor sensorSlot, times []int64, values []float64, 
 // end publishes what the command added.
 func (a *appender) end() {
 	a.leaveGroup()
-	a.held = nil
+	a.held, a.overtaken = nil, false
 	a.finder.release()
 	a.archiver.flush()
 	if r := a.r; !r.groupsShared || r.hiddenChanged || len(r.tables) != len(r.published.Load().tables) {

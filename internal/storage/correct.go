@@ -86,8 +86,7 @@ func (a *appender) applyDeletion(stamp topology.Stamp, encoded []byte) (command.
 			return command.Result{}, err
 		}
 		if a.addTombstones(s, named, stamp) {
-			s.compact(a.r.horizon)
-			s.deleted = stamp
+			s.noteDeletion(stamp, a.r.horizon)
 			a.saveCorrections(s, stamp)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	"shoal/internal/contract/scan"
+	"shoal/internal/storage/command"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
@@ -139,6 +140,36 @@ func (c *corrections) dead(layer int, stamp topology.Stamp) deadTimes {
 	return all.joined()
 }
 
+// deletedSince returns times that include all that were deleted after a stamp, from any layer. They are the
+// same on every replica, since none joins the tombstones of the last command.DeletionMemory stamps.
+func (c *corrections) deletedSince(since topology.Stamp) (all deadTimes) {
+	switch {
+	case c.deleted <= since:
+		return nil
+	case c.deleted-since > command.DeletionMemory:
+		return deadTimes{everyTime}
+	}
+	for _, tombstones := range c.layers {
+		for _, t := range tombstones {
+			if cmp.Or(t.stamp, c.deleted) > since {
+				all = append(all, t.Window)
+			}
+		}
+	}
+	return all.joined()
+}
+
+// noteDeletion follows the adding of tombstones. Those that a Reclaim has left have no stamp, and stand for the deletion before.
+func (c *corrections) noteDeletion(stamp, horizon topology.Stamp) {
+	for _, tombstones := range c.layers {
+		for i := range tombstones {
+			tombstones[i].stamp = cmp.Or(tombstones[i].stamp, c.deleted)
+		}
+	}
+	c.compact(min(horizon, stamp-min(stamp, command.DeletionMemory)))
+	c.deleted = stamp
+}
+
 // joined puts any windows in order and joins those that touch, in their own memory.
 func (d deadTimes) joined() deadTimes {
 	slices.SortFunc(d, func(a, b scan.Window) int { return cmp.Compare(a.From, b.From) })
@@ -241,6 +272,9 @@ func (d deadTimes) nextLive(rest *scan.Window, backward bool) (live scan.Window,
 	}
 	return live, live.From <= live.To
 }
+
+// everyTime holds the time of any reading.
+var everyTime = scan.Window{From: math.MinInt64, To: math.MaxInt64}
 
 // noTimes is an empty window. No reading or tombstone reaches either of its ends.
 var noTimes = scan.Window{From: math.MaxInt64, To: math.MinInt64}

@@ -4,13 +4,14 @@ import (
 	"math"
 	"slices"
 
+	"shoal/internal/contract/scan"
 	"shoal/internal/values/keys"
 )
 
 // A whole Write adds nothing to a device if something since its Terms stands in the way of a reading that
 // may be good. Adding the others would show the device in parts, and would make that reading late.
 //
-// Every replica must hold the same devices. So nothing here asks when a time was deleted, which
+// Every replica must hold the same devices. So only deletedSince asks when a time was deleted, which
 // compact blurs at a moment of the replica's own.
 
 // findHeld lists the devices that the current Write must leave alone.
@@ -80,7 +81,19 @@ func (a *appender) isRunHeld() (bool, error) {
 	if a.envelope.Checked != 0 && times[0] <= left {
 		return true, nil
 	}
-	return s.deleted > a.envelope.Since && slices.ContainsFunc(times, func(time int64) bool { return time > left && time <= newest }), nil
+	return a.isOvertaken(s, scan.Window{From: left + 1, To: newest}), nil
+}
+
+// isOvertaken reports whether a deletion after Since may have been of those of the current run's readings that
+// lie in a window, and takes note of it.
+func (a *appender) isOvertaken(s correctedSensor, within scan.Window) bool {
+	dead := s.deletedSince(a.envelope.Since)
+	overtaken := len(dead) > 0 && slices.ContainsFunc(a.runs.Times, func(time int64) bool {
+		_, deleted := dead.covering(time)
+		return deleted && time >= within.From && time <= within.To
+	})
+	a.overtaken = a.overtaken || overtaken
+	return overtaken
 }
 
 // isLateRunHeld reports whether the current run's times may have been filled since they were found vacant,
@@ -91,7 +104,7 @@ func (a *appender) isLateRunHeld() (bool, error) {
 	switch {
 	case err != nil:
 		return false, err
-	case a.newestIn(s, 0) < times[len(times)-1], s.backfilled > e.Checked, e.Since < e.Checked && s.deleted > e.Since:
+	case e.Since < e.Checked && a.isOvertaken(s, everyTime), a.newestIn(s, 0) < times[len(times)-1], s.backfilled > e.Checked:
 		return true, nil
 	case s.changed <= e.Checked:
 		return false, nil

@@ -61,30 +61,82 @@ func TestOnlyAWholeWriteHoldsItsDeviceBack(t *testing.T) {
 	}
 }
 
-func TestAHeldRevealKeepsItsStagesAndIsAppliedOnce(t *testing.T) {
-	r := newWhole(t, vfs.NewMem())
-	appendReadings(r, 1, readingsAt(0, 1, 100))
-	for number, seconds := range [][]int64{{98, 99}, {101}} {
-		write := command.EncodeWrite(nil, command.Terms{Since: 1, Whole: true}, readingsAt(0, seconds...))
-		r.Apply(2, (&command.Staging{Device: deviceA, Number: number, Write: write}).Encode(nil))
-	}
-	r.Apply(3, deletionOf(t, r, 2, 100, 100))
-	revealSince := func(stamp, since topology.Stamp, want command.Status, count int64) {
-		t.Helper()
-		if got := apply(r, stamp, (&command.Staging{Device: deviceA, Number: 2, Since: since}).Encode(nil)).Status; got != want {
-			t.Fatalf("at %d a Reveal answers %d, want %d", stamp, got, want)
+func TestARevealIsHeldOnlyByADeletionOfItsTimes(t *testing.T) {
+	for deleted, want := range map[int64]command.Status{1: command.Done, 98: command.Overtaken} {
+		r := newWhole(t, vfs.NewMem())
+		appendReadings(r, 1, readingsAt(0, 1, 2, 100))
+		r.Apply(2, deletionOf(t, r, 1, 100, 100))
+		for number, seconds := range [][]int64{{98, 99}, {101}} {
+			write := command.EncodeWrite(nil, command.Terms{Since: 2, Whole: true}, readingsAt(0, seconds...))
+			r.Apply(3, (&command.Staging{Device: deviceA, Number: number, Write: write}).Encode(nil))
 		}
-		expectCount(t, r, stamp, epoch, count)
+		count := int64(4)
+		if want == command.Overtaken {
+			r.Apply(4, command.EncodeWrite(nil, command.Terms{Since: 3, Whole: true}, readingsAt(0, 98)))
+			count = 2
+		}
+		r.Apply(5, deletionOf(t, r, 4, deleted, deleted))
+		reveal := func(stamp topology.Stamp, count int64) {
+			t.Helper()
+			if got := apply(r, stamp, (&command.Staging{Device: deviceA, Number: 2}).Encode(nil)).Status; got != want {
+				t.Fatalf("at %d a Reveal answers %d, want %d", stamp, got, want)
+			}
+			expectCount(t, r, stamp, epoch, count)
+		}
+		reveal(6, count)
+		r.Apply(7, deletionOf(t, r, 6, 2, 101))
+		reveal(8, min(deleted-1, 1))
 	}
-	revealSince(4, 0, command.Held, 1)
-	revealSince(5, 4, command.Done, 4)
-	r.Apply(6, deletionOf(t, r, 5, 98, 101))
-	revealSince(7, 6, command.Done, 1)
+}
+
+// The deletion at 2 freed the write's time. Whether it is held must not depend on what a replica has forgotten.
+func TestADeletionOfOtherTimesHoldsOnlyAWriteThatIsTooOldToTell(t *testing.T) {
+	for stamp, held := range map[topology.Stamp]bool{5: false, 2 + command.DeletionMemory: false, 3 + command.DeletionMemory: true} {
+		for _, horizon := range []topology.Stamp{0, stamp - 1} {
+			r := newWhole(t, vfs.NewMem())
+			appendReadings(r, 1, readingsAt(0, 1, 2, 3, 100))
+			r.Apply(2, deletionOf(t, r, 1, 100, 100))
+			r.Apply(3, deletionOf(t, r, 2, 1, 1))
+			r.Apply(stamp-1, deletionOf(t, r, 3, 1, 1))
+			r.Forget(horizon)
+			r.Apply(stamp, deletionOf(t, r, stamp-1, 2, 2))
+			got := apply(r, stamp+1, command.EncodeWrite(nil, command.Terms{Since: 2, Whole: true}, readingsAt(0, 50)))
+			if got.Overtaken != held || len(got.Held) > 0 != held || len(got.Skipped) > 0 {
+				t.Errorf("after a deletion at %d, with the horizon at %d, the result is %+v", stamp, horizon, got)
+			}
+		}
+	}
+}
+
+func TestAReclaimedDeletionHoldsOnlyTheWritesFromBeforeIt(t *testing.T) {
+	r := newWhole(t, vfs.NewMem())
+	expectHeld := func(stamp, since topology.Stamp, at int64, want bool) {
+		t.Helper()
+		got := apply(r, stamp, command.EncodeWrite(nil, command.Terms{Since: since, Whole: true}, readingsAt(0, at)))
+		if got.Overtaken != want || len(got.Skipped) > 0 {
+			t.Fatalf("at %d the result is %+v", stamp, got)
+		}
+	}
+	appendReadings(r, 1, readingsAt(0, 50, 100))
+	r.Apply(2, deletionOf(t, r, 1, 1, 100))
+	r.Apply(3, (&command.Reclamation{Table: readingsTable, Sensors: []command.Reclaimed{{Device: deviceA, Sensor: "s", Changed: 2, Whole: true}}}).Encode(nil))
+	expectHeld(4, 1, 50, true)
+	expectHeld(5, 4, 1, false)
+	r.Apply(6, deletionOf(t, r, 5, 1, 1))
+	expectHeld(7, 1, 50, true)
+	expectHeld(8, 5, 50, false)
 }
 
 // Writes and backfills are applied late and again and again, between deletions. Each has a value of its own. One
 // replica forgets its history at once, and so joins tombstones that the other keeps apart.
 func TestDelayedAndRepeatedWritesUndoNoDeletion(t *testing.T) {
+	// Tombstones are joined only once they are older than DeletionMemory.
+	for _, step := range []topology.Stamp{1, command.DeletionMemory / 10} {
+		delayAndRepeatWrites(t, step)
+	}
+}
+
+func delayAndRepeatWrites(t *testing.T, step topology.Stamp) {
 	const times = 30
 	type write struct {
 		encoded  []byte
@@ -104,12 +156,12 @@ func TestDelayedAndRepeatedWritesUndoNoDeletion(t *testing.T) {
 			twin.Forget(stamp)
 			return must(command.DecodeResult(result))
 		}
-		for stamp := topology.Stamp(2); stamp < 300; stamp++ {
+		for stamp := 2 * step; stamp < 300*step; stamp += step {
 			newest, from := slices.Max(append(slices.Collect(maps.Keys(live)), epoch)), 1+random.Int64N(times)
 			switch choice := random.IntN(6); {
 			case choice == 0:
 				to := from + random.Int64N(times/2)
-				both(stamp, deletionOf(t, r, stamp-1, from, to))
+				both(stamp, deletionOf(t, r, stamp-step, from, to))
 				for time := range live {
 					if time >= epoch+from*second && time <= epoch+to*second {
 						delete(live, time)
@@ -117,7 +169,7 @@ func TestDelayedAndRepeatedWritesUndoNoDeletion(t *testing.T) {
 					}
 				}
 			case choice < 3 || len(sent) == 0:
-				w := write{since: stamp - 1, backfill: choice == 1}
+				w := write{since: stamp - step, backfill: choice == 1}
 				terms := command.Terms{Since: w.since, Whole: true}
 				if !w.backfill {
 					from = (newest-epoch)/second + 1

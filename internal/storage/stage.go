@@ -47,7 +47,7 @@ func (s *stager) reveal() (command.Result, error) {
 	} else if earlier != nil {
 		return command.DecodeResult(earlier)
 	}
-	held := false
+	held := command.Done
 	for number := range s.Number {
 		row, err := s.get(number)
 		if err != nil || row == nil {
@@ -60,25 +60,21 @@ func (s *stager) reveal() (command.Result, error) {
 		for _, sensor := range staged.Refused {
 			s.refused[sensor] = true
 		}
-		if !held {
-			if held, err = s.isHeld(staged.Write); err != nil {
+		if held == command.Done {
+			if held, err = s.findHeld(staged.Write); err != nil {
 				return command.Result{}, err
 			}
 		}
 	}
-	if held && s.r.appender.envelope.Checked == 0 {
-		// A Reveal with a later Since may yet apply them.
-		return status(command.Held), nil
-	}
-	outcome := status(command.Done)
+	outcome := status(held)
 	for number, whole := 0, true; number < s.Number; number++ {
-		var err error
-		if held {
-			outcome.Status = command.Held
-		} else if whole, err = s.apply(number, whole); err != nil {
-			return outcome, err
-		} else if !whole {
-			outcome.Status = command.Unfinished
+		if held == command.Done {
+			var err error
+			if whole, err = s.apply(number, whole); err != nil {
+				return outcome, err
+			} else if !whole {
+				outcome.Status = command.Unfinished
+			}
 		}
 		s.set(number, nil)
 	}
@@ -86,16 +82,20 @@ func (s *stager) reveal() (command.Result, error) {
 	return outcome, nil
 }
 
-// isHeld reports whether a staged Write, which it makes the current one, holds its device back.
-func (s *stager) isHeld(write []byte) (bool, error) {
+// findHeld returns Done unless a staged Write holds its device back.
+func (s *stager) findHeld(write []byte) (command.Status, error) {
 	a := s.r.appender
 	if inSpan, err := a.begin(write); err != nil || !inSpan {
-		return false, err
+		return command.Done, err
 	}
-	a.envelope.Since = max(a.envelope.Since, s.Since)
 	defer a.end()
-	err := a.findHeld()
-	return len(a.held) > 0, err
+	switch err := a.findHeld(); {
+	case err != nil || len(a.held) == 0:
+		return command.Done, err
+	case a.overtaken:
+		return command.Overtaken, nil
+	}
+	return command.Held, nil
 }
 
 // apply reports whether one Stage has added all the readings that were sent with it.

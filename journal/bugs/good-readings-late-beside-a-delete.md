@@ -13,11 +13,13 @@ sends them all again as of the stamp that held them. Otherwise the request fails
 A backfill's check of vacant times now outlasts a deletion that cannot have let anything fill them. A backfill that a live write has passed is held too, where it showed in two parts before.
 The old kind is applied as it always was.
 
+**Replaced in part.** Sending held readings again [failed with no fault, and undid deletions](held-readings-sent-again.md). Now only a deletion of their times holds them, and they are not sent again.
+
 **What failed.** The first fix [showed readings out of order](readings-out-of-order-beside-a-delete.md). Skipping only the times under a newer tombstone was not tried, as replicas join tombstones at different moments.
 Letting a Reveal ignore deletions, since it is applied only once, would let a delayed one undo the deletion of what its client had sent again.
 
-**Tests.** `router`: `TestWritesDeletionsAndReadersRace`, `TestALongDeviceIsSavedWholeBesideDeletions`. `storage`: `TestDelayedAndRepeatedWritesUndoNoDeletion`, `TestOnlyAWholeWriteHoldsItsDeviceBack`,
-`TestAHeldRevealKeepsItsStagesAndIsAppliedOnce`. The simulation's model of a range follows the new rules.
+**Tests.** `router`: `TestWritesDeletionsAndReadersRace`, `TestALongDeviceIsSavedWholeBesideDeletions`. `storage`: `TestDelayedAndRepeatedWritesUndoNoDeletion`, `TestOnlyAWholeWriteHoldsItsDeviceBack`.
+ The simulation's model of a range follows the new rules.
 
 **Cost.** A command kind, a status, a list in results and a stamp in Reveals. A range that has ever had a correction goes through each Write twice, as does any range for a backfill.
 That made applying one reading for each of 10,000 sensors take about 285 ns a reading instead of 125, as the medians of six runs on a crowded machine.

@@ -12,8 +12,7 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// backfillTries is how many rounds in a row may save nothing, because the sensors have no layer
-// left, or because readings that may have been saved before are held back.
+// backfillTries is how many rounds in a row may save nothing, because the sensors have no layer left.
 const backfillTries = 5
 
 // backfillBytes bounds a device's two chunks in one command.
@@ -29,12 +28,8 @@ func (w *Writer) BackfillReadings() backend.ReadingStream {
 // rejected unless they are repeats. A replica need not hold the history to tell, when it applies
 // a command. So the times are checked first, and a command acts only if that check still stands.
 func (s *readingStream) backfill(ctx context.Context, since topology.Stamp, sorted []backend.Reading, rejected []rejectedReading) ([]rejectedReading, error) {
-	// While unsaved holds, no reading that is left has ever been saved, so no deletion was of one.
-	unsaved, tries, heldRounds := true, 0, 0
+	tries, heldRounds := 0, 0
 	for len(sorted) > 0 && tries < backfillTries {
-		if unsaved {
-			since = max(since, s.highest)
-		}
 		wave := backfills{task: cpu.From(ctx), terms: command.Terms{Since: since, Checked: max(since, s.highest), Whole: true}}
 		verdicts, err := s.checkVacant(ctx, wave.terms, sorted)
 		if err != nil {
@@ -54,15 +49,14 @@ func (s *readingStream) backfill(ctx context.Context, since topology.Stamp, sort
 			if err := s.do(ctx, j, wave.span()); err != nil {
 				return nil, err
 			}
-			unsaved = unsaved && !j.Doubtful
 		}
-		switch unsaved = unsaved && len(s.revealed) == 0; {
+		switch {
 		case len(wave.skipped)+len(wave.held) < staged+sent:
-			unsaved, tries, heldRounds = unsaved && !wave.repeats, 0, 0
+			tries, heldRounds = 0, 0
 		case len(wave.held) == 0:
 			tries++
 		default:
-			if heldRounds++; heldRounds == maxHeldRounds || !unsaved && heldRounds >= backfillTries {
+			if heldRounds++; heldRounds == maxHeldRounds {
 				return nil, errHeld
 			}
 		}
@@ -128,8 +122,6 @@ type backfills struct {
 	// late holds the readings that are older than their sensor's newest, and ahead the others.
 	late, ahead   []backend.Reading
 	skipped, held []backend.Reading
-	// repeats says that a reading waits for the next round behind one of the same time.
-	repeats bool
 }
 
 // sortOut takes the readings whose times are vacant, and appends those in conflict to rejected. It returns
@@ -144,7 +136,7 @@ func (b *backfills) sortOut(sorted []backend.Reading, verdicts []verdict, reject
 			rejected = append(rejected, rejectedReading{*r, backend.RejectedConflict})
 		case i > 0 && sorted[i-1].Time == r.Time && sameSensor(&sorted[i-1], r):
 			// The next round compares it with the one before.
-			rest, b.repeats = append(rest, *r), true
+			rest = append(rest, *r)
 		case v == vacant:
 			b.ahead = append(b.ahead, *r)
 		default:
@@ -221,6 +213,9 @@ func (b *backfills) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int
 }
 
 func (b *backfills) Applied(covered keys.Span, result *command.Result, _ topology.Stamp) error {
+	if result.Overtaken {
+		return errHeld
+	}
 	late, ahead := readingsIn(b.late, covered), readingsIn(b.ahead, covered)
 	at := func(position int) backend.Reading {
 		if position < len(late) {

@@ -52,8 +52,6 @@ type readingStream struct {
 	doubtful bool
 	// repeatsSince is set while readings that have been revealed are written again, and is from before that.
 	repeatsSince topology.Stamp
-	// revealed lists the devices of the current batch of which a Reveal has saved only some readings.
-	revealed []keys.Key
 }
 
 func (s *readingStream) Write(ctx context.Context, readings []backend.Reading) (rejections []backend.Rejection, err error) {
@@ -124,7 +122,6 @@ func (s *readingStream) admit(ctx context.Context, readings []backend.Reading, w
 
 func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, readings []backend.Reading) (_ []backend.Rejection, err error) {
 	readings, rejected := setAside(readings, snapshot)
-	s.revealed = nil
 	inTurn(cpu.From(ctx), func() { sortForAppend(readings) })
 	if s.backfills {
 		if rejected, err = s.backfill(ctx, snapshot.Stamp, readings, rejected); err != nil {
@@ -144,7 +141,7 @@ func (s *readingStream) write(ctx context.Context, snapshot backend.Snapshot, re
 	for len(readings) > 0 {
 		wave := appends{task: cpu.From(ctx), terms: command.Terms{Since: since, Whole: true}}
 		wave.readings, readings = asSaved.firstChunks(readings)
-		if err := s.appendWave(ctx, &wave, snapshot.Stamp); err != nil {
+		if err := s.log(ctx, &wave, snapshot.Stamp, spanOf(wave.readings)); err != nil {
 			return nil, err
 		}
 		skipped, refused = append(skipped, wave.skipped...), append(refused, wave.refused...)
@@ -234,8 +231,6 @@ type appends struct {
 	readings []backend.Reading
 	// skipped holds the readings that were not newer than their sensor's newest.
 	skipped []backend.Reading
-	// held holds those of the devices that were left alone.
-	held []backend.Reading
 	// refused holds those of new sensors that a leader had no room for.
 	refused []backend.Rejection
 }
@@ -269,12 +264,12 @@ func (a *appends) leading(within keys.Span) []backend.Reading {
 }
 
 func (a *appends) Applied(covered keys.Span, result *command.Result, _ topology.Stamp) error {
+	if len(result.Held) > 0 {
+		return errHeld
+	}
 	sent := readingsFrom(a.readings, covered.Start)
 	for _, position := range result.Skipped {
 		a.skipped = append(a.skipped, sent[position])
-	}
-	for _, position := range result.Held {
-		a.held = append(a.held, sent[position])
 	}
 	for _, position := range result.Refused {
 		a.refused = append(a.refused, backend.Rejection{Line: sent[position].Line, Reason: backend.RejectedNoRoom})

@@ -32,8 +32,6 @@ const (
 type staging struct {
 	command.Staging
 	since, floor topology.Stamp
-	// unsaved means that no earlier attempt can have saved the readings.
-	unsaved bool
 }
 
 // WriteTogether implements backend.ReadingStream.
@@ -55,9 +53,6 @@ func (s *readingStream) WriteTogether(ctx context.Context, batches iter.Seq2[[]b
 		}
 		return nil
 	})
-	if outcome == command.Held {
-		err = errHeld
-	}
 	if err != nil || outcome == command.Done && timely {
 		return nil, s.explain(err)
 	}
@@ -96,12 +91,10 @@ func (s *readingStream) saveLongDevices(ctx context.Context, since topology.Stam
 		outcome, _, err := s.together(ctx, func(st *staging) error {
 			return s.stage(ctx, st, command.Terms{Since: since, Whole: true}, sorted[device[0]:device[1]])
 		})
-		switch {
-		case err != nil:
+		if err != nil {
 			return nil, err
-		case outcome == command.Held:
-			return nil, errHeld
-		case outcome == command.Done:
+		}
+		if outcome == command.Done {
 			sorted = slices.Concat(sorted[:device[0]], sorted[device[1]:])
 		}
 	}
@@ -111,12 +104,9 @@ func (s *readingStream) saveLongDevices(ctx context.Context, since topology.Stam
 // together reveals what a function stages. It returns how the Reveal ended, and from when the first chunk is.
 func (s *readingStream) together(ctx context.Context, stageAll func(*staging) error) (_ command.Status, since topology.Stamp, _ error) {
 	s.large = true
-	for try := range stagingTries {
-		// The Reveal that expired may have been a repeat of one that was applied.
-		st := staging{unsaved: try == 0 || !s.doubtful}
-		if !st.unsaved {
-			st.since = since
-		}
+	for range stagingTries {
+		// The readings may have been saved and deleted since an attempt that expired.
+		st := staging{since: since}
 		binary.LittleEndian.PutUint64(st.ID[:8], s.writer.scheduler.Random())
 		binary.LittleEndian.PutUint64(st.ID[8:], s.writer.scheduler.Random())
 		if err := stageAll(&st); err != nil || st.Number == 0 {
@@ -130,19 +120,14 @@ func (s *readingStream) together(ctx context.Context, stageAll func(*staging) er
 	return command.Expired, 0, deadline.OutOfTime()
 }
 
-// reveal has the staged chunks applied. A repeat has the outcome of a Reveal that applied them, so one that is held shows that none has.
+// reveal has the staged chunks applied. Only a backfill's can be Held.
 func (s *readingStream) reveal(ctx context.Context, st *staging) (command.Status, error) {
-	for round := 1; ; round++ {
-		work := oneCommand{device: st.Device, encoded: st.Encode(nil)}
-		err := s.log(ctx, &work, max(st.floor, st.Since), keys.Point(st.Device))
-		if work.status == command.Unfinished {
-			s.revealed = append(s.revealed, st.Device)
-		}
-		if err != nil || work.status != command.Held || s.backfills || !st.unsaved || round == maxHeldRounds {
-			return work.status, err
-		}
-		st.Since = s.highest
+	work := oneCommand{device: st.Device, encoded: st.Encode(nil)}
+	err := s.log(ctx, &work, st.floor, keys.Point(st.Device))
+	if work.status == command.Overtaken {
+		err = errHeld
 	}
+	return work.status, err
 }
 
 // count adds some sorted readings to the attempt's size, and fails if that is too large.

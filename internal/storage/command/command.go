@@ -113,8 +113,9 @@ const (
 	// the same on every replica. What came before that point has taken effect.
 	Invalid
 	// Held means that a Reveal has added nothing, because one of its Writes would hold the device back.
-	// The Stages remain, unless they are a backfill's.
 	Held
+	// Overtaken is Held for readings that a deletion after Since may have been of. No later round can add them.
+	Overtaken
 )
 
 // Result is what applying a command answers.
@@ -127,6 +128,8 @@ type Result struct {
 	Refused []int
 	// Held holds those of all the readings of the devices that a whole Write has left alone. They are not in Skipped.
 	Held []int
+	// Overtaken says of some of those what the Status of that name does.
+	Overtaken bool
 	// Conflicts goes with Conflicted.
 	Conflicts []backend.Conflict
 	// Blocker goes with Blocked.
@@ -145,7 +148,7 @@ func (r *Result) Encode() []byte {
 		}
 		out = appendPositions(appendPositions(r.Decision.Append(out), r.Skipped), r.Refused)
 		if len(r.Held) > 0 {
-			out = appendPositions(out, r.Held)
+			out = wire.AppendBool(appendPositions(out, r.Held), r.Overtaken)
 		}
 	case Conflicted:
 		out = wire.AppendUint(out, len(r.Conflicts))
@@ -170,7 +173,7 @@ func DecodeResult(data []byte) (Result, error) {
 		}
 		r.Decision, r.Skipped, r.Refused = ReadDecision(&in), readPositions(&in), readPositions(&in)
 		if in.Len() > 0 {
-			r.Held = readPositions(&in)
+			r.Held, r.Overtaken = readPositions(&in), in.Bool()
 		}
 	case Conflicted:
 		for range in.Count() {
@@ -180,7 +183,7 @@ func DecodeResult(data []byte) (Result, error) {
 		}
 	case Blocked:
 		r.Blocker = ReadRequest(&in)
-	case OutOfSpan, Expired, Failed, Unfinished, Invalid, Held:
+	case OutOfSpan, Expired, Failed, Unfinished, Invalid, Held, Overtaken:
 	default:
 		in.Fail()
 	}

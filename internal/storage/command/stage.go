@@ -19,8 +19,6 @@ type Staging struct {
 	Number int
 	// Weight is what applying the request's Writes stores, as far as that is known.
 	Weight int64
-	// Since, in a Reveal, takes the place of that of the Writes if it is later.
-	Since topology.Stamp
 	// Write is what a Stage keeps, and is empty in a Reveal. Continues says that it is applied only if
 	// the one before has added all its readings.
 	Write     []byte
@@ -43,7 +41,7 @@ func (s *Staging) Encode(dst []byte) []byte {
 	}
 	dst = wire.AppendBytes(append(append(dst, formatVersion, byte(kind)), s.ID[:]...), s.Device)
 	if kind == Reveal {
-		return wire.AppendUint(wire.AppendInt(wire.AppendUint(dst, s.Number), s.Weight), s.Since)
+		return wire.AppendInt(wire.AppendUint(dst, s.Number), s.Weight)
 	}
 	dst = wire.AppendUint(wire.AppendBool(wire.AppendInt(wire.AppendUint(dst, s.Number), s.Weight), s.Continues), len(s.Refused))
 	for _, sensor := range s.Refused {
@@ -58,7 +56,6 @@ func DecodeStaging(command []byte) (s Staging, _ error) {
 	copy(s.ID[:], in.Take(len(s.ID)))
 	s.Device, s.Number, s.Weight = keys.Key(in.Text()), int(in.Uint()), in.Int()
 	if Kind(command[1]) == Reveal {
-		s.Since = topology.Stamp(in.Uint())
 		return s, in.Err()
 	}
 	s.Continues = in.Bool()

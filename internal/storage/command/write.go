@@ -10,6 +10,10 @@ import (
 	"shoal/internal/values/wire"
 )
 
+// DeletionMemory is for how many stamps a sensor's deletions are kept apart. A Write whose Since is further
+// behind the last one cannot be told which times were deleted after it.
+const DeletionMemory topology.Stamp = 30_000
+
 // Terms is what a Write says beside its readings.
 type Terms struct {
 	// Since is the stamp of the writer's snapshot. A deletion after it keeps the command from

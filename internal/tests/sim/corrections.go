@@ -47,6 +47,10 @@ func (s *correctedSensor) newest() (ever, left int64) {
 	return ever, left
 }
 
+func (s *correctedSensor) deletedSince(time int64, since topology.Stamp) bool {
+	return s.deleted > since+command.DeletionMemory || slices.ContainsFunc(s.readings, func(r correctedReading) bool { return r.time == time && r.deleted > since })
+}
+
 // writesCorrected reports whether a Write is for correctedTable.
 func writesCorrected(envelope *command.Envelope) bool {
 	var runs command.Runs
@@ -64,7 +68,9 @@ func (r *storedRange) writeCorrected(envelope *command.Envelope) (result command
 			return command.Result{Status: command.OutOfSpan}
 		}
 	}
-	position, held := 0, r.heldDevices(envelope)
+	position := 0
+	held, overtaken := r.heldDevices(envelope)
+	result.Overtaken = overtaken
 	for i, body := range bodies {
 		isLate := i == 0 && len(envelope.Late) > 0
 		for runs.Reset(body); runs.Next(); {
@@ -89,9 +95,9 @@ func (r *storedRange) writeCorrected(envelope *command.Envelope) (result command
 }
 
 // heldDevices returns those that a whole Write leaves alone. Routers send no other kind.
-func (r *storedRange) heldDevices(e *command.Envelope) map[keys.Key]bool {
+func (r *storedRange) heldDevices(e *command.Envelope) (held map[keys.Key]bool, overtaken bool) {
 	var runs command.Runs
-	held := map[keys.Key]bool{}
+	held = map[keys.Key]bool{}
 	for i, body := range [][]byte{e.Late, e.Append} {
 		if len(body) == 0 {
 			continue
@@ -99,14 +105,16 @@ func (r *storedRange) heldDevices(e *command.Envelope) map[keys.Key]bool {
 		for runs.Reset(body); runs.Next(); {
 			s := &r.contents[deviceNumber(keys.Key(runs.Device))].corrected
 			ever, left := s.newest()
-			freed := slices.ContainsFunc(runs.Times, func(time int64) bool { return time > left && time <= ever })
-			if i == 0 && (s.filled > e.Checked || e.Since < e.Checked && s.deleted > e.Since) ||
-				i == 1 && (e.Checked != 0 && runs.Times[0] <= left || freed && s.deleted > e.Since) {
+			deleted := slices.ContainsFunc(runs.Times, func(time int64) bool {
+				return (i == 0 && e.Since < e.Checked || i == 1 && time > left && time <= ever) && s.deletedSince(time, e.Since)
+			})
+			overtaken = overtaken || deleted
+			if deleted || i == 0 && s.filled > e.Checked || i == 1 && e.Checked != 0 && runs.Times[0] <= left {
 				held[keys.Key(runs.Device)] = true
 			}
 		}
 	}
-	return held
+	return held, overtaken
 }
 
 func (r *storedRange) deleteCorrected(encoded []byte) command.Result {
