@@ -77,3 +77,30 @@ func TestANamesakeOfTheTimesNamesItsFlag(t *testing.T) {
 		reading{"Time,time\n5,2024-04-13 10:00\n", "Time 10:00=5", nil},
 	)
 }
+
+func TestBothHoursAreNotForcedOnRisingTimes(t *testing.T) {
+	const day = "2024-10-27 "
+	both := func(o *importer.Options) {
+		inZone("Europe/Berlin")(o)
+		o.RepeatedHour = importer.BothHours
+	}
+	expect(t, " HH24:MI",
+		reading{timed(day+"02:00", day+"02:30"), "!--repeated-hour first", both},
+		reading{timed(day+"01:30", day+"02:00", day+"02:30"), "!--repeated-hour first", both},
+		reading{timed(day+"02:00", day+"02:01"), "v 00:00=1; v 01:01=1", both},
+		reading{timed(day+"01:59", day+"02:00", day+"02:01"), "!--repeated-hour first", both},
+		reading{timed(day+"00:30", day+"02:00", day+"02:30", day+"04:00"), "v 22:30=1; v 00:00=1; v 01:30=1; v 03:00=1", both},
+	)
+}
+
+func TestAQualityMayBeHexadecimalOrLabelled(t *testing.T) {
+	var cases []reading
+	for pair, want := range map[[2]string]string{
+		{"192", "0x00"}: "bad", {"0xC0", "0x18"}: "bad", {"192", "0 (Bad)"}: "bad", {"192 (Good)", "24 (Comm Failure)"}: "bad", {"192", "Comm Failure (24)"}: "bad",
+		{"192", "0 - Bad"}: "bad", {"Good", "0 (Bad)"}: "bad", {"0x0", "0x80310000"}: "bad", {"Good (0x0)", "Bad (0)"}: "bad",
+		{"192", "0x40"}: "1", {"192", "0 (Good)"}: "1", {"0", "0x00"}: "1", {"1 (high)", "2 (low)"}: "1",
+	} {
+		cases = append(cases, reading{fmt.Sprintf("time,v,quality\n1710324000,1,%s\n1710324001,1,%s\n", pair[0], pair[1]), "v=1; v=" + want, nil})
+	}
+	expect(t, "", cases...)
+}

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,8 +25,25 @@ const (
 // qualityHeadings name a column in which a sender may mark bad readings.
 var qualityHeadings = headings{"quality", "status code"}
 
-// parseCode reads a whole number, even one that a data frame wrote as 192.0.
+// labelledCode matches a code before or after its name, as in "0 (Bad)", "0 - Bad" and "Bad (0)".
+var labelledCode = regexp.MustCompile(`(?i)^(?:(0x[\da-f]+|\d+)[-:= (\[]+(\pL.*?)[)\]]?|(\pL.*?) ?[(\[](0x[\da-f]+|\d+)[)\]])$`)
+
+func splitLabel(cell string) (code, label string) {
+	if strings.ContainsAny(cell, "-:= ([") {
+		if m := labelledCode.FindStringSubmatch(cell); m != nil {
+			return m[1] + m[4], m[2] + m[3]
+		}
+	}
+	return cell, ""
+}
+
+// parseCode reads a whole number, even one in hexadecimal, with a label, or that a data frame wrote as 192.0.
 func parseCode(cell string) (code int64, ok bool) {
+	cell, _ = splitLabel(cell)
+	if len(cell) > 2 && strings.EqualFold(cell[:2], "0x") {
+		code, err := strconv.ParseInt(cell[2:], 16, 64)
+		return code, err == nil
+	}
 	if mark := strings.IndexAny(cell, ".,"); mark >= 0 && strings.Trim(cell[mark+1:], "0") == "" {
 		cell = cell[:mark]
 	}
@@ -74,7 +92,7 @@ type qualityReader struct {
 // newQualityReader also reports whether the sample holds qualities, and no measurements. With maySense, the
 // column could be a sensor, which may measure 192 too.
 func newQualityReader(heading string, sample []string, codes QualityCodes, maySense bool) (_ qualityReader, areQualities bool) {
-	numbers := slices.DeleteFunc(slices.Clone(sample), func(cell string) bool { return !looksNumeric(cell) })
+	numbers := slices.DeleteFunc(slices.Clone(sample), func(cell string) bool { return !looksNumeric(cell) && !isClassicGood(cell) })
 	count := func(test func(string) bool) int {
 		return len(numbers) - len(slices.DeleteFunc(slices.Clone(numbers), test))
 	}
@@ -93,13 +111,16 @@ func newQualityReader(heading string, sample []string, codes QualityCodes, maySe
 // isBad fails if the cell shows that the column was misjudged.
 func (r qualityReader) isBad(cell string) (bool, error) {
 	const goodOrUncertain, badSeverity = 0xC0, 1 << 31
-	code, isWhole := parseCode(cell)
+	number, label := splitLabel(cell)
+	code, isWhole := parseCode(number)
 	switch {
 	case r.mayBeClassic && isClassicGood(cell):
 		return false, doubtf("%q has 192, which is good in OPC DA, where its other numbers may be bad; give --quality-codes da or --quality-codes ua, or name the sensors with --sensor-columns", r.heading)
 	case r.mayBeSensor && cell != "" && cell[0] <= '9' && (!isWhole || r.codes != ClassicCodes) && !r.codes.holds(cell) && looksNumeric(cell):
 		return false, doubtf("%q was taken for the readings' quality, and has the number %s; name the sensors with --sensor-columns, or give --quality-codes da or ua", r.heading, cell)
-	case !isWhole:
+	case label != "" && lineproto.IsBadQuality([]byte(label)):
+		return true, nil
+	case !isWhole || strings.EqualFold(label, "good"):
 		return lineproto.IsBadQuality([]byte(cell)), nil
 	case r.codes == ClassicCodes && isClassic(code):
 		return code&goodOrUncertain == 0, nil

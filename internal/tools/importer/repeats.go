@@ -32,7 +32,7 @@ func (h RepeatedHour) settle(m moment) (int64, error) {
 	}
 	show := func(at int64) string { return time.UnixMicro(at).UTC().Format("2006-01-02 15:04:05Z") }
 	return 0, fmt.Errorf("a time in the hour that the clocks repeat could be %s or %s; say which with --repeated-hour first or --repeated-hour second, "+
-		"or give --repeated-hour both if each hour has one reading",
+		"or give --repeated-hour both if each hour has one reading, at the same time",
 		show(m.at-m.repeat), show(m.at))
 }
 
@@ -89,7 +89,7 @@ func (s *keyedSeries) settleHour(from, to int, repeat int64, fallback RepeatedHo
 		gaps = append(gaps, points[len(points)-1].Time-hour[len(hour)-1].Time)
 	}
 	turn := findTurn(hour, repeat, gaps)
-	if fallback == BothHours && len(hour) == 2 {
+	if fallback == BothHours && len(hour) == 2 && mayBeInBoth(hour[1].Time-hour[0].Time, repeat, gaps) {
 		turn = 1
 	}
 	for i := 0; i < len(hour) && err == nil; i++ {
@@ -103,6 +103,16 @@ func (s *keyedSeries) settleHour(from, to int, repeat int64, fallback RepeatedHo
 		s.points[position].Time, err = which.settle(moment{hour[i].Time, repeat})
 	}
 	return err
+}
+
+// mayBeInBoth reports whether two points can be taken for one of each hour. If the clock rises from one to
+// the other, they are as likely of the same hour, unless the gaps around them show a sparse sensor.
+func mayBeInBoth(rise, repeat int64, outer []int64) bool {
+	jitter := repeat / 20
+	if len(outer) == 0 {
+		return rise <= jitter
+	}
+	return rise <= 0 || slices.Min(outer) >= repeat-jitter
 }
 
 // findTurn returns the position of the first point of the second hour, or 0 if the order does not say.
