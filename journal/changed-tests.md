@@ -286,3 +286,7 @@ the 10 s wait of a bare majority. That wait is needed, since the restarted voter
 The limit is the same, but time does not count while a heal between losses has a range with a lost voter, no leader, and no majority without voters that restarted in the last 10 s.
 That is at most 10 s for each heal. The limits for serving and healing after the script are unchanged, and so are the seeds' events. `TestAHealIsExcusedOnlyTheWaitOfABareMajority` shows that a loss or a restart
 alone is excused nothing. Nobody else has checked this yet.
+
+## The kind of Write under power cuts
+
+`durability` sent the Write of earlier releases, which routers no longer send. It now sends whole Writes, and takes a held backfill as it took a skipped one. No fault, limit or comparison changed.

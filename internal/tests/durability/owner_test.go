@@ -166,7 +166,7 @@ func (o *owner) Reads(table catalog.TableID) (int64, bool) { return o.cutoff.Loa
 
 func (o *owner) appendAll() {
 	var all []backend.Reading
-	now, terms, own := o.w.dataTime(), command.Terms{Since: o.now.stamp}, map[keys.Key][]backend.Reading{}
+	now, terms, own := o.w.dataTime(), command.Terms{Since: o.now.stamp, Whole: true}, map[keys.Key][]backend.Reading{}
 	for _, device := range o.devices {
 		held := o.now.devices[device]
 		for i, s := range sensors {
@@ -257,12 +257,12 @@ func (o *owner) backfill(device keys.Key, i int) {
 	if len(late) == 0 {
 		return
 	}
-	// A Reclaim of the sensor's expired tombstones makes the range skip them all, as does an earlier copy of
+	// A Reclaim of the sensor's expired tombstones may make the range hold them all, as does an earlier copy of
 	// this command. Only a read can tell which it was.
 	for saved := false; !saved; {
-		result := o.send(device, command.EncodeBackfill(nil, command.Terms{Since: o.now.stamp, Checked: o.now.stamp}, s.readings(device, late), nil))
+		result := o.send(device, command.EncodeBackfill(nil, command.Terms{Since: o.now.stamp, Checked: o.now.stamp, Whole: true}, s.readings(device, late), nil))
 		_, reclaimed := o.w.reclaimed.Load(string(device) + s.name)
-		saved = len(result.Skipped) == 0 || !reclaimed || o.holds(device, s, late[0].time)
+		saved = len(result.Skipped)+len(result.Held) == 0 || !reclaimed || o.holds(device, s, late[0].time)
 	}
 	held.points[i] = slices.SortedFunc(slices.Values(slices.Concat(points, late)), func(a, b point) int { return cmp.Compare(a.time, b.time) })
 	o.now.devices[device] = held
