@@ -290,3 +290,8 @@ alone is excused nothing. Nobody else has checked this yet.
 ## The kind of Write under power cuts
 
 `durability` sent the Write of earlier releases, which routers no longer send. It now sends whole Writes, and takes a held backfill as it took a skipped one. No fault, limit or comparison changed.
+
+## The heap after a small command
+
+`storage` `TestOneRejectedTextForManyReadingsFitsInMemory` failed once on a crowded machine, with 66 MiB for a limit of 64. It read the heap while Pebble was flushing and compacting, and so found 28 to 59 MiB in 30 other runs.
+The tests of `growth_test.go` now read it at rest, where it is 10 to 28 MiB, and allow 48 instead of 64. Without rows going ahead of their save they still fail, with 95 and 117 MiB. Nobody else has checked this yet.

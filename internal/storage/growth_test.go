@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -36,11 +37,22 @@ func liveHeap() int64 {
 	return int64(stats.HeapAlloc)
 }
 
+// heapAtRest is liveHeap without the buffers of Pebble's flushes and compactions, which come and go at moments of their own.
+func heapAtRest(t *testing.T, s *Store) int64 {
+	check(t, s.db.Flush())
+	for m := s.db.Metrics(); m.Flush.NumInProgress+m.Compact.NumInProgress > 0; m = s.db.Metrics() {
+		time.Sleep(time.Millisecond)
+	}
+	// A pool keeps its buffers for one more collection.
+	runtime.GC()
+	return liveHeap()
+}
+
 func applyWithinBudget(t *testing.T, r *Range, stamp topology.Stamp, encoded []byte) {
 	t.Helper()
-	before := liveHeap()
+	before := heapAtRest(t, r.store)
 	result := apply(r, stamp, encoded)
-	if grown := liveHeap() - before; result.Status != command.Done || grown > smallBudget {
+	if grown := heapAtRest(t, r.store) - before; result.Status != command.Done || grown > smallBudget*3/4 {
 		t.Fatalf("a command of %d KiB answers %d, and takes %d MiB", len(encoded)>>10, result.Status, grown>>20)
 	}
 }
