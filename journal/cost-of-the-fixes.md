@@ -18,4 +18,7 @@ scripts/bench-case veltra --duration 30s --set 'hot_spot.jump_every="12s"' --set
 No run had a failed query or a wrong answer. The host was short of CPU during the first run of each. In the others a write took about 1.5 ms longer, which
 fits the anchor's second sync. No other difference is larger than that between runs.
 
-Not measured: the time to restart, and the main job after a `DELETE`. A range that has had a correction [applies writes more slowly](bugs/good-readings-late-beside-a-delete.md).
+With one node killed under that load and started 4 s later (`scripts/bench-restart --set 'writes.preload="2m"'`), it was ready after 1.6, 1.5 and 2.0 s
+at `8c18952`, and after 1.9, 1.8 and 1.9 s at `582b2af`. No query failed or was wrong. When most nodes restart, a bare majority now waits 10 s for the rest.
+
+Not measured: the first start after the upgrade, which reads all archived readings once, and the main job after a `DELETE`. A range that has had a correction [applies writes more slowly](bugs/good-readings-late-beside-a-delete.md).

@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -171,4 +172,26 @@ func moveRejectedBesideAReader(t *testing.T, condition string) {
 	}
 	expect(t, reader, "SELECT count(*) FROM readings WHERE value = 1", "[45000]")
 	expect(t, reader, "SELECT count(*) FROM rejected_readings", "[0]")
+}
+
+// Each request has a reading on either side of a deleted newest one. A deletion holds up only the first.
+func TestAReadingIsNotLateBecauseOfItsOwnRequest(t *testing.T) {
+	const sensors = 150
+	c := nodetest.Start(t, 1)
+	sender, admin := c.Connect(0), c.Connect(0)
+	run(t, admin, fmt.Sprintf("INSERT INTO readings SELECT 'p', 'l', 'd', 's' || s, to_timestamp(n), n FROM generate_series(1, %d) s, unnest(ARRAY[1, 2, 3, 20]) n", sensors),
+		"DELETE FROM readings WHERE value = 20")
+	for s := 1; s <= sensors; s++ {
+		deleted := make(chan error)
+		go func() {
+			_, err := admin.Exec(t.Context(), fmt.Sprintf("DELETE FROM readings WHERE plant = 'p' AND line = 'l' AND device = 'd' AND sensor = 's%d' AND value = 2", s))
+			deleted <- err
+		}()
+		time.Sleep(time.Duration(s%30) * 100 * time.Microsecond)
+		_, err := sender.Exec(t.Context(), fmt.Sprintf("INSERT INTO readings SELECT 'p', 'l', 'd', 's%d', to_timestamp(n), n FROM unnest(ARRAY[10, 30]) n", s))
+		if err = errors.Join(err, <-deleted); err != nil {
+			t.Fatal(err)
+		}
+	}
+	expect(t, admin, "SELECT count(*) FROM readings WHERE value = 10", fmt.Sprint([]int{sensors}))
 }

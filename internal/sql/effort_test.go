@@ -143,3 +143,7 @@ func TestCollatingElementsAreRefusedAndNotMisread(t *testing.T) {
 	}
 	expect(t, s, `SELECT '.' ~ '[\[.]', '=' ~ '[=[]', 'a.' ~ '[[:alpha:]][.]'`, "t|t|t")
 }
+
+func TestGroupsThatAreRepeatedLazilyMatchAsInPostgres(t *testing.T) {
+	expect(t, sqltest.New(t).Session(t), "SELECT regexp_match('ababc', '(ab)*?c'), 'bb' ~ '(a|b)*?', regexp_replace('abc', '(?:a|b)*?c$', 'x')", "{ab}|t|x")
+}

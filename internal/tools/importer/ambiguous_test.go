@@ -104,3 +104,14 @@ func TestAQualityMayBeHexadecimalOrLabelled(t *testing.T) {
 	}
 	expect(t, "", cases...)
 }
+
+// This is a known issue, so the test is expected to fail. Such headers look just like a row of totals, and an event.
+func TestASecondHeaderOfNumbersOrUnderAnEventsNameIsNoticed(t *testing.T) {
+	cluster := nodetest.Start(t, 1)
+	for i, header := range []string{"Start,101,102", "Restart,c,d"} {
+		if report, err := load(t, cluster, "time,a,b\n2024-04-13 10:00,1,2\n"+header+"\n2024-04-13 11:00,7,8\n", forDevice(fmt.Sprint(i))); err == nil && report.Saved == 4 {
+			t.Skipf("expected to fail: the readings below %q are saved under the first header's sensors", header)
+		}
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}
