@@ -254,7 +254,7 @@ Its pipeline announces its length, as the server does. `TestALongScriptsStatemen
 ## A backfill that was skipped
 
 `durability` took a backfill for saved [although the range had answered that it skipped it](bugs/durability-test-took-a-skipped-backfill-for-saved.md). It now sends it again,
-but only if the answer says so, a `Reclaim` has named the sensor, and a read finds it absent. No fault, limit or comparison changed. Nobody else has checked this yet.
+but only if the answer says so, a `Reclaim` has named the sensor, and a read finds it absent. No fault, limit or comparison changed.
 
 ## The simulation's model of a corrected sensor
 
@@ -264,7 +264,6 @@ It skipped single readings after a deletion, as ranges did. It now [holds back t
 
 `storage` `TestFreeingPartOfATableNeedsNoRoomForAllTheRest` failed about once in 130 runs on a crowded machine. It added up the files just after a compaction, when Pebble still held 13 MB of replaced
 tables for a reader of its own, and let them go a moment later. It now holds the live tables to the same limit at that moment, and then waits until the files are within it too. The limit on the peak is the same.
-Nobody else has checked this yet.
 
 ## A hole on every voter
 
@@ -276,7 +275,7 @@ by `TestAHoleThatNoVoterCanFillRefusesOnlyWhatMayBeInIt`. Other tests call `Sett
 
 A range now [holds a write only for a deletion of its times](bugs/held-readings-sent-again.md), and the simulation's model of a range does the same. Its workload, checks and seeds are unchanged.
 `storage` `TestAHeldRevealKeepsItsStagesAndIsAppliedOnce` expected a second Reveal to apply held Stages, which was the bug. `TestARevealIsHeldOnlyByADeletionOfItsTimes` replaces it, and still
-demands that a repeat applies nothing. `TestDelayedAndRepeatedWritesUndoNoDeletion` runs as before, and again with stamps so far apart that one replica still joins tombstones. Nobody else has checked this yet.
+demands that a repeat applies nothing. `TestDelayedAndRepeatedWritesUndoNoDeletion` runs as before, and again with stamps so far apart that one replica still joins tombstones.
 
 ## The simulation's time for a script
 
@@ -285,7 +284,7 @@ the 10 s wait of a bare majority. That wait is needed, since the restarted voter
 
 The limit is the same, but time does not count while a heal between losses has a range with a lost voter, no leader, and no majority without voters that restarted in the last 10 s.
 That is at most 10 s for each heal. The limits for serving and healing after the script are unchanged, and so are the seeds' events. `TestAHealIsExcusedOnlyTheWaitOfABareMajority` shows that a loss or a restart
-alone is excused nothing. Nobody else has checked this yet.
+alone is excused nothing.
 
 ## The kind of Write under power cuts
 
@@ -294,4 +293,28 @@ alone is excused nothing. Nobody else has checked this yet.
 ## The heap after a small command
 
 `storage` `TestOneRejectedTextForManyReadingsFitsInMemory` failed once on a crowded machine, with 66 MiB for a limit of 64. It read the heap while Pebble was flushing and compacting, and so found 28 to 59 MiB in 30 other runs.
-The tests of `growth_test.go` now read it at rest, where it is 10 to 28 MiB, and allow 48 instead of 64. Without rows going ahead of their save they still fail, with 95 and 117 MiB. Nobody else has checked this yet.
+The tests of `growth_test.go` now read it at rest, where it is 10 to 28 MiB, and allow 48 instead of 64. Without rows going ahead of their save they still fail, with 95 and 117 MiB.
+
+## The check of the changes since `bc0f9d1`
+
+A model that wrote none of them read every change that alters or removes something in an existing test, up to `b7f1b7e`. That includes all the sections above from "A test that could not fail" on.
+Where a verdict says that a test fails without something, that was tried on a scratch copy. The other verdicts are by reading.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `router` `TestAReadingIsNotLateBecauseOfItsOwnRequest` | Removed in favour of `TestWritesDeletionsAndReadersRace` | **Weaker, and restored** unchanged. In the race, the deleted newest reading lies between two requests, so no small request had one sensor's readings on both sides of it |
+| `sql`, `differences.txt` and `refusals.txt` | Patterns that are no longer refused moved to `captures.txt`, and three that never were refused were dropped with them | **Weaker, and restored:** `TestGroupsThatAreRepeatedLazilyMatchAsInPostgres` |
+| `durability`, the kind of Write | Unchanged while the routers' kind changed | **Weaker, and restored.** No power cut met the command that routers send. Eight clusters passed with it. The earlier kind, which old logs hold, now meets none |
+| `sim`, the time for a script | A heal between two losses is excused the wait of a bare majority | **Weaker in time, and it cannot be restored:** that wait is a fix's documented cost. It gives up to 20 s more than 34. Of seeds 1 to 200, eight are excused anything, three of them over a second, and none needs it. Other ranges gain that time too. The checks of answers and the later limits are the same |
+| `durability`, a backfill | Sent again if the range says that it left it out, a `Reclaim` has named the sensor, and a read finds it absent | As strict for what is acknowledged: a backfill that the range accepts is never sent again. A needless refusal for such a sensor now goes unnoticed |
+| `sim/corrections.go`, twice | The model of a range holds devices back | As strict: the client and its checks are untouched. But they are weak. With a router whose writes ignore every deletion, seeds 1 to 900 pass, as they do at `bc0f9d1`. `TestAPausedWriteBringsNoDeletedReadingsBack` fails. With a model that ignores a backfill's outdated check, seeds 1 to 200 pass at both |
+| `torture`, the story of a token | `42704` is accepted in the tidying up, after a drop of that token with an unknown outcome | As strict. Such a drop ends the story, so its own drop is never excused |
+| `sql` `TestAMessagesStatementsShareTheTimeThatTheyWereHeldUp` | Short waits are shared, and the pipeline announces its length | Stricter, and it fails without the sharing. A message that is not known to be short follows another rule, which the test of long scripts checks |
+| `storage` `TestFreeingPartOfATableNeedsNoRoomForAllTheRest` | Live tables at once, and files after a wait | The same limits, and it fails without the compaction. Files that were never deleted would show only as the suite's timeout |
+| `storage` `growth_test.go` | The heap at rest, and 48 MiB for 64 | As strict. Without rows going ahead of their save, the same two tests fail in the old form and the new, by the same amounts within 1 MiB |
+| `durability` `TestReplicasWithHolesAreRebuiltFromTheirPeers`; `storage` `TestAPullThatLeavesAHoleIsNotComplete` | A hole on every voter is refused until a recovery | Stricter: the old expectation was the bug. The first, and the second's replacement, fail if a hole is given up by itself |
+| `storage` `TestAHeldRevealKeepsItsStagesAndIsAppliedOnce`, `TestDelayedAndRepeatedWritesUndoNoDeletion` | Replaced; a second pass | Stricter. A repeated Reveal must still apply nothing, now after either outcome. The second pass keeps joined tombstones in the test |
+| `replica` `TestPiecesOfASplitInheritWhatWasClosed` | It also runs after a restart | Stricter, and it fails without the inheritance |
+| `router` `TestGoodReadingsAreSavedBesideADeletionOfOthers` | Removed | As strict: the race has both its scenes, and also checks what queries see. It still passed, five times in five |
+| `sql` `TestAnAmbiguousMatchIsDividedAsInPostgres` | It was expected to fail, and is now a line of `captures.txt` | Stricter |
+| `storage`'s tests of damage and losses, `protocol` `FuzzMessages`, `importer` `FuzzSheet` | Calls follow the code | The same |

@@ -114,6 +114,123 @@ No run here lost, doubled or reordered a write, and no query showed a stale or i
 - Once, at `010cd06`, a node ended while it was paused, with nothing in its log. A paused process can only be
   killed from outside, and the machine was shared. The log now has each process's exit status; it has not recurred.
 
+## The check of the fixes after `8c18952`
+
+These runs used a second checker, which is not in the tree and shares no code with the store. Each node is a process. It records what clients send and get under load and faults, and judges the record.
+Its runs are these, beside all 13 scenarios of `shoal torture`:
+
+| Run | Nodes | Is |
+| --- | --- | --- |
+| `first`, `later` | 5 | 28 kinds of fault, under transactions and history; and under corrections, definitions, backlogs and scripts |
+| `hubs` | 18 | The same faults, with hubs, followers and batching |
+| `bench` | 5 | Kills, pauses, lost disks and partitions beside `shoal bench --faults` |
+| `starved`; `starved-hubs`, `naps`, `zombies` | 5; 18 | On two cores, with nodes that keep stopping or stop for minutes. Deadlines are not judged |
+
+All ran on one 32-core machine with one disk. Those who made them are models.
+
+**No run of the checker, torture or the benchmark lost an acknowledged write or gave a wrong answer. But three of the last nine runs failed, on refusals.**
+The testers' own scripts did find lost data and wrong answers at earlier commits. [Each bug](bugs) has a page.
+
+### Promises that were broken at `b7f1b7e`
+
+| Promise | Run | What happened | Cause |
+| --- | --- | --- | --- |
+| A refusal comes within 2 s | `later` | Six posts and a `COPY` were refused after 2.13 to 2.37 s, by a node that had just restarted behind a delay of 640 ms | A post's first snapshot is taken outside any request's deadline, and the write takes over its age but not its wait. While the catalog keeps changing, that repeats three times in three, at `8c18952` too. The `COPY` was not traced |
+| The same | `hubs` | An upsert of contended rows got `40003` after 4.3 s, which was 2.4 s after the keepers were paused | By reading: after contention, the wait until saved rows are visible starts again with a new deadline, as at `8c18952` |
+| The same | `hubs` | `shoal.backfill` got `40003` after 2.11 s | Probably that same second wait. Not traced |
+| Every request is answered in time | `hubs` | An `UPDATE` of two contended rows had no answer when its client left after 5 s. Its rivals kept committing | Time that goes to other transactions is outside the 2 s, and an aborted commit starts again for 10 s. Not traced further |
+| Ranges that have their majority go on | `later` | Eleven joins got `58000` for another range, which had none | It fits the known issue of a commit in doubt. The record cannot prove that |
+| A starved cluster recovers | `starved-hubs` | One `shoal.backfill` failed 28 times in a minute, and the final audit reported that through each of 18 nodes | Overload, made worse by **a regression of `d53013c`.** Its read is now ordered, so nodes are asked in turn within one deadline. On 12 idle nodes with 41 ranges and a delay of 20 ms, moving one reading gets `53000` three times in three. Without the ordering, and at `8c18952`, it takes 0.7 s |
+
+A backlog that has queued was also refused late at `dce37ac`. That is a known issue, which nothing has fixed since. Neither has anything addressed the failure of `zombies` at `2476fb6`.
+
+### By a model that wrote none of the code
+
+Cores are those to which a run was pinned. The nine runs at `b7f1b7e` went in six lines side by side, with tasks stalled on the disk for 4 to 9% of the time. None was repeated.
+
+| Commit | Run | Seed | Cores | Result |
+| --- | --- | --- | --- | --- |
+| `f50bc0d` | `later` | 90622 | 24-31 | Passed: 250,195 writes. This seed had failed at two earlier commits, below |
+| `f50bc0d` | `shoal demo` for a minute | 897991744 | 24-31 | Passed: 240,474 queries, p99 6 ms |
+| `f50bc0d` | `shoal bench --faults --scale 0.2` for 3 min on 5 nodes: four kills, two pauses, a repair and an empty disk | 90701 | 24-31 | Passed: no query failed, the worst second's p99 was 96 ms, and 80,116,843 readings were audited |
+| `6434204` | 13 of the testers' scripts, and 24 cases of 17 known bugs, most of lost data and wrong answers | | 24-31 | All right, once each |
+| `b7f1b7e` | `first` | 90815 | 8-15 | Passed: 215,403 writes |
+| `b7f1b7e` | `later` | 90815 | 8-15 | **Failed**: 7 late refusals and 11 refused joins |
+| `b7f1b7e` | `hubs` | 90815 | 16-23 | **Failed**: 2 late refusals and a missing answer. Its one cut of a range's majority did not count, as the voters may have changed |
+| `b7f1b7e` | `bench` | 90815 | 16-23 | Passed |
+| `b7f1b7e` | `shoal torture` | 90815 | 24-31 | Passed |
+| `b7f1b7e` | `starved`, `naps` | 90815 | 2-3 | Both passed |
+| `b7f1b7e` | `starved-hubs` | 90815 | 4-5 | **Failed**: the backfill. 48 late refusals were not judged |
+| `b7f1b7e` | `zombies` | 90815 | 6-7 | Passed. 3 late refusals were not judged |
+| `b7f1b7e`, that without the ordering, and `8c18952` | To find a cause: one backfill over 41 ranges | | 4-5 | As above. With a delay of 100 ms all three refuse |
+| `b7f1b7e` and `8c18952` | To find a cause: posts to a restarted node, under a quiet catalog and then a changing one | | 8-15, 16-23 | In time; then **late** at both, by up to 0.55 and 0.93 s |
+
+The checks of the changed tests are in [changed-tests.md](changed-tests.md).
+
+### Earlier, by a tester that wrote none of the code
+
+Other work kept cores 0 to 23 at a load of 100 to 420, and shared the disk. Runs marked * kept their data in memory.
+
+| Commit | Run | Seed | Cores | Result |
+| --- | --- | --- | --- | --- |
+| `2476fb6` | `first`, `bench` | 90617 | 24-31 | Both passed |
+| `2476fb6` | `later` | 90617 | 24-31 | **Failed**: 78 refusals after 2.1 to 5.2 s, 62 of them of scripts. Most were probably the disk |
+| `2476fb6` | `later`*, to find that cause | 90617 | 24-31 | **Failed**: a script refused after 2.17 s |
+| `2476fb6` | `hubs` | 90617 | 24-31 | **Inconclusive**, with no violation: its cut of a majority did not count |
+| `2476fb6` | `starved`, `naps` | 90617 | 20-21 | Both passed |
+| `2476fb6` | `starved-hubs` | 90617 | 22-23 | Passed. 28 late refusals were not judged |
+| `2476fb6` | `zombies` | 90617 | 22-23 | **Failed**: it recovered only once the load had stopped |
+| `2476fb6` | `shoal torture` | 90617 | 24-31 | **Failed** in `hubs`: [a false `58000`](bugs/a-moved-range-was-said-to-lack-its-majority.md) |
+| `6a1f4a1` | Torture's `hubs`, three times, to repeat that | 90617, 90620, 90621 | 24-31 | Passed, with no fix yet |
+| `e863708`; `29cb3bc` | Damage and failing disks*; failing disks and kills* | 90618; 90619 | 0-19 | Both **inconclusive**, with no violation: `prlimit` failed, so no disk did |
+| `47223cb` | `later`* | 90622 | 24-31 | **Failed**: [a script refused after 2.65 s](bugs/short-waits-put-off-a-messages-refusal.md) |
+
+The tester also had a model of its own, of appends, backfills, deletions, texts and a retention. These ran on cores 0-19, and none gave a wrong answer.
+
+| Commit | Seed | Faults | Result |
+| --- | --- | --- | --- |
+| `2476fb6` | 1; 2, 3; 4 | None; reshaping, kills, pauses, empty and old disks; flipped bits | Passed |
+| `337c8a0` | 5, 9 | Files removed or cut short | **Failed**: a node exited at each start. Fixed since |
+| `337c8a0` | 6; 7, 10 | Parts of a folder rolled back; reshaping, kills and empty disks | Passed |
+| `337c8a0` | 8 | Disks that really fill | **Failed**: a node ran out of room and stayed stopped. What filled it was not recorded |
+| `e863708` | 11 | Reshaping, stops and empty disks, with the race detector | Passed |
+| `29cb3bc` | 12; 13 | Kills under large texts; as 8, after `8602d2e` | Passed |
+| `47223cb` | 14, 15 | Flipped bits beside deletions, cuts and empty disks | Passed |
+
+Its scripts had no seeds, and ran on cores 0-19 or 0-23.
+
+| Script | Results |
+| --- | --- |
+| A flipped bit after a `DELETE` | `2476fb6`: a draft that missed the replica passed, and then 3 of 3 **lost readings**. Two controls and `8c18952` passed. `47223cb`: 2 of 2 right |
+| Good readings beside a `DELETE` | `2476fb6`: a draft with no readers passed, as did its controls. Then 5 of 5 were **wrongly rejected**, at `8c18952` too. Two controls passed. `47223cb`: 2 of 2 right |
+| A short file; large requests of one device | `337c8a0`: 2 of 2 **wrong** each, at `8c18952` too. Controls passed. `47223cb`: right |
+| A hole that a peer could fill | `337c8a0`: 4 of 9 **lost readings**. The control passed. `47223cb`: 4 of 4 right |
+| The order of readings beside a `DELETE` | `47223cb`: 3 of 3 **out of order**, from a fix that was then withdrawn. The control and `6a1f4a1` passed |
+| 14 kinds of damage to files | `2476fb6`, `337c8a0`, and one again at `47223cb`: right answers |
+| 54 nodes under kills and pauses; four backfills of the same times | `e863708`: 1,230 right answers; `29cb3bc`: 14 of 14 right |
+
+### By the model that fixed the refusals
+
+These are not independent. They ran on cores 0-23, at a load of 50 to 215, and `later` kept its data in memory.
+
+| Commit | Run | Seed | Result |
+| --- | --- | --- | --- |
+| Its first fix of messages | `later` | 90622 | **Failed**: 13 late refusals. Two were the wait for a sequence. **Eleven are not explained** |
+| `82e27fc` | `later` | 90617 | **Failed**: 2 late for a sequence, and 4 backlogs after 3.0 s. Both were then fixed |
+| `dce37ac` | `later` | 90617 | **Failed**: 4 [backlogs after up to 4.8 s](bugs/backlogs-were-refused-late.md). Writes also stalled for 7 s after one kill, which was not traced |
+| Not recorded | Torture's `old-volume`; `hubs` | 723363953; 90617 | Passed, once each. An earlier run of the first had **failed**, by [the test's fault](bugs/torture-blamed-a-token-that-was-dropped-twice.md) |
+
+Others who fixed bugs also ran torture and the simulation as they worked, and other testers their own scripts. Those runs are not listed here.
+
+### Not checked
+
+- Real power cuts, and separate machines. A killed process keeps its page cache.
+- Disks whose writes fail, as `prlimit` did not work. Full disks were only simulated at the last commit.
+- A cut that takes one range's majority on 18 nodes. Pauses that do so were checked.
+- Full load, more than 54 nodes, and runs of over ten minutes. At the last commit, more than 18 nodes.
+- `shoal recover`, `shoal import` and the upgrade, under faults.
+- The other known issues of the README, and any change after `b7f1b7e`.
+
 ## The check of followers, hubs and corrections
 
 Most of the system was replaced after `da6b425`, so the check was repeated while that went on. The old clients found nothing wrong in the answers, but they
