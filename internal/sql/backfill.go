@@ -3,6 +3,7 @@ package sql
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -84,7 +85,13 @@ func (x *execution) MoveRejected(name, condition string) (moved int64, _ error) 
 		return 0, err
 	}
 	x.session.recent = sharedSnapshot{}
-	err := x.runNested(fmt.Sprintf("SELECT * FROM %s WHERE (%s\n)", pgcatalog.QuoteIdentifier(rejected.Name), condition), m.add)
+	// An ordered read asks the ranges in turn, and a single batch needs no order.
+	chosen := fmt.Sprintf("SELECT * FROM %s WHERE (%s\n)", pgcatalog.QuoteIdentifier(rejected.Name), condition)
+	err := x.runNested(chosen, false, m.addToOnlyBatch)
+	if errors.Is(err, errSeveralBatches) {
+		m.rows, m.readings, m.bytes, m.device, m.ofDevice = nil, nil, 0, "", 0
+		err = x.runNested(chosen, true, m.add)
+	}
 	if err == nil {
 		err = m.flush()
 	}
@@ -98,13 +105,13 @@ func (x *execution) MoveRejected(name, condition string) (moved int64, _ error) 
 	return int64(m.moved), err
 }
 
-// runNested runs a query's text under the statement's snapshot, and reads its devices in order.
-func (x *execution) runNested(text string, take func(row []types.Value) error) error {
+// runNested runs a query's text under the statement's snapshot.
+func (x *execution) runNested(text string, inKeyOrder bool, take func(row []types.Value) error) error {
 	p := &Prepared{source: &parse.Statement{}}
 	if next, _ := p.source.Scan(text, 0); parse.SkipEmpty(text, next) < len(text) {
 		return sqlstate.Errorf(pgerrcode.SyntaxError, "a condition cannot hold another statement")
 	}
-	inner := &execution{session: x.session, ctx: x.ctx, source: p.source, started: x.started, snapshot: x.snapshot, catalog: x.catalog, inKeyOrder: true}
+	inner := &execution{session: x.session, ctx: x.ctx, source: p.source, started: x.started, snapshot: x.snapshot, catalog: x.catalog, inKeyOrder: inKeyOrder}
 	defer inner.planning.Release()
 	inner.sink = divertedSink{x.sink, take}
 	if err := inner.replan(p); err != nil {
@@ -137,6 +144,15 @@ type mover struct {
 	ofDevice int
 	// charged is the memory that the session holds for batches past moveBytes.
 	charged int
+}
+
+var errSeveralBatches = errors.New("the rows do not fit one batch")
+
+func (m *mover) addToOnlyBatch(row []types.Value) error {
+	if isFullMove(len(m.rows), m.bytes+footprint(row)) {
+		return errSeveralBatches
+	}
+	return m.add(row)
 }
 
 func (m *mover) add(row []types.Value) error {

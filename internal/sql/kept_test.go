@@ -1,13 +1,17 @@
 package sql_test
 
 import (
+	"context"
 	"math"
 	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
 
+	"shoal/internal/contract/backend"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/sql"
+	"shoal/internal/sql/sqltest"
 	"shoal/internal/values/catalog"
 )
 
@@ -147,4 +151,25 @@ func TestNoDeletionIsAcknowledgedInATableThatACommitIsDestroying(t *testing.T) {
 		t.Fatal(err)
 	}
 	runKeptSteps(t, other, []keptStep{{"DELETE FROM readings WHERE value = 1", "", "40001"}, {"SELECT value FROM readings", "", "1"}})
+}
+
+// orderWatcher notes whether a read was ordered.
+type orderWatcher struct {
+	*sqltest.Cluster
+	ordered *bool
+}
+
+func (w orderWatcher) Read(ctx context.Context, read *backend.Read, consume func([]byte) error) (backend.ReadStats, error) {
+	*w.ordered = *w.ordered || read.Ordered
+	return w.Cluster.Read(ctx, read, consume)
+}
+
+func TestASmallBackfillAsksAllRangesAtOnce(t *testing.T) {
+	c, ordered := sqltest.New(t), new(bool)
+	c.Engine = sql.NewEngine(sql.Config{Reader: orderWatcher{c, ordered}, Writer: c, Schema: c})
+	s := c.Session(t)
+	s.Must("ALTER TABLE readings SET (backfill = on); " + insertRejected)
+	if expect(t, s, "SELECT shoal.backfill('rejected_readings', 'true')", "1"); *ordered {
+		t.Error("the ranges were asked in turn")
+	}
 }

@@ -250,7 +250,8 @@ func (a *audit) checkColumn(b *batch, column target, snapshot series.Snapshot) e
 func (a *audit) checkSensor(column target, slot series.Slot, snapshot series.Snapshot, dead deadTimes) (lacking int64, _ error) {
 	c := &a.view.blocks
 	archived, _ := snapshot.Archived(slot)
-	expired := a.view.store.expired.Load().of(layerOwner(column.table))
+	times := a.view.store.expired.Load()
+	expired := max(times.of(layerOwner(column.table)), times.of(anyTable))
 	from := max(a.since, expired)
 	if err := a.loadRollups(column, slot, scan.Window{From: from, To: archived}); err != nil || from > archived {
 		return nothingMissed, err

@@ -13,6 +13,7 @@ import (
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/wire"
 )
 
 const archivedCount = 10_000
@@ -161,4 +162,21 @@ func TestAHoleInAnOlderFolderIsFoundBesideExpiredReadings(t *testing.T) {
 		t.Skip("expected to fail: a missing block that has not expired goes unseen")
 	}
 	t.Error("this now passes: make it a plain test, and remove the known issue")
+}
+
+func TestWhatTheFirstReleasesRetentionFreedIsNoHole(t *testing.T) {
+	r, disk := archivedRange(t)
+	first := archiveKeys(t, r, readingsTable)[0]
+	check(t, r.store.db.Delete(first, pebble.Sync))
+	check(t, r.store.db.Set([]byte{kindStore}, wire.AppendInt([]byte{2}, blockTime(first)+1), pebble.Sync))
+	check(t, r.store.db.Delete([]byte{kindChecked}, pebble.Sync))
+	for range 2 {
+		r = reopen(t, disk, r)[0]
+		if hole := must(r.findHole(nil, gap{span: everything, since: math.MinInt64})); hole != nil || !r.History().Complete() {
+			t.Fatalf("the audit finds %v", hole)
+		}
+		if _, err := countFrom(r, 1, math.MinInt64); err != nil {
+			t.Fatal(err)
+		}
+	}
 }
