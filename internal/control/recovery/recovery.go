@@ -70,16 +70,19 @@ type service struct {
 
 type revival struct {
 	Range topology.RangeID
+	// Surveyed is the range's generation in the survey.
+	Surveyed uint64
 	replica.Recover
 }
 
 // Serve makes a node take orders, and its part in those that other nodes take.
 func Serve(t *transport.Transport, host *replica.Host, client *meta.Client) {
 	s := service{transport: t, host: host, meta: client, clock: client.Clock()}
+	once := new(revivals)
 	transport.ServeValues(t, kindOrder, s.obey)
 	transport.ServeValues(t, kindSurvey, s.list)
 	transport.ServeValues(t, kindRevive, func(ctx context.Context, r revival) (bool, error) {
-		return true, host.Change(ctx, r.Range, r.Recover)
+		return true, once.revive(r.Range, r.Surveyed, func() error { return host.Change(ctx, r.Range, r.Recover) })
 	})
 	transport.ServeValues(t, kindThaw, func(ctx context.Context, frozen topology.Range) (bool, error) {
 		return true, host.Change(ctx, frozen.ID, replica.Thaw{Generation: frozen.Generation})
@@ -94,7 +97,10 @@ func Serve(t *transport.Transport, host *replica.Host, client *meta.Client) {
 		host.Halt(id)
 		return true, nil
 	})
-	transport.ServeValues(t, kindSalvage, s.salvage)
+	transport.ServeValues(t, kindSalvage, func(ctx context.Context, order salvageOrder) (bool, error) {
+		surveyed := order.Survivor.Range
+		return true, once.prepare(surveyed.ID, surveyed.Generation, func() error { return s.salvage(ctx, order) })
+	})
 	transport.ServeValues(t, kindHistory, s.serveHistory)
 }
 
@@ -237,7 +243,7 @@ func (s service) reviveRange(ctx context.Context, survivor Copy, copies []Copy, 
 func (s service) revive(ctx context.Context, survivor Copy, change replica.Recover, done *Plan) error {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	if _, err := transport.CallValue[bool](ctx, s.transport, survivor.Node, kindRevive, revival{survivor.Range.ID, change}); err != nil {
+	if _, err := transport.CallValue[bool](ctx, s.transport, survivor.Node, kindRevive, revival{survivor.Range.ID, survivor.Range.Generation, change}); err != nil {
 		return fmt.Errorf("range %d on node %d: %w", survivor.Range.ID, survivor.Node, err)
 	}
 	done.Revive = append(done.Revive, survivor)

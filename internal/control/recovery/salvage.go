@@ -49,10 +49,10 @@ func (s service) data(ctx context.Context, id topology.RangeID) (statemachine.Re
 	return nil, fmt.Errorf("node %d no longer holds range %d", s.transport.Self(), id)
 }
 
-func (s service) salvage(ctx context.Context, order salvageOrder) (bool, error) {
+func (s service) salvage(ctx context.Context, order salvageOrder) error {
 	data, err := s.data(ctx, order.Survivor.Range.ID)
 	if err != nil {
-		return false, err
+		return err
 	}
 	for _, donor := range order.Donors {
 		request := historyRequest{Range: donor.Range.ID, Since: order.Survivor.LacksSince}
@@ -64,12 +64,12 @@ func (s service) salvage(ctx context.Context, order salvageOrder) (bool, error) 
 				err = data.AddSalvaged(answer.Piece)
 			}
 			if err != nil {
-				return false, fmt.Errorf("fetching older readings from node %d: %w", donor.Node, err)
+				return fmt.Errorf("fetching older readings from node %d: %w", donor.Node, err)
 			}
 			request.From = answer.Next
 		}
 	}
-	return true, nil
+	return nil
 }
 
 func (s service) serveHistory(ctx context.Context, request historyRequest) (answer historyPiece, err error) {
