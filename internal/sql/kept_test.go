@@ -173,3 +173,16 @@ func TestASmallBackfillAsksAllRangesAtOnce(t *testing.T) {
 		t.Error("the ranges were asked in turn")
 	}
 }
+
+// This is a known issue, so the test is expected to fail. Only an ordered read keeps each device's rows together without holding them all.
+func TestALargeBackfillAsksAllRangesAtOnce(t *testing.T) {
+	c, ordered := sqltest.New(t), new(bool)
+	c.Engine = sql.NewEngine(sql.Config{Reader: orderWatcher{c, ordered}, Writer: c, Schema: c})
+	s := c.Session(t)
+	s.Must("ALTER TABLE readings SET (backfill = on)")
+	s.Must("INSERT INTO rejected_readings SELECT 'p', 'l', 'd', 's', to_timestamp(n), 1, 'late', now() FROM generate_series(1, 20001) n")
+	if expect(t, s, "SELECT shoal.backfill('rejected_readings', 'true')", "20001"); *ordered {
+		t.Skip("expected to fail: the ranges were asked in turn")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}

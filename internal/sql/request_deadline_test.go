@@ -12,6 +12,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
 
@@ -204,4 +205,30 @@ func TestARunTakesOverTheAgeOfItsPreparing(t *testing.T) {
 			}
 		})
 	}
+}
+
+// contended runs out of time once, in the wait for a write that others had held up.
+type contended struct {
+	*sqltest.Cluster
+	waits map[*backend.Timesheet]bool
+}
+
+func (c contended) AwaitVisible(ctx context.Context, _ topology.Stamp) error {
+	request := backend.TimesheetOf(ctx)
+	if c.waits[request] = true; len(c.waits) > 1 {
+		return nil
+	}
+	request.Contended.Store(true)
+	return sqlstate.Errorf(sqlstate.Overloaded, "out of time")
+}
+
+// This is a known issue, so the test is expected to fail. Without the second wait, a write that is saved would be left in doubt by mere contention.
+func TestAContendedWriteHasOnlyOneDeadline(t *testing.T) {
+	c := sqltest.New(t)
+	writer := contended{c, map[*backend.Timesheet]bool{}}
+	c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: writer, Schema: c})
+	if _, err := c.Session(t).Run("INSERT INTO equipment VALUES ('p', 'l', 'd')"); err == nil && len(writer.waits) > 1 {
+		t.Skip("expected to fail: the wait began again under a new deadline")
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
 }

@@ -154,7 +154,8 @@ func (a *api) catalogFor(ctx context.Context, role catalog.Role) (judge backend.
 		judge.Catalog, current = auth.CurrentCatalog(ctx, a.Reader, a.Schema)
 		return judge, current, nil
 	}
-	judge, err = a.Reader.Snapshot(ctx)
+	// A snapshot can take several steps, which must share the deadline.
+	judge, err = a.Reader.Snapshot(backend.WithArrival(ctx, arrival(time.Now())))
 	return judge, true, err
 }
 

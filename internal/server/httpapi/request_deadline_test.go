@@ -47,3 +47,24 @@ func TestAWritesWaitForTheCatalogCountsTowardItsDeadline(t *testing.T) {
 		t.Errorf("the write began at an age of %v", age)
 	}
 }
+
+// timedCatalog reports whether each snapshot is taken under a request's deadline.
+type timedCatalog struct {
+	*sqltest.Cluster
+	timed chan bool
+}
+
+func (c timedCatalog) Snapshot(ctx context.Context) (backend.Snapshot, error) {
+	c.timed <- backend.TimesheetOf(ctx) != nil
+	return c.Cluster.Snapshot(ctx)
+}
+
+func TestTheStepsOfAWritesFirstSnapshotShareOneDeadline(t *testing.T) {
+	node, log := timedCatalog{sqltest.New(t), make(chan bool, 10)}, slog.New(slog.DiscardHandler)
+	token := node.Session(t).Must("SELECT shoal.create_token('gateway', 'write')").String()
+	server := httptest.NewServer(httpapi.NewServer(httpapi.Config{Reader: node, Writer: node, Schema: node, Monitor: monitor.New(log), Log: log}).Handler)
+	defer server.Close()
+	if got := send(t, "POST", server.URL+"/write", tags+" s=1", "Authorization", "Token "+token); got.status != http.StatusNoContent || !<-node.timed {
+		t.Errorf("got %d, or the snapshot had no deadline", got.status)
+	}
+}
