@@ -297,7 +297,7 @@ The tests of `growth_test.go` now read it at rest, where it is 10 to 28 MiB, and
 
 ## The check of the changes since `bc0f9d1`
 
-A model that wrote none of them read every change that alters or removes something in an existing test, up to `b7f1b7e`. That includes all the sections above from "A test that could not fail" on.
+A model that wrote none of them read every change that alters or removes something in an existing test, up to `a2fc7fb`. That includes all the sections above from "A test that could not fail" on.
 Where a verdict says that a test fails without something, that was tried on a scratch copy. The other verdicts are by reading.
 
 | Test | Change | Verdict |

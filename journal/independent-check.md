@@ -128,7 +128,7 @@ Its runs are these, beside all 13 scenarios of `shoal torture`:
 
 All ran on one 32-core machine with one disk. Those who made them are models.
 
-**No run of the checker, torture or the benchmark lost an acknowledged write or gave a wrong answer. But three of the last nine runs failed, on refusals.**
+**No run of the checker, torture or the benchmark lost an acknowledged write or gave a wrong answer. But three of the nine standard runs at `b7f1b7e` failed, on late or needless refusals.**
 The testers' own scripts did find lost data and wrong answers at earlier commits. [Each bug](bugs) has a page.
 
 ### Promises that were broken at `b7f1b7e`
@@ -142,11 +142,14 @@ The testers' own scripts did find lost data and wrong answers at earlier commits
 | Ranges that have their majority go on | `later` | Eleven joins got `58000` for another range, which had none | It fits the known issue of a commit in doubt. The record cannot prove that |
 | A starved cluster recovers | `starved-hubs` | One `shoal.backfill` failed 28 times in a minute, and the final audit reported that through each of 18 nodes | Overload, made worse by **a regression of `d53013c`.** Its read is now ordered, so nodes are asked in turn within one deadline. On 12 idle nodes with 41 ranges and a delay of 20 ms, moving one reading gets `53000` three times in three. Without the ordering, and at `8c18952`, it takes 0.7 s |
 
+By `a2fc7fb`, [the late posts](bugs/post-waited-too-long-for-the-catalog.md) and [small backfills](bugs/small-backfill-ran-out-of-time.md) were fixed. Contended writes and large backfills became known issues.
+**No standard run was made on those fixes**, nor on two that came with them, to recovery and to the audit of holes.
+
 A backlog that has queued was also refused late at `dce37ac`. That is a known issue, which nothing has fixed since. Neither has anything addressed the failure of `zombies` at `2476fb6`.
 
 ### By a model that wrote none of the code
 
-Cores are those to which a run was pinned. The nine runs at `b7f1b7e` went in six lines side by side, with tasks stalled on the disk for 4 to 9% of the time. None was repeated.
+Cores are those to which a run was pinned. The nine runs at `b7f1b7e` went in six lines side by side, with tasks stalled on the disk for 4 to 9% of the time. Only `starved-hubs` was run again, to find its cause.
 
 | Commit | Run | Seed | Cores | Result |
 | --- | --- | --- | --- | --- |
@@ -164,6 +167,9 @@ Cores are those to which a run was pinned. The nine runs at `b7f1b7e` went in si
 | `b7f1b7e` | `zombies` | 90815 | 6-7 | Passed. 3 late refusals were not judged |
 | `b7f1b7e`, that without the ordering, and `8c18952` | To find a cause: one backfill over 41 ranges | | 4-5 | As above. With a delay of 100 ms all three refuse |
 | `b7f1b7e` and `8c18952` | To find a cause: posts to a restarted node, under a quiet catalog and then a changing one | | 8-15, 16-23 | In time; then **late** at both, by up to 0.55 and 0.93 s |
+| `b7f1b7e` | To find a cause: `starved-hubs` again, on a quieter machine | 90815 | 4-5 | Passed, which does not undo the failure. 94 of 160 backfills failed, and 173 of 238 had in the failed run |
+| `b7f1b7e` without the ordering | The same, beside it | 90815 | 6-7 | **Failed**: it recovered only once the load had stopped. 74 of 166 backfills failed. So the ordering is not the whole cause |
+| `a2fc7fb` | The backfill over 41 ranges, and the posts under a changing catalog | | 4-5, 8-15 | The backfill takes 0.7 to 0.8 s, and is still refused at a delay of 100 ms. All 33 posts were refused within 1.87 s |
 
 The checks of the changed tests are in [changed-tests.md](changed-tests.md).
 
@@ -225,11 +231,11 @@ Others who fixed bugs also ran torture and the simulation as they worked, and ot
 ### Not checked
 
 - Real power cuts, and separate machines. A killed process keeps its page cache.
-- Disks whose writes fail, as `prlimit` did not work. Full disks were only simulated at the last commit.
+- Disks whose writes fail, as `prlimit` did not work. At `b7f1b7e`, full disks were only simulated.
 - A cut that takes one range's majority on 18 nodes. Pauses that do so were checked.
-- Full load, more than 54 nodes, and runs of over ten minutes. At the last commit, more than 18 nodes.
+- Full load, more than 54 nodes, and runs of over ten minutes. At `b7f1b7e`, more than 18 nodes.
 - `shoal recover`, `shoal import` and the upgrade, under faults.
-- The other known issues of the README, and any change after `b7f1b7e`.
+- The other known issues of the README, and the changes after `b7f1b7e`, but for the two short trials above.
 
 ## The check of followers, hubs and corrections
 
