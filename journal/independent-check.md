@@ -129,6 +129,7 @@ Its runs are these, beside all 13 scenarios of `shoal torture`:
 All ran on one 32-core machine with one disk. Those who made them are models.
 
 **No run of the checker, torture or the benchmark lost an acknowledged write or gave a wrong answer. But three of the nine standard runs at `b7f1b7e` failed, on late or needless refusals.**
+Those three passed once each at `ab3c1d3`, with their data in memory.
 The testers' own scripts did find lost data and wrong answers at earlier commits. [Each bug](bugs) has a page.
 
 ### Promises that were broken at `b7f1b7e`
@@ -143,13 +144,15 @@ The testers' own scripts did find lost data and wrong answers at earlier commits
 | A starved cluster recovers | `starved-hubs` | One `shoal.backfill` failed 28 times in a minute, and the final audit reported that through each of 18 nodes | Overload, made worse by **a regression of `d53013c`.** Its read is now ordered, so nodes are asked in turn within one deadline. On 12 idle nodes with 41 ranges and a delay of 20 ms, moving one reading gets `53000` three times in three. Without the ordering, and at `8c18952`, it takes 0.7 s |
 
 By `a2fc7fb`, [the late posts](bugs/post-waited-too-long-for-the-catalog.md) and [small backfills](bugs/small-backfill-ran-out-of-time.md) were fixed. Contended writes and large backfills became known issues.
-**No standard run was made on those fixes**, nor on two that came with them, to recovery and to the audit of holes.
+Two more fixes came with them, to recovery and to the audit of holes. At `ab3c1d3`, which has all four, the three runs that had failed broke no promise that they judge. **The other six were not repeated.**
+A seed fixes the choices and not the timing, and these runs had no disk to wait for. So they do not show that the known issues are gone, nor that the fixes are why they passed.
 
 A backlog that has queued was also refused late at `dce37ac`. That is a known issue, which nothing has fixed since. Neither has anything addressed the failure of `zombies` at `2476fb6`.
 
 ### By a model that wrote none of the code
 
-Cores are those to which a run was pinned. The nine runs at `b7f1b7e` went in six lines side by side, with tasks stalled on the disk for 4 to 9% of the time. Only `starved-hubs` was run again, to find its cause.
+Cores are those to which a run was pinned. The nine runs at `b7f1b7e` went in six lines side by side, with tasks stalled on the disk for 4 to 9% of the time. At that commit only `starved-hubs` was run again, to find its cause.
+The three at `ab3c1d3` ran once each, side by side, with their folders on tmpfs. The test suite ran beside them, and the machine's load was about 70.
 
 | Commit | Run | Seed | Cores | Result |
 | --- | --- | --- | --- | --- |
@@ -170,6 +173,9 @@ Cores are those to which a run was pinned. The nine runs at `b7f1b7e` went in si
 | `b7f1b7e` | To find a cause: `starved-hubs` again, on a quieter machine | 90815 | 4-5 | Passed, which does not undo the failure. 94 of 160 backfills failed, and 173 of 238 had in the failed run |
 | `b7f1b7e` without the ordering | The same, beside it | 90815 | 6-7 | **Failed**: it recovered only once the load had stopped. 74 of 166 backfills failed. So the ordering is not the whole cause |
 | `a2fc7fb` | The backfill over 41 ranges, and the posts under a changing catalog | | 4-5, 8-15 | The backfill takes 0.7 to 0.8 s, and is still refused at a delay of 100 ms. All 33 posts were refused within 1.87 s |
+| `ab3c1d3` | `later` | 90815 | 0-7 | Passed: 274,445 writes. One refusal came after over 2 s, within the 2.1 s that the checker allows |
+| `ab3c1d3` | `hubs` | 90815 | 8-15 | Passed: 279,394 writes. Its cut of a range's majority counted |
+| `ab3c1d3` | `starved-hubs` | 90815 | 16-17 | Passed: 84,820 writes. Three refusals came after over 2 s. One script missed its deadline, which was not judged |
 
 The checks of the changed tests are in [changed-tests.md](changed-tests.md).
 
@@ -231,11 +237,11 @@ Others who fixed bugs also ran torture and the simulation as they worked, and ot
 ### Not checked
 
 - Real power cuts, and separate machines. A killed process keeps its page cache.
-- Disks whose writes fail, as `prlimit` did not work. At `b7f1b7e`, full disks were only simulated.
-- A cut that takes one range's majority on 18 nodes. Pauses that do so were checked.
-- Full load, more than 54 nodes, and runs of over ten minutes. At `b7f1b7e`, more than 18 nodes.
+- Disks whose writes fail, as `prlimit` did not work. At `b7f1b7e` and `ab3c1d3`, full disks were only simulated.
+- Full load, more than 54 nodes, and runs of over ten minutes. At `b7f1b7e` and `ab3c1d3`, more than 18 nodes.
 - `shoal recover`, `shoal import` and the upgrade, under faults.
-- The other known issues of the README, and the changes after `b7f1b7e`, but for the two short trials above.
+- The other known issues of the README.
+- After `b7f1b7e`: any standard run on a disk, and the fixes to recovery and to the audit of upgraded data, which none of the three runs reaches. A reading of the changes found no new way to lose data or answer wrongly.
 
 ## The check of followers, hubs and corrections
 
