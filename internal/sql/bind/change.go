@@ -476,6 +476,8 @@ func CopyFrom(c *catalog.Catalog, source *parse.Statement, node *pg.CopyStmt) (_
 }
 
 // isVerbatim reports whether a COPY must take all that its table can come to hold in other ways.
+// That lets a restore load exactly what was stored; it has no gain to measure. It is off because it waives the limits of columns
+// and rows, so only a restore or an import should turn it on. See journal/bugs/restore-rounded-posted-readings.md.
 func (b *binder) isVerbatim(options []*pg.Node) bool {
 	i := slices.IndexFunc(options, func(item *pg.Node) bool { return item.GetDefElem().GetDefname() == "verbatim" })
 	if i < 0 {
