@@ -219,7 +219,7 @@ func (m *mover) flush() error {
 
 // remove deletes those of some rows that are not nil, unless they have changed.
 func (m *mover) remove(ctx context.Context, rows [][]types.Value) error {
-	return m.x.session.engine.saveRows(ctx, nil, func(changed storedRows, _ bool) (removals []backend.Mutation, _ error) {
+	return m.x.session.engine.saveRows(ctx, func(changed storedRows, _ bool) (removals []backend.Mutation, _ error) {
 		for _, row := range rows {
 			if row == nil {
 				continue

@@ -346,7 +346,7 @@ func (c *change) commit(x *execution, proposed []*rowChange) (changes []*rowChan
 	}
 	x.session.recent = sharedSnapshot{}
 	known := storedRows{}
-	err = x.session.engine.saveRows(x.ctx, nil, func(newest storedRows, moved bool) (mutations []backend.Mutation, err error) {
+	err = x.session.engine.saveRows(x.ctx, func(newest storedRows, moved bool) (mutations []backend.Mutation, err error) {
 		// A statement that names one key acts on whichever row has it.
 		if moved && c.Kind != bind.Insert && c.key == nil || len(newest) > 0 && c.query != c.keeping {
 			return nil, errStartAgain

@@ -30,10 +30,15 @@ var errStartAgain = errors.New("the statement must start again")
 type workFunc func(newest storedRows, moved bool) ([]backend.Mutation, error)
 
 // saveRows commits what work makes of the newest rows. At first none are known, and each
-// conflict adds those that were not as work assumed. step may be nil, and is that of a backend.Prelude.
-func (e *Engine) saveRows(ctx context.Context, step func() error, work workFunc) error {
+// conflict adds those that were not as work assumed.
+func (e *Engine) saveRows(ctx context.Context, work workFunc) error {
+	return e.saveRowsAfter(ctx, backend.Prelude{}, work)
+}
+
+// saveRowsAfter is saveRows after a prelude, whose step runs at most once for all the attempts.
+func (e *Engine) saveRowsAfter(ctx context.Context, after backend.Prelude, work workFunc) error {
 	var tables []catalog.TableID
-	stamp, saved, err := e.attemptRows(ctx, step, func(newest storedRows, moved bool) ([]backend.Mutation, error) {
+	stamp, saved, err := e.attemptRows(ctx, after, func(newest storedRows, moved bool) ([]backend.Mutation, error) {
 		mutations, err := work(newest, moved)
 		tables = backend.TablesChangedBy(mutations)
 		return mutations, err
@@ -75,7 +80,7 @@ func blameContention(ctx context.Context, err error) error {
 }
 
 // attemptRows is saveRows without the wait. It returns the highest stamp that it met.
-func (e *Engine) attemptRows(ctx context.Context, step func() error, work workFunc) (highest topology.Stamp, saved bool, _ error) {
+func (e *Engine) attemptRows(ctx context.Context, after backend.Prelude, work workFunc) (highest topology.Stamp, saved bool, _ error) {
 	newest, stamps := storedRows{}, map[rowID]topology.Stamp{}
 	mutations, err := work(newest, false)
 	if err != nil || len(mutations) == 0 {
@@ -83,8 +88,7 @@ func (e *Engine) attemptRows(ctx context.Context, step func() error, work workFu
 	}
 	cpu.From(ctx).Pause()
 	defer e.turns.take(ctx, mutations)()
-	var after backend.Prelude
-	if step != nil {
+	if step := after.Step; step != nil {
 		after.Step = func() error {
 			after.Step = nil
 			return step()
@@ -115,7 +119,7 @@ func (e *Engine) attemptRows(ctx context.Context, step func() error, work workFu
 }
 
 func (e *Engine) saveAfter(ctx context.Context, mutations []backend.Mutation, after backend.Prelude) (topology.Stamp, error) {
-	if after.Stamp == 0 && after.Step == nil {
+	if after.Stamp == 0 && after.Step == nil && len(after.Fence.Tables) == 0 {
 		return e.config.Writer.Save(ctx, mutations)
 	}
 	cpu.From(ctx).Pause()

@@ -166,8 +166,11 @@ func (v *saver) saveWrites(ctx context.Context) error {
 		if err := v.checkReplaced(ctx); err != nil {
 			return err
 		}
-		if err := v.checkNoneArrived(ctx); err != nil {
-			return err
+		if defines || len(v.writes.readings) > 0 {
+			// The fence comes after these are saved, and a conflict is better found before.
+			if err := v.checkNoneArrived(ctx); err != nil {
+				return err
+			}
 		}
 		if defines {
 			if err := v.saveNeeded(ctx, needed); err != nil {
@@ -221,10 +224,11 @@ func (v *saver) saveRows(ctx context.Context, step func() error) error {
 		}
 		return mutations, err
 	}
+	fenced := backend.Prelude{Fence: v.truncationFence(ctx)}
 	if step == nil {
-		return v.session.engine.saveRows(ctx, nil, work)
+		return v.session.engine.saveRowsAfter(ctx, fenced, work)
 	}
-	err := v.session.engine.saveRows(ctx, func() error {
+	err := v.session.engine.saveRowsAfter(ctx, backend.Prelude{Fence: fenced.Fence, Step: func() error {
 		if err := step(); err != nil {
 			return err
 		}
@@ -232,9 +236,9 @@ func (v *saver) saveRows(ctx context.Context, step func() error) error {
 			return errSpared
 		}
 		return nil
-	}, work)
+	}}, work)
 	if errors.Is(err, errSpared) {
-		return v.session.engine.saveRows(ctx, nil, work)
+		return v.session.engine.saveRowsAfter(ctx, fenced, work)
 	}
 	return err
 }

@@ -31,7 +31,7 @@ func verdict(key uint64, value int64) backend.Mutation { return ownRow("commit",
 // neither ever is. Any goroutine may call it.
 func (e *Engine) Settle(ctx context.Context, key uint64) error {
 	fence, committed := verdict(key, verdictAbandoned), false
-	err := e.saveRows(ctx, nil, func(found storedRows, _ bool) ([]backend.Mutation, error) {
+	err := e.saveRows(ctx, func(found storedRows, _ bool) ([]backend.Mutation, error) {
 		if row := found[mutationID(&fence)]; row != nil {
 			committed = row[0].Int() == verdictCommitted
 			return nil, nil

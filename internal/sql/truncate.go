@@ -14,6 +14,7 @@ import (
 	"shoal/internal/sql/pgcatalog"
 	"shoal/internal/sql/plan"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
@@ -180,24 +181,40 @@ func truncationMark(table catalog.TableID) backend.Mutation {
 
 // addTruncationMarks makes sure that the tables' marks exist, and are visible.
 func (v *saver) addTruncationMarks(ctx context.Context, tables []catalog.TableID) error {
-	return unseen(v.session.engine.saveRows(ctx, nil, func(found storedRows, _ bool) ([]backend.Mutation, error) {
+	return unseen(v.session.engine.saveRows(ctx, func(found storedRows, _ bool) ([]backend.Mutation, error) {
 		return slices.DeleteFunc(plan.Map(tables, truncationMark), func(m backend.Mutation) bool { return found[mutationID(&m)] != nil }), nil
 	}))
 }
 
-// checkNoneArrived fails if a truncated table has gained a row since deleteEmptied. Holding the rows takes time in
-// proportion to their number, and does not keep new keys out.
+// truncationFence keeps new keys out of the truncated tables, which holding their rows does not.
+func (v *saver) truncationFence(ctx context.Context) backend.Fence {
+	fence := backend.Fence{Check: func() error {
+		defer v.session.Pause()
+		return v.checkNoneArrived(ctx)
+	}}
+	for _, id := range v.truncated {
+		span := keys.Prefix()
+		if v.draft.Edited.TableByID(id).Kind == catalog.GlobalTable {
+			span = keys.Point(keys.Global)
+		}
+		fence.Tables = append(fence.Tables, backend.FencedTable{ID: id, Span: span})
+	}
+	return fence
+}
+
+// checkNoneArrived fails if a truncated table has gained a row since deleteEmptied, other than the commit's own rejected readings.
 func (v *saver) checkNoneArrived(ctx context.Context) error {
 	if len(v.truncated) == 0 {
 		return nil
 	}
+	own := v.rejectedRows()
 	snapshot, err := v.config.Reader.Snapshot(ctx)
 	for _, id := range v.truncated {
 		if err != nil {
 			break
 		}
 		err = v.eachKey(ctx, snapshot, id, func(row rowID) error {
-			if _, written := v.writes.newest[row]; !written {
+			if _, written := v.writes.newest[row]; !written && !own[row] {
 				return errConflict()
 			}
 			return nil

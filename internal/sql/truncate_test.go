@@ -181,24 +181,21 @@ func TestATableThatWasNotReadIsEmptiedBesideItsWriters(t *testing.T) {
 	expect(t, s, "SELECT count(*), (SELECT count(*) FROM rejected_readings) FROM readings", "0|0")
 }
 
-// This is a known issue, so the test is expected to fail. Nothing keeps a new key out between the last listing and the decision.
 func TestRowThatArrivesJustBeforeATruncationCommitsDoesNotOutliveIt(t *testing.T) {
-	c := sqltest.New(t)
-	s, other := c.Session(t), c.Session(t)
-	s.Must("CREATE TABLE t (id int PRIMARY KEY)")
-	s.Must("TRUNCATE t; INSERT INTO t VALUES (1)")
-	s.Must("BEGIN; TRUNCATE t")
-	writes := 0
-	c.BeforeWrite = func() error {
-		// The third write is the decision.
-		if writes++; writes == 3 {
-			other.Must("INSERT INTO t VALUES (2)")
-			expect(t, other, "SELECT id FROM t ORDER BY 1", "1\n2")
+	eachKindOfTable(t, func(t *testing.T, c *sqltest.Cluster, s, other *sqltest.Session) {
+		s.Must("TRUNCATE t; INSERT INTO t VALUES (1)")
+		s.Must("BEGIN; TRUNCATE t")
+		writes := 0
+		c.BeforeWrite = func() error {
+			// The third write is the decision.
+			if writes++; writes == 3 {
+				other.Must("INSERT INTO t VALUES (2)")
+				expect(t, other, "SELECT id FROM t ORDER BY 1", "1\n2")
+			}
+			return nil
 		}
-		return nil
-	}
-	if _, err := s.Run("COMMIT"); err == nil && s.Must("SELECT id FROM t").String() == "2" {
-		t.Skip("expected to fail: a row that was seen beside the old ones has outlived them")
-	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
+		_, err := s.Run("COMMIT")
+		expectCode(t, err, sqlstate.Conflict)
+		expect(t, s, "SELECT id FROM t ORDER BY 1", "1\n2")
+	})
 }

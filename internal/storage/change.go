@@ -65,7 +65,10 @@ func (c *changer) apply() command.Result {
 		if !c.r.span.Covers(c.Span) {
 			return status(command.OutOfSpan)
 		}
+		c.liftFences()
 		return c.resolveSome()
+	case command.Fence:
+		return c.fence()
 	case command.DropTable:
 		c.r.noteFreed(freeing{c.Table, allTimes, c.stamp})
 		c.r.dropTable(c.Table)
@@ -128,6 +131,9 @@ func (c *changer) insert() (result command.Result) {
 	}
 	chains := make([]rows.Chain, len(c.Mutations))
 	for i := range c.Mutations {
+		if blocked, fenced := c.fencedOut(c.Mutations[i].Table, c.Request.ID); fenced {
+			return blocked
+		}
 		chains[i] = c.get(idOf(&c.Mutations[i]))
 		if chains[i].Locked {
 			return command.Result{Status: command.Blocked, Blocker: chains[i].Request}
@@ -183,6 +189,7 @@ func (c *changer) decide(recorded command.Decision) (result command.Result) {
 		result.Decision = command.Decision{Outcome: command.Aborted}
 		c.record(result.Decision, c.Request.Deadline)
 	}
+	c.liftFences()
 	c.resolve(result.Decision, c.r.intents.first(c.Request.ID, c.Limit))
 	return result
 }
@@ -239,6 +246,9 @@ func (c *changer) check() ([]rows.Chain, command.Result) {
 				continue
 			}
 			return nil, command.Result{Status: command.Blocked, Blocker: chain.Request}
+		}
+		if blocked, fenced := c.fencedOut(m.Table, c.Request.ID); fenced {
+			return nil, blocked
 		}
 		newest := c.decodeRow(chain.At(c.stamp))
 		if !expects(m, newest, chain.Stamp()) {

@@ -64,6 +64,15 @@ func (x *intents) first(id command.RequestID, limit int) (ids []rowID) {
 	return ids
 }
 
+// firstOf returns a request's first row of a table.
+func (x *intents) firstOf(id command.RequestID, table catalog.TableID) (first rowID, found bool) {
+	x.requests[id].Ascend(func(row rowID) bool {
+		first, found = row, row.table == table
+		return !found
+	})
+	return first, found
+}
+
 // inherit takes a request's rows at no cost if they are all in the span, as one device's are.
 func (x *intents) inherit(from *intents, span keys.Span) {
 	for id, locked := range from.requests {

@@ -83,6 +83,7 @@ type header struct {
 	// tables lists those that were written, and dropped those that were dropped since.
 	tables, dropped []catalog.TableID
 	freed           freeings
+	fences          fences
 }
 
 // contents is what readers see of a range. It is immutable.
@@ -283,6 +284,7 @@ func (r *Range) Merge(neighbour statemachine.Range, part statemachine.Part, done
 		shelves: union(r.shelves, right.shelves...),
 		tables:  union(r.tables, right.tables...),
 		freed:   union(r.freed, right.freed...),
+		fences:  union(r.fences, right.fences...),
 	}, slices.Concat(r.groups, right.groups))
 	merged.inherit(r)
 	merged.inherit(right)

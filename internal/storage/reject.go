@@ -78,7 +78,9 @@ func (r *Range) applyRejection(stamp topology.Stamp, encoded []byte) (_ command.
 	}
 	err = r.store.iterate(nil, nil, func(disk *pebble.Iterator) error {
 		for j.disk = disk; j.err == nil && runs.Next(); {
-			if j.startRun(&runs, &a.envelope); j.err == nil {
+			if blocked, fenced := j.fencedOut(runs.Sensors[runs.Sensor].Table, command.RequestID{}); fenced {
+				j.result = blocked
+			} else if j.startRun(&runs, &a.envelope); j.err == nil {
 				j.addRun()
 			}
 		}

@@ -230,14 +230,14 @@ func (m *image) appendRecord(dst []byte, file uint64) []byte {
 
 func (h *header) appendHeader(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendUint(dst, h.appends), h.oldest)
-	return h.freed.append(appendList(appendList(appendList(dst, h.shelves), h.tables), h.dropped))
+	return h.fences.append(h.freed.append(appendList(appendList(appendList(dst, h.shelves), h.tables), h.dropped)))
 }
 
 func readHeader(in *wire.Reader) header {
 	return header{
 		appends: in.Uint(), oldest: topology.Stamp(in.Uint()),
 		shelves: readList[shelf](in), tables: readList[catalog.TableID](in), dropped: readList[catalog.TableID](in),
-		freed: readFreeings(in),
+		freed: readFreeings(in), fences: readFences(in),
 	}
 }
 

@@ -88,7 +88,7 @@ type Writer interface {
 	AwaitVisible(ctx context.Context, stamp topology.Stamp) error
 }
 
-// Prelude is what comes before a Save. Either field may be zero.
+// Prelude is what comes before a Save. Any field may be zero.
 type Prelude struct {
 	// Stamp is one that the mutations are stamped above.
 	Stamp topology.Stamp
@@ -96,6 +96,22 @@ type Prelude struct {
 	// They are stamped above all that it made visible, and are not applied if it fails. Another
 	// writer can still break a hold, so they may conflict afterwards.
 	Step func() error
+	// Fence follows Step.
+	Fence Fence
+}
+
+// Fence makes a Save depend on all the rows of some tables, and on there being no others.
+type Fence struct {
+	Tables []FencedTable
+	// Check runs when all that others have written to the tables is visible. The mutations are applied only if
+	// it succeeds, and before any later write to those tables. It runs again if such a write comes first.
+	Check func() error
+}
+
+// FencedTable is a table, and a span that has all the keys which its rows can have.
+type FencedTable struct {
+	ID   catalog.TableID
+	Span keys.Span
 }
 
 // AtomicReadings is how many readings a device may have in one write, for all to become visible together.

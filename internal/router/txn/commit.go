@@ -56,6 +56,8 @@ type commit struct {
 	large bool
 	// step is the prelude's, until it has run.
 	step func() error
+	// fence is the prelude's. Every attempt lays and checks it anew.
+	fence backend.Fence
 }
 
 // Save applies all the mutations or none, as backend.Writer describes.
@@ -77,7 +79,7 @@ func (co *Coordinator) SaveAfter(ctx context.Context, mutations []backend.Mutati
 		return 0, sqlstate.Errorf(sqlstate.PastLimit, "the transaction changes %d MiB of rows, and the limit is %d MiB", size>>20, maxCommitBytes>>20)
 	}
 	ctx = deadline.WithArrival(ctx, co.scheduler, c.large)
-	c.floor, c.step = after.Stamp, after.Step
+	c.floor, c.step, c.fence = after.Stamp, after.Step, after.Fence
 	if err := c.checkTables(ctx); err != nil {
 		return 0, err
 	}
@@ -144,7 +146,7 @@ func (c *commit) attempt(ctx context.Context) (stamp topology.Stamp, err error) 
 		binary.LittleEndian.PutUint64(c.request.ID[:8], scheduler.Random())
 		binary.LittleEndian.PutUint64(c.request.ID[8:], scheduler.Random())
 		span := mutationSpan(c.rows)
-		if within, _ := c.coordinator.asker.Locate(span); !c.large && c.step == nil && within.Span == span {
+		if within, _ := c.coordinator.asker.Locate(span); !c.slow() && within.Span == span {
 			stamp, err = c.inOneRange(ctx)
 		} else {
 			stamp, err = c.withIntents(ctx)
@@ -210,14 +212,20 @@ func (c *commit) conflictError(conflicts []backend.Conflict) error {
 	return &backend.ConflictError{Conflicts: conflicts, Stamp: c.floor}
 }
 
+// slow reports whether the next attempt has more to do than one command can.
+func (c *commit) slow() bool { return c.large || c.step != nil || len(c.fence.Tables) > 0 }
+
 func (c *commit) withIntents(ctx context.Context) (topology.Stamp, error) {
-	slow := c.large || c.step != nil
+	slow := c.slow()
 	err := c.reachAnchor(ctx)
 	if err == nil {
 		err = c.prepare(ctx)
 	}
 	if err == nil && c.step != nil {
 		err = c.takeStep(ctx)
+	}
+	if err == nil && len(c.fence.Tables) > 0 {
+		err = c.checkFenced(ctx)
 	}
 	if err == nil && slow {
 		// An outage that began meanwhile would leave the decision in doubt, and with it every intent.
@@ -314,7 +322,10 @@ func (c *commit) cleanUp(decision command.Decision) {
 	co, request, floor := c.coordinator, c.request, max(c.floor, decision.Stamp)
 	co.inBackground(tidying{request.ID, true}, func(ctx context.Context) error {
 		work := resolution{Change: command.Change{Request: request, Decision: decision}, rows: c.rows}
-		highest, err := work.persist(ctx, co, mutationSpan(c.rows), floor)
+		if len(c.fence.Tables) > 0 {
+			work.rows = nil
+		}
+		highest, err := work.persist(ctx, co, c.extent(), floor)
 		if err != nil || decision.Outcome != command.Committed {
 			return err
 		}

@@ -46,6 +46,8 @@ type Cluster struct {
 	store *storagetest.Store
 	// starts holds the first key of each range, in order.
 	starts []keys.Key
+	// written holds the stamp of each table's last commit.
+	written map[catalog.TableID]topology.Stamp
 }
 
 // New returns a cluster with empty tables, and one range for all the devices.
@@ -56,6 +58,7 @@ func New(t testing.TB) *Cluster {
 	}
 	first.Users[Admin] = &catalog.User{Name: Admin, Role: catalog.AdminRole}
 	c := &Cluster{executor: exec.NewExecutor(), store: storagetest.New(t), starts: []keys.Key{keys.Min, keys.FirstDevice}}
+	c.written = map[catalog.TableID]topology.Stamp{}
 	c.catalog.Store(first)
 	c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: c, Schema: c, Admin: c, Observe: func(o sql.Observation) {
 		if c.Observe != nil {
@@ -168,17 +171,50 @@ func (c *Cluster) Save(_ context.Context, mutations []backend.Mutation) (topolog
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err := backend.AdmitWrite(c.Catalog(), backend.TablesChangedBy(mutations)...); err != nil {
+	return c.commitLocked(mutations)
+}
+
+func (c *Cluster) commitLocked(mutations []backend.Mutation) (topology.Stamp, error) {
+	tables := backend.TablesChangedBy(mutations)
+	if err := backend.AdmitWrite(c.Catalog(), tables...); err != nil {
 		return 0, err
 	}
-	err := c.store.Commit(mutations)
-	return c.store.Stamp(), err
+	if err := c.store.Commit(mutations); err != nil {
+		return c.store.Stamp(), err
+	}
+	for _, id := range tables {
+		c.written[id] = c.store.Stamp()
+	}
+	return c.store.Stamp(), nil
+}
+
+// saveFenced is Save in a cluster where every other writer breaks a fence at once.
+func (c *Cluster) saveFenced(ctx context.Context, mutations []backend.Mutation, fence backend.Fence) (topology.Stamp, error) {
+	if len(fence.Tables) == 0 {
+		return c.Save(ctx, mutations)
+	}
+	c.mu.Lock()
+	laid := c.store.Stamp()
+	c.mu.Unlock()
+	if err := fence.Check(); err != nil {
+		return 0, err
+	}
+	if err := c.beforeWrite(); err != nil {
+		return 0, err
+	}
+	c.mu.Lock()
+	if slices.ContainsFunc(fence.Tables, func(table backend.FencedTable) bool { return c.written[table.ID] > laid }) {
+		c.mu.Unlock()
+		return c.saveFenced(ctx, mutations, fence)
+	}
+	defer c.mu.Unlock()
+	return c.commitLocked(mutations)
 }
 
 // SaveAfter implements backend.Writer. Nothing holds the rows during the step.
 func (c *Cluster) SaveAfter(ctx context.Context, mutations []backend.Mutation, after backend.Prelude) (topology.Stamp, error) {
 	if after.Step == nil {
-		return c.Save(ctx, mutations)
+		return c.saveFenced(ctx, mutations, after.Fence)
 	}
 	// A mutation that expects a row which never exists makes a commit that only checks.
 	doomed := backend.Mutation{Table: catalog.SequenceTable, Device: keys.Global, Old: []types.Value{types.Null()}}
@@ -193,7 +229,7 @@ func (c *Cluster) SaveAfter(ctx context.Context, mutations []backend.Mutation, a
 	if err := after.Step(); err != nil {
 		return 0, err
 	}
-	return c.Save(ctx, mutations)
+	return c.saveFenced(ctx, mutations, after.Fence)
 }
 
 // AwaitVisible implements backend.Writer. Every write is visible at once.

@@ -21,9 +21,9 @@ type Change struct {
 	Decision Decision
 	// Limit, unless it is 0, is the most intents that a Decide or Resolve ends.
 	Limit int
-	// Span is for Resolve and ForgetSensors, which are OutOfSpan unless the range covers it.
+	// Span is for Resolve, Fence and ForgetSensors, which are OutOfSpan unless the range covers it.
 	Span keys.Span
-	// Table is for DropTable and the kinds that forget.
+	// Table is for DropTable, Fence and the kinds that forget.
 	Table catalog.TableID
 	// Before is for the kinds that forget.
 	Before int64

@@ -60,6 +60,9 @@ const (
 	Reveal
 	// Reclaim frees what deletions have left of the sensors of a Reclamation.
 	Reclaim
+	// Fence blocks other requests' writes to Table in the ranges of Span, until the request is resolved
+	// or past its deadline. It also does so if it is Blocked, by another's intent on a row of that table.
+	Fence
 )
 
 // wholeWrite is the kind byte of a Write whose Terms say Whole.
@@ -77,7 +80,7 @@ func KindOf(command []byte) (Kind, error) {
 		return Write, nil
 	}
 	kind := Kind(command[1])
-	if kind < Append || kind > Reclaim {
+	if kind < Append || kind > Fence {
 		return 0, fmt.Errorf("storage command of unknown kind %d", kind)
 	}
 	return kind, nil
@@ -94,7 +97,7 @@ const (
 	OutOfSpan
 	// Conflicted means that rows were not as their mutations expected.
 	Conflicted
-	// Blocked means that another request has an intent on one of the rows.
+	// Blocked means that another request has an intent on one of the rows, or a fence around their table.
 	Blocked
 	// Decided answers a Commit or Prepare whose request has a record in this range
 	// already. A repeated Commit that succeeded is Done instead.

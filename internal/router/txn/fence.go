@@ -1,0 +1,66 @@
+package txn
+
+import (
+	"context"
+
+	"shoal/internal/router/ask"
+	"shoal/internal/storage/command"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+// fencing is the commands that fence one table in every range of a span.
+type fencing struct {
+	broadcast
+	blocked []Blockage
+	expired bool
+}
+
+func (f *fencing) Applied(covered keys.Span, result *command.Result, _ topology.Stamp) error {
+	if result.Status == command.Blocked {
+		f.blocked = append(f.blocked, BlockedBy(result.Blocker, covered))
+	}
+	f.expired = f.expired || result.Status == command.Expired
+	return nil
+}
+
+// checkFenced fences the prelude's tables, and runs its check once all that others have written to them is visible.
+// Nobody passes a fence without aborting the attempt, so what the check finds still holds if that commits.
+func (c *commit) checkFenced(ctx context.Context) error {
+	for _, table := range c.fence.Tables {
+		for {
+			work := fencing{broadcast: broadcast{Change: command.Change{Kind: command.Fence, Request: c.request, Table: table.ID}}}
+			j := ask.Write{Commands: &work, Floor: c.floor, Urgent: true, Large: c.large, Bulk: c.large}
+			err := j.Do(ctx, c.coordinator.asker, table.Span)
+			c.floor = max(c.floor, j.Highest)
+			if err != nil {
+				return err
+			}
+			if work.expired {
+				return errOutlived
+			}
+			if len(work.blocked) == 0 {
+				break
+			}
+			if err := c.blockers.Wait(ctx, c.coordinator, &c.request, work.blocked); err != nil {
+				return err
+			}
+		}
+	}
+	if err := c.coordinator.asker.AwaitVisible(ctx, c.floor); err != nil {
+		return err
+	}
+	if err := c.fence.Check(); err != nil {
+		return err
+	}
+	return c.checkTables(ctx)
+}
+
+// extent returns the span in which an attempt may have left intents or fences.
+func (c *commit) extent() keys.Span {
+	span := mutationSpan(c.rows)
+	for _, table := range c.fence.Tables {
+		span = keys.Span{Start: min(span.Start, table.Span.Start), End: max(span.End, table.Span.End)}
+	}
+	return span
+}

@@ -1,0 +1,71 @@
+package storage
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/contract/statemachine"
+	"shoal/internal/storage/command"
+	"shoal/internal/values/catalog"
+)
+
+func fenceOf(table catalog.TableID, r command.Request) command.Change {
+	return command.Change{Kind: command.Fence, Request: r, Table: table, Span: everything}
+}
+
+func TestAFenceKeepsNewKeysOutUntilItIsResolved(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	r, owner, writer := newWhole(t, disk), request(1, deviceA), request(2, deviceB)
+	expect(t, r, 1, fenceOf(ordersTable, owner), command.Done)
+	expectFenced := func(where string, r *Range) {
+		t.Helper()
+		for _, kind := range []command.Kind{command.Commit, command.Prepare, command.Insert} {
+			if got := apply(r, 2, new(change(kind, writer, mutation(deviceB, 0, 1))).Encode(nil)); got.Status != command.Blocked || got.Blocker != owner {
+				t.Fatalf("%s, command %d answered %+v", where, kind, got)
+			}
+		}
+	}
+	expectFenced("at once", r)
+	other := newWhole(t, vfs.NewMem())
+	expectFenced("on a new replica", stage(t, r.Export(), other.store, 1, everything).Install(nil, []statemachine.Range{other}, ignore).(*Range))
+	left, right := splitAt(r, deviceB)
+	expectFenced("after a split", right)
+	expect(t, left, 2, decide(command.Decide, owner, command.Aborted, 0), command.Done)
+	expect(t, left, 2, change(command.Commit, request(3, deviceA), mutation(deviceA, 0, 1)), command.Done)
+	r = reopen(t, disk, left.Merge(right, statemachine.Part{ID: 1, Span: everything}, ignore).(*Range))[0]
+	expectFenced("after a merge and a restart", r)
+
+	elsewhere := mutation(deviceB, 0, 1)
+	elsewhere.Table++
+	expect(t, r, 3, change(command.Commit, request(4, deviceB), elsewhere), command.Done)
+	expect(t, r, 3, decide(command.Resolve, owner, command.Aborted, 0), command.Done)
+	expect(t, r, 3, change(command.Commit, writer, mutation(deviceB, 0, 1)), command.Done)
+}
+
+func TestAFenceMeetsOthersIntentsOnItsTable(t *testing.T) {
+	r, owner, writer := newWhole(t, vfs.NewMem()), request(1, deviceA), request(2, deviceB)
+	expect(t, r, 1, change(command.Prepare, owner, mutation(deviceA, 0, 1)), command.Done)
+	expect(t, r, 1, change(command.Prepare, writer, mutation(deviceB, 0, 1)), command.Done)
+	expect(t, r, 2, fenceOf(rejectedTable, owner), command.Done)
+	if got := expect(t, r, 2, fenceOf(ordersTable, owner), command.Blocked); got.Blocker != writer {
+		t.Fatalf("the blocker is %+v", got.Blocker)
+	}
+	expect(t, r, 3, decide(command.Decide, writer, command.Aborted, 0), command.Done)
+	expect(t, r, 3, change(command.Prepare, request(3, deviceB), mutation(deviceB, 0, 1)), command.Blocked)
+	expect(t, r, 3, fenceOf(ordersTable, owner), command.Done)
+}
+
+func TestAFenceKeepsRejectedReadingsOutUntilItsDeadline(t *testing.T) {
+	r, owner, readings := newWhole(t, vfs.NewMem()), request(1, deviceA), steady(deviceB, epoch, 1)
+	readings[0].Table = rejectedTable
+	reject := command.Rejection{Reason: "late", Received: epoch}.Encode(nil, readings)
+	expect(t, r, 1, fenceOf(rejectedTable, owner), command.Done)
+	if got := apply(r, owner.Deadline, reject); got.Status != command.Blocked || got.Blocker != owner {
+		t.Fatalf("at the deadline, a Reject answered %+v", got)
+	}
+	expect(t, r, owner.Deadline+1, fenceOf(rejectedTable, owner), command.Expired)
+	if got := apply(r, owner.Deadline+1, reject); got.Status != command.Done {
+		t.Fatalf("after the deadline, a Reject answered %+v", got)
+	}
+}
