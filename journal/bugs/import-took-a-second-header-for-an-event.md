@@ -6,8 +6,11 @@
 
 **Cause.** [The fix of later headers](import-confused-rows-and-later-headers.md) took any cell with a space or an event's word for an event, and most narrow rows too.
 
-**Fix.** A row of different words is a header unless its whole first cell is one of a few events, with no word for time. A narrower row is one if the next row of data is as narrow.
+**Fix.** Any row with a word or nothing for its time puts the file in doubt, if the next row of data is no wider. That holds in files of texts, in those with a column of sensors, and for a row with a stray quote.
 
-**Test.** `TestASecondHeaderMayHeadItsTimesWithAnyWords`.
+**Tests.** `TestASecondHeaderMayHeadItsTimesWithAnyWords`, `TestASecondHeaderOfNumbersOrUnderAnEventsNameIsNoticed`, `TestARowThatCanHeadNoDataCostsOnlyItself`.
 
-**Cost.** Other events that fill their row, such as `Calibration,done` in a file of one sensor, need `--single-header`.
+**What failed on the way.** The first fix asked for different words, and let a few events pass. So `Start,101,102` and `Restart,c,d` were still one malformed row.
+No list of words can tell those from totals or an event. A first header with a single row of texts was also dropped as a title, if the second had no word for time.
+
+**Cost.** A file with totals, events or rows without a time among its data needs `--single-header`, where the release counted malformed rows.

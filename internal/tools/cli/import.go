@@ -56,7 +56,7 @@ column for each sensor. It exits with 1 if anything was not saved.`,
 	flags.StringVar((*string)(&f.Mixed), "mixed-sensors", "", "split, or text: what to do with a sensor that has both words and numbers")
 	flags.StringVar((*string)(&f.QualityCodes), "quality-codes", "", "da or ua: the OPC standard whose codes a quality column has")
 	flags.IntVar(&f.HeaderLine, "header-line", 0, "line of the header; all above it is left out")
-	// --single-header loads a file whose rows of words are only events; that has no gain to measure. It is off because the readings
+	// --single-header loads a file whose rows without a time are only events or totals; that has no gain to measure. It is off because the readings
 	// below a real second header would go to the wrong sensors. Turn it on when a refusal names such a row.
 	// See journal/bugs/import-took-a-second-header-for-an-event.md.
 	flags.BoolVar(&f.SingleHeader, "single-header", false, "take no later row for another header")

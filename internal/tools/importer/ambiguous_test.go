@@ -53,7 +53,7 @@ func TestASecondHeaderMayHeadItsTimesWithAnyWords(t *testing.T) {
 	expect(t, "", append(cases, reading{above + "Start,c" + strings.Repeat("\n", 5<<20) + narrow, "!--single-header", nil})...)
 
 	cluster := nodetest.Start(t, 1)
-	for i, file := range []string{"Start,c" + wide + "2024-04-13 12:00,,\n", "Note,checked\ntime,a" + narrow + "2024-04-13 12:00,9\n", "Power failure,mains,north" + wide} {
+	for i, file := range []string{"Start,c" + wide + "2024-04-13 12:00,,\n", "Note,checked\ntime,a" + narrow + "2024-04-13 12:00,9\n", "Power failure,mains" + wide} {
 		if report, err := load(t, cluster, above+file, forDevice(fmt.Sprint(i))); err != nil || report.Saved != 4 || report.Malformed != 1 {
 			t.Errorf("%q: %+v, %v", file, report, err)
 		}
@@ -105,13 +105,43 @@ func TestAQualityMayBeHexadecimalOrLabelled(t *testing.T) {
 	expect(t, "", cases...)
 }
 
-// This is a known issue, so the test is expected to fail. Such headers look just like a row of totals, and an event.
+// Such headers look just like a row of totals, or an event.
 func TestASecondHeaderOfNumbersOrUnderAnEventsNameIsNoticed(t *testing.T) {
-	cluster := nodetest.Start(t, 1)
-	for i, header := range []string{"Start,101,102", "Restart,c,d"} {
-		if report, err := load(t, cluster, "time,a,b\n2024-04-13 10:00,1,2\n"+header+"\n2024-04-13 11:00,7,8\n", forDevice(fmt.Sprint(i))); err == nil && report.Saved == 4 {
-			t.Skipf("expected to fail: the readings below %q are saved under the first header's sensors", header)
+	const below = "\n2024-04-13 11:00,7,8\n"
+	var cases []reading
+	for _, above := range []string{"time,a,b\n2024-04-13 10:00,1,2\n", "time,a,b\n2024-04-13 10:00,on,off\n", "time,sensor,value\n2024-04-13 10:00,a,2\n"} {
+		for _, header := range []string{
+			"Start,101,102", "Restart,c,d", ",101,102", "Depth,0.5,1.0", "Start,c,102", "Start,c,c", "Start,,d", "Start,NA,d", "Start,5V,12V", "0,1,2", "Start,101,102,103", `Start,5" pipe,d`,
+		} {
+			cases = append(cases, reading{above + header + below, "!--single-header", nil})
 		}
 	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
+	expect(t, "", append(cases,
+		reading{"time,a\n2024-04-13 10:00,1\nRestart,c\n2024-04-13 11:00,7\n", "!line 3: another header", nil},
+		reading{"time,a,b\n2024-04-13 10:00,1,2\nStart,101\n2024-04-13 11:00,7\n", "!line 3: another header", nil},
+		reading{"time,a,b\n" + pastTheSample("%d,1,2\n") + "Start,101,102" + strings.Repeat("\n", 3<<20) + "1710324000,7,8\n", "!--single-header", nil},
+	)...)
+}
+
+func TestARowThatCanHeadNoDataCostsOnlyItself(t *testing.T) {
+	const wide, row = "time,a,b\n2024-04-13 10:00,1,2\n", "\n2024-04-13 11:00,7,8\n"
+	cluster := nodetest.Start(t, 1)
+	for i, file := range []string{
+		wide + row + "Total,8,10\n", wide + "Total,1,2\ntime,a,b" + row, wide + "NaT,3,4" + row, wide + "#VALUE!,3,4" + row, wide + "2024-04-1x,3,4" + row, wide + "Gap,NaN,NaN" + row,
+		"time,device,a,b\n2024-04-13 10:00,pump,1,2\n,pump,3,4\n2024-04-13 11:00,pump,7,8\n",
+		"year,month,day,a,b\n2024,4,13,1,2\n2024,4,14,7,8\nTotal,,,8,10\n",
+	} {
+		options := forDevice(fmt.Sprint(i))
+		if strings.Contains(file, "device") {
+			delete(options.Constants, "device")
+		}
+		if report, err := load(t, cluster, file, options); err != nil || report.Saved != 4 || report.Malformed != 1 {
+			t.Errorf("%q: %+v, %v", file, report, err)
+		}
+	}
+	options := forDevice("flag")
+	options.SingleHeader = true
+	if report, err := load(t, cluster, wide+"Restart,watchdog,ok"+row, options); err != nil || report.Saved != 4 || report.Malformed != 1 {
+		t.Errorf("with the flag: %+v, %v", report, err)
+	}
 }

@@ -84,6 +84,9 @@ func (s *sheet) readRows(text []byte, linesBefore int, found *findings, take fun
 			}
 			if linesBefore+bad.StartLine > s.headerLine {
 				found.add(linesBefore+bad.StartLine, bad.Err)
+				if cells := s.splitUnquoted(text, bad.StartLine); !s.isOwnHeader(cells) && s.mayBeHeader(cells) {
+					found.suspect(linesBefore+bad.StartLine, len(cells)+s.unheaded)
+				}
 			}
 			if bad.Line > bad.StartLine {
 				// An unclosed quote swallowed later lines. Give them their own turn.
@@ -102,15 +105,15 @@ func (s *sheet) readRows(text []byte, linesBefore int, found *findings, take fun
 		case s.isUnits(cells):
 			continue
 		case s.isOwnHeader(cells):
-			found.sawHeader, found.otherHeader, found.narrow = true, 0, narrowHeader{}
+			found.sawHeader, found.otherHeader, found.possible = true, 0, possibleHeader{}
 			found.repeatedHeaders++
 			continue
 		case s.isOtherHeader(cells):
 			found.sawHeader, found.otherHeader = true, line
 			found.add(line, "the row looks like another header")
 			continue
-		case s.mayBeNarrowHeader(cells):
-			found.narrow = narrowHeader{line, max(len(cells), found.narrow.width)}
+		case s.mayBeHeader(cells):
+			found.suspect(line, len(cells)+s.unheaded)
 		case found.awaitsData() && s.isData(cells):
 			found.noteData(line, len(cells))
 		}
@@ -122,6 +125,15 @@ func (s *sheet) readRows(text []byte, linesBefore int, found *findings, take fun
 			return err
 		}
 	}
+}
+
+// splitUnquoted returns the cells of a line whose quotes make no sense, as if it had none.
+func (s *sheet) splitUnquoted(text []byte, line int) []string {
+	for range line - 1 {
+		_, text, _ = bytes.Cut(text, []byte("\n"))
+	}
+	text, _, _ = bytes.Cut(text, []byte("\n"))
+	return tidy(strings.Split(strings.ReplaceAll(string(text), `"`, ""), string(s.delimiter)))
 }
 
 // wholeRows returns the length of the whole rows at the start of text. Only a quoted cell

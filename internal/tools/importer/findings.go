@@ -26,9 +26,9 @@ type findings struct {
 	firstData, otherHeader int
 	sawHeader              bool
 	repeatedHeaders        int
-	// firstWidth counts the cells at firstData. narrow is set until a row of data or the sheet's header follows it.
+	// firstWidth counts the cells at firstData. possible is set until a row of data or the sheet's header follows it.
 	firstWidth int
-	narrow     narrowHeader
+	possible   possibleHeader
 	// missing counts the words that were taken as no reading, of which missingWord is the first.
 	missing     int64
 	missingWord string
@@ -36,8 +36,8 @@ type findings struct {
 	leftOut map[leftOutKey]string
 }
 
-// narrowHeader is a row that is a header if the next row of data has no more cells than it.
-type narrowHeader struct{ line, width int }
+// possibleHeader is a row that is a header if the next row of data has no more cells than it.
+type possibleHeader struct{ line, width int }
 
 type leftOutKey struct {
 	heading  string
@@ -53,16 +53,23 @@ func (f *findings) report(line int, cause error) {
 	}
 }
 
+// suspect notes a row that may be a header of so many columns.
+func (f *findings) suspect(line, width int) {
+	if width >= f.possible.width {
+		f.possible = possibleHeader{line, width}
+	}
+}
+
 // awaitsData reports whether a row of data would tell anything.
 func (f *findings) awaitsData() bool {
-	return f.doubt == nil && (f.otherHeader != 0 || f.narrow.line != 0 || f.firstData == 0 && !f.sawHeader)
+	return f.doubt == nil && (f.otherHeader != 0 || f.possible.line != 0 || f.firstData == 0 && !f.sawHeader)
 }
 
 func (f *findings) noteData(line, width int) {
-	if f.otherHeader != 0 || width <= f.narrow.width {
-		f.report(cmp.Or(f.otherHeader, f.narrow.line), doubtf("another header starts here, so the rows below it have other columns; cut the file there, and import each part, or give --single-header if it is none"))
+	if f.otherHeader != 0 || width <= f.possible.width {
+		f.report(cmp.Or(f.otherHeader, f.possible.line), doubtf("another header may start here, so the rows below it may have other columns; cut the file there, and import each part, or give --single-header if it is none"))
 	}
-	f.narrow = narrowHeader{}
+	f.possible = possibleHeader{}
 	if !f.sawHeader && f.firstData == 0 {
 		f.firstData, f.firstWidth = line, width
 	}
@@ -94,9 +101,9 @@ func (f *findings) merge(later *findings) {
 		f.noteData(later.firstData, later.firstWidth)
 	}
 	if later.sawHeader {
-		f.sawHeader, f.otherHeader, f.narrow = true, later.otherHeader, narrowHeader{}
+		f.sawHeader, f.otherHeader, f.possible = true, later.otherHeader, possibleHeader{}
 	}
-	f.narrow = narrowHeader{cmp.Or(later.narrow.line, f.narrow.line), max(later.narrow.width, f.narrow.width)}
+	f.suspect(later.possible.line, later.possible.width)
 	f.doubt = cmp.Or(f.doubt, later.doubt)
 	f.marks.merge(later.marks)
 	f.repeatedHeaders += later.repeatedHeaders

@@ -196,7 +196,8 @@ func bestAbove(run []*candidate, data []string) *candidate {
 // isTitleOf reports whether a candidate heads a single row that describes the file, and so has nothing in common with a later header.
 func (c *candidate) isTitleOf(later *candidate) bool {
 	row := c.rows[c.data].cells
-	return !c.headsTime(c.rows[c.data+1].cells) && sharedHeadings(c.cells(), later.cells()) == 0 && (c.time != later.time || !hasNumber(row))
+	mayBeReadings := c.time == later.time && (hasNumber(row) || c.namesTime && !later.speaksOfTime())
+	return !c.headsTime(c.rows[c.data+1].cells) && sharedHeadings(c.cells(), later.cells()) == 0 && !mayBeReadings
 }
 
 // check fails if another row could be the header, or a row above it holds data.

@@ -133,7 +133,9 @@ func TestLongFileKeepsItsRowsAndLineNumbers(t *testing.T) {
 
 func TestBadRowsCostOnlyThemselves(t *testing.T) {
 	cluster := nodetest.Start(t, 1)
-	report, err := load(t, cluster, "time,a,b\n2024-01-01,1,2\nyesterday,3,4\n2024-01-02,Inf,5\n2024-01-03,1,2,3\n2024-01-04,\"7,8\n2024-01-01,9,2\n", forDevice("d"))
+	single := forDevice("d")
+	single.SingleHeader = true
+	report, err := load(t, cluster, "time,a,b\n2024-01-01,1,2\nyesterday,3,4\n2024-01-02,Inf,5\n2024-01-03,1,2,3\n2024-01-04,\"7,8\n2024-01-01,9,2\n", single)
 	problems := strings.Join(report.Problems, "\n")
 	if err != nil || report.Saved != 3 || report.Repeated != 1 || report.Rejected != 1 || report.Malformed != 4 ||
 		!strings.Contains(problems, `line 3: "yesterday" is not a time`) || !strings.Contains(problems, `line 4: a: "Inf"`) || !strings.Contains(problems, "line 5") {

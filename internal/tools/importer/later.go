@@ -2,6 +2,7 @@ package importer
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -42,19 +43,69 @@ func (s *sheet) isOtherHeader(cells []string) bool {
 		return true
 	}
 	return timeWord.MatchString(time) && !mayBeEvent(time) ||
-		s.headsNumbers && (time == "" || len(cells) >= len(s.headings)) && s.areNames(cells) && !isEvent(time)
+		s.headsNumbers && time == "" && s.areNames(cells)
 }
 
-// mayBeNarrowHeader reports whether a row would be another header if it were as wide as the sheet's.
-// It is one if the data below it is as narrow.
-func (s *sheet) mayBeNarrowHeader(cells []string) bool {
-	return s.headsNumbers && !s.singleHeader && len(cells) < len(s.headings) && len(cells) > max(s.time, 1) &&
-		s.areNames(cells) && couldHeadTimes(cells[s.time]) && !isEvent(cells[s.time])
+// mayBeHeader reports whether a row of a sheet of readings has no time, and could name columns. Sensors can have any names, so
+// nothing tells such a row from totals, an event or a row that lost its time, unless the data below it is wider.
+func (s *sheet) mayBeHeader(cells []string) bool {
+	if s.time < 0 || s.singleHeader || len(cells) < 2 {
+		return false
+	}
+	var time string
+	if s.time < len(cells) {
+		time = cells[s.time]
+	}
+	if !couldHeadTimes(time) && !numbersColumns(cells) || lostTime.MatchString(time) || hasFullTime(cells) || s.isOfKnownSource(cells) {
+		return false
+	}
+	return slices.ContainsFunc(cells, func(cell string) bool { return cell != time && !isMissing(cell) })
+}
+
+// numbersColumns reports whether a row counts from 0 or 1, as the header of unnamed columns does.
+func numbersColumns(cells []string) bool {
+	if cells[0] != "0" && cells[0] != "1" {
+		return false
+	}
+	for i, cell := range cells {
+		if cell != strconv.Itoa(int(cells[0][0]-'0')+i) {
+			return false
+		}
+	}
+	return true
+}
+
+// isOfKnownSource reports whether a row has a number, and names a device or sensor that rows with times do.
+func (s *sheet) isOfKnownSource(cells []string) bool {
+	for column, cell := range cells {
+		if s.sources[source{column, cell}] {
+			return hasNumber(cells)
+		}
+	}
+	return false
+}
+
+// source is a name in a column of plants, lines, devices or sensors.
+type source struct {
+	column int
+	name   string
+}
+
+// noteSources learns those of the sample. names holds such columns, or -1.
+func (s *sheet) noteSources(names []int) {
+	s.sources = map[source]bool{}
+	for _, row := range s.sample {
+		for _, column := range names {
+			if column >= 0 && isWord(row[column]) && hasDigit(row[s.time]) {
+				s.sources[source{column, row[column]}] = true
+			}
+		}
+	}
 }
 
 // isData reports whether a row that is no header has a time, if it needs one.
 func (s *sheet) isData(cells []string) bool {
-	return s.time < 0 || slices.ContainsFunc(cells, looksLikeTime) || findDateParts(s.headings) != nil
+	return s.time < 0 || s.time < len(cells) && looksNumeric(cells[s.time]) || slices.ContainsFunc(cells, looksLikeTime)
 }
 
 // areNames reports whether a row has different words in all its cells but the time's.

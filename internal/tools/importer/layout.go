@@ -116,6 +116,7 @@ func newLayout(s *sheet, options *Options, columns []pgconn.FieldDescription, wa
 		return nil, err
 	}
 	l.findTexts()
+	s.noteSources(l.names[:])
 	s.headsNumbers = l.names[sensorColumn] < 0 && !allText && slices.Contains(slices.Collect(maps.Values(l.texts)), false)
 	return l, nil
 }

@@ -103,7 +103,7 @@ func TestASecondHeaderIsToldFromAnEvent(t *testing.T) {
 	}
 	expect(t, "", cases...)
 	cluster := nodetest.Start(t, 1)
-	for i, event := range []string{"Firmware update,v2", "Time changed,by user", "Door opened,north,by user", "Restart,watchdog,ok", ",offline,offline"} {
+	for i, event := range []string{"Firmware update,v2", "Time changed,by user", "Door opened,north", "Restart,watchdog"} {
 		if report, err := load(t, cluster, "time,flow,temp\n"+above+event+below, forDevice(fmt.Sprint(i))); err != nil || report.Saved != 4 || report.Malformed != 1 {
 			t.Errorf("%s: %+v, %v", event, report, err)
 		}

@@ -32,6 +32,10 @@ type sheet struct {
 	known map[string]bool
 	// headsNumbers is set if the headings name sensors of numbers, so that words below them are no readings.
 	headsNumbers bool
+	// sources holds the names that the sample's rows of data have.
+	sources map[source]bool
+	// unheaded counts the first columns that a header has no cell for.
+	unheaded int
 	// singleHeader is the user's word that no later row is another header.
 	singleHeader bool
 }
@@ -98,7 +102,7 @@ func (s *sheet) nameRowNumbers(times headings) {
 	if position < 0 || len(s.wider) == 0 || looksLikeTime(s.wider[0][position]) || !looksLikeTime(s.wider[0][position+1]) {
 		return
 	}
-	s.headings = append([]string{""}, s.headings...)
+	s.headings, s.unheaded = append([]string{""}, s.headings...), 1
 	for _, row := range s.sample {
 		s.wider = append(s.wider, s.padded(row))
 	}

@@ -28,8 +28,8 @@ var (
 		`(january|february|march|april|may|june|july|august|september|october|november|december)( \d{4})?|(mon|tues|wednes|thurs|fri|satur|sun)day)$`)
 	// eventWord matches what a logger writes in place of a time when something has happened to it.
 	eventWord = regexp.MustCompile(`(?i)\b(update|upgrade|change|adjust|sync|set\b|reset|restart|reboot|start|stop|pause|resume|error|fault|fail|alarm|warn|lost|offline|power|battery|calibrat|maintenance|note|comment|event|info)`)
-	// plainEvent matches a whole cell that tells of one, and keeps what it happened to.
-	plainEvent = regexp.MustCompile(`(?i)^(?:(\pL+) (?:update|upgrade|changed|opened|closed|lost|low)|(?:(\pL+) )?(?:restart|reboot|reset|error|fault|failure|warning|offline))$`)
+	// lostTime matches what programs write for a time that they do not have.
+	lostTime = regexp.MustCompile(`(?i)^(-|n/?a|na[nt]|null|none|#(n/a|\w+[!?]|#+)|invalid date)$`)
 )
 
 // isName reports whether a cell is surely no unit.
@@ -52,13 +52,7 @@ func areUnits(cells []string) bool {
 	return units > 0 && units >= others
 }
 
-// isEvent reports whether a cell in the column of the times tells of something that happened, and is no heading for them.
-func isEvent(cell string) bool {
-	m := plainEvent.FindStringSubmatch(cell)
-	return m != nil && !timeWord.MatchString(m[1]+m[2]) && !strings.EqualFold(m[1]+m[2], "last")
-}
-
-// mayBeEvent is true of more cells, some of which also head times, as "Start" does.
+// mayBeEvent reports whether a cell in the column of the times could tell of something that happened. Some also head times, as "Start" does.
 func mayBeEvent(cell string) bool {
 	return !timeHeading.MatchString(cell) && (eventWord.MatchString(cell) || strings.Contains(cell, " ") && !timeWord.MatchString(cell))
 }
