@@ -68,9 +68,9 @@ type Pass struct {
 	readings   int
 	arrived    time.Duration
 	signal     sched.Signal
-	// left and heldUp belong to the request's goroutine.
-	left   bool
-	heldUp time.Duration
+	// left, queued and heldUp belong to the request's goroutine.
+	left           bool
+	queued, heldUp time.Duration
 
 	// door.mutex guards the rest. position is in door.inside, or -1.
 	admitted      bool
@@ -142,6 +142,7 @@ func (c *Controller) awaitDoor(ctx context.Context, d *door, readings int, watch
 		}
 		d.unlocked(func() { p.signal.Wait(ctx, wake-now) })
 	}
+	p.queued = c.now() - p.arrived
 	return p, nil
 }
 
@@ -181,6 +182,9 @@ const maxWaiting = 4096
 
 // Waited reports whether the request had to queue.
 func (p *Pass) Waited() bool { return p != nil && p.signal != nil }
+
+// Queued returns how long the request took to get in.
+func (p *Pass) Queued() time.Duration { return p.queued }
 
 // HeldUp returns how long the request's last check took. That was a wait for its ranges, and not for its turn.
 func (p *Pass) HeldUp() time.Duration { return p.heldUp }

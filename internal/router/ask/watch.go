@@ -27,6 +27,8 @@ type Watch struct {
 	asker   *Asker
 	devices iter.Seq[keys.Key]
 	began   time.Duration
+	// large writes wait for a range that is only slow.
+	large bool
 	// ranges has one device of each range. It is nil until it is first needed.
 	ranges []watched
 }
@@ -37,8 +39,8 @@ type watched struct {
 }
 
 // Watch returns a Watch of the ranges of some devices, which it lists only if it has to.
-func (a *Asker) Watch(devices iter.Seq[keys.Key]) *Watch {
-	return &Watch{asker: a, devices: devices, began: a.now()}
+func (a *Asker) Watch(large bool, devices iter.Seq[keys.Key]) *Watch {
+	return &Watch{asker: a, devices: devices, began: a.now(), large: large}
 }
 
 func (w *Watch) list() []watched {
@@ -79,14 +81,15 @@ func (w *Watch) unproven() (devices tiling.SpanSet) {
 // Due reports whether Check has anything to ask.
 func (w *Watch) Due() bool { return len(w.unproven()) > 0 }
 
-// Check returns code 58000 if the clock or one of the ranges has no majority, and otherwise nil:
-// a write that queues can wait for whatever is only slow.
+// Check returns code 58000 if the clock or one of the ranges has no majority. If they are only slow, it returns
+// code 53000 for a small write whose deadline that has used up, since any later refusal would be late.
 func (w *Watch) Check(ctx context.Context) error {
 	a, age := w.asker, w.asker.now()-w.began
 	if request := deadline.Of(ctx); request.OfClient() {
 		age = request.Age()
 	}
-	ctx = deadline.WithAge(ctx, a.config.Scheduler, age, true)
+	began, patient := a.now(), w.large || age > deadline.Young
+	ctx = deadline.WithAge(ctx, a.config.Scheduler, age, patient)
 	devices := w.unproven()
 	reading, err := a.ReadClock(ctx)
 	if err == nil && len(devices) > 0 {
@@ -99,7 +102,8 @@ func (w *Watch) Check(ctx context.Context) error {
 			return nil
 		})
 	}
-	if sqlstate.Is(err, sqlstate.Unavailable) {
+	spent := !patient && deadline.Of(ctx).LeftForTrouble(a.now()-began) <= 0
+	if sqlstate.Is(err, sqlstate.Unavailable) || spent && sqlstate.Is(err, sqlstate.Overloaded) {
 		return err
 	}
 	return nil

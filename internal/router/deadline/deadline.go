@@ -21,6 +21,8 @@ const (
 	EndAfter = 1850 * time.Millisecond
 	// A request has been held up once it has waited heldUp in all.
 	heldUp = 400 * time.Millisecond
+	// Young is the age up to which a request that meets trouble still ends at EndAfter.
+	Young = EndAfter - heldUp
 	// PromptAnswer is the start of each wait for an answer, which does not count.
 	PromptAnswer = 30 * time.Millisecond
 	// LongWork is the work that makes a request a long one, which EndAfter does not end.

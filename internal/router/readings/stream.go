@@ -52,6 +52,8 @@ type readingStream struct {
 	doubtful bool
 	// repeatsSince is set while readings that have been revealed are written again, and is from before that.
 	repeatsSince topology.Stamp
+	// sinceQueue is set if the last batch was small and had to queue. Finish shares its deadline.
+	sinceQueue backend.Arrival
 }
 
 func (s *readingStream) Write(ctx context.Context, readings []backend.Reading) (rejections []backend.Rejection, err error) {
@@ -80,6 +82,9 @@ func (s *readingStream) explain(err error) error {
 func (s *readingStream) Finish(ctx context.Context) error {
 	if s.highest == 0 {
 		return nil
+	}
+	if s.sinceQueue != nil && !s.large {
+		ctx = backend.WithArrival(ctx, s.sinceQueue)
 	}
 	if err := s.writer.asker.AwaitVisible(ctx, s.highest); err != nil {
 		return ask.Unknown("the readings are saved, but are not known to be visible", err)
@@ -112,10 +117,8 @@ func (s *readingStream) admit(ctx context.Context, readings []backend.Reading, w
 		return err
 	}
 	defer pass.Leave()
-	if pass.Waited() {
-		// Its time in the queue says nothing against any range, but a check that has just gone unanswered does.
-		age := min(pass.HeldUp(), deadline.GiveUpAfter-deadline.ElectionTime)
-		ctx, s.large = deadline.WithAge(ctx, w.scheduler, age, true), true
+	if s.sinceQueue = nil; pass.Waited() {
+		ctx = s.afterQueue(ctx, pass)
 	}
 	return work(ctx, snapshot)
 }

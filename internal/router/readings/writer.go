@@ -12,6 +12,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/router/admission"
 	"shoal/internal/router/ask"
+	"shoal/internal/router/deadline"
 	"shoal/internal/router/sched"
 	"shoal/internal/router/txn"
 	"shoal/internal/values/keys"
@@ -37,16 +38,23 @@ func (w *Writer) RejectedReadings() uint64 { return w.rejected.Load() }
 
 type passKey struct{}
 
+// turn is a pass that was taken ahead of its write.
+type turn struct {
+	*admission.Pass
+	// timed means that the wait for it is part of the request's age.
+	timed bool
+}
+
 // AwaitTurn lets a caller wait for its turn before it has decoded its readings, which are about that many
 // and that old, and of which it has a sample. The first write under the returned context then does not wait
 // again. leave must be called.
 func (w *Writer) AwaitTurn(ctx context.Context, readings int, age time.Duration, sample ...backend.Reading) (_ context.Context, leave func(), _ error) {
-	pass, err := w.admission.AwaitPass(ctx, readings, age, w.watch(sample))
-	return context.WithValue(ctx, passKey{}, pass), pass.Leave, err
+	pass, err := w.admission.AwaitPass(ctx, readings, age, w.watch(sample, readings > largeReadings))
+	return context.WithValue(ctx, passKey{}, turn{pass, deadline.Of(ctx).OfClient()}), pass.Leave, err
 }
 
-func (w *Writer) watch(readings []backend.Reading) *ask.Watch {
-	return w.asker.Watch(func(yield func(keys.Key) bool) {
+func (w *Writer) watch(readings []backend.Reading, large bool) *ask.Watch {
+	return w.asker.Watch(large, func(yield func(keys.Key) bool) {
 		for i := range readings {
 			if (i == 0 || readings[i].Device != readings[i-1].Device) && !yield(readings[i].Device) {
 				return
@@ -58,7 +66,7 @@ func (w *Writer) watch(readings []backend.Reading) *ask.Watch {
 // passFor returns the caller's own pass, or waits for one. A write that will most likely wait for its
 // refusal leaves at once, so that its place goes to one for healthy ranges.
 func (s *readingStream) passFor(ctx context.Context, readings []backend.Reading, now int64) (*admission.Pass, error) {
-	watch := s.writer.watch(readings)
+	watch := s.writer.watch(readings, s.large)
 	pass, err := s.awaitPass(ctx, readings, now, watch)
 	if pass.Valid() && watch.Doomed() {
 		pass.Leave()
@@ -71,14 +79,35 @@ func (s *readingStream) awaitPass(ctx context.Context, readings []backend.Readin
 	if s.backfills {
 		return w.admission.AwaitBackfillPass(ctx, len(readings), watch)
 	}
-	if pass, _ := ctx.Value(passKey{}).(*admission.Pass); pass.Valid() {
-		return pass, nil
+	if own, _ := ctx.Value(passKey{}).(turn); own.Valid() {
+		return own.Pass, nil
 	}
 	newest := readings[0].Time
 	for i := range readings {
 		newest = max(newest, readings[i].Time)
 	}
 	return w.admission.AwaitPass(ctx, len(readings), time.UnixMicro(now).Sub(time.UnixMicro(newest)), watch)
+}
+
+// afterQueue returns the context of a write that has had to queue. A small one keeps its deadline while that
+// leaves it time to meet trouble. Otherwise its time in the queue says nothing against any range, though
+// a check that has just gone unanswered does.
+func (s *readingStream) afterQueue(ctx context.Context, pass *admission.Pass) context.Context {
+	request := deadline.Of(ctx)
+	age, long := request.Age(), s.large || request.Long()
+	if own, _ := ctx.Value(passKey{}).(turn); own.Pass == pass && !own.timed {
+		age += pass.Queued()
+	}
+	if long || age-pass.HeldUp() > deadline.Young || age > deadline.EndAfter+deadline.Grace {
+		age = min(pass.HeldUp(), deadline.GiveUpAfter-deadline.ElectionTime)
+	} else {
+		request.NoteWait(pass.Queued())
+	}
+	sheet := deadline.WithAge(ctx, s.writer.scheduler, age, long)
+	if !long {
+		s.sinceQueue = sheet.Arrival
+	}
+	return sheet
 }
 
 func (w *Writer) snapshot(ctx context.Context) (backend.Snapshot, error) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -132,43 +133,78 @@ func TestTimeThatARangeKeptAQueueingBacklogWaitingCountsTowardItsRefusal(t *test
 	}, withoutFollowers, func(s *setup) { s.keepers = 1 })
 }
 
-// This is expected to fail. A write that has queued counts as a large one, whatever its size, so it
-// waits for a leader that is only slow. If it is refused in the end, that is late.
-func TestASmallBacklogThatHasQueuedIsRefusedInTimeByASlowLeader(t *testing.T) {
-	late := false
-	stage(t, 5, func(s *scene) {
-		others := s.others(s.keepers.Keepers[0])
-		gateway, voters := others[0], others[1:]
-		s.place(1, voters...)
-		s.expect("a first write", func() error { return s.write(gateway, 1) })
-		s.clients.sleep(3 * time.Second)
-		_ = s.call(s.node(gateway).server, func(ctx context.Context, r *router.Router) error {
-			_, _, err := r.AwaitTurn(ctx, 100_000, time.Minute)
+// queueThenWrite writes a few readings after a wait for its turn. A post's deadline leaves that wait out, and a statement's does not.
+func (s *scene) queueThenWrite(through topology.NodeID, guessed int, asPost bool) error {
+	server := s.node(through).server
+	return s.call(server, func(ctx context.Context, r *router.Router) error {
+		if asPost {
+			ctx = context.Background()
+		}
+		ctx, leave, err := r.AwaitTurn(ctx, guessed, time.Minute, backend.Reading{Device: deviceKey(1)})
+		defer leave()
+		if err != nil {
 			return err
-		})
-		for _, id := range voters {
-			s.after(445*time.Millisecond, func() { s.node(id).diskDelay = 2500 * time.Millisecond })
-			s.after(2100*time.Millisecond, func() {
-				s.node(id).diskDelay = 0
-				s.after(4*time.Second, s.isolate(s.node(id)))
+		}
+		ops, readings := s.newRequest([]int{1})
+		_, err = r.WriteReadings(ctx, readings)
+		s.conclude(ops[0], s.judge(err))
+		return err
+	})
+}
+
+// fillDoor keeps backlogs out of a node for a quarter of a second, and 2 µs more for each reading.
+func (s *scene) fillDoor(id topology.NodeID, readings int) {
+	_ = s.call(s.node(id).server, func(ctx context.Context, r *router.Router) error {
+		_, _, err := r.AwaitTurn(ctx, readings, time.Minute)
+		return err
+	})
+}
+
+func TestASmallBacklogThatHasQueuedIsRefusedInTimeByASlowLeader(t *testing.T) {
+	const ms = time.Millisecond
+	for name, run := range map[string]struct {
+		ahead, guessed int
+		slowAt         time.Duration
+	}{
+		"as its turn comes":     {100_000, 100_000, 445 * ms},
+		"after a longer queue":  {500_000, 5_000, 1245 * ms},
+		"while it still queues": {1_500_000, 5_000, 700 * ms},
+	} {
+		for _, asPost := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, post %v", name, asPost), func(t *testing.T) {
+				stage(t, 5, func(s *scene) {
+					others := s.others(s.keepers.Keepers[0])
+					gateway, voters := others[0], others[1:]
+					s.place(1, voters...)
+					s.expect("a first write", func() error { return s.write(gateway, 1) })
+					s.clients.sleep(3 * time.Second)
+					s.fillDoor(gateway, run.ahead)
+					for _, id := range voters {
+						s.after(run.slowAt, func() { s.node(id).diskDelay = 2500 * ms })
+						s.after(2100*ms, func() {
+							s.node(id).diskDelay = 0
+							s.after(4*time.Second, s.isolate(s.node(id)))
+						})
+					}
+					s.expect("a backlog", func() error { return s.queueThenWrite(gateway, run.guessed, asPost) }, sqlstate.Overloaded, sqlstate.Unavailable, sqlstate.OutcomeUnknown)
+					s.clients.sleep(8 * time.Second)
+				}, withoutFollowers, func(s *setup) { s.keepers = 1 })
 			})
 		}
-		began := s.now
-		_ = s.call(s.node(gateway).server, func(ctx context.Context, r *router.Router) error {
-			ctx, leave, err := r.AwaitTurn(ctx, 100_000, time.Minute)
-			defer leave()
-			if err == nil {
-				ops, readings := s.newRequest([]int{1})
-				_, err = r.WriteReadings(ctx, readings)
-				s.conclude(ops[0], s.judge(err))
-			}
-			late = err != nil && s.now-began > 2*time.Second
-			return nil
-		})
-		s.clients.sleep(8 * time.Second)
-	}, withoutFollowers, func(s *setup) { s.keepers = 1 })
-	if late {
-		t.Skip("expected failure: the refusal took over 2 s")
 	}
-	t.Error("this no longer fails as expected; make it an ordinary test")
+}
+
+func TestASmallBacklogIsSavedHoweverLongItHasQueued(t *testing.T) {
+	stage(t, 5, func(s *scene) {
+		gateway := s.others(s.keepers.Keepers[0])[0]
+		s.expect("a first write", func() error { return s.write(gateway, 1) })
+		for ahead := 500_000; ahead <= 1_200_000; ahead += 50_000 {
+			for _, asPost := range []bool{false, true} {
+				s.fillDoor(gateway, ahead)
+				if err := s.queueThenWrite(gateway, 5_000, asPost); err != nil {
+					t.Errorf("behind %d readings: %v", ahead, err)
+				}
+			}
+		}
+	}, withoutFollowers, func(s *setup) { s.keepers = 1 })
 }
