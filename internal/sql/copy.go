@@ -216,7 +216,7 @@ func (c *copyIn) copyReadings(x *execution, decoder *copyformat.Decoder, moreFol
 		}
 		return l.add(reading)
 	})
-	if err == nil && moreFollows() {
+	if err = l.takeBack(err); err == nil && moreFollows() {
 		x.last = false
 		// A load that streams has never waited for a commit.
 		if !l.streams() && l.spool == nil {

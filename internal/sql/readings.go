@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/jackc/pgerrcode"
 
@@ -116,6 +115,8 @@ type loader struct {
 	// turn is the context to write in, and leave gives up the statement's place at the node's door.
 	turn  context.Context
 	leave func()
+	// aside is set while the statement's readings are read ahead of their turn.
+	aside *aside
 
 	// batch starts out in first, which is borrowed, and is saved once it has batchLength readings.
 	batchLength int
@@ -184,9 +185,13 @@ func (l *loader) add(reading backend.Reading) error {
 	}
 	textBytes := l.textBytes
 	l.textBytes = 0
+	size := readingBytes + len(reading.Device) + len(reading.Sensor)
+	if l.aside != nil {
+		l.aside.owed, size = l.aside.owed+size, 0
+	}
 	// A stream uses its two batches again and again.
 	if !l.alone || l.x.rows <= 2*int64(l.batchLength) && (!l.streams() || textBytes == 0) {
-		if err := l.x.session.charge(readingBytes + len(reading.Device) + len(reading.Sensor) + textBytes); err != nil {
+		if err := l.x.session.charge(size + textBytes); err != nil {
 			return err
 		}
 	}
@@ -195,16 +200,18 @@ func (l *loader) add(reading backend.Reading) error {
 		return nil
 	}
 	l.batchText += textBytes
-	if len(l.batch) == l.batchLength || l.batchText > batchTextBytes {
+	var err error
+	switch {
+	case len(l.batch)+l.aside.length() == l.batchLength || l.batchText > batchTextBytes:
 		l.batchText = 0
-		if err := l.endBatch(); err != nil {
-			return err
-		}
+		err = l.endBatch()
+	case l.x.rows == readingsBeforeTurn:
+		err = l.awaitTurn(reading.Time)
+	case l.aside != nil && len(l.batch) >= readingsBeforeTurn:
+		err = l.setAside()
 	}
-	if l.x.rows == readingsBeforeTurn {
-		if err := l.awaitTurn(reading.Time); err != nil {
-			return err
-		}
+	if err != nil {
+		return err
 	}
 	if l.batch == nil {
 		l.first = firstBatches.Get().(*firstBatch)
@@ -215,21 +222,6 @@ func (l *loader) add(reading backend.Reading) error {
 	}
 	l.batch = append(l.batch, reading)
 	return nil
-}
-
-// awaitTurn leaves the rest of a large statement's input with its sender until the node has room for it.
-func (l *loader) awaitTurn(newest int64) (err error) {
-	const guessedReadings = 20_000
-	await := l.x.config().AwaitTurn
-	if await == nil || l.streams() {
-		return nil
-	}
-	for i := range l.batch {
-		newest = max(newest, l.batch[i].Time)
-	}
-	l.x.session.Pause()
-	l.turn, l.leave, err = await(l.x.ctx, guessedReadings, time.UnixMicro(l.x.snapshot.Now).Sub(time.UnixMicro(newest)), l.batch...)
-	return err
 }
 
 func (l *loader) startSaving() error {
@@ -275,6 +267,7 @@ func (l *loader) finish(failure error, noun string) error {
 		return failure
 	}
 	l.x.session.recent = sharedSnapshot{}
+	failure = l.takeBack(failure)
 	if l.spool != nil {
 		defer l.spool.Close()
 	}

@@ -19,8 +19,16 @@ func (l *loader) openStream() backend.ReadingStream {
 	return l.x.config().Writer.StreamReadings()
 }
 
+func (l *loader) yield() error { return cpu.Yield(l.x.ctx) }
+
 // endBatch makes way for the next one. Any of its devices may come again, so it is not saved yet.
 func (l *loader) endBatch() (err error) {
+	if a := l.aside; a != nil {
+		l.spool, l.aside = a.spool, nil
+		if err := l.x.session.charge(a.owed); err != nil {
+			return err
+		}
+	}
 	if l.spool == nil {
 		// Each batch of a stream waits for a turn of its own.
 		l.leave()
@@ -31,7 +39,7 @@ func (l *loader) endBatch() (err error) {
 	if err := l.x.session.charge(spool.RunBytes); err != nil {
 		return err
 	}
-	err = l.spool.Add(l.batch, func() error { return cpu.Yield(l.x.ctx) })
+	err = l.spool.Add(l.batch, l.yield)
 	clear(l.batch)
 	l.batch = l.batch[:0]
 	return err

@@ -20,5 +20,27 @@ Refusing at once from the memory of an outage was considered and dropped: it wou
 **Cost.** A new kind of read, in peer protocol 4. While requests queue, a range that takes no writes gets about five such reads a second from that node, or five for each request through a hub.
 A long post that queues is decoded twice, passes through the disk, and gives up its first 150 ms in the queue.
 
-**Still open,** each with a test that is expected to fail. A write that has queued waits for a slow leader as a large one does, and the promise check saw four refused after 3.3 to 4.8 s
-(`sim` `TestASmallBacklogThatHasQueuedIsRefusedInTimeByASlowLeader`). A long `INSERT` or `COPY` is checked by its first 2,048 rows (`sql` `TestALongInsertQueuesWithASampleOfAllItsRows`).
+## Small backlogs and slow leaders
+
+**How it showed.** The promise check saw four backlogs refused after 3.3 to 4.8 s.
+
+**Cause.** Any write that had queued became a large one, with a fresh deadline and 30 s for a slow leader. A check that went unanswered only put it back in the queue.
+
+**Fix.** A write of up to 10,000 readings stays small. If it gets in within 1.45 s it keeps its deadline, and otherwise it gets one of a small write, which its wait to be visible shares.
+A check that is still unanswered at an age of 1.5 s ends it.
+
+**Tests.** `sim` `TestASmallBacklogThatHasQueuedIsRefusedInTimeByASlowLeader`, whose six cases took 2.2 to 3.5 s before, and `TestASmallBacklogIsSavedHoweverLongItHasQueued`.
+
+**Cost.** On a slow cluster, such a backlog gets 503, `53000` or `40003` where it might have been saved after some seconds.
+
+**What remains.** One that has rightly queued for longer than 1.45 s can still be refused over 2 s after it arrived. Only ending every queue at that age would prevent it, and a healthy cluster would then refuse backlogs.
+
+## Long statements
+
+**Cause.** A long `INSERT` or `COPY` queued with its first 2,048 rows, so a later row's outage was met only after its turn.
+
+**Fix.** After 150 ms it reads on into a temporary file, as a post does, and queues with a sample of all its devices.
+
+**Tests.** `sql` `TestALongInsertQueuesWithASampleOfAllItsRows`, `TestALongInsertThatQueuesIsSavedWholeWhateverTheDiskTakes`.
+
+**Cost.** Such a statement passes through the disk, is decoded before its turn, and gives up its first 150 ms in the queue.

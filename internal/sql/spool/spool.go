@@ -89,7 +89,7 @@ func (s *Spool) Add(batch []backend.Reading, yield func() error) error {
 		return err
 	}
 	order, devices := byDevice(batch)
-	out, end := bufio.NewWriterSize(s.file, 256<<10), s.size()
+	out, end := bufio.NewWriterSize(s.file, 256<<10), s.Size()
 	var head, body []byte
 	for _, device := range devices {
 		body = appendReadings(body[:0], batch, order[device.first:device.end])
@@ -114,7 +114,8 @@ func (s *Spool) Add(batch []backend.Reading, yield func() error) error {
 
 const readingsPerYield = 2048
 
-func (s *Spool) size() int64 {
+// Size returns the bytes of the runs.
+func (s *Spool) Size() int64 {
 	if len(s.ends) == 0 {
 		return 0
 	}
