@@ -166,7 +166,11 @@ func (t *Transport) OnDisconnect(hook func(topology.NodeID)) {
 
 // Listen accepts peers in the background, and closes listener with t.
 func (t *Transport) Listen(listener net.Listener) {
-	context.AfterFunc(t.lifetime, func() { _ = listener.Close() })
+	released := make(chan struct{})
+	context.AfterFunc(t.lifetime, func() {
+		_ = listener.Close()
+		close(released)
+	})
 	close(t.listening)
 	t.spawn(t.closeIdleLinks)
 	t.spawn(func() {
@@ -180,6 +184,8 @@ func (t *Transport) Listen(listener net.Listener) {
 				time.Sleep(100 * time.Millisecond)
 			}
 		}
+		// Accept may end before the port is free.
+		<-released
 	})
 }
 
