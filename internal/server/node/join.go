@@ -9,9 +9,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jackc/pgerrcode"
+
 	"shoal/internal/control/meta"
 	"shoal/internal/network/transport"
 	"shoal/internal/system/wait"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
 
@@ -88,6 +91,11 @@ func (n *Node) askSeeds(ctx context.Context, network *transport.Transport, seeds
 		admission, err := meta.Join(ctx, network, address, n.description(), n.folder.fs, n.folder.path(viewName))
 		if err == nil {
 			return admission, false, nil
+		}
+		if refusal, ok := errors.AsType[*sqlstate.Error](err); ok && refusal.Code == pgerrcode.ObjectNotInPrerequisiteState {
+			// The folder was registered, and removed before it heard, as by a recovery. It holds nothing, so it is as good as emptied.
+			n.identity = newIdentity(n.identity.Place)
+			err = errors.Join(err, n.folder.saveIdentity(n.identity))
 		}
 		failures, crowded = errors.Join(failures, err), crowded || time.Since(began) >= time.Second
 	}
