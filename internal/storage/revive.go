@@ -19,25 +19,49 @@ var _ statemachine.Revivable = (*Range)(nil)
 
 // Revive implements statemachine.Revivable. A range that lacks blocks loses all its rollups: they
 // may cover readings that never came, and a reader takes neighbouring ones to have nothing between them.
-func (r *Range) Revive(state []byte, done func(error)) statemachine.Range {
+func (r *Range) Revive(parts []statemachine.Part, done func(error)) []statemachine.Range {
 	s, j := r.store, newJob(done)
+	r.beginChange()
+	defer r.endChange()
 	lacking := !r.history.Complete()
 	r.retire(j)
 	if lacking {
 		r.eachColumn(func(_ target, _ uint8, column *series.Column) { column.ForgetRollups() })
 	}
-	revived := s.newRange(r.id, r.span, r.header, r.groups)
-	revived.inherit(r)
-	revived.history.begin(j, nil, false)
-	groups := r.groups
-	j.fills = append(j.fills, func(batch *pebble.Batch) error { return s.deleteStrayBlocks(batch, r.span, groups, lacking) })
-	revived.capture(j, state)
+	ranges, rest, from := make([]statemachine.Range, len(parts)), r.groups, r.span.Start
+	for i, part := range parts {
+		if from < part.Span.Start {
+			r.giveUp(j, keys.Span{Start: from, End: part.Span.Start})
+			_, rest = rest.cut(part.Span.Start, &r.appender.writer)
+		}
+		var groups index
+		groups, rest = rest.cut(part.Span.End, &r.appender.writer)
+		revived := s.newRange(part.ID, part.Span, r.header, groups)
+		revived.inherit(r)
+		revived.history.begin(j, nil, false)
+		j.fills = append(j.fills, func(batch *pebble.Batch) error { return s.deleteStrayBlocks(batch, part.Span, groups, lacking) })
+		revived.capture(j, part.State)
+		ranges[i], from = revived, part.Span.End
+	}
+	if from < r.span.End {
+		r.giveUp(j, keys.Span{Start: from, End: r.span.End})
+	}
 	// The search for stray blocks must see those that are queued.
 	queued := newJob(func(error) {})
 	queued.barrier = true
 	s.writer.add(queued)
 	s.writer.add(j)
-	return revived
+	return ranges
+}
+
+// giveUp has j delete the rows and blocks of some keys of a retired range.
+func (r *Range) giveUp(j *job, span keys.Span) {
+	s := r.store
+	s.pins.revoke(span)
+	for _, used := range r.shelves {
+		j.sweep(func() error { return s.deleteRows(used, span) })
+	}
+	j.sweep(func() error { return s.deleteRuns([]byte{kindBlock}, blockPrefixLength, span) })
 }
 
 // eachColumn visits the published columns, each with its phase.

@@ -5,8 +5,20 @@
 | Copy | What happened | Now |
 | --- | --- | --- |
 | Broken, and newer than the survivor | The new generation could be less than 1,024 above it, so its blocks of lost writes could pass for the new history's | The leap starts from it too. `TestARevivalLeapsFromTheGenerationOfABrokenCopyToo` |
-| Missed a split, of which another piece lives on | It is not revived, so the rest of its span stays unavailable | Open. `TestASurvivorThatMissedASplitIsRevivedForThePieceThatIsGone` is expected to fail |
-| Made at different moments, between which a range moved wholly | No copy has the range, though the docs said that any moments will do | Nothing can bring it back. The plan reports it (`TestARangeThatNoCopyHoldsIsReportedAsGone`), and the docs say how to avoid it |
+| Missed a split, of which another piece lives on | It was not revived, so the rest of its span stayed unavailable | It is revived for the pieces that are gone. See below |
+| Made at different moments, between which a range moved wholly | No copy has the range, though the docs said that any moments will do | Nothing can bring it back. The plan reports it (`TestARangeThatNoCopyHoldsIsReportedAsGone`), and reads and writes get `58000` (`TestARangeThatMovedBetweenTheCopiesIsRefusedAndNeverEmpty`, which passed before too) |
 
-The second needs a revival that also splits the replica, drops the piece that lives on, and may take a new range id, all in one save. A crash between separate steps would leave two ranges for
-the same keys. That was not built. The refusal deletes nothing.
+## A copy that missed a split
+
+One save cuts the replica, makes each piece that is gone a new range with one voter, and deletes the rest. Separate steps could leave two ranges for the same keys after a crash.
+The pieces always take new ids, since the old one may live on. For the same reason no entry is committed by force, and the old log keeps its votes.
+
+Two more faults lay beside it:
+
+- If the first piece survived without a majority, the older copy of the same id kept it from being revived too.
+- A node deleted a replica on the directory's word alone, within 5 s, though every newer replica might be lost. It now asks those, and waits for one to answer.
+
+**Tests.** `recovery`: `TestASurvivorThatMissedASplitIsRevivedForThePieceThatIsGone`, `TestACopyThatMissedASplitBringsBackThePiecesThatAreGone`, `TestAMajorityThatHasYetToApplyASplitIsLeftToIt`.
+`replica`: `TestPiecesAreRevivedAllAtOnceOrNotAtAll`, `TestAPieceThatANewerRangeHoldsIsNotRevived`, `TestASplitInTheLogIsAppliedOnceAPieceOfItIsKnown`, `TestAReplicaThatWasMovedAwayStaysUntilANewerOneAnswers`.
+
+**Cost.** A replica that was moved away keeps its space for one more round trip, or for as long as no newer one answers. The order's messages gain fields.

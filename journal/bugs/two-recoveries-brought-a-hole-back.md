@@ -4,10 +4,13 @@
 
 **Cause.** Both acted on one survey. The slower fetched the other replicas' rollups again after the first revival had given them up, and revived the range again.
 
-**Fix.** A node takes those steps one at a time, and skips any whose survey is from before its last revival of that range. The script was right in 4 of 4 runs.
+**First fix.** A node skipped any step whose survey was from before its last revival of that range. The script was right in 4 of 4 runs. But two commands that surveyed
+at different moments could choose different survivors, and no node would see both.
 
-**Tests.** `TestNoStepFollowsARevivalFromTheSameSurvey`. It covers the rule alone; only the script ran two real commands.
+**Fix.** An order claims every survivor, and a node takes steps only for the order that has it. The lowest id is claimed first, so one order wins and the other is refused.
+A claim has no timer: a node that is asked for a second one asks the first order's node whether that still runs. A node that restarts forgets its claim, and refuses steps until the next survey.
+Two orders that share no survivor cannot be kept apart. Each has then named the other's nodes as lost.
 
-**On the way.** Two commands that choose different survivors are not kept apart.
+**Tests.** `TestOfTwoOrdersAtOnceOnlyOneRevivesEachRange`, and `TestANodeTakesStepsForOneOrderAtATime`, which replaces the test of the first fix.
 
-**Cost.** None.
+**Cost.** Two more calls for each order. If the node that runs an order falls silent, the next must name it as lost or wait for it, as any order must.

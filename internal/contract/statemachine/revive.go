@@ -5,7 +5,9 @@ type Revivable interface {
 	// Revive is Save for a replica from which the range starts again. It deletes the history that the replica
 	// got ahead of its own log, since other writes will take the place of those. It gives up the history
 	// that it lacks, so the result is complete once it is saved. The receiver is not used again.
-	Revive(state []byte, done func(error)) Range
+	//
+	// The parts are in key order, and lie in the range's span. What they leave out is deleted in the same save.
+	Revive(parts []Part, done func(error)) []Range
 
 	// Any goroutine may call the rest.
 

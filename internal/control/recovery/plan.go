@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"shoal/internal/router/directory"
@@ -29,10 +30,25 @@ type Copy struct {
 	// Absorbs, Frozen and Thawing say how it stands in merges, as in replica.RangeStatus.
 	Absorbs         []topology.RangeID
 	Frozen, Thawing bool
+
+	// A Plan sets the rest, for a copy that it revives.
+
+	// Pieces, if the copy missed a split of which other pieces live on, lists the spans that it is revived for.
+	Pieces []keys.Span
+	// Current says that a majority of the range survives, so that the copy has every acknowledged write.
+	Current bool
+}
+
+// Spans returns the keys that the copy is revived for.
+func (c Copy) Spans() []keys.Span {
+	if c.Pieces != nil {
+		return c.Pieces
+	}
+	return []keys.Span{c.Range.Span}
 }
 
 func (c Copy) sameDescription(other Copy) bool {
-	return c.Range.ID == other.Range.ID && c.Range.Generation == other.Range.Generation
+	return c.Range.ID == other.Range.ID && c.Range.Generation == other.Range.Generation && slices.Equal(c.Pieces, other.Pieces)
 }
 
 // Plan says what an Order does, and what it costs.
@@ -56,6 +72,8 @@ type Plan struct {
 	thaw []Copy
 	// halt lists the replicas that must stop committing before their ranges are revived.
 	halt []Copy
+	// splitting says that some range has a majority, and has yet to apply a split whose pieces may need reviving.
+	splitting bool
 	// broken lists the copies whose logs cannot be applied.
 	broken []Copy
 }
@@ -73,28 +91,27 @@ func makePlan(lost []topology.NodeID, found *survey) Plan {
 		ranges.Learn(c.Range, 0)
 		byRange[c.Range.ID] = append(byRange[c.Range.ID], c)
 	}
-	current := map[topology.RangeID]bool{topology.MetaRange: true}
-	covered := keys.Min
+	// leftovers holds what is left of each description that newer ranges have partly replaced.
+	leftovers, covered := map[*topology.Range][]keys.Span{}, keys.Min
 	for entry := range ranges.Overlapping(keys.Span{Start: keys.Min, End: keys.Max}) {
 		if entry.Span.Start > covered {
 			plan.Gone = append(plan.Gone, keys.Span{Start: covered, End: entry.Span.Start})
 		}
-		// What a newer range has partly replaced is a leftover, and cannot be revived.
-		current[entry.Range.ID] = entry.Span == entry.Range.Span
-		if !current[entry.Range.ID] {
-			plan.Gone = append(plan.Gone, entry.Span)
-		}
 		covered, plan.known = entry.Span.End, append(plan.known, entry.Range)
+		if entry.Span == entry.Range.Span {
+			plan.add(byRange[entry.Range.ID])
+		} else {
+			leftovers[entry.Range] = append(leftovers[entry.Range], entry.Span)
+		}
 	}
 	if covered < keys.Max {
 		plan.Gone = append(plan.Gone, keys.Span{Start: covered, End: keys.Max})
 	}
-	plan.MetaGone = byRange[topology.MetaRange] == nil
-
-	for id, held := range byRange {
-		if current[id] {
-			plan.add(held)
-		}
+	if plan.MetaGone = byRange[topology.MetaRange] == nil; !plan.MetaGone {
+		plan.add(byRange[topology.MetaRange])
+	}
+	for described, pieces := range leftovers {
+		plan.addLeftover(described, pieces, byRange[described.ID])
 	}
 	plan.thaw = slices.DeleteFunc(plan.thaw, func(c Copy) bool { return plan.awaited[c.Range.ID] })
 	slices.SortFunc(plan.Revive, inKeyOrder)
@@ -120,6 +137,7 @@ func (plan *Plan) add(held []Copy) {
 	halting := slices.ContainsFunc(members, func(c Copy) bool { return c.Halted })
 	switch majority := hasMajority(best.Range, members); {
 	case !majority || halting || !canGetHistory(members):
+		best.Current = majority && !best.OutOfDate && !slices.ContainsFunc(held, func(c Copy) bool { return c.Diverged })
 		plan.Revive = append(plan.Revive, best)
 		// Replicas with holes go on committing.
 		if majority && (halting || slices.ContainsFunc(members, func(c Copy) bool { return c.Holed })) {
@@ -130,12 +148,34 @@ func (plan *Plan) add(held []Copy) {
 	}
 }
 
-// due returns the survivors of data to revive now, given those that the survey before this one found.
+// addLeftover decides what becomes of the pieces of a range that are newest in copies which missed a split.
+func (plan *Plan) addLeftover(described *topology.Range, pieces []keys.Span, held []Copy) {
+	held = slices.DeleteFunc(slices.Clone(held), func(c Copy) bool { return c.Range.Generation > described.Generation })
+	if hasMajority(described, membersOf(described, held)) {
+		// One of them holds the split, and they will apply it by themselves.
+		plan.splitting = true
+		return
+	}
+	best := slices.MaxFunc(held, compareCopies)
+	best.Pieces = pieces
+	plan.Revive = append(plan.Revive, best)
+}
+
+// due returns the survivors of data to revive now, given those that the survey before this one found. Those that missed
+// a split come first, and the oldest of them first, since a copy is deleted once it hears of a newer range at its start.
 func (plan *Plan) due(earlier []Copy) []Copy {
-	return slices.DeleteFunc(slices.Clone(plan.Revive), func(c Copy) bool {
+	due := slices.DeleteFunc(slices.Clone(plan.Revive), func(c Copy) bool {
 		return c.Range.ID == topology.MetaRange || plan.awaited[c.Range.ID] || !slices.ContainsFunc(earlier, c.sameDescription) ||
-			slices.ContainsFunc(plan.halt, func(running Copy) bool { return running.Range.ID == c.Range.ID })
+			c.Pieces == nil && slices.ContainsFunc(plan.halt, func(running Copy) bool { return running.Range.ID == c.Range.ID })
 	})
+	turn := func(c Copy) uint64 {
+		if c.Pieces == nil {
+			return math.MaxUint64
+		}
+		return c.Range.Generation
+	}
+	slices.SortStableFunc(due, func(a, b Copy) int { return cmp.Compare(turn(a), turn(b)) })
+	return due
 }
 
 // knownTo returns the descriptions that bear on a survivor's revival.
@@ -158,7 +198,7 @@ func (plan *Plan) knownTo(survivor Copy) []*topology.Range {
 
 // inKeyOrder puts the meta range first.
 func inKeyOrder(a, b Copy) int {
-	return cmp.Or(cmp.Compare(a.Range.Span.Start, b.Range.Span.Start), cmp.Compare(a.Range.ID, b.Range.ID))
+	return cmp.Or(cmp.Compare(a.Spans()[0].Start, b.Spans()[0].Start), cmp.Compare(a.Range.ID, b.Range.ID))
 }
 
 // compareCopies prefers the newest log, as Raft does. History that it lacks can be salvaged from the others.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"shoal/internal/control/meta"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
@@ -93,18 +94,51 @@ func TestARangeWithAHoleIsRevivedOnlyOnceNoneOfItsReplicasCommits(t *testing.T) 
 	}
 }
 
-// This is a known issue, so the test is expected to fail. A replica is revived whole or not at all.
 func TestASurvivorThatMissedASplitIsRevivedForThePieceThatIsGone(t *testing.T) {
+	left, right := neighbours()
+	whole, middle := *left, *right
+	whole.Span.End, whole.Generation, middle.Span.End = keys.Max, left.Generation-1, keys.Device("p", "m", "e")
+	for _, test := range []struct {
+		living *topology.Range
+		pieces []keys.Span
+	}{
+		{right, []keys.Span{left.Span}},
+		{left, []keys.Span{right.Span}},
+		{&middle, []keys.Span{left.Span, {Start: middle.Span.End, End: keys.Max}}},
+	} {
+		copies := []Copy{{Range: &whole, Node: 1, Complete: true}, {Range: test.living, Node: 2, Complete: true}, {Range: test.living, Node: 3, Complete: true}}
+		plan := makePlan(nil, &survey{copies: copies})
+		if plan.Gone != nil || len(plan.Revive) != 1 || plan.Revive[0].Node != 1 || !slices.Equal(plan.Revive[0].Pieces, test.pieces) {
+			t.Errorf("beside %s, the plan revives %+v, and calls %v gone", test.living.Span, plan.Revive, plan.Gone)
+		}
+		// The other piece needs reviving too, which would end the older copy.
+		copies[0].OutOfDate = true
+		plan = makePlan(nil, &survey{copies: copies[:2]})
+		if due := plan.due(plan.Revive); len(due) != 2 || due[0].Node != 1 || due[1].Node != 2 || due[1].Pieces != nil {
+			t.Errorf("beside one copy of %s, %+v are due", test.living.Span, due)
+		}
+	}
+}
+
+func TestAMajorityThatHasYetToApplyASplitIsLeftToIt(t *testing.T) {
 	left, right := neighbours()
 	whole := *left
 	whole.Span.End, whole.Generation = keys.Max, left.Generation-1
-	plan := makePlan(nil, &survey{copies: []Copy{
-		{Range: &whole, Node: 1, Complete: true}, {Range: right, Node: 2, Complete: true}, {Range: right, Node: 3, Complete: true},
-	}})
-	if slices.Equal(plan.Gone, []keys.Span{left.Span}) {
-		t.Skipf("expected to fail: %v stays unavailable, though node 1 has an older state of it", left.Span)
+	copies := []Copy{{Range: &whole, Node: 1, Complete: true}, {Range: &whole, Node: 2, Complete: true}, {Range: right, Node: 3, Complete: true}}
+	if plan := makePlan(nil, &survey{copies: copies}); !plan.splitting || slices.ContainsFunc(plan.Revive, func(c Copy) bool { return c.Node != 3 }) {
+		t.Errorf("the plan revives %+v", plan.Revive)
 	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
+}
+
+func TestOnlyARangeWithoutAMajorityMayLoseWrites(t *testing.T) {
+	left, _ := neighbours()
+	var copies []Copy
+	for node := range topology.NodeID(3) {
+		copies = append(copies, Copy{Range: left, Node: node + 1, Holed: true, Bereft: true, Halted: true})
+		if plan := makePlan(nil, &survey{copies: copies}); len(plan.Revive) != 1 || plan.Revive[0].Current != (len(copies) > 1) {
+			t.Errorf("with %d copies, the plan revives %+v", len(copies), plan.Revive)
+		}
+	}
 }
 
 // A range may move from nodes that are copied later to nodes that were copied earlier.
@@ -113,5 +147,18 @@ func TestARangeThatNoCopyHoldsIsReportedAsGone(t *testing.T) {
 	plan := makePlan(nil, &survey{copies: []Copy{{Range: left, Node: 1, Complete: true, OutOfDate: true}}})
 	if !slices.Equal(plan.Gone, []keys.Span{right.Span}) {
 		t.Errorf("the plan calls %v gone", plan.Gone)
+	}
+}
+
+func TestANodeThatOnlyARangeKnowsOfMustBeNamed(t *testing.T) {
+	left, _ := neighbours()
+	metaRange := topology.Range{ID: topology.MetaRange, Replicas: slices.Clone(left.Replicas)}
+	left.Replicas[0].Node = 4
+	found := &survey{view: &meta.View{Nodes: make([]meta.Node, 3)}, copies: []Copy{{Range: &metaRange, Node: 3, Complete: true}, {Range: left, Node: 3, Complete: true}}}
+	if err := found.checkLost(makePlan([]topology.NodeID{1, 2}, found)); err == nil {
+		t.Error("node 4 is given up unasked, though the range has a majority with it")
+	}
+	if err := found.checkLost(makePlan([]topology.NodeID{1, 2, 4}, found)); err != nil {
+		t.Error(err)
 	}
 }

@@ -4,13 +4,15 @@
 //
 // The order comes over the peer port, because logging in may need what was lost. The
 // node that takes it asks every other node what it holds, and refuses unless exactly the
-// named nodes are silent. Every step may be repeated.
+// named nodes are silent. Every step may be repeated. An order that is applied first claims
+// every survivor, and a node takes steps only for the order that has claimed it.
 package recovery
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -35,6 +37,7 @@ const (
 	kindThaw
 	kindAdopt
 	kindHalt
+	kindRunning
 )
 
 const (
@@ -64,47 +67,55 @@ type service struct {
 	host      *replica.Host
 	meta      *meta.Client
 	clock     *clock.Clock
-	// lastSurveyed, while an order is applied, is the highest id that its first survey knew.
+	claims    *claims
+	// claim is set while an order is applied, and lastSurveyed to the highest id that its first survey knew.
+	claim        claim
 	lastSurveyed topology.NodeID
 }
 
 type revival struct {
 	Range topology.RangeID
-	// Surveyed is the range's generation in the survey.
-	Surveyed uint64
 	replica.Recover
 }
 
 // Serve makes a node take orders, and its part in those that other nodes take.
 func Serve(t *transport.Transport, host *replica.Host, client *meta.Client) {
-	s := service{transport: t, host: host, meta: client, clock: client.Clock()}
-	once := new(revivals)
+	s := service{transport: t, host: host, meta: client, clock: client.Clock(), claims: new(claims)}
 	transport.ServeValues(t, kindOrder, s.obey)
 	transport.ServeValues(t, kindSurvey, s.list)
-	transport.ServeValues(t, kindRevive, func(ctx context.Context, r revival) (bool, error) {
-		return true, once.revive(r.Range, r.Surveyed, func() error { return host.Change(ctx, r.Range, r.Recover) })
+	transport.ServeValues(t, kindRunning, func(_ context.Context, c claim) (bool, error) { return s.claims.runs(c), nil })
+	transport.ServeValues(t, kindHistory, s.serveHistory)
+	serveStep(s, kindRevive, func(ctx context.Context, r revival) (bool, error) {
+		err := host.Change(ctx, r.Range, r.Recover)
+		if refusal, ok := errors.AsType[*replica.Refusal](err); ok && refusal.Reason == replica.Stale && len(r.Pieces) > 0 {
+			return false, nil
+		}
+		return true, err
 	})
-	transport.ServeValues(t, kindThaw, func(ctx context.Context, frozen topology.Range) (bool, error) {
+	serveStep(s, kindThaw, func(ctx context.Context, frozen topology.Range) (bool, error) {
 		return true, host.Change(ctx, frozen.ID, replica.Thaw{Generation: frozen.Generation})
 	})
+	serveStep(s, kindHalt, func(_ context.Context, id topology.RangeID) (bool, error) {
+		host.Halt(id)
+		return true, nil
+	})
+	serveStep(s, kindSalvage, func(ctx context.Context, order salvageOrder) (bool, error) { return true, s.salvage(ctx, order) })
 	transport.ServeValues(t, kindAdopt, func(ctx context.Context, from topology.NodeID) (bool, error) {
 		if err := client.Sync(ctx, from); err != nil {
 			return false, err
 		}
 		return true, client.Save()
 	})
-	transport.ServeValues(t, kindHalt, func(_ context.Context, id topology.RangeID) (bool, error) {
-		host.Halt(id)
-		return true, nil
-	})
-	transport.ServeValues(t, kindSalvage, func(ctx context.Context, order salvageOrder) (bool, error) {
-		surveyed := order.Survivor.Range
-		return true, once.prepare(surveyed.ID, surveyed.Generation, func() error { return s.salvage(ctx, order) })
-	})
-	transport.ServeValues(t, kindHistory, s.serveHistory)
 }
 
 func (s service) obey(ctx context.Context, order Order) (Plan, error) {
+	if order.Apply {
+		s.claim = claim{Node: s.transport.Self(), Order: rand.Uint64()}
+		defer s.claims.begin(s.claim)()
+		if err := s.claimFirst(ctx, order.Lost); err != nil {
+			return Plan{}, err
+		}
+	}
 	found, err := s.survey(ctx, order.Lost)
 	if err != nil {
 		return Plan{}, err
@@ -127,7 +138,7 @@ func (s service) obey(ctx context.Context, order Order) (Plan, error) {
 // apply shuts the lost nodes out before it revives any range that holds data. It notes each step in done.
 func (s service) apply(ctx context.Context, found *survey, plan Plan, done *Plan) error {
 	if plan.revivesMeta() {
-		order := meta.Recovery{Lost: plan.Lost, LastNode: found.lastNode(plan.Lost), At: time.Now().UnixMicro()}
+		order := meta.Recovery{Lost: plan.Lost, LastNode: slices.Max(append(found.mentioned(), plan.Lost...)), At: time.Now().UnixMicro()}
 		if err := s.revive(ctx, plan.Revive[0], replica.Recover{First: meta.RestoreCommand(found.view, found.keepers, order)}, done); err != nil {
 			return err
 		}
@@ -140,6 +151,12 @@ func (s service) apply(ctx context.Context, found *survey, plan Plan, done *Plan
 			return err
 		}
 		done.Lost = append(done.Lost, id)
+	}
+	// A revival also removes the nodes that only the meta range's log knew of.
+	for _, node := range s.meta.View().Nodes {
+		if node.ID > s.lastSurveyed && node.State == meta.Removed && node.Folder != "" && !slices.Contains(done.Lost, node.ID) {
+			done.Lost = append(done.Lost, node.ID)
+		}
 	}
 	if err := s.spreadView(ctx); err != nil {
 		return err
@@ -203,21 +220,21 @@ func (s service) reviveData(ctx context.Context, lost []topology.NodeID, done *P
 				s.thaw(ctx, frozen.Range)
 			}
 		}
-		if len(plan.Revive)+len(plan.thaw) == 0 || err != nil && len(done.Revive) == before {
+		if len(plan.Revive)+len(plan.thaw) == 0 && !plan.splitting || err != nil && len(done.Revive) == before {
 			return err
 		}
 		if earlier, frozenEarlier = plan.Revive, plan.thaw; !wait.Sleep(ctx, passPause) {
 			return context.Cause(ctx)
 		}
 	}
-	return errors.New("some ranges still lack a majority, or wait for a merge")
+	return errors.New("some ranges still lack a majority, or wait for a split or merge")
 }
 
 // halt leaves it to the next survey to show whether the replica has stopped.
 func (s service) halt(ctx context.Context, running Copy) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	_, _ = transport.CallValue[bool](ctx, s.transport, running.Node, kindHalt, running.Range.ID)
+	_, _ = callStep(ctx, s, running.Node, kindHalt, running.Range.ID)
 }
 
 // thaw asks each member in turn, since only the leader can. If none does, the next survey shows that.
@@ -225,7 +242,7 @@ func (s service) thaw(ctx context.Context, frozen *topology.Range) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	for _, member := range frozen.Replicas {
-		if _, err := transport.CallValue[bool](ctx, s.transport, member.Node, kindThaw, *frozen); err == nil {
+		if _, err := callStep(ctx, s, member.Node, kindThaw, *frozen); err == nil {
 			return
 		}
 	}
@@ -233,24 +250,47 @@ func (s service) thaw(ctx context.Context, frozen *topology.Range) {
 
 func (s service) reviveRange(ctx context.Context, survivor Copy, copies []Copy, known []*topology.Range, done *Plan) error {
 	if others := donors(survivor, copies); len(others) > 0 {
-		if _, err := transport.CallValue[bool](ctx, s.transport, survivor.Node, kindSalvage, salvageOrder{survivor, others}); err != nil {
+		if _, err := callStep(ctx, s, survivor.Node, kindSalvage, salvageOrder{survivor, others}); err != nil {
 			return fmt.Errorf("range %d on node %d: %w", survivor.Range.ID, survivor.Node, err)
 		}
 	}
-	return s.revive(ctx, survivor, replica.Recover{Known: known}, done)
+	change := replica.Recover{Known: known}
+	for _, span := range survivor.Pieces {
+		// The copy's own id may live on in another piece.
+		id, err := s.meta.AllocateRangeIDs(ctx, 1)
+		if err != nil {
+			return err
+		}
+		change.Pieces = append(change.Pieces, replica.Piece{ID: id, Span: span})
+	}
+	return s.revive(ctx, survivor, change, done)
 }
 
+// revive leaves a survivor that turns out to have changed to the next survey.
 func (s service) revive(ctx context.Context, survivor Copy, change replica.Recover, done *Plan) error {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	if _, err := transport.CallValue[bool](ctx, s.transport, survivor.Node, kindRevive, revival{survivor.Range.ID, survivor.Range.Generation, change}); err != nil {
+	revived, err := callStep(ctx, s, survivor.Node, kindRevive, revival{survivor.Range.ID, change})
+	if err != nil {
 		return fmt.Errorf("range %d on node %d: %w", survivor.Range.ID, survivor.Node, err)
 	}
+	if !revived {
+		return nil
+	}
 	done.Revive = append(done.Revive, survivor)
-	s.meta.Record(backend.Event{
-		Kind: "recover", Range: survivor.Range.ID, Span: survivor.Range.Span, Node: survivor.Node,
+	event := backend.Event{
+		Kind: "recover", Range: survivor.Range.ID, Node: survivor.Node,
 		Reason: fmt.Sprintf("its majority was lost for good; writes after log entry %d are gone", survivor.LastIndex),
-	})
+	}
+	if survivor.Current {
+		event.Reason = "no replica had all its archived readings; those that none has are given up"
+	}
+	for i, span := range survivor.Spans() {
+		if event.Span = span; survivor.Pieces != nil {
+			event.Range = change.Pieces[i].ID
+		}
+		s.meta.Record(event)
+	}
 	return nil
 }
 

@@ -22,6 +22,8 @@ import (
 const (
 	surveyTimeout = 5 * time.Second
 	maxSurveys    = 64
+	// rivalTimeout bounds the question whether another order still runs. It is asked within a survey.
+	rivalTimeout = 1500 * time.Millisecond
 	// maxUnknownNodes is how far a lost node's id may lie past those that the survivors know. Each between is listed as removed.
 	maxUnknownNodes = 4096
 	// A node that is starting, or saving a new replica, has settleTimeout to know what it holds.
@@ -40,6 +42,8 @@ type holdings struct {
 	Keeping bool
 	// Doubt says why the node cannot tell what it holds. That is never the same as holding nothing.
 	Doubt string
+	// Rival is the node that runs another order, which has claimed this one. Nothing else is then set.
+	Rival topology.NodeID
 }
 
 // survey is what survives.
@@ -51,7 +55,18 @@ type survey struct {
 	copies  []Copy
 }
 
-func (s service) list(ctx context.Context, _ bool) (holdings, error) {
+// question asks a node what it holds. A Claim that is not zero claims the node first.
+type question struct {
+	Claim claim
+	Lost  []topology.NodeID
+}
+
+func (s service) list(ctx context.Context, q question) (holdings, error) {
+	if q.Claim != (claim{}) && !slices.Contains(q.Lost, s.transport.Self()) {
+		if rival := s.claims.grant(q.Claim, func(holder claim) bool { return s.mayRun(ctx, holder, q.Lost) }); rival != q.Claim {
+			return holdings{Rival: rival.Node}, nil
+		}
+	}
 	unsettled := true
 	status, err := s.host.Status(ctx)
 	for until := time.Now().Add(settleTimeout); err == nil; status, err = s.host.Status(ctx) {
@@ -94,7 +109,7 @@ func (s service) survey(ctx context.Context, lost []topology.NodeID) (*survey, e
 		asking.Go(func() error {
 			var held holdings
 			err := s.call(ctx, node.ID, func(ctx context.Context) (err error) {
-				held, err = s.ask(ctx, node, slices.Contains(lost, node.ID))
+				held, err = s.ask(ctx, node, lost)
 				return err
 			})
 			mu.Lock()
@@ -116,6 +131,7 @@ func (s service) survey(ctx context.Context, lost []topology.NodeID) (*survey, e
 }
 
 // checkLost refuses ids that cannot have been given out. Only a meta range that has lost its majority may have forgotten some.
+// Its revival would remove those, so any that is known to have a part in a range or the clock must be named.
 func (found *survey) checkLost(plan Plan) error {
 	last := len(found.view.Nodes)
 	if plan.revivesMeta() || plan.MetaGone {
@@ -126,20 +142,23 @@ func (found *survey) checkLost(plan Plan) error {
 			return sqlstate.Errorf(pgerrcode.UndefinedObject, "node %d does not exist", id)
 		}
 	}
+	for _, id := range found.mentioned() {
+		if plan.revivesMeta() && int(id) > len(found.view.Nodes) && !slices.Contains(plan.Lost, id) {
+			return sqlstate.Errorf(sqlstate.Unavailable, "node %d has joined, and no survivor has its address; start it, or name it as lost", id)
+		}
+	}
 	return nil
 }
 
-// lastNode returns the highest id that the operator or any survivor knows of.
-func (found *survey) lastNode(lost []topology.NodeID) (last topology.NodeID) {
-	for _, id := range slices.Concat(lost, found.keepers.Nodes()) {
-		last = max(last, id)
-	}
+// mentioned returns the keepers, and the members of every copy.
+func (found *survey) mentioned() []topology.NodeID {
+	ids := slices.Clone(found.keepers.Nodes())
 	for _, c := range found.copies {
 		for _, member := range c.Range.Replicas {
-			last = max(last, member.Node)
+			ids = append(ids, member.Node)
 		}
 	}
-	return last
+	return ids
 }
 
 func (found *survey) add(held holdings) {
@@ -165,16 +184,18 @@ func (s service) call(ctx context.Context, node topology.NodeID, attempt func(co
 	}
 }
 
-func (s service) ask(ctx context.Context, node meta.Node, lost bool) (holdings, error) {
+func (s service) ask(ctx context.Context, node meta.Node, named []topology.NodeID) (holdings, error) {
 	if node.State == meta.Removed {
 		return holdings{}, nil
 	}
-	held, err := transport.CallValue[holdings](ctx, s.transport, node.ID, kindSurvey, true)
-	switch {
+	held, err := transport.CallValue[holdings](ctx, s.transport, node.ID, kindSurvey, question{s.claim, named})
+	switch lost := slices.Contains(named, node.ID); {
 	case lost && err == nil:
 		return held, sqlstate.Errorf(pgerrcode.ObjectInUse, "node %d is running, so it is not lost", node.ID)
 	case !lost && err != nil:
 		return held, sqlstate.Errorf(sqlstate.Unavailable, "node %d at %s does not answer; start it, or name it as lost", node.ID, node.PeerAddress)
+	case held.Rival != 0:
+		return held, sqlstate.Errorf(pgerrcode.ObjectInUse, "another recovery is under way through node %d; wait for it to end, or name that node as lost if it is gone", held.Rival)
 	case held.Doubt != "":
 		return held, sqlstate.Errorf(sqlstate.Unavailable, "node %d cannot tell what it holds, which may be the newest writes: %s; try again once it works, or stop it and name it as lost",
 			node.ID, held.Doubt)

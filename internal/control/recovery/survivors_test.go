@@ -2,9 +2,12 @@ package recovery_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"shoal/internal/control/recovery"
@@ -124,4 +127,42 @@ func TestARecoveredCatalogPassesEveryIDAndVersionThatWasLost(t *testing.T) {
 	if now := c.Node(2).Meta().Catalog(); now.Tables["fresh"].ID < lost.NextTableID || now.Version <= lost.Version {
 		t.Fatalf("a new table has id %d at version %d, and the lost one had %d at %d", now.Tables["fresh"].ID, now.Version, lost.Tables["lost"].ID, lost.Version)
 	}
+}
+
+func TestOfTwoOrdersAtOnceOnlyOneRevivesEachRange(t *testing.T) {
+	c := start(t, 3)
+	c.run(0, insertOrder)
+	for slot := range 3 {
+		c.expectCount(slot, "work_orders", 1)
+	}
+	c.Crash(0, 1, 2)
+	for slot := range 3 {
+		c.RestoreFiles(slot, c.CopyDisk(slot))
+		c.Restart(slot)
+	}
+	revivals := map[topology.RangeID]int{}
+	c.Eventually(func(context.Context) error {
+		var plans [2]recovery.Plan
+		var failures [2]error
+		var orders sync.WaitGroup
+		for i := range plans {
+			orders.Go(func() { plans[i], failures[i] = c.apply(1 + i) })
+		}
+		orders.Wait()
+		for _, survivor := range slices.Concat(plans[0].Revive, plans[1].Revive) {
+			revivals[survivor.Range.ID]++
+		}
+		for i, plan := range plans {
+			if failures[i] == nil && plan.Failure == "" {
+				return nil
+			}
+		}
+		return fmt.Errorf("neither order ended: %+v, %w", plans, errors.Join(failures[:]...))
+	})
+	for id, count := range revivals {
+		if count != 1 {
+			t.Errorf("range %d was revived %d times", id, count)
+		}
+	}
+	c.expectCount(0, "work_orders", 1)
 }

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 )
 
@@ -45,10 +47,20 @@ func (c Thaw) plan(_ *Host, r *replica) (plan, *Refusal) {
 // The range may so grow by those in RangeStatus.Absorbs, none of which must be recovered before it.
 type Recover struct {
 	// Known holds the newest descriptions of the range's keys, and of those that it may absorb.
-	// Recovery is refused if they show that another range has taken over part of the replica's keys.
+	// Recovery is refused if they show that another range has taken over any key that it would revive.
 	Known []*topology.Range
+	// Pieces, if there are any, are the only keys to revive, in key order. They are for a replica that missed a
+	// split, of which other pieces live on. Each becomes a new range, and the rest of the replica is deleted.
+	// A Stale refusal then means that the replica has changed, and may be of use as it is now.
+	Pieces []Piece
 	// First, unless it is nil, is a command that is applied before any other, and saved with the recovery.
 	First []byte
+}
+
+// Piece is some keys of a replica, and a range id that has never been used.
+type Piece struct {
+	ID   topology.RangeID
+	Span keys.Span
 }
 
 func (Recover) plan(_ *Host, r *replica) (plan, *Refusal) {
@@ -64,6 +76,10 @@ func (r *replica) recover(c Recover, done func(error)) {
 	if r.usable() && r.complete && r.leader != 0 && h.liveness.live(r.leader) && r.hasMajority() {
 		_, refusal := c.plan(h, r)
 		done(refusal)
+		return
+	}
+	if len(c.Pieces) > 0 {
+		r.recoverPieces(c, done)
 		return
 	}
 	own := []topology.RangeID{r.id}
@@ -82,6 +98,41 @@ func (r *replica) recover(c Recover, done func(error)) {
 		return
 	}
 	r.restartAsOnlyVoter(c, done)
+}
+
+// recoverPieces commits no entry on its own authority, since the range may live on and count on this node's log.
+func (r *replica) recoverPieces(c Recover, done func(error)) {
+	others := slices.DeleteFunc(slices.Clone(c.Known), func(known *topology.Range) bool { return known.ID == r.id })
+	r.learnSplitsInto(others)
+	r.applyNow()
+	r.finishJob()
+	if r.condition != running || r.host.stopped {
+		done(r.refusef(Stale, "its own log ends this replica"))
+		return
+	}
+	for _, piece := range c.Pieces {
+		kept := *r.state.desc
+		kept.Span = piece.Span
+		if !r.state.desc.Span.Covers(piece.Span) || overtaker(&kept, others) != nil {
+			done(r.refusef(Stale, "this replica is not the newest of %s", piece.Span))
+			return
+		}
+	}
+	r.abandonWork("an operator is recovering it")
+	r.restartAsOnlyVoter(c, done)
+}
+
+// learnSplitsInto commits the splits in the log that made any of some ranges. No id is used for two cuts.
+func (r *replica) learnSplitsInto(ranges []*topology.Range) {
+	exists := func(cut Cut) bool {
+		return slices.ContainsFunc(ranges, func(known *topology.Range) bool { return known.ID == cut.ID })
+	}
+	for index := r.log.lastIndex(); index > r.log.commit; index-- {
+		if entry := r.log.entryAt(index); len(entry.GetData()) > 0 && slices.ContainsFunc(r.mustDecode(entry).cuts, exists) {
+			r.learnCommit(index, entry.GetTerm())
+			return
+		}
+	}
 }
 
 // applySoundEntries commits and applies the log up to the first entry that is not sound. Such an
@@ -124,24 +175,32 @@ func (r *replica) isSound(c *command, others []*topology.Range) bool {
 	return true
 }
 
-// applyRemainingWrites gives the data the writes that follow an entry which is not sound, and returns the state after them.
+// applyRemainingWrites gives the data the writes of the entries that are not committed, and returns the state after them.
+// Of the changes among those it heeds only which writes met a frozen range.
 func (r *replica) applyRemainingWrites() state {
 	s := r.state
-	after := stamps{s.closed, s.last}
+	after, generation := stamps{s.closed, s.last}, s.desc.Generation
 	for ; s.index < r.log.lastIndex(); s.index++ {
-		if entry := r.log.entryAt(s.index + 1); len(entry.GetData()) > 0 && !s.frozen {
-			after.apply(&writesEntry{command: r.mustDecode(entry)}, r.data.Apply)
+		entry := r.log.entryAt(s.index + 1)
+		if len(entry.GetData()) == 0 {
+			continue
+		}
+		switch c := r.mustDecode(entry); {
+		case c.kind == commandFreeze && c.generation >= generation:
+			s.frozen = true
+		case c.kind == commandThaw && c.generation >= generation:
+			s.frozen, generation = false, c.generation+1
+		case !s.frozen:
+			after.apply(&writesEntry{command: c}, r.data.Apply)
 		}
 	}
 	s.closed, s.last = after.closed, after.last
 	return s
 }
 
-// restartAsOnlyVoter gives the replica a new id, so that no message from the old group
-// reaches it.
-func (r *replica) restartAsOnlyVoter(c Recover, done func(error)) {
-	h := r.host
-	s := r.applyRemainingWrites()
+// revivedStates returns the states in which the replica, or its pieces, start again after s. They have
+// a new replica id, so that no message from the old group reaches them.
+func (r *replica) revivedStates(s state, c Recover) []state {
 	generation := s.desc.Generation
 	for _, known := range c.Known {
 		if known.ID == r.id || known.Span.Overlaps(s.desc.Span) {
@@ -149,28 +208,67 @@ func (r *replica) restartAsOnlyVoter(c Recover, done func(error)) {
 		}
 	}
 	s.frozen, s.merge = false, pendingMerge{}
-	s.setMembers(members{{Replica: topology.Replica{ID: s.nextReplica + recoveryGap, Node: h.node}, epoch: h.identity.epoch}})
+	s.setMembers(members{{Replica: topology.Replica{ID: s.nextReplica + recoveryGap, Node: r.host.node}, epoch: r.host.identity.epoch}})
 	s.desc.Generation = generation + recoveryGap
 	s.term = max(s.term, r.log.term) + recoveryGap
+	if len(c.Pieces) == 0 {
+		return []state{s}
+	}
+	states := slices.Repeat([]state{s}, len(c.Pieces))
+	for i, piece := range c.Pieces {
+		desc := states[i].nextGeneration()
+		desc.ID, desc.Span, desc.ManualStart = piece.ID, piece.Span, desc.ManualStart && piece.Span.Start == desc.Span.Start
+	}
+	return states
+}
 
-	recovered := h.newReplica(s, r.data)
-	stored := h.whenStored(func() { recovered.finishInstall() })
+// restartAsOnlyVoter replaces the replica in one save, and answers once all that takes its place has a leader.
+func (r *replica) restartAsOnlyVoter(c Recover, done func(error)) {
+	h := r.host
+	r.finishJob()
+	last := r.applyRemainingWrites()
+	var revived []*replica
+	var parts []statemachine.Part
+	for _, s := range r.revivedStates(last, c) {
+		revived, parts = append(revived, h.newReplica(s, r.data)), append(parts, s.part())
+	}
+	stored := h.whenStored(func() {
+		for _, each := range revived {
+			each.finishInstall()
+		}
+		if h.replicas[r.id] == nil {
+			// As with a broken replica, its votes still bind this node.
+			r.log.idle = true
+		}
+	})
 	h.locals.republish(func() {
 		if c.First != nil {
-			r.data.Apply(s.last, c.First)
+			r.data.Apply(last.last, c.First)
 		}
 		if data, ok := r.data.(statemachine.Revivable); ok {
-			recovered.data = data.Revive(s.encode(), stored)
+			for i, each := range data.Revive(parts, stored) {
+				revived[i].data = each
+			}
 		} else {
-			r.data.Save(s.encode(), stored)
+			r.data.Save(parts[0].State, stored)
 		}
 		h.remove(r)
-		h.add(recovered)
+		for _, each := range revived {
+			h.add(each)
+		}
 	}, r)
-	h.logger.Warn("an operator made this node the only voter of a range", "range", r.id, "span", s.desc.Span, "last_entry", s.index)
-	recovered.changes = []*pendingChange{{phase: following, done: done, plan: plan{
-		outcome: func(*topology.Range) (bool, error) { return recovered.leading != nil, nil },
-	}}}
+	waiting, failures := len(revived), error(nil)
+	answer := func(err error) {
+		if waiting, failures = waiting-1, cmp.Or(failures, err); waiting == 0 {
+			done(failures)
+		}
+	}
+	for _, each := range revived {
+		h.logger.Warn("an operator made this node the only voter of a range", "range", each.id, "span", each.state.desc.Span, "last_entry", last.index)
+		each.changes = []*pendingChange{{phase: following, done: answer, plan: plan{
+			outcome: func(*topology.Range) (bool, error) { return each.leading != nil, nil },
+		}}}
+	}
 }
 
 // overtaker returns one of some ranges that is newer than desc and holds some of its keys, or nil.

@@ -15,18 +15,13 @@ const (
 	mergeGrace    = 2 * time.Second
 )
 
-// Observe takes a description that some range once had, such as the directory's.
-// If it proves that a local replica was removed or merged away, that replica is
-// deleted. It is needed only when none of the replica's old peers can say so.
+// Observe takes a description that some range once had, such as the directory's. If it shows that a local replica
+// was removed or merged away, its members are asked, and the replica is deleted once one of them confirms that. Until then
+// it may be the last copy. Observe is needed only when none of the replica's old peers can say so.
 func (h *Host) Observe(desc *topology.Range) {
 	h.post(func() {
 		for _, r := range h.ordered {
-			switch {
-			case !r.endedBy(desc):
-			case !r.holdsSplit(r.log.lastIndex()):
-				r.end(desc)
-			default:
-				// Only a replica's lineage can say whether that split was committed.
+			if r.endedBy(desc) {
 				for _, m := range desc.Replicas {
 					h.frames.send(m.Node, r.probeMessage())
 				}

@@ -15,7 +15,7 @@ import (
 
 // These share the kinds of the operator's other calls.
 const (
-	kindList = transport.RecoveryKinds + 8 + iota
+	kindList = transport.RecoveryKinds + 12 + iota
 	kindSignal
 )
 

@@ -75,6 +75,30 @@ func describeSince(micros int64) string {
 	return ", from about " + time.UnixMicro(micros).UTC().Format(time.RFC3339) + " on"
 }
 
+func printRevival(out io.Writer, survivor recovery.Copy) {
+	id, node := survivor.Range.ID, survivor.Node
+	switch {
+	case id == topology.MetaRange:
+		fmt.Fprintln(out, "Any node that joined without the survivors hearing of it is shut out too. Keep such nodes stopped, and empty their folders.")
+		fmt.Fprintf(out, "Range %d restarts from node %d. The newest changes to tables, users and settings may be lost: those after log entry %d.\n", id, node, survivor.LastIndex)
+	case survivor.Pieces != nil:
+		for _, span := range survivor.Pieces {
+			fmt.Fprintf(out, "%s restarts as a new range, from node %d's replica of range %d, which missed a split. The newest writes to it may be lost: those after log entry %d.\n",
+				span, node, id, survivor.LastIndex)
+		}
+	case survivor.Current:
+		fmt.Fprintf(out, "Range %d restarts from node %d, which has the newest writes to %s.\n", id, node, survivor.Range.Span)
+	default:
+		fmt.Fprintf(out, "Range %d restarts from node %d. The newest writes to %s may be lost: those after log entry %d.\n", id, node, survivor.Range.Span, survivor.LastIndex)
+	}
+	if !survivor.Complete {
+		fmt.Fprintf(out, "  That replica lacks some older readings%s. Those that no other survivor has are lost.\n", describeSince(survivor.LacksSince))
+	}
+	if survivor.OutOfDate {
+		fmt.Fprintln(out, "  That replica is an old copy, so it lacks everything since the copy was made.")
+	}
+}
+
 func printPlan(out io.Writer, plan recovery.Plan, applied bool) {
 	if len(plan.Lost) > 0 {
 		fmt.Fprintf(out, "Nodes %v are removed, and can never rejoin.\n", plan.Lost)
@@ -86,18 +110,7 @@ func printPlan(out io.Writer, plan recovery.Plan, applied bool) {
 		fmt.Fprintln(out, "No replica of the meta range survives, so only a backup can bring the cluster back.")
 	}
 	for _, survivor := range plan.Revive {
-		what := "writes to " + survivor.Range.Span.String()
-		if survivor.Range.ID == topology.MetaRange {
-			fmt.Fprintln(out, "Any node that joined without the survivors hearing of it is shut out too. Keep such nodes stopped, and empty their folders.")
-			what = "changes to tables, users and settings"
-		}
-		fmt.Fprintf(out, "Range %d restarts from node %d. The newest %s may be lost: those after log entry %d.\n", survivor.Range.ID, survivor.Node, what, survivor.LastIndex)
-		if !survivor.Complete {
-			fmt.Fprintf(out, "  That replica also lacks some older readings%s. Those that no other survivor has are lost.\n", describeSince(survivor.LacksSince))
-		}
-		if survivor.OutOfDate {
-			fmt.Fprintln(out, "  That replica is an old copy, so it lacks everything since the copy was made.")
-		}
+		printRevival(out, survivor)
 	}
 	for _, span := range plan.Gone {
 		fmt.Fprintf(out, "No replica of %s survives. It stays unavailable until a backup is restored into a new cluster.\n", span)

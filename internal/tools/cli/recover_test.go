@@ -1,0 +1,19 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"shoal/internal/control/recovery"
+	"shoal/internal/values/topology"
+)
+
+func TestAPlanWarnsOfLostWritesOnlyIfThereMayBeSome(t *testing.T) {
+	for _, current := range []bool{false, true} {
+		var out strings.Builder
+		printPlan(&out, recovery.Plan{Revive: []recovery.Copy{{Range: &topology.Range{ID: 3}, Node: 1, Current: current}}}, true)
+		if strings.Contains(out.String(), "may be lost") == current {
+			t.Errorf("with a majority %t, the plan says: %s", current, &out)
+		}
+	}
+}
