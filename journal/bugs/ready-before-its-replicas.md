@@ -14,7 +14,9 @@ that it displaced, until it has them all. If the cluster cannot say, it is not r
 **With a new address.** An emptied node that also had a new peer address was still ready at once. A new node now waits for the ranges of any older node of its machine that does not answer
 (`node`: `TestAnEmptiedNodeWithANewAddressIsReadyOnlyOnceItsReplicasAreBack`). So one that is added beside a stopped node waits until that is back or replaced.
 
-**What is left.** With a new machine name too, it cannot be told from an added node. Nor is it recognised after a restart, since then any node would wait for its stopped neighbours.
-The docs say to watch `shoal status` then.
+**After a restart, or with a new machine name.** Only a node's first run waited, and only for its own machine. The identity now says that a node is a newcomer until its check has passed
+once, which it also tries unasked. With a new machine name it cannot be told from an added node, so every newcomer waits for any silent older voter whose place it could take.
+It does not wait for a span that a recovery has given up. `TestAnEmptiedNodeWithANewAddressIsNotReadyAfterARestartEither`, `TestANewNodeDoesNotWaitForOneWhosePlaceItCannotTake`.
 
-**Cost.** One survey of the ranges for each probe, until the first that succeeds.
+**Cost.** One survey of the ranges for each probe, until the first that succeeds, and one for each node that joins. A node that is added while another is down is not ready until that one is
+back or replaced, which takes `--dead-after` and the repair. It answers clients meanwhile. The identity gains a field, which older folders lack.

@@ -104,6 +104,7 @@ func (n *Node) joinOrFound(ctx context.Context) (isNew bool, _ error) {
 	n.peerPort.answerEarly(nil)
 	if err == nil {
 		n.identity.Cluster, n.identity.Node, n.identity.Era = admission.Cluster, admission.Node, admission.Era
+		n.identity.Newcomer = true
 		return !admission.Repeated, n.folder.saveIdentity(n.identity)
 	}
 	select {

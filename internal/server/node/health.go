@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"shoal/internal/contract/backend"
-	"shoal/internal/control/balance"
-	"shoal/internal/control/meta"
 	"shoal/internal/replication/replica"
 	"shoal/internal/system/wait"
 	"shoal/internal/values/topology"
@@ -78,44 +76,6 @@ func (n *Node) isAwaitedBy(r *topology.Range) bool {
 	}
 	own, listed := r.ReplicaOn(n.ID())
 	return listed && own.Role == topology.Learner && voters < backend.WantedVoters
-}
-
-// checkRebuilt asks the cluster which ranges count on this node, or on one that it has displaced, since
-// a node cannot tell by itself which replicas it has lost. Once it has them all, its own status will do.
-func (n *Node) checkRebuilt(ctx context.Context) error {
-	if n.rebuilt.Load() {
-		return nil
-	}
-	view := n.meta.View()
-	displaced := func(id topology.NodeID) bool {
-		other, _ := view.Node(id)
-		return id != n.ID() && other.PeerAddress == n.Addresses().Peer
-	}
-	// An emptied node may also have a new address. So a new node takes any older one of its machine that is silent for its former self.
-	mayHaveBeen := func(id topology.NodeID) bool {
-		other, _ := view.Node(id)
-		return n.isNew && id < n.ID() && other.Machine == n.config.Machine
-	}
-	if n.isNew && !slices.ContainsFunc(view.Nodes, func(other meta.Node) bool { return displaced(other.ID) || mayHaveBeen(other.ID) }) {
-		return nil
-	}
-	ranges, err := n.balancer.Ranges(ctx)
-	if err != nil {
-		return err
-	}
-	status, err := n.host.Status(ctx)
-	if err != nil {
-		return err
-	}
-	for _, r := range ranges {
-		if n.isAwaitedBy(r.Range) || slices.ContainsFunc(r.Silent, mayHaveBeen) || slices.ContainsFunc(r.Range.Replicas, func(m topology.Replica) bool {
-			return m.Role.Votes() && (displaced(m.Node) || m.Node == n.ID() && balance.Lacks(status, r.Range))
-		}) {
-			return fmt.Errorf("%w: range %d (%v) has yet to be rebuilt", errCatchingUp, r.Range.ID, r.Range.Span)
-		}
-	}
-	n.rebuilt.Store(!status.Unverified)
-	return nil
 }
 
 // unavailableRanges returns those that this node holds, and in which it knows of no leader or suspects a majority.

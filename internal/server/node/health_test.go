@@ -103,16 +103,48 @@ func TestAnEmptiedNodeWithANewAddressIsReadyOnlyOnceItsReplicasAreBack(t *testin
 	c.Eventually(c.Node(c.Add()).Ready)
 }
 
-// This is a known issue, so the test is expected to fail. Only a node's first run takes a silent node of its machine for its former self.
 func TestAnEmptiedNodeWithANewAddressIsNotReadyAfterARestartEither(t *testing.T) {
-	started := 0
+	for name, machine := range map[string]string{"same machine": "machine0", "new machine name": "renamed"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			machines := []string{"machine0", "machine1", "machine2", machine}
+			c := nodetest.Start(t, 3, func(config *node.Config) {
+				config.Machine, config.DeadAfter, machines = machines[0], time.Hour, machines[1:]
+			})
+			c.Crash(0)
+			slot := c.Add()
+			for range 2 {
+				c.Eventually(func(ctx context.Context) error {
+					err := c.Node(slot).Ready(ctx)
+					if err == nil {
+						t.Fatal("it is ready, though its former self is still a voter")
+					}
+					if strings.Contains(err.Error(), "counts on node 1") {
+						return nil
+					}
+					return err
+				})
+				c.Crash(slot)
+				c.Restart(slot)
+			}
+			// It was another node after all. From then on, it waits for that one no more.
+			c.Restart(0)
+			c.AwaitReplication()
+			c.Crash(0, slot)
+			c.Restart(slot)
+			c.Eventually(c.Node(slot).Ready)
+		})
+	}
+}
+
+func TestANewNodeDoesNotWaitForOneWhosePlaceItCannotTake(t *testing.T) {
+	machines := []string{"a", "b", "c", "b"}
 	c := nodetest.Start(t, 3, func(config *node.Config) {
-		config.Machine, config.DeadAfter, started = fmt.Sprint("machine", started%3), time.Hour, started+1
+		config.Machine, config.DeadAfter, machines = machines[0], time.Hour, machines[1:]
 	})
+	if _, err := c.Connect(0).Exec(t.Context(), "ALTER SYSTEM SET shoal.balancing = off"); err != nil {
+		t.Fatal(err)
+	}
 	c.Crash(0)
-	slot := c.Add()
-	c.Crash(slot)
-	c.Restart(slot)
-	c.Eventually(c.Node(slot).Ready) // Once this fails, the issue is gone: make it a plain test.
-	t.Skip("expected to fail: it is ready, though its former self is still a voter")
+	c.Eventually(c.Node(c.Add()).Ready)
 }

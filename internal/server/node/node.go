@@ -74,9 +74,9 @@ type Node struct {
 	sqlServer  *pgwire.Server
 	httpServer *http.Server
 
-	// isNew says that the node joined in this run, and rebuilt that it has since had every replica that it should.
-	isNew   bool
-	rebuilt atomic.Bool
+	// rebuilt says that the node has, in this run, had every replica that it should. notingRebuilt is held to set it.
+	rebuilt       atomic.Bool
+	notingRebuilt sync.Mutex
 	// metaLeadership is signalled when this node comes to lead the meta range.
 	metaLeadership chan struct{}
 	// healthy ends when the node fails or begins to stop.

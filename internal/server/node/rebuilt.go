@@ -1,0 +1,92 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"shoal/internal/contract/backend"
+	"shoal/internal/control/balance"
+	"shoal/internal/control/meta"
+	"shoal/internal/system/wait"
+	"shoal/internal/values/topology"
+)
+
+// rebuiltPausePerNode spreads out the surveys of a crowd that has joined.
+const rebuiltPausePerNode = 100 * time.Millisecond
+
+// checkRebuilt asks the cluster which ranges count on this node, or on one that it may have been, since
+// a node cannot tell by itself which replicas it has lost. Once it has them all, its own status will do.
+func (n *Node) checkRebuilt(ctx context.Context) error {
+	if n.rebuilt.Load() {
+		return nil
+	}
+	view := n.meta.View()
+	displaced := func(id topology.NodeID) bool {
+		other, _ := view.Node(id)
+		return id != n.ID() && other.PeerAddress == n.Addresses().Peer
+	}
+	ranges, err := n.balancer.Ranges(ctx)
+	if err != nil {
+		return err
+	}
+	status, err := n.host.Status(ctx)
+	if err != nil {
+		return err
+	}
+	for _, r := range ranges {
+		if n.isAwaitedBy(r.Range) || slices.ContainsFunc(r.Range.Replicas, func(m topology.Replica) bool {
+			return m.Role.Votes() && (displaced(m.Node) || m.Node == n.ID() && balance.Lacks(status, r.Range))
+		}) {
+			return fmt.Errorf("%w: range %d (%v) has yet to be rebuilt", errCatchingUp, r.Range.ID, r.Range.Span)
+		}
+		for _, silent := range r.Silent {
+			if n.mayHaveBeen(view, silent, r) {
+				return fmt.Errorf("%w: range %d (%v) counts on node %d, which does not answer, and which this one may replace", errCatchingUp, r.Range.ID, r.Range.Span, silent)
+			}
+		}
+	}
+	if status.Unverified {
+		return nil
+	}
+	return n.noteRebuilt()
+}
+
+// mayHaveBeen reports whether this node may be a range's silent voter, emptied. It may have a new address and a new
+// machine name, so any older one will do whose place it could take.
+func (n *Node) mayHaveBeen(view *meta.View, id topology.NodeID, r backend.RangeStatus) bool {
+	other, _ := view.Node(id)
+	// What a recovery has given up is never rebuilt.
+	if !n.identity.Newcomer || id >= n.ID() || other.State == meta.Removed && r.Leader == 0 {
+		return false
+	}
+	return other.Machine == n.config.Machine || !slices.ContainsFunc(r.Range.Replicas, func(m topology.Replica) bool {
+		holder, _ := view.Node(m.Node)
+		return m.Role.Votes() && m.Node != n.ID() && holder.Machine == n.config.Machine
+	})
+}
+
+// noteRebuilt also tells later runs, which would otherwise wait for any older node that has since stopped.
+func (n *Node) noteRebuilt() error {
+	n.notingRebuilt.Lock()
+	defer n.notingRebuilt.Unlock()
+	if settled := n.identity; settled.Newcomer && !n.rebuilt.Load() {
+		settled.Newcomer = false
+		if err := n.folder.saveIdentity(settled); err != nil {
+			return err
+		}
+	}
+	n.rebuilt.Store(true)
+	return nil
+}
+
+// awaitRebuilt makes a newcomer's check, in case nobody asks whether it is ready.
+func (n *Node) awaitRebuilt(ctx context.Context) {
+	for n.identity.Newcomer && wait.Sleep(ctx, upkeepInterval+rand.N(time.Duration(1+len(n.meta.View().Nodes))*rebuiltPausePerNode)) {
+		if n.checkRebuilt(ctx) == nil && n.rebuilt.Load() {
+			return
+		}
+	}
+}
