@@ -120,6 +120,8 @@ func (r *RangeStatus) problem(up map[topology.NodeID]topology.Node, zones int) (
 		voters++
 		switch node, isUp := up[member.Node]; {
 		case !isUp:
+		case slices.Contains(r.Silent, member.Node):
+			lacking += fmt.Sprintf("; node %d does not answer", member.Node)
 		case slices.Contains(r.Lacking, member.Node):
 			lacking += fmt.Sprintf("; node %d lacks its replica", member.Node)
 		default:

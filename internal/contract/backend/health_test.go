@@ -48,3 +48,17 @@ func TestANodeThatIsUpSaysWhatIsFull(t *testing.T) {
 		}
 	}
 }
+
+// Gossip takes over a second to miss a node, and calls one that is draining up until it is dead.
+func TestAVoterThatDidNotAnswerIsNotLiveWhateverGossipSays(t *testing.T) {
+	r := RangeStatus{Range: &topology.Range{}, Leader: 1, Silent: []topology.NodeID{3}}
+	var nodes []NodeStatus
+	for i, state := range []NodeState{NodeLive, NodeLive, NodeDraining} {
+		id := topology.NodeID(i + 1)
+		nodes = append(nodes, NodeStatus{Node: topology.Node{ID: id, Machine: "abc"[i:]}, State: state})
+		r.Range.Replicas = append(r.Range.Replicas, topology.Replica{Node: id})
+	}
+	if weak := WeakRanges([]RangeStatus{r}, nodes); len(weak) != 1 || weak[0].Problem != "2 of 3 voters are live; node 3 does not answer" {
+		t.Errorf("the weak ranges are %+v", weak)
+	}
+}
