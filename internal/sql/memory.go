@@ -3,6 +3,8 @@ package sql
 import (
 	"unsafe"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"shoal/internal/sql/parse"
 	"shoal/internal/system/memory"
 	"shoal/internal/values/sqlstate"
@@ -16,6 +18,8 @@ const (
 	// Planning a statement takes up to planningBytes for each byte of its shape, and parsing cannot yield.
 	// From largeShapeBytes on, that is worth asking for first.
 	planningBytes, largeShapeBytes = 400, 8 << 10
+	// parsingBytes is what the parser takes, outside Go's heap and until it returns, for each byte of a text.
+	parsingBytes = 8
 	// largeTextBytes takes about a turn to scan.
 	largeTextBytes = 128 << 10
 	// preparedBytes is what a prepared statement keeps for each byte of its text.
@@ -68,6 +72,15 @@ func (s *Session) admitPlanning(source *parse.Statement, held *memory.Reservatio
 		return err
 	}
 	return s.task.Claim()
+}
+
+// parseWithin parses a statement, and has held count the parser's copies of its text meanwhile.
+func parseWithin(held *memory.Reservation, source *parse.Statement) (*pg.Node, error) {
+	defer held.Shrink(held.Bytes())
+	if err := held.Grow(parsingBytes * int64(len(source.Text))); err != nil {
+		return nil, err
+	}
+	return source.Parse()
 }
 
 // endTransaction lets go of all that the transaction holds.

@@ -161,7 +161,7 @@ func (s *Session) checkSyntax(text string, from int) (count int, _ error) {
 		if err := s.admitPlanning(&source, &held); err != nil {
 			return 0, err
 		}
-		if _, err := source.Parse(); err != nil {
+		if _, err := parseWithin(&held, &source); err != nil {
 			return 0, locate(err, text[:source.Offset])
 		}
 	}
@@ -186,7 +186,7 @@ func (s *Session) checkRows(rows *parse.Rows, held *memory.Reservation) error {
 		if err := s.admitPlanning(&row, held); err != nil {
 			return err
 		}
-		if _, err := row.Rebuilt().Parse(); err != nil {
+		if _, err := parseWithin(held, row.Rebuilt()); err != nil {
 			return withoutPosition(err)
 		}
 	}

@@ -60,7 +60,7 @@ func (e *Engine) statement(effort *plan.Effort, c *catalog.Catalog, source *pars
 	if s := e.cache.find(c, source, declared); s != nil {
 		return s, nil
 	}
-	tree, err := source.Parse()
+	tree, err := parseWithin(effort.Held(), source)
 	if err != nil {
 		return nil, err
 	}

@@ -17,3 +17,6 @@ use. An aggregate that two uses need reads single readings, so their digits stil
 
 **Cost.** Such an aggregate uses no summaries, which is slow for wide buckets over many devices. `WITH ... NOT MATERIALIZED` and `MATERIALIZED` both use them.
 A view whose groups have several devices, or that groups a join, is still held whole.
+
+**Open.** So one line's highest total, from such a view and a correlated subquery on it, can be refused where two views of the same text answer
+(`TestAViewOfSumsOverSeveralDevicesIsNarrowedForEachUse`, expected to fail). Computing the uses apart would give wrong answers until sums no longer depend on their order.

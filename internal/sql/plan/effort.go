@@ -46,6 +46,14 @@ func NewEffort(ctx context.Context, held *memory.Reservation) *Effort {
 	return &Effort{ctx: ctx, held: held}
 }
 
+// Held returns the plan's reservation, or one without a limit.
+func (e *Effort) Held() *memory.Reservation {
+	if e == nil {
+		return new(memory.Reservation)
+	}
+	return e.held
+}
+
 // Step counts work on so many nodes or expressions.
 func (e *Effort) Step(steps int) {
 	if e == nil {

@@ -1,0 +1,55 @@
+package sql_test
+
+import (
+	"strings"
+	"testing"
+
+	"shoal/internal/sql"
+	"shoal/internal/sql/sqltest"
+	"shoal/internal/system/memory"
+	"shoal/internal/values/sqlstate"
+)
+
+func withBudget(c *sqltest.Cluster, bytes int64) *memory.Budget {
+	budget := memory.New(bytes)
+	c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: c, Schema: c, Admin: c, Memory: budget})
+	return budget
+}
+
+func TestTheParsersCopiesOfATextCountTowardTheBudget(t *testing.T) {
+	c := sqltest.New(t)
+	budget := withBudget(c, 16<<20)
+	s, long := c.Session(t), "'"+strings.Repeat("a", 1<<20-100)+"'"
+	s.Must("CREATE TABLE t (s text)")
+	for _, text := range []string{
+		"SELECT length(@)", "SELECT 1; SELECT length(@) AS later", "SELECT 1 /* @ */ AS commented",
+		"INSERT INTO t VALUES (lower(@))" + strings.Repeat(", ('b')", 100),
+	} {
+		if _, err := s.Run(strings.Replace(text, "@", long, 1)); !sqlstate.Is(err, sqlstate.PastLimit) || !strings.Contains(err.Error(), "memory") {
+			t.Errorf("%.40s: %v", text, err)
+		}
+		s.Must(strings.Replace(text, "@", long[:100<<10]+"'", 1))
+	}
+	if held := budget.Usage().Work[memory.Statements]; held != 0 {
+		t.Errorf("%d bytes are still held", held)
+	}
+}
+
+// This is a known issue, so the test is expected to fail. Sums over several devices depend on the order in which ranges
+// answer, so two uses agree only if they share their rows, and one use's conditions do not reach the other through those.
+func TestAViewOfSumsOverSeveralDevicesIsNarrowedForEachUse(t *testing.T) {
+	c := sqltest.New(t)
+	const view = " AS SELECT plant, line, ts, sum(value) v FROM readings GROUP BY 1, 2, 3"
+	c.Session(t).Must(`CREATE VIEW totals` + view + `; CREATE VIEW copied` + view + `;
+		INSERT INTO readings SELECT 'p', 'l' || l, 'd' || d, 's', to_timestamp(i), i FROM generate_series(1, 200) l, generate_series(1, 2) d, generate_series(1, 500) i`)
+	withBudget(c, 16<<20)
+	const query = "SELECT count(*) FROM totals a WHERE line = 'l1' AND v = (SELECT max(v) FROM @ b WHERE b.line = a.line)"
+	s := c.Session(t)
+	expect(t, s, strings.Replace(query, "@", "copied", 1), "1")
+	if _, err := s.Run(strings.Replace(query, "@", "totals", 1)); sqlstate.Is(err, sqlstate.PastLimit) || sqlstate.Is(err, sqlstate.Overloaded) {
+		t.Skipf("expected to fail: %v", err)
+	} else if err != nil {
+		t.Fatal(err)
+	}
+	t.Error("this now passes: make it a plain test, and remove the known issue")
+}
