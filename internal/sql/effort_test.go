@@ -46,6 +46,7 @@ func TestLongWorkLooksAtItsContext(t *testing.T) {
 		"many matches":      "SELECT regexp_count(repeat('a', 2500), 'a*b|a')",
 		"one search":        "SELECT repeat('a', 30000) ~ '(.{255}){3}b'",
 		"dividing a match":  "SELECT regexp_match(repeat('a', 2000), '(a*b|a)*')",
+		"last repetition":   "SELECT regexp_match(repeat('a', 2000), '^(a|a.*b)*$')",
 		"LIKE":              "SELECT repeat('a', 30000) LIKE '%' || repeat('a', 1000) || 'b'",
 		"SIMILAR":           "SELECT substring(repeat('a', 3000) || 'b' SIMILAR '%#\"b#\"' ESCAPE '#')",
 		"a replacement":     `SELECT regexp_replace(repeat('a', 1000), '(b?)', repeat('\1', 10000), 'g')`,

@@ -146,7 +146,7 @@ func (t *takenValues) note(s *catalog.Sequence, value int64) {
 	if t.bySequence == nil {
 		t.bySequence = map[uint64]int64{}
 	}
-	t.bySequence[s.ID] = value
+	t.bySequence[s.LastingID()] = value
 }
 
 func (x *execution) sequenceOwner(name string) (*catalog.Column, error) {
@@ -232,7 +232,7 @@ func (x *execution) CurrentValue(name string) (int64, error) {
 		sequence, what = owner.Sequence, "currval of sequence \""+owner.Sequence.Name+"\""
 	}
 	if sequence != nil {
-		if value, taken := x.session.taken.bySequence[sequence.ID]; taken {
+		if value, taken := x.session.taken.bySequence[sequence.LastingID()]; taken {
 			return value, nil
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/jackc/pgerrcode"
+
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
 )
@@ -47,13 +49,21 @@ func TestDefinitionsResumeSequences(t *testing.T) {
 	expect(t, restored, `INSERT INTO "it's" DEFAULT VALUES RETURNING *`, "8|25")
 }
 
-// This is a known issue, so the test is expected to fail. A restart makes a new sequence, and nothing ties that to the old one.
 func TestCurrvalOutlastsARestart(t *testing.T) {
-	s := sqltest.New(t).Session(t)
-	s.Must("CREATE TABLE tickets (id serial PRIMARY KEY); INSERT INTO tickets DEFAULT VALUES")
+	c := sqltest.New(t)
+	s, other := c.Session(t), c.Session(t)
+	s.Must("CREATE TABLE tickets (id serial PRIMARY KEY); INSERT INTO tickets VALUES (DEFAULT), (DEFAULT)")
 	s.Must("TRUNCATE tickets RESTART IDENTITY")
-	if _, err := s.Run("SELECT currval('tickets_id_seq')"); err != nil {
-		t.Skipf("expected to fail: %v", err)
+	other.Must("TRUNCATE tickets RESTART IDENTITY")
+	const values = "SELECT currval('tickets_id_seq'), lastval()"
+	expect(t, s, values, "2|2")
+	s.Must("BEGIN; TRUNCATE tickets RESTART IDENTITY; INSERT INTO tickets DEFAULT VALUES; ROLLBACK")
+	expect(t, s, values, "1|1")
+
+	// Neither a copy nor a namesake is the same sequence.
+	s.Must("CREATE TABLE copied (LIKE tickets INCLUDING ALL); DROP TABLE tickets; CREATE TABLE tickets (id serial PRIMARY KEY)")
+	for _, name := range []string{"copied_id_seq", "tickets_id_seq"} {
+		_, err := s.Run("SELECT currval('" + name + "')")
+		expectCode(t, err, pgerrcode.ObjectNotInPrerequisiteState)
 	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
 }

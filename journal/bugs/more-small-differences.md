@@ -9,11 +9,12 @@
 | A volatile subject of `IN` with columns was refused | It was bound again for each column of another type | Once if the columns only widen to its type, and otherwise for each, as in PostgreSQL | `TestAVolatileSubjectOfInIsComputedOnceForEachRow`, `postgres/volatile.txt` |
 | A volatile subquery ran once if its outer column was a constant | The constant was written into it | The column stays | `postgres/volatile.txt` |
 | `nextval` numbered rows before `ORDER BY`, and rows that `LIMIT` dropped | Outputs were computed first | Such outputs are computed last | `postgres/session_order.txt` |
+| Under `LIMIT` with `OFFSET`, or in a subquery or a condition below a `LIMIT`, `nextval` drew a whole batch of values | The limit saw rows only after their batch was computed | Such calls get one row at a time below a limit | `postgres/session_order.txt` |
+| `currval` failed with `55000` after `RESTART IDENTITY` | A restart gives the sequence a new counter, by which sessions knew it | The catalog keeps its first counter's id | `TestCurrvalOutlastsARestart` |
 
 **Found by** testers, models that wrote none of the code. The volatile subquery showed while the others were fixed.
 
 **What failed on the way.** Computing the subject of `IN` in a subquery made it run once for all rows, where the columns were constants.
 
-**Open.** `currval` fails with `55000` after `RESTART IDENTITY`, until the next `nextval` (`TestCurrvalOutlastsARestart`, expected to fail).
-
 **Cost.** `COPY` refuses lines that it took. PostgreSQL refuses them too, or takes a `\.` at the end of a line for the end of the data.
+A sequence that was restarted has one more field in the catalog. Calls that change the session lose their batches below a `LIMIT`.

@@ -97,7 +97,7 @@ func (e *editor) nameSequences(table *catalog.Table, given map[string]string) {
 		}
 		e.firstSequenceID = cmp.Or(e.firstSequenceID, rand.Uint64())
 		s := *c.Sequence
-		s.ID, s.Name = e.firstSequenceID+uint64(i), given[c.Name]
+		s.ID, s.FirstID, s.Name = e.firstSequenceID+uint64(i), 0, given[c.Name]
 		for n := 0; given[c.Name] == "" && (s.Name == "" || isTaken(s.Name)); n++ {
 			stem, suffix := table.Name+"_"+c.Name, "_seq"+strings.TrimPrefix(strconv.Itoa(n), "0")
 			s.Name = strings.ToValidUTF8(stem[:min(len(stem), catalog.MaxNameBytes-len(suffix))], "") + suffix
@@ -127,7 +127,7 @@ func Restart(name string) func(*catalog.Catalog) error {
 		for i := range table.Columns {
 			if column := &table.Columns[i]; column.Sequence != nil {
 				column.Sequence = new(*column.Sequence)
-				column.Sequence.ID = firstID + uint64(i)
+				column.Sequence.ID, column.Sequence.FirstID = firstID+uint64(i), column.Sequence.LastingID()
 			}
 		}
 		return nil

@@ -148,6 +148,8 @@ type builder struct {
 	// singly is set if calls of the session's functions need one row at a time, and splits if the
 	// node that is being built has such a call.
 	singly, splits bool
+	// changesSession is set if some call in the plan does.
+	changesSession bool
 	// profile is set for EXPLAIN ANALYZE.
 	profile map[plan.Node]*measured
 }

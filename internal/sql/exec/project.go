@@ -100,6 +100,8 @@ type limit struct {
 }
 
 func (b builder) limit(n *plan.Limit) operator {
+	// No call may take effect for a row past the last that is wanted.
+	b.singly = b.singly || b.changesSession && n.Count != nil
 	l := &limit{operator: b.operator(n.Input), count: b.scalar(n.Count), offset: b.scalar(n.Offset)}
 	l.sorter, _ = unmeasured(l.operator).(*sorter)
 	return l

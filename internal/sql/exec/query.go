@@ -182,7 +182,8 @@ type queryTree struct {
 func newQueryTree(ctx context.Context, env *Env, root plan.Node, profile map[plan.Node]*measured) (*queryTree, error) {
 	t := &queryTree{}
 	return t, t.build(ctx, env.Memory.Reserve(memory.Queries), func(b builder) {
-		b.profile, b.singly = profile, callsInterfere(root)
+		calls := sessionCalls(root)
+		b.profile, b.singly, b.changesSession = profile, callsInterfere(calls), slices.ContainsFunc(calls, changesSession)
 		t.root = b.operator(root)
 		t.columns = columnsOf(t.root, root.Output())
 	})

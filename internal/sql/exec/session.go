@@ -8,7 +8,7 @@ import (
 )
 
 // An operator works out each expression for a whole batch before the next. That shows if one call
-// changes the session and another depends on it, as with nextval and currval. Such calls get one row at a time.
+// changes the session and another depends on it, as with nextval and currval, or a limit ends them. Such calls get one row at a time.
 
 // sessionCall returns e if it is a call that changes the session or reads what another changes.
 func sessionCall(e plan.Expr) *plan.Call {
@@ -18,18 +18,22 @@ func sessionCall(e plan.Expr) *plan.Call {
 	return nil
 }
 
-// callsInterfere reports whether the order of a plan's calls can change their results.
-func callsInterfere(root plan.Node) bool {
-	var calls []*plan.Call
+func changesSession(call *plan.Call) bool {
+	return slices.Contains([]string{"nextval", "setval", "set_config"}, call.Func.Name)
+}
+
+func sessionCalls(root plan.Node) (calls []*plan.Call) {
 	plan.Visitor{Expr: func(e plan.Expr) {
 		if call := sessionCall(e); call != nil {
 			calls = append(calls, call)
 		}
 	}}.WalkNode(root)
-	has := func(names ...string) bool {
-		return slices.ContainsFunc(calls, func(call *plan.Call) bool { return slices.Contains(names, call.Func.Name) })
-	}
-	if len(calls) < 2 || !has("nextval", "setval", "set_config") {
+	return calls
+}
+
+// callsInterfere reports whether the order of a plan's calls can change their results.
+func callsInterfere(calls []*plan.Call) bool {
+	if len(calls) < 2 || !slices.ContainsFunc(calls, changesSession) {
 		return false
 	}
 	// A table's serial columns each have a sequence of their own.

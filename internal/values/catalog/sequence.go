@@ -16,6 +16,16 @@ type Sequence struct {
 	Name             string
 	Start, Increment int64
 	Identity         Identity
+	// FirstID is the ID that it had before its first restart, or 0.
+	FirstID uint64 `json:",omitzero"`
+}
+
+// LastingID names the sequence across its restarts.
+func (s *Sequence) LastingID() uint64 {
+	if s.FirstID != 0 {
+		return s.FirstID
+	}
+	return s.ID
 }
 
 // Identity is pg_attribute.attidentity.
