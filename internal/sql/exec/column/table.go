@@ -14,7 +14,11 @@ import (
 // Absent is the number that Table.Find gives to a key that the table lacks.
 const Absent = -1
 
-const minSlots = 64
+const (
+	minSlots = 64
+	// maxSeeds is far more than chance can use up.
+	maxSeeds = 32
+)
 
 // Table numbers distinct keys from 0, in the order that it first sees them. A key is
 // one row of several columns, in which NULL equals NULL.
@@ -76,7 +80,8 @@ func (t *Table) Find(keys []*types.Vector, n int) []int32 { return t.look(keys, 
 
 func (t *Table) look(keys []*types.Vector, n int, add bool) []int32 {
 	t.batch, t.numbers = Resized(t.batch, n), Resized(t.numbers, n)
-	for known := t.Len(); ; t.reseed(known) {
+	known := t.Len()
+	for range maxSeeds {
 		clear(t.batch)
 		for _, key := range keys {
 			t.hasher.mixIn(t.batch, key)
@@ -92,7 +97,9 @@ func (t *Table) look(keys []*types.Vector, n int, add bool) []int32 {
 		if right {
 			return t.numbers
 		}
+		t.reseed(known)
 	}
+	panic("BUG: two keys share a hash under every seed")
 }
 
 func (t *Table) probe(add bool) {
@@ -182,13 +189,14 @@ func (t *Table) rebuild(slots int) {
 
 // hasher is one of a family of hash functions, in which no two keys always collide.
 type hasher struct {
-	left, right, null uint64
-	long              maphash.Seed
-	scratch           []byte
+	// Each of these is drawn by itself, or the terms that they are in could cancel.
+	left, right, null, length uint64
+	long                      maphash.Seed
+	scratch                   []byte
 }
 
 func newHasher() hasher {
-	return hasher{left: rand.Uint64(), right: rand.Uint64(), null: rand.Uint64(), long: maphash.MakeSeed()}
+	return hasher{left: rand.Uint64(), right: rand.Uint64(), null: rand.Uint64(), length: rand.Uint64(), long: maphash.MakeSeed()}
 }
 
 // mix folds two words into a hash.
@@ -248,6 +256,6 @@ func (h *hasher) mixStrings(hashes []uint64, key *types.Vector) {
 		case n > 0:
 			a = uint64(s[0]) | uint64(s[n/2])<<8 | uint64(s[n-1])<<16
 		}
-		hashes[row] = h.mix(hashes[row]+uint64(n)*h.null, a, b)
+		hashes[row] = h.mix(hashes[row]+uint64(n)*h.length, a, b)
 	}
 }
