@@ -318,3 +318,8 @@ Where a verdict says that a test fails without something, that was tried on a sc
 | `router` `TestGoodReadingsAreSavedBesideADeletionOfOthers` | Removed | As strict: the race has both its scenes, and also checks what queries see. It still passed, five times in five |
 | `sql` `TestAnAmbiguousMatchIsDividedAsInPostgres` | It was expected to fail, and is now a line of `captures.txt` | Stricter |
 | `storage`'s tests of damage and losses, `protocol` `FuzzMessages`, `importer` `FuzzSheet` | Calls follow the code | The same |
+
+## Commits in doubt
+
+`sim` `TestRowsOfACommitInDoubtAreRefusedOnlyUntilItsAnchorIsBack` pinned [the bug's](bugs/rows-of-a-commit-in-doubt.md) refusal, and is gone. What it said of the neighbours and of the outage's end moved to the test of what is left.
+`TestAFrozenCoordinatorDoesNotDenyItsCommit` freezes its coordinator at the last `Decide`, as before, which is now the second. The seeds have one more client, which has verdicts forgotten. `shoal torture` is unchanged.

@@ -3,7 +3,7 @@
 //
 //	serve      answers reads and proposes commands at the local replicas
 //	readings   saves readings
-//	txn        commits rows
+//	txn        commits rows, and asks verdicts about those that a fault interrupts
 //	ask        finds replicas, and repeats what did not get through
 //	admission  decides what a node takes on
 //	deadline, protocol, tiling and sched are what those share
@@ -36,6 +36,7 @@ import (
 	"shoal/internal/router/sched"
 	"shoal/internal/router/serve"
 	"shoal/internal/router/txn"
+	"shoal/internal/router/verdicts"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
@@ -57,6 +58,7 @@ type Config struct {
 	Directory *directory.Directory
 	Clock     ask.Clock
 	Catalogs  ask.Catalogs
+	Judge     verdicts.Judge
 	Executor  serve.Executor
 	// Room may be nil.
 	Room      serve.Room
@@ -103,7 +105,7 @@ func New(config Config) *Router {
 			return r.server.ServeInline(ctx, asked, pieces, use)
 		},
 	})
-	r.Coordinator = txn.New(r.Asker, r.admission, config.Scheduler)
+	r.Coordinator = txn.New(r.Asker, config.Judge, r.admission, config.Scheduler)
 	r.Writer = readings.New(r.Asker, r.Coordinator, r.admission, config.Scheduler)
 	r.server = serve.New(serve.Config{
 		Node: config.Node, Cores: config.Cores, CPU: config.CPU, Host: config.Host, Copies: config.Copies, Open: config.Open, Directory: config.Directory,

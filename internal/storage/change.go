@@ -65,6 +65,7 @@ func (c *changer) apply() command.Result {
 		if !c.r.span.Covers(c.Span) {
 			return status(command.OutOfSpan)
 		}
+		c.settleRecord()
 		c.liftFences()
 		return c.resolveSome()
 	case command.Fence:
@@ -177,21 +178,23 @@ func (c *changer) prepare() command.Result {
 }
 
 func (c *changer) decide(recorded command.Decision) (result command.Result) {
-	switch {
-	case recorded.Outcome != command.Undecided:
-		result.Decision = recorded
-	case c.stamp > c.Request.Deadline:
+	if recorded.Outcome == command.Undecided && c.stamp > c.Request.Deadline {
 		result.Status = command.Expired
-	case c.Decision.Outcome == command.Committed:
-		result.Decision = command.Decision{Outcome: command.Committed, Stamp: c.stamp}
-		c.record(result.Decision, 0)
-	default:
-		result.Decision = command.Decision{Outcome: command.Aborted}
-		c.record(result.Decision, c.Request.Deadline)
+	} else if result.Decision = recorded.After(c.Decision, c.stamp); result.Decision != recorded {
+		c.record(result.Decision, result.Decision.Expiry(c.Request))
 	}
-	c.liftFences()
-	c.resolve(result.Decision, c.r.intents.first(c.Request.ID, c.Limit))
+	if !result.Decision.Outcome.Pending() {
+		c.liftFences()
+		c.resolve(result.Decision, c.r.intents.first(c.Request.ID, c.Limit))
+	}
 	return result
+}
+
+// settleRecord replaces a pending record with the decision of a Resolve.
+func (c *changer) settleRecord() {
+	if c.r.span.Contains(c.Request.Anchor) && c.recorded().Outcome.Pending() {
+		c.record(c.Decision, c.Decision.Expiry(c.Request))
+	}
 }
 
 // resolveSome ends the intents on the command's rows, or else the first of the request's.
@@ -242,7 +245,7 @@ func (c *changer) check() ([]rows.Chain, command.Result) {
 		}
 		*chain = c.get(idOf(m))
 		if chain.Locked {
-			if c.Kind == command.Prepare && chain.Request.ID == c.Request.ID {
+			if c.Kind == command.Prepare && chain.Request.ID.Commit() == c.Request.ID.Commit() {
 				continue
 			}
 			return nil, command.Result{Status: command.Blocked, Blocker: chain.Request}

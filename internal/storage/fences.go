@@ -52,7 +52,7 @@ func readFences(in *wire.Reader) (all fences) {
 // fencedOut returns the answer to a command that would write a table which another request has fenced.
 func (c *changer) fencedOut(table catalog.TableID, own command.RequestID) (_ command.Result, fenced bool) {
 	for _, f := range c.r.fences {
-		if f.table == table && f.request.ID != own && !f.lapsedAt(c.stamp) {
+		if f.table == table && f.request.ID.Commit() != own.Commit() && !f.lapsedAt(c.stamp) {
 			return command.Result{Status: command.Blocked, Blocker: f.request}, true
 		}
 	}
@@ -70,7 +70,7 @@ func (c *changer) fence() command.Result {
 	c.r.fences = union(c.r.fences.without(func(f fence) bool { return f.lapsedAt(c.stamp) }), fence{c.Table, c.Request})
 	byID := func(a, b command.RequestID) int { return bytes.Compare(a[:], b[:]) }
 	for _, id := range slices.SortedFunc(maps.Keys(c.r.intents.requests), byID) {
-		if id == c.Request.ID {
+		if id.Commit() == c.Request.ID.Commit() {
 			continue
 		}
 		if row, found := c.r.intents.firstOf(id, c.Table); found {

@@ -99,16 +99,27 @@ func (x *intents) dropTable(table catalog.TableID) {
 	}
 }
 
-// Unreleased returns the requests that Decide committed before a stamp, and whose records
-// nobody has released. Their Deadline is the commit's stamp. Any goroutine may call it.
+// Unreleased returns the requests that committed intents or became pending before a stamp, and whose
+// records nobody has released. Their Deadline is the record's stamp. Any goroutine may call it.
 func (r *Range) Unreleased(before topology.Stamp) (requests []command.Request, err error) {
 	v, err := r.Open(Read{Span: r.span, Stamp: noStamp})
 	if err != nil {
 		return nil, err
 	}
 	defer v.Close()
+	err = v.Records(func(request command.Request, record command.Decision) {
+		if record.Stamp < before {
+			request.Deadline = record.Stamp
+			requests = append(requests, request)
+		}
+	})
+	return requests, err
+}
+
+// Records visits the records in the view's span that have not expired by its stamp. Their requests have no Deadline.
+func (v *View) Records(visit func(command.Request, command.Decision)) (err error) {
 	if !slices.Contains(v.contents.tables, requestTable) {
-		return nil, nil
+		return nil
 	}
 	var shelves []shelf
 	for _, e := range v.contents.groups {
@@ -116,15 +127,15 @@ func (r *Range) Unreleased(before topology.Stamp) (requests []command.Request, e
 	}
 	var chain rows.Chain
 	for _, s := range shelves {
-		from, end := bounds(rowPrefix(s, requestTable), r.span)
+		from, end := bounds(rowPrefix(s, requestTable), v.span)
 		err = errors.Join(err, v.scanChains(from, end, func(key, encoded []byte) (bool, error) {
 			err := chain.Decode(encoded)
-			if decision := decodeRecord(chain.At(noStamp)); decision.Outcome == command.Committed && decision.Stamp < before {
+			if record := decodeRecord(chain.At(v.stamp)); record.Outcome != command.Undecided {
 				id := parseRowKey(key)
-				requests = append(requests, command.Request{ID: command.RequestID([]byte(id.key)), Anchor: id.device, Deadline: decision.Stamp})
+				visit(command.Request{ID: command.RequestID([]byte(id.key)), Anchor: id.device}, record)
 			}
 			return true, err
 		}))
 	}
-	return requests, err
+	return err
 }

@@ -185,8 +185,8 @@ func take[T any](spare *[]*T) *T {
 	return item
 }
 
-// Decision returns a request's record as of the view's stamp. The view's span must hold
-// the request's anchor.
+// Decision returns a request's record as of the view's stamp or, if it was pending then, the newest
+// that the replica has. The view's span must hold the request's anchor.
 func (v *View) Decision(request command.Request) (command.Decision, error) {
 	if !v.span.Contains(request.Anchor) {
 		return command.Decision{}, ErrRetired
@@ -200,7 +200,9 @@ func (v *View) Decision(request command.Request) (command.Decision, error) {
 	err := v.scanChains(key, append(slices.Clip(key), 0), func(_, encoded []byte) (bool, error) {
 		var chain rows.Chain
 		err := chain.Decode(encoded)
-		decision = decodeRecord(chain.At(v.stamp))
+		if decision = decodeRecord(chain.At(v.stamp)); decision.Outcome.Pending() {
+			decision = decodeRecord(chain.Versions[len(chain.Versions)-1].Row)
+		}
 		return false, err
 	})
 	return decision, err

@@ -9,6 +9,8 @@
 **Fix.** The anchor gets its intent first, so a commit that starts in its outage leaves none elsewhere. A large commit reaches the anchor again before it decides, so an outage that began meanwhile gives a certain refusal.
 Each range is cleaned at its own pace, and the clean-up goes on while any makes progress or may only be slow. A reader's tidying no longer displaces the coordinator's.
 
+Since [each range has a record of its own](rows-of-a-commit-in-doubt.md), no intent depends on another range, and those two visits to the anchor are gone again.
+
 **Tests.** `sim` `TestRefusedCommitsHoldUpNoReadOfTheirHealthyRanges` and `TestALargeCommitThatLosesItsAnchorFreesItsOtherRanges`. The simulated store now ends intents in steps, as the real one does.
 
-**Cost.** One more round of the anchor's log for each commit across ranges, and two for a large one.
+**Cost.** None that is left.

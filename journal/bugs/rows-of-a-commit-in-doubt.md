@@ -1,17 +1,27 @@
-# Rows of a commit in doubt wait for its anchor's range
+# Rows of a commit in doubt waited for another range
 
-**Found by** the review before this round.
+**Found by** the review before this round. `shoal torture` then met it in CI, in its scenario `lost-majority`, and again in one of 48 runs of that scenario.
 
-**How it shows.** A commit across ranges is being decided as its anchor's range loses its majority, and its client gets `40003`. Until that range is back, queries and writes that meet its rows in healthy ranges get `58000`.
+**How it showed.** A commit across ranges was being decided as the range of its lowest device lost its majority. Until that range was back, queries and writes that met its rows in healthy ranges got `58000`.
 
-**Why refusing is right.** The `Decide` may be on two of the anchor's three disks, or on one. In the first case it will stand, and a reader may already have been shown it. In the second a new leader may drop it.
-The healthy ranges and the coordinator have seen exactly the same messages in both cases, so neither the old row nor the new one is safe to show.
+**Cause.** Only that one range recorded the outcome. The `Decide` might be on two of its three disks or on one, and the healthy ranges could not tell which.
 
-**Other designs.** Keeping the record elsewhere only moves the range whose loss blocks. Counting a commit as made once all its intents are laid needs every one of its ranges to recover a dead coordinator's commit, which is worse.
-Recording the outcome in a majority of the commit's ranges does not help with two. Any atomic commit has some group whose loss leaves the others in doubt.
+**What failed first.** The window was narrowed, and the rest was argued to have no fix, since keeping the record elsewhere would only move the range whose loss blocks. That argument was wrong:
+it assumed that the deciding group is needed by every commit. It can instead be one that is asked only after a fault, so that it takes two losses to block.
 
-**What was narrowed.** The window used to run from a commit's first intent, and took in commits that began during the outage. Now it is the anchor's last round of the log before `Decide`, and `Decide` itself,
-or a coordinator that dies together with the anchor's range. Intents of a refused commit are [cleared](refused-write-held-a-healthy-range.md). Readings, and rows of other devices, are not held up.
+**Fix.** Each range of a commit has its own record. All become ready, and then all are confirmed, which is the commit. A range that is cut off from the others asks the meta range for a verdict:
+to commit if its record is confirmed, and otherwise, having made sure that it never will be, to abort. [Routing](../../docs/routing.md#interrupted-commits) has the rules. The meta range has five voters from five machines up, so the loss of two does not stop it.
 
-**Test.** `sim` `TestRowsOfACommitInDoubtAreRefusedOnlyUntilItsAnchorIsBack` pins the refusal, its reach and its end.
-`TestRowsOfACommitInDoubtCanBeReadInARangeThatHasItsMajority` asks for an answer, and is expected to fail.
+**On the way.**
+
+- One record for the commit, and a mark on each intent, was dropped at the design: a stray copy of a `Prepare` could leave an unmarked intent after the commit, and so get it aborted elsewhere.
+- Readers at first waited 500 ms for a dead coordinator, which `TestOthersFinishACommitWhoseCoordinatorDied` caught. A shorter wait would have let them abort every slow commit. So a reader now only has the commit put off past its stamp.
+
+**Tests.** `sim` `TestRowsOfACommitInDoubtCanBeReadInARangeThatHasItsMajority` loses either range at each step, with and without the coordinator. Four more in `doubt_test.go` cover slow commits and forgotten verdicts.
+The seeds ask for about eight verdicts each, and `remove-safeguards` takes out three of the rules. `storage` `TestAPendingRecordKeepsItsIntentsUntilItIsResolved` and the tests of `verdicts` check the parts.
+
+**Still open.** With the meta range down too, an interrupted commit's rows wait for it. `TestRowsOfAnInterruptedCommitCanBeReadWhileTheMetaRangeIsDown` is expected to fail.
+Keeping the verdicts with the clock's keepers would end that, since nothing is read without them. It was not tried: they have no log.
+
+**Cost.** A commit across ranges takes three rounds of each range's log, where the last release took two, and only one range saw the second. A reader that meets one in its last two rounds waits for it, for up to 50 ms and three more rounds.
+Records have three more outcomes, the meta range stores verdicts, and reads have one more task.

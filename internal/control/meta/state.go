@@ -9,6 +9,8 @@ import (
 	"shoal/internal/clock"
 	"shoal/internal/contract/backend"
 	"shoal/internal/router/directory"
+	"shoal/internal/router/verdicts"
+	rangecommand "shoal/internal/storage/command"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
@@ -44,6 +46,9 @@ type command struct {
 	AllocateRanges int
 	Ranges         []*topology.Range
 	Events         []backend.Event
+	// Propose and VerdictFloor are for the verdicts.Ledger.
+	Propose      *proposal
+	VerdictFloor topology.Stamp
 }
 
 type stateChange struct {
@@ -70,6 +75,7 @@ type outcome struct {
 	// Stale says that the catalog, keepers or nodes were no longer as the command expected.
 	Stale   bool
 	Refusal *sqlstate.Error
+	Verdict rangecommand.Decision
 }
 
 // state is the meta range's contents. Only apply changes it.
@@ -79,6 +85,7 @@ type state struct {
 	mu        sync.Mutex
 	view      *View
 	nextRange topology.RangeID
+	ledger    verdicts.Ledger
 	// events and outcomes only grow at the end and shrink at the start, so a copy of
 	// either slice stays valid.
 	events   []backend.Event
@@ -92,6 +99,7 @@ type image struct {
 	Ranges    []*topology.Range
 	Events    []backend.Event
 	Outcomes  []outcome
+	Ledger    verdicts.Ledger
 }
 
 func newState() *state {
@@ -104,7 +112,7 @@ func restore(saved image) (*state, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.view, s.nextRange, s.events, s.outcomes = view, saved.NextRange, saved.Events, saved.Outcomes
+	s.view, s.nextRange, s.events, s.outcomes, s.ledger = view, saved.NextRange, saved.Events, saved.Outcomes, saved.Ledger
 	for _, described := range saved.Ranges {
 		s.directory.Learn(described, 0)
 	}
@@ -114,7 +122,7 @@ func restore(saved image) (*state, error) {
 func (s *state) capture() image {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return image{s.view.since(0), s.nextRange, s.ranges(keys.Span{Start: keys.Min, End: keys.Max}, -1), s.events, s.outcomes}
+	return image{s.view.since(0), s.nextRange, s.ranges(keys.Span{Start: keys.Min, End: keys.Max}, -1), s.events, s.outcomes, s.ledger.Clone()}
 }
 
 // ranges returns the ranges that overlap span. A negative limit is none.
@@ -168,6 +176,12 @@ func (s *state) apply(c command) outcome {
 	}
 	if c.Keepers != nil {
 		result.Stale = !s.changeKeepers(*c.Keepers)
+	}
+	if c.Propose != nil {
+		result.Verdict = s.ledger.Verdict(c.Propose.Commit, c.Propose.Decision)
+	}
+	if c.VerdictFloor != 0 {
+		s.ledger.Forget(c.VerdictFloor)
 	}
 	s.nextRange += topology.RangeID(c.AllocateRanges)
 	for _, described := range c.Ranges {

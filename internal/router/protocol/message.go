@@ -65,6 +65,8 @@ const (
 	TaskLastCorrections
 	// TaskPing reads nothing. Its answer shows that a range has closed the stamp.
 	TaskPing
+	// TaskPending finds the stamps of the records that are pending.
+	TaskPending
 )
 
 // Query is the part of a read that is the same for every node.

@@ -29,6 +29,8 @@ type View interface {
 	scan.View
 	// Decision returns the record of a request whose anchor lies in the span.
 	Decision(request command.Request) (command.Decision, error)
+	// Records visits all the records in the span.
+	Records(visit func(command.Request, command.Decision)) error
 	// Precede is a hint that another view is read next, which stays open as long as this one.
 	Precede(next scan.View)
 	Close()
@@ -269,6 +271,11 @@ func (s *scanner) runTask() (resume keys.Key, err error) {
 		s.result, err = readings.FindLastCorrections(s.views, s.result[:0])
 	case protocol.TaskDecision:
 		s.result, err = txn.ReadDecision(asked.Args, s.open[0].Decision, s.result[:0])
+	case protocol.TaskPending:
+		s.result = s.result[:0]
+		for i := 0; i < len(s.open) && err == nil; i++ {
+			s.result, err = txn.ReadPending(s.open[i].Records, s.result)
+		}
 	case protocol.TaskPing:
 	default:
 		err = fmt.Errorf("a read asks for task %d, which this program does not know", asked.Task)

@@ -58,6 +58,8 @@ type Changes struct {
 	Rows []backend.Mutation
 	// whole puts all the rows in one command.
 	whole bool
+	// requestFor, if it is set, gives each command its Request.
+	requestFor func(rows keys.Span) command.Request
 
 	// conflicts are numbered by their position in rows.
 	conflicts []backend.Conflict
@@ -107,6 +109,9 @@ func (c *Changes) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) 
 	rows := c.Rows[c.position(within.Start):c.position(within.End)]
 	change := c.Change
 	change.Mutations = rows
+	if c.requestFor != nil {
+		change.Request = c.requestFor(mutationSpan(rows))
+	}
 	return change.Encode(dst), mutationSpan(rows), len(rows)
 }
 

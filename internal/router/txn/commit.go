@@ -6,23 +6,19 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
-	"shoal/internal/clock"
 	"shoal/internal/contract/backend"
 	"shoal/internal/router/ask"
 	"shoal/internal/router/deadline"
 	"shoal/internal/storage/command"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
 
 const (
-	// requestLifetime is how long a request has to commit, and how long ranges
-	// remember it.
-	requestLifetime = 30 * time.Second
 	// A commit that others abort starts again for blockedLimit, since one older commit can abort it any
 	// number of times. However long they take, it gets minAttempts.
 	minAttempts = 8
@@ -38,17 +34,18 @@ var errOutlived = fmt.Errorf("%w: its prelude took too long", errRestart)
 
 // commit is one call of Save.
 //
-// Rows in one range take one command. Otherwise each range gets intents, and then
-// the anchor's range records the outcome. The stamp of that entry is the commit's,
-// and lies above those of all the intents. Only this coordinator ever proposes
-// to commit, but anyone may propose to abort, and the first decision stands.
+// A few rows in one range take one command. Otherwise each range gets intents, as a part with a record
+// of its own. A lone part then records the outcome. Several first all record that they are ready, and
+// the highest of those stamps is the commit's. It has committed once all have confirmed that, or by a verdict.
 type commit struct {
 	coordinator *Coordinator
 	// rows are sorted. order holds their positions in the caller's list.
-	rows    []backend.Mutation
-	order   []int
-	tables  []catalog.TableID
+	rows   []backend.Mutation
+	order  []int
+	tables []catalog.TableID
+	// request is the attempt's first part.
 	request command.Request
+	parts   parts
 	// floor is at or above the clock at the start, and every stamp seen since.
 	floor    topology.Stamp
 	blockers Blockers
@@ -83,7 +80,7 @@ func (co *Coordinator) SaveAfter(ctx context.Context, mutations []backend.Mutati
 	if err := c.checkTables(ctx); err != nil {
 		return 0, err
 	}
-	c.request = command.Request{Anchor: c.rows[0].Device, Deadline: c.floor + clock.Ticks(requestLifetime)}
+	c.request = command.Request{Anchor: c.rows[0].Device, Deadline: c.floor + command.RequestLifetime}
 	return c.attempt(ctx)
 }
 
@@ -143,8 +140,10 @@ func newCommit(task *cpu.Task, co *Coordinator, mutations []backend.Mutation) (c
 func (c *commit) attempt(ctx context.Context) (stamp topology.Stamp, err error) {
 	scheduler := c.coordinator.scheduler
 	for made, began := 0, scheduler.Now(); made < minAttempts || scheduler.Now()-began < blockedLimit; made++ {
-		binary.LittleEndian.PutUint64(c.request.ID[:8], scheduler.Random())
-		binary.LittleEndian.PutUint64(c.request.ID[8:], scheduler.Random())
+		var id command.CommitID
+		binary.LittleEndian.PutUint64(id[:8], scheduler.Random())
+		binary.LittleEndian.PutUint32(id[8:], uint32(scheduler.Random()))
+		c.request.ID = id.Part(0)
 		span := mutationSpan(c.rows)
 		if within, _ := c.coordinator.asker.Locate(span); !c.slow() && within.Span == span {
 			stamp, err = c.inOneRange(ctx)
@@ -216,30 +215,23 @@ func (c *commit) conflictError(conflicts []backend.Conflict) error {
 func (c *commit) slow() bool { return c.large || c.step != nil || len(c.fence.Tables) > 0 }
 
 func (c *commit) withIntents(ctx context.Context) (topology.Stamp, error) {
-	slow := c.slow()
-	err := c.reachAnchor(ctx)
-	if err == nil {
-		err = c.prepare(ctx)
-	}
+	c.parts = parts{{c.request, keys.Point(c.request.Anchor)}}
+	err := c.prepare(ctx)
 	if err == nil && c.step != nil {
 		err = c.takeStep(ctx)
 	}
 	if err == nil && len(c.fence.Tables) > 0 {
 		err = c.checkFenced(ctx)
 	}
-	if err == nil && slow {
-		// An outage that began meanwhile would leave the decision in doubt, and with it every intent.
-		err = c.reachAnchor(ctx)
-	}
 	if err != nil {
 		// Nobody else proposes to commit, so the intents are dead even if they stay.
 		c.cleanUp(command.Decision{Outcome: command.Aborted})
 		if errors.Is(err, errOutlived) {
-			c.request.Deadline = c.floor + clock.Ticks(requestLifetime)
+			c.request.Deadline = c.floor + command.RequestLifetime
 		}
 		return 0, err
 	}
-	decision, doubtful, err := c.coordinator.decide(ctx, c.request, command.Committed, c.floor)
+	decision, doubtful, err := c.decide(ctx)
 	if err != nil && doubtful {
 		return 0, ask.Unknown("the transaction may or may not have committed", err)
 	}
@@ -254,11 +246,12 @@ func (c *commit) withIntents(ctx context.Context) (topology.Stamp, error) {
 	return decision.Stamp, nil
 }
 
-// reachAnchor fails unless the anchor's range takes a command. Nobody can pass an intent without that
-// range, so none is left elsewhere while it is down. What the command finds is for prepare to deal with.
-func (c *commit) reachAnchor(ctx context.Context) error {
-	_, err := c.log(ctx, &Changes{Change: command.Change{Kind: command.Prepare, Request: c.request}, Rows: c.rows[:1]})
-	return err
+// decide commits a prepared attempt, as decideParts describes.
+func (c *commit) decide(ctx context.Context) (decision command.Decision, doubtful bool, err error) {
+	if len(c.parts) > 1 {
+		return c.decideParts(ctx)
+	}
+	return c.coordinator.decide(ctx, c.request, command.Committed, c.floor)
 }
 
 // takeStep runs the prelude's step, and raises the floor past what that did.
@@ -271,7 +264,7 @@ func (c *commit) takeStep(ctx context.Context) error {
 	if err := c.checkTables(ctx); err != nil {
 		return err
 	}
-	if c.floor+clock.Ticks(requestLifetime/2) > c.request.Deadline {
+	if c.floor+command.RequestLifetime/2 > c.request.Deadline {
 		return errOutlived
 	}
 	return nil
@@ -284,7 +277,7 @@ func (c *commit) prepare(ctx context.Context) error {
 	offset, learnedBytes := 0, 0
 	for wave := range waves(c.rows) {
 		for {
-			work := Changes{Change: command.Change{Kind: command.Prepare, Request: c.request}, Rows: wave}
+			work := Changes{Change: command.Change{Kind: command.Prepare}, Rows: wave, requestFor: c.requestFor}
 			if _, err := c.log(ctx, &work); err != nil {
 				return err
 			}
@@ -319,16 +312,18 @@ func (c *commit) prepare(ctx context.Context) error {
 // cleanUp resolves the attempt's intents in the background. Whatever it leaves is
 // finished by the next reader or writer of those rows.
 func (c *commit) cleanUp(decision command.Decision) {
-	co, request, floor := c.coordinator, c.request, max(c.floor, decision.Stamp)
-	co.inBackground(tidying{request.ID, true}, func(ctx context.Context) error {
-		work := resolution{Change: command.Change{Request: request, Decision: decision}, rows: c.rows}
-		if len(c.fence.Tables) > 0 {
-			work.rows = nil
+	co, floor := c.coordinator, max(c.floor, decision.Stamp)
+	for _, each := range c.parts {
+		work := resolution{Change: command.Change{Request: each.request, Decision: decision}, rows: c.rows}
+		if each.request.ID == c.request.ID && len(c.fence.Tables) > 0 {
+			work.rows, each.span = nil, c.extent()
 		}
-		highest, err := work.persist(ctx, co, c.extent(), floor)
-		if err != nil || decision.Outcome != command.Committed {
-			return err
-		}
-		return co.release(ctx, request, highest)
-	})
+		co.inBackground(tidying{each.request.ID, true}, func(ctx context.Context) error {
+			highest, err := work.persist(ctx, co, each.span, floor)
+			if err != nil || decision.Outcome != command.Committed {
+				return err
+			}
+			return co.release(ctx, each.request, highest)
+		})
+	}
 }

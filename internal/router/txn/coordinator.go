@@ -1,7 +1,7 @@
 // Package txn commits changes to rows, in one range or across several.
 //
-// Only a request's coordinator proposes to commit it. Anyone may propose to abort, and the
-// first decision stands. Any goroutine may call a Coordinator.
+// Each range records the outcome for its own intents, so that none has to wait for another. Only the
+// coordinator moves a commit forward, and anyone may end it. Any goroutine may call a Coordinator.
 package txn
 
 import (
@@ -11,11 +11,13 @@ import (
 	"shoal/internal/router/admission"
 	"shoal/internal/router/ask"
 	"shoal/internal/router/sched"
+	"shoal/internal/router/verdicts"
 )
 
 // Coordinator commits this node's changes to rows, and settles the intents that others left.
 type Coordinator struct {
 	asker     *ask.Asker
+	judge     verdicts.Judge
 	admission *admission.Controller
 	scheduler sched.Scheduler
 
@@ -27,8 +29,8 @@ type Coordinator struct {
 }
 
 // New returns a Coordinator that sends its commands through asker.
-func New(asker *ask.Asker, controller *admission.Controller, scheduler sched.Scheduler) *Coordinator {
-	co := &Coordinator{asker: asker, admission: controller, scheduler: scheduler}
+func New(asker *ask.Asker, judge verdicts.Judge, controller *admission.Controller, scheduler sched.Scheduler) *Coordinator {
+	co := &Coordinator{asker: asker, judge: judge, admission: controller, scheduler: scheduler}
 	co.finishing.ids = map[tidying]struct{}{}
 	co.background, co.stop = context.WithCancel(context.Background())
 	return co

@@ -56,7 +56,7 @@ func (r *resolution) persist(ctx context.Context, co *Coordinator, span keys.Spa
 			return highest, nil
 		case r.steps > before:
 			progressAt = now
-		case sqlstate.Is(err, sqlstate.Unavailable) || now-progressAt > requestLifetime:
+		case sqlstate.Is(err, sqlstate.Unavailable) || clock.Ticks(now-progressAt) > command.RequestLifetime:
 			return 0, err
 		}
 		if sched.Sleep(ctx, co.scheduler, deadline.ElectionTime) != nil {
@@ -96,15 +96,28 @@ func (r *resolution) Applied(covered keys.Span, result *command.Result, _ topolo
 	return nil
 }
 
-// finish aborts a request unless it has committed, and resolves its intents in span: those on
-// the given rows, or all if they are nil.
+// finish settles a request, and resolves its intents in span: those on the given rows, or all if they are nil.
 func (co *Coordinator) finish(ctx context.Context, request command.Request, span keys.Span, rows []backend.Mutation) (topology.Stamp, error) {
-	decision, _, err := co.decide(ctx, request, command.Aborted, 0)
+	decision, err := co.settle(ctx, request)
 	if err != nil {
 		return 0, err
 	}
-	work := resolution{Change: command.Change{Request: request, Decision: decision}, rows: rows, only: rows != nil}
-	return work.do(ctx, co, span, 0)
+	return co.resolve(ctx, Blockage{request, span, rows}, decision)
+}
+
+// abort is finish for a request that is not pending, and reports whether it was not.
+func (co *Coordinator) abort(ctx context.Context, met Blockage) (ended bool, _ error) {
+	decision, _, err := co.decide(ctx, met.request, command.Aborted, 0)
+	if err != nil || decision.Outcome.Pending() {
+		return false, err
+	}
+	_, err = co.resolve(ctx, met, decision)
+	return true, err
+}
+
+func (co *Coordinator) resolve(ctx context.Context, met Blockage, decision command.Decision) (topology.Stamp, error) {
+	work := resolution{Change: command.Change{Request: met.request, Decision: decision}, rows: met.rows, only: met.rows != nil}
+	return work.do(ctx, co, met.span, 0)
 }
 
 // release lets a committed request's record expire. floor is the highest stamp of its Resolves.
@@ -113,17 +126,16 @@ func (co *Coordinator) release(ctx context.Context, request command.Request, flo
 	return work.Do(ctx, co.asker, keys.Point(request.Anchor))
 }
 
-// FinishAbandoned resolves and releases the commits whose coordinators stopped after deciding.
+// FinishAbandoned resolves and releases the requests whose coordinators stopped while or after deciding.
 // unreleased lists those that a range recorded before a stamp, each with its stamp as its deadline.
 func (co *Coordinator) FinishAbandoned(ctx context.Context, now topology.Stamp, unreleased func(before topology.Stamp) ([]command.Request, error)) error {
-	lifetime := clock.Ticks(requestLifetime)
-	requests, err := unreleased(now - min(now, 2*lifetime))
+	requests, err := unreleased(now - min(now, 2*command.RequestLifetime))
 	if err != nil {
 		return err
 	}
 	for _, request := range requests {
 		// The record does not say where the intents are, but none is below the anchor.
-		request.Deadline += lifetime
+		request.Deadline += command.RequestLifetime
 		highest, err := co.finish(ctx, request, keys.Span{Start: request.Anchor, End: keys.Max}, nil)
 		if err == nil {
 			err = co.release(ctx, request, highest)

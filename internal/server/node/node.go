@@ -62,6 +62,7 @@ type Node struct {
 	transport  *transport.Transport
 	clock      *clock.System
 	meta       *meta.Client
+	metaStore  *meta.Store
 	gossip     *gossip.Gossip
 	directory  *directory.Directory
 	store      *storage.Store

@@ -170,6 +170,7 @@ func (n *Node) startReplicas() (err error) {
 	n.closers = append(n.closers, n.store.Close)
 	ranges := meta.NewStore(n.store, n.folder.fs, n.folder.path(metaName), n.meta)
 	n.onClose(ranges.Close)
+	n.metaStore = ranges
 	loop := replica.NewLoop()
 	n.onClose(loop.Close)
 
@@ -224,7 +225,7 @@ func (n *Node) startRouting(meter *rangeload.Meter) {
 	room, executor := n.newRoom(), exec.NewExecutor()
 	executor.Memory = n.config.memory
 	n.router = router.New(router.Config{
-		Node: n.ID(), Cores: cpu.Cores(), CPU: n.config.scheduler, Host: n.host, Open: serve.OpenStorage, Directory: n.directory, Clock: n.clock, Catalogs: n.meta,
+		Node: n.ID(), Cores: cpu.Cores(), CPU: n.config.scheduler, Host: n.host, Open: serve.OpenStorage, Directory: n.directory, Clock: n.clock, Catalogs: n.meta, Judge: n.meta,
 		Executor: executor, Room: room.of, Meter: meter, Network: lanes{n.transport, transport.RouterKinds}, Scheduler: sched.New(),
 		Copies: n.followers, Nodes: func() int { return len(n.meta.View().Nodes) }, OwnReplicas: n.config.Faults.OwnReplicas,
 	})

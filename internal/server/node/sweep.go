@@ -33,7 +33,7 @@ func (n *Node) sweep(ctx context.Context) {
 				deleted.run(ctx, status.Ranges), n.settleLapsed(ctx), n.dropTables(ctx, status.Ranges, droppedAt))
 		}
 		if err == nil && time.Since(finishedAt) > abandonedInterval {
-			finishedAt, err = time.Now(), n.finishAbandoned(ctx, status.Ranges)
+			finishedAt, err = time.Now(), errors.Join(n.finishAbandoned(ctx, status.Ranges), n.forgetVerdicts(ctx))
 		}
 		if err != nil && ctx.Err() == nil {
 			n.log.Info("cleaning up is put off", "error", err)
@@ -53,6 +53,18 @@ func (n *Node) finishAbandoned(ctx context.Context, ranges []replica.RangeStatus
 		}
 	}
 	return err
+}
+
+// forgetVerdicts has the meta range's leader drop the verdicts that no range can ask for any more.
+func (n *Node) forgetVerdicts(ctx context.Context) error {
+	if !n.leads(topology.MetaRange) || n.metaStore.Verdicts() == 0 {
+		return nil
+	}
+	floor, err := n.router.PendingFloor(ctx)
+	if err != nil {
+		return err
+	}
+	return n.meta.ForgetVerdicts(ctx, floor)
 }
 
 // settleLapsed has the meta range's leader end the commits that died before they stored their definitions.

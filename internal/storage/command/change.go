@@ -17,7 +17,7 @@ type Change struct {
 	// Mutations is for Commit, Insert and Prepare. A Resolve that has some ends only the
 	// intents on their rows.
 	Mutations []backend.Mutation
-	// Decision is for Resolve. Decide takes only its Outcome.
+	// Decision is for Resolve, and is what a Decide proposes.
 	Decision Decision
 	// Limit, unless it is 0, is the most intents that a Decide or Resolve ends.
 	Limit int

@@ -10,7 +10,6 @@ import (
 	"fmt"
 
 	"shoal/internal/contract/backend"
-	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/types"
 	"shoal/internal/values/wire"
@@ -32,12 +31,12 @@ const (
 	Insert
 	// Prepare checks Mutations as Commit does, and leaves them as intents.
 	Prepare
-	// Decide records that a request is committed, at the entry's own stamp, or
-	// aborted. The first decision stands. It resolves the range's own intents.
+	// Decide changes a request's record, as Decision.After says. Unless that is pending,
+	// it resolves the range's own intents.
 	Decide
-	// Resolve applies a Decision to a request's intents in Span.
+	// Resolve applies a Decision to a request's intents in Span, and to its record if that is pending.
 	Resolve
-	// Release drops the record of a request that Decide committed. Its stamp must be
+	// Release drops the record of a request that committed intents. Its stamp must be
 	// at or above those of the Resolves that removed all the request's intents.
 	Release
 	// DropTable deletes the range's data of Table, and ignores later writes to it.
@@ -206,59 +205,6 @@ func readPositions(in *wire.Reader) (positions []int) {
 		positions = append(positions, int(in.Uint()))
 	}
 	return positions
-}
-
-// RequestID names one attempt to change rows. It is never reused.
-type RequestID [16]byte
-
-// Request says who changes rows, and where the outcome is recorded.
-type Request struct {
-	ID RequestID
-	// Anchor is the device whose range keeps the request's record.
-	Anchor keys.Key
-	// Deadline is the last stamp at which the request can commit. Its record is kept
-	// at least that long, and until Release if Decide committed it.
-	Deadline topology.Stamp
-}
-
-// Append appends the encoding of r to dst.
-func (r Request) Append(dst []byte) []byte {
-	return wire.AppendUint(wire.AppendBytes(append(dst, r.ID[:]...), r.Anchor), r.Deadline)
-}
-
-// ReadRequest reads what Request.Append wrote.
-func ReadRequest(in *wire.Reader) Request {
-	var r Request
-	copy(r.ID[:], in.Take(len(r.ID)))
-	r.Anchor, r.Deadline = keys.Key(in.Text()), topology.Stamp(in.Uint())
-	return r
-}
-
-// Outcome is the fate of a request.
-type Outcome uint8
-
-// The outcomes.
-const (
-	Undecided Outcome = iota
-	Committed
-	Aborted
-)
-
-// Decision is the record of a request.
-type Decision struct {
-	Outcome Outcome
-	// Stamp is when a committed request's changes become visible.
-	Stamp topology.Stamp
-}
-
-// Append appends the encoding of d to dst.
-func (d Decision) Append(dst []byte) []byte {
-	return wire.AppendUint(append(dst, byte(d.Outcome)), d.Stamp)
-}
-
-// ReadDecision reads what Decision.Append wrote.
-func ReadDecision(in *wire.Reader) Decision {
-	return Decision{Outcome: Outcome(in.Byte()), Stamp: topology.Stamp(in.Uint())}
 }
 
 // IntentError means that a read met intents, stamped at or below its own stamp, of

@@ -115,6 +115,9 @@ func (r *storedRange) change(c *command.Change) command.Result {
 	case command.Decide:
 		return r.decide(c)
 	case command.Resolve:
+		if r.span.Contains(c.Request.Anchor) && r.contents.decision(c.Request, r.last).Outcome.Pending() {
+			r.record(c.Request, c.Decision, c.Decision.Expiry(c.Request))
+		}
 		if !r.resolve(c.Request, c.Decision, c.Limit) {
 			return command.Result{Status: command.Unfinished}
 		}
@@ -161,7 +164,7 @@ func (r *storedRange) check(c *command.Change) (result command.Result) {
 	}
 	for i, m := range c.Mutations {
 		chain := r.contents.chain(m.Device, m.Table, m.RowKey)
-		if chain.Locked && chain.Request.ID != c.Request.ID {
+		if chain.Locked && chain.Request.ID.Commit() != c.Request.ID.Commit() {
 			return command.Result{Status: command.Blocked, Blocker: chain.Request}
 		}
 		if newest := decodeRow(chain.At(r.last)); !chain.Locked && !slices.Equal(newest, m.Old) {
@@ -173,19 +176,14 @@ func (r *storedRange) check(c *command.Change) (result command.Result) {
 }
 
 func (r *storedRange) decide(c *command.Change) (result command.Result) {
-	result.Decision = r.contents.decision(c.Request, r.last)
-	switch {
-	case result.Decision.Outcome != command.Undecided:
-	case r.last > c.Request.Deadline:
+	if recorded := r.contents.decision(c.Request, r.last); recorded.Outcome == command.Undecided && r.last > c.Request.Deadline {
 		result.Status = command.Expired
-	case c.Decision.Outcome == command.Committed:
-		result.Decision = command.Decision{Outcome: command.Committed, Stamp: r.last}
-		r.record(c.Request, result.Decision, 0)
-	default:
-		result.Decision = command.Decision{Outcome: command.Aborted}
-		r.record(c.Request, result.Decision, c.Request.Deadline)
+	} else if result.Decision = recorded.After(c.Decision, r.last); result.Decision != recorded {
+		r.record(c.Request, result.Decision, result.Decision.Expiry(c.Request))
 	}
-	r.resolve(c.Request, result.Decision, c.Limit)
+	if !result.Decision.Outcome.Pending() {
+		r.resolve(c.Request, result.Decision, c.Limit)
+	}
 	return result
 }
 
@@ -217,6 +215,20 @@ func (r *storedRange) record(request command.Request, decision command.Decision,
 func (c *contents) decision(request command.Request, stamp topology.Stamp) command.Decision {
 	in := wire.NewReader(c.chain(request.Anchor, recordTable, string(request.ID[:])).At(stamp))
 	return command.ReadDecision(&in)
+}
+
+func (c *contents) records(span keys.Span, stamp topology.Stamp, visit func(command.Request, command.Decision)) {
+	for _, device := range devicesIn(span) {
+		for _, stored := range c[device].rows {
+			if stored.table != recordTable {
+				continue
+			}
+			request := command.Request{ID: command.RequestID([]byte(stored.key)), Anchor: deviceKey(device)}
+			if record := c.decision(request, stamp); record.Outcome != command.Undecided {
+				visit(request, record)
+			}
+		}
+	}
 }
 
 func (d *device) find(table catalog.TableID, key string) int {

@@ -11,6 +11,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/router"
 	"shoal/internal/storage/command"
+	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
@@ -18,20 +19,16 @@ import (
 // unreleased does for the model what storage.Range.Unreleased does.
 func (s *scene) unreleased(on *server, device int, before topology.Stamp) (requests []command.Request) {
 	held := &on.host.Lookup(deviceKey(device)).Data.(*storedRange).contents
-	for _, stored := range held[device].rows {
-		if stored.table != recordTable {
-			continue
-		}
-		request := command.Request{ID: command.RequestID([]byte(stored.key)), Anchor: deviceKey(device)}
-		if decision := held.decision(request, ^topology.Stamp(0)); decision.Outcome == command.Committed && decision.Stamp < before {
-			request.Deadline = decision.Stamp
+	held.records(keys.Point(deviceKey(device)), ^topology.Stamp(0), func(request command.Request, record command.Decision) {
+		if record.Stamp < before {
+			request.Deadline = record.Stamp
 			requests = append(requests, request)
 		}
-	}
+	})
 	return requests
 }
 
-// The coordinator freezes once its Decide is applied, and the reply is lost. The anchor's leader later
+// The coordinator freezes once its last Decide is applied, and the reply is lost. The anchor's leader later
 // finishes the commit and releases its record. The audit fails if the commit is then reported as refused.
 func TestAFrozenCoordinatorDoesNotDenyItsCommit(t *testing.T) {
 	const gateway, anchor, other = 4, 1, 5
@@ -46,9 +43,7 @@ func TestAFrozenCoordinatorDoesNotDenyItsCommit(t *testing.T) {
 		ended := false
 		s.node(gateway).networkDelay = 5 * time.Millisecond
 		s.clients.Go(func() { told, ended = s.transact(s.node(gateway).server, anchor, other), true })
-		for len(s.unreleased(s.node(1).server, anchor, ^topology.Stamp(0))) == 0 {
-			s.clients.sleep(100 * time.Microsecond)
-		}
+		s.awaitRecord(anchor, command.Confirmed)
 		heal, resume := s.isolate(s.node(gateway)), s.pauseNode(s.node(gateway))
 		for range 65 {
 			s.clients.sleep(time.Second)
@@ -145,29 +140,6 @@ func TestALargeCommitThatLosesItsAnchorFreesItsOtherRanges(t *testing.T) {
 		if gateway.networkDelay = 0; !sqlstate.Is(told, sqlstate.Unavailable) || intents(5) > 0 {
 			t.Errorf("the commit ended with %v, and left %d intents in the healthy range", told, intents(5))
 		}
-	}, withoutFollowers, func(s *setup) { s.keepers = 1 })
-}
-
-func TestRowsOfACommitInDoubtAreRefusedOnlyUntilItsAnchorIsBack(t *testing.T) {
-	stage(t, 7, func(s *scene) {
-		gateway, lose := s.node(s.keepers.Keepers[0]), s.loseFirstRange()
-		anchor := s.node(s.rangeOf(1).Leader()).server
-		gateway.networkDelay = 5 * time.Millisecond
-		s.clients.Go(func() {
-			s.expect("the commit", func() error { return s.transact(gateway.server, 1, 5) }, sqlstate.OutcomeUnknown)
-		})
-		for len(s.unreleased(anchor, 1, ^topology.Stamp(0))) == 0 {
-			s.clients.sleep(100 * time.Microsecond)
-		}
-		heal := lose()
-		s.clients.sleep(2 * time.Second)
-		s.expect("a read of its row", s.querying(gateway.id, 5, 5), sqlstate.Unavailable)
-		s.expect("a read of the next device", s.querying(gateway.id, 6, 6))
-		s.expect("a write of readings", func() error { return s.write(gateway.id, 5) })
-		heal()
-		gateway.networkDelay = 0
-		s.clients.sleep(time.Second)
-		s.expect("a read of its row afterwards", s.querying(gateway.id, 5, 5))
 	}, withoutFollowers, func(s *setup) { s.keepers = 1 })
 }
 

@@ -1,28 +1,192 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"shoal/internal/storage/command"
+	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
 
-// This is a known issue, so the test is expected to fail. Only the anchor's range can say whether the commit stands.
-func TestRowsOfACommitInDoubtCanBeReadInARangeThatHasItsMajority(t *testing.T) {
-	var refusal error
-	stage(t, 7, func(s *scene) {
-		gateway, lose := s.node(s.keepers.Keepers[0]), s.loseFirstRange()
-		anchor := s.node(s.rangeOf(1).Leader()).server
-		gateway.networkDelay = 5 * time.Millisecond
-		s.clients.Go(func() { _ = s.transact(gateway.server, 1, 5) })
-		for len(s.unreleased(anchor, 1, ^topology.Stamp(0))) == 0 {
-			s.clients.sleep(100 * time.Microsecond)
+// awaitRecord returns as soon as the leader of a device's range has a record with the given outcome there.
+func (s *scene) awaitRecord(device int, outcome command.Outcome) {
+	leader := s.node(s.rangeOf(device).Leader()).server
+	for found := false; ; s.clients.sleep(100 * time.Microsecond) {
+		held := &leader.host.Lookup(deviceKey(device)).Data.(*storedRange).contents
+		held.records(keys.Point(deviceKey(device)), ^topology.Stamp(0), func(_ command.Request, record command.Decision) {
+			found = found || record.Outcome == outcome
+		})
+		if found {
+			return
 		}
-		defer lose()()
-		s.clients.sleep(2 * time.Second)
-		refusal, gateway.networkDelay = s.querying(gateway.id, 5, 5)(), 0
-	}, withoutFollowers, func(s *setup) { s.keepers = 1 })
+	}
+}
+
+// doubt is a cluster in which devices 1 and 5, a commit's coordinator and the clock share no node.
+type doubt struct {
+	*scene
+	coordinator, bystander *node
+	voters                 map[int][]topology.NodeID
+}
+
+func stageDoubt(t *testing.T, script func(doubt)) {
+	t.Helper()
+	stage(t, 8, func(s *scene) {
+		others := s.others(s.keepers.Keepers[0])
+		d := doubt{s, s.node(others[6]), s.node(s.keepers.Keepers[0]), map[int][]topology.NodeID{1: others[:3], 5: others[3:6]}}
+		s.splitAt(4)
+		s.place(1, d.voters[1]...)
+		s.place(5, d.voters[5]...)
+		s.expect("a first commit", d.commit)
+		s.expect("a first read", s.querying(d.bystander.id, 1, 9))
+		s.clients.sleep(time.Second)
+		script(d)
+		for _, n := range s.nodes {
+			n.networkDelay = 0
+		}
+		s.restart(d.coordinator)
+	}, withoutFollowers, func(s *setup) { s.keepers, s.length = 1, 5*time.Minute })
+}
+
+func (d doubt) commit() error { return d.transact(d.coordinator.server, 1, 5) }
+
+// lose takes the majority of a device's range away, until its result is called.
+func (d doubt) lose(device int) (heal func()) {
+	first, second := d.isolate(d.node(d.voters[device][0])), d.isolate(d.node(d.voters[device][1]))
+	return func() { first(); second() }
+}
+
+// The loss falls on each step of the commit in turn. The audit checks that it took effect in both ranges or in none.
+func TestRowsOfACommitInDoubtCanBeReadInARangeThatHasItsMajority(t *testing.T) {
+	for _, devices := range [][2]int{{1, 5}, {5, 1}} {
+		for _, withCoordinator := range []bool{false, true} {
+			lost, healthy := devices[0], devices[1]
+			judged := map[command.Outcome]int{}
+			for after := time.Duration(0); after < 30*time.Millisecond; after += time.Millisecond {
+				stageDoubt(t, func(d doubt) {
+					d.coordinator.networkDelay = 2 * time.Millisecond
+					d.clients.Go(func() { _ = d.commit() })
+					d.clients.sleep(after)
+					defer d.lose(lost)()
+					if withCoordinator {
+						d.crash(d.coordinator, false)
+					}
+					for range 3 {
+						began := d.now
+						if d.expect("a read of the row", d.querying(d.bystander.id, healthy, healthy)); d.now-began > 100*time.Millisecond {
+							t.Errorf("a read took %v, with the loss after %v", d.now-began, after)
+						}
+						d.clients.sleep(300 * time.Millisecond)
+					}
+					d.expect("a change of the row", func() error { return d.transact(d.bystander.server, healthy) })
+					d.clients.sleep(time.Second)
+					for _, verdict := range d.ledger.Verdicts {
+						judged[verdict.Outcome]++
+					}
+				})
+			}
+			if judged[command.Committed] == 0 || judged[command.Aborted] == 0 {
+				t.Errorf("the losses must lead to verdicts of both kinds: %v", judged)
+			}
+		}
+	}
+}
+
+func TestReadersPutASlowCommitOffAndDoNotAbortIt(t *testing.T) {
+	stageDoubt(t, func(d doubt) {
+		reads := d.startLoad(5*time.Millisecond, d.querying(d.bystander.id, 1, 5))
+		d.coordinator.networkDelay = 100 * time.Millisecond
+		d.expect("the commit", d.commit)
+		if slowest := d.stop(reads, 1); slowest > 100*time.Millisecond {
+			t.Errorf("a read took %v", slowest)
+		}
+		if len(d.ledger.Verdicts) != 1 {
+			t.Errorf("the verdicts are %v, want one", d.ledger.Verdicts)
+		}
+	})
+}
+
+func TestASlowCommitNeedsNoMetaRange(t *testing.T) {
+	stageDoubt(t, func(d doubt) {
+		defer d.stopMeta(nil)()
+		reads := d.startLoad(5*time.Millisecond, d.querying(d.bystander.id, 1, 5))
+		d.coordinator.networkDelay = 100 * time.Millisecond
+		d.expect("the commit", d.commit)
+		d.stop(reads, 1)
+	})
+}
+
+// Only the verdict can tell the range that returns what the other has long since shown.
+func TestAVerdictIsKeptUntilNoRangeCanAskForIt(t *testing.T) {
+	stageDoubt(t, func(d doubt) {
+		d.node(d.rangeOf(1).Leader()).networkDelay = 10 * time.Millisecond
+		d.clients.Go(func() { d.expect("the commit", d.commit) })
+		d.awaitRecord(5, command.Confirmed)
+		heal := d.lose(1)
+		for range 40 {
+			d.clients.sleep(time.Second)
+			d.forgetVerdicts(d.bystander.server)
+		}
+		heal()
+		d.clients.sleep(2 * time.Second)
+		if d.forgetVerdicts(d.bystander.server); len(d.ledger.Verdicts) != 1 {
+			t.Fatalf("while a record is pending, the verdicts are %v", d.ledger.Verdicts)
+		}
+		d.expect("a read", d.querying(d.bystander.id, 1, 5))
+		d.clients.sleep(time.Second)
+		if d.forgetVerdicts(d.bystander.server); len(d.ledger.Verdicts) != 0 {
+			t.Errorf("after the last record was settled, the verdicts are %v", d.ledger.Verdicts)
+		}
+	})
+}
+
+func TestACoordinatorThatOutsleptItsVerdictClaimsNothing(t *testing.T) {
+	stageDoubt(t, func(d doubt) {
+		var told error
+		ended := false
+		d.coordinator.networkDelay = 20 * time.Millisecond
+		d.clients.Go(func() { told, ended = d.commit(), true })
+		d.awaitRecord(1, command.Ready)
+		d.clients.sleep(25 * time.Millisecond)
+		heal, resume := d.isolate(d.coordinator), d.pauseNode(d.coordinator)
+		for range 40 {
+			d.clients.sleep(time.Second)
+			d.expect("a read", d.querying(d.bystander.id, 1, 5))
+			d.forgetVerdicts(d.bystander.server)
+		}
+		if d.report.Verdicts == 0 || len(d.ledger.Verdicts) > 0 {
+			t.Fatalf("%d verdicts were asked for, and %v are left", d.report.Verdicts, d.ledger.Verdicts)
+		}
+		heal()
+		resume()
+		for !ended {
+			d.clients.sleep(time.Millisecond)
+		}
+		if !slices.Contains([]fate{refused, doubtful}, d.judge(told)) {
+			t.Errorf("the commit was aborted, and its client was told: %v", told)
+		}
+	})
+}
+
+// This is a known issue, so the test is expected to fail.
+func TestRowsOfAnInterruptedCommitCanBeReadWhileTheMetaRangeIsDown(t *testing.T) {
+	var refusal error
+	stageDoubt(t, func(d doubt) {
+		d.coordinator.networkDelay = 5 * time.Millisecond
+		d.clients.Go(func() { _ = d.commit() })
+		d.awaitRecord(5, command.Ready)
+		heal := d.stopMeta(nil)
+		d.crash(d.coordinator, true)
+		d.clients.sleep(time.Second)
+		refusal = d.querying(d.bystander.id, 5, 5)()
+		d.expect("a read of the next device", d.querying(d.bystander.id, 6, 6))
+		d.expect("a write of readings", func() error { return d.write(d.bystander.id, 5) })
+		heal()
+		d.expect("a read of its row afterwards", d.querying(d.bystander.id, 5, 5))
+	})
 	if sqlstate.Is(refusal, sqlstate.Unavailable) {
 		t.Skipf("expected to fail: %v", refusal)
 	}

@@ -133,7 +133,7 @@ func (s *server) open() (err error) {
 	s.openFollowers()
 	s.router = router.New(router.Config{
 		Node: n.id, Cores: 4, FanOut: c.setup.fanOut, Tuning: c.setup.serving, Host: s.host, Copies: s.followers, Open: openView, Directory: s.directory,
-		Clock: taskClock{s}, Catalogs: &ownCatalog{s, []*catalog.Catalog{c.catalog}}, Executor: executor{}, Meter: new(rangeload.Meter), Scheduler: s.scheduler(),
+		Clock: taskClock{s}, Catalogs: &ownCatalog{s, []*catalog.Catalog{c.catalog}}, Judge: judge{s}, Executor: executor{}, Meter: new(rangeload.Meter), Scheduler: s.scheduler(),
 		Network: routerPort{port{from: s, unique: true, receive: func(to *server, from topology.NodeID, message []byte) { to.router.Receive(from, message) }}},
 	})
 	s.After(observeInterval, s.observe)

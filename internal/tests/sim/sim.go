@@ -25,6 +25,7 @@ import (
 	"shoal/internal/replication/replica"
 	"shoal/internal/router/directory"
 	"shoal/internal/router/serve"
+	"shoal/internal/router/verdicts"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/topology"
@@ -48,6 +49,8 @@ type Report struct {
 	HubReads, WrongGuesses int
 	// Corrections counts the acknowledged changes of correctedTable.
 	Corrections int
+	// Verdicts counts those that were asked for.
+	Verdicts int
 	// Fingerprint differs, in all likelihood, between runs that differ at all.
 	Fingerprint uint64
 }
@@ -162,6 +165,7 @@ type simulation struct {
 	keepers        clock.Set
 	lastRange      topology.RangeID
 	metaOutages    int
+	ledger         verdicts.Ledger
 
 	record record
 	// believed is the longest that any client has seen each device's row.
@@ -291,6 +295,7 @@ func (c *simulation) torment() {
 	}
 	c.keepDoing(s.faultPause, func() { c.strike(pick(c.world, c.nodes...)) })
 	c.keepDoing(s.length/4, c.repair)
+	c.keepDoing(s.length/4, func() { c.forgetVerdicts(c.anyServer()) })
 	if s.corrections {
 		c.startCorrecting()
 	}

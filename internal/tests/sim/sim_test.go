@@ -55,7 +55,7 @@ func TestSeeds(t *testing.T) {
 	}
 	t.Logf("%d seeds: %+v", *seeds, total)
 	if *seeds >= 100 && min(total.Reads, total.Writes, total.Splits, total.Merges, total.Moves, total.Copies, total.FeederSwitches,
-		total.Faults, total.DiskLosses, total.CatchUps, total.RecentOnlyReads, total.HubReads, total.WrongGuesses) < int(*seeds)/4 {
+		total.Faults, total.DiskLosses, total.CatchUps, total.RecentOnlyReads, total.HubReads, total.WrongGuesses, total.Verdicts) < int(*seeds)/4 {
 		t.Errorf("some kind of event has become too rare to be tested: %+v", total)
 	}
 }
@@ -74,6 +74,7 @@ func (r *Report) add(other Report) {
 	r.RecentOnlyReads += other.RecentOnlyReads
 	r.HubReads += other.HubReads
 	r.WrongGuesses += other.WrongGuesses
+	r.Verdicts += other.Verdicts
 	r.Fingerprint ^= other.Fingerprint
 }
 

@@ -41,7 +41,16 @@ func (*view) Close()            {}
 func (*view) Precede(scan.View) {}
 
 func (v *view) Decision(request command.Request) (command.Decision, error) {
-	return v.contents.decision(request, v.read.Stamp), nil
+	record := v.contents.decision(request, v.read.Stamp)
+	if record.Outcome.Pending() {
+		record = v.contents.decision(request, v.contents.chain(request.Anchor, recordTable, string(request.ID[:])).Stamp())
+	}
+	return record, nil
+}
+
+func (v *view) Records(visit func(command.Request, command.Decision)) error {
+	v.contents.records(v.read.Span, v.read.Stamp, visit)
+	return nil
 }
 
 func (v *view) Batches(visit func(scan.Batch) error) error {

@@ -1,0 +1,96 @@
+package txn
+
+import (
+	"context"
+	"slices"
+	"sort"
+
+	"shoal/internal/router/ask"
+	"shoal/internal/storage/command"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+// part is a request of a commit, and the span in which it may have left intents. That starts at its anchor.
+type part struct {
+	request command.Request
+	span    keys.Span
+}
+
+// parts are the requests of one attempt, in the order of their anchors. There is one for each range
+// that has rows, so that whoever meets an intent finds its record in the same range.
+type parts []part
+
+func (all parts) position(key keys.Key) int {
+	return sort.Search(len(all), func(i int) bool { return all[i].request.Anchor >= key })
+}
+
+// requestFor returns the request for a Prepare of some rows, which one range has to hold for it to be applied.
+func (c *commit) requestFor(rows keys.Span) command.Request {
+	i := c.parts.position(rows.Start.Next()) - 1
+	nearest := &c.parts[i]
+	between := keys.Span{Start: nearest.request.Anchor, End: rows.Start.Next()}
+	if within, _ := c.coordinator.asker.Locate(between); within.Span == between {
+		nearest.span.End = max(nearest.span.End, rows.End)
+		return nearest.request
+	}
+	request := command.Request{ID: c.request.ID.Commit().Part(len(c.parts)), Anchor: rows.Start, Deadline: c.request.Deadline}
+	c.parts = slices.Insert(c.parts, i+1, part{request, rows})
+	return request
+}
+
+// poll is the commands that make one proposal for every part.
+type poll struct {
+	parts    parts
+	proposal command.Decision
+	// agreed counts the records that now have the proposed outcome, and highest is the highest of their stamps.
+	agreed  int
+	highest topology.Stamp
+}
+
+func (p *poll) First(from keys.Key) keys.Key {
+	if i := p.parts.position(from); i < len(p.parts) {
+		return p.parts[i].request.Anchor
+	}
+	return keys.Max
+}
+
+func (p *poll) Encode(dst []byte, within keys.Span) ([]byte, keys.Span, int) {
+	change := command.Change{Kind: command.Decide, Request: p.parts[p.parts.position(within.Start)].request, Decision: p.proposal, Limit: resolveRows}
+	return change.Encode(dst), keys.Point(within.Start), 0
+}
+
+func (p *poll) Applied(_ keys.Span, result *command.Result, _ topology.Stamp) error {
+	if result.Decision.Outcome == p.proposal.Outcome {
+		p.agreed, p.highest = p.agreed+1, max(p.highest, result.Decision.Stamp)
+	}
+	return nil
+}
+
+// pollParts reports whether all parts took a proposal, and the highest stamp of their records.
+func (c *commit) pollParts(ctx context.Context, proposal command.Decision) (agreed bool, highest topology.Stamp, err error) {
+	work, large := poll{parts: c.parts, proposal: proposal}, waitsForSlowLeaders(ctx)
+	j := ask.Write{Commands: &work, Floor: c.floor, Urgent: true, Interim: proposal.Outcome == command.Confirmed, Large: large, Bulk: large}
+	err = j.Do(ctx, c.coordinator.asker, keys.Span{Start: c.parts[0].request.Anchor, End: c.parts[len(c.parts)-1].request.Anchor.Next()})
+	return work.agreed == len(c.parts), work.highest, err
+}
+
+// decideParts commits a prepared attempt of several parts, unless it returns another decision. With
+// an error, doubtful says whether the attempt may commit all the same.
+func (c *commit) decideParts(ctx context.Context) (decision command.Decision, doubtful bool, err error) {
+	ready, stamp, err := c.pollParts(ctx, command.Decision{Outcome: command.Ready})
+	if !ready {
+		// Nobody proposes to commit what no part has confirmed.
+		return command.Decision{Outcome: command.Aborted}, false, err
+	}
+	decision = command.Decision{Outcome: command.Committed, Stamp: stamp}
+	// Nobody proposes to abort what no part disputes. Whatever else has become of the parts, a verdict covers it.
+	if confirmed, _, _ := c.pollParts(ctx, command.Decision{Outcome: command.Confirmed, Stamp: stamp}); confirmed {
+		return decision, false, nil
+	}
+	decision, err = c.coordinator.verdict(ctx, c.request, decision)
+	if err == nil && decision.Outcome == command.Undecided {
+		err = errRecordGone
+	}
+	return decision, err != nil, err
+}
