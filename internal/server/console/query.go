@@ -147,8 +147,10 @@ func (s *resultSink) Columns(columns []sql.Column) error {
 		s.current.Columns = append(s.current.Columns, column{each.Name, string(each.Type.Category())})
 		s.bytes += len(each.Name) + outcomeBytes
 	}
-	return nil
+	return s.charge()
 }
+
+func (s *resultSink) charge() error { return s.held.Resize(copiesOfResult * int64(s.bytes)) }
 
 func (s *resultSink) Rows(rows [][]types.Value) error {
 	for _, row := range rows {
@@ -159,7 +161,7 @@ func (s *resultSink) Rows(rows [][]types.Value) error {
 			break
 		}
 	}
-	return s.held.Resize(copiesOfResult * int64(s.bytes))
+	return s.charge()
 }
 
 // addRow reports whether the row fits.
@@ -187,6 +189,8 @@ func (s *resultSink) Complete(tag string) error {
 	if (tag == "COMMIT" || tag == "ROLLBACK") && s.session.Status() == sql.Idle {
 		s.settled = len(s.done)
 	}
+	// The statement may have committed, so it is the next result that is refused.
+	_ = s.charge()
 	return nil
 }
 

@@ -139,10 +139,7 @@ func (c *connection) serveMessage() error {
 			c.dispatch(message)
 		}
 	}
-	if len(c.out) >= flushBytes {
-		return c.flush()
-	}
-	return c.broken
+	return c.flushIfFull()
 }
 
 func (c *connection) dispatch(message pgproto3.FrontendMessage) {

@@ -111,11 +111,20 @@ func (s *resultSink) Complete(tag string) error {
 	default:
 		s.connection.out, _ = (&pgproto3.CommandComplete{CommandTag: []byte(tag)}).Encode(s.connection.out)
 	}
-	return s.connection.broken
+	return s.connection.flushIfFull()
 }
 
 func (s *resultSink) Notice(severity string, notice *sqlstate.Error) {
 	s.connection.send((*pgproto3.NoticeResponse)(errorResponse(severity, notice)))
+	_ = s.connection.flushIfFull() // A failure is kept in broken.
+}
+
+// flushIfFull keeps the replies to one message from piling up.
+func (c *connection) flushIfFull() error {
+	if len(c.out) >= flushBytes {
+		return c.flush()
+	}
+	return c.broken
 }
 
 func (c *connection) sendDescription(columns []sql.Column, f formats) {

@@ -1,0 +1,33 @@
+package pgwire
+
+import (
+	"net"
+	"testing"
+
+	"shoal/internal/sql"
+	"shoal/internal/sql/sqltest"
+	"shoal/internal/values/sqlstate"
+	"shoal/internal/values/types"
+)
+
+type discardingSocket struct{ net.Conn }
+
+func (discardingSocket) Write(data []byte) (int, error) { return len(data), nil }
+
+func TestRepliesWithoutRowsDoNotPileUp(t *testing.T) {
+	for name, reply := range map[string]func(*resultSink){
+		"warnings": func(s *resultSink) { s.Notice("WARNING", sqlstate.Errorf("01000", "no such session")) },
+		"empty results": func(s *resultSink) {
+			_ = s.Columns([]sql.Column{{Name: "n", Type: types.Int4}})
+			_ = s.Complete("SELECT 0")
+		},
+	} {
+		c := &connection{socket: discardingSocket{}, session: sqltest.New(t).Session(t).Session}
+		for range 10_000 {
+			reply(&resultSink{connection: c})
+		}
+		if len(c.out) > flushBytes || c.broken != nil {
+			t.Errorf("%d bytes of %s wait to be sent; error %v", len(c.out), name, c.broken)
+		}
+	}
+}

@@ -1,0 +1,15 @@
+# Replies without rows piled up outside the budget
+
+**How it showed.** A reader's statement with 8 million warnings killed a node. So did a message of 12,000 empty results with 1,500 columns each, also in the console.
+
+**Found by** a tester, a model that wrote none of the code.
+
+**Cause.** Within one message, only rows made a connection send its output, or made the console charge for its results.
+
+**Fix.** A connection also sends after a notice and at a statement's end. The console charges for columns before their statement runs.
+
+**Tests.** `TestRepliesWithoutRowsDoNotPileUp`, `TestResultsWithoutRowsCountTowardTheBudget`.
+
+**What failed on the way.** Nothing.
+
+**Cost.** The console refuses such a text once the budget is spent.
