@@ -3,6 +3,7 @@ package node_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -15,6 +16,7 @@ import (
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/storage"
+	"shoal/internal/system/durable"
 	"shoal/internal/values/topology"
 )
 
@@ -57,6 +59,11 @@ func TestDamageToAnotherRangeOnEachNodeLosesNothing(t *testing.T) {
 			flipText(t, disk, "node/data/recent", "", fmt.Sprint("plant", slot))
 		},
 		"identities": func(t *testing.T, disk vfs.FS, _ int) { flipText(t, disk, "node", "identity", "Cluster") },
+		"missing identities": func(t *testing.T, disk vfs.FS, _ int) {
+			if err := errors.Join(disk.Remove("node/identity"), durable.SyncDir(disk, "node")); err != nil {
+				t.Fatal(err)
+			}
+		},
 		"rows": func(t *testing.T, disk vfs.FS, slot int) {
 			flipText(t, disk, "node/data/pebble", ".sst", fmt.Sprint("model 30 of plant", slot))
 			if err := node.MendStore(t.Context(), node.Config{Dir: "node", KeysDir: "keys", FS: disk, Logger: slog.New(slog.DiscardHandler)}); err != nil {
