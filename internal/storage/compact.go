@@ -58,9 +58,9 @@ func (c *compactor) offer(from, end []byte, bytes int64) {
 // freedRows holds the bytes of deleted rows, by the prefix of their keys.
 type freedRows map[string]int64
 
-// add leaves out the store's own tables, whose rows come and go all the time.
+// add leaves out the store's own tables, whose rows are small, and come and go all the time. Staged writes are large.
 func (f freedRows) add(key []byte, bytes int) {
-	if tableOfRow(key) < layerBit {
+	if table := tableOfRow(key); table < layerBit || table == stagedTable {
 		f[string(key[:rowPrefixLength])] += int64(len(key) + bytes)
 	}
 }
@@ -106,7 +106,7 @@ func (s *Store) compactDue(ctx context.Context) error {
 		if bytes < leastFreedBytes || s.Err() != nil {
 			continue
 		}
-		size, err := s.db.EstimateDiskUsage([]byte(run.from), []byte(run.end))
+		size, err := s.diskUsage([]byte(run.from), []byte(run.end))
 		if err != nil {
 			return err
 		}
@@ -128,6 +128,18 @@ func (s *Store) compactDue(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// diskUsage estimates what the keys from from up to end take in Pebble's tables. Pebble's own
+// EstimateDiskUsage races with its compactions, over the totals that both cache beside the tables.
+func (s *Store) diskUsage(from, end []byte) (total uint64, _ error) {
+	levels, err := s.db.SSTables(pebble.WithKeyRangeFilter(from, end), pebble.WithApproximateSpanBytes())
+	for _, level := range levels {
+		for i := range level {
+			total += level[i].ApproximateSpanBytes
+		}
+	}
+	return total, err
 }
 
 // compactRun goes a few of the lowest tables at a time, so that each piece makes room for the next.

@@ -175,7 +175,7 @@ func (s *Store) pruneRows(shelves []shelf, span keys.Span, horizon topology.Stam
 func (r *Range) measure(shelves []shelf) error {
 	s, total := r.store, uint64(0)
 	add := func(_ *pebble.Iterator, from, end []byte) error {
-		size, err := s.db.EstimateDiskUsage(from, end)
+		size, err := s.diskUsage(from, end)
 		total += size
 		return err
 	}

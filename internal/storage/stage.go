@@ -3,8 +3,10 @@ package storage
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"shoal/internal/storage/command"
+	"shoal/internal/storage/rows"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
@@ -13,6 +15,41 @@ import (
 // stagedTable is the row table that holds Stages until their Reveal, and then its outcome. They lie
 // with their device, so they follow splits, merges and snapshots, and they expire by themselves.
 const stagedTable = spillTable - 1
+
+// Staged reports whether the range has ever kept a Stage. Any goroutine may call it.
+func (r *Range) Staged() bool { return slices.Contains(r.published.Load().tables, stagedTable) }
+
+// ExpireStages hands propose a command that does nothing, if the disk has a Stage that expired before a stamp. A range
+// forgets no stamp after its last write, so an idle one would keep that for ever. Any goroutine may call it.
+func (r *Range) ExpireStages(through topology.Stamp, propose func(command []byte) error) error {
+	expired, seen := false, map[shelf]bool{}
+	p := diskPin(r.span)
+	if err := r.store.pins.add(p, r); err != nil {
+		return err
+	}
+	var err error
+	for _, e := range r.published.Load().groups {
+		if seen[e.shelf] || err != nil {
+			continue
+		}
+		seen[e.shelf] = true
+		from, end := bounds(rowPrefix(e.shelf, stagedTable), r.span)
+		err = r.store.each(from, end, func(_, encoded []byte) error {
+			var chain rows.Chain
+			err := chain.Decode(encoded)
+			expired = expired || chain.Prune(through)
+			return err
+		})
+	}
+	r.store.pins.remove(p)
+	if err != nil {
+		return r.store.readFailed(err)
+	}
+	if !expired {
+		return nil
+	}
+	return propose((&command.Reclamation{Table: stagedTable}).Encode(nil))
+}
 
 // stager applies one Stage or Reveal.
 type stager struct {

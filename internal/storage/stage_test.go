@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -92,5 +94,32 @@ func TestAbandonedStagesExpire(t *testing.T) {
 	check(t, save(r))
 	if rows := keysOnDisk(r.store, kindRow); rows > 0 {
 		t.Errorf("%d rows are left", rows)
+	}
+}
+
+func TestAbandonedStagesOfAnIdleRangeFreeTheirDisk(t *testing.T) {
+	r := newWhole(t, vfs.NewMem())
+	s, write := r.store, command.EncodeWrite(nil, command.Terms{}, steady(deviceB, epoch, 50_000))
+	for number := range 4*leastFreedBytes/len(write) + 1 {
+		r.Apply(1, (&command.Staging{Device: deviceB, Number: number, Write: write}).Encode(nil))
+	}
+	check(t, errors.Join(save(r), s.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false)))
+	// sweep does what the range's leader does, and returns how many commands that takes.
+	sweep := func(now topology.Stamp) (commands int) {
+		check(t, r.ExpireStages(now, func(encoded []byte) error {
+			if commands++; apply(r, now, encoded).Status != command.Done {
+				t.Error("the command has failed")
+			}
+			r.Forget(now)
+			return save(r)
+		}))
+		return commands
+	}
+	if !r.Staged() || sweep(command.StageLifetime) != 0 || sweep(2+command.StageLifetime) != 1 || sweep(3+command.StageLifetime) != 0 {
+		t.Fatal("the range was not written just once, when its Stages had expired")
+	}
+	// Without a compaction this would never end.
+	for s.db.Metrics().Total().TablesSize > leastFreedBytes {
+		time.Sleep(10 * time.Millisecond)
 	}
 }

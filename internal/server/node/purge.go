@@ -11,7 +11,7 @@ import (
 )
 
 // purger frees the disk and the memory that deleted readings take, once no snapshot that is still promised
-// shows them.
+// shows them. It also sees to staged writes that were abandoned.
 type purger struct {
 	node *Node
 	// stamp was the clock's at a time, or is 0.
@@ -22,7 +22,7 @@ type purger struct {
 func (p *purger) run(ctx context.Context, ranges []replica.RangeStatus) (err error) {
 	var corrected []replica.RangeStatus
 	for _, r := range ranges {
-		if data, ok := r.Data.(*storage.Range); ok && data.Corrected() {
+		if data, ok := r.Data.(*storage.Range); ok && (data.Corrected() || data.Staged()) {
 			corrected = append(corrected, r)
 		}
 	}
@@ -41,10 +41,12 @@ func (p *purger) run(ctx context.Context, ranges []replica.RangeStatus) (err err
 	}
 	for _, r := range corrected {
 		if r.Leader == p.node.ID() {
-			note(r.Data.(*storage.Range).Reclaim(task, through, func(encoded []byte) error {
+			data, propose := r.Data.(*storage.Range), func(encoded []byte) error {
 				task.Pause()
 				return p.propose(ctx, replica.Proposal{Range: r.Range.ID, Floor: snapshot.Stamp, Command: encoded})
-			}))
+			}
+			note(data.Reclaim(task, through, propose))
+			note(data.ExpireStages(through, propose))
 		}
 	}
 	for _, r := range corrected {
