@@ -267,8 +267,11 @@ func TestOnlyAReadThatTheDiskKeepsRefusingIsDamage(t *testing.T) {
 		check(t, errors.Join(save(r), r.store.db.Flush()))
 		refusals.Store(test.refusals)
 		next, _ := r.store.scrubStep(nil)
-		if next != nil && !test.damage {
-			next, _ = r.store.scrubStep(next)
+		// Each step that fails goes past one table.
+		for range slices.Concat(must(r.store.db.SSTables())...) {
+			if next != nil && !test.damage {
+				next, _ = r.store.scrubStep(next)
+			}
 		}
 		if refusals.Load() == test.refusals || errors.Is(r.store.Err(), ErrDamaged) != test.damage || next != nil && !test.damage {
 			t.Errorf("after %d times %v, the store's error is %v, and the scrub is at %q", test.refusals, test.cause, r.store.Err(), next)
@@ -339,16 +342,67 @@ func TestDamageToTheRangesRecordsCostsOnlyTheRowsBesideThem(t *testing.T) {
 	expectWhole(t, found[2])
 }
 
-// This is a known issue, so the test is expected to fail. Nothing says which keys between a block's first and last it held.
-func TestDamageToASmallNewTableCostsOnlyTheRangesThatItHolds(t *testing.T) {
+// withNewRows returns the disk of threePlants after a further save, of rows of some plants.
+func withNewRows(t *testing.T, plants ...int) *vfs.MemFS {
 	disk := threePlants(t)
 	s := must(openOn(disk, "data"))
-	r := must(s.Recover())[1].Data.(*Range)
-	expect(t, r, 2, change(command.Commit, request(2, plantDevice(1)), mutation(keys.Device("plant1", "l", "newest"), 0, 2)), command.Done)
-	check(t, errors.Join(save(r), s.Close()))
+	found := must(s.Recover())
+	for _, plant := range plants {
+		r := found[plant].Data.(*Range)
+		expect(t, r, 2, change(command.Commit, request(2, plantDevice(plant)), mutation(keys.Device(fmt.Sprint("plant", plant), "l", "newest"), 0, 2)), command.Done)
+		check(t, save(r))
+	}
+	check(t, s.Close())
+	return disk
+}
+
+func TestDamageToASmallNewTableCostsOnlyTheRangesThatItHolds(t *testing.T) {
+	disk := withNewRows(t, 1)
 	flipAt(t, disk, "data/pebble", holding("newest"))
-	if err := rescue(t, disk); errors.Is(err, ErrDamaged) {
-		t.Skip("expected to fail: the table's one block has both the records and their spares, so no range is rescued")
+	check(t, rescue(t, disk))
+	expectOnlyMiddleDamaged(t, disk)
+}
+
+// A table's footer leads to its index, so without it none of its blocks can be read.
+func TestDamageToATablesIndexCostsOnlyItsKindOfKeys(t *testing.T) {
+	intact := withNewRows(t, 1)
+	s := must(openOn(intact, "data"))
+	tables := slices.Concat(must(s.db.SSTables())...)
+	check(t, s.Close())
+	for _, table := range tables {
+		disk, kind := intact.CrashClone(vfs.CrashCloneCfg{}), table.Smallest.UserKey[0]
+		flipAt(t, disk, "data/pebble", func(name string, content []byte) int {
+			if name != table.FileNum.String()+".sst" {
+				return -1
+			}
+			return len(content) - 1
+		})
+		check(t, rescue(t, disk))
+		found := recoverAll(t, disk)
+		damaged := slices.ContainsFunc(found, func(r statemachine.Recovered) bool { return r.Damage != nil })
+		if len(found) != 3 || damaged != (kind == kindRow) {
+			t.Errorf("damage to a table of kind %c left %v", kind, found)
+		}
+	}
+}
+
+// This is a known issue, so the test is expected to fail. Nothing says which keys between a block's first and last it held.
+func TestDamageToRowsSparesARangeWhoseRowsLieBetweenThem(t *testing.T) {
+	disk := withNewRows(t, 0, 2)
+	flipAt(t, disk, "data/pebble", holding("newest"))
+	check(t, rescue(t, disk))
+	if recoverAll(t, disk)[1].Damage != nil {
+		t.Skip("expected to fail: the block may have held newer rows of the range in between")
 	}
 	t.Error("this now passes: make it a plain test, and remove the known issue")
+}
+
+func TestAMissingFormatMarkerIsMadeAgain(t *testing.T) {
+	disk := threePlants(t)
+	names := must(disk.List("data/pebble"))
+	check(t, disk.Remove("data/pebble/"+names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "marker.format-version") })]))
+	found := recoverAll(t, disk)
+	for plant := range 3 {
+		expectWhole(t, found[plant])
+	}
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
 	"shoal/internal/system/durable"
 )
@@ -71,12 +73,27 @@ func (s *Store) openPebble(name string, options *pebble.Options) (*pebble.DB, er
 		}
 	}
 	db, err := pebble.Open(dir, options)
+	if errors.Is(err, pebble.ErrDBNotPristine) {
+		// The database has data and no format marker. That is an empty file, and every release has given it the same name.
+		s.options.Logger.Warn("the store's format marker is missing; making it again", "folder", dir)
+		if err = markFormat(fs, dir, options.FormatMajorVersion); err == nil {
+			db, err = pebble.Open(dir, options)
+		}
+	}
 	// Pebble has no mark for a table of the wrong size.
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, pebble.ErrDBDoesNotExist) || err != nil && strings.Contains(err.Error(), "object size mismatch") {
 		// The manifest names a table that is gone or cut short, or is gone itself.
 		err = fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return db, err
+}
+
+func markFormat(fs vfs.FS, dir string, version pebble.FormatMajorVersion) error {
+	marker, _, err := atomicfs.LocateMarker(fs, dir, "format-version")
+	if err != nil {
+		return err
+	}
+	return errors.Join(marker.Move(version.String()), marker.Close())
 }
 
 // settle moves what Pebble's log holds to a table. Damage there costs one block, and in the log all that follows.
@@ -120,6 +137,9 @@ func (s *Store) pebbleOptions() *pebble.Options {
 	// One compaction runs at a time, so the scheduler has no limit to poll for, and an
 	// idle node is spared ten wake-ups a second.
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	if !s.options.Volatile {
+		options.Experimental.SpanPolicyFunc = keepKindsApart
+	}
 	for level := range options.Levels {
 		options.Levels[level] = pebble.LevelOptions{
 			BlockSize:      8 << 10,
@@ -130,6 +150,17 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		}
 	}
 	return options
+}
+
+// keepKindsApart ends each of Pebble's tables where its kind of keys does. Damage to a table may cost all keys from
+// its first to its last, so one that had records and their spares would cost every range.
+func keepKindsApart(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	for _, next := range []byte{kindUnsettled, kindRow, kindBlock, kindUndo, kindSpare} {
+		if len(first) == 0 || first[0] < next {
+			return pebble.SpanPolicy{}, []byte{next}, nil
+		}
+	}
+	return pebble.SpanPolicy{}, nil, nil
 }
 
 // loadSettings reads the store's own record, and writes it if the store is new.

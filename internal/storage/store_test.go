@@ -422,8 +422,10 @@ func TestScrubFindsDamageThatNoQueryReads(t *testing.T) {
 	if next, err := s.scrubStep(nil); next != nil || err != nil {
 		t.Fatalf("a sound store's scrub goes on at %q, with error %v", next, err)
 	}
+	blocks := archiveKeys(t, r, readingsTable)
+	middle := must(s.get(blocks[len(blocks)/2]))
 	check(t, s.Close())
-	flip(t, fs, "data/pebble", ".sst")
+	flipAt(t, fs, "data/pebble", holding(string(middle)))
 	s = must(openOn(fs, "data"))
 	defer s.Close()
 	if _, err := s.scrubStep(nil); !errors.Is(err, ErrDamaged) || !errors.Is(s.Err(), ErrDamaged) {

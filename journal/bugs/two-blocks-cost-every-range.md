@@ -9,7 +9,11 @@ Damage to the block with the ranges' records set the whole store aside, which wa
 
 **Tests.** `TestDamageToTheLastOfPebblesBlocksCostsNoRangeItsRows`, `TestARescueKeepsTheUndoOfRowsThatWentAhead`, `TestDamageToTheRangesRecordsCostsOnlyTheRowsBesideThem`.
 
-**What is left.** A small new table may hold the records and their spares in one block, and a table's index or footer serves all its blocks. Spares in a file of their own would not help: such a table may have held
-a newer version of any key between its first and last, so no range could be trusted. `TestDamageToASmallNewTableCostsOnlyTheRangesThatItHolds` is expected to fail.
+**Second fix.** A small new table held the records and their spares in one block, and a table's index serves all its blocks, so either still cost every range. Pebble now ends a table wherever the kind of key changes
+(`keepKindsApart`). `TestDamageToASmallNewTableCostsOnlyTheRangesThatItHolds`, `TestDamageToATablesIndexCostsOnlyItsKindOfKeys`.
 
-**Cost.** Two new kinds of key in range data 4. Records are written twice, and each commit reads its batch's keys once more. That was not measured.
+**What is left.** A damaged block of rows may have held a newer version of any key between its first and last, so a range whose rows sort between them is rebuilt too. On a small node that can be most ranges. They keep their
+files and history. A table for each range would not end it, since the pieces of a split share a shelf, and their rows alternate table by table. `TestDamageToRowsSparesARangeWhoseRowsLieBetweenThem` is expected to fail.
+Tables of earlier releases stay mixed until they are compacted.
+
+**Cost.** Two new kinds of key in range data 4. Records are written twice, and each commit reads its batch's keys once more. A flush writes and syncs up to six files in place of one. That was not measured.
