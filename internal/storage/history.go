@@ -38,6 +38,9 @@ type gap struct {
 	// lost holds the keys of a hole that a damaged disk may have lost. unmet holds those before from that
 	// the peers had lost too, which are the next hole's.
 	lost, unmet keyRuns
+	// doubted says that a hole may have blocks which are not among lost, and which the audit may not see. unproven says
+	// that some blocks before from came from a peer which could not settle that, so the next hole is doubted.
+	doubted, unproven bool
 }
 
 // history is a range's statemachine.History. Replicas archive the same blocks under the same
@@ -76,7 +79,7 @@ func (h *history) begin(j *job, gaps []gap, wasComplete bool) {
 		switch g.span = g.span.Intersect(h.owner.span); {
 		case g.span.Empty():
 		case g.hole:
-			g.from, g.unmet = nil, nil
+			g.from, g.unmet, g.unproven = nil, nil, false
 			holes = withHole(holes, g)
 		default:
 			h.gaps = append(h.gaps, g)
@@ -102,9 +105,7 @@ func (h *history) save(j *job) {
 		var record []byte
 		for _, g := range h.gaps {
 			if g.hole == (kind == kindHole) {
-				if record = g.appendExtent(record); g.hole {
-					record = g.lost.append(record)
-				}
+				record = g.appendRecord(record)
 			}
 		}
 		if key := rangeKey(kind, h.owner.id); record == nil {
@@ -146,7 +147,7 @@ func (s *Store) readGaps(kind byte, id topology.RangeID) (gaps []gap, _ error) {
 	for in.Len() > 0 {
 		g := readExtent(&in)
 		if g.hole = kind == kindHole; g.hole {
-			g.lost = readKeyRuns(&in)
+			g.lost, g.doubted = readKeyRuns(&in), in.Bool()
 		}
 		gaps = append(gaps, g)
 	}
@@ -198,6 +199,14 @@ func (h *history) listBlocks(g gap) (stop, listed []byte) {
 // appendExtent appends all but from.
 func (g gap) appendExtent(dst []byte) []byte {
 	return wire.AppendInt(wire.AppendUint(keys.AppendSpan(dst, g.span), g.appends), g.since)
+}
+
+// appendRecord appends what is saved of a gap.
+func (g gap) appendRecord(dst []byte) []byte {
+	if dst = g.appendExtent(dst); !g.hole {
+		return dst
+	}
+	return wire.AppendBool(g.lost.append(dst), g.doubted)
 }
 
 func readExtent(in *wire.Reader) gap {
@@ -259,7 +268,7 @@ func (h *history) eachBlock(task *cpu.Task, g gap, until int64, visit func(key [
 }
 
 // A piece is the gap that was asked for, the key at which to go on (or none), the times
-// below which the peer's blocks have expired, the keys that it has lost, and then keys and blocks.
+// below which the peer's blocks have expired, the keys that it has lost, whether it has a doubted hole, and then keys and blocks.
 func (h *history) Serve(want []byte) ([]byte, error) {
 	in, err := openChunk(want)
 	if err != nil {
@@ -268,7 +277,7 @@ func (h *history) Serve(want []byte) ([]byte, error) {
 	volatile := in.Bool()
 	task, g, until, stop := h.owner.store.transfer(volatile), readGap(&in), in.Int(), in.Bytes()
 	// Keys only stop being lost, so those from before the blocks are read are enough.
-	lost := h.lostKeys()
+	own := h.lastGap()
 	// A volatile range would not find the hole in what it got.
 	if h.heldFrom() > g.since && (volatile || !h.Holed()) {
 		return nil, scan.ErrHistoryMissing
@@ -299,7 +308,7 @@ func (h *history) Serve(want []byte) ([]byte, error) {
 		return nil, err
 	}
 	piece := h.owner.store.expired.Load().append(wire.AppendBytes(g.append(startChunk(nil)), next))
-	return finishChunk(append(lost.append(piece), blocks...)), nil
+	return finishChunk(append(wire.AppendBool(own.lost.append(piece), own.doubted), blocks...)), nil
 }
 
 // prepare makes sure that the disk has every block that a gap needs. Replicas fold at
@@ -366,7 +375,7 @@ func (h *history) Fill(piece []byte) error {
 	defer task.Pause()
 	j.batch = h.owner.store.db.NewBatchWithSize(len(piece) + len(piece)/16)
 	asked, next, expired := readGap(&in), bytes.Clone(in.Bytes()), readExpiredTimes(&in)
-	peerLost := readKeyRuns(&in)
+	peer := gap{lost: readKeyRuns(&in), doubted: in.Bool()}
 	for in.Len() > 0 {
 		key, value := in.Bytes(), in.Bytes()
 		if len(key) < blockPrefixLength+timeLength || key[0] != kindBlock {
@@ -379,7 +388,7 @@ func (h *history) Fill(piece []byte) error {
 	}
 	task.Pause()
 	h.owner.store.raiseExpired(j, expired)
-	h.noteUnmet(asked, next, peerLost)
+	h.noteUnmet(asked, next, peer)
 	if len(next) > 0 || h.owner.store.options.Volatile {
 		return h.advance(j, asked, next, nil)
 	}
@@ -401,24 +410,31 @@ func (h *history) Fill(piece []byte) error {
 	return err
 }
 
-// noteUnmet is for a piece that is about to be stored.
-func (h *history) noteUnmet(asked gap, next []byte, peerLost keyRuns) {
+// noteUnmet is for a piece that is about to be stored, from a peer with the given hole.
+func (h *history) noteUnmet(asked gap, next []byte, peer gap) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if len(peerLost) > 0 && h.wants(asked) {
-		h.gaps = slices.Clone(h.gaps)
-		h.gaps[0].unmet = h.gaps[0].unmet.union(h.gaps[0].stillLost(next, peerLost))
+	if len(peer.lost) == 0 && !peer.doubted || !h.wants(asked) {
+		return
 	}
+	h.gaps = slices.Clone(h.gaps)
+	g := &h.gaps[0]
+	g.unmet = g.unmet.union(g.stillLost(next, peer.lost, h.owner.published.Load().tables))
+	g.unproven = g.unproven || g.doubted || peer.doubted && !g.hole
 }
 
-// withUnmet adds to the hole that an audit has found, if any, the keys that the first gap's pull has left lost.
+// withUnmet adds to the hole that an audit has found, if any, what the first gap's pull has left lost or in doubt.
 func (h *history) withUnmet(found *gap) *gap {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if len(h.gaps) == 0 || len(h.gaps[0].unmet) == 0 {
+	if len(h.gaps) == 0 {
 		return found
 	}
-	hole := gap{span: h.gaps[0].span, appends: h.gaps[0].appends, since: math.MinInt64, hole: true, lost: h.gaps[0].unmet}
+	g := h.gaps[0]
+	hole := gap{span: g.span, appends: g.appends, since: math.MinInt64, hole: true, lost: g.unmet, doubted: g.unproven && h.owner.mayHideHoles()}
+	if len(hole.lost) == 0 && !hole.doubted {
+		return found
+	}
 	if found != nil {
 		hole = hole.joined(*found)
 	}

@@ -25,6 +25,9 @@ import (
 //
 // What it lacks is its hole: a gap that it asks of each voter in turn, and that does not keep it
 // from serving a peer's pull, since the peer checks as well.
+//
+// The counts prove nothing where a retention or a purge may have taken blocks. A range that may have a hole there
+// is doubted, until it has compared its keys with a replica that is sure of its own, or with every voter.
 
 var _ statemachine.Mender = (*history)(nil)
 
@@ -55,19 +58,19 @@ func (h *history) Settle() error {
 		return err
 	}
 	// Damage may cover keys that were never used. Those of tables of rows, or of times to come, would never expire.
-	suspect := keysThrough(a.until)
+	suspect, span := keysThrough(a.until), hole.span
 	if lost = lost.intersect(keysThrough(a.newest)); len(lost) == 0 {
 		if a.hole == nil {
 			return h.advance(newJob(nil), hole, nil, nil)
 		}
-		lost = suspect
+		lost, span = suspect, a.hole.span
 	}
-	if err := h.advance(newJob(nil), hole, nil, &gap{span: hole.span, appends: hole.appends, hole: true, lost: lost}); err != nil {
+	if err := h.advance(newJob(nil), hole, nil, &gap{span: span, appends: hole.appends, hole: true, lost: lost}); err != nil {
 		return err
 	}
 	s.options.Logger.Error("no voter has some archived readings; reads that may need them are refused until they expire, "+
-		"their table is dropped or truncated, or shoal recover gives them up", "range", h.owner.id, "devices", hole.span)
-	h.settled.Store(&gap{span: hole.span, lost: lost.union(suspect)})
+		"their table is dropped or truncated, or shoal recover gives them up", "range", h.owner.id, "devices", span)
+	h.settled.Store(&gap{span: span, lost: lost.union(suspect)})
 	return errUnmended
 }
 
@@ -93,7 +96,7 @@ func withHole(gaps []gap, hole gap) []gap {
 // joined returns a hole that covers both.
 func (g gap) joined(other gap) gap {
 	span := keys.Span{Start: min(g.span.Start, other.span.Start), End: max(g.span.End, other.span.End)}
-	return gap{span: span, appends: max(g.appends, other.appends), since: min(g.since, other.since), hole: true, lost: g.lost.union(other.lost)}
+	return gap{span: span, appends: max(g.appends, other.appends), since: min(g.since, other.since), hole: true, lost: g.lost.union(other.lost), doubted: g.doubted || other.doubted}
 }
 
 // checkOldHistory looks for holes once, where a program that wrote a format before 4 may have left some.
@@ -122,7 +125,12 @@ func (s *Store) checkOldHistory(recovered []statemachine.Recovered) error {
 
 // checkAll is for a range that nothing else uses yet.
 func (h *history) checkAll() error {
-	hole, err := h.owner.findHole(nil, gap{span: h.owner.span, since: math.MinInt64})
+	r := h.owner
+	a, err := r.audit(nil, gap{span: r.span, since: math.MinInt64})
+	hole := a.hole
+	if len(a.newest) > 0 && r.mayHideHoles() {
+		hole = &gap{span: r.span, appends: r.publishedAppends.Load(), hole: true, doubted: true}
+	}
 	if hole == nil || err != nil {
 		return err
 	}
@@ -135,8 +143,15 @@ func (h *history) checkAll() error {
 }
 
 func (h *history) warnOf(hole *gap) {
-	h.owner.store.options.Logger.Warn("a replica lacks archived readings, and asks its peers for them",
+	h.owner.store.options.Logger.Warn("a replica may lack archived readings, and asks its peers for them",
 		"range", h.owner.id, "devices", hole.span, "since_unix_micros", hole.since)
+}
+
+// mayHideHoles reports whether a retention or a purge may have taken some of the range's blocks.
+func (r *Range) mayHideHoles() bool {
+	expired := *r.store.expired.Load()
+	has := func(table catalog.TableID) bool { return expired.of(table) != math.MinInt64 }
+	return r.Corrected() || has(anyTable) || slices.ContainsFunc(r.published.Load().tables, has)
 }
 
 // keysThrough returns the keys of some tables' blocks and rollups, each up to the end of a time's partition.
@@ -235,7 +250,7 @@ func (a *audit) checkColumn(b *batch, column target, snapshot series.Snapshot) e
 			return err
 		}
 		if lacking != nothingMissed {
-			hole := gap{span: keys.Point(column.line.device(name)), since: lacking, hole: true}
+			hole := gap{span: keys.Point(column.line.device(name)), since: lacking, hole: true, doubted: true}
 			if a.hole != nil {
 				hole = hole.joined(*a.hole)
 			}
@@ -272,6 +287,8 @@ func (a *audit) checkSensor(column target, slot series.Slot, snapshot series.Sna
 		return 0, err
 	}
 	lacking, a.sensorUntil = nothingMissed, math.MinInt64
+	// A retention takes whole blocks, so it has taken no reading from keptFrom on.
+	keptFrom := expired
 	for rest, next := a.rollups, window.From; ; {
 		b, err := c.Next()
 		if err != nil {
@@ -280,6 +297,9 @@ func (a *audit) checkSensor(column target, slot series.Slot, snapshot series.Sna
 		if b.Header == nil || b.Last > archived {
 			thin(rest, scan.Window{From: next, To: archived}, dead)
 			break
+		}
+		if b.Last >= expired {
+			keptFrom = min(keptFrom, b.First)
 		}
 		thin(rest, scan.Window{From: next, To: b.First - 1}, dead)
 		for len(rest) > 0 && rest[0].To < b.First {
@@ -291,7 +311,7 @@ func (a *audit) checkSensor(column target, slot series.Slot, snapshot series.Sna
 		next = b.Last + 1
 	}
 	for _, rollup := range a.rollups {
-		if rollup.found < rollup.count && !rollup.thinned && rollup.From >= expired {
+		if rollup.found < rollup.count && !rollup.thinned && rollup.From >= keptFrom {
 			lacking, a.sensorUntil = min(lacking, rollup.From), max(a.sensorUntil, rollup.keptAt)
 		}
 	}

@@ -140,28 +140,75 @@ func TestAHoleThatNoVoterCanFillRefusesOnlyWhatMayBeInIt(t *testing.T) {
 	if hole := r.history.settled.Load(); hole.hides(readingsTable, deviceB, math.MinInt64) || hole.hides(readingsTable+1, deviceA, math.MinInt64) {
 		t.Error("another device or table is refused too")
 	}
-	// The audit excuses a rollup that a retention has reached, though the missing block is not due yet.
-	check(t, r.store.Expire(t.Context(), readingsTable, epoch+1))
+	// The audit excuses a rollup that has lost a block to a retention, though the missing block is not due yet.
+	cutoff := blockTime(archiveKeys(t, r, readingsTable)[0]) + 1
+	check(t, r.store.Expire(t.Context(), readingsTable, cutoff))
 	r = reopen(t, disk, r)[0]
 	if hole := must(r.findHole(nil, gap{span: everything, since: math.MinInt64})); hole != nil || !pullGap(t, r, r) {
 		t.Fatalf("the audit still finds %v, or the hole has closed", hole)
 	}
-	expectRefusal(epoch + 1)
+	expectRefusal(cutoff)
 	check(t, r.store.Expire(t.Context(), readingsTable, later))
 	if err := r.history.Settle(); err != nil || !r.History().Complete() {
 		t.Errorf("the hole outlives its readings: %v", err)
 	}
 }
 
-// This is a known issue, so the test is expected to fail. The audit cannot count the readings of a rollup that a retention has reached.
 func TestAHoleInAnOlderFolderIsFoundBesideExpiredReadings(t *testing.T) {
 	r, _ := archivedRange(t)
 	check(t, r.store.db.Delete(archiveKeys(t, r, readingsTable)[1], pebble.Sync))
 	check(t, r.store.Expire(t.Context(), readingsTable, epoch+1))
 	if must(r.findHole(nil, gap{span: everything, since: math.MinInt64})) == nil {
-		t.Skip("expected to fail: a missing block that has not expired goes unseen")
+		t.Error("a missing block that has not expired goes unseen")
 	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
+}
+
+func TestAHoleThatNoCountCanShowIsMendedFromAPeer(t *testing.T) {
+	for name, free := range map[string]func(r *Range, through int64){
+		"expired": func(r *Range, through int64) { check(t, r.store.Expire(t.Context(), readingsTable, through+1)) },
+		"deleted": func(r *Range, through int64) {
+			r.Apply(2, deletionOf(t, r, 1, 0, (through-epoch)/second))
+			check(t, r.Purge(t.Context(), 2))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var from int64
+			// upgraded returns a range that has freed its first block, and has lost some others before its upgrade.
+			upgraded := func(lost ...int) *Range {
+				r, disk := archivedRange(t)
+				blocks := archiveKeys(t, r, readingsTable)
+				from = blockTime(blocks[0]) + 1
+				free(r, from-1)
+				check(t, save(r))
+				for _, block := range lost {
+					check(t, r.store.db.Delete(blocks[block], pebble.Sync))
+				}
+				if hole := must(r.findHole(nil, gap{span: everything, since: math.MinInt64})); hole != nil {
+					t.Fatalf("the audit alone finds %v", hole)
+				}
+				check(t, r.store.db.Delete([]byte{kindChecked}, pebble.Sync))
+				r = reopen(t, disk, r)[0]
+				return reopen(t, r.store.options.FS.(*vfs.MemFS), r)[0]
+			}
+			r, alike, intact := upgraded(1), upgraded(1), upgraded()
+			if _, err := countFrom(r, 2, from); !errors.Is(err, scan.ErrHistoryMissing) {
+				t.Fatalf("reading over the hole gave %v", err)
+			}
+			fresh := newReplicaOf(t, r)
+			if !pullGap(t, r, alike) || !pullGap(t, fresh, r) {
+				t.Fatal("a peer with the same hole has ended the doubt")
+			}
+			// Every voter has been asked after this.
+			pullGap(t, r, intact)
+			check(t, errors.Join(r.history.Settle(), intact.history.Settle()))
+			if pullGap(t, fresh, r) {
+				t.Fatal("a peer that is sure has left a doubt")
+			}
+			for _, mended := range []*Range{r, fresh} {
+				expectCount(t, mended, 2, from, must(countFrom(intact, 2, from)))
+			}
+		})
+	}
 }
 
 func TestWhatTheFirstReleasesRetentionFreedIsNoHole(t *testing.T) {
@@ -172,6 +219,8 @@ func TestWhatTheFirstReleasesRetentionFreedIsNoHole(t *testing.T) {
 	check(t, r.store.db.Delete([]byte{kindChecked}, pebble.Sync))
 	for range 2 {
 		r = reopen(t, disk, r)[0]
+		// The only voter has nobody to compare its keys with.
+		check(t, r.history.Settle())
 		if hole := must(r.findHole(nil, gap{span: everything, since: math.MinInt64})); hole != nil || !r.History().Complete() {
 			t.Fatalf("the audit finds %v", hole)
 		}

@@ -96,26 +96,33 @@ func readKeyRuns(in *wire.Reader) (runs keyRuns) {
 	return runs
 }
 
-// lostKeys returns those of the range's hole.
-func (h *history) lostKeys() keyRuns {
+// lastGap returns the range's hole, if it has one. No other gap has lost keys or is doubted.
+func (h *history) lastGap() gap {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if n := len(h.gaps); n > 0 {
-		return h.gaps[n-1].lost
+		return h.gaps[n-1]
 	}
-	return nil
+	return gap{}
 }
 
 // Damaged implements statemachine.Mender.
 func (h *history) Damaged() bool { return h.damaged.Load() }
 
 // stillLost returns what stays lost of a gap's keys up to next, after a piece from a peer that has lost some.
-func (g gap) stillLost(next []byte, peer keyRuns) keyRuns {
+func (g gap) stillLost(next []byte, peer keyRuns, tables []catalog.TableID) keyRuns {
 	if len(next) == 0 {
 		next = []byte{kindBlock + 1}
 	}
 	if g.hole {
 		peer = peer.intersect(g.lost)
+	} else {
+		// The range has its own copy of all that is older.
+		since := expiredTimes{}
+		for _, table := range tables {
+			since[table] = g.since
+		}
+		peer = peer.intersect(blockKeys(tables, since))
 	}
 	return peer.intersect(runOf(g.from, next)).forSpan(g.span)
 }

@@ -132,3 +132,20 @@ func TestALossCoversNoTableOfRowsAndNoLaterTime(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaThatFellBehindInheritsNoLossOfWhatItHas(t *testing.T) {
+	source := rescuedPlant(t, 40)
+	behind := recoverAll(t, threePlants(t))[0].Data.(*Range)
+	later := partitionStart(epoch) + 10<<partitionShift
+	for _, r := range []*Range{source, behind} {
+		appendReadings(r, 2, steady(plantDevice(0), later, 3000))
+		check(t, save(r))
+	}
+	appendReadings(source, 3, steady(plantDevice(0), later+1<<partitionShift, 3000))
+	check(t, save(source))
+	r := stage(t, source.Export(), behind.store, source.id, source.span).Install(nil, []statemachine.Range{behind}, ignore).(*Range)
+	if pullGap(t, r, source) {
+		t.Fatal("the replica counts its own blocks as lost")
+	}
+	expectCount(t, r, 3, epoch, plantReadings+6000)
+}

@@ -222,7 +222,7 @@ func (c *rescuer) recordLost(record *savedRange, lost keyRuns) error {
 	}
 	earlier, err := c.to.readGaps(kindHole, record.ID)
 	hole := withHole(earlier, gap{span: record.Span, appends: record.appends, hole: true, lost: lost})[0]
-	set(c.batch, rangeKey(kindHole, record.ID), hole.lost.append(hole.appendExtent(nil)))
+	set(c.batch, rangeKey(kindHole, record.ID), hole.appendRecord(nil))
 	return err
 }
 

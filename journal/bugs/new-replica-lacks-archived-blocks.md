@@ -18,5 +18,17 @@ earlier format. A replica with a hole refuses archived reads, and asks each vote
 **On the way.** Treating a hole as an ordinary gap would have stopped any range whose replicas all have one. Comparing all keys with the peers
 at the upgrade would have kept every replica from answering meanwhile.
 
-**Cost.** Range data format 4. The first start reads the whole archive, and a pull reads what it stored once more. A hole within a rollup that a
-retention or a purge has thinned cannot be seen. That is shown by `TestAHoleInAnOlderFolderIsFoundBesideExpiredReadings`, which is expected to fail. For blocks that no voter has, see [the sequel](hole-on-every-voter.md).
+**Cost.** Range data format 4. The first start reads the whole archive, and a pull reads what it stored once more. For blocks that no voter has, see [the sequel](hole-on-every-voter.md).
+
+## Beside expired or deleted readings
+
+**Cause.** The check excused any rollup that a retention or a deletion had reached, since its blocks may rightly be gone.
+
+**Fix.** A retention excuses only what lies before the first block that it has left. Where counts can prove nothing, the keys are compared after all: at the upgrade, a range with a retention or a correction
+gets a doubted hole, which ends once every voter has been asked, or one that is sure. Pieces of history carry the doubt to new replicas.
+
+**Tests.** `TestAHoleInAnOlderFolderIsFoundBesideExpiredReadings`, `TestAHoleThatNoCountCanShowIsMendedFromAPeer`.
+
+**Cost.** After an upgrade such a range refuses reads of its archive, and its nodes are not ready, until all its voters are up and have compared their keys. That reads the archive several times more.
+
+**What no fix can find.** A block that every voter lacks, in a rollup that has also lost blocks to a retention or a deletion. The rollup's count is short either way, and nothing recorded how many readings were freed.

@@ -20,3 +20,11 @@ Such a voter does not count as complete while there is a voter to ask. Every hol
 
 **Cost.** A rescued replica compares all its keys with a peer, and so does every range of the node if the damage reaches across tables or partitions. If no voter has the keys, the range
 [refuses the reads that may need them](hole-on-every-voter.md).
+
+## A learner could replace the last copy
+
+**Found by** a tester's reading of the fix. A learner that had inherited a loss counted as complete once every live voter lacked the same keys. Repair could so replace a silent voter that had them, and that one
+deleted its replica when it came back. A learner with a hole now waits for every voter (`TestALearnerWithAHoleIsNotCompleteWhileAVoterThatMayFillItIsSilent`). So a range with a hole and a dead voter
+stays a replica short until `shoal recover`.
+
+A replica that had only fallen behind also inherited its peer's lost keys of all times, though it had those blocks. It now inherits only those from the partition at which its gap starts (`TestAReplicaThatFellBehindInheritsNoLossOfWhatItHas`).

@@ -61,15 +61,19 @@ func (t *historyTransfer) unasked(r *replica) (live []member, others bool) {
 }
 
 // standsDespiteHole reports whether a replica with a hole is as good as any that its range can have. A voter
-// is, as all of them may have one. A learner, or one that damage has holed, is once no voter that can be asked has more.
+// is, as all of them may have one. One that damage has holed is once no voter that can be asked has more. A learner
+// waits for silent voters too: it may take the place of one that has the last copy.
 func (t *historyTransfer) standsDespiteHole(r *replica) bool {
 	mender := r.holed()
 	if mender == nil {
 		delete(t.searches, r.id)
 		return false
 	}
-	live, _ := t.unasked(r)
-	return len(live) == 0 || r.role().Votes() && !mender.Damaged()
+	live, silent := t.unasked(r)
+	if !r.role().Votes() {
+		return len(live) == 0 && !silent
+	}
+	return len(live) == 0 || !mender.Damaged()
 }
 
 // canMend reports whether there is a voter to ask for a replica's hole, or none to wait for.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"shoal/internal/contract/statemachine"
+	"shoal/internal/values/topology"
 )
 
 // holedRange is data whose history has a hole.
@@ -34,5 +35,31 @@ func TestAHoleIsJudgedOnlyOnceTheLogIsApplied(t *testing.T) {
 	r.state.index++
 	if !history.canMend(r) || !history.askedAll(r) {
 		t.Error("a hole does not count after the log is applied")
+	}
+}
+
+func (holedHistory) Damaged() bool { return true }
+
+// Node 4 has pulled from damaged voters. Node 3 may have the only copy of what they have lost.
+func TestALearnerWithAHoleIsNotCompleteWhileAVoterThatMayFillItIsSilent(t *testing.T) {
+	c := newCluster(t, 1, 4, 3)
+	c.crash(3)
+	c.lose = func(from, _ topology.NodeID, m message) bool { return from == 4 && m.kind == kindRaft }
+	c.node(c.awaitLeader(devices)).host.StartChange(devices, AddVoter{4}, func(error) {})
+	c.await("the learner", 5*time.Second, func() bool { return c.replica(4, devices) != nil && c.replica(4, devices).usable() })
+	r := c.replica(4, devices)
+	c.await("node 3 to be suspected", 10*time.Second, func() bool { return !r.host.liveness.live(3) })
+	if r.role().Votes() {
+		t.Fatalf("node 4 votes already\n%s", c)
+	}
+	r.data = holedRange{r.data}
+	history := &r.host.history
+	history.search(r).lacking = []topology.NodeID{1, 2}
+	if history.standsDespiteHole(r) {
+		t.Error("the learner could replace the silent voter")
+	}
+	history.search(r).lacking = []topology.NodeID{1, 2, 3}
+	if !history.standsDespiteHole(r) {
+		t.Error("the learner lacks only what all voters do, and yet cannot join them")
 	}
 }
