@@ -323,3 +323,16 @@ Where a verdict says that a test fails without something, that was tried on a sc
 
 `sim` `TestRowsOfACommitInDoubtAreRefusedOnlyUntilItsAnchorIsBack` pinned [the bug's](bugs/rows-of-a-commit-in-doubt.md) refusal, and is gone. What it said of the neighbours and of the outage's end moved to the test of what is left.
 `TestAFrozenCoordinatorDoesNotDenyItsCommit` freezes its coordinator at the last `Decide`, as before, which is now the second. The seeds have one more client, which has verdicts forgotten. `shoal torture` is unchanged.
+
+## Secure writes, doubted holes and tables of one kind
+
+Not yet checked by anyone who did not write them.
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `replica` `TestAMergedAwayReplicaStaysWhileItsLeftNeighbourHoldsASplit`, `TestALeaderLearnsOfACommitFromAVoterThatAsksForHistory` | Their write is awaited until its commit, and then checked as if it were acknowledged | They keep the commit from every follower, so it is no longer answered |
+| `replica` `TestAReplicaKeepsAWriteOfItsLastMomentThatTheRangeWentOnWithout` | Plain, with either leader, and the third voter down or deaf | Fixed |
+| `storage` `TestAHoleThatNoVoterCanFillRefusesOnlyWhatMayBeInIt` | The retention takes the first block, not none | A smaller cutoff no longer blinds the audit, which the test needs |
+| `storage` `TestWhatTheFirstReleasesRetentionFreedIsNoHole` | The range settles its doubt first | It would otherwise wait for its voters. A false hole fails that step |
+| `storage` `TestOnlyAReadThatTheDiskKeepsRefusingIsDamage` | The scrub gets a step for each table | A flush now makes several |
+| `storage` `TestScrubFindsDamageThatNoQueryReads` | It flips a byte of a middle block, not the middle of every table | The records now have a table of their own, whose damage is found at once |

@@ -5,15 +5,19 @@ stopped and kept them. Those with one dropped it without a word, even eight seco
 
 **Cause.** A replica stops only for entries that it knows to be committed, and the commit index reached the log only with the next entry.
 
-**Fix.** A replica logs the commit index once a whole tick has passed since its last write, which is 15 to 30 ms after it. If it has to drop entries
-that it never saw committed, for a leader that went on without waiting for it, its log says so.
+**First fix.** A replica logs the commit index once a whole tick has passed since its last write. That left a write whose holder loses power within 30 ms. Its disk is then the same as after a plain power cut in
+which the entry was never acknowledged, and stopping for every such entry would make that ordinary fault need an operator.
 
-**What is left.** A write whose holder loses power within those milliseconds. Its disk is then the same as after a plain power cut in which the entry reached no other disk and was never
-acknowledged. Stopping for every such entry would make that ordinary fault need an operator. The two can differ only if the commit is itself durable on a majority before the
-acknowledgement, which is a second round of messages and syncs for every write. That was not built: it would still not prevent the loss, which needs a rolled-back machine, and would only let an operator choose.
+**Second fix.** A write is answered only once it is secure (`replica/secure.go`). Either it is on so many voters that one rollback cannot lose it, which needs no new message, or a majority has logged its commit.
+The second round is made of messages of its own and not of a further entry, since a leader that is handing over can propose nothing.
 
-**Test.** `replica`: `TestAReplicaKeepsTheLastWriteOfARangeThatWentOnWithoutIt`.
+**A twin,** found by reading. The conflict showed only in entries, so a holder that came back after the leader had trimmed its log took a snapshot, and one that had been replaced deleted itself. Either dropped
+all of the lost history, not just its last write. A range's state now names the entries at which its term leapt, and the holder compares those with its log.
 
-**Cost.** One more sync of the log after a burst of writes, and at most one a tick for a whole node. A range that is written steadily pays nothing.
+**Tests.** `replica`: `TestAReplicaKeepsTheLastWriteOfARangeThatWentOnWithoutIt`, `TestAReplicaKeepsAWriteOfItsLastMomentThatTheRangeWentOnWithout`, `TestAWriteThatIsNotSecureHasAnUnknownOutcome`,
+`TestAHolderThatReturnsTooLateForTheLogStillKeepsItsWrites`.
 
-**Expected to fail.** `TestAReplicaKeepsAWriteOfItsLastMomentThatTheRangeWentOnWithout`, and for the loss itself `TestNoWriteIsLostToARolledBackMachineWhileItsOtherHolderIsSilent`.
+**Cost.** A write waits for the slowest of three voters, not the second. While one is down or slow it takes a second round trip and sync. If the majority is lost between the rounds, a write that has been applied gets `40003`.
+Peer protocol 4 gains two kinds of message, and the replica's state a list.
+
+**What is left.** The loss itself: `TestNoWriteIsLostToARolledBackMachineWhileItsOtherHolderIsSilent` is expected to fail. By reading, a holder still drops its history if its range has meanwhile been merged into its left neighbour.

@@ -113,22 +113,23 @@ func (r *replica) applyWrites(entries []writesEntry, touchesData bool) {
 // finishWrites answers an entry's proposals, if this node made it.
 func (r *replica) finishWrites(e *writesEntry) {
 	r.passEntry(e.index, e.term)
-	proposals := r.writes.takePending(e.sequence).proposals
+	pending := r.writes.takePending(e.sequence)
 	if r.state.frozen {
-		r.host.failAll(proposals, r.refuse(Frozen))
+		r.host.failAll(pending.proposals, r.refuse(Frozen))
 	} else {
 		r.state.closed, r.state.last = e.after.closed, e.after.last
 		if len(e.writes) > 0 {
 			r.lastWrite = e.index
 		}
-		for i := range proposals {
-			r.host.answer(&proposals[i], e.outcomes[i].stamp, e.outcomes[i].result, nil)
+		if len(pending.proposals) > 0 {
+			r.answers.hold(heldEntry{e.index, pending.deadline, pending.proposals, e.outcomes})
 		}
 	}
 	r.feedWrites(e)
 }
 
 func (r *replica) passEntry(index, term uint64) {
+	r.state.noteLeap(index, term)
 	r.state.index, r.state.term = index, term
 	r.writes.refuseOvertaken()
 }

@@ -22,23 +22,32 @@ func (r *replica) contradicts(index, term uint64) bool {
 	return term > l.baseTerm
 }
 
+// maxLeaps bounds state.leaps.
+const maxLeaps = 32
+
+// noteLeap is for the entry that is about to be applied. Two histories can part only where a term leaps, and a
+// replica that has the other one may return long after that entry has left the log.
+func (s *state) noteLeap(index, term uint64) {
+	if term >= s.term+termLeap/2 {
+		s.leaps = append(slices.Clone(s.leaps[max(0, len(s.leaps)+1-maxLeaps):]), logEnd{term, index})
+	}
+}
+
+// compareWith stops the replica if a peer's state of its range comes from a history that lacks committed entries.
+func (r *replica) compareWith(other *state, on topology.NodeID) {
+	if r.usable() && !MayBeRecoveredSince(r.state.desc, other.desc) && !MayBeRecoveredSince(other.desc, r.state.desc) &&
+		slices.ContainsFunc(other.leaps, func(leap logEnd) bool { return r.contradicts(leap.index, leap.term) }) {
+		r.diverge(on)
+	}
+}
+
 // recordLastCommit logs that the newest write is committed, once a tick has brought no entry to say so.
-// After a restart the replica could not otherwise tell it from one that was never acknowledged.
+// Readers may have seen it, even if it never became secure.
 func (r *replica) recordLastCommit() {
 	if r.lastWrite > r.log.recordedCommit && r.lastWrite == r.tickedWrite {
 		r.host.disk.record(r.log, r.log.lastIndex())
 	}
 	r.tickedWrite = r.lastWrite
-}
-
-// warnOfOverwriting runs before entries of the given term replace those after index. If the range went on without waiting
-// for this replica, they may have been committed in its last moments. A plain power cut looks the same, so it cannot stop for them.
-func (r *replica) warnOfOverwriting(index, term uint64) {
-	if l := r.log; index < l.lastIndex() && term >= l.end().term+termLeap/2 {
-		r.host.logger.Warn("a range went on without this node, which drops entries that it never saw committed. "+
-			"They were not acknowledged, unless another node's whole machine was rolled back",
-			"range", r.id, "span", r.state.desc.Span, "entries", l.lastIndex()-index)
-	}
 }
 
 // conflictsWith reports whether an append comes from a leader that lacks committed entries.

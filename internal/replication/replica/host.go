@@ -330,6 +330,10 @@ func (r *replica) handle(m *message) {
 		r.handleLogEnd(m)
 	case kindDiverged:
 		r.handleDiverged(m)
+	case kindLogCommit:
+		r.answers.handleLogCommit(m)
+	case kindCommitLogged:
+		r.answers.noteLogged(m.from, m.index)
 	}
 }
 

@@ -104,6 +104,10 @@ const (
 	kindSent
 	// kindWithdrawn answers a pull of snapshot number, which the sender has given up.
 	kindWithdrawn
+	// kindLogCommit asks a voter to log its commit index, until that has reached index.
+	kindLogCommit
+	// kindCommitLogged says that the sender has a commit index of index on disk.
+	kindCommitLogged
 )
 
 // message goes from one replica of a range to another.

@@ -82,7 +82,7 @@ type proposer struct {
 func (w write) cost() int64 { return int64(len(w.command)) + proposalOverheadBytes }
 
 // Propose replicates a write, and calls done with its stamp and result once it is
-// durable on a majority and applied here. The caller still owes the commit wait.
+// applied here and secure (see securer). The caller still owes the commit wait.
 // A *Refusal means that nothing was or will be written, and may come before
 // Propose returns. After any other error the outcome is unknown.
 func (h *Host) Propose(p Proposal, done func(stamp topology.Stamp, result []byte, err error)) {

@@ -80,6 +80,7 @@ type replica struct {
 
 	election elector
 	writes   proposer
+	answers  securer
 	readers  closer
 	changes  []*pendingChange
 
@@ -111,7 +112,7 @@ func byRangeID(a, b *replica) int { return cmp.Compare(a.id, b.id) }
 func (h *Host) newReplica(s state, data statemachine.Range) *replica {
 	self := s.members.on(h.node)
 	r := &replica{host: h, id: s.desc.ID, self: self.ID, epoch: self.epoch, state: s, data: data, changedAt: s.index}
-	r.election.replica, r.writes.replica, r.readers.replica = r, r, r
+	r.election.replica, r.writes.replica, r.answers.replica, r.readers.replica = r, r, r, r
 	return r
 }
 
@@ -260,6 +261,7 @@ func (r *replica) advance() {
 		return
 	}
 	r.deliverAfterSync(responses)
+	r.answers.advance()
 	r.log.trim(min(r.settled, r.state.index))
 }
 
@@ -319,7 +321,6 @@ func (r *replica) store(ready *raft.Ready) {
 	after := l.lastIndex()
 	if len(ready.Entries) > 0 {
 		after = ready.Entries[0].GetIndex() - 1
-		r.warnOfOverwriting(after, ready.Entries[0].GetTerm())
 		l.replaceAfter(after, ready.Entries)
 	}
 	if ready.MustSync {
@@ -477,6 +478,7 @@ func (r *replica) tick() {
 		r.local.stranded.Store(!r.counts() || h.liveness.lacksMajority(r.state.members))
 	}
 	r.writes.expire()
+	r.answers.tick()
 	r.readers.tick()
 	if r.leading != nil {
 		r.tickLeader()
@@ -488,6 +490,7 @@ func (r *replica) tick() {
 // abandonWork answers everyone who waits on a replica that will not go on.
 func (r *replica) abandonWork(why string) {
 	r.writes.failAll(r.refusef(NoReplica, "%s", why), r.outcomeUnknown(why))
+	r.answers.failAll(why)
 	for _, c := range r.changes {
 		c.abandon(r, why)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"shoal/internal/storage/wal"
+	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
 
@@ -397,24 +398,85 @@ func TestNoWriteIsLostToARolledBackMachineWhileItsOtherHolderIsSilent(t *testing
 	t.Error("this now passes: make it a plain test, and remove the known issue")
 }
 
-// This is a known issue, so the test is expected to fail. The holder's disk does not say yet that the write was committed.
 func TestAReplicaKeepsAWriteOfItsLastMomentThatTheRangeWentOnWithout(t *testing.T) {
+	// The holder is node 1. Node 3 is down, or is only too slow to get the write.
+	for _, leader := range []topology.NodeID{1, 2} {
+		for _, down := range []bool{true, false} {
+			c := newCluster(t, 1, 3, 3)
+			if c.leader(devices) != leader {
+				c.mustChange(devices, TransferLeader{leader})
+			}
+			c.settle()
+			c.run(time.Second)
+			if down {
+				c.crash(3)
+			}
+			c.lose = func(_, to topology.NodeID, m message) bool { return to == 3 && m.kind == kindRaft }
+			old := c.image(2)
+			lost := c.mustWrite(devices, testKey(1))
+			c.crashAll()
+			c.lose = nil
+			c.restore(2, old, false)
+			c.start(3)
+			c.run(rejoinWait)
+			c.mustWrite(devices, testKey(2))
+			c.start(1)
+			c.run(20 * time.Second)
+			if !c.holds(1, lost) || !c.replica(1, devices).diverged {
+				t.Errorf("under leader %d, the only holder has not stopped with an acknowledged write\n%s", leader, c)
+			}
+		}
+	}
+}
+
+func TestAWriteThatIsNotSecureHasAnUnknownOutcome(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	c.settle()
-	c.run(time.Second)
-	c.crash(3)
-	c.await("a leader", 5*time.Second, func() bool { return c.leader(devices) != 0 })
-	old := c.image(2)
-	lost := c.mustWrite(devices, testKey(1))
-	c.crashAll()
-	c.restore(2, old, false)
-	c.start(3)
-	c.run(rejoinWait)
-	c.mustWrite(devices, testKey(2))
-	c.start(1)
-	c.run(20 * time.Second)
-	if !c.holds(1, lost) {
-		t.Skip("expected to fail: the only holder has dropped an acknowledged write")
+	c.lose = func(_, _ topology.NodeID, m message) bool { return m.kind == kindLogCommit }
+	// Three holders need no second round.
+	c.mustWrite(devices, testKey(1))
+	leader := c.leader(devices)
+	c.crash(leader%3 + 1)
+	w := c.propose(leader, devices, testKey(1))
+	c.run(proposalTimeout + time.Second)
+	if !sqlstate.Is(w.err, sqlstate.OutcomeUnknown) {
+		t.Fatalf("the write got %v", w.err)
 	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
+	c.lose = nil
+	c.mustWrite(devices, testKey(1))
+}
+
+// By the time that the holder returns, the leader has no entry left that could show the conflict.
+func TestAHolderThatReturnsTooLateForTheLogStillKeepsItsWrites(t *testing.T) {
+	for _, replaced := range []bool{false, true} {
+		c := newCluster(t, 1, 4, 3)
+		c.settle()
+		c.run(time.Second)
+		c.crash(3)
+		c.await("a leader", 5*time.Second, func() bool { return c.leader(devices) != 0 })
+		old := c.image(2)
+		lost := c.mustWrite(devices, testKey(1))
+		c.crashAll()
+		c.restore(2, old, false)
+		c.start(3)
+		c.start(4)
+		c.run(rejoinWait)
+		for node := topology.NodeID(2); node <= 3; node++ {
+			c.node(node).host.tuning.RetainBytes = 1
+		}
+		for range 10 {
+			c.mustWrite(devices, testKey(2))
+		}
+		if replaced {
+			c.mustChange(devices, Move{From: 1, To: 4})
+		}
+		c.run(2 * reviewInterval)
+		c.start(1)
+		// The directory may be quicker than any peer.
+		c.node(1).host.Observe(c.replica(3, devices).state.desc)
+		c.run(20 * time.Second)
+		if !c.holds(1, lost) || !c.replica(1, devices).diverged {
+			t.Errorf("replaced %t: the only holder has not stopped with an acknowledged write\n%s", replaced, c)
+		}
+	}
 }

@@ -37,7 +37,7 @@ func (h *Host) StartHandover(done func(error)) {
 // canHandOver reports whether r leads, or has just let go, and another could lead.
 func (r *replica) canHandOver() bool {
 	if r.leading == nil {
-		return len(r.writes.pending) > 0
+		return len(r.writes.pending)+len(r.answers.held) > 0
 	}
 	return slices.ContainsFunc(r.state.members, func(m member) bool {
 		return m.Node != r.host.node && m.Role.Votes() && r.responsive(&m) && !r.host.liveness.peer(m.Node).draining

@@ -76,6 +76,9 @@ func (rcv *snapshotReceiver) admit(offer *message, s *state) (replaces []*replic
 	if r != nil && r.self == self.ID && r.usable() && r.contradicts(s.index, s.term) {
 		r.diverge(offer.node)
 	}
+	if r != nil {
+		r.compareWith(s, offer.node)
+	}
 	if r != nil && r.keptFrom(s.desc) {
 		return answer(kindDecline)
 	}

@@ -60,7 +60,7 @@ func (s *state) pieces(c *command) []state {
 		}
 		if i > 0 {
 			desc.ID, desc.Span.Start, desc.ManualStart = c.cuts[i-1].ID, c.cuts[i-1].Key, c.manual
-			piece.index, piece.term = initialIndex, initialTerm
+			piece.index, piece.term, piece.leaps = initialIndex, initialTerm, nil
 		}
 	}
 	return pieces

@@ -160,6 +160,9 @@ func (h *Host) handleNews(m *message) {
 	if err != nil {
 		return
 	}
+	if r := h.replicas[m.rangeID]; r != nil {
+		r.compareWith(&news, m.node)
+	}
 	h.learnSplits(news.lineage)
 	for _, r := range h.ordered {
 		// One that has a split to apply first will ask again.

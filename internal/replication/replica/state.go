@@ -30,6 +30,8 @@ type state struct {
 	merge  pendingMerge
 
 	lineage lineage
+	// leaps names the first entry of each of the newest terms that skipped termLeap. It is never changed in place.
+	leaps []logEnd
 }
 
 // member is a replica, and what is to become of it. Any leader can read the
@@ -163,7 +165,11 @@ func (s *state) encode() []byte {
 	} {
 		dst = wire.AppendUint(dst, v)
 	}
-	return s.lineage.append(wire.AppendBool(dst, s.frozen))
+	dst = s.lineage.append(wire.AppendBool(dst, s.frozen))
+	for _, leap := range s.leaps {
+		dst = wire.AppendUint(wire.AppendUint(dst, leap.index), leap.term)
+	}
+	return dst
 }
 
 func decodeState(data []byte) (state, error) {
@@ -183,6 +189,9 @@ func decodeState(data []byte) (state, error) {
 		merge:       pendingMerge{phase: mergePhase(in.Uint()), right: readRangeVersion(&in)},
 		frozen:      in.Bool(),
 		lineage:     readLineage(&in),
+	}
+	for in.Len() > 0 && in.Err() == nil {
+		s.leaps = append(s.leaps, logEnd{index: in.Uint(), term: in.Uint()})
 	}
 	return s, in.Err()
 }
