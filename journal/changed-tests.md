@@ -332,6 +332,7 @@ Not yet checked by anyone who did not write them.
 | --- | --- | --- |
 | `replica` `TestAMergedAwayReplicaStaysWhileItsLeftNeighbourHoldsASplit`, `TestALeaderLearnsOfACommitFromAVoterThatAsksForHistory` | Their write is awaited until its commit, and then checked as if it were acknowledged | They keep the commit from every follower, so it is no longer answered |
 | `replica` `TestAReplicaKeepsAWriteOfItsLastMomentThatTheRangeWentOnWithout` | Plain, with either leader, and the third voter down or deaf | Fixed |
+| `replica` `TestAReplicaThatWasMovedAwayStaysUntilANewerOneAnswers` | It asks that the replica runs and has its whole log, not that it has applied the write | The write is now answered later, so the crash comes before that replica logs the commit |
 | `storage` `TestAHoleThatNoVoterCanFillRefusesOnlyWhatMayBeInIt` | The retention takes the first block, not none | A smaller cutoff no longer blinds the audit, which the test needs |
 | `storage` `TestWhatTheFirstReleasesRetentionFreedIsNoHole` | The range settles its doubt first | It would otherwise wait for its voters. A false hole fails that step |
 | `storage` `TestOnlyAReadThatTheDiskKeepsRefusingIsDamage` | The scrub gets a step for each table | A flush now makes several |

@@ -112,6 +112,8 @@ func TestAReplicaThatWasMovedAwayStaysUntilANewerOneAnswers(t *testing.T) {
 	c := newCluster(t, 1, 4, 3)
 	c.mustWrite(devices, testKey(1))
 	c.settle()
+	// Node 3 may go down before it has logged that this entry is committed, and then does not apply it.
+	written := c.replica(3, devices).log.end()
 	c.crash(3)
 	c.mustChange(devices, Move{From: 3, To: 4})
 	c.run(time.Second)
@@ -125,7 +127,8 @@ func TestAReplicaThatWasMovedAwayStaysUntilANewerOneAnswers(t *testing.T) {
 		c.spreadDirectory()
 		c.run(time.Second)
 	}
-	if observe(); len(c.keysOn(3, devices)) != 1 {
+	observe()
+	if r := c.replica(3, devices); r == nil || !r.usable() || r.log.end() != written {
 		t.Fatal("the last copy was deleted")
 	}
 	c.start(4)
