@@ -23,6 +23,8 @@ type Copy struct {
 	Holed, Bereft, Halted bool
 	// OutOfDate says that it is on a disk that was restored from an older copy.
 	OutOfDate bool
+	// Remnant says that it is what is left of a replica that missed a split. It is OutOfDate, and its id is no range's.
+	Remnant bool
 	// Broken says that its log cannot be applied, so that only its history is of use.
 	Broken bool
 	// Diverged says that its history and some other member's are known to differ.
@@ -87,7 +89,8 @@ func makePlan(lost []topology.NodeID, found *survey) Plan {
 	copies := slices.DeleteFunc(slices.Clone(found.copies), func(c Copy) bool { return c.Broken })
 	plan.broken = slices.DeleteFunc(slices.Clone(found.copies), func(c Copy) bool { return !c.Broken })
 	ranges, byRange := directory.New(nil), map[topology.RangeID][]Copy{}
-	for _, c := range copies {
+	// Of two descriptions with the same generation the directory keeps the first, which should have the newer log.
+	for _, c := range slices.Backward(slices.SortedFunc(slices.Values(copies), compareCopies)) {
 		ranges.Learn(c.Range, 0)
 		byRange[c.Range.ID] = append(byRange[c.Range.ID], c)
 	}
@@ -98,7 +101,7 @@ func makePlan(lost []topology.NodeID, found *survey) Plan {
 			plan.Gone = append(plan.Gone, keys.Span{Start: covered, End: entry.Span.Start})
 		}
 		covered, plan.known = entry.Span.End, append(plan.known, entry.Range)
-		if entry.Span == entry.Range.Span {
+		if entry.Span == entry.Range.Span && !byRange[entry.Range.ID][0].Remnant {
 			plan.add(byRange[entry.Range.ID])
 		} else {
 			leftovers[entry.Range] = append(leftovers[entry.Range], entry.Span)
@@ -111,7 +114,7 @@ func makePlan(lost []topology.NodeID, found *survey) Plan {
 		plan.add(byRange[topology.MetaRange])
 	}
 	for described, pieces := range leftovers {
-		plan.addLeftover(described, pieces, byRange[described.ID])
+		plan.addLeftover(described, pieces, byRange)
 	}
 	plan.thaw = slices.DeleteFunc(plan.thaw, func(c Copy) bool { return plan.awaited[c.Range.ID] })
 	slices.SortFunc(plan.Revive, inKeyOrder)
@@ -149,14 +152,25 @@ func (plan *Plan) add(held []Copy) {
 }
 
 // addLeftover decides what becomes of the pieces of a range that are newest in copies which missed a split.
-func (plan *Plan) addLeftover(described *topology.Range, pieces []keys.Span, held []Copy) {
-	held = slices.DeleteFunc(slices.Clone(held), func(c Copy) bool { return c.Range.Generation > described.Generation })
-	if hasMajority(described, membersOf(described, held)) {
-		// One of them holds the split, and they will apply it by themselves.
-		plan.splitting = true
-		return
+func (plan *Plan) addLeftover(described *topology.Range, pieces []keys.Span, byRange map[topology.RangeID][]Copy) {
+	var best Copy
+	for id, held := range byRange {
+		held = slices.DeleteFunc(slices.Clone(held), func(c Copy) bool {
+			return c.Range.Generation > described.Generation || !slices.ContainsFunc(pieces, c.Range.Span.Overlaps)
+		})
+		if len(held) == 0 {
+			continue
+		}
+		newest := slices.MaxFunc(held, compareCopies)
+		if hasMajority(newest.Range, membersOf(newest.Range, held)) {
+			// One of them holds the split, and they will apply it by themselves.
+			plan.splitting = true
+			return
+		}
+		if id == described.ID {
+			best = newest
+		}
 	}
-	best := slices.MaxFunc(held, compareCopies)
 	best.Pieces = pieces
 	plan.Revive = append(plan.Revive, best)
 }

@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/network/transport"
@@ -41,7 +42,7 @@ func (s service) data(ctx context.Context, id topology.RangeID) (statemachine.Re
 	if err != nil {
 		return nil, err
 	}
-	for _, r := range status.Ranges {
+	for _, r := range slices.Concat(status.Ranges, status.Remnants) {
 		if data, ok := r.Data.(statemachine.Revivable); ok && r.Range.ID == id {
 			return data, nil
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"shoal/internal/control/recovery"
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/values/keys"
@@ -82,7 +83,7 @@ func (c scene) move(device string, from, to topology.NodeID) {
 // Node 1 is down while its range splits in three. One piece moves to nodes 4 and 5, and the others are lost with nodes 2 and 3.
 func TestACopyThatMissedASplitBringsBackThePiecesThatAreGone(t *testing.T) {
 	t.Parallel()
-	for _, living := range []string{"m", "z"} {
+	for _, living := range []string{"a", "m", "z"} {
 		t.Run(living, func(t *testing.T) {
 			c := withIdleNodes(t, 2)
 			c.Stop(0)
@@ -93,6 +94,16 @@ func TestACopyThatMissedASplitBringsBackThePiecesThatAreGone(t *testing.T) {
 			c.write(1, living, 2)
 			c.Crash(1, 2)
 			c.Restart(0)
+			if living == "a" {
+				// That piece has the old range's id, so it takes the copy's place.
+				c.Eventually(func(context.Context) error {
+					plan, err := c.order(3, recovery.Order{Lost: []topology.NodeID{2, 3}})
+					if err == nil && plan.Gone == nil && !slices.ContainsFunc(plan.Revive, func(each recovery.Copy) bool { return each.Remnant }) {
+						err = errors.New("the copy is still whole")
+					}
+					return err
+				})
+			}
 			c.recover(3, 2, 3)
 			rounds := map[string]int{"a": 1, "m": 1, "z": 1, living: 2}
 			for device, want := range rounds {

@@ -85,9 +85,9 @@ func (s service) list(ctx context.Context, q question) (holdings, error) {
 	case unsettled:
 		held.Doubt = "it is starting, or saving a replica"
 	}
-	for _, r := range status.Ranges {
+	for i, r := range slices.Concat(status.Ranges, status.Remnants) {
 		c := Copy{Range: r.Range, Node: held.Node, LastTerm: r.LastTerm, LastIndex: r.LastIndex, Complete: r.Complete && !r.Holed, OutOfDate: r.Lost, Broken: r.Broken, Diverged: len(r.Diverged) > 0}
-		c.Holed, c.Bereft, c.Halted = r.Holed, r.Bereft, r.Halted
+		c.Holed, c.Bereft, c.Halted, c.Remnant = r.Holed, r.Bereft, r.Halted, i >= len(status.Ranges)
 		c.Absorbs, c.Frozen, c.Thawing = r.Absorbs, r.Frozen, r.Thawing
 		if data, ok := r.Data.(statemachine.Revivable); ok {
 			c.LacksSince = data.LacksSince()

@@ -49,9 +49,13 @@ func (c scene) expectCount(slot int, table string, want int) {
 }
 
 func (c scene) apply(slot int, lost ...topology.NodeID) (recovery.Plan, error) {
+	return c.order(slot, recovery.Order{Lost: lost, Apply: true})
+}
+
+func (c scene) order(slot int, order recovery.Order) (recovery.Plan, error) {
 	network := transport.New(transport.Config{TLS: c.Keys.PeerTLS(), Logger: slog.New(slog.DiscardHandler)})
 	defer network.Close()
-	return recovery.Send(c.t.Context(), network, c.Node(slot).Addresses().Peer, recovery.Order{Lost: lost, Apply: true})
+	return recovery.Send(c.t.Context(), network, c.Node(slot).Addresses().Peer, order)
 }
 
 // recover repeats the order while nodes are starting or too slow, as an operator would.

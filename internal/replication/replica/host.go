@@ -55,6 +55,7 @@ type Host struct {
 	liveness liveness
 	sender   snapshotSender
 	receiver snapshotReceiver
+	remnants remnants
 	history  historyTransfer
 	// received is Status.Received.
 	received    uint64
@@ -104,7 +105,7 @@ func Open(config Config) (*Host, error) {
 	h.disk = disk{host: h, logs: map[topology.RangeID]*rangeLog{}}
 	h.identity.host, h.locals.host, h.frames.host = h, h, h
 	h.sender.host, h.receiver.host, h.history.host = h, h, h
-	h.checkpoints.host, h.trimmer.host, h.shutdown.host = h, h, h
+	h.checkpoints.host, h.trimmer.host, h.shutdown.host, h.remnants.host = h, h, h, h
 	h.locals.table.Store(&localTable{})
 	h.flushStep = h.step(h.flush)
 

@@ -103,12 +103,14 @@ func (r *replica) recover(c Recover, done func(error)) {
 // recoverPieces commits no entry on its own authority, since the range may live on and count on this node's log.
 func (r *replica) recoverPieces(c Recover, done func(error)) {
 	others := slices.DeleteFunc(slices.Clone(c.Known), func(known *topology.Range) bool { return known.ID == r.id })
-	r.learnSplitsInto(others)
-	r.applyNow()
-	r.finishJob()
-	if r.condition != running || r.host.stopped {
-		done(r.refusef(Stale, "its own log ends this replica"))
-		return
+	if !r.isRemnant() {
+		r.learnSplitsInto(others)
+		r.applyNow()
+		r.finishJob()
+		if r.condition != running || r.host.stopped {
+			done(r.refusef(Stale, "its own log ends this replica"))
+			return
+		}
 	}
 	for _, piece := range c.Pieces {
 		kept := *r.state.desc
@@ -253,6 +255,7 @@ func (r *replica) restartAsOnlyVoter(c Recover, done func(error)) {
 			r.data.Save(parts[0].State, stored)
 		}
 		h.remove(r)
+		h.remnants.remove(r)
 		for _, each := range revived {
 			h.add(each)
 		}

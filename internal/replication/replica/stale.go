@@ -20,6 +20,7 @@ const (
 // it may be the last copy. Observe is needed only when none of the replica's old peers can say so.
 func (h *Host) Observe(desc *topology.Range) {
 	h.post(func() {
+		h.remnants.observe(desc)
 		for _, r := range h.ordered {
 			if r.endedBy(desc) {
 				for _, m := range desc.Replicas {
@@ -42,11 +43,22 @@ func (r *replica) endedBy(desc *topology.Range) bool {
 	return !listed || m.ID != r.self
 }
 
+// end keeps the keys that the newer description leaves out, and saves them before the tombstone.
 func (r *replica) end(desc *topology.Range) {
+	r.unsavedSplits++
+	saved := func() {
+		r.unsavedSplits--
+		r.continueDiscard()
+	}
 	if r.id == desc.ID {
 		r.retire(desc)
 	} else {
 		r.discard(mergedAway)
+	}
+	if r.condition == dropping {
+		r.host.remnants.keepOutside(r, desc.Span, saved)
+	} else {
+		saved()
 	}
 }
 
@@ -164,6 +176,7 @@ func (h *Host) handleNews(m *message) {
 		r.compareWith(&news, m.node)
 	}
 	h.learnSplits(news.lineage)
+	h.remnants.release(news.desc)
 	for _, r := range h.ordered {
 		// One that has a split to apply first will ask again.
 		if r.endedBy(news.desc) && !r.holdsSplit(r.log.commit) {

@@ -39,7 +39,11 @@ func (h *Host) start(findings wal.Findings, saved []*replica) {
 			"If it was moved whole while the node was stopped, restart with --trust-files")
 	}
 	for _, r := range saved {
-		h.add(r)
+		if r.isRemnant() {
+			h.remnants.add(r)
+		} else {
+			h.add(r)
+		}
 	}
 	for _, r := range h.ordered {
 		r.launch()

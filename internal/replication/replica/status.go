@@ -16,6 +16,9 @@ type Status struct {
 	Ranges []RangeStatus
 	// Arriving describes the replicas whose first state is being saved. They are not among Ranges.
 	Arriving []*topology.Range
+	// Remnants lists what is left of replicas that missed a split. They are Lost, and not among Ranges.
+	// Each stays until Observe is given a newer description of its keys, and a replica of that answers.
+	Remnants []RangeStatus
 	// Unverified says that the node has yet to learn whether its disk is up to date, and
 	// Stopped that its replicas have stopped. It then lists none, whatever it holds.
 	Unverified, Stopped bool
@@ -108,6 +111,13 @@ func (h *Host) Inspect(done func(Status)) {
 			case r.condition == running || r.condition == broken:
 				status.Ranges = append(status.Ranges, r.status())
 				status.LogBytes += r.log.bytes
+			}
+		}
+		for _, r := range h.remnants.held {
+			if !h.stopped {
+				status.Remnants = append(status.Remnants, RangeStatus{
+					Range: r.state.desc, LastIndex: r.state.index, LastTerm: r.state.term, Data: r.data, Complete: r.data.History().Complete(), Lost: true,
+				})
 			}
 		}
 		done(status)

@@ -165,7 +165,7 @@ func (r *testRange) Split(parts []statemachine.Part, done func(error)) (result [
 		piece := r.store.open(part.ID, part.Span, within(r.records, part.Span, never), r.missing)
 		pieces, states, result = append(pieces, piece), append(states, part.State), append(result, piece)
 	}
-	r.store.write(done, nil, pieces, states...)
+	r.store.write(done, []*testRange{r}, pieces, states...)
 	return result
 }
 

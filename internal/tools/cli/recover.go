@@ -83,8 +83,8 @@ func printRevival(out io.Writer, survivor recovery.Copy) {
 		fmt.Fprintf(out, "Range %d restarts from node %d. The newest changes to tables, users and settings may be lost: those after log entry %d.\n", id, node, survivor.LastIndex)
 	case survivor.Pieces != nil:
 		for _, span := range survivor.Pieces {
-			fmt.Fprintf(out, "%s restarts as a new range, from node %d's replica of range %d, which missed a split. The newest writes to it may be lost: those after log entry %d.\n",
-				span, node, id, survivor.LastIndex)
+			fmt.Fprintf(out, "%s restarts as a new range, from a replica on node %d that missed a split. The newest writes to it may be lost: those after log entry %d.\n",
+				span, node, survivor.LastIndex)
 		}
 	case survivor.Current:
 		fmt.Fprintf(out, "Range %d restarts from node %d, which has the newest writes to %s.\n", id, node, survivor.Range.Span)
@@ -94,7 +94,7 @@ func printRevival(out io.Writer, survivor recovery.Copy) {
 	if !survivor.Complete {
 		fmt.Fprintf(out, "  That replica lacks some older readings%s. Those that no other survivor has are lost.\n", describeSince(survivor.LacksSince))
 	}
-	if survivor.OutOfDate {
+	if survivor.OutOfDate && !survivor.Remnant {
 		fmt.Fprintln(out, "  That replica is an old copy, so it lacks everything since the copy was made.")
 	}
 }

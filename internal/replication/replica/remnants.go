@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"slices"
+
+	"shoal/internal/contract/statemachine"
+	"shoal/internal/values/keys"
+	"shoal/internal/values/topology"
+)
+
+// firstRemnantID is above the id of every range. A remnant draws its own, which only the store and a recovery see.
+const firstRemnantID topology.RangeID = 1 << 63
+
+// remnants holds what is left of replicas that missed a split, and that one of its pieces has replaced or removed.
+// The rest of their keys may have no other copy, so each stays until a newer replica of it answers. A remnant
+// has no Raft group, answers nobody and holds up nothing. Only Recover, with Pieces, makes use of it.
+//
+// Remnants overlap neither each other nor any replica's data.
+type remnants struct {
+	host *Host
+	// held is replaced, never changed in place.
+	held []*replica
+}
+
+func (r *replica) isRemnant() bool { return r.id >= firstRemnantID }
+
+// add takes a replica that has a remnant's id, and is in no other list.
+func (rs *remnants) add(r *replica) {
+	if r.damage != nil {
+		r.data.Drop(rs.host.whenStored(func() {}))
+		return
+	}
+	r.condition, r.log = broken, &rangeLog{id: r.id}
+	r.log.restartAt(r.state.index, r.state.term)
+	rs.held = append(slices.Clip(rs.held), r)
+}
+
+func (rs *remnants) remove(r *replica) {
+	rs.held = slices.DeleteFunc(slices.Clone(rs.held), func(other *replica) bool { return other == r })
+}
+
+func (rs *remnants) find(id topology.RangeID) *replica {
+	if i := slices.IndexFunc(rs.held, func(r *replica) bool { return r.id == id }); i >= 0 {
+		return rs.held[i]
+	}
+	return nil
+}
+
+// keepOutside makes remnants of a stopped replica's keys outside a span that overlaps it, and leaves it the data of the others,
+// which the caller must drop or replace. Those are saved as a remnant too, so that a crash leaves no replica with a part of its keys.
+func (rs *remnants) keepOutside(r *replica, span keys.Span, saved func()) {
+	h, own := rs.host, r.state.desc.Span
+	if span.Covers(own) || r.damage != nil || r.diverged {
+		saved()
+		return
+	}
+	inside := own.Intersect(span)
+	var states []state
+	var parts []statemachine.Part
+	for _, part := range []keys.Span{{Start: own.Start, End: inside.Start}, inside, {Start: inside.End, End: own.End}} {
+		if s, desc := r.state, *r.state.desc; !part.Empty() {
+			desc.ID, desc.Span, desc.ManualStart = firstRemnantID|topology.RangeID(h.random.Uint64()), part, false
+			s.desc = &desc
+			states, parts = append(states, s), append(parts, s.part())
+		}
+	}
+	for i, data := range r.data.Split(parts, h.whenStored(saved)) {
+		if parts[i].Span == inside {
+			r.data = data
+		} else {
+			rs.add(h.newReplica(states[i], data))
+		}
+	}
+}
+
+// release deletes what remnants hold of the keys of a replica that is known to exist, unless they are newer.
+func (rs *remnants) release(desc *topology.Range) {
+	for _, r := range rs.held {
+		if overtaker(r.state.desc, []*topology.Range{desc}) != nil {
+			rs.delete(r, desc.Span)
+		}
+	}
+}
+
+// clear makes room for a snapshot.
+func (rs *remnants) clear(span keys.Span) {
+	for _, r := range rs.held {
+		if r.state.desc.Span.Overlaps(span) {
+			rs.delete(r, span)
+		}
+	}
+}
+
+func (rs *remnants) delete(r *replica, span keys.Span) {
+	rs.remove(r)
+	rs.keepOutside(r, span, func() {})
+	r.data.Drop(rs.host.whenStored(func() {}))
+}
+
+// observe asks the members of a range for news, if it has newer keys than a remnant.
+func (rs *remnants) observe(desc *topology.Range) {
+	for _, r := range rs.held {
+		if own := r.state.desc; overtaker(own, []*topology.Range{desc}) != nil {
+			for _, m := range desc.Replicas {
+				rs.host.frames.send(m.Node, message{kind: kindProbe, rangeID: desc.ID, number: own.Generation, payload: []byte(max(own.Span.Start, desc.Span.Start))})
+			}
+		}
+	}
+}
