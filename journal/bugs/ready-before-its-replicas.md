@@ -18,5 +18,9 @@ that it displaced, until it has them all. If the cluster cannot say, it is not r
 once, which it also tries unasked. With a new machine name it cannot be told from an added node, so every newcomer waits for any silent older voter whose place it could take.
 It does not wait for a span that a recovery has given up. `TestAnEmptiedNodeWithANewAddressIsNotReadyAfterARestartEither`, `TestANewNodeDoesNotWaitForOneWhosePlaceItCannotTake`.
 
+**After a plain restart.** A tester, a model that wrote none of the code, saw 200, 503 and then 200 from a node that had missed many writes, and a rolling restart that went on at the first 200 cost ranges
+their majority. A replica was compared only with its own log. The survey now says how far each range has applied, and the node's voters must reach that within half a second.
+`TestARestartedNodeIsReadyOnlyOnceItHasWhatItMissed`.
+
 **Cost.** One survey of the ranges for each probe, until the first that succeeds, and one for each node that joins. A node that is added while another is down is not ready until that one is
 back or replaced, which takes `--dead-after` and the repair. It answers clients meanwhile. The identity gains a field, which older folders lack.

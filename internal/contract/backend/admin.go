@@ -29,6 +29,8 @@ type RangeStatus struct {
 	Leader topology.NodeID
 	// Lacking lists the voters that answer, but have no whole and working replica.
 	Lacking []topology.NodeID
+	// Applied is the newest entry that a working replica has applied.
+	Applied uint64
 	// Silent lists the voters that did not answer.
 	Silent []topology.NodeID
 	// Holed says that every voter which answers lacks some archived readings, so that reads of them are refused.

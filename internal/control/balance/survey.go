@@ -31,7 +31,7 @@ type holdings struct {
 func holdingsOf(node topology.NodeID, status replica.Status) holdings {
 	held := holdings{Node: node}
 	for _, local := range status.Ranges {
-		held.Sightings = append(held.Sightings, sighting{Status: backend.RangeStatus{Range: local.Range, Diverged: local.Diverged}, Term: local.Term, Whole: local.Complete && !local.Lost, Holed: local.Holed})
+		held.Sightings = append(held.Sightings, sighting{Status: backend.RangeStatus{Range: local.Range, Diverged: local.Diverged, Applied: local.Applied}, Term: local.Term, Whole: local.Complete && !local.Lost, Holed: local.Holed})
 	}
 	return held
 }
@@ -78,6 +78,12 @@ func (b *Balancer) Ranges(ctx context.Context) ([]backend.RangeStatus, error) {
 	metaRange := b.Meta.View().Meta
 	leaders := map[topology.RangeID]sighting{}
 	diverged := map[topology.RangeID][]topology.NodeID{}
+	// A copy of another generation may be of a history that a recovery gave up.
+	type version struct {
+		id         topology.RangeID
+		generation uint64
+	}
+	applied := map[version]uint64{}
 	answers := map[topology.NodeID]holdings{}
 	for _, held := range poll[holdings](ctx, b, kindSurvey, true) {
 		answers[held.Node] = held
@@ -85,6 +91,9 @@ func (b *Balancer) Ranges(ctx context.Context) ([]backend.RangeStatus, error) {
 			r := seen.Status.Range
 			newest.Learn(r, 0)
 			diverged[r.ID] = append(diverged[r.ID], seen.Status.Diverged...)
+			if of := (version{r.ID, r.Generation}); seen.Whole {
+				applied[of] = max(applied[of], seen.Status.Applied)
+			}
 			if r.ID == topology.MetaRange && (metaRange == nil || r.Generation > metaRange.Generation) {
 				metaRange = r
 			}
@@ -107,6 +116,7 @@ func (b *Balancer) Ranges(ctx context.Context) ([]backend.RangeStatus, error) {
 	list := func(r topology.Range, span keys.Span) {
 		status := leaders[r.ID].Status
 		r.Span, status.Range, status.Diverged = span, &r, slices.Compact(slices.Sorted(slices.Values(diverged[r.ID])))
+		status.Applied = applied[version{r.ID, r.Generation}]
 		intact := false
 		for _, member := range r.Replicas {
 			held, answered := answers[member.Node]

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"shoal/internal/replication/replica"
 	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/system/fault"
@@ -147,4 +149,38 @@ func TestANewNodeDoesNotWaitForOneWhosePlaceItCannotTake(t *testing.T) {
 	}
 	c.Crash(0)
 	c.Eventually(c.Node(c.Add()).Ready)
+}
+
+func TestARestartedNodeIsReadyOnlyOnceItHasWhatItMissed(t *testing.T) {
+	c := nodetest.Start(t, 3, func(config *node.Config) {
+		config.DeadAfter, config.Tuning = time.Hour, replica.DefaultTuning()
+		config.Tuning.RetainBytes = 1
+	})
+	connection := c.Connect(0)
+	run := func(statement string) {
+		t.Helper()
+		c.Eventually(func(ctx context.Context) error {
+			_, err := connection.Exec(ctx, statement)
+			return err
+		})
+	}
+	run("ALTER SYSTEM SET shoal.balancing = off")
+	run("SELECT shoal.split('p', 'l' || n, 'd') FROM generate_series(1, 8) n")
+	c.AwaitReplication()
+	c.Stop(2)
+	run("SELECT shoal.split('p', 'l9', 'd')")
+	run("INSERT INTO work_orders (plant, line, device, id) SELECT 'p', 'l' || n, 'e', 1 FROM generate_series(0, 9) n ON CONFLICT DO NOTHING")
+	missed, err := c.Node(0).Host().Status(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.SetFaults(2, fault.Plan{SyncDelayMillis: 50})
+	c.Restart(2)
+	c.Eventually(c.Node(2).Ready)
+	status, err := c.Node(2).Host().Status(t.Context())
+	for _, want := range missed.Ranges {
+		if !slices.ContainsFunc(status.Ranges, func(r replica.RangeStatus) bool { return r.Range.ID == want.Range.ID && r.LastIndex >= want.Applied }) {
+			t.Errorf("it is ready without entry %d of range %d; error %v", want.Applied, want.Range.ID, err)
+		}
+	}
 }

@@ -14,8 +14,12 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// rebuiltPausePerNode spreads out the surveys of a crowd that has joined.
-const rebuiltPausePerNode = 100 * time.Millisecond
+const (
+	// rebuiltPausePerNode spreads out the surveys of a crowd that has joined.
+	rebuiltPausePerNode = 100 * time.Millisecond
+	// entriesGrace is how far a replica may trail the others when its node is first ready.
+	entriesGrace = 500 * time.Millisecond
+)
 
 // checkRebuilt asks the cluster which ranges count on this node, or on one that it may have been, since
 // a node cannot tell by itself which replicas it has lost. Once it has them all, its own status will do.
@@ -51,7 +55,35 @@ func (n *Node) checkRebuilt(ctx context.Context) error {
 	if status.Unverified {
 		return nil
 	}
+	if err := n.awaitEntries(ctx, ranges); err != nil {
+		return err
+	}
 	return n.noteRebuilt()
+}
+
+// awaitEntries gives this node's voters a moment to get the entries that a survey found applied elsewhere.
+// One that has heard only its leader's heartbeat cannot tell by itself how much it has missed.
+func (n *Node) awaitEntries(ctx context.Context, ranges []backend.RangeStatus) error {
+	for deadline := time.Now().Add(entriesGrace); ; {
+		status, err := n.host.Status(ctx)
+		if err != nil {
+			return err
+		}
+		held := map[topology.RangeID]uint64{}
+		for _, r := range status.Ranges {
+			held[r.Range.ID] = r.LastIndex
+		}
+		i := slices.IndexFunc(ranges, func(r backend.RangeStatus) bool {
+			own, listed := r.Range.ReplicaOn(n.ID())
+			return listed && own.Role.Votes() && held[r.Range.ID] < r.Applied
+		})
+		if i < 0 {
+			return nil
+		}
+		if time.Now().After(deadline) || !wait.Sleep(ctx, entriesGrace/20) {
+			return fmt.Errorf("%w: range %d (%v) lacks writes that it missed", errCatchingUp, ranges[i].Range.ID, ranges[i].Range.Span)
+		}
+	}
 }
 
 // mayHaveBeen reports whether this node may be a range's silent voter, emptied. It may have a new address and a new
