@@ -337,3 +337,16 @@ Not yet checked by anyone who did not write them.
 | `storage` `TestWhatTheFirstReleasesRetentionFreedIsNoHole` | The range settles its doubt first | It would otherwise wait for its voters. A false hole fails that step |
 | `storage` `TestOnlyAReadThatTheDiskKeepsRefusingIsDamage` | The scrub gets a step for each table | A flush now makes several |
 | `storage` `TestScrubFindsDamageThatNoQueryReads` | It flips a byte of a middle block, not the middle of every table | The records now have a table of their own, whose damage is found at once |
+
+## Tests that a pause could fail
+
+These were found by running the suite again and again on a crowded machine, and by stopping the test's process for up to half a second at random moments.
+
+| Test | What was wrong with it | Change |
+| --- | --- | --- |
+| `node` `TestMajorityRestartsWithNoOperator` | It demanded `58000` at the first try. A node that lacks the CPU for a third of its wait has no evidence, and rightly gives `53000` | It asks again after `53000`, must get `58000`, and fails on any other result. The first answer, and that it comes within 2 s, is checked in simulated time by `sim` `TestTheOnlyNodeThatIsBackNamesTheMissingMajorityAtItsFirstTry` |
+| `node` `TestCrowdJoinsThroughOneNodeAtTheFirstTry` | The 300 joiners share a process, and some lacked the CPU for the whole second of their dial | A dial that timed out is made again. A failed handshake or request still fails the test |
+| `pgwire` `TestWhatASessionKeepsCountsTowardTheBudget` | Each load began without waiting for the node to end the last session, which held the whole budget | It waits for the node to hang up. In 72 such ends, no reserved memory was left |
+| `acceptance` `TestDeploymentAsDocumented` | Under `nohup` its nodes ignored SIGHUP, and it never ended | They get the signal's default |
+| `backup` `TestARetentionThatWouldHideTheBackupIsWithheld` | By reading: it had 3 s to start a node and take a backup | The restoring cluster's clock is two hours ahead |
+| `difftest`, PostgreSQL's port | By reading: another program could take it between its choice and the server's start | The server has a loopback address of its own |

@@ -1,7 +1,9 @@
 package node_test
 
 import (
+	"errors"
 	"log/slog"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -47,6 +49,10 @@ func TestCrowdJoinsThroughOneNodeAtTheFirstTry(t *testing.T) {
 			self := meta.Node{Folder: strings.Repeat("f", i+1), Node: topology.Node{PeerAddress: strings.Replace(seed, ":", ":0", 1)}}
 			disk := vfs.NewMem()
 			admission, err := meta.Join(t.Context(), network, seed, self, disk, "view")
+			// The crowd shares one process, where a dial can lack the CPU for all its time. That asks the seed nothing.
+			for dial := new(net.OpError); errors.As(err, &dial) && dial.Op == "dial" && dial.Timeout(); {
+				admission, err = meta.Join(t.Context(), network, seed, self, disk, "view")
+			}
 			ids[i] = admission.Node
 			if err != nil {
 				t.Error(err)

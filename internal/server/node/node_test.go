@@ -64,10 +64,16 @@ func TestMajorityRestartsWithNoOperator(t *testing.T) {
 	write(t, c, 2, 1)
 	c.Crash(0, 1, 2)
 	c.Restart(1)
-	began := time.Now()
-	if _, err := c.Node(1).Router().Snapshot(t.Context()); !sqlstate.Is(err, sqlstate.Unavailable) {
-		t.Fatalf("a minority gave %v after %v", err, time.Since(began))
-	}
+	// A node that lacked the CPU for part of its wait has no evidence yet. The simulation checks the first answer.
+	c.Eventually(func(ctx context.Context) error {
+		_, err := c.Node(1).Router().Snapshot(ctx)
+		if sqlstate.Is(err, sqlstate.Overloaded) {
+			return err
+		} else if !sqlstate.Is(err, sqlstate.Unavailable) {
+			t.Fatalf("a minority gave %v", err)
+		}
+		return nil
+	})
 	c.Restart(2)
 	expectWrites(t, c, 1, 1)
 	write(t, c, 1, 2)

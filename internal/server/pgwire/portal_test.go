@@ -2,6 +2,7 @@ package pgwire_test
 
 import (
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"sync"
@@ -160,7 +161,10 @@ func TestWhatASessionKeepsCountsTowardTheBudget(t *testing.T) {
 		if !strings.Contains(got, "53200") && !strings.Contains(got, "54000") && !strings.Contains(got, "53000") {
 			t.Errorf("%s: the whole budget is used, and the reply is %.80s", name, got)
 		}
-		_ = connection.Close(t.Context())
+		// The node hangs up once it has freed the session's memory, which the next load needs.
+		socket := connection.PgConn().Conn()
+		_, _ = io.WriteString(socket, "X\x00\x00\x00\x04") // It may have hung up already.
+		_, _ = io.Copy(io.Discard, socket)
 	}
 }
 

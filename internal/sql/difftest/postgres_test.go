@@ -3,6 +3,7 @@ package difftest
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -39,12 +40,14 @@ func startPostgres(t testing.TB) string {
 	if output, err := command("initdb", "--locale=C", "--encoding=UTF8", "--auth=trust", "--username=admin", "--no-sync").CombinedOutput(); err != nil {
 		t.Fatalf("initdb: %v\n%s", err, output)
 	}
-	port := freePort(t)
-	server := command("postgres", "-h", "127.0.0.1", "-p", port, "-k", "", "-F", "-c", "timezone=UTC", "-c", "jit=off")
+	// On a shared address, another program could take the port before the server does.
+	host := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(254), rand.N(256), 1+rand.N(254))
+	port := freePort(t, host)
+	server := command("postgres", "-h", host, "-p", port, "-k", "", "-F", "-c", "timezone=UTC", "-c", "jit=off")
 	must(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() }) // it reports the signal that ended it
 
-	url := fmt.Sprintf("postgres://admin@127.0.0.1:%s/postgres?sslmode=disable", port)
+	url := fmt.Sprintf("postgres://admin@%s:%s/postgres?sslmode=disable", host, port)
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
 		conn, err := pgconn.Connect(t.Context(), url)
 		if err == nil {
@@ -73,8 +76,8 @@ func unprivileged(t testing.TB, dir string) *syscall.Credential {
 	return &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}
 }
 
-func freePort(t testing.TB) string {
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+func freePort(t testing.TB, host string) string {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", host+":0")
 	must(t, err)
 	_, port, err := net.SplitHostPort(listener.Addr().String())
 	must(t, err)

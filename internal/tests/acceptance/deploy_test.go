@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -34,6 +35,10 @@ func mustShoal(t *testing.T, args ...string) string {
 
 // TestDeploymentAsDocumented follows docs/deploy.md, with a loopback address for each machine.
 func TestDeploymentAsDocumented(t *testing.T) {
+	// Under nohup the nodes would ignore SIGHUP too, unless this process handles it.
+	if signal.Ignored(syscall.SIGHUP) {
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
+	}
 	dir, network := t.TempDir(), fmt.Sprintf("127.%d.%d.", 1+rand.N(254), rand.N(256))
 	path := func(name string) string { return filepath.Join(dir, name) }
 	hosts := []string{network + "1", network + "2", network + "3"}

@@ -9,7 +9,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"shoal/internal/server/node"
 	"shoal/internal/server/node/nodetest"
+	"shoal/internal/system/fault"
 	"shoal/internal/tools/backup"
 	"shoal/internal/tools/client"
 )
@@ -31,14 +33,13 @@ func valueOf(t *testing.T, connection *pgx.Conn, query string) (value string) {
 	return value
 }
 
-// copyCluster backs one cluster up, runs between, and restores the backup into a new one.
-func copyCluster(t *testing.T, from *nodetest.Cluster, between func()) (*backup.Manifest, *pgx.Conn) {
+// copyCluster backs one cluster up, and restores the backup into a new one.
+func copyCluster(t *testing.T, from *nodetest.Cluster, adjust ...func(*node.Config)) (*backup.Manifest, *pgx.Conn) {
 	t.Helper()
-	dir, to := t.TempDir(), nodetest.Start(t, 1)
+	dir, to := t.TempDir(), nodetest.Start(t, 1, adjust...)
 	if _, err := backup.Write(t.Context(), client.Target{from.SQLURL(0)}, dir, backup.Options{}); err != nil {
 		t.Fatal(err)
 	}
-	between()
 	manifest, err := backup.Restore(t.Context(), client.Target{to.SQLURL(0)}, dir, backup.Options{})
 	if err != nil {
 		t.Fatal(err)
@@ -54,7 +55,7 @@ func TestTextReadingsAreRestoredAndRepeatsTakeNoRoom(t *testing.T) {
 			CASE WHEN n % 1000 = 0 THEN '' WHEN n % 5000 = 1 THEN 'Störung ' || n ELSE 'The operation succeeded. StatusGood (0x0)' END
 		FROM generate_series(1, 150000) n`,
 		`INSERT INTO rejected_text_readings VALUES ('p', 'l', 'd', 'note', '2024-01-01', repeat('long ', 9000), 'late', now())`)
-	manifest, restored := copyCluster(t, source, func() {})
+	manifest, restored := copyCluster(t, source)
 	for _, query := range []string{
 		"SELECT md5(string_agg(ts::text || value, ',' ORDER BY ts)) FROM text_readings",
 		"SELECT md5(value) FROM rejected_text_readings",
@@ -74,9 +75,11 @@ func TestARetentionThatWouldHideTheBackupIsWithheld(t *testing.T) {
 		"ALTER TABLE text_power SET (retention = '1 day')",
 		"ALTER SYSTEM SET shoal.retention = '1 hour'",
 		"INSERT INTO power VALUES ('p', 'l', 'd', 's', now(), 1)",
-		"INSERT INTO readings VALUES ('p', 'l', 'd', 's', now() - interval '59 minutes 57 seconds', 1)")
-	expires := time.Now().Add(3 * time.Second)
-	manifest, restored := copyCluster(t, source, func() { time.Sleep(time.Until(expires)) })
+		"INSERT INTO readings VALUES ('p', 'l', 'd', 's', now(), 1)")
+	twoHoursLater := func(config *node.Config) {
+		config.Faults.Set(fault.Plan{WallOffsetMillis: (2 * time.Hour).Milliseconds()})
+	}
+	manifest, restored := copyCluster(t, source, twoHoursLater)
 	if want := []string{"ALTER TABLE readings SET (retention = '1h')"}; !slices.Equal(manifest.Withheld, want) {
 		t.Errorf("withheld %q", manifest.Withheld)
 	}
@@ -92,7 +95,7 @@ func TestARetentionThatWouldHideTheBackupIsWithheld(t *testing.T) {
 func TestATableMayHaveTheNameOfACompanion(t *testing.T) {
 	source := nodetest.Start(t, 1)
 	mustRun(t, source.Connect(0), "CREATE TABLE text_power (note text)", "CREATE TABLE power (LIKE readings INCLUDING ALL)", "INSERT INTO text_power VALUES ('mine')")
-	if _, restored := copyCluster(t, source, func() {}); valueOf(t, restored, "TABLE text_power") != "mine" {
+	if _, restored := copyCluster(t, source); valueOf(t, restored, "TABLE text_power") != "mine" {
 		t.Error("the table's row is lost")
 	}
 }
@@ -124,7 +127,7 @@ func TestTheBackupsOwnSettingsDoNotStopItsRestore(t *testing.T) {
 		source := nodetest.Start(t, 1)
 		mustRun(t, source.Connect(0), "ALTER SYSTEM SET shoal.max_future = '30 days'",
 			"INSERT INTO readings VALUES ('p', 'l', 'd', 'forecast', now() + interval '20 days', 1)", "ALTER SYSTEM "+setting)
-		_, restored := copyCluster(t, source, func() {})
+		_, restored := copyCluster(t, source)
 		if got := valueOf(t, restored, "SELECT count(*) || ' ' || current_setting('shoal.max_future') FROM readings"); got != "1 "+want {
 			t.Errorf("after %s, the count and the limit are %s", setting, got)
 		}
@@ -135,7 +138,7 @@ func TestAViewMayHaveTheNameOfACompanion(t *testing.T) {
 	source := nodetest.Start(t, 1)
 	mustRun(t, source.Connect(0), "CREATE VIEW text_power AS SELECT 0::bigint AS n", "CREATE TABLE power (LIKE readings INCLUDING ALL)",
 		"CREATE OR REPLACE VIEW text_power AS SELECT count(*) AS n FROM power", "INSERT INTO power VALUES ('p', 'l', 'd', 's', now(), 1)")
-	if _, restored := copyCluster(t, source, func() {}); valueOf(t, restored, "TABLE text_power") != "1" {
+	if _, restored := copyCluster(t, source); valueOf(t, restored, "TABLE text_power") != "1" {
 		t.Error("the view is lost")
 	}
 }

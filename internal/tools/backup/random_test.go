@@ -193,7 +193,7 @@ func TestARandomSchemaAndItsDataRestoreToTheSameAnswers(t *testing.T) {
 			if len(m.done) < steps/4 {
 				t.Fatalf("only %d steps were taken", len(m.done))
 			}
-			manifest, restored := copyCluster(t, source, func() {})
+			manifest, restored := copyCluster(t, source)
 			mustRun(t, restored, manifest.Withheld...)
 
 			queries := []string{retentions, "SELECT kind, name, statement FROM shoal.definitions WHERE kind NOT IN ('text', 'rejected')"}
