@@ -15,6 +15,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql/parse"
 	"shoal/internal/sql/pgcatalog"
+	"shoal/internal/sql/spool"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -85,13 +86,7 @@ func (x *execution) MoveRejected(name, condition string) (moved int64, _ error) 
 		return 0, err
 	}
 	x.session.recent = sharedSnapshot{}
-	// An ordered read asks the ranges in turn, and a single batch needs no order.
-	chosen := fmt.Sprintf("SELECT * FROM %s WHERE (%s\n)", pgcatalog.QuoteIdentifier(rejected.Name), condition)
-	err := x.runNested(chosen, false, m.addToOnlyBatch)
-	if errors.Is(err, errSeveralBatches) {
-		m.rows, m.readings, m.bytes, m.device, m.ofDevice = nil, nil, 0, "", 0
-		err = x.runNested(chosen, true, m.add)
-	}
+	err := m.read(fmt.Sprintf("SELECT * FROM %s WHERE (%s\n)", pgcatalog.QuoteIdentifier(rejected.Name), condition))
 	if err == nil {
 		err = m.flush()
 	}
@@ -144,16 +139,56 @@ type mover struct {
 	ofDevice int
 	// charged is the memory that the session holds for batches past moveBytes.
 	charged int
+	// spool is nil unless the rows are several batches.
+	spool *spool.Spool
 }
 
-var errSeveralBatches = errors.New("the rows do not fit one batch")
+var errNoSpool = errors.New("the rows do not fit one batch, and the disk takes no more")
 
-func (m *mover) addToOnlyBatch(row []types.Value) error {
-	if isFullMove(len(m.rows), m.bytes+footprint(row)) {
-		return errSeveralBatches
+// read adds a query's rows. It asks all ranges at once, and gathers by device on disk what does not fit one
+// batch. Only if it cannot does it read in order, which asks the ranges in turn.
+func (m *mover) read(query string) error {
+	err := m.x.runNested(query, false, m.addUnordered)
+	if m.spool != nil {
+		defer m.spool.Close()
+		if err == nil {
+			err = m.spill()
+		}
+		if err == nil {
+			return m.spool.EachRow(m.loader.yield, m.add)
+		}
+	}
+	if errors.Is(err, errNoSpool) {
+		m.forget()
+		return m.x.runNested(query, true, m.add)
+	}
+	return err
+}
+
+func (m *mover) addUnordered(row []types.Value) error {
+	if len(m.rows) > 0 && isFullMove(len(m.rows), m.bytes+footprint(row)) {
+		if err := m.spill(); err != nil {
+			return err
+		}
 	}
 	return m.add(row)
 }
+
+// spill moves the batch to the spool.
+func (m *mover) spill() (err error) {
+	if m.spool == nil {
+		if m.spool, err = m.x.config().Spools.Open(); err != nil {
+			return errNoSpool
+		}
+	}
+	if m.spool.AddRows(m.rows, func(i int) keys.Key { return m.readings[i].Device }) != nil {
+		return errNoSpool
+	}
+	m.forget()
+	return m.x.session.charge(spool.RunBytes)
+}
+
+func (m *mover) forget() { m.rows, m.readings, m.bytes, m.device, m.ofDevice = nil, nil, 0, "", 0 }
 
 func (m *mover) add(row []types.Value) error {
 	reading, err := m.loader.reading(row, len(m.rows))

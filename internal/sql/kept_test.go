@@ -11,8 +11,10 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/server/node/nodetest"
 	"shoal/internal/sql"
+	"shoal/internal/sql/spool"
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/values/catalog"
+	"shoal/internal/values/keys"
 )
 
 // keptStep is a statement, with its COPY input if it has one, and part of its error or its whole result.
@@ -174,15 +176,48 @@ func TestASmallBackfillAsksAllRangesAtOnce(t *testing.T) {
 	}
 }
 
-// This is a known issue, so the test is expected to fail. Only an ordered read keeps each device's rows together without holding them all.
-func TestALargeBackfillAsksAllRangesAtOnce(t *testing.T) {
-	c, ordered := sqltest.New(t), new(bool)
-	c.Engine = sql.NewEngine(sql.Config{Reader: orderWatcher{c, ordered}, Writer: c, Schema: c})
-	s := c.Session(t)
-	s.Must("ALTER TABLE readings SET (backfill = on)")
-	s.Must("INSERT INTO rejected_readings SELECT 'p', 'l', 'd', 's', to_timestamp(n), 1, 'late', now() FROM generate_series(1, 20001) n")
-	if expect(t, s, "SELECT shoal.backfill('rejected_readings', 'true')", "20001"); *ordered {
-		t.Skip("expected to fail: the ranges were asked in turn")
+// batchWatcher counts the batches of a backfill that each device was in.
+type batchWatcher struct {
+	*sqltest.Cluster
+	backend.ReadingStream
+	batches map[keys.Key]int
+}
+
+func (w batchWatcher) BackfillReadings() backend.ReadingStream {
+	w.ReadingStream = w.Cluster.BackfillReadings()
+	return w
+}
+
+func (w batchWatcher) Write(ctx context.Context, readings []backend.Reading) ([]backend.Rejection, error) {
+	seen := map[keys.Key]bool{}
+	for _, r := range readings {
+		if !seen[r.Device] {
+			seen[r.Device] = true
+			w.batches[r.Device]++
+		}
 	}
-	t.Error("this now passes: make it a plain test, and remove the known issue")
+	return w.ReadingStream.Write(ctx, readings)
+}
+
+func TestALargeBackfillAsksAllRangesAtOnce(t *testing.T) {
+	// It spools two runs. A disk that is full before either leaves it to ask in turn.
+	for room := range 3 {
+		c, ordered, runs := sqltest.New(t), new(bool), 0
+		writer := batchWatcher{Cluster: c, batches: map[keys.Key]int{}}
+		disk := spool.Disk{Full: func() bool { runs++; return runs > room }}
+		c.Engine = sql.NewEngine(sql.Config{Reader: orderWatcher{c, ordered}, Writer: writer, Schema: c, Spools: disk})
+		s := c.Session(t)
+		s.Must("ALTER TABLE readings SET (backfill = on)")
+		s.Must("INSERT INTO rejected_readings SELECT 'p', 'l', 'd' || n % 13, 's', to_timestamp(n), n, 'late', now() FROM generate_series(1, 24000) n")
+		if expect(t, s, "SELECT shoal.backfill('rejected_readings', 'true')", "24000"); *ordered != (room < 2) {
+			t.Errorf("with room for %d runs, the ranges were asked in turn: %v", room, *ordered)
+		}
+		expect(t, s, "SELECT count(*) FROM readings WHERE value = extract(epoch FROM ts)", "24000")
+		expect(t, s, "SELECT count(*) FROM rejected_readings", "0")
+		for device, batches := range writer.batches {
+			if batches != 1 {
+				t.Errorf("%s was in %d batches", device, batches)
+			}
+		}
+	}
 }

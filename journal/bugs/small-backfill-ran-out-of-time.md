@@ -6,8 +6,8 @@
 
 **Fix.** It first reads from all at once, and keeps that if it fits one batch. It takes 0.7 s again.
 
-**Tests.** `TestASmallBackfillAsksAllRangesAtOnce`.
+More than a batch was at first still read in order, since a sort would hold all the rows in memory. Those rows are now gathered by device in a temporary file, as those of a long `COPY` are.
 
-**On the way.** More than a batch is still read in order, and `TestALargeBackfillAsksAllRangesAtOnce` is expected to fail. A sort would hold all the rows in memory.
+**Tests.** `TestASmallBackfillAsksAllRangesAtOnce`, `TestALargeBackfillAsksAllRangesAtOnce`.
 
-**Cost.** A large backfill reads its first batch twice.
+**Cost.** A large backfill passes through the disk, and moves nothing until it has read all. On a full disk it reads again, in order.
