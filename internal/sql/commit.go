@@ -48,9 +48,6 @@ func (e *Engine) saveRowsAfter(ctx context.Context, after backend.Prelude, work 
 	}
 	// Even a refusal may rest on rows that are not visible yet.
 	late := e.config.Writer.AwaitVisible(ctx, stamp)
-	if saved && lostTimeToOthers(ctx, late) {
-		late = e.config.Writer.AwaitVisible(backend.WithArrival(ctx, arrival(time.Now())), stamp)
-	}
 	if saved && late == nil {
 		late = backend.ConfirmWrite(e.config.Schema.Catalog(), tables...)
 	}
@@ -87,7 +84,11 @@ func (e *Engine) attemptRows(ctx context.Context, after backend.Prelude, work wo
 		return 0, false, err
 	}
 	cpu.From(ctx).Pause()
-	defer e.turns.take(ctx, mutations)()
+	end, err := e.turns.take(ctx, mutations)
+	if err != nil {
+		return 0, false, err
+	}
+	defer end()
 	if step := after.Step; step != nil {
 		after.Step = func() error {
 			after.Step = nil

@@ -3,8 +3,11 @@ package sql_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +15,7 @@ import (
 	"shoal/internal/contract/backend"
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
+	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/topology"
 )
@@ -222,13 +226,87 @@ func (c contended) AwaitVisible(ctx context.Context, _ topology.Stamp) error {
 	return sqlstate.Errorf(sqlstate.Overloaded, "out of time")
 }
 
-// This is a known issue, so the test is expected to fail. Without the second wait, a write that is saved would be left in doubt by mere contention.
 func TestAContendedWriteHasOnlyOneDeadline(t *testing.T) {
 	c := sqltest.New(t)
 	writer := contended{c, map[*backend.Timesheet]bool{}}
 	c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: writer, Schema: c})
-	if _, err := c.Session(t).Run("INSERT INTO equipment VALUES ('p', 'l', 'd')"); err == nil && len(writer.waits) > 1 {
-		t.Skip("expected to fail: the wait began again under a new deadline")
+	_, err := c.Session(t).Run("INSERT INTO equipment VALUES ('p', 'l', 'd')")
+	if expectCode(t, err, sqlstate.OutcomeUnknown); len(writer.waits) != 1 {
+		t.Errorf("the wait had %d deadlines", len(writer.waits))
+	}
+}
+
+// sluggish is a node whose commits each take a while.
+type sluggish struct{ *sqltest.Cluster }
+
+func (c sluggish) Save(ctx context.Context, mutations []backend.Mutation) (topology.Stamp, error) {
+	time.Sleep(50 * time.Millisecond)
+	return c.Cluster.Save(ctx, mutations)
+}
+
+func TestWritesThatQueueForARowAreAnsweredInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		c := sqltest.New(t)
+		first := c.Session(t)
+		first.Must("CREATE TABLE m (k int PRIMARY KEY, n int); INSERT INTO m VALUES (1, 0)")
+		c.Engine = sql.NewEngine(sql.Config{Reader: c, Writer: sluggish{c}, Schema: c})
+		var writers sync.WaitGroup
+		var saved atomic.Int64
+		for range 60 {
+			s, began := c.Session(t), time.Now()
+			writers.Go(func() {
+				_, err := s.Run("UPDATE m SET n = n + 1 WHERE k = 1")
+				if err == nil {
+					saved.Add(1)
+				}
+				if took := time.Since(began); took > 4300*time.Millisecond || err != nil && !sqlstate.Is(err, sqlstate.Conflict) {
+					t.Errorf("a write ended after %v with %v", took, err)
+				}
+			})
+		}
+		writers.Wait()
+		if expect(t, first, "SELECT n FROM m", fmt.Sprint(saved.Load())); saved.Load() < 30 {
+			t.Errorf("only %d writes were saved", saved.Load())
+		}
+	})
+}
+
+func (c timed) ChangeCatalog(ctx context.Context, edit func(*catalog.Catalog) error) error {
+	c.steps[backend.TimesheetOf(ctx)]++
+	return c.Cluster.ChangeCatalog(ctx, edit)
+}
+
+func TestACommitsDefinitionsShareTheDeadlineOfItsRows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		c := sqltest.New(t)
+		node := timed{c, map[*backend.Timesheet]int{}}
+		c.Engine = sql.NewEngine(sql.Config{Reader: node, Writer: node, Schema: node, Admin: node})
+		s := c.Session(t)
+		s.Must("BEGIN; CREATE TABLE m (k int PRIMARY KEY); INSERT INTO m VALUES (1)")
+		clear(node.steps)
+		if s.Must("COMMIT"); len(node.steps) != 1 {
+			t.Errorf("there were %d deadlines", len(node.steps))
+		}
+	})
+}
+
+// This is a known issue, so the test is expected to fail. A script that took over its earlier statements' short
+// waits could never run to its end on a cluster that is slow and healthy.
+func TestALongScriptHasOnlyOneDeadline(t *testing.T) {
+	var left time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		c := sqltest.New(t)
+		node := &delaying{Cluster: c, delay: 180 * time.Millisecond}
+		c.Engine = sql.NewEngine(sql.Config{Reader: node, Writer: node, Schema: node, Admin: node})
+		c.Session(t).Must(strings.Repeat("TABLE equipment;", 11))
+		// The last statement starts at 1.8 s. In an outage, the router lets it wait this long.
+		left = max(1850*time.Millisecond-node.ages[10], 400*time.Millisecond-node.before[10])
+	})
+	if left > 200*time.Millisecond {
+		t.Skipf("expected to fail: the script could be refused after %v", 1800*time.Millisecond+left)
 	}
 	t.Error("this now passes: make it a plain test, and remove the known issue")
 }

@@ -69,7 +69,11 @@ func (s *Session) save(ctx context.Context) error {
 	}
 	if v.pending != 0 {
 		// Nothing but a fault may stop a commit that has come this far.
-		ctx = backend.WithArrival(context.WithoutCancel(ctx), arrival(time.Now()))
+		ctx = context.WithoutCancel(ctx)
+		if backend.TimesheetOf(ctx).Age() >= refusalLimit {
+			// Its own writes have taken that long.
+			ctx = backend.WithArrival(ctx, arrival(time.Now()))
+		}
 		if err := v.saveDefinitions(ctx); err != nil {
 			return v.fail(ctx, err)
 		}

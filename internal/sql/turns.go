@@ -35,30 +35,41 @@ type turn struct {
 }
 
 // take waits for the earlier commits to any of the rows, and returns what ends the turn.
-func (q *turns) take(ctx context.Context, mutations []backend.Mutation) (end func()) {
+func (q *turns) take(ctx context.Context, mutations []backend.Mutation) (end func(), _ error) {
 	if len(mutations) > maxTurnRows {
-		return func() {}
+		return func() {}, nil
 	}
 	own, earlier := q.join(mutations)
-	if request := backend.TimesheetOf(ctx); request != nil && len(earlier) > 0 {
-		request.Contended.Store(true)
-	}
 	for _, other := range earlier {
-		select {
-		case <-other.ended:
-		case <-ctx.Done():
+		if err := other.await(ctx); err != nil {
 			q.end(own, false)
-			return func() {}
+			return nil, err
 		}
 		if other.stalled {
 			q.end(own, true)
-			return func() {}
+			return func() {}, nil
 		}
 	}
 	limit := time.AfterFunc(longestTurn, func() { q.end(own, true) })
 	return func() {
 		limit.Stop()
 		q.end(own, false)
+	}, nil
+}
+
+// await returns nil once the turn has ended, unless the caller's request must end first.
+func (t *turn) await(ctx context.Context) error {
+	for {
+		if err := backend.TimesheetOf(ctx).Contend(); err != nil {
+			return err
+		}
+		select {
+		case <-t.ended:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(longestTurn):
+		}
 	}
 }
 

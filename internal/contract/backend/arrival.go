@@ -21,6 +21,8 @@ type Timesheet struct {
 	Waited, Worked atomic.Int64
 	// Contended means that another transaction has been in the request's way.
 	Contended atomic.Bool
+	// lastRival is the request's age when it last met one, and contestEnds that at which it gives up.
+	lastRival, contestEnds atomic.Int64
 }
 
 type timesheetKey struct{}

@@ -26,7 +26,7 @@ const (
 	// PromptAnswer is the start of each wait for an answer, which does not count.
 	PromptAnswer = 30 * time.Millisecond
 	// LongWork is the work that makes a request a long one, which EndAfter does not end.
-	LongWork = 200 * time.Millisecond
+	LongWork = backend.LongWork
 	// ElectionTime is how long a range may take to find a new leader.
 	ElectionTime = 200 * time.Millisecond
 	// Grace is what late trouble gets, and how long a long request that is giving up
@@ -100,12 +100,8 @@ func (d Deadline) NoteWork(length time.Duration) {
 	}
 }
 
-// NoteContention records that another transaction was in the way.
-func (d Deadline) NoteContention() {
-	if d.request != nil {
-		d.request.Contended.Store(true)
-	}
-}
+// Contend records that another transaction is in the way, and returns code 40001 if that has gone on for too long.
+func (d Deadline) Contend() error { return d.request.Contend() }
 
 // Left returns how much more waiting ends the request.
 func (d Deadline) Left() time.Duration {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"shoal/internal/clock"
 	"shoal/internal/contract/backend"
 	"shoal/internal/router/ask"
 	"shoal/internal/router/deadline"
@@ -19,8 +20,8 @@ import (
 )
 
 const (
-	// A commit that others abort starts again for blockedLimit, since one older commit can abort it any
-	// number of times. However long they take, it gets minAttempts.
+	// A commit that others abort starts again for up to blockedLimit, since one older commit can abort it any
+	// number of times. However long they take, a large one gets minAttempts.
 	minAttempts = 8
 	// maxCommitBytes bounds the rows of one commit, as they were and as they will be.
 	maxCommitBytes = 256 << 20
@@ -80,7 +81,9 @@ func (co *Coordinator) SaveAfter(ctx context.Context, mutations []backend.Mutati
 	if err := c.checkTables(ctx); err != nil {
 		return 0, err
 	}
-	c.request = command.Request{Anchor: c.rows[0].Device, Deadline: c.floor + command.RequestLifetime}
+	// The lifetime runs from the request's arrival, so a commit that is worked out again after a conflict stays senior.
+	seniority := min(deadline.Of(ctx).Age(), backend.ContestLimit)
+	c.request = command.Request{Anchor: c.rows[0].Device, Deadline: c.floor + command.RequestLifetime - clock.Ticks(seniority)}
 	return c.attempt(ctx)
 }
 
@@ -150,8 +153,10 @@ func (c *commit) attempt(ctx context.Context) (stamp topology.Stamp, err error) 
 		} else {
 			stamp, err = c.withIntents(ctx)
 		}
-		if _, lost := errors.AsType[*backend.ConflictError](err); lost {
-			deadline.Of(ctx).NoteContention()
+		if _, lost := errors.AsType[*backend.ConflictError](err); lost || errors.Is(err, errRestart) && !errors.Is(err, errOutlived) {
+			if err := deadline.Of(ctx).Contend(); err != nil {
+				return 0, err
+			}
 		}
 		if !errors.Is(err, errRestart) {
 			return stamp, err

@@ -17,7 +17,7 @@ const (
 	// blockerTimeout is how long a senior or pending request's intent is left to its
 	// coordinator before that is presumed dead.
 	blockerTimeout = 500 * time.Millisecond
-	// blockedLimit is how long one write may wait for others' intents in all.
+	// blockedLimit is how long even a large or long write may wait for others' intents in all.
 	blockedLimit = 10 * time.Second
 	// A blocked write tries again after minPoll to maxPoll.
 	minPoll, maxPoll = 2 * time.Millisecond, 30 * time.Millisecond
@@ -38,7 +38,9 @@ type Blockers struct {
 // Wait returns when it is worth trying again. own is nil for a write that has no request.
 func (b *Blockers) Wait(ctx context.Context, co *Coordinator, own *command.Request, blocked []Blockage) error {
 	now := co.scheduler.Now()
-	deadline.Of(ctx).NoteContention()
+	if err := deadline.Of(ctx).Contend(); err != nil {
+		return err
+	}
 	if b.since == nil {
 		b.since, b.began = map[command.RequestID]time.Duration{}, now
 	}

@@ -1,0 +1,35 @@
+package backend
+
+import (
+	"time"
+
+	"shoal/internal/values/sqlstate"
+)
+
+const (
+	// LongWork is the work that makes a request a long one.
+	LongWork = 200 * time.Millisecond
+	// ContestLimit is the age at which a request stops contending with other transactions for its rows.
+	// One that meets its first rival late still gets leastContest.
+	ContestLimit, leastContest = 4 * time.Second, 1500 * time.Millisecond
+	// A request that has met no rival for contestGap starts a new contest with the next. No attempt takes that long.
+	contestGap = 2 * time.Second
+)
+
+// Contend records that another transaction is in the request's way. It returns code 40001 once
+// that has gone on for too long, unless the request is a long one. t may be nil.
+func (t *Timesheet) Contend() error {
+	if t == nil {
+		return nil
+	}
+	age := t.Age()
+	if last := time.Duration(t.lastRival.Swap(int64(age))); !t.Contended.Swap(true) || age-last >= contestGap {
+		t.contestEnds.Store(int64(max(ContestLimit, age+leastContest)))
+	}
+	if int64(age) < t.contestEnds.Load() || t.Worked.Load() >= int64(LongWork) {
+		return nil
+	}
+	err := sqlstate.Errorf(sqlstate.Conflict, "could not commit in time, because other transactions kept changing the same rows")
+	err.Hint = "The transaction might succeed if retried."
+	return err
+}
