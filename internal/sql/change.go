@@ -351,7 +351,14 @@ func (c *change) commit(x *execution, proposed []*rowChange) (changes []*rowChan
 		if moved && c.Kind != bind.Insert && c.key == nil || len(newest) > 0 && c.query != c.keeping {
 			return nil, errStartAgain
 		}
-		maps.Copy(known, newest)
+		for id, row := range newest {
+			if known[id] == nil {
+				if err := x.session.chargeFound(row); err != nil {
+					return nil, err
+				}
+			}
+			known[id] = row
+		}
 		changes, err = c.revise(x, proposed, known)
 		if err != nil && c.returning != nil && c.OnConflict != bind.ConflictFails {
 			// RETURNING may have failed for a row whose key is taken.
@@ -362,6 +369,9 @@ func (c *change) commit(x *execution, proposed []*rowChange) (changes []*rowChan
 		}
 		if err == nil {
 			mutations, err = c.mutations(x, changes)
+		}
+		for i := range mutations {
+			mutations[i].Blind = c.Kind == bind.Insert && c.OnConflict != bind.DoUpdate
 		}
 		// A conflict need not show every row that has changed, so only a snapshot can prove a duplicate.
 		if c.Kind == bind.Update && len(newest) > 0 && sqlstate.Is(err, pgerrcode.UniqueViolation) {

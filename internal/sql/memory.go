@@ -44,6 +44,15 @@ func (s *Session) charge(bytes int) error {
 	return s.changes.Resize(int64(t.heldBytes))
 }
 
+// chargeFound counts a stored row that a change has met. The change's own cost covers a row of the usual size.
+func (s *Session) chargeFound(row []types.Value) error {
+	const usualBytes = 1 << 10
+	if extra := footprint(row) - usualBytes; extra > 0 {
+		return s.charge(extra)
+	}
+	return nil
+}
+
 // chargeText counts a text that has run, if changes from it are still to be saved: a literal keeps all of it in memory.
 func (s *Session) chargeText() {
 	t := &s.transaction

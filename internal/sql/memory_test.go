@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgerrcode"
+
 	"shoal/internal/sql"
 	"shoal/internal/sql/sqltest"
 	"shoal/internal/system/memory"
@@ -33,6 +35,26 @@ func TestTheParsersCopiesOfATextCountTowardTheBudget(t *testing.T) {
 	if held := budget.Usage().Work[memory.Statements]; held != 0 {
 		t.Errorf("%d bytes are still held", held)
 	}
+}
+
+func TestLargeRowsThatAnInsertMeetsAreLeftOutOrCounted(t *testing.T) {
+	c := sqltest.New(t)
+	c.Session(t).Must("CREATE TABLE docs (id int PRIMARY KEY, n int, body text); INSERT INTO docs SELECT g, 0, repeat('x', 1000000) FROM generate_series(1, 40) g")
+	const insert = "INSERT INTO docs SELECT g, 1, '' FROM generate_series(1, 41) g"
+	const upsert = insert + " ON CONFLICT (id) DO UPDATE SET n = docs.n + 1"
+	roomy := c.Session(t)
+	withBudget(c, 64<<20)
+	s := c.Session(t)
+	_, err := s.Run(insert)
+	expectCode(t, err, pgerrcode.UniqueViolation)
+	expect(t, s, insert+" ON CONFLICT DO NOTHING RETURNING id", "41")
+	for _, text := range []string{upsert, "BEGIN; " + insert + " ON CONFLICT DO NOTHING"} {
+		if _, err := c.Session(t).Run(text); err == nil || !strings.Contains(err.Error(), "out of memory") {
+			t.Errorf("%s: %v", text, err)
+		}
+	}
+	roomy.Must(upsert)
+	expect(t, roomy, "SELECT sum(n), sum(length(body)) FROM docs", "42|40000000")
 }
 
 // This is a known issue, so the test is expected to fail. Sums over several devices depend on the order in which ranges

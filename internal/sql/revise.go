@@ -219,6 +219,9 @@ func (c *change) findTaken(x *execution, changes []*rowChange) (storedRows, erro
 		err := x.queryStored(c.lookup, args, func(found [][]types.Value) error {
 			for _, row := range found {
 				if id := identify(c.Table, row); wanted[id] {
+					if err := x.session.chargeFound(row); err != nil {
+						return err
+					}
 					stored[id] = slices.Clone(row)
 				}
 			}

@@ -15,6 +15,9 @@ import (
 	"shoal/internal/values/wire"
 )
 
+// maxCheckedBytes bounds the stored rows that a command holds, and those that its conflicts report. Its own size says nothing of theirs.
+const maxCheckedBytes = 8 << 20
+
 // changer applies one command.Change.
 type changer struct {
 	*command.Change
@@ -117,9 +120,9 @@ func (c *changer) commit(recorded command.Decision) command.Result {
 		return result
 	}
 	for i := range c.Mutations {
-		m := &c.Mutations[i]
-		chains[i].Add(c.version(m))
-		c.put(idOf(m), &chains[i], c.stamp)
+		m, chain := &c.Mutations[i], c.checked(chains, i)
+		chain.Add(c.version(m))
+		c.put(idOf(m), chain, c.stamp)
 	}
 	result.Decision = command.Decision{Outcome: command.Committed, Stamp: c.stamp}
 	c.record(result.Decision, c.Request.Deadline)
@@ -165,7 +168,7 @@ func (c *changer) prepare() command.Result {
 		return result
 	}
 	for i := range c.Mutations {
-		m, chain := &c.Mutations[i], &chains[i]
+		m, chain := &c.Mutations[i], c.checked(chains, i)
 		if chain.Locked {
 			continue
 		}
@@ -228,7 +231,7 @@ func (c *changer) resolve(decision command.Decision, ids []rowID) {
 	}
 }
 
-// check loads the mutations' rows, and says whether the request may change them.
+// check says whether the request may change the mutations' rows, and returns the chains of the first ones.
 func (c *changer) check() ([]rows.Chain, command.Result) {
 	if c.stamp > c.Request.Deadline {
 		return nil, status(command.Expired)
@@ -237,13 +240,16 @@ func (c *changer) check() ([]rows.Chain, command.Result) {
 		return nil, status(command.OutOfSpan)
 	}
 	var result command.Result
-	chains := make([]rows.Chain, len(c.Mutations))
-	for i := range c.Mutations {
-		m, chain := &c.Mutations[i], &chains[i]
+	chains, heldBytes, reportedBytes := make([]rows.Chain, 0, len(c.Mutations)), 0, 0
+	for i := 0; i < len(c.Mutations) && reportedBytes < maxCheckedBytes; i++ {
+		m := &c.Mutations[i]
+		chain := c.get(idOf(m))
+		if heldBytes < maxCheckedBytes {
+			chains, heldBytes = append(chains, chain), heldBytes+chainBytes(&chain)
+		}
 		if slices.Contains(c.r.dropped, m.Table) {
 			continue
 		}
-		*chain = c.get(idOf(m))
 		if chain.Locked {
 			if c.Kind == command.Prepare && chain.Request.ID.Commit() == c.Request.ID.Commit() {
 				continue
@@ -263,10 +269,31 @@ func (c *changer) check() ([]rows.Chain, command.Result) {
 				// Replicas forget the stamp of a deletion at different moments.
 				conflict.Stamp = chain.Stamp()
 			}
+			if m.Blind && newest != nil {
+				conflict.Newest = []types.Value{}
+			} else {
+				reportedBytes += len(chain.At(c.stamp))
+			}
 			result.Conflicts = append(result.Conflicts, conflict)
 		}
 	}
 	return chains, result
+}
+
+// checked returns a mutation's chain, which it loads again unless check has returned it.
+func (c *changer) checked(chains []rows.Chain, mutation int) *rows.Chain {
+	if mutation < len(chains) {
+		return &chains[mutation]
+	}
+	return new(c.get(idOf(&c.Mutations[mutation])))
+}
+
+func chainBytes(chain *rows.Chain) int {
+	size := len(chain.Intent.Row)
+	for i := range chain.Versions {
+		size += len(chain.Versions[i].Row)
+	}
+	return size
 }
 
 // closedWhenSeen returns a stamp up to which a mutation has seen every write. One that has values with

@@ -223,9 +223,11 @@ type Mutation struct {
 	New []types.Value
 	// Moves says that the old row lives on under another key.
 	Moves bool
+	// Blind says that the caller needs no values of a row that is in the way. Its Conflict may then have an empty Newest.
+	Blind bool
 }
 
-// ConflictError lists the mutations that found another row than they expected.
+// ConflictError lists the mutations that found another row than they expected, or some of them if those rows are large.
 // Nothing was written. The caller may work out its changes again from the newest
 // rows and commit at once. Before it reports anything that it learned from those
 // rows without a later commit, it must await Stamp.

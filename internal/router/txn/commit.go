@@ -25,6 +25,8 @@ const (
 	minAttempts = 8
 	// maxCommitBytes bounds the rows of one commit, as they were and as they will be.
 	maxCommitBytes = 256 << 20
+	// No budget counts the rows that an attempt's conflicts bring. It takes learnedRowBytes for each of its own, and leastLearnedBytes more.
+	leastLearnedBytes, learnedRowBytes = 16 << 20, 1 << 10
 )
 
 // errRestart means that an attempt has certainly failed, and that another may succeed.
@@ -279,7 +281,7 @@ func (c *commit) takeStep(ctx context.Context) error {
 // learned of one wave's at a time would send the earlier waves again for each.
 func (c *commit) prepare(ctx context.Context) error {
 	var conflicts []backend.Conflict
-	offset, learnedBytes := 0, 0
+	offset, learnedBytes, mostBytes := 0, 0, min(leastLearnedBytes+len(c.rows)*learnedRowBytes, maxCommitBytes)
 	for wave := range waves(c.rows) {
 		for {
 			work := Changes{Change: command.Change{Kind: command.Prepare}, Rows: wave, requestFor: c.requestFor}
@@ -291,7 +293,7 @@ func (c *commit) prepare(ctx context.Context) error {
 				conflicts, learnedBytes = append(conflicts, conflict), learnedBytes+mutationBytes(&backend.Mutation{Old: conflict.Newest})
 			}
 			switch {
-			case conflicts != nil && (work.ended || len(work.Blocked) > 0 || learnedBytes > maxCommitBytes):
+			case conflicts != nil && (work.ended || len(work.Blocked) > 0 || learnedBytes > mostBytes):
 				return c.conflictError(conflicts)
 			case work.ended:
 				return errRestart

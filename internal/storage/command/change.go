@@ -86,11 +86,24 @@ func (k Kind) forgets() bool { return k == ForgetSensors || k == ForgetRejected 
 
 func (k Kind) hasTrailer() bool { return k == Commit || k == Prepare || k == Decide || k == Resolve }
 
+// The bits of a mutation's byte in the trailer.
+const (
+	flagMoves = 1 << iota
+	flagBlind
+)
+
 // appendTrailer appends the fields that are zero in a command which ends before them.
 func (c *Change) appendTrailer(dst []byte) []byte {
 	dst = wire.AppendUint(dst, c.Limit)
 	for i := range c.Mutations {
-		dst = wire.AppendBool(wire.AppendUint(dst, c.Mutations[i].Seen), c.Mutations[i].Moves)
+		m, flags := &c.Mutations[i], byte(0)
+		if m.Moves {
+			flags |= flagMoves
+		}
+		if m.Blind {
+			flags |= flagBlind
+		}
+		dst = append(wire.AppendUint(dst, m.Seen), flags)
 	}
 	return dst
 }
@@ -98,6 +111,7 @@ func (c *Change) appendTrailer(dst []byte) []byte {
 func (c *Change) readTrailer(in *wire.Reader) {
 	c.Limit = int(in.Uint())
 	for i := range c.Mutations {
-		c.Mutations[i].Seen, c.Mutations[i].Moves = topology.Stamp(in.Uint()), in.Bool()
+		m, seen, flags := &c.Mutations[i], topology.Stamp(in.Uint()), in.Byte()
+		m.Seen, m.Moves, m.Blind = seen, flags&flagMoves != 0, flags&flagBlind != 0
 	}
 }
