@@ -1,19 +1,12 @@
 package storage
 
 import (
-	"errors"
-	"fmt"
-	"slices"
-	"syscall"
-	"time"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"shoal/internal/system/durable"
 )
 
-// A read that the disk refuses sectorTries times, sectorPause apart, has met a bad sector.
-const sectorTries, sectorPause = 3, 100 * time.Millisecond
-
-// sectorFS marks a bad sector as ErrDamaged. A disk reports one with an error, and not with wrong bytes.
+// sectorFS marks a bad sector as ErrDamaged.
 type sectorFS struct{ vfs.FS }
 
 func (f sectorFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -21,44 +14,7 @@ func (f sectorFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error)
 	if err != nil {
 		return nil, err
 	}
-	return sectorFile{file}, nil
+	return durable.MarkBadSectors(file, ErrDamaged), nil
 }
 
 func (f sectorFS) Unwrap() vfs.FS { return f.FS }
-
-type sectorFile struct{ vfs.File }
-
-func (f sectorFile) ReadAt(data []byte, offset int64) (int, error) {
-	n, err := f.File.ReadAt(data, offset)
-	if isMediumError(err) {
-		return reread(func() (int, error) { return f.File.ReadAt(data, offset) })
-	}
-	return n, err
-}
-
-func (f sectorFile) Read(data []byte) (int, error) {
-	n, err := f.File.Read(data)
-	switch {
-	case !isMediumError(err):
-		return n, err
-	case n > 0:
-		// The next read meets the same sector.
-		return n, nil
-	}
-	return reread(func() (int, error) { return f.File.Read(data) })
-}
-
-func reread(read func() (int, error)) (n int, err error) {
-	for range sectorTries - 1 {
-		time.Sleep(sectorPause)
-		if n, err = read(); !isMediumError(err) {
-			return n, err
-		}
-	}
-	return n, fmt.Errorf("%w: %w", ErrDamaged, err)
-}
-
-// isMediumError knows how disks, and file systems that keep checksums, refuse to read.
-func isMediumError(err error) bool {
-	return err != nil && slices.ContainsFunc([]error{syscall.EIO, syscall.ENODATA, syscall.EILSEQ, syscall.EBADMSG}, func(known error) bool { return errors.Is(err, known) })
-}

@@ -37,8 +37,10 @@ func ReadAnchor(disk vfs.FS, path string) ([]byte, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	data, err := io.ReadAll(file)
-	if err := errors.Join(err, file.Close()); err != nil {
+	data, err := io.ReadAll(durable.MarkBadSectors(file, errDamaged))
+	if err := errors.Join(err, file.Close()); errors.Is(err, errDamaged) {
+		return nil, nil
+	} else if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if len(data) != anchorBytes || binary.LittleEndian.Uint32(data) != checksum(0, data[4:]) {

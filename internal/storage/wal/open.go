@@ -161,7 +161,7 @@ func (l *Log) readSegment(first Position) ([]byte, error) {
 		return nil, err
 	}
 	data := make([]byte, info.Size())
-	if _, err := io.ReadFull(file, data); err != nil {
+	if _, err := io.ReadFull(durable.MarkBadSectors(file, errDamaged), data); err != nil {
 		return nil, err
 	}
 	return data, file.Sync()

@@ -15,7 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// ErrDamaged means that a file does not match its checksum.
+// ErrDamaged means that a file does not match its checksum, or has a bad sector.
 var ErrDamaged = errors.New("the file is damaged")
 
 const headerBytes = 8
@@ -34,7 +34,7 @@ func (f File) Read() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	data, err := io.ReadAll(file)
+	data, err := io.ReadAll(MarkBadSectors(file, ErrDamaged))
 	if err := errors.Join(err, file.Close()); err != nil {
 		return nil, fmt.Errorf("%s: %w", f.Path, err)
 	}
