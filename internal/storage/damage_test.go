@@ -406,3 +406,28 @@ func TestAMissingFormatMarkerIsMadeAgain(t *testing.T) {
 		expectWhole(t, found[plant])
 	}
 }
+
+func TestADiskThatStopsReadingAtAnyMomentOfARescueCostsNothing(t *testing.T) {
+	intact := threePlants(t)
+	for allowed := int64(0); ; allowed += 1 + allowed/2 {
+		disk := intact.CrashClone(vfs.CrashCloneCfg{})
+		var reads atomic.Int64
+		away := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) && reads.Add(1) > allowed {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		err := rescue(t, away)
+		if errors.Is(err, ErrDamaged) || err != nil && !errors.Is(err, syscall.EIO) {
+			t.Fatalf("after %d reads the rescue gave %v", allowed, err)
+		}
+		found := recoverAll(t, disk)
+		for plant := range 3 {
+			expectWhole(t, found[plant])
+		}
+		if reads.Load() <= allowed {
+			return
+		}
+	}
+}

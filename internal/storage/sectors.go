@@ -14,7 +14,7 @@ func (f sectorFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error)
 	if err != nil {
 		return nil, err
 	}
-	return durable.MarkBadSectors(file, ErrDamaged), nil
+	return durable.MarkBadSectors(f.FS, name, file, ErrDamaged), nil
 }
 
 func (f sectorFS) Unwrap() vfs.FS { return f.FS }

@@ -20,4 +20,9 @@ compactions, the scrub and checkpoints alike. After any other error, the scrub g
 
 A tester, a model that wrote none of the code, put the sector in the Raft log, `clock`, `meta`, `view` or an anchor. The node then waited for ever for its disk to take writes, which it did all along.
 Those files are now read the same way (`durable.MarkBadSectors`), and a bad sector costs what a flipped bit does. `TestOnlyASectorThatStaysBadIsDamageToALogAnAnchorOrASmallFile` shows it.
-So a disk that takes writes but refuses reads for 200 ms of a start can cost a node its log, which is set aside, and a rebuild.
+
+## A disk that was away for three seconds
+
+The same tester found that the first fix made it worse for a disk that refuses all reads for a while. The rescue then could not read the manifest either, and the node set all its data aside. With all voters on such storage
+the cluster was gone, though no byte was lost. A refused read is now damage only if, between its five tries, a new file in the same folder can be written and read back past the cache. Otherwise it is a bare `EIO`, for which a start
+or a rescue waits. `TestADiskThatStopsReadingAtAnyMomentOfARescueCostsNothing`, `TestADiskThatIsAwayCostsNoLog`. A bad sector on a disk with no room for that file counts as damage only once there is room.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"syscall"
 	"time"
 
 	"shoal/internal/storage"
@@ -22,6 +23,11 @@ func isDamage(err error) bool {
 	return errors.Is(err, storage.ErrDamaged) || errors.Is(err, durable.ErrDamaged)
 }
 
+// isPassing reports whether err is of a disk that is full, or fails as a whole.
+func isPassing(err error) bool {
+	return reserve.IsFull(err) || !isDamage(err) && errors.Is(err, syscall.EIO)
+}
+
 // mend readies the folder of a node that has stopped for damage. All that can be read stays in use,
 // and nothing is deleted, since other nodes may be damaged too.
 func mend(ctx context.Context, config Config, damage error) (err error) {
@@ -36,8 +42,8 @@ func mend(ctx context.Context, config Config, damage error) (err error) {
 		return f.setAside(dataName, metaName, logName, clockName, viewName, spareName, identityName)
 	}
 	log.Error("the store is damaged; copying all that can be read, and setting the old files aside", "error", damage)
-	for err = f.rescue(ctx, config); reserve.IsFull(err); err = f.rescue(ctx, config) {
-		log.Error("this node starts once there is room to mend its store; if other nodes have all its ranges, its folder may be emptied instead", "error", err)
+	for err = f.rescue(ctx, config); isPassing(err); err = f.rescue(ctx, config) {
+		log.Error("this node starts once its disk works, and has room to mend its store; if other nodes have all its ranges, its folder may be emptied instead", "error", err)
 		if !wait.Sleep(ctx, rescueInterval) {
 			return ctx.Err()
 		}

@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -91,7 +92,7 @@ func (f *folder) readIdentity() ([]byte, error) {
 	switch {
 	case err == nil && !bytes.Equal(encoded, spare):
 		return encoded, f.identityFile(spareName).Write(encoded)
-	case spareErr == nil && (errors.Is(err, durable.ErrDamaged) || errors.Is(err, fs.ErrNotExist)):
+	case spareErr == nil && (errors.Is(err, durable.ErrDamaged) || errors.Is(err, syscall.EIO) || errors.Is(err, fs.ErrNotExist)):
 		return spare, f.identityFile(identityName).Write(spare)
 	}
 	return encoded, err

@@ -3,11 +3,9 @@ package node
 import (
 	"context"
 	"errors"
-	"syscall"
 	"time"
 
 	"shoal/internal/network/transport"
-	"shoal/internal/system/durable/reserve"
 	"shoal/internal/system/memory"
 	"shoal/internal/system/wait"
 )
@@ -52,7 +50,7 @@ var errDiskRecovered = errors.New("the disk takes writes again")
 
 func runOnce(ctx context.Context, config Config) error {
 	n, err := Start(ctx, config)
-	if !isDamage(err) && (reserve.IsFull(err) || errors.Is(err, syscall.EIO)) {
+	if !isDamage(err) && isPassing(err) {
 		return awaitDisk(ctx, config, err)
 	} else if err != nil {
 		return err

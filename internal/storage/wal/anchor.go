@@ -37,7 +37,7 @@ func ReadAnchor(disk vfs.FS, path string) ([]byte, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	data, err := io.ReadAll(durable.MarkBadSectors(file, errDamaged))
+	data, err := io.ReadAll(durable.MarkBadSectors(disk, path, file, errDamaged))
 	if err := errors.Join(err, file.Close()); errors.Is(err, errDamaged) {
 		return nil, nil
 	} else if err != nil {

@@ -151,7 +151,8 @@ func (l *Log) replaySegment(first Position, replay func([]byte) error) (segmentH
 // readSegment also syncs the file: a killed process may have left a whole batch
 // in the page cache only, and the caller will rely on what is replayed.
 func (l *Log) readSegment(first Position) ([]byte, error) {
-	file, err := l.options.FS.OpenReadWrite(l.path(first, segmentSuffix), vfs.WriteCategoryUnspecified)
+	name := l.path(first, segmentSuffix)
+	file, err := l.options.FS.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
@@ -161,7 +162,7 @@ func (l *Log) readSegment(first Position) ([]byte, error) {
 		return nil, err
 	}
 	data := make([]byte, info.Size())
-	if _, err := io.ReadFull(durable.MarkBadSectors(file, errDamaged), data); err != nil {
+	if _, err := io.ReadFull(durable.MarkBadSectors(l.options.FS, name, file, errDamaged), data); err != nil {
 		return nil, err
 	}
 	return data, file.Sync()

@@ -34,7 +34,7 @@ func (f File) Read() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	data, err := io.ReadAll(MarkBadSectors(file, ErrDamaged))
+	data, err := io.ReadAll(MarkBadSectors(f.FS, f.Path, file, ErrDamaged))
 	if err := errors.Join(err, file.Close()); err != nil {
 		return nil, fmt.Errorf("%s: %w", f.Path, err)
 	}
