@@ -16,7 +16,8 @@ The pieces always take new ids, since the old one may live on. For the same reas
 Three more faults lay beside it:
 
 - If the first piece lived on, its snapshot or its news deleted the whole copy before any operator could act. The copy is now cut, and the other keys stay as a remnant until newer replicas of them answer.
-  Making the first piece wait instead would have cost it a voter. The remnant lacks any entries that the copy had yet to apply.
+  Making the first piece wait instead would have cost it a voter. The remnant takes the writes at the end of the copy's log only if they are known to be committed,
+  which they are if the same leader made the split. Others could leave blocks in the history that the first piece keeps.
 - If the first piece survived without a majority, the older copy of the same id kept it from being revived too.
 - A node deleted a replica on the directory's word alone, within 5 s, though every newer replica might be lost. It now asks those, and waits for one to answer.
 

@@ -212,6 +212,10 @@ func TestAMergedAwayReplicaStaysWhileItsLeftNeighbourHoldsASplit(t *testing.T) {
 		c.node(2).host.Observe(piece)
 		c.node(3).host.Observe(piece)
 		c.run(2 * mergeGrace)
+		// No replica of the piece answers, so this asks what its answer would do.
+		if c.replica(2, right).endedBy(piece) {
+			t.Fatal("news of the piece would delete the right side")
+		}
 	}
 	c.lose = nil
 	clear(c.cut)

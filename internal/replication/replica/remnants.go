@@ -46,11 +46,47 @@ func (rs *remnants) find(id topology.RangeID) *replica {
 	return nil
 }
 
+// keepRest is keepOutside for a replica that gives way to a newer state.
+func (rs *remnants) keepRest(r *replica, newer *state, saved func()) {
+	if r.leavesRemnant(newer.desc.Span) {
+		r.applyWritesBefore(newer.lineage)
+	}
+	rs.keepOutside(r, newer.desc.Span, saved)
+}
+
+func (r *replica) leavesRemnant(span keys.Span) bool {
+	return !span.Covers(r.state.desc.Span) && r.damage == nil && !r.diverged
+}
+
+// applyWritesBefore gives a stopped replica's data the committed writes that its log goes on with. An entry is
+// committed if the leader that made it went on to commit a split.
+func (r *replica) applyWritesBefore(splits lineage) {
+	s, l := &r.state, r.log
+	committed := l.commit
+	for _, split := range splits {
+		if index := min(split.index, l.lastIndex()); split.parent == r.id && l.matches(index, split.term) {
+			committed = max(committed, index)
+		}
+	}
+	for !s.frozen && s.index < min(committed, l.lastIndex()) && l.matches(s.index, s.term) {
+		entry := l.entryAt(s.index + 1)
+		if len(entry.GetData()) > 0 {
+			writes, after := writesEntry{command: r.mustDecode(entry)}, stamps{s.closed, s.last}
+			if writes.kind != commandWrites {
+				return
+			}
+			after.apply(&writes, r.data.Apply)
+			s.closed, s.last = after.closed, after.last
+		}
+		s.index, s.term = entry.GetIndex(), entry.GetTerm()
+	}
+}
+
 // keepOutside makes remnants of a stopped replica's keys outside a span that overlaps it, and leaves it the data of the others,
 // which the caller must drop or replace. Those are saved as a remnant too, so that a crash leaves no replica with a part of its keys.
 func (rs *remnants) keepOutside(r *replica, span keys.Span, saved func()) {
 	h, own := rs.host, r.state.desc.Span
-	if span.Covers(own) || r.damage != nil || r.diverged {
+	if !r.leavesRemnant(span) {
 		saved()
 		return
 	}

@@ -238,7 +238,7 @@ func (rcv *snapshotReceiver) install(s *incomingSnapshot) {
 		h.remnants.clear(s.state.desc.Span)
 		for _, old := range replaces {
 			h.remove(old)
-			h.remnants.keepOutside(old, s.state.desc.Span, func() {})
+			h.remnants.keepRest(old, &s.state, func() {})
 			if (old.id != r.id || old.self != r.self) && MayBeRecoveredSince(old.state.desc, s.state.desc) {
 				old.data.Drop(h.whenStored(func() {}))
 			} else {

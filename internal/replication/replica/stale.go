@@ -44,7 +44,8 @@ func (r *replica) endedBy(desc *topology.Range) bool {
 }
 
 // end keeps the keys that the newer description leaves out, and saves them before the tombstone.
-func (r *replica) end(desc *topology.Range) {
+func (r *replica) end(newer *state) {
+	desc := newer.desc
 	r.unsavedSplits++
 	saved := func() {
 		r.unsavedSplits--
@@ -56,7 +57,7 @@ func (r *replica) end(desc *topology.Range) {
 		r.discard(mergedAway)
 	}
 	if r.condition == dropping {
-		r.host.remnants.keepOutside(r, desc.Span, saved)
+		r.host.remnants.keepRest(r, newer, saved)
 	} else {
 		saved()
 	}
@@ -180,7 +181,7 @@ func (h *Host) handleNews(m *message) {
 	for _, r := range h.ordered {
 		// One that has a split to apply first will ask again.
 		if r.endedBy(news.desc) && !r.holdsSplit(r.log.commit) {
-			r.end(news.desc)
+			r.end(&news)
 		}
 	}
 	if r := h.replicas[m.rangeID]; r != nil {
