@@ -350,3 +350,4 @@ These were found by running the suite again and again on a crowded machine, and 
 | `acceptance` `TestDeploymentAsDocumented` | Under `nohup` its nodes ignored SIGHUP, and it never ended | They get the signal's default |
 | `backup` `TestARetentionThatWouldHideTheBackupIsWithheld` | By reading: it had 3 s to start a node and take a backup | The restoring cluster's clock is two hours ahead |
 | `difftest`, PostgreSQL's port | By reading: another program could take it between its choice and the server's start | The server has a loopback address of its own |
+| `acceptance` `TestAcrossCuts/transfers` | Its contending clients never retried, so it asked a starved machine to meet the [deadline](../docs/routing.md#errors) 80 times. With several copies on two crowded cores, up to seven runs in nine failed | **Weaker in time:** a transfer that gets `40001`, `53000` or `40003` after 1.5 s or more is sent again, at most ten times for a client. Any earlier error still fails. Each client must still save ten transfers, every total must be 0, and the balances must be exactly those of the saved ones, with each in doubt whole or absent. That contention alone refuses nothing is checked in simulated time, by `sim` `TestACommitOutlastsOlderOnesThatKeepAbortingIt` |
