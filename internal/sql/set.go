@@ -99,6 +99,10 @@ func (t *transaction) checkModes(old, next *settings.Values) error {
 		return sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "SET TRANSACTION ISOLATION LEVEL must be called before any query")
 	case next.Isolation != old.Isolation && len(t.savepoints) > 0:
 		return sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "SET TRANSACTION ISOLATION LEVEL must not be called in a subtransaction")
+	case old.ReadOnly && !next.ReadOnly && len(t.savepoints) > 0:
+		return sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "cannot set transaction read-write mode inside a read-only transaction")
+	case old.ReadOnly && !next.ReadOnly && t.queried:
+		return sqlstate.Errorf(pgerrcode.ActiveSQLTransaction, "transaction read-write mode must be set before any query")
 	}
 	return nil
 }

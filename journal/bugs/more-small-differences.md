@@ -11,6 +11,10 @@
 | `nextval` numbered rows before `ORDER BY`, and rows that `LIMIT` dropped | Outputs were computed first | Such outputs are computed last | `postgres/session_order.txt` |
 | Under `LIMIT` with `OFFSET`, or in a subquery or a condition below a `LIMIT`, `nextval` drew a whole batch of values | The limit saw rows only after their batch was computed | Such calls get one row at a time below a limit | `postgres/session_order.txt` |
 | `currval` failed with `55000` after `RESTART IDENTITY` | A restart gives the sequence a new counter, by which sessions knew it | The catalog keeps its first counter's id | `TestCurrvalOutlastsARestart` |
+| `SET TIME ZONE INTERVAL '2' HOUR` set two seconds | The interval's fields were dropped | It is read with them | `TestTheIntervalOfATimeZoneIsReadByItsFields` |
+| With `FORCE_NULL` and `FORCE_NOT_NULL`, an empty field was NULL | The first also applied without quotes | Only with them | `TestForcingBothWaysSwapsNullAndTheEmptyString` |
+| `ln` and `log` of a subnormal number were those of the least normal one | So is Go's on amd64 | The number is scaled first | `TestLogarithmsOfSubnormalNumbers` |
+| A read-only transaction could become writable after a query | Only the isolation level was checked | `25001` | `TestAReadOnlyTransactionStaysSoOnceItHasBegunItsWork` |
 
 **Found by** testers, models that wrote none of the code. The volatile subquery showed while the others were fixed.
 

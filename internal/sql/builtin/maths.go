@@ -101,7 +101,7 @@ func powerFunctions() []*definition {
 		try1("exp(numeric) numeric", types.Decimal.Exp),
 		try1("exp(float8) float8", func(x float64) (float64, error) { return checkedFloat(types.Float8, math.Exp(x), x, x, false) }),
 		try1("ln(numeric) numeric", types.Decimal.Ln),
-		try1("ln(float8) float8", func(x float64) (float64, error) { return math.Log(x), types.CheckLogarithm(x) }),
+		try1("ln(float8) float8", func(x float64) (float64, error) { return ln(x), types.CheckLogarithm(x) }),
 		try2("log(numeric, numeric) numeric", func(base, d types.Decimal) (types.Decimal, error) { return d.Log(base) }),
 		try1("sqrt(float8) float8", types.Sqrt), try1("|/(float8) float8", types.Sqrt),
 		pure1("cbrt(float8) float8", math.Cbrt), pure1("||/(float8) float8", math.Cbrt),
@@ -122,9 +122,22 @@ func powerFunctions() []*definition {
 	return all
 }
 
+// leastNormal is the smallest float with all its digits. On amd64, math.Log takes any below it for about that.
+const leastNormal = 0x1p-1022
+
+func ln(x float64) float64 {
+	if x > 0 && x < leastNormal {
+		return math.Log(x*0x1p52) - 52*math.Ln2
+	}
+	return math.Log(x)
+}
+
 // log10 is exact for powers of ten, which math.Log10 is not.
 func log10(x float64) (float64, error) {
 	logarithm := math.Log10(x)
+	if x < leastNormal {
+		return ln(x) / math.Ln10, types.CheckLogarithm(x)
+	}
 	if nearest := math.Round(logarithm); !math.IsInf(x, 0) && math.Pow10(int(nearest)) == x {
 		logarithm = nearest
 	}

@@ -93,7 +93,7 @@ func (d *Decoder) escapesNext(text string, i int) bool {
 func (d *Decoder) addField(text string, null bool) {
 	// One field too many is enough to refuse the row.
 	if column := len(d.fields); column < len(d.Columns) {
-		null = null && !d.forceNotNull[column] || d.forceNull[column] && text == d.null
+		null = null && !d.forceNotNull[column] || !null && d.forceNull[column] && text == d.null
 	} else if column > len(d.Columns) {
 		return
 	}

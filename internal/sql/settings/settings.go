@@ -5,6 +5,7 @@
 package settings
 
 import (
+	"fmt"
 	"iter"
 	"maps"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/jackc/pgerrcode"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"shoal/internal/sql/builtin"
 	"shoal/internal/sql/parse"
 	"shoal/internal/values/catalog"
 	"shoal/internal/values/sqlstate"
@@ -164,13 +166,30 @@ func Spelling(name string) string {
 	return name
 }
 
+// offsetText returns the interval of SET TIME ZONE in words that need no fields: INTERVAL '2' HOUR is not '2'.
+func offsetText(cast *pg.TypeCast) string {
+	text, modifiers := parse.Word(cast.Arg), cast.TypeName.GetTypmods()
+	if len(modifiers) != 1 {
+		return text
+	}
+	coarsest, finest := builtin.IntervalFields(int64(modifiers[0].GetAConst().GetIval().GetIval()))
+	offset, err := types.ParseInterval(text, coarsest, finest)
+	if err != nil || offset.Months != 0 || offset.Days != 0 {
+		return text
+	}
+	if finest == types.Hours {
+		return fmt.Sprintf("%d hours", offset.Micros/types.Hour)
+	}
+	return fmt.Sprintf("%d minutes", offset.Micros/types.Minute)
+}
+
 // Text returns the value that SET gives a parameter.
 func Text(node *pg.VariableSetStmt) string {
 	words := make([]string, len(node.Args))
 	for i, arg := range node.Args {
 		words[i] = parse.Word(arg)
 		if arg.GetTypeCast() != nil {
-			words[i] = zoneInterval + parse.Word(arg.GetTypeCast().Arg)
+			words[i] = zoneInterval + offsetText(arg.GetTypeCast())
 		}
 		if node.Name == "search_path" && strings.Trim(words[i], "abcdefghijklmnopqrstuvwxyz0123456789_") != "" {
 			words[i] = `"` + strings.ReplaceAll(words[i], `"`, `""`) + `"`

@@ -145,3 +145,14 @@ func TestARowThatCanHeadNoDataCostsOnlyItself(t *testing.T) {
 		t.Errorf("with the flag: %+v, %v", report, err)
 	}
 }
+
+func TestOnlyBadClassicQualitiesAreNotSavedAsGood(t *testing.T) {
+	const long = "time,sensor,value,quality\n1710324000,v,1,%s\n1710324001,v,1,%s\n"
+	expect(t, "",
+		reading{fmt.Sprintf(long, "24", "24"), "!--quality-codes", nil},
+		reading{fmt.Sprintf(long, "0", "8"), "!--quality-codes", nil},
+		reading{"time,v,quality\n1710324000,1,24\n", "!--quality-codes", nil},
+		reading{fmt.Sprintf(long, "64", "24"), "v=1; v=bad", func(o *importer.Options) { o.QualityCodes = importer.ClassicCodes }},
+		reading{fmt.Sprintf(long, "24", "97"), "v=1; v=1", nil},
+	)
+}

@@ -68,6 +68,12 @@ func isClassicGood(cell string) bool {
 	return ok && isClassic(code) && code&0xFFFF == 192
 }
 
+// isClassicTrouble reports whether a code is one of those that OPC DA names for a bad or an uncertain reading.
+func isClassicTrouble(code int64) bool {
+	const step, lastBad, firstUncertain, lastUncertain = 4, 32, 64, 88
+	return code%step == 0 && (code >= 0 && code <= lastBad || code >= firstUncertain && code <= lastUncertain)
+}
+
 // holds reports whether a number is one of the codes.
 func (q QualityCodes) holds(cell string) bool {
 	code, ok := parseCode(cell)
@@ -85,6 +91,8 @@ type qualityReader struct {
 	codes   QualityCodes
 	// mayBeClassic is set if the codes were guessed from a sample that OPC DA could have sent too.
 	mayBeClassic bool
+	// mayLackGood is set if the sample has no numbers but those of OPC DA's troubles, as that of a broken sensor does.
+	mayLackGood bool
 	// mayBeSensor is set if the column would have been a sensor, had its sample not looked like qualities.
 	mayBeSensor bool
 }
@@ -105,6 +113,10 @@ func newQualityReader(heading string, sample []string, codes QualityCodes, maySe
 		return r, true
 	}
 	r.codes, r.mayBeClassic = UnifiedCodes, !maySense || 2*count(isCode) >= len(numbers)
+	r.mayLackGood = len(numbers) == count(func(cell string) bool {
+		code, ok := parseCode(cell)
+		return ok && isClassicTrouble(code)
+	})
 	return r, count(r.codes.holds) == len(numbers) || areWords
 }
 
@@ -116,6 +128,8 @@ func (r qualityReader) isBad(cell string) (bool, error) {
 	switch {
 	case r.mayBeClassic && isClassicGood(cell):
 		return false, doubtf("%q has 192, which is good in OPC DA, where its other numbers may be bad; give --quality-codes da or --quality-codes ua, or name the sensors with --sensor-columns", r.heading)
+	case r.mayLackGood && isWhole && label == "" && code != 0 && code&goodOrUncertain == 0 && isClassicTrouble(code):
+		return false, doubtf("%q has %s, which is bad in OPC DA, and no 192 to show that its codes are those; give --quality-codes da or --quality-codes ua, or name the sensors with --sensor-columns", r.heading, cell)
 	case r.mayBeSensor && cell != "" && cell[0] <= '9' && (!isWhole || r.codes != ClassicCodes) && !r.codes.holds(cell) && looksNumeric(cell):
 		return false, doubtf("%q was taken for the readings' quality, and has the number %s; name the sensors with --sensor-columns, or give --quality-codes da or ua", r.heading, cell)
 	case label != "" && lineproto.IsBadQuality([]byte(label)):

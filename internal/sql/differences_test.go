@@ -1,0 +1,41 @@
+package sql_test
+
+import (
+	"testing"
+
+	"github.com/jackc/pgerrcode"
+
+	"shoal/internal/sql/sqltest"
+)
+
+func TestTheIntervalOfATimeZoneIsReadByItsFields(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	for interval, want := range map[string]string{
+		"'2' HOUR": "7200", "'-8' HOUR": "-28800", "'90' MINUTE": "5400", "'2:30' HOUR": "7200", "'-08:30' HOUR TO MINUTE": "-30600", "'2 hours'": "7200", "(0) '2 hours'": "7200",
+	} {
+		expect(t, s, "SET TIME ZONE INTERVAL "+interval+"; SELECT extract(timezone FROM now())::int", want)
+	}
+}
+
+func TestForcingBothWaysSwapsNullAndTheEmptyString(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	s.Must("CREATE TABLE t (i int, s text)")
+	if _, err := s.Copy("COPY t FROM STDIN (FORMAT csv, FORCE_NULL (s), FORCE_NOT_NULL (s))", "1,\n2,\"\"\n"); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, s, "SELECT s IS NULL FROM t ORDER BY i", "f\nt")
+}
+
+func TestLogarithmsOfSubnormalNumbers(t *testing.T) {
+	expect(t, sqltest.New(t).Session(t), "SELECT round(ln(1e-320::float8)), round(log(1e-320::float8)), round(ln(1e-300::float8))", "-737|-320|-691")
+}
+
+func TestAReadOnlyTransactionStaysSoOnceItHasBegunItsWork(t *testing.T) {
+	s := sqltest.New(t).Session(t)
+	for _, work := range []string{"TABLE equipment", "SAVEPOINT one"} {
+		_, err := s.Run("BEGIN READ ONLY; " + work + "; SET TRANSACTION READ WRITE")
+		expectCode(t, err, pgerrcode.ActiveSQLTransaction)
+		s.Must("ROLLBACK")
+	}
+	s.Must("BEGIN READ ONLY; SET TRANSACTION READ WRITE; DELETE FROM equipment; SET TRANSACTION READ ONLY; COMMIT")
+}

@@ -1,0 +1,15 @@
+# An import saved a file of only bad qualities as good
+
+**How it showed.** A day's file of a sensor that was down had only OPC DA's code 24. Its readings were saved as good.
+
+**Found by** a tester, a model that wrote none of the code.
+
+**Cause.** Only a 192 showed that the codes were OPC DA's. Any other numbers were read as OPC UA's.
+
+**Fix.** If the first MiB has only numbers that OPC DA names as bad or uncertain, a bad one other than 0 puts the file in doubt.
+
+**Test.** `TestOnlyBadClassicQualitiesAreNotSavedAsGood`.
+
+**What failed on the way.** Nothing.
+
+**Cost.** Such a file needs `--quality-codes`. A file of only zeros is still taken for OPC UA's good ones.
