@@ -15,9 +15,10 @@ The second round is made of messages of its own and not of a further entry, sinc
 all of the lost history, not just its last write. A range's state now names the entries at which its term leapt, and the holder compares those with its log.
 
 **Tests.** `replica`: `TestAReplicaKeepsTheLastWriteOfARangeThatWentOnWithoutIt`, `TestAReplicaKeepsAWriteOfItsLastMomentThatTheRangeWentOnWithout`, `TestAWriteThatIsNotSecureHasAnUnknownOutcome`,
-`TestAHolderThatReturnsTooLateForTheLogStillKeepsItsWrites`.
+`TestAHolderThatReturnsTooLateForTheLogStillKeepsItsWrites`, `TestAHolderKeepsItsWritesThoughItsRangeWasMergedAway`.
 
 **Cost.** A write waits for the slowest of three voters, not the second. While one is down or slow it takes a second round trip and sync. If the majority is lost between the rounds, a write that has been applied gets `40003`.
+Eighty contended transfers (`TestAcrossCuts/transfers`, two cores of a quiet machine, five runs) took a median of 1.89 s against 1.87 s, with a spread of about 0.9 s. On an overloaded machine they took 5.9 s against 4.9 s.
 Peer protocol 4 gains two kinds of message, and the replica's state a list.
 
-**What is left.** The loss itself: `TestNoWriteIsLostToARolledBackMachineWhileItsOtherHolderIsSilent` is expected to fail. By reading, a holder still drops its history if its range has meanwhile been merged into its left neighbour.
+**What is left.** The loss itself: `TestNoWriteIsLostToARolledBackMachineWhileItsOtherHolderIsSilent` is expected to fail.

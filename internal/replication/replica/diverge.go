@@ -22,22 +22,22 @@ func (r *replica) contradicts(index, term uint64) bool {
 	return term > l.baseTerm
 }
 
-// maxLeaps bounds state.leaps.
-const maxLeaps = 32
-
 // noteLeap is for the entry that is about to be applied. Two histories can part only where a term leaps, and a
 // replica that has the other one may return long after that entry has left the log.
 func (s *state) noteLeap(index, term uint64) {
 	if term >= s.term+termLeap/2 {
-		s.leaps = append(slices.Clone(s.leaps[max(0, len(s.leaps)+1-maxLeaps):]), logEnd{term, index})
+		s.leaps = s.leaps.with(splitEntry{s.desc.ID, index, term})
 	}
 }
 
-// compareWith stops the replica if a peer's state of its range comes from a history that lacks committed entries.
-func (r *replica) compareWith(other *state, on topology.NodeID) {
-	if r.usable() && !MayBeRecoveredSince(r.state.desc, other.desc) && !MayBeRecoveredSince(other.desc, r.state.desc) &&
-		slices.ContainsFunc(other.leaps, func(leap logEnd) bool { return r.contradicts(leap.index, leap.term) }) {
-		r.diverge(on)
+// learnLeaps stops the replicas whose committed entries are not in the history of a peer's state.
+func (h *Host) learnLeaps(other *state, on topology.NodeID) {
+	for _, leap := range other.leaps {
+		r := h.replicas[leap.parent]
+		if r != nil && r.usable() && r.contradicts(leap.index, leap.term) &&
+			!MayBeRecoveredSince(r.state.desc, other.desc) && !MayBeRecoveredSince(other.desc, r.state.desc) {
+			r.diverge(on)
+		}
 	}
 }
 

@@ -480,3 +480,31 @@ func TestAHolderThatReturnsTooLateForTheLogStillKeepsItsWrites(t *testing.T) {
 		}
 	}
 }
+
+func TestAHolderKeepsItsWritesThoughItsRangeWasMergedAway(t *testing.T) {
+	c := newCluster(t, 1, 4, 3)
+	right := c.split(devices, testKey(5))
+	c.settle()
+	c.run(time.Second)
+	c.crash(3)
+	c.await("a leader", 5*time.Second, func() bool { return c.leader(right) != 0 })
+	old := c.image(2)
+	lost := c.mustWrite(right, testKey(6))
+	c.crashAll()
+	c.restore(2, old, false)
+	c.start(3)
+	c.start(4)
+	c.run(rejoinWait)
+	c.mustWrite(right, testKey(7))
+	c.mustChange(devices, Move{From: 1, To: 4})
+	c.mustChange(right, Move{From: 1, To: 4})
+	c.run(time.Second)
+	c.mustChange(devices, Merge{})
+	c.start(1)
+	c.run(20 * time.Second)
+	c.spreadDirectory()
+	c.run(20 * time.Second)
+	if r := c.replica(1, right); r == nil || !r.diverged || !slices.Contains(r.data.(*testRange).records, lost.record) {
+		t.Errorf("the only holder has not stopped with an acknowledged write\n%s", c)
+	}
+}

@@ -59,6 +59,7 @@ func (rcv *snapshotReceiver) handleOffer(m *message) {
 // replicas. If it should not, admit answers the sender.
 func (rcv *snapshotReceiver) admit(offer *message, s *state) (replaces []*replica, wanted bool) {
 	h := rcv.host
+	h.learnLeaps(s, offer.node)
 	h.learnSplits(s.lineage)
 	self, r, l := s.members.on(h.node), h.replicas[s.desc.ID], h.disk.logs[s.desc.ID]
 	answer := func(kinds ...messageKind) ([]*replica, bool) {
@@ -75,9 +76,6 @@ func (rcv *snapshotReceiver) admit(offer *message, s *state) (replaces []*replic
 	}
 	if r != nil && r.self == self.ID && r.usable() && r.contradicts(s.index, s.term) {
 		r.diverge(offer.node)
-	}
-	if r != nil {
-		r.compareWith(s, offer.node)
 	}
 	if r != nil && r.keptFrom(s.desc) {
 		return answer(kindDecline)

@@ -173,9 +173,7 @@ func (h *Host) handleNews(m *message) {
 	if err != nil {
 		return
 	}
-	if r := h.replicas[m.rangeID]; r != nil {
-		r.compareWith(&news, m.node)
-	}
+	h.learnLeaps(&news, m.node)
 	h.learnSplits(news.lineage)
 	h.remnants.release(news.desc)
 	for _, r := range h.ordered {

@@ -30,8 +30,8 @@ type state struct {
 	merge  pendingMerge
 
 	lineage lineage
-	// leaps names the first entry of each of the newest terms that skipped termLeap. It is never changed in place.
-	leaps []logEnd
+	// leaps names the first entry of each of the newest terms that skipped termLeap, in this range or one that it absorbed.
+	leaps lineage
 }
 
 // member is a replica, and what is to become of it. Any leader can read the
@@ -166,10 +166,10 @@ func (s *state) encode() []byte {
 		dst = wire.AppendUint(dst, v)
 	}
 	dst = s.lineage.append(wire.AppendBool(dst, s.frozen))
-	for _, leap := range s.leaps {
-		dst = wire.AppendUint(wire.AppendUint(dst, leap.index), leap.term)
+	if len(s.leaps) == 0 {
+		return dst
 	}
-	return dst
+	return s.leaps.append(dst)
 }
 
 func decodeState(data []byte) (state, error) {
@@ -190,8 +190,8 @@ func decodeState(data []byte) (state, error) {
 		frozen:      in.Bool(),
 		lineage:     readLineage(&in),
 	}
-	for in.Len() > 0 && in.Err() == nil {
-		s.leaps = append(s.leaps, logEnd{index: in.Uint(), term: in.Uint()})
+	if in.Len() > 0 {
+		s.leaps = readLineage(&in)
 	}
 	return s, in.Err()
 }
