@@ -22,5 +22,8 @@ It does not wait for a span that a recovery has given up. `TestAnEmptiedNodeWith
 their majority. A replica was compared only with its own log. The survey now says how far each range has applied, and the node's voters must reach that within half a second.
 `TestARestartedNodeIsReadyOnlyOnceItHasWhatItMissed`.
 
+**A keeper with no replica.** The same tester emptied three such keepers within 4 s, each ready at once, and the clock lost its majority for good. A newcomer now calls the keepers too, and waits until
+a silent one is replaced, or it is a keeper itself. Without that last rule, a fifth machine beside a dead one was never ready. `TestAnEmptiedKeeperWithNoReplicaIsReadyOnlyOnceTheClockCanLoseAnother`. `shoal status` still has no line for a clock that lacks keepers.
+
 **Cost.** One survey of the ranges for each probe, until the first that succeeds, and one for each node that joins. A node that is added while another is down is not ready until that one is
 back or replaced, which takes `--dead-after` and the repair. It answers clients meanwhile. The identity gains a field, which older folders lack.

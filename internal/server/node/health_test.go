@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -182,5 +183,32 @@ func TestARestartedNodeIsReadyOnlyOnceItHasWhatItMissed(t *testing.T) {
 		if !slices.ContainsFunc(status.Ranges, func(r replica.RangeStatus) bool { return r.Range.ID == want.Range.ID && r.LastIndex >= want.Applied }) {
 			t.Errorf("it is ready without entry %d of range %d; error %v", want.Applied, want.Range.ID, err)
 		}
+	}
+}
+
+func TestAnEmptiedKeeperWithNoReplicaIsReadyOnlyOnceTheClockCanLoseAnother(t *testing.T) {
+	t.Parallel()
+	c := nodetest.Start(t, 3)
+	connection := c.Connect(0)
+	c.Eventually(func(ctx context.Context) error {
+		_, err := connection.Exec(ctx, "ALTER SYSTEM SET shoal.balancing = off")
+		return err
+	})
+	c.Add()
+	c.Eventually(func(ctx context.Context) error {
+		ranges, err := c.Node(0).Admin().Ranges(ctx)
+		for _, r := range ranges {
+			if _, listed := r.Range.ReplicaOn(3); listed {
+				err = errors.Join(err, c.Node(0).Admin().Move(ctx, r.Range.ID, 3, 4), errors.New("node 3 has a replica"))
+			}
+		}
+		return err
+	})
+	c.Crash(2)
+	emptied := c.Node(c.Add())
+	c.Eventually(emptied.Ready)
+	// With a fifth machine name the keepers grow to five, and keep the silent one for want of a sixth.
+	if keepers := emptied.Meta().View().Keepers.Nodes(); slices.Contains(keepers, 3) && len(keepers) < 5 {
+		t.Errorf("it is ready while the keepers are nodes %v", keepers)
 	}
 }

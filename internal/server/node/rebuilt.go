@@ -19,6 +19,8 @@ const (
 	rebuiltPausePerNode = 100 * time.Millisecond
 	// entriesGrace is how far a replica may trail the others when its node is first ready.
 	entriesGrace = 500 * time.Millisecond
+	// keeperTimeout bounds a newcomer's calls to the clock's keepers.
+	keeperTimeout = 2 * time.Second
 )
 
 // checkRebuilt asks the cluster which ranges count on this node, or on one that it may have been, since
@@ -47,13 +49,14 @@ func (n *Node) checkRebuilt(ctx context.Context) error {
 			return fmt.Errorf("%w: range %d (%v) has yet to be rebuilt", errCatchingUp, r.Range.ID, r.Range.Span)
 		}
 		for _, silent := range r.Silent {
-			if n.mayHaveBeen(view, silent, r) {
+			// What a recovery has given up is never rebuilt.
+			if other, _ := view.Node(silent); (other.State != meta.Removed || r.Leader != 0) && n.mayHaveBeen(view, silent, votersOf(r.Range)) {
 				return fmt.Errorf("%w: range %d (%v) counts on node %d, which does not answer, and which this one may replace", errCatchingUp, r.Range.ID, r.Range.Span, silent)
 			}
 		}
 	}
-	if status.Unverified {
-		return nil
+	if err := n.checkKeepers(ctx); err != nil || status.Unverified {
+		return err
 	}
 	if err := n.awaitEntries(ctx, ranges); err != nil {
 		return err
@@ -86,18 +89,37 @@ func (n *Node) awaitEntries(ctx context.Context, ranges []backend.RangeStatus) e
 	}
 }
 
-// mayHaveBeen reports whether this node may be a range's silent voter, emptied. It may have a new address and a new
-// machine name, so any older one will do whose place it could take.
-func (n *Node) mayHaveBeen(view *meta.View, id topology.NodeID, r backend.RangeStatus) bool {
-	other, _ := view.Node(id)
-	// What a recovery has given up is never rebuilt.
-	if !n.identity.Newcomer || id >= n.ID() || other.State == meta.Removed && r.Leader == 0 {
-		return false
+// checkKeepers fails while the clock counts on a keeper that this node may have been. One may hold no replica.
+func (n *Node) checkKeepers(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, keeperTimeout)
+	defer cancel()
+	view := n.meta.View()
+	for _, id := range view.Keepers.Nodes() {
+		// Any call would show whether it answers.
+		if n.mayHaveBeen(view, id, view.Keepers.Nodes()) && n.meta.Sync(ctx, id) != nil {
+			return fmt.Errorf("the clock counts on node %d, which does not answer, and which this one may replace", id)
+		}
 	}
-	return other.Machine == n.config.Machine || !slices.ContainsFunc(r.Range.Replicas, func(m topology.Replica) bool {
-		holder, _ := view.Node(m.Node)
-		return m.Role.Votes() && m.Node != n.ID() && holder.Machine == n.config.Machine
-	})
+	return nil
+}
+
+// mayHaveBeen reports whether this node may be one of a group's members, emptied. It may have a new address and a new
+// machine name, so any older one will do whose place it could take. A machine has one place in a group.
+func (n *Node) mayHaveBeen(view *meta.View, id topology.NodeID, group []topology.NodeID) bool {
+	sharesMachine := func(id topology.NodeID) bool {
+		other, _ := view.Node(id)
+		return other.Machine == n.config.Machine
+	}
+	return n.identity.Newcomer && id < n.ID() && (sharesMachine(id) || !slices.ContainsFunc(group, sharesMachine))
+}
+
+func votersOf(r *topology.Range) (voters []topology.NodeID) {
+	for _, member := range r.Replicas {
+		if member.Role.Votes() {
+			voters = append(voters, member.Node)
+		}
+	}
+	return voters
 }
 
 // noteRebuilt also tells later runs, which would otherwise wait for any older node that has since stopped.
