@@ -51,7 +51,11 @@ func (s *Store) recover() ([]statemachine.Recovered, error) {
 	for _, record := range saved {
 		loading.Go(func() error { return s.loadGroups(record) })
 	}
-	if err := errors.Join(loading.Wait(), s.deleteOrphans(saved)); err != nil {
+	// Until a range is loaded, its files look like orphans.
+	if err := loading.Wait(); err != nil {
+		return nil, err
+	}
+	if err := s.deleteOrphans(saved); err != nil {
 		return nil, err
 	}
 	recovered := make([]statemachine.Recovered, len(saved))

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"shoal/internal/values/topology"
 )
 
 // slowListener ends Accept before it gives its port back, as a real one does.
@@ -39,4 +41,20 @@ func TestThePortIsFreeOnceCloseReturns(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 	})
+}
+
+// A node whose start has failed has nothing to resolve with.
+func TestATransportThatNeverListenedResolvesNothingAsItCloses(t *testing.T) {
+	n := newNetwork(t)
+	early := New(Config{
+		Identity: Identity{n.cluster, 1, ""}, TLS: n.keys.PeerTLS(), Logger: slog.New(slog.DiscardHandler),
+		Resolve: func(topology.NodeID) string {
+			t.Error("an address was looked up")
+			return ""
+		},
+	})
+	if err := early.Send(2, kindOther, nil); err != nil {
+		t.Fatal(err)
+	}
+	early.Close()
 }

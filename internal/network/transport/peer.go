@@ -105,6 +105,9 @@ func (p *peer) dial(l *link, address string) {
 	select {
 	case <-t.listening:
 	case <-t.lifetime.Done():
+		// What Resolve needs may never have been made.
+		l.fail(fmt.Errorf("%w: %w", ErrNotSent, net.ErrClosed))
+		return
 	}
 	if address == "" {
 		address = t.config.Resolve(p.id)
