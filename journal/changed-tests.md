@@ -344,10 +344,10 @@ These were found by running the suite again and again on a crowded machine, and 
 
 | Test | What was wrong with it | Change |
 | --- | --- | --- |
-| `node` `TestMajorityRestartsWithNoOperator` | It demanded `58000` at the first try. A node that lacks the CPU for a third of its wait has no evidence, and rightly gives `53000` | It asks again after `53000`, must get `58000`, and fails on any other result. The first answer, and that it comes within 2 s, is checked in simulated time by `sim` `TestTheOnlyNodeThatIsBackNamesTheMissingMajorityAtItsFirstTry` |
+| `node` `TestMajorityRestartsWithNoOperator` | It demanded `58000` at the first try. A node that lacks the CPU for a third of its wait has no evidence, and rightly gives `53000` | It asks again after `53000` only if a ticker saw the process lose 50 ms during that try. It must get `58000`, and fails on any other result. The first answer, and that it comes within 2 s, is checked in simulated time by `sim` `TestTheOnlyNodeThatIsBackNamesTheMissingMajorityAtItsFirstTry` |
 | `node` `TestCrowdJoinsThroughOneNodeAtTheFirstTry` | The 300 joiners share a process, and some lacked the CPU for the whole second of their dial | A dial that timed out is made again. A failed handshake or request still fails the test |
 | `pgwire` `TestWhatASessionKeepsCountsTowardTheBudget` | Each load began without waiting for the node to end the last session, which held the whole budget | It waits for the node to hang up. In 72 such ends, no reserved memory was left |
 | `acceptance` `TestDeploymentAsDocumented` | Under `nohup` its nodes ignored SIGHUP, and it never ended | They get the signal's default |
 | `backup` `TestARetentionThatWouldHideTheBackupIsWithheld` | By reading: it had 3 s to start a node and take a backup | The restoring cluster's clock is two hours ahead |
 | `difftest`, PostgreSQL's port | By reading: another program could take it between its choice and the server's start | The server has a loopback address of its own |
-| `acceptance` `TestAcrossCuts/transfers` | Its contending clients never retried, so it asked a starved machine to meet the [deadline](../docs/routing.md#errors) 80 times. With several copies on two crowded cores, up to seven runs in nine failed | **Weaker in time:** a transfer that gets `40001`, `53000` or `40003` after 1.5 s or more is sent again, at most ten times for a client. Any earlier error still fails. Each client must still save ten transfers, every total must be 0, and the balances must be exactly those of the saved ones, with each in doubt whole or absent. That contention alone refuses nothing is checked in simulated time, by `sim` `TestACommitOutlastsOlderOnesThatKeepAbortingIt` |
+| `acceptance` `TestAcrossCuts/transfers` | Its contending clients never retried, so it asked a starved machine to meet the [deadline](../docs/routing.md#errors) 80 times. With several copies on two crowded cores, up to seven runs in nine failed | The same on a quiet machine, and **weaker in time on a crowded one:** a transfer that gets `40001`, `53000` or `40003` after 1.5 s or more is sent again if a ticker saw the test's process lose 50 ms meanwhile, at most ten times for a client. Any other error still fails. Each client must still save ten transfers, every total must be 0, and the balances must be exactly those of the saved ones, with each in doubt whole or absent. That contention alone refuses nothing is checked in simulated time, by `sim` `TestACommitOutlastsOlderOnesThatKeepAbortingIt` |

@@ -66,8 +66,9 @@ func TestMajorityRestartsWithNoOperator(t *testing.T) {
 	c.Restart(1)
 	// A node that lacked the CPU for part of its wait has no evidence yet. The simulation checks the first answer.
 	c.Eventually(func(ctx context.Context) error {
-		_, err := c.Node(1).Router().Snapshot(ctx)
-		if sqlstate.Is(err, sqlstate.Overloaded) {
+		var err error
+		stalled := nodetest.Stalled(func() { _, err = c.Node(1).Router().Snapshot(ctx) })
+		if stalled && sqlstate.Is(err, sqlstate.Overloaded) {
 			return err
 		} else if !sqlstate.Is(err, sqlstate.Unavailable) {
 			t.Fatalf("a minority gave %v", err)

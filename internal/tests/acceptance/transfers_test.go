@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"shoal/internal/router/deadline"
+	"shoal/internal/server/node/nodetest"
 	"shoal/internal/tools/client"
 	"shoal/internal/values/sqlstate"
 )
@@ -47,7 +48,7 @@ func (l *ledger) allows(listed string) bool {
 	return false
 }
 
-// transfer may fail only by its deadline, which a crowded machine can make it miss.
+// transfer may fail only by its deadline, and only while the machine is seen to lack CPU.
 func (s session) transfer(nth int, l *ledger) (saved bool) {
 	const update = "UPDATE work_orders SET priority = priority + $2 WHERE plant = 'bank' AND line = 'l' AND device = $1 AND id = 1"
 	var batch pgx.Batch
@@ -56,15 +57,16 @@ func (s session) transfer(nth int, l *ledger) (saved bool) {
 	batch.Queue(update, fmt.Sprint((nth+1)%accounts), nth)
 	batch.Queue("COMMIT")
 	began := time.Now()
-	err := s.SendBatch(s.t.Context(), &batch).Close()
+	var err error
+	stalled := nodetest.Stalled(func() { err = s.SendBatch(s.t.Context(), &batch).Close() })
 	if err == nil {
 		l.record(nth, false)
 		return true
 	}
-	switch code, late := client.Code(err), time.Since(began) >= deadline.GiveUpAfter; {
-	case late && code == sqlstate.OutcomeUnknown:
+	switch code, excused := client.Code(err), stalled && time.Since(began) >= deadline.GiveUpAfter; {
+	case excused && code == sqlstate.OutcomeUnknown:
 		l.record(nth, true)
-	case !late || code != sqlstate.Conflict && code != sqlstate.Overloaded:
+	case !excused || code != sqlstate.Conflict && code != sqlstate.Overloaded:
 		s.t.Errorf("after %v, a transfer gave %v", time.Since(began), err)
 	}
 	if _, err := s.run("ROLLBACK"); err != nil {
