@@ -46,11 +46,16 @@ func (s *Session) charge(bytes int) error {
 
 // chargeFound counts a stored row that a change has met. The change's own cost covers a row of the usual size.
 func (s *Session) chargeFound(row []types.Value) error {
-	const usualBytes = 1 << 10
-	if extra := footprint(row) - usualBytes; extra > 0 {
+	if extra := excessOf(row); extra > 0 {
 		return s.charge(extra)
 	}
 	return nil
+}
+
+// excessOf returns by how many bytes a row is larger than usual.
+func excessOf(row []types.Value) int {
+	const usualBytes = 1 << 10
+	return max(footprint(row)-usualBytes, 0)
 }
 
 // chargeText counts a text that has run, if changes from it are still to be saved: a literal keeps all of it in memory.

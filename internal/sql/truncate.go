@@ -37,7 +37,12 @@ type emptiedTable struct {
 	seen topology.Stamp
 	// replaceable says that the table may keep its new id instead.
 	replaceable bool
+	// alone says that the TRUNCATE is a transaction by itself, and so can replace the table if the commit is too large.
+	alone bool
 }
+
+// maxLoneExcessBytes bounds the large rows that a TRUNCATE by itself deletes. Replicas write each again to delete it.
+const maxLoneExcessBytes = 4 << 20
 
 func (p *planner) planTruncate(node *pg.TruncateStmt) error {
 	var u truncation
@@ -111,7 +116,7 @@ func (u *truncation) edit(c *catalog.Catalog) error {
 }
 
 func (u *truncation) runPrivately(x *execution) error {
-	t, before := &x.session.transaction, x.catalog
+	t, before, alone := &x.session.transaction, x.catalog, x.alone()
 	if err := x.editPrivately(u.edit); err != nil {
 		return err
 	}
@@ -123,7 +128,7 @@ func (u *truncation) runPrivately(x *execution) error {
 			// The transaction has seen none of the others' rows since the first time.
 			emptied[id] = earlier
 		} else if old < catalog.FirstPrivateID {
-			emptied[id] = emptiedTable{old, x.snapshot.Stamp, slices.Contains(u.rejected, name)}
+			emptied[id] = emptiedTable{old, x.snapshot.Stamp, slices.Contains(u.rejected, name), alone}
 		}
 	}
 	t.emptied = emptied
@@ -156,6 +161,9 @@ func (v *saver) deleteEmptied(ctx context.Context) error {
 			v.writes.replaceStored(row, v.emptied[private].seen)
 			return v.session.charge(rowBytes + len(row.key))
 		})
+		if err == nil {
+			err = v.chargeLargeRows(ctx, snapshot, id, v.emptied[private].alone)
+		}
 		if err != nil {
 			return err
 		}
@@ -165,6 +173,28 @@ func (v *saver) deleteEmptied(ctx context.Context) error {
 		v.writes.touch(id)
 	}
 	return nil
+}
+
+// chargeLargeRows counts what the keys of a truncated table do not show of the cost of deleting its rows.
+func (v *saver) chargeLargeRows(ctx context.Context, snapshot backend.Snapshot, id catalog.TableID, alone bool) error {
+	// The transaction may have changed the columns since it emptied the table.
+	stored, excess := snapshot.Catalog.TableByID(id), 0
+	if stored == nil {
+		return nil
+	}
+	tooLarge := sqlstate.Errorf(sqlstate.PastLimit, "the rows of table %q are too large to delete in one commit", stored.Name)
+	tooLarge.Hint = "Run the TRUNCATE by itself, outside a transaction block."
+	err := v.session.queryUnhidden(ctx, snapshot, id, bind.Rows(stored), func(row []types.Value) error {
+		if excess += excessOf(row); alone && excess > maxLoneExcessBytes {
+			return tooLarge
+		}
+		return v.session.chargeFound(row)
+	})
+	// Replacing the table needs no memory for its rows.
+	if sqlstate.Is(err, sqlstate.PastLimit) || alone && sqlstate.Is(err, sqlstate.Overloaded) {
+		return tooLarge
+	}
+	return err
 }
 
 // rejectsInto reports whether the commit has readings that would be rejected into a table under its old id.

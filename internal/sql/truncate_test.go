@@ -71,6 +71,22 @@ func TestLoneTruncateOfABusyTableEmptiesIt(t *testing.T) {
 	})
 }
 
+func TestTruncateDoesNotDeleteManyLargeRowsOneByOne(t *testing.T) {
+	c := sqltest.New(t)
+	roomy := c.Session(t)
+	roomy.Must("CREATE TABLE docs (id int PRIMARY KEY, body text); INSERT INTO docs SELECT g, repeat('x', 1000000) FROM generate_series(1, 40) g")
+	withBudget(c, 64<<20)
+	_, err := c.Session(t).Run("BEGIN; TRUNCATE docs; COMMIT")
+	expectCode(t, err, sqlstate.PastLimit)
+	expect(t, roomy, "SELECT count(*) FROM docs", "40")
+	before := c.Catalog().Tables["docs"].ID
+	roomy.Must("TRUNCATE docs")
+	expect(t, roomy, "SELECT count(*) FROM docs", "0")
+	if c.Catalog().Tables["docs"].ID == before {
+		t.Error("by itself, it did not replace the table")
+	}
+}
+
 func TestTruncateAmongOtherWork(t *testing.T) {
 	eachKindOfTable(t, func(t *testing.T, c *sqltest.Cluster, s, _ *sqltest.Session) {
 		s.Must("INSERT INTO t VALUES (1), (2)")
