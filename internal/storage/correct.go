@@ -52,13 +52,17 @@ func (a *appender) newestIn(s correctedSensor, layer int) int64 {
 	return math.MinInt64
 }
 
+func (a *appender) newestLeft(s correctedSensor) int64 {
+	return s.newestLeft(func(layer int) int64 { return a.newestIn(s, layer) })
+}
+
 // newestLeft returns a time at or after that of every reading that is not deleted. A tombstone
 // reaches back to the reading before it, so this is the newest one's.
-func (a *appender) newestLeft(s correctedSensor) int64 {
+func (c *corrections) newestLeft(newestIn func(layer int) int64) int64 {
 	newest := int64(math.MinInt64)
-	for layer := range s.layers {
-		time := a.newestIn(s, layer)
-		if w, dead := s.dead(layer, noStamp).covering(time); dead {
+	for layer := range c.layers {
+		time := newestIn(layer)
+		if w, dead := c.dead(layer, noStamp).covering(time); dead {
 			time = w.From - 1
 		}
 		newest = max(newest, time)

@@ -7,7 +7,6 @@ import (
 
 	"shoal/internal/storage/command"
 	"shoal/internal/storage/rows"
-	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 	"shoal/internal/values/wire"
 )
@@ -147,8 +146,8 @@ func (s *stager) apply(number int, afterWhole bool) (whole bool, _ error) {
 	}
 	write, removed := staged.Write, []int(nil)
 	if len(s.refused) > 0 {
-		write, removed, err = command.Filter(write, func(_ []byte, table catalog.TableID, name string) bool {
-			return !s.refused[command.StagedSensor{Table: table, Name: name}]
+		write, removed, err = command.Filter(write, func(o command.Offer) bool {
+			return !s.refused[command.StagedSensor{Table: o.Table, Name: o.Sensor}]
 		})
 	}
 	if errors.Is(err, command.ErrIndivisible) {

@@ -9,7 +9,6 @@ import (
 
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/storage/command"
-	"shoal/internal/values/catalog"
 	"shoal/internal/values/topology"
 )
 
@@ -64,7 +63,7 @@ func TestARevealSaysIfAnyReadingWasLeftOut(t *testing.T) {
 func TestASensorThatOneStageHadNoRoomForGetsNothingFromTheOthers(t *testing.T) {
 	r := newWhole(t, vfs.NewMem())
 	r.Apply(1, staged(1, 0))
-	r.Apply(1, must(command.FilterStage(staged(1, 1), func([]byte, catalog.TableID, string) bool { return false })))
+	r.Apply(1, must(command.FilterStage(staged(1, 1), func(command.Offer) bool { return false })))
 	r.Apply(1, staged(1, 2))
 	reveal(t, r, 2, 1, 3, command.Unfinished)
 	if result := appendReadings(r, 3, steady(deviceB, epoch, 30)); len(result.Skipped) > 0 {

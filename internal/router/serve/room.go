@@ -35,6 +35,7 @@ const largeChangeBytes = 16 << 10
 // knower is the data of a range that can tell new sensors from known ones.
 type knower interface {
 	Knows(device []byte, table catalog.TableID, sensor string) bool
+	Fits(command.Offer) bool
 }
 
 // screened is a command that a range's voters have room for.
@@ -66,7 +67,7 @@ func (srv *Server) screen(local *replica.Local, encoded []byte) (screened, *sqls
 		case err == nil:
 			return left, nil
 		case errors.Is(err, command.ErrIndivisible):
-			return whole, memory.ErrFull(uint64(noMemory))
+			return whole, memory.ErrFullForBackfill(uint64(noMemory))
 		}
 	case command.Reveal:
 		if noDisk != nil {
@@ -107,12 +108,12 @@ func (srv *Server) shortagesFor(r *topology.Range, encoded []byte) (noMemory top
 func withoutNewSensors(kind command.Kind, encoded []byte, data knower) (left screened, err error) {
 	switch kind {
 	case command.Stage:
-		left.command, err = command.FilterStage(encoded, data.Knows)
+		left.command, err = command.FilterStage(encoded, data.Fits)
 	case command.Reject:
 		// Rejected readings are rows, and take lasting memory only for their device.
-		left.command, left.removed, err = command.Filter(encoded, func(device []byte, _ catalog.TableID, _ string) bool { return data.Knows(device, 0, "") })
+		left.command, left.removed, err = command.Filter(encoded, func(o command.Offer) bool { return data.Knows(o.Device, 0, "") })
 	default:
-		left.command, left.removed, err = command.Filter(encoded, data.Knows)
+		left.command, left.removed, err = command.Filter(encoded, data.Fits)
 	}
 	return left, err
 }

@@ -12,8 +12,18 @@ import (
 // ErrIndivisible means that a backfill has readings which Filter would take out.
 var ErrIndivisible = errors.New("a backfill cannot be filtered")
 
+// Offer is a run of one sensor's readings in a command. It is valid only during a SensorTest.
+type Offer struct {
+	Device []byte
+	Table  catalog.TableID
+	Sensor string
+	Times  []int64
+	// Backfill says that the times were found vacant.
+	Backfill bool
+}
+
 // SensorTest says whether the readings of a sensor stay in a command.
-type SensorTest func(device []byte, table catalog.TableID, sensor string) bool
+type SensorTest func(Offer) bool
 
 // Filter returns an Append, a Write or a Reject without the readings of the sensors that fail a test, and
 // the positions that those had. The command that is left is nil if it would have no readings.
@@ -27,10 +37,17 @@ func Filter(command []byte, keep SensorTest) (left []byte, removed []int, err er
 	if err != nil {
 		return nil, nil, err
 	}
-	if len(envelope.Append) == 0 {
-		return command, nil, nil
-	}
 	var runs Runs
+	if len(envelope.Late) > 0 {
+		for runs.Reset(envelope.Late); runs.Next(); {
+			if named := runs.Sensors[runs.Sensor]; !keep(Offer{runs.Device, named.Table, string(named.Name), runs.Times, true}) {
+				return nil, nil, ErrIndivisible
+			}
+		}
+	}
+	if len(envelope.Append) == 0 {
+		return command, nil, runs.Err()
+	}
 	var kept []backend.Reading
 	var device keys.Key
 	var names []string
@@ -43,7 +60,7 @@ func Filter(command []byte, keep SensorTest) (left []byte, removed []int, err er
 		if string(device) != string(runs.Device) {
 			device = keys.Key(runs.Device)
 		}
-		wanted := keep(runs.Device, table, names[runs.Sensor])
+		wanted := keep(Offer{runs.Device, table, names[runs.Sensor], runs.Times, envelope.Checked != 0})
 		for i, time := range runs.Times {
 			if wanted {
 				kept = append(kept, backend.Reading{Device: device, Table: table, Sensor: names[runs.Sensor], Time: time, Value: runs.Values[i]})
@@ -69,10 +86,10 @@ func FilterStage(command []byte, keep SensorTest) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	left, removed, err := Filter(staging.Write, func(device []byte, table catalog.TableID, sensor string) bool {
-		kept := keep(device, table, sensor)
+	left, removed, err := Filter(staging.Write, func(o Offer) bool {
+		kept := keep(o)
 		if !kept {
-			staging.Refused = append(staging.Refused, StagedSensor{table, sensor})
+			staging.Refused = append(staging.Refused, StagedSensor{o.Table, o.Sensor})
 		}
 		return kept
 	})

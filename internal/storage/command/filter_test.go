@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"shoal/internal/contract/backend"
-	"shoal/internal/values/catalog"
 	"shoal/internal/values/keys"
 )
 
@@ -25,7 +24,7 @@ func TestFilterLeavesWhatEncodingTheRestWouldGive(t *testing.T) {
 	}
 	terms := Terms{Since: 7}
 	whole := EncodeWrite(nil, terms, all)
-	left, removed, err := Filter(whole, func(_ []byte, _ catalog.TableID, sensor string) bool { return sensor != "new" })
+	left, removed, err := Filter(whole, func(o Offer) bool { return o.Sensor != "new" })
 	if err != nil || !bytes.Equal(left, EncodeWrite(nil, terms, known)) || !slices.Equal(removed, []int{0, 1, 6, 7}) {
 		t.Fatalf("removed %v, with %v", removed, err)
 	}
@@ -35,7 +34,7 @@ func TestFilterLeavesWhatEncodingTheRestWouldGive(t *testing.T) {
 	if err != nil || !slices.Equal(got.Skipped, []int{2, 5, 8, 11}) || !slices.Equal(got.Refused, removed) {
 		t.Errorf("got %+v, %v", got, err)
 	}
-	if left, removed, _ := Filter(whole, func([]byte, catalog.TableID, string) bool { return false }); left != nil || len(removed) != len(all) {
+	if left, removed, _ := Filter(whole, func(Offer) bool { return false }); left != nil || len(removed) != len(all) {
 		t.Errorf("with no sensor known, %d bytes were left and %d readings removed", len(left), len(removed))
 	}
 }

@@ -182,4 +182,11 @@ func ErrFull(node uint64) *sqlstate.Error {
 	return err
 }
 
+// ErrFullForBackfill is ErrFull for a backfill.
+func ErrFullForBackfill(node uint64) *sqlstate.Error {
+	err := sqlstate.Errorf(pgerrcode.OutOfMemory, "node %d has no memory for the new sensors or layers that this backfill needs", node)
+	err.Hint = "Load history oldest first: each load that goes back before the earlier ones takes more memory. Otherwise add nodes, or raise --memory."
+	return err
+}
+
 func format(bytes int64) string { return humanize.IBytes(uint64(max(bytes, 0))) }

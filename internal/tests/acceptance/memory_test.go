@@ -1,6 +1,7 @@
 package acceptance
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -53,4 +54,34 @@ func TestAFullNodeRefusesNewSensorsKeepsTheKnownAndStartsAgain(t *testing.T) {
 
 	check(t, stop(c.process))
 	runLocal(t, dir, "--memory-per-node", "256MiB").connect(t, 0).await(count, "SELECT count(*) FROM readings")
+}
+
+func TestABackfillThatGoesEverFurtherBackIsRefusedOnceMemoryIsFull(t *testing.T) {
+	const sensors, mostLoads = 20_000, 30
+	c := runLocal(t, t.TempDir(), "--nodes", "1", "--memory-per-node", "256MiB")
+	s := c.connect(t, 0)
+	s.must("ALTER TABLE readings SET (backfill = on)")
+	// With a name of its own, each sensor has a column for each layer, so few readings fill the node.
+	eventually(t, func() error {
+		_, err := s.run(fmt.Sprintf("INSERT INTO readings SELECT 'p', 'l', 'd' || n / 100, 's' || n, '2021-01-01', 1 FROM generate_series(0, %d) n", sensors-1))
+		return err
+	})
+	for load := range mostLoads {
+		var lines []byte
+		for n := range sensors {
+			lines = fmt.Appendf(lines, "p,l,d%d,s%d,%d-01-01 00:00+00,1\n", n/100, n, 2020-load)
+		}
+		refused := false
+		eventually(t, func() error {
+			_, err := s.PgConn().CopyFrom(t.Context(), bytes.NewReader(lines), "COPY readings FROM STDIN (FORMAT csv, BACKFILL)")
+			if refused = err != nil && strings.Contains(err.Error(), "no memory for the new sensors or layers"); refused {
+				return nil
+			}
+			return err
+		})
+		if refused {
+			return
+		}
+	}
+	t.Errorf("%d layers for each of %d sensors were all taken", mostLoads, sensors)
 }
