@@ -324,6 +324,8 @@ Where a verdict says that a test fails without something, that was tried on a sc
 `sim` `TestRowsOfACommitInDoubtAreRefusedOnlyUntilItsAnchorIsBack` pinned [the bug's](bugs/rows-of-a-commit-in-doubt.md) refusal, and is gone. What it said of the neighbours and of the outage's end moved to the test of what is left.
 `TestAFrozenCoordinatorDoesNotDenyItsCommit` freezes its coordinator at the last `Decide`, as before, which is now the second. The seeds have one more client, which has verdicts forgotten. `shoal torture` is unchanged.
 
+The check found both weaker: the frozen coordinator no longer reached either guard against denying a commit, and nothing timed an interrupted commit's own answer. Both are restored as it proposed.
+
 ## Secure writes, doubted holes and tables of one kind
 
 Not yet checked by anyone who did not write them.

@@ -95,11 +95,16 @@ func (l *loader) takeBack(failure error) (err error) {
 	if l.turn, l.leave, err = l.queue(l.x.ctx, count, newestTime(a.newest, l.batch), a.devices.Readings()); err != nil {
 		return err
 	}
+	return l.readBack(a)
+}
+
+// readBack puts the readings that were set aside at the start of the batch.
+func (l *loader) readBack(a *aside) error {
 	if err := l.x.session.charge(max(a.owed, int(a.spool.Size()))); err != nil {
 		return err
 	}
 	// Each device's readings keep their order.
-	whole := make([]backend.Reading, 0, count)
+	whole := make([]backend.Reading, 0, a.readings+len(l.batch))
 	for segments, err := range a.spool.Devices() {
 		for i := 0; i < len(segments) && err == nil; i++ {
 			before := len(whole)

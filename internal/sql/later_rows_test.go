@@ -60,3 +60,13 @@ func TestALongInsertThatQueuesIsSavedWholeWhateverTheDiskTakes(t *testing.T) {
 		expect(t, s, "SELECT count(*), count(*) FILTER (WHERE value = extract(epoch FROM ts)) FROM readings", fmt.Sprintf("%[1]d|%[1]d", run.rows))
 	}
 }
+
+func TestALongInsertThatQueuesIsSortedAsFarAsAnyOther(t *testing.T) {
+	s, _ := behindBusyDoor(t, spool.Disk{})
+	// Devices b and c come newest first, and within the first batch.
+	if _, err := s.Run(`INSERT INTO readings SELECT 'p', 'l', CASE i / 110000 WHEN 0 THEN 'b' WHEN 1 THEN 'c' ELSE 'a' END, 's',
+		to_timestamp(CASE WHEN i < 220000 THEN 300000 - i ELSE i END), i FROM generate_series(0, 299999) i`); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, s, "SELECT count(*) FROM readings", "300000")
+}

@@ -24,8 +24,10 @@ func (l *loader) yield() error { return cpu.Yield(l.x.ctx) }
 // endBatch makes way for the next one. Any of its devices may come again, so it is not saved yet.
 func (l *loader) endBatch() (err error) {
 	if a := l.aside; a != nil {
-		l.spool, l.aside = a.spool, nil
-		if err := l.x.session.charge(a.owed); err != nil {
+		// A batch must be one run, since only what a run has of a device is sure to be sorted together.
+		l.aside = nil
+		defer a.spool.Close()
+		if err := l.readBack(a); err != nil {
 			return err
 		}
 	}

@@ -80,7 +80,7 @@ func (c *changer) fence() command.Result {
 	return status(command.Done)
 }
 
-// liftFences ends those of the command's request, which is decided.
+// liftFences ends those of the command's commit, which is decided once any of its requests is.
 func (c *changer) liftFences() {
-	c.r.fences = c.r.fences.without(func(f fence) bool { return f.request.ID == c.Request.ID || f.lapsedAt(c.stamp) })
+	c.r.fences = c.r.fences.without(func(f fence) bool { return f.request.ID.Commit() == c.Request.ID.Commit() || f.lapsedAt(c.stamp) })
 }

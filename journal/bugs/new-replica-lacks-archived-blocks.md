@@ -29,6 +29,9 @@ gets a doubted hole, which ends once every voter has been asked, or one that is 
 
 **Tests.** `TestAHoleInAnOlderFolderIsFoundBesideExpiredReadings`, `TestAHoleThatNoCountCanShowIsMendedFromAPeer`.
 
-**Cost.** After an upgrade such a range refuses reads of its archive, and its nodes are not ready, until all its voters are up and have compared their keys. That reads the archive several times more.
+**Cost.** After an upgrade such a range refuses reads of its archive, and its nodes are not ready, until its voters have compared their keys. That reads the archive several times more.
+
+**On the way.** At first it waited for every voter. A tester found that one node which did not return from the upgrade then kept its ranges from serving their history, and from being repaired.
+After 10 s a majority now ends a doubt, though not a hole that the counts show. So a block that only the silent voter has goes unseen, as one that none has does. `TestAMajorityEndsItsDoubtWithoutAVoterThatStaysSilent` shows it.
 
 **What no fix can find.** A block that every voter lacks, in a rollup that has also lost blocks to a retention or a deletion. The rollup's count is short either way, and nothing recorded how many readings were freed.

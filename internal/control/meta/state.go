@@ -46,7 +46,7 @@ type command struct {
 	AllocateRanges int
 	Ranges         []*topology.Range
 	Events         []backend.Event
-	// Propose and VerdictFloor are for the verdicts.Ledger.
+	// Propose and VerdictFloor are for the verdicts.Ledger. Propose comes alone.
 	Propose      *proposal
 	VerdictFloor topology.Stamp
 }
@@ -152,6 +152,10 @@ func (s *state) currentEvents() []backend.Event {
 func (s *state) apply(c command) outcome {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if c.Propose != nil {
+		// It is safe to repeat, and a fault can bring enough of them to push out the outcomes that are needed.
+		return outcome{Command: c.ID, Verdict: s.ledger.Verdict(c.Propose.Commit, c.Propose.Decision)}
+	}
 	if i := slices.IndexFunc(s.outcomes, func(o outcome) bool { return o.Command == c.ID }); i >= 0 {
 		return s.outcomes[i]
 	}
@@ -176,9 +180,6 @@ func (s *state) apply(c command) outcome {
 	}
 	if c.Keepers != nil {
 		result.Stale = !s.changeKeepers(*c.Keepers)
-	}
-	if c.Propose != nil {
-		result.Verdict = s.ledger.Verdict(c.Propose.Commit, c.Propose.Decision)
 	}
 	if c.VerdictFloor != 0 {
 		s.ledger.Forget(c.VerdictFloor)

@@ -26,3 +26,14 @@ func TestVerdictsAreSavedWithTheRange(t *testing.T) {
 		t.Errorf("after a restart the verdicts are %v and %v", kept, tooOld)
 	}
 }
+
+func TestProposalsPushNoOutcomeOut(t *testing.T) {
+	s, allocation := newState(), command{ID: 1, AllocateRanges: 1}
+	first := s.apply(allocation)
+	for range rememberedCommands {
+		s.run(command{Propose: &proposal{Commit: rangecommand.CommitID{1}}})
+	}
+	if again := s.apply(allocation); again != first {
+		t.Errorf("a command gave %+v, and its retry %+v", first, again)
+	}
+}

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"shoal/internal/contract/statemachine"
 	"shoal/internal/values/keys"
@@ -18,6 +19,7 @@ type holeSearch struct {
 	// logEnd is where the log ended when the search began. Blocks that a deletion has freed look like
 	// a hole to a replica that has yet to replay the deletion.
 	logEnd uint64
+	began  time.Duration
 	// lacking lists the voters that have been asked for all of the hole.
 	lacking []topology.NodeID
 	// source gave the first piece of the current pass over the hole. mixed says that another gave some too.
@@ -39,7 +41,7 @@ func (t *historyTransfer) search(r *replica) *holeSearch {
 		if t.searches == nil {
 			t.searches = map[topology.RangeID]*holeSearch{}
 		}
-		s = &holeSearch{self: r.self, span: r.state.desc.Span, logEnd: r.log.lastIndex()}
+		s = &holeSearch{self: r.self, span: r.state.desc.Span, logEnd: r.log.lastIndex(), began: t.host.now}
 		t.searches[r.id] = s
 	}
 	return s
@@ -79,7 +81,16 @@ func (t *historyTransfer) standsDespiteHole(r *replica) bool {
 // canMend reports whether there is a voter to ask for a replica's hole, or none to wait for.
 func (t *historyTransfer) canMend(r *replica) bool {
 	live, others := t.unasked(r)
-	return t.hasReplayed(r) && (len(live) > 0 || !others)
+	return t.hasReplayed(r) && (len(live) > 0 || !others || t.outlastsSilence(r))
+}
+
+// outlastsSilence reports whether a voter's hole may be settled without the silent voters. That takes a majority
+// that knows of no loss, or one node that does not return from an upgrade would stop its ranges. A loss that
+// the settling finds makes the replica Damaged, and so has it wait for them again.
+func (t *historyTransfer) outlastsSilence(r *replica) bool {
+	s, mender := t.search(r), r.holed()
+	return mender != nil && !mender.Damaged() && r.role().Votes() && t.host.now-s.began >= rejoinWait &&
+		r.state.members.majority(func(m *member) bool { return m.ID == r.self || slices.Contains(s.lacking, m.Node) })
 }
 
 func (t *historyTransfer) hasReplayed(r *replica) bool {
@@ -92,7 +103,7 @@ func (t *historyTransfer) settleHole(p *historyPull) bool {
 	if mender == nil {
 		return false
 	}
-	if live, others := t.unasked(p.r); len(live) > 0 || others || !t.hasReplayed(p.r) {
+	if live, others := t.unasked(p.r); len(live) > 0 || others && !t.outlastsSilence(p.r) || !t.hasReplayed(p.r) {
 		return false
 	}
 	var err error

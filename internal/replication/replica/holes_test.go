@@ -63,3 +63,32 @@ func TestALearnerWithAHoleIsNotCompleteWhileAVoterThatMayFillItIsSilent(t *testi
 		t.Error("the learner lacks only what all voters do, and yet cannot join them")
 	}
 }
+
+// doubtedRange is data that may have a hole, and has lost nothing for certain.
+type doubtedRange struct{ statemachine.Range }
+
+func (doubtedRange) History() statemachine.History { return doubtedHistory{} }
+
+type doubtedHistory struct{ holedHistory }
+
+func (doubtedHistory) Damaged() bool { return false }
+
+func TestAMajorityEndsItsDoubtWithoutAVoterThatStaysSilent(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.crash(3)
+	r := c.replica(1, devices)
+	c.await("node 3 to be suspected", 10*time.Second, func() bool { return !r.host.liveness.live(3) })
+	history, whole := &r.host.history, r.data
+	r.data = doubtedRange{whole}
+	search := history.search(r)
+	search.lacking = []topology.NodeID{2}
+	if history.canMend(r) {
+		t.Error("a voter that is only slow to start is not waited for")
+	}
+	if search.began -= rejoinWait; !history.canMend(r) {
+		t.Error("a doubt waits for ever")
+	}
+	if r.data = (holedRange{whole}); history.canMend(r) {
+		t.Error("a known loss is settled while a voter may have the last copy")
+	}
+}

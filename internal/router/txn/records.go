@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"shoal/internal/clock"
@@ -17,8 +18,12 @@ import (
 	"shoal/internal/values/wire"
 )
 
-// readerPatience is how long a reader leaves a pending request to its coordinator.
-const readerPatience = 50 * time.Millisecond
+const (
+	// readerPatience is how long a reader leaves a pending request to its coordinator.
+	readerPatience = 50 * time.Millisecond
+	// maxLookUps is how many requests one scan looks up at a time.
+	maxLookUps = 64
+)
 
 var errRecordGone = errors.New("its record could not be found in time")
 
@@ -102,27 +107,50 @@ func (co *Coordinator) verdict(ctx context.Context, request command.Request, pro
 // LookUp adds to decisions those of the requests whose intents a scan met in span, as of the scan's stamp.
 // A request that had no record at a stamp which its anchor's range has closed can only commit above it.
 func (co *Coordinator) LookUp(ctx context.Context, requests []command.Request, span keys.Span, stamp topology.Stamp, decisions map[command.RequestID]command.Decision) error {
-	began := co.scheduler.Now()
-	for _, request := range requests {
-		decision, err := co.readRecord(ctx, request, stamp)
-		for err == nil && decision.Outcome.Pending() && decision.Stamp <= stamp {
-			decision, err = co.awaitDecision(ctx, request, decision, stamp, co.scheduler.Now()-began)
-		}
-		if err != nil {
-			return err
-		}
-		if decision.Outcome.Final() || stamp > request.Deadline {
-			co.inBackground(tidying{request: request.ID}, func(ctx context.Context) error {
-				_, err := co.finish(ctx, request, span, nil)
-				return err
-			})
-		}
-		if decision.Outcome != command.Committed {
-			decision = command.Decision{Outcome: command.Aborted}
-		}
-		decisions[request.ID] = decision
+	began, found, failures := co.scheduler.Now(), make([]command.Decision, len(requests)), make([]error, len(requests))
+	// A node that stops may leave hundreds pending, and each takes some rounds of a log.
+	var taken atomic.Int64
+	var failed atomic.Bool
+	workers := min(len(requests), maxLookUps)
+	done := sched.NewLatch(co.scheduler, workers)
+	for range workers {
+		co.scheduler.Go(func() {
+			defer done.CountDown()
+			for i := int(taken.Add(1)) - 1; i < len(requests) && !failed.Load(); i = int(taken.Add(1)) - 1 {
+				if found[i], failures[i] = co.lookUp(ctx, requests[i], span, stamp, began); failures[i] != nil {
+					failed.Store(true)
+				}
+			}
+		})
+	}
+	done.Wait()
+	if failed.Load() {
+		return cmp.Or(failures...)
+	}
+	for i, request := range requests {
+		decisions[request.ID] = found[i]
 	}
 	return nil
+}
+
+func (co *Coordinator) lookUp(ctx context.Context, request command.Request, span keys.Span, stamp topology.Stamp, began time.Duration) (command.Decision, error) {
+	decision, err := co.readRecord(ctx, request, stamp)
+	for err == nil && decision.Outcome.Pending() && decision.Stamp <= stamp {
+		decision, err = co.awaitDecision(ctx, request, decision, stamp, co.scheduler.Now()-began)
+	}
+	if err != nil {
+		return decision, err
+	}
+	if decision.Outcome.Final() || stamp > request.Deadline {
+		co.inBackground(tidying{request: request.ID}, func(ctx context.Context) error {
+			_, err := co.finish(ctx, request, span, nil)
+			return err
+		})
+	}
+	if decision.Outcome != command.Committed {
+		decision = command.Decision{Outcome: command.Aborted}
+	}
+	return decision, nil
 }
 
 // awaitDecision returns a later state of a record that is pending at a reader's stamp. The older the record, the less

@@ -29,8 +29,23 @@ func (s *scene) unreleased(on *server, device int, before topology.Stamp) (reque
 }
 
 // The coordinator freezes once its last Decide is applied, and the reply is lost. The anchor's leader later
-// finishes the commit and releases its record. The audit fails if the commit is then reported as refused.
+// finishes the commit and releases its records. The audit fails if the commit is then reported as refused.
 func TestAFrozenCoordinatorDoesNotDenyItsCommit(t *testing.T) {
+	t.Run("in two ranges", func(t *testing.T) {
+		freezeCoordinator(t, command.Confirmed, func(s *scene, through *server) error { return s.transact(through, 1, 5) })
+	})
+	t.Run("in one range", func(t *testing.T) {
+		freezeCoordinator(t, command.Committed, func(s *scene, through *server) error {
+			return s.call(through, func(ctx context.Context, r *router.Router) error {
+				row := backend.Mutation{Table: listTable + 100, Device: deviceKey(1), RowKey: "lone", New: listRow([]int{0})}
+				_, err := r.SaveAfter(ctx, []backend.Mutation{row}, backend.Prelude{Step: func() error { return nil }})
+				return err
+			})
+		})
+	})
+}
+
+func freezeCoordinator(t *testing.T, last command.Outcome, commit func(*scene, *server) error) {
 	const gateway, anchor, other = 4, 1, 5
 	stage(t, gateway, func(s *scene) {
 		s.splitAt(4)
@@ -42,8 +57,8 @@ func TestAFrozenCoordinatorDoesNotDenyItsCommit(t *testing.T) {
 		var told error
 		ended := false
 		s.node(gateway).networkDelay = 5 * time.Millisecond
-		s.clients.Go(func() { told, ended = s.transact(s.node(gateway).server, anchor, other), true })
-		s.awaitRecord(anchor, command.Confirmed)
+		s.clients.Go(func() { told, ended = commit(s, s.node(gateway).server), true })
+		s.awaitRecord(anchor, last)
 		heal, resume := s.isolate(s.node(gateway)), s.pauseNode(s.node(gateway))
 		for range 65 {
 			s.clients.sleep(time.Second)
@@ -56,12 +71,14 @@ func TestAFrozenCoordinatorDoesNotDenyItsCommit(t *testing.T) {
 					return err
 				}
 				return r.FinishAbandoned(ctx, snapshot.Stamp, func(before topology.Stamp) ([]command.Request, error) {
-					return s.unreleased(s.node(1).server, anchor, before), nil
+					return append(s.unreleased(s.node(1).server, anchor, before), s.unreleased(s.node(1).server, other, before)...), nil
 				})
 			})
 		})
 		s.clients.sleep(100 * time.Millisecond)
 		s.expect("a write", func() error { return s.write(1, anchor, other) })
+		s.clients.sleep(time.Second)
+		s.forgetVerdicts(s.node(1).server)
 		s.node(gateway).networkDelay = 0
 		heal()
 		resume()

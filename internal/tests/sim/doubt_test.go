@@ -1,10 +1,15 @@
 package sim
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"shoal/internal/contract/backend"
+	"shoal/internal/router"
 	"shoal/internal/storage/command"
 	"shoal/internal/values/keys"
 	"shoal/internal/values/sqlstate"
@@ -68,7 +73,12 @@ func TestRowsOfACommitInDoubtCanBeReadInARangeThatHasItsMajority(t *testing.T) {
 			for after := time.Duration(0); after < 30*time.Millisecond; after += time.Millisecond {
 				stageDoubt(t, func(d doubt) {
 					d.coordinator.networkDelay = 2 * time.Millisecond
-					d.clients.Go(func() { _ = d.commit() })
+					d.clients.Go(func() {
+						began := d.now
+						if err := d.commit(); !withCoordinator && d.now-began > 2*time.Second {
+							t.Errorf("the commit ended after %v with %v", d.now-began, err)
+						}
+					})
 					d.clients.sleep(after)
 					defer d.lose(lost)()
 					if withCoordinator {
@@ -191,4 +201,41 @@ func TestRowsOfAnInterruptedCommitCanBeReadWhileTheMetaRangeIsDown(t *testing.T)
 		t.Skipf("expected to fail: %v", refusal)
 	}
 	t.Errorf("the read gave %v; if this now passes, make it a plain test, and remove the known issue", refusal)
+}
+
+func TestAReaderSettlesManyInterruptedCommitsAtOnce(t *testing.T) {
+	stageDoubt(t, func(d doubt) {
+		const commits, unread = 200, listTable + 100
+		d.coordinator.networkDelay = 20 * time.Millisecond
+		for i := range commits {
+			d.clients.Go(func() {
+				_ = d.call(d.coordinator.server, func(ctx context.Context, r *router.Router) error {
+					return r.Commit(ctx, []backend.Mutation{
+						{Table: unread, Device: deviceKey(1), RowKey: fmt.Sprint(i), New: listRow([]int{0})},
+						{Table: unread, Device: deviceKey(5), RowKey: fmt.Sprint(i), New: listRow([]int{0})},
+					})
+				})
+			})
+		}
+		d.awaitRecord(5, command.Ready)
+		d.clients.sleep(10 * time.Millisecond)
+		d.crash(d.coordinator, false)
+		d.clients.sleep(100 * time.Millisecond)
+		var requests []command.Request
+		for _, stored := range d.node(d.rangeOf(5).Leader()).server.host.Lookup(deviceKey(5)).Data.(*storedRange).contents[5].rows {
+			if chain := stored.decode(); chain.Locked {
+				requests = append(requests, chain.Request)
+			}
+		}
+		began, decisions := d.now, map[command.RequestID]command.Decision{}
+		d.expect("the lookup", func() error {
+			return d.call(d.bystander.server, func(ctx context.Context, r *router.Router) error {
+				now, err := r.ReadClock(ctx)
+				return errors.Join(err, r.LookUp(ctx, requests, keys.Point(deviceKey(5)), now.Stamp, decisions))
+			})
+		})
+		if took := d.now - began; took > 100*time.Millisecond || len(decisions) != commits || len(d.ledger.Verdicts) < commits/2 {
+			t.Errorf("%d decisions and %d verdicts took %v", len(decisions), len(d.ledger.Verdicts), took)
+		}
+	})
 }
