@@ -217,10 +217,13 @@ func TestWhatTheFirstReleasesRetentionFreedIsNoHole(t *testing.T) {
 	check(t, r.store.db.Delete(first, pebble.Sync))
 	check(t, r.store.db.Set([]byte{kindStore}, wire.AppendInt([]byte{2}, blockTime(first)+1), pebble.Sync))
 	check(t, r.store.db.Delete([]byte{kindChecked}, pebble.Sync))
-	for range 2 {
+	for start := range 2 {
 		r = reopen(t, disk, r)[0]
-		// The only voter has nobody to compare its keys with.
-		check(t, r.history.Settle())
+		disk = r.store.options.FS.(*vfs.MemFS)
+		if start == 0 {
+			// The only voter has nobody to compare its keys with.
+			check(t, r.history.Settle())
+		}
 		if hole := must(r.findHole(nil, gap{span: everything, since: math.MinInt64})); hole != nil || !r.History().Complete() {
 			t.Fatalf("the audit finds %v", hole)
 		}
