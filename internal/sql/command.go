@@ -132,6 +132,7 @@ func (x *execution) executePrepared(node *pg.ExecuteStmt) (tag string, err error
 	if err := x.plan(p); err != nil {
 		return "", withoutPosition(err)
 	}
+	x.executeText = x.source.Text
 	tag, err = x.run(p, args)
 	return tag, withoutPosition(err)
 }

@@ -59,6 +59,9 @@ type execution struct {
 	env     builtin.Env
 	// args holds the parameters and then the lifted literals.
 	args []types.Value
+	// parameters are as the client gave them, and executeText is that of the EXECUTE which did, if any.
+	parameters  []types.Value
+	executeText string
 	// input is the rows of bind.InputTable.
 	input [][]types.Value
 	// change is the plan of an INSERT, UPDATE or DELETE, and kept the results of its bind.Change.Kept so far.
@@ -309,7 +312,7 @@ func (x *execution) run(p *Prepared, args []types.Value) (tag string, err error)
 	}
 	x.env.Now, x.env.StatementStart = cmp.Or(x.session.transaction.started, x.snapshot.Now), x.snapshot.Now
 	x.env.Zone, x.env.Session = x.session.Zone(), x
-	x.source, x.longInsert = p.source, p.rows
+	x.source, x.longInsert, x.parameters = p.source, p.rows, args
 	if p.rows != nil {
 		return s.run(x)
 	}

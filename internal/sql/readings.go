@@ -306,6 +306,7 @@ func (l *loader) finish(failure error, noun string) error {
 func (c *change) insertReadings(x *execution) error {
 	l := newLoader(x, c.Table)
 	l.rounded.note(x.source.Text)
+	l.rounded.insert = x
 	l.repeatsAllowed = c.OnConflict == bind.DoNothing
 	var returning [][]types.Value
 	err := c.propose(x, func(rows [][]types.Value) error {

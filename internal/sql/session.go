@@ -30,6 +30,9 @@ const (
 // through its context, and a cause that is a *sqlstate.Error is what the client gets.
 // Every error that its methods return has already failed the transaction.
 type Session struct {
+	// rounded is what parsing has rounded in the running statement's parameters.
+	rounded RoundedIntegers
+
 	engine  *Engine
 	user    string
 	isToken bool

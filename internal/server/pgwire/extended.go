@@ -48,19 +48,20 @@ func (c *connection) bind(message *pgproto3.Bind) error {
 	case len(c.portals) >= maxPortals:
 		return sqlstate.Errorf(sqlstate.PastLimit, "a transaction may hold %d open portals", maxPortals)
 	}
-	arguments, err := c.decodeArguments(statement.Parameters, message)
+	var rounded sql.RoundedIntegers
+	arguments, err := c.decodeArguments(statement.Parameters, message, &rounded)
 	if err != nil {
 		return err
 	}
 	sink := resultSink{connection: c, columns: statement.Columns, formats: message.ResultFormatCodes}
-	if err := c.addPortal(name, &portal{statement: statement, arguments: arguments, sink: sink}); err != nil {
+	if err := c.addPortal(name, &portal{statement: statement, arguments: arguments, rounded: rounded, sink: sink}); err != nil {
 		return err
 	}
 	c.send(&pgproto3.BindComplete{})
 	return nil
 }
 
-func (c *connection) decodeArguments(parameters []types.Type, message *pgproto3.Bind) ([]types.Value, error) {
+func (c *connection) decodeArguments(parameters []types.Type, message *pgproto3.Bind, rounded *sql.RoundedIntegers) ([]types.Value, error) {
 	arguments := make([]types.Value, len(parameters))
 	room := types.MaxExpansion
 	for i, encoded := range message.Parameters {
@@ -70,7 +71,9 @@ func (c *connection) decodeArguments(parameters []types.Type, message *pgproto3.
 		case formats(message.ParameterFormatCodes).of(i) == pgproto3.BinaryFormat:
 			arguments[i], err = types.ParseBinary(parameters[i], encoded)
 		default:
-			arguments[i], err = types.ParseText(parameters[i], c.text(encoded), c.session.Zone())
+			text := c.text(encoded)
+			rounded.NoteParameter(parameters[i], text)
+			arguments[i], err = types.ParseText(parameters[i], text, c.session.Zone())
 		}
 		if err != nil {
 			return nil, err

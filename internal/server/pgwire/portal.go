@@ -25,6 +25,7 @@ const (
 type portal struct {
 	statement *sql.Prepared
 	arguments []types.Value
+	rounded   sql.RoundedIntegers
 	// bytes is the portal's share of its connection's memory. Of that, bound is for what Bind sent.
 	bytes, bound int64
 	sink         resultSink
@@ -46,7 +47,7 @@ func (c *connection) addPortal(name string, p *portal) error {
 	if err := c.openPortal(); err != nil {
 		return err
 	}
-	p.bound = int64(len(name)+2*len(p.sink.formats)) + sql.Footprint([][]types.Value{p.arguments})
+	p.bound = int64(len(name)+2*len(p.sink.formats)) + sql.Footprint([][]types.Value{p.arguments}) + p.rounded.Footprint()
 	if err := c.resizePortal(p, p.bound); err != nil {
 		return err
 	}
@@ -101,6 +102,8 @@ func (c *connection) runPortal(p *portal, limit int) (err error) {
 	if later, known := c.in.executesBeforeSync(); known {
 		c.session.Expect(1 + later)
 	}
+	c.session.SetRounded(p.rounded)
+	defer c.session.SetRounded(nil)
 	whole := limit == 0 || p.statement.Columns == nil
 	switch {
 	case p.resume != nil:
