@@ -9,3 +9,5 @@
 **Tests.** `TestTLSIsVerifiedOffLoopback`, `TestUntrustedHTTPPortIsReportedAtOnce`.
 
 **Cost.** One request to each node before a run.
+
+**Later.** A tester, a model that wrote none of the code, found two more ways to check no certificate: `PGSSLROOTCERT` beside `sslmode=prefer`, and an empty `sslmode=`. The authority is now taken from the parsed configuration, wherever it came from, and an empty mode is no choice. On loopback only an authority in the address counts, so that one meant for another server does not shut out a local cluster. `TestOnlyAChoiceTurnsVerificationOff` shows both.

@@ -16,7 +16,7 @@ import (
 
 // These find a setting in a URL or in a list of keywords. A parsed configuration does not tell a default from a choice.
 var (
-	setsMode = regexp.MustCompile(`(^|[\s?&])sslmode\s*=`)
+	setsMode = regexp.MustCompile(`(^|[\s?&])sslmode\s*=\s*'?([a-z]*)`)
 	setsCA   = regexp.MustCompile(`(^|[\s?&])sslrootcert\s*=`)
 )
 
@@ -36,14 +36,15 @@ func WithCA(address, file string) string {
 }
 
 // Secure keeps the password from a server that has not proved who it is. It allows only SCRAM. Off
-// loopback, or with a CA, it also requires TLS and verifies it, unless the user has chosen an sslmode.
-// Beside a CA, the modes prefer and allow count as none, since they would ignore it. config is what address was parsed into.
+// loopback, or with a CA in address, it also requires TLS and verifies it, unless the user has chosen an sslmode.
+// Beside a CA from anywhere, the modes prefer and allow count as none, since they would ignore it. config is what address was parsed into.
 func Secure(config *pgconn.Config, address string) {
 	config.RequireAuth = "scram-sha-256"
 	offered := append([]*pgconn.FallbackConfig{{Host: config.Host, Port: config.Port, TLSConfig: config.TLSConfig}}, config.Fallbacks...)
 	isPlain := func(way *pgconn.FallbackConfig) bool { return way.TLSConfig == nil }
 	isOptional := slices.ContainsFunc(offered, isPlain)
-	if isChosen := setsMode.MatchString(address) || os.Getenv("PGSSLMODE") != ""; isChosen && (!isOptional || !setsCA.MatchString(address)) {
+	hasCA := slices.ContainsFunc(offered, func(way *pgconn.FallbackConfig) bool { return !isPlain(way) && way.TLSConfig.RootCAs != nil })
+	if choosesMode(address) && (!isOptional || !hasCA) {
 		return
 	}
 	var ways []*pgconn.FallbackConfig
@@ -62,6 +63,14 @@ func Secure(config *pgconn.Config, address string) {
 	if len(ways) > 0 { // Otherwise the user has turned TLS off.
 		config.Host, config.Port, config.TLSConfig, config.Fallbacks = ways[0].Host, ways[0].Port, ways[0].TLSConfig, ways[1:]
 	}
+}
+
+// choosesMode reports whether the sslmode that counts is not empty. That is an address's last, or else the environment's.
+func choosesMode(address string) bool {
+	if settings := setsMode.FindAllStringSubmatch(address, -1); len(settings) > 0 {
+		return settings[len(settings)-1][2] != ""
+	}
+	return os.Getenv("PGSSLMODE") != ""
 }
 
 // ExplainTLS adds to a failure to connect what the user can do, if TLS was the cause.

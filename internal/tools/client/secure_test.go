@@ -113,3 +113,38 @@ func TestTLSIsVerifiedOffLoopback(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAChoiceTurnsVerificationOff(t *testing.T) {
+	dir := t.TempDir()
+	if _, err := pki.Init(dir, []string{"db1.example"}); err != nil {
+		t.Fatal(err)
+	}
+	const remote = "postgres://admin@db1.example/shoal"
+	ca := filepath.Join(dir, "ca.crt")
+	for _, test := range []struct {
+		address, envMode, envCA string
+		verified                bool
+	}{
+		{remote + "?sslmode=prefer", "", ca, true},
+		{remote, "allow", ca, true},
+		{remote + "?sslmode=", "", "", true},
+		{remote + "?sslmode=&application_name=x", "require", "", true},
+		{remote + "?sslmode=disable&sslmode=", "", "", true},
+		{"host=db1.example user=admin sslmode=''", "", "", true},
+		{"host=db1.example user=admin sslmode = 'prefer'", "", "", false},
+		{remote, "prefer", "", false},
+		{remote + "?sslmode=disable", "", ca, false},
+		{"postgres://admin@localhost/shoal", "", ca, false},
+	} {
+		t.Setenv("PGSSLMODE", test.envMode)
+		t.Setenv("PGSSLROOTCERT", test.envCA)
+		config, err := pgx.ParseConfig(test.address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		Secure(&config.Config, test.address)
+		if verified := config.TLSConfig != nil && !config.TLSConfig.InsecureSkipVerify && len(config.Fallbacks) == 0; verified != test.verified {
+			t.Errorf("%+v: verified is %v", test, verified)
+		}
+	}
+}
