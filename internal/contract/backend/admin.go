@@ -62,6 +62,8 @@ type NodeStatus struct {
 	topology.Node
 	State  NodeState
 	Keeper bool
+	// Silent says that the node has stopped answering, which the state of a draining one does not.
+	Silent bool
 	NodeLoad
 }
 

@@ -71,10 +71,13 @@ func CheckReplicated(up, keepers []topology.NodeID, ranges []RangeVotes) error {
 }
 
 // IsUp reports whether the node answers, and so whether its load is current.
-func (n *NodeStatus) IsUp() bool { return n.State == NodeLive || n.State == NodeDraining }
+func (n *NodeStatus) IsUp() bool { return n.State == NodeLive || n.State == NodeDraining && !n.Silent }
 
-// Problem says why a node that is up refuses some writes, or is empty.
+// Problem says why a node that is up refuses some writes, or that a draining one is not up, or is empty.
 func (n *NodeStatus) Problem() string {
+	if n.State == NodeDraining && n.Silent {
+		return "does not answer"
+	}
 	var problems []string
 	if n.IsUp() && n.MemoryFull {
 		problems = append(problems, "memory full")

@@ -129,7 +129,7 @@ func (g *Gossip) memberLocked(now time.Duration, view *meta.View, node meta.Node
 		member.LoadAge = Unheard
 	}
 	if known.down {
-		member.DownFor = max(now-known.downAt, 1)
+		member.Silent, member.DownFor = true, max(now-known.downAt, 1)
 	}
 	switch {
 	case node.State == meta.Removed:

@@ -23,19 +23,26 @@ const (
 		FROM shoal.ranges ORDER BY cpu_ms_per_s DESC, range_id LIMIT 5`
 	weakQuery = `SELECT range_id AS range, start_key AS "from", end_key AS "to", voters, problem
 		FROM shoal.ranges WHERE problem IS NOT NULL ORDER BY range_id`
+	clockQuery = `WITH keepers AS (SELECT node_id, machine, state,
+			state = 'live' OR state = 'draining' AND problem IS DISTINCT FROM 'does not answer' AS up FROM shoal.nodes WHERE keeper)
+		SELECT node_id AS node, machine, state,
+			CASE WHEN 2 * live <= total THEN 'no majority: ' ELSE '' END || live || ' of ' || total || ' keepers are live' AS problem
+		FROM keepers, (SELECT count(*) FILTER (WHERE up) AS live, count(*) AS total FROM keepers) counts WHERE NOT up ORDER BY node_id`
 )
 
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "status",
 		Short:   "Show a cluster's nodes, its hottest ranges, and those that lack replicas",
-		Long:    "Shows a cluster's nodes, its hottest ranges, and those that lack replicas. It works while\nmajorities are down, and exits with 1 only if no node answers.",
+		Long:    "Shows a cluster's nodes, its hottest ranges, the keepers that its clock lacks, and the\nranges that lack replicas. It works while majorities are down, and exits with 1 only\nif no node answers.",
 		Example: `  shoal status --cluster ./cluster`,
 		Args:    cobra.NoArgs,
 	}
 	command.RunE = addTargetFlags(command).run(func(command *cobra.Command, target client.Target, _ []string) error {
 		return target.With(command.Context(), 0, func(connection *pgx.Conn) error {
-			for _, section := range [][2]string{{"Nodes", nodesQuery}, {"Hottest ranges", hottestQuery}, {"Ranges that lack replicas", weakQuery}} {
+			for _, section := range [][2]string{
+				{"Nodes", nodesQuery}, {"Hottest ranges", hottestQuery}, {"Keepers that the clock lacks", clockQuery}, {"Ranges that lack replicas", weakQuery},
+			} {
 				if err := printSection(command.Context(), command.OutOrStdout(), connection, section[0], section[1]); err != nil {
 					return err
 				}
