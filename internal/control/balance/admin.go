@@ -76,7 +76,9 @@ func (b *Balancer) Merge(ctx context.Context, id topology.RangeID) error {
 	case left.Span.End == keys.Max:
 		return invalid("range %d is the last one; a range merges with its right neighbour", id)
 	}
-	return b.merge(ctx, left, false, byHandReason, true)
+	return b.whileHeld(ctx, left.Span.Start, func() error {
+		return b.whileHeld(ctx, left.Span.End, func() error { return b.merge(ctx, left, false, byHandReason, true) })
+	})
 }
 
 // Move implements backend.Admin.

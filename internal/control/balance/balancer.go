@@ -51,6 +51,7 @@ const (
 	kindWork
 	kindSurge
 	kindProgress
+	kindHold
 )
 
 // Config is what a Balancer needs.
@@ -154,6 +155,7 @@ func New(config Config) *Balancer {
 	transport.ServeValues(b.Transport, kindClaim, b.serveClaim)
 	transport.ServeValues(b.Transport, kindOrder, b.serveOrder)
 	transport.ServeValues(b.Transport, kindOffer, b.serveOffer)
+	transport.ServeValues(b.Transport, kindHold, b.serveHold)
 	transport.ServeValues(b.Transport, kindWork, b.serveWork)
 	transport.ServeValues(b.Transport, kindProgress, b.serveProgress)
 	servePoll(b, kindSurvey, b.serveSurvey)

@@ -3,6 +3,7 @@ package balance
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgerrcode"
@@ -24,6 +25,8 @@ const (
 	orderPause = 50 * time.Millisecond
 	// mergeInterval is how often, on average, a cool range looks at its neighbour.
 	mergeInterval = 5 * time.Second
+	// holdRenewal is how often a merge by hand tells its ranges' leaders to keep them in place.
+	holdRenewal = time.Second
 	// maxMergeSteps is above the steps that lining up two ranges can take.
 	maxMergeSteps = 200
 )
@@ -94,6 +97,9 @@ func (b *Balancer) serveOrder(ctx context.Context, request order) (verdict, erro
 	case refusal.Reason == replica.Busy || refusal.Reason == replica.Frozen:
 		return verdict{Outcome: busy}, nil
 	case refusal.Reason == replica.Stale:
+		return verdict{Outcome: stale}, nil
+	case refusal.Reason == replica.Invalid && step.Kind == policy.Merge:
+		// The sender saw the two lined up. They have changed since, or this node has yet to apply the neighbour's move.
 		return verdict{Outcome: stale}, nil
 	}
 	return verdict{}, err
@@ -248,6 +254,38 @@ func (b *Balancer) mergeIfCool(ctx context.Context, left policy.Offer) error {
 	return b.merge(ctx, left.Range, step.Range == left.Range.ID, step.Reason, false)
 }
 
+// serveHold keeps a range in place if this node leads it, and reports whether it does.
+func (b *Balancer) serveHold(_ context.Context, id topology.RangeID) (bool, error) {
+	if local := b.Host.LookupID(id); local == nil || local.Leader() != b.self {
+		return false, nil
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.ledLocked(id).planner.Hold(b.now())
+	return true, nil
+}
+
+// whileHeld runs work while the balancer is kept from moving the range that holds key. A hold
+// ends after a while and with its leader, so it is renewed. Without it, work is only slower.
+func (b *Balancer) whileHeld(ctx context.Context, key keys.Key, work func() error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	hold := func() {
+		if holder, err := b.askLeader(ctx, key); err == nil {
+			_, _ = callQuickly[bool](ctx, b, holder.Leader, kindHold, holder.Offer.Range.ID)
+		}
+	}
+	hold()
+	var renewing sync.WaitGroup
+	defer renewing.Wait()
+	defer cancel()
+	renewing.Go(func() {
+		for wait.Sleep(ctx, holdRenewal) {
+			hold()
+		}
+	})
+	return work()
+}
+
 // merge puts a range and its right neighbour on the same nodes, by moving one of them,
 // and merges them.
 func (b *Balancer) merge(ctx context.Context, left *topology.Range, moveLeft bool, reason string, byHand bool) error {
@@ -292,6 +330,9 @@ func (b *Balancer) merge(ctx context.Context, left *topology.Range, moveLeft boo
 		}
 		switch err := b.command(ctx, subject, step, byHand); {
 		case errors.Is(err, errStale) && byHand:
+			if !wait.Sleep(ctx, orderPause) {
+				return context.Cause(ctx)
+			}
 		case err != nil || !unaligned:
 			return err
 		}

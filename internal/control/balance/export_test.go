@@ -1,0 +1,24 @@
+package balance
+
+import (
+	"context"
+
+	"shoal/internal/control/balance/policy"
+	"shoal/internal/values/topology"
+)
+
+// Holds reports whether this node leads a range and keeps it in place.
+func (b *Balancer) Holds(id topology.RangeID) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.led[id] != nil && b.led[id].planner.Held(b.now())
+}
+
+// MergeAtOnce orders a merge, without lining the ranges up.
+func (b *Balancer) MergeAtOnce(ctx context.Context, id topology.RangeID) error {
+	r, err := b.findRange(ctx, id)
+	if err != nil {
+		return err
+	}
+	return b.command(ctx, r, policy.Step{Kind: policy.Merge}, true)
+}
