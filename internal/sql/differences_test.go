@@ -39,3 +39,18 @@ func TestAReadOnlyTransactionStaysSoOnceItHasBegunItsWork(t *testing.T) {
 	}
 	s.Must("BEGIN READ ONLY; SET TRANSACTION READ WRITE; DELETE FROM equipment; SET TRANSACTION READ ONLY; COMMIT")
 }
+
+func TestAFrameThatLiesBeyondAllIntegersIsEmpty(t *testing.T) {
+	const most = "9223372036854775807"
+	s := sqltest.New(t).Session(t)
+	for window, want := range map[string]string{
+		"v RANGE BETWEEN " + most + " FOLLOWING AND " + most + " FOLLOWING":              "0 0 0 1",
+		"v RANGE BETWEEN " + most + " FOLLOWING AND UNBOUNDED FOLLOWING":                 "1 1 1 1",
+		"v NULLS FIRST RANGE BETWEEN " + most + " FOLLOWING AND UNBOUNDED FOLLOWING":     "0 0 0 4",
+		"v RANGE BETWEEN UNBOUNDED PRECEDING AND " + most + " PRECEDING":                 "0 0 0 4",
+		"v DESC RANGE BETWEEN UNBOUNDED PRECEDING AND " + most + " PRECEDING":            "1 1 1 1",
+		"v DESC NULLS LAST RANGE BETWEEN " + most + " FOLLOWING AND UNBOUNDED FOLLOWING": "1 1 1 1",
+	} {
+		expect(t, s, "SELECT string_agg(n::text, ' ' ORDER BY v) FROM (SELECT v, count(*) OVER (ORDER BY "+window+") n FROM (VALUES (-5), (0), (5), (NULL)) t(v)) counted", want)
+	}
+}

@@ -14,7 +14,8 @@ const (
 	// FrameOffsetName returns its argument, and fails unless that is a valid offset.
 	FrameOffsetName = "frame offset"
 	// FrameEdgeName takes a number, an offset, whether to subtract it, and whether the result
-	// is the frame's lowest value or its highest. An edge beyond all numbers takes in all.
+	// is the frame's lowest value or its highest. An edge beyond all numbers takes in all,
+	// or is NULL for an integer if it leaves out all.
 	FrameEdgeName = "frame edge"
 )
 
@@ -68,6 +69,9 @@ func frameEdge(t types.Type, lowest, highest types.Value, move func(n, offset ty
 		edge, err := move(args[0], args[1], sign)
 		if err != nil && subtract == low || err == nil && isNaN(edge) && !isNaN(args[0]) {
 			return limit, nil
+		}
+		if err != nil && t == types.Int8 {
+			return types.Null(), nil
 		}
 		return edge, err
 	})

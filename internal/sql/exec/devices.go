@@ -28,6 +28,8 @@ type replica struct {
 	classes [scan.MaxBatchDevices]uint8
 	// readings counts the rows that scans of readings have returned.
 	readings int
+	// covered counts the devices that the page has rows of, and mostDevices limits that.
+	covered, mostDevices int
 	// tables holds the encoded rows of the Shipped nodes.
 	tables  [][]byte
 	cutoffs cutoffs
@@ -91,20 +93,21 @@ func (e *eachBatch) runBatch(batch scan.Batch) error {
 	r := e.x.replica
 	r.enter(batch)
 	for rest := r.all; len(rest) > 0; {
-		if e.memoryBound > 0 && (len(r.out) >= r.full || e.x.held >= e.memoryBound) {
+		if r.covered >= r.mostDevices || e.memoryBound > 0 && (len(r.out) >= r.full || e.x.held >= e.memoryBound) {
 			r.resume = r.key(rest[0])
 			return &e.done
 		}
 		if err := e.x.pace(0); err != nil {
 			return err
 		}
-		n, mark := min(e.step, len(rest)), len(r.out)
+		n, mark := min(e.step, len(rest), r.mostDevices-r.covered), len(r.out)
+		r.covered += n
 		r.devices, r.readings = rest[:n], 0
 		r.beginStep()
 		clear(r.classes[:])
 		switch err := e.operator.run(e.next); {
 		case errors.Is(err, errOverfull) && n > 1:
-			r.out, e.step = r.out[:mark], 1
+			r.out, e.step, r.covered = r.out[:mark], 1, r.covered-n
 			continue
 		case errors.Is(err, errOverfull):
 			r.endWithin(r.key(rest[0]))

@@ -3,6 +3,7 @@ package exec
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 
 	"shoal/internal/contract/scan"
@@ -67,13 +68,24 @@ func (e *Executor) Execute(ctx context.Context, encoded, args []byte, views []sc
 
 // execute runs a fragment. If table is not nil, it takes the place of the shipped tables in args.
 func (e *Executor) execute(ctx context.Context, f *fragment, args []byte, views []scan.View, table, out []byte) (result []byte, resume keys.Key, err error) {
+	for devices := math.MaxInt; devices > 0; devices /= 2 {
+		if result, resume, devices, err = e.fillPage(ctx, f, args, views, table, out, devices); !errors.Is(err, errPageTooLarge) {
+			return result, resume, err
+		}
+	}
+	return nil, keys.Max, sqlstate.Errorf(sqlstate.PastLimit, "one device gives this query more than %d MiB of rows; narrow the time window", maxPageBytes>>20)
+}
+
+// fillPage runs a fragment on at most so many devices, and says how many it came to.
+func (e *Executor) fillPage(ctx context.Context, f *fragment, args []byte, views []scan.View, table, out []byte, mostDevices int) (result []byte, resume keys.Key, devices int, err error) {
 	tree, ok := f.idle.Get().(*fragmentTree)
 	if !ok {
 		if tree, err = newFragmentTree(ctx, e.Memory.Reserve(memory.Queries, cpu.From(ctx).User()), f.plan); err != nil {
-			return nil, keys.Max, err
+			return nil, keys.Max, 0, err
 		}
 	}
 	state := &tree.state
+	state.covered, state.mostDevices = 0, mostDevices
 	state.views, state.out, state.start, state.resume = views, out, len(out), keys.Max
 	// Every page carries the arguments again, so it should be at least as large.
 	state.full = len(out) + max(state.sizeFor(cpu.From(ctx)), len(args))
@@ -87,7 +99,7 @@ func (e *Executor) execute(ctx context.Context, f *fragment, args []byte, views 
 		tree.operators, tree.results = e.Memory.Reserve(memory.Queries, user), e.Memory.Reserve(memory.Results, user)
 		err = tree.run(f.plan.Single)
 	}
-	result, resume = state.out, state.resume
+	result, resume, devices = state.out, state.resume, state.covered
 	if len(views) > 0 && resume >= views[len(views)-1].Span().End {
 		resume = keys.Max
 	}
@@ -96,7 +108,7 @@ func (e *Executor) execute(ctx context.Context, f *fragment, args []byte, views 
 	if tree.reusable() {
 		f.idle.Put(tree)
 	}
-	return result, resume, err
+	return result, resume, devices, err
 }
 
 func (e *Executor) lookup(encoded []byte) (*fragment, error) {

@@ -7,7 +7,6 @@ import (
 	"shoal/internal/sql/plan"
 	"shoal/internal/system/cpu"
 	"shoal/internal/values/keys"
-	"shoal/internal/values/sqlstate"
 	"shoal/internal/values/wire"
 )
 
@@ -22,14 +21,17 @@ const (
 	pageBytes       = 1 << 20
 	pageMemoryBytes = 16 << 20
 	// overfullBytes ends a page within a device, or resumableBytes if the next can go on from
-	// there. A fragment that can do neither fails at maxPageBytes,
-	// which fits in one message between nodes.
+	// there. A fragment that can do neither is run again on fewer devices at maxPageBytes,
+	// which fits in one message between nodes, and fails if it had only one.
 	overfullBytes  = 16 << 20
 	resumableBytes = 4 << 20
 	maxPageBytes   = 56 << 20
 )
 
 var errOverfull = errors.New("BUG: an overfull page was not caught")
+
+// errPageTooLarge has the fragment run again on fewer devices.
+var errPageTooLarge = errors.New("BUG: a page that is too large was not caught")
 
 // page is the sink of a fragment.
 type page struct {
@@ -175,7 +177,7 @@ func (p *page) push(r rows) error {
 	}
 	switch size := len(p.out) - p.start; {
 	case size > maxPageBytes:
-		return sqlstate.Errorf(sqlstate.PastLimit, "one device gives this query more than %d MiB of rows; narrow the time window", maxPageBytes>>20)
+		return errPageTooLarge
 	case p.inDevice && (p.resumable && size > resumableBytes || p.repeatable && size > overfullBytes):
 		return errOverfull
 	}

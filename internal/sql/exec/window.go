@@ -287,7 +287,14 @@ func (w *window) bound(c *windowCall, kind plan.BoundKind, side, row, group int)
 	case kind == plan.CurrentRow:
 	case c.Frame.Unit == plan.RangeFrame:
 		order, key := w.sorter.keys.order[w.partitionKeys:], w.keys[w.partitionKeys:]
+		// Such a frame starts after every number, or ends before them all.
+		beyond := c.bounds[side].IsNull(row) && !key[0].IsNull(row)
 		return w.start + sort.Search(w.end-w.start, func(i int) bool {
+			if beyond && !key[0].IsNull(w.start+i) {
+				return side == 1
+			} else if beyond {
+				return w.start+i > row
+			}
 			return order.Compare(key, w.start+i, c.bounds[side:], row) >= side
 		})
 	case kind == plan.Preceding:
