@@ -13,8 +13,8 @@ import (
 	"shoal/internal/values/topology"
 )
 
-// A Reclaim frees at most reclaimItems sensors and dictionaries, and rewrites about reclaimRowBytes
-// of corrections, so that other writes do not wait for it.
+// A Reclaim frees at most reclaimItems sensors and dictionaries, and has about reclaimRowBytes
+// of names and of corrections to rewrite, so that other writes do not wait for it.
 const reclaimItems, reclaimRowBytes = 2048, 1 << 20
 
 // Reclaim finds what deletions at or below a stamp have left in memory and in rows: sensors with no
@@ -157,7 +157,7 @@ func (f *reclaimFinder) add(b *batch, table catalog.TableID, named command.Recla
 		}
 	}
 	f.next.Table, f.next.Before, f.next.Sensors = table, b.view.store.expired.Load().of(table), append(f.next.Sensors, named)
-	f.found, f.items, f.rowBytes = true, f.items+1+len(named.Dictionaries), f.rowBytes+rowBytes
+	f.found, f.items, f.rowBytes = true, f.items+1+len(named.Dictionaries), f.rowBytes+rowBytes+len(named.Device)+len(named.Sensor)
 	return nil
 }
 

@@ -231,3 +231,26 @@ func TestASensorsDeletedRunsAreBounded(t *testing.T) {
 	reclaim(t, r, 2, 3)
 	check(t, locate(one))
 }
+
+func TestAReclaimIsBoundedByItsNamesToo(t *testing.T) {
+	const sensors = 600
+	r, long := newWhole(t, vfs.NewMem()), strings.Repeat("x", keys.MaxNameBytes)
+	id := sensorID{readingsTable, keys.Device(long, long, long), ""}
+	var readings []backend.Reading
+	for i := range sensors {
+		readings = append(readings, backend.Reading{Table: id.table, Device: id.device, Sensor: fmt.Sprintf("%0*d", keys.MaxNameBytes, i), Time: epoch})
+	}
+	appendReadings(r, 1, readings)
+	for i, reading := range readings {
+		id.sensor = reading.Sensor
+		deleteWindow(r, topology.Stamp(2+i), id, scan.Window{From: earliest, To: epoch})
+	}
+	for _, encoded := range reclaim(t, r, sensors+2, sensors+3) {
+		if len(encoded) > 2*reclaimRowBytes {
+			t.Errorf("a command has %d bytes", len(encoded))
+		}
+	}
+	if left := r.Size().Sensors; left > 0 {
+		t.Errorf("%d sensors are left", left)
+	}
+}

@@ -83,6 +83,11 @@ func comparedTogether(sorted []backend.Reading) (count int) {
 	for size := 0; count < min(len(sorted), settleReadings) && (size < chunkBytes || count%2 == 1); count++ {
 		text, _ := sorted[count].Text()
 		size += len(text)
+		if r := &sorted[count]; count == 0 || r.Device != sorted[count-1].Device {
+			size += len(r.Device) + len(r.Sensor)
+		} else if r.Sensor != sorted[count-1].Sensor || r.Table != sorted[count-1].Table {
+			size += len(r.Sensor)
+		}
 	}
 	return count
 }
