@@ -15,6 +15,8 @@ import (
 	"strings"
 
 	"github.com/xdg-go/scram"
+	"github.com/xdg-go/stringprep"
+	"golang.org/x/text/unicode/norm"
 
 	"shoal/internal/values/sqlstate"
 )
@@ -65,7 +67,7 @@ func HashToken(secret string) string {
 func NewVerifier(password string) string {
 	salt := make([]byte, saltBytes)
 	rand.Read(salt)
-	stored := derive(password, scram.KeyFactors{Salt: string(salt), Iters: scramIterations})
+	stored := derive(prepare(password), scram.KeyFactors{Salt: string(salt), Iters: scramIterations})
 	encode := base64.StdEncoding.EncodeToString
 	return fmt.Sprintf("SCRAM-SHA-256$%d:%s$%s:%s",
 		stored.Iters, encode([]byte(stored.Salt)), encode(stored.StoredKey), encode(stored.ServerKey))
@@ -98,15 +100,43 @@ func ParseVerifier(verifier string) (scram.StoredCredentials, error) {
 // verifies reports whether password is the one that verifier was made from.
 func verifies(verifier, password string) bool {
 	stored, err := ParseVerifier(verifier)
-	return err == nil && hmac.Equal(derive(password, stored.KeyFactors).StoredKey, stored.StoredKey)
+	matches := func(prepared string) bool {
+		return err == nil && hmac.Equal(derive(prepared, stored.KeyFactors).StoredKey, stored.StoredKey)
+	}
+	prepared := prepare(password)
+	if matches(prepared) {
+		return true
+	}
+	// Earlier releases stored a password as the RFC prepares it.
+	earlier, forbidden := stringprep.SASLprep.Prepare(password)
+	if forbidden != nil {
+		earlier = password
+	}
+	return earlier != prepared && matches(earlier)
 }
 
-func derive(password string, factors scram.KeyFactors) scram.StoredCredentials {
-	client, err := scram.SHA256.NewClient("", password, "")
-	if err != nil {
-		// As in PostgreSQL, a password that SASLprep forbids is used as it is.
-		client, _ = scram.SHA256.NewClientUnprepped("", password, "")
+// prepare is SASLprep as PostgreSQL and libpq do it. Unlike the RFC, they look for forbidden characters
+// before they normalize, and take a zero-width space for a space. A forbidden password is used as it is.
+func prepare(password string) string {
+	const mongolianSoftHyphen = 0x1806 // The library's table leaves it out.
+	mapped := strings.Map(func(r rune) rune {
+		if stringprep.TableC1_2.Contains(r) {
+			return ' '
+		}
+		if _, dropped := stringprep.TableB1.Map(r); dropped || r == mongolianSoftHyphen {
+			return -1
+		}
+		return r
+	}, password)
+	checks := stringprep.Profile{Prohibits: stringprep.SASLprep.Prohibits, CheckBiDi: true}
+	if _, err := checks.Prepare(mapped); err != nil || mapped == "" {
+		return password
 	}
+	return norm.NFKC.String(mapped)
+}
+
+func derive(prepared string, factors scram.KeyFactors) scram.StoredCredentials {
+	client, _ := scram.SHA256.NewClientUnprepped("", prepared, "")
 	stored, _ := client.GetStoredCredentialsWithError(factors) // Fails only in FIPS mode.
 	return stored
 }

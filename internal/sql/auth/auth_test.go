@@ -1,8 +1,11 @@
 package auth
 
 import (
+	"bytes"
 	"strings"
 	"testing"
+
+	"github.com/xdg-go/scram"
 
 	"shoal/internal/values/catalog"
 )
@@ -43,5 +46,26 @@ func TestTokenIsCheckedByItsHash(t *testing.T) {
 	}
 	if _, ok := CheckToken(c, hash); ok {
 		t.Error("the stored hash works as a token")
+	}
+}
+
+func TestAPasswordIsPreparedAsLibpqPreparesIt(t *testing.T) {
+	for password, prepared := range map[string]string{
+		"pa\u0308ss": "p\u00e4ss", "a\u00a0b": "a b", "a\u200bb": "a b", "a\u00adb": "ab", "a\u1806b": "ab", "\ufb01": "fi",
+		"\u00ad": "\u00ad", "\U0001f130": "\U0001f130", "\u1d2cb": "\u1d2cb", "a\u0340": "a\u0340", "\u05e9\u00a01": "\u05e9\u00a01", "\xff\u00a0": "\xff\u00a0",
+	} {
+		verifier := NewVerifier(password)
+		stored, _ := ParseVerifier(verifier)
+		client, _ := scram.SHA256.NewClientUnprepped("", prepared, "")
+		if want, _ := client.GetStoredCredentialsWithError(stored.KeyFactors); !bytes.Equal(stored.StoredKey, want.StoredKey) || !verifies(verifier, password) {
+			t.Errorf("%+q was not taken as %+q", password, prepared)
+		}
+	}
+}
+
+func TestAVerifierOfAnEarlierReleaseStillMatches(t *testing.T) {
+	const password = "a\u200bb"
+	if earlier := NewVerifier("ab"); !verifies(earlier, password) || verifies(earlier, "a b") {
+		t.Errorf("%+q was stored as ab, which only it and ab must match", password)
 	}
 }
